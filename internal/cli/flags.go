@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/floorguard/floorguard/internal/config"
+)
+
+const configFlagName = "config"
+
+// loadFlagValues sets each flag that is absent from the command line from its FLOORGUARD_*
+// variable or, failing that, from the --config file.
+func loadFlagValues(flags *pflag.FlagSet) error {
+	var failures []error
+	flags.VisitAll(func(flag *pflag.Flag) {
+		variable := config.EnvironmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if value := os.Getenv(variable); value != "" && !flag.Changed && flag.Name != "help" && flag.Name != "version" {
+			if err := flags.Set(flag.Name, value); err != nil {
+				failures = append(failures, fmt.Errorf("environment variable %s: %w", variable, err))
+			}
+		}
+	})
+	configFlag := flags.Lookup(configFlagName)
+	if len(failures) > 0 || configFlag == nil || configFlag.Value.String() == "" {
+		return errors.Join(failures...)
+	}
+	return config.LoadFlagFile(configFlag.Value.String(), flags)
+}

@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"runtime"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/floorguard/floorguard/internal/ops"
+	"github.com/floorguard/floorguard/internal/pki"
+)
+
+// nodeFlags holds the flags that all node roles share:
+//
+//	flags := addNodeFlags(command, pki.RoleWorker)
+//	command.RunE = flags.wrapRun(func(ctx context.Context, node *nodeEnvironment) error { ... })
+type nodeFlags struct {
+	role                 pki.Role
+	name                 string
+	credentialsDirectory string
+	opsAddress           string
+	logLevel             string
+	logFormat            string
+	maxProcs             int
+	enableFaultInjection bool
+	enableProfiling      bool
+}
+
+// nodeEnvironment is what nodeFlags builds for a role.
+type nodeEnvironment struct {
+	Name        string
+	Logger      *slog.Logger
+	Credentials *pki.Credentials
+	// Ops is already being served, and stays up until the role's function returns.
+	Ops                  *ops.Server
+	EnableFaultInjection bool
+}
+
+// addNodeFlags adds the shared flags to command and lists it among the node commands.
+func addNodeFlags(command *cobra.Command, role pki.Role) *nodeFlags {
+	command.GroupID, command.Args = groupNodes, cobra.NoArgs
+	node, flags := &nodeFlags{role: role}, command.Flags()
+	flags.StringVar(&node.name, "name", "", "node name (default: the name in the certificate)")
+	flags.StringVar(&node.credentialsDirectory, "credentials", "", "`directory` with ca.pem, cert.pem and key.pem (required)")
+	flags.StringVar(&node.opsAddress, "ops-listen", "", "`address` for /healthz, /readyz and /metrics (default: disabled)")
+	flags.StringVar(&node.logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.StringVar(&node.logFormat, "log-format", "json", "json or text")
+	flags.IntVar(&node.maxProcs, "gomaxprocs", 0, "maximum CPU cores that run Go code at once (default: all available)")
+	flags.BoolVar(&node.enableFaultInjection, "enable-fault-injection", false, "accept unauthenticated PUT /fault on the operations address; for tests only")
+	flags.BoolVar(&node.enableProfiling, "enable-profiling", false, "serve /debug/pprof on the operations address")
+	return node
+}
+
+// wrapRun returns a cobra RunE function that serves the operations address and calls run. The
+// context of run is cancelled on SIGINT or SIGTERM, or if the operations server fails.
+func (f *nodeFlags) wrapRun(run func(ctx context.Context, node *nodeEnvironment) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, _ []string) error {
+		node, err := f.buildEnvironment(command.ErrOrStderr())
+		if err != nil {
+			return err
+		}
+		slog.SetDefault(node.Logger)
+		if f.maxProcs > 0 {
+			runtime.GOMAXPROCS(f.maxProcs)
+		}
+		node.Logger.Info("node starting", "version", getVersion(), "gomaxprocs", runtime.GOMAXPROCS(0))
+
+		group, ctx := errgroup.WithContext(command.Context())
+		opsContext, stopOps := context.WithCancel(context.WithoutCancel(ctx))
+		defer stopOps()
+		if f.opsAddress != "" {
+			group.Go(func() error { return node.Ops.Serve(opsContext, f.opsAddress) })
+		}
+		group.Go(func() error {
+			defer stopOps()
+			return run(ctx, node)
+		})
+		if err := group.Wait(); err != nil && (command.Context().Err() == nil || !errors.Is(err, context.Canceled)) {
+			return err
+		}
+		node.Logger.Info("node stopped")
+		return nil
+	}
+}
+
+func (f *nodeFlags) buildEnvironment(logOutput io.Writer) (*nodeEnvironment, error) {
+	logger, err := newLogger(logOutput, f.logLevel, f.logFormat)
+	if err != nil {
+		return nil, err
+	}
+	if f.credentialsDirectory == "" {
+		return nil, errors.New("--credentials is required: create the directory with 'floorguard init' or 'floorguard cert issue'")
+	}
+	credentials, err := pki.Load(f.credentialsDirectory)
+	if err != nil {
+		return nil, err
+	}
+	identity := credentials.Identity()
+	if identity.Role != f.role {
+		return nil, fmt.Errorf("the certificate in %s has role %q, expected %q", f.credentialsDirectory, identity.Role, f.role)
+	}
+	if f.name != "" {
+		identity.Name = f.name
+	}
+	if err := identity.Validate(); err != nil {
+		return nil, err
+	}
+	server := ops.New()
+	if f.enableProfiling {
+		server.EnableProfiling()
+	}
+	server.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "floorguard_certificate_expiry_timestamp_seconds",
+		Help: "Unix time at which the node certificate expires.",
+	}, func() float64 { return float64(credentials.GetExpiry().Unix()) }))
+	return &nodeEnvironment{
+		Name:                 identity.Name,
+		Logger:               logger.With("role", f.role, "node", identity.Name),
+		Credentials:          credentials,
+		Ops:                  server,
+		EnableFaultInjection: f.enableFaultInjection,
+	}, nil
+}
+
+func newLogger(output io.Writer, levelName, format string) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(levelName)); err != nil {
+		return nil, fmt.Errorf("invalid --log-level %q: expected debug, info, warn or error", levelName)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "json":
+		return slog.New(slog.NewJSONHandler(output, options)), nil
+	case "text":
+		return slog.New(slog.NewTextHandler(output, options)), nil
+	default:
+		return nil, fmt.Errorf("invalid --log-format %q: expected json or text", format)
+	}
+}

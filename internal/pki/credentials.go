@@ -1,0 +1,181 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+)
+
+// File names in a credentials directory.
+const (
+	AuthorityFileName   = "ca.pem"
+	CertificateFileName = "cert.pem"
+	KeyFileName         = "key.pem"
+)
+
+// Credentials is a node's certificate, private key and trusted authorities. Every handshake checks
+// the files for changes, so a rotation needs no restart. It is safe for concurrent use.
+type Credentials struct {
+	directory string
+	identity  Identity
+
+	mutex    sync.Mutex // protects versions and current
+	versions fileVersions
+	current  *keyMaterial
+}
+
+type keyMaterial struct {
+	certificate tls.Certificate
+	authorities *x509.CertPool
+}
+
+type fileVersions [3]struct{ modifiedNanos, size int64 }
+
+// Load reads ca.pem, cert.pem and key.pem from directory.
+func Load(directory string) (*Credentials, error) {
+	versions := readFileVersions(directory)
+	material, err := readKeyMaterial(directory)
+	if err != nil {
+		return nil, fmt.Errorf("load credentials from %s: %w", directory, err)
+	}
+	identity := getCertificateIdentity(material.certificate.Leaf)
+	return &Credentials{directory: directory, identity: identity, versions: versions, current: material}, nil
+}
+
+// Identity returns the role and name in the node's certificate. A reload never changes it.
+func (c *Credentials) Identity() Identity { return c.identity }
+
+// GetExpiry returns the time at which the current certificate expires.
+func (c *Credentials) GetExpiry() time.Time { return c.getKeyMaterial().certificate.Leaf.NotAfter }
+
+// ServerConfig returns a configuration that accepts only clients with one of the allowed roles.
+func (c *Credentials) ServerConfig(allowed ...Role) *tls.Config {
+	config := c.AnonymousServerConfig()
+	config.ClientAuth = tls.RequireAnyClientCert // VerifyConnection verifies it against the reloaded authorities.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		return verifyChain(state.PeerCertificates, c.getKeyMaterial().authorities, x509.ExtKeyUsageClientAuth, allowed)
+	}
+	return config
+}
+
+// AnonymousServerConfig returns a configuration that requests no client certificate, for a server
+// that authenticates its clients with tokens.
+func (c *Credentials) AnonymousServerConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		SessionTicketsDisabled: true,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return &c.getKeyMaterial().certificate, nil
+		},
+	}
+}
+
+// ClientConfig returns a configuration that presents the node's certificate and accepts only a
+// server with the expected role. It does not verify the host name.
+func (c *Credentials) ClientConfig(expected Role) *tls.Config {
+	config := newClientConfig(func() *x509.CertPool { return c.getKeyMaterial().authorities }, expected)
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &c.getKeyMaterial().certificate, nil
+	}
+	return config
+}
+
+// LoadAnonymousClientConfig returns a configuration that presents no certificate and accepts only
+// a server with the expected role, signed by an authority in authorityFile.
+func LoadAnonymousClientConfig(authorityFile string, expected Role) (*tls.Config, error) {
+	authorities, err := readAuthorities(authorityFile)
+	if err != nil {
+		return nil, err
+	}
+	return newClientConfig(func() *x509.CertPool { return authorities }, expected), nil
+}
+
+func newClientConfig(getAuthorities func() *x509.CertPool, expected Role) *tls.Config {
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		InsecureSkipVerify: true, // VerifyConnection replaces the host name check with a role check.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return verifyChain(state.PeerCertificates, getAuthorities(), x509.ExtKeyUsageServerAuth, []Role{expected})
+		},
+	}
+}
+
+func verifyChain(chain []*x509.Certificate, authorities *x509.CertPool, usage x509.ExtKeyUsage, allowed []Role) error {
+	if len(chain) == 0 {
+		return errors.New("peer sent no certificate")
+	}
+	if _, err := chain[0].Verify(x509.VerifyOptions{Roots: authorities, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+		return fmt.Errorf("certificate %q is not valid for this cluster: %w", chain[0].Subject.CommonName, err)
+	}
+	if identity := getCertificateIdentity(chain[0]); !slices.Contains(allowed, identity.Role) {
+		return fmt.Errorf("certificate %q has role %q, expected one of %v", identity.Name, identity.Role, allowed)
+	}
+	return nil
+}
+
+// getKeyMaterial reloads the files if they changed. It keeps the previous material while the files
+// are invalid, as they are between the writes of cert.pem and key.pem.
+func (c *Credentials) getKeyMaterial() *keyMaterial {
+	versions := readFileVersions(c.directory)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if versions == c.versions {
+		return c.current
+	}
+	c.versions = versions
+	material, err := readKeyMaterial(c.directory)
+	if err == nil {
+		if identity := getCertificateIdentity(material.certificate.Leaf); identity != c.identity {
+			err = fmt.Errorf("identity changed from %v to %v", c.identity, identity)
+		}
+	}
+	if err != nil {
+		slog.Warn("credentials reload failed; keeping the previous certificate", "directory", c.directory, "error", err)
+		return c.current
+	}
+	c.current = material
+	return material
+}
+
+func readFileVersions(directory string) (versions fileVersions) {
+	for index, name := range []string{AuthorityFileName, CertificateFileName, KeyFileName} {
+		if info, err := os.Stat(filepath.Join(directory, name)); err == nil {
+			versions[index].modifiedNanos, versions[index].size = info.ModTime().UnixNano(), info.Size()
+		}
+	}
+	return versions
+}
+
+func readKeyMaterial(directory string) (*keyMaterial, error) {
+	authorities, err := readAuthorities(filepath.Join(directory, AuthorityFileName))
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, CertificateFileName), filepath.Join(directory, KeyFileName))
+	if err != nil {
+		return nil, err
+	}
+	if err := verifyChain([]*x509.Certificate{certificate.Leaf}, authorities, x509.ExtKeyUsageClientAuth, Roles); err != nil {
+		return nil, err
+	}
+	return &keyMaterial{certificate: certificate, authorities: authorities}, nil
+}
+
+func readAuthorities(path string) (*x509.CertPool, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(data) {
+		return nil, fmt.Errorf("%s contains no PEM certificate", path)
+	}
+	return pool, nil
+}
