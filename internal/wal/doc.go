@@ -1,0 +1,15 @@
+// Package wal stores one replica of a replicated log, which is also the audit log.
+//
+// A replication directory holds:
+//
+//	hot/NUMBER.wal         preallocated files of checksummed frames, one fdatasync per frame
+//	sealed/FIRST-LAST.seg  compressed, hash-chained segments of committed entries
+//	sealed/head            index and chain hash of the newest sealed entry
+//	sealed/pruned          index and chain hash of the newest pruned entry
+//	snapshots/INDEX.snap   the state machine at the end of a sealed segment
+//	identity               group, member and inode of this directory
+//	damaged/               corrupt files, kept for inspection
+//
+// Store is the single writer. OpenReader, Verify, Archive and Prune work with or without a
+// running Store. docs/storage.md specifies the formats and the recovery rules.
+package wal
