@@ -1,0 +1,105 @@
+package catalog
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	// DefaultMaxRequestBytes is the size limit of a contract that states none.
+	DefaultMaxRequestBytes = 1 << 20
+	// ReservationLease is how long after a catalog's Time a shard may count against its reservations.
+	ReservationLease = 2 * time.Second
+)
+
+// Contract is a tenant's floor for one model, and the part of it that live capacity backs.
+type Contract struct {
+	Tenant           protocol.TenantID
+	Model            protocol.ModelID
+	FloorRPS         uint32
+	Deadline         time.Duration
+	Burst            uint32
+	MaxRequestBytes  uint32
+	MaxRequestTokens uint32 // 0 is no limit
+	ReservedRPS      uint32
+}
+
+// DefaultBurst returns the larger of floor/10 and 3*sqrt(floor), at most the floor.
+func DefaultBurst(floorRPS uint32) uint32 {
+	floor := float64(floorRPS)
+	return uint32(math.Ceil(min(max(floor/10, 3*math.Sqrt(floor)), floor)))
+}
+
+// Covers reports whether a request is within the contract's size limits.
+func (t *Contract) Covers(size protocol.RequestSize) bool {
+	return size.BodyBytes <= t.MaxRequestBytes &&
+		(t.MaxRequestTokens == 0 || uint64(size.PromptTokens)+uint64(size.MaxTokens) <= uint64(t.MaxRequestTokens))
+}
+
+// Code implements codec.Codable.
+func (t *Contract) Code(c *codec.Coder) {
+	codec.Uint(c, &t.Tenant)
+	codec.Uint(c, &t.Model)
+	codec.Uint(c, &t.FloorRPS)
+	codec.Duration(c, &t.Deadline)
+	codec.Uint(c, &t.Burst)
+	codec.Uint(c, &t.MaxRequestBytes)
+	codec.Uint(c, &t.MaxRequestTokens)
+	codec.Uint(c, &t.ReservedRPS)
+}
+
+// CompareContracts orders contracts by tenant, then model.
+func CompareContracts(a, b Contract) int {
+	return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Model, b.Model))
+}
+
+// Plan is the whole set of contracts from one window until the next plan's.
+type Plan struct {
+	From      protocol.Window
+	Contracts []Contract // in CompareContracts order
+}
+
+// Code implements codec.Codable.
+func (p *Plan) Code(c *codec.Coder) {
+	codec.Int(c, &p.From)
+	codec.Slice(c, &p.Contracts)
+}
+
+// FindContract returns the tenant's contract for the model, or nil.
+func (p *Plan) FindContract(tenant protocol.TenantID, model protocol.ModelID) *Contract {
+	index, found := slices.BinarySearchFunc(p.Contracts, Contract{Tenant: tenant, Model: model}, CompareContracts)
+	if !found {
+		return nil
+	}
+	return &p.Contracts[index]
+}
+
+// Plans are the recent, current and scheduled plans, in order of From.
+type Plans []Plan
+
+// FindIndex returns the index of the plan in force in window, or -1.
+func (p Plans) FindIndex(window protocol.Window) int {
+	index := len(p) - 1
+	for index >= 0 && p[index].From > window {
+		index--
+	}
+	return index
+}
+
+var emptyPlan Plan
+
+// At returns the plan in force in window; it is empty before the first.
+func (p Plans) At(window protocol.Window) *Plan {
+	if index := p.FindIndex(window); index >= 0 {
+		return &p[index]
+	}
+	return &emptyPlan
+}
+
+// Latest returns the last scheduled plan.
+func (p Plans) Latest() *Plan { return p.At(math.MaxInt64) }

@@ -1,0 +1,217 @@
+// Package codec is the compact binary encoding of node-to-node messages, log
+// records and snapshots. A type describes its layout once, in a Code method
+// that serves both directions, so an encoder and a decoder cannot disagree.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+)
+
+// ErrMalformed reports input that is truncated, out of range or too long.
+var ErrMalformed = errors.New("malformed binary message")
+
+// Codable is a value that describes its own layout.
+type Codable interface{ Code(*Coder) }
+
+// Coder appends values to a buffer or consumes them from one. After the first
+// decoding error every further value decodes as zero. The zero Coder encodes.
+type Coder struct {
+	buffer   []byte
+	offset   int
+	decoding bool
+	failed   bool
+}
+
+// NewEncoder returns a Coder that appends to buffer.
+func NewEncoder(buffer []byte) Coder { return Coder{buffer: buffer} }
+
+// NewDecoder returns a Coder that consumes data. Decoded byte slices alias data.
+func NewDecoder(data []byte) Coder { return Coder{buffer: data, decoding: true} }
+
+// Append appends the encoding of value to buffer.
+func Append(buffer []byte, value Codable) []byte {
+	coder := NewEncoder(buffer)
+	value.Code(&coder)
+	return coder.buffer
+}
+
+// Decode decodes all of data into value, reusing the capacity of its slices.
+func Decode(data []byte, value Codable) error {
+	coder := NewDecoder(data)
+	value.Code(&coder)
+	if coder.Remaining() > 0 {
+		return ErrMalformed
+	}
+	return coder.Err()
+}
+
+// Decoding reports whether the Coder consumes input.
+func (c *Coder) Decoding() bool { return c.decoding }
+
+// Buffer returns the encoded bytes.
+func (c *Coder) Buffer() []byte { return c.buffer }
+
+// Remaining returns the count of input bytes that are not yet decoded.
+func (c *Coder) Remaining() int { return len(c.buffer) - c.offset }
+
+// Err returns ErrMalformed after a decoding error.
+func (c *Coder) Err() error {
+	if c.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Fail marks the input as malformed.
+func (c *Coder) Fail() { c.failed, c.offset = true, len(c.buffer) }
+
+func (c *Coder) readUvarint() uint64 {
+	var value uint64
+	for shift := uint(0); c.offset < len(c.buffer) && shift < 64; shift += 7 {
+		next := c.buffer[c.offset]
+		c.offset++
+		value |= uint64(next&0x7f) << shift
+		if next < 0x80 {
+			return value
+		}
+	}
+	c.Fail()
+	return 0
+}
+
+func (c *Coder) readBytes(length uint64) []byte {
+	if length > uint64(c.Remaining()) {
+		c.Fail()
+		return nil
+	}
+	start := c.offset
+	c.offset += int(length)
+	return c.buffer[start:c.offset:c.offset]
+}
+
+// Uint codes an unsigned integer as a varint.
+func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, value *T) {
+	if !c.decoding {
+		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
+		return
+	}
+	decoded := c.readUvarint()
+	if *value = T(decoded); uint64(*value) != decoded {
+		c.Fail()
+	}
+}
+
+// Delta codes value as a zigzag varint of its difference from base.
+func Delta[T ~int64 | ~uint64](c *Coder, value *T, base T) {
+	if !c.decoding {
+		c.buffer = binary.AppendVarint(c.buffer, int64(*value-base))
+		return
+	}
+	zigzag := c.readUvarint()
+	*value = base + T(int64(zigzag>>1)^-int64(zigzag&1))
+}
+
+// Int codes a signed integer as a zigzag varint.
+func Int[T ~int64](c *Coder, value *T) { Delta(c, value, 0) }
+
+// Duration codes a duration, truncated to whole microseconds.
+func Duration(c *Coder, value *time.Duration) {
+	microseconds := value.Microseconds()
+	Int(c, &microseconds)
+	if c.decoding {
+		*value = time.Duration(microseconds) * time.Microsecond
+	}
+}
+
+// Fixed64 codes a hash, timestamp or random identifier in 8 bytes.
+func Fixed64[T ~uint64 | ~int64](c *Coder, value *T) {
+	if !c.decoding {
+		c.buffer = binary.LittleEndian.AppendUint64(c.buffer, uint64(*value))
+	} else if data := c.readBytes(8); data != nil {
+		*value = T(binary.LittleEndian.Uint64(data))
+	} else {
+		*value = 0
+	}
+}
+
+// Array codes exactly len(value) bytes.
+func Array(c *Coder, value []byte) {
+	if c.decoding {
+		copy(value, c.readBytes(uint64(len(value))))
+	} else {
+		c.buffer = append(c.buffer, value...)
+	}
+}
+
+// Flags codes booleans as one varint, the first in the lowest bit.
+func Flags(c *Coder, flags ...*bool) {
+	var bits uint64
+	if c.decoding {
+		bits = c.readUvarint()
+		for index, flag := range flags {
+			*flag = bits>>index&1 == 1
+		}
+		return
+	}
+	for index, flag := range flags {
+		if *flag {
+			bits |= 1 << index
+		}
+	}
+	c.buffer = binary.AppendUvarint(c.buffer, bits)
+}
+
+// Bytes codes a length-prefixed byte slice. The decoded slice aliases the input.
+func Bytes(c *Coder, value *[]byte) {
+	if c.decoding {
+		*value = c.readBytes(c.readUvarint())
+	} else {
+		c.buffer = append(binary.AppendUvarint(c.buffer, uint64(len(*value))), *value...)
+	}
+}
+
+// String codes a length-prefixed string.
+func String(c *Coder, value *string) {
+	if c.decoding {
+		*value = string(c.readBytes(c.readUvarint()))
+	} else {
+		c.buffer = append(binary.AppendUvarint(c.buffer, uint64(len(*value))), *value...)
+	}
+}
+
+// SliceFunc codes a length-prefixed slice. Each element must occupy at least
+// one byte, which bounds what a corrupt length can allocate.
+func SliceFunc[T any](c *Coder, values *[]T, codeElement func(*Coder, *T)) {
+	length := uint64(len(*values))
+	Uint(c, &length)
+	if !c.decoding {
+		for index := range *values {
+			codeElement(c, &(*values)[index])
+		}
+		return
+	}
+	*values = (*values)[:0]
+	var zero T
+	for ; length > 0 && !c.failed; length-- {
+		*values = append(*values, zero)
+		codeElement(c, &(*values)[len(*values)-1])
+	}
+}
+
+// Slice codes a length-prefixed slice of Codable elements.
+func Slice[T any, P interface {
+	*T
+	Codable
+}](c *Coder, values *[]T) {
+	SliceFunc(c, values, func(c *Coder, element *T) { P(element).Code(c) })
+}
+
+// Version codes a format version and fails on any other than expected.
+func Version(c *Coder, expected uint8) {
+	version := expected
+	if Uint(c, &version); version != expected {
+		c.Fail()
+	}
+}

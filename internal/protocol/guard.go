@@ -1,0 +1,218 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/codec"
+)
+
+// Frame is the type of a transport frame.
+type Frame uint8
+
+// The frame types, with their payloads.
+const (
+	FramePing            Frame = iota + 1 // Ping: to a guard; from a gateway to a worker, which answers with an empty FramePong
+	FramePong                             // Pong: from a guard, also unasked when a leader changes
+	FrameSubscribe                        // empty: gateway to guard; answered by a snapshot, then each later change
+	FrameUnsubscribe                      // empty
+	FrameCatalogSnapshot                  // catalog.Change, to apply to an empty catalog
+	FrameCatalogChange                    // catalog.Change
+	FrameShardRequest                     // ShardRequest: gateway to any guard, which relays it to the leader
+	FrameShardReply                       // ShardReply
+	FrameHeartbeats                       // Heartbeats: worker to any guard, which relays it to the control leader
+	FrameLeases                           // Leases
+	FrameDispatch                         // Dispatch
+	FrameDetach                           // Detach
+	FrameChunk                            // Chunk
+	FrameResult                           // Result
+	FrameStop                             // Stop
+	FrameStopReply                        // StopReply
+	FrameShardReport                      // ShardReport: shard leader to control leader
+	FrameRaft                             // a group number as a varint, then a replication message
+)
+
+// Ping asks a guard for the cluster time and the leaders.
+type Ping struct {
+	Sent time.Duration // the sender's monotonic clock
+}
+
+// Code implements codec.Codable.
+func (p *Ping) Code(c *codec.Coder) { codec.Int(c, &p.Sent) }
+
+// Pong answers a Ping.
+type Pong struct {
+	Member MemberID
+	Sent   time.Duration // from the Ping; 0 when unasked
+	// Time is the guard's cluster time, or 0 while its clock is not synchronized.
+	Time Time
+	// Wall is the guard's own wall clock.
+	Wall Time
+	// Leaders has one element for each group of which this guard knows a term.
+	Leaders []Leader
+}
+
+// Code implements codec.Codable.
+func (p *Pong) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Member)
+	codec.Int(c, &p.Sent)
+	codec.Int(c, &p.Time)
+	codec.Int(c, &p.Wall)
+	codec.Slice(c, &p.Leaders)
+}
+
+// Leader is the leader of a Raft group; a higher Term supersedes a lower one.
+type Leader struct {
+	Group  uint32
+	Term   uint64
+	Member MemberID // 0 when unknown
+}
+
+// Code implements codec.Codable.
+func (l *Leader) Code(c *codec.Coder) {
+	codec.Uint(c, &l.Group)
+	codec.Uint(c, &l.Term)
+	codec.Uint(c, &l.Member)
+}
+
+const (
+	// HeartbeatInterval is the time between a worker process's Heartbeats.
+	HeartbeatInterval = 200 * time.Millisecond
+	// HeartbeatReplyTimeout is how long a worker waits for Leases before it tries another guard.
+	HeartbeatReplyTimeout = 250 * time.Millisecond
+)
+
+// WorkerHealth is a worker's own statement about its capacity.
+type WorkerHealth uint8
+
+// The statements. Only a healthy worker counts as capacity and gets new tickets.
+const (
+	WorkerHealthy   WorkerHealth = iota
+	WorkerUnhealthy              // its backend fails health checks or makes no progress
+	WorkerStopping               // it is finishing its tickets before it exits
+)
+
+// Heartbeats renews the leases of all the workers that one process hosts.
+type Heartbeats struct {
+	Process Incarnation // of the transport connection; relays route Leases by it
+	Workers []Heartbeat
+}
+
+// Code implements codec.Codable.
+func (h *Heartbeats) Code(c *codec.Coder) {
+	codec.Fixed64(c, &h.Process)
+	codec.Slice(c, &h.Workers)
+}
+
+// Heartbeat is one worker's renewal. It carries a Registration from the start,
+// and after LeaseUnknown, until LeaseGranted.
+type Heartbeat struct {
+	Incarnation  Incarnation
+	Health       WorkerHealth
+	Register     bool
+	Registration Registration
+}
+
+// Code implements codec.Codable.
+func (h *Heartbeat) Code(c *codec.Coder) {
+	codec.Fixed64(c, &h.Incarnation)
+	codec.Uint(c, &h.Health)
+	if codec.Flags(c, &h.Register); h.Register {
+		h.Registration.Code(c)
+	}
+}
+
+// Limits on a Registration.
+const (
+	MaxNameBytes         = 255
+	MaxWorkerSlots       = 65536
+	MaxWorkerCapacityRPS = 10_000_000
+)
+
+// Registration is what a worker declares about itself.
+type Registration struct {
+	Name, Model, Address string
+	Slots, CapacityRPS   uint32
+	// CancelDelay is how long a cancelled job keeps its slot; negative if jobs cannot be cancelled.
+	CancelDelay time.Duration
+}
+
+// Code implements codec.Codable.
+func (r *Registration) Code(c *codec.Coder) {
+	codec.String(c, &r.Name)
+	codec.String(c, &r.Model)
+	codec.String(c, &r.Address)
+	codec.Uint(c, &r.Slots)
+	codec.Uint(c, &r.CapacityRPS)
+	codec.Duration(c, &r.CancelDelay)
+}
+
+// LeaseState answers a Heartbeat.
+type LeaseState uint8
+
+// The answers.
+const (
+	// LeaseGranted says that the worker is registered and counted as its Health says.
+	LeaseGranted LeaseState = iota
+	// LeasePending says that the registration or change of Health is not yet committed.
+	LeasePending
+	// LeaseUnknown says that the worker must register. If it was registered, its tickets have failed.
+	LeaseUnknown
+	// LeaseNameInUse says that a live worker at another address has this name.
+	LeaseNameInUse
+	// LeaseInvalid says that the Registration is outside the limits.
+	LeaseInvalid
+)
+
+// Leases is the control leader's answer to Heartbeats.
+type Leases struct {
+	Process Incarnation
+	Workers []Lease
+}
+
+// Code implements codec.Codable.
+func (l *Leases) Code(c *codec.Coder) {
+	codec.Fixed64(c, &l.Process)
+	codec.Slice(c, &l.Workers)
+}
+
+// Lease is the answer for one worker.
+type Lease struct {
+	Incarnation Incarnation
+	State       LeaseState
+	Health      WorkerHealth // as committed
+}
+
+// Code implements codec.Codable.
+func (l *Lease) Code(c *codec.Coder) {
+	codec.Fixed64(c, &l.Incarnation)
+	codec.Uint(c, &l.State)
+	codec.Uint(c, &l.Health)
+}
+
+// ShardReport tells the control leader which reservations a shard has committed
+// and how many slots it could use.
+type ShardReport struct {
+	Shard        ShardID
+	PlansVersion uint64
+	Demand       []Demand
+}
+
+// Code implements codec.Codable.
+func (r *ShardReport) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Shard)
+	codec.Uint(c, &r.PlansVersion)
+	codec.Slice(c, &r.Demand)
+}
+
+// Demand is the count of one model's slots that a shard could fill, by class.
+type Demand struct {
+	Model               ModelID
+	Assured, BestEffort uint32
+}
+
+// Code implements codec.Codable.
+func (d *Demand) Code(c *codec.Coder) {
+	codec.Uint(c, &d.Model)
+	codec.Uint(c, &d.Assured)
+	codec.Uint(c, &d.BestEffort)
+}

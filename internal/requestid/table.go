@@ -1,0 +1,137 @@
+// Package requestid remembers the request IDs of closed tickets. The current
+// generation is a Table in the ledger; a log record evicts it to the archive.
+package requestid
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// Entry is what is remembered of a closed ticket. It holds no pointer.
+type Entry struct {
+	Key      protocol.RequestKey
+	Ticket   protocol.DecisionID // 0 means that there is no entry
+	BodyHash uint64
+	Window   protocol.Window
+	// EmbeddedWindow is the creation time that the request ID carries, or 0.
+	// The entry may be pruned once both windows are at or below the prune watermark.
+	EmbeddedWindow protocol.Window
+	Worker         protocol.WorkerID
+
+	PromptTokens, CompletionTokens uint32
+	BackendStatus                  uint16
+	Model                          protocol.ModelID
+	Class                          protocol.Class
+	Cause                          protocol.Code
+	NeverStarted, Billed, Stream   bool
+}
+
+// GetOutcome returns the ticket's outcome, without its durations.
+func (e *Entry) GetOutcome() protocol.Outcome {
+	return protocol.Outcome{Cause: e.Cause, NeverStarted: e.NeverStarted, Billed: e.Billed,
+		BackendStatus: e.BackendStatus, PromptTokens: e.PromptTokens, CompletionTokens: e.CompletionTokens}
+}
+
+// IsTaken reports whether the entry exists and forbids a new ticket with its request ID.
+func (e *Entry) IsTaken() bool {
+	outcome := e.GetOutcome()
+	return e.Ticket != 0 && !outcome.FreesRequestID()
+}
+
+// Code implements codec.Codable.
+func (e *Entry) Code(c *codec.Coder) {
+	codec.Array(c, e.Key[:])
+	e.CodeValue(c)
+}
+
+// CodeValue codes all fields but Key.
+func (e *Entry) CodeValue(c *codec.Coder) {
+	codec.Uint(c, &e.Ticket)
+	codec.Fixed64(c, &e.BodyHash)
+	codec.Int(c, &e.Window)
+	codec.Int(c, &e.EmbeddedWindow)
+	codec.Uint(c, &e.Worker)
+	codec.Uint(c, &e.PromptTokens)
+	codec.Uint(c, &e.CompletionTokens)
+	codec.Uint(c, &e.BackendStatus)
+	codec.Uint(c, &e.Model)
+	codec.Uint(c, &e.Class)
+	codec.Uint(c, &e.Cause)
+	codec.Flags(c, &e.NeverStarted, &e.Billed, &e.Stream)
+}
+
+// Table is an append-only list of entries with a hash index. A later entry hides
+// an earlier one with the same key. The zero value is empty.
+type Table struct {
+	entries []Entry
+	// slots is an open-addressing index: the hash's high 32 bits, then the
+	// entry's position plus 1. A miss therefore reads no entry.
+	slots []uint64
+}
+
+// seed keeps tenants from choosing IDs that collide in the index. No result depends on it.
+var seed = maphash.MakeSeed()
+
+// NewTable returns a table with room for capacity entries.
+func NewTable(capacity int) *Table {
+	table := &Table{entries: make([]Entry, 0, capacity)}
+	table.resize(capacity)
+	return table
+}
+
+// Entries returns all entries in insertion order. Later calls of Put leave the slice unchanged.
+func (t *Table) Entries() []Entry { return slices.Clip(t.entries) }
+
+// Get returns the latest entry with that key, or nil.
+func (t *Table) Get(key protocol.RequestKey) *Entry {
+	if len(t.slots) == 0 {
+		return nil
+	}
+	if slot, _ := t.findSlot(key); *slot != 0 {
+		return &t.entries[uint32(*slot)-1]
+	}
+	return nil
+}
+
+// Put appends an entry.
+func (t *Table) Put(entry *Entry) {
+	if 2*len(t.entries) >= len(t.slots) {
+		t.resize(len(t.entries) + 1)
+	}
+	t.entries = append(t.entries, *entry)
+	t.indexEntry(len(t.entries) - 1)
+}
+
+// Clone returns an independent copy.
+func (t *Table) Clone() *Table {
+	return &Table{entries: append(make([]Entry, 0, cap(t.entries)), t.entries...), slots: slices.Clone(t.slots)}
+}
+
+func (t *Table) indexEntry(position int) {
+	slot, tag := t.findSlot(t.entries[position].Key)
+	*slot = tag<<32 | uint64(position+1)
+}
+
+func (t *Table) findSlot(key protocol.RequestKey) (slot *uint64, tag uint64) {
+	hash, mask := maphash.Comparable(seed, key), uint64(len(t.slots)-1)
+	for index := hash; ; index++ {
+		slot = &t.slots[index&mask]
+		if *slot == 0 || *slot>>32 == hash>>32 && t.entries[uint32(*slot)-1].Key == key {
+			return slot, hash >> 32
+		}
+	}
+}
+
+func (t *Table) resize(capacity int) {
+	size := 16
+	for size < 2*capacity {
+		size *= 2
+	}
+	t.slots = make([]uint64, size)
+	for position := range t.entries {
+		t.indexEntry(position)
+	}
+}

@@ -1,0 +1,137 @@
+// Package transport carries frames between nodes over mutual TLS.
+//
+// A frame is a 4-byte little-endian payload length, a type byte and the payload.
+// Sending never blocks: output is buffered up to a limit, past which the
+// connection closes, and every protocol on top recovers from a lost connection.
+package transport
+
+import (
+	"bufio"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	// MaxFrameBytes limits the payload of one frame.
+	MaxFrameBytes = 64 << 20
+	// MaxBacklogBytes limits the unsent output of one connection.
+	MaxBacklogBytes = 128 << 20
+
+	headerBytes = 5
+	// retainedBufferBytes is the largest buffer that a connection keeps for reuse.
+	retainedBufferBytes = 256 << 10
+)
+
+// Conn is a framed connection. One goroutine may Read; any may send.
+type Conn struct {
+	Peer            pki.Identity
+	PeerIncarnation protocol.Incarnation
+
+	tls     *tls.Conn
+	socket  *socket
+	reader  *bufio.Reader
+	payload []byte
+
+	flushMutex sync.Mutex // orders flushes; protects spare
+	spare      []byte
+
+	mutex     sync.Mutex // protects the fields below
+	encoder   codec.Coder
+	scheduled bool
+}
+
+// Read returns the next frame. The payload is valid until the next Read.
+func (c *Conn) Read() (protocol.Frame, []byte, error) {
+	header, err := c.reader.Peek(headerBytes)
+	if err != nil {
+		return 0, nil, err
+	}
+	length, frame := int(binary.LittleEndian.Uint32(header)), protocol.Frame(header[4])
+	if length > MaxFrameBytes {
+		return 0, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d", length, MaxFrameBytes)
+	}
+	_, _ = c.reader.Discard(headerBytes) // Peek has buffered these bytes.
+	payload := slices.Grow(c.payload[:0], length)[:length]
+	c.payload = retainBuffer(payload)
+	_, err = io.ReadFull(c.reader, payload)
+	return frame, payload, err
+}
+
+// HasBufferedInput reports whether more input is already decrypted, so that a
+// reader can batch its work until it would block.
+func (c *Conn) HasBufferedInput() bool { return c.reader.Buffered() > 0 }
+
+// Raw is an encoded payload, for relaying a frame.
+type Raw []byte
+
+// Code implements codec.Codable, for encoding only.
+func (r Raw) Code(c *codec.Coder) { codec.Array(c, r) }
+
+// Enqueue encodes a frame into the output buffer, for a later Flush or FlushSoon.
+func (c *Conn) Enqueue(frame protocol.Frame, message codec.Codable) {
+	c.mutex.Lock()
+	start := len(c.encoder.Buffer())
+	c.encoder = codec.NewEncoder(append(c.encoder.Buffer(), 0, 0, 0, 0, byte(frame)))
+	message.Code(&c.encoder)
+	buffer := c.encoder.Buffer()
+	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-headerBytes))
+	c.mutex.Unlock()
+}
+
+// Flush encrypts the enqueued frames and writes them with one non-blocking
+// system call on the caller's goroutine.
+func (c *Conn) Flush() {
+	c.flushMutex.Lock()
+	defer c.flushMutex.Unlock()
+	c.mutex.Lock()
+	output := c.encoder.Buffer()
+	c.encoder, c.scheduled = codec.NewEncoder(c.spare[:0]), false
+	c.mutex.Unlock()
+	c.spare = retainBuffer(output)
+	if len(output) == 0 {
+		return
+	}
+	if _, err := c.tls.Write(output); err != nil {
+		c.Close()
+		return
+	}
+	c.socket.flush()
+}
+
+// FlushSoon flushes on another goroutine, together with what is enqueued meanwhile.
+func (c *Conn) FlushSoon() {
+	c.mutex.Lock()
+	scheduled := c.scheduled
+	c.scheduled = true
+	c.mutex.Unlock()
+	if !scheduled {
+		go c.Flush()
+	}
+}
+
+// Send is Enqueue and FlushSoon.
+func (c *Conn) Send(frame protocol.Frame, message codec.Codable) {
+	c.Enqueue(frame, message)
+	c.FlushSoon()
+}
+
+// Backlog returns the count of flushed bytes that the kernel has not accepted.
+func (c *Conn) Backlog() int { return int(c.socket.backlog.Load()) }
+
+// Close closes the connection and drops unsent output. Read then returns an error.
+func (c *Conn) Close() { _ = c.socket.Close() }
+
+func retainBuffer(buffer []byte) []byte {
+	if cap(buffer) > retainedBufferBytes {
+		return nil
+	}
+	return buffer
+}
