@@ -7,14 +7,19 @@ import (
 	"io"
 	"log/slog"
 	"runtime"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/floorguard/floorguard/internal/ops"
+	"github.com/floorguard/floorguard/internal/pidfile"
 	"github.com/floorguard/floorguard/internal/pki"
 )
+
+// pidFileTimeout lets a restarted node wait for its killed predecessor to exit.
+const pidFileTimeout = 5 * time.Second
 
 // nodeFlags holds the flags that all node roles share:
 //
@@ -25,6 +30,7 @@ type nodeFlags struct {
 	name                 string
 	credentialsDirectory string
 	opsAddress           string
+	pidFile              string
 	logLevel             string
 	logFormat            string
 	maxProcs             int
@@ -49,6 +55,7 @@ func addNodeFlags(command *cobra.Command, role pki.Role) *nodeFlags {
 	flags.StringVar(&node.name, "name", "", "node name (default: the name in the certificate)")
 	flags.StringVar(&node.credentialsDirectory, "credentials", "", "`directory` with ca.pem, cert.pem and key.pem (required)")
 	flags.StringVar(&node.opsAddress, "ops-listen", "", "`address` for /healthz, /readyz and /metrics (default: disabled)")
+	flags.StringVar(&node.pidFile, "pid-file", "", "`file` that holds the process ID and stays locked while the node runs")
 	flags.StringVar(&node.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&node.logFormat, "log-format", "json", "json or text")
 	flags.IntVar(&node.maxProcs, "gomaxprocs", 0, "maximum CPU cores that run Go code at once (default: all available)")
@@ -64,6 +71,13 @@ func (f *nodeFlags) wrapRun(run func(ctx context.Context, node *nodeEnvironment)
 		node, err := f.buildEnvironment(command.ErrOrStderr())
 		if err != nil {
 			return err
+		}
+		if f.pidFile != "" {
+			lock, err := pidfile.Acquire(f.pidFile, pidFileTimeout)
+			if err != nil {
+				return err
+			}
+			defer func() { _ = lock.Close() }()
 		}
 		slog.SetDefault(node.Logger)
 		if f.maxProcs > 0 {

@@ -1,0 +1,142 @@
+package devcluster
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"time"
+)
+
+// Defaults for a new cluster.
+const (
+	DefaultDirectory     = ".floorguard"
+	DefaultModel         = "sim"
+	DefaultGuards        = 3
+	DefaultShards        = 1
+	DefaultGateways      = 2
+	DefaultWorkers       = 4
+	DefaultLearners      = 1
+	DefaultSlots         = 16
+	DefaultServiceTimeMS = 40
+
+	defaultStartTimeout = time.Minute
+	// maxDefaultWorkerProcesses is the worker count beyond which workers share processes by default.
+	maxDefaultWorkerProcesses = 16
+	maxProcesses              = 1024
+	maxWorkers                = 100_000
+)
+
+// Options configures Start. The zero value starts the default cluster.
+type Options struct {
+	// Directory holds all of the cluster's files. Start resumes a cluster that it finds there.
+	Directory string
+	// Executable is the floorguard binary. The default is the running one.
+	Executable string
+	// TenantsFile is applied at startup. Without it, a new cluster has the tenants acme and hobby.
+	TenantsFile string
+
+	// A zero count or setting takes the value that the resumed cluster had, or else the default.
+	// Guards and Shards cannot change on resume.
+	Guards, Shards, Gateways, Workers, Learners int
+	// WorkersPerProcess is the number of workers that one process hosts. The default is 1 for up to
+	// 16 workers, and beyond that whatever fits them into 16 processes.
+	WorkersPerProcess int
+	// Model is the model name that all workers serve.
+	Model string
+	// Slots and CapacityRPS are each worker's declared concurrency and throughput. The default
+	// CapacityRPS is half of Slots divided by the service time.
+	Slots, CapacityRPS int
+	// ServiceTimeMS is the simulator's median service time.
+	ServiceTimeMS float64
+	// Backend is the URL of an OpenAI-compatible server that replaces the simulator.
+	Backend string
+
+	// LearnerFault is the learners' --fault. Like the fields below, it is not saved for a resume.
+	LearnerFault string
+	// ExecutionLogs makes each worker process record its executions.
+	ExecutionLogs bool
+	// ExtraArguments and ExtraEnvironment (NAME=VALUE) are keyed by role or by node name. A node's
+	// entries follow its role's, which follow the generated ones, so later flags override earlier.
+	ExtraArguments, ExtraEnvironment map[string][]string
+	// StartTimeout limits the wait until requests can be served. The default is one minute.
+	StartTimeout time.Duration
+	// Warnings receives one line for each warning and for each node that exits unexpectedly.
+	Warnings io.Writer
+}
+
+// settings is the part of Options that is saved for a resume. Zero means the default.
+type settings struct {
+	Guards            int     `json:"guards"`
+	Shards            int     `json:"shards"`
+	Gateways          int     `json:"gateways"`
+	Workers           int     `json:"workers"`
+	Learners          int     `json:"learners"`
+	WorkersPerProcess int     `json:"workers_per_process,omitempty"`
+	Model             string  `json:"model"`
+	Slots             int     `json:"slots"`
+	CapacityRPS       int     `json:"capacity_rps,omitempty"`
+	ServiceTimeMS     float64 `json:"service_time_ms"`
+	Backend           string  `json:"backend,omitempty"`
+}
+
+// mergeSettings overlays options on the saved settings and the defaults, and validates the result.
+func mergeSettings(options Options, saved settings) (settings, error) {
+	merged := settings{
+		Guards:            cmp.Or(options.Guards, saved.Guards, DefaultGuards),
+		Shards:            cmp.Or(options.Shards, saved.Shards, DefaultShards),
+		Gateways:          cmp.Or(options.Gateways, saved.Gateways, DefaultGateways),
+		Workers:           cmp.Or(options.Workers, saved.Workers, DefaultWorkers),
+		Learners:          cmp.Or(options.Learners, saved.Learners, DefaultLearners),
+		WorkersPerProcess: cmp.Or(options.WorkersPerProcess, saved.WorkersPerProcess),
+		Model:             cmp.Or(options.Model, saved.Model, DefaultModel),
+		Slots:             cmp.Or(options.Slots, saved.Slots, DefaultSlots),
+		CapacityRPS:       cmp.Or(options.CapacityRPS, saved.CapacityRPS),
+		ServiceTimeMS:     cmp.Or(options.ServiceTimeMS, saved.ServiceTimeMS, DefaultServiceTimeMS),
+		Backend:           cmp.Or(options.Backend, saved.Backend),
+	}
+	for _, limit := range []struct {
+		flag           string
+		value, maximum float64
+	}{
+		{"guards", float64(merged.Guards), maxProcesses},
+		{"shards", float64(merged.Shards), maxProcesses},
+		{"gateways", float64(merged.Gateways), maxProcesses},
+		{"workers", float64(merged.Workers), maxWorkers},
+		{"learners", float64(merged.Learners), maxProcesses},
+		{"workers-per-process", float64(merged.getWorkersPerProcess()), maxWorkers},
+		{"slots", float64(merged.Slots), 65_535},
+		{"service-time-ms", merged.ServiceTimeMS, 3_600_000},
+		{"capacity-rps", float64(merged.getCapacityRPS()), 1e9},
+	} {
+		if inRange := limit.value > 0 && limit.value <= limit.maximum; !inRange {
+			return settings{}, fmt.Errorf("--%s must be positive and at most %.0f, got %v", limit.flag, limit.maximum, limit.value)
+		}
+	}
+	if count := merged.countProcesses(); count > maxProcesses {
+		return settings{}, fmt.Errorf("the cluster needs %d processes, the limit is %d: raise --workers-per-process or lower the node counts", count, maxProcesses)
+	}
+	if saved.Guards != 0 && (merged.Guards != saved.Guards || merged.Shards != saved.Shards) {
+		return settings{}, fmt.Errorf("the existing cluster was created with --guards %d --shards %d: keep those values, or use another --dir", saved.Guards, saved.Shards)
+	}
+	return merged, nil
+}
+
+func (s settings) getWorkersPerProcess() int {
+	return cmp.Or(s.WorkersPerProcess, max(1, divideRoundingUp(s.Workers, maxDefaultWorkerProcesses)))
+}
+
+// getCapacityRPS defaults to half of the rate at the median service time, because the simulator's
+// heavy tail, slower workers and slowdown under concurrency raise the mean well above the median.
+func (s settings) getCapacityRPS() int {
+	return cmp.Or(s.CapacityRPS, max(1, int(float64(s.Slots)*1000/s.ServiceTimeMS/2)))
+}
+
+func (s settings) countWorkerProcesses() int {
+	return divideRoundingUp(s.Workers, s.getWorkersPerProcess())
+}
+
+func (s settings) countProcesses() int {
+	return s.Guards + s.Gateways + s.Learners + s.countWorkerProcesses()
+}
+
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

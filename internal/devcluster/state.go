@@ -1,0 +1,92 @@
+package devcluster
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/floorguard/floorguard/internal/atomicfile"
+)
+
+const (
+	stateFileName = "dev.json"
+	stateVersion  = 1
+
+	// Ports come from below the kernel's ephemeral range (32768 and up), where no outgoing connection
+	// can take the port of a node that is down.
+	firstPort = 10_000
+	portCount = 22_000
+)
+
+// state is what a resume needs. Unlike cluster.json, it exists while the cluster is not ready.
+type state struct {
+	Version  int      `json:"version"`
+	Settings settings `json:"settings"`
+	// Addresses maps "NODE/PURPOSE" to a loopback address.
+	Addresses map[string]string `json:"addresses"`
+	// ClusterID and AdminToken are empty until the guards' data directories are complete.
+	ClusterID      string            `json:"cluster_id"`
+	AdminToken     string            `json:"admin_token"`
+	TenantsApplied bool              `json:"tenants_applied"`
+	APIKeys        map[string]string `json:"api_keys"`
+}
+
+// loadState returns an empty state if directory has none.
+func loadState(directory string) (*state, error) {
+	loaded := &state{Version: stateVersion, Addresses: map[string]string{}, APIKeys: map[string]string{}}
+	path := filepath.Join(directory, stateFileName)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return loaded, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(data, loaded); err != nil {
+		return nil, fmt.Errorf("parse %s: %w", path, err)
+	}
+	if loaded.Version != stateVersion || loaded.Addresses == nil || loaded.APIKeys == nil {
+		return nil, fmt.Errorf("%s is not a version %d state file", path, stateVersion)
+	}
+	return loaded, nil
+}
+
+func (s *state) save(directory string) error {
+	data, err := json.MarshalIndent(s, "", "  ")
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(filepath.Join(directory, stateFileName), data, 0o600)
+}
+
+// allocateAddresses assigns a free loopback port to each key that has none. The ports are consecutive
+// from a random start, which makes an overlap between two clusters that start together unlikely.
+func (s *state) allocateAddresses(keys []string) error {
+	assigned := map[string]bool{}
+	for _, address := range s.Addresses {
+		assigned[address] = true
+	}
+	start, attempts := rand.IntN(portCount), 0
+	for _, key := range keys {
+		for s.Addresses[key] == "" {
+			if attempts++; attempts > portCount {
+				return fmt.Errorf("no free loopback port from %d to %d", firstPort, firstPort+portCount-1)
+			}
+			address := net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+(start+attempts)%portCount))
+			if !assigned[address] && canListen(address) {
+				s.Addresses[key] = address
+			}
+		}
+	}
+	return nil
+}
+
+func canListen(address string) bool {
+	listener, err := net.Listen("tcp", address)
+	return err == nil && listener.Close() == nil
+}
