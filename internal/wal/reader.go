@@ -1,0 +1,240 @@
+package wal
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// liveReadAttempts bounds the retries of a read that may have raced with a running replica.
+const liveReadAttempts = 4
+
+// Reader lists the committed history of one group, as it was when OpenReader returned.
+type Reader struct {
+	Group uint32
+	// Segments are contiguous and in log order. The last may be the unsealed tail.
+	Segments []Segment
+	// Start is the chain before the first segment. Its Index is not zero if history was pruned.
+	Start Checkpoint
+	// UncommittedCount is the number of further entries that this replica stores without knowing
+	// that they are committed. After a crash, some of them may be.
+	UncommittedCount uint64
+}
+
+// Segment is a range of committed entries. Its methods are safe for concurrent use.
+type Segment struct {
+	FirstIndex, LastIndex uint64
+	Sealed                bool
+	Path                  string // the segment file, or the hot directory for the unsealed tail
+
+	source directory
+	header segmentHeader
+	tail   []Entry
+}
+
+// OpenReader merges the history of one group from a replication directory, its archives, or both.
+// It fails with ErrCorrupt if any range is missing. It writes nothing and takes no lock.
+func OpenReader(directories ...string) (reader *Reader, err error) {
+	for range liveReadAttempts {
+		if reader, err = openReader(vfs.Default, directories); !isMissingOrCorrupt(err) {
+			break
+		}
+	}
+	return reader, err
+}
+
+// source is the listing of one directory.
+type source struct {
+	hot      *hotReplay
+	head     checkpointFile
+	pruned   Checkpoint
+	segments []Segment
+	anchors  []Checkpoint // further values that the chain must pass through
+}
+
+// readSource reads in the opposite order to that in which a replica moves entries between files,
+// so that concurrent sealing and pruning hide nothing.
+func readSource(d directory) (result source, err error) {
+	if _, err := d.fileSystem.Stat(d.getPath(sealedDirectory)); err != nil {
+		return result, fmt.Errorf("%s is not a replication directory or an archive: %w", d.path, err)
+	}
+	if result.hot, err = d.replayHotFiles(); err != nil || result.hot.damage != nil {
+		if err == nil {
+			err = result.hot.damage
+		}
+		return result, err
+	}
+	if _, err := d.fileSystem.Stat(d.getPath(identityName)); err == nil && result.hot.frameNumber == 0 {
+		return result, newCorruptionError("%s has no frames", d.getPath(hotDirectory))
+	}
+	snapshots, err := d.listFiles(snapshotDirectory, snapshotSuffix)
+	if err != nil {
+		return result, err
+	}
+	if len(snapshots) > 0 {
+		var info SnapshotInfo
+		// The history does not depend on a snapshot, so only Verify reports a corrupt one.
+		if d.readHeader(snapshots[0], magicSnapshot, &info) == nil {
+			result.anchors = append(result.anchors, info.Checkpoint)
+		}
+	}
+	if result.head, err = d.readCheckpoint(headName); errors.Is(err, fs.ErrNotExist) {
+		return result, newCorruptionError("%w", err)
+	} else if err != nil {
+		return result, err
+	}
+	ranges, err := d.listSegments()
+	if err != nil {
+		return result, err
+	}
+	for _, r := range ranges {
+		header, err := d.readSegmentHeader(r)
+		if err != nil {
+			return result, err
+		}
+		result.segments = append(result.segments, Segment{
+			FirstIndex: r.firstIndex, LastIndex: r.lastIndex, Sealed: true, Path: d.getPath(r.formatName()), source: d, header: header,
+		})
+	}
+	result.anchors = append(result.anchors, result.head.Checkpoint)
+	result.pruned, err = d.readPruned()
+	return result, err
+}
+
+func openReader(fileSystem vfs.FS, paths []string) (*Reader, error) {
+	if len(paths) == 0 {
+		return nil, errors.New("no directory to read")
+	}
+	reader := &Reader{}
+	var segments []Segment
+	var anchors []Checkpoint
+	newest, hotPath := &hotReplay{}, ""
+	for i, path := range paths {
+		d := directory{fileSystem: fileSystem, path: path}
+		listing, err := readSource(d)
+		if err != nil {
+			return nil, err
+		}
+		if i == 0 || listing.pruned.Index < reader.Start.Index {
+			reader.Start = listing.pruned
+		}
+		if i > 0 && listing.head.Group != reader.Group {
+			return nil, fmt.Errorf("%s is of group %d, but %s is of group %d", path, listing.head.Group, paths[0], reader.Group)
+		}
+		reader.Group = listing.head.Group
+		segments, anchors = append(segments, listing.segments...), append(anchors, listing.anchors...)
+		if listing.hot.state.Commit > newest.state.Commit {
+			newest, hotPath = listing.hot, d.getPath(hotDirectory)
+		}
+	}
+	last, err := reader.chainSegments(segments, anchors)
+	if err != nil {
+		return nil, err
+	}
+	log, commit := newest.log, newest.state.Commit
+	reader.UncommittedCount = log.GetLastIndex() - min(log.GetLastIndex(), max(commit, last.Index))
+	if commit > last.Index {
+		if log.Offset > last.Index || commit > log.GetLastIndex() {
+			return nil, newCorruptionError("%s lacks committed entries between %d and %d", hotPath, last.Index+1, commit)
+		}
+		reader.Segments = append(reader.Segments, Segment{
+			FirstIndex: last.Index + 1, LastIndex: commit, Path: hotPath,
+			header: segmentHeader{Previous: last}, tail: log.Entries[last.Index-log.Offset : commit-log.Offset],
+		})
+	}
+	return reader, nil
+}
+
+// chainSegments keeps one copy of each segment, and checks that they form one chain from r.Start
+// through all anchors. It returns the end of the chain.
+func (r *Reader) chainSegments(segments []Segment, anchors []Checkpoint) (Checkpoint, error) {
+	slices.SortStableFunc(segments, func(a, b Segment) int { return cmp.Compare(a.FirstIndex, b.FirstIndex) })
+	last := r.Start
+	for _, segment := range segments {
+		if segment.LastIndex <= r.Start.Index || (len(r.Segments) > 0 && segment.header == r.Segments[len(r.Segments)-1].header) {
+			continue
+		}
+		if segment.FirstIndex > last.Index+1 {
+			return last, newCorruptionError("entries %d to %d are missing before %s", last.Index+1, segment.FirstIndex-1, segment.Path)
+		}
+		if segment.header.Previous != last || segment.header.Group != r.Group {
+			return last, newCorruptionError("%s does not continue the hash chain of group %d after index %d", segment.Path, r.Group, last.Index)
+		}
+		r.Segments, last = append(r.Segments, segment), segment.header.Last
+		for _, anchor := range anchors {
+			if err := compareCheckpoints(anchor, last); err != nil {
+				return last, fmt.Errorf("%s: %w", segment.Path, err)
+			}
+		}
+	}
+	for _, anchor := range anchors {
+		if anchor.Index > last.Index {
+			return last, newCorruptionError("sealed entries %d to %d are missing", last.Index+1, anchor.Index)
+		}
+	}
+	return last, nil
+}
+
+func (s Segment) readAllKinds() ([]Entry, error) {
+	if !s.Sealed {
+		return slices.Clone(s.tail), nil
+	}
+	_, header, entries, err := s.source.readSegment(s.header.getRange())
+	if err == nil && header != s.header {
+		return nil, newCorruptionError("%s was replaced by a different segment", s.Path)
+	}
+	return entries, err
+}
+
+// Read returns the application entries, after verifying the checksums and the hash chain.
+func (s Segment) Read() ([]Entry, error) {
+	entries, err := s.readAllKinds()
+	return slices.DeleteFunc(entries, func(entry Entry) bool { return !isApplicationEntry(entry) }), err
+}
+
+func isApplicationEntry(entry Entry) bool { return entry.Kind == KindApplication }
+
+// ReadFirstEntry returns the first application entry, if there is one. It decodes only the blocks
+// up to that entry, so it verifies their checksums but not the hash chain.
+func (s Segment) ReadFirstEntry() (entry Entry, found bool, err error) {
+	search := func(entries []Entry) {
+		if position := slices.IndexFunc(entries, isApplicationEntry); position >= 0 {
+			entry, found = entries[position], true
+		}
+	}
+	if !s.Sealed {
+		search(s.tail)
+		return entry, found, nil
+	}
+	err = s.source.readFile(s.header.getRange().formatName(), func(file io.Reader, size int64) error {
+		reader := bufio.NewReader(file)
+		if _, err := decodeHeader(reader, magicSegment, &segmentHeader{}); err != nil {
+			return err
+		}
+		for index := s.FirstIndex; !found && index <= s.LastIndex; {
+			length, err := binary.ReadUvarint(reader)
+			if err != nil || length > uint64(size) {
+				return newCorruptionError("block at index %d has an invalid length", index)
+			}
+			compressed := make([]byte, length)
+			if _, err := io.ReadFull(reader, compressed); err != nil {
+				return classifyReadError(err)
+			}
+			entries, err := decodeBlock(compressed)
+			if err != nil {
+				return err
+			}
+			search(entries)
+			index += uint64(len(entries))
+		}
+		return nil
+	})
+	return entry, found, err
+}
