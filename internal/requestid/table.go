@@ -96,6 +96,18 @@ func (t *Table) Get(key protocol.RequestKey) *Entry {
 	return nil
 }
 
+// FillMissing sets each absent entries[i] to the latest entry with keys[i], if there is one.
+func (t *Table) FillMissing(keys []protocol.RequestKey, entries []Entry) {
+	for index, key := range keys {
+		if entries[index].Ticket != 0 {
+			continue
+		}
+		if entry := t.Get(key); entry != nil {
+			entries[index] = *entry
+		}
+	}
+}
+
 // Put appends an entry.
 func (t *Table) Put(entry *Entry) {
 	if 2*len(t.entries) >= len(t.slots) {
