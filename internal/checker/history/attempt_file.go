@@ -1,0 +1,117 @@
+package history
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// AttemptBytes is the size of an encoded Attempt. A file holds a header (magic, version, run ID),
+// the attempts in order of completion, and an end marker with their count, all little-endian.
+const AttemptBytes = 68
+
+const fileBufferBytes = 256 << 10
+
+// GetAttemptsPath returns the path of one generator's attempts.
+func GetAttemptsPath(directory string, generator int) string {
+	return filepath.Join(directory, fmt.Sprintf("attempts-%d.bin", generator))
+}
+
+func makeHeader(run RunID) []byte {
+	header := binary.LittleEndian.AppendUint32([]byte("FGBENCH\n"), FormatVersion)
+	return binary.LittleEndian.AppendUint32(header, uint32(run))
+}
+
+// AttemptWriter writes one generator's attempts.
+type AttemptWriter struct {
+	file   *os.File
+	buffer []byte
+	count  uint64
+	err    error
+}
+
+// CreateAttempts creates the file at path, which must not exist.
+func CreateAttempts(path string, run RunID) (*AttemptWriter, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	return &AttemptWriter{file: file, buffer: makeHeader(run)}, nil
+}
+
+// Write appends an attempt. Close reports the first write error.
+func (w *AttemptWriter) Write(a *Attempt) {
+	order, b := binary.LittleEndian, w.buffer
+	for _, value := range [...]uint64{a.Request, uint64(a.Scheduled), a.Decision, a.Completion} {
+		b = order.AppendUint64(b, value)
+	}
+	for _, value := range [...]uint32{a.Lag, a.FirstToken, a.Latency, a.Window, a.PromptTokens, a.CompletionTokens} {
+		b = order.AppendUint32(b, value)
+	}
+	for _, value := range [...]uint16{a.Tenant, a.Gateway, a.Status, uint16(a.Flags)} {
+		b = order.AppendUint16(b, value)
+	}
+	w.buffer = append(b, byte(a.Kind), byte(a.State), byte(a.Code), byte(a.Failure))
+	w.count++
+	if len(w.buffer) >= fileBufferBytes {
+		w.flush()
+	}
+}
+
+func (w *AttemptWriter) flush() {
+	if w.err == nil {
+		_, w.err = w.file.Write(w.buffer)
+	}
+	w.buffer = w.buffer[:0]
+}
+
+// Close closes the file. Only a complete file gets the end marker, without which ReadAttempts fails.
+func (w *AttemptWriter) Close(complete bool) error {
+	if complete {
+		w.Write(&Attempt{Kind: kindEndOfFile, Key: Key{Request: w.count}})
+	}
+	w.flush()
+	return errors.Join(w.err, w.file.Close())
+}
+
+func decodeAttempt(b *[AttemptBytes]byte) Attempt {
+	order := binary.LittleEndian
+	return Attempt{
+		Key:       Key{Request: order.Uint64(b[0:]), Tenant: order.Uint16(b[56:])},
+		Scheduled: int64(order.Uint64(b[8:])), Decision: order.Uint64(b[16:]), Completion: order.Uint64(b[24:]),
+		Lag: order.Uint32(b[32:]), FirstToken: order.Uint32(b[36:]), Latency: order.Uint32(b[40:]),
+		Window: order.Uint32(b[44:]), PromptTokens: order.Uint32(b[48:]), CompletionTokens: order.Uint32(b[52:]),
+		Gateway: order.Uint16(b[58:]), Status: order.Uint16(b[60:]), Flags: Flags(order.Uint16(b[62:])),
+		Kind: Kind(b[64]), State: State(b[65]), Code: Code(b[66]), Failure: Failure(b[67]),
+	}
+}
+
+// ReadAttempts calls visit for each attempt of an attempts file.
+func ReadAttempts(source io.Reader, run *Run, visit func(Attempt)) error {
+	reader := bufio.NewReaderSize(source, fileBufferBytes)
+	expected := makeHeader(run.ID)
+	if header, err := reader.Peek(len(expected)); err != nil || string(header) != string(expected) {
+		return fmt.Errorf("header does not match format version %d and run ID %d", FormatVersion, run.ID)
+	}
+	if _, err := reader.Discard(len(expected)); err != nil {
+		return err
+	}
+	var record [AttemptBytes]byte
+	for count := uint64(0); ; count++ {
+		if _, err := io.ReadFull(reader, record[:]); err != nil {
+			return fmt.Errorf("no end marker after %d attempts, so the generator did not finish: %w", count, err)
+		}
+		attempt := decodeAttempt(&record)
+		switch {
+		case attempt.Kind == kindEndOfFile && attempt.Request == count:
+			return nil
+		case attempt.Kind > KindForeignCancel || int(attempt.Tenant) >= len(run.Tenants) || int(attempt.Gateway) >= len(run.Gateways):
+			return fmt.Errorf("attempt %d is corrupt: kind %d, tenant %d, gateway %d", count, attempt.Kind, attempt.Tenant, attempt.Gateway)
+		}
+		visit(attempt)
+	}
+}

@@ -1,0 +1,133 @@
+package history
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"math"
+	"path/filepath"
+	"strings"
+
+	"github.com/tidwall/gjson"
+)
+
+const maxLineBytes = 1 << 20
+
+// Execution is one run of a request, from a worker's execution log.
+type Execution struct {
+	Key
+	// End is 0 if the log has no end record.
+	Start, End int64
+	// FirstToken is the time from Start to the first token. HealthyService is what the whole
+	// request needs on a healthy worker.
+	FirstToken, HealthyService     uint32
+	PromptTokens, CompletionTokens uint32
+	// Node indexes Run.Workers. ReadExecutions leaves it to the caller.
+	Node  uint16
+	State State
+}
+
+// HostedExecution is an Execution with the hosted worker that ran it.
+type HostedExecution struct {
+	Execution
+	Worker string
+	Slots  int
+	// Foreign marks a request that is not this run's. It has no Key but occupies a slot.
+	Foreign bool
+}
+
+// ReadExecutions pairs the start and end records of an execution log and calls visit for each
+// execution, the unfinished ones last. It returns the number of torn records, which a crash leaves.
+func ReadExecutions(source io.Reader, run RunID, visit func(*HostedExecution)) (int, error) {
+	open := make(map[[2]string]*HostedExecution)
+	tornCount := 0
+	scanner := bufio.NewScanner(source)
+	scanner.Buffer(make([]byte, fileBufferBytes), maxLineBytes)
+	for scanner.Scan() {
+		line := bytes.TrimSpace(scanner.Bytes())
+		// A restarted worker appends its first record to the torn line of its predecessor.
+		if index := bytes.LastIndex(line, []byte(`{"event"`)); index > 0 {
+			line = line[index:]
+			tornCount++
+		}
+		if !bytes.HasSuffix(line, []byte("}")) {
+			tornCount += min(len(line), 1)
+			continue
+		}
+		record := parseExecutionRecord(line)
+		key := [2]string{record.worker, record.execution}
+		execution := open[key]
+		switch {
+		case record.event == "start":
+			if execution != nil {
+				visit(execution)
+			}
+			execution = &HostedExecution{Worker: record.worker, Slots: record.slots, Execution: Execution{Start: record.time}}
+			var own bool
+			execution.Key, own = run.ParseUser(record.user)
+			execution.Foreign = !own
+			open[key] = execution
+		case record.event == "end" && execution != nil:
+			delete(open, key)
+			execution.End, execution.State = max(record.time, execution.Start), ParseState(record.state)
+			execution.PromptTokens, execution.CompletionTokens = record.promptTokens, record.completionTokens
+			execution.FirstToken, execution.HealthyService = ClampDuration(record.firstToken), ClampDuration(record.healthyService)
+			visit(execution)
+		case record.event == "end":
+			return tornCount, fmt.Errorf("execution %q of worker %q has an end record but no start record", record.execution, record.worker)
+		}
+	}
+	for _, execution := range open {
+		visit(execution)
+	}
+	return tornCount, scanner.Err()
+}
+
+// ClampDuration converts microseconds to the 32 bits that records have for a duration.
+func ClampDuration(microseconds int64) uint32 {
+	return uint32(min(max(microseconds, 0), math.MaxUint32))
+}
+
+type executionRecord struct {
+	event, worker, execution, user, state string
+	time, firstToken, healthyService      int64
+	promptTokens, completionTokens        uint32
+	slots                                 int
+}
+
+func parseExecutionRecord(line []byte) (record executionRecord) {
+	gjson.Parse(string(line)).ForEach(func(name, value gjson.Result) bool {
+		switch name.Str {
+		case "event":
+			record.event = value.Str
+		case "worker":
+			record.worker = strings.Clone(value.Str)
+		case "execution":
+			record.execution = value.String()
+		case "user":
+			record.user = value.Str
+		case "state":
+			record.state = value.Str
+		case "slots":
+			record.slots = int(value.Int())
+		case "time_us":
+			record.time = value.Int()
+		case "first_token_us":
+			record.firstToken = value.Int()
+		case "healthy_service_us":
+			record.healthyService = value.Int()
+		case "prompt_tokens":
+			record.promptTokens = uint32(value.Uint())
+		case "completion_tokens":
+			record.completionTokens = uint32(value.Uint())
+		}
+		return true
+	})
+	return record
+}
+
+// GetExecutionsPath returns the path of a worker process's execution log in a run's directory.
+func GetExecutionsPath(directory, node string) string {
+	return filepath.Join(directory, ExecutionDirectory, node+".jsonl")
+}

@@ -1,0 +1,202 @@
+// Package history defines the files that a benchmark run leaves for the checker: the run
+// description, the clients' attempts, the workers' executions, the audit export and the
+// observations of the fault injector. Every time is in Unix microseconds.
+package history
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// FormatVersion is the version of every file that this package writes.
+const FormatVersion = 1
+
+// Second is one second, and so one window, in microseconds.
+const Second = int64(1_000_000)
+
+// Names of the files in a run's directory.
+const (
+	RunFile            = "run.json"
+	AuditFile          = "audit.jsonl.zst"
+	UsageFile          = "usage.json"
+	ExecutionDirectory = "executions"
+)
+
+// Run describes the cluster and the contracts against which a history is checked.
+type Run struct {
+	Version  int    `json:"version"`
+	ID       RunID  `json:"id"`
+	Scenario string `json:"scenario"`
+	Model    string `json:"model"`
+	// Start is a whole second.
+	Start  int64   `json:"start_us"`
+	Phases []Phase `json:"phases"`
+	// Tenants and Gateways are indexed by Attempt.Tenant and Attempt.Gateway.
+	Tenants  []Tenant     `json:"tenants"`
+	Gateways []string     `json:"gateways"`
+	Workers  []WorkerNode `json:"workers"`
+	// Voters is the number of voting replicas in a Raft group.
+	Voters int `json:"voters"`
+	// Parts is the number of machines that offer load; Generators counts processes over all parts.
+	Parts      int    `json:"parts"`
+	Generators int    `json:"generators"`
+	Limits     Limits `json:"limits"`
+}
+
+// Phase is a span of whole seconds that gets its own row in the report.
+type Phase struct {
+	Name    string `json:"name"`
+	Seconds int    `json:"seconds"`
+	// Load is equal for phases that offer the same rates. P8 compares only such phases.
+	Load string `json:"load"`
+}
+
+// Tenant is a tenant and, if FloorRPS is positive, its contract.
+type Tenant struct {
+	Name       string `json:"name"`
+	FloorRPS   int    `json:"floor_rps,omitempty"`
+	DeadlineMs int    `json:"deadline_ms,omitempty"`
+	// Burst is the token bucket's depth, or 0 for the contract default.
+	Burst int `json:"burst,omitempty"`
+}
+
+// WorkerNode is one worker process. CapacityRPS and Slots are sums over the workers that it hosts.
+type WorkerNode struct {
+	Name        string `json:"name"`
+	Workers     int    `json:"workers"`
+	CapacityRPS int    `json:"capacity_rps"`
+	Slots       int    `json:"slots"`
+}
+
+// Limits are the cluster's settings that the promises refer to, and the run's own tolerances.
+type Limits struct {
+	RequestTimeout time.Duration `json:"request_timeout_ns" yaml:"request_timeout"`
+	LearnerBudget  time.Duration `json:"learner_budget_ns" yaml:"learner_budget"`
+	// ClockTolerance bounds the difference between cluster time and a generator's clock.
+	ClockTolerance time.Duration `json:"clock_tolerance_ns" yaml:"clock_tolerance"`
+	// MaxLag bounds the 99th percentile of the delay between a scheduled and an actual send.
+	MaxLag time.Duration `json:"max_lag_ns" yaml:"max_lag"`
+}
+
+// GetEnd returns the end of the last phase.
+func (r *Run) GetEnd() int64 {
+	end := r.Start
+	for _, phase := range r.Phases {
+		end += int64(phase.Seconds) * Second
+	}
+	return end
+}
+
+// FindPhase returns the index of the phase that contains the time, or of the nearest phase.
+func (r *Run) FindPhase(at int64) int {
+	end := r.Start
+	for index, phase := range r.Phases {
+		if end += int64(phase.Seconds) * Second; at < end {
+			return index
+		}
+	}
+	return len(r.Phases) - 1
+}
+
+// ReadRun reads a directory's run description.
+func ReadRun(directory string) (*Run, error) {
+	var run Run
+	path := filepath.Join(directory, RunFile)
+	if err := ReadJSON(path, &run); err != nil {
+		return nil, err
+	}
+	if run.Version != FormatVersion {
+		return nil, fmt.Errorf("%s has format version %d, expected %d", path, run.Version, FormatVersion)
+	}
+	if len(run.Phases) == 0 {
+		return nil, fmt.Errorf("%s has no phases", path)
+	}
+	return &run, nil
+}
+
+// Effect is what a fault does to a node, in the terms of the promises. A new kind of fault needs
+// no change in the checker as long as one of these describes it.
+type Effect string
+
+// The effects of a fault.
+const (
+	// EffectNone excuses nothing: the promises hold in full.
+	EffectNone Effect = "none"
+	// EffectCrash means that the process lost its memory and its unflushed records.
+	EffectCrash Effect = "crash"
+	// EffectUnreachable means that the process keeps its state but is paused or cut off.
+	EffectUnreachable Effect = "unreachable"
+	// EffectStalled means that the process answers its peers but does its work late or never.
+	EffectStalled Effect = "stalled"
+)
+
+// Fault is one fault on one node.
+type Fault struct {
+	Node   string `json:"node"`
+	Role   string `json:"role"`
+	Action string `json:"action"`
+	Effect Effect `json:"effect"`
+	Start  int64  `json:"start_us"`
+	// End is 0 if the fault was never reverted.
+	End int64 `json:"end_us"`
+}
+
+// ShortfallSample is the shortfall that status or a guard's metrics showed at some time between Start and End.
+type ShortfallSample struct {
+	Source       string `json:"source"`
+	Start        int64  `json:"start_us"`
+	End          int64  `json:"end_us"`
+	ShortfallRPS int    `json:"shortfall_rps"`
+}
+
+// Observations is what one part of a run did to the cluster and saw of it.
+type Observations struct {
+	Faults     []Fault           `json:"faults"`
+	Shortfalls []ShortfallSample `json:"shortfalls"`
+	// CPUSeconds holds, for each phase, the CPU time by role.
+	CPUSeconds []map[string]float64 `json:"cpu_seconds"`
+	// Errors lists the faults that could not be injected. Any entry voids the run.
+	Errors []string `json:"errors"`
+}
+
+// GetObservationsPath returns the path of one part's observations.
+func GetObservationsPath(directory string, part int) string {
+	return filepath.Join(directory, fmt.Sprintf("observations-%d.json", part))
+}
+
+// Usage is the output of `floorguard usage --json`.
+type Usage struct {
+	Tenants []TenantUsage `json:"tenants"`
+}
+
+// TenantUsage is one tenant's bill.
+type TenantUsage struct {
+	Name             string `json:"name"`
+	BilledRequests   int64  `json:"billed_requests"`
+	PromptTokens     int64  `json:"prompt_tokens"`
+	CompletionTokens int64  `json:"completion_tokens"`
+}
+
+// ReadJSON decodes the file at path into value.
+func ReadJSON(path string, value any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, value); err != nil {
+		return fmt.Errorf("decode %s: %w", path, err)
+	}
+	return nil
+}
+
+// WriteJSON encodes value into a file at path that only its owner can read.
+func WriteJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", " ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(data, '\n'), 0o600)
+}

@@ -1,0 +1,80 @@
+package checker
+
+// rule is one way to break a promise. Its value indexes rules.
+type rule int
+
+const (
+	ruleFloorMissed rule = iota
+	ruleWrongWindow
+	ruleReservationMissed
+	ruleFalseShortfall
+	ruleUnreportedShortfall
+	ruleBestEffortNotShed
+	ruleReservationExceeded
+	ruleOverReserved
+	ruleDeadWorkerCounted
+	ruleSlotsExceeded
+	ruleSilentTicket
+	ruleConflictingOutcomes
+	ruleQuietStream
+	ruleLateResolution
+	ruleDuplicateRun
+	ruleDuplicateBill
+	ruleIDNotFinal
+	ruleWrongConflict
+	ruleLostDecision
+	ruleAuditMismatch
+	ruleUnloggedRun
+	ruleWrongBill
+	ruleUsageMismatch
+	ruleDeadlineMissed
+	ruleBudgetExceeded
+	ruleForeignAccess
+	ruleIDCollision
+	ruleClassGranted
+	ruleCount
+)
+
+var rules = [ruleCount]struct{ promise, name string }{
+	ruleFloorMissed:         {"P1", "floor_missed"},
+	ruleWrongWindow:         {"P1", "wrong_window"},
+	ruleReservationMissed:   {"P2", "reservation_missed"},
+	ruleFalseShortfall:      {"P2", "false_shortfall"},
+	ruleUnreportedShortfall: {"P2", "unreported_shortfall"},
+	ruleBestEffortNotShed:   {"P2", "best_effort_not_shed"},
+	ruleReservationExceeded: {"P3", "reservation_exceeded"},
+	ruleOverReserved:        {"P3", "over_reserved"},
+	ruleDeadWorkerCounted:   {"P3", "dead_worker_counted"},
+	ruleSlotsExceeded:       {"P3", "slots_exceeded"},
+	ruleSilentTicket:        {"P4", "silent_ticket"},
+	ruleConflictingOutcomes: {"P4", "conflicting_outcomes"},
+	ruleQuietStream:         {"P4", "quiet_stream"},
+	ruleLateResolution:      {"P4", "late_resolution"},
+	ruleDuplicateRun:        {"P5", "duplicate_run"},
+	ruleDuplicateBill:       {"P5", "duplicate_bill"},
+	ruleIDNotFinal:          {"P5", "id_not_final"},
+	ruleWrongConflict:       {"P5", "wrong_conflict"},
+	ruleLostDecision:        {"P6", "lost_decision"},
+	ruleAuditMismatch:       {"P6", "audit_mismatch"},
+	ruleUnloggedRun:         {"P6", "unlogged_run"},
+	ruleWrongBill:           {"P6", "wrong_bill"},
+	ruleUsageMismatch:       {"P6", "usage_mismatch"},
+	ruleDeadlineMissed:      {"P7", "deadline_missed"},
+	ruleBudgetExceeded:      {"P8", "budget_exceeded"},
+	ruleForeignAccess:       {"P9", "foreign_access"},
+	ruleIDCollision:         {"P9", "id_collision"},
+	ruleClassGranted:        {"P9", "class_granted"},
+}
+
+// promises names each promise and the unit in which the report counts what was checked.
+var promises = []struct{ id, name, unit string }{
+	{"P1", "Floor", "tenant-seconds"},
+	{"P2", "Shortfall", "shortfall readings"},
+	{"P3", "No overcommit", "tenant-seconds"},
+	{"P4", "No silence", "tickets"},
+	{"P5", "At most once", "requests"},
+	{"P6", "Audit", "acknowledged decisions"},
+	{"P7", "Latency floor", "covered requests"},
+	{"P8", "Time budget", "seconds with a slow learner"},
+	{"P9", "Isolation", "cross-tenant probes"},
+}

@@ -1,0 +1,143 @@
+package checker
+
+import (
+	"math"
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/checker/history"
+)
+
+// Bounds that the promises state, and allowances for what they leave open.
+const (
+	// leaseBound is the time within which a dead, paused or cut-off worker stops counting.
+	leaseBound = 2 * history.Second
+	// reportBound is the time within which a shortfall is reported.
+	reportBound = 2 * history.Second
+	// resolutionBound is the time within which a ticket resolves after its gateway or worker died.
+	resolutionBound = 5 * history.Second
+	// recoveryAllowance is the time that a returning worker has to count again, and a returning
+	// majority to elect leaders.
+	recoveryAllowance = 2 * history.Second
+	// flushAllowance is how much of its execution log a crashing worker may lose: four flush intervals.
+	flushAllowance = history.Second / 5
+	// never is later than any time of a run, and leaves room for arithmetic.
+	never = math.MaxInt64 / 4
+)
+
+type outage struct {
+	start, end int64
+	effect     history.Effect
+}
+
+// outages are the faults of one node, or the periods without a majority, by start time.
+type outages []outage
+
+func (o outages) overlaps(start, end int64) bool {
+	return slices.ContainsFunc(o, func(outage outage) bool { return outage.start <= end && start <= outage.end })
+}
+
+// findCrash returns the time of the first crash that ended at or after the time, or never.
+func (o outages) findCrash(after int64) int64 {
+	for _, outage := range o {
+		if outage.effect == history.EffectCrash && outage.end >= after {
+			return max(outage.start, after)
+		}
+	}
+	return never
+}
+
+func (o outages) countCrashes() (count int) {
+	for _, outage := range o {
+		if outage.effect == history.EffectCrash {
+			count++
+		}
+	}
+	return count
+}
+
+// timeline answers what the injected faults imply at a given time. It does not depend on anything
+// that the cluster reports, so a cluster cannot excuse itself by declaring a shortfall.
+type timeline struct {
+	run               *history.Run
+	gateways, workers []outages
+	// nodes holds every outage of a guard, gateway or worker.
+	nodes, learners, noMajority outages
+	floorSum, capacity, slots   int
+}
+
+func newTimeline(run *history.Run, faults []history.Fault) *timeline {
+	t := &timeline{run: run}
+	byNode := make(map[string]outages)
+	guards := make(map[string]outages)
+	for _, fault := range faults {
+		if fault.Effect == history.EffectNone {
+			continue
+		}
+		span := outage{fault.Start, fault.End, fault.Effect}
+		if span.end == 0 {
+			span.end = never
+		}
+		byNode[fault.Node] = append(byNode[fault.Node], span)
+		if fault.Role == "learner" {
+			t.learners = append(t.learners, span)
+		} else {
+			t.nodes = append(t.nodes, span)
+		}
+		if fault.Role == "guard" {
+			guards[fault.Node] = byNode[fault.Node]
+		}
+	}
+	for _, name := range run.Gateways {
+		t.gateways = append(t.gateways, byNode[name])
+	}
+	for _, node := range run.Workers {
+		t.workers = append(t.workers, byNode[node.Name])
+		t.capacity += node.CapacityRPS
+		t.slots += node.Slots
+	}
+	for _, tenant := range run.Tenants {
+		t.floorSum += tenant.FloorRPS
+	}
+	// A majority can only be lost at the start of an outage, and stays lost until enough of the
+	// outages in progress have ended.
+	for _, candidate := range t.nodes {
+		var ends []int64
+		for _, spans := range guards {
+			if index := slices.IndexFunc(spans, func(o outage) bool { return o.start <= candidate.start && candidate.start <= o.end }); index >= 0 {
+				ends = append(ends, spans[index].end)
+			}
+		}
+		if excess := len(ends) - (run.Voters-1)/2; excess > 0 {
+			slices.Sort(ends)
+			t.noMajority = append(t.noMajority, outage{start: candidate.start, end: ends[excess-1] + recoveryAllowance})
+		}
+	}
+	return t
+}
+
+// getCapacityBounds returns bounds on the live declared capacity at every moment from start to end.
+// They differ while a lease may or may not have expired, and while a worker is stalled.
+func (t *timeline) getCapacityBounds(start, end int64) (lower, upper int) {
+	lower, upper = t.capacity, t.capacity
+	// Without a majority nothing can remove a worker.
+	canExpire := !t.noMajority.overlaps(start-leaseBound, end)
+	for node, spans := range t.workers {
+		if spans.overlaps(start-recoveryAllowance, end) {
+			lower -= t.run.Workers[node].CapacityRPS
+		}
+		if canExpire && slices.ContainsFunc(spans, func(o outage) bool {
+			return o.effect != history.EffectStalled && o.start+leaseBound <= start && end <= o.end
+		}) {
+			upper -= t.run.Workers[node].CapacityRPS
+		}
+	}
+	return lower, upper
+}
+
+// getReservation returns a floor's pro rata share of a capacity, rounded down and up.
+func (t *timeline) getReservation(floor, capacity int) (roundedDown, roundedUp int) {
+	if capacity >= t.floorSum {
+		return floor, floor
+	}
+	return floor * capacity / t.floorSum, (floor*capacity + t.floorSum - 1) / t.floorSum
+}
