@@ -1,0 +1,162 @@
+// Package client is the shard leader's connection to its learners. It enforces
+// the time budget (P8): nothing that a learner does, or fails to do, delays the
+// caller beyond its deadline. It imports no model code.
+//
+// Each shard orders the learners differently. The first maxActiveLinks usable
+// ones receive the feed. The first of those decides every batch, and shares large
+// batches with the second, which is also its trained standby.
+package client
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	learnerv1 "github.com/floorguard/floorguard/api/learner/v1"
+	"github.com/floorguard/floorguard/internal/learner/wire"
+	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	// DefaultBudget is the default time that a learner has to answer a batch.
+	DefaultBudget = 2 * time.Millisecond
+
+	maxActiveLinks = 2
+	// minSplitRows is the smallest batch that two learners share. Below it, a second
+	// message costs more than the model's time that it saves.
+	minSplitRows = 512
+)
+
+// Config configures a Client.
+type Config struct {
+	// Addresses lists the learners as HOST:PORT. It may be empty.
+	Addresses   []string
+	Credentials *pki.Credentials
+	Shard       protocol.ShardID
+	Logger      *slog.Logger
+	// Budget is the response time by which the circuit breaker judges a learner (default DefaultBudget).
+	Budget time.Duration
+}
+
+// Statistics counts requests by the result of asking the learner.
+type Statistics struct {
+	Proposed  uint64 // got a proposal
+	TimedOut  uint64 // the response missed the deadline
+	Malformed uint64 // the response was invalid
+	Skipped   uint64 // no learner was usable, or the deadline had passed
+}
+
+// Client asks learners for proposals and sends them the feed.
+type Client struct {
+	links  []*link // in this shard's order of preference
+	waiter waiter
+	cancel context.CancelFunc
+	group  sync.WaitGroup
+
+	proposed, timedOut, malformed, skipped atomic.Uint64
+}
+
+// New returns a client that connects, and reconnects, in the background until Close.
+func New(config Config) *Client {
+	if config.Budget <= 0 {
+		config.Budget = DefaultBudget
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	client := &Client{cancel: cancel, waiter: newWaiter()}
+	for index := range config.Addresses {
+		link := newLink(&config, config.Addresses[(index+int(config.Shard))%len(config.Addresses)])
+		client.links = append(client.links, link)
+		client.group.Go(func() { link.run(ctx) })
+	}
+	return client
+}
+
+// Propose sets proposals[i] to the advice on features[i], or to the zero Proposal
+// if the advice is missing, late or malformed. It returns by deadline, and at once
+// while no learner is usable. It retains neither slice. Only one goroutine may call it.
+func (c *Client) Propose(deadline time.Time, features []protocol.Features, proposals []protocol.Proposal) {
+	clear(proposals)
+	var (
+		buffer  [maxActiveLinks]*link
+		batches [maxActiveLinks]*batch
+	)
+	links := c.appendActiveLinks(buffer[:0])
+	if len(links) == 0 || len(features) == 0 || time.Until(deadline) <= wakeUpMargin {
+		c.skipped.Add(uint64(len(features)))
+		return
+	}
+	if len(features) < minSplitRows {
+		links = links[:1]
+	}
+	rowsPerLink := min((len(features)+len(links)-1)/len(links), learnerv1.MaxBatchRows)
+	for index, link := range links {
+		rows := features[index*rowsPerLink:]
+		batches[index] = link.submitBatch(wire.EncodeFeatures(rows[:min(rowsPerLink, len(rows))]))
+	}
+	skippedCount := len(features)
+	for index, batch := range batches[:len(links)] {
+		if batch == nil {
+			continue
+		}
+		skippedCount -= batch.rowCount
+		switch {
+		case !c.waiter.waitUntil(batch.done, deadline):
+			c.timedOut.Add(uint64(batch.rowCount))
+			links[index].recordTimeout(batch)
+		case batch.response == nil:
+			c.malformed.Add(uint64(batch.rowCount))
+		default:
+			wire.DecodeProposals(proposals[index*rowsPerLink:][:batch.rowCount], batch.response)
+			c.proposed.Add(uint64(batch.rowCount))
+		}
+	}
+	c.skipped.Add(uint64(skippedCount))
+}
+
+// Publish queues feed, which the caller must not modify afterwards. It is sent with
+// the next batch or within 50 ms, and dropped for a learner that does not keep up.
+// Publish never blocks, and any goroutine may call it.
+func (c *Client) Publish(feed protocol.Feed) {
+	if feed.Workers == nil && len(feed.Starts) == 0 && len(feed.Ends) == 0 {
+		return
+	}
+	// A preferred learner with an open breaker keeps training, to be current when it is restored.
+	activeCount := 0
+	for _, link := range c.links {
+		link.queueFeed(feed)
+		if link.usable.Load() {
+			if activeCount++; activeCount == maxActiveLinks {
+				return
+			}
+		}
+	}
+}
+
+// IsAvailable reports whether some learner is connected with a closed circuit breaker.
+func (c *Client) IsAvailable() bool {
+	var buffer [maxActiveLinks]*link
+	return len(c.appendActiveLinks(buffer[:0])) > 0
+}
+
+// GetStatistics returns the counts since New. Any goroutine may call it.
+func (c *Client) GetStatistics() Statistics {
+	return Statistics{Proposed: c.proposed.Load(), TimedOut: c.timedOut.Load(), Malformed: c.malformed.Load(), Skipped: c.skipped.Load()}
+}
+
+// Close disconnects from the learners. Later calls of Propose return at once.
+func (c *Client) Close() {
+	c.cancel()
+	c.group.Wait()
+}
+
+func (c *Client) appendActiveLinks(links []*link) []*link {
+	for _, link := range c.links {
+		if len(links) < maxActiveLinks && link.usable.Load() {
+			links = append(links, link)
+		}
+	}
+	return links
+}

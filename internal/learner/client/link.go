@@ -1,0 +1,208 @@
+package client
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	learnerv1 "github.com/floorguard/floorguard/api/learner/v1"
+	"github.com/floorguard/floorguard/internal/learner/wire"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	// maxOpenBatches bounds the batches that one learner has not answered.
+	maxOpenBatches = 8
+	// maxQueuedFeedRows bounds the unsent feed of one learner. At under 100 encoded
+	// bytes a row, a message stays below learnerv1.MaxRequestBytes.
+	maxQueuedFeedRows = 128 << 10
+	// probeTimeout is the time after which an unanswered batch no longer delays the next probe.
+	probeTimeout = 500 * time.Millisecond
+)
+
+// batch is one AdviseRequest that expects a response.
+type batch struct {
+	sequence    uint64
+	features    *learnerv1.Features
+	rowCount    int
+	isProbe     bool
+	submittedAt time.Time
+	isScored    bool // the breaker has its result; protected by link.mutex
+
+	done     chan struct{}             // closed when the response has arrived
+	response *learnerv1.AdviseResponse // valid, or nil; set before done is closed
+}
+
+// link is the state of the connection to one learner. No method blocks on the
+// network, and mutex is never held during I/O, logging or encoding.
+type link struct {
+	config  *Config
+	address string
+	logger  *slog.Logger
+	usable  atomic.Bool   // connected, and the breaker is closed
+	wakeUp  chan struct{} // tells the sender that unsent is not empty
+
+	mutex        sync.Mutex // protects the fields below
+	isConnected  bool
+	breaker      breaker
+	lastFailure  error
+	lastSequence uint64
+	lastFeatures *learnerv1.Features // replayed by probes
+	open         []*batch            // unanswered, by sequence
+	unsent       []*batch
+	feeds        []protocol.Feed
+	feedRowCount int
+}
+
+func newLink(config *Config, address string) *link {
+	return &link{config: config, address: address, logger: config.Logger.With("learner", address), wakeUp: make(chan struct{}, 1)}
+}
+
+// unlock publishes the state to the lock-free readers and releases mutex.
+func (l *link) unlock() {
+	l.usable.Store(l.isConnected && !l.breaker.isOpen)
+	l.mutex.Unlock()
+}
+
+// setConnected discards all that belongs to the previous stream.
+func (l *link) setConnected(isConnected bool) {
+	l.mutex.Lock()
+	defer l.unlock()
+	l.isConnected, l.open, l.unsent, l.feeds, l.feedRowCount = isConnected, nil, nil, nil, 0
+}
+
+// submitBatch queues features for sending. It returns nil if the learner has too many open batches.
+func (l *link) submitBatch(features *learnerv1.Features) *batch {
+	now := time.Now()
+	l.mutex.Lock()
+	defer l.unlock()
+	if len(l.open) >= maxOpenBatches {
+		l.lastFailure = errTimeout
+		l.breaker.recordBatch(now, false)
+		return nil
+	}
+	l.lastFeatures = features
+	return l.addBatchLocked(now, false)
+}
+
+// submitProbe replays the last batch if the breaker is open and the learner has no backlog.
+func (l *link) submitProbe(now time.Time) {
+	l.mutex.Lock()
+	defer l.unlock()
+	if !l.breaker.shouldProbe(now) || len(l.unsent) > 0 {
+		return
+	}
+	if len(l.open) > 0 {
+		if now.Sub(l.open[len(l.open)-1].submittedAt) < probeTimeout {
+			return
+		}
+		l.open = nil
+		l.breaker.recordProbe(now, false)
+	}
+	l.addBatchLocked(now, true)
+}
+
+func (l *link) addBatchLocked(now time.Time, isProbe bool) *batch {
+	l.lastSequence++
+	added := &batch{
+		sequence: l.lastSequence, features: l.lastFeatures, rowCount: len(l.lastFeatures.GetTenant()),
+		isProbe: isProbe, submittedAt: now, done: make(chan struct{}),
+	}
+	l.open, l.unsent = append(l.open, added), append(l.unsent, added)
+	select {
+	case l.wakeUp <- struct{}{}:
+	default:
+	}
+	return added
+}
+
+// recordTimeout counts a batch that missed its deadline against the learner, unless the caller
+// allowed it less than half the budget. Such a batch is scored when its response arrives.
+func (l *link) recordTimeout(missed *batch) {
+	if now := time.Now(); now.Sub(missed.submittedAt) >= l.config.Budget/2 {
+		l.mutex.Lock()
+		defer l.unlock()
+		l.scoreBatchLocked(now, missed, errTimeout)
+	}
+}
+
+// completeBatch hands response to its batch. Earlier open batches are abandoned, and a
+// response to no open batch is ignored.
+func (l *link) completeBatch(response *learnerv1.AdviseResponse) {
+	answered := l.takeOpenBatch(response.Sequence)
+	if answered == nil {
+		return
+	}
+	err := wire.CheckProposals(response, answered.rowCount)
+	now := time.Now()
+	if err == nil {
+		answered.response = response
+		if now.Sub(answered.submittedAt) > l.config.Budget {
+			err = errTimeout
+		}
+	}
+	l.mutex.Lock()
+	l.scoreBatchLocked(now, answered, err)
+	l.unlock()
+	close(answered.done)
+}
+
+func (l *link) takeOpenBatch(sequence uint64) *batch {
+	l.mutex.Lock()
+	defer l.unlock()
+	for index, candidate := range l.open {
+		if candidate.sequence == sequence {
+			l.open = append(l.open[:0], l.open[index+1:]...)
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (l *link) scoreBatchLocked(now time.Time, scored *batch, failure error) {
+	if scored.isScored {
+		return
+	}
+	scored.isScored = true
+	if failure != nil {
+		l.lastFailure = failure
+	}
+	if scored.isProbe {
+		l.breaker.recordProbe(now, failure == nil)
+	} else {
+		l.breaker.recordBatch(now, failure == nil)
+	}
+}
+
+// queueFeed drops the queued feeds when the queue is full: recent events are worth more.
+func (l *link) queueFeed(feed protocol.Feed) {
+	rowCount := 1 + len(feed.Workers) + len(feed.Starts) + len(feed.Ends)
+	l.mutex.Lock()
+	defer l.unlock()
+	if !l.isConnected || rowCount > maxQueuedFeedRows {
+		return
+	}
+	if l.feedRowCount+rowCount > maxQueuedFeedRows {
+		l.feeds, l.feedRowCount = nil, 0
+	}
+	l.feeds, l.feedRowCount = append(l.feeds, feed), l.feedRowCount+rowCount
+}
+
+func (l *link) takeUnsent() (batches []*batch, feeds []protocol.Feed) {
+	l.mutex.Lock()
+	defer l.unlock()
+	batches, feeds = l.unsent, l.feeds
+	l.unsent, l.feeds, l.feedRowCount = nil, nil, 0
+	return batches, feeds
+}
+
+// getOpenCause returns why the breaker is open, or nil if it is closed.
+func (l *link) getOpenCause() error {
+	l.mutex.Lock()
+	defer l.unlock()
+	if !l.breaker.isOpen {
+		return nil
+	}
+	return l.lastFailure
+}
