@@ -81,6 +81,7 @@ func readEvidence(directory string) (*evidence, error) {
 	for range run.Phases {
 		all.CPUSeconds = append(all.CPUSeconds, make(map[string]float64))
 	}
+	skipCounts := make(map[string]int)
 	for part := range run.Parts {
 		var observations history.Observations
 		if err := history.ReadJSON(history.GetObservationsPath(directory, part), &observations); err != nil {
@@ -89,6 +90,11 @@ func readEvidence(directory string) (*evidence, error) {
 		all.Faults = append(all.Faults, observations.Faults...)
 		all.Shortfalls = append(all.Shortfalls, observations.Shortfalls...)
 		all.Errors = append(all.Errors, observations.Errors...)
+		for _, fault := range observations.Skipped {
+			if skipCounts[fault]++; skipCounts[fault] == run.Parts {
+				all.Errors = append(all.Errors, fault+": no part of the run is on that node's machine")
+			}
+		}
 		for phase, byRole := range observations.CPUSeconds[:min(len(run.Phases), len(observations.CPUSeconds))] {
 			for role, seconds := range byRole {
 				all.CPUSeconds[phase][role] += seconds

@@ -158,6 +158,8 @@ type Observations struct {
 	Shortfalls []ShortfallSample `json:"shortfalls"`
 	// CPUSeconds holds, for each phase, the CPU time by role.
 	CPUSeconds []map[string]float64 `json:"cpu_seconds"`
+	// Skipped names each fault that this part left to another because the node runs on another machine.
+	Skipped []string `json:"skipped"`
 	// Errors lists the faults that could not be injected. Any entry voids the run.
 	Errors []string `json:"errors"`
 }
