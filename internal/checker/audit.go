@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/floorguard/floorguard/internal/checker/history"
 )
@@ -120,5 +121,12 @@ func (t *tally) checkUsage() {
 				tenant.Name, actual.BilledRequests, actual.PromptTokens, actual.CompletionTokens,
 				expected.BilledRequests, expected.PromptTokens, expected.CompletionTokens)
 		}
+	}
+}
+
+// checkReplay reports what the cluster's own replay of its log found (P6).
+func (t *tally) checkReplay() {
+	if t.replay != nil && t.replay.ViolationCount > 0 {
+		t.reportViolation(ruleReplayFailed, t.run.GetEnd(), t.replay.ViolationCount, "%.500s", strings.Join(t.replay.Violations, "; "))
 	}
 }

@@ -31,7 +31,8 @@ type evidence struct {
 	run          *history.Run
 	observations history.Observations
 	timeline     *timeline
-	// usage is nil if the run has no usage file.
+	// usage and replay are nil if the run has no such file.
+	replay        *history.Replay
 	usage         *history.Usage
 	capacities    []history.Capacity
 	hasAudit      bool
@@ -65,6 +66,7 @@ func checkInPartitions(ctx context.Context, directory string, partitionAttempts 
 	total.checkWindows(report)
 	total.checkCapacityHistory()
 	total.checkUsage()
+	total.checkReplay()
 	total.checkDeadlines(report)
 	total.checkLearnerBudget()
 	total.fillReport(report)
@@ -103,8 +105,10 @@ func readEvidence(directory string) (*evidence, error) {
 	}
 	slices.SortStableFunc(all.Faults, func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) })
 	e.timeline = newTimeline(run, all.Faults)
-	if err := history.ReadJSON(filepath.Join(directory, history.UsageFile), &e.usage); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	for name, value := range map[string]any{history.UsageFile: &e.usage, history.ReplayFile: &e.replay} {
+		if err := history.ReadJSON(filepath.Join(directory, name), value); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 	}
 	e.hasAudit = fileExists(filepath.Join(directory, history.AuditFile))
 	e.hasExecutions = fileExists(filepath.Join(directory, history.ExecutionDirectory))

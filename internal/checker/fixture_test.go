@@ -34,6 +34,7 @@ type fixture struct {
 	capacities   []history.Capacity
 	// usageError is added to the usage that follows from the outcomes.
 	usageError   int64
+	replay       history.Replay
 	withoutAudit bool
 	lastNumber   uint64
 }
@@ -155,6 +156,7 @@ func (f *fixture) write(t testing.TB) string {
 		require.NoError(t, encoder.Close())
 	})
 	require.NoError(t, history.WriteJSON(filepath.Join(directory, history.UsageFile), usage))
+	require.NoError(t, history.WriteJSON(filepath.Join(directory, history.ReplayFile), f.replay))
 	return directory
 }
 

@@ -228,6 +228,7 @@ func (t *tally) fillPromises(report *Report) {
 		{"audit export", "P2 P3 P4 P5 P6", t.hasAudit},
 		{"execution logs", "P3 P4 P5 P6 P7 P8", t.hasExecutions},
 		{"usage", "P6", t.usage != nil},
+		{"replay", "P6", t.replay != nil},
 	}
 	for _, promise := range promises {
 		result := PromiseResult{ID: promise.id, Name: promise.name, Unit: promise.unit, Checked: t.checked[promise.id], Verdict: VerdictPass}

@@ -27,6 +27,7 @@ const (
 	ruleUnloggedRun
 	ruleWrongBill
 	ruleUsageMismatch
+	ruleReplayFailed
 	ruleDeadlineMissed
 	ruleBudgetExceeded
 	ruleForeignAccess
@@ -59,6 +60,7 @@ var rules = [ruleCount]struct{ promise, name string }{
 	ruleUnloggedRun:         {"P6", "unlogged_run"},
 	ruleWrongBill:           {"P6", "wrong_bill"},
 	ruleUsageMismatch:       {"P6", "usage_mismatch"},
+	ruleReplayFailed:        {"P6", "replay_failed"},
 	ruleDeadlineMissed:      {"P7", "deadline_missed"},
 	ruleBudgetExceeded:      {"P8", "budget_exceeded"},
 	ruleForeignAccess:       {"P9", "foreign_access"},

@@ -157,6 +157,7 @@ var brokenHistories = []struct {
 		r.events[1].Billed = true
 	}},
 	{"usage differs from the log", []rule{ruleUsageMismatch}, func(f *fixture, _ *records) { f.usageError = 1 }},
+	{"the log does not replay", []rule{ruleReplayFailed}, func(f *fixture, _ *records) { f.replay.ViolationCount = 1 }},
 	{"a request is one microsecond late", []rule{ruleDeadlineMissed}, func(_ *fixture, r *records) { delayOutcome(r, 275*millisecond+1) }},
 	{"an assured request is preempted", []rule{ruleDeadlineMissed}, func(_ *fixture, r *records) { failTicket(r, history.CodePreempted) }},
 	{"a failover makes a request late", []rule{ruleDeadlineMissed}, func(f *fixture, r *records) {

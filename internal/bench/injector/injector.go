@@ -57,6 +57,8 @@ type openFault struct {
 type injector struct {
 	Config
 	localNodes map[string]bool
+	// nodeLocks order the actions on each node, so that one fault's end cannot undo the next fault.
+	nodeLocks map[string]*sync.Mutex
 
 	mutex        sync.Mutex // protects the fields below
 	open         map[faultKey]*openFault
@@ -66,9 +68,9 @@ type injector struct {
 // Run injects each fault at its time. When the last phase ends, or ctx is cancelled, it reverts the
 // faults that are still open, so that tickets can resolve and the cluster is left whole.
 func Run(ctx context.Context, config Config) history.Observations {
-	i := &injector{Config: config, localNodes: make(map[string]bool), open: make(map[faultKey]*openFault)}
+	i := &injector{Config: config, localNodes: make(map[string]bool), nodeLocks: make(map[string]*sync.Mutex), open: make(map[faultKey]*openFault)}
 	for _, node := range config.Cluster.Nodes {
-		i.localNodes[node.Name] = config.Processes.IsNodeRunning(node.Name)
+		i.localNodes[node.Name], i.nodeLocks[node.Name] = config.Processes.IsNodeRunning(node.Name), new(sync.Mutex)
 	}
 	end := config.Start
 	for _, phase := range config.Scenario.Phases {
@@ -128,6 +130,8 @@ func (i *injector) runFault(ctx context.Context, fault scenario.Fault, number in
 			}
 			if opened := i.applyAction(ctx, fault, label, node); opened != nil {
 				SleepUntil(ctx, end)
+				i.nodeLocks[node.Name].Lock()
+				defer i.nodeLocks[node.Name].Unlock()
 				if i.takeOpenFault(opened) {
 					announceEnd.Do(func() { i.Announce(fmt.Sprintf("end of %s on %s", label, describeNodes(fault.Target, nodes))) })
 					i.revertFault(ctx, opened)
@@ -150,6 +154,8 @@ func describeNodes(target string, nodes []clusterfile.Node) string {
 
 // applyAction carries out an action on one node, and returns the fault that it opened, if any.
 func (i *injector) applyAction(ctx context.Context, fault scenario.Fault, label string, node clusterfile.Node) *openFault {
+	i.nodeLocks[node.Name].Lock()
+	defer i.nodeLocks[node.Name].Unlock()
 	if action := actions[fault.Action]; action.inject != nil {
 		return i.injectFault(ctx, action, label, fault.Value, node)
 	}

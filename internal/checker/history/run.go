@@ -21,6 +21,7 @@ const Second = int64(1_000_000)
 const (
 	RunFile            = "run.json"
 	AuditFile          = "audit.jsonl.zst"
+	ReplayFile         = "replay.json"
 	UsageFile          = "usage.json"
 	ExecutionDirectory = "executions"
 )
@@ -180,6 +181,12 @@ type TenantUsage struct {
 	BilledRequests   int64  `json:"billed_requests"`
 	PromptTokens     int64  `json:"prompt_tokens"`
 	CompletionTokens int64  `json:"completion_tokens"`
+}
+
+// Replay is what the cluster's own replay of its log found, as in `floorguard audit replay`.
+type Replay struct {
+	ViolationCount int      `json:"violation_count"`
+	Violations     []string `json:"violations"`
 }
 
 // ReadJSON decodes the file at path into value.

@@ -1,0 +1,71 @@
+# corvane.yaml at an eighth of its rate: 22,500 requests/s from 400 tenants, 40 of them assured,
+# through 64 gateway processes to 256 simulated workers in 8 processes.
+cluster:
+  gateways: 64
+  workers: 256
+  workers_per_process: 32
+  slots: 8
+  capacity_rps: 100      # 25,600 requests/s in all; the floors sum to half of that
+  service_time_ms: 40
+
+client:
+  generators: 2
+  connections: 8
+
+tenants:
+  - name: anchor         # 15% of the load, on three gateways
+    floor_rps: 3375
+    rate_rps: 3375
+    gateways: 3
+    gateway_zipf: 0.5
+    ids: uuidv7
+    <<: &assured
+      retries: 2
+      prompt_tokens: {median: 56, sigma: 0.5, max: 512}
+      output_tokens: {median: 14, sigma: 0.4, max: 48}
+      shares: &shares {stream: 0.02, async: 0.005, duplicate: 0.002, disconnect: 0.001, lookup: 0.002, replay: 0.002, conflict: 0.0005, probe: 0.0005}
+  - name: large
+    count: 29
+    zipf: 1
+    floor_rps: 9125
+    rate_rps: 7605
+    gateway_zipf: 0.5
+    arrivals: {process: gamma, cv: 2}
+    <<: *assured
+  - name: small          # floors from 14 to 75, most of them below the number of gateways
+    count: 10
+    zipf: 0.7
+    floor_rps: 300
+    rate_rps: 270
+    <<: *assured
+  - name: best-effort
+    count: 360
+    zipf: 1.1
+    rate_rps: 11250
+    gateway_zipf: 0.5
+    arrivals: {process: gamma, cv: 2}
+    retries: 1
+    prompt_tokens: {median: 64, sigma: 0.8, max: 4000}
+    output_tokens: {median: 14, sigma: 0.9, max: 1000}
+    shares: {<<: *shares, cancel: 0.001}
+
+phases:
+  - name: warm-up
+    duration: 5s
+    load: {all: 0.5}
+  - name: peak
+    duration: 10s
+  - name: learner-faults
+    duration: 10s
+    faults:
+      - {action: set, target: learners, value: mislabel=0.3}
+      - {at: 5s, action: set, target: learners, value: hang, duration: 5s}
+  - name: leader-kill
+    duration: 10s
+    faults:
+      - {at: 2300ms, action: kill, target: shard-leader, duration: 4s}
+  - name: node-loss
+    duration: 10s
+    faults:
+      - {at: 1700ms, action: kill, target: gateways, count: 4, duration: 5s}
+      - {at: 2600ms, action: kill, target: workers, fraction: 0.25, duration: 4s}
