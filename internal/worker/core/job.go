@@ -1,0 +1,107 @@
+package core
+
+import (
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/worker/timerheap"
+)
+
+const (
+	priorityCount = int(protocol.PriorityBestEffort) + 1
+	// retainedBufferBytes is the largest buffer that a recycled job keeps.
+	retainedBufferBytes = 16 << 10
+)
+
+type phase uint8
+
+const (
+	phaseQueued     phase = iota
+	phaseRunning          // holds a slot
+	phaseCancelling       // holds a slot; the outcome follows when the executor stops
+	phaseAborted          // holds a slot; the outcome is already sent
+)
+
+// Job is one assignment, from its first Dispatch until it is rejected or its
+// executor stops. It is then recycled, so an executor must not use it after Complete.
+type Job struct {
+	Worker     *Worker
+	Shard      protocol.ShardID
+	Ticket     protocol.DecisionID
+	Assignment protocol.Assignment
+	Endpoint   protocol.Endpoint
+	Stream     bool
+	Size       protocol.RequestSize
+	// Execution is the executor's own state.
+	Execution any
+
+	phase          phase
+	previous, next *Job // in the worker's list for this phase and priority
+	timer          timerheap.Timer[Job]
+	arrival, start protocol.Time
+	deadline       protocol.Time // of the queue wait, then of the execution
+	chunkSent      bool
+	outcome        protocol.Outcome
+	// buffer holds the request body while queued, then the stream so far.
+	buffer      []byte
+	attachments []attachment
+	stopWaiters []*Session
+}
+
+type attachment struct {
+	session *Session
+	handle  uint64
+}
+
+func (h *Host) newJob(now protocol.Time, worker *Worker, dispatch *protocol.Dispatch) *Job {
+	var job *Job
+	if last := len(h.freeJobs) - 1; last >= 0 {
+		job, h.freeJobs = h.freeJobs[last], h.freeJobs[:last]
+	} else {
+		job = new(Job)
+	}
+	job.Worker, job.Shard, job.Ticket, job.Assignment = worker, dispatch.Shard, dispatch.Ticket, dispatch.Assignment
+	job.Endpoint, job.Stream, job.Size = dispatch.Endpoint, dispatch.Stream, dispatch.Size
+	job.arrival, job.timer.Owner = now, job
+	h.openJobs++
+	return job
+}
+
+func (h *Host) recycleJob(job *Job) {
+	if cap(job.buffer) > retainedBufferBytes {
+		job.buffer = nil
+	}
+	clear(job.attachments)
+	clear(job.stopWaiters)
+	*job = Job{buffer: job.buffer[:0], attachments: job.attachments[:0], stopWaiters: job.stopWaiters[:0]}
+	h.freeJobs = append(h.freeJobs, job)
+}
+
+// jobList is an intrusive doubly linked list, in order of insertion.
+type jobList struct {
+	first, last *Job
+	length      int
+}
+
+func (l *jobList) pushBack(job *Job) {
+	job.previous, job.next = l.last, nil
+	if l.last == nil {
+		l.first = job
+	} else {
+		l.last.next = job
+	}
+	l.last = job
+	l.length++
+}
+
+func (l *jobList) remove(job *Job) {
+	if job.previous == nil {
+		l.first = job.next
+	} else {
+		job.previous.next = job.next
+	}
+	if job.next == nil {
+		l.last = job.previous
+	} else {
+		job.next.previous = job.previous
+	}
+	l.length--
+}

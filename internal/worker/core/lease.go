@@ -1,0 +1,60 @@
+package core
+
+import "github.com/floorguard/floorguard/internal/protocol"
+
+// GetHealth returns the health that the worker reports.
+func (h *Host) GetHealth(worker *Worker) protocol.WorkerHealth {
+	switch {
+	case h.stopping:
+		return protocol.WorkerStopping
+	case worker.available:
+		return protocol.WorkerHealthy
+	default:
+		return protocol.WorkerUnhealthy
+	}
+}
+
+// BeginShutdown makes every worker report WorkerStopping. They still run the tickets assigned to them.
+func (h *Host) BeginShutdown() { h.stopping, h.heartbeatDue = true, true }
+
+// IsHeartbeatDue reports whether a health or an incarnation has changed since BuildHeartbeats.
+func (h *Host) IsHeartbeatDue() bool { return h.heartbeatDue }
+
+// BuildHeartbeats appends one Heartbeat for each hosted worker.
+func (h *Host) BuildHeartbeats(heartbeats []protocol.Heartbeat) []protocol.Heartbeat {
+	h.heartbeatDue = false
+	for _, worker := range h.workers {
+		heartbeats = append(heartbeats, protocol.Heartbeat{Incarnation: worker.Incarnation, Health: h.GetHealth(worker),
+			Register: !worker.registered, Registration: worker.Registration})
+	}
+	return heartbeats
+}
+
+// HandleLeases applies the control leader's answers. A worker that has lost its
+// registration aborts its jobs and registers under a new incarnation, so that
+// neither a late Dispatch nor a late LeaseUnknown of the old one has any effect.
+func (h *Host) HandleLeases(now protocol.Time, leases []protocol.Lease) {
+	for _, lease := range leases {
+		worker := h.byIncarnation[lease.Incarnation]
+		if worker == nil {
+			continue
+		}
+		if lease.State == protocol.LeaseUnknown && worker.registered {
+			h.Counters.LostRegistrations++
+			h.AbortJobs(now, worker, protocol.CodeWorkerLost)
+			h.renewIncarnation(worker)
+			continue
+		}
+		worker.Lease = lease
+		worker.registered = worker.registered || lease.State == protocol.LeaseGranted
+	}
+}
+
+// renewIncarnation requires that the worker has no open jobs.
+func (h *Host) renewIncarnation(worker *Worker) {
+	delete(h.byIncarnation, worker.Incarnation)
+	worker.Incarnation, worker.registered = h.newIncarnation(), false
+	worker.Lease = protocol.Lease{Incarnation: worker.Incarnation, State: protocol.LeasePending}
+	worker.checks = map[protocol.ShardID]*startCheck{}
+	h.byIncarnation[worker.Incarnation], h.heartbeatDue = worker, true
+}

@@ -1,0 +1,127 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/worker/resultcache"
+)
+
+// HandleDispatch starts an assignment, attaches to it, or replays its result. It does not retain dispatch.
+func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *protocol.Dispatch) {
+	h.HandleDetach(session, dispatch.Handle)
+	target, assignment := attachment{session, dispatch.Handle}, &dispatch.Assignment
+	worker := h.byIncarnation[dispatch.Worker]
+	if worker == nil {
+		h.sendResult(target, protocol.Result{State: protocol.JobWrongWorker})
+		return
+	}
+	check := worker.getStartCheck(dispatch.Shard)
+	h.raiseWatermark(now, check, assignment.Watermark)
+	if assignment.ID == 0 || assignment.ID < check.watermark {
+		h.replayResult(now, target, dispatch, protocol.Result{State: protocol.JobExpired})
+		return
+	}
+	entry, inserted := check.getEntry(assignment.ID)
+	switch {
+	case inserted && worker.available && isRunnable(dispatch):
+		entry.job = h.newJob(now, worker, dispatch)
+		h.attachJob(target, entry.job)
+		h.submitJob(now, entry.job, dispatch.Body)
+		h.scheduleJobs(now, worker)
+	case entry.job != nil:
+		h.attachJob(target, entry.job)
+	case entry.state == protocol.JobFinished:
+		h.replayResult(now, target, dispatch, protocol.Result{State: protocol.JobFinished, Outcome: entry.outcome, BodyExpired: true})
+	default:
+		if inserted {
+			h.Counters.Rejected++
+		}
+		h.sendResult(target, protocol.Result{State: protocol.JobRejected, Outcome: protocol.Outcome{NeverStarted: true}})
+	}
+}
+
+func isRunnable(dispatch *protocol.Dispatch) bool {
+	return dispatch.Assignment.Timeout > 0 && int(dispatch.Assignment.Priority) < priorityCount &&
+		int(dispatch.Endpoint) < len(protocol.EndpointPaths)
+}
+
+func (h *Host) attachJob(target attachment, job *Job) {
+	job.attachments = slices.DeleteFunc(job.attachments, func(other attachment) bool { return other.session.isClosed() })
+	job.attachments = append(job.attachments, target)
+	target.session.attached[target.handle] = job
+	if job.phase != phaseQueued {
+		job.chunkSent = h.sendChunk(target, 0, job.buffer) || job.chunkSent
+	}
+}
+
+// getCachedResult returns the ticket's result if that assignment produced it; assignment 0 matches any.
+func (h *Host) getCachedResult(now protocol.Time, shard protocol.ShardID, ticket protocol.DecisionID,
+	assignment protocol.AssignmentID) (resultcache.Result, bool) {
+	cached, found := h.cache.Get(now, resultcache.Key{Shard: shard, Ticket: ticket})
+	return cached, found && (assignment == 0 || assignment == cached.Assignment)
+}
+
+// replayResult sends the cached result of dispatch, or missing if there is none.
+func (h *Host) replayResult(now protocol.Time, target attachment, dispatch *protocol.Dispatch, missing protocol.Result) {
+	cached, found := h.getCachedResult(now, dispatch.Shard, dispatch.Ticket, dispatch.Assignment.ID)
+	if !found {
+		h.sendResult(target, missing)
+		return
+	}
+	h.Counters.Replayed++
+	result := protocol.Result{State: protocol.JobFinished, Outcome: cached.Outcome}
+	if cached.Stream {
+		h.sendChunk(target, 0, cached.Output)
+	} else {
+		result.Body = cached.Output
+	}
+	h.sendResult(target, result)
+}
+
+// HandleDetach stops the replies to the session's Dispatch with that handle. The job continues.
+func (h *Host) HandleDetach(session *Session, handle uint64) {
+	if job := session.attached[handle]; job != nil {
+		delete(session.attached, handle)
+		job.attachments = slices.DeleteFunc(job.attachments, func(other attachment) bool { return other == attachment{session, handle} })
+	}
+}
+
+// HandleStop fences an assignment that has not started, and applies stop.Reason to one that has.
+func (h *Host) HandleStop(now protocol.Time, session *Session, stop *protocol.Stop) {
+	reply := protocol.StopReply{Shard: stop.Shard, Ticket: stop.Ticket, Assignment: stop.Assignment, State: protocol.JobWrongWorker}
+	if worker := h.byIncarnation[stop.Incarnation]; worker != nil {
+		reply.State, reply.Outcome = h.stopAssignment(now, session, worker.getStartCheck(stop.Shard), stop)
+	}
+	h.sendStopReply(session, reply)
+}
+
+func (h *Host) stopAssignment(now protocol.Time, session *Session, check *startCheck, stop *protocol.Stop) (protocol.JobState, protocol.Outcome) {
+	if stop.Assignment < check.watermark {
+		if cached, found := h.getCachedResult(now, stop.Shard, stop.Ticket, stop.Assignment); found {
+			return protocol.JobFinished, cached.Outcome
+		}
+		return protocol.JobExpired, protocol.Outcome{}
+	}
+	entry, _ := check.getEntry(stop.Assignment)
+	switch job := entry.job; {
+	case job == nil:
+	case job.phase == phaseQueued:
+		h.rejectJob(now, job)
+	case stop.Reason == protocol.StopTimeout:
+		h.abortJob(now, job, protocol.CodeTimeout)
+	default:
+		if job.phase == phaseRunning && (stop.Reason == protocol.StopCancel || stop.Reason == protocol.StopCancelUnbilled) {
+			job.outcome.Billed = stop.Reason == protocol.StopCancel && job.chunkSent
+			h.cancelJob(now, job, protocol.CodeCancelled)
+		}
+		if !slices.Contains(job.stopWaiters, session) {
+			job.stopWaiters = append(slices.DeleteFunc(job.stopWaiters, (*Session).isClosed), session)
+		}
+		return protocol.JobRunning, protocol.Outcome{}
+	}
+	if entry.state == protocol.JobRejected {
+		return protocol.JobRejected, protocol.Outcome{NeverStarted: true}
+	}
+	return entry.state, entry.outcome
+}

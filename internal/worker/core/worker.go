@@ -1,0 +1,177 @@
+package core
+
+import "github.com/floorguard/floorguard/internal/protocol"
+
+// Worker is one hosted worker. Its exported fields are read-only.
+type Worker struct {
+	protocol.Registration
+	Incarnation protocol.Incarnation
+	// Lease is the latest answer for Incarnation; LeasePending before the first.
+	Lease protocol.Lease
+
+	executor   Executor
+	available  bool
+	registered bool
+	checks     map[protocol.ShardID]*startCheck
+	queued     [priorityCount]jobList
+	running    [priorityCount]jobList
+	cancelling jobList // phaseCancelling and phaseAborted
+	// usedSlots counts running and cancelling jobs and reserved slots. It never exceeds Slots.
+	usedSlots int
+}
+
+// GetUsedSlots returns the count of occupied slots.
+func (w *Worker) GetUsedSlots() int { return w.usedSlots }
+
+// GetQueueLength returns the count of jobs that wait for a slot.
+func (w *Worker) GetQueueLength() (length int) {
+	for priority := range w.queued {
+		length += w.queued[priority].length
+	}
+	return length
+}
+
+func (w *Worker) hasFreeSlot() bool { return w.usedSlots < int(w.Slots) }
+
+func (w *Worker) getStartCheck(shard protocol.ShardID) *startCheck {
+	check := w.checks[shard]
+	if check == nil {
+		check = new(startCheck)
+		w.checks[shard] = check
+	}
+	return check
+}
+
+// ReserveSlot takes a free slot, if there is one, for an executor's own probe.
+func (h *Host) ReserveSlot(worker *Worker) bool {
+	if !worker.hasFreeSlot() {
+		return false
+	}
+	worker.usedSlots++
+	return true
+}
+
+// ReleaseSlot returns a slot that ReserveSlot took.
+func (h *Host) ReleaseSlot(now protocol.Time, worker *Worker) {
+	worker.usedSlots--
+	h.scheduleJobs(now, worker)
+}
+
+// submitJob starts a new job or queues it. A free slot implies an empty queue.
+func (h *Host) submitJob(now protocol.Time, job *Job, body []byte) {
+	worker, assignment := job.Worker, &job.Assignment
+	if worker.hasFreeSlot() {
+		h.startJob(now, job, body)
+		return
+	}
+	job.buffer = append(job.buffer, body...)
+	h.queuedBytes[assignment.Priority] += len(body)
+	worker.queued[assignment.Priority].pushBack(job)
+	job.deadline = now.Add(assignment.Timeout)
+	if assignment.MaxWait > 0 {
+		job.deadline = min(job.deadline, now.Add(assignment.MaxWait))
+	}
+	wakeup := job.deadline
+	if assignment.Preempt && assignment.PreemptAfter > 0 {
+		wakeup = min(wakeup, now.Add(assignment.PreemptAfter))
+	}
+	h.timers.Schedule(&job.timer, wakeup)
+	if h.queuedBytes[assignment.Priority] > h.limits.MaxQueuedBytes {
+		h.rejectJob(now, job)
+	}
+}
+
+func (h *Host) dequeueJob(job *Job) {
+	job.Worker.queued[job.Assignment.Priority].remove(job)
+	h.queuedBytes[job.Assignment.Priority] -= len(job.buffer)
+}
+
+func (h *Host) startJob(now protocol.Time, job *Job, body []byte) {
+	worker := job.Worker
+	job.phase, job.start, job.deadline = phaseRunning, now, job.arrival.Add(job.Assignment.Timeout)
+	job.outcome.WorkerQueue = now.Sub(job.arrival)
+	worker.running[job.Assignment.Priority].pushBack(job)
+	worker.usedSlots++
+	h.Counters.Started++
+	h.timers.Schedule(&job.timer, job.deadline)
+	worker.executor.Start(now, job, body)
+	job.buffer = job.buffer[:0]
+}
+
+// scheduleJobs fills the free slots from the queue, then preempts for the jobs that remain.
+func (h *Host) scheduleJobs(now protocol.Time, worker *Worker) {
+	for priority := range worker.queued {
+		for queue := &worker.queued[priority]; queue.first != nil && worker.hasFreeSlot(); {
+			if job := queue.first; job.deadline <= now {
+				h.rejectJob(now, job)
+			} else {
+				h.dequeueJob(job)
+				h.startJob(now, job, job.buffer)
+			}
+		}
+	}
+	if worker.CancelDelay >= 0 {
+		h.preemptJobs(now, worker)
+	}
+}
+
+// preemptJobs cancels running jobs until a slot is being freed for each queued
+// job that may preempt. Slots go to the queue in order, so the job at position N
+// needs N slots.
+func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
+	position := 0
+	for priority := range protocol.PriorityBestEffort {
+		for job := worker.queued[priority].first; job != nil; job = job.next {
+			position++
+			due := job.Assignment.Preempt && job.arrival.Add(job.Assignment.PreemptAfter) <= now
+			for due && worker.cancelling.length < position {
+				victim := worker.findVictim(priority)
+				if victim == nil {
+					return
+				}
+				h.cancelJob(now, victim, protocol.CodePreempted)
+			}
+		}
+	}
+}
+
+// findVictim returns the most recently started job of the lowest priority below the given one, or nil.
+func (w *Worker) findVictim(above protocol.Priority) *Job {
+	for priority := protocol.PriorityBestEffort; priority > above; priority-- {
+		if job := w.running[priority].last; job != nil {
+			return job
+		}
+	}
+	return nil
+}
+
+// SetAvailable records whether the worker's executor can take work. An
+// unavailable worker reports WorkerUnhealthy and rejects its queued and new jobs.
+func (h *Host) SetAvailable(now protocol.Time, worker *Worker, available bool) {
+	h.heartbeatDue = h.heartbeatDue || worker.available != available
+	if worker.available = available; !available {
+		h.rejectQueuedJobs(now, worker)
+	}
+}
+
+func (h *Host) rejectQueuedJobs(now protocol.Time, worker *Worker) {
+	for priority := range worker.queued {
+		for queue := &worker.queued[priority]; queue.first != nil; {
+			h.rejectJob(now, queue.first)
+		}
+	}
+}
+
+// AbortJobs rejects the worker's queued jobs and fails the started ones at once
+// with cause. Their slots stay occupied until the executor stops.
+func (h *Host) AbortJobs(now protocol.Time, worker *Worker, cause protocol.Code) {
+	h.rejectQueuedJobs(now, worker)
+	for priority := range worker.running {
+		for list := &worker.running[priority]; list.first != nil; {
+			h.cancelJob(now, list.first, cause)
+		}
+	}
+	for job := worker.cancelling.first; job != nil; job = job.next {
+		h.abortJob(now, job, cause)
+	}
+}

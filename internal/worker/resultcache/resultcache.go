@@ -1,0 +1,137 @@
+// Package resultcache keeps the results of finished jobs for a limited time and
+// within a byte limit. Results are appended to large segments and evicted a
+// segment at a time, oldest first. Neither the segments' contents nor the index
+// hold pointers, so the garbage collector's work does not grow with the count of results.
+package resultcache
+
+import (
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	maxSegmentBytes = 256 << 10
+	// minSegmentCount bounds the fraction of a small cache that one eviction removes.
+	minSegmentCount = 16
+	// indexEntryBytes is charged against the byte limit for each result's index entry and key.
+	indexEntryBytes = 96
+	maxHeaderBytes  = 96
+)
+
+// Key identifies a ticket.
+type Key struct {
+	Ticket protocol.DecisionID
+	Shard  protocol.ShardID
+}
+
+// Result is the cached end of a job.
+type Result struct {
+	Assignment protocol.AssignmentID
+	Outcome    protocol.Outcome
+	// Stream says that Output is server-sent events instead of a response body.
+	Stream bool
+	Output []byte
+}
+
+type location struct {
+	expiry         protocol.Time
+	segment        uint64
+	offset, length uint32
+}
+
+type segment struct {
+	data   []byte
+	keys   []Key
+	expiry protocol.Time // of the newest result
+}
+
+// Cache is a deterministic result cache. It is not safe for concurrent use.
+type Cache struct {
+	retention    time.Duration
+	maxBytes     int
+	segmentBytes int
+	usedBytes    int
+	index        map[Key]location
+	segments     []segment
+	firstSegment uint64  // the number of segments[0]
+	spare        segment // the buffers of the last evicted segment
+	coder        codec.Coder
+}
+
+// New returns a cache that keeps results for retention and uses at most maxBytes.
+func New(retention time.Duration, maxBytes int) *Cache {
+	return &Cache{retention: retention, maxBytes: maxBytes, index: map[Key]location{},
+		segmentBytes: min(maxSegmentBytes, maxBytes/minSegmentCount)}
+}
+
+func (c *Cache) codeResult(result *Result) {
+	codec.Uint(&c.coder, &result.Assignment)
+	result.Outcome.Code(&c.coder)
+	codec.Flags(&c.coder, &result.Stream)
+	codec.Bytes(&c.coder, &result.Output)
+}
+
+// Put copies result into the cache, unless it would occupy more than half of the byte limit.
+func (c *Cache) Put(now protocol.Time, key Key, result *Result) {
+	size := maxHeaderBytes + len(result.Output)
+	if c.retention <= 0 || size+indexEntryBytes > c.maxBytes/2 {
+		return
+	}
+	if count := len(c.segments); count == 0 || cap(c.segments[count-1].data)-len(c.segments[count-1].data) < size {
+		c.addSegment(size)
+	}
+	last := &c.segments[len(c.segments)-1]
+	offset := len(last.data)
+	c.coder = codec.NewEncoder(last.data)
+	c.codeResult(result)
+	last.data, last.keys, last.expiry = c.coder.Buffer(), append(last.keys, key), now.Add(c.retention)
+	c.index[key] = location{last.expiry, c.firstSegment + uint64(len(c.segments)-1), uint32(offset), uint32(len(last.data) - offset)}
+	c.usedBytes += indexEntryBytes
+	c.Evict(now)
+}
+
+func (c *Cache) addSegment(size int) {
+	next := c.spare
+	c.spare = segment{}
+	if cap(next.data) < size {
+		next.data = make([]byte, 0, max(size, c.segmentBytes))
+	}
+	c.segments = append(c.segments, next)
+	c.usedBytes += cap(next.data)
+}
+
+// Get returns the result of a ticket. Its Output is valid until the next Put.
+func (c *Cache) Get(now protocol.Time, key Key) (result Result, found bool) {
+	entry, found := c.index[key]
+	if !found || entry.expiry <= now {
+		return result, false
+	}
+	c.coder = codec.NewDecoder(c.segments[entry.segment-c.firstSegment].data[entry.offset:][:entry.length])
+	c.codeResult(&result)
+	return result, true
+}
+
+// Evict frees the segments that have expired or exceed the byte limit.
+func (c *Cache) Evict(now protocol.Time) {
+	count := 0
+	for ; count < len(c.segments) && (c.usedBytes > c.maxBytes || c.segments[count].expiry <= now); count++ {
+		oldest := &c.segments[count]
+		for _, key := range oldest.keys {
+			if c.index[key].segment == c.firstSegment {
+				delete(c.index, key)
+			}
+		}
+		c.usedBytes -= cap(oldest.data) + len(oldest.keys)*indexEntryBytes
+		c.firstSegment++
+		if cap(oldest.data) == c.segmentBytes {
+			c.spare = segment{data: oldest.data[:0], keys: oldest.keys[:0]}
+		}
+	}
+	c.segments = slices.Delete(c.segments, 0, count)
+}
+
+// GetUsedBytes returns the memory charged against the byte limit.
+func (c *Cache) GetUsedBytes() int { return c.usedBytes }

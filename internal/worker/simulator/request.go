@@ -1,0 +1,88 @@
+package simulator
+
+import (
+	"fmt"
+	"unsafe"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+// Limits of the simulated model. A request beyond them gets status 400.
+const (
+	maxOutputTokens    = 65536 // over all choices
+	maxChoices         = 128
+	maxEmbeddingInputs = 2048
+	maxEmbeddingValues = 1 << 20 // over all inputs
+	defaultDimensions  = 16
+)
+
+// request is what the simulator reads from a body.
+type request struct {
+	outputTokens int // for each choice
+	choices      int // or embedding inputs
+	dimensions   int
+	includeUsage bool
+	base64       bool
+	// invalid, unless empty, is the message of a 400 response.
+	invalid string
+}
+
+// parseRequest reads body in one pass. user aliases body.
+func parseRequest(job *core.Job, body []byte) (parsed request, user string) {
+	var maxTokens, maxCompletionTokens int64
+	choices, inputs, dimensions := int64(1), int64(1), int64(defaultDimensions)
+	// gjson.ParseBytes would copy the body.
+	gjson.Parse(unsafe.String(unsafe.SliceData(body), len(body))).ForEach(func(key, value gjson.Result) bool {
+		if value.Type == gjson.Null {
+			return true
+		}
+		switch key.Str {
+		case "max_tokens":
+			maxTokens = value.Int()
+		case "max_completion_tokens":
+			maxCompletionTokens = value.Int()
+		case "n":
+			choices = value.Int()
+		case "user":
+			user = value.Str
+		case "stream_options":
+			parsed.includeUsage = value.Get("include_usage").Bool()
+		case "encoding_format":
+			parsed.base64 = value.Str == "base64"
+		case "dimensions":
+			dimensions = value.Int()
+		case "input":
+			// An array of numbers is one tokenized input.
+			if value.IsArray() && value.Get("0").Type != gjson.Number {
+				inputs = value.Get("#").Int()
+			}
+		}
+		return true
+	})
+	if job.Endpoint == protocol.EndpointEmbeddings {
+		parsed.choices = parsed.checkRange("the count of inputs", inputs, maxEmbeddingInputs)
+		parsed.dimensions = parsed.checkRange("dimensions", dimensions, maxEmbeddingValues/parsed.choices)
+		return parsed, user
+	}
+	tokens := int64(referenceCompletionTokens)
+	if maxCompletionTokens != 0 {
+		tokens = maxCompletionTokens
+	} else if maxTokens != 0 {
+		tokens = maxTokens
+	}
+	parsed.choices = parsed.checkRange("n", choices, maxChoices)
+	parsed.outputTokens = parsed.checkRange("max_tokens", tokens, maxOutputTokens/parsed.choices)
+	return parsed, user
+}
+
+// checkRange returns value if it is in [1, maximum]; otherwise it marks the request invalid and returns 1.
+func (r *request) checkRange(name string, value int64, maximum int) int {
+	if value < 1 || value > int64(maximum) {
+		r.invalid = fmt.Sprintf("%s is %d, expected 1 to %d", name, value, maximum)
+		return 1
+	}
+	return int(value)
+}

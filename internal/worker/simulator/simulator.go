@@ -1,0 +1,203 @@
+// Package simulator is an executor that stands in for accelerators. Like package
+// core it is deterministic: all executions of a process share one heap of
+// deadlines, and the driver calls Advance at GetNextDeadline.
+package simulator
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/executionlog"
+	"github.com/floorguard/floorguard/internal/worker/timerheap"
+)
+
+// Simulator runs the jobs of the workers that it adds to a host. It is not safe for concurrent use.
+type Simulator struct {
+	config   Config
+	host     *core.Host
+	recorder executionlog.Recorder
+	devices  []*device
+	timers   timerheap.Heap[execution]
+	free     []*execution
+	output   []byte
+	sequence uint64
+}
+
+// device is the simulated accelerator of one worker. It implements core.Executor.
+type device struct {
+	simulator    *Simulator
+	worker       *core.Worker
+	speed        speedModel
+	modelJSON    []byte
+	fault        Fault
+	running      int
+	lastProgress protocol.Time
+	// suspended holds the executions whose timers expired during a hang.
+	suspended []*execution
+}
+
+type execution struct {
+	request
+	device *device
+	job    *core.Job
+	id     []byte
+	timer  timerheap.Timer[execution]
+
+	start, decodeStart, end protocol.Time
+	firstToken              time.Duration
+	healthyService          time.Duration
+	generated               int // tokens of each choice
+	cancelled               bool
+}
+
+// New returns a simulator for a validated config. recorder may be nil.
+func New(config Config, host *core.Host, recorder executionlog.Recorder) *Simulator {
+	return &Simulator{config: config, host: host, recorder: recorder}
+}
+
+// AddWorker adds a simulated worker to the host.
+func (s *Simulator) AddWorker(registration protocol.Registration) *core.Worker {
+	added := &device{simulator: s, speed: newSpeedModel(&s.config, registration.Name),
+		modelJSON: executionlog.AppendJSONString(nil, registration.Model)}
+	added.worker = s.host.AddWorker(registration, added)
+	s.devices = append(s.devices, added)
+	return added.worker
+}
+
+// GetNextDeadline returns when Advance next has work, or timerheap.Never.
+func (s *Simulator) GetNextDeadline() protocol.Time { return s.timers.GetNextDeadline() }
+
+// Advance emits the tokens and completes the jobs that are due.
+func (s *Simulator) Advance(now protocol.Time) {
+	for e := s.timers.PopExpired(now); e != nil; e = s.timers.PopExpired(now) {
+		if e.device.fault.Hang {
+			e.device.suspended = append(e.device.suspended, e)
+			continue
+		}
+		e.device.lastProgress = now
+		if e.isStreaming() {
+			s.emitTokens(now, e)
+		}
+		if now >= e.end {
+			s.completeExecution(now, e)
+		} else {
+			s.scheduleExecution(now, e)
+		}
+	}
+}
+
+// Start implements core.Executor.
+func (d *device) Start(now protocol.Time, job *core.Job, body []byte) {
+	s := d.simulator
+	e := s.newExecution(d, job)
+	var user string
+	e.request, user = parseRequest(job, body)
+	e.start, e.decodeStart, e.end = now, now, now
+	if e.invalid == "" {
+		factor := d.speed.drawFactor(now, float64(d.running)/float64(max(d.worker.Slots-1, 1)))
+		prefill := factor * d.speed.prefillCost * float64(e.getTokens().Prompt)
+		total := prefill + factor*d.speed.decodeCost*float64(e.outputTokens*e.choices)
+		slowdown := max(d.fault.Slowdown, 1)
+		e.healthyService = toDuration(total)
+		e.decodeStart, e.end = now.Add(toDuration(prefill*slowdown)), now.Add(toDuration(total*slowdown))
+	}
+	if d.running++; d.running == 1 {
+		d.lastProgress = now
+	}
+	if s.recorder != nil {
+		s.recorder.RecordStart(executionlog.Start{Worker: d.worker.Name, Slots: d.worker.Slots, Execution: e.id, User: user,
+			Shard: job.Shard, Ticket: job.Ticket, Time: now})
+	}
+	s.scheduleExecution(now, e)
+}
+
+// Cancel implements core.Executor. Output stops at once. The slot stays occupied
+// for the worker's CancelDelay or, if that is negative, for the whole service time.
+func (d *device) Cancel(now protocol.Time, job *core.Job) {
+	e := job.Execution.(*execution)
+	e.cancelled = true
+	if d.worker.CancelDelay >= 0 {
+		e.end = min(e.end, now.Add(d.worker.CancelDelay))
+	}
+	if !d.fault.Hang {
+		d.simulator.scheduleExecution(now, e)
+	}
+}
+
+func (s *Simulator) newExecution(owner *device, job *core.Job) *execution {
+	var e *execution
+	if last := len(s.free) - 1; last >= 0 {
+		e, s.free = s.free[last], s.free[:last]
+	} else {
+		e = new(execution)
+	}
+	*e = execution{device: owner, job: job, id: e.id[:0]}
+	e.timer.Owner, job.Execution = e, e
+	s.sequence++
+	e.id = strconv.AppendUint(append(e.id, "cmpl-"...), uint64(owner.worker.Incarnation), 36)
+	e.id = strconv.AppendUint(append(e.id, '-'), s.sequence, 36)
+	return e
+}
+
+func (e *execution) isStreaming() bool {
+	return e.job.Stream && e.outputTokens > 0 && !e.cancelled && e.invalid == ""
+}
+
+func (e *execution) getTokens() core.Tokens {
+	return core.Tokens{Prompt: max(e.job.Size.PromptTokens, 1), Completion: uint32(e.generated * e.choices)}
+}
+
+// getTokenTime returns when the token with that number, from 1, is generated.
+func (e *execution) getTokenTime(number int) protocol.Time {
+	return e.decodeStart + (e.end-e.decodeStart)*protocol.Time(number)/protocol.Time(e.outputTokens)
+}
+
+func (s *Simulator) scheduleExecution(now protocol.Time, e *execution) {
+	next := e.end
+	if e.isStreaming() {
+		if next = e.getTokenTime(e.generated + 1); e.generated > 0 {
+			next = min(max(next, now.Add(s.config.ChunkInterval)), e.end)
+		}
+	}
+	s.timers.Schedule(&e.timer, next)
+}
+
+func (s *Simulator) emitTokens(now protocol.Time, e *execution) {
+	from := e.generated
+	for e.generated < e.outputTokens && e.getTokenTime(e.generated+1) <= now {
+		e.generated++
+	}
+	if from == 0 {
+		e.firstToken = now.Sub(e.start)
+	}
+	s.output = e.appendEvents(s.output[:0], from)
+	s.host.Emit(now, e.job, s.output, e.getTokens())
+}
+
+func (s *Simulator) completeExecution(now protocol.Time, e *execution) {
+	var completion core.Completion
+	state := executionlog.Completed
+	switch {
+	case e.cancelled:
+		state = executionlog.Cancelled
+	case e.invalid != "":
+		state, completion.BackendStatus, completion.Body = executionlog.Failed, http.StatusBadRequest, appendError(nil, e.invalid)
+	case !e.isStreaming():
+		e.generated = e.outputTokens
+		s.output = e.appendBody(s.output[:0])
+		completion.Body = s.output
+	}
+	completion.Tokens = e.getTokens()
+	if s.recorder != nil {
+		s.recorder.RecordEnd(executionlog.End{Worker: e.device.worker.Name, Execution: e.id, Time: now, State: state,
+			Tokens: completion.Tokens, FirstToken: e.firstToken, HealthyService: e.healthyService})
+	}
+	// Emit may have cancelled the job, which schedules its timer again.
+	s.timers.Cancel(&e.timer)
+	e.device.running--
+	s.host.Complete(now, e.job, completion)
+	s.free = append(s.free, e)
+}
