@@ -40,6 +40,8 @@ type Change struct {
 	// Plans replaces all plans if PlansVersion is not 0.
 	PlansVersion uint64
 	Plans        Plans
+	// Holds replaces all holds.
+	Holds []Hold
 }
 
 // Code implements codec.Codable.
@@ -62,6 +64,7 @@ func (h *Change) Code(c *codec.Coder) {
 	codec.Slice(c, &h.Allotments)
 	codec.Uint(c, &h.PlansVersion)
 	codec.Slice(c, (*[]Plan)(&h.Plans))
+	codec.Slice(c, &h.Holds)
 }
 
 // Catalog is the control state after some change. The zero value is empty.
@@ -82,6 +85,7 @@ type Catalog struct {
 	Allotments   []Allotment
 	PlansVersion uint64
 	Plans        Plans
+	Holds        []Hold
 
 	tenantsByName map[string]protocol.TenantID
 	modelsByName  map[string]protocol.ModelID
@@ -93,7 +97,7 @@ type Catalog struct {
 func (c *Catalog) Apply(change *Change) *Catalog {
 	next := *c
 	next.Version, next.Time, next.LastWorkerID = change.Version, change.Time, change.LastWorkerID
-	next.Elapsed, next.RenewedAt = change.Elapsed, change.RenewedAt
+	next.Elapsed, next.RenewedAt, next.Holds = change.Elapsed, change.RenewedAt, change.Holds
 	for _, settings := range change.Settings {
 		next.Settings = settings
 	}
@@ -138,7 +142,7 @@ func (c *Catalog) ApplyEncoded(data []byte) (*Catalog, error) {
 func (c *Catalog) Snapshot() *Change {
 	return &Change{Version: c.Version, Time: c.Time, Elapsed: c.Elapsed, RenewedAt: c.RenewedAt, LastWorkerID: c.LastWorkerID,
 		Settings: []Settings{c.Settings}, Members: c.Members, Shards: c.Shards, Tenants: c.Tenants, Models: c.Models,
-		Keys: c.Keys, Workers: c.Workers, Allotments: c.Allotments, PlansVersion: c.PlansVersion, Plans: c.Plans}
+		Keys: c.Keys, Workers: c.Workers, Allotments: c.Allotments, PlansVersion: c.PlansVersion, Plans: c.Plans, Holds: c.Holds}
 }
 
 // IsSameList reports whether two catalogs share a list, which is then unchanged.

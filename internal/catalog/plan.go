@@ -103,3 +103,22 @@ func (p Plans) At(window protocol.Window) *Plan {
 
 // Latest returns the last scheduled plan.
 func (p Plans) Latest() *Plan { return p.At(math.MaxInt64) }
+
+// Hold is capacity that a shard may still count against, because it has not
+// acknowledged a decrease. It ends with that acknowledgement or with the lease.
+type Hold struct {
+	Shard        protocol.ShardID
+	Model        protocol.ModelID
+	ReservedRPS  uint64 // the shard's sum before the decrease
+	PlansVersion uint64 // that made the decrease
+	Until        protocol.Time
+}
+
+// Code implements codec.Codable.
+func (h *Hold) Code(c *codec.Coder) {
+	codec.Uint(c, &h.Shard)
+	codec.Uint(c, &h.Model)
+	codec.Uint(c, &h.ReservedRPS)
+	codec.Uint(c, &h.PlansVersion)
+	codec.Int(c, &h.Until)
+}

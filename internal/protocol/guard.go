@@ -195,6 +195,8 @@ type ShardReport struct {
 	Shard        ShardID
 	PlansVersion uint64
 	Demand       []Demand
+	// CreatedBy, if not 0, says only that this member has created the new shard on its disk.
+	CreatedBy MemberID
 }
 
 // Code implements codec.Codable.
@@ -202,6 +204,7 @@ func (r *ShardReport) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Shard)
 	codec.Uint(c, &r.PlansVersion)
 	codec.Slice(c, &r.Demand)
+	codec.Uint(c, &r.CreatedBy)
 }
 
 // Demand is the count of one model's slots that a shard could fill, by class.

@@ -1,0 +1,86 @@
+// Package admission decides what a request is: a duplicate, a refusal, assured
+// or best-effort. It reads the request ID history and the contract, and neither
+// worker load nor the learner. Whether a best-effort request finds room is the
+// scheduler's decision.
+package admission
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/guard/ledger"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/requestid"
+)
+
+// MaxRequestIDLead is how far ahead of cluster time a timestamped request ID may be.
+const MaxRequestIDLead = time.Hour
+
+// Verdict is the decision on one attempt.
+type Verdict struct {
+	// Duplicate is set when the request ID has a ticket with the same body; nothing else is then set.
+	Duplicate  bool
+	Cause      protocol.Code // a refusal, unless CodeNone
+	Class      protocol.Class
+	Conforming bool
+	Standing   ledger.Standing
+}
+
+// Admitter decides attempts against a leader's working ledger.
+type Admitter struct {
+	History
+	// Retention is request_id_retention.
+	Retention time.Duration
+	// bucketsFullAt holds, by account, the time in nanoseconds at which the token
+	// bucket is full again. A new leader starts with full buckets, which can only
+	// mark more requests as conforming.
+	bucketsFullAt []int64
+}
+
+// New returns an Admitter that owns the OnEvict hook of working.
+func New(working *ledger.Ledger) *Admitter {
+	admitter := &Admitter{History: History{ledger: working}}
+	working.OnEvict = admitter.retainEvicted
+	return admitter
+}
+
+// Decide classifies an attempt whose request ID has the given history.
+func (a *Admitter) Decide(attempt *protocol.Attempt, prior Prior) Verdict {
+	if bodyHash, taken := prior.getBodyHash(); taken {
+		if bodyHash != attempt.BodyHash {
+			return Verdict{Cause: protocol.CodeRequestIDConflict}
+		}
+		return Verdict{Duplicate: true}
+	}
+	if embedded := requestid.ParseEmbeddedWindow(attempt.RequestID); embedded != 0 &&
+		(embedded <= a.GetPruneWatermark() || embedded > a.ledger.Time.Add(MaxRequestIDLead).Window()) {
+		return Verdict{Cause: protocol.CodeRequestIDExpired}
+	}
+	verdict := Verdict{Standing: a.ledger.GetStanding(attempt)}
+	switch verdict.Standing.Entitlement {
+	case ledger.Reserved:
+		verdict.Class, verdict.Conforming = protocol.Assured, a.takeToken(&verdict.Standing, attempt.Arrival)
+	case ledger.Shortfall:
+		verdict.Cause = protocol.CodeCapacityShortfall
+	case ledger.NoFloor, ledger.AboveFloor:
+	}
+	return verdict
+}
+
+// GetPruneWatermark returns the latest window that lies wholly outside the retention period.
+func (a *Admitter) GetPruneWatermark() protocol.Window {
+	return max(a.ledger.PruneThrough, a.ledger.Time.Add(-a.Retention).Window()-1)
+}
+
+// takeToken is the generic cell rate algorithm, with rate floor_rps and depth burst.
+func (a *Admitter) takeToken(standing *ledger.Standing, arrival protocol.Time) bool {
+	for int(standing.Account) >= len(a.bucketsFullAt) {
+		a.bucketsFullAt = append(a.bucketsFullAt, 0)
+	}
+	now, interval := int64(arrival)*int64(time.Microsecond), int64(time.Second)/int64(standing.Contract.FloorRPS)
+	fullAt := max(a.bucketsFullAt[standing.Account], now) + interval
+	if fullAt-now > interval*int64(standing.Contract.Burst) {
+		return false
+	}
+	a.bucketsFullAt[standing.Account] = fullAt
+	return true
+}

@@ -1,0 +1,154 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// MaxShards limits the shards of a cluster.
+const MaxShards = 256
+
+// Preview returns the catalog that command would produce at time now, before
+// reservations are recomputed, and changes nothing.
+func Preview(current *catalog.Catalog, now protocol.Time, command Command) (*catalog.Catalog, error) {
+	change := catalog.Change{Version: current.Version + 1, Time: max(now, current.Time), LastWorkerID: current.LastWorkerID}
+	if err := command(current, &change); err != nil {
+		return nil, err
+	}
+	return current.Apply(&change), nil
+}
+
+// CreateKeys stores API keys and admin tokens, and sets their ID and Created. A
+// hash that is already stored is skipped, so the command can be retried.
+func CreateKeys(keys []catalog.Key) Command {
+	return func(current *catalog.Catalog, change *catalog.Change) error {
+		stored := make(map[catalog.SecretHash]bool, len(current.Keys))
+		for _, key := range current.Keys {
+			stored[key.Hash] = true
+		}
+		for _, key := range keys {
+			if tenant := current.GetTenant(key.Tenant); key.Tenant != 0 && (tenant == nil || tenant.Deleted) {
+				return fmt.Errorf("tenant %d does not exist", key.Tenant)
+			}
+			if len(key.Label) > protocol.MaxNameBytes {
+				return fmt.Errorf("label is longer than %d bytes", protocol.MaxNameBytes)
+			}
+			if !stored[key.Hash] {
+				key.ID, key.Created = protocol.KeyID(len(current.Keys)+len(change.Keys)+1), change.Time
+				change.Keys, stored[key.Hash] = append(change.Keys, key), true
+			}
+		}
+		return nil
+	}
+}
+
+// RevokeKey revokes an API key or an admin token, but never the last token that can write.
+func RevokeKey(id protocol.KeyID) Command {
+	return func(current *catalog.Catalog, change *catalog.Change) error {
+		key := current.GetKey(id)
+		if key == nil {
+			return fmt.Errorf("key %d does not exist", id)
+		}
+		if !slices.ContainsFunc(current.Keys, func(other catalog.Key) bool {
+			return other.ID != id && other.Tenant == 0 && !other.ReadOnly && !other.Revoked
+		}) && key.Tenant == 0 {
+			return errors.New("this is the last admin token that can write; create another first")
+		}
+		if revoked := *key; !revoked.Revoked {
+			revoked.Revoked = true
+			change.Keys = append(change.Keys, revoked)
+		}
+		return nil
+	}
+}
+
+// SetSettings replaces the cluster-wide timeouts.
+func SetSettings(settings catalog.Settings) Command {
+	return func(_ *catalog.Catalog, change *catalog.Change) error {
+		if settings.QueueTimeout <= 0 || settings.RequestTimeout < time.Second || settings.RequestIDRetention < settings.RequestTimeout {
+			return errors.New("queue_timeout must be positive, request_timeout at least 1s, and request_id_retention at least request_timeout")
+		}
+		change.Settings = []catalog.Settings{settings}
+		return nil
+	}
+}
+
+// SetWorkerDrained withdraws or restores a worker's capacity. Without force, it refuses to cause a shortfall.
+func SetWorkerDrained(name string, drained, force bool) Command {
+	return func(current *catalog.Catalog, change *catalog.Change) error {
+		index := slices.IndexFunc(current.Workers, func(worker catalog.Worker) bool { return worker.Name == name })
+		if index < 0 {
+			return fmt.Errorf("worker %q is not registered", name)
+		}
+		worker := current.Workers[index]
+		if drained && !force && worker.CountsAsCapacity() {
+			model := current.GetModel(worker.ModelID)
+			floorSum := max(model.FloorSumRPS, SumFloors(current.Plans.Latest().Contracts)[model.ID])
+			if remaining := model.LiveCapacityRPS - uint64(worker.CapacityRPS); remaining < floorSum {
+				return fmt.Errorf("draining worker %q leaves model %q %d requests/s for floors of %d; use --force to accept the shortfall",
+					name, model.Name, remaining, floorSum)
+			}
+		}
+		worker.Drained = drained
+		change.Workers = append(change.Workers, worker)
+		return nil
+	}
+}
+
+// PutMember adds a guard process (ID 0), or updates or removes one. It changes
+// only the catalog; the caller changes the Raft groups.
+func PutMember(member catalog.Member) Command {
+	return func(current *catalog.Catalog, change *catalog.Change) error {
+		if other := current.FindMember(member.Name); other != nil && other.ID != member.ID {
+			return fmt.Errorf("member %q already exists", member.Name)
+		}
+		if member.Name == "" || member.Address == "" || member.ID > uint64(len(current.Members)) {
+			return errors.New("a member needs a name, an address and, for an update, a known ID")
+		}
+		change.Members = append(change.Members, member)
+		if member.ID == 0 {
+			change.Members[len(change.Members)-1].ID = uint64(len(current.Members)) + 1
+		}
+		return nil
+	}
+}
+
+// AddShard adds shard id, the next unused one, on the given members, which then create it.
+func AddShard(id protocol.ShardID, replicas []protocol.MemberID) Command {
+	return func(current *catalog.Catalog, change *catalog.Change) error {
+		if int(id) != len(current.Shards) || id >= MaxShards {
+			return fmt.Errorf("cannot add shard %d to a cluster of %d shards (limit %d)", id, len(current.Shards), MaxShards)
+		}
+		change.Shards = append(change.Shards, catalog.Shard{ID: id, Replicas: replicas, Pending: replicas})
+		return checkReplicas(current, replicas)
+	}
+}
+
+// SetShardReplicas sets which members host a shard. A member starts or stops its
+// replica accordingly; the caller changes the Raft group.
+func SetShardReplicas(id protocol.ShardID, replicas []protocol.MemberID) Command {
+	return func(current *catalog.Catalog, change *catalog.Change) error {
+		if shard := current.GetShard(id); shard == nil || len(shard.Pending) > 0 {
+			return fmt.Errorf("shard %d does not exist or is still being created", id)
+		}
+		change.Shards = append(change.Shards, catalog.Shard{ID: id, Replicas: replicas})
+		return checkReplicas(current, replicas)
+	}
+}
+
+func checkReplicas(current *catalog.Catalog, replicas []protocol.MemberID) error {
+	if len(replicas) == 0 {
+		return errors.New("a shard needs at least one replica")
+	}
+	for index, id := range replicas {
+		if member := current.GetMember(id); member == nil || member.Removed || slices.Contains(replicas[:index], id) {
+			return fmt.Errorf("member %d is unknown, removed or listed twice", id)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+// Package control is the control leader's deterministic logic. It turns
+// heartbeats, shard reports, administrative commands and the passing of time
+// into catalog changes. One change is in flight at a time, so the committed
+// catalog is its whole working state.
+package control
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	// StepInterval is the longest time between changes, each of which renews the reservation lease.
+	StepInterval = 100 * time.Millisecond
+	// maxElapsedStep caps the lease clock's advance in one change, so that an
+	// outage or a pause of the guard expires no worker.
+	maxElapsedStep = 200 * time.Millisecond
+	// maxCommandBytes keeps a change, with its worker updates and plans, within one log entry.
+	maxCommandBytes = 600 << 10
+)
+
+// Command is an administrative change. It validates itself against current and
+// adds to change, whose Time is set. After an error, change is discarded.
+type Command func(current *catalog.Catalog, change *catalog.Change) error
+
+// Leader is the volatile state of one control leadership.
+type Leader struct {
+	catalog      *catalog.Catalog
+	leadingSince time.Duration // in Elapsed
+	workers      workerTracker
+	reports      map[protocol.ShardID]shardReport
+	created      []protocol.ShardReport
+	urgent       bool
+}
+
+type shardReport struct {
+	protocol.ShardReport
+	receivedAt time.Duration // in Elapsed
+}
+
+// NewLeader starts a leadership on the committed catalog.
+func NewLeader(current *catalog.Catalog) *Leader {
+	leader := &Leader{catalog: new(catalog.Catalog), leadingSince: current.Elapsed, workers: newWorkerTracker(),
+		reports: map[protocol.ShardID]shardReport{}, urgent: true}
+	leader.SetCatalog(current)
+	return leader
+}
+
+// SetCatalog takes the catalog that the last Step's change produced, once committed.
+func (l *Leader) SetCatalog(current *catalog.Catalog) {
+	if !catalog.IsSameList(l.catalog.Workers, current.Workers) {
+		l.workers.rebuildIndex(current)
+	}
+	l.catalog = current
+}
+
+// IsStepUrgent reports whether something should not wait for StepInterval.
+func (l *Leader) IsStepUrgent() bool { return l.urgent }
+
+// HandleShardReport takes a shard's acknowledgement and demand, and retains the report.
+func (l *Leader) HandleShardReport(report protocol.ShardReport) {
+	if report.CreatedBy != 0 {
+		l.created, l.urgent = append(l.created, report), true
+		return
+	}
+	if previous := l.reports[report.Shard]; report.PlansVersion >= previous.PlansVersion {
+		l.reports[report.Shard] = shardReport{report, l.catalog.Elapsed}
+		l.urgent = l.urgent || len(l.catalog.Holds) > 0 && report.PlansVersion > previous.PlansVersion
+	}
+}
+
+// Step returns the next change. sinceLastChange is the monotonic time since the
+// previous change, of any leader. If command (which may be nil) fails, the change
+// is returned without it, together with its error.
+func (l *Leader) Step(now protocol.Time, sinceLastChange time.Duration, actor protocol.KeyID, command Command) (*catalog.Change, error) {
+	current := l.catalog
+	base := catalog.Change{Version: current.Version + 1, Time: max(now, current.Time), RenewedAt: current.RenewedAt,
+		Elapsed: (current.Elapsed + min(sinceLastChange, maxElapsedStep)).Truncate(time.Microsecond), LastWorkerID: current.LastWorkerID}
+	change := base
+	var err error
+	if command != nil {
+		change.Actor = actor
+		err = command(current, &change)
+		if size := len(codec.Append(nil, &change)); err == nil && size > maxCommandBytes {
+			err = fmt.Errorf("the change encodes to %d bytes, above the limit of %d; split it", size, maxCommandBytes)
+		}
+		if err != nil {
+			change = base
+		}
+	}
+	l.urgent = false
+	l.confirmCreatedShards(&change)
+	l.updateWorkers(&change)
+	l.updateReservations(&change)
+	l.updateAllotments(&change)
+	return &change, err
+}
+
+func (l *Leader) confirmCreatedShards(change *catalog.Change) {
+	for _, shard := range l.catalog.Apply(&catalog.Change{Shards: change.Shards}).Shards {
+		pending := slices.DeleteFunc(slices.Clone(shard.Pending), func(member protocol.MemberID) bool {
+			return slices.ContainsFunc(l.created, func(report protocol.ShardReport) bool {
+				return report.Shard == shard.ID && report.CreatedBy == member
+			})
+		})
+		if len(pending) < len(shard.Pending) {
+			shard.Pending = pending
+			change.Shards = append(change.Shards, shard)
+		}
+	}
+	l.created = nil
+}

@@ -1,0 +1,205 @@
+package control
+
+import (
+	"math"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// Renewals are logged in rounds, as the exceptions only: the workers that were
+// not heard. Silence is measured on the log's lease clock from the last round in
+// which a worker was heard, so it accumulates across any number of elections.
+const (
+	renewalInterval = 300 * time.Millisecond
+	// firstRenewalDelay is how long a new leader listens before its first round.
+	firstRenewalDelay = 100 * time.Millisecond
+	silentAfter       = 500 * time.Millisecond
+	expiredAfter      = 1300 * time.Millisecond
+	lostAfter         = 3200 * time.Millisecond
+	// removedAfter is how long a lost worker stays visible in the status.
+	removedAfter = 10 * time.Minute
+
+	maxWorkerBytesPerChange = 192 << 10
+	maxPendingRegistrations = 65536
+)
+
+// workerTracker holds what the leader has heard from workers.
+type workerTracker struct {
+	byIncarnation map[protocol.Incarnation]*catalog.Worker // not lost
+	byName        map[string]*catalog.Worker               // the latest registration
+	heard         map[protocol.WorkerID]protocol.WorkerHealth
+	pending       []protocol.Heartbeat
+	isPending     map[protocol.Incarnation]bool
+}
+
+func newWorkerTracker() workerTracker {
+	return workerTracker{heard: map[protocol.WorkerID]protocol.WorkerHealth{}, isPending: map[protocol.Incarnation]bool{}}
+}
+
+func (t *workerTracker) rebuildIndex(current *catalog.Catalog) {
+	t.byIncarnation = make(map[protocol.Incarnation]*catalog.Worker, len(current.Workers))
+	t.byName = make(map[string]*catalog.Worker, len(current.Workers))
+	for index := range current.Workers {
+		worker := &current.Workers[index]
+		if t.byName[worker.Name] = worker; worker.Liveness != catalog.Lost {
+			t.byIncarnation[worker.Incarnation] = worker
+		}
+	}
+}
+
+func (t *workerTracker) isNameInUse(registration *protocol.Registration) bool {
+	holder := t.byName[registration.Name]
+	return holder != nil && holder.Liveness < catalog.Expired && holder.Address != registration.Address
+}
+
+// HandleHeartbeats notes the renewals and returns the answer. The caller sends it
+// after the next change commits, which shows that this leader was not deposed.
+func (l *Leader) HandleHeartbeats(heartbeats *protocol.Heartbeats) *protocol.Leases {
+	leases := &protocol.Leases{Process: heartbeats.Process, Workers: make([]protocol.Lease, len(heartbeats.Workers))}
+	for index := range heartbeats.Workers {
+		leases.Workers[index] = l.handleHeartbeat(&heartbeats.Workers[index])
+	}
+	return leases
+}
+
+func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat) protocol.Lease {
+	tracker, lease := &l.workers, protocol.Lease{Incarnation: heartbeat.Incarnation, State: protocol.LeasePending}
+	switch worker := tracker.byIncarnation[heartbeat.Incarnation]; {
+	case worker != nil:
+		tracker.heard[worker.ID], lease.Health = heartbeat.Health, worker.Health
+		if worker.Health == heartbeat.Health && worker.Liveness == catalog.Live {
+			lease.State = protocol.LeaseGranted
+		} else {
+			l.urgent = true
+		}
+	case !heartbeat.Register:
+		lease.State = protocol.LeaseUnknown
+	case !isValidRegistration(&heartbeat.Registration):
+		lease.State = protocol.LeaseInvalid
+	case tracker.isNameInUse(&heartbeat.Registration):
+		lease.State = protocol.LeaseNameInUse
+	case !tracker.isPending[heartbeat.Incarnation] && len(tracker.pending) < maxPendingRegistrations:
+		tracker.pending, tracker.isPending[heartbeat.Incarnation], l.urgent = append(tracker.pending, *heartbeat), true, true
+	}
+	return lease
+}
+
+func isValidRegistration(registration *protocol.Registration) bool {
+	for _, text := range []string{registration.Name, registration.Model, registration.Address} {
+		if text == "" || len(text) > protocol.MaxNameBytes || !utf8.ValidString(text) {
+			return false
+		}
+	}
+	return registration.Slots > 0 && registration.Slots <= protocol.MaxWorkerSlots &&
+		registration.CapacityRPS > 0 && registration.CapacityRPS <= protocol.MaxWorkerCapacityRPS
+}
+
+// workerUpdates adds workers to a change, up to a size that fits one log entry.
+type workerUpdates struct {
+	change *catalog.Change
+	bytes  int
+}
+
+func (u *workerUpdates) isFull() bool { return u.bytes > maxWorkerBytesPerChange }
+
+func (u *workerUpdates) put(worker catalog.Worker) {
+	u.change.Workers = append(u.change.Workers, worker)
+	u.bytes += 40 + len(worker.Name) + len(worker.Model) + len(worker.Address)
+}
+
+func (l *Leader) updateWorkers(change *catalog.Change) {
+	if len(change.Workers) > 0 { // A command changed a worker; the next step sees the result.
+		l.urgent = true
+		return
+	}
+	updates := workerUpdates{change: change}
+	isRound := change.Elapsed-change.RenewedAt >= renewalInterval && change.Elapsed-l.leadingSince >= firstRenewalDelay
+	for index := 0; index < len(l.catalog.Workers) && !updates.isFull(); index++ {
+		worker := &l.catalog.Workers[index]
+		if next := l.renewWorker(*worker, change, isRound); next != *worker {
+			updates.put(next)
+		} else if worker.Liveness == catalog.Lost && change.Elapsed-worker.MissedSince > removedAfter {
+			change.RemovedWorkers = append(change.RemovedWorkers, worker.ID)
+		}
+	}
+	if isRound && !updates.isFull() {
+		change.RenewedAt = change.Elapsed
+		clear(l.workers.heard)
+	}
+	l.registerWorkers(&updates)
+	slices.Sort(change.RemovedWorkers)
+	l.urgent = l.urgent || updates.isFull()
+}
+
+func (l *Leader) renewWorker(worker catalog.Worker, change *catalog.Change, isRound bool) catalog.Worker {
+	if worker.Liveness == catalog.Lost {
+		return worker
+	}
+	if health, heard := l.workers.heard[worker.ID]; heard {
+		worker.Health, worker.Liveness, worker.MissedSince = health, catalog.Live, 0
+		return worker
+	}
+	if worker.MissedSince == 0 {
+		if !isRound {
+			return worker
+		}
+		worker.MissedSince = max(change.RenewedAt, time.Microsecond)
+	}
+	switch silence := change.Elapsed - worker.MissedSince; {
+	case silence > lostAfter:
+		worker.Liveness = catalog.Lost
+	case silence > expiredAfter:
+		worker.Liveness = catalog.Expired
+	case silence > silentAfter:
+		worker.Liveness = catalog.Silent
+	}
+	return worker
+}
+
+func (l *Leader) registerWorkers(updates *workerUpdates) {
+	tracker, change := &l.workers, updates.change
+	registeredNames := map[string]bool{}
+	for ; len(tracker.pending) > 0 && !updates.isFull(); tracker.pending = tracker.pending[1:] {
+		heartbeat := &tracker.pending[0]
+		delete(tracker.isPending, heartbeat.Incarnation)
+		registration := heartbeat.Registration
+		if tracker.byIncarnation[heartbeat.Incarnation] != nil || registeredNames[registration.Name] || tracker.isNameInUse(&registration) {
+			continue
+		}
+		model := ensureModel(l.catalog, change, registration.Model)
+		if model == 0 {
+			continue
+		}
+		registeredNames[registration.Name] = true
+		change.LastWorkerID++
+		worker := catalog.Worker{ID: change.LastWorkerID, Incarnation: heartbeat.Incarnation, Registration: registration,
+			ModelID: model, Health: heartbeat.Health}
+		if previous := tracker.byName[registration.Name]; previous != nil {
+			worker.Drained = previous.Drained
+			change.RemovedWorkers = append(change.RemovedWorkers, previous.ID)
+		}
+		tracker.heard[worker.ID] = heartbeat.Health
+		updates.put(worker)
+	}
+}
+
+// ensureModel returns the ID of the named model, adding it to change if it is
+// new, or 0 if no ID is left.
+func ensureModel(current *catalog.Catalog, change *catalog.Change, name string) protocol.ModelID {
+	if model := current.FindModel(name); model != nil {
+		return model.ID
+	}
+	if index := slices.IndexFunc(change.Models, func(model catalog.Model) bool { return model.Name == name }); index >= 0 {
+		return change.Models[index].ID
+	}
+	id := len(current.Models) + len(change.Models) + 1
+	if id > math.MaxUint16 {
+		return 0
+	}
+	change.Models = append(change.Models, catalog.Model{ID: protocol.ModelID(id), Name: name})
+	return protocol.ModelID(id)
+}

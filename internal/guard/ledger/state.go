@@ -1,0 +1,233 @@
+// Package ledger is the replicated state of one shard and the rules that every
+// record must pass. Each replica, and an offline replay, applies the same records
+// and reaches the same state. A record that would break a promise is void: it
+// changes nothing. The package knows nothing of scheduling or of the learner.
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/requestid"
+)
+
+// windowCount covers the arrival stamps that the ledger accepts at one time.
+const windowCount = 8
+
+// Ticket is an admitted request that has no outcome yet.
+type Ticket struct {
+	ID             protocol.DecisionID // 0 in a free slot
+	Key            protocol.RequestKey
+	BodyHash       uint64
+	Arrival        protocol.Time
+	EmbeddedWindow protocol.Window
+	// Gateway and Handle name the attempt that created the ticket.
+	Gateway    protocol.Incarnation
+	Handle     uint64
+	Assignment protocol.AssignmentID // 0 while no worker may start it
+	Worker     protocol.WorkerID
+	Account    uint32 // index in Accounts
+	Size       protocol.RequestSize
+	Class      protocol.Class
+	Priority   protocol.Priority
+	Conforming bool
+	Stream     bool
+	// Shared is set once another attempt has held the ticket.
+	Shared bool
+}
+
+// WindowCounts counts a contract's new requests, within its size limits, in one window.
+type WindowCounts struct {
+	Window           protocol.Window
+	Offered, Assured uint32
+}
+
+// Account holds the counts and bills of one tenant and model.
+type Account struct {
+	Tenant  protocol.TenantID
+	Model   protocol.ModelID
+	Windows [windowCount]WindowCounts
+	Usage   [2]protocol.Usage // by class
+	// contracts has the contract, or nil, in each of the ledger's plans.
+	contracts []*catalog.Contract
+}
+
+// Decided is a decision that its gateway may not have heard.
+type Decided struct {
+	Handle uint64
+	ID     protocol.DecisionID
+	Cause  protocol.Code
+}
+
+// Gateway is what makes a gateway's resent attempts and counts take effect once.
+type Gateway struct {
+	Incarnation   protocol.Incarnation
+	LastSeen      protocol.Time
+	DecidedBelow  uint64
+	HighestHandle uint64
+	Decided       []Decided
+	// Counts are logged for the windows up to CountedThrough, and for CountedParts parts of the next Counts.
+	CountedThrough protocol.Window
+	CountedParts   uint32
+}
+
+// FindDecided returns the decision on an attempt at or above DecidedBelow, or nil.
+func (g *Gateway) FindDecided(handle uint64) *Decided {
+	if handle <= g.HighestHandle {
+		for index := len(g.Decided) - 1; index >= 0; index-- {
+			if g.Decided[index].Handle == handle {
+				return &g.Decided[index]
+			}
+		}
+	}
+	return nil
+}
+
+// Position is the ledger's scalar state.
+type Position struct {
+	Time, LeaseUntil protocol.Time
+	LastDecision     protocol.DecisionID
+	LastAssignment   protocol.AssignmentID
+	PlansVersion     uint64
+	// Generation counts the evictions of request IDs from memory.
+	Generation      uint64
+	PruneThrough    protocol.Window
+	LearnerFallback bool
+}
+
+// Ledger is one shard's state. Callers read it and change it only through Begin and Apply.
+type Ledger struct {
+	Position
+	Plans catalog.Plans
+	// OnEvict, if set, receives each evicted generation of request IDs.
+	OnEvict func(generation uint64, table *requestid.Table, pruneThrough protocol.Window)
+
+	tickets   []Ticket // by slot
+	freeSlots []int32
+	accounts  []Account
+	gateways  map[protocol.Incarnation]*Gateway
+	closed    *requestid.Table // the tickets closed since the last eviction
+	gateway   *Gateway         // of the entry's latest Gateway record
+
+	slotsByID     map[protocol.DecisionID]int32
+	slotsByKey    map[protocol.RequestKey]int32
+	accountsByKey map[uint64]uint32
+}
+
+// New returns an empty ledger.
+func New() *Ledger {
+	return &Ledger{gateways: map[protocol.Incarnation]*Gateway{}, closed: new(requestid.Table),
+		slotsByID: map[protocol.DecisionID]int32{}, slotsByKey: map[protocol.RequestKey]int32{}, accountsByKey: map[uint64]uint32{}}
+}
+
+// Clone returns an independent copy, without OnEvict, between two entries.
+func (l *Ledger) Clone() *Ledger {
+	clone := &Ledger{Position: l.Position, Plans: l.Plans, tickets: slices.Clone(l.tickets), freeSlots: slices.Clone(l.freeSlots),
+		accounts: slices.Clone(l.accounts), gateways: map[protocol.Incarnation]*Gateway{}, closed: l.closed.Clone(),
+		slotsByID: maps.Clone(l.slotsByID), slotsByKey: maps.Clone(l.slotsByKey), accountsByKey: maps.Clone(l.accountsByKey)}
+	for _, gateway := range l.copyGateways() {
+		clone.gateways[gateway.Incarnation] = &gateway
+	}
+	return clone
+}
+
+// Tickets returns the ticket slots, free ones included. Like every pointer that
+// the ledger returns, the slice is valid until the next Apply.
+func (l *Ledger) Tickets() []Ticket { return l.tickets }
+
+// OpenTicketCount returns the count of tickets without an outcome.
+func (l *Ledger) OpenTicketCount() int { return len(l.slotsByID) }
+
+// FindSlot returns the slot of an open ticket.
+func (l *Ledger) FindSlot(id protocol.DecisionID) (int32, bool) {
+	slot, found := l.slotsByID[id]
+	return slot, found
+}
+
+// FindSlotByKey returns the slot of the open ticket with that request ID.
+func (l *Ledger) FindSlotByKey(key protocol.RequestKey) (int32, bool) {
+	slot, found := l.slotsByKey[key]
+	return slot, found
+}
+
+// ClosedTickets returns the tickets closed since the last eviction.
+func (l *Ledger) ClosedTickets() *requestid.Table { return l.closed }
+
+// FindGateway returns a recently seen gateway, or nil.
+func (l *Ledger) FindGateway(incarnation protocol.Incarnation) *Gateway {
+	return l.gateways[incarnation]
+}
+
+// Accounts returns every account, in order of creation.
+func (l *Ledger) Accounts() []Account { return l.accounts }
+
+// FindAccount returns the index of the account of a tenant and model.
+func (l *Ledger) FindAccount(tenant protocol.TenantID, model protocol.ModelID) (uint32, bool) {
+	index, found := l.accountsByKey[getAccountKey(tenant, model)]
+	return index, found
+}
+
+// GetContract returns an account's contract in a window, or nil.
+func (l *Ledger) GetContract(account uint32, window protocol.Window) *catalog.Contract {
+	contracts := l.accounts[account].contracts
+	if contracts == nil {
+		return nil
+	}
+	if plan := l.Plans.FindIndex(window); plan >= 0 {
+		return contracts[plan]
+	}
+	return nil
+}
+
+func getAccountKey(tenant protocol.TenantID, model protocol.ModelID) uint64 {
+	return uint64(tenant)<<16 | uint64(model)
+}
+
+func (l *Ledger) ensureAccount(tenant protocol.TenantID, model protocol.ModelID) uint32 {
+	index, found := l.FindAccount(tenant, model)
+	if !found {
+		index = uint32(len(l.accounts))
+		l.accounts = append(l.accounts, Account{Tenant: tenant, Model: model})
+		l.accountsByKey[getAccountKey(tenant, model)] = index
+	}
+	return index
+}
+
+func (l *Ledger) setPlans(plans catalog.Plans) {
+	l.Plans = plans
+	for index := range l.accounts {
+		l.accounts[index].contracts = nil
+	}
+	for planIndex, plan := range plans {
+		for index := range plan.Contracts {
+			contract := &plan.Contracts[index]
+			accountIndex := l.ensureAccount(contract.Tenant, contract.Model)
+			account := &l.accounts[accountIndex]
+			if account.contracts == nil {
+				account.contracts = make([]*catalog.Contract, len(plans))
+			}
+			account.contracts[planIndex] = contract
+		}
+	}
+}
+
+func (l *Ledger) insertTicket(ticket *Ticket) {
+	slot := int32(len(l.tickets))
+	if last := len(l.freeSlots) - 1; last >= 0 {
+		slot, l.freeSlots = l.freeSlots[last], l.freeSlots[:last]
+		l.tickets[slot] = *ticket
+	} else {
+		l.tickets = append(l.tickets, *ticket)
+	}
+	l.slotsByID[ticket.ID], l.slotsByKey[ticket.Key] = slot, slot
+}
+
+func (l *Ledger) removeTicket(slot int32) {
+	ticket := &l.tickets[slot]
+	delete(l.slotsByID, ticket.ID)
+	delete(l.slotsByKey, ticket.Key)
+	ticket.ID = 0
+	l.freeSlots = append(l.freeSlots, slot)
+}
