@@ -1,0 +1,276 @@
+package httpserver
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http/httputil"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+// Errors from reading a request. Any other error means that it is malformed or truncated.
+var (
+	ErrTimeout        = errors.New("the request was not received within the read timeout")
+	ErrHeaderTooLarge = fmt.Errorf("the request header exceeds %d bytes", MaxHeaderBytes)
+	ErrBodyTooLarge   = errors.New("the request body exceeds the limit")
+	ErrNoMemory       = errors.New("no memory is available for the request body")
+)
+
+const (
+	// maxDiscardBytes is the largest unread body that is skipped to keep the connection.
+	maxDiscardBytes = 16 << 20
+	chunkedLength   = -1
+	minChunkedBytes = 4 << 10
+)
+
+type phase int64
+
+// The phases; phaseServing has no timeout and must be last.
+const (
+	phaseIdle phase = iota
+	phaseAccepted
+	phaseReading
+	phaseClosing
+	phaseServing
+	phaseBits = 3
+)
+
+// DisconnectListener learns that a client left before its exchange ended.
+type DisconnectListener interface{ HandleDisconnect() }
+
+// Conn is a client connection with at most one open exchange.
+type Conn struct {
+	// Header is the current request's. It is valid until ServeRequest returns.
+	Header fasthttp.RequestHeader
+
+	server *Server
+	socket socket
+	stream io.ReadWriter // socket, or TLS over it
+	reader *bufio.Reader
+	phase  atomic.Int64 // a phase and its start time
+	// unreadBytes is the part of the body that is not yet read, or chunkedLength.
+	unreadBytes     int
+	expectsContinue bool
+
+	mutex     sync.Mutex // protects the fields below
+	ended     sync.Cond
+	open      bool // an exchange is open
+	listener  DisconnectListener
+	keepAlive bool
+	isHTTP11  bool
+	omitBody  bool
+	output    *[]byte
+	closed    bool
+}
+
+func newConn(server *Server, raw net.Conn) (*Conn, error) {
+	c := &Conn{server: server}
+	if err := c.socket.initialize(raw); err != nil {
+		return nil, errors.Join(err, raw.Close())
+	}
+	c.ended.L, c.stream = &c.mutex, &c.socket
+	if server.TLS != nil {
+		c.stream = tls.Server(&c.socket, server.TLS)
+	}
+	c.SetAccount(&server.anonymous)
+	c.setPhase(phaseAccepted)
+	return c, nil
+}
+
+// SetAccount charges the connection and its unread output to account.
+func (c *Conn) SetAccount(account *Account) { c.socket.account.Store(account) }
+
+// SetDisconnectListener names the listener of the open exchange. Call it from ServeRequest.
+func (c *Conn) SetDisconnectListener(listener DisconnectListener) {
+	c.mutex.Lock()
+	c.listener = listener
+	c.mutex.Unlock()
+}
+
+func encodePhase(current phase, since time.Duration) int64 {
+	return since.Milliseconds()<<phaseBits | int64(current)
+}
+
+func (c *Conn) setPhase(next phase) {
+	c.phase.Store(encodePhase(next, time.Duration(c.server.elapsed.Load())))
+}
+
+func (c *Conn) getPhase() (current phase, since time.Duration) {
+	encoded := c.phase.Load()
+	return phase(encoded & (1<<phaseBits - 1)), time.Duration(encoded>>phaseBits) * time.Millisecond
+}
+
+func (c *Conn) close() {
+	_ = c.socket.Close()
+	c.mutex.Lock()
+	c.closed = true
+	c.ended.Signal()
+	c.mutex.Unlock()
+	c.server.mutex.Lock()
+	delete(c.server.connections, c)
+	c.server.mutex.Unlock()
+}
+
+func (c *Conn) serve() {
+	c.reader = bufio.NewReaderSize(c.stream, MaxHeaderBytes)
+	c.keepAlive = true
+	for c.waitForRequest() {
+		c.serveRequest()
+	}
+	c.mutex.Lock()
+	listener := c.listener
+	c.mutex.Unlock()
+	if listener != nil {
+		listener.HandleDisconnect()
+	} else {
+		c.Flush()
+		c.socket.waitUntilDrained()
+	}
+	c.close()
+}
+
+// waitForRequest blocks until the next request starts and the previous response is written.
+func (c *Conn) waitForRequest() bool {
+	if _, err := c.reader.Peek(1); err != nil {
+		return false
+	}
+	c.mutex.Lock()
+	for c.open && !c.closed {
+		c.ended.Wait()
+	}
+	closed, keepAlive := c.closed, c.keepAlive
+	c.flushLocked()
+	c.mutex.Unlock()
+	if !keepAlive {
+		_, _ = io.Copy(io.Discard, c.reader) // until the client closes, or lingerTimeout
+	}
+	if c.socket.hasBacklog() {
+		c.socket.waitUntilDrained()
+	}
+	return keepAlive && !closed
+}
+
+func (c *Conn) serveRequest() {
+	c.setPhase(phaseReading)
+	err := c.Header.Read(c.reader)
+	c.unreadBytes, c.expectsContinue = 0, false
+	if err == nil {
+		// A request with neither Content-Length nor Transfer-Encoding has no body.
+		if length := c.Header.ContentLength(); length > 0 || length == chunkedLength {
+			c.unreadBytes = length
+			c.expectsContinue = bytes.EqualFold(c.Header.Peek(fasthttp.HeaderExpect), []byte("100-continue"))
+		}
+	}
+	c.mutex.Lock()
+	c.open, c.keepAlive = true, err == nil && !c.Header.ConnectionClose()
+	c.isHTTP11, c.omitBody = c.Header.IsHTTP11(), c.Header.IsHead()
+	c.mutex.Unlock()
+	if err != nil {
+		c.server.Handler.RefuseRequest(c, c.classifyError(err))
+		return
+	}
+	c.server.Handler.ServeRequest(c)
+	if c.canDiscardBody() {
+		c.setPhase(phaseReading)
+		if _, err := c.reader.Discard(c.unreadBytes); err != nil {
+			c.close()
+		}
+		c.setPhase(phaseIdle)
+	}
+}
+
+func (c *Conn) canDiscardBody() bool {
+	return c.unreadBytes > 0 && c.unreadBytes <= maxDiscardBytes && !c.expectsContinue
+}
+
+func (c *Conn) classifyError(err error) error {
+	var timeout interface{ Timeout() bool }
+	var smallBuffer *fasthttp.ErrSmallBuffer
+	switch {
+	case errors.As(err, &timeout) && timeout.Timeout():
+		_ = c.socket.SetReadDeadline(time.Time{}) // for the lingering close
+		return ErrTimeout
+	case errors.As(err, &smallBuffer):
+		return ErrHeaderTooLarge
+	}
+	return err
+}
+
+// Reserver grants memory for a request body.
+type Reserver interface {
+	// Reserve reports whether byteCount more bytes may be allocated.
+	Reserve(byteCount int) bool
+}
+
+// ReadBody reads a body of at most limit bytes, reusing buffer if it is large
+// enough. Call it from ServeRequest, before leaving an exchange open.
+func (c *Conn) ReadBody(buffer []byte, limit int, reserver Reserver) ([]byte, error) {
+	length := c.unreadBytes
+	if length > limit {
+		return nil, ErrBodyTooLarge
+	} else if !reserver.Reserve(max(length, 0)) {
+		return nil, ErrNoMemory
+	}
+	if c.expectsContinue && c.Header.IsHTTP11() {
+		c.mutex.Lock()
+		output := c.getOutputLocked()
+		*output = append(*output, "HTTP/1.1 100 Continue\r\n\r\n"...)
+		c.flushLocked()
+		c.mutex.Unlock()
+	}
+	var err error
+	if length == chunkedLength {
+		buffer, err = c.readChunkedBody(buffer[:0], limit, reserver)
+	} else {
+		buffer = slices.Grow(buffer[:0], length)[:length]
+		_, err = io.ReadFull(c.reader, buffer)
+	}
+	if err != nil {
+		c.unreadBytes = chunkedLength // the position in the input is unknown
+		return nil, c.classifyError(err)
+	}
+	c.unreadBytes = 0
+	c.setPhase(phaseServing)
+	return buffer, nil
+}
+
+func (c *Conn) readChunkedBody(body []byte, limit int, reserver Reserver) ([]byte, error) {
+	chunks := httputil.NewChunkedReader(c.reader)
+	for reserved := 0; ; {
+		if len(body) == reserved {
+			step := min(max(reserved, minChunkedBytes), limit+1-reserved)
+			if !reserver.Reserve(step) {
+				return nil, ErrNoMemory
+			}
+			body, reserved = slices.Grow(body, step), reserved+step
+		}
+		count, err := chunks.Read(body[len(body):reserved])
+		if body = body[:len(body)+count]; len(body) > limit {
+			return nil, ErrBodyTooLarge
+		} else if err == io.EOF {
+			return body, c.skipTrailer()
+		} else if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (c *Conn) skipTrailer() error {
+	for total := 0; total < MaxHeaderBytes; {
+		line, err := c.reader.ReadSlice('\n')
+		if err != nil || string(line) == "\r\n" {
+			return err
+		}
+		total += len(line)
+	}
+	return ErrHeaderTooLarge
+}

@@ -1,0 +1,109 @@
+package httpserver
+
+import (
+	"net/http"
+	"strconv"
+	"sync"
+)
+
+const maxPooledOutputBytes = 64 << 10
+
+var outputPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// WriteResponse buffers a whole response and ends the exchange. headers holds
+// complete lines. Before the body is read, only ServeRequest may call it.
+func (c *Conn) WriteResponse(status int, headers, body []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	output := c.appendHeadLocked(status, headers)
+	*output = strconv.AppendInt(append(*output, "Content-Length: "...), int64(len(body)), 10)
+	if *output = append(*output, "\r\n\r\n"...); !c.omitBody {
+		*output = append(*output, body...)
+	}
+	c.endLocked()
+}
+
+// StartStream buffers the head of a chunked response with status 200.
+func (c *Conn) StartStream(headers []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	output := c.appendHeadLocked(http.StatusOK, headers)
+	*output = append(*output, "Transfer-Encoding: chunked\r\n\r\n"...)
+}
+
+// WriteChunk buffers a non-empty part of a stream.
+func (c *Conn) WriteChunk(data []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	output := c.getOutputLocked()
+	*output = append(strconv.AppendInt(*output, int64(len(data)), 16), "\r\n"...)
+	*output = append(append(*output, data...), "\r\n"...)
+}
+
+// EndStream buffers the end of a stream and ends the exchange.
+func (c *Conn) EndStream() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	output := c.getOutputLocked()
+	*output = append(*output, "0\r\n\r\n"...)
+	c.endLocked()
+}
+
+// Flush writes the buffered output without blocking. It is safe at any time.
+func (c *Conn) Flush() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.flushLocked()
+}
+
+func (c *Conn) getOutputLocked() *[]byte {
+	if c.output == nil {
+		c.output = outputPool.Get().(*[]byte)
+	}
+	return c.output
+}
+
+func (c *Conn) appendHeadLocked(status int, headers []byte) *[]byte {
+	output := c.getOutputLocked()
+	head := strconv.AppendInt(append(*output, "HTTP/1.1 "...), int64(status), 10)
+	head = append(append(append(head, ' '), http.StatusText(status)...), "\r\n"...)
+	if c.server.draining.Load() || (c.unreadBytes != 0 && !c.canDiscardBody()) {
+		c.keepAlive = false
+	}
+	if !c.keepAlive {
+		head = append(head, "Connection: close\r\n"...)
+	} else if !c.isHTTP11 {
+		head = append(head, "Connection: keep-alive\r\n"...)
+	}
+	*output = append(head, headers...)
+	return output
+}
+
+func (c *Conn) endLocked() {
+	c.open, c.listener = false, nil
+	if c.keepAlive {
+		c.setPhase(phaseIdle)
+	} else {
+		c.setPhase(phaseClosing)
+	}
+	c.ended.Signal()
+}
+
+func (c *Conn) flushLocked() {
+	output := c.output
+	if output == nil {
+		return
+	}
+	c.output = nil
+	if _, err := c.stream.Write(*output); err != nil {
+		_ = c.socket.Close()
+		c.closed = true
+		c.ended.Signal()
+	} else if !c.open && !c.keepAlive {
+		c.socket.closeWrite()
+	}
+	if cap(*output) <= maxPooledOutputBytes {
+		*output = (*output)[:0]
+		outputPool.Put(output)
+	}
+}

@@ -1,0 +1,193 @@
+// Package httpserver is the gateway's HTTP/1.1 front end, on fasthttp's header parser.
+//
+// A connection's goroutine parses a request, passes it to the handler and
+// returns to its read, where it detects a disconnect. Any goroutine writes the
+// response without blocking. A request therefore costs no goroutine handoff and
+// no timer. journal/front-end.md has the comparison with other designs.
+package httpserver
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// MaxHeaderBytes limits the request line and headers together.
+	MaxHeaderBytes = 8 << 10
+	// MaxAccountOutputBytes limits the output that one account's clients have not yet read.
+	MaxAccountOutputBytes = 128 << 20
+
+	idleTimeout      = 2 * time.Minute
+	writeTimeout     = 30 * time.Second
+	lingerTimeout    = time.Second
+	sweepInterval    = 250 * time.Millisecond
+	acceptRetryDelay = 20 * time.Millisecond
+	// evictionDivisor sets the fraction of MaxConnections that one eviction closes.
+	evictionDivisor = 128
+)
+
+// Handler serves requests. Both methods run on the connection's goroutine.
+type Handler interface {
+	// ServeRequest starts an exchange, which any goroutine ends with WriteResponse or EndStream.
+	ServeRequest(*Conn)
+	// RefuseRequest answers a request whose header could not be read.
+	RefuseRequest(*Conn, error)
+}
+
+// Account groups the connections of one client, so that limits fall on the heaviest.
+type Account struct {
+	// ReservedConnections are not counted when the server picks an account for eviction.
+	ReservedConnections atomic.Int64
+
+	outputBytes atomic.Int64
+}
+
+// Server accepts connections. Set the exported fields before Serve.
+type Server struct {
+	Handler Handler
+	Logger  *slog.Logger
+	// TLS is nil for plaintext.
+	TLS *tls.Config
+	// MaxConnections limits the open connections. At the limit, the account with
+	// the most connections loses some, so a new connection is always accepted.
+	MaxConnections int
+	// ReadTimeout limits the time to receive a request, from its first byte.
+	ReadTimeout time.Duration
+
+	// elapsed is a coarse monotonic clock that the sweep advances.
+	elapsed       atomic.Int64
+	draining      atomic.Bool
+	evictionCount atomic.Uint64
+	anonymous     Account
+
+	mutex       sync.Mutex // protects connections
+	connections map[*Conn]struct{}
+}
+
+// Serve accepts until the listener is closed. Accepted connections stay open
+// until they end or Close is called.
+func (s *Server) Serve(listener net.Listener) {
+	s.mutex.Lock()
+	s.connections = make(map[*Conn]struct{})
+	s.mutex.Unlock()
+	var stopped atomic.Bool
+	defer stopped.Store(true)
+	go func() {
+		for start := time.Now(); !stopped.Load() || s.GetConnectionCount() > 0; time.Sleep(sweepInterval) {
+			s.sweep(time.Since(start))
+		}
+	}()
+	for {
+		raw, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		var conn *Conn
+		if err == nil {
+			conn, err = newConn(s, raw)
+		}
+		if err != nil {
+			s.Logger.Warn("accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		if s.GetConnectionCount() >= s.MaxConnections {
+			s.evictConnections()
+		}
+		s.mutex.Lock()
+		s.connections[conn] = struct{}{}
+		s.mutex.Unlock()
+		go conn.serve()
+	}
+}
+
+// Drain makes every later response close its connection, and closes idle connections after a short delay.
+func (s *Server) Drain() { s.draining.Store(true) }
+
+// Close closes every connection.
+func (s *Server) Close() {
+	for _, conn := range s.listConnections() {
+		conn.close()
+	}
+}
+
+// GetConnectionCount returns the count of open connections.
+func (s *Server) GetConnectionCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.connections)
+}
+
+// GetEvictionCount returns the count of connections closed at MaxConnections.
+func (s *Server) GetEvictionCount() uint64 { return s.evictionCount.Load() }
+
+func (s *Server) listConnections() []*Conn {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	connections := make([]*Conn, 0, len(s.connections))
+	for conn := range s.connections {
+		connections = append(connections, conn)
+	}
+	return connections
+}
+
+// sweep enforces the timeouts. Elapsed time is counted in sweeps, so a pause of
+// this process does not expire a client.
+func (s *Server) sweep(sinceStart time.Duration) {
+	now := min(sinceStart, time.Duration(s.elapsed.Load())+2*sweepInterval)
+	s.elapsed.Store(int64(now))
+	timeouts := [...]time.Duration{phaseIdle: idleTimeout, phaseAccepted: s.ReadTimeout, phaseReading: s.ReadTimeout, phaseClosing: lingerTimeout}
+	if s.draining.Load() {
+		timeouts[phaseIdle], timeouts[phaseAccepted] = sweepInterval, sweepInterval
+	}
+	for _, conn := range s.listConnections() {
+		phase, since := conn.getPhase()
+		switch {
+		case phase == phaseServing:
+		case conn.socket.hasBacklog(): // writeTimeout applies, and the phase starts afterwards
+			conn.phase.CompareAndSwap(encodePhase(phase, since), encodePhase(phase, now))
+		case now-since <= timeouts[phase]+sweepInterval:
+		case phase == phaseReading:
+			_ = conn.socket.SetReadDeadline(time.Unix(1, 0)) // the reader answers 408
+		default:
+			conn.close()
+		}
+	}
+}
+
+// evictConnections closes connections of the account that is furthest above its
+// reserved count: idle ones first, then the oldest.
+func (s *Server) evictConnections() {
+	type candidate struct {
+		conn  *Conn
+		phase phase
+		since time.Duration
+	}
+	byAccount := make(map[*Account][]candidate)
+	for _, conn := range s.listConnections() {
+		phase, since := conn.getPhase()
+		account := conn.socket.account.Load()
+		byAccount[account] = append(byAccount[account], candidate{conn, phase, since})
+	}
+	var candidates []candidate
+	var largestExcess int64
+	for account, owned := range byAccount {
+		if excess := int64(len(owned)) - account.ReservedConnections.Load(); candidates == nil || excess > largestExcess {
+			candidates, largestExcess = owned, excess
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.phase/phaseServing, b.phase/phaseServing), cmp.Compare(a.since, b.since))
+	})
+	for _, evicted := range candidates[:min(len(candidates), 1+s.MaxConnections/evictionDivisor)] {
+		evicted.conn.close()
+		s.evictionCount.Add(1)
+	}
+}

@@ -1,0 +1,80 @@
+package lifecycle
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	// MaxCatalogAge is the age up to which a catalog is fresh. An older one admits
+	// and refuses nothing, which bounds how long a revoked key still works.
+	MaxCatalogAge = time.Second
+	// catalogSilenceTimeout is the time without progress after which another guard is followed.
+	catalogSilenceTimeout = 300 * time.Millisecond
+	// snapshotTimeout replaces catalogSilenceTimeout until the snapshot arrives.
+	snapshotTimeout = 600 * time.Millisecond
+)
+
+// follower is the subscription to one guard's catalog.
+type follower struct {
+	source *Guard
+	// copy is the source's catalog, which may be older than Machine.catalog; nil before the snapshot.
+	copy     *catalog.Catalog
+	deadline time.Duration // in uptime
+}
+
+// IsCatalogFresh reports whether state may be used at a cluster time, which is 0 when unknown.
+func IsCatalogFresh(state *catalog.Catalog, now protocol.Time) bool {
+	return now != 0 && now.Sub(state.Time) < MaxCatalogAge
+}
+
+func (m *Machine) isFresh() bool { return IsCatalogFresh(m.catalog, m.clock.Now(m.now)) }
+
+// subscribe moves the subscription to the next guard.
+func (m *Machine) subscribe() {
+	previous := m.follower.source
+	if previous != nil && previous.connected {
+		m.output.SendToGuard(previous, protocol.FrameUnsubscribe, emptyPayload{})
+	}
+	m.follower = follower{source: m.chooseGuard(previous), deadline: m.uptime + snapshotTimeout}
+	if m.follower.source != nil {
+		m.statistics.Subscriptions++
+		m.output.SendToGuard(m.follower.source, protocol.FrameSubscribe, emptyPayload{})
+	}
+}
+
+func (m *Machine) tickFollower() {
+	if m.uptime > m.follower.deadline {
+		m.subscribe()
+	}
+}
+
+// HandleCatalog takes a snapshot or a change, whose lists it may retain.
+func (m *Machine) HandleCatalog(now time.Duration, guard *Guard, change *catalog.Change, isSnapshot bool) {
+	m.setTime(now)
+	f := &m.follower
+	if guard != f.source || (f.copy == nil && !isSnapshot) {
+		return
+	}
+	if isSnapshot {
+		f.copy, f.deadline = &catalog.Catalog{}, m.uptime+catalogSilenceTimeout
+	}
+	if f.copy = f.copy.Apply(change); f.copy.Version <= m.catalog.Version {
+		return
+	}
+	m.catalog = f.copy
+	// A guard that delivers changes, but late, is left before the catalog stops being fresh.
+	if clusterTime := m.clock.Now(now); clusterTime.Sub(m.catalog.Time) < catalogSilenceTimeout {
+		f.deadline = m.uptime + catalogSilenceTimeout
+	}
+	if len(m.sessions) < len(m.catalog.Shards) {
+		for shard := len(m.sessions); shard < len(m.catalog.Shards); shard++ {
+			m.sessions = append(m.sessions, newSession(protocol.ShardID(shard)))
+		}
+		m.pingAllGuards() // for the new shards' leaders
+	}
+	m.reconcileMembers()
+	m.nextTick = min(m.nextTick, now) // requests may be waiting for this catalog
+}

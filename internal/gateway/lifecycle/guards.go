@@ -1,0 +1,210 @@
+package lifecycle
+
+import (
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	pingInterval = 250 * time.Millisecond
+	// pongTimeout is the silence after which a guard is not chosen as a route.
+	pongTimeout = 200 * time.Millisecond
+	// guardReconnectTimeout is the silence after which a connection is replaced,
+	// because TCP's retransmission backoff would outlast a partition.
+	guardReconnectTimeout = 2 * time.Second
+	// avoidDuration is how long a guard on which a session timed out is the last choice.
+	avoidDuration = 2 * time.Second
+	// discoveryDelay lets the configured guards name their member IDs before the
+	// catalog's addresses, which may be aliases of them, are dialed.
+	discoveryDelay  = 500 * time.Millisecond
+	maxDirectShards = 4
+)
+
+// Guard is one guard process as the gateway knows it.
+type Guard struct {
+	Address string
+	// Attachment is for the Output's own use.
+	Attachment any
+
+	configured bool
+	connected  bool
+	member     protocol.MemberID
+	// pingedAt is the time of the last Ping; answeredPing is that of the last one answered.
+	pingedAt, answeredPing time.Duration
+	// silentSince is the uptime of the oldest unanswered Ping, or 0.
+	silentSince time.Duration
+	avoidUntil  time.Duration
+}
+
+// emptyPayload is the payload of a frame that has none.
+type emptyPayload struct{}
+
+func (emptyPayload) Code(*codec.Coder) {}
+
+func (m *Machine) addGuard(guard *Guard) {
+	m.guards = append(m.guards, guard)
+	m.output.MaintainGuard(guard)
+}
+
+// HandleGuardConnect reports a new connection to the guard.
+func (m *Machine) HandleGuardConnect(now time.Duration, guard *Guard) {
+	m.setTime(now)
+	guard.connected, guard.silentSince = true, 0
+	m.pingGuard(guard)
+}
+
+// HandleGuardDisconnect reports the end of the guard's connection.
+func (m *Machine) HandleGuardDisconnect(now time.Duration, guard *Guard) {
+	m.setTime(now)
+	m.markDisconnected(guard)
+}
+
+func (m *Machine) markDisconnected(guard *Guard) {
+	guard.connected, guard.answeredPing = false, 0
+	if m.follower.source == guard {
+		m.subscribe()
+	}
+	for _, s := range m.sessions {
+		if s.open && s.route == guard {
+			m.openSession(s, m.chooseRoute(s))
+		}
+	}
+}
+
+// HandlePong takes a guard's clock reading and its view of the leaders.
+func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pong) {
+	m.setTime(now)
+	guard.member = pong.Member
+	if pong.Sent != 0 && guard.connected {
+		guard.answeredPing, guard.silentSince = pong.Sent, 0
+		m.clock.Observe(pong.Sent, now, pong.Time)
+	}
+	if m.follower.source == nil {
+		m.subscribe()
+	}
+	for _, leader := range pong.Leaders {
+		if leader.Group == protocol.ControlGroup || int(leader.Group) > len(m.sessions) || leader.Member == 0 {
+			continue
+		}
+		if s := m.sessions[leader.Group-1]; leader.Term > s.term {
+			s.term, s.leader, s.failureCount = leader.Term, leader.Member, 0
+			if leader.Member == guard.member {
+				guard.avoidUntil = 0
+			}
+			m.openSession(s, m.chooseRoute(s))
+		}
+	}
+}
+
+func (m *Machine) pingGuard(guard *Guard) {
+	if guard.silentSince == 0 {
+		guard.silentSince = m.uptime
+	}
+	guard.pingedAt = m.now
+	m.output.SendToGuard(guard, protocol.FramePing, &protocol.Ping{Sent: m.now})
+}
+
+func (m *Machine) pingAllGuards() {
+	for _, guard := range m.guards {
+		if guard.connected && guard.pingedAt != m.now {
+			m.pingGuard(guard)
+		}
+	}
+}
+
+func (m *Machine) tickGuards() {
+	interval := pingInterval
+	if m.clock.Now(m.now) == 0 {
+		interval = idleTickInterval
+	}
+	for _, guard := range m.guards {
+		switch {
+		case !guard.connected:
+		case guard.silentSince != 0 && m.uptime-guard.silentSince > guardReconnectTimeout:
+			m.output.ReconnectGuard(guard)
+			m.markDisconnected(guard)
+		case m.now-guard.pingedAt >= interval:
+			m.pingGuard(guard)
+		}
+	}
+}
+
+// reconcileMembers connects to the catalog's members and forgets discovered guards that left it.
+func (m *Machine) reconcileMembers() {
+	if m.uptime < discoveryDelay {
+		return
+	}
+	for _, guard := range slices.Clone(m.guards) {
+		if member := m.catalog.GetMember(guard.member); !guard.configured && (member == nil || member.Removed || member.Address != guard.Address) {
+			m.guards = slices.DeleteFunc(m.guards, func(other *Guard) bool { return other == guard })
+			m.output.ForgetGuard(guard)
+			m.markDisconnected(guard)
+		}
+	}
+	for _, member := range m.catalog.Members {
+		if !member.Removed && !m.hasGuard(&member) {
+			m.addGuard(&Guard{Address: member.Address, member: member.ID})
+		}
+	}
+}
+
+func (m *Machine) hasGuard(member *catalog.Member) bool {
+	return slices.ContainsFunc(m.guards, func(guard *Guard) bool {
+		return guard.Address == member.Address || (guard.member == member.ID && guard.connected)
+	})
+}
+
+func (m *Machine) isResponsive(guard *Guard) bool {
+	return guard.answeredPing != 0 && (guard.silentSince == 0 || m.uptime-guard.silentSince < pongTimeout)
+}
+
+func (m *Machine) isPreferred(guard *Guard) bool {
+	return guard != nil && m.isResponsive(guard) && m.now >= guard.avoidUntil
+}
+
+// findGuard returns the first accepted guard after previous, in a cycle that
+// ends with previous. Without one it starts from a position that differs between gateways.
+func (m *Machine) findGuard(previous *Guard, accept func(*Guard) bool) *Guard {
+	start := slices.Index(m.guards, previous) + 1
+	if start == 0 {
+		start = int(m.config.Incarnation >> 33)
+	}
+	for offset := range m.guards {
+		if guard := m.guards[(start+offset)%len(m.guards)]; accept(guard) {
+			return guard
+		}
+	}
+	return nil
+}
+
+// chooseGuard returns the best guard after previous, or nil if none has answered.
+func (m *Machine) chooseGuard(previous *Guard) *Guard {
+	for _, accept := range []func(*Guard) bool{m.isPreferred, m.isResponsive, func(guard *Guard) bool { return guard.answeredPing != 0 }} {
+		if guard := m.findGuard(previous, accept); guard != nil {
+			return guard
+		}
+	}
+	return nil
+}
+
+// findPreferredRoute returns the healthy guard that the routing names for the session, or nil.
+func (m *Machine) findPreferredRoute(s *session) *Guard {
+	if m.config.Routing == RouteDirect || (m.config.Routing == RouteAuto && len(m.sessions) <= maxDirectShards) {
+		return m.findGuard(nil, func(guard *Guard) bool { return guard.member == s.leader && m.isPreferred(guard) })
+	}
+	if !m.isPreferred(m.home) {
+		m.home = m.findGuard(nil, m.isPreferred)
+	}
+	return m.home
+}
+
+func (m *Machine) chooseRoute(s *session) *Guard {
+	if guard := m.findPreferredRoute(s); guard != nil {
+		return guard
+	}
+	return m.chooseGuard(s.route)
+}

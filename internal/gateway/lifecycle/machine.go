@@ -1,0 +1,193 @@
+// Package lifecycle is the gateway's deterministic state machine: sessions with
+// shard leaders, route choice among guards, the catalog subscription, calls to
+// workers, and each request from its attempt to its committed outcome.
+//
+// It has no goroutines, clocks, sockets or randomness. The caller serializes all
+// calls, passes a positive, non-decreasing monotonic time to each, and calls
+// Advance after each group of inputs and at the time that Advance last returned.
+package lifecycle
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/clock"
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	busyTickInterval = 10 * time.Millisecond
+	idleTickInterval = 25 * time.Millisecond
+	// maxUptimeStep caps what one gap between calls adds to Machine.uptime.
+	maxUptimeStep = idleTickInterval + 5*time.Millisecond
+	// expiryInterval is the time between scans for holds past request_timeout.
+	expiryInterval = time.Second
+)
+
+// Routing selects the guard through which a session runs.
+type Routing uint8
+
+// The routings.
+const (
+	// RouteAuto is RouteDirect up to maxDirectShards shards, and RouteRelay above.
+	RouteAuto Routing = iota
+	// RouteDirect sends each shard's batches straight to its leader.
+	RouteDirect
+	// RouteRelay sends all batches to one home guard, which relays them.
+	RouteRelay
+)
+
+// Config configures a Machine.
+type Config struct {
+	Incarnation protocol.Incarnation
+	// Guards are the addresses to start from; the catalog's members are added to them.
+	Guards          []string
+	DecisionTimeout time.Duration
+	Routing         Routing
+	// FlushInterval is the least average time between two packets to guards.
+	FlushInterval time.Duration
+	// MaxWorkerLinks limits the connections to worker processes.
+	MaxWorkerLinks int
+}
+
+// Output receives a Machine's effects, during the call that causes them. It must
+// not call the Machine, and must encode or copy a message before it returns.
+type Output interface {
+	// MaintainGuard keeps a connection to the guard until ForgetGuard, and reports
+	// each through HandleGuardConnect and HandleGuardDisconnect.
+	MaintainGuard(*Guard)
+	ForgetGuard(*Guard)
+	// ReconnectGuard closes the guard's current connection.
+	ReconnectGuard(*Guard)
+	SendToGuard(*Guard, protocol.Frame, codec.Codable)
+
+	// DialWorker dials once, and reports through HandleWorkerConnect and HandleWorkerDisconnect.
+	DialWorker(*Link)
+	// CloseWorker ends the link's dial or connection.
+	CloseWorker(*Link)
+	SendToWorker(*Link, protocol.Frame, codec.Codable)
+
+	// Admit says that the request holds a ticket.
+	Admit(*Request)
+	// Deliver passes the next part of a stream; Request.StreamedBytes does not yet count it.
+	Deliver(*Request, []byte)
+	// Finish is the last call for a request, made exactly once.
+	Finish(*Request)
+}
+
+// Statistics are a Machine's counters and gauges.
+type Statistics struct {
+	Sessions, RouteTimeouts, Batches, Subscriptions, WorkerDials uint64
+	OpenRequests, WorkerLinks                                    int
+}
+
+// Machine is one gateway incarnation's state.
+type Machine struct {
+	config     Config
+	output     Output
+	clock      clock.Clock
+	statistics Statistics
+
+	now time.Duration
+	// uptime is the time during which this process ran. Failure detection uses it,
+	// so that a pause or a busy processor here is not blamed on a peer.
+	uptime                          time.Duration
+	nextTick, nextFlush, nextExpiry time.Duration
+	hasPendingItems                 bool
+	stopping                        bool
+
+	guards   []*Guard
+	home     *Guard
+	follower follower
+	catalog  *catalog.Catalog
+	sessions []*session // by shard
+
+	lastHandle uint64
+	requests   map[uint64]*Request
+	// undecided lists unanswered attempts in Handle order; each tick drops the answered ones.
+	undecided []*Request
+	// waiting lists the requests that have a timer; each tick drops the others.
+	waiting []*Request
+	// laneCount and laneCountByTenant count the unanswered best-effort attempts and queries.
+	laneCount         int
+	laneCountByTenant map[protocol.TenantID]int
+	shedHints         map[poolKey]shedHint
+
+	lastCall    uint64
+	calls       map[uint64]*Request
+	links       []*Link
+	linksByName map[linkName]*Link
+
+	batch    protocol.ShardRequest
+	dispatch protocol.Dispatch
+}
+
+// New returns a Machine, which at once asks output to connect to config.Guards.
+func New(config Config, output Output) *Machine {
+	m := &Machine{config: config, output: output, catalog: &catalog.Catalog{},
+		requests: map[uint64]*Request{}, laneCountByTenant: map[protocol.TenantID]int{}, shedHints: map[poolKey]shedHint{},
+		calls: map[uint64]*Request{}, linksByName: map[linkName]*Link{}}
+	for _, address := range config.Guards {
+		m.addGuard(&Guard{Address: address, configured: true})
+	}
+	return m
+}
+
+// GetCatalog returns the newest catalog, which is empty at first.
+func (m *Machine) GetCatalog() *catalog.Catalog { return m.catalog }
+
+// GetClusterTime returns the estimate of cluster time, or 0. It is safe for concurrent use.
+func (m *Machine) GetClusterTime(now time.Duration) protocol.Time { return m.clock.Now(now) }
+
+// GetStatistics returns the counters and gauges.
+func (m *Machine) GetStatistics() Statistics {
+	m.statistics.OpenRequests, m.statistics.WorkerLinks = len(m.requests), len(m.links)
+	return m.statistics
+}
+
+// CountLiveSessions returns the count of shards whose leader has answered in the
+// last SessionTimeout, and the count of all shards.
+func (m *Machine) CountLiveSessions() (live, total int) {
+	for _, s := range m.sessions {
+		if s.repliedAt != 0 && m.uptime-s.repliedAt < protocol.SessionTimeout {
+			live++
+		}
+	}
+	return live, len(m.sessions)
+}
+
+func (m *Machine) setTime(now time.Duration) {
+	m.uptime += min(now-m.now, maxUptimeStep)
+	m.now = now
+}
+
+// Advance runs the timers and sends the batches that are due. It returns the time of the next call.
+func (m *Machine) Advance(now time.Duration) time.Duration {
+	m.setTime(now)
+	if now >= m.nextTick {
+		m.runTick()
+	}
+	if m.hasPendingItems && now >= m.nextFlush {
+		m.flushSessions()
+	}
+	if m.hasPendingItems {
+		return min(m.nextTick, m.nextFlush)
+	}
+	return m.nextTick
+}
+
+func (m *Machine) runTick() {
+	m.tickGuards()
+	m.tickFollower()
+	m.tickRequests()
+	m.tickLinks()
+	interval := idleTickInterval
+	for _, s := range m.sessions {
+		m.tickSession(s)
+		if len(m.requests) > 0 || !s.open {
+			interval = busyTickInterval
+		}
+	}
+	m.nextTick = m.now + interval
+}

@@ -1,0 +1,116 @@
+package lifecycle
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// Kind is what a client asks for.
+type Kind uint8
+
+// The kinds.
+const (
+	KindExecute Kind = iota
+	KindLookup
+	KindCancel
+	KindUsage
+)
+
+// Verdict says how a request ended.
+type Verdict uint8
+
+// The verdicts.
+const (
+	// VerdictAnswered means that Status, or Usage, is the guard's committed answer.
+	VerdictAnswered Verdict = iota
+	// VerdictUnavailable is guard_unavailable. It says nothing about the request ID.
+	VerdictUnavailable
+	// VerdictShed is overloaded, decided by the gateway alone.
+	VerdictShed
+	// VerdictRevoked means that the key was revoked while the request waited for a fresh catalog.
+	VerdictRevoked
+)
+
+type phase uint8
+
+const (
+	phaseParked    phase = iota // waits for a fresh catalog
+	phaseUndecided              // waits for the answer to its Attempt or Query
+	phasePolling                // waits to repeat its Query
+	phaseHolding                // holds an open ticket
+	phaseFetching               // has its outcome and waits for the worker's output
+	phaseFinished
+)
+
+// Request is one client request. The caller sets the first group of fields and
+// passes it to Submit; the Machine owns it until Output.Finish.
+type Request struct {
+	Kind Kind
+	// Attempt needs Tenant and Key, and RequestID except for KindUsage; for
+	// KindExecute, everything except Handle, Arrival and Resent.
+	Attempt  protocol.Attempt
+	Endpoint protocol.Endpoint
+	Body     []byte
+	// Async marks a request whose client needs the ticket but not the output.
+	Async bool
+	// OverBudget marks a request for which the best-effort memory pool has no room.
+	OverBudget bool
+	// Wait is how long a lookup or cancellation waits for the ticket to close.
+	Wait time.Duration
+	// Attachment is for the Output's own use.
+	Attachment any
+
+	Verdict Verdict
+	Shard   protocol.ShardID
+	// Status is the latest committed state. Its Decision is 0 until there is one.
+	Status protocol.Update
+	// FloorRPS is the floor of the request's contract, or 0.
+	FloorRPS uint32
+	// HasOutput says that the worker returned all output: Response, or the delivered stream.
+	HasOutput     bool
+	Response      []byte
+	StreamedBytes uint64
+	Usage         []protocol.UsageRow
+	// The monotonic times of Submit, the decision and the last assignment; 0 if not reached.
+	ReceivedAt, DecidedAt, AssignedAt time.Duration
+
+	session        *session
+	previous, next *Request
+	phase          phase
+	inLane         bool
+	inWaiting      bool
+	abandoned      bool
+	// stop is the reason of the cancelling Release, or StopNone.
+	stop protocol.StopReason
+	// deadline ends phaseParked, phaseUndecided, phasePolling and phaseFetching.
+	deadline time.Duration
+	call     call
+}
+
+func (r *Request) getKey() protocol.RequestKey {
+	return protocol.NewRequestKey(r.Attempt.Tenant, r.Attempt.RequestID)
+}
+
+func (s *session) appendRequest(request *Request) {
+	if request.session, request.previous = s, s.last; s.last == nil {
+		s.first = request
+	} else {
+		s.last.next = request
+	}
+	s.last = request
+}
+
+func (s *session) removeRequest(request *Request) {
+	if request.previous == nil {
+		s.first = request.next
+	} else {
+		request.previous.next = request.next
+	}
+	if request.next == nil {
+		s.last = request.previous
+	} else {
+		request.next.previous = request.previous
+	}
+	request.previous, request.next = nil, nil
+}

@@ -1,0 +1,271 @@
+package lifecycle
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	resetRetryDelay = 20 * time.Millisecond
+	// resetsPerRoute is the count of consecutive Resets after which another guard is tried.
+	resetsPerRoute = 10
+	// The acknowledgement timeout is roundTripMultiple round trips, within these limits.
+	minAcknowledgementTimeout = 70 * time.Millisecond
+	maxAcknowledgementTimeout = 600 * time.Millisecond
+	roundTripMultiple         = 4
+	maxTimeoutDoublings       = 2
+	// maxFlushInterval caps the interval that a slow round trip causes.
+	maxFlushInterval = 8 * time.Millisecond
+	// flushBurst is the count of flush intervals that an idle gateway saves up.
+	flushBurst = 2
+)
+
+// session is the gateway's side of the exchange with one shard's leader.
+type session struct {
+	shard  protocol.ShardID
+	term   uint64
+	leader protocol.MemberID
+
+	open     bool
+	reopenAt time.Duration
+	route    *Guard
+	epoch    uint64
+	// sentCount and replyCount are the next sequence numbers in each direction.
+	sentCount, replyCount uint64
+	synchronized          bool
+	lastSentAt            time.Duration
+
+	// The times below are in uptime. unacknowledged has the send time of each such batch.
+	unacknowledged []time.Duration
+	repliedAt      time.Duration
+	roundTrip      time.Duration
+	// probe is the Sent of the Pings that test a silent route, or 0.
+	probe                    time.Duration
+	failureCount, resetCount int
+
+	// first and last delimit the shard's requests, in Handle order.
+	first, last *Request
+	pending     pendingItems
+	counter     shedCounter
+}
+
+// pendingItems wait for the next batch. Requests are held by pointer, so that
+// one that ends meanwhile is not sent.
+type pendingItems struct {
+	watches  []protocol.Watch
+	reports  []protocol.Report
+	releases []protocol.Release
+	// inFloor and bestEffort are the two lanes of attempts.
+	inFloor, bestEffort []*Request
+	queries             []protocol.Query
+	counts              []protocol.Counts
+}
+
+func newSession(shard protocol.ShardID) *session {
+	return &session{shard: shard, counter: shedCounter{indexes: map[protocol.Shed]int{}}}
+}
+
+func (p *pendingItems) isEmpty() bool {
+	return len(p.watches)+len(p.reports)+len(p.releases)+len(p.inFloor)+len(p.bestEffort)+len(p.queries)+len(p.counts) == 0
+}
+
+// enqueue adds an item to a list of s.pending. A closed session drops it, because openSession restates everything.
+func enqueue[T any](m *Machine, s *session, list *[]T, item T) {
+	if s.open {
+		*list, m.hasPendingItems = append(*list, item), true
+	}
+}
+
+// openSession starts a new epoch on route and restates what the gateway holds. A nil route closes the session.
+func (m *Machine) openSession(s *session, route *Guard) {
+	s.pending, s.unacknowledged, s.probe = pendingItems{}, s.unacknowledged[:0], 0
+	if s.open = route != nil; !s.open {
+		s.reopenAt = m.now + resetRetryDelay
+		return
+	}
+	s.route, s.sentCount, s.replyCount, s.synchronized = route, 0, 0, false
+	s.epoch++
+	m.statistics.Sessions++
+	for request := s.first; request != nil; request = request.next {
+		m.restateRequest(request)
+	}
+	s.pending.counts = append(s.pending.counts, s.counter.unacknowledged...)
+	m.hasPendingItems, m.nextFlush = true, min(m.nextFlush, m.now)
+}
+
+// HandleReply takes a shard leader's batch, from any guard.
+func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
+	m.setTime(now)
+	if int(reply.Shard) >= len(m.sessions) || reply.Gateway != m.config.Incarnation {
+		return
+	}
+	s := m.sessions[reply.Shard]
+	switch {
+	case !s.open || reply.Epoch != s.epoch:
+		return
+	case reply.Reset:
+		if s.resetCount++; s.resetCount%resetsPerRoute == 0 {
+			s.route.avoidUntil = now + avoidDuration
+		}
+		m.openSession(s, nil)
+		return
+	case reply.Sequence != s.replyCount || reply.Received > s.sentCount:
+		m.openSession(s, s.route)
+		return
+	}
+	s.replyCount++
+	s.repliedAt, s.probe, s.failureCount, s.resetCount = m.uptime, 0, 0, 0
+	if acknowledged := len(s.unacknowledged) - int(s.sentCount-reply.Received); acknowledged > 0 {
+		s.roundTrip += (m.uptime - s.unacknowledged[acknowledged-1] - s.roundTrip) / 8
+		s.unacknowledged = append(s.unacknowledged[:0], s.unacknowledged[acknowledged:]...)
+	}
+	s.counter.acknowledge(reply.CountedThrough)
+	for index := range reply.Updates {
+		m.handleUpdate(s, &reply.Updates[index])
+	}
+	for _, usage := range reply.Usage {
+		if request := m.requests[usage.Handle]; request != nil && request.Kind == KindUsage {
+			request.Usage = usage.Rows
+			m.finishRequest(request, VerdictAnswered)
+		}
+	}
+}
+
+func (m *Machine) tickSession(s *session) {
+	m.closeWindows(s)
+	if !s.open {
+		if m.now >= s.reopenAt {
+			m.openSession(s, m.chooseRoute(s))
+		}
+		return
+	}
+	if len(s.unacknowledged) > 0 {
+		m.checkRoute(s)
+	}
+	if preferred := m.findPreferredRoute(s); preferred != nil && preferred != s.route && s.replyCount > 0 {
+		m.openSession(s, preferred)
+	}
+	if m.needsHeartbeat(s, protocol.SessionHeartbeatInterval-idleTickInterval) {
+		m.hasPendingItems = true
+	}
+}
+
+func (m *Machine) needsHeartbeat(s *session, interval time.Duration) bool {
+	return s.open && m.now-s.lastSentAt >= interval
+}
+
+// checkRoute moves a silent session to another guard. Halfway to the timeout it
+// pings every guard, and it moves early only on evidence that another route is
+// better: a slow leader that still answers Pings gains nothing from a new session.
+func (m *Machine) checkRoute(s *session) {
+	silence := m.uptime - max(s.unacknowledged[0], s.repliedAt)
+	timeout := max(roundTripMultiple*s.roundTrip, minAcknowledgementTimeout) << min(s.failureCount, maxTimeoutDoublings)
+	if timeout = min(timeout, maxAcknowledgementTimeout); silence < timeout/2 {
+		return
+	}
+	if s.probe == 0 {
+		s.probe = m.now
+		m.pingAllGuards()
+		return
+	}
+	if silence < timeout {
+		return
+	}
+	answered := func(guard *Guard) bool { return guard.answeredPing >= s.probe }
+	next := m.findGuard(s.route, answered)
+	if silence < maxAcknowledgementTimeout {
+		if s.route.member == s.leader && answered(s.route) {
+			s.probe = 0
+			return
+		} else if next == nil || next == s.route {
+			return
+		}
+	}
+	if next == nil {
+		next = s.route
+	}
+	s.route.avoidUntil = m.now + avoidDuration
+	if m.follower.source == s.route && !answered(s.route) {
+		m.subscribe()
+	}
+	s.failureCount++
+	m.statistics.RouteTimeouts++
+	m.openSession(s, next)
+}
+
+// flushSessions sends every session's pending items together. The next flush
+// waits one interval for each guard that was written to, so the packet rate does
+// not grow with the shards; the interval grows with the round trip, so an
+// overloaded leader gets fewer, larger batches.
+func (m *Machine) flushSessions() {
+	var roundTrip time.Duration
+	var packetCount int
+	var previous *Guard
+	for _, s := range m.sessions {
+		// Heartbeats that are nearly due share this packet.
+		if s.open && (!s.pending.isEmpty() || !s.synchronized || m.needsHeartbeat(s, protocol.SessionHeartbeatInterval/2)) {
+			for m.sendBatch(s); !s.pending.isEmpty(); {
+				m.sendBatch(s)
+			}
+			if roundTrip = max(roundTrip, s.roundTrip); s.route != previous {
+				packetCount, previous = packetCount+1, s.route
+			}
+		}
+	}
+	interval := max(m.config.FlushInterval, min(roundTrip/roundTripMultiple, maxFlushInterval))
+	m.nextFlush = max(m.nextFlush, m.now-flushBurst*interval) + time.Duration(packetCount)*interval
+	m.hasPendingItems = false
+}
+
+// takeItems removes up to *room items from the front of list. They are valid until the next append.
+func takeItems[T any](list *[]T, room *int) []T {
+	count := min(len(*list), *room)
+	taken := (*list)[:count]
+	if *room -= count; count == len(*list) {
+		*list = (*list)[:0]
+	} else {
+		*list = (*list)[count:]
+	}
+	return taken
+}
+
+func (m *Machine) sendBatch(s *session) {
+	batch, pending, room := &m.batch, &s.pending, protocol.MaxBatchItems
+	batch.SessionHeader = protocol.SessionHeader{Shard: s.shard, Gateway: m.config.Incarnation, Epoch: s.epoch, Sequence: s.sentCount}
+	batch.DecidedBelow = m.findLowestUndecided()
+	batch.Watches = takeItems(&pending.watches, &room)
+	batch.Reports = takeItems(&pending.reports, &room)
+	batch.Releases = takeItems(&pending.releases, &room)
+	batch.Attempts = batch.Attempts[:0]
+	for _, lane := range [...]*[]*Request{&pending.inFloor, &pending.bestEffort} {
+		requests := takeItems(lane, &room)
+		for _, request := range requests {
+			if request.phase == phaseUndecided {
+				batch.Attempts = append(batch.Attempts, request.Attempt)
+				request.Attempt.Resent = true
+			}
+		}
+		clear(requests)
+	}
+	batch.Queries = takeItems(&pending.queries, &room)
+	count := 0
+	for ; count < len(pending.counts) && len(pending.counts[count].Shed) < room; count++ {
+		room -= 1 + len(pending.counts[count].Shed)
+	}
+	batch.Counts = takeItems(&pending.counts, &count)
+	s.synchronized = s.synchronized || pending.isEmpty()
+	batch.Synchronized = s.synchronized
+	m.output.SendToGuard(s.route, protocol.FrameShardRequest, batch)
+	s.sentCount, s.lastSentAt, s.unacknowledged = s.sentCount+1, m.now, append(s.unacknowledged, m.uptime)
+	m.statistics.Batches++
+}
+
+func (m *Machine) findLowestUndecided() uint64 {
+	for _, request := range m.undecided {
+		if request.phase <= phaseUndecided {
+			return request.Attempt.Handle
+		}
+	}
+	return m.lastHandle + 1
+}

@@ -1,0 +1,172 @@
+package lifecycle
+
+import (
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	// laneCapacity limits the unanswered best-effort attempts and queries. A tenant
+	// may hold no more than remains free, so a flood leaves room for the others.
+	laneCapacity = 8192
+	// maxUnacknowledgedCounts limits the Counts that wait for a leader. Older ones
+	// are dropped, which reports show as incomplete windows.
+	maxUnacknowledgedCounts = 3600
+)
+
+type poolKey struct {
+	tenant protocol.TenantID
+	model  protocol.ModelID
+}
+
+// shedHint is a leader's permission to refuse requests that cannot be in-floor.
+type shedHint struct {
+	until        time.Duration
+	floorFull    bool
+	window       protocol.Window
+	plansVersion uint64
+}
+
+// classifyAttempt selects the request's lane and reports whether the gateway sheds it.
+func (m *Machine) classifyAttempt(request *Request) (shed bool) {
+	attempt := &request.Attempt
+	window := attempt.Arrival.Window()
+	hint := m.shedHints[poolKey{attempt.Tenant, attempt.Model}]
+	if contract := m.catalog.Plans.At(window).FindContract(attempt.Tenant, attempt.Model); contract != nil {
+		request.FloorRPS = contract.FloorRPS
+		isFull := hint.floorFull && hint.window == window && hint.plansVersion == m.catalog.PlansVersion
+		if contract.Covers(attempt.Size) && !isFull {
+			return false
+		}
+	}
+	if m.now < hint.until {
+		request.Status.ShedFor = hint.until - m.now
+		return true
+	}
+	return request.OverBudget || !m.enterLane(request)
+}
+
+func (m *Machine) recordShedHint(request *Request, update *protocol.Update) {
+	if update.Outcome.Cause != protocol.CodeOverloaded {
+		return
+	}
+	key := poolKey{request.Attempt.Tenant, request.Attempt.Model}
+	hint := m.shedHints[key]
+	hint.until = m.now + update.ShedFor
+	if update.FloorFull && update.Window >= hint.window {
+		hint.floorFull, hint.window, hint.plansVersion = true, update.Window, update.PlansVersion
+	}
+	m.shedHints[key] = hint
+}
+
+func (m *Machine) enterLane(request *Request) bool {
+	tenant := request.Attempt.Tenant
+	if m.laneCountByTenant[tenant] >= laneCapacity-m.laneCount {
+		return false
+	}
+	m.laneCountByTenant[tenant]++
+	m.laneCount, request.inLane = m.laneCount+1, true
+	return true
+}
+
+func (m *Machine) leaveLane(request *Request) {
+	if request.inLane {
+		m.laneCountByTenant[request.Attempt.Tenant]--
+		m.laneCount, request.inLane = m.laneCount-1, false
+	}
+}
+
+// shedCounter counts the requests of one shard that the gateway answered alone.
+type shedCounter struct {
+	// next is the first window that no Counts covers; 0 until the clock is synchronized.
+	next protocol.Window
+	open []protocol.Shed
+	// indexes maps an element of open, with a Count of 0, to its index.
+	indexes        map[protocol.Shed]int
+	unacknowledged []protocol.Counts
+	final          bool
+}
+
+// CountShed records a request that the caller refused without submitting it. model is 0 if unknown.
+func (m *Machine) CountShed(now time.Duration, tenant protocol.TenantID, model protocol.ModelID, cause protocol.Code) {
+	m.setTime(now)
+	if s := m.findSession(tenant); s != nil {
+		s.counter.add(protocol.Shed{Window: m.clock.Now(now).Window(), Tenant: tenant, Model: model, Cause: cause})
+	}
+}
+
+func (c *shedCounter) add(key protocol.Shed) {
+	key.Window = max(key.Window, c.next)
+	index, found := c.indexes[key]
+	if !found {
+		index, c.indexes[key], c.open = len(c.open), len(c.open), append(c.open, key)
+	}
+	c.open[index].Count++
+}
+
+func (c *shedCounter) acknowledge(through protocol.Window) {
+	for len(c.unacknowledged) > 0 && c.unacknowledged[0].Through <= through {
+		c.unacknowledged = c.unacknowledged[1:]
+	}
+}
+
+// closeWindows sends the Counts of the windows in which no attempt is still undecided.
+func (m *Machine) closeWindows(s *session) {
+	c, current := &s.counter, m.clock.Now(m.now).Window()
+	if c.next == 0 {
+		c.next = current
+	}
+	through := current - 1
+	if m.stopping {
+		through = max(current, c.next)
+	} else if len(m.undecided) > 0 {
+		through = min(through, m.undecided[0].Attempt.Arrival.Window()-1)
+	}
+	if c.next == 0 || through < c.next || c.final {
+		return
+	}
+	var closed []protocol.Shed
+	open := c.open
+	c.open = nil
+	clear(c.indexes)
+	for _, shed := range open {
+		if shed.Window <= through {
+			shed.Window = max(shed.Window, c.next) // for one counted before the clock was synchronized
+			closed = append(closed, shed)
+			continue
+		}
+		c.open = append(c.open, shed)
+		shed.Count = 0
+		c.indexes[shed] = len(c.open) - 1
+	}
+	for part := uint32(0); part == 0 || len(closed) > 0; part++ {
+		room := protocol.MaxBatchItems - 1
+		counts := protocol.Counts{From: c.next, Through: through, Part: part, Shed: slices.Clip(takeItems(&closed, &room))}
+		counts.Partial = len(closed) > 0
+		counts.Final = m.stopping && !counts.Partial
+		c.unacknowledged = append(c.unacknowledged, counts)
+		enqueue(m, s, &s.pending.counts, counts)
+	}
+	if len(c.unacknowledged) > maxUnacknowledgedCounts {
+		c.acknowledge(c.unacknowledged[0].Through)
+	}
+	c.next, c.final = through+1, m.stopping
+}
+
+// Stop ends every open request with VerdictUnavailable and sends the final Counts.
+func (m *Machine) Stop(now time.Duration) {
+	m.setTime(now)
+	m.stopping, m.nextTick = true, now
+	for _, s := range m.sessions {
+		for s.first != nil {
+			m.releaseAndFail(s.first)
+		}
+	}
+}
+
+// IsStopped reports whether every shard has acknowledged the final Counts.
+func (m *Machine) IsStopped() bool {
+	return !slices.ContainsFunc(m.sessions, func(s *session) bool { return !s.counter.final || len(s.counter.unacknowledged) > 0 })
+}

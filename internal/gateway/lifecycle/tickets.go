@@ -1,0 +1,288 @@
+package lifecycle
+
+import (
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	// A lookup polls after a tenth of its age, within these limits.
+	minPollInterval = 10 * time.Millisecond
+	maxPollInterval = 200 * time.Millisecond
+	// holdGrace is how long after request_timeout a hold still waits for its outcome.
+	holdGrace = 5 * time.Second
+)
+
+func (m *Machine) findSession(id protocol.TenantID) *session {
+	if tenant := m.catalog.GetTenant(id); tenant != nil && int(tenant.Shard) < len(m.sessions) {
+		return m.sessions[tenant.Shard]
+	}
+	return nil
+}
+
+// Submit starts a request that arrives now.
+func (m *Machine) Submit(now time.Duration, request *Request) {
+	m.setTime(now)
+	request.ReceivedAt, request.Attempt.Arrival = now, m.clock.Now(now)
+	s := m.findSession(request.Attempt.Tenant)
+	if s == nil || request.Attempt.Arrival == 0 || m.stopping {
+		request.Verdict, request.phase = VerdictUnavailable, phaseFinished
+		m.output.Finish(request)
+		return
+	}
+	m.lastHandle++
+	request.Attempt.Handle, request.Shard, request.deadline = m.lastHandle, s.shard, now+m.config.DecisionTimeout
+	m.requests[m.lastHandle] = request
+	s.appendRequest(request)
+	if m.isFresh() {
+		m.startRequest(request)
+	}
+	switch {
+	case request.phase == phaseFinished:
+	case request.Kind == KindExecute:
+		m.undecided = append(m.undecided, request)
+	default:
+		m.addWaiting(request)
+	}
+}
+
+// startRequest sends or sheds a request, under a fresh catalog.
+func (m *Machine) startRequest(request *Request) {
+	if key := m.catalog.GetKey(request.Attempt.Key); key == nil || key.Revoked {
+		m.finishRequest(request, VerdictRevoked)
+	} else if (request.Kind == KindExecute && m.classifyAttempt(request)) || (request.Kind != KindExecute && !m.enterLane(request)) {
+		m.finishRequest(request, VerdictShed)
+	} else {
+		request.phase = phaseUndecided
+		m.restateRequest(request)
+	}
+}
+
+// restateRequest enqueues what the leader must know of the request in its present phase.
+func (m *Machine) restateRequest(request *Request) {
+	s := request.session
+	switch {
+	case request.phase == phaseHolding:
+		enqueue(m, s, &s.pending.watches, protocol.Watch{Handle: request.Attempt.Handle, Ticket: request.Status.Decision, Key: request.getKey()})
+		if request.call.hasReport {
+			enqueue(m, s, &s.pending.reports, request.call.report)
+		}
+		if request.stop != protocol.StopNone {
+			m.sendRelease(request, request.stop)
+		}
+	case request.phase != phaseUndecided:
+	case request.Kind != KindExecute:
+		kinds := [...]protocol.QueryKind{KindLookup: protocol.QueryLookup, KindCancel: protocol.QueryCancel, KindUsage: protocol.QueryUsage}
+		enqueue(m, s, &s.pending.queries, protocol.Query{Handle: request.Attempt.Handle, Kind: kinds[request.Kind], Key: request.getKey()})
+	case request.inLane:
+		enqueue(m, s, &s.pending.bestEffort, request)
+	default:
+		enqueue(m, s, &s.pending.inFloor, request)
+	}
+}
+
+func (m *Machine) sendRelease(request *Request, reason protocol.StopReason) {
+	s := request.session
+	enqueue(m, s, &s.pending.releases, protocol.Release{Handle: request.Attempt.Handle, Ticket: request.Status.Decision, Reason: reason})
+}
+
+// Abandon reports that the client has left. A request without an Idempotency-Key
+// is cancelled, and so is a stream that has delivered output.
+func (m *Machine) Abandon(now time.Duration, request *Request) {
+	m.setTime(now)
+	if request.phase == phaseFinished || request.abandoned {
+		return
+	}
+	request.abandoned, request.Wait = true, 0
+	switch {
+	case request.Kind == KindLookup || request.phase == phaseFetching:
+		m.finishRequest(request, VerdictUnavailable)
+		return
+	case request.Kind != KindExecute:
+	case request.StreamedBytes > 0:
+		request.stop = protocol.StopCancel
+	case request.Attempt.GeneratedID:
+		request.stop = protocol.StopCancelUnbilled
+	}
+	if request.phase == phaseHolding && request.stop != protocol.StopNone {
+		m.sendRelease(request, request.stop)
+		if !request.call.written {
+			m.endCall(request)
+		}
+	}
+}
+
+func isOpen(state protocol.State) bool {
+	return state == protocol.StateQueued || state == protocol.StateAssigned
+}
+
+func (m *Machine) handleUpdate(s *session, update *protocol.Update) {
+	request := m.requests[update.Handle]
+	switch {
+	case request == nil:
+		if isOpen(update.State) {
+			enqueue(m, s, &s.pending.releases, protocol.Release{Handle: update.Handle, Ticket: update.Decision})
+		}
+	case request.session != s || (request.phase != phaseUndecided && request.phase != phaseHolding):
+	case update.State == protocol.StateUndecided || (update.State == protocol.StateNotFound && request.Kind == KindExecute):
+		m.finishRequest(request, VerdictUnavailable)
+	case request.Kind != KindExecute:
+		m.handleQueryAnswer(request, update)
+	case request.phase == phaseUndecided:
+		m.handleDecision(request, update)
+	default:
+		m.handleTicketState(request, update)
+	}
+}
+
+func (m *Machine) handleQueryAnswer(request *Request, update *protocol.Update) {
+	request.Status = *update
+	age := m.now - request.ReceivedAt
+	switch {
+	case update.State == protocol.StateClosed:
+		m.collectOutput(request)
+	case isOpen(update.State) && age < request.Wait:
+		request.phase = phasePolling
+		request.deadline = m.now + min(max(age/10, minPollInterval), maxPollInterval, request.Wait-age)
+	default:
+		m.finishRequest(request, VerdictAnswered)
+	}
+}
+
+func (m *Machine) handleDecision(request *Request, update *protocol.Update) {
+	m.leaveLane(request)
+	request.Status, request.DecidedAt = *update, m.now
+	if update.State == protocol.StateRefused {
+		m.recordShedHint(request, update)
+		m.finishRequest(request, VerdictAnswered)
+		return
+	}
+	request.phase = phaseHolding
+	m.output.Admit(request)
+	if request.stop != protocol.StopNone && isOpen(update.State) {
+		m.sendRelease(request, request.stop)
+	}
+	m.handleTicketState(request, update)
+}
+
+func (m *Machine) handleTicketState(request *Request, update *protocol.Update) {
+	status := &request.Status
+	status.State, status.Worker, status.Assignment, status.Outcome = update.State, update.Worker, update.Assignment, update.Outcome
+	switch {
+	case update.State == protocol.StateClosed:
+		m.collectOutput(request)
+	case !isOpen(update.State):
+		m.finishRequest(request, VerdictAnswered)
+	case update.State == protocol.StateQueued:
+		m.resetCall(request, 0)
+	case update.Assignment.ID != request.call.assignment:
+		m.resetCall(request, update.Assignment.ID)
+		if request.AssignedAt = m.now; request.stop == protocol.StopNone {
+			m.startCall(request)
+		}
+	}
+}
+
+// needsOutput reports whether the answer about a closed ticket includes output that a worker may have.
+func (r *Request) needsOutput() bool {
+	outcome := &r.Status.Outcome
+	if r.HasOutput || r.abandoned || r.Async || r.Status.Worker == 0 {
+		return false
+	} else if r.Kind != KindExecute {
+		return outcome.Cause == protocol.CodeNone && !r.Status.Stream
+	}
+	return outcome.Cause == protocol.CodeNone || outcome.BackendStatus != 0
+}
+
+// collectOutput finishes a request whose ticket has closed, after fetching the output if it is missing.
+func (m *Machine) collectOutput(request *Request) {
+	if !request.needsOutput() || request.call.outputExpired {
+		m.finishRequest(request, VerdictAnswered)
+		return
+	}
+	request.phase, request.deadline = phaseFetching, m.uptime+fetchTimeout
+	m.addWaiting(request)
+	if call := &request.call; call.link == nil || !call.link.connected || call.worker != request.Status.Worker {
+		m.resetCall(request, 0)
+		m.startCall(request)
+	}
+}
+
+func (m *Machine) finishRequest(request *Request, verdict Verdict) {
+	if request.Kind == KindExecute && request.phase <= phaseUndecided && (verdict == VerdictShed || verdict == VerdictUnavailable) {
+		shed := protocol.Shed{Window: request.Attempt.Arrival.Window(), Tenant: request.Attempt.Tenant, Model: request.Attempt.Model, Cause: protocol.CodeOverloaded}
+		if verdict == VerdictUnavailable {
+			shed.Cause = protocol.CodeGuardUnavailable
+		}
+		request.session.counter.add(shed)
+	}
+	m.leaveLane(request)
+	m.endCall(request)
+	request.session.removeRequest(request)
+	delete(m.requests, request.Attempt.Handle)
+	request.phase, request.Verdict = phaseFinished, verdict
+	m.output.Finish(request)
+}
+
+func (m *Machine) releaseAndFail(request *Request) {
+	if request.phase == phaseHolding {
+		m.sendRelease(request, request.stop)
+	}
+	m.finishRequest(request, VerdictUnavailable)
+}
+
+func (m *Machine) addWaiting(request *Request) {
+	if !request.inWaiting {
+		request.inWaiting, m.waiting = true, append(m.waiting, request)
+	}
+}
+
+func (m *Machine) tickRequests() {
+	for _, request := range m.undecided {
+		m.tickUndecided(request)
+	}
+	m.undecided = slices.DeleteFunc(m.undecided, func(request *Request) bool { return request.phase > phaseUndecided })
+	for _, request := range m.waiting {
+		m.tickWaiting(request)
+	}
+	m.waiting = slices.DeleteFunc(m.waiting, func(request *Request) bool {
+		request.inWaiting = request.phase != phaseFinished && (request.phase != phaseHolding || request.call.isPending())
+		return !request.inWaiting
+	})
+	if m.now < m.nextExpiry {
+		return
+	}
+	m.nextExpiry = m.now + expiryInterval
+	for _, s := range m.sessions {
+		for request := s.first; request != nil && m.now-request.ReceivedAt > m.catalog.Settings.RequestTimeout+holdGrace; {
+			expired := request
+			if request = request.next; expired.phase == phaseHolding {
+				m.releaseAndFail(expired)
+			}
+		}
+	}
+}
+
+func (m *Machine) tickUndecided(request *Request) {
+	if request.phase <= phaseUndecided && m.now >= request.deadline {
+		m.finishRequest(request, VerdictUnavailable)
+	} else if request.phase == phaseParked && m.isFresh() {
+		m.startRequest(request)
+	}
+}
+
+func (m *Machine) tickWaiting(request *Request) {
+	switch {
+	case request.phase <= phaseUndecided:
+		m.tickUndecided(request)
+	case request.phase == phasePolling && m.now >= request.deadline:
+		request.phase, request.deadline = phaseUndecided, m.now+m.config.DecisionTimeout
+		m.restateRequest(request)
+	case request.phase == phaseFetching && m.uptime >= request.deadline:
+		m.finishRequest(request, VerdictAnswered)
+	case request.call.isPending() && m.now >= request.call.retryAt:
+		m.startCall(request)
+	}
+}
