@@ -1,171 +1,320 @@
-// Package dispatch is the shard leader's scheduler.
+// Package dispatch is the shard leader's scheduler: it queues tickets, places
+// them on workers, and decides which best-effort requests to refuse.
+//
+// Jobs run at three priorities: conforming jobs by deadline, then other in-floor
+// jobs ("borrowed"), then best-effort jobs by weighted max-min fairness. Slots
+// that the floors leave idle are lent, and taken back by preemption or, where
+// workers cannot cancel in time, by lending only what the floors do not need.
+//
+// The learner's proposals are checked one by one (placement.go) and scored as a
+// whole (monitor.go). The baseline policy keeps the latency floor without them,
+// from the guard's own measurements (costmodel.go, health.go).
+//
+// The Scheduler is a deterministic state machine. An error here costs latency,
+// never a count: floors belong to admission, and workers enforce their own slots.
+// See docs/scheduling.md.
 package dispatch
 
 import (
-	"slices"
+	"math/rand/v2"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
-// Job is an open ticket. It must not be copied after Submit, Restore or Enqueue.
-type Job struct {
-	Index      int32 // the caller's own
-	Gateway    protocol.Incarnation
-	Features   protocol.Features
-	Class      protocol.Class
-	Conforming bool
-	Arrival    protocol.Time
-	Proposal   protocol.Proposal
+const (
+	// refreshInterval is the period of the decay of measurements and of the monitor.
+	refreshInterval = 100 * time.Millisecond
+	// workersPerTick bounds the workers whose timers one Tick checks.
+	workersPerTick = 512
+)
 
-	worker protocol.WorkerID
-	queued bool
-}
+// Reclaim selects how lent slots are taken back from workers that can cancel in
+// time. Workers that cannot always use headroom. The measurements of each policy
+// are in journal/headroom-or-preemption.md.
+type Reclaim uint8
 
-// Placement is where and how a job runs.
-type Placement struct {
-	Worker                protocol.WorkerID
-	Priority              protocol.Priority
-	Preempt               bool
-	PreemptAfter, MaxWait time.Duration
-}
-
-// Verdict answers Submit.
-type Verdict struct {
-	Admitted  bool      // always true for an assured job
-	Placement Placement // Worker is 0 while the job is queued
-	Override  protocol.Override
-	ShedFor   time.Duration // with a refusal
-}
-
-// WorkerState is this shard's view of a worker.
-type WorkerState struct {
-	Worker   protocol.WorkerID
-	Assigned uint32
-	Reason   string // why the worker gets no new jobs; empty if it does
-}
+// The policies.
+const (
+	// ReclaimMixed preempts, and keeps long jobs out of the slots that conforming jobs used recently.
+	ReclaimMixed Reclaim = iota
+	// ReclaimPreemption lends every slot. It gains a little useful work, and is off
+	// because it fails more long jobs. Use it where a preempted job costs nothing.
+	ReclaimPreemption
+	// ReclaimHeadroom never preempts. It wastes no work, and is off because idle
+	// floors stay idle. Use it where a started job must never fail.
+	ReclaimHeadroom
+)
 
 // Config configures a Scheduler.
 type Config struct {
-	Shard protocol.ShardID
-	Seed  uint64
+	Shard   protocol.ShardID
+	Seed    uint64
+	Reclaim Reclaim
 }
 
-// Scheduler places jobs on workers. It is not safe for concurrent use.
+// Scheduler is the state of one shard leadership. It is not safe for concurrent
+// use. Each now is a monotonic time on the same scale as Job.Arrival.
 type Scheduler struct {
-	catalog  *catalog.Catalog
-	assigned map[protocol.WorkerID]uint32
-	queue    []*Job
-	cursor   int
+	config    Config
+	random    rand.PCG
+	catalog   *catalog.Catalog
+	planIndex int
+
+	pools        []*pool
+	poolsByModel []*pool
+	workers      []*worker // as in catalog.Workers
+	// workersByID also holds unlisted workers that may still have jobs.
+	workersByID    map[protocol.WorkerID]*worker
+	workersVersion uint64
+
+	expiry  minHeap[Job] // every queued job, by arrival
+	monitor monitor
+	feed    feedBuffer
+
+	tickedAt, refreshedAt protocol.Time
+	workerCursor          int
 }
 
 // New returns a Scheduler, which needs SetCatalog before any other call.
-func New(Config) *Scheduler { return &Scheduler{assigned: map[protocol.WorkerID]uint32{}} }
-
-// SetCatalog updates workers, contracts and settings.
-func (s *Scheduler) SetCatalog(_ protocol.Time, c *catalog.Catalog) { s.catalog = c }
-
-func (s *Scheduler) placeJob(job *Job) Placement {
-	for range s.catalog.Workers {
-		s.cursor = (s.cursor + 1) % len(s.catalog.Workers)
-		worker := &s.catalog.Workers[s.cursor]
-		if worker.ModelID == job.Features.Model && worker.CountsAsCapacity() && s.assigned[worker.ID] < worker.Slots {
-			s.assigned[worker.ID]++
-			job.worker = worker.ID
-			if job.Class == protocol.Assured {
-				return Placement{Worker: worker.ID}
-			}
-			return Placement{Worker: worker.ID, Priority: protocol.PriorityBestEffort}
-		}
-	}
-	return Placement{}
+func New(config Config) *Scheduler {
+	return &Scheduler{config: config, random: *rand.NewPCG(config.Seed, uint64(config.Shard)),
+		catalog: &catalog.Catalog{}, workersByID: map[protocol.WorkerID]*worker{}}
 }
 
-// Submit decides a new request. A refused job is forgotten.
+// prepareJob initializes the private fields of a job that has no worker.
+func (s *Scheduler) prepareJob(job *Job) *pool {
+	job.flow = s.getFlow(&job.Features)
+	job.flow.pool.estimateJob(job)
+	switch {
+	case job.Class != protocol.Assured:
+		job.priority = protocol.PriorityBestEffort
+	case job.Conforming:
+		job.priority = protocol.PriorityConforming
+	default:
+		job.priority = protocol.PriorityBorrowed
+	}
+	return job.flow.pool
+}
+
+// Submit decides a new request: it is placed, queued or, if it is best-effort,
+// refused and forgotten. Verdict.Override covers the proposal's workers and its
+// admission of a best-effort job; the caller checks the class and the floor.
 func (s *Scheduler) Submit(now protocol.Time, job *Job) Verdict {
-	placement := s.placeJob(job)
-	if placement.Worker == 0 {
-		if job.Class != protocol.Assured {
-			return Verdict{}
-		}
-		s.Enqueue(now, job)
+	p := s.prepareJob(job)
+	s.monitor.scoreProposal(job)
+	job.followsProposal = job.Proposal.Present && !s.monitor.fallback
+	if job.priority == protocol.PriorityConforming && !job.flow.isWithinShare(job) {
+		job.priority = protocol.PriorityBorrowed
 	}
-	return Verdict{Admitted: true, Placement: placement}
+
+	var w *worker
+	verdict := Verdict{Admitted: true}
+	if p.canSkipQueue(job) {
+		w, verdict.Override = s.findWorker(now, job)
+	} else {
+		_, verdict.Override = s.checkProposedWorkers(job, 0)
+	}
+	// With few free slots, even a good proposal is often out of date.
+	hasIdleSlots := w != nil && p.totals.free > p.totals.slots/4
+	if job.Proposal.Present && (hasIdleSlots || verdict.Override == protocol.OverrideUnknownWorker) {
+		s.monitor.record(signalPlacement, verdict.Override != protocol.OverrideNone)
+	}
+	if job.Class != protocol.Assured {
+		if job.Proposal.Present {
+			s.monitor.record(signalIdleRefusal, !job.Proposal.Admit && w != nil && p.totals.free > p.totals.slots/16)
+		}
+		p.decideBestEffort(now, job, w, &verdict)
+	}
+	if job.Proposal.Present && s.monitor.fallback {
+		verdict.Override = protocol.OverrideFallback
+	}
+
+	switch {
+	case !verdict.Admitted:
+		p.refusedSlots += p.meanExecution / usageSeconds
+		job.flow = nil
+	case w != nil:
+		verdict.Placement = s.assignJob(now, job, w)
+	default:
+		s.pushJob(job)
+	}
+	return verdict
 }
 
-// Restore records an assigned ticket found after an election.
-func (s *Scheduler) Restore(_ protocol.Time, job *Job, worker protocol.WorkerID, _ protocol.Priority) {
-	job.worker = worker
-	s.assigned[worker]++
+// decideBestEffort admits or refuses a best-effort job, for which w is the
+// available worker or nil. The learner may refuse a job that would have to wait,
+// unless its tenant is below its fair share.
+func (p *pool) decideBestEffort(now protocol.Time, job *Job, w *worker, verdict *Verdict) {
+	if w == nil {
+		if hasRoom, shedFor := p.checkQueueRoom(now, job); !hasRoom {
+			*verdict = Verdict{ShedFor: shedFor}
+			if job.Proposal.Present && job.Proposal.Admit {
+				verdict.Override = protocol.OverrideNoCapacity
+			}
+			return
+		}
+	}
+	switch {
+	case !job.followsProposal || job.Proposal.Admit:
+	case w != nil:
+		verdict.Override = protocol.OverrideIdleSlots
+	case p.isLight(job.flow):
+		verdict.Override = protocol.OverrideFairShare
+	default:
+		*verdict = Verdict{}
+	}
 }
 
-// Enqueue queues an admitted job that the scheduler does not hold.
+// Restore records an open, assigned ticket found after an election. The worker may be unknown or lost.
+func (s *Scheduler) Restore(_ protocol.Time, job *Job, id protocol.WorkerID, priority protocol.Priority) {
+	p := s.prepareJob(job)
+	job.priority, job.worker = min(priority, protocol.PriorityBestEffort), s.getWorker(id, job.Features.Model)
+	p.countJob(job, 1)
+	job.assignedAtStart = uint32(job.worker.assigned)
+}
+
+// Enqueue queues an admitted job that the scheduler does not hold: after an
+// election, Withdraw or Unassign. The job keeps its rank by Arrival.
 func (s *Scheduler) Enqueue(_ protocol.Time, job *Job) {
-	job.queued = true
-	s.queue = append(s.queue, job)
+	if job.queued || job.worker != nil {
+		return
+	}
+	s.prepareJob(job).drained = false
+	job.followsProposal = false
+	s.pushJob(job)
 }
 
 // Withdraw removes a job from the queue, if it is queued.
 func (s *Scheduler) Withdraw(_ protocol.Time, job *Job) {
 	if job.queued {
-		job.queued = false
-		s.queue = slices.DeleteFunc(s.queue, func(other *Job) bool { return other == job })
+		s.removeJob(job)
+		job.flow.pool.drained = false
 	}
 }
 
-// Unassign frees the slot of a job that never started.
-func (s *Scheduler) Unassign(_ protocol.Time, job *Job, _ bool) {
-	if job.worker != 0 {
-		s.assigned[job.worker]--
-		job.worker = 0
+// Unassign frees the slot of a job that never started; the scheduler then does
+// not hold the job. suspectWorker says that the gateway could not reach the worker.
+func (s *Scheduler) Unassign(now protocol.Time, job *Job, suspectWorker bool) {
+	if job.worker == nil {
+		return
+	}
+	if suspectWorker {
+		job.worker.quarantine(now, stateUnreachable)
+	}
+	s.releaseSlot(job, &protocol.Outcome{NeverStarted: true})
+}
+
+// SuspectWorker quarantines a worker that a gateway cannot reach, until it completes a job.
+func (s *Scheduler) SuspectWorker(now protocol.Time, id protocol.WorkerID) {
+	if w := s.workersByID[id]; w != nil {
+		w.quarantine(now, stateUnreachable)
 	}
 }
 
-// SuspectWorker records that a gateway cannot reach the worker.
-func (s *Scheduler) SuspectWorker(protocol.Time, protocol.WorkerID) {}
-
-// Finish forgets a job, in any state.
-func (s *Scheduler) Finish(now protocol.Time, job *Job, _ *protocol.Outcome) {
+// Finish forgets a job, in any state, and measures its outcome.
+func (s *Scheduler) Finish(now protocol.Time, job *Job, outcome *protocol.Outcome) {
 	s.Withdraw(now, job)
-	s.Unassign(now, job, false)
+	w := job.worker
+	if w == nil {
+		return
+	}
+	if job.priority == protocol.PriorityBestEffort {
+		// A long job was already charged through flow.counts while it ran.
+		job.flow.usage += min(outcome.Execution.Seconds()/usageSeconds, 1)
+	}
+	if outcome.Cause == protocol.CodeNone {
+		w.pool.recordCompletion(now, job, outcome)
+		if job.Proposal.Present && job.Proposal.Median > 0 && w.state == stateNormal {
+			s.monitor.scorePrediction(job.Proposal.Median, outcome.Execution)
+		}
+	}
+	w.recordOutcome(now, job, outcome)
+	s.releaseSlot(job, outcome)
 }
 
-// Next returns the next queued job that can be placed, or nil.
+func (s *Scheduler) releaseSlot(job *Job, outcome *protocol.Outcome) {
+	w := job.worker
+	if w.dueJob == job {
+		w.dueJob = nil
+	}
+	w.pool.countJob(job, -1)
+	w.pool.drained = false
+	s.feed.addEnd(job, outcome)
+	job.worker = nil
+}
+
+// Next assigns and returns the next queued job that can be placed now, or nil.
+// The caller calls it until nil after freeing slots and after each Tick.
 func (s *Scheduler) Next(now protocol.Time) (*Job, Placement) {
-	for _, job := range s.queue {
-		if placement := s.placeJob(job); placement.Worker != 0 {
-			s.Withdraw(now, job)
-			return job, placement
+	if len(s.expiry) == 0 {
+		return nil, Placement{}
+	}
+	for _, p := range s.pools {
+		if p.drained {
+			continue
 		}
+		if job, w := s.findNextJob(now, p); job != nil {
+			s.removeJob(job)
+			return job, s.assignJob(now, job, w)
+		}
+		p.drained = true
 	}
 	return nil, Placement{}
 }
 
-// NextExpired returns a queued job that must fail, or nil.
+// NextExpired removes and returns a queued job that must fail, with the cause,
+// or nil. The caller then calls Finish.
 func (s *Scheduler) NextExpired(now protocol.Time) (*Job, protocol.Code) {
-	if len(s.queue) == 0 || now.Sub(s.queue[0].Arrival) < s.catalog.Settings.QueueTimeout {
+	job := s.expiry.getMin()
+	if job == nil {
 		return nil, protocol.CodeNone
 	}
-	job := s.queue[0]
-	s.Withdraw(now, job)
-	return job, protocol.CodeTimeout
+	if now.Sub(job.Arrival) >= s.catalog.Settings.QueueTimeout {
+		s.Withdraw(now, job)
+		return job, protocol.CodeTimeout
+	}
+	for _, p := range s.pools {
+		for _, lane := range &p.lanes[protocol.PriorityBestEffort-protocol.PriorityBorrowed] {
+			if p.shortfall && len(lane) > 0 {
+				job = lane.getMin().jobs.getMin()
+				s.Withdraw(now, job)
+				return job, protocol.CodeCapacityShortfall
+			}
+		}
+	}
+	return nil, protocol.CodeNone
 }
 
-// Tick runs the timers.
-func (s *Scheduler) Tick(protocol.Time) {}
-
-// SetFallback sets the logged learner mode, after an election.
-func (s *Scheduler) SetFallback(bool) {}
-
-// GetLearnerMode reports whether the baseline policy is in charge, and why.
-func (s *Scheduler) GetLearnerMode() (fallback bool, reason string) { return true, "no_proposals" }
-
-// TakeFeed returns the events since the previous call.
-func (s *Scheduler) TakeFeed(protocol.Time) protocol.Feed { return protocol.Feed{} }
-
-// GetDemand returns the slots that this shard could fill.
-func (s *Scheduler) GetDemand() []protocol.Demand { return nil }
-
-// GetWorkerStates returns this shard's view of each worker.
-func (s *Scheduler) GetWorkerStates() []WorkerState { return nil }
+// Tick runs the timers. The caller calls it every few milliseconds while jobs are open.
+func (s *Scheduler) Tick(now protocol.Time) {
+	elapsed := getSecondsBetween(s.tickedAt, now)
+	s.tickedAt = now
+	for _, p := range s.pools {
+		p.drained = false
+		for _, f := range p.contracts {
+			if f.debt > 0 || f.counts[protocol.PriorityConforming] > 0 {
+				f.accrueDebt(elapsed)
+			}
+		}
+	}
+	for range min(len(s.workers), workersPerTick) {
+		if s.workerCursor++; s.workerCursor >= len(s.workers) {
+			s.workerCursor = 0
+		}
+		s.workers[s.workerCursor].checkTimers(now)
+	}
+	if now.Sub(s.refreshedAt) < refreshInterval {
+		return
+	}
+	// After an idle period, a few rounds of decay stand in for the missed ones.
+	const maxRounds = 20
+	for range min(now.Sub(s.refreshedAt)/refreshInterval, maxRounds) {
+		for _, p := range s.pools {
+			p.refresh()
+		}
+	}
+	s.refreshedAt = now
+	s.monitor.evaluate(now)
+}

@@ -1,0 +1,182 @@
+package dispatch
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// workerState is the guard's own verdict on a worker. Every state from stateHung
+// on is a quarantine: the worker gets only probes, unless no other worker is left.
+type workerState uint8
+
+const (
+	stateNormal workerState = iota
+	// stateSlow workers get a job only when no normal worker has a free slot.
+	stateSlow
+	stateHung
+	stateUnreachable
+	stateFailing
+	// stateSilent follows the catalog: the worker has missed heartbeats.
+	stateSilent
+)
+
+var workerStateNames = [...]string{"", "slow", "hung", "unreachable", "failing", "silent"}
+
+const (
+	// Thresholds on health.logRatio above pool.reference.
+	slowLogRatio      = 0.92 // 2.5 times
+	recoveredLogRatio = 0.59 // 1.8 times
+	laggingLogRatio   = 0.26 // 1.3 times
+
+	// maxConsecutiveFailures quarantines a worker that fails jobs quickly, which makes it look idle.
+	maxConsecutiveFailures = 5
+
+	// The time between probes doubles from minProbeInterval to maxProbeInterval.
+	minProbeInterval = 500 * time.Millisecond
+	maxProbeInterval = 16 * time.Second
+	// assuredProbeFactor is how many intervals pass without a best-effort probe before an assured job is used.
+	assuredProbeFactor = 4
+
+	referenceSampleCount = 64
+)
+
+// health is what the guard has measured of a worker.
+type health struct {
+	// logRatio is the smoothed log(actual / predicted execution time).
+	logRatio float64
+	// dueJob is the job that should end first, at dueAt, among those assigned since the last completion.
+	dueJob *Job
+	dueAt  protocol.Time
+
+	measured      bool
+	failureCount  uint8
+	probeSets     setMask
+	probeAt       protocol.Time
+	probeInterval time.Duration
+}
+
+func (w *worker) setState(now protocol.Time, state workerState) {
+	if w.state == state {
+		return
+	}
+	if w.state == stateNormal {
+		w.scheduleProbe(now, minProbeInterval)
+	}
+	w.state, w.probeSets = state, 0
+	w.pool.refreshWorker(w)
+	w.pool.drained = false
+}
+
+// quarantine sets a state that the guard inferred, unless the catalog's takes precedence.
+func (w *worker) quarantine(now protocol.Time, state workerState) {
+	if w.state != stateSilent {
+		w.setState(now, state)
+	}
+}
+
+func (w *worker) scheduleProbe(now protocol.Time, interval time.Duration) {
+	w.probeSets, w.probeInterval = 0, min(interval, maxProbeInterval)
+	w.probeAt = now.Add(w.probeInterval)
+}
+
+// watchJob notes by when a newly assigned job should have ended, if it first waits up to maxWait.
+func (w *worker) watchJob(now protocol.Time, job *Job, maxWait time.Duration) {
+	p := w.pool
+	if w.probeSets != 0 {
+		w.scheduleProbe(now, max(2*w.probeInterval, minProbeInterval))
+	}
+	var seconds float64
+	switch {
+	case job.bound > 0:
+		seconds = job.bound * max(2, 1.5*p.cost.tailFactor)
+	case job.expected > 0:
+		seconds = 8*job.expected + 1
+	default:
+		return
+	}
+	if w.logRatio > laggingLogRatio {
+		seconds *= math.Exp(w.logRatio)
+	}
+	dueAt := now.Add(toDuration(seconds+3*p.overhead+0.01) + maxWait)
+	if w.dueJob == nil || dueAt < w.dueAt {
+		w.dueJob, w.dueAt = job, dueAt
+	}
+}
+
+// checkTimers quarantines a hung worker and makes probes due.
+func (w *worker) checkTimers(now protocol.Time) {
+	p := w.pool
+	// A later completion elsewhere shows that the delay is not in the log or the network.
+	if w.state <= stateSlow && w.dueJob != nil && p.lastCompletion > w.dueAt {
+		w.setState(now, stateHung)
+	}
+	if w.state != stateNormal && w.state != stateSilent && now >= w.probeAt {
+		w.probeSets = setProbe
+		if now >= w.probeAt.Add(assuredProbeFactor*w.probeInterval) {
+			w.probeSets |= setAssuredProbe
+		}
+	}
+	p.refreshWorker(w)
+}
+
+// recordOutcome updates the worker's health with the end of a job that it started.
+func (w *worker) recordOutcome(now protocol.Time, job *Job, outcome *protocol.Outcome) {
+	if outcome.Cause == protocol.CodeWorkerError && outcome.BackendStatus == 0 {
+		if w.failureCount = min(w.failureCount+1, maxConsecutiveFailures); w.failureCount == maxConsecutiveFailures {
+			w.quarantine(now, stateFailing)
+		}
+	}
+	if outcome.Cause != protocol.CodeNone {
+		return
+	}
+	w.failureCount, w.dueJob = 0, nil
+	p, prompt := w.pool, job.Features.Size.PromptTokens
+	// Timer granularity dominates shorter executions.
+	const minSeconds = 0.002
+	ratio := max(outcome.Execution.Seconds(), minSeconds) / p.cost.predict(prompt, outcome.CompletionTokens)
+	threshold := slowLogRatio
+	if w.state != stateNormal {
+		threshold = recoveredLogRatio
+	}
+	if p.cost.isTrained() {
+		sample := math.Log(ratio)
+		residual := sample - w.logRatio
+		w.logRatio += residual * p.cost.gain
+		w.measured = true
+		if w.state == stateNormal {
+			p.cost.deviation += (min(math.Abs(residual), 3*p.cost.deviation+0.01) - p.cost.deviation) / 256
+		} else if sample-p.reference < recoveredLogRatio {
+			w.scheduleProbe(now, 0)
+		}
+	}
+	if w.logRatio-p.reference > threshold {
+		w.quarantine(now, stateSlow)
+		return
+	}
+	w.quarantine(now, stateNormal)
+	p.cost.train(prompt, outcome.CompletionTokens, ratio)
+}
+
+// isTooSlowFor reports whether w lags its peers enough to endanger the deadline of a conforming job.
+func (w *worker) isTooSlowFor(job *Job) bool {
+	return w.logRatio-w.pool.reference > laggingLogRatio &&
+		(job.expected == 0 || job.expected*math.Exp(w.logRatio)*w.pool.cost.tailFactor > job.flow.deadline*2/3)
+}
+
+// updateReference takes the lower tercile of a sample of workers, which stays
+// healthy until two thirds of the pool are slow.
+func (p *pool) updateReference() {
+	var buffer [referenceSampleCount]float64
+	sample := buffer[:0]
+	for index := 0; index < len(p.workers); index += len(p.workers)/referenceSampleCount + 1 {
+		if w := p.workers[index]; w.measured && w.state <= stateSlow {
+			sample = append(sample, w.logRatio)
+		}
+	}
+	if slices.Sort(sample); len(sample) > 0 {
+		p.reference = sample[(len(sample)-1)/3]
+	}
+}

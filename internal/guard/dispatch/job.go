@@ -1,0 +1,71 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// Job is an open ticket. The caller sets the exported fields, does not copy the
+// Job after Submit, Restore or Enqueue, and zeroes it for reuse after Finish.
+type Job struct {
+	Index      int32 // the caller's own
+	Gateway    protocol.Incarnation
+	Features   protocol.Features
+	Class      protocol.Class
+	Conforming bool
+	Arrival    protocol.Time
+	Proposal   protocol.Proposal
+
+	flow     *flow
+	priority protocol.Priority
+	length   lengthClass
+	// followsProposal is set while Proposal.Workers may choose the worker.
+	followsProposal bool
+	// expected and bound are the guard's own estimate and upper estimate of the
+	// execution time in seconds, or 0 if unknown.
+	expected, bound float64
+
+	// While assigned:
+	worker          *worker
+	assignedAt      protocol.Time // 0 if restored
+	assignedAtStart uint32
+
+	// While queued:
+	queued                bool
+	queueNode, expiryNode heapNode[Job]
+}
+
+// lengthClass says how soon a lent slot returns without preemption.
+type lengthClass uint8
+
+const (
+	// lengthShort jobs end soon enough for a conforming job to wait for them.
+	lengthShort lengthClass = iota
+	lengthMedium
+	// lengthLong jobs hold a slot for many times the model's nominal execution time.
+	lengthLong
+	lengthCount
+)
+
+const priorityCount = protocol.PriorityBestEffort + 1
+
+// Placement is where and how a job runs; see protocol.Assignment.
+type Placement struct {
+	Worker                protocol.WorkerID
+	Priority              protocol.Priority
+	Preempt               bool
+	PreemptAfter, MaxWait time.Duration
+}
+
+// Verdict answers Submit.
+type Verdict struct {
+	Admitted  bool      // always true for an assured job
+	Placement Placement // Worker is 0 while the job is queued
+	Override  protocol.Override
+	ShedFor   time.Duration // with a refusal; see protocol.Update
+}
+
+func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+
+func getSecondsBetween(earlier, later protocol.Time) float64 { return float64(later-earlier) * 1e-6 }

@@ -1,0 +1,144 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// signal is one error rate that the monitor scores.
+type signal uint8
+
+const (
+	signalAbsent signal = iota
+	signalDemoted
+	signalPromoted
+	signalIdleRefusal
+	signalPlacement
+	signalPrediction
+	signalCount
+)
+
+// signalRules gives each signal's reason and the error rate that switches to the
+// baseline policy. The learner returns only below half of every rate.
+var signalRules = [signalCount]struct {
+	reason string
+	limit  float64
+}{
+	signalAbsent:      {"no_proposals", 0.9},
+	signalDemoted:     {"in_floor_overrides", 0.1},
+	signalPromoted:    {"class_overrides", 0.1},
+	signalIdleRefusal: {"idle_refusals", 0.3},
+	signalPlacement:   {"worker_overrides", 0.6},
+	signalPrediction:  {"prediction_error", 0.6},
+}
+
+const (
+	// A rate is evaluated once it has both minSignalSamples and signalInterval of history.
+	minSignalSamples = 16
+	signalInterval   = 500 * time.Millisecond
+	// signalExpiry discards a bad rate that has had too few samples since to be evaluated again.
+	signalExpiry = 10 * time.Second
+	// The probation before the learner returns doubles with each relapse within relapseInterval.
+	minProbation    = 2 * time.Second
+	maxProbation    = 16 * time.Second
+	relapseInterval = 10 * time.Second
+	// predictionFactor is how far an execution time may be from the predicted median.
+	predictionFactor = 4
+	// reasonProbation is the reason of a fallback that an earlier leader began.
+	reasonProbation = "probation"
+)
+
+type errorRate struct {
+	sampleCount, errorCount int
+	rate                    float64
+	evaluatedAt             protocol.Time
+}
+
+// monitor is the Simplex switch between the learner and the baseline policy.
+// Proposals are scored in both modes.
+type monitor struct {
+	rates     [signalCount]errorRate
+	fallback  bool
+	reason    string
+	probation time.Duration
+	// goodSince is the start of the current run of good rates, or 0.
+	goodSince, restoredAt protocol.Time
+}
+
+func (m *monitor) record(signal signal, isError bool) {
+	m.rates[signal].sampleCount++
+	if isError {
+		m.rates[signal].errorCount++
+	}
+}
+
+// scoreProposal scores the class label and admission that a job's proposal gave.
+func (m *monitor) scoreProposal(job *Job) {
+	proposal := &job.Proposal
+	m.record(signalAbsent, !proposal.Present)
+	switch {
+	case !proposal.Present:
+	case job.Class == protocol.Assured:
+		m.record(signalDemoted, !proposal.Admit || proposal.Class != protocol.Assured)
+	case job.Features.Deadline == 0: // the learner cannot know when a contract's floor is used up
+		m.record(signalPromoted, proposal.Class == protocol.Assured)
+	}
+}
+
+func (m *monitor) scorePrediction(median, execution time.Duration) {
+	const granularity = 2 * time.Millisecond
+	median, execution = max(median, granularity), max(execution, granularity)
+	m.record(signalPrediction, execution/predictionFactor > median || median/predictionFactor > execution)
+}
+
+func (m *monitor) evaluate(now protocol.Time) {
+	isGood, hasEvidence := true, false
+	for signal := range m.rates {
+		r, rule := &m.rates[signal], &signalRules[signal]
+		if age := now.Sub(r.evaluatedAt); r.sampleCount >= minSignalSamples && age >= signalInterval {
+			*r = errorRate{rate: float64(r.errorCount) / float64(r.sampleCount), evaluatedAt: now}
+			hasEvidence = true
+			if r.rate > rule.limit {
+				m.enterFallback(now, rule.reason)
+			}
+		} else if age >= signalExpiry && r.errorCount == 0 {
+			r.rate = 0
+		}
+		isGood = isGood && r.rate <= rule.limit/2
+	}
+	switch {
+	case !isGood:
+		m.goodSince = 0
+	case !m.fallback || !hasEvidence:
+	case m.goodSince == 0:
+		m.goodSince = now
+	case now.Sub(m.goodSince) >= m.probation:
+		m.fallback, m.reason, m.restoredAt = false, "", now
+	}
+}
+
+func (m *monitor) enterFallback(now protocol.Time, reason string) {
+	if m.fallback && m.reason != reasonProbation {
+		return
+	}
+	if m.restoredAt != 0 && now.Sub(m.restoredAt) < relapseInterval {
+		m.probation = min(2*m.probation, maxProbation)
+	} else {
+		m.probation = minProbation
+	}
+	m.fallback, m.reason = true, reason
+}
+
+// SetFallback sets the mode that the log holds, after an election.
+func (s *Scheduler) SetFallback(fallback bool) {
+	s.monitor = monitor{fallback: fallback, probation: minProbation}
+	if fallback {
+		s.monitor.reason = reasonProbation
+	}
+}
+
+// GetLearnerMode reports whether the baseline policy is in charge, and why.
+func (s *Scheduler) GetLearnerMode() (fallback bool, reason string) {
+	return s.monitor.fallback, s.monitor.reason
+}

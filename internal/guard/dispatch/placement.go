@@ -1,0 +1,231 @@
+package dispatch
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	anyFree      = setFree | setFreeRigid
+	anyQueueable = setQueueable | setQueueableRigid
+	anyYielding  = setYielding | setYieldingRigid
+
+	// minWorkerWait is the least Placement.MaxWait. A rejection costs a commit, so it must be rare.
+	minWorkerWait = 250 * time.Millisecond
+	// tooSlowPenalty exceeds every other score of a worker.
+	tooSlowPenalty = 1 << 10
+)
+
+// tiers lists the worker sets that a job may use, best first; unused elements are 0.
+type tiers [6]setMask
+
+// getTiers returns where a job may run now.
+func (s *Scheduler) getTiers(job *Job) tiers {
+	p, f := job.flow.pool, job.flow
+	probe := setProbe
+	if job.Class == protocol.Assured {
+		probe = setAssuredProbe
+	}
+	if p.totals.slots == 0 {
+		if p.totals.slowSlots == 0 {
+			return tiers{probe, setQuarantined}
+		}
+		return tiers{probe, setSlow}
+	}
+	if job.priority == protocol.PriorityConforming {
+		return tiers{probe, anyFree, anyYielding, setClaimable, setBacklog, setSlow}
+	}
+
+	borrowed := job.priority == protocol.PriorityBorrowed
+	// An in-floor job may always use its own contract's share.
+	ownShare := borrowed && float64(f.counts[protocol.PriorityConforming]+f.counts[protocol.PriorityBorrowed]) < f.share
+	if job.length == lengthLong && s.config.Reclaim == ReclaimMixed && !ownShare {
+		longCount := p.longCounts[protocol.PriorityBorrowed]
+		if !borrowed {
+			longCount += p.longCounts[protocol.PriorityBestEffort]
+		}
+		if longCount >= p.getLongLimit() {
+			return tiers{}
+		}
+	}
+	allowed := ^setMask(0)
+	if job.length != lengthShort && p.totals.pinned >= p.getPinnedLimit() && !ownShare {
+		allowed &^= rigidSets
+	}
+	free, queueable := anyFree&allowed, anyQueueable&allowed
+	if float64(p.totals.assigned) >= float64(p.totals.slots)*(1+1.5*p.overlap) {
+		// The workers' queues already cover the commit delay.
+		if queueable = 0; p.subsetSize != 0 {
+			free = 0
+		}
+	}
+	if job.length == lengthLong {
+		queueable = 0
+	}
+	if borrowed && (ownShare || !p.isBestEffortStarved()) {
+		return tiers{probe, free, anyYielding & allowed, queueable, setSlow}
+	}
+	return tiers{probe, free, setSlow, queueable}
+}
+
+// findWorker returns the worker for a job, or nil, and the verdict on the
+// proposed workers. A proposal is followed only within the best tier that has a
+// worker, so it can never do worse than an unlucky choice of the baseline policy.
+func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.Override) {
+	p := job.flow.pool
+	candidates := s.getTiers(job)
+	for index, tier := range &candidates {
+		if tier &= p.sets.nonEmpty; tier == 0 {
+			continue
+		}
+		proposed, override := s.checkProposedWorkers(job, tier)
+		if proposed != nil && job.followsProposal {
+			return proposed, override
+		}
+		w := s.sampleWorker(job, tier)
+		if tier == setSlow && job.priority == protocol.PriorityConforming && p.totals.slots > 0 &&
+			w.isTooSlowFor(job) && getSecondsBetween(job.Arrival, now) < job.flow.deadline/3 {
+			break // a normal worker may still have a slot in time
+		}
+		// In a saturated pool, a short wait in the gateway's own subset is better than a new connection.
+		if p.subsetSize != 0 && tier&anyFree != 0 && p.totals.free < p.totals.slots/8 && !p.isInSubset(job, w) {
+			if nearby := s.sampleSubset(job, candidates[index+1:]); nearby != nil {
+				w = nearby
+			}
+		}
+		return w, override
+	}
+	_, override := s.checkProposedWorkers(job, 0)
+	return nil, override
+}
+
+// sampleSubset returns a worker of the job's gateway subset from the first normal tier that has any worker, or nil.
+func (s *Scheduler) sampleSubset(job *Job, candidates []setMask) *worker {
+	p := job.flow.pool
+	for _, tier := range candidates {
+		if tier &= p.sets.nonEmpty & (anyYielding | anyQueueable); tier != 0 {
+			if w := s.sampleWorker(job, tier); p.isInSubset(job, w) {
+				return w
+			}
+			break
+		}
+	}
+	return nil
+}
+
+// checkProposedWorkers returns the first proposed worker that is in tier, or the reason why there is none.
+func (s *Scheduler) checkProposedWorkers(job *Job, tier setMask) (*worker, protocol.Override) {
+	override := protocol.OverrideNone
+	if !job.Proposal.Present || job.queued && !job.followsProposal {
+		return nil, override
+	}
+	for _, id := range job.Proposal.Workers {
+		if id == 0 {
+			continue
+		}
+		// The reasons ascend from unknown over full to slow; the highest is reported.
+		switch w := s.workersByID[id]; {
+		case w == nil || w.pool != job.flow.pool || w.position < 0:
+			override = max(override, protocol.OverrideUnknownWorker)
+		case w.state != stateNormal || job.priority == protocol.PriorityConforming && w.isTooSlowFor(job):
+			override = protocol.OverrideWorkerSlow
+		case w.sets&tier == 0:
+			override = max(override, protocol.OverrideWorkerFull)
+		default:
+			return w, protocol.OverrideNone
+		}
+	}
+	return nil, override
+}
+
+// sampleWorker is the baseline policy: the less loaded of two random workers of
+// tier, which is not empty. Each search starts in the gateway's subset and
+// continues past its end, so a busy gateway extends its subset contiguously.
+func (s *Scheduler) sampleWorker(job *Job, tier setMask) (best *worker) {
+	p := job.flow.pool
+	start, span := 0, len(p.workers)
+	if p.subsetSize != 0 {
+		start, span = p.getSubsetStart(job), p.subsetSize
+	}
+	var bestScore float32
+	// More samples are drawn only while every one so far is too slow.
+	for count := 0; count < 2 || count < 8 && bestScore >= tooSlowPenalty; count++ {
+		position := start + scaleHash(s.random.Uint64(), span)
+		if position >= len(p.workers) {
+			position -= len(p.workers)
+		}
+		w := p.workers[p.sets.findNext(tier, position)]
+		load := w.assigned
+		if job.priority != protocol.PriorityBestEffort && tier&anyFree == 0 {
+			load += w.totals.pinned - w.counts[protocol.PriorityBestEffort]
+		}
+		score := float32(load) / float32(w.slots)
+		if job.priority == protocol.PriorityConforming && w.isTooSlowFor(job) {
+			score += tooSlowPenalty
+		}
+		if best == nil || score < bestScore {
+			best, bestScore = w, score
+		}
+	}
+	return best
+}
+
+func (p *pool) getSubsetStart(job *Job) int {
+	return scaleHash(mixBits(uint64(job.Gateway)), len(p.workers))
+}
+
+func (p *pool) isInSubset(job *Job, w *worker) bool {
+	return (int(w.position)-p.getSubsetStart(job)+len(p.workers))%len(p.workers) < p.subsetSize
+}
+
+// scaleHash maps a uniform hash to [0, limit).
+func scaleHash(hash uint64, limit int) int {
+	high, _ := bits.Mul64(hash, uint64(limit))
+	return int(high)
+}
+
+// mixBits is a multiplicative hash whose high bits spread consecutive values evenly.
+func mixBits(value uint64) uint64 { return value * 0x9e3779b97f4a7c15 }
+
+// assignJob gives job a slot on w.
+func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement {
+	p := w.pool
+	placement := getPlacement(now, job, w)
+	var queueWait time.Duration
+	if w.assigned >= w.slots {
+		queueWait = placement.MaxWait
+		if placement.Preempt && w.sets&setClaimable != 0 {
+			queueWait = placement.PreemptAfter + toDuration(w.cancelDelay)
+		}
+	}
+	w.watchJob(now, job, queueWait)
+	job.worker, job.assignedAt = w, now
+	p.countJob(job, 1)
+	job.assignedAtStart = uint32(w.assigned)
+	if job.priority == protocol.PriorityConforming {
+		p.conformingPeak = max(p.conformingPeak, float64(p.counts[protocol.PriorityConforming]-p.totals.stranded))
+	}
+	s.feed.addStart(w)
+	return placement
+}
+
+// getPlacement sets the job's timers in the worker's queue. Preemption is always
+// allowed, even with a free slot, because another shard may hold that slot. It
+// comes as late as the deadline permits: usually some job ends first.
+func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
+	p, deadline := w.pool, job.flow.deadline
+	placement := Placement{Worker: w.id, Priority: job.priority, MaxWait: max(minWorkerWait, toDuration(4*p.overhead))}
+	if job.Class != protocol.Assured || w.rigid || w.cancelDelay < 0 {
+		return placement
+	}
+	after := deadline
+	if job.Conforming && (job.Features.Stream || job.expected <= deadline) {
+		const marginFraction = 0.05
+		after = p.getSlack(deadline) - marginFraction*deadline - w.cancelDelay - max(getSecondsBetween(job.Arrival, now), 0)
+	}
+	placement.Preempt, placement.PreemptAfter = true, toDuration(max(after, 0))
+	placement.MaxWait += placement.PreemptAfter + toDuration(w.cancelDelay)
+	return placement
+}

@@ -1,0 +1,256 @@
+package dispatch
+
+import (
+	"math"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	// initialOverhead is pool.overhead before the first measurement, in seconds.
+	initialOverhead = 0.01
+	// maxOverlap bounds a worker's queue, in multiples of its slots.
+	maxOverlap = 16
+	// minOverlap is the idle fraction of a slot below which workers get no queue.
+	minOverlap = 0.01
+	// longJobFactor times the nominal execution time, and at least minLongJobSeconds, is lengthLong.
+	longJobFactor     = 8
+	minLongJobSeconds = 0.5
+	// peakDecay is applied to pool.conformingPeak at each refreshInterval: a time constant of 5 s.
+	peakDecay = 0.98
+)
+
+// worker is this shard's view of one registration.
+type worker struct {
+	id    protocol.WorkerID
+	pool  *pool
+	sets  setMask
+	state workerState
+	// rigid is set if a cancelled job does not release its slot in time for the pool's shortest deadline.
+	rigid    bool
+	position int32 // in pool.workers, or -1
+	slots    int32 // this shard's allotment
+	assigned int32
+	// counts splits assigned by priority; lasting counts the jobs that are not lengthShort.
+	counts, lasting [priorityCount]int32
+	totals          poolTotals // its contribution to pool.totals
+	health
+
+	cancelDelay                float64 // seconds; negative if jobs cannot be cancelled
+	declaredSlots, capacityRPS uint32
+	addressHash                uint64
+	countsAsCapacity           bool
+	catalogVersion             uint64 // Scheduler.workersVersion when it was last listed
+}
+
+// poolTotals are sums over a pool's workers.
+type poolTotals struct {
+	// Over the workers in stateNormal. A pinned job holds a lent slot that neither
+	// returns nor can be preempted in time.
+	slots, assigned, free, pinned int32
+	slowSlots                     int32
+	// stranded counts the conforming jobs on all other workers.
+	stranded int32
+}
+
+// pool schedules one model.
+type pool struct {
+	model   protocol.ModelID
+	workers []*worker // those with allotted slots, by address
+	sets    workerSets
+	totals  poolTotals
+	// subsetSize is the count of workers that each gateway prefers, or 0 for all.
+	subsetSize int
+	shortfall  bool
+	isAllRigid bool
+
+	flowsByTenant []*flow
+	flows         []*flow
+	contracts     []*flow
+	// counts and longCounts are the assigned jobs, and those of lengthLong, by priority.
+	counts, longCounts [priorityCount]int32
+	queues
+
+	// From the catalog, in seconds and slots:
+	nominal     float64 // declared slots / declared capacity
+	minDeadline float64 // 0 without contracts
+	shareSum    float64
+
+	// Measured, in seconds:
+	cost costModel
+	// overhead is the time for which a job is assigned but not on its worker: about one commit.
+	overhead, meanExecution float64
+	completionCount         int64
+	lastCompletion          protocol.Time
+	// reference is the health.logRatio of a healthy worker.
+	reference      float64
+	conformingPeak float64
+	// refusedSlots estimates the slots that refused jobs would have filled.
+	refusedSlots float64
+
+	// Derived by updateLimits:
+	overlap float64 // overhead / meanExecution
+	// reserve is the count of slots that a step from idle to the full floors needs.
+	reserve                   int32
+	shortSeconds, longSeconds float64
+}
+
+// refreshWorker brings the pool's sets and totals up to date after any change to w.
+func (p *pool) refreshWorker(w *worker) {
+	var sets setMask
+	var totals poolTotals
+	switch {
+	case w.position < 0:
+		totals.stranded = w.counts[protocol.PriorityConforming]
+	case w.state == stateNormal:
+		sets, totals = p.classifyNormalWorker(w)
+	default:
+		totals.stranded = w.counts[protocol.PriorityConforming]
+		if w.state == stateSlow {
+			totals.slowSlots = w.slots
+		}
+		if w.assigned < w.slots {
+			if sets = w.probeSets | setQuarantined; w.state == stateSlow {
+				sets = w.probeSets | setSlow
+			}
+		}
+	}
+	p.totals.slots += totals.slots - w.totals.slots
+	p.totals.assigned += totals.assigned - w.totals.assigned
+	p.totals.free += totals.free - w.totals.free
+	p.totals.pinned += totals.pinned - w.totals.pinned
+	p.totals.slowSlots += totals.slowSlots - w.totals.slowSlots
+	p.totals.stranded += totals.stranded - w.totals.stranded
+	p.sets.update(w.position, w.sets, sets)
+	w.sets, w.totals = sets, totals
+}
+
+func (p *pool) classifyNormalWorker(w *worker) (sets setMask, totals poolTotals) {
+	conforming, borrowed := w.counts[protocol.PriorityConforming], w.counts[protocol.PriorityBorrowed]
+	var pinned, pinnedBestEffort int32
+	if w.rigid {
+		pinnedBestEffort = w.lasting[protocol.PriorityBestEffort]
+		pinned = pinnedBestEffort + w.lasting[protocol.PriorityBorrowed]
+	}
+	claimable := conforming+pinned < w.slots
+	if w.assigned < w.slots {
+		sets |= setFree
+	}
+	// On a rigid worker, a queued job may overtake a conforming job in transit,
+	// which must then find another slot there.
+	if p.overlap > 0 && float64(w.assigned) < float64(w.slots)*(1+2*p.overlap)+1 && (claimable || !w.rigid) {
+		sets |= setQueueable
+	}
+	if conforming+borrowed+pinnedBestEffort < w.slots {
+		sets |= setYielding
+	}
+	if w.rigid {
+		sets <<= 1
+	}
+	if claimable {
+		sets |= setClaimable
+	}
+	if float64(conforming)+0.5 < float64(w.slots-pinned)*(1+p.overlap) {
+		sets |= setBacklog
+	}
+	return sets, poolTotals{slots: w.slots, assigned: w.assigned, free: max(w.slots-w.assigned, 0), pinned: pinned}
+}
+
+// countJob adds (delta 1) or removes (delta -1) an assigned job in every count.
+func (p *pool) countJob(job *Job, delta int32) {
+	w, priority := job.worker, job.priority
+	w.assigned += delta
+	w.counts[priority] += delta
+	if job.length != lengthShort {
+		w.lasting[priority] += delta
+	}
+	p.counts[priority] += delta
+	if job.length == lengthLong {
+		p.longCounts[priority] += delta
+	}
+	job.flow.counts[priority] += delta
+	p.refreshWorker(w)
+	p.reorderFlow(job.flow, priority)
+}
+
+// updateLimits derives the pool's limits from its measurements and contracts.
+func (p *pool) updateLimits() {
+	if p.completionCount == 0 {
+		p.meanExecution = p.nominal
+	}
+	if p.overlap = min(p.overhead/max(p.meanExecution, 1e-6), maxOverlap); p.overlap < minOverlap {
+		p.overlap = 0
+	}
+	// Concurrency under Poisson arrivals has a variance equal to its mean.
+	mean := p.shareSum * p.getTransitFactor()
+	p.reserve = int32(math.Ceil(mean + max(mean/4, 3*math.Sqrt(mean))))
+	p.shortSeconds = p.getSlack(p.minDeadline)
+	p.longSeconds = max(longJobFactor*p.nominal, minLongJobSeconds)
+}
+
+// getTransitFactor converts slots in use on workers to jobs that the leader counts as assigned.
+func (p *pool) getTransitFactor() float64 { return 1 + p.overhead/max(p.nominal, 1e-6) }
+
+// getSlack returns how long a job may wait for a slot if it needs two thirds of
+// deadline to run. Its admission and its outcome each take one commit.
+func (p *pool) getSlack(deadline float64) float64 { return deadline/3 - 2*p.overhead }
+
+// getPinnedLimit returns how many slots may be lent with no timely way to take them back.
+func (p *pool) getPinnedLimit() int32 { return p.totals.slots - p.reserve }
+
+// getLongLimit returns how many slots long jobs may borrow. The rest is headroom
+// for the recent conforming load, which would otherwise preempt long jobs
+// continually, and for light tenants, who would otherwise wait for one to end.
+func (p *pool) getLongLimit() int32 {
+	slots := p.totals.slots + p.totals.slowSlots
+	return max(slots-int32(p.conformingPeak)-(slots+16)/32, 1)
+}
+
+// estimateJob sets the job's expected time, bound and length class.
+func (p *pool) estimateJob(job *Job) {
+	job.expected, job.bound, job.length = job.flow.meanExecution, 0, lengthMedium
+	if size := job.Features.Size; size.MaxTokens != 0 && p.cost.isTrained() {
+		job.bound = p.cost.predict(size.PromptTokens, size.MaxTokens)
+		job.expected = job.bound * job.flow.outputFraction
+		if job.bound*p.cost.tailFactor <= p.shortSeconds {
+			job.length = lengthShort
+		}
+	}
+	if job.expected > p.longSeconds {
+		job.length = lengthLong
+	}
+}
+
+// recordCompletion updates the pool's and the flow's measurements.
+func (p *pool) recordCompletion(now protocol.Time, job *Job, outcome *protocol.Outcome) {
+	execution := outcome.Execution.Seconds()
+	p.completionCount++
+	p.lastCompletion = now
+	gain := 1 / float64(min(p.completionCount, 128))
+	p.meanExecution += (execution - p.meanExecution) * gain
+	if job.assignedAt != 0 {
+		// The clamp keeps a stalled gateway or a slow reader from inflating the mean.
+		overhead := getSecondsBetween(job.assignedAt, now) - execution - outcome.WorkerQueue.Seconds()
+		p.overhead += (min(max(overhead, 0), 3*p.overhead+0.002) - p.overhead) * gain
+	}
+	f := job.flow
+	if f.meanExecution == 0 {
+		f.meanExecution = execution
+	}
+	f.meanExecution += (execution - f.meanExecution) / 16
+	if limit := job.Features.Size.MaxTokens; limit != 0 {
+		f.outputFraction += (min(float64(outcome.CompletionTokens)/float64(limit), 1) - f.outputFraction) / 16
+	}
+}
+
+// refresh decays the pool's measurements by one refreshInterval.
+func (p *pool) refresh() {
+	p.conformingPeak *= peakDecay
+	p.refusedSlots *= usageDecay
+	p.updateLimits()
+	p.updateReference()
+	for _, f := range p.flows {
+		f.usage *= usageDecay
+		p.reorderFlow(f, protocol.PriorityBestEffort)
+	}
+}

@@ -1,0 +1,206 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	lentPriorityCount = priorityCount - protocol.PriorityBorrowed
+
+	// targetQueueSeconds is the wait for which best-effort queues are sized.
+	targetQueueSeconds = 0.1
+	// maxQueueAge stops admissions behind a tenant's job that has waited this long.
+	maxQueueAge = time.Second
+	// minQueueLength and minLightQueueLength are the smallest limits of one tenant's queue.
+	minQueueLength      = 2
+	minLightQueueLength = 16
+	// maxQueuedBestEffort bounds the best-effort queue of a pool.
+	maxQueuedBestEffort = 1 << 16
+	// minShedFor and maxShedFor bound Verdict.ShedFor.
+	minShedFor = 5 * time.Millisecond
+	maxShedFor = 100 * time.Millisecond
+	// bestEffortDivisor gives best-effort jobs 1/16 of the slots ahead of borrowed
+	// jobs, so that one contract's long requests cannot stop all other traffic.
+	bestEffortDivisor = 16
+)
+
+// flowQueue holds one flow's queued jobs of one priority and length class, by arrival.
+type flowQueue struct {
+	jobs minHeap[Job]
+	node heapNode[flowQueue]
+}
+
+// queues are a pool's jobs that wait for a worker.
+type queues struct {
+	conforming minHeap[Job] // by deadline
+	// lanes order the non-empty flowQueues by flow.getLoad. Length classes have
+	// separate lanes because a limit on one class must not block the others.
+	lanes        [lentPriorityCount][lengthCount]minHeap[flowQueue]
+	queuedCounts [priorityCount]int32
+	// backlogWeight sums the weights of the flows with queued best-effort jobs.
+	backlogWeight float64
+	// drained is set while no queued job can be placed.
+	drained bool
+}
+
+func (f *flow) getQueue(job *Job) *flowQueue {
+	return &f.queues[job.priority-protocol.PriorityBorrowed][job.length]
+}
+
+func (p *pool) getLane(job *Job) *minHeap[flowQueue] {
+	return &p.lanes[job.priority-protocol.PriorityBorrowed][job.length]
+}
+
+func (s *Scheduler) pushJob(job *Job) {
+	f, p := job.flow, job.flow.pool
+	job.queued = true
+	s.expiry.push(&job.expiryNode, job, float64(job.Arrival))
+	p.countQueuedJob(job, 1)
+	if job.priority == protocol.PriorityConforming {
+		p.conforming.push(&job.queueNode, job, float64(job.Arrival.Add(toDuration(f.deadline))))
+		return
+	}
+	queue := f.getQueue(job)
+	if queue.jobs.push(&job.queueNode, job, float64(job.Arrival)); len(queue.jobs) == 1 {
+		p.getLane(job).push(&queue.node, queue, f.getLoad(job.priority))
+	}
+}
+
+func (s *Scheduler) removeJob(job *Job) {
+	p := job.flow.pool
+	job.queued = false
+	s.expiry.remove(&job.expiryNode)
+	p.countQueuedJob(job, -1)
+	if job.priority == protocol.PriorityConforming {
+		p.conforming.remove(&job.queueNode)
+		return
+	}
+	queue := job.flow.getQueue(job)
+	if queue.jobs.remove(&job.queueNode); len(queue.jobs) == 0 {
+		p.getLane(job).remove(&queue.node)
+	}
+}
+
+func (p *pool) countQueuedJob(job *Job, delta int32) {
+	count := &job.flow.queuedCounts[job.priority]
+	if job.priority == protocol.PriorityBestEffort && (*count == 0 || *count+delta == 0) {
+		p.backlogWeight += float64(delta) * job.flow.weight
+	}
+	*count += delta
+	p.queuedCounts[job.priority] += delta
+}
+
+// reorderFlow updates the flow's rank in the lanes after a change of its load.
+func (p *pool) reorderFlow(f *flow, priority protocol.Priority) {
+	if priority == protocol.PriorityConforming || f.queuedCounts[priority] == 0 {
+		return
+	}
+	index, load := priority-protocol.PriorityBorrowed, f.getLoad(priority)
+	for length := range lengthCount {
+		if queue := &f.queues[index][length]; len(queue.jobs) > 0 {
+			p.lanes[index][length].setKey(&queue.node, load)
+		}
+	}
+}
+
+// canSkipQueue reports whether a new job may take a slot without overtaking a queued job that could use it.
+func (p *pool) canSkipQueue(job *Job) bool {
+	var ahead int32
+	for priority := range job.priority + 1 {
+		ahead += p.queuedCounts[priority]
+	}
+	if job.priority == protocol.PriorityBorrowed && p.isBestEffortStarved() {
+		ahead += p.queuedCounts[protocol.PriorityBestEffort]
+	}
+	return ahead == 0 || p.drained || ahead < p.totals.free
+}
+
+func (p *pool) isBestEffortStarved() bool {
+	return p.counts[protocol.PriorityBestEffort] < p.totals.slots/bestEffortDivisor
+}
+
+// findNextJob returns the queued job of p that goes next, and its worker, or nil.
+func (s *Scheduler) findNextJob(now protocol.Time, p *pool) (*Job, *worker) {
+	for job := p.conforming.getMin(); job != nil; job = p.conforming.getMin() {
+		if job.flow.isWithinShare(job) {
+			if w, _ := s.findWorker(now, job); w != nil {
+				return job, w
+			}
+			break
+		}
+		s.removeJob(job)
+		job.priority = protocol.PriorityBorrowed
+		s.pushJob(job)
+	}
+	first, second := &p.lanes[0], &p.lanes[1]
+	if p.isBestEffortStarved() {
+		first, second = second, first
+	}
+	if job, w := s.findNextLentJob(now, first); job != nil {
+		return job, w
+	}
+	return s.findNextLentJob(now, second)
+}
+
+// findNextLentJob tries the head of each lane, in order of load and then arrival.
+func (s *Scheduler) findNextLentJob(now protocol.Time, lanes *[lengthCount]minHeap[flowQueue]) (*Job, *worker) {
+	var tried [lengthCount]bool
+	for {
+		var best *Job
+		var bestLoad float64
+		for length, lane := range lanes {
+			if len(lane) == 0 || tried[length] {
+				continue
+			}
+			job, load := lane.getMin().jobs.getMin(), lane[0].key
+			if best == nil || load < bestLoad || load == bestLoad && job.Arrival < best.Arrival {
+				best, bestLoad = job, load
+			}
+		}
+		if best == nil {
+			return nil, nil
+		}
+		if w, _ := s.findWorker(now, best); w != nil {
+			return best, w
+		}
+		tried[best.length] = true
+	}
+}
+
+// getBacklogWeightWith returns backlogWeight as if f had a queued best-effort job.
+func (p *pool) getBacklogWeightWith(f *flow) float64 {
+	if f.queuedCounts[protocol.PriorityBestEffort] == 0 {
+		return p.backlogWeight + f.weight
+	}
+	return p.backlogWeight
+}
+
+// isLight reports whether f uses less than half of its fair share of the best-effort slots.
+func (p *pool) isLight(f *flow) bool {
+	return f.getLoad(protocol.PriorityBestEffort)*p.getBacklogWeightWith(f) < float64(max(p.counts[protocol.PriorityBestEffort], 1))/2
+}
+
+// checkQueueRoom reports whether a best-effort job may wait, and if not, for how
+// long gateways should shed its tenant: a third of the wait in the tenant's
+// queue, so that the queue does not run empty meanwhile.
+func (p *pool) checkQueueRoom(now protocol.Time, job *Job) (hasRoom bool, shedFor time.Duration) {
+	if len(p.workers) == 0 || p.queuedCounts[protocol.PriorityBestEffort] >= maxQueuedBestEffort {
+		return false, maxShedFor
+	}
+	f := job.flow
+	jobs := f.getQueue(job).jobs
+	if len(jobs) == 0 {
+		// With every slot rigid and reserved, only short jobs ever run.
+		return job.length == lengthShort || p.getPinnedLimit() > 0 || !p.isAllRigid, 0
+	}
+	// By Little's law, best-effort jobs leave the queue at this rate.
+	rate := float64(p.counts[protocol.PriorityBestEffort]) / (p.meanExecution + p.overhead)
+	limit := max(rate*targetQueueSeconds*f.weight/p.getBacklogWeightWith(f), minQueueLength)
+	wait := now.Sub(jobs.getMin().Arrival)
+	if p.isLight(f) {
+		return float64(len(jobs)) < max(limit, minLightQueueLength) && wait < maxQueueAge, 0
+	}
+	return float64(len(jobs)) < limit && wait < maxQueueAge, min(max(wait/3, minShedFor), maxShedFor)
+}

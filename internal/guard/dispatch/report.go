@@ -1,0 +1,91 @@
+package dispatch
+
+import (
+	"math"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	// maxFeedEvents bounds the starts, and the ends, between calls of TakeFeed.
+	maxFeedEvents = 1 << 16
+	// feedWorkersInterval is the time between feeds that restate every worker's load.
+	feedWorkersInterval = 200 * time.Millisecond
+)
+
+type feedBuffer struct {
+	protocol.Feed
+	// The lengths in the previous feed, to allocate each list once.
+	startCount, endCount int
+	workersDueAt         protocol.Time
+}
+
+func appendEvent[T any](events []T, previousCount int, event T) []T {
+	if events == nil {
+		events = make([]T, 0, previousCount+previousCount/4+1)
+	}
+	if len(events) == maxFeedEvents {
+		return events
+	}
+	return append(events, event)
+}
+
+func (b *feedBuffer) addStart(w *worker) {
+	b.Starts = appendEvent(b.Starts, b.startCount, protocol.JobStart{Worker: w.id, Assigned: uint32(w.assigned)})
+}
+
+func (b *feedBuffer) addEnd(job *Job, outcome *protocol.Outcome) {
+	b.Ends = appendEvent(b.Ends, b.endCount, protocol.JobEnd{Worker: job.worker.id, Assigned: uint32(job.worker.assigned),
+		AssignedAtStart: job.assignedAtStart, Features: job.Features, Class: job.Class, Outcome: *outcome})
+}
+
+// TakeFeed returns the events since the previous call. The caller owns the result.
+func (s *Scheduler) TakeFeed(now protocol.Time) protocol.Feed {
+	feed := s.feed.Feed
+	s.feed.Feed, s.feed.startCount, s.feed.endCount = protocol.Feed{}, len(feed.Starts), len(feed.Ends)
+	if now < s.feed.workersDueAt {
+		return feed
+	}
+	s.feed.workersDueAt = now.Add(feedWorkersInterval)
+	feed.Workers = make([]protocol.WorkerLoad, 0, len(s.workers))
+	for _, w := range s.workers {
+		if w.position >= 0 && w.state <= stateSlow {
+			feed.Workers = append(feed.Workers, protocol.WorkerLoad{Worker: w.id, Model: w.pool.model, Slots: uint32(w.slots),
+				CapacityRPS: uint32(uint64(w.capacityRPS) * uint64(w.slots) / uint64(w.declaredSlots)), Assigned: uint32(w.assigned)})
+		}
+	}
+	return feed
+}
+
+// GetDemand returns, for each model, the slots that this shard could fill. Assured
+// demand is at least the reserve, which must be allotted before a step in load.
+func (s *Scheduler) GetDemand() []protocol.Demand {
+	demands := make([]protocol.Demand, 0, len(s.pools))
+	for _, p := range s.pools {
+		getCount := func(priority protocol.Priority) int32 { return p.counts[priority] + p.queuedCounts[priority] }
+		assured := max(getCount(protocol.PriorityConforming)+getCount(protocol.PriorityBorrowed), p.reserve)
+		bestEffort := min(float64(getCount(protocol.PriorityBestEffort))+math.Round(p.refusedSlots), math.MaxInt32)
+		if assured > 0 || bestEffort > 0 {
+			demands = append(demands, protocol.Demand{Model: p.model, Assured: uint32(assured), BestEffort: uint32(bestEffort)})
+		}
+	}
+	return demands
+}
+
+// WorkerState is this shard's view of a worker.
+type WorkerState struct {
+	Worker   protocol.WorkerID
+	Assigned uint32
+	// Reason is empty, or why new jobs avoid the worker: slow, hung, unreachable, failing or silent.
+	Reason string
+}
+
+// GetWorkerStates returns the state of each worker in the catalog, in ID order.
+func (s *Scheduler) GetWorkerStates() []WorkerState {
+	states := make([]WorkerState, len(s.workers))
+	for index, w := range s.workers {
+		states[index] = WorkerState{Worker: w.id, Assigned: uint32(w.assigned), Reason: workerStateNames[w.state]}
+	}
+	return states
+}
