@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
-	"github.com/floorguard/floorguard/internal/wal/varint"
+	"github.com/floorguard/floorguard/internal/codec"
 )
 
 // RecoveryCause says why a replica must catch up before it votes. The values are stored on disk.
@@ -64,8 +64,8 @@ type Batch struct {
 //
 //	salt of the file (u64) | payload length (u32) | CRC-32C of the payload (u32) | payload
 //
-// The payload consists of varints: the frame number, the last State, and each batch's reset index
-// and entries. The salt tells frames from zeros and from the old contents of a recycled file.
+// The payload holds the frame number, the last State, and each batch's reset index and entries.
+// The salt tells frames from zeros and from the old contents of a recycled file.
 const frameHeaderBytes = 16
 
 type frame struct {
@@ -74,41 +74,46 @@ type frame struct {
 	state   State
 }
 
-func appendEntries(buffer []byte, entries []Entry) []byte {
-	buffer = varint.Append(buffer, uint64(len(entries)))
-	if len(entries) > 0 {
-		buffer = varint.Append(buffer, entries[0].Index)
+// CodeEntries codes consecutive entries. Decoded data aliases the input.
+func CodeEntries(c *codec.Coder, entries *[]Entry) {
+	var index uint64
+	if len(*entries) > 0 {
+		index = (*entries)[0].Index
 	}
-	for _, entry := range entries {
-		buffer = varint.AppendBytes(varint.Append(buffer, entry.Term, uint64(entry.Kind)), entry.Data)
-	}
-	return buffer
+	codec.Uint(c, &index)
+	codec.SliceFunc(c, entries, func(c *codec.Coder, entry *Entry) {
+		codec.Uint(c, &entry.Term)
+		codec.Uint(c, &entry.Kind)
+		codec.Bytes(c, &entry.Data)
+		if c.Decoding() {
+			entry.Index = index
+			index++
+		}
+	})
 }
 
-func readEntries(decoder *varint.Decoder) []Entry {
-	entries := make([]Entry, decoder.ReadCount())
-	if len(entries) == 0 {
-		return nil
+// Code implements codec.Codable.
+func (r *PeerRecord) Code(c *codec.Coder) {
+	codec.Uint(c, &r.ID)
+	codec.Fixed64(c, &r.Incarnation)
+	codec.Uint(c, &r.Sequence)
+}
+
+func (f *frame) Code(c *codec.Coder) {
+	for _, field := range []*uint64{&f.number, &f.state.Term, &f.state.Vote, &f.state.Commit, &f.state.Sequence} {
+		codec.Uint(c, field)
 	}
-	firstIndex := decoder.Read()
-	for i := range entries {
-		entries[i] = Entry{Index: firstIndex + uint64(i), Term: decoder.Read(), Kind: Kind(decoder.Read()), Data: decoder.ReadBytes()}
-	}
-	return entries
+	codec.Uint(c, &f.state.Recovery)
+	codec.Slice(c, &f.state.Peers)
+	codec.SliceFunc(c, &f.batches, func(c *codec.Coder, batch *Batch) {
+		codec.Uint(c, &batch.ResetIndex)
+		CodeEntries(c, &batch.Entries)
+	})
 }
 
 // encodeFrame overwrites buffer with f.
 func encodeFrame(buffer []byte, salt uint64, f frame) []byte {
-	buffer = append(buffer[:0], make([]byte, frameHeaderBytes)...)
-	state := f.state
-	buffer = varint.Append(buffer, f.number, state.Term, state.Vote, state.Commit, state.Sequence, uint64(state.Recovery), uint64(len(state.Peers)))
-	for _, peer := range state.Peers {
-		buffer = varint.Append(buffer, peer.ID, peer.Incarnation, peer.Sequence)
-	}
-	buffer = varint.Append(buffer, uint64(len(f.batches)))
-	for _, batch := range f.batches {
-		buffer = appendEntries(varint.Append(buffer, batch.ResetIndex), batch.Entries)
-	}
+	buffer = codec.Append(append(buffer[:0], make([]byte, frameHeaderBytes)...), &f)
 	payload := buffer[frameHeaderBytes:]
 	binary.LittleEndian.PutUint64(buffer, salt)
 	binary.LittleEndian.PutUint32(buffer[8:], uint32(len(payload)))
@@ -125,16 +130,7 @@ func decodeFrame(data []byte, salt uint64) (f frame, size int) {
 	if size > len(data) || crc32.Checksum(data[frameHeaderBytes:size], castagnoli) != binary.LittleEndian.Uint32(data[12:]) {
 		return frame{}, 0
 	}
-	decoder := varint.NewDecoder(data[frameHeaderBytes:size])
-	f.number = decoder.Read()
-	f.state = State{Term: decoder.Read(), Vote: decoder.Read(), Commit: decoder.Read(), Sequence: decoder.Read(), Recovery: RecoveryCause(decoder.Read())}
-	for range decoder.ReadCount() {
-		f.state.Peers = append(f.state.Peers, PeerRecord{ID: decoder.Read(), Incarnation: decoder.Read(), Sequence: decoder.Read()})
-	}
-	for range decoder.ReadCount() {
-		f.batches = append(f.batches, Batch{ResetIndex: decoder.Read(), Entries: readEntries(decoder)})
-	}
-	if !decoder.IsComplete() {
+	if codec.Decode(data[frameHeaderBytes:size], &f) != nil {
 		return frame{}, 0
 	}
 	return f, size

@@ -129,7 +129,7 @@ func (s *Store) ListGaps() ([]Gap, error) {
 	return gaps, nil
 }
 
-// ExportSegments passes the intact segment files of gap to send, in order, until one is missing.
+// ExportSegments passes the segment files of gap to send, in order, until one is missing.
 // It returns the newest entry that this replica has pruned.
 func (s *Store) ExportSegments(gap Gap, send func(data []byte) error) (pruned Checkpoint, err error) {
 	ranges, err := s.listSegments()

@@ -77,9 +77,10 @@ func (s *Store) readWatermark() (sequence uint64, err error) {
 	return sequence, err
 }
 
-// UpdateWatermark records the sequence of the last durable batch in Options.WatermarkFile. It must
-// not overlap with itself or with Maintain.
+// UpdateWatermark records the sequence of the last durable batch in Options.WatermarkFile.
 func (s *Store) UpdateWatermark(ctx context.Context) error {
+	s.watermarkMutex.Lock()
+	defer s.watermarkMutex.Unlock()
 	sequence := s.sequence.Load()
 	if s.options.WatermarkFile == "" || sequence == s.watermarkSequence {
 		return nil

@@ -10,7 +10,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/floorguard/floorguard/internal/wal/varint"
+	"github.com/floorguard/floorguard/internal/codec"
 )
 
 const (
@@ -75,17 +75,23 @@ func (d directory) readSegmentHeader(r segmentRange) (header segmentHeader, err 
 	return header, err
 }
 
+type entryBlock []Entry
+
+func (b *entryBlock) Code(c *codec.Coder) { CodeEntries(c, (*[]Entry)(b)) }
+
 func encodeSegmentBody(writer io.Writer, entries []Entry) error {
-	var block, compressed, prefixed []byte
+	var plain, compressed []byte
 	for len(entries) > 0 {
 		count := 0
 		for size := 0; count < len(entries) && size < segmentBlockBytes; count++ {
 			size += len(entries[count].Data) + 4
 		}
-		block, entries = appendEntries(block[:0], entries[:count]), entries[count:]
-		compressed = getEncoder().EncodeAll(block, compressed[:0])
-		prefixed = varint.AppendBytes(prefixed[:0], compressed)
-		if _, err := writer.Write(prefixed); err != nil {
+		block := entryBlock(entries[:count])
+		plain, entries = codec.Append(plain[:0], &block), entries[count:]
+		compressed = getEncoder().EncodeAll(plain, compressed[:0])
+		prefixed := codec.NewEncoder(plain[:0])
+		codec.Bytes(&prefixed, &compressed)
+		if _, err := writer.Write(prefixed.Buffer()); err != nil {
 			return err
 		}
 	}
@@ -93,16 +99,15 @@ func encodeSegmentBody(writer io.Writer, entries []Entry) error {
 }
 
 func decodeBlock(compressed []byte) ([]Entry, error) {
-	block, err := getDecoder().DecodeAll(compressed, nil)
+	plain, err := getDecoder().DecodeAll(compressed, nil)
 	if err != nil {
 		return nil, newCorruptionError("decompress block: %w", err)
 	}
-	decoder := varint.NewDecoder(block)
-	entries := readEntries(decoder)
-	if !decoder.IsComplete() {
-		return nil, newCorruptionError("block has invalid entries")
+	var block entryBlock
+	if codec.Decode(plain, &block) != nil || len(block) == 0 {
+		return nil, newCorruptionError("block has no valid entries")
 	}
-	return entries, nil
+	return block, nil
 }
 
 // decodeSegment verifies the checksums and the hash chain of a segment file and returns its entries.
@@ -116,12 +121,14 @@ func decodeSegment(data []byte) (header segmentHeader, entries []Entry, err erro
 		return header, nil, err
 	}
 	var size int64
-	for decoder := varint.NewDecoder(body.Bytes()); !decoder.IsComplete(); {
-		block, err := decodeBlock(decoder.ReadBytes())
+	for decoder := codec.NewDecoder(body.Bytes()); decoder.Remaining() > 0; {
+		var compressed []byte
+		codec.Bytes(&decoder, &compressed)
+		block, err := decodeBlock(compressed)
 		if err != nil {
 			return header, nil, err
 		}
-		if expected := header.Previous.Index + uint64(len(entries)) + 1; len(block) == 0 || block[0].Index != expected {
+		if expected := header.Previous.Index + uint64(len(entries)) + 1; block[0].Index != expected {
 			return header, nil, newCorruptionError("block does not start at index %d", expected)
 		}
 		for _, entry := range block {

@@ -54,7 +54,8 @@ type Store struct {
 	sealedMutex sync.Mutex // serializes changes of the sealed directory, and protects head
 	head        Checkpoint
 
-	watermarkSequence uint64 // used only by UpdateWatermark
+	watermarkMutex    sync.Mutex // protects watermarkSequence and its file
+	watermarkSequence uint64
 }
 
 // generateRandomID returns a random number other than zero.
@@ -231,8 +232,7 @@ func (s *Store) resumeHotFiles(ctx context.Context, replay *hotReplay, batch Bat
 	return s.Append(ctx, batch)
 }
 
-// Maintain prepares the next hot file and updates the watermark. Call it several times a second,
-// from one goroutine.
+// Maintain prepares the next hot file and updates the watermark. Call it several times a second.
 func (s *Store) Maintain(ctx context.Context) error {
 	return errors.Join(s.prepareSpareFile(ctx), s.UpdateWatermark(ctx))
 }

@@ -3,7 +3,7 @@
 //
 // A Node has no goroutines, clocks or I/O. Its inputs are method calls that carry the time, as a
 // duration since any fixed origin, and its outputs are calls to a Host. Followers never tick the
-// library, so its unseedable election timeout has no effect. Package coretest has a simulated Host.
+// library, so its unseedable election timeout has no effect.
 package core
 
 import (

@@ -1,0 +1,164 @@
+package replication
+
+import (
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/replication/core"
+	"github.com/floorguard/floorguard/internal/wal"
+)
+
+// maxSnapshotDistance is the most log, in bytes, that a large snapshot may defer the next one by.
+// It bounds the replay at a restart.
+const maxSnapshotDistance = 256 << 20
+
+// sealJob is a completed segment, or an installed snapshot if entries is nil.
+type sealJob struct {
+	entries       []wal.Entry
+	snapshot      wal.SnapshotInfo
+	writeSnapshot func(io.Writer) error // nil if no snapshot was captured at the segment's end
+}
+
+// sealer is the state that the apply goroutine shares with the goroutine that seals segments.
+type sealer struct {
+	jobs              queue[sealJob]
+	sealedIndex       atomic.Uint64
+	snapshotBytes     atomic.Int64 // uncompressed size of the last snapshot written
+	snapshotPending   atomic.Bool
+	snapshotRequested atomic.Bool // take a snapshot at the next segment's end, whatever the distance
+}
+
+// applier is the state of the apply goroutine.
+type applier struct {
+	*Group
+	unsealed         []wal.Entry
+	snapshotDistance int64
+	leading          bool
+}
+
+func (g *Group) runApplier() {
+	a := applier{Group: g}
+	var events []core.Event
+	for g.events.receive(g.ctx, &events) {
+		var applied uint64
+		for i := 0; i < len(events) && g.ctx.Err() == nil; i++ {
+			if err := a.processEvent(&events[i]); err != nil {
+				g.logger.Error("replica stops", "error", err)
+				g.stop(err)
+			}
+			applied = max(applied, events[i].Entry.Index)
+		}
+		if applied > 0 {
+			g.stepNode(func(now time.Duration) { g.node.ReportApplied(now, applied) })
+		}
+	}
+	if a.leading {
+		g.config.StateMachine.StepDown()
+	}
+}
+
+func (a *applier) processEvent(event *core.Event) error {
+	machine := a.config.StateMachine
+	switch event.Kind {
+	case core.EventLead:
+		a.leading = true
+		machine.Lead(event.Epoch)
+	case core.EventStepDown:
+		a.leading = false
+		machine.StepDown()
+	case core.EventRestore:
+		info, err := a.store.ReadSnapshot(event.Entry.Index, machine.Restore)
+		if err != nil {
+			return fmt.Errorf("restore snapshot: %w", err)
+		}
+		a.unsealed, a.snapshotDistance = nil, 0
+		a.sealer.jobs.push(sealJob{snapshot: info})
+	case core.EventCommit:
+		a.unsealed = append(a.unsealed, event.Entry)
+		a.snapshotDistance += wal.GetEntryCost(event.Entry.Data)
+		switch event.Entry.Kind {
+		case wal.KindApplication:
+			machine.Apply(event.Entry.Index, event.Entry.Data)
+		case wal.KindSeal:
+			a.endSegment(event)
+		}
+	}
+	return nil
+}
+
+// endSegment queues the segment, with a snapshot if the log since the last one is longer than
+// SnapshotBytes and than twice that snapshot, so that snapshots take a bounded share of the disk.
+func (a *applier) endSegment(event *core.Event) {
+	job := sealJob{entries: a.unsealed, snapshot: wal.SnapshotInfo{Term: event.Entry.Term, Membership: event.Membership}}
+	due := a.snapshotDistance >= max(a.config.SnapshotBytes, min(2*a.sealer.snapshotBytes.Load(), maxSnapshotDistance))
+	if (due || a.sealer.snapshotRequested.Load()) && a.sealer.snapshotPending.CompareAndSwap(false, true) {
+		a.sealer.snapshotRequested.Store(false)
+		job.writeSnapshot, a.snapshotDistance = a.config.StateMachine.Snapshot(), 0
+	}
+	a.unsealed = nil
+	a.sealer.jobs.push(job)
+	if a.ctx.Err() != nil {
+		a.abandonSealJobs(nil)
+	}
+}
+
+// runSealer extends the hash chain from checkpoint, segment by segment.
+func (g *Group) runSealer(checkpoint wal.Checkpoint) {
+	var jobs []sealJob
+	for g.sealer.jobs.receive(g.ctx, &jobs) {
+		for i, job := range jobs {
+			seal := func() (err error) {
+				next, err := g.store.Seal(g.ctx, checkpoint, job.entries)
+				if err == nil {
+					checkpoint = next
+				}
+				return err
+			}
+			if job.entries == nil {
+				checkpoint = job.snapshot.Checkpoint
+				g.releaseLog(checkpoint)
+				g.repairs.push(struct{}{})
+			} else if !g.retryDiskOperation(g.ctx, "seal segment", seal) {
+				g.abandonSealJobs(jobs[i:])
+				return
+			}
+			g.sealer.sealedIndex.Store(checkpoint.Index)
+			if job.writeSnapshot != nil {
+				job.snapshot.Checkpoint = checkpoint
+				g.writeSnapshot(job)
+			}
+			jobs[i] = sealJob{}
+		}
+	}
+	g.abandonSealJobs(nil)
+}
+
+func (g *Group) abandonSealJobs(jobs []sealJob) {
+	g.sealer.jobs.drain(&jobs)
+	for _, job := range jobs {
+		if job.writeSnapshot != nil {
+			wal.AbandonSnapshot(job.writeSnapshot)
+		}
+	}
+}
+
+func (g *Group) writeSnapshot(job sealJob) {
+	defer g.sealer.snapshotPending.Store(false)
+	size, err := g.store.WriteSnapshot(g.ctx, job.snapshot, job.writeSnapshot)
+	if err != nil {
+		if g.ctx.Err() == nil {
+			g.logger.Error("snapshot failed and will be retried after the next segment", "index", job.snapshot.Index, "error", err)
+		}
+		g.sealer.snapshotRequested.Store(true)
+		return
+	}
+	g.sealer.snapshotBytes.Store(size)
+	g.stepNode(func(now time.Duration) { g.node.ReportLocalSnapshot(now, job.snapshot.Index) })
+	g.releaseLog(job.snapshot.Checkpoint)
+}
+
+func (g *Group) releaseLog(checkpoint wal.Checkpoint) {
+	g.retryDiskOperation(g.ctx, "release log files", func() error { return g.store.Release(g.ctx, checkpoint) })
+}

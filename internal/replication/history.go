@@ -1,0 +1,132 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/wal"
+)
+
+const (
+	gapCheckInterval       = time.Minute
+	minRepairRetryInterval = 100 * time.Millisecond
+	// historyBytesPerSecond paces a fetch, so that it leaves both disks and the network to commits.
+	historyBytesPerSecond = 64 << 20
+	maxSegmentFileBytes   = 1 << 30
+)
+
+// runRepair fetches missing sealed segments from peers: at startup, after an installed snapshot or
+// a quarantined segment, and periodically. The replica votes and answers meanwhile.
+func (g *Group) runRepair() {
+	var requests []struct{}
+	retryInterval := minRepairRetryInterval
+	for g.ctx.Err() == nil {
+		interval := gapCheckInterval
+		if err := g.fillGaps(); err == nil {
+			retryInterval = minRepairRetryInterval
+		} else if g.ctx.Err() == nil {
+			g.logger.Warn("sealed history is incomplete; the fetch will be retried", "error", err)
+			interval, retryInterval = retryInterval, min(2*retryInterval, gapCheckInterval)
+		}
+		ctx, cancel := context.WithTimeout(g.ctx, interval)
+		g.repairs.receive(ctx, &requests)
+		cancel()
+	}
+}
+
+// listHistorySources returns the other members, with the leader last because it is the busiest.
+func (g *Group) listHistorySources() []MemberID {
+	var ids []MemberID
+	var leader MemberID
+	g.stepNode(func(time.Duration) {
+		status := g.node.GetStatus()
+		ids, leader = status.Membership.ListMembers(), status.Leader
+	})
+	if len(ids) == 0 && g.config.Peers != nil {
+		ids = slices.Clone(g.config.Peers())
+	}
+	ids = append(slices.DeleteFunc(ids, func(id MemberID) bool { return id == leader }), leader)
+	return slices.DeleteFunc(ids, func(id MemberID) bool { return id == 0 || id == g.config.Self })
+}
+
+func (g *Group) fillGaps() error {
+	gaps, err := g.store.ListGaps()
+	if err != nil || len(gaps) == 0 {
+		return err
+	}
+	var pruned wal.Checkpoint
+	var fetchErrors error
+	for _, source := range g.listHistorySources() {
+		for _, gap := range gaps {
+			checkpoint, err := g.fetchHistory(source, gap)
+			if fetchErrors = errors.Join(fetchErrors, err); checkpoint.Index > pruned.Index {
+				pruned = checkpoint
+			}
+		}
+		if gaps, err = g.store.ListGaps(); err != nil || len(gaps) == 0 {
+			return err
+		}
+	}
+	// A peer prunes only what it has verified in an archive, so that range is not lost.
+	if pruned.Index >= gaps[0].FirstIndex {
+		if err := g.store.AdoptPruned(g.ctx, pruned); err != nil {
+			return err
+		}
+	}
+	return errors.Join(newPendingError("no peer supplied entries %d to %d", gaps[0].FirstIndex, gaps[0].LastIndex), fetchErrors)
+}
+
+// fetchHistory stores the segments of gap that source has, and returns how far source has pruned.
+func (g *Group) fetchHistory(source MemberID, gap wal.Gap) (pruned wal.Checkpoint, err error) {
+	request := streamRequest{Kind: streamHistory, FirstIndex: gap.FirstIndex, LastIndex: gap.LastIndex}
+	err = g.openStream(source, request, func(s stream) error {
+		for {
+			var data []byte
+			err := s.readSection(func(reader io.Reader) (err error) {
+				data, err = io.ReadAll(io.LimitReader(reader, maxSegmentFileBytes))
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			if len(data) == 0 {
+				return s.readValue(&pruned)
+			}
+			if err := g.store.ImportSegment(g.ctx, data); err != nil {
+				return err
+			}
+			sleep(g.ctx, time.Duration(len(data))*time.Second/historyBytesPerSecond)
+		}
+	})
+	return pruned, err
+}
+
+// sendHistory sends one section per segment, an empty section, and the pruned checkpoint.
+func (g *Group) sendHistory(s stream, request streamRequest) error {
+	sendSection := func(data []byte) error {
+		return s.writeSection(func(writer io.Writer) error {
+			_, err := writer.Write(data)
+			return err
+		})
+	}
+	pruned, err := g.store.ExportSegments(wal.Gap{FirstIndex: request.FirstIndex, LastIndex: request.LastIndex}, sendSection)
+	if err != nil {
+		return err
+	}
+	return errors.Join(sendSection(nil), s.writeValue(pruned))
+}
+
+func (g *Group) runScrub() {
+	for running := true; running; running = sleep(g.ctx, g.config.ScrubInterval) {
+		err := g.store.Scrub(g.ctx, func(corruption error) {
+			g.logger.Error("sealed segment is damaged and will be fetched from a peer", "error", corruption)
+			g.repairs.push(struct{}{})
+		})
+		if err != nil && g.ctx.Err() == nil {
+			g.logger.Error("scrub of sealed segments failed", "error", err)
+		}
+	}
+}
