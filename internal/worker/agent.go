@@ -1,0 +1,187 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/transport"
+	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/simulator"
+)
+
+const (
+	// minTimerInterval bounds the wake-ups of a process; the jobs that end within it share their writes.
+	minTimerInterval = time.Millisecond
+	// maxTimerInterval is the period of hang checks and cache eviction.
+	maxTimerInterval = 100 * time.Millisecond
+)
+
+// agent runs the state machines under one mutex, on whichever goroutine has the
+// input. A simulated request thus costs no goroutine, channel operation or runtime timer.
+type agent struct {
+	config       *Config
+	endpoint     *transport.Endpoint
+	epoch        time.Time
+	heartbeatDue chan struct{}
+
+	mutex     sync.Mutex // protects the fields below
+	host      *core.Host
+	simulator *simulator.Simulator // nil with a backend
+	timer     *time.Timer
+	// wakeup is when timer fires; it is never before earliestWakeup.
+	wakeup, earliestWakeup protocol.Time
+	unflushed              []*peer
+	lastLeases             time.Time
+}
+
+func newAgent(config *Config) *agent {
+	return &agent{config: config, epoch: time.Now(), heartbeatDue: make(chan struct{}, 1), timer: time.NewTimer(0),
+		host:     core.NewHost(config.Limits, transport.NewIncarnation),
+		endpoint: &transport.Endpoint{Credentials: config.Credentials, Incarnation: transport.NewIncarnation(), Logger: config.Logger}}
+}
+
+// lock takes the mutex and returns the time: the wall clock at start plus the monotonic time since.
+func (a *agent) lock() protocol.Time {
+	a.mutex.Lock()
+	return protocol.Time(a.epoch.UnixMicro()).Add(time.Since(a.epoch))
+}
+
+// unlock arms the timer, releases the mutex, and then writes once to each connection that has output.
+func (a *agent) unlock(now protocol.Time) {
+	deadline := min(a.host.GetNextDeadline(), now.Add(maxTimerInterval))
+	if a.simulator != nil {
+		deadline = min(deadline, a.simulator.GetNextDeadline())
+	}
+	if deadline = max(deadline, a.earliestWakeup); deadline < a.wakeup {
+		a.wakeup = deadline
+		a.timer.Reset(deadline.Sub(now))
+	}
+	if a.host.IsHeartbeatDue() {
+		select {
+		case a.heartbeatDue <- struct{}{}:
+		default:
+		}
+	}
+	conns := make([]*transport.Conn, 0, 64)
+	for _, target := range a.unflushed {
+		conns, target.unflushed = append(conns, target.conn), false
+	}
+	a.unflushed = a.unflushed[:0]
+	a.mutex.Unlock()
+	for _, conn := range conns {
+		conn.Flush()
+	}
+}
+
+// Update implements backend.Driver.
+func (a *agent) Update(change func(now protocol.Time, host *core.Host)) {
+	now := a.lock()
+	defer a.unlock(now)
+	change(now, a.host)
+}
+
+func (a *agent) runTimers(ctx context.Context) {
+	var nextCheck protocol.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-a.timer.C:
+		}
+		now := a.lock()
+		// Completions go first, so that a job that has ended is neither timed out nor preempted.
+		if a.simulator != nil {
+			a.simulator.Advance(now)
+			if now >= nextCheck {
+				a.simulator.CheckProgress(now)
+				nextCheck = now.Add(maxTimerInterval)
+			}
+		}
+		a.host.Advance(now)
+		a.wakeup, a.earliestWakeup = now.Add(2*maxTimerInterval), now.Add(minTimerInterval)
+		a.unlock(now)
+	}
+}
+
+// peer is one connection. It implements core.Sender.
+type peer struct {
+	agent     *agent
+	conn      *transport.Conn
+	session   *core.Session
+	unflushed bool // protected by agent.mutex
+	decoder   codec.Coder
+	dispatch  protocol.Dispatch
+}
+
+// Send implements core.Sender. The caller holds the agent's mutex.
+func (p *peer) Send(frame protocol.Frame, message codec.Codable) {
+	p.conn.Enqueue(frame, message)
+	if !p.unflushed {
+		p.unflushed = true
+		p.agent.unflushed = append(p.agent.unflushed, p)
+	}
+}
+
+// serveConn handles frames until the connection ends or violates the protocol.
+// onLeases is nil unless this process dialed the connection for its heartbeats.
+func (a *agent) serveConn(conn *transport.Conn, onLeases func()) {
+	p := &peer{agent: a, conn: conn}
+	p.session = core.NewSession(p)
+	defer a.Update(func(protocol.Time, *core.Host) { p.session.Close() })
+	for {
+		frame, payload, err := conn.Read()
+		if err != nil {
+			return
+		}
+		if frame == protocol.FrameLeases && onLeases != nil {
+			if err = a.handleLeases(payload); err == nil {
+				onLeases()
+			}
+		} else {
+			err = p.handleFrame(frame, payload)
+		}
+		if err != nil {
+			a.config.Logger.Warn("closing connection", "peer", conn.Peer.Name, "frame", int(frame), "error", err)
+			return
+		}
+	}
+}
+
+func (p *peer) handleFrame(frame protocol.Frame, payload []byte) error {
+	host, role := p.agent.host, p.conn.Peer.Role
+	now := p.agent.lock()
+	defer p.agent.unlock(now)
+	switch {
+	case role == pki.RoleGateway && frame == protocol.FrameDispatch:
+		// codec.Decode would allocate a decoder for each request.
+		p.decoder = codec.NewDecoder(payload)
+		if p.dispatch.Code(&p.decoder); p.decoder.Err() != nil || p.decoder.Remaining() > 0 {
+			return codec.ErrMalformed
+		}
+		host.HandleDispatch(now, p.session, &p.dispatch)
+		p.decoder, p.dispatch.Body = codec.Coder{}, nil // An idle connection must not retain a large body.
+	case role == pki.RoleGateway && frame == protocol.FrameDetach:
+		var detach protocol.Detach
+		if err := codec.Decode(payload, &detach); err != nil {
+			return err
+		}
+		host.HandleDetach(p.session, detach.Handle)
+	case role == pki.RoleGateway && frame == protocol.FramePing:
+		p.Send(protocol.FramePong, transport.Raw(nil))
+	case role == pki.RoleGuard && frame == protocol.FrameStop:
+		var stop protocol.Stop
+		if err := codec.Decode(payload, &stop); err != nil {
+			return err
+		}
+		host.HandleStop(now, p.session, &stop)
+	case role == pki.RoleGuard && frame == protocol.FramePong: // A guard announces leader changes, which a worker does not track.
+	default:
+		return fmt.Errorf("a peer with role %q may not send this frame type to a worker", role)
+	}
+	return nil
+}

@@ -1,0 +1,243 @@
+package backend
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/executionlog"
+)
+
+const (
+	// healthFailureLimit is the count of consecutive failed health checks that withdraws capacity.
+	healthFailureLimit = 2
+	maxStatusBytes     = 8 << 20
+)
+
+// vllmProgressMetrics are the counters that a running vLLM engine increments.
+var vllmProgressMetrics = [...]string{"vllm:generation_tokens_total", "vllm:prompt_tokens_total"}
+
+// monitor is the state of Monitor.
+type monitor struct {
+	*Backend
+	available      bool
+	healthFailures int
+	// hung is set from a confirmed hang until a probe succeeds.
+	hung bool
+	// counters is the last value of the server's progress counters, which changed at countersChanged.
+	counters        string
+	countersChanged protocol.Time
+	// verified is when a probe or a change of the counters last showed the server working.
+	verified protocol.Time
+}
+
+// activity is a snapshot of the open calls.
+type activity struct {
+	now, lastProgress protocol.Time
+	// silence is how long all calls have been without progress, beyond their prefill allowance; 0 without calls.
+	silence time.Duration
+	// midStream says that a call has delivered a token, so its next one is overdue.
+	midStream bool
+	endpoint  protocol.Endpoint
+}
+
+// Monitor keeps the worker's availability up to date until ctx ends. It then closes every request.
+func (b *Backend) Monitor(ctx context.Context) {
+	m := &monitor{Backend: b, healthFailures: healthFailureLimit}
+	ticker := time.NewTicker(b.config.HealthInterval)
+	defer ticker.Stop()
+	for first := true; ; first = false {
+		problem := m.checkServer(ctx)
+		if ctx.Err() != nil {
+			break
+		}
+		if available := problem == nil; available != m.available || first {
+			m.available = available
+			b.driver.Update(func(now protocol.Time, host *core.Host) { host.SetAvailable(now, b.worker, available) })
+			if available {
+				b.logger.Info("backend is healthy")
+			} else {
+				b.logger.Warn("backend is unavailable", "error", problem)
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		}
+	}
+	b.abortCalls(protocol.CodeWorkerLost)
+	b.requests.Wait()
+	b.transport.CloseIdleConnections()
+}
+
+// abortCalls makes the worker unavailable, fails its jobs and closes their requests.
+func (b *Backend) abortCalls(cause protocol.Code) {
+	b.driver.Update(func(now protocol.Time, host *core.Host) {
+		host.SetAvailable(now, b.worker, false)
+		host.AbortJobs(now, b.worker, cause)
+		for c := range b.calls {
+			c.close()
+		}
+	})
+}
+
+func (m *monitor) getActivity() (state activity) {
+	m.driver.Update(func(now protocol.Time, _ *core.Host) {
+		state = activity{now: now, lastProgress: m.lastProgress, endpoint: m.lastEndpoint}
+		since := max(m.lastProgress, m.verified)
+		for c := range m.calls {
+			if c.firstToken > 0 {
+				state.midStream = true
+			}
+			// A server may send a stream's first event, with only the role, before it has read the prompt.
+			since = max(since, c.start.Add(m.config.PromptTokenTime*time.Duration(c.job.Size.PromptTokens)))
+		}
+		if len(m.calls) > 0 {
+			state.silence = now.Sub(since)
+		}
+	})
+	return state
+}
+
+// checkServer returns why the worker is unavailable, or nil.
+func (m *monitor) checkServer(ctx context.Context) error {
+	before := m.getActivity()
+	healthError := m.checkHealth(ctx)
+	state := m.getActivity()
+	// A health check that times out while output arrives shows only a busy server.
+	if healthError == nil || (errors.Is(healthError, context.DeadlineExceeded) && state.lastProgress > before.now) {
+		m.healthFailures, healthError = 0, nil
+	} else {
+		m.healthFailures++
+	}
+	if m.hung {
+		if healthError != nil {
+			return healthError
+		}
+		if probed, err := m.sendProbe(ctx, state.endpoint); !probed || err != nil {
+			return cmp.Or(err, errors.New("no slot is free for a probe"))
+		}
+		m.hung = false
+		return nil
+	}
+	if err := m.checkProgress(ctx, state, healthError); err != nil {
+		return err
+	}
+	if m.healthFailures >= healthFailureLimit {
+		return healthError
+	}
+	return nil
+}
+
+// checkProgress looks for a hang. Silence alone is never one, because a unary request is silent until it ends.
+func (m *monitor) checkProgress(ctx context.Context, state activity, healthError error) error {
+	if state.silence < m.config.StallTimeout/2 {
+		return nil
+	}
+	var counters string
+	if healthError == nil {
+		if counters = m.readCounters(ctx); counters != "" && counters != m.counters {
+			m.counters, m.countersChanged = counters, state.now
+		}
+	}
+	if counters != "" && state.now.Sub(m.countersChanged) < m.config.StallTimeout/2 || state.silence < m.config.StallTimeout {
+		return nil
+	}
+
+	evidence := healthError
+	if !errors.Is(healthError, context.DeadlineExceeded) {
+		probed, err := m.sendProbe(ctx, state.endpoint)
+		switch evidence = err; {
+		case probed && err == nil:
+			m.verified = m.getActivity().now
+			return nil
+		case probed:
+		case counters == "" && !state.midStream:
+			if state.silence >= m.config.SaturatedStallTimeout {
+				return fmt.Errorf("every slot has been silent for %s", state.silence.Round(time.Second))
+			}
+			return nil
+		case state.silence < m.config.StallTimeout+m.config.ProbeTimeout:
+			return nil
+		default:
+			evidence = errors.New("every slot is occupied and no tokens are generated")
+		}
+	}
+	// The checks took time, in which the server may have made progress.
+	if (counters != "" && m.readCounters(ctx) != counters) || m.getActivity().lastProgress != state.lastProgress || ctx.Err() != nil {
+		return nil
+	}
+	m.hung = true
+	m.abortCalls(protocol.CodeWorkerError)
+	return fmt.Errorf("the backend is hung, so its jobs were failed: %w", evidence)
+}
+
+// fetchResponse is sendRequest within ProbeTimeout, with the whole body read.
+func (m *monitor) fetchResponse(ctx context.Context, path string, body []byte) (status int, content []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, m.config.ProbeTimeout)
+	defer cancel()
+	response, err := m.sendRequest(ctx, path, body)
+	if err != nil {
+		return 0, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	defer func() { _ = response.Body.Close() }()
+	content, err = io.ReadAll(io.LimitReader(response.Body, maxStatusBytes))
+	return response.StatusCode, content, err
+}
+
+// checkHealth asks /health or, on a server without it, /v1/models.
+func (m *monitor) checkHealth(ctx context.Context) error {
+	status, _, err := m.fetchResponse(ctx, "/health", nil)
+	if status == http.StatusNotFound {
+		status, _, err = m.fetchResponse(ctx, "/v1/models", nil)
+	}
+	if err == nil && status != http.StatusOK {
+		return fmt.Errorf("the health check answered with status %d", status)
+	}
+	return err
+}
+
+// readCounters returns a text that changes while the server generates tokens,
+// from llama.cpp's /slots or vLLM's /metrics, or "" if the server has neither.
+func (m *monitor) readCounters(ctx context.Context) string {
+	if status, content, err := m.fetchResponse(ctx, "/slots", nil); err == nil && status == http.StatusOK &&
+		gjson.GetBytes(content, "0.is_processing").Exists() {
+		return string(content)
+	}
+	var counters strings.Builder
+	if status, content, err := m.fetchResponse(ctx, "/metrics", nil); err == nil && status == http.StatusOK {
+		for line := range strings.Lines(string(content)) {
+			for _, name := range vllmProgressMetrics {
+				if strings.HasPrefix(line, name) {
+					counters.WriteString(line)
+				}
+			}
+		}
+	}
+	return counters.String()
+}
+
+// sendProbe runs a one-token request in a slot of its own. probed is false if no slot is free.
+func (m *monitor) sendProbe(ctx context.Context, endpoint protocol.Endpoint) (probed bool, err error) {
+	m.driver.Update(func(_ protocol.Time, host *core.Host) { probed = host.ReserveSlot(m.worker) })
+	if !probed {
+		return false, nil
+	}
+	input := [...]string{`"messages":[{"role":"user","content":"probe"}],"max_tokens":1`, `"prompt":"probe","max_tokens":1`, `"input":"probe"`}[endpoint]
+	model := executionlog.AppendJSONString(nil, cmp.Or(m.config.Model, m.worker.Model))
+	status, _, err := m.fetchResponse(ctx, protocol.EndpointPaths[endpoint], fmt.Appendf(nil, `{"model":%s,%s}`, model, input))
+	m.driver.Update(func(now protocol.Time, host *core.Host) { host.ReleaseSlot(now, m.worker) })
+	if err == nil && status >= http.StatusInternalServerError {
+		err = fmt.Errorf("the probe answered with status %d", status)
+	}
+	return true, err
+}

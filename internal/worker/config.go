@@ -1,0 +1,101 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/ops"
+	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/worker/backend"
+	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/simulator"
+)
+
+// maxHostedWorkers keeps one Heartbeats message, with registrations, to a few megabytes.
+const maxHostedWorkers = 10_000
+
+// Config configures a worker process. Start from DefaultConfig.
+type Config struct {
+	// Registration is declared for each hosted worker. An empty Address means the listener's.
+	protocol.Registration
+	// Count, unless 0, hosts that many workers, named Name-1 to Name-Count.
+	Count  int
+	Listen string
+	Guards []string
+	Limits core.Limits
+	// Backend is used if its URL is set; otherwise Simulator.
+	Backend   backend.Config
+	Simulator simulator.Config
+	// ExecutionLog, unless empty, is the file that receives the execution record.
+	ExecutionLog string
+	// ShutdownTimeout bounds how long a graceful shutdown waits for open jobs.
+	ShutdownTimeout time.Duration
+
+	Credentials          *pki.Credentials
+	Logger               *slog.Logger
+	Ops                  *ops.Server
+	EnableFaultInjection bool
+}
+
+// DefaultConfig returns the defaults of the fields that have one.
+func DefaultConfig() Config {
+	return Config{Listen: "127.0.0.1:0", Limits: core.DefaultLimits(), Backend: backend.DefaultConfig(),
+		Simulator: simulator.DefaultConfig(), ShutdownTimeout: 10 * time.Minute}
+}
+
+func (c *Config) listWorkerNames() []string {
+	if c.Count == 0 {
+		return []string{c.Name}
+	}
+	names := make([]string, c.Count)
+	for index := range names {
+		names[index] = fmt.Sprintf("%s-%d", c.Name, index+1)
+	}
+	return names
+}
+
+func (c *Config) validate() error {
+	if c.Count < 0 || c.Count > maxHostedWorkers {
+		return fmt.Errorf("--count is %d, expected at most %d and not negative", c.Count, maxHostedWorkers)
+	}
+	names := c.listWorkerNames()
+	switch longest := names[len(names)-1]; {
+	case c.Name == "" || len(longest) > protocol.MaxNameBytes:
+		return fmt.Errorf("worker name %q must have 1 to %d bytes", longest, protocol.MaxNameBytes)
+	case c.Model == "" || len(c.Model) > protocol.MaxNameBytes:
+		return fmt.Errorf("--model is required and must have at most %d bytes", protocol.MaxNameBytes)
+	case c.Slots < 1 || c.Slots > protocol.MaxWorkerSlots:
+		return fmt.Errorf("--slots is %d, expected 1 to %d", c.Slots, protocol.MaxWorkerSlots)
+	case c.CapacityRPS < 1 || c.CapacityRPS > protocol.MaxWorkerCapacityRPS:
+		return fmt.Errorf("--capacity-rps is %d, expected 1 to %d", c.CapacityRPS, protocol.MaxWorkerCapacityRPS)
+	case len(c.Guards) == 0:
+		return errors.New("--guards is required: give the addresses of the guards as HOST:PORT,HOST:PORT")
+	case c.ShutdownTimeout < 0:
+		return fmt.Errorf("--shutdown-timeout is %s, expected 0 or more", c.ShutdownTimeout)
+	}
+	for _, address := range c.Guards {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("--guards: %w", err)
+		}
+	}
+	if c.Backend.URL != "" {
+		return errors.Join(c.Limits.Validate(), c.Backend.Validate())
+	}
+	return errors.Join(c.Limits.Validate(), c.Simulator.Validate())
+}
+
+// validateAddress checks that other nodes can dial the advertised address.
+func validateAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return fmt.Errorf("--advertise: %w", err)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() || port == "" || port == "0" || len(address) > protocol.MaxNameBytes {
+		return fmt.Errorf("gateways cannot dial %q: set --advertise to this worker's HOST:PORT", address)
+	}
+	return nil
+}

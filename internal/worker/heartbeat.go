@@ -1,0 +1,203 @@
+package worker
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/transport"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+const (
+	// redialDelay separates dials after a refused or lost connection.
+	redialDelay = 20 * time.Millisecond
+	// maxBackoffRounds bounds the growth of both delays, which double with each round over all
+	// guards without an answer. The current connection carries heartbeats throughout.
+	maxBackoffRounds = 2
+)
+
+type linkEventKind uint8
+
+const (
+	linkDialFailed linkEventKind = iota
+	linkConnected
+	linkAnswered
+	linkClosed
+)
+
+type linkEvent struct {
+	kind  linkEventKind
+	guard int // index in Config.Guards
+	conn  *transport.Conn
+	err   error
+}
+
+// guardLink carries the heartbeats. It has one connection, current. While that
+// does not answer, it also tries the other guards in turn as candidate, and keeps
+// whichever of the two answers first. Its fields belong to runHeartbeats.
+type guardLink struct {
+	agent              *agent
+	events             chan linkEvent
+	handlers           sync.WaitGroup
+	current, candidate *transport.Conn
+	currentGuard       int
+	lastGuard          int // the last one dialed
+	// dialTimer runs while an answer is outstanding.
+	dialTimer      *time.Timer
+	awaitingAnswer bool
+	dialCount      int // since the last answer
+	lastError      error
+	heartbeats     protocol.Heartbeats
+}
+
+func (a *agent) runHeartbeats(ctx context.Context) {
+	// A random first guard spreads the worker processes.
+	link := &guardLink{agent: a, events: make(chan linkEvent), lastGuard: rand.N(len(a.config.Guards)),
+		dialTimer: time.NewTimer(0), awaitingAnswer: true, heartbeats: protocol.Heartbeats{Process: a.endpoint.Incarnation}}
+	defer link.handlers.Wait()
+	ticker := time.NewTicker(protocol.HeartbeatInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			link.sendHeartbeats()
+		case <-a.heartbeatDue:
+			link.sendHeartbeats()
+		case <-link.dialTimer.C:
+			link.dialNextGuard(ctx)
+		case event := <-link.events:
+			link.handleEvent(event)
+		}
+	}
+}
+
+func (l *guardLink) sendHeartbeats() {
+	l.agent.mutex.Lock()
+	l.heartbeats.Workers = l.agent.host.BuildHeartbeats(l.heartbeats.Workers[:0])
+	l.agent.mutex.Unlock()
+	for _, conn := range [...]*transport.Conn{l.current, l.candidate} {
+		if conn != nil {
+			conn.Enqueue(protocol.FrameHeartbeats, &l.heartbeats)
+			conn.Flush()
+		}
+	}
+	if !l.awaitingAnswer {
+		l.scheduleDial(protocol.HeartbeatReplyTimeout)
+	}
+}
+
+func (l *guardLink) scheduleDial(delay time.Duration) {
+	l.awaitingAnswer = true
+	l.dialTimer.Reset(delay << min(l.dialCount/(len(l.agent.config.Guards)+1), maxBackoffRounds))
+}
+
+func (l *guardLink) dialNextGuard(ctx context.Context) {
+	guards := l.agent.config.Guards
+	if l.lastGuard = (l.lastGuard + 1) % len(guards); l.current != nil && l.lastGuard == l.currentGuard {
+		l.lastGuard = (l.lastGuard + 1) % len(guards)
+	}
+	if l.dialCount++; l.dialCount == 4*len(guards) {
+		l.agent.config.Logger.Warn("no guard answers heartbeats", "guards", guards, "last_dial_error", l.lastError)
+	}
+	l.scheduleDial(protocol.HeartbeatReplyTimeout)
+	guard := l.lastGuard
+	l.handlers.Go(func() { l.serveGuard(ctx, guard) })
+}
+
+// serveGuard runs on its own goroutine for the life of one connection.
+func (l *guardLink) serveGuard(ctx context.Context, guard int) {
+	conn, err := l.agent.endpoint.Dial(ctx, l.agent.config.Guards[guard], pki.RoleGuard)
+	postEvent := func(kind linkEventKind) {
+		select {
+		case l.events <- linkEvent{kind, guard, conn, err}:
+		case <-ctx.Done():
+		}
+	}
+	if err != nil {
+		postEvent(linkDialFailed)
+		return
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Close)()
+	postEvent(linkConnected)
+	l.agent.serveConn(conn, func() { postEvent(linkAnswered) })
+	postEvent(linkClosed)
+}
+
+func (l *guardLink) handleEvent(event linkEvent) {
+	switch event.kind {
+	case linkDialFailed:
+		if l.lastError = event.err; l.awaitingAnswer && event.guard == l.lastGuard {
+			l.scheduleDial(redialDelay)
+		}
+	case linkConnected:
+		switch {
+		case !l.awaitingAnswer:
+			event.conn.Close()
+			return
+		case l.current == nil:
+			l.current, l.currentGuard = event.conn, event.guard
+		default:
+			closeConn(l.candidate)
+			l.candidate = event.conn
+		}
+		l.scheduleDial(protocol.HeartbeatReplyTimeout)
+		l.sendHeartbeats()
+	case linkAnswered:
+		switch event.conn {
+		case l.current:
+			closeConn(l.candidate)
+		case l.candidate:
+			closeConn(l.current)
+			l.agent.config.Logger.Info("heartbeats moved to another guard", "address", l.agent.config.Guards[event.guard])
+		default:
+			return
+		}
+		l.current, l.currentGuard, l.candidate = event.conn, event.guard, nil
+		l.awaitingAnswer, l.dialCount, l.lastError = false, 0, nil
+		l.dialTimer.Stop()
+	case linkClosed:
+		switch event.conn {
+		case l.current:
+			l.current = nil
+		case l.candidate:
+			l.candidate = nil
+		default:
+			return
+		}
+		l.scheduleDial(redialDelay)
+	}
+}
+
+func closeConn(conn *transport.Conn) {
+	if conn != nil {
+		conn.Close()
+	}
+}
+
+func (a *agent) handleLeases(payload []byte) error {
+	var leases protocol.Leases
+	if err := codec.Decode(payload, &leases); err != nil {
+		return err
+	}
+	var before, after error
+	a.Update(func(now protocol.Time, host *core.Host) {
+		before = a.checkReadinessLocked()
+		host.HandleLeases(now, leases.Workers)
+		a.lastLeases = time.Now()
+		after = a.checkReadinessLocked()
+	})
+	if after == nil && before != nil {
+		a.config.Logger.Info("lease granted")
+	} else if after != nil && (before == nil || before.Error() != after.Error()) {
+		a.config.Logger.Warn("worker is not ready", "reason", after.Error())
+	}
+	return nil
+}

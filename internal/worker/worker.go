@@ -1,0 +1,118 @@
+// Package worker is the worker process. It drives the state machine of package
+// core with connections, a clock and an executor: the simulator or a model server.
+package worker
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/transport"
+	"github.com/floorguard/floorguard/internal/worker/backend"
+	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/executionlog"
+	"github.com/floorguard/floorguard/internal/worker/simulator"
+)
+
+const (
+	shutdownPollInterval = 20 * time.Millisecond
+	// withdrawalTimeout bounds the wait for the guard to commit WorkerStopping; the lease has expired by then.
+	withdrawalTimeout = 2 * time.Second
+	// shutdownIdleTime covers assignments that were committed before the withdrawal
+	// but not yet dispatched, and results that are still in a socket buffer.
+	shutdownIdleTime = 500 * time.Millisecond
+)
+
+// Run serves until ctx ends, then withdraws the workers' capacity and finishes their tickets.
+func Run(ctx context.Context, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	defer func() { _ = listener.Close() }()
+	config.Address = cmp.Or(config.Address, listener.Addr().String())
+	if err := validateAddress(config.Address); err != nil {
+		return err
+	}
+
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	group, serving := errgroup.WithContext(serving)
+	var recorder executionlog.Recorder
+	if config.ExecutionLog != "" {
+		writer, err := executionlog.Open(config.ExecutionLog)
+		if err != nil {
+			return err
+		}
+		recorder = writer
+		group.Go(func() error { return writer.Run(serving) })
+	}
+	start := func(run func(context.Context)) { group.Go(func() error { run(serving); return nil }) }
+
+	a := newAgent(&config)
+	if config.Backend.URL == "" {
+		a.simulator = simulator.New(config.Simulator, a.host, recorder)
+	}
+	var backends []*backend.Backend
+	for _, name := range config.listWorkerNames() {
+		registration := config.Registration
+		if registration.Name = name; a.simulator != nil {
+			a.simulator.AddWorker(registration)
+		} else {
+			backends = append(backends, backend.New(config.Backend, a, registration, config.Limits.MaxOutputBytes, recorder, config.Logger))
+		}
+	}
+	a.registerOps()
+	for _, executor := range backends {
+		start(executor.Monitor)
+	}
+	start(a.runTimers)
+	start(a.runHeartbeats)
+	start(func(ctx context.Context) {
+		a.endpoint.Serve(ctx, listener, transport.Server{Roles: []pki.Role{pki.RoleGateway, pki.RoleGuard},
+			HandleConn: func(conn *transport.Conn) { a.serveConn(conn, nil) }})
+	})
+	config.Logger.Info("worker listening", "address", config.Address, "model", config.Model, "workers", max(config.Count, 1))
+
+	select {
+	case <-ctx.Done():
+		a.drainJobs(serving)
+	case <-serving.Done():
+	}
+	stopServing()
+	return group.Wait()
+}
+
+// drainJobs reports WorkerStopping and returns once no ticket is open and no more can be expected.
+func (a *agent) drainJobs(ctx context.Context) {
+	a.config.Logger.Info("withdrawing capacity and finishing open jobs", "timeout", a.config.ShutdownTimeout)
+	a.Update(func(_ protocol.Time, host *core.Host) { host.BeginShutdown() })
+	begin := time.Now()
+	idleSince, started := begin, uint64(0)
+	for ctx.Err() == nil && time.Since(idleSince) < shutdownIdleTime {
+		time.Sleep(shutdownPollInterval)
+		a.Update(func(now protocol.Time, host *core.Host) {
+			busy := host.GetOpenJobCount() > 0 || host.Counters.Started != started
+			started = host.Counters.Started
+			for _, worker := range host.GetWorkers() {
+				busy = busy || (worker.Lease.Health != protocol.WorkerStopping && time.Since(begin) < withdrawalTimeout)
+				if time.Since(begin) >= a.config.ShutdownTimeout {
+					host.SetAvailable(now, worker, false)
+					host.AbortJobs(now, worker, protocol.CodeWorkerLost)
+				}
+			}
+			if busy && time.Since(begin) < a.config.ShutdownTimeout {
+				idleSince = time.Now()
+			}
+		})
+	}
+}
