@@ -44,6 +44,25 @@ func (g *Group) Flush(ctx context.Context) error {
 	})
 }
 
+// ReadIndex returns an index at or after every entry that was committed before the call, as
+// confirmed by a majority. It costs one commit, and only the leader can perform it.
+func (g *Group) ReadIndex(ctx context.Context) (uint64, error) {
+	var index, term uint64
+	err := g.pollNode(ctx, func(now time.Duration, status core.Status) (err error) {
+		if index != 0 && status.Term == term && status.Commit >= index {
+			return nil
+		}
+		if index == 0 || status.Term != term || status.Leader != g.config.Self {
+			if index, err = g.node.ProposeBarrier(now); err != nil {
+				return err
+			}
+			term = status.Term
+		}
+		return newPendingError("the entry at index %d is not committed", index)
+	})
+	return index, err
+}
+
 // SealSegment ends the current segment on all replicas, and returns once this one, which must be
 // the leader, has sealed it.
 func (g *Group) SealSegment(ctx context.Context) error {

@@ -191,6 +191,23 @@ func TestFlushAndSealSegmentAreVisibleToReaders(t *testing.T) {
 	assert.Len(t, c.listFiles(1, "sealed/*.seg"), 1)
 }
 
+func TestReadIndexNeedsAMajority(t *testing.T) {
+	c := startCluster(t, threeVoters, nil, nil)
+	c.commitValues(3)
+	commit := c.waitForLeader().Status().Commit
+	var index uint64
+	require.NoError(t, c.callLeader(func(leader *replica) (err error) {
+		index, err = leader.ReadIndex(t.Context())
+		return err
+	}))
+	assert.Greater(t, index, commit)
+
+	leader := c.waitForLeader()
+	c.setPartition(func(from, to uint64) bool { return from == leader.id || to == leader.id })
+	_, err := leader.ReadIndex(t.Context())
+	require.ErrorIs(t, err, replication.ErrNotLeader)
+}
+
 func TestSegmentIsSealedByAge(t *testing.T) {
 	c := startCluster(t, threeVoters, nil, func(config *replication.Config, _ *listMachine) { config.SegmentAge = 50 * time.Millisecond })
 	c.commitValues(1)

@@ -110,6 +110,16 @@ func (n *Node) ProposeSeal(now time.Duration) (uint64, error) {
 	return n.sealIndex, nil
 }
 
+// ProposeBarrier appends an empty entry and returns its index. Its commit in the current term
+// proves that this replica was still the leader after the call.
+func (n *Node) ProposeBarrier(now time.Duration) (uint64, error) {
+	n.now = now
+	if err := n.checkEpoch(); err != nil {
+		return 0, err
+	}
+	return n.proposeEntry(wal.KindEmpty, nil), nil
+}
+
 func (n *Node) checkEpoch() error {
 	if !n.isLeader() {
 		return fmt.Errorf("%w: the leader is member %d", ErrNotLeader, n.leader)
