@@ -1,0 +1,125 @@
+package model
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// The router minimizes, over a sample of workers,
+//
+//	latency^2 + slot price × execution time
+//
+// with times in units of the pool's tail latency. The square matters only for the large
+// requests that form the tail, so they get the fastest workers. The slot price rises as a
+// worker fills, and with its speed, so small requests leave the last fast slots free.
+var (
+	// candidateCount is the size of the sample; a pool up to twice that size is scanned whole.
+	candidateCount = 12
+	slotPrice      = 4.0
+	pricePower     = 2.0
+	speedPower     = 1.0
+	latencyPower   = 2.0
+	rankPower      = 2.0
+)
+
+const (
+	// With explorationProbability, a small request goes to a random free worker,
+	// which reveals a slow worker that has recovered.
+	explorationProbability = 0.02
+	// failurePenalty is the score added for a worker that fails every request.
+	failurePenalty = 100
+)
+
+// rankingShares holds the prompt share for which each ranking is computed.
+var rankingShares = [...]float64{0.1, 0.7}
+
+// router ranks a pool's workers, so that a sample can favour the fast ones.
+type router struct {
+	// rankings lists the workers, fastest first, for output-heavy and for prompt-heavy requests.
+	rankings [len(rankingShares)][]choice
+}
+
+// choice is a worker with a score; lower is better.
+type choice struct {
+	worker *worker
+	score  float64
+}
+
+type choices [protocol.MaxProposedWorkers]choice
+
+func (p *pool) rankWorkers() {
+	for index, share := range rankingShares {
+		ranking := p.rankings[index][:0]
+		for _, w := range p.members {
+			ranking = append(ranking, choice{w, w.speed.Mean[0] + share*w.speed.Mean[1]})
+		}
+		slices.SortFunc(ranking, func(a, b choice) int { return cmp.Compare(a.score, b.score) })
+		p.rankings[index] = ranking
+	}
+}
+
+// chooseWorkers returns the best workers for a request, best first.
+func (p *pool) chooseWorkers(random *rand.Rand, c cost) (best choices) {
+	ranking := p.rankings[0]
+	if c.shares[1] > (rankingShares[0]+rankingShares[1])/2 {
+		ranking = p.rankings[1]
+	}
+	if len(ranking) == 0 {
+		return best
+	}
+	typicalSlowdown := ranking[len(ranking)/2].score
+	if len(ranking) <= 2*candidateCount {
+		// The random start spreads requests over workers with equal scores.
+		start := random.IntN(len(ranking))
+		for index := range ranking {
+			p.considerWorker(&best, ranking[(start+index)%len(ranking)].worker, c, typicalSlowdown)
+		}
+	} else {
+		for range candidateCount {
+			fraction := math.Pow(random.Float64(), rankPower)
+			p.considerWorker(&best, ranking[int(fraction*float64(len(ranking)))].worker, c, typicalSlowdown)
+		}
+	}
+	if c.seconds < p.MeanSeconds && random.Float64() < explorationProbability {
+		if w := ranking[random.IntN(len(ranking))].worker; w.getLoad() < w.slots {
+			best.insertChoice(choice{w, 0})
+		}
+	}
+	return best
+}
+
+func (p *pool) considerWorker(best *choices, w *worker, c cost, typicalSlowdown float64) {
+	if w.slots == 0 || w.pool != p { // delisted since the ranking
+		return
+	}
+	slowdown := w.predictSlowdown(c.shares[1])
+	execution := c.seconds * math.Exp(slowdown) / p.tailSeconds
+	utilization := float64(w.getLoad()+1) / float64(w.slots)
+	price := slotPrice * math.Pow(utilization, pricePower) * math.Exp(-speedPower*(w.speed.Mean[0]-typicalSlowdown))
+	score := math.Pow(execution, latencyPower) + price*execution + failurePenalty*w.failureRate*w.failureRate
+	if utilization > 1 {
+		score += 1e9
+	}
+	best.insertChoice(choice{w, score})
+}
+
+// insertChoice keeps the choices sorted and distinct.
+func (c *choices) insertChoice(added choice) {
+	if last := &c[len(c)-1]; last.worker != nil && last.score <= added.score {
+		return
+	}
+	for index := range c {
+		if c[index].worker == added.worker {
+			return
+		}
+	}
+	for index := range c {
+		if added.worker != nil && (c[index].worker == nil || added.score < c[index].score) {
+			c[index], added = added, c[index]
+		}
+	}
+}
