@@ -154,6 +154,9 @@ func (d *Document) checkNode(node *yaml.Node, expected reflect.Type, field strin
 			return d.errorAt(node, "%s must be a list", field)
 		}
 		for _, element := range node.Content {
+			if element.ShortTag() == "!!null" {
+				return d.errorAt(element, "%s has an empty element", field)
+			}
 			if err := d.checkNode(element, expected.Elem(), "each element of "+field, checked); err != nil {
 				return err
 			}
@@ -191,9 +194,14 @@ func (d *Document) checkMapping(node *yaml.Node, expected reflect.Type, field st
 	return nil
 }
 
+var leadingZeroNumber = regexp.MustCompile(`^[-+]?0[0-9_]+$`)
+
 func (d *Document) checkScalar(node *yaml.Node, expected reflect.Type, field string) error {
 	value := reflect.New(expected)
 	isInteger := value.Elem().CanInt() || value.Elem().CanUint()
+	if (isInteger || value.Elem().CanFloat()) && leadingZeroNumber.MatchString(node.Value) {
+		return d.errorAt(node, "%s has a leading zero, which YAML reads as octal: got %q", field, node.Value)
+	}
 	if node.Decode(value.Interface()) == nil && (!isInteger || node.ShortTag() != "!!float") {
 		return nil
 	}
@@ -202,7 +210,7 @@ func (d *Document) checkScalar(node *yaml.Node, expected reflect.Type, field str
 	case expected == reflect.TypeFor[time.Duration]():
 		description = "a duration such as 500ms"
 	case value.Elem().CanUint():
-		description = fmt.Sprintf("an integer from 0 to %d", ^uint64(0)>>(64-expected.Bits()))
+		description = fmt.Sprintf("a non-negative integer (at most %d)", ^uint64(0)>>(64-expected.Bits()))
 	case isInteger:
 		description = "an integer"
 	case value.Elem().CanFloat():
