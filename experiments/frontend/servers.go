@@ -99,7 +99,7 @@ func (loopHandler) RefuseRequest(conn *httpserver.Conn, _ error) {
 }
 
 func (h loopHandler) ServeRequest(conn *httpserver.Conn) {
-	if _, err := conn.ReadBody(nil, 1<<20, h); err != nil {
+	if _, err := conn.ReadBody(1<<20, h); err != nil {
 		h.RefuseRequest(conn, err)
 		return
 	}

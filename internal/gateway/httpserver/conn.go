@@ -211,9 +211,9 @@ type Reserver interface {
 	Reserve(byteCount int) bool
 }
 
-// ReadBody reads a body of at most limit bytes, reusing buffer if it is large
-// enough. Call it from ServeRequest, before leaving an exchange open.
-func (c *Conn) ReadBody(buffer []byte, limit int, reserver Reserver) ([]byte, error) {
+// ReadBody reads a body of at most limit bytes. Call it from ServeRequest, before
+// leaving an exchange open.
+func (c *Conn) ReadBody(limit int, reserver Reserver) ([]byte, error) {
 	length := c.unreadBytes
 	if length > limit {
 		return nil, ErrBodyTooLarge
@@ -227,11 +227,12 @@ func (c *Conn) ReadBody(buffer []byte, limit int, reserver Reserver) ([]byte, er
 		c.flushLocked()
 		c.mutex.Unlock()
 	}
+	var buffer []byte
 	var err error
 	if length == chunkedLength {
-		buffer, err = c.readChunkedBody(buffer[:0], limit, reserver)
+		buffer, err = c.readChunkedBody(limit, reserver)
 	} else {
-		buffer = slices.Grow(buffer[:0], length)[:length]
+		buffer = make([]byte, length)
 		_, err = io.ReadFull(c.reader, buffer)
 	}
 	if err != nil {
@@ -243,7 +244,8 @@ func (c *Conn) ReadBody(buffer []byte, limit int, reserver Reserver) ([]byte, er
 	return buffer, nil
 }
 
-func (c *Conn) readChunkedBody(body []byte, limit int, reserver Reserver) ([]byte, error) {
+func (c *Conn) readChunkedBody(limit int, reserver Reserver) ([]byte, error) {
+	var body []byte
 	chunks := httputil.NewChunkedReader(c.reader)
 	for reserved := 0; ; {
 		if len(body) == reserved {

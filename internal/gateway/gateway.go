@@ -1,0 +1,237 @@
+// Package gateway serves the tenant API. It authenticates and validates requests,
+// drives the lifecycle state machine with real sockets and time, and renders the
+// answers. docs/tenant-api.md describes the API.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/gateway/httpserver"
+	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
+	"github.com/floorguard/floorguard/internal/ops"
+	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/transport"
+)
+
+const (
+	// maxBodyBytes caps every body limit, well below transport.MaxFrameBytes.
+	maxBodyBytes = 32 << 20
+	// reservedDescriptors are kept for guards, listeners and the operations server.
+	reservedDescriptors = 256
+	// workerDescriptorDivisor sets the fraction of the other descriptors for worker connections.
+	workerDescriptorDivisor = 4
+	maxDescriptors          = 1 << 18
+	finalCountsTimeout      = 500 * time.Millisecond
+	pollInterval            = 10 * time.Millisecond
+)
+
+// Config configures a gateway. Start from DefaultConfig.
+type Config struct {
+	// Listener accepts tenant connections. Run closes it.
+	Listener net.Listener
+	// Guards are guard addresses; the others are found in the catalog.
+	Guards      []string
+	Credentials *pki.Credentials
+	Logger      *slog.Logger
+	Ops         *ops.Server
+
+	// TLSCertificateFile and TLSKeyFile enable TLS for tenants. They reload without a restart.
+	TLSCertificateFile, TLSKeyFile string
+	// AllowPlaintext permits a Listener off loopback without TLS.
+	AllowPlaintext       bool
+	EnableFaultInjection bool
+
+	DecisionTimeout time.Duration
+	// ReadTimeout limits the time that a client may take to send a request.
+	ReadTimeout time.Duration
+	// DrainDelay is how long a stopping gateway keeps accepting while /readyz fails.
+	DrainDelay time.Duration
+	// DrainTimeout is how long a stopping gateway then waits for open requests.
+	DrainTimeout  time.Duration
+	Routing       lifecycle.Routing
+	FlushInterval time.Duration
+
+	// MaxRequestBytes limits a body, unless one of the tenant's contracts allows more.
+	MaxRequestBytes int
+	// InFloorBytes limits each contracted tenant's open requests that may be in-floor.
+	InFloorBytes int64
+	// BestEffortBytes limits all other open requests together.
+	BestEffortBytes int64
+	// MaxConnections limits tenant connections; 0 derives it from the descriptor limit.
+	MaxConnections int
+}
+
+// DefaultConfig returns the default limits and timeouts.
+func DefaultConfig() Config {
+	return Config{DecisionTimeout: time.Second, ReadTimeout: 30 * time.Second, DrainTimeout: 30 * time.Second,
+		FlushInterval: 2 * time.Millisecond, MaxRequestBytes: 8 << 20, InFloorBytes: 256 << 20, BestEffortBytes: 512 << 20}
+}
+
+func (c *Config) validate() error {
+	address, isTCP := c.Listener.Addr().(*net.TCPAddr)
+	switch {
+	case len(c.Guards) == 0:
+		return errors.New("--guards is required: expected at least one HOST:PORT")
+	case (c.TLSCertificateFile == "") != (c.TLSKeyFile == ""):
+		return errors.New("--tls-cert and --tls-key must be given together")
+	case c.TLSCertificateFile == "" && !c.AllowPlaintext && isTCP && !address.IP.IsLoopback():
+		return fmt.Errorf("--listen %s is not a loopback address and would carry API keys in plaintext: give --tls-cert and --tls-key, or --allow-plaintext", address)
+	case c.DecisionTimeout <= 0 || c.DecisionTimeout > protocol.MaxAttemptAge:
+		return fmt.Errorf("invalid --decision-timeout %s: expected more than 0 and at most %s", c.DecisionTimeout, protocol.MaxAttemptAge)
+	case c.ReadTimeout <= 0:
+		return fmt.Errorf("invalid --read-timeout %s: expected more than 0", c.ReadTimeout)
+	case c.FlushInterval < 0 || c.FlushInterval > protocol.SessionHeartbeatInterval/10:
+		return fmt.Errorf("invalid --flush-interval %s: expected 0 to %s", c.FlushInterval, protocol.SessionHeartbeatInterval/10)
+	case c.MaxRequestBytes <= 0 || c.MaxRequestBytes > maxBodyBytes:
+		return fmt.Errorf("invalid --max-request-bytes %d: expected 1 to %d", c.MaxRequestBytes, maxBodyBytes)
+	case min(c.InFloorBytes, c.BestEffortBytes) < 2*int64(c.MaxRequestBytes+requestOverheadBytes):
+		return fmt.Errorf("--in-floor-bytes and --best-effort-bytes must each be at least %d, for two requests of --max-request-bytes", 2*(c.MaxRequestBytes+requestOverheadBytes))
+	case c.MaxConnections < 0:
+		return fmt.Errorf("invalid --max-connections %d: expected 0 or more", c.MaxConnections)
+	}
+	for _, guard := range c.Guards {
+		if _, _, err := net.SplitHostPort(guard); err != nil {
+			return fmt.Errorf("invalid --guards: %w", err)
+		}
+	}
+	return nil
+}
+
+// gateway is one running gateway.
+type gateway struct {
+	config   Config
+	start    time.Time
+	endpoint transport.Endpoint
+	server   httpserver.Server
+	metrics  *metrics
+	// peers ends the connections to guards and workers, which outlive the graceful shutdown.
+	peers      context.Context
+	goroutines sync.WaitGroup
+
+	view            atomic.Pointer[view]
+	bestEffortBytes atomic.Int64
+	wasReady        atomic.Bool
+	// wallOffset is an injected fault. The wall clock only feeds a metric.
+	wallOffset atomic.Int64
+
+	mutex   sync.Mutex // protects the fields below, and every exchange after Submit
+	machine *lifecycle.Machine
+	timer   *time.Timer
+	timerAt time.Duration
+	dirty   *flushList
+	scratch responseScratch
+}
+
+// Run serves until ctx ends, then finishes the open requests.
+func Run(ctx context.Context, config Config) error {
+	defer func() { _ = config.Listener.Close() }()
+	if err := config.validate(); err != nil {
+		return err
+	}
+	peers, closePeers := context.WithCancel(context.Background())
+	defer closePeers()
+	g, err := newGateway(peers, config)
+	if err != nil {
+		return err
+	}
+	config.Ops.SetReadiness(g.checkReadiness)
+	if config.EnableFaultInjection {
+		config.Ops.HandleFault(g.setFault)
+	}
+	g.goroutines.Go(g.runTimer)
+	g.goroutines.Go(func() { g.server.Serve(config.Listener) })
+	config.Logger.Info("gateway listening", "address", config.Listener.Addr().String(), "tls", g.server.TLS != nil, "max_connections", g.server.MaxConnections)
+
+	<-ctx.Done()
+	g.drain()
+	closePeers()
+	g.goroutines.Wait()
+	return nil
+}
+
+func newGateway(peers context.Context, config Config) (*gateway, error) {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return nil, fmt.Errorf("read the descriptor limit: %w", err)
+	}
+	descriptors := max(int(min(limit.Cur, maxDescriptors))-reservedDescriptors, reservedDescriptors)
+	workerLinks := descriptors / workerDescriptorDivisor
+	if config.MaxConnections == 0 || config.MaxConnections > descriptors-workerLinks {
+		config.MaxConnections = descriptors - workerLinks
+	}
+	// The start is in the past so that every monotonic reading is positive.
+	g := &gateway{config: config, start: time.Now().Add(-time.Second), peers: peers, timer: time.NewTimer(0), dirty: new(flushList),
+		endpoint: transport.Endpoint{Credentials: config.Credentials, Incarnation: transport.NewIncarnation(), Logger: config.Logger}}
+	g.server = httpserver.Server{Handler: g, Logger: config.Logger, MaxConnections: config.MaxConnections, ReadTimeout: config.ReadTimeout}
+	if config.TLSCertificateFile != "" {
+		certificate, err := loadCertificate(config.TLSCertificateFile, config.TLSKeyFile, config.Logger)
+		if err != nil {
+			return nil, err
+		}
+		g.server.TLS = &tls.Config{GetCertificate: certificate.getCurrent, NextProtos: []string{"http/1.1", "http/1.0"}, MinVersion: tls.VersionTLS12}
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.machine = lifecycle.New(lifecycle.Config{Incarnation: g.endpoint.Incarnation, Guards: config.Guards, DecisionTimeout: config.DecisionTimeout,
+		Routing: config.Routing, FlushInterval: config.FlushInterval, MaxWorkerLinks: workerLinks}, g)
+	g.view.Store(&view{catalog: g.machine.GetCatalog()})
+	g.metrics = registerMetrics(g)
+	return g, nil
+}
+
+func (g *gateway) readMonotonic() time.Duration { return time.Since(g.start) }
+
+func (g *gateway) getClusterTime() protocol.Time { return g.machine.GetClusterTime(g.readMonotonic()) }
+
+// checkReadiness requires every shard at first. Later one is enough, so that an
+// outage of one shard does not take the gateway from the tenants of the others.
+func (g *gateway) checkReadiness() error {
+	g.mutex.Lock()
+	live, total := g.machine.CountLiveSessions()
+	g.mutex.Unlock()
+	if !lifecycle.IsCatalogFresh(g.view.Load().catalog, g.getClusterTime()) {
+		return errors.New("no guard supplies a fresh catalog")
+	} else if live == 0 || (live < total && !g.wasReady.Load()) {
+		return fmt.Errorf("%d of %d shard leaders answer", live, total)
+	}
+	g.wasReady.Store(true)
+	return nil
+}
+
+func (g *gateway) drain() {
+	g.config.Ops.SetReadiness(func() error { return errors.New("gateway is shutting down") })
+	g.config.Logger.Info("gateway draining", "timeout", g.config.DrainTimeout.String())
+	g.server.Drain()
+	time.Sleep(g.config.DrainDelay)
+	_ = g.config.Listener.Close()
+	isClosed := func() bool { return g.server.GetConnectionCount() == 0 }
+	if !g.waitUntil(g.config.DrainTimeout, func() bool { return g.machine.GetStatistics().OpenRequests == 0 && isClosed() }) {
+		g.config.Logger.Warn("drain timeout expired; open requests are answered guard_unavailable")
+	}
+	g.machine.Stop(g.lock())
+	g.unlockAndFlush()
+	g.waitUntil(finalCountsTimeout, func() bool { return g.machine.IsStopped() && isClosed() })
+	g.server.Close()
+}
+
+// waitUntil polls condition under the mutex and reports whether it held within timeout.
+func (g *gateway) waitUntil(timeout time.Duration, condition func() bool) bool {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
+		g.mutex.Lock()
+		satisfied := condition()
+		g.mutex.Unlock()
+		if satisfied || time.Now().After(deadline) {
+			return satisfied
+		}
+	}
+}

@@ -1,0 +1,250 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/valyala/fasthttp"
+	"github.com/zeebo/xxh3"
+
+	"github.com/floorguard/floorguard/internal/gateway/httpserver"
+	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	requestsPrefix = "/v1/requests/"
+	modelsPrefix   = "/v1/models/"
+	maxLookupWait  = time.Minute
+	// cancelWait is how long DELETE waits for the ticket to close, unless ?wait is given.
+	cancelWait = 5 * time.Second
+	// maxQuotedRunes limits client text that an error message repeats.
+	maxQuotedRunes = 100
+)
+
+// exchange is one HTTP request and its response.
+type exchange struct {
+	lifecycle.Request
+	charge
+	// conn is nil once the response is complete or the client has left.
+	conn *httpserver.Conn
+	view *view
+	// allow lists the methods of the path, for status 405.
+	allow    string
+	idBuffer [40]byte
+}
+
+// RefuseRequest implements httpserver.Handler.
+func (g *gateway) RefuseRequest(conn *httpserver.Conn, err error) {
+	(&exchange{conn: conn, charge: charge{gateway: g}}).refuse(newReadError(err, 0))
+}
+
+// ServeRequest implements httpserver.Handler.
+func (g *gateway) ServeRequest(conn *httpserver.Conn) {
+	x := &exchange{conn: conn, charge: charge{gateway: g}, view: g.view.Load()}
+	if failure := x.route(); failure != nil {
+		x.refuse(failure)
+	}
+}
+
+// refuse answers on the connection's goroutine, without the state machine.
+func (x *exchange) refuse(failure *apiError) {
+	x.release()
+	conn := x.conn
+	scratch := scratchPool.Get().(*responseScratch)
+	x.writeError(scratch, failure)
+	scratchPool.Put(scratch)
+	conn.Flush()
+}
+
+// route starts the exchange, or returns the error that ends it.
+func (x *exchange) route() *apiError {
+	header := &x.conn.Header
+	path, query, _ := bytes.Cut(header.RequestURI(), []byte("?"))
+	for endpoint, endpointPath := range protocol.EndpointPaths {
+		if string(path) == endpointPath {
+			x.Endpoint = protocol.Endpoint(endpoint)
+			return x.serveMethod(header.IsPost(), "POST", (*exchange).serveInference)
+		}
+	}
+	name, err := url.PathUnescape(string(path))
+	isGet := header.IsGet() || header.IsHead()
+	switch {
+	case err != nil:
+		return newInvalidRequest("", "the path has invalid percent-encoding")
+	case name == "/v1/models":
+		return x.serveMethod(isGet, "GET, HEAD", (*exchange).serveModels)
+	case name == "/v1/contracts":
+		return x.serveMethod(isGet, "GET, HEAD", (*exchange).serveContracts)
+	case name == "/v1/usage":
+		return x.serveMethod(isGet, "GET, HEAD", func(x *exchange) *apiError { return x.submitQuery(lifecycle.KindUsage) })
+	case strings.HasPrefix(name, modelsPrefix):
+		return x.serveMethod(isGet, "GET, HEAD", func(x *exchange) *apiError { return x.serveModel(name[len(modelsPrefix):]) })
+	case strings.HasPrefix(name, requestsPrefix):
+		return x.serveMethod(isGet || header.IsDelete(), "GET, HEAD, DELETE", func(x *exchange) *apiError {
+			return x.serveLookup([]byte(name[len(requestsPrefix):]), string(query))
+		})
+	}
+	return errPathNotFound
+}
+
+func (x *exchange) serveMethod(isAllowed bool, allow string, serve func(*exchange) *apiError) *apiError {
+	if !isAllowed {
+		x.allow = allow
+		return &apiError{http.StatusMethodNotAllowed, "invalid_request", "", "this path accepts only " + allow}
+	}
+	scheme, secret, _ := bytes.Cut(x.conn.Header.Peek(fasthttp.HeaderAuthorization), []byte(" "))
+	key := x.view.catalog.Authenticate(bytes.TrimSpace(secret))
+	if key == nil || key.Tenant == 0 || x.view.catalog.GetTenant(key.Tenant).Deleted || !bytes.EqualFold(scheme, []byte("Bearer")) {
+		return x.requireFreshCatalog(errInvalidKey)
+	}
+	x.Attempt.Tenant, x.Attempt.Key, x.account = key.Tenant, key.ID, x.view.accounts[key.Tenant-1]
+	x.conn.SetAccount(&x.account.Account)
+	return serve(x)
+}
+
+// requireFreshCatalog returns verdict, which was drawn from the catalog, unless the catalog is too old to justify it.
+func (x *exchange) requireFreshCatalog(verdict *apiError) *apiError {
+	if !lifecycle.IsCatalogFresh(x.view.catalog, x.gateway.getClusterTime()) {
+		return errUnavailable
+	}
+	return verdict
+}
+
+func (x *exchange) newModelNotFound(name string) *apiError {
+	return x.requireFreshCatalog(&apiError{http.StatusNotFound, "model_not_found", "model",
+		fmt.Sprintf("the model %.*q does not exist; GET /v1/models lists the models", maxQuotedRunes, name)})
+}
+
+func (x *exchange) readRequestID() *apiError {
+	const name = "Idempotency-Key"
+	switch values := x.conn.Header.PeekAll(name); {
+	case len(values) > 1:
+		return newInvalidRequest(name, "the Idempotency-Key header appears more than once")
+	case len(values) == 1:
+		requestID, err := appendIdempotencyKey(x.idBuffer[:0], values[0])
+		if err != nil {
+			return newInvalidRequest(name, "the Idempotency-Key %s", err)
+		}
+		x.Attempt.RequestID = requestID
+	case x.view.catalog.GetTenant(x.Attempt.Tenant).RequireIdempotencyKey:
+		return newInvalidRequest(name, "this tenant requires an Idempotency-Key header on every request")
+	default:
+		x.Attempt.RequestID, x.Attempt.GeneratedID = appendGeneratedID(x.idBuffer[:0], x.gateway.getClusterTime()), true
+	}
+	return nil
+}
+
+// readBody charges the body to the in-floor lane if any contract of the tenant could cover it.
+func (x *exchange) readBody() *apiError {
+	contractBytes := int(x.account.contractBytes.Load())
+	limit := min(max(x.gateway.config.MaxRequestBytes, contractBytes), maxBodyBytes)
+	x.inFloor = contractBytes > 0 && x.conn.Header.ContentLength() <= contractBytes
+	body, err := x.conn.ReadBody(limit, &x.charge)
+	if errors.Is(err, httpserver.ErrNoMemory) {
+		return x.shed()
+	} else if err != nil {
+		return newReadError(err, limit)
+	}
+	x.Body = bytes.TrimPrefix(body, byteOrderMark)
+	return nil
+}
+
+// shed returns the answer for a request whose lane is full, and counts it for the audit log.
+func (x *exchange) shed() *apiError {
+	failure, cause := errLaneFull, protocol.CodeGuardUnavailable
+	if !x.inFloor {
+		if failure = x.requireFreshCatalog(errOverloaded); failure == errOverloaded {
+			cause = protocol.CodeOverloaded
+		}
+	}
+	if g := x.gateway; x.Kind == lifecycle.KindExecute {
+		g.machine.CountShed(g.lock(), x.Attempt.Tenant, 0, cause)
+		g.mutex.Unlock()
+	}
+	return failure
+}
+
+func (x *exchange) serveInference() *apiError {
+	header := &x.conn.Header
+	if failure := x.readRequestID(); failure != nil {
+		return failure
+	}
+	if encoding := header.ContentEncoding(); len(encoding) > 0 && string(encoding) != "identity" {
+		return newInvalidRequest("Content-Encoding", "compressed request bodies are not supported")
+	}
+	if failure := x.readBody(); failure != nil {
+		return failure
+	}
+	summary, failure := summarizeBody(x.Body, x.Endpoint)
+	x.Async, x.view = prefersAsync(header.PeekAll("Prefer")), x.gateway.view.Load()
+	model := x.view.catalog.FindModel(summary.model)
+	switch {
+	case failure != nil:
+		return failure
+	case summary.stream && x.Async:
+		return newInvalidRequest("stream", "a stream cannot be combined with Prefer: respond-async")
+	case summary.stream && !header.IsHTTP11():
+		return newInvalidRequest("stream", "a stream needs HTTP/1.1: over HTTP/1.0 a truncated stream looks complete")
+	case model == nil:
+		return x.newModelNotFound(summary.model)
+	}
+	x.Attempt.Model, x.Attempt.Stream, x.Attempt.Size = model.ID, summary.stream, summary.size
+	x.Attempt.BodyHash = xxh3.Hash(x.Body) + uint64(x.Endpoint)
+	x.OverBudget = x.inFloor && !x.hasBestEffortRoom()
+	x.submit()
+	return nil
+}
+
+func (x *exchange) serveLookup(requestID []byte, query string) *apiError {
+	if err := validateRequestID(requestID); err != nil {
+		return newInvalidRequest("request_id", "the request ID %s", err)
+	}
+	kind := lifecycle.KindLookup
+	if x.Attempt.RequestID = requestID; x.conn.Header.IsDelete() {
+		kind, x.Wait = lifecycle.KindCancel, cancelWait
+	}
+	parameters, err := url.ParseQuery(query)
+	if err == nil && parameters.Has("wait") {
+		x.Wait, err = time.ParseDuration(parameters.Get("wait"))
+	}
+	if err != nil || x.Wait < 0 || x.Wait > maxLookupWait {
+		return newInvalidRequest("wait", "wait must be a duration such as 500ms or 5s, at most %s", maxLookupWait)
+	}
+	return x.submitQuery(kind)
+}
+
+func (x *exchange) submitQuery(kind lifecycle.Kind) *apiError {
+	x.Kind = kind
+	if _, err := x.conn.ReadBody(requestOverheadBytes, &x.charge); errors.Is(err, httpserver.ErrNoMemory) {
+		return x.shed()
+	} else if err != nil {
+		return newReadError(err, requestOverheadBytes)
+	}
+	x.submit()
+	return nil
+}
+
+// submit passes the exchange to the state machine; from here on the mutex protects it.
+func (x *exchange) submit() {
+	x.Attachment, x.view = x, nil
+	x.conn.SetDisconnectListener(x)
+	x.gateway.machine.Submit(x.gateway.lock(), &x.Request)
+	x.gateway.unlockAndFlush()
+}
+
+// HandleDisconnect implements httpserver.DisconnectListener.
+func (x *exchange) HandleDisconnect() {
+	g := x.gateway
+	if now := g.lock(); x.conn != nil {
+		x.conn = nil
+		g.metrics.disconnects.Inc()
+		g.machine.Abandon(now, &x.Request)
+	}
+	g.unlockAndFlush()
+}

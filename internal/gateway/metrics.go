@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
+)
+
+const (
+	metricPrefix = "floorguard_gateway_"
+	successLabel = "ok"
+)
+
+type metrics struct {
+	responses        *prometheus.CounterVec
+	successes        prometheus.Counter
+	disconnects      prometheus.Counter
+	admissionSeconds prometheus.Histogram
+}
+
+func (m *metrics) countResponse(code string) {
+	if code == successLabel {
+		m.successes.Inc()
+	} else {
+		m.responses.WithLabelValues(code).Inc()
+	}
+}
+
+func registerMetrics(g *gateway) *metrics {
+	factory := promauto.With(g.config.Ops.Registry)
+	addGauge := func(name, help string, read func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, read)
+	}
+	addCounter := func(name, help string, read func() uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(read()) })
+	}
+	getStatistics := func() lifecycle.Statistics {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		return g.machine.GetStatistics()
+	}
+	addCounter("sessions_total", "Sessions opened with shard leaders.", func() uint64 { return getStatistics().Sessions })
+	addCounter("route_timeouts_total", "Sessions that changed route because a batch was not acknowledged.", func() uint64 { return getStatistics().RouteTimeouts })
+	addCounter("batches_total", "Batches sent to shard leaders.", func() uint64 { return getStatistics().Batches })
+	addCounter("catalog_subscriptions_total", "Times that the gateway started to follow a guard's catalog.", func() uint64 { return getStatistics().Subscriptions })
+	addCounter("worker_dials_total", "Connections dialed to worker processes.", func() uint64 { return getStatistics().WorkerDials })
+	addCounter("evicted_connections_total", "Tenant connections closed at the connection limit.", g.server.GetEvictionCount)
+	addGauge("open_requests", "Requests that have no final answer.", func() float64 { return float64(getStatistics().OpenRequests) })
+	addGauge("worker_connections", "Connections to worker processes.", func() float64 { return float64(getStatistics().WorkerLinks) })
+	addGauge("connections", "Open tenant connections.", func() float64 { return float64(g.server.GetConnectionCount()) })
+	addGauge("best_effort_bytes", "Use of the best-effort memory pool.", func() float64 { return float64(g.bestEffortBytes.Load()) })
+	addGauge("catalog_age_seconds", "Age of the catalog; from 1 s the gateway answers guard_unavailable.", func() float64 {
+		return g.getClusterTime().Sub(g.view.Load().catalog.Time).Seconds()
+	})
+	addGauge("clock_offset_seconds", "This machine's wall clock minus cluster time; 0 until synchronized.", func() float64 {
+		if now := g.getClusterTime(); now != 0 {
+			return time.Now().Add(time.Duration(g.wallOffset.Load())).Sub(now.UTC()).Seconds()
+		}
+		return 0
+	})
+	responses := factory.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "responses_total", Help: "Responses to tenants, by error code or ok."}, []string{"code"})
+	return &metrics{
+		responses:   responses,
+		successes:   responses.WithLabelValues(successLabel),
+		disconnects: factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "disconnects_total", Help: "Clients that left before their response ended."}),
+		admissionSeconds: factory.NewHistogram(prometheus.HistogramOpts{Name: metricPrefix + "admission_seconds",
+			Help: "Time from a request's arrival to its committed admission.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 11)}),
+	}
+}
+
+func (g *gateway) setFault(fault string, _ *http.Request) error {
+	var offset time.Duration
+	if fault != "none" {
+		value, found := strings.CutPrefix(fault, "clock-offset=")
+		var err error
+		if offset, err = time.ParseDuration(value); !found || err != nil {
+			return fmt.Errorf("unknown fault %q: expected none or clock-offset=DURATION", fault)
+		}
+	}
+	g.wallOffset.Store(int64(offset))
+	return nil
+}

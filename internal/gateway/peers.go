@@ -1,0 +1,169 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
+	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/transport"
+)
+
+// inlineDispatchBytes is the largest body that is encrypted on the goroutine that caused its dispatch.
+const inlineDispatchBytes = 32 << 10
+
+// peer is one connection to a guard or a worker process.
+type peer struct {
+	conn    *transport.Conn
+	isDirty bool // protected by gateway.mutex
+}
+
+// peerSlot is the Attachment of a lifecycle.Guard or lifecycle.Link.
+type peerSlot struct {
+	cancel  context.CancelFunc
+	current *peer // protected by gateway.mutex
+}
+
+func (g *gateway) attachSlot(attachment *any) (context.Context, *peerSlot) {
+	ctx, cancel := context.WithCancel(g.peers)
+	slot := &peerSlot{cancel: cancel}
+	*attachment = slot
+	return ctx, slot
+}
+
+func (g *gateway) sendFrame(attachment any, frame protocol.Frame, message codec.Codable) {
+	target := attachment.(*peerSlot).current
+	target.conn.Enqueue(frame, message)
+	if dispatch, ok := message.(*protocol.Dispatch); ok && len(dispatch.Body) > inlineDispatchBytes {
+		target.conn.FlushSoon()
+	} else if !target.isDirty {
+		target.isDirty, g.dirty.peers = true, append(g.dirty.peers, target)
+	}
+}
+
+// readFrames passes each frame to handle, under the mutex, until the connection
+// or a decoding fails. Output is flushed whenever no more input is buffered.
+func (g *gateway) readFrames(conn *transport.Conn, handle func(time.Duration, protocol.Frame, []byte) error) error {
+	for {
+		frame, payload, err := conn.Read()
+		if err != nil {
+			return err
+		}
+		if err = handle(g.lock(), frame, payload); conn.HasBufferedInput() {
+			g.mutex.Unlock()
+		} else {
+			g.unlockAndFlush()
+		}
+		if err != nil {
+			g.config.Logger.Error("cannot decode a frame", "peer", conn.Peer.Name, "frame", int(frame), "error", err)
+			return err
+		}
+	}
+}
+
+// MaintainGuard implements lifecycle.Output.
+func (g *gateway) MaintainGuard(guard *lifecycle.Guard) {
+	ctx, slot := g.attachSlot(&guard.Attachment)
+	g.goroutines.Go(func() {
+		g.endpoint.Maintain(ctx, guard.Address, pki.RoleGuard, func(conn *transport.Conn) {
+			now := g.lock()
+			slot.current = &peer{conn: conn}
+			g.machine.HandleGuardConnect(now, guard)
+			g.unlockAndFlush()
+			err := g.readGuardFrames(guard, conn)
+			g.machine.HandleGuardDisconnect(g.lock(), guard)
+			g.unlockAndFlush()
+			if ctx.Err() == nil {
+				g.config.Logger.Warn("guard connection ended", "guard", conn.Peer.Name, "error", err)
+			}
+		})
+	})
+}
+
+func (g *gateway) readGuardFrames(guard *lifecycle.Guard, conn *transport.Conn) error {
+	var reply protocol.ShardReply
+	var pong protocol.Pong
+	return g.readFrames(conn, func(now time.Duration, frame protocol.Frame, payload []byte) (err error) {
+		switch frame {
+		case protocol.FrameShardReply:
+			if err = codec.Decode(payload, &reply); err == nil {
+				g.machine.HandleReply(now, &reply)
+			}
+		case protocol.FramePong:
+			if err = codec.Decode(payload, &pong); err == nil {
+				g.machine.HandlePong(now, guard, &pong)
+			}
+		case protocol.FrameCatalogSnapshot, protocol.FrameCatalogChange:
+			var change catalog.Change
+			if err = codec.Decode(payload, &change); err == nil {
+				g.machine.HandleCatalog(now, guard, &change, frame == protocol.FrameCatalogSnapshot)
+				g.view.Store(g.view.Load().withCatalog(g.machine.GetCatalog()))
+			}
+		default: // a frame of a later release
+		}
+		return err
+	})
+}
+
+// ForgetGuard implements lifecycle.Output.
+func (g *gateway) ForgetGuard(guard *lifecycle.Guard) { guard.Attachment.(*peerSlot).cancel() }
+
+// ReconnectGuard implements lifecycle.Output.
+func (g *gateway) ReconnectGuard(guard *lifecycle.Guard) {
+	go guard.Attachment.(*peerSlot).current.conn.Close()
+}
+
+// SendToGuard implements lifecycle.Output.
+func (g *gateway) SendToGuard(guard *lifecycle.Guard, frame protocol.Frame, message codec.Codable) {
+	g.sendFrame(guard.Attachment, frame, message)
+}
+
+// DialWorker implements lifecycle.Output.
+func (g *gateway) DialWorker(link *lifecycle.Link) {
+	ctx, slot := g.attachSlot(&link.Attachment)
+	g.goroutines.Go(func() {
+		conn, err := g.endpoint.Dial(ctx, link.Address, pki.RoleWorker)
+		if err == nil {
+			context.AfterFunc(ctx, conn.Close)
+			now := g.lock()
+			slot.current = &peer{conn: conn}
+			g.machine.HandleWorkerConnect(now, link)
+			g.unlockAndFlush()
+			err = g.readWorkerFrames(link, conn)
+		}
+		g.config.Logger.Debug("worker connection ended", "address", link.Address, "error", err)
+		g.machine.HandleWorkerDisconnect(g.lock(), link)
+		g.unlockAndFlush()
+	})
+}
+
+func (g *gateway) readWorkerFrames(link *lifecycle.Link, conn *transport.Conn) error {
+	var chunk protocol.Chunk
+	var result protocol.Result
+	return g.readFrames(conn, func(now time.Duration, frame protocol.Frame, payload []byte) (err error) {
+		switch frame {
+		case protocol.FrameChunk:
+			if err = codec.Decode(payload, &chunk); err == nil {
+				g.machine.HandleChunk(now, link, &chunk)
+			}
+		case protocol.FrameResult:
+			if err = codec.Decode(payload, &result); err == nil {
+				g.machine.HandleResult(now, link, &result)
+			}
+		default:
+			g.machine.HandleWorkerPong(now, link)
+		}
+		return err
+	})
+}
+
+// CloseWorker implements lifecycle.Output.
+func (g *gateway) CloseWorker(link *lifecycle.Link) { link.Attachment.(*peerSlot).cancel() }
+
+// SendToWorker implements lifecycle.Output.
+func (g *gateway) SendToWorker(link *lifecycle.Link, frame protocol.Frame, message codec.Codable) {
+	g.sendFrame(link.Attachment, frame, message)
+}

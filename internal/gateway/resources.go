@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"encoding/json"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+type listObject[T any] struct {
+	Object string `json:"object"`
+	Data   []T    `json:"data"`
+}
+
+type modelObject struct {
+	ID      string `json:"id"`
+	Object  string `json:"object"`
+	Created int64  `json:"created"`
+	OwnedBy string `json:"owned_by"`
+}
+
+type contractObject struct {
+	Model            string `json:"model"`
+	FloorRPS         uint32 `json:"floor_rps"`
+	ReservedRPS      uint32 `json:"reserved_rps"`
+	DeadlineMS       int64  `json:"deadline_ms"`
+	Burst            uint32 `json:"burst"`
+	MaxRequestBytes  uint32 `json:"max_request_bytes"`
+	MaxRequestTokens uint32 `json:"max_request_tokens,omitempty"`
+}
+
+type usageTotals struct {
+	Requests         uint64 `json:"billed_requests"`
+	PromptTokens     uint64 `json:"prompt_tokens"`
+	CompletionTokens uint64 `json:"completion_tokens"`
+}
+
+type usageRow struct {
+	Model string `json:"model"`
+	Class string `json:"class"`
+	usageTotals
+}
+
+type tokenUsage struct {
+	PromptTokens     uint32 `json:"prompt_tokens"`
+	CompletionTokens uint32 `json:"completion_tokens"`
+	TotalTokens      uint64 `json:"total_tokens"`
+}
+
+type statusObject struct {
+	RequestID string          `json:"request_id"`
+	Ticket    string          `json:"ticket"`
+	Class     string          `json:"class"`
+	Window    protocol.Window `json:"window"`
+	State     string          `json:"state"`
+	Error     json.RawMessage `json:"error"`
+	Billed    bool            `json:"billed"`
+	Usage     *tokenUsage     `json:"usage"`
+}
+
+// encodeJSON encodes one of this file's types, which cannot fail.
+func encodeJSON(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
+
+// serveFromCatalog answers on the connection's goroutine with a value that was read from the catalog.
+func (x *exchange) serveFromCatalog(value any) *apiError {
+	if failure := x.requireFreshCatalog(nil); failure != nil {
+		return failure
+	}
+	conn := x.conn
+	x.writeSuccess(new(responseScratch), encodeJSON(value))
+	conn.Flush()
+	return nil
+}
+
+func newModelObject(model *catalog.Model) modelObject {
+	return modelObject{ID: model.Name, Object: "model", OwnedBy: "floorguard"}
+}
+
+func (x *exchange) serveModels() *apiError {
+	list := listObject[modelObject]{"list", []modelObject{}}
+	for _, model := range x.view.catalog.Models {
+		list.Data = append(list.Data, newModelObject(&model))
+	}
+	return x.serveFromCatalog(list)
+}
+
+func (x *exchange) serveModel(name string) *apiError {
+	model := x.view.catalog.FindModel(name)
+	if model == nil {
+		return x.newModelNotFound(name)
+	}
+	return x.serveFromCatalog(newModelObject(model))
+}
+
+func (x *exchange) serveContracts() *apiError {
+	state, list := x.view.catalog, listObject[contractObject]{"list", []contractObject{}}
+	for _, contract := range state.Plans.At(x.gateway.getClusterTime().Window()).Contracts {
+		if contract.Tenant == x.Attempt.Tenant {
+			list.Data = append(list.Data, contractObject{getModelName(state, contract.Model), contract.FloorRPS, contract.ReservedRPS,
+				contract.Deadline.Milliseconds(), contract.Burst, contract.MaxRequestBytes, contract.MaxRequestTokens})
+		}
+	}
+	return x.serveFromCatalog(list)
+}
+
+// getModelName returns an empty name for a model that is newer than the catalog.
+func getModelName(state *catalog.Catalog, id protocol.ModelID) string {
+	if model := state.GetModel(id); model != nil {
+		return model.Name
+	}
+	return ""
+}
+
+func (x *exchange) renderUsage() []byte {
+	state, rows := x.gateway.view.Load().catalog, []usageRow{}
+	var totals usageTotals
+	for _, row := range x.Usage {
+		rows = append(rows, usageRow{getModelName(state, row.Model), row.Class.String(), usageTotals(row.Usage)})
+		totals.Requests += row.Usage.Requests
+		totals.PromptTokens += row.Usage.PromptTokens
+		totals.CompletionTokens += row.Usage.CompletionTokens
+	}
+	return encodeJSON(struct {
+		Name string `json:"name"`
+		usageTotals
+		Rows []usageRow `json:"rows"`
+	}{state.GetTenant(x.Attempt.Tenant).Name, totals, rows})
+}
+
+func (x *exchange) renderStatus() []byte {
+	outcome := &x.Status.Outcome
+	status := statusObject{RequestID: string(x.Attempt.RequestID), Ticket: string(x.Status.Decision.AppendText(nil, x.Shard)),
+		Class: x.Status.Class.String(), Window: x.Status.Window, Billed: outcome.Billed}
+	switch {
+	case x.Status.State == protocol.StateQueued:
+		status.State = "queued"
+	case x.Status.State != protocol.StateClosed:
+		status.State = "running"
+	case outcome.Cause == protocol.CodeNone:
+		status.State = "completed"
+	default:
+		status.State, status.Error = "failed", x.gateway.newOutcomeError(&x.Status).appendObject(nil)
+	}
+	if outcome.Billed {
+		status.Usage = &tokenUsage{outcome.PromptTokens, outcome.CompletionTokens, uint64(outcome.PromptTokens) + uint64(outcome.CompletionTokens)}
+	}
+	encoded := encodeJSON(status)
+	if len(x.Response) > 0 { // spliced in, so that a large response is not parsed under the mutex
+		encoded = append(append(append(encoded[:len(encoded)-1], `,"response":`...), x.Response...), '}')
+	}
+	return encoded
+}

@@ -1,0 +1,251 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// The least retry hints, and the random time that is added to each.
+const (
+	minOverloadedRetry  = 100 * time.Millisecond
+	minUnavailableRetry = 500 * time.Millisecond
+	retryJitter         = 400 * time.Millisecond
+)
+
+// responseScratch holds reusable buffers for rendering one response.
+type responseScratch struct {
+	headers headerBlock
+	body    []byte
+}
+
+var scratchPool = sync.Pool{New: func() any { return new(responseScratch) }}
+
+// headerBlock is a sequence of header lines.
+type headerBlock []byte
+
+func (h *headerBlock) add(name, value string) {
+	*h = append(append(append(append(*h, name...), ": "...), value...), "\r\n"...)
+}
+
+func (h *headerBlock) addInteger(name string, value int64, unit string) {
+	*h = strconv.AppendInt(append(append(*h, name...), ": "...), value, 10)
+	*h = append(append(*h, unit...), "\r\n"...)
+}
+
+func (h *headerBlock) addDecision(name string, shard protocol.ShardID, decision protocol.DecisionID) {
+	*h = append(decision.AppendText(append(append(*h, name...), ": "...), shard), "\r\n"...)
+}
+
+// appendMilliseconds appends a duration with three decimals.
+func appendMilliseconds(buffer []byte, duration time.Duration) []byte {
+	micros := max(duration.Microseconds(), 0)
+	return append(strconv.AppendInt(buffer, micros/1000, 10), '.', byte('0'+micros/100%10), byte('0'+micros/10%10), byte('0'+micros%10))
+}
+
+func (x *exchange) hasTicket() bool {
+	return x.Status.Decision != 0 && x.Status.State != protocol.StateRefused
+}
+
+func (x *exchange) getTimeToNextWindow() time.Duration {
+	return max((x.Attempt.Arrival.Window() + 1).Start().Sub(x.gateway.getClusterTime()), 0)
+}
+
+// startHeaders resets headers to the lines that every response about this request carries.
+func (x *exchange) startHeaders(headers *headerBlock, contentType string) {
+	*headers = (*headers)[:0]
+	headers.add("Content-Type", contentType)
+	if len(x.Attempt.RequestID) > 0 {
+		*headers = append(append(append(*headers, "X-Request-Id: "...), x.Attempt.RequestID...), "\r\n"...)
+	}
+	status := &x.Status
+	isExecution := x.Kind == lifecycle.KindExecute
+	if status.Decision != 0 {
+		headers.addInteger("Floorguard-Window", int64(status.Window), "")
+	} else if x.Attempt.Arrival != 0 && isExecution {
+		headers.addInteger("Floorguard-Window", int64(x.Attempt.Arrival.Window()), "")
+	}
+	if x.hasTicket() {
+		headers.addDecision("Floorguard-Ticket", x.Shard, status.Decision)
+		headers.add("Floorguard-Class", status.Class.String())
+	} else if status.Decision != 0 && isExecution {
+		headers.addDecision("Floorguard-Refusal", x.Shard, status.Decision)
+	}
+	if status.Replayed && x.hasTicket() {
+		headers.add("Idempotent-Replayed", "true")
+	}
+	if x.FloorRPS != 0 {
+		headers.addInteger("x-ratelimit-limit-requests", int64(x.FloorRPS), "")
+		headers.addInteger("x-ratelimit-remaining-requests", int64(status.FloorRemaining), "")
+		headers.addInteger("x-ratelimit-reset-requests", x.getTimeToNextWindow().Milliseconds(), "ms")
+	}
+	if x.DecidedAt == 0 {
+		return
+	}
+	*headers = appendMilliseconds(append(*headers, "Server-Timing: admission;dur="...), x.DecidedAt-x.ReceivedAt)
+	if x.hasTicket() {
+		*headers = appendMilliseconds(append(*headers, ", queue;dur="...), max(x.AssignedAt-x.DecidedAt, 0)+status.Outcome.WorkerQueue)
+	}
+	if status.State == protocol.StateClosed {
+		*headers = appendMilliseconds(append(*headers, ", execution;dur="...), status.Outcome.Execution)
+	}
+	*headers = append(*headers, "\r\n"...)
+}
+
+// writeResponse completes the response; code is the label of the response metric.
+func (x *exchange) writeResponse(status int, code string, headers headerBlock, body []byte) {
+	x.gateway.metrics.countResponse(code)
+	x.conn.WriteResponse(status, headers, body)
+	x.conn = nil
+}
+
+func (x *exchange) writeSuccess(scratch *responseScratch, body []byte) {
+	x.startHeaders(&scratch.headers, "application/json")
+	x.writeResponse(http.StatusOK, successLabel, scratch.headers, body)
+}
+
+// shouldRetry reports whether an SDK may repeat the request without running it twice.
+func (x *exchange) shouldRetry(failure *apiError) bool {
+	if x.hasTicket() && x.Kind == lifecycle.KindExecute {
+		if x.Status.State != protocol.StateClosed { // the outcome is unknown, so only the same ID is safe
+			return !x.Attempt.GeneratedID
+		}
+		return x.Status.Outcome.FreesRequestID()
+	}
+	return failure.status == http.StatusTooManyRequests || failure.status == http.StatusServiceUnavailable
+}
+
+func (x *exchange) chooseRetryDelay(failure *apiError) time.Duration {
+	delay := minUnavailableRetry
+	if failure.status == http.StatusTooManyRequests {
+		if delay = max(x.Status.ShedFor, minOverloadedRetry); x.FloorRPS != 0 {
+			delay = max(delay, x.getTimeToNextWindow())
+		}
+	}
+	return delay + rand.N(retryJitter)
+}
+
+func (x *exchange) writeError(scratch *responseScratch, failure *apiError) {
+	scratch.body = failure.appendBody(scratch.body[:0])
+	body := scratch.body
+	if x.Status.Outcome.BackendStatus != 0 && gjson.GetBytes(x.Response, "error").IsObject() {
+		body = x.Response
+	}
+	if x.StreamedBytes > 0 {
+		x.endStream(failure.code, append(append([]byte("data: "), gjson.GetBytes(body, "@ugly").Raw...), "\n\n"...))
+		return
+	}
+	headers := &scratch.headers
+	x.startHeaders(headers, "application/json")
+	shouldRetry := x.shouldRetry(failure)
+	headers.add("x-should-retry", strconv.FormatBool(shouldRetry))
+	if shouldRetry {
+		delay := x.chooseRetryDelay(failure)
+		headers.addInteger("Retry-After", int64((delay+time.Second-1)/time.Second), "")
+		headers.addInteger("retry-after-ms", delay.Milliseconds(), "")
+	}
+	if failure == errInvalidKey {
+		headers.add("WWW-Authenticate", "Bearer")
+	} else if x.allow != "" {
+		headers.add("Allow", x.allow)
+	}
+	x.writeResponse(failure.status, failure.code, *headers, body)
+}
+
+func (x *exchange) startStream(scratch *responseScratch) {
+	x.startHeaders(&scratch.headers, "text/event-stream")
+	scratch.headers.add("Cache-Control", "no-cache")
+	scratch.headers.add("X-Accel-Buffering", "no")
+	x.conn.StartStream(scratch.headers)
+}
+
+func (x *exchange) endStream(code string, lastEvent []byte) {
+	x.gateway.metrics.countResponse(code)
+	x.conn.WriteChunk(lastEvent)
+	x.conn.EndStream()
+	x.conn = nil
+}
+
+// Admit implements lifecycle.Output.
+func (g *gateway) Admit(request *lifecycle.Request) {
+	x := request.Attachment.(*exchange)
+	g.metrics.admissionSeconds.Observe((x.DecidedAt - x.ReceivedAt).Seconds())
+	if x.Status.Class == protocol.BestEffort || x.Status.Replayed {
+		x.demote()
+	}
+	if !x.Async || x.conn == nil {
+		return
+	}
+	g.markClientDirty(x.conn)
+	headers := &g.scratch.headers
+	x.startHeaders(headers, "application/json")
+	headers.add("Preference-Applied", "respond-async")
+	headers.add("Location", requestsPrefix+url.PathEscape(string(x.Attempt.RequestID)))
+	x.writeResponse(http.StatusAccepted, successLabel, *headers, x.renderStatus())
+}
+
+// Deliver implements lifecycle.Output. The head of a stream waits for the first
+// chunk, so that an earlier failure keeps its status code.
+func (g *gateway) Deliver(request *lifecycle.Request, data []byte) {
+	x := request.Attachment.(*exchange)
+	if x.StreamedBytes == 0 {
+		x.startStream(&g.scratch)
+	}
+	x.conn.WriteChunk(data)
+	g.markClientDirty(x.conn)
+}
+
+// Finish implements lifecycle.Output.
+func (g *gateway) Finish(request *lifecycle.Request) {
+	x := request.Attachment.(*exchange)
+	if x.release(); x.conn == nil {
+		return
+	}
+	g.markClientDirty(x.conn)
+	switch failure := x.findFailure(); {
+	case failure != nil:
+		x.writeError(&g.scratch, failure)
+	case x.Kind == lifecycle.KindUsage:
+		x.writeSuccess(&g.scratch, x.renderUsage())
+	case x.Kind != lifecycle.KindExecute:
+		x.writeSuccess(&g.scratch, x.renderStatus())
+	case x.Attempt.Stream:
+		if x.StreamedBytes == 0 {
+			x.startStream(&g.scratch)
+		}
+		x.endStream(successLabel, []byte("data: [DONE]\n\n"))
+	default:
+		x.writeSuccess(&g.scratch, x.Response)
+	}
+}
+
+// findFailure returns the error that answers a finished request, or nil.
+func (x *exchange) findFailure() *apiError {
+	switch {
+	case x.Verdict == lifecycle.VerdictShed:
+		return errOverloaded
+	case x.Verdict == lifecycle.VerdictRevoked:
+		return errInvalidKey
+	case x.Verdict != lifecycle.VerdictAnswered:
+		return errUnavailable
+	case x.Kind == lifecycle.KindUsage:
+		return nil
+	case x.Kind != lifecycle.KindExecute && (x.Status.State == protocol.StateNotFound || !x.hasTicket()):
+		return errRequestNotFound
+	case x.Kind != lifecycle.KindExecute:
+		return nil
+	case x.Status.Outcome.Cause != protocol.CodeNone:
+		return x.gateway.newOutcomeError(&x.Status)
+	case !x.HasOutput:
+		return errResultExpired
+	}
+	return nil
+}
