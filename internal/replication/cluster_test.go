@@ -33,7 +33,6 @@ type listMachine struct {
 	importedBulk  string
 	applyCount    int
 	onApply       func(data []byte) // replaces storing, for benchmarks
-	onLead        func(epoch uint64)
 	restoreFailed error
 }
 
@@ -51,12 +50,7 @@ func (m *listMachine) Apply(_ uint64, data []byte) {
 	m.update(func() { m.values, m.applyCount = append(m.values, string(data)), m.applyCount+1 })
 }
 
-func (m *listMachine) Lead(epoch uint64) {
-	m.update(func() { m.epoch = epoch })
-	if m.onLead != nil {
-		m.onLead(epoch)
-	}
-}
+func (m *listMachine) Lead(epoch uint64) { m.update(func() { m.epoch = epoch }) }
 
 func (m *listMachine) StepDown() { m.update(func() { m.epoch = 0 }) }
 

@@ -169,9 +169,25 @@ func TestWipedReplicaDoesNotSupportDeposedLeader(t *testing.T) {
 	s.runUntil("the wiped replica has caught up", func() bool { return wiped.node.GetStatus().Recovery == wal.CauseNone })
 }
 
+// The leader of two voters commits its own removal and has further entries. The other voter hears
+// of neither, and would wait forever for a vote that the longer log refuses.
+func TestRemovedLeaderDoesNotBlockTheElection(t *testing.T) {
+	s := newSimulator(t, 1, 2, 0, core.Tuning{})
+	removed := s.waitForLeader()
+	s.runFor(50 * time.Millisecond)
+	require.NoError(t, removed.node.ChangeMembership(s.now, core.ChangeRemove, removed.id))
+	s.isCut = func(from, _ uint64) bool { return from == removed.id }
+	removed.proposals = append(removed.proposals, "unreplicated")
+	removed.node.Propose(s.now, removed.epoch, []byte("unreplicated"))
+	s.runFor(time.Second)
+	require.False(t, removed.node.GetStatus().Membership.Contains(removed.id))
+	s.isCut = nil
+	assert.NotEqual(t, removed.id, s.waitForLeader().id)
+}
+
 func FuzzReceive(f *testing.F) {
-	f.Add([]byte{1, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 9, 0, 0, 2, 0, 0, 0, 0, 0, 8, 0, 0, 0, 0})
-	f.Add([]byte{1, 2, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 9, 0, 5, 2, 1, 1, 0, 0, 3, 0, 1, 0, 0, 0})
+	f.Add([]byte{1, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 9, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 8, 0, 0, 0, 0})
+	f.Add([]byte{1, 2, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 9, 0, 5, 2, 1, 1, 0, 0, 0, 0, 3, 0, 1, 0, 0, 0})
 	f.Add([]byte{2})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		// An empty replica decodes everything but, while waiting, passes nothing to the library.

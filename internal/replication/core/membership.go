@@ -87,6 +87,22 @@ func (n *Node) applyMembershipEntry(entry wal.Entry) {
 	for _, change := range changes {
 		n.membership = convertFromConfState(n.raft.ApplyConfChange(change))
 	}
+	n.membershipEntry = entryID{term: entry.Term, index: entry.Index}
+}
+
+// learnCommittedMembership commits an entry that a peer knows to be committed. Without this, a
+// group could stay leaderless: the replica with the longest log does not campaign, because it knows
+// that it was removed or not that it was promoted, while the others need its vote.
+func (n *Node) learnCommittedMembership(entry entryID) {
+	if n.leader != 0 || entry.index <= n.commit {
+		return
+	}
+	if term, err := n.storage.Term(entry.index); err == nil && term == entry.term {
+		n.commit = entry.index
+		n.restartRaft()
+		n.processReady()
+		n.writeBatch(wal.Batch{})
+	}
 }
 
 // ChangeMembership proposes a change, unless Status.Membership already reflects it. It refuses a

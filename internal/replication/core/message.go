@@ -37,6 +37,7 @@ type message struct {
 	term, logTerm, index, commit, rejectHint uint64
 	reject, transfer                         bool
 	entries                                  []wal.Entry
+	membershipEntry                          entryID   // a committed entry at or after the sender's last membership change, in pre-votes
 	replicas                                 []Replica // in heartbeats
 }
 
@@ -48,6 +49,8 @@ func (m *message) Code(c *codec.Coder) {
 	for _, field := range []*uint64{&m.sequence, &m.seenSequence, &m.attempt, &m.term, &m.logTerm, &m.index, &m.commit, &m.rejectHint} {
 		codec.Uint(c, field)
 	}
+	codec.Uint(c, &m.membershipEntry.term)
+	codec.Uint(c, &m.membershipEntry.index)
 	codec.Uint(c, &m.recovery)
 	codec.Uint(c, &m.raftType)
 	codec.Flags(c, &m.waiting, &m.reject, &m.transfer)

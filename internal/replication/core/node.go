@@ -81,10 +81,11 @@ type Node struct {
 	commit     uint64
 	last       entryID
 
-	membership wal.Membership // at delivered; replaced, never modified
-	delivered  uint64         // the last index passed to Host.Deliver
-	applied    uint64
-	leaderView []Replica
+	membership      wal.Membership // at delivered; replaced, never modified
+	membershipEntry entryID        // the entry or snapshot that set membership
+	delivered       uint64         // the last index passed to Host.Deliver
+	applied         uint64
+	leaderView      []Replica
 
 	writes writeState
 	// Each embedded struct belongs to the file of the same name.
@@ -170,8 +171,11 @@ func (n *Node) send(to uint64, m message) {
 
 func (n *Node) sendRaftMessage(m *pb.Message) {
 	converted := convertFromRaft(m)
-	if m.GetType() == pb.MsgHeartbeat {
+	switch m.GetType() {
+	case pb.MsgHeartbeat:
 		converted.replicas = n.leaderView
+	case pb.MsgPreVote, pb.MsgPreVoteResp:
+		converted.membershipEntry = n.membershipEntry
 	}
 	n.send(m.GetTo(), converted)
 }
@@ -216,6 +220,7 @@ func (n *Node) handleRaftMessage(p *peer, m *message) {
 	if n.isWaiting() {
 		return
 	}
+	n.learnCommittedMembership(m.membershipEntry)
 	messageType := pb.MessageType(m.raftType)
 	switch messageType {
 	case pb.MsgHeartbeat:

@@ -74,6 +74,7 @@ func (n *Node) resetLog(snapshot *pb.Snapshot) {
 	metadata := snapshot.GetMetadata()
 	n.last = entryID{term: metadata.GetTerm(), index: metadata.GetIndex()}
 	n.delivered, n.membership = n.last.index, convertFromConfState(metadata.GetConfState())
+	n.membershipEntry = n.last
 	n.storage.markSealed(n.last.index)
 }
 
