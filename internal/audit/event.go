@@ -1,0 +1,308 @@
+package audit
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/floorguard/floorguard/internal/guard/record"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/wal"
+)
+
+type eventKind uint8
+
+const (
+	eventDropped eventKind = iota // its ticket is not selected, or is not open
+	eventAdmit
+	eventRefuse
+	eventAssign
+	eventUnassign
+	eventAttach
+	eventOutcome
+	eventCounts // detail is *gatewayCounts
+	eventRare   // detail is *rareRecord
+)
+
+// request is what a decision tells about a request, and the later records of its ticket need.
+type request struct {
+	requestID          string // only for an export
+	arrival            protocol.Time
+	size               protocol.RequestSize
+	tenant             protocol.TenantID // 0 if the decision was pruned
+	worker             protocol.WorkerID
+	model              protocol.ModelID
+	class              protocol.Class
+	conforming, stream bool
+}
+
+// event is a selected record, joined with its ticket's decision.
+type event struct {
+	kind     eventKind
+	priority protocol.Priority // with eventAssign
+	fenced   bool              // with eventUnassign
+	entry    int32             // position in the chunk's entries
+	ordinal  uint32            // position in the entry, from 1
+	id       protocol.DecisionID
+	request
+	outcome protocol.Outcome // a refusal has only Cause
+	// detail is a decision's *decisionDetail in an export; see also the kinds.
+	detail any
+}
+
+type decisionDetail struct {
+	gateway  protocol.Incarnation
+	key      protocol.KeyID
+	override protocol.Override
+	proposal protocol.Proposal
+}
+
+// gatewayCounts is a Counts record without its sheds, which are events of their own in an export.
+type gatewayCounts struct {
+	gateway protocol.Incarnation
+	protocol.Counts
+}
+
+// chunk is consecutive entries of the merged history.
+type chunk struct {
+	indexes []uint64 // the cursor before the chunk
+	entries []entry
+	events  []event
+	output  []byte
+}
+
+var chunkPool = sync.Pool{New: func() any { return new(chunk) }}
+
+func newChunk(indexes []uint64) *chunk {
+	result := chunkPool.Get().(*chunk)
+	result.indexes = append(result.indexes[:0], indexes...)
+	return result
+}
+
+func (c *chunk) release() {
+	clear(c.entries) // They refer to whole segments.
+	c.entries, c.events, c.output = c.entries[:0], c.events[:0], c.output[:0]
+	chunkPool.Put(c)
+}
+
+// readChunks yields the selected events in order. Segments are read and chunks are
+// decoded in parallel; only the join of each ticket's records is sequential.
+func (s *scan) readChunks(ctx context.Context) iter.Seq2[*chunk, error] {
+	return func(yield func(*chunk, error) bool) {
+		joins := make([]*ticketJoin, len(s.log.shards)+1)
+		for decoded, err := range mapOrdered(ctx, s.mergeEntries(ctx), getParallelism(), s.decodeChunk) {
+			if err == nil {
+				err = s.joinChunk(ctx, decoded, joins)
+			}
+			if !yield(decoded, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func (s *scan) decodeChunk(target *chunk) (_ *chunk, err error) {
+	var decoder record.Decoder
+	for position := range target.entries {
+		if target.events, err = s.appendEvents(target.events, &decoder, &target.entries[position], int32(position)); err != nil {
+			return nil, err
+		}
+	}
+	return target, nil
+}
+
+// appendEvents decodes an entry. Ordinals do not depend on the filter.
+func (s *scan) appendEvents(events []event, decoder *record.Decoder, source *entry, position int32) ([]event, error) {
+	var ordinal uint32
+	add := func(kind eventKind, id protocol.DecisionID) *event {
+		events = append(events, event{kind: kind, entry: position, ordinal: ordinal, id: id})
+		return &events[len(events)-1]
+	}
+	addRare := func(rare rareRecord) {
+		if ordinal++; s.requestID == "" && s.matches(rare.tenant, rare.model) {
+			add(eventRare, 0).detail = &rare
+		}
+	}
+	if source.group == protocol.ControlGroup {
+		for _, rare := range source.control {
+			addRare(rare)
+		}
+		return events, nil
+	}
+	_, _ = decoder.Begin(source.data) // newShardEntry has checked the header.
+	var gateway protocol.Incarnation
+	for next := decoder.Next(); next != nil; next = decoder.Next() {
+		ordinal++
+		switch r := next.(type) {
+		case *record.Gateway:
+			gateway = r.Incarnation
+		case *record.Decision:
+			if s.matches(r.Attempt.Tenant, r.Attempt.Model) && (s.requestID == "" || s.requestID == string(r.Attempt.RequestID)) {
+				s.setDecision(add(eventAdmit, r.ID), r, gateway)
+			}
+		case *record.Assign:
+			if s.forExport {
+				added := add(eventAssign, r.Ticket)
+				added.worker, added.priority = r.Worker, r.Priority
+			}
+		case *record.Unassign:
+			if s.forExport {
+				add(eventUnassign, r.Ticket).fenced = r.Fenced
+			}
+		case *record.Attach:
+			if s.forExport {
+				add(eventAttach, r.Ticket)
+			}
+		case *record.Outcome:
+			add(eventOutcome, r.Ticket).outcome = r.Outcome
+		case *record.Counts:
+			if !s.forExport {
+				counts := &gatewayCounts{gateway, r.Counts}
+				counts.Shed = slices.Clone(r.Shed)
+				add(eventCounts, 0).detail = counts
+				continue
+			}
+			for _, shed := range r.Shed {
+				addRare(rareRecord{"shed", shed.Tenant, shed.Model, []field{{"window", shed.Window}, {"code", shed.Cause.String()},
+					{"count", shed.Count}, {"gateway", string(appendIncarnation(nil, gateway))}}})
+			}
+		case *record.LearnerMode:
+			mode := "active"
+			if r.Fallback {
+				mode = "fallback"
+			}
+			addRare(rareRecord{"learner_mode", 0, 0, []field{{"shard", source.group - 1}, {"mode", mode}, {"reason", r.Reason}}})
+		}
+	}
+	return events, source.wrapError(decoder.Err())
+}
+
+func (s *scan) setDecision(target *event, decision *record.Decision, gateway protocol.Incarnation) {
+	attempt := &decision.Attempt
+	target.request = request{arrival: attempt.Arrival, size: attempt.Size, tenant: attempt.Tenant, model: attempt.Model,
+		class: decision.Class, conforming: decision.Conforming, stream: attempt.Stream}
+	if decision.Cause != protocol.CodeNone {
+		target.kind, target.outcome.Cause = eventRefuse, decision.Cause
+	}
+	if s.forExport {
+		target.requestID = string(attempt.RequestID)
+		target.detail = &decisionDetail{gateway, attempt.Key, decision.Override, decision.Proposal}
+	}
+}
+
+// ticketJoin holds one shard's open tickets.
+type ticketJoin struct {
+	open map[protocol.DecisionID]request
+	// Decisions above readAbove have been read. An export that meets an earlier ticket
+	// reads backwards, through unread and then segments, until it has that decision.
+	readAbove protocol.DecisionID
+	nextIndex uint64 // the earliest entry read
+	unread    []wal.Entry
+	segments  []Segment
+	// earlier holds what reading backwards has learned of tickets whose decisions are unread.
+	earlier map[protocol.DecisionID]earlierTicket
+}
+
+type earlierTicket struct {
+	worker protocol.WorkerID
+	closed bool
+}
+
+func (s *scan) joinChunk(ctx context.Context, target *chunk, joins []*ticketJoin) error {
+	for position := range target.entries {
+		if first := &target.entries[position]; first.group != protocol.ControlGroup && joins[first.group] == nil {
+			segments := s.log.shards[first.group-1]
+			joins[first.group] = &ticketJoin{open: map[protocol.DecisionID]request{}, earlier: map[protocol.DecisionID]earlierTicket{},
+				readAbove: first.header.LastDecision, nextIndex: first.index, segments: segments[:findSegment(segments, first.index)+1]}
+		}
+	}
+	for position := range target.events {
+		next := &target.events[position]
+		group := target.entries[next.entry].group
+		switch join := joins[group]; next.kind {
+		case eventAdmit:
+			join.open[next.id] = next.request
+		case eventAssign, eventUnassign, eventAttach, eventOutcome:
+			if s.forExport && next.id <= join.readAbove {
+				if err := s.readBackwards(ctx, join, group, next.id); err != nil {
+					return err
+				}
+			}
+			s.joinEvent(join, next)
+		default:
+		}
+	}
+	return nil
+}
+
+func (s *scan) joinEvent(join *ticketJoin, next *event) {
+	ticket, found := join.open[next.id]
+	// An unfiltered export also shows the records of a ticket whose decision was pruned.
+	if !found && (!s.forExport || next.id > join.readAbove || s.requestID != "" || !s.matches(0, 0)) {
+		next.kind = eventDropped
+		return
+	}
+	switch next.kind {
+	case eventAssign:
+		ticket.worker = next.worker
+		join.open[next.id] = ticket
+	case eventUnassign:
+		unassigned := ticket
+		unassigned.worker = 0
+		join.open[next.id] = unassigned
+	case eventOutcome:
+		delete(join.open, next.id)
+	default:
+	}
+	next.request = ticket
+}
+
+// readBackwards adds the tickets from id upwards that were open when the scan began.
+func (s *scan) readBackwards(ctx context.Context, join *ticketJoin, group uint32, id protocol.DecisionID) (err error) {
+	var decoder record.Decoder
+	var events []event
+	for id <= join.readAbove && len(join.unread)+len(join.segments) > 0 {
+		if len(join.unread) == 0 {
+			last := len(join.segments) - 1
+			if join.unread, err = join.segments[last].Read(ctx); err != nil {
+				return err
+			}
+			join.segments = join.segments[:last]
+			continue
+		}
+		last := len(join.unread) - 1
+		source, err := newShardEntry(&decoder, group, join.unread[last])
+		if err != nil {
+			return err
+		}
+		if join.unread = join.unread[:last]; source.index >= join.nextIndex {
+			continue
+		}
+		if events, err = s.appendEvents(events[:0], &decoder, &source, 0); err != nil {
+			return err
+		}
+		for _, previous := range slices.Backward(events) {
+			join.addEarlier(&previous)
+		}
+		join.readAbove, join.nextIndex = source.header.LastDecision, source.index
+	}
+	return nil
+}
+
+// addEarlier takes events in reverse order, so the first one of a ticket gives its state.
+func (j *ticketJoin) addEarlier(previous *event) {
+	state, known := j.earlier[previous.id]
+	switch previous.kind {
+	case eventAdmit:
+		if delete(j.earlier, previous.id); !state.closed {
+			previous.worker = state.worker
+			j.open[previous.id] = previous.request
+		}
+	case eventAssign, eventUnassign, eventOutcome:
+		if !known {
+			j.earlier[previous.id] = earlierTicket{previous.worker, previous.kind == eventOutcome}
+		}
+	default:
+	}
+}
