@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ type controlHistory struct {
 	// planChanges are the changes that replace the plans.
 	planChanges []controlChange
 	workerNames map[protocol.WorkerID]string // lost workers included
+	// firstTime and lastTime are the lowest non-zero and the highest time of its entries.
+	firstTime, lastTime protocol.Time
 }
 
 func newControlHistory() *controlHistory {
@@ -58,6 +61,7 @@ func (h *controlHistory) extend(ctx context.Context, segments []Segment) error {
 			return fmt.Errorf("control: %w", err)
 		}
 		for _, change := range changes {
+			h.firstTime, h.lastTime = cmp.Or(h.firstTime, change.Time), max(h.lastTime, change.Time)
 			h.catalog, h.changes = h.catalog.Apply(change.Change), append(h.changes, change)
 			if change.PlansVersion != 0 {
 				h.planChanges = append(h.planChanges, change)
@@ -73,18 +77,18 @@ func (h *controlHistory) extend(ctx context.Context, segments []Segment) error {
 	return nil
 }
 
-// decodeChanges returns the changes above index applied that modify an entity.
+// decodeChanges returns the changes above index applied that modify an entity, and the last one.
 func decodeChanges(entries []wal.Entry, applied uint64) ([]controlChange, error) {
 	var changes []controlChange
 	change := new(catalog.Change)
-	for _, entry := range entries {
+	for position, entry := range entries {
 		if entry.Index <= applied {
 			continue
 		}
 		if err := codec.Decode(entry.Data, change); err != nil {
 			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
 		}
-		if change.PlansVersion != 0 || len(change.Settings)+len(change.Members)+len(change.Shards)+len(change.Tenants)+
+		if position == len(entries)-1 || change.PlansVersion != 0 || len(change.Settings)+len(change.Members)+len(change.Shards)+len(change.Tenants)+
 			len(change.Models)+len(change.Keys)+len(change.Workers)+len(change.RemovedWorkers) > 0 {
 			changes, change = append(changes, controlChange{entry.Index, change}), new(catalog.Change)
 		}

@@ -21,8 +21,9 @@ const (
 	eventUnassign
 	eventAttach
 	eventOutcome
-	eventCounts // detail is *gatewayCounts
-	eventRare   // detail is *rareRecord
+	eventGateway // id is the gateway's incarnation
+	eventCounts  // id is the gateway's incarnation, and detail is *protocol.Counts
+	eventRare    // detail is *rareRecord
 )
 
 // request is what a decision tells about a request, and the later records of its ticket need.
@@ -56,12 +57,6 @@ type decisionDetail struct {
 	key      protocol.KeyID
 	override protocol.Override
 	proposal protocol.Proposal
-}
-
-// gatewayCounts is a Counts record without its sheds, which are events of their own in an export.
-type gatewayCounts struct {
-	gateway protocol.Incarnation
-	protocol.Counts
 }
 
 // chunk is consecutive entries of the merged history.
@@ -136,9 +131,11 @@ func (s *scan) appendEvents(events []event, decoder *record.Decoder, source *ent
 		ordinal++
 		switch r := next.(type) {
 		case *record.Gateway:
-			gateway = r.Incarnation
+			if gateway = r.Incarnation; s.onEntry != nil {
+				add(eventGateway, protocol.DecisionID(gateway))
+			}
 		case *record.Decision:
-			if s.matches(r.Attempt.Tenant, r.Attempt.Model) && (s.requestID == "" || s.requestID == string(r.Attempt.RequestID)) {
+			if s.selectsAttempt(&r.Attempt) {
 				s.setDecision(add(eventAdmit, r.ID), r, gateway)
 			}
 		case *record.Assign:
@@ -157,10 +154,12 @@ func (s *scan) appendEvents(events []event, decoder *record.Decoder, source *ent
 		case *record.Outcome:
 			add(eventOutcome, r.Ticket).outcome = r.Outcome
 		case *record.Counts:
-			if !s.forExport {
-				counts := &gatewayCounts{gateway, r.Counts}
+			if s.onEntry != nil {
+				counts := r.Counts
 				counts.Shed = slices.Clone(r.Shed)
-				add(eventCounts, 0).detail = counts
+				add(eventCounts, protocol.DecisionID(gateway)).detail = &counts
+			}
+			if !s.forExport {
 				continue
 			}
 			for _, shed := range r.Shed {
@@ -176,6 +175,11 @@ func (s *scan) appendEvents(events []event, decoder *record.Decoder, source *ent
 		}
 	}
 	return events, source.wrapError(decoder.Err())
+}
+
+func (s *scan) selectsAttempt(attempt *protocol.Attempt) bool {
+	return s.matches(attempt.Tenant, attempt.Model) && (s.requestID == "" || s.requestID == string(attempt.RequestID)) &&
+		(s.forExport || s.containsWindow(attempt.Arrival.Window()))
 }
 
 func (s *scan) setDecision(target *event, decision *record.Decision, gateway protocol.Incarnation) {

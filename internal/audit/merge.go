@@ -43,6 +43,8 @@ type scan struct {
 	shards     []protocol.ShardID
 	// forExport includes the control group, and the details that only an export shows.
 	forExport bool
+	// onEntry, if set, makes visitWindows pass every entry to it, and visit gateways and counts.
+	onEntry func(*entry)
 
 	readCount, totalCount int // of segments
 }

@@ -81,8 +81,8 @@ func newPeriod(query Query, openCount int64) Period {
 	return period
 }
 
-// visitWindows calls visit, in order, for the decisions and outcomes of the selected windows
-// and for all counts. After the last possible decision it reads on while a selected ticket is
+// visitWindows calls visit, in order, for the decisions and outcomes of the selected windows.
+// After the last possible decision it reads on while a selected ticket is
 // open or needsMore says so. It returns the count of selected tickets that are still open.
 func (s *scan) visitWindows(ctx context.Context, visit func(*event, *entry), needsMore func(now protocol.Time) bool) (openCount int64, err error) {
 	for decoded, err := range s.readChunks(ctx) {
@@ -91,10 +91,9 @@ func (s *scan) visitWindows(ctx context.Context, visit func(*event, *entry), nee
 		}
 		for position := range decoded.events {
 			next := &decoded.events[position]
-			if next.kind != eventCounts && (next.kind == eventDropped || next.kind == eventRare || !s.containsWindow(next.arrival.Window())) {
-				continue
-			}
 			switch next.kind {
+			case eventDropped, eventRare:
+				continue
 			case eventAdmit:
 				openCount++
 			case eventOutcome:
@@ -102,6 +101,9 @@ func (s *scan) visitWindows(ctx context.Context, visit func(*event, *entry), nee
 			default:
 			}
 			visit(next, &decoded.entries[next.entry])
+		}
+		for position := 0; s.onEntry != nil && position < len(decoded.entries); position++ {
+			s.onEntry(&decoded.entries[position])
 		}
 		now := decoded.entries[len(decoded.entries)-1].header.Time
 		if decoded.release(); !needsMore(now) && now > s.to+decisionDelay && openCount == 0 {

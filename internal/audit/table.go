@@ -1,0 +1,131 @@
+package audit
+
+import (
+	"bufio"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"iter"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+)
+
+// Table is a result as rows of cells. A cell is a string, a bool or an integer.
+type Table struct {
+	Columns []string
+	Rows    iter.Seq[[]any]
+}
+
+// GetTable returns one row for each tenant, model and class, and an empty row for a tenant without a bill.
+func (u *Usage) GetTable() Table {
+	return Table{[]string{"tenant", "model", "class", "billed_requests", "prompt_tokens", "completion_tokens", "final"},
+		func(yield func([]any) bool) {
+			for _, tenant := range u.Tenants {
+				rows := tenant.Rows
+				if len(rows) == 0 {
+					rows = []UsageRow{{}}
+				}
+				for _, row := range rows {
+					if !yield([]any{tenant.Name, row.Model, row.Class, row.BilledRequests, row.PromptTokens, row.CompletionTokens, u.Final}) {
+						return
+					}
+				}
+			}
+		}}
+}
+
+var countColumns = []string{"offered", "admitted", "refused", "shed", "assured", "floor_missed",
+	"on_time", "late", "failed", "cancelled", "open", "conforming", "conforming_on_time", "incomplete"}
+
+func (c *Counts) appendCells(cells ...any) []any {
+	return append(cells, c.Offered, c.Admitted, c.Refused, c.Shed, c.Assured, c.FloorMissed,
+		c.OnTime, c.Late, c.Failed, c.Cancelled, c.Open, c.Conforming, c.ConformingOnTime, c.Incomplete)
+}
+
+// GetTable returns one row for each contract and interval.
+func (r *Report) GetTable() Table {
+	return Table{append([]string{"tenant", "model", "time", "floor_rps", "reserved_rps"}, countColumns...),
+		func(yield func([]any) bool) {
+			for _, contract := range r.Contracts {
+				for _, row := range contract.Windows {
+					if !yield(row.appendCells(contract.Tenant, contract.Model, row.Window.Start().UTC().Format(time.RFC3339), row.FloorRPS, row.ReservedRPS)) {
+						return
+					}
+				}
+			}
+		}}
+}
+
+// GetTotalsTable returns one row for each contract.
+func (r *Report) GetTotalsTable() Table {
+	return Table{append([]string{"tenant", "model"}, countColumns...), func(yield func([]any) bool) {
+		for _, contract := range r.Contracts {
+			if !yield(contract.appendCells(contract.Tenant, contract.Model)) {
+				return
+			}
+		}
+	}}
+}
+
+// WriteCSV writes the table as CSV. Text that a spreadsheet would evaluate gets a leading apostrophe.
+func (t Table) WriteCSV(output io.Writer) error {
+	writer := csv.NewWriter(output)
+	err := t.writeRows(writer.Write, t.Columns, func(text string) string {
+		if trimmed := strings.TrimLeftFunc(text, unicode.IsSpace); text != "" && (trimmed != text || strings.ContainsRune("=+-@＝＋－＠", []rune(text)[0])) {
+			return "'" + text
+		}
+		return text
+	})
+	if writer.Flush(); err != nil {
+		return err
+	}
+	return writer.Error()
+}
+
+// WriteText writes the table in aligned columns. Text with a control character is quoted.
+func (t Table) WriteText(output io.Writer) error {
+	buffered := bufio.NewWriter(output)
+	writer := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
+	err := t.writeRows(func(cells []string) error {
+		_, err := fmt.Fprintln(writer, strings.Join(cells, "\t"))
+		return err
+	}, strings.Fields(strings.ToUpper(strings.Join(t.Columns, " "))), func(text string) string {
+		if text == "" {
+			return "-"
+		}
+		if strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsPrint(character) }) {
+			return strconv.Quote(text)
+		}
+		return text
+	})
+	if err != nil {
+		return err
+	}
+	if err := writer.Flush(); err != nil {
+		return err
+	}
+	return buffered.Flush()
+}
+
+func (t Table) writeRows(write func([]string) error, header []string, escape func(string) string) error {
+	if err := write(header); err != nil {
+		return err
+	}
+	cells := make([]string, len(header))
+	for row := range t.Rows {
+		for index, value := range row {
+			if text, isText := value.(string); isText {
+				cells[index] = escape(text)
+			} else {
+				cells[index] = fmt.Sprint(value)
+			}
+		}
+		if err := write(cells); err != nil {
+			return err
+		}
+	}
+	return nil
+}
