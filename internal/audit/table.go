@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -35,6 +36,31 @@ func (u *Usage) GetTable() Table {
 				}
 			}
 		}}
+}
+
+// GetTable returns one row for each copy.
+func (v Verifications) GetTable() Table {
+	var rows [][]any
+	for _, result := range v {
+		state := "ok"
+		if result.Unreachable {
+			state = "unreachable"
+		} else if result.Error != "" {
+			state = "damaged"
+		}
+		rows = append(rows, []any{result.Group, result.Location, state, result.FirstIndex, result.LastIndex, result.SegmentCount, result.Hash})
+	}
+	return Table{[]string{"group", "location", "state", "first_index", "last_index", "segments", "hash"}, slices.Values(rows)}
+}
+
+// GetTable returns one row for each shard.
+func (r *Replay) GetTable() Table {
+	var rows [][]any
+	for _, shard := range r.Shards {
+		rows = append(rows, []any{shard.Shard, shard.LastIndex, shard.Records, shard.Admitted, shard.Refused,
+			shard.Completed, shard.Failed, shard.OpenTickets, shard.StateHash})
+	}
+	return Table{[]string{"shard", "last_index", "records", "admitted", "refused", "completed", "failed", "open_tickets", "state_hash"}, slices.Values(rows)}
 }
 
 var countColumns = []string{"offered", "admitted", "refused", "shed", "assured", "floor_missed",

@@ -2,13 +2,27 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 )
 
+// Verifications are the results of Verify.
+type Verifications []Verification
+
+// Err returns the damage that was found, or nil.
+func (v Verifications) Err() (err error) {
+	for _, result := range v {
+		if result.Error != "" && !result.Unreachable {
+			err = errors.Join(err, fmt.Errorf("%s at %s is damaged: %s", result.Group, result.Location, result.Error))
+		}
+	}
+	return err
+}
+
 // Verify checks the checksums and the hash chain of every copy of every group that
 // sources hold. Damage is in the results, not the error.
-func Verify(ctx context.Context, sources ...Source) ([]Verification, error) {
-	var results []Verification
+func Verify(ctx context.Context, sources ...Source) (Verifications, error) {
+	var results Verifications
 	log, openError := Open(ctx, sources...)
 	// If the history does not open, the count of shards is unknown: stop at the first that is absent.
 	for group := uint32(0); openError != nil || int(group) <= len(log.shards); group++ {
@@ -25,12 +39,7 @@ func Verify(ctx context.Context, sources ...Source) ([]Verification, error) {
 			break
 		}
 	}
-	if openError != nil {
-		for _, result := range results {
-			if result.Error != "" && !result.Unreachable {
-				return results, nil
-			}
-		}
+	if openError != nil && results.Err() == nil {
 		return nil, openError
 	}
 	return results, nil

@@ -1,0 +1,157 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/floorguard/floorguard/internal/audit"
+)
+
+func init() { registerCommand(newAuditCommand) }
+
+func newAuditCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "audit",
+		Short:   "Export, verify, replay, archive or prune the audit log",
+		GroupID: groupRecords,
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newAuditExportCommand(), newAuditVerifyCommand(), newAuditReplayCommand(), newAuditArchiveCommand(), newAuditPruneCommand())
+	return command
+}
+
+func newAuditExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export",
+		Short: "Print the records of all shards and the control group as JSON Lines",
+		Example: `  floorguard audit export --cluster cluster.json --tenant acme --request-id order-17
+  floorguard audit export --cluster cluster.json --after "$(tail -n 1 audit.jsonl | jq -r .cursor)" >> audit.jsonl`,
+		Args: cobra.NoArgs,
+	}
+	history, query := addHistoryFlags(command), addQueryFlags(command)
+	command.Flags().StringVar(&query.RequestID, "request-id", "", "only the records of this request ID")
+	command.Flags().StringVar(&query.After, "after", "", "resume after the record with this `cursor`")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		log, err := history.openLog()
+		if err != nil {
+			return err
+		}
+		return log.Export(command.Context(), *query, command.OutOrStdout())
+	}
+	return command
+}
+
+func newAuditVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Check the checksums and the hash chain of every copy of the log",
+		Long: `Check the checksums and the hash chain. Against a cluster, each replica checks its own disk.
+The exit status is 1 if a copy is damaged. A replica that does not answer is listed, and is not a failure.`,
+		Example: "  floorguard audit verify --cluster cluster.json\n  floorguard audit verify --archive /mnt/audit",
+		Args:    cobra.NoArgs,
+	}
+	history, format := addHistoryFlags(command), addTableFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		sources, err := history.getSources()
+		if err != nil {
+			return err
+		}
+		results, err := audit.Verify(command.Context(), sources...)
+		if err != nil {
+			return err
+		}
+		return errors.Join(format.printResult(command.OutOrStdout(), map[string]any{"copies": results}, results.GetTable()), results.Err())
+	}
+	return command
+}
+
+func newAuditReplayCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "replay",
+		Short: "Rebuild the ledgers from the whole log and recheck the invariants",
+		Long: `Apply the whole log to new ledgers, and check floors, reservations against capacity across
+shards, request IDs, outcomes and bills. The exit status is 1 if an invariant is broken.`,
+		Example: "  floorguard audit replay --data-dir /var/lib/floorguard --archive /mnt/audit",
+		Args:    cobra.NoArgs,
+	}
+	history, format := addHistoryFlags(command), addTableFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		log, err := history.openLog()
+		if err != nil {
+			return err
+		}
+		replay, err := log.Replay(command.Context())
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(format.printResult(command.OutOrStdout(), replay, replay.GetTable()), replay.Err()); err != nil {
+			return err
+		}
+		command.PrintErrln("all invariants hold")
+		return nil
+	}
+	return command
+}
+
+func newAuditArchiveCommand() *cobra.Command {
+	var dataDirectory, archiveDirectory string
+	var interval time.Duration
+	command := &cobra.Command{
+		Use:     "archive",
+		Short:   "Copy and verify a guard's sealed log segments",
+		Long:    "Copy the sealed segments that the archive lacks, and verify each copy. The guard may be running.",
+		Example: "  floorguard audit archive --data-dir /var/lib/floorguard --to /mnt/audit --every 1m",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if dataDirectory == "" || archiveDirectory == "" || interval < 0 {
+				return errors.New("--data-dir and --to are required, and --every must not be negative")
+			}
+			for ctx := command.Context(); ; {
+				copiedCount, err := audit.Archive(ctx, dataDirectory, archiveDirectory)
+				if err != nil && (interval == 0 || ctx.Err() == nil) {
+					return err
+				}
+				if copiedCount > 0 || interval == 0 {
+					if _, err := fmt.Fprintf(command.OutOrStdout(), "archived %d segments\n", copiedCount); err != nil || interval == 0 {
+						return err
+					}
+				}
+				select {
+				case <-ctx.Done():
+					return nil
+				case <-time.After(interval):
+				}
+			}
+		},
+	}
+	command.Flags().StringVar(&dataDirectory, "data-dir", "", "the guard's data `directory`")
+	command.Flags().StringVar(&archiveDirectory, "to", "", "the archive's `directory`")
+	command.Flags().DurationVar(&interval, "every", 0, "repeat at this interval until interrupted (default: once)")
+	return command
+}
+
+func newAuditPruneCommand() *cobra.Command {
+	var dataDirectory, archiveDirectory string
+	command := &cobra.Command{
+		Use:     "prune",
+		Short:   "Delete a guard's log segments that an archive holds",
+		Long:    "Delete the shards' sealed segments after verifying their copies in the archive. The guard may be running.",
+		Example: "  floorguard audit prune --data-dir /var/lib/floorguard --archive /mnt/audit",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if dataDirectory == "" || archiveDirectory == "" {
+				return errors.New("--data-dir and --archive are required")
+			}
+			removedCount, err := audit.Prune(command.Context(), dataDirectory, archiveDirectory)
+			_, printError := fmt.Fprintf(command.OutOrStdout(), "deleted %d segments\n", removedCount)
+			return errors.Join(err, printError)
+		},
+	}
+	command.Flags().StringVar(&dataDirectory, "data-dir", "", "the guard's data `directory`")
+	command.Flags().StringVar(&archiveDirectory, "archive", "", "the archive's `directory`")
+	return command
+}

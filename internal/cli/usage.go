@@ -1,0 +1,30 @@
+package cli
+
+import "github.com/spf13/cobra"
+
+func init() { registerCommand(newUsageCommand) }
+
+func newUsageCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "usage",
+		Short: "Print each tenant's bill, by model and class",
+		Long: `Print the billed requests and tokens of the tickets whose windows start in the range.
+The result is final when none of those tickets is open.`,
+		Example: "  floorguard usage --cluster cluster.json --from 2027-01 --to 2027-02 --csv\n  floorguard usage --data-dir /var/lib/floorguard --tenant acme --json",
+		GroupID: groupRecords,
+		Args:    cobra.NoArgs,
+	}
+	history, query, format := addHistoryFlags(command), addQueryFlags(command), addTableFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		log, err := history.openLog()
+		if err != nil {
+			return err
+		}
+		usage, err := log.ComputeUsage(command.Context(), *query)
+		if err != nil {
+			return err
+		}
+		return format.printResult(command.OutOrStdout(), usage, usage.GetTable())
+	}
+	return command
+}
