@@ -47,6 +47,8 @@ type Pong struct {
 	Time Time
 	// Wall is the guard's own wall clock.
 	Wall Time
+	// CatalogTime is the Time of the guard's catalog.
+	CatalogTime Time
 	// Leaders has one element for each group of which this guard knows a term.
 	Leaders []Leader
 }
@@ -57,6 +59,7 @@ func (p *Pong) Code(c *codec.Coder) {
 	codec.Int(c, &p.Sent)
 	codec.Int(c, &p.Time)
 	codec.Int(c, &p.Wall)
+	codec.Int(c, &p.CatalogTime)
 	codec.Slice(c, &p.Leaders)
 }
 

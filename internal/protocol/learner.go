@@ -8,11 +8,13 @@ import (
 
 // Features describes a request to the learner.
 type Features struct {
-	Tenant   TenantID
-	Model    ModelID
-	Size     RequestSize
-	Stream   bool
-	Deadline time.Duration // of the tenant's contract; 0 without one
+	Tenant TenantID
+	Model  ModelID
+	Size   RequestSize
+	Stream bool
+	// Deadline and FloorRPS are those of the tenant's contract, or 0 without one.
+	Deadline time.Duration
+	FloorRPS uint32
 }
 
 // MaxProposedWorkers bounds the ranked workers of a Proposal.

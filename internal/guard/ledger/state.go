@@ -213,11 +213,18 @@ func (l *Ledger) setPlans(plans catalog.Plans) {
 	}
 }
 
-func (l *Ledger) insertTicket(ticket *Ticket) {
-	slot := int32(len(l.tickets))
+// GetNextSlot returns the slot that the next ticket will take.
+func (l *Ledger) GetNextSlot() int32 {
 	if last := len(l.freeSlots) - 1; last >= 0 {
-		slot, l.freeSlots = l.freeSlots[last], l.freeSlots[:last]
-		l.tickets[slot] = *ticket
+		return l.freeSlots[last]
+	}
+	return int32(len(l.tickets))
+}
+
+func (l *Ledger) insertTicket(ticket *Ticket) {
+	slot := l.GetNextSlot()
+	if int(slot) < len(l.tickets) {
+		l.tickets[slot], l.freeSlots = *ticket, l.freeSlots[:len(l.freeSlots)-1]
 	} else {
 		l.tickets = append(l.tickets, *ticket)
 	}

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"github.com/floorguard/floorguard/internal/guard"
+	"github.com/floorguard/floorguard/internal/guard/shard"
+	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
+	"github.com/floorguard/floorguard/internal/pki"
+)
+
+func init() { registerCommand(newGuardCommand) }
+
+func newGuardCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "guard",
+		Short: "Run a guard: one replica of the control group and of each of its shards",
+		Example: `  floorguard guard --credentials /etc/floorguard/guard-1 --data-dir /var/lib/floorguard \
+    --listen :7000 --admin-listen :7001 --peers guard-1:7000,guard-2:7000,guard-3:7000 --learners learner-1:7300`,
+	}
+	node, flags := addNodeFlags(command, pki.RoleGuard), command.Flags()
+	var config guard.Config
+	var adminAddress string
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` of the logs, snapshots and request IDs (required)")
+	flags.StringVar(&config.WatermarkDirectory, "watermark-dir", "", "`directory` on another disk whose files reveal a rollback of --data-dir")
+	flags.BoolVar(&config.Restored, "restored", false, "declare that --data-dir is an old copy; the replicas catch up before they vote")
+	flags.StringVar(&config.ListenAddress, "listen", "", "`address` for guards, gateways and workers (required)")
+	flags.StringVar(&adminAddress, "admin-listen", "", "`address` of the admin API (required)")
+	flags.StringSliceVar(&config.Peers, "peers", nil, "guard `addresses` from which a new or wiped guard learns the member list")
+	flags.StringSliceVar(&config.Learners, "learners", nil, "learner `addresses` (default: the baseline policy only)")
+	flags.DurationVar(&config.LearnerBudget, "learner-budget", learnerclient.DefaultBudget, "longest time that a decision waits for the learner")
+	flags.Uint64Var(&config.MinDiskFreeBytes, "min-disk-free-bytes", 1<<28, "free space below which best-effort traffic is shed")
+	flags.IntVar(&config.GenerationSize, "request-ids-in-memory", shard.DefaultGenerationSize, "closed tickets that a shard keeps in memory before it moves them to disk")
+	command.RunE = node.wrapRun(func(ctx context.Context, environment *nodeEnvironment) error {
+		if config.DataDirectory == "" || config.ListenAddress == "" || adminAddress == "" {
+			return errors.New("--data-dir, --listen and --admin-listen are required")
+		}
+		if config.GenerationSize < 1 || config.GenerationSize > shard.DefaultGenerationSize || config.LearnerBudget <= 0 {
+			return errors.New("--request-ids-in-memory must be from 1 to 250000, and --learner-budget positive")
+		}
+		config.Name, config.Credentials, config.Logger = environment.Name, environment.Credentials, environment.Logger
+		return guard.Run(ctx, config, func(ctx context.Context, node *guard.Node) error {
+			environment.Ops.Registry.MustRegister(node)
+			environment.Ops.SetReadiness(node.CheckReadiness)
+			if environment.EnableFaultInjection {
+				environment.Ops.HandleFault(func(fault string, _ *http.Request) error { return node.SetFault(fault) })
+			}
+			<-ctx.Done()
+			return nil
+		})
+	})
+	return command
+}

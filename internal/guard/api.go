@@ -1,0 +1,108 @@
+package guard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/guard/dispatch"
+	"github.com/floorguard/floorguard/internal/guard/stats"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/replication"
+)
+
+// Errors of ExecuteControl. Any other error is the command's own refusal.
+var (
+	// ErrNotLeader means that nothing was changed; ask the control leader.
+	ErrNotLeader = replication.ErrNotLeader
+	// ErrOutcomeUnknown means that the leadership ended before the change was confirmed.
+	ErrOutcomeUnknown = errors.New("the control leader changed before the change was confirmed")
+)
+
+// catalogFreshness is the age up to which a catalog shows contact with a control leader.
+const catalogFreshness = 600 * time.Millisecond
+
+// Self returns this process's member ID.
+func (n *Node) Self() protocol.MemberID { return n.self }
+
+// DataDirectory returns the directory that holds this process's replicas.
+func (n *Node) DataDirectory() string { return n.config.DataDirectory }
+
+// Now returns the cluster time, or 0 while the clock is not synchronized.
+func (n *Node) Now() protocol.Time { return n.time.now() }
+
+// Catalog returns the local control replica's state. It may be stale or empty.
+func (n *Node) Catalog() *catalog.Catalog { return n.control.catalog.Load() }
+
+// IsCatalogFresh reports whether the local catalog is current, as it is while a
+// control leader with a majority reaches this process.
+func (n *Node) IsCatalogFresh() bool {
+	now := n.Now()
+	return now != 0 && now.Sub(n.Catalog().Time) < catalogFreshness
+}
+
+// GetLeader returns the last known leader of any group, or 0.
+func (n *Node) GetLeader(group uint32) protocol.MemberID { return n.router.getLeader(group) }
+
+// GetGroup returns the local replica of a group, or nil.
+func (n *Node) GetGroup(group uint32) *replication.Group {
+	if group == protocol.ControlGroup {
+		return n.control.group.Load()
+	}
+	if host := n.getShard(protocol.ShardID(group - 1)); host != nil {
+		return host.group.Load()
+	}
+	return nil
+}
+
+// ExecuteControl commits a command, for the admin token actor, if this process
+// leads the control group. It returns the catalogs just before and after it.
+func (n *Node) ExecuteControl(ctx context.Context, actor protocol.KeyID, command control.Command) (before, after *catalog.Catalog, err error) {
+	return n.control.execute(ctx, actor, command)
+}
+
+// GetShardStats returns the local replica's counts, or nil if the shard is not hosted here.
+func (n *Node) GetShardStats(shard protocol.ShardID) *stats.Shard {
+	if host := n.getShard(shard); host != nil {
+		return host.cloneStats()
+	}
+	return nil
+}
+
+// GetWorkerStates returns the scheduler's view of the workers, or nil unless this process leads the shard.
+func (n *Node) GetWorkerStates(ctx context.Context, shard protocol.ShardID) []dispatch.WorkerState {
+	if host := n.getShard(shard); host != nil {
+		if leadership := host.leadership.Load(); leadership != nil {
+			return leadership.getWorkerStates(ctx)
+		}
+	}
+	return nil
+}
+
+// CheckReadiness returns nil if every local replica is caught up and has a leader.
+func (n *Node) CheckReadiness() error {
+	if !n.IsCatalogFresh() {
+		return errors.New("no contact with a control leader")
+	}
+	for _, number := range n.listGroups() {
+		group := n.GetGroup(number)
+		if group == nil {
+			return fmt.Errorf("the replica of %s is not open", GetGroupName(number))
+		}
+		if status := group.Status(); status.Leader == 0 || status.Recovering {
+			return fmt.Errorf("the replica of %s has no leader or is recovering", GetGroupName(number))
+		}
+	}
+	return nil
+}
+
+// GetGroupName returns "control" or "shard-N", which also names the group's directory.
+func GetGroupName(group uint32) string {
+	if group == protocol.ControlGroup {
+		return "control"
+	}
+	return fmt.Sprintf("shard-%d", group-1)
+}

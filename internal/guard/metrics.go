@@ -1,0 +1,113 @@
+package guard
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/floorguard/floorguard/internal/guard/stats"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// Describe implements prometheus.Collector. The metrics depend on the catalog, so none is declared.
+func (n *Node) Describe(chan<- *prometheus.Desc) {}
+
+// metricWriter emits metrics; labels alternate names and values.
+type metricWriter chan<- prometheus.Metric
+
+func newDesc(name, help string, labels []string) *prometheus.Desc {
+	constant := prometheus.Labels{}
+	for index := 0; index < len(labels); index += 2 {
+		constant[labels[index]] = labels[index+1]
+	}
+	return prometheus.NewDesc("floorguard_"+name, help, nil, constant)
+}
+
+func (w metricWriter) writeGauge(name, help string, value float64, labels ...string) {
+	w <- prometheus.MustNewConstMetric(newDesc(name, help, labels), prometheus.GaugeValue, value)
+}
+
+func (w metricWriter) writeFlag(name, help string, value bool, labels ...string) {
+	w.writeGauge(name, help, map[bool]float64{true: 1}[value], labels...)
+}
+
+func (w metricWriter) writeCounter(name, help string, value uint64, labels ...string) {
+	w <- prometheus.MustNewConstMetric(newDesc(name, help, labels), prometheus.CounterValue, float64(value))
+}
+
+// Collect implements prometheus.Collector. Every replica of a shard counts the
+// same records, so a query takes the maximum over guards, then the sum over groups.
+func (n *Node) Collect(metrics chan<- prometheus.Metric) {
+	w := metricWriter(metrics)
+	for _, model := range n.Catalog().Models {
+		w.writeGauge("live_workers", "Workers that count as capacity.", float64(model.LiveWorkers), "model", model.Name)
+		w.writeGauge("live_capacity_rps", "Declared capacity of the live workers.", float64(model.LiveCapacityRPS), "model", model.Name)
+		w.writeGauge("floor_sum_rps", "Sum of the contracts' floors.", float64(model.FloorSumRPS), "model", model.Name)
+		w.writeGauge("reserved_rps", "Sum of the reservations.", float64(model.ReservedRPS), "model", model.Name)
+		w.writeGauge("shortfall_rps", "Floors that live capacity does not cover.", float64(model.ShortfallRPS()), "model", model.Name)
+		w.writeGauge("headroom_rps", "Live capacity beyond the floors.", float64(model.LiveCapacityRPS+model.ShortfallRPS()-model.FloorSumRPS), "model", model.Name)
+	}
+	for _, number := range n.listGroups() {
+		group, name := n.GetGroup(number), GetGroupName(number)
+		if group == nil {
+			continue
+		}
+		status := group.Status()
+		w.writeFlag("has_leader", "Whether this replica knows a leader.", status.Leader != 0, "group", name)
+		w.writeFlag("is_leader", "Whether this replica leads.", status.Leader == n.self, "group", name)
+		w.writeFlag("replica_recovering", "Whether this replica is catching up from an empty, damaged or old disk.", status.Recovering, "group", name)
+		w.writeGauge("raft_term", "Raft term.", float64(status.Term), "group", name)
+		w.writeGauge("raft_applied_index", "Index of the last applied log entry.", float64(status.Applied), "group", name)
+		if number == protocol.ControlGroup {
+			w.writeGauge("disk_free_bytes", "Free space of the data directory.", float64(status.DiskFreeBytes))
+		} else if host := n.getShard(protocol.ShardID(number - 1)); host != nil {
+			n.collectShard(w, name, host.cloneStats())
+			calls := host.learner.GetStatistics()
+			const help = "Requests for which the learner was due, by result."
+			for result, count := range map[string]uint64{"proposed": calls.Proposed, "timed_out": calls.TimedOut, "malformed": calls.Malformed, "skipped": calls.Skipped} {
+				w.writeCounter("learner_requests_total", help, count, "group", name, "result", result)
+			}
+		}
+	}
+	w.writeCounter("voided_decisions_total", "Decisions that the ledger refused before they were logged; any is a bug.", n.voidedDecisions.Load())
+}
+
+func (n *Node) collectShard(w metricWriter, group string, counts *stats.Shard) {
+	w.writeFlag("learner_fallback", "Whether the baseline policy is in charge.", counts.LearnerFallback, "group", group)
+	w.writeGauge("open_tickets", "Tickets without an outcome.", float64(counts.OpenTickets), "group", group)
+	w.writeCounter("voided_records_total", "Committed records that the ledger voided; any is a bug.", counts.Voided, "group", group)
+	for class, count := range counts.Admitted {
+		name := protocol.Class(class).String()
+		w.writeCounter("admitted_total", "Tickets issued.", count, "group", group, "class", name)
+		buckets, total := map[float64]uint64{}, uint64(0)
+		for bucket, count := range counts.Latency[class].Buckets {
+			if total += count; bucket%2 == 1 && bucket < 72 {
+				buckets[stats.GetUpperBound(bucket).Seconds()] = total
+			}
+		}
+		w <- prometheus.MustNewConstHistogram(newDesc("request_latency_seconds", "Time from arrival to completion, or to a stream's first token.",
+			[]string{"group", group, "class", name}), total, counts.Latency[class].Sum.Seconds(), buckets)
+	}
+	w.writeCounter("completed_total", "Tickets completed.", counts.Outcomes[protocol.CodeNone], "group", group)
+	for cause := protocol.CodeOverloaded; cause <= protocol.CodeTimeout; cause++ {
+		switch labels := []string{"group", group, "code", cause.String()}; {
+		case cause < protocol.CodeGuardUnavailable:
+			w.writeCounter("refused_total", "Refusals logged.", counts.Refused[cause], labels...)
+		case cause > protocol.CodeGuardUnavailable:
+			w.writeCounter("failed_total", "Tickets failed.", counts.Outcomes[cause], labels...)
+		}
+	}
+	for _, cause := range []protocol.Code{protocol.CodeOverloaded, protocol.CodeGuardUnavailable} {
+		w.writeCounter("shed_total", "Requests that gateways answered alone.", counts.Shed[cause], "group", group, "code", cause.String())
+	}
+	for reason := protocol.OverrideNone + 1; reason < protocol.OverrideCount; reason++ {
+		w.writeCounter("learner_overrides_total", "Proposals not followed.", counts.Overrides[reason], "group", group, "reason", reason.String())
+	}
+	current := n.Catalog()
+	for index := range counts.Accounts {
+		account := &counts.Accounts[index]
+		if current.Plans.Latest().FindContract(account.Tenant, account.Model) != nil {
+			labels := []string{"tenant", current.GetTenant(account.Tenant).Name, "model", current.GetModel(account.Model).Name}
+			w.writeCounter("floor_missed_total", "In-floor requests that were not admitted.", account.FloorMissed, labels...)
+			w.writeCounter("deadline_missed_total", "Conforming requests that failed or were late.", account.DeadlineMissed, labels...)
+		}
+	}
+}

@@ -1,0 +1,230 @@
+// Package guard is the guard process. It connects the deterministic control and
+// shard logic to replication, the network, the clock, the request ID archive and
+// the learner, and relays messages to whichever process leads a group.
+package guard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/replication"
+	"github.com/floorguard/floorguard/internal/transport"
+	"github.com/floorguard/floorguard/internal/wal"
+)
+
+// handoverTimeout bounds a leadership transfer.
+const handoverTimeout = 2 * time.Second
+
+// Config configures a guard process.
+type Config struct {
+	Name          string
+	DataDirectory string
+	// WatermarkDirectory, if set, is on another disk and reveals a rollback of DataDirectory.
+	WatermarkDirectory string
+	// Restored declares that DataDirectory may be an old copy.
+	Restored      bool
+	ListenAddress string
+	// Peers are guard addresses to ask for the member list when the disk has none.
+	Peers         []string
+	Learners      []string
+	LearnerBudget time.Duration
+	// MinDiskFreeBytes is the free space below which best-effort traffic is shed.
+	MinDiskFreeBytes uint64
+	// GenerationSize is the count of closed tickets that a shard keeps in memory.
+	GenerationSize int
+	Credentials    *pki.Credentials
+	Logger         *slog.Logger
+}
+
+// Node is a running guard process.
+type Node struct {
+	config   Config
+	self     protocol.MemberID
+	endpoint *transport.Endpoint // its incarnation is the member ID
+	time     *clusterTime
+	router   *router
+	peers    *peerSet
+	workers  *workerLinks
+	control  *controlHost
+	shards   atomic.Pointer[map[protocol.ShardID]*shardHost] // replaced, never changed
+	faults   wal.Faults
+	// voidedDecisions counts the decisions that a working ledger refused.
+	voidedDecisions atomic.Uint64
+
+	// ctx outlasts the handover at shutdown. Its cause is the error that stopped the process.
+	ctx        context.Context
+	stop       context.CancelCauseFunc
+	goroutines sync.WaitGroup
+}
+
+// Run runs a guard until ctx ends, then hands over its leaderships. serve, called
+// once the node is open, runs what depends on it until its own context ends.
+func Run(ctx context.Context, config Config, serve func(context.Context, *Node) error) error {
+	identity, err := loadIdentity(ctx, &config)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	n := &Node{config: config, self: identity.Self, time: newClusterTime(),
+		endpoint: &transport.Endpoint{Credentials: config.Credentials, Incarnation: protocol.Incarnation(identity.Self), Logger: config.Logger}}
+	n.ctx, n.stop = context.WithCancelCause(context.WithoutCancel(ctx))
+	n.router, n.peers, n.workers, n.control = newRouter(n), newPeerSet(n, identity), newWorkerLinks(n), newControlHost(n)
+	n.shards.Store(&map[protocol.ShardID]*shardHost{})
+	defer n.close()
+
+	n.peers.connect()
+	n.goroutines.Go(func() {
+		n.endpoint.Serve(n.ctx, listener, transport.Server{Roles: []pki.Role{pki.RoleGuard, pki.RoleGateway, pki.RoleWorker},
+			HandleConn: n.router.serveConn, HandleStream: n.serveStream})
+	})
+	if err := n.openGroup(protocol.ControlGroup, n.control, &n.control.replica); err != nil {
+		return err
+	}
+	n.goroutines.Go(n.peers.run)
+	n.goroutines.Go(n.peers.followMembers)
+	n.goroutines.Go(n.superviseReplicas)
+	n.goroutines.Go(func() { n.stop(serve(n.ctx, n)) })
+	select {
+	case <-ctx.Done():
+		n.handOverAll()
+		return nil
+	case <-n.ctx.Done():
+		return context.Cause(n.ctx)
+	}
+}
+
+func (n *Node) close() {
+	n.stop(nil)
+	n.goroutines.Wait()
+	for _, host := range *n.shards.Load() {
+		host.close()
+	}
+	n.control.replica.close(n.config.Logger)
+	n.control.StepDown()
+}
+
+// replica is a replication group that may still be opening.
+type replica struct {
+	group  atomic.Pointer[replication.Group]
+	opened chan struct{}
+}
+
+func newReplica() replica { return replica{opened: make(chan struct{})} }
+
+// waitForGroup returns the group once it is open, or nil if ctx ends first.
+func (r *replica) waitForGroup(ctx context.Context) *replication.Group {
+	select {
+	case <-r.opened:
+		return r.group.Load()
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (r *replica) close(logger *slog.Logger) {
+	if group := r.group.Load(); group != nil {
+		if err := group.Close(); err != nil {
+			logger.Error("closing a replica failed", "error", err)
+		}
+	}
+}
+
+func (n *Node) openGroup(number uint32, machine replication.StateMachine, into *replica) error {
+	name := GetGroupName(number)
+	config := replication.Config{Group: number, Self: n.self, Directory: filepath.Join(n.config.DataDirectory, name),
+		StateMachine: machine, Network: groupNetwork{n.peers, number}, Peers: func() []protocol.MemberID { return n.listReplicas(number) },
+		Restored: n.config.Restored, Logger: n.config.Logger.With("group", name), Faults: &n.faults,
+		OnLeaderChange: func(leader protocol.MemberID, term uint64) {
+			n.router.noteLeaders(protocol.Leader{Group: number, Term: term, Member: leader})
+		}}
+	if n.config.WatermarkDirectory != "" {
+		config.WatermarkFile = filepath.Join(n.config.WatermarkDirectory, name+".watermark")
+	}
+	group, err := replication.Open(config)
+	if err != nil {
+		return fmt.Errorf("opening the replica of %s: %w", name, err)
+	}
+	into.group.Store(group)
+	close(into.opened)
+	return nil
+}
+
+// listReplicas returns the members that host a group.
+func (n *Node) listReplicas(group uint32) []protocol.MemberID {
+	if group != protocol.ControlGroup {
+		if shard := n.Catalog().GetShard(protocol.ShardID(group - 1)); shard != nil {
+			return shard.Replicas
+		}
+	}
+	return n.peers.listIDs()
+}
+
+// listGroups returns the groups that this process should host.
+func (n *Node) listGroups() []uint32 {
+	groups := []uint32{protocol.ControlGroup}
+	for _, shard := range n.Catalog().Shards {
+		if n.shouldHost(&shard) {
+			groups = append(groups, shard.ID.Group())
+		}
+	}
+	return groups
+}
+
+func (n *Node) getShard(id protocol.ShardID) *shardHost { return (*n.shards.Load())[id] }
+
+// serveStream passes a peer's stream to the group whose number plus 1 is its label.
+func (n *Node) serveStream(peer pki.Identity, label uint32, stream net.Conn) {
+	if group, from := n.GetGroup(label-1), n.peers.findID(peer.Name); peer.Role == pki.RoleGuard && group != nil && from != 0 {
+		group.ServeStream(from, stream)
+	}
+}
+
+func (n *Node) handOverAll() {
+	var transfers sync.WaitGroup
+	for _, number := range n.listGroups() {
+		transfers.Go(func() { n.handOver(number, 0, "shutdown") })
+	}
+	transfers.Wait()
+}
+
+// handOver transfers a group's leadership, if this process has it, to a member or (0) the best one.
+func (n *Node) handOver(number uint32, to protocol.MemberID, reason string) {
+	group := n.GetGroup(number)
+	if group == nil || group.Status().Leader != n.self || len(group.Status().Replicas) < 2 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, handoverTimeout)
+	defer cancel()
+	err := group.TransferLeadership(ctx, to)
+	n.config.Logger.Info("leadership handover", "group", GetGroupName(number), "reason", reason, "error", err)
+}
+
+// SetFault injects a fault for tests: none, disk-stall, disk-full or clock-offset=DURATION.
+func (n *Node) SetFault(fault string) error {
+	var offset time.Duration
+	if value, found := strings.CutPrefix(fault, "clock-offset="); found {
+		var err error
+		if offset, err = time.ParseDuration(value); err != nil {
+			return err
+		}
+	} else if fault != "none" && fault != "disk-stall" && fault != "disk-full" {
+		return errors.New("unknown fault: expected none, disk-stall, disk-full or clock-offset=DURATION")
+	}
+	n.time.wallOffset.Store(int64(offset))
+	n.faults.SetStall(fault == "disk-stall")
+	n.faults.SetFull(fault == "disk-full")
+	return nil
+}

@@ -1,0 +1,258 @@
+package guard
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/transport"
+)
+
+const (
+	pingInterval = 100 * time.Millisecond
+	// maxUnansweredPings ends a connection, so that a healed partition does not wait for TCP's backoff.
+	maxUnansweredPings = 15
+	// relayFlushInterval batches the relayed messages that are not on a request's path.
+	relayFlushInterval = 10 * time.Millisecond
+	// maxPeerBacklogBytes is the unsent output past which messages to a peer are dropped.
+	maxPeerBacklogBytes = 32 << 20
+)
+
+// link is an outgoing connection, which carries this process's messages to a peer.
+type link struct {
+	conn       atomic.Pointer[transport.Conn]
+	unanswered atomic.Int32
+}
+
+// getConn returns the connection if it can take more output, or nil.
+func (l *link) getConn() *transport.Conn {
+	if conn := l.conn.Load(); conn != nil && conn.Backlog() < maxPeerBacklogBytes {
+		return conn
+	}
+	return nil
+}
+
+// peer is another guard. Raft has its own link, so relayed traffic cannot delay a heartbeat.
+type peer struct {
+	member         catalog.Member
+	raft, relay    link
+	flushScheduled atomic.Bool
+	catalogTime    atomic.Int64 // from its last pong
+	disconnect     context.CancelFunc
+}
+
+// peerSet keeps links to the current members.
+type peerSet struct {
+	node     *Node
+	peers    atomic.Pointer[map[protocol.MemberID]*peer] // replaced, never changed
+	identity *identity                                   // owned by followMembers
+}
+
+func newPeerSet(node *Node, identity *identity) *peerSet {
+	set := &peerSet{node: node, identity: identity}
+	set.peers.Store(&map[protocol.MemberID]*peer{})
+	return set
+}
+
+func (s *peerSet) get(id protocol.MemberID) *peer { return (*s.peers.Load())[id] }
+
+func (s *peerSet) listIDs() []protocol.MemberID { return slices.Sorted(maps.Keys(*s.peers.Load())) }
+
+func (s *peerSet) findID(name string) protocol.MemberID {
+	for id, peer := range *s.peers.Load() {
+		if peer.member.Name == name {
+			return id
+		}
+	}
+	return 0
+}
+
+// findFresherPeer returns an eligible peer whose catalog is fresh, or 0.
+func (s *peerSet) findFresherPeer(isEligible func(protocol.MemberID) bool) protocol.MemberID {
+	for id, peer := range *s.peers.Load() {
+		if catalogTime := protocol.Time(peer.catalogTime.Load()); isEligible(id) &&
+			catalogTime.Sub(s.node.Catalog().Time) > catalogFreshness/2 && s.node.Now().Sub(catalogTime) < catalogFreshness {
+			return id
+		}
+	}
+	return 0
+}
+
+// connect makes the links match the identity's members.
+func (s *peerSet) connect() {
+	previous, next := *s.peers.Load(), map[protocol.MemberID]*peer{}
+	for _, member := range s.identity.Members {
+		if existing := previous[member.ID]; existing != nil && existing.member.Address == member.Address && !member.Removed {
+			next[member.ID] = existing
+		} else if member.ID != s.node.self && !member.Removed {
+			ctx, cancel := context.WithCancel(s.node.ctx)
+			added := &peer{member: member, disconnect: cancel}
+			next[member.ID] = added
+			for _, link := range []*link{&added.raft, &added.relay} {
+				s.node.goroutines.Go(func() {
+					s.node.endpoint.Maintain(ctx, member.Address, pki.RoleGuard, func(conn *transport.Conn) { s.serveLink(added, link, conn) })
+				})
+			}
+		}
+	}
+	s.peers.Store(&next)
+	for id, existing := range previous {
+		if next[id] != existing {
+			existing.disconnect()
+		}
+	}
+}
+
+func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
+	node := s.node
+	if conn.PeerIncarnation != protocol.Incarnation(to.member.ID) {
+		node.config.Logger.Error("another guard answers at a member's address", "member", to.member.Name, "answered", conn.Peer.Name)
+		time.Sleep(time.Second)
+		return
+	}
+	link.unanswered.Store(0)
+	link.conn.Store(conn)
+	conn.Send(protocol.FramePing, &protocol.Ping{Sent: node.time.getMonotonic()})
+	var pong protocol.Pong
+	for {
+		frame, payload, err := conn.Read()
+		if err != nil || frame != protocol.FramePong || codec.Decode(payload, &pong) != nil {
+			break
+		}
+		link.unanswered.Store(0)
+		to.catalogTime.Store(int64(pong.CatalogTime))
+		node.router.noteLeaders(pong.Leaders...)
+		if pong.Sent != 0 {
+			node.time.observe(&pong, pong.Member == node.GetLeader(protocol.ControlGroup))
+		}
+	}
+	link.conn.Store(nil)
+	if link == &to.raft && node.ctx.Err() == nil {
+		for _, number := range node.listGroups() {
+			if group := node.GetGroup(number); group != nil {
+				group.ReportDisconnect(to.member.ID)
+			}
+		}
+	}
+}
+
+// run pings every peer, for the clock, the leaders and dead connections.
+func (s *peerSet) run() {
+	ticker := time.NewTicker(pingInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.node.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		for _, peer := range *s.peers.Load() {
+			for _, link := range []*link{&peer.raft, &peer.relay} {
+				if conn := link.conn.Load(); conn != nil && link.unanswered.Add(1) > maxUnansweredPings {
+					conn.Close()
+				} else if conn != nil {
+					conn.Enqueue(protocol.FramePing, &protocol.Ping{Sent: s.node.time.getMonotonic()})
+					conn.Flush()
+				}
+			}
+		}
+	}
+}
+
+// followMembers tracks the member list. While the local catalog is stale it asks
+// the peers, because the control leader may be a member that joined meanwhile.
+func (s *peerSet) followMembers() {
+	node, lastFresh := s.node, time.Now()
+	for {
+		select {
+		case <-node.ctx.Done():
+			return
+		case <-time.After(pingInterval):
+		}
+		current := node.Catalog()
+		if node.IsCatalogFresh() {
+			lastFresh = time.Now()
+		} else if time.Since(lastFresh) > 2*time.Second {
+			addresses := slices.Clone(node.config.Peers)
+			for _, peer := range *s.peers.Load() {
+				addresses = append(addresses, peer.member.Address)
+			}
+			slices.Sort(addresses)
+			current, lastFresh = fetchCatalog(node.ctx, node.endpoint, slices.Compact(addresses)), time.Now()
+		}
+		if current.Version > s.identity.CatalogVersion && !slices.Equal(current.Members, s.identity.Members) {
+			s.identity.CatalogVersion, s.identity.Members = current.Version, current.Members
+			s.connect()
+			if err := s.identity.save(node.config.DataDirectory); err != nil {
+				node.config.Logger.Warn("saving the member list failed", "error", err)
+			}
+		}
+	}
+}
+
+// relay sends a frame to a peer at once.
+func (s *peerSet) relay(to protocol.MemberID, frame protocol.Frame, message codec.Codable) bool {
+	if peer := s.get(to); peer != nil {
+		if conn := peer.relay.getConn(); conn != nil {
+			conn.Send(frame, message)
+			return true
+		}
+	}
+	return false
+}
+
+// relayBatched sends a frame to a peer within relayFlushInterval.
+func (s *peerSet) relayBatched(to protocol.MemberID, frame protocol.Frame, message codec.Codable) {
+	peer := s.get(to)
+	if peer == nil {
+		return
+	}
+	if conn := peer.relay.getConn(); conn != nil {
+		if conn.Enqueue(frame, message); !peer.flushScheduled.Swap(true) {
+			time.AfterFunc(relayFlushInterval, func() {
+				peer.flushScheduled.Store(false)
+				conn.Flush()
+			})
+		}
+	}
+}
+
+// groupNetwork is one group's replication.Network.
+type groupNetwork struct {
+	peers *peerSet
+	group uint32
+}
+
+type raftFrame struct {
+	group   uint32
+	message []byte
+}
+
+func (f *raftFrame) Code(c *codec.Coder) {
+	codec.Uint(c, &f.group)
+	codec.Bytes(c, &f.message)
+}
+
+func (g groupNetwork) Send(to protocol.MemberID, message []byte) {
+	if peer := g.peers.get(to); peer != nil {
+		if conn := peer.raft.getConn(); conn != nil {
+			conn.Send(protocol.FrameRaft, &raftFrame{g.group, message})
+		}
+	}
+}
+
+func (g groupNetwork) OpenStream(ctx context.Context, to protocol.MemberID) (net.Conn, error) {
+	peer := g.peers.get(to)
+	if peer == nil {
+		return nil, errors.New("unknown member")
+	}
+	return g.peers.node.endpoint.DialStream(ctx, peer.member.Address, pki.RoleGuard, g.group+1)
+}

@@ -1,0 +1,271 @@
+package guard
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/guard/shard"
+	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/transport"
+)
+
+// allowedFrames is what each role may send to a guard.
+var allowedFrames = map[pki.Role][]protocol.Frame{
+	pki.RoleGateway: {protocol.FrameShardRequest, protocol.FramePing, protocol.FrameSubscribe, protocol.FrameUnsubscribe},
+	pki.RoleWorker:  {protocol.FrameHeartbeats, protocol.FramePing},
+	pki.RoleGuard: {protocol.FrameRaft, protocol.FrameShardRequest, protocol.FrameShardReply, protocol.FrameHeartbeats, protocol.FrameLeases,
+		protocol.FramePing, protocol.FrameSubscribe, protocol.FrameShardReport, protocol.FrameStop, protocol.FrameStopReply},
+}
+
+// router delivers each incoming frame to the local leader of its group, or relays
+// it, once, to the process that leads. A reply returns through the same guard.
+type router struct {
+	node *Node
+	// leaders is in group order. It is replaced, never changed.
+	leaders atomic.Pointer[[]protocol.Leader]
+
+	mutex   sync.RWMutex // serializes changes of leaders, and protects the maps
+	clients map[clientKey]*transport.Conn
+	// leaderWatchers are the connections of gateways and guards, which hear of new leaders.
+	leaderWatchers map[*transport.Conn]struct{}
+}
+
+type clientKey struct {
+	isWorker    bool
+	incarnation protocol.Incarnation
+}
+
+func newRouter(node *Node) *router {
+	r := &router{node: node, clients: map[clientKey]*transport.Conn{}, leaderWatchers: map[*transport.Conn]struct{}{}}
+	r.leaders.Store(new([]protocol.Leader))
+	return r
+}
+
+func findLeader(leaders []protocol.Leader, group uint32) (int, bool) {
+	return slices.BinarySearchFunc(leaders, group, func(leader protocol.Leader, group uint32) int { return int(leader.Group) - int(group) })
+}
+
+func (r *router) getLeader(group uint32) protocol.MemberID {
+	leaders := *r.leaders.Load()
+	if index, found := findLeader(leaders, group); found {
+		return leaders[index].Member
+	}
+	return 0
+}
+
+// noteLeaders keeps the leader of each group's highest term, and announces changes.
+func (r *router) noteLeaders(reported ...protocol.Leader) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	leaders, changed := *r.leaders.Load(), false
+	for _, leader := range reported {
+		index, found := findLeader(leaders, leader.Group)
+		if leader.Member == 0 || found && leaders[index].Term >= leader.Term {
+			continue
+		}
+		if leaders, changed = slices.Clone(leaders), true; found {
+			leaders[index] = leader
+		} else {
+			leaders = slices.Insert(leaders, index, leader)
+		}
+	}
+	if changed {
+		r.leaders.Store(&leaders)
+		pong := r.newPong(protocol.Ping{})
+		for conn := range r.leaderWatchers {
+			conn.Send(protocol.FramePong, pong)
+		}
+	}
+}
+
+func (r *router) newPong(ping protocol.Ping) *protocol.Pong {
+	node := r.node
+	return &protocol.Pong{Member: node.self, Sent: ping.Sent, Time: node.Now(), Wall: node.time.getWall(),
+		CatalogTime: node.Catalog().Time, Leaders: *r.leaders.Load()}
+}
+
+func (r *router) serveConn(conn *transport.Conn) {
+	key, isPeer := clientKey{conn.Peer.Role == pki.RoleWorker, conn.PeerIncarnation}, conn.Peer.Role == pki.RoleGuard
+	r.mutex.Lock()
+	if !isPeer {
+		r.clients[key] = conn
+	}
+	if !key.isWorker {
+		r.leaderWatchers[conn] = struct{}{}
+	}
+	r.mutex.Unlock()
+	defer func() {
+		r.node.control.unsubscribe(conn)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		delete(r.leaderWatchers, conn)
+		if r.clients[key] == conn {
+			delete(r.clients, key)
+		}
+	}()
+
+	via, allowed := r.node.self, allowedFrames[conn.Peer.Role]
+	if isPeer {
+		via = protocol.MemberID(conn.PeerIncarnation)
+	}
+	for {
+		frame, payload, err := conn.Read()
+		if err != nil {
+			return
+		}
+		if !slices.Contains(allowed, frame) {
+			err = fmt.Errorf("a %s may not send frame type %d", conn.Peer.Role, frame)
+		} else if isOpen := frame == protocol.FramePing || frame == protocol.FrameSubscribe; isOpen || !isPeer || r.isMember(via, conn.Peer.Name) {
+			err = r.handleFrame(conn, via, frame, payload)
+		}
+		if err != nil {
+			r.node.config.Logger.Warn("closing a connection", "peer", conn.Peer.Name, "frame", frame, "error", err)
+			return
+		}
+	}
+}
+
+func (r *router) isMember(id protocol.MemberID, name string) bool {
+	peer := r.node.peers.get(id)
+	return peer != nil && peer.member.Name == name
+}
+
+// handleFrame handles a frame that entered the cluster at the guard via.
+func (r *router) handleFrame(conn *transport.Conn, via protocol.MemberID, frame protocol.Frame, payload []byte) error {
+	node := r.node
+	switch frame {
+	case protocol.FrameRaft:
+		return handleMessage(payload, func(message *raftFrame) {
+			if group := node.GetGroup(message.group); group != nil {
+				group.Receive(via, message.message)
+			}
+		})
+	case protocol.FrameShardRequest:
+		return r.routeShardRequest(via, payload)
+	case protocol.FrameShardReply:
+		header, err := decodeSessionHeader(payload)
+		r.sendReply(shard.Reply{Gateway: header.Gateway, Via: node.self, Payload: payload})
+		return err
+	case protocol.FramePing:
+		return handleMessage(payload, func(ping *protocol.Ping) {
+			conn.Enqueue(protocol.FramePong, r.newPong(*ping))
+			conn.Flush()
+		})
+	case protocol.FrameSubscribe:
+		node.control.subscribe(conn)
+	case protocol.FrameUnsubscribe:
+		node.control.unsubscribe(conn)
+	case protocol.FrameHeartbeats:
+		return handleMessage(payload, func(heartbeats *protocol.Heartbeats) {
+			if !node.control.handleHeartbeats(via, heartbeats) && via == node.self {
+				node.peers.relayBatched(r.getLeader(protocol.ControlGroup), frame, transport.Raw(payload))
+			}
+		})
+	case protocol.FrameLeases:
+		return handleMessage(payload, func(leases *protocol.Leases) { r.sendLeases(node.self, leases) })
+	case protocol.FrameShardReport:
+		return handleMessage(payload, func(report *protocol.ShardReport) { node.control.handleShardReport(report) })
+	case protocol.FrameStop:
+		return handleMessage(payload, node.workers.sendStop)
+	case protocol.FrameStopReply:
+		return handleMessage(payload, func(reply *protocol.StopReply) { r.deliverStopReply(reply) })
+	default:
+	}
+	return nil
+}
+
+func handleMessage[T any, P interface {
+	*T
+	codec.Codable
+}](payload []byte, handle func(P)) error {
+	message := P(new(T))
+	err := codec.Decode(payload, message)
+	if err == nil {
+		handle(message)
+	}
+	return err
+}
+
+func decodeSessionHeader(payload []byte) (header protocol.SessionHeader, err error) {
+	decoder := codec.NewDecoder(payload)
+	header.Code(&decoder)
+	return header, decoder.Err()
+}
+
+func (r *router) routeShardRequest(via protocol.MemberID, payload []byte) error {
+	node := r.node
+	header, err := decodeSessionHeader(payload)
+	if err != nil {
+		return err
+	}
+	leader := r.getLeader(header.Shard.Group())
+	if host := node.getShard(header.Shard); host != nil && (leader == node.self || host.leadership.Load() != nil && leader == 0) {
+		request := &shard.Request{Via: via}
+		if err := codec.Decode(bytes.Clone(payload), &request.ShardRequest); err != nil {
+			return err
+		}
+		if host.inbox.addRequest(request) {
+			return nil
+		}
+	} else if via == node.self && node.peers.relay(leader, protocol.FrameShardRequest, transport.Raw(payload)) {
+		return nil
+	} else if via == node.self {
+		return nil // Silence makes the gateway try another guard.
+	}
+	r.sendReply(shard.NewResetReply(header, via))
+	return nil
+}
+
+func (r *router) getClient(key clientKey) *transport.Conn {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.clients[key]
+}
+
+func (r *router) sendReply(reply shard.Reply) {
+	if reply.Via != r.node.self {
+		r.node.peers.relay(reply.Via, protocol.FrameShardReply, transport.Raw(reply.Payload))
+	} else if conn := r.getClient(clientKey{incarnation: reply.Gateway}); conn != nil {
+		conn.Send(protocol.FrameShardReply, transport.Raw(reply.Payload))
+	}
+}
+
+func (r *router) sendLeases(via protocol.MemberID, leases *protocol.Leases) {
+	if via != r.node.self {
+		r.node.peers.relayBatched(via, protocol.FrameLeases, leases)
+	} else if conn := r.getClient(clientKey{isWorker: true, incarnation: leases.Process}); conn != nil {
+		conn.Send(protocol.FrameLeases, leases)
+	}
+}
+
+func (r *router) sendShardReport(report *protocol.ShardReport) {
+	if !r.node.control.handleShardReport(report) {
+		r.node.peers.relay(r.getLeader(protocol.ControlGroup), protocol.FrameShardReport, report)
+	}
+}
+
+// sendStop sends a Stop straight to its worker, and every other retry through a peer.
+func (r *router) sendStop(stop *shard.Stop) {
+	if stop.Retries%2 == 1 {
+		if peers := r.node.peers.listIDs(); len(peers) > 0 &&
+			r.node.peers.relay(peers[stop.Retries/2%len(peers)], protocol.FrameStop, &stop.Stop) {
+			return
+		}
+	}
+	r.node.workers.sendStop(&stop.Stop)
+}
+
+// deliverStopReply reports whether this process leads the reply's shard.
+func (r *router) deliverStopReply(reply *protocol.StopReply) bool {
+	host := r.node.getShard(reply.Shard)
+	if host == nil || host.leadership.Load() == nil {
+		return false
+	}
+	host.inbox.addStopReply(reply)
+	return true
+}

@@ -1,0 +1,116 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/guard/admission"
+	"github.com/floorguard/floorguard/internal/guard/record"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// holder is an attempt that has a ticket's body and waits for its outcome.
+type holder struct {
+	session *session
+	epoch   uint64 // in which the hold was last stated
+	handle  uint64
+	// stopReason is set once its client has left and the ticket should be cancelled.
+	stopReason protocol.StopReason
+}
+
+func (h holder) isReachable() bool { return !h.session.expired && h.epoch == h.session.reply.Epoch }
+
+// isEnded reports whether the gateway is gone, or did not restate the hold in its new session.
+func (h holder) isEnded() bool {
+	return h.session.expired || h.session.synchronized && h.epoch != h.session.reply.Epoch
+}
+
+func (t *ticket) findHolder(from *session, handle uint64) int {
+	return slices.IndexFunc(t.holders, func(h holder) bool { return h.session == from && h.handle == handle })
+}
+
+// holdTicket makes an attempt a holder and tells it the ticket's state.
+func (l *Leader) holdTicket(from *session, handle uint64, open *ticket) {
+	state := l.getState(open)
+	isDuplicate := state.Gateway != from.reply.Gateway || state.Handle != handle
+	if isDuplicate && !state.Shared {
+		l.log(&record.Attach{Ticket: state.ID})
+	}
+	if index := open.findHolder(from, handle); index >= 0 {
+		open.holders[index].epoch = from.reply.Epoch
+	} else {
+		open.holders = append(open.holders, holder{session: from, epoch: from.reply.Epoch, handle: handle})
+	}
+	update := l.addUpdate(from, handle)
+	l.describeOpen(update, open)
+	update.Replayed = isDuplicate
+	l.reviewTicket(open)
+}
+
+// resumeHold answers an attempt that held the given ticket in an earlier session.
+func (l *Leader) resumeHold(from *session, handle uint64, id protocol.DecisionID, prior admission.Prior) {
+	switch {
+	case prior.Open != nil && prior.Open.ID == id:
+		l.holdTicket(from, handle, l.tickets[prior.Slot])
+	case prior.Closed != nil && prior.Closed.Ticket == id:
+		describeClosed(l.addUpdate(from, handle), prior.Closed)
+	case prior.Open != nil || prior.Closed != nil:
+		// A later ticket has the request ID, so this one failed without starting.
+		update := l.addUpdate(from, handle)
+		update.State, update.Decision = protocol.StateClosed, id
+		update.Outcome = protocol.Outcome{Cause: protocol.CodeGatewayLost, NeverStarted: true}
+	default: // The request ID is past its retention, and the outcome is no longer known.
+		l.addUpdate(from, handle).State = protocol.StateUndecided
+	}
+}
+
+func (l *Leader) handleRelease(from *session, release protocol.Release) {
+	open := l.findTicket(release.Ticket)
+	if open == nil {
+		return
+	}
+	index := open.findHolder(from, release.Handle)
+	if index < 0 {
+		return
+	}
+	if release.Reason == protocol.StopNone {
+		open.holders = slices.Delete(open.holders, index, index+1)
+	} else {
+		open.holders[index].stopReason = release.Reason
+	}
+	l.reviewTicket(open)
+}
+
+// reviewHolders drops ended holds, and cancels the ticket if all its clients have left.
+func (l *Leader) reviewHolders(open *ticket) {
+	open.holders = slices.DeleteFunc(open.holders, holder.isEnded)
+	if len(open.holders) == 0 {
+		return
+	}
+	open.heldAt = l.elapsed
+	if slices.ContainsFunc(open.holders, func(h holder) bool { return h.stopReason == protocol.StopNone }) {
+		open.holders = slices.DeleteFunc(open.holders, func(h holder) bool {
+			isReleased := h.stopReason != protocol.StopNone && h.isReachable()
+			if isReleased {
+				update := l.addUpdate(h.session, h.handle)
+				update.State, update.Decision = protocol.StateReleased, l.getState(open).ID
+			}
+			return isReleased
+		})
+		return
+	}
+	// A duplicate may not have restated its hold to a new leader yet.
+	if l.getState(open).Shared && l.elapsed < resumeGrace {
+		return
+	}
+	reason := protocol.StopCancelUnbilled
+	if slices.ContainsFunc(open.holders, func(h holder) bool { return h.stopReason == protocol.StopCancel }) {
+		reason = protocol.StopCancel
+	}
+	l.cancelTicket(open, reason)
+}
+
+func (l *Leader) cancelTicket(open *ticket, reason protocol.StopReason) {
+	if open.stopReason == protocol.StopNone {
+		open.stopReason, open.probe.nextAt = reason, 0
+	}
+}

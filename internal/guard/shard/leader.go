@@ -1,0 +1,163 @@
+// Package shard is the shard leader's deterministic logic. It joins admission,
+// the scheduler and the gateways' sessions into log entries and replies.
+//
+// The leader works on its own copy of the ledger, which runs ahead of the commit:
+// each record passes that copy before it is logged, and each reply waits for the
+// entries before it. A leader is dropped when its leadership ends.
+package shard
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/guard/admission"
+	"github.com/floorguard/floorguard/internal/guard/dispatch"
+	"github.com/floorguard/floorguard/internal/guard/ledger"
+	"github.com/floorguard/floorguard/internal/guard/record"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	// TickInterval is the longest time between steps while tickets are open.
+	TickInterval = 5 * time.Millisecond
+	// IdleTickInterval is the longest time between steps otherwise.
+	IdleTickInterval = 50 * time.Millisecond
+	// DefaultGenerationSize is the count of closed tickets that triggers an eviction.
+	DefaultGenerationSize = 250_000
+
+	// maxElapsedStep caps the advance of the leader's timers in one step, so that
+	// its own pause is not taken for a gateway's silence.
+	maxElapsedStep = 100 * time.Millisecond
+	// evictionInterval lets a quiet shard advance its prune watermark.
+	evictionInterval = 10 * time.Minute
+)
+
+// Config configures a Leader.
+type Config struct {
+	Shard          protocol.ShardID
+	Seed           uint64
+	GenerationSize int
+}
+
+// Leader is the working state of one leadership. A step is Begin, any count of
+// Handle calls, then End.
+type Leader struct {
+	// ShedBestEffort makes the leader refuse all best-effort requests, to protect
+	// the floors from a backlog or a nearly full disk.
+	ShedBestEffort bool
+
+	config    Config
+	ledger    *ledger.Ledger
+	admitter  *admission.Admitter
+	scheduler *dispatch.Scheduler
+	catalog   *catalog.Catalog
+	output    outputBuilder
+
+	sessions     map[protocol.Incarnation]*session
+	sessionOrder []*session
+	tickets      []*ticket // by ledger slot
+	assignments  map[protocol.WorkerID]*assignmentList
+
+	hasLease     bool
+	elapsed      time.Duration // the time base of all timers
+	sweepSlot    int
+	lastEviction time.Duration
+}
+
+// NewLeader takes ownership of working, a clone of the committed ledger.
+func NewLeader(config Config, working *ledger.Ledger) *Leader {
+	return &Leader{config: config, ledger: working, admitter: admission.New(working),
+		scheduler: dispatch.New(dispatch.Config{Shard: config.Shard, Seed: config.Seed}),
+		sessions:  map[protocol.Incarnation]*session{}, assignments: map[protocol.WorkerID]*assignmentList{}}
+}
+
+// Scheduler returns the scheduler, for its feed and its reports between steps.
+// It is nil until the first step that has a lease.
+func (l *Leader) Scheduler() *dispatch.Scheduler {
+	if l.catalog == nil {
+		return nil
+	}
+	return l.scheduler
+}
+
+// IsIdle reports whether no ticket is open.
+func (l *Leader) IsIdle() bool { return l.ledger.OpenTicketCount() == 0 }
+
+// Begin starts a step at cluster time now (0 if unknown), sinceLastStep after the
+// previous one, with the local replica's catalog. Without a lease on the
+// reservations, the step logs nothing and resets every session that it hears from.
+func (l *Leader) Begin(now protocol.Time, sinceLastStep time.Duration, current *catalog.Catalog) {
+	header := record.Header{Time: max(now, l.ledger.Time), LeaseUntil: l.ledger.LeaseUntil}
+	isCurrent := current.PlansVersion >= l.ledger.PlansVersion
+	if isCurrent {
+		header.LeaseUntil = max(header.LeaseUntil, current.Time.Add(catalog.ReservationLease))
+	}
+	if l.hasLease = now != 0 && current.Version != 0 && header.Time <= header.LeaseUntil; !l.hasLease {
+		return
+	}
+	step := min(sinceLastStep, maxElapsedStep)
+	l.elapsed += step
+	l.ledger.Begin(header)
+	l.beginEntry()
+	if current.PlansVersion > l.ledger.PlansVersion {
+		l.log(&record.Plans{Version: current.PlansVersion, Plans: selectPlans(current, l.config.Shard)})
+	}
+	if current != l.catalog {
+		l.setCatalog(current)
+	}
+	l.expireSessions()
+	l.sweepTickets(step)
+}
+
+// End finishes the step and returns what to log and send.
+func (l *Leader) End() Output {
+	if l.hasLease {
+		l.scheduler.Tick(l.ledger.Time)
+		l.drainQueue()
+		for job, cause := l.scheduler.NextExpired(l.ledger.Time); job != nil; job, cause = l.scheduler.NextExpired(l.ledger.Time) {
+			l.failTicket(l.tickets[job.Index], cause)
+		}
+		if fallback, reason := l.scheduler.GetLearnerMode(); fallback != l.ledger.LearnerFallback {
+			l.log(&record.LearnerMode{Fallback: fallback, Reason: reason})
+		}
+		if len(l.ledger.ClosedTickets().Entries()) > 0 && l.elapsed-l.lastEviction > evictionInterval {
+			l.evictRequestIDs()
+		}
+	}
+	return l.takeOutput()
+}
+
+func (l *Leader) evictRequestIDs() {
+	l.lastEviction = l.elapsed
+	l.log(&record.Evict{PruneThrough: l.admitter.GetPruneWatermark()})
+}
+
+func (l *Leader) setCatalog(current *catalog.Catalog) {
+	previous := l.catalog
+	l.catalog, l.admitter.Retention = current, current.Settings.RequestIDRetention
+	l.scheduler.SetCatalog(l.ledger.Time, current)
+	if previous == nil {
+		l.scheduler.SetFallback(l.ledger.LearnerFallback)
+		l.restoreTickets()
+	} else if !catalog.IsSameList(previous.Workers, current.Workers) {
+		for worker, list := range l.assignments {
+			if list.lost = current.IsWorkerLost(worker); list.lost && list.first == nil {
+				delete(l.assignments, worker)
+			}
+		}
+	}
+}
+
+// selectPlans returns the plans with only the contracts of one shard's tenants.
+func selectPlans(current *catalog.Catalog, shard protocol.ShardID) catalog.Plans {
+	plans := make(catalog.Plans, len(current.Plans))
+	for index, plan := range current.Plans {
+		plans[index].From = plan.From
+		for _, contract := range plan.Contracts {
+			if current.GetTenant(contract.Tenant).Shard == shard {
+				plans[index].Contracts = append(plans[index].Contracts, contract)
+			}
+		}
+	}
+	return plans
+}

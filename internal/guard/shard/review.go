@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	// sweepPeriod is the time in which the sweep reviews every open ticket.
+	sweepPeriod = 100 * time.Millisecond
+	// resumeGrace is how long a ticket may lack a holder, as it does after an
+	// election, before it counts as having lost its gateway.
+	resumeGrace = 600 * time.Millisecond
+	// takeoverGrace is the age until which a ticket that lost its gateway and never
+	// started stays open, so that a retry takes it over and uses no second unit of floor.
+	takeoverGrace = 3 * time.Second
+	// probeInterval is the time between two Stops for one assignment.
+	probeInterval = 300 * time.Millisecond
+)
+
+// probeState tracks the Stops for one assignment.
+type probeState struct {
+	required   bool // a holder cannot reach the worker
+	nextAt     time.Duration
+	unanswered int
+}
+
+func (l *Leader) sweepTickets(step time.Duration) {
+	states := l.ledger.Tickets()
+	for count := min(int(int64(len(states))*int64(step)/int64(sweepPeriod))+1, len(states)); count > 0; count-- {
+		l.sweepSlot = (l.sweepSlot + 1) % len(states)
+		if states[l.sweepSlot].ID != 0 {
+			l.reviewTicket(l.tickets[l.sweepSlot])
+		}
+	}
+}
+
+// reviewTicket moves an open ticket toward an outcome, whatever has failed. It may close it.
+func (l *Leader) reviewTicket(open *ticket) {
+	l.reviewHolders(open)
+	if open.assignment != 0 {
+		l.reviewAssigned(open)
+	} else {
+		l.reviewUnassigned(open)
+	}
+}
+
+func (l *Leader) reviewAssigned(open *ticket) {
+	state := l.getState(open)
+	switch {
+	case open.list.lost:
+		l.failTicket(open, protocol.CodeWorkerLost)
+	case l.getTimeLeft(state) <= 0:
+		l.sendStop(open, protocol.StopTimeout)
+		l.failTicket(open, protocol.CodeTimeout)
+	case l.elapsed < open.probe.nextAt:
+	case open.stopReason != protocol.StopNone || open.probe.required || len(open.holders) == 0 && l.elapsed >= resumeGrace:
+		l.sendStop(open, open.stopReason)
+	}
+}
+
+func (l *Leader) reviewUnassigned(open *ticket) {
+	state, isHeld := l.getState(open), len(open.holders) > 0
+	switch {
+	case open.stopReason != protocol.StopNone:
+		l.failTicket(open, protocol.CodeCancelled)
+	case l.getTimeLeft(state) <= 0:
+		l.failTicket(open, protocol.CodeTimeout)
+	case isHeld && !open.queued:
+		open.queued, open.job.Gateway = true, open.holders[0].session.reply.Gateway
+		l.scheduler.Enqueue(l.ledger.Time, &open.job)
+	case !isHeld && open.queued:
+		open.queued = false
+		l.scheduler.Withdraw(l.ledger.Time, &open.job)
+	case !isHeld && l.elapsed-open.heldAt >= resumeGrace && l.ledger.Time.Sub(state.Arrival) >= takeoverGrace:
+		l.failTicket(open, protocol.CodeGatewayLost)
+	}
+}
+
+func (l *Leader) sendStop(open *ticket, reason protocol.StopReason) {
+	state := l.getState(open)
+	worker := l.catalog.GetWorker(state.Worker)
+	if worker == nil {
+		return
+	}
+	l.output.Stops = append(l.output.Stops, Stop{Retries: open.probe.unanswered, Stop: protocol.Stop{Shard: l.config.Shard,
+		Worker: worker.ID, Incarnation: worker.Incarnation, Ticket: state.ID, Assignment: state.Assignment, Reason: reason}})
+	open.probe.nextAt = l.elapsed + probeInterval
+	open.probe.unanswered++
+}
+
+// HandleStopReply takes a worker's statement about an assignment.
+func (l *Leader) HandleStopReply(reply *protocol.StopReply) {
+	if !l.hasLease {
+		return
+	}
+	open := l.findTicket(reply.Ticket)
+	if open == nil || open.assignment == 0 || open.assignment != reply.Assignment {
+		return
+	}
+	switch reply.State {
+	case protocol.JobFinished:
+		l.finishTicket(open, reply.Outcome)
+	case protocol.JobRejected:
+		l.unassignTicket(open, true)
+	case protocol.JobRunning:
+		open.probe.unanswered = max(open.probe.unanswered-1, 0) // The next probe takes the same route.
+	case protocol.JobExpired, protocol.JobWrongWorker: // Neither proves anything; the worker's lease decides.
+	}
+}

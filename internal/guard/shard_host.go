@@ -1,0 +1,146 @@
+package guard
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/guard/ledger"
+	"github.com/floorguard/floorguard/internal/guard/record"
+	"github.com/floorguard/floorguard/internal/guard/stats"
+	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/requestid/archive"
+)
+
+// shardHost is a shard's replication.StateMachine.
+type shardHost struct {
+	replica
+	node         *Node
+	id           protocol.ShardID
+	logger       *slog.Logger
+	archive      *archive.Archive
+	learner      *learnerclient.Client
+	inbox        inbox
+	leadership   atomic.Pointer[shardLeadership]
+	lastHandover time.Time // owned by superviseReplicas
+	// stepMutex is held by the running leadership, since the archive and the
+	// learner each serve one caller.
+	stepMutex sync.Mutex
+
+	// ledger and decoder are owned by the apply goroutine.
+	ledger  *ledger.Ledger
+	decoder record.Decoder
+
+	statsMutex sync.Mutex
+	stats      stats.Shard
+}
+
+func newShardHost(node *Node, id protocol.ShardID) (*shardHost, error) {
+	config, name := &node.config, GetGroupName(id.Group())
+	host := &shardHost{replica: newReplica(), node: node, id: id, logger: config.Logger.With("group", name)}
+	host.inbox.ready = make(chan struct{}, 1)
+	var err error
+	if host.archive, err = archive.Open(filepath.Join(config.DataDirectory, name+"-ids"), host.logger); err != nil {
+		return nil, fmt.Errorf("opening the request ID archive of %s: %w", name, err)
+	}
+	host.learner = learnerclient.New(learnerclient.Config{Addresses: config.Learners, Credentials: config.Credentials, Shard: id,
+		Logger: host.logger, Budget: config.LearnerBudget})
+	host.setLedger(ledger.New())
+	return host, nil
+}
+
+func (h *shardHost) close() {
+	h.replica.close(h.logger)
+	h.StepDown()
+	h.stepMutex.Lock()
+	defer h.stepMutex.Unlock()
+	h.learner.Close()
+	if err := h.archive.Close(); err != nil {
+		h.logger.Error("closing the request ID archive failed", "error", err)
+	}
+}
+
+func (h *shardHost) setLedger(next *ledger.Ledger) {
+	h.statsMutex.Lock()
+	defer h.statsMutex.Unlock()
+	h.ledger, next.OnEvict = next, h.archive.Add
+	h.stats.Accounts, h.stats.OpenTickets, h.stats.LearnerFallback = nil, next.OpenTicketCount(), next.LearnerFallback
+}
+
+func (h *shardHost) cloneStats() *stats.Shard {
+	h.statsMutex.Lock()
+	defer h.statsMutex.Unlock()
+	return h.stats.Clone()
+}
+
+func (h *shardHost) Apply(index uint64, data []byte) {
+	leadership := h.leadership.Load()
+	header, err := h.decoder.Begin(data)
+	if err == nil {
+		h.statsMutex.Lock()
+		h.ledger.Begin(header)
+		for next := h.decoder.Next(); next != nil; next = h.decoder.Next() {
+			if err := h.stats.Apply(h.ledger, next); err != nil && leadership != nil {
+				// The working ledger accepted this record, so the two have diverged.
+				panic(fmt.Sprintf("shard %d, entry %d: the committed ledger voided its own leader's %T: %v", h.id, index, next, err))
+			} else if err != nil {
+				h.logger.Error("the ledger voided a committed record", "index", index, "error", err)
+			}
+		}
+		h.statsMutex.Unlock()
+	}
+	if err := h.decoder.Err(); err != nil {
+		panic(fmt.Sprintf("shard %d, entry %d cannot be read by this release: %v", h.id, index, err))
+	}
+	if leadership != nil {
+		leadership.confirmEntry(h.ledger.PlansVersion)
+	}
+}
+
+func (h *shardHost) Lead(epoch uint64) {
+	h.leadership.Store(newShardLeadership(h, epoch))
+	go h.leadership.Load().run()
+}
+
+func (h *shardHost) StepDown() {
+	if leadership := h.leadership.Swap(nil); leadership != nil {
+		leadership.stop()
+	}
+}
+
+// Snapshot leaves out the evicted request IDs, so it waits until the archive has them.
+func (h *shardHost) Snapshot() func(io.Writer) error {
+	snapshot := h.ledger.Snapshot()
+	return func(writer io.Writer) error {
+		err := h.archive.Sync(snapshot.Generation)
+		if err == nil {
+			_, err = writer.Write(codec.Append(nil, snapshot))
+		}
+		return err
+	}
+}
+
+func (h *shardHost) Restore(reader io.Reader) error {
+	data, err := io.ReadAll(reader)
+	if err != nil {
+		return err
+	}
+	restored, err := ledger.Restore(data)
+	if err != nil {
+		return err
+	}
+	if archived := h.archive.Generation(); archived < restored.Generation {
+		return fmt.Errorf("the request ID archive has generation %d, but the snapshot needs %d", archived, restored.Generation)
+	}
+	h.setLedger(restored)
+	return nil
+}
+
+func (h *shardHost) ExportBulk(writer io.Writer) error { return h.archive.Export(writer) }
+func (h *shardHost) ImportBulk(reader io.Reader) error { return h.archive.Import(reader) }
