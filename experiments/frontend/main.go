@@ -21,6 +21,8 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/floorguard/floorguard/internal/coalesce"
 )
 
 var (
@@ -30,6 +32,7 @@ var (
 	delay       = flag.Duration("delay", 100*time.Millisecond, "backend delay")
 	duration    = flag.Duration("duration", 3*time.Second, "measured time, after a warm-up of the same length")
 	maxProcs    = flag.Int("gomaxprocs", 4, "GOMAXPROCS of the server")
+	interval    = flag.Duration("coalesce", 0, "wake-up coalescing interval of the server")
 )
 
 func main() {
@@ -39,7 +42,8 @@ func main() {
 		if err != nil {
 			log.Fatal(err)
 		}
-		backend := &backend{delay: *delay}
+		backend := &backend{delay: *delay, coalescer: coalesce.New(*interval)}
+		go backend.coalescer.Run(context.Background())
 		go backend.run()
 		log.Fatal(frontEnds[*serve](listener, backend))
 	}
@@ -60,7 +64,7 @@ func measureFrontEnd(name string) error {
 	if err != nil {
 		return err
 	}
-	server := exec.Command(os.Args[0], "-serve", name, "-delay", delay.String())
+	server := exec.Command(os.Args[0], "-serve", name, "-delay", delay.String(), "-coalesce", interval.String())
 	server.ExtraFiles, server.Stderr = []*os.File{file}, os.Stderr
 	server.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *maxProcs))
 	if err := server.Start(); err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sys/unix"
 
+	"github.com/floorguard/floorguard/internal/coalesce"
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
 )
 
@@ -32,9 +33,10 @@ var frontEnds = map[string]func(net.Listener, *backend) error{
 // backend completes requests after a fixed delay, in batches on one goroutine,
 // as the reader of a guard connection does.
 type backend struct {
-	delay   time.Duration
-	mutex   sync.Mutex
-	waiting []waiter
+	delay     time.Duration
+	coalescer *coalesce.Coalescer
+	mutex     sync.Mutex
+	waiting   []waiter
 }
 
 type waiter struct {
@@ -43,6 +45,7 @@ type waiter struct {
 }
 
 func (b *backend) submit(complete func()) {
+	b.coalescer.RecordEvent()
 	b.mutex.Lock()
 	b.waiting = append(b.waiting, waiter{time.Now().Add(b.delay), complete})
 	b.mutex.Unlock()
@@ -59,6 +62,7 @@ func (b *backend) run() {
 		b.waiting = b.waiting[count:]
 		b.mutex.Unlock()
 		for _, waiter := range due {
+			b.coalescer.RecordEvent()
 			waiter.complete()
 		}
 	}
@@ -110,7 +114,7 @@ func (h loopHandler) ServeRequest(conn *httpserver.Conn) {
 }
 
 func serveLoop(listener net.Listener, backend *backend) error {
-	server := httpserver.Server{Handler: loopHandler{backend}, Logger: slog.Default(), MaxConnections: 1 << 20, ReadTimeout: time.Minute}
+	server := httpserver.Server{Handler: loopHandler{backend}, Logger: slog.Default(), MaxConnections: 1 << 20, ReadTimeout: time.Minute, MaxAccountOutputBytes: 1 << 20}
 	server.Serve(listener)
 	return nil
 }

@@ -29,6 +29,7 @@ func (g *gateway) lock() time.Duration {
 // unlockAndFlush advances the state machine, releases the mutex and writes the
 // output on the caller's goroutine. No write blocks.
 func (g *gateway) unlockAndFlush() {
+	g.coalescer.RecordEvent()
 	now := g.readMonotonic()
 	if next := g.machine.Advance(now); next < g.timerAt || g.timerAt <= now {
 		g.timerAt = next

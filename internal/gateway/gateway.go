@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/coalesce"
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/ops"
@@ -26,12 +27,15 @@ import (
 const (
 	// maxBodyBytes caps every body limit, well below transport.MaxFrameBytes.
 	maxBodyBytes = 32 << 20
+	// maxUnreadOutputBytes limits what one tenant's clients have not yet read; it holds the largest response.
+	maxUnreadOutputBytes = 2 * transport.MaxFrameBytes
 	// reservedDescriptors are kept for guards, listeners and the operations server.
 	reservedDescriptors = 256
 	// workerDescriptorDivisor sets the fraction of the other descriptors for worker connections.
 	workerDescriptorDivisor = 4
 	maxDescriptors          = 1 << 18
 	finalCountsTimeout      = 500 * time.Millisecond
+	maxCoalesceInterval     = 5 * time.Millisecond
 	pollInterval            = 10 * time.Millisecond
 )
 
@@ -60,6 +64,8 @@ type Config struct {
 	DrainTimeout  time.Duration
 	Routing       lifecycle.Routing
 	FlushInterval time.Duration
+	// CoalesceInterval batches wake-ups under load when GOMAXPROCS is 1; 0 disables that.
+	CoalesceInterval time.Duration
 
 	// MaxRequestBytes limits a body, unless one of the tenant's contracts allows more.
 	MaxRequestBytes int
@@ -74,7 +80,8 @@ type Config struct {
 // DefaultConfig returns the default limits and timeouts.
 func DefaultConfig() Config {
 	return Config{DecisionTimeout: time.Second, ReadTimeout: 30 * time.Second, DrainTimeout: 30 * time.Second,
-		FlushInterval: 2 * time.Millisecond, MaxRequestBytes: 8 << 20, InFloorBytes: 256 << 20, BestEffortBytes: 512 << 20}
+		FlushInterval: 2 * time.Millisecond, CoalesceInterval: time.Millisecond,
+		MaxRequestBytes: 8 << 20, InFloorBytes: 256 << 20, BestEffortBytes: 512 << 20}
 }
 
 func (c *Config) validate() error {
@@ -92,6 +99,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("invalid --read-timeout %s: expected more than 0", c.ReadTimeout)
 	case c.FlushInterval < 0 || c.FlushInterval > protocol.SessionHeartbeatInterval/10:
 		return fmt.Errorf("invalid --flush-interval %s: expected 0 to %s", c.FlushInterval, protocol.SessionHeartbeatInterval/10)
+	case c.CoalesceInterval < 0 || c.CoalesceInterval > maxCoalesceInterval:
+		return fmt.Errorf("invalid --coalesce-interval %s: expected 0 to %s", c.CoalesceInterval, maxCoalesceInterval)
 	case c.MaxRequestBytes <= 0 || c.MaxRequestBytes > maxBodyBytes:
 		return fmt.Errorf("invalid --max-request-bytes %d: expected 1 to %d", c.MaxRequestBytes, maxBodyBytes)
 	case min(c.InFloorBytes, c.BestEffortBytes) < 2*int64(c.MaxRequestBytes+requestOverheadBytes):
@@ -109,11 +118,12 @@ func (c *Config) validate() error {
 
 // gateway is one running gateway.
 type gateway struct {
-	config   Config
-	start    time.Time
-	endpoint transport.Endpoint
-	server   httpserver.Server
-	metrics  *metrics
+	config    Config
+	start     time.Time
+	endpoint  transport.Endpoint
+	server    httpserver.Server
+	metrics   *metrics
+	coalescer *coalesce.Coalescer
 	// peers ends the connections to guards and workers, which outlive the graceful shutdown.
 	peers      context.Context
 	goroutines sync.WaitGroup
@@ -149,6 +159,7 @@ func Run(ctx context.Context, config Config) error {
 		config.Ops.HandleFault(g.setFault)
 	}
 	g.goroutines.Go(g.runTimer)
+	g.goroutines.Go(func() { g.coalescer.Run(peers) })
 	g.goroutines.Go(func() { g.server.Serve(config.Listener) })
 	config.Logger.Info("gateway listening", "address", config.Listener.Addr().String(), "tls", g.server.TLS != nil, "max_connections", g.server.MaxConnections)
 
@@ -171,8 +182,10 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 	}
 	// The start is in the past so that every monotonic reading is positive.
 	g := &gateway{config: config, start: time.Now().Add(-time.Second), peers: peers, timer: time.NewTimer(0), dirty: new(flushList),
-		endpoint: transport.Endpoint{Credentials: config.Credentials, Incarnation: transport.NewIncarnation(), Logger: config.Logger}}
-	g.server = httpserver.Server{Handler: g, Logger: config.Logger, MaxConnections: config.MaxConnections, ReadTimeout: config.ReadTimeout}
+		coalescer: coalesce.New(config.CoalesceInterval),
+		endpoint:  transport.Endpoint{Credentials: config.Credentials, Incarnation: transport.NewIncarnation(), Logger: config.Logger}}
+	g.server = httpserver.Server{Handler: g, Logger: config.Logger, MaxConnections: config.MaxConnections, ReadTimeout: config.ReadTimeout,
+		MaxAccountOutputBytes: maxUnreadOutputBytes}
 	if config.TLSCertificateFile != "" {
 		certificate, err := loadCertificate(config.TLSCertificateFile, config.TLSKeyFile, config.Logger)
 		if err != nil {

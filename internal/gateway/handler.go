@@ -54,6 +54,7 @@ func (g *gateway) ServeRequest(conn *httpserver.Conn) {
 
 // refuse answers on the connection's goroutine, without the state machine.
 func (x *exchange) refuse(failure *apiError) {
+	x.gateway.coalescer.RecordEvent()
 	x.release()
 	conn := x.conn
 	scratch := scratchPool.Get().(*responseScratch)

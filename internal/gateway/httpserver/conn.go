@@ -73,7 +73,7 @@ type Conn struct {
 }
 
 func newConn(server *Server, raw net.Conn) (*Conn, error) {
-	c := &Conn{server: server}
+	c := &Conn{server: server, socket: socket{outputLimit: server.MaxAccountOutputBytes}}
 	if err := c.socket.initialize(raw); err != nil {
 		return nil, errors.Join(err, raw.Close())
 	}

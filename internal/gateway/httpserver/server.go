@@ -21,8 +21,6 @@ import (
 const (
 	// MaxHeaderBytes limits the request line and headers together.
 	MaxHeaderBytes = 8 << 10
-	// MaxAccountOutputBytes limits the output that one account's clients have not yet read.
-	MaxAccountOutputBytes = 128 << 20
 
 	idleTimeout      = 2 * time.Minute
 	writeTimeout     = 30 * time.Second
@@ -60,6 +58,9 @@ type Server struct {
 	MaxConnections int
 	// ReadTimeout limits the time to receive a request, from its first byte.
 	ReadTimeout time.Duration
+	// MaxAccountOutputBytes limits the output that one account's clients have not
+	// yet read. A connection that would exceed it is closed.
+	MaxAccountOutputBytes int64
 
 	// elapsed is a coarse monotonic clock that the sweep advances.
 	elapsed       atomic.Int64

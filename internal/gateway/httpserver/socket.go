@@ -18,10 +18,11 @@ var errOutputLimit = errors.New("unread output exceeds MaxAccountOutputBytes")
 // accept is charged to the account and written by a temporary goroutine.
 type socket struct {
 	net.Conn
-	raw       syscall.RawConn
-	account   atomic.Pointer[Account]
-	writeOnce func(descriptor uintptr) bool
-	draining  atomic.Bool
+	raw         syscall.RawConn
+	account     atomic.Pointer[Account]
+	writeOnce   func(descriptor uintptr) bool
+	draining    atomic.Bool
+	outputLimit int64
 
 	mutex      sync.Mutex // protects the fields below
 	drained    sync.Cond
@@ -57,7 +58,7 @@ func (s *socket) Write(data []byte) (int, error) {
 		s.draining.Store(true)
 		go s.drain()
 	}
-	if s.charged.outputBytes.Add(int64(len(rest))) > MaxAccountOutputBytes {
+	if s.charged.outputBytes.Add(int64(len(rest))) > s.outputLimit {
 		s.charged.outputBytes.Add(-int64(len(rest)))
 		return 0, errOutputLimit
 	}

@@ -1,0 +1,337 @@
+openapi: 3.0.3
+info:
+  title: Floorguard tenant API
+  version: '1'
+  description: >-
+    The OpenAI-compatible API that every gateway serves. Inference bodies list only the fields that the gateway
+    reads; the others go to the model server. docs/tenant-api.md explains retries, streams and limits.
+security:
+  - apiKey: []
+paths:
+  /v1/chat/completions:
+    post:
+      operationId: createChatCompletion
+      summary: Run a chat completion
+      parameters:
+        - $ref: '#/components/parameters/IdempotencyKey'
+        - $ref: '#/components/parameters/Prefer'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: '#/components/schemas/InferenceRequest'
+                - type: object
+                  required: [messages]
+                  properties:
+                    messages: {type: array, items: {}}
+      responses:
+        '200': {$ref: '#/components/responses/Output'}
+        '202': {$ref: '#/components/responses/Accepted'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/completions:
+    post:
+      operationId: createCompletion
+      summary: Run a text completion
+      parameters:
+        - $ref: '#/components/parameters/IdempotencyKey'
+        - $ref: '#/components/parameters/Prefer'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: '#/components/schemas/InferenceRequest'
+                - type: object
+                  required: [prompt]
+                  properties:
+                    prompt: {oneOf: [{type: string}, {type: array, items: {}}]}
+      responses:
+        '200': {$ref: '#/components/responses/Output'}
+        '202': {$ref: '#/components/responses/Accepted'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/embeddings:
+    post:
+      operationId: createEmbedding
+      summary: Compute embeddings; stream must not be true
+      parameters:
+        - $ref: '#/components/parameters/IdempotencyKey'
+        - $ref: '#/components/parameters/Prefer'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: '#/components/schemas/InferenceRequest'
+                - type: object
+                  required: [input]
+                  properties:
+                    input: {oneOf: [{type: string}, {type: array, items: {}}]}
+      responses:
+        '200': {$ref: '#/components/responses/Output'}
+        '202': {$ref: '#/components/responses/Accepted'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/requests/{request_id}:
+    parameters:
+      - {name: request_id, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 255}}
+      - name: wait
+        in: query
+        description: How long to wait for the outcome, at most 1m. The default is 0s for GET and 5s for DELETE.
+        schema: {type: string, example: 5s}
+    get:
+      operationId: getRequest
+      summary: Look up a request
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Status'}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: cancelRequest
+      summary: Cancel a request
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Status'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/models:
+    get:
+      operationId: listModels
+      summary: List the models
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/ModelList'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/models/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getModel
+      summary: Describe a model
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Model'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/contracts:
+    get:
+      operationId: listContracts
+      summary: List the caller's contracts in the current window
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/ContractList'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/usage:
+    get:
+      operationId: getUsage
+      summary: Get the caller's billed totals
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Usage'}
+        default: {$ref: '#/components/responses/Error'}
+components:
+  securitySchemes:
+    apiKey: {type: http, scheme: bearer}
+  parameters:
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: The request ID, 1 to 255 bytes, bare or quoted. Without it each retry is a new request.
+      schema: {type: string, minLength: 1}
+    Prefer:
+      name: Prefer
+      in: header
+      description: With respond-async, the answer is 202 as soon as the ticket exists. Not with stream.
+      schema: {type: string, example: respond-async}
+  headers:
+    X-Request-Id: {description: 'The request ID, given or generated', schema: {type: string}}
+    Floorguard-Ticket: {description: The ID of the admission in the audit log, schema: {type: string}}
+    Floorguard-Refusal: {description: The ID of a logged refusal, schema: {type: string}}
+    Floorguard-Class: {description: The class of the ticket, schema: {$ref: '#/components/schemas/Class'}}
+    Floorguard-Window: {description: The arrival window in Unix seconds, schema: {type: integer, format: int64}}
+    Idempotent-Replayed: {description: Present when an earlier request created the ticket, schema: {type: boolean}}
+    Server-Timing: {description: 'The admission, queue and execution durations', schema: {type: string}}
+    x-ratelimit-limit-requests: {description: The floor of the contract, schema: {type: integer}}
+    x-ratelimit-remaining-requests: {description: The unused floor in this window, schema: {type: integer}}
+    x-ratelimit-reset-requests: {description: The time to the next window, schema: {type: string, pattern: '^[0-9]+ms$'}}
+    x-should-retry: {description: Whether a retry is safe and may succeed, required: true, schema: {type: boolean}}
+    Retry-After: {description: The retry delay in seconds, schema: {type: integer, minimum: 1}}
+    retry-after-ms: {description: The retry delay in milliseconds, schema: {type: integer, minimum: 1}}
+    Location: {description: The path of the status object, required: true, schema: {type: string}}
+  responses:
+    Output:
+      description: The model server's response. A stream ends with [DONE] or with a data frame that holds an error.
+      headers:
+        X-Request-Id: {$ref: '#/components/headers/X-Request-Id'}
+        Floorguard-Ticket: {$ref: '#/components/headers/Floorguard-Ticket'}
+        Floorguard-Class: {$ref: '#/components/headers/Floorguard-Class'}
+        Floorguard-Window: {$ref: '#/components/headers/Floorguard-Window'}
+        Idempotent-Replayed: {$ref: '#/components/headers/Idempotent-Replayed'}
+        Server-Timing: {$ref: '#/components/headers/Server-Timing'}
+        x-ratelimit-limit-requests: {$ref: '#/components/headers/x-ratelimit-limit-requests'}
+        x-ratelimit-remaining-requests: {$ref: '#/components/headers/x-ratelimit-remaining-requests'}
+        x-ratelimit-reset-requests: {$ref: '#/components/headers/x-ratelimit-reset-requests'}
+      content:
+        application/json:
+          schema: {type: object}
+        text/event-stream: {}
+    Accepted:
+      description: The ticket exists and the request continues.
+      headers:
+        Location: {$ref: '#/components/headers/Location'}
+        X-Request-Id: {$ref: '#/components/headers/X-Request-Id'}
+        Floorguard-Ticket: {$ref: '#/components/headers/Floorguard-Ticket'}
+        Floorguard-Class: {$ref: '#/components/headers/Floorguard-Class'}
+        Floorguard-Window: {$ref: '#/components/headers/Floorguard-Window'}
+        Idempotent-Replayed: {$ref: '#/components/headers/Idempotent-Replayed'}
+        Server-Timing: {$ref: '#/components/headers/Server-Timing'}
+        x-ratelimit-limit-requests: {$ref: '#/components/headers/x-ratelimit-limit-requests'}
+        x-ratelimit-remaining-requests: {$ref: '#/components/headers/x-ratelimit-remaining-requests'}
+        x-ratelimit-reset-requests: {$ref: '#/components/headers/x-ratelimit-reset-requests'}
+      content:
+        application/json:
+          schema: {$ref: '#/components/schemas/Status'}
+    Error:
+      description: An invalid request, a refusal or a failed ticket.
+      headers:
+        x-should-retry: {$ref: '#/components/headers/x-should-retry'}
+        Retry-After: {$ref: '#/components/headers/Retry-After'}
+        retry-after-ms: {$ref: '#/components/headers/retry-after-ms'}
+        Floorguard-Refusal: {$ref: '#/components/headers/Floorguard-Refusal'}
+        X-Request-Id: {$ref: '#/components/headers/X-Request-Id'}
+        Floorguard-Ticket: {$ref: '#/components/headers/Floorguard-Ticket'}
+        Floorguard-Class: {$ref: '#/components/headers/Floorguard-Class'}
+        Floorguard-Window: {$ref: '#/components/headers/Floorguard-Window'}
+        Idempotent-Replayed: {$ref: '#/components/headers/Idempotent-Replayed'}
+        Server-Timing: {$ref: '#/components/headers/Server-Timing'}
+        x-ratelimit-limit-requests: {$ref: '#/components/headers/x-ratelimit-limit-requests'}
+        x-ratelimit-remaining-requests: {$ref: '#/components/headers/x-ratelimit-remaining-requests'}
+        x-ratelimit-reset-requests: {$ref: '#/components/headers/x-ratelimit-reset-requests'}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error: {$ref: '#/components/schemas/Error'}
+  schemas:
+    Class: {type: string, enum: [assured, best_effort]}
+    InferenceRequest:
+      type: object
+      required: [model]
+      properties:
+        model: {type: string, minLength: 1}
+        stream: {type: boolean, nullable: true}
+        max_tokens: {type: integer, format: int32, minimum: 0, nullable: true}
+        max_completion_tokens: {type: integer, format: int32, minimum: 0, nullable: true}
+        'n': {type: integer, format: int32, minimum: 0, nullable: true}
+    Error:
+      type: object
+      nullable: true
+      required: [message, type, param, code]
+      properties:
+        message: {type: string}
+        type: {type: string}
+        param: {type: string, nullable: true}
+        code:
+          type: string
+          description: >-
+            invalid_request, request_id_expired, invalid_api_key, model_not_found, request_not_found, path_not_found,
+            cancelled, result_expired, request_too_large, request_id_conflict, overloaded, capacity_shortfall,
+            guard_unavailable, worker_lost, worker_error, gateway_lost, preempted, timeout, or a model server's own.
+    Status:
+      type: object
+      additionalProperties: false
+      required: [request_id, ticket, class, window, state, error, billed, usage]
+      properties:
+        request_id: {type: string}
+        ticket: {type: string}
+        class: {$ref: '#/components/schemas/Class'}
+        window: {type: integer, format: int64}
+        state: {type: string, enum: [queued, running, completed, failed]}
+        error: {$ref: '#/components/schemas/Error'}
+        billed: {type: boolean}
+        usage:
+          type: object
+          nullable: true
+          required: [prompt_tokens, completion_tokens, total_tokens]
+          properties:
+            prompt_tokens: {type: integer}
+            completion_tokens: {type: integer}
+            total_tokens: {type: integer}
+        response: {type: object, description: Present for a completed unary request while the worker caches it}
+    Model:
+      type: object
+      required: [id, object, created, owned_by]
+      properties:
+        id: {type: string}
+        object: {type: string, enum: [model]}
+        created: {type: integer, description: Always 0}
+        owned_by: {type: string}
+    ModelList:
+      type: object
+      required: [object, data]
+      properties:
+        object: {type: string, enum: [list]}
+        data: {type: array, items: {$ref: '#/components/schemas/Model'}}
+    ContractList:
+      type: object
+      required: [object, data]
+      properties:
+        object: {type: string, enum: [list]}
+        data:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [model, floor_rps, reserved_rps, deadline_ms, burst, max_request_bytes]
+            properties:
+              model: {type: string}
+              floor_rps: {type: integer}
+              reserved_rps: {type: integer, description: The part of the floor that live capacity backs}
+              deadline_ms: {type: integer}
+              burst: {type: integer}
+              max_request_bytes: {type: integer}
+              max_request_tokens: {type: integer}
+    UsageTotals:
+      type: object
+      required: [billed_requests, prompt_tokens, completion_tokens]
+      properties:
+        billed_requests: {type: integer, format: int64}
+        prompt_tokens: {type: integer, format: int64}
+        completion_tokens: {type: integer, format: int64}
+    Usage:
+      allOf:
+        - $ref: '#/components/schemas/UsageTotals'
+        - type: object
+          required: [name, rows]
+          properties:
+            name: {type: string}
+            rows:
+              type: array
+              items:
+                allOf:
+                  - $ref: '#/components/schemas/UsageTotals'
+                  - type: object
+                    required: [model, class]
+                    properties:
+                      model: {type: string}
+                      class: {$ref: '#/components/schemas/Class'}

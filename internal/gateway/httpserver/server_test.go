@@ -1,0 +1,213 @@
+package httpserver
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const testBodyLimit = 100
+
+// echoHandler echoes each body from another goroutine. /hold never answers,
+// /refuse leaves the body unread, and /stream sends more than an account may buffer.
+type echoHandler struct {
+	accounts    [2]Account
+	disconnects chan struct{}
+}
+
+func (*echoHandler) Reserve(int) bool { return true }
+
+func (h *echoHandler) HandleDisconnect() { h.disconnects <- struct{}{} }
+
+func (*echoHandler) RefuseRequest(conn *Conn, err error) {
+	status := http.StatusBadRequest
+	for cause, code := range map[error]int{ErrTimeout: 408, ErrBodyTooLarge: 413, ErrHeaderTooLarge: 431} {
+		if errors.Is(err, cause) {
+			status = code
+		}
+	}
+	conn.WriteResponse(status, nil, nil)
+	conn.Flush()
+}
+
+func (h *echoHandler) ServeRequest(conn *Conn) {
+	conn.SetAccount(&h.accounts[len(conn.Header.Peek("Account"))])
+	path := string(conn.Header.RequestURI())
+	body, err := []byte(nil), errors.New("refused")
+	if path != "/refuse" {
+		body, err = conn.ReadBody(testBodyLimit, h)
+	}
+	switch {
+	case err != nil:
+		h.RefuseRequest(conn, err)
+	case path == "/hold":
+		conn.SetDisconnectListener(h)
+	case path == "/stream":
+		conn.SetDisconnectListener(h)
+		conn.StartStream(nil)
+		for range 16 {
+			conn.WriteChunk(make([]byte, 1<<20))
+			conn.Flush()
+		}
+	default:
+		go func() {
+			conn.WriteResponse(http.StatusOK, nil, body)
+			conn.Flush()
+		}()
+	}
+}
+
+type fixture struct {
+	*Server
+	t       *testing.T
+	handler *echoHandler
+	address string
+}
+
+func startServer(t *testing.T, readTimeout time.Duration) *fixture {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	handler := &echoHandler{disconnects: make(chan struct{}, 100)}
+	server := &Server{Handler: handler, Logger: slog.Default(), MaxConnections: 8, ReadTimeout: readTimeout, MaxAccountOutputBytes: 1 << 20}
+	go server.Serve(listener)
+	t.Cleanup(func() {
+		require.NoError(t, listener.Close())
+		server.Close()
+	})
+	return &fixture{server, t, handler, listener.Addr().String()}
+}
+
+type client struct {
+	net.Conn
+	t      *testing.T
+	reader *bufio.Reader
+}
+
+func (f *fixture) connect(input string) *client {
+	conn, err := net.Dial("tcp", f.address)
+	require.NoError(f.t, err)
+	require.NoError(f.t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	f.t.Cleanup(func() { _ = conn.Close() })
+	c := &client{conn, f.t, bufio.NewReader(conn)}
+	c.send(input)
+	return c
+}
+
+func (c *client) send(input string) {
+	_, err := io.WriteString(c, input)
+	require.NoError(c.t, err)
+}
+
+func (c *client) requireResponse(status int, body string) {
+	response, err := http.ReadResponse(c.reader, nil)
+	require.NoError(c.t, err)
+	actual, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	require.Equal(c.t, fmt.Sprint(status, body), fmt.Sprint(response.StatusCode, string(actual)))
+}
+
+func (c *client) requireClosed() {
+	_, err := c.reader.ReadByte()
+	require.ErrorIs(c.t, err, io.EOF)
+}
+
+func formatPost(path, headers, body string) string {
+	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: h\r\n%sContent-Length: %d\r\n\r\n%s", path, headers, len(body), body)
+}
+
+const chunkedHead = "POST / HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n"
+
+func TestPipelinedRequestsKeepTheirOrder(t *testing.T) {
+	c := startServer(t, time.Minute).connect(formatPost("/", "", "one") + formatPost("/refuse", "", "GET / HTTP/1.1") +
+		chunkedHead + "2\r\ntw\r\n1\r\no\r\n0\r\nTrailer: x\r\n\r\n" + formatPost("/", "", strings.Repeat("x", testBodyLimit+1)) +
+		formatPost("/", "Connection: close\r\n", "last"))
+	c.requireResponse(200, "one")
+	c.requireResponse(400, "")
+	c.requireResponse(200, "two")
+	c.requireResponse(413, "")
+	c.requireResponse(200, "last")
+	c.requireClosed()
+}
+
+func TestExpectContinue(t *testing.T) {
+	f := startServer(t, time.Minute)
+	c := f.connect(strings.TrimSuffix(formatPost("/", "Expect: 100-continue\r\n", "body"), "body"))
+	c.requireResponse(100, "")
+	c.send("body")
+	c.requireResponse(200, "body")
+	c.send(strings.TrimSuffix(formatPost("/refuse", "Expect: 100-continue\r\n", "body"), "body"))
+	c.requireResponse(400, "")
+	c.requireClosed()
+}
+
+func TestBadInputGetsAnAnswerAndAClose(t *testing.T) {
+	for name, test := range map[string]struct {
+		input  string
+		status int
+	}{
+		"not HTTP":         {"hello\r\n\r\n", 400},
+		"two lengths":      {formatPost("/", "Content-Length: 1\r\n", "ab"), 400},
+		"bad chunk":        {chunkedHead + "zz\r\n", 400},
+		"large chunked":    {chunkedHead + "100\r\n" + strings.Repeat("x", 256), 413},
+		"large header":     {formatPost("/", "X: "+strings.Repeat("x", MaxHeaderBytes)+"\r\n", ""), 431},
+		"slow header":      {"POST / HTTP/1.1\r\nHo", 408},
+		"slow body":        {strings.TrimSuffix(formatPost("/", "", "body"), "dy"), 408},
+		"HTTP/1.0 request": {"GET / HTTP/1.0\r\n\r\n", 200},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startServer(t, time.Second).connect(test.input)
+			c.requireResponse(test.status, "")
+			c.requireClosed()
+		})
+	}
+}
+
+func TestDisconnectIsReported(t *testing.T) {
+	f := startServer(t, time.Minute)
+	require.NoError(t, f.connect(formatPost("/hold", "", "")).Close())
+	<-f.handler.disconnects
+	require.Eventually(t, func() bool { return f.GetConnectionCount() == 0 }, time.Minute, time.Millisecond)
+}
+
+func TestUnreadStreamIsCutAtTheAccountLimit(t *testing.T) {
+	f := startServer(t, time.Minute)
+	f.connect(formatPost("/stream", "", ""))
+	<-f.handler.disconnects
+	require.Eventually(t, func() bool { return f.handler.accounts[0].outputBytes.Load() == 0 }, time.Minute, time.Millisecond)
+}
+
+func TestConnectionFloodEvictsOnlyItsOwner(t *testing.T) {
+	f := startServer(t, time.Minute)
+	f.handler.accounts[1].ReservedConnections.Store(5)
+	var reserved []*client
+	for range 5 {
+		reserved = append(reserved, f.connect(formatPost("/", "Account: 1\r\n", "a")))
+		reserved[len(reserved)-1].requireResponse(200, "a")
+	}
+	for range 30 {
+		f.connect(formatPost("/", "", "b")).requireResponse(200, "b")
+	}
+	require.LessOrEqual(t, f.GetConnectionCount(), f.MaxConnections)
+	for _, c := range reserved {
+		c.send(formatPost("/", "Account: 1\r\n", "c"))
+		c.requireResponse(200, "c")
+	}
+}
+
+func TestDrainClosesIdleConnections(t *testing.T) {
+	f := startServer(t, time.Minute)
+	c := f.connect(formatPost("/", "", "a"))
+	c.requireResponse(200, "a")
+	f.Drain()
+	c.requireClosed()
+}

@@ -1,0 +1,246 @@
+package lifecycle
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	clusterEpoch     = protocol.Time(1_800_000_000 * 1e6)
+	assuredTenant    = protocol.TenantID(1)
+	bestEffortTenant = protocol.TenantID(2)
+	lightTenant      = protocol.TenantID(3)
+)
+
+type sentBatch struct {
+	protocol.ShardRequest
+	guard *Guard
+}
+
+// harness drives a Machine in virtual time. Its guards answer Pings, publish the
+// catalog and acknowledge batches; each test supplies the Updates and the workers' replies.
+type harness struct {
+	*Machine
+	t      *testing.T
+	time   time.Duration
+	inbox  []func()
+	state  *catalog.Catalog
+	guards []*Guard // guard i is member i+1
+
+	currentLeader protocol.Leader
+	// paused guards answer nothing. Batches through a guard in unacknowledging are lost.
+	paused, unacknowledging map[*Guard]bool
+	subscribed              map[*Guard]bool
+	catalogFrozen           bool
+	headers                 map[protocol.ShardID]*protocol.ShardReply
+
+	batches     []sentBatch
+	dialed      []*Link
+	dispatches  []protocol.Dispatch
+	workerPings int
+	detaches    int
+	stream      []byte
+	finished    []*Request
+}
+
+func newHarness(t *testing.T, shardCount int, routing Routing) *harness {
+	h := &harness{t: t, time: time.Second, currentLeader: protocol.Leader{Term: 1, Member: 1}, paused: map[*Guard]bool{},
+		unacknowledging: map[*Guard]bool{}, subscribed: map[*Guard]bool{}, headers: map[protocol.ShardID]*protocol.ShardReply{}}
+	change := &catalog.Change{Version: 1, LastWorkerID: 2, Settings: []catalog.Settings{catalog.DefaultSettings},
+		Tenants: []catalog.Tenant{{ID: 1}, {ID: 2}, {ID: 3}}, Keys: []catalog.Key{{ID: 1, Tenant: 1}, {ID: 2, Tenant: 2}, {ID: 3, Tenant: 3}},
+		Workers:      []catalog.Worker{newWorker(1, "worker-a"), newWorker(2, "worker-b")},
+		PlansVersion: 1, Plans: catalog.Plans{{Contracts: []catalog.Contract{{Tenant: assuredTenant, Model: 1, FloorRPS: 10, MaxRequestBytes: 1000}}}}}
+	for shard := range shardCount {
+		change.Shards = append(change.Shards, catalog.Shard{ID: protocol.ShardID(shard)})
+	}
+	h.state = new(catalog.Catalog).Apply(change)
+	h.Machine = New(Config{Incarnation: 7, Guards: []string{"a", "b", "c"}, DecisionTimeout: time.Second,
+		Routing: routing, FlushInterval: time.Millisecond, MaxWorkerLinks: 1}, h)
+	h.runFor(200 * time.Millisecond)
+	live, total := h.CountLiveSessions()
+	require.Equal(t, []int{shardCount, shardCount}, []int{live, total})
+	return h
+}
+
+func newWorker(id protocol.WorkerID, address string) catalog.Worker {
+	return catalog.Worker{ID: id, Incarnation: protocol.Incarnation(100 + id), Registration: protocol.Registration{Address: address}}
+}
+
+func (h *harness) runFor(duration time.Duration) {
+	for end := h.time + duration; h.time < end; {
+		h.time += time.Millisecond
+		if h.time%(100*time.Millisecond) == 0 && !h.catalogFrozen {
+			h.publish(catalog.Change{})
+		}
+		inbox := h.inbox
+		h.inbox = nil
+		for _, deliver := range inbox {
+			deliver()
+		}
+		h.Advance(h.time)
+	}
+}
+
+func (h *harness) publish(change catalog.Change) {
+	change.Version, change.Time = h.state.Version+1, clusterEpoch.Add(h.time)
+	change.LastWorkerID = max(change.LastWorkerID, h.state.LastWorkerID)
+	h.state = h.state.Apply(&change)
+	for _, guard := range h.guards {
+		if h.subscribed[guard] && !h.paused[guard] {
+			h.inbox = append(h.inbox, func() { h.HandleCatalog(h.time, guard, &change, false) })
+		}
+	}
+}
+
+func (h *harness) sendPong(guard *Guard, sent time.Duration) {
+	pong := &protocol.Pong{Member: guard.Attachment.(protocol.MemberID), Sent: sent, Time: clusterEpoch.Add(h.time)}
+	for _, shard := range h.state.Shards {
+		pong.Leaders = append(pong.Leaders, protocol.Leader{Group: shard.ID.Group(), Term: h.currentLeader.Term, Member: h.currentLeader.Member})
+	}
+	h.inbox = append(h.inbox, func() { h.HandlePong(h.time, guard, pong) })
+}
+
+// sendReply sends the next reply of the shard's newest session.
+func (h *harness) sendReply(shard protocol.ShardID, updates ...protocol.Update) {
+	reply := *h.headers[shard]
+	h.headers[shard].Sequence++
+	reply.Updates = updates
+	h.inbox = append(h.inbox, func() { h.HandleReply(h.time, &reply) })
+}
+
+func (h *harness) update(request *Request, update protocol.Update) {
+	update.Handle, update.Decision = request.Attempt.Handle, 50
+	h.sendReply(0, update)
+	h.runFor(5 * time.Millisecond)
+}
+
+func (h *harness) assign(request *Request, worker protocol.WorkerID, assignment protocol.AssignmentID) {
+	h.update(request, protocol.Update{State: protocol.StateAssigned, Worker: worker, Assignment: protocol.Assignment{ID: assignment}})
+}
+
+func newRequest(tenant protocol.TenantID) *Request {
+	return &Request{Body: []byte("body"), Attempt: protocol.Attempt{Tenant: tenant, Key: protocol.KeyID(tenant), Model: 1, RequestID: []byte("id")}}
+}
+
+func (h *harness) submit(request *Request) *Request {
+	h.Submit(h.time, request)
+	h.runFor(5 * time.Millisecond)
+	return request
+}
+
+// startRunning takes a request to the point where worker 1 has its dispatch.
+func (h *harness) startRunning(request *Request) *Link {
+	h.assign(h.submit(request), 1, 1)
+	return h.connectWorker()
+}
+
+func (h *harness) connectWorker() *Link {
+	link := h.dialed[len(h.dialed)-1]
+	h.HandleWorkerConnect(h.time, link)
+	return link
+}
+
+func (h *harness) sendResult(link *Link, result protocol.Result) {
+	result.Handle = h.getLastDispatch().Handle
+	h.HandleResult(h.time, link, &result)
+	h.runFor(5 * time.Millisecond)
+}
+
+func (h *harness) getLastDispatch() protocol.Dispatch { return h.dispatches[len(h.dispatches)-1] }
+
+func (h *harness) getLastBatch() sentBatch { return h.batches[len(h.batches)-1] }
+
+// takeItems returns the items of all batches since the previous call, as one batch.
+func (h *harness) takeItems() (all protocol.ShardRequest) {
+	for _, batch := range h.batches {
+		all.Watches, all.Reports = append(all.Watches, batch.Watches...), append(all.Reports, batch.Reports...)
+		all.Releases, all.Attempts = append(all.Releases, batch.Releases...), append(all.Attempts, batch.Attempts...)
+		all.Queries, all.Counts = append(all.Queries, batch.Queries...), append(all.Counts, batch.Counts...)
+	}
+	h.batches = nil
+	return all
+}
+
+func (h *harness) takeReportKinds() (kinds []protocol.ReportKind) {
+	for _, report := range h.takeItems().Reports {
+		kinds = append(kinds, report.Kind)
+	}
+	return kinds
+}
+
+func (h *harness) MaintainGuard(guard *Guard) {
+	h.guards = append(h.guards, guard)
+	guard.Attachment = protocol.MemberID(len(h.guards))
+	h.ReconnectGuard(guard)
+}
+
+func (h *harness) ForgetGuard(guard *Guard) { h.paused[guard] = true }
+
+func (h *harness) ReconnectGuard(guard *Guard) {
+	h.inbox = append(h.inbox, func() {
+		if h.paused[guard] {
+			h.ReconnectGuard(guard)
+		} else {
+			h.HandleGuardConnect(h.time, guard)
+		}
+	})
+}
+
+func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.Codable) {
+	batch := sentBatch{guard: guard}
+	if frame == protocol.FrameShardRequest {
+		require.NoError(h.t, codec.Decode(codec.Append(nil, message), &batch.ShardRequest))
+		require.LessOrEqual(h.t, len(batch.Watches)+len(batch.Reports)+len(batch.Releases)+len(batch.Attempts)+len(batch.Queries), protocol.MaxBatchItems)
+		h.batches = append(h.batches, batch)
+	}
+	switch {
+	case h.paused[guard]:
+	case frame == protocol.FramePing:
+		h.sendPong(guard, message.(*protocol.Ping).Sent)
+	case frame == protocol.FrameSubscribe:
+		snapshot := h.state.Snapshot()
+		h.subscribed[guard], h.inbox = true, append(h.inbox, func() { h.HandleCatalog(h.time, guard, snapshot, true) })
+	case frame == protocol.FrameUnsubscribe:
+		h.subscribed[guard] = false
+	case !h.unacknowledging[guard]:
+		if header := h.headers[batch.Shard]; header == nil || header.Epoch != batch.Epoch {
+			h.headers[batch.Shard] = &protocol.ShardReply{SessionHeader: protocol.SessionHeader{Shard: batch.Shard, Gateway: batch.Gateway, Epoch: batch.Epoch}}
+		}
+		h.headers[batch.Shard].Received = batch.Sequence + 1
+		for _, counts := range batch.Counts {
+			h.headers[batch.Shard].CountedThrough = counts.Through
+		}
+		h.sendReply(batch.Shard)
+	}
+}
+
+func (h *harness) DialWorker(link *Link) { h.dialed = append(h.dialed, link) }
+
+func (h *harness) CloseWorker(link *Link) { link.Attachment = "closed" }
+
+func (h *harness) SendToWorker(link *Link, frame protocol.Frame, message codec.Codable) {
+	require.True(h.t, link.connected)
+	switch frame {
+	case protocol.FrameDispatch:
+		h.dispatches = append(h.dispatches, *message.(*protocol.Dispatch))
+	case protocol.FramePing:
+		h.workerPings++
+	default:
+		h.detaches++
+	}
+}
+
+func (h *harness) Admit(*Request) {}
+
+func (h *harness) Deliver(_ *Request, data []byte) { h.stream = append(h.stream, data...) }
+
+func (h *harness) Finish(request *Request) {
+	require.Nil(h.t, request.Attachment, "Finish was called twice")
+	request.Attachment, h.finished = "finished", append(h.finished, request)
+}

@@ -1,0 +1,192 @@
+package lifecycle
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+func TestNewTermRestatesEverythingBeforeSynchronized(t *testing.T) {
+	h, running := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	h.sendResult(h.startRunning(running), protocol.Result{})
+	for range protocol.MaxBatchItems {
+		h.Submit(h.time, newRequest(assuredTenant))
+	}
+	h.runFor(5 * time.Millisecond)
+	require.False(t, h.takeItems().Attempts[1].Resent)
+
+	h.currentLeader = protocol.Leader{Term: 2, Member: 3}
+	h.sendPong(h.guards[1], 0)
+	h.runFor(time.Millisecond)
+	require.Len(t, h.batches, 2)
+	require.Equal(t, []bool{false, true}, []bool{h.batches[0].Synchronized, h.batches[1].Synchronized})
+	require.Same(t, h.guards[2], h.batches[0].guard)
+	items := h.takeItems()
+	require.Equal(t, []int{1, 1, protocol.MaxBatchItems}, []int{len(items.Watches), len(items.Reports), len(items.Attempts)})
+	require.True(t, items.Attempts[0].Resent)
+}
+
+func TestSilentRouteIsLeftWithin100Milliseconds(t *testing.T) {
+	for _, routing := range []Routing{RouteDirect, RouteRelay} {
+		h := newHarness(t, 1, routing)
+		route := h.getLastBatch().guard
+		h.paused[route] = true
+		h.submit(newRequest(assuredTenant))
+		h.runFor(95 * time.Millisecond)
+		require.NotSame(t, route, h.getLastBatch().guard)
+		sessionCount := h.GetStatistics().Sessions
+		h.runFor(5 * time.Second)
+		require.Equal(t, sessionCount, h.GetStatistics().Sessions, "a paused guard must not be tried again")
+		require.True(t, h.isFresh())
+
+		h.paused[route] = false
+		h.runFor(time.Second)
+		require.Equal(t, routing == RouteDirect, h.getLastBatch().guard == route, "only direct routing returns")
+	}
+}
+
+func TestRelayThatCannotReachTheLeaderIsLeft(t *testing.T) {
+	h := newHarness(t, 1, RouteRelay)
+	h.currentLeader = protocol.Leader{Term: 2, Member: h.home.member%3 + 1}
+	h.runFor(pingInterval + 50*time.Millisecond)
+	relay := h.getLastBatch().guard
+	h.unacknowledging[relay] = true
+	h.submit(newRequest(assuredTenant))
+	h.runFor(95 * time.Millisecond)
+	require.NotSame(t, relay, h.getLastBatch().guard)
+}
+
+func TestSlownessCausesNoNewSession(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	sessionCount := h.GetStatistics().Sessions
+	h.unacknowledging[h.guards[0]] = true // the leader answers Pings but does not commit
+	h.submit(newRequest(assuredTenant))
+	h.runFor(400 * time.Millisecond)
+	h.time += 500 * time.Millisecond // the gateway itself does not run
+	h.Advance(h.time)
+	h.unacknowledging[h.guards[0]] = false
+	h.runFor(time.Second)
+	require.Equal(t, sessionCount, h.GetStatistics().Sessions)
+}
+
+func TestResetAndGapOpenANewEpoch(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	header := h.getLastBatch().SessionHeader
+	h.HandleReply(h.time, &protocol.ShardReply{SessionHeader: header, Reset: true})
+	h.runFor(resetRetryDelay - time.Millisecond)
+	require.Equal(t, header.Epoch, h.getLastBatch().Epoch)
+	h.runFor(2 * busyTickInterval)
+	require.Equal(t, header.Epoch+1, h.getLastBatch().Epoch)
+
+	h.HandleReply(h.time, &protocol.ShardReply{SessionHeader: header, Reset: true}) // about the old epoch
+	h.headers[0].Sequence++
+	h.sendReply(0)
+	h.runFor(2 * time.Millisecond)
+	require.Equal(t, header.Epoch+2, h.getLastBatch().Epoch)
+}
+
+func TestManyShardsShareOneGuard(t *testing.T) {
+	h := newHarness(t, 8, RouteAuto)
+	h.currentLeader = protocol.Leader{Term: 2, Member: h.home.member%3 + 1}
+	h.runFor(time.Second)
+	for _, batch := range h.batches {
+		require.Same(t, h.home, batch.guard)
+	}
+}
+
+func TestStaleCatalogNeverShedsOrAdmits(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	h.update(h.submit(newRequest(bestEffortTenant)), protocol.Update{State: protocol.StateRefused, ShedFor: time.Minute, Outcome: protocol.Outcome{Cause: protocol.CodeOverloaded}})
+	h.catalogFrozen = true
+	h.runFor(MaxCatalogAge)
+	h.takeItems()
+	unavailable := h.submit(newRequest(bestEffortTenant))
+	h.runFor(1100 * time.Millisecond)
+	require.Equal(t, VerdictUnavailable, unavailable.Verdict)
+
+	revoked, parked := h.submit(newRequest(lightTenant)), h.submit(newRequest(assuredTenant))
+	require.Empty(t, h.takeItems().Attempts)
+	h.publish(catalog.Change{Keys: []catalog.Key{{ID: 3, Tenant: lightTenant, Revoked: true}}})
+	h.runFor(10 * time.Millisecond)
+	require.Equal(t, VerdictRevoked, revoked.Verdict)
+	attempts := h.takeItems().Attempts
+	require.Len(t, attempts, 1)
+	require.Equal(t, parked.Attempt.Arrival, attempts[0].Arrival)
+}
+
+func TestCatalogVersionNeverDecreases(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	version := h.GetCatalog().Version
+	h.HandleCatalog(h.time, h.follower.source, &catalog.Change{Version: version - 1}, true)
+	require.Equal(t, version, h.GetCatalog().Version)
+}
+
+func TestMembersAreDiscoveredAndForgotten(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	h.publish(catalog.Change{Members: []catalog.Member{{ID: 1, Address: "alias-of-a"}, {ID: 2, Address: "b"}, {ID: 3, Address: "c"}, {ID: 4, Address: "d"}}})
+	h.runFor(time.Second)
+	require.Len(t, h.Machine.guards, 4)
+	h.publish(catalog.Change{Members: []catalog.Member{{ID: 4, Address: "d", Removed: true}}})
+	h.runFor(time.Second)
+	require.Len(t, h.Machine.guards, 3)
+}
+
+func TestShedsOnlyWhatCannotBeInFloor(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	isShed := func(bodyBytes uint32) bool {
+		request := newRequest(assuredTenant)
+		request.Attempt.Size.BodyBytes = bodyBytes
+		return h.submit(request).Verdict == VerdictShed
+	}
+	refuse := func(floorFull bool, plansVersion uint64) {
+		request := h.submit(newRequest(assuredTenant))
+		h.update(request, protocol.Update{State: protocol.StateRefused, Outcome: protocol.Outcome{Cause: protocol.CodeOverloaded},
+			ShedFor: time.Minute, FloorFull: floorFull, Window: request.Attempt.Arrival.Window(), PlansVersion: plansVersion})
+	}
+	refuse(false, 1)
+	require.False(t, isShed(1000))
+	require.True(t, isShed(1001), "over the contract's size limit")
+	refuse(true, 2)
+	require.False(t, isShed(1000), "full under another version")
+	refuse(true, 1)
+	require.True(t, isShed(1000))
+	h.runFor(time.Second)
+	require.False(t, isShed(1000), "the next window")
+}
+
+func TestFloodLeavesRoomAndIsCountedWithoutGaps(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	for range laneCapacity {
+		h.Submit(h.time, newRequest(bestEffortTenant))
+	}
+	require.Len(t, h.finished, laneCapacity/2)
+	h.Submit(h.time, newRequest(lightTenant))
+	h.batches = nil
+	h.submit(newRequest(assuredTenant))
+	require.Len(t, h.finished, laneCapacity/2)
+	require.Equal(t, assuredTenant, h.batches[0].Attempts[0].Tenant, "the in-floor lane goes first")
+	for model := range protocol.ModelID(2 * protocol.MaxBatchItems) {
+		h.CountShed(h.time, lightTenant, 2+model, protocol.CodeOverloaded)
+	}
+
+	h.runFor(3 * time.Second)
+	h.Stop(h.time)
+	h.runFor(50 * time.Millisecond)
+	require.True(t, h.IsStopped())
+	all, total := h.takeItems().Counts, 0
+	for index, counts := range all {
+		if index > 0 && !all[index-1].Partial {
+			require.Equal(t, all[index-1].Through+1, counts.From)
+		}
+		require.Equal(t, index == len(all)-1, counts.Final)
+		for _, shed := range counts.Shed {
+			total += int(shed.Count)
+		}
+	}
+	require.Equal(t, laneCapacity+2+2*protocol.MaxBatchItems, total)
+	require.Zero(t, h.laneCount)
+}
