@@ -9,12 +9,15 @@ const (
 	drainedUtilization = 0.8
 	// A tenant that got less than lightShare of the mean admitted work per tenant is never refused.
 	lightShare = 0.5
+	// startCredit is what a start subtracts from the backlog. It is below 1 because the guard
+	// overrides some refusals; an overestimate ends when the pool drains, an underestimate never.
+	startCredit = 0.8
 )
 
 // admitter estimates the guard's queue, which the feed does not show, from the
 // requests that it admitted and the starts that it saw.
 type admitter struct {
-	backlog int
+	backlog float64
 	// Admitted work and the count of tenants that sent requests, in the current window.
 	window      protocol.Window
 	workSeconds float64
@@ -50,11 +53,11 @@ func (u *usage) predictClass(request *protocol.Features) protocol.Class {
 // shouldQueue decides a best-effort request for which the router found no free slot.
 func (p *pool) shouldQueue(t *tenant) bool {
 	if float64(p.assigned) < drainedUtilization*float64(p.slots) {
-		p.backlog = min(p.backlog, p.slots-p.assigned)
+		p.backlog = min(p.backlog, float64(p.slots-p.assigned))
 		return true
 	}
 	// Each slot frees once per mean execution time.
-	waitingCount := float64(p.backlog + p.assigned - p.slots)
+	waitingCount := p.backlog + float64(p.assigned-p.slots)
 	return p.slots == 0 || waitingCount < maxQueueWait*float64(p.slots) || t.workSeconds*float64(p.tenantCount) < lightShare*p.workSeconds
 }
 
@@ -64,8 +67,8 @@ func (p *pool) recordDecision(t *tenant, isAdmitted bool, workSeconds float64) {
 		t.workSeconds += workSeconds
 		p.workSeconds += workSeconds
 		// The guard refuses some admitted requests; the limit bounds the resulting error.
-		p.backlog = min(p.backlog+1, p.slots)
+		p.backlog = min(p.backlog+1, float64(p.slots))
 	}
 }
 
-func (a *admitter) recordStart() { a.backlog = max(a.backlog-1, 0) }
+func (a *admitter) recordStart() { a.backlog = max(a.backlog-startCredit, 0) }

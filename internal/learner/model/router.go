@@ -29,7 +29,7 @@ var (
 const (
 	// With explorationProbability, a small request goes to a random free worker,
 	// which reveals a slow worker that has recovered.
-	explorationProbability = 0.02
+	explorationProbability = 0.005
 	// failurePenalty is the score added for a worker that fails every request.
 	failurePenalty = 100
 )
