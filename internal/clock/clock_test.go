@@ -1,0 +1,50 @@
+package clock_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/clock"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const epoch = protocol.Time(1_799_364_000e6)
+
+func TestSlowRoundTripLeavesTheEstimate(t *testing.T) {
+	var estimate clock.Clock
+	require.Zero(t, estimate.Now(time.Second))
+	estimate.Observe(time.Second, time.Second+time.Millisecond, epoch.Add(time.Second+time.Millisecond))
+	estimate.Observe(2*time.Second, 9*time.Second, epoch.Add(3*time.Second))
+	require.Equal(t, epoch.Add(10*time.Second), estimate.Now(10*time.Second))
+}
+
+func TestSteerFollowsTheMedian(t *testing.T) {
+	for name, test := range map[string]struct {
+		offsets  []time.Duration
+		expected time.Duration
+	}{
+		"one clock far ahead":       {[]time.Duration{0, 0, time.Hour}, 0},
+		"one of two far ahead":      {[]time.Duration{0, time.Hour}, 0},
+		"one of two far behind":     {[]time.Duration{0, -time.Hour}, 0},
+		"majority ahead steps":      {[]time.Duration{0, 5 * time.Second, 5 * time.Second}, 5 * time.Second},
+		"majority just ahead slews": {[]time.Duration{0, time.Second / 2, time.Second / 2}, 5 * time.Millisecond},
+		"majority behind slews":     {[]time.Duration{0, -time.Hour, -time.Hour}, -5 * time.Millisecond},
+	} {
+		var leader clock.Clock
+		leader.Steer(0, 0, []protocol.Time{epoch}, 0)
+		var walls []protocol.Time
+		for _, offset := range test.offsets {
+			walls = append(walls, epoch.Add(time.Second+offset))
+		}
+		leader.Steer(time.Second, 100*time.Millisecond, walls, 0)
+		require.Equal(t, test.expected, leader.Now(time.Second).Sub(epoch.Add(time.Second)), name)
+	}
+}
+
+func TestSteerNeverStartsBeforeTheLog(t *testing.T) {
+	var leader clock.Clock
+	leader.Steer(0, 0, []protocol.Time{epoch}, epoch.Add(time.Minute))
+	require.Equal(t, epoch.Add(time.Minute), leader.Now(0))
+}

@@ -1,0 +1,179 @@
+package control_test
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// cluster is a control group with workers of 100 requests/s each.
+type cluster struct {
+	t        *testing.T
+	catalog  *catalog.Catalog
+	leader   *control.Leader
+	now      protocol.Time
+	alive    []bool
+	interval time.Duration
+}
+
+func newCluster(t *testing.T, shardCount, workerCount int) *cluster {
+	genesis := &catalog.Change{Version: 1}
+	for id := range shardCount {
+		genesis.Shards = append(genesis.Shards, catalog.Shard{ID: protocol.ShardID(id)})
+	}
+	c := &cluster{t: t, catalog: new(catalog.Catalog).Apply(genesis), now: 1_799_364_000e6, interval: control.StepInterval}
+	for range workerCount {
+		c.alive = append(c.alive, true)
+	}
+	c.elect()
+	c.run(time.Second)
+	return c
+}
+
+func (c *cluster) elect() { c.leader = control.NewLeader(c.catalog) }
+
+func (c *cluster) step(command control.Command) error {
+	c.now = c.now.Add(c.interval)
+	for index, alive := range c.alive {
+		if name := "w" + strconv.Itoa(index); alive {
+			c.leader.HandleHeartbeats(&protocol.Heartbeats{Workers: []protocol.Heartbeat{{Incarnation: protocol.Incarnation(index + 1), Register: true,
+				Registration: protocol.Registration{Name: name, Model: "sim", Address: name, Slots: 8, CapacityRPS: 100}}}})
+		}
+	}
+	change, commandErr := c.leader.Step(c.now, c.interval, 0, command)
+	var err error
+	c.catalog, err = c.catalog.ApplyEncoded(codec.Append(nil, change))
+	require.NoError(c.t, err)
+	c.leader.SetCatalog(c.catalog)
+	return commandErr
+}
+
+func (c *cluster) run(duration time.Duration) {
+	for range duration / c.interval {
+		require.NoError(c.t, c.step(nil))
+	}
+}
+
+func (c *cluster) setFloors(floors ...uint32) error {
+	var specs []control.TenantSpec
+	for index, floor := range floors {
+		specs = append(specs, control.TenantSpec{Name: "t" + strconv.Itoa(index),
+			Contracts: []control.ContractSpec{{Model: "sim", FloorRPS: floor, Deadline: time.Second}}})
+	}
+	return c.step(control.ApplyTenants(specs, true))
+}
+
+func (c *cluster) getReservations() (reservations []uint32) {
+	for _, contract := range c.catalog.Plans.At(c.now.Window()).Contracts {
+		reservations = append(reservations, contract.ReservedRPS)
+	}
+	return reservations
+}
+
+func TestShortfallIsProRataAndEndsWithCapacity(t *testing.T) {
+	c := newCluster(t, 1, 4)
+	require.ErrorContains(t, c.setFloors(300, 101), "above its live capacity")
+	require.NoError(t, c.setFloors(250, 149, 1))
+	c.run(2 * time.Second)
+	require.Equal(t, []uint32{250, 149, 1}, c.getReservations(), "capacity equal to the floors covers them")
+	require.Zero(t, c.catalog.Models[0].ShortfallRPS())
+	c.alive[0] = false
+	c.run(1800 * time.Millisecond)
+	require.Equal(t, []uint32{187, 112, 1}, c.getReservations())
+	require.EqualValues(t, 100, c.catalog.Models[0].ShortfallRPS())
+	c.alive[0] = true
+	c.run(control.StepInterval)
+	require.Equal(t, []uint32{250, 149, 1}, c.getReservations())
+}
+
+func TestDeadWorkerExpiresAcrossElections(t *testing.T) {
+	c := newCluster(t, 1, 2)
+	c.alive[0] = false
+	for range 10 {
+		c.elect()
+		c.run(200 * time.Millisecond)
+	}
+	require.EqualValues(t, 1, c.catalog.Models[0].LiveWorkers)
+	require.False(t, c.catalog.IsWorkerLost(1), "its tickets fail only after further silence")
+	c.run(2 * time.Second)
+	require.True(t, c.catalog.IsWorkerLost(1))
+}
+
+func TestGuardOutageExpiresNoWorker(t *testing.T) {
+	c := newCluster(t, 1, 2)
+	c.alive, c.interval = []bool{false, false}, 10*time.Minute
+	c.elect()
+	require.NoError(t, c.step(nil))
+	c.interval = control.StepInterval
+	c.run(700 * time.Millisecond)
+	require.EqualValues(t, 2, c.catalog.Models[0].LiveWorkers)
+}
+
+func TestPruneRevokesKeysAndPlainApplyKeepsTenants(t *testing.T) {
+	c := newCluster(t, 1, 4)
+	require.NoError(t, c.setFloors(10, 20))
+	require.NoError(t, c.step(control.CreateKeys([]catalog.Key{{Tenant: 2, Hash: catalog.HashSecret([]byte("secret"))}})))
+	require.NoError(t, c.step(control.ApplyTenants([]control.TenantSpec{{Name: "t0"}}, false)))
+	require.Len(t, c.catalog.Plans.Latest().Contracts, 2)
+	require.NotNil(t, c.catalog.Authenticate([]byte("secret")))
+	require.NoError(t, c.setFloors(10))
+	require.Len(t, c.catalog.Plans.Latest().Contracts, 1)
+	require.Nil(t, c.catalog.Authenticate([]byte("secret")))
+}
+
+// TestIncreaseNeverOvercommitsLaggingShards lets shards adopt catalogs late. A
+// reservation may rise only if, with what the other shards still use, capacity covers it.
+func TestIncreaseNeverOvercommitsLaggingShards(t *testing.T) {
+	for seed := range uint64(60) {
+		random, c := rand.New(rand.NewPCG(seed, 0)), newCluster(t, 3, 6)
+		adopted := []*catalog.Catalog{c.catalog, c.catalog, c.catalog}
+		sumShard := func(view *catalog.Catalog, shard int, window protocol.Window) (sum uint64) {
+			for _, contract := range view.Plans.At(window).Contracts {
+				if int(view.GetTenant(contract.Tenant).Shard) == shard {
+					sum += uint64(contract.ReservedRPS)
+				}
+			}
+			return sum
+		}
+		for range 300 {
+			before := c.catalog
+			switch random.IntN(20) {
+			case 0:
+				c.alive[random.IntN(len(c.alive))] = random.IntN(3) > 0
+			case 1:
+				c.elect()
+			}
+			if first := 1 + random.Uint32N(400); random.IntN(15) == 0 {
+				_ = c.setFloors(first, 500-first, 1+random.Uint32N(100)) // It is refused beyond capacity.
+			} else {
+				c.run(c.interval)
+			}
+			for window := c.now.Window(); window <= c.now.Window()+2; window++ {
+				increased, usable := false, uint64(0)
+				for shard, view := range adopted {
+					sum := sumShard(c.catalog, shard, window)
+					increased = increased || sum > sumShard(before, shard, window)
+					if max(c.now, window.Start()).Sub(view.Time) <= catalog.ReservationLease {
+						sum = max(sum, sumShard(view, shard, window))
+					}
+					usable += sum
+				}
+				capacity := c.catalog.Models[0].LiveCapacityRPS
+				require.LessOrEqual(t, c.catalog.Models[0].ReservedRPS, capacity, "seed %d", seed)
+				require.True(t, !increased || usable <= capacity, "seed %d: %d usable of %d", seed, usable, capacity)
+			}
+			if shard := random.IntN(12); shard < len(adopted) {
+				adopted[shard] = c.catalog
+				c.leader.HandleShardReport(protocol.ShardReport{Shard: protocol.ShardID(shard), PlansVersion: c.catalog.PlansVersion})
+			}
+		}
+	}
+}
