@@ -18,7 +18,7 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/executionlog"
 )
 
-// idleConnectionTimeout is below the 5 s keep-alive timeout of vLLM and llama.cpp. A
+// idleConnectionTimeout is well below a server's keep-alive timeout (5 s in vLLM). A
 // POST is never retried, so it must not be written to a connection that the server is closing.
 const idleConnectionTimeout = time.Second
 
@@ -41,7 +41,9 @@ type Backend struct {
 
 	// The driver protects the fields below.
 	calls        map[*call]struct{} // the open requests
-	lastProgress protocol.Time      // when output last arrived, or calls last became non-empty
+	busySince    protocol.Time      // when calls last became non-empty
+	lastProgress protocol.Time      // when output last arrived
+	failures     int                // consecutive requests that the server failed
 	lastEndpoint protocol.Endpoint  // of the latest job; probes use it
 }
 
@@ -55,6 +57,8 @@ type call struct {
 	discarded bool          // Cancel was called
 	// firstToken is the time from start to the first event of a stream, or 0.
 	firstToken time.Duration
+	// generating says that a token has arrived. A stream's first event may hold only the role and precede the prefill.
+	generating bool
 }
 
 // New adds a worker to the driver's host. It is unavailable until Monitor finds
@@ -80,7 +84,7 @@ func (b *Backend) Start(now protocol.Time, job *core.Job, body []byte) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &call{job: job, id: []byte(uuid.NewString()), close: cancel, start: now}
 	if len(b.calls) == 0 {
-		b.lastProgress = now
+		b.busySince = now
 	}
 	job.Execution, b.calls[c], b.lastEndpoint = c, struct{}{}, job.Endpoint
 	body = bytes.Clone(body)
@@ -121,7 +125,9 @@ func (b *Backend) runCall(ctx context.Context, c *call, body []byte) {
 			remaining = c.cancelled.Add(b.worker.CancelDelay).Sub(now)
 		}
 		if err == nil && completion.BackendStatus == 0 {
-			b.lastProgress = now
+			b.lastProgress, b.failures = now, 0
+		} else if completion.Failed && !c.discarded {
+			b.failures++
 		}
 		if remaining <= 0 {
 			b.completeCall(now, host, c, completion)

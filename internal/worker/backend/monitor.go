@@ -20,22 +20,26 @@ import (
 const (
 	// healthFailureLimit is the count of consecutive failed health checks that withdraws capacity.
 	healthFailureLimit = 2
-	maxStatusBytes     = 8 << 20
+	// requestFailureLimit is the count of consecutive failed requests that causes a probe.
+	requestFailureLimit = 5
+	maxStatusBytes      = 8 << 20
 )
 
 // vllmProgressMetrics are the counters that a running vLLM engine increments.
 var vllmProgressMetrics = [...]string{"vllm:generation_tokens_total", "vllm:prompt_tokens_total"}
+
+// probeFields completes the body of a probe for each protocol.Endpoint.
+var probeFields = [...]string{`"messages":[{"role":"user","content":"probe"}],"max_tokens":1`, `"prompt":"probe","max_tokens":1`, `"input":"probe"`}
 
 // monitor is the state of Monitor.
 type monitor struct {
 	*Backend
 	available      bool
 	healthFailures int
-	// hung is set from a confirmed hang until a probe succeeds.
-	hung bool
-	// counters is the last value of the server's progress counters, which changed at countersChanged.
-	counters        string
-	countersChanged protocol.Time
+	// probeError is set from a failed probe or a hang until a probe succeeds.
+	probeError error
+	// counters is the last value of the server's progress counters.
+	counters string
 	// verified is when a probe or a change of the counters last showed the server working.
 	verified protocol.Time
 }
@@ -45,14 +49,15 @@ type activity struct {
 	now, lastProgress protocol.Time
 	// silence is how long all calls have been without progress, beyond their prefill allowance; 0 without calls.
 	silence time.Duration
-	// midStream says that a call has delivered a token, so its next one is overdue.
-	midStream bool
-	endpoint  protocol.Endpoint
+	// generating says that a stream has delivered a token, so its next one is overdue.
+	generating bool
+	failures   int
+	endpoint   protocol.Endpoint
 }
 
 // Monitor keeps the worker's availability up to date until ctx ends. It then closes every request.
 func (b *Backend) Monitor(ctx context.Context) {
-	m := &monitor{Backend: b, healthFailures: healthFailureLimit}
+	m := &monitor{Backend: b}
 	ticker := time.NewTicker(b.config.HealthInterval)
 	defer ticker.Stop()
 	for first := true; ; first = false {
@@ -60,10 +65,10 @@ func (b *Backend) Monitor(ctx context.Context) {
 		if ctx.Err() != nil {
 			break
 		}
-		if available := problem == nil; available != m.available || first {
-			m.available = available
-			b.driver.Update(func(now protocol.Time, host *core.Host) { host.SetAvailable(now, b.worker, available) })
-			if available {
+		available := problem == nil
+		b.driver.Update(func(now protocol.Time, host *core.Host) { host.SetAvailable(now, b.worker, available) })
+		if available != m.available || first {
+			if m.available = available; available {
 				b.logger.Info("backend is healthy")
 			} else {
 				b.logger.Warn("backend is unavailable", "error", problem)
@@ -92,17 +97,17 @@ func (b *Backend) abortCalls(cause protocol.Code) {
 
 func (m *monitor) getActivity() (state activity) {
 	m.driver.Update(func(now protocol.Time, _ *core.Host) {
-		state = activity{now: now, lastProgress: m.lastProgress, endpoint: m.lastEndpoint}
-		since := max(m.lastProgress, m.verified)
+		state = activity{now: now, lastProgress: m.lastProgress, endpoint: m.lastEndpoint, failures: m.failures}
+		var promptTokens uint32
 		for c := range m.calls {
-			if c.firstToken > 0 {
-				state.midStream = true
+			if c.generating {
+				state.generating = true
+			} else {
+				promptTokens = max(promptTokens, c.job.Size.PromptTokens)
 			}
-			// A server may send a stream's first event, with only the role, before it has read the prompt.
-			since = max(since, c.start.Add(m.config.PromptTokenTime*time.Duration(c.job.Size.PromptTokens)))
 		}
 		if len(m.calls) > 0 {
-			state.silence = now.Sub(since)
+			state.silence = now.Sub(max(m.busySince, m.lastProgress, m.verified)) - m.config.PromptTokenTime*time.Duration(promptTokens)
 		}
 	})
 	return state
@@ -114,71 +119,73 @@ func (m *monitor) checkServer(ctx context.Context) error {
 	healthError := m.checkHealth(ctx)
 	state := m.getActivity()
 	// A health check that times out while output arrives shows only a busy server.
-	if healthError == nil || (errors.Is(healthError, context.DeadlineExceeded) && state.lastProgress > before.now) {
-		m.healthFailures, healthError = 0, nil
-	} else {
-		m.healthFailures++
+	if isTimeout(healthError) && state.lastProgress != before.lastProgress {
+		healthError = nil
 	}
-	if m.hung {
-		if healthError != nil {
-			return healthError
-		}
-		if probed, err := m.sendProbe(ctx, state.endpoint); !probed || err != nil {
-			return cmp.Or(err, errors.New("no slot is free for a probe"))
-		}
-		m.hung = false
-		return nil
+	if m.healthFailures++; healthError == nil {
+		m.healthFailures = 0
 	}
 	if err := m.checkProgress(ctx, state, healthError); err != nil {
 		return err
 	}
-	if m.healthFailures >= healthFailureLimit {
+	if healthError != nil && (!m.available || m.healthFailures >= healthFailureLimit || isTimeout(healthError)) {
 		return healthError
 	}
-	return nil
+	// One tenant's requests can fail by themselves, so failures count only once a probe fails too.
+	if m.probeError != nil || state.failures >= requestFailureLimit {
+		m.sendProbe(ctx, state.endpoint)
+	}
+	return m.probeError
 }
+
+func isTimeout(err error) bool { return errors.Is(err, context.DeadlineExceeded) }
 
 // checkProgress looks for a hang. Silence alone is never one, because a unary request is silent until it ends.
 func (m *monitor) checkProgress(ctx context.Context, state activity, healthError error) error {
-	if state.silence < m.config.StallTimeout/2 {
+	// Counters are read late and rarely: llama.cpp notices a closed unary request only after a second without any result.
+	if state.silence < m.config.StallTimeout*3/4 {
 		return nil
 	}
 	var counters string
 	if healthError == nil {
 		if counters = m.readCounters(ctx); counters != "" && counters != m.counters {
-			m.counters, m.countersChanged = counters, state.now
+			m.counters, m.verified = counters, state.now
+			return nil
 		}
 	}
-	if counters != "" && state.now.Sub(m.countersChanged) < m.config.StallTimeout/2 || state.silence < m.config.StallTimeout {
+	if state.silence < m.config.StallTimeout {
 		return nil
 	}
-
-	evidence := healthError
-	if !errors.Is(healthError, context.DeadlineExceeded) {
-		probed, err := m.sendProbe(ctx, state.endpoint)
-		switch evidence = err; {
-		case probed && err == nil:
-			m.verified = m.getActivity().now
-			return nil
-		case probed:
-		case counters == "" && !state.midStream:
-			if state.silence >= m.config.SaturatedStallTimeout {
-				return fmt.Errorf("every slot has been silent for %s", state.silence.Round(time.Second))
-			}
-			return nil
-		case state.silence < m.config.StallTimeout+m.config.ProbeTimeout:
-			return nil
-		default:
-			evidence = errors.New("every slot is occupied and no tokens are generated")
+	var evidence error
+	switch {
+	case isTimeout(healthError):
+		evidence = healthError
+	case m.sendProbe(ctx, state.endpoint):
+		if evidence = m.probeError; !isTimeout(evidence) {
+			return evidence
 		}
+	case counters == "" && !state.generating:
+		if state.silence >= m.config.SaturatedStallTimeout {
+			return fmt.Errorf("every slot has been silent for %s", state.silence.Round(time.Second))
+		}
+		return nil
+	case state.silence < m.config.StallTimeout+m.config.ProbeTimeout:
+		return nil
+	default:
+		evidence = errors.New("every slot is occupied and no tokens are generated")
 	}
 	// The checks took time, in which the server may have made progress.
-	if (counters != "" && m.readCounters(ctx) != counters) || m.getActivity().lastProgress != state.lastProgress || ctx.Err() != nil {
+	var latest string
+	if counters != "" {
+		latest = m.readCounters(ctx)
+	}
+	if (latest != "" && latest != counters) || m.getActivity().lastProgress != state.lastProgress || ctx.Err() != nil {
+		m.probeError = nil
 		return nil
 	}
-	m.hung = true
+	m.probeError = fmt.Errorf("the backend is hung, so its jobs were failed: %w", evidence)
 	m.abortCalls(protocol.CodeWorkerError)
-	return fmt.Errorf("the backend is hung, so its jobs were failed: %w", evidence)
+	return m.probeError
 }
 
 // fetchResponse is sendRequest within ProbeTimeout, with the whole body read.
@@ -226,18 +233,25 @@ func (m *monitor) readCounters(ctx context.Context) string {
 	return counters.String()
 }
 
-// sendProbe runs a one-token request in a slot of its own. probed is false if no slot is free.
-func (m *monitor) sendProbe(ctx context.Context, endpoint protocol.Endpoint) (probed bool, err error) {
+// sendProbe runs a one-token request in a slot of its own and sets probeError. It returns false if no slot is free.
+func (m *monitor) sendProbe(ctx context.Context, endpoint protocol.Endpoint) (probed bool) {
 	m.driver.Update(func(_ protocol.Time, host *core.Host) { probed = host.ReserveSlot(m.worker) })
 	if !probed {
-		return false, nil
+		return false
 	}
-	input := [...]string{`"messages":[{"role":"user","content":"probe"}],"max_tokens":1`, `"prompt":"probe","max_tokens":1`, `"input":"probe"`}[endpoint]
 	model := executionlog.AppendJSONString(nil, cmp.Or(m.config.Model, m.worker.Model))
-	status, _, err := m.fetchResponse(ctx, protocol.EndpointPaths[endpoint], fmt.Appendf(nil, `{"model":%s,%s}`, model, input))
-	m.driver.Update(func(now protocol.Time, host *core.Host) { host.ReleaseSlot(now, m.worker) })
-	if err == nil && status >= http.StatusInternalServerError {
-		err = fmt.Errorf("the probe answered with status %d", status)
+	status, _, err := m.fetchResponse(ctx, protocol.EndpointPaths[endpoint], fmt.Appendf(nil, `{"model":%s,%s}`, model, probeFields[endpoint]))
+	if m.probeError = err; err == nil && status >= http.StatusInternalServerError {
+		m.probeError = fmt.Errorf("the probe answered with status %d", status)
 	}
-	return true, err
+	m.driver.Update(func(now protocol.Time, host *core.Host) {
+		if m.probeError == nil {
+			m.verified, m.failures = now, 0
+		} else {
+			// The slot must not go to a queued job, which can still run on another worker.
+			host.SetAvailable(now, m.worker, false)
+		}
+		host.ReleaseSlot(now, m.worker)
+	})
+	return true
 }

@@ -47,6 +47,7 @@ func (b *Backend) forwardRequest(ctx context.Context, c *call, request rewritten
 		err = relayStream(response.Body, b.maxOutputBytes, request.includeUsage, &completion.Tokens, func(event []byte) {
 			b.driver.Update(func(now protocol.Time, host *core.Host) {
 				b.lastProgress, c.firstToken = now, cmp.Or(c.firstToken, max(now.Sub(c.start), time.Microsecond))
+				c.generating = completion.Tokens.Completion > 0
 				host.Emit(now, c.job, event, completion.Tokens)
 			})
 		})
@@ -116,7 +117,6 @@ func relayStream(stream io.Reader, maxEventBytes int, includeUsage bool, tokens 
 				return bufio.ErrTooLong
 			}
 		case len(line) == 0 && len(data) > 0:
-			// In valid JSON a carriage return is only white space, but a client would end the line at it.
 			document, err := parseResponse(data)
 			if err != nil {
 				return err
@@ -129,6 +129,7 @@ func relayStream(stream io.Reader, maxEventBytes int, includeUsage bool, tokens 
 				}
 			}
 			if includeUsage || !hasUsage || len(choices) > 0 {
+				// In valid JSON a carriage return is only white space, but a client would end the line at it.
 				event = append(append(event[:0], "data: "...), bytes.ReplaceAll(data, []byte{'\r'}, nil)...)
 				event = append(event, "\n\n"...)
 				emit(event)

@@ -122,9 +122,7 @@ func (d *device) Cancel(now protocol.Time, job *core.Job) {
 	if d.worker.CancelDelay >= 0 {
 		e.end = min(e.end, now.Add(d.worker.CancelDelay))
 	}
-	if !d.fault.Hang {
-		d.simulator.scheduleExecution(now, e)
-	}
+	d.simulator.scheduleExecution(now, e)
 }
 
 func (s *Simulator) newExecution(owner *device, job *core.Job) *execution {

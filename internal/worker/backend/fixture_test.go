@@ -1,0 +1,115 @@
+package backend
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/workertest"
+)
+
+const testMaxOutputBytes = 1 << 20
+
+// fixture is a Driver with one monitored backend worker.
+type fixture struct {
+	t       *testing.T
+	backend *Backend
+	epoch   time.Time
+	lastID  uint64
+
+	mutex   sync.Mutex
+	host    *core.Host
+	replies *workertest.Replies
+	records workertest.Records
+}
+
+func (f *fixture) Update(change func(protocol.Time, *core.Host)) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	change(protocol.Time(1).Add(time.Since(f.epoch)), f.host)
+}
+
+// startFixture returns once the worker is healthy.
+func startFixture(t *testing.T, config Config, slots uint32, cancelDelay time.Duration) *fixture {
+	require.NoError(t, config.Validate())
+	f := &fixture{t: t, epoch: time.Now(), host: workertest.NewHost(core.DefaultLimits()), replies: workertest.NewReplies()}
+	f.backend = New(config, f, protocol.Registration{Name: "w", Model: "m", Slots: slots, CancelDelay: cancelDelay},
+		testMaxOutputBytes, &f.records, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	ctx, cancel := context.WithCancel(context.Background())
+	var monitor sync.WaitGroup
+	monitor.Go(func() { f.backend.Monitor(ctx) })
+	t.Cleanup(func() { cancel(); monitor.Wait() })
+	f.waitForHealth(protocol.WorkerHealthy)
+	return f
+}
+
+// startMock serves handler for POST requests, and a healthy /health unless routes replaces it.
+func startMock(t *testing.T, handler http.HandlerFunc, routes map[string]http.HandlerFunc) Config {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch route := routes[request.URL.Path]; {
+		case route != nil:
+			route(writer, request)
+		case request.Method == http.MethodPost:
+			handler(writer, request)
+		case request.URL.Path != "/health":
+			http.NotFound(writer, request)
+		}
+	}))
+	t.Cleanup(server.Close)
+	config := DefaultConfig()
+	config.URL, config.HealthInterval = server.URL, 10*time.Millisecond
+	return config
+}
+
+func (f *fixture) waitUntil(description string, condition func() bool) {
+	f.t.Helper()
+	require.Eventually(f.t, func() bool {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return condition()
+	}, 30*time.Second, time.Millisecond, description)
+}
+
+func (f *fixture) waitForHealth(expected protocol.WorkerHealth) {
+	f.t.Helper()
+	f.waitUntil("health", func() bool { return f.host.GetHealth(f.backend.worker) == expected })
+}
+
+func (f *fixture) submitRequest(endpoint protocol.Endpoint, body string) uint64 {
+	f.lastID++
+	dispatch := workertest.NewDispatch(f.backend.worker.Incarnation, f.lastID, body)
+	dispatch.Endpoint, dispatch.Stream, dispatch.Assignment.Priority = endpoint, gjson.Get(body, "stream").Bool(), protocol.PriorityBestEffort
+	f.Update(func(now protocol.Time, host *core.Host) { host.HandleDispatch(now, f.replies.Session, dispatch) })
+	return f.lastID
+}
+
+func (f *fixture) cancelRequest(id uint64) {
+	f.Update(func(now protocol.Time, host *core.Host) {
+		host.HandleStop(now, f.replies.Session, &protocol.Stop{Incarnation: f.backend.worker.Incarnation,
+			Assignment: protocol.AssignmentID(id), Reason: protocol.StopCancel})
+	})
+}
+
+func (f *fixture) waitForResult(id uint64) (result protocol.Result, stream string) {
+	f.t.Helper()
+	f.waitUntil("result", func() (found bool) {
+		result, found = f.replies.Results[id]
+		stream = f.replies.Streams[id]
+		return found
+	})
+	return result, stream
+}
+
+func (f *fixture) runChat(body string) (protocol.Result, string) {
+	f.t.Helper()
+	return f.waitForResult(f.submitRequest(protocol.EndpointChatCompletions, body))
+}

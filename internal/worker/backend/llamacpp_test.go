@@ -1,0 +1,117 @@
+package backend
+
+import (
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// startLlamaServer runs llama.cpp's server with two slots, or skips the test if it is not on PATH.
+func startLlamaServer(t *testing.T, arguments ...string) (Config, *os.Process) {
+	executable, err := exec.LookPath("llama-server")
+	if err != nil {
+		t.Skip("llama-server is not on PATH")
+	}
+	directory := t.TempDir()
+	modelFile, logFile := filepath.Join(directory, "tiny.gguf"), filepath.Join(directory, "server.log")
+	require.NoError(t, os.WriteFile(modelFile, buildTinyModel(), 0o600))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	host, port, _ := net.SplitHostPort(listener.Addr().String())
+	require.NoError(t, listener.Close())
+	command := exec.Command(executable, append([]string{"--model", modelFile, "--host", host, "--port", port, "--log-file", logFile, "--offline",
+		"--parallel", "2", "--ctx-size", "131072", "--threads", "1", "--temp", "0", "--chat-template", "chatml"}, arguments...)...)
+	require.NoError(t, command.Start())
+	t.Cleanup(func() {
+		_ = command.Process.Kill()
+		_ = command.Wait()
+		if output, _ := os.ReadFile(logFile); t.Failed() {
+			t.Logf("llama-server:\n%s", output[max(0, len(output)-3000):])
+		}
+	})
+	config := DefaultConfig()
+	config.URL = "http://" + listener.Addr().String()
+	return config, command.Process
+}
+
+const llamaChat = `{"model":"m","messages":[{"role":"user","content":"hello"}],`
+
+func TestLlamaServerResponses(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t, "--embeddings", "--pooling", "mean")
+	f := startFixture(t, config, 2, time.Second)
+
+	unary, _ := f.runChat(llamaChat + `"max_tokens":8,"priority":-5}`)
+	require.True(t, unary.Outcome.Billed)
+	require.EqualValues(t, 8, unary.Outcome.CompletionTokens)
+	require.EqualValues(t, gjson.GetBytes(unary.Body, "usage.prompt_tokens").Int(), unary.Outcome.PromptTokens)
+	for _, options := range []string{`null`, `{"include_usage":true}`} {
+		result, stream := f.runChat(llamaChat + `"max_tokens":8,"stream":true,"stream_options":` + options + `}`)
+		var content string
+		for event := range strings.SplitSeq(stream, "data: ") {
+			content += gjson.Get(event, "choices.0.delta.content").Str
+		}
+		require.Equal(t, gjson.GetBytes(unary.Body, "choices.0.message.content").Str, content)
+		require.Equal(t, options != `null`, strings.Contains(stream, `"usage"`))
+		require.NotContains(t, stream, "[DONE]")
+		require.Equal(t, []uint32{unary.Outcome.PromptTokens, 8}, []uint32{result.Outcome.PromptTokens, result.Outcome.CompletionTokens})
+	}
+	for _, stream := range []string{"false", "true"} {
+		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, `{"prompt":"hello","max_tokens":5,"stream":`+stream+`}`))
+		require.True(t, result.Outcome.Billed)
+		require.EqualValues(t, 5, result.Outcome.CompletionTokens)
+	}
+	embedding, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, `{"input":"hello"}`))
+	require.EqualValues(t, 64, gjson.GetBytes(embedding.Body, "data.0.embedding.#").Int())
+
+	invalid, _ := f.runChat(`{"model":"m"}`)
+	require.EqualValues(t, 400, invalid.Outcome.BackendStatus)
+	require.Contains(t, gjson.GetBytes(invalid.Body, "error.message").Str, "messages")
+}
+
+func countBusySlots(t *testing.T, f *fixture) int {
+	return strings.Count((&monitor{Backend: f.backend}).readCounters(t.Context()), `"is_processing":true`)
+}
+
+func TestLlamaServerCancellationAndPause(t *testing.T) {
+	t.Parallel()
+	config, process := startLlamaServer(t)
+	config.StallTimeout, config.ProbeTimeout, config.PromptTokenTime = 500*time.Millisecond, time.Second, 0
+	f := startFixture(t, config, 1, 100*time.Millisecond)
+
+	id := f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000,"stream":true}`)
+	f.waitUntil("tokens", func() bool { return strings.Count(f.replies.Streams[id], "data: ") > 3 })
+	f.cancelRequest(id)
+	result, _ := f.waitForResult(id)
+	require.Equal(t, protocol.CodeCancelled, result.Outcome.Cause)
+	require.True(t, result.Outcome.Billed)
+	require.Positive(t, result.Outcome.CompletionTokens)
+	require.Eventually(t, func() bool { return countBusySlots(t, f) == 0 }, 10*time.Second, 20*time.Millisecond)
+
+	// The only slot is silent for longer than both timeouts, while /slots shows progress.
+	id = f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000}`)
+	time.Sleep(2 * (config.StallTimeout + config.ProbeTimeout))
+	f.mutex.Lock()
+	_, ended := f.replies.Results[id]
+	f.mutex.Unlock()
+	require.False(t, ended)
+
+	require.NoError(t, process.Signal(syscall.SIGSTOP))
+	result, _ = f.waitForResult(id)
+	require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause)
+	f.waitForHealth(protocol.WorkerUnhealthy)
+	require.NoError(t, process.Signal(syscall.SIGCONT))
+	f.waitForHealth(protocol.WorkerHealthy)
+	result, _ = f.runChat(llamaChat + `"max_tokens":2}`)
+	require.True(t, result.Outcome.Billed)
+}

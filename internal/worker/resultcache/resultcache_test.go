@@ -1,0 +1,56 @@
+package resultcache
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+func TestResultExpiresAfterRetention(t *testing.T) {
+	cache, key := New(time.Minute, 1<<20), Key{Ticket: 7, Shard: 1}
+	expected := Result{Assignment: 9, Outcome: protocol.Outcome{Billed: true, CompletionTokens: 3}, Stream: true, Output: []byte("data")}
+	cache.Put(0, key, &expected)
+	actual, found := cache.Get(59e6, key)
+	require.True(t, found)
+	require.Equal(t, expected, actual)
+	_, found = cache.Get(0, Key{Ticket: 7})
+	require.False(t, found, "another shard's ticket")
+	_, found = cache.Get(60e6, key)
+	require.False(t, found)
+	cache.Evict(60e6)
+	require.Zero(t, cache.GetUsedBytes())
+	require.Empty(t, cache.index)
+}
+
+func TestOversizedResultEvictsNothing(t *testing.T) {
+	cache := New(time.Minute, 1<<20)
+	cache.Put(0, Key{Ticket: 1}, &Result{})
+	cache.Put(0, Key{Ticket: 2}, &Result{Output: make([]byte, 600<<10)})
+	_, found := cache.Get(0, Key{Ticket: 1})
+	require.True(t, found)
+	_, found = cache.Get(0, Key{Ticket: 2})
+	require.False(t, found)
+}
+
+func TestEvictionKeepsByteLimitAndContent(t *testing.T) {
+	const maxBytes = 256 << 10
+	random := rand.New(rand.NewPCG(3, 4))
+	cache, outputs := New(time.Hour, maxBytes), map[Key][]byte{}
+	for step := range 20000 {
+		key := Key{Ticket: protocol.DecisionID(random.IntN(500))}
+		outputs[key] = bytes.Repeat([]byte{byte(step)}, random.IntN(1<<random.IntN(17)))
+		cache.Put(0, key, &Result{Output: outputs[key]})
+		require.LessOrEqual(t, cache.GetUsedBytes(), maxBytes)
+		_, found := cache.Get(0, key)
+		require.True(t, found, "the newest result")
+		key = Key{Ticket: protocol.DecisionID(random.IntN(500))}
+		if result, found := cache.Get(0, key); found {
+			require.True(t, bytes.Equal(outputs[key], result.Output))
+		}
+	}
+}

@@ -1,0 +1,66 @@
+// Package workertest has the helpers that the tests of the worker's packages share.
+package workertest
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/executionlog"
+)
+
+// NewHost returns a host whose incarnations count from 1.
+func NewHost(limits core.Limits) *core.Host {
+	var incarnation protocol.Incarnation
+	return core.NewHost(limits, func() protocol.Incarnation { incarnation++; return incarnation })
+}
+
+// NewDispatch returns a conforming chat request whose handle, ticket and assignment are all id.
+func NewDispatch(worker protocol.Incarnation, id uint64, body string) *protocol.Dispatch {
+	return &protocol.Dispatch{Handle: id, Worker: worker, Ticket: protocol.DecisionID(id), Body: []byte(body),
+		Size:       protocol.RequestSize{BodyBytes: uint32(len(body)), PromptTokens: 64},
+		Assignment: protocol.Assignment{ID: protocol.AssignmentID(id), Watermark: 1, Timeout: time.Hour}}
+}
+
+// Replies is a core.Sender that collects what a session receives, by handle.
+type Replies struct {
+	Session     *core.Session
+	Results     map[uint64]protocol.Result
+	Streams     map[uint64]string
+	StopReplies []protocol.StopReply
+}
+
+// NewReplies returns a collector with a new session.
+func NewReplies() *Replies {
+	replies := &Replies{Results: map[uint64]protocol.Result{}, Streams: map[uint64]string{}}
+	replies.Session = core.NewSession(replies)
+	return replies
+}
+
+// Send implements core.Sender. It panics on a gap in a stream.
+func (r *Replies) Send(_ protocol.Frame, message codec.Codable) {
+	switch message := message.(type) {
+	case *protocol.Result:
+		result := *message
+		result.Body = bytes.Clone(result.Body)
+		r.Results[result.Handle] = result
+	case *protocol.Chunk:
+		r.Streams[message.Handle] = r.Streams[message.Handle][:message.Offset] + string(message.Data)
+	case *protocol.StopReply:
+		r.StopReplies = append(r.StopReplies, *message)
+	}
+}
+
+// Records is an executionlog.Recorder that keeps the ends of executions.
+type Records struct{ Ends []executionlog.End }
+
+// RecordStart implements executionlog.Recorder.
+func (r *Records) RecordStart(executionlog.Start) {}
+
+// RecordEnd implements executionlog.Recorder.
+func (r *Records) RecordEnd(end executionlog.End) {
+	end.Execution = bytes.Clone(end.Execution)
+	r.Ends = append(r.Ends, end)
+}
