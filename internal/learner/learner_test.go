@@ -38,7 +38,7 @@ const (
 
 var (
 	testLogger   = slog.New(slog.DiscardHandler)
-	testFeatures = protocol.Features{Tenant: 1, Model: 1, Size: protocol.RequestSize{PromptTokens: 64, MaxTokens: 16}, Deadline: time.Second}
+	testFeatures = protocol.Features{Tenant: 1, Model: 1, Size: protocol.RequestSize{PromptTokens: 64, MaxTokens: 16}, Deadline: time.Second, FloorRPS: 1000}
 	testWorkers  = []protocol.WorkerLoad{{Worker: 1, Model: 1, Slots: 8}, {Worker: fastWorker, Model: 1, Slots: 8}}
 )
 

@@ -66,14 +66,14 @@ func TestCorrupt(t *testing.T) {
 	type proposal = protocol.Proposal
 	for _, test := range []struct {
 		fault      string
-		deadline   time.Duration
+		floorRPS   uint32
 		isAffected func(corrupted, healthy proposal) bool
 		share      float64
 	}{
 		{"none", 0, func(p, healthy proposal) bool { return p != healthy }, 0},
-		{"mislabel=0.3", time.Second, func(p, _ proposal) bool { return p.Class == protocol.BestEffort }, 0.3},
+		{"mislabel=0.3", 1000, func(p, _ proposal) bool { return p.Class == protocol.BestEffort }, 0.3},
 		{"promote=0.3", 0, func(p, _ proposal) bool { return p.Class == protocol.Assured }, 0.3},
-		{"refuse-all", time.Second, func(p, _ proposal) bool { return !p.Admit }, 1},
+		{"refuse-all", 1000, func(p, _ proposal) bool { return !p.Admit }, 1},
 		{"admit-all", 0, func(p, _ proposal) bool { return p.Admit }, 1},
 		{"hotspot", 0, func(p, _ proposal) bool { return p.Workers == [3]protocol.WorkerID{1} }, 1},
 		{"slowest", 0, func(p, _ proposal) bool { return p.Workers == [3]protocol.WorkerID{4, 3, 2} }, 1},
@@ -87,7 +87,7 @@ func TestCorrupt(t *testing.T) {
 		advisor.Train(1)
 		features, healthy := make([]protocol.Features, 1000), make([]proposal, 1000)
 		for index := range features {
-			features[index].Deadline = test.deadline
+			features[index].FloorRPS = test.floorRPS
 		}
 		advisor.Model.Propose(1, features, healthy)
 		corrupted, affectedCount := append([]proposal(nil), healthy...), 0

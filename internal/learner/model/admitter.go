@@ -1,24 +1,26 @@
 package model
 
-import "github.com/floorguard/floorguard/internal/protocol"
+import (
+	"time"
 
-const (
-	// maxQueueWait is the longest predicted wait of a best-effort request, in mean execution times.
-	maxQueueWait = 0.5
-	// Below drainedUtilization, the guard's queue is taken to be empty.
-	drainedUtilization = 0.8
-	// A tenant that got less than lightShare of the mean admitted work per tenant is never refused.
-	lightShare = 0.5
-	// startCredit is what a start subtracts from the backlog. It is below 1 because the guard
-	// overrides some refusals; an overestimate ends when the pool drains, an underestimate never.
-	startCredit = 0.8
+	"github.com/floorguard/floorguard/internal/protocol"
 )
 
-// admitter estimates the guard's queue, which the feed does not show, from the
-// requests that it admitted and the starts that it saw.
+const (
+	// saturatedUtilization is the share of busy slots from which new requests are assumed to queue.
+	saturatedUtilization = 15.0 / 16
+	// A tenant that got less than lightShare of the mean admitted work per tenant is never refused.
+	lightShare = 0.5
+	// floorMargin allows for the offset between the learner's windows and the guard's. To label
+	// an in-floor request best-effort is the worse mistake.
+	floorMargin = 1.05
+)
+
+// admitter refuses best-effort requests that would wait longer than they run. The feed does not
+// show the guard's queue, so the predicted wait is the time for which the pool has been saturated.
 type admitter struct {
-	backlog float64
-	// Admitted work and the count of tenants that sent requests, in the current window.
+	saturatedSince protocol.Time // 0 while the pool is not saturated
+	// Admitted best-effort work and the count of tenants that offered some, in the current window.
 	window      protocol.Window
 	workSeconds float64
 	tenantCount int
@@ -28,47 +30,55 @@ type admitter struct {
 type usage struct {
 	window       protocol.Window
 	requestCount uint32
-	workSeconds  float64
+	isBestEffort bool    // it offered best-effort requests
+	workSeconds  float64 // of its admitted best-effort requests
 }
 
-func (a *admitter) advanceWindow(now protocol.Time, t *tenant) {
+func (p *pool) updateSaturation(now protocol.Time) {
+	if float64(p.assigned) <= saturatedUtilization*float64(p.slots) {
+		p.saturatedSince = 0
+	} else if p.saturatedSince == 0 {
+		p.saturatedSince = now
+	}
+}
+
+func (a *admitter) advanceWindow(now protocol.Time, u *usage) {
 	window := now.Window()
 	if a.window != window {
 		a.window, a.workSeconds, a.tenantCount = window, 0, 0
 	}
-	if t.window != window {
-		t.usage = usage{window: window}
-		a.tenantCount++
+	if u.window != window {
+		*u = usage{window: window}
 	}
 }
 
-// predictClass labels the requests of a contract as assured.
+// predictClass labels about the first FloorRPS requests of a contract in each window as assured.
 func (u *usage) predictClass(request *protocol.Features) protocol.Class {
-	if request.Deadline > 0 {
+	if float64(u.requestCount) < floorMargin*float64(request.FloorRPS) {
 		return protocol.Assured
 	}
 	return protocol.BestEffort
 }
 
-// shouldQueue decides a best-effort request for which the router found no free slot.
-func (p *pool) shouldQueue(t *tenant) bool {
-	if float64(p.assigned) < drainedUtilization*float64(p.slots) {
-		p.backlog = min(p.backlog, float64(p.slots-p.assigned))
-		return true
+// shouldAdmit decides a request from the class and the P99 of its proposal.
+func (a *admitter) shouldAdmit(now protocol.Time, u *usage, proposal *protocol.Proposal) bool {
+	var wait time.Duration
+	if a.saturatedSince != 0 {
+		wait = now.Sub(a.saturatedSince)
 	}
-	// Each slot frees once per mean execution time.
-	waitingCount := p.backlog + float64(p.assigned-p.slots)
-	return p.slots == 0 || waitingCount < maxQueueWait*float64(p.slots) || t.workSeconds*float64(p.tenantCount) < lightShare*p.workSeconds
+	return proposal.Class == protocol.Assured || wait <= proposal.P99 || u.workSeconds*float64(a.tenantCount) < lightShare*a.workSeconds
 }
 
-func (p *pool) recordDecision(t *tenant, isAdmitted bool, workSeconds float64) {
-	t.requestCount++
-	if isAdmitted {
-		t.workSeconds += workSeconds
-		p.workSeconds += workSeconds
-		// The guard refuses some admitted requests; the limit bounds the resulting error.
-		p.backlog = min(p.backlog+1, float64(p.slots))
+func (a *admitter) recordProposal(u *usage, proposal *protocol.Proposal) {
+	if u.requestCount++; proposal.Class == protocol.Assured {
+		return
+	}
+	if !u.isBestEffort {
+		u.isBestEffort = true
+		a.tenantCount++
+	}
+	if proposal.Admit {
+		u.workSeconds += proposal.Median.Seconds()
+		a.workSeconds += proposal.Median.Seconds()
 	}
 }
-
-func (a *admitter) recordStart() { a.backlog = max(a.backlog-startCredit, 0) }

@@ -48,8 +48,10 @@ type worker struct {
 	speed              filter
 	// failureRate is the recent fraction of requests that the worker failed.
 	failureRate float64
-	pool        *pool
-	listedAt    protocol.Time
+	// price is the router's price of the worker's last slot.
+	price    float64
+	pool     *pool
+	listedAt protocol.Time
 }
 
 type tenant struct {
@@ -77,7 +79,6 @@ func (m *Model) ApplyLoad(now protocol.Time, feed *protocol.Feed) {
 	for _, start := range feed.Starts {
 		if w := m.workers[start.Worker]; w != nil && w.slots > 0 {
 			w.addLoad(1)
-			w.pool.recordStart()
 			if w.pending > 0 {
 				w.pending--
 				w.confirmed++
@@ -91,6 +92,9 @@ func (m *Model) ApplyLoad(now protocol.Time, feed *protocol.Feed) {
 	}
 	if feed.Workers != nil {
 		m.setWorkers(now, feed.Workers)
+	}
+	for _, p := range m.pools {
+		p.updateSaturation(now)
 	}
 }
 
@@ -135,7 +139,7 @@ func (m *Model) proposeBatch(now protocol.Time, features []protocol.Features, pr
 		request, proposal := &features[index], &proposals[index]
 		p := m.getPool(request.Model)
 		t := p.getTenant(request.Tenant)
-		p.advanceWindow(now, t)
+		p.advanceWindow(now, &t.usage)
 		cost := p.predictCost(float64(request.Size.PromptTokens), t.output.predictTokens(request.Size.MaxTokens))
 		choices := p.chooseWorkers(m.random, cost)
 		*proposal = protocol.Proposal{Present: true, Class: t.predictClass(request)}
@@ -146,13 +150,12 @@ func (m *Model) proposeBatch(now protocol.Time, features []protocol.Features, pr
 		}
 		best := choices[0].worker
 		proposal.Median, proposal.P99 = p.predictQuantiles(best, cost)
-		hasFreeSlot := best != nil && best.getLoad() < best.slots
-		proposal.Admit = proposal.Class == protocol.Assured || hasFreeSlot || p.shouldQueue(t)
+		proposal.Admit = p.shouldAdmit(now, &t.usage, proposal)
 		if !willRun {
 			continue
 		}
-		p.recordDecision(t, proposal.Admit, cost.seconds)
-		if hasFreeSlot {
+		p.recordProposal(&t.usage, proposal)
+		if best != nil && best.getLoad() < best.slots {
 			best.pending++
 			m.reservations = append(m.reservations, reservation{best, now.Add(proposalLifetime)})
 		}

@@ -11,22 +11,17 @@ import (
 
 // The router minimizes, over a sample of workers,
 //
-//	latency^2 + slot price × execution time
+//	time³ + slotPrice × utilization⁴ × speed³ × time
 //
-// with times in units of the pool's tail latency. The square matters only for the large
-// requests that form the tail, so they get the fastest workers. The slot price rises as a
-// worker fills, and with its speed, so small requests leave the last fast slots free.
-var (
+// where time is the predicted execution time in units of the pool's 95th percentile. The cube
+// matters only for the large requests that form the tail, so they get the fastest workers. The
+// second term prices the slot, so that small requests leave the last fast slots free.
+const (
+	slotPrice = 0.5
 	// candidateCount is the size of the sample; a pool up to twice that size is scanned whole.
 	candidateCount = 12
-	slotPrice      = 4.0
-	pricePower     = 2.0
-	speedPower     = 1.0
-	latencyPower   = 2.0
-	rankPower      = 2.0
-)
-
-const (
+	// fullPenalty ranks every worker with a free slot ahead of the others.
+	fullPenalty = 1e9
 	// With explorationProbability, a small request goes to a random free worker,
 	// which reveals a slow worker that has recovered.
 	explorationProbability = 0.005
@@ -60,6 +55,10 @@ func (p *pool) rankWorkers() {
 		slices.SortFunc(ranking, func(a, b choice) int { return cmp.Compare(a.score, b.score) })
 		p.rankings[index] = ranking
 	}
+	for _, w := range p.members {
+		medianSlowdown := p.rankings[0][len(p.members)/2].score
+		w.price = slotPrice * math.Exp(3*(medianSlowdown-w.speed.Mean[0]))
+	}
 }
 
 // chooseWorkers returns the best workers for a request, best first.
@@ -71,17 +70,16 @@ func (p *pool) chooseWorkers(random *rand.Rand, c cost) (best choices) {
 	if len(ranking) == 0 {
 		return best
 	}
-	typicalSlowdown := ranking[len(ranking)/2].score
 	if len(ranking) <= 2*candidateCount {
 		// The random start spreads requests over workers with equal scores.
 		start := random.IntN(len(ranking))
 		for index := range ranking {
-			p.considerWorker(&best, ranking[(start+index)%len(ranking)].worker, c, typicalSlowdown)
+			p.considerWorker(&best, ranking[(start+index)%len(ranking)].worker, c)
 		}
 	} else {
 		for range candidateCount {
-			fraction := math.Pow(random.Float64(), rankPower)
-			p.considerWorker(&best, ranking[int(fraction*float64(len(ranking)))].worker, c, typicalSlowdown)
+			fraction := random.Float64() // its square favours the fast workers
+			p.considerWorker(&best, ranking[int(fraction*fraction*float64(len(ranking)))].worker, c)
 		}
 	}
 	if c.seconds < p.MeanSeconds && random.Float64() < explorationProbability {
@@ -92,17 +90,17 @@ func (p *pool) chooseWorkers(random *rand.Rand, c cost) (best choices) {
 	return best
 }
 
-func (p *pool) considerWorker(best *choices, w *worker, c cost, typicalSlowdown float64) {
+func (p *pool) considerWorker(best *choices, w *worker, c cost) {
 	if w.slots == 0 || w.pool != p { // delisted since the ranking
 		return
 	}
 	slowdown := w.predictSlowdown(c.shares[1])
 	execution := c.seconds * math.Exp(slowdown) / p.tailSeconds
 	utilization := float64(w.getLoad()+1) / float64(w.slots)
-	price := slotPrice * math.Pow(utilization, pricePower) * math.Exp(-speedPower*(w.speed.Mean[0]-typicalSlowdown))
-	score := math.Pow(execution, latencyPower) + price*execution + failurePenalty*w.failureRate*w.failureRate
+	squared := utilization * utilization
+	score := execution*(execution*execution+w.price*squared*squared) + failurePenalty*w.failureRate*w.failureRate
 	if utilization > 1 {
-		score += 1e9
+		score += fullPenalty
 	}
 	best.insertChoice(choice{w, score})
 }

@@ -104,14 +104,14 @@ func newFeatures(rowCount int) *learnerv1.Features {
 func setFeatures(table *learnerv1.Features, index int, row *protocol.Features) {
 	table.Tenant[index], table.Model[index] = uint32(row.Tenant), uint32(row.Model)
 	table.BodyBytes[index], table.PromptTokens[index], table.MaxTokens[index] = row.Size.BodyBytes, row.Size.PromptTokens, row.Size.MaxTokens
-	table.Stream[index], table.DeadlineUs[index] = row.Stream, encodeDuration(row.Deadline)
+	table.Stream[index], table.DeadlineUs[index], table.FloorRps[index] = row.Stream, encodeDuration(row.Deadline), row.FloorRPS
 }
 
 func getFeatures(table *learnerv1.Features, index int) protocol.Features {
 	return protocol.Features{
 		Tenant: protocol.TenantID(table.Tenant[index]), Model: protocol.ModelID(table.Model[index]),
 		Size:   protocol.RequestSize{BodyBytes: table.BodyBytes[index], PromptTokens: table.PromptTokens[index], MaxTokens: table.MaxTokens[index]},
-		Stream: table.Stream[index], Deadline: decodeDuration(table.DeadlineUs[index]),
+		Stream: table.Stream[index], Deadline: decodeDuration(table.DeadlineUs[index]), FloorRPS: table.FloorRps[index],
 	}
 }
 

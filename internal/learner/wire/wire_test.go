@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	sampleFeatures = protocol.Features{Tenant: 1, Model: 2, Size: protocol.RequestSize{BodyBytes: 3, PromptTokens: 4, MaxTokens: 5}, Stream: true, Deadline: time.Second}
+	sampleFeatures = protocol.Features{Tenant: 1, Model: 2, Size: protocol.RequestSize{BodyBytes: 3, PromptTokens: 4, MaxTokens: 5}, Stream: true, Deadline: time.Second, FloorRPS: 6}
 	sampleEnd      = protocol.JobEnd{Worker: 7, AssignedAtStart: 8, Features: sampleFeatures, Class: protocol.Assured, Outcome: protocol.Outcome{
 		PromptTokens: 9, CompletionTokens: 10, WorkerQueue: 11 * time.Microsecond, FirstToken: 12 * time.Microsecond, Execution: time.Minute}}
 	sampleFeed = protocol.Feed{
