@@ -55,6 +55,7 @@ type request struct {
 	outputTokens uint32
 	noise        float64
 	worker       *worker
+	queuedAt     protocol.Time // at the worker
 	outcome      protocol.Outcome
 }
 
@@ -215,7 +216,7 @@ func (c *cluster) assignRequest(r *request, id protocol.WorkerID) {
 	r.worker = c.workers[id-1]
 	r.worker.assignedCount++
 	c.scheduleEvent(commitDelay, func() {
-		r.worker.queue = append(r.worker.queue, r)
+		r.worker.queue, r.queuedAt = append(r.worker.queue, r), c.now
 		c.startRequests(r.worker)
 	})
 }
@@ -229,7 +230,7 @@ func (c *cluster) startRequests(w *worker) {
 		drift := 1 + c.drift*math.Sin(2*math.Pi*(c.now.Sub(0).Seconds()/driftPeriod.Seconds()+w.driftPhase))
 		seconds := w.getSeconds(r.Features.Size.PromptTokens, r.outputTokens) * r.noise * drift * (1 + c.contention*float64(w.runningCount)/slotCount)
 		r.outcome = protocol.Outcome{Billed: true, PromptTokens: r.Features.Size.PromptTokens, CompletionTokens: r.outputTokens,
-			Execution: time.Duration(seconds * float64(time.Second))}
+			WorkerQueue: c.now.Sub(r.queuedAt), Execution: time.Duration(seconds * float64(time.Second))}
 		c.scheduleEvent(r.outcome.Execution, func() {
 			w.runningCount--
 			c.startRequests(w)
