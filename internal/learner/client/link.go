@@ -17,6 +17,9 @@ const (
 	// maxQueuedFeedRows bounds the unsent feed of one learner. At under 100 encoded
 	// bytes a row, a message stays below learnerv1.MaxRequestBytes.
 	maxQueuedFeedRows = 128 << 10
+	// flushFeedRows sends a feed of that size at once. A batch or probe that carried a
+	// larger one would spend its time budget on it.
+	flushFeedRows = 1024
 	// probeTimeout is the time after which an unanswered batch no longer delays the next probe.
 	probeTimeout = 500 * time.Millisecond
 )
@@ -41,7 +44,7 @@ type link struct {
 	address string
 	logger  *slog.Logger
 	usable  atomic.Bool   // connected, and the breaker is closed
-	wakeUp  chan struct{} // tells the sender that unsent is not empty
+	wakeUp  chan struct{} // tells the sender that there is something to send
 
 	mutex        sync.Mutex // protects the fields below
 	isConnected  bool
@@ -110,11 +113,15 @@ func (l *link) addBatchLocked(now time.Time, isProbe bool) *batch {
 		isProbe: isProbe, submittedAt: now, done: make(chan struct{}),
 	}
 	l.open, l.unsent = append(l.open, added), append(l.unsent, added)
+	l.wakeSender()
+	return added
+}
+
+func (l *link) wakeSender() {
 	select {
 	case l.wakeUp <- struct{}{}:
 	default:
 	}
-	return added
 }
 
 // recordTimeout counts a batch that missed its deadline against the learner, unless the caller
@@ -187,6 +194,9 @@ func (l *link) queueFeed(feed protocol.Feed) {
 		l.feeds, l.feedRowCount = nil, 0
 	}
 	l.feeds, l.feedRowCount = append(l.feeds, feed), l.feedRowCount+rowCount
+	if l.feedRowCount >= flushFeedRows {
+		l.wakeSender()
+	}
 }
 
 func (l *link) takeUnsent() (batches []*batch, feeds []protocol.Feed) {

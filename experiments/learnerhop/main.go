@@ -1,0 +1,118 @@
+// Command learnerhop measures the cost of asking the learner over one stream at the shard
+// leader, against one stream per gateway, the design that lost. Both use the product's client
+// and a learner in a child process. It prints the table in journal/learner-hop.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/learner"
+	"github.com/floorguard/floorguard/internal/ops"
+	"github.com/floorguard/floorguard/internal/pki"
+)
+
+var (
+	rate           = flag.Int("rate", 180_000, "requests per second")
+	duration       = flag.Duration("duration", 5*time.Second, "length of each run")
+	repeatCount    = flag.Int("repeats", 3, "runs of each design")
+	learnerFault   = flag.String("fault", "", "the learner's fault")
+	childDirectory = flag.String("child", "", "internal: serve as the learner with the credentials in this directory")
+)
+
+func main() {
+	flag.Parse()
+	run := compareDesigns
+	if *childDirectory != "" {
+		run = serveLearner
+	}
+	if err := run(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+// serveLearner prints its address and serves until SIGTERM.
+func serveLearner() error {
+	credentials, err := pki.Load(*childDirectory)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	fmt.Println(listener.Addr())
+	return learner.Serve(ctx, listener, learner.Config{Fault: *learnerFault, Credentials: credentials, Ops: ops.New(), Logger: slog.New(slog.DiscardHandler)})
+}
+
+func compareDesigns() (err error) {
+	directory, err := os.MkdirTemp("", "learnerhop")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	authority, err := pki.NewAuthority("learnerhop")
+	if err != nil {
+		return err
+	}
+	for _, role := range []pki.Role{pki.RoleGuard, pki.RoleLearner} {
+		if err := authority.Issue(filepath.Join(directory, string(role)), pki.Identity{Role: role, Name: "node"}, pki.DefaultValidity); err != nil {
+			return err
+		}
+	}
+	fmt.Println("| Streams | Rows per batch | Caller CPU | Learner CPU | Wait p50 | p99 | p99.9 | Answered |\n|---|---|---|---|---|---|---|---|")
+	for range *repeatCount {
+		for _, streamCount := range []int{1, 64} {
+			if err := measureDesign(directory, streamCount); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// measureDesign prints one row. The caller's CPU excludes the load generator's, measured without a learner.
+func measureDesign(directory string, streamCount int) error {
+	credentials, err := pki.Load(filepath.Join(directory, string(pki.RoleGuard)))
+	if err != nil {
+		return err
+	}
+	idle := offerLoad(credentials, nil, streamCount, *rate, *duration)
+
+	child := exec.Command(os.Args[0], "-child", filepath.Join(directory, string(pki.RoleLearner)), "-fault", *learnerFault)
+	stdout, err := child.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := child.Start(); err != nil {
+		return err
+	}
+	var address string
+	var measured measurement
+	if _, err = fmt.Fscan(stdout, &address); err == nil {
+		measured = offerLoad(credentials, []string{address}, streamCount, *rate, *duration)
+	}
+	if err := errors.Join(err, child.Process.Signal(syscall.SIGTERM), child.Wait()); err != nil {
+		return err
+	}
+	requestCount := float64(len(measured.waits))
+	getMicroseconds := func(cpu time.Duration) float64 { return float64(cpu.Microseconds()) / requestCount }
+	getWait := func(quantile float64) int64 { return measured.waits[int(quantile*requestCount)].Microseconds() }
+	fmt.Printf("| %d | %.1f | %.2f µs | %.2f µs | %d µs | %d µs | %d µs | %.2f%% |\n", streamCount, requestCount/float64(measured.batchCount),
+		getMicroseconds(measured.cpu-idle.cpu), getMicroseconds(child.ProcessState.UserTime()+child.ProcessState.SystemTime()),
+		getWait(0.5), getWait(0.99), getWait(0.999), 100*float64(measured.answeredCount)/requestCount)
+	return nil
+}
