@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -41,25 +40,37 @@ func (s *Scheduler) SetCatalog(now protocol.Time, next *catalog.Catalog) {
 	}
 }
 
+// getEntry returns the element at index, after growing table to hold it.
+func getEntry[T any](table *[]T, index int) *T {
+	if index >= len(*table) {
+		*table = append(*table, make([]T, index+1-len(*table))...)
+	}
+	return &(*table)[index]
+}
+
 func (s *Scheduler) getPool(model protocol.ModelID) *pool {
-	if int(model) >= len(s.poolsByModel) {
-		s.poolsByModel = append(s.poolsByModel, make([]*pool, int(model)+1-len(s.poolsByModel))...)
+	entry := getEntry(&s.poolsByModel, int(model))
+	if *entry == nil {
+		*entry = &pool{model: model, overhead: initialOverhead, cost: newCostModel()}
+		s.pools = append(s.pools, *entry)
 	}
-	if s.poolsByModel[model] == nil {
-		s.poolsByModel[model] = &pool{model: model, overhead: initialOverhead, cost: newCostModel()}
-		s.pools = append(s.pools, s.poolsByModel[model])
+	return *entry
+}
+
+func (s *Scheduler) lookUpWorker(id protocol.WorkerID) *worker {
+	if int(id) >= len(s.workersByID) {
+		return nil
 	}
-	return s.poolsByModel[model]
+	return s.workersByID[id]
 }
 
 // getWorker returns the worker's state, which has no slots until the catalog lists it.
 func (s *Scheduler) getWorker(id protocol.WorkerID, model protocol.ModelID) *worker {
-	w := s.workersByID[id]
-	if w == nil {
-		w = &worker{id: id, pool: s.getPool(model), position: -1}
-		s.workersByID[id] = w
+	entry := getEntry(&s.workersByID, int(id))
+	if *entry == nil {
+		*entry = &worker{id: id, pool: s.getPool(model), position: -1}
 	}
-	return w
+	return *entry
 }
 
 // updateWorkers follows catalog.Workers and reports whether the set that counts as capacity changed.
@@ -84,14 +95,10 @@ func (s *Scheduler) updateWorkers(now protocol.Time) (changed bool) {
 		}
 	}
 	for _, w := range previous {
-		if w.catalogVersion != s.workersVersion && w.countsAsCapacity {
-			w.countsAsCapacity, changed = false, true
+		if w.catalogVersion != s.workersVersion {
+			changed = changed || w.countsAsCapacity
+			s.workersByID[w.id] = nil
 		}
-	}
-	if len(s.workersByID) > len(s.workers) {
-		maps.DeleteFunc(s.workersByID, func(_ protocol.WorkerID, w *worker) bool {
-			return w.catalogVersion != s.workersVersion && w.assigned == 0
-		})
 	}
 	return changed
 }
@@ -189,8 +196,11 @@ func (p *pool) layOutWorkers() {
 func (s *Scheduler) updateWeights() {
 	for _, p := range s.pools {
 		p.backlogWeight = 0
-		for _, f := range p.flows {
-			if f.weight = s.getWeight(f.tenant); f.queuedCounts[protocol.PriorityBestEffort] > 0 {
+		for tenant, f := range p.flowsByTenant {
+			if f == nil {
+				continue
+			}
+			if f.weight = s.getWeight(protocol.TenantID(tenant)); f.queuedCounts[protocol.PriorityBestEffort] > 0 {
 				p.backlogWeight += f.weight
 			}
 		}

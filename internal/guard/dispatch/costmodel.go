@@ -33,6 +33,9 @@ func newCostModel() costModel {
 
 func (m *costModel) isTrained() bool { return m.sampleCount >= trainedSampleCount }
 
+// getOverdueFactor returns the multiple of its prediction that a healthy job almost never needs.
+func (m *costModel) getOverdueFactor() float64 { return max(2.25, 1.5*m.tailFactor) }
+
 // predict returns the execution time in seconds.
 func (m *costModel) predict(promptTokens, outputTokens uint32) float64 {
 	return m.coefficients[0] + m.coefficients[1]*float64(promptTokens) + m.coefficients[2]*float64(outputTokens)

@@ -14,14 +14,17 @@ const (
 	shareTolerance = 1.1
 )
 
-// flow is one tenant's traffic for one model.
+// flow is one tenant's traffic for one model. It is sized to two cache lines.
 type flow struct {
-	pool   *pool
-	tenant protocol.TenantID
-	weight float64
-	counts [priorityCount]int32 // assigned jobs
-	// usage is the recent mean count of slots used by best-effort jobs that have ended.
-	usage float64
+	pool                 *pool
+	queues               *flowQueues          // nil until a lent job is queued
+	counts, queuedCounts [priorityCount]int32 // assigned and queued jobs
+	weight               float64
+	// usage is the recent mean count of best-effort slots held, up to chargedAt.
+	usage     float64
+	chargedAt protocol.Time
+	// progressAt is the last completion or, if later, when the flow last had no assigned job.
+	progressAt protocol.Time
 	// meanExecution is in seconds; outputFraction is the mean of completion tokens / MaxTokens.
 	meanExecution, outputFraction float64
 
@@ -29,23 +32,18 @@ type flow struct {
 	share, burst, deadline float64
 	// debt is the slot-seconds that conforming jobs have used beyond the slot share.
 	debt float64
-
-	queuedCounts [priorityCount]int32
-	queues       [lentPriorityCount][lengthCount]flowQueue
+	// meanWait is the time of conforming jobs in a worker's queue, in seconds.
+	meanWait float64
 }
 
 func (s *Scheduler) getFlow(features *protocol.Features) *flow {
 	p, tenant := s.getPool(features.Model), features.Tenant
-	if int(tenant) >= len(p.flowsByTenant) {
-		p.flowsByTenant = append(p.flowsByTenant, make([]*flow, int(tenant)+1-len(p.flowsByTenant))...)
+	entry := getEntry(&p.flowsByTenant, int(tenant))
+	if *entry == nil {
+		*entry = &flow{pool: p, weight: s.getWeight(tenant), outputFraction: 1}
+		p.flows = append(p.flows, *entry)
 	}
-	f := p.flowsByTenant[tenant]
-	if f == nil {
-		f = &flow{pool: p, tenant: tenant, weight: s.getWeight(tenant), outputFraction: 1}
-		p.flowsByTenant[tenant] = f
-		p.flows = append(p.flows, f)
-	}
-	return f
+	return *entry
 }
 
 func (s *Scheduler) getWeight(id protocol.TenantID) float64 {
@@ -53,6 +51,12 @@ func (s *Scheduler) getWeight(id protocol.TenantID) float64 {
 		return float64(max(tenant.Weight, 1))
 	}
 	return 1
+}
+
+// chargeUsage adds the slot time since the previous call; it precedes each change of the best-effort count.
+func (f *flow) chargeUsage(now protocol.Time) {
+	f.usage += float64(f.counts[protocol.PriorityBestEffort]) * getSecondsBetween(f.chargedAt, now) / usageSeconds
+	f.chargedAt = now
 }
 
 // getLoad returns the flow's use of lent slots relative to its entitlement; the
@@ -65,11 +69,16 @@ func (f *flow) getLoad(priority protocol.Priority) float64 {
 	return (float64(f.counts[priority]) + f.usage) / 2 / f.weight
 }
 
-// getSustainedSlots returns the slot share as a count of assigned jobs. Jobs stuck
-// on failed workers are not the tenant's doing and extend it.
+// getSustainedSlots returns the slot share as a count of assigned jobs. It is
+// extended by the jobs that hold no useful slot through no fault of the tenant:
+// those in transit, in a worker's queue, or stuck on a failed worker.
 func (f *flow) getSustainedSlots() float64 {
 	p := f.pool
-	return f.share * (shareTolerance*p.getTransitFactor() + float64(p.totals.stranded)/max(p.shareSum, 1e-9))
+	factor := shareTolerance + float64(p.totals.stranded)/max(p.shareSum, 1e-9)
+	if f.meanExecution > 0 {
+		factor += (p.overhead + f.meanWait) / max(p.nominal, f.meanExecution)
+	}
+	return f.share * factor
 }
 
 // getDebtLimit returns the slot-seconds of one full burst.

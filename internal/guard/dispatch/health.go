@@ -51,6 +51,10 @@ type health struct {
 	dueJob *Job
 	dueAt  protocol.Time
 
+	lastCompletion protocol.Time
+	// congested is set from a rejection until the next completion; no job then queues behind the running ones.
+	congested bool
+
 	measured      bool
 	failureCount  uint8
 	probeSets     setMask
@@ -82,6 +86,14 @@ func (w *worker) scheduleProbe(now protocol.Time, interval time.Duration) {
 	w.probeAt = now.Add(w.probeInterval)
 }
 
+// getSlowdown returns the factor by which the worker exceeds predictions, or 1 if that is negligible.
+func (w *worker) getSlowdown() float64 {
+	if w.logRatio < laggingLogRatio/2 {
+		return 1
+	}
+	return math.Exp(w.logRatio)
+}
+
 // watchJob notes by when a newly assigned job should have ended, if it first waits up to maxWait.
 func (w *worker) watchJob(now protocol.Time, job *Job, maxWait time.Duration) {
 	p := w.pool
@@ -91,16 +103,13 @@ func (w *worker) watchJob(now protocol.Time, job *Job, maxWait time.Duration) {
 	var seconds float64
 	switch {
 	case job.bound > 0:
-		seconds = job.bound * max(2, 1.5*p.cost.tailFactor)
+		seconds = job.bound * p.cost.getOverdueFactor()
 	case job.expected > 0:
 		seconds = 8*job.expected + 1
 	default:
 		return
 	}
-	if w.logRatio > laggingLogRatio {
-		seconds *= math.Exp(w.logRatio)
-	}
-	dueAt := now.Add(toDuration(seconds+3*p.overhead+0.01) + maxWait)
+	dueAt := now.Add(toDuration(seconds*w.getSlowdown()+3*p.overhead+0.01) + maxWait)
 	if w.dueJob == nil || dueAt < w.dueAt {
 		w.dueJob, w.dueAt = job, dueAt
 	}
@@ -122,6 +131,18 @@ func (w *worker) checkTimers(now protocol.Time) {
 	p.refreshWorker(w)
 }
 
+// recordRejection handles an assignment that was undone. If it waited in vain
+// for a slot that should have been released, the worker makes no progress.
+func (w *worker) recordRejection(now protocol.Time, job *Job) {
+	if w.lastCompletion >= job.assignedAt {
+		return
+	}
+	w.congested = true
+	if job.startsBy != 0 && now >= job.startsBy {
+		w.quarantine(now, stateHung)
+	}
+}
+
 // recordOutcome updates the worker's health with the end of a job that it started.
 func (w *worker) recordOutcome(now protocol.Time, job *Job, outcome *protocol.Outcome) {
 	if outcome.Cause == protocol.CodeWorkerError && outcome.BackendStatus == 0 {
@@ -132,7 +153,7 @@ func (w *worker) recordOutcome(now protocol.Time, job *Job, outcome *protocol.Ou
 	if outcome.Cause != protocol.CodeNone {
 		return
 	}
-	w.failureCount, w.dueJob = 0, nil
+	w.failureCount, w.dueJob, w.congested, w.lastCompletion = 0, nil, false, now
 	p, prompt := w.pool, job.Features.Size.PromptTokens
 	// Timer granularity dominates shorter executions.
 	const minSeconds = 0.002
@@ -163,7 +184,7 @@ func (w *worker) recordOutcome(now protocol.Time, job *Job, outcome *protocol.Ou
 // isTooSlowFor reports whether w lags its peers enough to endanger the deadline of a conforming job.
 func (w *worker) isTooSlowFor(job *Job) bool {
 	return w.logRatio-w.pool.reference > laggingLogRatio &&
-		(job.expected == 0 || job.expected*math.Exp(w.logRatio)*w.pool.cost.tailFactor > job.flow.deadline*2/3)
+		(job.expected == 0 || job.expected*w.getSlowdown()*w.pool.cost.tailFactor > job.flow.deadline*2/3)
 }
 
 // updateReference takes the lower tercile of a sample of workers, which stays

@@ -20,8 +20,8 @@ type Job struct {
 	flow     *flow
 	priority protocol.Priority
 	length   lengthClass
-	// followsProposal is set while Proposal.Workers may choose the worker.
-	followsProposal bool
+	// isLight is set for an assigned best-effort job whose tenant is below its fair share.
+	isLight bool
 	// expected and bound are the guard's own estimate and upper estimate of the
 	// execution time in seconds, or 0 if unknown.
 	expected, bound float64
@@ -30,6 +30,8 @@ type Job struct {
 	worker          *worker
 	assignedAt      protocol.Time // 0 if restored
 	assignedAtStart uint32
+	// startsBy is when the worker rejects a job that was promised a slot, or 0.
+	startsBy protocol.Time
 
 	// While queued:
 	queued                bool

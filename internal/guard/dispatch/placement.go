@@ -12,8 +12,10 @@ const (
 	anyQueueable = setQueueable | setQueueableRigid
 	anyYielding  = setYielding | setYieldingRigid
 
-	// minWorkerWait is the least Placement.MaxWait. A rejection costs a commit, so it must be rare.
+	// minWorkerWait is the usual Placement.MaxWait. A rejection costs a commit, so it must be rare.
 	minWorkerWait = 250 * time.Millisecond
+	// maxHeadroomOverlap is the most idle time, as a fraction of a slot, that is spent on starting conforming jobs at once.
+	maxHeadroomOverlap = 0.06
 	// tooSlowPenalty exceeds every other score of a worker.
 	tooSlowPenalty = 1 << 10
 )
@@ -42,9 +44,9 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 	// An in-floor job may always use its own contract's share.
 	ownShare := borrowed && float64(f.counts[protocol.PriorityConforming]+f.counts[protocol.PriorityBorrowed]) < f.share
 	if job.length == lengthLong && s.config.Reclaim == ReclaimMixed && !ownShare {
-		longCount := p.longCounts[protocol.PriorityBorrowed]
-		if !borrowed {
-			longCount += p.longCounts[protocol.PriorityBestEffort]
+		longCount := p.getLongCount()
+		if borrowed {
+			longCount = p.longCounts[protocol.PriorityBorrowed]
 		}
 		if longCount >= p.getLongLimit() {
 			return tiers{}
@@ -55,13 +57,15 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 		allowed &^= rigidSets
 	}
 	free, queueable := anyFree&allowed, anyQueueable&allowed
-	if float64(p.totals.assigned) >= float64(p.totals.slots)*(1+1.5*p.overlap) {
-		// The workers' queues already cover the commit delay.
-		if queueable = 0; p.subsetSize != 0 {
-			free = 0
+	if !ownShare && s.config.Reclaim != ReclaimPreemption && p.totals.free <= p.getFreeHeadroom() {
+		// Refilling the workers' queues would keep slots from becoming free. That is worth its cost only for a long commit delay.
+		if free = 0; p.overlap < maxHeadroomOverlap && p.totals.free < p.getFreeHeadroom() {
+			queueable = 0
 		}
 	}
-	if job.length == lengthLong {
+	// The workers' queues need only cover the commit delay, which is negligible for a long job.
+	waiting := p.totals.assigned + p.totals.free - p.totals.slots
+	if job.length == lengthLong || float64(waiting) >= float64(p.totals.slots)*1.5*p.overlap {
 		queueable = 0
 	}
 	if borrowed && (ownShare || !p.isBestEffortStarved()) {
@@ -81,7 +85,7 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 			continue
 		}
 		proposed, override := s.checkProposedWorkers(job, tier)
-		if proposed != nil && job.followsProposal {
+		if proposed != nil && !s.monitor.fallback {
 			return proposed, override
 		}
 		w := s.sampleWorker(job, tier)
@@ -115,24 +119,32 @@ func (s *Scheduler) sampleSubset(job *Job, candidates []setMask) *worker {
 	return nil
 }
 
-// checkProposedWorkers returns the first proposed worker that is in tier, or the reason why there is none.
+// checkProposedWorkers returns the first proposed worker that is in tier, or the reason why
+// there is none. The proposal of a queued job is out of date and ignored.
 func (s *Scheduler) checkProposedWorkers(job *Job, tier setMask) (*worker, protocol.Override) {
 	override := protocol.OverrideNone
-	if !job.Proposal.Present || job.queued && !job.followsProposal {
+	if !job.Proposal.Present || job.queued {
 		return nil, override
+	}
+	if job.Class == protocol.Assured {
+		// The choice among full workers decides the wait and the preemptions, so it is never the learner's.
+		tier &= anyFree
 	}
 	for _, id := range job.Proposal.Workers {
 		if id == 0 {
 			continue
 		}
 		// The reasons ascend from unknown over full to slow; the highest is reported.
-		switch w := s.workersByID[id]; {
+		switch w := s.lookUpWorker(id); {
 		case w == nil || w.pool != job.flow.pool || w.position < 0:
 			override = max(override, protocol.OverrideUnknownWorker)
 		case w.state != stateNormal || job.priority == protocol.PriorityConforming && w.isTooSlowFor(job):
 			override = protocol.OverrideWorkerSlow
 		case w.sets&tier == 0:
 			override = max(override, protocol.OverrideWorkerFull)
+			if tier == 0 {
+				return nil, override
+			}
 		default:
 			return w, protocol.OverrideNone
 		}
@@ -159,7 +171,11 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask) (best *worker) {
 		w := p.workers[p.sets.findNext(tier, position)]
 		load := w.assigned
 		if job.priority != protocol.PriorityBestEffort && tier&anyFree == 0 {
-			load += w.totals.pinned - w.counts[protocol.PriorityBestEffort]
+			// Best-effort jobs yield, but those of light tenants should not have to.
+			load += w.totals.pinned - w.counts[protocol.PriorityBestEffort] + 4*w.lightCount
+		}
+		if tier&anyFree == 0 || job.length == lengthLong {
+			load += 2 * w.longCount // long jobs make the wait for a slot long
 		}
 		score := float32(load) / float32(w.slots)
 		if job.priority == protocol.PriorityConforming && w.isTooSlowFor(job) {
@@ -200,12 +216,18 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 			queueWait = placement.PreemptAfter + toDuration(w.cancelDelay)
 		}
 	}
+	if job.startsBy = 0; job.priority == protocol.PriorityConforming && w.sets&setClaimable != 0 {
+		job.startsBy = now.Add(placement.MaxWait)
+	}
 	w.watchJob(now, job, queueWait)
 	job.worker, job.assignedAt = w, now
-	p.countJob(job, 1)
+	job.isLight = job.priority == protocol.PriorityBestEffort && p.backlogWeight > 0 && p.isLight(job.flow)
+	p.countJob(now, job, 1)
 	job.assignedAtStart = uint32(w.assigned)
 	if job.priority == protocol.PriorityConforming {
 		p.conformingPeak = max(p.conformingPeak, float64(p.counts[protocol.PriorityConforming]-p.totals.stranded))
+	} else if job.Conforming && job.length != lengthLong {
+		w.demotedAt = now
 	}
 	s.feed.addStart(w)
 	return placement
@@ -217,13 +239,29 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
 	p, deadline := w.pool, job.flow.deadline
 	placement := Placement{Worker: w.id, Priority: job.priority, MaxWait: max(minWorkerWait, toDuration(4*p.overhead))}
-	if job.Class != protocol.Assured || w.rigid || w.cancelDelay < 0 {
+	if job.Class != protocol.Assured {
+		return placement
+	}
+	if job.priority == protocol.PriorityConforming && w.sets&setClaimable != 0 {
+		// A slot is certain unless the worker is at fault, so an early rejection may save the deadline.
+		placement.MaxWait = toDuration(max(deadline/3, 4*p.overhead))
+	}
+	if w.rigid || w.cancelDelay < 0 {
 		return placement
 	}
 	after := deadline
 	if job.Conforming && (job.Features.Stream || job.expected <= deadline) {
 		const marginFraction = 0.05
 		after = p.getSlack(deadline) - marginFraction*deadline - w.cancelDelay - max(getSecondsBetween(job.Arrival, now), 0)
+		if job.bound > 0 {
+			after += max(deadline*2/3-job.bound*w.getSlowdown()*1.25*p.cost.tailFactor, 0)
+		}
+	}
+	if w.longCount == w.slots {
+		after = 0 // no job here is about to end
+	} else if w.sets&setYielding == 0 {
+		// The victim may be a conforming job of a burst, which needs only a little longer.
+		after = max(after, 0) + min(max(deadline/2-getSecondsBetween(w.demotedAt, now), 0), deadline/8)
 	}
 	placement.Preempt, placement.PreemptAfter = true, toDuration(max(after, 0))
 	placement.MaxWait += placement.PreemptAfter + toDuration(w.cancelDelay)

@@ -16,13 +16,15 @@ const (
 	// longJobFactor times the nominal execution time, and at least minLongJobSeconds, is lengthLong.
 	longJobFactor     = 8
 	minLongJobSeconds = 0.5
+	// untrainedLongTokens is the MaxTokens above which a job is lengthLong until the cost model is trained.
+	untrainedLongTokens = 512
 	// peakDecay is applied to pool.conformingPeak at each refreshInterval: a time constant of 5 s.
 	peakDecay = 0.98
 )
 
-// worker is this shard's view of one registration.
+// worker is this shard's view of one registration. The fields that the choice of
+// a worker reads come first, in one cache line.
 type worker struct {
-	id    protocol.WorkerID
 	pool  *pool
 	sets  setMask
 	state workerState
@@ -33,10 +35,16 @@ type worker struct {
 	assigned int32
 	// counts splits assigned by priority; lasting counts the jobs that are not lengthShort.
 	counts, lasting [priorityCount]int32
-	totals          poolTotals // its contribution to pool.totals
+	// longCount and lightCount are the jobs of lengthLong, and those of light tenants.
+	longCount, lightCount int32
 	health
 
-	cancelDelay                float64 // seconds; negative if jobs cannot be cancelled
+	id          protocol.WorkerID
+	totals      poolTotals // its contribution to pool.totals
+	cancelDelay float64    // seconds; negative if jobs cannot be cancelled
+	// demotedAt is when it last got a conforming job at PriorityBorrowed that may end by its deadline.
+	demotedAt protocol.Time
+
 	declaredSlots, capacityRPS uint32
 	addressHash                uint64
 	countsAsCapacity           bool
@@ -135,10 +143,9 @@ func (p *pool) classifyNormalWorker(w *worker) (sets setMask, totals poolTotals)
 	claimable := conforming+pinned < w.slots
 	if w.assigned < w.slots {
 		sets |= setFree
-	}
-	// On a rigid worker, a queued job may overtake a conforming job in transit,
-	// which must then find another slot there.
-	if p.overlap > 0 && float64(w.assigned) < float64(w.slots)*(1+2*p.overlap)+1 && (claimable || !w.rigid) {
+	} else if p.overlap > 0 && !w.congested && float64(w.assigned) < float64(w.slots)*(1+2*p.overlap)+1 && (claimable || !w.rigid) {
+		// On a rigid worker, a queued job may overtake a conforming job in transit,
+		// which must then find another slot there.
 		sets |= setQueueable
 	}
 	if conforming+borrowed+pinnedBestEffort < w.slots {
@@ -150,14 +157,14 @@ func (p *pool) classifyNormalWorker(w *worker) (sets setMask, totals poolTotals)
 	if claimable {
 		sets |= setClaimable
 	}
-	if float64(conforming)+0.5 < float64(w.slots-pinned)*(1+p.overlap) {
+	if !w.congested && float64(conforming)+0.5 < float64(w.slots-pinned)*(1+p.overlap) {
 		sets |= setBacklog
 	}
 	return sets, poolTotals{slots: w.slots, assigned: w.assigned, free: max(w.slots-w.assigned, 0), pinned: pinned}
 }
 
 // countJob adds (delta 1) or removes (delta -1) an assigned job in every count.
-func (p *pool) countJob(job *Job, delta int32) {
+func (p *pool) countJob(now protocol.Time, job *Job, delta int32) {
 	w, priority := job.worker, job.priority
 	w.assigned += delta
 	w.counts[priority] += delta
@@ -167,7 +174,12 @@ func (p *pool) countJob(job *Job, delta int32) {
 	p.counts[priority] += delta
 	if job.length == lengthLong {
 		p.longCounts[priority] += delta
+		w.longCount += delta
 	}
+	if job.isLight {
+		w.lightCount += delta
+	}
+	job.flow.chargeUsage(now)
 	job.flow.counts[priority] += delta
 	p.refreshWorker(w)
 	p.reorderFlow(job.flow, priority)
@@ -182,14 +194,11 @@ func (p *pool) updateLimits() {
 		p.overlap = 0
 	}
 	// Concurrency under Poisson arrivals has a variance equal to its mean.
-	mean := p.shareSum * p.getTransitFactor()
+	mean := p.shareSum * (1 + p.overhead/max(p.nominal, 1e-6))
 	p.reserve = int32(math.Ceil(mean + max(mean/4, 3*math.Sqrt(mean))))
 	p.shortSeconds = p.getSlack(p.minDeadline)
 	p.longSeconds = max(longJobFactor*p.nominal, minLongJobSeconds)
 }
-
-// getTransitFactor converts slots in use on workers to jobs that the leader counts as assigned.
-func (p *pool) getTransitFactor() float64 { return 1 + p.overhead/max(p.nominal, 1e-6) }
 
 // getSlack returns how long a job may wait for a slot if it needs two thirds of
 // deadline to run. Its admission and its outcome each take one commit.
@@ -197,6 +206,10 @@ func (p *pool) getSlack(deadline float64) float64 { return deadline/3 - 2*p.over
 
 // getPinnedLimit returns how many slots may be lent with no timely way to take them back.
 func (p *pool) getPinnedLimit() int32 { return p.totals.slots - p.reserve }
+
+func (p *pool) getLongCount() int32 {
+	return p.longCounts[protocol.PriorityBorrowed] + p.longCounts[protocol.PriorityBestEffort]
+}
 
 // getLongLimit returns how many slots long jobs may borrow. The rest is headroom
 // for the recent conforming load, which would otherwise preempt long jobs
@@ -206,8 +219,17 @@ func (p *pool) getLongLimit() int32 {
 	return max(slots-int32(p.conformingPeak)-(slots+16)/32, 1)
 }
 
+// getFreeHeadroom returns how many free slots are left for conforming jobs, so
+// that under overload they rarely wait for another job to end.
+func (p *pool) getFreeHeadroom() int32 {
+	return min(max(p.totals.slots/50, min(p.totals.slots/32, 6)), int32(p.conformingPeak/4))
+}
+
 // estimateJob sets the job's expected time, bound and length class.
-func (p *pool) estimateJob(job *Job) {
+func (p *pool) estimateJob(now protocol.Time, job *Job) {
+	if job.flow.counts == [priorityCount]int32{} {
+		job.flow.progressAt = now
+	}
 	job.expected, job.bound, job.length = job.flow.meanExecution, 0, lengthMedium
 	if size := job.Features.Size; size.MaxTokens != 0 && p.cost.isTrained() {
 		job.bound = p.cost.predict(size.PromptTokens, size.MaxTokens)
@@ -215,8 +237,11 @@ func (p *pool) estimateJob(job *Job) {
 		if job.bound*p.cost.tailFactor <= p.shortSeconds {
 			job.length = lengthShort
 		}
+	} else if size.MaxTokens > untrainedLongTokens {
+		job.length = lengthLong
 	}
-	if job.expected > p.longSeconds {
+	// Without a bound, jobs that never seem to end are the only evidence.
+	if job.expected > p.longSeconds || job.bound == 0 && getSecondsBetween(job.flow.progressAt, now) > p.longSeconds {
 		job.length = lengthLong
 	}
 }
@@ -234,6 +259,10 @@ func (p *pool) recordCompletion(now protocol.Time, job *Job, outcome *protocol.O
 		p.overhead += (min(max(overhead, 0), 3*p.overhead+0.002) - p.overhead) * gain
 	}
 	f := job.flow
+	f.progressAt = now
+	if job.priority == protocol.PriorityConforming {
+		f.meanWait += (outcome.WorkerQueue.Seconds() - f.meanWait) / 16
+	}
 	if f.meanExecution == 0 {
 		f.meanExecution = execution
 	}
@@ -244,12 +273,13 @@ func (p *pool) recordCompletion(now protocol.Time, job *Job, outcome *protocol.O
 }
 
 // refresh decays the pool's measurements by one refreshInterval.
-func (p *pool) refresh() {
+func (p *pool) refresh(now protocol.Time) {
 	p.conformingPeak *= peakDecay
 	p.refusedSlots *= usageDecay
 	p.updateLimits()
 	p.updateReference()
 	for _, f := range p.flows {
+		f.chargeUsage(now)
 		f.usage *= usageDecay
 		p.reorderFlow(f, protocol.PriorityBestEffort)
 	}

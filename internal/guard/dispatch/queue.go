@@ -32,6 +32,8 @@ type flowQueue struct {
 	node heapNode[flowQueue]
 }
 
+type flowQueues [lentPriorityCount][lengthCount]flowQueue
+
 // queues are a pool's jobs that wait for a worker.
 type queues struct {
 	conforming minHeap[Job] // by deadline
@@ -46,6 +48,9 @@ type queues struct {
 }
 
 func (f *flow) getQueue(job *Job) *flowQueue {
+	if f.queues == nil {
+		f.queues = new(flowQueues)
+	}
 	return &f.queues[job.priority-protocol.PriorityBorrowed][job.length]
 }
 
@@ -179,11 +184,12 @@ func (p *pool) getBacklogWeightWith(f *flow) float64 {
 
 // isLight reports whether f uses less than half of its fair share of the best-effort slots.
 func (p *pool) isLight(f *flow) bool {
-	return f.getLoad(protocol.PriorityBestEffort)*p.getBacklogWeightWith(f) < float64(max(p.counts[protocol.PriorityBestEffort], 1))/2
+	load := max(f.usage, float64(f.counts[protocol.PriorityBestEffort]-1)) / f.weight
+	return load*p.getBacklogWeightWith(f) < float64(max(p.counts[protocol.PriorityBestEffort], 1))/2
 }
 
-// checkQueueRoom reports whether a best-effort job may wait, and if not, for how
-// long gateways should shed its tenant: a third of the wait in the tenant's
+// checkQueueRoom reports whether a best-effort job may wait, and for how long
+// gateways should shed its tenant after a refusal: a third of the wait in the tenant's
 // queue, so that the queue does not run empty meanwhile.
 func (p *pool) checkQueueRoom(now protocol.Time, job *Job) (hasRoom bool, shedFor time.Duration) {
 	if len(p.workers) == 0 || p.queuedCounts[protocol.PriorityBestEffort] >= maxQueuedBestEffort {

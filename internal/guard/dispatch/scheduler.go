@@ -65,8 +65,9 @@ type Scheduler struct {
 	pools        []*pool
 	poolsByModel []*pool
 	workers      []*worker // as in catalog.Workers
-	// workersByID also holds unlisted workers that may still have jobs.
-	workersByID    map[protocol.WorkerID]*worker
+	// workersByID also holds unlisted workers of restored jobs. It costs a pointer
+	// for each past registration, and saves a map lookup for each proposed worker.
+	workersByID    []*worker
 	workersVersion uint64
 
 	expiry  minHeap[Job] // every queued job, by arrival
@@ -80,13 +81,13 @@ type Scheduler struct {
 // New returns a Scheduler, which needs SetCatalog before any other call.
 func New(config Config) *Scheduler {
 	return &Scheduler{config: config, random: *rand.NewPCG(config.Seed, uint64(config.Shard)),
-		catalog: &catalog.Catalog{}, workersByID: map[protocol.WorkerID]*worker{}}
+		catalog: &catalog.Catalog{}}
 }
 
 // prepareJob initializes the private fields of a job that has no worker.
-func (s *Scheduler) prepareJob(job *Job) *pool {
+func (s *Scheduler) prepareJob(now protocol.Time, job *Job) *pool {
 	job.flow = s.getFlow(&job.Features)
-	job.flow.pool.estimateJob(job)
+	job.flow.pool.estimateJob(now, job)
 	switch {
 	case job.Class != protocol.Assured:
 		job.priority = protocol.PriorityBestEffort
@@ -102,9 +103,8 @@ func (s *Scheduler) prepareJob(job *Job) *pool {
 // refused and forgotten. Verdict.Override covers the proposal's workers and its
 // admission of a best-effort job; the caller checks the class and the floor.
 func (s *Scheduler) Submit(now protocol.Time, job *Job) Verdict {
-	p := s.prepareJob(job)
+	p := s.prepareJob(now, job)
 	s.monitor.scoreProposal(job)
-	job.followsProposal = job.Proposal.Present && !s.monitor.fallback
 	if job.priority == protocol.PriorityConforming && !job.flow.isWithinShare(job) {
 		job.priority = protocol.PriorityBorrowed
 	}
@@ -125,7 +125,7 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) Verdict {
 		if job.Proposal.Present {
 			s.monitor.record(signalIdleRefusal, !job.Proposal.Admit && w != nil && p.totals.free > p.totals.slots/16)
 		}
-		p.decideBestEffort(now, job, w, &verdict)
+		s.decideBestEffort(now, job, w, &verdict)
 	}
 	if job.Proposal.Present && s.monitor.fallback {
 		verdict.Override = protocol.OverrideFallback
@@ -146,43 +146,42 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) Verdict {
 // decideBestEffort admits or refuses a best-effort job, for which w is the
 // available worker or nil. The learner may refuse a job that would have to wait,
 // unless its tenant is below its fair share.
-func (p *pool) decideBestEffort(now protocol.Time, job *Job, w *worker, verdict *Verdict) {
+func (s *Scheduler) decideBestEffort(now protocol.Time, job *Job, w *worker, verdict *Verdict) {
+	p := job.flow.pool
+	hasRoom, shedFor := true, time.Duration(0)
 	if w == nil {
-		if hasRoom, shedFor := p.checkQueueRoom(now, job); !hasRoom {
-			*verdict = Verdict{ShedFor: shedFor}
-			if job.Proposal.Present && job.Proposal.Admit {
-				verdict.Override = protocol.OverrideNoCapacity
-			}
-			return
-		}
+		hasRoom, shedFor = p.checkQueueRoom(now, job)
 	}
 	switch {
-	case !job.followsProposal || job.Proposal.Admit:
+	case !hasRoom:
+		if *verdict = (Verdict{ShedFor: shedFor}); job.Proposal.Present && job.Proposal.Admit {
+			verdict.Override = protocol.OverrideNoCapacity
+		}
+	case !job.Proposal.Present || s.monitor.fallback || job.Proposal.Admit:
 	case w != nil:
 		verdict.Override = protocol.OverrideIdleSlots
 	case p.isLight(job.flow):
 		verdict.Override = protocol.OverrideFairShare
 	default:
-		*verdict = Verdict{}
+		*verdict = Verdict{ShedFor: max(shedFor, minShedFor)}
 	}
 }
 
 // Restore records an open, assigned ticket found after an election. The worker may be unknown or lost.
-func (s *Scheduler) Restore(_ protocol.Time, job *Job, id protocol.WorkerID, priority protocol.Priority) {
-	p := s.prepareJob(job)
+func (s *Scheduler) Restore(now protocol.Time, job *Job, id protocol.WorkerID, priority protocol.Priority) {
+	p := s.prepareJob(now, job)
 	job.priority, job.worker = min(priority, protocol.PriorityBestEffort), s.getWorker(id, job.Features.Model)
-	p.countJob(job, 1)
+	p.countJob(now, job, 1)
 	job.assignedAtStart = uint32(job.worker.assigned)
 }
 
 // Enqueue queues an admitted job that the scheduler does not hold: after an
 // election, Withdraw or Unassign. The job keeps its rank by Arrival.
-func (s *Scheduler) Enqueue(_ protocol.Time, job *Job) {
+func (s *Scheduler) Enqueue(now protocol.Time, job *Job) {
 	if job.queued || job.worker != nil {
 		return
 	}
-	s.prepareJob(job).drained = false
-	job.followsProposal = false
+	s.prepareJob(now, job).drained = false
 	s.pushJob(job)
 }
 
@@ -202,13 +201,15 @@ func (s *Scheduler) Unassign(now protocol.Time, job *Job, suspectWorker bool) {
 	}
 	if suspectWorker {
 		job.worker.quarantine(now, stateUnreachable)
+	} else {
+		job.worker.recordRejection(now, job)
 	}
-	s.releaseSlot(job, &protocol.Outcome{NeverStarted: true})
+	s.releaseSlot(now, job, &protocol.Outcome{NeverStarted: true})
 }
 
 // SuspectWorker quarantines a worker that a gateway cannot reach, until it completes a job.
 func (s *Scheduler) SuspectWorker(now protocol.Time, id protocol.WorkerID) {
-	if w := s.workersByID[id]; w != nil {
+	if w := s.lookUpWorker(id); w != nil {
 		w.quarantine(now, stateUnreachable)
 	}
 }
@@ -220,10 +221,6 @@ func (s *Scheduler) Finish(now protocol.Time, job *Job, outcome *protocol.Outcom
 	if w == nil {
 		return
 	}
-	if job.priority == protocol.PriorityBestEffort {
-		// A long job was already charged through flow.counts while it ran.
-		job.flow.usage += min(outcome.Execution.Seconds()/usageSeconds, 1)
-	}
 	if outcome.Cause == protocol.CodeNone {
 		w.pool.recordCompletion(now, job, outcome)
 		if job.Proposal.Present && job.Proposal.Median > 0 && w.state == stateNormal {
@@ -231,15 +228,15 @@ func (s *Scheduler) Finish(now protocol.Time, job *Job, outcome *protocol.Outcom
 		}
 	}
 	w.recordOutcome(now, job, outcome)
-	s.releaseSlot(job, outcome)
+	s.releaseSlot(now, job, outcome)
 }
 
-func (s *Scheduler) releaseSlot(job *Job, outcome *protocol.Outcome) {
+func (s *Scheduler) releaseSlot(now protocol.Time, job *Job, outcome *protocol.Outcome) {
 	w := job.worker
 	if w.dueJob == job {
 		w.dueJob = nil
 	}
-	w.pool.countJob(job, -1)
+	w.pool.countJob(now, job, -1)
 	w.pool.drained = false
 	s.feed.addEnd(job, outcome)
 	job.worker = nil
@@ -312,7 +309,7 @@ func (s *Scheduler) Tick(now protocol.Time) {
 	const maxRounds = 20
 	for range min(now.Sub(s.refreshedAt)/refreshInterval, maxRounds) {
 		for _, p := range s.pools {
-			p.refresh()
+			p.refresh(now)
 		}
 	}
 	s.refreshedAt = now

@@ -11,7 +11,7 @@ const (
 	// setFree workers have a free slot.
 	setFree setMask = 1 << iota
 	setFreeRigid
-	// setQueueable workers have room in the queue that hides the commit delay.
+	// setQueueable workers have no free slot, but room in the queue that hides the commit delay.
 	setQueueable
 	setQueueableRigid
 	// setYielding workers have a slot that a best-effort job releases in time.

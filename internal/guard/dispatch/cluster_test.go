@@ -1,0 +1,407 @@
+package dispatch
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/executionlog"
+	"github.com/floorguard/floorguard/internal/worker/simulator"
+)
+
+const (
+	networkDelay = 200 * time.Microsecond
+	tickInterval = 5 * time.Millisecond
+	// drainTime follows the last arrival, so that requests can end.
+	drainTime = 2 * time.Second
+)
+
+// learner proposes for shard 0.
+type learner interface {
+	propose(job *Job) protocol.Proposal
+}
+
+type event struct {
+	node heapNode[event]
+	run  func()
+}
+
+type request struct {
+	Job
+	tenant       *tenantState
+	worker       protocol.WorkerID
+	assignment   protocol.AssignmentID
+	start        protocol.Time // on the worker, or 0
+	outputTokens uint32
+	// healthyService is the simulator's time for the request without faults, or 0 if it has not ended.
+	healthyService time.Duration
+	closed         bool
+}
+
+type tenantState struct {
+	*tenantSpec
+	*tenantResult
+	id     protocol.TenantID
+	random *rand.Rand
+	// The floor's window count and token bucket.
+	window     protocol.Window
+	count      uint32
+	tokens     float64
+	refilledAt protocol.Time
+	shedUntil  []protocol.Time // by gateway
+}
+
+// cluster runs a scenario in virtual time: real schedulers, the worker's real
+// state machine and simulator, and models of admission, the log and the gateways.
+type cluster struct {
+	*scenario
+	result
+	now        protocol.Time
+	random     *rand.Rand
+	events     minHeap[event]
+	catalog    *catalog.Catalog
+	schedulers []*Scheduler
+	learner    learner
+	host       *core.Host
+	devices    *simulator.Simulator
+	session    *core.Session
+	requests   []*request // by Job.Index, which is also the ticket and the handle
+	executions map[string]*request
+	running    map[protocol.WorkerID]int
+	// unreachable workers receive no dispatch.
+	unreachable    map[protocol.WorkerID]bool
+	lastAssignment protocol.AssignmentID
+	lastCommit     protocol.Time
+}
+
+func (s *scenario) run() *cluster {
+	c := &cluster{scenario: s, now: testEpoch, random: rand.New(rand.NewPCG(s.seed, 0)), catalog: s.buildCatalog(),
+		executions: map[string]*request{}, running: map[protocol.WorkerID]int{}, unreachable: map[protocol.WorkerID]bool{}}
+	var incarnation protocol.Incarnation
+	limits := core.DefaultLimits()
+	limits.ResultCacheBytes = 0
+	c.host = core.NewHost(limits, func() protocol.Incarnation { incarnation++; return incarnation })
+	s.simulator.Seed = s.seed
+	c.devices, c.session = simulator.New(s.simulator, c.host, c), core.NewSession(c)
+	for _, entry := range c.catalog.Workers {
+		c.devices.AddWorker(entry.Registration)
+	}
+	for shard := range s.shards {
+		c.schedulers = append(c.schedulers, c.newScheduler(protocol.ShardID(shard)))
+	}
+	for range s.gateways {
+		c.workersByGateway = append(c.workersByGateway, map[protocol.WorkerID]bool{})
+	}
+	if s.newLearner != nil {
+		c.learner = s.newLearner(c)
+	}
+	c.tenantResults = make([]tenantResult, len(s.tenants))
+	for index := range s.tenants {
+		c.startTenant(&tenantState{tenantSpec: &s.tenants[index], tenantResult: &c.tenantResults[index], id: protocol.TenantID(index + 1),
+			random: rand.New(rand.NewPCG(s.seed, uint64(index+1))), shedUntil: make([]protocol.Time, s.gateways)})
+	}
+	for _, a := range s.actions {
+		c.schedule(a.at, func() { a.apply(c) })
+	}
+	c.runTick()
+	for end := testEpoch.Add(s.runTime + drainTime); c.now < end; {
+		next := protocol.Time(c.events[0].key)
+		c.now = max(c.now, min(next, c.host.GetNextDeadline(), c.devices.GetNextDeadline()))
+		c.devices.Advance(c.now)
+		c.host.Advance(c.now)
+		if e := c.events.getMin(); protocol.Time(c.events[0].key) <= c.now {
+			c.events.remove(&e.node)
+			e.run()
+		}
+	}
+	for _, r := range c.requests {
+		if !r.closed {
+			// A job that is still running counts as useful so far.
+			c.recordSlotTime(r, true)
+			c.recordOutcome(r, nil)
+		}
+	}
+	return c
+}
+
+func (c *cluster) newScheduler(shard protocol.ShardID) *Scheduler {
+	scheduler := New(Config{Shard: shard, Seed: c.seed, Reclaim: c.reclaim})
+	scheduler.SetCatalog(c.now, c.catalog)
+	return scheduler
+}
+
+// failOver replaces the scheduler of shard 0, as an election does.
+func (c *cluster) failOver() {
+	scheduler := c.newScheduler(0)
+	c.schedulers[0] = scheduler
+	for _, r := range c.requests {
+		if r.closed || r.tenant.shard != 0 {
+			continue
+		}
+		priority := r.priority
+		r.Job = Job{Index: r.Index, Gateway: r.Gateway, Features: r.Features, Class: r.Class, Conforming: r.Conforming, Arrival: r.Arrival}
+		if r.worker != 0 {
+			scheduler.Restore(c.now, &r.Job, r.worker, priority)
+		} else {
+			scheduler.Enqueue(c.now, &r.Job)
+		}
+	}
+}
+
+func (c *cluster) getElapsed() time.Duration { return c.now.Sub(testEpoch) }
+
+func (c *cluster) schedule(delay time.Duration, run func()) {
+	e := &event{run: run}
+	c.events.push(&e.node, e, float64(c.now.Add(delay)))
+}
+
+// drawCommitDelay returns the time until a record proposed now is committed and known to its gateway.
+func (c *cluster) drawCommitDelay() time.Duration {
+	delay := time.Duration(float64(c.commitDelay) * (0.7 + 0.3*c.random.Float64()))
+	c.lastCommit = max(c.lastCommit, c.now.Add(delay))
+	return c.lastCommit.Sub(c.now) + networkDelay
+}
+
+func (c *cluster) runTick() {
+	for _, scheduler := range c.schedulers {
+		scheduler.Tick(c.now)
+		c.drainQueue(scheduler)
+		c.maxQueued = max(c.maxQueued, len(scheduler.expiry))
+	}
+	if fallback, reason := c.schedulers[0].GetLearnerMode(); c.learner != nil && fallback != (len(c.modeSwitches)%2 == 1) {
+		c.modeSwitches = append(c.modeSwitches, modeSwitch{c.getElapsed(), reason})
+	}
+	c.schedule(tickInterval, c.runTick)
+}
+
+func (c *cluster) startTenant(t *tenantState) {
+	stop := c.runTime
+	if t.stop != 0 {
+		stop = t.stop
+	}
+	for at := t.start; t.clump > 0 && at < stop; at += time.Second {
+		for index := range t.clump {
+			c.schedule(at+time.Millisecond*time.Duration(index)/time.Duration(t.clump), func() { c.submitRequest(t) })
+		}
+	}
+	var arrive func()
+	arrive = func() {
+		if c.getElapsed() >= stop {
+			return
+		}
+		if t.modulate == nil || t.random.Float64() < t.modulate(c.getElapsed()) {
+			c.submitRequest(t)
+		}
+		c.schedule(toDuration(t.random.ExpFloat64()/t.rate), arrive)
+	}
+	if t.rate > 0 {
+		c.schedule(t.start+toDuration(t.random.ExpFloat64()/t.rate), arrive)
+	}
+}
+
+// classify applies the definitions of an in-floor and a conforming request.
+func (t *tenantState) classify(now protocol.Time) (class protocol.Class, conforming bool) {
+	if now.Window() != t.window {
+		t.window, t.count = now.Window(), 0
+	}
+	if t.count >= t.floorRPS {
+		return protocol.BestEffort, false
+	}
+	t.count++
+	t.tokens = min(t.tokens+getSecondsBetween(t.refilledAt, now)*float64(t.floorRPS), float64(catalog.DefaultBurst(t.floorRPS)))
+	if t.refilledAt = now; t.tokens < 1 {
+		return protocol.Assured, false
+	}
+	t.tokens--
+	return protocol.Assured, true
+}
+
+// count increments a counter for a request that arrived in the measured interval.
+func (c *cluster) count(arrival protocol.Time, counter *int) {
+	if arrival.Sub(testEpoch) >= c.measureFrom {
+		*counter++
+	}
+}
+
+func (c *cluster) submitRequest(t *tenantState) {
+	c.count(c.now, &t.offered)
+	gateway := t.random.IntN(c.gateways)
+	prompt, output := t.size(t.random)
+	class, conforming := t.classify(c.now)
+	if class == protocol.BestEffort && c.now < t.shedUntil[gateway] {
+		c.count(c.now, &t.shed)
+		return
+	}
+	r := &request{tenant: t, Job: Job{Index: int32(len(c.requests)), Gateway: protocol.Incarnation(gateway + 1), Class: class,
+		Conforming: conforming, Arrival: c.now, Features: protocol.Features{Tenant: t.id, Model: testModel,
+			Size: protocol.RequestSize{BodyBytes: 4 * prompt, PromptTokens: prompt, MaxTokens: output}}}}
+	r.outputTokens = output
+	if t.omitsMaxTokens {
+		r.Features.Size.MaxTokens = 0
+	}
+	if t.floorRPS > 0 {
+		r.Features.Deadline, r.Features.FloorRPS = testDeadline, t.floorRPS
+	}
+	if c.learner != nil {
+		r.Proposal = c.learner.propose(&r.Job)
+	}
+	verdict := c.schedulers[t.shard].Submit(c.now, &r.Job)
+	c.overrides[verdict.Override]++
+	if !verdict.Admitted {
+		if class == protocol.Assured {
+			panic("the scheduler refused an assured job")
+		}
+		c.count(c.now, &t.refused)
+		if verdict.ShedFor > 0 {
+			c.schedule(c.drawCommitDelay(), func() { t.shedUntil[gateway] = c.now.Add(verdict.ShedFor) })
+		}
+		return
+	}
+	c.requests = append(c.requests, r)
+	if verdict.Placement.Worker != 0 {
+		c.dispatchRequest(r, verdict.Placement)
+	}
+	if t.cancelAfter > 0 {
+		c.schedule(t.cancelAfter, func() { c.cancelRequest(r) })
+	}
+}
+
+func (c *cluster) getIncarnation(id protocol.WorkerID) protocol.Incarnation {
+	return c.host.GetWorkers()[id-1].Incarnation
+}
+
+func (c *cluster) cancelRequest(r *request) {
+	switch {
+	case r.closed:
+	case r.worker == 0:
+		c.closeRequest(r, &protocol.Outcome{Cause: protocol.CodeCancelled, NeverStarted: true})
+	default:
+		c.host.HandleStop(c.now, c.session, &protocol.Stop{Shard: r.tenant.shard, Incarnation: c.getIncarnation(r.worker),
+			Ticket: protocol.DecisionID(r.Index), Assignment: r.assignment, Reason: protocol.StopCancel})
+	}
+}
+
+func (c *cluster) dispatchRequest(r *request, placement Placement) {
+	c.lastAssignment++
+	r.worker, r.assignment = placement.Worker, c.lastAssignment
+	c.workersByGateway[r.Gateway-1][r.worker] = true
+	c.schedule(c.drawCommitDelay(), func() {
+		if c.unreachable[r.worker] {
+			c.schedule(networkDelay, func() { c.reassignRequest(r, true) })
+			return
+		}
+		c.host.HandleDispatch(c.now, c.session, &protocol.Dispatch{Handle: uint64(r.Index), Worker: c.getIncarnation(r.worker),
+			Shard: r.tenant.shard, Ticket: protocol.DecisionID(r.Index), Size: r.Features.Size,
+			Body: fmt.Appendf(nil, `{"max_tokens":%d}`, r.outputTokens),
+			Assignment: protocol.Assignment{ID: r.assignment, Priority: placement.Priority, Preempt: placement.Preempt,
+				PreemptAfter: placement.PreemptAfter, MaxWait: placement.MaxWait, Timeout: time.Hour}})
+	})
+}
+
+// Send implements core.Sender: it carries a worker's result to the scheduler.
+func (c *cluster) Send(_ protocol.Frame, message codec.Codable) {
+	if result, isResult := message.(*protocol.Result); isResult {
+		r, state, outcome := c.requests[result.Handle], result.State, result.Outcome
+		c.schedule(2*networkDelay, func() {
+			if state == protocol.JobRejected {
+				c.rejections++
+				c.reassignRequest(r, false)
+			} else {
+				c.closeRequest(r, &outcome)
+				c.drainQueue(c.schedulers[r.tenant.shard])
+			}
+		})
+	}
+}
+
+func (c *cluster) reassignRequest(r *request, suspectWorker bool) {
+	scheduler := c.schedulers[r.tenant.shard]
+	scheduler.Unassign(c.now, &r.Job, suspectWorker)
+	r.worker = 0
+	scheduler.Enqueue(c.now, &r.Job)
+	c.drainQueue(scheduler)
+}
+
+func (c *cluster) drainQueue(scheduler *Scheduler) {
+	for job, cause := scheduler.NextExpired(c.now); job != nil; job, cause = scheduler.NextExpired(c.now) {
+		c.closeRequest(c.requests[job.Index], &protocol.Outcome{Cause: cause, NeverStarted: true})
+	}
+	for job, placement := scheduler.Next(c.now); job != nil; job, placement = scheduler.Next(c.now) {
+		c.dispatchRequest(c.requests[job.Index], placement)
+	}
+}
+
+func (c *cluster) closeRequest(r *request, outcome *protocol.Outcome) {
+	c.schedulers[r.tenant.shard].Finish(c.now, &r.Job, outcome)
+	r.closed = true
+	c.recordOutcome(r, outcome)
+}
+
+// recordOutcome counts a request; outcome is nil if it is still open at the end.
+func (c *cluster) recordOutcome(r *request, outcome *protocol.Outcome) {
+	t, latency := r.tenant, c.now.Sub(r.Arrival)+c.drawCommitDelay()
+	completed := outcome != nil && outcome.Cause == protocol.CodeNone
+	switch {
+	case outcome == nil:
+		c.count(r.Arrival, &t.open)
+	case completed:
+		if c.count(r.Arrival, &t.completed); r.Arrival.Sub(testEpoch) >= c.measureFrom {
+			c.latencies = append(c.latencies, latency)
+		}
+	case outcome.Cause == protocol.CodePreempted:
+		c.count(r.Arrival, &t.preempted)
+	case outcome.Cause == protocol.CodeTimeout:
+		c.count(r.Arrival, &t.timedOut)
+	}
+	service := r.healthyService
+	if service == 0 {
+		service = testServiceTime * time.Duration(r.outputTokens) / 16
+	}
+	if r.Conforming && service <= testDeadline*2/3 {
+		if c.count(r.Arrival, &t.covered); !completed || latency > testDeadline {
+			c.count(r.Arrival, &t.late)
+		}
+		if completed && r.Arrival.Sub(testEpoch) >= c.measureFrom {
+			c.addedLatencies = append(c.addedLatencies, latency-outcome.Execution)
+		}
+	}
+}
+
+// RecordStart implements executionlog.Recorder.
+func (c *cluster) RecordStart(start executionlog.Start) {
+	r := c.requests[start.Ticket]
+	if r.start != 0 {
+		panic(fmt.Sprintf("ticket %d started twice", start.Ticket))
+	}
+	r.start, c.executions[string(start.Execution)] = start.Time, r
+	c.running[r.worker]++
+	c.maxRunning = max(c.maxRunning, c.running[r.worker])
+}
+
+// RecordEnd implements executionlog.Recorder.
+func (c *cluster) RecordEnd(end executionlog.End) {
+	r := c.executions[string(end.Execution)]
+	delete(c.executions, string(end.Execution))
+	r.healthyService = end.HealthyService
+	c.running[r.worker]--
+	c.recordSlotTime(r, end.State == executionlog.Completed)
+}
+
+// recordSlotTime adds the part of an execution that lies in the measured interval.
+func (c *cluster) recordSlotTime(r *request, isUseful bool) {
+	overlap := min(c.now, testEpoch.Add(c.runTime)).Sub(max(r.start, testEpoch.Add(c.measureFrom)))
+	if r.start == 0 || overlap <= 0 {
+		return
+	}
+	fraction := float64(overlap) / float64(c.runTime-c.measureFrom) / float64(c.workers*testSlots)
+	if isUseful {
+		c.useful += fraction
+		r.tenant.usefulTime += overlap
+	} else {
+		c.wasted += fraction
+	}
+}

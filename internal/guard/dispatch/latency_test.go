@@ -1,0 +1,202 @@
+package dispatch
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/worker/simulator"
+)
+
+const (
+	fastCancel  = 20 * time.Millisecond
+	slowCancel  = 2 * time.Second
+	shortCommit = 3 * time.Millisecond
+	longCommit  = 25 * time.Millisecond
+	// contractCount is the count of tenants that addContracts adds.
+	contractCount = 4
+)
+
+// runForEachSetup runs test for each cancel delay and commit delay.
+func runForEachSetup(t *testing.T, test func(*testing.T, *scenario)) {
+	for _, cancelDelay := range []time.Duration{fastCancel, slowCancel, neverCancels} {
+		for _, commitDelay := range []time.Duration{shortCommit, longCommit} {
+			t.Run(fmt.Sprintf("cancel=%s,commit=%s", cancelDelay, commitDelay), func(t *testing.T) {
+				t.Parallel()
+				test(t, newScenario(cancelDelay, commitDelay))
+			})
+		}
+	}
+}
+
+// assertLatencyFloor checks P7 for the first tenantCount tenants, and the slot limit of P3.
+func assertLatencyFloor(t *testing.T, c *cluster, tenantCount int) {
+	t.Helper()
+	t.Log(&c.result)
+	for index, tenant := range c.tenantResults[:tenantCount] {
+		require.Positive(t, tenant.covered, "tenant %d", index)
+		assert.GreaterOrEqual(t, tenant.getOnTimeShare(), 0.999, "tenant %d: %+v", index, tenant)
+	}
+	assert.LessOrEqual(t, c.maxRunning, testSlots)
+}
+
+func TestFloorsStepIntoClusterFullOfLongJobs(t *testing.T) {
+	for _, floors := range []float64{0.5, 0.8} {
+		for _, omitsMaxTokens := range []bool{false, true} {
+			t.Run(fmt.Sprintf("floors=%v,omitsMaxTokens=%v", floors, omitsMaxTokens), func(t *testing.T) {
+				runForEachSetup(t, func(t *testing.T, s *scenario) {
+					s.runTime = 6 * time.Second
+					s.addContracts(floors, s.measureFrom)
+					s.addTenants(3, tenantSpec{rate: 200, size: newFixedSize(30 * time.Second), omitsMaxTokens: omitsMaxTokens})
+					assertLatencyFloor(t, s.run(), contractCount)
+				})
+			})
+		}
+	}
+}
+
+func TestFloorsStepIntoHeavyTailedOverload(t *testing.T) {
+	runForEachSetup(t, func(t *testing.T, s *scenario) {
+		s.measureFrom = 5 * time.Second
+		s.addContracts(0.5, s.measureFrom)
+		s.addTenants(5, tenantSpec{rate: 1000, size: drawHeavyTailedSize})
+		assertLatencyFloor(t, s.run(), contractCount)
+	})
+}
+
+func TestFloorsHoldWithMixedCancelDelays(t *testing.T) {
+	s := newScenario(0, shortCommit)
+	s.cancelDelay = func(index int) time.Duration { return []time.Duration{fastCancel, slowCancel, neverCancels}[index%3] }
+	s.addContracts(0.5, 3*time.Second)
+	s.addTenants(3, tenantSpec{rate: 200, size: newFixedSize(30 * time.Second)})
+	c := s.run()
+	assertLatencyFloor(t, c, contractCount)
+	assert.Greater(t, c.useful, 0.7)
+}
+
+func TestAnotherContractCannotDelayConformingRequests(t *testing.T) {
+	for name, other := range map[string]tenantSpec{
+		"whole floor in 1 ms":     {floorRPS: 800, clump: 800, size: drawInteractiveSize},
+		"ten times the floor":     {floorRPS: 800, rate: 8000, size: drawInteractiveSize},
+		"10 s requests":           {floorRPS: 100, rate: 100, size: newFixedSize(10 * time.Second)},
+		"10 s requests, unstated": {floorRPS: 800, rate: 800, size: newFixedSize(10 * time.Second), omitsMaxTokens: true},
+		"190 ms requests":         {floorRPS: 800, rate: 800, size: newFixedSize(190 * time.Millisecond)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runForEachSetup(t, func(t *testing.T, s *scenario) {
+				s.measureFrom, s.runTime = 0, 8*time.Second
+				s.addContracts(0.5, 0)
+				other := other
+				other.start = time.Second
+				s.addTenants(1, other)
+				s.addTenants(2, tenantSpec{rate: 1000, size: drawInteractiveSize})
+				assertLatencyFloor(t, s.run(), contractCount)
+			})
+		})
+	}
+}
+
+func TestWholeFloorInOneMillisecondCompletes(t *testing.T) {
+	runForEachSetup(t, func(t *testing.T, s *scenario) {
+		s.addTenants(1, tenantSpec{floorRPS: 1600, clump: 1600, start: s.measureFrom, size: drawInteractiveSize})
+		s.addTenants(3, tenantSpec{rate: 200, size: newFixedSize(30 * time.Second)})
+		c := s.run()
+		t.Log(&c.result)
+		assert.GreaterOrEqual(t, c.tenantResults[0].getCompletedShare(), 0.99, "%+v", c.tenantResults[0])
+	})
+}
+
+// detectionTime is how long after a worker's fault its requests count as "on a machine as it fails".
+const detectionTime = 500 * time.Millisecond
+
+func TestSlowWorkersAreAvoidedAlthoughTheLearnerPrefersThem(t *testing.T) {
+	const slowCount = 6
+	runForEachSetup(t, func(t *testing.T, s *scenario) {
+		s.addContracts(0.5, 0)
+		s.addTenants(2, tenantSpec{rate: 400, size: drawInteractiveSize})
+		s.setWorkerFault(s.measureFrom-detectionTime, slowCount, simulator.Fault{Slowdown: 5})
+		s.newLearner = newRealLearner("slowest")
+		c := s.run()
+		assertLatencyFloor(t, c, contractCount)
+		for index, state := range c.schedulers[0].GetWorkerStates() {
+			assert.Equal(t, index < slowCount, state.Reason == "slow", "%+v", state)
+		}
+	})
+}
+
+func TestHungWorkersStopReceivingWork(t *testing.T) {
+	const hungCount = 4
+	runForEachSetup(t, func(t *testing.T, s *scenario) {
+		s.addContracts(0.5, 0)
+		s.addTenants(2, tenantSpec{rate: 2000, size: drawInteractiveSize})
+		s.setWorkerFault(s.measureFrom-detectionTime, hungCount, simulator.Fault{Hang: true})
+		c := s.run()
+		assertLatencyFloor(t, c, contractCount)
+		for index, state := range c.schedulers[0].GetWorkerStates() {
+			assert.Equal(t, index < hungCount, state.Reason == "hung", "busy workers stay in service: %+v", state)
+		}
+	})
+}
+
+func TestWorkersReturnAfterTheirFaultEnds(t *testing.T) {
+	for name, bestEffortRate := range map[string]float64{"with best-effort probes": 100, "with assured traffic only": 0} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(fastCancel, shortCommit)
+			s.runTime = 30 * time.Second
+			s.addContracts(0.2, 0)
+			s.addTenants(1, tenantSpec{rate: bestEffortRate, size: drawInteractiveSize})
+			s.setWorkerFault(time.Second, 4, simulator.Fault{Slowdown: 5})
+			s.setWorkerFault(time.Second, 2, simulator.Fault{Hang: true})
+			s.setWorkerFault(5*time.Second, 4, simulator.Fault{})
+			s.actions = append(s.actions, action{time.Second, func(c *cluster) { c.unreachable[9] = true }},
+				action{4 * time.Second, func(c *cluster) {
+					states := c.schedulers[0].GetWorkerStates()
+					assert.Equal(t, []string{"hung", "slow", "unreachable"}, []string{states[0].Reason, states[3].Reason, states[8].Reason})
+					clear(c.unreachable)
+				}})
+			c := s.run()
+			assertLatencyFloor(t, c, contractCount)
+			for _, state := range c.schedulers[0].GetWorkerStates() {
+				assert.Empty(t, state.Reason, "%+v", state)
+			}
+		})
+	}
+}
+
+func TestNoisyWorkersStayInService(t *testing.T) {
+	s := newScenario(fastCancel, shortCommit)
+	s.simulator.NoiseSigma, s.simulator.TailMax, s.simulator.ServiceTime = 0.8, 20, 50*time.Millisecond
+	s.addContracts(0.5, 0)
+	s.addTenants(2, tenantSpec{rate: 2000, size: drawInteractiveSize})
+	c := s.run()
+	assertLatencyFloor(t, c, contractCount)
+	assert.Greater(t, c.useful, 0.95)
+}
+
+func TestFloorsHoldThroughElections(t *testing.T) {
+	runForEachSetup(t, func(t *testing.T, s *scenario) {
+		s.addContracts(0.5, 0)
+		s.addTenants(5, tenantSpec{rate: 1000, size: drawHeavyTailedSize})
+		for at := 2100 * time.Millisecond; at < s.runTime; at += 1700 * time.Millisecond {
+			s.actions = append(s.actions, action{at, (*cluster).failOver})
+		}
+		assertLatencyFloor(t, s.run(), contractCount)
+	})
+}
+
+func TestFloorsHoldOnSharedWorkers(t *testing.T) {
+	runForEachSetup(t, func(t *testing.T, s *scenario) {
+		s.shards = 3
+		for shard := range protocol.ShardID(s.shards) {
+			s.addTenants(1, tenantSpec{floorRPS: 500, rate: 500, start: s.measureFrom, size: drawInteractiveSize, shard: shard})
+		}
+		for shard := range protocol.ShardID(s.shards) {
+			s.addTenants(1, tenantSpec{rate: 200, size: newFixedSize(30 * time.Second), shard: shard})
+		}
+		assertLatencyFloor(t, s.run(), s.shards)
+	})
+}

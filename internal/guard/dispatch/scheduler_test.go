@@ -1,0 +1,357 @@
+package dispatch
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	assuredTenant    protocol.TenantID = 1
+	bestEffortTenant protocol.TenantID = 2
+)
+
+// newTestScheduler returns a scheduler with one contract and one best-effort tenant.
+func newTestScheduler(workerCount int) *Scheduler {
+	s := newScenario(fastCancel, shortCommit)
+	s.workers, s.tenants = workerCount, []tenantSpec{{floorRPS: 100}, {}}
+	scheduler := New(Config{})
+	scheduler.SetCatalog(testEpoch, s.buildCatalog())
+	return scheduler
+}
+
+func newJob(tenant protocol.TenantID, arrival protocol.Time) *Job {
+	job := &Job{Arrival: arrival, Features: protocol.Features{Tenant: tenant, Model: testModel,
+		Size: protocol.RequestSize{PromptTokens: 64, MaxTokens: 16}}}
+	if tenant == assuredTenant {
+		job.Class, job.Conforming = protocol.Assured, true
+	}
+	return job
+}
+
+func applyChange(s *Scheduler, now protocol.Time, change catalog.Change) {
+	s.SetCatalog(now, s.catalog.Apply(&change))
+}
+
+func setLiveness(s *Scheduler, id protocol.WorkerID, liveness catalog.Liveness) {
+	entry := *s.catalog.GetWorker(id)
+	entry.Liveness = liveness
+	applyChange(s, testEpoch, catalog.Change{Workers: []catalog.Worker{entry}})
+}
+
+func drainJobs(s *Scheduler, now protocol.Time) (jobs []*Job) {
+	for job, _ := s.Next(now); job != nil; job, _ = s.Next(now) {
+		jobs = append(jobs, job)
+	}
+	return jobs
+}
+
+func TestQueueOrder(t *testing.T) {
+	s := newTestScheduler(1)
+	bestEffort, borrowed := newJob(bestEffortTenant, testEpoch-4), newJob(assuredTenant, testEpoch-3)
+	early, late, withdrawn := newJob(assuredTenant, testEpoch-2), newJob(assuredTenant, testEpoch-1), newJob(assuredTenant, testEpoch-5)
+	borrowed.Conforming = false
+	for _, job := range []*Job{bestEffort, late, borrowed, withdrawn, early} {
+		s.Enqueue(testEpoch, job)
+	}
+	s.Withdraw(testEpoch, withdrawn)
+	s.Withdraw(testEpoch, withdrawn)
+	assert.Equal(t, []*Job{early, late, borrowed, bestEffort}, drainJobs(s, testEpoch))
+}
+
+func TestQueuedJobsFailAtQueueTimeoutOrInShortfall(t *testing.T) {
+	s := newTestScheduler(0)
+	assured, bestEffort := newJob(assuredTenant, testEpoch), newJob(bestEffortTenant, testEpoch)
+	assert.Equal(t, Verdict{Admitted: true}, s.Submit(testEpoch, assured))
+	assert.False(t, s.Submit(testEpoch, bestEffort).Admitted, "no worker serves the model")
+	s.Enqueue(testEpoch, bestEffort)
+	timeout := testEpoch.Add(catalog.DefaultSettings.QueueTimeout)
+	job, _ := s.NextExpired(timeout - 1)
+	assert.Nil(t, job)
+
+	applyChange(s, testEpoch, catalog.Change{Models: []catalog.Model{{ID: testModel, FloorSumRPS: 100}}})
+	job, cause := s.NextExpired(testEpoch)
+	assert.Same(t, bestEffort, job)
+	assert.Equal(t, protocol.CodeCapacityShortfall, cause)
+	job, _ = s.NextExpired(testEpoch)
+	assert.Nil(t, job)
+	job, cause = s.NextExpired(timeout)
+	assert.Same(t, assured, job)
+	assert.Equal(t, protocol.CodeTimeout, cause)
+}
+
+func TestProposalChecks(t *testing.T) {
+	const full, unreachable, expired, healthy, unknown = 1, 2, 3, 4, 99
+	for name, test := range map[string]struct {
+		admit    bool
+		workers  [protocol.MaxProposedWorkers]protocol.WorkerID
+		expected protocol.Override
+	}{
+		"accepted":       {true, [3]protocol.WorkerID{healthy}, protocol.OverrideNone},
+		"third choice":   {true, [3]protocol.WorkerID{unknown, full, healthy}, protocol.OverrideNone},
+		"unknown worker": {true, [3]protocol.WorkerID{unknown, expired}, protocol.OverrideUnknownWorker},
+		"full worker":    {true, [3]protocol.WorkerID{full}, protocol.OverrideWorkerFull},
+		"unreachable":    {true, [3]protocol.WorkerID{unreachable}, protocol.OverrideWorkerSlow},
+		"idle refusal":   {false, [3]protocol.WorkerID{healthy}, protocol.OverrideIdleSlots},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestScheduler(4)
+			for range testSlots {
+				s.Restore(testEpoch, newJob(bestEffortTenant, testEpoch), full, protocol.PriorityBestEffort)
+			}
+			s.SuspectWorker(testEpoch, unreachable)
+			setLiveness(s, expired, catalog.Expired)
+			job := newJob(bestEffortTenant, testEpoch)
+			job.Proposal = protocol.Proposal{Present: true, Admit: test.admit, Workers: test.workers}
+			verdict := s.Submit(testEpoch, job)
+			assert.True(t, verdict.Admitted)
+			assert.Equal(t, test.expected, verdict.Override)
+			assert.EqualValues(t, healthy, verdict.Placement.Worker)
+		})
+	}
+}
+
+func TestLearnerMayRefuseOnlyTenantsAboveTheirFairShare(t *testing.T) {
+	s := newTestScheduler(1)
+	submit := func(tenant protocol.TenantID, admit bool) Verdict {
+		job := newJob(tenant, testEpoch)
+		job.Proposal = protocol.Proposal{Present: true, Admit: admit}
+		return s.Submit(testEpoch, job)
+	}
+	for submit(bestEffortTenant, true).Placement.Worker != 0 {
+	}
+	assert.Equal(t, Verdict{ShedFor: minShedFor}, submit(bestEffortTenant, false))
+	assert.Equal(t, Verdict{Admitted: true, Override: protocol.OverrideFairShare}, submit(bestEffortTenant+1, false))
+	verdict := submit(bestEffortTenant, true)
+	for verdict.Admitted {
+		verdict = submit(bestEffortTenant, true)
+	}
+	assert.Equal(t, protocol.OverrideNoCapacity, verdict.Override)
+}
+
+func TestSilentWorkersAreTheLastResort(t *testing.T) {
+	s := newTestScheduler(2)
+	setLiveness(s, 1, catalog.Silent)
+	for range 4 {
+		assert.EqualValues(t, 2, s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.Worker)
+	}
+	setLiveness(s, 2, catalog.Expired)
+	assert.EqualValues(t, 1, s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.Worker)
+}
+
+func TestFailingWorkerIsQuarantined(t *testing.T) {
+	s := newTestScheduler(2)
+	for index := range 2 * maxConsecutiveFailures {
+		job := newJob(bestEffortTenant, testEpoch)
+		s.Restore(testEpoch, job, protocol.WorkerID(1+index%2), protocol.PriorityBestEffort)
+		s.Finish(testEpoch, job, &protocol.Outcome{Cause: protocol.CodeWorkerError, BackendStatus: uint16(400 * (index % 2))})
+	}
+	assert.Equal(t, []WorkerState{{Worker: 1, Reason: "failing"}, {Worker: 2}}, s.GetWorkerStates(), "a 400 is the request's fault")
+}
+
+func TestFeedAndDemand(t *testing.T) {
+	s := newTestScheduler(1)
+	first, second := newJob(bestEffortTenant, testEpoch), newJob(bestEffortTenant, testEpoch)
+	s.Submit(testEpoch, first)
+	s.Submit(testEpoch, second)
+	outcome := protocol.Outcome{Execution: time.Second}
+	s.Finish(testEpoch, first, &outcome)
+	assert.Equal(t, protocol.Feed{
+		Workers: []protocol.WorkerLoad{{Worker: 1, Model: testModel, Slots: testSlots, CapacityRPS: testCapacityRPS, Assigned: 1}},
+		Starts:  []protocol.JobStart{{Worker: 1, Assigned: 1}, {Worker: 1, Assigned: 2}},
+		Ends:    []protocol.JobEnd{{Worker: 1, Assigned: 1, AssignedAtStart: 1, Features: first.Features, Outcome: outcome}},
+	}, s.TakeFeed(testEpoch))
+	assert.Zero(t, s.TakeFeed(testEpoch))
+	demand := s.GetDemand()
+	require.Len(t, demand, 1)
+	assert.EqualValues(t, 1, demand[0].BestEffort)
+	assert.GreaterOrEqual(t, demand[0].Assured, uint32(testSlots), "an idle floor still needs its slot share")
+}
+
+func getAllottedSlots(workerCount int, weights []uint32) (slotsByShard [][]int32) {
+	s := newScenario(fastCancel, shortCommit)
+	s.workers, s.shards = workerCount, len(weights)
+	current := s.buildCatalog().Apply(&catalog.Change{Allotments: []catalog.Allotment{{Model: testModel, Weights: weights}}})
+	for shard := range weights {
+		scheduler := New(Config{Shard: protocol.ShardID(shard)})
+		scheduler.SetCatalog(testEpoch, current)
+		slots := make([]int32, workerCount)
+		for index, w := range scheduler.workers {
+			slots[index] = w.slots
+		}
+		slotsByShard = append(slotsByShard, slots)
+	}
+	return slotsByShard
+}
+
+func sumSlots(slots []int32) (sum int32) {
+	for _, count := range slots {
+		sum += count
+	}
+	return sum
+}
+
+func TestAllotmentsPartitionTheSlots(t *testing.T) {
+	for workerCount, weights := range map[int][]uint32{1: {1, 1, 2}, 2: {3, 1, 1, 1, 2}, 100: {7, 1, 30, 12}} {
+		var totalWeight float64
+		for _, weight := range weights {
+			totalWeight += float64(weight)
+		}
+		slotsByWorker := make([]int32, workerCount)
+		for shard, slots := range getAllottedSlots(workerCount, weights) {
+			assert.InDelta(t, float64(workerCount*testSlots)*float64(weights[shard])/totalWeight, sumSlots(slots), 1)
+			for index, count := range slots {
+				slotsByWorker[index] += count
+			}
+		}
+		assert.Equal(t, slices.Repeat([]int32{testSlots}, workerCount), slotsByWorker)
+	}
+	for _, slots := range getAllottedSlots(1, append(slices.Repeat([]uint32{1}, 2*testSlots), 0)) {
+		assert.EqualValues(t, 1, sumSlots(slots), "with more shards than slots, each shares one")
+	}
+}
+
+func TestSmallWeightChangeMovesFewSlots(t *testing.T) {
+	before, after := getAllottedSlots(100, []uint32{50, 25, 25}), getAllottedSlots(100, []uint32{48, 25, 27})
+	var moved int32
+	for shard := range before {
+		for index := range before[shard] {
+			moved += max(after[shard][index]-before[shard][index], 0)
+		}
+	}
+	assert.InDelta(t, 2*0.02*100*testSlots, moved, 2, "each of two boundaries moves by 2%")
+}
+
+func TestSameSeedGivesSameRun(t *testing.T) {
+	run := func() string {
+		s := newScenario(fastCancel, shortCommit)
+		s.runTime, s.newLearner = 3*time.Second, newRealLearner("none")
+		s.addOverload()
+		return s.run().String()
+	}
+	assert.Equal(t, run(), run()) //nolint:testifylint // two separate runs
+}
+
+// checkCounts recomputes the incrementally maintained state from the jobs and workers.
+func checkCounts(t *testing.T, s *Scheduler, jobs []*Job) {
+	p := s.getPool(testModel)
+	var counts, queuedCounts [priorityCount]int32
+	assigned, backlogged := map[*worker]int32{}, map[*flow]bool{}
+	for _, job := range jobs {
+		if job.worker != nil {
+			counts[job.priority]++
+			assigned[job.worker]++
+		} else if job.queued {
+			queuedCounts[job.priority]++
+			backlogged[job.flow] = backlogged[job.flow] || job.priority == protocol.PriorityBestEffort
+		}
+	}
+	var backlogWeight float64
+	for f, isBacklogged := range backlogged {
+		if isBacklogged {
+			backlogWeight += f.weight
+		}
+	}
+	var slots, free int32
+	for position, w := range p.workers {
+		require.Equal(t, assigned[w], w.assigned)
+		if w.state == stateNormal {
+			slots, free = slots+w.slots, free+max(w.slots-w.assigned, 0)
+		}
+		for set := range setCount {
+			require.Equal(t, w.sets>>set&1 == 1, p.sets.words[set][position/64]>>(position%64)&1 == 1)
+		}
+	}
+	require.Equal(t, []any{counts, queuedCounts, backlogWeight, slots, free},
+		[]any{p.counts, p.queuedCounts, p.backlogWeight, p.totals.slots, p.totals.free})
+	require.Len(t, s.expiry, int(queuedCounts[0]+queuedCounts[1]+queuedCounts[2]))
+}
+
+func TestRandomOperationsKeepCountsConsistent(t *testing.T) {
+	for seed := range uint64(20) {
+		random, s, now := rand.New(rand.NewPCG(seed, 0)), newTestScheduler(3), testEpoch
+		jobs, lastWorker := make([]*Job, 80), protocol.WorkerID(3)
+		for index := range jobs {
+			jobs[index] = &Job{}
+		}
+		for range 2000 {
+			now += protocol.Time(random.IntN(20_000))
+			job, id := jobs[random.IntN(len(jobs))], protocol.WorkerID(1+random.IntN(int(lastWorker)+1))
+			switch operation := random.IntN(20); {
+			case operation < 10 && job.Arrival == 0:
+				*job = *newJob(protocol.TenantID(1+random.IntN(4)), now)
+				job.Features.Size.MaxTokens = random.Uint32() >> random.IntN(33)
+				job.Proposal = protocol.Proposal{Present: true, Admit: operation > 1, Workers: [3]protocol.WorkerID{id}}
+				if operation == 0 {
+					s.Restore(now, job, id, protocol.Priority(random.IntN(3)))
+				} else if verdict := s.Submit(now, job); !verdict.Admitted {
+					require.Equal(t, protocol.BestEffort, job.Class)
+					*job = Job{}
+				} else if verdict.Placement.Worker != 0 {
+					require.True(t, s.catalog.GetWorker(verdict.Placement.Worker).CountsAsCapacity())
+				}
+			case operation < 5:
+				s.Finish(now, job, &protocol.Outcome{Cause: protocol.Code(random.IntN(2)) * protocol.CodeWorkerError,
+					CompletionTokens: uint32(random.IntN(100)), Execution: time.Duration(random.Int64N(1e9)) >> random.IntN(32)})
+				*job = Job{}
+			case operation < 12 && job.Arrival != 0:
+				s.Withdraw(now, job)
+				if s.Unassign(now, job, operation == 5); operation < 10 {
+					s.Enqueue(now, job)
+				}
+			case operation == 12 && s.catalog.GetWorker(id) != nil:
+				setLiveness(s, id, catalog.Liveness(random.IntN(3)))
+			case operation == 13 && random.IntN(4) == 0:
+				lastWorker++
+				applyChange(s, now, catalog.Change{RemovedWorkers: []protocol.WorkerID{id}, Workers: []catalog.Worker{{ID: lastWorker, ModelID: testModel,
+					Registration: protocol.Registration{Slots: 2, CapacityRPS: 20, CancelDelay: time.Duration(random.IntN(2) - 1)}}}})
+			case operation == 14:
+				applyChange(s, now, catalog.Change{Tenants: []catalog.Tenant{{ID: bestEffortTenant, Weight: uint32(random.IntN(5))}}})
+			default:
+				s.Tick(now)
+				for expired, cause := s.NextExpired(now); expired != nil; expired, cause = s.NextExpired(now) {
+					s.Finish(now, expired, &protocol.Outcome{Cause: cause, NeverStarted: true})
+					*expired = Job{}
+				}
+				drainJobs(s, now)
+			}
+			checkCounts(t, s, jobs)
+		}
+	}
+}
+
+func TestHeapMatchesSorting(t *testing.T) {
+	type item struct {
+		node heapNode[item]
+		key  float64
+	}
+	random := rand.New(rand.NewPCG(1, 0))
+	var heap minHeap[item]
+	var expected, actual []float64
+	items := make([]item, 500)
+	for index := range items {
+		heap.push(&items[index].node, &items[index], random.Float64())
+	}
+	for index := range items {
+		if it := &items[index]; index%3 == 0 {
+			heap.remove(&it.node)
+		} else {
+			it.key = float64(random.IntN(100))
+			heap.setKey(&it.node, it.key)
+			expected = append(expected, it.key)
+		}
+	}
+	for it := heap.getMin(); it != nil; it = heap.getMin() {
+		actual = append(actual, it.key)
+		heap.remove(&it.node)
+	}
+	slices.Sort(expected)
+	assert.Equal(t, expected, actual)
+}
