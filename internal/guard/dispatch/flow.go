@@ -10,6 +10,8 @@ const (
 	// usageSeconds is the time constant of flow.usage, and usageDecay its factor at each refreshInterval.
 	usageSeconds = 1.0
 	usageDecay   = 0.9
+	// minUsage is the flow.usage below which it decays to 0.
+	minUsage = 1e-3
 	// shareTolerance lets a contract's mean concurrency exceed its slot share without accruing debt.
 	shareTolerance = 1.1
 )

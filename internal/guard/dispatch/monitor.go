@@ -43,6 +43,8 @@ const (
 	minProbation    = 2 * time.Second
 	maxProbation    = 16 * time.Second
 	relapseInterval = 10 * time.Second
+	// windowEdge is how far the learner's clock may lag the arrival times.
+	windowEdge = 100 * time.Millisecond
 	// predictionFactor is how far an execution time may be from the predicted median.
 	predictionFactor = 4
 	// reasonProbation is the reason of a fallback that an earlier leader began.
@@ -80,8 +82,11 @@ func (m *monitor) scoreProposal(job *Job) {
 	switch {
 	case !proposal.Present:
 	case job.Class == protocol.Assured:
-		m.record(signalDemoted, !proposal.Admit || proposal.Class != protocol.Assured)
-	case job.Features.Deadline == 0: // the learner cannot know when a contract's floor is used up
+		// For a tenant above its floor, a learner whose clock lags still counts in the previous window.
+		if job.flow.usage == 0 || job.Arrival.Sub(job.Arrival.Window().Start()) > windowEdge {
+			m.record(signalDemoted, !proposal.Admit || proposal.Class != protocol.Assured)
+		}
+	case job.Features.Deadline == 0: // the learner can only estimate when a floor is used up
 		m.record(signalPromoted, proposal.Class == protocol.Assured)
 	}
 }

@@ -221,7 +221,7 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 	}
 	w.watchJob(now, job, queueWait)
 	job.worker, job.assignedAt = w, now
-	job.isLight = job.priority == protocol.PriorityBestEffort && p.backlogWeight > 0 && p.isLight(job.flow)
+	job.isLight = job.priority == protocol.PriorityBestEffort && p.isLight(job.flow)
 	p.countJob(now, job, 1)
 	job.assignedAtStart = uint32(w.assigned)
 	if job.priority == protocol.PriorityConforming {

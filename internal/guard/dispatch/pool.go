@@ -93,6 +93,9 @@ type pool struct {
 	// reference is the health.logRatio of a healthy worker.
 	reference      float64
 	conformingPeak float64
+	// fairUsage is flow.usage per unit of weight, averaged over the used slots. Under
+	// overload most slots go to tenants at the max-min fair level, so it is near that level.
+	fairUsage float64
 	// refusedSlots estimates the slots that refused jobs would have filled.
 	refusedSlots float64
 
@@ -278,9 +281,14 @@ func (p *pool) refresh(now protocol.Time) {
 	p.refusedSlots *= usageDecay
 	p.updateLimits()
 	p.updateReference()
+	var usageSum, weightedSum float64
 	for _, f := range p.flows {
 		f.chargeUsage(now)
-		f.usage *= usageDecay
+		if f.usage *= usageDecay; f.usage < minUsage {
+			f.usage = 0
+		}
+		usageSum, weightedSum = usageSum+f.usage, weightedSum+f.usage*f.usage/f.weight
 		p.reorderFlow(f, protocol.PriorityBestEffort)
 	}
+	p.fairUsage = weightedSum / max(usageSum, minUsage)
 }

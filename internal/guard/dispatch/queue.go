@@ -174,18 +174,9 @@ func (s *Scheduler) findNextLentJob(now protocol.Time, lanes *[lengthCount]minHe
 	}
 }
 
-// getBacklogWeightWith returns backlogWeight as if f had a queued best-effort job.
-func (p *pool) getBacklogWeightWith(f *flow) float64 {
-	if f.queuedCounts[protocol.PriorityBestEffort] == 0 {
-		return p.backlogWeight + f.weight
-	}
-	return p.backlogWeight
-}
-
-// isLight reports whether f uses less than half of its fair share of the best-effort slots.
+// isLight reports whether f uses at most half of its fair share of the best-effort slots.
 func (p *pool) isLight(f *flow) bool {
-	load := max(f.usage, float64(f.counts[protocol.PriorityBestEffort]-1)) / f.weight
-	return load*p.getBacklogWeightWith(f) < float64(max(p.counts[protocol.PriorityBestEffort], 1))/2
+	return max(f.usage, float64(f.counts[protocol.PriorityBestEffort]-1)) <= p.fairUsage*f.weight/2
 }
 
 // checkQueueRoom reports whether a best-effort job may wait, and for how long
@@ -203,7 +194,7 @@ func (p *pool) checkQueueRoom(now protocol.Time, job *Job) (hasRoom bool, shedFo
 	}
 	// By Little's law, best-effort jobs leave the queue at this rate.
 	rate := float64(p.counts[protocol.PriorityBestEffort]) / (p.meanExecution + p.overhead)
-	limit := max(rate*targetQueueSeconds*f.weight/p.getBacklogWeightWith(f), minQueueLength)
+	limit := max(rate*targetQueueSeconds*f.weight/p.backlogWeight, minQueueLength)
 	wait := now.Sub(jobs.getMin().Arrival)
 	if p.isLight(f) {
 		return float64(len(jobs)) < max(limit, minLightQueueLength) && wait < maxQueueAge, 0
