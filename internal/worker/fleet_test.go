@@ -93,13 +93,17 @@ func runFleet(b *testing.B, processCount, gatewayCount, maxProcs int) {
 	})
 
 	var completed, answered atomic.Int64
+	endpoint := newEndpoint(guards.authority, pki.RoleGateway)
 	conns := make([]map[string]*transport.Conn, gatewayCount)
 	for gateway := range conns {
 		conns[gateway] = map[string]*transport.Conn{}
 		for _, hosted := range workers {
 			if address := hosted.Registration.Address; conns[gateway][address] == nil {
-				conns[gateway][address] = guards.dialWorker(pki.RoleGateway, address)
-				go countResults(conns[gateway][address], &completed, &answered)
+				conn, err := endpoint.Dial(b.Context(), address, pki.RoleWorker)
+				require.NoError(b, err)
+				b.Cleanup(conn.Close)
+				conns[gateway][address] = conn
+				go countResults(conn, &completed, &answered)
 			}
 		}
 	}
