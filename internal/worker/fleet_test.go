@@ -57,7 +57,7 @@ func runFleetProcess(value string) (err error) {
 // BenchmarkFleet offers 180,000 requests/s to 2,000 simulated workers in separate
 // processes, and reports their CPU time. Run it with -benchtime 900000x.
 func BenchmarkFleet(b *testing.B) {
-	for _, shape := range [][3]int{{40, 64, 4}, {40, 64, 1}, {16, 64, 1}, {16, 8, 1}, {4, 8, 1}} {
+	for _, shape := range [][3]int{{40, 64, 4}, {40, 64, 1}, {16, 64, 1}, {8, 64, 1}, {4, 64, 2}, {4, 8, 1}} {
 		b.Run(fmt.Sprintf("processes=%d/gateways=%d/gomaxprocs=%d", shape[0], shape[1], shape[2]), func(b *testing.B) {
 			runFleet(b, shape[0], shape[1], shape[2])
 		})
