@@ -11,7 +11,7 @@ const (
 	requiredProbes = 3
 
 	minCooldown = 20 * time.Millisecond
-	maxCooldown = time.Second
+	maxCooldown = 250 * time.Millisecond
 	// stablePeriod is the time that the breaker must stay closed for the cooldown to reset.
 	stablePeriod = time.Second
 )

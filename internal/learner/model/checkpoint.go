@@ -58,7 +58,8 @@ func Restore(seed uint64, data []byte) (*Model, error) {
 		}
 		p := m.getPool(id)
 		p.predictor = saved.Predictor
-		p.updateExponentials()
+		p.updateUnitSeconds()
+		p.updateFactors()
 		for tenantID, output := range saved.Tenants {
 			if !isInRange(output.LimitFraction.Mean, 0, 1) || !isInRange(output.UnlimitedTokens.Mean, 0, math.MaxUint32) {
 				return nil, fmt.Errorf("checkpoint has a parameter of tenant %d out of range", tenantID)

@@ -40,17 +40,18 @@ type pool struct {
 	slots, assigned int
 }
 
+// worker has the fields that the router reads, up to speed.Mean, in its first 64 bytes.
 type worker struct {
-	id              protocol.WorkerID
 	slots, assigned int32 // slots is 0 while the worker is not schedulable
 	// pending counts reservations without a start in the feed, and confirmed those with one.
 	pending, confirmed int32
-	speed              filter
 	// failureRate is the recent fraction of requests that the worker failed.
 	failureRate float64
 	// price is the router's price of the worker's last slot.
 	price    float64
 	pool     *pool
+	speed    filter
+	id       protocol.WorkerID
 	listedAt protocol.Time
 }
 
@@ -105,6 +106,9 @@ func (m *Model) Train(now protocol.Time, feed *protocol.Feed) {
 		if w := m.workers[end.Worker]; w != nil && w.slots > 0 {
 			w.pool.learnOutcome(w, w.pool.getTenant(end.Features.Tenant), end)
 		}
+	}
+	for _, p := range m.pools {
+		p.updateFactors()
 	}
 	if feed.Workers == nil {
 		return

@@ -61,17 +61,21 @@ type cost struct {
 
 func newPredictor() predictor {
 	p := predictor{Costs: newFilter(poolPriorMean, poolPriorVariance), NoiseVariance: 0.1, P99Offset: 1, MeanSeconds: 0.1, LogTailSeconds: math.Log(0.1)}
-	p.updateExponentials()
+	p.updateUnitSeconds()
+	p.updateFactors()
 	return p
 }
 
 func newWorkerFilter() filter { return newFilter(vector{}, workerPriorVariance) }
 
-func (p *predictor) updateExponentials() {
+func (p *predictor) updateUnitSeconds() {
 	for index := range p.unitSeconds {
 		p.Costs.Mean[index] = clamp(p.Costs.Mean[index], -20, 10)
 		p.unitSeconds[index] = math.Exp(p.Costs.Mean[index])
 	}
+}
+
+func (p *predictor) updateFactors() {
 	p.medianFactor, p.p99Factor = math.Exp(p.MedianOffset), math.Exp(max(p.P99Offset, p.MedianOffset))
 	p.tailSeconds = math.Exp(p.LogTailSeconds)
 }
@@ -82,21 +86,21 @@ func (p *predictor) predictCost(promptTokens, outputTokens float64) cost {
 	return cost{seconds: seconds, shares: vector{fixed / seconds, prompt / seconds, output / seconds}}
 }
 
-// getGradient returns the inputs of a worker's filter for a request that makes its load `load`.
-func (w *worker) getGradient(promptShare float64, load int32) vector {
-	return vector{1, promptShare, min(float64(load)/float64(w.slots), 1) - 0.5}
+// getGradient returns the inputs of a worker's filter. utilization includes the request itself.
+func getGradient(promptShare, utilization float64) vector {
+	return vector{1, promptShare, min(utilization, 1) - 0.5}
 }
 
-// predictSlowdown returns the logarithm of a new request's execution time on w, relative to a typical worker.
-func (w *worker) predictSlowdown(promptShare float64) float64 {
-	gradient := w.getGradient(promptShare, w.getLoad()+1)
+// predictSlowdown returns the logarithm of a request's execution time on w, relative to a typical worker.
+func (w *worker) predictSlowdown(promptShare, utilization float64) float64 {
+	gradient := getGradient(promptShare, utilization)
 	return w.speed.Mean.dot(&gradient)
 }
 
 // predictQuantiles returns the median and the 99th percentile of the execution time on w, which may be nil.
 func (p *predictor) predictQuantiles(w *worker, c cost) (median, p99 time.Duration) {
 	if w != nil {
-		c.seconds *= math.Exp(w.predictSlowdown(c.shares[1]))
+		c.seconds *= math.Exp(w.predictSlowdown(c.shares[1], float64(w.getLoad()+1)/float64(w.slots)))
 	}
 	toDuration := func(seconds float64) time.Duration {
 		return time.Duration(clamp(seconds, minSeconds, maxSeconds) * float64(time.Second))
@@ -121,22 +125,21 @@ func (p *predictor) learnOutcome(w *worker, t *tenant, end *protocol.JobEnd) {
 func (p *predictor) learnCompletion(w *worker, t *tenant, end *protocol.JobEnd) {
 	size := &end.Features.Size
 	seconds := clamp(end.Outcome.Execution.Seconds(), minSeconds, maxSeconds)
-	promptTokens, load := float64(size.PromptTokens), int32(min(end.AssignedAtStart, math.MaxInt32))
+	promptTokens, utilization := float64(size.PromptTokens), float64(end.AssignedAtStart)/float64(w.slots)
 	p.SampleCount++
 	// Averages weigh all samples equally at first, and later the last few hundred.
 	weight := max(1/float64(p.SampleCount+1), 1.0/512)
 
 	// The quantiles are calibrated on what Propose knew, which excludes the output length.
 	expected := p.predictCost(promptTokens, t.output.predictTokens(size.MaxTokens))
-	gradient := w.getGradient(expected.shares[1], load)
-	p.calibrateQuantiles(math.Log(seconds/expected.seconds)-w.speed.Mean.dot(&gradient), weight)
+	p.calibrateQuantiles(math.Log(seconds/expected.seconds)-w.predictSlowdown(expected.shares[1], utilization), weight)
 	t.output.learnTokens(size.MaxTokens, end.Outcome.CompletionTokens)
 	p.MeanSeconds += weight * (seconds - p.MeanSeconds)
 	trackQuantile(&p.LogTailSeconds, math.Log(seconds), 0.95, 8*weight)
 
 	// The pool absorbs first what all workers have in common; the worker gets the remainder.
 	actual := p.predictCost(promptTokens, float64(end.Outcome.CompletionTokens))
-	gradient = w.getGradient(actual.shares[1], load)
+	gradient := getGradient(actual.shares[1], utilization)
 	residual := math.Log(seconds/actual.seconds) - w.speed.Mean.dot(&gradient)
 	before := p.Costs.Mean.dot(&actual.shares)
 	p.Costs.addVariance(poolDrift, 1, &poolPriorVariance)
@@ -151,7 +154,7 @@ func (p *predictor) learnCompletion(w *worker, t *tenant, end *protocol.JobEnd) 
 	}
 	// This converges to the noise variance under which the standardized residuals have variance 1.
 	p.NoiseVariance = clamp(p.NoiseVariance*(1+weight*(min(deviations*deviations, 9)-1)), minNoiseVariance, 4)
-	p.updateExponentials()
+	p.updateUnitSeconds()
 }
 
 func (p *predictor) calibrateQuantiles(residual, weight float64) {

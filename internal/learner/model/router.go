@@ -70,16 +70,26 @@ func (p *pool) chooseWorkers(random *rand.Rand, c cost) (best choices) {
 	if len(ranking) == 0 {
 		return best
 	}
-	if len(ranking) <= 2*candidateCount {
+	// Separate passes let the cache misses of all candidates overlap.
+	var buffer [2 * candidateCount]choice
+	candidates := buffer[:candidateCount]
+	if len(ranking) <= len(buffer) {
 		// The random start spreads requests over workers with equal scores.
 		start := random.IntN(len(ranking))
-		for index := range ranking {
-			p.considerWorker(&best, ranking[(start+index)%len(ranking)].worker, c)
-		}
+		candidates = append(append(buffer[:0], ranking[start:]...), ranking[:start]...)
 	} else {
-		for range candidateCount {
+		for index := range candidates {
 			fraction := random.Float64() // its square favours the fast workers
-			p.considerWorker(&best, ranking[int(fraction*fraction*float64(len(ranking)))].worker, c)
+			candidates[index] = ranking[int(fraction*fraction*float64(len(ranking)))]
+		}
+	}
+	typicalTime := c.seconds / p.tailSeconds
+	for index := range candidates {
+		candidates[index].score = candidates[index].worker.getScore(typicalTime, c.shares[1])
+	}
+	for _, candidate := range candidates {
+		if w := candidate.worker; w.slots > 0 && w.pool == p { // else delisted since the ranking
+			best.insertChoice(candidate)
 		}
 	}
 	if c.seconds < p.MeanSeconds && random.Float64() < explorationProbability {
@@ -90,19 +100,26 @@ func (p *pool) chooseWorkers(random *rand.Rand, c cost) (best choices) {
 	return best
 }
 
-func (p *pool) considerWorker(best *choices, w *worker, c cost) {
-	if w.slots == 0 || w.pool != p { // delisted since the ranking
-		return
-	}
-	slowdown := w.predictSlowdown(c.shares[1])
-	execution := c.seconds * math.Exp(slowdown) / p.tailSeconds
+// getScore returns the router's objective for a request that takes typicalTime on a typical worker.
+func (w *worker) getScore(typicalTime, promptShare float64) float64 {
 	utilization := float64(w.getLoad()+1) / float64(w.slots)
+	execution := typicalTime * approximateExp(w.predictSlowdown(promptShare, utilization))
 	squared := utilization * utilization
 	score := execution*(execution*execution+w.price*squared*squared) + failurePenalty*w.failureRate*w.failureRate
 	if utilization > 1 {
 		score += fullPenalty
 	}
-	best.insertChoice(choice{w, score})
+	return score
+}
+
+// approximateExp returns (1 + x/32)^32, which increases for x > -32 and is within 2% of math.Exp for |x| < 1.
+func approximateExp(x float64) float64 {
+	x = 1 + x/32
+	x *= x
+	x *= x
+	x *= x
+	x *= x
+	return x * x
 }
 
 // insertChoice keeps the choices sorted and distinct.
