@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -29,6 +30,9 @@ const (
 	maxBodyBytes = 32 << 20
 	// maxUnreadOutputBytes limits what one tenant's clients have not yet read; it holds the largest response.
 	maxUnreadOutputBytes = 2 * transport.MaxFrameBytes
+	// heapBallastBytes of untouched memory space out garbage collections. Each one
+	// shrinks the stack of every waiting connection, which must then grow again.
+	heapBallastBytes = 64 << 20
 	// reservedDescriptors are kept for guards, listeners and the operations server.
 	reservedDescriptors = 256
 	// workerDescriptorDivisor sets the fraction of the other descriptors for worker connections.
@@ -154,6 +158,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	config.Ops.SetReadiness(g.checkReadiness)
 	if config.EnableFaultInjection {
 		config.Ops.HandleFault(g.setFault)

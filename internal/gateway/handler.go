@@ -65,7 +65,7 @@ func (x *exchange) refuse(failure *apiError) {
 
 // route starts the exchange, or returns the error that ends it.
 func (x *exchange) route() *apiError {
-	header := &x.conn.Header
+	header := x.conn.GetHeader()
 	path, query, _ := bytes.Cut(header.RequestURI(), []byte("?"))
 	for endpoint, endpointPath := range protocol.EndpointPaths {
 		if string(path) == endpointPath {
@@ -99,7 +99,7 @@ func (x *exchange) serveMethod(isAllowed bool, allow string, serve func(*exchang
 		x.allow = allow
 		return &apiError{http.StatusMethodNotAllowed, "invalid_request", "", "this path accepts only " + allow}
 	}
-	scheme, secret, _ := bytes.Cut(x.conn.Header.Peek(fasthttp.HeaderAuthorization), []byte(" "))
+	scheme, secret, _ := bytes.Cut(x.conn.GetHeader().Peek(fasthttp.HeaderAuthorization), []byte(" "))
 	key := x.view.catalog.Authenticate(bytes.TrimSpace(secret))
 	if key == nil || key.Tenant == 0 || x.view.catalog.GetTenant(key.Tenant).Deleted || !bytes.EqualFold(scheme, []byte("Bearer")) {
 		return x.requireFreshCatalog(errInvalidKey)
@@ -124,7 +124,7 @@ func (x *exchange) newModelNotFound(name string) *apiError {
 
 func (x *exchange) readRequestID() *apiError {
 	const name = "Idempotency-Key"
-	switch values := x.conn.Header.PeekAll(name); {
+	switch values := x.conn.GetHeader().PeekAll(name); {
 	case len(values) > 1:
 		return newInvalidRequest(name, "the Idempotency-Key header appears more than once")
 	case len(values) == 1:
@@ -145,7 +145,7 @@ func (x *exchange) readRequestID() *apiError {
 func (x *exchange) readBody() *apiError {
 	contractBytes := int(x.account.contractBytes.Load())
 	limit := min(max(x.gateway.config.MaxRequestBytes, contractBytes), maxBodyBytes)
-	x.inFloor = contractBytes > 0 && x.conn.Header.ContentLength() <= contractBytes
+	x.inFloor = contractBytes > 0 && x.conn.GetHeader().ContentLength() <= contractBytes
 	body, err := x.conn.ReadBody(limit, &x.charge)
 	if errors.Is(err, httpserver.ErrNoMemory) {
 		return x.shed()
@@ -172,7 +172,7 @@ func (x *exchange) shed() *apiError {
 }
 
 func (x *exchange) serveInference() *apiError {
-	header := &x.conn.Header
+	header := x.conn.GetHeader()
 	if failure := x.readRequestID(); failure != nil {
 		return failure
 	}
@@ -207,7 +207,7 @@ func (x *exchange) serveLookup(requestID []byte, query string) *apiError {
 		return newInvalidRequest("request_id", "the request ID %s", err)
 	}
 	kind := lifecycle.KindLookup
-	if x.Attempt.RequestID = requestID; x.conn.Header.IsDelete() {
+	if x.Attempt.RequestID = requestID; x.conn.GetHeader().IsDelete() {
 		kind, x.Wait = lifecycle.KindCancel, cancelWait
 	}
 	parameters, err := url.ParseQuery(query)

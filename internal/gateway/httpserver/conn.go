@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"bufio"
 	"bytes"
 	"crypto/tls"
 	"errors"
@@ -49,14 +48,13 @@ type DisconnectListener interface{ HandleDisconnect() }
 
 // Conn is a client connection with at most one open exchange.
 type Conn struct {
-	// Header is the current request's. It is valid until ServeRequest returns.
-	Header fasthttp.RequestHeader
-
 	server *Server
 	socket socket
 	stream io.ReadWriter // socket, or TLS over it
-	reader *bufio.Reader
-	phase  atomic.Int64 // a phase and its start time
+	source source
+	*input                               // nil while the connection waits
+	poll   func(descriptor uintptr) bool // pollInput, bound once
+	phase  atomic.Int64                  // a phase and its start time
 	// unreadBytes is the part of the body that is not yet read, or chunkedLength.
 	unreadBytes     int
 	expectsContinue bool
@@ -121,8 +119,8 @@ func (c *Conn) close() {
 }
 
 func (c *Conn) serve() {
-	c.reader = bufio.NewReaderSize(c.stream, MaxHeaderBytes)
-	c.keepAlive = true
+	defer c.releaseInput()
+	c.source.stream, c.poll, c.keepAlive = c.stream, c.pollInput, true
 	for c.waitForRequest() {
 		c.serveRequest()
 	}
@@ -140,7 +138,7 @@ func (c *Conn) serve() {
 
 // waitForRequest blocks until the next request starts and the previous response is written.
 func (c *Conn) waitForRequest() bool {
-	if _, err := c.reader.Peek(1); err != nil {
+	if !c.waitForInput() {
 		return false
 	}
 	c.mutex.Lock()
@@ -161,18 +159,18 @@ func (c *Conn) waitForRequest() bool {
 
 func (c *Conn) serveRequest() {
 	c.setPhase(phaseReading)
-	err := c.Header.Read(c.reader)
+	err := c.header.Read(c.reader)
 	c.unreadBytes, c.expectsContinue = 0, false
 	if err == nil {
 		// A request with neither Content-Length nor Transfer-Encoding has no body.
-		if length := c.Header.ContentLength(); length > 0 || length == chunkedLength {
+		if length := c.header.ContentLength(); length > 0 || length == chunkedLength {
 			c.unreadBytes = length
-			c.expectsContinue = bytes.EqualFold(c.Header.Peek(fasthttp.HeaderExpect), []byte("100-continue"))
+			c.expectsContinue = bytes.EqualFold(c.header.Peek(fasthttp.HeaderExpect), []byte("100-continue"))
 		}
 	}
 	c.mutex.Lock()
-	c.open, c.keepAlive = true, err == nil && !c.Header.ConnectionClose()
-	c.isHTTP11, c.omitBody = c.Header.IsHTTP11(), c.Header.IsHead()
+	c.open, c.keepAlive = true, err == nil && !c.header.ConnectionClose()
+	c.isHTTP11, c.omitBody = c.header.IsHTTP11(), c.header.IsHead()
 	c.mutex.Unlock()
 	if err != nil {
 		c.server.Handler.RefuseRequest(c, c.classifyError(err))
@@ -180,11 +178,12 @@ func (c *Conn) serveRequest() {
 	}
 	c.server.Handler.ServeRequest(c)
 	if c.canDiscardBody() {
+		ended, _ := c.getPhase()
 		c.setPhase(phaseReading)
 		if _, err := c.reader.Discard(c.unreadBytes); err != nil {
 			c.close()
 		}
-		c.setPhase(phaseIdle)
+		c.setPhase(ended)
 	}
 }
 
@@ -220,7 +219,7 @@ func (c *Conn) ReadBody(limit int, reserver Reserver) ([]byte, error) {
 	} else if !reserver.Reserve(max(length, 0)) {
 		return nil, ErrNoMemory
 	}
-	if c.expectsContinue && c.Header.IsHTTP11() {
+	if c.expectsContinue && c.header.IsHTTP11() {
 		c.mutex.Lock()
 		output := c.getOutputLocked()
 		*output = append(*output, "HTTP/1.1 100 Continue\r\n\r\n"...)

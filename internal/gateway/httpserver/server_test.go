@@ -40,8 +40,8 @@ func (*echoHandler) RefuseRequest(conn *Conn, err error) {
 }
 
 func (h *echoHandler) ServeRequest(conn *Conn) {
-	conn.SetAccount(&h.accounts[len(conn.Header.Peek("Account"))])
-	path := string(conn.Header.RequestURI())
+	conn.SetAccount(&h.accounts[len(conn.GetHeader().Peek("Account"))])
+	path := string(conn.GetHeader().RequestURI())
 	body, err := []byte(nil), errors.New("refused")
 	if path != "/refuse" {
 		body, err = conn.ReadBody(testBodyLimit, h)

@@ -13,6 +13,8 @@ const (
 	MaxCatalogAge = time.Second
 	// catalogSilenceTimeout is the time without progress after which another guard is followed.
 	catalogSilenceTimeout = 300 * time.Millisecond
+	// outageSilenceTimeout replaces it once every guard was tried, because each move costs a snapshot.
+	outageSilenceTimeout = time.Second
 	// snapshotTimeout replaces catalogSilenceTimeout until the snapshot arrives.
 	snapshotTimeout = 600 * time.Millisecond
 )
@@ -23,6 +25,8 @@ type follower struct {
 	// copy is the source's catalog, which may be older than Machine.catalog; nil before the snapshot.
 	copy     *catalog.Catalog
 	deadline time.Duration // in uptime
+	// moveCount counts the subscriptions since the last timely change.
+	moveCount int
 }
 
 // IsCatalogFresh reports whether state may be used at a cluster time, which is 0 when unknown.
@@ -38,7 +42,7 @@ func (m *Machine) subscribe() {
 	if previous != nil && previous.connected {
 		m.output.SendToGuard(previous, protocol.FrameUnsubscribe, emptyPayload{})
 	}
-	m.follower = follower{source: m.chooseGuard(previous), deadline: m.uptime + snapshotTimeout}
+	m.follower = follower{source: m.chooseGuard(previous), deadline: m.uptime + snapshotTimeout, moveCount: m.follower.moveCount + 1}
 	if m.follower.source != nil {
 		m.statistics.Subscriptions++
 		m.output.SendToGuard(m.follower.source, protocol.FrameSubscribe, emptyPayload{})
@@ -60,6 +64,9 @@ func (m *Machine) HandleCatalog(now time.Duration, guard *Guard, change *catalog
 	}
 	if isSnapshot {
 		f.copy, f.deadline = &catalog.Catalog{}, m.uptime+catalogSilenceTimeout
+		if f.moveCount > len(m.guards) {
+			f.deadline = m.uptime + outageSilenceTimeout
+		}
 	}
 	if f.copy = f.copy.Apply(change); f.copy.Version <= m.catalog.Version {
 		return
@@ -67,7 +74,7 @@ func (m *Machine) HandleCatalog(now time.Duration, guard *Guard, change *catalog
 	m.catalog = f.copy
 	// A guard that delivers changes, but late, is left before the catalog stops being fresh.
 	if clusterTime := m.clock.Now(now); clusterTime.Sub(m.catalog.Time) < catalogSilenceTimeout {
-		f.deadline = m.uptime + catalogSilenceTimeout
+		f.deadline, f.moveCount = m.uptime+catalogSilenceTimeout, 0
 	}
 	if len(m.sessions) < len(m.catalog.Shards) {
 		for shard := len(m.sessions); shard < len(m.catalog.Shards); shard++ {
