@@ -84,7 +84,7 @@ func (f *flow) getSustainedSlots() float64 {
 }
 
 // getDebtLimit returns the slot-seconds of one full burst.
-func (f *flow) getDebtLimit() float64 { return f.burst * max(f.pool.nominal, f.deadline/3) }
+func (f *flow) getDebtLimit() float64 { return f.burst * max(f.pool.nominal, f.deadline*2/3) }
 
 func (f *flow) accrueDebt(seconds float64) {
 	excess := float64(f.counts[protocol.PriorityConforming]) - f.getSustainedSlots()
@@ -99,13 +99,14 @@ func (f *flow) isWithinShare(job *Job) bool {
 	switch {
 	case excess < 0:
 		return true
-	case f.debt >= f.getDebtLimit() || job.expected > f.deadline:
+	case job.expected > f.deadline || job.bound == 0 && job.length == lengthLong:
 		return false
-	case job.bound == 0:
-		// Unknown lengths get the fluctuation of Poisson arrivals and at most half of the unreserved slots.
-		p := f.pool
-		unreserved := (float64(p.totals.slots) - p.shareSum) * f.share / max(p.shareSum, 1e-9)
-		return excess < min(f.burst, 3*math.Sqrt(f.share)+1, unreserved/2)
+	case f.debt >= f.getDebtLimit() && (job.bound == 0 || f.meanExecution > shareTolerance*f.pool.nominal):
+		// With shorter jobs the floor fits the share, and the debt comes from waits that the tenant did not cause.
+		return false
+	case job.Features.Size.MaxTokens == 0:
+		// Jobs of unknown length may never release the slots, so they get only the fluctuation of Poisson arrivals.
+		return excess < min(f.burst, 3*math.Sqrt(f.share)+2)
 	default:
 		return excess < f.burst
 	}

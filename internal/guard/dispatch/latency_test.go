@@ -150,7 +150,7 @@ func TestWorkersReturnAfterTheirFaultEnds(t *testing.T) {
 			s.addContracts(0.2, 0)
 			s.addTenants(1, tenantSpec{rate: bestEffortRate, size: drawInteractiveSize})
 			s.setWorkerFault(time.Second, 4, simulator.Fault{Slowdown: 5})
-			s.setWorkerFault(time.Second, 2, simulator.Fault{Hang: true})
+			s.setWorkerFault(time.Second+time.Millisecond, 2, simulator.Fault{Hang: true})
 			s.setWorkerFault(5*time.Second, 4, simulator.Fault{})
 			s.actions = append(s.actions, action{time.Second, func(c *cluster) { c.unreachable[9] = true }},
 				action{4 * time.Second, func(c *cluster) {

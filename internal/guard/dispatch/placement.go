@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
@@ -80,6 +81,7 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.Override) {
 	p := job.flow.pool
 	candidates := s.getTiers(job)
+	var lagging *worker // the best choice so far, if it is too slow for the job
 	for index, tier := range &candidates {
 		if tier &= p.sets.nonEmpty; tier == 0 {
 			continue
@@ -89,20 +91,21 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 			return proposed, override
 		}
 		w := s.sampleWorker(job, tier)
-		if tier == setSlow && job.priority == protocol.PriorityConforming && p.totals.slots > 0 &&
-			w.isTooSlowFor(job) && getSecondsBetween(job.Arrival, now) < job.flow.deadline/3 {
-			break // a normal worker may still have a slot in time
+		if job.priority == protocol.PriorityConforming && tier != setAssuredProbe && w.isTooSlowFor(job) {
+			// A slow worker is used only once no normal worker can have a slot in time.
+			if lagging == nil && (tier != setSlow || p.totals.slots == 0 || getSecondsBetween(job.Arrival, now) >= job.flow.deadline/3) {
+				lagging = w
+			}
+			continue
 		}
 		// In a saturated pool, a short wait in the gateway's own subset is better than a new connection.
 		if p.subsetSize != 0 && tier&anyFree != 0 && p.totals.free < p.totals.slots/8 && !p.isInSubset(job, w) {
-			if nearby := s.sampleSubset(job, candidates[index+1:]); nearby != nil {
-				w = nearby
-			}
+			w = cmp.Or(s.sampleSubset(job, candidates[index+1:]), w)
 		}
 		return w, override
 	}
 	_, override := s.checkProposedWorkers(job, 0)
-	return nil, override
+	return lagging, override
 }
 
 // sampleSubset returns a worker of the job's gateway subset from the first normal tier that has any worker, or nil.
@@ -257,7 +260,7 @@ func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
 			after += max(deadline*2/3-job.bound*w.getSlowdown()*1.25*p.cost.tailFactor, 0)
 		}
 	}
-	if w.longCount == w.slots {
+	if w.longCount == w.slots || w.sets&setYielding != 0 && getSecondsBetween(w.lastCompletion, now) > p.longSeconds {
 		after = 0 // no job here is about to end
 	} else if w.sets&setYielding == 0 {
 		// The victim may be a conforming job of a burst, which needs only a little longer.

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -22,6 +23,8 @@ const (
 	testCapacityRPS = 100
 	testServiceTime = 70 * time.Millisecond
 )
+
+var seedFlag = flag.Uint64("seed", 1, "seed of the simulated scenarios")
 
 // sizeFunc draws a request's prompt and output tokens.
 type sizeFunc func(*rand.Rand) (prompt, output uint32)
@@ -90,7 +93,7 @@ type action struct {
 func newScenario(cancelDelay, commitDelay time.Duration) *scenario {
 	config := simulator.DefaultConfig()
 	config.ServiceTime = testServiceTime
-	return &scenario{seed: 1, workers: 32, shards: 1, gateways: 4, commitDelay: commitDelay, simulator: config,
+	return &scenario{seed: *seedFlag, workers: 32, shards: 1, gateways: 4, commitDelay: commitDelay, simulator: config,
 		cancelDelay: func(int) time.Duration { return cancelDelay }, measureFrom: 2 * time.Second, runTime: 10 * time.Second}
 }
 
