@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/coalesce"
 	"github.com/floorguard/floorguard/internal/codec"
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/protocol"
@@ -28,6 +29,7 @@ type agent struct {
 	endpoint     *transport.Endpoint
 	epoch        time.Time
 	heartbeatDue chan struct{}
+	coalescer    *coalesce.Coalescer
 
 	mutex     sync.Mutex // protects the fields below
 	host      *core.Host
@@ -41,7 +43,7 @@ type agent struct {
 
 func newAgent(config *Config) *agent {
 	return &agent{config: config, epoch: time.Now(), heartbeatDue: make(chan struct{}, 1), timer: time.NewTimer(0),
-		host:     core.NewHost(config.Limits, transport.NewIncarnation),
+		host: core.NewHost(config.Limits, transport.NewIncarnation), coalescer: coalesce.New(config.CoalesceInterval),
 		endpoint: &transport.Endpoint{Credentials: config.Credentials, Incarnation: transport.NewIncarnation(), Logger: config.Logger}}
 }
 
@@ -75,6 +77,7 @@ func (a *agent) unlock(now protocol.Time) {
 	a.mutex.Unlock()
 	for _, conn := range conns {
 		conn.Flush()
+		a.coalescer.RecordEvent()
 	}
 }
 
@@ -138,6 +141,7 @@ func (a *agent) serveConn(conn *transport.Conn, onLeases func()) {
 		if err != nil {
 			return
 		}
+		a.coalescer.RecordEvent()
 		if frame == protocol.FrameLeases && onLeases != nil {
 			if err = a.handleLeases(payload); err == nil {
 				onLeases()

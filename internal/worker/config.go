@@ -15,8 +15,11 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/simulator"
 )
 
-// maxHostedWorkers keeps one Heartbeats message, with registrations, to a few megabytes.
-const maxHostedWorkers = 10_000
+const (
+	// maxHostedWorkers keeps one Heartbeats message, with registrations, to a few megabytes.
+	maxHostedWorkers    = 10_000
+	maxCoalesceInterval = 5 * time.Millisecond
+)
 
 // Config configures a worker process. Start from DefaultConfig.
 type Config struct {
@@ -34,6 +37,8 @@ type Config struct {
 	ExecutionLog string
 	// ShutdownTimeout bounds how long a graceful shutdown waits for open jobs.
 	ShutdownTimeout time.Duration
+	// CoalesceInterval batches wake-ups under load when GOMAXPROCS is 1; 0 disables that.
+	CoalesceInterval time.Duration
 
 	Credentials          *pki.Credentials
 	Logger               *slog.Logger
@@ -44,7 +49,7 @@ type Config struct {
 // DefaultConfig returns the defaults of the fields that have one.
 func DefaultConfig() Config {
 	return Config{Listen: "127.0.0.1:0", Limits: core.DefaultLimits(), Backend: backend.DefaultConfig(),
-		Simulator: simulator.DefaultConfig(), ShutdownTimeout: 10 * time.Minute}
+		Simulator: simulator.DefaultConfig(), ShutdownTimeout: 10 * time.Minute, CoalesceInterval: time.Millisecond}
 }
 
 func (c *Config) listWorkerNames() []string {
@@ -74,6 +79,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--capacity-rps is %d, expected 1 to %d", c.CapacityRPS, protocol.MaxWorkerCapacityRPS)
 	case len(c.Guards) == 0:
 		return errors.New("--guards is required: give the addresses of the guards as HOST:PORT,HOST:PORT")
+	case c.CoalesceInterval < 0 || c.CoalesceInterval > maxCoalesceInterval:
+		return fmt.Errorf("--coalesce-interval is %s, expected 0 to %s", c.CoalesceInterval, maxCoalesceInterval)
 	case c.ShutdownTimeout < 0:
 		return fmt.Errorf("--shutdown-timeout is %s, expected 0 or more", c.ShutdownTimeout)
 	}

@@ -76,6 +76,7 @@ func Run(ctx context.Context, config Config) error {
 		start(executor.Monitor)
 	}
 	start(a.runTimers)
+	start(a.coalescer.Run)
 	start(a.runHeartbeats)
 	start(func(ctx context.Context) {
 		a.endpoint.Serve(ctx, listener, transport.Server{Roles: []pki.Role{pki.RoleGateway, pki.RoleGuard},
