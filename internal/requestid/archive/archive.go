@@ -1,17 +1,18 @@
-// Package archive keeps the evicted generations of request IDs on disk, in Pebble.
+// Package archive keeps the evicted generations of request IDs on disk.
 //
-// Generations are collected in memory and ingested as sorted tables. The archive
-// has no write-ahead log: after a crash it reopens at an earlier generation, and
-// the shard's log adds the later ones again. A snapshot of the ledger therefore
-// calls Sync first.
+// Each generation becomes an immutable run with a Bloom filter (run.go). Runs of
+// similar size are merged in the background, and deleted whole when they expire
+// (store.go). The archive has no write-ahead log: after a crash it reopens at an
+// earlier generation, and the shard's log adds the later ones again. A snapshot of
+// the ledger therefore calls Sync first.
 package archive
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 
@@ -21,15 +22,8 @@ import (
 	"github.com/floorguard/floorguard/internal/requestid"
 )
 
-const (
-	// ingestGenerations is the count of generations in one ingest, unless Sync asks earlier.
-	ingestGenerations = 4
-	// maxPendingGenerations is the count of unwritten generations at which Add blocks.
-	maxPendingGenerations = 12
-	// retainedGenerations is the count of written generations that stay in memory,
-	// so that a recently created time-ordered ID needs no disk lookup.
-	retainedGenerations = 4
-)
+// maxPendingGenerations is the count of unwritten generations at which Add blocks.
+const maxPendingGenerations = 8
 
 var (
 	// ErrDamaged reports that the archive cannot tell whether it holds a request ID.
@@ -48,44 +42,45 @@ type generation struct {
 
 // Archive is the request ID archive of one shard replica.
 type Archive struct {
-	directory  string
-	logger     *slog.Logger
-	fileSystem vfs.FS
+	environment
+	directory string
 
 	// storeMutex is held exclusively to replace or close store. It precedes mutex.
 	storeMutex sync.RWMutex
 	store      *store // nil if the directory could not be opened
 	stopWriter func() // cancels the writer and waits for it
+	lock       io.Closer
+	batch      lookupBatch // Lookup's buffers
 
 	mutex   sync.Mutex // protects the fields below
 	changed sync.Cond
 	err     error
-	// recent are the generations in memory, oldest first; those above durable are unwritten.
-	// The slice is replaced, never modified.
-	recent                         []generation
-	latest, durable, syncRequested uint64
-	pruneThrough                   protocol.Window
-	// A generation that is only on disk may hold a timestamped ID of a window only if the
-	// window is in diskWindows or at most openedEmbedded.
-	diskWindows    map[protocol.Window]struct{}
-	openedEmbedded protocol.Window
-
-	probes []probe // Lookup's buffer
+	// pending are the generations above durable, oldest first. The slice is replaced, never modified.
+	pending         []generation
+	latest, durable uint64
+	pruneThrough    protocol.Window
 }
 
 // Open opens or creates the archive in directory. Damaged content is not an error
 // of Open: Generation is then 0, and other calls return ErrDamaged until Import.
 func Open(directory string, logger *slog.Logger) (*Archive, error) {
-	return openWithFileSystem(directory, logger, vfs.Default)
-}
-
-func openWithFileSystem(directory string, logger *slog.Logger, fileSystem vfs.FS) (*Archive, error) {
-	archive := &Archive{directory: directory, logger: logger, fileSystem: fileSystem}
-	archive.changed.L = &archive.mutex
-	if err := archive.start(); err != nil {
+	archive, err := openInEnvironment(directory, environment{vfs.Default, mapFile, logger})
+	if err != nil {
 		return nil, fmt.Errorf("open request ID archive %s: %w", directory, err)
 	}
-	if err := archive.removeTemporaries(); err != nil {
+	return archive, nil
+}
+
+func openInEnvironment(directory string, env environment) (_ *Archive, err error) {
+	archive := &Archive{environment: env, directory: directory, stopWriter: func() {}}
+	archive.changed.L = &archive.mutex
+	if err := env.fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	if archive.lock, err = env.fileSystem.Lock(archive.getPath(lockName)); err != nil {
+		return nil, fmt.Errorf("cannot lock the directory: %w", err)
+	}
+	if err := errors.Join(syncDirectory(env.fileSystem, env.fileSystem.PathDir(directory)), archive.removeTemporaries(), archive.start()); err != nil {
 		return nil, errors.Join(err, archive.Close())
 	}
 	return archive, nil
@@ -93,30 +88,25 @@ func openWithFileSystem(directory string, logger *slog.Logger, fileSystem vfs.FS
 
 // start opens the store and starts its writer. The caller has exclusive use of store.
 func (a *Archive) start() error {
-	a.stopWriter = func() {}
-	if err := a.finishImport(); err != nil {
+	if err := a.prepareCurrent(); err != nil {
 		return err
 	}
+	opened, err := openStore(a.environment, a.getPath(currentName), a.markDamaged)
 	a.mutex.Lock()
-	a.err, a.recent, a.diskWindows = nil, nil, map[protocol.Window]struct{}{}
-	a.latest, a.durable, a.syncRequested = 0, 0, 0
-	a.mutex.Unlock()
-
-	ctx, cancel := context.WithCancel(context.Background())
-	opened, err := openStore(ctx, a.fileSystem, a.getPath(currentName), a.logger, a.markDamaged)
+	defer a.mutex.Unlock()
+	if !errors.Is(a.err, ErrClosed) {
+		a.err, a.pending, a.latest, a.durable = nil, nil, 0, 0
+	}
 	if err != nil {
-		cancel()
-		a.markDamaged(err)
-		if isDamage(err) {
+		if a.markDamagedLocked(err); isDamage(err) {
 			return nil
 		}
 		return err
 	}
-	state := opened.getState()
-	a.mutex.Lock()
-	a.latest, a.durable, a.pruneThrough, a.openedEmbedded = state.generation, state.generation, state.pruneThrough, state.lastEmbedded
-	a.mutex.Unlock()
+	a.latest, a.durable, a.pruneThrough = opened.manifest.generation, opened.manifest.generation, opened.manifest.pruneThrough
+	a.changed.Broadcast()
 
+	ctx, cancel := context.WithCancel(context.Background())
 	var writer sync.WaitGroup
 	writer.Go(func() { a.runWriter(ctx, opened) })
 	a.store = opened
@@ -138,7 +128,7 @@ func (a *Archive) stop() error {
 	}
 	closing := a.store
 	a.store = nil
-	return closing.database.Close()
+	return closing.close()
 }
 
 func (a *Archive) getPath(name string) string { return a.fileSystem.PathJoin(a.directory, name) }
@@ -151,7 +141,7 @@ func (a *Archive) markDamaged(cause error) {
 
 func (a *Archive) markDamagedLocked(cause error) {
 	if a.err == nil {
-		a.err, a.recent = fmt.Errorf("%w: %s: %w", ErrDamaged, a.directory, cause), nil
+		a.err, a.pending = fmt.Errorf("%w: %s: %w", ErrDamaged, a.directory, cause), nil
 		a.logger.Error("request ID archive is damaged", "directory", a.directory, "error", cause)
 		a.changed.Broadcast()
 	}
@@ -172,7 +162,7 @@ func (a *Archive) Add(number uint64, table *requestid.Table, pruneThrough protoc
 		a.markDamagedLocked(fmt.Errorf("generations %d to %d are missing", a.latest+1, number-1))
 	default:
 		a.latest, a.pruneThrough = number, max(a.pruneThrough, pruneThrough)
-		a.recent = append(slices.Clip(a.recent), generation{number, table, a.pruneThrough})
+		a.pending = append(slices.Clip(a.pending), generation{number, table, a.pruneThrough})
 		a.changed.Broadcast()
 	}
 }
@@ -199,8 +189,6 @@ func (a *Archive) Sync(number uint64) error {
 		if number > a.latest {
 			return fmt.Errorf("sync request ID archive: generation %d is above the latest, %d", number, a.latest)
 		}
-		a.syncRequested = max(a.syncRequested, number)
-		a.changed.Broadcast()
 		a.changed.Wait()
 	}
 	return a.err
@@ -214,59 +202,67 @@ func (a *Archive) Close() error {
 	a.mutex.Unlock()
 	a.storeMutex.Lock()
 	defer a.storeMutex.Unlock()
-	return a.stop()
+	err := a.stop()
+	if a.lock != nil {
+		err, a.lock = errors.Join(err, a.lock.Close()), nil
+	}
+	return err
 }
 
 func (a *Archive) runWriter(ctx context.Context, target *store) {
-	for {
-		pending := a.waitForPending(ctx)
-		if pending == nil {
-			return
-		}
-		if err := target.ingest(ctx, pending); err != nil {
-			if ctx.Err() == nil {
-				a.markDamaged(err)
-			}
-			return
-		}
-		a.markDurable(pending[len(pending)-1].number)
-	}
-}
-
-// waitForPending returns the next generations to write, or nil when the writer must stop.
-func (a *Archive) waitForPending(ctx context.Context) []generation {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for ; ctx.Err() == nil && a.err == nil; a.changed.Wait() {
-		if count := int(a.latest - a.durable); count >= ingestGenerations || a.syncRequested > a.durable {
-			return a.recent[len(a.recent)-count:]
+	for ctx.Err() == nil && a.err == nil {
+		if len(a.pending) == 0 {
+			a.changed.Wait()
+			continue
+		}
+		next := a.pending[0]
+		a.mutex.Unlock()
+		err := target.ingest(ctx, next)
+		a.mutex.Lock()
+		if err != nil && ctx.Err() == nil {
+			a.markDamagedLocked(err)
+		} else if err == nil && a.err == nil {
+			a.durable, a.pending = next.number, slices.Clone(a.pending[1:])
+			a.changed.Broadcast()
 		}
 	}
-	return nil
 }
 
-// markDurable records a finished ingest and releases the generations that need not stay in memory.
-func (a *Archive) markDurable(number uint64) {
+// Lookup sets entries[i] to the latest entry with keys[i], or to the zero Entry, over all
+// generations up to the returned one. An entry behind the prune watermark is absent.
+// embedded[i] is the creation time that the request ID carries, or 0 if it has none or
+// the caller does not know it. Only one goroutine may call Lookup.
+func (a *Archive) Lookup(keys []protocol.RequestKey, embedded []protocol.Window, entries []requestid.Entry) (uint64, error) {
+	a.storeMutex.RLock()
+	defer a.storeMutex.RUnlock()
 	a.mutex.Lock()
-	recent := a.recent
+	pending, latest, pruneThrough, err := a.pending, a.latest, a.pruneThrough, a.err
 	a.mutex.Unlock()
-	releasedCount, windows := 0, map[protocol.Window]struct{}{}
-	for ; releasedCount < len(recent) && recent[releasedCount].number+retainedGenerations <= number; releasedCount++ {
-		entries, previous := recent[releasedCount].table.Entries(), protocol.Window(0)
-		for index := range entries {
-			if window := entries[index].EmbeddedWindow; window != previous {
-				windows[window], previous = struct{}{}, window
-			}
+	if err != nil {
+		return 0, err
+	}
+	entries = entries[:len(keys)]
+	clear(entries)
+	for _, unwritten := range slices.Backward(pending) {
+		unwritten.table.FillMissing(keys, entries)
+	}
+	// An ingest that finishes meanwhile may add entries above latest. They are committed too.
+	a.batch.keys, a.batch.embedded, a.batch.entries = keys, embedded, entries
+	if err := a.store.lookup(&a.batch); err != nil {
+		a.markDamaged(err)
+		return 0, a.Err()
+	}
+	for index := range entries {
+		if entry := &entries[index]; entry.Ticket != 0 && getExpiryWindow(entry) <= pruneThrough {
+			*entry = requestid.Entry{}
 		}
 	}
+	return latest, nil
+}
 
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.err != nil {
-		return
-	}
-	a.durable, a.recent = number, slices.Clone(a.recent[releasedCount:])
-	maps.Copy(a.diskWindows, windows)
-	maps.DeleteFunc(a.diskWindows, func(window protocol.Window, _ struct{}) bool { return window <= a.pruneThrough })
-	a.changed.Broadcast()
+// getExpiryWindow returns the lowest prune watermark at which entry is forgotten.
+func getExpiryWindow(entry *requestid.Entry) protocol.Window {
+	return max(entry.Window, entry.EmbeddedWindow)
 }

@@ -2,17 +2,20 @@ package archive
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -23,8 +26,19 @@ import (
 
 var discardLogger = slog.New(slog.DiscardHandler)
 
+// copyFile stands in for mapFile on a file system in memory.
+func copyFile(file vfs.File, length int) ([]byte, func() error, error) {
+	data := make([]byte, length)
+	_, err := file.ReadAt(data, 0)
+	return data, func() error { return nil }, err
+}
+
 func openArchive(t testing.TB, directory string, fileSystem vfs.FS) *Archive {
-	archive, err := openWithFileSystem(directory, discardLogger, fileSystem)
+	env := environment{fileSystem, copyFile, discardLogger}
+	if fileSystem == vfs.Default {
+		env.mapFile = mapFile
+	}
+	archive, err := openInEnvironment(directory, env)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, archive.Close()) })
 	return archive
@@ -100,33 +114,67 @@ func (h *history) requireContent(t *testing.T, archive *Archive, expectedGenerat
 	}
 }
 
-func TestLookupMatchesModelAndPartitionsExpire(t *testing.T) {
-	model, archive := newHistory(60, 12), openArchive(t, "ids", vfs.NewMem())
-	for number := uint64(1); number <= 60; number++ {
+func TestLookupMatchesModelWhileRunsMergeAndExpire(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	model, archive := newHistory(90, 40), openArchive(t, "ids", fileSystem)
+	for number := uint64(3); number <= 90; number += 3 {
 		model.addThrough(archive, number)
-		if number%3 == 0 {
-			require.NoError(t, archive.Sync(number))
-		}
 		model.requireContent(t, archive, number)
+		require.NoError(t, archive.Sync(number))
+		archive.store.merges.Wait()
 	}
-	partitions := *archive.store.partitions.Load()
-	require.LessOrEqual(t, len(partitions), partitionsPerRetention+2)
-	require.Greater(t, partitions[0].number, uint32(1))
-	require.NoError(t, archive.store.readPartitions())
-	require.Equal(t, partitions, *archive.store.partitions.Load(), "expired partitions must leave the disk")
+	model.requireContent(t, archive, 90)
+	paths, err := fileSystem.List("ids/" + currentName)
+	require.NoError(t, err)
+	require.Len(t, paths, 1+5+2, "the manifest, 5 merged runs of the retention period and 2 generations")
 }
 
-func TestCrashKeepsSyncedGenerations(t *testing.T) {
-	model, random := newHistory(30, 10), rand.New(rand.NewPCG(3, 4))
-	fileSystem := vfs.NewCrashableMem()
-	for synced := uint64(2); synced < 25; synced += 3 {
-		archive := openArchive(t, "ids", fileSystem)
-		require.GreaterOrEqual(t, archive.Generation()+3, synced)
-		model.requireContent(t, archive, archive.Generation())
-		model.addThrough(archive, synced)
-		require.NoError(t, archive.Sync(synced))
-		model.addThrough(archive, synced+5)
-		fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(100), RNG: random})
+func TestMergeOfMergedRunsKeepsTheLatestEntries(t *testing.T) {
+	model, archive := newHistory(mergeFanIn*mergeFanIn, 900), openArchive(t, t.TempDir(), vfs.NewMem())
+	model.addThrough(archive, mergeFanIn*mergeFanIn)
+	require.NoError(t, archive.Sync(mergeFanIn*mergeFanIn))
+	archive.store.merges.Wait()
+	require.Len(t, archive.store.runs, 1)
+	model.requireContent(t, archive, mergeFanIn*mergeFanIn)
+}
+
+func TestCrashAtEachWriteKeepsSyncedGenerations(t *testing.T) {
+	type crash struct {
+		fileSystem *vfs.MemFS
+		synced     uint64
+	}
+	model, random, memory := newHistory(12, 100), rand.New(rand.NewPCG(3, 4)), vfs.NewCrashableMem()
+	var mutex sync.Mutex
+	var crashes []crash
+	var synced atomic.Uint64
+	archive := openArchive(t, "ids", errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if number := synced.Load(); operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			mutex.Lock()
+			defer mutex.Unlock()
+			crashes = append(crashes, crash{memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(100), RNG: random}), number})
+		}
+		return nil
+	})))
+	for number := uint64(1); number <= 9; number++ {
+		model.addThrough(archive, number)
+		require.NoError(t, archive.Sync(number))
+		synced.Store(number)
+	}
+	archive.store.merges.Wait()
+	source := openArchive(t, "ids", vfs.NewMem())
+	model.addThrough(source, 11)
+	var export bytes.Buffer
+	require.NoError(t, source.Export(&export))
+	require.NoError(t, archive.Import(&export))
+	synced.Store(11)
+	model.addThrough(archive, 12)
+	require.NoError(t, errors.Join(archive.Sync(12), archive.Close()))
+
+	require.Greater(t, len(crashes), 100)
+	for _, crashed := range crashes {
+		reopened := openArchive(t, "ids", crashed.fileSystem)
+		require.GreaterOrEqual(t, reopened.Generation(), crashed.synced)
+		model.requireContent(t, reopened, reopened.Generation())
 	}
 }
 
@@ -134,24 +182,32 @@ func TestFullDiskDelaysSync(t *testing.T) {
 	var full atomic.Bool
 	var refusedCount atomic.Int64
 	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		// Once the disk is no longer full, every other write still fails, the manifest's included.
-		if (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpCreate) && refusedCount.Load() >= 0 {
-			if count := refusedCount.Add(1); full.Load() || count%2 == 0 {
-				return syscall.ENOSPC
-			}
+		if full.Load() && (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) {
+			refusedCount.Add(1)
+			return syscall.ENOSPC
 		}
 		return nil
 	}))
-	refusedCount.Store(-1)
 	model, archive := newHistory(6, 100), openArchive(t, "ids", fileSystem)
-	full.Store(true)
-	refusedCount.Store(0)
-	model.addThrough(archive, 6)
-	require.Eventually(t, func() bool { return refusedCount.Load() > 1 }, time.Minute, time.Millisecond)
-	model.requireContent(t, archive, 6)
-	full.Store(false)
-	require.NoError(t, archive.Sync(6))
-	model.requireContent(t, archive, 6)
+	for _, last := range []uint64{2, 6} { // The first failure is the manifest's, the second a run's.
+		refusedCount.Store(0)
+		full.Store(true)
+		model.addThrough(archive, last)
+		require.Eventually(t, func() bool { return refusedCount.Load() > 0 }, time.Minute, time.Millisecond)
+		model.requireContent(t, archive, last)
+		full.Store(false)
+		require.NoError(t, archive.Sync(last))
+		model.requireContent(t, archive, last)
+	}
+}
+
+func TestTruncationUnderTheMappingIsAnError(t *testing.T) {
+	model, archive := newHistory(1, 100), openArchive(t, t.TempDir(), vfs.Default)
+	model.addThrough(archive, 1)
+	require.NoError(t, archive.Sync(1))
+	require.NoError(t, os.Truncate(archive.store.getPath(archive.store.runs[0].getName()), 0))
+	_, _, _, err := model.lookupAll(archive, false)
+	require.ErrorIs(t, err, ErrDamaged)
 }
 
 func TestDamageIsAnErrorAndImportRepairsIt(t *testing.T) {
@@ -163,6 +219,13 @@ func TestDamageIsAnErrorAndImportRepairsIt(t *testing.T) {
 	for name, damage := range map[string]func(path string, data []byte) error{
 		"deleted":   func(path string, _ []byte) error { return os.Remove(path) },
 		"truncated": func(path string, data []byte) error { return os.WriteFile(path, data[:len(data)/2], 0o600) },
+		"no manifest": func(path string, _ []byte) error {
+			return os.RemoveAll(filepath.Join(filepath.Dir(path), manifestName))
+		},
+		"zeroed filter": func(path string, data []byte) error {
+			clear(data[:lineBytes])
+			return os.WriteFile(path, data, 0o600)
+		},
 		"bit flip": func(path string, data []byte) error {
 			data[len(data)/2] ^= 1
 			return os.WriteFile(path, data, 0o600)
@@ -173,7 +236,7 @@ func TestDamageIsAnErrorAndImportRepairsIt(t *testing.T) {
 			archive := openArchive(t, directory, vfs.Default)
 			require.NoError(t, archive.Import(bytes.NewReader(export.Bytes())))
 			require.NoError(t, archive.Close())
-			paths, err := filepath.Glob(filepath.Join(directory, currentName, "*.sst"))
+			paths, err := filepath.Glob(filepath.Join(directory, currentName, "*"+runSuffix))
 			require.NoError(t, err)
 			for _, path := range paths {
 				data, err := os.ReadFile(path)
@@ -213,9 +276,11 @@ func TestOpenRefusesNewerFormatAndSecondUser(t *testing.T) {
 	directory := t.TempDir()
 	archive := openArchive(t, directory, vfs.Default)
 	_, err := Open(directory, discardLogger)
-	require.ErrorIs(t, err, errLocked)
-	require.NoError(t, archive.store.database.RatchetFormatMajorVersion(pebble.FormatNewest))
+	require.ErrorContains(t, err, "cannot lock")
 	require.NoError(t, archive.Close())
+	data := []byte{formatVersion + 1}
+	data = binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, currentName, manifestName), data, 0o600))
 	_, err = Open(directory, discardLogger)
 	require.ErrorIs(t, err, errUnsupportedFormat)
 }

@@ -65,12 +65,14 @@ func BenchmarkSteadyState(b *testing.B) {
 				archive.Add(number+1, table, protocol.Window(1_800_000_000+keyCount/180_000-86_400))
 			}
 			require.NoError(b, archive.Sync(uint64(*generationCount)))
+			archive.store.merges.Wait()
 			b.ReportMetric(float64(keyCount)/b.Elapsed().Seconds(), "keys/s")
 			b.ReportMetric(float64(getCPUTime(b)-startCPU)/float64(keyCount), "cpu-ns/key")
-			metrics := archive.store.database.Metrics()
-			total := metrics.Total()
-			b.ReportMetric(float64(total.TablesSize)/float64(keyCount), "disk-B/key")
-			b.ReportMetric(total.WriteAmp(), "write-amp")
+			var diskBytes uint64
+			for _, listed := range archive.store.runs {
+				diskBytes += listed.fileBytes
+			}
+			b.ReportMetric(float64(diskBytes)/float64(keyCount), "disk-B/key")
 			if slices.Sort(lookups); len(lookups) > 0 {
 				b.ReportMetric(float64(lookups[len(lookups)/2])/float64(len(keys)), "lookup-p50-ns/key")
 				b.ReportMetric(float64(lookups[len(lookups)*99/100].Microseconds()), "batch-p99-us")

@@ -1,314 +1,324 @@
 package archive
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/floorguard/floorguard/internal/codec"
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/requestid"
+	"golang.org/x/time/rate"
 )
 
-// The key space is divided into partitions of consecutive generations, so that
-// pruning removes whole files and writes no tombstones:
-//
-//	partition number (4 bytes)               -> partition
-//	partition number (4 bytes), request key  -> requestid.Entry.CodeValue
 const (
-	formatVersion = 1
-	// pebbleFormat is the only Pebble format that the tests cover.
-	pebbleFormat = pebble.FormatTableFormatV6
-	// partitionsPerRetention trades disk space (up to 1/n above the retention) against lookups (n+1 partitions).
-	partitionsPerRetention = 2
-	blockCacheBytes        = 256 << 20
-	bloomBitsPerKey        = 12
-	// maxLevel0Sublevels is the read amplification at which ingest waits for compaction.
-	maxLevel0Sublevels = 12
-	ingestName         = "ingest.tmp"
+	// mergeFanIn is the count of runs of one level that are merged. More means fewer
+	// rewrites on every replica, and more runs for the leader to search.
+	mergeFanIn = 8
+	// spansPerRetention limits a run to that fraction of the retention, since it expires as a whole.
+	spansPerRetention = 4
+	maxRunBytes       = 256 << 30
+	// mergeReserveBytes is the free disk space that a merge leaves for the log.
+	mergeReserveBytes  = 1 << 30
+	diskFullRetryDelay = 500 * time.Millisecond
+	// probeBatchSize keeps the lines that a lookup has loaded in the CPU's cache.
+	probeBatchSize = 256
 )
 
-var errUnsupportedFormat = errors.New("unsupported format")
+// environment is what a store needs from its archive.
+type environment struct {
+	fileSystem vfs.FS
+	mapFile    mapFunc
+	logger     *slog.Logger
+}
+
+// store is the runs of one directory. One goroutine may call ingest, and one lookup.
+type store struct {
+	environment
+	directory                   string
+	seed                        uint64
+	lastNumber                  atomic.Uint64
+	onDamage                    func(error) // receives a merge's failure
+	ingestLimiter, mergeLimiter *rate.Limiter
+	merges                      sync.WaitGroup
+	sorter                      entrySorter
+
+	// commitMutex orders the changes of manifest and runs. Changing runs also takes runsMutex.
+	commitMutex sync.Mutex
+	manifest    manifest
+	runsMutex   sync.RWMutex
+	runs        []*run // oldest first
+}
 
 // isDamage reports whether an error of openStore is caused by the content of the files.
 func isDamage(err error) bool {
-	var pathError *fs.PathError
-	return !errors.Is(err, errUnsupportedFormat) && !errors.Is(err, errLocked) &&
-		(errors.Is(err, fs.ErrNotExist) || !errors.As(err, &pathError))
+	return !errors.Is(err, errUnsupportedFormat) &&
+		(errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || !errors.As(err, new(syscall.Errno)))
 }
 
-var errLocked = errors.New("cannot lock the directory")
-
-// partition describes one partition. It is written in the same table as each of its ingests.
-type partition struct {
-	number     uint32
-	generation uint64
-	// startWindow is the latest admission of its first ingest; expiryWindow covers all its entries.
-	startWindow, expiryWindow protocol.Window
-	// pruneThrough and lastEmbedded, the highest EmbeddedWindow, cover the whole archive.
-	pruneThrough, lastEmbedded protocol.Window
-}
-
-func (p *partition) Code(c *codec.Coder) {
-	codec.Version(c, formatVersion)
-	codec.Uint(c, &p.generation)
-	codec.Int(c, &p.startWindow)
-	codec.Int(c, &p.expiryWindow)
-	codec.Int(c, &p.pruneThrough)
-	codec.Int(c, &p.lastEmbedded)
-}
-
-func appendPrefix(buffer []byte, number uint32) []byte {
-	return binary.BigEndian.AppendUint32(buffer, number)
-}
-
-// store is one open Pebble database.
-type store struct {
-	database   *pebble.DB
-	options    *pebble.Options
-	directory  string
-	partitions atomic.Pointer[[]partition] // oldest first
-	sortBuffer []sortItem                  // ingest's
-}
-
-// openStore opens or creates a database. Cancelling ctx fails the table writes that wait for disk space.
-func openStore(ctx context.Context, base vfs.FS, directory string, logger *slog.Logger, onDamage func(error)) (*store, error) {
-	options := &pebble.Options{
-		FS:                    newPacedFileSystem(ctx, base, logger),
-		FormatMajorVersion:    pebbleFormat,
-		DisableWAL:            true,
-		CacheSize:             blockCacheBytes,
-		MemTableSize:          256 << 10, // unused: all data is ingested
-		LBaseMaxBytes:         1 << 30,
-		L0CompactionThreshold: 8,
-		L0StopWritesThreshold: 1000,
-		MaxOpenFiles:          16384,
-		Logger:                pebbleLogger{logger},
-		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { onDamage(info.Details) },
-		},
-		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
-	}
-	options.TargetFileSizes[0] = 16 << 20
-	options.Experimental.ReadSamplingMultiplier = -1
-	options.Levels[0] = pebble.LevelOptions{
-		BlockSize: 16 << 10, IndexBlockSize: 256 << 10, FilterPolicy: bloom.FilterPolicy(bloomBitsPerKey),
-		Compression: func() *sstable.CompressionProfile { return sstable.NoCompression },
-	}
-	options.EnsureDefaults()
-	if err := checkFormat(base, directory); err != nil {
-		return nil, err
-	}
-	database, err := pebble.Open(directory, options)
+// openStore writes nothing, so it works on a full disk. A store without a manifest is empty.
+func openStore(env environment, directory string, onDamage func(error)) (*store, error) {
+	s := &store{environment: env, directory: directory, onDamage: onDamage,
+		ingestLimiter: rate.NewLimiter(writeBytesPerSecond, 2*writeBytes), mergeLimiter: rate.NewLimiter(writeBytesPerSecond, 2*writeBytes)}
+	names, err := s.fileSystem.List(directory)
 	if err != nil {
 		return nil, err
 	}
-	opened := &store{database: database, options: options, directory: directory}
-	if err := opened.readPartitions(); err != nil {
-		return nil, errors.Join(err, database.Close())
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, runSuffix) })
+	if s.manifest, err = readManifest(s.fileSystem, directory); errors.Is(err, fs.ErrNotExist) && len(names) == 0 {
+		s.manifest.seed = rand.Uint64()
+	} else if err != nil {
+		return nil, err
+	}
+	s.seed = s.manifest.seed
+	for _, info := range s.manifest.runs {
+		opened, err := s.openRun(info)
+		if err != nil {
+			return nil, errors.Join(err, s.close())
+		}
+		s.runs, names = append(s.runs, opened), slices.DeleteFunc(names, func(name string) bool { return name == info.getName() })
+		s.lastNumber.Store(max(s.lastNumber.Load(), info.number))
+	}
+	for _, name := range names { // left by a crash
+		if err := s.fileSystem.Remove(s.getPath(name)); err != nil {
+			return nil, errors.Join(err, s.close())
+		}
+	}
+	return s, nil
+}
+
+func (s *store) getPath(name string) string { return s.fileSystem.PathJoin(s.directory, name) }
+
+func (s *store) openRun(info runInfo) (*run, error) {
+	file, err := s.fileSystem.Open(s.getPath(info.getName()))
+	if err != nil {
+		return nil, err
+	}
+	opened := &run{runInfo: info, file: file}
+	status, err := file.Stat()
+	if err == nil && uint64(status.Size()) != info.fileBytes {
+		err = fmt.Errorf("%s has %d bytes, expected %d", info.getName(), status.Size(), info.fileBytes)
+	}
+	if err == nil {
+		opened.lines, opened.unmap, err = s.mapFile(file, int(info.bucketCount*lineBytes))
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
 	return opened, nil
 }
 
-// checkFormat refuses an existing database in any format but pebbleFormat, which Open would upgrade or accept.
-func checkFormat(fileSystem vfs.FS, directory string) error {
-	description, err := pebble.Peek(directory, fileSystem)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+// close requires that the context of every ingest is cancelled.
+func (s *store) close() (err error) {
+	s.merges.Wait()
+	for _, closing := range s.runs {
+		err = errors.Join(err, closing.close())
 	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", errUnsupportedFormat, err)
-	}
-	// A lower format is a creation that a crash interrupted.
-	if description.FormatMajorVersion > pebbleFormat {
-		return fmt.Errorf("%w: Pebble format %s, expected %s", errUnsupportedFormat, description.FormatMajorVersion, pebbleFormat)
-	}
-	return nil
+	return err
 }
 
-func (s *store) readPartitions() (err error) {
-	iterator, err := s.database.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
-	var partitions []partition
-	for found := iterator.First(); found; {
-		key, value := iterator.Key(), iterator.Value()
-		if len(key) != 4 || len(value) == 0 {
-			return fmt.Errorf("key %x does not start a partition", key)
-		}
-		if value[0] != formatVersion {
-			return fmt.Errorf("%w: version %d, expected %d", errUnsupportedFormat, value[0], formatVersion)
-		}
-		next := partition{number: binary.BigEndian.Uint32(key)}
-		if err := codec.Decode(value, &next); err != nil {
-			return err
-		}
-		partitions = append(partitions, next)
-		found = iterator.SeekGE(appendPrefix(nil, next.number+1))
-	}
-	s.partitions.Store(&partitions)
-	return nil
-}
-
-// getState returns the latest partition, or the zero partition if the archive is empty.
-func (s *store) getState() partition {
-	if partitions := *s.partitions.Load(); len(partitions) > 0 {
-		return partitions[len(partitions)-1]
-	}
-	return partition{}
-}
-
-// lookup sets the entry of each probe that is on disk. probes are in key order.
-func (s *store) lookup(probes []probe, entries []requestid.Entry) (err error) {
-	partitions := *s.partitions.Load()
-	iterator, err := s.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
-	var key []byte
-	for _, searched := range partitions { // A later partition overwrites an earlier one's entry.
-		for _, target := range probes {
-			key = append(appendPrefix(key[:0], searched.number), target.key[:]...)
-			if !iterator.SeekPrefixGE(key) {
-				if err := iterator.Error(); err != nil {
-					return err
-				}
-				continue
+// lookup sets the absent entries of batch that are on disk.
+func (s *store) lookup(batch *lookupBatch) (err error) {
+	s.runsMutex.RLock()
+	defer s.runsMutex.RUnlock()
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		// A disk error or a truncation under a mapping is a memory fault.
+		if recovered := recover(); recovered != nil {
+			fault, isFault := recovered.(interface {
+				runtime.Error
+				Addr() uintptr
+			})
+			if !isFault {
+				panic(recovered)
 			}
-			value, err := iterator.ValueAndErr()
-			if err != nil {
+			err = fmt.Errorf("cannot read a mapped filter: %w", fault)
+		}
+	}()
+	for first := 0; first < len(batch.keys) && len(s.runs) > 0; first += probeBatchSize {
+		batch.probes = batch.probes[:0]
+		for index := first; index < min(first+probeBatchSize, len(batch.keys)); index++ {
+			batch.probes = append(batch.probes, probe{keyHash: hashKey(batch.keys[index][:], s.seed), index: index})
+		}
+		for _, searched := range slices.Backward(s.runs) {
+			if err := searched.lookup(batch); err != nil {
 				return err
 			}
-			decoder := codec.NewDecoder(value)
-			entries[target.index].Key = target.key
-			if entries[target.index].CodeValue(&decoder); decoder.Err() != nil {
-				return fmt.Errorf("key %x: %w", key, decoder.Err())
-			}
 		}
 	}
 	return nil
 }
 
-// ingest writes consecutive generations atomically, then drops the expired partitions.
-func (s *store) ingest(ctx context.Context, generations []generation) error {
-	for s.database.Metrics().Levels[0].Sublevels >= maxLevel0Sublevels {
-		if err := sleep(ctx, 20*time.Millisecond); err != nil {
+// ingest makes a generation durable, drops the expired runs and starts the merges that are due.
+func (s *store) ingest(ctx context.Context, added generation) error {
+	entries := added.table.Entries()
+	info := runInfo{entryCount: uint64(len(entries))}
+	for index := range entries {
+		info.lastWindow, info.lastEmbedded = max(info.lastWindow, entries[index].Window), max(info.lastEmbedded, entries[index].EmbeddedWindow)
+	}
+	info.startWindow, info.expiryWindow = info.lastWindow, max(info.lastWindow, info.lastEmbedded)
+	if added.number == 1 { // Runs without a manifest would look like damage.
+		if err := s.retryWhileFull(ctx, func() error { return s.manifest.write(s.fileSystem, s.directory) }); err != nil {
 			return err
 		}
 	}
-	partitions := slices.Clone(*s.partitions.Load())
-	target := choosePartition(s.getState(), generations)
-	path := s.options.FS.PathJoin(s.directory, ingestName)
-	if err := s.writeTable(path, &target, generations); err != nil {
+	var written *run
+	if err := s.retryWhileFull(ctx, func() (err error) {
+		written, err = s.writeRun(ctx, s.ingestLimiter, info, func(output *runWriter) error { return s.sorter.writeEntries(output, entries, s.seed) })
+		return err
+	}); err != nil {
 		return err
 	}
-	if err := s.database.Ingest(ctx, []string{path}); err != nil {
-		return err
-	}
-	partitions = append(slices.DeleteFunc(partitions, func(p partition) bool { return p.number == target.number }), target)
-	for len(partitions) > 1 && partitions[0].expiryWindow <= target.pruneThrough {
-		span := pebble.KeyRange{Start: appendPrefix(nil, partitions[0].number), End: appendPrefix(nil, partitions[0].number+1)}
-		if err := s.database.Excise(ctx, span); err != nil {
-			return err
-		}
-		partitions = partitions[1:]
-	}
-	s.partitions.Store(&partitions)
-	return nil
-}
-
-// choosePartition returns the partition that receives generations, as it will be afterwards.
-func choosePartition(target partition, generations []generation) partition {
-	var lastAdmission, lastEmbedded protocol.Window
-	for _, added := range generations {
-		entries := added.table.Entries()
-		for index := range entries {
-			lastAdmission, lastEmbedded = max(lastAdmission, entries[index].Window), max(lastEmbedded, entries[index].EmbeddedWindow)
-		}
-		target.generation, target.pruneThrough = added.number, added.pruneThrough
-	}
-	retention := max(lastAdmission-target.pruneThrough, 0)
-	if target.number == 0 || lastAdmission-target.startWindow > retention/partitionsPerRetention {
-		target.number, target.startWindow, target.expiryWindow = target.number+1, lastAdmission, 0
-	}
-	target.expiryWindow, target.lastEmbedded = max(target.expiryWindow, lastAdmission, lastEmbedded), max(target.lastEmbedded, lastEmbedded)
-	return target
-}
-
-// sortItem refers to an entry by position, with the first half of its key.
-type sortItem struct {
-	keyPrefix            uint64
-	generation, position uint32
-}
-
-func (s *store) writeTable(path string, target *partition, generations []generation) error {
-	tables, items := make([][]requestid.Entry, len(generations)), s.sortBuffer[:0]
-	for index, added := range generations {
-		tables[index] = added.table.Entries()
-		for position := range tables[index] {
-			items = append(items, sortItem{binary.BigEndian.Uint64(tables[index][position].Key[:]), uint32(index), uint32(position)})
-		}
-	}
-	s.sortBuffer = items
-	getEntry := func(item sortItem) *requestid.Entry { return &tables[item.generation][item.position] }
-	slices.SortFunc(items, func(x, y sortItem) int { // by key, latest first
-		if x.keyPrefix != y.keyPrefix {
-			return cmp.Compare(x.keyPrefix, y.keyPrefix)
-		}
-		return cmp.Or(bytes.Compare(getEntry(x).Key[:], getEntry(y).Key[:]), cmp.Compare(y.generation, x.generation), cmp.Compare(y.position, x.position))
+	return s.commit(ctx, written, func(next *manifest, runs []*run) []*run {
+		next.generation, next.pruneThrough = added.number, added.pruneThrough
+		return append(slices.DeleteFunc(runs, func(old *run) bool { return !old.merging && old.expiryWindow <= added.pruneThrough }), written)
 	})
+}
 
-	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+func (s *store) retryWhileFull(ctx context.Context, operation func() error) error {
+	for attempt := 0; ; attempt++ {
+		err := operation()
+		if !isDiskFull(err) {
+			return err
+		}
+		if attempt == 0 {
+			s.logger.Warn("request ID archive waits for disk space", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(diskFullRetryDelay):
+		}
+	}
+}
+
+// writeRun creates, syncs and opens a run. After an error it leaves no file.
+func (s *store) writeRun(ctx context.Context, limiter *rate.Limiter, info runInfo, fill func(*runWriter) error) (*run, error) {
+	info.number = s.lastNumber.Add(1)
+	path := s.getPath(info.getName())
+	file, err := s.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	output := newRunWriter(pacedWriter{ctx: ctx, file: file, limiter: limiter}, info)
+	if err = fill(output); err == nil {
+		err = errors.Join(output.flush(), file.Sync())
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, errors.Join(err, s.fileSystem.Remove(path))
+	}
+	return s.openRun(output.runInfo)
+}
+
+// commit durably replaces the runs with the result of edit, which includes written.
+func (s *store) commit(ctx context.Context, written *run, edit func(next *manifest, runs []*run) []*run) (err error) {
+	s.commitMutex.Lock()
+	next, previous := s.manifest, s.runs
+	runs := edit(&next, slices.Clone(previous))
+	next.runs = make([]runInfo, len(runs))
+	for index, listed := range runs {
+		next.runs[index] = listed.runInfo
+	}
+	if err := s.retryWhileFull(ctx, func() error { return next.write(s.fileSystem, s.directory) }); err != nil {
+		s.commitMutex.Unlock()
+		return errors.Join(err, written.close())
+	}
+	s.runsMutex.Lock()
+	s.manifest, s.runs = next, runs
+	s.runsMutex.Unlock()
+	s.startMergesLocked(ctx)
+	s.commitMutex.Unlock()
+
+	for _, old := range previous {
+		if !slices.Contains(runs, old) {
+			err = errors.Join(err, old.close(), s.fileSystem.Remove(s.getPath(old.getName())))
+		}
+	}
+	return err
+}
+
+// startMergesLocked starts a merge for each level that has none and has mergeFanIn consecutive runs.
+func (s *store) startMergesLocked(ctx context.Context) {
+	retention := s.runs[len(s.runs)-1].lastWindow - s.manifest.pruneThrough
+	for first := 0; first+mergeFanIn <= len(s.runs); first++ {
+		inputs := s.runs[first:][:mergeFanIn]
+		level, merged := inputs[0].level, sumRuns(inputs)
+		if slices.ContainsFunc(inputs, func(input *run) bool { return input.level != level }) ||
+			slices.ContainsFunc(s.runs, func(other *run) bool { return other.level == level && other.merging }) ||
+			merged.lastWindow-merged.startWindow > retention/spansPerRetention || merged.fileBytes > maxRunBytes || !s.hasSpaceFor(merged) {
+			continue
+		}
+		for _, input := range inputs {
+			input.merging = true
+		}
+		s.merges.Go(func() {
+			if err := s.merge(ctx, inputs, merged); err != nil && ctx.Err() == nil {
+				s.onDamage(err)
+			}
+		})
+	}
+}
+
+func (s *store) hasSpaceFor(merged runInfo) bool {
+	usage, err := s.fileSystem.GetDiskUsage(s.directory)
+	return err != nil || usage.AvailBytes >= merged.fileBytes+mergeReserveBytes
+}
+
+// sumRuns describes the merge of inputs.
+func sumRuns(inputs []*run) runInfo {
+	sum := runInfo{level: inputs[0].level + 1, startWindow: inputs[0].startWindow}
+	for _, input := range inputs {
+		sum.entryCount, sum.fileBytes = sum.entryCount+input.entryCount, sum.fileBytes+input.fileBytes
+		sum.lastWindow, sum.expiryWindow = max(sum.lastWindow, input.lastWindow), max(sum.expiryWindow, input.expiryWindow)
+		sum.lastEmbedded = max(sum.lastEmbedded, input.lastEmbedded)
+	}
+	return sum
+}
+
+func (s *store) merge(ctx context.Context, inputs []*run, info runInfo) error {
+	written, err := s.writeRun(ctx, s.mergeLimiter, info, func(output *runWriter) error { return mergeRuns(output, inputs, s.seed) })
+	if isDiskFull(err) { // The inputs stay usable, and can expire. A later commit may try again.
+		s.logger.Warn("request ID archive postpones a merge", "error", err)
+		s.commitMutex.Lock()
+		defer s.commitMutex.Unlock()
+		for _, input := range inputs {
+			input.merging = false
+		}
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return s.commit(ctx, written, func(_ *manifest, runs []*run) []*run {
+		first := slices.Index(runs, inputs[0])
+		return slices.Replace(runs, first, first+len(inputs), written)
+	})
+}
+
+// linkFiles fills a new directory with a copy of the store that shares its runs.
+func (s *store) linkFiles(directory string) error {
+	s.runsMutex.RLock()
+	copied := s.manifest
+	err := s.fileSystem.MkdirAll(directory, 0o700)
+	for index := 0; index < len(copied.runs) && err == nil; index++ {
+		name := copied.runs[index].getName()
+		err = s.fileSystem.Link(s.getPath(name), s.fileSystem.PathJoin(directory, name))
+	}
+	s.runsMutex.RUnlock()
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: s.options.BytesPerSync})
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.database.TableFormat()))
-	key, value := appendPrefix(nil, target.number), codec.Append(nil, target)
-	err = writer.Set(key, value)
-	var previous *requestid.Entry
-	for index := 0; index < len(items) && err == nil; index++ {
-		entry := getEntry(items[index])
-		if previous != nil && previous.Key == entry.Key {
-			continue
-		}
-		encoder := codec.NewEncoder(value[:0])
-		entry.CodeValue(&encoder)
-		previous, key, value = entry, append(key[:4], entry.Key[:]...), encoder.Buffer()
-		err = writer.Set(key, value)
-	}
-	return errors.Join(err, writer.Close())
-}
-
-// pebbleLogger adapts slog to pebble.Logger.
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug("request ID archive", "detail", fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error("request ID archive", "detail", fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf must not return: Pebble calls it when its manifest is in an unknown state.
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic("request ID archive: " + fmt.Sprintf(format, arguments...))
+	return copied.write(s.fileSystem, directory)
 }

@@ -15,6 +15,7 @@ import (
 
 // The entries of an archive's directory.
 const (
+	lockName    = "lock"
 	currentName = "current"
 	// importedName is a complete import that has yet to replace currentName.
 	importedName = "imported"
@@ -25,7 +26,7 @@ const (
 // trailerName is the last file of an export. It marks the stream as complete, and names its version.
 var trailerName = fmt.Sprintf("end-of-export-v%d", formatVersion)
 
-// Export writes all generations added so far, as a tar stream of the database's files.
+// Export writes all generations added so far, as a tar stream of the manifest and the runs.
 func (a *Archive) Export(output io.Writer) (err error) {
 	if err := a.Sync(a.Generation()); err != nil {
 		return err
@@ -54,7 +55,7 @@ func (a *Archive) createCheckpoint(directory string) error {
 	if err := a.Err(); err != nil {
 		return err
 	}
-	return a.store.database.Checkpoint(directory)
+	return a.store.linkFiles(directory)
 }
 
 func (a *Archive) exportFile(writer *tar.Writer, path string) (err error) {
@@ -80,6 +81,13 @@ func (a *Archive) Import(input io.Reader) (err error) {
 	incoming := a.getPath(temporaryPrefix + rand.Text())
 	defer func() { err = errors.Join(err, a.fileSystem.RemoveAll(incoming)) }()
 	if err := a.receiveFiles(tar.NewReader(input), incoming); err != nil {
+		return fmt.Errorf("import request ID archive: %w", err)
+	}
+	received, err := openStore(a.environment, incoming, nil)
+	if err == nil {
+		err = received.close()
+	}
+	if err != nil {
 		return fmt.Errorf("import request ID archive: %w", err)
 	}
 	a.storeMutex.Lock()
@@ -114,7 +122,7 @@ func (a *Archive) receiveFiles(reader *tar.Reader, directory string) error {
 			if _, err := reader.Next(); !errors.Is(err, io.EOF) {
 				return errors.Join(errors.New("data after the end of the export"), err)
 			}
-			return a.syncDirectory(directory)
+			return syncDirectory(a.fileSystem, directory)
 		case !filepath.IsLocal(header.Name) || filepath.Base(header.Name) != header.Name:
 			return fmt.Errorf("invalid file name %q", header.Name)
 		}
@@ -122,7 +130,7 @@ func (a *Archive) receiveFiles(reader *tar.Reader, directory string) error {
 		if err != nil {
 			return err
 		}
-		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeBurstBytes})
+		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeBytes})
 		_, err = io.Copy(file, reader)
 		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 			return err
@@ -130,42 +138,32 @@ func (a *Archive) receiveFiles(reader *tar.Reader, directory string) error {
 	}
 }
 
-// finishImport makes a complete import current, also one that a crash interrupted.
-func (a *Archive) finishImport() error {
+// prepareCurrent makes a complete import current, also one that a crash interrupted, or creates an empty directory.
+func (a *Archive) prepareCurrent() error {
 	imported, current := a.getPath(importedName), a.getPath(currentName)
-	if _, err := a.fileSystem.Stat(imported); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err := a.syncDirectory(a.directory); err != nil {
+	if _, err := a.fileSystem.Stat(imported); err == nil {
+		if err := syncDirectory(a.fileSystem, a.directory); err != nil {
+			return err
+		}
+		if err := a.fileSystem.RemoveAll(current); err != nil {
+			return err
+		}
+		if err := a.fileSystem.Rename(imported, current); err != nil {
+			return err
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := a.fileSystem.RemoveAll(current); err != nil {
-		return err
-	}
-	if err := a.fileSystem.Rename(imported, current); err != nil {
-		return err
-	}
-	return a.syncDirectory(a.directory)
+	return errors.Join(a.fileSystem.MkdirAll(current, 0o700), syncDirectory(a.fileSystem, a.directory))
 }
 
 // removeTemporaries deletes the exports and imports that a crash interrupted.
 func (a *Archive) removeTemporaries() error {
 	names, err := a.fileSystem.List(a.directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
 	for _, name := range names {
 		if strings.HasPrefix(name, temporaryPrefix) {
 			err = errors.Join(err, a.fileSystem.RemoveAll(a.getPath(name)))
 		}
 	}
 	return err
-}
-
-func (a *Archive) syncDirectory(path string) error {
-	directory, err := a.fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

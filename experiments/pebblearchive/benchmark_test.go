@@ -1,0 +1,80 @@
+package pebblearchive
+
+import (
+	"encoding/binary"
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/requestid"
+)
+
+var generationCount = flag.Int("generations", 32, "generations of 262,144 request IDs that each benchmark adds")
+
+func getCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkSteadyState looks up new IDs in batches and archives them, as fast as it can, with
+// timestamps as at 180,000 a second. A follower only archives. Run it with -benchtime 1x.
+func BenchmarkSteadyState(b *testing.B) {
+	for _, variant := range []struct {
+		name                    string
+		batchSize               int
+		isTimeOrdered, isLeader bool
+	}{
+		{"follower", 2000, false, false}, {"UUIDv7/batch=100", 100, true, true},
+		{"UUIDv4/batch=100", 100, false, true}, {"UUIDv4/batch=2000", 2000, false, true},
+	} {
+		b.Run(variant.name, func(b *testing.B) {
+			archive, random := openArchive(b, b.TempDir(), vfs.Default), rand.New(rand.NewPCG(1, 2))
+			tenants := rand.NewZipf(random, 1.01, 1, 399)
+			keys, embedded, entries := make([]protocol.RequestKey, variant.batchSize), make([]protocol.Window, variant.batchSize), make([]requestid.Entry, variant.batchSize)
+			var lookups []time.Duration
+			keyCount, startCPU := 0, getCPUTime(b)
+			for number := range uint64(*generationCount) {
+				table := requestid.NewTable(1 << 18)
+				for len(table.Entries())+len(keys) <= 1<<18 {
+					window := protocol.Window(1_800_000_000 + keyCount/180_000)
+					for index := range keys {
+						keys[index] = protocol.NewRequestKey(protocol.TenantID(tenants.Uint64()+1), binary.BigEndian.AppendUint64(make([]byte, 0, 8), random.Uint64()))
+						if variant.isTimeOrdered {
+							embedded[index] = window
+						}
+					}
+					if start := time.Now(); variant.isLeader {
+						_, err := archive.Lookup(keys, embedded, entries)
+						lookups = append(lookups, time.Since(start))
+						require.NoError(b, err)
+					}
+					for index, key := range keys {
+						keyCount++
+						table.Put(&requestid.Entry{Key: key, Ticket: protocol.DecisionID(keyCount), BodyHash: random.Uint64(), Window: window,
+							EmbeddedWindow: embedded[index], Worker: 1000, PromptTokens: 500, CompletionTokens: 100, Model: 1, Billed: true})
+					}
+				}
+				archive.Add(number+1, table, protocol.Window(1_800_000_000+keyCount/180_000-86_400))
+			}
+			require.NoError(b, archive.Sync(uint64(*generationCount)))
+			b.ReportMetric(float64(keyCount)/b.Elapsed().Seconds(), "keys/s")
+			b.ReportMetric(float64(getCPUTime(b)-startCPU)/float64(keyCount), "cpu-ns/key")
+			metrics := archive.store.database.Metrics()
+			total := metrics.Total()
+			b.ReportMetric(float64(total.TablesSize)/float64(keyCount), "disk-B/key")
+			b.ReportMetric(total.WriteAmp(), "write-amp")
+			if slices.Sort(lookups); len(lookups) > 0 {
+				b.ReportMetric(float64(lookups[len(lookups)/2])/float64(len(keys)), "lookup-p50-ns/key")
+				b.ReportMetric(float64(lookups[len(lookups)*99/100].Microseconds()), "batch-p99-us")
+			}
+		})
+	}
+}
