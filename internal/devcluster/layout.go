@@ -9,16 +9,15 @@ import (
 
 	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/provision"
 )
 
-// Entries of a node's directory, which is DIRECTORY/NAME.
+// Entries of a node's directory, DIRECTORY/NAME, besides those of package provision.
 const (
-	credentialsDirectoryName = "credentials"
-	dataDirectoryName        = "data"
-	watermarkDirectoryName   = "watermark"
-	logFileName              = "node.log"
-	pidFileName              = "node.pid"
-	executionLogFileName     = "executions.jsonl"
+	watermarkDirectoryName = "watermark"
+	logFileName            = "node.log"
+	pidFileName            = "node.pid"
+	executionLogFileName   = "executions.jsonl"
 )
 
 // layout derives every node's paths, addresses and command line.
@@ -87,7 +86,7 @@ func (l layout) buildNode(role pki.Role, index int) clusterfile.Node {
 	}
 	argv := []string{l.options.Executable, string(role),
 		"--name", name,
-		"--credentials", l.getPath(name, credentialsDirectoryName),
+		"--credentials", l.getPath(name, provision.CredentialsDirectoryName),
 		"--pid-file", l.getPath(name, pidFileName),
 		"--listen", node.Address,
 		"--ops-listen", opsAddress,
@@ -98,16 +97,16 @@ func (l layout) buildNode(role pki.Role, index int) clusterfile.Node {
 	switch role {
 	case pki.RoleGuard:
 		adminAddress := l.state.Addresses[name+"/admin"]
-		node.AdminURL, node.DataDirectory = "https://"+adminAddress, l.getPath(name, dataDirectoryName)
+		node.AdminURL, node.DataDirectory = "https://"+adminAddress, l.getPath(name, provision.DataDirectoryName)
 		argv = append(argv, "--data-dir", node.DataDirectory, "--watermark-dir", l.getPath(name, watermarkDirectoryName),
-			"--admin-listen", adminAddress, "--learners", l.joinAddresses(pki.RoleLearner))
+			"--admin-listen", adminAddress, "--peers", l.joinAddresses(pki.RoleGuard), "--learners", l.joinAddresses(pki.RoleLearner))
 	case pki.RoleGateway:
 		node.URL = "http://" + node.Address
 		argv = append(argv, "--guards", l.joinAddresses(pki.RoleGuard))
 	case pki.RoleWorker:
 		argv = append(argv, l.configureWorker(&node, index)...)
 	case pki.RoleLearner:
-		node.DataDirectory = l.getPath(name, dataDirectoryName)
+		node.DataDirectory = l.getPath(name, provision.DataDirectoryName)
 		argv = append(argv, "--data-dir", node.DataDirectory)
 		if l.options.LearnerFault != "" {
 			argv = append(argv, "--fault", l.options.LearnerFault)

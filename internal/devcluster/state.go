@@ -31,15 +31,21 @@ type state struct {
 	// Addresses maps "NODE/PURPOSE" to a loopback address.
 	Addresses map[string]string `json:"addresses"`
 	// ClusterID and AdminToken are empty until the guards' data directories are complete.
-	ClusterID      string            `json:"cluster_id"`
-	AdminToken     string            `json:"admin_token"`
-	TenantsApplied bool              `json:"tenants_applied"`
-	APIKeys        map[string]string `json:"api_keys"`
+	ClusterID      string              `json:"cluster_id"`
+	AdminToken     string              `json:"admin_token"`
+	TenantsApplied bool                `json:"tenants_applied"`
+	APIKeys        map[string]savedKey `json:"api_keys"`
+}
+
+// savedKey is the key that cluster.json publishes for a tenant.
+type savedKey struct {
+	ID     uint32 `json:"id"`
+	Secret string `json:"secret"`
 }
 
 // loadState returns an empty state if directory has none.
 func loadState(directory string) (*state, error) {
-	loaded := &state{Version: stateVersion, Addresses: map[string]string{}, APIKeys: map[string]string{}}
+	loaded := &state{Version: stateVersion, Addresses: map[string]string{}, APIKeys: map[string]savedKey{}}
 	path := filepath.Join(directory, stateFileName)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -1,0 +1,137 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/guard/dispatch"
+	"github.com/floorguard/floorguard/internal/guard/stats"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/replication"
+)
+
+// reportTimeout bounds the wait for other guards' reports.
+const reportTimeout = 500 * time.Millisecond
+
+// replicaReport is one replica's view of its group. GET /v1/node returns a guard's reports to its peers.
+type replicaReport struct {
+	Group        uint32
+	Member       protocol.MemberID
+	Leader       protocol.MemberID
+	Term, Commit uint64
+	Recovering   bool
+	Replicas     []replication.Replica
+
+	// The remaining fields describe a shard. Only its leader sets Workers and Accounts.
+	OpenTickets int
+	Learner     LearnerStatus
+	Workers     []dispatch.WorkerState
+	Accounts    []accountReport
+}
+
+type accountReport struct {
+	Tenant protocol.TenantID
+	Model  protocol.ModelID
+	Counts WindowCounts
+}
+
+// listGroupNumbers returns the control group and every shard's group.
+func listGroupNumbers(current *catalog.Catalog) []uint32 {
+	numbers := []uint32{protocol.ControlGroup}
+	for _, shard := range current.Shards {
+		numbers = append(numbers, shard.ID.Group())
+	}
+	return numbers
+}
+
+// getShard returns the shard of a group, or nil for the control group.
+func getShard(current *catalog.Catalog, group uint32) *catalog.Shard {
+	if group == protocol.ControlGroup || group > uint32(len(current.Shards)) {
+		return nil
+	}
+	return current.GetShard(protocol.ShardID(group - 1))
+}
+
+func (s *server) getNodeReport(ctx context.Context, _ *request) (any, error) {
+	return s.buildLocalReports(ctx), nil
+}
+
+func (s *server) buildLocalReports(ctx context.Context) []replicaReport {
+	current, reports := s.node.Catalog(), []replicaReport{}
+	for _, number := range listGroupNumbers(current) {
+		group := s.node.GetGroup(number)
+		if group == nil {
+			continue
+		}
+		status := group.Status()
+		report := replicaReport{Group: number, Member: s.node.Self(), Leader: status.Leader, Term: status.Term, Commit: status.Commit,
+			Recovering: status.Recovering, Replicas: status.Replicas}
+		if shard := getShard(current, number); shard != nil {
+			s.addShardCounts(ctx, current, shard.ID, &report)
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+func (s *server) addShardCounts(ctx context.Context, current *catalog.Catalog, shard protocol.ShardID, report *replicaReport) {
+	counts := s.node.GetShardStats(shard)
+	if counts == nil {
+		return
+	}
+	report.OpenTickets, report.Learner = counts.OpenTickets, LearnerStatus{Mode: LearnerActive}
+	if counts.LearnerFallback {
+		report.Learner = LearnerStatus{Mode: LearnerFallback, Reason: counts.LearnerReason}
+	}
+	if report.Leader != report.Member {
+		return
+	}
+	report.Workers = slices.DeleteFunc(s.node.GetWorkerStates(ctx, shard), func(state dispatch.WorkerState) bool {
+		return state.Assigned == 0 && state.Reason == ""
+	})
+	window := s.node.Now().Window() - 1
+	for index := range counts.Accounts {
+		account := &counts.Accounts[index]
+		if last := account.Windows[uint64(window)%stats.WindowCount]; last.Window == window && current.Plans.At(window).FindContract(account.Tenant, account.Model) != nil {
+			report.Accounts = append(report.Accounts, accountReport{account.Tenant, account.Model,
+				WindowCounts{last.Offered, last.Assured, last.BestEffort, last.FloorMissed, last.DeadlineMissed}})
+		}
+	}
+}
+
+// gatherReports returns the replicas' reports by group. It asks every member, and stops waiting as soon
+// as each group's known leader has confirmed its leadership.
+func (s *server) gatherReports(ctx context.Context, current *catalog.Catalog, token string) map[uint32][]replicaReport {
+	members := listMembers(current)
+	answers := make(chan []replicaReport, len(members))
+	for _, member := range members {
+		go func() {
+			// A request that outlives the caller completes, which keeps its connection reusable.
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
+			defer cancel()
+			var reports []replicaReport
+			if member.ID == s.node.Self() {
+				reports = s.buildLocalReports(ctx)
+			} else if s.peers.send(ctx, "https://"+member.AdminAddress, token, apiCall{method: http.MethodGet, path: "/v1/node", result: &reports}) != nil {
+				reports = nil // The status shows an unreachable member as down.
+			}
+			answers <- reports
+		}()
+	}
+	byGroup, confirmed := map[uint32][]replicaReport{}, map[uint32]bool{}
+	for range members {
+		for _, report := range <-answers {
+			byGroup[report.Group] = append(byGroup[report.Group], report)
+			if report.Leader == report.Member && report.Leader == s.node.GetLeader(report.Group) {
+				confirmed[report.Group] = true
+			}
+		}
+		if len(confirmed) > len(current.Shards) {
+			break
+		}
+	}
+	return byGroup
+}

@@ -1,0 +1,109 @@
+package admin
+
+import "time"
+
+// Status is the body of GET /v1/status.
+type Status struct {
+	// Stale is set if the answering guard has no contact with a majority. The content is then as of Time.
+	Stale      bool      `json:"stale"`
+	Time       time.Time `json:"time"`
+	ReportedBy string    `json:"reported_by"`
+	// Problems describes each shortfall and each loss of redundancy. It is empty in a healthy cluster.
+	Problems  []string         `json:"problems"`
+	Control   GroupStatus      `json:"control"`
+	Shards    []ShardStatus    `json:"shards"`
+	Members   []Member         `json:"members"`
+	Models    []ModelStatus    `json:"models"`
+	Learner   LearnerStatus    `json:"learner"`
+	Workers   []WorkerStatus   `json:"workers"`
+	Contracts []ContractStatus `json:"contracts"`
+	// Tenants names every tenant.
+	Tenants []string `json:"tenants"`
+}
+
+// GroupStatus describes one Raft group.
+type GroupStatus struct {
+	// Leader is empty if the group has none.
+	Leader   string          `json:"leader"`
+	Term     uint64          `json:"term"`
+	Commit   uint64          `json:"commit"`
+	Replicas []ReplicaStatus `json:"replicas"`
+}
+
+// ReplicaStatus describes one member of a group.
+type ReplicaStatus struct {
+	Name string `json:"name"`
+	// State is voter, recovering or down, or non_voter for a control replica that is not meant to vote.
+	State string `json:"state"`
+	// Lag is the number of committed entries that the replica is not known to have.
+	Lag uint64 `json:"lag"`
+}
+
+// ShardStatus describes one shard.
+type ShardStatus struct {
+	ID int `json:"id"`
+	GroupStatus
+	OpenTickets int           `json:"open_tickets"`
+	Learner     LearnerStatus `json:"learner"`
+}
+
+// ModelStatus compares a model's capacity with its floors.
+type ModelStatus struct {
+	Name            string `json:"name"`
+	LiveWorkers     uint64 `json:"live_workers"`
+	LiveCapacityRPS uint64 `json:"live_capacity_rps"`
+	FloorSumRPS     uint64 `json:"floor_sum_rps"`
+	ReservedRPS     uint64 `json:"reserved_rps"`
+	ShortfallRPS    uint64 `json:"shortfall_rps"`
+	HeadroomRPS     uint64 `json:"headroom_rps"`
+}
+
+// The learner modes.
+const (
+	LearnerActive   = "active"
+	LearnerFallback = "fallback"
+)
+
+// LearnerStatus says whether proposals are in use. The cluster is in fallback if any shard is.
+type LearnerStatus struct {
+	Mode   string `json:"mode"`
+	Reason string `json:"reason,omitempty"`
+}
+
+// WorkerStatus describes one worker.
+type WorkerStatus struct {
+	Name        string `json:"name"`
+	Model       string `json:"model"`
+	Address     string `json:"address"`
+	Slots       uint32 `json:"slots"`
+	CapacityRPS uint32 `json:"capacity_rps"`
+	// Assigned counts the open tickets assigned to the worker, over all shards.
+	Assigned uint32 `json:"assigned"`
+	// State is live or avoided, which count as capacity, or drained, stopping, unhealthy, expired or lost.
+	State  string `json:"state"`
+	Reason string `json:"reason,omitempty"`
+}
+
+// ContractStatus describes one contract.
+type ContractStatus struct {
+	Tenant      string `json:"tenant"`
+	Model       string `json:"model"`
+	Shard       int    `json:"shard"`
+	FloorRPS    uint32 `json:"floor_rps"`
+	ReservedRPS uint32 `json:"reserved_rps"`
+	DeadlineMS  int64  `json:"deadline_ms"`
+	// State is reserved, shortfall or scheduled.
+	State  string `json:"state"`
+	Reason string `json:"reason,omitempty"`
+	// LastWindow holds the counts of the last complete window.
+	LastWindow WindowCounts `json:"last_window"`
+}
+
+// WindowCounts are a contract's requests that arrived in one window.
+type WindowCounts struct {
+	Offered        uint64 `json:"offered"`
+	Assured        uint64 `json:"assured"`
+	BestEffort     uint64 `json:"best_effort"`
+	FloorMissed    uint64 `json:"floor_missed"`
+	DeadlineMissed uint64 `json:"deadline_missed"`
+}
