@@ -32,6 +32,9 @@ const (
 // Client calls the admin API. It repeats each change over all guards until the change succeeds, is
 // refused, or the context ends. It is safe for concurrent use.
 type Client struct {
+	// OnPending, if set before a call, receives the reason for each answer that asks for a retry.
+	OnPending func(reason string)
+
 	caller
 	urls  []string
 	token string
@@ -90,7 +93,9 @@ func (c *Client) sendWithRetries(ctx context.Context, call apiCall) error {
 			return err
 		}
 		if errors.As(err, new(*Error)) {
-			lastAnswer = err
+			if lastAnswer = err; c.OnPending != nil {
+				c.OnPending(err.Error())
+			}
 		} else if ctx.Err() == nil || lastConnectionError == nil {
 			lastConnectionError = err
 		}

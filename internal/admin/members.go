@@ -121,7 +121,7 @@ func (s *server) addMember(ctx context.Context, r *request) (any, error) {
 		return nil, err
 	}
 	if !s.listLiveMembers()[id] {
-		return nil, newRetryError("guard %q is registered but has not caught up; start it on an empty data directory with --peers, and repeat this command", body.Name)
+		return nil, newRetryError("guard %q is registered but has not caught up; start it on an empty data directory with --peers", body.Name)
 	}
 	for _, group := range groups {
 		if err := s.addVoter(ctx, r, group, id); err != nil {

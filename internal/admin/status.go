@@ -33,7 +33,7 @@ func buildStatus(current *catalog.Catalog, self protocol.MemberID, isFresh bool,
 		if report.Learner.Mode == LearnerFallback {
 			status.Learner = report.Learner
 		}
-		status.Shards = append(status.Shards, ShardStatus{int(shard.ID), group, report.OpenTickets, report.Learner})
+		status.Shards = append(status.Shards, ShardStatus{int(shard.ID), group, report.Leader != 0 && report.Leader == report.Member, report.OpenTickets, report.Learner})
 		shardReports = append(shardReports, report)
 	}
 	for _, member := range listMembers(current) {

@@ -43,8 +43,10 @@ type ReplicaStatus struct {
 type ShardStatus struct {
 	ID int `json:"id"`
 	GroupStatus
-	OpenTickets int           `json:"open_tickets"`
-	Learner     LearnerStatus `json:"learner"`
+	// LeaderReported is false if the shard's counts are missing from the status's workers and contracts.
+	LeaderReported bool          `json:"leader_reported"`
+	OpenTickets    int           `json:"open_tickets"`
+	Learner        LearnerStatus `json:"learner"`
 }
 
 // ModelStatus compares a model's capacity with its floors.

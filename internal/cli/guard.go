@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/floorguard/floorguard/internal/admin"
 	"github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
@@ -49,8 +50,7 @@ func newGuardCommand() *cobra.Command {
 			if environment.EnableFaultInjection {
 				environment.Ops.HandleFault(func(fault string, _ *http.Request) error { return node.SetFault(fault) })
 			}
-			<-ctx.Done()
-			return nil
+			return admin.Serve(ctx, adminAddress, environment.Credentials, node)
 		})
 	})
 	return command

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/floorguard/floorguard/internal/pki"
 )
 
 // Sections of the top-level help, for cobra.Command.GroupID.
@@ -54,7 +56,11 @@ or in the YAML file given by --config. A flag overrides a variable, which overri
 		&cobra.Group{ID: groupRecords, Title: "Read the audit log:"},
 		&cobra.Group{ID: groupNodes, Title: "Run one node:"})
 	for _, constructor := range commandConstructors {
-		root.AddCommand(constructor())
+		command := constructor()
+		if command.Name() == string(pki.RoleWorker) {
+			command.AddCommand(newDrainCommand(), newUndrainCommand())
+		}
+		root.AddCommand(command)
 	}
 	return root
 }

@@ -77,7 +77,7 @@ func resolveOptions(options Options) (Options, error) {
 	} else {
 		options.Executable, err = filepath.Abs(options.Executable)
 	}
-	options.StartTimeout = cmp.Or(options.StartTimeout, defaultStartTimeout)
+	options.StartTimeout = cmp.Or(options.StartTimeout, DefaultStartTimeout)
 	options.Warnings = cmp.Or(options.Warnings, io.Discard)
 	return options, err
 }

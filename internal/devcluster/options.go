@@ -18,8 +18,8 @@ const (
 	DefaultLearners      = 1
 	DefaultSlots         = 16
 	DefaultServiceTimeMS = 40
+	DefaultStartTimeout  = time.Minute
 
-	defaultStartTimeout = time.Minute
 	// maxDefaultWorkerProcesses is the worker count beyond which workers share processes by default.
 	maxDefaultWorkerProcesses = 16
 	maxProcesses              = 1024

@@ -41,12 +41,6 @@ type Spec struct {
 	Replicas int
 }
 
-// Validate returns an error if Create would refuse the specification.
-func (s Spec) Validate() error {
-	_, err := s.buildGenesis()
-	return err
-}
-
 func (s Spec) buildGenesis() (guard.Genesis, error) {
 	var genesis guard.Genesis
 	replicaCount := min(len(s.Guards), 3)

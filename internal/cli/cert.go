@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/floorguard/floorguard/internal/clusterfile"
+	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/provision"
+)
+
+func init() {
+	registerCommand(func() *cobra.Command {
+		return newParentCommand("cert", "Issue node certificates", newCertIssueCommand())
+	})
+}
+
+func newCertIssueCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "issue --role ROLE --name NAME",
+		Short: "Issue or renew a node's credentials",
+		Long: `Write ca.pem, cert.pem and key.pem for one node. It needs the CA key that 'init' created, and
+contacts no node. A running node uses replaced files from its next connection on.`,
+		Example: `  floorguard cert issue --cluster cluster/cluster.json --role guard --name guard-4
+  floorguard cert issue --ca-dir cluster/authority --role worker --name gpu-17 --output-dir gpu-17 --validity 2160h`,
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	role := flags.String("role", "", "guard, gateway, worker or learner (required)")
+	name := flags.String("name", "", "node name (required)")
+	clusterPath := flags.String("cluster", defaultClusterFile, "cluster.json `file`, whose ca_file locates the authority")
+	authorityDirectory := flags.String("ca-dir", "", "`directory` with ca.pem and ca-key.pem, instead of --cluster")
+	outputDirectory := flags.String("output-dir", "", "`directory` to write (default: NAME/credentials, beside the authority's directory)")
+	validity := flags.Duration("validity", pki.DefaultValidity, "lifetime of the certificate")
+	hosts := flags.StringSlice("hosts", nil, "DNS `names` or IP addresses, for clients such as curl; nodes verify only the role")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *role == "" || *name == "" {
+			return errors.New("--role and --name are required")
+		}
+		if *authorityDirectory == "" {
+			file, err := clusterfile.Read(*clusterPath)
+			if err != nil {
+				return fmt.Errorf("%w; pass --cluster or --ca-dir", err)
+			}
+			*authorityDirectory = filepath.Dir(file.CAFile)
+		}
+		authority, err := pki.LoadAuthority(*authorityDirectory)
+		if err != nil {
+			return err
+		}
+		identity := pki.Identity{Role: pki.Role(*role), Name: *name}
+		directory := cmp.Or(*outputDirectory, filepath.Join(*authorityDirectory, "..", *name, provision.CredentialsDirectoryName))
+		if existing, err := pki.Load(directory); err == nil && existing.Identity() != identity {
+			return fmt.Errorf("%s holds the credentials of %s %q: choose another --output-dir", directory, existing.Identity().Role, existing.Identity().Name)
+		}
+		if err := authority.Issue(directory, identity, *validity, *hosts...); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Wrote the credentials of %s %s to %s, valid until %s.\n", *role, *name, directory, time.Now().Add(*validity).UTC().Format(time.RFC3339))
+		return nil
+	}
+	return command
+}

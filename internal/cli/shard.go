@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/floorguard/floorguard/internal/admin"
+)
+
+func init() {
+	registerCommand(func() *cobra.Command { return newParentCommand("shard", "Add shards", newShardAddCommand()) })
+}
+
+func newShardAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "add",
+		Short: "Add a shard for new tenants",
+		Long: `Create a shard and wait until it has a leader. New tenants go to the least loaded shard. Existing
+tenants stay on theirs, and a shard cannot be removed.`,
+		Example: "  floorguard shard add\n  floorguard shard add --replicas guard-4,guard-5,guard-6",
+	}
+	replicas := command.Flags().StringSlice("replicas", nil, "`guards` that host it, the preferred leader first (default: the least loaded, over all zones)")
+	setAdminRun(command, time.Minute, func(ctx context.Context, client *admin.Client, _ []string) error {
+		status, err := client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		client.OnPending = newProgressPrinter(command)
+		shard, err := client.AddShard(ctx, admin.ShardPlacement{ID: len(status.Shards), Replicas: *replicas})
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Added shard-%d on %v.\n", shard.ID, shard.Replicas)
+		return nil
+	})
+	return command
+}

@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/floorguard/floorguard/internal/admin"
+)
+
+func init() { registerCommand(newStatusCommand) }
+
+// maxListedWorkers is the worker count beyond which the text output omits live workers.
+const maxListedWorkers = 32
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show leaders, replicas, capacity, contracts and workers",
+		Long: `Show leaders, replicas, capacity, shortfall, the learner's mode, and each contract's and
+worker's state with its reason. Without a majority of guards it shows the last known state,
+marked stale.`,
+		Example: "  floorguard status\n  floorguard status --cluster cluster.json --json --check",
+		GroupID: groupOperator,
+	}
+	asJSON := command.Flags().Bool("json", false, "print JSON")
+	check := command.Flags().Bool("check", false, "exit with status 1 on a shortfall, lost redundancy or a stale answer")
+	all := command.Flags().Bool("all", false, fmt.Sprintf("list live workers even if there are more than %d", maxListedWorkers))
+	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
+		status, err := client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			err = printIndentedJSON(command.OutOrStdout(), status)
+		} else {
+			err = printStatus(command.OutOrStdout(), status, *all)
+		}
+		if err == nil && *check && len(status.Problems) > 0 {
+			return errors.New("check failed: " + strings.Join(status.Problems, "; "))
+		}
+		return err
+	})
+	return command
+}
+
+type namedGroup struct {
+	name string
+	admin.GroupStatus
+}
+
+func printStatus(output io.Writer, status *admin.Status, listAllWorkers bool) error {
+	health := "Healthy"
+	if status.Stale {
+		health = "STALE"
+	} else if len(status.Problems) > 0 {
+		health = "DEGRADED"
+	}
+	fmt.Fprintf(output, "%s, as of %s from %s\n", health, status.Time.Format(time.RFC3339), status.ReportedBy)
+	for _, problem := range status.Problems {
+		fmt.Fprintln(output, "  "+problem)
+	}
+	fmt.Fprintf(output, "Tenants: %d\nLearner: %s\n", len(status.Tenants), joinReason(status.Learner.Mode, status.Learner.Reason))
+
+	groups := []namedGroup{{"control", status.Control}}
+	for _, shard := range status.Shards {
+		groups = append(groups, namedGroup{fmt.Sprintf("shard-%d", shard.ID), shard.GroupStatus})
+	}
+	workers := status.Workers
+	if !listAllWorkers && len(workers) > maxListedWorkers {
+		workers = slices.DeleteFunc(slices.Clone(workers), func(worker admin.WorkerStatus) bool { return worker.State == "live" })
+	}
+	err := errors.Join(
+		printSection(output, "GROUP,LEADER,TERM,REPLICAS", groups, func(group namedGroup) []any {
+			var replicas []string
+			for _, replica := range group.Replicas {
+				replicas = append(replicas, fmt.Sprintf("%s (%s)", replica.Name, replica.State))
+			}
+			return []any{group.name, group.Leader, group.Term, strings.Join(replicas, ", ")}
+		}),
+		printSection(output, "MODEL,WORKERS,CAPACITY/S,FLOORS/S,RESERVED/S,HEADROOM/S,SHORTFALL/S", status.Models, func(model admin.ModelStatus) []any {
+			return []any{model.Name, model.LiveWorkers, model.LiveCapacityRPS, model.FloorSumRPS, model.ReservedRPS, model.HeadroomRPS, model.ShortfallRPS}
+		}),
+		printSection(output, "CONTRACT,FLOOR/S,RESERVED/S,DEADLINE,OFFERED/S,ASSURED/S,LATE/S,STATE", status.Contracts, func(contract admin.ContractStatus) []any {
+			return []any{contract.Tenant + "/" + contract.Model, contract.FloorRPS, contract.ReservedRPS, time.Duration(contract.DeadlineMS) * time.Millisecond,
+				contract.LastWindow.Offered, contract.LastWindow.Assured, contract.LastWindow.DeadlineMissed, joinReason(contract.State, contract.Reason)}
+		}),
+		printSection(output, "WORKER,MODEL,ASSIGNED,SLOTS,CAPACITY/S,STATE", workers, func(worker admin.WorkerStatus) []any {
+			return []any{worker.Name, worker.Model, worker.Assigned, worker.Slots, worker.CapacityRPS, joinReason(worker.State, worker.Reason)}
+		}))
+	if omitted := len(status.Workers) - len(workers); omitted > 0 {
+		fmt.Fprintf(output, "\n%d live workers are omitted; --all lists them.\n", omitted)
+	}
+	return err
+}
+
+// printSection prints a table after an empty line, unless it has no rows.
+func printSection[T any](output io.Writer, header string, rows []T, listCells func(T) []any) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	fmt.Fprintln(output)
+	return printColumns(output, header, rows, listCells)
+}
+
+func joinReason(state, reason string) string {
+	if reason == "" {
+		return state
+	}
+	return state + ": " + reason
+}
