@@ -118,6 +118,8 @@ func (g *generator) chooseNextAttempt(c *call, attempt *history.Attempt, retryAf
 		return history.KindCancel, g.random.Int64N(followUpDelay), true
 	case c.hasOpenTicket && attempt.Kind == history.KindLookup && attempt.Status != 200:
 		return history.KindLookup, lookupDelay, attempt.Code != history.CodeRequestNotFound
+	case c.hasOpenTicket && attempt.Kind == history.KindLookup:
+		return history.KindLookup, reconnectDelay, true
 	case c.hasOpenTicket:
 		return history.KindLookup, 0, true
 	}

@@ -5,6 +5,7 @@ package generator
 import (
 	"errors"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -49,10 +50,12 @@ func (p *poller) poll(handle func(descriptor int, readable, writable bool)) (boo
 	return count == len(p.events), err
 }
 
-// sleep bypasses Go's timers, which round a sleep of an idle process up to a millisecond.
+// sleep bypasses Go's timers, which round a sleep of an idle process up to a millisecond. The raw
+// system call keeps the runtime from handing the processor to another thread on every tick.
 func (p *poller) sleep(duration time.Duration) {
 	timespec := unix.NsecToTimespec(duration.Nanoseconds())
-	_ = unix.Nanosleep(&timespec, nil) // An interrupted sleep only starts the next tick early.
+	// An interrupted sleep only starts the next tick early.
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timespec)), 0, 0)
 }
 
 func (p *poller) close() error { return unix.Close(p.descriptor) }

@@ -26,15 +26,16 @@ type Scenario struct {
 
 // Cluster is the cluster that bench starts when it is given none. Zero takes the default of `dev`.
 type Cluster struct {
-	Guards            int     `yaml:"guards"`
-	Shards            int     `yaml:"shards"`
-	Gateways          int     `yaml:"gateways"`
-	Learners          int     `yaml:"learners"`
-	Workers           int     `yaml:"workers"`
-	WorkersPerProcess int     `yaml:"workers_per_process"`
-	Slots             int     `yaml:"slots"`
-	CapacityRPS       int     `yaml:"capacity_rps"`
-	ServiceTimeMs     float64 `yaml:"service_time_ms"`
+	Guards            int           `yaml:"guards"`
+	Shards            int           `yaml:"shards"`
+	Gateways          int           `yaml:"gateways"`
+	Learners          int           `yaml:"learners"`
+	Workers           int           `yaml:"workers"`
+	WorkersPerProcess int           `yaml:"workers_per_process"`
+	Slots             int           `yaml:"slots"`
+	CapacityRPS       int           `yaml:"capacity_rps"`
+	ServiceTimeMs     float64       `yaml:"service_time_ms"`
+	QueueTimeout      time.Duration `yaml:"queue_timeout"`
 	// Arguments and Environment are keyed by role or by node name.
 	Arguments   map[string][]string `yaml:"arguments"`
 	Environment map[string][]string `yaml:"environment"`

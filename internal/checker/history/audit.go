@@ -61,7 +61,7 @@ func NewAuditParser(run *Run) *AuditParser {
 	}
 	for index, node := range run.Workers {
 		parser.nodes[node.Name] = uint16(index)
-		for hosted := 1; node.Workers > 1 && hosted <= node.Workers; hosted++ {
+		for hosted := 1; hosted <= node.Workers; hosted++ {
 			parser.nodes[fmt.Sprintf("%s-%d", node.Name, hosted)] = uint16(index)
 		}
 	}

@@ -1,0 +1,200 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/floorguard/floorguard/internal/admin"
+	"github.com/floorguard/floorguard/internal/bench/injector"
+	"github.com/floorguard/floorguard/internal/bench/scenario"
+	"github.com/floorguard/floorguard/internal/checker/history"
+	"github.com/floorguard/floorguard/internal/clusterfile"
+	"github.com/floorguard/floorguard/internal/config"
+	"github.com/floorguard/floorguard/internal/pki"
+)
+
+const (
+	tenantsFileName = "tenants.yaml"
+	planFileName    = "plan.json"
+	maxParts        = 1000
+)
+
+// plan is what the generators need beyond history.Run, whose format version covers it. It holds secrets.
+type plan struct {
+	Scenario    *scenario.Scenario `json:"scenario"`
+	GatewayURLs []string           `json:"gateway_urls"`
+	APIKeys     []string           `json:"api_keys"`
+}
+
+func readPlan(directory string) (*history.Run, *plan, error) {
+	run, err := history.ReadRun(directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	p := new(plan)
+	return run, p, history.ReadJSON(filepath.Join(directory, planFileName), p)
+}
+
+// Prepare creates the scenario's tenants and keys on the cluster, and plans a run of partCount
+// machines that starts after startDelay.
+func (b *Bench) Prepare(ctx context.Context, s *scenario.Scenario, partCount int, startDelay time.Duration) (err error) {
+	if partCount < 1 || partCount > maxParts || startDelay < localStartDelay {
+		return fmt.Errorf("--parts must be from 1 to %d and --start-in at least %s, got %d and %s", maxParts, localStartDelay, partCount, startDelay)
+	}
+	if err := b.createDirectory(s); err != nil {
+		return err
+	}
+	if b.Cluster.APIKeys, err = b.createTenants(ctx, s); err != nil {
+		return err
+	}
+	return b.writePlan(ctx, s, partCount, startDelay)
+}
+
+func makeTenantsFile(s *scenario.Scenario) config.TenantsFile {
+	file := config.TenantsFile{Settings: config.Settings{RequestTimeout: s.Limits.RequestTimeout, QueueTimeout: s.Cluster.QueueTimeout}}
+	for _, tenant := range s.ListTenants() {
+		entry := config.Tenant{Name: tenant.Name}
+		if tenant.FloorRPS > 0 {
+			entry.Contracts = []config.Contract{{Model: s.Model, FloorRPS: uint32(tenant.FloorRPS), DeadlineMS: uint32(tenant.DeadlineMs), Burst: uint32(tenant.Burst)}}
+		}
+		file.Tenants = append(file.Tenants, entry)
+	}
+	return file
+}
+
+func writeTenantsFile(path string, s *scenario.Scenario) error {
+	data, err := yaml.Marshal(makeTenantsFile(s))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o600)
+}
+
+// createTenants applies the scenario's tenants to an existing cluster, and returns a new key for
+// each once their contracts are in force.
+func (b *Bench) createTenants(ctx context.Context, s *scenario.Scenario) (map[string]string, error) {
+	client, err := admin.NewClientFromFile(b.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	tenants := makeTenantsFile(s)
+	result, err := client.Apply(ctx, admin.ApplyRequest{TenantsFile: tenants})
+	if err != nil {
+		return nil, fmt.Errorf("apply the scenario's tenants: %w", err)
+	}
+	effective := time.Now().Add(result.GetEffectiveDelay())
+	var specs []admin.KeySpec
+	for _, tenant := range tenants.Tenants {
+		specs = append(specs, admin.KeySpec{Tenant: tenant.Name, Label: "bench"})
+	}
+	keys, err := client.CreateKeys(ctx, admin.APIKeys, specs...)
+	if err != nil {
+		return nil, fmt.Errorf("create the scenario's keys: %w", err)
+	}
+	secrets := make(map[string]string)
+	for _, key := range keys {
+		secrets[key.Tenant] = key.Secret
+	}
+	injector.SleepUntil(ctx, effective)
+	return secrets, ctx.Err()
+}
+
+func findModel(status *admin.Status, name string) admin.ModelStatus {
+	if index := slices.IndexFunc(status.Models, func(model admin.ModelStatus) bool { return model.Name == name }); index >= 0 {
+		return status.Models[index]
+	}
+	return admin.ModelStatus{}
+}
+
+func (b *Bench) writePlan(ctx context.Context, s *scenario.Scenario, partCount int, startDelay time.Duration) error {
+	if err := injector.ValidateTargets(s, b.Cluster); err != nil {
+		return err
+	}
+	client, err := admin.NewClientFromFile(b.Cluster)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	run, err := describeRun(s, b.Cluster, status)
+	if err != nil {
+		return err
+	}
+	start := time.Now().Add(startDelay + time.Second).Truncate(time.Second)
+	run.Start, run.Parts, run.Generators = start.UnixMicro(), partCount, partCount*s.Client.Generators
+	p := plan{Scenario: s}
+	for _, gateway := range b.Cluster.ListNodes(pki.RoleGateway) {
+		run.Gateways, p.GatewayURLs = append(run.Gateways, gateway.Name), append(p.GatewayURLs, gateway.URL)
+	}
+	if len(run.Gateways) == 0 {
+		return errors.New("the cluster file lists no gateway")
+	}
+	for _, tenant := range run.Tenants {
+		p.APIKeys = append(p.APIKeys, b.Cluster.APIKeys[tenant.Name])
+	}
+	b.printProgress("%s: %d tenants, %d gateways, %d workers in %d processes; %d s of load from %s", s.Name, len(run.Tenants), len(run.Gateways),
+		findModel(status, s.Model).LiveWorkers, len(run.Workers), (run.GetEnd()-run.Start)/history.Second, start.UTC().Format(time.RFC3339))
+	return errors.Join(history.WriteJSON(filepath.Join(b.Directory, planFileName), p), history.WriteJSON(filepath.Join(b.Directory, history.RunFile), run))
+}
+
+// describeRun takes the workers' declarations from status, and checks that the model has no
+// capacity and no floors beyond those that the checker will know of.
+func describeRun(s *scenario.Scenario, cluster *clusterfile.File, status *admin.Status) (*history.Run, error) {
+	run := &history.Run{Version: history.FormatVersion, ID: history.RunID(rand.Uint32()), Scenario: s.Name, Model: s.Model, Limits: s.Limits}
+	for _, phase := range s.Phases {
+		var multipliers []float64
+		for _, group := range s.Groups {
+			multipliers = append(multipliers, phase.GetMultiplier(group.Name))
+		}
+		run.Phases = append(run.Phases, history.Phase{Name: phase.Name, Seconds: int(phase.Duration / time.Second), Load: fmt.Sprint(multipliers)})
+		for _, fault := range phase.Faults {
+			run.Limits.ClockTolerance = max(run.Limits.ClockTolerance, s.Limits.ClockTolerance+fault.GetClockOffset())
+		}
+	}
+	for _, replica := range status.Control.Replicas {
+		if replica.State != "non_voter" {
+			run.Voters++
+		}
+	}
+	var floorSum, capacity uint64
+	for _, tenant := range s.ListTenants() {
+		run.Tenants, floorSum = append(run.Tenants, tenant.Tenant), floorSum+uint64(tenant.FloorRPS)
+	}
+	workers := make(map[string]admin.WorkerStatus)
+	for _, worker := range status.Workers {
+		if worker.Model == s.Model {
+			workers[worker.Name] = worker
+		}
+	}
+	for _, node := range cluster.ListNodes(pki.RoleWorker) {
+		process := history.WorkerNode{Name: node.Name, Workers: len(node.Workers)}
+		for _, name := range node.Workers {
+			process.CapacityRPS += int(workers[name].CapacityRPS)
+			process.Slots += int(workers[name].Slots)
+		}
+		run.Workers, capacity = append(run.Workers, process), capacity+uint64(process.CapacityRPS)
+	}
+	switch model := findModel(status, s.Model); {
+	case status.Stale:
+		return nil, errors.New("the cluster has no majority")
+	case capacity == 0 || model.LiveCapacityRPS != capacity:
+		return nil, fmt.Errorf("model %q has a live capacity of %d requests/s, but the cluster file's workers declare %d: list every worker, and start them all",
+			s.Model, model.LiveCapacityRPS, capacity)
+	case model.FloorSumRPS != floorSum:
+		return nil, fmt.Errorf("the floors of model %q sum to %d, but the scenario's sum to %d: remove the other contracts, or add them to the scenario",
+			s.Model, model.FloorSumRPS, floorSum)
+	}
+	return run, nil
+}

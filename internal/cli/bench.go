@@ -1,0 +1,205 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/floorguard/floorguard/internal/bench"
+	"github.com/floorguard/floorguard/internal/bench/scenario"
+	"github.com/floorguard/floorguard/internal/checker"
+	"github.com/floorguard/floorguard/internal/clusterfile"
+)
+
+func init() { registerCommand(newBenchCommand) }
+
+// benchFlags holds the flags of bench and its steps. Each command adds the ones that it takes.
+type benchFlags struct {
+	scenarioFile, traceFile, clusterFile, outputDirectory string
+	json                                                  bool
+}
+
+func (f *benchFlags) addScenarioFlags(command *cobra.Command) {
+	command.Flags().StringVar(&f.scenarioFile, "scenario", "", "scenario `file` (required)")
+	command.Flags().StringVar(&f.traceFile, "trace", "", "CSV `file` for the scenario's groups that use a trace")
+}
+
+func (f *benchFlags) addJSONFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&f.json, "json", false, "print the report as JSON")
+}
+
+func (f *benchFlags) loadScenario() (*scenario.Scenario, error) {
+	if f.scenarioFile == "" {
+		return nil, errors.New("--scenario is required, such as --scenario scenarios/quickstart.yaml")
+	}
+	return scenario.Load(f.scenarioFile, f.traceFile)
+}
+
+func (f *benchFlags) newBench(command *cobra.Command, requireCluster bool) (b *bench.Bench, err error) {
+	if f.outputDirectory == "" {
+		return nil, errors.New("--output is required")
+	}
+	b = &bench.Bench{Directory: f.outputDirectory, Progress: command.ErrOrStderr()}
+	if f.clusterFile != "" {
+		b.Cluster, err = clusterfile.Read(f.clusterFile)
+	} else if requireCluster {
+		err = errors.New("--cluster is required")
+	}
+	return b, err
+}
+
+// printReport prints the report, and returns an error unless the run passed.
+func (f *benchFlags) printReport(command *cobra.Command, report *checker.Report) (err error) {
+	if f.json {
+		encoder := json.NewEncoder(command.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		err = encoder.Encode(report)
+	} else {
+		err = report.WriteText(command.OutOrStdout())
+	}
+	if err == nil && report.Verdict != checker.VerdictPass {
+		err = fmt.Errorf("the verdict is %s; the run's files are in %s", report.Verdict, f.outputDirectory)
+	}
+	return err
+}
+
+func newBenchCommand() *cobra.Command {
+	flags := new(benchFlags)
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Offer a scenario's load and faults, and check every promise",
+		Long: `Offer a scenario's load and faults, and check promises P1 to P9 from the clients' and the
+workers' own records. The exit status is non-zero if a promise is broken or the run is void.
+
+Without --cluster, bench starts the scenario's cluster on loopback. With it, bench creates the
+scenario's tenants and keys on that cluster and injects faults into it: use a test cluster.
+The steps prepare, run and check do the same from several machines.`,
+		Example: `  floorguard bench --scenario scenarios/quickstart.yaml
+  floorguard bench --scenario scenarios/trace.yaml --trace requests.csv --json`,
+		GroupID: groupOperator,
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return flags.runScenario(command) },
+	}
+	flags.addScenarioFlags(command)
+	flags.addJSONFlag(command)
+	command.PersistentFlags().StringVar(&flags.clusterFile, "cluster", "", "cluster.json `file` of a running cluster")
+	command.PersistentFlags().StringVar(&flags.outputDirectory, "output", "",
+		"`directory` for the run's files (default for a whole run: a temporary one, deleted if the run passes)")
+	command.AddCommand(flags.newPrepareCommand(), flags.newRunCommand(), flags.newCheckCommand(), flags.newGenerateCommand())
+	return command
+}
+
+func (f *benchFlags) runScenario(command *cobra.Command) (err error) {
+	s, err := f.loadScenario()
+	if err != nil {
+		return err
+	}
+	if f.outputDirectory == "" {
+		if f.outputDirectory, err = os.MkdirTemp("", "floorguard-bench-"); err != nil {
+			return err
+		}
+		defer func() {
+			if entries, _ := os.ReadDir(f.outputDirectory); err == nil || len(entries) == 0 || command.Context().Err() != nil {
+				err = errors.Join(err, os.RemoveAll(f.outputDirectory))
+			}
+		}()
+	}
+	b, err := f.newBench(command, false)
+	if err != nil {
+		return err
+	}
+	report, err := b.Run(command.Context(), s)
+	if err != nil {
+		return err
+	}
+	return f.printReport(command, report)
+}
+
+func (f *benchFlags) newPrepareCommand() *cobra.Command {
+	var partCount int
+	var startDelay time.Duration
+	command := &cobra.Command{
+		Use:     "prepare",
+		Short:   "Create a scenario's tenants and keys, and plan a run from several machines",
+		Example: "  floorguard bench prepare --scenario corvane.yaml --cluster cluster.json --output run --parts 4 --start-in 1m",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			s, err := f.loadScenario()
+			if err != nil {
+				return err
+			}
+			b, err := f.newBench(command, true)
+			if err != nil {
+				return err
+			}
+			return b.Prepare(command.Context(), s, partCount, startDelay)
+		},
+	}
+	f.addScenarioFlags(command)
+	command.Flags().IntVar(&partCount, "parts", 1, "number of machines that offer load")
+	command.Flags().DurationVar(&startDelay, "start-in", time.Minute, "time until the load starts")
+	return command
+}
+
+func (f *benchFlags) newRunCommand() *cobra.Command {
+	var part int
+	command := &cobra.Command{
+		Use:     "run",
+		Short:   "Offer one machine's part of a prepared run",
+		Example: "  floorguard bench run --cluster cluster.json --output run --part 0",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			b, err := f.newBench(command, true)
+			if err != nil {
+				return err
+			}
+			return b.RunPart(command.Context(), part)
+		},
+	}
+	command.Flags().IntVar(&part, "part", 0, "this machine's part, from 0")
+	return command
+}
+
+func (f *benchFlags) newCheckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "check",
+		Short:   "Check a run's files; with --cluster, fetch the audit export and usage first",
+		Example: "  floorguard bench check --cluster cluster.json --output run",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			b, err := f.newBench(command, false)
+			if err == nil && b.Cluster != nil {
+				err = b.Collect(command.Context())
+			}
+			if err != nil {
+				return err
+			}
+			report, err := b.Check(command.Context())
+			if err != nil {
+				return err
+			}
+			return f.printReport(command, report)
+		},
+	}
+	f.addJSONFlag(command)
+	return command
+}
+
+func (f *benchFlags) newGenerateCommand() *cobra.Command {
+	var index int
+	command := &cobra.Command{
+		Use:    "generate",
+		Short:  "Run one generator process of a prepared run",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return bench.Generate(command.Context(), f.outputDirectory, index, command.OutOrStdout())
+		},
+	}
+	command.Flags().IntVar(&index, "generator", 0, "index of the generator")
+	return command
+}

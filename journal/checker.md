@@ -1,0 +1,28 @@
+# The checker
+
+## Problem
+
+It must judge 100M requests exactly, from three witnesses that arrive in different orders: clients (by completion), workers (by process) and the
+audit export (by time). With two audit records and one execution, a request is about 230 bytes in memory, so 23 GB in all.
+
+## Options
+
+| Option | Memory for 100M requests (computed) | Decision |
+|---|---|---|
+| One table in memory | 23 GB and more | Not built: it does not fit an ordinary machine |
+| A streaming join by time | Small | Not built: a late replay or a ticket that ends minutes later has no bounded distance from its request |
+| Partitions on disk by request number, each sorted and judged alone | About 0.3 GB for each partition in progress, plus 24 bytes an assured request and 4 a completed one | Built |
+
+Only counts by window and the latency samples cross partitions. The samples are kept whole, because the token bucket needs each contract's requests
+in order; exact percentiles then cost nothing more.
+
+## Judgements
+
+- **Capacity and majority come from the injected faults.** Taking them from the audit log's `capacity` records was the obvious way, and would let a
+  cluster that declares a false shortfall excuse its own missed floors.
+- **The window comes from `Floorguard-Window`, bounded by the client's clock.** The client's send time alone puts a request sent at 0.9999 s in the
+  wrong window, and an exact count then fails on a correct cluster.
+- **Conformity comes from the client's own token bucket,** not from the audit log's `conforming`, for the same reason as the first.
+- **P7 counts from the actual send, the tables from the scheduled one.** The promise starts at the gateway. A generator that is descheduled for
+  0.5% of its sends would not void the run, yet would fail 99.9%.
+- **P8 cannot be exact from outside.** The learner's share of one request's latency is invisible, so the checker compares distributions.

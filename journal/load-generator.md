@@ -1,0 +1,31 @@
+# The load generator
+
+## Problem
+
+The benchmark must offer 180,000 requests/s over HTTP/1.1 on the same 32 cores as the cluster, open-loop, with about 10,000 requests in flight
+and 20,000 descriptors a process. Every core that the generator uses is taken from the system under test.
+
+## Options
+
+One generator's sixth of `corvane.yaml` (30,000 requests/s, 64 listeners) against a mock server that answers after 40 ms, on loopback. The
+machine, a 32-vCPU AMD EPYC guest, was shared with other work. CPU is user plus system time per request.
+
+| Option | CPU µs | Runs |
+|---|---|---|
+| A goroutine for each request, on fasthttp's client; it records and parses nothing | 50.7, with opening the connections | 1 |
+| One goroutine, epoll, a 0.5 ms tick; it parses and records everything | 22 to 27 a second after the first, 43 in the first | 1 |
+| The same with a raw `nanosleep` system call | 23 to 27, and 34 in the first second | 2 |
+| The same with a 1 ms tick | 23 to 24, and 30 in the first second | 1 |
+
+The event loop with the raw sleep is kept. In its profile, system calls are 83% of the samples and `write` alone 70%: on loopback the sender pays for
+the receiver's TCP processing and wake-up. The schedule is 6%, and parsing about 1%. So little is left to gain in user space.
+
+Wrong guess: that the tick's wake-ups were the main cost. Halving their number saved about 2 µs, within the noise, and would add up to 0.5 ms to every
+reading, so the tick stays at 0.5 ms. The raw sleep gained nothing measurable in the steady state either.
+
+## Other choices
+
+- **Every generator computes every arrival and keeps each Nth.** Independent processes at 1/N of the rate would sum toward Poisson and lose the
+  burstiness that the scenario asks for. The cost is 4% of the profile at six generators, and grows with their number.
+- **Request numbers are hidden in the UUIDs.** A record then needs 8 bytes for its ID, and the checker joins the audit export with no table of IDs. The
+  number is masked with a hash of the other bits, so the ID store sees scattered keys, as with real UUIDv4.
