@@ -53,7 +53,8 @@ func (l *loadLoop) replaceJob() {
 	l.cursor, l.elapsed = (l.cursor+1)%len(l.jobs), l.elapsed+l.step
 	l.now = testEpoch.Add(l.elapsed)
 	s.Finish(l.now, job, &protocol.Outcome{CompletionTokens: 16, Execution: loopExecution})
-	for queued, _ := s.Next(l.now); queued != nil; queued, _ = s.Next(l.now) {
+	for queued := job; queued != nil; {
+		queued, _ = s.Next(l.now)
 	}
 	*job = Job{Gateway: protocol.Incarnation(draw >> 58), Arrival: l.now, Features: protocol.Features{Model: testModel,
 		Tenant: protocol.TenantID(1 + loopContractCount + uint32(draw>>8)%(loopTenantCount-loopContractCount)),

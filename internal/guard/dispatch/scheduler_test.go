@@ -125,7 +125,8 @@ func TestLearnerMayRefuseOnlyTenantsAboveTheirFairShare(t *testing.T) {
 		job.Proposal = protocol.Proposal{Present: true, Admit: admit}
 		return s.Submit(testEpoch, job)
 	}
-	for submit(bestEffortTenant, true).Placement.Worker != 0 {
+	for range testSlots + 3 { // the slots, the worker's queue and one queued job
+		submit(bestEffortTenant, true)
 	}
 	assert.Equal(t, Verdict{ShedFor: minShedFor}, submit(bestEffortTenant, false))
 	assert.Equal(t, Verdict{Admitted: true, Override: protocol.OverrideFairShare}, submit(bestEffortTenant+1, false))
@@ -236,7 +237,8 @@ func TestSameSeedGivesSameRun(t *testing.T) {
 		s.addOverload()
 		return s.run().String()
 	}
-	assert.Equal(t, run(), run()) //nolint:testifylint // two separate runs
+	first, second := run(), run()
+	assert.Equal(t, first, second)
 }
 
 // checkCounts recomputes the incrementally maintained state from the jobs and workers.
