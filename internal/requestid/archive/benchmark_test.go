@@ -1,16 +1,22 @@
 package archive
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
 	"flag"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
+	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/requestid"
@@ -77,6 +83,49 @@ func BenchmarkSteadyState(b *testing.B) {
 				b.ReportMetric(float64(lookups[len(lookups)/2])/float64(len(keys)), "lookup-p50-ns/key")
 				b.ReportMetric(float64(lookups[len(lookups)*99/100].Microseconds()), "batch-p99-us")
 			}
+		})
+	}
+}
+
+// BenchmarkLogSyncLatency measures a log's 16 KiB write and fdatasync each millisecond, on the disk
+// of an archive that receives request IDs at a fixed rate. Run it with -benchtime 1x.
+func BenchmarkLogSyncLatency(b *testing.B) {
+	for _, keysPerSecond := range []int{0, 180_000, 1_000_000} {
+		b.Run(strconv.Itoa(keysPerSecond), func(b *testing.B) {
+			directory, block := b.TempDir(), make([]byte, 16<<10)
+			archive := openArchive(b, filepath.Join(directory, "ids"), vfs.Default)
+			log, err := vfs.Default.Create(filepath.Join(directory, "log"), vfs.WriteCategoryUnspecified)
+			require.NoError(b, err)
+			_, err = log.Write(make([]byte, 1024*len(block)))
+			require.NoError(b, errors.Join(err, log.Sync()))
+			ctx, cancel := context.WithTimeout(b.Context(), 15*time.Second)
+			defer cancel()
+			var feeder sync.WaitGroup
+			feeder.Go(func() {
+				limiter := rate.NewLimiter(rate.Limit(keysPerSecond)/(1<<18), min(keysPerSecond, 1))
+				for number := uint64(1); limiter.Wait(ctx) == nil; number++ {
+					table := requestid.NewTable(1 << 18)
+					for id := range 1 << 18 {
+						entry := requestid.Entry{Ticket: 1 << 30, Window: 1_800_000_000, BodyHash: rand.Uint64(), Worker: 1000, PromptTokens: 500}
+						binary.BigEndian.PutUint64(entry.Key[:], number<<18|uint64(id))
+						table.Put(&entry)
+					}
+					archive.Add(number, table, 0)
+				}
+			})
+			var latencies []time.Duration
+			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				start := time.Now()
+				_, err := log.WriteAt(block, int64(len(latencies)%1024*len(block)))
+				require.NoError(b, errors.Join(err, log.SyncData()))
+				latencies = append(latencies, time.Since(start))
+			}
+			feeder.Wait()
+			require.NoError(b, log.Close())
+			slices.Sort(latencies)
+			b.ReportMetric(float64(latencies[len(latencies)/2].Microseconds()), "p50-us")
+			b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-us")
+			b.ReportMetric(float64(latencies[len(latencies)-1].Microseconds()), "max-us")
 		})
 	}
 }
