@@ -13,14 +13,9 @@ import (
 func init() { registerCommand(newAuditCommand) }
 
 func newAuditCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "audit",
-		Short:   "Export, verify, replay, archive or prune the audit log",
-		GroupID: groupRecords,
-		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	command.AddCommand(newAuditExportCommand(), newAuditVerifyCommand(), newAuditReplayCommand(), newAuditArchiveCommand(), newAuditPruneCommand())
+	command := newParentCommand("audit", "Export, verify, replay, archive or prune the audit log",
+		newAuditExportCommand(), newAuditVerifyCommand(), newAuditReplayCommand(), newAuditArchiveCommand(), newAuditPruneCommand())
+	command.GroupID = groupRecords
 	return command
 }
 

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/floorguard/floorguard/internal/audit"
 	"github.com/floorguard/floorguard/internal/audit/remote"
-	"github.com/floorguard/floorguard/internal/clusterfile"
 )
 
 // progressInterval is the time before the first progress line, and between two.
@@ -22,13 +20,12 @@ const progressInterval = 2 * time.Second
 type historyFlags struct {
 	command                   *cobra.Command
 	dataDirectories, archives []string
-	cluster                   string
+	cluster                   *clusterFlags
 	quiet                     bool
 }
 
 func addHistoryFlags(command *cobra.Command) *historyFlags {
-	flags := &historyFlags{command: command}
-	command.Flags().StringVar(&flags.cluster, "cluster", "", "cluster.json")
+	flags := &historyFlags{command: command, cluster: addClusterFlags(command)}
 	command.Flags().StringArrayVar(&flags.dataDirectories, "data-dir", nil, "read a guard's data `directory` instead of a cluster (repeatable)")
 	command.Flags().StringArrayVar(&flags.archives, "archive", nil, "also read an archive `directory` (repeatable)")
 	command.Flags().BoolVar(&flags.quiet, "quiet", false, "print no progress")
@@ -40,13 +37,10 @@ func (f *historyFlags) getSources() ([]audit.Source, error) {
 	if directories := append(audit.Directories(f.archives), f.dataDirectories...); len(directories) > 0 {
 		sources = append(sources, directories)
 	}
-	if len(f.dataDirectories) > 0 || len(f.archives) > 0 && f.cluster == "" {
+	if len(f.dataDirectories) > 0 || len(f.archives) > 0 && !f.cluster.isSet() {
 		return sources, nil
 	}
-	if f.cluster == "" {
-		return nil, errors.New("pass --cluster, --data-dir or --archive")
-	}
-	file, err := clusterfile.Read(f.cluster)
+	file, err := f.cluster.loadFile()
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +118,7 @@ func addTableFlags(command *cobra.Command) *tableFlags {
 func (f *tableFlags) printResult(output io.Writer, value any, tables ...audit.Table) error {
 	switch {
 	case f.json:
-		return json.NewEncoder(output).Encode(value)
+		return printIndentedJSON(output, value)
 	case f.csv:
 		return tables[0].WriteCSV(output)
 	}
