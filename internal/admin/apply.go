@@ -85,7 +85,7 @@ func listWarnings(body ApplyRequest, after *catalog.Catalog) []string {
 		omittedContracts -= len(tenant.Contracts)
 	}
 	if body.Tenants != nil && omittedTenants+omittedContracts > 0 {
-		warnings = append(warnings, fmt.Sprintf("%d tenants and %d contracts are not in the file and were kept; --prune deletes them", omittedTenants, omittedContracts))
+		warnings = append(warnings, fmt.Sprintf("the cluster keeps what the file omits (tenants: %d, contracts: %d); --prune deletes it", omittedTenants, omittedContracts))
 	}
 	return warnings
 }

@@ -24,6 +24,8 @@ type replicaReport struct {
 	Term, Commit uint64
 	Recovering   bool
 	Replicas     []replication.Replica
+	// CatalogVersion is the version of the member's catalog.
+	CatalogVersion uint64
 
 	// The remaining fields describe a shard. Only its leader sets Workers and Accounts.
 	OpenTickets int
@@ -68,7 +70,7 @@ func (s *server) buildLocalReports(ctx context.Context) []replicaReport {
 		}
 		status := group.Status()
 		report := replicaReport{Group: number, Member: s.node.Self(), Leader: status.Leader, Term: status.Term, Commit: status.Commit,
-			Recovering: status.Recovering, Replicas: status.Replicas}
+			Recovering: status.Recovering, Replicas: status.Replicas, CatalogVersion: current.Version}
 		if shard := getShard(current, number); shard != nil {
 			s.addShardCounts(ctx, current, shard.ID, &report)
 		}

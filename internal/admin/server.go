@@ -32,8 +32,9 @@ const (
 	operationTimeout = 3 * time.Second
 	forwardTimeout   = operationTimeout + time.Second
 	bodyReadTimeout  = 30 * time.Second
-	// replicationDelay is how long a guard waits for an unknown token's creation to reach its replica.
-	replicationDelay = 100 * time.Millisecond
+	// replicationDelay is how long a guard waits for a committed change to reach its own replica.
+	replicationDelay    = 200 * time.Millisecond
+	catalogPollInterval = 5 * time.Millisecond
 )
 
 type server struct {
@@ -102,11 +103,11 @@ func (s *server) buildRoutes() http.Handler {
 func (s *server) requireToken(next func(http.ResponseWriter, *request)) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
 		token, _ := strings.CutPrefix(httpRequest.Header.Get("Authorization"), "Bearer ")
-		key := s.node.Catalog().Authenticate([]byte(token))
-		if key == nil && token != "" {
-			time.Sleep(replicationDelay)
-			key = s.node.Catalog().Authenticate([]byte(token))
-		}
+		var key *catalog.Key
+		s.waitForCatalog(func(current *catalog.Catalog) bool {
+			key = current.Authenticate([]byte(token))
+			return key != nil || token == ""
+		})
 		switch {
 		case key == nil && token != "" && !s.node.IsCatalogFresh():
 			writeResponse(writer, nil, newRetryError("this guard does not know the admin token and has no contact with a majority"))
@@ -119,6 +120,16 @@ func (s *server) requireToken(next func(http.ResponseWriter, *request)) http.Han
 			next(writer, &request{Request: httpRequest, token: token, actor: key.ID})
 		}
 	})
+}
+
+// waitForCatalog reports whether the local catalog satisfies condition within replicationDelay.
+func (s *server) waitForCatalog(condition func(*catalog.Catalog) bool) bool {
+	for deadline := time.Now().Add(replicationDelay); !condition(s.node.Catalog()); time.Sleep(catalogPollInterval) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
 }
 
 var errInvalidToken = &Error{http.StatusUnauthorized, "the admin token is missing, unknown or revoked"}

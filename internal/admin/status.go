@@ -15,8 +15,13 @@ import (
 
 func (s *server) getStatus(ctx context.Context, r *request) (any, error) {
 	reports := s.gatherReports(ctx, s.node.Catalog(), r.token)
-	isFresh, current := s.node.IsCatalogFresh(), s.node.Catalog()
-	return buildStatus(current, s.node.Self(), isFresh, reports), nil
+	var newestVersion uint64
+	for _, report := range reports[protocol.ControlGroup] {
+		newestVersion = max(newestVersion, report.CatalogVersion)
+	}
+	// A status that is not marked stale includes every change that the leader had confirmed.
+	isFresh := s.waitForCatalog(func(current *catalog.Catalog) bool { return current.Version >= newestVersion }) && s.node.IsCatalogFresh()
+	return buildStatus(s.node.Catalog(), s.node.Self(), isFresh, reports), nil
 }
 
 func buildStatus(current *catalog.Catalog, self protocol.MemberID, isFresh bool, reports map[uint32][]replicaReport) *Status {
@@ -126,7 +131,7 @@ func describeWorker(worker *catalog.Worker, avoidance string) (state, reason str
 	case worker.Liveness == catalog.Expired:
 		return "expired", "no heartbeats; its lease has ended"
 	case worker.Drained:
-		return "drained", "drained by an administrator"
+		return "drained", "withdrawn by an administrator"
 	case worker.Health == protocol.WorkerStopping:
 		return "stopping", "finishing its tickets before it exits"
 	case worker.Health == protocol.WorkerUnhealthy:

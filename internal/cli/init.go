@@ -140,7 +140,7 @@ floorguard gateway --credentials %s --name gateway-1 --guards %[3]s --listen :44
 Then add tenants and keys:
 
 floorguard apply --cluster %[5]s -f tenants.yaml
-floorguard key create --cluster %[5]s --tenant NAME
+floorguard key create --cluster %[5]s TENANT
 `, formatPath("learner", provision.CredentialsDirectoryName), formatPath("worker", provision.CredentialsDirectoryName), peers,
 		formatPath("gateway", provision.CredentialsDirectoryName), formatPath(clusterfile.FileName))
 }

@@ -40,17 +40,20 @@ func (k keyCommands) newCreateCommand() *cobra.Command {
 	}
 	var spec admin.KeySpec
 	if k.kind == admin.APIKeys {
-		command.Example = "  OPENAI_API_KEY=$(floorguard key create --tenant acme --label production)"
-		command.Flags().StringVar(&spec.Tenant, "tenant", "", "`name` of the key's tenant (required)")
+		command.Use, command.Args = "create TENANT", cobra.MaximumNArgs(1)
+		command.Example = "  OPENAI_API_KEY=$(floorguard key create acme --label production)"
+		command.Flags().StringVar(&spec.Tenant, "tenant", "", "tenant `name`, instead of the argument")
 	} else {
 		command.Example = "  floorguard token create --read-only --label monitoring"
 		command.Flags().BoolVar(&spec.ReadOnly, "read-only", false, "allow status, lists and the audit log, but no change")
 	}
 	command.Flags().StringVar(&spec.Label, "label", "", "`text` that identifies it in lists")
 	asJSON := command.Flags().Bool("json", false, "print JSON")
-	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
-		if k.kind == admin.APIKeys && spec.Tenant == "" {
-			return errors.New("--tenant is required")
+	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
+		if k.kind == admin.APIKeys && (len(arguments) == 0) == (spec.Tenant == "") {
+			return errors.New("name the tenant once, as the argument or with --tenant")
+		} else if len(arguments) > 0 {
+			spec.Tenant = arguments[0]
 		}
 		keys, err := client.CreateKeys(ctx, k.kind, spec)
 		if err != nil {

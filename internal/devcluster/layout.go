@@ -20,6 +20,9 @@ const (
 	executionLogFileName   = "executions.jsonl"
 )
 
+// simulatedRPSPerThread is the declared capacity that one thread of a worker process can simulate.
+const simulatedRPSPerThread = 30_000
+
 // layout derives every node's paths, addresses and command line.
 type layout struct {
 	options Options
@@ -91,7 +94,7 @@ func (l layout) buildNode(role pki.Role, index int) clusterfile.Node {
 		"--listen", node.Address,
 		"--ops-listen", opsAddress,
 		"--enable-fault-injection", "--enable-profiling"}
-	if procs := chooseMaxProcs(role, l.countNodes(role), l.state.Settings.countProcesses(), runtime.GOMAXPROCS(0)); procs > 0 {
+	if procs := chooseMaxProcs(role, l.state.Settings, runtime.GOMAXPROCS(0)); procs > 0 {
 		argv = append(argv, "--gomaxprocs", strconv.Itoa(procs))
 	}
 	switch role {
@@ -149,14 +152,22 @@ func selectExtras(extras map[string][]string, node clusterfile.Node) []string {
 
 // chooseMaxProcs returns a node's GOMAXPROCS, or 0 for the runtime's default. When processes outnumber
 // cores, idle scheduler threads spin on cores that other nodes need, so each role gets a share of the
-// cores. The minimum is 2, so that a garbage collection does not take a node's only thread.
-func chooseMaxProcs(role pki.Role, roleCount, processCount, coreCount int) int {
-	if processCount <= coreCount {
+// cores. A gateway or simulated worker with one thread also batches its wake-ups, which about halves
+// its CPU time per request.
+func chooseMaxProcs(role pki.Role, settings settings, coreCount int) int {
+	if settings.countProcesses() <= coreCount {
 		return 0
 	}
-	share := coreCount / 2 / roleCount
-	if role == pki.RoleGuard || role == pki.RoleLearner {
-		share = coreCount / 4 // One leader or learner carries the whole cluster's load.
+	var share int
+	switch {
+	case role == pki.RoleGateway:
+		share = coreCount / 2 / settings.Gateways
+	case role == pki.RoleWorker && settings.Backend == "":
+		share = divideRoundingUp(settings.getWorkersPerProcess()*settings.getCapacityRPS(), simulatedRPSPerThread)
+	case role == pki.RoleWorker:
+		share = coreCount / 2 / settings.countWorkerProcesses()
+	default:
+		share = max(2, coreCount/4) // One leader or learner carries the whole cluster's load.
 	}
-	return min(coreCount, max(2, share))
+	return min(coreCount, max(1, share))
 }
