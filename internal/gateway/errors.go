@@ -33,7 +33,7 @@ var (
 		"GET /v1/models, /v1/models/{id}, /v1/contracts and /v1/usage; GET and DELETE /v1/requests/{request_id}"}
 	errOverloaded  = newCauseError(protocol.CodeOverloaded, http.StatusTooManyRequests, "no spare capacity for a request that is best-effort or above the contract's floor; retry later")
 	errUnavailable = newCauseError(protocol.CodeGuardUnavailable, http.StatusServiceUnavailable, "the guard did not answer in time; retry with the same Idempotency-Key, on any gateway")
-	errLaneFull    = newCauseError(protocol.CodeGuardUnavailable, http.StatusServiceUnavailable, "this tenant's open requests fill its memory on this gateway; retry with the same Idempotency-Key, on any gateway")
+	errLaneFull    = newCauseError(protocol.CodeGuardUnavailable, http.StatusServiceUnavailable, "this tenant's requests exceed its memory or read bandwidth on this gateway; retry with the same Idempotency-Key, on any gateway")
 
 	errorsByCause = map[protocol.Code]*apiError{
 		protocol.CodeOverloaded:        errOverloaded,

@@ -33,6 +33,11 @@ const (
 	// heapBallastBytes of untouched memory space out garbage collections. Each one
 	// shrinks the stack of every waiting connection, which must then grow again.
 	heapBallastBytes = 64 << 20
+	// One tenant's large bodies, and its refused requests, are each paced to about
+	// a third of the processor, counting at most maxThrottleCores.
+	tenantBytesPerCoreSecond  = 64 << 20
+	tenantErrorsPerCoreSecond = 20_000
+	maxThrottleCores          = 4
 	// reservedDescriptors are kept for guards, listeners and the operations server.
 	reservedDescriptors = 256
 	// workerDescriptorDivisor sets the fraction of the other descriptors for worker connections.
@@ -189,8 +194,9 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 	g := &gateway{config: config, start: time.Now().Add(-time.Second), peers: peers, timer: time.NewTimer(0), dirty: new(flushList),
 		coalescer: coalesce.New(config.CoalesceInterval),
 		endpoint:  transport.Endpoint{Credentials: config.Credentials, Incarnation: transport.NewIncarnation(), Logger: config.Logger}}
+	cores := min(runtime.GOMAXPROCS(0), maxThrottleCores)
 	g.server = httpserver.Server{Handler: g, Logger: config.Logger, MaxConnections: config.MaxConnections, ReadTimeout: config.ReadTimeout,
-		MaxAccountOutputBytes: maxUnreadOutputBytes}
+		MaxAccountOutputBytes: maxUnreadOutputBytes, AccountBytesPerSecond: cores * tenantBytesPerCoreSecond, AccountErrorsPerSecond: cores * tenantErrorsPerCoreSecond}
 	if config.TLSCertificateFile != "" {
 		certificate, err := loadCertificate(config.TLSCertificateFile, config.TLSKeyFile, config.Logger)
 		if err != nil {

@@ -147,7 +147,7 @@ func (x *exchange) readBody() *apiError {
 	limit := min(max(x.gateway.config.MaxRequestBytes, contractBytes), maxBodyBytes)
 	x.inFloor = contractBytes > 0 && x.conn.GetHeader().ContentLength() <= contractBytes
 	body, err := x.conn.ReadBody(limit, &x.charge)
-	if errors.Is(err, httpserver.ErrNoMemory) {
+	if errors.Is(err, httpserver.ErrOverLimit) {
 		return x.shed()
 	} else if err != nil {
 		return newReadError(err, limit)
@@ -222,7 +222,7 @@ func (x *exchange) serveLookup(requestID []byte, query string) *apiError {
 
 func (x *exchange) submitQuery(kind lifecycle.Kind) *apiError {
 	x.Kind = kind
-	if _, err := x.conn.ReadBody(requestOverheadBytes, &x.charge); errors.Is(err, httpserver.ErrNoMemory) {
+	if _, err := x.conn.ReadBody(requestOverheadBytes, &x.charge); errors.Is(err, httpserver.ErrOverLimit) {
 		return x.shed()
 	} else if err != nil {
 		return newReadError(err, requestOverheadBytes)

@@ -21,7 +21,7 @@ var (
 	ErrTimeout        = errors.New("the request was not received within the read timeout")
 	ErrHeaderTooLarge = fmt.Errorf("the request header exceeds %d bytes", MaxHeaderBytes)
 	ErrBodyTooLarge   = errors.New("the request body exceeds the limit")
-	ErrNoMemory       = errors.New("no memory is available for the request body")
+	ErrOverLimit      = errors.New("the account has no memory or read bandwidth left for the request body")
 )
 
 const (
@@ -64,6 +64,7 @@ type Conn struct {
 	open      bool // an exchange is open
 	listener  DisconnectListener
 	keepAlive bool
+	failed    bool // the last response was an error
 	isHTTP11  bool
 	omitBody  bool
 	output    *[]byte
@@ -145,11 +146,13 @@ func (c *Conn) waitForRequest() bool {
 	for c.open && !c.closed {
 		c.ended.Wait()
 	}
-	closed, keepAlive := c.closed, c.keepAlive
+	closed, keepAlive, failed := c.closed, c.keepAlive, c.failed
 	c.flushLocked()
 	c.mutex.Unlock()
 	if !keepAlive {
-		_, _ = io.Copy(io.Discard, c.reader) // until the client closes, or lingerTimeout
+		c.discardInput()
+	} else if failed {
+		c.throttle(&c.socket.account.Load().errors, 1, c.server.AccountErrorsPerSecond)
 	}
 	if c.socket.hasBacklog() {
 		c.socket.waitUntilDrained()
@@ -180,10 +183,22 @@ func (c *Conn) serveRequest() {
 	if c.canDiscardBody() {
 		ended, _ := c.getPhase()
 		c.setPhase(phaseReading)
-		if _, err := c.reader.Discard(c.unreadBytes); err != nil {
+		if !c.throttleBody(c.unreadBytes) {
+			c.close()
+		} else if _, err := c.reader.Discard(c.unreadBytes); err != nil {
 			c.close()
 		}
 		c.setPhase(ended)
+	}
+}
+
+// discardInput reads until the client closes, for at most lingerTimeout without
+// throttling, so that the client can finish sending and read the response.
+func (c *Conn) discardInput() {
+	for range maxDiscardBytes / minThrottledBytes {
+		if _, err := c.reader.Discard(minThrottledBytes); err != nil || !c.throttleBody(minThrottledBytes) {
+			return
+		}
 	}
 }
 
@@ -216,8 +231,8 @@ func (c *Conn) ReadBody(limit int, reserver Reserver) ([]byte, error) {
 	length := c.unreadBytes
 	if length > limit {
 		return nil, ErrBodyTooLarge
-	} else if !reserver.Reserve(max(length, 0)) {
-		return nil, ErrNoMemory
+	} else if !c.throttleBody(length) || !reserver.Reserve(max(length, 0)) {
+		return nil, ErrOverLimit
 	}
 	if c.expectsContinue && c.header.IsHTTP11() {
 		c.mutex.Lock()
@@ -249,8 +264,8 @@ func (c *Conn) readChunkedBody(limit int, reserver Reserver) ([]byte, error) {
 	for reserved := 0; ; {
 		if len(body) == reserved {
 			step := min(max(reserved, minChunkedBytes), limit+1-reserved)
-			if !reserver.Reserve(step) {
-				return nil, ErrNoMemory
+			if !c.throttleBody(step) || !reserver.Reserve(step) {
+				return nil, ErrOverLimit
 			}
 			body, reserved = slices.Grow(body, step), reserved+step
 		}

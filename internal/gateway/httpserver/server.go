@@ -44,7 +44,8 @@ type Account struct {
 	// ReservedConnections are not counted when the server picks an account for eviction.
 	ReservedConnections atomic.Int64
 
-	outputBytes atomic.Int64
+	outputBytes    atomic.Int64
+	bodies, errors pacer
 }
 
 // Server accepts connections. Set the exported fields before Serve.
@@ -61,7 +62,12 @@ type Server struct {
 	// MaxAccountOutputBytes limits the output that one account's clients have not
 	// yet read. A connection that would exceed it is closed.
 	MaxAccountOutputBytes int64
+	// AccountBytesPerSecond paces the reading of one account's large bodies, and
+	// AccountErrorsPerSecond that of its requests that follow an error response on
+	// the same connection. 0 is no limit.
+	AccountBytesPerSecond, AccountErrorsPerSecond int
 
+	start time.Time
 	// elapsed is a coarse monotonic clock that the sweep advances.
 	elapsed       atomic.Int64
 	draining      atomic.Bool
@@ -76,13 +82,13 @@ type Server struct {
 // until they end or Close is called.
 func (s *Server) Serve(listener net.Listener) {
 	s.mutex.Lock()
-	s.connections = make(map[*Conn]struct{})
+	s.connections, s.start = make(map[*Conn]struct{}), time.Now()
 	s.mutex.Unlock()
 	var stopped atomic.Bool
 	defer stopped.Store(true)
 	go func() {
-		for start := time.Now(); !stopped.Load() || s.GetConnectionCount() > 0; time.Sleep(sweepInterval) {
-			s.sweep(time.Since(start))
+		for ; !stopped.Load() || s.GetConnectionCount() > 0; time.Sleep(sweepInterval) {
+			s.sweep(time.Since(s.start))
 		}
 	}()
 	for {

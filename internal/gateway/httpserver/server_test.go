@@ -211,3 +211,18 @@ func TestDrainClosesIdleConnections(t *testing.T) {
 	f.Drain()
 	c.requireClosed()
 }
+
+func TestPacerSpacesWorkAndRefusesPastTheLongestDelay(t *testing.T) {
+	const now = time.Hour
+	var account pacer
+	for expected := -throttleBurst; expected <= maxThrottleDelay; expected += time.Second {
+		delay, reserved := account.reserve(now, time.Second)
+		require.Equal(t, []any{expected, true}, []any{delay, reserved})
+	}
+	for range 2 {
+		_, reserved := account.reserve(now, time.Second)
+		require.False(t, reserved)
+	}
+	_, reserved := account.reserve(now+time.Second, time.Second)
+	require.True(t, reserved, "a refusal reserves nothing")
+}

@@ -91,6 +91,9 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 			continue
 		}
 		if s := m.sessions[leader.Group-1]; leader.Term > s.term {
+			if s.route != nil && s.route.member == s.leader && s.leader != leader.Member && s.route == m.home {
+				s.route.avoidUntil = now + avoidDuration // a deposed leader has probably failed as a relay too
+			}
 			s.term, s.leader, s.failureCount = leader.Term, leader.Member, 0
 			if leader.Member == guard.member {
 				guard.avoidUntil = 0

@@ -51,7 +51,7 @@ func TestSilentRouteIsLeftWithin100Milliseconds(t *testing.T) {
 
 func TestRelayThatCannotReachTheLeaderIsLeft(t *testing.T) {
 	h := newHarness(t, 1, RouteRelay)
-	h.currentLeader = protocol.Leader{Term: 2, Member: h.home.member%3 + 1}
+	h.currentLeader = protocol.Leader{Term: 2, Member: 3}
 	h.runFor(pingInterval + 50*time.Millisecond)
 	relay := h.getLastBatch().guard
 	h.unacknowledging[relay] = true
@@ -91,10 +91,13 @@ func TestResetAndGapOpenANewEpoch(t *testing.T) {
 
 func TestManyShardsShareOneGuard(t *testing.T) {
 	h := newHarness(t, 8, RouteAuto)
-	h.currentLeader = protocol.Leader{Term: 2, Member: h.home.member%3 + 1}
+	h.currentLeader = protocol.Leader{Term: 2, Member: 3}
 	h.runFor(time.Second)
+	h.batches = nil
+	h.runFor(time.Second)
+	require.NotEmpty(t, h.batches)
 	for _, batch := range h.batches {
-		require.Same(t, h.home, batch.guard)
+		require.Same(t, h.guards[1], batch.guard, "expected the guard after the deposed leader")
 	}
 }
 
