@@ -147,6 +147,7 @@ func (x *exchange) readBody() *apiError {
 	limit := min(max(x.gateway.config.MaxRequestBytes, contractBytes), maxBodyBytes)
 	x.inFloor = contractBytes > 0 && x.conn.GetHeader().ContentLength() <= contractBytes
 	body, err := x.conn.ReadBody(limit, &x.charge)
+	x.view = x.gateway.view.Load() // the read may have taken seconds
 	if errors.Is(err, httpserver.ErrOverLimit) {
 		return x.shed()
 	} else if err != nil {
@@ -183,7 +184,7 @@ func (x *exchange) serveInference() *apiError {
 		return failure
 	}
 	summary, failure := summarizeBody(x.Body, x.Endpoint)
-	x.Async, x.view = prefersAsync(header.PeekAll("Prefer")), x.gateway.view.Load()
+	x.Async = prefersAsync(header.PeekAll("Prefer"))
 	model := x.view.catalog.FindModel(summary.model)
 	switch {
 	case failure != nil:
