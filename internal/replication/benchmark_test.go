@@ -51,7 +51,7 @@ func BenchmarkCommit(b *testing.B) {
 			applied := make(chan struct{}, shape.inflightCount)
 			c := startCluster(b, threeVoters, nil, func(config *replication.Config, machine *listMachine) {
 				discardLogs(config)
-				config.MinSilence = 5 * time.Second
+				config.MinSilence, config.DiskStallTimeout = 5*time.Second, time.Minute
 				machine.onApply = func([]byte) {
 					if machine.getEpoch() != 0 {
 						applied <- struct{}{}
@@ -67,12 +67,20 @@ func BenchmarkCommit(b *testing.B) {
 			var startTimes []time.Time
 			var latencies []time.Duration
 			b.SetBytes(int64(shape.entryBytes))
+			epochCheck := time.Tick(time.Second)
 			for b.Loop() {
 				for len(startTimes)-len(latencies) < shape.inflightCount {
 					startTimes = append(startTimes, time.Now())
 					leader.Propose(epoch, entries[len(startTimes)%len(entries)])
 				}
-				<-applied
+				for waiting := true; waiting; {
+					select {
+					case <-applied:
+						waiting = false
+					case <-epochCheck:
+						require.Equal(b, epoch, leader.machine.getEpoch(), "the leader changed, which voids the run")
+					}
+				}
 				latencies = append(latencies, time.Since(startTimes[len(latencies)]))
 			}
 			b.ReportMetric(float64((getCPUTime(b)-startCPU).Microseconds())/float64(b.N), "cpu-µs/op")

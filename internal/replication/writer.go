@@ -69,7 +69,12 @@ func (g *Group) runWriter(ctx context.Context) {
 
 func (g *Group) runMaintenance() {
 	maintain := func() error { return g.store.Maintain(g.ctx) }
-	for running := true; running; running = sleep(g.ctx, maintenanceInterval) {
-		g.retryDiskOperation(g.ctx, "prepare log file and update watermark", maintain)
+	for ticks := time.Tick(maintenanceInterval); g.retryDiskOperation(g.ctx, "prepare log file and update watermark", maintain); {
+		select {
+		case <-ticks:
+		case <-g.store.Rotated():
+		case <-g.ctx.Done():
+			return
+		}
 	}
 }

@@ -124,6 +124,10 @@ func (s *Store) rotateHotFile() error {
 	previous := s.active
 	s.retired = append(s.retired, previous.hotFile)
 	s.active, s.spare = s.spare, nil
+	select {
+	case s.rotated <- struct{}{}:
+	default:
+	}
 	return previous.file.Close()
 }
 

@@ -45,6 +45,8 @@ type Store struct {
 	frameNumber uint64
 	retrying    bool
 
+	rotated chan struct{}
+
 	recycleMutex sync.Mutex // serializes the creation and removal of hot files
 	hotMutex     sync.Mutex // protects the pointers and the slice below; never held during a write
 	active       *hotWriter
@@ -65,7 +67,7 @@ func lockStore(options Options) (*Store, error) {
 	options.FileSystem = cmp.Or(options.FileSystem, vfs.Default)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.MaxHotBytes = cmp.Or(options.MaxHotBytes, maxHotBytes)
-	s := &Store{directory: directory{fileSystem: options.FileSystem, path: options.Directory}, options: options}
+	s := &Store{directory: directory{fileSystem: options.FileSystem, path: options.Directory}, options: options, rotated: make(chan struct{}, 1)}
 	for _, name := range []string{hotDirectory, sealedDirectory, snapshotDirectory} {
 		if err := s.createDirectory(name); err != nil {
 			return nil, err
@@ -232,10 +234,14 @@ func (s *Store) resumeHotFiles(ctx context.Context, replay *hotReplay, batch Bat
 	return s.Append(ctx, batch)
 }
 
-// Maintain prepares the next hot file and updates the watermark. Call it several times a second.
+// Maintain prepares the next hot file and updates the watermark. Call it several times a second,
+// and when Rotated delivers a value.
 func (s *Store) Maintain(ctx context.Context) error {
 	return errors.Join(s.prepareSpareFile(ctx), s.UpdateWatermark(ctx))
 }
+
+// Rotated delivers a value after Append has switched to the prepared hot file.
+func (s *Store) Rotated() <-chan struct{} { return s.rotated }
 
 // GetFreeBytes returns the available space of the file system, or zero if it is unknown.
 func (s *Store) GetFreeBytes() uint64 {
