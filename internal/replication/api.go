@@ -70,7 +70,7 @@ type Config struct {
 	StateMachine StateMachine
 	Network      Network
 
-	// Peers lists further members to contact while the disk is empty. Optional.
+	// Peers lists the members to fetch history from while the log names none. Optional.
 	Peers func() []MemberID
 	// WatermarkFile is a path outside Directory that reveals a rollback of Directory. Optional.
 	WatermarkFile string

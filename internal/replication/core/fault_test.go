@@ -169,6 +169,20 @@ func TestWipedReplicaDoesNotSupportDeposedLeader(t *testing.T) {
 	s.runUntil("the wiped replica has caught up", func() bool { return wiped.node.GetStatus().Recovery == wal.CauseNone })
 }
 
+func TestReplicaDoesNotVoteWhileCatchingUp(t *testing.T) {
+	s := newSimulator(t, 1, 3, 0, core.Tuning{})
+	s.networkDelay = 10 * time.Millisecond
+	leader := s.waitForLeader()
+	wiped := s.machines[leader.id%3]
+	wiped.crash()
+	wiped.disk = disk{state: wal.State{Recovery: wal.CauseEmpty}}
+	wiped.start()
+	s.runUntil("the wiped replica is admitted", func() bool { return wiped.node.GetStatus().Leader != 0 })
+	leader.crash()
+	s.runFor(2 * time.Second)
+	assert.Len(t, s.leaders, 1)
+}
+
 // The leader of two voters commits its own removal and has further entries. The other voter hears
 // of neither, and would wait forever for a vote that the longer log refuses.
 func TestRemovedLeaderDoesNotBlockTheElection(t *testing.T) {

@@ -217,11 +217,14 @@ func (n *Node) Receive(now time.Duration, from uint64, data []byte) error {
 }
 
 func (n *Node) handleRaftMessage(p *peer, m *message) {
+	messageType := pb.MessageType(m.raftType)
 	if n.isWaiting() {
+		if messageType == pb.MsgHeartbeat {
+			n.sendStatus(p.ID)
+		}
 		return
 	}
 	n.learnCommittedMembership(m.membershipEntry)
-	messageType := pb.MessageType(m.raftType)
 	switch messageType {
 	case pb.MsgHeartbeat:
 		if !n.checkHeartbeat(m) {
