@@ -9,8 +9,8 @@ cluster:
   service_time_ms: 40
 
 client:
-  generators: 2
-  connections: 8
+  generators: 4
+  connections: 6
 
 tenants:
   - name: anchor         # 15% of the load, on three gateways

@@ -9,7 +9,7 @@ cluster:
   service_time_ms: 40
 
 client:
-  generators: 6
+  generators: 8
   connections: 24
 
 tenants:

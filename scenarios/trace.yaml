@@ -6,8 +6,8 @@
 # are scaled down and capped, because the simulator's unit request has 64 prompt and 16 output tokens.
 cluster:
   gateways: 4
-  workers: 32
-  workers_per_process: 8
+  workers: 16
+  workers_per_process: 4
   slots: 8
   capacity_rps: 100
   service_time_ms: 40
@@ -16,8 +16,8 @@ tenants:
   - name: assured
     count: 8
     zipf: 1
-    floor_rps: 1600
-    rate_rps: 1200
+    floor_rps: 800
+    rate_rps: 600
     gateway_zipf: 1
     retries: 2
     arrivals: {process: trace}
@@ -28,7 +28,7 @@ tenants:
   - name: best-effort
     count: 32
     zipf: 1.1
-    rate_rps: 1000
+    rate_rps: 500
     retries: 1
     arrivals: {process: trace}
     trace: {prompt_scale: 0.05, output_scale: 0.2}
@@ -41,7 +41,7 @@ phases:
     duration: 10s
   - name: overload
     duration: 10s
-    load: &overload {best-effort: 4}
+    load: &overload {best-effort: 10}
   - name: learner-faults
     duration: 10s
     load: *overload

@@ -32,6 +32,9 @@ type Bench struct {
 	Directory string
 	// Cluster is the cluster to drive. If it is nil, Run starts the scenario's own.
 	Cluster *clusterfile.File
+	// GeneratorNice is the generators' nice value. A negative one keeps them on schedule on a saturated
+	// machine; it is 0 by default because it needs privileges (journal/load-generator.md).
+	GeneratorNice int
 	// Progress receives a line for each second, fault and step.
 	Progress io.Writer
 

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -78,6 +79,7 @@ func (b *Bench) runGeneratorProcess(ctx context.Context, index int, report func(
 	command.Env = append(slices.DeleteFunc(os.Environ(), func(entry string) bool {
 		return strings.HasPrefix(entry, config.EnvironmentPrefix)
 	}), "GOMAXPROCS=2", "GOGC=400")
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput
 	output, err := command.StdoutPipe()
@@ -86,6 +88,12 @@ func (b *Bench) runGeneratorProcess(ctx context.Context, index int, report func(
 	}
 	if err := command.Start(); err != nil {
 		return err
+	}
+	if b.GeneratorNice != 0 {
+		// The process group covers every thread; on Linux a process ID names only one.
+		if err := syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, b.GeneratorNice); err != nil {
+			return errors.Join(fmt.Errorf("--generator-nice %d: %w", b.GeneratorNice, err), command.Process.Kill(), command.Wait())
+		}
 	}
 	for decoder, progress := json.NewDecoder(output), (generator.Progress{}); decoder.Decode(&progress) == nil; {
 		report(progress)

@@ -34,6 +34,11 @@ func TestHistoriesWithinThePromisesPass(t *testing.T) {
 			f.addRefusal(acme, getTime(8.99), history.CodeCapacityShortfall)
 			f.addRefusal(hobby, getTime(8.5), history.CodeOverloaded)
 		},
+		"a restarted worker counts before it is ready": func(f *fixture, _ *records) {
+			f.addShortfall()
+			f.observations.Faults[0].Reverted = getTime(10)
+			f.capacities = append(f.capacities, history.Capacity{Time: getTime(10.1), LiveRPS: 14, ReservedRPS: 10})
+		},
 		"there is no majority": func(f *fixture, _ *records) {
 			f.addFault("guard-1", "guard", history.EffectCrash, 4, 9)
 			f.addFault("guard-2", "guard", history.EffectUnreachable, 5, 6)
@@ -166,6 +171,16 @@ func TestRunIsVoidWhenItsLoadOrFaultsWereNotDelivered(t *testing.T) {
 		assert.Equal(t, VerdictVoid, report.Verdict, expected)
 		assert.Contains(t, strings.Join(report.VoidReasons, "\n"), expected)
 	}
+}
+
+func TestLaggingGeneratorVoidsLatencyButNotSafety(t *testing.T) {
+	f := newFixture()
+	r := f.addCompletion(acme, getTime(1), true)
+	r.attempts[0].Lag = 60_000
+	delayOutcome(r, history.Second)
+	assert.Equal(t, VerdictVoid, f.check(t).Verdict)
+	r.executions = append(r.executions, r.executions[0])
+	assert.Equal(t, VerdictFail, f.check(t).Verdict)
 }
 
 func TestMissingAuditExportMakesItsPromisesPartial(t *testing.T) {

@@ -72,9 +72,8 @@ func (t *tally) checkResolutionTime(r *request, ticket *ticket, resolved int64) 
 		return
 	}
 	gatewayDeath := t.timeline.gateways[ticket.origin.Gateway].findCrash(ticket.origin.GetSendTime())
-	// A gateway that issued the ticket during its own outage was already restarted. A retry that
-	// arrives in time takes the ticket over, and it then waits like any other.
-	if gatewayDeath == ticket.origin.GetSendTime() || slices.ContainsFunc(r.attempts, func(a history.Attempt) bool {
+	// A retry that arrives in time takes the ticket over, and it then waits like any other.
+	if slices.ContainsFunc(r.attempts, func(a history.Attempt) bool {
 		return a.Kind == history.KindSubmit && a.Decision == ticket.id && a.Gateway != ticket.origin.Gateway && a.GetSendTime() < gatewayDeath+resolutionBound
 	}) {
 		gatewayDeath = never

@@ -15,7 +15,7 @@ type Verdict string
 const (
 	VerdictPass Verdict = "pass"
 	VerdictFail Verdict = "fail"
-	// VerdictVoid is a run without violations whose load or faults were not those of its scenario.
+	// VerdictVoid is a run whose load or faults were not those of its scenario, with no proven violation.
 	VerdictVoid Verdict = "void"
 	// VerdictPartial is a promise without violations for which a witness is missing.
 	VerdictPartial Verdict = "partial"
@@ -201,7 +201,7 @@ func (t *tally) fillPhase(index int, row *PhaseResult) {
 func (t *tally) getVoidReasons() []string {
 	reasons := slices.Clone(t.observations.Errors)
 	for index, phase := range t.run.Phases {
-		if counts := t.phases[index].counts; 100*counts[countLagged] > counts[countOffered] {
+		if counts := t.phases[index].counts; t.phases[index].hasLagged() {
 			reasons = append(reasons, fmt.Sprintf("the generator lagged in phase %q: %d of %d requests were sent more than max_lag %s late",
 				phase.Name, counts[countLagged], counts[countOffered], t.run.Limits.MaxLag))
 		}
@@ -221,6 +221,7 @@ func (t *tally) getVoidReasons() []string {
 func (t *tally) fillPromises(report *Report) {
 	t.checked["P4"], t.checked["P5"] = t.sumCounter(countTickets), t.sumCounter(countOffered)
 	t.checked["P6"], t.checked["P9"] = t.sumCounter(countDecisions), t.sumCounter(countProbes)
+	lagged := slices.ContainsFunc(t.phases, phaseTally.hasLagged)
 	witnesses := []struct {
 		name, promises string
 		present        bool
@@ -247,8 +248,15 @@ func (t *tally) fillPromises(report *Report) {
 			}
 			if count > 0 && description.promise == promise.id {
 				result.Violations = append(result.Violations, Violation{description.name, count, t.examples[rule]})
-				result.Verdict, report.Verdict = VerdictFail, VerdictFail
+				result.Verdict = VerdictFail
 			}
+		}
+		// A generator that sends late also reads late, so its latencies prove nothing.
+		if lagged && (promise.id == "P7" || promise.id == "P8") {
+			result.Verdict = VerdictVoid
+		}
+		if result.Verdict == VerdictFail {
+			report.Verdict = VerdictFail
 		}
 		report.Promises = append(report.Promises, result)
 	}

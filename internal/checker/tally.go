@@ -39,6 +39,9 @@ type phaseTally struct {
 	latencies, lags []uint32
 }
 
+// hasLagged reports whether over 1% of the phase's requests were sent too late.
+func (p phaseTally) hasLagged() bool { return 100*p.counts[countLagged] > p.counts[countOffered] }
+
 type windowKey struct {
 	tenant uint16
 	window uint32

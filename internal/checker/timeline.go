@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -24,9 +25,10 @@ const (
 	never = math.MaxInt64 / 4
 )
 
+// outage is certain from start to reverted. From then to end, the node may or may not be back.
 type outage struct {
-	start, end int64
-	effect     history.Effect
+	start, reverted, end int64
+	effect               history.Effect
 }
 
 // outages are the faults of one node, or the periods without a majority, by start time.
@@ -36,10 +38,10 @@ func (o outages) overlaps(start, end int64) bool {
 	return slices.ContainsFunc(o, func(outage outage) bool { return outage.start <= end && start <= outage.end })
 }
 
-// findCrash returns the time of the first crash that ended at or after the time, or never.
+// findCrash returns the time of the first crash that a process running at the time did not survive, or never.
 func (o outages) findCrash(after int64) int64 {
 	for _, outage := range o {
-		if outage.effect == history.EffectCrash && outage.end >= after {
+		if outage.effect == history.EffectCrash && outage.reverted >= after {
 			return max(outage.start, after)
 		}
 	}
@@ -73,10 +75,7 @@ func newTimeline(run *history.Run, faults []history.Fault) *timeline {
 		if fault.Effect == history.EffectNone {
 			continue
 		}
-		span := outage{fault.Start, fault.End, fault.Effect}
-		if span.end == 0 {
-			span.end = never
-		}
+		span := outage{fault.Start, cmp.Or(fault.Reverted, fault.End, never), cmp.Or(fault.End, never), fault.Effect}
 		byNode[fault.Node] = append(byNode[fault.Node], span)
 		if fault.Role == "learner" {
 			t.learners = append(t.learners, span)
@@ -126,7 +125,7 @@ func (t *timeline) getCapacityBounds(start, end int64) (lower, upper int) {
 			lower -= t.run.Workers[node].CapacityRPS
 		}
 		if canExpire && slices.ContainsFunc(spans, func(o outage) bool {
-			return o.effect != history.EffectStalled && o.start+leaseBound <= start && end <= o.end
+			return o.effect != history.EffectStalled && o.start+leaseBound <= start && end <= o.reverted
 		}) {
 			upper -= t.run.Workers[node].CapacityRPS
 		}

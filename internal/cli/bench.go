@@ -20,6 +20,7 @@ func init() { registerCommand(newBenchCommand) }
 // benchFlags holds the flags of bench and its steps. Each command adds the ones that it takes.
 type benchFlags struct {
 	scenarioFile, traceFile, clusterFile, outputDirectory string
+	generatorNice                                         int
 	json                                                  bool
 }
 
@@ -30,6 +31,10 @@ func (f *benchFlags) addScenarioFlags(command *cobra.Command) {
 
 func (f *benchFlags) addJSONFlag(command *cobra.Command) {
 	command.Flags().BoolVar(&f.json, "json", false, "print the report as JSON")
+}
+
+func (f *benchFlags) addNiceFlag(command *cobra.Command) {
+	command.Flags().IntVar(&f.generatorNice, "generator-nice", 0, "nice value of the generators; -10 keeps them on schedule on a saturated machine, and needs privileges")
 }
 
 func (f *benchFlags) loadScenario() (*scenario.Scenario, error) {
@@ -43,7 +48,7 @@ func (f *benchFlags) newBench(command *cobra.Command, requireCluster bool) (b *b
 	if f.outputDirectory == "" {
 		return nil, errors.New("--output is required")
 	}
-	b = &bench.Bench{Directory: f.outputDirectory, Progress: command.ErrOrStderr()}
+	b = &bench.Bench{Directory: f.outputDirectory, GeneratorNice: f.generatorNice, Progress: command.ErrOrStderr()}
 	if f.clusterFile != "" {
 		b.Cluster, err = clusterfile.Read(f.clusterFile)
 	} else if requireCluster {
@@ -86,6 +91,7 @@ The steps prepare, run and check do the same from several machines.`,
 	}
 	flags.addScenarioFlags(command)
 	flags.addJSONFlag(command)
+	flags.addNiceFlag(command)
 	command.PersistentFlags().StringVar(&flags.clusterFile, "cluster", "", "cluster.json `file` of a running cluster")
 	command.PersistentFlags().StringVar(&flags.outputDirectory, "output", "",
 		"`directory` for the run's files (default for a whole run: a temporary one, deleted if the run passes)")
@@ -160,6 +166,7 @@ func (f *benchFlags) newRunCommand() *cobra.Command {
 			return b.RunPart(command.Context(), part)
 		},
 	}
+	f.addNiceFlag(command)
 	command.Flags().IntVar(&part, "part", 0, "this machine's part, from 0")
 	return command
 }

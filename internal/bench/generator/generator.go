@@ -176,6 +176,8 @@ func (g *generator) runLoop(ctx context.Context) error {
 		for ; more && sendCount < maxSendsPerPoll && g.alignToTick(start+next.Offset) <= g.tickTime; sendCount++ {
 			g.startRequest(next, g.alignToTick(start+next.Offset))
 			next, more = g.schedule.Next()
+			// A generator that lags must still give its last tickets the whole drain time.
+			g.drainDeadline = max(g.drainDeadline, g.tickTime+g.config.Scenario.Client.Drain.Microseconds())
 		}
 		busy = g.fireTimers() || busy || sendCount == maxSendsPerPoll
 		if g.tickTime >= start+int64(g.progress.Second+1)*history.Second {

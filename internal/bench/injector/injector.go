@@ -203,6 +203,7 @@ func (i *injector) takeOpenFault(opened *openFault) bool {
 		return false
 	}
 	delete(i.open, key)
+	i.observations.Faults[opened.index].Reverted = time.Now().UnixMicro()
 	return true
 }
 

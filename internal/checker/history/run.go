@@ -141,8 +141,9 @@ type Fault struct {
 	Action string `json:"action"`
 	Effect Effect `json:"effect"`
 	Start  int64  `json:"start_us"`
-	// End is 0 if the fault was never reverted.
-	End int64 `json:"end_us"`
+	// Reverted is when the reversal began, and End when the node was ready again. Each is 0 if that never happened.
+	Reverted int64 `json:"reverted_us"`
+	End      int64 `json:"end_us"`
 }
 
 // ShortfallSample is the shortfall that status or a guard's metrics showed at some time between Start and End.
