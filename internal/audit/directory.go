@@ -55,7 +55,7 @@ func (d Directories) ListSegments(_ context.Context, group uint32) ([]Segment, e
 	}
 	segments := make([]Segment, 0, len(reader.Segments))
 	for _, segment := range reader.Segments {
-		segments = append(segments, Segment{FirstIndex: segment.FirstIndex, LastIndex: segment.LastIndex,
+		segments = append(segments, Segment{FirstIndex: segment.FirstIndex, LastIndex: segment.LastIndex, IsSealed: segment.Sealed,
 			Read: func(context.Context) ([]wal.Entry, error) { return segment.Read() },
 			ReadFirst: func(context.Context) ([]wal.Entry, error) {
 				entry, found, err := segment.ReadFirstEntry()
@@ -65,9 +65,11 @@ func (d Directories) ListSegments(_ context.Context, group uint32) ([]Segment, e
 				return []wal.Entry{entry}, err
 			}})
 	}
-	if len(segments) == 0 && reader.Start.Index > 0 { // All was pruned; an empty segment records where.
+	if len(segments) == 0 { // An empty segment records where the history would start.
 		segments = append(segments, newMemorySegment(EntryRange{FirstIndex: reader.Start.Index + 1, LastIndex: reader.Start.Index}))
+		segments[0].IsSealed = true
 	}
+	segments[len(segments)-1].UncommittedCount = reader.UncommittedCount
 	if group == protocol.ControlGroup {
 		return d.appendControlTails(segments)
 	}

@@ -9,6 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/audit"
+	"github.com/floorguard/floorguard/internal/audit/audittest"
+	"github.com/floorguard/floorguard/internal/guard/record"
+	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/wal"
 )
 
@@ -37,6 +40,23 @@ func TestArchiveAndPruneKeepTheHistory(t *testing.T) {
 	require.ErrorContains(t, err, "pass its --archive")
 	_, err = pruned.Replay(t.Context())
 	require.ErrorContains(t, err, "pass its --archive")
+}
+
+func TestUsagePastTheEndOfAnArchiveIsNotFinal(t *testing.T) {
+	history, data, archive := audittest.NewHistory(1, 1, 1), t.TempDir(), t.TempDir()
+	history.Shards[0].AppendEntry(getTime(20), &record.LearnerMode{Reason: string(make([]byte, segmentBytes))})
+	history.Shards[0].AppendEntry(getTime(30), gatewayRecord, newDecision(1, 1, protocol.BestEffort, "a", getTime(30)), newAssign(1), newCompletion(1))
+	history.Write(t, data, segmentBytes)
+	_, err := audit.Archive(t.Context(), data, archive)
+	require.NoError(t, err)
+	isFinal := func(toSeconds float64, directories ...string) bool {
+		usage, err := openDirectories(t, directories...).ComputeUsage(t.Context(), audit.Query{To: getTime(toSeconds).UTC()})
+		require.NoError(t, err)
+		return usage.Final
+	}
+	require.True(t, isFinal(10, archive))
+	require.False(t, isFinal(40, archive))
+	require.True(t, isFinal(40, archive, data))
 }
 
 func TestDamageIsNeverAShortResult(t *testing.T) {

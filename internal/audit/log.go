@@ -4,9 +4,12 @@
 package audit
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 	"time"
 
@@ -18,6 +21,10 @@ import (
 // Segment is a range of one group's committed entries. Its functions are safe for concurrent use.
 type Segment struct {
 	FirstIndex, LastIndex uint64
+	// IsSealed is set by a directory for a sealed segment. A history that ends with one, as an archive does, continues elsewhere.
+	IsSealed bool
+	// UncommittedCount is the count of later entries that the disk holds without knowing them to be committed.
+	UncommittedCount uint64
 	// Read returns the application entries, with verified checksums and hash chain.
 	Read func(context.Context) ([]wal.Entry, error)
 	// ReadFirst returns at most the first application entry, cheaply.
@@ -80,11 +87,43 @@ func listSegments(ctx context.Context, sources []Source, group uint32) (merged [
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", GetGroupName(group), err)
 		}
+		if group == protocol.ControlGroup {
+			if err := checkSameCluster(ctx, merged, segments); err != nil {
+				return nil, err
+			}
+		}
 		if merged, err = appendSegments(merged, segments); err != nil {
 			return nil, fmt.Errorf("%s: %w", GetGroupName(group), err)
 		}
 	}
 	return merged, nil
+}
+
+// checkSameCluster compares the first entries of two control logs, which hold the hash of a random token.
+func checkSameCluster(ctx context.Context, a, b []Segment) error {
+	if len(a) == 0 || len(b) == 0 {
+		return nil
+	}
+	first, firstError := a[0].ReadFirst(ctx)
+	second, secondError := b[0].ReadFirst(ctx)
+	if err := errors.Join(firstError, secondError); err != nil {
+		return err
+	}
+	if !slices.EqualFunc(first, second, func(x, y wal.Entry) bool { return bytes.Equal(x.Data, y.Data) }) {
+		return errors.New("the archive is of another cluster")
+	}
+	return nil
+}
+
+// CountUncommitted returns the count of shard entries that were left out because the disks
+// do not know them to be committed. After a crash, some of them may have been acknowledged.
+func (l *Log) CountUncommitted() (count uint64) {
+	for _, segments := range l.shards {
+		if len(segments) > 0 {
+			count += segments[len(segments)-1].UncommittedCount
+		}
+	}
+	return count
 }
 
 // appendSegments returns earlier, extended in both directions by later.
@@ -99,6 +138,7 @@ func appendSegments(earlier, later []Segment) ([]Segment, error) {
 		last := &earlier[len(earlier)-1]
 		switch {
 		case segment.LastIndex <= last.LastIndex:
+			last.IsSealed = last.IsSealed && (segment.IsSealed || segment.LastIndex < last.LastIndex)
 		case segment.FirstIndex == last.FirstIndex: // last was unsealed
 			*last = segment
 		case segment.FirstIndex == last.LastIndex+1:

@@ -137,7 +137,8 @@ func (l *Log) ComputeReport(ctx context.Context, query Query) (*Report, error) {
 	if b.markIncomplete(); b.isOverLimit() {
 		return nil, fmt.Errorf("the report has over %d rows: raise --interval or narrow the query", maxReportRows)
 	}
-	return &Report{newPeriod(query, openCount), int64(b.interval), b.listContracts()}, nil
+	period, err := s.describePeriod(ctx, query, openCount)
+	return &Report{period, int64(b.interval), b.listContracts()}, err
 }
 
 func (h *controlHistory) listContracts(selected *filter) map[contractKey]bool {

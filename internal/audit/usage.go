@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/guard/record"
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
@@ -27,7 +28,7 @@ type Totals struct {
 type Period struct {
 	From *time.Time `json:"from"`
 	To   *time.Time `json:"to"`
-	// Final is set if no ticket in the range is open.
+	// Final is set if no ticket in the range is open, and the range does not pass the end of an archive.
 	Final       bool  `json:"final"`
 	OpenTickets int64 `json:"open_tickets"`
 }
@@ -70,15 +71,34 @@ func (b bills) getOrCreate(tenant protocol.TenantID, model protocol.ModelID, cla
 	return usage
 }
 
-func newPeriod(query Query, openCount int64) Period {
+func (s *scan) describePeriod(ctx context.Context, query Query, openCount int64) (Period, error) {
 	period := Period{Final: openCount == 0, OpenTickets: openCount}
+	for _, shard := range s.shards {
+		if segments := s.log.shards[shard]; len(segments) > 0 && segments[len(segments)-1].IsSealed {
+			end, err := readEndTime(ctx, segments[len(segments)-1])
+			if err != nil {
+				return period, err
+			}
+			period.Final = period.Final && end > s.to+decisionDelay
+		}
+	}
 	if !query.From.IsZero() {
 		period.From = new(query.From.UTC())
 	}
 	if !query.To.IsZero() {
 		period.To = new(query.To.UTC())
 	}
-	return period
+	return period, nil
+}
+
+// readEndTime returns the time of a segment's last entry, or minTime if it has none.
+func readEndTime(ctx context.Context, segment Segment) (protocol.Time, error) {
+	entries, err := segment.Read(ctx)
+	if len(entries) == 0 {
+		return minTime, err
+	}
+	header, err := new(record.Decoder).Begin(entries[len(entries)-1].Data)
+	return header.Time, err
 }
 
 // visitWindows calls visit, in order, for the decisions and outcomes of the selected windows.
@@ -128,7 +148,8 @@ func (l *Log) ComputeUsage(ctx context.Context, query Query) (*Usage, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Usage{newPeriod(query, openCount), l.listBills(sums, s.tenant)}, nil
+	period, err := s.describePeriod(ctx, query, openCount)
+	return &Usage{period, l.listBills(sums, s.tenant)}, err
 }
 
 // listBills names the bills, and adds an empty one for each selected tenant that has none.

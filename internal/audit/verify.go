@@ -34,6 +34,9 @@ func Verify(ctx context.Context, sources ...Source) (Verifications, error) {
 			}
 			results = append(results, copies...)
 		}
+		if openError == nil && len(results) == first {
+			results = append(results, Verification{Group: GetGroupName(group), Unreachable: true, Error: "no directory holds this group"})
+		}
 		compareCopies(results[first:])
 		if openError != nil && !hasReachableCopy(results[first:]) {
 			break

@@ -57,6 +57,9 @@ func (f *historyFlags) openLog() (*audit.Log, error) {
 	if err != nil || f.quiet {
 		return log, err
 	}
+	if count := log.CountUncommitted(); count > 0 {
+		f.command.PrintErrf("left out the last %d entries, which this disk does not know to be committed; a cluster's leader does\n", count)
+	}
 	printed := time.Now()
 	log.Progress = func(readCount, totalCount int) {
 		if time.Since(printed) >= progressInterval {

@@ -122,6 +122,13 @@ func TestClusterReadFailsRatherThanOmits(t *testing.T) {
 	}
 }
 
+func TestArchiveOfAnotherClusterIsRefused(t *testing.T) {
+	other := t.TempDir()
+	audittest.NewHistory(2, 5, 2).Write(t, other, 8<<10)
+	_, err := exportAll(t, audit.Directories{other}, newSource(t, newGuard(t, writeHistory(t, time.Second), true)))
+	require.ErrorContains(t, err, "another cluster")
+}
+
 func TestVerifyListsEveryReplica(t *testing.T) {
 	directory := writeHistory(t, time.Second)
 	results, err := audit.Verify(t.Context(), newSource(t, newGuard(t, directory, true), newGuard(t, directory, false)))

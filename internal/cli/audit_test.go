@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"bytes"
+	"io"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/audit/audittest"
+)
+
+func TestRecordCommandsReadDataDirectoryAndArchive(t *testing.T) {
+	history, data, archive := audittest.NewHistory(1, 2, 2, 10), t.TempDir(), filepath.Join(t.TempDir(), "archive")
+	history.AppendLoad(t, audittest.Load{Duration: 3 * time.Second, EntryInterval: 20 * time.Millisecond, RequestsPerEntry: 2, Gateways: 1, GenerationEntries: 100})
+	history.Write(t, data, 8<<10)
+	execute := func(line string) (string, error) {
+		var output bytes.Buffer
+		root := NewRootCommand()
+		root.SetOut(&output)
+		root.SetErr(io.Discard)
+		root.SetArgs(append(strings.Fields(strings.ReplaceAll(line, "ARCHIVE", archive)), "--data-dir", data))
+		err := root.ExecuteContext(t.Context())
+		return output.String(), err
+	}
+	getOutput := func(line string) string {
+		output, err := execute(line)
+		require.NoError(t, err, line)
+		return output
+	}
+
+	usage := getOutput("usage --json")
+	require.Positive(t, gjson.Get(usage, "tenants.0.billed_requests").Int())
+	require.Equal(t, gjson.Get(usage, "tenants").Raw, gjson.Get(getOutput("audit replay --json"), "tenants").Raw)
+	require.Contains(t, getOutput("report --csv --from 1800000001 --to 2027-01-15T08:00:02Z"), "\ntenant-1,sim,2027-01-15T08:00:01Z,10,10,")
+	require.Equal(t, "admit", gjson.Get(getOutput("audit export --tenant tenant-2 --from 2027-01-15T08:00"), "type").Str)
+
+	require.Equal(t, "archived 2 segments\n", getOutput("audit archive --to ARCHIVE"))
+	require.Equal(t, "deleted 2 segments\n", getOutput("audit prune --archive ARCHIVE"))
+	require.Equal(t, usage, getOutput("usage --json --archive ARCHIVE"))
+	require.Contains(t, getOutput("audit verify --archive ARCHIVE"), "shard-0")
+
+	for line, expected := range map[string]string{"usage": "--archive", "usage --from 2027": "expected a UTC time", "report --json --csv": "csv"} {
+		_, err := execute(line)
+		require.ErrorContains(t, err, expected)
+	}
+}
