@@ -72,6 +72,7 @@ type cluster struct {
 	setting
 	random    *rand.Rand
 	scheduler *dispatch.Scheduler
+	guard     guard // scheduler, unless a policy replaces it
 	workers   []*worker
 	now       protocol.Time
 	events    map[protocol.Time][]func()
@@ -101,6 +102,7 @@ func newCluster(s setting, seed uint64) *cluster {
 		change.Tenants = append(change.Tenants, catalog.Tenant{ID: protocol.TenantID(index + 1), Weight: 1})
 	}
 	c.scheduler.SetCatalog(c.now, new(catalog.Catalog).Apply(change))
+	c.guard = c.scheduler
 	return c
 }
 
@@ -125,10 +127,10 @@ func simulate(s setting, seed uint64, newPolicy func(*cluster) policy) (r result
 		}
 		nextArrival--
 		proposals := make([]protocol.Proposal, len(batch))
-		advisor.propose(c.scheduler.TakeFeed(c.now), features, proposals)
+		advisor.propose(c.guard.TakeFeed(c.now), features, proposals)
 		for index, submitted := range batch {
 			submitted.Proposal = proposals[index]
-			if verdict := c.scheduler.Submit(c.now, &submitted.Job); verdict.Placement.Worker != 0 {
+			if verdict := c.guard.Submit(c.now, &submitted.Job); verdict.Placement.Worker != 0 {
 				c.assignRequest(submitted, verdict.Placement.Worker)
 			}
 		}
@@ -245,5 +247,5 @@ func (c *cluster) finishRequest(r *request) {
 		c.latencies, c.doneWork = append(c.latencies, c.now.Sub(r.Arrival)), c.doneWork+c.getWork(r)
 	}
 	c.requests[r.Index] = nil
-	c.scheduler.Finish(c.now, &r.Job, &r.outcome)
+	c.guard.Finish(c.now, &r.Job, &r.outcome)
 }

@@ -49,8 +49,8 @@ func main() {
 		group.Go(func() { rows[index] = comparePolicies(s, *firstSeed, *seedCount) })
 	}
 	group.Wait()
-	fmt.Println("| Setting | Baseline p99 | Learned p99 (worst seed) | p50 | p99.9 | Completed work | Fallback | Fastest-free p99 | Bound |")
-	fmt.Println("|---|---|---|---|---|---|---|---|---|")
+	fmt.Println("| Setting | Baseline p99 | Learned p99 (worst seed) | p50 | p99.9 | Completed work | Work against unguarded | Fallback | Fastest-free p99 | Bound |")
+	fmt.Println("|---|---|---|---|---|---|---|---|---|---|")
 	for _, row := range rows {
 		fmt.Println(row)
 	}
@@ -58,7 +58,7 @@ func main() {
 
 // comparePolicies returns a table row of mean changes against the baseline policy.
 func comparePolicies(s setting, firstSeed, seedCount uint64) string {
-	var baselineMs, p99, p50, p999, work, fallback, fastestP99, bound float64
+	var baselineMs, p99, p50, p999, work, guardedWork, fallback, fastestP99, bound float64
 	worstP99, weight := -100.0, 1/float64(seedCount)
 	getChange := func(value, baseline time.Duration) float64 { return 100 * (float64(value)/float64(baseline) - 1) }
 	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
@@ -68,10 +68,11 @@ func comparePolicies(s setting, firstSeed, seedCount uint64) string {
 		p50 += weight * getChange(learned.p50, baseline.p50)
 		p999 += weight * getChange(learned.p999, baseline.p999)
 		work += weight * 100 * (learned.workShare/baseline.workShare - 1)
+		guardedWork += weight * 100 * (learned.workShare/simulate(s, seed, newUnguardedPolicy).workShare - 1)
 		fallback += weight * 100 * learned.fallbackShare
 		fastestP99 += weight * getChange(fastest.p99, baseline.p99)
 		bound += weight * getChange(baseline.boundP99, baseline.p99)
 	}
-	return fmt.Sprintf("| %s | %.0f ms | %+.1f%% (%+.1f%%) | %+.0f%% | %+.0f%% | %+.1f%% | %.0f%% | %+.1f%% | %+.1f%% |",
-		s.name, baselineMs, p99, worstP99, p50, p999, work, fallback, fastestP99, bound)
+	return fmt.Sprintf("| %s | %.0f ms | %+.1f%% (%+.1f%%) | %+.0f%% | %+.0f%% | %+.1f%% | %+.1f%% | %.0f%% | %+.1f%% | %+.1f%% |",
+		s.name, baselineMs, p99, worstP99, p50, p999, work, guardedWork, fallback, fastestP99, bound)
 }
