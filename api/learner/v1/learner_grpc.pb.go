@@ -1,7 +1,7 @@
 // The protocol between a Floorguard shard leader and a learner.
 //
-// The learner is the gRPC server. Each shard leader opens one Advise stream over
-// mutual TLS, sends request features and a training feed, and receives proposals.
+// The learner is the gRPC server. Each shard replica keeps one Advise stream over mutual
+// TLS. While it leads, it sends request features and a training feed, and receives proposals.
 // Proposals are advice: the guard checks each one and may override it.
 //
 // Tables are columnar. The repeated fields of a table have one element per row

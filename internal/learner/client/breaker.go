@@ -3,14 +3,13 @@ package client
 import "time"
 
 const (
-	// A failed batch adds failureWeight to the score and a successful one subtracts 1, so the
-	// breaker opens after 8 consecutive failures, or when more than a third of the batches fail.
-	failureWeight = 2
-	openScore     = 8 * failureWeight
+	// A failed batch adds 1 to the score and a successful one subtracts 1, so the breaker
+	// opens after openScore consecutive failures, or when most batches fail.
+	openScore = 16
 	// requiredProbes is the count of consecutive successful probes that closes the breaker.
 	requiredProbes = 3
 
-	minCooldown = 20 * time.Millisecond
+	minCooldown = 5 * time.Millisecond
 	maxCooldown = 250 * time.Millisecond
 	// stablePeriod is the time that the breaker must stay closed for the cooldown to reset.
 	stablePeriod = time.Second
@@ -33,7 +32,7 @@ func (b *breaker) recordBatch(now time.Time, succeeded bool) {
 	case succeeded:
 		b.score = max(b.score-1, 0)
 	default:
-		if b.score += failureWeight; b.score >= openScore {
+		if b.score++; b.score >= openScore {
 			b.open(now)
 		}
 	}

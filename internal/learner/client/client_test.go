@@ -195,11 +195,11 @@ func TestBreakerToleratesOccasionalFailuresAndBacksOff(t *testing.T) {
 	var b breaker
 	now := time.Unix(1000, 0)
 	for index := range 1000 {
-		b.recordBatch(now, index%4 != 0)
+		b.recordBatch(now, index%5 > 1)
 	}
 	require.False(t, b.isOpen)
 	for _, cooldown := range []time.Duration{minCooldown, 2 * minCooldown, 4 * minCooldown} {
-		for range openScore / failureWeight {
+		for range openScore {
 			b.recordBatch(now, false)
 		}
 		require.False(t, b.shouldProbe(now.Add(cooldown-1)))

@@ -134,8 +134,8 @@ func (l *link) recordTimeout(missed *batch) {
 	}
 }
 
-// completeBatch hands response to its batch. Earlier open batches are abandoned, and a
-// response to no open batch is ignored.
+// completeBatch hands response to its batch, and ignores a response to no open batch.
+// A successful probe is followed by the next one at once.
 func (l *link) completeBatch(response *learnerv1.AdviseResponse) {
 	answered := l.takeOpenBatch(response.Sequence)
 	if answered == nil {
@@ -153,6 +153,9 @@ func (l *link) completeBatch(response *learnerv1.AdviseResponse) {
 	l.scoreBatchLocked(now, answered, err)
 	l.unlock()
 	close(answered.done)
+	if answered.isProbe && err == nil {
+		l.submitProbe(now)
+	}
 }
 
 func (l *link) takeOpenBatch(sequence uint64) *batch {

@@ -1,0 +1,42 @@
+# unequal.yaml with best-effort request sizes and arrivals from a trace in the Azure or Mooncake CSV format:
+#
+#   floorguard bench --scenario scenarios/learner/trace.yaml --trace FILE.csv
+seed: 102
+cluster:
+  gateways: 2
+  workers: 64
+  workers_per_process: 32
+  slots: 8
+  capacity_rps: 100
+  service_time_ms: 50
+  arguments:
+    # Speeds differ by up to 2.7 times, and each worker is better at either prompts or output.
+    worker: [--worker-spread=0.5, --phase-spread=0.2, --prefill-share=0.2, --drift=0.1, --contention=0.1, --seed=102]
+
+tenants:
+  - name: assured
+    count: 8
+    zipf: 1
+    floor_rps: 2000
+    rate_rps: 1600
+    deadline_ms: 500
+    prompt_tokens: {median: 56, sigma: 0.5, max: 512}
+    output_tokens: {median: 14, sigma: 0.4, max: 48}
+  - name: best-effort
+    count: 32
+    zipf: 1.1
+    rate_rps: 2400
+    arrivals: {process: trace}
+    trace: {prompt_scale: 0.05, output_scale: 0.12}
+    prompt_tokens: {max: 4000}
+    output_tokens: {max: 1000}
+
+phases:
+  - {name: warm-up, duration: 4s}
+  - {name: learned-1, duration: 8s}
+  - {name: switch-1, duration: 1s, faults: [{action: kill, target: learners, duration: 9s}]}
+  - {name: baseline-1, duration: 8s}
+  - {name: probation, duration: 6s}
+  - {name: learned-2, duration: 8s}
+  - {name: switch-2, duration: 1s, faults: [{action: kill, target: learners}]}
+  - {name: baseline-2, duration: 8s}
