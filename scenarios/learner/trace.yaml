@@ -32,11 +32,7 @@ tenants:
     output_tokens: {max: 1000}
 
 phases:
-  - {name: warm-up, duration: 4s}
-  - {name: learned-1, duration: 8s}
-  - {name: switch-1, duration: 1s, faults: [{action: kill, target: learners, duration: 9s}]}
-  - {name: baseline-1, duration: 8s}
-  - {name: probation, duration: 6s}
-  - {name: learned-2, duration: 8s}
-  - {name: switch-2, duration: 1s, faults: [{action: kill, target: learners}]}
-  - {name: baseline-2, duration: 8s}
+  - {name: warm-up, duration: 5s}
+  - {name: learned, duration: 10s}
+  - {name: switch, duration: 1s, faults: [{action: kill, target: learners}]}
+  - {name: baseline, duration: 10s}

@@ -1,5 +1,5 @@
 # T8: population latency with a healthy learner against the baseline policy, on unequal workers and
-# requests. The learner is killed for the baseline phases. Compare the phases `learned-*` and `baseline-*`.
+# requests. The learner is killed for the last phase. Compare the phases `learned` and `baseline`.
 seed: 101
 cluster:
   gateways: 2
@@ -30,11 +30,7 @@ tenants:
     output_tokens: {median: 16, sigma: 0.8, max: 1000}
 
 phases:
-  - {name: warm-up, duration: 4s}
-  - {name: learned-1, duration: 8s}
-  - {name: switch-1, duration: 1s, faults: [{action: kill, target: learners, duration: 9s}]}
-  - {name: baseline-1, duration: 8s}
-  - {name: probation, duration: 6s}
-  - {name: learned-2, duration: 8s}
-  - {name: switch-2, duration: 1s, faults: [{action: kill, target: learners}]}
-  - {name: baseline-2, duration: 8s}
+  - {name: warm-up, duration: 5s}
+  - {name: learned, duration: 10s}
+  - {name: switch, duration: 1s, faults: [{action: kill, target: learners}]}
+  - {name: baseline, duration: 10s}
