@@ -1,0 +1,39 @@
+# When a gateway changes its route to a shard leader
+
+## Problem
+
+A paused or cut-off leader or relay must cost about 100 ms (T3). A new session restates every open request, so a short
+fixed timeout on a busy machine would add load exactly when the leader is slow.
+
+## Options
+
+Only the last was built; the others were rejected by argument.
+
+| Option | Fault |
+|---|---|
+| Wait for an announced election | A gateway that alone is cut off from the leader never recovers |
+| A fixed 70 ms acknowledgement timeout | Every slow commit makes all gateways restate at once |
+| A timeout of four round trips, at least 70 ms, that needs evidence | Chosen |
+
+Halfway to the timeout the gateway pings every guard. It moves early only if another guard answers and its route is
+either silent or a relay. A leader that answers pings gets 600 ms. Silence is counted in the gateway's own running time,
+so its own pause blames nobody.
+
+## Measurements
+
+Real processes on one shared 32-vCPU machine (load 17 to 23), 100 closed-loop connections, 100 ms requests. The figure
+is the largest added latency of any request, one value per run. No request failed.
+
+| Fault | Routing | Largest added latency |
+|---|---|---|
+| None | direct | 14 ms |
+| Leader killed | direct | 20 ms |
+| Leader paused | direct | 54 ms |
+| Leader paused | relay | 240 ms |
+| Leader paused, and a deposed leader is avoided as the home guard | relay | 64, 157, 163 ms |
+
+In the first relay version a gateway whose home was the paused leader opened its new session through that same guard,
+which had not yet missed a ping. The cause of the remaining 160 ms was not isolated.
+
+At load 134, with 200 ms of median added latency, one gateway with 8,000 connections had no route timeout in either of
+two runs. At load 150 with 64 gateways, the one inspected had four in about 7 s.
