@@ -193,10 +193,14 @@ func (p *pool) checkQueueRoom(now protocol.Time, job *Job) (hasRoom bool, shedFo
 		return job.length == lengthShort || p.getPinnedLimit() > 0 || !p.isAllRigid, 0
 	}
 	// By Little's law, best-effort jobs leave the queue at this rate.
-	rate := float64(p.counts[protocol.PriorityBestEffort]) / (p.meanExecution + p.overhead)
+	holdSeconds := p.meanExecution + p.overhead
+	if job.length == lengthLong {
+		holdSeconds = max(job.expected, p.longSeconds)
+	}
+	rate := float64(p.counts[protocol.PriorityBestEffort]) / holdSeconds
 	limit := max(rate*targetQueueSeconds*f.weight/p.backlogWeight, minQueueLength)
 	wait := now.Sub(jobs.getMin().Arrival)
-	if p.isLight(f) {
+	if p.isLight(f) && job.length != lengthLong {
 		return float64(len(jobs)) < max(limit, minLightQueueLength) && wait < maxQueueAge, 0
 	}
 	return float64(len(jobs)) < limit && wait < maxQueueAge, min(max(wait/3, minShedFor), maxShedFor)
