@@ -1,0 +1,44 @@
+// Package models checks the Promela models of the ticket and reservation protocols with spin.
+package models
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// verifyModel runs an exhaustive search with the given macro defined, and returns its report.
+func verifyModel(t *testing.T, model, macro string) string {
+	if _, err := exec.LookPath("spin"); err != nil && os.Getenv("CI") == "" {
+		t.Skip("spin is not on PATH")
+	}
+	source, err := filepath.Abs(model)
+	require.NoError(t, err)
+	command := exec.CommandContext(t.Context(), "spin", "-D"+macro, "-run", "-O1", "-m1000000", source)
+	command.Dir = t.TempDir()
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return string(output)
+}
+
+func TestProtocolsAreSafeAndPlantedBugsAreFound(t *testing.T) {
+	for model, bugs := range map[string][]string{
+		"ticket.pml":      {"BUG_NO_FENCE", "BUG_NO_WATERMARK", "BUG_TRUST_ANY_HOLDER", "BUG_SILENCE_IS_PROOF"},
+		"reservation.pml": {"BUG_NO_HOLD", "BUG_KEEP_EXPIRED_LEASE"},
+	} {
+		t.Run(model, func(t *testing.T) {
+			t.Parallel()
+			report := verifyModel(t, model, "NO_BUG")
+			t.Log(report)
+			require.Contains(t, report, "errors: 0")
+			require.NotContains(t, report, "max search depth too small")
+			require.NotContains(t, report, "Search not completed")
+			for _, bug := range bugs {
+				require.Contains(t, verifyModel(t, model, bug), "assertion violated", bug)
+			}
+		})
+	}
+}
