@@ -26,6 +26,8 @@ a probe that is refused or gets a 5xx withdraws capacity and leaves running requ
 - The first version started each request's prefill allowance at that request's start. Steady arrivals at a hung server with
   many slots would then have postponed detection until the last slot filled. The allowance now counts from the last progress.
 - It also treated any first stream event as a token. A server may send the role before it has read the prompt.
+- A timed-out health check was counted during the silence it was meant to confirm, so a paused llama.cpp server lost its
+  requests after 2.25 s. It now withdraws capacity at that point and fails requests only after both timeouts.
 - We assumed that llama.cpp notices any closed request within about a second. Measured once each on build 9222 (CPU, shared
   machine, two slots, busy slots read from `/slots`):
 

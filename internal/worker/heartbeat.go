@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -188,15 +189,19 @@ func (a *agent) handleLeases(payload []byte) error {
 		return err
 	}
 	var before, after error
+	var lostCount uint64
 	a.Update(func(now protocol.Time, host *core.Host) {
-		before = a.checkReadinessLocked()
+		before, lostCount = a.checkReadinessLocked(), host.Counters.LostRegistrations
 		host.HandleLeases(now, leases.Workers)
 		a.lastLeases = time.Now()
-		after = a.checkReadinessLocked()
+		after, lostCount = a.checkReadinessLocked(), host.Counters.LostRegistrations-lostCount
 	})
+	if lostCount > 0 {
+		a.config.Logger.Warn("the guard dropped the registration; failing open jobs and registering again", "workers", lostCount)
+	}
 	if after == nil && before != nil {
 		a.config.Logger.Info("lease granted")
-	} else if after != nil && (before == nil || before.Error() != after.Error()) {
+	} else if after != nil && !errors.Is(after, errLeasePending) && (before == nil || before.Error() != after.Error()) {
 		a.config.Logger.Warn("worker is not ready", "reason", after.Error())
 	}
 	return nil

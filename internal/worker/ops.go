@@ -16,6 +16,8 @@ import (
 // leaseSilence is the time without Leases after which /readyz fails.
 const leaseSilence = 2 * time.Second
 
+var errLeasePending = errors.New("the registration is not yet committed")
+
 func (a *agent) registerOps() {
 	server := a.config.Ops
 	server.Registry.MustRegister(a)
@@ -46,7 +48,7 @@ func (a *agent) checkReadinessLocked() error {
 		case health == protocol.WorkerUnhealthy:
 			reason = "the executor fails health checks or makes no progress"
 		case lease.State != protocol.LeaseGranted || lease.Health != health:
-			reason = "the registration is not yet committed"
+			return fmt.Errorf("worker %s: %w", worker.Name, errLeasePending)
 		default:
 			continue
 		}

@@ -95,7 +95,7 @@ func Run(ctx context.Context, config Config) error {
 
 // drainJobs reports WorkerStopping and returns once no ticket is open and no more can be expected.
 func (a *agent) drainJobs(ctx context.Context) {
-	a.config.Logger.Info("withdrawing capacity and finishing open jobs", "timeout", a.config.ShutdownTimeout)
+	a.config.Logger.Info("withdrawing capacity and finishing open jobs", "timeout", a.config.ShutdownTimeout.String())
 	a.Update(func(_ protocol.Time, host *core.Host) { host.BeginShutdown() })
 	begin := time.Now()
 	idleSince, started := begin, uint64(0)

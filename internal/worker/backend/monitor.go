@@ -159,6 +159,10 @@ func (m *monitor) checkProgress(ctx context.Context, state activity, healthError
 	var evidence error
 	switch {
 	case isTimeout(healthError):
+		// The health check ran during the silence, so it counts only once it began after StallTimeout.
+		if state.silence < m.config.StallTimeout+m.config.ProbeTimeout {
+			return nil
+		}
 		evidence = healthError
 	case m.sendProbe(ctx, state.endpoint):
 		if evidence = m.probeError; !isTimeout(evidence) {

@@ -150,3 +150,20 @@ func TestRepeatedFailuresCountOnlyWithAFailedProbe(t *testing.T) {
 	broken.Store(false)
 	f.waitForHealth(protocol.WorkerHealthy)
 }
+
+func TestHealthTimeoutConfirmsHangOnlyAfterStallTimeout(t *testing.T) {
+	t.Parallel()
+	server := &engine{}
+	config := startMock(t, server.handleInference, map[string]http.HandlerFunc{"/health": func(_ http.ResponseWriter, request *http.Request) {
+		if server.frozen.Load() {
+			<-request.Context().Done()
+		}
+	}})
+	config.StallTimeout, config.ProbeTimeout, config.PromptTokenTime = 500*time.Millisecond, 500*time.Millisecond, 0
+	f := startFixture(t, config, 1, 0)
+	id := f.submitRequest(protocol.EndpointChatCompletions, `{}`)
+	server.frozen.Store(true)
+	result, _ := f.waitForResult(id)
+	require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause)
+	require.GreaterOrEqual(t, result.Outcome.Execution, config.StallTimeout+config.ProbeTimeout)
+}
