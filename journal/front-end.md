@@ -57,7 +57,7 @@ each at load 16 to 22. The differences are near the noise.
 | Pooled while a connection waits | 53.9 | 56,100 |
 | And a 64 MiB heap ballast | 47.5 | 59,400 |
 
-The three guards together used 45 to 50 µs in these runs, so T5's first step, 90 µs, was missed by about 2 µs. System
+The three guards together used 45 to 50 µs in these runs, so T5's first step, 90 µs, was missed by 2 to 10 µs. System
 calls were 36% of the gateway's profile, and most of the rest was spread thinly over first touches of connection state.
 The ballast was added because 4% went to regrowing stacks that each collection had shrunk.
 
