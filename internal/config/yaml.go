@@ -55,7 +55,7 @@ func Decode(name string, input io.Reader, target any) (*Document, error) {
 		if err := decoder.Decode(&node); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return nil, document.convertError(err)
+			return nil, addSyntaxHint(document.convertError(err), data)
 		}
 		if len(node.Content) == 0 || node.Content[0].ShortTag() == "!!null" {
 			continue
@@ -115,6 +115,25 @@ var libraryErrorPrefix = regexp.MustCompile(`^yaml: (unmarshal errors:\s*)?`)
 
 func (d *Document) convertError(err error) error {
 	return fmt.Errorf("%s: %s", d.name, libraryErrorPrefix.ReplaceAllString(err.Error(), ""))
+}
+
+// syntaxHints are common causes of syntax errors that the YAML library's messages do not name.
+var syntaxHints = []struct {
+	pattern *regexp.Regexp
+	cause   string
+}{
+	{regexp.MustCompile(`(?m)^ *\t`), "is indented with a tab; YAML needs spaces"},
+	{regexp.MustCompile(`[:-]\x{A0}`), "has a non-breaking space (U+00A0) where YAML needs a space"},
+	{regexp.MustCompile("(?m)^```"), "is a Markdown code fence"},
+}
+
+func addSyntaxHint(err error, data []byte) error {
+	for _, hint := range syntaxHints {
+		if match := hint.pattern.FindIndex(data); match != nil {
+			return fmt.Errorf("%w (line %d %s)", err, 1+bytes.Count(data[:match[0]], []byte("\n")), hint.cause)
+		}
+	}
+	return err
 }
 
 // checkedAlias records that an anchor was checked against a type, which bounds the work on
