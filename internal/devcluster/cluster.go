@@ -169,6 +169,9 @@ func (c *Cluster) stopNodes(timeout time.Duration) error {
 	var failures []error
 	for _, roles := range [][]pki.Role{{pki.RoleGateway}, {pki.RoleWorker, pki.RoleLearner}, {pki.RoleGuard}} {
 		var group errgroup.Group
+		if roles[0] == pki.RoleGuard {
+			group.SetLimit(1) // Otherwise a leader waits for a handover to a guard that is also stopping.
+		}
 		for _, node := range c.file.Nodes {
 			if child := c.processes[node.Name]; child != nil && slices.Contains(roles, node.Role) {
 				group.Go(func() error { return child.terminate(timeout) })
