@@ -2,6 +2,7 @@ package checker
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -33,6 +34,25 @@ func TestHistoriesWithinThePromisesPass(t *testing.T) {
 			f.addWindow(8, 6)
 			f.addRefusal(acme, getTime(8.99), history.CodeCapacityShortfall)
 			f.addRefusal(hobby, getTime(8.5), history.CodeOverloaded)
+		},
+		"retries of refusals fill the floor in a shortfall": func(f *fixture, _ *records) {
+			f.addShortfall()
+			f.addWindow(8, 6)
+			r := f.addRefusal(acme, getTime(8.95), history.CodeCapacityShortfall)
+			r.attempts = slices.Repeat(r.attempts, 4)
+			f.addRefusal(acme, getTime(8.99), history.CodeOverloaded)
+		},
+		"a ticket waits for a paused worker and then moves": func(f *fixture, r *records) {
+			f.addFault("worker-2", "worker", history.EffectUnreachable, 0.4, 1.5)
+			delayOutcome(r, history.Second)
+			r.events = append(r.events, r.events[0])
+			r.events[2].Type, r.events[2].Node = history.AuditUnassign, 1
+		},
+		"a lookup waits for a paused gateway": func(f *fixture, r *records) {
+			f.addFault("gateway-2", "gateway", history.EffectUnreachable, 0.4, 1.5)
+			lookup := addFollowUp(r, history.KindLookup)
+			lookup.Scheduled, lookup.Latency = getTime(0.53), uint32(history.Second)
+			r.attempts[0].Status, r.attempts[0].State = 202, history.StateUnknown
 		},
 		"a restarted worker counts before it is ready": func(f *fixture, _ *records) {
 			f.addShortfall()

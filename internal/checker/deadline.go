@@ -66,17 +66,11 @@ func (t *tally) sampleDeadlines(r *request) {
 		sample.onTime = served-sample.arrival <= deadline
 		// Only a fault that began before the deadline can excuse missing it.
 		end := min(served, sample.arrival+deadline)
-		failing := t.timeline.gateways[ticket.origin.Gateway].overlaps(sample.arrival, end)
-		if ticket.outcome != nil && ticket.outcome.Node != history.NoNode {
-			failing = failing || t.timeline.workers[ticket.outcome.Node].overlaps(sample.arrival, end)
-		} else if len(r.executions) == 0 && ticket.result != nil && ticket.result.Code == history.CodeWorkerLost {
-			failing = failing || slices.ContainsFunc(t.timeline.workers, func(o outages) bool { return o.overlaps(sample.arrival, end) })
-		}
+		failing := t.isOnFailingMachine(r, ticket, sample.arrival, end)
 		var needed int64
 		// Only a request's last ticket can have started.
 		if len(r.executions) > 0 && (state == history.StateCompleted || index == len(r.tickets)-1) {
 			execution := r.executions[0]
-			failing = failing || t.timeline.workers[execution.Node].overlaps(sample.arrival, end)
 			sample.work, needed = execution.HealthyService, int64(execution.HealthyService)
 			duration := execution.End - execution.Start
 			if stream && duration > 0 && execution.State == history.StateCompleted {
@@ -100,6 +94,23 @@ func (t *tally) sampleDeadlines(r *request) {
 		}
 		t.tenants[r.key.Tenant].samples = append(t.tenants[r.key.Tenant].samples, sample)
 	}
+}
+
+// isOnFailingMachine reports whether a gateway or worker that held the ticket had an outage between start and end.
+func (t *tally) isOnFailingMachine(r *request, ticket *ticket, start, end int64) bool {
+	hasOutage := func(o outages) bool { return o.overlaps(start, end) }
+	// A lookup through a failing gateway delays the client's view of an outcome that was on time.
+	resolvedInTime := ticket.outcome == nil || ticket.outcome.Time <= end
+	return hasOutage(t.timeline.gateways[ticket.origin.Gateway]) ||
+		slices.ContainsFunc(r.attempts, func(a history.Attempt) bool {
+			return a.Kind == history.KindLookup && resolvedInTime && a.GetSendTime() < end && hasOutage(t.timeline.gateways[a.Gateway])
+		}) ||
+		slices.ContainsFunc(r.executions, func(e history.Execution) bool { return hasOutage(t.timeline.workers[e.Node]) }) ||
+		slices.ContainsFunc(r.events, func(e history.AuditEvent) bool {
+			return e.Decision == ticket.id && e.Node != history.NoNode && hasOutage(t.timeline.workers[e.Node])
+		}) ||
+		// Without an audit export, nothing names the worker that was lost.
+		!t.hasAudit && ticket.result != nil && ticket.result.Code == history.CodeWorkerLost && slices.ContainsFunc(t.timeline.workers, hasOutage)
 }
 
 // tokenBucket refills at rate units a second, up to depth.

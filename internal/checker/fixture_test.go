@@ -194,7 +194,7 @@ func (f *fixture) writeAudit(output io.Writer, usage []history.TenantUsage) {
 		_, _ = fmt.Fprintf(output, `{"type":"capacity","time":%q,"model":"sim","live_capacity_rps":%d,"reserved_rps":%d,"shortfall_rps":%d}`+"\n",
 			formatTime(c.Time), c.LiveRPS, c.ReservedRPS, c.ShortfallRPS)
 	}
-	types := map[history.AuditType]string{history.AuditAdmit: "admit", history.AuditRefuse: "refuse", history.AuditOutcome: "outcome"}
+	types := map[history.AuditType]string{history.AuditAdmit: "admit", history.AuditRefuse: "refuse", history.AuditOutcome: "outcome", history.AuditUnassign: "unassign"}
 	classes := map[bool]string{true: "assured", false: "best_effort"}
 	for _, r := range f.requests {
 		for _, e := range r.events {

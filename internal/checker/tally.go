@@ -52,7 +52,7 @@ type windowTally struct {
 	// assured counts assured tickets; superseded, those among them that no client saw before a retry got another.
 	assured, superseded int
 	bestEffort          int
-	// refused counts requests that got no ticket; the next two count those with the given code.
+	// refused counts attempts that got no ticket; the next two count those with the given code.
 	refused, overloaded, shortfall int
 	// unknown counts requests that got no answer and that no audit export accounts for.
 	unknown int

@@ -8,8 +8,8 @@ import (
 	"github.com/floorguard/floorguard/internal/checker/history"
 )
 
-// countWindows adds one request to the window counts behind P1, P2 and P3. A request counts once
-// in each window in which it was new, however many of its attempts arrived there.
+// countWindows adds one request to the window counts behind P1, P2 and P3. A refusal leaves the ID
+// free, so each refused attempt is an offer of its own; a duplicate of a ticket is none.
 func (t *tally) countWindows(r *request) {
 	tenant := r.key.Tenant
 	for index, own := range r.tickets {
@@ -33,12 +33,7 @@ func (t *tally) countWindows(r *request) {
 	if t.run.Tenants[tenant].FloorRPS == 0 {
 		return
 	}
-	var counted []uint32
 	countRefusal := func(window uint32, code history.Code) {
-		if slices.Contains(counted, window) {
-			return
-		}
-		counted = append(counted, window)
 		counts := t.getWindow(tenant, window)
 		counts.refused++
 		switch code {
@@ -49,7 +44,8 @@ func (t *tally) countWindows(r *request) {
 		}
 	}
 	for _, event := range r.events {
-		if event.Type == history.AuditRefuse && (event.Code == history.CodeOverloaded || event.Code == history.CodeCapacityShortfall) {
+		if event.Type == history.AuditRefuse && (event.Code == history.CodeOverloaded || event.Code == history.CodeCapacityShortfall) &&
+			!slices.ContainsFunc(r.attempts, func(a history.Attempt) bool { return a.Decision == event.Decision && a.Code == event.Code }) {
 			countRefusal(event.Window, event.Code)
 		}
 	}
@@ -61,9 +57,10 @@ func (t *tally) countWindows(r *request) {
 		t.checkWindowHeader(r, attempt)
 		window := cmp.Or(attempt.Window, uint32(attempt.GetSendTime()/history.Second))
 		switch {
-		case attempt.Has(history.FlagTicket) || attempt.Failure == history.FailureNotSent || attempt.Code.IsClientError() || r.isDuplicate(attempt, window):
+		case attempt.Has(history.FlagTicket) || attempt.Failure == history.FailureNotSent || attempt.Code.IsClientError():
 		case attempt.Code == history.CodeOverloaded || attempt.Code == history.CodeCapacityShortfall:
 			countRefusal(window, attempt.Code)
+		case r.isDuplicate(attempt, window):
 		case attempt.Failure == history.FailureDisconnect || t.isOnFailingGateway(attempt):
 			if attempt.Failure != history.FailureDisconnect {
 				t.getPhase(r.start).counts[countLostOnFailingGateway]++

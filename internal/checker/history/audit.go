@@ -18,13 +18,15 @@ const (
 	AuditAdmit
 	AuditRefuse
 	AuditOutcome
+	// AuditUnassign takes a ticket back from a worker that never started it.
+	AuditUnassign
 	AuditCapacity
 )
 
 // NoNode is AuditEvent.Node when the record names no known worker.
 const NoNode = 0xffff
 
-// AuditEvent is an admit, refuse or outcome record.
+// AuditEvent is an admit, refuse, unassign or outcome record.
 type AuditEvent struct {
 	Key
 	// Decision is the HashID of the record's `id`.
@@ -130,6 +132,8 @@ func (p *AuditParser) Parse(line string) (AuditEvent, Capacity, error) {
 		event.Type = AuditAdmit
 	case recordType == "refuse":
 		event.Type = AuditRefuse
+	case recordType == "unassign":
+		event.Type = AuditUnassign
 	case recordType == "outcome":
 		event.Type = AuditOutcome
 	}
