@@ -76,7 +76,7 @@ func Open(config Config) (*Group, error) {
 	config.SnapshotBytes = cmp.Or(config.SnapshotBytes, 64<<20)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, 6*time.Hour)
 	g := &Group{
-		config: config, logger: cmp.Or(config.Logger, slog.Default()).With("group", config.Group), startedAt: time.Now(),
+		config: config, logger: cmp.Or(config.Logger, slog.Default()), startedAt: time.Now(),
 		writes: newQueue[wal.Batch](), events: newQueue[core.Event](), leaderChanges: newQueue[leadership](),
 		repairs: newQueue[struct{}](), sealer: sealer{jobs: newQueue[sealJob]()}, snapshotTargets: map[MemberID]bool{},
 	}

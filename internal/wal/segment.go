@@ -25,9 +25,10 @@ var (
 	headName   = filepath.Join(sealedDirectory, "head")
 	prunedName = filepath.Join(sealedDirectory, "pruned")
 
-	// The constructors fail only for invalid options.
+	// The constructors fail only for invalid options. Higher levels save 2% of the bytes for 70%
+	// more CPU (journal/log-and-recovery.md).
 	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(2), zstd.WithEncoderCRC(true), zstd.WithWindowSize(segmentBlockBytes))
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(true), zstd.WithWindowSize(segmentBlockBytes))
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
