@@ -76,5 +76,8 @@ func TestDevRejectsInvalidInput(t *testing.T) {
 		_, err := runCommand(t, append([]string{"dev", "--dir", directory}, arguments...)...)
 		require.ErrorContains(t, err, expected)
 		require.NoFileExists(t, filepath.Join(directory, clusterfile.FileName))
+		if slices.Contains(arguments, "--backend") {
+			require.NotContains(t, startDev(t, directory).file.FindNode("worker-1").Argv, "--backend")
+		}
 	}
 }

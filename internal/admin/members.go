@@ -259,8 +259,9 @@ func (s *server) changeLocalReplica(ctx context.Context, change replicaChange) e
 		err = group.RemoveMember(ctx, change.Member)
 	default:
 		// A leader hands over before its removal, which avoids an election.
-		if err = group.TransferLeadership(ctx, 0); err == nil {
-			err = newRetryError("leadership has moved to another member")
+		err = newRetryError("the leader is handing over")
+		if transferErr := group.TransferLeadership(ctx, 0); transferErr != nil {
+			err = fmt.Errorf("%w: %w", err, transferErr)
 		}
 	}
 	if err != nil {

@@ -37,6 +37,9 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	saved := c.state.Settings
 	if c.state.ClusterID == "" {
 		saved = settings{}
+	} else if !c.state.TenantsApplied {
+		// The first start failed, possibly because of a setting. Only the bootstrapped ones remain.
+		saved = settings{Guards: saved.Guards, Shards: saved.Shards}
 	}
 	if c.state.Settings, err = mergeSettings(c.options, saved); err != nil {
 		return err
