@@ -78,8 +78,10 @@ Planted bugs, each run against 300 seeds and the scripted cases:
 | Admit without the fence | At first nothing. The scripted deposed leader stepped down before the wiped replica reported; a waiting replica now answers heartbeats at once, and the case fails as it should |
 | Vote while catching up | At first nothing, because after the fence such a vote loses no entry. A scripted case now checks the rule |
 
-## Open
+## Catching up a follower
 
-A snapshot transfer sends the whole request ID archive, and the leader keeps only 512 MiB of log meanwhile: about 45 s at 180,000
-requests/s and 64 bytes each. A day's archive at that rate cannot finish in time. It needs an incremental bulk transfer, or a
-catch-up from sealed segments.
+The first version sent a snapshot whenever a follower needed entries that had left memory, and kept up to 512 MiB of log for it
+meanwhile: about 45 s at 180,000 requests/s. That was wrong twice, by arithmetic. A snapshot comes with the whole request ID archive,
+so an absence of seconds would cost a transfer of up to a day's IDs; and that transfer would outlast the retained log and start again
+forever. The history is on disk anyway, so the leader now streams sealed segments: alone after a short absence, and after the
+snapshot otherwise. The retention rule is gone.

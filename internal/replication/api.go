@@ -87,6 +87,9 @@ type Config struct {
 	core.Tuning
 	// SnapshotBytes is the least log size between two snapshots. Default 64 MiB.
 	SnapshotBytes int64
+	// MaxReplaySegments is the most sealed segments that a lagging follower replays instead of
+	// receiving a snapshot and the bulk data. Default 256.
+	MaxReplaySegments int
 	// ScrubInterval is the pause between checksum passes over the sealed segments. Default 6 h.
 	ScrubInterval time.Duration
 }

@@ -33,6 +33,7 @@ type listMachine struct {
 	importedBulk  string
 	applyCount    int
 	onApply       func(data []byte) // replaces storing, for benchmarks
+	onImportBulk  func()
 	restoreFailed error
 }
 
@@ -72,6 +73,9 @@ func (m *listMachine) ExportBulk(writer io.Writer) error {
 }
 
 func (m *listMachine) ImportBulk(reader io.Reader) error {
+	if m.onImportBulk != nil {
+		m.onImportBulk()
+	}
 	data, err := io.ReadAll(reader)
 	m.update(func() { m.importedBulk = string(data) })
 	return err

@@ -41,7 +41,7 @@ type Group struct {
 	leaderChanges queue[leadership]
 	sealer        sealer
 	repairs       queue[struct{}]
-	importMutex   sync.Mutex // allows one incoming snapshot at a time
+	importMutex   sync.Mutex // allows one incoming transfer at a time
 
 	mutex           sync.Mutex // protects the fields below
 	node            *core.Node
@@ -49,7 +49,7 @@ type Group struct {
 	timer           *time.Timer
 	timerDeadline   time.Duration
 	leadership      leadership // the last one passed to leaderChanges
-	snapshotTargets map[MemberID]bool
+	transferTargets map[MemberID]bool
 }
 
 type leadership struct{ leader, term uint64 }
@@ -74,11 +74,12 @@ func Open(config Config) (*Group, error) {
 		return nil, errors.New("replication.Config requires Self, Directory, StateMachine and Network")
 	}
 	config.SnapshotBytes = cmp.Or(config.SnapshotBytes, 64<<20)
+	config.MaxReplaySegments = cmp.Or(config.MaxReplaySegments, 256)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, 6*time.Hour)
 	g := &Group{
 		config: config, logger: cmp.Or(config.Logger, slog.Default()), startedAt: time.Now(),
 		writes: newQueue[wal.Batch](), events: newQueue[core.Event](), leaderChanges: newQueue[leadership](),
-		repairs: newQueue[struct{}](), sealer: sealer{jobs: newQueue[sealJob]()}, snapshotTargets: map[MemberID]bool{},
+		repairs: newQueue[struct{}](), sealer: sealer{jobs: newQueue[sealJob]()}, transferTargets: map[MemberID]bool{},
 	}
 	store, contents, err := wal.Open(context.Background(), wal.Options{
 		Directory: config.Directory, Group: config.Group, Member: config.Self, WatermarkFile: config.WatermarkFile,
@@ -240,8 +241,8 @@ func (h *host) Write(batch wal.Batch)            { h.writes.push(batch) }
 func (h *host) Deliver(event core.Event)         { h.events.push(event) }
 
 func (h *host) SendSnapshot(to MemberID, term uint64) {
-	if !h.snapshotTargets[to] {
-		h.snapshotTargets[to] = true
-		h.goroutines.Go(func() { (*Group)(h).runSnapshotTransfer(to, term) })
+	if !h.transferTargets[to] {
+		h.transferTargets[to] = true
+		h.goroutines.Go(func() { (*Group)(h).runTransfer(to, term) })
 	}
 }

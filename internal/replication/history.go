@@ -83,40 +83,68 @@ func (g *Group) fillGaps() error {
 func (g *Group) fetchHistory(source MemberID, gap wal.Gap) (pruned wal.Checkpoint, err error) {
 	request := streamRequest{Kind: streamHistory, FirstIndex: gap.FirstIndex, LastIndex: gap.LastIndex}
 	err = g.openStream(source, request, func(s stream) error {
-		for {
-			var data []byte
-			err := s.readSection(func(reader io.Reader) (err error) {
-				data, err = io.ReadAll(io.LimitReader(reader, maxSegmentFileBytes))
-				return err
-			})
-			if err != nil {
-				return err
-			}
-			if len(data) == 0 {
-				return s.readValue(&pruned)
-			}
-			if err := g.store.ImportSegment(g.ctx, data); err != nil {
-				return err
-			}
-			sleep(g.ctx, time.Duration(len(data))*time.Second/historyBytesPerSecond)
+		err := s.readSegments(func(data []byte) error {
+			defer sleep(g.ctx, time.Duration(len(data))*time.Second/historyBytesPerSecond)
+			return g.store.ImportSegment(g.ctx, data)
+		})
+		if err != nil {
+			return err
 		}
+		return s.readValue(&pruned)
 	})
 	return pruned, err
 }
 
-// sendHistory sends one section per segment, an empty section, and the pruned checkpoint.
 func (g *Group) sendHistory(s stream, request streamRequest) error {
+	if err := g.sendSegments(s, wal.Gap{FirstIndex: request.FirstIndex, LastIndex: request.LastIndex}); err != nil {
+		return err
+	}
+	pruned, err := g.store.GetPruned()
+	if err != nil {
+		return err
+	}
+	return s.writeValue(pruned)
+}
+
+// sendSegments sends one section for each segment of gap, including those sealed meanwhile, and
+// then an empty section.
+func (g *Group) sendSegments(s stream, gap wal.Gap) error {
 	sendSection := func(data []byte) error {
 		return s.writeSection(func(writer io.Writer) error {
 			_, err := writer.Write(data)
 			return err
 		})
 	}
-	pruned, err := g.store.ExportSegments(wal.Gap{FirstIndex: request.FirstIndex, LastIndex: request.LastIndex}, sendSection)
-	if err != nil {
-		return err
+	for {
+		nextIndex, err := g.store.ExportSegments(gap, sendSection)
+		if errors.Is(err, wal.ErrCorrupt) {
+			g.repairs.push(struct{}{})
+		}
+		if err != nil {
+			return err
+		}
+		if nextIndex == gap.FirstIndex {
+			return sendSection(nil)
+		}
+		gap.FirstIndex = nextIndex
 	}
-	return errors.Join(sendSection(nil), s.writeValue(pruned))
+}
+
+// readSegments passes each file from sendSegments to handle.
+func (s stream) readSegments(handle func(data []byte) error) error {
+	for {
+		var data []byte
+		err := s.readSection(func(reader io.Reader) (err error) {
+			data, err = io.ReadAll(io.LimitReader(reader, maxSegmentFileBytes))
+			return err
+		})
+		if err != nil || len(data) == 0 {
+			return err
+		}
+		if err := handle(data); err != nil {
+			return err
+		}
+	}
 }
 
 func (g *Group) runScrub() {

@@ -25,6 +25,12 @@ func (q *queue[T]) push(item T) {
 	}
 }
 
+func (q *queue[T]) getLength() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.items)
+}
+
 // drain appends all queued items to batch.
 func (q *queue[T]) drain(batch *[]T) {
 	q.mutex.Lock()

@@ -3,6 +3,7 @@ package replication_test
 import (
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -66,8 +67,44 @@ func TestDamagedReplicaIsRepairedFromPeers(t *testing.T) {
 	}
 }
 
-func TestLaggingReplicaInstallsSnapshotWithBulkData(t *testing.T) {
+func TestLaggingReplicaReplaysSealedSegments(t *testing.T) {
 	c := startCluster(t, threeVoters, nil, useSmallSegments)
+	c.commitValues(3)
+	lagging := c.listRunning(c.waitForLeader())[0]
+	c.stopReplicas(lagging)
+	c.commitValues(150)
+	lagging = c.startReplica(lagging.id)
+	c.waitForConvergence()
+	lagging.machine.update(func() { assert.Empty(t, lagging.machine.importedBulk) })
+	c.waitForHistory(lagging)
+}
+
+func TestSlowBulkTransferHappensOnce(t *testing.T) {
+	var importCount atomic.Int32
+	resumed := make(chan struct{})
+	c := startCluster(t, threeVoters, nil, func(config *replication.Config, machine *listMachine) {
+		useSmallSegments(config, machine)
+		config.MinSilence = 5 * time.Second // A new leader would start the transfer again.
+		machine.onImportBulk = func() {
+			importCount.Add(1)
+			<-resumed
+		}
+	})
+	c.commitValues(80)
+	c.startReplica(4)
+	require.NoError(t, c.waitForLeader().AddMember(t.Context(), 4, false))
+	c.waitUntil("the bulk transfer has begun", func() bool { return importCount.Load() > 0 })
+	c.commitValues(150)
+	close(resumed)
+	c.waitForConvergence()
+	assert.EqualValues(t, 1, importCount.Load())
+}
+
+func TestLaggingReplicaInstallsSnapshotWithBulkData(t *testing.T) {
+	c := startCluster(t, threeVoters, nil, func(config *replication.Config, machine *listMachine) {
+		useSmallSegments(config, machine)
+		config.MaxReplaySegments = 2
+	})
 	c.commitValues(3)
 	lagging := c.listRunning(c.waitForLeader())[0]
 	c.stopReplicas(lagging)

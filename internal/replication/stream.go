@@ -21,7 +21,7 @@ const (
 type streamKind uint8
 
 const (
-	streamSnapshot streamKind = 1 // the opener sends a snapshot and the bulk data, then reads one byte
+	streamTransfer streamKind = 1 // the opener is a leader that catches up a follower
 	streamHistory  streamKind = 2 // the opener reads sealed segments, then the pruned checkpoint
 )
 
@@ -29,7 +29,7 @@ const (
 type streamRequest struct {
 	Version               uint8
 	Kind                  streamKind
-	Term                  uint64 // of a snapshot's sender
+	Term                  uint64 // of a transfer's leader
 	FirstIndex, LastIndex uint64 // of the requested history
 }
 
@@ -121,8 +121,8 @@ func (g *Group) ServeStream(from MemberID, conn net.Conn) {
 		switch err := s.readValue(&request); {
 		case err != nil:
 			return err
-		case request.Version == streamVersion && request.Kind == streamSnapshot:
-			return g.receiveSnapshot(s, from, request.Term)
+		case request.Version == streamVersion && request.Kind == streamTransfer:
+			return g.receiveTransfer(s, from, request.Term)
 		case request.Version == streamVersion && request.Kind == streamHistory:
 			return g.sendHistory(s, request)
 		default:

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -107,9 +108,7 @@ type Gap struct{ FirstIndex, LastIndex uint64 }
 
 // ListGaps returns the missing ranges between the pruned entries and the head, in log order.
 func (s *Store) ListGaps() ([]Gap, error) {
-	s.sealedMutex.Lock()
-	head := s.head
-	s.sealedMutex.Unlock()
+	head := s.getHead()
 	ranges, err := s.listSegments()
 	if err != nil {
 		return nil, err
@@ -129,27 +128,64 @@ func (s *Store) ListGaps() ([]Gap, error) {
 	return gaps, nil
 }
 
-// ExportSegments passes the segment files of gap to send, in order, until one is missing.
-// It returns the newest entry that this replica has pruned.
-func (s *Store) ExportSegments(gap Gap, send func(data []byte) error) (pruned Checkpoint, err error) {
+// listSegmentsOf returns the segments that hold the entries of gap, up to the first missing one.
+func (s *Store) listSegmentsOf(gap Gap) (selected []segmentRange, err error) {
 	ranges, err := s.listSegments()
+	for _, r := range ranges {
+		if r.firstIndex <= gap.FirstIndex && gap.FirstIndex <= r.lastIndex && r.lastIndex <= gap.LastIndex {
+			selected, gap.FirstIndex = append(selected, r), r.lastIndex+1
+		}
+	}
+	return selected, err
+}
+
+// CountSegmentsAfter returns the number of sealed segments with entries after index, and whether
+// they reach the head without a gap.
+func (s *Store) CountSegmentsAfter(index uint64) (count int, complete bool, err error) {
+	head := s.getHead()
+	ranges, err := s.listSegmentsOf(Gap{FirstIndex: index + 1, LastIndex: head.Index})
+	if len(ranges) > 0 {
+		index = ranges[len(ranges)-1].lastIndex
+	}
+	return len(ranges), index >= head.Index, err
+}
+
+// ExportSegments passes the segment files of gap to send, in order, until one is missing, and
+// returns the first index not sent. It quarantines a corrupt file and fails with ErrCorrupt.
+func (s *Store) ExportSegments(gap Gap, send func(data []byte) error) (nextIndex uint64, err error) {
+	ranges, err := s.listSegmentsOf(gap)
 	if err != nil {
-		return pruned, err
+		return 0, err
 	}
 	for _, r := range ranges {
-		if r.firstIndex != gap.FirstIndex || r.lastIndex > gap.LastIndex {
-			continue
-		}
 		data, err := s.readAll(r.formatName())
-		if err == nil {
-			err = send(data)
-		}
 		if err != nil {
-			return pruned, err
+			return 0, err
+		}
+		if err := decodeFile(bytes.NewReader(data), int64(len(data)), magicSegment, &segmentHeader{}, nil); errors.Is(err, ErrCorrupt) {
+			return 0, errors.Join(fmt.Errorf("%s: %w", s.getPath(r.formatName()), err), s.quarantineFile(r.formatName()))
+		}
+		if err := send(data); err != nil {
+			return 0, err
 		}
 		gap.FirstIndex = r.lastIndex + 1
 	}
-	return s.readPruned()
+	return gap.FirstIndex, nil
+}
+
+// DecodeSegment verifies a segment file from a peer's ExportSegments and returns all its entries.
+func DecodeSegment(data []byte) ([]Entry, error) {
+	_, entries, err := decodeSegment(data)
+	return entries, err
+}
+
+// GetPruned returns the newest entry that this replica has pruned.
+func (s *Store) GetPruned() (Checkpoint, error) { return s.readPruned() }
+
+func (s *Store) getHead() Checkpoint {
+	s.sealedMutex.Lock()
+	defer s.sealedMutex.Unlock()
+	return s.head
 }
 
 // ImportSegment stores a segment file from a peer. The file must be intact, and its hash chain must
@@ -163,9 +199,7 @@ func (s *Store) ImportSegment(ctx context.Context, data []byte) error {
 	if err != nil {
 		return err
 	}
-	s.sealedMutex.Lock()
-	known := []Checkpoint{{}, s.head}
-	s.sealedMutex.Unlock()
+	known := []Checkpoint{{}, s.getHead()}
 	for _, r := range ranges {
 		if r.lastIndex == header.Previous.Index || r.firstIndex == header.Last.Index+1 {
 			if neighbor, err := s.readSegmentHeader(r); err == nil {

@@ -38,8 +38,8 @@ type Host interface {
 	Write(batch wal.Batch)
 	// Deliver queues an event for the state machine. The host then calls Node.ReportApplied.
 	Deliver(event Event)
-	// SendSnapshot transfers the newest snapshot to a peer, which calls Node.InstallSnapshot with
-	// term. The host then calls Node.ReportSnapshot.
+	// SendSnapshot brings a peer at least to the newest snapshot. The peer calls Node.InstallSnapshot,
+	// Node.InstallEntries or both, with term. The host then calls Node.ReportSnapshot.
 	SendSnapshot(to, term uint64)
 }
 
@@ -354,6 +354,7 @@ type Status struct {
 	Recovery                      wal.RecoveryCause
 	Membership                    wal.Membership
 	DurableSequence               uint64
+	WritePending                  bool
 	SealedIndex                   uint64 // the last delivered entry of kind wal.KindSeal
 	TransferTarget                uint64
 }
@@ -363,6 +364,6 @@ func (n *Node) GetStatus() Status {
 	return Status{
 		Leader: n.leader, Term: n.term, Commit: n.commit, Applied: n.applied, Epoch: n.epoch, Recovery: n.recovery,
 		Membership: n.membership, DurableSequence: n.writes.durableSequence, SealedIndex: n.storage.sealedIndex,
-		TransferTarget: n.transferTarget,
+		TransferTarget: n.transferTarget, WritePending: n.writes.isPending(),
 	}
 }

@@ -341,8 +341,16 @@ func (m *machine) SendSnapshot(to, term uint64) {
 	if m.isCut == nil || !m.isCut(m.id, to) {
 		receiver.scheduleStep(delay, func() {
 			installed = true
-			receiver.saveSnapshot(info)
-			receiver.node.InstallSnapshot(m.now, m.id, term, info)
+			if m.random.IntN(2) == 0 {
+				receiver.saveSnapshot(info)
+				receiver.node.InstallSnapshot(m.now, m.id, term, info)
+				return
+			}
+			var entries []wal.Entry
+			for index := range info.Index {
+				entries = append(entries, m.committed[index+1])
+			}
+			installed = receiver.node.InstallEntries(m.now, m.id, term, entries) == len(entries)
 		})
 	}
 	m.scheduleStep(delay+m.networkDelay, func() { m.node.ReportSnapshot(m.now, to, installed) })

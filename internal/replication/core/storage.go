@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/floorguard/floorguard/internal/wal"
 )
@@ -17,8 +16,6 @@ const (
 	commitFlushDelay = 20 * time.Millisecond
 	// maxHeldMessages bounds the messages to peers that wait for a stalled disk.
 	maxHeldMessages = 2 * maxInflightMessages
-	// maxRetainedBytes bounds the entries before a snapshot that stay in memory for a live follower.
-	maxRetainedBytes = 512 << 20
 )
 
 // storage is the log in memory. It includes entries that are not yet durable.
@@ -229,19 +226,11 @@ func (n *Node) ReportApplied(now time.Duration, index uint64) {
 }
 
 // ReportLocalSnapshot reports that the state at index, an entry of kind wal.KindSeal, is durable.
-// Earlier entries leave memory, except for half a segment and what a live follower still needs.
+// Earlier entries leave memory, except for half a segment, for followers that lag slightly.
 func (n *Node) ReportLocalSnapshot(now time.Duration, index uint64) {
 	n.now = now
 	if _, err := n.storage.CreateSnapshot(index, nil, nil); err != nil {
 		return // A newer snapshot was installed meanwhile.
-	}
-	needed := index
-	if n.isLeader() {
-		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if id != n.config.Self && n.isLive(n.getPeer(id)) {
-				needed = min(needed, max(progress.Match, progress.Next-1-min(progress.Next-1, maxInflightMessages)))
-			}
-		})
 	}
 	firstIndex, _ := n.storage.FirstIndex()
 	entries, err := n.storage.Entries(firstIndex, index+1, math.MaxUint64)
@@ -249,7 +238,7 @@ func (n *Node) ReportLocalSnapshot(now time.Duration, index uint64) {
 	var retainedBytes int64
 	for _, entry := range slices.Backward(entries) {
 		retainedBytes += wal.GetEntryCost(entry.GetData())
-		if retainedBytes > maxRetainedBytes || (retainedBytes > n.config.SegmentBytes/2 && entry.GetIndex() <= needed) {
+		if retainedBytes > n.config.SegmentBytes/2 {
 			assertNoError(n.storage.Compact(entry.GetIndex()))
 			return
 		}
@@ -288,4 +277,27 @@ func (n *Node) InstallSnapshot(now time.Duration, from, term uint64, info wal.Sn
 	}
 	n.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: &from, To: &n.config.Self, Term: &term, Snapshot: convertToRaftSnapshot(info)})
 	n.processReady()
+}
+
+// InstallEntries appends a prefix of entries, which the leader of term knows to be committed and
+// which the Node retains. It returns how many it has consumed: zero if they do not continue the
+// committed log, or term is over.
+func (n *Node) InstallEntries(now time.Duration, from, term uint64, entries []wal.Entry) (count int) {
+	n.now = now
+	if n.isWaiting() || term < n.term || len(entries) == 0 || entries[0].Index > n.commit+1 {
+		return 0
+	}
+	start := int(min(n.commit+1-entries[0].Index, uint64(len(entries))))
+	count = start
+	for size := int64(0); count < len(entries) && size < MaxEntryBytes; count++ {
+		size += wal.GetEntryCost(entries[count].Data)
+	}
+	if count > start {
+		commitTerm, err := n.storage.Term(n.commit)
+		assertNoError(err)
+		m := &message{raftType: uint8(pb.MsgApp), term: term, logTerm: commitTerm, index: n.commit, commit: entries[count-1].Index, entries: entries[start:count]}
+		n.step(m.convertToRaft(&from, &n.config.Self))
+		n.processReady()
+	}
+	return count
 }
