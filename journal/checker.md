@@ -22,7 +22,18 @@ in order; exact percentiles then cost nothing more.
   cluster that declares a false shortfall excuse its own missed floors.
 - **The window comes from `Floorguard-Window`, bounded by the client's clock.** The client's send time alone puts a request sent at 0.9999 s in the
   wrong window, and an exact count then fails on a correct cluster.
-- **Conformity comes from the client's own token bucket,** not from the audit log's `conforming`, for the same reason as the first.
+- **Conformity comes from the client's own token bucket,** not from the audit log's `conforming`, for the same reason as the first. That alone was wrong for bursts: with a whole floor sent in 1 ms over two gateways, the
+  guard's bucket picked up to 4 of 308 other requests than the client's, and those were late. Now the client's bucket fixes the count and the log the choice.
 - **P7 counts from the actual send, the tables from the scheduled one.** The promise starts at the gateway. A generator that is descheduled for
   0.5% of its sends would not void the run, yet would fail 99.9%.
 - **P8 cannot be exact from outside.** The learner's share of one request's latency is invisible, so the checker compares distributions.
+
+## False alarms on the real cluster
+
+| Report | Cause | Fix |
+|---|---|---|
+| 1,390 silent tickets | A starved generator reached the end of its drain time while still sending | The drain time counts from the last send |
+| A dead worker counted | A restarted worker held a lease before its `/readyz` was seen | An outage is certain only until its reversal begins |
+| 429 for an in-floor request in a shortfall | Refusals were counted once a request, but a retry of a refusal is a new offer | Every refusal counts |
+| 9 late requests | Their lookup went to a paused gateway | Left out, if the logged outcome was on time |
+| 2 late requests | They waited 3 s for a paused worker and then ran elsewhere | `unassign` records name the failing machine |

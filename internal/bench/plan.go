@@ -24,6 +24,8 @@ import (
 const (
 	tenantsFileName = "tenants.yaml"
 	planFileName    = "plan.json"
+	settleTimeout   = 5 * time.Second
+	settleInterval  = 100 * time.Millisecond
 	maxParts        = 1000
 )
 
@@ -119,16 +121,7 @@ func (b *Bench) writePlan(ctx context.Context, s *scenario.Scenario, partCount i
 	if err := injector.ValidateTargets(s, b.Cluster); err != nil {
 		return err
 	}
-	client, err := admin.NewClientFromFile(b.Cluster)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	status, err := client.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
-	run, err := describeRun(s, b.Cluster, status)
+	run, err := b.waitForCluster(ctx, s)
 	if err != nil {
 		return err
 	}
@@ -144,9 +137,27 @@ func (b *Bench) writePlan(ctx context.Context, s *scenario.Scenario, partCount i
 	for _, tenant := range run.Tenants {
 		p.APIKeys = append(p.APIKeys, b.Cluster.APIKeys[tenant.Name])
 	}
-	b.printProgress("%s: %d tenants, %d gateways, %d workers in %d processes; %d s of load from %s", s.Name, len(run.Tenants), len(run.Gateways),
-		findModel(status, s.Model).LiveWorkers, len(run.Workers), (run.GetEnd()-run.Start)/history.Second, start.UTC().Format(time.RFC3339))
+	b.printProgress("%s: %d tenants, %d gateways, %d worker processes; %d s of load from %s", s.Name, len(run.Tenants), len(run.Gateways),
+		len(run.Workers), (run.GetEnd()-run.Start)/history.Second, start.UTC().Format(time.RFC3339))
 	return errors.Join(history.WriteJSON(filepath.Join(b.Directory, planFileName), p), history.WriteJSON(filepath.Join(b.Directory, history.RunFile), run))
+}
+
+// waitForCluster polls status until it matches the scenario, since new floors show a moment after they apply.
+func (b *Bench) waitForCluster(ctx context.Context, s *scenario.Scenario) (*history.Run, error) {
+	client, err := admin.NewClientFromFile(b.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	for deadline := time.Now().Add(settleTimeout); ; injector.SleepUntil(ctx, time.Now().Add(settleInterval)) {
+		status, err := client.GetStatus(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if run, err := describeRun(s, b.Cluster, status); err == nil || time.Now().After(deadline) {
+			return run, err
+		}
+	}
 }
 
 // describeRun takes the workers' declarations from status, and checks that the model has no

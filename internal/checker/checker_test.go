@@ -149,6 +149,22 @@ func TestDeadlineCountsWhatItLeavesOut(t *testing.T) {
 	}
 }
 
+func TestGuardChoosesWhichRequestsOfABurstConformButNotHowMany(t *testing.T) {
+	for _, test := range []struct {
+		secondSend       float64
+		secondConforming bool
+		expected         Verdict
+	}{{5.001, true, VerdictPass}, {5.001, false, VerdictFail}, {5.05, true, VerdictFail}} {
+		f := newFixture()
+		f.run.Tenants[acme].Burst = 1
+		delayOutcome(f.addCompletion(acme, getTime(5), true), history.Second)
+		f.addCompletion(acme, getTime(test.secondSend), true).events[0].Conforming = test.secondConforming
+		report := f.check(t)
+		assert.Equal(t, test.expected, report.Verdict, test)
+		assert.Equal(t, int64(1), report.Tenants[acme].OnTime.Covered)
+	}
+}
+
 func TestReportHasEachPhasesFigures(t *testing.T) {
 	f := newFixture()
 	f.addWindow(1, 10)

@@ -40,6 +40,8 @@ type deadlineSample struct {
 	added, work uint32
 	exclusion   exclusion
 	onTime      bool
+	// conforming is by the checker's own token bucket, loggedConforming by the guard's.
+	conforming, loggedConforming bool
 }
 
 // sampleDeadlines records each assured ticket of a request for P7 and P8.
@@ -50,7 +52,7 @@ func (t *tally) sampleDeadlines(r *request) {
 		if !ticket.assured || ticket.origin == nil || deadline == 0 {
 			continue
 		}
-		sample := deadlineSample{arrival: ticket.origin.GetSendTime(), added: noLatency}
+		sample := deadlineSample{arrival: ticket.origin.GetSendTime(), added: noLatency, loggedConforming: ticket.admit != nil && ticket.admit.Conforming}
 		stream := ticket.origin.Has(history.FlagStream)
 		state, _, _ := ticket.getOutcome()
 		served, abandoned := int64(never), false
@@ -129,12 +131,42 @@ func getBurst(tenant history.Tenant) int {
 	return cmp.Or(tenant.Burst, int(math.Ceil(min(floor, max(floor/10, 3*math.Sqrt(floor))))))
 }
 
+// markConforming applies a contract's token bucket to its samples, which are sorted by send time.
+//
+// The send order decides how many requests conform, but gateways may receive a burst in another
+// order. So a request that only the checker finds conforming trades places with one that only the
+// guard did, if they were sent within the tolerance. The guard can choose which, never how many.
+func markConforming(tenant history.Tenant, samples []deadlineSample, tolerance int64) {
+	bucket := tokenBucket{rate: float64(tenant.FloorRPS), depth: float64(getBurst(tenant))}
+	var onlyChecker, onlyGuard []*deadlineSample
+	for index := range samples {
+		sample := &samples[index]
+		bucket.refill(sample.arrival)
+		if sample.conforming = bucket.level >= 1; sample.conforming {
+			bucket.level--
+		}
+		if sample.conforming && !sample.loggedConforming {
+			onlyChecker = append(onlyChecker, sample)
+		} else if sample.loggedConforming && !sample.conforming {
+			onlyGuard = append(onlyGuard, sample)
+		}
+	}
+	for _, sample := range onlyChecker {
+		for len(onlyGuard) > 0 && onlyGuard[0].arrival < sample.arrival-tolerance {
+			onlyGuard = onlyGuard[1:]
+		}
+		if len(onlyGuard) > 0 && onlyGuard[0].arrival <= sample.arrival+tolerance {
+			sample.conforming, onlyGuard[0].conforming, onlyGuard = false, true, onlyGuard[1:]
+		}
+	}
+}
+
 // classifySamples sorts a contract's samples and applies the exclusions that depend on their order.
 // A contract is within its slot share while its work fits a bucket that fills at the share and holds one second of it.
 func (t *tally) classifySamples(tenant history.Tenant, samples []deadlineSample) {
 	slices.SortFunc(samples, func(a, b deadlineSample) int { return cmp.Compare(a.arrival, b.arrival) })
 	share := float64(tenant.FloorRPS) * float64(t.timeline.slots) / float64(t.timeline.capacity) * float64(history.Second)
-	requests := tokenBucket{rate: float64(tenant.FloorRPS), depth: float64(getBurst(tenant))}
+	markConforming(tenant, samples, t.run.Limits.ClockTolerance.Microseconds())
 	work := tokenBucket{rate: share, depth: share}
 	var second int64
 	var thinHeadroom bool
@@ -145,15 +177,11 @@ func (t *tally) classifySamples(tenant history.Tenant, samples []deadlineSample)
 			lower, _ := t.timeline.getCapacityBounds(second*history.Second, (second+1)*history.Second+int64(tenant.DeadlineMs)*1000)
 			thinHeadroom = 4*lower < 5*t.timeline.floorSum
 		}
-		requests.refill(sample.arrival)
 		work.refill(sample.arrival)
 		work.level = max(work.level-float64(sample.work), -work.depth)
-		if requests.level < 1 {
-			sample.exclusion = excludedNotConforming
-			continue
-		}
-		requests.level--
 		switch {
+		case !sample.conforming:
+			sample.exclusion = excludedNotConforming
 		case sample.exclusion != covered:
 		case thinHeadroom:
 			sample.exclusion = excludedThinHeadroom

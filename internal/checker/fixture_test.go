@@ -198,9 +198,9 @@ func (f *fixture) writeAudit(output io.Writer, usage []history.TenantUsage) {
 	classes := map[bool]string{true: "assured", false: "best_effort"}
 	for _, r := range f.requests {
 		for _, e := range r.events {
-			_, _ = fmt.Fprintf(output, `{"type":%q,"time":%q,"id":%q,"tenant":%q,"model":"sim","request_id":%q,"window":%d,"class":%q,"code":%q,"state":%q,"worker":%q,"billed":%t,"prompt_tokens":%d,"completion_tokens":%d}`+"\n",
+			_, _ = fmt.Fprintf(output, `{"type":%q,"time":%q,"id":%q,"tenant":%q,"model":"sim","request_id":%q,"window":%d,"class":%q,"code":%q,"state":%q,"worker":%q,"conforming":%t,"billed":%t,"prompt_tokens":%d,"completion_tokens":%d}`+"\n",
 				types[e.Type], formatTime(e.Time), formatDecision(e.Decision), f.run.Tenants[e.Tenant].Name, f.run.ID.MakeRequestID(e.Request, 0),
-				e.Window, classes[e.Assured], e.Code, e.State, f.run.Workers[e.Node].Name, e.Billed, e.PromptTokens, e.CompletionTokens)
+				e.Window, classes[e.Assured], e.Code, e.State, f.run.Workers[e.Node].Name, e.Conforming, e.Billed, e.PromptTokens, e.CompletionTokens)
 			if e.Billed {
 				usage[e.Tenant].BilledRequests++
 				usage[e.Tenant].PromptTokens += int64(e.PromptTokens)

@@ -69,7 +69,7 @@ type Group struct {
 	Arrivals     Arrivals     `yaml:"arrivals"`
 	PromptTokens Distribution `yaml:"prompt_tokens"`
 	OutputTokens Distribution `yaml:"output_tokens"`
-	// PaddingBytes enlarges the body without adding prompt text.
+	// PaddingBytes enlarges the body outside its messages. The simulator counts them as prompt too.
 	PaddingBytes int    `yaml:"padding_bytes"`
 	Trace        *Trace `yaml:"trace"`
 	// IDs is uuidv4 or uuidv7.

@@ -35,11 +35,11 @@ type AuditEvent struct {
 	Window                         uint32
 	PromptTokens, CompletionTokens uint32
 	// Node indexes Run.Workers.
-	Node            uint16
-	Type            AuditType
-	State           State
-	Code            Code
-	Assured, Billed bool
+	Node                        uint16
+	Type                        AuditType
+	State                       State
+	Code                        Code
+	Assured, Conforming, Billed bool
 }
 
 // Capacity is a capacity record of the run's model.
@@ -97,6 +97,8 @@ func (p *AuditParser) Parse(line string) (AuditEvent, Capacity, error) {
 			event.Code = ParseCode(value.Str)
 		case "state":
 			event.State = ParseState(value.Str)
+		case "conforming":
+			event.Conforming = value.Bool()
 		case "billed":
 			event.Billed = value.Bool()
 		case "prompt_tokens":
