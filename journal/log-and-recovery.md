@@ -67,6 +67,10 @@ Seed 1879 of the first 3,000 never elected a leader. The leader had committed it
 had not learned of the commit and needed its vote, which it refused, and as a non-member it could not campaign. With two voters
 one lost message is enough. Pre-votes now carry the last committed membership entry.
 
+After 10,000 clean seeds, a change elsewhere shifted the schedules and seed 2123 stuck too. A new member reported that it had caught up
+before that was on its disk, was promoted to second voter, and crashed back into recovery, where it could not vote. Recovery now ends
+on disk first.
+
 Planted bugs, each run against 300 seeds and the scripted cases:
 
 | Bug | Found by |

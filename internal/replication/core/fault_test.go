@@ -169,6 +169,17 @@ func TestWipedReplicaDoesNotSupportDeposedLeader(t *testing.T) {
 	s.runUntil("the wiped replica has caught up", func() bool { return wiped.node.GetStatus().Recovery == wal.CauseNone })
 }
 
+// The leader promotes a member that reports having caught up, so that must survive a crash.
+func TestRecoveryEndsOnDiskFirst(t *testing.T) {
+	s := newSimulator(t, 1, 1, 0, core.Tuning{})
+	s.diskDelay = 20 * time.Millisecond
+	added := s.addMachine()
+	added.start()
+	require.NoError(t, s.waitForLeader().node.ChangeMembership(s.now, core.ChangeAddNonVoter, added.id))
+	s.runUntil("the member has caught up", func() bool { return added.node.GetStatus().Recovery == wal.CauseNone })
+	assert.Equal(t, wal.CauseNone, added.disk.state.Recovery)
+}
+
 func TestReplicaDoesNotVoteWhileCatchingUp(t *testing.T) {
 	s := newSimulator(t, 1, 3, 0, core.Tuning{})
 	s.networkDelay = 10 * time.Millisecond

@@ -33,6 +33,8 @@ type recoveryState struct {
 	baseSequence uint64
 	// fenceIndex is the index to catch up to, or zero while waiting.
 	fenceIndex uint64
+	// recoveredSequence is the batch that ends the recovery on disk, or zero until it is written.
+	recoveredSequence uint64
 	// minimumLog is the best log of a restored group. No shorter log may win an election.
 	minimumLog entryID
 }
@@ -61,7 +63,7 @@ func (n *Node) canVoteFor(candidate entryID) bool {
 }
 
 func (n *Node) beginRecovery(cause wal.RecoveryCause, seenSequence uint64) {
-	n.recovery, n.fenceIndex = n.recovery.Combine(cause), 0
+	n.recovery, n.fenceIndex, n.recoveredSequence = n.recovery.Combine(cause), 0, 0
 	n.baseSequence = max(n.writes.sequence, seenSequence) + recoverySequenceGap
 	n.writes.sequence, n.writes.held, n.writes.acknowledgement = n.baseSequence, nil, heldMessage{}
 	n.config.Logger.Warn("replica neither votes nor answers until it has caught up", "cause", n.recovery.String())
@@ -191,11 +193,17 @@ func (n *Node) adoptTerm(term, leader uint64) {
 	n.deadline = n.now + n.getFailureTimeout()
 }
 
+// completeRecoveryIfCaughtUp ends the recovery on disk before it ends in memory. A replica that
+// reported its end and then crashed back into it could leave a group without a quorum.
 func (n *Node) completeRecoveryIfCaughtUp() {
-	if n.recovery != wal.CauseNone && n.fenceIndex != 0 && n.applied >= n.fenceIndex {
-		n.config.Logger.Info("replica has caught up", "cause", n.recovery.String(), "index", n.applied)
-		n.recovery, n.fenceIndex = wal.CauseNone, 0
+	switch {
+	case n.fenceIndex == 0 || n.applied < n.fenceIndex:
+	case n.recoveredSequence == 0:
+		n.recoveredSequence = n.writes.sequence + 1
 		n.writeBatch(wal.Batch{})
+	case n.writes.durableSequence >= n.recoveredSequence:
+		n.config.Logger.Info("replica has caught up", "cause", n.recovery.String(), "index", n.applied)
+		n.recovery, n.fenceIndex, n.recoveredSequence = wal.CauseNone, 0, 0
 	}
 }
 

@@ -135,6 +135,9 @@ func (n *Node) writeBatch(batch wal.Batch) {
 		Term: n.term, Vote: n.vote, Commit: n.commit, Sequence: w.sequence, Recovery: n.recovery,
 		Peers: make([]wal.PeerRecord, len(n.peers)),
 	}
+	if n.recoveredSequence != 0 {
+		batch.State.Recovery = wal.CauseNone
+	}
 	for i, p := range n.peers {
 		batch.State.Peers[i] = p.PeerRecord
 	}
@@ -166,6 +169,7 @@ func (n *Node) CompleteWrite(now time.Duration, sequence uint64) {
 		w.latency += (min(now-w.timedSince, 4*w.latency+n.config.MinSilence) - w.latency) / 4
 	}
 	w.durableSequence = sequence
+	n.completeRecoveryIfCaughtUp()
 	count := 0
 	for ; count < len(w.held) && w.held[count].sequence <= sequence; count++ {
 		if count+1 == len(w.held) || w.held[count+1].sequence > sequence || !isSuperseded(w.held[count].message, w.held[count+1].message) {
