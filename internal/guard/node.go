@@ -112,7 +112,7 @@ func (n *Node) close() {
 	for _, host := range *n.shards.Load() {
 		host.close()
 	}
-	n.control.replica.close(n.config.Logger)
+	n.control.close(n.config.Logger)
 	n.control.StepDown()
 }
 

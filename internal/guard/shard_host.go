@@ -56,14 +56,15 @@ func newShardHost(node *Node, id protocol.ShardID) (*shardHost, error) {
 }
 
 func (h *shardHost) close() {
+	// The archive closes first, because a full disk can block the replica in it.
+	if err := h.archive.Close(); err != nil {
+		h.logger.Error("closing the request ID archive failed", "error", err)
+	}
 	h.replica.close(h.logger)
 	h.StepDown()
 	h.stepMutex.Lock()
 	defer h.stepMutex.Unlock()
 	h.learner.Close()
-	if err := h.archive.Close(); err != nil {
-		h.logger.Error("closing the request ID archive failed", "error", err)
-	}
 }
 
 func (h *shardHost) setLedger(next *ledger.Ledger) {

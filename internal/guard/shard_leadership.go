@@ -2,6 +2,7 @@ package guard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/replication"
+	"github.com/floorguard/floorguard/internal/requestid/archive"
 )
 
 const (
@@ -81,7 +83,9 @@ func (l *shardLeadership) run() {
 		case <-ready:
 		case <-tick:
 		}
-		if err := l.step(group); err != nil {
+		if err := l.step(group); errors.Is(err, archive.ErrClosed) {
+			return
+		} else if err != nil {
 			l.host.node.stop(err)
 			return
 		}
