@@ -1,6 +1,6 @@
 // Command learnerhop measures the cost of asking the learner over one stream at the shard
 // leader, against one stream per gateway, the design that lost. Both use the product's client
-// and a learner in a child process. It prints the table in journal/learner-hop.md.
+// and a learner in a child process. journal/learner-hop.md has its results.
 package main
 
 import (

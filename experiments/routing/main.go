@@ -39,7 +39,7 @@ func getSettings() []setting {
 }
 
 func main() {
-	firstSeed := flag.Uint64("first-seed", 101, "the first seed; the model was tuned on seeds 1 to 3")
+	firstSeed := flag.Uint64("first-seed", 101, "the first seed; the model was tuned on seeds 1 and 2")
 	seedCount := flag.Uint64("seeds", 5, "the count of seeds")
 	flag.Parse()
 	settings := getSettings()
