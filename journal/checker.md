@@ -11,10 +11,14 @@ audit export (by time). With two audit records and one execution, a request is a
 |---|---|---|
 | One table in memory | 23 GB and more | Not built: it does not fit an ordinary machine |
 | A streaming join by time | Small | Not built: a late replay or a ticket that ends minutes later has no bounded distance from its request |
-| Partitions on disk by request number, each sorted and judged alone | About 0.3 GB for each partition in progress, plus 24 bytes an assured request and 4 a completed one | Built |
+| Partitions on disk by request number, each sorted and judged alone | About 0.15 GB for each partition in progress, plus 24 bytes an assured request and 4 a completed one | Built |
 
 Only counts by window and the latency samples cross partitions. The samples are kept whole, because the token bucket needs each contract's requests
 in order; exact percentiles then cost nothing more.
+
+On 10M synthetic requests, on a shared 32-vCPU machine, one run each: partitions of 1M attempts took 19.0 s and 6.0 GB at the peak; partitions of
+262,144 took 15.5 s and 2.1 GB, with the same CPU time (111 to 114 s). The smaller size is kept. 100M requests were not run; by extrapolation they take
+under 3 minutes and under 10 GB.
 
 ## Judgements
 

@@ -23,6 +23,23 @@ the receiver's TCP processing and wake-up. The schedule is 6%, and parsing about
 Wrong guess: that the tick's wake-ups were the main cost. Halving their number saved about 2 µs, within the noise, and would add up to 0.5 ms to every
 reading, so the tick stays at 0.5 ms. The raw sleep gained nothing measurable in the steady state either.
 
+Eight generators together, against four mock processes at a load average of 40 to 47 from other work, offered 150,000 to 186,000 requests/s on 4.7
+to 5.4 cores, but lagged by up to 540 ms, and a mock ran out of descriptors. That shows the cost, not a valid 180,000 requests/s run.
+
+## Starvation on a saturated machine
+
+The kernel shares cores evenly among runnable threads, and a generator is one thread beside 76 node processes. With `corvane-20k.yaml`, one run each, all beside
+other work whose size varied, so the rows are not a controlled comparison:
+
+| Generators | Load average at the end | p99 send lag, worst phase |
+|---|---|---|
+| 2 | 92 | 46 s |
+| 4 | 129 | 25 s |
+| 4 | 42 | 44 ms, void |
+| 4, nice -10 | 56 | 18 ms |
+
+`--generator-nice` is off by default because a negative value needs privileges. Turn it on when the cluster saturates the machine.
+
 ## Other choices
 
 - **Every generator computes every arrival and keeps each Nth.** Independent processes at 1/N of the rate would sum toward Poisson and lose the

@@ -23,7 +23,7 @@ import (
 	"github.com/floorguard/floorguard/internal/checker/history"
 )
 
-// maxParallelPartitions bounds memory: each partition in progress holds about 300 MB.
+// maxParallelPartitions bounds memory: each partition in progress holds about 150 MB.
 const maxParallelPartitions = 12
 
 // evidence is everything about a run that is not a per-request record. It is read-only after ingest.
@@ -39,8 +39,8 @@ type evidence struct {
 	hasExecutions bool
 }
 
-// Check judges the run in directory. It needs temporary space there of about three times the
-// attempts files. An error means that the files are unusable, not that a promise is broken.
+// Check judges the run in directory. It needs temporary space there of about 230 bytes a
+// request. An error means that the files are unusable, not that a promise is broken.
 func Check(ctx context.Context, directory string) (*Report, error) {
 	return checkInPartitions(ctx, directory, defaultPartitionAttempts)
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	defaultPartitionAttempts = 1 << 20
+	defaultPartitionAttempts = 1 << 18
 	// maxPartitions bounds open descriptors: three a partition.
 	maxPartitions      = 1024
 	spillBufferRecords = 256
