@@ -1,0 +1,207 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/admin"
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/clock"
+	"github.com/floorguard/floorguard/internal/clusterfile"
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/config"
+	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/transport"
+)
+
+const (
+	setupTimeout = time.Minute
+	// workersPerConnection is the count of emulated workers whose heartbeats share a frame.
+	workersPerConnection = 32
+)
+
+// cluster follows the catalog, the clock and the leaders for all emulated nodes of this process.
+type cluster struct {
+	file        *clusterfile.File
+	credentials map[pki.Role]*pki.Credentials
+	origin      time.Time
+	clock       clock.Clock
+	catalog     atomic.Pointer[catalog.Catalog]
+
+	mutex   sync.Mutex // serializes changes of clock and catalog, and protects leaders
+	leaders map[uint32]protocol.Leader
+}
+
+func connectCluster(ctx context.Context, file *clusterfile.File, o *options, credentialsDirectory string) (*cluster, error) {
+	c := &cluster{file: file, origin: time.Now(), credentials: map[pki.Role]*pki.Credentials{}, leaders: map[uint32]protocol.Leader{}}
+	c.catalog.Store(new(catalog.Catalog))
+	authority, err := pki.LoadAuthority(cmp.Or(o.authorityDirectory, filepath.Dir(file.CAFile)))
+	if err != nil {
+		return nil, err
+	}
+	for _, role := range []pki.Role{pki.RoleGateway, pki.RoleWorker} {
+		directory := filepath.Join(credentialsDirectory, string(role))
+		if err := authority.Issue(directory, pki.Identity{Role: role, Name: fmt.Sprintf("decisions-%s-%d", role, o.part)}, pki.DefaultValidity); err != nil {
+			return nil, err
+		}
+		if c.credentials[role], err = pki.Load(directory); err != nil {
+			return nil, err
+		}
+	}
+	for _, guard := range file.ListNodes(pki.RoleGuard) {
+		go c.newEndpoint(pki.RoleGateway).Maintain(ctx, guard.Address, pki.RoleGuard, c.followGuard)
+	}
+	return c, nil
+}
+
+func (c *cluster) newEndpoint(role pki.Role) *transport.Endpoint {
+	return &transport.Endpoint{Credentials: c.credentials[role], Incarnation: transport.NewIncarnation(), Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+}
+
+func (c *cluster) getTime() protocol.Time { return c.clock.Now(time.Since(c.origin)) }
+
+func (c *cluster) getLeader(group uint32) protocol.Leader {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.leaders[group]
+}
+
+func (c *cluster) followGuard(conn *transport.Conn) {
+	conn.Send(protocol.FrameSubscribe, transport.Raw(nil))
+	current := new(catalog.Catalog)
+	for {
+		frame, payload, err := conn.Read()
+		var pong protocol.Pong
+		if err == nil && frame == protocol.FramePong {
+			err = codec.Decode(payload, &pong)
+		} else if err == nil {
+			if frame == protocol.FrameCatalogSnapshot {
+				current = new(catalog.Catalog)
+			}
+			current, err = current.ApplyEncoded(payload)
+			conn.Send(protocol.FramePing, &protocol.Ping{Sent: time.Since(c.origin)})
+		}
+		if err != nil {
+			return
+		}
+		c.mutex.Lock()
+		if current.Version > c.catalog.Load().Version {
+			c.catalog.Store(current)
+		}
+		for _, leader := range pong.Leaders {
+			if leader.Term > c.leaders[leader.Group].Term {
+				c.leaders[leader.Group] = leader
+			}
+		}
+		if pong.Member == c.leaders[protocol.ControlGroup].Member {
+			c.clock.Observe(pong.Sent, time.Since(c.origin), pong.Time)
+		}
+		c.mutex.Unlock()
+	}
+}
+
+// startWorkers registers this part's workers and renews their leases. Together, all workers declare
+// 1.3 times the rate, and have slots for three times the requests in service.
+func (c *cluster) startWorkers(ctx context.Context, o *options) {
+	var heartbeats []protocol.Heartbeat
+	workerRate := o.rate / float64(o.workerCount)
+	for index := o.part; index < o.workerCount; index += o.partCount {
+		heartbeats = append(heartbeats, protocol.Heartbeat{Incarnation: transport.NewIncarnation(), Register: true, Registration: protocol.Registration{
+			Name: fmt.Sprintf("decisions-%d", index+1), Model: modelName, Address: "127.0.0.1:0", // No connection reaches port 0.
+			Slots: uint32(max(math.Ceil(3*workerRate*o.serviceTime.Seconds()), 4)), CapacityRPS: uint32(math.Ceil(1.3 * workerRate))}})
+	}
+	guards, guardIndex := c.file.ListNodes(pki.RoleGuard), o.part
+	for workers := range slices.Chunk(heartbeats, workersPerConnection) {
+		endpoint := c.newEndpoint(pki.RoleWorker)
+		guardIndex++
+		go endpoint.Maintain(ctx, guards[guardIndex%len(guards)].Address, pki.RoleGuard, func(conn *transport.Conn) {
+			renewLeases(ctx, conn, &protocol.Heartbeats{Process: endpoint.Incarnation, Workers: workers})
+		})
+	}
+}
+
+func renewLeases(ctx context.Context, conn *transport.Conn, heartbeats *protocol.Heartbeats) {
+	replies := make(chan []protocol.Lease, 1)
+	go func() {
+		defer close(replies)
+		for {
+			var leases protocol.Leases
+			if _, payload, err := conn.Read(); err != nil || codec.Decode(payload, &leases) != nil {
+				return
+			}
+			select {
+			case replies <- leases.Workers:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	for ticks := time.Tick(protocol.HeartbeatInterval); ; {
+		select {
+		case <-ticks:
+			conn.Send(protocol.FrameHeartbeats, heartbeats)
+		case leases, isOpen := <-replies:
+			if !isOpen {
+				return
+			}
+			for index := range min(len(leases), len(heartbeats.Workers)) {
+				heartbeats.Workers[index].Register = leases[index].State != protocol.LeaseGranted
+			}
+		}
+	}
+}
+
+// prepareTenants waits for the workers of all parts, and then until the contracts are in force. Part 0 applies them.
+func (c *cluster) prepareTenants(ctx context.Context, o *options, w *workload) error {
+	if err := waitUntil(ctx, setupTimeout, "the workers' registration", func() bool {
+		model := c.catalog.Load().FindModel(modelName)
+		return model != nil && model.LiveWorkers >= uint64(o.workerCount) && c.getTime() != 0
+	}); err != nil {
+		return err
+	}
+	if o.part == 0 {
+		client, err := admin.NewClientFromFile(c.file)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		if _, err := client.Apply(ctx, admin.ApplyRequest{TenantsFile: config.TenantsFile{Tenants: w.tenants}}); err != nil {
+			return err
+		}
+	}
+	return waitUntil(ctx, setupTimeout, "the contracts", func() bool {
+		current := c.catalog.Load()
+		plan := current.Plans.At(c.getTime().Add(-100 * time.Millisecond).Window())
+		for index, specified := range w.tenants {
+			tenant := current.FindTenant(specified.Name)
+			if tenant == nil {
+				return false
+			}
+			if contract := plan.FindContract(tenant.ID, current.FindModel(modelName).ID); index < len(w.floors) &&
+				(contract == nil || contract.FloorRPS != w.floors[index] || contract.ReservedRPS != contract.FloorRPS) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func waitUntil(ctx context.Context, timeout time.Duration, subject string, isDone func() bool) error {
+	for deadline := time.Now().Add(timeout); !isDone(); time.Sleep(10 * time.Millisecond) {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("timeout of %s exceeded while waiting for %s", timeout, subject)
+		}
+	}
+	return nil
+}
