@@ -24,6 +24,7 @@ type controlHost struct {
 
 	mutex       sync.Mutex // orders changes of catalog with subscriptions
 	subscribers map[*transport.Conn]struct{}
+	history     catalogHistory
 }
 
 func newControlHost(node *Node) *controlHost {
@@ -48,16 +49,20 @@ func (h *controlHost) publish(next *catalog.Catalog, frame protocol.Frame, paylo
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.catalog.Store(next)
+	h.history.add(frame, payload)
 	for conn := range h.subscribers {
 		conn.Send(frame, transport.Raw(payload))
 	}
 }
 
-func (h *controlHost) subscribe(conn *transport.Conn) {
+func (h *controlHost) subscribe(conn *transport.Conn, version uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.subscribers[conn] = struct{}{}
-	conn.Send(protocol.FrameCatalogSnapshot, h.catalog.Load().Snapshot())
+	frame, payloads := h.history.listUpdates(h.catalog.Load(), version)
+	for _, payload := range payloads {
+		conn.Send(frame, transport.Raw(payload))
+	}
 }
 
 func (h *controlHost) unsubscribe(conn *transport.Conn) {

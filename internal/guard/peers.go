@@ -20,6 +20,9 @@ const (
 	pingInterval = 100 * time.Millisecond
 	// maxUnansweredPings ends a connection, so that a healed partition does not wait for TCP's backoff.
 	maxUnansweredPings = 15
+	// requestFlushInterval is the least time between two packets of relayed requests
+	// or replies on one connection, so their rate does not grow as gateways × shards.
+	requestFlushInterval = 2 * time.Millisecond
 	// relayFlushInterval batches the relayed messages that are not on a request's path.
 	relayFlushInterval = 10 * time.Millisecond
 	// maxPeerBacklogBytes is the unsent output past which messages to a peer are dropped.
@@ -42,11 +45,11 @@ func (l *link) getConn() *transport.Conn {
 
 // peer is another guard. Raft has its own link, so relayed traffic cannot delay a heartbeat.
 type peer struct {
-	member         catalog.Member
-	raft, relay    link
-	flushScheduled atomic.Bool
-	catalogTime    atomic.Int64 // from its last pong
-	disconnect     context.CancelFunc
+	member                   catalog.Member
+	raft, relay              link
+	requestPacer, batchPacer flushPacer
+	catalogTime              atomic.Int64 // from its last pong
+	disconnect               context.CancelFunc
 }
 
 // peerSet keeps links to the current members.
@@ -198,31 +201,31 @@ func (s *peerSet) followMembers() {
 	}
 }
 
-// relay sends a frame to a peer at once.
+// relay sends a frame to a peer: at once if the link is idle, and otherwise within requestFlushInterval.
 func (s *peerSet) relay(to protocol.MemberID, frame protocol.Frame, message codec.Codable) bool {
-	if peer := s.get(to); peer != nil {
-		if conn := peer.relay.getConn(); conn != nil {
-			conn.Send(frame, message)
-			return true
-		}
+	peer, conn := s.enqueueRelayed(to, frame, message)
+	if conn != nil {
+		peer.requestPacer.scheduleFlush(conn, requestFlushInterval)
 	}
-	return false
+	return conn != nil
 }
 
 // relayBatched sends a frame to a peer within relayFlushInterval.
 func (s *peerSet) relayBatched(to protocol.MemberID, frame protocol.Frame, message codec.Codable) {
-	peer := s.get(to)
-	if peer == nil {
-		return
+	if peer, conn := s.enqueueRelayed(to, frame, message); conn != nil {
+		peer.batchPacer.scheduleFlush(conn, relayFlushInterval)
 	}
-	if conn := peer.relay.getConn(); conn != nil {
-		if conn.Enqueue(frame, message); !peer.flushScheduled.Swap(true) {
-			time.AfterFunc(relayFlushInterval, func() {
-				peer.flushScheduled.Store(false)
-				conn.Flush()
-			})
+}
+
+// enqueueRelayed returns the connection that took the frame, or nil.
+func (s *peerSet) enqueueRelayed(to protocol.MemberID, frame protocol.Frame, message codec.Codable) (*peer, *transport.Conn) {
+	if peer := s.get(to); peer != nil {
+		if conn := peer.relay.getConn(); conn != nil {
+			conn.Enqueue(frame, message)
+			return peer, conn
 		}
 	}
+	return nil, nil
 }
 
 // groupNetwork is one group's replication.Network.

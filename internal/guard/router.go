@@ -30,9 +30,15 @@ type router struct {
 	leaders atomic.Pointer[[]protocol.Leader]
 
 	mutex   sync.RWMutex // serializes changes of leaders, and protects the maps
-	clients map[clientKey]*transport.Conn
+	clients map[clientKey]*client
 	// leaderWatchers are the connections of gateways and guards, which hear of new leaders.
 	leaderWatchers map[*transport.Conn]struct{}
+}
+
+// client is the connection of a gateway or a worker process.
+type client struct {
+	*transport.Conn
+	pacer flushPacer // of relayed replies
 }
 
 type clientKey struct {
@@ -41,7 +47,7 @@ type clientKey struct {
 }
 
 func newRouter(node *Node) *router {
-	r := &router{node: node, clients: map[clientKey]*transport.Conn{}, leaderWatchers: map[*transport.Conn]struct{}{}}
+	r := &router{node: node, clients: map[clientKey]*client{}, leaderWatchers: map[*transport.Conn]struct{}{}}
 	r.leaders.Store(new([]protocol.Leader))
 	return r
 }
@@ -93,7 +99,7 @@ func (r *router) serveConn(conn *transport.Conn) {
 	key, isPeer := clientKey{conn.Peer.Role == pki.RoleWorker, conn.PeerIncarnation}, conn.Peer.Role == pki.RoleGuard
 	r.mutex.Lock()
 	if !isPeer {
-		r.clients[key] = conn
+		r.clients[key] = &client{Conn: conn}
 	}
 	if !key.isWorker {
 		r.leaderWatchers[conn] = struct{}{}
@@ -104,7 +110,7 @@ func (r *router) serveConn(conn *transport.Conn) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		delete(r.leaderWatchers, conn)
-		if r.clients[key] == conn {
+		if current := r.clients[key]; current != nil && current.Conn == conn {
 			delete(r.clients, key)
 		}
 	}()
@@ -149,7 +155,10 @@ func (r *router) handleFrame(conn *transport.Conn, via protocol.MemberID, frame 
 		return r.routeShardRequest(via, payload)
 	case protocol.FrameShardReply:
 		header, err := decodeSessionHeader(payload)
-		r.sendReply(shard.Reply{Gateway: header.Gateway, Via: node.self, Payload: payload})
+		if gateway := r.getClient(clientKey{incarnation: header.Gateway}); gateway != nil {
+			gateway.Enqueue(frame, transport.Raw(payload))
+			gateway.pacer.scheduleFlush(gateway.Conn, requestFlushInterval)
+		}
 		return err
 	case protocol.FramePing:
 		return handleMessage(payload, func(ping *protocol.Ping) {
@@ -157,7 +166,7 @@ func (r *router) handleFrame(conn *transport.Conn, via protocol.MemberID, frame 
 			conn.Flush()
 		})
 	case protocol.FrameSubscribe:
-		node.control.subscribe(conn)
+		return handleMessage(payload, func(request *protocol.Subscribe) { node.control.subscribe(conn, request.Version) })
 	case protocol.FrameUnsubscribe:
 		node.control.unsubscribe(conn)
 	case protocol.FrameHeartbeats:
@@ -221,7 +230,7 @@ func (r *router) routeShardRequest(via protocol.MemberID, payload []byte) error 
 	return nil
 }
 
-func (r *router) getClient(key clientKey) *transport.Conn {
+func (r *router) getClient(key clientKey) *client {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	return r.clients[key]

@@ -13,7 +13,7 @@ type Frame uint8
 const (
 	FramePing            Frame = iota + 1 // Ping: to a guard; from a gateway to a worker, which answers with an empty FramePong
 	FramePong                             // Pong: from a guard, also unasked when a leader changes
-	FrameSubscribe                        // empty: gateway to guard; answered by a snapshot, then each later change
+	FrameSubscribe                        // Subscribe: gateway to guard; answered by the missing changes or a snapshot, then each later change
 	FrameUnsubscribe                      // empty
 	FrameCatalogSnapshot                  // catalog.Change, to apply to an empty catalog
 	FrameCatalogChange                    // catalog.Change
@@ -30,6 +30,20 @@ const (
 	FrameShardReport                      // ShardReport: shard leader to control leader
 	FrameRaft                             // a group number as a varint, then a replication message
 )
+
+// Subscribe asks a guard for the catalog. An empty payload is version 0.
+type Subscribe struct {
+	// Version is the catalog that the sender has. A guard that still has all later
+	// changes sends them instead of a snapshot.
+	Version uint64
+}
+
+// Code implements codec.Codable.
+func (s *Subscribe) Code(c *codec.Coder) {
+	if !c.Decoding() || c.Remaining() > 0 {
+		codec.Uint(c, &s.Version)
+	}
+}
 
 // Ping asks a guard for the cluster time and the leaders.
 type Ping struct {

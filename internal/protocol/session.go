@@ -295,8 +295,10 @@ type ShardReply struct {
 	// Received is the count of batches of this session that the leader has handled.
 	Received       uint64
 	CountedThrough Window
-	Updates        []Update
-	Usage          []UsageReply
+	// FlushInterval is the least average time between batches that the leader asks of each gateway.
+	FlushInterval time.Duration
+	Updates       []Update
+	Usage         []UsageReply
 }
 
 // Code implements codec.Codable.
@@ -305,6 +307,7 @@ func (r *ShardReply) Code(c *codec.Coder) {
 	codec.Flags(c, &r.Reset)
 	codec.Uint(c, &r.Received)
 	codec.Int(c, &r.CountedThrough)
+	codec.Duration(c, &r.FlushInterval)
 	codec.Slice(c, &r.Updates)
 	codec.Slice(c, &r.Usage)
 }

@@ -13,16 +13,16 @@ const (
 	MaxCatalogAge = time.Second
 	// catalogSilenceTimeout is the time without progress after which another guard is followed.
 	catalogSilenceTimeout = 300 * time.Millisecond
-	// outageSilenceTimeout replaces it once every guard was tried, because each move costs a snapshot.
+	// outageSilenceTimeout replaces it once every guard was tried, because a move may cost a snapshot.
 	outageSilenceTimeout = time.Second
-	// snapshotTimeout replaces catalogSilenceTimeout until the snapshot arrives.
+	// snapshotTimeout replaces catalogSilenceTimeout while the catalog is stale, since a snapshot may be on its way.
 	snapshotTimeout = 600 * time.Millisecond
 )
 
 // follower is the subscription to one guard's catalog.
 type follower struct {
 	source *Guard
-	// copy is the source's catalog, which may be older than Machine.catalog; nil before the snapshot.
+	// copy is the source's catalog, which after a snapshot may be older than Machine.catalog.
 	copy     *catalog.Catalog
 	deadline time.Duration // in uptime
 	// moveCount counts the subscriptions since the last timely change.
@@ -42,10 +42,13 @@ func (m *Machine) subscribe() {
 	if previous != nil && previous.connected {
 		m.output.SendToGuard(previous, protocol.FrameUnsubscribe, emptyPayload{})
 	}
-	m.follower = follower{source: m.chooseGuard(previous), deadline: m.uptime + snapshotTimeout, moveCount: m.follower.moveCount + 1}
+	m.follower = follower{source: m.chooseGuard(previous), copy: m.catalog, deadline: m.uptime + snapshotTimeout, moveCount: m.follower.moveCount + 1}
+	if m.isFresh() {
+		m.follower.deadline = m.uptime + catalogSilenceTimeout
+	}
 	if m.follower.source != nil {
 		m.statistics.Subscriptions++
-		m.output.SendToGuard(m.follower.source, protocol.FrameSubscribe, emptyPayload{})
+		m.output.SendToGuard(m.follower.source, protocol.FrameSubscribe, &protocol.Subscribe{Version: m.catalog.Version})
 	}
 }
 
@@ -59,7 +62,7 @@ func (m *Machine) tickFollower() {
 func (m *Machine) HandleCatalog(now time.Duration, guard *Guard, change *catalog.Change, isSnapshot bool) {
 	m.setTime(now)
 	f := &m.follower
-	if guard != f.source || (f.copy == nil && !isSnapshot) {
+	if guard != f.source || (!isSnapshot && change.Version != f.copy.Version+1) {
 		return
 	}
 	if isSnapshot {

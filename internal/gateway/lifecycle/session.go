@@ -35,6 +35,7 @@ type session struct {
 	sentCount, replyCount uint64
 	synchronized          bool
 	lastSentAt            time.Duration
+	flushInterval         time.Duration // asked by the leader
 
 	// The times below are in uptime. unacknowledged has the send time of each such batch.
 	unacknowledged []time.Duration
@@ -115,6 +116,7 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 		return
 	}
 	s.replyCount++
+	s.flushInterval = reply.FlushInterval
 	s.repliedAt, s.probe, s.failureCount, s.resetCount = m.uptime, 0, 0, 0
 	if acknowledged := len(s.unacknowledged) - int(s.sentCount-reply.Received); acknowledged > 0 {
 		s.roundTrip += (m.uptime - s.unacknowledged[acknowledged-1] - s.roundTrip) / 8
@@ -196,10 +198,11 @@ func (m *Machine) checkRoute(s *session) {
 
 // flushSessions sends every session's pending items together. The next flush
 // waits one interval for each guard that was written to, so the packet rate does
-// not grow with the shards; the interval grows with the round trip, so an
-// overloaded leader gets fewer, larger batches.
+// not grow with the shards. It also waits as long as any leader asks, so a leader's
+// batch rate does not grow with the gateways, and longer when the round trip
+// grows, so an overloaded leader gets fewer, larger batches.
 func (m *Machine) flushSessions() {
-	var roundTrip time.Duration
+	var leaderInterval time.Duration
 	var packetCount int
 	var previous *Guard
 	for _, s := range m.sessions {
@@ -208,13 +211,14 @@ func (m *Machine) flushSessions() {
 			for m.sendBatch(s); !s.pending.isEmpty(); {
 				m.sendBatch(s)
 			}
-			if roundTrip = max(roundTrip, s.roundTrip); s.route != previous {
+			leaderInterval = max(leaderInterval, s.flushInterval, min(s.roundTrip/roundTripMultiple, maxFlushInterval))
+			if s.route != previous {
 				packetCount, previous = packetCount+1, s.route
 			}
 		}
 	}
-	interval := max(m.config.FlushInterval, min(roundTrip/roundTripMultiple, maxFlushInterval))
-	m.nextFlush = max(m.nextFlush, m.now-flushBurst*interval) + time.Duration(packetCount)*interval
+	interval := max(time.Duration(packetCount)*m.config.FlushInterval, leaderInterval)
+	m.nextFlush = max(m.nextFlush, m.now-flushBurst*max(interval, m.config.FlushInterval)) + interval
 	m.hasPendingItems = false
 }
 

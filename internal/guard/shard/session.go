@@ -9,8 +9,13 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
-// maxReplyUpdates bounds one reply frame.
-const maxReplyUpdates = 8192
+const (
+	// maxReplyUpdates bounds one reply frame.
+	maxReplyUpdates = 8192
+	// maxBatchesPerSecond is the leader's budget over all gateways, kept by the
+	// flush interval that it asks of them. See journal/fan-in.md.
+	maxBatchesPerSecond = 40_000
+)
 
 // session is the leader's side of a gateway's session; see protocol.SessionHeader.
 type session struct {
@@ -104,6 +109,7 @@ func (l *Leader) addUpdate(to *session, handle uint64) *protocol.Update {
 
 func (l *Leader) flushSession(to *session) {
 	reply, updates := &to.reply, to.reply.Updates
+	reply.FlushInterval = min(time.Duration(len(l.sessions))*time.Second/maxBatchesPerSecond, protocol.SessionHeartbeatInterval/2)
 	if gateway := l.ledger.FindGateway(reply.Gateway); gateway != nil {
 		reply.CountedThrough = gateway.CountedThrough
 	}

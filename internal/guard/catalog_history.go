@@ -1,0 +1,45 @@
+package guard
+
+import (
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	// maxHistoryChanges is about 100 s of changes, or 10 s while workers register.
+	maxHistoryChanges = 1024
+	maxHistoryBytes   = 8 << 20
+)
+
+// catalogHistory holds the latest encoded changes, so that gateways which all
+// move to other guards at once need no snapshots.
+type catalogHistory struct {
+	changes   [][]byte // consecutive, ending at the current catalog
+	byteCount int
+	snapshot  []byte // of the current catalog, or nil until one is needed
+}
+
+// add takes the change or snapshot that yields the next catalog, and retains payload.
+func (h *catalogHistory) add(frame protocol.Frame, payload []byte) {
+	if frame == protocol.FrameCatalogSnapshot {
+		*h = catalogHistory{snapshot: payload}
+		return
+	}
+	h.changes, h.byteCount, h.snapshot = append(h.changes, payload), h.byteCount+len(payload), nil
+	for len(h.changes) > maxHistoryChanges || h.byteCount > maxHistoryBytes {
+		h.byteCount -= len(h.changes[0])
+		h.changes[0], h.changes = nil, h.changes[1:]
+	}
+}
+
+// listUpdates returns the frames that bring a subscriber from version to current.
+func (h *catalogHistory) listUpdates(current *catalog.Catalog, version uint64) (protocol.Frame, [][]byte) {
+	if missingCount := current.Version - min(version, current.Version); version != 0 && missingCount <= uint64(len(h.changes)) {
+		return protocol.FrameCatalogChange, h.changes[len(h.changes)-int(missingCount):]
+	}
+	if h.snapshot == nil {
+		h.snapshot = codec.Append(nil, current.Snapshot())
+	}
+	return protocol.FrameCatalogSnapshot, [][]byte{h.snapshot}
+}
