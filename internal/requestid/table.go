@@ -3,7 +3,9 @@
 package requestid
 
 import (
-	"hash/maphash"
+	"encoding/binary"
+	"math/bits"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/codec"
@@ -72,8 +74,14 @@ type Table struct {
 	slots []uint64
 }
 
-// seed keeps tenants from choosing IDs that collide in the index. No result depends on it.
-var seed = maphash.MakeSeed()
+// seeds keep tenants from choosing IDs that collide in an index. No result depends on them.
+var seeds = [2]uint64{rand.Uint64(), rand.Uint64()}
+
+// HashKey returns this process's hash of key, for an index in memory.
+func HashKey(key protocol.RequestKey) uint64 {
+	high, low := bits.Mul64(binary.LittleEndian.Uint64(key[:])^seeds[0], binary.LittleEndian.Uint64(key[8:])^seeds[1])
+	return high ^ low
+}
 
 // NewTable returns a table with room for capacity entries.
 func NewTable(capacity int) *Table {
@@ -128,7 +136,7 @@ func (t *Table) indexEntry(position int) {
 }
 
 func (t *Table) findSlot(key protocol.RequestKey) (slot *uint64, tag uint64) {
-	hash, mask := maphash.Comparable(seed, key), uint64(len(t.slots)-1)
+	hash, mask := HashKey(key), uint64(len(t.slots)-1)
 	for index := hash; ; index++ {
 		slot = &t.slots[index&mask]
 		if *slot == 0 || *slot>>32 == hash>>32 && t.entries[uint32(*slot)-1].Key == key {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/record"
@@ -71,7 +72,7 @@ func (l *Ledger) Apply(next record.Record) error {
 
 // FindTicket returns an open ticket, or nil.
 func (l *Ledger) FindTicket(id protocol.DecisionID) *Ticket {
-	if slot, found := l.slotsByID[id]; found {
+	if slot, found := l.FindSlot(id); found {
 		return &l.tickets[slot]
 	}
 	return nil
@@ -88,7 +89,11 @@ func (l *Ledger) applyGateway(next *record.Gateway) {
 	for heard < len(gateway.Decided) && gateway.Decided[heard].Handle < gateway.DecidedBelow {
 		heard++
 	}
-	gateway.Decided = gateway.Decided[heard:]
+	if 2*heard >= len(gateway.Decided) { // Reuse the array, if that moves no more than it drops.
+		gateway.Decided = slices.Delete(gateway.Decided, 0, heard)
+	} else {
+		gateway.Decided = gateway.Decided[heard:]
+	}
 	l.gateway = gateway
 }
 
@@ -120,7 +125,7 @@ func (l *Ledger) applyNewRequest(decision *record.Decision) error {
 	}
 	if decision.Cause == protocol.CodeNone {
 		key, embedded := protocol.NewRequestKey(attempt.Tenant, attempt.RequestID), requestid.ParseEmbeddedWindow(attempt.RequestID)
-		_, open := l.slotsByKey[key]
+		_, open := l.FindSlotByKey(key)
 		if closed := l.closed.Get(key); open || closed != nil && closed.IsTaken() || embedded != 0 && embedded <= l.PruneThrough {
 			return ErrRequestIDTaken
 		}
@@ -165,7 +170,7 @@ func (l *Ledger) applyUnassign(unassign *record.Unassign) error {
 }
 
 func (l *Ledger) applyOutcome(next *record.Outcome) error {
-	slot, open := l.slotsByID[next.Ticket]
+	slot, open := l.FindSlot(next.Ticket)
 	if !open {
 		return ErrTicketNotOpen
 	}

@@ -111,22 +111,22 @@ type Ledger struct {
 	closed    *requestid.Table // the tickets closed since the last eviction
 	gateway   *Gateway         // of the entry's latest Gateway record
 
-	slotsByID     map[protocol.DecisionID]int32
-	slotsByKey    map[protocol.RequestKey]int32
-	accountsByKey map[uint64]uint32
+	// A ticket's ID is its own hash, so tickets of about the same age share cache lines.
+	slotsByID, slotsByKey slotIndex
+	accountsByKey         map[uint64]uint32
 }
 
 // New returns an empty ledger.
 func New() *Ledger {
 	return &Ledger{gateways: map[protocol.Incarnation]*Gateway{}, closed: new(requestid.Table),
-		slotsByID: map[protocol.DecisionID]int32{}, slotsByKey: map[protocol.RequestKey]int32{}, accountsByKey: map[uint64]uint32{}}
+		slotsByID: newSlotIndex(1), slotsByKey: newSlotIndex(1), accountsByKey: map[uint64]uint32{}}
 }
 
 // Clone returns an independent copy, without OnEvict, between two entries.
 func (l *Ledger) Clone() *Ledger {
 	clone := &Ledger{Position: l.Position, Plans: l.Plans, tickets: slices.Clone(l.tickets), freeSlots: slices.Clone(l.freeSlots),
 		accounts: slices.Clone(l.accounts), gateways: map[protocol.Incarnation]*Gateway{}, closed: l.closed.Clone(),
-		slotsByID: maps.Clone(l.slotsByID), slotsByKey: maps.Clone(l.slotsByKey), accountsByKey: maps.Clone(l.accountsByKey)}
+		slotsByID: l.slotsByID.clone(), slotsByKey: l.slotsByKey.clone(), accountsByKey: maps.Clone(l.accountsByKey)}
 	for _, gateway := range l.copyGateways() {
 		clone.gateways[gateway.Incarnation] = &gateway
 	}
@@ -138,18 +138,24 @@ func (l *Ledger) Clone() *Ledger {
 func (l *Ledger) Tickets() []Ticket { return l.tickets }
 
 // OpenTicketCount returns the count of tickets without an outcome.
-func (l *Ledger) OpenTicketCount() int { return len(l.slotsByID) }
+func (l *Ledger) OpenTicketCount() int { return len(l.tickets) - len(l.freeSlots) }
 
 // FindSlot returns the slot of an open ticket.
 func (l *Ledger) FindSlot(id protocol.DecisionID) (int32, bool) {
-	slot, found := l.slotsByID[id]
-	return slot, found
+	slot := *l.slotsByID.getHead(uint64(id))
+	for slot != noSlot && l.tickets[slot].ID != id {
+		slot = l.slotsByID.next[slot]
+	}
+	return slot, slot != noSlot
 }
 
 // FindSlotByKey returns the slot of the open ticket with that request ID.
 func (l *Ledger) FindSlotByKey(key protocol.RequestKey) (int32, bool) {
-	slot, found := l.slotsByKey[key]
-	return slot, found
+	slot := *l.slotsByKey.getHead(requestid.HashKey(key))
+	for slot != noSlot && l.tickets[slot].Key != key {
+		slot = l.slotsByKey.next[slot]
+	}
+	return slot, slot != noSlot
 }
 
 // ClosedTickets returns the tickets closed since the last eviction.
@@ -226,15 +232,26 @@ func (l *Ledger) insertTicket(ticket *Ticket) {
 	if int(slot) < len(l.tickets) {
 		l.tickets[slot], l.freeSlots = *ticket, l.freeSlots[:len(l.freeSlots)-1]
 	} else {
+		if len(l.tickets) == len(l.slotsByID.next) { // No slot is free, so all are indexed again.
+			l.slotsByID, l.slotsByKey = newSlotIndex(2*len(l.tickets)), newSlotIndex(2*len(l.tickets))
+			for open := range slot {
+				l.indexTicket(open)
+			}
+		}
 		l.tickets = append(l.tickets, *ticket)
 	}
-	l.slotsByID[ticket.ID], l.slotsByKey[ticket.Key] = slot, slot
+	l.indexTicket(slot)
+}
+
+func (l *Ledger) indexTicket(slot int32) {
+	l.slotsByID.insert(uint64(l.tickets[slot].ID), slot)
+	l.slotsByKey.insert(requestid.HashKey(l.tickets[slot].Key), slot)
 }
 
 func (l *Ledger) removeTicket(slot int32) {
 	ticket := &l.tickets[slot]
-	delete(l.slotsByID, ticket.ID)
-	delete(l.slotsByKey, ticket.Key)
+	l.slotsByID.remove(uint64(ticket.ID), slot)
+	l.slotsByKey.remove(requestid.HashKey(ticket.Key), slot)
 	ticket.ID = 0
 	l.freeSlots = append(l.freeSlots, slot)
 }
