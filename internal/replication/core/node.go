@@ -73,6 +73,8 @@ type Node struct {
 	buffer  []byte
 	// outgoing is the message being encoded, kept here so that it is not allocated.
 	outgoing message
+	// isAcknowledging is set while the outputs of an acknowledgement are performed.
+	isAcknowledging bool
 
 	// The library's state after the last Ready.
 	role       raft.StateType
@@ -244,13 +246,26 @@ func (n *Node) handleRaftMessage(p *peer, m *message) {
 		}
 	}
 	n.step(m.convertToRaft(&p.ID, &n.config.Self))
-	n.processReady()
+	n.processReadyAfter(messageType == pb.MsgAppResp && !m.reject)
 	if p.ID == n.leader && m.term == n.term && (messageType == pb.MsgApp || messageType == pb.MsgHeartbeat) {
 		n.observeLeader()
 		if messageType == pb.MsgHeartbeat {
 			n.leaderView = m.replicas
 		}
 	}
+}
+
+// processReadyAfter is processReady after an input that may be an acknowledgement of entries.
+func (n *Node) processReadyAfter(isAcknowledgement bool) {
+	n.isAcknowledging = isAcknowledgement
+	n.processReady()
+	n.isAcknowledging = false
+}
+
+// isCommitNotice reports whether m only announces the commit of an application entry. The next
+// append or heartbeat does that too, so dropping m saves a third of the packets of a commit.
+func (n *Node) isCommitNotice(m *pb.Message) bool {
+	return n.isAcknowledging && m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0 && n.epoch != 0 && n.changeIndex <= n.applied
 }
 
 // processReady performs the library's outputs until it has none.
@@ -268,7 +283,7 @@ func (n *Node) processReady() {
 		var voteRequests []*pb.Message
 		for _, m := range ready.Messages {
 			switch {
-			case m.GetTo() == placeholderID:
+			case m.GetTo() == placeholderID, n.isCommitNotice(m):
 			case m.GetType() == pb.MsgStorageAppend:
 				n.handleAppend(m, mustWrite)
 			case m.GetType() == pb.MsgStorageApply:

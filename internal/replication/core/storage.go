@@ -180,7 +180,7 @@ func (n *Node) CompleteWrite(now time.Duration, sequence uint64) {
 	if n.isWaiting() {
 		n.deadline = now
 	}
-	n.processReady()
+	n.processReadyAfter(true)
 }
 
 // isSuperseded reports whether the acknowledgement next makes m redundant.
