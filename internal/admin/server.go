@@ -17,6 +17,7 @@ import (
 	"github.com/floorguard/floorguard/internal/audit/remote"
 	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/config"
+	"github.com/floorguard/floorguard/internal/dashboard"
 	"github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/ops"
@@ -67,6 +68,7 @@ func Serve(ctx context.Context, address string, credentials *pki.Credentials, no
 func (s *server) buildRoutes() http.Handler {
 	routes := map[string]handler{
 		"GET /v1/status":                    s.getStatus,
+		"GET /v1/activity":                  s.getActivity,
 		"GET /v1/node":                      s.getNodeReport,
 		"POST /v1/apply":                    s.routeToControlLeader(s.applyTenants),
 		"PUT /v1/workers/{name}/drain":      s.routeToControlLeader(s.setWorkerDrained),
@@ -82,6 +84,7 @@ func (s *server) buildRoutes() http.Handler {
 		routes["DELETE /v1/"+string(kind)+"/{id}"] = s.routeToControlLeader(keys.revokeKey)
 	}
 	mux := http.NewServeMux()
+	dashboard.Register(mux)
 	for pattern, handle := range routes {
 		mux.Handle(pattern, s.requireToken(func(writer http.ResponseWriter, r *request) {
 			result, err := runHandler(writer, r, handle)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -72,10 +73,11 @@ same ports, keys and history, and each omitted size keeps its previous value.`,
 		if err != nil {
 			return err
 		}
-		printDevSummary(command.OutOrStdout(), cluster, time.Since(started))
-		<-ctx.Done()
+		err = serveDashboard(ctx, cluster.GetFile(), 0, func(link string) {
+			printDevSummary(command.OutOrStdout(), cluster, link, time.Since(started))
+		})
 		command.PrintErrln("Stopping the nodes.")
-		return cluster.Stop()
+		return errors.Join(err, cluster.Stop())
 	}
 	return command
 }
@@ -90,7 +92,7 @@ func rejectZeroValues(flags *pflag.FlagSet) (err error) {
 	return err
 }
 
-func printDevSummary(output io.Writer, cluster *devcluster.Cluster, elapsed time.Duration) {
+func printDevSummary(output io.Writer, cluster *devcluster.Cluster, dashboardLink string, elapsed time.Duration) {
 	file := cluster.GetFile()
 	gateways, workerCount := file.ListNodes(pki.RoleGateway), 0
 	for _, node := range file.Nodes {
@@ -103,6 +105,7 @@ func printDevSummary(output io.Writer, cluster *devcluster.Cluster, elapsed time
 		fmt.Fprintf(output, "Send a request as %s:\n\ncurl -i %s/v1/chat/completions -H 'Authorization: Bearer %s' -H 'Content-Type: application/json' -H \"Idempotency-Key: demo-$$-$(date +%%s)\" -d %s\n\n",
 			tenants[0], gateways[0].URL, file.APIKeys[tenants[0]], quoteForShell(`{"model": `+string(model)+`, "messages": [{"role": "user", "content": "Hello"}]}`))
 	}
+	fmt.Fprintf(output, "Open the dashboard:\n\n%s\n\n", dashboardLink)
 	fmt.Fprintf(output, "Inspect the cluster:\n\nfloorguard status --cluster %s\n\nPress Ctrl-C to stop.\n", quoteForShell(cluster.GetFilePath()))
 }
 

@@ -1,0 +1,48 @@
+// The admin API's types, as far as the page reads them, and its client.
+
+/** @typedef {{leader: string, replicas: {name: string, state: string, lag: number}[]}} Group */
+/** @typedef {{name: string, live_capacity_rps: number, floor_sum_rps: number, shortfall_rps: number, headroom_rps: number}} Model */
+/** @typedef {{name: string, model: string, state: string, reason?: string, slots: number, assigned: number}} Worker */
+/**
+ * @typedef {{tenant: string, model: string, shard: number, floor_rps: number, reserved_rps: number, deadline_ms: number,
+ *   state: string, reason?: string}} Contract
+ */
+/**
+ * @typedef {{stale: boolean, time: string, reported_by: string, problems: string[], control: Group,
+ *   shards: (Group & {id: number})[], members: {name: string}[], models: Model[], learner: {mode: string, reason?: string},
+ *   workers: Worker[], contracts: Contract[], tenants: string[]}} Status
+ */
+/**
+ * @typedef {{id: number, leader: string, time: string, totals: Record<string, number>, overrides: Record<string, number>,
+ *   latency: Record<string, number[]>, contracts: {tenant: string, model: string, windows: number[][]}[]}} ShardActivity
+ */
+/** @typedef {{first_window: number, last_window: number, latency_bounds_ms: number[], shards: ShardActivity[]}} Activity */
+
+const REQUEST_TIMEOUT_MS = 5000;
+
+/** The guards do not accept the token. */
+export class AuthenticationError extends Error {}
+
+/** @param {string} path @param {string} token @returns {Promise<unknown>} */
+async function fetchJson(path, token) {
+  const response = await fetch(path, {
+    headers: { Authorization: `Bearer ${token}` },
+    cache: "no-store",
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  const body = await response.json();
+  if (!response.ok) {
+    throw new (response.status === 401 ? AuthenticationError : Error)(body.error.message);
+  }
+  return body;
+}
+
+/** @param {string} token */
+export async function fetchStatus(token) {
+  return /** @type {Status} */ (await fetchJson("v1/status", token));
+}
+
+/** @param {string} token @param {number} windowCount */
+export async function fetchActivity(token, windowCount) {
+  return /** @type {Activity} */ (await fetchJson(`v1/activity?windows=${windowCount}`, token));
+}

@@ -1,0 +1,190 @@
+// The panels about the whole cluster: summary tiles, traffic, latency, the learner, capacity and nodes.
+
+import { renderChart } from "./chart.js";
+import { RECENT_SECONDS } from "./contracts.js";
+import { createBadge, createHtml, createTable, formatNumber, getElement, getInput } from "./dom.js";
+import { getLastValue, listPoints, sumValues } from "./history.js";
+
+/** @import {Status, Worker} from "./api.js" */
+/** @import {Summary} from "./contracts.js" */
+/** @import {History, Sample} from "./history.js" */
+
+const OVERRIDE_COLORS = ["red", "violet", "amber", "teal", "pink", "olive", "green", "gray", "blue", "ink"];
+/** @type {Record<string, string>} */
+const STATE_COLORS = {
+  voter: "green",
+  live: "green",
+  non_voter: "gray",
+  drained: "gray",
+  stopping: "gray",
+  recovering: "amber",
+  avoided: "amber",
+};
+const MAX_WORKER_CELLS = 2500;
+const MAX_WORKER_ROWS = 50;
+
+/** @param {string} state */
+function getStateColor(state) {
+  return STATE_COLORS[state] ?? "red";
+}
+
+/** @param {Sample[]} samples @param {[label: string, color: string, name: string][]} lines */
+function listSeries(samples, lines) {
+  return lines.map(([label, color, name]) => ({ label, color, points: listPoints(samples, name) }));
+}
+
+/** @param {Status} status @param {History} history @param {Summary[]} summaries */
+export function renderTiles(status, history, summaries) {
+  const getLatest = (/** @type {string} */ name) => getLastValue(listPoints(history.traffic, name));
+  const floorMissed = sumValues(summaries.map((summary) => summary.floorMissed));
+  const deadlineMissed = sumValues(summaries.map((summary) => summary.deadlineMissed));
+  const shortfall = sumValues(status.models.map((model) => model.shortfall_rps));
+  const headroom = sumValues(status.models.map((model) => model.headroom_rps));
+  const isThin = status.models.some((model) => model.headroom_rps < 0.25 * model.floor_sum_rps);
+  const isActive = status.learner.mode === "active";
+  const tiles = [
+    [
+      "Admitted",
+      `${formatNumber(getLatest("totals/assured") + getLatest("totals/best_effort"))}/s`,
+      "",
+      `${formatNumber(status.tenants.length)} tenants`,
+    ],
+    [
+      "Floor missed",
+      formatNumber(floorMissed),
+      floorMissed ? "red" : "green",
+      `requests in the last ${RECENT_SECONDS} s`,
+    ],
+    [
+      "Late",
+      formatNumber(deadlineMissed),
+      deadlineMissed ? "amber" : "green",
+      `conforming requests in the last ${RECENT_SECONDS} s`,
+    ],
+    shortfall
+      ? ["Shortfall", `${formatNumber(shortfall)}/s`, "red", "floors beyond live capacity"]
+      : [
+          "Headroom",
+          `${formatNumber(headroom)}/s`,
+          isThin ? "amber" : "",
+          isThin ? "under 25% of a model's floors" : "no shortfall",
+        ],
+    ["Latency p99", `${formatNumber(getLatest("p99"))} ms`, "", "all completed requests"],
+    [
+      "Learner",
+      isActive ? "Active" : "Fallback",
+      isActive ? "green" : "amber",
+      status.learner.reason ?? `${formatNumber(getLatest("totals/proposed"))} proposals/s`,
+    ],
+  ];
+  getElement("tiles").replaceChildren(
+    ...tiles.map(([label = "", value = "", color, note = ""]) =>
+      createHtml(
+        "div",
+        { class: `card ${color}` },
+        createHtml("div", {}, label),
+        createHtml("div", { class: "value" }, value),
+        createHtml("div", { class: "muted" }, note),
+      ),
+    ),
+  );
+}
+
+/** @param {Status} status @param {History} history */
+export function renderClusterCharts(status, history) {
+  const { traffic } = history;
+  const end = Math.max(...traffic.map((sample) => sample.time));
+  const requests = listSeries(traffic, [
+    ["Assured", "blue", "totals/assured"],
+    ["Best-effort", "teal", "totals/best_effort"],
+    ["Refused", "amber", "totals/refused"],
+    ["Failed", "red", "totals/failed"],
+  ]);
+  renderChart("traffic-chart", requests, end);
+  const latency = listSeries(traffic, [
+    ["p50", "teal", "p50"],
+    ["p99", "violet", "p99"],
+    ["p99.9", "pink", "p99.9"],
+    ["Assured p99", "blue", "assured p99"],
+  ]);
+  renderChart("latency-chart", latency, end);
+
+  const names = new Set(
+    traffic.flatMap((sample) => [...sample.values.keys()].filter((name) => name.startsWith("overrides/"))),
+  );
+  const overrides = listSeries(
+    traffic,
+    [...names].map((name, index) => [name.replace("overrides/", ""), OVERRIDE_COLORS[index] ?? "gray", name]),
+  );
+  renderChart(
+    "override-chart",
+    overrides.filter(({ points }) => points.some(([, value]) => value > 0)),
+    end,
+  );
+
+  const selector = getInput("model");
+  const modelNames = status.models.map((model) => model.name);
+  if (selector.dataset.names !== JSON.stringify(modelNames)) {
+    selector.dataset.names = JSON.stringify(modelNames);
+    selector.replaceChildren(...modelNames.map((name) => new Option(name, name, false, name === selector.value)));
+  }
+  const capacity = listSeries(history.capacity, [
+    ["Live", "green", `${selector.value}/live_capacity_rps`],
+    ["Floors", "ink", `${selector.value}/floor_sum_rps`],
+    ["Headroom", "teal", `${selector.value}/headroom_rps`],
+    ["Shortfall", "red", `${selector.value}/shortfall_rps`],
+  ]);
+  renderChart("capacity-chart", capacity, end);
+}
+
+/** @param {Status} status */
+export function renderGuards(status) {
+  const groups = [
+    { name: "control", ...status.control },
+    ...status.shards.map((shard) => ({ name: `shard-${shard.id}`, ...shard })),
+  ];
+  const rows = status.members.map(({ name }) => {
+    const badges = groups.flatMap((group) =>
+      group.replicas
+        .filter((replica) => replica.name === name)
+        .flatMap(({ state, lag }) => {
+          const role = group.leader === name ? "leader" : state;
+          return [
+            createBadge(
+              `${group.name} ${role}`,
+              role === "leader" ? "blue" : getStateColor(state),
+              `${lag} entries behind`,
+            ),
+            " ",
+          ];
+        }),
+    );
+    return [name, createHtml("div", { class: "replicas" }, ...badges)];
+  });
+  getElement("guards").replaceChildren(createTable(["Guard", "Replicas"], rows));
+}
+
+/** @param {Worker[]} workers */
+export function renderWorkers(workers) {
+  /** @type {Map<string, number>} */
+  const stateCounts = new Map();
+  for (const { state } of workers) stateCounts.set(state, (stateCounts.get(state) ?? 0) + 1);
+  const legend = [...stateCounts].map(([state, count]) =>
+    createHtml("span", { class: getStateColor(state) }, `${state} `, createHtml("b", {}, formatNumber(count))),
+  );
+  const cells = (workers.length > MAX_WORKER_CELLS ? [] : workers).map((worker) =>
+    createHtml("span", {
+      class: getStateColor(worker.state),
+      title: `${worker.name}: ${worker.state}, ${worker.assigned} of ${worker.slots} slots`,
+    }),
+  );
+  const rows = workers
+    .filter(({ state }) => state !== "live")
+    .slice(0, MAX_WORKER_ROWS)
+    .map((worker) => [worker.name, createBadge(worker.state, getStateColor(worker.state)), worker.reason ?? ""]);
+  getElement("workers").replaceChildren(
+    createHtml("div", { class: "legend" }, ...legend),
+    createHtml("div", { class: cells.length > 300 ? "cells dense" : "cells" }, ...cells),
+    rows.length ? createTable(["Worker", "State", "Reason"], rows) : "",
+  );
+}

@@ -1,0 +1,57 @@
+// Element constructors. Every string becomes a text node, never markup.
+
+/** @typedef {Node | string} Child */
+
+/** @param {string} id */
+export function getElement(id) {
+  const element = document.getElementById(id);
+  if (!element) throw new Error(`the page has no element with id ${id}`);
+  return element;
+}
+
+/** @param {string} id */
+export function getInput(id) {
+  return /** @type {HTMLInputElement} */ (getElement(id));
+}
+
+/** @template {Element} T @param {T} element @param {Record<string, string | number>} attributes @param {Child[]} children */
+function fillElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  element.append(...children);
+  return element;
+}
+
+/** @param {string} tag @param {Record<string, string | number>} attributes @param {Child[]} children */
+export function createHtml(tag, attributes, ...children) {
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+/** @param {string} tag @param {Record<string, string | number>} attributes @param {Child[]} children */
+export function createSvg(tag, attributes, ...children) {
+  return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+/** @param {string} text @param {string} color */
+export function createBadge(text, color, title = "") {
+  return createHtml("span", { class: `badge ${color}`, title }, text);
+}
+
+/** @param {string[]} headings @param {Child[][]} rows */
+export function createTable(headings, rows) {
+  const createRow = (/** @type {string} */ tag, /** @type {Child[]} */ cells) =>
+    createHtml("tr", {}, ...cells.map((cell) => createHtml(tag, {}, cell)));
+  const body = createHtml("tbody", {}, ...rows.map((cells) => createRow("td", cells)));
+  return createHtml("table", {}, createHtml("thead", {}, createRow("th", headings)), body);
+}
+
+const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+
+/** @param {number} value is NaN if it is unknown. */
+export function formatNumber(value) {
+  return Number.isNaN(value) ? "–" : integerFormat.format(value);
+}
+
+/** @param {number} unixSeconds */
+export function formatTime(unixSeconds) {
+  return new Date(unixSeconds * 1000).toISOString().slice(11, 19);
+}

@@ -1,0 +1,107 @@
+// Signs in, polls the admin API once a second, and renders the page.
+
+import { AuthenticationError, fetchActivity, fetchStatus } from "./api.js";
+import { renderClusterCharts, renderGuards, renderTiles, renderWorkers } from "./cluster.js";
+import { ContractView, summarizeContracts } from "./contracts.js";
+import { createBadge, createHtml, formatTime, getElement, getInput } from "./dom.js";
+import { History } from "./history.js";
+
+/** @import {Status} from "./api.js" */
+
+const POLL_INTERVAL_MS = 1000;
+/** The most windows that a guard keeps. */
+const MAX_WINDOWS = 14;
+/** A window's counts change for this many seconds, as requests end and gateways report what they shed. */
+const SETTLING_WINDOWS = 4;
+const TOKEN_KEY = "floorguard-token";
+
+const series = new History();
+const contractView = new ContractView();
+/** @type {Status | undefined} */
+let status;
+let lastActivityMs = Number.NEGATIVE_INFINITY;
+
+/** @param {string} health @param {string} color @param {string[]} problems */
+function renderHealth(health, color, problems) {
+  getElement("health").replaceChildren(createBadge(health, color));
+  getElement("problems").replaceChildren(...problems.map((problem) => createHtml("li", {}, problem)));
+}
+
+function renderPanels() {
+  if (!status) return;
+  const summaries = summarizeContracts(status, series);
+  getElement("source").textContent = `${formatTime(Date.parse(status.time) / 1000)} UTC, from ${status.reported_by}`;
+  renderTiles(status, series, summaries);
+  renderClusterCharts(status, series);
+  contractView.render(summaries, series.lastWindow);
+  renderGuards(status);
+  renderWorkers(status.workers);
+}
+
+/** @param {string} token */
+async function refreshPage(token) {
+  const startMs = performance.now();
+  const windowCount = Math.min(SETTLING_WINDOWS + Math.floor((startMs - lastActivityMs) / 1000), MAX_WINDOWS);
+  // Without a majority there is a stale status but no activity.
+  const [newStatus, activity] = await Promise.all([
+    fetchStatus(token),
+    fetchActivity(token, windowCount).catch(() => undefined),
+  ]);
+  status = newStatus;
+  series.addPoll(status, activity);
+  const problems = [...status.problems];
+  if (activity?.shards.length === status.shards.length) {
+    lastActivityMs = startMs;
+  } else {
+    problems.push("The counts of at least one shard are missing, so the charts have a gap.");
+  }
+  getElement("content").hidden = false;
+  getElement("content").classList.toggle("outdated", status.stale);
+  renderHealth(
+    status.stale ? "Stale" : problems.length ? "Degraded" : "Healthy",
+    problems.length ? "red" : "green",
+    problems,
+  );
+  renderPanels();
+}
+
+async function pollCluster() {
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  getElement("sign-in").hidden = token !== null;
+  if (token === null) return;
+  try {
+    await refreshPage(token);
+  } catch (error) {
+    const isSignedOut = error instanceof AuthenticationError;
+    renderHealth(isSignedOut ? "Signed out" : "Unreachable", "red", [
+      error instanceof Error ? error.message : String(error),
+    ]);
+    getElement("content").classList.add("outdated");
+    if (isSignedOut) {
+      sessionStorage.removeItem(TOKEN_KEY);
+      getElement("content").hidden = true;
+      getElement("sign-in").hidden = false;
+    }
+  }
+}
+
+/** Moves the token of a link out of the address bar. */
+function storeLinkToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token === null) return;
+  sessionStorage.setItem(TOKEN_KEY, token);
+  history.replaceState(null, "", location.pathname);
+}
+
+getElement("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.setItem(TOKEN_KEY, getInput("token").value.trim());
+  getInput("token").value = "";
+});
+getElement("model").addEventListener("input", renderPanels);
+window.addEventListener("resize", renderPanels);
+window.addEventListener("hashchange", storeLinkToken);
+storeLinkToken();
+for (;;) {
+  await Promise.all([pollCluster(), new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS))]);
+}
