@@ -36,12 +36,16 @@ func newGuardCommand() *cobra.Command {
 	flags.DurationVar(&config.LearnerBudget, "learner-budget", learnerclient.DefaultBudget, "longest time that a decision waits for the learner")
 	flags.Uint64Var(&config.MinDiskFreeBytes, "min-disk-free-bytes", 1<<28, "free space below which best-effort traffic is shed")
 	flags.IntVar(&config.GenerationSize, "request-ids-in-memory", shard.DefaultGenerationSize, "closed tickets that a shard keeps in memory before it moves them to disk")
+	flags.Int64Var(&config.SegmentBytes, "segment-bytes", 32<<20, "log size at which a segment is sealed; snapshots are at least two segments apart")
 	command.RunE = node.wrapRun(func(ctx context.Context, environment *nodeEnvironment) error {
 		if config.DataDirectory == "" || config.ListenAddress == "" || adminAddress == "" {
 			return errors.New("--data-dir, --listen and --admin-listen are required")
 		}
 		if config.GenerationSize < 1 || config.GenerationSize > shard.DefaultGenerationSize || config.LearnerBudget <= 0 {
 			return errors.New("--request-ids-in-memory must be from 1 to 250000, and --learner-budget positive")
+		}
+		if config.SegmentBytes < 64<<10 || config.SegmentBytes > 64<<20 {
+			return errors.New("--segment-bytes must be from 65536 to 67108864")
 		}
 		config.Name, config.Credentials, config.Logger = environment.Name, environment.Credentials, environment.Logger
 		return guard.Run(ctx, config, func(ctx context.Context, node *guard.Node) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/http"
 	"runtime"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/floorguard/floorguard/internal/ops"
 	"github.com/floorguard/floorguard/internal/pidfile"
 	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/transport"
 )
 
 // pidFileTimeout lets a restarted node wait for its killed predecessor to exit.
@@ -59,7 +61,7 @@ func addNodeFlags(command *cobra.Command, role pki.Role) *nodeFlags {
 	flags.StringVar(&node.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&node.logFormat, "log-format", "json", "json or text")
 	flags.IntVar(&node.maxProcs, "gomaxprocs", 0, "maximum CPU cores that run Go code at once (default: all available)")
-	flags.BoolVar(&node.enableFaultInjection, "enable-fault-injection", false, "accept unauthenticated PUT /fault on the operations address; for tests only")
+	flags.BoolVar(&node.enableFaultInjection, "enable-fault-injection", false, "accept unauthenticated PUT /fault and PUT /partitions/ID on the operations address; for tests only")
 	flags.BoolVar(&node.enableProfiling, "enable-profiling", false, "serve /debug/pprof on the operations address")
 	return node
 }
@@ -128,6 +130,11 @@ func (f *nodeFlags) buildEnvironment(logOutput io.Writer) (*nodeEnvironment, err
 	server := ops.New()
 	if f.enableProfiling {
 		server.EnableProfiling()
+	}
+	if f.enableFaultInjection {
+		server.Mux.HandleFunc("PUT /partitions/{id}", func(_ http.ResponseWriter, request *http.Request) {
+			transport.SetPartition(request.PathValue("id"), request.URL.Query()["peer"])
+		})
 	}
 	server.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "floorguard_certificate_expiry_timestamp_seconds",

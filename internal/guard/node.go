@@ -42,8 +42,10 @@ type Config struct {
 	MinDiskFreeBytes uint64
 	// GenerationSize is the count of closed tickets that a shard keeps in memory.
 	GenerationSize int
-	Credentials    *pki.Credentials
-	Logger         *slog.Logger
+	// SegmentBytes is the log size at which a segment is sealed, or 0 for the default.
+	SegmentBytes int64
+	Credentials  *pki.Credentials
+	Logger       *slog.Logger
 }
 
 // Node is a running guard process.
@@ -58,6 +60,8 @@ type Node struct {
 	control  *controlHost
 	shards   atomic.Pointer[map[protocol.ShardID]*shardHost] // replaced, never changed
 	faults   wal.Faults
+	// superviseNow makes superviseReplicas run before its next tick.
+	superviseNow chan struct{}
 	// voidedDecisions counts the decisions that a working ledger refused.
 	voidedDecisions atomic.Uint64
 
@@ -78,7 +82,7 @@ func Run(ctx context.Context, config Config, serve func(context.Context, *Node) 
 	if err != nil {
 		return err
 	}
-	n := &Node{config: config, self: identity.Self, time: newClusterTime(),
+	n := &Node{config: config, self: identity.Self, time: newClusterTime(), superviseNow: make(chan struct{}, 1),
 		endpoint: &transport.Endpoint{Credentials: config.Credentials, Incarnation: protocol.Incarnation(identity.Self), Logger: config.Logger}}
 	n.ctx, n.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	n.router, n.peers, n.workers, n.control = newRouter(n), newPeerSet(n, identity), newWorkerLinks(n), newControlHost(n)
@@ -150,6 +154,7 @@ func (n *Node) openGroup(number uint32, machine replication.StateMachine, into *
 		OnLeaderChange: func(leader protocol.MemberID, term uint64) {
 			n.router.noteLeaders(protocol.Leader{Group: number, Term: term, Member: leader})
 		}}
+	config.SegmentBytes, config.SnapshotBytes = n.config.SegmentBytes, 2*n.config.SegmentBytes
 	if n.config.WatermarkDirectory != "" {
 		config.WatermarkFile = filepath.Join(n.config.WatermarkDirectory, name+".watermark")
 	}

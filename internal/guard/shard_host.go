@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/replication"
 	"github.com/floorguard/floorguard/internal/requestid/archive"
 )
 
@@ -33,6 +35,10 @@ type shardHost struct {
 	// learner each serve one caller.
 	stepMutex sync.Mutex
 
+	archiveDirectory string
+	// stopScrub ends scrubArchive and waits for it.
+	stopScrub func()
+
 	// ledger and decoder are owned by the apply goroutine.
 	ledger  *ledger.Ledger
 	decoder record.Decoder
@@ -45,17 +51,23 @@ func newShardHost(node *Node, id protocol.ShardID) (*shardHost, error) {
 	config, name := &node.config, GetGroupName(id.Group())
 	host := &shardHost{replica: newReplica(), node: node, id: id, logger: config.Logger.With("group", name)}
 	host.inbox.ready = make(chan struct{}, 1)
+	host.archiveDirectory = filepath.Join(config.DataDirectory, name+"-ids")
 	var err error
-	if host.archive, err = archive.Open(filepath.Join(config.DataDirectory, name+"-ids"), host.logger); err != nil {
+	if host.archive, err = openArchive(host.archiveDirectory, host.logger); err != nil {
 		return nil, fmt.Errorf("opening the request ID archive of %s: %w", name, err)
 	}
 	host.learner = learnerclient.New(learnerclient.Config{Addresses: config.Learners, Credentials: config.Credentials, Shard: id,
 		Logger: host.logger, Budget: config.LearnerBudget})
 	host.setLedger(ledger.New())
+	ctx, cancel := context.WithCancel(node.ctx)
+	var scrub sync.WaitGroup
+	scrub.Go(func() { host.scrubArchive(ctx) })
+	host.stopScrub = func() { cancel(); scrub.Wait() }
 	return host, nil
 }
 
 func (h *shardHost) close() {
+	h.stopScrub()
 	// The archive closes first, because a full disk can block the replica in it.
 	if err := h.archive.Close(); err != nil {
 		h.logger.Error("closing the request ID archive failed", "error", err)
@@ -137,7 +149,7 @@ func (h *shardHost) Restore(reader io.Reader) error {
 		return err
 	}
 	if archived := h.archive.Generation(); archived < restored.Generation {
-		return fmt.Errorf("the request ID archive has generation %d, but the snapshot needs %d", archived, restored.Generation)
+		return fmt.Errorf("%w: the request ID archive has generation %d, but the snapshot needs %d", replication.ErrBulkLost, archived, restored.Generation)
 	}
 	h.setLedger(restored)
 	return nil

@@ -85,6 +85,9 @@ func (l *shardLeadership) run() {
 		}
 		if err := l.step(group); errors.Is(err, archive.ErrClosed) {
 			return
+		} else if errors.Is(err, archive.ErrDamaged) {
+			signal(l.host.node.superviseNow)
+			return
 		} else if err != nil {
 			l.host.node.stop(err)
 			return

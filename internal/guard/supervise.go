@@ -37,6 +37,7 @@ func (n *Node) superviseReplicas() {
 		case <-n.ctx.Done():
 			return
 		case <-ticker.C:
+		case <-n.superviseNow:
 		}
 	}
 }
@@ -53,6 +54,8 @@ func (n *Node) superviseOnce() error {
 		case host != nil && isFresh && !n.shouldHost(&shard):
 			n.setShard(shard.ID, nil)
 			host.close()
+		case host != nil && host.isArchiveDamaged():
+			err = n.repairShard(host)
 		case host != nil:
 			n.reviewLeadership(host, &shard, isFresh, len(current.Shards) > 1)
 		}

@@ -4,6 +4,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -36,7 +37,7 @@ type StateMachine interface {
 	// Snapshot captures the state at the last applied index. The returned writer runs in the
 	// background, at most once. It is called with a failing io.Writer if the snapshot is abandoned.
 	Snapshot() func(io.Writer) error
-	// Restore replaces the state with a snapshot.
+	// Restore replaces the state with a snapshot. It returns ErrBulkLost if the bulk data do not cover it.
 	Restore(io.Reader) error
 	// ExportBulk writes the data kept outside snapshots, for a peer that installs a snapshot.
 	ExportBulk(io.Writer) error
@@ -110,6 +111,10 @@ const (
 
 // ErrNotLeader is returned by operations that only the leader can perform.
 var ErrNotLeader = core.ErrNotLeader
+
+// ErrBulkLost is returned by StateMachine.Restore for a snapshot whose bulk data are missing.
+// Open then treats the snapshot as damaged.
+var ErrBulkLost = errors.New("the data kept outside the snapshot are lost")
 
 // Status describes a replica and its group.
 type Status struct {

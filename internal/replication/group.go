@@ -89,7 +89,13 @@ func Open(config Config) (*Group, error) {
 		return nil, err
 	}
 	g.store = store
-	if err := g.startNode(contents); err != nil {
+	if err := g.startNode(contents); errors.Is(err, ErrBulkLost) && hasOtherVoter(contents.Snapshot.Membership, config.Self) {
+		g.logger.Error("snapshot is unusable", "error", err)
+		if err := errors.Join(store.QuarantineSnapshot(contents.Snapshot.Index), store.Close()); err != nil {
+			return nil, err
+		}
+		return Open(config)
+	} else if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
@@ -106,6 +112,10 @@ func Open(config Config) (*Group, error) {
 		g.goroutines.Go(run)
 	}
 	return g, nil
+}
+
+func hasOtherVoter(membership wal.Membership, self MemberID) bool {
+	return slices.ContainsFunc(membership.Voters, func(id MemberID) bool { return id != self })
 }
 
 func (g *Group) startNode(contents wal.Contents) error {

@@ -120,6 +120,12 @@ func (e *Endpoint) handshake(ctx context.Context, raw net.Conn, wrap func(net.Co
 	hello := binary.LittleEndian.AppendUint32([]byte{protocolVersion}, label)
 	hello = binary.LittleEndian.AppendUint64(hello, uint64(e.Incarnation))
 	if err == nil {
+		err = conn.tls.Handshake()
+	}
+	if err == nil {
+		conn.Peer = pki.GetPeerIdentity(conn.tls.ConnectionState())
+		socket.peerName = conn.Peer.Name
+		socket.waitWhilePartitioned()
 		_, err = conn.tls.Write(hello)
 	}
 	if err == nil {
@@ -135,7 +141,6 @@ func (e *Endpoint) handshake(ctx context.Context, raw net.Conn, wrap func(net.Co
 		conn.Close()
 		return nil, 0, err
 	}
-	conn.Peer = pki.GetPeerIdentity(conn.tls.ConnectionState())
 	conn.PeerIncarnation = protocol.Incarnation(binary.LittleEndian.Uint64(hello[5:]))
 	return conn, binary.LittleEndian.Uint32(hello[1:]), nil
 }

@@ -17,6 +17,7 @@ type socket struct {
 	net.Conn
 	raw       syscall.RawConn
 	buffering bool
+	peerName  string // empty until the TLS handshake has ended
 	writeOnce func(descriptor uintptr) bool
 	backlog   atomic.Int64
 

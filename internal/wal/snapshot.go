@@ -51,6 +51,12 @@ func (s *Store) loadNewestSnapshot() (SnapshotInfo, error) {
 	return SnapshotInfo{}, nil
 }
 
+// QuarantineSnapshot sets aside the snapshot at index. The next Open treats the log as
+// damaged, unless the hot files continue an earlier snapshot or start at the first entry.
+func (s *Store) QuarantineSnapshot(index uint64) error {
+	return s.quarantineFile(formatSnapshotName(index))
+}
+
 // WriteSnapshot durably stores the output of write, compressed, and returns its uncompressed size.
 // write is called exactly once: with a failing io.Writer if the file cannot be created.
 func (s *Store) WriteSnapshot(ctx context.Context, info SnapshotInfo, write func(io.Writer) error) (size int64, err error) {

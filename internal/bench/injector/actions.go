@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
@@ -15,7 +13,6 @@ import (
 	"github.com/floorguard/floorguard/internal/bench/scenario"
 	"github.com/floorguard/floorguard/internal/checker/history"
 	"github.com/floorguard/floorguard/internal/clusterfile"
-	"github.com/floorguard/floorguard/internal/pki"
 )
 
 const (
@@ -35,7 +32,22 @@ const (
 	aspectPause
 	aspectSetting
 	aspectExternal
+	aspectFiles
+	// aspectPartition is the exception: a node's partitions are independent of each other.
+	aspectPartition
 )
+
+// operation is one fault on one node.
+type operation struct {
+	processes Processes
+	cluster   *clusterfile.File
+	fault     scenario.Fault
+	// number is the fault's position in the scenario, from 1.
+	number int
+	node   clusterfile.Node
+	// peers are the nodes on the other side of a partition.
+	peers []clusterfile.Node
+}
 
 // action implements one scenario.Action. To add a kind of fault, add its name to package scenario
 // and its entry to actions; the checker needs only its effect.
@@ -43,10 +55,10 @@ type action struct {
 	aspect aspect
 	// local marks an action that must run on the node's machine. The others run in the first part.
 	local     bool
-	getEffect func(role pki.Role, value string) history.Effect
+	getEffect func(o operation) history.Effect
 	// inject is nil for an action that only reverts the aspect's open fault.
-	inject func(ctx context.Context, processes Processes, node clusterfile.Node, value string) error
-	revert func(ctx context.Context, processes Processes, node clusterfile.Node) error
+	inject func(ctx context.Context, o operation) error
+	revert func(ctx context.Context, o operation) error
 }
 
 var actions = map[scenario.Action]action{
@@ -57,80 +69,79 @@ var actions = map[scenario.Action]action{
 	scenario.ActionPause:   {aspect: aspectPause, local: true, getEffect: useEffect(history.EffectUnreachable), inject: pauseNode, revert: resumeNode},
 	scenario.ActionResume:  {aspect: aspectPause, local: true},
 	scenario.ActionSet:     {aspect: aspectSetting, getEffect: getSettingEffect, inject: putFault, revert: clearFault},
+
+	scenario.ActionDamage:     {aspect: aspectProcess, local: true, getEffect: useEffect(history.EffectCrash), inject: killAndDamageNode, revert: restartNode},
+	scenario.ActionDamageLive: {aspect: aspectFiles, local: true, getEffect: useEffect(history.EffectStalled), inject: damageFiles, revert: waitUntilReady},
+	scenario.ActionBackup:     {aspect: aspectPause, local: true, getEffect: useEffect(history.EffectUnreachable), inject: backUpNode, revert: resumeNode},
+	scenario.ActionRollback:   {aspect: aspectProcess, local: true, getEffect: useEffect(history.EffectCrash), inject: rollBackNode, revert: restartNode},
+	scenario.ActionPartition:  {aspect: aspectPartition, getEffect: getPartitionEffect, inject: startPartition, revert: endPartition},
 	scenario.ActionExternal: {
 		aspect:    aspectExternal,
-		getEffect: func(_ pki.Role, value string) history.Effect { return history.Effect(value) },
-		inject:    func(context.Context, Processes, clusterfile.Node, string) error { return nil },
-		revert:    func(context.Context, Processes, clusterfile.Node) error { return nil },
+		getEffect: func(o operation) history.Effect { return history.Effect(o.fault.Value) },
+		inject:    doNothing,
+		revert:    doNothing,
 	},
 }
 
-func useEffect(effect history.Effect) func(pki.Role, string) history.Effect {
-	return func(pki.Role, string) history.Effect { return effect }
+func doNothing(context.Context, operation) error { return nil }
+
+func useEffect(effect history.Effect) func(operation) history.Effect {
+	return func(operation) history.Effect { return effect }
 }
 
 // getSettingEffect classifies a body of PUT /fault. A wrong learner, a slow worker and a wrong clock excuse nothing.
-func getSettingEffect(role pki.Role, value string) history.Effect {
-	kind, _, _ := strings.Cut(value, "=")
-	switch string(role) + " " + kind {
+func getSettingEffect(o operation) history.Effect {
+	kind, _, _ := strings.Cut(o.fault.Value, "=")
+	switch string(o.node.Role) + " " + kind {
 	case "learner hang", "learner delay", "learner garbage", "worker hang", "guard disk-stall", "guard disk-full":
 		return history.EffectStalled
 	}
 	return history.EffectNone
 }
 
-func killNode(_ context.Context, processes Processes, node clusterfile.Node, _ string) error {
-	return processes.KillNode(node.Name)
+func killNode(_ context.Context, o operation) error {
+	return o.processes.KillNode(o.node.Name)
 }
 
-func stopNode(_ context.Context, processes Processes, node clusterfile.Node, _ string) error {
-	return processes.StopNode(node.Name, stopTimeout)
+func stopNode(_ context.Context, o operation) error {
+	return o.processes.StopNode(o.node.Name, stopTimeout)
 }
 
-func pauseNode(_ context.Context, processes Processes, node clusterfile.Node, _ string) error {
-	return processes.SignalNode(node.Name, syscall.SIGSTOP)
+func pauseNode(_ context.Context, o operation) error {
+	return o.processes.SignalNode(o.node.Name, syscall.SIGSTOP)
 }
 
-func resumeNode(_ context.Context, processes Processes, node clusterfile.Node) error {
-	return processes.SignalNode(node.Name, syscall.SIGCONT)
-}
-
-func wipeNode(_ context.Context, processes Processes, node clusterfile.Node, _ string) error {
-	if !filepath.IsAbs(node.DataDirectory) {
-		return fmt.Errorf("data_directory is %q, expected an absolute path", node.DataDirectory)
-	}
-	if err := processes.KillNode(node.Name); err != nil {
-		return err
-	}
-	entries, err := os.ReadDir(node.DataDirectory)
-	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(node.DataDirectory, entry.Name())))
-	}
-	return err
+func resumeNode(_ context.Context, o operation) error {
+	return o.processes.SignalNode(o.node.Name, syscall.SIGCONT)
 }
 
 // restartNode returns once the node is ready, since the fault lasts until then.
-func restartNode(ctx context.Context, processes Processes, node clusterfile.Node) error {
-	if err := processes.RestartNode(node.Name); err != nil {
+func restartNode(ctx context.Context, o operation) error {
+	if err := o.processes.RestartNode(o.node.Name); err != nil {
 		return err
 	}
+	return waitUntilReady(ctx, o)
+}
+
+func waitUntilReady(ctx context.Context, o operation) error {
 	for deadline := time.Now().Add(readinessTimeout); ; time.Sleep(readinessInterval) {
-		err := callOps(ctx, http.MethodGet, node.OpsURL+"/readyz", "")
+		err := callOps(ctx, http.MethodGet, o.node.OpsURL+"/readyz", "")
 		if err == nil || ctx.Err() != nil {
 			return nil
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("not ready %s after its restart: %w", readinessTimeout, err)
+			return fmt.Errorf("not ready after %s: %w", readinessTimeout, err)
 		}
 	}
 }
 
-func putFault(ctx context.Context, _ Processes, node clusterfile.Node, value string) error {
-	return callOps(context.WithoutCancel(ctx), http.MethodPut, node.OpsURL+"/fault", value)
+func putFault(ctx context.Context, o operation) error {
+	return callOps(context.WithoutCancel(ctx), http.MethodPut, o.node.OpsURL+"/fault", o.fault.Value)
 }
 
-func clearFault(ctx context.Context, processes Processes, node clusterfile.Node) error {
-	return putFault(ctx, processes, node, "none")
+func clearFault(ctx context.Context, o operation) error {
+	o.fault.Value = "none"
+	return putFault(ctx, o)
 }
 
 func callOps(ctx context.Context, method, url, body string) error {

@@ -45,13 +45,21 @@ type Config struct {
 type faultKey struct {
 	node   string
 	aspect aspect
+	number int // of a partition, otherwise 0
+}
+
+func (o operation) getKey(changed aspect) faultKey {
+	if changed == aspectPartition {
+		return faultKey{o.node.Name, changed, o.number}
+	}
+	return faultKey{o.node.Name, changed, 0}
 }
 
 // openFault is a fault that has not been reverted. Its index is into Observations.Faults.
 type openFault struct {
+	operation
 	index  int
 	action action
-	node   clusterfile.Node
 }
 
 type injector struct {
@@ -105,8 +113,15 @@ func (i *injector) runFault(ctx context.Context, fault scenario.Fault, number in
 	if !action.local && !i.FirstPart || !SleepUntil(ctx, due.Add(-resolutionLead)) {
 		return
 	}
-	label := strings.TrimSpace(fmt.Sprintf("%s %s", fault.Action, fault.Value))
+	label := strings.TrimSpace(fmt.Sprintf("%s %s %s", fault.Action, fault.Value, fault.Files))
+	if len(fault.From) > 0 {
+		label += " from " + strings.Join(fault.From, ", ")
+	}
 	nodes, err := i.resolveTarget(ctx, fault, number)
+	var peers []clusterfile.Node
+	if err == nil && fault.Action == scenario.ActionPartition {
+		peers, err = i.resolvePeers(ctx, fault, nodes)
+	}
 	if err != nil {
 		i.recordError(label+" on "+fault.Target, err)
 		return
@@ -128,7 +143,7 @@ func (i *injector) runFault(ctx context.Context, fault scenario.Fault, number in
 				i.observations.Skipped = append(i.observations.Skipped, fmt.Sprintf("fault %d, %s on %s", number, label, node.Name))
 				return
 			}
-			if opened := i.applyAction(ctx, fault, label, node); opened != nil {
+			if opened := i.applyAction(ctx, label, operation{i.Processes, i.Cluster, fault, number, node, peers}); opened != nil {
 				SleepUntil(ctx, end)
 				i.nodeLocks[node.Name].Lock()
 				defer i.nodeLocks[node.Name].Unlock()
@@ -153,17 +168,18 @@ func describeNodes(target string, nodes []clusterfile.Node) string {
 }
 
 // applyAction carries out an action on one node, and returns the fault that it opened, if any.
-func (i *injector) applyAction(ctx context.Context, fault scenario.Fault, label string, node clusterfile.Node) *openFault {
+func (i *injector) applyAction(ctx context.Context, label string, o operation) *openFault {
+	node, fault := o.node, o.fault
 	i.nodeLocks[node.Name].Lock()
 	defer i.nodeLocks[node.Name].Unlock()
 	if action := actions[fault.Action]; action.inject != nil {
-		return i.injectFault(ctx, action, label, fault.Value, node)
+		return i.injectFault(ctx, action, label, o)
 	}
 	i.mutex.Lock()
-	opened := i.open[faultKey{node.Name, actions[fault.Action].aspect}]
+	opened := i.open[o.getKey(actions[fault.Action].aspect)]
 	i.mutex.Unlock()
 	if opened == nil && fault.Action == scenario.ActionRestart {
-		opened = i.injectFault(ctx, actions[scenario.ActionKill], label, "", node)
+		opened = i.injectFault(ctx, actions[scenario.ActionKill], label, o)
 	}
 	if opened != nil && i.takeOpenFault(opened) {
 		i.revertFault(ctx, opened)
@@ -172,23 +188,24 @@ func (i *injector) applyAction(ctx context.Context, fault scenario.Fault, label 
 }
 
 // injectFault records the fault before it acts, so that the record covers all of its effects.
-func (i *injector) injectFault(ctx context.Context, action action, label, value string, node clusterfile.Node) *openFault {
+func (i *injector) injectFault(ctx context.Context, action action, label string, o operation) *openFault {
+	node := o.node
 	i.mutex.Lock()
 	now := time.Now().UnixMicro()
 	for key, earlier := range i.open {
 		// A fault replaces the one on its aspect, and the end of a process ends its pause and setting.
-		if key.node == node.Name && (key.aspect == action.aspect || action.aspect == aspectProcess && key.aspect != aspectExternal) {
+		if key == o.getKey(action.aspect) || key.node == node.Name && action.aspect == aspectProcess && (key.aspect == aspectPause || key.aspect == aspectSetting) {
 			i.observations.Faults[earlier.index].End = now
 			delete(i.open, key)
 		}
 	}
-	opened := &openFault{index: len(i.observations.Faults), action: action, node: node}
-	i.open[faultKey{node.Name, action.aspect}] = opened
+	opened := &openFault{index: len(i.observations.Faults), action: action, operation: o}
+	i.open[o.getKey(action.aspect)] = opened
 	i.observations.Faults = append(i.observations.Faults, history.Fault{
-		Node: node.Name, Role: string(node.Role), Action: label, Effect: action.getEffect(node.Role, value), Start: now,
+		Node: node.Name, Role: string(node.Role), Action: label, Effect: action.getEffect(o), Start: now,
 	})
 	i.mutex.Unlock()
-	if err := action.inject(ctx, i.Processes, node, value); err != nil {
+	if err := action.inject(ctx, o); err != nil {
 		i.recordError(label+" on "+node.Name, err)
 	}
 	return opened
@@ -198,7 +215,7 @@ func (i *injector) injectFault(ctx context.Context, action action, label, value 
 func (i *injector) takeOpenFault(opened *openFault) bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	key := faultKey{opened.node.Name, opened.action.aspect}
+	key := opened.getKey(opened.action.aspect)
 	if i.open[key] != opened {
 		return false
 	}
@@ -208,7 +225,7 @@ func (i *injector) takeOpenFault(opened *openFault) bool {
 }
 
 func (i *injector) revertFault(ctx context.Context, opened *openFault) {
-	if err := opened.action.revert(ctx, i.Processes, opened.node); err != nil {
+	if err := opened.action.revert(ctx, opened.operation); err != nil {
 		i.recordError("the reversal of a fault on "+opened.node.Name, err)
 		return
 	}

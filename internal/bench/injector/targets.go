@@ -38,9 +38,11 @@ var groupTargets = map[string]struct{ control, leader bool }{
 func ValidateTargets(s *scenario.Scenario, cluster *clusterfile.File) error {
 	for _, phase := range s.Phases {
 		for _, fault := range phase.Faults {
-			if _, isGroup := groupTargets[fault.Target]; !isGroup && len(cluster.ListNodes(roleTargets[fault.Target])) == 0 && cluster.FindNode(fault.Target) == nil {
-				return fmt.Errorf("phase %q: target %q matches no node: expected a node's name, guards, gateways, workers, learners, "+
-					"shard-leader, shard-follower, control-leader or control-follower", phase.Name, fault.Target)
+			for _, target := range append([]string{fault.Target}, fault.From...) {
+				if _, isGroup := groupTargets[target]; !isGroup && len(cluster.ListNodes(roleTargets[target])) == 0 && cluster.FindNode(target) == nil {
+					return fmt.Errorf("phase %q: target %q matches no node: expected a node's name, guards, gateways, workers, learners, "+
+						"shard-leader, shard-follower, control-leader or control-follower", phase.Name, target)
+				}
 			}
 		}
 	}

@@ -16,6 +16,17 @@ const (
 	ActionStop Action = "stop"
 	// ActionWipe kills the node and empties its data directory, and is reverted by a restart.
 	ActionWipe Action = "wipe"
+	// ActionDamage kills the node and applies the Damage in Value to its Files, and is reverted by a restart.
+	ActionDamage Action = "damage"
+	// ActionDamageLive applies the Damage in Value to the Files of a running node, which must repair them itself.
+	ActionDamageLive Action = "damage-live"
+	// ActionBackup pauses the node and copies its data directory and watermarks, and is reverted by SIGCONT.
+	ActionBackup Action = "backup"
+	// ActionRollback kills the node and restores its data directory in place from its last backup, with
+	// Value RollbackMachine its watermarks too. It is reverted by a restart.
+	ActionRollback Action = "rollback"
+	// ActionPartition cuts the target off from the nodes in From, in the direction in Value.
+	ActionPartition Action = "partition"
 	// ActionPause sends SIGSTOP, and is reverted by SIGCONT.
 	ActionPause Action = "pause"
 	// ActionSet sends Value to PUT /fault, and is reverted by sending "none".
@@ -30,7 +41,35 @@ const (
 )
 
 // Actions lists every action.
-var Actions = []Action{ActionKill, ActionStop, ActionWipe, ActionPause, ActionSet, ActionExternal, ActionRestart, ActionResume}
+var Actions = []Action{ActionKill, ActionStop, ActionWipe, ActionDamage, ActionDamageLive, ActionBackup, ActionRollback, ActionPartition,
+	ActionPause, ActionSet, ActionExternal, ActionRestart, ActionResume}
+
+// The values of a damage. The written part of a file ends at its last byte other than zero.
+const (
+	// DamageFlip flips one bit in the middle of the written part.
+	DamageFlip = "flip"
+	// DamageTruncate cuts the file in the middle of the written part.
+	DamageTruncate = "truncate"
+	// DamageTear adds the later sectors of an unfinished write after the written part.
+	DamageTear = "tear"
+	// DamageZeroTail zeroes the end of the written part, as a disk does that lost a synced write.
+	DamageZeroTail = "zero-tail"
+	// DamageRemove removes the file or directory.
+	DamageRemove = "remove"
+)
+
+// The values of a rollback.
+const (
+	RollbackData    = "data"
+	RollbackMachine = "machine"
+)
+
+// The values of a partition: which of the target's traffic is held back.
+const (
+	DirectionBoth     = "both"
+	DirectionInbound  = "inbound"
+	DirectionOutbound = "outbound"
+)
 
 // Targets other than a node's name. The leaders are resolved when the fault is due.
 const (
@@ -56,6 +95,10 @@ type Fault struct {
 	Fraction float64 `yaml:"fraction"`
 	Count    int     `yaml:"count"`
 	Value    string  `yaml:"value"`
+	// Files is a glob pattern within the data directory, for a damage.
+	Files string `yaml:"files"`
+	// From has the targets on the other side of a partition. Empty means every other node.
+	From []string `yaml:"from"`
 	// Duration is the time until the fault is reverted. With 0 it lasts until the load ends.
 	Duration time.Duration `yaml:"duration"`
 }

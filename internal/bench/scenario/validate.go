@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -154,8 +155,17 @@ func (f *Fault) validate(v validator, phaseDuration time.Duration) {
 		v.require(f.Value != "", "value", "must name a fault, such as mislabel=0.3")
 	case ActionExternal:
 		requireOneOf(v, "value", history.Effect(f.Value), history.EffectCrash, history.EffectUnreachable, history.EffectStalled)
+	case ActionDamage, ActionDamageLive:
+		requireOneOf(v, "value", f.Value, DamageFlip, DamageTruncate, DamageTear, DamageZeroTail, DamageRemove)
+		v.require(filepath.IsLocal(f.Files), "files", "must be a pattern within the data directory, such as shard-0/hot/*.wal, got %q", f.Files)
+	case ActionRollback:
+		requireOneOf(v, "value", f.Value, RollbackData, RollbackMachine)
+	case ActionPartition:
+		requireOneOf(v, "value", f.Value, DirectionBoth, DirectionInbound, DirectionOutbound)
 	default:
-		v.require(f.Value == "", "value", "applies only to the actions set and external")
+		v.require(f.Value == "", "value", "does not apply to action %s", f.Action)
 	}
+	v.require(f.Files == "" || f.Action == ActionDamage || f.Action == ActionDamageLive, "files", "does not apply to action %s", f.Action)
+	v.require(len(f.From) == 0 || f.Action == ActionPartition, "from", "does not apply to action %s", f.Action)
 	v.require(f.Duration == 0 || f.Action != ActionRestart && f.Action != ActionResume, "duration", "does not apply to action %s", f.Action)
 }

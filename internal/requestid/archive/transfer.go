@@ -2,6 +2,7 @@ package archive
 
 import (
 	"archive/tar"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 )
 
 // The entries of an archive's directory.
@@ -40,11 +43,19 @@ func (a *Archive) Export(output io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
+	// The trailer waits for the checksums, so that a peer never imports damage.
+	ctx, cancel := context.WithCancel(context.Background())
+	var verification errgroup.Group
+	verification.Go(func() error { return a.verifyCheckpoint(ctx, checkpoint, rate.Inf) })
+	defer func() { cancel(); _ = verification.Wait() }()
 	writer := tar.NewWriter(output)
 	for _, name := range names {
 		if err := a.exportFile(writer, a.fileSystem.PathJoin(checkpoint, name)); err != nil {
 			return err
 		}
+	}
+	if err := verification.Wait(); err != nil {
+		return err
 	}
 	return errors.Join(writer.WriteHeader(&tar.Header{Name: trailerName}), writer.Close())
 }
