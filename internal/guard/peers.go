@@ -25,6 +25,8 @@ const (
 	requestFlushInterval = 2 * time.Millisecond
 	// relayFlushInterval batches the relayed messages that are not on a request's path.
 	relayFlushInterval = 10 * time.Millisecond
+	// maxInlineFlushBytes is the largest Raft message that costs less to write than to pass to another thread.
+	maxInlineFlushBytes = 48 << 10
 	// maxPeerBacklogBytes is the unsent output past which messages to a peer are dropped.
 	maxPeerBacklogBytes = 32 << 20
 )
@@ -247,7 +249,11 @@ func (f *raftFrame) Code(c *codec.Coder) {
 func (g groupNetwork) Send(to protocol.MemberID, message []byte) {
 	if peer := g.peers.get(to); peer != nil {
 		if conn := peer.raft.getConn(); conn != nil {
-			conn.Send(protocol.FrameRaft, &raftFrame{g.group, message})
+			if conn.Enqueue(protocol.FrameRaft, &raftFrame{g.group, message}); len(message) <= maxInlineFlushBytes {
+				conn.Flush()
+			} else {
+				conn.FlushSoon()
+			}
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package guard
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,6 +12,9 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/transport"
 )
+
+// flushesPerGoroutine balances the wake-up of a thread against the delay of the last reply.
+const flushesPerGoroutine = 32
 
 // allowedFrames is what each role may send to a guard.
 var allowedFrames = map[pki.Role][]protocol.Frame{
@@ -214,19 +216,15 @@ func (r *router) routeShardRequest(via protocol.MemberID, payload []byte) error 
 	}
 	leader := r.getLeader(header.Shard.Group())
 	if host := node.getShard(header.Shard); host != nil && (leader == node.self || host.leadership.Load() != nil && leader == 0) {
-		request := &shard.Request{Via: via}
-		if err := codec.Decode(bytes.Clone(payload), &request.ShardRequest); err != nil {
+		if isAdded, err := host.inbox.addRequest(via, payload); isAdded || err != nil {
 			return err
-		}
-		if host.inbox.addRequest(request) {
-			return nil
 		}
 	} else if via == node.self && node.peers.relay(leader, protocol.FrameShardRequest, transport.Raw(payload)) {
 		return nil
 	} else if via == node.self {
 		return nil // Silence makes the gateway try another guard.
 	}
-	r.sendReply(shard.NewResetReply(header, via))
+	r.sendReplies([]shard.Reply{shard.NewResetReply(header, via)})
 	return nil
 }
 
@@ -236,11 +234,22 @@ func (r *router) getClient(key clientKey) *client {
 	return r.clients[key]
 }
 
-func (r *router) sendReply(reply shard.Reply) {
-	if reply.Via != r.node.self {
-		r.node.peers.relay(reply.Via, protocol.FrameShardReply, transport.Raw(reply.Payload))
-	} else if conn := r.getClient(clientKey{incarnation: reply.Gateway}); conn != nil {
-		conn.Send(protocol.FrameShardReply, transport.Raw(reply.Payload))
+func (r *router) sendReplies(replies []shard.Reply) {
+	clients := make([]*client, 0, len(replies))
+	for _, reply := range replies {
+		if reply.Via != r.node.self {
+			r.node.peers.relay(reply.Via, protocol.FrameShardReply, transport.Raw(reply.Payload))
+		} else if gateway := r.getClient(clientKey{incarnation: reply.Gateway}); gateway != nil {
+			gateway.Enqueue(protocol.FrameShardReply, transport.Raw(reply.Payload))
+			clients = append(clients, gateway)
+		}
+	}
+	for group := range slices.Chunk(clients, flushesPerGoroutine) {
+		go func() {
+			for _, gateway := range group {
+				gateway.Flush()
+			}
+		}()
 	}
 }
 

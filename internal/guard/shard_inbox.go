@@ -10,12 +10,15 @@ import (
 
 const (
 	// maxStepItems bounds the work of one step, and so its delay for other requests.
-	maxStepItems = 4096
+	maxStepItems = 16384
 	// backlogItems is the backlog past which the leader sheds best-effort requests.
-	backlogItems = 8 * maxStepItems
+	backlogItems = 4 * maxStepItems
 	// maxInboxItems is the backlog past which a batch is dropped and its session reset.
 	maxInboxItems = 1 << 20
 )
+
+// requestPool holds handled requests, whose buffers the next ones reuse.
+var requestPool = sync.Pool{New: func() any { return new(shard.Request) }}
 
 // inbox collects a shard leader's input between steps.
 type inbox struct {
@@ -32,18 +35,23 @@ func countItems(request *shard.Request) int {
 	return 1 + len(request.Attempts) + len(request.Reports) + len(request.Watches) + len(request.Releases) + len(request.Queries)
 }
 
-func (i *inbox) addRequest(request *shard.Request) bool {
+// addRequest decodes a copy of payload, and reports whether there was room for it.
+func (i *inbox) addRequest(via protocol.MemberID, payload []byte) (bool, error) {
+	request := requestPool.Get().(*shard.Request)
+	if err := request.Decode(via, payload); err != nil {
+		return false, err
+	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.itemCount > maxInboxItems {
-		return false
+		return false, nil
 	}
 	if len(i.requests) == 0 {
 		i.oldestAt = time.Now()
 	}
 	i.requests, i.itemCount = append(i.requests, request), i.itemCount+countItems(request)
 	signal(i.ready)
-	return true
+	return true, nil
 }
 
 func (i *inbox) addStopReply(reply *protocol.StopReply) {
@@ -55,28 +63,23 @@ func (i *inbox) addStopReply(reply *protocol.StopReply) {
 	signal(i.ready)
 }
 
-// stepInput is the input of one step.
-type stepInput struct {
-	requests    []*shard.Request
-	stopReplies []*protocol.StopReply
-	oldestAt    time.Time
-	backlog     int // the items left in the inbox
-}
-
-// take removes one step's input, and reuses buffer for its requests.
-func (i *inbox) take(buffer []*shard.Request) stepInput {
+// take moves one step's input to next, whose previous requests must no longer be in use.
+func (i *inbox) take(next *step) {
+	for _, handled := range next.batch.Requests {
+		requestPool.Put(handled)
+	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	count := 0
 	for limit := i.itemCount - maxStepItems; count < len(i.requests) && i.itemCount > limit; count++ {
 		i.itemCount -= countItems(i.requests[count])
 	}
-	input := stepInput{append(buffer[:0], i.requests[:count]...), i.stopReplies, i.oldestAt, i.itemCount}
+	next.batch.Requests = append(next.batch.Requests[:0], i.requests[:count]...)
+	next.stopReplies, next.oldestAt, next.backlog = i.stopReplies, i.oldestAt, i.itemCount
 	remaining := copy(i.requests, i.requests[count:])
 	clear(i.requests[remaining:])
 	if i.requests = i.requests[:remaining]; remaining > 0 {
 		signal(i.ready)
 	}
 	i.stopReplies = nil
-	return input
 }

@@ -2,8 +2,6 @@ package guard
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -13,19 +11,14 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/replication"
-	"github.com/floorguard/floorguard/internal/requestid/archive"
 )
 
-const (
-	// maxEntriesInFlight pauses steps, so that batches grow with load and commit latency.
-	maxEntriesInFlight = 3
-	// reportInterval is the time between two reports to the control leader.
-	reportInterval = 50 * time.Millisecond
-	// concurrentLookupKeys is the batch size from which the archive lookup overlaps the learner call.
-	concurrentLookupKeys = 64
-)
+// reportInterval is the time between two reports to the control leader.
+const reportInterval = 50 * time.Millisecond
 
-// shardLeadership drives a shard.Leader for one epoch.
+// shardLeadership drives a shard.Leader for one epoch. A step passes three goroutines, so
+// consecutive steps overlap: prepareSteps does the I/O that its decisions need, run decides
+// and proposes, and the apply goroutine replies.
 type shardLeadership struct {
 	host                 *shardHost
 	epoch                uint64
@@ -34,17 +27,20 @@ type shardLeadership struct {
 	confirmed            chan struct{}
 	workerStateCalls     chan chan []dispatch.WorkerState
 	committedPlanVersion atomic.Uint64
-	isDiskLow            atomic.Bool
+	isDiskLow, isIdle    atomic.Bool
 
 	// The fields below are owned by run.
-	leader                   *shard.Leader
-	batch                    shard.Batch
-	lastStep, lastReport     time.Time
-	learnerStart, learnerEnd time.Time // of the last call
+	leader               *shard.Leader
+	lastStep, lastReport time.Time
 
-	mutex sync.Mutex // protects inFlight, and orders replies
-	// inFlight has, for each proposed entry, the outputs to send once it is applied.
-	inFlight [][]shard.Output
+	mutex    sync.Mutex // protects inFlight, and orders replies
+	inFlight []proposedStep
+}
+
+// proposedStep is a step whose entries are not all applied.
+type proposedStep struct {
+	entryCount int
+	outputs    []shard.Output // its own, then those of later steps without entries
 }
 
 func newShardLeadership(host *shardHost, epoch uint64) *shardLeadership {
@@ -60,68 +56,43 @@ func (l *shardLeadership) run() {
 	l.host.stepMutex.Lock()
 	defer l.host.stepMutex.Unlock()
 	group := l.host.waitForGroup(l.ctx)
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for group != nil && l.ctx.Err() == nil {
-		ready, tick, confirmed := l.host.inbox.ready, timer.C, l.confirmed
-		if l.countInFlight() >= maxEntriesInFlight {
-			ready, tick = nil, nil
-		} else {
-			confirmed = nil
-		}
+	if group == nil {
+		return
+	}
+	prepared := make(chan *step)
+	go l.prepareSteps(prepared)
+	for {
 		select {
-		case <-l.ctx.Done():
-			return
-		case <-confirmed:
-			continue
+		case next := <-prepared:
+			if next == nil {
+				return
+			}
+			l.decideStep(group, next)
 		case result := <-l.workerStateCalls:
 			if scheduler := l.leader.Scheduler(); scheduler != nil {
 				result <- scheduler.GetWorkerStates()
 			}
 			close(result)
-			continue
-		case <-ready:
-		case <-tick:
-		}
-		if err := l.step(group); errors.Is(err, archive.ErrClosed) {
-			return
-		} else if errors.Is(err, archive.ErrDamaged) {
-			signal(l.host.node.superviseNow)
-			return
-		} else if err != nil {
-			l.host.node.stop(err)
-			return
-		}
-		if l.leader.IsIdle() {
-			timer.Reset(shard.IdleTickInterval)
-		} else {
-			timer.Reset(shard.TickInterval)
 		}
 	}
 }
 
-func (l *shardLeadership) step(group *replication.Group) error {
-	node, batch := l.host.node, &l.batch
-	input := l.host.inbox.take(batch.Requests)
-	batch.Requests = input.requests
-	batch.Prepare(node.Catalog())
-	if err := l.completeBatch(input.oldestAt); err != nil {
-		return fmt.Errorf("reading the request ID archive of shard %d: %w", l.host.id, err)
-	}
-
+func (l *shardLeadership) decideStep(group *replication.Group, next *step) {
+	node := l.host.node
 	stepTime, now := time.Now(), node.Now()
-	l.leader.ShedBestEffort = input.backlog > backlogItems || l.isDiskLow.Load()
+	l.leader.ShedBestEffort = next.backlog > backlogItems || l.isDiskLow.Load()
 	l.leader.Begin(now, stepTime.Sub(l.lastStep), node.Catalog())
 	l.lastStep = stepTime
-	for _, reply := range input.stopReplies {
+	for _, reply := range next.stopReplies {
 		l.leader.HandleStopReply(reply)
 	}
-	l.leader.HandleBatch(batch)
+	l.leader.HandleBatch(&next.batch)
 	output := l.leader.End()
 	l.queueOutput(output)
 	for _, entry := range output.Entries {
 		group.Propose(l.epoch, entry)
 	}
+	l.isIdle.Store(l.leader.IsIdle())
 	for _, err := range output.Voided {
 		node.voidedDecisions.Add(1)
 		l.host.logger.Error("the ledger voided a decision", "error", err)
@@ -134,30 +105,6 @@ func (l *shardLeadership) step(group *replication.Group) error {
 			node.router.sendShardReport(&protocol.ShardReport{Shard: l.host.id, PlansVersion: l.committedPlanVersion.Load(), Demand: scheduler.GetDemand()})
 		}
 	}
-	return nil
-}
-
-// completeBatch asks the learner and the archive.
-func (l *shardLeadership) completeBatch(oldestAt time.Time) (err error) {
-	batch := &l.batch
-	lookUp := func() {
-		batch.ArchiveGeneration, err = l.host.archive.Lookup(batch.Keys, batch.EmbeddedWindows, batch.Archived)
-	}
-	var lookups sync.WaitGroup
-	if len(batch.Keys) >= concurrentLookupKeys {
-		lookups.Go(lookUp)
-	} else {
-		lookUp()
-	}
-	if len(batch.Features) > 0 {
-		// What the oldest request waited for the previous call counts against its budget.
-		waited := min(max(l.learnerEnd.Sub(oldestAt), 0), l.learnerEnd.Sub(l.learnerStart))
-		l.learnerStart = time.Now()
-		l.host.learner.Propose(l.learnerStart.Add(l.host.node.config.LearnerBudget-waited), batch.Features, batch.Proposals)
-		l.learnerEnd = time.Now()
-	}
-	lookups.Wait()
-	return err
 }
 
 func (l *shardLeadership) countInFlight() int {
@@ -170,13 +117,13 @@ func (l *shardLeadership) countInFlight() int {
 func (l *shardLeadership) queueOutput(output shard.Output) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for range output.Entries {
-		l.inFlight = append(l.inFlight, nil)
+	if len(output.Entries) > 0 {
+		l.inFlight = append(l.inFlight, proposedStep{entryCount: len(output.Entries)})
 	}
 	if last := len(l.inFlight) - 1; last < 0 {
-		l.sendOutput(&output)
+		l.sendOutputs(output)
 	} else if len(output.Replies)+len(output.Stops) > 0 {
-		l.inFlight[last] = append(l.inFlight[last], output)
+		l.inFlight[last].outputs = append(l.inFlight[last].outputs, output)
 	}
 }
 
@@ -185,20 +132,20 @@ func (l *shardLeadership) confirmEntry(plansVersion uint64) {
 	l.committedPlanVersion.Store(plansVersion)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for index := range l.inFlight[0] {
-		l.sendOutput(&l.inFlight[0][index])
+	if l.inFlight[0].entryCount--; l.inFlight[0].entryCount == 0 {
+		l.sendOutputs(l.inFlight[0].outputs...)
+		l.inFlight[0], l.inFlight = proposedStep{}, l.inFlight[1:]
+		signal(l.confirmed)
 	}
-	l.inFlight[0], l.inFlight = nil, l.inFlight[1:]
-	signal(l.confirmed)
 }
 
-func (l *shardLeadership) sendOutput(output *shard.Output) {
+func (l *shardLeadership) sendOutputs(outputs ...shard.Output) {
 	router := l.host.node.router
-	for _, reply := range output.Replies {
-		router.sendReply(reply)
-	}
-	for index := range output.Stops {
-		router.sendStop(&output.Stops[index])
+	for _, output := range outputs {
+		router.sendReplies(output.Replies)
+		for index := range output.Stops {
+			router.sendStop(&output.Stops[index])
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/codec"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/requestid"
 )
@@ -11,7 +12,14 @@ import (
 // Request is a gateway's batch, with the guard through which it came.
 type Request struct {
 	protocol.ShardRequest
-	Via protocol.MemberID
+	Via     protocol.MemberID
+	payload []byte // that the request IDs point into, after Decode
+}
+
+// Decode replaces the request with a copy of an encoded protocol.ShardRequest, and reuses its buffers.
+func (r *Request) Decode(via protocol.MemberID, payload []byte) error {
+	r.Via, r.payload = via, append(r.payload[:0], payload...)
+	return codec.Decode(r.payload, &r.ShardRequest)
 }
 
 // Batch is a step's requests, with the answers that need I/O. The caller sets
