@@ -22,7 +22,7 @@ import (
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/floorguard/floorguard/internal/coalesce"
+	"github.com/floorguard/floorguard/experiments/frontend/coalesce"
 )
 
 var (

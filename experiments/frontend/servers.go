@@ -5,6 +5,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -17,7 +18,8 @@ import (
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sys/unix"
 
-	"github.com/floorguard/floorguard/internal/coalesce"
+	"github.com/floorguard/floorguard/experiments/frontend/coalesce"
+	"github.com/floorguard/floorguard/internal/eventloop"
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
 )
 
@@ -114,7 +116,12 @@ func (h loopHandler) ServeRequest(conn *httpserver.Conn) {
 }
 
 func serveLoop(listener net.Listener, backend *backend) error {
-	server := httpserver.Server{Handler: loopHandler{backend}, Logger: slog.Default(), MaxConnections: 1 << 20, ReadTimeout: time.Minute, MaxAccountOutputBytes: 1 << 20}
+	loop, err := eventloop.New(*interval)
+	if err != nil {
+		return err
+	}
+	go loop.Run(context.Background(), func() time.Duration { return time.Hour })
+	server := httpserver.Server{Handler: loopHandler{backend}, Loop: loop, Logger: slog.Default(), MaxConnections: 1 << 20, ReadTimeout: time.Minute, MaxAccountOutputBytes: 1 << 20}
 	server.Serve(listener)
 	return nil
 }

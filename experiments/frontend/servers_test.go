@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/floorguard/floorguard/internal/coalesce"
+	"github.com/floorguard/floorguard/experiments/frontend/coalesce"
 )
 
 func TestEveryFrontEndAnswersOnOneConnection(t *testing.T) {

@@ -30,7 +30,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.DurationVar(&config.DrainDelay, "drain-delay", config.DrainDelay, "time to keep accepting after SIGTERM, while /readyz fails")
 	flags.DurationVar(&config.DrainTimeout, "drain-timeout", config.DrainTimeout, "time to wait for open requests after --drain-delay")
 	flags.DurationVar(&config.FlushInterval, "flush-interval", config.FlushInterval, "least average time between packets to guards")
-	flags.DurationVar(&config.CoalesceInterval, "coalesce-interval", config.CoalesceInterval, "with --gomaxprocs 1, handle input in rounds this far apart under load, to save CPU; 0 disables")
+	flags.DurationVar(&config.CoalesceInterval, "coalesce-interval", config.CoalesceInterval, "handle input in rounds this far apart under load, to save CPU; 0 disables")
 	flags.IntVar(&config.MaxRequestBytes, "max-request-bytes", config.MaxRequestBytes, "largest request body, unless a contract allows more")
 	flags.Int64Var(&config.InFloorBytes, "in-floor-bytes", config.InFloorBytes, "memory for each contracted tenant's requests that may be in-floor")
 	flags.Int64Var(&config.BestEffortBytes, "best-effort-bytes", config.BestEffortBytes, "memory for all best-effort requests; one tenant gets at most half")

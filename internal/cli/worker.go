@@ -38,7 +38,7 @@ func newWorkerCommand() *cobra.Command {
 		defaultBackendCancelDelay.String()+")")
 	flags.DurationVar(&config.Simulator.StallTimeout, "stall-timeout", config.Simulator.StallTimeout, "time without progress on any request after which the executor is checked for a hang")
 	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", config.ShutdownTimeout, "time after SIGTERM at which open requests fail")
-	flags.DurationVar(&config.CoalesceInterval, "coalesce-interval", config.CoalesceInterval, "with --gomaxprocs 1, handle input in rounds this far apart under load, to save CPU; 0 disables")
+	flags.DurationVar(&config.CoalesceInterval, "coalesce-interval", config.CoalesceInterval, "handle input in rounds this far apart under load, to save CPU; 0 disables")
 	flags.StringVar(&config.ExecutionLog, "execution-log", "", "append the start and end of each execution to this JSON Lines `file`")
 	flags.DurationVar(&config.Limits.ResultRetention, "result-retention", config.Limits.ResultRetention, "how long results stay cached for retries and lookups")
 	flags.IntVar(&config.Limits.ResultCacheBytes, "result-cache-bytes", config.Limits.ResultCacheBytes, "size limit of the process's result cache")

@@ -16,7 +16,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/coalesce"
+	"github.com/floorguard/floorguard/internal/eventloop"
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/ops"
@@ -30,9 +30,9 @@ const (
 	maxBodyBytes = 32 << 20
 	// maxUnreadOutputBytes limits what one tenant's clients have not yet read; it holds the largest response.
 	maxUnreadOutputBytes = 2 * transport.MaxFrameBytes
-	// heapBallastBytes of untouched memory space out garbage collections. Each one
-	// shrinks the stack of every waiting connection, which must then grow again.
-	heapBallastBytes = 64 << 20
+	// heapBallastBytes of untouched memory space out garbage collections. More of it
+	// costs more in page faults and cache misses than it saves.
+	heapBallastBytes = 16 << 20
 	// One tenant's large bodies, and its refused requests, are each paced to about
 	// a third of the processor, counting at most maxThrottleCores.
 	tenantBytesPerCoreSecond  = 64 << 20
@@ -73,7 +73,7 @@ type Config struct {
 	DrainTimeout  time.Duration
 	Routing       lifecycle.Routing
 	FlushInterval time.Duration
-	// CoalesceInterval batches wake-ups under load when GOMAXPROCS is 1; 0 disables that.
+	// CoalesceInterval is the time between the event loop's rounds under load; 0 disables pacing.
 	CoalesceInterval time.Duration
 
 	// MaxRequestBytes limits a body, unless one of the tenant's contracts allows more.
@@ -127,12 +127,14 @@ func (c *Config) validate() error {
 
 // gateway is one running gateway.
 type gateway struct {
-	config    Config
-	start     time.Time
-	endpoint  transport.Endpoint
-	server    httpserver.Server
-	metrics   *metrics
-	coalescer *coalesce.Coalescer
+	config   Config
+	start    time.Time
+	endpoint transport.Endpoint
+	server   httpserver.Server
+	metrics  *metrics
+	loop     *eventloop.Loop
+	// flushing is the output that the current round writes.
+	flushing flushList
 	// peers ends the connections to guards and workers, which outlive the graceful shutdown.
 	peers      context.Context
 	goroutines sync.WaitGroup
@@ -145,9 +147,7 @@ type gateway struct {
 
 	mutex   sync.Mutex // protects the fields below, and every exchange after Submit
 	machine *lifecycle.Machine
-	timer   *time.Timer
-	timerAt time.Duration
-	dirty   *flushList
+	dirty   flushList
 	scratch responseScratch
 }
 
@@ -168,8 +168,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.EnableFaultInjection {
 		config.Ops.HandleFault(g.setFault)
 	}
-	g.goroutines.Go(g.runTimer)
-	g.goroutines.Go(func() { g.coalescer.Run(peers) })
+	g.goroutines.Go(func() { g.loop.Run(peers, g.finishRound) })
 	g.goroutines.Go(func() { g.server.Serve(config.Listener) })
 	config.Logger.Info("gateway listening", "address", config.Listener.Addr().String(), "tls", g.server.TLS != nil, "max_connections", g.server.MaxConnections)
 
@@ -191,9 +190,8 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 		config.MaxConnections = descriptors - workerLinks
 	}
 	// The start is in the past so that every monotonic reading is positive.
-	g := &gateway{config: config, start: time.Now().Add(-time.Second), peers: peers, timer: time.NewTimer(0), dirty: new(flushList),
-		coalescer: coalesce.New(config.CoalesceInterval),
-		endpoint:  transport.Endpoint{Credentials: config.Credentials, Incarnation: transport.NewIncarnation(), Logger: config.Logger}}
+	g := &gateway{config: config, start: time.Now().Add(-time.Second), peers: peers,
+		endpoint: transport.Endpoint{Credentials: config.Credentials, Incarnation: transport.NewIncarnation(), Logger: config.Logger}}
 	cores := min(runtime.GOMAXPROCS(0), maxThrottleCores)
 	g.server = httpserver.Server{Handler: g, Logger: config.Logger, MaxConnections: config.MaxConnections, ReadTimeout: config.ReadTimeout,
 		MaxAccountOutputBytes: maxUnreadOutputBytes, AccountBytesPerSecond: cores * tenantBytesPerCoreSecond, AccountErrorsPerSecond: cores * tenantErrorsPerCoreSecond}
@@ -204,6 +202,11 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 		}
 		g.server.TLS = &tls.Config{GetCertificate: certificate.getCurrent, NextProtos: []string{"http/1.1", "http/1.0"}, MinVersion: tls.VersionTLS12}
 	}
+	var err error
+	if g.loop, err = eventloop.New(config.CoalesceInterval); err != nil {
+		return nil, err
+	}
+	g.endpoint.Loop, g.server.Loop = g.loop, g.loop
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.machine = lifecycle.New(lifecycle.Config{Incarnation: g.endpoint.Incarnation, Guards: config.Guards, DecisionTimeout: config.DecisionTimeout,
@@ -243,7 +246,7 @@ func (g *gateway) drain() {
 		g.config.Logger.Warn("drain timeout expired; open requests are answered guard_unavailable")
 	}
 	g.machine.Stop(g.lock())
-	g.unlockAndFlush()
+	g.unlock()
 	g.waitUntil(finalCountsTimeout, func() bool { return g.machine.IsStopped() && isClosed() })
 	g.server.Close()
 }

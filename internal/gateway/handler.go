@@ -52,9 +52,8 @@ func (g *gateway) ServeRequest(conn *httpserver.Conn) {
 	}
 }
 
-// refuse answers on the connection's goroutine, without the state machine.
+// refuse answers at once, without the state machine.
 func (x *exchange) refuse(failure *apiError) {
-	x.gateway.coalescer.RecordEvent()
 	x.release()
 	conn := x.conn
 	scratch := scratchPool.Get().(*responseScratch)
@@ -237,7 +236,7 @@ func (x *exchange) submit() {
 	x.Attachment, x.view = x, nil
 	x.conn.SetDisconnectListener(x)
 	x.gateway.machine.Submit(x.gateway.lock(), &x.Request)
-	x.gateway.unlockAndFlush()
+	x.gateway.unlock()
 }
 
 // HandleDisconnect implements httpserver.DisconnectListener.
@@ -248,5 +247,5 @@ func (x *exchange) HandleDisconnect() {
 		g.metrics.disconnects.Inc()
 		g.machine.Abandon(now, &x.Request)
 	}
-	g.unlockAndFlush()
+	g.unlock()
 }

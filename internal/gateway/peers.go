@@ -12,7 +12,7 @@ import (
 	"github.com/floorguard/floorguard/internal/transport"
 )
 
-// inlineDispatchBytes is the largest body that is encrypted on the goroutine that caused its dispatch.
+// inlineDispatchBytes is the largest body that is encrypted on the event loop.
 const inlineDispatchBytes = 32 << 10
 
 // peer is one connection to a guard or a worker process.
@@ -45,23 +45,15 @@ func (g *gateway) sendFrame(attachment any, frame protocol.Frame, message codec.
 }
 
 // readFrames passes each frame to handle, under the mutex, until the connection
-// or a decoding fails. Output is flushed whenever no more input is buffered.
+// or a decoding fails.
 func (g *gateway) readFrames(conn *transport.Conn, handle func(time.Duration, protocol.Frame, []byte) error) error {
-	for {
-		frame, payload, err := conn.Read()
-		if err != nil {
-			return err
-		}
-		if err = handle(g.lock(), frame, payload); conn.HasBufferedInput() {
-			g.mutex.Unlock()
-		} else {
-			g.unlockAndFlush()
-		}
-		if err != nil {
+	return conn.Serve(func(frame protocol.Frame, payload []byte) error {
+		err := handle(g.lock(), frame, payload)
+		if g.unlock(); err != nil {
 			g.config.Logger.Error("cannot decode a frame", "peer", conn.Peer.Name, "frame", int(frame), "error", err)
-			return err
 		}
-	}
+		return err
+	})
 }
 
 // MaintainGuard implements lifecycle.Output.
@@ -72,10 +64,10 @@ func (g *gateway) MaintainGuard(guard *lifecycle.Guard) {
 			now := g.lock()
 			slot.current = &peer{conn: conn}
 			g.machine.HandleGuardConnect(now, guard)
-			g.unlockAndFlush()
+			g.unlock()
 			err := g.readGuardFrames(guard, conn)
 			g.machine.HandleGuardDisconnect(g.lock(), guard)
-			g.unlockAndFlush()
+			g.unlock()
 			if ctx.Err() == nil {
 				g.config.Logger.Warn("guard connection ended", "guard", conn.Peer.Name, "error", err)
 			}
@@ -131,12 +123,12 @@ func (g *gateway) DialWorker(link *lifecycle.Link) {
 			now := g.lock()
 			slot.current = &peer{conn: conn}
 			g.machine.HandleWorkerConnect(now, link)
-			g.unlockAndFlush()
+			g.unlock()
 			err = g.readWorkerFrames(link, conn)
 		}
 		g.config.Logger.Debug("worker connection ended", "address", link.Address, "error", err)
 		g.machine.HandleWorkerDisconnect(g.lock(), link)
-		g.unlockAndFlush()
+		g.unlock()
 	})
 }
 

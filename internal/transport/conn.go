@@ -7,14 +7,17 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"sync"
 
 	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/eventloop"
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/protocol"
 )
@@ -35,10 +38,13 @@ type Conn struct {
 	Peer            pki.Identity
 	PeerIncarnation protocol.Incarnation
 
-	tls     *tls.Conn
-	socket  *socket
-	reader  *bufio.Reader
-	payload []byte
+	tls    *tls.Conn
+	socket *socket
+	reader *bufio.Reader
+	// payload holds a frame that is larger than the buffered input; missingBytes of it are still to be read.
+	payload      []byte
+	frame        protocol.Frame
+	missingBytes int
 
 	flushMutex sync.Mutex // orders flushes; protects spare
 	spare      []byte
@@ -50,19 +56,50 @@ type Conn struct {
 
 // Read returns the next frame. The payload is valid until the next Read.
 func (c *Conn) Read() (protocol.Frame, []byte, error) {
-	header, err := c.reader.Peek(headerBytes)
-	if err != nil {
-		return 0, nil, err
+	// Every step can resume after eventloop.ErrWouldBlock.
+	if c.missingBytes == 0 {
+		header, err := c.reader.Peek(headerBytes)
+		if err != nil {
+			return 0, nil, err
+		}
+		length := int(binary.LittleEndian.Uint32(header))
+		if length > MaxFrameBytes {
+			return 0, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d", length, MaxFrameBytes)
+		}
+		c.frame = protocol.Frame(header[4])
+		_, _ = c.reader.Discard(headerBytes) // Peek has buffered these bytes.
+		if length <= c.reader.Buffered() {
+			payload, _ := c.reader.Peek(length)
+			_, _ = c.reader.Discard(length)
+			return c.frame, payload[:length:length], nil
+		}
+		c.payload, c.missingBytes = slices.Grow(c.payload[:0], length)[:length], length
 	}
-	length, frame := int(binary.LittleEndian.Uint32(header)), protocol.Frame(header[4])
-	if length > MaxFrameBytes {
-		return 0, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d", length, MaxFrameBytes)
+	payload := c.payload
+	count, err := io.ReadFull(c.reader, payload[len(payload)-c.missingBytes:])
+	if c.missingBytes -= count; c.missingBytes == 0 {
+		c.payload = retainBuffer(payload)
 	}
-	_, _ = c.reader.Discard(headerBytes) // Peek has buffered these bytes.
-	payload := slices.Grow(c.payload[:0], length)[:length]
-	c.payload = retainBuffer(payload)
-	_, err = io.ReadFull(c.reader, payload)
-	return frame, payload, err
+	return c.frame, payload, err
+}
+
+// Serve passes each frame to handle on the event loop, until the connection or handle fails.
+// handle must not block or retain the payload. The connection's Endpoint must have a Loop.
+func (c *Conn) Serve(handle func(protocol.Frame, []byte) error) (err error) {
+	c.socket.Conn.(*eventloop.Socket).Serve(func() bool {
+		for {
+			frame, payload, readErr := c.Read()
+			if readErr == eventloop.ErrWouldBlock {
+				return false
+			} else if err = readErr; err == nil {
+				err = handle(frame, payload)
+			}
+			if err != nil {
+				return true
+			}
+		}
+	})
+	return cmp.Or(err, net.ErrClosed)
 }
 
 // HasBufferedInput reports whether more input is already decrypted, so that a

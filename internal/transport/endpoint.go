@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/eventloop"
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/protocol"
 )
@@ -29,6 +30,8 @@ type Endpoint struct {
 	Credentials *pki.Credentials
 	Incarnation protocol.Incarnation
 	Logger      *slog.Logger
+	// Loop, unless nil, polls the connections instead of the runtime, which Conn.Serve requires.
+	Loop *eventloop.Loop
 }
 
 // NewIncarnation draws a random, non-zero incarnation.
@@ -112,6 +115,13 @@ func (e *Endpoint) serveConn(ctx context.Context, raw net.Conn, server Server) {
 // handshake runs TLS, then exchanges the version, the stream label and the incarnation.
 func (e *Endpoint) handshake(ctx context.Context, raw net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn,
 	config *tls.Config, label uint32) (*Conn, uint32, error) {
+	if e.Loop != nil {
+		adopted, err := e.Loop.Adopt(raw)
+		if err != nil {
+			return nil, 0, err
+		}
+		raw = adopted
+	}
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	config = config.Clone()
 	config.DynamicRecordSizingDisabled = true

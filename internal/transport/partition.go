@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/floorguard/floorguard/internal/eventloop"
 )
 
 // partitionPollInterval is the longest delay from the end of a partition to the delivery of its input.
@@ -39,13 +41,14 @@ func SetPartition(id string, peers []string) {
 	}
 }
 
+func (s *socket) isPartitioned() bool {
+	blocked := partitions.blocked.Load()
+	return blocked != nil && slices.Contains(*blocked, s.peerName)
+}
+
 // waitWhilePartitioned returns once the peer is reachable or the socket is closed locally.
 func (s *socket) waitWhilePartitioned() {
-	for {
-		blocked := partitions.blocked.Load()
-		if blocked == nil || !slices.Contains(*blocked, s.peerName) || s.raw.Control(func(uintptr) {}) != nil {
-			return
-		}
+	for s.isPartitioned() && s.raw.Control(func(uintptr) {}) == nil {
 		time.Sleep(partitionPollInterval)
 	}
 }
@@ -53,6 +56,18 @@ func (s *socket) waitWhilePartitioned() {
 // Read holds back the result of a read during a partition. If the socket is closed
 // meanwhile, the result is dropped.
 func (s *socket) Read(buffer []byte) (int, error) {
+	if polled, isPolled := s.Conn.(*eventloop.Socket); isPolled && polled.IsServing() {
+		if !s.isPartitioned() {
+			return polled.Read(buffer)
+		}
+		if !s.isRetryScheduled.Swap(true) {
+			time.AfterFunc(partitionPollInterval, func() {
+				s.isRetryScheduled.Store(false)
+				polled.Reschedule()
+			})
+		}
+		return 0, eventloop.ErrWouldBlock
+	}
 	count, err := s.Conn.Read(buffer)
 	if partitions.blocked.Load() != nil {
 		s.waitWhilePartitioned()

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/floorguard/floorguard/internal/eventloop"
 )
 
 var errBacklogFull = errors.New("unsent output exceeds MaxBacklogBytes")
@@ -20,6 +22,8 @@ type socket struct {
 	peerName  string // empty until the TLS handshake has ended
 	writeOnce func(descriptor uintptr) bool
 	backlog   atomic.Int64
+	// isRetryScheduled is set while a read that a partition held back waits for its timer.
+	isRetryScheduled atomic.Bool
 
 	mutex    sync.Mutex // protects the fields below
 	pending  []byte
@@ -32,7 +36,7 @@ func newSocket(conn net.Conn) (*socket, error) {
 	s := &socket{Conn: conn, raw: raw}
 	s.writeOnce = func(descriptor uintptr) bool {
 		// An error leaves output pending; the blocking write in drain reports it.
-		s.written, _ = syscall.Write(int(descriptor), s.pending)
+		s.written, _ = eventloop.WriteDescriptor(int(descriptor), s.pending)
 		return true
 	}
 	return s, err

@@ -1,13 +1,12 @@
 package worker
 
 import (
-	"context"
 	"fmt"
 	"sync"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/coalesce"
 	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/eventloop"
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/transport"
@@ -22,29 +21,30 @@ const (
 	maxTimerInterval = 100 * time.Millisecond
 )
 
-// agent runs the state machines under one mutex, on whichever goroutine has the
-// input. A simulated request thus costs no goroutine, channel operation or runtime timer.
+// agent runs the state machines under one mutex. The event loop reads the frames, runs the
+// timers and writes the output, so a simulated request costs no goroutine or channel operation.
 type agent struct {
 	config       *Config
 	endpoint     *transport.Endpoint
 	epoch        time.Time
 	heartbeatDue chan struct{}
-	coalescer    *coalesce.Coalescer
+	loop         *eventloop.Loop
+	// flushing holds the connections that the current round writes to.
+	flushing []*transport.Conn
 
 	mutex     sync.Mutex // protects the fields below
 	host      *core.Host
 	simulator *simulator.Simulator // nil with a backend
-	timer     *time.Timer
-	// wakeup is when timer fires; it is never before earliestWakeup.
-	wakeup, earliestWakeup protocol.Time
-	unflushed              []*peer
-	lastLeases             time.Time
+	// nextCheck is the time of the next hang check.
+	nextCheck  protocol.Time
+	unflushed  []*peer
+	lastLeases time.Time
 }
 
-func newAgent(config *Config) *agent {
-	return &agent{config: config, epoch: time.Now(), heartbeatDue: make(chan struct{}, 1), timer: time.NewTimer(0),
-		host: core.NewHost(config.Limits, transport.NewIncarnation), coalescer: coalesce.New(config.CoalesceInterval),
-		endpoint: &transport.Endpoint{Credentials: config.Credentials, Incarnation: transport.NewIncarnation(), Logger: config.Logger}}
+func newAgent(config *Config, loop *eventloop.Loop) *agent {
+	return &agent{config: config, epoch: time.Now(), heartbeatDue: make(chan struct{}, 1), loop: loop,
+		host:     core.NewHost(config.Limits, transport.NewIncarnation),
+		endpoint: &transport.Endpoint{Credentials: config.Credentials, Incarnation: transport.NewIncarnation(), Logger: config.Logger, Loop: loop}}
 }
 
 // lock takes the mutex and returns the time: the wall clock at start plus the monotonic time since.
@@ -53,62 +53,60 @@ func (a *agent) lock() protocol.Time {
 	return protocol.Time(a.epoch.UnixMicro()).Add(time.Since(a.epoch))
 }
 
-// unlock arms the timer, releases the mutex, and then writes once to each connection that has output.
-func (a *agent) unlock(now protocol.Time) {
-	deadline := min(a.host.GetNextDeadline(), now.Add(maxTimerInterval))
-	if a.simulator != nil {
-		deadline = min(deadline, a.simulator.GetNextDeadline())
-	}
-	if deadline = max(deadline, a.earliestWakeup); deadline < a.wakeup {
-		a.wakeup = deadline
-		a.timer.Reset(deadline.Sub(now))
-	}
+// unlock releases the mutex after an input. The event loop writes the output at the end of its round.
+func (a *agent) unlock() {
+	a.mutex.Unlock()
+	a.loop.RequestRound()
+}
+
+// Update implements backend.Driver.
+func (a *agent) Update(change func(now protocol.Time, host *core.Host)) {
+	now := a.lock()
+	defer a.unlock()
+	change(now, a.host)
+}
+
+// finishRound runs the timers, writes once to each connection that has output, and
+// returns the time until the next timer.
+func (a *agent) finishRound() time.Duration {
+	now := a.lock()
+	deadline := a.runTimersLocked(now)
 	if a.host.IsHeartbeatDue() {
 		select {
 		case a.heartbeatDue <- struct{}{}:
 		default:
 		}
 	}
-	conns := make([]*transport.Conn, 0, 64)
 	for _, target := range a.unflushed {
-		conns, target.unflushed = append(conns, target.conn), false
+		a.flushing, target.unflushed = append(a.flushing, target.conn), false
 	}
 	a.unflushed = a.unflushed[:0]
 	a.mutex.Unlock()
-	for _, conn := range conns {
-		conn.Flush()
-		a.coalescer.RecordEvent()
-	}
+
+	eventloop.RunBatch(len(a.flushing), a.flushConnection)
+	clear(a.flushing)
+	a.flushing = a.flushing[:0]
+	return max(deadline.Sub(now), minTimerInterval)
 }
 
-// Update implements backend.Driver.
-func (a *agent) Update(change func(now protocol.Time, host *core.Host)) {
-	now := a.lock()
-	defer a.unlock(now)
-	change(now, a.host)
-}
+func (a *agent) flushConnection(index int) { a.flushing[index].Flush() }
 
-func (a *agent) runTimers(ctx context.Context) {
-	var nextCheck protocol.Time
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-a.timer.C:
+// runTimersLocked returns the time of the next timer.
+func (a *agent) runTimersLocked(now protocol.Time) protocol.Time {
+	// Completions go first, so that a job that has ended is neither timed out nor preempted.
+	if a.simulator != nil {
+		a.simulator.Advance(now)
+		if now >= a.nextCheck {
+			a.simulator.CheckProgress(now)
+			a.nextCheck = now.Add(maxTimerInterval)
 		}
-		now := a.lock()
-		// Completions go first, so that a job that has ended is neither timed out nor preempted.
-		if a.simulator != nil {
-			a.simulator.Advance(now)
-			if now >= nextCheck {
-				a.simulator.CheckProgress(now)
-				nextCheck = now.Add(maxTimerInterval)
-			}
-		}
-		a.host.Advance(now)
-		a.wakeup, a.earliestWakeup = now.Add(2*maxTimerInterval), now.Add(minTimerInterval)
-		a.unlock(now)
 	}
+	a.host.Advance(now)
+	deadline := min(a.host.GetNextDeadline(), now.Add(maxTimerInterval))
+	if a.simulator != nil {
+		deadline = min(deadline, a.simulator.GetNextDeadline())
+	}
+	return deadline
 }
 
 // peer is one connection. It implements core.Sender.
@@ -136,12 +134,7 @@ func (a *agent) serveConn(conn *transport.Conn, onLeases func()) {
 	p := &peer{agent: a, conn: conn}
 	p.session = core.NewSession(p)
 	defer a.Update(func(protocol.Time, *core.Host) { p.session.Close() })
-	for {
-		frame, payload, err := conn.Read()
-		if err != nil {
-			return
-		}
-		a.coalescer.RecordEvent()
+	_ = conn.Serve(func(frame protocol.Frame, payload []byte) (err error) {
 		if frame == protocol.FrameLeases && onLeases != nil {
 			if err = a.handleLeases(payload); err == nil {
 				onLeases()
@@ -151,15 +144,15 @@ func (a *agent) serveConn(conn *transport.Conn, onLeases func()) {
 		}
 		if err != nil {
 			a.config.Logger.Warn("closing connection", "peer", conn.Peer.Name, "frame", int(frame), "error", err)
-			return
 		}
-	}
+		return err
+	})
 }
 
 func (p *peer) handleFrame(frame protocol.Frame, payload []byte) error {
 	host, role := p.agent.host, p.conn.Peer.Role
 	now := p.agent.lock()
-	defer p.agent.unlock(now)
+	defer p.agent.unlock()
 	switch {
 	case role == pki.RoleGateway && frame == protocol.FrameDispatch:
 		// codec.Decode would allocate a decoder for each request.

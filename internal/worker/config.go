@@ -37,7 +37,7 @@ type Config struct {
 	ExecutionLog string
 	// ShutdownTimeout bounds how long a graceful shutdown waits for open jobs.
 	ShutdownTimeout time.Duration
-	// CoalesceInterval batches wake-ups under load when GOMAXPROCS is 1; 0 disables that.
+	// CoalesceInterval is the time between the event loop's rounds under load; 0 disables pacing.
 	CoalesceInterval time.Duration
 
 	Credentials          *pki.Credentials

@@ -20,6 +20,8 @@ const (
 	// maxBackoffRounds bounds the growth of both delays, which double with each round over all
 	// guards without an answer. The current connection carries heartbeats throughout.
 	maxBackoffRounds = 2
+	// eventQueueLength lets the event loop post an answer without waiting for runHeartbeats.
+	eventQueueLength = 64
 )
 
 type linkEventKind uint8
@@ -58,7 +60,7 @@ type guardLink struct {
 
 func (a *agent) runHeartbeats(ctx context.Context) {
 	// A random first guard spreads the worker processes.
-	link := &guardLink{agent: a, events: make(chan linkEvent), lastGuard: rand.N(len(a.config.Guards)),
+	link := &guardLink{agent: a, events: make(chan linkEvent, eventQueueLength), lastGuard: rand.N(len(a.config.Guards)),
 		dialTimer: time.NewTimer(0), awaitingAnswer: true, heartbeats: protocol.Heartbeats{Process: a.endpoint.Incarnation}}
 	defer link.handlers.Wait()
 	ticker := time.NewTicker(protocol.HeartbeatInterval)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/floorguard/floorguard/internal/eventloop"
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/transport"
@@ -56,9 +57,13 @@ func Run(ctx context.Context, config Config) error {
 		recorder = writer
 		group.Go(func() error { return writer.Run(serving) })
 	}
+	loop, err := eventloop.New(config.CoalesceInterval)
+	if err != nil {
+		return err
+	}
 	start := func(run func(context.Context)) { group.Go(func() error { run(serving); return nil }) }
 
-	a := newAgent(&config)
+	a := newAgent(&config, loop)
 	if config.Backend.URL == "" {
 		a.simulator = simulator.New(config.Simulator, a.host, recorder)
 	}
@@ -75,8 +80,7 @@ func Run(ctx context.Context, config Config) error {
 	for _, executor := range backends {
 		start(executor.Monitor)
 	}
-	start(a.runTimers)
-	start(a.coalescer.Run)
+	start(func(ctx context.Context) { loop.Run(ctx, a.finishRound) })
 	start(a.runHeartbeats)
 	start(func(ctx context.Context) {
 		a.endpoint.Serve(ctx, listener, transport.Server{Roles: []pki.Role{pki.RoleGateway, pki.RoleGuard},

@@ -51,13 +51,14 @@ type Conn struct {
 	server *Server
 	socket socket
 	stream io.ReadWriter // socket, or TLS over it
-	source source
-	*input                               // nil while the connection waits
-	poll   func(descriptor uintptr) bool // pollInput, bound once
-	phase  atomic.Int64                  // a phase and its start time
+	*input               // nil while the connection waits
+	phase  atomic.Int64  // a phase and its start time
 	// unreadBytes is the part of the body that is not yet read, or chunkedLength.
 	unreadBytes     int
 	expectsContinue bool
+	// hasParsedHeader says that the event loop has run readHeader, with the result headerError.
+	hasParsedHeader bool
+	headerError     error
 
 	mutex     sync.Mutex // protects the fields below
 	ended     sync.Cond
@@ -72,11 +73,12 @@ type Conn struct {
 }
 
 func newConn(server *Server, raw net.Conn) (*Conn, error) {
-	c := &Conn{server: server, socket: socket{outputLimit: server.MaxAccountOutputBytes}}
-	if err := c.socket.initialize(raw); err != nil {
-		return nil, errors.Join(err, raw.Close())
+	adopted, err := server.Loop.Adopt(raw)
+	if err != nil {
+		return nil, err
 	}
-	c.ended.L, c.stream = &c.mutex, &c.socket
+	c := &Conn{server: server, socket: socket{Socket: adopted, outputLimit: server.MaxAccountOutputBytes}, keepAlive: true}
+	c.ended.L, c.socket.drained.L, c.stream = &c.mutex, &c.socket.mutex, &c.socket
 	if server.TLS != nil {
 		c.stream = tls.Server(&c.socket, server.TLS)
 	}
@@ -121,8 +123,9 @@ func (c *Conn) close() {
 
 func (c *Conn) serve() {
 	defer c.releaseInput()
-	c.source.stream, c.poll, c.keepAlive = c.stream, c.pollInput, true
-	for c.waitForRequest() {
+	// A handshake cannot resume after eventloop.ErrWouldBlock.
+	secure, isSecure := c.stream.(*tls.Conn)
+	for isConnected := !isSecure || secure.Handshake() == nil; isConnected && c.waitForHeader(); {
 		c.serveRequest()
 	}
 	c.mutex.Lock()
@@ -137,9 +140,24 @@ func (c *Conn) serve() {
 	c.close()
 }
 
+// waitForHeader leaves the connection to the event loop until a request needs this goroutine, and reads its header.
+func (c *Conn) waitForHeader() bool {
+	c.hasParsedHeader = false
+	if c.socket.Serve(c.serveOnLoop); c.hasParsedHeader {
+		return true
+	} else if !c.waitForRequest() {
+		return false
+	}
+	c.headerError = c.readHeader()
+	return true
+}
+
 // waitForRequest blocks until the next request starts and the previous response is written.
 func (c *Conn) waitForRequest() bool {
-	if !c.waitForInput() {
+	if c.input == nil {
+		c.acquireInput()
+	}
+	if _, err := c.reader.Peek(1); err != nil {
 		return false
 	}
 	c.mutex.Lock()
@@ -160,7 +178,7 @@ func (c *Conn) waitForRequest() bool {
 	return keepAlive && !closed
 }
 
-func (c *Conn) serveRequest() {
+func (c *Conn) readHeader() error {
 	c.setPhase(phaseReading)
 	err := c.header.Read(c.reader)
 	c.unreadBytes, c.expectsContinue = 0, false
@@ -171,6 +189,12 @@ func (c *Conn) serveRequest() {
 			c.expectsContinue = bytes.EqualFold(c.header.Peek(fasthttp.HeaderExpect), []byte("100-continue"))
 		}
 	}
+	return err
+}
+
+// serveRequest runs the handler for the header that was just read.
+func (c *Conn) serveRequest() {
+	err := c.headerError
 	c.mutex.Lock()
 	c.open, c.keepAlive = true, err == nil && !c.header.ConnectionClose()
 	c.isHTTP11, c.omitBody = c.header.IsHTTP11(), c.header.IsHead()

@@ -2,14 +2,15 @@ package httpserver
 
 import (
 	"bufio"
-	"io"
+	"bytes"
 	"sync"
-	"syscall"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/floorguard/floorguard/internal/eventloop"
 )
 
-// input is the memory for parsing one request. A plaintext connection holds one
+// input is the memory for parsing one request. A connection holds one
 // only while it has unparsed bytes, so thousands of waiting connections share a
 // few, which stay in the processor's cache.
 type input struct {
@@ -19,27 +20,9 @@ type input struct {
 
 var inputPool = sync.Pool{New: func() any { return &input{reader: bufio.NewReaderSize(nil, MaxHeaderBytes)} }}
 
-// source is what an input reads: the connection or, while polling, its descriptor without blocking.
-type source struct {
-	stream     io.Reader
-	polling    bool
-	descriptor int
-}
-
-func (s *source) Read(buffer []byte) (int, error) {
-	if !s.polling {
-		return s.stream.Read(buffer)
-	}
-	count, err := syscall.Read(s.descriptor, buffer)
-	if count == 0 {
-		return 0, io.EOF
-	}
-	return max(count, 0), err
-}
-
 func (c *Conn) acquireInput() {
 	c.input = inputPool.Get().(*input)
-	c.reader.Reset(&c.source)
+	c.reader.Reset(c.stream)
 }
 
 func (c *Conn) releaseInput() {
@@ -50,28 +33,40 @@ func (c *Conn) releaseInput() {
 	}
 }
 
-// pollInput reads what has arrived, and keeps an input only if that is at least one byte.
-func (c *Conn) pollInput(descriptor uintptr) (done bool) {
-	c.acquireInput()
-	c.source.polling, c.source.descriptor = true, int(descriptor)
-	_, err := c.reader.Peek(1)
-	if c.source.polling = false; err != nil {
-		c.releaseInput()
+// serveOnLoop is the connection's handler on the event loop. It serves one request
+// that has arrived whole, and leaves whatever may wait to the connection's goroutine.
+func (c *Conn) serveOnLoop() (needsGoroutine bool) {
+	if c.input == nil {
+		c.acquireInput()
 	}
-	return err != syscall.EAGAIN
-}
-
-// waitForInput blocks until a byte is buffered, and reports false if the connection ends first.
-func (c *Conn) waitForInput() bool {
-	if c.server.TLS != nil || (c.input != nil && c.reader.Buffered() > 0) {
-		if c.input == nil {
-			c.acquireInput()
+	_, err := c.reader.Peek(1)
+	if err == nil && c.isReadyForRequest() && c.hasWholeHeader() {
+		c.headerError = c.readHeader()
+		if c.unreadBytes == chunkedLength || c.unreadBytes > c.reader.Buffered() {
+			c.hasParsedHeader = true
+			return true
 		}
-		_, err := c.reader.Peek(1)
-		return err == nil
+		c.serveRequest()
+		_, err = c.reader.Peek(1)
+	}
+	if err != eventloop.ErrWouldBlock {
+		return true
 	}
 	c.releaseInput()
-	return c.socket.raw.Read(c.poll) == nil && c.input != nil
+	return false
+}
+
+// isReadyForRequest reports whether waitForRequest would return true at once.
+func (c *Conn) isReadyForRequest() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !c.open && !c.closed && c.keepAlive && !c.failed && c.output == nil && !c.socket.hasBacklog()
+}
+
+// hasWholeHeader reports whether the parser, which skips leading empty lines, needs no more input.
+func (c *Conn) hasWholeHeader() bool {
+	buffered, _ := c.reader.Peek(c.reader.Buffered())
+	return buffered[0] > ' ' && bytes.Contains(buffered, []byte("\r\n\r\n"))
 }
 
 // GetHeader returns the current request's header. It is valid until ServeRequest returns.

@@ -1,9 +1,9 @@
 // Package httpserver is the gateway's HTTP/1.1 front end, on fasthttp's header parser.
 //
-// A connection's goroutine parses a request, passes it to the handler and
-// returns to its read, where it detects a disconnect. Any goroutine writes the
-// response without blocking. A request therefore costs no goroutine handoff and
-// no timer. journal/front-end.md has the comparison with other designs.
+// The event loop parses a request that arrives whole, passes it to the handler and
+// detects a disconnect. A connection's goroutine runs only for what may wait: a TLS
+// handshake, a large or slow request, or throttling. Any goroutine writes the response
+// without blocking. journal/front-end.md and journal/event-loop.md compare other designs.
 package httpserver
 
 import (
@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/floorguard/floorguard/internal/eventloop"
 )
 
 const (
@@ -31,7 +33,7 @@ const (
 	evictionDivisor = 128
 )
 
-// Handler serves requests. Both methods run on the connection's goroutine.
+// Handler serves requests. Both methods may run on the event loop, and may block only in ReadBody.
 type Handler interface {
 	// ServeRequest starts an exchange, which any goroutine ends with WriteResponse or EndStream.
 	ServeRequest(*Conn)
@@ -51,6 +53,7 @@ type Account struct {
 // Server accepts connections. Set the exported fields before Serve.
 type Server struct {
 	Handler Handler
+	Loop    *eventloop.Loop
 	Logger  *slog.Logger
 	// TLS is nil for plaintext.
 	TLS *tls.Config

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/eventloop"
 )
 
 const testBodyLimit = 100
@@ -77,7 +79,10 @@ func startServer(t *testing.T, readTimeout time.Duration) *fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	handler := &echoHandler{disconnects: make(chan struct{}, 100)}
-	server := &Server{Handler: handler, Logger: slog.Default(), MaxConnections: 8, ReadTimeout: readTimeout, MaxAccountOutputBytes: 1 << 20}
+	loop, err := eventloop.New(time.Millisecond)
+	require.NoError(t, err)
+	go loop.Run(t.Context(), func() time.Duration { return time.Hour })
+	server := &Server{Handler: handler, Loop: loop, Logger: slog.Default(), MaxConnections: 8, ReadTimeout: readTimeout, MaxAccountOutputBytes: 1 << 20}
 	go server.Serve(listener)
 	t.Cleanup(func() {
 		require.NoError(t, listener.Close())

@@ -2,11 +2,11 @@ package httpserver
 
 import (
 	"errors"
-	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"github.com/floorguard/floorguard/internal/eventloop"
 )
 
 // drainStepBytes is the output that a client must read within each writeTimeout.
@@ -17,31 +17,16 @@ var errOutputLimit = errors.New("unread output exceeds MaxAccountOutputBytes")
 // socket is a connection whose Write never blocks. What the kernel does not
 // accept is charged to the account and written by a temporary goroutine.
 type socket struct {
-	net.Conn
-	raw         syscall.RawConn
+	*eventloop.Socket
 	account     atomic.Pointer[Account]
-	writeOnce   func(descriptor uintptr) bool
 	draining    atomic.Bool
 	outputLimit int64
 
 	mutex      sync.Mutex // protects the fields below
 	drained    sync.Cond
-	unwritten  []byte // the argument and result of writeOnce
 	backlog    []byte
 	charged    *Account // pays for backlog
 	closeAfter bool
-}
-
-func (s *socket) initialize(conn net.Conn) (err error) {
-	s.Conn, s.drained.L = conn, &s.mutex
-	s.writeOnce = func(descriptor uintptr) bool {
-		// An error leaves the output unwritten; the blocking write in drain reports it.
-		written, _ := syscall.Write(int(descriptor), s.unwritten)
-		s.unwritten = s.unwritten[max(written, 0):]
-		return true
-	}
-	s.raw, err = conn.(syscall.Conn).SyscallConn()
-	return err
 }
 
 func (s *socket) Write(data []byte) (int, error) {
@@ -49,9 +34,8 @@ func (s *socket) Write(data []byte) (int, error) {
 	defer s.mutex.Unlock()
 	rest := data
 	if !s.draining.Load() {
-		s.unwritten = data
-		err := s.raw.Write(s.writeOnce)
-		if rest, s.unwritten = s.unwritten, nil; err != nil || len(rest) == 0 {
+		written, err := s.TryWrite(data)
+		if rest = data[written:]; err != nil || len(rest) == 0 {
 			return len(data) - len(rest), err
 		}
 		s.charged = s.account.Load()
@@ -73,7 +57,7 @@ func (s *socket) drain() {
 		step := s.backlog[:min(len(s.backlog), drainStepBytes)]
 		s.mutex.Unlock()
 		_ = s.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if _, err := s.Conn.Write(step); err != nil {
+		if _, err := s.Socket.Write(step); err != nil {
 			_ = s.Close()
 		}
 		s.mutex.Lock()
@@ -109,6 +93,6 @@ func (s *socket) closeWrite() {
 
 func (s *socket) applyCloseLocked() {
 	if s.closeAfter && !s.draining.Load() {
-		_ = s.Conn.(interface{ CloseWrite() error }).CloseWrite()
+		_ = s.CloseWrite()
 	}
 }

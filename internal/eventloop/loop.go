@@ -1,0 +1,189 @@
+// Package eventloop reads many sockets on one goroutine, in paced rounds.
+//
+// A wake-up costs several times the work of one packet. A round therefore takes
+// every ready socket from one poll, runs their handlers, and then lets the owner
+// write once to each peer. Under load, rounds start one interval apart, which adds
+// at most that interval to each event; otherwise a round starts at once.
+// journal/event-loop.md has the measurements.
+package eventloop
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// rateInterval is the time over which the event rate is measured.
+	rateInterval = 100 * time.Millisecond
+	// Pacing starts and stops at these average counts of events in one interval.
+	pacingStartEvents, pacingStopEvents = 2.0, 1.5
+	// itemsPerGoroutine is the work that repays the wake-up of another thread.
+	itemsPerGoroutine = 24
+	maxEventsPerPoll  = 1024
+)
+
+// event is the readiness that a poller reports for one descriptor.
+type event struct {
+	descriptor                 int
+	readable, writable, hangup bool
+}
+
+// Loop polls the sockets that it has adopted.
+type Loop struct {
+	interval time.Duration
+	poller   *poller
+	// roundRequested is set from RequestRound until the next call of finishRound.
+	roundRequested atomic.Bool
+	// isWaiting is set while Run may block, and so needs an interrupt.
+	isWaiting atomic.Bool
+
+	mutex   sync.Mutex // protects the fields below
+	sockets []*Socket  // by descriptor
+	// rescheduled sockets get a handler call in the next round, without an event.
+	rescheduled []*Socket
+}
+
+// New returns a Loop whose rounds are interval apart under load; 0 disables pacing. The caller must call Run.
+func New(interval time.Duration) (*Loop, error) {
+	poller, err := newPoller()
+	if err != nil {
+		return nil, fmt.Errorf("create the event loop: %w", err)
+	}
+	return &Loop{interval: interval, poller: poller}, nil
+}
+
+// RequestRound makes Run call finishRound soon. It is cheap during a round.
+func (l *Loop) RequestRound() {
+	if !l.roundRequested.Load() && !l.roundRequested.Swap(true) && l.isWaiting.Load() {
+		l.poller.interrupt()
+	}
+}
+
+// Run runs rounds until ctx ends. Each round ends with finishRound, which returns
+// the longest delay before the next one.
+func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
+	defer l.poller.close()
+	defer context.AfterFunc(ctx, l.RequestRound)()
+	var events []event
+	var ready []*Socket
+	var isPaced bool
+	handleInput := func(index int) { ready[index].handleInput() }
+	rateStart, eventCount := time.Now(), 0
+	for {
+		roundStart := time.Now()
+		ready = l.collectReady(ready[:0], events)
+		RunBatch(len(ready), handleInput)
+		clear(ready)
+		l.roundRequested.Store(false)
+		delay := finishRound()
+		if ctx.Err() != nil {
+			return
+		}
+
+		eventCount += max(len(events), 1)
+		if elapsed := roundStart.Sub(rateStart); elapsed >= rateInterval {
+			average := float64(eventCount) * float64(l.interval) / float64(elapsed)
+			isPaced = average >= pacingStartEvents || isPaced && average >= pacingStopEvents
+			rateStart, eventCount = roundStart, 0
+		}
+		mode := waitForEvent
+		if len(events) == maxEventsPerPoll || l.hasRescheduled() {
+			runtime.Gosched()
+			mode = waitNever
+		} else if isPaced {
+			mode, delay = l.sleepUntil(roundStart.Add(l.interval)), l.interval
+		}
+		l.poller.setTimeout(mode, delay)
+		if l.isWaiting.Store(mode != waitNever); l.roundRequested.Load() {
+			mode = waitNever
+		}
+		events = l.poller.poll(events[:0], mode)
+		l.isWaiting.Store(false)
+	}
+}
+
+// waitMode says how a poll may block.
+type waitMode uint8
+
+const (
+	// waitForEvent blocks until an event, the timeout or an interrupt.
+	waitForEvent waitMode = iota
+	// waitAfterRuntimePoll is waitForEvent, but first lets the runtime poll its own descriptors.
+	waitAfterRuntimePoll
+	waitNever
+	// waitNeverAndDetach also stops events from waking the runtime's idle threads.
+	waitNeverAndDetach
+)
+
+// sleepUntil pauses between two paced rounds, and returns the mode of the next poll.
+func (l *Loop) sleepUntil(deadline time.Time) waitMode {
+	mode := waitNeverAndDetach
+	if runtime.GOMAXPROCS(0) == 1 {
+		// The sleep holds the only processor, so other goroutines run before and after it.
+		runtime.Gosched()
+		mode = waitAfterRuntimePoll
+	}
+	if remaining := time.Until(deadline); remaining > l.interval/8 {
+		sleepOnThread(remaining)
+	}
+	return mode
+}
+
+// collectReady records the events, and appends the sockets that need a handler call.
+func (l *Loop) collectReady(ready []*Socket, events []event) []*Socket {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, event := range events {
+		// An event of a closed socket may reach the next owner of its descriptor, which then reads nothing.
+		if socket := l.sockets[event.descriptor]; socket != nil && socket.recordEvent(event) {
+			ready = append(ready, socket)
+		}
+	}
+	ready = append(ready, l.rescheduled...)
+	clear(l.rescheduled)
+	l.rescheduled = l.rescheduled[:0]
+	return ready
+}
+
+func (l *Loop) hasRescheduled() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.rescheduled) > 0
+}
+
+func (l *Loop) setSocket(descriptor int, socket *Socket) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.sockets) <= descriptor {
+		l.sockets = append(l.sockets, nil)
+	}
+	l.sockets[descriptor] = socket
+}
+
+// RunBatch calls run for each index below count and waits. A large batch is shared with other threads.
+func RunBatch(count int, run func(index int)) {
+	if count < 2*itemsPerGoroutine || runtime.GOMAXPROCS(0) == 1 {
+		for index := range count {
+			run(index)
+		}
+		return
+	}
+	var next atomic.Int64
+	var unfinished sync.WaitGroup
+	unfinished.Add(count)
+	runItems := func() {
+		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+			run(index)
+			unfinished.Done()
+		}
+	}
+	for range min(count/itemsPerGoroutine, runtime.GOMAXPROCS(0)) - 1 {
+		go runItems()
+	}
+	runItems()
+	unfinished.Wait()
+}

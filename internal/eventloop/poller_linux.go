@@ -1,0 +1,151 @@
+//go:build !portable_poller
+
+package eventloop
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// poller is an edge-triggered epoll instance. It waits through the runtime's own
+// poller, so other goroutines can use the thread meanwhile.
+//
+// The system calls on a request's path are raw: an ordinary one wakes the runtime's
+// monitor thread, which then polls every 20 µs.
+type poller struct {
+	descriptor int
+	buffer     [maxEventsPerPoll]unix.EpollEvent
+	eventCount int
+	// skipsNextRead makes readOnce wait before it reads.
+	skipsNextRead bool
+	readOnce      func(uintptr) bool
+	// attached is a duplicate of descriptor in the runtime's poller, or nil; raw belongs to it.
+	attached atomic.Pointer[os.File]
+	raw      syscall.RawConn
+
+	closeMutex sync.RWMutex // keeps descriptor open during watch
+	isClosed   bool
+}
+
+func newPoller() (*poller, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.SetNonblock(descriptor, true); err != nil { // os.NewFile polls only such descriptors
+		return nil, errors.Join(err, unix.Close(descriptor))
+	}
+	p := &poller{descriptor: descriptor}
+	p.readOnce = func(uintptr) bool {
+		if p.skipsNextRead {
+			p.skipsNextRead = false
+			return false
+		}
+		p.readEvents()
+		return p.eventCount > 0
+	}
+	return p, nil
+}
+
+// watch reports the descriptor's events until stop is called and the descriptor is closed.
+func (p *poller) watch(descriptor int) (stop func(), err error) {
+	p.closeMutex.RLock()
+	defer p.closeMutex.RUnlock()
+	if p.isClosed {
+		return nil, os.ErrClosed
+	}
+	return func() {}, unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor,
+		&unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)})
+}
+
+// setTimeout prepares the next poll. An interrupt after it ends that poll.
+func (p *poller) setTimeout(mode waitMode, timeout time.Duration) {
+	if mode == waitNeverAndDetach {
+		p.detach()
+	}
+	if mode >= waitNever {
+		return
+	}
+	if p.attached.Load() == nil {
+		duplicate, err := duplicateDescriptor(p.descriptor)
+		if err != nil {
+			time.Sleep(time.Millisecond) // At the descriptor limit, polls do not wait.
+			return
+		}
+		file := os.NewFile(uintptr(duplicate), "epoll")
+		p.raw, _ = file.SyscallConn() // It fails only for a nil file.
+		p.attached.Store(file)
+	}
+	_ = p.attached.Load().SetReadDeadline(time.Now().Add(timeout))
+}
+
+func (p *poller) detach() {
+	if file := p.attached.Swap(nil); file != nil {
+		_ = file.Close()
+	}
+}
+
+func (p *poller) interrupt() {
+	if file := p.attached.Load(); file != nil {
+		_ = file.SetReadDeadline(time.Unix(1, 0))
+	}
+}
+
+func (p *poller) poll(events []event, mode waitMode) []event {
+	p.eventCount, p.skipsNextRead = 0, mode == waitAfterRuntimePoll
+	if mode >= waitNever || p.attached.Load() == nil || p.raw.Read(p.readOnce) != nil {
+		p.readEvents()
+	}
+	const ended = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
+	for _, ready := range p.buffer[:p.eventCount] {
+		events = append(events, event{descriptor: int(ready.Fd), readable: ready.Events&(unix.EPOLLIN|ended) != 0,
+			writable: ready.Events&(unix.EPOLLOUT|ended) != 0, hangup: ready.Events&ended != 0})
+	}
+	return events
+}
+
+func (p *poller) readEvents() {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.buffer)), maxEventsPerPoll, 0, 0, 0)
+	if errno == 0 {
+		p.eventCount = int(count)
+	}
+}
+
+func (p *poller) close() {
+	p.closeMutex.Lock()
+	defer p.closeMutex.Unlock()
+	p.isClosed = true
+	p.detach()
+	_ = unix.Close(p.descriptor)
+}
+
+// sleepOnThread sleeps without releasing the processor. A signal ends the sleep early.
+func sleepOnThread(duration time.Duration) {
+	timespec := unix.NsecToTimespec(int64(duration))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timespec)), 0, 0)
+}
+
+func readDescriptor(descriptor int, buffer []byte) (int, error) {
+	return transfer(unix.SYS_RECVFROM, descriptor, buffer, 0)
+}
+
+// WriteDescriptor writes what a non-blocking socket accepts at once.
+func WriteDescriptor(descriptor int, data []byte) (int, error) {
+	return transfer(unix.SYS_SENDTO, descriptor, data, unix.MSG_NOSIGNAL)
+}
+
+// transfer uses the socket calls, which skip the file layer's permission checks and notifications.
+func transfer(call uintptr, descriptor int, buffer []byte, flags uintptr) (int, error) {
+	count, _, errno := unix.RawSyscall6(call, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), flags, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
+}

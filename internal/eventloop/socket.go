@@ -1,0 +1,294 @@
+package eventloop
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// readBudgetBytes is the input of one socket in one round, so that a large transfer does not delay the others.
+const readBudgetBytes = 256 << 10
+
+// ErrWouldBlock is the result of a Read inside a Serve handler when no input is left for this round.
+// It is a temporary net.Error, so crypto/tls keeps a partial record and stays usable.
+var ErrWouldBlock error = wouldBlockError{}
+
+type wouldBlockError struct{}
+
+func (wouldBlockError) Error() string   { return "no input is ready" }
+func (wouldBlockError) Timeout() bool   { return false }
+func (wouldBlockError) Temporary() bool { return true }
+
+// Socket is a TCP connection that a Loop polls. It implements net.Conn and syscall.Conn.
+// One goroutine may Read or Serve, and one may be in a blocking Write.
+type Socket struct {
+	loop *Loop
+	// mayHaveInput is cleared by a short read and set by an event, so no read is made only to find nothing.
+	mayHaveInput atomic.Bool
+	// hasHangup keeps mayHaveInput set, because the end of the input may share one event with data.
+	hasHangup atomic.Bool
+
+	handlerMutex sync.Mutex // held during a handler call; protects the fields below
+	handler      func() bool
+	readBudget   int
+	// isServing is set by Serve's goroutine while Read must not block.
+	isServing bool
+
+	mutex      sync.Mutex // held during each system call; protects descriptor
+	descriptor int        // -1 once closed
+
+	reader, writer waiter
+	stopWatching   func()
+	local, remote  net.Addr
+}
+
+// Adopt moves a TCP connection from the runtime's poller to the loop. It always closes conn.
+func (l *Loop) Adopt(conn net.Conn) (*Socket, error) {
+	defer func() { _ = conn.Close() }()
+	s := &Socket{loop: l, local: conn.LocalAddr(), remote: conn.RemoteAddr()}
+	s.reader.signal, s.writer.signal = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.mayHaveInput.Store(true)
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	controlErr := raw.Control(func(original uintptr) { s.descriptor, err = duplicateDescriptor(int(original)) })
+	if err = errors.Join(err, controlErr); err != nil {
+		return nil, err
+	}
+	l.setSocket(s.descriptor, s)
+	if s.stopWatching, err = l.poller.watch(s.descriptor); err != nil {
+		s.stopWatching = func() {}
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// Serve makes the loop call handle whenever input may have arrived, and returns once handle
+// reports done or the socket is closed. handle must not block, and must Read until ErrWouldBlock unless done.
+// The handlers of different sockets may run concurrently.
+func (s *Socket) Serve(handle func() (done bool)) {
+	s.handlerMutex.Lock()
+	defer s.handlerMutex.Unlock()
+	s.handler, s.isServing = handle, true
+	// The first call needs no round: it covers the input that arrived earlier.
+	s.callHandlerLocked()
+	for s.handler != nil && !s.IsClosed() {
+		s.handlerMutex.Unlock()
+		<-s.reader.signal
+		s.handlerMutex.Lock()
+	}
+	s.handler, s.isServing = nil, false
+}
+
+// IsServing reports whether the caller, which must be the socket's reader, is a Serve handler.
+func (s *Socket) IsServing() bool { return s.isServing }
+
+// Reschedule makes the loop call the handler in the next round.
+func (s *Socket) Reschedule() {
+	s.loop.mutex.Lock()
+	s.loop.rescheduled = append(s.loop.rescheduled, s)
+	s.loop.mutex.Unlock()
+	s.loop.RequestRound()
+}
+
+// recordEvent reports whether the event concerns the reader.
+func (s *Socket) recordEvent(event event) bool {
+	if event.hangup {
+		s.hasHangup.Store(true)
+	}
+	if event.writable && s.writer.isWaiting.Load() {
+		s.writer.notify()
+	}
+	if event.readable {
+		s.mayHaveInput.Store(true)
+	}
+	return event.readable
+}
+
+func (s *Socket) handleInput() {
+	s.handlerMutex.Lock()
+	if s.handler != nil {
+		s.callHandlerLocked()
+	}
+	if s.handler == nil {
+		s.reader.notify()
+	}
+	s.handlerMutex.Unlock()
+}
+
+func (s *Socket) callHandlerLocked() {
+	if s.readBudget = readBudgetBytes; s.handler() {
+		s.handler = nil
+	} else if s.readBudget <= 0 {
+		s.Reschedule()
+	}
+}
+
+// Read implements net.Conn. Inside a Serve handler it returns ErrWouldBlock instead of waiting.
+func (s *Socket) Read(buffer []byte) (int, error) {
+	for {
+		if s.isServing && s.readBudget <= 0 {
+			return 0, ErrWouldBlock
+		}
+		if count, err := s.tryRead(buffer); err != ErrWouldBlock || s.isServing {
+			s.readBudget -= count
+			return count, err
+		}
+		if err := s.reader.wait(); err != nil {
+			return 0, err
+		}
+	}
+}
+
+func (s *Socket) tryRead(buffer []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.descriptor < 0 {
+		return 0, net.ErrClosed
+	} else if len(buffer) == 0 {
+		return 0, nil
+	} else if !s.mayHaveInput.Swap(false) {
+		return 0, ErrWouldBlock
+	}
+	count, err := readDescriptor(s.descriptor, buffer)
+	if err == syscall.EAGAIN {
+		return 0, ErrWouldBlock
+	}
+	if count <= 0 || count == len(buffer) || s.hasHangup.Load() {
+		s.mayHaveInput.Store(true)
+	}
+	if err != nil {
+		return 0, os.NewSyscallError("read", err)
+	} else if count == 0 {
+		return 0, io.EOF
+	}
+	return count, nil
+}
+
+// TryWrite writes as much of data as the kernel accepts at once.
+func (s *Socket) TryWrite(data []byte) (count int, err error) {
+	if closedErr := s.control(func(descriptor int) { count, err = WriteDescriptor(descriptor, data) }); closedErr != nil || err == syscall.EAGAIN {
+		return 0, closedErr
+	}
+	return count, os.NewSyscallError("write", err)
+}
+
+// Write implements net.Conn. It blocks, so a handler must use TryWrite instead.
+func (s *Socket) Write(data []byte) (written int, err error) {
+	s.writer.isWaiting.Store(true)
+	defer s.writer.isWaiting.Store(false)
+	for err == nil && written < len(data) {
+		var count int
+		if count, err = s.TryWrite(data[written:]); count == 0 && err == nil {
+			err = s.writer.wait()
+		}
+		written += count
+	}
+	return written, err
+}
+
+func (s *Socket) control(use func(descriptor int)) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.descriptor < 0 {
+		return net.ErrClosed
+	}
+	use(s.descriptor)
+	return nil
+}
+
+// IsClosed reports whether Close was called.
+func (s *Socket) IsClosed() bool { return s.control(func(int) {}) != nil }
+
+// CloseWrite sends FIN.
+func (s *Socket) CloseWrite() (err error) {
+	closedErr := s.control(func(descriptor int) { err = syscall.Shutdown(descriptor, syscall.SHUT_WR) })
+	return errors.Join(closedErr, err)
+}
+
+// Close implements net.Conn. It ends a Read, Write or Serve.
+func (s *Socket) Close() (err error) {
+	closedErr := s.control(func(descriptor int) {
+		s.loop.setSocket(descriptor, nil)
+		s.stopWatching()
+		s.descriptor, err = -1, syscall.Close(descriptor)
+	})
+	s.reader.notify()
+	s.writer.notify()
+	return errors.Join(closedErr, err)
+}
+
+// LocalAddr implements net.Conn.
+func (s *Socket) LocalAddr() net.Addr { return s.local }
+
+// RemoteAddr implements net.Conn.
+func (s *Socket) RemoteAddr() net.Addr { return s.remote }
+
+// SetDeadline implements net.Conn.
+func (s *Socket) SetDeadline(deadline time.Time) error {
+	return errors.Join(s.SetReadDeadline(deadline), s.SetWriteDeadline(deadline))
+}
+
+// SetReadDeadline implements net.Conn. The deadline ends only a Read that has to wait.
+func (s *Socket) SetReadDeadline(deadline time.Time) error {
+	s.reader.setDeadline(deadline)
+	return nil
+}
+
+// SetWriteDeadline implements net.Conn. The deadline ends only a Write that has to wait.
+func (s *Socket) SetWriteDeadline(deadline time.Time) error {
+	s.writer.setDeadline(deadline)
+	return nil
+}
+
+// SyscallConn implements syscall.Conn. Its Read and Write call their argument once and never wait.
+func (s *Socket) SyscallConn() (syscall.RawConn, error) { return rawSocket{s}, nil }
+
+type rawSocket struct{ socket *Socket }
+
+func (r rawSocket) Control(use func(uintptr)) error {
+	return r.socket.control(func(descriptor int) { use(uintptr(descriptor)) })
+}
+
+func (r rawSocket) Read(use func(uintptr) bool) error { return r.Write(use) }
+
+func (r rawSocket) Write(use func(uintptr) bool) error {
+	return r.socket.control(func(descriptor int) { use(uintptr(descriptor)) })
+}
+
+// waiter blocks one goroutine until a notification or a deadline. A wake-up may be spurious.
+type waiter struct {
+	isWaiting atomic.Bool
+	signal    chan struct{}
+	deadline  atomic.Pointer[time.Time]
+}
+
+func (w *waiter) notify() {
+	select {
+	case w.signal <- struct{}{}:
+	default:
+	}
+}
+
+func (w *waiter) setDeadline(deadline time.Time) {
+	w.deadline.Store(&deadline)
+	w.notify()
+}
+
+func (w *waiter) wait() error {
+	if deadline := w.deadline.Load(); deadline != nil && !deadline.IsZero() {
+		remaining := time.Until(*deadline)
+		if remaining <= 0 {
+			return os.ErrDeadlineExceeded
+		}
+		defer time.AfterFunc(remaining, w.notify).Stop()
+	}
+	<-w.signal
+	return nil
+}
