@@ -224,15 +224,38 @@ func (r *ShardReport) Code(c *codec.Coder) {
 	codec.Uint(c, &r.CreatedBy)
 }
 
-// Demand is the count of one model's slots that a shard could fill, by class.
+// Demand is the count of one model's slots that a shard could fill, by priority.
 type Demand struct {
-	Model               ModelID
-	Assured, BestEffort uint32
+	Model ModelID
+	// Required is what the shard's conforming jobs need now, plus the slots that it
+	// holds on failed workers.
+	Required uint32
+	// Reserve is what Required would be if every contract used its floor.
+	Reserve  uint32
+	Borrowed uint32
+	// BestEffort groups the tenants by their demand for each unit of weight.
+	BestEffort []Claim
+	// IsPinned says that long jobs hold slots that no other shard could preempt.
+	IsPinned bool
 }
 
 // Code implements codec.Codable.
 func (d *Demand) Code(c *codec.Coder) {
 	codec.Uint(c, &d.Model)
-	codec.Uint(c, &d.Assured)
-	codec.Uint(c, &d.BestEffort)
+	codec.Uint(c, &d.Required)
+	codec.Uint(c, &d.Reserve)
+	codec.Uint(c, &d.Borrowed)
+	codec.Slice(c, &d.BestEffort)
+	codec.Flags(c, &d.IsPinned)
+}
+
+// Claim sums the demand and the weights of some tenants.
+type Claim struct {
+	Slots, Weight uint64
+}
+
+// Code implements codec.Codable.
+func (m *Claim) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Slots)
+	codec.Uint(c, &m.Weight)
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,42 +9,151 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
-// reportTimeout is the silence after which a shard's slots go to the others.
-const reportTimeout = time.Second
+const (
+	// reportTimeout is the silence after which a shard's slots go to the others.
+	reportTimeout = time.Second
+	// weightsPerSlot is the resolution of catalog.Allotment.Weights.
+	weightsPerSlot = 16
+	// bestEffortDivisor gives best-effort jobs the same part of the slots ahead of borrowed jobs as one scheduler does.
+	bestEffortDivisor = 16
+	// toleranceDivisor is the part of its slots that a shard may lack before any boundary moves.
+	toleranceDivisor = 50
+)
 
-// updateAllotments divides each model's slots: first by assured demand, then the
-// rest by best-effort demand, with a small part by reservations for idle floors.
+// updateAllotments follows the shards' reports.
 func (l *Leader) updateAllotments(change *catalog.Change) {
 	current := l.catalog
-	if len(current.Shards) < 2 || change.Elapsed-l.leadingSince < StepInterval {
+	// A new leader does not take a shard that it has not heard yet for a failed one.
+	if len(current.Shards) < 2 || len(l.reports) < len(current.Shards) && change.Elapsed-l.leadingSince < reportTimeout {
 		return
 	}
-	reserved := sumByShard(current, current.Plans.At(change.Time.Window()).Contracts)
-	for index, model := range current.Models {
-		assured, claims := make([]float64, len(current.Shards)), make([]float64, len(current.Shards))
-		spare, claimSum := float64(model.LiveSlots), 0.0
-		for shard := range current.Shards {
-			report, found := l.reports[protocol.ShardID(shard)]
-			if !found || change.Elapsed-report.receivedAt > reportTimeout {
-				continue
-			}
-			claims[shard] = 1 + float64(reserved[index][shard]*model.LiveSlots)/float64(10*max(model.LiveCapacityRPS, 1))
-			for _, demand := range report.Demand {
-				if demand.Model == model.ID {
-					assured[shard] = float64(demand.Assured)
-					claims[shard] += float64(demand.BestEffort)
+	for _, model := range current.Models {
+		demands := make([]*protocol.Demand, len(current.Shards))
+		for shard := range demands {
+			if report, found := l.reports[protocol.ShardID(shard)]; found && change.Elapsed-report.receivedAt <= reportTimeout {
+				demands[shard] = new(protocol.Demand)
+				if index := slices.IndexFunc(report.Demand, func(demand protocol.Demand) bool { return demand.Model == model.ID }); index >= 0 {
+					demands[shard] = &report.Demand[index]
 				}
 			}
-			spare, claimSum = spare-assured[shard], claimSum+claims[shard]
 		}
-		weights := make([]uint32, len(current.Shards))
-		for shard := range weights {
-			weights[shard] = 1 + uint32(assured[shard]+max(spare, 0)*claims[shard]/max(claimSum, 1))
-		}
-		if !slices.ContainsFunc(current.Allotments, func(allotment catalog.Allotment) bool {
-			return allotment.Model == model.ID && slices.Equal(allotment.Weights, weights)
-		}) {
+		if weights := AllotSlots(model.LiveSlots, l.findWeights(model.ID), demands); weights != nil {
 			change.Allotments = append(change.Allotments, catalog.Allotment{Model: model.ID, Weights: weights})
 		}
 	}
+}
+
+func (l *Leader) findWeights(model protocol.ModelID) []uint32 {
+	for _, allotment := range l.catalog.Allotments {
+		if allotment.Model == model {
+			return allotment.Weights
+		}
+	}
+	return nil
+}
+
+// exceedsAllotment reports whether a shard requires a quarter more slots than it has.
+func (l *Leader) exceedsAllotment(report *protocol.ShardReport) bool {
+	return slices.ContainsFunc(report.Demand, func(demand protocol.Demand) bool {
+		weights := l.findWeights(demand.Model)
+		return int(report.Shard) < len(weights) && float64(demand.Required) > 1.25*float64(weights[report.Shard])/weightsPerSlot+1
+	})
+}
+
+// claim is one shard's demand for slots, to be met in proportion to weight.
+type claim struct {
+	shard         int
+	slots, weight float64
+}
+
+// division is a model's slots as they are being divided.
+type division struct {
+	allotted  []float64 // by shard
+	remaining float64
+}
+
+// fill divides up to limit slots by weighted max-min fairness, and deducts them from the claims.
+func (d *division) fill(claims []claim, limit float64) {
+	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(a.slots/a.weight, b.slots/b.weight) })
+	var weightSum float64
+	for _, c := range claims {
+		weightSum += c.weight
+	}
+	limit = min(limit, d.remaining)
+	for index := range claims {
+		c := &claims[index]
+		granted := max(min(c.slots, limit*c.weight/max(weightSum, c.weight)), 0)
+		c.slots, limit, weightSum = c.slots-granted, limit-granted, weightSum-c.weight
+		d.allotted[c.shard], d.remaining = d.allotted[c.shard]+granted, d.remaining-granted
+	}
+}
+
+// AllotSlots divides slotCount slots in the order in which one scheduler would serve
+// the demands, which are by shard and nil for a shard that is down. It returns the new
+// weights, or nil if current is close enough: on a worker that changes hands, the new
+// owner does not know the jobs that are running. See journal/allotments.md.
+func AllotSlots(slotCount uint64, current []uint32, demands []*protocol.Demand) []uint32 {
+	var required, borrowed, bestEffort []claim
+	isPinned, total := false, float64(slotCount)
+	for shard, demand := range demands {
+		if demand == nil {
+			continue
+		}
+		weight := float64(demand.Reserve) + 1
+		required = append(required, claim{shard, float64(demand.Required), weight})
+		borrowed = append(borrowed, claim{shard, float64(demand.Borrowed), weight})
+		for _, group := range demand.BestEffort {
+			bestEffort = append(bestEffort, claim{shard, float64(group.Slots), float64(max(group.Weight, 1))})
+		}
+		isPinned = isPinned || demand.IsPinned
+	}
+	if len(required) == 0 || slotCount == 0 {
+		return nil
+	}
+	d := division{allotted: make([]float64, len(demands)), remaining: total}
+	d.fill(required, total)
+	minimum := slices.Clone(d.allotted)
+	d.fill(bestEffort, total/bestEffortDivisor)
+	d.fill(borrowed, total)
+	d.fill(bestEffort, total)
+	demanded := slices.Clone(d.allotted)
+
+	// Idle slots are slack, for a rise in the present load or in the use of the floors.
+	var slack []claim
+	for shard, demand := range demands {
+		if demand != nil {
+			slack = append(slack, claim{shard, total, max(demanded[shard], float64(demand.Reserve)) + total/float64(8*len(demands))})
+		}
+	}
+	d.fill(slack, total)
+	for shard := range minimum {
+		if isPinned {
+			// The slots that a shard would gain may stay occupied, so it first uses the margin in its reserve.
+			minimum[shard] *= 0.75
+		} else {
+			minimum[shard] = (demanded[shard] + d.allotted[shard]) / 2
+		}
+	}
+	if len(current) == len(demands) && isCovered(current, minimum, total) {
+		return nil
+	}
+	weights := make([]uint32, len(demands))
+	for shard, slots := range d.allotted {
+		weights[shard] = uint32(slots*weightsPerSlot + 0.5)
+	}
+	return weights
+}
+
+// isCovered reports whether weights give each shard about its minimum of slotCount slots.
+func isCovered(weights []uint32, minimum []float64, slotCount float64) bool {
+	var weightSum float64
+	for _, weight := range weights {
+		weightSum += float64(weight)
+	}
+	for shard, weight := range weights {
+		if slotCount*float64(weight)/max(weightSum, 1) < minimum[shard]-minimum[shard]/toleranceDivisor-0.5 {
+			return false
+		}
+	}
+	return true
 }

@@ -70,7 +70,8 @@ func (l *Leader) HandleShardReport(report protocol.ShardReport) {
 	}
 	if previous := l.reports[report.Shard]; report.PlansVersion >= previous.PlansVersion {
 		l.reports[report.Shard] = shardReport{report, l.catalog.Elapsed}
-		l.urgent = l.urgent || len(l.catalog.Holds) > 0 && report.PlansVersion > previous.PlansVersion
+		l.urgent = l.urgent || len(l.catalog.Holds) > 0 && report.PlansVersion > previous.PlansVersion ||
+			l.exceedsAllotment(&report) && !l.exceedsAllotment(&previous.ShardReport)
 	}
 }
 

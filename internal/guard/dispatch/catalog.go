@@ -1,18 +1,11 @@
 package dispatch
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/zeebo/xxh3"
 
 	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/protocol"
 )
-
-// subsetAddressCount is the count of worker addresses that one gateway prefers,
-// in a pool with more than twice as many.
-const subsetAddressCount = 256
 
 // SetCatalog updates the workers, contracts, weights, allotments and settings.
 // The first call precedes all other methods.
@@ -20,12 +13,17 @@ func (s *Scheduler) SetCatalog(now protocol.Time, next *catalog.Catalog) {
 	previous := s.catalog
 	s.catalog = next
 	tenantsChanged := !catalog.IsSameList(previous.Tenants, next.Tenants)
-	layoutChanged := len(previous.Shards) != len(next.Shards) || !catalog.IsSameList(previous.Allotments, next.Allotments)
+	layoutChanged := len(previous.Shards) != len(next.Shards)
 	if !catalog.IsSameList(previous.Workers, next.Workers) && s.updateWorkers(now) {
 		layoutChanged = true
 	}
 	if layoutChanged {
 		s.rebuildPools()
+	}
+	if layoutChanged || !catalog.IsSameList(previous.Allotments, next.Allotments) {
+		for _, p := range s.pools {
+			p.allotSlots(s.getAllottedRange(p.model))
+		}
 	}
 	if tenantsChanged {
 		s.updateWeights()
@@ -103,96 +101,6 @@ func (s *Scheduler) updateWorkers(now protocol.Time) (changed bool) {
 	return changed
 }
 
-// rebuildPools allots slots and lays out each pool's workers.
-func (s *Scheduler) rebuildPools() {
-	for _, p := range s.pools {
-		for _, w := range p.workers {
-			w.position, w.sets, w.slots = -1, 0, 0
-			p.refreshWorker(w)
-		}
-		p.workers = p.workers[:0]
-	}
-	for _, w := range s.workers {
-		if w.countsAsCapacity && w.declaredSlots > 0 {
-			w.pool.workers = append(w.pool.workers, w)
-		}
-	}
-	for _, p := range s.pools {
-		var slots, capacityRPS float64
-		for _, w := range p.workers {
-			slots, capacityRPS = slots+float64(w.declaredSlots), capacityRPS+float64(w.capacityRPS)
-		}
-		if capacityRPS > 0 {
-			p.nominal = slots / capacityRPS
-		}
-		from, to := s.getAllottedRange(p.model)
-		allotSlots(p.workers, int64(from*slots), int64(to*slots), int64(slots))
-		p.workers = slices.DeleteFunc(p.workers, func(w *worker) bool { return w.slots == 0 })
-		p.layOutWorkers()
-	}
-}
-
-// getAllottedRange returns this shard's part of the model's slots, within [0, 1].
-func (s *Scheduler) getAllottedRange(model protocol.ModelID) (from, to float64) {
-	var total float64
-	for _, allotment := range s.catalog.Allotments {
-		if allotment.Model != model {
-			continue
-		}
-		for shard, weight := range allotment.Weights {
-			total += float64(weight)
-			if shard < int(s.config.Shard) {
-				from = total
-			}
-			if shard <= int(s.config.Shard) {
-				to = total
-			}
-		}
-	}
-	if total == 0 {
-		from, to = float64(s.config.Shard), float64(s.config.Shard)+1
-		total = max(float64(len(s.catalog.Shards)), to)
-	}
-	return from / total, to / total
-}
-
-// allotSlots numbers all slotCount slots in an order that every shard computes
-// alike, and sets worker.slots to the count in [from, to). Shards thus own whole
-// workers except at the boundaries, and a change of weights moves only the
-// boundaries. An empty range shares one slot, so that every shard makes progress.
-func allotSlots(workers []*worker, from, to, slotCount int64) {
-	from = min(from, slotCount-1)
-	to = max(to, from+1)
-	if to-from < slotCount {
-		// Hashing spreads the workers of one machine over the shards.
-		slices.SortFunc(workers, func(a, b *worker) int { return cmp.Compare(mixBits(uint64(a.id)), mixBits(uint64(b.id))) })
-	}
-	var start int64
-	for _, w := range workers {
-		end := start + int64(w.declaredSlots)
-		w.slots = int32(max(min(end, to)-max(start, from), 0))
-		start = end
-	}
-}
-
-// layOutWorkers orders the workers by address, so that a range of positions needs few connections.
-func (p *pool) layOutWorkers() {
-	slices.SortFunc(p.workers, func(a, b *worker) int {
-		return cmp.Or(cmp.Compare(a.addressHash, b.addressHash), cmp.Compare(a.id, b.id))
-	})
-	p.sets, p.subsetSize = newWorkerSets(len(p.workers)), 0
-	addressCount := 0
-	for position, w := range p.workers {
-		w.position = int32(position)
-		if position == 0 || w.addressHash != p.workers[position-1].addressHash {
-			addressCount++
-		}
-	}
-	if addressCount > 2*subsetAddressCount {
-		p.subsetSize = len(p.workers) * subsetAddressCount / addressCount
-	}
-}
-
 func (s *Scheduler) updateWeights() {
 	for _, p := range s.pools {
 		p.backlogWeight = 0
@@ -235,18 +143,22 @@ func (s *Scheduler) updateContracts() {
 
 func (s *Scheduler) addContract(contract *catalog.Contract) {
 	tenant := s.catalog.GetTenant(contract.Tenant)
-	if tenant == nil || tenant.Shard != s.config.Shard || contract.FloorRPS == 0 {
+	if tenant == nil || contract.FloorRPS == 0 {
+		return
+	}
+	// The deadlines of every shard count, because workers pass between shards.
+	p, deadline := s.getPool(contract.Model), max(contract.Deadline.Seconds(), 1e-3)
+	if p.minDeadline == 0 || deadline < p.minDeadline {
+		p.minDeadline = deadline
+	}
+	if tenant.Shard != s.config.Shard {
 		return
 	}
 	f := s.getFlow(&protocol.Features{Tenant: contract.Tenant, Model: contract.Model})
-	p, deadline := f.pool, max(contract.Deadline.Seconds(), 1e-3)
 	if f.deadline == 0 {
 		p.contracts, f.deadline = append(p.contracts, f), deadline
 	}
 	share := max(f.share, float64(contract.FloorRPS)*p.nominal)
 	p.shareSum += share - f.share
 	f.share, f.burst, f.deadline = share, max(f.burst, float64(contract.Burst), 1), min(f.deadline, deadline)
-	if p.minDeadline == 0 || deadline < p.minDeadline {
-		p.minDeadline = deadline
-	}
 }

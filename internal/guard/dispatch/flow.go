@@ -16,7 +16,7 @@ const (
 	shareTolerance = 1.1
 )
 
-// flow is one tenant's traffic for one model. It is sized to two cache lines.
+// flow is one tenant's traffic for one model.
 type flow struct {
 	pool                 *pool
 	queues               *flowQueues          // nil until a lent job is queued
@@ -36,6 +36,8 @@ type flow struct {
 	debt float64
 	// meanWait is the time of conforming jobs in a worker's queue, in seconds.
 	meanWait float64
+	// refusedAt is the last refusal of a best-effort job.
+	refusedAt protocol.Time
 }
 
 func (s *Scheduler) getFlow(features *protocol.Features) *flow {

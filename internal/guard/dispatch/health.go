@@ -192,8 +192,8 @@ func (w *worker) isTooSlowFor(job *Job) bool {
 func (p *pool) updateReference() {
 	var buffer [referenceSampleCount]float64
 	sample := buffer[:0]
-	for index := 0; index < len(p.workers); index += len(p.workers)/referenceSampleCount + 1 {
-		if w := p.workers[index]; w.measured && w.state <= stateSlow {
+	for index := 0; index < len(p.allotted); index += len(p.allotted)/referenceSampleCount + 1 {
+		if w := p.allotted[index]; w.measured && w.state <= stateSlow {
 			sample = append(sample, w.logRatio)
 		}
 	}

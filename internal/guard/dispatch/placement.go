@@ -22,7 +22,7 @@ const (
 )
 
 // tiers lists the worker sets that a job may use, best first; unused elements are 0.
-type tiers [6]setMask
+type tiers [7]setMask
 
 // getTiers returns where a job may run now.
 func (s *Scheduler) getTiers(job *Job) tiers {
@@ -31,14 +31,18 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 	if job.Class == protocol.Assured {
 		probe = setAssuredProbe
 	}
+	var foreign setMask
+	if job.priority == protocol.PriorityConforming {
+		foreign = setForeign
+	}
 	if p.totals.slots == 0 {
 		if p.totals.slowSlots == 0 {
-			return tiers{probe, setQuarantined}
+			return tiers{probe, foreign, setQuarantined}
 		}
-		return tiers{probe, setSlow}
+		return tiers{probe, foreign, setSlow}
 	}
 	if job.priority == protocol.PriorityConforming {
-		return tiers{probe, anyFree, anyYielding, setClaimable, setBacklog, setSlow}
+		return tiers{probe, anyFree, anyYielding, setClaimable, setBacklog, foreign, setSlow}
 	}
 
 	borrowed := job.priority == protocol.PriorityBorrowed
@@ -137,12 +141,14 @@ func (s *Scheduler) checkProposedWorkers(job *Job, tier setMask) (*worker, proto
 		if id == 0 {
 			continue
 		}
-		// The reasons ascend from unknown over full to slow; the highest is reported.
+		// The reasons ascend from unknown over full and slow to outside the subset; the highest is reported.
 		switch w := s.lookUpWorker(id); {
 		case w == nil || w.pool != job.flow.pool || w.position < 0:
 			override = max(override, protocol.OverrideUnknownWorker)
 		case w.state != stateNormal || job.priority == protocol.PriorityConforming && w.isTooSlowFor(job):
-			override = protocol.OverrideWorkerSlow
+			override = max(override, protocol.OverrideWorkerSlow)
+		case w.pool.isSubsetBinding && !w.pool.isInSubset(job, w):
+			override = protocol.OverrideOutsideSubset
 		case w.sets&tier == 0:
 			override = max(override, protocol.OverrideWorkerFull)
 			if tier == 0 {
@@ -180,7 +186,10 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask) (best *worker) {
 		if tier&anyFree == 0 || job.length == lengthLong {
 			load += 2 * w.longCount // long jobs make the wait for a slot long
 		}
-		score := float32(load) / float32(w.slots)
+		score := float32(load) / float32(max(w.slots, 1))
+		if tier == setForeign {
+			score = float32(w.counts[protocol.PriorityConforming]) / float32(w.declaredSlots)
+		}
 		if job.priority == protocol.PriorityConforming && w.isTooSlowFor(job) {
 			score += tooSlowPenalty
 		}
@@ -260,7 +269,10 @@ func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
 			after += max(deadline*2/3-job.bound*w.getSlowdown()*1.25*p.cost.tailFactor, 0)
 		}
 	}
-	if w.longCount == w.slots || w.sets&setYielding != 0 && getSecondsBetween(w.lastCompletion, now) > p.longSeconds {
+	if w.sets&(setForeign|setClaimable) == setForeign {
+		// This shard does not know the jobs there.
+		after = max(after, 0)
+	} else if w.longCount == w.slots || w.sets&setYielding != 0 && getSecondsBetween(w.lastCompletion, now) > p.longSeconds {
 		after = 0 // no job here is about to end
 	} else if w.sets&setYielding == 0 {
 		// The victim may be a conforming job of a burst, which needs only a little longer.

@@ -64,11 +64,10 @@ type poolTotals struct {
 // pool schedules one model.
 type pool struct {
 	model   protocol.ModelID
-	workers []*worker // those with allotted slots, by address
+	workers []*worker // those that count as capacity, by address
 	sets    workerSets
 	totals  poolTotals
-	// subsetSize is the count of workers that each gateway prefers, or 0 for all.
-	subsetSize int
+	layout
 	shortfall  bool
 	isAllRigid bool
 
@@ -96,8 +95,8 @@ type pool struct {
 	// fairUsage is flow.usage per unit of weight, averaged over the used slots. Under
 	// overload most slots go to tenants at the max-min fair level, so it is near that level.
 	fairUsage float64
-	// refusedSlots estimates the slots that refused jobs would have filled.
-	refusedSlots float64
+	// conformingMean is the recent mean count of conforming jobs.
+	conformingMean float64
 
 	// Derived by updateLimits:
 	overlap float64 // overhead / meanExecution
@@ -114,7 +113,12 @@ func (p *pool) refreshWorker(w *worker) {
 	case w.position < 0:
 		totals.stranded = w.counts[protocol.PriorityConforming]
 	case w.state == stateNormal:
-		sets, totals = p.classifyNormalWorker(w)
+		if w.slots > 0 {
+			sets, totals = p.classifyNormalWorker(w)
+		}
+		if declared := int32(w.declaredSlots); w.slots < declared && !w.rigid && w.counts[protocol.PriorityConforming] < declared {
+			sets |= setForeign
+		}
 	default:
 		totals.stranded = w.counts[protocol.PriorityConforming]
 		if w.state == stateSlow {
@@ -278,7 +282,7 @@ func (p *pool) recordCompletion(now protocol.Time, job *Job, outcome *protocol.O
 // refresh decays the pool's measurements by one refreshInterval.
 func (p *pool) refresh(now protocol.Time) {
 	p.conformingPeak *= peakDecay
-	p.refusedSlots *= usageDecay
+	p.conformingMean += (float64(p.counts[protocol.PriorityConforming]-p.totals.stranded) - p.conformingMean) * conformingMeanGain
 	p.updateLimits()
 	p.updateReference()
 	var usageSum, weightedSum float64

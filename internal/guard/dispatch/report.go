@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"math"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/protocol"
@@ -50,27 +49,12 @@ func (s *Scheduler) TakeFeed(now protocol.Time) protocol.Feed {
 	s.feed.workersDueAt = now.Add(feedWorkersInterval)
 	feed.Workers = make([]protocol.WorkerLoad, 0, len(s.workers))
 	for _, w := range s.workers {
-		if w.position >= 0 && w.state <= stateSlow {
+		if w.slots > 0 && w.state <= stateSlow {
 			feed.Workers = append(feed.Workers, protocol.WorkerLoad{Worker: w.id, Model: w.pool.model, Slots: uint32(w.slots),
 				CapacityRPS: uint32(uint64(w.capacityRPS) * uint64(w.slots) / uint64(w.declaredSlots)), Assigned: uint32(w.assigned)})
 		}
 	}
 	return feed
-}
-
-// GetDemand returns, for each model, the slots that this shard could fill. Assured
-// demand is at least the reserve, which must be allotted before a step in load.
-func (s *Scheduler) GetDemand() []protocol.Demand {
-	demands := make([]protocol.Demand, 0, len(s.pools))
-	for _, p := range s.pools {
-		getCount := func(priority protocol.Priority) int32 { return p.counts[priority] + p.queuedCounts[priority] }
-		assured := max(getCount(protocol.PriorityConforming)+getCount(protocol.PriorityBorrowed), p.reserve)
-		bestEffort := min(float64(getCount(protocol.PriorityBestEffort))+math.Round(p.refusedSlots), math.MaxInt32)
-		if assured > 0 || bestEffort > 0 {
-			demands = append(demands, protocol.Demand{Model: p.model, Assured: uint32(assured), BestEffort: uint32(bestEffort)})
-		}
-	}
-	return demands
 }
 
 // WorkerState is this shard's view of a worker.

@@ -118,7 +118,7 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) Verdict {
 	}
 	// With few free slots, even a good proposal is often out of date.
 	hasIdleSlots := w != nil && p.totals.free > p.totals.slots/4
-	if job.Proposal.Present && (hasIdleSlots || verdict.Override == protocol.OverrideUnknownWorker) {
+	if job.Proposal.Present && verdict.Override != protocol.OverrideOutsideSubset && (hasIdleSlots || verdict.Override == protocol.OverrideUnknownWorker) {
 		s.monitor.record(signalPlacement, verdict.Override != protocol.OverrideNone)
 	}
 	if job.Class != protocol.Assured {
@@ -133,8 +133,7 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) Verdict {
 
 	switch {
 	case !verdict.Admitted:
-		p.refusedSlots += p.meanExecution / usageSeconds
-		job.flow = nil
+		job.flow.refusedAt, job.flow = now, nil
 	case w != nil:
 		verdict.Placement = s.assignJob(now, job, w)
 	default:

@@ -170,10 +170,12 @@ func TestFeedAndDemand(t *testing.T) {
 		Ends:    []protocol.JobEnd{{Worker: 1, Assigned: 1, AssignedAtStart: 1, Features: first.Features, Outcome: outcome}},
 	}, s.TakeFeed(testEpoch))
 	assert.Zero(t, s.TakeFeed(testEpoch))
+	s.Submit(testEpoch, newJob(bestEffortTenant, testEpoch))
 	demand := s.GetDemand()
 	require.Len(t, demand, 1)
-	assert.EqualValues(t, 1, demand[0].BestEffort)
-	assert.GreaterOrEqual(t, demand[0].Assured, uint32(testSlots), "an idle floor still needs its slot share")
+	assert.Equal(t, []protocol.Claim{{Slots: 1, Weight: 1}}, demand[0].BestEffort, "half of the slots held, until usage is measured")
+	assert.Zero(t, demand[0].Required, "an idle floor is lent")
+	assert.GreaterOrEqual(t, demand[0].Reserve, uint32(testSlots))
 }
 
 func getAllottedSlots(workerCount int, weights []uint32) (slotsByShard [][]int32) {

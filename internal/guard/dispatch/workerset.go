@@ -21,6 +21,8 @@ const (
 	setClaimable
 	// setBacklog workers can queue a conforming job behind other conforming jobs.
 	setBacklog
+	// setForeign workers have slots of another shard, which a conforming job can preempt in time.
+	setForeign
 	// setSlow workers are slow and have room.
 	setSlow
 	// setQuarantined workers are quarantined and have a free slot.
