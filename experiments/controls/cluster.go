@@ -1,0 +1,281 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/bench/scenario"
+	"github.com/floorguard/floorguard/internal/bench/workload"
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/checker"
+	"github.com/floorguard/floorguard/internal/checker/history"
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/guard/dispatch"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/simulator"
+	"github.com/floorguard/floorguard/internal/worker/timerheap"
+)
+
+const (
+	modelID   protocol.ModelID = 1
+	startTime protocol.Time    = 1_800_000_000e6
+
+	networkDelay = 200 * time.Microsecond
+	// commitDelay is the longest commit. Every design pays two, so that only the decisions differ.
+	commitDelay  = 3 * time.Millisecond
+	tickInterval = 5 * time.Millisecond
+)
+
+// design decides requests. It ends each one with cluster.refuseRequest, or with
+// cluster.closeTicket, which follows cluster.dispatchRequest by itself.
+type design interface {
+	submit(r *request)
+	// requeue takes back a request that its worker rejected.
+	requeue(r *request)
+	// finish follows the close of a ticket.
+	finish(r *request, outcome *protocol.Outcome)
+	tick()
+	takeFeed() protocol.Feed
+}
+
+type request struct {
+	dispatch.Job
+	planned workload.Request
+	worker  protocol.WorkerID
+}
+
+type event struct {
+	timer timerheap.Timer[event]
+	run   func()
+}
+
+// cluster runs a scenario's load in virtual time on the product's worker state
+// machine and simulator. The network, the log and the gateways are delays.
+type cluster struct {
+	scenario *scenario.Scenario
+	catalog  *catalog.Catalog
+	design   design
+	learner  *learner // nil for the baseline policy alone
+	recorder *recorder
+
+	now       protocol.Time
+	random    *rand.Rand
+	events    timerheap.Heap[event]
+	host      *core.Host
+	session   *core.Session
+	simulator *simulator.Simulator
+
+	requests  []*request // by Job.Index; nil once ended
+	openCount int
+	// assignedCounts holds the dispatched, open requests by worker index.
+	assignedCounts []int
+	lastAssignment protocol.AssignmentID
+	lastCommit     protocol.Time
+	// completedTokens holds the output tokens of the requests that completed in each phase.
+	completedTokens []int64
+}
+
+// result is the checker's report on one run, and what the checker cannot see.
+type result struct {
+	*checker.Report
+	completedTokens []int64
+}
+
+// simulate runs a scenario under a design and has the checker judge the records.
+// advice is a learner fault, adversaryAdvice or noAdvice.
+func simulate(ctx context.Context, s *scenario.Scenario, newDesign func(*cluster) design, advice string) (_ *result, err error) {
+	directory, err := os.MkdirTemp("", "floorguard-controls-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	config, cancelDelay, err := parseWorkerArguments(s)
+	if err != nil {
+		return nil, err
+	}
+	schedule, err := workload.NewSchedule(s, 0, 1, s.Cluster.Gateways)
+	if err != nil {
+		return nil, err
+	}
+	c := &cluster{scenario: s, catalog: buildCatalog(s, cancelDelay), now: startTime, random: rand.New(rand.NewPCG(s.Seed, 0)),
+		assignedCounts: make([]int, s.Cluster.Workers), completedTokens: make([]int64, len(s.Phases))}
+	if c.learner, err = newLearner(c, advice); err != nil {
+		return nil, err
+	}
+	if c.recorder, err = newRecorder(directory, s); err != nil {
+		return nil, err
+	}
+	c.startWorkers(config)
+	c.design = newDesign(c)
+	c.runSchedule(schedule)
+	if err := c.recorder.close(); err != nil {
+		return nil, err
+	}
+	report, err := checker.Check(ctx, directory)
+	return &result{report, c.completedTokens}, err
+}
+
+// parseWorkerArguments reads the simulator's flags from the scenario. The scenario's seed replaces --seed.
+func parseWorkerArguments(s *scenario.Scenario) (config simulator.Config, cancelDelay time.Duration, err error) {
+	config = simulator.DefaultConfig()
+	config.ServiceTime, config.Seed = time.Duration(s.Cluster.ServiceTimeMs*float64(time.Millisecond)), s.Seed
+	flags := flag.NewFlagSet("cluster.arguments.worker", flag.ContinueOnError)
+	for name, value := range map[string]*float64{"worker-spread": &config.WorkerSpread, "phase-spread": &config.PhaseSpread,
+		"prefill-share": &config.PrefillShare, "drift": &config.Drift, "contention": &config.Contention} {
+		flags.Float64Var(value, name, *value, "")
+	}
+	flags.DurationVar(&cancelDelay, "cancel-delay", 0, "")
+	flags.Uint64("seed", 0, "")
+	err = flags.Parse(s.Cluster.Arguments["worker"])
+	return config, cancelDelay, errors.Join(err, config.Validate())
+}
+
+func buildCatalog(s *scenario.Scenario, cancelDelay time.Duration) *catalog.Catalog {
+	change := &catalog.Change{Version: 1, Settings: []catalog.Settings{catalog.DefaultSettings}, Shards: []catalog.Shard{{}}, PlansVersion: 1,
+		Plans: catalog.Plans{{}}, Models: []catalog.Model{{ID: modelID, Name: s.Model}}, LastWorkerID: protocol.WorkerID(s.Cluster.Workers)}
+	for index := range s.Cluster.Workers {
+		name := fmt.Sprintf("%s-%d", workerNodeName, index+1)
+		change.Workers = append(change.Workers, catalog.Worker{ID: protocol.WorkerID(index + 1), ModelID: modelID,
+			Registration: protocol.Registration{Name: name, Model: s.Model, Address: workerNodeName, Slots: uint32(s.Cluster.Slots),
+				CapacityRPS: uint32(s.Cluster.CapacityRPS), CancelDelay: cancelDelay}})
+	}
+	for index, tenant := range s.ListTenants() {
+		id, floor := protocol.TenantID(index+1), uint32(tenant.FloorRPS)
+		change.Tenants = append(change.Tenants, catalog.Tenant{ID: id, Name: tenant.Name, Weight: 1})
+		if floor == 0 {
+			continue
+		}
+		contract := catalog.Contract{Tenant: id, Model: modelID, FloorRPS: floor, ReservedRPS: floor, MaxRequestBytes: 1 << 20,
+			Deadline: time.Duration(tenant.DeadlineMs) * time.Millisecond, Burst: catalog.DefaultBurst(floor)}
+		if tenant.Burst > 0 {
+			contract.Burst = uint32(tenant.Burst)
+		}
+		change.Plans[0].Contracts = append(change.Plans[0].Contracts, contract)
+	}
+	return new(catalog.Catalog).Apply(change)
+}
+
+func (c *cluster) startWorkers(config simulator.Config) {
+	var incarnation protocol.Incarnation
+	limits := core.DefaultLimits()
+	limits.ResultCacheBytes = 0
+	c.host = core.NewHost(limits, func() protocol.Incarnation { incarnation++; return incarnation })
+	c.simulator, c.session = simulator.New(config, c.host, c.recorder.executions), core.NewSession(c)
+	for _, worker := range c.catalog.Workers {
+		c.simulator.AddWorker(worker.Registration)
+	}
+}
+
+// runSchedule returns once every request has ended.
+func (c *cluster) runSchedule(schedule *workload.Schedule) {
+	next, hasNext := schedule.Next()
+	for nextTick := c.now; hasNext || c.openCount > 0; {
+		arrival := timerheap.Never
+		if hasNext {
+			arrival = startTime + protocol.Time(next.Offset)
+		}
+		c.now = max(c.now, min(arrival, nextTick, c.events.GetNextDeadline(), c.host.GetNextDeadline(), c.simulator.GetNextDeadline()))
+		c.simulator.Advance(c.now)
+		c.host.Advance(c.now)
+		if due := c.events.PopExpired(c.now); due != nil {
+			due.run()
+		} else if arrival <= c.now {
+			c.submitRequest(next)
+			next, hasNext = schedule.Next()
+		} else if nextTick <= c.now {
+			c.design.tick()
+			nextTick = c.now.Add(tickInterval)
+		}
+	}
+}
+
+func (c *cluster) scheduleEvent(delay time.Duration, run func()) {
+	added := &event{run: run}
+	added.timer.Owner = added
+	c.events.Schedule(&added.timer, c.now.Add(delay))
+}
+
+// drawCommitDelay returns the time until a record proposed now is known to its gateway. Records commit in order.
+func (c *cluster) drawCommitDelay() time.Duration {
+	c.lastCommit = max(c.lastCommit, c.now.Add(time.Duration(float64(commitDelay)*(0.7+0.3*c.random.Float64()))))
+	return c.lastCommit.Sub(c.now) + networkDelay
+}
+
+func (c *cluster) submitRequest(planned workload.Request) {
+	prompt := uint32(planned.PromptTokens)
+	r := &request{planned: planned, Job: dispatch.Job{Index: int32(len(c.requests)), Gateway: protocol.Incarnation(planned.Gateway) + 1, Arrival: c.now,
+		Features: protocol.Features{Tenant: protocol.TenantID(planned.Tenant) + 1, Model: modelID,
+			Size: protocol.RequestSize{BodyBytes: 4 * prompt, PromptTokens: prompt, MaxTokens: uint32(planned.OutputTokens)}}}}
+	if contract := c.catalog.Plans.Latest().FindContract(r.Features.Tenant, modelID); contract != nil {
+		r.Features.Deadline, r.Features.FloorRPS = contract.Deadline, contract.FloorRPS
+	}
+	c.requests = append(c.requests, r)
+	c.openCount++
+	c.design.submit(r)
+}
+
+func (c *cluster) dispatchRequest(r *request, placement dispatch.Placement) {
+	c.lastAssignment++
+	r.worker = placement.Worker
+	c.assignedCounts[r.worker-1]++
+	message := &protocol.Dispatch{Handle: uint64(r.Index), Worker: c.host.GetWorkers()[r.worker-1].Incarnation,
+		Ticket: protocol.DecisionID(r.Index + 1), Size: r.Features.Size,
+		Body: fmt.Appendf(nil, `{"max_tokens":%d,"user":%q}`, r.planned.OutputTokens, c.recorder.run.ID.AppendUser(nil, r.planned.Key)),
+		Assignment: protocol.Assignment{ID: c.lastAssignment, Priority: placement.Priority, Preempt: placement.Preempt,
+			PreemptAfter: placement.PreemptAfter, MaxWait: placement.MaxWait, Timeout: c.scenario.Limits.RequestTimeout}}
+	c.scheduleEvent(c.drawCommitDelay(), func() { c.host.HandleDispatch(c.now, c.session, message) })
+}
+
+// Send implements core.Sender: it carries a worker's result to the design.
+func (c *cluster) Send(_ protocol.Frame, message codec.Codable) {
+	sent, isResult := message.(*protocol.Result)
+	if !isResult {
+		return
+	}
+	r, state, outcome := c.requests[sent.Handle], sent.State, sent.Outcome
+	c.scheduleEvent(2*networkDelay, func() {
+		if c.assignedCounts[r.worker-1]--; state == protocol.JobRejected {
+			c.design.requeue(r)
+		} else {
+			c.closeTicket(r, &outcome)
+		}
+	})
+}
+
+func (c *cluster) closeTicket(r *request, outcome *protocol.Outcome) {
+	attempt := history.Attempt{Flags: history.FlagTicket, Status: 200, State: history.StateCompleted,
+		PromptTokens: outcome.PromptTokens, CompletionTokens: outcome.CompletionTokens}
+	if r.Class == protocol.Assured {
+		attempt.Flags |= history.FlagAssured
+	}
+	if outcome.Cause != protocol.CodeNone {
+		attempt.Status, attempt.State, attempt.Code = 503, history.StateFailed, history.ParseCode(outcome.Cause.String())
+	} else if now := int64(c.now); now < c.recorder.run.GetEnd() {
+		c.completedTokens[c.recorder.run.FindPhase(now)] += int64(outcome.CompletionTokens)
+	}
+	c.answerRequest(r, attempt)
+	c.design.finish(r, outcome)
+}
+
+func (c *cluster) refuseRequest(r *request, code history.Code) {
+	attempt := history.Attempt{Flags: history.FlagRefusal, Status: 429, Code: code}
+	if code != history.CodeOverloaded {
+		attempt.Status = 503
+	}
+	c.answerRequest(r, attempt)
+}
+
+func (c *cluster) answerRequest(r *request, attempt history.Attempt) {
+	attempt.Key, attempt.Gateway, attempt.Decision = r.planned.Key, r.planned.Gateway, uint64(r.Index)+1
+	attempt.Scheduled, attempt.Window = int64(r.Arrival), uint32(r.Arrival.Window())
+	attempt.Latency = history.ClampDuration((c.now.Sub(r.Arrival) + c.drawCommitDelay()).Microseconds())
+	c.recorder.attempts.Write(&attempt)
+	c.requests[r.Index] = nil
+	c.openCount--
+}
