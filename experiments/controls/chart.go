@@ -15,8 +15,8 @@ import (
 )
 
 var (
-	guardedStyle   = draw.GlyphStyle{Color: color.RGBA{0, 114, 178, 255}, Radius: 3.5, Shape: draw.CircleGlyph{}}
-	unguardedStyle = draw.GlyphStyle{Color: color.RGBA{213, 94, 0, 255}, Radius: 4, Shape: draw.CrossGlyph{}}
+	guardedStyle   = draw.GlyphStyle{Color: color.RGBA{0, 114, 178, 255}, Radius: 3, Shape: draw.CircleGlyph{}}
+	unguardedStyle = draw.GlyphStyle{Color: color.RGBA{230, 159, 0, 255}, Radius: 4.5, Shape: draw.BoxGlyph{}}
 	baselineStyle  = draw.LineStyle{Color: color.Gray{60}, Width: 1, Dashes: []vg.Length{3, 3}}
 )
 
@@ -80,7 +80,7 @@ func (c *comparison) buildPanel(m metric, hasLabels bool) (*plot.Plot, error) {
 	grid := plotter.NewGrid()
 	grid.Horizontal.Color, grid.Vertical.Color = color.Gray{225}, color.Gray{225}
 	panel := plot.New()
-	panel.Add(grid, baseline, &plotter.Scatter{XYs: guarded, GlyphStyle: guardedStyle}, &plotter.Scatter{XYs: unguarded, GlyphStyle: unguardedStyle})
+	panel.Add(grid, baseline, &plotter.Scatter{XYs: unguarded, GlyphStyle: unguardedStyle}, &plotter.Scatter{XYs: guarded, GlyphStyle: guardedStyle})
 	panel.Title.Text, panel.Y.Tick.Marker = m.name, ticks
 	if m.isLogarithmic {
 		var decades plot.ConstantTicks
@@ -89,6 +89,7 @@ func (c *comparison) buildPanel(m metric, hasLabels bool) (*plot.Plot, error) {
 		}
 		panel.Title.Text, panel.X.Scale, panel.X.Tick.Marker = "Population "+m.name, plot.LogScale{}, decades
 		panel.X.Min = math.Pow(10, math.Floor(math.Log10(panel.X.Min)))
+		panel.X.Max = max(panel.X.Max, math.Pow(10, math.Round(math.Log10(panel.X.Max))))
 	} else {
 		panel.X.Min = 0
 	}

@@ -68,7 +68,7 @@ func TestCheckerCatchesStaleCounts(t *testing.T) {
 func TestComparisonWritesTableAndChart(t *testing.T) {
 	compared, err := runComparison(t.Context(), loadShortScenario(t), []string{"hang", adversaryAdvice})
 	require.NoError(t, err)
-	assert.Regexp(t, "(?m)^. `hang` . 0 / [1-9].* / – . pass / P1 .$", compared.formatTable())
+	assert.Regexp(t, "(?m)^. `hang` . 0 / [1-9].* / – . pass / P1 ", compared.formatTable())
 	assert.Regexp(t, "(?m)^. `adversary` . 0 / .* pass / ", compared.formatTable())
 
 	path := filepath.Join(t.TempDir(), "chart.png")

@@ -170,7 +170,10 @@ func (s *scan) appendEvents(events []event, decoder *record.Decoder, source *ent
 			if r.Fallback {
 				mode = "fallback"
 			}
-			addRare(rareRecord{"learner_mode", 0, 0, []field{{"shard", source.group - 1}, {"mode", mode}, {"reason", r.Reason}}})
+			// The mode applies to every model, so a query for one model selects it.
+			if ordinal++; s.requestID == "" && s.tenant == 0 {
+				add(eventRare, 0).detail = &rareRecord{"learner_mode", 0, 0, []field{{"shard", source.group - 1}, {"mode", mode}, {"reason", r.Reason}}}
+			}
 		}
 	}
 	return events, source.wrapError(decoder.Err())
