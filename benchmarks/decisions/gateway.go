@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxOpenRequests ends a gateway's arrivals, so that an overloaded run cannot exhaust memory.
-	maxOpenRequests = 200_000
+	// A gateway drops arrivals while it has minOpenLimit requests plus two seconds of its rate, which voids the run.
+	minOpenLimit = 10_000
 	// replayPoolSize is the count of completed requests that a gateway can repeat.
 	replayPoolSize = 1024
 	// wheelSize is the count of one-millisecond buckets of running requests.
@@ -123,7 +123,7 @@ func (g *gateway) addArrival() {
 	arrival, bits := g.nextArrival, rand.Uint64()
 	ramp := min(0.2+1.6*float64(arrival-g.startTime)/float64(g.measureTime-g.startTime+1), 1)
 	g.nextArrival += protocol.Time(rand.ExpFloat64()*1e6*float64(g.options.gatewayCount)/(ramp*g.options.rate) + 0.5)
-	if len(g.requests) >= maxOpenRequests {
+	if float64(len(g.requests)) >= minOpenLimit+2*g.options.rate/float64(g.options.gatewayCount) {
 		g.result.Counts["dropped by the generator"]++
 		return
 	}
