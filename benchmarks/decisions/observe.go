@@ -7,7 +7,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
+	"regexp"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,9 +20,9 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
-// observeNodes waits until the load ends. For part 0, it returns the CPU seconds that each guard and
-// learner with an ops URL used during the measurement.
-func (r *run) observeNodes(ctx context.Context) (map[string]float64, error) {
+// observeNodes waits until the load ends. For part 0, it records in total what each guard and learner
+// with an ops URL counted during the measurement.
+func (r *run) observeNodes(ctx context.Context, total *result) error {
 	var nodes []clusterfile.Node
 	for _, node := range r.cluster.file.Nodes {
 		if r.options.part == 0 && node.OpsURL != "" && (node.Role == pki.RoleGuard || node.Role == pki.RoleLearner) {
@@ -29,23 +30,24 @@ func (r *run) observeNodes(ctx context.Context) (map[string]float64, error) {
 		}
 	}
 	var profiles errgroup.Group
-	cpuSeconds := map[string]float64{}
-	for _, instant := range []protocol.Time{r.measureTime, r.endTime} {
+	for index, instant := range []protocol.Time{r.measureTime, r.endTime} {
+		sign := float64(2*index - 1)
 		if err := r.logProgressUntil(ctx, instant); err != nil {
-			return nil, err
+			return err
 		}
 		for _, node := range nodes {
-			seconds, err := readCPUSeconds(node.OpsURL)
+			metrics, err := fetchURL(node.OpsURL + "/metrics")
 			if err != nil {
-				return nil, fmt.Errorf("read the CPU time of %s: %w", node.Name, err)
+				return fmt.Errorf("read the metrics of %s: %w", node.Name, err)
 			}
-			cpuSeconds[node.Name] = seconds - cpuSeconds[node.Name]
+			total.CPUSeconds[node.Name] += sign * sumMetric(metrics, `process_cpu_seconds_total`)
+			total.ProposalCount += sign * sumMetric(metrics, `floorguard_learner_requests_total\{.*"proposed"\}`)
 			if instant == r.measureTime && r.options.profileDirectory != "" {
 				profiles.Go(func() error { return r.saveProfile(node) })
 			}
 		}
 	}
-	return cpuSeconds, profiles.Wait()
+	return profiles.Wait()
 }
 
 func (r *run) logProgressUntil(ctx context.Context, instant protocol.Time) error {
@@ -79,13 +81,13 @@ func fetchURL(url string) ([]byte, error) {
 	return io.ReadAll(response.Body)
 }
 
-func readCPUSeconds(opsURL string) (seconds float64, err error) {
-	metrics, err := fetchURL(opsURL + "/metrics")
-	if err == nil {
-		_, value, _ := strings.Cut(string(metrics), "\nprocess_cpu_seconds_total ")
-		_, err = fmt.Sscan(value, &seconds)
+// sumMetric adds the samples whose name and labels match pattern.
+func sumMetric(metrics []byte, pattern string) (sum float64) {
+	for _, match := range regexp.MustCompile(`(?m)^`+pattern+` ([0-9.e+]+)$`).FindAllSubmatch(metrics, -1) {
+		value, _ := strconv.ParseFloat(string(match[1]), 64)
+		sum += value
 	}
-	return seconds, err
+	return sum
 }
 
 func (r *run) saveProfile(node clusterfile.Node) error {

@@ -41,6 +41,7 @@ type result struct {
 	// The fields below cover only the measurement.
 	DecisionLatency, AddedLatency, SendLag measure.Histogram
 	CPUSeconds                             map[string]float64 // by node
+	ProposalCount                          float64
 }
 
 func newResult(r *run) result {
@@ -101,6 +102,7 @@ func (r *result) merge(other *result) {
 		r.Violations[name] += count
 	}
 	maps.Copy(r.CPUSeconds, other.CPUSeconds)
+	r.ProposalCount += other.ProposalCount
 	r.DecisionLatency.Merge(&other.DecisionLatency)
 	r.AddedLatency.Merge(&other.AddedLatency)
 	r.SendLag.Merge(&other.SendLag)
@@ -141,7 +143,8 @@ func (r *result) printReport() error {
 		fmt.Printf(" %s %.2f", name, 1e6*r.CPUSeconds[name]/decisionCount)
 		cpuSeconds += r.CPUSeconds[name]
 	}
-	fmt.Printf("\n%.0f decisions/s, %.0f per CPU-second, %.2f cores\n", decisionCount/r.Seconds, decisionCount/cpuSeconds, cpuSeconds/r.Seconds)
+	fmt.Printf("\n%.0f decisions/s, %.0f per CPU-second, %.2f cores; the learner answered %.0f%% in time\n",
+		decisionCount/r.Seconds, decisionCount/cpuSeconds, cpuSeconds/r.Seconds, 100*r.ProposalCount/decisionCount)
 	violations := r.findViolations()
 	for _, name := range slices.Sorted(maps.Keys(violations)) {
 		fmt.Printf("violation: %s: %d\n", name, violations[name])

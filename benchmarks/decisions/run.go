@@ -71,8 +71,8 @@ func driveCluster(ctx context.Context, o *options, file *clusterfile.File, crede
 	if err := r.startArrivals(); err != nil {
 		return nil, err
 	}
-	cpuSeconds, err := r.observeNodes(ctx)
-	if err != nil {
+	total := newResult(r)
+	if err := r.observeNodes(ctx, &total); err != nil {
 		return nil, err
 	}
 	if err := waitUntil(ctx, drainTimeout, "every ticket's outcome", func() bool {
@@ -81,13 +81,12 @@ func driveCluster(ctx context.Context, o *options, file *clusterfile.File, crede
 		return nil, err
 	}
 	usageAfter, err := r.gateways[0].queryUsage(ctx)
-	total := newResult(r)
 	for _, g := range r.gateways {
 		g.mutex.Lock()
 		total.merge(&g.result)
 		g.mutex.Unlock()
 	}
-	total.UsageBefore, total.UsageAfter, total.CPUSeconds = usageBefore, usageAfter, cpuSeconds
+	total.UsageBefore, total.UsageAfter = usageBefore, usageAfter
 	return &total, err
 }
 
