@@ -98,12 +98,15 @@ func (h *shardHost) Apply(index uint64, data []byte) {
 	if err == nil {
 		h.statsMutex.Lock()
 		h.ledger.Begin(header)
-		for next := h.decoder.Next(); next != nil; next = h.decoder.Next() {
-			if err := h.stats.Apply(h.ledger, next); err != nil && leadership != nil {
-				// The working ledger accepted this record, so the two have diverged.
-				panic(fmt.Sprintf("shard %d, entry %d: the committed ledger voided its own leader's %T: %v", h.id, index, next, err))
-			} else if err != nil {
-				h.logger.Error("the ledger voided a committed record", "index", index, "error", err)
+		for records := h.decoder.NextBatch(); len(records) > 0; records = h.decoder.NextBatch() {
+			h.ledger.Prefetch(records)
+			for _, next := range records {
+				if err := h.stats.Apply(h.ledger, next); err != nil && leadership != nil {
+					// The working ledger accepted this record, so the two have diverged.
+					panic(fmt.Sprintf("shard %d, entry %d: the committed ledger voided its own leader's %T: %v", h.id, index, next, err))
+				} else if err != nil {
+					h.logger.Error("the ledger voided a committed record", "index", index, "error", err)
+				}
 			}
 		}
 		h.statsMutex.Unlock()

@@ -118,11 +118,32 @@ func (t *Table) FillMissing(keys []protocol.RequestKey, entries []Entry) {
 
 // Put appends an entry.
 func (t *Table) Put(entry *Entry) {
-	if 2*len(t.entries) >= len(t.slots) {
-		t.resize(len(t.entries) + 1)
+	if len(t.entries) == min(cap(t.entries), len(t.slots)/2) {
+		// A copy stalls the shard, so there are few. The capacities are the powers of 4, up to a whole generation.
+		capacity := 16
+		for capacity <= len(t.entries) {
+			capacity *= 4
+		}
+		t.entries = append(make([]Entry, 0, capacity), t.entries...)
+		t.resize(capacity)
 	}
 	t.entries = append(t.entries, *entry)
 	t.indexEntry(len(t.entries) - 1)
+}
+
+// Clear removes all entries, and invalidates the earlier results of Entries.
+func (t *Table) Clear() {
+	t.entries = t.entries[:0]
+	clear(t.slots)
+}
+
+// Prefetch loads the index entries of keys into the cache. The caller keeps the meaningless result,
+// so that the compiler keeps the loads.
+func (t *Table) Prefetch(keys []protocol.RequestKey) (sum uint64) {
+	for index := 0; index < len(keys) && len(t.slots) > 0; index++ {
+		sum += t.slots[HashKey(keys[index])&uint64(len(t.slots)-1)]
+	}
+	return sum
 }
 
 // Clone returns an independent copy.

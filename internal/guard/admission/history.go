@@ -44,6 +44,9 @@ func (h *History) Advance(covered uint64) bool {
 	if uncovered > uint64(len(h.evicted)) {
 		return false
 	}
+	if len(h.evicted) > int(uncovered) {
+		h.ledger.RecycleTable(h.evicted[0])
+	}
 	h.evicted = slices.Delete(h.evicted, 0, len(h.evicted)-int(uncovered))
 	return true
 }

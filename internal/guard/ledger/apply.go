@@ -210,7 +210,9 @@ func (l *Ledger) applyCounts(next *record.Counts) error {
 
 func (l *Ledger) applyEvict(evict *record.Evict) {
 	evicted := l.closed
-	l.closed = requestid.NewTable(len(evicted.Entries()))
+	if l.closed, l.spare = l.spare, nil; l.closed == nil {
+		l.closed = requestid.NewTable(len(evicted.Entries()))
+	}
 	l.Generation, l.PruneThrough = l.Generation+1, max(l.PruneThrough, evict.PruneThrough)
 	if l.OnEvict != nil {
 		l.OnEvict(l.Generation, evicted, l.PruneThrough)

@@ -109,11 +109,15 @@ type Ledger struct {
 	accounts  []Account
 	gateways  map[protocol.Incarnation]*Gateway
 	closed    *requestid.Table // the tickets closed since the last eviction
+	spare     *requestid.Table // for the next eviction, or nil
 	gateway   *Gateway         // of the entry's latest Gateway record
 
 	// A ticket's ID is its own hash, so tickets of about the same age share cache lines.
 	slotsByID, slotsByKey slotIndex
 	accountsByKey         map[uint64]uint32
+
+	prefetchKeys []protocol.RequestKey
+	prefetchSum  uint64 // keeps the compiler from dropping the loads
 }
 
 // New returns an empty ledger.
@@ -160,6 +164,12 @@ func (l *Ledger) FindSlotByKey(key protocol.RequestKey) (int32, bool) {
 
 // ClosedTickets returns the tickets closed since the last eviction.
 func (l *Ledger) ClosedTickets() *requestid.Table { return l.closed }
+
+// RecycleTable takes back an evicted table that nothing uses any more, which saves allocating the next one.
+func (l *Ledger) RecycleTable(evicted *requestid.Table) {
+	evicted.Clear()
+	l.spare = evicted
+}
 
 // FindGateway returns a recently seen gateway, or nil.
 func (l *Ledger) FindGateway(incarnation protocol.Incarnation) *Gateway {

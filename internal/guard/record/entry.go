@@ -1,12 +1,11 @@
 package record
 
 import (
-	"encoding/hex"
-
-	"github.com/google/uuid"
+	"slices"
 
 	"github.com/floorguard/floorguard/internal/codec"
 	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/requestid"
 )
 
 // formatVersion is the version of both the encoding and the ledger's rules.
@@ -29,7 +28,7 @@ type deltaBase struct {
 	decision   protocol.DecisionID
 	assignment protocol.AssignmentID
 	handle     uint64
-	uuidText   [36]byte
+	uuidText   *requestid.UUIDText // receives the next decoded UUID
 }
 
 func (b *deltaBase) codeHeader(c *codec.Coder, header *Header) {
@@ -43,30 +42,20 @@ func (b *deltaBase) codeHeader(c *codec.Coder, header *Header) {
 
 // codeRequestID stores a UUID in canonical text form as an empty ID and 16 bytes.
 func (b *deltaBase) codeRequestID(c *codec.Coder, requestID *[]byte) {
-	var id uuid.UUID
+	var id [16]byte
 	text := *requestID
-	if !c.Decoding() && len(text) == len(b.uuidText) {
-		var err error
-		if id, err = uuid.ParseBytes(text); err == nil && string(b.formatUUID(&id)) == string(text) {
-			text = nil
-		}
+	if !c.Decoding() && requestid.ParseCanonicalUUID(text, &id) {
+		text = nil
 	}
 	if codec.Bytes(c, &text); len(text) == 0 {
 		if codec.Array(c, id[:]); c.Decoding() {
-			text = b.formatUUID(&id)
+			b.uuidText.Format(&id)
+			text = b.uuidText[:]
 		}
 	}
 	if c.Decoding() {
 		*requestID = text
 	}
-}
-
-func (b *deltaBase) formatUUID(id *uuid.UUID) []byte {
-	text := hex.AppendEncode(b.uuidText[:0], id[:4])
-	text = hex.AppendEncode(append(text, '-'), id[4:6])
-	text = hex.AppendEncode(append(text, '-'), id[6:8])
-	text = hex.AppendEncode(append(text, '-'), id[8:10])
-	return hex.AppendEncode(append(text, '-'), id[10:])
 }
 
 // Encoder builds one entry.
@@ -95,16 +84,29 @@ func (e *Encoder) Bytes() []byte { return e.coder.Buffer() }
 type Decoder struct {
 	coder   codec.Coder
 	base    deltaBase
-	records [kindCount]Record
+	storage []recordStorage // by position in a batch
+	batch   []Record
+}
+
+// batchSize is the most records that NextBatch returns.
+const batchSize = 128
+
+// recordStorage is reused for the records at one position of a batch.
+type recordStorage struct {
+	records  [kindCount]Record
+	uuidText requestid.UUIDText
+}
+
+func newRecord(recordKind kind) Record {
+	records := []Record{new(Gateway), new(Decision), new(Assign), new(Unassign), new(Attach),
+		new(Outcome), new(Counts), new(Plans), new(Evict), new(LearnerMode)}
+	return records[slices.IndexFunc(records, func(record Record) bool { return record.getKind() == recordKind })]
 }
 
 // Begin starts reading an entry and returns its header.
 func (d *Decoder) Begin(entry []byte) (header Header, err error) {
-	if d.records[kindGateway] == nil {
-		for _, record := range []Record{new(Gateway), new(Decision), new(Assign), new(Unassign), new(Attach),
-			new(Outcome), new(Counts), new(Plans), new(Evict), new(LearnerMode)} {
-			d.records[record.getKind()] = record
-		}
+	if d.storage == nil {
+		d.storage = make([]recordStorage, batchSize)
 	}
 	d.coder = codec.NewDecoder(entry)
 	d.base.codeHeader(&d.coder, &header)
@@ -113,7 +115,21 @@ func (d *Decoder) Begin(entry []byte) (header Header, err error) {
 
 // Next returns the next record, or nil at the end of the entry or after an
 // error. The record and its slices are valid until the next call.
-func (d *Decoder) Next() Record {
+func (d *Decoder) Next() Record { return d.decodeRecord(&d.storage[0]) }
+
+// NextBatch is Next for several records. Its result is empty where Next returns nil.
+func (d *Decoder) NextBatch() []Record {
+	for d.batch = d.batch[:0]; len(d.batch) < batchSize; {
+		record := d.decodeRecord(&d.storage[len(d.batch)])
+		if record == nil {
+			break
+		}
+		d.batch = append(d.batch, record)
+	}
+	return d.batch
+}
+
+func (d *Decoder) decodeRecord(storage *recordStorage) Record {
 	if d.coder.Remaining() == 0 {
 		return nil
 	}
@@ -122,7 +138,11 @@ func (d *Decoder) Next() Record {
 		d.coder.Fail()
 		return nil
 	}
-	record := d.records[recordKind]
+	if storage.records[recordKind] == nil {
+		storage.records[recordKind] = newRecord(recordKind)
+	}
+	record := storage.records[recordKind]
+	d.base.uuidText = &storage.uuidText
 	if record.code(&d.coder, &d.base); d.coder.Err() != nil {
 		return nil
 	}

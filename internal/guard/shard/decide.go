@@ -184,7 +184,7 @@ func (l *Leader) describeOpen(update *protocol.Update, open *ticket) {
 	update.Class, update.Model, update.Stream = state.Class, open.job.Features.Model, state.Stream
 	if state.Assignment != 0 {
 		update.State, update.Worker = protocol.StateAssigned, state.Worker
-		update.Assignment = protocol.Assignment{ID: state.Assignment, Watermark: open.list.first.assignment, Priority: state.Priority,
+		update.Assignment = protocol.Assignment{ID: state.Assignment, Watermark: open.list.watermark, Priority: state.Priority,
 			Preempt: open.placement.Preempt, PreemptAfter: open.placement.PreemptAfter, MaxWait: open.placement.MaxWait,
 			Timeout: max(l.getTimeLeft(state), time.Millisecond)}
 	}

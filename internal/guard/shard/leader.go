@@ -55,8 +55,9 @@ type Leader struct {
 
 	sessions     map[protocol.Incarnation]*session
 	sessionOrder []*session
-	tickets      []*ticket // by ledger slot
-	assignments  map[protocol.WorkerID]*assignmentList
+	tickets      []*ticket         // by ledger slot
+	assignments  []*assignmentList // by worker ID
+	prefetcher   prefetcher
 
 	hasLease     bool
 	elapsed      time.Duration // the time base of all timers
@@ -68,7 +69,7 @@ type Leader struct {
 func NewLeader(config Config, working *ledger.Ledger) *Leader {
 	return &Leader{config: config, ledger: working, admitter: admission.New(working),
 		scheduler: dispatch.New(dispatch.Config{Shard: config.Shard, Seed: config.Seed}),
-		sessions:  map[protocol.Incarnation]*session{}, assignments: map[protocol.WorkerID]*assignmentList{}}
+		sessions:  map[protocol.Incarnation]*session{}}
 }
 
 // Scheduler returns the scheduler, for its feed and its reports between steps.
@@ -141,8 +142,11 @@ func (l *Leader) setCatalog(current *catalog.Catalog) {
 		l.restoreTickets()
 	} else if !catalog.IsSameList(previous.Workers, current.Workers) {
 		for worker, list := range l.assignments {
-			if list.lost = current.IsWorkerLost(worker); list.lost && list.first == nil {
-				delete(l.assignments, worker)
+			if list == nil {
+				continue
+			}
+			if list.lost = current.IsWorkerLost(protocol.WorkerID(worker)); list.lost && list.first == nil {
+				l.assignments[worker] = nil
 			}
 		}
 	}

@@ -69,6 +69,7 @@ func (l *Leader) acceptRequest(request *Request, isUsable bool) *session {
 func (l *Leader) handleRequest(from *session, request *Request, batch *Batch) {
 	l.output.gateway = record.Gateway{Incarnation: request.Gateway, DecidedBelow: request.DecidedBelow}
 	l.output.gatewayLogged = false
+	l.prefetchRequest(request, batch)
 	for _, watch := range request.Watches {
 		l.resumeHold(from, watch.Handle, watch.Ticket, l.admitter.FindPrior(watch.Key, batch.takeArchived()))
 	}

@@ -11,27 +11,32 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
+// ticketsPerBlock keeps consecutive slots adjacent in memory, for the sweep.
+const ticketsPerBlock = 256
+
 // ticket is the leader's volatile state for the ledger slot job.Index.
 type ticket struct {
-	job     dispatch.Job
-	queued  bool // the scheduler has it in a queue
-	holders []holder
+	job         dispatch.Job
+	queued      bool     // the scheduler has it in a queue
+	holders     []holder // in firstHolder while there is at most one
+	firstHolder [1]holder
 	// heldAt is the last time that the sweep saw a holder.
 	heldAt     time.Duration
 	stopReason protocol.StopReason
 
 	// The fields below describe the current assignment.
-	assignment     protocol.AssignmentID
 	placement      dispatch.Placement
 	list           *assignmentList
 	previous, next *ticket
+	assignment     protocol.AssignmentID
 	probe          probeState
 }
 
-// assignmentList is one worker's open assignments, in ID order. The first is its watermark.
+// assignmentList is one worker's open assignments, in ID order.
 type assignmentList struct {
 	first, last *ticket
-	lost        bool // the worker is lost
+	watermark   protocol.AssignmentID // of first
+	lost        bool                  // the worker is lost
 }
 
 func (l *Leader) getState(open *ticket) *ledger.Ticket { return &l.ledger.Tickets()[open.job.Index] }
@@ -49,10 +54,14 @@ func (l *Leader) findTicket(id protocol.DecisionID) *ticket {
 
 func (l *Leader) resetTicket(slot int32) *ticket {
 	for int(slot) >= len(l.tickets) {
-		l.tickets = append(l.tickets, new(ticket))
+		block := make([]ticket, ticketsPerBlock)
+		for index := range block {
+			l.tickets = append(l.tickets, &block[index])
+		}
 	}
 	reused := l.tickets[slot]
-	*reused = ticket{job: dispatch.Job{Index: slot}, holders: reused.holders[:0], heldAt: l.elapsed}
+	*reused = ticket{}
+	reused.job.Index, reused.holders, reused.heldAt = slot, reused.firstHolder[:0], l.elapsed
 	return reused
 }
 
@@ -81,13 +90,16 @@ func (l *Leader) restoreTickets() {
 }
 
 func (l *Leader) linkAssignment(open *ticket) {
+	if missing := int(open.placement.Worker) + 1 - len(l.assignments); missing > 0 {
+		l.assignments = append(l.assignments, make([]*assignmentList, missing)...)
+	}
 	list := l.assignments[open.placement.Worker]
 	if list == nil {
 		list = &assignmentList{lost: l.catalog.IsWorkerLost(open.placement.Worker)}
 		l.assignments[open.placement.Worker] = list
 	}
 	if open.list, open.previous, open.next = list, list.last, nil; list.last == nil {
-		list.first = open
+		list.first, list.watermark = open, open.assignment
 	} else {
 		list.last.next = open
 	}
@@ -99,7 +111,9 @@ func unlinkAssignment(open *ticket) {
 		return
 	}
 	if open.previous == nil {
-		open.list.first = open.next
+		if open.list.first = open.next; open.next != nil {
+			open.list.watermark = open.next.assignment
+		}
 	} else {
 		open.previous.next = open.next
 	}
