@@ -15,6 +15,10 @@ import (
 const (
 	// stepThreshold is how far behind the median cluster time may be before it steps forward.
 	stepThreshold = time.Second
+	// A correction of up to maxStagedCorrection is made in steps of stepThreshold, stageInterval
+	// apart. Every node then follows before its arrival stamps are too old or its leases end.
+	maxStagedCorrection = time.Minute
+	stageInterval       = time.Second
 	// slewDivisor limits a correction to 1/slewDivisor of the elapsed time.
 	slewDivisor = 20
 )
@@ -22,7 +26,8 @@ const (
 // Clock is an estimate of cluster time. Now is safe for concurrent use; the
 // caller serializes the other methods.
 type Clock struct {
-	offset atomic.Int64 // cluster time minus monotonic time, in microseconds; 0 until synchronized
+	offset      atomic.Int64  // cluster time minus monotonic time, in microseconds; 0 until synchronized
+	nextStageAt time.Duration // monotonic
 }
 
 // Now returns the cluster time at a monotonic reading, or 0 if the clock is not synchronized.
@@ -55,8 +60,10 @@ func (c *Clock) Steer(monotonic, elapsed time.Duration, walls []protocol.Time, m
 	lower, upper := walls[(len(walls)-1)/2], walls[len(walls)/2]
 	now := c.Now(monotonic)
 	correction := min(max(now, lower), upper).Sub(now)
-	if now == 0 || correction > stepThreshold {
+	if now == 0 || correction > maxStagedCorrection {
 		now = lower
+	} else if correction > stepThreshold && monotonic >= c.nextStageAt {
+		now, c.nextStageAt = now.Add(stepThreshold), monotonic+stageInterval
 	} else {
 		now = now.Add(min(max(correction, -elapsed/slewDivisor), elapsed/slewDivisor))
 	}

@@ -28,7 +28,7 @@ func TestSteerFollowsTheMedian(t *testing.T) {
 		"one clock far ahead":       {[]time.Duration{0, 0, time.Hour}, 0},
 		"one of two far ahead":      {[]time.Duration{0, time.Hour}, 0},
 		"one of two far behind":     {[]time.Duration{0, -time.Hour}, 0},
-		"majority ahead steps":      {[]time.Duration{0, 5 * time.Second, 5 * time.Second}, 5 * time.Second},
+		"majority far ahead steps":  {[]time.Duration{0, time.Hour, time.Hour}, time.Hour},
 		"majority just ahead slews": {[]time.Duration{0, time.Second / 2, time.Second / 2}, 5 * time.Millisecond},
 		"majority behind slews":     {[]time.Duration{0, -time.Hour, -time.Hour}, -5 * time.Millisecond},
 	} {
@@ -41,6 +41,22 @@ func TestSteerFollowsTheMedian(t *testing.T) {
 		leader.Steer(time.Second, 100*time.Millisecond, walls, 0)
 		require.Equal(t, test.expected, leader.Now(time.Second).Sub(epoch.Add(time.Second)), name)
 	}
+}
+
+func TestSteerMakesAStepOfSecondsInStages(t *testing.T) {
+	var leader clock.Clock
+	leader.Steer(0, 0, []protocol.Time{epoch}, 0)
+	const interval = 100 * time.Millisecond
+	var offsets []time.Duration
+	for monotonic := interval; monotonic <= 30*time.Second; monotonic += interval {
+		leader.Steer(monotonic, interval, []protocol.Time{epoch.Add(monotonic + 5*time.Second)}, 0)
+		offsets = append(offsets, leader.Now(monotonic).Sub(epoch.Add(monotonic)))
+	}
+	for index := 10; index < len(offsets); index++ {
+		require.LessOrEqual(t, offsets[index]-offsets[index-10], 1050*time.Millisecond, "the correction within one second")
+	}
+	require.Equal(t, time.Second, offsets[0])
+	require.Equal(t, 5*time.Second, offsets[len(offsets)-1])
 }
 
 func TestSteerNeverStartsBeforeTheLog(t *testing.T) {
