@@ -16,7 +16,7 @@ phases:
     duration: 124s
     faults:
       - {at: 1400ms, action: kill, target: guards, count: 2, duration: 2m}
-      - {at: 30000ms, action: kill, target: worker-1, duration: 10s}
-      - {at: 60000ms, action: kill, target: gateway-1, duration: 10s}
+      - {at: 30000ms, action: kill, target: worker-1, duration: 80s}
+      - {at: 60000ms, action: kill, target: gateway-1, duration: 50s}
   - name: after
     duration: 8s

@@ -22,8 +22,15 @@ import (
 	"github.com/floorguard/floorguard/internal/requestid"
 )
 
-// maxPendingGenerations is the count of unwritten generations at which Add blocks.
-const maxPendingGenerations = 8
+const (
+	// maxPendingGenerations is the count of unwritten generations at which Add blocks. Small ones may
+	// reach maxCombinedGenerations instead.
+	maxPendingGenerations = 8
+	// Up to maxCombinedGenerations with maxCombinedEntries in all are written as one run, so that
+	// the rate of small generations is not limited by the disk's sync latency.
+	maxCombinedGenerations = 1024
+	maxCombinedEntries     = 1 << 16
+)
 
 var (
 	// ErrDamaged reports that the archive cannot tell whether it holds a request ID.
@@ -153,7 +160,7 @@ func (a *Archive) markDamagedLocked(cause error) {
 func (a *Archive) Add(number uint64, table *requestid.Table, pruneThrough protocol.Window) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for a.err == nil && number > a.latest && a.latest-a.durable >= maxPendingGenerations {
+	for a.err == nil && number > a.latest && a.isBacklogFull() {
 		a.changed.Wait()
 	}
 	switch {
@@ -165,6 +172,35 @@ func (a *Archive) Add(number uint64, table *requestid.Table, pruneThrough protoc
 		a.pending = append(slices.Clip(a.pending), generation{number, table, a.pruneThrough})
 		a.changed.Broadcast()
 	}
+}
+
+func (a *Archive) isBacklogFull() bool {
+	return len(a.pending) >= maxPendingGenerations && countCombinable(a.pending) < len(a.pending)
+}
+
+// countCombinable returns how many of the first generations, at least 1, make one run.
+func countCombinable(generations []generation) int {
+	entryCount := 0
+	for index, next := range generations {
+		if entryCount += len(next.table.Entries()); index == maxCombinedGenerations || index > 0 && entryCount > maxCombinedEntries {
+			return index
+		}
+	}
+	return len(generations)
+}
+
+// combineGenerations returns the last generation, with the latest entries of all.
+func combineGenerations(generations []generation) generation {
+	combined := generations[len(generations)-1]
+	if len(generations) > 1 {
+		combined.table = requestid.NewTable(0)
+		for _, next := range generations {
+			for _, entry := range next.table.Entries() {
+				combined.table.Put(&entry)
+			}
+		}
+	}
+	return combined
 }
 
 // Generation returns the latest generation that was added, durable or not.
@@ -217,14 +253,15 @@ func (a *Archive) runWriter(ctx context.Context, target *store) {
 			a.changed.Wait()
 			continue
 		}
-		next := a.pending[0]
+		taken := a.pending[:countCombinable(a.pending)]
 		a.mutex.Unlock()
+		next := combineGenerations(taken)
 		err := target.ingest(ctx, next)
 		a.mutex.Lock()
 		if err != nil && ctx.Err() == nil {
 			a.markDamagedLocked(err)
 		} else if err == nil && a.err == nil {
-			a.durable, a.pending = next.number, slices.Clone(a.pending[1:])
+			a.durable, a.pending = next.number, slices.Clone(a.pending[len(taken):])
 			a.changed.Broadcast()
 		}
 	}

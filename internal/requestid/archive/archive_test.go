@@ -81,6 +81,14 @@ func (h *history) addThrough(archive *Archive, last uint64) {
 	}
 }
 
+// addAsSeparateRuns waits for each generation before it adds the next, so that none are combined.
+func (h *history) addAsSeparateRuns(t *testing.T, archive *Archive, last uint64) {
+	for number := archive.Generation(); number < last; number++ {
+		require.NoError(t, archive.Sync(number))
+		h.addThrough(archive, number+1)
+	}
+}
+
 func (h *history) lookupAll(archive *Archive, withEmbedded bool) ([]protocol.RequestKey, []requestid.Entry, uint64, error) {
 	count := 100 * (len(h.tables) + 2)
 	keys, embedded, entries := make([]protocol.RequestKey, count), make([]protocol.Window, count), make([]requestid.Entry, count)
@@ -118,7 +126,7 @@ func TestLookupMatchesModelWhileRunsMergeAndExpire(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	model, archive := newHistory(90, 40), openArchive(t, "ids", fileSystem)
 	for number := uint64(3); number <= 90; number += 3 {
-		model.addThrough(archive, number)
+		model.addAsSeparateRuns(t, archive, number)
 		model.requireContent(t, archive, number)
 		require.NoError(t, archive.Sync(number))
 		archive.store.merges.Wait()
@@ -131,7 +139,7 @@ func TestLookupMatchesModelWhileRunsMergeAndExpire(t *testing.T) {
 
 func TestMergeOfMergedRunsKeepsTheLatestEntries(t *testing.T) {
 	model, archive := newHistory(mergeFanIn*mergeFanIn, 900), openArchive(t, t.TempDir(), vfs.NewMem())
-	model.addThrough(archive, mergeFanIn*mergeFanIn)
+	model.addAsSeparateRuns(t, archive, mergeFanIn*mergeFanIn)
 	require.NoError(t, archive.Sync(mergeFanIn*mergeFanIn))
 	archive.store.merges.Wait()
 	require.Len(t, archive.store.runs, 1)
@@ -199,6 +207,21 @@ func TestFullDiskDelaysSync(t *testing.T) {
 		require.NoError(t, archive.Sync(last))
 		model.requireContent(t, archive, last)
 	}
+}
+
+func TestSmallGenerationsDoNotWaitForASlowDisk(t *testing.T) {
+	var disk sync.RWMutex
+	model, archive := newHistory(40, 100), openArchive(t, "ids", errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+		disk.RLock()
+		defer disk.RUnlock()
+		return nil
+	})))
+	disk.Lock()
+	model.addThrough(archive, 40)
+	disk.Unlock()
+	require.NoError(t, archive.Sync(40))
+	require.LessOrEqual(t, len(archive.store.runs), 2)
+	model.requireContent(t, archive, 40)
 }
 
 func TestTruncationUnderTheMappingIsAnError(t *testing.T) {

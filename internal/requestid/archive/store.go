@@ -166,7 +166,10 @@ func (s *store) ingest(ctx context.Context, added generation) error {
 		info.lastWindow, info.lastEmbedded = max(info.lastWindow, entries[index].Window), max(info.lastEmbedded, entries[index].EmbeddedWindow)
 	}
 	info.startWindow, info.expiryWindow = info.lastWindow, max(info.lastWindow, info.lastEmbedded)
-	if added.number == 1 { // Runs without a manifest would look like damage.
+	s.runsMutex.RLock()
+	isFirst := s.manifest.generation == 0
+	s.runsMutex.RUnlock()
+	if isFirst { // Runs without a manifest would look like damage.
 		if err := s.retryWhileFull(ctx, func() error { return s.manifest.write(s.fileSystem, s.directory) }); err != nil {
 			return err
 		}
