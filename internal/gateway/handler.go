@@ -48,6 +48,9 @@ func (g *gateway) RefuseRequest(conn *httpserver.Conn, err error) {
 func (g *gateway) ServeRequest(conn *httpserver.Conn) {
 	x := &exchange{conn: conn, charge: charge{gateway: g}, view: g.view.Load()}
 	if failure := x.route(); failure != nil {
+		if x.account == nil {
+			conn.SetAccount(nil)
+		}
 		x.refuse(failure)
 	}
 }

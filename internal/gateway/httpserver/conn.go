@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -25,7 +26,7 @@ var (
 )
 
 const (
-	// maxDiscardBytes is the largest unread body that is skipped to keep the connection.
+	// maxDiscardBytes bounds the input that is skipped before a close.
 	maxDiscardBytes = 16 << 20
 	chunkedLength   = -1
 	minChunkedBytes = 4 << 10
@@ -59,6 +60,8 @@ type Conn struct {
 	// hasParsedHeader says that the event loop has run readHeader, with the result headerError.
 	hasParsedHeader bool
 	headerError     error
+	// failedAccount is the account of the previous request if that got an error response.
+	failedAccount *Account
 
 	mutex     sync.Mutex // protects the fields below
 	ended     sync.Cond
@@ -82,13 +85,22 @@ func newConn(server *Server, raw net.Conn) (*Conn, error) {
 	if server.TLS != nil {
 		c.stream = tls.Server(&c.socket, server.TLS)
 	}
-	c.SetAccount(&server.anonymous)
+	c.SetAccount(nil)
 	c.setPhase(phaseAccepted)
 	return c, nil
 }
 
-// SetAccount charges the connection and its unread output to account.
-func (c *Conn) SetAccount(account *Account) { c.socket.account.Store(account) }
+// SetAccount charges the connection and its unread output to account, or to the anonymous
+// account if that is nil. Call it once from ServeRequest. It may wait if the previous request
+// failed and was of the same account: a proxy sends many accounts' requests on one connection.
+func (c *Conn) SetAccount(account *Account) {
+	account = cmp.Or(account, &c.server.anonymous)
+	c.socket.account.Store(account)
+	if c.failedAccount == account {
+		c.throttle(&account.errors, 1, c.server.AccountErrorsPerSecond)
+	}
+	c.failedAccount = nil
+}
 
 // SetDisconnectListener names the listener of the open exchange. Call it from ServeRequest.
 func (c *Conn) SetDisconnectListener(listener DisconnectListener) {
@@ -170,7 +182,7 @@ func (c *Conn) waitForRequest() bool {
 	if !keepAlive {
 		c.discardInput()
 	} else if failed {
-		c.throttle(&c.socket.account.Load().errors, 1, c.server.AccountErrorsPerSecond)
+		c.failedAccount = c.socket.account.Load()
 	}
 	if c.socket.hasBacklog() {
 		c.socket.waitUntilDrained()
@@ -207,9 +219,7 @@ func (c *Conn) serveRequest() {
 	if c.canDiscardBody() {
 		ended, _ := c.getPhase()
 		c.setPhase(phaseReading)
-		if !c.throttleBody(c.unreadBytes) {
-			c.close()
-		} else if _, err := c.reader.Discard(c.unreadBytes); err != nil {
+		if _, err := c.reader.Discard(c.unreadBytes); err != nil {
 			c.close()
 		}
 		c.setPhase(ended)
@@ -226,8 +236,10 @@ func (c *Conn) discardInput() {
 	}
 }
 
+// canDiscardBody reports whether the connection outlives an unread body. Reading a
+// large one is throttled, which would delay the next request, of whatever account.
 func (c *Conn) canDiscardBody() bool {
-	return c.unreadBytes > 0 && c.unreadBytes <= maxDiscardBytes && !c.expectsContinue
+	return c.unreadBytes > 0 && c.unreadBytes < minThrottledBytes && !c.expectsContinue
 }
 
 func (c *Conn) classifyError(err error) error {

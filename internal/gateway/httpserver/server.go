@@ -66,7 +66,7 @@ type Server struct {
 	// yet read. A connection that would exceed it is closed.
 	MaxAccountOutputBytes int64
 	// AccountBytesPerSecond paces the reading of one account's large bodies, and
-	// AccountErrorsPerSecond that of its requests that follow an error response on
+	// AccountErrorsPerSecond that of its requests that follow its error response on
 	// the same connection. 0 is no limit.
 	AccountBytesPerSecond, AccountErrorsPerSecond int
 

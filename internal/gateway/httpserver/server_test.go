@@ -82,7 +82,8 @@ func startServer(t *testing.T, readTimeout time.Duration) *fixture {
 	loop, err := eventloop.New(time.Millisecond)
 	require.NoError(t, err)
 	go loop.Run(t.Context(), func() time.Duration { return time.Hour })
-	server := &Server{Handler: handler, Loop: loop, Logger: slog.Default(), MaxConnections: 8, ReadTimeout: readTimeout, MaxAccountOutputBytes: 1 << 20}
+	server := &Server{Handler: handler, Loop: loop, Logger: slog.Default(), MaxConnections: 8, ReadTimeout: readTimeout, MaxAccountOutputBytes: 1 << 20,
+		AccountErrorsPerSecond: 100}
 	go server.Serve(listener)
 	t.Cleanup(func() {
 		require.NoError(t, listener.Close())
@@ -207,6 +208,29 @@ func TestConnectionFloodEvictsOnlyItsOwner(t *testing.T) {
 		c.send(formatPost("/", "Account: 1\r\n", "c"))
 		c.requireResponse(200, "c")
 	}
+}
+
+func TestLargeUnreadBodyClosesTheConnection(t *testing.T) {
+	c := startServer(t, time.Minute).connect(formatPost("/refuse", "", strings.Repeat("x", minThrottledBytes)))
+	response, err := http.ReadResponse(c.reader, nil)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.True(t, response.Close)
+	c.requireClosed()
+}
+
+func TestErrorPacesOnlyItsOwnAccountOnASharedConnection(t *testing.T) {
+	f := startServer(t, time.Minute)
+	c := f.connect(formatPost("/refuse", "", "a") + formatPost("/", "Account: 1\r\n", "b"))
+	c.requireResponse(400, "")
+	c.requireResponse(200, "b")
+	require.Zero(t, f.handler.accounts[0].errors.next.Load())
+
+	c.send(formatPost("/refuse", "", "c") + formatPost("/", "", "d"))
+	c.requireResponse(400, "")
+	c.requireResponse(200, "d")
+	require.NotZero(t, f.handler.accounts[0].errors.next.Load())
+	require.Zero(t, f.handler.accounts[1].errors.next.Load())
 }
 
 func TestDrainClosesIdleConnections(t *testing.T) {
