@@ -8,20 +8,23 @@ cluster:
   service_time_ms: 65
   arguments: {worker: [--cancel-delay, 20ms]}
 client: {generators: 2}
-limits: {max_lag: 250ms} # the generators need that long to open the flood's connections
+limits: {max_lag: 500ms} # one generator needs that long to open the flood's connections
 
 tenants:
   - name: assured
+    generator: 1
     count: 3
     zipf: 1
     floor_rps: 800
     rate_rps: 800
     output_tokens: &interactive {median: 15, sigma: 0.3, max: 32}
   - name: light
+    generator: 1
     count: 20
     rate_rps: 100
     output_tokens: *interactive
   - name: flood
+    generator: 2
     rate_rps: 3000
     arrivals: {process: uniform, burst_width: 1ms, burst_offset: 300ms}
     shares: {disconnect: 1}

@@ -66,6 +66,7 @@ func (s *Scenario) validate(document *config.Document) (err error) {
 		at.require(group.Name != "" && !groupNames[group.Name], "name", "must be set, unique and not %q, got %q", AllGroups, group.Name)
 		groupNames[group.Name] = true
 		requireRange(at, "count", group.Count, 1, maxTenants-len(tenantNames))
+		requireRange(at, "generator", group.Generator, 0, s.Client.Generators)
 		if group.validate(at); err != nil {
 			return err
 		}

@@ -54,6 +54,8 @@ type tenantStream struct {
 	*arrivals
 	index uint16
 	next  int64
+	// stride is the count of generators that share the tenant's arrivals.
+	stride int
 	// cumulativeWeights selects among the gateways that follow firstGateway.
 	firstGateway      int
 	cumulativeWeights []float64
@@ -107,7 +109,14 @@ func NewSchedule(s *scenario.Scenario, generator, generatorCount, gatewayCount i
 		random := rand.New(rand.NewPCG(s.Seed, uint64(index)))
 		stream := &tenantStream{index: uint16(index), firstGateway: random.IntN(gatewayCount), cumulativeWeights: weights[tenant.Group]}
 		stream.arrivals = newArrivals(tenant, s.Phases, traces[tenant.Group], random)
-		if stream.skipArrivals((generator+index)%generatorCount + 1) {
+		rank := generator
+		if stream.stride = generatorCount; tenant.Group.Generator != 0 {
+			if generator%s.Client.Generators != tenant.Group.Generator-1 {
+				continue
+			}
+			rank, stream.stride = generator/s.Client.Generators, generatorCount/s.Client.Generators
+		}
+		if stream.skipArrivals((rank+index)%stream.stride + 1) {
 			heap.Push(&schedule.streams, stream)
 		}
 	}
@@ -146,7 +155,7 @@ func (s *Schedule) Next() (Request, bool) {
 		request.PromptTokens, request.OutputTokens = s.drawTokens(group.PromptTokens), s.drawTokens(group.OutputTokens)
 	}
 	s.nextNumber += uint64(s.generatorCount)
-	if stream.skipArrivals(s.generatorCount) {
+	if stream.skipArrivals(stream.stride) {
 		heap.Fix(&s.streams, 0)
 	} else {
 		heap.Pop(&s.streams)

@@ -55,6 +55,18 @@ func TestUniformArrivalsFillEveryWindowExactly(t *testing.T) {
 	assert.Len(t, numbers, 500)
 }
 
+func TestGroupCanUseOneGeneratorOfEachMachine(t *testing.T) {
+	s := makeScenario(scenario.Group{RateRPS: 100, Generator: 2, Arrivals: scenario.Arrivals{Process: scenario.ProcessUniform}})
+	s.Client.Generators = 3
+	counts, offsets := make([]int, 6), make(map[int64]bool)
+	for _, request := range listRequests(t, s, len(counts)) {
+		counts[request.Request%uint64(len(counts))]++
+		offsets[request.Offset] = true
+	}
+	assert.Equal(t, []int{0, 500, 0, 0, 500, 0}, counts)
+	assert.Len(t, offsets, 1000)
+}
+
 func TestGammaArrivalsKeepTheirShapeOverSeveralGenerators(t *testing.T) {
 	requests := listRequests(t, makeScenario(scenario.Group{RateRPS: 10_000, Arrivals: scenario.Arrivals{Process: scenario.ProcessGamma, CV: 2}}), 4)
 	var squares float64
