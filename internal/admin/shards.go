@@ -14,7 +14,7 @@ import (
 
 // ChooseReplicas picks up to count of candidates for a new group. It spreads them over zones, then
 // prefers members with fewer replicas of shards. The first, the preferred leader, is the one that
-// leads the fewest shards.
+// leads the fewest shards, in the zone that leads the fewest.
 func ChooseReplicas(candidates []catalog.Member, shards []catalog.Shard, count int) []protocol.MemberID {
 	replicaCounts, leaderCounts, zoneCounts := map[protocol.MemberID]int{}, map[protocol.MemberID]int{}, map[string]int{}
 	for _, shard := range shards {
@@ -23,16 +23,51 @@ func ChooseReplicas(candidates []catalog.Member, shards []catalog.Shard, count i
 			replicaCounts[id]++
 		}
 	}
+	zoneLeaderCounts := map[string]int{}
+	for _, member := range candidates {
+		zoneLeaderCounts[member.Zone] += leaderCounts[member.ID]
+	}
 	var chosen []protocol.MemberID
 	for remaining := slices.Clone(candidates); len(chosen) < count && len(remaining) > 0; remaining = remaining[1:] {
 		slices.SortFunc(remaining, func(a, b catalog.Member) int {
-			return cmp.Or(zoneCounts[a.Zone]-zoneCounts[b.Zone], replicaCounts[a.ID]-replicaCounts[b.ID],
-				leaderCounts[a.ID]-leaderCounts[b.ID], cmp.Compare(a.ID, b.ID))
+			byReplicas, byLeaders := replicaCounts[a.ID]-replicaCounts[b.ID], leaderCounts[a.ID]-leaderCounts[b.ID]
+			if len(chosen) == 0 {
+				return cmp.Or(byLeaders, byReplicas, zoneLeaderCounts[a.Zone]-zoneLeaderCounts[b.Zone], cmp.Compare(a.ID, b.ID))
+			}
+			return cmp.Or(zoneCounts[a.Zone]-zoneCounts[b.Zone], byReplicas, -byLeaders, cmp.Compare(a.ID, b.ID))
 		})
 		chosen = append(chosen, remaining[0].ID)
 		zoneCounts[remaining[0].Zone]++
 	}
-	slices.SortStableFunc(chosen, func(a, b protocol.MemberID) int { return leaderCounts[a] - leaderCounts[b] })
+	return chosen
+}
+
+// ChooseControlVoters picks up to count of candidates for the control group. It spreads them over zones
+// and, with several shards, over the shards' guards, so that one shard's outage need not stop the others.
+func ChooseControlVoters(candidates []catalog.Member, shards []catalog.Shard, count int) []protocol.MemberID {
+	if len(shards) == 1 {
+		return shards[0].Replicas
+	}
+	var chosen []protocol.MemberID
+	zoneCounts, overlaps, leaderCounts := map[string]int{}, map[protocol.MemberID]int{}, map[protocol.MemberID]int{}
+	for _, shard := range shards {
+		leaderCounts[shard.Replicas[0]]++
+	}
+	for remaining := slices.Clone(candidates); len(chosen) < count && len(remaining) > 0; remaining = remaining[1:] {
+		slices.SortFunc(remaining, func(a, b catalog.Member) int {
+			return cmp.Or(zoneCounts[a.Zone]-zoneCounts[b.Zone], overlaps[a.ID]-overlaps[b.ID],
+				leaderCounts[a.ID]-leaderCounts[b.ID], cmp.Compare(a.ID, b.ID))
+		})
+		chosen = append(chosen, remaining[0].ID)
+		zoneCounts[remaining[0].Zone]++
+		for _, shard := range shards {
+			if slices.Contains(shard.Replicas, remaining[0].ID) {
+				for _, id := range shard.Replicas {
+					overlaps[id]++
+				}
+			}
+		}
+	}
 	return chosen
 }
 

@@ -160,6 +160,15 @@ func (b *Bench) waitForCluster(ctx context.Context, s *scenario.Scenario) (*hist
 	}
 }
 
+func listVoters(group admin.GroupStatus) (names []string) {
+	for _, replica := range group.Replicas {
+		if replica.State != "non_voter" {
+			names = append(names, replica.Name)
+		}
+	}
+	return names
+}
+
 // describeRun takes the workers' declarations from status, and checks that the model has no
 // capacity and no floors beyond those that the checker will know of.
 func describeRun(s *scenario.Scenario, cluster *clusterfile.File, status *admin.Status) (*history.Run, error) {
@@ -174,13 +183,18 @@ func describeRun(s *scenario.Scenario, cluster *clusterfile.File, status *admin.
 			run.Limits.ClockTolerance = max(run.Limits.ClockTolerance, s.Limits.ClockTolerance+fault.GetClockOffset())
 		}
 	}
-	for _, replica := range status.Control.Replicas {
-		if replica.State != "non_voter" {
-			run.Voters++
-		}
+	run.ControlVoters = listVoters(status.Control)
+	run.Voters = len(run.ControlVoters)
+	for _, shard := range status.Shards {
+		run.ShardVoters = append(run.ShardVoters, listVoters(shard.GroupStatus))
+	}
+	shards := make(map[string]int)
+	for _, contract := range status.Contracts {
+		shards[contract.Tenant] = contract.Shard
 	}
 	var floorSum, capacity uint64
 	for _, tenant := range s.ListTenants() {
+		tenant.Shard = shards[tenant.Name]
 		run.Tenants, floorSum = append(run.Tenants, tenant.Tenant), floorSum+uint64(tenant.FloorRPS)
 	}
 	workers := make(map[string]admin.WorkerStatus)

@@ -89,7 +89,7 @@ func (t *tally) sampleDeadlines(r *request) {
 			sample.exclusion = excludedAbandoned
 		case failing:
 			sample.exclusion = excludedFailingMachine
-		case t.timeline.noMajority.overlaps(sample.arrival, end):
+		case t.timeline.lacksMajority(&t.run.Tenants[r.key.Tenant], sample.arrival, end):
 			sample.exclusion = excludedNoMajority
 		case 3*needed > 2*deadline:
 			sample.exclusion = excludedTooLong

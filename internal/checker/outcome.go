@@ -56,7 +56,7 @@ func (t *tally) checkResolutionTime(r *request, ticket *ticket, resolved int64) 
 		return
 	}
 	start := ticket.origin.GetSendTime()
-	if t.timeline.noMajority.overlaps(start, resolved) {
+	if t.timeline.lacksMajority(&t.run.Tenants[r.key.Tenant], start, resolved) {
 		return
 	}
 	tolerance := t.run.Limits.ClockTolerance.Microseconds()

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -31,7 +32,7 @@ type outage struct {
 	effect               history.Effect
 }
 
-// outages are the faults of one node, or the periods without a majority, by start time.
+// outages are the faults of one node by start time, or the periods without a majority.
 type outages []outage
 
 func (o outages) overlaps(start, end int64) bool {
@@ -63,8 +64,12 @@ type timeline struct {
 	run               *history.Run
 	gateways, workers []outages
 	// nodes holds every outage of a guard, gateway or worker.
-	nodes, learners, noMajority outages
-	floorSum, capacity, slots   int
+	nodes, learners outages
+	// noControl, noMajority and noShard are the periods without a majority: in the control group, in any
+	// group, and in the control group or each shard.
+	noControl, noMajority     outages
+	noShard                   []outages
+	floorSum, capacity, slots int
 }
 
 func newTimeline(run *history.Run, faults []history.Fault) *timeline {
@@ -97,21 +102,47 @@ func newTimeline(run *history.Run, faults []history.Fault) *timeline {
 	for _, tenant := range run.Tenants {
 		t.floorSum += tenant.FloorRPS
 	}
-	// A majority can only be lost at the start of an outage, and stays lost until enough of the
-	// outages in progress have ended.
-	for _, candidate := range t.nodes {
-		var ends []int64
-		for _, spans := range guards {
-			if index := slices.IndexFunc(spans, func(o outage) bool { return o.start <= candidate.start && candidate.start <= o.end }); index >= 0 {
-				ends = append(ends, spans[index].end)
-			}
-		}
-		if excess := len(ends) - (run.Voters-1)/2; excess > 0 {
-			slices.Sort(ends)
-			t.noMajority = append(t.noMajority, outage{start: candidate.start, end: ends[excess-1] + recoveryAllowance})
-		}
+	if len(run.ShardVoters) == 0 {
+		t.noControl = findMajorityLosses(guards, slices.Collect(maps.Keys(guards)), run.Voters)
+	} else {
+		t.noControl = findMajorityLosses(guards, run.ControlVoters, len(run.ControlVoters))
+	}
+	t.noMajority = slices.Clone(t.noControl)
+	for _, voters := range run.ShardVoters {
+		losses := findMajorityLosses(guards, voters, len(voters))
+		t.noShard, t.noMajority = append(t.noShard, slices.Concat(t.noControl, losses)), append(t.noMajority, losses...)
 	}
 	return t
+}
+
+// findMajorityLosses returns the periods in which too many of the named guards are down for a group of
+// voterCount. One can only begin with an outage, and lasts until enough of those in progress have ended.
+func findMajorityLosses(guards map[string]outages, names []string, voterCount int) (losses outages) {
+	for _, name := range names {
+		for _, candidate := range guards[name] {
+			var ends []int64
+			for _, other := range names {
+				spans := guards[other]
+				if index := slices.IndexFunc(spans, func(o outage) bool { return o.start <= candidate.start && candidate.start <= o.end }); index >= 0 {
+					ends = append(ends, spans[index].end)
+				}
+			}
+			if excess := len(ends) - (voterCount-1)/2; excess > 0 {
+				slices.Sort(ends)
+				losses = append(losses, outage{start: candidate.start, end: ends[excess-1] + recoveryAllowance})
+			}
+		}
+	}
+	return losses
+}
+
+// lacksMajority reports whether the control group or the tenant's shard had no majority at some time from
+// start to end. The shard of a tenant without a contract is unknown, so any shard's outage counts.
+func (t *timeline) lacksMajority(tenant *history.Tenant, start, end int64) bool {
+	if tenant.FloorRPS > 0 && tenant.Shard < len(t.noShard) {
+		return t.noShard[tenant.Shard].overlaps(start, end)
+	}
+	return t.noMajority.overlaps(start, end)
 }
 
 // getCapacityBounds returns bounds on the live declared capacity at every moment from start to end.
@@ -119,7 +150,7 @@ func newTimeline(run *history.Run, faults []history.Fault) *timeline {
 func (t *timeline) getCapacityBounds(start, end int64) (lower, upper int) {
 	lower, upper = t.capacity, t.capacity
 	// Without a majority nothing can remove a worker.
-	canExpire := !t.noMajority.overlaps(start-leaseBound, end)
+	canExpire := !t.noControl.overlaps(start-leaseBound, end)
 	for node, spans := range t.workers {
 		if spans.overlaps(start-recoveryAllowance, end) {
 			lower -= t.run.Workers[node].CapacityRPS

@@ -136,7 +136,7 @@ func (t *tally) checkWindows(report *Report) {
 		if counts.assured-counts.superseded > allowed {
 			reportWindow(ruleReservationExceeded, 1, "more assured admissions than the reservation")
 		}
-		if t.timeline.noMajority.overlaps(start-tolerance, start+history.Second+tolerance) {
+		if t.timeline.lacksMajority(&tenant, start-tolerance, start+history.Second+tolerance) {
 			report.Exclusions.WindowsWithoutMajority++
 			continue
 		}
@@ -171,7 +171,7 @@ func (t *tally) checkWindows(report *Report) {
 func (t *tally) checkCapacityHistory() {
 	line, tolerance := t.timeline, t.run.Limits.ClockTolerance.Microseconds()
 	checkReading := func(source string, start, end int64, shortfall int) {
-		if line.noMajority.overlaps(start-reportBound, end) {
+		if line.noControl.overlaps(start-reportBound, end) {
 			return
 		}
 		t.checked["P2"]++

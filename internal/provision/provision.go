@@ -70,11 +70,11 @@ func (s Spec) buildGenesis() (guard.Genesis, error) {
 		genesis.Members = append(genesis.Members, catalog.Member{ID: protocol.MemberID(index + 1), Name: member.Name,
 			Address: member.Address, AdminAddress: member.AdminAddress, Zone: member.Zone})
 	}
-	for _, id := range admin.ChooseReplicas(genesis.Members, nil, replicaCount) {
-		genesis.Members[id-1].ControlVoter = true
-	}
 	for id := range s.Shards {
 		genesis.Shards = append(genesis.Shards, catalog.Shard{ID: protocol.ShardID(id), Replicas: admin.ChooseReplicas(genesis.Members, genesis.Shards, replicaCount)})
+	}
+	for _, id := range admin.ChooseControlVoters(genesis.Members, genesis.Shards, replicaCount) {
+		genesis.Members[id-1].ControlVoter = true
 	}
 	return genesis, nil
 }

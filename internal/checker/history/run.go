@@ -41,6 +41,9 @@ type Run struct {
 	Workers  []WorkerNode `json:"workers"`
 	// Voters is the number of voting replicas in a Raft group.
 	Voters int `json:"voters"`
+	// ControlVoters and ShardVoters name the guards of each group. Without them, every guard counts for every group.
+	ControlVoters []string   `json:"control_voters,omitempty"`
+	ShardVoters   [][]string `json:"shard_voters,omitempty"`
 	// Parts is the number of machines that offer load; Generators counts processes over all parts.
 	Parts      int    `json:"parts"`
 	Generators int    `json:"generators"`
@@ -62,6 +65,8 @@ type Tenant struct {
 	DeadlineMs int    `json:"deadline_ms,omitempty"`
 	// Burst is the token bucket's depth, or 0 for the contract default.
 	Burst int `json:"burst,omitempty"`
+	// Shard is the contract's index in Run.ShardVoters.
+	Shard int `json:"shard,omitempty"`
 }
 
 // WorkerNode is one worker process. CapacityRPS and Slots are sums over the workers that it hosts.
