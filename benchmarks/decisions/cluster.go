@@ -26,8 +26,6 @@ import (
 
 const (
 	setupTimeout = time.Minute
-	// workersPerConnection is the count of emulated workers whose heartbeats share a frame.
-	workersPerConnection = 32
 )
 
 // cluster follows the catalog, the clock and the leaders for all emulated nodes of this process.
@@ -121,7 +119,7 @@ func (c *cluster) startWorkers(ctx context.Context, o *options) {
 			Slots: uint32(max(math.Ceil(3*workerRate*o.serviceTime.Seconds()), 4)), CapacityRPS: uint32(math.Ceil(1.3 * workerRate))}})
 	}
 	guards, guardIndex := c.file.ListNodes(pki.RoleGuard), o.part
-	for workers := range slices.Chunk(heartbeats, workersPerConnection) {
+	for workers := range slices.Chunk(heartbeats, o.workersPerConnection) {
 		endpoint := c.newEndpoint(pki.RoleWorker)
 		guardIndex++
 		go endpoint.Maintain(ctx, guards[guardIndex%len(guards)].Address, pki.RoleGuard, func(conn *transport.Conn) {

@@ -22,6 +22,8 @@ type options struct {
 	warmUp, duration, serviceTime, flushInterval, logInterval time.Duration
 	gatewayCount, workerCount, tenantCount, uuidVersion       int
 
+	workersPerConnection int
+
 	part, partCount  int
 	startAt          int64
 	outputPath       string
@@ -46,6 +48,7 @@ func main() {
 	flag.DurationVar(&o.logInterval, "log-interval", 0, "time between progress lines with the local guards' memory (default: none)")
 	flag.IntVar(&o.gatewayCount, "gateways", 64, "emulated gateways, over all parts")
 	flag.IntVar(&o.workerCount, "workers", 2000, "emulated workers, over all parts")
+	flag.IntVar(&o.workersPerConnection, "workers-per-connection", 32, "emulated workers whose heartbeats share a connection, as in one process")
 	flag.IntVar(&o.tenantCount, "tenants", 400, "tenants, with Zipf rates; the largest tenth have floors at 80% of their rates")
 	flag.IntVar(&o.uuidVersion, "uuid", 4, "UUID version of the request IDs: 4 or 7")
 	flag.IntVar(&o.part, "part", 0, "index of this process among --parts")
@@ -92,6 +95,8 @@ func (o *options) validate() error {
 		return fmt.Errorf("--uuid must be 4 or 7, got %d", o.uuidVersion)
 	case o.rate < 1 || o.duration <= 0 || o.flushInterval <= 0 || o.serviceTime <= 0 || o.serviceTime > time.Second:
 		return errors.New("--rate, --duration, --flush and --service-time must be positive, and --service-time at most 1s")
+	case o.workersPerConnection < 1:
+		return fmt.Errorf("--workers-per-connection must be positive, got %d", o.workersPerConnection)
 	case o.tenantCount < 10 || o.tenantCount > 1<<16:
 		return fmt.Errorf("--tenants must be from 10 to 65536, got %d", o.tenantCount)
 	case o.part < 0 || o.part >= o.partCount || o.gatewayCount < o.partCount || o.workerCount < o.partCount:
