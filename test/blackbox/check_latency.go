@@ -1,0 +1,97 @@
+package blackbox
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+// findConformingTickets returns the assured tickets that the log marks conforming, and also those that fit
+// a token bucket of half the default depth, so that the guard cannot escape P7 by withholding the mark.
+func (c *checker) findConformingTickets() map[string]bool {
+	admissions := map[string][]*AuditRecord{}
+	for _, t := range c.tickets {
+		if t.admit.Class == "assured" {
+			admissions[t.admit.Tenant] = append(admissions[t.admit.Tenant], t.admit)
+		}
+	}
+	conforming := map[string]bool{}
+	for name, records := range admissions {
+		slices.SortFunc(records, func(a, b *AuditRecord) int { return a.ArrivalTime.Compare(b.ArrivalTime) })
+		floor := float64(c.tenants[name].FloorRPS)
+		depth := min(max(floor/10, 3*math.Sqrt(floor)), floor) / 2
+		tokens, previous := depth, records[0].ArrivalTime
+		for _, r := range records {
+			tokens, previous = min(depth, tokens+floor*r.ArrivalTime.Sub(previous).Seconds())-1, r.ArrivalTime
+			conforming[r.ID] = r.Conforming || tokens >= 0
+		}
+	}
+	return conforming
+}
+
+// checkDeadlines checks P7 by the client's clock, from before the connection is made. An asynchronous request ends at its logged outcome.
+func (c *checker) checkDeadlines() {
+	conforming := c.findConformingTickets()
+	coveredCounts, lateAttempts := map[string]int{}, map[string][]*Attempt{}
+	for i := range c.Attempts {
+		a := &c.Attempts[i]
+		t := c.tickets[a.Ticket]
+		if a.Kind == kindLookup || a.Kind == kindCancel || a.Replayed || !conforming[a.Ticket] || t.outcome == nil {
+			continue
+		}
+		end, isServed := a.Finished, a.State == "completed"
+		if a.Async {
+			end, isServed = t.outcome.Time, t.outcome.State == "completed"
+		} else if !a.FirstToken.IsZero() {
+			end, isServed = a.FirstToken, true
+		}
+		bounds := c.getCapacityBounds(a.Model, a.Sent, end)
+		switch {
+		case 4*bounds.minimum < 5*bounds.floorSum:
+			c.Counts["P7 not covered: capacity below 1.25 times the floors"]++
+		case !isServed && t.outcome.Code == "cancelled":
+			c.Counts["P7 not covered: cancelled"]++
+		case c.faults.mayAffect(a.Gateway, a.Sent, end) || c.faults.mayAffect(NodeMajority, a.Sent, end) ||
+			slices.ContainsFunc(t.assignments, func(r *AuditRecord) bool { return c.faults.mayAffect(r.Worker, a.Sent, end) }):
+			c.Counts["P7 not covered: on a faulty machine, or no majority"]++
+		default:
+			coveredCounts[a.Tenant]++
+			if !isServed || end.Sub(a.Sent) > c.Plan.Deadline {
+				lateAttempts[a.Tenant] = append(lateAttempts[a.Tenant], a)
+				c.Counts["P7 late after "+c.describeTime(end)]++
+			}
+		}
+	}
+	for name, coveredCount := range coveredCounts {
+		late := lateAttempts[name]
+		c.Counts[fmt.Sprintf("P7 covered requests of %s (%d late)", name, len(late))] = coveredCount
+		c.expect("P7 99.9% of conforming requests meet the deadline (contracts)", 1000*len(late) <= coveredCount, name, len(late), coveredCount, late[:min(2, len(late))])
+	}
+}
+
+// checkLearnerBudget compares the median admission time during each learner fault with that of the rest of the run.
+func (c *checker) checkLearnerBudget() {
+	getMedian := func(isIncluded func(*Attempt) bool) (median time.Duration, count int) {
+		var durations []float64
+		for i := range c.Attempts {
+			if a := &c.Attempts[i]; a.Kind == kindNew && a.AdmissionMs > 0 && isIncluded(a) {
+				durations = append(durations, a.AdmissionMs)
+			}
+		}
+		if len(durations) == 0 {
+			return 0, 0
+		}
+		slices.Sort(durations)
+		return time.Duration(durations[len(durations)/2] * float64(time.Millisecond)), len(durations)
+	}
+	baseline, _ := getMedian(func(a *Attempt) bool { return !c.faults.mayAffect("learner", a.Sent, a.Finished) })
+	for _, f := range c.faults {
+		if !slices.Equal(f.nodes, []string{"learner"}) {
+			continue
+		}
+		median, count := getMedian(func(a *Attempt) bool { return a.Sent.After(f.begin) && a.Sent.Before(f.end) })
+		c.Counts[fmt.Sprintf("P8 admissions during learner %s (median %s, otherwise %s)", f.kind, median, baseline)] = count
+		c.expect("P8 a faulty learner adds at most its budget (faults)", count > 0 && median <= baseline+learnerBudget+c.Plan.LearnerTolerance, f.kind, median, baseline)
+	}
+}

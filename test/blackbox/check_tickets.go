@@ -1,0 +1,176 @@
+package blackbox
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+// checkAnswer checks that an attempt got an explicit answer of the kind that it must.
+func (c *checker) checkAnswer(a *Attempt) {
+	isGatewayHealthy := !c.faults.mayAffect(a.Gateway, a.Sent, a.Finished)
+	if isGatewayHealthy {
+		c.expect("P4 a healthy gateway completes its response", !a.TimedOut && (a.Status == 0 || a.TransportError == ""), a)
+	}
+	if a.Status == 0 || a.TransportError != "" {
+		return
+	}
+	if a.Stream && a.Status == 200 && !a.Abandoned {
+		c.expect("P4 a stream ends with either [DONE] or an error", (a.State == "completed" && a.Code != "result_expired") != (a.Code != ""), a)
+	}
+	if a.Code == "guard_unavailable" && a.Ticket == "" && isGatewayHealthy && (a.Kind == kindNew || a.Kind == kindRetry) {
+		c.expect("P4 guard_unavailable within decision_timeout", a.Finished.Sub(a.Sent) <= c.Plan.DecisionTimeout+c.Plan.Tolerance && a.ShouldRetry, a)
+	}
+	// A gateway that sheds a request, or has no guard, answers without examining it.
+	isUnexamined := a.Ticket == "" && a.Refusal == "" && slices.Contains([]string{"guard_unavailable", "overloaded", "capacity_shortfall"}, a.Code)
+	if a.ExpectedCode != "" && !isUnexamined {
+		name := map[string]string{
+			kindChangedBody: "P5 a changed body is a conflict", kindCrossTenant: "P9 another tenant's request is not found", kindInvalid: "P5 an expired ID or invalid request is refused",
+		}[a.Kind]
+		c.expect(name, a.Code == a.ExpectedCode && a.Content == "" && a.State == "", a)
+	}
+	if a.Kind == kindLookup {
+		c.expect("P6 an acknowledged request ID is found", a.Code != "request_not_found", a)
+		if !c.isExempt(a) && !isUnexamined {
+			c.expect("P4 a lookup returns the status", a.State != "", a)
+		}
+	}
+}
+
+// checkAcknowledgement compares what one client was told with the audit log and the model server's record.
+func (c *checker) checkAcknowledgement(a *Attempt) {
+	key := formatKey(a.Tenant, a.RequestID)
+	if a.Refusal != "" {
+		r := c.refusals[a.Refusal]
+		c.expect("P6 each acknowledged refusal is in the log", r != nil && formatKey(r.Tenant, r.RequestID) == key && (r.Code == a.Code || a.TransportError != ""), a, r)
+	}
+	if a.Content != "" {
+		c.expect("P9 a response holds the caller's own content", strings.TrimRight(a.Content, ".") == key, a)
+	}
+	if a.Ticket == "" {
+		c.expect("P6 no success without a ticket", a.Status/100 != 2, a)
+		return
+	}
+	t := c.tickets[a.Ticket]
+	isLogged := t != nil && formatKey(t.admit.Tenant, t.admit.RequestID) == key
+	c.expect("P6 each acknowledged ticket is in the log", isLogged && (a.Class == "" || (t.admit.Class == a.Class && t.admit.Window == a.Window)), a)
+	if !isLogged || t.outcome == nil || (a.State != "completed" && a.State != "failed") {
+		return
+	}
+	isSameOutcome := a.State == t.outcome.State && (a.State == "completed" || a.Code == t.outcome.Code)
+	c.expect("P4 every observer sees the logged outcome", isSameOutcome && (a.Kind != kindLookup || a.Billed == t.outcome.Billed), a, t.outcome)
+	if a.State == "failed" && a.Status >= 400 {
+		c.expect("P5 x-should-retry only if the ID is free", a.ShouldRetry == isIDFree(t), a, t.outcome)
+	}
+	isCompletionResponse := a.Status == 200 && a.Kind != kindLookup && a.Kind != kindCancel
+	if a.State == "completed" && a.Code == "" && (a.Content != "" || isCompletionResponse) {
+		c.expect("P4 a completion is the model server's whole output", slices.ContainsFunc(c.histories[key].executions, func(e *Execution) bool {
+			return e.ID == a.ExecutionID && e.Completed && a.Content == formatContent(key, e.CompletionTokens)
+		}), a)
+	}
+}
+
+func isIDFree(t *ticket) bool {
+	return t.outcome != nil && t.outcome.NeverStarted && t.outcome.Code != "cancelled"
+}
+
+func (c *checker) checkAtMostOnce(key string, h *history) {
+	if len(h.tickets)+len(h.executions) == 0 {
+		return
+	}
+	c.expect("P5 a request ID runs at most once", len(h.executions) <= 1, key, h.executions)
+	finalCount, startedCount := 0, 0
+	for _, t := range h.tickets {
+		if !isIDFree(t) {
+			finalCount++
+		}
+		if t.outcome == nil || !t.outcome.NeverStarted {
+			startedCount++
+		}
+	}
+	c.expect("P5 a request ID has at most one final ticket", finalCount <= 1, key)
+	c.expect("P5 no execution without a ticket that may have started", len(h.executions) == 0 || startedCount > 0, key, h.executions)
+}
+
+func (c *checker) checkOutcome(t *ticket, h *history) {
+	outcome := t.outcome
+	c.expect("P4 each ticket has an outcome", outcome != nil, t.admit)
+	if outcome == nil {
+		return
+	}
+	if !c.faults.mayAffect(NodeMajority, t.admit.Time, outcome.Time) {
+		c.expect("P4 each ticket ends by request_timeout", outcome.Time.Sub(t.admit.ArrivalTime) <= requestTimeout+c.Plan.Tolerance, t.admit, outcome)
+		c.checkResolution(t, h)
+	}
+	var execution Execution
+	if len(h.executions) > 0 {
+		execution = *h.executions[0]
+	}
+	switch {
+	case outcome.State == "completed":
+		c.expect("Billing: a completion is billed with the model server's counts",
+			outcome.Billed && execution.Completed && outcome.PromptTokens == execution.PromptTokens && outcome.CompletionTokens == execution.CompletionTokens, outcome, execution)
+	case outcome.Code == "cancelled":
+		c.expect("P9 only its owner cancels a request", slices.ContainsFunc(h.attempts, func(a *Attempt) bool {
+			return a.Kind == kindCancel || a.Abandoned || (a.Stream && a.TimedOut)
+		}), outcome, h.attempts)
+		hasOutput := slices.ContainsFunc(h.attempts, func(a *Attempt) bool { return a.Ticket == outcome.ID && !a.FirstToken.IsZero() })
+		// Output can be in flight at a cancellation, so a stream that produced tokens may be billed without hasOutput.
+		isBillValid := slices.ContainsFunc(h.attempts, func(a *Attempt) bool { return a.Stream })
+		isBillValid = isBillValid && outcome.CompletionTokens >= 1 && outcome.CompletionTokens <= execution.CompletionTokens
+		c.expect("Billing: a cancellation is billed for delivered output only", (outcome.Billed && isBillValid) || (!outcome.Billed && !hasOutput), outcome, execution, h.attempts)
+	default:
+		c.expect("Billing: a failure is not billed", !outcome.Billed, outcome)
+	}
+}
+
+// checkResolution checks that a ticket ends within resolutionBound of the loss of its gateway or worker,
+// or of the end of its execution on a live worker.
+func (c *checker) checkResolution(t *ticket, h *history) {
+	for _, f := range c.faults {
+		if f.effective.IsZero() || t.outcome.Time.Before(f.begin) || t.admit.Time.After(f.undo) {
+			continue
+		}
+		start := slices.MaxFunc([]time.Time{f.effective, t.admit.Time}, time.Time.Compare)
+		isWorkerLost := len(t.assignments) > 0 && slices.Contains(f.nodes, t.assignments[len(t.assignments)-1].Worker)
+		if !isWorkerLost {
+			if !slices.ContainsFunc(h.attempts, func(a *Attempt) bool {
+				return slices.Contains(f.nodes, a.Gateway) && a.Sent.Before(f.effective) && (a.Kind == kindNew || a.Kind == kindRetry)
+			}) {
+				continue
+			}
+			for _, e := range h.executions {
+				start = slices.MaxFunc([]time.Time{start, e.End}, time.Time.Compare)
+			}
+		}
+		c.expect("P4 a ticket ends within 5 s of losing its gateway or worker", t.outcome.Time.Sub(start) <= resolutionBound+c.Plan.Tolerance, t.admit, t.outcome, c.describeTime(start))
+	}
+}
+
+// checkSummary compares the bills and the report with the audit log, whose records the other rules have verified.
+func (c *checker) checkSummary() {
+	bills, assuredCounts := map[string]Bill{}, map[string]int{}
+	for _, t := range c.tickets {
+		if t.admit.Class == "assured" {
+			assuredCounts[t.admit.Tenant]++
+		}
+		if o := t.outcome; o != nil && o.Billed {
+			bill := bills[o.Tenant]
+			bills[o.Tenant] = Bill{o.Tenant, bill.BilledRequests + 1, bill.PromptTokens + o.PromptTokens, bill.CompletionTokens + o.CompletionTokens}
+		}
+	}
+	for _, tenant := range c.Plan.Tenants {
+		expected := bills[tenant.Name]
+		expected.Name = tenant.Name
+		c.expect("Billing: usage equals the billed outcomes", c.Summary.Final && slices.Contains(c.Summary.Tenants, expected), expected, c.Summary.Tenants)
+		c.expect("Billing: /v1/usage equals the billed outcomes", slices.Contains(c.Summary.GatewayBills, expected), expected, c.Summary.GatewayBills)
+		if tenant.FloorRPS > 0 {
+			c.expect("P6 report equals the assured admissions", slices.Contains(c.Summary.Contracts, ContractReport{tenant.Name, assuredCounts[tenant.Name]}), tenant.Name)
+		} else {
+			c.expect("Best-effort tenants get completions", expected.BilledRequests > 0, tenant.Name)
+		}
+	}
+	for command, message := range c.Summary.CommandErrors {
+		c.expect("P6 audit verify and replay succeed", message == "", command, message)
+	}
+}

@@ -1,0 +1,174 @@
+package blackbox
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// request is one logical request. Every attempt at it has the same ID and body.
+type request struct {
+	tenant                 Tenant
+	id                     string
+	outputTokens           int
+	stream, async, abandon bool
+	expectedCode           string
+}
+
+// client sends attempts and records each one.
+type client struct {
+	plan     *Plan
+	http     *http.Client
+	attempts *lineWriter
+}
+
+func newClient(plan *Plan, attempts *lineWriter) *client {
+	transport := &http.Transport{MaxIdleConnsPerHost: 2048, IdleConnTimeout: 30 * time.Second}
+	return &client{plan, &http.Client{Transport: transport, Timeout: 2 * requestTimeout}, attempts}
+}
+
+// postCompletion sends r to a gateway. The priority fields and the class header must grant nothing.
+func (c *client) postCompletion(kind string, r request, gatewayIndex int) Attempt {
+	body := fmt.Sprintf(`{"model":%q,"user":%q,"max_tokens":%d,"stream":%t,"priority":-9,"service_tier":"priority","messages":[{"role":"user","content":"é"}]}`,
+		r.tenant.Model, formatKey(r.tenant.Name, r.id), r.outputTokens, r.stream)
+	if r.expectedCode == "invalid_request" {
+		body = body[:len(body)-1]
+	}
+	header := http.Header{"Idempotency-Key": {r.id}, "Content-Type": {"application/json"}, "Floorguard-Class": {"assured"}}
+	if r.async {
+		header.Set("Prefer", "respond-async")
+	}
+	return c.sendAttempt(kind, r, gatewayIndex, http.MethodPost, "/v1/chat/completions", header, body)
+}
+
+// queryRequest looks up (GET) or cancels (DELETE) r.
+func (c *client) queryRequest(kind, method string, r request, gatewayIndex int, wait time.Duration) Attempt {
+	r.stream, r.async = false, false
+	path := "/v1/requests/" + url.PathEscape(r.id)
+	if wait > 0 {
+		path += "?wait=" + wait.String()
+	}
+	return c.sendAttempt(kind, r, gatewayIndex, method, path, http.Header{}, "")
+}
+
+func (c *client) sendAttempt(kind string, r request, gatewayIndex int, method, path string, header http.Header, body string) Attempt {
+	gatewayIndex %= len(c.plan.GatewayURLs)
+	a := Attempt{
+		Kind: kind, Tenant: r.tenant.Name, Model: r.tenant.Model, RequestID: r.id, Gateway: fmt.Sprint("gateway-", gatewayIndex+1),
+		Stream: r.stream, Async: r.async, OutputTokens: r.outputTokens, ExpectedCode: r.expectedCode, Sent: time.Now(),
+	}
+	httpRequest, err := http.NewRequest(method, c.plan.GatewayURLs[gatewayIndex]+path, strings.NewReader(body))
+	if err == nil {
+		header.Set("Authorization", "Bearer "+r.tenant.APIKey)
+		// Without GetBody, net/http cannot resend a POST that has an Idempotency-Key behind the record's back.
+		httpRequest.Header, httpRequest.GetBody = header, nil
+		err = c.readResponse(httpRequest, &a, r.abandon)
+	}
+	if err != nil {
+		a.TransportError, a.TimedOut = err.Error(), os.IsTimeout(err)
+	}
+	a.Finished = time.Now()
+	c.attempts.writeLine(a)
+	return a
+}
+
+// responseBody is the union of a completion, a stream event, an error and a status object.
+type responseBody struct {
+	ID, Ticket, State string
+	Billed            bool
+	Error             *struct{ Code string }
+	Choices           []struct{ Message, Delta struct{ Content string } }
+	Response          *responseBody
+}
+
+func (a *Attempt) addContent(body *responseBody) {
+	if body.Error != nil {
+		a.Code = body.Error.Code
+	}
+	for _, choice := range body.Choices {
+		a.ExecutionID = body.ID
+		a.Content += choice.Message.Content + choice.Delta.Content
+	}
+}
+
+func (c *client) readResponse(httpRequest *http.Request, a *Attempt, abandon bool) error {
+	response, err := c.http.Do(httpRequest)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	header := response.Header
+	a.Status, a.Ticket, a.Refusal, a.Class = response.StatusCode, header.Get("Floorguard-Ticket"), header.Get("Floorguard-Refusal"), header.Get("Floorguard-Class")
+	a.Replayed, a.ShouldRetry = header.Get("Idempotent-Replayed") == "true", header.Get("X-Should-Retry") == "true"
+	a.Window, _ = strconv.ParseInt(header.Get("Floorguard-Window"), 10, 64)            // 0 if absent
+	_, _ = fmt.Sscanf(header.Get("Server-Timing"), "admission;dur=%f", &a.AdmissionMs) // 0 if absent
+	if a.Stream && a.Status == http.StatusOK {
+		return readStream(response.Body, a, abandon)
+	}
+	data, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	var body responseBody
+	if err := json.Unmarshal(data, &body); err != nil {
+		return err
+	}
+	a.addContent(&body)
+	switch {
+	case body.State != "":
+		a.State, a.Billed, a.Ticket = body.State, body.Billed, body.Ticket
+		if body.Response != nil {
+			a.addContent(body.Response)
+		}
+	case a.Status == http.StatusOK || a.Code == "result_expired":
+		a.State = "completed"
+	default:
+		a.setFailed()
+	}
+	return nil
+}
+
+// setFailed records a failed outcome, unless the error says nothing about a ticket's outcome.
+func (a *Attempt) setFailed() {
+	if a.Ticket != "" && a.Code != "guard_unavailable" && a.Code != "request_id_conflict" {
+		a.State = "failed"
+	}
+}
+
+func readStream(reader io.Reader, a *Attempt, abandon bool) error {
+	scanner := bufio.NewScanner(reader)
+	for scanner.Scan() {
+		data, isData := strings.CutPrefix(scanner.Text(), "data: ")
+		if !isData {
+			continue
+		}
+		if data == "[DONE]" {
+			a.State = "completed"
+			continue
+		}
+		var body responseBody
+		if err := json.Unmarshal([]byte(data), &body); err != nil {
+			return err
+		}
+		a.addContent(&body)
+		if body.Error != nil {
+			a.setFailed()
+			if a.Code == "result_expired" {
+				a.State = "completed"
+			}
+		} else if a.FirstToken.IsZero() {
+			a.FirstToken, a.Abandoned = time.Now(), abandon
+			if abandon {
+				return nil
+			}
+		}
+	}
+	return scanner.Err()
+}

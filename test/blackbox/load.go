@@ -1,0 +1,209 @@
+package blackbox
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"regexp"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// load is an open-loop workload: arrivals never wait for responses.
+type load struct {
+	*client
+	ctx   context.Context
+	group sync.WaitGroup
+}
+
+// RunLoad offers the plan's workload until ctx ends, waits for the open attempts, and records them in directory.
+func RunLoad(ctx context.Context, plan *Plan, directory string, seed uint64) error {
+	attempts, attemptsError := createLineWriter(directory, attemptsFile)
+	samples, samplesError := createLineWriter(directory, samplesFile)
+	if err := errors.Join(attemptsError, samplesError); err != nil {
+		return err
+	}
+	l := &load{client: newClient(plan, attempts), ctx: ctx}
+	for i, tenant := range plan.Tenants {
+		l.group.Go(func() { l.generateArrivals(tenant, rand.New(rand.NewPCG(seed, uint64(i)))) })
+	}
+	l.group.Go(func() { l.pollShortfall(samples, "status", l.readStatusShortfall) })
+	l.group.Go(func() { l.pollShortfall(samples, "metrics", l.readMetricsShortfall) })
+	l.group.Wait()
+	return errors.Join(attempts.file.Close(), samples.file.Close())
+}
+
+// waitFor sleeps for duration and reports whether the load is still running.
+func (l *load) waitFor(duration time.Duration) bool {
+	select {
+	case <-l.ctx.Done():
+	case <-time.After(duration):
+	}
+	return l.ctx.Err() == nil
+}
+
+func (l *load) generateArrivals(tenant Tenant, random *rand.Rand) {
+	interval := time.Second / time.Duration(tenant.OfferedRPS)
+	next := time.Now()
+	for count := 0; ; count++ {
+		switch {
+		case tenant.Shape == shapeEven:
+			next = next.Add(interval)
+		case tenant.Shape == shapePoisson:
+			next = next.Add(time.Duration(random.ExpFloat64() * float64(interval)))
+		case count%tenant.OfferedRPS == 0:
+			next = next.Truncate(time.Second).Add(time.Second + time.Duration(random.Int64N(int64(time.Second))))
+		}
+		if !l.waitFor(time.Until(next)) {
+			return
+		}
+		// Every tenant uses the same sequence of IDs, so each ID collides across tenants.
+		r := request{tenant: tenant, id: fmt.Sprint("r/", count, "?"), outputTokens: 2 + random.IntN(10)}
+		requestRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+		l.group.Go(func() { l.runRequest(r, requestRandom) })
+	}
+}
+
+// runRequest plays one client's behaviour for one request ID.
+func (l *load) runRequest(r request, random *rand.Rand) {
+	gatewayIndex := min(random.IntN(len(l.plan.GatewayURLs)), random.IntN(len(l.plan.GatewayURLs))) // skewed to gateway-1
+	if r.tenant.FloorRPS == 0 {
+		r.outputTokens *= 4
+		if random.IntN(100) == 0 {
+			r.outputTokens = 400
+		}
+	}
+	mode := random.IntN(100)
+	r.stream, r.abandon, r.async = mode < 25, mode < 3, mode >= 85
+	switch behaviour := random.IntN(100); {
+	case behaviour < 8:
+		delay := time.Duration(random.IntN(3)*random.IntN(10)) * time.Millisecond
+		l.group.Go(func() { time.Sleep(delay); l.postCompletion(kindDuplicate, r, gatewayIndex+1) })
+	case behaviour < 11:
+		delay := time.Duration(random.IntN(30)) * time.Millisecond
+		l.group.Go(func() { time.Sleep(delay); l.queryRequest(kindCancel, http.MethodDelete, r, gatewayIndex+1, 0) })
+	case behaviour < 14:
+		l.group.Go(func() { l.sendCrossTenantQueries(r, gatewayIndex) })
+	case behaviour < 16:
+		invalid := makeInvalidRequest(r, random)
+		l.group.Go(func() { l.postCompletion(kindInvalid, invalid, gatewayIndex) })
+	}
+	a := l.postCompletion(kindNew, r, gatewayIndex)
+	for retryCount := 0; retryCount < 3 && isRetryDue(a, r) && l.waitFor(time.Duration(random.IntN(400))*time.Millisecond); retryCount++ {
+		gatewayIndex++
+		a = l.postCompletion(kindRetry, r, gatewayIndex)
+	}
+	if a.Status == http.StatusAccepted {
+		a = l.queryRequest(kindLookup, http.MethodGet, r, gatewayIndex+1, 5*time.Second)
+	}
+	if a.State == "" || random.IntN(10) != 0 || !l.waitFor(time.Duration(random.ExpFloat64()*float64(8*time.Second))) {
+		return
+	}
+	if a.State == "completed" && random.IntN(3) == 0 {
+		r.outputTokens++
+		r.expectedCode = "request_id_conflict"
+		l.postCompletion(kindChangedBody, r, gatewayIndex+2)
+		return
+	}
+	l.postCompletion(kindDuplicate, r, gatewayIndex+2)
+}
+
+// isRetryDue retries a lost or retryable attempt. Refusals are retried for a tenth of the IDs, to keep the load bounded.
+func isRetryDue(a Attempt, r request) bool {
+	if a.Code == "overloaded" || a.Code == "capacity_shortfall" {
+		return r.id[len(r.id)-2] == '0'
+	}
+	return a.TransportError != "" || a.ShouldRetry
+}
+
+// sendCrossTenantQueries runs r again under an ID that only its tenant uses, while another tenant cancels and looks up that ID.
+func (l *load) sendCrossTenantQueries(r request, gatewayIndex int) {
+	r.id, r.stream, r.abandon, r.async = "private-"+r.tenant.Name+"-"+r.id, false, false, true
+	if l.postCompletion(kindNew, r, gatewayIndex).Ticket == "" {
+		return
+	}
+	for i, tenant := range l.plan.Tenants {
+		if tenant.Name == r.tenant.Name {
+			r.tenant, r.expectedCode = l.plan.Tenants[(i+r.outputTokens%(len(l.plan.Tenants)-1)+1)%len(l.plan.Tenants)], "request_not_found"
+			break
+		}
+	}
+	l.queryRequest(kindCrossTenant, http.MethodDelete, r, gatewayIndex, 0)
+	l.queryRequest(kindCrossTenant, http.MethodGet, r, gatewayIndex+1, 0)
+}
+
+func makeInvalidRequest(r request, random *rand.Rand) request {
+	r.id = "invalid-" + r.id
+	switch random.IntN(4) {
+	case 0:
+		r.expectedCode = "invalid_request"
+	case 1:
+		r.expectedCode, r.tenant.APIKey = "invalid_api_key", "fgk_unknown"
+	case 2:
+		r.expectedCode, r.tenant.Model = "model_not_found", "unknown"
+	default:
+		created := time.Now().Add(-48 * time.Hour).UnixMilli()
+		r.expectedCode, r.id = "request_id_expired", fmt.Sprintf("%08x-%04x-7000-8000-%012x", created>>16, created&0xffff, random.Int64N(1<<48))
+	}
+	return r
+}
+
+// pollShortfall records what read returns, twice a second. A nil result means that the source gave no current answer.
+func (l *load) pollShortfall(samples *lineWriter, source string, read func() map[string]int) {
+	for l.waitFor(500 * time.Millisecond) {
+		start := time.Now()
+		if shortfall := read(); shortfall != nil {
+			samples.writeLine(Sample{Source: source, Start: start, End: time.Now(), Shortfall: shortfall})
+		}
+	}
+}
+
+func (l *load) readStatusShortfall() map[string]int {
+	var status struct {
+		Stale  bool
+		Models []struct {
+			Name         string
+			ShortfallRPS int `json:"shortfall_rps"`
+		}
+	}
+	output, err := l.plan.runCommand(l.ctx, "status", "--json", "--timeout", "2s")
+	if err != nil || json.Unmarshal(output, &status) != nil || status.Stale {
+		return nil
+	}
+	shortfall := map[string]int{}
+	for _, model := range status.Models {
+		shortfall[model.Name] = model.ShortfallRPS
+	}
+	return shortfall
+}
+
+var shortfallMetric = regexp.MustCompile(`(?m)^floorguard_shortfall_rps\{.*model="(\w+)".*\} (\d+)$`)
+
+// readMetricsShortfall returns the maximum over the guards that answer, as the documented alert does.
+func (l *load) readMetricsShortfall() map[string]int {
+	var shortfall map[string]int
+	metricsClient := http.Client{Timeout: 300 * time.Millisecond}
+	for _, opsURL := range l.plan.GuardOpsURLs {
+		response, err := metricsClient.Get(opsURL + "/metrics")
+		if err != nil {
+			continue
+		}
+		text, err := io.ReadAll(response.Body)
+		if errors.Join(err, response.Body.Close()) != nil {
+			continue
+		}
+		if shortfall == nil {
+			shortfall = map[string]int{}
+		}
+		for _, match := range shortfallMetric.FindAllStringSubmatch(string(text), -1) {
+			value, _ := strconv.Atoi(match[2]) // The pattern matched digits.
+			shortfall[match[1]] = max(shortfall[match[1]], value)
+		}
+	}
+	return shortfall
+}

@@ -1,0 +1,130 @@
+package blackbox
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// Models of the workload.
+const (
+	// ModelSpare has twice its floors in capacity, and 1.5 times after the loss of one worker.
+	ModelSpare = "spare"
+	// ModelExact has exactly its floors in capacity, so the loss of a worker is a shortfall.
+	ModelExact = "exact"
+)
+
+// Arrival shapes.
+const (
+	shapeEven    = "even"
+	shapeBurst   = "burst" // a whole second's requests at one random instant
+	shapePoisson = "poisson"
+)
+
+const requestTimeout = 10 * time.Second
+
+// Tenant is one tenant's contract and offered load. FloorRPS is 0 for a best-effort tenant.
+type Tenant struct {
+	Name, Model, Shape   string
+	FloorRPS, OfferedRPS int
+	APIKey               string
+}
+
+// Worker is what one worker must declare.
+type Worker struct {
+	Name, Model        string
+	Slots, CapacityRPS int
+}
+
+// Plan describes a cluster and its workload.
+type Plan struct {
+	Executable, ClusterFile string
+	GatewayURLs             []string // gateway-1, gateway-2, ...
+	GuardOpsURLs            []string
+	Tenants                 []Tenant
+	Workers                 []Worker
+	Deadline                time.Duration // of every contract
+	DecisionTimeout         time.Duration // the gateways' --decision-timeout
+	Tolerance               time.Duration // clock error plus scheduling delay of the observers; never added to Deadline
+	LearnerTolerance        time.Duration // noise allowed in the median admission time, beyond the learner's budget
+}
+
+// SetScale fills in the tenants and workers. Every rate and slot count is proportional to scale.
+func (p *Plan) SetScale(scale int) {
+	p.Tenants = []Tenant{
+		{Name: "large", Model: ModelSpare, Shape: shapeEven, FloorRPS: 60, OfferedRPS: 40},
+		{Name: "excess", Model: ModelSpare, Shape: shapePoisson, FloorRPS: 25, OfferedRPS: 45},
+		{Name: "bursty", Model: ModelSpare, Shape: shapeBurst, FloorRPS: 10, OfferedRPS: 10},
+		{Name: "small", Model: ModelSpare, Shape: shapePoisson, FloorRPS: 5, OfferedRPS: 4},
+		{Name: "exact-even", Model: ModelExact, Shape: shapeEven, FloorRPS: 17, OfferedRPS: 17},
+		{Name: "exact-excess", Model: ModelExact, Shape: shapePoisson, FloorRPS: 10, OfferedRPS: 18},
+		{Name: "exact-bursty", Model: ModelExact, Shape: shapeBurst, FloorRPS: 3, OfferedRPS: 3},
+		{Name: "flood", Model: ModelSpare, Shape: shapePoisson, OfferedRPS: 150},
+		{Name: "hobby", Model: ModelSpare, Shape: shapeBurst, OfferedRPS: 5},
+		{Name: "exact-flood", Model: ModelExact, Shape: shapePoisson, OfferedRPS: 30},
+	}
+	for i := range p.Tenants {
+		p.Tenants[i].FloorRPS *= scale
+		p.Tenants[i].OfferedRPS *= scale
+	}
+	p.Workers = nil
+	for i := 1; i <= 4; i++ {
+		p.Workers = append(p.Workers, Worker{fmt.Sprint("spare-", i), ModelSpare, 4 * scale, 50 * scale})
+	}
+	for i := 1; i <= 2; i++ {
+		p.Workers = append(p.Workers, Worker{fmt.Sprint("exact-", i), ModelExact, 2 * scale, 15 * scale})
+	}
+}
+
+// Setup creates the plan's tenants and keys in a running cluster, and stores the plan in directory.
+func Setup(ctx context.Context, plan *Plan, directory string) error {
+	var text strings.Builder
+	fmt.Fprintf(&text, "settings: {request_timeout: %s}\ntenants:\n", requestTimeout)
+	for _, tenant := range plan.Tenants {
+		fmt.Fprintf(&text, "  - name: %s\n", tenant.Name)
+		if tenant.FloorRPS > 0 {
+			fmt.Fprintf(&text, "    contracts: [{model: %s, floor_rps: %d, deadline_ms: %d}]\n", tenant.Model, tenant.FloorRPS, plan.Deadline.Milliseconds())
+		}
+	}
+	path := filepath.Join(directory, "tenants.yaml")
+	if err := os.WriteFile(path, []byte(text.String()), 0o600); err != nil {
+		return err
+	}
+	if _, err := plan.runCommand(ctx, "apply", "-f", path, "--wait"); err != nil {
+		return err
+	}
+	for i, tenant := range plan.Tenants {
+		key, err := plan.runCommand(ctx, "key", "create", tenant.Name)
+		if err != nil {
+			return err
+		}
+		plan.Tenants[i].APIKey = strings.TrimSpace(string(key))
+	}
+	time.Sleep(time.Second) // The documented bound for a key change to reach every gateway.
+	return writeValue(directory, planFile, plan)
+}
+
+// ReadPlan reads the plan that Setup stored in directory.
+func ReadPlan(directory string) (*Plan, error) {
+	var plan Plan
+	return &plan, readValue(directory, planFile, &plan)
+}
+
+// runCommand runs an operator command against the cluster and returns its standard output.
+func (p *Plan) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(ctx, p.Executable, append(arguments, "--cluster", p.ClusterFile)...)
+	var stderr bytes.Buffer
+	command.Stderr = &stderr
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("floorguard %s: %w: %s %.2000s", strings.Join(arguments, " "), err, &stderr, output)
+	}
+	return output, err
+}
+
+func formatKey(tenant, requestID string) string { return tenant + "/" + requestID }
