@@ -98,7 +98,12 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 			if leader.Member == guard.member {
 				guard.avoidUntil = 0
 			}
+			s.informed = append(s.informed[:0], guard)
 			m.openSession(s, m.chooseRoute(s))
+		} else if leader.Term == s.term && !slices.Contains(s.informed, guard) {
+			if s.informed = append(s.informed, guard); s.open && s.route == guard && s.replyCount == 0 && guard.member != s.leader {
+				m.openSession(s, guard)
+			}
 		}
 	}
 }

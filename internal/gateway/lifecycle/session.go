@@ -26,6 +26,8 @@ type session struct {
 	shard  protocol.ShardID
 	term   uint64
 	leader protocol.MemberID
+	// informed has the guards that have named this leader. Another may still relay to the previous one.
+	informed []*Guard
 
 	open     bool
 	reopenAt time.Duration
@@ -188,6 +190,12 @@ func (m *Machine) checkRoute(s *session) {
 		next = s.route
 	}
 	s.route.avoidUntil = m.now + avoidDuration
+	for _, guard := range m.guards {
+		// A paused leader silences its relays too, and must not become the next route.
+		if guard != next && !answered(guard) {
+			guard.avoidUntil = m.now + avoidDuration
+		}
+	}
 	if m.follower.source == s.route && !answered(s.route) {
 		m.subscribe()
 	}

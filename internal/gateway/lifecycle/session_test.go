@@ -60,6 +60,42 @@ func TestRelayThatCannotReachTheLeaderIsLeft(t *testing.T) {
 	require.NotSame(t, relay, h.getLastBatch().guard)
 }
 
+func TestSessionReopensWhenItsRelayLearnsTheNewLeader(t *testing.T) {
+	h := newHarness(t, 1, RouteRelay)
+	h.currentLeader = protocol.Leader{Term: 2, Member: 3}
+	h.runFor(pingInterval + 50*time.Millisecond)
+	relay := h.getLastBatch().guard
+	require.Same(t, h.guards[1], relay)
+	h.unacknowledging[relay] = true // it relays to the previous leader
+	request := h.submit(newRequest(assuredTenant))
+	h.currentLeader = protocol.Leader{Term: 3, Member: 1}
+	h.sendPong(h.guards[0], 0)
+	h.runFor(5 * time.Millisecond)
+	h.takeItems()
+	h.unacknowledging[relay] = false
+	h.sendPong(relay, 0)
+	h.runFor(5 * time.Millisecond)
+	attempts := h.takeItems().Attempts
+	require.Len(t, attempts, 1)
+	require.Equal(t, request.Attempt.Handle, attempts[0].Handle)
+}
+
+func TestPausedLeaderDoesNotBecomeTheRelay(t *testing.T) {
+	h := newHarness(t, 1, RouteRelay)
+	for term, member := range []protocol.MemberID{3, 1} {
+		h.currentLeader = protocol.Leader{Term: uint64(term + 2), Member: member}
+		h.runFor(avoidDuration + pingInterval)
+	}
+	require.Same(t, h.guards[1], h.getLastBatch().guard)
+	h.paused[h.guards[0]], h.unacknowledging[h.guards[1]], h.unacknowledging[h.guards[2]] = true, true, true
+	h.submit(newRequest(assuredTenant))
+	h.runFor(80 * time.Millisecond)
+	h.currentLeader = protocol.Leader{Term: 4, Member: 3}
+	h.sendPong(h.guards[2], 0)
+	h.runFor(5 * time.Millisecond)
+	require.Same(t, h.guards[2], h.getLastBatch().guard)
+}
+
 func TestSlownessCausesNoNewSession(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	sessionCount := h.GetStatistics().Sessions
