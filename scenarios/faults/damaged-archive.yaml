@@ -24,11 +24,11 @@ phases:
   - name: stopped
     duration: 8s
     faults:
-      - {at: 300ms, action: damage, target: shard-leader, value: flip, files: "shard-0-ids/current/*.run", duration: 100ms}
-      - {at: 2900ms, action: damage, target: shard-follower, value: remove, files: "shard-0-ids", duration: 100ms}
-      - {at: 5500ms, action: damage, target: shard-leader, value: truncate, files: "shard-0-ids/current/manifest", duration: 100ms}
+      - {at: 300ms, action: damage, target: shard-leader, value: flip, files: "shard-0-ids/current/*.run", serial: true, duration: 100ms}
+      - {at: 2900ms, action: damage, target: shard-follower, value: remove, files: "shard-0-ids", serial: true, duration: 100ms}
+      - {at: 5500ms, action: damage, target: shard-leader, value: truncate, files: "shard-0-ids/current/manifest", serial: true, duration: 100ms}
   - name: running
     duration: 7s
     faults:
-      - {at: 700ms, action: damage-live, target: shard-leader, value: truncate, files: "shard-0-ids/current/*.run", duration: 1s}
-      - {at: 4200ms, action: damage-live, target: shard-leader, value: remove, files: "shard-0-ids/current", duration: 1s}
+      - {at: 700ms, action: damage-live, target: shard-leader, value: remove, files: "shard-0-ids/current", serial: true, duration: 2s}
+      - {at: 3700ms, action: damage-live, target: shard-leader, value: truncate, files: "shard-0-ids/current/*.run", serial: true, duration: 1s}

@@ -25,17 +25,17 @@ phases:
   - name: hot
     duration: 10s
     faults:
-      - {at: 300ms, action: damage, target: shard-leader, value: tear, files: "*/hot/*.wal", duration: 100ms}
-      - {at: 2900ms, action: damage, target: shard-leader, value: zero-tail, files: "*/hot/*.wal", duration: 100ms}
-      - {at: 5500ms, action: damage, target: control-leader, value: flip, files: "*/hot/*.wal", duration: 100ms}
-      - {at: 8000ms, action: damage, target: shard-follower, value: truncate, files: "*/hot/*.wal", duration: 100ms}
+      - {at: 300ms, action: damage, target: shard-leader, value: tear, files: "*/hot/*.wal", serial: true, duration: 100ms}
+      - {at: 2900ms, action: damage, target: shard-leader, value: zero-tail, files: "*/hot/*.wal", serial: true, duration: 100ms}
+      - {at: 5500ms, action: damage, target: control-leader, value: flip, files: "*/hot/*.wal", serial: true, duration: 100ms}
+      - {at: 8000ms, action: damage, target: shard-follower, value: truncate, files: "*/hot/*.wal", serial: true, duration: 100ms}
   - name: snapshots
     duration: 5s
     faults:
-      - {at: 600ms, action: damage, target: shard-leader, value: flip, files: "*/snapshots/*.snap", duration: 100ms}
-      - {at: 3100ms, action: damage, target: shard-follower, value: truncate, files: "*/snapshots/*.snap", duration: 100ms}
+      - {at: 600ms, action: damage, target: shard-leader, value: flip, files: "*/snapshots/*.snap", serial: true, duration: 100ms}
+      - {at: 3100ms, action: damage, target: shard-follower, value: truncate, files: "*/snapshots/*.snap", serial: true, duration: 100ms}
   - name: sealed
     duration: 5s
     faults:
-      - {at: 700ms, action: damage, target: shard-leader, value: flip, files: "*/sealed/*.seg", duration: 100ms}
-      - {at: 3200ms, action: damage, target: guard-1, value: truncate, files: "*/snapshots/*.snap", duration: 100ms}
+      - {at: 700ms, action: damage, target: shard-leader, value: flip, files: "*/sealed/*.seg", serial: true, duration: 100ms}
+      - {at: 3200ms, action: damage, target: guard-1, value: truncate, files: "*/snapshots/*.snap", serial: true, duration: 100ms}

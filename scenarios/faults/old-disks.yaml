@@ -28,16 +28,16 @@ phases:
   - name: alone
     duration: 8s
     faults:
-      - {at: 400ms, action: rollback, target: shard-leader, value: data, duration: 100ms}
-      - {at: 2950ms, action: rollback, target: shard-leader, value: machine, duration: 100ms}
-      - {at: 5600ms, action: wipe, target: shard-leader, duration: 100ms}
+      - {at: 400ms, action: rollback, target: shard-leader, value: data, serial: true, duration: 100ms}
+      - {at: 2950ms, action: rollback, target: shard-leader, value: machine, serial: true, duration: 100ms}
+      - {at: 5600ms, action: wipe, target: shard-leader, serial: true, duration: 100ms}
   - name: another-down
     duration: 6s
     faults:
       - {at: 500ms, action: kill, target: guard-2, duration: 2500ms}
-      - {at: 1500ms, action: rollback, target: guard-1, value: machine, duration: 100ms}
+      - {at: 1500ms, action: rollback, target: guard-1, value: machine, serial: true, duration: 100ms}
   - name: another-behind
     duration: 7s
     faults:
       - {at: 200ms, action: partition, target: guard-3, value: both, duration: 3s}
-      - {at: 2100ms, action: wipe, target: guard-2, duration: 100ms}
+      - {at: 2100ms, action: wipe, target: guard-2, serial: true, duration: 100ms}

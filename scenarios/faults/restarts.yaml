@@ -30,7 +30,7 @@ phases:
   - name: crash
     duration: 7s
     faults:
-      - {at: 1400ms, action: damage, target: guards, value: tear, files: "*/hot/*.wal", duration: 100ms}
+      - {at: 1400ms, action: damage, target: guards, value: tear, files: "*/hot/*.wal", serial: true, duration: 100ms}
       - {at: 1400ms, action: kill, target: gateways, duration: 100ms}
       - {at: 1400ms, action: kill, target: workers, duration: 100ms}
       - {at: 1400ms, action: kill, target: learners, duration: 100ms}

@@ -86,11 +86,24 @@ func Run(ctx context.Context, config Config) history.Observations {
 	}
 	var group sync.WaitGroup
 	phaseStart, number := config.Start, 0
+	lastSerial := new(sync.WaitGroup)
 	for _, phase := range config.Scenario.Phases {
 		for _, fault := range phase.Faults {
 			number++
 			due, number := phaseStart.Add(fault.At), number
-			group.Go(func() { i.runFault(ctx, fault, number, due, end) })
+			if !fault.Serial {
+				group.Go(func() { i.runFault(ctx, fault, number, due, end) })
+				continue
+			}
+			previous, current := lastSerial, new(sync.WaitGroup)
+			current.Go(func() {
+				if previous.Wait(); time.Now().After(due) {
+					due = time.Now()
+				}
+				i.runFault(ctx, fault, number, due, end)
+			})
+			group.Go(current.Wait)
+			lastSerial = current
 		}
 		phaseStart = phaseStart.Add(phase.Duration)
 	}

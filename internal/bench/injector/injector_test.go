@@ -101,6 +101,26 @@ func TestFaultsStartAndEndOnTime(t *testing.T) {
 	assert.Empty(t, observations.Errors)
 }
 
+func TestSerialFaultsDoNotOverlap(t *testing.T) {
+	log, _ := runTimeline(t, "",
+		scenario.Fault{Action: scenario.ActionKill, Target: "guard-1", Duration: 2 * time.Second, Serial: true},
+		scenario.Fault{At: time.Second, Action: scenario.ActionKill, Target: "guard-2", Duration: time.Second, Serial: true})
+	assert.Equal(t, []string{"1s kill guard-1", "3s start guard-1", "3s kill guard-2", "4s start guard-2"}, log)
+}
+
+func TestPartitionExcusesOnlyANodeWithoutARoute(t *testing.T) {
+	_, observations := runTimeline(t, "",
+		scenario.Fault{Action: scenario.ActionPartition, Target: "shard-leader", Value: "both"},
+		scenario.Fault{At: time.Second, Action: scenario.ActionPartition, Target: "guard-1", Value: "both", From: []string{"workers", "guard-3"}},
+		scenario.Fault{At: 2 * time.Second, Action: scenario.ActionPartition, Target: "worker-1", Value: "outbound", From: []string{"guards"}},
+		scenario.Fault{At: 3 * time.Second, Action: scenario.ActionPartition, Target: "worker-1", Value: "inbound"})
+	var effects []history.Effect
+	for _, fault := range observations.Faults {
+		effects = append(effects, fault.Effect)
+	}
+	assert.Equal(t, []history.Effect{history.EffectUnreachable, history.EffectNone, history.EffectUnreachable, history.EffectStalled}, effects)
+}
+
 func TestFractionSelectsTheSameNodesEveryTime(t *testing.T) {
 	fault := scenario.Fault{Action: scenario.ActionStop, Target: "workers", Fraction: 0.34}
 	first, observations := runTimeline(t, "", fault)

@@ -99,6 +99,9 @@ type Fault struct {
 	Files string `yaml:"files"`
 	// From has the targets on the other side of a partition. Empty means every other node.
 	From []string `yaml:"from"`
+	// Serial delays the fault until the previous one with Serial has ended, so that on a slow
+	// machine the loss of one disk after another does not become the loss of two.
+	Serial bool `yaml:"serial"`
 	// Duration is the time until the fault is reverted. With 0 it lasts until the load ends.
 	Duration time.Duration `yaml:"duration"`
 }
