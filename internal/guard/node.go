@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/eventloop"
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/replication"
@@ -62,6 +63,8 @@ type Node struct {
 	faults   wal.Faults
 	// superviseNow makes superviseReplicas run before its next tick.
 	superviseNow chan struct{}
+	// gatewayLoop reads the gateways' connections.
+	gatewayLoop *eventloop.Loop
 	// voidedDecisions counts the decisions that a working ledger refused.
 	voidedDecisions atomic.Uint64
 
@@ -84,15 +87,19 @@ func Run(ctx context.Context, config Config, serve func(context.Context, *Node) 
 	}
 	n := &Node{config: config, self: identity.Self, time: newClusterTime(), superviseNow: make(chan struct{}, 1),
 		endpoint: &transport.Endpoint{Credentials: config.Credentials, Incarnation: protocol.Incarnation(identity.Self), Logger: config.Logger}}
+	if n.gatewayLoop, err = eventloop.New(getRoundInterval()); err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	n.ctx, n.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	n.router, n.peers, n.workers, n.control = newRouter(n), newPeerSet(n, identity), newWorkerLinks(n), newControlHost(n)
 	n.shards.Store(&map[protocol.ShardID]*shardHost{})
 	defer n.close()
 
 	n.peers.connect()
+	n.goroutines.Go(func() { n.gatewayLoop.Run(n.ctx, n.finishRound) })
 	n.goroutines.Go(func() {
 		n.endpoint.Serve(n.ctx, listener, transport.Server{Roles: []pki.Role{pki.RoleGuard, pki.RoleGateway, pki.RoleWorker},
-			HandleConn: n.router.serveConn, HandleStream: n.serveStream})
+			HandleConn: n.router.serveConn, HandleStream: n.serveStream, Loops: map[pki.Role]*eventloop.Loop{pki.RoleGateway: n.gatewayLoop}})
 	})
 	if err := n.openGroup(protocol.ControlGroup, n.control, &n.control.replica); err != nil {
 		return err

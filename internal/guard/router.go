@@ -121,11 +121,7 @@ func (r *router) serveConn(conn *transport.Conn) {
 	if isPeer {
 		via = protocol.MemberID(conn.PeerIncarnation)
 	}
-	for {
-		frame, payload, err := conn.Read()
-		if err != nil {
-			return
-		}
+	handle := func(frame protocol.Frame, payload []byte) (err error) {
 		if !slices.Contains(allowed, frame) {
 			err = fmt.Errorf("a %s may not send frame type %d", conn.Peer.Role, frame)
 		} else if isOpen := frame == protocol.FramePing || frame == protocol.FrameSubscribe; isOpen || !isPeer || r.isMember(via, conn.Peer.Name) {
@@ -133,6 +129,15 @@ func (r *router) serveConn(conn *transport.Conn) {
 		}
 		if err != nil {
 			r.node.config.Logger.Warn("closing a connection", "peer", conn.Peer.Name, "frame", frame, "error", err)
+		}
+		return err
+	}
+	if conn.Peer.Role == pki.RoleGateway {
+		_ = conn.Serve(handle) // handle logs its own errors; any other is the end of the connection.
+		return
+	}
+	for {
+		if frame, payload, err := conn.Read(); err != nil || handle(frame, payload) != nil {
 			return
 		}
 	}
@@ -217,6 +222,11 @@ func (r *router) routeShardRequest(via protocol.MemberID, payload []byte) error 
 	leader := r.getLeader(header.Shard.Group())
 	if host := node.getShard(header.Shard); host != nil && (leader == node.self || host.leadership.Load() != nil && leader == 0) {
 		if isAdded, err := host.inbox.addRequest(via, payload); isAdded || err != nil {
+			if via == node.self {
+				node.gatewayLoop.RequestRound() // The step starts when the round has read every gateway.
+			} else {
+				host.inbox.signalInput()
+			}
 			return err
 		}
 	} else if via == node.self && node.peers.relay(leader, protocol.FrameShardRequest, transport.Raw(payload)) {

@@ -35,7 +35,7 @@ func countItems(request *shard.Request) int {
 	return 1 + len(request.Attempts) + len(request.Reports) + len(request.Watches) + len(request.Releases) + len(request.Queries)
 }
 
-// addRequest decodes a copy of payload, and reports whether there was room for it.
+// addRequest decodes a copy of payload, and reports whether there was room for it. signalInput must follow.
 func (i *inbox) addRequest(via protocol.MemberID, payload []byte) (bool, error) {
 	request := requestPool.Get().(*shard.Request)
 	if err := request.Decode(via, payload); err != nil {
@@ -50,8 +50,16 @@ func (i *inbox) addRequest(via protocol.MemberID, payload []byte) (bool, error) 
 		i.oldestAt = time.Now()
 	}
 	i.requests, i.itemCount = append(i.requests, request), i.itemCount+countItems(request)
-	signal(i.ready)
 	return true, nil
+}
+
+// signalInput starts a step, if there are requests.
+func (i *inbox) signalInput() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if len(i.requests) > 0 {
+		signal(i.ready)
+	}
 }
 
 func (i *inbox) addStopReply(reply *protocol.StopReply) {

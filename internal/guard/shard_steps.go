@@ -3,6 +3,7 @@ package guard
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
@@ -12,14 +13,33 @@ import (
 )
 
 const (
-	// minStepInterval paces the steps that have input. Whatever its size, a step costs a learner
-	// call, a sync on every replica and a packet to each gateway in it (journal/guard-throughput.md).
-	minStepInterval = 2 * time.Millisecond
+	// roundInterval paces the reads from gateways under load, and so the steps. Whatever its size, a step
+	// costs a learner call, a sync on every replica and a packet to each gateway in it (journal/guard-throughput.md).
+	roundInterval = 2 * time.Millisecond
+	// minStepInterval paces the steps when their input is relayed, or the rounds are not paced.
+	minStepInterval = roundInterval * 3 / 4
+	// minPacedProcessors is the GOMAXPROCS from which one processor can be spared to sleep between rounds.
+	minPacedProcessors = 4
 	// maxStepsInFlight pauses steps, so that batches grow with the commit latency.
 	maxStepsInFlight = 3
 	// concurrentLookupKeys is the batch size from which the archive lookup overlaps the learner call.
 	concurrentLookupKeys = 512
 )
+
+func getRoundInterval() time.Duration {
+	if runtime.GOMAXPROCS(0) < minPacedProcessors {
+		return 0
+	}
+	return roundInterval
+}
+
+// finishRound passes what a round has read from the gateways to the shard leaders.
+func (n *Node) finishRound() time.Duration {
+	for _, host := range *n.shards.Load() {
+		host.inbox.signalInput()
+	}
+	return time.Hour
+}
 
 // step is the input of one shard.Leader step.
 type step struct {

@@ -71,6 +71,8 @@ type Server struct {
 	Roles []pki.Role
 	// HandleConn serves one framed connection, which is closed when it returns.
 	HandleConn func(*Conn)
+	// Loops, if set, moves the framed connections of some roles to an event loop after their handshake.
+	Loops map[pki.Role]*eventloop.Loop
 	// HandleStream, if set, serves one DialStream connection in the same way.
 	HandleStream func(peer pki.Identity, label uint32, stream net.Conn)
 }
@@ -98,6 +100,9 @@ func (e *Endpoint) serveConn(ctx context.Context, raw net.Conn, server Server) {
 	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	conn, label, err := e.handshake(handshakeContext, raw, tls.Server, e.Credentials.ServerConfig(server.Roles...), 0)
 	cancel()
+	if err == nil && label == 0 && server.Loops[conn.Peer.Role] != nil {
+		err = conn.socket.moveToLoop(server.Loops[conn.Peer.Role])
+	}
 	if err != nil {
 		e.Logger.Warn("handshake failed", "peer", raw.RemoteAddr().String(), "error", err)
 		return

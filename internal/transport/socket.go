@@ -42,6 +42,16 @@ func newSocket(conn net.Conn) (*socket, error) {
 	return s, err
 }
 
+// moveToLoop must not overlap any other call. After an error the socket is closed.
+func (s *socket) moveToLoop(loop *eventloop.Loop) error {
+	adopted, err := loop.Adopt(s.Conn)
+	if err == nil {
+		s.Conn = adopted
+		s.raw, err = adopted.SyscallConn()
+	}
+	return err
+}
+
 func (s *socket) Write(data []byte) (int, error) {
 	if !s.buffering {
 		return s.Conn.Write(data)
