@@ -99,7 +99,7 @@ func (b *Bench) Check(ctx context.Context) (*checker.Report, error) {
 
 // createDirectory validates the scenario's traces and writes its tenants file into a new or empty directory.
 func (b *Bench) createDirectory(s *scenario.Scenario) error {
-	if _, err := workload.NewSchedule(s, 0, 1, 1); err != nil {
+	if _, err := workload.NewSchedule(s, 0, s.Client.Generators, 1); err != nil {
 		return err
 	}
 	if entries, _ := os.ReadDir(b.Directory); len(entries) > 0 {
