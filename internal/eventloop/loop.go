@@ -49,6 +49,7 @@ type Loop struct {
 
 // New returns a Loop whose rounds are interval apart under load; 0 disables pacing. The caller must call Run.
 func New(interval time.Duration) (*Loop, error) {
+	ReserveDescriptors()
 	poller, err := newPoller()
 	if err != nil {
 		return nil, fmt.Errorf("create the event loop: %w", err)

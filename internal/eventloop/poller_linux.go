@@ -132,7 +132,8 @@ func sleepOnThread(duration time.Duration) {
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timespec)), 0, 0)
 }
 
-func readDescriptor(descriptor int, buffer []byte) (int, error) {
+// ReadDescriptor reads what has arrived on a non-blocking socket.
+func ReadDescriptor(descriptor int, buffer []byte) (int, error) {
 	return transfer(unix.SYS_RECVFROM, descriptor, buffer, 0)
 }
 

@@ -68,7 +68,8 @@ func (p *poller) close() {}
 
 func sleepOnThread(duration time.Duration) { time.Sleep(duration) }
 
-func readDescriptor(descriptor int, buffer []byte) (int, error) {
+// ReadDescriptor reads what has arrived on a non-blocking socket.
+func ReadDescriptor(descriptor int, buffer []byte) (int, error) {
 	count, err := syscall.Read(descriptor, buffer)
 	return max(count, 0), err
 }

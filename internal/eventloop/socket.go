@@ -156,7 +156,7 @@ func (s *Socket) tryRead(buffer []byte) (int, error) {
 	} else if !s.mayHaveInput.Swap(false) {
 		return 0, ErrWouldBlock
 	}
-	count, err := readDescriptor(s.descriptor, buffer)
+	count, err := ReadDescriptor(s.descriptor, buffer)
 	if err == syscall.EAGAIN {
 		return 0, ErrWouldBlock
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/floorguard/floorguard/internal/checker/history"
+	"github.com/floorguard/floorguard/internal/eventloop"
 )
 
 // idleTimeout is shorter than a gateway's, so that no request races with the gateway's close.
@@ -102,7 +103,7 @@ func (g *generator) send(e *exchange) {
 }
 
 func (g *generator) writeRequest(c *connection) {
-	count, err := unix.Write(c.descriptor, c.unsent)
+	count, err := eventloop.WriteDescriptor(c.descriptor, c.unsent)
 	if err == nil {
 		c.unsent, c.wroteRequest = c.unsent[count:], true
 	} else if isTransient(err) || errors.Is(err, unix.ENOTCONN) {
@@ -129,7 +130,7 @@ func (g *generator) handleEvent(descriptor int, readable, writable bool) {
 }
 
 func (g *generator) readResponse(c *connection) {
-	count, err := unix.Read(c.descriptor, g.input[:])
+	count, err := eventloop.ReadDescriptor(c.descriptor, g.input[:])
 	if err != nil && isTransient(err) {
 		return
 	}

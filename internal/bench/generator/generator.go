@@ -19,6 +19,7 @@ import (
 	"github.com/floorguard/floorguard/internal/bench/scenario"
 	"github.com/floorguard/floorguard/internal/bench/workload"
 	"github.com/floorguard/floorguard/internal/checker/history"
+	"github.com/floorguard/floorguard/internal/eventloop"
 )
 
 const (
@@ -119,6 +120,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if late := g.getTime() - config.Run.Start; late > 0 {
 		return fmt.Errorf("the run's start time passed %s ago", time.Duration(late)*time.Microsecond)
 	}
+	eventloop.ReserveDescriptors()
 	if g.poller, err = newPoller(); err != nil {
 		return err
 	}
