@@ -88,6 +88,9 @@ type Config struct {
 	core.Tuning
 	// SnapshotBytes is the least log size between two snapshots. Default 64 MiB.
 	SnapshotBytes int64
+	// MaxUnappliedBytes is the committed log that may wait for the state machine before a follower
+	// ignores appends. Default 384 MiB, which exceeds the replay at a restart.
+	MaxUnappliedBytes int64
 	// MaxReplaySegments is the most sealed segments that a lagging follower replays instead of
 	// receiving a snapshot and the bulk data. Default 256.
 	MaxReplaySegments int

@@ -14,6 +14,10 @@ import (
 // It bounds the replay at a restart.
 const maxSnapshotDistance = 256 << 20
 
+// maxPendingSegments is the count of unsealed segments at which applying waits. That slows a leader's
+// proposals, and through MaxUnappliedBytes a follower's appends, so memory stays bounded.
+const maxPendingSegments = 4
+
 // sealJob is a completed segment, or an installed snapshot if entries is nil.
 type sealJob struct {
 	entries       []wal.Entry
@@ -24,6 +28,7 @@ type sealJob struct {
 // sealer is the state that the apply goroutine shares with the goroutine that seals segments.
 type sealer struct {
 	jobs              queue[sealJob]
+	pending           chan struct{} // has one element for each job with entries
 	sealedIndex       atomic.Uint64
 	snapshotBytes     atomic.Int64 // uncompressed size of the last snapshot written
 	snapshotPending   atomic.Bool
@@ -49,6 +54,7 @@ func (g *Group) runApplier() {
 				g.stop(err)
 			}
 			applied = max(applied, events[i].Entry.Index)
+			g.unappliedBytes.Add(-wal.GetEntryCost(events[i].Entry.Data))
 		}
 		if applied > 0 {
 			g.stepNode(func(now time.Duration) { g.node.ReportApplied(now, applied) })
@@ -91,6 +97,11 @@ func (a *applier) processEvent(event *core.Event) error {
 // endSegment queues the segment, with a snapshot if the log since the last one is longer than
 // SnapshotBytes and than twice that snapshot, so that snapshots take a bounded share of the disk.
 func (a *applier) endSegment(event *core.Event) {
+	select {
+	case a.sealer.pending <- struct{}{}:
+	case <-a.ctx.Done():
+		return
+	}
 	job := sealJob{entries: a.unsealed, snapshot: wal.SnapshotInfo{Term: event.Entry.Term, Membership: event.Membership}}
 	due := a.snapshotDistance >= max(a.config.SnapshotBytes, min(2*a.sealer.snapshotBytes.Load(), maxSnapshotDistance))
 	if (due || a.sealer.snapshotRequested.Load()) && a.sealer.snapshotPending.CompareAndSwap(false, true) {
@@ -123,6 +134,9 @@ func (g *Group) runSealer(checkpoint wal.Checkpoint) {
 			} else if !g.retryDiskOperation(g.ctx, "seal segment", seal) {
 				g.abandonSealJobs(jobs[i:])
 				return
+			}
+			if job.entries != nil {
+				<-g.sealer.pending
 			}
 			g.sealer.sealedIndex.Store(checkpoint.Index)
 			if job.writeSnapshot != nil {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/replication/core"
@@ -36,12 +37,13 @@ type Group struct {
 	goroutines sync.WaitGroup
 	closeOnce  func() error
 
-	writes        queue[wal.Batch]
-	events        queue[core.Event]
-	leaderChanges queue[leadership]
-	sealer        sealer
-	repairs       queue[struct{}]
-	importMutex   sync.Mutex // allows one incoming transfer at a time
+	writes         queue[wal.Batch]
+	events         queue[core.Event]
+	leaderChanges  queue[leadership]
+	sealer         sealer
+	repairs        queue[struct{}]
+	unappliedBytes atomic.Int64 // the cost of the queued events
+	importMutex    sync.Mutex   // allows one incoming transfer at a time
 
 	mutex           sync.Mutex // protects the fields below
 	node            *core.Node
@@ -74,12 +76,13 @@ func Open(config Config) (*Group, error) {
 		return nil, errors.New("replication.Config requires Self, Directory, StateMachine and Network")
 	}
 	config.SnapshotBytes = cmp.Or(config.SnapshotBytes, 64<<20)
+	config.MaxUnappliedBytes = cmp.Or(config.MaxUnappliedBytes, 3*maxSnapshotDistance/2)
 	config.MaxReplaySegments = cmp.Or(config.MaxReplaySegments, 256)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, 6*time.Hour)
 	g := &Group{
 		config: config, logger: cmp.Or(config.Logger, slog.Default()), startedAt: time.Now(),
 		writes: newQueue[wal.Batch](), events: newQueue[core.Event](), leaderChanges: newQueue[leadership](),
-		repairs: newQueue[struct{}](), sealer: sealer{jobs: newQueue[sealJob]()}, transferTargets: map[MemberID]bool{},
+		repairs: newQueue[struct{}](), sealer: sealer{jobs: newQueue[sealJob](), pending: make(chan struct{}, maxPendingSegments)}, transferTargets: map[MemberID]bool{},
 	}
 	store, contents, err := wal.Open(context.Background(), wal.Options{
 		Directory: config.Directory, Group: config.Group, Member: config.Self, WatermarkFile: config.WatermarkFile,
@@ -193,7 +196,10 @@ func (g *Group) Propose(epoch uint64, data []byte) {
 // Receive processes a message that a peer passed to Network.Send. It does not retain message.
 func (g *Group) Receive(from MemberID, message []byte) {
 	var err error
-	g.stepNode(func(now time.Duration) { err = g.node.Receive(now, from, message) })
+	g.stepNode(func(now time.Duration) {
+		g.node.IsBacklogged = g.unappliedBytes.Load() > g.config.MaxUnappliedBytes
+		err = g.node.Receive(now, from, message)
+	})
 	if err != nil {
 		g.logger.Warn("replication message ignored", "from", from, "error", err)
 	}
@@ -248,7 +254,11 @@ type host Group
 
 func (h *host) Send(to MemberID, message []byte) { h.config.Network.Send(to, message) }
 func (h *host) Write(batch wal.Batch)            { h.writes.push(batch) }
-func (h *host) Deliver(event core.Event)         { h.events.push(event) }
+
+func (h *host) Deliver(event core.Event) {
+	h.unappliedBytes.Add(wal.GetEntryCost(event.Entry.Data))
+	h.events.push(event)
+}
 
 func (h *host) SendSnapshot(to MemberID, term uint64) {
 	if !h.transferTargets[to] {

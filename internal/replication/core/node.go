@@ -64,6 +64,9 @@ type peer struct {
 
 // Node is one replica's protocol state. It is not safe for concurrent use.
 type Node struct {
+	// IsBacklogged makes a follower ignore entries, which the leader then sends again.
+	IsBacklogged bool
+
 	config  Config
 	raft    *raft.RawNode
 	storage storage
@@ -230,6 +233,10 @@ func (n *Node) handleRaftMessage(p *peer, m *message) {
 	switch messageType {
 	case pb.MsgHeartbeat:
 		if !n.checkHeartbeat(m) {
+			return
+		}
+	case pb.MsgApp:
+		if n.IsBacklogged && len(m.entries) > 0 {
 			return
 		}
 	case pb.MsgVote, pb.MsgPreVote:
