@@ -1,0 +1,127 @@
+// Package faults tests promises P1 to P6 on clusters of real processes, with the scenarios
+// of scenarios/faults. Latency (P7, P8) depends on the machine, and is not asserted.
+package faults
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/audit"
+	"github.com/floorguard/floorguard/internal/checker"
+	"github.com/floorguard/floorguard/internal/checker/history"
+	"github.com/floorguard/floorguard/internal/cli"
+)
+
+// clusterCount is the default number of clusters that run at once. Three fit on two cores.
+const clusterCount = "3"
+
+var (
+	runLongScenarios = flag.Bool("long", false, "also run the scenarios that are too long or too large for CI")
+	outputDirectory  = flag.String("output", "", "keep each run's files in this `directory`")
+)
+
+// TestMain lets the test binary stand in for floorguard, which bench runs again for nodes and generators.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
+		os.Exit(cli.Main())
+	}
+	if err := flag.Set("test.parallel", clusterCount); err != nil {
+		panic(err)
+	}
+	os.Exit(m.Run())
+}
+
+// scenarioRun is a finished run.
+type scenarioRun struct {
+	checker.Report
+	t         *testing.T
+	directory string
+}
+
+func runScenario(t *testing.T, name string) *scenarioRun {
+	return runScenarioFile(t, filepath.Join("..", "..", "scenarios", "faults", name+".yaml"))
+}
+
+// runScenarioFile runs a scenario beside other tests, and asserts that P1 to P6 and P9 hold.
+func runScenarioFile(t *testing.T, path string) *scenarioRun {
+	t.Parallel()
+	run := &scenarioRun{t: t, directory: filepath.Join(cmp.Or(*outputDirectory, t.TempDir()), t.Name())}
+	var progress bytes.Buffer
+	command := exec.CommandContext(t.Context(), os.Args[0], "bench", "--json", "--output", run.directory, "--scenario", path)
+	command.Stderr = &progress
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("progress:\n%s\nguard logs:\n%s", &progress, run.readGuardLogs())
+		}
+	})
+	output, err := command.Output() // The exit status also covers P7.
+	require.NoError(t, json.Unmarshal(output, &run.Report), "bench: %v", err)
+	// A late generator voids only the promises on latency.
+	assert.Empty(t, slices.DeleteFunc(run.VoidReasons, func(reason string) bool { return strings.Contains(reason, "max_lag") }))
+	for _, promise := range run.Promises {
+		switch promise.ID {
+		case "P7", "P8":
+		case "P9":
+			assert.Empty(t, promise.Violations, promise.ID)
+		default:
+			assert.Equal(t, checker.VerdictPass, promise.Verdict, "%+v", promise)
+		}
+	}
+	return run
+}
+
+func (r *scenarioRun) listGuardPaths(entry string) []string {
+	paths, err := filepath.Glob(filepath.Join(r.directory, "cluster", "guard-*", entry))
+	require.NoError(r.t, err)
+	return paths
+}
+
+func (r *scenarioRun) readGuardLogs() string {
+	var logs strings.Builder
+	for _, path := range r.listGuardPaths("node.log") {
+		data, err := os.ReadFile(path)
+		require.NoError(r.t, err)
+		logs.Write(data)
+	}
+	return logs.String()
+}
+
+// assertGuardsLogged shows that a fault reached the code that it is meant to test.
+func (r *scenarioRun) assertGuardsLogged(texts ...string) {
+	logs := r.readGuardLogs()
+	for _, text := range texts {
+		assert.True(r.t, strings.Contains(logs, text), "no guard logged %q", text)
+	}
+}
+
+// assertAnswered requires at least one attempt with each answer, such as "503 guard_unavailable".
+func (r *scenarioRun) assertAnswered(answers ...string) {
+	for _, answer := range answers {
+		assert.Positive(r.t, r.Answers[answer], "no attempt got %q: %v", answer, r.Answers)
+	}
+}
+
+// assertLogsIntact verifies each guard's copy of the audit log.
+func (r *scenarioRun) assertLogsIntact() {
+	for _, directory := range r.listGuardPaths("data") {
+		output, err := exec.CommandContext(r.t.Context(), os.Args[0], "audit", "verify", "--data-dir", directory).CombinedOutput()
+		assert.NoError(r.t, err, "%s", output)
+	}
+}
+
+func (r *scenarioRun) assertNoTicketIsOpen() {
+	var usage audit.Usage
+	require.NoError(r.t, history.ReadJSON(filepath.Join(r.directory, history.UsageFile), &usage))
+	assert.True(r.t, usage.Final)
+}

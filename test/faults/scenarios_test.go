@@ -1,0 +1,60 @@
+package faults
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestDamagedLogsAreRepairedFromPeers(t *testing.T) {
+	run := runScenario(t, "damaged-logs")
+	run.assertGuardsLogged("log is damaged", "snapshot is damaged", "sealed segment is damaged", "snapshot received")
+	run.assertLogsIntact()
+}
+
+func TestDamagedRequestIDArchiveIsRepairedFromPeers(t *testing.T) {
+	run := runScenario(t, "damaged-archive")
+	run.assertGuardsLogged("request ID archive is damaged", "snapshot is unusable", "snapshot received")
+	assert.Equal(t, 3+3, strings.Count(run.readGuardLogs(), "node starting"), "a running guard repairs its archive without a restart")
+	run.assertLogsIntact()
+}
+
+func TestEmptyAndOldDisksCatchUp(t *testing.T) {
+	run := runScenario(t, "old-disks")
+	run.assertGuardsLogged(`"cause":"rolled back"`, `"cause":"empty"`)
+	run.assertLogsIntact()
+}
+
+func TestMajorityIsLostAndRestored(t *testing.T) {
+	runScenario(t, "majority-lost").assertAnswered("503 guard_unavailable")
+}
+
+func TestCapacityAtAndBelowTheFloors(t *testing.T) {
+	runScenario(t, "capacity").assertAnswered("503 capacity_shortfall")
+}
+
+func TestOverloadDuringFailovers(t *testing.T) {
+	runScenario(t, "overload-failover").assertAnswered("429 overloaded")
+}
+
+func TestPartitionedLeadersStepDown(t *testing.T) {
+	runScenario(t, "guard-partitions").assertGuardsLogged("leader steps down without responses from a quorum")
+}
+
+func TestShortScenarios(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"two-shards", "partial-partitions", "guard-processes", "guard-disks", "third-lost", "gateways", "clocks-of-a-majority"} {
+		t.Run(name, func(t *testing.T) { runScenario(t, name) })
+	}
+}
+
+func TestLongScenarios(t *testing.T) {
+	if !*runLongScenarios {
+		t.Skip("pass -long to run these")
+	}
+	t.Parallel()
+	for _, name := range []string{"majority-lost-for-minutes", "gateway-paused", "workers", "clocks", "five-guards", "floor-over-64-gateways"} {
+		t.Run(name, func(t *testing.T) { runScenario(t, name) })
+	}
+}
