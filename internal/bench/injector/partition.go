@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -76,10 +77,14 @@ func putPartition(ctx context.Context, o operation, isActive bool) error {
 		}
 		calls.Go(func() error {
 			address := fmt.Sprintf("%s/partitions/%d-%s?%s", receiver.OpsURL, o.number, o.node.Name, query.Encode())
-			if err := callOps(context.WithoutCancel(ctx), http.MethodPut, address, ""); !errors.Is(err, syscall.ECONNREFUSED) {
-				return err
+			err := callOps(context.WithoutCancel(ctx), http.MethodPut, address, "")
+			if errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF) { // It may have died during the call.
+				err = callOps(context.WithoutCancel(ctx), http.MethodPut, address, "")
 			}
-			return nil
+			if errors.Is(err, syscall.ECONNREFUSED) {
+				return nil
+			}
+			return err
 		})
 	}
 	if o.fault.Value != scenario.DirectionOutbound {
