@@ -22,6 +22,7 @@ type gatewayState struct {
 	counted  windowRange
 	lastSeen protocol.Window
 	final    bool
+	nameTag  uint16
 }
 
 // coverage finds the windows for which a shard lacks a gateway's counts.
@@ -45,7 +46,7 @@ func (c *coverage) observeTime(now, rangeEnd protocol.Time) {
 func (c *coverage) observeGateway(id protocol.Incarnation, now protocol.Window) {
 	state := c.gateways[id]
 	if state == nil {
-		state = &gatewayState{counted: windowRange{now, now - 1}}
+		state = &gatewayState{counted: windowRange{now, now - 1}, nameTag: id.GetNameTag()}
 		c.gateways[id] = state
 	}
 	state.lastSeen = now
@@ -80,7 +81,8 @@ func (c *coverage) awaitsCounts(last protocol.Window) bool {
 
 // listGaps returns the parts of bounds, possibly overlapping, that no gateway counted, or that
 // follow the last counts of a gateway that did not stop in order. The second kind ends when a
-// new gateway starts, which is taken as the replacement, or after maxSilentWindows.
+// gateway of the same name starts, or after maxSilentWindows. Another gateway's start is no evidence
+// that the silent one has stopped shedding.
 func (c *coverage) listGaps(bounds windowRange) []windowRange {
 	byStart := slices.SortedFunc(maps.Values(c.gateways), func(a, b *gatewayState) int { return cmp.Compare(a.counted.first, b.counted.first) })
 	var gaps []windowRange
@@ -98,7 +100,7 @@ func (c *coverage) listGaps(bounds windowRange) []windowRange {
 		gap := windowRange{state.counted.last + 1, state.lastSeen + maxSilentWindows}
 		// A replacement starts after the gateway's last record, and outlives it.
 		if index := slices.IndexFunc(byStart, func(other *gatewayState) bool {
-			return other.counted.first >= state.lastSeen && other.counted.first > state.counted.first && other.lastSeen > state.lastSeen
+			return other.nameTag == state.nameTag && other.counted.first >= state.lastSeen && other.counted.first > state.counted.first && other.lastSeen > state.lastSeen
 		}); index >= 0 && byStart[index].counted.first <= gap.last {
 			gap.last = byStart[index].counted.first
 			byStart = slices.Delete(byStart, index, index+1)

@@ -98,17 +98,19 @@ func TestReportMarksMissingGatewayCounts(t *testing.T) {
 	type gateway struct {
 		first, last, silentUntil int
 		final                    bool
+		name                     string
 	}
 	steady := gateway{first: 0, last: 400}
 	for name, test := range map[string]struct {
 		gateways []gateway
 		expected [2]int // the half-open range of incomplete windows
 	}{
-		"orderly stop":    {[]gateway{steady, {last: 9, final: true}}, [2]int{}},
-		"late delivery":   {[]gateway{steady, {last: 400, silentUntil: 100}}, [2]int{}},
-		"killed":          {[]gateway{steady, {last: 9}}, [2]int{10, 311}},
-		"killed, restart": {[]gateway{steady, {last: 9}, {first: 15, last: 400}}, [2]int{10, 16}},
-		"no gateway":      {[]gateway{{last: 9, final: true}, {first: 20, last: 400}}, [2]int{10, 20}},
+		"orderly stop":                   {[]gateway{steady, {last: 9, final: true}}, [2]int{}},
+		"late delivery":                  {[]gateway{steady, {last: 400, silentUntil: 100}}, [2]int{}},
+		"killed":                         {[]gateway{steady, {last: 9}}, [2]int{10, 311}},
+		"killed, restart":                {[]gateway{steady, {last: 9}, {first: 15, last: 400}}, [2]int{10, 16}},
+		"silent, another gateway starts": {[]gateway{steady, {last: 9, name: "a"}, {first: 15, last: 400, name: "b"}}, [2]int{10, 311}},
+		"no gateway":                     {[]gateway{{last: 9, final: true}, {first: 20, last: 400}}, [2]int{10, 20}},
 	} {
 		history := audittest.NewHistory(1, 1, 1, 5)
 		for window := range 400 {
@@ -118,7 +120,7 @@ func TestReportMarksMissingGatewayCounts(t *testing.T) {
 					counts.From = audittest.Start
 				}
 				if window >= max(g.first, g.silentUntil) && window <= g.last {
-					history.Shards[0].AppendEntry(getTime(float64(window+1)), &record.Gateway{Incarnation: protocol.Incarnation(index + 1)}, &record.Counts{Counts: counts})
+					history.Shards[0].AppendEntry(getTime(float64(window+1)), &record.Gateway{Incarnation: protocol.Incarnation(index + 1).WithNameTag(g.name)}, &record.Counts{Counts: counts})
 				}
 			}
 		}

@@ -44,7 +44,7 @@ func newGatewayCommand() *cobra.Command {
 			return fmt.Errorf("--listen: %w", err)
 		}
 		config.Credentials, config.Logger, config.Ops = environment.Credentials, environment.Logger, environment.Ops
-		config.EnableFaultInjection = environment.EnableFaultInjection
+		config.Name, config.EnableFaultInjection = environment.Name, environment.EnableFaultInjection
 		return gateway.Run(ctx, config)
 	})
 	return command

@@ -50,6 +50,8 @@ const (
 
 // Config configures a gateway. Start from DefaultConfig.
 type Config struct {
+	// Name tells a restart of this gateway from the start of another one, in reports.
+	Name string
 	// Listener accepts tenant connections. Run closes it.
 	Listener net.Listener
 	// Guards are guard addresses; the others are found in the catalog.
@@ -191,7 +193,7 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 	}
 	// The start is in the past so that every monotonic reading is positive.
 	g := &gateway{config: config, start: time.Now().Add(-time.Second), peers: peers,
-		endpoint: transport.Endpoint{Credentials: config.Credentials, Incarnation: transport.NewIncarnation(), Logger: config.Logger}}
+		endpoint: transport.Endpoint{Credentials: config.Credentials, Incarnation: transport.NewIncarnation().WithNameTag(config.Name), Logger: config.Logger}}
 	cores := min(runtime.GOMAXPROCS(0), maxThrottleCores)
 	g.server = httpserver.Server{Handler: g, Logger: config.Logger, MaxConnections: config.MaxConnections, ReadTimeout: config.ReadTimeout,
 		MaxAccountOutputBytes: maxUnreadOutputBytes, AccountBytesPerSecond: cores * tenantBytesPerCoreSecond, AccountErrorsPerSecond: cores * tenantErrorsPerCoreSecond}
