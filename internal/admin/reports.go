@@ -23,6 +23,7 @@ type replicaReport struct {
 	Leader       protocol.MemberID
 	Term, Commit uint64
 	Recovering   bool
+	IsDiskLow    bool
 	Replicas     []replication.Replica
 	// CatalogVersion is the version of the member's catalog.
 	CatalogVersion uint64
@@ -70,7 +71,7 @@ func (s *server) buildLocalReports(ctx context.Context) []replicaReport {
 		}
 		status := group.Status()
 		report := replicaReport{Group: number, Member: s.node.Self(), Leader: status.Leader, Term: status.Term, Commit: status.Commit,
-			Recovering: status.Recovering, Replicas: status.Replicas, CatalogVersion: current.Version}
+			Recovering: status.Recovering, IsDiskLow: s.node.IsDiskLow(status), Replicas: status.Replicas, CatalogVersion: current.Version}
 		if shard := getShard(current, number); shard != nil {
 			s.addShardCounts(ctx, current, shard.ID, &report)
 		}
@@ -105,7 +106,7 @@ func (s *server) addShardCounts(ctx context.Context, current *catalog.Catalog, s
 }
 
 // gatherReports returns the replicas' reports by group. It asks every member, and stops waiting as soon
-// as each group's known leader has confirmed its leadership.
+// as each group's known leader has confirmed its leadership, and each member that is not down has answered.
 func (s *server) gatherReports(ctx context.Context, current *catalog.Catalog, token string) map[uint32][]replicaReport {
 	members := listMembers(current)
 	answers := make(chan []replicaReport, len(members))
@@ -131,9 +132,21 @@ func (s *server) gatherReports(ctx context.Context, current *catalog.Catalog, to
 				confirmed[report.Group] = true
 			}
 		}
-		if len(confirmed) > len(current.Shards) {
+		if len(confirmed) > len(current.Shards) && hasAllLiveMembers(byGroup[protocol.ControlGroup]) {
 			break
 		}
 	}
 	return byGroup
+}
+
+// hasAllLiveMembers reports whether every replica that a leader among reports hears from has a report.
+func hasAllLiveMembers(reports []replicaReport) bool {
+	for _, leader := range reports {
+		if leader.Leader == leader.Member && slices.ContainsFunc(leader.Replicas, func(replica replication.Replica) bool {
+			return replica.State != replication.StateDown && !slices.ContainsFunc(reports, func(report replicaReport) bool { return report.Member == replica.ID })
+		}) {
+			return false
+		}
+	}
+	return true
 }

@@ -50,6 +50,11 @@ func buildStatus(current *catalog.Catalog, self protocol.MemberID, isFresh bool,
 	}
 	status.Workers, status.Contracts = listWorkers(current, shardReports), listContracts(current, shardReports)
 	status.Problems = listProblems(status)
+	for _, member := range listMembers(current) {
+		if slices.ContainsFunc(reports[protocol.ControlGroup], func(report replicaReport) bool { return report.Member == member.ID && report.IsDiskLow }) {
+			status.Problems = append(status.Problems, member.Name+" has less disk space than --min-disk-free-bytes; the shards that it leads refuse best-effort requests")
+		}
+	}
 	return status
 }
 

@@ -82,6 +82,11 @@ func (n *Node) GetWorkerStates(ctx context.Context, shard protocol.ShardID) []di
 	return nil
 }
 
+// IsDiskLow reports whether a local replica's disk is below MinDiskFreeBytes. One that cannot be measured is.
+func (n *Node) IsDiskLow(status replication.Status) bool {
+	return status.DiskFreeBytes < n.config.MinDiskFreeBytes
+}
+
 // CheckReadiness returns nil if every local replica is caught up and has a leader.
 func (n *Node) CheckReadiness() error {
 	if !n.IsCatalogFresh() {

@@ -1,10 +1,18 @@
 package guard
 
 import (
+	"cmp"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// The metrics with a series for each contract.
+var (
+	floorMissedDesc    = prometheus.NewDesc("floorguard_floor_missed_total", "In-floor requests that were not admitted.", []string{"tenant", "model"}, nil)
+	deadlineMissedDesc = prometheus.NewDesc("floorguard_deadline_missed_total", "Conforming requests that failed or were late.", []string{"tenant", "model"}, nil)
 )
 
 // Describe implements prometheus.Collector. The metrics depend on the catalog, so none is declared.
@@ -59,7 +67,9 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 		if number == protocol.ControlGroup {
 			w.writeGauge("disk_free_bytes", "Free space of the data directory.", float64(status.DiskFreeBytes))
 		} else if host := n.getShard(protocol.ShardID(number - 1)); host != nil {
-			n.collectShard(w, name, host.cloneStats())
+			counts := host.cloneStats()
+			n.collectShard(w, name, counts)
+			n.collectContracts(w, protocol.ShardID(number-1), counts)
 			calls := host.learner.GetStatistics()
 			const help = "Requests for which the learner was due, by result."
 			for result, count := range map[string]uint64{"proposed": calls.Proposed, "timed_out": calls.TimedOut, "malformed": calls.Malformed, "skipped": calls.Skipped} {
@@ -101,13 +111,26 @@ func (n *Node) collectShard(w metricWriter, group string, counts *stats.Shard) {
 	for reason := protocol.OverrideNone + 1; reason < protocol.OverrideCount; reason++ {
 		w.writeCounter("learner_overrides_total", "Proposals not followed.", counts.Overrides[reason], "group", group, "reason", reason.String())
 	}
-	current := n.Catalog()
+}
+
+// collectContracts also covers the contracts without a request, since a rate needs a sample before the first miss.
+func (n *Node) collectContracts(w metricWriter, shard protocol.ShardID, counts *stats.Shard) {
+	type accountKey struct {
+		tenant protocol.TenantID
+		model  protocol.ModelID
+	}
+	accounts := make(map[accountKey]*stats.Account, len(counts.Accounts))
 	for index := range counts.Accounts {
 		account := &counts.Accounts[index]
-		if current.Plans.Latest().FindContract(account.Tenant, account.Model) != nil {
-			labels := []string{"tenant", current.GetTenant(account.Tenant).Name, "model", current.GetModel(account.Model).Name}
-			w.writeCounter("floor_missed_total", "In-floor requests that were not admitted.", account.FloorMissed, labels...)
-			w.writeCounter("deadline_missed_total", "Conforming requests that failed or were late.", account.DeadlineMissed, labels...)
+		accounts[accountKey{account.Tenant, account.Model}] = account
+	}
+	current, unused := n.Catalog(), new(stats.Account)
+	for _, contract := range current.Plans.Latest().Contracts {
+		if tenant := current.GetTenant(contract.Tenant); tenant.Shard == shard {
+			account := cmp.Or(accounts[accountKey{contract.Tenant, contract.Model}], unused)
+			names := []string{tenant.Name, current.GetModel(contract.Model).Name}
+			w <- prometheus.MustNewConstMetric(floorMissedDesc, prometheus.CounterValue, float64(account.FloorMissed), names...)
+			w <- prometheus.MustNewConstMetric(deadlineMissedDesc, prometheus.CounterValue, float64(account.DeadlineMissed), names...)
 		}
 	}
 }

@@ -107,7 +107,7 @@ func (n *Node) reviewLeadership(host *shardHost, shard *catalog.Shard, isFresh, 
 		return
 	}
 	status := group.Status()
-	leadership.isDiskLow.Store(status.DiskFreeBytes != 0 && status.DiskFreeBytes < n.config.MinDiskFreeBytes)
+	leadership.isDiskLow.Store(n.IsDiskLow(status))
 	isVoter := func(member protocol.MemberID) bool {
 		return slices.ContainsFunc(status.Replicas, func(replica replication.Replica) bool {
 			return replica.ID == member && replica.State == replication.StateVoter
