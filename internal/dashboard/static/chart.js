@@ -71,7 +71,7 @@ export function renderChart(id, series, end) {
   }
   chart.append(...series.map((line) => createPath(frame, line)));
   const legend = series.map(({ label, color, points }) =>
-    createHtml("span", { class: color }, `${label} `, createHtml("b", {}, formatNumber(getLastValue(points)))),
+    createHtml("span", { class: color }, `${label} `, createHtml("b", {}, formatNumber(getLastValue(points))), " "),
   );
   container.replaceChildren(chart, createHtml("div", { class: "legend" }, ...legend));
 }

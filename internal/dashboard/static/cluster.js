@@ -59,7 +59,7 @@ export function renderTiles(status, history, summaries) {
       "Late",
       formatNumber(deadlineMissed),
       deadlineMissed ? "amber" : "green",
-      `conforming requests in the last ${RECENT_SECONDS} s`,
+      `requests in the last ${RECENT_SECONDS} s`,
     ],
     shortfall
       ? ["Shortfall", `${formatNumber(shortfall)}/s`, "red", "floors beyond live capacity"]
@@ -96,7 +96,7 @@ export function renderClusterCharts(status, history) {
   const end = Math.max(...traffic.map((sample) => sample.time));
   const requests = listSeries(traffic, [
     ["Assured", "blue", "totals/assured"],
-    ["Best-effort", "teal", "totals/best_effort"],
+    ["Best-effort", "green", "totals/best_effort"],
     ["Refused", "amber", "totals/refused"],
     ["Failed", "red", "totals/failed"],
   ]);

@@ -2,7 +2,7 @@
 
 import { createSparkline, renderChart } from "./chart.js";
 import { createBadge, createHtml, createTable, formatNumber, getElement, getInput } from "./dom.js";
-import { getContractKey, getLastValue, sumValues } from "./history.js";
+import { getContractKey, getLastValue } from "./history.js";
 
 /** @import {Contract, Status} from "./api.js" */
 /** @import {History, Point} from "./history.js" */
@@ -24,21 +24,16 @@ const HEADINGS = [
   "Late",
 ];
 
-/** @param {Point[]} points */
-function sumKnownValues(points) {
-  return sumValues(points.map(([, value]) => value || 0));
-}
-
 /** Returns each contract's totals over RECENT_SECONDS. @param {Status} status @param {History} history */
 export function summarizeContracts(status, history) {
   return status.contracts.map((contract) => {
-    const getPoints = history.getContractSeries(contract);
+    const getTotal = history.getContractTotals(contract, RECENT_SECONDS);
     return {
       contract,
-      getPoints,
-      offered: sumKnownValues(getPoints("offered", RECENT_SECONDS)),
-      floorMissed: sumKnownValues(getPoints("floorMissed", RECENT_SECONDS)),
-      deadlineMissed: sumKnownValues(getPoints("deadlineMissed", RECENT_SECONDS)),
+      getPoints: history.getContractSeries(contract),
+      offered: getTotal("offered"),
+      floorMissed: getTotal("floorMissed"),
+      deadlineMissed: getTotal("deadlineMissed"),
     };
   });
 }
@@ -64,7 +59,7 @@ function listTrafficSeries({ getPoints }, seconds) {
   const admitted = assured.map(([time, value], index) => [time, value + (bestEffort[index]?.[1] ?? 0)]);
   return [
     { label: "Offered", color: "amber", points: getPoints("offered", seconds) },
-    { label: "Admitted", color: "teal", points: admitted },
+    { label: "Admitted", color: "green", points: admitted },
     { label: "Assured", color: "blue", points: assured },
     { label: "Floor", color: "ink", points: getPoints("floor", seconds), isLimit: true },
   ];
@@ -84,7 +79,11 @@ function listCells(summary, lastWindow) {
     ),
     createHtml("span", { class: "name", title: contract.model }, contract.model),
     createBadge(contract.state, { reserved: "green", shortfall: "red" }[contract.state] ?? "gray", contract.reason),
-    createSparkline(series, lastWindow - RECENT_SECONDS + 1, lastWindow),
+    createSparkline(
+      series.filter(({ label }) => label !== "Assured"),
+      lastWindow - RECENT_SECONDS + 1,
+      lastWindow,
+    ),
     ...series.slice(0, 2).map(({ points }) => formatNumber(getLastValue(points))),
     formatNumber(contract.floor_rps),
     formatNumber(getLastValue(summary.getPoints("meanLatency", 1))),

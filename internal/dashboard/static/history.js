@@ -26,6 +26,11 @@ export function getContractKey(contract) {
   return JSON.stringify([contract.tenant, contract.model]);
 }
 
+/** @param {number} window */
+function getOffset(window) {
+  return (window % HISTORY_SECONDS) * FIELDS.length;
+}
+
 /** @param {number[]} values */
 export function sumValues(values) {
   return values.reduce((total, value) => total + value, 0);
@@ -55,7 +60,7 @@ export class History {
   traffic = [];
   /** @type {Sample[]} */
   capacity = [];
-  /** @type {Map<string, Float32Array>} Window w of a contract starts at index (w % HISTORY_SECONDS) * FIELDS.length. */
+  /** @type {Map<string, Float32Array>} Window w of a contract starts at getOffset(w). */
   #contracts = new Map();
   /** @type {Map<number, ShardActivity>} */
   #previousShards = new Map();
@@ -68,8 +73,11 @@ export class History {
       for (const [name, value] of Object.entries(model)) capacity.set(`${model.name}/${name}`, value);
     }
     this.capacity.push({ time, values: capacity });
-    this.traffic.push({ time, values: activity ? this.#computeRates(status, activity) : new Map() });
-    this.#previousShards = new Map(activity?.shards.map((shard) => [shard.id, shard]));
+    const rates = activity ? this.#computeRates(status, activity) : new Map();
+    // After a failed poll the rates are averages since the last good one, which closes a short gap.
+    while (rates.size > 0 && this.traffic.at(-1)?.values.size === 0) this.traffic.pop();
+    this.traffic.push({ time, values: rates });
+    for (const shard of activity?.shards ?? []) this.#previousShards.set(shard.id, shard);
     for (const samples of [this.capacity, this.traffic]) samples.splice(0, samples.length - HISTORY_SECONDS);
     if (activity) this.#addWindows(status, activity);
   }
@@ -117,7 +125,6 @@ export class History {
     const reported = new Map(
       activity.shards.flatMap((shard) => shard.contracts.map((c) => [getContractKey(c), c.windows])),
     );
-    const getOffset = (/** @type {number} */ window) => (window % HISTORY_SECONDS) * FIELDS.length;
     const firstNew = Math.max(this.lastWindow, last - HISTORY_SECONDS) + 1;
     const contracts = new Map();
     for (const contract of status.contracts) {
@@ -140,6 +147,19 @@ export class History {
     this.lastWindow = Math.max(this.lastWindow, last);
   }
 
+  /** Returns a function that sums a field's known values over the last `seconds`. @param {Contract} contract @param {number} seconds */
+  getContractTotals(contract, seconds) {
+    const series = this.#contracts.get(getContractKey(contract));
+    return (/** @type {typeof FIELDS[number]} */ field) => {
+      const fieldIndex = FIELD_INDEXES.get(field) ?? 0;
+      let total = 0;
+      for (let window = this.lastWindow - seconds + 1; window <= this.lastWindow; window++) {
+        total += series?.[getOffset(window) + fieldIndex] || 0;
+      }
+      return total;
+    };
+  }
+
   /** @param {Contract} contract @returns {(field: typeof FIELDS[number], seconds?: number) => Point[]} */
   getContractSeries(contract) {
     const series = this.#contracts.get(getContractKey(contract));
@@ -148,7 +168,7 @@ export class History {
       /** @type {Point[]} */
       const points = [];
       for (let window = this.lastWindow - seconds + 1; window <= this.lastWindow; window++) {
-        points.push([window, series?.[(window % HISTORY_SECONDS) * FIELDS.length + fieldIndex] ?? Number.NaN]);
+        points.push([window, series?.[getOffset(window) + fieldIndex] ?? Number.NaN]);
       }
       return points;
     };
