@@ -1,0 +1,52 @@
+# These workers simulate. For a real model, add its server under initContainers with restartPolicy: Always,
+# so that it stops after the agent, and pass --backend=http://127.0.0.1:PORT.
+apiVersion: apps/v1
+kind: Deployment
+metadata: {name: worker}
+spec:
+  replicas: 4
+  strategy: {rollingUpdate: {maxUnavailable: 0, maxSurge: 1}}
+  selector: {matchLabels: {app: floorguard, role: worker}}
+  template:
+    metadata:
+      labels: {app: floorguard, role: worker}
+    spec:
+      # Service variables such as FLOORGUARD_PORT would be read as flags.
+      enableServiceLinks: false
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch}
+      # Longer than --shutdown-timeout.
+      terminationGracePeriodSeconds: 620
+      containers:
+        - name: worker
+          image: floorguard
+          args:
+            - worker
+            - --name=$(POD_NAME)
+            - --credentials=/credentials
+            - --guards=guard-0.guard:7000,guard-1.guard:7000,guard-2.guard:7000
+            - --listen=:7200
+            - --advertise=[$(POD_IP)]:7200
+            - --model=sim
+            - --slots=16
+            - --capacity-rps=100
+            - --ops-listen=:9100
+          ports: [{name: ops, containerPort: 9100}]
+          resources: {requests: {cpu: 250m, memory: 1Gi}}
+          env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+          securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
+          livenessProbe: {httpGet: {path: /healthz, port: ops}, failureThreshold: 6}
+          readinessProbe: {httpGet: {path: /readyz, port: ops}, periodSeconds: 1, failureThreshold: 2}
+          volumeMounts:
+            - {name: credentials, mountPath: /credentials, readOnly: true}
+      volumes:
+        - {name: credentials, secret: {secretName: worker-credentials}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: worker}
+spec:
+  maxUnavailable: 1
+  selector: {matchLabels: {app: floorguard, role: worker}}

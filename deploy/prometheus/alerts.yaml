@@ -1,0 +1,86 @@
+# Scrape every node's --ops-listen address in a job named floorguard. Every replica of a shard counts the
+# same records, so the rules take the maximum over guards.
+groups:
+  - name: floorguard
+    rules:
+      - alert: FloorguardShortfall
+        expr: max by (model) (floorguard_shortfall_rps) > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "Live capacity of {{ $labels.model }} is {{ $value }} requests/s below its floors"
+          runbook: docs/runbooks.md#floorguardshortfall
+      - alert: FloorguardThinHeadroom
+        expr: max by (model) (floorguard_headroom_rps) < 0.25 * max by (model) (floorguard_floor_sum_rps)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Capacity of {{ $labels.model }} is under 1.25 times its floors"
+          runbook: docs/runbooks.md#floorguardthinheadroom
+      - alert: FloorguardFloorMissed
+        expr: max by (tenant, model) (increase(floorguard_floor_missed_total[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "In-floor requests of {{ $labels.tenant }} were not admitted"
+          runbook: docs/runbooks.md#floorguardfloormissed
+      - alert: FloorguardDeadlinesMissed
+        expr: max by (tenant, model) (increase(floorguard_deadline_missed_total[5m])) > 10
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Conforming requests of {{ $labels.tenant }} keep failing or missing their deadline"
+          runbook: docs/runbooks.md#floorguarddeadlinesmissed
+      - alert: FloorguardNoLeader
+        expr: max by (group) (floorguard_is_leader) == 0 or max by (group) (floorguard_has_leader) == 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.group }} has no leader"
+          runbook: docs/runbooks.md#floorguardnoleader
+      - alert: FloorguardReplicaImpaired
+        expr: floorguard_has_leader == 0 or floorguard_replica_recovering == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.group }} replica on {{ $labels.instance }} is cut off or recovering"
+          runbook: docs/runbooks.md#floorguardreplicaimpaired
+      - alert: FloorguardNodeDown
+        expr: up{job="floorguard"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes"
+          runbook: docs/runbooks.md#floorguardnodedown
+      - alert: FloorguardGatewayCutOff
+        expr: floorguard_gateway_catalog_age_seconds > 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} cannot reach the guards"
+          runbook: docs/runbooks.md#floorguardgatewaycutoff
+      - alert: FloorguardLearnerFallback
+        expr: max by (group) (floorguard_learner_fallback) == 1
+        for: 15m
+        labels: {severity: info}
+        annotations:
+          summary: "The baseline policy is in charge of {{ $labels.group }}"
+          runbook: docs/runbooks.md#floorguardlearnerfallback
+      - alert: FloorguardDiskFilling
+        expr: floorguard_disk_free_bytes < 2 ^ 30 or predict_linear(floorguard_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has under 1 GiB free or fills within 6 hours"
+          runbook: docs/runbooks.md#floorguarddiskfilling
+      - alert: FloorguardCertificateExpiring
+        expr: floorguard_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days"
+          runbook: docs/runbooks.md#floorguardcertificateexpiring
+      - alert: FloorguardVoidedDecision
+        expr: increase(floorguard_voided_decisions_total[1h]) > 0 or increase(floorguard_voided_records_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The ledger on {{ $labels.instance }} refused a decision of its own leader"
+          runbook: docs/runbooks.md#floorguardvoideddecision

@@ -1,0 +1,149 @@
+# Each alert is silent for the first 9 minutes and fires at minute 30.
+rule_files: [alerts.yaml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'floorguard_shortfall_rps{model="m"}', values: 0x9 50x20}
+    alert_rule_test:
+      - {alertname: FloorguardShortfall, eval_time: 9m}
+      - alertname: FloorguardShortfall
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, model: m}
+            exp_annotations:
+              summary: Live capacity of m is 50 requests/s below its floors
+              runbook: docs/runbooks.md#floorguardshortfall
+  - interval: 1m
+    input_series:
+      - {series: 'floorguard_headroom_rps{model="m"}', values: 25x9 24x20}
+      - {series: 'floorguard_floor_sum_rps{model="m"}', values: 100x30}
+    alert_rule_test:
+      - {alertname: FloorguardThinHeadroom, eval_time: 9m}
+      - alertname: FloorguardThinHeadroom
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, model: m}
+            exp_annotations:
+              summary: Capacity of m is under 1.25 times its floors
+              runbook: docs/runbooks.md#floorguardthinheadroom
+  - interval: 1m
+    input_series:
+      - {series: 'floorguard_floor_missed_total{tenant="a",model="m"}', values: 0x9 0+1x20}
+    alert_rule_test:
+      - {alertname: FloorguardFloorMissed, eval_time: 9m}
+      - alertname: FloorguardFloorMissed
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, model: m, tenant: a}
+            exp_annotations:
+              summary: In-floor requests of a were not admitted
+              runbook: docs/runbooks.md#floorguardfloormissed
+  - interval: 1m
+    input_series:
+      - {series: 'floorguard_deadline_missed_total{tenant="a",model="m"}', values: 0+1x9 10+20x20}
+    alert_rule_test:
+      - {alertname: FloorguardDeadlinesMissed, eval_time: 9m}
+      - alertname: FloorguardDeadlinesMissed
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, model: m, tenant: a}
+            exp_annotations:
+              summary: Conforming requests of a keep failing or missing their deadline
+              runbook: docs/runbooks.md#floorguarddeadlinesmissed
+  - interval: 1m
+    input_series:
+      - {series: 'floorguard_has_leader{group="shard-0"}', values: 1x9 0x20}
+      - {series: 'floorguard_is_leader{group="shard-0"}', values: 1x9 0x20}
+    alert_rule_test:
+      - {alertname: FloorguardNoLeader, eval_time: 9m}
+      - alertname: FloorguardNoLeader
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, group: shard-0}
+            exp_annotations:
+              summary: shard-0 has no leader
+              runbook: docs/runbooks.md#floorguardnoleader
+  - interval: 1m
+    input_series:
+      - {series: 'floorguard_replica_recovering{group="control",instance="g"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: FloorguardReplicaImpaired, eval_time: 9m}
+      - alertname: FloorguardReplicaImpaired
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, group: control, instance: g}
+            exp_annotations:
+              summary: The control replica on g is cut off or recovering
+              runbook: docs/runbooks.md#floorguardreplicaimpaired
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="floorguard",instance="g"}', values: 1x9 0x20}
+    alert_rule_test:
+      - {alertname: FloorguardNodeDown, eval_time: 9m}
+      - alertname: FloorguardNodeDown
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: floorguard, instance: g}
+            exp_annotations:
+              summary: g does not answer scrapes
+              runbook: docs/runbooks.md#floorguardnodedown
+  - interval: 1m
+    input_series:
+      - {series: 'floorguard_gateway_catalog_age_seconds{instance="g"}', values: 0.1x9 60x20}
+    alert_rule_test:
+      - {alertname: FloorguardGatewayCutOff, eval_time: 9m}
+      - alertname: FloorguardGatewayCutOff
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: g}
+            exp_annotations:
+              summary: Gateway g cannot reach the guards
+              runbook: docs/runbooks.md#floorguardgatewaycutoff
+  - interval: 1m
+    input_series:
+      - {series: 'floorguard_learner_fallback{group="shard-0"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: FloorguardLearnerFallback, eval_time: 9m}
+      - alertname: FloorguardLearnerFallback
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: info, group: shard-0}
+            exp_annotations:
+              summary: The baseline policy is in charge of shard-0
+              runbook: docs/runbooks.md#floorguardlearnerfallback
+  - interval: 1m
+    input_series:
+      - {series: 'floorguard_disk_free_bytes{instance="g"}', values: 1e11x9 1e8x20}
+    alert_rule_test:
+      - {alertname: FloorguardDiskFilling, eval_time: 9m}
+      - alertname: FloorguardDiskFilling
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: g}
+            exp_annotations:
+              summary: The disk of g has under 1 GiB free or fills within 6 hours
+              runbook: docs/runbooks.md#floorguarddiskfilling
+  - interval: 1m
+    input_series:
+      - {series: 'floorguard_certificate_expiry_timestamp_seconds{instance="g"}', values: 2592600x30}
+    alert_rule_test:
+      - {alertname: FloorguardCertificateExpiring, eval_time: 9m}
+      - alertname: FloorguardCertificateExpiring
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: g}
+            exp_annotations:
+              summary: The certificate of g expires within 30 days
+              runbook: docs/runbooks.md#floorguardcertificateexpiring
+  - interval: 1m
+    input_series:
+      - {series: 'floorguard_voided_decisions_total{instance="g"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: FloorguardVoidedDecision, eval_time: 9m}
+      - alertname: FloorguardVoidedDecision
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: g}
+            exp_annotations:
+              summary: The ledger on g refused a decision of its own leader
+              runbook: docs/runbooks.md#floorguardvoideddecision
