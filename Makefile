@@ -3,14 +3,22 @@ GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 VERSION ?= $(shell git describe --tags --always --dirty)
 
-.PHONY: build test lint release clean
+FUZZ_TIME ?= 10s
+
+.PHONY: build test fuzz lint release clean
 
 build:
 	go build -o bin/floorguard ./cmd/floorguard
 
-# Several packages start whole clusters, so at most two packages run at once.
+# Several packages start whole clusters, so each package that runs at once gets four cores.
 test:
-	go test -p 2 -timeout 10m ./...
+	go test -p $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 3) / 4 )) -timeout 10m ./...
+
+# Runs each fuzz target for FUZZ_TIME.
+fuzz:
+	git grep -o '^func Fuzz[A-Za-z0-9]*' -- '*_test.go' | while IFS=': ' read -r file _ name; do \
+		go test "./$${file%/*}" -run '^$$' -fuzz "^$$name$$" -fuzztime $(FUZZ_TIME) || exit 1; \
+	done
 
 lint: $(GOLANGCI_LINT)
 	go vet ./...

@@ -2,19 +2,18 @@
 package models
 
 import (
-	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/testenv"
 )
 
 // verifyModel runs an exhaustive search with the given macro defined, and returns its report.
 func verifyModel(t *testing.T, model, macro string) string {
-	if _, err := exec.LookPath("spin"); err != nil && os.Getenv("CI") == "" {
-		t.Skip("spin is not on PATH")
-	}
+	testenv.RequireProgram(t, "spin")
 	source, err := filepath.Abs(model)
 	require.NoError(t, err)
 	command := exec.CommandContext(t.Context(), "spin", "-D"+macro, "-run", "-O1", "-m1000000", source)

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -61,19 +62,26 @@ func runCommand(t *testing.T, arguments ...string) (string, error) {
 type backgroundProcess struct {
 	command *exec.Cmd
 	logFile string
+	// wait returns the exit status. The process is reaped as soon as it exits.
+	wait func() error
 }
 
 func startProcess(t *testing.T, arguments ...string) *backgroundProcess {
+	return startCommand(t, newCommand(t, arguments...))
+}
+
+func startCommand(t *testing.T, command *exec.Cmd) *backgroundProcess {
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "output.log"))
 	require.NoError(t, err)
-	process := &backgroundProcess{newCommand(t, arguments...), logFile.Name()}
+	process := &backgroundProcess{command, logFile.Name(), sync.OnceValue(command.Wait)}
 	process.command.Stdout, process.command.Stderr = logFile, logFile
 	require.NoError(t, process.command.Start())
 	require.NoError(t, logFile.Close())
+	go func() { _ = process.wait() }()
 	t.Cleanup(func() {
 		_ = process.terminate() // The test may have stopped it.
 		if t.Failed() {
-			t.Logf("output of %v:\n%s", arguments, process.readOutput())
+			t.Logf("output of %v:\n%s", command.Args[1:], process.readOutput())
 		}
 	})
 	return process
@@ -88,7 +96,7 @@ func (p *backgroundProcess) terminate() error {
 	if err := p.command.Process.Signal(syscall.SIGTERM); err != nil {
 		return err
 	}
-	return p.command.Wait()
+	return p.wait()
 }
 
 // testCluster runs operator commands against the cluster in directory.

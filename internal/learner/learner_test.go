@@ -28,6 +28,7 @@ import (
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/pki/pkitest"
 	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/testenv"
 )
 
 const (
@@ -162,9 +163,7 @@ func TestFaultsSwitchAtRunTime(t *testing.T) {
 
 func TestTypeScriptExample(t *testing.T) {
 	const directory = "../../examples/learner-typescript"
-	if _, err := os.Stat(filepath.Join(directory, "node_modules")); err != nil {
-		t.Skipf("run 'npm ci' in %s first", directory)
-	}
+	testenv.RequireNodeModules(t, directory)
 	output, err := exec.CommandContext(t.Context(), "npm", "--prefix", directory, "run", "build").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	authority := pkitest.NewAuthority(t)

@@ -1,0 +1,92 @@
+// The dashboard in Chromium, against the cluster of TestDashboardInChromium. The tests build on each other.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { chromium } from "playwright-core";
+import { getVariable } from "./environment.js";
+
+const link = new URL(getVariable("LINK"));
+const markupName = getVariable("MARKUP_NAME");
+const browser = await chromium.launch({ executablePath: getVariable("CHROMIUM"), args: ["--disable-quic"] });
+const page = await browser.newPage({ viewport: { width: 1440, height: 1000 } });
+page.setDefaultTimeout(60_000);
+
+/** @type {string[]} */
+const violations = [];
+page.on("pageerror", (error) => violations.push(error.message));
+page.on("request", (request) => request.url().startsWith(link.origin) || violations.push(request.url()));
+page.on("console", (message) => /Content Security Policy/.test(message.text()) && violations.push(message.text()));
+
+/** @param {string} selector @param {string | RegExp} hasText */
+function waitForText(selector, hasText) {
+  return page.locator(selector, { hasText }).first().waitFor();
+}
+
+await test("a wrong token shows no data, and a read-only one signs in", async () => {
+  await page.goto(link.origin);
+  await page.getByLabel("Admin token").fill("fga_wrong");
+  await page.keyboard.press("Enter");
+  await waitForText("#problems", "unknown or revoked");
+  assert.ok(await page.locator("#content").isHidden());
+  await page.getByLabel("Admin token").fill(getVariable("READ_ONLY_TOKEN"));
+  await page.keyboard.press("Enter");
+  await waitForText("#health", "Healthy");
+});
+
+await test("the link from dev signs in, and its token leaves the address bar", async () => {
+  await page.evaluate(() => sessionStorage.clear());
+  await page.goto("about:blank");
+  await page.goto(link.href);
+  await waitForText("#tiles", "4,000 tenants");
+  assert.equal(page.url(), `${link.origin}/`);
+});
+
+await test("the charts show the load of both shards", async () => {
+  await waitForText("#traffic-chart", /Assured 1\d\d /);
+  await waitForText("#latency-chart", /p99 [1-9]/);
+  await waitForText("#override-chart", /wrong_class [1-9]/);
+  await waitForText("#capacity-chart", /Live 6,000 Floors 4,498 Headroom 1,502 Shortfall 0/);
+  for (const [name, floor] of /** @type {const} */ ([
+    [markupName, 300],
+    ["tenant-1", 200],
+  ])) {
+    await page.getByRole("button", { name, exact: true }).click();
+    await waitForText("#contract-title", `${name} / sim`);
+    await waitForText("#contract-traffic-chart", new RegExp(`Offered [1-9]\\d+ Admitted [1-9]\\d+ .* Floor ${floor}`));
+    await waitForText("#contract-latency-chart", /Mean [1-9]/);
+  }
+});
+
+await test("a tenant's name stays text", async () => {
+  await page.getByLabel("Filter contracts").fill("<img");
+  assert.deepEqual(await page.locator("#contract-table button").allTextContents(), [markupName]);
+  assert.equal(await page.locator("#content img").count(), 0);
+});
+
+await test("4,000 contracts are paged, ordered and filtered", async () => {
+  await page.getByLabel("Filter contracts").fill("");
+  await page.getByLabel("Order of contracts").selectOption("name");
+  await page.getByLabel("Next page").click();
+  await waitForText("#page", "11–20 of 4,000");
+  assert.equal(await page.locator("#contract-table button").first().textContent(), "tenant-10");
+  assert.ok((await page.locator("*").count()) < 1000);
+  await page.getByLabel("Filter contracts").fill("TENANT-3999");
+  await waitForText("#page", "1–1 of 1");
+});
+
+await test("a dead worker shows as a shortfall", async () => {
+  process.kill(Number(getVariable("WORKER_PID")), "SIGKILL");
+  await waitForText("#tiles", /Shortfall\s*1,498\/s/);
+  await waitForText("#workers tr", /worker-1.*no heartbeats/);
+});
+
+await test("the page outlives a guard, and shows a lost majority as unknown load", async () => {
+  process.kill(Number(getVariable("GUARD_1_PID")), "SIGKILL");
+  await waitForText("#guards tr", /guard-1.*control down/);
+  process.kill(Number(getVariable("GUARD_2_PID")), "SIGKILL");
+  await waitForText("#health", "Stale");
+  await waitForText("#traffic-chart", "Assured –");
+});
+
+await test("the page had no error and made no request to another origin", () => assert.deepEqual(violations, []));
+await browser.close();
