@@ -1,0 +1,89 @@
+package shards_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/admin"
+)
+
+// loadDuration includes at least one whole window.
+const loadDuration = 2 * time.Second
+
+func TestFloorsHoldWhileContractsChangeWorkersDieAndLeadersFail(t *testing.T) {
+	c := startCluster(t, 3, 2, 4)
+	tenants := c.applyFloors(20, 10)
+	stop := c.offerLoad(shortTokens, tenants...)
+
+	// The floors equal the remaining capacity, so the raise on one shard needs the decrease on the other.
+	require.NoError(t, c.KillNode("worker-4"))
+	leader := c.waitForStatus(isHealthy).Control.Leader
+	require.NoError(t, c.KillNode(leader))
+	c.waitForStatus(func(status *admin.Status) bool { return status.Models[0].LiveCapacityRPS == 3*workerRPS })
+	c.applyFloors(5, 25)
+	require.NoError(t, c.RestartNode(leader))
+	require.NoError(t, c.KillNode(c.waitForStatus(isHealthy).Shards[1].Leader))
+	c.applyFloors(18, 12)
+	time.Sleep(loadDuration)
+
+	stop()
+	c.assertExactFloors(tenants...)
+	c.assertAuditOverAllShards()
+}
+
+func TestOutageOfOneShardLeavesOthersAloneAndReturnsItsSlots(t *testing.T) {
+	c := startCluster(t, 9, 3, 3)
+	c.applyFloors(2, 2, 2)
+	status := c.waitForStatus(isHealthy)
+	tenants := listTenantsByShard(status)
+	others := slices.Concat(tenants[1], tenants[2])
+	require.Len(t, others, 2)
+	stop := c.offerLoad(shortTokens, others...)
+	for _, replica := range status.Shards[0].Replicas[:2] {
+		require.NoError(t, c.KillNode(replica.Name))
+	}
+	c.offerLoad(shortTokens, tenants[0]...)
+	require.Eventually(t, func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return c.unavailable[tenants[0][0]] > 0
+	}, waitTimeout, pollInterval)
+	stop()
+	c.assertExactFloors(others...)
+
+	c.offerLoad(longTokens, others...)
+	c.waitForStatus(hasBusyWorkers)
+}
+
+func TestOneShardUsesEverySlotUntilOthersNeedTheirFloors(t *testing.T) {
+	c := startCluster(t, 3, 4, 2)
+	tenants := c.applyFloors(5, 5, 5, 5)
+	require.Len(t, listTenantsByShard(c.waitForStatus(isHealthy)), 4, "two workers serve four shards, whose floors equal the capacity")
+	c.offerLoad(longTokens, "flood")
+	c.waitForStatus(hasBusyWorkers)
+
+	stop := c.offerLoad(shortTokens, tenants...)
+	time.Sleep(loadDuration)
+	stop()
+	c.assertExactFloors(tenants...)
+}
+
+func TestAddedShardTakesNewTenants(t *testing.T) {
+	c := startCluster(t, 3, 1, 2)
+	stopFirst := c.offerLoad(shortTokens, c.applyFloors(10)...)
+	_, err := c.admin.AddShard(t.Context(), admin.ShardPlacement{ID: 1})
+	require.NoError(t, err)
+	tenants := c.applyFloors(10, 6, 4)
+	assert.Equal(t, map[int][]string{0: tenants[:1], 1: tenants[1:]}, listTenantsByShard(c.waitForStatus(isHealthy)))
+	stop := c.offerLoad(shortTokens, tenants[1:]...)
+	time.Sleep(loadDuration)
+
+	stopFirst()
+	stop()
+	c.assertExactFloors(tenants...)
+	c.assertAuditOverAllShards()
+}
