@@ -71,6 +71,7 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *step) {
 		if len(next.batch.Requests) > 0 {
 			p.notBefore = time.Now().Add(minStepInterval)
 		}
+		next.batch.Now = l.host.node.Now()
 		next.batch.Prepare(l.host.node.Catalog())
 		if err := p.completeBatch(next); errors.Is(err, archive.ErrDamaged) {
 			signal(l.host.node.superviseNow)

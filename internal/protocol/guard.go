@@ -111,12 +111,16 @@ const (
 // Heartbeats renews the leases of all the workers that one process hosts.
 type Heartbeats struct {
 	Process Incarnation // of the transport connection; relays route Leases by it
+	// SentAt is the sender's estimate of the lease clock, from Leases.Elapsed, so that
+	// heartbeats which a relay or the network delayed prolong no lease. 0 means now.
+	SentAt  time.Duration
 	Workers []Heartbeat
 }
 
 // Code implements codec.Codable.
 func (h *Heartbeats) Code(c *codec.Coder) {
 	codec.Fixed64(c, &h.Process)
+	codec.Duration(c, &h.SentAt)
 	codec.Slice(c, &h.Workers)
 }
 
@@ -183,12 +187,14 @@ const (
 // Leases is the control leader's answer to Heartbeats.
 type Leases struct {
 	Process Incarnation
+	Elapsed time.Duration // the lease clock
 	Workers []Lease
 }
 
 // Code implements codec.Codable.
 func (l *Leases) Code(c *codec.Coder) {
 	codec.Fixed64(c, &l.Process)
+	codec.Duration(c, &l.Elapsed)
 	codec.Slice(c, &l.Workers)
 }
 

@@ -82,7 +82,8 @@ func (a *agent) runHeartbeats(ctx context.Context) {
 }
 
 func (l *guardLink) sendHeartbeats() {
-	l.agent.mutex.Lock()
+	now := l.agent.lock()
+	l.heartbeats.SentAt = l.agent.host.EstimateLeaseClock(now)
 	l.heartbeats.Workers = l.agent.host.BuildHeartbeats(l.heartbeats.Workers[:0])
 	l.agent.mutex.Unlock()
 	for _, conn := range [...]*transport.Conn{l.current, l.candidate} {
@@ -194,6 +195,7 @@ func (a *agent) handleLeases(payload []byte) error {
 	var lostCount uint64
 	a.Update(func(now protocol.Time, host *core.Host) {
 		before, lostCount = a.checkReadinessLocked(), host.Counters.LostRegistrations
+		host.ObserveLeaseClock(now, leases.Elapsed)
 		host.HandleLeases(now, leases.Workers)
 		a.lastLeases = time.Now()
 		after, lostCount = a.checkReadinessLocked(), host.Counters.LostRegistrations-lostCount

@@ -177,3 +177,27 @@ func TestIncreaseNeverOvercommitsLaggingShards(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayedHeartbeatProlongsNoLease(t *testing.T) {
+	for _, delay := range []time.Duration{900 * time.Millisecond, 1500 * time.Millisecond, 2500 * time.Millisecond} {
+		c := newCluster(t, 1, 2)
+		last := &protocol.Heartbeats{SentAt: c.catalog.Elapsed, Workers: []protocol.Heartbeat{{Incarnation: 1}}}
+		c.alive[0] = false
+		c.run(delay)
+		c.leader.HandleHeartbeats(last)
+		c.run(max(2*time.Second-delay, c.interval))
+		require.EqualValues(t, 1, c.catalog.GetModel(1).LiveWorkers, "delay %v", delay)
+	}
+}
+
+func TestWorkersGetTimeToReconnectAfterAnOutage(t *testing.T) {
+	c := newCluster(t, 1, 2)
+	c.alive[0] = false
+	c.run(time.Second)
+	c.now = c.now.Add(10 * time.Second)
+	c.elect()
+	c.run(1500 * time.Millisecond)
+	require.EqualValues(t, 2, c.catalog.GetModel(1).LiveWorkers)
+	c.run(500 * time.Millisecond)
+	require.EqualValues(t, 1, c.catalog.GetModel(1).LiveWorkers)
+}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -20,6 +21,10 @@ const (
 	silentAfter       = 500 * time.Millisecond
 	expiredAfter      = 1300 * time.Millisecond
 	lostAfter         = 3200 * time.Millisecond
+	// After a gap of outageGap in the log, workers retry slowly, so none expires for outageGrace.
+	outageGap, outageGrace = time.Second, 1800 * time.Millisecond
+	// maxHeartbeatAge is the delay past which a heartbeat is ignored.
+	maxHeartbeatAge = time.Second
 	// removedAfter is how long a lost worker stays visible in the status.
 	removedAfter = 10 * time.Minute
 
@@ -31,13 +36,26 @@ const (
 type workerTracker struct {
 	byIncarnation map[protocol.Incarnation]*catalog.Worker // not lost
 	byName        map[string]*catalog.Worker               // the latest registration
-	heard         map[protocol.WorkerID]protocol.WorkerHealth
-	pending       []protocol.Heartbeat
-	isPending     map[protocol.Incarnation]bool
+	// heard is of the current round, and heardBefore of the previous one.
+	heard, heardBefore map[protocol.WorkerID]renewal
+	pending            []pendingRegistration
+	graceUntil         time.Duration // in Elapsed
+	isPending          map[protocol.Incarnation]bool
+}
+
+type renewal struct {
+	health protocol.WorkerHealth
+	sentAt time.Duration // in Elapsed
+}
+
+type pendingRegistration struct {
+	protocol.Heartbeat
+	sentAt time.Duration
 }
 
 func newWorkerTracker() workerTracker {
-	return workerTracker{heard: map[protocol.WorkerID]protocol.WorkerHealth{}, isPending: map[protocol.Incarnation]bool{}}
+	return workerTracker{heard: map[protocol.WorkerID]renewal{}, heardBefore: map[protocol.WorkerID]renewal{},
+		isPending: map[protocol.Incarnation]bool{}}
 }
 
 func (t *workerTracker) rebuildIndex(current *catalog.Catalog) {
@@ -59,18 +77,20 @@ func (t *workerTracker) isNameInUse(registration *protocol.Registration) bool {
 // HandleHeartbeats notes the renewals and returns the answer. The caller sends it
 // after the next change commits, which shows that this leader was not deposed.
 func (l *Leader) HandleHeartbeats(heartbeats *protocol.Heartbeats) *protocol.Leases {
-	leases := &protocol.Leases{Process: heartbeats.Process, Workers: make([]protocol.Lease, len(heartbeats.Workers))}
+	leases := &protocol.Leases{Process: heartbeats.Process, Elapsed: l.catalog.Elapsed, Workers: make([]protocol.Lease, len(heartbeats.Workers))}
 	for index := range heartbeats.Workers {
-		leases.Workers[index] = l.handleHeartbeat(&heartbeats.Workers[index])
+		leases.Workers[index] = l.handleHeartbeat(&heartbeats.Workers[index], cmp.Or(heartbeats.SentAt, l.catalog.Elapsed))
 	}
 	return leases
 }
 
-func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat) protocol.Lease {
+func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, sentAt time.Duration) protocol.Lease {
 	tracker, lease := &l.workers, protocol.Lease{Incarnation: heartbeat.Incarnation, State: protocol.LeasePending}
 	switch worker := tracker.byIncarnation[heartbeat.Incarnation]; {
+	case l.catalog.Elapsed-sentAt > maxHeartbeatAge:
+		l.urgent = true // A live sender needs the answer to correct its estimate of the lease clock.
 	case worker != nil:
-		tracker.heard[worker.ID], lease.Health = heartbeat.Health, worker.Health
+		tracker.heard[worker.ID], lease.Health = renewal{heartbeat.Health, max(sentAt, tracker.heard[worker.ID].sentAt)}, worker.Health
 		if worker.Health == heartbeat.Health && worker.Liveness == catalog.Live {
 			lease.State = protocol.LeaseGranted
 		} else {
@@ -83,7 +103,7 @@ func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat) protocol.Lease {
 	case tracker.isNameInUse(&heartbeat.Registration):
 		lease.State = protocol.LeaseNameInUse
 	case !tracker.isPending[heartbeat.Incarnation] && len(tracker.pending) < maxPendingRegistrations:
-		tracker.pending, tracker.isPending[heartbeat.Incarnation], l.urgent = append(tracker.pending, *heartbeat), true, true
+		tracker.pending, tracker.isPending[heartbeat.Incarnation], l.urgent = append(tracker.pending, pendingRegistration{*heartbeat, sentAt}), true, true
 	}
 	return lease
 }
@@ -112,6 +132,9 @@ func (u *workerUpdates) put(worker catalog.Worker) {
 }
 
 func (l *Leader) updateWorkers(change *catalog.Change) {
+	if change.Time.Sub(l.catalog.Time) > outageGap && len(l.catalog.Workers) > 0 {
+		l.workers.graceUntil = l.catalog.Elapsed + outageGrace
+	}
 	if len(change.Workers) > 0 { // A command changed a worker; the next step sees the result.
 		l.urgent = true
 		return
@@ -128,6 +151,7 @@ func (l *Leader) updateWorkers(change *catalog.Change) {
 	}
 	if isRound && !updates.isFull() {
 		change.RenewedAt = change.Elapsed
+		l.workers.heard, l.workers.heardBefore = l.workers.heardBefore, l.workers.heard
 		clear(l.workers.heard)
 	}
 	l.registerWorkers(&updates)
@@ -139,8 +163,8 @@ func (l *Leader) renewWorker(worker catalog.Worker, change *catalog.Change, isRo
 	if worker.Liveness == catalog.Lost {
 		return worker
 	}
-	if health, heard := l.workers.heard[worker.ID]; heard {
-		worker.Health, worker.Liveness, worker.MissedSince = health, catalog.Live, 0
+	if latest, heard := l.workers.heard[worker.ID]; heard {
+		worker.Health, worker.Liveness, worker.MissedSince = latest.health, catalog.Live, 0
 		return worker
 	}
 	if worker.MissedSince == 0 {
@@ -148,8 +172,13 @@ func (l *Leader) renewWorker(worker catalog.Worker, change *catalog.Change, isRo
 			return worker
 		}
 		worker.MissedSince = max(change.RenewedAt, time.Microsecond)
+		if last, heard := l.workers.heardBefore[worker.ID]; heard { // That heartbeat may have been delayed.
+			worker.MissedSince = min(worker.MissedSince, last.sentAt+renewalInterval)
+		}
 	}
 	switch silence := change.Elapsed - worker.MissedSince; {
+	case silence > silentAfter && change.Elapsed < l.workers.graceUntil:
+		worker.Liveness = max(worker.Liveness, catalog.Silent)
 	case silence > lostAfter:
 		worker.Liveness = catalog.Lost
 	case silence > expiredAfter:
@@ -182,7 +211,7 @@ func (l *Leader) registerWorkers(updates *workerUpdates) {
 			worker.Drained = previous.Drained
 			change.RemovedWorkers = append(change.RemovedWorkers, previous.ID)
 		}
-		tracker.heard[worker.ID] = heartbeat.Health
+		tracker.heard[worker.ID] = renewal{heartbeat.Health, heartbeat.sentAt}
 		updates.put(worker)
 	}
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/codec"
@@ -23,10 +24,11 @@ func (r *Request) Decode(via protocol.MemberID, payload []byte) error {
 }
 
 // Batch is a step's requests, with the answers that need I/O. The caller sets
-// Requests and calls Prepare. It then fills Proposals from the learner, and
+// Requests and Now, and calls Prepare. It then fills Proposals from the learner, and
 // Archived and ArchiveGeneration from the request ID archive.
 type Batch struct {
 	Requests []*Request
+	Now      protocol.Time
 
 	// Features and Proposals have one element for each attempt.
 	Features  []protocol.Features
@@ -42,8 +44,14 @@ type Batch struct {
 	nextAttempt, nextLookup int
 }
 
-// needsLookup reports whether the attempt's request ID can be in the archive.
-func needsLookup(attempt *protocol.Attempt) bool { return !attempt.GeneratedID || attempt.Resent }
+// maxPrivateIDAge is the age up to which no client can have learned a generated request ID.
+const maxPrivateIDAge = 100 * time.Millisecond
+
+// needsLookup reports whether the attempt's request ID can be in the archive. A generated ID can
+// be there too: after decision_timeout the client may retry with it, and overtake the first attempt.
+func (b *Batch) needsLookup(attempt *protocol.Attempt) bool {
+	return !attempt.GeneratedID || attempt.Resent || b.Now.Sub(attempt.Arrival) > maxPrivateIDAge
+}
 
 // Prepare lists the features and the keys of Requests, and zeroes the answers.
 func (b *Batch) Prepare(current *catalog.Catalog) {
@@ -58,7 +66,7 @@ func (b *Batch) Prepare(current *catalog.Catalog) {
 		for index := range request.Attempts {
 			attempt := &request.Attempts[index]
 			key := protocol.NewRequestKey(attempt.Tenant, attempt.RequestID)
-			if needsLookup(attempt) {
+			if b.needsLookup(attempt) {
 				addLookup(key, requestid.ParseEmbeddedWindow(attempt.RequestID))
 			}
 			contract := current.Plans.At(attempt.Arrival.Window()).FindContract(attempt.Tenant, attempt.Model)
@@ -83,7 +91,7 @@ func (b *Batch) skip(request *Request) {
 	b.nextAttempt += len(request.Attempts)
 	b.nextLookup += len(request.Watches) + len(request.Queries)
 	for index := range request.Attempts {
-		if needsLookup(&request.Attempts[index]) {
+		if b.needsLookup(&request.Attempts[index]) {
 			b.nextLookup++
 		}
 	}

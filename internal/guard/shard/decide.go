@@ -20,7 +20,7 @@ var noEntry requestid.Entry
 func (l *Leader) handleAttempt(from *session, attempt *protocol.Attempt, batch *Batch) {
 	position, archived := batch.nextAttempt, &noEntry
 	batch.nextAttempt++
-	if needsLookup(attempt) {
+	if batch.needsLookup(attempt) {
 		archived = batch.takeArchived()
 	}
 	prior := l.admitter.FindPrior(batch.attemptKeys[position], archived)

@@ -53,12 +53,9 @@ func (l *Leader) resumeHold(from *session, handle uint64, id protocol.DecisionID
 		l.holdTicket(from, handle, l.tickets[prior.Slot])
 	case prior.Closed != nil && prior.Closed.Ticket == id:
 		describeClosed(l.addUpdate(from, handle), prior.Closed)
-	case prior.Open != nil || prior.Closed != nil:
-		// A later ticket has the request ID, so this one failed without starting.
-		update := l.addUpdate(from, handle)
-		update.State, update.Decision = protocol.StateClosed, id
-		update.Outcome = protocol.Outcome{Cause: protocol.CodeGatewayLost, NeverStarted: true}
-	default: // The request ID is past its retention, and the outcome is no longer known.
+	default:
+		// The outcome is no longer known: the request ID is past its retention, or a later
+		// ticket has it. Any cause stated here could contradict what other observers saw.
 		l.addUpdate(from, handle).State = protocol.StateUndecided
 	}
 }

@@ -30,7 +30,8 @@ type session struct {
 
 // HandleBatch handles the requests of a prepared batch.
 func (l *Leader) HandleBatch(batch *Batch) {
-	isUsable := l.hasLease && (len(batch.Keys) == 0 || l.admitter.Advance(batch.ArchiveGeneration))
+	// Advance also runs without lookups, since it releases the evicted generations.
+	isUsable := l.hasLease && (l.admitter.Advance(batch.ArchiveGeneration) || len(batch.Keys) == 0)
 	for _, request := range batch.Requests {
 		if session := l.acceptRequest(request, isUsable); session != nil {
 			l.handleRequest(session, request, batch)

@@ -78,6 +78,8 @@ type Host struct {
 	openJobs       int // without an outcome
 	stopping       bool
 	heartbeatDue   bool
+	// leaseClockOrigin is the time at which the lease clock read 0, by the latest answer; 0 before the first.
+	leaseClockOrigin protocol.Time
 
 	// Outgoing messages are built here, so that sending does not allocate.
 	chunk     protocol.Chunk

@@ -1,6 +1,10 @@
 package core
 
-import "github.com/floorguard/floorguard/internal/protocol"
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
 
 // GetHealth returns the health that the worker reports.
 func (h *Host) GetHealth(worker *Worker) protocol.WorkerHealth {
@@ -28,6 +32,21 @@ func (h *Host) BuildHeartbeats(heartbeats []protocol.Heartbeat) []protocol.Heart
 			Register: !worker.registered, Registration: worker.Registration})
 	}
 	return heartbeats
+}
+
+// EstimateLeaseClock returns Heartbeats.SentAt. Before the first answer it is the oldest
+// time, because the guard could not tell how long such heartbeats were delayed.
+func (h *Host) EstimateLeaseClock(now protocol.Time) time.Duration {
+	if h.leaseClockOrigin == 0 {
+		return time.Microsecond
+	}
+	return now.Sub(h.leaseClockOrigin)
+}
+
+// ObserveLeaseClock takes Leases.Elapsed. If the last heartbeats understated it, others are due.
+func (h *Host) ObserveLeaseClock(now protocol.Time, elapsed time.Duration) {
+	h.heartbeatDue = h.heartbeatDue || elapsed-h.EstimateLeaseClock(now) > 2*protocol.HeartbeatInterval
+	h.leaseClockOrigin = now.Add(-elapsed)
 }
 
 // HandleLeases applies the control leader's answers. A worker that has lost its
