@@ -1,0 +1,230 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+const (
+	modelName        = "model"
+	maxBackoffRounds = 2
+	streamChunkCount = 3
+)
+
+// worker is a worker process with one worker, and its core.Executor.
+type worker struct {
+	*process
+	host    *core.Host
+	hosted  *core.Worker
+	timer   *timer
+	running map[*execution]bool
+	// dispatched lists the assignments that have arrived, for NoFence.
+	dispatched map[[2]uint64]bool
+
+	// The fields below choose a guard for heartbeats, as package worker does.
+	primary, candidate *socket
+	lastGuard          int
+	dialTimer          *timer // runs while an answer is outstanding
+	dialCount          int
+}
+
+func (s *simulation) bootWorker(p *process) {
+	w := &worker{process: p, running: map[*execution]bool{}, dispatched: map[[2]uint64]bool{}, lastGuard: s.random.IntN(s.GuardCount)}
+	limits := core.DefaultLimits()
+	limits.ResultCacheBytes = s.ResultCacheBytes
+	w.host = core.NewHost(limits, s.drawIncarnation)
+	w.hosted = w.host.AddWorker(protocol.Registration{Name: p.name, Model: modelName, Address: p.name, Slots: s.WorkerSlots,
+		CapacityRPS: s.WorkerCapacityRPS, CancelDelay: s.CancelDelay}, w)
+	s.workers[p.index], p.accept = w, w.acceptSocket
+	w.timer, w.dialTimer = p.newTimer(func() { w.step(w.host.Advance) }), p.newTimer(w.dialNextGuard)
+	w.dialTimer.reset(0)
+	p.repeat(protocol.HeartbeatInterval, w.sendHeartbeats)
+	p.onExit = func() {
+		for interrupted := range w.running {
+			interrupted.endedAt = s.now
+		}
+	}
+}
+
+// step makes one call to the state machine and reacts to what changed.
+func (w *worker) step(call func(now protocol.Time)) {
+	now := origin.Add(w.readMonotonic())
+	call(now)
+	if deadline := w.host.GetNextDeadline(); deadline < now.Add(time.Hour) {
+		w.timer.shorten(deadline.Sub(now))
+	}
+	if w.host.IsHeartbeatDue() {
+		w.sendHeartbeats()
+	}
+}
+
+// checkHealth makes the worker unavailable for as long as it hangs.
+func (w *worker) checkHealth() {
+	isHung := w.now < w.hungUntil
+	if w.step(func(now protocol.Time) { w.host.SetAvailable(now, w.hosted, !isHung) }); isHung {
+		w.schedule(w.hungUntil-w.now, w.checkHealth)
+	}
+}
+
+type socketSender struct{ *socket }
+
+func (s socketSender) Send(frame protocol.Frame, message codec.Codable) { s.send(frame, message) }
+
+func (w *worker) acceptSocket(accepted *socket) {
+	session := core.NewSession(socketSender{accepted})
+	accepted.onClose = session.Close
+	accepted.onFrame = func(frame protocol.Frame, payload []byte) {
+		w.step(func(now protocol.Time) {
+			switch frame {
+			case protocol.FrameDispatch:
+				dispatch := decode[protocol.Dispatch](payload)
+				if w.Bug == NoFence {
+					w.dispatched[[2]uint64{uint64(dispatch.Shard), uint64(dispatch.Assignment.ID)}] = true
+				}
+				w.host.HandleDispatch(now, session, dispatch)
+			case protocol.FrameDetach:
+				w.host.HandleDetach(session, decode[protocol.Detach](payload).Handle)
+			case protocol.FramePing:
+				accepted.sendPayload(protocol.FramePong, nil)
+			case protocol.FrameStop:
+				stop := decode[protocol.Stop](payload)
+				if w.Bug == NoFence && stop.Incarnation == w.hosted.Incarnation && !w.dispatched[[2]uint64{uint64(stop.Shard), uint64(stop.Assignment)}] {
+					accepted.send(protocol.FrameStopReply,
+						&protocol.StopReply{Shard: stop.Shard, Ticket: stop.Ticket, Assignment: stop.Assignment, State: protocol.JobRejected})
+				} else {
+					w.host.HandleStop(now, session, stop)
+				}
+			}
+		})
+	}
+}
+
+// Start implements core.Executor.
+func (w *worker) Start(_ protocol.Time, job *core.Job, data []byte) {
+	started := &execution{number: uint32(len(w.history.executions) + 1), body: *decode[body](data), shard: job.Shard, ticket: job.Ticket,
+		worker: w.machine, stream: job.Stream}
+	w.history.executions, w.running[started], job.Execution = append(w.history.executions, started), true, started
+	w.logf("%s starts execution %d of ticket %d-%d", w.name, started.number, job.Shard, job.Ticket)
+	if len(w.running) > int(w.WorkerSlots) {
+		w.history.fail(P3, "%s runs %d requests in %d slots", w.name, len(w.running), w.WorkerSlots)
+	}
+	w.continueExecution(job, started)
+}
+
+func (w *worker) continueExecution(job *core.Job, running *execution) {
+	delay := running.body.serviceTime
+	if running.stream {
+		delay /= streamChunkCount
+	}
+	w.scheduleExecutor(delay, running, func(now protocol.Time) {
+		if running.stream {
+			running.chunkCount++
+			w.host.Emit(now, job, running.formatChunk(running.chunkCount), running.getTokens())
+		}
+		if running.stream && running.chunkCount < streamChunkCount {
+			w.continueExecution(job, running)
+			return
+		}
+		completion := core.Completion{Failed: running.body.fails}
+		if running.completed = !running.body.fails; !running.stream {
+			completion.Body = running.formatOutput()
+		}
+		w.endExecution(now, job, running, completion)
+	})
+}
+
+// Cancel implements core.Executor.
+func (w *worker) Cancel(_ protocol.Time, job *core.Job) {
+	if running := job.Execution.(*execution); w.CancelDelay >= 0 {
+		w.scheduleExecutor(w.CancelDelay, running, func(now protocol.Time) { w.endExecution(now, job, running, core.Completion{}) })
+	}
+}
+
+// scheduleExecutor makes a call after delay and after any hang, unless the execution has ended.
+func (w *worker) scheduleExecutor(delay time.Duration, running *execution, call func(now protocol.Time)) {
+	w.schedule(delay, func() {
+		if w.now < w.hungUntil {
+			w.scheduleExecutor(w.hungUntil-w.now, running, call)
+		} else if running.endedAt == 0 {
+			w.step(call)
+		}
+	})
+}
+
+func (w *worker) endExecution(now protocol.Time, job *core.Job, ended *execution, completion core.Completion) {
+	delete(w.running, ended)
+	ended.endedAt, completion.Tokens = w.now, ended.getTokens()
+	w.host.Complete(now, job, completion)
+}
+
+func (w *worker) sendHeartbeats() {
+	heartbeats := &protocol.Heartbeats{Process: w.incarnation, SentAt: w.host.EstimateLeaseClock(origin.Add(w.readMonotonic())),
+		Workers: w.host.BuildHeartbeats(nil)}
+	for _, connected := range [...]*socket{w.primary, w.candidate} {
+		if connected != nil {
+			connected.send(protocol.FrameHeartbeats, heartbeats)
+		}
+	}
+	if w.dialTimer.at == 0 {
+		w.scheduleDial(protocol.HeartbeatReplyTimeout)
+	}
+}
+
+func (w *worker) scheduleDial(delay time.Duration) {
+	w.dialTimer.reset(delay << min(w.dialCount/(w.GuardCount+1), maxBackoffRounds))
+}
+
+func (w *worker) dialNextGuard() {
+	if w.lastGuard = (w.lastGuard + 1) % w.GuardCount; w.primary != nil && w.lastGuard == w.primary.peer.owner.index {
+		w.lastGuard = (w.lastGuard + 1) % w.GuardCount
+	}
+	w.dialCount++
+	w.scheduleDial(protocol.HeartbeatReplyTimeout)
+	dialed := w.lastGuard
+	w.dial(w.machines[roleGuard][dialed], func(connected *socket) {
+		switch {
+		case w.dialTimer.at == 0:
+			connected.close()
+		case connected != nil:
+			w.serveGuard(connected)
+		case dialed == w.lastGuard:
+			w.scheduleDial(minRedialDelay)
+		}
+	})
+}
+
+func (w *worker) serveGuard(connected *socket) {
+	if w.primary == nil {
+		w.primary = connected
+	} else {
+		w.candidate.close()
+		w.candidate = connected
+	}
+	connected.onFrame = func(_ protocol.Frame, payload []byte) {
+		if connected == w.primary {
+			w.candidate.close()
+		} else {
+			w.primary.close()
+		}
+		w.primary, w.candidate, w.dialCount = connected, nil, 0
+		w.dialTimer.stop()
+		w.step(func(now protocol.Time) {
+			leases := decode[protocol.Leases](payload)
+			w.host.ObserveLeaseClock(now, leases.Elapsed)
+			w.host.HandleLeases(now, leases.Workers)
+		})
+	}
+	connected.onClose = func() {
+		for _, slot := range [...]**socket{&w.primary, &w.candidate} {
+			if *slot == connected {
+				*slot = nil
+				w.scheduleDial(minRedialDelay)
+			}
+		}
+	}
+	w.scheduleDial(protocol.HeartbeatReplyTimeout)
+	w.sendHeartbeats()
+}
