@@ -28,6 +28,7 @@ type shardLeadership struct {
 	workerStateCalls     chan chan []dispatch.WorkerState
 	committedPlanVersion atomic.Uint64
 	isDiskLow, isIdle    atomic.Bool
+	preferred            replicaWatch // owned by superviseReplicas
 
 	// The fields below are owned by run.
 	leader               *shard.Leader

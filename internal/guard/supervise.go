@@ -113,13 +113,14 @@ func (n *Node) reviewLeadership(host *shardHost, shard *catalog.Shard, isFresh, 
 			return replica.ID == member && replica.State == replication.StateVoter
 		})
 	}
+	isPreferredReady := leadership.preferred.observe(time.Now(), status, shard.Replicas[0])
 	var to protocol.MemberID
 	var reason string
 	switch {
 	case !isFresh && time.Since(host.lastHandover) > time.Second:
 		// Its reservation lease would end, although a peer can still renew one.
 		to, reason = n.peers.findFresherPeer(isVoter), "no contact with the control leader"
-	case isFresh && shouldSpread && time.Since(host.lastHandover) > rebalanceInterval && isVoter(shard.Replicas[0]):
+	case isFresh && shouldSpread && time.Since(host.lastHandover) > rebalanceInterval && isPreferredReady:
 		to, reason = shard.Replicas[0], "preferred leader"
 	}
 	if to != 0 && to != n.self {

@@ -1,6 +1,7 @@
+# Run it with --generator-nice -10.
 # The node and tenant counts of tenfold.yaml on one 32-core machine, at a two-hundredth of the rate. The control leader
-# fails, and then every guard at once, so that all 800 gateway and worker processes reconnect together.
-cluster: {guards: 9, shards: 8, learners: 2, gateways: 640, workers: 20000, workers_per_process: 125, slots: 8, capacity_rps: 100, service_time_ms: 40}
+# fails, and then every guard at once, so that all gateways and workers reconnect together.
+cluster: {guards: 9, shards: 8, learners: 2, gateways: 640, workers: 20000, workers_per_process: 2500, slots: 8, capacity_rps: 100, service_time_ms: 40}
 
 client: {generators: 2, connections: 2}
 
@@ -9,7 +10,7 @@ tenants:
   - {name: best-effort, count: 3600, zipf: 0.8, rate_rps: 4500, retries: 1}
 
 phases:
-  - {name: connect, duration: 15s, load: {assured: 0}}
+  - {name: connect, duration: 6s, load: {assured: 0}}
   - {name: steady, duration: 6s}
   - name: control-loss
     duration: 6s
