@@ -33,8 +33,9 @@ release:
 	set -e; for platform in $(RELEASE_PLATFORMS); do \
 		name=floorguard-$(VERSION)-$${platform%/*}-$${platform#*/}; \
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} \
-			go build -trimpath -ldflags '-s -w' -o dist/$$name/floorguard ./cmd/floorguard; \
-		cp LICENSE README.md dist/$$name; \
+			go build -buildvcs=true -trimpath -ldflags '-s -w' -o dist/$$name/floorguard ./cmd/floorguard; \
+		cp -R LICENSE README.md deploy docs scenarios dist/$$name; \
+		find dist/$$name -name '*.go' -delete; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \
 	done

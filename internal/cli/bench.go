@@ -25,7 +25,7 @@ type benchFlags struct {
 }
 
 func (f *benchFlags) addScenarioFlags(command *cobra.Command) {
-	command.Flags().StringVar(&f.scenarioFile, "scenario", "", "scenario `file` (required)")
+	command.Flags().StringVar(&f.scenarioFile, "scenario", "", "scenario `file`, or quickstart for the built-in one (required)")
 	command.Flags().StringVar(&f.traceFile, "trace", "", "CSV `file` for the scenario's groups that use a trace")
 }
 
@@ -83,7 +83,7 @@ workers' own records. The exit status is non-zero if a promise is broken or the 
 Without --cluster, bench starts the scenario's cluster on loopback. With it, bench creates the
 scenario's tenants and keys on that cluster and injects faults into it: use a test cluster.
 The steps prepare, run and check do the same from several machines.`,
-		Example: `  floorguard bench --scenario scenarios/quickstart.yaml
+		Example: `  floorguard bench --scenario quickstart
   floorguard bench --scenario scenarios/trace.yaml --trace requests.csv --json`,
 		GroupID: groupOperator,
 		Args:    cobra.NoArgs,

@@ -17,7 +17,10 @@ func init() { registerCommand(newGatewayCommand) }
 var gatewayRoutings = map[string]lifecycle.Routing{"auto": lifecycle.RouteAuto, "direct": lifecycle.RouteDirect, "relay": lifecycle.RouteRelay}
 
 func newGatewayCommand() *cobra.Command {
-	command := &cobra.Command{Use: "gateway", Short: "Run a gateway, which serves the tenant API"}
+	command := &cobra.Command{Use: "gateway", Short: "Run a gateway, which serves the tenant API",
+		Example: `  floorguard gateway --credentials gateway/credentials --name gateway-1 \
+    --guards guard-1.internal:7000,guard-2.internal:7000,guard-3.internal:7000 \
+    --listen :8443 --tls-cert api.pem --tls-key api-key.pem --ops-listen :9100 --drain-delay 10s`}
 	node, flags, config := addNodeFlags(command, pki.RoleGateway), command.Flags(), gateway.DefaultConfig()
 	address := flags.String("listen", "127.0.0.1:8080", "`address` of the tenant API")
 	routing := flags.String("routing", "auto", "direct (to each shard leader), relay (through one guard) or auto (direct up to 4 shards)")

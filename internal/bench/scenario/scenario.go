@@ -10,6 +10,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/checker/history"
 	"github.com/floorguard/floorguard/internal/config"
+	"github.com/floorguard/floorguard/scenarios"
 )
 
 // Scenario is a validated scenario file with its defaults filled in.
@@ -150,7 +151,15 @@ func (p *Phase) GetMultiplier(group string) float64 {
 	return 1
 }
 
-// Load reads and validates a scenario file. A non-empty traceFile replaces every group's trace file.
+func decodeFile(path string, s *Scenario) (*config.Document, error) {
+	if path == scenarios.QuickstartName {
+		return config.Decode(path, strings.NewReader(scenarios.Quickstart), s)
+	}
+	return config.Load(path, s)
+}
+
+// Load reads and validates a scenario file, or the built-in quickstart.
+// A non-empty traceFile replaces every group's trace file.
 func Load(path, traceFile string) (*Scenario, error) {
 	s := &Scenario{
 		Name:   strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)),
@@ -160,7 +169,7 @@ func Load(path, traceFile string) (*Scenario, error) {
 		Limits: history.Limits{RequestTimeout: 10 * time.Minute, LearnerBudget: 2 * time.Millisecond,
 			ClockTolerance: 100 * time.Millisecond, MaxLag: 50 * time.Millisecond},
 	}
-	document, err := config.Load(path, s)
+	document, err := decodeFile(path, s)
 	if err != nil {
 		return nil, err
 	}
