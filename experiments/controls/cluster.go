@@ -77,14 +77,15 @@ type cluster struct {
 	assignedCounts []int
 	lastAssignment protocol.AssignmentID
 	lastCommit     protocol.Time
-	// completedTokens holds the output tokens of the requests that completed in each phase.
-	completedTokens []int64
+	// goodput holds the work that completed in each phase, in reference requests of 64 prompt and 16 output tokens.
+	goodput      []float64
+	prefillShare float64
 }
 
 // result is the checker's report on one run, and what the checker cannot see.
 type result struct {
 	*checker.Report
-	completedTokens []int64
+	goodput []float64
 }
 
 // simulate runs a scenario under a design and has the checker judge the records.
@@ -99,12 +100,15 @@ func simulate(ctx context.Context, s *scenario.Scenario, newDesign func(*cluster
 	if err != nil {
 		return nil, err
 	}
+	if s.Client.Generators != 1 {
+		return nil, fmt.Errorf("scenario %s has client.generators %d, expected 1", s.Name, s.Client.Generators)
+	}
 	schedule, err := workload.NewSchedule(s, 0, 1, s.Cluster.Gateways)
 	if err != nil {
 		return nil, err
 	}
 	c := &cluster{scenario: s, catalog: buildCatalog(s, cancelDelay), now: startTime, random: rand.New(rand.NewPCG(s.Seed, 0)),
-		assignedCounts: make([]int, s.Cluster.Workers), completedTokens: make([]int64, len(s.Phases))}
+		assignedCounts: make([]int, s.Cluster.Workers), goodput: make([]float64, len(s.Phases)), prefillShare: config.PrefillShare}
 	if c.learner, err = newLearner(c, advice); err != nil {
 		return nil, err
 	}
@@ -118,7 +122,7 @@ func simulate(ctx context.Context, s *scenario.Scenario, newDesign func(*cluster
 		return nil, err
 	}
 	report, err := checker.Check(ctx, directory)
-	return &result{report, c.completedTokens}, err
+	return &result{report, c.goodput}, err
 }
 
 // parseWorkerArguments reads the simulator's flags from the scenario. The scenario's seed replaces --seed.
@@ -228,7 +232,7 @@ func (c *cluster) dispatchRequest(r *request, placement dispatch.Placement) {
 		Ticket: protocol.DecisionID(r.Index + 1), Size: r.Features.Size,
 		Body: fmt.Appendf(nil, `{"max_tokens":%d,"user":%q}`, r.planned.OutputTokens, c.recorder.run.ID.AppendUser(nil, r.planned.Key)),
 		Assignment: protocol.Assignment{ID: c.lastAssignment, Priority: placement.Priority, Preempt: placement.Preempt,
-			PreemptAfter: placement.PreemptAfter, MaxWait: placement.MaxWait, Timeout: c.scenario.Limits.RequestTimeout}}
+			PreemptAfter: placement.PreemptAfter, MaxWait: placement.MaxWait, DemoteAfter: placement.DemoteAfter, Timeout: c.scenario.Limits.RequestTimeout}}
 	c.scheduleEvent(c.drawCommitDelay(), func() { c.host.HandleDispatch(c.now, c.session, message) })
 }
 
@@ -257,7 +261,7 @@ func (c *cluster) closeTicket(r *request, outcome *protocol.Outcome) {
 	if outcome.Cause != protocol.CodeNone {
 		attempt.Status, attempt.State, attempt.Code = 503, history.StateFailed, history.ParseCode(outcome.Cause.String())
 	} else if now := int64(c.now); now < c.recorder.run.GetEnd() {
-		c.completedTokens[c.recorder.run.FindPhase(now)] += int64(outcome.CompletionTokens)
+		c.goodput[c.recorder.run.FindPhase(now)] += c.prefillShare*float64(outcome.PromptTokens)/64 + (1-c.prefillShare)*float64(outcome.CompletionTokens)/16
 	}
 	c.answerRequest(r, attempt)
 	c.design.finish(r, outcome)

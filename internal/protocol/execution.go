@@ -38,6 +38,9 @@ type Assignment struct {
 	// MaxWait, unless 0, makes the worker reject the job when it has waited that
 	// long in the queue, so that the leader can place it elsewhere.
 	MaxWait time.Duration
+	// DemoteAfter, unless 0, makes a job of PriorityConforming preemptible by others of
+	// that priority, after every borrowed job, once it has been on the worker that long.
+	DemoteAfter time.Duration
 	// Timeout is the time left until request_timeout; the worker then ends the job with CodeTimeout.
 	Timeout time.Duration
 }
@@ -47,7 +50,12 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.Uint(c, &a.ID)
 	codec.Delta(c, &a.Watermark, a.ID)
 	codec.Uint(c, &a.Priority)
-	codec.Flags(c, &a.Preempt)
+	isProvisional := a.DemoteAfter != 0
+	if codec.Flags(c, &a.Preempt, &isProvisional); isProvisional {
+		codec.Duration(c, &a.DemoteAfter)
+	} else if c.Decoding() {
+		a.DemoteAfter = 0
+	}
 	codec.Duration(c, &a.PreemptAfter)
 	codec.Duration(c, &a.MaxWait)
 	codec.Duration(c, &a.Timeout)

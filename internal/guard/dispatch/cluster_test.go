@@ -242,6 +242,8 @@ func (c *cluster) submitRequest(t *tenantState) {
 	r.outputTokens = output
 	if t.omitsMaxTokens {
 		r.Features.Size.MaxTokens = 0
+	} else if t.statedTokens != 0 {
+		r.Features.Size.MaxTokens = t.statedTokens
 	}
 	if t.floorRPS > 0 {
 		r.Features.Deadline, r.Features.FloorRPS = testDeadline, t.floorRPS
@@ -298,7 +300,7 @@ func (c *cluster) dispatchRequest(r *request, placement Placement) {
 			Shard: r.tenant.shard, Ticket: protocol.DecisionID(r.Index), Size: r.Features.Size,
 			Body: fmt.Appendf(nil, `{"max_tokens":%d}`, r.outputTokens),
 			Assignment: protocol.Assignment{ID: r.assignment, Priority: placement.Priority, Preempt: placement.Preempt,
-				PreemptAfter: placement.PreemptAfter, MaxWait: placement.MaxWait, Timeout: time.Hour}})
+				PreemptAfter: placement.PreemptAfter, MaxWait: placement.MaxWait, DemoteAfter: placement.DemoteAfter, Timeout: time.Hour}})
 	})
 }
 

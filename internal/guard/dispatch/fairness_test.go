@@ -116,6 +116,15 @@ func TestSimultaneousBurstRunsOnlyWhatFits(t *testing.T) {
 	assert.Equal(t, 500, tenant.open+tenant.timedOut+tenant.refused+tenant.shed)
 }
 
+func TestUnderstatedMaxTokensWinsNoMoreSlots(t *testing.T) {
+	s := newScenario(fastCancel, shortCommit)
+	s.workers, s.measureFrom = 1, 0
+	s.addTenants(1, tenantSpec{clump: 500, stop: time.Second, size: newFixedSize(30 * time.Second), statedTokens: 1})
+	c := s.run()
+	assert.Equal(t, testSlots, c.maxRunning)
+	assert.Equal(t, testSlots, c.tenantResults[0].open)
+}
+
 func TestCancelledJobsHoldTheirSlotsUntilTheWorkerStops(t *testing.T) {
 	s := newScenario(slowCancel, shortCommit)
 	s.addContracts(0.5, 0)

@@ -21,7 +21,10 @@ type flow struct {
 	pool                 *pool
 	queues               *flowQueues          // nil until a lent job is queued
 	counts, queuedCounts [priorityCount]int32 // assigned and queued jobs
-	weight               float64
+	// provisionalCount counts the jobs of unknown length that became conforming beyond the
+	// slot share, and demotedCount those of them that have since lost that priority.
+	provisionalCount, demotedCount int32
+	weight                         float64
 	// usage is the recent mean count of best-effort slots held, up to chargedAt.
 	usage     float64
 	chargedAt protocol.Time
@@ -93,12 +96,20 @@ func (f *flow) accrueDebt(seconds float64) {
 	f.debt = min(max(f.debt+excess*seconds, 0), 1.25*f.getDebtLimit())
 }
 
+// isProvisional reports whether a conforming job would take a slot beyond the share for an unknown time.
+func (f *flow) isProvisional(job *Job) bool {
+	firmCount := f.counts[protocol.PriorityConforming] + f.demotedCount - f.provisionalCount
+	return job.Features.Size.MaxTokens == 0 && float64(firmCount) >= shareTolerance*f.share
+}
+
 // isWithinShare reports whether a conforming job may run at PriorityConforming,
 // which nothing preempts. Slots beyond the share are only for a burst: for a
 // limited time, and for jobs that are expected to release them by the deadline.
 func (f *flow) isWithinShare(job *Job) bool {
-	excess := float64(f.counts[protocol.PriorityConforming]) - f.getSustainedSlots()
+	excess := float64(f.counts[protocol.PriorityConforming]+f.demotedCount) - f.getSustainedSlots()
 	switch {
+	case job.length == lengthLong && f.isProvisional(job):
+		return false
 	case excess < 0:
 		return true
 	case job.expected > f.deadline || job.bound == 0 && job.length == lengthLong:

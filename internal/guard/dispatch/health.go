@@ -50,6 +50,9 @@ type health struct {
 	// dueJob is the job that should end first, at dueAt, among those assigned since the last completion.
 	dueJob *Job
 	dueAt  protocol.Time
+	// Each of watchedCount assigned jobs should end by lastDueAt.
+	watchedCount int32
+	lastDueAt    protocol.Time
 
 	lastCompletion protocol.Time
 	// congested is set from a rejection until the next completion; no job then queues behind the running ones.
@@ -110,8 +113,19 @@ func (w *worker) watchJob(now protocol.Time, job *Job, maxWait time.Duration) {
 		return
 	}
 	dueAt := now.Add(toDuration(seconds*w.getSlowdown()+3*p.overhead+0.01) + maxWait)
-	if w.dueJob == nil || dueAt < w.dueAt {
+	job.isWatched, w.lastDueAt = true, max(w.lastDueAt, dueAt)
+	if w.watchedCount++; w.dueJob == nil || dueAt < w.dueAt {
 		w.dueJob, w.dueAt = job, dueAt
+	}
+}
+
+func (w *worker) unwatchJob(job *Job) {
+	if job.isWatched {
+		job.isWatched = false
+		w.watchedCount--
+	}
+	if w.dueJob == job {
+		w.dueJob = nil
 	}
 }
 
@@ -119,7 +133,9 @@ func (w *worker) watchJob(now protocol.Time, job *Job, maxWait time.Duration) {
 func (w *worker) checkTimers(now protocol.Time) {
 	p := w.pool
 	// A later completion elsewhere shows that the delay is not in the log or the network.
-	if w.state <= stateSlow && w.dueJob != nil && p.lastCompletion > w.dueAt {
+	// A full worker may reject its dueJob, and then gets no other.
+	isOverdue := w.dueJob != nil && p.lastCompletion > w.dueAt || w.congested && w.watchedCount > 0 && p.lastCompletion > w.lastDueAt
+	if w.state <= stateSlow && isOverdue {
 		w.setState(now, stateHung)
 	}
 	if w.state != stateNormal && w.state != stateSilent && now >= w.probeAt {
@@ -184,7 +200,7 @@ func (w *worker) recordOutcome(now protocol.Time, job *Job, outcome *protocol.Ou
 // isTooSlowFor reports whether w lags its peers enough to endanger the deadline of a conforming job.
 func (w *worker) isTooSlowFor(job *Job) bool {
 	return w.logRatio-w.pool.reference > laggingLogRatio &&
-		(job.expected == 0 || job.expected*w.getSlowdown()*w.pool.cost.tailFactor > job.flow.deadline*2/3)
+		(job.expected == 0 || job.expected*w.getSlowdown()*w.pool.cost.tailFactor > job.flow.deadline/2)
 }
 
 // updateReference takes the lower tercile of a sample of workers, which stays

@@ -22,6 +22,11 @@ type Job struct {
 	length   lengthClass
 	// isLight is set for an assigned best-effort job whose tenant is below its fair share.
 	isLight bool
+	// isWatched is set while the job counts in health.watchedCount.
+	isWatched bool
+	// isProvisional is set while the job counts in flow.provisionalCount. It is in
+	// Scheduler.provisional, by its expiryNode, until it is demoted.
+	isProvisional bool
 	// expected and bound are the guard's own estimate and upper estimate of the
 	// execution time in seconds, or 0 if unknown.
 	expected, bound float64
@@ -58,6 +63,7 @@ type Placement struct {
 	Priority              protocol.Priority
 	Preempt               bool
 	PreemptAfter, MaxWait time.Duration
+	DemoteAfter           time.Duration
 }
 
 // Verdict answers Submit.

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -98,6 +99,44 @@ func TestAnotherContractCannotDelayConformingRequests(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestContractThatTurnsToLongUnstatedRequestsKeepsToItsShare(t *testing.T) {
+	runForEachSetup(t, func(t *testing.T, s *scenario) {
+		const floorRPS, shortCount = 800, 1600
+		s.measureFrom, s.runTime = 0, 8*time.Second
+		s.addContracts(0.5, 0)
+		count := 0
+		s.addTenants(1, tenantSpec{floorRPS: floorRPS, rate: floorRPS, omitsMaxTokens: true, size: func(random *rand.Rand) (uint32, uint32) {
+			if count++; count <= shortCount {
+				return drawInteractiveSize(random)
+			}
+			return newFixedSize(10 * time.Second)(random)
+		}})
+		s.addTenants(2, tenantSpec{rate: 1000, size: drawInteractiveSize})
+		assertLatencyFloor(t, s.run(), contractCount)
+	})
+}
+
+func TestFloorsWithoutMaxTokensStepIntoOverload(t *testing.T) {
+	runForEachSetup(t, func(t *testing.T, s *scenario) {
+		s.runTime = 6 * time.Second
+		s.addContracts(0.5, s.measureFrom)
+		for index := range s.tenants {
+			s.tenants[index].omitsMaxTokens = true
+		}
+		s.addTenants(3, tenantSpec{rate: 200, size: newFixedSize(30 * time.Second)})
+		assertLatencyFloor(t, s.run(), contractCount)
+	})
+}
+
+func TestOverloadAddsLittleToConformingRequests(t *testing.T) {
+	s := newScenario(fastCancel, shortCommit)
+	s.addOverload()
+	c := s.run()
+	assertLatencyFloor(t, c, contractCount)
+	assert.Less(t, getQuantile(c.addedLatencies, 0.99), 5*shortCommit)
+	assert.Greater(t, c.useful, 0.95)
 }
 
 func TestWholeFloorInOneMillisecondCompletes(t *testing.T) {

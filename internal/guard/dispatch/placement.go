@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"time"
 
@@ -16,7 +17,11 @@ const (
 	// minWorkerWait is the usual Placement.MaxWait. A rejection costs a commit, so it must be rare.
 	minWorkerWait = 250 * time.Millisecond
 	// maxHeadroomOverlap is the most idle time, as a fraction of a slot, that is spent on starting conforming jobs at once.
-	maxHeadroomOverlap = 0.06
+	maxHeadroomOverlap = 0.13
+	// maxLeaderWaitSeconds bounds a conforming job's wait for a free slot in the leader's queue.
+	maxLeaderWaitSeconds = 0.02
+	// provisionalFactor times the nominal execution time, and at least the deadline, is Placement.DemoteAfter.
+	provisionalFactor = 3
 	// tooSlowPenalty exceeds every other score of a worker.
 	tooSlowPenalty = 1 << 10
 )
@@ -70,7 +75,9 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 	}
 	// The workers' queues need only cover the commit delay, which is negligible for a long job.
 	waiting := p.totals.assigned + p.totals.free - p.totals.slots
-	if job.length == lengthLong || float64(waiting) >= float64(p.totals.slots)*1.5*p.overlap {
+	// A conforming job in the leader's queue needs a slot to become free.
+	isAwaited := p.queuedCounts[protocol.PriorityConforming] > 0 && p.overlap < maxHeadroomOverlap
+	if job.length == lengthLong || isAwaited || float64(waiting) >= float64(p.totals.slots)*1.5*p.overlap {
 		queueable = 0
 	}
 	if borrowed && (ownShare || !p.isBestEffortStarved()) {
@@ -89,6 +96,10 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 	for index, tier := range &candidates {
 		if tier &= p.sets.nonEmpty; tier == 0 {
 			continue
+		}
+		if tier&(anyYielding|setClaimable|setBacklog) != 0 && p.shouldWaitForFreeSlot(now, job) {
+			lagging = nil
+			break
 		}
 		proposed, override := s.checkProposedWorkers(job, tier)
 		if proposed != nil && !s.monitor.fallback {
@@ -110,6 +121,16 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 	}
 	_, override := s.checkProposedWorkers(job, 0)
 	return lagging, override
+}
+
+// shouldWaitForFreeSlot reports whether a conforming job stays in the leader's queue, although a full
+// worker could take it. There it gets the next slot of any worker, which comes far sooner than
+// the next slot of one. It waits only briefly, only while jobs end that often, and not while
+// long jobs exceed their limit, which only preemption corrects.
+func (p *pool) shouldWaitForFreeSlot(now protocol.Time, job *Job) bool {
+	limit := min(p.getSlack(job.flow.deadline)/4, maxLeaderWaitSeconds)
+	return job.priority == protocol.PriorityConforming && p.overlap < maxHeadroomOverlap && p.getLongCount() <= p.getLongLimit() &&
+		math.Abs(getSecondsBetween(job.Arrival, now)) < limit && getSecondsBetween(p.lastCompletion, now) < limit
 }
 
 // sampleSubset returns a worker of the job's gateway subset from the first normal tier that has any worker, or nil.
@@ -230,6 +251,13 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 	}
 	if job.startsBy = 0; job.priority == protocol.PriorityConforming && w.sets&setClaimable != 0 {
 		job.startsBy = now.Add(placement.MaxWait)
+	}
+	if f := job.flow; job.priority == protocol.PriorityConforming && !w.rigid && f.isProvisional(job) {
+		placement.DemoteAfter = toDuration(max(f.deadline, provisionalFactor*p.nominal))
+		job.isProvisional = true
+		f.provisionalCount++
+		// The worker's timer starts one commit later.
+		s.provisional.push(&job.expiryNode, job, float64(now.Add(placement.DemoteAfter+toDuration(2*p.overhead))))
 	}
 	w.watchJob(now, job, queueWait)
 	job.worker, job.assignedAt = w, now

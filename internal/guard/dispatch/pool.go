@@ -229,7 +229,7 @@ func (p *pool) getLongLimit() int32 {
 // getFreeHeadroom returns how many free slots are left for conforming jobs, so
 // that under overload they rarely wait for another job to end.
 func (p *pool) getFreeHeadroom() int32 {
-	return min(max(p.totals.slots/50, min(p.totals.slots/32, 6)), int32(p.conformingPeak/4))
+	return min(max(p.totals.slots/100, min(p.totals.slots/32, 3)), int32(p.conformingPeak/4))
 }
 
 // estimateJob sets the job's expected time, bound and length class.

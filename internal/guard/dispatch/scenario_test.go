@@ -65,6 +65,8 @@ type tenantSpec struct {
 	clump          int
 	size           sizeFunc
 	omitsMaxTokens bool
+	// statedTokens, unless 0, is the MaxTokens that every request states, whatever it generates.
+	statedTokens uint32
 	// cancelAfter, unless 0, is when the client cancels a request.
 	cancelAfter time.Duration
 }

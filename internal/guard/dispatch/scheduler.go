@@ -70,9 +70,10 @@ type Scheduler struct {
 	workersByID    []*worker
 	workersVersion uint64
 
-	expiry  minHeap[Job] // every queued job, by arrival
-	monitor monitor
-	feed    feedBuffer
+	expiry      minHeap[Job] // every queued job, by arrival
+	provisional minHeap[Job] // the assigned jobs with a Placement.DemoteAfter, by that time
+	monitor     monitor
+	feed        feedBuffer
 
 	tickedAt, refreshedAt protocol.Time
 	workerCursor          int
@@ -232,8 +233,14 @@ func (s *Scheduler) Finish(now protocol.Time, job *Job, outcome *protocol.Outcom
 
 func (s *Scheduler) releaseSlot(now protocol.Time, job *Job, outcome *protocol.Outcome) {
 	w := job.worker
-	if w.dueJob == job {
-		w.dueJob = nil
+	w.unwatchJob(job)
+	if job.isProvisional {
+		job.isProvisional = false
+		if job.flow.provisionalCount--; job.priority == protocol.PriorityConforming {
+			s.provisional.remove(&job.expiryNode)
+		} else {
+			job.flow.demotedCount--
+		}
 	}
 	w.pool.countJob(now, job, -1)
 	w.pool.drained = false
@@ -283,10 +290,23 @@ func (s *Scheduler) NextExpired(now protocol.Time) (*Job, protocol.Code) {
 	return nil, protocol.CodeNone
 }
 
+// demoteJobs counts the jobs that have outlasted their Placement.DemoteAfter as long, borrowed jobs.
+func (s *Scheduler) demoteJobs(now protocol.Time) {
+	for len(s.provisional) > 0 && s.provisional[0].key <= float64(now) {
+		job := s.provisional.getMin()
+		s.provisional.remove(&job.expiryNode)
+		job.worker.pool.countJob(now, job, -1)
+		job.priority, job.length = protocol.PriorityBorrowed, lengthLong
+		job.worker.pool.countJob(now, job, 1)
+		job.flow.demotedCount++
+	}
+}
+
 // Tick runs the timers. The caller calls it every few milliseconds while jobs are open.
 func (s *Scheduler) Tick(now protocol.Time) {
 	elapsed := getSecondsBetween(s.tickedAt, now)
 	s.tickedAt = now
+	s.demoteJobs(now)
 	for _, p := range s.pools {
 		p.drained = false
 		for _, f := range p.contracts {

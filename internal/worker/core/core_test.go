@@ -190,6 +190,17 @@ func TestPreemptionOrderAndSlotAccounting(t *testing.T) {
 	require.Empty(t, f.Results[2].Body)
 }
 
+func TestConformingJobIsPreemptibleOnlyPastItsDemoteAfter(t *testing.T) {
+	f := newFixture(core.DefaultLimits(), 2, time.Second)
+	f.sendDispatch(1, withPriority(protocol.PriorityConforming), func(d *protocol.Dispatch) { d.Assignment.DemoteAfter = time.Second })
+	f.sendDispatch(2, withPriority(protocol.PriorityConforming))
+	f.sendDispatch(3, withPreemption(0))
+	require.Empty(t, f.cancelled)
+	f.advanceTime(time.Second)
+	f.sendDispatch(4, withPreemption(0))
+	require.Equal(t, []uint64{1}, f.cancelled)
+}
+
 func TestWorkerThatCannotCancelDoesNotPreempt(t *testing.T) {
 	f := newFixture(core.DefaultLimits(), 1, -time.Second)
 	f.sendDispatch(1, withPriority(protocol.PriorityBestEffort))

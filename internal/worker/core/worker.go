@@ -125,7 +125,7 @@ func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
 			position++
 			due := job.Assignment.Preempt && job.arrival.Add(job.Assignment.PreemptAfter) <= now
 			for due && worker.cancelling.length < position {
-				victim := worker.findVictim(priority)
+				victim := worker.findVictim(now, priority)
 				if victim == nil {
 					return
 				}
@@ -136,13 +136,20 @@ func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
 }
 
 // findVictim returns the most recently started job of the lowest priority below the given one, or nil.
-func (w *Worker) findVictim(above protocol.Priority) *Job {
+// A conforming job past its DemoteAfter ranks just below PriorityConforming.
+func (w *Worker) findVictim(now protocol.Time, above protocol.Priority) *Job {
 	for priority := protocol.PriorityBestEffort; priority > above; priority-- {
 		if job := w.running[priority].last; job != nil {
 			return job
 		}
 	}
-	return nil
+	var victim *Job
+	for job := w.running[protocol.PriorityConforming].first; job != nil && above == protocol.PriorityConforming; job = job.next {
+		if after := job.Assignment.DemoteAfter; after != 0 && job.arrival.Add(after) <= now {
+			victim = job
+		}
+	}
+	return victim
 }
 
 // SetAvailable records whether the worker's executor can take work. An
