@@ -186,7 +186,7 @@ func (l *Leader) describeOpen(update *protocol.Update, open *ticket) {
 		update.State, update.Worker = protocol.StateAssigned, state.Worker
 		update.Assignment = protocol.Assignment{ID: state.Assignment, Watermark: open.list.watermark, Priority: state.Priority,
 			Preempt: open.placement.Preempt, PreemptAfter: open.placement.PreemptAfter, MaxWait: open.placement.MaxWait,
-			Timeout: max(l.getTimeLeft(state), time.Millisecond)}
+			DemoteAfter: open.placement.DemoteAfter, Timeout: max(l.getTimeLeft(state), time.Millisecond)}
 	}
 }
 
