@@ -18,10 +18,10 @@ const (
 	stateFileName = "dev.json"
 	stateVersion  = 1
 
-	// Ports come from below the kernel's ephemeral range (32768 and up), where no outgoing connection
-	// can take the port of a node that is down.
-	firstPort = 10_000
-	portCount = 22_000
+	// Ports come from below the kernel's ephemeral range, where no outgoing connection can take the
+	// port of a node that is down. That range starts at 32768 by default, and at 16384 on some hosts.
+	firstPort = 7000
+	portCount = 16_384 - firstPort
 )
 
 // state is what a resume needs. Unlike cluster.json, it exists while the cluster is not ready.

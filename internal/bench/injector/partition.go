@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +18,8 @@ import (
 	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/pki"
 )
+
+const maxResetRetries = 10
 
 // resolvePeers returns the other side of a partition. Learners are on both sides.
 func (i *injector) resolvePeers(ctx context.Context, fault scenario.Fault, targets []clusterfile.Node) (peers []clusterfile.Node, err error) {
@@ -78,7 +81,9 @@ func putPartition(ctx context.Context, o operation, isActive bool) error {
 		calls.Go(func() error {
 			address := fmt.Sprintf("%s/partitions/%d-%s?%s", receiver.OpsURL, o.number, o.node.Name, query.Encode())
 			err := callOps(context.WithoutCancel(ctx), http.MethodPut, address, "")
-			if errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF) { // It may have died during the call.
+			// A node that is exiting resets its connections before it refuses new ones.
+			for retry := 0; retry < maxResetRetries && (errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)); retry++ {
+				time.Sleep(readinessInterval)
 				err = callOps(context.WithoutCancel(ctx), http.MethodPut, address, "")
 			}
 			if errors.Is(err, syscall.ECONNREFUSED) {
