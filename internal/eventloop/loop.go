@@ -2,8 +2,8 @@
 //
 // A wake-up costs several times the work of one packet. A round therefore takes
 // every ready socket from one poll, runs their handlers, and then lets the owner
-// write once to each peer. Under load, rounds start one interval apart, which adds
-// at most that interval to each event; otherwise a round starts at once.
+// write once to each peer. Under load, rounds start one interval apart, or up to three on
+// a saturated machine, which delays each event by at most that; otherwise a round starts at once.
 // journal/event-loop.md has the measurements.
 package eventloop
 
@@ -24,6 +24,11 @@ const (
 	// itemsPerGoroutine is the work that repays the wake-up of another thread.
 	itemsPerGoroutine = 24
 	maxEventsPerPoll  = 1024
+	// A sleep that ends more than normalLateness late shows that the machine lacks cores. The interval then
+	// grows by latenessFactor times the excess, up to maxStretch times, which lowers the cost of each event.
+	normalLateness = 100 * time.Microsecond
+	latenessFactor = 2
+	maxStretch     = 3
 )
 
 // event is the readiness that a poller reports for one descriptor.
@@ -36,6 +41,8 @@ type event struct {
 type Loop struct {
 	interval time.Duration
 	poller   *poller
+	// lateness is the moving average by which the sleeps between rounds end late. Run owns it.
+	lateness time.Duration
 	// roundRequested is set from RequestRound until the next call of finishRound.
 	roundRequested atomic.Bool
 	// isWaiting is set while Run may block, and so needs an interrupt.
@@ -96,7 +103,7 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 			runtime.Gosched()
 			mode = waitNever
 		} else if isPaced {
-			mode, delay = l.sleepUntil(roundStart.Add(l.interval)), l.interval
+			mode, delay = l.sleepAfterRound(roundStart), l.interval
 		}
 		l.poller.setTimeout(mode, delay)
 		if l.isWaiting.Store(mode != waitNever); l.roundRequested.Load() {
@@ -120,16 +127,18 @@ const (
 	waitNeverAndDetach
 )
 
-// sleepUntil pauses between two paced rounds, and returns the mode of the next poll.
-func (l *Loop) sleepUntil(deadline time.Time) waitMode {
+// sleepAfterRound pauses between two paced rounds, and returns the mode of the next poll.
+func (l *Loop) sleepAfterRound(roundStart time.Time) waitMode {
 	mode := waitNeverAndDetach
 	if runtime.GOMAXPROCS(0) == 1 {
 		// The sleep holds the only processor, so other goroutines run before and after it.
 		runtime.Gosched()
 		mode = waitAfterRuntimePoll
 	}
+	deadline := roundStart.Add(min(l.interval+latenessFactor*max(l.lateness-normalLateness, 0), maxStretch*l.interval))
 	if remaining := time.Until(deadline); remaining > l.interval/8 {
 		sleepOnThread(remaining)
+		l.lateness += (min(max(time.Since(deadline), 0), maxStretch*l.interval) - l.lateness) / 32
 	}
 	return mode
 }

@@ -21,6 +21,8 @@ const (
 	idleTickInterval = 25 * time.Millisecond
 	// maxUptimeStep caps what one gap between calls adds to Machine.uptime.
 	maxUptimeStep = idleTickInterval + 5*time.Millisecond
+	// linkTickInterval is the time between scans of the links, which may number thousands.
+	linkTickInterval = 50 * time.Millisecond
 	// expiryInterval is the time between scans for holds past request_timeout.
 	expiryInterval = time.Second
 )
@@ -94,6 +96,7 @@ type Machine struct {
 	// so that a pause or a busy processor here is not blamed on a peer.
 	uptime                          time.Duration
 	nextTick, nextFlush, nextExpiry time.Duration
+	nextLinkTick                    time.Duration
 	hasPendingItems                 bool
 	stopping                        bool
 
@@ -181,7 +184,10 @@ func (m *Machine) runTick() {
 	m.tickGuards()
 	m.tickFollower()
 	m.tickRequests()
-	m.tickLinks()
+	if m.now >= m.nextLinkTick {
+		m.nextLinkTick = m.now + linkTickInterval
+		m.tickLinks()
+	}
 	interval := idleTickInterval
 	for _, s := range m.sessions {
 		m.tickSession(s)
