@@ -1,15 +1,15 @@
 # A hosted inference platform at its peak: 180,000 requests/s from 400 tenants, 40 of them assured,
-# through 64 gateway processes to 2,000 simulated workers in 16 processes. It needs 32 cores.
+# through 64 gateway processes to 2,000 simulated workers in 8 processes. It needs 32 cores.
 cluster:
   gateways: 64
   workers: 2000
-  workers_per_process: 125
+  workers_per_process: 250
   slots: 8
   capacity_rps: 100      # 200,000 requests/s in all; the floors sum to half of that
   service_time_ms: 40
 
 client:
-  generators: 8
+  generators: 10
   connections: 24
 
 tenants:

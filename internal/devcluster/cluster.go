@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -204,6 +205,12 @@ func (c *Cluster) startNodeLocked(node *clusterfile.Node, extraArguments []strin
 		return err
 	}
 	c.processes[node.Name], node.PID = child, child.command.Process.Pid
+	if yieldsProcessor(node.Role, c.state.Settings) {
+		// The process group covers every thread; on Linux a process ID names only one.
+		if err := syscall.Setpriority(syscall.PRIO_PGRP, node.PID, crowdedNiceValue); err != nil {
+			c.printWarning("cannot set the nice value of %s to %d: %v", node.Name, crowdedNiceValue, err)
+		}
+	}
 	return nil
 }
 
