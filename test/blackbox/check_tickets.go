@@ -19,7 +19,7 @@ func (c *checker) checkAnswer(a *Attempt) {
 		c.expect("P4 a stream ends with either [DONE] or an error", (a.State == "completed" && a.Code != "result_expired") != (a.Code != ""), a)
 	}
 	if a.Code == "guard_unavailable" && a.Ticket == "" && isGatewayHealthy && (a.Kind == kindNew || a.Kind == kindRetry) {
-		c.expect("P4 guard_unavailable within decision_timeout", a.Finished.Sub(a.Sent) <= c.Plan.DecisionTimeout+c.Plan.Tolerance && a.ShouldRetry, a)
+		c.expect("P4 guard_unavailable within decision_timeout", a.Finished.Sub(a.Sent)-a.ConnectTime <= c.Plan.DecisionTimeout+c.Plan.Tolerance && a.ShouldRetry, a)
 	}
 	// A gateway that sheds a request, or has no guard, answers without examining it.
 	isUnexamined := a.Ticket == "" && a.Refusal == "" && slices.Contains([]string{"guard_unavailable", "overloaded", "capacity_shortfall"}, a.Code)
@@ -132,15 +132,17 @@ func (c *checker) checkResolution(t *ticket, h *history) {
 			continue
 		}
 		start := slices.MaxFunc([]time.Time{f.effective, t.admit.Time}, time.Time.Compare)
-		isWorkerLost := len(t.assignments) > 0 && slices.Contains(f.nodes, t.assignments[len(t.assignments)-1].Worker)
-		if !isWorkerLost {
-			if !slices.ContainsFunc(h.attempts, func(a *Attempt) bool {
-				return slices.Contains(f.nodes, a.Gateway) && a.Sent.Before(f.effective) && (a.Kind == kindNew || a.Kind == kindRetry)
-			}) {
-				continue
-			}
-			for _, e := range h.executions {
-				start = slices.MaxFunc([]time.Time{start, e.End}, time.Time.Compare)
+		isWorkerLost := slices.ContainsFunc(t.assignments, func(r *AuditRecord) bool { return slices.Contains(f.nodes, r.Worker) && r.Time.Before(f.undo) })
+		isGatewayLost := slices.ContainsFunc(h.attempts, func(a *Attempt) bool {
+			return slices.Contains(f.nodes, a.Gateway) && a.Sent.Before(f.effective) && (a.Kind == kindNew || a.Kind == kindRetry)
+		})
+		if !isWorkerLost && !isGatewayLost {
+			continue
+		}
+		for _, e := range h.executions {
+			isRunningOnLiveWorker := !slices.Contains(f.nodes, e.Worker) && (!isWorkerLost || e.Start.Before(start.Add(resolutionBound)))
+			if isRunningOnLiveWorker && e.End.After(start) {
+				start = e.End
 			}
 		}
 		c.expect("P4 a ticket ends within 5 s of losing its gateway or worker", t.outcome.Time.Sub(start) <= resolutionBound+c.Plan.Tolerance, t.admit, t.outcome, c.describeTime(start))

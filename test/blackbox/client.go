@@ -2,10 +2,12 @@ package blackbox
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"os"
 	"strconv"
@@ -64,7 +66,9 @@ func (c *client) sendAttempt(kind string, r request, gatewayIndex int, method, p
 		Kind: kind, Tenant: r.tenant.Name, Model: r.tenant.Model, RequestID: r.id, Gateway: fmt.Sprint("gateway-", gatewayIndex+1),
 		Stream: r.stream, Async: r.async, OutputTokens: r.outputTokens, ExpectedCode: r.expectedCode, Sent: time.Now(),
 	}
-	httpRequest, err := http.NewRequest(method, c.plan.GatewayURLs[gatewayIndex]+path, strings.NewReader(body))
+	// net/http calls GotConn on this goroutine, before it writes the request.
+	ctx := httptrace.WithClientTrace(context.Background(), &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { a.ConnectTime = time.Since(a.Sent) }})
+	httpRequest, err := http.NewRequestWithContext(ctx, method, c.plan.GatewayURLs[gatewayIndex]+path, strings.NewReader(body))
 	if err == nil {
 		header.Set("Authorization", "Bearer "+r.tenant.APIKey)
 		// Without GetBody, net/http cannot resend a POST that has an Idempotency-Key behind the record's back.

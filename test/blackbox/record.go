@@ -46,6 +46,7 @@ type Attempt struct {
 	OutputTokens                            int
 	Sent, FirstToken, Finished              time.Time
 
+	ConnectTime    time.Duration // from Sent until the client had a connection
 	Status         int
 	Code           string `json:",omitempty"`
 	ExpectedCode   string `json:",omitempty"` // set on requests that must be refused
