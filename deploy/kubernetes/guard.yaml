@@ -49,8 +49,6 @@ spec:
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           livenessProbe: {httpGet: {path: /healthz, port: ops}, failureThreshold: 6}
           readinessProbe: {httpGet: {path: /readyz, port: ops}, periodSeconds: 1, failureThreshold: 2}
-          # Replaying the log can take longer than the liveness probe allows.
-          startupProbe: {httpGet: {path: /healthz, port: ops}, periodSeconds: 2, failureThreshold: 300}
           volumeMounts:
             - {name: credentials, mountPath: /credentials, readOnly: true}
             - {name: data, mountPath: /volume}

@@ -16,8 +16,8 @@ import (
 
 func init() { registerCommand(newStatusCommand) }
 
-// maxListedWorkers is the worker count beyond which the text output omits live workers.
-const maxListedWorkers = 32
+// maxListedRows is the count of workers or contracts beyond which the text output omits the healthy ones.
+const maxListedRows = 32
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -31,7 +31,7 @@ marked stale.`,
 	}
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	check := command.Flags().Bool("check", false, "exit with status 1 on a shortfall, lost redundancy or a stale answer")
-	all := command.Flags().Bool("all", false, fmt.Sprintf("list live workers even if there are more than %d", maxListedWorkers))
+	all := command.Flags().Bool("all", false, fmt.Sprintf("list healthy workers and contracts even if there are more than %d", maxListedRows))
 	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
 		status, err := client.GetStatus(ctx)
 		if err != nil {
@@ -55,7 +55,7 @@ type namedGroup struct {
 	admin.GroupStatus
 }
 
-func printStatus(output io.Writer, status *admin.Status, listAllWorkers bool) error {
+func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 	health := "Healthy"
 	if status.Stale {
 		health = "STALE"
@@ -73,8 +73,14 @@ func printStatus(output io.Writer, status *admin.Status, listAllWorkers bool) er
 		groups = append(groups, namedGroup{fmt.Sprintf("shard-%d", shard.ID), shard.GroupStatus})
 	}
 	workers := status.Workers
-	if !listAllWorkers && len(workers) > maxListedWorkers {
+	if !listAll && len(workers) > maxListedRows {
 		workers = slices.DeleteFunc(slices.Clone(workers), func(worker admin.WorkerStatus) bool { return worker.State == "live" })
+	}
+	contracts := status.Contracts
+	if !listAll && len(contracts) > maxListedRows {
+		contracts = slices.DeleteFunc(slices.Clone(contracts), func(contract admin.ContractStatus) bool {
+			return contract.State == "reserved" && contract.LastWindow.FloorMissed == 0 && contract.LastWindow.DeadlineMissed == 0
+		})
 	}
 	err := errors.Join(
 		printSection(output, "GROUP,LEADER,TERM,REPLICAS", groups, func(group namedGroup) []any {
@@ -87,13 +93,16 @@ func printStatus(output io.Writer, status *admin.Status, listAllWorkers bool) er
 		printSection(output, "MODEL,WORKERS,CAPACITY/S,FLOORS/S,RESERVED/S,HEADROOM/S,SHORTFALL/S", status.Models, func(model admin.ModelStatus) []any {
 			return []any{model.Name, model.LiveWorkers, model.LiveCapacityRPS, model.FloorSumRPS, model.ReservedRPS, model.HeadroomRPS, model.ShortfallRPS}
 		}),
-		printSection(output, "CONTRACT,FLOOR/S,RESERVED/S,DEADLINE,OFFERED/S,ASSURED/S,LATE/S,STATE", status.Contracts, func(contract admin.ContractStatus) []any {
+		printSection(output, "CONTRACT,FLOOR/S,RESERVED/S,DEADLINE,OFFERED/S,ASSURED/S,LATE/S,STATE", contracts, func(contract admin.ContractStatus) []any {
 			return []any{contract.Tenant + "/" + contract.Model, contract.FloorRPS, contract.ReservedRPS, time.Duration(contract.DeadlineMS) * time.Millisecond,
 				contract.LastWindow.Offered, contract.LastWindow.Assured, contract.LastWindow.DeadlineMissed, joinReason(contract.State, contract.Reason)}
 		}),
 		printSection(output, "WORKER,MODEL,ASSIGNED,SLOTS,CAPACITY/S,STATE", workers, func(worker admin.WorkerStatus) []any {
 			return []any{worker.Name, worker.Model, worker.Assigned, worker.Slots, worker.CapacityRPS, joinReason(worker.State, worker.Reason)}
 		}))
+	if omitted := len(status.Contracts) - len(contracts); omitted > 0 {
+		fmt.Fprintf(output, "\n%d reserved contracts without a miss are omitted; --all lists them.\n", omitted)
+	}
 	if omitted := len(status.Workers) - len(workers); omitted > 0 {
 		fmt.Fprintf(output, "\n%d live workers are omitted; --all lists them.\n", omitted)
 	}

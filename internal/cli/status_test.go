@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/admin"
+)
+
+func TestStatusOfManyContractsListsOnlyTheUnhealthyOnes(t *testing.T) {
+	status := new(admin.Status)
+	for index := range 4000 {
+		status.Contracts = append(status.Contracts, admin.ContractStatus{Tenant: fmt.Sprint("tenant-", index), Model: "sim", State: "reserved"})
+	}
+	status.Contracts[7].State, status.Contracts[8].LastWindow.DeadlineMissed = "shortfall", 1
+	var brief, full strings.Builder
+	require.NoError(t, printStatus(&brief, status, false))
+	require.Regexp(t, `STATE\ntenant-7/sim .*\ntenant-8/sim .*\n\n3998 reserved contracts`, brief.String())
+	require.NoError(t, printStatus(&full, status, true))
+	require.Equal(t, 4000, strings.Count(full.String(), "/sim"))
+}
