@@ -63,6 +63,8 @@ type health struct {
 	probeSets     setMask
 	probeAt       protocol.Time
 	probeInterval time.Duration
+
+	lateness
 }
 
 func (w *worker) setState(now protocol.Time, state workerState) {
@@ -107,6 +109,9 @@ func (w *worker) watchJob(now protocol.Time, job *Job, maxWait time.Duration) {
 	switch {
 	case job.bound > 0:
 		seconds = job.bound * p.cost.getOverdueFactor()
+		if maxWait == 0 && job.bound < p.minDeadline {
+			w.startTimer(now, now.Add(toDuration(job.bound*p.cost.tailFactor*w.getSlowdown()+1.5*p.overhead)), job)
+		}
 	case job.expected > 0:
 		seconds = 8*job.expected + 1
 	default:
@@ -120,6 +125,7 @@ func (w *worker) watchJob(now protocol.Time, job *Job, maxWait time.Duration) {
 }
 
 func (w *worker) unwatchJob(job *Job) {
+	w.stopTimer(job)
 	if job.isWatched {
 		job.isWatched = false
 		w.watchedCount--
@@ -132,6 +138,7 @@ func (w *worker) unwatchJob(job *Job) {
 // checkTimers quarantines a hung worker and makes probes due.
 func (w *worker) checkTimers(now protocol.Time) {
 	p := w.pool
+	w.updateLateness(p.lastCompletion)
 	// A later completion elsewhere shows that the delay is not in the log or the network.
 	// A full worker may reject its dueJob, and then gets no other.
 	isOverdue := w.dueJob != nil && p.lastCompletion > w.dueAt || w.congested && w.watchedCount > 0 && p.lastCompletion > w.lastDueAt
@@ -181,6 +188,9 @@ func (w *worker) recordOutcome(now protocol.Time, job *Job, outcome *protocol.Ou
 	if p.cost.isTrained() {
 		sample := math.Log(ratio)
 		residual := sample - w.logRatio
+		if residual < laggingLogRatio {
+			w.healthyAt = max(w.healthyAt, job.assignedAt)
+		}
 		w.logRatio += residual * p.cost.gain
 		w.measured = true
 		if w.state == stateNormal {

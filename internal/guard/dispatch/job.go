@@ -24,6 +24,8 @@ type Job struct {
 	isLight bool
 	// isWatched is set while the job counts in health.watchedCount.
 	isWatched bool
+	// timerMask is the job's bit in lateness.usedMask, or 0.
+	timerMask uint8
 	// isProvisional is set while the job counts in flow.provisionalCount. It is in
 	// Scheduler.provisional, by its expiryNode, until it is demoted.
 	isProvisional bool

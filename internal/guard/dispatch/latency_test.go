@@ -167,6 +167,25 @@ func TestSlowWorkersAreAvoidedAlthoughTheLearnerPrefersThem(t *testing.T) {
 	})
 }
 
+func TestSlowWorkersAreAvoidedBeforeTheirFirstSlowCompletion(t *testing.T) {
+	const slowCount = 8
+	s := newScenario(fastCancel, shortCommit)
+	s.runTime = 3 * time.Second
+	s.addContracts(0.7, 0)
+	s.setWorkerFault(s.measureFrom, slowCount, simulator.Fault{Slowdown: 20})
+	var lateCounts [2]int // of the slow workers, and of the others
+	s.actions = append(s.actions, action{s.measureFrom + 2*testServiceTime, func(c *cluster) {
+		for index, w := range c.schedulers[0].workers {
+			if w.isLate {
+				lateCounts[min(index/slowCount, 1)]++
+			}
+		}
+	}})
+	s.run()
+	assert.GreaterOrEqual(t, lateCounts[0], slowCount*3/4)
+	assert.LessOrEqual(t, lateCounts[1], 2)
+}
+
 func TestHungWorkersStopReceivingWork(t *testing.T) {
 	const hungCount = 4
 	runForEachSetup(t, func(t *testing.T, s *scenario) {

@@ -22,7 +22,8 @@ const (
 	maxLeaderWaitSeconds = 0.02
 	// provisionalFactor times the nominal execution time, and at least the deadline, is Placement.DemoteAfter.
 	provisionalFactor = 3
-	// tooSlowPenalty exceeds every other score of a worker.
+	// latePenalty and tooSlowPenalty exceed every other score of a worker.
+	latePenalty    = 1 << 9
 	tooSlowPenalty = 1 << 10
 )
 
@@ -166,7 +167,7 @@ func (s *Scheduler) checkProposedWorkers(job *Job, tier setMask) (*worker, proto
 		switch w := s.lookUpWorker(id); {
 		case w == nil || w.pool != job.flow.pool || w.position < 0:
 			override = max(override, protocol.OverrideUnknownWorker)
-		case w.state != stateNormal || job.priority == protocol.PriorityConforming && w.isTooSlowFor(job):
+		case w.state != stateNormal || job.priority == protocol.PriorityConforming && (w.isLate || w.isTooSlowFor(job)):
 			override = max(override, protocol.OverrideWorkerSlow)
 		case w.pool.isSubsetBinding && !w.pool.isInSubset(job, w):
 			override = protocol.OverrideOutsideSubset
@@ -192,8 +193,8 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask) (best *worker) {
 		start, span = p.getSubsetStart(job), p.subsetSize
 	}
 	var bestScore float32
-	// More samples are drawn only while every one so far is too slow.
-	for count := 0; count < 2 || count < 8 && bestScore >= tooSlowPenalty; count++ {
+	// More samples are drawn only while every one so far is late or too slow.
+	for count := 0; count < 2 || count < 8 && bestScore >= latePenalty; count++ {
 		position := start + scaleHash(s.random.Uint64(), span)
 		if position >= len(p.workers) {
 			position -= len(p.workers)
@@ -213,6 +214,8 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask) (best *worker) {
 		}
 		if job.priority == protocol.PriorityConforming && w.isTooSlowFor(job) {
 			score += tooSlowPenalty
+		} else if job.priority == protocol.PriorityConforming && w.isLate {
+			score += latePenalty
 		}
 		if best == nil || score < bestScore {
 			best, bestScore = w, score
