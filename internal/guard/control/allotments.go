@@ -94,7 +94,7 @@ func (d *division) fill(claims []claim, limit float64) {
 // owner does not know the jobs that are running. See journal/allotments.md.
 func AllotSlots(slotCount uint64, current []uint32, demands []*protocol.Demand) []uint32 {
 	var required, borrowed, bestEffort []claim
-	isPinned, total := false, float64(slotCount)
+	total := float64(slotCount)
 	for shard, demand := range demands {
 		if demand == nil {
 			continue
@@ -105,7 +105,6 @@ func AllotSlots(slotCount uint64, current []uint32, demands []*protocol.Demand) 
 		for _, group := range demand.BestEffort {
 			bestEffort = append(bestEffort, claim{shard, float64(group.Slots), float64(max(group.Weight, 1))})
 		}
-		isPinned = isPinned || demand.IsPinned
 	}
 	if len(required) == 0 || slotCount == 0 {
 		return nil
@@ -126,30 +125,52 @@ func AllotSlots(slotCount uint64, current []uint32, demands []*protocol.Demand) 
 		}
 	}
 	d.fill(slack, total)
-	for shard := range minimum {
-		if isPinned {
-			// The slots that a shard would gain may stay occupied, so it first uses the margin in its reserve.
-			minimum[shard] *= 0.75
-		} else {
-			minimum[shard] = (demanded[shard] + d.allotted[shard]) / 2
-		}
-	}
-	if len(current) == len(demands) && isCovered(current, minimum, total) {
-		return nil
-	}
 	weights := make([]uint32, len(demands))
 	for shard, slots := range d.allotted {
 		weights[shard] = uint32(slots*weightsPerSlot + 0.5)
 	}
+	if len(current) != len(weights) {
+		return weights
+	}
+	if movesPinnedSlots(current, weights, demands) {
+		// The slots that a shard would gain may stay occupied, so it first uses the margin in its reserve.
+		for shard := range minimum {
+			minimum[shard] *= 0.75
+		}
+	} else {
+		for shard := range minimum {
+			minimum[shard] = (demanded[shard] + d.allotted[shard]) / 2
+		}
+	}
+	if isCovered(current, minimum, total) {
+		return nil
+	}
 	return weights
+}
+
+func sumWeights(weights []uint32) (sum float64) {
+	for _, weight := range weights {
+		sum += float64(weight)
+	}
+	return sum
+}
+
+// movesPinnedSlots reports whether a shard with pinned slots would lose any part of its range.
+func movesPinnedSlots(current, next []uint32, demands []*protocol.Demand) bool {
+	getShift := func(boundary int) float64 {
+		return sumWeights(next[:boundary])/sumWeights(next) - sumWeights(current[:boundary])/sumWeights(current)
+	}
+	for shard, demand := range demands {
+		if demand != nil && demand.IsPinned && (getShift(shard) > 0 || getShift(shard+1) < 0) {
+			return true
+		}
+	}
+	return false
 }
 
 // isCovered reports whether weights give each shard about its minimum of slotCount slots.
 func isCovered(weights []uint32, minimum []float64, slotCount float64) bool {
-	var weightSum float64
-	for _, weight := range weights {
-		weightSum += float64(weight)
-	}
+	weightSum := sumWeights(weights)
 	for shard, weight := range weights {
 		if slotCount*float64(weight)/max(weightSum, 1) < minimum[shard]-minimum[shard]/toleranceDivisor-0.5 {
 			return false

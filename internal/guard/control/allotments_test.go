@@ -80,3 +80,29 @@ func TestSlotsOfSilentShardMoveButNotAfterElection(t *testing.T) {
 	c.leader.HandleShardReport(protocol.ShardReport{Shard: 1, Demand: []protocol.Demand{{Model: 1, Required: 30, Reserve: 30}}})
 	assert.True(t, c.leader.IsStepUrgent())
 }
+
+func TestPinnedSlotsStayWithTheirShard(t *testing.T) {
+	pinned, current := newBestEffortDemand(1e6, 1), []uint32{80, 80}
+	pinned.IsPinned = true
+	assert.Nil(t, control.AllotSlots(160, current, []*protocol.Demand{pinned, newBestEffortDemand(1e6, 3)}))
+	assert.Equal(t, []float64{160, 0}, convertToSlots(control.AllotSlots(160, current, []*protocol.Demand{pinned, {}}), 160), "its range may grow")
+	assert.Equal(t, []float64{30, 130}, convertToSlots(control.AllotSlots(160, current, []*protocol.Demand{pinned, {Required: 130}}), 160), "floors come first")
+}
+
+func TestTenantsArePlacedByFloorAndLoad(t *testing.T) {
+	c := newCluster(t, 2, 10)
+	listShards := func(first int) (shards []protocol.ShardID) {
+		for _, tenant := range c.catalog.Tenants[first:] {
+			shards = append(shards, tenant.Shard)
+		}
+		return shards
+	}
+	require.NoError(t, c.setFloors(100, 400, 200, 100))
+	assert.Equal(t, []protocol.ShardID{1, 0, 1, 1}, listShards(0))
+
+	c.leader.HandleShardReport(protocol.ShardReport{Shard: 0, Demand: []protocol.Demand{{Model: 1, Borrowed: 500}}})
+	c.leader.HandleShardReport(protocol.ShardReport{Shard: 1})
+	c.run(c.interval)
+	require.NoError(t, c.step(control.ApplyTenants([]control.TenantSpec{{Name: "a"}, {Name: "b"}}, false)))
+	assert.Equal(t, []protocol.ShardID{1, 1}, listShards(4), "shard 0 has fewer tenants, but all the load")
+}

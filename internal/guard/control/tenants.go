@@ -114,16 +114,11 @@ func putTenants(current *catalog.Catalog, change *catalog.Change, specs []Tenant
 }
 
 // placeTenants chooses a shard for each new tenant, largest floor first: the
-// lowest sum of floors for one with a contract, the fewest tenants otherwise.
+// lowest sum of floors for one with a contract, the lowest load otherwise.
 func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.ShardID {
-	floorSums, tenantCounts := make([]uint64, len(current.Shards)), make([]uint64, len(current.Shards))
+	floorSums, tenantLoads := make([]uint64, len(current.Shards)), estimateLoads(current)
 	for _, contract := range current.Plans.Latest().Contracts {
 		floorSums[current.GetTenant(contract.Tenant).Shard] += uint64(contract.FloorRPS)
-	}
-	for _, tenant := range current.Tenants {
-		if !tenant.Deleted {
-			tenantCounts[tenant.Shard]++
-		}
 	}
 	var order []int
 	floors := make([]uint64, len(specs))
@@ -138,7 +133,7 @@ func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.Shard
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(floors[b], floors[a]) })
 	shards := make([]protocol.ShardID, len(specs))
 	for _, index := range order {
-		loads, best := tenantCounts, 0
+		loads, best := tenantLoads, 0
 		if floors[index] > 0 {
 			loads = floorSums
 		}
@@ -149,9 +144,31 @@ func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.Shard
 		}
 		shards[index] = protocol.ShardID(best)
 		floorSums[best] += floors[index]
-		tenantCounts[best]++
+		tenantLoads[best]++
 	}
 	return shards
+}
+
+// estimateLoads returns each shard's load, in tenants: its own count of them, plus
+// the part of all tenants that equals its part of the allotted slots.
+func estimateLoads(current *catalog.Catalog) []uint64 {
+	loads, weights := make([]uint64, len(current.Shards)), make([]uint64, len(current.Shards))
+	var tenantCount, weightSum uint64
+	for _, tenant := range current.Tenants {
+		if !tenant.Deleted {
+			loads[tenant.Shard]++
+			tenantCount++
+		}
+	}
+	for _, allotment := range current.Allotments {
+		for shard, weight := range allotment.Weights {
+			weights[shard], weightSum = weights[shard]+uint64(weight), weightSum+uint64(weight)
+		}
+	}
+	for shard, weight := range weights {
+		loads[shard] += tenantCount * weight / max(weightSum, 1)
+	}
+	return loads
 }
 
 // buildContracts returns the next plan's contracts, each with its previous reservation.

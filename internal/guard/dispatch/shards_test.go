@@ -170,3 +170,27 @@ func TestProposalsKeepToSubsetOfVeryManyWorkers(t *testing.T) {
 	assert.Len(t, used, subsetAddressCount)
 	assert.Equal(t, map[protocol.Override]int{protocol.OverrideNone: subsetAddressCount, protocol.OverrideOutsideSubset: s.workers - subsetAddressCount}, overrides)
 }
+
+// BenchmarkTenfoldConnections reports how many of 20,000 worker addresses the gateways use in 1.5 s at 1.8M requests/s.
+func BenchmarkTenfoldConnections(b *testing.B) {
+	for b.Loop() {
+		s := newScenario(fastCancel, 10*time.Millisecond)
+		s.workers, s.gateways, s.shards, s.measureFrom, s.runTime = 20_000, 640, 8, time.Second/2, 3*time.Second/2
+		s.addTenants(8, tenantSpec{floorRPS: 125_000, rate: 112_500, size: drawInteractiveSize})
+		s.addTenants(8, tenantSpec{rate: 112_500, size: drawInteractiveSize})
+		s.spreadTenants(0, 0, 1, 2, 3, 4, 5, 6, 7)
+		c := s.runWithControl()
+		b.Log(&c.result)
+		var maxWorkerCount, maxGatewayCount int
+		gatewayCounts := map[protocol.WorkerID]int{}
+		for _, workers := range c.workersByGateway {
+			maxWorkerCount = max(maxWorkerCount, len(workers))
+			for id := range workers {
+				gatewayCounts[id]++
+				maxGatewayCount = max(maxGatewayCount, gatewayCounts[id])
+			}
+		}
+		b.ReportMetric(float64(maxWorkerCount), "max-connections/gateway")
+		b.ReportMetric(float64(maxGatewayCount), "max-connections/worker")
+	}
+}
