@@ -1,0 +1,50 @@
+# The whole-cluster simulation
+
+## Problem
+
+Each state machine had its own tests, but the promises depend on how they interact across failures. Real-process fault
+tests cover a few dozen schedules an hour and cannot repeat one.
+
+## Design
+
+| Option | Result |
+|---|---|
+| Run the real processes under a virtual clock | Not built. It would cover the drivers too, but goroutine order is not seedable, so a failure could not be replayed. |
+| Replace Raft with an ideal log | Not built. The Raft core is 45% of a seed's processor time, but failover timing is what P1 depends on. |
+| The production state machines and encodings, with drivers written again | Chosen. About 0.14 s of one core for 11.6 simulated seconds, on a shared machine. The cost is a second copy of the guard's routing, which must follow the first. |
+
+Connections behave like TCP instead of dropping single messages, because the sessions assume order. That choice found
+bugs 2 and 3: data that a partition blocked arrives seconds later, even after its sender died.
+
+Planted bugs live in the drivers, so the product has no switch for them.
+
+## Bugs found
+
+Seeds are those of the first runs, and do not reproduce on later commits. Each bug has a unit test instead.
+
+| | Found by | Bug | Fix | Test |
+|---|---|---|---|---|
+| 1 | Seeds 222, 312, 412, 485, 715 of the first 1,000 | **Two outcomes (P4).** A ticket failed without starting, a retry reused its request ID, and the first gateway then restated its hold. The leader no longer had the outcome and answered `gateway_lost`, while the log said `timeout` or `capacity_shortfall`. | That gateway answers `guard_unavailable`, as it does past the retention. | `TestWatchOfSupersededTicketGetsNoInventedOutcome` |
+| 2 | Seed 918 | **A second ticket for a completed request ID (P5).** A generated ID skipped the archive. The first attempt was delayed, the client retried with the ID from its 503, and the retry completed and was evicted. The first attempt was then admitted, and another retry would have attached to it and run it. | An attempt older than 100 ms is always looked up. | `TestDelayedAttemptWithGeneratedIDIsLookedUp` |
+| 3 | Seeds 618, 638, 943 | **A dead worker counted for over 2 s (P3).** A heartbeat that was delayed on its way renewed the lease on arrival. A paused relay could revive an expired worker the same way. | Heartbeats carry their send time on the lease clock. Silence counts from it, and one older than 1 s is ignored. | `TestDelayedHeartbeatProlongsNoLease` |
+| 4 | Seed 584 | **A guard outage expired healthy workers (P2).** Workers back off to one guard a second during an outage, and had about 1 s of lease left after it. | No lease ends for 1.8 s after a gap of 1 s in the control log. | `TestWorkersGetTimeToReconnectAfterAnOutage` |
+| 5 | Reading | **Unbounded memory.** The leader released evicted generations of request IDs only in a batch with a lookup. With generated IDs alone, the SDKs' default, it kept 250,000 entries for each generation. | Every batch releases them. | `TestEvictedGenerationsAreReleasedWithoutLookups` |
+
+For bug 3, ignoring every heartbeat older than 200 ms would bound the lease exactly, but a loaded machine with that
+round trip would lose all its workers. The send time is therefore kept in the leader's memory and logged only when a worker misses a round.
+
+## Wrong checks and harness bugs
+
+| Symptom | Cause |
+|---|---|
+| A worker stayed unhealthy after healing | A pause reordered the two events of a simulated hang. |
+| A gateway was not ready 3 s after healing | A dial took four injected delays, with no timeout. |
+| A cancelled stream billed fewer tokens than its executor produced | The executor could not cancel and ran on after the outcome. The check now requires equality only for a completion. |
+| A ticket closed 5.4 s after its gateway died | The attempt reached the leader 4 s after that death. The limit now counts from the later of the death and the decision. |
+
+## Known gaps, from reading
+
+- A floor that moves between shards at full capacity waits for the donor's acknowledgement or its 2 s lease. If the donor
+  has no majority, the recipient's new floor can begin up to 1.3 s before its reservation.
+- A worker tries one guard at a time. If most guards are cut off from the control leader, it may find a working one
+  only after its lease has ended.
