@@ -10,7 +10,7 @@ tests cover a few dozen schedules an hour and cannot repeat one.
 | Option | Result |
 |---|---|
 | Run the real processes under a virtual clock | Not built. It would cover the drivers too, but goroutine order is not seedable, so a failure could not be replayed. |
-| Replace Raft with an ideal log | Not built. The Raft core is 45% of a seed's processor time, but failover timing is what P1 depends on. |
+| Replace Raft with an ideal log | Not built. The Raft core is about 60% of a seed's processor time, but failover timing is what P1 depends on. |
 | The production state machines and encodings, with drivers written again | Chosen. About 0.14 s of one core for 11.6 simulated seconds, on a shared machine. The cost is a second copy of the guard's routing, which must follow the first. |
 
 Connections behave like TCP instead of dropping single messages, because the sessions assume order. That choice found
