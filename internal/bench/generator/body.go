@@ -88,7 +88,9 @@ func interpretStream(events []byte, attempt *history.Attempt) {
 		attempt.State = history.StateCompleted
 	}
 	interpretObject(gjson.Parse(data), attempt)
-	if attempt.Code != history.CodeNone && attempt.Code != history.CodeGuardUnavailable {
+	if attempt.Code == history.CodeResultExpired {
+		attempt.State = history.StateCompleted
+	} else if attempt.Code != history.CodeNone && attempt.Code != history.CodeGuardUnavailable {
 		attempt.State = history.StateFailed
 	}
 }

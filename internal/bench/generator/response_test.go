@@ -59,6 +59,7 @@ var responseTests = map[string]struct {
 	"failed status":    {text: formatResponse(200, "", `{"ticket":"0-1","class":"assured","window":17,"state":"failed",`+formatError("preempted")[1:]), kind: history.KindLookup, state: history.StateFailed, code: history.CodePreempted},
 	"complete stream":  {text: formatStream(tokenFrame, usageFrame, "data: [DONE]\n\n", ": comment\n\n"), state: history.StateCompleted},
 	"stream's failure": {text: formatStream(tokenFrame, "data: "+formatError("timeout")+"\n\n"), state: history.StateFailed, code: history.CodeTimeout},
+	"expired stream":   {text: formatStream(tokenFrame, "data: "+formatError("result_expired")+"\n\n"), state: history.StateCompleted, code: history.CodeResultExpired},
 	"quiet stream":     {text: formatStream(tokenFrame)},
 }
 
