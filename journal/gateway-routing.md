@@ -37,3 +37,16 @@ which had not yet missed a ping. The cause of the remaining 160 ms was not isola
 
 At load 134, with 200 ms of median added latency, one gateway with 8,000 connections had no route timeout in either of
 two runs. At load 150 with 64 gateways, the one inspected had four in about 7 s.
+
+## Relaying only in steady state
+
+The independent check failed P7 with six shards on separate machines: elections took 55 ms, but admission stalled for up to
+0.5 s, also when a guard merely *returned*. Direct routing stayed within P7. Two causes were found by reading:
+
+- A guard answers a gateway's ping before its peers have redialed it (up to 200 ms after a restart, seconds after a
+  partition). It could become the relay at once, and replies through it were dropped. Each timeout then doubled the next.
+- One shard's silent leader made the gateway avoid a healthy relay, so all shards' sessions moved, possibly to the failed guard.
+
+Now a disturbed session goes straight to its leader for 3 s, and a guard must be healthy for 4 s to be the relay. The cost is
+direct routing's packet rate for the affected shards during those seconds. A loopback probe of nine faults did not reproduce
+the stall either before (worst 102 ms) or after (114 ms), so only the run on separate machines can show the gain.

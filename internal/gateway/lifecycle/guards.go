@@ -20,7 +20,13 @@ const (
 	avoidDuration = 2 * time.Second
 	// discoveryDelay lets the configured guards name their member IDs before the
 	// catalog's addresses, which may be aliases of them, are dialed.
-	discoveryDelay  = 500 * time.Millisecond
+	discoveryDelay = 500 * time.Millisecond
+	// steadyDuration is how long a guard must be healthy before it relays by choice.
+	// It answers gateways sooner than its peers have redialed it.
+	steadyDuration = 4 * time.Second
+	// directDuration is how long a relaying gateway sends straight to a shard's leader
+	// after a disturbance, while relays may have old leaders and broken links.
+	directDuration  = 3 * time.Second
 	maxDirectShards = 4
 )
 
@@ -38,6 +44,8 @@ type Guard struct {
 	// silentSince is the uptime of the oldest unanswered Ping, or 0.
 	silentSince time.Duration
 	avoidUntil  time.Duration
+	// steadyAt is the time from which the guard may be the home.
+	steadyAt time.Duration
 }
 
 // emptyPayload is the payload of a frame that has none.
@@ -70,6 +78,7 @@ func (m *Machine) markDisconnected(guard *Guard) {
 	}
 	for _, s := range m.sessions {
 		if s.open && s.route == guard {
+			s.directUntil = m.now + directDuration
 			m.openSession(s, m.chooseRoute(s))
 		}
 	}
@@ -80,6 +89,9 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 	m.setTime(now)
 	guard.member = pong.Member
 	if pong.Sent != 0 && guard.connected {
+		if !m.isResponsive(guard) || pong.Time == 0 || pong.Time.Sub(pong.CatalogTime) > catalogSilenceTimeout {
+			guard.steadyAt = now + steadyDuration
+		}
 		guard.answeredPing, guard.silentSince = pong.Sent, 0
 		m.clock.Observe(pong.Sent, now, pong.Time)
 	}
@@ -91,10 +103,10 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 			continue
 		}
 		if s := m.sessions[leader.Group-1]; leader.Term > s.term {
-			if s.route != nil && s.route.member == s.leader && s.leader != leader.Member && s.route == m.home {
-				s.route.avoidUntil = now + avoidDuration // a deposed leader has probably failed as a relay too
+			if m.home != nil && m.home.member == s.leader && s.leader != leader.Member {
+				m.home.steadyAt = now + steadyDuration // a deposed leader has probably failed as a relay too
 			}
-			s.term, s.leader, s.failureCount = leader.Term, leader.Member, 0
+			s.term, s.leader, s.failureCount, s.directUntil = leader.Term, leader.Member, 0, now+directDuration
 			if leader.Member == guard.member {
 				guard.avoidUntil = 0
 			}
@@ -201,14 +213,19 @@ func (m *Machine) chooseGuard(previous *Guard) *Guard {
 
 // findPreferredRoute returns the healthy guard that the routing names for the session, or nil.
 func (m *Machine) findPreferredRoute(s *session) *Guard {
-	if m.config.Routing == RouteDirect || (m.config.Routing == RouteAuto && len(m.sessions) <= maxDirectShards) {
-		return m.findGuard(nil, func(guard *Guard) bool { return guard.member == s.leader && m.isPreferred(guard) })
+	relays := m.config.Routing != RouteDirect && (m.config.Routing != RouteAuto || len(m.sessions) > maxDirectShards)
+	if relays && m.now >= s.directUntil {
+		if !m.isSteady(m.home) {
+			m.home = m.findGuard(nil, m.isSteady)
+		}
+		if m.home != nil {
+			return m.home
+		}
 	}
-	if !m.isPreferred(m.home) {
-		m.home = m.findGuard(nil, m.isPreferred)
-	}
-	return m.home
+	return m.findGuard(nil, func(guard *Guard) bool { return guard.member == s.leader && m.isPreferred(guard) })
 }
+
+func (m *Machine) isSteady(guard *Guard) bool { return m.isPreferred(guard) && m.now >= guard.steadyAt }
 
 func (m *Machine) chooseRoute(s *session) *Guard {
 	if guard := m.findPreferredRoute(s); guard != nil {

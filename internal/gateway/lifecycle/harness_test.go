@@ -63,6 +63,9 @@ func newHarness(t *testing.T, shardCount int, routing Routing) *harness {
 	h.Machine = New(Config{Incarnation: 7, Guards: []string{"a", "b", "c"}, DecisionTimeout: time.Second,
 		Routing: routing, FlushInterval: time.Millisecond, MaxWorkerLinks: 1}, h)
 	h.runFor(200 * time.Millisecond)
+	if routing == RouteRelay || shardCount > maxDirectShards {
+		h.runFor(steadyDuration + pingInterval)
+	}
 	live, total := h.CountLiveSessions()
 	require.Equal(t, []int{shardCount, shardCount}, []int{live, total})
 	return h
@@ -99,7 +102,7 @@ func (h *harness) publish(change catalog.Change) {
 }
 
 func (h *harness) sendPong(guard *Guard, sent time.Duration) {
-	pong := &protocol.Pong{Member: guard.Attachment.(protocol.MemberID), Sent: sent, Time: clusterEpoch.Add(h.time)}
+	pong := &protocol.Pong{Member: guard.Attachment.(protocol.MemberID), Sent: sent, Time: clusterEpoch.Add(h.time), CatalogTime: h.state.Time}
 	for _, shard := range h.state.Shards {
 		pong.Leaders = append(pong.Leaders, protocol.Leader{Group: shard.ID.Group(), Term: h.currentLeader.Term, Member: h.currentLeader.Member})
 	}

@@ -32,7 +32,9 @@ type session struct {
 	open     bool
 	reopenAt time.Duration
 	route    *Guard
-	epoch    uint64
+	// directUntil is the time until which the session avoids the home guard.
+	directUntil time.Duration
+	epoch       uint64
 	// sentCount and replyCount are the next sequence numbers in each direction.
 	sentCount, replyCount uint64
 	synchronized          bool
@@ -108,6 +110,7 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	case !s.open || reply.Epoch != s.epoch:
 		return
 	case reply.Reset:
+		s.directUntil = now + directDuration
 		if s.resetCount++; s.resetCount%resetsPerRoute == 0 {
 			s.route.avoidUntil = now + avoidDuration
 		}
@@ -177,7 +180,10 @@ func (m *Machine) checkRoute(s *session) {
 		return
 	}
 	answered := func(guard *Guard) bool { return guard.answeredPing >= s.probe }
-	next := m.findGuard(s.route, answered)
+	next := m.findGuard(nil, func(guard *Guard) bool { return guard != s.route && guard.member == s.leader && answered(guard) })
+	if next == nil {
+		next = m.findGuard(s.route, answered)
+	}
 	if silence < maxAcknowledgementTimeout {
 		if s.route.member == s.leader && answered(s.route) {
 			s.probe = 0
@@ -189,7 +195,11 @@ func (m *Machine) checkRoute(s *session) {
 	if next == nil {
 		next = s.route
 	}
-	s.route.avoidUntil = m.now + avoidDuration
+	// A relay that answers stops being the home, but stays the direct route to the shards that it leads.
+	s.directUntil, s.route.steadyAt = m.now+directDuration, m.now+steadyDuration
+	if s.route.member == s.leader || !answered(s.route) {
+		s.route.avoidUntil = m.now + avoidDuration
+	}
 	for _, guard := range m.guards {
 		// A paused leader silences its relays too, and must not become the next route.
 		if guard != next && !answered(guard) {

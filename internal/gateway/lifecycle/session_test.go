@@ -52,7 +52,7 @@ func TestSilentRouteIsLeftWithin100Milliseconds(t *testing.T) {
 func TestRelayThatCannotReachTheLeaderIsLeft(t *testing.T) {
 	h := newHarness(t, 1, RouteRelay)
 	h.currentLeader = protocol.Leader{Term: 2, Member: 3}
-	h.runFor(pingInterval + 50*time.Millisecond)
+	h.runFor(directDuration + 2*pingInterval)
 	relay := h.getLastBatch().guard
 	h.unacknowledging[relay] = true
 	h.submit(newRequest(assuredTenant))
@@ -63,14 +63,17 @@ func TestRelayThatCannotReachTheLeaderIsLeft(t *testing.T) {
 func TestSessionReopensWhenItsRelayLearnsTheNewLeader(t *testing.T) {
 	h := newHarness(t, 1, RouteRelay)
 	h.currentLeader = protocol.Leader{Term: 2, Member: 3}
-	h.runFor(pingInterval + 50*time.Millisecond)
+	h.runFor(directDuration + 2*pingInterval)
 	relay := h.getLastBatch().guard
 	require.Same(t, h.guards[1], relay)
+	h.HandleGuardDisconnect(h.time, h.guards[0]) // the next leader is reachable only through a relay
+	relay = h.guards[2]
 	h.unacknowledging[relay] = true // it relays to the previous leader
 	request := h.submit(newRequest(assuredTenant))
 	h.currentLeader = protocol.Leader{Term: 3, Member: 1}
-	h.sendPong(h.guards[0], 0)
+	h.sendPong(h.guards[1], 0)
 	h.runFor(5 * time.Millisecond)
+	require.Same(t, relay, h.getLastBatch().guard)
 	h.takeItems()
 	h.unacknowledging[relay] = false
 	h.sendPong(relay, 0)
@@ -84,7 +87,7 @@ func TestPausedLeaderDoesNotBecomeTheRelay(t *testing.T) {
 	h := newHarness(t, 1, RouteRelay)
 	for term, member := range []protocol.MemberID{3, 1} {
 		h.currentLeader = protocol.Leader{Term: uint64(term + 2), Member: member}
-		h.runFor(avoidDuration + pingInterval)
+		h.runFor(directDuration + 2*pingInterval)
 	}
 	require.Same(t, h.guards[1], h.getLastBatch().guard)
 	h.paused[h.guards[0]], h.unacknowledging[h.guards[1]], h.unacknowledging[h.guards[2]] = true, true, true
@@ -94,6 +97,24 @@ func TestPausedLeaderDoesNotBecomeTheRelay(t *testing.T) {
 	h.sendPong(h.guards[2], 0)
 	h.runFor(5 * time.Millisecond)
 	require.Same(t, h.guards[2], h.getLastBatch().guard)
+}
+
+func TestReturningGuardDoesNotRelayBeforeItsPeersReachIt(t *testing.T) {
+	h := newHarness(t, 1, RouteRelay)
+	h.currentLeader = protocol.Leader{Term: 2, Member: 3}
+	h.runFor(2 * steadyDuration)
+	home, returning := h.getLastBatch().guard, h.guards[0]
+	require.Same(t, h.guards[1], home)
+	h.HandleGuardDisconnect(h.time, returning)
+	h.HandleGuardConnect(h.time, returning)
+	h.runFor(10 * time.Millisecond)
+	h.batches = nil
+	h.HandleGuardDisconnect(h.time, home)
+	h.runFor(steadyDuration - time.Second/2)
+	require.NotEmpty(t, h.batches)
+	for _, batch := range h.batches {
+		require.NotSame(t, returning, batch.guard)
+	}
 }
 
 func TestSlownessCausesNoNewSession(t *testing.T) {
@@ -129,6 +150,8 @@ func TestManyShardsShareOneGuard(t *testing.T) {
 	h := newHarness(t, 8, RouteAuto)
 	h.currentLeader = protocol.Leader{Term: 2, Member: 3}
 	h.runFor(time.Second)
+	require.Same(t, h.guards[2], h.getLastBatch().guard, "a new leader is first reached directly")
+	h.runFor(directDuration)
 	h.batches = nil
 	h.runFor(time.Second)
 	require.NotEmpty(t, h.batches)
