@@ -1,0 +1,55 @@
+# Dividing a model's slots among shards
+
+## Problem
+
+A shard leader knows only its own tickets. If every shard used every worker, each would see a worker as free that the
+others had filled. If each keeps a fixed part, idle floors and quiet shards waste theirs. T7 and P7 must hold as with one
+shard. No count is at stake: reservations are global, and a worker enforces its own slots.
+
+## Options
+
+| Option | Built | Result |
+|---|---|---|
+| Equal fixed parts | `-fixed-allotments` in the dispatch tests | Fails: see the table |
+| Each shard's full reserve, then the rest in proportion to best-effort demand | The first release | Replaced after reading it, not measured: an idle floor was never lent to another shard, a flood outweighed light tenants elsewhere, one contract's backlog counted as assured, and every report moved every boundary |
+| Present need by priority, max-min fairness over tenants, and overflow of conforming jobs to other shards' workers | Chosen | |
+
+Simulated: the real schedulers, allotment rule and worker state machine in virtual time. 32 workers of 8 slots, a 3 ms commit,
+floors of half the capacity unless stated, seed 1. Each cell is useful work, then late covered requests.
+
+| Load | 1 shard | 4, fixed parts | 4, chosen |
+|---|---|---|---|
+| Overload on every shard | 96%, 0 | 97%, 0 | 96%, 0 |
+| Everything on one shard | 96%, 0 | 46%, 0; light tenants complete 23% | 95%, 0 |
+| Floors, flood and light tenants on separate shards | 96%, 0 | 71%, 0 | 91%, 0 |
+| Idle floors step to full beside another shard's flood | 97%, 0 | 46%, 0 | 95%, 0 |
+| The same with 30 s requests | 68%, 0 | 42%, 0 | 51%, 0 |
+| The same, workers cannot cancel, short requests | 79%, 0 | 46%, 179 | 44%, 0 |
+| The same, workers cannot cancel, 30 s requests | 54%, 0 | 46%, 174 | 44%, 0 |
+| One shard's workers become unreachable (one shard: a quarter of all) | 80%, 0 | 81%, 0 | 78%, 0 |
+| Floors equal to the capacity | 97%, 0 | 99%, 0 | 93%, 0 |
+| Two workers | 99%, 0 | 100%, 0 | 100%, 0 |
+
+Both 4-shard columns include the overflow. It is why fixed parts miss no deadline on workers that can cancel, so the
+overflow gives P7 and the allotments give T7.
+
+## What failed
+
+- **Jobs in transit counted as demand.** With a 25 ms commit, a third of a shard's assigned jobs hold no slot. Useful work with
+  separate shards was 78%. Dividing demand by 1 + commit ÷ execution time, together with filling the shard's own worker queues
+  before overflowing, gave 91%.
+- **A shard without contracts thought that every worker could cancel in time**, because it had no deadline to compare with. It
+  filled its part with 30 s requests, the boundary then moved over them, and 5 to 25 of 4,700 requests were late. The first
+  guess, too little hysteresis, changed nothing. The shortest deadline is now the model's.
+- **Freezing all boundaries while any slot is pinned** kept P7 but left the flood its first few slots: 23% useful work. A move is
+  now allowed if the pinned shard's range only grows: 44%.
+- **Control shared its three guards with shard 0**, so that shard's outage stopped every shard, and with zones every preferred
+  leader was in the first zone.
+- **A new leader handed its shard straight back to the paused preferred leader**, and stalled for 450 ms until the transfer timed
+  out: `failovers.yaml` had 25 late requests and a longest stall of 493 ms. With a 3 s wait it has none, and 120 ms.
+
+## Left open
+
+Short requests could safely use another shard's idle reserve on workers that cannot cancel (44% against 79%). That needs
+best-effort overflow too, with some knowledge of the other shard's load. Ranges are contiguous, so one shard's growth shifts
+its neighbours' ranges; an explicit owner for each worker would move fewer.
