@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,4 +37,18 @@ func TestSubscriptionResumesWithoutSnapshot(t *testing.T) {
 	h.HandleCatalog(h.time, source, &catalog.Change{Version: version + 1}, false)
 	assert.Equal(t, version+1, h.catalog.Version)
 	assert.Len(t, h.catalog.Workers, 2)
+}
+
+func TestProbeOfSilentRoutePingsFewGuards(t *testing.T) {
+	h := newHarness(t, 1, RouteDirect)
+	for range 20 {
+		h.addGuard(&Guard{configured: true})
+	}
+	h.runFor(10 * time.Millisecond)
+	h.setTime(h.time + time.Microsecond)
+	session := h.sessions[0]
+	h.probeRoutes(session)
+	pinged := slices.DeleteFunc(slices.Clone(h.guards), func(guard *Guard) bool { return guard.pingedAt != h.now })
+	assert.Len(t, pinged, probedGuardCount+1)
+	assert.Contains(t, pinged, session.route)
 }

@@ -18,6 +18,8 @@ const (
 	guardReconnectTimeout = 2 * time.Second
 	// avoidDuration is how long a guard on which a session timed out is the last choice.
 	avoidDuration = 2 * time.Second
+	// probedGuardCount is the count of responsive guards that are tested as the next route.
+	probedGuardCount = 4
 	// discoveryDelay lets the configured guards name their member IDs before the
 	// catalog's addresses, which may be aliases of them, are dialed.
 	discoveryDelay = 500 * time.Millisecond
@@ -130,6 +132,25 @@ func (m *Machine) pingGuard(guard *Guard) {
 
 func (m *Machine) pingAllGuards() {
 	for _, guard := range m.guards {
+		if guard.connected && guard.pingedAt != m.now {
+			m.pingGuard(guard)
+		}
+	}
+}
+
+// probeRoutes pings a session's route, its leader and a few other guards. Every gateway does so
+// at once when a leader is slow, so the count must not grow with the guards.
+func (m *Machine) probeRoutes(s *session) {
+	start, otherCount := int(m.config.Incarnation>>33), 0
+	for offset := range m.guards {
+		guard := m.guards[(start+offset)%len(m.guards)]
+		if guard != s.route && guard.member != s.leader {
+			if otherCount >= probedGuardCount {
+				continue
+			} else if m.isResponsive(guard) {
+				otherCount++
+			}
+		}
 		if guard.connected && guard.pingedAt != m.now {
 			m.pingGuard(guard)
 		}

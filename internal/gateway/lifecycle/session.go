@@ -163,7 +163,7 @@ func (m *Machine) needsHeartbeat(s *session, interval time.Duration) bool {
 }
 
 // checkRoute moves a silent session to another guard. Halfway to the timeout it
-// pings every guard, and it moves early only on evidence that another route is
+// pings some guards, and it moves early only on evidence that another route is
 // better: a slow leader that still answers Pings gains nothing from a new session.
 func (m *Machine) checkRoute(s *session) {
 	silence := m.uptime - max(s.unacknowledged[0], s.repliedAt)
@@ -173,7 +173,7 @@ func (m *Machine) checkRoute(s *session) {
 	}
 	if s.probe == 0 {
 		s.probe = m.now
-		m.pingAllGuards()
+		m.probeRoutes(s)
 		return
 	}
 	if silence < timeout {
@@ -202,7 +202,7 @@ func (m *Machine) checkRoute(s *session) {
 	}
 	for _, guard := range m.guards {
 		// A paused leader silences its relays too, and must not become the next route.
-		if guard != next && !answered(guard) {
+		if guard != next && guard.pingedAt >= s.probe && !answered(guard) {
 			guard.avoidUntil = m.now + avoidDuration
 		}
 	}
