@@ -16,7 +16,7 @@ Counts are derived from the protocol. The floors are therefore estimates.
 | A dependent load from a 4 to 256 MB table | 130 to 230 ns |
 | First touch of 4 KiB | 2 µs, or 7 to 15 µs when the host must supply the page |
 
-A system call's entry is under 1% of this. The cost is the kernel's socket state, which is out of cache at each use, so batching calls
+A system call's entry is about 5% of this. The cost is the kernel's socket state, which is out of cache at each use, so batching calls
 with io_uring would save little. It was not tried.
 
 ## One unary request
