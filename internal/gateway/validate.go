@@ -31,6 +31,7 @@ const (
 	fieldStream
 	fieldMaxTokens
 	fieldMaxCompletionTokens
+	fieldCandidateCount
 	fieldChoiceCount
 	fieldMessages
 	fieldPrompt
@@ -40,7 +41,7 @@ const (
 )
 
 var (
-	fieldNames    = [...]string{"model", "stream", "max_tokens", "max_completion_tokens", "n", "messages", "prompt", "input", "stream_options", "priority"}
+	fieldNames    = [...]string{"model", "stream", "max_tokens", "max_completion_tokens", "best_of", "n", "messages", "prompt", "input", "stream_options", "priority"}
 	requiredField = [...]int{protocol.EndpointChatCompletions: fieldMessages, protocol.EndpointCompletions: fieldPrompt, protocol.EndpointEmbeddings: fieldInput}
 )
 
@@ -99,9 +100,24 @@ func summarizeBody(body []byte, endpoint protocol.Endpoint) (summary bodySummary
 			return summary, newInvalidRequest(fieldNames[index], "the field %q must be an integer from 0 to %d", fieldNames[index], math.MaxInt32)
 		}
 	}
-	maxTokens := max(fields[fieldMaxTokens].Num, fields[fieldMaxCompletionTokens].Num) * max(fields[fieldChoiceCount].Num, 1)
+	maxTokens := max(fields[fieldMaxTokens].Num, fields[fieldMaxCompletionTokens].Num) * max(fields[fieldChoiceCount].Num, fields[fieldCandidateCount].Num, 1)
+	if endpoint == protocol.EndpointCompletions {
+		maxTokens *= float64(countPrompts(fields[fieldPrompt]))
+	}
 	summary.size = protocol.RequestSize{BodyBytes: uint32(len(body)), PromptTokens: uint32(len(body) / bytesPerToken), MaxTokens: uint32(min(maxTokens, math.MaxUint32))}
 	return summary, nil
+}
+
+// countPrompts returns the count of prompts that are each completed. An array of token IDs is one prompt.
+func countPrompts(prompt gjson.Result) int {
+	count := 0
+	prompt.ForEach(func(_, element gjson.Result) bool {
+		if element.Type != gjson.Number {
+			count++
+		}
+		return true
+	})
+	return max(count, 1)
 }
 
 // exceedsDepth runs before the validator, which recurses.

@@ -116,7 +116,7 @@ func (a *Attempt) Code(c *codec.Coder) {
 type RequestSize struct {
 	BodyBytes    uint32
 	PromptTokens uint32 // an estimate
-	// MaxTokens is the larger of max_tokens and max_completion_tokens, times n; 0 if neither is given.
+	// MaxTokens is the larger of max_tokens and max_completion_tokens, times the count of generated sequences; 0 if neither is given.
 	MaxTokens uint32
 }
 

@@ -25,6 +25,8 @@ var (
 	ErrOverLimit      = errors.New("the account has no memory or read bandwidth left for the request body")
 )
 
+var errAmbiguousFraming = errors.New("the end of the request body is ambiguous")
+
 const (
 	// maxDiscardBytes bounds the input that is skipped before a close.
 	maxDiscardBytes = 16 << 20
@@ -199,9 +201,21 @@ func (c *Conn) readHeader() error {
 		if length := c.header.ContentLength(); length > 0 || length == chunkedLength {
 			c.unreadBytes = length
 			c.expectsContinue = bytes.EqualFold(c.header.Peek(fasthttp.HeaderExpect), []byte("100-continue"))
+		} else if length < 0 && hasTransferEncoding(c.header.RawHeaders()) {
+			return errAmbiguousFraming
 		}
 	}
 	return err
+}
+
+// hasTransferEncoding searches the raw lines, because the parser accepts and drops the value "identity".
+func hasTransferEncoding(rawHeaders []byte) bool {
+	for line := range bytes.Lines(rawHeaders) {
+		if name, _, _ := bytes.Cut(line, []byte(":")); bytes.EqualFold(name, []byte(fasthttp.HeaderTransferEncoding)) {
+			return true
+		}
+	}
+	return false
 }
 
 // serveRequest runs the handler for the header that was just read.
@@ -316,11 +330,15 @@ func (c *Conn) readChunkedBody(limit int, reserver Reserver) ([]byte, error) {
 	}
 }
 
+// skipTrailer accepts only field lines, so that it cannot consume the next request.
 func (c *Conn) skipTrailer() error {
 	for total := 0; total < MaxHeaderBytes; {
 		line, err := c.reader.ReadSlice('\n')
 		if err != nil || string(line) == "\r\n" {
 			return err
+		}
+		if name, value, _ := bytes.Cut(line, []byte(":")); bytes.ContainsAny(name, " \t") || !bytes.HasSuffix(value, []byte("\r\n")) {
+			return errAmbiguousFraming
 		}
 		total += len(line)
 	}

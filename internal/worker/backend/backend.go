@@ -7,6 +7,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -21,6 +22,10 @@ import (
 // idleConnectionTimeout is well below a server's keep-alive timeout (5 s in vLLM). A
 // POST is never retried, so it must not be written to a connection that the server is closing.
 const idleConnectionTimeout = time.Second
+
+// connectTimeoutFactor times ProbeTimeout bounds the TCP and the TLS handshake each. net/http
+// continues both after their request has ended.
+const connectTimeoutFactor = 5
 
 // Driver serializes access to a core.Host.
 type Driver interface {
@@ -66,8 +71,10 @@ type call struct {
 func New(config Config, driver Driver, registration protocol.Registration, maxOutputBytes int,
 	recorder executionlog.Recorder, logger *slog.Logger) *Backend {
 	// Using the transport directly follows no redirect, and a nil Proxy ignores the environment. HTTP/2
-	// is off because its transport resends requests. TLS and dial times are bounded by each request's context.
+	// is off because its transport resends requests.
+	connectTimeout := connectTimeoutFactor * config.ProbeTimeout
 	transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true,
+		DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: int(registration.Slots) + 1, IdleConnTimeout: idleConnectionTimeout}
 	transport.Protocols.SetHTTP1(true)
 	b := &Backend{config: config, driver: driver, maxOutputBytes: maxOutputBytes, recorder: recorder,

@@ -245,7 +245,7 @@ func (m *monitor) sendProbe(ctx context.Context, endpoint protocol.Endpoint) (pr
 	}
 	model := executionlog.AppendJSONString(nil, cmp.Or(m.config.Model, m.worker.Model))
 	status, _, err := m.fetchResponse(ctx, protocol.EndpointPaths[endpoint], fmt.Appendf(nil, `{"model":%s,%s}`, model, probeFields[endpoint]))
-	if m.probeError = err; err == nil && status >= http.StatusInternalServerError {
+	if m.probeError = err; err == nil && status >= http.StatusBadRequest && !isTenantError(status) {
 		m.probeError = fmt.Errorf("the probe answered with status %d", status)
 	}
 	m.driver.Update(func(now protocol.Time, host *core.Host) {

@@ -53,6 +53,12 @@ func (b *Backend) rewriteRequest(job *core.Job, body []byte) (request rewrittenR
 	request.user = gjson.ParseBytes(fields["user"]).Str
 	options := fields["stream_options"]
 	fields.deleteFields("priority", "service_tier", "stream", "stream_options")
+	// These name a request (vLLM, SGLang) or a slot (llama.cpp) for the whole server, so tenants would collide.
+	fields.deleteFields("request_id", "rid", "id_slot")
+	if job.Size.MaxTokens != 0 {
+		// llama.cpp prefers these to max_tokens and n, by which the guard sized the request.
+		fields.deleteFields("n_predict", "n_cmpl")
+	}
 	fields["priority"] = json.RawMessage("0")
 	if b.config.SendPriority {
 		fields["priority"] = strconv.AppendUint(nil, uint64(job.Assignment.Priority), 10)

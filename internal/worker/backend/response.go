@@ -27,6 +27,9 @@ const (
 	streamTrailerTimeout = 20 * time.Millisecond
 )
 
+// isTenantError reports whether status concerns the tenant's request. The key that a 401 refuses is the worker's.
+func isTenantError(status int) bool { return status/100 == 4 && status != http.StatusUnauthorized }
+
 // forwardRequest runs the call's HTTP request. With an error, the completion still has the tokens so far.
 func (b *Backend) forwardRequest(ctx context.Context, c *call, request rewrittenRequest) (completion core.Completion, err error) {
 	response, err := b.sendRequest(ctx, protocol.EndpointPaths[c.job.Endpoint], request.body)
@@ -37,7 +40,7 @@ func (b *Backend) forwardRequest(ctx context.Context, c *call, request rewritten
 	if status := response.StatusCode; status != http.StatusOK {
 		// A truncated error body is still the best description available.
 		body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-		if status/100 != 4 {
+		if !isTenantError(status) {
 			return completion, fmt.Errorf("the backend answered with status %d", status)
 		}
 		return core.Completion{BackendStatus: uint16(status), Body: normalizeError(body, status)}, nil

@@ -1,0 +1,91 @@
+package backend
+
+import (
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/workertest"
+)
+
+func TestServerWideIdentifiersAreRemoved(t *testing.T) {
+	request, err := new(Backend).rewriteRequest(&core.Job{}, []byte(`{"request_id":"a","rid":"a","id_slot":0,"top_k":1}`))
+	require.NoError(t, err)
+	require.Equal(t, `{"priority":0,"top_k":1}`, string(request.body))
+}
+
+func TestOutputLimitCannotBeOverridden(t *testing.T) {
+	for body, expected := range map[string]string{
+		`{"max_tokens":2,"n_predict":9,"n_cmpl":3}`: `{"max_tokens":2,"priority":0}`,
+		`{"n_predict":9}`: `{"n_predict":9,"priority":0}`,
+	} {
+		job := new(core.Job)
+		job.Size.MaxTokens = uint32(gjson.Get(body, "max_tokens").Uint())
+		request, err := new(Backend).rewriteRequest(job, []byte(body))
+		require.NoError(t, err)
+		require.Equal(t, expected, string(request.body))
+	}
+}
+
+// vLLM and llama.cpp serve /health without a key, so only inference requests show that the worker's key is wrong.
+func TestRefusedWorkerKeyIsAWorkerFailure(t *testing.T) {
+	var isAccepted atomic.Bool
+	f := startFixture(t, startMock(t, func(writer http.ResponseWriter, _ *http.Request) {
+		if !isAccepted.Load() {
+			writer.WriteHeader(http.StatusUnauthorized)
+		}
+		writeFlushed(writer, unaryBody)
+	}, nil), 1, 0)
+	for range requestFailureLimit {
+		result, _ := f.runChat(`{}`)
+		require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause)
+		require.Zero(t, result.Outcome.BackendStatus)
+	}
+	f.waitForHealth(protocol.WorkerUnhealthy)
+	isAccepted.Store(true)
+	f.waitForHealth(protocol.WorkerHealthy)
+}
+
+// net/http continues a dial after its request has ended.
+func TestUnansweredHandshakeIsClosed(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { _ = listener.Close() }()
+	config := DefaultConfig()
+	config.URL, config.ProbeTimeout = "https://"+listener.Addr().String(), 100*time.Millisecond
+	driver := &fixture{host: workertest.NewHost(core.DefaultLimits())}
+	m := &monitor{Backend: New(config, driver, protocol.Registration{Name: "w", Slots: 1}, testMaxOutputBytes, nil, slog.Default())}
+	require.Error(t, m.checkHealth(t.Context()))
+
+	conn, err := listener.Accept()
+	require.NoError(t, err)
+	defer func() { _ = conn.Close() }()
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(10*time.Second)))
+	_, err = io.Copy(io.Discard, conn)
+	require.NoError(t, err)
+}
+
+func TestLlamaServerKeepsTheOutputLimit(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t)
+	f := startFixture(t, config, 2, time.Second)
+	for _, fields := range []string{`"n_predict":20`, `"n_cmpl":2`} {
+		f.lastID++
+		dispatch := workertest.NewDispatch(f.backend.worker.Incarnation, f.lastID, llamaChat+`"max_tokens":2,`+fields+`}`)
+		dispatch.Size.MaxTokens = 2
+		f.Update(func(now protocol.Time, host *core.Host) { host.HandleDispatch(now, f.replies.Session, dispatch) })
+		result, _ := f.waitForResult(f.lastID)
+		require.EqualValues(t, 2, result.Outcome.CompletionTokens, fields)
+		require.Equal(t, 1, strings.Count(string(result.Body), `"finish_reason"`), fields)
+	}
+}
