@@ -4,6 +4,8 @@ RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 VERSION ?= $(shell git describe --tags --always --dirty)
 
 FUZZ_TIME ?= 10s
+TIMED_PACKAGES = $(shell go list ./test/...)
+OTHER_PACKAGES = $(filter-out $(TIMED_PACKAGES),$(shell go list ./...))
 
 .PHONY: build test fuzz lint release clean
 
@@ -11,14 +13,16 @@ build:
 	go build -o bin/floorguard ./cmd/floorguard
 
 # Several packages start whole clusters, so each package that runs at once gets four cores.
+# The packages under test/ check time limits of real processes, so they run alone.
 test:
-	go test -p $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 3) / 4 )) -timeout 10m ./...
+	@go test -p $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 3) / 4 )) -timeout 10m $(OTHER_PACKAGES)
+	go test -p 1 -timeout 10m $(TIMED_PACKAGES)
 
 # Runs each fuzz target for FUZZ_TIME.
 fuzz:
-	git grep -o '^func Fuzz[A-Za-z0-9]*' -- '*_test.go' | while IFS=': ' read -r file _ name; do \
-		go test "./$${file%/*}" -run '^$$' -fuzz "^$$name$$" -fuzztime $(FUZZ_TIME) || exit 1; \
-	done
+	git grep -o '^func Fuzz[A-Za-z0-9]*' -- '*_test.go' | { status=0; while IFS=': ' read -r file _ name; do \
+		go test "./$${file%/*}" -run '^$$' -fuzz "^$$name$$" -fuzztime $(FUZZ_TIME) || status=1; \
+	done; exit $$status; }
 
 lint: $(GOLANGCI_LINT)
 	go vet ./...

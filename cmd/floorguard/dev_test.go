@@ -13,9 +13,11 @@ import (
 
 	"github.com/floorguard/floorguard/internal/admin"
 	"github.com/floorguard/floorguard/internal/clusterfile"
+	"github.com/floorguard/floorguard/internal/testenv"
 )
 
 func TestDevServesRestartsAndResumes(t *testing.T) {
+	testenv.RequireProgram(t, "curl")
 	directory := filepath.Join(t.TempDir(), "a cluster")
 	first := startDev(t, directory, "--gateways", "1", "--workers", "3", "--workers-per-process", "2")
 
