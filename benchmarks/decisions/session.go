@@ -31,7 +31,7 @@ func (g *gateway) reviewSession(s *session, leader protocol.Leader, now protocol
 	if conn == nil || s.conn == conn && s.term == leader.Term || now.Sub(s.openedAt) < reopenDelay {
 		return
 	}
-	if g.nextArrival != 0 {
+	if s.batch.Epoch > 0 {
 		g.result.Counts["sessions reopened"]++
 	}
 	header := protocol.SessionHeader{Shard: s.batch.Shard, Gateway: s.batch.Gateway, Epoch: s.batch.Epoch + 1}

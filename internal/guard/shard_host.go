@@ -97,6 +97,10 @@ func (h *shardHost) Apply(index uint64, data []byte) {
 	header, err := h.decoder.Begin(data)
 	if err == nil {
 		h.statsMutex.Lock()
+		if leadership != nil {
+			// The entry is committed, and the working ledger has applied it. The mutex keeps status from lagging the replies.
+			leadership.confirmEntry()
+		}
 		h.ledger.Begin(header)
 		for records := h.decoder.NextBatch(); len(records) > 0; records = h.decoder.NextBatch() {
 			h.ledger.Prefetch(records)
@@ -115,7 +119,7 @@ func (h *shardHost) Apply(index uint64, data []byte) {
 		panic(fmt.Sprintf("shard %d, entry %d cannot be read by this release: %v", h.id, index, err))
 	}
 	if leadership != nil {
-		leadership.confirmEntry(h.ledger.PlansVersion)
+		leadership.committedPlanVersion.Store(h.ledger.PlansVersion)
 	}
 }
 

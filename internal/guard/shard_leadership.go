@@ -38,7 +38,7 @@ type shardLeadership struct {
 	inFlight []proposedStep
 }
 
-// proposedStep is a step whose entries are not all applied.
+// proposedStep is a step whose entries are not all committed.
 type proposedStep struct {
 	entryCount int
 	outputs    []shard.Output // its own, then those of later steps without entries
@@ -129,8 +129,7 @@ func (l *shardLeadership) queueOutput(output shard.Output) {
 }
 
 // confirmEntry is called on the apply goroutine for each entry of this epoch.
-func (l *shardLeadership) confirmEntry(plansVersion uint64) {
-	l.committedPlanVersion.Store(plansVersion)
+func (l *shardLeadership) confirmEntry() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.inFlight[0].entryCount--; l.inFlight[0].entryCount == 0 {
