@@ -81,3 +81,16 @@ goroutines, so each step of an assured request waited behind the flood.
 The last row starts 3 s into the flood. When all 1,500 connections open and write at once, the assured p99 is still 0.4
 to 1.1 s. That also happened when the flood had a wrong key and the gateway used little CPU, which points to the sender
 filling 1.5 GB of socket buffers on the same machine. It has not been checked across machines.
+
+### Throttling leaked across tenants on a shared connection
+
+`scenarios/latency/flood-bodies.yaml` sends all tenants through one connection pool, as a proxy does. On its first run it missed 36
+floors, and only 89% were on time, with an added p99 of 10 s. A refused 1 MB body was discarded at its tenant's throttled rate while the
+connection stayed open, so the next request on it, of any tenant, waited behind that body or was reset. The pause after an error
+response had the same flaw. A large unread body now closes the connection, and an error delays only the same tenant's next request. The
+same scenario then missed no floor and had 100% on time.
+
+`flood-connections.yaml` first shared its generators between the flood and the contracts, and had 99.84% on time with an added p99 of
+246 ms, of which the guard's log accounted for 76 ms. The generators, each one thread, were up to 220 ms behind while opening
+connections. With a generator of its own for the flood, the p99 was 85 ms. That also gives the contracts warm connections, so a new
+connection's wait in the accept queue behind a flood is not measured by itself.

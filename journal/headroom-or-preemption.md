@@ -55,3 +55,25 @@ Useful / wasted work, with one part removed:
   immediate only on a worker where nothing is about to end.
 - With a 25 ms commit the worker-side queue causes most of the waste, because no slot ever becomes free. Suspending it while waste
   exceeded 1% gave 85.6 / 6.5 here, and cut a flood of 10 s jobs from 95% to 83% useful. Reverted.
+
+## Waiting at the leader
+
+The figures above precede this change. A conforming job that found no free slot went to one full worker, and waited for one of its 8 jobs
+to end. The pool as a whole ends a job 16 to 256 times as often. So the job now waits at the leader for a quarter of its slack, at most
+20 ms, and workers' queues are not refilled meanwhile. Useful work / added p99 under a flood of short jobs, simulated on seed 1:
+
+| Variant | 128 slots, 3 ms commit | 256, 3 ms | 256, 6 ms | 2,048, 6 ms | 256, 25 ms |
+|---|---|---|---|---|---|
+| Before | 95.4% / 24 ms | 95.8 / 20 | 96.3 / 40 | 96.6 / 40 | 96.5 / 88 |
+| Wait | 95.5 / 12 | 95.8 / 9 | 95.3 / 21 | 95.2 / 16 | 81.9 / 80 |
+| Wait, no free slots kept | 97.2 / 15 | 97.2 / 12 | 95.3 / 21 | 95.2 / 16 | 82.0 / 81 |
+| Wait, free slots also kept at a longer commit | 95.5 / 11 | 95.8 / 9 | 94.4 / 18 | 94.1 / 13 | 81.8 / 78 |
+| **The same up to a commit of 13% of a job, with half the free slots** | 96.1 / 12 | 96.7 / 10 | 95.0 / 19 | 94.9 / 15 | 96.6 / 88 |
+
+On a real cluster (`flood.yaml`, second and third phase) the added p99 went from 55 and 67 ms to 32 and 39 ms, at the same useful work.
+
+- With a 25 ms commit the wait costs 15 points of useful work for 8 ms, so it is off there.
+- The wait removed the preemptions that kept long borrowed jobs within their limit, and light tenants completed as little as 59%. It is
+  now off while that limit is exceeded. On bursty floors that gives back most of the gain: 46 ms before, 22 ms with the wait, 34 to 49 ms now.
+- Conforming jobs had been the probes that exposed a full, hung worker. A worker now also counts as hung when it is full and
+  every job on it is overdue.

@@ -13,9 +13,12 @@ it after one burst's slot-seconds of debt.
   flow's own measured transit and queue time.
 - A cap on the allowance of jobs of unknown length, proportional to the unreserved slots, was below the Poisson fluctuation of small
   contracts. Only other seeds than the tests' showed it (99.5 to 99.9%), on workers that cannot cancel.
-- Unsolved: in its first 100 ms, a contract of 10 s requests without `max_tokens` cannot be told from a step to the floor, and it keeps
-  the 3√share extra slots that it gets. With floors of 75% and a 25 ms commit, that leaves others 99.5 to 99.8% on time in three of
-  seven seeds. Letting the leader lower the priority of a running job would fix it.
+- In its first 100 ms, a contract of 10 s requests without `max_tokens` cannot be told from a step to the floor, and it kept the extra
+  slots that it got. With floors of 75% and a 25 ms commit, that left others 99.5 to 99.8% on time in four of seven seeds.
+- Granting the allowance only while the contract's jobs complete fixed those seeds, but not a contract that sends short requests first
+  (99.2%), and it made an honest step without `max_tokens` late on workers that cannot cancel (99.3%). Reverted.
+- Such jobs now carry `DemoteAfter`: past it, the worker may preempt them and the leader counts them as borrowed. On workers that can
+  cancel, six of seven seeds then pass both cases, and the seventh has 4 late of about 12,600. Workers that cannot cancel have no remedy.
 
 ## Fair shares
 
@@ -39,6 +42,12 @@ measured noise; with σ = 0.8 the pool still did 96% useful work.
   slow, below the threshold. Proposals for assured jobs now need a free slot, and a lagging worker gets only jobs that fit the deadline.
 - A hotspot passes every check in fallback, because its worker is not overloaded while nobody follows it. It relapses once or twice
   until the probation outlasts it. Modelling the load that it would cause was rejected: an honest learner would fail that too.
+- Requests were late on a worker at half speed when a heavy tail came on top. A lagging worker now gets only jobs that fit half of the
+  deadline, not two thirds.
+- A fivefold slowdown shows in a completion only after 300 ms. A short job that outlasts its p99 shows it after about 100 ms, and now
+  steers conforming jobs away: 13.8 late requests for each onset became 11.2 (mean of 40 seeds, 4 of 16 workers, 800 assured requests/s).
+  Most of the rest start before any job is overdue, and at-most-once forbids a second run. Making that sign skip a tier was rejected
+  without a trial: one paused gateway has an overdue job on every worker.
 
 ## Cost
 

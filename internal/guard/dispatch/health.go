@@ -140,8 +140,8 @@ func (w *worker) checkTimers(now protocol.Time) {
 	p := w.pool
 	w.updateLateness(p.lastCompletion)
 	// A later completion elsewhere shows that the delay is not in the log or the network.
-	// A full worker may reject its dueJob, and then gets no other.
-	isOverdue := w.dueJob != nil && p.lastCompletion > w.dueAt || w.congested && w.watchedCount > 0 && p.lastCompletion > w.lastDueAt
+	// A full worker may have no dueJob, because it gets no new job or rejects it.
+	isOverdue := w.dueJob != nil && p.lastCompletion > w.dueAt || w.assigned >= w.slots && w.watchedCount > 0 && p.lastCompletion > w.lastDueAt
 	if w.state <= stateSlow && isOverdue {
 		w.setState(now, stateHung)
 	}
