@@ -19,7 +19,7 @@ no browser trusts, and the guards' CPU belongs to admission.
 
 Measured with 3,902 contracts on 2 shards, the whole cluster and its load generator on 4 cores of a shared machine.
 
-- The first version took 74 to 99 ms to render, because it built arrays of points for every contract in order to rank them. It now sums typed arrays.
+- The first version took 74 to 99 ms to render, because it built arrays of points for every contract in order to rank them. Summing typed arrays gives 26 to 50 ms, though on an idle cluster.
 - Under saturation the cluster-wide charts had five gaps in a minute, since a poll without every shard gives no rate, and so did the next
   one. Rates are now averaged from the last good sample. A partial sum is never drawn: it would look like less load.
 - A poll reads 887 KB of status and 463 KB of activity. Sending only changed contracts would save most of it; nothing needed that yet.
