@@ -10,13 +10,9 @@ import (
 	"github.com/floorguard/floorguard/internal/admin"
 	"github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/shard"
-	"github.com/floorguard/floorguard/internal/hugepages"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/pki"
 )
-
-// guardHeapBytes is about the heap of a shard leader at 1M decisions a second.
-const guardHeapBytes = 1 << 30
 
 func init() { registerCommand(newGuardCommand) }
 
@@ -52,7 +48,6 @@ func newGuardCommand() *cobra.Command {
 			return errors.New("--segment-bytes must be from 65536 to 67108864")
 		}
 		config.Name, config.Credentials, config.Logger = environment.Name, environment.Credentials, environment.Logger
-		hugepages.AdviseHeap(guardHeapBytes)
 		return guard.Run(ctx, config, func(ctx context.Context, node *guard.Node) error {
 			environment.Ops.Registry.MustRegister(node)
 			environment.Ops.SetReadiness(node.CheckReadiness)
