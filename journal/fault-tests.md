@@ -1,0 +1,57 @@
+# Fault tests on real processes
+
+The problem: the deterministic tests cover the state machines, but not the code that connects them to disks, sockets and
+each other. `scenarios/faults` and `test/faults` run whole clusters under `bench`.
+
+## How partitions are injected
+
+| Option | Result |
+|---|---|
+| Firewall rules or network namespaces | Not built: they need privileges, which CI may lack |
+| A proxy on each link | Not built: a node advertises one address to all peers, so a proxy cannot tell who calls without ending TLS |
+| The receiver holds back input by certificate name | Chosen. It costs one atomic load a read, and delays data as TCP does rather than dropping frames |
+
+It does not model TCP's retransmission backoff, and a one-way partition lets data flow the other way for ever. Real partitions
+on separate machines covered both, and found nothing more.
+
+## Bugs in the product
+
+| Found by | Symptom | Cause | Fix |
+|---|---|---|---|
+| Reading the code | A damaged or missing request ID archive made the guard exit, or stop taking snapshots | Nothing handled `ErrDamaged` | Hand over, empty the archive, reopen the replica; a snapshot ahead of the archive counts as corrupt |
+| Writing that repair | A bit flip in the leader's archive would be copied to every replica that recovered from it, and a follower never read its own | Checksums were checked only by lookups and merges | Verify during an export, and scrub |
+| `retries` | A missed floor, and a stall of 1,742 ms, with `--request-ids-in-memory 1` | Each generation took several syncs, and 8 pending ones blocked the apply goroutine | Write pending small generations as one run. The next run, on less busy cores, stalled 79 ms |
+| `clocks-of-a-majority` | 3 missed floors and 32 `guard_unavailable` after all wall clocks stepped 5 s forward | Cluster time stepped at once, so gateways' arrival stamps were too old until their next ping | Step by 1 s each second |
+| `two-shards` | A stall of 505 ms when a leader was paused | Its successor handed the shard straight back to the paused preferred leader | The return now waits until that replica has been steady (fixed by the work on shards). TWOSHARDS |
+| Random schedules | 20 of 320 runs lost a node to `address already in use` | `dev` took ports up to 32,000, and these hosts' ephemeral range starts at 16,384 | Ports below 16,384 |
+| `failover-*` | Stalls grew during a run | A new leader copied all closed tickets, up to 250,000, into untouched memory | See below |
+| Reading the code | Relay routing stalled up to 163 ms on a paused leader | See below | See below |
+
+### Stalls that grew during a run
+
+The first guess was noisy neighbours, because 80 other test clusters had started at the same moment. A second run on idle machines had its
+worst disk-stall trial at the same position, trial 11 (267 ms, then 262 ms). That is where the table of closed tickets passes 65,536 entries
+and is copied to grow; from then on each new leader also cloned it. Now a table grows to a whole generation early, and a clone shares
+the entries and copies only the index. The two changes were measured together.
+
+CLONETABLE
+
+### Relay routing
+
+Two sequences cost a second acknowledgement timeout of 70 ms, and each has a deterministic test. A gateway whose healthy relay fell
+silent avoided that relay, and could then choose the paused leader, which had not yet missed a ping for long enough. A gateway could also
+hear of the new leader before its relay did, which then forwarded the new session to the old leader.
+
+The real-process comparison is too noisy to show the gain. With 16 gateways and 20 pauses a run, the median and longest stalls were
+62 and 197, 113 and 224, and 92 and 246 ms before; 114 and 163, 70 and 165, and 68 and 118 ms after. With 4 gateways on a shared machine they
+were 68 and 97 ms before, and 73 and 252 ms after. All these runs also had the growing stall above.
+
+## Bugs in the tests
+
+| Symptom | Cause | Change |
+|---|---|---|
+| `conflicting_outcomes` in one random schedule | The generator read a stream's `result_expired` as a failure, but it means completed | It reads it as it reads status 410 |
+| `majority-lost-for-minutes` was void | A worker restarted in the outage cannot be ready within the injector's 60 s | It restarts 11 s before the majority returns |
+| Void random schedules | The injector failed when a peer of a partition was exiting | It retries a reset |
+| `busy-machine` was void | At 16,000 requests/s on 2 cores the generator ran out of descriptors | 7,000 requests/s; docs/failures.md reports both |
+| None yet | On a slow machine, one disk fault could begin before the last was repaired, and two lost disks stop a group by design | `serial: true` |
