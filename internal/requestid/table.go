@@ -68,7 +68,10 @@ func (e *Entry) CodeValue(c *codec.Coder) {
 // Table is an append-only list of entries with a hash index. A later entry hides
 // an earlier one with the same key. The zero value is empty.
 type Table struct {
-	entries []Entry
+	// inherited precedes entries, and is shared with the table of which this is a clone.
+	inherited, entries []Entry
+	// isShared is set once a clone has inherited entries, which must then never be overwritten.
+	isShared bool
 	// slots is an open-addressing index: the hash's high 32 bits, then the
 	// entry's position plus 1. A miss therefore reads no entry.
 	slots []uint64
@@ -91,7 +94,22 @@ func NewTable(capacity int) *Table {
 }
 
 // Entries returns all entries in insertion order. Later calls of Put leave the slice unchanged.
-func (t *Table) Entries() []Entry { return slices.Clip(t.entries) }
+func (t *Table) Entries() []Entry {
+	if len(t.inherited) > 0 {
+		return slices.Concat(t.inherited, t.entries)
+	}
+	return slices.Clip(t.entries)
+}
+
+// Len returns the count of entries.
+func (t *Table) Len() int { return len(t.inherited) + len(t.entries) }
+
+func (t *Table) getEntry(position int) *Entry {
+	if position < len(t.inherited) {
+		return &t.inherited[position]
+	}
+	return &t.entries[position-len(t.inherited)]
+}
 
 // Get returns the latest entry with that key, or nil.
 func (t *Table) Get(key protocol.RequestKey) *Entry {
@@ -99,7 +117,7 @@ func (t *Table) Get(key protocol.RequestKey) *Entry {
 		return nil
 	}
 	if slot, _ := t.findSlot(key); *slot != 0 {
-		return &t.entries[uint32(*slot)-1]
+		return t.getEntry(int(uint32(*slot)) - 1)
 	}
 	return nil
 }
@@ -118,22 +136,36 @@ func (t *Table) FillMissing(keys []protocol.RequestKey, entries []Entry) {
 
 // Put appends an entry.
 func (t *Table) Put(entry *Entry) {
-	if len(t.entries) == min(cap(t.entries), len(t.slots)/2) {
-		// A copy stalls the shard, so there are few. The capacities are the powers of 4, up to a whole generation.
-		capacity := 16
-		for capacity <= len(t.entries) {
-			capacity *= 4
-		}
-		t.entries = append(make([]Entry, 0, capacity), t.entries...)
-		t.resize(capacity)
+	if len(t.entries) == cap(t.entries) {
+		t.entries = append(make([]Entry, 0, getNextCapacity(len(t.entries))), t.entries...)
+	}
+	if t.Len() == len(t.slots)/2 {
+		t.resize(getNextCapacity(t.Len()))
 	}
 	t.entries = append(t.entries, *entry)
-	t.indexEntry(len(t.entries) - 1)
+	t.indexEntry(t.Len() - 1)
+}
+
+// getNextCapacity returns a power of 4 above length. A copy stalls the shard, so there are few: a table
+// that outgrows maxSmallCapacity gets a whole generation, whose pages cost nothing until they are used.
+func getNextCapacity(length int) int {
+	const maxSmallCapacity, generationCapacity = 4096, 1 << 18
+	capacity := 16
+	if length >= maxSmallCapacity {
+		capacity = generationCapacity
+	}
+	for capacity <= length {
+		capacity *= 4
+	}
+	return capacity
 }
 
 // Clear removes all entries, and invalidates the earlier results of Entries.
 func (t *Table) Clear() {
-	t.entries = t.entries[:0]
+	if t.isShared {
+		t.entries, t.isShared = nil, false
+	}
+	t.inherited, t.entries = nil, t.entries[:0]
 	clear(t.slots)
 }
 
@@ -146,13 +178,14 @@ func (t *Table) Prefetch(keys []protocol.RequestKey) (sum uint64) {
 	return sum
 }
 
-// Clone returns an independent copy.
+// Clone returns an independent copy. It copies only the index, because a failover waits for it.
 func (t *Table) Clone() *Table {
-	return &Table{entries: append(make([]Entry, 0, cap(t.entries)), t.entries...), slots: slices.Clone(t.slots)}
+	t.isShared = true
+	return &Table{inherited: t.Entries(), slots: slices.Clone(t.slots)}
 }
 
 func (t *Table) indexEntry(position int) {
-	slot, tag := t.findSlot(t.entries[position].Key)
+	slot, tag := t.findSlot(t.getEntry(position).Key)
 	*slot = tag<<32 | uint64(position+1)
 }
 
@@ -160,7 +193,7 @@ func (t *Table) findSlot(key protocol.RequestKey) (slot *uint64, tag uint64) {
 	hash, mask := HashKey(key), uint64(len(t.slots)-1)
 	for index := hash; ; index++ {
 		slot = &t.slots[index&mask]
-		if *slot == 0 || *slot>>32 == hash>>32 && t.entries[uint32(*slot)-1].Key == key {
+		if *slot == 0 || *slot>>32 == hash>>32 && t.getEntry(int(uint32(*slot))-1).Key == key {
 			return slot, hash >> 32
 		}
 	}
@@ -172,7 +205,7 @@ func (t *Table) resize(capacity int) {
 		size *= 2
 	}
 	t.slots = make([]uint64, size)
-	for position := range t.entries {
+	for position := range t.Len() {
 		t.indexEntry(position)
 	}
 }

@@ -211,7 +211,7 @@ func (l *Ledger) applyCounts(next *record.Counts) error {
 func (l *Ledger) applyEvict(evict *record.Evict) {
 	evicted := l.closed
 	if l.closed, l.spare = l.spare, nil; l.closed == nil {
-		l.closed = requestid.NewTable(len(evicted.Entries()))
+		l.closed = requestid.NewTable(evicted.Len())
 	}
 	l.Generation, l.PruneThrough = l.Generation+1, max(l.PruneThrough, evict.PruneThrough)
 	if l.OnEvict != nil {

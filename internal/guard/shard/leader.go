@@ -121,7 +121,7 @@ func (l *Leader) End() Output {
 		if fallback, reason := l.scheduler.GetLearnerMode(); fallback != l.ledger.LearnerFallback {
 			l.log(&record.LearnerMode{Fallback: fallback, Reason: reason})
 		}
-		if len(l.ledger.ClosedTickets().Entries()) > 0 && l.elapsed-l.lastEviction > evictionInterval {
+		if l.ledger.ClosedTickets().Len() > 0 && l.elapsed-l.lastEviction > evictionInterval {
 			l.evictRequestIDs()
 		}
 	}

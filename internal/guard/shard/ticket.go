@@ -173,7 +173,7 @@ func (l *Leader) closeTicket(open *ticket, outcome *protocol.Outcome) {
 	l.log(&l.output.outcome)
 	l.scheduler.Finish(l.ledger.Time, &open.job, &l.output.outcome.Outcome)
 	unlinkAssignment(open)
-	if len(l.ledger.ClosedTickets().Entries()) >= l.config.GenerationSize {
+	if l.ledger.ClosedTickets().Len() >= l.config.GenerationSize {
 		l.evictRequestIDs()
 	}
 }

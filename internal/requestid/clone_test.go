@@ -1,0 +1,36 @@
+package requestid_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/requestid"
+)
+
+func TestCloneIsIndependentOfItsSource(t *testing.T) {
+	getKey := func(number int) protocol.RequestKey { return protocol.NewRequestKey(1, fmt.Append(nil, number)) }
+	putRange := func(table *requestid.Table, first, end int, ticket protocol.DecisionID) {
+		for number := first; number < end; number++ {
+			table.Put(&requestid.Entry{Key: getKey(number), Ticket: ticket})
+		}
+	}
+	source := requestid.NewTable(0)
+	putRange(source, 0, 100, 1)
+	clone := source.Clone()
+	putRange(clone, 50, 1000, 2)
+	require.Nil(t, source.Get(getKey(100)))
+	require.EqualValues(t, 1, source.Get(getKey(50)).Ticket)
+
+	source.Clear()
+	putRange(source, 2000, 2100, 3)
+	require.Len(t, clone.Entries(), 1050)
+	for number := range 1000 {
+		require.EqualValues(t, min(1+number/50, 2), clone.Get(getKey(number)).Ticket)
+	}
+	clone.Clear()
+	require.Zero(t, clone.Len())
+	require.Nil(t, clone.Get(getKey(0)))
+}
