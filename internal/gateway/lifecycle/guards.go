@@ -95,7 +95,10 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 			guard.steadyAt = now + steadyDuration
 		}
 		guard.answeredPing, guard.silentSince = pong.Sent, 0
-		m.clock.Observe(pong.Sent, now, pong.Time)
+		// A guard that has just synchronized can be behind by a slow round trip, so it may only advance the clock.
+		if now >= guard.steadyAt || pong.Time > m.clock.Now(now) {
+			m.clock.Observe(pong.Sent, now, pong.Time)
+		}
 	}
 	if m.follower.source == nil {
 		m.subscribe()

@@ -117,6 +117,16 @@ func TestReturningGuardDoesNotRelayBeforeItsPeersReachIt(t *testing.T) {
 	}
 }
 
+func TestRestartedGuardDoesNotSetTheClockBack(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	h.runFor(steadyDuration)
+	guard, expected := h.guards[2], h.clock.Now(h.time)
+	h.HandleGuardDisconnect(h.time, guard)
+	h.HandleGuardConnect(h.time, guard)
+	h.HandlePong(h.time, guard, &protocol.Pong{Member: 3, Sent: h.time, Time: expected.Add(-time.Second)})
+	require.Equal(t, expected, h.clock.Now(h.time))
+}
+
 func TestSlownessCausesNoNewSession(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	sessionCount := h.GetStatistics().Sessions
