@@ -161,6 +161,7 @@ func (c *Cluster) RestartNode(name string, extraArguments ...string) error {
 func (c *Cluster) Stop() error { return c.stopNodes(stopTimeout) }
 
 func (c *Cluster) stopNodes(timeout time.Duration) error {
+	defer c.state.releaseBlocks()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.stopped {

@@ -20,8 +20,9 @@ const (
 
 	// Ports come from below the kernel's ephemeral range, where no outgoing connection can take the
 	// port of a node that is down. That range starts at 32768 by default, and at 16384 on some hosts.
-	firstPort = 7000
-	portCount = 16_384 - firstPort
+	firstPort     = 7168
+	portCount     = 16_384 - firstPort
+	portsPerBlock = 32
 )
 
 // state is what a resume needs. Unlike cluster.json, it exists while the cluster is not ready.
@@ -35,6 +36,8 @@ type state struct {
 	AdminToken     string              `json:"admin_token"`
 	TenantsApplied bool                `json:"tenants_applied"`
 	APIKeys        map[string]savedKey `json:"api_keys"`
+
+	reservations []net.Listener
 }
 
 // savedKey is the key that cluster.json publishes for a tenant.
@@ -70,26 +73,45 @@ func (s *state) save(directory string) error {
 	return atomicfile.Write(filepath.Join(directory, stateFileName), data, 0o600)
 }
 
-// allocateAddresses assigns a free loopback port to each key that has none. The ports are consecutive
-// from a random start, which makes an overlap between two clusters that start together unlikely.
+// allocateAddresses assigns a free loopback port to each key that has none. It takes ports from blocks
+// whose first port it keeps bound, so that no other cluster takes the port of a node that is not running.
 func (s *state) allocateAddresses(keys []string) error {
 	assigned := map[string]bool{}
 	for _, address := range s.Addresses {
 		assigned[address] = true
 	}
-	start, attempts := rand.IntN(portCount), 0
+	offset := rand.IntN(portCount/portsPerBlock) * portsPerBlock
+	end := offset + portCount
 	for _, key := range keys {
-		for s.Addresses[key] == "" {
-			if attempts++; attempts > portCount {
+		for ; s.Addresses[key] == ""; offset++ {
+			if offset >= end {
 				return fmt.Errorf("no free loopback port from %d to %d", firstPort, firstPort+portCount-1)
 			}
-			address := net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+(start+attempts)%portCount))
-			if !assigned[address] && canListen(address) {
-				s.Addresses[key] = address
+			address := net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+offset%portCount))
+			if offset%portsPerBlock != 0 {
+				if !assigned[address] && canListen(address) {
+					s.Addresses[key] = address
+				}
+			} else if assigned[address] || !s.reserveBlock(address) {
+				offset += portsPerBlock - 1
 			}
 		}
 	}
 	return nil
+}
+
+func (s *state) reserveBlock(address string) bool {
+	listener, err := net.Listen("tcp", address)
+	if err == nil {
+		s.reservations = append(s.reservations, listener)
+	}
+	return err == nil
+}
+
+func (s *state) releaseBlocks() {
+	for _, listener := range s.reservations {
+		_ = listener.Close() // An earlier call may have closed it.
+	}
 }
 
 func canListen(address string) bool {
