@@ -14,6 +14,12 @@ each other. `scenarios/faults` and `test/faults` run whole clusters under `bench
 It does not model TCP's retransmission backoff, and a one-way partition lets data flow the other way for ever. Real partitions
 on separate machines covered both, and found nothing more.
 
+## Random schedules
+
+320 seeds ran twice, on 20 machines of 4 vCPUs with four clusters each. In the first round 17 runs lost a port, 2 were void and 1 met the generator's
+`result_expired` bug. In the second, 318 passed, 1 lost a port and 1 had the wrong window below. Neither showed a lost decision or a duplicate run; the
+reports of the runs that lost a port were not read.
+
 ## Bugs in the product
 
 | Found by | Symptom | Cause | Fix |
@@ -22,8 +28,10 @@ on separate machines covered both, and found nothing more.
 | Writing that repair | A bit flip in the leader's archive would be copied to every replica that recovered from it, and a follower never read its own | Checksums were checked only by lookups and merges | Verify during an export, and scrub |
 | `retries` | A missed floor, and a stall of 1,742 ms, with `--request-ids-in-memory 1` | Each generation took several syncs, and 8 pending ones blocked the apply goroutine | Write pending small generations as one run. The next run, on less busy cores, stalled 79 ms |
 | `clocks-of-a-majority` | 3 missed floors and 32 `guard_unavailable` after all wall clocks stepped 5 s forward | Cluster time stepped at once, so gateways' arrival stamps were too old until their next ping | Step by 1 s each second |
-| `two-shards` | A stall of 505 ms when a leader was paused | Its successor handed the shard straight back to the paused preferred leader | The return now waits until that replica has been steady (fixed by the work on shards). TWOSHARDS |
-| Random schedules | 20 of 320 runs lost a node to `address already in use` | `dev` took ports up to 32,000, and these hosts' ephemeral range starts at 16,384 | Ports below 16,384 |
+| `two-shards` | A stall of 505 ms when a leader was paused | Its successor handed the shard straight back to the paused preferred leader | The return now waits until that replica has been steady (fixed by the work on shards). The stall became 63 ms |
+| Random schedules | 17 of 320 runs lost a node to `address already in use` | `dev` took ports up to 32,000, and these hosts' ephemeral range starts at 16,384 | Ports below 16,384 |
+| Random schedules | The same, in 1 of 320 runs | Two clusters that started together chose overlapping ports | Each keeps the first port of its blocks bound |
+| Random schedule 541 | A request was stamped over 100 ms early, in the previous window | Inferred from the logs: a guard that had restarted 0.3 s before was behind by a slow round trip, and the gateway followed it | Only a guard that has been steady for 4 s sets a gateway's clock back. A unit test reproduces that sequence |
 | `failover-*` | Stalls grew during a run | A new leader copied all closed tickets, up to 250,000, into untouched memory | See below |
 | Reading the code | Relay routing stalled up to 163 ms on a paused leader | See below | See below |
 
@@ -34,7 +42,13 @@ worst disk-stall trial at the same position, trial 11 (267 ms, then 262 ms). Tha
 and is copied to grow; from then on each new leader also cloned it. Now a table grows to a whole generation early, and a clone shares
 the entries and copies only the index. The two changes were measured together.
 
-CLONETABLE
+| Median / longest stall, ms | Before, trials 1 to 10 | Before, trials 11 to 20 | After, trials 1 to 10 | After, trials 11 to 20 |
+|---|---|---|---|---|
+| Leader paused | 68 / 74 | 117 / 149 | 72 / 133 | 67 / 93 |
+| Disk stalled | 31 / 56 | 68 / 136 | 35 / 138 | 74 / 102 |
+
+The pause no longer gets worse. The disk stall still does, for a cause that was not isolated. The early growth of the table now falls in
+trial 1, which is the worst trial for a kill and for a pause; allocating the table at startup is the next thing to try.
 
 ### Relay routing
 
@@ -54,4 +68,5 @@ were 68 and 97 ms before, and 73 and 252 ms after. All these runs also had the g
 | `majority-lost-for-minutes` was void | A worker restarted in the outage cannot be ready within the injector's 60 s | It restarts 11 s before the majority returns |
 | Void random schedules | The injector failed when a peer of a partition was exiting | It retries a reset |
 | `busy-machine` was void | At 16,000 requests/s on 2 cores the generator ran out of descriptors | 7,000 requests/s; docs/failures.md reports both |
+| The archive scenario did not always log `snapshot received` | On a slow machine the hot log still began at entry 1, so a guard repaired itself without a peer | That assertion moved to the replay test, which waits until the start of the log is released |
 | None yet | On a slow machine, one disk fault could begin before the last was repaired, and two lost disks stop a group by design | `serial: true` |

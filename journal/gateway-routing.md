@@ -33,7 +33,7 @@ is the largest added latency of any request, one value per run. No request faile
 | Leader paused, and a deposed leader is avoided as the home guard | relay | 64, 157, 163 ms |
 
 In the first relay version a gateway whose home was the paused leader opened its new session through that same guard,
-which had not yet missed a ping. The cause of the remaining 160 ms was not isolated.
+which had not yet missed a ping. fault-tests.md has two causes of the remaining 160 ms.
 
 At load 134, with 200 ms of median added latency, one gateway with 8,000 connections had no route timeout in either of
 two runs. At load 150 with 64 gateways, the one inspected had four in about 7 s.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/devcluster"
 	"github.com/floorguard/floorguard/internal/pki"
 )
@@ -71,6 +72,11 @@ func restartGuard(t *testing.T, cluster *devcluster.Cluster, name string) {
 	}, retryTimeout, retryInterval)
 }
 
+func hasStartOfLog(guard clusterfile.Node) bool {
+	_, err := os.Stat(filepath.Join(guard.DataDirectory, "shard-0", "hot", "0000000000000001.wal"))
+	return err == nil
+}
+
 func TestReplayFindsItsTicketAfterEvictionRestartsAndLostArchives(t *testing.T) {
 	t.Parallel()
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Directory: t.TempDir(), Workers: 1, ServiceTimeMS: 2,
@@ -88,11 +94,20 @@ func TestReplayFindsItsTicketAfterEvictionRestartsAndLostArchives(t *testing.T) 
 	}
 	require.Equal(t, original, submitAllRequests(t, cluster), "after a crash of every node")
 
-	// In the end, every copy of the archive is one that was recovered.
+	// Without the start of its log, a guard cannot refill its archive alone. In the end, every copy came from a peer.
+	number := replayedIDCount
 	for _, guard := range cluster.GetFile().ListNodes(pki.RoleGuard) {
+		for deadline := time.Now().Add(retryTimeout); hasStartOfLog(guard); number++ {
+			_, err := submitRequest(cluster, number)
+			require.NoError(t, err)
+			require.True(t, time.Now().Before(deadline), "%s has not released its first hot file", guard.Name)
+		}
 		require.NoError(t, cluster.KillNode(guard.Name))
 		require.NoError(t, os.RemoveAll(filepath.Join(guard.DataDirectory, "shard-0-ids")))
 		restartGuard(t, cluster, guard.Name)
+		log, err := os.ReadFile(guard.LogFile)
+		require.NoError(t, err)
+		require.Contains(t, string(log), "snapshot received")
 	}
 	require.Equal(t, original, submitAllRequests(t, cluster), "after the loss of each archive")
 }

@@ -9,13 +9,13 @@ import (
 
 func TestDamagedLogsAreRepairedFromPeers(t *testing.T) {
 	run := runScenario(t, "damaged-logs")
-	run.assertGuardsLogged("log is damaged", "snapshot is damaged", "sealed segment is damaged", "snapshot received")
+	run.assertGuardsLogged("log is damaged", "snapshot is damaged", "sealed segment is damaged", "replica has caught up")
 	run.assertLogsIntact()
 }
 
-func TestDamagedRequestIDArchiveIsRepairedFromPeers(t *testing.T) {
+func TestDamagedRequestIDArchiveIsRepaired(t *testing.T) {
 	run := runScenario(t, "damaged-archive")
-	run.assertGuardsLogged("request ID archive is damaged", "snapshot is unusable", "snapshot received")
+	run.assertGuardsLogged("request ID archive is damaged", "snapshot is unusable")
 	assert.Equal(t, 3+3, strings.Count(run.readGuardLogs(), "node starting"), "a running guard repairs its archive without a restart")
 	run.assertLogsIntact()
 }
