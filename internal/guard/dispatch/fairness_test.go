@@ -54,6 +54,17 @@ func TestIdleFloorsAreLent(t *testing.T) {
 	}
 }
 
+func TestShortJobsQueuedAtAnElectionRunOnWorkersThatCannotCancel(t *testing.T) {
+	s := newScenario(neverCancels, shortCommit)
+	s.runTime = 14 * time.Second
+	s.addContracts(0.8, 0)
+	bestEffort := s.addTenants(2, tenantSpec{rate: 3000, size: newFixedSize(30 * time.Millisecond)})
+	s.actions = append(s.actions, action{3 * time.Second, (*cluster).failOver})
+	c := s.run()
+	assertLatencyFloor(t, c, contractCount)
+	assert.Zero(t, c.sumTenants(bestEffort, len(s.tenants)).timedOut)
+}
+
 func TestWorkerQueueHidesCommitDelay(t *testing.T) {
 	for _, execution := range []time.Duration{15 * time.Millisecond, 70 * time.Millisecond, 400 * time.Millisecond} {
 		for _, commitDelay := range []time.Duration{shortCommit, longCommit} {

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/protocol"
@@ -106,6 +107,25 @@ func (p *pool) reorderFlow(f *flow, priority protocol.Priority) {
 	for length := range lengthCount {
 		if queue := &f.queues[index][length]; len(queue.jobs) > 0 {
 			p.lanes[index][length].setKey(&queue.node, load)
+		}
+	}
+}
+
+// reclassifyQueuedJobs moves the first jobs of each medium queue that the current measurements find
+// short. A new leader finds no job short, and on rigid workers only short jobs may ever get a slot.
+func (s *Scheduler) reclassifyQueuedJobs(now protocol.Time, p *pool) {
+	for priority := range p.lanes {
+		for _, entry := range slices.Clone(p.lanes[priority][lengthMedium]) {
+			for queue := entry.node.owner; len(queue.jobs) > 0; {
+				job := queue.jobs.getMin()
+				estimated := *job
+				if p.estimateJob(now, &estimated); estimated.length != lengthShort {
+					break
+				}
+				s.removeJob(job)
+				p.estimateJob(now, job)
+				s.pushJob(job)
+			}
 		}
 	}
 }

@@ -331,6 +331,9 @@ func (s *Scheduler) Tick(now protocol.Time) {
 			p.refresh(now)
 		}
 	}
+	for _, p := range s.pools {
+		s.reclassifyQueuedJobs(now, p)
+	}
 	s.refreshedAt = now
 	s.monitor.evaluate(now)
 }
