@@ -4,6 +4,7 @@ package requestid
 
 import (
 	"encoding/binary"
+	"iter"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -68,14 +69,20 @@ func (e *Entry) CodeValue(c *codec.Coder) {
 // Table is an append-only list of entries with a hash index. A later entry hides
 // an earlier one with the same key. The zero value is empty.
 type Table struct {
-	// inherited precedes entries, and is shared with the table of which this is a clone.
-	inherited, entries []Entry
-	// isShared is set once a clone has inherited entries, which must then never be overwritten.
-	isShared bool
+	// chunks are full, except for the last, and a clone shares the full ones. One allocation
+	// for a whole generation would stall the shard while its pages are zeroed.
+	chunks [][]Entry
+	length int
 	// slots is an open-addressing index: the hash's high 32 bits, then the
 	// entry's position plus 1. A miss therefore reads no entry.
 	slots []uint64
 }
+
+const (
+	chunkEntries = 1024
+	// An index that outgrows maxSmallCapacity gets room for a whole generation, so no large one is rebuilt.
+	maxSmallCapacity, generationCapacity = 4096, 1 << 18
+)
 
 // seeds keep tenants from choosing IDs that collide in an index. No result depends on them.
 var seeds = [2]uint64{rand.Uint64(), rand.Uint64()}
@@ -86,29 +93,33 @@ func HashKey(key protocol.RequestKey) uint64 {
 	return high ^ low
 }
 
-// NewTable returns a table with room for capacity entries.
+// NewTable returns a table whose index has room for capacity entries.
 func NewTable(capacity int) *Table {
-	table := &Table{entries: make([]Entry, 0, capacity)}
+	table := new(Table)
 	table.resize(capacity)
 	return table
 }
 
-// Entries returns all entries in insertion order. Later calls of Put leave the slice unchanged.
-func (t *Table) Entries() []Entry {
-	if len(t.inherited) > 0 {
-		return slices.Concat(t.inherited, t.entries)
+// Len returns the count of entries.
+func (t *Table) Len() int { return t.length }
+
+// Chunks returns all entries in insertion order, without copying them. Later calls of Put and Clear leave the result unchanged.
+func (t *Table) Chunks() [][]Entry { return slices.Clone(t.chunks) }
+
+// All yields the entries in insertion order.
+func (t *Table) All() iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for position := 0; position < t.length && yield(t.getEntry(uint32(position))); {
+			position++
+		}
 	}
-	return slices.Clip(t.entries)
 }
 
-// Len returns the count of entries.
-func (t *Table) Len() int { return len(t.inherited) + len(t.entries) }
+// Entries returns a copy of all entries in insertion order.
+func (t *Table) Entries() []Entry { return slices.Concat(t.chunks...) }
 
-func (t *Table) getEntry(position int) *Entry {
-	if position < len(t.inherited) {
-		return &t.inherited[position]
-	}
-	return &t.entries[position-len(t.inherited)]
+func (t *Table) getEntry(position uint32) *Entry {
+	return &t.chunks[position/chunkEntries][position%chunkEntries]
 }
 
 // Get returns the latest entry with that key, or nil.
@@ -117,7 +128,7 @@ func (t *Table) Get(key protocol.RequestKey) *Entry {
 		return nil
 	}
 	if slot, _ := t.findSlot(key); *slot != 0 {
-		return t.getEntry(int(uint32(*slot)) - 1)
+		return t.getEntry(uint32(*slot) - 1)
 	}
 	return nil
 }
@@ -136,36 +147,25 @@ func (t *Table) FillMissing(keys []protocol.RequestKey, entries []Entry) {
 
 // Put appends an entry.
 func (t *Table) Put(entry *Entry) {
-	if len(t.entries) == cap(t.entries) {
-		t.entries = append(make([]Entry, 0, getNextCapacity(len(t.entries))), t.entries...)
+	if t.length == len(t.slots)/2 {
+		if t.length < maxSmallCapacity {
+			t.resize(4 * t.length)
+		} else {
+			t.resize(max(2*t.length, generationCapacity))
+		}
 	}
-	if t.Len() == len(t.slots)/2 {
-		t.resize(getNextCapacity(t.Len()))
+	if t.length%chunkEntries == 0 {
+		t.chunks = append(t.chunks, make([]Entry, 0, min(t.length, chunkEntries))) // The first chunk grows gradually.
 	}
-	t.entries = append(t.entries, *entry)
-	t.indexEntry(t.Len() - 1)
+	last := &t.chunks[len(t.chunks)-1]
+	*last = append(*last, *entry)
+	t.indexEntry(uint32(t.length))
+	t.length++
 }
 
-// getNextCapacity returns a power of 4 above length. A copy stalls the shard, so there are few: a table
-// that outgrows maxSmallCapacity gets a whole generation, whose pages cost nothing until they are used.
-func getNextCapacity(length int) int {
-	const maxSmallCapacity, generationCapacity = 4096, 1 << 18
-	capacity := 16
-	if length >= maxSmallCapacity {
-		capacity = generationCapacity
-	}
-	for capacity <= length {
-		capacity *= 4
-	}
-	return capacity
-}
-
-// Clear removes all entries, and invalidates the earlier results of Entries.
+// Clear removes all entries and keeps the index's memory.
 func (t *Table) Clear() {
-	if t.isShared {
-		t.entries, t.isShared = nil, false
-	}
-	t.inherited, t.entries = nil, t.entries[:0]
+	t.chunks, t.length = nil, 0
 	clear(t.slots)
 }
 
@@ -178,13 +178,16 @@ func (t *Table) Prefetch(keys []protocol.RequestKey) (sum uint64) {
 	return sum
 }
 
-// Clone returns an independent copy. It copies only the index, because a failover waits for it.
+// Clone returns an independent copy. It copies little besides the index, because a failover waits for it.
 func (t *Table) Clone() *Table {
-	t.isShared = true
-	return &Table{inherited: t.Entries(), slots: slices.Clone(t.slots)}
+	clone := &Table{chunks: t.Chunks(), length: t.length, slots: slices.Clone(t.slots)}
+	if last := len(clone.chunks) - 1; last >= 0 {
+		clone.chunks[last] = slices.Clip(clone.chunks[last]) // The clone's next append copies it.
+	}
+	return clone
 }
 
-func (t *Table) indexEntry(position int) {
+func (t *Table) indexEntry(position uint32) {
 	slot, tag := t.findSlot(t.getEntry(position).Key)
 	*slot = tag<<32 | uint64(position+1)
 }
@@ -193,7 +196,7 @@ func (t *Table) findSlot(key protocol.RequestKey) (slot *uint64, tag uint64) {
 	hash, mask := HashKey(key), uint64(len(t.slots)-1)
 	for index := hash; ; index++ {
 		slot = &t.slots[index&mask]
-		if *slot == 0 || *slot>>32 == hash>>32 && t.getEntry(int(uint32(*slot))-1).Key == key {
+		if *slot == 0 || *slot>>32 == hash>>32 && t.getEntry(uint32(*slot)-1).Key == key {
 			return slot, hash >> 32
 		}
 	}
@@ -205,7 +208,7 @@ func (t *Table) resize(capacity int) {
 		size *= 2
 	}
 	t.slots = make([]uint64, size)
-	for position := range t.Len() {
+	for position := range uint32(t.length) {
 		t.indexEntry(position)
 	}
 }

@@ -207,7 +207,7 @@ func (g *generator) appendEntry(step int, now protocol.Time) {
 		g.handles[gateway]++
 		g.appendRequest(step, now, g.handles[gateway])
 	}
-	if len(g.shard.Ledger.ClosedTickets().Entries()) >= g.GenerationEntries {
+	if g.shard.Ledger.ClosedTickets().Len() >= g.GenerationEntries {
 		g.appendRecord(&record.Evict{PruneThrough: now.Add(-catalog.DefaultSettings.RequestIDRetention).Window()})
 	}
 	g.shard.endEntry()

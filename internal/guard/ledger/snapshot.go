@@ -19,13 +19,13 @@ type Snapshot struct {
 	tickets  []Ticket
 	accounts []Account
 	gateways []Gateway
-	closed   []requestid.Entry
+	closed   [][]requestid.Entry
 }
 
 // Snapshot captures the ledger between two entries, without copying its request IDs.
 func (l *Ledger) Snapshot() *Snapshot {
 	return &Snapshot{Position: l.Position, plans: l.Plans, tickets: slices.Clone(l.tickets), accounts: slices.Clone(l.accounts),
-		gateways: l.copyGateways(), closed: l.closed.Entries()}
+		gateways: l.copyGateways(), closed: l.closed.Chunks()}
 }
 
 // Restore builds a ledger from an encoded Snapshot.
@@ -35,7 +35,7 @@ func Restore(data []byte) (*Ledger, error) {
 		return nil, err
 	}
 	l := New()
-	l.Position, l.accounts, l.closed = snapshot.Position, snapshot.accounts, requestid.NewTable(len(snapshot.closed))
+	l.Position, l.accounts, l.closed = snapshot.Position, snapshot.accounts, requestid.NewTable(len(snapshot.closed[0]))
 	for index, account := range l.accounts {
 		l.accountsByKey[getAccountKey(account.Tenant, account.Model)] = uint32(index)
 	}
@@ -48,8 +48,8 @@ func Restore(data []byte) (*Ledger, error) {
 	for _, gateway := range snapshot.gateways {
 		l.gateways[gateway.Incarnation] = &gateway
 	}
-	for index := range snapshot.closed {
-		l.closed.Put(&snapshot.closed[index])
+	for index := range snapshot.closed[0] {
+		l.closed.Put(&snapshot.closed[0][index])
 	}
 	l.setPlans(snapshot.plans)
 	return l, nil
@@ -83,7 +83,8 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	codec.SliceFunc(c, &s.tickets, codeTicket)
 	codec.SliceFunc(c, &s.accounts, codeAccount)
 	codec.SliceFunc(c, &s.gateways, codeGateway)
-	codec.Slice(c, &s.closed)
+	s.closed = [][]requestid.Entry{slices.Concat(s.closed...)}
+	codec.Slice(c, &s.closed[0])
 }
 
 func codeTicket(c *codec.Coder, ticket *Ticket) {

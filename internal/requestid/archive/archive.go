@@ -182,7 +182,7 @@ func (a *Archive) isBacklogFull() bool {
 func countCombinable(generations []generation) int {
 	entryCount := 0
 	for index, next := range generations {
-		if entryCount += len(next.table.Entries()); index == maxCombinedGenerations || index > 0 && entryCount > maxCombinedEntries {
+		if entryCount += next.table.Len(); index == maxCombinedGenerations || index > 0 && entryCount > maxCombinedEntries {
 			return index
 		}
 	}

@@ -49,7 +49,7 @@ func BenchmarkSteadyState(b *testing.B) {
 			keyCount, startCPU := 0, getCPUTime(b)
 			for number := range uint64(*generationCount) {
 				table := requestid.NewTable(1 << 18)
-				for len(table.Entries())+len(keys) <= 1<<18 {
+				for table.Len()+len(keys) <= 1<<18 {
 					window := protocol.Window(1_800_000_000 + keyCount/180_000)
 					for index := range keys {
 						keys[index] = protocol.NewRequestKey(protocol.TenantID(tenants.Uint64()+1), binary.BigEndian.AppendUint64(make([]byte, 0, 8), random.Uint64()))

@@ -160,10 +160,9 @@ func (s *store) lookup(batch *lookupBatch) (err error) {
 
 // ingest makes a generation durable, drops the expired runs and starts the merges that are due.
 func (s *store) ingest(ctx context.Context, added generation) error {
-	entries := added.table.Entries()
-	info := runInfo{entryCount: uint64(len(entries))}
-	for index := range entries {
-		info.lastWindow, info.lastEmbedded = max(info.lastWindow, entries[index].Window), max(info.lastEmbedded, entries[index].EmbeddedWindow)
+	info := runInfo{entryCount: uint64(added.table.Len())}
+	for entry := range added.table.All() {
+		info.lastWindow, info.lastEmbedded = max(info.lastWindow, entry.Window), max(info.lastEmbedded, entry.EmbeddedWindow)
 	}
 	info.startWindow, info.expiryWindow = info.lastWindow, max(info.lastWindow, info.lastEmbedded)
 	s.runsMutex.RLock()
@@ -176,7 +175,7 @@ func (s *store) ingest(ctx context.Context, added generation) error {
 	}
 	var written *run
 	if err := s.retryWhileFull(ctx, func() (err error) {
-		written, err = s.writeRun(ctx, s.ingestLimiter, info, func(output *runWriter) error { return s.sorter.writeEntries(output, entries, s.seed) })
+		written, err = s.writeRun(ctx, s.ingestLimiter, info, func(output *runWriter) error { return s.sorter.writeEntries(output, added.table, s.seed) })
 		return err
 	}); err != nil {
 		return err

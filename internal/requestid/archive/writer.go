@@ -127,12 +127,11 @@ type entrySorter [1 << partitionBits]struct {
 	order []uint64
 }
 
-func (s *entrySorter) writeEntries(output *runWriter, entries []requestid.Entry, seed uint64) error {
+func (s *entrySorter) writeEntries(output *runWriter, table *requestid.Table, seed uint64) error {
 	for index := range s {
 		s[index].records, s[index].order = s[index].records[:0], s[index].order[:0]
 	}
-	for index := range entries {
-		entry := &entries[index]
+	for entry := range table.All() {
 		position := hashKey(entry.Key[:], seed).position
 		part := &s[position>>(64-partitionBits)]
 		start := len(part.records)
