@@ -20,6 +20,8 @@ func (c *checker) checkAnswer(a *Attempt) {
 	}
 	if a.Code == "guard_unavailable" && a.Ticket == "" && isGatewayHealthy && (a.Kind == kindNew || a.Kind == kindRetry) {
 		c.expect("P4 guard_unavailable within decision_timeout", a.Finished.Sub(a.Sent)-a.ConnectTime <= c.Plan.DecisionTimeout+c.Plan.Tolerance && a.ShouldRetry, a)
+		// A full accept queue drops the SYN, which the client repeats after 1 s.
+		c.expect("P4 a connection within decision_timeout", a.ConnectTime < c.Plan.DecisionTimeout, a)
 	}
 	// A gateway that sheds a request, or has no guard, answers without examining it.
 	isUnexamined := a.Ticket == "" && a.Refusal == "" && slices.Contains([]string{"guard_unavailable", "overloaded", "capacity_shortfall"}, a.Code)
