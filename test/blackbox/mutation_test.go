@@ -69,6 +69,7 @@ var mutations = map[string]func(*Record){
 	"P4 a healthy gateway":                mutateAttempts(func(a *Attempt) { a.TimedOut = true }),
 	"P4 a stream":                         mutateAttempts(func(a *Attempt) { a.Abandoned = false }),
 	"P4 guard_unavailable":                func(r *Record) { r.Plan.DecisionTimeout = time.Second },
+	"P4 a connection":                     mutateAttempts(func(a *Attempt) { a.ConnectTime = time.Minute }),
 	"P4 a lookup":                         mutateAttempts(func(a *Attempt) { a.State = "" }),
 	"P4 every observer":                   mutateAudit("outcome", func(r *AuditRecord) { r.State = "completed" }),
 	"P4 a completion":                     mutateAttempts(func(a *Attempt) { a.Content += "." }),
