@@ -44,6 +44,8 @@ type Result struct {
 	Requests, Executions                int
 	// FloorAttempts counts the attempts to which P1 applied.
 	FloorAttempts int
+	// FalseShortfalls is 1 if overlapping guard failures caused a shortfall despite healthy workers, a known limit.
+	FalseShortfalls int
 	// Refusals and Outcomes count the logged decisions and outcomes by cause.
 	Refusals, Outcomes [protocol.CodeTimeout + 1]int
 	// Traffic has, for guards, gateways and workers, each node's counts during Scenario.Duration.
@@ -99,6 +101,7 @@ func Run(scenario Scenario) (result Result) {
 func (s *simulation) summarizeRun() Result {
 	result := s.result
 	result.TraceHash, result.Simulated = s.traceHash, s.now
+	result.FalseShortfalls = s.history.falseShortfalls
 	result.Requests, result.Executions = len(s.history.requests), len(s.history.executions)
 	for _, log := range s.history.audits {
 		for _, logged := range log.decisions {
@@ -241,7 +244,7 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 	}
 	oldRequests := s.history.requests
 	// Packets that a fault delayed arrive within 2 s, and a contract change takes effect.
-	s.runFor(max(s.faultsEnd+2*time.Second-s.now, 0))
+	s.runFor(max(s.faultsEnd+2*time.Second-s.now, 500*time.Millisecond))
 	s.waitUntil(healingTimeout, s.findUnfinishedWork)
 	clusterTime := s.findLeader(protocol.ControlGroup).readClusterTime()
 	window, margin := clusterTime.Window()+1, 100*time.Millisecond
@@ -318,8 +321,10 @@ func (s *simulation) findUnfinishedWork() string {
 			}
 		}
 	}
-	if s.findLeader(protocol.ControlGroup) == nil {
+	if leader := s.findLeader(protocol.ControlGroup); leader == nil {
 		return "the control group has no leader"
+	} else if leader.readWallClock().Sub(leader.readClusterTime()) > time.Second {
+		return "cluster time has yet to step forward"
 	}
 	return s.findRecoveringDisk() + s.findMissingCapacity()
 }

@@ -185,7 +185,9 @@ func TestDelayedHeartbeatProlongsNoLease(t *testing.T) {
 		c.alive[0] = false
 		c.run(delay)
 		c.leader.HandleHeartbeats(last)
-		c.run(max(2*time.Second-delay, c.interval))
+		c.run(300 * time.Millisecond)
+		c.elect()
+		c.run(max(1700*time.Millisecond-delay, 0))
 		require.EqualValues(t, 1, c.catalog.GetModel(1).LiveWorkers, "delay %v", delay)
 	}
 }

@@ -44,8 +44,9 @@ type workerTracker struct {
 }
 
 type renewal struct {
-	health protocol.WorkerHealth
-	sentAt time.Duration // in Elapsed
+	isDelayed bool
+	health    protocol.WorkerHealth
+	sentAt    time.Duration // in Elapsed
 }
 
 type pendingRegistration struct {
@@ -90,7 +91,9 @@ func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, sentAt time.Dura
 	case l.catalog.Elapsed-sentAt > maxHeartbeatAge:
 		l.urgent = true // A live sender needs the answer to correct its estimate of the lease clock.
 	case worker != nil:
-		tracker.heard[worker.ID], lease.Health = renewal{heartbeat.Health, max(sentAt, tracker.heard[worker.ID].sentAt)}, worker.Health
+		sentAt = max(sentAt, tracker.heard[worker.ID].sentAt)
+		tracker.heard[worker.ID] = renewal{health: heartbeat.Health, sentAt: sentAt, isDelayed: l.catalog.Elapsed-sentAt > renewalInterval}
+		lease.Health = worker.Health
 		if worker.Health == heartbeat.Health && worker.Liveness == catalog.Live {
 			lease.State = protocol.LeaseGranted
 		} else {
@@ -165,6 +168,10 @@ func (l *Leader) renewWorker(worker catalog.Worker, change *catalog.Change, isRo
 	}
 	if latest, heard := l.workers.heard[worker.ID]; heard {
 		worker.Health, worker.Liveness, worker.MissedSince = latest.health, catalog.Live, 0
+		// A delayed heartbeat after a silence may be the last, which the next leader must know too.
+		if _, heardBefore := l.workers.heardBefore[worker.ID]; latest.isDelayed && !heardBefore {
+			worker.MissedSince = latest.sentAt + renewalInterval
+		}
 		return worker
 	}
 	if worker.MissedSince == 0 {
@@ -211,7 +218,7 @@ func (l *Leader) registerWorkers(updates *workerUpdates) {
 			worker.Drained = previous.Drained
 			change.RemovedWorkers = append(change.RemovedWorkers, previous.ID)
 		}
-		tracker.heard[worker.ID] = renewal{heartbeat.Health, heartbeat.sentAt}
+		tracker.heard[worker.ID] = renewal{health: heartbeat.Health, sentAt: heartbeat.sentAt}
 		updates.put(worker)
 	}
 }

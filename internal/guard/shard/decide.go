@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/guard/admission"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/guard/ledger"
@@ -119,7 +120,9 @@ func (l *Leader) decide(from *session, attempt *protocol.Attempt, verdict *admis
 
 func (l *Leader) admitsBestEffort(id protocol.ModelID) bool {
 	model := l.catalog.GetModel(id)
-	return !l.ShedBestEffort && model != nil && model.ShortfallRPS() == 0
+	// After an election the lease may come from the log, while this replica's catalog predates a shortfall.
+	isCurrent := l.catalog.PlansVersion >= l.ledger.PlansVersion && l.ledger.Time.Sub(l.catalog.Time) <= catalog.ReservationLease
+	return isCurrent && !l.ShedBestEffort && model != nil && model.ShortfallRPS() == 0
 }
 
 // getOverride returns the first reason why the decision differs from its proposal.

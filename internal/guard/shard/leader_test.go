@@ -168,3 +168,16 @@ func TestEvictedGenerationsAreReleasedWithoutLookups(t *testing.T) {
 	assert.LessOrEqual(t, len(tables), 2, "the current table and a spare one")
 	runtime.KeepAlive(f)
 }
+
+func TestLeaderWithOldCatalogAdmitsNoBestEffort(t *testing.T) {
+	f := newFixture(t, shard.DefaultGenerationSize)
+	old := f.catalog
+	f.changeCatalog(catalog.Change{PlansVersion: 2, Plans: old.Plans})
+	for index := range floorRPS {
+		f.admit(1, string(rune('a'+index)))
+	}
+	require.Equal(t, protocol.StateAssigned, f.admit(1, "x").State)
+	f.catalog = old
+	f.elect()
+	assert.Equal(t, protocol.CodeOverloaded, f.admit(1, "y").Outcome.Cause)
+}
