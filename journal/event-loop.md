@@ -1,0 +1,52 @@
+# One event loop for the gateway and the worker
+
+All figures are measured on 32-vCPU AMD EPYC guests, one run each. "Quiet" is a guest that ran nothing else, though its host withheld 0 to 27% of
+the CPU; "shared" is 10 cores of a guest with a load average of 20 to 100, where only CPU time means anything. CPU is µs a request.
+
+## Problem
+
+At v0.1.0 a gateway cost 480 µs at 350 requests/s, and 180,000 requests/s on one machine completed 71,000. Each connection had a goroutine, so each packet
+paid a read that found nothing, a park and its own flush. `experiments/frontend/coalesce` paced them, but only with one thread.
+
+## Design
+
+`internal/eventloop` moves sockets from the runtime's poller to its own edge-triggered epoll instance.
+
+- A round reads every ready socket, steps the state machine, and writes once to each peer. A short read stands for an empty socket.
+- A connection keeps a parked goroutine for what may wait: a handshake, a large or slow body, throttling. So there is one HTTP front end, not two.
+- The earlier belief that `crypto/tls` needs a goroutine was wrong. After the handshake it resumes from a temporary `net.Error`.
+- The loop waits through the runtime's poller, on the epoll descriptor, so other goroutines run even with one thread.
+- Its system calls are raw. An ordinary one wakes the runtime's monitor thread, which then polls every 20 µs.
+- With more threads, a batch of 48 or more sockets is shared among them. A loop for each thread would wake each of them.
+
+## Each change
+
+| Change | Setup | Before | After |
+|---|---|---|---|
+| The loop, with a heap ballast of 16 instead of 64 MiB | Quiet, `corvane-20k.yaml` | Gateway 484, worker 85; added p50 26 ms | 298, 78; 15 ms |
+| | Quiet, 180,000/s offered | 71,000/s completed | 98,000/s |
+| The loop alone | Shared, 16 gateways at 2,800/s | Gateway 82, worker 36 | 77, 36 |
+| | Shared, one gateway with 10 threads at 4,500/s | Gateway 174 | 64 |
+| | The same at 45,000/s | 53 | 42 |
+| The ballast alone | Shared | Page faults 10.7% of the gateway's profile | 0.4% |
+| The descriptor table grown at startup | Shared, first 2 s | Threads in `synchronize_rcu`; send lag p99 62 to 87 ms | 32 to 61 ms; within the noise |
+| Rounds of 2 ms instead of 1 | Quiet, `corvane-20k.yaml` | Gateway 300, worker 80; p50 15.0, p99 144 ms | 213, 52; 15.8, 26 ms |
+| Rounds of 1, 2 and 4 ms | Quiet, 90,000/s | Gateway 117 | 107, 93 |
+| Guards at a higher priority | Quiet, 180,000/s, 3 ms rounds; "before" gave them 4 cores of their own | Admission 244 ms; 18% on time | 54 ms; 89% |
+
+With 1 ms rounds the cluster collapsed at 108,000 requests/s, and with 3 ms rounds it ran that rate at a p99 of 45 ms. Collapse feeds itself: latency opens
+connections, which cost more than requests. A fixed long round would waste latency on an idle machine, so the loop lengthens its rounds by how late its own sleeps end.
+
+## What did not help
+
+- **Wrong guess: goroutines were the cost at 2,800 requests/s.** The loop alone gained 6% there. The profile is flat, and the time goes to cache misses, in the
+  kernel and outside (journal/roofline.md). The loop's gain is at low rates and with several threads.
+- **Pinning each process to a core** left the gateway at 65 against 67, and tripled the p99 (shared).
+- **`SCHED_BATCH`** with nice 5 for gateways and workers: 74 against 67, and three times the median latency (shared).
+- **Huge pages** for these processes: a pointer chase gained 0 to 25%, but first touch cost 7 to 15 µs for 4 KiB against 2. Not adopted.
+
+## Not tried
+
+- **A subset of workers for each gateway, for the learner too.** The worker hop is about 28 µs over both ends, and would halve if a gateway used 2 processes of 8. The baseline policy has
+  subsets above 512 addresses, but the learner is not told a request's gateway, so its proposals ignore them. With 2,000 worker processes each gateway therefore holds up to 2,000 connections.
+- **Recycling requests and bodies.** Allocation is 4% of the gateway's profile.
