@@ -31,7 +31,7 @@ reports of the runs that lost a port were not read.
 | `two-shards` | A stall of 505 ms when a leader was paused | Its successor handed the shard straight back to the paused preferred leader | The return now waits until that replica has been steady (fixed by the work on shards). The stall became 63 ms |
 | Random schedules | 17 of 320 runs lost a node to `address already in use` | `dev` took ports up to 32,000, and these hosts' ephemeral range starts at 16,384 | Ports below 16,384 |
 | Random schedules | The same, in 1 of 320 runs | Two clusters that started together chose overlapping ports | Each keeps the first port of its blocks bound |
-| Random schedule 541 | A request was stamped over 100 ms early, in the previous window | Inferred from the logs: a guard that had restarted 0.3 s before was behind by a slow round trip, and the gateway followed it | Only a guard that has been steady for 4 s sets a gateway's clock back. A unit test reproduces that sequence |
+| Random schedule 541 | A request was stamped over 100 ms early, in the previous window | Inferred from the logs: a guard that had restarted 0.3 s before was behind by a slow round trip, and the gateway followed it | Only a guard that has been steady for 4 s sets a gateway's clock back. A unit test reproduces that sequence. An overloaded run of `damaged-logs` had the same symptom 1.1 s after a guard's restart |
 | `failover-*` | Stalls grew during a run | A new leader copied all closed tickets, up to 250,000, into untouched memory | See below |
 | Reading the code | Relay routing stalled up to 163 ms on a paused leader | See below | See below |
 
@@ -48,7 +48,8 @@ the entries and copies only the index. The two changes were measured together.
 | Disk stalled | 31 / 56 | 68 / 136 | 35 / 138 | 74 / 102 |
 
 The pause no longer gets worse. The disk stall still does, for a cause that was not isolated. The early growth of the table now falls in
-trial 1, which is the worst trial for a kill and for a pause; allocating the table at startup is the next thing to try.
+trial 1, which is the worst trial for a kill and for a pause. All these runs had huge pages in the guard's heap, which made it zero large
+tables eagerly. Without them, on another machine (the second column in docs/failures.md), the disk stall stayed under 50 ms in all trials.
 
 ### Relay routing
 
