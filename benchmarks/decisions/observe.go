@@ -98,8 +98,8 @@ func (r *run) saveProfile(node clusterfile.Node) error {
 	return os.WriteFile(filepath.Join(r.options.profileDirectory, node.Name+".pprof"), profile, 0o600)
 }
 
-// timeRestarts kills each guard in turn, and prints the time until it is ready again.
-func timeRestarts(ctx context.Context, local *devcluster.Cluster) error {
+// measureRestarts kills each guard in turn, and prints the time until it is ready again.
+func measureRestarts(ctx context.Context, local *devcluster.Cluster) error {
 	for _, guard := range local.GetFile().ListNodes(pki.RoleGuard) {
 		start := time.Now()
 		if err := local.RestartNode(guard.Name); err != nil {

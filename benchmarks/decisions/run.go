@@ -52,7 +52,7 @@ func runPart(ctx context.Context, o *options) (*result, error) {
 	}
 	outcome, err := driveCluster(ctx, o, local.GetFile(), temporaryDirectory)
 	if err == nil && o.restartGuard {
-		err = timeRestarts(ctx, local)
+		err = measureRestarts(ctx, local)
 	}
 	return outcome, errors.Join(err, local.Stop())
 }

@@ -164,7 +164,7 @@ type Worker struct {
 	Liveness Liveness
 	Drained  bool
 	// MissedSince is the Elapsed of the last renewal round in which the worker
-	// was heard, or 0 if that is the latest round.
+	// sent a heartbeat, or 0 if that is the latest round.
 	MissedSince time.Duration
 }
 

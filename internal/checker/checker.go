@@ -1,9 +1,9 @@
-// Package checker judges promises P1 to P9 from the files of a benchmark run (package history).
-// It imports nothing of the product: its witnesses are the clients' attempts, the workers'
+// Package checker checks promises P1 to P9 from the files of a benchmark run (package history).
+// It imports nothing of the product: its sources are the clients' attempts, the workers'
 // execution logs, the injected faults, and the audit export and usage as a customer gets them.
 //
 // The check has three steps. Ingest splits all records into partitions on disk by request number.
-// Each partition is then sorted and judged request by request, which decides P4, P5, P6 and P9 and
+// Each partition is then sorted and checked request by request, which decides P4, P5, P6 and P9 and
 // fills a tally of windows and latencies. The merged tally decides P1, P2, P3, P7 and P8.
 package checker
 
@@ -39,7 +39,7 @@ type evidence struct {
 	hasExecutions bool
 }
 
-// Check judges the run in directory. It needs temporary space there of about 230 bytes a
+// Check checks the run in directory. It needs temporary space there of about 230 bytes a
 // request. An error means that the files are unusable, not that a promise is broken.
 func Check(ctx context.Context, directory string) (*Report, error) {
 	return checkInPartitions(ctx, directory, defaultPartitionAttempts)
@@ -59,7 +59,7 @@ func checkInPartitions(ctx context.Context, directory string, partitionAttempts 
 	if err := ingest(ctx, directory, e, partitions, total); err != nil {
 		return nil, err
 	}
-	if err := judgePartitions(ctx, partitions, total); err != nil {
+	if err := checkPartitions(ctx, partitions, total); err != nil {
 		return nil, err
 	}
 	report = newReport(e.run)
@@ -120,7 +120,7 @@ func fileExists(path string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-func judgePartitions(ctx context.Context, partitions *partitions, total *tally) error {
+func checkPartitions(ctx context.Context, partitions *partitions, total *tally) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var next atomic.Int64
 	for range min(runtime.GOMAXPROCS(0), maxParallelPartitions) {
@@ -135,7 +135,7 @@ func judgePartitions(ctx context.Context, partitions *partitions, total *tally) 
 					return err
 				}
 				part := newTally(total.evidence)
-				part.judgeRecords(records)
+				part.checkRecords(records)
 				total.merge(part)
 			}
 		})

@@ -238,7 +238,7 @@ func TestTruncatedAttemptsAreAnError(t *testing.T) {
 	assert.ErrorContains(t, err, "the generator did not finish")
 }
 
-// BenchmarkCheck judges 2,000,000 requests, half of them assured, with all of their records.
+// BenchmarkCheck checks 2,000,000 requests, half of them assured, with all of their records.
 func BenchmarkCheck(b *testing.B) {
 	const rate, seconds = 100_000, 20
 	f := newFixture()

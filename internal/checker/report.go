@@ -17,7 +17,7 @@ const (
 	VerdictFail Verdict = "fail"
 	// VerdictVoid is a run whose load or faults were not those of its scenario, with no proven violation.
 	VerdictVoid Verdict = "void"
-	// VerdictPartial is a promise without violations for which a witness is missing.
+	// VerdictPartial is a promise without violations for which a source is missing.
 	VerdictPartial Verdict = "partial"
 	// VerdictNotExercised is a promise that nothing in the run put to the test.
 	VerdictNotExercised Verdict = "not_exercised"
@@ -45,7 +45,7 @@ type PromiseResult struct {
 	Verdict Verdict `json:"verdict"`
 	Checked int64   `json:"checked"`
 	Unit    string  `json:"unit"`
-	// MissingEvidence names the absent witnesses.
+	// MissingEvidence names the absent sources.
 	MissingEvidence []string    `json:"missing_evidence,omitempty"`
 	Violations      []Violation `json:"violations,omitempty"`
 }
@@ -222,7 +222,7 @@ func (t *tally) fillPromises(report *Report) {
 	t.checked["P4"], t.checked["P5"] = t.sumCounter(countTickets), t.sumCounter(countOffered)
 	t.checked["P6"], t.checked["P9"] = t.sumCounter(countDecisions), t.sumCounter(countProbes)
 	lagged := slices.ContainsFunc(t.phases, phaseTally.hasLagged)
-	witnesses := []struct {
+	sources := []struct {
 		name, promises string
 		present        bool
 	}{
@@ -236,9 +236,9 @@ func (t *tally) fillPromises(report *Report) {
 		if result.Checked == 0 {
 			result.Verdict = VerdictNotExercised
 		}
-		for _, witness := range witnesses {
-			if !witness.present && strings.Contains(witness.promises, promise.id) {
-				result.Verdict, result.MissingEvidence = VerdictPartial, append(result.MissingEvidence, witness.name)
+		for _, source := range sources {
+			if !source.present && strings.Contains(source.promises, promise.id) {
+				result.Verdict, result.MissingEvidence = VerdictPartial, append(result.MissingEvidence, source.name)
 			}
 		}
 		for rule, description := range rules {

@@ -12,7 +12,7 @@ import (
 // Whether a run is void is decided from all of them.
 const lagSampleInterval = 16
 
-// ticket joins what every witness knows about one admission.
+// ticket joins what every source knows about one admission.
 type ticket struct {
 	id      uint64
 	window  uint32
@@ -96,8 +96,8 @@ func (s *records) takeRequest(r *request) bool {
 	return r.key.Request <= history.MaxRequestNumber
 }
 
-// judgeRecords applies every per-request check to a sorted partition.
-func (t *tally) judgeRecords(partition records) {
+// checkRecords applies every per-request check to a sorted partition.
+func (t *tally) checkRecords(partition records) {
 	r, previous := new(request), new(request)
 	for partition.takeRequest(r) {
 		t.joinTickets(r)
@@ -156,8 +156,8 @@ func (t *tally) joinTickets(r *request) {
 	for index := range r.tickets {
 		ticket := &r.tickets[index]
 		// A replay's window header may be the duplicate's own, so the audit log ranks above it.
-		if witness := cmp.Or(ticket.origin, ticket.seen); ticket.origin != nil || ticket.admit == nil && witness != nil {
-			ticket.window, ticket.assured = witness.Window, witness.Has(history.FlagAssured)
+		if source := cmp.Or(ticket.origin, ticket.seen); ticket.origin != nil || ticket.admit == nil && source != nil {
+			ticket.window, ticket.assured = source.Window, source.Has(history.FlagAssured)
 		} else if ticket.admit != nil {
 			ticket.window, ticket.assured = ticket.admit.Window, ticket.admit.Assured
 		}

@@ -159,7 +159,7 @@ func (n *Node) openGroup(number uint32, machine replication.StateMachine, into *
 		StateMachine: machine, Network: groupNetwork{n.peers, number}, Peers: func() []protocol.MemberID { return n.listReplicas(number) },
 		Restored: n.config.Restored, Logger: n.config.Logger.With("group", name), Faults: &n.faults,
 		OnLeaderChange: func(leader protocol.MemberID, term uint64) {
-			n.router.noteLeaders(protocol.Leader{Group: number, Term: term, Member: leader})
+			n.router.recordLeaders(protocol.Leader{Group: number, Term: term, Member: leader})
 		}}
 	config.SegmentBytes, config.SnapshotBytes = n.config.SegmentBytes, 2*n.config.SegmentBytes
 	if n.config.WatermarkDirectory != "" {

@@ -134,7 +134,7 @@ func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 		}
 		link.unanswered.Store(0)
 		to.catalogTime.Store(int64(pong.CatalogTime))
-		node.router.noteLeaders(pong.Leaders...)
+		node.router.recordLeaders(pong.Leaders...)
 		if pong.Sent != 0 {
 			node.time.observe(&pong, pong.Member == node.GetLeader(protocol.ControlGroup))
 		}

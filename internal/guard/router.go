@@ -66,8 +66,8 @@ func (r *router) getLeader(group uint32) protocol.MemberID {
 	return 0
 }
 
-// noteLeaders keeps the leader of each group's highest term, and announces changes.
-func (r *router) noteLeaders(reported ...protocol.Leader) {
+// recordLeaders keeps the leader of each group's highest term, and announces changes.
+func (r *router) recordLeaders(reported ...protocol.Leader) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	leaders, changed := *r.leaders.Load(), false

@@ -26,10 +26,10 @@ type workerLinks struct {
 }
 
 type workerLink struct {
-	conn      *transport.Conn // nil while dialing
-	pending   []protocol.Stop
-	lastHeard time.Time
-	cancel    context.CancelFunc
+	conn           *transport.Conn // nil while dialing
+	pending        []protocol.Stop
+	lastReceivedAt time.Time
+	cancel         context.CancelFunc
 }
 
 func newWorkerLinks(node *Node) *workerLinks {
@@ -46,7 +46,7 @@ func (w *workerLinks) sendStop(stop *protocol.Stop) {
 	switch link := w.links[worker.Address]; {
 	case link == nil && len(w.links) < maxWorkerLinks:
 		ctx, cancel := context.WithCancel(w.node.ctx)
-		link = &workerLink{pending: []protocol.Stop{*stop}, lastHeard: time.Now(), cancel: cancel}
+		link = &workerLink{pending: []protocol.Stop{*stop}, lastReceivedAt: time.Now(), cancel: cancel}
 		w.links[worker.Address] = link
 		go w.serveLink(ctx, worker.Address, link)
 	case link == nil:
@@ -81,7 +81,7 @@ func (w *workerLinks) serveLink(ctx context.Context, address string, link *worke
 			return
 		}
 		w.mutex.Lock()
-		link.lastHeard = time.Now()
+		link.lastReceivedAt = time.Now()
 		w.mutex.Unlock()
 	}
 }
@@ -96,7 +96,7 @@ func (w *workerLinks) closeIdle() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, link := range w.links {
-		if time.Since(link.lastHeard) > workerLinkTimeout {
+		if time.Since(link.lastReceivedAt) > workerLinkTimeout {
 			link.cancel()
 		}
 	}

@@ -51,17 +51,17 @@ func TestDamagedReplicaIsRepairedFromPeers(t *testing.T) {
 			c := startCluster(t, threeVoters, nil, useSmallSegments)
 			c.commitValues(80)
 			c.waitForConvergence()
-			victim := c.listRunning(c.waitForLeader())[0]
-			c.waitUntil("a snapshot exists", func() bool { return len(c.listFiles(victim.id, "snapshots/*.snap")) > 0 })
-			c.stopReplicas(victim)
-			damage(t, func(pattern string) string { return c.listFiles(victim.id, pattern)[0] })
-			victim = c.startReplica(victim.id)
+			faulty := c.listRunning(c.waitForLeader())[0]
+			c.waitUntil("a snapshot exists", func() bool { return len(c.listFiles(faulty.id, "snapshots/*.snap")) > 0 })
+			c.stopReplicas(faulty)
+			damage(t, func(pattern string) string { return c.listFiles(faulty.id, pattern)[0] })
+			faulty = c.startReplica(faulty.id)
 			c.commitValues(5)
 			c.waitForConvergence()
-			c.waitForHistory(victim)
+			c.waitForHistory(faulty)
 
 			// The repaired replica must now count toward the quorum.
-			c.stopReplicas(c.listRunning(victim)[0])
+			c.stopReplicas(c.listRunning(faulty)[0])
 			c.commitValues(2)
 		})
 	}
@@ -136,7 +136,7 @@ func TestOrdinaryRestartRejoinsWhileAnotherReplicaIsDown(t *testing.T) {
 	c.waitForConvergence()
 }
 
-// In each case the leader and the victim commit values that the third replica lacks. The victim
+// In each case the leader and the faulty commit values that the third replica lacks. The faulty
 // then loses them while the leader is down, so an election would lose them too.
 func TestOldDiskDoesNotVote(t *testing.T) {
 	replaceByCopy := func(t *testing.T, directory, backup string) {
@@ -176,10 +176,10 @@ func TestOldDiskDoesNotVote(t *testing.T) {
 			c.stopReplicas(c.listRunning()...)
 
 			test.rollBack(t, c.getDirectory(2), backup)
-			victim := c.startReplica(2, func(config *replication.Config) { config.Restored = test.restored })
+			faulty := c.startReplica(2, func(config *replication.Config) { config.Restored = test.restored })
 			c.startReplica(3)
-			assert.True(t, victim.Status().Recovering)
-			c.stopReplicas(victim)
+			assert.True(t, faulty.Status().Recovering)
+			c.stopReplicas(faulty)
 			assert.True(t, c.startReplica(2).Status().Recovering, "the cause must survive a restart")
 			c.requireNoLeader()
 			c.startReplica(1)

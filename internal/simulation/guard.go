@@ -50,9 +50,9 @@ type peer struct {
 }
 
 type workerLink struct {
-	socket    *socket // nil while dialing
-	pending   []*protocol.Stop
-	lastHeard time.Duration
+	socket         *socket // nil while dialing
+	pending        []*protocol.Stop
+	lastReceivedAt time.Duration
 }
 
 func (s *simulation) bootGuard(p *process) {
@@ -109,7 +109,7 @@ func (g *guard) pingPeers() {
 func (g *guard) handlePong(from *peer, pong *protocol.Pong) {
 	from.unanswered, from.catalogTime = 0, pong.CatalogTime
 	for _, leader := range pong.Leaders {
-		g.noteLeader(leader)
+		g.recordLeader(leader)
 	}
 	if now := g.readMonotonic(); pong.Sent != 0 {
 		if pong.Member == g.leaders[protocol.ControlGroup].Member || g.clock.Now(now) == 0 {
@@ -119,7 +119,7 @@ func (g *guard) handlePong(from *peer, pong *protocol.Pong) {
 	}
 }
 
-func (g *guard) noteLeader(leader protocol.Leader) {
+func (g *guard) recordLeader(leader protocol.Leader) {
 	if leader.Member != 0 && leader.Term > g.leaders[leader.Group].Term {
 		g.leaders[leader.Group] = leader
 		for _, watcher := range g.leaderWatchers {
@@ -256,7 +256,7 @@ func (g *guard) sendStopToWorker(stop *protocol.Stop) {
 	target := g.machinesByName[worker.Address]
 	link := g.workerLinks[target]
 	if link == nil {
-		link = &workerLink{lastHeard: g.now}
+		link = &workerLink{lastReceivedAt: g.now}
 		g.workerLinks[target] = link
 		g.dial(target, func(connected *socket) { g.serveWorkerLink(target, link, connected) })
 	}
@@ -274,7 +274,7 @@ func (g *guard) serveWorkerLink(target *machine, link *workerLink, connected *so
 	}
 	var closeIfIdle func()
 	closeIfIdle = func() {
-		if remaining := link.lastHeard + workerLinkTimeout - g.now; remaining > 0 {
+		if remaining := link.lastReceivedAt + workerLinkTimeout - g.now; remaining > 0 {
 			g.schedule(remaining, closeIfIdle)
 		} else {
 			connected.close()
@@ -282,7 +282,7 @@ func (g *guard) serveWorkerLink(target *machine, link *workerLink, connected *so
 	}
 	connected.onClose = func() { delete(g.workerLinks, target) }
 	connected.onFrame = func(frame protocol.Frame, payload []byte) {
-		link.lastHeard = g.now
+		link.lastReceivedAt = g.now
 		if reply := decode[protocol.StopReply](payload); !g.deliverStopReply(reply) {
 			g.relay(g.leaders[reply.Shard.Group()].Member, frame, payload)
 		}

@@ -105,7 +105,7 @@ func (r *replica) step(call func(now time.Duration)) {
 	call(now)
 	r.timer.shorten(r.node.GetDeadline() - now)
 	status := r.node.GetStatus()
-	r.noteLeader(protocol.Leader{Group: r.group, Term: status.Term, Member: status.Leader})
+	r.recordLeader(protocol.Leader{Group: r.group, Term: status.Term, Member: status.Leader})
 }
 
 func (r *replica) scheduleStep(delay time.Duration, call func(now time.Duration)) {

@@ -23,7 +23,7 @@ const (
 // updateAllotments follows the shards' reports.
 func (l *Leader) updateAllotments(change *catalog.Change) {
 	current := l.catalog
-	// A new leader does not take a shard that it has not heard yet for a failed one.
+	// A new leader does not treat a shard that has not reported yet as failed.
 	if len(current.Shards) < 2 || len(l.reports) < len(current.Shards) && change.Elapsed-l.leadingSince < reportTimeout {
 		return
 	}

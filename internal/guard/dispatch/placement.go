@@ -306,7 +306,7 @@ func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
 	} else if w.longCount == w.slots || w.sets&setYielding != 0 && getSecondsBetween(w.lastCompletion, now) > p.longSeconds {
 		after = 0 // no job here is about to end
 	} else if w.sets&setYielding == 0 {
-		// The victim may be a conforming job of a burst, which needs only a little longer.
+		// The preempted job may be a conforming job of a burst, which needs only a little longer.
 		after = max(after, 0) + min(max(deadline/2-getSecondsBetween(w.demotedAt, now), 0), deadline/8)
 	}
 	placement.Preempt, placement.PreemptAfter = true, toDuration(max(after, 0))

@@ -85,14 +85,14 @@ func (l *Ledger) applyGateway(next *record.Gateway) {
 		l.gateways[next.Incarnation] = gateway
 	}
 	gateway.LastSeen, gateway.DecidedBelow = l.Time, max(gateway.DecidedBelow, next.DecidedBelow)
-	heard := 0
-	for heard < len(gateway.Decided) && gateway.Decided[heard].Handle < gateway.DecidedBelow {
-		heard++
+	confirmedCount := 0
+	for confirmedCount < len(gateway.Decided) && gateway.Decided[confirmedCount].Handle < gateway.DecidedBelow {
+		confirmedCount++
 	}
-	if 2*heard >= len(gateway.Decided) { // Reuse the array, if that moves no more than it drops.
-		gateway.Decided = slices.Delete(gateway.Decided, 0, heard)
+	if 2*confirmedCount >= len(gateway.Decided) { // Reuse the array, if that moves no more than it drops.
+		gateway.Decided = slices.Delete(gateway.Decided, 0, confirmedCount)
 	} else {
-		gateway.Decided = gateway.Decided[heard:]
+		gateway.Decided = gateway.Decided[confirmedCount:]
 	}
 	l.gateway = gateway
 }

@@ -1,7 +1,7 @@
 // Package ledger is the replicated state of one shard and the rules that every
 // record must pass. Each replica, and an offline replay, applies the same records
 // and reaches the same state. A record that would break a promise is void: it
-// changes nothing. The package knows nothing of scheduling or of the learner.
+// changes nothing. No rule depends on scheduling or on the learner.
 package ledger
 
 import (
@@ -54,7 +54,7 @@ type Account struct {
 	contracts []*catalog.Contract
 }
 
-// Decided is a decision that its gateway may not have heard.
+// Decided is a decision that its gateway may not have received.
 type Decided struct {
 	Handle uint64
 	ID     protocol.DecisionID
@@ -92,8 +92,9 @@ type Position struct {
 	LastAssignment   protocol.AssignmentID
 	PlansVersion     uint64
 	// Generation counts the evictions of request IDs from memory.
-	Generation      uint64
-	PruneThrough    protocol.Window
+	Generation   uint64
+	PruneThrough protocol.Window
+	// LearnerFallback is stored for the next leader's scheduler. No rule reads it.
 	LearnerFallback bool
 }
 

@@ -129,8 +129,8 @@ func (n *Node) campaign() {
 	}
 }
 
-// screenCandidate reports whether the library should see a vote request or pre-vote request.
-func (n *Node) screenCandidate(p *peer, m *message) bool {
+// acceptVoteRequest reports whether the library should see a vote request or pre-vote request.
+func (n *Node) acceptVoteRequest(p *peer, m *message) bool {
 	candidate := m.getLastEntry()
 	if !n.canVoteFor(candidate) {
 		return false

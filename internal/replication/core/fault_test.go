@@ -126,23 +126,23 @@ func TestSameSeedGivesSameMessages(t *testing.T) {
 // No local signal reveals this rollback. Only the record of the peer that is up does.
 func TestPeerRecordRevealsRolledBackDisk(t *testing.T) {
 	s := newSimulator(t, 1, 3, 0, core.Tuning{})
-	victim := s.waitForLeader()
+	faulty := s.waitForLeader()
 	s.runFor(50 * time.Millisecond)
-	backup := victim.disk.clone()
+	backup := faulty.disk.clone()
 	s.runFor(50 * time.Millisecond)
 	for _, m := range s.machines {
 		m.crash()
 	}
-	victim.disk = backup
-	witness, third := s.machines[victim.id%3], s.machines[(victim.id+1)%3]
-	victim.start()
-	witness.start()
+	faulty.disk = backup
+	peer, third := s.machines[faulty.id%3], s.machines[(faulty.id+1)%3]
+	faulty.start()
+	peer.start()
 	s.runFor(2 * time.Second)
-	require.Equal(t, wal.CauseRolledBack, victim.node.GetStatus().Recovery)
+	require.Equal(t, wal.CauseRolledBack, faulty.node.GetStatus().Recovery)
 	require.Nil(t, s.getLeader())
 
 	third.start()
-	s.runUntil("the old disk has caught up", func() bool { return victim.node.GetStatus().Recovery == wal.CauseNone })
+	s.runUntil("the old disk has caught up", func() bool { return faulty.node.GetStatus().Recovery == wal.CauseNone })
 }
 
 // The wiped replica helped to elect a new leader. If it then acknowledged entries of the deposed

@@ -22,8 +22,8 @@ type leaderState struct {
 	sealIndex    uint64 // of the last proposed seal entry
 	changeIndex  uint64 // of the last proposed membership change
 
-	quorumHeardAt time.Duration
-	graceUntil    time.Duration // no step-down before this time
+	quorumReceivedAt time.Duration
+	graceUntil       time.Duration // no step-down before this time
 
 	// The local disk has lacked the committed entry at lagIndex since lagSince.
 	lagIndex uint64
@@ -35,7 +35,7 @@ type leaderState struct {
 }
 
 func (n *Node) beginLeadership() {
-	n.leaderState = leaderState{quorumHeardAt: n.now, graceUntil: n.now + n.config.MaxSilence/2}
+	n.leaderState = leaderState{quorumReceivedAt: n.now, graceUntil: n.now + n.config.MaxSilence/2}
 	n.deadline = n.now + n.config.HeartbeatInterval
 	n.config.Logger.Info("became leader", "term", n.term)
 }
@@ -140,7 +140,7 @@ func (n *Node) tickLeader() {
 		n.deadline = n.now + n.config.MaxSilence
 	}
 	if !n.checkQuorum() {
-		n.config.Logger.Warn("leader steps down without responses from a quorum", "term", n.term, "silence", n.now-n.quorumHeardAt)
+		n.config.Logger.Warn("leader steps down without responses from a quorum", "term", n.term, "silence", n.now-n.quorumReceivedAt)
 		n.restartRaft()
 		return
 	}
@@ -175,13 +175,13 @@ func (n *Node) checkQuorum() bool {
 		}
 	}
 	slices.Sort(times)
-	if heardAt := times[len(times)-getQuorum(len(times))]; heardAt > n.quorumHeardAt {
+	if receivedAt := times[len(times)-getQuorum(len(times))]; receivedAt > n.quorumReceivedAt {
 		if len(times) > 1 {
-			n.detector.observeGap(n.now, heardAt-n.quorumHeardAt, &n.config.Tuning)
+			n.detector.observeGap(n.now, receivedAt-n.quorumReceivedAt, &n.config.Tuning)
 		}
-		n.quorumHeardAt = heardAt
+		n.quorumReceivedAt = receivedAt
 	}
-	return n.now < n.graceUntil || n.now-n.quorumHeardAt < n.getFailureTimeout()+n.config.HeartbeatInterval/2
+	return n.now < n.graceUntil || n.now-n.quorumReceivedAt < n.getFailureTimeout()+n.config.HeartbeatInterval/2
 }
 
 func (n *Node) getMatch(id uint64) (match uint64) {

@@ -145,7 +145,7 @@ func (n *Node) ChangeMembership(now time.Duration, change Change, id uint64) err
 	return nil
 }
 
-func (n *Node) isLive(p *peer) bool { return n.now-p.heardAt <= n.config.MaxSilence }
+func (n *Node) isLive(p *peer) bool { return n.now-p.receivedAt <= n.config.MaxSilence }
 
 // ListReplicas returns the members as the leader sees them. Without a leader it returns this
 // replica's own view.

@@ -56,7 +56,7 @@ type Config struct {
 // peer is what a replica knows of another.
 type peer struct {
 	wal.PeerRecord
-	heardAt     time.Duration // the last message of any kind
+	receivedAt  time.Duration // the last message of any kind
 	respondedAt time.Duration // the last response to this replica as leader
 	recovery    wal.RecoveryCause
 	peerRecovery
@@ -159,7 +159,7 @@ func assertNoError(err error) {
 func (n *Node) getPeer(id uint64) *peer {
 	position, found := slices.BinarySearchFunc(n.peers, id, func(p *peer, id uint64) int { return cmp.Compare(p.ID, id) })
 	if !found {
-		n.peers = slices.Insert(n.peers, position, &peer{PeerRecord: wal.PeerRecord{ID: id}, heardAt: -never, respondedAt: -never})
+		n.peers = slices.Insert(n.peers, position, &peer{PeerRecord: wal.PeerRecord{ID: id}, receivedAt: -never, respondedAt: -never})
 	}
 	return n.peers[position]
 }
@@ -204,7 +204,7 @@ func (n *Node) Receive(now time.Duration, from uint64, data []byte) error {
 		return nil
 	}
 	n.observeFormerLeader(p, m)
-	p.heardAt, p.recovery, p.waiting = now, m.recovery, m.waiting
+	p.receivedAt, p.recovery, p.waiting = now, m.recovery, m.waiting
 	switch m.kind {
 	case kindRaft:
 		n.handleRaftMessage(p, m)
@@ -240,7 +240,7 @@ func (n *Node) handleRaftMessage(p *peer, m *message) {
 			return
 		}
 	case pb.MsgVote, pb.MsgPreVote:
-		if !n.screenCandidate(p, m) {
+		if !n.acceptVoteRequest(p, m) {
 			return
 		}
 	case pb.MsgTimeoutNow:
@@ -360,7 +360,7 @@ func (n *Node) ReportDisconnect(now time.Duration, id uint64) {
 	if id == 0 || id == n.config.Self {
 		return
 	}
-	n.getPeer(id).heardAt = -never
+	n.getPeer(id).receivedAt = -never
 	if n.isLeader() {
 		n.raft.ReportUnreachable(id)
 	} else if id == n.leader {

@@ -125,31 +125,31 @@ func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
 			position++
 			due := job.Assignment.Preempt && job.arrival.Add(job.Assignment.PreemptAfter) <= now
 			for due && worker.cancelling.length < position {
-				victim := worker.findVictim(now, priority)
-				if victim == nil {
+				preempted := worker.findJobToPreempt(now, priority)
+				if preempted == nil {
 					return
 				}
-				h.cancelJob(now, victim, protocol.CodePreempted)
+				h.cancelJob(now, preempted, protocol.CodePreempted)
 			}
 		}
 	}
 }
 
-// findVictim returns the most recently started job of the lowest priority below the given one, or nil.
+// findJobToPreempt returns the most recently started job of the lowest priority below the given one, or nil.
 // A conforming job past its DemoteAfter ranks just below PriorityConforming.
-func (w *Worker) findVictim(now protocol.Time, above protocol.Priority) *Job {
+func (w *Worker) findJobToPreempt(now protocol.Time, above protocol.Priority) *Job {
 	for priority := protocol.PriorityBestEffort; priority > above; priority-- {
 		if job := w.running[priority].last; job != nil {
 			return job
 		}
 	}
-	var victim *Job
+	var preempted *Job
 	for job := w.running[protocol.PriorityConforming].first; job != nil && above == protocol.PriorityConforming; job = job.next {
 		if after := job.Assignment.DemoteAfter; after != 0 && job.arrival.Add(after) <= now {
-			victim = job
+			preempted = job
 		}
 	}
-	return victim
+	return preempted
 }
 
 // SetAvailable records whether the worker's executor can take work. An
