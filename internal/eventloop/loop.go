@@ -16,6 +16,9 @@ import (
 	"time"
 )
 
+// MaxInterval is the longest interval between rounds that a node's configuration may set.
+const MaxInterval = 5 * time.Millisecond
+
 const (
 	// rateInterval is the time over which the event rate is measured.
 	rateInterval = 100 * time.Millisecond

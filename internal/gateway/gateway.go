@@ -44,7 +44,6 @@ const (
 	workerDescriptorDivisor = 4
 	maxDescriptors          = 1 << 18
 	finalCountsTimeout      = 500 * time.Millisecond
-	maxCoalesceInterval     = 5 * time.Millisecond
 	pollInterval            = 10 * time.Millisecond
 )
 
@@ -110,8 +109,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("invalid --read-timeout %s: expected more than 0", c.ReadTimeout)
 	case c.FlushInterval < 0 || c.FlushInterval > protocol.SessionHeartbeatInterval/10:
 		return fmt.Errorf("invalid --flush-interval %s: expected 0 to %s", c.FlushInterval, protocol.SessionHeartbeatInterval/10)
-	case c.CoalesceInterval < 0 || c.CoalesceInterval > maxCoalesceInterval:
-		return fmt.Errorf("invalid --coalesce-interval %s: expected 0 to %s", c.CoalesceInterval, maxCoalesceInterval)
+	case c.CoalesceInterval < 0 || c.CoalesceInterval > eventloop.MaxInterval:
+		return fmt.Errorf("invalid --coalesce-interval %s: expected 0 to %s", c.CoalesceInterval, eventloop.MaxInterval)
 	case c.MaxRequestBytes <= 0 || c.MaxRequestBytes > maxBodyBytes:
 		return fmt.Errorf("invalid --max-request-bytes %d: expected 1 to %d", c.MaxRequestBytes, maxBodyBytes)
 	case min(c.InFloorBytes, c.BestEffortBytes) < 2*int64(c.MaxRequestBytes+requestOverheadBytes):

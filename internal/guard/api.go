@@ -22,8 +22,8 @@ var (
 	ErrOutcomeUnknown = errors.New("the control leader changed before the change was confirmed")
 )
 
-// catalogFreshness is the age up to which a catalog shows contact with a control leader.
-const catalogFreshness = 600 * time.Millisecond
+// CatalogFreshness is the age up to which a catalog shows contact with a control leader.
+const CatalogFreshness = 600 * time.Millisecond
 
 // Self returns this process's member ID.
 func (n *Node) Self() protocol.MemberID { return n.self }
@@ -41,7 +41,7 @@ func (n *Node) Catalog() *catalog.Catalog { return n.control.catalog.Load() }
 // control leader with a majority reaches this process.
 func (n *Node) IsCatalogFresh() bool {
 	now := n.Now()
-	return now != 0 && now.Sub(n.Catalog().Time) < catalogFreshness
+	return now != 0 && now.Sub(n.Catalog().Time) < CatalogFreshness
 }
 
 // GetLeader returns the last known leader of any group, or 0.

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// urgentStepInterval batches registrations and other urgent changes.
-	urgentStepInterval = 10 * time.Millisecond
+	// UrgentStepInterval batches registrations and other urgent changes.
+	UrgentStepInterval = 10 * time.Millisecond
 	// maxDeferredLeases bounds the answers that wait for a commit.
 	maxDeferredLeases = 65536
 )
@@ -66,7 +66,7 @@ func (l *controlLeadership) run(lastChange time.Time) {
 		before := node.Catalog()
 		node.time.steer(countVoters(before), before.Time)
 		if node.Now() == 0 {
-			time.Sleep(urgentStepInterval)
+			time.Sleep(UrgentStepInterval)
 			continue
 		}
 		l.mutex.Lock()
@@ -105,7 +105,7 @@ func (l *controlLeadership) waitForStep(lastStep time.Time) controlCall {
 		case call := <-l.commands:
 			return call
 		case <-l.urgent:
-			timer.Reset(urgentStepInterval - time.Since(lastStep))
+			timer.Reset(UrgentStepInterval - time.Since(lastStep))
 		case <-timer.C:
 			return controlCall{}
 		case <-l.ctx.Done():

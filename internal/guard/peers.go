@@ -17,14 +17,15 @@ import (
 )
 
 const (
-	pingInterval = 100 * time.Millisecond
-	// maxUnansweredPings ends a connection, so that a healed partition does not wait for TCP's backoff.
-	maxUnansweredPings = 15
-	// requestFlushInterval is the least time between two packets of relayed requests
+	// PingInterval is the time between two pings to each peer.
+	PingInterval = 100 * time.Millisecond
+	// MaxUnansweredPings ends a connection, so that a healed partition does not wait for TCP's backoff.
+	MaxUnansweredPings = 15
+	// RequestFlushInterval is the least time between two packets of relayed requests
 	// or replies on one connection, so their rate does not grow as gateways × shards.
-	requestFlushInterval = 2 * time.Millisecond
-	// relayFlushInterval batches the relayed messages that are not on a request's path.
-	relayFlushInterval = 10 * time.Millisecond
+	RequestFlushInterval = 2 * time.Millisecond
+	// RelayFlushInterval batches the relayed messages that are not on a request's path.
+	RelayFlushInterval = 10 * time.Millisecond
 	// maxInlineFlushBytes is the largest Raft message that costs less to write than to pass to another thread.
 	maxInlineFlushBytes = 48 << 10
 	// maxPeerBacklogBytes is the unsent output past which messages to a peer are dropped.
@@ -84,7 +85,7 @@ func (s *peerSet) findID(name string) protocol.MemberID {
 func (s *peerSet) findFresherPeer(isEligible func(protocol.MemberID) bool) protocol.MemberID {
 	for id, peer := range *s.peers.Load() {
 		if catalogTime := protocol.Time(peer.catalogTime.Load()); isEligible(id) &&
-			catalogTime.Sub(s.node.Catalog().Time) > catalogFreshness/2 && s.node.Now().Sub(catalogTime) < catalogFreshness {
+			catalogTime.Sub(s.node.Catalog().Time) > CatalogFreshness/2 && s.node.Now().Sub(catalogTime) < CatalogFreshness {
 			return id
 		}
 	}
@@ -151,7 +152,7 @@ func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 
 // run pings every peer, for the clock, the leaders and dead connections.
 func (s *peerSet) run() {
-	ticker := time.NewTicker(pingInterval)
+	ticker := time.NewTicker(PingInterval)
 	defer ticker.Stop()
 	for {
 		select {
@@ -161,7 +162,7 @@ func (s *peerSet) run() {
 		}
 		for _, peer := range *s.peers.Load() {
 			for _, link := range []*link{&peer.raft, &peer.relay} {
-				if conn := link.conn.Load(); conn != nil && link.unanswered.Add(1) > maxUnansweredPings {
+				if conn := link.conn.Load(); conn != nil && link.unanswered.Add(1) > MaxUnansweredPings {
 					conn.Close()
 				} else if conn != nil {
 					conn.Enqueue(protocol.FramePing, &protocol.Ping{Sent: s.node.time.getMonotonic()})
@@ -180,7 +181,7 @@ func (s *peerSet) followMembers() {
 		select {
 		case <-node.ctx.Done():
 			return
-		case <-time.After(pingInterval):
+		case <-time.After(PingInterval):
 		}
 		current := node.Catalog()
 		if node.IsCatalogFresh() {
@@ -203,19 +204,19 @@ func (s *peerSet) followMembers() {
 	}
 }
 
-// relay sends a frame to a peer: at once if the link is idle, and otherwise within requestFlushInterval.
+// relay sends a frame to a peer: at once if the link is idle, and otherwise within RequestFlushInterval.
 func (s *peerSet) relay(to protocol.MemberID, frame protocol.Frame, message codec.Codable) bool {
 	peer, conn := s.enqueueRelayed(to, frame, message)
 	if conn != nil {
-		peer.requestPacer.scheduleFlush(conn, requestFlushInterval)
+		peer.requestPacer.scheduleFlush(conn, RequestFlushInterval)
 	}
 	return conn != nil
 }
 
-// relayBatched sends a frame to a peer within relayFlushInterval.
+// relayBatched sends a frame to a peer within RelayFlushInterval.
 func (s *peerSet) relayBatched(to protocol.MemberID, frame protocol.Frame, message codec.Codable) {
 	if peer, conn := s.enqueueRelayed(to, frame, message); conn != nil {
-		peer.batchPacer.scheduleFlush(conn, relayFlushInterval)
+		peer.batchPacer.scheduleFlush(conn, RelayFlushInterval)
 	}
 }
 

@@ -164,7 +164,7 @@ func (r *router) handleFrame(conn *transport.Conn, via protocol.MemberID, frame 
 		header, err := decodeSessionHeader(payload)
 		if gateway := r.getClient(clientKey{incarnation: header.Gateway}); gateway != nil {
 			gateway.Enqueue(frame, transport.Raw(payload))
-			gateway.pacer.scheduleFlush(gateway.Conn, requestFlushInterval)
+			gateway.pacer.scheduleFlush(gateway.Conn, RequestFlushInterval)
 		}
 		return err
 	case protocol.FramePing:

@@ -13,8 +13,8 @@ import (
 	"github.com/floorguard/floorguard/internal/replication"
 )
 
-// reportInterval is the time between two reports to the control leader.
-const reportInterval = 50 * time.Millisecond
+// ReportInterval is the time between two reports to the control leader.
+const ReportInterval = 50 * time.Millisecond
 
 // shardLeadership drives a shard.Leader for one epoch. A step passes three goroutines, so
 // consecutive steps overlap: prepareSteps does the I/O that its decisions need, run decides
@@ -101,7 +101,7 @@ func (l *shardLeadership) decideStep(group *replication.Group, next *step) {
 
 	if scheduler := l.leader.Scheduler(); scheduler != nil {
 		l.host.learner.Publish(scheduler.TakeFeed(now))
-		if stepTime.Sub(l.lastReport) >= reportInterval {
+		if stepTime.Sub(l.lastReport) >= ReportInterval {
 			l.lastReport = stepTime
 			node.router.sendShardReport(&protocol.ShardReport{Shard: l.host.id, PlansVersion: l.committedPlanVersion.Load(), Demand: scheduler.GetDemand()})
 		}

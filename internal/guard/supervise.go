@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	superviseInterval = 50 * time.Millisecond
+	// SuperviseInterval is the time between two checks of the local replicas against the catalog.
+	SuperviseInterval = 50 * time.Millisecond
 	// rebalanceInterval is the least time between two returns of a shard to its preferred leader.
 	rebalanceInterval = 30 * time.Second
 )
@@ -27,7 +28,7 @@ func (n *Node) shouldHost(shard *catalog.Shard) bool {
 
 // superviseReplicas keeps the local replicas and leaderships as the catalog says.
 func (n *Node) superviseReplicas() {
-	ticker := time.NewTicker(superviseInterval)
+	ticker := time.NewTicker(SuperviseInterval)
 	defer ticker.Stop()
 	for {
 		if err := n.superviseOnce(); err != nil {

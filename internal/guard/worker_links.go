@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// workerLinkTimeout closes a connection on which the worker has sent nothing,
+	// WorkerLinkTimeout closes a connection on which the worker has sent nothing,
 	// whether it is idle or dead. The leader repeats every Stop.
-	workerLinkTimeout = 3 * time.Second
+	WorkerLinkTimeout = 3 * time.Second
 	maxWorkerLinks    = 4096
 	maxPendingStops   = 4096
 )
@@ -96,7 +96,7 @@ func (w *workerLinks) closeIdle() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, link := range w.links {
-		if time.Since(link.lastReceivedAt) > workerLinkTimeout {
+		if time.Since(link.lastReceivedAt) > WorkerLinkTimeout {
 			link.cancel()
 		}
 	}

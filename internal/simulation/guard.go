@@ -7,20 +7,21 @@ import (
 	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/clock"
 	"github.com/floorguard/floorguard/internal/codec"
+	guardprocess "github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/replication/core"
 )
 
-// These equal the constants of package guard, whose goroutines and sockets this file replaces.
+// The timing of package guard, whose goroutines and sockets this file replaces.
 const (
-	pingInterval         = 100 * time.Millisecond
-	maxUnansweredPings   = 15
-	relayFlushInterval   = 10 * time.Millisecond
-	requestFlushInterval = 2 * time.Millisecond
-	superviseInterval    = 50 * time.Millisecond
-	catalogFreshness     = 600 * time.Millisecond
-	workerLinkTimeout    = 3 * time.Second
+	pingInterval         = guardprocess.PingInterval
+	maxUnansweredPings   = guardprocess.MaxUnansweredPings
+	relayFlushInterval   = guardprocess.RelayFlushInterval
+	requestFlushInterval = guardprocess.RequestFlushInterval
+	superviseInterval    = guardprocess.SuperviseInterval
+	catalogFreshness     = guardprocess.CatalogFreshness
+	workerLinkTimeout    = guardprocess.WorkerLinkTimeout
 	wallSampleLifetime   = time.Second
 )
 

@@ -6,12 +6,13 @@ import (
 
 	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/codec"
+	guardprocess "github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
 const (
-	urgentStepInterval = 10 * time.Millisecond
+	urgentStepInterval = guardprocess.UrgentStepInterval
 	// retainedChangeCount is small, so that subscriptions start with snapshots as well as with changes.
 	retainedChangeCount = 20
 )

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/codec"
+	guardprocess "github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/ledger"
 	"github.com/floorguard/floorguard/internal/guard/record"
 	"github.com/floorguard/floorguard/internal/guard/shard"
@@ -16,7 +17,7 @@ import (
 const (
 	maxEntriesInFlight = 3
 	minStepInterval    = 2 * time.Millisecond
-	reportInterval     = 50 * time.Millisecond
+	reportInterval     = guardprocess.ReportInterval
 	learnerBudget      = 2 * time.Millisecond
 )
 

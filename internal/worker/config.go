@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/eventloop"
 	"github.com/floorguard/floorguard/internal/ops"
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/protocol"
@@ -17,8 +18,7 @@ import (
 
 const (
 	// maxHostedWorkers keeps one Heartbeats message, with registrations, to a few megabytes.
-	maxHostedWorkers    = 10_000
-	maxCoalesceInterval = 5 * time.Millisecond
+	maxHostedWorkers = 10_000
 )
 
 // Config configures a worker process. Start from DefaultConfig.
@@ -79,8 +79,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--capacity-rps is %d, expected 1 to %d", c.CapacityRPS, protocol.MaxWorkerCapacityRPS)
 	case len(c.Guards) == 0:
 		return errors.New("--guards is required: give the addresses of the guards as HOST:PORT,HOST:PORT")
-	case c.CoalesceInterval < 0 || c.CoalesceInterval > maxCoalesceInterval:
-		return fmt.Errorf("--coalesce-interval is %s, expected 0 to %s", c.CoalesceInterval, maxCoalesceInterval)
+	case c.CoalesceInterval < 0 || c.CoalesceInterval > eventloop.MaxInterval:
+		return fmt.Errorf("--coalesce-interval is %s, expected 0 to %s", c.CoalesceInterval, eventloop.MaxInterval)
 	case c.ShutdownTimeout < 0:
 		return fmt.Errorf("--shutdown-timeout is %s, expected 0 or more", c.ShutdownTimeout)
 	}
