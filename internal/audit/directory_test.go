@@ -85,6 +85,6 @@ func TestDamageIsNeverAShortResult(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(data, "shard-1")))
 	_, err = openDirectories(t, data).ComputeUsage(t.Context(), audit.Query{})
 	require.ErrorContains(t, err, "no directory holds shard-1")
-	_, err = audit.OpenDirectories(t.Context(), t.TempDir())
+	_, err = audit.Open(t.Context(), audit.Directories{t.TempDir()})
 	require.ErrorContains(t, err, "is not a guard's data directory")
 }

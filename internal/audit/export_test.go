@@ -40,7 +40,7 @@ func openHistory(t testing.TB, history *audittest.History) *audit.Log {
 }
 
 func openDirectories(t testing.TB, directories ...string) *audit.Log {
-	log, err := audit.OpenDirectories(t.Context(), directories...)
+	log, err := audit.Open(t.Context(), audit.Directories(directories))
 	require.NoError(t, err)
 	return log
 }

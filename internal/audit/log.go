@@ -76,11 +76,6 @@ func Open(ctx context.Context, sources ...Source) (*Log, error) {
 	return log, nil
 }
 
-// OpenDirectories opens guards' data directories, archives, or both.
-func OpenDirectories(ctx context.Context, directories ...string) (*Log, error) {
-	return Open(ctx, Directories(directories))
-}
-
 func listSegments(ctx context.Context, sources []Source, group uint32) (merged []Segment, err error) {
 	for _, source := range sources {
 		segments, err := source.ListSegments(ctx, group)

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -17,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/floorguard/floorguard/internal/checker"
-	"github.com/floorguard/floorguard/internal/cli"
+	"github.com/floorguard/floorguard/internal/cli/clitest"
 	"github.com/floorguard/floorguard/internal/devcluster"
 )
 
@@ -35,10 +34,7 @@ phases:
 
 // TestMain lets the test binary stand in for floorguard, which bench runs again for nodes and generators.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		os.Exit(cli.Main())
-	}
-	os.Exit(m.Run())
+	clitest.RunCommandOrTests(m)
 }
 
 func runCommand(t *testing.T, arguments ...string) ([]byte, error) {

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/floorguard/floorguard/internal/cli/clitest"
 	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/devcluster"
 )
@@ -38,16 +39,15 @@ const (
 // cluster is a development cluster whose responses are checked against api/openapi.yaml.
 type cluster struct {
 	*devcluster.Cluster
-	executable string
-	router     routers.Router
-	client     *http.Client
+	router routers.Router
+	client *http.Client
 }
+
+func TestMain(m *testing.M) { clitest.RunCommandOrTests(m) }
 
 func startCluster(t *testing.T, options devcluster.Options) *cluster {
 	directory := t.TempDir()
-	options.Directory, options.Executable, options.TenantsFile = filepath.Join(directory, "cluster"), filepath.Join(directory, "floorguard"), filepath.Join(directory, "tenants.yaml")
-	output, err := exec.Command("go", "build", "-o", options.Executable, "../../cmd/floorguard").CombinedOutput()
-	require.NoError(t, err, string(output))
+	options.Directory, options.TenantsFile = filepath.Join(directory, "cluster"), filepath.Join(directory, "tenants.yaml")
 	require.NoError(t, os.WriteFile(options.TenantsFile, []byte(tenantsYAML), 0o600))
 	running, err := devcluster.Start(t.Context(), options)
 	require.NoError(t, err)
@@ -56,7 +56,7 @@ func startCluster(t *testing.T, options devcluster.Options) *cluster {
 	require.NoError(t, err)
 	router, err := legacy.NewRouter(specification)
 	require.NoError(t, err)
-	return &cluster{running, options.Executable, router, &http.Client{Timeout: waitTimeout}}
+	return &cluster{running, router, &http.Client{Timeout: waitTimeout}}
 }
 
 func (c *cluster) getNode(t *testing.T, name string) clusterfile.Node {
@@ -70,7 +70,7 @@ func (c *cluster) getNode(t *testing.T, name string) clusterfile.Node {
 }
 
 func (c *cluster) runCommand(t *testing.T, arguments ...string) string {
-	output, err := exec.Command(c.executable, append(arguments, "--cluster", c.GetFilePath())...).Output()
+	output, err := exec.Command(os.Args[0], append(arguments, "--cluster", c.GetFilePath())...).Output()
 	require.NoError(t, err)
 	return string(output)
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/floorguard/floorguard/internal/audit"
 	"github.com/floorguard/floorguard/internal/checker"
 	"github.com/floorguard/floorguard/internal/checker/history"
-	"github.com/floorguard/floorguard/internal/cli"
+	"github.com/floorguard/floorguard/internal/cli/clitest"
 )
 
 // clusterCount is the default number of clusters that run at once. Three fit on two cores.
@@ -33,13 +33,10 @@ var (
 
 // TestMain lets the test binary stand in for floorguard, which bench runs again for nodes and generators.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		os.Exit(cli.Main())
-	}
 	if err := flag.Set("test.parallel", clusterCount); err != nil {
 		panic(err)
 	}
-	os.Exit(m.Run())
+	clitest.RunCommandOrTests(m)
 }
 
 // scenarioRun is a finished run.

@@ -22,7 +22,7 @@ import (
 	"github.com/floorguard/floorguard/internal/admin"
 	"github.com/floorguard/floorguard/internal/audit"
 	"github.com/floorguard/floorguard/internal/audit/remote"
-	"github.com/floorguard/floorguard/internal/cli"
+	"github.com/floorguard/floorguard/internal/cli/clitest"
 	"github.com/floorguard/floorguard/internal/config"
 	"github.com/floorguard/floorguard/internal/devcluster"
 	"github.com/floorguard/floorguard/internal/pki"
@@ -41,10 +41,7 @@ const (
 
 // TestMain lets the test binary stand in for floorguard.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		os.Exit(cli.Main())
-	}
-	os.Exit(m.Run())
+	clitest.RunCommandOrTests(m)
 }
 
 type tenantWindow struct {
