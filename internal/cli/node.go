@@ -36,6 +36,9 @@ type nodeFlags struct {
 	logLevel             string
 	logFormat            string
 	maxProcs             int
+	// enableFaultInjection lets tests inject faults, and enableProfiling serves CPU and heap profiles.
+	// Both are off because the operations address has no authentication. Set the first only in
+	// a test cluster, and the second to diagnose a node on a private address (journal/switches.md).
 	enableFaultInjection bool
 	enableProfiling      bool
 }

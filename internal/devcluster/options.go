@@ -53,7 +53,8 @@ type Options struct {
 
 	// LearnerFault is the learners' --fault. Like the fields below, it is not saved for a resume.
 	LearnerFault string
-	// ExecutionLogs makes each worker process record its executions.
+	// ExecutionLogs makes each worker process record its executions, which the checker needs. It is
+	// off because the files grow with every request; bench sets it (journal/switches.md).
 	ExecutionLogs bool
 	// ExtraArguments and ExtraEnvironment (NAME=VALUE) are keyed by role or by node name. A node's
 	// entries follow its role's, which follow the generated ones, so later flags override earlier.

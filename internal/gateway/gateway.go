@@ -61,7 +61,8 @@ type Config struct {
 
 	// TLSCertificateFile and TLSKeyFile enable TLS for tenants. They reload without a restart.
 	TLSCertificateFile, TLSKeyFile string
-	// AllowPlaintext permits a Listener off loopback without TLS.
+	// AllowPlaintext permits a Listener off loopback without TLS. It is off because API keys would cross
+	// the network unencrypted; set it behind a proxy that terminates TLS (journal/switches.md).
 	AllowPlaintext       bool
 	EnableFaultInjection bool
 

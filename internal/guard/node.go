@@ -30,9 +30,11 @@ const handoverTimeout = 2 * time.Second
 type Config struct {
 	Name          string
 	DataDirectory string
-	// WatermarkDirectory, if set, is on another disk and reveals a rollback of DataDirectory.
+	// WatermarkDirectory, if set, is on another disk and reveals a rollback of DataDirectory without
+	// a peer. It has no default because it needs that disk; set it if there is one (journal/switches.md).
 	WatermarkDirectory string
-	// Restored declares that DataDirectory may be an old copy.
+	// Restored declares that DataDirectory may be an old copy, so the replicas catch up before they vote.
+	// It is off because it makes every restart a recovery; set it once after a restore (journal/switches.md).
 	Restored      bool
 	ListenAddress string
 	// Peers are guard addresses to ask for the member list when the disk has none.

@@ -1,0 +1,14 @@
+# Switches that are off by default
+
+The problem: a default must be safe on any network and any disk layout. None of these switches selects a faster design, and the
+cost of each is reasoned, not measured.
+
+| Switch | Gain | Why it is off | Set it |
+|---|---|---|---|
+| `gateway --allow-plaintext` | No certificate and no TLS work on the gateway | API keys and prompts cross the network unencrypted | Behind a proxy that terminates TLS |
+| `guard --watermark-dir` | Detects a rolled-back data directory without a peer | It needs a second disk, which has no default path | Whenever there is one |
+| `guard --restored` | An old copy catches up before it votes; a group that lost a majority's disks resumes | Every restart becomes a recovery, and a resumed group loses what only the lost disks held | Once, after a restore ([log-and-recovery.md](log-and-recovery.md)) |
+| `--enable-fault-injection` | `PUT /fault` and `PUT /partitions/ID` | The operations address has no authentication | In test clusters; `dev` does ([fault-tests.md](fault-tests.md)) |
+| `--enable-profiling` | `/debug/pprof` | The same | To diagnose a node on a private address |
+| `worker --execution-log`, `dev --execution-logs` | A record of executions that is independent of the guard | The file grows by two lines a request | For the checker; `bench` does ([checker.md](checker.md)) |
+| `worker --backend-priority` | vLLM orders its own queue by class | Other vLLM configurations may refuse it | With `--scheduling-policy priority` ([worker-hang-detection.md](worker-hang-detection.md)) |
