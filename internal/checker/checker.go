@@ -1,4 +1,4 @@
-// Package checker checks promises P1 to P9 from the files of a benchmark run (package history).
+// Package checker verifies promises P1 to P9 from the files of a benchmark run (package history).
 // It imports nothing of the product: its sources are the clients' attempts, the workers'
 // execution logs, the injected faults, and the audit export and usage as a customer gets them.
 //
@@ -39,7 +39,7 @@ type evidence struct {
 	hasExecutions bool
 }
 
-// Check checks the run in directory. It needs temporary space there of about 230 bytes a
+// Check verifies the run in directory. It needs temporary space there of about 230 bytes a
 // request. An error means that the files are unusable, not that a promise is broken.
 func Check(ctx context.Context, directory string) (*Report, error) {
 	return checkInPartitions(ctx, directory, defaultPartitionAttempts)

@@ -210,7 +210,7 @@ func (f *fixture) writeAudit(output io.Writer, usage []history.TenantUsage) {
 	}
 }
 
-// check checks the history in several partitions.
+// check verifies the history in several partitions.
 func (f *fixture) check(t *testing.T) *Report {
 	t.Helper()
 	report, err := checkInPartitions(t.Context(), f.write(t), 64)

@@ -105,7 +105,7 @@ func (t *tally) checkWindowHeader(r *request, attempt *history.Attempt) {
 	}
 }
 
-// checkWindows checks each contract's windows against the capacity that the faults left (P1, P2, P3).
+// checkWindows compares each contract's windows against the capacity that the faults left (P1, P2, P3).
 func (t *tally) checkWindows(report *Report) {
 	bestEffortAdmitted := make(map[uint32]int)
 	for key, counts := range t.windows {
@@ -167,7 +167,7 @@ func (t *tally) checkWindows(report *Report) {
 	}
 }
 
-// checkCapacityHistory checks what the audit log, status and metrics said about capacity (P2, P3).
+// checkCapacityHistory verifies what the audit log, status and metrics said about capacity (P2, P3).
 func (t *tally) checkCapacityHistory() {
 	line, tolerance := t.timeline, t.run.Limits.ClockTolerance.Microseconds()
 	checkReading := func(source string, start, end int64, shortfall int) {

@@ -136,7 +136,7 @@ func TestOrdinaryRestartRejoinsWhileAnotherReplicaIsDown(t *testing.T) {
 	c.waitForConvergence()
 }
 
-// In each case the leader and the faulty commit values that the third replica lacks. The faulty
+// In each case the leader and the faulty replica commit values that the third lacks. The faulty one
 // then loses them while the leader is down, so an election would lose them too.
 func TestOldDiskDoesNotVote(t *testing.T) {
 	replaceByCopy := func(t *testing.T, directory, backup string) {

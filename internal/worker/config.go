@@ -33,7 +33,8 @@ type Config struct {
 	// Backend is used if its URL is set; otherwise Simulator.
 	Backend   backend.Config
 	Simulator simulator.Config
-	// ExecutionLog, unless empty, is the file that receives the execution record.
+	// ExecutionLog, unless empty, is the file that receives the execution record, which the checker needs.
+	// It is off because the file grows with every request; set it for a checked run (journal/switches.md).
 	ExecutionLog string
 	// ShutdownTimeout bounds how long a graceful shutdown waits for open jobs.
 	ShutdownTimeout time.Duration
