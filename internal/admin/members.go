@@ -71,7 +71,7 @@ func convertMember(current *catalog.Catalog, member catalog.Member) Member {
 	converted := Member{member.Name, member.Address, member.AdminAddress, member.Zone, []string{}}
 	for _, group := range listGroupNumbers(current) {
 		if isVoter(current, member, group) {
-			converted.Groups = append(converted.Groups, guard.GetGroupName(group))
+			converted.Groups = append(converted.Groups, protocol.GetGroupName(group))
 		}
 	}
 	return converted
@@ -81,7 +81,7 @@ func parseGroups(current *catalog.Catalog, names []string) ([]uint32, error) {
 	var groups []uint32
 	all := listGroupNumbers(current)
 	for _, name := range names {
-		index := slices.IndexFunc(all, func(group uint32) bool { return guard.GetGroupName(group) == name })
+		index := slices.IndexFunc(all, func(group uint32) bool { return protocol.GetGroupName(group) == name })
 		if index < 0 {
 			return nil, fmt.Errorf("unknown group %q: expected control, or shard-0 to shard-%d", name, len(current.Shards)-1)
 		}
@@ -265,7 +265,7 @@ func (s *server) changeLocalReplica(ctx context.Context, change replicaChange) e
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("%s, replica %s: %w", guard.GetGroupName(change.Group), getMemberName(current, change.Member), err)
+		return fmt.Errorf("%s, replica %s: %w", protocol.GetGroupName(change.Group), getMemberName(current, change.Member), err)
 	}
 	return nil
 }

@@ -226,11 +226,11 @@ func (s *server) routeToControlLeader(handle handler) handler {
 func (s *server) callLeader(ctx context.Context, group uint32, token string, call apiCall) error {
 	leader := s.node.Catalog().GetMember(s.node.GetLeader(group))
 	if leader == nil || leader.ID == s.node.Self() {
-		return newRetryError("%s has no leader; a majority of its replicas must be running and connected", guard.GetGroupName(group))
+		return newRetryError("%s has no leader; a majority of its replicas must be running and connected", protocol.GetGroupName(group))
 	}
 	err := s.peers.send(ctx, "https://"+leader.AdminAddress, token, call)
 	if err != nil && !errors.As(err, new(*Error)) {
-		return newRetryError("%s, the last known leader of %s, does not answer: %v", leader.Name, guard.GetGroupName(group), err)
+		return newRetryError("%s, the last known leader of %s, does not answer: %v", leader.Name, protocol.GetGroupName(group), err)
 	}
 	return err
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/catalog"
-	"github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/replication"
 )
@@ -203,7 +202,7 @@ func listProblems(status *Status) []string {
 }
 
 func appendGroupProblems(problems []string, group uint32, status GroupStatus) []string {
-	name, voterCount := guard.GetGroupName(group), 0
+	name, voterCount := protocol.GetGroupName(group), 0
 	if status.Leader == "" {
 		problems = append(problems, name+" has no leader")
 	}

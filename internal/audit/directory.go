@@ -30,7 +30,7 @@ type Directories []string
 func (d Directories) findGroup(group uint32) ([]string, error) {
 	var paths []string
 	for _, directory := range d {
-		path := filepath.Join(directory, GetGroupName(group))
+		path := filepath.Join(directory, protocol.GetGroupName(group))
 		if _, err := os.Stat(path); err == nil {
 			paths = append(paths, path)
 		} else if group == protocol.ControlGroup || !errors.Is(err, fs.ErrNotExist) {
@@ -125,7 +125,7 @@ func (d Directories) Verify(ctx context.Context, group uint32) ([]Verification, 
 	if len(paths) == 0 {
 		return nil, err
 	}
-	result := Verification{Group: GetGroupName(group), Location: strings.Join(paths, ",")}
+	result := Verification{Group: protocol.GetGroupName(group), Location: strings.Join(paths, ",")}
 	report, err := wal.Verify(ctx, paths...)
 	if err == nil {
 		_, err = d.ListSegments(ctx, group) // checks the group number and the control tail
@@ -152,7 +152,7 @@ func (d Directories) ListGroups() ([]uint32, error) {
 		}
 		for _, child := range children {
 			shard, err := strconv.ParseUint(strings.TrimPrefix(child.Name(), "shard-"), 10, 16)
-			if group := protocol.ShardID(shard).Group(); err == nil && child.Name() == GetGroupName(group) {
+			if group := protocol.ShardID(shard).Group(); err == nil && child.Name() == protocol.GetGroupName(group) {
 				groups = append(groups, group)
 			}
 		}
@@ -171,7 +171,7 @@ func Archive(ctx context.Context, dataDirectory, archiveDirectory string) (copie
 	// The control group comes first, so that no shard is added to another cluster's archive,
 	// and last, so that it names all that the copied shard segments refer to.
 	for _, group := range append(groups, protocol.ControlGroup) {
-		name := GetGroupName(group)
+		name := protocol.GetGroupName(group)
 		count, err := wal.Archive(ctx, filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name))
 		if copiedCount += count; err == nil && group == protocol.ControlGroup {
 			err = archiveControlTail(ctx, dataDirectory, archiveDirectory)
@@ -185,7 +185,7 @@ func Archive(ctx context.Context, dataDirectory, archiveDirectory string) (copie
 
 // archiveControlTail saves the first control segment, sealed or not, that the archive lacks.
 func archiveControlTail(ctx context.Context, dataDirectory, archiveDirectory string) error {
-	name := GetGroupName(protocol.ControlGroup)
+	name := protocol.GetGroupName(protocol.ControlGroup)
 	archived, err := wal.OpenReader(filepath.Join(archiveDirectory, name))
 	if err != nil {
 		return err
@@ -210,7 +210,7 @@ func Prune(ctx context.Context, dataDirectory, archiveDirectory string) (removed
 		return 0, err
 	}
 	for _, group := range groups[1:] {
-		name := GetGroupName(group)
+		name := protocol.GetGroupName(group)
 		count, err := wal.Prune(ctx, filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name))
 		if removedCount += count; err != nil {
 			return removedCount, fmt.Errorf("%s: %w", name, err)

@@ -58,7 +58,7 @@ func (c *duplicateCheck) finish(final *ledger.Ledger) error {
 	}
 	close(c.tables)
 	if err := <-c.done; err != nil {
-		return fmt.Errorf("check the request IDs of %s: %w", GetGroupName(c.shard.Group()), err)
+		return fmt.Errorf("check the request IDs of %s: %w", protocol.GetGroupName(c.shard.Group()), err)
 	}
 	return nil
 }

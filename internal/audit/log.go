@@ -80,7 +80,7 @@ func listSegments(ctx context.Context, sources []Source, group uint32) (merged [
 	for _, source := range sources {
 		segments, err := source.ListSegments(ctx, group)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", GetGroupName(group), err)
+			return nil, fmt.Errorf("%s: %w", protocol.GetGroupName(group), err)
 		}
 		if group == protocol.ControlGroup {
 			if err := checkSameCluster(ctx, merged, segments); err != nil {
@@ -88,7 +88,7 @@ func listSegments(ctx context.Context, sources []Source, group uint32) (merged [
 			}
 		}
 		if merged, err = appendSegments(merged, segments); err != nil {
-			return nil, fmt.Errorf("%s: %w", GetGroupName(group), err)
+			return nil, fmt.Errorf("%s: %w", protocol.GetGroupName(group), err)
 		}
 	}
 	return merged, nil
@@ -143,14 +143,6 @@ func appendSegments(earlier, later []Segment) ([]Segment, error) {
 		}
 	}
 	return earlier, nil
-}
-
-// GetGroupName returns the name of a group, which is also that of its directory.
-func GetGroupName(group uint32) string {
-	if group == protocol.ControlGroup {
-		return "control"
-	}
-	return fmt.Sprintf("shard-%d", group-1)
 }
 
 // Query selects records. The zero value selects all.
@@ -223,7 +215,7 @@ func (l *Log) selectShards(tenant protocol.TenantID) ([]protocol.ShardID, error)
 			continue
 		}
 		if segments == nil {
-			return nil, fmt.Errorf("no directory holds %s: add the --data-dir of a guard that hosts it", GetGroupName(shard.Group()))
+			return nil, fmt.Errorf("no directory holds %s: add the --data-dir of a guard that hosts it", protocol.GetGroupName(shard.Group()))
 		}
 		selected = append(selected, shard)
 	}
@@ -272,7 +264,7 @@ func (l *Log) checkNotPruned(ctx context.Context, shard protocol.ShardID, start 
 	if first < maxTime {
 		hint = ", or a --from of " + formatTime((first.Add(protocol.MaxAttemptLead).Window() + 1).Start()) + " or later"
 	}
-	return fmt.Errorf("%s was pruned before index %d: pass its --archive%s", GetGroupName(shard.Group()), segments[0].FirstIndex, hint)
+	return fmt.Errorf("%s was pruned before index %d: pass its --archive%s", protocol.GetGroupName(shard.Group()), segments[0].FirstIndex, hint)
 }
 
 func formatTime(instant protocol.Time) string { return instant.UTC().Format(time.RFC3339Nano) }

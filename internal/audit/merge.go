@@ -86,7 +86,7 @@ func (s *scan) mergeEntries(ctx context.Context) iter.Seq2[*chunk, error] {
 		for _, shard := range s.shards {
 			opened, stop, err := s.openShard(ctx, shard)
 			if err != nil {
-				yield(nil, fmt.Errorf("%s: %w", GetGroupName(shard.Group()), err))
+				yield(nil, fmt.Errorf("%s: %w", protocol.GetGroupName(shard.Group()), err))
 				return
 			}
 			defer stop()
@@ -191,7 +191,7 @@ func (s *scan) openShard(ctx context.Context, shard protocol.ShardID) (opened *s
 		for len(entries) == 0 {
 			var found bool
 			if entries, err, found = readNext(); err != nil {
-				return fmt.Errorf("%s: %w", GetGroupName(opened.group), err)
+				return fmt.Errorf("%s: %w", protocol.GetGroupName(opened.group), err)
 			} else if !found {
 				opened.ended = true
 				return nil
@@ -217,7 +217,7 @@ func (e *entry) wrapError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s: entry %d: %w", GetGroupName(e.group), e.index, err)
+	return fmt.Errorf("%s: entry %d: %w", protocol.GetGroupName(e.group), e.index, err)
 }
 
 // findSegment returns the position of the first segment that ends at or after index.

@@ -67,7 +67,7 @@ func (r *replayer) reportViolation(group uint32, format string, arguments ...any
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.result.ViolationCount++; len(r.result.Violations) < maxListedViolations {
-		r.result.Violations = append(r.result.Violations, GetGroupName(group)+": "+fmt.Sprintf(format, arguments...))
+		r.result.Violations = append(r.result.Violations, protocol.GetGroupName(group)+": "+fmt.Sprintf(format, arguments...))
 	}
 }
 
@@ -141,7 +141,7 @@ func (s *shardReplayer) run(ctx context.Context) (err error) {
 	segments := s.log.shards[s.Shard]
 	for entries, err := range readSegments(ctx, segments, 2) {
 		if err != nil {
-			return fmt.Errorf("%s: %w", GetGroupName(s.Shard.Group()), err)
+			return fmt.Errorf("%s: %w", protocol.GetGroupName(s.Shard.Group()), err)
 		}
 		for _, next := range entries {
 			if err := s.applyEntry(next); err != nil {

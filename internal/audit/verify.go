@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"github.com/floorguard/floorguard/internal/protocol"
 )
 
 // Verifications are the results of Verify.
@@ -35,7 +37,7 @@ func Verify(ctx context.Context, sources ...Source) (Verifications, error) {
 			results = append(results, copies...)
 		}
 		if openError == nil && len(results) == first {
-			results = append(results, Verification{Group: GetGroupName(group), Unreachable: true, Error: "no directory holds this group"})
+			results = append(results, Verification{Group: protocol.GetGroupName(group), Unreachable: true, Error: "no directory holds this group"})
 		}
 		compareCopies(results[first:])
 		if openError != nil && !hasReachableCopy(results[first:]) {

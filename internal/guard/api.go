@@ -95,19 +95,11 @@ func (n *Node) CheckReadiness() error {
 	for _, number := range n.listGroups() {
 		group := n.GetGroup(number)
 		if group == nil {
-			return fmt.Errorf("the replica of %s is not open", GetGroupName(number))
+			return fmt.Errorf("the replica of %s is not open", protocol.GetGroupName(number))
 		}
 		if status := group.Status(); status.Leader == 0 || status.Recovering {
-			return fmt.Errorf("the replica of %s has no leader or is recovering", GetGroupName(number))
+			return fmt.Errorf("the replica of %s has no leader or is recovering", protocol.GetGroupName(number))
 		}
 	}
 	return nil
-}
-
-// GetGroupName returns "control" or "shard-N", which also names the group's directory.
-func GetGroupName(group uint32) string {
-	if group == protocol.ControlGroup {
-		return "control"
-	}
-	return fmt.Sprintf("shard-%d", group-1)
 }

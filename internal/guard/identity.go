@@ -72,7 +72,7 @@ func Bootstrap(dataDirectory string, self protocol.MemberID, genesis Genesis) er
 	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
 		return err
 	}
-	if err := replication.Bootstrap(filepath.Join(dataDirectory, GetGroupName(protocol.ControlGroup)), config); err != nil {
+	if err := replication.Bootstrap(filepath.Join(dataDirectory, protocol.GetGroupName(protocol.ControlGroup)), config); err != nil {
 		return err
 	}
 	for _, shard := range genesis.Shards {
@@ -86,7 +86,7 @@ func Bootstrap(dataDirectory string, self protocol.MemberID, genesis Genesis) er
 }
 
 func bootstrapShard(dataDirectory string, self protocol.MemberID, shard catalog.Shard) error {
-	return replication.Bootstrap(filepath.Join(dataDirectory, GetGroupName(shard.ID.Group())),
+	return replication.Bootstrap(filepath.Join(dataDirectory, protocol.GetGroupName(shard.ID.Group())),
 		replication.BootstrapConfig{Group: shard.ID.Group(), Self: self, Voters: shard.Replicas})
 }
 

@@ -54,7 +54,7 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 		w.writeGauge("headroom_rps", "Live capacity beyond the floors.", float64(model.LiveCapacityRPS+model.ShortfallRPS()-model.FloorSumRPS), "model", model.Name)
 	}
 	for _, number := range n.listGroups() {
-		group, name := n.GetGroup(number), GetGroupName(number)
+		group, name := n.GetGroup(number), protocol.GetGroupName(number)
 		if group == nil {
 			continue
 		}

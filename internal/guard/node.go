@@ -156,7 +156,7 @@ func (r *replica) close(logger *slog.Logger) {
 }
 
 func (n *Node) openGroup(number uint32, machine replication.StateMachine, into *replica) error {
-	name := GetGroupName(number)
+	name := protocol.GetGroupName(number)
 	config := replication.Config{Group: number, Self: n.self, Directory: filepath.Join(n.config.DataDirectory, name),
 		StateMachine: machine, Network: groupNetwork{n.peers, number}, Peers: func() []protocol.MemberID { return n.listReplicas(number) },
 		Restored: n.config.Restored, Logger: n.config.Logger.With("group", name), Faults: &n.faults,
@@ -223,7 +223,7 @@ func (n *Node) handOver(number uint32, to protocol.MemberID, reason string) {
 	ctx, cancel := context.WithTimeout(n.ctx, handoverTimeout)
 	defer cancel()
 	err := group.TransferLeadership(ctx, to)
-	n.config.Logger.Info("leadership handover", "group", GetGroupName(number), "reason", reason, "error", err)
+	n.config.Logger.Info("leadership handover", "group", protocol.GetGroupName(number), "reason", reason, "error", err)
 }
 
 // SetFault injects a fault for tests: none, disk-stall, disk-full or clock-offset=DURATION.

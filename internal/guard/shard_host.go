@@ -48,7 +48,7 @@ type shardHost struct {
 }
 
 func newShardHost(node *Node, id protocol.ShardID) (*shardHost, error) {
-	config, name := &node.config, GetGroupName(id.Group())
+	config, name := &node.config, protocol.GetGroupName(id.Group())
 	host := &shardHost{replica: newReplica(), node: node, id: id, logger: config.Logger.With("group", name)}
 	host.inbox.ready = make(chan struct{}, 1)
 	host.archiveDirectory = filepath.Join(config.DataDirectory, name+"-ids")

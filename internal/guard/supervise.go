@@ -66,7 +66,7 @@ func (n *Node) superviseOnce() error {
 	}
 	for _, number := range n.listGroups() {
 		if group := n.GetGroup(number); group != nil && group.Status().Err != nil {
-			return fmt.Errorf("the replica of %s stopped: %w", GetGroupName(number), group.Status().Err)
+			return fmt.Errorf("the replica of %s stopped: %w", protocol.GetGroupName(number), group.Status().Err)
 		}
 	}
 	n.workers.closeIdle()
@@ -74,7 +74,7 @@ func (n *Node) superviseOnce() error {
 }
 
 func (n *Node) createShard(shard catalog.Shard) error {
-	_, err := os.Stat(filepath.Join(n.config.DataDirectory, GetGroupName(shard.ID.Group())))
+	_, err := os.Stat(filepath.Join(n.config.DataDirectory, protocol.GetGroupName(shard.ID.Group())))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = bootstrapShard(n.config.DataDirectory, n.self, shard)
 	}

@@ -39,6 +39,14 @@ const ControlGroup uint32 = 0
 // Group returns the shard's Raft group number.
 func (s ShardID) Group() uint32 { return uint32(s) + 1 }
 
+// GetGroupName returns "control" or "shard-N", which also names the group's directory.
+func GetGroupName(group uint32) string {
+	if group == ControlGroup {
+		return "control"
+	}
+	return "shard-" + strconv.FormatUint(uint64(group-1), 10)
+}
+
 // Incarnation is a random, non-zero number that a process, or a worker that it
 // hosts, draws at each start.
 type Incarnation uint64

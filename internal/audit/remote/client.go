@@ -16,6 +16,7 @@ import (
 	"github.com/floorguard/floorguard/internal/audit"
 	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/wal"
 )
 
@@ -265,7 +266,7 @@ func (s *Source) Verify(ctx context.Context, group uint32) ([]audit.Verification
 			if result.err == nil && len(copies) == 1 {
 				results[position] = copies[0]
 			} else {
-				results[position] = audit.Verification{Group: audit.GetGroupName(group), Unreachable: true,
+				results[position] = audit.Verification{Group: protocol.GetGroupName(group), Unreachable: true,
 					Error: cmp.Or(result.err, errors.New("the guard has no log of this group yet")).Error()}
 			}
 			results[position].Location = result.url

@@ -18,6 +18,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/audit"
 	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/replication"
 	"github.com/floorguard/floorguard/internal/wal"
 )
@@ -150,7 +151,7 @@ func reachesIndex(segments []audit.Segment, index uint64) bool {
 func (h *handler) refreshListing(ctx context.Context, group uint32, through uint64) ([]audit.Segment, error) {
 	replica := h.GetReplica(group)
 	if replica == nil {
-		return nil, fmt.Errorf("this guard does not host %s", audit.GetGroupName(group))
+		return nil, fmt.Errorf("this guard does not host %s", protocol.GetGroupName(group))
 	}
 	if err := waitUntilReadable(ctx, replica, through); err != nil {
 		return nil, err
