@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/cputime"
 	"github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/protocol"
@@ -49,13 +49,13 @@ func offerLoad(credentials *pki.Credentials, addresses []string, streamCount, ra
 	}
 
 	var group sync.WaitGroup
-	results, cpuAtStart := make([]measurement, streamCount), getCPUTime()
+	results, cpuAtStart := make([]measurement, streamCount), cputime.Get()
 	group.Go(func() { publishFeed(leader, rate, duration) })
 	for index, caller := range callers {
 		group.Go(func() { results[index] = proposeBatches(caller, float64(rate)/float64(streamCount), duration) })
 	}
 	group.Wait()
-	total.cpu = getCPUTime() - cpuAtStart
+	total.cpu = cputime.Get() - cpuAtStart
 	for _, result := range results {
 		total.waits = append(total.waits, result.waits...)
 		total.batchCount, total.answeredCount = total.batchCount+result.batchCount, total.answeredCount+result.answeredCount
@@ -122,10 +122,4 @@ func publishFeed(leader *client.Client, rate int, duration time.Duration) {
 		}
 		leader.Publish(feed)
 	})
-}
-
-func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

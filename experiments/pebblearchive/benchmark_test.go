@@ -5,24 +5,18 @@ import (
 	"flag"
 	"math/rand/v2"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/cputime"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/requestid"
 )
 
 var generationCount = flag.Int("generations", 32, "generations of 262,144 request IDs that each benchmark adds")
-
-func getCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // BenchmarkSteadyState looks up new IDs in batches and archives them, as fast as it can, with
 // timestamps as at 180,000 a second. A follower only archives. Run it with -benchtime 1x.
@@ -40,7 +34,7 @@ func BenchmarkSteadyState(b *testing.B) {
 			tenants := rand.NewZipf(random, 1.01, 1, 399)
 			keys, embedded, entries := make([]protocol.RequestKey, variant.batchSize), make([]protocol.Window, variant.batchSize), make([]requestid.Entry, variant.batchSize)
 			var lookups []time.Duration
-			keyCount, startCPU := 0, getCPUTime(b)
+			keyCount, startCPU := 0, cputime.Get()
 			for number := range uint64(*generationCount) {
 				table := requestid.NewTable(1 << 18)
 				for table.Len()+len(keys) <= 1<<18 {
@@ -66,7 +60,7 @@ func BenchmarkSteadyState(b *testing.B) {
 			}
 			require.NoError(b, archive.Sync(uint64(*generationCount)))
 			b.ReportMetric(float64(keyCount)/b.Elapsed().Seconds(), "keys/s")
-			b.ReportMetric(float64(getCPUTime(b)-startCPU)/float64(keyCount), "cpu-ns/key")
+			b.ReportMetric(float64(cputime.Get()-startCPU)/float64(keyCount), "cpu-ns/key")
 			metrics := archive.store.database.Metrics()
 			total := metrics.Total()
 			b.ReportMetric(float64(total.TablesSize)/float64(keyCount), "disk-B/key")

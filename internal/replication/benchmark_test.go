@@ -8,24 +8,18 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/cputime"
 	"github.com/floorguard/floorguard/internal/replication"
 )
 
 // The benchmarks run three replicas in one process, on one disk, with an in-memory network.
 
 func discardLogs(config *replication.Config) { config.Logger = slog.New(slog.DiscardHandler) }
-
-func getCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 func reportPercentiles(b *testing.B, durations []time.Duration, percentiles ...float64) {
 	slices.Sort(durations)
@@ -63,7 +57,7 @@ func BenchmarkCommit(b *testing.B) {
 				entries = append(entries, generateEntry(shape.entryBytes))
 			}
 			leader := c.waitForLeader()
-			epoch, startCPU := leader.machine.getEpoch(), getCPUTime(b)
+			epoch, startCPU := leader.machine.getEpoch(), cputime.Get()
 			var startTimes []time.Time
 			var latencies []time.Duration
 			b.SetBytes(int64(shape.entryBytes))
@@ -83,7 +77,7 @@ func BenchmarkCommit(b *testing.B) {
 				}
 				latencies = append(latencies, time.Since(startTimes[len(latencies)]))
 			}
-			b.ReportMetric(float64((getCPUTime(b)-startCPU).Microseconds())/float64(b.N), "cpu-µs/op")
+			b.ReportMetric(float64((cputime.Get()-startCPU).Microseconds())/float64(b.N), "cpu-µs/op")
 			reportPercentiles(b, latencies, 50, 99, 99.9, 100)
 		})
 	}
@@ -136,11 +130,11 @@ func measureFailover(b *testing.B, inject func(*cluster, *replica) func()) time.
 func BenchmarkIdle(b *testing.B) {
 	c := startCluster(b, threeVoters, nil, func(config *replication.Config, _ *listMachine) { discardLogs(config) })
 	c.waitForLeader()
-	startCPU := getCPUTime(b)
+	startCPU := cputime.Get()
 	for b.Loop() {
 		time.Sleep(100 * time.Millisecond)
 	}
-	b.ReportMetric(100*(getCPUTime(b)-startCPU).Seconds()/b.Elapsed().Seconds(), "%core")
+	b.ReportMetric(100*(cputime.Get()-startCPU).Seconds()/b.Elapsed().Seconds(), "%core")
 }
 
 // BenchmarkRestart measures Open to Lead of a single voter with a short and a long log.

@@ -13,12 +13,12 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"syscall"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/bench/scenario"
 	"github.com/floorguard/floorguard/internal/bench/workload"
 	"github.com/floorguard/floorguard/internal/checker/history"
+	"github.com/floorguard/floorguard/internal/cputime"
 	"github.com/floorguard/floorguard/internal/eventloop"
 )
 
@@ -154,7 +154,7 @@ func (g *generator) openConnections(ctx context.Context) error {
 			}
 		}
 	}
-	g.reportedCPU = getCPUTime()
+	g.reportedCPU = cputime.Get()
 	return nil
 }
 
@@ -216,14 +216,8 @@ func (g *generator) fireTimers() bool {
 }
 
 func (g *generator) reportProgress() {
-	cpu := getCPUTime()
+	cpu := cputime.Get()
 	g.progress.CPUSeconds, g.reportedCPU = (cpu - g.reportedCPU).Seconds(), cpu
 	g.config.ReportProgress(g.progress)
 	g.progress = Progress{Second: g.progress.Second + 1, Open: g.progress.Open}
-}
-
-func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
