@@ -1,6 +1,6 @@
 # Review of assumptions about libraries and protocols
 
-A reviewer who wrote none of the code read it against the source of etcd's raft 3.7.0, Pebble 2.1.7, fasthttp 1.80.0 and Go 1.26,
+A model that wrote none of the code read it against the source of etcd's raft 3.7.0, Pebble 2.1.7, fasthttp 1.80.0 and Go 1.26,
 and against model servers' documentation and issues. Each fix has a test that failed before it.
 
 ## Wrong assumptions

@@ -34,7 +34,7 @@ the faster one would not serve a gateway that terminates TLS. It remains the lar
 At 2,750 requests/s every design cost 75 to 115 µs, and net/http was the cheapest; why was not isolated. The process
 sleeps and wakes for nearly every packet, and that outweighs parsing.
 
-`internal/coalesce` holds the only scheduler slot in a raw `nanosleep` after each round, so the next poll returns
+`experiments/frontend/coalesce` holds the only scheduler slot in a raw `nanosleep` after each round, so the next poll returns
 several sockets. It needs `GOMAXPROCS=1`, but covers every connection of the process, TLS included. One run each:
 
 | | Without | 1 ms rounds | 1.5 ms rounds |

@@ -16,7 +16,7 @@ cache holds no pointers. The state machine, simulator and cache together took 3.
 `BenchmarkFleet`: 180,000 requests/s for 3 s, 64 gateway connections to each process, GOMAXPROCS 1. Worker CPU per request, one
 run each, on a 32-core virtual machine with a load average of 14 to 30 that included other jobs. Treat small differences as noise.
 
-| Processes | Wake on every packet | Fixed 0.9 ms sleep after each timer round | `internal/coalesce`, 1 ms (chosen) |
+| Processes | Wake on every packet | Fixed 0.9 ms sleep after each timer round | `experiments/frontend/coalesce`, 1 ms (chosen) |
 |---|---|---|---|
 | 40 | 74 µs | 40 µs | 42 µs |
 | 16 | 56 µs | 27 µs | 35 µs |
@@ -29,7 +29,7 @@ carries 70 requests a second, so there is nothing to batch: each request costs a
 system calls were 43% of the samples.
 
 The fixed sleep was a ten-line patch: a raw `nanosleep` in the timer loop while more than 50 jobs were open. It was cheaper with 8
-and 16 processes, but it sleeps whatever the backlog and the input rate, and its delay was not measured. `internal/coalesce`
+and 16 processes, but it sleeps whatever the backlog and the input rate, and its delay was not measured. `experiments/frontend/coalesce`
 counts work toward the interval, turns itself off at low rates, and is shared with the gateway.
 
 ## Not tried
