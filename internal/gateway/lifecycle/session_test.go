@@ -127,6 +127,18 @@ func TestRestartedGuardDoesNotSetTheClockBack(t *testing.T) {
 	require.Equal(t, expected, h.clock.Now(h.time))
 }
 
+func TestClockFollowsGuardsThatAllRestarted(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	h.runFor(steadyDuration)
+	expected := h.clock.Now(h.time).Add(-2 * time.Second)
+	for _, guard := range h.guards {
+		h.HandleGuardDisconnect(h.time, guard)
+	}
+	h.HandleGuardConnect(h.time, h.guards[0])
+	h.HandlePong(h.time, h.guards[0], &protocol.Pong{Member: 1, Sent: h.time, Time: expected})
+	require.Equal(t, expected, h.clock.Now(h.time))
+}
+
 func TestSlownessCausesNoNewSession(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	sessionCount := h.GetStatistics().Sessions
