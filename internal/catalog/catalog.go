@@ -13,7 +13,8 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
-const formatVersion = 1
+// A change has the later format only if it has Silences.
+const formatVersion, silencesFormatVersion = 1, 2
 
 // Change is one control log entry. Each list holds the new values of the
 // entities that changed. A snapshot is a Change that lists everything.
@@ -42,11 +43,19 @@ type Change struct {
 	Plans        Plans
 	// Holds replaces all holds.
 	Holds []Hold
+	// Silences, in ascending order, change workers that are not in Workers.
+	Silences []Silence
 }
 
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
-	codec.Version(c, formatVersion)
+	version := uint8(formatVersion)
+	if len(h.Silences) > 0 {
+		version = silencesFormatVersion
+	}
+	if codec.Uint(c, &version); version != formatVersion && version != silencesFormatVersion {
+		c.Fail()
+	}
 	codec.Uint(c, &h.Version)
 	codec.Int(c, &h.Time)
 	codec.Duration(c, &h.Elapsed)
@@ -65,6 +74,11 @@ func (h *Change) Code(c *codec.Coder) {
 	codec.Uint(c, &h.PlansVersion)
 	codec.Slice(c, (*[]Plan)(&h.Plans))
 	codec.Slice(c, &h.Holds)
+	if version == silencesFormatVersion {
+		codec.Slice(c, &h.Silences)
+	} else if c.Decoding() {
+		h.Silences = nil
+	}
 }
 
 // Catalog is the control state after some change. The zero value is empty.
@@ -107,6 +121,7 @@ func (c *Catalog) Apply(change *Change) *Catalog {
 	next.Models = merge(c.Models, change.Models, func(m *Model) uint64 { return uint64(m.ID) })
 	next.Keys = merge(c.Keys, change.Keys, func(k *Key) uint64 { return uint64(k.ID) })
 	next.Workers = merge(c.Workers, change.Workers, func(w *Worker) uint64 { return uint64(w.ID) })
+	next.Workers = applySilences(next.Workers, change.Silences)
 	next.Allotments = merge(c.Allotments, change.Allotments, func(a *Allotment) uint64 { return uint64(a.Model) })
 	if len(change.RemovedWorkers) > 0 {
 		next.Workers = slices.DeleteFunc(slices.Clone(next.Workers), func(worker Worker) bool {

@@ -134,6 +134,17 @@ func (u *workerUpdates) put(worker catalog.Worker) {
 	u.bytes += 40 + len(worker.Name) + len(worker.Model) + len(worker.Address)
 }
 
+// putRenewed logs a change of silence alone in its short form.
+func (u *workerUpdates) putRenewed(previous *catalog.Worker, next catalog.Worker) {
+	if next.Health != previous.Health || max(next.Liveness, previous.Liveness) > catalog.Silent {
+		u.put(next)
+		return
+	}
+	count := len(u.change.Silences)
+	u.change.Silences = catalog.AppendSilence(u.change.Silences, &next)
+	u.bytes += 12 * (len(u.change.Silences) - count)
+}
+
 func (l *Leader) updateWorkers(change *catalog.Change) {
 	if change.Time.Sub(l.catalog.Time) > outageGap && len(l.catalog.Workers) > 0 {
 		l.workers.graceUntil = l.catalog.Elapsed + outageGrace
@@ -147,7 +158,7 @@ func (l *Leader) updateWorkers(change *catalog.Change) {
 	for index := 0; index < len(l.catalog.Workers) && !updates.isFull(); index++ {
 		worker := &l.catalog.Workers[index]
 		if next := l.renewWorker(*worker, change, isRound); next != *worker {
-			updates.put(next)
+			updates.putRenewed(worker, next)
 		} else if worker.Liveness == catalog.Lost && change.Elapsed-worker.MissedSince > removedAfter {
 			change.RemovedWorkers = append(change.RemovedWorkers, worker.ID)
 		}
