@@ -1,0 +1,55 @@
+# Fan-in at 640 gateways and 20,000 workers
+
+## Problem
+
+A prototype of one group collapsed at 180,000 requests/s when 640 gateways each flushed every 4 ms: packets, not decisions, were the limit.
+With shards, a gateway that writes to every leader multiplies that by the shard count, and 20,000 workers exceed a gateway's descriptors.
+
+## Routing
+
+Measured once each on 184 machines: 24 guards, 8 shards, 640 gateways, 20,000 workers in 160 processes, 4,000 tenants. Leaders asked for a 16 ms flush
+interval in both runs. The direct run stepped from 36,000/s to 450,000/s; the relayed one had 4 s at 180,000/s between.
+
+| At 450,000 requests/s offered | Direct to each leader | Relayed through one guard (chosen) |
+|---|---|---|
+| Completed a second | 74,000 to 126,000 | 396,000 to 423,000 |
+| Refused a second, with retries | 353,000 to 867,000 | 25,000 to 60,000 |
+| Packets/s into a guard, median and maximum | 12,000; 16,800 | 9,500; 14,500 |
+| Catalog subscriptions of 160 gateways | 1,834 | 681 |
+
+The first second of the step is left out of the completions. With direct routing the two leaders that were inspected already received over 15,000
+packets/s at 36,000 requests/s, because batches are sent by time and not by load. That is about all that this network delivers to one machine; the prototype's 40,000 came from a
+single peer. So the leader's budget of 40,000 batches/s is too high for direct routing here, and relaying is what kept the leaders usable. Direct routing stays
+the default up to 4 shards, because it saves two hops for each commit. It should probably depend on the gateway count instead.
+
+The flush interval set by the leader was not measured alone. Without it, a relayed gateway sends every shard a batch each 2 ms, which is 320,000 batches/s
+at each leader. Before it, the pacing of relays and the resumed subscriptions, 640 gateways and 20,000 workers on one 32-core machine did not become ready within 60 s;
+afterwards they did, but other changes lie between those two commits.
+
+## Worker subsets
+
+Simulated with `go test ./internal/guard/dispatch -run '^$' -bench TenfoldConnections -benchtime 1x`: 1.5 s at 1.8M requests/s, 8 shards, 20,000 addresses.
+
+| | Any worker | A subset of 1,024 (chosen) |
+|---|---|---|
+| Most connections of a gateway | 4,157, nearly one for each request, and growing | 1,026 |
+| Most connections of a worker | 157, and growing | 41 |
+| Added p99 | 21 ms | 45 ms |
+| Late requests | 0 | 0 |
+
+Subsets were first counted within each shard's allotment, so they moved with it, and many small shards had none. They are now ranges of the model's whole
+address order. The learner's proposals also ignored them, which would have cost a TLS handshake for most requests.
+
+## What failed
+
+- **A guard's machine lost power at 360,000 requests/s, and the cluster did not settle in the remaining 7 s.** Its shard had a new leader in about 130 ms. Within
+  300 ms, the leaders of four other shards stepped down for silence, although their own guards were up. The likely cause is the gateways' reaction: they go direct
+  for 3 s after a disturbance, and restate their requests, on links that were already full. That was not isolated. Next steps: stay on a relay when the leader
+  has many gateways, and lengthen the leader's silence limit when its own input is congested.
+- **Missed heartbeats were logged as whole worker records**, and sent to every gateway. One guard sent 970 MB in the direct run, which fits changes of the
+  maximum size at every step. Ranges of workers replaced them before the last run; the gain was not measured alone.
+- **A silent route made each gateway ping every guard**, up to 50 times a second. It now pings the route, the leader and four others.
+- **All node counts on one machine**, with 160 worker processes at 9,000 requests/s, saturated 32 cores: nearly every request opened one of 102,400 connections. The generator
+  fell 6 to 32 s behind, so the run was void. It also reported 335 missed floors; P2 to P6 held through a restart of every guard. `tenfold-nodes.yaml` now has 8 worker processes.
+- **Wrong guess:** that 8 shards on the internal protocol would start at 225,000/s each. One shard on these guests saturates between 150,000 and 225,000/s with
+  under 5 of its 24 cores busy. The cause was not profiled there. Past saturation, attempts wait longer than 5 s and are not decided, so floors are missed.
