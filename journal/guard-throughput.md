@@ -48,6 +48,9 @@ Ten cores hide most of the wake-ups, because few threads are idle. All of them t
 Pacing costs about 1 ms of median latency for each commit at low rates. Two later changes were not measured on a quiet machine: replies
 leave when an entry commits, before the committed ledger applies it (p50 8.4 and 9.0 to 8.2 and 8.1 ms), and closed tickets are stored in chunks.
 
+A later commit, `fe41fa5`, was slower in the same setting: at 180,000/s its p99 was 27 to 70 ms, and it saturated near 260,000/s. Between the two lie the
+removal of huge pages, the chunks, a lower limit on a step's size and backlog, and new checks in the scheduler. The runs were on different machines and the cause is not isolated.
+
 ## What did not help
 
 - **Huge pages.** The kernel grants them only on request, so the guard allocated 1 GiB, advised it and freed it. That saved 4% of the leader's CPU at
