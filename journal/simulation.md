@@ -46,15 +46,20 @@ round trip would lose all its workers. The send time is therefore kept in the le
 | A ticket closed 5.4 s after its gateway died | The attempt reached the leader 4 s after that death. The limit now counts from the later of the death and the decision. |
 | A probe timed out after healing | Cluster time was still stepping forward in stages. The probe now waits for that. |
 
-## Open: a shortfall after overlapping guard failures
+## Bug 9: a shortfall after overlapping guard failures
 
 The fix for bug 4 is partial. In 9 of about 7,400 seeds with guard outages, and 18 of 10,000 in a later run, a healthy worker still
 expired. The nine that were read had several guard failures within 3 s. Each short leadership advances the lease clock and
 forgets the grace period, while the worker tries one guard at a time. A longer or durable grace period would keep
 dead workers for over 2 s, and faster dialing would multiply the handshakes during an outage.
 
-The check was therefore weakened. With two or more guard faults in the last 2.5 s it counts the case, and the test
-bounds the count. After a single fault it still fails. docs/promises.md states the limit.
+The check was at first weakened to count these cases. That was wrong, and so was the guess about a durable grace period:
+logging it, as a later start of each worker's silence, does not lengthen it. A worker now also keeps its last two candidate
+connections instead of one, which needs no more handshakes. With both changes and the strict check restored, 8,000 seeds
+pass, against 3 cases in 4,000 before. The two changes were not measured apart.
+
+The first version of the fix backdated the silence of a healthy worker between two rounds, and expired it as the grace period
+ended. The strict check found that within the same 8,000 seeds.
 
 ## Runs
 

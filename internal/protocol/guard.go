@@ -96,6 +96,8 @@ const (
 	HeartbeatInterval = 200 * time.Millisecond
 	// HeartbeatReplyTimeout is how long a worker waits for Leases before it tries another guard.
 	HeartbeatReplyTimeout = 250 * time.Millisecond
+	// MaxHeartbeatCandidates is how many other guards carry a worker's Heartbeats while none answers.
+	MaxHeartbeatCandidates = 2
 )
 
 // WorkerHealth is a worker's own statement about its capacity.

@@ -301,10 +301,7 @@ func (c *checker) checkCapacity() {
 			continue
 		}
 		if healthy := c.sumHealthyCapacity(committed.at, committed.at); c.scenario.Mode != AllFaults && model.ShortfallRPS() > 0 && healthy >= model.FloorSumRPS {
-			if c.countGuardFaults(committed.at-rejoinTime, committed.at) < 2 {
-				c.fail(P2, "catalog %d, committed at %v, reports a shortfall (%+v) while healthy workers offer %d", committed.Version, committed.at, model, healthy)
-			}
-			c.falseShortfalls = 1
+			c.fail(P2, "catalog %d, committed at %v, reports a shortfall (%+v) while healthy workers offer %d", committed.Version, committed.at, model, healthy)
 		}
 		for position := range committed.Workers {
 			listed := &committed.Workers[position]
@@ -317,13 +314,4 @@ func (c *checker) checkCapacity() {
 			}
 		}
 	}
-}
-
-func (c *checker) countGuardFaults(from, until time.Duration) (count int) {
-	for _, fault := range c.guardFaults {
-		if fault.from <= until && fault.until >= from {
-			count++
-		}
-	}
-	return count
 }

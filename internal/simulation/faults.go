@@ -76,7 +76,6 @@ func (s *simulation) failGuardsInTurn() {
 }
 
 func (s *simulation) failGuards(duration time.Duration) {
-	s.history.guardFaults = append(s.history.guardFaults, outage{from: s.now, until: s.now + duration})
 	switch kind := s.random.IntN(10); kind {
 	case 0:
 		for _, target := range s.machines[roleGuard] {

@@ -119,10 +119,7 @@ type history struct {
 
 	requests   []*request
 	executions []*execution
-	// guardFaults has one element for each fault of one or several guards.
-	guardFaults     []outage
-	falseShortfalls int
-	outages         map[*machine][]outage
+	outages    map[*machine][]outage
 
 	entries        [][]wal.Entry // by group, from index 1
 	snapshotHashes map[[2]uint64]uint64

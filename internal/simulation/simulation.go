@@ -44,8 +44,6 @@ type Result struct {
 	Requests, Executions                int
 	// FloorAttempts counts the attempts to which P1 applied.
 	FloorAttempts int
-	// FalseShortfalls is 1 if overlapping guard failures caused a shortfall despite healthy workers, a known limit.
-	FalseShortfalls int
 	// Refusals and Outcomes count the logged decisions and outcomes by cause.
 	Refusals, Outcomes [protocol.CodeTimeout + 1]int
 	// Traffic has, for guards, gateways and workers, each node's counts during Scenario.Duration.
@@ -101,7 +99,6 @@ func Run(scenario Scenario) (result Result) {
 func (s *simulation) summarizeRun() Result {
 	result := s.result
 	result.TraceHash, result.Simulated = s.traceHash, s.now
-	result.FalseShortfalls = s.history.falseShortfalls
 	result.Requests, result.Executions = len(s.history.requests), len(s.history.executions)
 	for _, log := range s.history.audits {
 		for _, logged := range log.decisions {

@@ -50,7 +50,6 @@ func TestSeeds(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	t.Logf("%d seeds: %+v", *seedCount, total)
-	assert.LessOrEqual(t, total.FalseShortfalls, int(1+*seedCount/2000), "the known limit has become more frequent")
 	if *seedCount < 100 {
 		return
 	}
@@ -67,7 +66,6 @@ func TestSeeds(t *testing.T) {
 
 func addResult(total, added *simulation.Result) {
 	total.Simulated += added.Simulated
-	total.FalseShortfalls += added.FalseShortfalls
 	total.Faults += added.Faults
 	total.Elections += added.Elections
 	total.SnapshotInstalls += added.SnapshotInstalls

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/codec"
@@ -25,10 +26,11 @@ type worker struct {
 	dispatched map[[2]uint64]bool
 
 	// The fields below choose a guard for heartbeats, as package worker does.
-	primary, candidate *socket
-	lastGuard          int
-	dialTimer          *timer // runs while an answer is outstanding
-	dialCount          int
+	primary    *socket
+	candidates []*socket
+	lastGuard  int
+	dialTimer  *timer // runs while an answer is outstanding
+	dialCount  int
 }
 
 func (s *simulation) bootWorker(p *process) {
@@ -163,7 +165,7 @@ func (w *worker) endExecution(now protocol.Time, job *core.Job, ended *execution
 func (w *worker) sendHeartbeats() {
 	heartbeats := &protocol.Heartbeats{Process: w.incarnation, SentAt: w.host.EstimateLeaseClock(origin.Add(w.readMonotonic())),
 		Workers: w.host.BuildHeartbeats(nil)}
-	for _, connected := range [...]*socket{w.primary, w.candidate} {
+	for _, connected := range append([]*socket{w.primary}, w.candidates...) {
 		if connected != nil {
 			connected.send(protocol.FrameHeartbeats, heartbeats)
 		}
@@ -199,17 +201,17 @@ func (w *worker) dialNextGuard() {
 func (w *worker) serveGuard(connected *socket) {
 	if w.primary == nil {
 		w.primary = connected
-	} else {
-		w.candidate.close()
-		w.candidate = connected
+	} else if w.candidates = append(w.candidates, connected); len(w.candidates) > protocol.MaxHeartbeatCandidates {
+		w.candidates[0].close()
+		w.candidates = w.candidates[1:]
 	}
 	connected.onFrame = func(_ protocol.Frame, payload []byte) {
-		if connected == w.primary {
-			w.candidate.close()
-		} else {
-			w.primary.close()
+		for _, other := range append([]*socket{w.primary}, w.candidates...) {
+			if other != connected {
+				other.close()
+			}
 		}
-		w.primary, w.candidate, w.dialCount = connected, nil, 0
+		w.primary, w.candidates, w.dialCount = connected, nil, 0
 		w.dialTimer.stop()
 		w.step(func(now protocol.Time) {
 			leases := decode[protocol.Leases](payload)
@@ -218,12 +220,14 @@ func (w *worker) serveGuard(connected *socket) {
 		})
 	}
 	connected.onClose = func() {
-		for _, slot := range [...]**socket{&w.primary, &w.candidate} {
-			if *slot == connected {
-				*slot = nil
-				w.scheduleDial(minRedialDelay)
-			}
+		if index := slices.Index(w.candidates, connected); index >= 0 {
+			w.candidates = slices.Delete(w.candidates, index, index+1)
+		} else if connected == w.primary {
+			w.primary = nil
+		} else {
+			return
 		}
+		w.scheduleDial(minRedialDelay)
 	}
 	w.scheduleDial(protocol.HeartbeatReplyTimeout)
 	w.sendHeartbeats()

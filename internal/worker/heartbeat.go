@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,15 +42,16 @@ type linkEvent struct {
 }
 
 // guardLink carries the heartbeats. It has one connection, current. While that
-// does not answer, it also tries the other guards in turn as candidate, and keeps
-// whichever of the two answers first. Its fields belong to runHeartbeats.
+// does not answer, it also tries the other guards in turn as candidates, and keeps
+// whichever connection answers first. Its fields belong to runHeartbeats.
 type guardLink struct {
-	agent              *agent
-	events             chan linkEvent
-	handlers           sync.WaitGroup
-	current, candidate *transport.Conn
-	currentGuard       int
-	lastGuard          int // the last one dialed
+	agent        *agent
+	events       chan linkEvent
+	handlers     sync.WaitGroup
+	current      *transport.Conn
+	candidates   []*transport.Conn // oldest first
+	currentGuard int
+	lastGuard    int // the last one dialed
 	// dialTimer runs while an answer is outstanding.
 	dialTimer      *time.Timer
 	awaitingAnswer bool
@@ -86,11 +88,9 @@ func (l *guardLink) sendHeartbeats() {
 	l.heartbeats.SentAt = l.agent.host.EstimateLeaseClock(now)
 	l.heartbeats.Workers = l.agent.host.BuildHeartbeats(l.heartbeats.Workers[:0])
 	l.agent.mutex.Unlock()
-	for _, conn := range [...]*transport.Conn{l.current, l.candidate} {
-		if conn != nil {
-			conn.Enqueue(protocol.FrameHeartbeats, &l.heartbeats)
-			conn.Flush()
-		}
+	for _, conn := range l.listConns() {
+		conn.Enqueue(protocol.FrameHeartbeats, &l.heartbeats)
+		conn.Flush()
 	}
 	if !l.awaitingAnswer {
 		l.scheduleDial(protocol.HeartbeatReplyTimeout)
@@ -149,41 +149,45 @@ func (l *guardLink) handleEvent(event linkEvent) {
 		case l.current == nil:
 			l.current, l.currentGuard = event.conn, event.guard
 		default:
-			closeConn(l.candidate)
-			l.candidate = event.conn
+			if l.candidates = append(l.candidates, event.conn); len(l.candidates) > protocol.MaxHeartbeatCandidates {
+				l.candidates[0].Close()
+				l.candidates = l.candidates[1:]
+			}
 		}
 		l.scheduleDial(protocol.HeartbeatReplyTimeout)
 		l.sendHeartbeats()
 	case linkAnswered:
-		switch event.conn {
-		case l.current:
-			closeConn(l.candidate)
-		case l.candidate:
-			closeConn(l.current)
-			l.agent.config.Logger.Info("heartbeats moved to another guard", "address", l.agent.config.Guards[event.guard])
-		default:
+		if !slices.Contains(l.listConns(), event.conn) {
 			return
 		}
-		l.current, l.currentGuard, l.candidate = event.conn, event.guard, nil
+		for _, conn := range l.listConns() {
+			if conn != event.conn {
+				conn.Close()
+			}
+		}
+		if event.conn != l.current {
+			l.agent.config.Logger.Info("heartbeats moved to another guard", "address", l.agent.config.Guards[event.guard])
+		}
+		l.current, l.currentGuard, l.candidates = event.conn, event.guard, nil
 		l.awaitingAnswer, l.dialCount, l.lastError = false, 0, nil
 		l.dialTimer.Stop()
 	case linkClosed:
-		switch event.conn {
-		case l.current:
+		if index := slices.Index(l.candidates, event.conn); index >= 0 {
+			l.candidates = slices.Delete(l.candidates, index, index+1)
+		} else if event.conn == l.current {
 			l.current = nil
-		case l.candidate:
-			l.candidate = nil
-		default:
+		} else {
 			return
 		}
 		l.scheduleDial(redialDelay)
 	}
 }
 
-func closeConn(conn *transport.Conn) {
-	if conn != nil {
-		conn.Close()
+func (l *guardLink) listConns() []*transport.Conn {
+	if l.current == nil {
+		return l.candidates
 	}
+	return append([]*transport.Conn{l.current}, l.candidates...)
 }
 
 func (a *agent) handleLeases(payload []byte) error {

@@ -197,8 +197,10 @@ func TestWorkersGetTimeToReconnectAfterAnOutage(t *testing.T) {
 	c.alive[0] = false
 	c.run(time.Second)
 	c.now = c.now.Add(10 * time.Second)
-	c.elect()
-	c.run(1500 * time.Millisecond)
+	for range 3 {
+		c.elect()
+		c.run(500 * time.Millisecond)
+	}
 	require.EqualValues(t, 2, c.catalog.GetModel(1).LiveWorkers)
 	c.run(500 * time.Millisecond)
 	require.EqualValues(t, 1, c.catalog.GetModel(1).LiveWorkers)

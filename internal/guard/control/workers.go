@@ -185,8 +185,10 @@ func (l *Leader) renewWorker(worker catalog.Worker, change *catalog.Change, isRo
 		}
 		return worker
 	}
+	// The grace period is logged as a later start of the silence, so that it survives elections.
+	graceStart := l.workers.graceUntil - expiredAfter
 	if worker.MissedSince == 0 {
-		if !isRound {
+		if !isRound && change.Elapsed >= graceStart {
 			return worker
 		}
 		worker.MissedSince = max(change.RenewedAt, time.Microsecond)
@@ -194,9 +196,11 @@ func (l *Leader) renewWorker(worker catalog.Worker, change *catalog.Change, isRo
 			worker.MissedSince = min(worker.MissedSince, last.sentAt+renewalInterval)
 		}
 	}
+	if worker.Liveness < catalog.Expired {
+		worker.MissedSince = max(worker.MissedSince, graceStart)
+	}
 	switch silence := change.Elapsed - worker.MissedSince; {
-	case silence > silentAfter && change.Elapsed < l.workers.graceUntil:
-		worker.Liveness = max(worker.Liveness, catalog.Silent)
+	case worker.Liveness == catalog.Expired && change.Elapsed < l.workers.graceUntil:
 	case silence > lostAfter:
 		worker.Liveness = catalog.Lost
 	case silence > expiredAfter:
