@@ -33,6 +33,9 @@ floors of half the capacity unless stated, seed 1. Each cell is useful work, the
 Both 4-shard columns include the overflow. It is why fixed parts miss no deadline on workers that can cancel, so the
 overflow gives P7 and the allotments give T7.
 
+One shard costs the same as before. At 180,000 decisions/s on a quiet machine, three alternating runs gave 27,200 to 28,500 decisions per CPU-second
+before this rule and 27,500 to 28,600 with it.
+
 ## What failed
 
 - **Jobs in transit counted as demand.** With a 25 ms commit, a third of a shard's assigned jobs hold no slot. Useful work with

@@ -50,6 +50,8 @@ address order. The learner's proposals also ignored them, which would have cost 
   maximum size at every step. Ranges of workers replaced them before the last run; the gain was not measured alone.
 - **A silent route made each gateway ping every guard**, up to 50 times a second. It now pings the route, the leader and four others.
 - **All node counts on one machine**, with 160 worker processes at 9,000 requests/s, saturated 32 cores: nearly every request opened one of 102,400 connections. The generator
-  fell 6 to 32 s behind, so the run was void. It also reported 335 missed floors; P2 to P6 held through a restart of every guard. `tenfold-nodes.yaml` now has 8 worker processes.
+  fell 6 to 32 s behind, so the run was void. It also reported 335 missed floors; P2 to P6 held through a restart of every guard.
+  The guess that handshakes were the whole cause was wrong: with 8 worker processes and the generators at a higher priority, gateways still took 14 to 24 cores, about half
+  of the requests completed, and 2,989 floors were missed. The host also withheld 214 CPU-seconds in that run. The idle cost of a gateway with 8 sessions was not profiled.
 - **Wrong guess:** that 8 shards on the internal protocol would start at 225,000/s each. One shard on these guests saturates between 150,000 and 225,000/s with
   under 5 of its 24 cores busy. The cause was not profiled there. Past saturation, attempts wait longer than 5 s and are not decided, so floors are missed.
