@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/guard/stats"
+	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/replication"
 )
@@ -27,10 +29,13 @@ type replicaReport struct {
 	Replicas     []replication.Replica
 	// CatalogVersion is the version of the member's catalog.
 	CatalogVersion uint64
+	// Gateways is set in the control group's report.
+	Gateways []guard.GatewayContact
 
-	// The remaining fields describe a shard. Only its leader sets Workers and Accounts.
+	// The remaining fields describe a shard. Only its leader sets Learners, Workers and Accounts.
 	OpenTickets int
 	Learner     LearnerStatus
+	Learners    []learnerclient.LinkState
 	Workers     []dispatch.WorkerState
 	Accounts    []accountReport
 }
@@ -74,6 +79,8 @@ func (s *server) buildLocalReports(ctx context.Context) []replicaReport {
 			Recovering: status.Recovering, IsDiskLow: s.node.IsDiskLow(status), Replicas: status.Replicas, CatalogVersion: current.Version}
 		if shard := getShard(current, number); shard != nil {
 			s.addShardCounts(ctx, current, shard.ID, &report)
+		} else {
+			report.Gateways = s.node.ListGateways()
 		}
 		reports = append(reports, report)
 	}
@@ -92,6 +99,7 @@ func (s *server) addShardCounts(ctx context.Context, current *catalog.Catalog, s
 	if report.Leader != report.Member {
 		return
 	}
+	report.Learners = s.node.ListLearners(shard)
 	report.Workers = slices.DeleteFunc(s.node.GetWorkerStates(ctx, shard), func(state dispatch.WorkerState) bool {
 		return state.Assigned == 0 && state.Reason == ""
 	})

@@ -48,6 +48,7 @@ func buildStatus(current *catalog.Catalog, self protocol.MemberID, isFresh bool,
 			model.ReservedRPS, model.ShortfallRPS(), model.LiveCapacityRPS - min(model.LiveCapacityRPS, model.FloorSumRPS)})
 	}
 	status.Workers, status.Contracts = listWorkers(current, shardReports), listContracts(current, shardReports)
+	status.Gateways, status.Learners = listGateways(reports[protocol.ControlGroup]), listLearners(shardReports)
 	status.Problems = listProblems(status)
 	for _, member := range listMembers(current) {
 		if slices.ContainsFunc(reports[protocol.ControlGroup], func(report replicaReport) bool { return report.Member == member.ID && report.IsDiskLow }) {
@@ -123,7 +124,7 @@ func listWorkers(current *catalog.Catalog, shardReports []replicaReport) []Worke
 		workers = append(workers, status)
 	}
 	slices.SortStableFunc(workers, func(a, b WorkerStatus) int {
-		return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(cmp.Compare(a.Model, b.Model), compareNames(a.Name, b.Name))
 	})
 	return workers
 }

@@ -17,6 +17,10 @@ type Status struct {
 	Learner   LearnerStatus    `json:"learner"`
 	Workers   []WorkerStatus   `json:"workers"`
 	Contracts []ContractStatus `json:"contracts"`
+	// Gateways and Learners never add to Problems: the guards cannot distinguish a failed gateway
+	// from a removed one, and no promise depends on a learner.
+	Gateways []NodeHealth `json:"gateways"`
+	Learners []NodeHealth `json:"learners"`
 	// Tenants names every tenant.
 	Tenants []string `json:"tenants"`
 }
@@ -69,6 +73,21 @@ const (
 // LearnerStatus says whether proposals are in use. The cluster is in fallback if any shard is.
 type LearnerStatus struct {
 	Mode   string `json:"mode"`
+	Reason string `json:"reason,omitempty"`
+}
+
+// The states of a NodeHealth. Only a learner can be avoided.
+const (
+	NodeLive    = "live"
+	NodeAvoided = "avoided"
+	NodeDown    = "down"
+)
+
+// NodeHealth describes one gateway or learner, as the guards observe it.
+type NodeHealth struct {
+	// Name is a gateway's certificate name or a learner's address.
+	Name   string `json:"name"`
+	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`
 }
 

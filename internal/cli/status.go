@@ -16,22 +16,22 @@ import (
 
 func init() { registerCommand(newStatusCommand) }
 
-// maxListedRows is the count of workers or contracts beyond which the text output omits the healthy ones.
+// maxListedRows is the count of workers, gateways or contracts beyond which the text output omits the healthy ones.
 const maxListedRows = 32
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show leaders, replicas, capacity, contracts and workers",
-		Long: `Show leaders, replicas, capacity, shortfall, the learner's mode, and each contract's and
-worker's state with its reason. Without a majority of guards it shows the last known state,
-marked stale.`,
+		Short: "Show leaders, replicas, capacity, contracts, workers, gateways and learners",
+		Long: `Show leaders, replicas, capacity, shortfall, the learner's mode, and the state of each
+contract, worker, gateway and learner with its reason. Without a majority of guards it shows
+the last known state, marked stale.`,
 		Example: "  floorguard status\n  floorguard status --cluster cluster.json --json --check",
 		GroupID: groupOperator,
 	}
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	check := command.Flags().Bool("check", false, "exit with status 1 on a shortfall, lost redundancy or a stale answer")
-	all := command.Flags().Bool("all", false, fmt.Sprintf("list healthy workers and contracts even if there are more than %d", maxListedRows))
+	all := command.Flags().Bool("all", false, fmt.Sprintf("list healthy workers, gateways and contracts even if there are more than %d", maxListedRows))
 	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
 		status, err := client.GetStatus(ctx)
 		if err != nil {
@@ -76,6 +76,11 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 	if !listAll && len(workers) > maxListedRows {
 		workers = slices.DeleteFunc(slices.Clone(workers), func(worker admin.WorkerStatus) bool { return worker.State == "live" })
 	}
+	gateways := status.Gateways
+	if !listAll && len(gateways) > maxListedRows {
+		gateways = slices.DeleteFunc(slices.Clone(gateways), func(gateway admin.NodeHealth) bool { return gateway.State == admin.NodeLive })
+	}
+	listNodeCells := func(node admin.NodeHealth) []any { return []any{node.Name, joinReason(node.State, node.Reason)} }
 	contracts := status.Contracts
 	if !listAll && len(contracts) > maxListedRows {
 		contracts = slices.DeleteFunc(slices.Clone(contracts), func(contract admin.ContractStatus) bool {
@@ -99,12 +104,17 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 		}),
 		printSection(output, "WORKER,MODEL,ASSIGNED,SLOTS,CAPACITY/S,STATE", workers, func(worker admin.WorkerStatus) []any {
 			return []any{worker.Name, worker.Model, worker.Assigned, worker.Slots, worker.CapacityRPS, joinReason(worker.State, worker.Reason)}
-		}))
+		}),
+		printSection(output, "GATEWAY,STATE", gateways, listNodeCells),
+		printSection(output, "LEARNER,STATE", status.Learners, listNodeCells))
 	if omitted := len(status.Contracts) - len(contracts); omitted > 0 {
 		fmt.Fprintf(output, "\n%d reserved contracts without a miss are omitted; --all lists them.\n", omitted)
 	}
 	if omitted := len(status.Workers) - len(workers); omitted > 0 {
 		fmt.Fprintf(output, "\n%d live workers are omitted; --all lists them.\n", omitted)
+	}
+	if omitted := len(status.Gateways) - len(gateways); omitted > 0 {
+		fmt.Fprintf(output, "\n%d live gateways are omitted; --all lists them.\n", omitted)
 	}
 	return err
 }

@@ -22,3 +22,14 @@ func TestStatusOfManyContractsListsOnlyTheUnhealthyOnes(t *testing.T) {
 	require.NoError(t, printStatus(&full, status, true))
 	require.Equal(t, 4000, strings.Count(full.String(), "/sim"))
 }
+
+func TestStatusOfManyGatewaysListsOnlyThoseThatAreDown(t *testing.T) {
+	status := new(admin.Status)
+	for index := range 640 {
+		status.Gateways = append(status.Gateways, admin.NodeHealth{Name: fmt.Sprint("gateway-", index), State: admin.NodeLive})
+	}
+	status.Gateways[7].State = admin.NodeDown
+	var output strings.Builder
+	require.NoError(t, printStatus(&output, status, false))
+	require.Regexp(t, `STATE\ngateway-7 +down\n\n639 live gateways`, output.String())
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/guard/stats"
+	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/replication"
 )
@@ -78,6 +79,17 @@ func (n *Node) GetWorkerStates(ctx context.Context, shard protocol.ShardID) []di
 		if leadership := host.leadership.Load(); leadership != nil {
 			return leadership.getWorkerStates(ctx)
 		}
+	}
+	return nil
+}
+
+// ListGateways returns the gateways that are connected to this process, or were within GatewayRetention.
+func (n *Node) ListGateways() []GatewayContact { return n.router.gateways.listContacts(time.Now()) }
+
+// ListLearners returns the local replica's connections to the learners, or nil if the shard is not hosted here.
+func (n *Node) ListLearners(shard protocol.ShardID) []learnerclient.LinkState {
+	if host := n.getShard(shard); host != nil {
+		return host.learner.ListLinkStates()
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/codec"
 	"github.com/floorguard/floorguard/internal/guard/shard"
@@ -29,7 +30,8 @@ var allowedFrames = map[pki.Role][]protocol.Frame{
 type router struct {
 	node *Node
 	// leaders is in group order. It is replaced, never changed.
-	leaders atomic.Pointer[[]protocol.Leader]
+	leaders  atomic.Pointer[[]protocol.Leader]
+	gateways gatewayTracker
 
 	mutex   sync.RWMutex // serializes changes of leaders, and protects the maps
 	clients map[clientKey]*client
@@ -133,7 +135,15 @@ func (r *router) serveConn(conn *transport.Conn) {
 		return err
 	}
 	if conn.Peer.Role == pki.RoleGateway {
-		_ = conn.Serve(handle) // handle logs its own errors; any other is the end of the connection.
+		record := r.gateways.addConnection(time.Now(), conn.Peer.Name)
+		defer r.gateways.removeConnection(record)
+		// handle logs its own errors; any other is the end of the connection.
+		_ = conn.Serve(func(frame protocol.Frame, payload []byte) error {
+			if frame == protocol.FramePing {
+				record.recordPing(time.Now())
+			}
+			return handle(frame, payload)
+		})
 		return
 	}
 	for {

@@ -2,7 +2,7 @@
 
 /** @typedef {{leader: string, replicas: {name: string, state: string, lag: number}[]}} Group */
 /** @typedef {{name: string, live_capacity_rps: number, floor_sum_rps: number, shortfall_rps: number, headroom_rps: number}} Model */
-/** @typedef {{name: string, model: string, state: string, reason?: string, slots: number, assigned: number}} Worker */
+/** @typedef {{name: string, state: string, reason?: string, slots?: number, assigned?: number}} NodeHealth */
 /**
  * @typedef {{tenant: string, model: string, shard: number, floor_rps: number, reserved_rps: number, deadline_ms: number,
  *   state: string, reason?: string}} Contract
@@ -10,7 +10,7 @@
 /**
  * @typedef {{stale: boolean, time: string, reported_by: string, problems: string[], control: Group,
  *   shards: (Group & {id: number})[], members: {name: string}[], models: Model[], learner: {mode: string, reason?: string},
- *   workers: Worker[], contracts: Contract[], tenants: string[]}} Status
+ *   workers: NodeHealth[], gateways: NodeHealth[], learners: NodeHealth[], contracts: Contract[], tenants: string[]}} Status
  */
 /**
  * @typedef {{id: number, leader: string, time: string, totals: Record<string, number>, overrides: Record<string, number>,

@@ -5,7 +5,7 @@ import { RECENT_SECONDS } from "./contracts.js";
 import { createBadge, createHtml, createTable, formatNumber, getElement, getInput } from "./dom.js";
 import { getLastValue, listPoints, sumValues } from "./history.js";
 
-/** @import {Status, Worker} from "./api.js" */
+/** @import {NodeHealth, Status} from "./api.js" */
 /** @import {Summary} from "./contracts.js" */
 /** @import {History, Sample} from "./history.js" */
 
@@ -20,8 +20,8 @@ const STATE_COLORS = {
   recovering: "amber",
   avoided: "amber",
 };
-const MAX_WORKER_CELLS = 2500;
-const MAX_WORKER_ROWS = 50;
+const MAX_NODE_CELLS = 2500;
+const MAX_NODE_ROWS = 50;
 
 /** @param {string} state */
 function getStateColor(state) {
@@ -164,27 +164,27 @@ export function renderGuards(status) {
   getElement("guards").replaceChildren(createTable(["Guard", "Replicas"], rows));
 }
 
-/** @param {Worker[]} workers */
-export function renderWorkers(workers) {
+/** @param {string} id @param {string} heading @param {NodeHealth[]} nodes are workers, gateways or learners. */
+export function renderNodes(id, heading, nodes) {
   /** @type {Map<string, number>} */
   const stateCounts = new Map();
-  for (const { state } of workers) stateCounts.set(state, (stateCounts.get(state) ?? 0) + 1);
+  for (const { state } of nodes) stateCounts.set(state, (stateCounts.get(state) ?? 0) + 1);
   const legend = [...stateCounts].map(([state, count]) =>
     createHtml("span", { class: getStateColor(state) }, `${state} `, createHtml("b", {}, formatNumber(count))),
   );
-  const cells = (workers.length > MAX_WORKER_CELLS ? [] : workers).map((worker) =>
+  const cells = (nodes.length > MAX_NODE_CELLS ? [] : nodes).map((node) =>
     createHtml("span", {
-      class: getStateColor(worker.state),
-      title: `${worker.name}: ${worker.state}, ${worker.assigned} of ${worker.slots} slots`,
+      class: getStateColor(node.state),
+      title: `${node.name}: ${node.state}${node.slots ? `, ${node.assigned} of ${node.slots} slots` : ""}`,
     }),
   );
-  const rows = workers
+  const rows = nodes
     .filter(({ state }) => state !== "live")
-    .slice(0, MAX_WORKER_ROWS)
-    .map((worker) => [worker.name, createBadge(worker.state, getStateColor(worker.state)), worker.reason ?? ""]);
-  getElement("workers").replaceChildren(
-    createHtml("div", { class: "legend" }, ...legend),
+    .slice(0, MAX_NODE_ROWS)
+    .map((node) => [node.name, createBadge(node.state, getStateColor(node.state)), node.reason ?? ""]);
+  getElement(id).replaceChildren(
+    createHtml("div", { class: "legend" }, ...(legend.length ? legend : ["None reported"])),
     createHtml("div", { class: cells.length > 300 ? "cells dense" : "cells" }, ...cells),
-    rows.length ? createTable(["Worker", "State", "Reason"], rows) : "",
+    rows.length ? createTable([heading, "State", "Reason"], rows) : "",
   );
 }

@@ -1,7 +1,7 @@
 // Signs in, polls the admin API once a second, and renders the page.
 
 import { AuthenticationError, fetchActivity, fetchStatus } from "./api.js";
-import { renderClusterCharts, renderGuards, renderTiles, renderWorkers } from "./cluster.js";
+import { renderClusterCharts, renderGuards, renderNodes, renderTiles } from "./cluster.js";
 import { ContractView, summarizeContracts } from "./contracts.js";
 import { createBadge, createHtml, formatTime, getElement, getInput } from "./dom.js";
 import { History } from "./history.js";
@@ -35,7 +35,9 @@ function renderPanels() {
   renderClusterCharts(status, series);
   contractView.render(summaries, series.lastWindow);
   renderGuards(status);
-  renderWorkers(status.workers);
+  renderNodes("gateways", "Gateway", status.gateways);
+  renderNodes("learners", "Learner", status.learners);
+  renderNodes("workers", "Worker", status.workers);
 }
 
 /** @param {string} token */

@@ -49,6 +49,12 @@ type Statistics struct {
 	Skipped   uint64 // no learner was usable, or the deadline had passed
 }
 
+// LinkState describes the connection to one learner.
+type LinkState struct {
+	Address                    string
+	IsConnected, IsBreakerOpen bool
+}
+
 // Client asks learners for proposals and sends them the feed.
 type Client struct {
 	links  []*link // in this shard's order of preference
@@ -139,6 +145,17 @@ func (c *Client) Publish(feed protocol.Feed) {
 func (c *Client) IsAvailable() bool {
 	var buffer [maxActiveLinks]*link
 	return len(c.appendActiveLinks(buffer[:0])) > 0
+}
+
+// ListLinkStates returns the state of each learner's connection. Any goroutine may call it.
+func (c *Client) ListLinkStates() []LinkState {
+	states := make([]LinkState, len(c.links))
+	for index, link := range c.links {
+		link.mutex.Lock()
+		states[index] = LinkState{Address: link.address, IsConnected: link.isConnected, IsBreakerOpen: link.breaker.isOpen}
+		link.mutex.Unlock()
+	}
+	return states
 }
 
 // GetStatistics returns the counts since New. Any goroutine may call it.
