@@ -51,6 +51,12 @@ These were checked by reading only.
 | 54925bd: `busy-machine` from 16,000 to 7,000 requests/s | **Not as strict.** The old load is back as `saturated-machine`; see below |
 | 2794599: `max_lag` from 250 to 500 ms in `flood-connections` | **Not as strict.** The flood may arrive more slowly, and the limit also covers the assured tenants' generator. P7's own limits are unchanged. Quote its result with the measured lag |
 | 4c8374f and 6460f62: fewer worker processes in `tenfold-nodes` and `corvane` | **Confirmed** for the offered load and the checks, which are unchanged. Results from before and after are not comparable |
+| 11edf67: session tests wait for a steady relay | **Confirmed.** Only the setups changed; every assertion remains, and two were added |
+| 745bd06: `snapshot received` moves to the replay test | **Confirmed.** It is now required of each guard, after its precondition, and P1 to P6 are checked as before. No test now requires a snapshot transfer after log damage, only that the replica catches up |
+| The generator reads a stream's `result_expired` as completed | **Confirmed.** That is the code's documented meaning, and it is still compared with the logged outcome |
+| 002115e: the simulation waits for staged clock steps | **Slightly weaker.** The wait is bounded by the same timeout, but floors are no longer offered while cluster time is catching up |
+| 002115e: the simulation tolerates a false shortfall after two guard faults | **Rejected.** The check was right: an outage of the guard must not make healthy workers dead. This is an open violation of P2 (9 of 8,000 seeds, by its author's count), which the test now tolerates and docs/promises.md states as a limit |
+| 4ae6e81, f938950 and bf2583f: renames and a shared `TestMain` | No rule changed |
 
 `saturated-machine` ran twice at 1fd2e5d on 2 cores, with the generator 10 to 15 s behind. On a disk that other work shared, **P1 failed**
 in 6 of 135 tenant-seconds: for about 1.4 s admission stalled on the gateways that were examined, and no election took place. With its files in memory, P1 to P6 held.
