@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	protocolVersion  = 1
+	protocolVersion  = 2
 	handshakeTimeout = 5 * time.Second
 	readBufferBytes  = 4096
 )
