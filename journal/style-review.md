@@ -23,6 +23,7 @@ metric names with the code. It did not read every file. Only changes that keep t
 | The simulation copied nine timing constants of the guard process | It uses the guard's own |
 | The gateway and the worker each defined the limit of `--coalesce-interval` | `eventloop.MaxInterval` |
 | Five copies of `getCPUTime` | `cputime.Get` |
+| Two polling loops and two allocators of free ports in tests | `testsupport.WaitUntil` and `testsupport.FindFreeAddresses` |
 | Three equal `TestMain` bodies, and a `go build` for each cluster of the gateway's tests | `clitest.RunCommandOrTests` |
 | Only tests called `audit.OpenDirectories` | Removed |
 | Everyday words in names: victim, witness, judge, heard, note, screen | Renamed |
@@ -40,7 +41,7 @@ metric names with the code. It did not read every file. Only changes that keep t
 | `bench/generator` has its own epoll and portable pollers beside `eventloop` | A change alters the generator's timing, on which all measured figures depend |
 | Two log-linear histograms (`guard/stats`, `benchmarks/internal/measure`), and four quantile functions over sorted samples with three rounding rules | One rule would move reported figures |
 | `atomicfile`, `wal` and `requestid/archive` each sync a directory | They use different file system interfaces, and durability depends on them |
-| Four allocators of free ports, and about ten `waitUntil` loops | Small, with different error reports. `test/blackbox` shares no code on purpose |
+| The other allocators of free ports and `waitUntil` loops | Those in the product and the benchmarks return errors, each with its own exit conditions. The worker's tests only wrap `require.Eventually`, and the simulation's loop runs on simulated time. `test/blackbox` shares no code on purpose |
 | `ledger/prefetch.go` and `ledger/index.go` are 77 lines of optimization inside the trusted core | They read its private tables |
 | Accessors mix Go's convention (`Catalog`, `Status`) with verb and noun (`GetCatalog`, `GetStatus`), a few comments still say "judge" or "hear", and `control/workers.go` has maps named `heard` | Cosmetic, and a rename touches most packages |
 | Measured figures stand in `storage.md`, `bench.md`, `learner.md`, `audit.md` and `dashboard.md` as well as in `performance.md` and `failures.md`. Failover has two tables: of commits in `storage.md`, and of requests in `failures.md` | Each describes its own page's component |

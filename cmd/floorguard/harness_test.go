@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -189,15 +188,4 @@ func writeFile(t *testing.T, content string) string {
 	path := filepath.Join(t.TempDir(), "tenants.yaml")
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
-}
-
-func findFreeAddresses(t *testing.T, count int) []string {
-	addresses := make([]string, count)
-	for index := range addresses {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer func() { require.NoError(t, listener.Close()) }()
-		addresses[index] = listener.Addr().String()
-	}
-	return addresses
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/floorguard/floorguard/internal/admin"
 	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/testsupport"
 )
 
 // TestMaintenanceUnderLoad follows the procedures of docs/operations.md. No request may fail, although
@@ -107,7 +108,7 @@ func (c *testCluster) stopNode(node clusterfile.Node) {
 }
 
 func (c *testCluster) replaceGuard(name string) {
-	addresses := findFreeAddresses(c.T, 2)
+	addresses := testsupport.FindFreeAddresses(c.T, 2)
 	c.requireSuccess("cert", "issue", "--role", "guard", "--name", "guard-4")
 	startProcess(c.T, "guard", "--credentials", filepath.Join(c.directory, "guard-4", "credentials"), "--data-dir", c.TempDir(),
 		"--listen", addresses[0], "--admin-listen", addresses[1], "--peers", c.file.FindNode(name).Address)
@@ -130,7 +131,7 @@ func (c *testCluster) requireBilledCount(expected int64, arguments ...string) {
 }
 
 func TestCertificatesReloadWithoutARestart(t *testing.T) {
-	c, address := startDev(t, t.TempDir(), "--guards", "1", "--gateways", "1", "--workers", "1"), findFreeAddresses(t, 1)[0]
+	c, address := startDev(t, t.TempDir(), "--guards", "1", "--gateways", "1", "--workers", "1"), testsupport.FindFreeAddresses(t, 1)[0]
 	tenantDirectory := filepath.Join(t.TempDir(), "tenant-api")
 	issueTenantCertificate := func(host string) {
 		c.requireSuccess("cert", "issue", "--role", "gateway", "--name", "public", "--hosts", host, "--output-dir", tenantDirectory)

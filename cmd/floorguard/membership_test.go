@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/admin"
+	"github.com/floorguard/floorguard/internal/testsupport"
 )
 
 func listReplicaNames(group admin.GroupStatus) (names []string) {
@@ -24,7 +25,7 @@ func listReplicaNames(group admin.GroupStatus) (names []string) {
 func TestGuardReplacementAndShardAddition(t *testing.T) {
 	c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1")
 	leader := c.waitForStatus(isHealthy).Control.Leader
-	addresses := findFreeAddresses(t, 2)
+	addresses := testsupport.FindFreeAddresses(t, 2)
 	newGuard := fmt.Sprintf("guard-4=%s,admin=%s", addresses[0], addresses[1])
 	c.requireFailure(`conflicts with guard "guard-1"`, "member", "add", "guard-4="+c.file.FindNode("guard-1").Address+",admin="+addresses[1])
 	c.requireFailure(`unknown group "shard-1"`, "member", "add", newGuard, "--groups", "shard-1")
@@ -65,7 +66,7 @@ func TestGuardReplacementAndShardAddition(t *testing.T) {
 }
 
 func TestInitCreatesAClusterThatStartsFromCopiedDirectories(t *testing.T) {
-	c, addresses := &testCluster{T: t, directory: filepath.Join(t.TempDir(), "cluster")}, findFreeAddresses(t, 7)
+	c, addresses := &testCluster{T: t, directory: filepath.Join(t.TempDir(), "cluster")}, testsupport.FindFreeAddresses(t, 7)
 	arguments := []string{"init", "--dir", c.directory, "--shards", "2"}
 	for index := range 3 {
 		arguments = append(arguments, "--guard", fmt.Sprintf("g%d=%s,admin=%s,zone=z%[1]d", index, addresses[2*index], addresses[2*index+1]))

@@ -23,6 +23,7 @@ import (
 	"github.com/floorguard/floorguard/internal/admin"
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/testenv"
+	"github.com/floorguard/floorguard/internal/testsupport"
 )
 
 const repositoryRoot = "../.."
@@ -153,7 +154,7 @@ func (f *sdkFixture) startControlServer(t *testing.T, target string) string {
 
 // startNginx runs the published configuration in front of both gateways, and returns its URL.
 func (f *sdkFixture) startNginx(t *testing.T) string {
-	program, directory, address := testenv.RequireProgram(t, "nginx"), t.TempDir(), findFreeAddresses(t, 1)[0]
+	program, directory, address := testenv.RequireProgram(t, "nginx"), t.TempDir(), testsupport.FindFreeAddresses(t, 1)[0]
 	site, err := os.ReadFile(repositoryRoot + "/deploy/nginx/floorguard.conf")
 	require.NoError(t, err)
 	configuration := "daemon off; master_process off; pid nginx.pid; error_log stderr; events {} http { access_log off;\n"

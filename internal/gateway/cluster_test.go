@@ -23,6 +23,7 @@ import (
 	"github.com/floorguard/floorguard/internal/cli/clitest"
 	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/devcluster"
+	"github.com/floorguard/floorguard/internal/testsupport"
 )
 
 const (
@@ -129,7 +130,5 @@ func (c *cluster) send(t *testing.T, status int, call call) answer {
 
 func waitUntil(t *testing.T, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
-		require.False(t, time.Now().After(deadline), "the condition did not hold within %s", waitTimeout)
-	}
+	testsupport.WaitUntil(t, waitTimeout, 20*time.Millisecond, "the condition holds", condition)
 }

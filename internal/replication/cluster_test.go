@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/replication"
+	"github.com/floorguard/floorguard/internal/testsupport"
 	"github.com/floorguard/floorguard/internal/wal"
 )
 
@@ -234,9 +235,7 @@ func (c *cluster) listRunning(excluded ...*replica) (replicas []*replica) {
 
 func (c *cluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		require.True(c.t, time.Now().Before(deadline), "timeout waiting until %s", description)
-	}
+	testsupport.WaitUntil(c.t, testTimeout, time.Millisecond, description, condition)
 }
 
 // waitForLeader returns the replica with the newest epoch.

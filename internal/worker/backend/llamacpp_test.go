@@ -14,6 +14,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/testsupport"
 )
 
 // startLlamaServer runs llama.cpp's server with two slots, or skips the test if it is not on PATH.
@@ -25,10 +26,8 @@ func startLlamaServer(t *testing.T, arguments ...string) (Config, *os.Process) {
 	directory := t.TempDir()
 	modelFile, logFile := filepath.Join(directory, "tiny.gguf"), filepath.Join(directory, "server.log")
 	require.NoError(t, os.WriteFile(modelFile, buildTinyModel(), 0o600))
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	host, port, _ := net.SplitHostPort(listener.Addr().String())
-	require.NoError(t, listener.Close())
+	address := testsupport.FindFreeAddresses(t, 1)[0]
+	host, port, _ := net.SplitHostPort(address)
 	command := exec.Command(executable, append([]string{"--model", modelFile, "--host", host, "--port", port, "--log-file", logFile, "--offline",
 		"--parallel", "2", "--ctx-size", "131072", "--threads", "1", "--temp", "0", "--chat-template", "chatml"}, arguments...)...)
 	require.NoError(t, command.Start())
@@ -40,7 +39,7 @@ func startLlamaServer(t *testing.T, arguments ...string) (Config, *os.Process) {
 		}
 	})
 	config := DefaultConfig()
-	config.URL = "http://" + listener.Addr().String()
+	config.URL = "http://" + address
 	return config, command.Process
 }
 
