@@ -33,6 +33,8 @@ paid a read that found nothing, a park and its own flush. `experiments/frontend/
 | Rounds of 2 ms instead of 1 | Quiet, `corvane-20k.yaml` | Gateway 300, worker 80; p50 15.0, p99 144 ms | 213, 52; 15.8, 26 ms |
 | Rounds of 1, 2 and 4 ms | Quiet, 90,000/s | Gateway 117 | 107, 93 |
 | Guards at a higher priority | Quiet, 180,000/s, 3 ms rounds; "before" gave them 4 cores of their own | Admission 244 ms; 18% on time | 54 ms; 89% |
+| Adaptive rounds from 2 ms, and nice 10 for gateways and workers, together; other commits lay between | Quiet, 120,000/s | Void; p50 44, p99 183 ms; gateway 90 | Pass; 28, 48 ms; 83 |
+| 8 worker processes instead of 16 | Quiet, 180,000/s, 3 ms rounds | Gateway 61, worker 25 | 60, 21 |
 
 With 1 ms rounds the cluster collapsed at 108,000 requests/s, and with 3 ms rounds it ran that rate at a p99 of 45 ms. Collapse feeds itself: latency opens
 connections, which cost more than requests. A fixed long round would waste latency on an idle machine, so the loop lengthens its rounds by how late its own sleeps end.
@@ -50,3 +52,9 @@ connections, which cost more than requests. A fixed long round would waste laten
 - **A subset of workers for each gateway, for the learner too.** The worker hop is about 28 µs over both ends, and would halve if a gateway used 2 processes of 8. The baseline policy has
   subsets above 512 addresses, but the learner is not told a request's gateway, so its proposals ignore them. With 2,000 worker processes each gateway therefore holds up to 2,000 connections.
 - **Recycling requests and bodies.** Allocation is 4% of the gateway's profile.
+
+## Open
+
+- **Collapse.** One of three final runs at 180,000 requests/s did not recover from its backlog. The generator's cost rose from 32 to 52 µs, which suggests opening connections.
+- **The largest tenant's gateway** needs 0.6 of a core, and the kernel gives it the same share as 63 others. That tenant was the worst in most runs that missed P7.
+- **A returning guard** on separate machines deposed the leader 0.33 s after its start. A guess, not tested: the 8 MiB that may be in flight to a follower delays heartbeats on a slow link.

@@ -3,6 +3,8 @@
 All figures are measured, on a 32-vCPU KVM guest over loopback without TLS. The machine was shared with other builds and
 benchmarks; the load average is given where it was above 5. Runs last 2 to 4 s.
 
+The product has since moved to an event loop (event-loop.md), which the connection loop of `experiments/frontend` now runs on too.
+
 ## Problem
 
 A gateway holds thousands of connections that wait about 100 ms each, and must notice when one closes. The response
