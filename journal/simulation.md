@@ -69,8 +69,16 @@ ended. The strict check found that within the same 8,000 seeds.
 | e7cc944 | About 37,000 of 40,000, in 200 s of 32 cores | 15 failures: bugs 6 and 7, the open limit, one wrong check |
 | 002115e | 50,000 in 285 s of 32 cores: 11.0M requests, 1.47M faults, 512,000 elections | 123 failures. The 16 that were listed pass after the fix for bug 8; the others were not read |
 | bf628cc | 4,000, in batches of 1,000 | No violation. The open limit occurred 3 times, twice in one batch, which exceeds the bound of 1 for a batch of that size |
+| 0b38411 | 100,000 in 873 s of 22 shared cores | 5 failures, with the strict check of false shortfalls |
 
-No run of 100,000 seeds on one commit has been made.
+Three of the five were traced, and none is fixed:
+
+- Seeds 10609 and 24879 (P2) have ten or more guard faults within 3 s. In 10609 the last outage lasts 0.8 s, under the
+  1 s gap that starts a grace period. A lower threshold would let frequent elections keep a dead worker alive. Seeds 50714
+  and 54174 also report a false shortfall, and were not traced.
+- In seed 28148 (P4) a worker is cut off inbound for 4.5 s. Its heartbeats still arrive, so it stays live, but no Stop
+  reaches it. A heartbeat could carry the lease clock of the last answer that the worker received, and renew nothing when
+  that is old. Over real TCP the missing acknowledgements should stall the sender too; that was not tested.
 
 ## Known gap, from reading
 

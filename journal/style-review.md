@@ -46,4 +46,3 @@ metric names with the code. It did not read every file. Only changes that keep t
 | Accessors mix Go's convention (`Catalog`, `Status`) with verb and noun (`GetCatalog`, `GetStatus`), a few comments still say "judge" or "hear", and `control/workers.go` has maps named `heard` | Cosmetic, and a rename touches most packages |
 | Measured figures stand in `storage.md`, `bench.md`, `learner.md`, `audit.md` and `dashboard.md` as well as in `performance.md` and `failures.md`. Failover has two tables: of commits in `storage.md`, and of requests in `failures.md` | Each describes its own page's component |
 | `performance.md` quotes the learner's gain on an earlier build | It is history, but also the page's only evidence of the spread between runs |
-| The README has no headline figures, and `performance.md` marks seven targets "Not measured", among them T3, which `failures.md` measures | The measurements were still running at the time of the review |
