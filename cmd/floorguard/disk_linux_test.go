@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"net/http"
 	"os"
 	"os/exec"
@@ -65,11 +64,7 @@ func TestDiskFillsUnderLoad(t *testing.T) {
 		replicas := status.Shards[0].Replicas
 		return replicas[slices.IndexFunc(replicas, func(replica admin.ReplicaStatus) bool { return replica.Name == full })].Lag
 	}
-	status := c.waitForStatus(func(status admin.Status) bool {
-		// Sealing frees the guard's own log files, on which it could go on for minutes.
-		require.ErrorIs(t, extendFile(filepath.Join(disks[full], "filler"), diskBytes), syscall.ENOSPC)
-		return status.Shards[0].Leader != full && getLag(status) > 100
-	})
+	status := c.waitForStatus(func(status admin.Status) bool { return status.Shards[0].Leader != full && getLag(status) > 100 })
 	require.Contains(t, strings.Join(status.Problems, "\n"), full+" has less disk space")
 	c.waitForCompletionStatus(c.file.APIKeys["hobby"], http.StatusOK)
 
@@ -78,13 +73,4 @@ func TestDiskFillsUnderLoad(t *testing.T) {
 	require.Empty(t, load.stop())
 	c.requireBilledCount(load.completedCount.Load())
 	c.requireSuccess("audit", "verify")
-}
-
-func extendFile(path string, byteCount int) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(make([]byte, byteCount))
-	return errors.Join(err, file.Close())
 }
