@@ -71,3 +71,15 @@ were 68 and 97 ms before, and 73 and 252 ms after. All these runs also had the g
 | `busy-machine` was void | At 16,000 requests/s on 2 cores the generator ran out of descriptors | 7,000 requests/s; docs/failures.md reports both |
 | The archive scenario did not always log `snapshot received` | On a slow machine the hot log still began at entry 1, so a guard repaired itself without a peer | That assertion moved to the replay test, which waits until the start of the log is released |
 | None yet | On a slow machine, one disk fault could begin before the last was repaired, and two lost disks stop a group by design | `serial: true` |
+
+## A leader that cannot seal stalled its shard
+
+`TestDiskFillsUnderLoad` failed in two full test runs, and passed alone. Bounding the unsealed log had made the applier
+wait for the sealer. On a full disk, a leader then applied nothing, so it proposed nothing; no append failed, and it never
+handed over. The shard admitted nothing for the test's 60 s. It depended on whether four segments filled before the
+preallocated log files did.
+
+Wrong guess: that sealing freed space and the disk did not stay full. The test was changed to refill the disk, failed
+again, and was restored. The status in its output (`offered` 0) had shown the stall both times.
+
+A leader that waits for a failing sealer now hands over. `TestLeaderThatCannotSealHandsOver` fails without that.

@@ -29,6 +29,7 @@ type sealJob struct {
 type sealer struct {
 	jobs              queue[sealJob]
 	pending           chan struct{} // has one element for each job with entries
+	isFailing         atomic.Bool   // the last attempt to seal failed, as on a full disk
 	sealedIndex       atomic.Uint64
 	snapshotBytes     atomic.Int64 // uncompressed size of the last snapshot written
 	snapshotPending   atomic.Bool
@@ -97,9 +98,7 @@ func (a *applier) processEvent(event *core.Event) error {
 // endSegment queues the segment, with a snapshot if the log since the last one is longer than
 // SnapshotBytes and than twice that snapshot, so that snapshots take a bounded share of the disk.
 func (a *applier) endSegment(event *core.Event) {
-	select {
-	case a.sealer.pending <- struct{}{}:
-	case <-a.ctx.Done():
+	if !a.waitForSealer() {
 		return
 	}
 	job := sealJob{entries: a.unsealed, snapshot: wal.SnapshotInfo{Term: event.Entry.Term, Membership: event.Membership}}
@@ -116,13 +115,34 @@ func (a *applier) endSegment(event *core.Event) {
 }
 
 // runSealer extends the hash chain from checkpoint, segment by segment.
+// waitForSealer takes a pending slot, and reports false if the replica stops first. A leader that
+// waits for a failing sealer hands over: it applies nothing, and so proposes nothing whose failed
+// write would reveal its disk.
+func (a *applier) waitForSealer() bool {
+	ticker := time.NewTicker(diskRetryInterval / 4)
+	defer ticker.Stop()
+	for {
+		select {
+		case a.sealer.pending <- struct{}{}:
+			return true
+		case <-a.ctx.Done():
+			return false
+		case <-ticker.C:
+			if a.sealer.isFailing.Load() {
+				// On a follower, or without a successor, this changes nothing.
+				a.stepNode(func(now time.Duration) { _ = a.node.TransferLeadership(now, 0) })
+			}
+		}
+	}
+}
+
 func (g *Group) runSealer(checkpoint wal.Checkpoint) {
 	var jobs []sealJob
 	for g.sealer.jobs.receive(g.ctx, &jobs) {
 		for i, job := range jobs {
 			seal := func() (err error) {
 				next, err := g.store.Seal(g.ctx, checkpoint, job.entries)
-				if err == nil {
+				if g.sealer.isFailing.Store(err != nil); err == nil {
 					checkpoint = next
 				}
 				return err
