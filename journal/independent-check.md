@@ -57,4 +57,37 @@ With one shard, the return of a rolled-back guard stalled admission for 0.26 s, 
 | A ticket ends within 5 s of losing its worker | It counted tickets whose first assignment was to the restarted worker | Any assignment made before the restart counts, not only the last |
 | `guard_unavailable` within `decision_timeout` | It included the client's TCP connect, while thousands of connections opened at once. Answers took up to 1.56 s. In a repeat, 80 probes on the gateway's own loopback took at most 1.055 s, except one of 1.119 s | It counts from the established connection, with the same limit |
 
-The last two replacements have passed only on one machine. That the connect time explains all the late answers is not shown.
+On separate machines the second replacement passes. The third still fails, so the connect time does not explain the late answers.
+
+## Repeat at commit 85b6cd4
+
+Someone who wrote neither the product nor the check repeated it, with the same machine sizes, load and 30 faults. Two rules failed.
+
+| Checked | 1 shard | 6 shards | Violations |
+|---|---|---|---|
+| Attempts, with the final lookups | 1,542,213 | 1,521,960 | |
+| P1: contract requests | 244,624 | 244,554 | 0 |
+| P2: requests in or around a shortfall | 8,206 | 8,234 | 0 |
+| P3: tenant-seconds; executions | 1,714; 446,686 | 1,705; 423,465 | 0 |
+| P4: tickets; observations of an outcome | 453,600; 938,096 | 430,180; 890,275 | 0 |
+| P4: tickets that lost a gateway or worker | 1,945 | 2,095 | 0 |
+| `guard_unavailable` within 1 s + 100 ms | 72,893 | 71,695 | **5,974 and 733**, up to 1.46 s |
+| P5: request IDs | 453,554 | 430,149 | 0 |
+| P6: acknowledgements of tickets; of refusals | 1,035,589; 132,237 | 982,589; 147,108 | 0 |
+| P7: covered requests (late) | 119,401 (627) | 119,648 (72) | **1 shard: all 4 contracts, 98.70 to 99.59% on time** |
+| P8: admissions in 8 learner faults | 36,968 | 36,021 | 0 |
+| P9: cross-tenant queries | 24,409 | 22,941 | 0 |
+| Billing: outcomes | 453,600 | 430,180 | 0 |
+
+| Late requests after | 1 shard | 6 shards | Evidence |
+|---|---|---|---|
+| A one-way partition of a guard | 325 | 0 | The new leader stepped down after 0.55 s, with no quorum response for 73 ms. Admission took up to 0.54 s |
+| A gateway's 7 s pause | 224 | 63 | For about 1.3 s after it resumed, also on other gateways. There admission took at most 35 ms, so the wait came later |
+| A guard's rollback | 78 | 1 | Admission took up to 0.27 s as the guard returned |
+| A guard's pause; a worker's kill or power loss | 0 | 3; 5 | |
+
+CPU steal was up to 23% of a machine's busy and stolen time, and 15% on the 1-shard witness.
+
+To locate the late `guard_unavailable`, a separate run with the same load partitioned all guards twice. About 1% of the client's answers took
+over 1.1 s, while 347 of 348 probes on the gateways' own loopback got their 503 within 1.02 s. That points to the tunnel or the client, but does
+not prove it. The other probe took 7.2 s, the length of the partition; whether it already had a ticket was not recorded.
