@@ -91,3 +91,29 @@ CPU steal was up to 23% of a machine's busy and stolen time, and 15% on the 1-sh
 To locate the late `guard_unavailable`, a separate run with the same load partitioned all guards twice. About 1% of the client's answers took
 over 1.1 s, while 347 of 348 probes on the gateways' own loopback got their 503 within 1.02 s. That points to the tunnel or the client, but does
 not prove it. The other probe took 7.2 s, the length of the partition; whether it already had a ticket was not recorded.
+
+## Repeat at commit 065ed3e
+
+A replication fix followed that run, so the check ran once more on new machines, with CPU steal of up to 27%. The same two rules failed.
+
+| Checked | 1 shard | 6 shards | Violations |
+|---|---|---|---|
+| Attempts, with the final lookups | 1,339,892 | 1,319,437 | |
+| P1: contract requests | 206,213 | 206,572 | 0 |
+| P2: requests in or around a shortfall | 8,175 | 8,240 | 0 |
+| P3: tenant-seconds; executions | 1,458; 378,757 | 1,469; 354,091 | 0 |
+| P4: tickets; observations of an outcome | 384,616; 795,392 | 359,854; 744,171 | 0 |
+| P4: tickets that lost a gateway or worker | 1,752 | 2,261 | 0 |
+| `guard_unavailable` within 1 s + 100 ms | 70,812 | 68,963 | **1,273 and 2,437**, up to 1.46 s |
+| P5: request IDs | 384,561 | 359,818 | 0 |
+| P6: acknowledgements of tickets; of refusals | 877,853; 108,273 | 821,120; 138,032 | 0 |
+| P7: covered requests (late) | 101,008 (39) | 101,748 (122) | **6 shards: 1 contract of 4, 99.82% on time** |
+| P8: admissions in 8 learner faults | 36,850 | 36,119 | 0 |
+| P9: cross-tenant queries | 20,384 | 18,993 | 0 |
+| Billing: outcomes | 384,616 | 359,854 | 0 |
+
+With 1 shard, all 39 late requests followed the gateway's pause. With 6 shards, 15 followed that pause, 3 a worker's power loss and 1 a guard's wipe.
+The report puts the other 103 after a worker's kill, which came 1.7 s after the gateway resumed. Nearly all slow requests of that period went
+through the resumed gateway, where admission still took up to 0.37 s, so the pause is the likelier cause.
+
+Over the three commits, P7 failed in three of six cluster runs, with either shard count, and `guard_unavailable` was late in all six.
