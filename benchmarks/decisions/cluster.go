@@ -25,7 +25,8 @@ import (
 )
 
 const (
-	setupTimeout = time.Minute
+	setupTimeout            = time.Minute
+	maxUnansweredHeartbeats = 2
 )
 
 // cluster follows the catalog, the clock and the leaders for all emulated nodes of this process.
@@ -122,13 +123,22 @@ func (c *cluster) startWorkers(ctx context.Context, o *options) {
 	for workers := range slices.Chunk(heartbeats, o.workersPerConnection) {
 		endpoint := c.newEndpoint(pki.RoleWorker)
 		guardIndex++
-		go endpoint.Maintain(ctx, guards[guardIndex%len(guards)].Address, pki.RoleGuard, func(conn *transport.Conn) {
-			renewLeases(ctx, conn, &protocol.Heartbeats{Process: endpoint.Incarnation, Workers: workers})
-		})
+		go func(guardIndex int) {
+			for ; ctx.Err() == nil; guardIndex++ {
+				if conn, err := endpoint.Dial(ctx, guards[guardIndex%len(guards)].Address, pki.RoleGuard); err == nil {
+					renewLeases(ctx, conn, &protocol.Heartbeats{Process: endpoint.Incarnation, Workers: workers})
+					conn.Close()
+				}
+				time.Sleep(reopenDelay)
+			}
+		}(guardIndex)
 	}
 }
 
+// renewLeases returns when the guard fails or leaves maxUnansweredHeartbeats unanswered.
 func renewLeases(ctx context.Context, conn *transport.Conn, heartbeats *protocol.Heartbeats) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	replies := make(chan []protocol.Lease, 1)
 	go func() {
 		defer close(replies)
@@ -143,14 +153,17 @@ func renewLeases(ctx context.Context, conn *transport.Conn, heartbeats *protocol
 			}
 		}
 	}()
-	for ticks := time.Tick(protocol.HeartbeatInterval); ; {
+	conn.Send(protocol.FrameHeartbeats, heartbeats)
+	for ticks, unansweredCount := time.Tick(protocol.HeartbeatInterval), 1; unansweredCount <= maxUnansweredHeartbeats; {
 		select {
 		case <-ticks:
+			unansweredCount++
 			conn.Send(protocol.FrameHeartbeats, heartbeats)
 		case leases, isOpen := <-replies:
 			if !isOpen {
 				return
 			}
+			unansweredCount = 0
 			for index := range min(len(leases), len(heartbeats.Workers)) {
 				heartbeats.Workers[index].Register = leases[index].State != protocol.LeaseGranted
 			}

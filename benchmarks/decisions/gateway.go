@@ -211,7 +211,9 @@ func (g *gateway) countOutcome(r *request, update *protocol.Update, now protocol
 	}
 	g.result.Completed[r.tenantIndex].Add(&update.Outcome)
 	if update.Class == protocol.Assured && r.arrival >= g.measureTime {
-		g.result.AddedLatency.Add(now.Sub(r.arrival) - g.workload.serviceTimes[r.sizeIndex])
+		added := now.Sub(r.arrival) - g.workload.serviceTimes[r.sizeIndex]
+		g.result.AddedLatency.Add(added)
+		g.result.getWindowLatency(r.arrival.Window()).Add(added)
 	}
 	// The pool turns over slowly, so most of its request IDs are in the archive.
 	if len(g.replayPool) < replayPoolSize {

@@ -40,6 +40,7 @@ type result struct {
 	Completed, UsageBefore, UsageAfter []protocol.Usage
 	// The fields below cover only the measurement.
 	DecisionLatency, AddedLatency, SendLag measure.Histogram
+	AddedLatencyByWindow                   map[protocol.Window]*measure.Histogram
 	CPUSeconds                             map[string]float64 // by node
 	ProposalCount                          float64
 }
@@ -47,7 +48,8 @@ type result struct {
 func newResult(r *run) result {
 	return result{Seconds: r.options.duration.Seconds(), Floors: r.workload.floors, Windows: map[protocol.Window][]windowCounts{},
 		Decisions: make([]idSet, len(r.cluster.catalog.Load().Shards)), Completed: make([]protocol.Usage, len(r.tenants)),
-		Counts: map[string]uint64{}, Violations: map[string]uint64{}, CPUSeconds: map[string]float64{}}
+		Counts: map[string]uint64{}, Violations: map[string]uint64{}, CPUSeconds: map[string]float64{},
+		AddedLatencyByWindow: map[protocol.Window]*measure.Histogram{}}
 }
 
 // getWindowCounts returns nil for a tenant without a floor.
@@ -61,6 +63,25 @@ func (r *result) getWindowCounts(window protocol.Window, tenantIndex uint16) *wi
 		r.Windows[window] = counts
 	}
 	return &counts[tenantIndex]
+}
+
+func (r *result) getWindowLatency(window protocol.Window) *measure.Histogram {
+	if r.AddedLatencyByWindow[window] == nil {
+		r.AddedLatencyByWindow[window] = new(measure.Histogram)
+	}
+	return r.AddedLatencyByWindow[window]
+}
+
+// printWindows prints the added latency of each second.
+func (r *result) printWindows() {
+	windows := slices.Sorted(maps.Keys(r.AddedLatencyByWindow))
+	for _, quantile := range []float64{0.99, 1} {
+		fmt.Printf("added p%.0f by second, ms:", 100*quantile)
+		for _, window := range windows {
+			fmt.Printf(" %d", r.AddedLatencyByWindow[window].GetQuantile(quantile).Milliseconds())
+		}
+		fmt.Println()
+	}
 }
 
 func addUsage(sum *protocol.Usage, usage protocol.Usage) {
@@ -106,6 +127,9 @@ func (r *result) merge(other *result) {
 	r.DecisionLatency.Merge(&other.DecisionLatency)
 	r.AddedLatency.Merge(&other.AddedLatency)
 	r.SendLag.Merge(&other.SendLag)
+	for window, latency := range other.AddedLatencyByWindow {
+		r.getWindowLatency(window).Merge(latency)
+	}
 }
 
 // findViolations adds the checks that need the whole run to those that the gateways made.
@@ -134,6 +158,7 @@ func (r *result) findViolations() map[string]uint64 {
 func (r *result) printReport() error {
 	decisionCount := float64(r.DecisionLatency.GetCount())
 	fmt.Printf("decision latency:   %v\nadded to assured:   %v\nsend lag:           %v\n", &r.DecisionLatency, &r.AddedLatency, &r.SendLag)
+	r.printWindows()
 	for _, name := range slices.Sorted(maps.Keys(r.Counts)) {
 		fmt.Printf("%s: %d\n", name, r.Counts[name])
 	}

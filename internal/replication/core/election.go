@@ -94,6 +94,7 @@ func (n *Node) scheduleCampaign() {
 }
 
 func (n *Node) suspectLeader() {
+	n.config.Logger.Info("leader is suspected", "leader", n.leader, "silence", n.now-n.leaderHeardAt, "timeout", n.getFailureTimeout())
 	assertNoError(n.raft.ForgetLeader())
 	n.processReady()
 	if n.deadline <= n.now {
