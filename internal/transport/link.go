@@ -37,7 +37,7 @@ func (e *Endpoint) Maintain(ctx context.Context, address string, role pki.Role, 
 			conn.Close()
 			delay, warned = minRedialDelay, false
 		} else if !warned && delay == maxRedialDelay && ctx.Err() == nil {
-			e.Logger.Warn("cannot connect", "role", role, "address", address, "error", err)
+			e.Logger.Warn("cannot connect", "peer_role", role, "address", address, "error", err)
 			warned = true
 		}
 		select {

@@ -1,0 +1,245 @@
+package main
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/clusterfile"
+	"github.com/floorguard/floorguard/internal/testsupport"
+)
+
+var recordedRelease = flag.String("record-release", "", "path of a release's binary, named after the release; adds its data to "+releaseDirectory)
+
+const (
+	releaseDirectory    = "testdata/releases"
+	releaseRequestCount = 1000
+	// These addresses are part of the data. Their ports are below those of dev and the ephemeral ones.
+	releaseGuardAddress  = "127.0.0.1:7160"
+	releaseWorkerAddress = "127.0.0.1:7161"
+	// The retention outlasts the recordings, so their request IDs never expire.
+	releaseTenants = `
+settings: {request_id_retention: 876000h}
+tenants:
+  - {name: acme, contracts: [{model: sim, floor_rps: 20, deadline_ms: 300}]}
+  - {name: hobby}
+`
+)
+
+// releaseRecord is what a release answered. It is stored beside the data that the release wrote.
+type releaseRecord struct {
+	AdminToken string
+	APIKeys    []string // request i uses APIKeys[i%len(APIKeys)]
+	Tickets    []string
+	Export     []string // the lines of 'audit export'
+	Usage      json.RawMessage
+}
+
+// TestReleasedDataOpens starts this build on the data of each release: log, sealed segments, snapshots,
+// request ID archives and learner checkpoints.
+func TestReleasedDataOpens(t *testing.T) {
+	paths, err := filepath.Glob(filepath.Join(releaseDirectory, "*.zip"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			data := t.TempDir()
+			archive, err := zip.OpenReader(path)
+			require.NoError(t, err)
+			require.NoError(t, os.CopyFS(data, archive))
+			require.NoError(t, archive.Close())
+			encoded, err := os.ReadFile(filepath.Join(data, "record.json"))
+			require.NoError(t, err)
+			var record releaseRecord
+			require.NoError(t, json.Unmarshal(encoded, &record))
+
+			c := newReleaseCluster(t, data, func(arguments ...string) *exec.Cmd { return newCommand(t, arguments...) })
+			c.file.AdminToken = record.AdminToken
+			c.start()
+			c.waitForGateway(record.APIKeys[0])
+			for index, ticket := range record.Tickets {
+				response := c.sendCompletion(record.APIKeys, index)
+				require.Equal(t, http.StatusGone, response.StatusCode, "request %d", index)
+				require.Equal(t, ticket, response.Header.Get("Floorguard-Ticket"), "request %d", index)
+			}
+			requireContainsJSON(t, record.Usage, c.run("usage", "--json"))
+			testsupport.WaitUntil(t, waitTimeout, pollInterval, "a new request completes", func() bool {
+				return c.sendCompletion(record.APIKeys, len(record.Tickets)).StatusCode == http.StatusOK
+			})
+
+			export := c.exportTickets()
+			require.Greater(t, len(export), len(record.Export))
+			exportByKey := map[string]string{}
+			for _, line := range export {
+				exportByKey[getExportKey(t, line)] = line
+			}
+			for _, line := range record.Export {
+				requireContainsJSON(t, []byte(line), exportByKey[getExportKey(t, line)])
+			}
+			c.run("audit", "verify")
+			c.run("audit", "replay")
+			var logs string
+			for _, process := range c.processes {
+				logs += process.readOutput()
+			}
+			assert.NotContains(t, logs, "damaged")
+			assert.Equal(t, 2, strings.Count(logs, "checkpoint restored"))
+		})
+	}
+}
+
+// TestRecordRelease is run once for each release, with -record-release.
+func TestRecordRelease(t *testing.T) {
+	if *recordedRelease == "" {
+		t.Skip("-record-release is not set")
+	}
+	data := t.TempDir()
+	c := newReleaseCluster(t, data, func(arguments ...string) *exec.Cmd { return exec.Command(*recordedRelease, arguments...) })
+	require.NoError(t, os.Rename(filepath.Join(c.directory, "guard-1", "data"), filepath.Join(data, "guard")))
+	c.start()
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		output, err := c.newCommand("apply", "-f", writeFile(t, releaseTenants), "--cluster", c.getFilePath()).CombinedOutput()
+		require.NoError(collect, err, "%s", output)
+	}, waitTimeout, pollInterval)
+	record := releaseRecord{AdminToken: c.file.AdminToken}
+	for _, tenant := range []string{"acme", "hobby"} {
+		var key struct{ Secret string }
+		require.NoError(t, json.Unmarshal([]byte(c.run("key", "create", tenant, "--json")), &key))
+		record.APIKeys = append(record.APIKeys, key.Secret)
+		c.waitForGateway(key.Secret)
+	}
+	for index := range releaseRequestCount {
+		response := c.sendCompletion(record.APIKeys, index)
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		if index%2 == 0 { // The control group needs enough entries for a snapshot.
+			c.run("key", "create", "hobby")
+		}
+		record.Tickets = append(record.Tickets, response.Header.Get("Floorguard-Ticket"))
+	}
+	record.Export, record.Usage = c.exportTickets(), json.RawMessage(c.run("usage", "--json"))
+	for _, process := range c.processes {
+		require.NoError(t, process.terminate())
+	}
+
+	encoded, err := json.Marshal(record)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(data, "record.json"), encoded, 0o600))
+	file, err := os.Create(filepath.Join(releaseDirectory, filepath.Base(*recordedRelease)+".zip"))
+	require.NoError(t, err)
+	archive := zip.NewWriter(file)
+	require.NoError(t, archive.AddFS(os.DirFS(data)))
+	require.NoError(t, archive.Close())
+	require.NoError(t, file.Close())
+}
+
+// releaseCluster has one node of each role and two shards. Its credentials are new in each run, and its data is in dataDirectory.
+type releaseCluster struct {
+	*testing.T
+	newCommand               func(arguments ...string) *exec.Cmd
+	directory, dataDirectory string
+	file                     *clusterfile.File
+	gatewayURL               string
+	processes                []*backgroundProcess
+}
+
+func newReleaseCluster(t *testing.T, dataDirectory string, newCommand func(...string) *exec.Cmd) *releaseCluster {
+	c := &releaseCluster{T: t, newCommand: newCommand, directory: t.TempDir(), dataDirectory: dataDirectory}
+	output, err := newCommand("init", "--dir", c.directory, "--shards", "2", "--guard", "guard-1="+releaseGuardAddress).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	c.file, err = clusterfile.Read(c.directory)
+	require.NoError(t, err)
+	return c
+}
+
+func (c *releaseCluster) getFilePath() string { return filepath.Join(c.directory, clusterfile.FileName) }
+
+func (c *releaseCluster) start() {
+	addresses := testsupport.FindFreeAddresses(c.T, 3)
+	guard, worker := releaseGuardAddress, releaseWorkerAddress
+	admin, learner, gateway := addresses[0], addresses[1], addresses[2]
+	c.gatewayURL, c.file.FindNode("guard-1").AdminURL = "http://"+gateway, "https://"+admin
+	require.NoError(c, c.file.Write(c.getFilePath()))
+	startNode := func(role, name string, arguments ...string) {
+		arguments = append([]string{role, "--credentials", filepath.Join(c.directory, name, "credentials")}, arguments...)
+		c.processes = append(c.processes, startCommand(c.T, c.newCommand(arguments...)))
+	}
+	startNode("gateway", "gateway", "--listen", gateway, "--guards", guard)
+	startNode("worker", "worker", "--listen", worker, "--guards", guard, "--model", "sim", "--slots", "8", "--capacity-rps", "200", "--service-time-ms", "5")
+	startNode("learner", "learner", "--listen", learner, "--data-dir", filepath.Join(c.dataDirectory, "learner"))
+	startNode("guard", "guard-1", "--listen", guard, "--admin-listen", admin, "--learners", learner,
+		"--data-dir", filepath.Join(c.dataDirectory, "guard"), "--segment-bytes", "65536", "--request-ids-in-memory", "64")
+}
+
+func (c *releaseCluster) run(arguments ...string) string {
+	c.Helper()
+	var errorOutput strings.Builder
+	command := c.newCommand(append(arguments, "--cluster", c.getFilePath())...)
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	require.NoError(c, err, "%v: %s", arguments, &errorOutput)
+	return string(output)
+}
+
+// waitForGateway waits until the gateway accepts apiKey and the worker is live. It admits nothing.
+func (c *releaseCluster) waitForGateway(apiKey string) {
+	require.EventuallyWithT(c, func(collect *assert.CollectT) {
+		_, body := sendRequest(collect, http.DefaultClient, http.MethodGet, c.gatewayURL+"/v1/requests/unused", apiKey, "")
+		require.Contains(collect, body, "request_not_found")
+		output, err := c.newCommand("status", "--check", "--cluster", c.getFilePath()).CombinedOutput()
+		require.NoError(collect, err, "%s", output)
+	}, waitTimeout, pollInterval)
+}
+
+// sendCompletion sends request number index, and returns its response with the body consumed.
+func (c *releaseCluster) sendCompletion(apiKeys []string, index int) *http.Response {
+	request, err := http.NewRequest(http.MethodPost, c.gatewayURL+"/v1/completions", strings.NewReader(`{"model": "sim", "prompt": "Hello"}`))
+	require.NoError(c, err)
+	request.Header.Set("Authorization", "Bearer "+apiKeys[index%len(apiKeys)])
+	request.Header.Set("Idempotency-Key", fmt.Sprint("request-", index))
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(c, err)
+	_, err = io.Copy(io.Discard, response.Body)
+	require.NoError(c, err)
+	require.NoError(c, response.Body.Close())
+	return response
+}
+
+// exportTickets returns the admissions and outcomes in the audit log.
+func (c *releaseCluster) exportTickets() (lines []string) {
+	for line := range strings.Lines(c.run("audit", "export")) {
+		if key := getExportKey(c.T, line); strings.HasPrefix(key, "admit ") || strings.HasPrefix(key, "outcome ") {
+			lines = append(lines, line)
+		}
+	}
+	return lines
+}
+
+func getExportKey(t *testing.T, line string) string {
+	var event struct {
+		Type string
+		ID   any
+	}
+	require.NoError(t, json.Unmarshal([]byte(line), &event))
+	return fmt.Sprint(event.Type, " ", event.ID)
+}
+
+// requireContainsJSON requires each field of the object expected in the object actual. A later build may add fields.
+func requireContainsJSON(t *testing.T, expected []byte, actual string) {
+	t.Helper()
+	var expectedFields, actualFields map[string]any
+	require.NoError(t, json.Unmarshal(expected, &expectedFields))
+	require.NoError(t, json.Unmarshal([]byte(actual), &actualFields))
+	delete(expectedFields, "cursor") // It depends on how far the other groups' logs had been read.
+	require.Subset(t, actualFields, expectedFields)
+}
