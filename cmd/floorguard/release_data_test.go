@@ -162,7 +162,9 @@ func newReleaseCluster(t *testing.T, dataDirectory string, newCommand func(...st
 	return c
 }
 
-func (c *releaseCluster) getFilePath() string { return filepath.Join(c.directory, clusterfile.FileName) }
+func (c *releaseCluster) getFilePath() string {
+	return filepath.Join(c.directory, clusterfile.FileName)
+}
 
 func (c *releaseCluster) start() {
 	addresses := testsupport.FindFreeAddresses(c.T, 3)
