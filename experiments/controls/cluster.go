@@ -88,7 +88,7 @@ type result struct {
 	goodput []float64
 }
 
-// simulate runs a scenario under a design and has the checker judge the records.
+// simulate runs a scenario under a design and runs the checker on the records.
 // advice is a learner fault, adversaryAdvice or noAdvice.
 func simulate(ctx context.Context, s *scenario.Scenario, newDesign func(*cluster) design, advice string) (_ *result, err error) {
 	directory, err := os.MkdirTemp("", "floorguard-controls-")

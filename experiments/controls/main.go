@@ -1,5 +1,5 @@
 // Command controls runs the designs that should fail beside the product's guard, in virtual
-// time, and has the product's checker judge each: no guard, a guard that trusts the learner's
+// time, and runs the product's checker on each: no guard, a guard that trusts the learner's
 // label, and gateways that admit from stale counts. It prints the tables of docs/learner.md and
 // writes the chart. Run it from the repository's root.
 package main

@@ -9,6 +9,7 @@ import (
 	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/quantile"
 )
 
 const (
@@ -140,13 +141,9 @@ func simulate(s setting, seed uint64, newPolicy func(*cluster) policy) (r result
 	}
 	slices.Sort(c.latencies)
 	slices.Sort(bounds)
-	r.p50, r.p99, r.p999 = getQuantile(c.latencies, 0.5), getQuantile(c.latencies, 0.99), getQuantile(c.latencies, 0.999)
-	r.boundP99, r.completedShare, r.workShare = getQuantile(bounds, 0.99), float64(len(c.latencies))/float64(len(bounds)), c.doneWork/offeredWork
+	r.p50, r.p99, r.p999 = quantile.Get(c.latencies, 0.5), quantile.Get(c.latencies, 0.99), quantile.Get(c.latencies, 0.999)
+	r.boundP99, r.completedShare, r.workShare = quantile.Get(bounds, 0.99), float64(len(c.latencies))/float64(len(bounds)), c.doneWork/offeredWork
 	return r
-}
-
-func getQuantile(sorted []time.Duration, quantile float64) time.Duration {
-	return sorted[int(quantile*float64(len(sorted)))]
 }
 
 func (c *cluster) runEvents() {

@@ -147,7 +147,7 @@ func (s *server) gatherReports(ctx context.Context, current *catalog.Catalog, to
 	return byGroup
 }
 
-// hasAllLiveMembers reports whether every replica that a leader among reports hears from has a report.
+// hasAllLiveMembers reports whether every replica that a leader among reports reports as live has a report.
 func hasAllLiveMembers(reports []replicaReport) bool {
 	for _, leader := range reports {
 		if leader.Leader == leader.Member && slices.ContainsFunc(leader.Replicas, func(replica replication.Replica) bool {

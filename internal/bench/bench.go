@@ -1,8 +1,8 @@
-// Package bench runs a scenario against a cluster as a black-box client, and has the checker judge it.
+// Package bench runs a scenario against a cluster as a black-box client, and runs the checker on it.
 //
 // A run has four steps, which share only the files of one directory. Prepare creates tenants and keys
 // and fixes a start time. RunPart, on each machine, offers that machine's load and injects its faults.
-// Collect fetches the cluster's records. Package checker judges them. Run does all four on one machine.
+// Collect fetches the cluster's records. Package checker verifies them. Run does all four on one machine.
 package bench
 
 import (
@@ -91,7 +91,7 @@ func (b *Bench) startCluster(ctx context.Context, s *scenario.Scenario) (*devclu
 	})
 }
 
-// Check judges the directory's files.
+// Check verifies the directory's files.
 func (b *Bench) Check(ctx context.Context) (*checker.Report, error) {
 	b.printProgress("checking the records")
 	return checker.Check(ctx, b.Directory)

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/floorguard/floorguard/internal/checker/history"
+	"github.com/floorguard/floorguard/internal/quantile"
 )
 
 // exclusion is the reason that P7 leaves out an assured ticket. Its value indexes exclusionNames.
@@ -255,7 +256,7 @@ func (t *tally) checkLearnerBudget() {
 		start           int64
 		slow, reference []uint32
 	}
-	for _, quantile := range []float64{0.5, 0.99} {
+	for _, fraction := range []float64{0.5, 0.99} {
 		byLoad := make(map[string]*comparison)
 		for second, latencies := range t.addedLatencies {
 			start := t.run.Start + int64(second)*history.Second
@@ -272,9 +273,9 @@ func (t *tally) checkLearnerBudget() {
 			}
 			// The middle of the second decides, since a fault begins just after its phase does.
 			if group, middle := byLoad[load], start+history.Second/2; t.timeline.learners.overlaps(middle, middle) {
-				group.slow, group.start = append(group.slow, getQuantile(latencies, quantile)), cmp.Or(group.start, start)
+				group.slow, group.start = append(group.slow, quantile.Get(latencies, fraction)), cmp.Or(group.start, start)
 			} else {
-				group.reference = append(group.reference, getQuantile(latencies, quantile))
+				group.reference = append(group.reference, quantile.Get(latencies, fraction))
 			}
 		}
 		t.checked["P8"] = 0
@@ -284,21 +285,13 @@ func (t *tally) checkLearnerBudget() {
 			}
 			t.checked["P8"] += int64(len(group.slow))
 			slices.Sort(group.slow)
-			slow, reference := getQuantile(group.slow, 0.5), slices.Max(group.reference)
+			slow, reference := quantile.Get(group.slow, 0.5), slices.Max(group.reference)
 			if int64(slow) > int64(reference)+t.run.Limits.LearnerBudget.Microseconds() {
 				t.reportViolation(ruleBudgetExceeded, group.start, 1, "p%g of added latency is %.1f ms with a slow learner and at most %.1f ms without; the budget is %s",
-					100*quantile, convertToMs(slow), convertToMs(reference), t.run.Limits.LearnerBudget)
+					100*fraction, convertToMs(slow), convertToMs(reference), t.run.Limits.LearnerBudget)
 			}
 		}
 	}
-}
-
-// getQuantile returns the nearest-rank quantile of sorted values, or 0 if there are none.
-func getQuantile(sorted []uint32, quantile float64) uint32 {
-	if len(sorted) == 0 {
-		return 0
-	}
-	return sorted[max(int(math.Ceil(quantile*float64(len(sorted))))-1, 0)]
 }
 
 func convertToMs(microseconds uint32) float64 { return float64(microseconds) / 1000 }

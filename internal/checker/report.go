@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/floorguard/floorguard/internal/checker/history"
+	"github.com/floorguard/floorguard/internal/quantile"
 )
 
 // Verdict is the result of a run or of one promise.
@@ -151,7 +152,7 @@ func newReport(run *history.Run) *Report {
 
 func getPercentiles(values []uint32) Percentiles {
 	slices.Sort(values)
-	return Percentiles{convertToMs(getQuantile(values, 0.5)), convertToMs(getQuantile(values, 0.99)), convertToMs(getQuantile(values, 0.999))}
+	return Percentiles{convertToMs(quantile.Get(values, 0.5)), convertToMs(quantile.Get(values, 0.99)), convertToMs(quantile.Get(values, 0.999))}
 }
 
 func (t *tally) fillReport(report *Report) {
@@ -187,7 +188,7 @@ func (t *tally) fillPhase(index int, row *PhaseResult) {
 	seconds := t.addedLatencies[first : first+row.Seconds]
 	row.WorstSecond = first
 	for offset, latencies := range seconds {
-		if p99 := convertToMs(getQuantile(latencies, 0.99)); p99 > row.WorstSecondP99Ms {
+		if p99 := convertToMs(quantile.Get(latencies, 0.99)); p99 > row.WorstSecondP99Ms {
 			row.WorstSecond, row.WorstSecondP99Ms = first+offset, p99
 		}
 	}

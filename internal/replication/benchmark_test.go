@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/cputime"
+	"github.com/floorguard/floorguard/internal/quantile"
 	"github.com/floorguard/floorguard/internal/replication"
 )
 
@@ -24,7 +25,7 @@ func discardLogs(config *replication.Config) { config.Logger = slog.New(slog.Dis
 func reportPercentiles(b *testing.B, durations []time.Duration, percentiles ...float64) {
 	slices.Sort(durations)
 	for _, percentile := range percentiles {
-		duration := durations[int(percentile/100*float64(len(durations)-1))]
+		duration := quantile.Get(durations, percentile/100)
 		b.ReportMetric(duration.Seconds()*1000, fmt.Sprintf("p%g-ms", percentile))
 	}
 }

@@ -26,7 +26,7 @@ type ticketID struct {
 	decision protocol.DecisionID
 }
 
-// checker judges a finished run.
+// checker verifies a finished run.
 type checker struct {
 	*history
 	workers []*machine

@@ -10,6 +10,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/quantile"
 	"github.com/floorguard/floorguard/internal/worker/simulator"
 )
 
@@ -183,12 +184,9 @@ type modeSwitch struct {
 	reason string // empty when the learner returns
 }
 
-func getQuantile(samples []time.Duration, quantile float64) time.Duration {
-	if len(samples) == 0 {
-		return 0
-	}
+func getQuantile(samples []time.Duration, fraction float64) time.Duration {
 	slices.Sort(samples)
-	return samples[int(quantile*float64(len(samples)-1))].Round(100 * time.Microsecond)
+	return quantile.Get(samples, fraction).Round(100 * time.Microsecond)
 }
 
 // sumTenants adds the results of the tenants in [from, to).

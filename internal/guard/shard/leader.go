@@ -86,7 +86,7 @@ func (l *Leader) IsIdle() bool { return l.ledger.OpenTicketCount() == 0 }
 
 // Begin starts a step at cluster time now (0 if unknown), sinceLastStep after the
 // previous one, with the local replica's catalog. Without a lease on the
-// reservations, the step logs nothing and resets every session that it hears from.
+// reservations, the step logs nothing and resets every session that sends a message.
 func (l *Leader) Begin(now protocol.Time, sinceLastStep time.Duration, current *catalog.Catalog) {
 	header := record.Header{Time: max(now, l.ledger.Time), LeaseUntil: l.ledger.LeaseUntil}
 	isCurrent := current.PlansVersion >= l.ledger.PlansVersion

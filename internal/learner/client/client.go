@@ -37,7 +37,7 @@ type Config struct {
 	Credentials *pki.Credentials
 	Shard       protocol.ShardID
 	Logger      *slog.Logger
-	// Budget is the response time by which the circuit breaker judges a learner (default DefaultBudget).
+	// Budget is the response time above which the circuit breaker counts a miss (default DefaultBudget).
 	Budget time.Duration
 }
 
