@@ -9,6 +9,7 @@ import (
 	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
+	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/protocol"
@@ -22,9 +23,6 @@ var (
 	// ErrOutcomeUnknown means that the leadership ended before the change was confirmed.
 	ErrOutcomeUnknown = errors.New("the control leader changed before the change was confirmed")
 )
-
-// CatalogFreshness is the age up to which a catalog shows contact with a control leader.
-const CatalogFreshness = 600 * time.Millisecond
 
 // Self returns this process's member ID.
 func (n *Node) Self() protocol.MemberID { return n.self }
@@ -41,12 +39,11 @@ func (n *Node) Catalog() *catalog.Catalog { return n.control.catalog.Load() }
 // IsCatalogFresh reports whether the local catalog is current, as it is while a
 // control leader with a majority reaches this process.
 func (n *Node) IsCatalogFresh() bool {
-	now := n.Now()
-	return now != 0 && now.Sub(n.Catalog().Time) < CatalogFreshness
+	return routing.IsCatalogFresh(n.Now(), n.Catalog().Time)
 }
 
 // GetLeader returns the last known leader of any group, or 0.
-func (n *Node) GetLeader(group uint32) protocol.MemberID { return n.router.getLeader(group) }
+func (n *Node) GetLeader(group uint32) protocol.MemberID { return n.router.GetLeader(group) }
 
 // GetGroup returns the local replica of a group, or nil.
 func (n *Node) GetGroup(group uint32) *replication.Group {

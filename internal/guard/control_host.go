@@ -9,6 +9,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/transport"
 )
@@ -20,15 +21,15 @@ type controlHost struct {
 	node       *Node
 	catalog    atomic.Pointer[catalog.Catalog]
 	leadership atomic.Pointer[controlLeadership]
-	appliedAt  time.Time // owned by the apply goroutine
+	appliedAt  time.Duration // monotonic; owned by the apply goroutine
 
 	mutex       sync.Mutex // orders changes of catalog with subscriptions
 	subscribers map[*transport.Conn]struct{}
-	history     catalogHistory
+	history     routing.CatalogHistory
 }
 
 func newControlHost(node *Node) *controlHost {
-	host := &controlHost{replica: newReplica(), node: node, subscribers: map[*transport.Conn]struct{}{}}
+	host := &controlHost{replica: newReplica(), node: node, appliedAt: -time.Hour, subscribers: map[*transport.Conn]struct{}{}}
 	host.catalog.Store(new(catalog.Catalog))
 	return host
 }
@@ -38,7 +39,7 @@ func (h *controlHost) Apply(index uint64, data []byte) {
 	if err != nil {
 		panic(fmt.Sprintf("control log entry %d cannot be read by this release: %v", index, err))
 	}
-	h.appliedAt = time.Now()
+	h.appliedAt = h.node.time.getMonotonic()
 	h.publish(next, protocol.FrameCatalogChange, data)
 	if leadership := h.leadership.Load(); leadership != nil {
 		leadership.applied <- next
@@ -49,7 +50,7 @@ func (h *controlHost) publish(next *catalog.Catalog, frame protocol.Frame, paylo
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.catalog.Store(next)
-	h.history.add(frame, payload)
+	h.history.AddUpdate(frame, payload)
 	for conn := range h.subscribers {
 		conn.Send(frame, transport.Raw(payload))
 	}
@@ -59,7 +60,7 @@ func (h *controlHost) subscribe(conn *transport.Conn, version uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.subscribers[conn] = struct{}{}
-	frame, payloads := h.history.listUpdates(h.catalog.Load(), version)
+	frame, payloads := h.history.ListUpdates(h.catalog.Load(), version)
 	for _, payload := range payloads {
 		conn.Send(frame, transport.Raw(payload))
 	}

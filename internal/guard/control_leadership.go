@@ -2,7 +2,6 @@ package guard
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,14 +11,7 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
-const (
-	// UrgentStepInterval batches registrations and other urgent changes.
-	UrgentStepInterval = 10 * time.Millisecond
-	// maxDeferredLeases bounds the answers that wait for a commit.
-	maxDeferredLeases = 65536
-)
-
-// controlLeadership drives a control.Leader for one epoch.
+// controlLeadership drives a control.Sequencer for one epoch.
 type controlLeadership struct {
 	host     *controlHost
 	epoch    uint64
@@ -29,15 +21,8 @@ type controlLeadership struct {
 	commands chan controlCall
 	urgent   chan struct{}
 
-	mutex       sync.Mutex // protects the fields below
-	leader      *control.Leader
-	deferred    []deferredLeases
-	committedAt time.Time
-}
-
-type deferredLeases struct {
-	via    protocol.MemberID
-	leases *protocol.Leases
+	mutex     sync.Mutex // protects sequencer
+	sequencer *control.Sequencer
 }
 
 type controlCall struct {
@@ -52,28 +37,25 @@ type controlResult struct {
 }
 
 func startControlLeadership(host *controlHost, epoch uint64) *controlLeadership {
-	l := &controlLeadership{host: host, epoch: epoch, leader: control.NewLeader(host.catalog.Load()),
+	l := &controlLeadership{host: host, epoch: epoch, sequencer: control.NewSequencer(host.catalog.Load(), host.appliedAt),
 		applied: make(chan *catalog.Catalog, 1), commands: make(chan controlCall), urgent: make(chan struct{}, 1)}
 	l.ctx, l.stop = context.WithCancel(host.node.ctx)
-	go l.run(host.appliedAt)
+	go l.run()
 	return l
 }
 
-func (l *controlLeadership) run(lastChange time.Time) {
+func (l *controlLeadership) run() {
 	node, group := l.host.node, l.host.waitForGroup(l.ctx)
 	var call controlCall
 	for group != nil && l.ctx.Err() == nil {
 		before := node.Catalog()
-		node.time.steer(countVoters(before), before.Time)
+		node.time.steer(before)
 		if node.Now() == 0 {
-			time.Sleep(UrgentStepInterval)
+			time.Sleep(control.UrgentStepInterval)
 			continue
 		}
 		l.mutex.Lock()
-		stepTime := time.Now()
-		change, err := l.leader.Step(node.Now(), stepTime.Sub(lastChange), call.actor, call.command)
-		deferred := l.deferred
-		l.deferred, lastChange = nil, stepTime
+		change, err := l.sequencer.BeginStep(node.time.getMonotonic(), node.Now(), call.actor, call.command)
 		l.mutex.Unlock()
 
 		group.Propose(l.epoch, codec.Append(nil, change))
@@ -86,26 +68,30 @@ func (l *controlLeadership) run(lastChange time.Time) {
 		if call.result != nil {
 			call.result <- controlResult{before, after, err}
 		}
-		l.update(func() {
-			l.leader.SetCatalog(after)
-			l.committedAt = stepTime
-		})
-		for _, reply := range deferred {
-			node.router.sendLeases(reply.via, reply.leases)
+		var answers []control.Answer
+		l.update(func() { answers = l.sequencer.FinishStep(after) })
+		for _, answer := range answers {
+			node.router.RouteLeases(answer.Via, answer.Leases)
 		}
-		call = l.waitForStep(stepTime)
+		call = l.waitForStep()
 	}
 }
 
-func (l *controlLeadership) waitForStep(lastStep time.Time) controlCall {
-	timer := time.NewTimer(control.StepInterval - time.Since(lastStep))
+func (l *controlLeadership) getStepDelay() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.sequencer.GetNextStepTime() - l.host.node.time.getMonotonic()
+}
+
+func (l *controlLeadership) waitForStep() controlCall {
+	timer := time.NewTimer(l.getStepDelay())
 	defer timer.Stop()
 	for {
 		select {
 		case call := <-l.commands:
 			return call
 		case <-l.urgent:
-			timer.Reset(UrgentStepInterval - time.Since(lastStep))
+			timer.Reset(l.getStepDelay())
 		case <-timer.C:
 			return controlCall{}
 		case <-l.ctx.Done():
@@ -118,7 +104,7 @@ func (l *controlLeadership) waitForStep(lastStep time.Time) controlCall {
 func (l *controlLeadership) update(change func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if change(); l.leader.IsStepUrgent() {
+	if change(); l.sequencer.IsStepUrgent() {
 		signal(l.urgent)
 	}
 }
@@ -128,15 +114,6 @@ func signal(channel chan struct{}) {
 	case channel <- struct{}{}:
 	default:
 	}
-}
-
-func countVoters(current *catalog.Catalog) (count int) {
-	for _, member := range current.Members {
-		if member.ControlVoter && !member.Removed {
-			count++
-		}
-	}
-	return count
 }
 
 func (h *controlHost) execute(ctx context.Context, actor protocol.KeyID, command control.Command) (before, after *catalog.Catalog, err error) {
@@ -162,20 +139,15 @@ func (h *controlHost) execute(ctx context.Context, actor protocol.KeyID, command
 	}
 }
 
-// handleHeartbeats reports whether this process leads the control group. A plain
-// renewal is answered at once while commits succeed; any other answer waits for one.
+// handleHeartbeats reports whether this process leads the control group.
 func (h *controlHost) handleHeartbeats(via protocol.MemberID, heartbeats *protocol.Heartbeats) bool {
 	l := h.leadership.Load()
 	if l == nil {
 		return false
 	}
 	l.update(func() {
-		leases := l.leader.HandleHeartbeats(heartbeats)
-		if time.Since(l.committedAt) < 3*control.StepInterval &&
-			!slices.ContainsFunc(leases.Workers, func(lease protocol.Lease) bool { return lease.State != protocol.LeaseGranted }) {
-			h.node.router.sendLeases(via, leases)
-		} else if len(l.deferred) < maxDeferredLeases {
-			l.deferred = append(l.deferred, deferredLeases{via, leases})
+		if leases := l.sequencer.AnswerHeartbeats(h.node.time.getMonotonic(), via, heartbeats); leases != nil {
+			h.node.router.RouteLeases(via, leases)
 		}
 	})
 	return true
@@ -185,7 +157,7 @@ func (h *controlHost) handleHeartbeats(via protocol.MemberID, heartbeats *protoc
 func (h *controlHost) handleShardReport(report *protocol.ShardReport) bool {
 	l := h.leadership.Load()
 	if l != nil {
-		l.update(func() { l.leader.HandleShardReport(*report) })
+		l.update(func() { l.sequencer.HandleShardReport(*report) })
 	}
 	return l != nil
 }

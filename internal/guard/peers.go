@@ -11,6 +11,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/transport"
@@ -21,11 +22,6 @@ const (
 	PingInterval = 100 * time.Millisecond
 	// MaxUnansweredPings ends a connection, so that a healed partition does not wait for TCP's backoff.
 	MaxUnansweredPings = 15
-	// RequestFlushInterval is the least time between two packets of relayed requests
-	// or replies on one connection, so their rate does not grow as gateways × shards.
-	RequestFlushInterval = 2 * time.Millisecond
-	// RelayFlushInterval batches the relayed messages that are not on a request's path.
-	RelayFlushInterval = 10 * time.Millisecond
 	// maxInlineFlushBytes is the largest Raft message that costs less to write than to pass to another thread.
 	maxInlineFlushBytes = 48 << 10
 	// maxPeerBacklogBytes is the unsent output past which messages to a peer are dropped.
@@ -81,13 +77,10 @@ func (s *peerSet) findID(name string) protocol.MemberID {
 	return 0
 }
 
-// findFresherPeer returns an eligible peer whose catalog is fresh, or 0.
-func (s *peerSet) findFresherPeer(isEligible func(protocol.MemberID) bool) protocol.MemberID {
-	for id, peer := range *s.peers.Load() {
-		if catalogTime := protocol.Time(peer.catalogTime.Load()); isEligible(id) &&
-			catalogTime.Sub(s.node.Catalog().Time) > CatalogFreshness/2 && s.node.Now().Sub(catalogTime) < CatalogFreshness {
-			return id
-		}
+// getCatalogTime returns the time of a peer's catalog, from its last pong, or 0.
+func (s *peerSet) getCatalogTime(id protocol.MemberID) protocol.Time {
+	if peer := s.get(id); peer != nil {
+		return protocol.Time(peer.catalogTime.Load())
 	}
 	return 0
 }
@@ -136,9 +129,7 @@ func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 		link.unanswered.Store(0)
 		to.catalogTime.Store(int64(pong.CatalogTime))
 		node.router.recordLeaders(pong.Leaders...)
-		if pong.Sent != 0 {
-			node.time.observe(&pong, pong.Member == node.GetLeader(protocol.ControlGroup))
-		}
+		node.time.observe(&pong, node.GetLeader(protocol.ControlGroup))
 	}
 	link.conn.Store(nil)
 	if link == &to.raft && node.ctx.Err() == nil {
@@ -204,31 +195,22 @@ func (s *peerSet) followMembers() {
 	}
 }
 
-// relay sends a frame to a peer: at once if the link is idle, and otherwise within RequestFlushInterval.
+// relay sends a frame to a peer: at once if the link is idle, and otherwise within its flush interval.
 func (s *peerSet) relay(to protocol.MemberID, frame protocol.Frame, message codec.Codable) bool {
-	peer, conn := s.enqueueRelayed(to, frame, message)
-	if conn != nil {
-		peer.requestPacer.scheduleFlush(conn, RequestFlushInterval)
+	peer := s.get(to)
+	if peer == nil {
+		return false
 	}
-	return conn != nil
-}
-
-// relayBatched sends a frame to a peer within RelayFlushInterval.
-func (s *peerSet) relayBatched(to protocol.MemberID, frame protocol.Frame, message codec.Codable) {
-	if peer, conn := s.enqueueRelayed(to, frame, message); conn != nil {
-		peer.batchPacer.scheduleFlush(conn, RelayFlushInterval)
+	conn := peer.relay.getConn()
+	if conn == nil {
+		return false
 	}
-}
-
-// enqueueRelayed returns the connection that took the frame, or nil.
-func (s *peerSet) enqueueRelayed(to protocol.MemberID, frame protocol.Frame, message codec.Codable) (*peer, *transport.Conn) {
-	if peer := s.get(to); peer != nil {
-		if conn := peer.relay.getConn(); conn != nil {
-			conn.Enqueue(frame, message)
-			return peer, conn
-		}
+	if conn.Enqueue(frame, message); routing.IsBatched(frame) {
+		peer.batchPacer.scheduleFlush(conn, routing.BatchFlushInterval)
+	} else {
+		peer.requestPacer.scheduleFlush(conn, routing.RequestFlushInterval)
 	}
-	return nil, nil
+	return true
 }
 
 // groupNetwork is one group's replication.Network.

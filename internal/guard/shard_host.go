@@ -8,11 +8,11 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/floorguard/floorguard/internal/codec"
 	"github.com/floorguard/floorguard/internal/guard/ledger"
 	"github.com/floorguard/floorguard/internal/guard/record"
+	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/protocol"
@@ -23,14 +23,14 @@ import (
 // shardHost is a shard's replication.StateMachine.
 type shardHost struct {
 	replica
-	node         *Node
-	id           protocol.ShardID
-	logger       *slog.Logger
-	archive      *archive.Archive
-	learner      *learnerclient.Client
-	inbox        inbox
-	leadership   atomic.Pointer[shardLeadership]
-	lastHandover time.Time // owned by superviseReplicas
+	node       *Node
+	id         protocol.ShardID
+	logger     *slog.Logger
+	archive    *archive.Archive
+	learner    *learnerclient.Client
+	inbox      inbox
+	leadership atomic.Pointer[shardLeadership]
+	handover   routing.HandoverPolicy // owned by superviseReplicas
 	// stepMutex is held by the running leadership, since the archive and the
 	// learner each serve one caller.
 	stepMutex sync.Mutex

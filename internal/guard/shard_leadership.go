@@ -13,9 +13,6 @@ import (
 	"github.com/floorguard/floorguard/internal/replication"
 )
 
-// ReportInterval is the time between two reports to the control leader.
-const ReportInterval = 50 * time.Millisecond
-
 // shardLeadership drives a shard.Leader for one epoch. A step passes three goroutines, so
 // consecutive steps overlap: prepareSteps does the I/O that its decisions need, run decides
 // and proposes, and the apply goroutine replies.
@@ -28,26 +25,20 @@ type shardLeadership struct {
 	workerStateCalls     chan chan []dispatch.WorkerState
 	committedPlanVersion atomic.Uint64
 	isDiskLow, isIdle    atomic.Bool
-	preferred            replicaWatch // owned by superviseReplicas
 
 	// The fields below are owned by run.
 	leader               *shard.Leader
 	lastStep, lastReport time.Time
 
-	mutex    sync.Mutex // protects inFlight, and orders replies
-	inFlight []proposedStep
-}
-
-// proposedStep is a step whose entries are not all committed.
-type proposedStep struct {
-	entryCount int
-	outputs    []shard.Output // its own, then those of later steps without entries
+	mutex    sync.Mutex // protects pipeline, and orders replies
+	pipeline shard.Pipeline
 }
 
 func newShardLeadership(host *shardHost, epoch uint64) *shardLeadership {
 	config := shard.Config{Shard: host.id, Seed: rand.Uint64(), GenerationSize: host.node.config.GenerationSize}
 	l := &shardLeadership{host: host, epoch: epoch, leader: shard.NewLeader(config, host.ledger.Clone()), lastStep: time.Now(),
 		confirmed: make(chan struct{}, 1), workerStateCalls: make(chan chan []dispatch.WorkerState)}
+	l.pipeline.SendOutput = host.node.router.RouteOutput
 	l.ctx, l.stop = context.WithCancel(host.node.ctx)
 	l.committedPlanVersion.Store(host.ledger.PlansVersion)
 	return l
@@ -101,51 +92,31 @@ func (l *shardLeadership) decideStep(group *replication.Group, next *step) {
 
 	if scheduler := l.leader.Scheduler(); scheduler != nil {
 		l.host.learner.Publish(scheduler.TakeFeed(now))
-		if stepTime.Sub(l.lastReport) >= ReportInterval {
+		if stepTime.Sub(l.lastReport) >= shard.ReportInterval {
 			l.lastReport = stepTime
-			node.router.sendShardReport(&protocol.ShardReport{Shard: l.host.id, PlansVersion: l.committedPlanVersion.Load(), Demand: scheduler.GetDemand()})
+			node.router.RouteShardReport(&protocol.ShardReport{Shard: l.host.id, PlansVersion: l.committedPlanVersion.Load(), Demand: scheduler.GetDemand()})
 		}
 	}
 }
 
-func (l *shardLeadership) countInFlight() int {
+func (l *shardLeadership) isPipelineFull() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return len(l.inFlight)
+	return l.pipeline.IsFull()
 }
 
-// queueOutput holds a step's messages behind its own and all earlier entries.
 func (l *shardLeadership) queueOutput(output shard.Output) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(output.Entries) > 0 {
-		l.inFlight = append(l.inFlight, proposedStep{entryCount: len(output.Entries)})
-	}
-	if last := len(l.inFlight) - 1; last < 0 {
-		l.sendOutputs(output)
-	} else if len(output.Replies)+len(output.Stops) > 0 {
-		l.inFlight[last].outputs = append(l.inFlight[last].outputs, output)
-	}
+	l.pipeline.AddOutput(output)
 }
 
 // confirmEntry is called on the apply goroutine for each entry of this epoch.
 func (l *shardLeadership) confirmEntry() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.inFlight[0].entryCount--; l.inFlight[0].entryCount == 0 {
-		l.sendOutputs(l.inFlight[0].outputs...)
-		l.inFlight[0], l.inFlight = proposedStep{}, l.inFlight[1:]
+	if l.pipeline.ConfirmEntry() {
 		signal(l.confirmed)
-	}
-}
-
-func (l *shardLeadership) sendOutputs(outputs ...shard.Output) {
-	router := l.host.node.router
-	for _, output := range outputs {
-		router.sendReplies(output.Replies)
-		for index := range output.Stops {
-			router.sendStop(&output.Stops[index])
-		}
 	}
 }
 

@@ -15,13 +15,10 @@ import (
 const (
 	// roundInterval paces the reads from gateways under load, and so the steps. Whatever its size, a step
 	// costs a learner call, a sync on every replica and a packet to each gateway in it (journal/guard-throughput.md).
+	// It exceeds shard.MinStepInterval, which paces the steps when their input is relayed or the rounds are not paced.
 	roundInterval = 2 * time.Millisecond
-	// minStepInterval paces the steps when their input is relayed, or the rounds are not paced.
-	minStepInterval = roundInterval * 3 / 4
 	// minPacedProcessors is the GOMAXPROCS from which one processor can be spared to sleep between rounds.
 	minPacedProcessors = 4
-	// maxStepsInFlight pauses steps, so that batches grow with the commit latency.
-	maxStepsInFlight = 3
 	// concurrentLookupKeys is the batch size from which the archive lookup overlaps the learner call.
 	concurrentLookupKeys = 512
 )
@@ -69,7 +66,7 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *step) {
 	for next, other := new(step), new(step); p.waitForStep(); next, other = other, next {
 		l.host.inbox.take(next)
 		if len(next.batch.Requests) > 0 {
-			p.notBefore = time.Now().Add(minStepInterval)
+			p.notBefore = time.Now().Add(shard.MinStepInterval)
 		}
 		next.batch.Now = l.host.node.Now()
 		next.batch.Prepare(l.host.node.Catalog())
@@ -94,7 +91,7 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *step) {
 // waitForStep waits until a step is due, and reports whether the leadership continues.
 func (p *stepPreparer) waitForStep() bool {
 	time.Sleep(time.Until(p.notBefore))
-	for p.countInFlight() >= maxStepsInFlight {
+	for p.isPipelineFull() {
 		select {
 		case <-p.confirmed:
 		case <-p.ctx.Done():

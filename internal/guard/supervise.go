@@ -11,16 +11,12 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/replication"
 )
 
-const (
-	// SuperviseInterval is the time between two checks of the local replicas against the catalog.
-	SuperviseInterval = 50 * time.Millisecond
-	// rebalanceInterval is the least time between two returns of a shard to its preferred leader.
-	rebalanceInterval = 30 * time.Second
-)
+// SuperviseInterval is the time between two checks of the local replicas against the catalog.
+const SuperviseInterval = 50 * time.Millisecond
 
 func (n *Node) shouldHost(shard *catalog.Shard) bool {
 	return len(shard.Pending) == 0 && slices.Contains(shard.Replicas, n.self)
@@ -58,7 +54,7 @@ func (n *Node) superviseOnce() error {
 		case host != nil && host.isArchiveDamaged():
 			err = n.repairShard(host)
 		case host != nil:
-			n.reviewLeadership(host, &shard, isFresh, len(current.Shards) > 1)
+			n.reviewLeadership(host, current)
 		}
 		if err != nil {
 			return err
@@ -79,7 +75,7 @@ func (n *Node) createShard(shard catalog.Shard) error {
 		err = bootstrapShard(n.config.DataDirectory, n.self, shard)
 	}
 	if err == nil {
-		n.router.sendShardReport(&protocol.ShardReport{Shard: shard.ID, CreatedBy: n.self})
+		n.router.RouteShardReport(&protocol.ShardReport{Shard: shard.ID, CreatedBy: n.self})
 	}
 	return err
 }
@@ -102,30 +98,17 @@ func (n *Node) setShard(id protocol.ShardID, host *shardHost) {
 }
 
 // reviewLeadership hands a shard over when another replica would lead it better.
-func (n *Node) reviewLeadership(host *shardHost, shard *catalog.Shard, isFresh, shouldSpread bool) {
+func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog) {
 	leadership, group := host.leadership.Load(), host.group.Load()
 	if leadership == nil || group == nil {
 		return
 	}
 	status := group.Status()
 	leadership.isDiskLow.Store(n.IsDiskLow(status))
-	isVoter := func(member protocol.MemberID) bool {
-		return slices.ContainsFunc(status.Replicas, func(replica replication.Replica) bool {
-			return replica.ID == member && replica.State == replication.StateVoter
-		})
-	}
-	isPreferredReady := leadership.preferred.observe(time.Now(), status, shard.Replicas[0])
-	var to protocol.MemberID
-	var reason string
-	switch {
-	case !isFresh && time.Since(host.lastHandover) > time.Second:
-		// Its reservation lease would end, although a peer can still renew one.
-		to, reason = n.peers.findFresherPeer(isVoter), "no contact with the control leader"
-	case isFresh && shouldSpread && time.Since(host.lastHandover) > rebalanceInterval && isPreferredReady:
-		to, reason = shard.Replicas[0], "preferred leader"
-	}
-	if to != 0 && to != n.self {
-		host.lastHandover = time.Now()
-		n.goroutines.Go(func() { n.handOver(shard.ID.Group(), to, reason) })
+	successor, reason := host.handover.ChooseSuccessor(&routing.LeadershipState{Self: n.self, Shard: host.id, Epoch: leadership.epoch,
+		Commit: status.Commit, Replicas: status.Replicas, Monotonic: n.time.getMonotonic(), Now: n.Now(), Catalog: current,
+		GetCatalogTime: n.peers.getCatalogTime})
+	if successor != 0 {
+		n.goroutines.Go(func() { n.handOver(host.id.Group(), successor, reason) })
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/transport"
@@ -77,18 +78,12 @@ func (w *workerLinks) serveLink(ctx context.Context, address string, link *worke
 	w.mutex.Unlock()
 	for {
 		frame, payload, err := conn.Read()
-		if err != nil || frame != protocol.FrameStopReply || handleMessage(payload, w.routeStopReply) != nil {
+		if err != nil || frame != protocol.FrameStopReply || routing.HandleMessage(payload, w.node.router.RouteStopReply) != nil {
 			return
 		}
 		w.mutex.Lock()
 		link.lastReceivedAt = time.Now()
 		w.mutex.Unlock()
-	}
-}
-
-func (w *workerLinks) routeStopReply(reply *protocol.StopReply) {
-	if node := w.node; !node.router.deliverStopReply(reply) {
-		node.peers.relayBatched(node.GetLeader(reply.Shard.Group()), protocol.FrameStopReply, reply)
 	}
 }
 

@@ -6,20 +6,15 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/codec"
-	guardprocess "github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/ledger"
 	"github.com/floorguard/floorguard/internal/guard/record"
+	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/requestid"
 )
 
-const (
-	maxEntriesInFlight = 3
-	minStepInterval    = 2 * time.Millisecond
-	reportInterval     = guardprocess.ReportInterval
-	learnerBudget      = 2 * time.Millisecond
-)
+const learnerBudget = 2 * time.Millisecond
 
 // generation is one eviction of request IDs.
 type generation struct {
@@ -30,16 +25,16 @@ type generation struct {
 // shardHost is a shard's stateMachine. Its request ID archive forgets each ID as early as it may.
 type shardHost struct {
 	*guard
-	replica      *replica
-	id           protocol.ShardID
-	ledger       *ledger.Ledger
-	decoder      record.Decoder
-	generations  []generation
-	archive      requestid.Table
-	requests     []*shard.Request
-	stopReplies  []*protocol.StopReply
-	leadership   *shardLeadership
-	lastHandover time.Duration
+	replica     *replica
+	id          protocol.ShardID
+	ledger      *ledger.Ledger
+	decoder     record.Decoder
+	generations []generation
+	archive     requestid.Table
+	requests    []*shard.Request
+	stopReplies []*protocol.StopReply
+	leadership  *shardLeadership
+	handover    routing.HandoverPolicy
 }
 
 func (g *guard) openShard(id protocol.ShardID) {
@@ -92,6 +87,7 @@ func (h *shardHost) restore(from snapshot) {
 func (h *shardHost) lead(epoch uint64) {
 	config := shard.Config{Shard: h.id, Seed: h.random.Uint64(), GenerationSize: h.GenerationSize}
 	l := &shardLeadership{shardHost: h, epoch: epoch, leader: shard.NewLeader(config, h.ledger.Clone()), lastStep: h.now}
+	l.pipeline.SendOutput = h.router.RouteOutput
 	h.leadership, l.timer = l, h.newTimer(l.startStep)
 	l.timer.reset(0)
 }
@@ -113,20 +109,19 @@ type shardLeadership struct {
 	timer                           *timer
 	isStepping                      bool
 	lastStep, lastReport, notBefore time.Duration
-	// inFlight has, for each proposed entry, the outputs to send once it is applied.
-	inFlight [][]shard.Output
+	pipeline                        shard.Pipeline
 }
 
 // startStep takes the input and reads the archive. Entries may commit while the learner is asked.
 func (l *shardLeadership) startStep() {
-	if l.leadership != l || l.isStepping || len(l.inFlight) >= maxEntriesInFlight {
+	if l.leadership != l || l.isStepping || l.pipeline.IsFull() {
 		return
 	}
 	if l.now < l.notBefore {
 		l.timer.reset(l.notBefore - l.now)
 		return
 	} else if len(l.requests) > 0 {
-		l.notBefore = l.now + minStepInterval
+		l.notBefore = l.now + shard.MinStepInterval
 	}
 	batch, stopReplies := &l.batch, l.stopReplies
 	batch.Requests, l.requests, l.stopReplies = l.requests, nil, nil
@@ -184,22 +179,14 @@ func (l *shardLeadership) finishStep(stopReplies []*protocol.StopReply) {
 	for _, err := range output.Voided {
 		l.history.fail(P1, "the working ledger of shard %d voided a decision: %v", l.id, err)
 	}
+	l.pipeline.AddOutput(output)
 	for _, entry := range output.Entries {
-		l.inFlight = append(l.inFlight, nil)
 		l.replica.propose(l.epoch, entry)
 	}
-	if last := len(l.inFlight) - 1; last < 0 {
-		l.sendOutput(&output)
-	} else {
-		l.inFlight[last] = append(l.inFlight[last], output)
-	}
-	if scheduler := l.leader.Scheduler(); scheduler != nil && l.leadership == l && l.now-l.lastReport >= reportInterval {
+	if scheduler := l.leader.Scheduler(); scheduler != nil && l.leadership == l && l.now-l.lastReport >= shard.ReportInterval {
 		l.lastReport = l.now
 		scheduler.TakeFeed(now)
-		report := &protocol.ShardReport{Shard: l.id, PlansVersion: l.ledger.PlansVersion, Demand: scheduler.GetDemand()}
-		if !l.control.handleShardReport(report) {
-			l.relay(l.leaders[protocol.ControlGroup].Member, protocol.FrameShardReport, codec.Append(nil, report))
-		}
+		l.router.RouteShardReport(&protocol.ShardReport{Shard: l.id, PlansVersion: l.ledger.PlansVersion, Demand: scheduler.GetDemand()})
 	}
 	l.scheduleStep()
 }
@@ -216,18 +203,7 @@ func (l *shardLeadership) scheduleStep() {
 }
 
 func (l *shardLeadership) confirmEntry() {
-	for index := range l.inFlight[0] {
-		l.sendOutput(&l.inFlight[0][index])
-	}
-	l.inFlight = slices.Delete(l.inFlight, 0, 1)
-	l.scheduleStep()
-}
-
-func (l *shardLeadership) sendOutput(output *shard.Output) {
-	for _, reply := range output.Replies {
-		l.sendToClient(reply.Via, reply.Gateway, protocol.FrameShardReply, reply.Payload)
-	}
-	for index := range output.Stops {
-		l.routeStop(&output.Stops[index])
+	if l.pipeline.ConfirmEntry() {
+		l.scheduleStep()
 	}
 }

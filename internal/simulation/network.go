@@ -73,10 +73,13 @@ type socket struct {
 	lastWrite    uint64 // the event in which it last sent
 }
 
-func (k *socket) send(frame protocol.Frame, message codec.Codable) {
-	s := k.owner.simulation
+func (s *simulation) encode(message codec.Codable) []byte {
 	s.buffer = codec.Append(s.buffer[:0], message)
-	k.sendPayload(frame, slices.Clone(s.buffer))
+	return slices.Clone(s.buffer)
+}
+
+func (k *socket) send(frame protocol.Frame, message codec.Codable) {
+	k.sendPayload(frame, k.owner.encode(message))
 }
 
 func (k *socket) sendPayload(frame protocol.Frame, payload []byte) {

@@ -105,7 +105,7 @@ func (r *replica) step(call func(now time.Duration)) {
 	call(now)
 	r.timer.shorten(r.node.GetDeadline() - now)
 	status := r.node.GetStatus()
-	r.recordLeader(protocol.Leader{Group: r.group, Term: status.Term, Member: status.Leader})
+	r.recordLeaders(protocol.Leader{Group: r.group, Term: status.Term, Member: status.Leader})
 }
 
 func (r *replica) scheduleStep(delay time.Duration, call func(now time.Duration)) {
@@ -125,7 +125,9 @@ func (r *replica) crash() {
 
 // Send implements core.Host.
 func (r *replica) Send(to uint64, message []byte) {
-	r.relay(to, protocol.FrameRaft, append(append(make([]byte, 0, 1+len(message)), byte(r.group)), message...))
+	if connected := r.peers[to-1].socket; connected != nil {
+		connected.sendPayload(protocol.FrameRaft, append(append(make([]byte, 0, 1+len(message)), byte(r.group)), message...))
+	}
 }
 
 // Write implements core.Host.

@@ -1,4 +1,4 @@
-package guard
+package routing
 
 import (
 	"github.com/floorguard/floorguard/internal/catalog"
@@ -12,18 +12,18 @@ const (
 	maxHistoryBytes   = 8 << 20
 )
 
-// catalogHistory holds the latest encoded changes, so that gateways which all
+// CatalogHistory holds the latest encoded changes, so that gateways which all
 // move to other guards at once need no snapshots.
-type catalogHistory struct {
+type CatalogHistory struct {
 	changes   [][]byte // consecutive, ending at the current catalog
 	byteCount int
 	snapshot  []byte // of the current catalog, or nil until one is needed
 }
 
-// add takes the change or snapshot that yields the next catalog, and retains payload.
-func (h *catalogHistory) add(frame protocol.Frame, payload []byte) {
+// AddUpdate takes the change or snapshot that yields the next catalog, and retains payload.
+func (h *CatalogHistory) AddUpdate(frame protocol.Frame, payload []byte) {
 	if frame == protocol.FrameCatalogSnapshot {
-		*h = catalogHistory{snapshot: payload}
+		*h = CatalogHistory{snapshot: payload}
 		return
 	}
 	h.changes, h.byteCount, h.snapshot = append(h.changes, payload), h.byteCount+len(payload), nil
@@ -33,8 +33,8 @@ func (h *catalogHistory) add(frame protocol.Frame, payload []byte) {
 	}
 }
 
-// listUpdates returns the frames that bring a subscriber from version to current.
-func (h *catalogHistory) listUpdates(current *catalog.Catalog, version uint64) (protocol.Frame, [][]byte) {
+// ListUpdates returns the frames that bring a subscriber from version to current.
+func (h *CatalogHistory) ListUpdates(current *catalog.Catalog, version uint64) (protocol.Frame, [][]byte) {
 	if missingCount := current.Version - min(version, current.Version); version != 0 && missingCount <= uint64(len(h.changes)) {
 		return protocol.FrameCatalogChange, h.changes[len(h.changes)-int(missingCount):]
 	}

@@ -1,4 +1,4 @@
-package guard
+package routing
 
 import (
 	"testing"
@@ -13,18 +13,18 @@ import (
 
 func TestHistorySendsSnapshotOnlyWhenChangesAreMissing(t *testing.T) {
 	const latest = maxHistoryChanges + 10
-	var history catalogHistory
+	var history CatalogHistory
 	current := new(catalog.Catalog)
 	for version := uint64(1); version <= latest; version++ {
 		change := &catalog.Change{Version: version}
 		current = current.Apply(change)
-		history.add(protocol.FrameCatalogChange, codec.Append(nil, change))
+		history.AddUpdate(protocol.FrameCatalogChange, codec.Append(nil, change))
 		if version == latest-1 {
-			history.listUpdates(current, 0) // The next change must replace this cached snapshot.
+			history.ListUpdates(current, 0) // The next change must replace this cached snapshot.
 		}
 	}
 	for version, expectedCount := range map[uint64]int{10: maxHistoryChanges, latest - 1: 1, latest: 0, latest + 5: 0} {
-		frame, payloads := history.listUpdates(current, version)
+		frame, payloads := history.ListUpdates(current, version)
 		assert.Equal(t, protocol.FrameCatalogChange, frame, "version %d", version)
 		require.Len(t, payloads, expectedCount, "version %d", version)
 		for index, payload := range payloads {
@@ -32,12 +32,12 @@ func TestHistorySendsSnapshotOnlyWhenChangesAreMissing(t *testing.T) {
 		}
 	}
 	for _, version := range []uint64{0, 9} {
-		frame, payloads := history.listUpdates(current, version)
+		frame, payloads := history.ListUpdates(current, version)
 		assert.Equal(t, protocol.FrameCatalogSnapshot, frame, "version %d", version)
 		assert.Equal(t, [][]byte{codec.Append(nil, current.Snapshot())}, payloads)
 	}
 
-	history.add(protocol.FrameCatalogSnapshot, codec.Append(nil, current.Snapshot()))
-	frame, _ := history.listUpdates(current, latest-1)
+	history.AddUpdate(protocol.FrameCatalogSnapshot, codec.Append(nil, current.Snapshot()))
+	frame, _ := history.ListUpdates(current, latest-1)
 	assert.Equal(t, protocol.FrameCatalogSnapshot, frame, "an installed snapshot ends the history")
 }

@@ -1,0 +1,83 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+const (
+	// UrgentStepInterval batches registrations and other urgent changes.
+	UrgentStepInterval = 10 * time.Millisecond
+	// commitValidity is how long after its start a committed step shows that the leader is not deposed.
+	commitValidity = 3 * StepInterval
+	// maxDeferredAnswers bounds the answers that wait for a commit.
+	maxDeferredAnswers = 65536
+)
+
+// Answer is the answer to heartbeats that entered the cluster at the guard Via.
+type Answer struct {
+	Via    protocol.MemberID
+	Leases *protocol.Leases
+}
+
+// Sequencer paces a Leader's steps, and holds answers until a commit confirms them.
+// Each time.Duration that it takes or returns is a reading of the monotonic clock.
+type Sequencer struct {
+	*Leader
+	lastStep, confirmedUntil time.Duration
+	// deferred waits for the next step, and committing for the commit of the current one.
+	deferred, committing []Answer
+}
+
+// NewSequencer starts a leadership on the committed catalog, which was applied at appliedAt.
+func NewSequencer(current *catalog.Catalog, appliedAt time.Duration) *Sequencer {
+	return &Sequencer{Leader: NewLeader(current), lastStep: appliedAt}
+}
+
+// GetNextStepTime returns when the next step is due, unless a command comes first.
+func (s *Sequencer) GetNextStepTime() time.Duration {
+	if s.IsStepUrgent() {
+		return s.lastStep + UrgentStepInterval
+	}
+	return s.lastStep + StepInterval
+}
+
+// BeginStep returns the change to propose, as Leader.Step does. FinishStep must precede the next call.
+func (s *Sequencer) BeginStep(monotonic time.Duration, now protocol.Time, actor protocol.KeyID, command Command) (*catalog.Change, error) {
+	sinceLastChange := monotonic - s.lastStep
+	s.lastStep, s.committing, s.deferred = monotonic, s.deferred, nil
+	return s.Step(now, sinceLastChange, actor, command)
+}
+
+// FinishStep takes the catalog that the committed change produced, and returns the answers to send.
+func (s *Sequencer) FinishStep(current *catalog.Catalog) []Answer {
+	s.SetCatalog(current)
+	s.confirmedUntil = s.lastStep + commitValidity
+	return s.committing
+}
+
+// AnswerHeartbeats returns the answer to a plain renewal while commits succeed.
+// Otherwise it returns nil, and a later FinishStep returns the answer.
+func (s *Sequencer) AnswerHeartbeats(monotonic time.Duration, via protocol.MemberID, heartbeats *protocol.Heartbeats) *protocol.Leases {
+	leases := s.HandleHeartbeats(heartbeats)
+	if monotonic < s.confirmedUntil && !slices.ContainsFunc(leases.Workers, func(lease protocol.Lease) bool { return lease.State != protocol.LeaseGranted }) {
+		return leases
+	}
+	if len(s.deferred) < maxDeferredAnswers {
+		s.deferred = append(s.deferred, Answer{via, leases})
+	}
+	return nil
+}
+
+// CountVoters returns the count of the control group's voters.
+func CountVoters(current *catalog.Catalog) (count int) {
+	for _, member := range current.Members {
+		if member.ControlVoter && !member.Removed {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,92 @@
+package guard
+
+import (
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/guard/routing"
+	"github.com/floorguard/floorguard/internal/guard/shard"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/transport"
+)
+
+// The methods in this file implement routing.Process.
+
+// flushesPerGoroutine balances the wake-up of a thread against the delay of the last reply.
+const flushesPerGoroutine = 32
+
+func (r *router) GetLeader(group uint32) protocol.MemberID { return r.leaders.Load().GetLeader(group) }
+
+func (r *router) ListPeers() []protocol.MemberID { return r.node.peers.listIDs() }
+
+func (r *router) GetShardRole(id protocol.ShardID) (isHosted, isLeading bool) {
+	host := r.node.getShard(id)
+	return host != nil, host != nil && host.leadership.Load() != nil
+}
+
+func (r *router) RelayFrame(to protocol.MemberID, frame protocol.Frame, message codec.Codable) bool {
+	return r.node.peers.relay(to, frame, message)
+}
+
+func (r *router) SendReplies(replies []shard.Reply) {
+	clients := make([]*client, 0, len(replies))
+	for _, reply := range replies {
+		if gateway := r.getClient(clientKey{incarnation: reply.Gateway}); gateway != nil {
+			gateway.Enqueue(protocol.FrameShardReply, transport.Raw(reply.Payload))
+			clients = append(clients, gateway)
+		}
+	}
+	for group := range slices.Chunk(clients, flushesPerGoroutine) {
+		go func() {
+			for _, gateway := range group {
+				gateway.Flush()
+			}
+		}()
+	}
+}
+
+func (r *router) ForwardReply(incarnation protocol.Incarnation, payload []byte) {
+	if gateway := r.getClient(clientKey{incarnation: incarnation}); gateway != nil {
+		gateway.Enqueue(protocol.FrameShardReply, transport.Raw(payload))
+		gateway.pacer.scheduleFlush(gateway.Conn, routing.RequestFlushInterval)
+	}
+}
+
+func (r *router) SendLeases(leases *protocol.Leases) {
+	if conn := r.getClient(clientKey{isWorker: true, incarnation: leases.Process}); conn != nil {
+		conn.Send(protocol.FrameLeases, leases)
+	}
+}
+
+func (r *router) SendStop(stop *protocol.Stop) { r.node.workers.sendStop(stop) }
+
+func (r *router) EnqueueRequest(id protocol.ShardID, via protocol.MemberID, payload []byte) (bool, error) {
+	host := r.node.getShard(id)
+	if host == nil { // The replica has closed since GetShardRole.
+		return false, nil
+	}
+	isAdded, err := host.inbox.addRequest(via, payload)
+	if via == r.Self {
+		r.node.gatewayLoop.RequestRound() // The step starts when the round has read every gateway.
+	} else {
+		host.inbox.signalInput()
+	}
+	return isAdded, err
+}
+
+func (r *router) DeliverHeartbeats(via protocol.MemberID, heartbeats *protocol.Heartbeats) bool {
+	return r.node.control.handleHeartbeats(via, heartbeats)
+}
+
+func (r *router) DeliverShardReport(report *protocol.ShardReport) bool {
+	return r.node.control.handleShardReport(report)
+}
+
+func (r *router) DeliverStopReply(reply *protocol.StopReply) bool {
+	host := r.node.getShard(reply.Shard)
+	if host == nil || host.leadership.Load() == nil {
+		return false
+	}
+	host.inbox.addStopReply(reply)
+	return true
+}

@@ -1,0 +1,185 @@
+// Package routing is the deterministic part of a guard process outside its replicas: where each
+// message goes, what a catalog subscriber is sent, and when a shard's leadership moves.
+package routing
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/guard/shard"
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/transport"
+)
+
+const (
+	// RequestFlushInterval is the least time between two packets of relayed requests
+	// or replies on one connection, so their rate does not grow as gateways × shards.
+	RequestFlushInterval = 2 * time.Millisecond
+	// BatchFlushInterval is that time for the frames for which IsBatched is true.
+	BatchFlushInterval = 10 * time.Millisecond
+)
+
+// IsBatched reports whether a relayed frame is off the path of requests.
+func IsBatched(frame protocol.Frame) bool {
+	return frame == protocol.FrameHeartbeats || frame == protocol.FrameLeases || frame == protocol.FrameStopReply
+}
+
+// Process is the connections and replicas of a guard process. No method retains a payload.
+type Process interface {
+	// GetLeader returns the last known leader of a group, or 0.
+	GetLeader(group uint32) protocol.MemberID
+	// ListPeers returns the other guards in ID order.
+	ListPeers() []protocol.MemberID
+	// GetShardRole reports whether the process has a replica of the shard, and whether that replica leads.
+	GetShardRole(id protocol.ShardID) (isHosted, isLeading bool)
+
+	// RelayFrame reports whether a connection to the peer took the frame.
+	RelayFrame(to protocol.MemberID, frame protocol.Frame, message codec.Codable) bool
+	// SendReplies sends a local leader's replies to gateways that are connected here.
+	SendReplies(replies []shard.Reply)
+	// ForwardReply sends a relayed reply to a gateway that is connected here, within RequestFlushInterval.
+	ForwardReply(gateway protocol.Incarnation, payload []byte)
+	// SendLeases sends an answer to a worker process that is connected here.
+	SendLeases(leases *protocol.Leases)
+	// SendStop sends a Stop to its worker.
+	SendStop(stop *protocol.Stop)
+
+	// EnqueueRequest reports whether the shard's input queue had room for the encoded request.
+	EnqueueRequest(id protocol.ShardID, via protocol.MemberID, payload []byte) (bool, error)
+	// Each Deliver method reports whether the process leads the message's group, and so took it.
+	DeliverHeartbeats(via protocol.MemberID, heartbeats *protocol.Heartbeats) bool
+	DeliverShardReport(report *protocol.ShardReport) bool
+	DeliverStopReply(reply *protocol.StopReply) bool
+}
+
+// Router delivers each message to the local leader of its group, or relays it, once, to the process
+// that leads. A reply returns through the same guard. It is as safe for concurrent use as Process.
+type Router struct {
+	Self    protocol.MemberID
+	Process Process
+}
+
+// RouteFrame routes a frame that entered the cluster at the guard via.
+func (r *Router) RouteFrame(via protocol.MemberID, frame protocol.Frame, payload []byte) error {
+	switch frame {
+	case protocol.FrameShardRequest:
+		return r.routeShardRequest(via, payload)
+	case protocol.FrameShardReply:
+		header, err := decodeSessionHeader(payload)
+		if err == nil {
+			r.Process.ForwardReply(header.Gateway, payload)
+		}
+		return err
+	case protocol.FrameHeartbeats:
+		return HandleMessage(payload, func(heartbeats *protocol.Heartbeats) {
+			if !r.Process.DeliverHeartbeats(via, heartbeats) && via == r.Self {
+				r.relayToLeader(protocol.ControlGroup, frame, transport.Raw(payload))
+			}
+		})
+	case protocol.FrameLeases:
+		return HandleMessage(payload, r.Process.SendLeases)
+	case protocol.FrameShardReport:
+		return HandleMessage(payload, func(report *protocol.ShardReport) { r.Process.DeliverShardReport(report) })
+	case protocol.FrameStop:
+		return HandleMessage(payload, r.Process.SendStop)
+	case protocol.FrameStopReply:
+		return HandleMessage(payload, func(reply *protocol.StopReply) { r.Process.DeliverStopReply(reply) })
+	default:
+		return nil
+	}
+}
+
+// HandleMessage decodes payload and, if that succeeds, calls handle.
+func HandleMessage[T any, P interface {
+	*T
+	codec.Codable
+}](payload []byte, handle func(P)) error {
+	message := P(new(T))
+	err := codec.Decode(payload, message)
+	if err == nil {
+		handle(message)
+	}
+	return err
+}
+
+func decodeSessionHeader(payload []byte) (header protocol.SessionHeader, err error) {
+	decoder := codec.NewDecoder(payload)
+	header.Code(&decoder)
+	return header, decoder.Err()
+}
+
+func (r *Router) relayToLeader(group uint32, frame protocol.Frame, message codec.Codable) {
+	r.Process.RelayFrame(r.Process.GetLeader(group), frame, message)
+}
+
+func (r *Router) routeShardRequest(via protocol.MemberID, payload []byte) error {
+	header, err := decodeSessionHeader(payload)
+	if err != nil {
+		return err
+	}
+	leader := r.Process.GetLeader(header.Shard.Group())
+	if isHosted, isLeading := r.Process.GetShardRole(header.Shard); isHosted && leader == r.Self || isLeading && leader == 0 {
+		if isAdded, err := r.Process.EnqueueRequest(header.Shard, via, payload); isAdded || err != nil {
+			return err
+		}
+	} else if via == r.Self {
+		// If the relay fails, the missing reply makes the gateway try another guard.
+		r.Process.RelayFrame(leader, protocol.FrameShardRequest, transport.Raw(payload))
+		return nil
+	}
+	r.routeReplies([]shard.Reply{shard.NewResetReply(header, via)})
+	return nil
+}
+
+// RouteOutput sends the messages of a shard leader's step. It overwrites output.Replies.
+func (r *Router) RouteOutput(output shard.Output) {
+	r.routeReplies(output.Replies)
+	for index := range output.Stops {
+		r.routeStop(&output.Stops[index])
+	}
+}
+
+func (r *Router) routeReplies(replies []shard.Reply) {
+	local := replies[:0]
+	for _, reply := range replies {
+		if reply.Via == r.Self {
+			local = append(local, reply)
+		} else {
+			r.Process.RelayFrame(reply.Via, protocol.FrameShardReply, transport.Raw(reply.Payload))
+		}
+	}
+	r.Process.SendReplies(local)
+}
+
+// routeStop sends a Stop straight to its worker, and every other retry through a peer.
+func (r *Router) routeStop(stop *shard.Stop) {
+	if stop.Retries%2 == 1 {
+		if peers := r.Process.ListPeers(); len(peers) > 0 && r.Process.RelayFrame(peers[stop.Retries/2%len(peers)], protocol.FrameStop, &stop.Stop) {
+			return
+		}
+	}
+	r.Process.SendStop(&stop.Stop)
+}
+
+// RouteStopReply routes a reply that a worker sent to this process.
+func (r *Router) RouteStopReply(reply *protocol.StopReply) {
+	if !r.Process.DeliverStopReply(reply) {
+		r.relayToLeader(reply.Shard.Group(), protocol.FrameStopReply, reply)
+	}
+}
+
+// RouteLeases routes the control leader's answer to heartbeats that entered the cluster at via.
+func (r *Router) RouteLeases(via protocol.MemberID, leases *protocol.Leases) {
+	if via == r.Self {
+		r.Process.SendLeases(leases)
+	} else {
+		r.Process.RelayFrame(via, protocol.FrameLeases, leases)
+	}
+}
+
+// RouteShardReport routes a local replica's report to the control leader.
+func (r *Router) RouteShardReport(report *protocol.ShardReport) {
+	if !r.Process.DeliverShardReport(report) {
+		r.relayToLeader(protocol.ControlGroup, protocol.FrameShardReport, report)
+	}
+}

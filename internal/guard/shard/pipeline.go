@@ -1,0 +1,52 @@
+package shard
+
+import "time"
+
+const (
+	// MinStepInterval is the least time from a step with requests to the next step.
+	MinStepInterval = 1500 * time.Microsecond
+	// ReportInterval is the time between two reports to the control leader.
+	ReportInterval = 50 * time.Millisecond
+	// maxStepsInFlight pauses steps, so that batches grow with the commit latency.
+	maxStepsInFlight = 3
+)
+
+// Pipeline holds each step's messages until its own and all earlier entries are committed.
+type Pipeline struct {
+	// SendOutput sends the messages of one step.
+	SendOutput func(Output)
+	inFlight   []proposedStep
+}
+
+// proposedStep is a step whose entries are not all committed.
+type proposedStep struct {
+	entryCount int
+	outputs    []Output // its own, then those of later steps without entries
+}
+
+// IsFull reports whether the next step must wait for a commit.
+func (p *Pipeline) IsFull() bool { return len(p.inFlight) >= maxStepsInFlight }
+
+// AddOutput takes a step's output, before its entries are proposed.
+func (p *Pipeline) AddOutput(output Output) {
+	if len(output.Entries) > 0 {
+		p.inFlight = append(p.inFlight, proposedStep{entryCount: len(output.Entries)})
+	}
+	if last := len(p.inFlight) - 1; last < 0 {
+		p.SendOutput(output)
+	} else if len(output.Replies)+len(output.Stops) > 0 {
+		p.inFlight[last].outputs = append(p.inFlight[last].outputs, output)
+	}
+}
+
+// ConfirmEntry takes the commit of the oldest entry, and reports whether that completes a step.
+func (p *Pipeline) ConfirmEntry() bool {
+	if p.inFlight[0].entryCount--; p.inFlight[0].entryCount > 0 {
+		return false
+	}
+	for _, output := range p.inFlight[0].outputs {
+		p.SendOutput(output)
+	}
+	p.inFlight[0], p.inFlight = proposedStep{}, p.inFlight[1:]
+	return true
+}
