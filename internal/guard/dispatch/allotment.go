@@ -11,14 +11,6 @@ import (
 )
 
 const (
-	// subsetAddressCount is the count of worker addresses that one gateway prefers for
-	// each shard, up to maxSubsetShards, in a pool with more than twice as many.
-	subsetAddressCount = 256
-	maxSubsetShards    = 4
-	// maxMeshAddresses is the count of worker addresses above which proposals must keep
-	// to the subset too, because a gateway cannot stay connected to all of them.
-	maxMeshAddresses = 4096
-
 	// conformingMeanGain is applied to pool.conformingMean at each refreshInterval.
 	conformingMeanGain = 0.25
 	// backlogMemory is how long after a refusal a tenant counts as backlogged.
@@ -31,10 +23,8 @@ type layout struct {
 	// computes alike. allotted is the part of it with this shard's allottedSlots.
 	slotOrder, allotted      []*worker
 	slotCount, allottedSlots int64
-	// subsetSize is the count of workers that each gateway prefers, or 0 for all.
-	// A gateway's subset is the same on every shard.
-	subsetSize      int
-	isSubsetBinding bool
+	// minRangeLength is the least subset.length.
+	minRangeLength int
 }
 
 // rebuildPools lays out each pool's workers, with no slots allotted.
@@ -61,25 +51,19 @@ func (p *pool) layOutWorkers(shardCount int) {
 	slices.SortFunc(p.workers, func(a, b *worker) int {
 		return cmp.Or(cmp.Compare(a.addressHash, b.addressHash), cmp.Compare(a.id, b.id))
 	})
-	p.sets, p.layout = newWorkerSets(len(p.workers)), layout{slotOrder: p.workers}
+	p.sets, p.layout = newWorkerSets(len(p.workers)), layout{slotOrder: p.workers, minRangeLength: max(minRangeLength, minRangeLengthPerShard*shardCount)}
 	if shardCount > 1 {
 		// Hashing spreads the workers of one machine over the shards.
 		p.slotOrder = slices.Clone(p.workers)
 		slices.SortFunc(p.slotOrder, func(a, b *worker) int { return cmp.Compare(mixBits(uint64(a.id)), mixBits(uint64(b.id))) })
 	}
-	addressCount, capacityRPS := 0, 0.0
+	capacityRPS := 0.0
 	for position, w := range p.workers {
 		w.position = int32(position)
 		p.slotCount, capacityRPS = p.slotCount+int64(w.declaredSlots), capacityRPS+float64(w.capacityRPS)
-		if position == 0 || w.addressHash != p.workers[position-1].addressHash {
-			addressCount++
-		}
 	}
 	if capacityRPS > 0 {
 		p.nominal = float64(p.slotCount) / capacityRPS
-	}
-	if preferredCount := subsetAddressCount * min(shardCount, maxSubsetShards); addressCount > 2*preferredCount {
-		p.subsetSize, p.isSubsetBinding = len(p.workers)*preferredCount/addressCount, addressCount > maxMeshAddresses
 	}
 }
 

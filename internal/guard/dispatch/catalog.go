@@ -49,7 +49,7 @@ func getEntry[T any](table *[]T, index int) *T {
 func (s *Scheduler) getPool(model protocol.ModelID) *pool {
 	entry := getEntry(&s.poolsByModel, int(model))
 	if *entry == nil {
-		*entry = &pool{model: model, overhead: initialOverhead, cost: newCostModel()}
+		*entry = &pool{model: model, overhead: initialOverhead, cost: newCostModel(), subsets: map[protocol.Incarnation]*subset{}}
 		s.pools = append(s.pools, *entry)
 	}
 	return *entry

@@ -144,24 +144,3 @@ func TestCancelledJobsHoldTheirSlotsUntilTheWorkerStops(t *testing.T) {
 	assertLatencyFloor(t, c, contractCount)
 	assert.Greater(t, c.wasted, 0.2)
 }
-
-func TestGatewaysKeepToSubsetsOfManyWorkers(t *testing.T) {
-	for _, load := range []float64{0.6, 1.5} {
-		t.Run(fmt.Sprint("load=", load), func(t *testing.T) {
-			t.Parallel()
-			s := newScenario(fastCancel, 10*time.Millisecond)
-			s.workers, s.gateways, s.measureFrom, s.runTime = 1200, 24, time.Second/2, 3*time.Second/2
-			s.addContracts(0.3, 0)
-			s.addTenants(20, tenantSpec{rate: s.getCapacityRPS() * (load - 0.3) / 20, size: drawInteractiveSize})
-			c := s.run()
-			assertLatencyFloor(t, c, contractCount)
-			total := 0
-			for _, workers := range c.workersByGateway {
-				total += len(workers)
-			}
-			t.Log("mean workers for each gateway:", total/s.gateways)
-			assert.Less(t, total/s.gateways, 2*subsetAddressCount)
-			assert.Greater(t, c.useful, 0.85*min(load, 1))
-		})
-	}
-}

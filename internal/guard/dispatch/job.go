@@ -18,6 +18,7 @@ type Job struct {
 	Proposal   protocol.Proposal
 
 	flow     *flow
+	subset   *subset // nil if the job may use any worker
 	priority protocol.Priority
 	length   lengthClass
 	// isLight is set for an assigned best-effort job whose tenant is below its fair share.

@@ -3,7 +3,6 @@ package dispatch
 import (
 	"cmp"
 	"math"
-	"math/bits"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/protocol"
@@ -22,7 +21,8 @@ const (
 	maxLeaderWaitSeconds = 0.02
 	// provisionalFactor times the nominal execution time, and at least the deadline, is Placement.DemoteAfter.
 	provisionalFactor = 3
-	// latePenalty and tooSlowPenalty exceed every other score of a worker.
+	// The penalties exceed every other score of a worker.
+	outsidePenalty = 1 << 7
 	latePenalty    = 1 << 9
 	tooSlowPenalty = 1 << 10
 )
@@ -106,7 +106,12 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 		if proposed != nil && !s.monitor.fallback {
 			return proposed, override
 		}
-		w := s.sampleWorker(job, tier)
+		var w *worker
+		if override == protocol.OverrideOutsideSubset && !s.monitor.fallback && tier&anyFree != 0 {
+			w = s.sampleWorker(job, tier, s.lookUpWorker(job.Proposal.Workers[0]))
+		} else if w = p.findPackingWorker(now, job, tier); w == nil {
+			w = s.sampleWorker(job, tier, nil)
+		}
 		if job.priority == protocol.PriorityConforming && tier != setAssuredProbe && w.isTooSlowFor(job) {
 			// A slow worker is used only once no normal worker can have a slot in time.
 			if lagging == nil && (tier != setSlow || p.totals.slots == 0 || getSecondsBetween(job.Arrival, now) >= job.flow.deadline/3) {
@@ -115,7 +120,7 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 			continue
 		}
 		// In a saturated pool, a short wait in the gateway's own subset is better than a new connection.
-		if p.subsetSize != 0 && tier&anyFree != 0 && p.totals.free < p.totals.slots/8 && !p.isInSubset(job, w) {
+		if tier&anyFree != 0 && p.totals.free < p.totals.slots/8 && job.subset.getDistance(w) > 0 {
 			w = cmp.Or(s.sampleSubset(job, candidates[index+1:]), w)
 		}
 		return w, override
@@ -132,20 +137,6 @@ func (p *pool) shouldWaitForFreeSlot(now protocol.Time, job *Job) bool {
 	limit := min(p.getSlack(job.flow.deadline)/4, maxLeaderWaitSeconds)
 	return job.priority == protocol.PriorityConforming && p.overlap < maxHeadroomOverlap && p.getLongCount() <= p.getLongLimit() &&
 		math.Abs(getSecondsBetween(job.Arrival, now)) < limit && getSecondsBetween(p.lastCompletion, now) < limit
-}
-
-// sampleSubset returns a worker of the job's gateway subset from the first normal tier that has any worker, or nil.
-func (s *Scheduler) sampleSubset(job *Job, candidates []setMask) *worker {
-	p := job.flow.pool
-	for _, tier := range candidates {
-		if tier &= p.sets.nonEmpty & (anyYielding | anyQueueable); tier != 0 {
-			if w := s.sampleWorker(job, tier); p.isInSubset(job, w) {
-				return w
-			}
-			break
-		}
-	}
-	return nil
 }
 
 // checkProposedWorkers returns the first proposed worker that is in tier, or the reason why
@@ -169,7 +160,7 @@ func (s *Scheduler) checkProposedWorkers(job *Job, tier setMask) (*worker, proto
 			override = max(override, protocol.OverrideUnknownWorker)
 		case w.state != stateNormal || job.priority == protocol.PriorityConforming && (w.isLate || w.isTooSlowFor(job)):
 			override = max(override, protocol.OverrideWorkerSlow)
-		case w.pool.isSubsetBinding && !w.pool.isInSubset(job, w):
+		case job.subset.getDistance(w) > 0:
 			override = protocol.OverrideOutsideSubset
 		case w.sets&tier == 0:
 			override = max(override, protocol.OverrideWorkerFull)
@@ -186,20 +177,17 @@ func (s *Scheduler) checkProposedWorkers(job *Job, tier setMask) (*worker, proto
 // sampleWorker is the baseline policy: the less loaded of two random workers of
 // tier, which is not empty. Each search starts in the gateway's subset and
 // continues past its end, so a busy gateway extends its subset contiguously.
-func (s *Scheduler) sampleWorker(job *Job, tier setMask) (best *worker) {
+// If proposed is not nil, it prefers a worker of the same measured speed.
+func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best *worker) {
 	p := job.flow.pool
-	start, span := 0, len(p.workers)
-	if p.subsetSize != 0 {
-		start, span = p.getSubsetStart(job), p.subsetSize
+	sampleCount := 2
+	if proposed != nil && job.expected > 2*p.meanExecution {
+		sampleCount = matchSampleCount
 	}
 	var bestScore float32
-	// More samples are drawn only while every one so far is late or too slow.
-	for count := 0; count < 2 || count < 8 && bestScore >= latePenalty; count++ {
-		position := start + scaleHash(s.random.Uint64(), span)
-		if position >= len(p.workers) {
-			position -= len(p.workers)
-		}
-		w := p.workers[p.sets.findNext(tier, position)]
+	// More samples are drawn only while every one so far is outside the subset, late or too slow.
+	for count := 0; count < sampleCount || count < 8 && bestScore >= outsidePenalty; count++ {
+		w := p.workers[p.sets.findNext(tier, p.drawPosition(job.subset, count, s.random.Uint64()))]
 		load := w.assigned
 		if job.priority != protocol.PriorityBestEffort && tier&anyFree == 0 {
 			// Best-effort jobs yield, but those of light tenants should not have to.
@@ -212,6 +200,12 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask) (best *worker) {
 		if tier == setForeign {
 			score = float32(w.counts[protocol.PriorityConforming]) / float32(w.declaredSlots)
 		}
+		if proposed != nil {
+			score += matchWeight * float32(math.Abs(w.logRatio-proposed.logRatio))
+		}
+		if distance := job.subset.getDistance(w); distance > 0 {
+			score += outsidePenalty + float32(min(distance/minRangeLength, outsidePenalty))
+		}
 		if job.priority == protocol.PriorityConforming && w.isTooSlowFor(job) {
 			score += tooSlowPenalty
 		} else if job.priority == protocol.PriorityConforming && w.isLate {
@@ -223,23 +217,6 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask) (best *worker) {
 	}
 	return best
 }
-
-func (p *pool) getSubsetStart(job *Job) int {
-	return scaleHash(mixBits(uint64(job.Gateway)), len(p.workers))
-}
-
-func (p *pool) isInSubset(job *Job, w *worker) bool {
-	return (int(w.position)-p.getSubsetStart(job)+len(p.workers))%len(p.workers) < p.subsetSize
-}
-
-// scaleHash maps a uniform hash to [0, limit).
-func scaleHash(hash uint64, limit int) int {
-	high, _ := bits.Mul64(hash, uint64(limit))
-	return int(high)
-}
-
-// mixBits is a multiplicative hash whose high bits spread consecutive values evenly.
-func mixBits(value uint64) uint64 { return value * 0x9e3779b97f4a7c15 }
 
 // assignJob gives job a slot on w.
 func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement {
@@ -264,6 +241,9 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 	}
 	w.watchJob(now, job, queueWait)
 	job.worker, job.assignedAt = w, now
+	if job.subset != nil {
+		job.subset.last, job.subset.lastAt = w, now
+	}
 	job.isLight = job.priority == protocol.PriorityBestEffort && p.isLight(job.flow)
 	p.countJob(now, job, 1)
 	job.assignedAtStart = uint32(w.assigned)

@@ -68,6 +68,7 @@ type pool struct {
 	sets    workerSets
 	totals  poolTotals
 	layout
+	subsets    map[protocol.Incarnation]*subset
 	shortfall  bool
 	isAllRigid bool
 
@@ -285,6 +286,7 @@ func (p *pool) refresh(now protocol.Time) {
 	p.conformingMean += (float64(p.counts[protocol.PriorityConforming]-p.totals.stranded) - p.conformingMean) * conformingMeanGain
 	p.updateLimits()
 	p.updateReference()
+	p.resizeSubsets()
 	var usageSum, weightedSum float64
 	for _, f := range p.flows {
 		f.chargeUsage(now)

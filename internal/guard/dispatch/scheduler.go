@@ -88,6 +88,7 @@ func New(config Config) *Scheduler {
 // prepareJob initializes the private fields of a job that has no worker.
 func (s *Scheduler) prepareJob(now protocol.Time, job *Job) *pool {
 	job.flow = s.getFlow(&job.Features)
+	job.subset = job.flow.pool.countGatewayJob(job.Gateway)
 	job.flow.pool.estimateJob(now, job)
 	switch {
 	case job.Class != protocol.Assured:

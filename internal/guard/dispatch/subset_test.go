@@ -1,0 +1,137 @@
+package dispatch
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+func (c *cluster) getMeanConnectionCount() int {
+	total := 0
+	for _, workers := range c.workersByGateway {
+		total += len(workers)
+	}
+	return total / c.gateways
+}
+
+func TestGatewaysKeepToSubsetsOfManyWorkers(t *testing.T) {
+	for _, load := range []float64{0.6, 1.5} {
+		t.Run(fmt.Sprint("load=", load), func(t *testing.T) {
+			t.Parallel()
+			s := newScenario(fastCancel, 10*time.Millisecond)
+			s.workers, s.gateways, s.measureFrom, s.runTime = 1200, 24, time.Second/2, 3*time.Second/2
+			s.addContracts(0.3, 0)
+			s.addTenants(20, tenantSpec{rate: s.getCapacityRPS() * (load - 0.3) / 20, size: drawInteractiveSize})
+			c := s.run()
+			assertLatencyFloor(t, c, contractCount)
+			assert.Less(t, c.getMeanConnectionCount(), 2*subsetOverlap*s.workers/s.gateways)
+			assert.Greater(t, c.useful, 0.85*min(load, 1))
+		})
+	}
+}
+
+func TestSubsetsKeepLatencyFloorThroughWorkerLossAndFailover(t *testing.T) {
+	t.Parallel()
+	s := newScenario(fastCancel, 10*time.Millisecond)
+	s.workers, s.gateways, s.measureFrom, s.runTime = 400, 24, time.Second/2, 2*time.Second
+	s.addContracts(0.4, 0)
+	s.addTenants(4, tenantSpec{rate: s.getCapacityRPS() / 10, size: drawInteractiveSize})
+	s.actions = append(s.actions, action{time.Second, func(c *cluster) {
+		// Adjacent positions cover whole ranges of some gateways.
+		for _, w := range c.schedulers[0].pools[0].workers[:s.workers/4] {
+			c.unreachable[w.id] = true
+		}
+	}}, action{3 * time.Second / 2, (*cluster).failOver})
+	assertLatencyFloor(t, s.run(), contractCount)
+}
+
+func TestLearnerLowersTailLatencyWithinSubsets(t *testing.T) {
+	t.Parallel()
+	run := func(newLearner func(*cluster) learner) *cluster {
+		s := newScenario(fastCancel, shortCommit)
+		s.workers, s.gateways, s.measureFrom, s.runTime = 320, 32, 3*time.Second, 7*time.Second
+		s.simulator.WorkerSpread, s.newLearner = 0.7, newLearner
+		s.addTenants(20, tenantSpec{rate: s.getCapacityRPS() / 80, size: drawHeavyTailedSize})
+		c := s.run()
+		assert.Less(t, c.getMeanConnectionCount(), 3*minRangeLength)
+		return c
+	}
+	baseline, learned := getQuantile(run(nil).latencies, 0.99), getQuantile(run(newRealLearner("none")).latencies, 0.99)
+	t.Logf("population p99: %s with the baseline policy, %s with the learner", baseline, learned)
+	assert.Less(t, learned, baseline*3/4)
+}
+
+// placeJob submits and cancels one best-effort job.
+func placeJob(scheduler *Scheduler, now protocol.Time, gateway protocol.Incarnation, proposed protocol.WorkerID) Verdict {
+	job := &Job{Gateway: gateway, Class: protocol.BestEffort, Arrival: now, Features: protocol.Features{Tenant: 1, Model: testModel},
+		Proposal: protocol.Proposal{Present: proposed != 0, Admit: true, Workers: [3]protocol.WorkerID{proposed}}}
+	verdict := scheduler.Submit(now, job)
+	scheduler.Finish(now, job, &protocol.Outcome{Cause: protocol.CodeCancelled})
+	return verdict
+}
+
+func newLargeScheduler(workerCount int) *Scheduler {
+	s := newScenario(fastCancel, shortCommit)
+	s.workers = workerCount
+	s.addTenants(1, tenantSpec{})
+	scheduler := New(Config{})
+	scheduler.SetCatalog(testEpoch, s.buildCatalog())
+	return scheduler
+}
+
+func TestProposalsKeepToSubset(t *testing.T) {
+	const workerCount, subsetSize = 1000, 2 * minRangeLength
+	scheduler := newLargeScheduler(workerCount)
+	used, overrides := map[protocol.WorkerID]bool{}, map[protocol.Override]int{}
+	for id := range protocol.WorkerID(workerCount) {
+		verdict := placeJob(scheduler, testEpoch, 1, id+1)
+		used[verdict.Placement.Worker] = true
+		overrides[verdict.Override]++
+	}
+	assert.Len(t, used, subsetSize)
+	assert.Equal(t, map[protocol.Override]int{protocol.OverrideNone: subsetSize, protocol.OverrideOutsideSubset: workerCount - subsetSize}, overrides)
+}
+
+func TestSubsetLengthFollowsGatewayShare(t *testing.T) {
+	const workerCount, gatewayCount = 1000, 90
+	scheduler := newLargeScheduler(workerCount)
+	for index := range 100 * 100 {
+		placeJob(scheduler, testEpoch, protocol.Incarnation(min(index%100, gatewayCount)), 0)
+	}
+	p := scheduler.pools[0]
+	p.resizeSubsets()
+	assert.Equal(t, minRangeLength, p.subsets[0].length)
+	assert.Equal(t, subsetOverlap*workerCount/10/2, p.subsets[gatewayCount].length)
+	for range 10 * subsetDecayDivisor {
+		p.resizeSubsets()
+	}
+	assert.Empty(t, p.subsets, "idle gateways must be forgotten")
+}
+
+// BenchmarkTenfoldConnections reports how many of 20,000 worker addresses the gateways use in 1.5 s at 1.8M requests/s.
+func BenchmarkTenfoldConnections(b *testing.B) {
+	for b.Loop() {
+		s := newScenario(fastCancel, 10*time.Millisecond)
+		s.workers, s.gateways, s.shards, s.measureFrom, s.runTime = 20_000, 640, 8, time.Second/2, 3*time.Second/2
+		s.addTenants(8, tenantSpec{floorRPS: 125_000, rate: 112_500, size: drawInteractiveSize})
+		s.addTenants(8, tenantSpec{rate: 112_500, size: drawInteractiveSize})
+		s.spreadTenants(0, 0, 1, 2, 3, 4, 5, 6, 7)
+		c := s.runWithControl()
+		b.Log(&c.result)
+		var maxWorkerCount, maxGatewayCount int
+		gatewayCounts := map[protocol.WorkerID]int{}
+		for _, workers := range c.workersByGateway {
+			maxWorkerCount = max(maxWorkerCount, len(workers))
+			for id := range workers {
+				gatewayCounts[id]++
+				maxGatewayCount = max(maxGatewayCount, gatewayCounts[id])
+			}
+		}
+		b.ReportMetric(float64(maxWorkerCount), "max-connections/gateway")
+		b.ReportMetric(float64(maxGatewayCount), "max-connections/worker")
+	}
+}
