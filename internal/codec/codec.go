@@ -6,6 +6,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"time"
 )
 
@@ -24,13 +25,13 @@ type Coder struct {
 	failed   bool
 }
 
-// NewEncoder returns a Coder that appends to buffer.
+// NewEncoder returns a Coder that appends to buffer. It may overwrite any of the buffer's spare capacity.
 func NewEncoder(buffer []byte) Coder { return Coder{buffer: buffer} }
 
 // NewDecoder returns a Coder that consumes data. Decoded byte slices alias data.
 func NewDecoder(data []byte) Coder { return Coder{buffer: data, decoding: true} }
 
-// Append appends the encoding of value to buffer.
+// Append appends the encoding of value to buffer. It may overwrite any of the buffer's spare capacity.
 func Append(buffer []byte, value Codable) []byte {
 	coder := NewEncoder(buffer)
 	value.Code(&coder)
@@ -67,7 +68,54 @@ func (c *Coder) Err() error {
 // Fail marks the input as malformed.
 func (c *Coder) Fail() { c.failed, c.offset = true, len(c.buffer) }
 
+// continuationBits has the high bit of each byte, which in a varint says that another byte follows.
+const continuationBits = 0x8080808080808080
+
+// writeUvarint has no branch on the length of a varint of up to 8 bytes, since the processor cannot predict it.
+func (c *Coder) writeUvarint(value uint64) {
+	start := len(c.buffer)
+	if value >= 1<<56 || cap(c.buffer)-start < 8 {
+		c.buffer = binary.AppendUvarint(c.buffer, value)
+		return
+	}
+	word := value&0x000000000fffffff | value&0x00fffffff0000000<<4
+	word = word&0x00003fff00003fff | word&0x0fffc0000fffc000<<2
+	word = word&0x007f007f007f007f | word&0x3f803f803f803f80<<1
+	lastBit := uint(bits.Len64(word|1)) - 1
+	binary.LittleEndian.PutUint64(c.buffer[start:start+8], word|continuationBits&(1<<(lastBit&56)-1))
+	c.buffer = c.buffer[:start+1+int(lastBit/8)]
+}
+
+// tryWriteByte writes a varint of one byte, if value is that small and there is room. It is inlined.
+func (c *Coder) tryWriteByte(value uint64) bool {
+	if value >= 0x80 || len(c.buffer) == cap(c.buffer) {
+		return false
+	}
+	c.buffer = c.buffer[:len(c.buffer)+1]
+	c.buffer[len(c.buffer)-1] = byte(value)
+	return true
+}
+
+// tryReadByte reads a varint if it has one byte. It is inlined.
+func (c *Coder) tryReadByte() (uint64, bool) {
+	if offset := c.offset; uint(offset) < uint(len(c.buffer)) && c.buffer[offset] < 0x80 {
+		c.offset++
+		return uint64(c.buffer[offset]), true
+	}
+	return 0, false
+}
+
 func (c *Coder) readUvarint() uint64 {
+	if rest := c.buffer[c.offset:]; len(rest) >= 8 {
+		word := binary.LittleEndian.Uint64(rest)
+		if ends := ^word & continuationBits; ends != 0 {
+			c.offset += bits.TrailingZeros64(ends)/8 + 1
+			word &= ends ^ (ends - 1)
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		}
+	}
 	var value uint64
 	for shift := uint(0); c.offset < len(c.buffer) && shift < 64; shift += 7 {
 		next := c.buffer[c.offset]
@@ -94,10 +142,15 @@ func (c *Coder) readBytes(length uint64) []byte {
 // Uint codes an unsigned integer as a varint.
 func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, value *T) {
 	if !c.decoding {
-		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
+		if !c.tryWriteByte(uint64(*value)) {
+			c.writeUvarint(uint64(*value))
+		}
 		return
 	}
-	decoded := c.readUvarint()
+	decoded, isRead := c.tryReadByte()
+	if !isRead {
+		decoded = c.readUvarint()
+	}
 	if *value = T(decoded); uint64(*value) != decoded {
 		c.Fail()
 	}
@@ -106,10 +159,16 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, value *T) {
 // Delta codes value as a zigzag varint of its difference from base.
 func Delta[T ~int64 | ~uint64](c *Coder, value *T, base T) {
 	if !c.decoding {
-		c.buffer = binary.AppendVarint(c.buffer, int64(*value-base))
+		difference := int64(*value - base)
+		if zigzag := uint64(difference<<1 ^ difference>>63); !c.tryWriteByte(zigzag) {
+			c.writeUvarint(zigzag)
+		}
 		return
 	}
-	zigzag := c.readUvarint()
+	zigzag, isRead := c.tryReadByte()
+	if !isRead {
+		zigzag = c.readUvarint()
+	}
 	*value = base + T(int64(zigzag>>1)^-int64(zigzag&1))
 }
 
@@ -147,20 +206,27 @@ func Array(c *Coder, value []byte) {
 
 // Flags codes booleans as one varint, the first in the lowest bit.
 func Flags(c *Coder, flags ...*bool) {
-	var bits uint64
+	var mask uint64
 	if c.decoding {
-		bits = c.readUvarint()
+		isRead := false
+		if mask, isRead = c.tryReadByte(); !isRead {
+			mask = c.readUvarint()
+		}
 		for index, flag := range flags {
-			*flag = bits>>index&1 == 1
+			*flag = mask>>(index&63)&1 == 1
 		}
 		return
 	}
 	for index, flag := range flags {
-		if *flag {
-			bits |= 1 << index
+		var bit uint64
+		if *flag { // This compiles to no branch.
+			bit = 1
 		}
+		mask |= bit << (index & 63)
 	}
-	c.buffer = binary.AppendUvarint(c.buffer, bits)
+	if !c.tryWriteByte(mask) {
+		c.writeUvarint(mask)
+	}
 }
 
 // Bytes codes a length-prefixed byte slice. The decoded slice aliases the input.

@@ -9,15 +9,17 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
-const uuidTextBytes = 36
-
 // ParseEmbeddedWindow returns the creation time of a UUIDv7 or ULID, at least 1,
 // or 0 for any other request ID.
 func ParseEmbeddedWindow(requestID []byte) protocol.Window {
 	var milliseconds uint64
 	switch {
 	case len(requestID) == uuidTextBytes && requestID[14] == '7':
-		id, err := uuid.ParseBytes(requestID)
+		var id uuid.UUID
+		var err error
+		if !ParseCanonicalUUID(requestID, (*[16]byte)(&id)) { // The library also takes uppercase digits, but is slower.
+			id, err = uuid.ParseBytes(requestID)
+		}
 		if err != nil || id.Variant() != uuid.RFC4122 {
 			return 0
 		}

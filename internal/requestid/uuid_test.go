@@ -25,3 +25,17 @@ func FuzzCanonicalUUIDAgreesWithLibrary(f *testing.F) {
 		}
 	})
 }
+
+func TestCanonicalUUIDAgreesWithLibraryOnEveryByteAtEveryPosition(t *testing.T) {
+	for position := range uuidTextBytes {
+		for value := range 256 {
+			text := []byte("0192f3a1-7b2c-7def-8abc-0123456789ff")
+			text[position] = byte(value)
+			var id [16]byte
+			expected, err := uuid.ParseBytes(text)
+			isCanonical := err == nil && expected.String() == string(text)
+			require.Equal(t, isCanonical, ParseCanonicalUUID(text, &id), "%q", text)
+			require.True(t, !isCanonical || expected == id, "%q", text)
+		}
+	}
+}
