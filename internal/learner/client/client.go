@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	learnerv1 "github.com/floorguard/floorguard/api/learner/v1"
 	"github.com/floorguard/floorguard/internal/learner/wire"
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/protocol"
@@ -46,7 +45,7 @@ type Statistics struct {
 	Proposed  uint64 // got a proposal
 	TimedOut  uint64 // the response missed the deadline
 	Malformed uint64 // the response was invalid
-	Skipped   uint64 // no learner was usable, or the deadline had passed
+	Skipped   uint64 // no learner was usable, the deadline had passed, or the batch was larger than it answers in time
 }
 
 // LinkState describes the connection to one learner.
@@ -97,10 +96,10 @@ func (c *Client) Propose(deadline time.Time, features []protocol.Features, propo
 	if len(features) < minSplitRows {
 		links = links[:1]
 	}
-	rowsPerLink := min((len(features)+len(links)-1)/len(links), learnerv1.MaxBatchRows)
+	rowsPerLink := (len(features) + len(links) - 1) / len(links)
 	for index, link := range links {
 		rows := features[index*rowsPerLink:]
-		batches[index] = link.submitBatch(wire.EncodeFeatures(rows[:min(rowsPerLink, len(rows))]))
+		batches[index] = link.submitBatch(rows[:min(rowsPerLink, len(rows))])
 	}
 	skippedCount := len(features)
 	for index, batch := range batches[:len(links)] {

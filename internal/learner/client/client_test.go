@@ -183,6 +183,33 @@ func TestHungLearnerOpensTheBreakerAndProbesCloseIt(t *testing.T) {
 	assert.Equal(t, protocol.WorkerID(3), proposeRows(client, 3, testTimeout)[2].Workers[1])
 }
 
+func TestBreakerThatOpenedOnLargeBatchesClosesAgain(t *testing.T) {
+	client, learners := startCluster(t, 1, Config{Budget: testTimeout})
+	failLargeBatch := func(r *learnerv1.AdviseResponse) { r.Admit = r.Admit[:min(len(r.Admit), 1000)] }
+	learners[0].corrupt.Store(&failLargeBatch)
+	// The hung learner gets only large batches before the breaker opens.
+	learners[0].isHung.Store(true)
+	for client.IsAvailable() {
+		proposeRows(client, 4000, 10*time.Millisecond)
+	}
+	learners[0].isHung.Store(false)
+	require.Eventually(t, client.IsAvailable, testTimeout, testPollInterval)
+	require.Eventually(t, func() bool { return proposeRows(client, 4000, testTimeout)[0].Present }, testTimeout, testPollInterval)
+}
+
+func TestRowLimitSettlesAtWhatTheLearnerAnswersInTime(t *testing.T) {
+	limit := learnerv1.MaxBatchRows
+	for _, rowTime := range []time.Duration{time.Microsecond, 10 * time.Microsecond, 2 * time.Microsecond} {
+		var elapsed time.Duration
+		for range 20 {
+			rowCount := min(limit, 4000)
+			elapsed = time.Duration(rowCount) * rowTime
+			limit = adaptRowLimit(limit, rowCount, elapsed <= DefaultBudget, elapsed, DefaultBudget)
+		}
+		assert.InDelta(t, DefaultBudget*3/4, elapsed, float64(DefaultBudget/4), "a row takes %s", rowTime)
+	}
+}
+
 func TestServerWithAnotherRoleIsRejected(t *testing.T) {
 	authority := pkitest.NewAuthority(t)
 	fake := startFakeLearner(t, authority.Issue(pki.RoleWorker, "worker"), 1)

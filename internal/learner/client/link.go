@@ -20,6 +20,8 @@ const (
 	// flushFeedRows sends a feed of that size at once. A batch or probe that carried a
 	// larger one would spend its time budget on it.
 	flushFeedRows = 1024
+	// minRowLimit is the least link.rowLimit, and the size of a probe. So few rows cost less than their message.
+	minRowLimit = 64
 	// probeTimeout is the time after which an unanswered batch no longer delays the next probe.
 	probeTimeout = 500 * time.Millisecond
 )
@@ -38,20 +40,23 @@ type batch struct {
 }
 
 // link is the state of the connection to one learner. No method blocks on the
-// network, and mutex is never held during I/O, logging or encoding.
+// network, and mutex is never held during I/O or logging.
 type link struct {
 	config  *Config
 	address string
 	logger  *slog.Logger
 	usable  atomic.Bool   // connected, and the breaker is closed
 	wakeUp  chan struct{} // tells the sender that there is something to send
+	// rowLimit is the most rows of a batch. It follows what the learner answers within its budget, so
+	// a leader that is busier than its learner gets proposals for a part of each step, instead of none.
+	rowLimit atomic.Int64
 
 	mutex        sync.Mutex // protects the fields below
 	isConnected  bool
 	breaker      breaker
 	lastFailure  error
 	lastSequence uint64
-	lastFeatures *learnerv1.Features // replayed by probes
+	probeRows    []protocol.Features // from the last batch
 	open         []*batch            // unanswered, by sequence
 	unsent       []*batch
 	feeds        []protocol.Feed
@@ -59,7 +64,9 @@ type link struct {
 }
 
 func newLink(config *Config, address string) *link {
-	return &link{config: config, address: address, logger: config.Logger.With("learner", address), wakeUp: make(chan struct{}, 1)}
+	l := &link{config: config, address: address, logger: config.Logger.With("learner", address), wakeUp: make(chan struct{}, 1)}
+	l.rowLimit.Store(learnerv1.MaxBatchRows)
+	return l
 }
 
 // unlock publishes the state to the lock-free readers and releases mutex.
@@ -75,8 +82,9 @@ func (l *link) setConnected(isConnected bool) {
 	l.isConnected, l.open, l.unsent, l.feeds, l.feedRowCount = isConnected, nil, nil, nil, 0
 }
 
-// submitBatch queues features for sending. It returns nil if the learner has too many open batches.
-func (l *link) submitBatch(features *learnerv1.Features) *batch {
+// submitBatch queues the first rowLimit rows for sending. It returns nil if the learner has too many open batches.
+func (l *link) submitBatch(rows []protocol.Features) *batch {
+	features := wire.EncodeFeatures(rows[:min(len(rows), int(l.rowLimit.Load()))])
 	now := time.Now()
 	l.mutex.Lock()
 	defer l.unlock()
@@ -85,11 +93,11 @@ func (l *link) submitBatch(features *learnerv1.Features) *batch {
 		l.breaker.recordBatch(now, false)
 		return nil
 	}
-	l.lastFeatures = features
-	return l.addBatchLocked(now, false)
+	l.probeRows = append(l.probeRows[:0], rows[:min(len(rows), minRowLimit)]...)
+	return l.addBatchLocked(now, features, false)
 }
 
-// submitProbe replays the last batch if the breaker is open and the learner has no backlog.
+// submitProbe replays the start of the last batch if the breaker is open and the learner has no backlog.
 func (l *link) submitProbe(now time.Time) {
 	l.mutex.Lock()
 	defer l.unlock()
@@ -103,13 +111,13 @@ func (l *link) submitProbe(now time.Time) {
 		l.open = nil
 		l.breaker.recordProbe(now, false)
 	}
-	l.addBatchLocked(now, true)
+	l.addBatchLocked(now, wire.EncodeFeatures(l.probeRows), true)
 }
 
-func (l *link) addBatchLocked(now time.Time, isProbe bool) *batch {
+func (l *link) addBatchLocked(now time.Time, features *learnerv1.Features, isProbe bool) *batch {
 	l.lastSequence++
 	added := &batch{
-		sequence: l.lastSequence, features: l.lastFeatures, rowCount: len(l.lastFeatures.GetTenant()),
+		sequence: l.lastSequence, features: features, rowCount: len(features.Tenant),
 		isProbe: isProbe, submittedAt: now, done: make(chan struct{}),
 	}
 	l.open, l.unsent = append(l.open, added), append(l.unsent, added)
@@ -182,7 +190,20 @@ func (l *link) scoreBatchLocked(now time.Time, scored *batch, failure error) {
 		l.breaker.recordProbe(now, failure == nil)
 	} else {
 		l.breaker.recordBatch(now, failure == nil)
+		l.rowLimit.Store(int64(adaptRowLimit(int(l.rowLimit.Load()), scored.rowCount, failure == nil, now.Sub(scored.submittedAt), l.config.Budget)))
 	}
+}
+
+// adaptRowLimit returns the limit after a batch of rowCount rows. It halves after a failure, and
+// grows while batches leave a quarter of the budget unused.
+func adaptRowLimit(limit, rowCount int, succeeded bool, elapsed, budget time.Duration) int {
+	if !succeeded {
+		return max(min(limit/2, rowCount), minRowLimit)
+	}
+	if elapsed < budget*3/4 {
+		return min(max(limit, rowCount+rowCount/2), learnerv1.MaxBatchRows)
+	}
+	return limit
 }
 
 // queueFeed drops the queued feeds when the queue is full: recent events are worth more.
