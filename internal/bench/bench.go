@@ -70,7 +70,7 @@ func (b *Bench) runAndCollect(ctx context.Context, s *scenario.Scenario) (err er
 	} else if b.Cluster.APIKeys, err = b.createTenants(ctx, s); err != nil {
 		return err
 	}
-	if err := b.writePlan(ctx, s, 1, localStartDelay); err != nil {
+	if err := b.writePlan(ctx, s, Parts{Load: 1}, localStartDelay); err != nil {
 		return err
 	}
 	if err := b.runPart(ctx, 0, processes); err != nil {

@@ -85,10 +85,10 @@ func TestRunInPartsOnAnExistingCluster(t *testing.T) {
 	t.Cleanup(func() { assert.NoError(t, cluster.Stop()) })
 	shared := []string{"--cluster", cluster.GetFilePath(), "--output", t.TempDir()}
 
-	_, err = runCommand(t, append(shared, "prepare", "--scenario", writeScenario(t, testScenario), "--parts", "2", "--start-in", "3s")...)
+	_, err = runCommand(t, append(shared, "prepare", "--scenario", writeScenario(t, testScenario), "--parts", "2", "--fault-parts", "1", "--start-in", "3s")...)
 	require.NoError(t, err)
 	var parts errgroup.Group
-	for part := range 2 {
+	for part := range 3 {
 		parts.Go(func() error {
 			_, err := runCommand(t, slices.Concat(shared, []string{"run", "--part", strconv.Itoa(part)})...)
 			return err

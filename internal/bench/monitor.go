@@ -24,6 +24,8 @@ const (
 	// cpuInterval bounds the CPU time that is lost with a killed node.
 	cpuInterval   = 5 * time.Second
 	sampleTimeout = time.Second
+	// scrapeSpacing separates the nodes' samples, because thousands of scrapes at once would delay requests.
+	scrapeSpacing = 500 * time.Microsecond
 )
 
 // monitor samples what the cluster says about itself during a run. A failed sample is skipped,
@@ -108,16 +110,16 @@ func (m *monitor) sampleShortfall(ctx context.Context) {
 // sampleCPU reads every node's CPU time at each phase boundary and every cpuInterval between.
 func (m *monitor) sampleCPU(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, node := range m.cluster.Nodes {
-		group.Go(func() { m.sampleNodeCPU(ctx, node) })
+	for index, node := range m.cluster.Nodes {
+		group.Go(func() { m.sampleNodeCPU(ctx, node, time.Duration(index)*scrapeSpacing) })
 	}
 	group.Wait()
 }
 
-func (m *monitor) sampleNodeCPU(ctx context.Context, node clusterfile.Node) {
+func (m *monitor) sampleNodeCPU(ctx context.Context, node clusterfile.Node, delay time.Duration) {
 	var previousStart, previousSeconds float64
 	sample := func(at time.Time, phase int) {
-		if !injector.SleepUntil(ctx, at) {
+		if !injector.SleepUntil(ctx, at.Add(delay)) {
 			return
 		}
 		families, err := scrapeMetrics(ctx, node.OpsURL)

@@ -46,7 +46,10 @@ func (b *Bench) runPart(ctx context.Context, part int, processes injector.Proces
 	}
 	defer client.Close()
 	monitor := newMonitor(run, b.Cluster, client)
-	progress := &progressPrinter{bench: b, run: run, monitor: monitor, generatorCount: run.Generators / run.Parts, seconds: make(map[int]*secondProgress)}
+	progress := &progressPrinter{bench: b, run: run, monitor: monitor, seconds: make(map[int]*secondProgress)}
+	if count := plan.Scenario.Client.Generators; part*count < run.Generators {
+		progress.generatorCount = count
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range progress.generatorCount {
 		group.Go(func() error { return b.runGeneratorProcess(ctx, part*progress.generatorCount+index, progress.add) })

@@ -45,11 +45,21 @@ func readPlan(directory string) (*history.Run, *plan, error) {
 	return run, p, history.ReadJSON(filepath.Join(directory, planFileName), p)
 }
 
-// Prepare creates the scenario's tenants and keys on the cluster, and plans a run of partCount
-// machines that starts after startDelay.
-func (b *Bench) Prepare(ctx context.Context, s *scenario.Scenario, partCount int, startDelay time.Duration) (err error) {
-	if partCount < 1 || partCount > maxParts || startDelay < localStartDelay {
-		return fmt.Errorf("--parts must be from 1 to %d and --start-in at least %s, got %d and %s", maxParts, localStartDelay, partCount, startDelay)
+// Parts counts the machines of a run.
+type Parts struct {
+	// Load counts those that offer load. They have the first part numbers.
+	Load int
+	// FaultsOnly counts those that only inject the faults on their own nodes.
+	FaultsOnly int
+}
+
+// Prepare creates the scenario's tenants and keys on the cluster, and plans a run that starts after startDelay.
+func (b *Bench) Prepare(ctx context.Context, s *scenario.Scenario, parts Parts, startDelay time.Duration) (err error) {
+	if parts.Load < 1 || parts.Load > maxParts || startDelay < localStartDelay {
+		return fmt.Errorf("--parts must be from 1 to %d and --start-in at least %s, got %d and %s", maxParts, localStartDelay, parts.Load, startDelay)
+	}
+	if parts.FaultsOnly < 0 || parts.FaultsOnly > len(b.Cluster.Nodes) {
+		return fmt.Errorf("--fault-parts must be from 0 to the count of nodes, %d, got %d", len(b.Cluster.Nodes), parts.FaultsOnly)
 	}
 	if err := b.createDirectory(s); err != nil {
 		return err
@@ -57,7 +67,7 @@ func (b *Bench) Prepare(ctx context.Context, s *scenario.Scenario, partCount int
 	if b.Cluster.APIKeys, err = b.createTenants(ctx, s); err != nil {
 		return err
 	}
-	return b.writePlan(ctx, s, partCount, startDelay)
+	return b.writePlan(ctx, s, parts, startDelay)
 }
 
 func makeTenantsFile(s *scenario.Scenario) config.TenantsFile {
@@ -117,7 +127,7 @@ func findModel(status *admin.Status, name string) admin.ModelStatus {
 	return admin.ModelStatus{}
 }
 
-func (b *Bench) writePlan(ctx context.Context, s *scenario.Scenario, partCount int, startDelay time.Duration) error {
+func (b *Bench) writePlan(ctx context.Context, s *scenario.Scenario, parts Parts, startDelay time.Duration) error {
 	if err := injector.ValidateTargets(s, b.Cluster); err != nil {
 		return err
 	}
@@ -126,7 +136,7 @@ func (b *Bench) writePlan(ctx context.Context, s *scenario.Scenario, partCount i
 		return err
 	}
 	start := time.Now().Add(startDelay + time.Second).Truncate(time.Second)
-	run.Start, run.Parts, run.Generators = start.UnixMicro(), partCount, partCount*s.Client.Generators
+	run.Start, run.Parts, run.Generators = start.UnixMicro(), parts.Load+parts.FaultsOnly, parts.Load*s.Client.Generators
 	p := plan{Scenario: s}
 	for _, gateway := range b.Cluster.ListNodes(pki.RoleGateway) {
 		run.Gateways, p.GatewayURLs = append(run.Gateways, gateway.Name), append(p.GatewayURLs, gateway.URL)

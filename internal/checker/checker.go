@@ -39,7 +39,7 @@ type evidence struct {
 	hasExecutions bool
 }
 
-// Check verifies the run in directory. It needs temporary space there of about 230 bytes a
+// Check verifies the run in directory. It needs temporary space there of about 90 bytes a
 // request. An error means that the files are unusable, not that a promise is broken.
 func Check(ctx context.Context, directory string) (*Report, error) {
 	return checkInPartitions(ctx, directory, defaultPartitionAttempts)
@@ -83,7 +83,7 @@ func readEvidence(directory string) (*evidence, error) {
 	for range run.Phases {
 		all.CPUSeconds = append(all.CPUSeconds, make(map[string]float64))
 	}
-	skipCounts := make(map[string]int)
+	accepted := make(map[string]bool)
 	for part := range run.Parts {
 		var observations history.Observations
 		if err := history.ReadJSON(history.GetObservationsPath(directory, part), &observations); err != nil {
@@ -92,15 +92,19 @@ func readEvidence(directory string) (*evidence, error) {
 		all.Faults = append(all.Faults, observations.Faults...)
 		all.Shortfalls = append(all.Shortfalls, observations.Shortfalls...)
 		all.Errors = append(all.Errors, observations.Errors...)
-		for _, fault := range observations.Skipped {
-			if skipCounts[fault]++; skipCounts[fault] == run.Parts {
-				all.Errors = append(all.Errors, fault+": no part of the run is on that node's machine")
-			}
+		all.Skipped = append(all.Skipped, observations.Skipped...)
+		for _, fault := range observations.Accepted {
+			accepted[fault] = true
 		}
 		for phase, byRole := range observations.CPUSeconds[:min(len(run.Phases), len(observations.CPUSeconds))] {
 			for role, seconds := range byRole {
 				all.CPUSeconds[phase][role] += seconds
 			}
+		}
+	}
+	for _, fault := range all.Skipped {
+		if !accepted[fault] {
+			all.Errors = append(all.Errors, fault+": no part of the run is on that node's machine")
 		}
 	}
 	slices.SortStableFunc(all.Faults, func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) })

@@ -238,6 +238,45 @@ func TestTruncatedAttemptsAreAnError(t *testing.T) {
 	assert.ErrorContains(t, err, "the generator did not finish")
 }
 
+func TestCompressedRecordsGiveTheSameReport(t *testing.T) {
+	f := newFixture()
+	f.addWindow(0, 10)
+	duplicated := f.addCompletion(hobby, getTime(1), false)
+	duplicated.executions = append(duplicated.executions, duplicated.executions[0])
+	directory := f.write(t)
+	expected, err := Check(t.Context(), directory)
+	require.NoError(t, err)
+	require.Equal(t, VerdictFail, expected.Verdict)
+
+	paths := []string{history.GetAttemptsPath(directory, 0), history.GetExecutionsPath(directory, f.run.Workers[0].Name)}
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path+".zst", blockEncoder.EncodeAll(content, nil), 0o600))
+		require.NoError(t, os.Remove(path))
+	}
+	actual, err := Check(t.Context(), directory)
+	require.NoError(t, err)
+	assert.Equal(t, expected, actual)
+
+	info, err := os.Stat(paths[1] + ".zst")
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(paths[1]+".zst", info.Size()-1))
+	_, err = Check(t.Context(), directory)
+	assert.ErrorContains(t, err, "unexpected EOF")
+}
+
+func TestFaultThatAnotherPartInjectedDoesNotVoidTheRun(t *testing.T) {
+	f := newFixture()
+	f.addWindow(0, 10)
+	f.observations.Skipped, f.run.Parts = []string{"kill guard-1"}, 2
+	directory := f.write(t)
+	require.NoError(t, history.WriteJSON(history.GetObservationsPath(directory, 1), history.Observations{Accepted: f.observations.Skipped}))
+	report, err := Check(t.Context(), directory)
+	require.NoError(t, err)
+	assert.Equal(t, VerdictPass, report.Verdict)
+}
+
 // BenchmarkCheck checks 2,000,000 requests, half of them assured, with all of their records.
 func BenchmarkCheck(b *testing.B) {
 	const rate, seconds = 100_000, 20

@@ -8,13 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
 
-	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/floorguard/floorguard/internal/checker/history"
@@ -31,7 +29,7 @@ func ingest(ctx context.Context, directory string, e *evidence, partitions *part
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			file, err := os.Open(path)
+			file, err := history.OpenRecords(path)
 			if err != nil {
 				return err
 			}
@@ -65,11 +63,6 @@ func ingest(ctx context.Context, directory string, e *evidence, partitions *part
 }
 
 func ingestAudit(ctx context.Context, source io.Reader, run *history.Run, partitions *partitions) ([]history.Capacity, error) {
-	decoder, err := zstd.NewReader(source)
-	if err != nil {
-		return nil, err
-	}
-	defer decoder.Close()
 	type chunk struct {
 		text       string
 		capacities []history.Capacity
@@ -100,7 +93,7 @@ func ingestAudit(ctx context.Context, source io.Reader, run *history.Run, partit
 	var chunks []*chunk
 	group.Go(func() error {
 		defer close(queue)
-		scanner := bufio.NewScanner(decoder)
+		scanner := bufio.NewScanner(source)
 		scanner.Buffer(make([]byte, auditChunkBytes), auditChunkBytes)
 		scanner.Split(splitWholeLines)
 		for scanner.Scan() {

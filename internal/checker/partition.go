@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"unsafe"
 
 	"github.com/floorguard/floorguard/internal/checker/history"
 )
@@ -15,8 +14,7 @@ import (
 const (
 	defaultPartitionAttempts = 1 << 18
 	// maxPartitions bounds open descriptors: three a partition.
-	maxPartitions      = 1024
-	spillBufferRecords = 256
+	maxPartitions = 1024
 )
 
 // records are the per-request records of one partition, or of one request.
@@ -27,7 +25,7 @@ type records struct {
 }
 
 // partitions are temporary files that split all records by request number, so that memory use does
-// not grow with the run's length. They never outlive the process, so they hold raw memory.
+// not grow with the run's length. They never outlive the process, so they hold blocks of raw memory (spill.go).
 type partitions struct {
 	directory                    string
 	count                        int
@@ -37,11 +35,11 @@ type partitions struct {
 func createPartitions(directory string, run *history.Run, partitionAttempts int64) (*partitions, error) {
 	var attemptCount int64
 	for generator := range run.Generators {
-		info, err := os.Stat(history.GetAttemptsPath(directory, generator))
+		count, err := history.EstimateAttemptCount(history.GetAttemptsPath(directory, generator))
 		if err != nil {
 			return nil, err
 		}
-		attemptCount += info.Size() / history.AttemptBytes
+		attemptCount += count
 	}
 	temporary, err := os.MkdirTemp(directory, "partitions-")
 	if err != nil {
@@ -84,13 +82,8 @@ func compareKeys(a, b history.Key) int {
 }
 
 func loadSorted[T any](file *os.File, getOrder func(*T) (history.Key, int64)) ([]T, error) {
-	info, err := file.Stat()
+	unsorted, err := readSpilled[T](file)
 	if err != nil {
-		return nil, err
-	}
-	var zero T
-	unsorted := make([]T, info.Size()/int64(unsafe.Sizeof(zero)))
-	if _, err := file.ReadAt(getBytes(unsorted), 0); err != nil {
 		return nil, err
 	}
 	type position struct {
@@ -114,45 +107,4 @@ func loadSorted[T any](file *os.File, getOrder func(*T) (history.Key, int64)) ([
 		sorted[index] = unsorted[position.index]
 	}
 	return sorted, file.Truncate(0)
-}
-
-// getBytes returns the memory of a slice of pointer-free values.
-func getBytes[T any](values []T) []byte {
-	var zero T
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), len(values)*int(unsafe.Sizeof(zero)))
-}
-
-// spillWriter buffers one goroutine's records for each partition. Several writers may share the
-// files, because os.File serializes whole writes.
-type spillWriter[T any] struct {
-	files   []*os.File
-	buffers [][]T
-	err     error
-}
-
-func newSpillWriter[T any](files []*os.File) *spillWriter[T] {
-	return &spillWriter[T]{files: files, buffers: make([][]T, len(files))}
-}
-
-func (w *spillWriter[T]) add(request uint64, record T) {
-	const multiplier = 0x9e3779b97f4a7c15 // Request numbers are strided, so they are hashed first.
-	index := int(request * multiplier >> 32 % uint64(len(w.files)))
-	if w.buffers[index] = append(w.buffers[index], record); len(w.buffers[index]) == spillBufferRecords {
-		w.flushPartition(index)
-	}
-}
-
-func (w *spillWriter[T]) flushPartition(index int) {
-	if w.err == nil {
-		_, w.err = w.files[index].Write(getBytes(w.buffers[index]))
-	}
-	w.buffers[index] = w.buffers[index][:0]
-}
-
-// flush writes every buffer and returns the first error since the writer was created.
-func (w *spillWriter[T]) flush() error {
-	for index := range w.buffers {
-		w.flushPartition(index)
-	}
-	return w.err
 }

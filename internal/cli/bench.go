@@ -126,7 +126,7 @@ func (f *benchFlags) runScenario(command *cobra.Command) (err error) {
 }
 
 func (f *benchFlags) newPrepareCommand() *cobra.Command {
-	var partCount int
+	var parts bench.Parts
 	var startDelay time.Duration
 	command := &cobra.Command{
 		Use:     "prepare",
@@ -142,11 +142,12 @@ func (f *benchFlags) newPrepareCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return b.Prepare(command.Context(), s, partCount, startDelay)
+			return b.Prepare(command.Context(), s, parts, startDelay)
 		},
 	}
 	f.addScenarioFlags(command)
-	command.Flags().IntVar(&partCount, "parts", 1, "number of machines that offer load")
+	command.Flags().IntVar(&parts.Load, "parts", 1, "number of machines that offer load")
+	command.Flags().IntVar(&parts.FaultsOnly, "fault-parts", 0, "number of further machines that only inject the faults on their own nodes")
 	command.Flags().DurationVar(&startDelay, "start-in", time.Minute, "time until the load starts")
 	return command
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/floorguard/floorguard/internal/bench/scenario"
 	"github.com/floorguard/floorguard/internal/checker/history"
 	"github.com/floorguard/floorguard/internal/clusterfile"
+	"github.com/floorguard/floorguard/internal/pki"
 )
 
 // resolutionLead is how long before a fault its target is resolved. The fault then keeps its offset
@@ -64,7 +65,8 @@ type openFault struct {
 
 type injector struct {
 	Config
-	localNodes map[string]bool
+	localNodes    map[string]bool
+	hasLocalGuard bool
 	// nodeLocks order the actions on each node, so that one fault's end cannot undo the next fault.
 	nodeLocks map[string]*sync.Mutex
 
@@ -79,6 +81,7 @@ func Run(ctx context.Context, config Config) history.Observations {
 	i := &injector{Config: config, localNodes: make(map[string]bool), nodeLocks: make(map[string]*sync.Mutex), open: make(map[faultKey]*openFault)}
 	for _, node := range config.Cluster.Nodes {
 		i.localNodes[node.Name], i.nodeLocks[node.Name] = config.Processes.IsNodeRunning(node.Name), new(sync.Mutex)
+		i.hasLocalGuard = i.hasLocalGuard || node.Role == pki.RoleGuard && i.localNodes[node.Name]
 	}
 	end := config.Start
 	for _, phase := range config.Scenario.Phases {
@@ -123,7 +126,9 @@ func SleepUntil(ctx context.Context, at time.Time) bool {
 
 func (i *injector) runFault(ctx context.Context, fault scenario.Fault, number int, due, end time.Time) {
 	action := actions[fault.Action]
-	if !action.local && !i.FirstPart || !SleepUntil(ctx, due.Add(-resolutionLead)) {
+	// Resolving a group's member costs the cluster a status request, which a machine without guards need not send.
+	_, isGroup := groupTargets[fault.Target]
+	if !i.FirstPart && (!action.local || isGroup && !i.hasLocalGuard) || !SleepUntil(ctx, due.Add(-resolutionLead)) {
 		return
 	}
 	label := strings.TrimSpace(fmt.Sprintf("%s %s %s", fault.Action, fault.Value, fault.Files))
@@ -150,10 +155,7 @@ func (i *injector) runFault(ctx context.Context, fault scenario.Fault, number in
 	var announceEnd sync.Once
 	for _, node := range nodes {
 		group.Go(func() {
-			if action.local && !i.localNodes[node.Name] {
-				i.mutex.Lock()
-				defer i.mutex.Unlock()
-				i.observations.Skipped = append(i.observations.Skipped, fmt.Sprintf("fault %d, %s on %s", number, label, node.Name))
+			if action.local && !i.acceptFault(node.Name, fmt.Sprintf("fault %d, %s on %s", number, label, node.Name)) {
 				return
 			}
 			if opened := i.applyAction(ctx, label, operation{i.Processes, i.Cluster, fault, number, node, peers}); opened != nil {
@@ -168,6 +170,18 @@ func (i *injector) runFault(ctx context.Context, fault scenario.Fault, number in
 		})
 	}
 	group.Wait()
+}
+
+// acceptFault reports whether the node runs on this machine, and records what the checker needs to find a fault that no part injected.
+func (i *injector) acceptFault(node, description string) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if isLocal := i.localNodes[node]; isLocal && !i.FirstPart {
+		i.observations.Accepted = append(i.observations.Accepted, description)
+	} else if !isLocal && i.FirstPart {
+		i.observations.Skipped = append(i.observations.Skipped, description)
+	}
+	return i.localNodes[node]
 }
 
 func describeNodes(target string, nodes []clusterfile.Node) string {

@@ -44,7 +44,7 @@ type Run struct {
 	// ControlVoters and ShardVoters name the guards of each group. Without them, every guard counts for every group.
 	ControlVoters []string   `json:"control_voters,omitempty"`
 	ShardVoters   [][]string `json:"shard_voters,omitempty"`
-	// Parts is the number of machines that offer load; Generators counts processes over all parts.
+	// Parts is the number of machines that offer load or inject faults; Generators counts processes over all parts.
 	Parts      int    `json:"parts"`
 	Generators int    `json:"generators"`
 	Limits     Limits `json:"limits"`
@@ -165,8 +165,10 @@ type Observations struct {
 	Shortfalls []ShortfallSample `json:"shortfalls"`
 	// CPUSeconds holds, for each phase, the CPU time by role.
 	CPUSeconds []map[string]float64 `json:"cpu_seconds"`
-	// Skipped names each fault that this part left to another because the node runs on another machine.
-	Skipped []string `json:"skipped"`
+	// Skipped names each fault that the first part left to another because the node runs on another machine.
+	// Accepted names each of those that this part injected.
+	Skipped  []string `json:"skipped"`
+	Accepted []string `json:"accepted"`
 	// Errors lists the faults that could not be injected. Any entry voids the run.
 	Errors []string `json:"errors"`
 }
