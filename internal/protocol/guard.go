@@ -91,14 +91,8 @@ func (l *Leader) Code(c *codec.Coder) {
 	codec.Uint(c, &l.Member)
 }
 
-const (
-	// HeartbeatInterval is the time between a worker process's Heartbeats.
-	HeartbeatInterval = 200 * time.Millisecond
-	// HeartbeatReplyTimeout is how long a worker waits for Leases before it tries another guard.
-	HeartbeatReplyTimeout = 250 * time.Millisecond
-	// MaxHeartbeatCandidates is how many other guards carry a worker's Heartbeats while none answers.
-	MaxHeartbeatCandidates = 2
-)
+// HeartbeatInterval is the time between a worker process's Heartbeats.
+const HeartbeatInterval = 200 * time.Millisecond
 
 // WorkerHealth is a worker's own statement about its capacity.
 type WorkerHealth uint8
@@ -113,8 +107,9 @@ const (
 // Heartbeats renews the leases of all the workers that one process hosts.
 type Heartbeats struct {
 	Process Incarnation // of the transport connection; relays route Leases by it
-	// SentAt is the sender's estimate of the lease clock, from Leases.Elapsed, so that
-	// heartbeats which a relay or the network delayed prolong no lease. 0 means now.
+	// SentAt is the sender's estimate of the lease clock, at most HeartbeatInterval after the last
+	// Leases.Elapsed that it received. Heartbeats that were delayed, or whose sender receives no
+	// answers, therefore prolong no lease. 0 means now.
 	SentAt  time.Duration
 	Workers []Heartbeat
 }

@@ -122,8 +122,8 @@ func (s *simulation) failProcess(target *machine, duration time.Duration) {
 		target.current.pausedUntil = max(target.current.pausedUntil, s.now+duration)
 		s.recordOutage(target, outage{until: s.now + duration, isSilent: true})
 	default:
-		isSilent := s.isolateMachine(target, duration, func(*machine) bool { return true })
-		s.recordOutage(target, outage{until: s.now + duration, isSilent: isSilent})
+		s.isolateMachine(target, duration, func(*machine) bool { return true })
+		s.recordOutage(target, outage{until: s.now + duration, isSilent: true})
 	}
 }
 
@@ -154,9 +154,8 @@ func (s *simulation) blockPackets(kind string, target *machine, duration time.Du
 	s.partitions = append(s.partitions, partition{s.now + duration, matches})
 }
 
-// isolateMachine blocks one or both directions between target and the selected
-// machines, and reports whether target's own packets are blocked.
-func (s *simulation) isolateMachine(target *machine, duration time.Duration, isSelected func(*machine) bool) bool {
+// isolateMachine blocks one or both directions between target and the selected machines.
+func (s *simulation) isolateMachine(target *machine, duration time.Duration, isSelected func(*machine) bool) {
 	kind := drawElement(s, "partition", "partition", "inbound partition", "outbound partition")
 	inbound, outbound := kind != "outbound partition", kind != "inbound partition"
 	s.blockPackets(kind, target, duration, func(from, to *machine) bool {
@@ -169,7 +168,6 @@ func (s *simulation) isolateMachine(target *machine, duration time.Duration, isS
 			}
 		}
 	}
-	return outbound
 }
 
 func (s *simulation) backUpDisk(target *machine) {
@@ -226,13 +224,12 @@ func (s *simulation) failWorker(duration time.Duration) {
 		w.hungUntil = max(w.hungUntil, s.now+duration)
 		if kind == 0 { // Its own health check notices.
 			w.schedule(duration/2, w.checkHealth)
-
 		}
 		s.recordOutage(w.machine, outage{until: s.now + duration})
 	case kind <= 3:
 		otherRole := drawElement(s, roleGuard, roleGateway, roleGateway)
-		isSilent := s.isolateMachine(w.machine, duration, func(other *machine) bool { return other.role == otherRole })
-		s.recordOutage(w.machine, outage{until: s.now + duration, isSilent: isSilent && otherRole == roleGuard})
+		s.isolateMachine(w.machine, duration, func(other *machine) bool { return other.role == otherRole })
+		s.recordOutage(w.machine, outage{until: s.now + duration, isSilent: otherRole == roleGuard})
 	default:
 		s.failProcess(w.machine, duration)
 	}

@@ -102,7 +102,7 @@ func (e *execution) formatOutput() (output []byte) {
 // outage is an interval in which a fault impaired a gateway or worker.
 type outage struct {
 	from, until time.Duration
-	// isSilent is set if it sent nothing, and isDeath if its process ended.
+	// isSilent is set if it could not send to the guards or not receive from them, and isDeath if its process ended.
 	isSilent, isDeath bool
 }
 

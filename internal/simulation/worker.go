@@ -1,17 +1,16 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/codec"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/guardlink"
 )
 
 const (
 	modelName        = "model"
-	maxBackoffRounds = 2
 	streamChunkCount = 3
 )
 
@@ -24,17 +23,13 @@ type worker struct {
 	running map[*execution]bool
 	// dispatched lists the assignments that have arrived, for NoFence.
 	dispatched map[[2]uint64]bool
-
-	// The fields below choose a guard for heartbeats, as package worker does.
-	primary    *socket
-	candidates []*socket
-	lastGuard  int
-	dialTimer  *timer // runs while an answer is outstanding
-	dialCount  int
+	selector   *guardlink.Selector[*socket]
+	dialTimer  *timer
 }
 
 func (s *simulation) bootWorker(p *process) {
-	w := &worker{process: p, running: map[*execution]bool{}, dispatched: map[[2]uint64]bool{}, lastGuard: s.random.IntN(s.GuardCount)}
+	w := &worker{process: p, running: map[*execution]bool{}, dispatched: map[[2]uint64]bool{}}
+	w.selector = guardlink.NewSelector(p.readMonotonic(), s.GuardCount, s.random.IntN(s.GuardCount), (*socket).close)
 	limits := core.DefaultLimits()
 	limits.ResultCacheBytes = s.ResultCacheBytes
 	w.host = core.NewHost(limits, s.drawIncarnation)
@@ -163,56 +158,38 @@ func (w *worker) endExecution(now protocol.Time, job *core.Job, ended *execution
 }
 
 func (w *worker) sendHeartbeats() {
+	w.sendHeartbeatsTo(w.selector.BeginHeartbeats(w.readMonotonic())...)
+	w.scheduleDial()
+}
+
+func (w *worker) sendHeartbeatsTo(sockets ...*socket) {
 	heartbeats := &protocol.Heartbeats{Process: w.incarnation, SentAt: w.host.EstimateLeaseClock(origin.Add(w.readMonotonic())),
 		Workers: w.host.BuildHeartbeats(nil)}
-	for _, connected := range append([]*socket{w.primary}, w.candidates...) {
-		if connected != nil {
-			connected.send(protocol.FrameHeartbeats, heartbeats)
-		}
-	}
-	if w.dialTimer.at == 0 {
-		w.scheduleDial(protocol.HeartbeatReplyTimeout)
+	for _, connected := range sockets {
+		connected.send(protocol.FrameHeartbeats, heartbeats)
 	}
 }
 
-func (w *worker) scheduleDial(delay time.Duration) {
-	w.dialTimer.reset(delay << min(w.dialCount/(w.GuardCount+1), maxBackoffRounds))
+func (w *worker) scheduleDial() {
+	if at, isScheduled := w.selector.GetNextDialTime(); isScheduled {
+		w.dialTimer.shorten(at - w.readMonotonic())
+	}
 }
 
 func (w *worker) dialNextGuard() {
-	if w.lastGuard = (w.lastGuard + 1) % w.GuardCount; w.primary != nil && w.lastGuard == w.primary.peer.owner.index {
-		w.lastGuard = (w.lastGuard + 1) % w.GuardCount
+	if index, isDue := w.selector.BeginDial(w.readMonotonic()); isDue {
+		w.dial(w.machines[roleGuard][index], func(connected *socket) { w.serveGuard(index, connected) })
 	}
-	w.dialCount++
-	w.scheduleDial(protocol.HeartbeatReplyTimeout)
-	dialed := w.lastGuard
-	w.dial(w.machines[roleGuard][dialed], func(connected *socket) {
-		switch {
-		case w.dialTimer.at == 0:
-			connected.close()
-		case connected != nil:
-			w.serveGuard(connected)
-		case dialed == w.lastGuard:
-			w.scheduleDial(minRedialDelay)
-		}
-	})
+	w.scheduleDial()
 }
 
-func (w *worker) serveGuard(connected *socket) {
-	if w.primary == nil {
-		w.primary = connected
-	} else if w.candidates = append(w.candidates, connected); len(w.candidates) > protocol.MaxHeartbeatCandidates {
-		w.candidates[0].close()
-		w.candidates = w.candidates[1:]
+func (w *worker) serveGuard(index int, connected *socket) {
+	if connected == nil {
+		w.selector.HandleDialFailure(index)
+		return
 	}
 	connected.onFrame = func(_ protocol.Frame, payload []byte) {
-		for _, other := range append([]*socket{w.primary}, w.candidates...) {
-			if other != connected {
-				other.close()
-			}
-		}
-		w.primary, w.candidates, w.dialCount = connected, nil, 0
-		w.dialTimer.stop()
+		w.selector.HandleAnswer(index, connected)
 		w.step(func(now protocol.Time) {
 			leases := decode[protocol.Leases](payload)
 			w.host.ObserveLeaseClock(now, leases.Elapsed)
@@ -220,15 +197,10 @@ func (w *worker) serveGuard(connected *socket) {
 		})
 	}
 	connected.onClose = func() {
-		if index := slices.Index(w.candidates, connected); index >= 0 {
-			w.candidates = slices.Delete(w.candidates, index, index+1)
-		} else if connected == w.primary {
-			w.primary = nil
-		} else {
-			return
-		}
-		w.scheduleDial(minRedialDelay)
+		w.selector.HandleClose(w.readMonotonic(), index, connected)
+		w.scheduleDial()
 	}
-	w.scheduleDial(protocol.HeartbeatReplyTimeout)
-	w.sendHeartbeats()
+	if w.selector.HandleConnect(w.readMonotonic(), index, connected) {
+		w.sendHeartbeatsTo(connected)
+	}
 }

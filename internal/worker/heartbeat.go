@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,181 +12,118 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/transport"
 	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/guardlink"
 )
 
 const (
-	// redialDelay separates dials after a refused or lost connection.
-	redialDelay = 20 * time.Millisecond
-	// maxBackoffRounds bounds the growth of both delays, which double with each round over all
-	// guards without an answer. The current connection carries heartbeats throughout.
-	maxBackoffRounds = 2
 	// eventQueueLength lets the event loop post an answer without waiting for runHeartbeats.
 	eventQueueLength = 64
+	// warningDialCount is the count of dials without an answer at which a warning is logged.
+	warningDialCount = 12
 )
 
-type linkEventKind uint8
-
-const (
-	linkDialFailed linkEventKind = iota
-	linkConnected
-	linkAnswered
-	linkClosed
-)
-
-type linkEvent struct {
-	kind  linkEventKind
-	guard int // index in Config.Guards
-	conn  *transport.Conn
-	err   error
-}
-
-// guardLink carries the heartbeats. It has one connection, current. While that
-// does not answer, it also tries the other guards in turn as candidates, and keeps
-// whichever connection answers first. Its fields belong to runHeartbeats.
-type guardLink struct {
-	agent        *agent
-	events       chan linkEvent
-	handlers     sync.WaitGroup
-	current      *transport.Conn
-	candidates   []*transport.Conn // oldest first
-	currentGuard int
-	lastGuard    int // the last one dialed
-	// dialTimer runs while an answer is outstanding.
-	dialTimer      *time.Timer
-	awaitingAnswer bool
-	dialCount      int // since the last answer
-	lastError      error
-	heartbeats     protocol.Heartbeats
+// heartbeatSender connects a guardlink.Selector to the network. Its fields belong to runHeartbeats.
+type heartbeatSender struct {
+	agent    *agent
+	selector *guardlink.Selector[*transport.Conn]
+	// events holds functions that the connections' goroutines post, and runHeartbeats calls.
+	events        chan func()
+	handlers      sync.WaitGroup
+	heartbeats    protocol.Heartbeats
+	answeredIndex int // in Config.Guards; -1 before the first answer
+	dialCount     int // since the last answer
+	lastError     error
 }
 
 func (a *agent) runHeartbeats(ctx context.Context) {
 	// A random first guard spreads the worker processes.
-	link := &guardLink{agent: a, events: make(chan linkEvent, eventQueueLength), lastGuard: rand.N(len(a.config.Guards)),
-		dialTimer: time.NewTimer(0), awaitingAnswer: true, heartbeats: protocol.Heartbeats{Process: a.endpoint.Incarnation}}
-	defer link.handlers.Wait()
-	ticker := time.NewTicker(protocol.HeartbeatInterval)
+	guardCount := len(a.config.Guards)
+	s := &heartbeatSender{agent: a, selector: guardlink.NewSelector(a.getMonotonic(), guardCount, rand.N(guardCount), (*transport.Conn).Close),
+		events: make(chan func(), eventQueueLength), heartbeats: protocol.Heartbeats{Process: a.endpoint.Incarnation}, answeredIndex: -1}
+	defer s.handlers.Wait()
+	ticker, dialTimer := time.NewTicker(protocol.HeartbeatInterval), time.NewTimer(0)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			link.sendHeartbeats()
+			s.sendHeartbeats(s.selector.BeginHeartbeats(a.getMonotonic())...)
 		case <-a.heartbeatDue:
-			link.sendHeartbeats()
-		case <-link.dialTimer.C:
-			link.dialNextGuard(ctx)
-		case event := <-link.events:
-			link.handleEvent(event)
+			s.sendHeartbeats(s.selector.BeginHeartbeats(a.getMonotonic())...)
+		case <-dialTimer.C:
+			s.dialNextGuard(ctx)
+		case handleEvent := <-s.events:
+			handleEvent()
+		}
+		if at, isScheduled := s.selector.GetNextDialTime(); isScheduled {
+			dialTimer.Reset(at - a.getMonotonic())
+		} else {
+			dialTimer.Stop()
 		}
 	}
 }
 
-func (l *guardLink) sendHeartbeats() {
-	now := l.agent.lock()
-	l.heartbeats.SentAt = l.agent.host.EstimateLeaseClock(now)
-	l.heartbeats.Workers = l.agent.host.BuildHeartbeats(l.heartbeats.Workers[:0])
-	l.agent.mutex.Unlock()
-	for _, conn := range l.listConns() {
-		conn.Enqueue(protocol.FrameHeartbeats, &l.heartbeats)
+func (a *agent) getMonotonic() time.Duration { return time.Since(a.epoch) }
+
+func (s *heartbeatSender) sendHeartbeats(conns ...*transport.Conn) {
+	now := s.agent.lock()
+	s.heartbeats.SentAt = s.agent.host.EstimateLeaseClock(now)
+	s.heartbeats.Workers = s.agent.host.BuildHeartbeats(s.heartbeats.Workers[:0])
+	s.agent.mutex.Unlock()
+	for _, conn := range conns {
+		conn.Enqueue(protocol.FrameHeartbeats, &s.heartbeats)
 		conn.Flush()
 	}
-	if !l.awaitingAnswer {
-		l.scheduleDial(protocol.HeartbeatReplyTimeout)
-	}
 }
 
-func (l *guardLink) scheduleDial(delay time.Duration) {
-	l.awaitingAnswer = true
-	l.dialTimer.Reset(delay << min(l.dialCount/(len(l.agent.config.Guards)+1), maxBackoffRounds))
-}
-
-func (l *guardLink) dialNextGuard(ctx context.Context) {
-	guards := l.agent.config.Guards
-	if l.lastGuard = (l.lastGuard + 1) % len(guards); l.current != nil && l.lastGuard == l.currentGuard {
-		l.lastGuard = (l.lastGuard + 1) % len(guards)
+func (s *heartbeatSender) dialNextGuard(ctx context.Context) {
+	index, isDue := s.selector.BeginDial(s.agent.getMonotonic())
+	if !isDue {
+		return
 	}
-	if l.dialCount++; l.dialCount == 4*len(guards) {
-		l.agent.config.Logger.Warn("no guard answers heartbeats", "guards", guards, "last_dial_error", l.lastError)
+	if s.dialCount++; s.dialCount == warningDialCount {
+		s.agent.config.Logger.Warn("no guard answers heartbeats", "guards", s.agent.config.Guards, "last_dial_error", s.lastError)
 	}
-	l.scheduleDial(protocol.HeartbeatReplyTimeout)
-	guard := l.lastGuard
-	l.handlers.Go(func() { l.serveGuard(ctx, guard) })
+	s.handlers.Go(func() { s.serveGuard(ctx, index) })
 }
 
 // serveGuard runs on its own goroutine for the life of one connection.
-func (l *guardLink) serveGuard(ctx context.Context, guard int) {
-	conn, err := l.agent.endpoint.Dial(ctx, l.agent.config.Guards[guard], pki.RoleGuard)
-	postEvent := func(kind linkEventKind) {
+func (s *heartbeatSender) serveGuard(ctx context.Context, index int) {
+	postEvent := func(handleEvent func()) {
 		select {
-		case l.events <- linkEvent{kind, guard, conn, err}:
+		case s.events <- handleEvent:
 		case <-ctx.Done():
 		}
 	}
+	conn, err := s.agent.endpoint.Dial(ctx, s.agent.config.Guards[index], pki.RoleGuard)
 	if err != nil {
-		postEvent(linkDialFailed)
+		postEvent(func() {
+			s.lastError = err
+			s.selector.HandleDialFailure(index)
+		})
 		return
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
-	postEvent(linkConnected)
-	l.agent.serveConn(conn, func() { postEvent(linkAnswered) })
-	postEvent(linkClosed)
+	postEvent(func() {
+		if s.selector.HandleConnect(s.agent.getMonotonic(), index, conn) {
+			s.sendHeartbeats(conn)
+		}
+	})
+	handleAnswer := func() { s.handleAnswer(index, conn) }
+	s.agent.serveConn(conn, func() { postEvent(handleAnswer) })
+	postEvent(func() { s.selector.HandleClose(s.agent.getMonotonic(), index, conn) })
 }
 
-func (l *guardLink) handleEvent(event linkEvent) {
-	switch event.kind {
-	case linkDialFailed:
-		if l.lastError = event.err; l.awaitingAnswer && event.guard == l.lastGuard {
-			l.scheduleDial(redialDelay)
-		}
-	case linkConnected:
-		switch {
-		case !l.awaitingAnswer:
-			event.conn.Close()
-			return
-		case l.current == nil:
-			l.current, l.currentGuard = event.conn, event.guard
-		default:
-			if l.candidates = append(l.candidates, event.conn); len(l.candidates) > protocol.MaxHeartbeatCandidates {
-				l.candidates[0].Close()
-				l.candidates = l.candidates[1:]
-			}
-		}
-		l.scheduleDial(protocol.HeartbeatReplyTimeout)
-		l.sendHeartbeats()
-	case linkAnswered:
-		if !slices.Contains(l.listConns(), event.conn) {
-			return
-		}
-		for _, conn := range l.listConns() {
-			if conn != event.conn {
-				conn.Close()
-			}
-		}
-		if event.conn != l.current {
-			l.agent.config.Logger.Info("heartbeats moved to another guard", "address", l.agent.config.Guards[event.guard])
-		}
-		l.current, l.currentGuard, l.candidates = event.conn, event.guard, nil
-		l.awaitingAnswer, l.dialCount, l.lastError = false, 0, nil
-		l.dialTimer.Stop()
-	case linkClosed:
-		if index := slices.Index(l.candidates, event.conn); index >= 0 {
-			l.candidates = slices.Delete(l.candidates, index, index+1)
-		} else if event.conn == l.current {
-			l.current = nil
-		} else {
-			return
-		}
-		l.scheduleDial(redialDelay)
+func (s *heartbeatSender) handleAnswer(index int, conn *transport.Conn) {
+	if !s.selector.HandleAnswer(index, conn) {
+		return
 	}
-}
-
-func (l *guardLink) listConns() []*transport.Conn {
-	if l.current == nil {
-		return l.candidates
+	if s.answeredIndex >= 0 && s.answeredIndex != index {
+		s.agent.config.Logger.Info("heartbeats moved to another guard", "address", s.agent.config.Guards[index])
 	}
-	return append([]*transport.Conn{l.current}, l.candidates...)
+	s.answeredIndex, s.dialCount, s.lastError = index, 0, nil
 }
 
 func (a *agent) handleLeases(payload []byte) error {

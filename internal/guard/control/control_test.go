@@ -12,6 +12,7 @@ import (
 	"github.com/floorguard/floorguard/internal/codec"
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
 // cluster is a control group with workers of 100 requests/s each.
@@ -204,4 +205,21 @@ func TestWorkersGetTimeToReconnectAfterAnOutage(t *testing.T) {
 	require.EqualValues(t, 2, c.catalog.GetModel(1).LiveWorkers)
 	c.run(500 * time.Millisecond)
 	require.EqualValues(t, 1, c.catalog.GetModel(1).LiveWorkers)
+}
+
+func TestWorkerThatReceivesNoAnswersExpires(t *testing.T) {
+	for electionStep := range 20 {
+		c := newCluster(t, 1, 2)
+		c.alive[0] = false
+		host := core.NewHost(core.DefaultLimits(), func() protocol.Incarnation { return 1 })
+		host.ObserveLeaseClock(c.now, c.catalog.Elapsed)
+		for step := range 20 {
+			if step == electionStep {
+				c.elect()
+			}
+			c.leader.HandleHeartbeats(&protocol.Heartbeats{SentAt: host.EstimateLeaseClock(c.now), Workers: []protocol.Heartbeat{{Incarnation: 1}}})
+			c.run(control.StepInterval)
+		}
+		require.EqualValues(t, 1, c.catalog.GetModel(1).LiveWorkers, "election at step %d", electionStep)
+	}
 }

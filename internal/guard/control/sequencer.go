@@ -56,6 +56,9 @@ func (s *Sequencer) BeginStep(monotonic time.Duration, now protocol.Time, actor 
 func (s *Sequencer) FinishStep(current *catalog.Catalog) []Answer {
 	s.SetCatalog(current)
 	s.confirmedUntil = s.lastStep + commitValidity
+	for _, answer := range s.committing {
+		answer.Leases.Elapsed = current.Elapsed
+	}
 	return s.committing
 }
 

@@ -11,9 +11,9 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
-// Renewals are logged in rounds, as the exceptions only: the workers that were
-// not heard. Silence is measured on the log's lease clock from the last round in
-// which a worker was heard, so it accumulates across any number of elections.
+// Renewals are logged in rounds, as the exceptions only: the workers that sent no
+// heartbeat. Silence is measured on the log's lease clock from the last round in
+// which a worker sent one, so it accumulates across any number of elections.
 const (
 	renewalInterval = 300 * time.Millisecond
 	// firstRenewalDelay is how long a new leader listens before its first round.
@@ -32,15 +32,15 @@ const (
 	maxPendingRegistrations = 65536
 )
 
-// workerTracker holds what the leader has heard from workers.
+// workerTracker holds the heartbeats that the leader has received.
 type workerTracker struct {
 	byIncarnation map[protocol.Incarnation]*catalog.Worker // not lost
 	byName        map[string]*catalog.Worker               // the latest registration
-	// heard is of the current round, and heardBefore of the previous one.
-	heard, heardBefore map[protocol.WorkerID]renewal
-	pending            []pendingRegistration
-	graceUntil         time.Duration // in Elapsed
-	isPending          map[protocol.Incarnation]bool
+	// renewals is of the current round, and previousRenewals of the one before.
+	renewals, previousRenewals map[protocol.WorkerID]renewal
+	pending                    []pendingRegistration
+	graceUntil                 time.Duration // in Elapsed
+	isPending                  map[protocol.Incarnation]bool
 }
 
 type renewal struct {
@@ -55,7 +55,7 @@ type pendingRegistration struct {
 }
 
 func newWorkerTracker() workerTracker {
-	return workerTracker{heard: map[protocol.WorkerID]renewal{}, heardBefore: map[protocol.WorkerID]renewal{},
+	return workerTracker{renewals: map[protocol.WorkerID]renewal{}, previousRenewals: map[protocol.WorkerID]renewal{},
 		isPending: map[protocol.Incarnation]bool{}}
 }
 
@@ -91,8 +91,8 @@ func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, sentAt time.Dura
 	case l.catalog.Elapsed-sentAt > maxHeartbeatAge:
 		l.urgent = true // A live sender needs the answer to correct its estimate of the lease clock.
 	case worker != nil:
-		sentAt = max(sentAt, tracker.heard[worker.ID].sentAt)
-		tracker.heard[worker.ID] = renewal{health: heartbeat.Health, sentAt: sentAt, isDelayed: l.catalog.Elapsed-sentAt > renewalInterval}
+		sentAt = max(sentAt, tracker.renewals[worker.ID].sentAt)
+		tracker.renewals[worker.ID] = renewal{health: heartbeat.Health, sentAt: sentAt, isDelayed: l.catalog.Elapsed-sentAt > renewalInterval}
 		lease.Health = worker.Health
 		if worker.Health == heartbeat.Health && worker.Liveness == catalog.Live {
 			lease.State = protocol.LeaseGranted
@@ -165,8 +165,8 @@ func (l *Leader) updateWorkers(change *catalog.Change) {
 	}
 	if isRound && !updates.isFull() {
 		change.RenewedAt = change.Elapsed
-		l.workers.heard, l.workers.heardBefore = l.workers.heardBefore, l.workers.heard
-		clear(l.workers.heard)
+		l.workers.renewals, l.workers.previousRenewals = l.workers.previousRenewals, l.workers.renewals
+		clear(l.workers.renewals)
 	}
 	l.registerWorkers(&updates)
 	slices.Sort(change.RemovedWorkers)
@@ -177,11 +177,15 @@ func (l *Leader) renewWorker(worker catalog.Worker, change *catalog.Change, isRo
 	if worker.Liveness == catalog.Lost {
 		return worker
 	}
-	if latest, heard := l.workers.heard[worker.ID]; heard {
-		worker.Health, worker.Liveness, worker.MissedSince = latest.health, catalog.Live, 0
-		// A delayed heartbeat after a silence may be the last, which the next leader must know too.
-		if _, heardBefore := l.workers.heardBefore[worker.ID]; latest.isDelayed && !heardBefore {
-			worker.MissedSince = latest.sentAt + renewalInterval
+	previous, hasPrevious := l.workers.previousRenewals[worker.ID]
+	if latest, isRenewed := l.workers.renewals[worker.ID]; isRenewed {
+		worker.Health, worker.Liveness = latest.health, catalog.Live
+		// A delayed heartbeat after a silence, or with an unchanged send time, may be the last
+		// that counts, which the next leader must know too.
+		if latest.isDelayed && (!hasPrevious || previous.sentAt >= latest.sentAt) {
+			worker.MissedSince = max(worker.MissedSince, latest.sentAt+renewalInterval)
+		} else {
+			worker.MissedSince = 0
 		}
 		return worker
 	}
@@ -192,8 +196,8 @@ func (l *Leader) renewWorker(worker catalog.Worker, change *catalog.Change, isRo
 			return worker
 		}
 		worker.MissedSince = max(change.RenewedAt, time.Microsecond)
-		if last, heard := l.workers.heardBefore[worker.ID]; heard { // That heartbeat may have been delayed.
-			worker.MissedSince = min(worker.MissedSince, last.sentAt+renewalInterval)
+		if hasPrevious { // That heartbeat may have been delayed.
+			worker.MissedSince = min(worker.MissedSince, previous.sentAt+renewalInterval)
 		}
 	}
 	if worker.Liveness < catalog.Expired {
@@ -233,7 +237,7 @@ func (l *Leader) registerWorkers(updates *workerUpdates) {
 			worker.Drained = previous.Drained
 			change.RemovedWorkers = append(change.RemovedWorkers, previous.ID)
 		}
-		tracker.heard[worker.ID] = renewal{health: heartbeat.Health, sentAt: heartbeat.sentAt}
+		tracker.renewals[worker.ID] = renewal{health: heartbeat.Health, sentAt: heartbeat.sentAt}
 		updates.put(worker)
 	}
 }

@@ -78,8 +78,9 @@ type Host struct {
 	openJobs       int // without an outcome
 	stopping       bool
 	heartbeatDue   bool
-	// leaseClockOrigin is the time at which the lease clock read 0, by the latest answer; 0 before the first.
-	leaseClockOrigin protocol.Time
+	// answeredElapsed is the lease clock in the latest answer, which arrived at answeredAt; 0 before the first.
+	answeredElapsed time.Duration
+	answeredAt      protocol.Time
 
 	// Outgoing messages are built here, so that sending does not allocate.
 	chunk     protocol.Chunk

@@ -34,19 +34,20 @@ func (h *Host) BuildHeartbeats(heartbeats []protocol.Heartbeat) []protocol.Heart
 	return heartbeats
 }
 
-// EstimateLeaseClock returns Heartbeats.SentAt. Before the first answer it is the oldest
+// EstimateLeaseClock returns Heartbeats.SentAt. It stops one HeartbeatInterval after the last answer, so
+// that a worker which cannot receive loses its lease. Before the first answer it is the oldest
 // time, because the guard could not tell how long such heartbeats were delayed.
 func (h *Host) EstimateLeaseClock(now protocol.Time) time.Duration {
-	if h.leaseClockOrigin == 0 {
+	if h.answeredAt == 0 {
 		return time.Microsecond
 	}
-	return now.Sub(h.leaseClockOrigin)
+	return h.answeredElapsed + min(now.Sub(h.answeredAt), protocol.HeartbeatInterval)
 }
 
 // ObserveLeaseClock takes Leases.Elapsed. If the last heartbeats understated it, others are due.
 func (h *Host) ObserveLeaseClock(now protocol.Time, elapsed time.Duration) {
-	h.heartbeatDue = h.heartbeatDue || elapsed-h.EstimateLeaseClock(now) > 2*protocol.HeartbeatInterval
-	h.leaseClockOrigin = now.Add(-elapsed)
+	h.heartbeatDue = h.heartbeatDue || elapsed-h.EstimateLeaseClock(now) > protocol.HeartbeatInterval
+	h.answeredAt, h.answeredElapsed = now, elapsed
 }
 
 // HandleLeases applies the control leader's answers. A worker that has lost its
