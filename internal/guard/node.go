@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/eventloop"
+	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/replication"
@@ -163,7 +164,7 @@ func (n *Node) openGroup(number uint32, machine replication.StateMachine, into *
 		OnLeaderChange: func(leader protocol.MemberID, term uint64) {
 			n.router.recordLeaders(protocol.Leader{Group: number, Term: term, Member: leader})
 		}}
-	config.SegmentBytes, config.SnapshotBytes = n.config.SegmentBytes, 2*n.config.SegmentBytes
+	config.Tuning, config.SnapshotBytes = routing.GetTuning(number, n.config.SegmentBytes), 2*n.config.SegmentBytes
 	if n.config.WatermarkDirectory != "" {
 		config.WatermarkFile = filepath.Join(n.config.WatermarkDirectory, name+".watermark")
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/replication/core"
 	"github.com/floorguard/floorguard/internal/wal"
@@ -93,7 +94,7 @@ func (g *guard) openReplica(group uint32, state stateMachine) *replica {
 	r.timer = g.newTimer(func() { r.step(r.node.Tick) })
 	r.step(func(now time.Duration) {
 		r.node = core.New(now, core.Config{Self: g.self, Incarnation: uint64(g.drawIncarnation()), Host: r,
-			Tuning: core.Tuning{SegmentBytes: g.SegmentBytes}}, contents)
+			Tuning: routing.GetTuning(group, g.SegmentBytes)}, contents)
 	})
 	g.replicas[group] = r
 	return r

@@ -5,28 +5,50 @@ import (
 	"time"
 )
 
-// jitterHalfLife is how fast the detector forgets a long gap.
-const jitterHalfLife = 5 * time.Second
+const (
+	// jitterHalfLife is how fast the detector forgets a long gap, and loadHalfLife the log's byte rate.
+	jitterHalfLife = 15 * time.Second
+	loadHalfLife   = time.Second
+	// gapMultiple is the ratio of the timeout to the longest recent gap.
+	gapMultiple = 2
+	// At fullLoadBytesPerSecond and above, the least timeout is fullLoadMultiple times MinSilence.
+	fullLoadBytesPerSecond = 12 << 20
+	fullLoadMultiple       = 2.5
+)
 
-// detector derives the failure timeout from the gaps between messages of a peer that proved to be
-// alive. The timeout is 1.5 times the decaying maximum of those gaps.
-type detector struct {
-	peakGap    time.Duration
-	observedAt time.Duration
+// decayingValue halves every halfLife.
+type decayingValue struct {
+	value float64
+	setAt time.Duration
 }
 
-func (d *detector) getPeakGap(now time.Duration) time.Duration {
-	return time.Duration(float64(d.peakGap) * math.Exp2(float64(d.observedAt-now)/float64(jitterHalfLife)))
+func (v decayingValue) get(now, halfLife time.Duration) float64 {
+	return v.value * math.Exp2(float64(v.setAt-now)/float64(halfLife))
+}
+
+// detector derives the failure timeout from the gaps between messages of a peer that proved to be
+// alive, and from the load. The work that follows an election grows with the load, so under load
+// it costs less to outwait a short pause than to replace the leader (journal/failover.md).
+type detector struct {
+	peakGap        decayingValue
+	bytesPerSecond decayingValue
 }
 
 func (d *detector) getTimeout(now time.Duration, tuning *Tuning) time.Duration {
-	return min(max(d.getPeakGap(now)*3/2, tuning.MinSilence), tuning.MaxSilence)
+	load := min(d.bytesPerSecond.get(now, loadHalfLife)/fullLoadBytesPerSecond, 1)
+	timeout := max(float64(tuning.MinSilence)*(1+(fullLoadMultiple-1)*load), gapMultiple*d.peakGap.get(now, jitterHalfLife))
+	return min(time.Duration(timeout), tuning.MaxSilence)
 }
 
 // observeGap records a gap. One gap at most doubles the timeout, so that a single outlier does not
 // slow the next failover much, and a gap of over twice MaxSilence is an outage, not jitter.
 func (d *detector) observeGap(now, gap time.Duration, tuning *Tuning) {
-	if gap*3/2 > tuning.MinSilence && gap <= 2*tuning.MaxSilence && gap > d.getPeakGap(now) {
-		d.peakGap, d.observedAt = min(gap, d.getTimeout(now, tuning)*4/3), now
+	if gap*gapMultiple > tuning.MinSilence && gap <= 2*tuning.MaxSilence && float64(gap) > d.peakGap.get(now, jitterHalfLife) {
+		d.peakGap = decayingValue{float64(min(gap, 2*d.getTimeout(now, tuning)/gapMultiple)), now}
 	}
+}
+
+// observeAppend records byteCount new bytes of log.
+func (d *detector) observeAppend(now time.Duration, byteCount int) {
+	d.bytesPerSecond = decayingValue{d.bytesPerSecond.get(now, loadHalfLife) + float64(byteCount)*math.Ln2/loadHalfLife.Seconds(), now}
 }

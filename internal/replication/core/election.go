@@ -8,12 +8,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-const (
-	// maxVoteBackoff limits the doubling of the vote timeout over consecutive terms without a leader.
-	maxVoteBackoff = 6
-	// maxApplyBacklog is the number of unapplied entries above which a replica campaigns last.
-	maxApplyBacklog = 4096
-)
+// maxVoteBackoff limits the doubling of the vote timeout over consecutive terms without a leader.
+const maxVoteBackoff = 6
 
 type electionState struct {
 	detector detector
@@ -87,10 +83,24 @@ func (n *Node) scheduleCampaign() {
 			rank++
 		}
 	}
-	if n.commit-n.applied > maxApplyBacklog {
+	if n.isApplyLagging() {
 		rank += len(n.membership.Voters)
 	}
 	n.deadline = n.now + time.Duration(rank)*n.config.HeartbeatInterval
+}
+
+// handleResignation also answers as for a heartbeat, so that a leader whose responses were only
+// late, or that nobody can replace, continues.
+func (n *Node) handleResignation(p *peer, m *message) {
+	if m.term != n.term || n.isWaiting() {
+		return
+	}
+	n.send(p.ID, message{raftType: uint8(pb.MsgHeartbeatResp), term: n.term})
+	if p.ID == n.leader {
+		// The next leader would have the same delays, and this replica may be that leader.
+		n.detector.observeGap(n.now, n.getFailureTimeout(), &n.config.Tuning)
+		n.suspectLeader()
+	}
 }
 
 func (n *Node) suspectLeader() {

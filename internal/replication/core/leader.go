@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -23,7 +24,10 @@ type leaderState struct {
 	changeIndex  uint64 // of the last proposed membership change
 
 	quorumReceivedAt time.Duration
-	graceUntil       time.Duration // no step-down before this time
+	graceUntil       time.Duration // no resignation before this time
+	// isResigning is set while no quorum responds. The leader then sends resignations instead of
+	// heartbeats and appends, but keeps its epoch.
+	isResigning bool
 
 	// The local disk has lacked the committed entry at lagIndex since lagSince.
 	lagIndex uint64
@@ -43,11 +47,18 @@ func (n *Node) beginLeadership() {
 func (n *Node) endLeadership(newTerm bool) {
 	n.endEpoch()
 	n.leaderState = leaderState{}
+	for _, p := range n.peers {
+		p.pacer, p.matchLag = appendPacer{}, lagMeter{}
+	}
 	if !newTerm {
-		for _, id := range n.membership.ListMembers() {
-			if id != n.config.Self {
-				n.send(id, message{kind: kindResign, term: n.term})
-			}
+		n.sendResignations()
+	}
+}
+
+func (n *Node) sendResignations() {
+	for _, id := range n.membership.ListMembers() {
+		if id != n.config.Self {
+			n.send(id, message{kind: kindResign, term: n.term})
 		}
 	}
 }
@@ -74,6 +85,7 @@ func (n *Node) proposeEntry(kind wal.Kind, data []byte) uint64 {
 	if n.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: &n.config.Self, Entries: entries}) != nil {
 		return 0
 	}
+	n.creditProposal(len(data))
 	n.processReady()
 	return n.last.index
 }
@@ -140,14 +152,20 @@ func (n *Node) tickLeader() {
 		n.deadline = n.now + n.config.MaxSilence
 	}
 	if !n.checkQuorum() {
-		n.config.Logger.Warn("leader steps down without responses from a quorum", "term", n.term, "silence", n.now-n.quorumReceivedAt)
-		n.restartRaft()
+		n.resign()
 		return
 	}
+	n.isResigning = false
 	n.leaderView = n.ListReplicas(n.now)
+	for _, replica := range n.leaderView {
+		if replica.ID != n.config.Self {
+			n.getPeer(replica.ID).matchLag.observe(n.now, replica.Match, n.commit)
+		}
+	}
 	n.raft.Tick()
 	n.processReady()
 	for _, p := range n.peers {
+		n.sendAppends(p)
 		n.admitIfFenced(p)
 	}
 	if n.transferTarget != 0 {
@@ -163,8 +181,24 @@ func (n *Node) tickLeader() {
 
 func getQuorum(voterCount int) int { return voterCount/2 + 1 }
 
-// checkQuorum reports whether a quorum has responded lately. A leader that can send but not
-// receive must step down by itself, since its followers suspect nothing.
+// resign asks the followers for an election, since they do not suspect a leader that can send but
+// not receive. It steps down only MaxSilence later: if the others cannot elect a successor, as when
+// one of three is down and one is paused, an end of the epoch would only add to the stall.
+func (n *Node) resign() {
+	silence := n.now - n.quorumReceivedAt
+	if silence > n.getFailureTimeout()+n.config.MaxSilence {
+		n.config.Logger.Warn("leader steps down without responses from a quorum", "term", n.term, "silence", silence)
+		n.restartRaft()
+		return
+	}
+	if !n.isResigning {
+		n.config.Logger.Warn("leader offers to resign without responses from a quorum", "term", n.term, "silence", silence)
+	}
+	n.isResigning = true
+	n.sendResignations()
+}
+
+// checkQuorum reports whether a quorum has responded lately.
 func (n *Node) checkQuorum() bool {
 	times := make([]time.Duration, 0, 8)
 	for _, id := range n.membership.Voters {
@@ -204,26 +238,34 @@ func (n *Node) isDiskLagging() bool {
 }
 
 // TransferLeadership ends the epoch and asks a voter to campaign as soon as it has the whole log.
-// Zero selects the voter with the longest log. If that voter has not taken over after MaxSilence,
-// a new epoch begins here.
+// Zero selects the voter with the longest log. Proposals pause meanwhile, so a voter that could not
+// lead at once is refused with ErrRetryable. If the voter has not taken over after MaxSilence, a new
+// epoch begins here.
 func (n *Node) TransferLeadership(now time.Duration, to uint64) error {
 	n.now = now
 	if err := n.checkEpoch(); err != nil || to == n.config.Self {
 		return err
 	}
-	var target Replica
-	for _, replica := range n.ListReplicas(now) {
-		if replica.State == StateVoter && replica.ID != n.config.Self && (replica.ID == to || (to == 0 && replica.Match > target.Match)) {
-			target = replica
-		}
-	}
-	if target.ID == 0 {
+	candidates := slices.DeleteFunc(n.ListReplicas(now), func(replica Replica) bool {
+		return replica.State != StateVoter || replica.ID == n.config.Self || (to != 0 && replica.ID != to)
+	})
+	if len(candidates) == 0 {
 		return fmt.Errorf("no live, caught-up voter matches transfer target %d (0 means any)", to)
 	}
+	if candidates = slices.DeleteFunc(candidates, n.isLagging); len(candidates) == 0 {
+		return fmt.Errorf("%w: every voter that matches transfer target %d (0 means any) lags", ErrRetryable, to)
+	}
+	target := slices.MaxFunc(candidates, func(a, b Replica) int { return cmp.Compare(a.Match, b.Match) })
 	n.endEpoch()
 	n.transferTarget, n.transferDeadline, n.transferRequested = target.ID, now+n.config.MaxSilence+4*n.writes.latency, false
 	n.continueTransfer()
 	return nil
+}
+
+// isLagging reports whether a follower is silent, or behind in its log or its state machine.
+func (n *Node) isLagging(replica Replica) bool {
+	p := n.getPeer(replica.ID)
+	return p.isApplyLagging || max(n.now-p.respondedAt, p.matchLag.getLag(n.now)) > n.getFailureTimeout()
 }
 
 // continueTransfer does not use the library's transfer, which only an election timeout can abort.

@@ -16,7 +16,7 @@ type messageKind uint8
 
 const (
 	kindRaft   messageKind = iota // a message of the Raft library
-	kindResign                    // the sender stopped leading term
+	kindResign                    // the sender asks to be replaced as the leader of term
 	kindStatus                    // the sender's term and last entry
 	kindAdmit                     // the receiver's recovery may proceed in term, up to index
 	kindResume                    // all voters are restored, and the sender has the best log
@@ -31,6 +31,7 @@ type message struct {
 	seenIncarnation, seenSequence uint64
 	recovery                      wal.RecoveryCause
 	waiting                       bool   // the sender is recovering and has not been admitted
+	applyLagging                  bool   // the sender's state machine is far behind its log
 	attempt                       uint64 // identifies the recovery that a status, admit or resume is about
 
 	raftType                                 uint8
@@ -53,7 +54,7 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Uint(c, &m.membershipEntry.index)
 	codec.Uint(c, &m.recovery)
 	codec.Uint(c, &m.raftType)
-	codec.Flags(c, &m.waiting, &m.reject, &m.transfer)
+	codec.Flags(c, &m.waiting, &m.reject, &m.transfer, &m.applyLagging)
 	wal.CodeEntries(c, &m.entries)
 	codec.SliceFunc(c, &m.replicas, func(c *codec.Coder, replica *Replica) {
 		codec.Uint(c, &replica.ID)

@@ -59,6 +59,10 @@ type peer struct {
 	receivedAt  time.Duration // the last message of any kind
 	respondedAt time.Duration // the last response to this replica as leader
 	recovery    wal.RecoveryCause
+	// isApplyLagging is the peer's last statement that it could not lead at once.
+	isApplyLagging bool
+	matchLag       lagMeter // behind this leader's commit index
+	pacer          appendPacer
 	peerRecovery
 }
 
@@ -90,6 +94,7 @@ type Node struct {
 	membershipEntry entryID        // the entry or snapshot that set membership
 	delivered       uint64         // the last index passed to Host.Deliver
 	applied         uint64
+	applyLag        lagMeter
 	leaderView      []Replica
 
 	writes writeState
@@ -168,7 +173,7 @@ func (n *Node) send(to uint64, m message) {
 	p := n.getPeer(to)
 	m.incarnation, m.sequence = n.config.Incarnation, n.writes.durableSequence
 	m.seenIncarnation, m.seenSequence = p.Incarnation, p.Sequence
-	m.recovery, m.waiting = n.recovery, n.isWaiting()
+	m.recovery, m.waiting, m.applyLagging = n.recovery, n.isWaiting(), n.isApplyLagging()
 	n.outgoing = m
 	n.buffer = codec.Append(n.buffer[:0], &n.outgoing)
 	n.config.Host.Send(to, n.buffer)
@@ -204,14 +209,12 @@ func (n *Node) Receive(now time.Duration, from uint64, data []byte) error {
 		return nil
 	}
 	n.observeFormerLeader(p, m)
-	p.receivedAt, p.recovery, p.waiting = now, m.recovery, m.waiting
+	p.receivedAt, p.recovery, p.waiting, p.isApplyLagging = now, m.recovery, m.waiting, m.applyLagging
 	switch m.kind {
 	case kindRaft:
 		n.handleRaftMessage(p, m)
 	case kindResign:
-		if from == n.leader && m.term == n.term {
-			n.suspectLeader()
-		}
+		n.handleResignation(p, m)
 	case kindStatus:
 		n.handleStatus(p, m)
 	case kindAdmit, kindResume:
@@ -248,8 +251,9 @@ func (n *Node) handleRaftMessage(p *peer, m *message) {
 			return
 		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
-		if m.term == n.term {
+		if m.term == n.term && n.isLeader() {
 			p.respondedAt = n.now
+			n.creditResponse(p, m)
 		}
 	}
 	n.step(m.convertToRaft(&p.ID, &n.config.Self))
@@ -297,6 +301,8 @@ func (n *Node) processReady() {
 				n.deliverEntries(m)
 			case m.GetType() == pb.MsgSnap:
 				n.requestSnapshot(m.GetTo())
+			case m.GetType() == pb.MsgApp:
+				n.queueAppend(m)
 			case m.GetType() == pb.MsgVote:
 				voteRequests = append(voteRequests, m)
 			default:

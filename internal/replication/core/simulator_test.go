@@ -8,6 +8,7 @@ import (
 	"hash/fnv"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,6 +51,8 @@ type simulator struct {
 
 	networkDelay, diskDelay time.Duration
 	lossRate                float64 // also the rate of duplicated and of very late messages
+	sendBytesPerSecond      int     // of one machine to all its peers; zero is unlimited
+	proposalPadding         int
 	isCut                   func(from, to uint64) bool
 
 	committed map[uint64]wal.Entry
@@ -81,6 +84,8 @@ type machine struct {
 	id                        uint64
 	disk                      disk
 	pausedUntil, stalledUntil time.Duration
+	applyDelay                time.Duration
+	sendingUntil              time.Duration // when the last message will have left
 	process
 }
 
@@ -162,7 +167,7 @@ func (s *simulator) proposePeriodically() {
 	for _, m := range s.machines {
 		if m.epoch != 0 && s.now >= m.pausedUntil {
 			m.proposalCount++
-			value := fmt.Sprintf("%d/%d", m.epoch, m.proposalCount)
+			value := fmt.Sprintf("%d/%d", m.epoch, m.proposalCount) + strings.Repeat(" ", s.proposalPadding)
 			m.proposals = append(m.proposals, value)
 			m.node.Propose(s.now, m.epoch, []byte(value))
 			m.finishStep()
@@ -243,9 +248,12 @@ func (m *machine) Send(to uint64, message []byte) {
 		return
 	}
 	message, receiver := bytes.Clone(message), m.machines[to-1]
+	if m.sendingUntil = max(m.sendingUntil, m.now); m.sendBytesPerSecond > 0 {
+		m.sendingUntil += time.Duration(len(message)) * time.Second / time.Duration(m.sendBytesPerSecond)
+	}
 	transmit := func(delay time.Duration) {
 		// A late message can reach a later process than the one it was sent to.
-		m.schedule(delay, func() {
+		m.schedule(m.sendingUntil-m.now+delay, func() {
 			receiver.scheduleStep(0, func() { require.NoError(m.t, receiver.node.Receive(m.now, m.id, message)) })
 		})
 	}
@@ -284,7 +292,7 @@ func (m *machine) Deliver(event core.Event) {
 	if m.events = append(m.events, event); len(m.events) > 1 {
 		return
 	}
-	m.scheduleStep(50*time.Microsecond, func() {
+	m.scheduleStep(50*time.Microsecond+m.applyDelay, func() {
 		for _, event := range m.events {
 			m.applyEvent(event)
 		}

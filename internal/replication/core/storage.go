@@ -94,6 +94,7 @@ func (n *Node) handleAppend(m *pb.Message, mustWrite bool) {
 		n.config.Host.Deliver(Event{Kind: EventRestore, Entry: wal.Entry{Index: n.last.index, Term: n.last.term}, Membership: n.membership})
 	}
 	n.appendToLog(m.GetEntries())
+	n.detector.observeAppend(n.now, countBytes(m.GetEntries()))
 	if mustWrite || batch.ResetIndex != 0 || len(batch.Entries) > 0 {
 		n.writeBatch(batch)
 	} else if m.Commit != nil {
@@ -218,14 +219,45 @@ func (n *Node) deliverEntries(m *pb.Message) {
 			n.beginEpochAfter(entry)
 		}
 	}
+	n.applyLag.observe(n.now, n.applied, n.delivered)
 	for _, response := range m.GetResponses() {
 		n.step(response)
 	}
 }
 
+// lagMeter times one index at a time, from when a position could reach it until it does.
+type lagMeter struct {
+	index      uint64 // zero if none is being timed
+	since, lag time.Duration
+}
+
+// observe records that position is on its way to target.
+func (l *lagMeter) observe(now time.Duration, position, target uint64) {
+	switch {
+	case position >= target:
+		*l = lagMeter{}
+	case l.index == 0:
+		*l = lagMeter{index: target, since: now}
+	case position >= l.index:
+		*l = lagMeter{index: target, since: now, lag: now - l.since}
+	}
+}
+
+// getLag returns the last time measured, or the one being measured if that is longer.
+func (l *lagMeter) getLag(now time.Duration) time.Duration {
+	if l.index == 0 {
+		return 0
+	}
+	return max(l.lag, now-l.since)
+}
+
+// isApplyLagging reports whether a leadership would have to wait for the state machine.
+func (n *Node) isApplyLagging() bool { return n.applyLag.getLag(n.now) > n.config.MinSilence }
+
 // ReportApplied reports the index of the last event that the state machine has processed.
 func (n *Node) ReportApplied(now time.Duration, index uint64) {
 	n.now, n.applied = now, index
+	n.applyLag.observe(now, index, n.delivered)
 	n.completeRecoveryIfCaughtUp()
 }
 

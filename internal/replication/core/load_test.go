@@ -1,0 +1,136 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/replication/core"
+	"github.com/floorguard/floorguard/internal/wal"
+)
+
+// newLoadedSimulator proposes 10 MB/s on machines that can each send 32 MB/s, 1 ms apart.
+func newLoadedSimulator(t *testing.T) (s *simulator, leader, follower *machine) {
+	s = newSimulator(t, 1, 3, 0, core.Tuning{})
+	s.networkDelay, s.sendBytesPerSecond, s.proposalPadding = time.Millisecond, 32_000_000, 20_000
+	leader = s.waitForLeader()
+	s.runFor(2 * time.Second)
+	return s, leader, s.machines[leader.id%3]
+}
+
+func (s *simulator) waitUntilCaughtUp(m *machine) {
+	s.runUntil("the replica has caught up", func() bool { return m.applied+10 > s.lastIndex })
+}
+
+func TestCatchUpDoesNotDelayCommits(t *testing.T) {
+	t.Parallel()
+	returns := map[string]func(s *simulator, leader, follower *machine) (returning *machine){
+		"restarted follower": func(s *simulator, leader, follower *machine) *machine {
+			follower.crash()
+			leader.node.ReportDisconnect(s.now, follower.id)
+			s.runFor(time.Second)
+			follower.start()
+			return follower
+		},
+		"wiped follower": func(_ *simulator, _, follower *machine) *machine {
+			follower.crash()
+			follower.disk = disk{state: wal.State{Recovery: wal.CauseEmpty}}
+			follower.start()
+			return follower
+		},
+		// It answers 100 heartbeats at once, and the library repeats its probe for each answer.
+		"paused leader": func(s *simulator, leader, _ *machine) *machine {
+			leader.pausedUntil = s.now + time.Second
+			s.runFor(time.Second - time.Millisecond)
+			return leader
+		},
+	}
+	for name, injectFault := range returns {
+		t.Run(name, func(t *testing.T) {
+			s, leader, follower := newLoadedSimulator(t)
+			returning := injectFault(s, leader, follower)
+			epoch := s.getLeader().epoch
+			s.longestStall = 0
+			s.waitUntilCaughtUp(returning)
+			assert.Equal(t, epoch, s.getLeader().epoch)
+			assert.Less(t, s.longestStall, 30*time.Millisecond)
+		})
+	}
+}
+
+func TestDistantFollowerCatchesUpUnderLoad(t *testing.T) {
+	t.Parallel()
+	s, _, _ := newLoadedSimulator(t)
+	s.networkDelay = 30 * time.Millisecond
+	s.runFor(time.Second)
+	follower := s.machines[s.waitForLeader().id%3]
+	follower.crash()
+	s.runFor(500 * time.Millisecond)
+	follower.start()
+	s.runUntil("the replica is within two round trips", func() bool { return follower.applied+60 > s.lastIndex })
+}
+
+func TestLoadedLeaderOutlastsAShortPause(t *testing.T) {
+	t.Parallel()
+	s, leader, _ := newLoadedSimulator(t)
+	leader.pausedUntil = s.now + 60*time.Millisecond
+	s.runFor(200 * time.Millisecond)
+	assert.Len(t, s.leaders, 1)
+
+	s, leader, _ = newLoadedSimulator(t)
+	leader.crash()
+	s.runFor(120 * time.Millisecond)
+	assert.NotNil(t, s.getLeader())
+}
+
+func TestLeaderThatCannotBeReplacedKeepsItsEpoch(t *testing.T) {
+	s := newSimulator(t, 1, 3, 0, core.Tuning{})
+	leader := s.waitForLeader()
+	epoch, down, paused := leader.epoch, s.machines[leader.id%3], s.machines[(leader.id+1)%3]
+	down.crash()
+	s.runFor(time.Second)
+	paused.pausedUntil = s.now + 200*time.Millisecond
+	s.runFor(time.Second)
+	assert.Equal(t, epoch, leader.epoch)
+	assert.Less(t, s.longestStall, 220*time.Millisecond)
+
+	paused.crash()
+	s.runFor(time.Second)
+	assert.Zero(t, leader.node.GetStatus().Leader, "a leader without a quorum must step down in the end")
+}
+
+func TestLaggingVoterIsNoTransferTarget(t *testing.T) {
+	t.Parallel()
+	for name, makeLag := range map[string]func(s *simulator, follower *machine){
+		"log":           func(s *simulator, follower *machine) { follower.stalledUntil = s.now + time.Second },
+		"state machine": func(_ *simulator, follower *machine) { follower.applyDelay = time.Second },
+	} {
+		s := newSimulator(t, 1, 3, 0, core.Tuning{})
+		leader := s.waitForLeader()
+		epoch, follower := leader.epoch, s.machines[leader.id%3]
+		makeLag(s, follower)
+		s.runFor(200 * time.Millisecond)
+		require.ErrorIs(t, leader.node.TransferLeadership(s.now, follower.id), core.ErrRetryable, name)
+		assert.Equal(t, epoch, leader.node.GetStatus().Epoch, name)
+
+		follower.applyDelay = 0
+		s.runFor(time.Second)
+		require.NoError(t, leader.node.TransferLeadership(s.now, follower.id), name)
+		s.runFor(20 * time.Millisecond)
+		assert.Same(t, follower, s.getLeader(), name)
+	}
+}
+
+func TestVoterWithApplyBacklogCampaignsLast(t *testing.T) {
+	for _, offset := range []uint64{0, 1} {
+		s := newSimulator(t, 1, 3, 0, core.Tuning{})
+		leader := s.waitForLeader()
+		s.machines[(leader.id+offset)%3].applyDelay = time.Second
+		s.runFor(200 * time.Millisecond)
+		leader.crash()
+		s.runFor(80 * time.Millisecond)
+		assert.NotNil(t, s.getLeader(), "offset %d", offset)
+	}
+}
