@@ -13,9 +13,9 @@ import (
 	"github.com/floorguard/floorguard/internal/replication"
 )
 
-// shardLeadership drives a shard.Leader for one epoch. A step passes three goroutines, so
-// consecutive steps overlap: prepareSteps does the I/O that its decisions need, run decides
-// and proposes, and the apply goroutine replies.
+// shardLeadership drives a shard.Leader for one epoch. A step passes four goroutines, so consecutive
+// steps overlap: prepareSteps does the I/O that its decisions need, run decides, proposeDrafts
+// encodes and proposes, and the apply goroutine replies.
 type shardLeadership struct {
 	host                 *shardHost
 	epoch                uint64
@@ -51,15 +51,18 @@ func (l *shardLeadership) run() {
 	if group == nil {
 		return
 	}
-	prepared := make(chan *step)
+	// Both channels are unbuffered: a send returns when the receiver has finished with the previous value.
+	prepared, drafts := make(chan *step), make(chan *shard.Draft)
 	go l.prepareSteps(prepared)
+	go l.proposeDrafts(group, drafts)
+	defer close(drafts)
 	for {
 		select {
 		case next := <-prepared:
 			if next == nil {
 				return
 			}
-			l.decideStep(group, next)
+			drafts <- l.decideStep(next)
 		case result := <-l.workerStateCalls:
 			if scheduler := l.leader.Scheduler(); scheduler != nil {
 				result <- scheduler.GetWorkerStates()
@@ -69,7 +72,7 @@ func (l *shardLeadership) run() {
 	}
 }
 
-func (l *shardLeadership) decideStep(group *replication.Group, next *step) {
+func (l *shardLeadership) decideStep(next *step) *shard.Draft {
 	node := l.host.node
 	stepTime, now := time.Now(), node.Now()
 	l.leader.ShedBestEffort = next.backlog > backlogItems || l.isDiskLow.Load()
@@ -79,22 +82,28 @@ func (l *shardLeadership) decideStep(group *replication.Group, next *step) {
 		l.leader.HandleStopReply(reply)
 	}
 	l.leader.HandleBatch(&next.batch)
-	output := l.leader.End()
-	l.queueOutput(output)
-	for _, entry := range output.Entries {
-		group.Propose(l.epoch, entry)
-	}
+	draft := l.leader.End()
 	l.isIdle.Store(l.leader.IsIdle())
-	for _, err := range output.Voided {
-		node.voidedDecisions.Add(1)
-		l.host.logger.Error("the ledger voided a decision", "error", err)
-	}
-
 	if scheduler := l.leader.Scheduler(); scheduler != nil {
 		l.host.learner.Publish(scheduler.TakeFeed(now))
 		if stepTime.Sub(l.lastReport) >= shard.ReportInterval {
 			l.lastReport = stepTime
 			node.router.RouteShardReport(&protocol.ShardReport{Shard: l.host.id, PlansVersion: l.committedPlanVersion.Load(), Demand: scheduler.GetDemand()})
+		}
+	}
+	return draft
+}
+
+func (l *shardLeadership) proposeDrafts(group *replication.Group, drafts <-chan *shard.Draft) {
+	for draft := range drafts {
+		output := draft.Encode()
+		l.queueOutput(output)
+		for _, entry := range output.Entries {
+			group.Propose(l.epoch, entry)
+		}
+		for _, err := range output.Voided {
+			l.host.node.voidedDecisions.Add(1)
+			l.host.logger.Error("the ledger voided a decision", "error", err)
 		}
 	}
 }

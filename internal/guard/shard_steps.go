@@ -62,8 +62,8 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *step) {
 	defer close(prepared)
 	p := stepPreparer{shardLeadership: l, timer: time.NewTimer(0)}
 	defer p.timer.Stop()
-	// When the receiver takes one step, it has finished with the other.
-	for next, other := new(step), new(step); p.waitForStep(); next, other = other, next {
+	// When the receiver takes one step, the previous one is being encoded, and the one before that is finished.
+	for next, other, last := new(step), new(step), new(step); p.waitForStep(); next, other, last = other, last, next {
 		l.host.inbox.take(next)
 		if len(next.batch.Requests) > 0 {
 			p.notBefore = time.Now().Add(shard.MinStepInterval)

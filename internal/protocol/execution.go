@@ -27,7 +27,7 @@ const (
 // is rejected or below the watermark.
 type Assignment struct {
 	ID AssignmentID
-	// Watermark is the shard's lowest open assignment on this worker.
+	// Watermark is at most the shard's lowest open assignment on this worker.
 	Watermark AssignmentID
 	Priority  Priority
 	// Preempt lets the job, once it has waited PreemptAfter in the worker's queue,

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/prefetch"
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
@@ -88,7 +89,7 @@ const (
 var seeds = [2]uint64{rand.Uint64(), rand.Uint64()}
 
 // HashKey returns this process's hash of key, for an index in memory.
-func HashKey(key protocol.RequestKey) uint64 {
+func HashKey(key *protocol.RequestKey) uint64 {
 	high, low := bits.Mul64(binary.LittleEndian.Uint64(key[:])^seeds[0], binary.LittleEndian.Uint64(key[8:])^seeds[1])
 	return high ^ low
 }
@@ -135,7 +136,11 @@ func (t *Table) Get(key protocol.RequestKey) *Entry {
 
 // FillMissing sets each absent entries[i] to the latest entry with keys[i], if there is one.
 func (t *Table) FillMissing(keys []protocol.RequestKey, entries []Entry) {
+	const prefetchDistance = 16
 	for index, key := range keys {
+		if later := index + prefetchDistance; later < len(keys) {
+			t.Prefetch(HashKey(&keys[later]))
+		}
 		if entries[index].Ticket != 0 {
 			continue
 		}
@@ -169,13 +174,11 @@ func (t *Table) Clear() {
 	clear(t.slots)
 }
 
-// Prefetch loads the index entries of keys into the cache. The caller keeps the meaningless result,
-// so that the compiler keeps the loads.
-func (t *Table) Prefetch(keys []protocol.RequestKey) (sum uint64) {
-	for index := 0; index < len(keys) && len(t.slots) > 0; index++ {
-		sum += t.slots[HashKey(keys[index])&uint64(len(t.slots)-1)]
+// Prefetch starts to load the index entry of the key with that HashKey.
+func (t *Table) Prefetch(hash uint64) {
+	if len(t.slots) > 0 {
+		prefetch.Value(&t.slots[hash&uint64(len(t.slots)-1)])
 	}
-	return sum
 }
 
 // Clone returns an independent copy. It copies little besides the index, because a failover waits for it.
@@ -193,7 +196,7 @@ func (t *Table) indexEntry(position uint32) {
 }
 
 func (t *Table) findSlot(key protocol.RequestKey) (slot *uint64, tag uint64) {
-	hash, mask := HashKey(key), uint64(len(t.slots)-1)
+	hash, mask := HashKey(&key), uint64(len(t.slots)-1)
 	for index := hash; ; index++ {
 		slot = &t.slots[index&mask]
 		if *slot == 0 || *slot>>32 == hash>>32 && t.getEntry(uint32(*slot)-1).Key == key {

@@ -175,7 +175,7 @@ func (l *shardLeadership) finishStep(stopReplies []*protocol.StopReply) {
 		l.leader.HandleStopReply(reply)
 	}
 	l.leader.HandleBatch(&l.batch)
-	output := l.leader.End()
+	output := l.leader.End().Encode()
 	for _, err := range output.Voided {
 		l.history.fail(P1, "the working ledger of shard %d voided a decision: %v", l.id, err)
 	}

@@ -51,6 +51,14 @@ func (h *History) Advance(covered uint64) bool {
 	return true
 }
 
+// PrefetchKey starts to load what FindPrior reads. It decides nothing.
+func (h *History) PrefetchKey(key *protocol.RequestKey) {
+	h.ledger.PrefetchKey(key)
+	for _, table := range h.evicted {
+		table.Prefetch(requestid.HashKey(key))
+	}
+}
+
 // FindPrior returns the latest ticket of a request ID, given its entry in the archive.
 func (h *History) FindPrior(key protocol.RequestKey, archived *requestid.Entry) Prior {
 	if slot, open := h.ledger.FindSlotByKey(key); open {

@@ -215,6 +215,7 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best
 			best, bestScore = w, score
 		}
 	}
+	s.prefetchSamples(job, tier)
 	return best
 }
 

@@ -1,17 +1,39 @@
 package dispatch
 
-import "github.com/floorguard/floorguard/internal/protocol"
+import (
+	"github.com/floorguard/floorguard/internal/prefetch"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
 
-// Prefetch reads one field in each of the job's cache lines. The caller keeps the meaningless result,
-// so that the compiler keeps the loads.
-func (j *Job) Prefetch() uint64 {
-	return uint64(j.Index) + uint64(j.Arrival) + uint64(j.Proposal.Median) + uint64(j.assignedAt) + uint64(j.startsBy)
+// The methods in this file decide nothing. They start to load what a later call will need.
+
+// PrefetchSubmit loads what Submit reads for a job with these features and this proposal.
+func (s *Scheduler) PrefetchSubmit(features *protocol.Features, proposal *protocol.Proposal) {
+	if int(features.Model) < len(s.poolsByModel) {
+		if p := s.poolsByModel[features.Model]; p != nil && int(features.Tenant) < len(p.flowsByTenant) {
+			prefetch.Value(p.flowsByTenant[features.Tenant])
+		}
+	}
+	for _, id := range &proposal.Workers {
+		if w := s.lookUpWorker(id); w != nil {
+			prefetch.Value(&w.pool) // The first line has what checkProposedWorkers reads.
+			prefetch.Value(&w.health)
+		}
+	}
 }
 
-// PrefetchWorker is Job.Prefetch for the state of a worker, which may be unknown.
-func (s *Scheduler) PrefetchWorker(id protocol.WorkerID) uint64 {
-	if w := s.lookUpWorker(id); w != nil {
-		return uint64(w.assigned) + uint64(w.dueAt) + uint64(w.totals.free)
+// PrefetchFinish loads what Finish reads for job.
+func (j *Job) PrefetchFinish() {
+	if j.worker != nil {
+		prefetch.Value(j.worker)
+		prefetch.Value(j.flow)
 	}
-	return 0
+}
+
+// prefetchSamples loads the workers that the next sampleWorker draws, if its job has the same subset and tier as this one.
+func (s *Scheduler) prefetchSamples(job *Job, tier setMask) {
+	p, random := job.flow.pool, s.random
+	for index := range 2 {
+		prefetch.Value(p.workers[p.sets.findNext(tier, p.drawPosition(job.subset, index, random.Uint64()))])
+	}
 }

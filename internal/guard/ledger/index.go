@@ -2,7 +2,7 @@ package ledger
 
 import "slices"
 
-// slotIndex is a chained hash table of ticket slots. The caller compares the tickets of a chain.
+// slotIndex is a chained hash table of positions in a slice. The caller compares the elements of a chain.
 // It is several times faster than a map, because it is small enough to stay in the CPU's cache.
 type slotIndex struct {
 	heads []int32 // by hash; each is a slot, or noSlot
@@ -23,6 +23,17 @@ func newSlotIndex(slotCount int) slotIndex {
 func (x *slotIndex) clone() slotIndex { return slotIndex{slices.Clone(x.heads), slices.Clone(x.next)} }
 
 func (x *slotIndex) getHead(hash uint64) *int32 { return &x.heads[hash&uint64(len(x.heads)-1)] }
+
+// add inserts slot. One beyond the capacity requires that all lower slots are in use, since it indexes them again.
+func (x *slotIndex) add(slot int32, hashSlot func(int32) uint64) {
+	if int(slot) == len(x.next) {
+		*x = newSlotIndex(2 * len(x.next))
+		for lower := range slot {
+			x.insert(hashSlot(lower), lower)
+		}
+	}
+	x.insert(hashSlot(slot), slot)
+}
 
 func (x *slotIndex) insert(hash uint64, slot int32) {
 	head := x.getHead(hash)

@@ -2,38 +2,73 @@ package ledger
 
 import (
 	"github.com/floorguard/floorguard/internal/guard/record"
+	"github.com/floorguard/floorguard/internal/prefetch"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/requestid"
 )
 
-// The methods in this file decide nothing. They read what later records will need, in loops so
-// short that the cache misses overlap (journal/guard-throughput.md).
+// The methods in this file decide nothing. They start to load what later records will need. Each
+// follows one pointer from what an earlier one has loaded (journal/guard-throughput.md).
 
 // Prefetch loads the state that applying records reads.
 func (l *Ledger) Prefetch(records []record.Record) {
-	keys := l.prefetchKeys[:0]
+	keys, slots := l.prefetchKeys[:0], l.prefetchSlots[:0]
 	for _, next := range records {
 		switch next := next.(type) {
 		case *record.Decision:
 			keys = append(keys, protocol.NewRequestKey(next.Attempt.Tenant, next.Attempt.RequestID))
+			l.PrefetchKey(&keys[len(keys)-1])
+			l.PrefetchAccount(next.Attempt.Tenant, next.Attempt.Model)
 		case *record.Outcome:
-			if slot, open := l.FindSlot(next.Ticket); open {
-				keys = append(keys, l.tickets[slot].Key)
-				l.prefetchSum += uint64(l.tickets[slot].Class)
+			if slot, found := l.PrefetchTicket(next.Ticket); found {
+				slots = append(slots, slot)
 			}
 		}
 	}
-	l.PrefetchKeys(keys)
-	l.prefetchKeys = keys
+	for _, slot := range slots {
+		l.PrefetchKey(&l.tickets[slot].Key)
+	}
+	for index := range keys {
+		l.PrefetchKeyChain(&keys[index])
+	}
+	l.prefetchKeys, l.prefetchSlots = keys, slots
 }
 
-// PrefetchKeys loads the index entries of request IDs.
-func (l *Ledger) PrefetchKeys(keys []protocol.RequestKey) {
-	sum := l.closed.Prefetch(keys)
-	for _, key := range keys {
-		if slot := *l.slotsByKey.getHead(requestid.HashKey(key)); slot != noSlot {
-			sum += uint64(l.tickets[slot].Key[0]) + uint64(l.slotsByKey.next[slot])
-		}
+// PrefetchAccount loads the start of the first account that FindAccount compares.
+func (l *Ledger) PrefetchAccount(tenant protocol.TenantID, model protocol.ModelID) {
+	if index := *l.accountsByKey.getHead(hashAccount(tenant, model)); index != noSlot {
+		prefetch.Value(&l.accounts[index].contracts)
 	}
-	l.prefetchSum += sum
+}
+
+// PrefetchSlot loads what PrefetchTicket reads.
+func (l *Ledger) PrefetchSlot(id protocol.DecisionID) {
+	prefetch.Value(l.slotsByID.getHead(uint64(id)))
+}
+
+// PrefetchTicket loads, and returns, the slot that most probably holds a ticket.
+func (l *Ledger) PrefetchTicket(id protocol.DecisionID) (int32, bool) {
+	slot := *l.slotsByID.getHead(uint64(id))
+	l.prefetchChainedTicket(slot)
+	return slot, slot != noSlot
+}
+
+// PrefetchKey loads the index entries of a request ID.
+func (l *Ledger) PrefetchKey(key *protocol.RequestKey) {
+	hash := requestid.HashKey(key)
+	l.closed.Prefetch(hash)
+	prefetch.Value(l.slotsByKey.getHead(hash))
+}
+
+// PrefetchKeyChain follows PrefetchKey, and loads the first ticket that FindSlotByKey compares.
+func (l *Ledger) PrefetchKeyChain(key *protocol.RequestKey) {
+	l.prefetchChainedTicket(*l.slotsByKey.getHead(requestid.HashKey(key)))
+}
+
+func (l *Ledger) prefetchChainedTicket(slot int32) {
+	if slot != noSlot {
+		prefetch.Value(&l.tickets[slot])
+		prefetch.Value(&l.slotsByID.next[slot])
+		prefetch.Value(&l.slotsByKey.next[slot])
+	}
 }

@@ -35,9 +35,9 @@ func Restore(data []byte) (*Ledger, error) {
 		return nil, err
 	}
 	l := New()
-	l.Position, l.accounts, l.closed = snapshot.Position, snapshot.accounts, requestid.NewTable(len(snapshot.closed[0]))
-	for index, account := range l.accounts {
-		l.accountsByKey[getAccountKey(account.Tenant, account.Model)] = uint32(index)
+	l.Position, l.closed = snapshot.Position, requestid.NewTable(len(snapshot.closed[0]))
+	for index := range snapshot.accounts {
+		l.insertAccount(&snapshot.accounts[index])
 	}
 	for _, ticket := range snapshot.tickets {
 		if int(ticket.Account) >= len(l.accounts) || ticket.Class > protocol.Assured {

@@ -5,7 +5,6 @@
 package ledger
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/catalog"
@@ -46,12 +45,12 @@ type WindowCounts struct {
 
 // Account holds the counts and bills of one tenant and model.
 type Account struct {
-	Tenant  protocol.TenantID
-	Model   protocol.ModelID
-	Windows [windowCount]WindowCounts
-	Usage   [2]protocol.Usage // by class
+	Tenant protocol.TenantID
+	Model  protocol.ModelID
 	// contracts has the contract, or nil, in each of the ledger's plans.
 	contracts []*catalog.Contract
+	Usage     [2]protocol.Usage // by class
+	Windows   [windowCount]WindowCounts
 }
 
 // Decided is a decision that its gateway may not have received.
@@ -115,23 +114,23 @@ type Ledger struct {
 
 	// A ticket's ID is its own hash, so tickets of about the same age share cache lines.
 	slotsByID, slotsByKey slotIndex
-	accountsByKey         map[uint64]uint32
+	accountsByKey         slotIndex
 
-	prefetchKeys []protocol.RequestKey
-	prefetchSum  uint64 // keeps the compiler from dropping the loads
+	prefetchKeys  []protocol.RequestKey
+	prefetchSlots []int32
 }
 
 // New returns an empty ledger.
 func New() *Ledger {
 	return &Ledger{gateways: map[protocol.Incarnation]*Gateway{}, closed: new(requestid.Table),
-		slotsByID: newSlotIndex(1), slotsByKey: newSlotIndex(1), accountsByKey: map[uint64]uint32{}}
+		slotsByID: newSlotIndex(1), slotsByKey: newSlotIndex(1), accountsByKey: newSlotIndex(1)}
 }
 
 // Clone returns an independent copy, without OnEvict, between two entries.
 func (l *Ledger) Clone() *Ledger {
 	clone := &Ledger{Position: l.Position, Plans: l.Plans, tickets: slices.Clone(l.tickets), freeSlots: slices.Clone(l.freeSlots),
 		accounts: slices.Clone(l.accounts), gateways: map[protocol.Incarnation]*Gateway{}, closed: l.closed.Clone(),
-		slotsByID: l.slotsByID.clone(), slotsByKey: l.slotsByKey.clone(), accountsByKey: maps.Clone(l.accountsByKey)}
+		slotsByID: l.slotsByID.clone(), slotsByKey: l.slotsByKey.clone(), accountsByKey: l.accountsByKey.clone()}
 	for _, gateway := range l.copyGateways() {
 		clone.gateways[gateway.Incarnation] = &gateway
 	}
@@ -156,7 +155,7 @@ func (l *Ledger) FindSlot(id protocol.DecisionID) (int32, bool) {
 
 // FindSlotByKey returns the slot of the open ticket with that request ID.
 func (l *Ledger) FindSlotByKey(key protocol.RequestKey) (int32, bool) {
-	slot := *l.slotsByKey.getHead(requestid.HashKey(key))
+	slot := *l.slotsByKey.getHead(requestid.HashKey(&key))
 	for slot != noSlot && l.tickets[slot].Key != key {
 		slot = l.slotsByKey.next[slot]
 	}
@@ -182,8 +181,11 @@ func (l *Ledger) Accounts() []Account { return l.accounts }
 
 // FindAccount returns the index of the account of a tenant and model.
 func (l *Ledger) FindAccount(tenant protocol.TenantID, model protocol.ModelID) (uint32, bool) {
-	index, found := l.accountsByKey[getAccountKey(tenant, model)]
-	return index, found
+	index := *l.accountsByKey.getHead(hashAccount(tenant, model))
+	for index != noSlot && (l.accounts[index].Tenant != tenant || l.accounts[index].Model != model) {
+		index = l.accountsByKey.next[index]
+	}
+	return uint32(index), index != noSlot
 }
 
 // GetContract returns an account's contract in a window, or nil.
@@ -198,18 +200,23 @@ func (l *Ledger) GetContract(account uint32, window protocol.Window) *catalog.Co
 	return nil
 }
 
-func getAccountKey(tenant protocol.TenantID, model protocol.ModelID) uint64 {
-	return uint64(tenant)<<16 | uint64(model)
+// hashAccount keeps the tenants of one model, whose IDs are consecutive, adjacent in the index.
+func hashAccount(tenant protocol.TenantID, model protocol.ModelID) uint64 {
+	return uint64(tenant) + uint64(model)*0x9e3779b9
 }
 
 func (l *Ledger) ensureAccount(tenant protocol.TenantID, model protocol.ModelID) uint32 {
 	index, found := l.FindAccount(tenant, model)
 	if !found {
 		index = uint32(len(l.accounts))
-		l.accounts = append(l.accounts, Account{Tenant: tenant, Model: model})
-		l.accountsByKey[getAccountKey(tenant, model)] = index
+		l.insertAccount(&Account{Tenant: tenant, Model: model})
 	}
 	return index
+}
+
+func (l *Ledger) insertAccount(account *Account) {
+	l.accounts = append(l.accounts, *account)
+	l.accountsByKey.add(int32(len(l.accounts)-1), func(index int32) uint64 { return hashAccount(l.accounts[index].Tenant, l.accounts[index].Model) })
 }
 
 func (l *Ledger) setPlans(plans catalog.Plans) {
@@ -243,26 +250,16 @@ func (l *Ledger) insertTicket(ticket *Ticket) {
 	if int(slot) < len(l.tickets) {
 		l.tickets[slot], l.freeSlots = *ticket, l.freeSlots[:len(l.freeSlots)-1]
 	} else {
-		if len(l.tickets) == len(l.slotsByID.next) { // No slot is free, so all are indexed again.
-			l.slotsByID, l.slotsByKey = newSlotIndex(2*len(l.tickets)), newSlotIndex(2*len(l.tickets))
-			for open := range slot {
-				l.indexTicket(open)
-			}
-		}
 		l.tickets = append(l.tickets, *ticket)
 	}
-	l.indexTicket(slot)
-}
-
-func (l *Ledger) indexTicket(slot int32) {
-	l.slotsByID.insert(uint64(l.tickets[slot].ID), slot)
-	l.slotsByKey.insert(requestid.HashKey(l.tickets[slot].Key), slot)
+	l.slotsByID.add(slot, func(slot int32) uint64 { return uint64(l.tickets[slot].ID) })
+	l.slotsByKey.add(slot, func(slot int32) uint64 { return requestid.HashKey(&l.tickets[slot].Key) })
 }
 
 func (l *Ledger) removeTicket(slot int32) {
 	ticket := &l.tickets[slot]
 	l.slotsByID.remove(uint64(ticket.ID), slot)
-	l.slotsByKey.remove(requestid.HashKey(ticket.Key), slot)
+	l.slotsByKey.remove(requestid.HashKey(&ticket.Key), slot)
 	ticket.ID = 0
 	l.freeSlots = append(l.freeSlots, slot)
 }

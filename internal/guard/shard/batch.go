@@ -40,8 +40,15 @@ type Batch struct {
 	Archived          []requestid.Entry
 	ArchiveGeneration uint64
 
-	attemptKeys             []protocol.RequestKey
-	nextAttempt, nextLookup int
+	// attempts and reports list those of all requests.
+	attempts                            []keyedAttempt
+	reports                             []*protocol.Report
+	nextAttempt, nextReport, nextLookup int
+}
+
+type keyedAttempt struct {
+	*protocol.Attempt
+	key protocol.RequestKey
 }
 
 // maxPrivateIDAge is the age up to which no client can have learned a generated request ID.
@@ -55,13 +62,16 @@ func (b *Batch) needsLookup(attempt *protocol.Attempt) bool {
 
 // Prepare lists the features and the keys of Requests, and zeroes the answers.
 func (b *Batch) Prepare(current *catalog.Catalog) {
-	b.Features, b.Keys, b.EmbeddedWindows, b.attemptKeys = b.Features[:0], b.Keys[:0], b.EmbeddedWindows[:0], b.attemptKeys[:0]
+	b.Features, b.Keys, b.EmbeddedWindows, b.attempts, b.reports = b.Features[:0], b.Keys[:0], b.EmbeddedWindows[:0], b.attempts[:0], b.reports[:0]
 	addLookup := func(key protocol.RequestKey, embedded protocol.Window) {
 		b.Keys, b.EmbeddedWindows = append(b.Keys, key), append(b.EmbeddedWindows, embedded)
 	}
 	for _, request := range b.Requests {
 		for _, watch := range request.Watches {
 			addLookup(watch.Key, 0)
+		}
+		for index := range request.Reports {
+			b.reports = append(b.reports, &request.Reports[index])
 		}
 		for index := range request.Attempts {
 			attempt := &request.Attempts[index]
@@ -71,14 +81,14 @@ func (b *Batch) Prepare(current *catalog.Catalog) {
 			}
 			contract := current.Plans.At(attempt.Arrival.Window()).FindContract(attempt.Tenant, attempt.Model)
 			b.Features = append(b.Features, newFeatures(attempt.Tenant, attempt.Model, attempt.Size, attempt.Stream, contract))
-			b.attemptKeys = append(b.attemptKeys, key)
+			b.attempts = append(b.attempts, keyedAttempt{attempt, key})
 		}
 		for _, query := range request.Queries {
 			addLookup(query.Key, 0)
 		}
 	}
 	b.Proposals, b.Archived = resizeZeroed(b.Proposals, len(b.Features)), resizeZeroed(b.Archived, len(b.Keys))
-	b.nextAttempt, b.nextLookup = 0, 0
+	b.nextAttempt, b.nextReport, b.nextLookup = 0, 0, 0
 }
 
 func (b *Batch) takeArchived() *requestid.Entry {
@@ -89,6 +99,7 @@ func (b *Batch) takeArchived() *requestid.Entry {
 // skip advances past a request that is not handled.
 func (b *Batch) skip(request *Request) {
 	b.nextAttempt += len(request.Attempts)
+	b.nextReport += len(request.Reports)
 	b.nextLookup += len(request.Watches) + len(request.Queries)
 	for index := range request.Attempts {
 		if b.needsLookup(&request.Attempts[index]) {

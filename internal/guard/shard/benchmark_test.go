@@ -109,6 +109,7 @@ func benchmarkStages(b *testing.B, rate, attemptCount int) {
 		counts   stats.Shard
 		reply    protocol.ShardReply
 		payloads [benchmarkGateways][]byte
+		draft    *shard.Draft
 		output   shard.Output
 	)
 	totals := map[string]time.Duration{}
@@ -136,9 +137,10 @@ func benchmarkStages(b *testing.B, rate, attemptCount int) {
 		timeStage("decide", func() {
 			leader.Begin(now, benchmarkStep, current)
 			leader.HandleBatch(&batch)
-			output = leader.End()
+			draft = leader.End()
 			leader.Scheduler().TakeFeed(now)
 		})
+		timeStage("encode", func() { output = draft.Encode() })
 		timeStage("apply", func() {
 			for _, entry := range output.Entries {
 				header, _ := decoder.Begin(entry)

@@ -24,7 +24,7 @@ func (l *Leader) handleAttempt(from *session, attempt *protocol.Attempt, batch *
 	if batch.needsLookup(attempt) {
 		archived = batch.takeArchived()
 	}
-	prior := l.admitter.FindPrior(batch.attemptKeys[position], archived)
+	prior := l.admitter.FindPrior(batch.attempts[position].key, archived)
 	isStale := false
 	if gateway := l.ledger.FindGateway(from.reply.Gateway); gateway != nil {
 		if decided := gateway.FindDecided(attempt.Handle); decided != nil {
@@ -42,7 +42,7 @@ func (l *Leader) handleAttempt(from *session, attempt *protocol.Attempt, batch *
 	case !verdict.Duplicate:
 		l.decide(from, attempt, &verdict, &batch.Proposals[position])
 	case prior.Open != nil:
-		l.holdTicket(from, attempt.Handle, l.tickets[prior.Slot])
+		l.holdTicket(from, attempt.Handle, l.getTicket(prior.Slot))
 	default:
 		update := l.addUpdate(from, attempt.Handle)
 		describeClosed(update, prior.Closed)
@@ -63,18 +63,18 @@ func (l *Leader) repeatDecision(to *session, attempt *protocol.Attempt, decided 
 
 // decide logs the decision on a new request and answers it.
 func (l *Leader) decide(from *session, attempt *protocol.Attempt, verdict *admission.Verdict, proposal *protocol.Proposal) {
-	decision := &l.output.decision
-	*decision = record.Decision{ID: l.ledger.LastDecision + 1, Attempt: *attempt, Cause: verdict.Cause, Class: verdict.Class,
-		Conforming: verdict.Conforming, Proposal: *proposal}
+	decision := appendZero(&l.output.decisions)
+	decision.ID, decision.Attempt, decision.Proposal = l.ledger.LastDecision+1, *attempt, *proposal
+	decision.Cause, decision.Class, decision.Conforming = verdict.Cause, verdict.Class, verdict.Conforming
 	var admitted *ticket
 	scheduled := dispatch.Verdict{ShedFor: shedInterval, Override: protocol.OverrideNoCapacity}
 	if verdict.Cause == protocol.CodeNone {
 		if verdict.Class == protocol.Assured || l.admitsBestEffort(attempt.Model) {
 			admitted = l.resetTicket(l.ledger.GetNextSlot())
-			admitted.job = dispatch.Job{Index: admitted.job.Index, Gateway: from.reply.Gateway, Class: verdict.Class,
-				Features:   newFeatures(attempt.Tenant, attempt.Model, attempt.Size, attempt.Stream, verdict.Standing.Contract),
-				Conforming: verdict.Conforming, Arrival: attempt.Arrival, Proposal: *proposal}
-			scheduled = l.scheduler.Submit(l.ledger.Time, &admitted.job)
+			job := &admitted.job
+			job.Gateway, job.Class, job.Conforming, job.Arrival, job.Proposal = from.reply.Gateway, verdict.Class, verdict.Conforming, attempt.Arrival, *proposal
+			job.Features = newFeatures(attempt.Tenant, attempt.Model, attempt.Size, attempt.Stream, verdict.Standing.Contract)
+			scheduled = l.scheduler.Submit(l.ledger.Time, job)
 		} else if !proposal.Admit {
 			scheduled.Override = protocol.OverrideNone
 		}
@@ -83,14 +83,14 @@ func (l *Leader) decide(from *session, attempt *protocol.Attempt, verdict *admis
 			if verdict.Class == protocol.BestEffort {
 				decision.Cause = protocol.CodeOverloaded
 			} else { // The scheduler has no say on an in-floor request.
-				admitted = l.tickets[l.ledger.GetNextSlot()]
+				admitted = l.getTicket(l.ledger.GetNextSlot())
 				l.scheduler.Enqueue(l.ledger.Time, &admitted.job)
 			}
 		}
 	}
 	decision.Override = getOverride(decision, scheduled.Override)
 	if err := l.tryLog(decision); err != nil {
-		l.output.Voided = append(l.output.Voided, err)
+		l.output.voided = append(l.output.voided, err)
 		if admitted != nil {
 			l.scheduler.Finish(l.ledger.Time, &admitted.job, &protocol.Outcome{Cause: protocol.CodeGuardUnavailable, NeverStarted: true})
 		}
@@ -152,14 +152,14 @@ func (l *Leader) handleQuery(from *session, query protocol.Query, prior admissio
 		return
 	}
 	if query.Kind == protocol.QueryCancel && prior.Open != nil {
-		open := l.tickets[prior.Slot]
+		open := l.getTicket(prior.Slot)
 		l.cancelTicket(open, protocol.StopCancel)
 		l.reviewTicket(open)
 		prior = l.admitter.FindPrior(query.Key, &noEntry)
 	}
 	switch update := l.addUpdate(from, query.Handle); {
 	case prior.Open != nil:
-		l.describeOpen(update, l.tickets[prior.Slot])
+		l.describeOpen(update, l.getTicket(prior.Slot))
 	case prior.Closed != nil:
 		describeClosed(update, prior.Closed)
 	default:
@@ -187,7 +187,7 @@ func (l *Leader) describeOpen(update *protocol.Update, open *ticket) {
 	update.Class, update.Model, update.Stream = state.Class, open.job.Features.Model, state.Stream
 	if state.Assignment != 0 {
 		update.State, update.Worker = protocol.StateAssigned, state.Worker
-		update.Assignment = protocol.Assignment{ID: state.Assignment, Watermark: open.list.watermark, Priority: state.Priority,
+		update.Assignment = protocol.Assignment{ID: state.Assignment, Watermark: l.workers[state.Worker].watermark, Priority: state.Priority,
 			Preempt: open.placement.Preempt, PreemptAfter: open.placement.PreemptAfter, MaxWait: open.placement.MaxWait,
 			DemoteAfter: open.placement.DemoteAfter, Timeout: max(l.getTimeLeft(state), time.Millisecond)}
 	}

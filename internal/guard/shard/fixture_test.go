@@ -76,7 +76,7 @@ func (f *fixture) step(stopReply *protocol.StopReply, requests ...*shard.Request
 		f.leader.HandleStopReply(stopReply)
 	}
 	f.leader.HandleBatch(&batch)
-	output := f.leader.End()
+	output := f.leader.End().Encode()
 	require.Empty(f.t, output.Voided)
 	var decoder record.Decoder
 	for _, entry := range output.Entries {

@@ -50,7 +50,7 @@ func (l *Leader) holdTicket(from *session, handle uint64, open *ticket) {
 func (l *Leader) resumeHold(from *session, handle uint64, id protocol.DecisionID, prior admission.Prior) {
 	switch {
 	case prior.Open != nil && prior.Open.ID == id:
-		l.holdTicket(from, handle, l.tickets[prior.Slot])
+		l.holdTicket(from, handle, l.getTicket(prior.Slot))
 	case prior.Closed != nil && prior.Closed.Ticket == id:
 		describeClosed(l.addUpdate(from, handle), prior.Closed)
 	default:

@@ -55,9 +55,8 @@ type Leader struct {
 
 	sessions     map[protocol.Incarnation]*session
 	sessionOrder []*session
-	tickets      []*ticket         // by ledger slot
-	assignments  []*assignmentList // by worker ID
-	prefetcher   prefetcher
+	ticketBlocks []*[ticketsPerBlock]ticket // by ledger slot
+	workers      []workerState              // by worker ID
 
 	hasLease     bool
 	elapsed      time.Duration // the time base of all timers
@@ -67,7 +66,7 @@ type Leader struct {
 
 // NewLeader takes ownership of working, a clone of the committed ledger.
 func NewLeader(config Config, working *ledger.Ledger) *Leader {
-	return &Leader{config: config, ledger: working, admitter: admission.New(working),
+	return &Leader{config: config, ledger: working, admitter: admission.New(working), output: outputBuilder{Draft: new(Draft), previous: new(Draft)},
 		scheduler: dispatch.New(dispatch.Config{Shard: config.Shard, Seed: config.Seed}),
 		sessions:  map[protocol.Incarnation]*session{}}
 }
@@ -88,6 +87,7 @@ func (l *Leader) IsIdle() bool { return l.ledger.OpenTicketCount() == 0 }
 // previous one, with the local replica's catalog. Without a lease on the
 // reservations, the step logs nothing and resets every session that sends a message.
 func (l *Leader) Begin(now protocol.Time, sinceLastStep time.Duration, current *catalog.Catalog) {
+	l.beginDraft()
 	header := record.Header{Time: max(now, l.ledger.Time), LeaseUntil: l.ledger.LeaseUntil}
 	isCurrent := current.PlansVersion >= l.ledger.PlansVersion
 	if isCurrent {
@@ -111,12 +111,12 @@ func (l *Leader) Begin(now protocol.Time, sinceLastStep time.Duration, current *
 }
 
 // End finishes the step and returns what to log and send.
-func (l *Leader) End() Output {
+func (l *Leader) End() *Draft {
 	if l.hasLease {
 		l.scheduler.Tick(l.ledger.Time)
 		l.drainQueue()
 		for job, cause := l.scheduler.NextExpired(l.ledger.Time); job != nil; job, cause = l.scheduler.NextExpired(l.ledger.Time) {
-			l.failTicket(l.tickets[job.Index], cause)
+			l.failTicket(l.getTicket(job.Index), cause)
 		}
 		if fallback, reason := l.scheduler.GetLearnerMode(); fallback != l.ledger.LearnerFallback {
 			l.log(&record.LearnerMode{Fallback: fallback, Reason: reason})
@@ -125,7 +125,7 @@ func (l *Leader) End() Output {
 			l.evictRequestIDs()
 		}
 	}
-	return l.takeOutput()
+	return l.takeDraft()
 }
 
 func (l *Leader) evictRequestIDs() {
@@ -141,12 +141,9 @@ func (l *Leader) setCatalog(current *catalog.Catalog) {
 		l.scheduler.SetFallback(l.ledger.LearnerFallback)
 		l.restoreTickets()
 	} else if !catalog.IsSameList(previous.Workers, current.Workers) {
-		for worker, list := range l.assignments {
-			if list == nil {
-				continue
-			}
-			if list.lost = current.IsWorkerLost(protocol.WorkerID(worker)); list.lost && list.first == nil {
-				l.assignments[worker] = nil
+		for id := range l.workers {
+			if worker := &l.workers[id]; worker.watermark != 0 {
+				worker.isLost = current.IsWorkerLost(protocol.WorkerID(id))
 			}
 		}
 	}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/floorguard/floorguard/internal/codec"
@@ -9,9 +8,14 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
-// maxEntryBytes is the size past which a step starts another entry. A large entry
-// would delay Raft heartbeats.
-const maxEntryBytes = 128 << 10
+const (
+	// maxEntryBytes is the estimated size past which a step starts another entry. A large entry
+	// would delay Raft heartbeats.
+	maxEntryBytes = 192 << 10
+	// typicalRecordBytes is the estimate for a record. None is four times as long as its estimate,
+	// so an entry stays below replication.MaxEntryBytes.
+	typicalRecordBytes = 16
+)
 
 // Output is the result of a step. The caller proposes Entries in order. It sends
 // Replies and Stops once these and all earlier entries are applied.
@@ -43,55 +47,66 @@ func NewResetReply(header protocol.SessionHeader, via protocol.MemberID) Reply {
 }
 
 type outputBuilder struct {
-	Output
-	encoder     record.Encoder
-	recordCount int
+	*Draft
+	previous *Draft // of the previous step, which may still be in use
+	// header starts the current entry. entryBytes is its estimated size, and 0 without records.
+	header     record.Header
+	entryBytes int
 	// needsCommit is set when a reply states something, which a deposed leader must not do.
 	needsCommit bool
 	// gateway is the batch being handled; gatewayLogged says whether the entry names it yet.
 	gateway       record.Gateway
 	gatewayLogged bool
 	dirtySessions []*session
-
-	// Records are built here, because passing one as an interface would allocate it.
-	decision record.Decision
-	assign   record.Assign
-	outcome  record.Outcome
 }
 
 func (l *Leader) beginEntry() {
 	output := &l.output
-	output.encoder.Begin(output.encoder.Bytes(), record.Header{Time: l.ledger.Time, LeaseUntil: l.ledger.LeaseUntil,
-		LastDecision: l.ledger.LastDecision, LastAssignment: l.ledger.LastAssignment})
-	output.recordCount, output.gatewayLogged = 0, false
+	output.header = record.Header{Time: l.ledger.Time, LeaseUntil: l.ledger.LeaseUntil,
+		LastDecision: l.ledger.LastDecision, LastAssignment: l.ledger.LastAssignment}
+	output.entryBytes, output.gatewayLogged = 0, false
 }
 
 func (l *Leader) endEntry() {
-	l.output.Entries = append(l.output.Entries, bytes.Clone(l.output.encoder.Bytes()))
+	l.output.entries = append(l.output.entries, draftEntry{header: l.output.header, end: len(l.output.records)})
 }
 
-// tryLog applies a record to the working ledger and, unless it is void, logs it.
+// tryLog applies a record to the working ledger and, unless it is void, logs it. The record must not change afterwards.
 func (l *Leader) tryLog(next record.Record) error {
 	output := &l.output
-	if len(output.encoder.Bytes()) > maxEntryBytes {
+	if output.entryBytes > maxEntryBytes {
 		l.endEntry()
 		l.beginEntry()
 	}
-	switch next.(type) {
-	case *record.Decision, *record.Attach, *record.Counts:
-		if !output.gatewayLogged {
-			_ = l.ledger.Apply(&output.gateway) // A Gateway record is never void.
-			output.encoder.Append(&output.gateway)
-			output.gatewayLogged = true
-			output.recordCount++
+	switch next := next.(type) {
+	case *record.Decision:
+		output.entryBytes += typicalRecordBytes + len(next.Attempt.RequestID)
+		l.logGateway()
+	case *record.Counts:
+		output.entryBytes += typicalRecordBytes * len(next.Shed)
+		l.logGateway()
+	case *record.Attach:
+		l.logGateway()
+	case *record.Plans:
+		for _, plan := range next.Plans {
+			output.entryBytes += 2 * typicalRecordBytes * len(plan.Contracts)
 		}
 	}
 	if err := l.ledger.Apply(next); err != nil {
 		return err
 	}
-	output.encoder.Append(next)
-	output.recordCount++
+	output.records, output.entryBytes = append(output.records, next), output.entryBytes+typicalRecordBytes
 	return nil
+}
+
+// logGateway names the gateway of the batch being handled, unless the entry does so already.
+func (l *Leader) logGateway() {
+	if output := &l.output; !output.gatewayLogged {
+		gateway := appendZero(&output.gateways)
+		*gateway, output.gatewayLogged = output.gateway, true
+		_ = l.ledger.Apply(gateway) // A Gateway record is never void.
+		output.records, output.entryBytes = append(output.records, gateway), output.entryBytes+typicalRecordBytes
+	}
 }
 
 // log is tryLog for a record that the leader derives from the ledger itself.
@@ -101,15 +116,20 @@ func (l *Leader) log(next record.Record) {
 	}
 }
 
-func (l *Leader) takeOutput() Output {
+func (l *Leader) takeDraft() *Draft {
 	output := &l.output
-	if l.hasLease && (output.recordCount > 0 || output.needsCommit) {
+	if l.hasLease && (output.entryBytes > 0 || output.needsCommit) {
 		l.endEntry()
 	}
 	for _, session := range output.dirtySessions {
 		l.flushSession(session)
 	}
-	result := output.Output
-	output.Output, output.dirtySessions, output.needsCommit = Output{}, output.dirtySessions[:0], false
-	return result
+	output.dirtySessions, output.needsCommit = output.dirtySessions[:0], false
+	return output.Draft
+}
+
+// beginDraft reuses the draft of the step before the previous one.
+func (l *Leader) beginDraft() {
+	l.output.Draft, l.output.previous = l.output.previous, l.output.Draft
+	l.output.reset()
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/floorguard/floorguard/internal/prefetch"
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
@@ -26,14 +27,36 @@ type probeState struct {
 	unanswered int
 }
 
+// sweepTickets reviews the share of the tickets that is due after step, and so also finds the workers' watermarks.
 func (l *Leader) sweepTickets(step time.Duration) {
+	const prefetchDistance = 6
 	states := l.ledger.Tickets()
 	for count := min(int(int64(len(states))*int64(step)/int64(sweepPeriod))+1, len(states)); count > 0; count-- {
-		l.sweepSlot = (l.sweepSlot + 1) % len(states)
-		if states[l.sweepSlot].ID != 0 {
-			l.reviewTicket(l.tickets[l.sweepSlot])
+		if l.sweepSlot == len(states) {
+			l.finishSweep()
+		}
+		slot := l.sweepSlot
+		l.sweepSlot++
+		if later := slot + prefetchDistance; later < len(states) {
+			prefetch.Value(&states[later])
+			prefetch.Value(&l.getTicket(int32(later)).supervision)
+		}
+		if state := &states[slot]; state.ID != 0 {
+			if state.Assignment != 0 {
+				l.workers[state.Worker].recordOpen(state.Assignment)
+			}
+			l.reviewTicket(l.getTicket(int32(slot)))
 		}
 	}
+}
+
+// finishSweep raises the watermarks. Each open assignment was either made during the pass, or seen by it.
+func (l *Leader) finishSweep() {
+	for id := range l.workers {
+		worker := &l.workers[id]
+		worker.watermark, worker.lowestSeen = worker.lowestSeen, 0
+	}
+	l.sweepSlot = 0
 }
 
 // reviewTicket moves an open ticket toward an outcome, whatever has failed. It may close it.
@@ -49,7 +72,7 @@ func (l *Leader) reviewTicket(open *ticket) {
 func (l *Leader) reviewAssigned(open *ticket) {
 	state := l.getState(open)
 	switch {
-	case open.list.lost:
+	case l.workers[state.Worker].isLost:
 		l.failTicket(open, protocol.CodeWorkerLost)
 	case l.getTimeLeft(state) <= 0:
 		l.sendStop(open, protocol.StopTimeout)
@@ -84,7 +107,7 @@ func (l *Leader) sendStop(open *ticket, reason protocol.StopReason) {
 	if worker == nil {
 		return
 	}
-	l.output.Stops = append(l.output.Stops, Stop{Retries: open.probe.unanswered, Stop: protocol.Stop{Shard: l.config.Shard,
+	l.output.stops = append(l.output.stops, Stop{Retries: open.probe.unanswered, Stop: protocol.Stop{Shard: l.config.Shard,
 		Worker: worker.ID, Incarnation: worker.Incarnation, Ticket: state.ID, Assignment: state.Assignment, Reason: reason}})
 	open.probe.nextAt = l.elapsed + probeInterval
 	open.probe.unanswered++

@@ -4,14 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/codec"
 	"github.com/floorguard/floorguard/internal/guard/record"
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
 const (
-	// maxReplyUpdates bounds one reply frame.
-	maxReplyUpdates = 8192
 	// maxBatchesPerSecond is the leader's budget over all gateways, kept by the
 	// flush interval that it asks of them. See journal/fan-in.md.
 	maxBatchesPerSecond = 40_000
@@ -32,7 +29,8 @@ type session struct {
 func (l *Leader) HandleBatch(batch *Batch) {
 	// Advance also runs without lookups, since it releases the evicted generations.
 	isUsable := l.hasLease && (l.admitter.Advance(batch.ArchiveGeneration) || len(batch.Keys) == 0)
-	for _, request := range batch.Requests {
+	for index, request := range batch.Requests {
+		l.prefetchRequests(batch.Requests[index:])
 		if session := l.acceptRequest(request, isUsable); session != nil {
 			l.handleRequest(session, request, batch)
 		} else {
@@ -58,7 +56,7 @@ func (l *Leader) acceptRequest(request *Request, isUsable bool) *session {
 		if current != nil {
 			current.broken = true
 		}
-		l.output.Replies = append(l.output.Replies, NewResetReply(request.SessionHeader, request.Via))
+		l.output.addReply(request.Via, &protocol.ShardReply{SessionHeader: request.SessionHeader, Reset: true})
 		return nil
 	}
 	current.reply.Received++
@@ -70,11 +68,12 @@ func (l *Leader) acceptRequest(request *Request, isUsable bool) *session {
 func (l *Leader) handleRequest(from *session, request *Request, batch *Batch) {
 	l.output.gateway = record.Gateway{Incarnation: request.Gateway, DecidedBelow: request.DecidedBelow}
 	l.output.gatewayLogged = false
-	l.prefetchRequest(request, batch)
 	for _, watch := range request.Watches {
 		l.resumeHold(from, watch.Handle, watch.Ticket, l.admitter.FindPrior(watch.Key, batch.takeArchived()))
 	}
 	for index := range request.Reports {
+		l.prefetchReports(batch)
+		batch.nextReport++
 		l.handleReport(from, &request.Reports[index])
 	}
 	for _, release := range request.Releases {
@@ -84,6 +83,7 @@ func (l *Leader) handleRequest(from *session, request *Request, batch *Batch) {
 		l.drainQueue()
 	}
 	for index := range request.Attempts {
+		l.prefetchAttempts(batch)
 		l.handleAttempt(from, &request.Attempts[index], batch)
 	}
 	for _, query := range request.Queries {
@@ -105,24 +105,20 @@ func (l *Leader) markDirty(to *session) {
 func (l *Leader) addUpdate(to *session, handle uint64) *protocol.Update {
 	l.markDirty(to)
 	l.output.needsCommit = true
-	to.reply.Updates = append(to.reply.Updates, protocol.Update{Handle: handle})
-	return &to.reply.Updates[len(to.reply.Updates)-1]
+	update := appendZero(&to.reply.Updates)
+	update.Handle = handle
+	return update
 }
 
 func (l *Leader) flushSession(to *session) {
-	reply, updates := &to.reply, to.reply.Updates
+	reply := &to.reply
 	reply.FlushInterval = min(time.Duration(len(l.sessions))*time.Second/maxBatchesPerSecond, protocol.SessionHeartbeatInterval/2)
 	if gateway := l.ledger.FindGateway(reply.Gateway); gateway != nil {
 		reply.CountedThrough = gateway.CountedThrough
 	}
-	for start := 0; start == 0 || start < len(updates); start += maxReplyUpdates {
-		reply.Updates = updates[start:min(start+maxReplyUpdates, len(updates))]
-		payload := codec.Append(make([]byte, 0, 32+40*len(reply.Updates)), reply)
-		l.output.Replies = append(l.output.Replies, Reply{Gateway: reply.Gateway, Via: to.via, Payload: payload})
-		reply.Sequence++
-		reply.Usage = nil
-	}
-	reply.Updates, to.dirty = updates[:0], false
+	spare := l.output.addReply(to.via, reply)
+	reply.Sequence += uint64(countReplyFrames(reply))
+	reply.Updates, reply.Usage, to.dirty = spare, nil, false
 }
 
 // expireSessions ends silent sessions. The ticket sweep then drops their holds.

@@ -16,30 +16,44 @@ const ticketsPerBlock = 256
 
 // ticket is the leader's volatile state for the ledger slot job.Index.
 type ticket struct {
-	job         dispatch.Job
-	queued      bool     // the scheduler has it in a queue
+	job       dispatch.Job
+	placement dispatch.Placement // of the current assignment
+	supervision
+}
+
+// supervision is the part of a ticket that the sweep reads.
+type supervision struct {
+	slot        int32 // equals job.Index
+	queued      bool  // the scheduler has it in a queue
+	stopReason  protocol.StopReason
 	holders     []holder // in firstHolder while there is at most one
 	firstHolder [1]holder
 	// heldAt is the last time that the sweep saw a holder.
-	heldAt     time.Duration
-	stopReason protocol.StopReason
-
-	// The fields below describe the current assignment.
-	placement      dispatch.Placement
-	list           *assignmentList
-	previous, next *ticket
-	assignment     protocol.AssignmentID
-	probe          probeState
+	heldAt time.Duration
+	// assignment is the current assignment, or 0.
+	assignment protocol.AssignmentID
+	probe      probeState
 }
 
-// assignmentList is one worker's open assignments, in ID order.
-type assignmentList struct {
-	first, last *ticket
-	watermark   protocol.AssignmentID // of first
-	lost        bool                  // the worker is lost
+// workerState is what the leader knows of a worker's assignments. It is meaningless while watermark is 0, which says that none is open.
+type workerState struct {
+	// watermark is at most the lowest open assignment. It lags by up to two passes of the sweep,
+	// which costs far less than an ordered list of each worker's tickets.
+	watermark protocol.AssignmentID
+	// lowestSeen is the lowest assignment that was made, or found open, during the current pass; 0 if none.
+	lowestSeen protocol.AssignmentID
+	isLost     bool
 }
 
-func (l *Leader) getState(open *ticket) *ledger.Ticket { return &l.ledger.Tickets()[open.job.Index] }
+func (w *workerState) recordOpen(id protocol.AssignmentID) {
+	w.lowestSeen = min(w.lowestSeen-1, id-1) + 1 // 0 wraps to the highest value.
+}
+
+func (l *Leader) getTicket(slot int32) *ticket {
+	return &l.ticketBlocks[uint32(slot)/ticketsPerBlock][uint32(slot)%ticketsPerBlock]
+}
+
+func (l *Leader) getState(open *ticket) *ledger.Ticket { return &l.ledger.Tickets()[open.slot] }
 
 func (l *Leader) getTimeLeft(state *ledger.Ticket) time.Duration {
 	return l.catalog.Settings.RequestTimeout - l.ledger.Time.Sub(state.Arrival)
@@ -47,21 +61,18 @@ func (l *Leader) getTimeLeft(state *ledger.Ticket) time.Duration {
 
 func (l *Leader) findTicket(id protocol.DecisionID) *ticket {
 	if slot, open := l.ledger.FindSlot(id); open {
-		return l.tickets[slot]
+		return l.getTicket(slot)
 	}
 	return nil
 }
 
 func (l *Leader) resetTicket(slot int32) *ticket {
-	for int(slot) >= len(l.tickets) {
-		block := make([]ticket, ticketsPerBlock)
-		for index := range block {
-			l.tickets = append(l.tickets, &block[index])
-		}
+	for int(slot) >= ticketsPerBlock*len(l.ticketBlocks) {
+		l.ticketBlocks = append(l.ticketBlocks, new([ticketsPerBlock]ticket))
 	}
-	reused := l.tickets[slot]
+	reused := l.getTicket(slot)
 	*reused = ticket{}
-	reused.job.Index, reused.holders, reused.heldAt = slot, reused.firstHolder[:0], l.elapsed
+	reused.slot, reused.job.Index, reused.holders, reused.heldAt = slot, slot, reused.firstHolder[:0], l.elapsed
 	return reused
 }
 
@@ -84,58 +95,37 @@ func (l *Leader) restoreTickets() {
 	}
 	slices.SortFunc(assigned, func(a, b *ticket) int { return cmp.Compare(a.assignment, b.assignment) })
 	for _, restored := range assigned {
-		l.linkAssignment(restored)
+		l.trackWorker(restored)
 		l.scheduler.Restore(l.ledger.Time, &restored.job, restored.placement.Worker, restored.placement.Priority)
 	}
 }
 
-func (l *Leader) linkAssignment(open *ticket) {
-	if missing := int(open.placement.Worker) + 1 - len(l.assignments); missing > 0 {
-		l.assignments = append(l.assignments, make([]*assignmentList, missing)...)
+// trackWorker records an assignment, which must be higher than all earlier ones.
+func (l *Leader) trackWorker(open *ticket) {
+	id := open.placement.Worker
+	if missing := int(id) + 1 - len(l.workers); missing > 0 {
+		l.workers = append(l.workers, make([]workerState, missing)...)
 	}
-	list := l.assignments[open.placement.Worker]
-	if list == nil {
-		list = &assignmentList{lost: l.catalog.IsWorkerLost(open.placement.Worker)}
-		l.assignments[open.placement.Worker] = list
+	worker := &l.workers[id]
+	if worker.recordOpen(open.assignment); worker.watermark == 0 {
+		worker.watermark, worker.isLost = open.assignment, l.catalog.IsWorkerLost(id)
 	}
-	if open.list, open.previous, open.next = list, list.last, nil; list.last == nil {
-		list.first, list.watermark = open, open.assignment
-	} else {
-		list.last.next = open
-	}
-	list.last = open
 }
 
-func unlinkAssignment(open *ticket) {
-	if open.list == nil {
-		return
-	}
-	if open.previous == nil {
-		if open.list.first = open.next; open.next != nil {
-			open.list.watermark = open.next.assignment
-		}
-	} else {
-		open.previous.next = open.next
-	}
-	if open.next == nil {
-		open.list.last = open.previous
-	} else {
-		open.next.previous = open.previous
-	}
-	open.list, open.assignment, open.probe = nil, 0, probeState{}
-}
+func (t *ticket) clearAssignment() { t.assignment, t.probe = 0, probeState{} }
 
 func (l *Leader) drainQueue() {
 	for job, placement := l.scheduler.Next(l.ledger.Time); job != nil; job, placement = l.scheduler.Next(l.ledger.Time) {
-		l.assignTicket(l.tickets[job.Index], placement)
+		l.assignTicket(l.getTicket(job.Index), placement)
 	}
 }
 
 func (l *Leader) assignTicket(open *ticket, placement dispatch.Placement) {
 	open.queued, open.assignment, open.placement = false, l.ledger.LastAssignment+1, placement
-	l.output.assign = record.Assign{Ticket: l.getState(open).ID, Assignment: open.assignment, Worker: placement.Worker, Priority: placement.Priority}
-	l.log(&l.output.assign)
-	l.linkAssignment(open)
+	assign := appendZero(&l.output.assigns)
+	*assign = record.Assign{Ticket: l.getState(open).ID, Assignment: open.assignment, Worker: placement.Worker, Priority: placement.Priority}
+	l.log(assign)
+	l.trackWorker(open)
 	l.notifyHolders(open)
 }
 
@@ -143,7 +133,7 @@ func (l *Leader) assignTicket(open *ticket, placement dispatch.Placement) {
 func (l *Leader) unassignTicket(open *ticket, fenced bool) {
 	l.log(&record.Unassign{Ticket: l.getState(open).ID, Fenced: fenced})
 	l.scheduler.Unassign(l.ledger.Time, &open.job, !fenced)
-	unlinkAssignment(open)
+	open.clearAssignment()
 	l.notifyHolders(open)
 	l.reviewTicket(open)
 }
@@ -169,10 +159,11 @@ func (l *Leader) closeTicket(open *ticket, outcome *protocol.Outcome) {
 			update.State, update.Outcome = protocol.StateClosed, *outcome
 		}
 	}
-	l.output.outcome = record.Outcome{Ticket: l.getState(open).ID, Outcome: *outcome}
-	l.log(&l.output.outcome)
-	l.scheduler.Finish(l.ledger.Time, &open.job, &l.output.outcome.Outcome)
-	unlinkAssignment(open)
+	logged := appendZero(&l.output.outcomes)
+	logged.Ticket, logged.Outcome = l.getState(open).ID, *outcome
+	l.log(logged)
+	l.scheduler.Finish(l.ledger.Time, &open.job, &logged.Outcome)
+	open.clearAssignment()
 	if l.ledger.ClosedTickets().Len() >= l.config.GenerationSize {
 		l.evictRequestIDs()
 	}

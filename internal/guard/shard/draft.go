@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/guard/record"
+	"github.com/floorguard/floorguard/internal/prefetch"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// maxReplyUpdates bounds one reply frame.
+const maxReplyUpdates = 8192
+
+// Draft is the result of a step before it is encoded. It shares no memory that the leader's next step
+// changes, so another goroutine may encode it meanwhile. It is valid until the end of that next step,
+// and only while the step's requests are unchanged.
+type Draft struct {
+	entries []draftEntry
+	records []record.Record
+	replies []draftReply
+	stops   []Stop
+	voided  []error
+
+	// The frequent records are stored here, which saves allocating each.
+	gateways  []record.Gateway
+	decisions []record.Decision
+	assigns   []record.Assign
+	outcomes  []record.Outcome
+
+	encoder    record.Encoder
+	buffers    [][]byte // by entry
+	replyBytes int      // of the last Encode
+}
+
+// draftEntry has the records from the end of the previous entry up to end.
+type draftEntry struct {
+	header record.Header
+	end    int
+}
+
+type draftReply struct {
+	protocol.ShardReply
+	via protocol.MemberID
+}
+
+// appendPrefetchDistance is how many elements appendZero loads ahead.
+const appendPrefetchDistance = 2
+
+// appendZero appends a zero element and returns it. Pointers to earlier elements stay readable.
+func appendZero[T any](list *[]T) *T {
+	*list = append(*list, *new(T))
+	if later := len(*list) + appendPrefetchDistance; later < cap(*list) {
+		prefetch.Value(&(*list)[:later+1][later])
+	}
+	return &(*list)[len(*list)-1]
+}
+
+func (d *Draft) reset() {
+	d.entries, d.records, d.replies, d.stops, d.voided = d.entries[:0], d.records[:0], d.replies[:0], nil, nil
+	d.gateways, d.decisions, d.assigns, d.outcomes = d.gateways[:0], d.decisions[:0], d.assigns[:0], d.outcomes[:0]
+}
+
+// addReply takes over reply.Updates, and returns an empty buffer in exchange.
+func (d *Draft) addReply(via protocol.MemberID, reply *protocol.ShardReply) []protocol.Update {
+	d.replies = slices.Grow(d.replies, 1)[:len(d.replies)+1]
+	added := &d.replies[len(d.replies)-1]
+	spare := added.Updates[:0]
+	added.ShardReply, added.via = *reply, via
+	return spare
+}
+
+// countReplyFrames returns how many sequence numbers a reply takes.
+func countReplyFrames(reply *protocol.ShardReply) int {
+	return max((len(reply.Updates)+maxReplyUpdates-1)/maxReplyUpdates, 1)
+}
+
+// Encode returns what to log and send. Only Output.Entries becomes invalid with the draft.
+func (d *Draft) Encode() Output {
+	start := 0
+	for index, entry := range d.entries {
+		if index == len(d.buffers) {
+			d.buffers = append(d.buffers, nil)
+		}
+		d.encoder.Begin(d.buffers[index], entry.header)
+		for _, next := range d.records[start:entry.end] {
+			d.encoder.Append(next)
+		}
+		d.buffers[index], start = d.encoder.Bytes(), entry.end
+	}
+	return Output{Entries: d.buffers[:len(d.entries)], Replies: d.encodeReplies(), Stops: d.stops, Voided: d.voided}
+}
+
+func (d *Draft) encodeReplies() []Reply {
+	replies, coder := make([]Reply, 0, len(d.replies)), codec.NewEncoder(make([]byte, 0, d.replyBytes+d.replyBytes/4))
+	for index := range d.replies {
+		reply := &d.replies[index]
+		updates := reply.Updates
+		for frame := range countReplyFrames(&reply.ShardReply) {
+			reply.Updates = updates[frame*maxReplyUpdates : min((frame+1)*maxReplyUpdates, len(updates))]
+			start := len(coder.Buffer())
+			reply.Code(&coder)
+			replies = append(replies, Reply{Gateway: reply.Gateway, Via: reply.via, Payload: slices.Clip(coder.Buffer()[start:])})
+			reply.Sequence, reply.Usage = reply.Sequence+1, nil
+		}
+		reply.Updates = updates
+	}
+	d.replyBytes = len(coder.Buffer())
+	return replies
+}

@@ -1,0 +1,9 @@
+// Package prefetch asks the processor to load memory into its cache, without waiting for it.
+// A miss costs as much as 500 instructions, and an ordinary load stalls the instructions
+// behind it (journal/guard-throughput.md).
+package prefetch
+
+import "unsafe"
+
+// Value starts to load every cache line of *value. It has no other effect, and value may be nil.
+func Value[T any](value *T) { loadLines(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
