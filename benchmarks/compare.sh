@@ -11,5 +11,8 @@ for round in $(seq "${1:-3}"); do
 	done
 	bin/peers nginx floorguard
 done
+for fault in kill pause partition disk-stall; do
+	bin/floorguard bench --scenario "scenarios/faults/failover-$fault.yaml"
+done
 bin/peers etcd
 bin/peers --election-timeout 100ms etcd

@@ -7,12 +7,13 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,27 +25,34 @@ const (
 var etcdClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 
 type etcdCluster struct {
-	options *options
-	ports   []string // the members' client ports, then their peer ports
-	members [etcdMemberCount]server
+	options    *options
+	ports      []string // the members' client ports, then their proxies' ports, then their peer ports
+	members    [etcdMemberCount]server
+	memberIDs  [etcdMemberCount]atomic.Uint64
+	isolatedID atomic.Uint64 // of the member that the proxies cut off, or zero
 }
 
-// measureEtcd kills or pauses the leader of three members with pre-vote, while writes go to both followers.
+// measureEtcd injects each fault into the leader of three members with pre-vote, while writes go to both followers.
 func measureEtcd(ctx context.Context, o *options) (err error) {
 	c := &etcdCluster{options: o}
-	if c.ports, err = allocatePorts(2 * etcdMemberCount); err != nil {
+	if c.ports, err = allocatePorts(3 * etcdMemberCount); err != nil {
 		return err
 	}
 	for index := range c.members {
-		defer func() { c.members[index].kill() }()
+		listener, err := net.Listen("tcp", "127.0.0.1:"+c.ports[etcdMemberCount+index])
+		if err != nil {
+			return err
+		}
+		go c.servePeerProxy(ctx, listener, index)
+		defer func() { c.members[index].kill(); _ = listener.Close() }()
 		if err := c.startMember(index); err != nil {
 			return err
 		}
 	}
-	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
+	for _, fault := range etcdFaults {
 		var stalls []time.Duration
 		for range o.trialCount {
-			stall, err := c.runTrial(ctx, signal)
+			stall, err := c.runTrial(ctx, fault)
 			if err != nil {
 				return err
 			}
@@ -52,7 +60,7 @@ func measureEtcd(ctx context.Context, o *options) (err error) {
 		}
 		if slices.Sort(stalls); len(stalls) > 0 {
 			fmt.Printf("etcd, election timeout %s, leader %s: write stall min %s, median %s, max %s in %d trials\n",
-				o.electionTimeout, signal, stalls[0], stalls[len(stalls)/2], stalls[len(stalls)-1], len(stalls))
+				o.electionTimeout, fault.name, stalls[0], stalls[len(stalls)/2], stalls[len(stalls)-1], len(stalls))
 		}
 	}
 	return nil
@@ -67,7 +75,7 @@ func (c *etcdCluster) startMember(index int) (err error) {
 	}
 	name, peerURL, timeout := fmt.Sprint(index), c.getURL(etcdMemberCount+index), c.options.electionTimeout.Milliseconds()
 	c.members[index], err = startServer(filepath.Join(c.options.directory, name), "etcd", "--name", name, "--pre-vote",
-		"--listen-client-urls", c.getURL(index), "--advertise-client-urls", c.getURL(index), "--listen-peer-urls", peerURL,
+		"--listen-client-urls", c.getURL(index), "--advertise-client-urls", c.getURL(index), "--listen-peer-urls", c.getURL(2*etcdMemberCount+index),
 		"--initial-advertise-peer-urls", peerURL, "--initial-cluster", strings.Join(peers, ","),
 		"--election-timeout", fmt.Sprint(timeout), "--heartbeat-interval", fmt.Sprint(timeout/10))
 	return err
@@ -103,9 +111,9 @@ func (c *etcdCluster) findLeader(ctx context.Context) (leader int, err error) {
 	for index := range c.members {
 		var status struct {
 			Header struct {
-				MemberID string `json:"member_id"`
+				MemberID uint64 `json:"member_id,string"`
 			} `json:"header"`
-			Leader string `json:"leader"`
+			Leader uint64 `json:"leader,string"`
 		}
 		if err := c.writeKey(ctx, index); err != nil {
 			return 0, err
@@ -114,7 +122,7 @@ func (c *etcdCluster) findLeader(ctx context.Context) (leader int, err error) {
 		if err := errors.Join(err, json.Unmarshal(data, &status)); err != nil {
 			return 0, err
 		}
-		if status.Leader == status.Header.MemberID {
+		if c.memberIDs[index].Store(status.Header.MemberID); status.Leader == status.Header.MemberID {
 			leader = index
 		}
 	}
@@ -124,35 +132,37 @@ func (c *etcdCluster) findLeader(ctx context.Context) (leader int, err error) {
 	return leader, nil
 }
 
-// runTrial returns the time from the signal until a write that started after it succeeds.
-func (c *etcdCluster) runTrial(ctx context.Context, signal syscall.Signal) (stall time.Duration, err error) {
+// runTrial returns the longest time between two successful writes, from before the fault until
+// writes resume.
+func (c *etcdCluster) runTrial(ctx context.Context, fault etcdFault) (stall time.Duration, err error) {
 	var leader int
 	time.Sleep(c.options.electionTimeout/2 + rand.N(c.options.electionTimeout/2)) // Vary the phase of the heartbeats.
 	if err := waitUntil(ctx, func() (err error) { leader, err = c.findLeader(ctx); return err }); err != nil {
 		return 0, err
 	}
-	if err := c.members[leader].Process.Signal(signal); err != nil {
+	lastSuccess := time.Now()
+	revert, err := fault.inject(c, leader)
+	if err != nil {
 		return 0, err
 	}
-	start := time.Now()
 	writeContext, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	var writes sync.WaitGroup
-	var firstSuccess sync.Once
+	var mutex sync.Mutex // protects stall and lastSuccess
 	for count := 0; writeContext.Err() == nil; count++ {
 		time.Sleep(writeInterval)
 		writes.Go(func() {
 			if c.writeKey(writeContext, (leader+1+count%2)%etcdMemberCount) == nil {
-				firstSuccess.Do(func() { stall = time.Since(start); cancel() })
+				mutex.Lock()
+				defer mutex.Unlock()
+				if stall, lastSuccess = max(stall, time.Since(lastSuccess)), time.Now(); stall > c.options.electionTimeout/2 {
+					cancel()
+				}
 			}
 		})
 	}
-	if writes.Wait(); stall == 0 {
-		return 0, fmt.Errorf("no write succeeded after the leader was %s: %w", signal, writeContext.Err())
+	if writes.Wait(); stall <= c.options.electionTimeout/2 {
+		err = fmt.Errorf("fault %s caused no stall, or no write succeeded after it: %w", fault.name, writeContext.Err())
 	}
-	if signal == syscall.SIGSTOP {
-		return stall, c.members[leader].Process.Signal(syscall.SIGCONT)
-	}
-	c.members[leader].kill()
-	return stall, c.startMember(leader)
+	return stall, errors.Join(err, revert())
 }
