@@ -170,6 +170,26 @@ func TestWipedReplicaDoesNotSupportDeposedLeader(t *testing.T) {
 }
 
 // The leader promotes a member that reports having caught up, so that must survive a crash.
+// A follower can have seen an earlier recovery of a replica that the leader has no record of.
+func TestRecoveredReplicaVotesDespiteAFollowersOlderRecord(t *testing.T) {
+	s := newSimulator(t, 1, 3, 0, core.Tuning{})
+	leader := s.waitForLeader()
+	wiped, follower := s.machines[leader.id%3], s.machines[(leader.id+1)%3]
+	wiped.crash()
+	follower.crash()
+	wiped.disk = disk{state: wal.State{Recovery: wal.CauseEmpty}}
+	follower.disk.state.Peers = []wal.PeerRecord{{ID: wiped.id, Incarnation: 2, Sequence: 1 << 40}}
+	follower.start()
+	s.runFor(time.Second)
+	leader = s.waitForLeader()
+	wiped.start()
+	s.runUntil("the wiped replica has recovered", func() bool { return wiped.node.GetStatus().Recovery == wal.CauseNone })
+	s.runFor(100 * time.Millisecond)
+	require.NotEqual(t, follower, leader)
+	leader.crash()
+	s.waitForLeader()
+}
+
 func TestRecoveryEndsOnDiskFirst(t *testing.T) {
 	s := newSimulator(t, 1, 1, 0, core.Tuning{})
 	s.diskDelay = 20 * time.Millisecond

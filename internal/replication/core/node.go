@@ -226,6 +226,9 @@ func (n *Node) Receive(now time.Duration, from uint64, data []byte) error {
 
 func (n *Node) handleRaftMessage(p *peer, m *message) {
 	messageType := pb.MessageType(m.raftType)
+	if messageType == pb.MsgHeartbeat {
+		n.announceSequence(p.ID, m.replicas)
+	}
 	if n.isWaiting() {
 		if messageType == pb.MsgHeartbeat {
 			n.sendStatus(p.ID)

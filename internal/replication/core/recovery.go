@@ -37,6 +37,8 @@ type recoveryState struct {
 	recoveredSequence uint64
 	// minimumLog is the best log of a restored group. No shorter log may win an election.
 	minimumLog entryID
+	// nextAnnouncementAt is when announceSequence is due, unless the replica is waiting.
+	nextAnnouncementAt time.Duration
 }
 
 // attemptID identifies one recovery of a peer.
@@ -106,6 +108,23 @@ func (n *Node) sendStatus(to uint64) {
 	// Peers must record the raised sequence before they act on the recovery.
 	if !n.isWaiting() || n.writes.durableSequence > n.baseSequence {
 		n.send(to, message{kind: kindStatus, attempt: n.baseSequence, term: n.term, logTerm: n.last.term, index: n.last.index})
+	}
+}
+
+// announceSequence sends the status to the other followers. One of them may hold a higher sequence of
+// this replica than the leader does. That must start a recovery now, and not with the first message
+// of an election, when no leader is left to admit the replica.
+func (n *Node) announceSequence(leader uint64, replicas []Replica) {
+	if !n.isWaiting() {
+		if n.now < n.nextAnnouncementAt {
+			return
+		}
+		n.nextAnnouncementAt = n.now + n.config.MaxSilence
+	}
+	for _, replica := range replicas {
+		if replica.ID != leader && replica.ID != n.config.Self {
+			n.sendStatus(replica.ID)
+		}
 	}
 }
 
