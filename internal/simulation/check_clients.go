@@ -15,6 +15,8 @@ const (
 	resolutionLimit = 5 * time.Second
 	// rejoinTime is how long after its outage a gateway or worker counts as impaired.
 	rejoinTime = 2500 * time.Millisecond
+	// cutOffTime is how long, on the lease clock, a worker must have no route to a control leader to count as cut off.
+	cutOffTime = 800 * time.Millisecond
 	// commitTime is how long a failover may delay an outcome that is due.
 	commitTime = time.Second
 	// maxClockError bounds an arrival stamp's distance from true time while most wall clocks are right.
@@ -290,6 +292,26 @@ func (c *checker) checkFloor(sent *attempt) bool {
 	return true
 }
 
+// sumCutOffCapacity returns the capacity of the workers that partitions of several guards cut off
+// while there was a control leader, within leaseLimit on the lease clock before the catalog at index.
+func (c *checker) sumCutOffCapacity(index int) (capacity uint64) {
+	if c.scenario.Mode != GuardOutages {
+		return 0
+	}
+	durations := map[*machine]time.Duration{}
+	for since := c.catalogs[index].Elapsed - leaseLimit; index > 0 && c.catalogs[index].Elapsed > since; index-- {
+		for _, w := range c.cutOffWorkers[c.catalogs[index].Elapsed] {
+			durations[w] += c.catalogs[index].Elapsed - c.catalogs[index-1].Elapsed
+		}
+	}
+	for _, duration := range durations {
+		if duration >= cutOffTime {
+			capacity += uint64(c.scenario.WorkerCapacityRPS)
+		}
+	}
+	return capacity
+}
+
 // checkCapacity compares the capacity in each catalog with the workers' true state.
 func (c *checker) checkCapacity() {
 	for index, committed := range c.catalogs {
@@ -300,7 +322,8 @@ func (c *checker) checkCapacity() {
 		if model == nil {
 			continue
 		}
-		if healthy := c.sumHealthyCapacity(committed.at, committed.at); c.scenario.Mode != AllFaults && model.ShortfallRPS() > 0 && healthy >= model.FloorSumRPS {
+		if healthy := c.sumHealthyCapacity(committed.at, committed.at); c.scenario.Mode != AllFaults && model.ShortfallRPS() > 0 &&
+			healthy >= model.FloorSumRPS+c.sumCutOffCapacity(index) {
 			c.fail(P2, "catalog %d, committed at %v, reports a shortfall (%+v) while healthy workers offer %d", committed.Version, committed.at, model, healthy)
 		}
 		for position := range committed.Workers {

@@ -170,6 +170,19 @@ func (s *simulation) isolateMachine(target *machine, duration time.Duration, isS
 	}
 }
 
+// listCutOffWorkers returns the workers that can exchange packets neither with the guard nor with a relay to it.
+func (s *simulation) listCutOffWorkers(target *machine) (cutOff []*machine) {
+	isConnected := func(a, b *machine) bool { return !s.isBlocked(a, b) && !s.isBlocked(b, a) }
+	for _, w := range s.machines[roleWorker] {
+		if !isConnected(w, target) && !slices.ContainsFunc(s.machines[roleGuard], func(relay *machine) bool {
+			return relay.current != nil && s.now >= relay.current.pausedUntil && isConnected(w, relay) && isConnected(relay, target)
+		}) {
+			cutOff = append(cutOff, w)
+		}
+	}
+	return cutOff
+}
+
 func (s *simulation) backUpDisk(target *machine) {
 	for _, stored := range s.directories[target.index] {
 		if stored != nil {

@@ -96,7 +96,7 @@ func (l *controlLeadership) startStep() {
 	if err != nil { // A contract change during a shortfall is refused.
 		l.logf("%s refuses a command: %v", l.name, err)
 	}
-	l.isInFlight = true
+	l.isInFlight, l.history.cutOffWorkers[change.Elapsed] = true, l.listCutOffWorkers(l.machine)
 	l.replica.propose(l.epoch, codec.Append(nil, change))
 }
 

@@ -120,6 +120,8 @@ type history struct {
 	requests   []*request
 	executions []*execution
 	outages    map[*machine][]outage
+	// cutOffWorkers has, by the lease clock of each proposed change, the workers that had no route to its leader.
+	cutOffWorkers map[time.Duration][]*machine
 
 	entries        [][]wal.Entry // by group, from index 1
 	snapshotHashes map[[2]uint64]uint64
@@ -129,7 +131,7 @@ type history struct {
 
 func newHistory(scenario *Scenario, now *time.Duration) *history {
 	h := &history{scenario: scenario, now: now, outages: map[*machine][]outage{}, entries: make([][]wal.Entry, scenario.ShardCount+1),
-		snapshotHashes: map[[2]uint64]uint64{}, catalogs: []committedCatalog{{Catalog: new(catalog.Catalog)}}}
+		snapshotHashes: map[[2]uint64]uint64{}, cutOffWorkers: map[time.Duration][]*machine{}, catalogs: []committedCatalog{{Catalog: new(catalog.Catalog)}}}
 	for id := range scenario.ShardCount {
 		h.audits = append(h.audits, newAudit(h, protocol.ShardID(id)))
 	}

@@ -136,6 +136,9 @@ func (r *replica) Write(batch wal.Batch) {
 	if r.Bug == AcknowledgeBeforeSync {
 		r.scheduleStep(0, func(now time.Duration) { r.node.CompleteWrite(now, batch.State.Sequence) })
 	}
+	if batch.State.Recovery != r.directory.state.Recovery {
+		r.logf("%s writes the recovery cause %q in group %d", r.name, batch.State.Recovery, r.group)
+	}
 	r.unwritten = append(r.unwritten, batch)
 	r.startWrite()
 }

@@ -294,7 +294,7 @@ func (s *simulation) findUnfinishedWork() string {
 		}
 		leader := s.findLeader(log.shard.Group())
 		if leader == nil || leader.shards[log.shard].leadership == nil || leader.shards[log.shard].leadership.leader.Scheduler() == nil {
-			return fmt.Sprintf("shard %d has no leader", log.shard)
+			return fmt.Sprintf("shard %d has no leader%s", log.shard, s.describeReplicas(log.shard.Group()))
 		}
 		for _, state := range leader.shards[log.shard].leadership.leader.Scheduler().GetWorkerStates() {
 			if state.Assigned > 0 {
@@ -324,4 +324,13 @@ func (s *simulation) findUnfinishedWork() string {
 		return "cluster time has yet to step forward"
 	}
 	return s.findRecoveringDisk() + s.findMissingCapacity()
+}
+
+func (s *simulation) describeReplicas(group uint32) (description string) {
+	for _, g := range s.guards {
+		if r := g.replicas[group]; r != nil {
+			description += fmt.Sprintf("\n%s: last index %d, %+v, %+v", g.name, r.directory.log.GetLastIndex(), r.node.GetStatus(), r.directory.state)
+		}
+	}
+	return description
 }
