@@ -11,6 +11,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/checker/history"
 	"github.com/floorguard/floorguard/internal/eventloop"
+	"github.com/floorguard/floorguard/internal/prefetch"
 )
 
 // idleTimeout is shorter than a gateway's, so that no request races with the gateway's close.
@@ -45,7 +46,8 @@ type connection struct {
 	descriptor int
 	pool       *pool
 	exchange   *exchange
-	response   response
+	// response is nil until the first byte of one has arrived.
+	response *response
 	// unsent is the part of the request that the socket has not accepted yet.
 	unsent []byte
 	// wroteRequest is set once the socket has accepted a byte of the current request.
@@ -95,8 +97,9 @@ func (g *generator) send(e *exchange) {
 		return
 	}
 	c := e.connection
-	c.exchange, c.wroteRequest, c.deadline = e, false, now+g.config.Scenario.Client.Timeout.Microseconds()
+	prefetch.Value(c)
 	c.unsent = g.encodeRequest(e)
+	c.exchange, c.wroteRequest, c.deadline = e, false, now+g.config.Scenario.Client.Timeout.Microseconds()
 	if g.writeRequest(c); len(c.unsent) > 0 {
 		c.unsent = slices.Clone(c.unsent)
 	}
@@ -130,6 +133,7 @@ func (g *generator) handleEvent(descriptor int, readable, writable bool) {
 }
 
 func (g *generator) readResponse(c *connection) {
+	prefetch.Value(c.exchange) // The load overlaps the system call.
 	count, err := eventloop.ReadDescriptor(c.descriptor, g.input[:])
 	if err != nil && isTransient(err) {
 		return
@@ -138,7 +142,8 @@ func (g *generator) readResponse(c *connection) {
 		g.closeConnection(c, history.FailureReset)
 		return
 	}
-	if c.response.feed(g.input[:count]) != nil {
+	prefetch.Value(c.exchange.call)
+	if g.acquireResponse(c); c.response.feed(g.input[:count]) != nil {
 		g.closeConnection(c, history.FailureMalformed)
 		return
 	}
@@ -166,9 +171,22 @@ func (g *generator) endExchange(c *connection, failure history.Failure) {
 		failure = history.FailureConnect
 	}
 	e.attempt.Failure, e.connection, c.exchange, c.unsent = failure, nil, nil, nil
-	interpretResponse(&c.response, &e.attempt)
+	g.acquireResponse(c)
+	interpretResponse(c.response, &e.attempt)
 	g.finishAttempt(e, c.response.retryAfterMs)
 	c.response.reset()
+	g.freeResponses, c.response = append(g.freeResponses, c.response), nil
+}
+
+// acquireResponse gives the connection a parser if it has none: the last one used, whose buffers are in the processor's cache.
+func (g *generator) acquireResponse(c *connection) {
+	if c.response != nil {
+		return
+	} else if last := len(g.freeResponses) - 1; last >= 0 {
+		c.response, g.freeResponses = g.freeResponses[last], g.freeResponses[:last]
+	} else {
+		c.response = new(response)
+	}
 }
 
 // closeConnection closes a connection, and ends its exchange, if any, with the failure.

@@ -79,10 +79,11 @@ type generator struct {
 	poller   *poller
 	pools    []*pool
 	// connections is indexed by descriptor.
-	connections []*connection
-	timers      timerHeap
-	random      *rand.Rand
-	progress    Progress
+	connections   []*connection
+	freeResponses []*response
+	timers        timerHeap
+	random        *rand.Rand
+	progress      Progress
 	// reportedCPU is the process's CPU time at the last progress report.
 	reportedCPU time.Duration
 	// created anchors the monotonic clock to the wall clock; tickTime is the start of the current iteration.

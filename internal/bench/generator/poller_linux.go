@@ -3,7 +3,6 @@
 package generator
 
 import (
-	"errors"
 	"time"
 	"unsafe"
 
@@ -40,14 +39,17 @@ func (p *poller) forget(int) {}
 
 // poll calls handle for ready descriptors without blocking, and reports whether more may be ready.
 func (p *poller) poll(handle func(descriptor int, readable, writable bool)) (bool, error) {
-	count, err := unix.EpollWait(p.descriptor, p.events[:], 0)
-	if errors.Is(err, unix.EINTR) {
+	// The call is raw, because an ordinary one wakes the runtime's monitor thread.
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
+	if errno == unix.EINTR {
 		return true, nil
+	} else if errno != 0 {
+		return false, errno
 	}
-	for _, event := range p.events[:max(count, 0)] {
+	for _, event := range p.events[:count] {
 		handle(int(event.Fd), event.Events&^unix.EPOLLOUT != 0, event.Events&unix.EPOLLOUT != 0)
 	}
-	return count == len(p.events), err
+	return int(count) == len(p.events), nil
 }
 
 // sleep bypasses Go's timers, which round a sleep of an idle process up to a millisecond. The raw
