@@ -71,6 +71,7 @@ type Host struct {
 	newIncarnation func() protocol.Incarnation
 	workers        []*Worker
 	byIncarnation  map[protocol.Incarnation]*Worker
+	attached       map[attachment]*Job
 	timers         timerheap.Heap[Job]
 	cache          *resultcache.Cache
 	freeJobs       []*Job
@@ -91,7 +92,7 @@ type Host struct {
 // NewHost returns a Host without workers. newIncarnation draws non-zero, unique values.
 func NewHost(limits Limits, newIncarnation func() protocol.Incarnation) *Host {
 	return &Host{limits: limits, newIncarnation: newIncarnation, byIncarnation: map[protocol.Incarnation]*Worker{},
-		cache: resultcache.New(limits.ResultRetention, limits.ResultCacheBytes)}
+		attached: map[attachment]*Job{}, cache: resultcache.New(limits.ResultRetention, limits.ResultCacheBytes)}
 }
 
 // AddWorker hosts one more worker, which is available and not yet registered.
@@ -138,12 +139,11 @@ type Sender interface {
 
 // Session is the state of one connection from a gateway or a guard.
 type Session struct {
-	sender   Sender // nil once closed
-	attached map[uint64]*Job
+	sender Sender // nil once closed
 }
 
 // NewSession returns the state of a new connection.
-func NewSession(sender Sender) *Session { return &Session{sender: sender, attached: map[uint64]*Job{}} }
+func NewSession(sender Sender) *Session { return &Session{sender: sender} }
 
 // Close stops all replies on the session. Its jobs continue.
 func (s *Session) Close() { s.sender = nil }

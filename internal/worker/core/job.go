@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/floorguard/floorguard/internal/prefetch"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/worker/timerheap"
 )
@@ -44,6 +45,12 @@ type Job struct {
 	buffer      []byte
 	attachments []attachment
 	stopWaiters []*Session
+}
+
+// Prefetch starts to load what Complete reads through the job.
+func (j *Job) Prefetch() {
+	prefetch.Value(j.Worker)
+	prefetch.Slice(j.attachments)
 }
 
 type attachment struct {

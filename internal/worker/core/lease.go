@@ -75,6 +75,6 @@ func (h *Host) renewIncarnation(worker *Worker) {
 	delete(h.byIncarnation, worker.Incarnation)
 	worker.Incarnation, worker.registered = h.newIncarnation(), false
 	worker.Lease = protocol.Lease{Incarnation: worker.Incarnation, State: protocol.LeasePending}
-	worker.checks = map[protocol.ShardID]*startCheck{}
+	worker.checks = nil
 	h.byIncarnation[worker.Incarnation], h.heartbeatDue = worker, true
 }

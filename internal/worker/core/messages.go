@@ -3,6 +3,7 @@ package core
 import (
 	"slices"
 
+	"github.com/floorguard/floorguard/internal/prefetch"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/worker/resultcache"
 )
@@ -16,6 +17,8 @@ func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *pro
 		h.sendResult(target, protocol.Result{State: protocol.JobWrongWorker})
 		return
 	}
+	prefetch.Value(worker)
+	worker.Prefetch()
 	check := worker.getStartCheck(dispatch.Shard)
 	h.raiseWatermark(now, check, assignment.Watermark)
 	if assignment.ID == 0 || assignment.ID < check.watermark {
@@ -47,9 +50,14 @@ func isRunnable(dispatch *protocol.Dispatch) bool {
 }
 
 func (h *Host) attachJob(target attachment, job *Job) {
-	job.attachments = slices.DeleteFunc(job.attachments, func(other attachment) bool { return other.session.isClosed() })
+	job.attachments = slices.DeleteFunc(job.attachments, func(other attachment) bool {
+		if other.session.isClosed() {
+			delete(h.attached, other)
+		}
+		return other.session.isClosed()
+	})
 	job.attachments = append(job.attachments, target)
-	target.session.attached[target.handle] = job
+	h.attached[target] = job
 	if job.phase != phaseQueued {
 		job.chunkSent = h.sendChunk(target, 0, job.buffer) || job.chunkSent
 	}
@@ -81,9 +89,10 @@ func (h *Host) replayResult(now protocol.Time, target attachment, dispatch *prot
 
 // HandleDetach stops the replies to the session's Dispatch with that handle. The job continues.
 func (h *Host) HandleDetach(session *Session, handle uint64) {
-	if job := session.attached[handle]; job != nil {
-		delete(session.attached, handle)
-		job.attachments = slices.DeleteFunc(job.attachments, func(other attachment) bool { return other == attachment{session, handle} })
+	target := attachment{session, handle}
+	if job := h.attached[target]; job != nil {
+		delete(h.attached, target)
+		job.attachments = slices.DeleteFunc(job.attachments, func(other attachment) bool { return other == target })
 	}
 }
 

@@ -116,7 +116,7 @@ func (h *Host) publishState(job *Job, state protocol.JobState, body []byte) {
 	entry, _ := job.Worker.getStartCheck(job.Shard).getEntry(job.Assignment.ID)
 	entry.job, entry.state, entry.outcome = nil, state, job.outcome
 	for _, target := range job.attachments {
-		delete(target.session.attached, target.handle)
+		delete(h.attached, target)
 		h.sendResult(target, protocol.Result{State: state, Outcome: job.outcome, Body: body})
 	}
 	for _, session := range job.stopWaiters {

@@ -10,6 +10,7 @@ import (
 // startCheck fences the assignments of one shard on one worker incarnation. It
 // is independent of the result cache, so no eviction can let an assignment start twice.
 type startCheck struct {
+	shard     protocol.ShardID
 	watermark protocol.AssignmentID
 	// entries has every known assignment at or above watermark, in ascending order.
 	entries []assignmentEntry

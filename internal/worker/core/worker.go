@@ -1,6 +1,11 @@
 package core
 
-import "github.com/floorguard/floorguard/internal/protocol"
+import (
+	"unsafe"
+
+	"github.com/floorguard/floorguard/internal/prefetch"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
 
 // Worker is one hosted worker. Its exported fields are read-only.
 type Worker struct {
@@ -12,7 +17,7 @@ type Worker struct {
 	executor   Executor
 	available  bool
 	registered bool
-	checks     map[protocol.ShardID]*startCheck
+	checks     []startCheck // one for each shard that has assigned to this incarnation
 	queued     [priorityCount]jobList
 	running    [priorityCount]jobList
 	cancelling jobList // phaseCancelling and phaseAborted
@@ -31,15 +36,25 @@ func (w *Worker) GetQueueLength() (length int) {
 	return length
 }
 
+// Prefetch starts to load the worker's name and its first start check.
+func (w *Worker) Prefetch() {
+	prefetch.Value(unsafe.StringData(w.Name))
+	if len(w.checks) > 0 {
+		prefetch.Slice(w.checks[0].entries)
+	}
+}
+
 func (w *Worker) hasFreeSlot() bool { return w.usedSlots < int(w.Slots) }
 
+// getStartCheck returns a pointer that is valid until a call with another shard.
 func (w *Worker) getStartCheck(shard protocol.ShardID) *startCheck {
-	check := w.checks[shard]
-	if check == nil {
-		check = new(startCheck)
-		w.checks[shard] = check
+	for index := range w.checks {
+		if w.checks[index].shard == shard {
+			return &w.checks[index]
+		}
 	}
-	return check
+	w.checks = append(w.checks, startCheck{shard: shard})
+	return &w.checks[len(w.checks)-1]
 }
 
 // ReserveSlot takes a free slot, if there is one, for an executor's own probe.

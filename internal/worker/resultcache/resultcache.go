@@ -1,10 +1,12 @@
 // Package resultcache keeps the results of finished jobs for a limited time and
 // within a byte limit. Results are appended to large segments and evicted a
-// segment at a time, oldest first. Neither the segments' contents nor the index
-// hold pointers, so the garbage collector's work does not grow with the count of results.
+// segment at a time, oldest first. Each segment has its own index, so that Put touches only
+// memory that is in the processor's cache. Neither the contents nor the indexes hold pointers,
+// so the garbage collector's work does not grow with the count of results.
 package resultcache
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -16,7 +18,7 @@ const (
 	maxSegmentBytes = 256 << 10
 	// minSegmentCount bounds the fraction of a small cache that one eviction removes.
 	minSegmentCount = 16
-	// indexEntryBytes is charged against the byte limit for each result's index entry and key.
+	// indexEntryBytes is charged against the byte limit for each result's index entry.
 	indexEntryBytes = 96
 	maxHeaderBytes  = 96
 )
@@ -38,14 +40,15 @@ type Result struct {
 
 type location struct {
 	expiry         protocol.Time
-	segment        uint64
 	offset, length uint32
 }
 
 type segment struct {
-	data   []byte
-	keys   []Key
-	expiry protocol.Time // of the newest result
+	data  []byte
+	index map[Key]location
+	// minTicket and maxTicket bound the keys of index. Tickets end roughly in order, so Get skips most segments.
+	minTicket, maxTicket protocol.DecisionID
+	expiry               protocol.Time // of the newest result
 }
 
 // Cache is a deterministic result cache. It is not safe for concurrent use.
@@ -54,17 +57,14 @@ type Cache struct {
 	maxBytes     int
 	segmentBytes int
 	usedBytes    int
-	index        map[Key]location
 	segments     []segment
-	firstSegment uint64  // the number of segments[0]
 	spare        segment // the buffers of the last evicted segment
 	coder        codec.Coder
 }
 
 // New returns a cache that keeps results for retention and uses at most maxBytes.
 func New(retention time.Duration, maxBytes int) *Cache {
-	return &Cache{retention: retention, maxBytes: maxBytes, index: map[Key]location{},
-		segmentBytes: min(maxSegmentBytes, maxBytes/minSegmentCount)}
+	return &Cache{retention: retention, maxBytes: maxBytes, segmentBytes: min(maxSegmentBytes, maxBytes/minSegmentCount)}
 }
 
 func (c *Cache) codeResult(result *Result) {
@@ -87,9 +87,11 @@ func (c *Cache) Put(now protocol.Time, key Key, result *Result) {
 	offset := len(last.data)
 	c.coder = codec.NewEncoder(last.data)
 	c.codeResult(result)
-	last.data, last.keys, last.expiry = c.coder.Buffer(), append(last.keys, key), now.Add(c.retention)
-	c.index[key] = location{last.expiry, c.firstSegment + uint64(len(c.segments)-1), uint32(offset), uint32(len(last.data) - offset)}
-	c.usedBytes += indexEntryBytes
+	last.data, last.expiry = c.coder.Buffer(), now.Add(c.retention)
+	last.minTicket, last.maxTicket = min(last.minTicket, key.Ticket), max(last.maxTicket, key.Ticket)
+	previousCount := len(last.index)
+	last.index[key] = location{last.expiry, uint32(offset), uint32(len(last.data) - offset)}
+	c.usedBytes += (len(last.index) - previousCount) * indexEntryBytes
 	c.Evict(now)
 }
 
@@ -97,21 +99,27 @@ func (c *Cache) addSegment(size int) {
 	next := c.spare
 	c.spare = segment{}
 	if cap(next.data) < size {
-		next.data = make([]byte, 0, max(size, c.segmentBytes))
+		next = segment{data: make([]byte, 0, max(size, c.segmentBytes)), index: map[Key]location{}}
 	}
+	next.minTicket = math.MaxUint64
 	c.segments = append(c.segments, next)
 	c.usedBytes += cap(next.data)
 }
 
 // Get returns the result of a ticket. Its Output is valid until the next Put.
 func (c *Cache) Get(now protocol.Time, key Key) (result Result, found bool) {
-	entry, found := c.index[key]
-	if !found || entry.expiry <= now {
-		return result, false
+	for position := range slices.Backward(c.segments) {
+		candidate := &c.segments[position]
+		if key.Ticket < candidate.minTicket || key.Ticket > candidate.maxTicket {
+			continue
+		}
+		if entry, found := candidate.index[key]; found && entry.expiry > now {
+			c.coder = codec.NewDecoder(candidate.data[entry.offset:][:entry.length])
+			c.codeResult(&result)
+			return result, true
+		}
 	}
-	c.coder = codec.NewDecoder(c.segments[entry.segment-c.firstSegment].data[entry.offset:][:entry.length])
-	c.codeResult(&result)
-	return result, true
+	return result, false
 }
 
 // Evict frees the segments that have expired or exceed the byte limit.
@@ -119,15 +127,10 @@ func (c *Cache) Evict(now protocol.Time) {
 	count := 0
 	for ; count < len(c.segments) && (c.usedBytes > c.maxBytes || c.segments[count].expiry <= now); count++ {
 		oldest := &c.segments[count]
-		for _, key := range oldest.keys {
-			if c.index[key].segment == c.firstSegment {
-				delete(c.index, key)
-			}
-		}
-		c.usedBytes -= cap(oldest.data) + len(oldest.keys)*indexEntryBytes
-		c.firstSegment++
+		c.usedBytes -= cap(oldest.data) + len(oldest.index)*indexEntryBytes
 		if cap(oldest.data) == c.segmentBytes {
-			c.spare = segment{data: oldest.data[:0], keys: oldest.keys[:0]}
+			clear(oldest.index)
+			c.spare = segment{data: oldest.data[:0], index: oldest.index}
 		}
 	}
 	c.segments = slices.Delete(c.segments, 0, count)

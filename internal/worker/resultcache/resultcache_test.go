@@ -24,7 +24,7 @@ func TestResultExpiresAfterRetention(t *testing.T) {
 	require.False(t, found)
 	cache.Evict(60e6)
 	require.Zero(t, cache.GetUsedBytes())
-	require.Empty(t, cache.index)
+	require.Empty(t, cache.segments)
 }
 
 func TestOversizedResultEvictsNothing(t *testing.T) {

@@ -85,27 +85,28 @@ func (c *Config) Validate() error {
 // speedModel is the service time distribution of one worker.
 type speedModel struct {
 	config *Config
-	random *rand.Rand
+	source rand.PCG
 	// Nanoseconds for each prompt token and each output token.
 	prefillCost, decodeCost float64
 	driftPhase              float64
 }
 
 func newSpeedModel(config *Config, name string) speedModel {
-	random := rand.New(rand.NewPCG(config.Seed, xxh3.HashString(name)))
+	source := rand.NewPCG(config.Seed, xxh3.HashString(name))
+	random := rand.New(source)
 	overall, skew := (2*random.Float64()-1)*config.WorkerSpread, (2*random.Float64()-1)*config.PhaseSpread
-	median := float64(config.ServiceTime)
-	return speedModel{config: config, random: random, driftPhase: random.Float64(),
+	median, driftPhase := float64(config.ServiceTime), random.Float64()
+	return speedModel{config: config, source: *source, driftPhase: driftPhase,
 		prefillCost: median * config.PrefillShare / referencePromptTokens * math.Exp(overall+skew),
 		decodeCost:  median * (1 - config.PrefillShare) / referenceCompletionTokens * math.Exp(overall-skew)}
 }
 
 // drawFactor returns the product of noise, tail, drift and contention. load is in [0, 1].
 func (m *speedModel) drawFactor(now protocol.Time, load float64) float64 {
-	config := m.config
-	factor := math.Exp(m.random.NormFloat64()*config.NoiseSigma) * (1 + config.Contention*load)
-	if m.random.Float64() < config.TailProbability {
-		factor *= min(math.Exp(m.random.ExpFloat64()/config.TailShape), config.TailMax)
+	config, random := m.config, rand.New(&m.source)
+	factor := math.Exp(random.NormFloat64()*config.NoiseSigma) * (1 + config.Contention*load)
+	if random.Float64() < config.TailProbability {
+		factor *= min(math.Exp(random.ExpFloat64()/config.TailShape), config.TailMax)
 	}
 	period := config.DriftPeriod.Microseconds()
 	return factor * (1 + config.Drift*math.Sin(2*math.Pi*(float64(int64(now)%period)/float64(period)+m.driftPhase)))

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/prefetch"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/executionlog"
@@ -21,6 +22,7 @@ type Simulator struct {
 	recorder executionlog.Recorder
 	devices  []*device
 	timers   timerheap.Heap[execution]
+	expired  []*timerheap.Timer[execution]
 	free     []*execution
 	output   []byte
 	sequence uint64
@@ -72,6 +74,7 @@ func (s *Simulator) GetNextDeadline() protocol.Time { return s.timers.GetNextDea
 
 // Advance emits the tokens and completes the jobs that are due.
 func (s *Simulator) Advance(now protocol.Time) {
+	s.prefetchExpired(now)
 	for e := s.timers.PopExpired(now); e != nil; e = s.timers.PopExpired(now) {
 		if e.device.fault.Hang {
 			e.device.suspended = append(e.device.suspended, e)
@@ -89,8 +92,31 @@ func (s *Simulator) Advance(now protocol.Time) {
 	}
 }
 
+// prefetchExpired loads what Advance reads, one pointer further in each pass.
+func (s *Simulator) prefetchExpired(now protocol.Time) {
+	s.expired = s.timers.AppendExpired(s.expired[:0], now)
+	for _, timer := range s.expired {
+		prefetch.Value(timer)
+	}
+	for _, timer := range s.expired {
+		prefetch.Value(timer.Owner)
+	}
+	for _, timer := range s.expired {
+		prefetch.Value(timer.Owner.job)
+		prefetch.Value(timer.Owner.device)
+		prefetch.Slice(timer.Owner.id)
+	}
+	for _, timer := range s.expired {
+		timer.Owner.job.Prefetch()
+	}
+	for _, timer := range s.expired {
+		timer.Owner.job.Worker.Prefetch()
+	}
+}
+
 // Start implements core.Executor.
 func (d *device) Start(now protocol.Time, job *core.Job, body []byte) {
+	prefetch.Value(d)
 	s := d.simulator
 	e := s.newExecution(d, job)
 	var user string
