@@ -42,6 +42,10 @@ func (r *run) observeNodes(ctx context.Context, total *result) error {
 			}
 			total.CPUSeconds[node.Name] += sign * sumMetric(metrics, `process_cpu_seconds_total`)
 			total.ProposalCount += sign * sumMetric(metrics, `floorguard_learner_requests_total\{.*"proposed"\}`)
+			for _, match := range stagePattern.FindAllSubmatch(metrics, -1) {
+				value, _ := strconv.ParseFloat(string(match[4]), 64)
+				total.StageSamples[fmt.Sprintf("%s %s%s", match[2], match[1], match[3])] += sign * value
+			}
 			if instant == r.measureTime && r.options.profileDirectory != "" {
 				profiles.Go(func() error { return r.saveProfile(node) })
 			}
@@ -67,6 +71,22 @@ func (r *run) logProgressUntil(ctx context.Context, instant protocol.Time) error
 		}
 		fmt.Println()
 	}
+}
+
+// stagePattern matches the samples of the stages' histograms: the suffix, the stage, a bucket's bound and the value.
+var stagePattern = regexp.MustCompile(`(?m)^floorguard_step_stage_seconds_(\w+)\{group="[^"]*",stage="(\w+)"(?:,le="([^"]*)")?\} (\S+)$`)
+
+// printStages prints the mean time of a step in each stage, and the bound of the bucket that has its p99.
+func printStages(samples map[string]float64) {
+	fmt.Printf("%.0f steps; mean (p99 below), ms:", samples["inbox count"])
+	for _, stage := range []string{"inbox", "prepare", "decide", "encode", "commit"} {
+		count, bound := samples[stage+" count"], 250e-6
+		for bound < 1 && samples[fmt.Sprint(stage, " bucket", bound)] < 0.99*count {
+			bound *= 2
+		}
+		fmt.Printf(" %s %.2f (%g)", stage, 1000*samples[stage+" sum"]/count, 1000*bound)
+	}
+	fmt.Println()
 }
 
 func fetchURL(url string) ([]byte, error) {

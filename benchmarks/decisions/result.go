@@ -43,12 +43,14 @@ type result struct {
 	AddedLatencyByWindow                   map[protocol.Window]*measure.Histogram
 	CPUSeconds                             map[string]float64 // by node
 	ProposalCount                          float64
+	// StageSamples has the leaders' stage histograms, by stage and sample.
+	StageSamples map[string]float64
 }
 
 func newResult(r *run) result {
 	return result{Seconds: r.options.duration.Seconds(), Floors: r.workload.floors, Windows: map[protocol.Window][]windowCounts{},
 		Decisions: make([]idSet, len(r.cluster.catalog.Load().Shards)), Completed: make([]protocol.Usage, len(r.tenants)),
-		Counts: map[string]uint64{}, Violations: map[string]uint64{}, CPUSeconds: map[string]float64{},
+		Counts: map[string]uint64{}, Violations: map[string]uint64{}, CPUSeconds: map[string]float64{}, StageSamples: map[string]float64{},
 		AddedLatencyByWindow: map[protocol.Window]*measure.Histogram{}}
 }
 
@@ -123,6 +125,7 @@ func (r *result) merge(other *result) {
 		r.Violations[name] += count
 	}
 	maps.Copy(r.CPUSeconds, other.CPUSeconds)
+	maps.Copy(r.StageSamples, other.StageSamples)
 	r.ProposalCount += other.ProposalCount
 	r.DecisionLatency.Merge(&other.DecisionLatency)
 	r.AddedLatency.Merge(&other.AddedLatency)
@@ -159,6 +162,7 @@ func (r *result) printReport() error {
 	decisionCount := float64(r.DecisionLatency.GetCount())
 	fmt.Printf("decision latency:   %v\nadded to assured:   %v\nsend lag:           %v\n", &r.DecisionLatency, &r.AddedLatency, &r.SendLag)
 	r.printWindows()
+	printStages(r.StageSamples)
 	for _, name := range slices.Sorted(maps.Keys(r.Counts)) {
 		fmt.Printf("%s: %d\n", name, r.Counts[name])
 	}

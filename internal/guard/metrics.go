@@ -70,6 +70,7 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 			counts := host.cloneStats()
 			n.collectShard(w, name, counts)
 			n.collectContracts(w, protocol.ShardID(number-1), counts)
+			host.stageHistograms.Collect(metrics)
 			calls := host.learner.GetStatistics()
 			const help = "Requests for which the learner was due, by result."
 			for result, count := range map[string]uint64{"proposed": calls.Proposed, "timed_out": calls.TimedOut, "malformed": calls.Malformed, "skipped": calls.Skipped} {

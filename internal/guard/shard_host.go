@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/floorguard/floorguard/internal/codec"
 	"github.com/floorguard/floorguard/internal/guard/ledger"
 	"github.com/floorguard/floorguard/internal/guard/record"
@@ -23,14 +25,15 @@ import (
 // shardHost is a shard's replication.StateMachine.
 type shardHost struct {
 	replica
-	node       *Node
-	id         protocol.ShardID
-	logger     *slog.Logger
-	archive    *archive.Archive
-	learner    *learnerclient.Client
-	inbox      inbox
-	leadership atomic.Pointer[shardLeadership]
-	handover   routing.HandoverPolicy // owned by superviseReplicas
+	node            *Node
+	id              protocol.ShardID
+	logger          *slog.Logger
+	archive         *archive.Archive
+	learner         *learnerclient.Client
+	inbox           inbox
+	stageHistograms *prometheus.HistogramVec
+	leadership      atomic.Pointer[shardLeadership]
+	handover        routing.HandoverPolicy // owned by superviseReplicas
 	// stepMutex is held by the running leadership, since the archive and the
 	// learner each serve one caller.
 	stepMutex sync.Mutex
@@ -50,7 +53,7 @@ type shardHost struct {
 func newShardHost(node *Node, id protocol.ShardID) (*shardHost, error) {
 	config, name := &node.config, protocol.GetGroupName(id.Group())
 	host := &shardHost{replica: newReplica(), node: node, id: id, logger: config.Logger.With("group", name)}
-	host.inbox.ready = make(chan struct{}, 1)
+	host.inbox.ready, host.stageHistograms = make(chan struct{}, 1), newStageHistograms(name)
 	host.archiveDirectory = filepath.Join(config.DataDirectory, name+"-ids")
 	var err error
 	if host.archive, err = openArchive(host.archiveDirectory, host.logger); err != nil {

@@ -14,7 +14,7 @@ import (
 )
 
 // shardLeadership drives a shard.Leader for one epoch. A step passes four goroutines, so consecutive
-// steps overlap: prepareSteps does the I/O that its decisions need, run decides, proposeDrafts
+// steps overlap: prepareSteps does the I/O that its decisions need, run decides, proposeSteps
 // encodes and proposes, and the apply goroutine replies.
 type shardLeadership struct {
 	host                 *shardHost
@@ -30,8 +30,9 @@ type shardLeadership struct {
 	leader               *shard.Leader
 	lastStep, lastReport time.Time
 
-	mutex    sync.Mutex // protects pipeline, and orders replies
-	pipeline shard.Pipeline
+	mutex        sync.Mutex // protects the fields below, and orders replies
+	pipeline     shard.Pipeline
+	commitTimers []stageTimer // of the steps in pipeline that have entries
 }
 
 func newShardLeadership(host *shardHost, epoch uint64) *shardLeadership {
@@ -52,17 +53,18 @@ func (l *shardLeadership) run() {
 		return
 	}
 	// Both channels are unbuffered: a send returns when the receiver has finished with the previous value.
-	prepared, drafts := make(chan *step), make(chan *shard.Draft)
+	prepared, decided := make(chan *step), make(chan *step)
 	go l.prepareSteps(prepared)
-	go l.proposeDrafts(group, drafts)
-	defer close(drafts)
+	go l.proposeSteps(group, decided)
+	defer close(decided)
 	for {
 		select {
 		case next := <-prepared:
 			if next == nil {
 				return
 			}
-			drafts <- l.decideStep(next)
+			l.decideStep(next)
+			decided <- next
 		case result := <-l.workerStateCalls:
 			if scheduler := l.leader.Scheduler(); scheduler != nil {
 				result <- scheduler.GetWorkerStates()
@@ -72,7 +74,7 @@ func (l *shardLeadership) run() {
 	}
 }
 
-func (l *shardLeadership) decideStep(next *step) *shard.Draft {
+func (l *shardLeadership) decideStep(next *step) {
 	node := l.host.node
 	stepTime, now := time.Now(), node.Now()
 	l.leader.ShedBestEffort = next.backlog > backlogItems || l.isDiskLow.Load()
@@ -82,7 +84,7 @@ func (l *shardLeadership) decideStep(next *step) *shard.Draft {
 		l.leader.HandleStopReply(reply)
 	}
 	l.leader.HandleBatch(&next.batch)
-	draft := l.leader.End()
+	next.draft = l.leader.End()
 	l.isIdle.Store(l.leader.IsIdle())
 	if scheduler := l.leader.Scheduler(); scheduler != nil {
 		l.host.learner.Publish(scheduler.TakeFeed(now))
@@ -91,13 +93,14 @@ func (l *shardLeadership) decideStep(next *step) *shard.Draft {
 			node.router.RouteShardReport(&protocol.ShardReport{Shard: l.host.id, PlansVersion: l.committedPlanVersion.Load(), Demand: scheduler.GetDemand()})
 		}
 	}
-	return draft
+	next.timer.endStage("decide")
 }
 
-func (l *shardLeadership) proposeDrafts(group *replication.Group, drafts <-chan *shard.Draft) {
-	for draft := range drafts {
-		output := draft.Encode()
-		l.queueOutput(output)
+func (l *shardLeadership) proposeSteps(group *replication.Group, decided <-chan *step) {
+	for next := range decided {
+		output := next.draft.Encode()
+		next.timer.endStage("encode")
+		l.queueOutput(output, next.timer)
 		for _, entry := range output.Entries {
 			group.Propose(l.epoch, entry)
 		}
@@ -114,9 +117,12 @@ func (l *shardLeadership) isPipelineFull() bool {
 	return l.pipeline.IsFull()
 }
 
-func (l *shardLeadership) queueOutput(output shard.Output) {
+func (l *shardLeadership) queueOutput(output shard.Output, timer stageTimer) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if len(output.Entries) > 0 {
+		l.commitTimers = append(l.commitTimers, timer)
+	}
 	l.pipeline.AddOutput(output)
 }
 
@@ -126,6 +132,8 @@ func (l *shardLeadership) confirmEntry() {
 	defer l.mutex.Unlock()
 	if l.pipeline.ConfirmEntry() {
 		signal(l.confirmed)
+		l.commitTimers[0].endStage("commit")
+		l.commitTimers = l.commitTimers[1:]
 	}
 }
 

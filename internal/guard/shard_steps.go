@@ -44,6 +44,8 @@ type step struct {
 	stopReplies []*protocol.StopReply
 	oldestAt    time.Time // when the first request arrived, or earlier
 	backlog     int       // the items left in the inbox
+	timer       stageTimer
+	draft       *shard.Draft // once it is decided
 }
 
 // stepPreparer is the state of prepareSteps.
@@ -65,7 +67,9 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *step) {
 	// When the receiver takes one step, the previous one is being encoded, and the one before that is finished.
 	for next, other, last := new(step), new(step), new(step); p.waitForStep(); next, other, last = other, last, next {
 		l.host.inbox.take(next)
-		if len(next.batch.Requests) > 0 {
+		if next.timer = (stageTimer{}); len(next.batch.Requests) > 0 {
+			next.timer = stageTimer{l.host.stageHistograms, next.oldestAt}
+			next.timer.endStage("inbox")
 			p.notBefore = time.Now().Add(shard.MinStepInterval)
 		}
 		next.batch.Now = l.host.node.Now()
@@ -79,6 +83,7 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *step) {
 			}
 			return
 		}
+		next.timer.endStage("prepare")
 		prepared <- next
 		if l.isIdle.Load() && len(next.batch.Features) == 0 {
 			p.timer.Reset(shard.IdleTickInterval)
@@ -90,7 +95,6 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *step) {
 
 // waitForStep waits until a step is due, and reports whether the leadership continues.
 func (p *stepPreparer) waitForStep() bool {
-	time.Sleep(time.Until(p.notBefore))
 	for p.isPipelineFull() {
 		select {
 		case <-p.confirmed:
@@ -103,6 +107,8 @@ func (p *stepPreparer) waitForStep() bool {
 	case <-p.timer.C:
 	case <-p.ctx.Done():
 	}
+	// A sleep can end a millisecond late. It comes last, so that a paced round needs none.
+	time.Sleep(time.Until(p.notBefore))
 	return p.ctx.Err() == nil
 }
 
