@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -29,6 +30,7 @@ type options struct {
 	outputPath       string
 	profileDirectory string
 	restartGuard     bool
+	fault            string
 }
 
 func main() {
@@ -57,6 +59,7 @@ func main() {
 	flag.StringVar(&o.outputPath, "output", "", "`file` for this part's result; pass all parts' files as arguments to check them")
 	flag.StringVar(&o.profileDirectory, "profile", "", "`directory` for a CPU profile of each guard and learner")
 	flag.BoolVar(&o.restartGuard, "restart", false, "afterwards, kill each local guard in turn and time its restart")
+	flag.StringVar(&o.fault, "fault", "", "kill-leader, kill-follower or wipe-follower, from second 4 to 8 of the measurement; it voids the CPU figures")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := execute(ctx, &o, flag.Args())
@@ -95,6 +98,8 @@ func (o *options) validate() error {
 		return fmt.Errorf("--uuid must be 4 or 7, got %d", o.uuidVersion)
 	case o.rate < 1 || o.duration <= 0 || o.flushInterval <= 0 || o.serviceTime <= 0 || o.serviceTime > time.Second:
 		return errors.New("--rate, --duration, --flush and --service-time must be positive, and --service-time at most 1s")
+	case o.fault != "" && (!slices.Contains(faultNames, o.fault) || o.clusterPath != "" || o.duration < 2*faultOffset+faultDuration):
+		return fmt.Errorf("--fault must be one of %v, and needs a local cluster and a --duration of at least %s", faultNames, 2*faultOffset+faultDuration)
 	case o.workersPerConnection < 1:
 		return fmt.Errorf("--workers-per-connection must be positive, got %d", o.workersPerConnection)
 	case o.tenantCount < 10 || o.tenantCount > 1<<16:

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/devcluster"
@@ -42,7 +44,7 @@ func runPart(ctx context.Context, o *options) (*result, error) {
 		if err != nil {
 			return nil, err
 		}
-		return driveCluster(ctx, o, file, temporaryDirectory)
+		return driveCluster(ctx, o, file, nil, temporaryDirectory)
 	}
 	// The cluster's one real gateway and worker stay idle.
 	local, err := devcluster.Start(ctx, devcluster.Options{Directory: cmp.Or(o.directory, filepath.Join(temporaryDirectory, "cluster")), Executable: o.executable,
@@ -50,14 +52,15 @@ func runPart(ctx context.Context, o *options) (*result, error) {
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := driveCluster(ctx, o, local.GetFile(), temporaryDirectory)
+	outcome, err := driveCluster(ctx, o, local.GetFile(), local, temporaryDirectory)
 	if err == nil && o.restartGuard {
 		err = measureRestarts(ctx, local)
 	}
 	return outcome, errors.Join(err, local.Stop())
 }
 
-func driveCluster(ctx context.Context, o *options, file *clusterfile.File, credentialsDirectory string) (*result, error) {
+// driveCluster runs the load. local is nil for a cluster that this process did not start.
+func driveCluster(ctx context.Context, o *options, file *clusterfile.File, local *devcluster.Cluster, credentialsDirectory string) (*result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r, err := newRun(ctx, o, file, credentialsDirectory)
@@ -72,7 +75,11 @@ func driveCluster(ctx context.Context, o *options, file *clusterfile.File, crede
 		return nil, err
 	}
 	total := newResult(r)
-	if err := r.observeNodes(ctx, &total); err != nil {
+	var fault errgroup.Group
+	if o.fault != "" {
+		fault.Go(func() error { return r.injectFault(ctx, local) })
+	}
+	if err := errors.Join(r.observeNodes(ctx, &total), fault.Wait()); err != nil {
 		return nil, err
 	}
 	if err := waitUntil(ctx, drainTimeout, "every ticket's outcome", func() bool {
