@@ -106,6 +106,9 @@ func (p Plans) Latest() *Plan { return p.At(math.MaxInt64) }
 
 // Hold is capacity that a shard may still count against, because it has not
 // acknowledged a decrease. It ends with that acknowledgement or with the lease.
+//
+// A Hold without a PlansVersion is a lease limit instead. It holds no capacity: a decrease is
+// about to be committed, and the shard's lease is not renewed past Until.
 type Hold struct {
 	Shard        protocol.ShardID
 	Model        protocol.ModelID
@@ -121,4 +124,19 @@ func (h *Hold) Code(c *codec.Coder) {
 	codec.Uint(c, &h.ReservedRPS)
 	codec.Uint(c, &h.PlansVersion)
 	codec.Int(c, &h.Until)
+}
+
+// IsLeaseLimit reports whether the hold is a lease limit.
+func (h *Hold) IsLeaseLimit() bool { return h.PlansVersion == 0 }
+
+// GetLeaseEnd returns the time until which the shard may count against this catalog's
+// reservations. It is never earlier in a later catalog.
+func (c *Catalog) GetLeaseEnd(shard protocol.ShardID) protocol.Time {
+	end := c.Time.Add(ReservationLease)
+	for _, hold := range c.Holds {
+		if hold.Shard == shard && hold.IsLeaseLimit() {
+			end = min(end, hold.Until)
+		}
+	}
+	return end
 }

@@ -2,6 +2,7 @@ package guard
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -116,7 +117,17 @@ func signal(channel chan struct{}) {
 	}
 }
 
+// execute submits command until the leader no longer defers it.
 func (h *controlHost) execute(ctx context.Context, actor protocol.KeyID, command control.Command) (before, after *catalog.Catalog, err error) {
+	for {
+		if before, after, err = h.submitCommand(ctx, actor, command); !errors.Is(err, control.ErrDeferred) {
+			return before, after, err
+		}
+		time.Sleep(control.RetryInterval)
+	}
+}
+
+func (h *controlHost) submitCommand(ctx context.Context, actor protocol.KeyID, command control.Command) (before, after *catalog.Catalog, err error) {
 	l := h.leadership.Load()
 	if l == nil {
 		return nil, nil, ErrNotLeader

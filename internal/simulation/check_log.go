@@ -141,6 +141,18 @@ func (h *history) isShortfallSince(since protocol.Time) bool {
 	return true
 }
 
+// isCovered reports whether capacity has covered floorSum in every catalog of the two leases before now.
+func (h *history) isCovered(floorSum uint64, now protocol.Time) bool {
+	for _, committed := range slices.Backward(h.catalogs) {
+		if model := committed.GetModel(1); model == nil || model.LiveCapacityRPS < floorSum {
+			return false
+		} else if now.Sub(committed.Time) > 2*reservationLease {
+			break
+		}
+	}
+	return true
+}
+
 // checkCatalog checks each control log position against the one before it.
 func (h *history) checkCatalog(previous, current *catalog.Catalog) {
 	var capacity uint64
@@ -152,13 +164,20 @@ func (h *history) checkCatalog(previous, current *catalog.Catalog) {
 	if model := current.GetModel(1); model != nil && model.LiveCapacityRPS != capacity {
 		h.fail(P2, "catalog %d reports a capacity of %d, but its workers sum to %d", current.Version, model.LiveCapacityRPS, capacity)
 	}
+	isHeld := slices.ContainsFunc(current.Holds, func(hold catalog.Hold) bool { return hold.ReservedRPS > 0 })
+	if latest := current.Plans.Latest(); latest.From != previous.Plans.Latest().From && latest.From.Start().Sub(current.Time) > 2*time.Second {
+		h.fail(P1, "catalog %d has a contract change that takes effect %v after its commit", current.Version, latest.From.Start().Sub(current.Time))
+	}
 	oldest := max(current.Plans.FindIndex(current.Time.Add(-protocol.MaxAttemptAge).Window()), 0)
 	for _, plan := range current.Plans[oldest:] {
 		floorSum, isIncrease := sumFloors(&plan), false
 		for _, contract := range plan.Contracts {
 			share := uint64(contract.FloorRPS) * min(capacity, floorSum) / floorSum
-			if reserved := uint64(contract.ReservedRPS); reserved > min(share+1, uint64(contract.FloorRPS)) || reserved < share && len(current.Holds) == 0 {
+			if reserved := uint64(contract.ReservedRPS); reserved > min(share+1, uint64(contract.FloorRPS)) || reserved < share && !isHeld {
 				h.fail(P2, "catalog %d reserves %+v, with capacity %d for floors of %d", current.Version, contract, capacity, floorSum)
+			}
+			if contract.ReservedRPS < contract.FloorRPS && plan.From == current.Plans.At(current.Time.Window()).From && h.isCovered(floorSum, current.Time) {
+				h.fail(P1, "catalog %d has not reserved %+v, which began in window %d", current.Version, contract, plan.From)
 			}
 			before := previous.Plans.At(plan.From).FindContract(contract.Tenant, contract.Model)
 			isIncrease = isIncrease || contract.ReservedRPS > 0 && (before == nil || contract.ReservedRPS > before.ReservedRPS)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/catalog"
@@ -93,7 +94,9 @@ func (l *controlLeadership) startStep() {
 		command, l.commands = l.commands[0], l.commands[1:]
 	}
 	change, err := l.sequencer.BeginStep(l.readMonotonic(), l.readClusterTime(), 0, command)
-	if err != nil { // A contract change during a shortfall is refused.
+	if errors.Is(err, control.ErrDeferred) && l.now < l.faultsEnd {
+		l.schedule(control.RetryInterval, func() { l.submitCommand(command) })
+	} else if err != nil { // A contract change during a shortfall is refused.
 		l.logf("%s refuses a command: %v", l.name, err)
 	}
 	l.isInFlight, l.history.cutOffWorkers[change.Elapsed] = true, l.listCutOffWorkers(l.machine)

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"strconv"
 	"testing"
@@ -63,13 +64,21 @@ func (c *cluster) run(duration time.Duration) {
 	}
 }
 
-func (c *cluster) setFloors(floors ...uint32) error {
+func buildFloorChange(floors ...uint32) control.Command {
 	var specs []control.TenantSpec
 	for index, floor := range floors {
 		specs = append(specs, control.TenantSpec{Name: "t" + strconv.Itoa(index),
 			Contracts: []control.ContractSpec{{Model: "sim", FloorRPS: floor, Deadline: time.Second}}})
 	}
-	return c.step(control.ApplyTenants(specs, true))
+	return control.ApplyTenants(specs, true)
+}
+
+func (c *cluster) setFloors(floors ...uint32) error {
+	for {
+		if err := c.step(buildFloorChange(floors...)); !errors.Is(err, control.ErrDeferred) {
+			return err
+		}
+	}
 }
 
 func (c *cluster) getReservations() (reservations []uint32) {
@@ -144,6 +153,7 @@ func TestIncreaseNeverOvercommitsLaggingShards(t *testing.T) {
 			}
 			return sum
 		}
+		var command control.Command
 		for range 300 {
 			before := c.catalog
 			switch random.IntN(20) {
@@ -153,16 +163,19 @@ func TestIncreaseNeverOvercommitsLaggingShards(t *testing.T) {
 				c.elect()
 			}
 			if first := 1 + random.Uint32N(400); random.IntN(15) == 0 {
-				_ = c.setFloors(first, 500-first, 1+random.Uint32N(100)) // It is refused beyond capacity.
-			} else {
+				command = buildFloorChange(first, 500-first, 1+random.Uint32N(100))
+			}
+			if command == nil {
 				c.run(c.interval)
+			} else if !errors.Is(c.step(command), control.ErrDeferred) { // It is refused beyond capacity.
+				command = nil
 			}
 			for window := c.now.Window(); window <= c.now.Window()+2; window++ {
 				increased, usable := false, uint64(0)
 				for shard, view := range adopted {
 					sum := sumShard(c.catalog, shard, window)
 					increased = increased || sum > sumShard(before, shard, window)
-					if max(c.now, window.Start()).Sub(view.Time) <= catalog.ReservationLease {
+					if max(c.now, window.Start()) <= view.GetLeaseEnd(protocol.ShardID(shard)) {
 						sum = max(sum, sumShard(view, shard, window))
 					}
 					usable += sum

@@ -77,16 +77,19 @@ func (l *Leader) HandleShardReport(report protocol.ShardReport) {
 
 // Step returns the next change. sinceLastChange is the monotonic time since the
 // previous change, of any leader. If command (which may be nil) fails, the change
-// is returned without it, together with its error.
+// is returned without it, together with its error or ErrDeferred.
 func (l *Leader) Step(now protocol.Time, sinceLastChange time.Duration, actor protocol.KeyID, command Command) (*catalog.Change, error) {
 	current := l.catalog
 	base := catalog.Change{Version: current.Version + 1, Time: max(now, current.Time), RenewedAt: current.RenewedAt,
 		Elapsed: (current.Elapsed + min(sinceLastChange, maxElapsedStep)).Truncate(time.Microsecond), LastWorkerID: current.LastWorkerID}
 	change := base
+	var leaseLimits []catalog.Hold
 	var err error
 	if command != nil {
 		change.Actor = actor
-		err = command(current, &change)
+		if err = command(current, &change); err == nil {
+			leaseLimits, err = schedulePlan(current, &change)
+		}
 		if size := len(codec.Append(nil, &change)); err == nil && size > maxCommandBytes {
 			err = fmt.Errorf("the change encodes to %d bytes, above the limit of %d; split it", size, maxCommandBytes)
 		}
@@ -97,7 +100,7 @@ func (l *Leader) Step(now protocol.Time, sinceLastChange time.Duration, actor pr
 	l.urgent = false
 	l.confirmCreatedShards(&change)
 	l.updateWorkers(&change)
-	l.updateReservations(&change)
+	l.updateReservations(&change, leaseLimits)
 	l.updateAllotments(&change)
 	return &change, err
 }

@@ -10,23 +10,26 @@ import (
 
 // updateReservations recomputes each model's capacity and each contract's
 // reservation, so a decrease is in the same change as the capacity loss.
-func (l *Leader) updateReservations(change *catalog.Change) {
+func (l *Leader) updateReservations(change *catalog.Change, leaseLimits []catalog.Hold) {
 	next := l.catalog.Apply(change)
 	models := sumCapacity(next)
 	holds := slices.DeleteFunc(slices.Clone(l.catalog.Holds), func(hold catalog.Hold) bool {
+		if hold.IsLeaseLimit() {
+			return hold.Until.Sub(change.Time) < minLimitedLease || slices.Contains(leaseLimits, hold)
+		}
 		return l.reports[hold.Shard].PlansVersion >= hold.PlansVersion || change.Time > hold.Until
 	})
-	change.Holds = holds
+	change.Holds = slices.Concat(holds, leaseLimits)
 
 	first := max(next.Plans.FindIndex(getOldestWindow(change.Time)), 0)
 	plans, changed := slices.Clone(next.Plans[first:]), change.PlansVersion != 0
 	for index := range plans {
 		plan := &plans[index]
-		published := sumByShard(next, l.catalog.Plans.At(plan.From).Contracts)
+		published := sumByShard(next, l.catalog.Plans.At(plan.From).Contracts, getReservation)
 		contracts := reservePlan(next, models, plan.Contracts, published, holds)
 		changed = changed || !slices.Equal(contracts, plan.Contracts)
 		plan.Contracts = contracts
-		change.Holds = appendHolds(change.Holds, published, sumByShard(next, contracts), l.catalog)
+		change.Holds = appendHolds(change.Holds, published, sumByShard(next, contracts, getReservation), l.catalog)
 	}
 	if changed {
 		change.PlansVersion, change.Plans = l.catalog.PlansVersion+1, plans
@@ -58,16 +61,20 @@ func sumCapacity(current *catalog.Catalog) []catalog.Model {
 	return models
 }
 
-// shardSums holds sums of reservations by model index, then by shard.
+// shardSums holds sums of rates by model index, then by shard.
 type shardSums [][]uint64
 
-func sumByShard(current *catalog.Catalog, contracts []catalog.Contract) shardSums {
+func getFloor(contract catalog.Contract) uint32 { return contract.FloorRPS }
+
+func getReservation(contract catalog.Contract) uint32 { return contract.ReservedRPS }
+
+func sumByShard(current *catalog.Catalog, contracts []catalog.Contract, getRate func(catalog.Contract) uint32) shardSums {
 	sums := make(shardSums, len(current.Models))
 	for index := range sums {
 		sums[index] = make([]uint64, len(current.Shards))
 	}
 	for _, contract := range contracts {
-		sums[contract.Model-1][current.GetTenant(contract.Tenant).Shard] += uint64(contract.ReservedRPS)
+		sums[contract.Model-1][current.GetTenant(contract.Tenant).Shard] += uint64(getRate(contract))
 	}
 	return sums
 }
@@ -84,7 +91,7 @@ func reservePlan(current *catalog.Catalog, models []catalog.Model, previous []ca
 	for index, model := range models {
 		apportion(byModel[index], model.LiveCapacityRPS)
 	}
-	usable := sumByShard(current, contracts)
+	usable := sumByShard(current, contracts, getReservation)
 	for _, hold := range holds {
 		usable[hold.Model-1][hold.Shard] = max(usable[hold.Model-1][hold.Shard], hold.ReservedRPS)
 	}
@@ -132,7 +139,7 @@ func appendHolds(holds []catalog.Hold, before, after shardSums, published *catal
 		for shard, sum := range before[model] {
 			if after[model][shard] < sum {
 				holds = append(holds, catalog.Hold{Shard: protocol.ShardID(shard), Model: protocol.ModelID(model + 1), ReservedRPS: sum,
-					PlansVersion: published.PlansVersion + 1, Until: published.Time.Add(catalog.ReservationLease)})
+					PlansVersion: published.PlansVersion + 1, Until: published.GetLeaseEnd(protocol.ShardID(shard))})
 			}
 		}
 	}

@@ -60,8 +60,7 @@ func ApplyTenants(specs []TenantSpec, prune bool) Command {
 			return err
 		}
 		from := max(change.Time.Add(planLead).Window()+1, latest.From)
-		plans := slices.DeleteFunc(slices.Clone(current.Plans), func(plan catalog.Plan) bool { return plan.From == from })
-		change.PlansVersion, change.Plans = current.PlansVersion+1, append(plans, catalog.Plan{From: from, Contracts: contracts})
+		change.PlansVersion, change.Plans = current.PlansVersion+1, appendPlan(current.Plans, catalog.Plan{From: from, Contracts: contracts})
 		plannedCount := 0
 		for _, plan := range change.Plans[max(change.Plans.FindIndex(getOldestWindow(change.Time)), 0):] {
 			plannedCount += len(plan.Contracts)

@@ -91,7 +91,7 @@ func (l *Leader) Begin(now protocol.Time, sinceLastStep time.Duration, current *
 	header := record.Header{Time: max(now, l.ledger.Time), LeaseUntil: l.ledger.LeaseUntil}
 	isCurrent := current.PlansVersion >= l.ledger.PlansVersion
 	if isCurrent {
-		header.LeaseUntil = max(header.LeaseUntil, current.Time.Add(catalog.ReservationLease))
+		header.LeaseUntil = max(header.LeaseUntil, current.GetLeaseEnd(l.config.Shard))
 	}
 	if l.hasLease = now != 0 && current.Version != 0 && header.Time <= header.LeaseUntil; !l.hasLease {
 		return

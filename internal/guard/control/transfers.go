@@ -1,0 +1,73 @@
+package control
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// A floor that rises may need capacity that another shard gives up. If that donor never acknowledges,
+// the capacity is free only when its lease ends, which must be before the plan begins. A plan begins
+// within maxPlanDelay of its commit, which is no longer than a lease. The commit therefore waits,
+// and the changes before it carry a lease limit for each donor.
+const (
+	// RetryInterval is the time after which a command that failed with ErrDeferred is submitted again.
+	RetryInterval = 50 * time.Millisecond
+	// maxPlanDelay is the longest time from the commit of a plan to its first window.
+	maxPlanDelay = 2 * time.Second
+	// transferMargin is the least time from the end of a donor's lease to the plan's first window. It
+	// covers the step that raises the reservation, a control election, and the shards' next steps.
+	transferMargin = 400 * time.Millisecond
+	// minLimitedLease is the remaining lease at which a limit is removed, whether or not its plan was committed.
+	minLimitedLease = maxPlanDelay - transferMargin - 4*RetryInterval
+)
+
+// ErrDeferred means that a command changed nothing yet, and must be submitted again after RetryInterval.
+var ErrDeferred = errors.New("the contract change waits for the lease limits of other shards")
+
+// schedulePlan delays the plan that a command added to change until no shard can hold capacity that it
+// needs. If the plan then begins too late to be committed now, it returns ErrDeferred and the lease limits to log.
+func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []catalog.Hold, err error) {
+	if change.PlansVersion == 0 || len(current.Shards) == 1 {
+		return nil, nil
+	}
+	next, previous, plan := current.Apply(change), current.Plans.Latest(), *change.Plans.Latest()
+	isRaised := map[protocol.ModelID]bool{}
+	for _, contract := range plan.Contracts {
+		if before := previous.FindContract(contract.Tenant, contract.Model); before == nil || before.FloorRPS < contract.FloorRPS {
+			isRaised[contract.Model] = true
+		}
+	}
+	var heldUntil protocol.Time
+	for _, hold := range current.Holds {
+		if isRaised[hold.Model] && !hold.IsLeaseLimit() {
+			heldUntil = max(heldUntil, hold.Until)
+		}
+	}
+	before, after := sumByShard(next, previous.Contracts, getFloor), sumByShard(next, plan.Contracts, getFloor)
+	for index := range before {
+		for shard, sum := range before[index] {
+			if model := protocol.ModelID(index + 1); isRaised[model] && after[index][shard] < sum {
+				limits = append(limits, catalog.Hold{Shard: protocol.ShardID(shard), Model: model})
+				heldUntil = max(heldUntil, current.GetLeaseEnd(protocol.ShardID(shard)))
+			}
+		}
+	}
+	plan.From = max(plan.From, (heldUntil.Add(transferMargin)-1).Window()+1)
+	if plan.From.Start().Sub(change.Time) > maxPlanDelay {
+		for index := range limits {
+			limits[index].Until = plan.From.Start().Add(-transferMargin)
+		}
+		return limits, ErrDeferred
+	}
+	change.Plans = appendPlan(current.Plans, plan)
+	return nil, nil
+}
+
+// appendPlan returns a copy of plans in which plan is the last, and replaces one with the same first window.
+func appendPlan(plans catalog.Plans, plan catalog.Plan) catalog.Plans {
+	return append(slices.DeleteFunc(slices.Clone(plans), func(other catalog.Plan) bool { return other.From == plan.From }), plan)
+}
