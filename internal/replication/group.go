@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/floorguard/floorguard/internal/replication/core"
 	"github.com/floorguard/floorguard/internal/wal"
 )
@@ -43,7 +45,8 @@ type Group struct {
 	sealer         sealer
 	repairs        queue[struct{}]
 	unappliedBytes atomic.Int64 // the cost of the queued events
-	importMutex    sync.Mutex   // allows one incoming transfer at a time
+	streamLimiter  *rate.Limiter
+	importMutex    sync.Mutex // allows one incoming transfer at a time
 
 	mutex           sync.Mutex // protects the fields below
 	node            *core.Node
@@ -83,6 +86,7 @@ func Open(config Config) (*Group, error) {
 		config: config, logger: cmp.Or(config.Logger, slog.Default()), startedAt: time.Now(),
 		writes: newQueue[wal.Batch](), events: newQueue[core.Event](), leaderChanges: newQueue[leadership](),
 		repairs: newQueue[struct{}](), sealer: sealer{jobs: newQueue[sealJob](), pending: make(chan struct{}, maxPendingSegments)}, transferTargets: map[MemberID]bool{},
+		streamLimiter: rate.NewLimiter(streamBytesPerSecond, streamBurstBytes),
 	}
 	store, contents, err := wal.Open(context.Background(), wal.Options{
 		Directory: config.Directory, Group: config.Group, Member: config.Self, WatermarkFile: config.WatermarkFile,

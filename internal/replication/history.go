@@ -13,9 +13,7 @@ import (
 const (
 	gapCheckInterval       = time.Minute
 	minRepairRetryInterval = 100 * time.Millisecond
-	// historyBytesPerSecond paces a fetch, so that it leaves both disks and the network to commits.
-	historyBytesPerSecond = 64 << 20
-	maxSegmentFileBytes   = 1 << 30
+	maxSegmentFileBytes    = 1 << 30
 )
 
 // runRepair fetches missing sealed segments from peers: at startup, after an installed snapshot or
@@ -83,11 +81,7 @@ func (g *Group) fillGaps() error {
 func (g *Group) fetchHistory(source MemberID, gap wal.Gap) (pruned wal.Checkpoint, err error) {
 	request := streamRequest{Kind: streamHistory, FirstIndex: gap.FirstIndex, LastIndex: gap.LastIndex}
 	err = g.openStream(source, request, func(s stream) error {
-		err := s.readSegments(func(data []byte) error {
-			defer sleep(g.ctx, time.Duration(len(data))*time.Second/historyBytesPerSecond)
-			return g.store.ImportSegment(g.ctx, data)
-		})
-		if err != nil {
+		if err := s.readSegments(func(data []byte) error { return g.store.ImportSegment(g.ctx, data) }); err != nil {
 			return err
 		}
 		return s.readValue(&pruned)

@@ -9,13 +9,20 @@ import (
 	"io"
 	"net"
 	"net/http/httputil"
+	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
 	streamVersion = 1
 	// streamIdleTimeout ends a stream that makes no progress.
 	streamIdleTimeout = 30 * time.Second
+	// streamBytesPerSecond limits all the streams that a replica sends, so that they leave the disks,
+	// the processors and the network to commits. It is several times the growth of the sealed log at peak.
+	streamBytesPerSecond = 64 << 20
+	streamBurstBytes     = 256 << 10
 )
 
 type streamKind uint8
@@ -50,6 +57,26 @@ func (c idleConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+// pacedWriter writes no faster than limiter allows.
+type pacedWriter struct {
+	ctx     context.Context
+	limiter *rate.Limiter
+	writer  io.Writer
+}
+
+func (w pacedWriter) Write(data []byte) (total int, err error) {
+	for chunk := range slices.Chunk(data, streamBurstBytes) {
+		if err := w.limiter.WaitN(w.ctx, len(chunk)); err != nil {
+			return total, err
+		}
+		count, err := w.writer.Write(chunk)
+		if total += count; err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
 // stream carries fixed-size values and sections of unknown length.
 type stream struct{ *bufio.ReadWriter }
 
@@ -59,7 +86,7 @@ func (g *Group) useStream(conn net.Conn, use func(stream) error) error {
 	defer closeConn()
 	defer context.AfterFunc(g.ctx, closeConn)()
 	idle := idleConn{conn}
-	return use(stream{bufio.NewReadWriter(bufio.NewReaderSize(idle, 64<<10), bufio.NewWriterSize(idle, 64<<10))})
+	return use(stream{bufio.NewReadWriter(bufio.NewReaderSize(idle, 64<<10), bufio.NewWriterSize(pacedWriter{g.ctx, g.streamLimiter, idle}, 64<<10))})
 }
 
 func (g *Group) openStream(to MemberID, request streamRequest, use func(stream) error) error {
