@@ -35,6 +35,7 @@ type evidence struct {
 	replay        *history.Replay
 	usage         *history.Usage
 	capacities    []history.Capacity
+	auditPaths    []string
 	hasAudit      bool
 	hasExecutions bool
 }
@@ -114,7 +115,10 @@ func readEvidence(directory string) (*evidence, error) {
 			return nil, err
 		}
 	}
-	e.hasAudit = fileExists(filepath.Join(directory, history.AuditFile))
+	if e.auditPaths, err = history.ListAuditPaths(directory); err != nil {
+		return nil, err
+	}
+	e.hasAudit = len(e.auditPaths) > 0
 	e.hasExecutions = fileExists(filepath.Join(directory, history.ExecutionDirectory))
 	return e, nil
 }

@@ -1,7 +1,10 @@
 package checker
 
 import (
+	"bytes"
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -264,6 +267,25 @@ func TestCompressedRecordsGiveTheSameReport(t *testing.T) {
 	require.NoError(t, os.Truncate(paths[1]+".zst", info.Size()-1))
 	_, err = Check(t.Context(), directory)
 	assert.ErrorContains(t, err, "unexpected EOF")
+}
+
+func TestAuditExportMayBeSplitButNotIncomplete(t *testing.T) {
+	f := newFixture()
+	f.addWindow(0, 10)
+	directory := f.write(t)
+	compressed, err := os.ReadFile(filepath.Join(directory, history.AuditFile))
+	require.NoError(t, err)
+	export, err := blockDecoder.DecodeAll(compressed, nil)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(filepath.Join(directory, history.AuditFile)))
+	middle := bytes.LastIndexByte(export[:len(export)/2], '\n') + 1
+	for index, expected := range []Verdict{VerdictFail, VerdictPass} {
+		part := [][]byte{export[middle:], export[:middle]}[index]
+		require.NoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("audit-%d.jsonl.zst", index)), blockEncoder.EncodeAll(part, nil), 0o600))
+		report, err := Check(t.Context(), directory)
+		require.NoError(t, err)
+		assert.Equal(t, expected, report.Verdict)
+	}
 }
 
 func TestFaultThatAnotherPartInjectedDoesNotVoidTheRun(t *testing.T) {

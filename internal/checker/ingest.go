@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -39,9 +38,10 @@ func ingest(ctx context.Context, directory string, e *evidence, partitions *part
 			return nil
 		})
 	}
-	if e.hasAudit {
-		ingestFile(filepath.Join(directory, history.AuditFile), func(source io.Reader) (err error) {
-			e.capacities, err = ingestAudit(ctx, source, e.run, partitions)
+	capacities := make([][]history.Capacity, len(e.auditPaths))
+	for index, path := range e.auditPaths {
+		ingestFile(path, func(source io.Reader) (err error) {
+			capacities[index], err = ingestAudit(ctx, source, e.run, partitions)
 			return err
 		})
 	}
@@ -59,7 +59,10 @@ func ingest(ctx context.Context, directory string, e *evidence, partitions *part
 			return errors.Join(err, writer.flush())
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	e.capacities = slices.Concat(capacities...)
+	slices.SortStableFunc(e.capacities, func(a, b history.Capacity) int { return cmp.Compare(a.Time, b.Time) })
+	return err
 }
 
 func ingestAudit(ctx context.Context, source io.Reader, run *history.Run, partitions *partitions) ([]history.Capacity, error) {
@@ -113,7 +116,6 @@ func ingestAudit(ctx context.Context, source io.Reader, run *history.Run, partit
 	for _, parsed := range chunks {
 		capacities = append(capacities, parsed.capacities...)
 	}
-	slices.SortStableFunc(capacities, func(a, b history.Capacity) int { return cmp.Compare(a.Time, b.Time) })
 	return capacities, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
@@ -45,6 +46,16 @@ type compressedFile struct {
 func (c compressedFile) Close() error {
 	c.Decoder.Close()
 	return c.file.Close()
+}
+
+// ListAuditPaths returns the files of the audit export: AuditFile, or any number of audit-NAME.jsonl.zst
+// that each hold one range of time.
+func ListAuditPaths(directory string) ([]string, error) {
+	paths, err := fs.Glob(os.DirFS(directory), "audit*.jsonl"+compressedSuffix)
+	for index, name := range paths {
+		paths[index] = filepath.Join(directory, name)
+	}
+	return paths, err
 }
 
 // EstimateAttemptCount returns about how many attempts the file at path, or its compressed copy, holds.
