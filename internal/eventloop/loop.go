@@ -1,7 +1,7 @@
 // Package eventloop reads many sockets on one goroutine, in paced rounds.
 //
 // A wake-up costs several times the work of one packet. A round therefore takes
-// every ready socket from one poll, runs their handlers, and then lets the owner
+// the ready sockets from one poll, runs their handlers, and then lets the owner
 // write once to each peer. Under load, rounds start one interval apart, or up to three on
 // a saturated machine, which delays each event by at most that; otherwise a round starts at once.
 // journal/event-loop.md has the measurements.
@@ -44,6 +44,9 @@ type event struct {
 type Loop struct {
 	interval time.Duration
 	poller   *poller
+	start    time.Time
+	// waiting is owned by Run.
+	waiting readyQueues
 	// lateness is the moving average by which the sleeps between rounds end late. Run owns it.
 	lateness time.Duration
 	// roundRequested is set from RequestRound until the next call of finishRound.
@@ -64,7 +67,7 @@ func New(interval time.Duration) (*Loop, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the event loop: %w", err)
 	}
-	return &Loop{interval: interval, poller: poller}, nil
+	return &Loop{interval: interval, poller: poller, start: time.Now()}, nil
 }
 
 // RequestRound makes Run call finishRound soon. It is cheap during a round.
@@ -81,12 +84,18 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 	defer context.AfterFunc(ctx, l.RequestRound)()
 	var events []event
 	var ready []*Socket
-	var isPaced bool
+	var isPaced, hasBacklog bool
+	// drainedAt is the last poll that left no event in the kernel, since Loop.start.
+	var drainedAt time.Duration
 	handleInput := func(index int) { ready[index].handleInput() }
 	rateStart, eventCount := time.Now(), 0
 	for {
 		roundStart := time.Now()
-		ready = l.collectReady(ready[:0], events)
+		l.queueEvents(events, drainedAt)
+		if len(events) < maxEventsPerPoll {
+			drainedAt = roundStart.Sub(l.start)
+		}
+		ready, hasBacklog = l.waiting.take(ready[:0])
 		RunBatch(len(ready), handleInput)
 		clear(ready)
 		l.roundRequested.Store(false)
@@ -102,7 +111,7 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 			rateStart, eventCount = roundStart, 0
 		}
 		mode := waitForEvent
-		if len(events) == maxEventsPerPoll || l.hasRescheduled() {
+		if hasBacklog || len(events) == maxEventsPerPoll || l.hasRescheduled() {
 			runtime.Gosched()
 			mode = waitNever
 		} else if isPaced {
@@ -146,20 +155,21 @@ func (l *Loop) sleepAfterRound(roundStart time.Time) waitMode {
 	return mode
 }
 
-// collectReady records the events, and appends the sockets that need a handler call.
-func (l *Loop) collectReady(ready []*Socket, events []event) []*Socket {
+// queueEvents records the events, which are newer than notBefore, and queues the sockets that need a handler call.
+func (l *Loop) queueEvents(events []event, notBefore time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, event := range events {
 		// An event of a closed socket may reach the next owner of its descriptor, which then reads nothing.
 		if socket := l.sockets[event.descriptor]; socket != nil && socket.recordEvent(event) {
-			ready = append(ready, socket)
+			l.waiting.add(socket, notBefore)
 		}
 	}
-	ready = append(ready, l.rescheduled...)
+	for _, socket := range l.rescheduled {
+		l.waiting.add(socket, notBefore)
+	}
 	clear(l.rescheduled)
 	l.rescheduled = l.rescheduled[:0]
-	return ready
 }
 
 func (l *Loop) hasRescheduled() bool {

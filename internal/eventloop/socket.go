@@ -32,6 +32,10 @@ type Socket struct {
 	mayHaveInput atomic.Bool
 	// hasHangup keeps mayHaveInput set, because the end of the input may share one event with data.
 	hasHangup atomic.Bool
+	priority  atomic.Int32
+	// inputNotBefore is a time, since Loop.start, before the input of the last event arrived.
+	inputNotBefore atomic.Int64
+	isQueued       bool // in Loop.waiting
 
 	handlerMutex sync.Mutex // held during a handler call; protects the fields below
 	handler      func() bool

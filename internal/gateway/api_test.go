@@ -43,7 +43,7 @@ func TestTenantAPI(t *testing.T) {
 	}{
 		{"unary and replay", testUnaryAndReplay}, {"stream and replay", testStreamAndReplay}, {"async and cancel", testAsyncAndCancel},
 		{"disconnect", testDisconnect}, {"resources", testResources}, {"bad input", testBadInput}, {"revocation", testRevocation},
-		{"graceful shutdown and TLS", testShutdownAndTLS}, {"worker loss", testWorkerLoss}, {"guard loss", testGuardLoss},
+		{"connection limit", testConnectionLimit}, {"graceful shutdown and TLS", testShutdownAndTLS}, {"worker loss", testWorkerLoss}, {"guard loss", testGuardLoss},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, c) })
 	}
@@ -167,6 +167,26 @@ func testRevocation(t *testing.T, c *cluster) {
 	c.runCommand(t, "key", "revoke", created.Get("id").String())
 	time.Sleep(time.Second)
 	c.send(t, 401, models)
+}
+
+func testConnectionLimit(t *testing.T, shared *cluster) {
+	c := *shared
+	c.client = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	restartGateway := func(arguments ...string) {
+		require.NoError(t, c.RestartNode("gateway-2", arguments...))
+		waitUntil(t, func() bool {
+			response, err := c.open(t.Context(), t, call{gateway: "gateway-2", body: formatChat(1, false)})
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+		})
+	}
+	restartGateway("--max-connections", "1")
+	defer restartGateway("--max-connections", "0")
+	endless := call{gateway: "gateway-2", body: formatChat(endlessTokens, true)}
+	evicted := openStream(t.Context(), t, &c, endless)
+	openStream(t.Context(), t, &c, endless)
+	rest, err := io.ReadAll(evicted)
+	require.NoError(t, err, "the stream must end, and not be cut")
+	require.Contains(t, string(rest), `"code":"guard_unavailable"`)
 }
 
 func testShutdownAndTLS(t *testing.T, c *cluster) {

@@ -34,6 +34,7 @@ var (
 	errOverloaded  = newCauseError(protocol.CodeOverloaded, http.StatusTooManyRequests, "no spare capacity for a request that is best-effort or above the contract's floor; retry later")
 	errUnavailable = newCauseError(protocol.CodeGuardUnavailable, http.StatusServiceUnavailable, "the guard did not answer in time; retry with the same Idempotency-Key, on any gateway")
 	errLaneFull    = newCauseError(protocol.CodeGuardUnavailable, http.StatusServiceUnavailable, "this tenant's requests exceed its memory or read bandwidth on this gateway; retry with the same Idempotency-Key, on any gateway")
+	errEvicted     = newCauseError(protocol.CodeGuardUnavailable, http.StatusServiceUnavailable, "this gateway is at its connection limit, and this tenant has the most connections; retry with the same Idempotency-Key, on any gateway")
 
 	errorsByCause = map[protocol.Code]*apiError{
 		protocol.CodeOverloaded:        errOverloaded,

@@ -237,9 +237,20 @@ func (x *exchange) submitQuery(kind lifecycle.Kind) *apiError {
 // submit passes the exchange to the state machine; from here on the mutex protects it.
 func (x *exchange) submit() {
 	x.Attachment, x.view = x, nil
+	x.InputAge, x.HasLeft = x.conn.MeasureInputAge()
 	x.conn.SetDisconnectListener(x)
 	x.gateway.machine.Submit(x.gateway.lock(), &x.Request)
 	x.gateway.unlock()
+}
+
+// HandleEviction implements httpserver.DisconnectListener.
+func (x *exchange) HandleEviction() {
+	g := x.gateway
+	if now := g.lock(); x.conn != nil {
+		x.writeError(&g.scratch, errEvicted)
+		g.machine.Abandon(now, &x.Request)
+	}
+	g.unlock()
 }
 
 // HandleDisconnect implements httpserver.DisconnectListener.

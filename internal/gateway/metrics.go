@@ -55,6 +55,9 @@ func registerMetrics(g *gateway) *metrics {
 	addGauge("worker_connections", "Connections to worker processes.", func() float64 { return float64(getStatistics().WorkerLinks) })
 	addGauge("connections", "Open tenant connections.", func() float64 { return float64(g.server.GetConnectionCount()) })
 	addGauge("best_effort_bytes", "Use of the best-effort memory pool.", func() float64 { return float64(g.bestEffortBytes.Load()) })
+	addGauge("best_effort_limit", "Limit on undecided best-effort attempts, for the most congested shard; 8192 without congestion.", func() float64 {
+		return float64(getStatistics().BestEffortLimit)
+	})
 	addGauge("catalog_age_seconds", "Age of the catalog; from 1 s the gateway answers guard_unavailable.", func() float64 {
 		return g.getClusterTime().Sub(g.view.Load().catalog.Time).Seconds()
 	})

@@ -143,6 +143,9 @@ func (x *exchange) writeError(scratch *responseScratch, failure *apiError) {
 		x.endStream(failure.code, append(append([]byte("data: "), gjson.GetBytes(body, "@ugly").Raw...), "\n\n"...))
 		return
 	}
+	if failure.status < http.StatusInternalServerError {
+		x.conn.SetPreferred(false)
+	}
 	headers := &scratch.headers
 	x.startHeaders(headers, "application/json")
 	shouldRetry := x.shouldRetry(failure)
@@ -181,7 +184,11 @@ func (g *gateway) Admit(request *lifecycle.Request) {
 	if x.Status.Class == protocol.BestEffort || x.Status.Replayed {
 		x.demote()
 	}
-	if !x.Async || x.conn == nil {
+	if x.conn == nil {
+		return
+	}
+	// A connection that carried an in-floor request will probably carry more.
+	if x.conn.SetPreferred(x.Status.Class == protocol.Assured); !x.Async {
 		return
 	}
 	g.markClientDirty(x.conn)

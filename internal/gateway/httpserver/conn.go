@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/floorguard/floorguard/internal/eventloop"
 )
 
 // Errors from reading a request. Any other error means that it is malformed or truncated.
@@ -46,8 +48,13 @@ const (
 	phaseBits = 3
 )
 
-// DisconnectListener learns that a client left before its exchange ended.
-type DisconnectListener interface{ HandleDisconnect() }
+// DisconnectListener learns that a connection ends before its exchange has.
+type DisconnectListener interface {
+	// HandleDisconnect reports that the client left.
+	HandleDisconnect()
+	// HandleEviction must end the exchange with an error, because the server is about to close the connection.
+	HandleEviction()
+}
 
 // Conn is a client connection with at most one open exchange.
 type Conn struct {
@@ -64,6 +71,9 @@ type Conn struct {
 	headerError     error
 	// failedAccount is the account of the previous request if that got an error response.
 	failedAccount *Account
+	// requestCount includes the current request. isPipelined says that it arrived before the previous response.
+	requestCount int
+	isPipelined  bool
 
 	mutex     sync.Mutex // protects the fields below
 	ended     sync.Cond
@@ -88,6 +98,7 @@ func newConn(server *Server, raw net.Conn) (*Conn, error) {
 		c.stream = tls.Server(&c.socket, server.TLS)
 	}
 	c.SetAccount(nil)
+	c.SetPreferred(false)
 	c.setPhase(phaseAccepted)
 	return c, nil
 }
@@ -102,6 +113,15 @@ func (c *Conn) SetAccount(account *Account) {
 		c.throttle(&account.errors, 1, c.server.AccountErrorsPerSecond)
 	}
 	c.failedAccount = nil
+}
+
+// SetPreferred selects the queue in which the connection's later requests wait when the gateway is saturated.
+func (c *Conn) SetPreferred(isPreferred bool) {
+	if isPreferred {
+		c.socket.SetPriority(eventloop.PriorityPreferred)
+	} else {
+		c.socket.SetPriority(eventloop.PriorityNormal)
+	}
 }
 
 // SetDisconnectListener names the listener of the open exchange. Call it from ServeRequest.
@@ -133,6 +153,19 @@ func (c *Conn) close() {
 	c.server.mutex.Lock()
 	delete(c.server.connections, c)
 	c.server.mutex.Unlock()
+}
+
+// evict closes the connection, after an error response to its open exchange.
+func (c *Conn) evict() {
+	c.mutex.Lock()
+	listener := c.listener
+	c.keepAlive = false
+	c.mutex.Unlock()
+	if listener != nil {
+		listener.HandleEviction()
+	}
+	c.Flush()
+	c.close()
 }
 
 func (c *Conn) serve() {
@@ -175,7 +208,7 @@ func (c *Conn) waitForRequest() bool {
 		return false
 	}
 	c.mutex.Lock()
-	for c.open && !c.closed {
+	for c.isPipelined = c.open; c.open && !c.closed; {
 		c.ended.Wait()
 	}
 	closed, keepAlive, failed := c.closed, c.keepAlive, c.failed
@@ -221,6 +254,7 @@ func hasTransferEncoding(rawHeaders []byte) bool {
 // serveRequest runs the handler for the header that was just read.
 func (c *Conn) serveRequest() {
 	err := c.headerError
+	c.requestCount++
 	c.mutex.Lock()
 	c.open, c.keepAlive = true, err == nil && !c.header.ConnectionClose()
 	c.isHTTP11, c.omitBody = c.header.IsHTTP11(), c.header.IsHead()

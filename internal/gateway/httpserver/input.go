@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"sync"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -41,7 +42,7 @@ func (c *Conn) serveOnLoop() (needsGoroutine bool) {
 	}
 	_, err := c.reader.Peek(1)
 	if err == nil && c.isReadyForRequest() && c.hasWholeHeader() {
-		c.headerError = c.readHeader()
+		c.isPipelined, c.headerError = false, c.readHeader()
 		if c.unreadBytes == chunkedLength || c.unreadBytes > c.reader.Buffered() {
 			c.hasParsedHeader = true
 			return true
@@ -56,17 +57,33 @@ func (c *Conn) serveOnLoop() (needsGoroutine bool) {
 	return false
 }
 
-// isReadyForRequest reports whether waitForRequest would return true at once.
+// isReadyForRequest is waitForRequest if neither that nor SetAccount would wait. Otherwise it reports false.
 func (c *Conn) isReadyForRequest() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return !c.open && !c.closed && c.keepAlive && !c.failed && c.output == nil && !c.socket.hasBacklog()
+	if c.open || c.closed || !c.keepAlive || c.output != nil || c.socket.hasBacklog() {
+		return false
+	} else if c.failed {
+		c.failedAccount = c.socket.account.Load()
+		return !c.failedAccount.errors.isBehind(time.Since(c.server.start))
+	}
+	return true
 }
 
 // hasWholeHeader reports whether the parser, which skips leading empty lines, needs no more input.
 func (c *Conn) hasWholeHeader() bool {
 	buffered, _ := c.reader.Peek(c.reader.Buffered())
 	return buffered[0] > ' ' && bytes.Contains(buffered, []byte("\r\n\r\n"))
+}
+
+// MeasureInputAge returns how long the current request has waited since its last byte arrived, and
+// whether the client has closed the connection. A pipelined request arrives when its turn comes.
+func (c *Conn) MeasureInputAge() (age time.Duration, hasLeft bool) {
+	// The first request may have waited for the connection to be accepted.
+	if c.isPipelined || c.requestCount > 1 && c.socket.HasRecentInput() {
+		return 0, false
+	}
+	return c.socket.MeasureInputAge()
 }
 
 // GetHeader returns the current request's header. It is valid until ServeRequest returns.

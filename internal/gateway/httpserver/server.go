@@ -197,7 +197,7 @@ func (s *Server) evictConnections() {
 		return cmp.Or(cmp.Compare(a.phase/phaseServing, b.phase/phaseServing), cmp.Compare(a.since, b.since))
 	})
 	for _, evicted := range candidates[:min(len(candidates), 1+s.MaxConnections/evictionDivisor)] {
-		evicted.conn.close()
+		evicted.conn.evict()
 		s.evictionCount.Add(1)
 	}
 }

@@ -30,6 +30,8 @@ func (*echoHandler) Reserve(int) bool { return true }
 
 func (h *echoHandler) HandleDisconnect() { h.disconnects <- struct{}{} }
 
+func (*echoHandler) HandleEviction() {}
+
 func (*echoHandler) RefuseRequest(conn *Conn, err error) {
 	status := http.StatusBadRequest
 	for cause, code := range map[error]int{ErrTimeout: 408, ErrBodyTooLarge: 413, ErrHeaderTooLarge: 431} {

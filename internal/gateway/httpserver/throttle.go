@@ -35,6 +35,9 @@ func (p *pacer) reserve(now, cost time.Duration) (delay time.Duration, reserved 
 	}
 }
 
+// isBehind reports whether the next work would have to wait.
+func (p *pacer) isBehind(now time.Duration) bool { return time.Duration(p.next.Load()) > now }
+
 // throttle waits until the account may do amount units of work at rate units a
 // second, which is unlimited if 0. It reports false, after a short wait, if the
 // account is too far behind.
@@ -46,7 +49,7 @@ func (c *Conn) throttle(pacer *pacer, amount, rate int) bool {
 	if !reserved {
 		delay = lingerTimeout
 	}
-	if delay > 0 {
+	if delay > 0 && !c.socket.IsServing() { // The event loop starts a request only while the pacer is not behind.
 		previous, _ := c.getPhase()
 		c.setPhase(phaseServing) // the wait does not count against ReadTimeout
 		time.Sleep(delay)

@@ -74,6 +74,9 @@ func (m *Machine) HandleCatalog(now time.Duration, guard *Guard, change *catalog
 	if f.copy = f.copy.Apply(change); f.copy.Version <= m.catalog.Version {
 		return
 	}
+	if f.copy.PlansVersion != m.catalog.PlansVersion {
+		m.targetDelay = getTargetDelay(f.copy.Plans.Latest())
+	}
 	m.catalog = f.copy
 	// A guard that delivers changes, but late, is left before the catalog stops being fresh.
 	if clusterTime := m.clock.Now(now); clusterTime.Sub(m.catalog.Time) < catalogSilenceTimeout {

@@ -82,6 +82,8 @@ type Output interface {
 type Statistics struct {
 	Sessions, RouteTimeouts, Batches, Subscriptions, WorkerDials uint64
 	OpenRequests, WorkerLinks                                    int
+	// BestEffortLimit is the lowest limit on undecided best-effort attempts among the shards.
+	BestEffortLimit int
 }
 
 // Machine is one gateway incarnation's state.
@@ -111,11 +113,11 @@ type Machine struct {
 	// undecided lists unanswered attempts in Handle order; each tick drops the answered ones.
 	undecided []*Request
 	// waiting lists the requests that have a timer; each tick drops the others.
-	waiting []*Request
-	// laneCount and laneCountByTenant count the unanswered best-effort attempts and queries.
-	laneCount         int
-	laneCountByTenant map[protocol.TenantID]int
-	shedHints         map[poolKey]shedHint
+	waiting   []*Request
+	queryLane lane
+	// targetDelay is the queueing delay in admission above which best-effort attempts are shed.
+	targetDelay time.Duration
+	shedHints   map[poolKey]shedHint
 
 	lastCall    uint64
 	calls       map[uint64]*Request
@@ -129,7 +131,7 @@ type Machine struct {
 // New returns a Machine, which at once asks output to connect to config.Guards.
 func New(config Config, output Output) *Machine {
 	m := &Machine{config: config, output: output, catalog: &catalog.Catalog{},
-		requests: map[uint64]*Request{}, laneCountByTenant: map[protocol.TenantID]int{}, shedHints: map[poolKey]shedHint{},
+		requests: map[uint64]*Request{}, queryLane: newLane(), targetDelay: maxTargetDelay, shedHints: map[poolKey]shedHint{},
 		calls: map[uint64]*Request{}, linksByName: map[linkName]*Link{}}
 	for _, address := range config.Guards {
 		m.addGuard(&Guard{Address: address, configured: true})
@@ -146,6 +148,10 @@ func (m *Machine) GetClusterTime(now time.Duration) protocol.Time { return m.clo
 // GetStatistics returns the counters and gauges.
 func (m *Machine) GetStatistics() Statistics {
 	m.statistics.OpenRequests, m.statistics.WorkerLinks = len(m.requests), len(m.links)
+	m.statistics.BestEffortLimit = laneCapacity
+	for _, s := range m.sessions {
+		m.statistics.BestEffortLimit = min(m.statistics.BestEffortLimit, s.lane.limit)
+	}
 	return m.statistics
 }
 

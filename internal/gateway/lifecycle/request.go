@@ -56,6 +56,10 @@ type Request struct {
 	Async bool
 	// OverBudget marks a request for which the best-effort memory pool has no room.
 	OverBudget bool
+	// InputAge is how long the request waited in its socket before Submit, and
+	// HasLeft says that its client closed the connection meanwhile.
+	InputAge time.Duration
+	HasLeft  bool
 	// Wait is how long a lookup or cancellation waits for the ticket to close.
 	Wait time.Duration
 	// Attachment is for the Output's own use.
@@ -78,7 +82,7 @@ type Request struct {
 	session        *session
 	previous, next *Request
 	phase          phase
-	inLane         bool
+	lane           *lane // nil unless the request counts in one
 	inWaiting      bool
 	abandoned      bool
 	// stop is the reason of the cancelling Release, or StopNone.

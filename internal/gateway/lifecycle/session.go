@@ -53,6 +53,11 @@ type session struct {
 	first, last *Request
 	pending     pendingItems
 	counter     shedCounter
+	// lane has the undecided best-effort attempts.
+	lane         lane
+	delayControl delayControl
+	// oldestUndecided is the undecided attempt with the earliest arrival at this tick, or nil.
+	oldestUndecided *Request
 }
 
 // pendingItems wait for the next batch. Requests are held by pointer, so that
@@ -68,7 +73,7 @@ type pendingItems struct {
 }
 
 func newSession(shard protocol.ShardID) *session {
-	return &session{shard: shard, counter: shedCounter{indexes: map[protocol.Shed]int{}}}
+	return &session{shard: shard, lane: newLane(), counter: shedCounter{indexes: map[protocol.Shed]int{}}}
 }
 
 func (p *pendingItems) isEmpty() bool {
@@ -141,6 +146,7 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 
 func (m *Machine) tickSession(s *session) {
 	m.closeWindows(s)
+	m.controlLane(s)
 	if !s.open {
 		if m.now >= s.reopenAt {
 			m.openSession(s, m.chooseRoute(s))

@@ -272,5 +272,5 @@ func TestFloodLeavesRoomAndIsCountedWithoutGaps(t *testing.T) {
 		}
 	}
 	require.Equal(t, laneCapacity+2+2*protocol.MaxBatchItems, total)
-	require.Zero(t, h.laneCount)
+	require.Zero(t, h.sessions[0].lane.count)
 }

@@ -8,9 +8,8 @@ import (
 )
 
 const (
-	// laneCapacity limits the unanswered best-effort attempts and queries. A tenant
-	// may hold no more than remains free, so a flood leaves room for the others.
-	laneCapacity = 8192
+	// countingDelay is the uptime for which an ended window stays open, for its requests that are still in sockets.
+	countingDelay = 250 * time.Millisecond
 	// maxUnacknowledgedCounts limits the Counts that wait for a leader. Older ones
 	// are dropped, which reports show as incomplete windows.
 	maxUnacknowledgedCounts = 3600
@@ -45,44 +44,50 @@ func (m *Machine) classifyAttempt(request *Request) (shed bool) {
 		request.Status.ShedFor = hint.until - m.now
 		return true
 	}
-	return request.OverBudget || !m.enterLane(request)
+	return request.OverBudget || request.InputAge >= m.config.DecisionTimeout || !request.session.lane.enter(request)
 }
 
 func (m *Machine) recordShedHint(request *Request, update *protocol.Update) {
-	if update.Outcome.Cause != protocol.CodeOverloaded {
+	isOverloaded := update.State == protocol.StateRefused && update.Outcome.Cause == protocol.CodeOverloaded
+	if !isOverloaded && !update.FloorFull {
 		return
 	}
 	key := poolKey{request.Attempt.Tenant, request.Attempt.Model}
 	hint := m.shedHints[key]
-	hint.until = m.now + update.ShedFor
+	if isOverloaded {
+		hint.until = m.now + update.ShedFor
+	}
 	if update.FloorFull && update.Window >= hint.window {
 		hint.floorFull, hint.window, hint.plansVersion = true, update.Window, update.PlansVersion
+		if !isOverloaded { // An admission states FloorFull only if the window's floor can no longer change.
+			hint.plansVersion = m.catalog.PlansVersion
+		}
 	}
 	m.shedHints[key] = hint
 }
 
-func (m *Machine) enterLane(request *Request) bool {
-	tenant := request.Attempt.Tenant
-	if m.laneCountByTenant[tenant] >= laneCapacity-m.laneCount {
-		return false
+// controlLane adjusts the limit on the shard's best-effort attempts.
+func (m *Machine) controlLane(s *session) {
+	if m.uptime-s.repliedAt >= m.config.DecisionTimeout {
+		// This is an outage and not an overload, so the answer must be guard_unavailable.
+		s.lane.limit = laneCapacity
+		return
 	}
-	m.laneCountByTenant[tenant]++
-	m.laneCount, request.inLane = m.laneCount+1, true
-	return true
-}
-
-func (m *Machine) leaveLane(request *Request) {
-	if request.inLane {
-		m.laneCountByTenant[request.Attempt.Tenant]--
-		m.laneCount, request.inLane = m.laneCount-1, false
+	var longestWait time.Duration
+	if s.oldestUndecided != nil {
+		longestWait = m.now - s.oldestUndecided.ReceivedAt
 	}
+	s.delayControl.adjustLimit(m.now, m.targetDelay, longestWait, &s.lane)
 }
 
 // shedCounter counts the requests of one shard that the gateway answered alone.
 type shedCounter struct {
 	// next is the first window that no Counts covers; 0 until the clock is synchronized.
 	next protocol.Window
-	open []protocol.Shed
+	// ended is the last window that had ended at the uptime endedAt, and closable the last that may be counted.
+	ended, closable protocol.Window
+	endedAt         time.Duration
+	open            []protocol.Shed
 	// indexes maps an element of open, with a Count of 0, to its index.
 	indexes        map[protocol.Shed]int
 	unacknowledged []protocol.Counts
@@ -118,11 +123,16 @@ func (m *Machine) closeWindows(s *session) {
 	if c.next == 0 {
 		c.next = current
 	}
-	through := current - 1
+	if m.uptime-c.endedAt >= countingDelay {
+		if c.closable = c.ended; c.ended != current-1 {
+			c.ended, c.endedAt = current-1, m.uptime
+		}
+	}
+	through := min(c.closable, current-1)
 	if m.stopping {
 		through = max(current, c.next)
-	} else if len(m.undecided) > 0 {
-		through = min(through, m.undecided[0].Attempt.Arrival.Window()-1)
+	} else if s.oldestUndecided != nil {
+		through = min(through, s.oldestUndecided.Attempt.Arrival.Window()-1)
 	}
 	if c.next == 0 || through < c.next || c.final {
 		return

@@ -13,6 +13,10 @@ const (
 	maxPollInterval = 200 * time.Millisecond
 	// holdGrace is how long after request_timeout a hold still waits for its outcome.
 	holdGrace = 5 * time.Second
+	// maxInputAge limits how far before Submit an arrival is stamped, so that a leader still decides it.
+	maxInputAge = protocol.MaxAttemptAge - time.Second
+	// answerMarginDivisor sets the fraction of DecisionTimeout that is left for the tick and the write of the answer.
+	answerMarginDivisor = 20
 )
 
 func (m *Machine) findSession(id protocol.TenantID) *session {
@@ -22,7 +26,8 @@ func (m *Machine) findSession(id protocol.TenantID) *session {
 	return nil
 }
 
-// Submit starts a request that arrives now.
+// Submit starts a request. It belongs to the window in which it reached its socket, so that the
+// backlog of a paused gateway uses neither the present floor nor the present token bucket.
 func (m *Machine) Submit(now time.Duration, request *Request) {
 	m.setTime(now)
 	request.ReceivedAt, request.Attempt.Arrival = now, m.clock.Now(now)
@@ -32,11 +37,17 @@ func (m *Machine) Submit(now time.Duration, request *Request) {
 		m.output.Finish(request)
 		return
 	}
+	if request.InputAge > 0 { // A window that was already counted takes no further request.
+		stamp := request.Attempt.Arrival
+		request.Attempt.Arrival = max(stamp.Add(-min(request.InputAge, maxInputAge)), min(s.counter.next.Start(), stamp))
+	}
 	m.lastHandle++
-	request.Attempt.Handle, request.Shard, request.deadline = m.lastHandle, s.shard, now+m.config.DecisionTimeout
+	request.Attempt.Handle, request.Shard, request.deadline = m.lastHandle, s.shard, m.getDecisionDeadline(request.InputAge)
 	m.requests[m.lastHandle] = request
 	s.appendRequest(request)
-	if m.isFresh() {
+	if request.HasLeft && request.Kind == KindExecute && request.InputAge >= m.config.DecisionTimeout {
+		m.finishRequest(request, VerdictUnavailable)
+	} else if m.isFresh() {
 		m.startRequest(request)
 	}
 	switch {
@@ -48,11 +59,18 @@ func (m *Machine) Submit(now time.Duration, request *Request) {
 	}
 }
 
+// getDecisionDeadline returns when a request gets guard_unavailable, so that the answer leaves within
+// DecisionTimeout of its arrival. One that waited long in its socket still gets half of that time.
+func (m *Machine) getDecisionDeadline(inputAge time.Duration) time.Duration {
+	timeout := m.config.DecisionTimeout
+	return m.now + max(timeout-timeout/answerMarginDivisor-inputAge, timeout/2)
+}
+
 // startRequest sends or sheds a request, under a fresh catalog.
 func (m *Machine) startRequest(request *Request) {
 	if key := m.catalog.GetKey(request.Attempt.Key); key == nil || key.Revoked {
 		m.finishRequest(request, VerdictRevoked)
-	} else if (request.Kind == KindExecute && m.classifyAttempt(request)) || (request.Kind != KindExecute && !m.enterLane(request)) {
+	} else if (request.Kind == KindExecute && m.classifyAttempt(request)) || (request.Kind != KindExecute && !m.queryLane.enter(request)) {
 		m.finishRequest(request, VerdictShed)
 	} else {
 		request.phase = phaseUndecided
@@ -76,7 +94,7 @@ func (m *Machine) restateRequest(request *Request) {
 	case request.Kind != KindExecute:
 		kinds := [...]protocol.QueryKind{KindLookup: protocol.QueryLookup, KindCancel: protocol.QueryCancel, KindUsage: protocol.QueryUsage}
 		enqueue(m, s, &s.pending.queries, protocol.Query{Handle: request.Attempt.Handle, Kind: kinds[request.Kind], Key: request.getKey()})
-	case request.inLane:
+	case request.lane != nil:
 		enqueue(m, s, &s.pending.bestEffort, request)
 	default:
 		enqueue(m, s, &s.pending.inFloor, request)
@@ -152,10 +170,10 @@ func (m *Machine) handleQueryAnswer(request *Request, update *protocol.Update) {
 }
 
 func (m *Machine) handleDecision(request *Request, update *protocol.Update) {
-	m.leaveLane(request)
+	request.leaveLane()
 	request.Status, request.DecidedAt = *update, m.now
-	if update.State == protocol.StateRefused {
-		m.recordShedHint(request, update)
+	request.session.delayControl.addSample(m.now - request.ReceivedAt + request.InputAge)
+	if m.recordShedHint(request, update); update.State == protocol.StateRefused {
 		m.finishRequest(request, VerdictAnswered)
 		return
 	}
@@ -218,7 +236,7 @@ func (m *Machine) finishRequest(request *Request, verdict Verdict) {
 		}
 		request.session.counter.add(shed)
 	}
-	m.leaveLane(request)
+	request.leaveLane()
 	m.endCall(request)
 	request.session.removeRequest(request)
 	delete(m.requests, request.Attempt.Handle)
@@ -240,8 +258,14 @@ func (m *Machine) addWaiting(request *Request) {
 }
 
 func (m *Machine) tickRequests() {
+	for _, s := range m.sessions {
+		s.oldestUndecided = nil
+	}
 	for _, request := range m.undecided {
 		m.tickUndecided(request)
+		if s := request.session; request.phase <= phaseUndecided && (s.oldestUndecided == nil || request.Attempt.Arrival < s.oldestUndecided.Attempt.Arrival) {
+			s.oldestUndecided = request
+		}
 	}
 	m.undecided = slices.DeleteFunc(m.undecided, func(request *Request) bool { return request.phase > phaseUndecided })
 	for _, request := range m.waiting {
@@ -278,7 +302,7 @@ func (m *Machine) tickWaiting(request *Request) {
 	case request.phase <= phaseUndecided:
 		m.tickUndecided(request)
 	case request.phase == phasePolling && m.now >= request.deadline:
-		request.phase, request.deadline = phaseUndecided, m.now+m.config.DecisionTimeout
+		request.phase, request.deadline = phaseUndecided, m.getDecisionDeadline(0)
 		m.restateRequest(request)
 	case request.phase == phaseFetching && m.uptime >= request.deadline:
 		m.finishRequest(request, VerdictAnswered)

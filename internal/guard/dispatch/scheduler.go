@@ -107,7 +107,9 @@ func (s *Scheduler) prepareJob(now protocol.Time, job *Job) *pool {
 func (s *Scheduler) Submit(now protocol.Time, job *Job) Verdict {
 	p := s.prepareJob(now, job)
 	s.monitor.scoreProposal(job)
-	if job.priority == protocol.PriorityConforming && !job.flow.isWithinShare(job) {
+	// A job that arrives after its deadline would go first, and make others late too.
+	isLate := job.flow.deadline > 0 && getSecondsBetween(job.Arrival, now) > job.flow.deadline
+	if job.priority == protocol.PriorityConforming && (isLate || !job.flow.isWithinShare(job)) {
 		job.priority = protocol.PriorityBorrowed
 	}
 

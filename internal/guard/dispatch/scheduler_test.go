@@ -359,3 +359,9 @@ func TestHeapMatchesSorting(t *testing.T) {
 	slices.Sort(expected)
 	assert.Equal(t, expected, actual)
 }
+
+func TestJobThatArrivesAfterItsDeadlineYields(t *testing.T) {
+	s := newTestScheduler(1)
+	assert.Equal(t, protocol.PriorityBorrowed, s.Submit(testEpoch, newJob(assuredTenant, testEpoch.Add(-2*time.Second))).Placement.Priority)
+	assert.Equal(t, protocol.PriorityConforming, s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.Priority)
+}

@@ -1,0 +1,71 @@
+package eventloop
+
+import (
+	"runtime"
+	"time"
+)
+
+// Priority decides how a socket's input waits when there is more than one round can handle.
+type Priority int32
+
+// The priorities.
+const (
+	// PriorityPeer input is always handled in the next round, so work that was accepted finishes
+	// however much new work waits. It is a new socket's priority.
+	PriorityPeer Priority = iota
+	// PriorityPreferred and PriorityNormal each get socketsPerRound, so a backlog in one does not delay the other.
+	PriorityPreferred
+	PriorityNormal
+	priorityCount
+)
+
+const (
+	// socketsPerRound, for each processor, keeps a round to a few milliseconds.
+	socketsPerRound = 64
+	// maxRecentInputAge is the wait up to which input counts as recent.
+	maxRecentInputAge = 15 * time.Millisecond
+)
+
+// SetPriority applies from the socket's next event.
+func (s *Socket) SetPriority(priority Priority) { s.priority.Store(int32(priority)) }
+
+// HasRecentInput reports whether the input of the socket's last event certainly arrived just now.
+func (s *Socket) HasRecentInput() bool {
+	return time.Since(s.loop.start)-time.Duration(s.inputNotBefore.Load()) <= maxRecentInputAge
+}
+
+// readyQueues hold the sockets that wait for a handler call, in the order of their events.
+type readyQueues struct {
+	queues [priorityCount][]*Socket
+	// heads are the indexes of the first waiting sockets.
+	heads [priorityCount]int
+}
+
+// add queues the socket, unless it is queued. Its input arrived after notBefore.
+func (r *readyQueues) add(socket *Socket, notBefore time.Duration) {
+	if !socket.isQueued {
+		priority := socket.priority.Load()
+		socket.isQueued, r.queues[priority] = true, append(r.queues[priority], socket)
+		socket.inputNotBefore.Store(int64(notBefore))
+	}
+}
+
+// take moves one round's sockets to ready, and reports whether more are waiting.
+func (r *readyQueues) take(ready []*Socket) (_ []*Socket, hasBacklog bool) {
+	for priority, queue := range r.queues {
+		taken := queue[r.heads[priority]:]
+		if Priority(priority) != PriorityPeer && len(taken) > socketsPerRound {
+			taken = taken[:min(len(taken), socketsPerRound*runtime.GOMAXPROCS(0))]
+		}
+		for _, socket := range taken {
+			socket.isQueued, ready = false, append(ready, socket)
+		}
+		if r.heads[priority] += len(taken); 2*r.heads[priority] >= len(queue) {
+			remaining := copy(queue, queue[r.heads[priority]:])
+			clear(queue[remaining:])
+			r.queues[priority], r.heads[priority] = queue[:remaining], 0
+		}
+		hasBacklog = hasBacklog || len(r.queues[priority]) > 0
+	}
+	return ready, hasBacklog
+}
