@@ -15,10 +15,10 @@ import (
 const (
 	// stepThreshold is how far behind the median cluster time may be before it steps forward.
 	stepThreshold = time.Second
-	// A correction of up to maxStagedCorrection is made in steps of stepThreshold, stageInterval
-	// apart. Every node then follows before its arrival stamps are too old or its leases end.
+	// A correction of up to maxStagedCorrection is made at no more than twice the normal rate, in steps of at
+	// most maxStage. No step then ends a lease or a timeout that has just begun, or makes arrival stamps too old.
 	maxStagedCorrection = time.Minute
-	stageInterval       = time.Second
+	maxStage = 100 * time.Millisecond
 	// slewDivisor limits a correction to 1/slewDivisor of the elapsed time.
 	slewDivisor = 20
 )
@@ -27,7 +27,6 @@ const (
 // caller serializes the other methods.
 type Clock struct {
 	offset      atomic.Int64  // cluster time minus monotonic time, in microseconds; 0 until synchronized
-	nextStageAt time.Duration // monotonic
 }
 
 // Now returns the cluster time at a monotonic reading, or 0 if the clock is not synchronized.
@@ -62,8 +61,8 @@ func (c *Clock) Steer(monotonic, elapsed time.Duration, walls []protocol.Time, m
 	correction := min(max(now, lower), upper).Sub(now)
 	if now == 0 || correction > maxStagedCorrection {
 		now = lower
-	} else if correction > stepThreshold && monotonic >= c.nextStageAt {
-		now, c.nextStageAt = now.Add(stepThreshold), monotonic+stageInterval
+	} else if correction > stepThreshold {
+		now = now.Add(min(elapsed, maxStage))
 	} else {
 		now = now.Add(min(max(correction, -elapsed/slewDivisor), elapsed/slewDivisor))
 	}

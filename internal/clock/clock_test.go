@@ -55,7 +55,7 @@ func TestSteerMakesAStepOfSecondsInStages(t *testing.T) {
 	for index := 10; index < len(offsets); index++ {
 		require.LessOrEqual(t, offsets[index]-offsets[index-10], 1050*time.Millisecond, "the correction within one second")
 	}
-	require.Equal(t, time.Second, offsets[0])
+	require.Equal(t, interval, offsets[0], "a larger step would time out tickets that were just queued")
 	require.Equal(t, 5*time.Second, offsets[len(offsets)-1])
 }
 

@@ -229,6 +229,14 @@ func (s *simulation) stepWallClock(target *machine) {
 	s.logFault("wall clock offset "+target.wallOffset.String(), target, s.faultsEnd-s.now)
 }
 
+func (s *simulation) stepAllWallClocks() {
+	offset := s.drawDuration(time.Second, 10*time.Second)
+	for _, target := range s.machines[roleGuard] {
+		target.wallOffset = offset
+		s.logFault("wall clock offset "+offset.String(), target, 0)
+	}
+}
+
 func (s *simulation) failWorker(duration time.Duration) {
 	w := drawElement(s, s.workers...)
 	switch kind := s.random.IntN(8); {

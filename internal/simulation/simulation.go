@@ -241,8 +241,11 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 	}
 	oldRequests := s.history.requests
 	// Packets that a fault delayed arrive within 2 s, and a contract change takes effect.
-	s.runFor(max(s.faultsEnd+2*time.Second-s.now, 500*time.Millisecond))
+	s.runFor(max(s.faultsEnd+2*time.Second-s.now, 0))
 	s.waitUntil(healingTimeout, s.findUnfinishedWork)
+	if s.drawPercent(30) { // The floors are then offered while cluster time steps forward.
+		s.stepAllWallClocks()
+	}
 	clusterTime := s.findLeader(protocol.ControlGroup).readClusterTime()
 	window, margin := clusterTime.Window()+1, 100*time.Millisecond
 	s.runFor(window.Start().Sub(clusterTime) + margin)
@@ -318,10 +321,8 @@ func (s *simulation) findUnfinishedWork() string {
 			}
 		}
 	}
-	if leader := s.findLeader(protocol.ControlGroup); leader == nil {
+	if s.findLeader(protocol.ControlGroup) == nil {
 		return "the control group has no leader"
-	} else if leader.readWallClock().Sub(leader.readClusterTime()) > time.Second {
-		return "cluster time has yet to step forward"
 	}
 	return s.findRecoveringDisk() + s.findMissingCapacity()
 }
