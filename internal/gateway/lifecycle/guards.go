@@ -18,8 +18,6 @@ const (
 	guardReconnectTimeout = 2 * time.Second
 	// avoidDuration is how long a guard on which a session timed out is the last choice.
 	avoidDuration = 2 * time.Second
-	// probedGuardCount is the count of responsive guards that are tested as the next route.
-	probedGuardCount = 4
 	// discoveryDelay lets the configured guards name their member IDs before the
 	// catalog's addresses, which may be aliases of them, are dialed.
 	discoveryDelay = 500 * time.Millisecond
@@ -80,7 +78,7 @@ func (m *Machine) markDisconnected(guard *Guard) {
 	}
 	for _, s := range m.sessions {
 		if s.open && s.route == guard {
-			s.directUntil = m.now + directDuration
+			m.preferDirectRoute(s)
 			m.openSession(s, m.chooseRoute(s))
 		}
 	}
@@ -109,10 +107,11 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 			continue
 		}
 		if s := m.sessions[leader.Group-1]; leader.Term > s.term {
-			if m.home != nil && m.home.member == s.leader && s.leader != leader.Member {
-				m.home.steadyAt = now + steadyDuration // a deposed leader has probably failed as a relay too
+			if s.leader != leader.Member {
+				m.avoidDeposedLeader(s)
 			}
-			s.term, s.leader, s.failureCount, s.directUntil = leader.Term, leader.Member, 0, now+directDuration
+			s.term, s.leader, s.failureCount, s.directUntil = leader.Term, leader.Member, 0, 0
+			m.preferDirectRoute(s)
 			if leader.Member == guard.member {
 				guard.avoidUntil = 0
 			}
@@ -136,25 +135,6 @@ func (m *Machine) pingGuard(guard *Guard) {
 
 func (m *Machine) pingAllGuards() {
 	for _, guard := range m.guards {
-		if guard.connected && guard.pingedAt != m.now {
-			m.pingGuard(guard)
-		}
-	}
-}
-
-// probeRoutes pings a session's route, its leader and a few other guards. Every gateway does so
-// at once when a leader is slow, so the count must not grow with the guards.
-func (m *Machine) probeRoutes(s *session) {
-	start, otherCount := int(m.config.Incarnation>>33), 0
-	for offset := range m.guards {
-		guard := m.guards[(start+offset)%len(m.guards)]
-		if guard != s.route && guard.member != s.leader {
-			if otherCount >= probedGuardCount {
-				continue
-			} else if m.isResponsive(guard) {
-				otherCount++
-			}
-		}
 		if guard.connected && guard.pingedAt != m.now {
 			m.pingGuard(guard)
 		}
@@ -238,14 +218,15 @@ func (m *Machine) chooseGuard(previous *Guard) *Guard {
 
 // findPreferredRoute returns the healthy guard that the routing names for the session, or nil.
 func (m *Machine) findPreferredRoute(s *session) *Guard {
-	relays := m.config.Routing != RouteDirect && (m.config.Routing != RouteAuto || len(m.sessions) > maxDirectShards)
-	if relays && m.now >= s.directUntil {
+	if m.isRelaying() && m.now >= s.directUntil {
 		if !m.isSteady(m.home) {
 			m.home = m.findGuard(nil, m.isSteady)
 		}
 		if m.home != nil {
 			return m.home
 		}
+	} else if m.mustRelay(s) {
+		return nil
 	}
 	return m.findGuard(nil, func(guard *Guard) bool { return guard.member == s.leader && m.isPreferred(guard) })
 }

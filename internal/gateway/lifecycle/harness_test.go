@@ -36,9 +36,12 @@ type harness struct {
 	currentLeader protocol.Leader
 	// paused guards answer nothing. Batches through a guard in unacknowledging are lost.
 	paused, unacknowledging map[*Guard]bool
-	subscribed              map[*Guard]bool
-	catalogFrozen           bool
-	headers                 map[protocol.ShardID]*protocol.ShardReply
+	// Batches and probes for a shard in silentShards are lost on every route.
+	silentShards  map[protocol.ShardID]bool
+	flushInterval time.Duration // asked in new sessions
+	subscribed    map[*Guard]bool
+	catalogFrozen bool
+	headers       map[protocol.ShardID]*protocol.ShardReply
 
 	batches     []sentBatch
 	dialed      []*Link
@@ -51,7 +54,7 @@ type harness struct {
 
 func newHarness(t *testing.T, shardCount int, routing Routing) *harness {
 	h := &harness{t: t, time: time.Second, currentLeader: protocol.Leader{Term: 1, Member: 1}, paused: map[*Guard]bool{},
-		unacknowledging: map[*Guard]bool{}, subscribed: map[*Guard]bool{}, headers: map[protocol.ShardID]*protocol.ShardReply{}}
+		unacknowledging: map[*Guard]bool{}, silentShards: map[protocol.ShardID]bool{}, subscribed: map[*Guard]bool{}, headers: map[protocol.ShardID]*protocol.ShardReply{}}
 	change := &catalog.Change{Version: 1, LastWorkerID: 2, Settings: []catalog.Settings{catalog.DefaultSettings},
 		Tenants: []catalog.Tenant{{ID: 1}, {ID: 2}, {ID: 3}}, Keys: []catalog.Key{{ID: 1, Tenant: 1}, {ID: 2, Tenant: 2}, {ID: 3, Tenant: 3}},
 		Workers:      []catalog.Worker{newWorker(1, "worker-a"), newWorker(2, "worker-b")},
@@ -196,6 +199,13 @@ func (h *harness) ReconnectGuard(guard *Guard) {
 }
 
 func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.Codable) {
+	if request, isRequest := message.(*protocol.ShardRequest); isRequest && request.Epoch == protocol.ProbeEpoch {
+		// A leader answers a probe even when it commits nothing.
+		if !h.paused[guard] && !h.silentShards[request.Shard] && (!h.unacknowledging[guard] || guard.member == h.currentLeader.Member) {
+			h.inbox = append(h.inbox, func() { h.HandleReply(h.time, &protocol.ShardReply{SessionHeader: request.SessionHeader}) })
+		}
+		return
+	}
 	batch := sentBatch{guard: guard}
 	if frame == protocol.FrameShardRequest {
 		require.NoError(h.t, codec.Decode(codec.Append(nil, message), &batch.ShardRequest))
@@ -211,9 +221,10 @@ func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.
 		h.subscribed[guard], h.inbox = true, append(h.inbox, func() { h.HandleCatalog(h.time, guard, snapshot, true) })
 	case frame == protocol.FrameUnsubscribe:
 		h.subscribed[guard] = false
-	case !h.unacknowledging[guard]:
+	case !h.unacknowledging[guard] && !h.silentShards[batch.Shard]:
 		if header := h.headers[batch.Shard]; header == nil || header.Epoch != batch.Epoch {
-			h.headers[batch.Shard] = &protocol.ShardReply{SessionHeader: protocol.SessionHeader{Shard: batch.Shard, Gateway: batch.Gateway, Epoch: batch.Epoch}}
+			h.headers[batch.Shard] = &protocol.ShardReply{SessionHeader: protocol.SessionHeader{Shard: batch.Shard, Gateway: batch.Gateway, Epoch: batch.Epoch},
+				FlushInterval: h.flushInterval}
 		}
 		h.headers[batch.Shard].Received = batch.Sequence + 1
 		for _, counts := range batch.Counts {

@@ -10,11 +10,6 @@ const (
 	resetRetryDelay = 20 * time.Millisecond
 	// resetsPerRoute is the count of consecutive Resets after which another guard is tried.
 	resetsPerRoute = 10
-	// The acknowledgement timeout is roundTripMultiple round trips, within these limits.
-	minAcknowledgementTimeout = 70 * time.Millisecond
-	maxAcknowledgementTimeout = 600 * time.Millisecond
-	roundTripMultiple         = 4
-	maxTimeoutDoublings       = 2
 	// maxFlushInterval caps the interval that a slow round trip causes.
 	maxFlushInterval = 8 * time.Millisecond
 	// flushBurst is the count of flush intervals that an idle gateway saves up.
@@ -42,11 +37,10 @@ type session struct {
 	flushInterval         time.Duration // asked by the leader
 
 	// The times below are in uptime. unacknowledged has the send time of each such batch.
-	unacknowledged []time.Duration
-	repliedAt      time.Duration
-	roundTrip      time.Duration
-	// probe is the Sent of the Pings that test a silent route, or 0.
-	probe                    time.Duration
+	unacknowledged           []time.Duration
+	repliedAt                time.Duration
+	roundTrip                time.Duration
+	probe                    probeRound
 	failureCount, resetCount int
 
 	// first and last delimit the shard's requests, in Handle order.
@@ -89,7 +83,8 @@ func enqueue[T any](m *Machine, s *session, list *[]T, item T) {
 
 // openSession starts a new epoch on route and restates what the gateway holds. A nil route closes the session.
 func (m *Machine) openSession(s *session, route *Guard) {
-	s.pending, s.unacknowledged, s.probe = pendingItems{}, s.unacknowledged[:0], 0
+	s.pending, s.unacknowledged = pendingItems{}, s.unacknowledged[:0]
+	s.probe.end()
 	if s.open = route != nil; !s.open {
 		s.reopenAt = m.now + resetRetryDelay
 		return
@@ -112,10 +107,13 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	}
 	s := m.sessions[reply.Shard]
 	switch {
+	case reply.Epoch == protocol.ProbeEpoch:
+		m.handleProbeReply(s, reply)
+		return
 	case !s.open || reply.Epoch != s.epoch:
 		return
 	case reply.Reset:
-		s.directUntil = now + directDuration
+		m.preferDirectRoute(s)
 		if s.resetCount++; s.resetCount%resetsPerRoute == 0 {
 			s.route.avoidUntil = now + avoidDuration
 		}
@@ -127,7 +125,8 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	}
 	s.replyCount++
 	s.flushInterval = reply.FlushInterval
-	s.repliedAt, s.probe, s.failureCount, s.resetCount = m.uptime, 0, 0, 0
+	s.repliedAt, s.failureCount, s.resetCount = m.uptime, 0, 0
+	s.probe.end()
 	if acknowledged := len(s.unacknowledged) - int(s.sentCount-reply.Received); acknowledged > 0 {
 		s.roundTrip += (m.uptime - s.unacknowledged[acknowledged-1] - s.roundTrip) / 8
 		s.unacknowledged = append(s.unacknowledged[:0], s.unacknowledged[acknowledged:]...)
@@ -166,58 +165,6 @@ func (m *Machine) tickSession(s *session) {
 
 func (m *Machine) needsHeartbeat(s *session, interval time.Duration) bool {
 	return s.open && m.now-s.lastSentAt >= interval
-}
-
-// checkRoute moves a silent session to another guard. Halfway to the timeout it
-// pings some guards, and it moves early only on evidence that another route is
-// better: a slow leader that still answers Pings gains nothing from a new session.
-func (m *Machine) checkRoute(s *session) {
-	silence := m.uptime - max(s.unacknowledged[0], s.repliedAt)
-	timeout := max(roundTripMultiple*s.roundTrip, minAcknowledgementTimeout) << min(s.failureCount, maxTimeoutDoublings)
-	if timeout = min(timeout, maxAcknowledgementTimeout); silence < timeout/2 {
-		return
-	}
-	if s.probe == 0 {
-		s.probe = m.now
-		m.probeRoutes(s)
-		return
-	}
-	if silence < timeout {
-		return
-	}
-	answered := func(guard *Guard) bool { return guard.answeredPing >= s.probe }
-	next := m.findGuard(nil, func(guard *Guard) bool { return guard != s.route && guard.member == s.leader && answered(guard) })
-	if next == nil {
-		next = m.findGuard(s.route, answered)
-	}
-	if silence < maxAcknowledgementTimeout {
-		if s.route.member == s.leader && answered(s.route) {
-			s.probe = 0
-			return
-		} else if next == nil || next == s.route {
-			return
-		}
-	}
-	if next == nil {
-		next = s.route
-	}
-	// A relay that answers stops being the home, but stays the direct route to the shards that it leads.
-	s.directUntil, s.route.steadyAt = m.now+directDuration, m.now+steadyDuration
-	if s.route.member == s.leader || !answered(s.route) {
-		s.route.avoidUntil = m.now + avoidDuration
-	}
-	for _, guard := range m.guards {
-		// A paused leader silences its relays too, and must not become the next route.
-		if guard != next && guard.pingedAt >= s.probe && !answered(guard) {
-			guard.avoidUntil = m.now + avoidDuration
-		}
-	}
-	if m.follower.source == s.route && !answered(s.route) {
-		m.subscribe()
-	}
-	s.failureCount++
-	m.statistics.RouteTimeouts++
-	m.openSession(s, next)
 }
 
 // flushSessions sends every session's pending items together. The next flush

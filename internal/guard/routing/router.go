@@ -119,6 +119,10 @@ func (r *Router) routeShardRequest(via protocol.MemberID, payload []byte) error 
 	}
 	leader := r.Process.GetLeader(header.Shard.Group())
 	if isHosted, isLeading := r.Process.GetShardRole(header.Shard); isHosted && leader == r.Self || isLeading && leader == 0 {
+		if header.Epoch == protocol.ProbeEpoch {
+			r.routeReplies([]shard.Reply{{Gateway: header.Gateway, Via: via, Payload: codec.Append(nil, &protocol.ShardReply{SessionHeader: header})}})
+			return nil
+		}
 		if isAdded, err := r.Process.EnqueueRequest(header.Shard, via, payload); isAdded || err != nil {
 			return err
 		}

@@ -1,0 +1,60 @@
+package lifecycle
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// newRelayHarness relays 8 shards through member 2 to member 3, which asks for flushInterval.
+func newRelayHarness(t *testing.T, flushInterval time.Duration) *harness {
+	h := newHarness(t, 8, RouteAuto)
+	h.currentLeader, h.flushInterval = protocol.Leader{Term: 2, Member: 3}, flushInterval
+	h.runFor(2 * steadyDuration)
+	require.Same(t, h.guards[1], h.getLastBatch().guard)
+	h.batches = nil
+	return h
+}
+
+func TestPausedLeaderRestatesNoSessionBeforeTheElection(t *testing.T) {
+	for _, h := range []*harness{newHarness(t, 1, RouteDirect), newRelayHarness(t, 0)} {
+		sessionCount := h.GetStatistics().Sessions
+		h.paused[h.guards[h.currentLeader.Member-1]], h.silentShards[0] = true, true
+		h.submit(newRequest(assuredTenant))
+		h.runFor(400 * time.Millisecond)
+		require.Equal(t, sessionCount, h.GetStatistics().Sessions)
+	}
+}
+
+func TestOneShardsTimeoutMovesNoOtherSession(t *testing.T) {
+	h := newRelayHarness(t, 0)
+	home := h.guards[1]
+	h.unacknowledging[home] = true
+	h.submit(newRequest(assuredTenant))
+	for range 300 {
+		for shard := protocol.ShardID(1); shard < 8; shard++ {
+			h.sendReply(shard)
+		}
+		h.runFor(time.Millisecond)
+	}
+	require.EqualValues(t, 1, h.GetStatistics().RouteTimeouts)
+	for _, s := range h.sessions {
+		require.Equal(t, s.shard != 0, s.route == home, "shard %d", s.shard)
+	}
+}
+
+func TestLeaderWithManyGatewaysIsNotReachedDirectly(t *testing.T) {
+	h := newRelayHarness(t, 16*time.Millisecond)
+	h.currentLeader.Term++
+	h.runFor(time.Second)
+	h.paused[h.guards[1]] = true
+	h.submit(newRequest(assuredTenant))
+	h.runFor(time.Second)
+	require.Same(t, h.guards[0], h.getLastBatch().guard)
+	for _, batch := range h.batches {
+		require.NotSame(t, h.guards[2], batch.guard)
+	}
+}
