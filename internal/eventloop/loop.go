@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/floorguard/floorguard/internal/prefetch"
 )
 
 // MaxInterval is the longest interval between rounds that a node's configuration may set.
@@ -110,55 +112,39 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 			isPaced = average >= pacingStartEvents || isPaced && average >= pacingStopEvents
 			rateStart, eventCount = roundStart, 0
 		}
-		mode := waitForEvent
-		if hasBacklog || len(events) == maxEventsPerPoll || l.hasRescheduled() {
+		switch {
+		case hasBacklog || len(events) == maxEventsPerPoll || l.hasRescheduled():
 			runtime.Gosched()
-			mode = waitNever
-		} else if isPaced {
-			mode, delay = l.sleepAfterRound(roundStart), l.interval
+			events = l.poller.poll(events[:0], false)
+		case isPaced:
+			l.sleepAfterRound(roundStart)
+			events = l.poller.poll(events[:0], false)
+		default:
+			l.poller.setTimeout(delay)
+			l.isWaiting.Store(true)
+			events = l.poller.poll(events[:0], !l.roundRequested.Load())
+			l.isWaiting.Store(false)
 		}
-		l.poller.setTimeout(mode, delay)
-		if l.isWaiting.Store(mode != waitNever); l.roundRequested.Load() {
-			mode = waitNever
-		}
-		events = l.poller.poll(events[:0], mode)
-		l.isWaiting.Store(false)
 	}
 }
 
-// waitMode says how a poll may block.
-type waitMode uint8
-
-const (
-	// waitForEvent blocks until an event, the timeout or an interrupt.
-	waitForEvent waitMode = iota
-	// waitAfterRuntimePoll is waitForEvent, but first lets the runtime poll its own descriptors.
-	waitAfterRuntimePoll
-	waitNever
-	// waitNeverAndDetach also stops events from waking the runtime's idle threads.
-	waitNeverAndDetach
-)
-
-// sleepAfterRound pauses between two paced rounds, and returns the mode of the next poll.
-func (l *Loop) sleepAfterRound(roundStart time.Time) waitMode {
-	mode := waitNeverAndDetach
-	if runtime.GOMAXPROCS(0) == 1 {
-		// The sleep holds the only processor, so other goroutines run before and after it.
-		runtime.Gosched()
-		mode = waitAfterRuntimePoll
-	}
+// sleepAfterRound pauses between two paced rounds.
+func (l *Loop) sleepAfterRound(roundStart time.Time) {
 	deadline := roundStart.Add(min(l.interval+latenessFactor*max(l.lateness-normalLateness, 0), maxStretch*l.interval))
-	if remaining := time.Until(deadline); remaining > l.interval/8 {
-		sleepOnThread(remaining)
-		l.lateness += (min(max(time.Since(deadline), 0), maxStretch*l.interval) - l.lateness) / 32
-	}
-	return mode
+	// A round that overran still sleeps, because the runtime polls its own descriptors only when a processor is idle.
+	start := time.Now()
+	duration := max(deadline.Sub(start), time.Nanosecond)
+	l.poller.sleep(duration)
+	l.lateness += (min(max(time.Since(start)-duration, 0), maxStretch*l.interval) - l.lateness) / 32
 }
 
 // queueEvents records the events, which are newer than notBefore, and queues the sockets that need a handler call.
 func (l *Loop) queueEvents(events []event, notBefore time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	for _, event := range events {
+		prefetch.Value(l.sockets[event.descriptor])
+	}
 	for _, event := range events {
 		// An event of a closed socket may reach the next owner of its descriptor, which then reads nothing.
 		if socket := l.sockets[event.descriptor]; socket != nil && socket.recordEvent(event) {

@@ -23,12 +23,17 @@ type poller struct {
 	descriptor int
 	buffer     [maxEventsPerPoll]unix.EpollEvent
 	eventCount int
-	// skipsNextRead makes readOnce wait before it reads.
-	skipsNextRead bool
-	readOnce      func(uintptr) bool
+	readOnce   func(uintptr) bool
 	// attached is a duplicate of descriptor in the runtime's poller, or nil; raw belongs to it.
 	attached atomic.Pointer[os.File]
 	raw      syscall.RawConn
+
+	// timer is a timerfd in the runtime's poller. The runtime's own timers round a sleep up to a millisecond.
+	timer    *os.File
+	rawTimer syscall.RawConn
+	// sleepDuration is what startTimer has yet to set, or 0.
+	sleepDuration time.Duration
+	startTimer    func(uintptr) bool
 
 	closeMutex sync.RWMutex // keeps descriptor open during watch
 	isClosed   bool
@@ -42,12 +47,22 @@ func newPoller() (*poller, error) {
 	if err := unix.SetNonblock(descriptor, true); err != nil { // os.NewFile polls only such descriptors
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
-	p := &poller{descriptor: descriptor}
-	p.readOnce = func(uintptr) bool {
-		if p.skipsNextRead {
-			p.skipsNextRead = false
-			return false
+	timer, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
+	}
+	p := &poller{descriptor: descriptor, timer: os.NewFile(uintptr(timer), "timerfd")}
+	p.rawTimer, _ = p.timer.SyscallConn() // It fails only for a nil file.
+	p.startTimer = func(timer uintptr) (hasExpired bool) {
+		if p.sleepDuration == 0 {
+			return true
 		}
+		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(p.sleepDuration))}
+		p.sleepDuration = 0
+		_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, timer, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+		return errno != 0
+	}
+	p.readOnce = func(uintptr) bool {
 		p.readEvents()
 		return p.eventCount > 0
 	}
@@ -66,13 +81,7 @@ func (p *poller) watch(descriptor int) (stop func(), err error) {
 }
 
 // setTimeout prepares the next poll. An interrupt after it ends that poll.
-func (p *poller) setTimeout(mode waitMode, timeout time.Duration) {
-	if mode == waitNeverAndDetach {
-		p.detach()
-	}
-	if mode >= waitNever {
-		return
-	}
+func (p *poller) setTimeout(timeout time.Duration) {
 	if p.attached.Load() == nil {
 		duplicate, err := duplicateDescriptor(p.descriptor)
 		if err != nil {
@@ -98,9 +107,10 @@ func (p *poller) interrupt() {
 	}
 }
 
-func (p *poller) poll(events []event, mode waitMode) []event {
-	p.eventCount, p.skipsNextRead = 0, mode == waitAfterRuntimePoll
-	if mode >= waitNever || p.attached.Load() == nil || p.raw.Read(p.readOnce) != nil {
+// poll appends the events. If mayWait is set, it waits for one, for the timeout or for an interrupt.
+func (p *poller) poll(events []event, mayWait bool) []event {
+	p.eventCount = 0
+	if !mayWait || p.attached.Load() == nil || p.raw.Read(p.readOnce) != nil {
 		p.readEvents()
 	}
 	const ended = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
@@ -123,13 +133,14 @@ func (p *poller) close() {
 	defer p.closeMutex.Unlock()
 	p.isClosed = true
 	p.detach()
-	_ = unix.Close(p.descriptor)
+	_, _ = p.timer.Close(), unix.Close(p.descriptor)
 }
 
-// sleepOnThread sleeps without releasing the processor. A signal ends the sleep early.
-func sleepOnThread(duration time.Duration) {
-	timespec := unix.NsecToTimespec(int64(duration))
-	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timespec)), 0, 0)
+// sleep lets other goroutines run for duration. The sockets' events wake no thread meanwhile.
+func (p *poller) sleep(duration time.Duration) {
+	p.detach()
+	p.sleepDuration = duration
+	_ = p.rawTimer.Read(p.startTimer) // It fails only after close.
 }
 
 // ReadDescriptor reads what has arrived on a non-blocking socket.

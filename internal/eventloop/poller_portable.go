@@ -46,15 +46,15 @@ func (p *poller) watch(descriptor int) (stop func(), err error) {
 }
 
 // setTimeout prepares the next poll. An interrupt after it ends that poll.
-func (p *poller) setTimeout(_ waitMode, timeout time.Duration) {
+func (p *poller) setTimeout(timeout time.Duration) {
 	deadline := time.Now().Add(timeout)
 	p.wakeup.deadline.Store(&deadline)
 }
 
 func (p *poller) interrupt() { p.wakeup.notify() }
 
-func (p *poller) poll(events []event, mode waitMode) []event {
-	if mode < waitNever {
+func (p *poller) poll(events []event, mayWait bool) []event {
+	if mayWait {
 		_ = p.wakeup.wait()
 	}
 	p.mutex.Lock()
@@ -66,7 +66,7 @@ func (p *poller) poll(events []event, mode waitMode) []event {
 
 func (p *poller) close() {}
 
-func sleepOnThread(duration time.Duration) { time.Sleep(duration) }
+func (p *poller) sleep(duration time.Duration) { time.Sleep(duration) }
 
 // ReadDescriptor reads what has arrived on a non-blocking socket.
 func ReadDescriptor(descriptor int, buffer []byte) (int, error) {
