@@ -32,8 +32,14 @@ func (c *Catalog) GetKey(id protocol.KeyID) *Key { return getByID(c.Keys, uint64
 // GetWorker returns the worker, or nil. An absent ID up to LastWorkerID was lost;
 // a higher one is newer than this catalog.
 func (c *Catalog) GetWorker(id protocol.WorkerID) *Worker {
-	index := sort.Search(len(c.Workers), func(index int) bool { return c.Workers[index].ID >= id })
-	if index == len(c.Workers) || c.Workers[index].ID != id {
+	count := len(c.Workers)
+	if count == 0 || id < c.Workers[0].ID || id > c.Workers[count-1].ID {
+		return nil
+	}
+	// IDs ascend, so the distances to the first and the last bound the index. Without gaps they determine it.
+	low, high := max(count-1-int(c.Workers[count-1].ID-id), 0), min(int(id-c.Workers[0].ID), count-1)
+	index := low + sort.Search(high-low, func(offset int) bool { return c.Workers[low+offset].ID >= id })
+	if c.Workers[index].ID != id {
 		return nil
 	}
 	return &c.Workers[index]

@@ -82,6 +82,7 @@ func (g *gateway) readGuardFrames(guard *lifecycle.Guard, conn *transport.Conn) 
 		switch frame {
 		case protocol.FrameShardReply:
 			if err = codec.Decode(payload, &reply); err == nil {
+				g.prefetchUpdates(reply.Updates)
 				g.machine.HandleReply(now, &reply)
 			}
 		case protocol.FramePong:

@@ -9,6 +9,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/floorguard/floorguard/internal/eventloop"
+	"github.com/floorguard/floorguard/internal/prefetch"
 )
 
 // input is the memory for parsing one request. A connection holds one
@@ -37,6 +38,7 @@ func (c *Conn) releaseInput() {
 // serveOnLoop is the connection's handler on the event loop. It serves one request
 // that has arrived whole, and leaves whatever may wait to the connection's goroutine.
 func (c *Conn) serveOnLoop() (needsGoroutine bool) {
+	prefetch.Value(c)
 	if c.input == nil {
 		c.acquireInput()
 	}

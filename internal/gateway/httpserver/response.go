@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+
+	"github.com/floorguard/floorguard/internal/prefetch"
 )
 
 const maxPooledOutputBytes = 64 << 10
@@ -48,6 +50,9 @@ func (c *Conn) EndStream() {
 	*output = append(*output, "0\r\n\r\n"...)
 	c.endLocked()
 }
+
+// PrefetchSocket starts to load the state that Flush reads.
+func (c *Conn) PrefetchSocket() { prefetch.Value(c.socket.Socket) }
 
 // Flush writes the buffered output without blocking. It is safe at any time.
 func (c *Conn) Flush() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/prefetch"
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
@@ -59,7 +60,7 @@ func (m *Machine) unlinkCall(request *Request) {
 		link.calls[call.linkIndex] = link.calls[last]
 		link.calls[last].call.linkIndex = call.linkIndex
 		link.calls[last], link.calls, link.usedAt = nil, link.calls[:last], m.now
-		delete(m.calls, call.handle)
+		m.calls.removeRequest(call.handle)
 	}
 	call.link, call.handle, call.retryAt = nil, 0, 0
 }
@@ -101,7 +102,8 @@ func (m *Machine) startCall(request *Request) {
 func (m *Machine) writeDispatch(request *Request) {
 	call := &request.call
 	m.lastCall++
-	call.handle, m.calls[m.lastCall] = m.lastCall, request
+	call.handle = m.lastCall
+	m.calls.addRequest(call.handle, request)
 	m.dispatch = protocol.Dispatch{Handle: call.handle, Worker: call.incarnation, Shard: request.Shard, Ticket: request.Status.Decision,
 		Endpoint: request.Endpoint, Stream: request.Attempt.Stream, Size: request.Attempt.Size}
 	if request.phase == phaseFetching {
@@ -141,7 +143,8 @@ func (m *Machine) reportAssignment(request *Request, kind protocol.ReportKind, o
 // findCall notes that link is alive and returns the request of a reply on it, or nil.
 func (m *Machine) findCall(now time.Duration, link *Link, handle uint64) *Request {
 	m.HandleWorkerPong(now, link)
-	if request := m.calls[handle]; request != nil && request.call.link == link {
+	request := m.calls.getRequest(handle)
+	if prefetch.Value(request); request != nil && request.call.link == link {
 		return request
 	}
 	return nil

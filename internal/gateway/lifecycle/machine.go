@@ -109,7 +109,7 @@ type Machine struct {
 	sessions []*session // by shard
 
 	lastHandle uint64
-	requests   map[uint64]*Request
+	requests   handleTable
 	// undecided lists unanswered attempts in Handle order; each tick drops the answered ones.
 	undecided []*Request
 	// waiting lists the requests that have a timer; each tick drops the others.
@@ -120,7 +120,7 @@ type Machine struct {
 	shedHints   map[poolKey]shedHint
 
 	lastCall    uint64
-	calls       map[uint64]*Request
+	calls       handleTable
 	links       []*Link
 	linksByName map[linkName]*Link
 
@@ -131,8 +131,8 @@ type Machine struct {
 // New returns a Machine, which at once asks output to connect to config.Guards.
 func New(config Config, output Output) *Machine {
 	m := &Machine{config: config, output: output, catalog: &catalog.Catalog{},
-		requests: map[uint64]*Request{}, queryLane: newLane(), targetDelay: maxTargetDelay, shedHints: map[poolKey]shedHint{},
-		calls: map[uint64]*Request{}, linksByName: map[linkName]*Link{}}
+		requests: newHandleTable(), queryLane: newLane(), targetDelay: maxTargetDelay, shedHints: map[poolKey]shedHint{},
+		calls: newHandleTable(), linksByName: map[linkName]*Link{}}
 	for _, address := range config.Guards {
 		m.addGuard(&Guard{Address: address, configured: true})
 	}
@@ -145,9 +145,12 @@ func (m *Machine) GetCatalog() *catalog.Catalog { return m.catalog }
 // GetClusterTime returns the estimate of cluster time, or 0. It is safe for concurrent use.
 func (m *Machine) GetClusterTime(now time.Duration) protocol.Time { return m.clock.Now(now) }
 
+// FindRequest returns the unfinished request with that Attempt.Handle, or nil.
+func (m *Machine) FindRequest(handle uint64) *Request { return m.requests.getRequest(handle) }
+
 // GetStatistics returns the counters and gauges.
 func (m *Machine) GetStatistics() Statistics {
-	m.statistics.OpenRequests, m.statistics.WorkerLinks = len(m.requests), len(m.links)
+	m.statistics.OpenRequests, m.statistics.WorkerLinks = m.requests.count, len(m.links)
 	m.statistics.BestEffortLimit = laneCapacity
 	for _, s := range m.sessions {
 		m.statistics.BestEffortLimit = min(m.statistics.BestEffortLimit, s.lane.limit)
@@ -197,7 +200,7 @@ func (m *Machine) runTick() {
 	interval := idleTickInterval
 	for _, s := range m.sessions {
 		m.tickSession(s)
-		if len(m.requests) > 0 || !s.open {
+		if m.requests.count > 0 || !s.open {
 			interval = busyTickInterval
 		}
 	}

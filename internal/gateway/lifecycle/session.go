@@ -136,7 +136,7 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 		m.handleUpdate(s, &reply.Updates[index])
 	}
 	for _, usage := range reply.Usage {
-		if request := m.requests[usage.Handle]; request != nil && request.Kind == KindUsage {
+		if request := m.FindRequest(usage.Handle); request != nil && request.Kind == KindUsage {
 			request.Usage = usage.Rows
 			m.finishRequest(request, VerdictAnswered)
 		}

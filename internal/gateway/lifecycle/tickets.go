@@ -43,7 +43,7 @@ func (m *Machine) Submit(now time.Duration, request *Request) {
 	}
 	m.lastHandle++
 	request.Attempt.Handle, request.Shard, request.deadline = m.lastHandle, s.shard, m.getDecisionDeadline(request.InputAge)
-	m.requests[m.lastHandle] = request
+	m.requests.addRequest(m.lastHandle, request)
 	s.appendRequest(request)
 	if request.HasLeft && request.Kind == KindExecute && request.InputAge >= m.config.DecisionTimeout {
 		m.finishRequest(request, VerdictUnavailable)
@@ -137,7 +137,7 @@ func isOpen(state protocol.State) bool {
 }
 
 func (m *Machine) handleUpdate(s *session, update *protocol.Update) {
-	request := m.requests[update.Handle]
+	request := m.FindRequest(update.Handle)
 	switch {
 	case request == nil:
 		if isOpen(update.State) {
@@ -239,7 +239,7 @@ func (m *Machine) finishRequest(request *Request, verdict Verdict) {
 	request.leaveLane()
 	m.endCall(request)
 	request.session.removeRequest(request)
-	delete(m.requests, request.Attempt.Handle)
+	m.requests.removeRequest(request.Attempt.Handle)
 	request.phase, request.Verdict = phaseFinished, verdict
 	m.output.Finish(request)
 }
