@@ -118,6 +118,9 @@ func (h *shardHost) Apply(index uint64, data []byte) {
 		}
 		h.statsMutex.Unlock()
 	}
+	if written := h.archive.TakeWrittenTable(); written != nil {
+		h.ledger.RecycleTable(written)
+	}
 	if err := h.decoder.Err(); err != nil {
 		panic(fmt.Sprintf("shard %d, entry %d cannot be read by this release: %v", h.id, index, err))
 	}

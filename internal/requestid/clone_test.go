@@ -2,6 +2,7 @@ package requestid_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,25 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/requestid"
 )
+
+func TestClearReusesNoChunkThatASnapshotReads(t *testing.T) {
+	table := new(requestid.Table)
+	fill := func(count int, ticket protocol.DecisionID) {
+		for range count {
+			table.Put(&requestid.Entry{Key: protocol.NewRequestKey(1, fmt.Append(nil, table.Len())), Ticket: ticket})
+		}
+	}
+	fill(2500, 1)
+	snapshot, expected := table.Chunks(), table.Entries()
+	fill(2500, 2)
+	table.Clear()
+	fill(6000, 3)
+	require.Equal(t, expected, slices.Concat(snapshot...))
+	for entry := range table.All() {
+		require.Same(t, entry, table.Get(entry.Key))
+		require.EqualValues(t, 3, entry.Ticket)
+	}
+}
 
 func TestCloneIsIndependentOfItsSource(t *testing.T) {
 	getKey := func(number int) protocol.RequestKey { return protocol.NewRequestKey(1, fmt.Append(nil, number)) }

@@ -74,6 +74,10 @@ type Table struct {
 	// for a whole generation would stall the shard while its pages are zeroed.
 	chunks [][]Entry
 	length int
+	// The first sharedCount chunks may have other readers. Clear moves the others to spareChunks, because
+	// new memory costs page faults, which stall the shard.
+	sharedCount int
+	spareChunks [][]Entry
 	// slots is an open-addressing index: the hash's high 32 bits, then the
 	// entry's position plus 1. A miss therefore reads no entry.
 	slots []uint64
@@ -105,7 +109,10 @@ func NewTable(capacity int) *Table {
 func (t *Table) Len() int { return t.length }
 
 // Chunks returns all entries in insertion order, without copying them. Later calls of Put and Clear leave the result unchanged.
-func (t *Table) Chunks() [][]Entry { return slices.Clone(t.chunks) }
+func (t *Table) Chunks() [][]Entry {
+	t.sharedCount = len(t.chunks)
+	return slices.Clone(t.chunks)
+}
 
 // All yields the entries in insertion order.
 func (t *Table) All() iter.Seq[*Entry] {
@@ -160,17 +167,29 @@ func (t *Table) Put(entry *Entry) {
 		}
 	}
 	if t.length%chunkEntries == 0 {
-		t.chunks = append(t.chunks, make([]Entry, 0, min(t.length, chunkEntries))) // The first chunk grows gradually.
+		t.addChunk()
 	}
 	last := &t.chunks[len(t.chunks)-1]
 	*last = append(*last, *entry)
+	if later := len(*last) + 2; later < cap(*last) {
+		prefetch.Value(&(*last)[:later+1][later])
+	}
 	t.indexEntry(uint32(t.length))
 	t.length++
 }
 
-// Clear removes all entries and keeps the index's memory.
+func (t *Table) addChunk() {
+	if last := len(t.spareChunks) - 1; last >= 0 {
+		t.chunks, t.spareChunks = append(t.chunks, t.spareChunks[last][:0]), t.spareChunks[:last]
+	} else {
+		t.chunks = append(t.chunks, make([]Entry, 0, min(t.length, chunkEntries))) // The first chunk grows gradually.
+	}
+}
+
+// Clear removes all entries and keeps their memory, so the results of Get and All become invalid.
 func (t *Table) Clear() {
-	t.chunks, t.length = nil, 0
+	t.spareChunks = append(t.spareChunks, t.chunks[t.sharedCount:]...)
+	t.chunks, t.length, t.sharedCount = nil, 0, 0
 	clear(t.slots)
 }
 
@@ -183,7 +202,7 @@ func (t *Table) Prefetch(hash uint64) {
 
 // Clone returns an independent copy. It copies little besides the index, because a failover waits for it.
 func (t *Table) Clone() *Table {
-	clone := &Table{chunks: t.Chunks(), length: t.length, slots: slices.Clone(t.slots)}
+	clone := &Table{chunks: t.Chunks(), length: t.length, sharedCount: len(t.chunks), slots: slices.Clone(t.slots)}
 	if last := len(clone.chunks) - 1; last >= 0 {
 		clone.chunks[last] = slices.Clip(clone.chunks[last]) // The clone's next append copies it.
 	}
@@ -211,6 +230,7 @@ func (t *Table) resize(capacity int) {
 		size *= 2
 	}
 	t.slots = make([]uint64, size)
+	clear(t.slots) // A new page that is read before it is written faults twice, and interrupts every other thread.
 	for position := range uint32(t.length) {
 		t.indexEntry(position)
 	}

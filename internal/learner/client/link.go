@@ -19,7 +19,7 @@ const (
 	maxQueuedFeedRows = 128 << 10
 	// flushFeedRows sends a feed of that size at once. A batch or probe that carried a
 	// larger one would spend its time budget on it.
-	flushFeedRows = 1024
+	flushFeedRows = 256
 	// minRowLimit is the least link.rowLimit, and the size of a probe. So few rows cost less than their message.
 	minRowLimit = 64
 	// probeTimeout is the time after which an unanswered batch no longer delays the next probe.

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -58,6 +59,9 @@ type Archive struct {
 	stopWriter func() // cancels the writer and waits for it
 	lock       io.Closer
 	batch      lookupBatch // Lookup's buffers
+	// pendingReads is held while Lookup reads the pending tables. It precedes mutex.
+	pendingReads sync.Mutex
+	written      atomic.Pointer[requestid.Table] // for TakeWrittenTable
 
 	mutex   sync.Mutex // protects the fields below
 	changed sync.Cond
@@ -154,7 +158,7 @@ func (a *Archive) markDamagedLocked(cause error) {
 	}
 }
 
-// Add appends the next generation, numbered from 1; table must not change afterwards.
+// Add appends the next generation, numbered from 1; table must not change until TakeWrittenTable returns it.
 // It ignores a generation that the archive has, and blocks while too many are
 // unwritten. A gap in the numbers makes the archive damaged.
 func (a *Archive) Add(number uint64, table *requestid.Table, pruneThrough protocol.Window) {
@@ -263,8 +267,29 @@ func (a *Archive) runWriter(ctx context.Context, target *store) {
 		} else if err == nil && a.err == nil {
 			a.durable, a.pending = next.number, slices.Clone(a.pending[len(taken):])
 			a.changed.Broadcast()
+			a.mutex.Unlock()
+			a.pendingReads.Lock() // An earlier Lookup may still read the table.
+			a.written.Store(taken[0].table)
+			a.pendingReads.Unlock()
+			a.mutex.Lock()
 		}
 	}
+}
+
+// TakeWrittenTable returns a table from Add that the archive no longer reads, for reuse, or nil.
+func (a *Archive) TakeWrittenTable() *requestid.Table { return a.written.Swap(nil) }
+
+// lookUpPending searches the unwritten generations. It returns the latest generation and the prune watermark.
+func (a *Archive) lookUpPending(keys []protocol.RequestKey, entries []requestid.Entry) (uint64, protocol.Window, error) {
+	a.pendingReads.Lock()
+	defer a.pendingReads.Unlock()
+	a.mutex.Lock()
+	pending, latest, pruneThrough, err := a.pending, a.latest, a.pruneThrough, a.err
+	a.mutex.Unlock()
+	for _, unwritten := range slices.Backward(pending) {
+		unwritten.table.FillMissing(keys, entries)
+	}
+	return latest, pruneThrough, err
 }
 
 // Lookup sets entries[i] to the latest entry with keys[i], or to the zero Entry, over all
@@ -274,16 +299,11 @@ func (a *Archive) runWriter(ctx context.Context, target *store) {
 func (a *Archive) Lookup(keys []protocol.RequestKey, embedded []protocol.Window, entries []requestid.Entry) (uint64, error) {
 	a.storeMutex.RLock()
 	defer a.storeMutex.RUnlock()
-	a.mutex.Lock()
-	pending, latest, pruneThrough, err := a.pending, a.latest, a.pruneThrough, a.err
-	a.mutex.Unlock()
-	if err != nil {
-		return 0, err
-	}
 	entries = entries[:len(keys)]
 	clear(entries)
-	for _, unwritten := range slices.Backward(pending) {
-		unwritten.table.FillMissing(keys, entries)
+	latest, pruneThrough, err := a.lookUpPending(keys, entries)
+	if err != nil {
+		return 0, err
 	}
 	// An ingest that finishes meanwhile may add entries above latest. They are committed too.
 	a.batch.keys, a.batch.embedded, a.batch.entries = keys, embedded, entries

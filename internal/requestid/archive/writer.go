@@ -122,7 +122,7 @@ const partitionBits = positionBits - 32
 
 // entrySorter puts a generation's entries in hash order. It keeps its buffers between generations.
 type entrySorter [1 << partitionBits]struct {
-	records []byte
+	records []byte // each after its keyHash.filter
 	// order has the rest of each hash position, then the complement of the record's offset.
 	order []uint64
 }
@@ -132,19 +132,22 @@ func (s *entrySorter) writeEntries(output *runWriter, table *requestid.Table, se
 		s[index].records, s[index].order = s[index].records[:0], s[index].order[:0]
 	}
 	for entry := range table.All() {
-		position := hashKey(entry.Key[:], seed).position
-		part := &s[position>>(64-partitionBits)]
+		hash := hashKey(entry.Key[:], seed)
+		part := &s[hash.position>>(64-partitionBits)]
+		part.records = binary.LittleEndian.AppendUint64(part.records, hash.filter)
 		start := len(part.records)
 		encoder := codec.NewEncoder(append(append(part.records, entry.Key[:]...), 0))
 		entry.CodeValue(&encoder)
-		part.records, part.order = encoder.Buffer(), append(part.order, position<<partitionBits|uint64(^uint32(start)))
+		part.records, part.order = encoder.Buffer(), append(part.order, hash.position<<partitionBits|uint64(^uint32(start)))
 		part.records[start+keyBytes] = byte(len(part.records) - start - keyBytes - 1)
 	}
 	for index := range s {
 		slices.Sort(s[index].order)
 		for _, item := range s[index].order {
-			record := s[index].records[^uint32(item):]
-			if err := output.add(hashKey(record[:keyBytes], seed), record[:getRecordLength(record)]); err != nil {
+			start := ^uint32(item)
+			hash := keyHash{position: uint64(index)<<(64-partitionBits) | item>>32<<(32-partitionBits), filter: binary.LittleEndian.Uint64(s[index].records[start-8:])}
+			record := s[index].records[start:]
+			if err := output.add(hash, record[:getRecordLength(record)]); err != nil {
 				return err
 			}
 		}
