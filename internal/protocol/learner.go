@@ -66,11 +66,12 @@ const (
 	OverrideRequestID              // the request ID was in conflict or expired
 	OverrideFairShare              // it refused a tenant that is below its fair share
 	OverrideOutsideSubset          // no proposed worker is among those to which the gateway connects
+	OverrideWorkerRisk             // another worker is far less likely to make a conforming request late
 	OverrideCount                  // the count of reasons
 )
 
 var overrideNames = [OverrideCount]string{"", "in_floor", "wrong_class", "no_capacity", "idle_slots", "unknown_worker",
-	"worker_full", "worker_slow", "fallback", "request_id", "fair_share", "outside_subset"}
+	"worker_full", "worker_slow", "fallback", "request_id", "fair_share", "outside_subset", "worker_risk"}
 
 // String returns the public name of the reason.
 func (o Override) String() string { return getName(overrideNames[:], uint8(o)) }

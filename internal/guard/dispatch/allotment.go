@@ -25,6 +25,7 @@ type layout struct {
 	slotCount, allottedSlots int64
 	// minRangeLength is the least subset.length.
 	minRangeLength int
+	addressCount   int
 }
 
 // rebuildPools lays out each pool's workers, with no slots allotted.
@@ -60,6 +61,9 @@ func (p *pool) layOutWorkers(shardCount int) {
 	capacityRPS := 0.0
 	for position, w := range p.workers {
 		w.position = int32(position)
+		if position == 0 || w.addressHash != p.workers[position-1].addressHash {
+			p.addressCount++
+		}
 		p.slotCount, capacityRPS = p.slotCount+int64(w.declaredSlots), capacityRPS+float64(w.capacityRPS)
 	}
 	if capacityRPS > 0 {

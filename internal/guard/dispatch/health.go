@@ -65,6 +65,8 @@ type health struct {
 	probeInterval time.Duration
 
 	lateness
+	// Set by pool.updateOdds: the relative odds that the worker has turned slow, and exp(logRatio).
+	odds, timeFactor float64
 }
 
 func (w *worker) setState(now protocol.Time, state workerState) {
@@ -110,7 +112,8 @@ func (w *worker) watchJob(now protocol.Time, job *Job, maxWait time.Duration) {
 	case job.bound > 0:
 		seconds = job.bound * p.cost.getOverdueFactor()
 		if maxWait == 0 && job.bound < p.minDeadline {
-			w.startTimer(now, now.Add(toDuration(job.bound*p.cost.tailFactor*w.getSlowdown()+1.5*p.overhead)), job)
+			median := job.bound * w.getSlowdown()
+			w.startTimer(job, jobTimer{now, float32(median + p.overhead), float32(median*p.cost.tailFactor + 1.5*p.overhead)})
 		}
 	case job.expected > 0:
 		seconds = 8*job.expected + 1

@@ -103,7 +103,18 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 			break
 		}
 		proposed, override := s.checkProposedWorkers(job, tier)
-		if proposed != nil && !s.monitor.fallback {
+		if s.monitor.fallback {
+			proposed = nil
+		}
+		if tier&anyFree != 0 && p.isPlacedByRisk(job) {
+			if w := s.findSafestWorker(now, job, tier, proposed); w != nil {
+				if proposed != nil && w != proposed {
+					override = protocol.OverrideWorkerRisk
+				}
+				return w, override
+			}
+		}
+		if proposed != nil {
 			return proposed, override
 		}
 		var w *worker
@@ -241,6 +252,9 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 		s.provisional.push(&job.expiryNode, job, float64(now.Add(placement.DemoteAfter+toDuration(2*p.overhead))))
 	}
 	w.watchJob(now, job, queueWait)
+	if p.isPlacedByRisk(job) {
+		job.flow.recordExposure(now, job, w)
+	}
 	job.worker, job.assignedAt = w, now
 	if job.subset != nil {
 		job.subset.last, job.subset.lastAt = w, now

@@ -89,7 +89,7 @@ type pool struct {
 	// overhead is the time for which a job is assigned but not on its worker: about one commit.
 	overhead, meanExecution float64
 	completionCount         int64
-	lastCompletion          protocol.Time
+	lastCompletion, oddsAt  protocol.Time
 	// reference is the health.logRatio of a healthy worker.
 	reference      float64
 	conformingPeak float64

@@ -77,6 +77,7 @@ type scenario struct {
 	seed                 uint64
 	workers, shards      int
 	gateways             int
+	workersPerAddress    int
 	cancelDelay          func(workerIndex int) time.Duration
 	commitDelay          time.Duration
 	simulator            simulator.Config
@@ -96,7 +97,7 @@ type action struct {
 func newScenario(cancelDelay, commitDelay time.Duration) *scenario {
 	config := simulator.DefaultConfig()
 	config.ServiceTime = testServiceTime
-	return &scenario{seed: *seedFlag, workers: 32, shards: 1, gateways: 4, commitDelay: commitDelay, simulator: config,
+	return &scenario{seed: *seedFlag, workers: 32, shards: 1, gateways: 4, workersPerAddress: 1, commitDelay: commitDelay, simulator: config,
 		cancelDelay: func(int) time.Duration { return cancelDelay }, measureFrom: 2 * time.Second, runTime: 10 * time.Second}
 }
 
@@ -138,7 +139,7 @@ func (s *scenario) buildCatalog() *catalog.Catalog {
 	for index := range s.workers {
 		name := getWorkerName(index)
 		change.Workers = append(change.Workers, catalog.Worker{ID: protocol.WorkerID(index + 1), ModelID: testModel,
-			Registration: protocol.Registration{Name: name, Model: "sim", Address: name, Slots: testSlots,
+			Registration: protocol.Registration{Name: name, Model: "sim", Address: getWorkerName(index / s.workersPerAddress), Slots: testSlots,
 				CapacityRPS: testCapacityRPS, CancelDelay: s.cancelDelay(index)}})
 	}
 	for index, spec := range s.tenants {

@@ -123,7 +123,7 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) Verdict {
 	// With few free slots, even a good proposal is often out of date.
 	hasIdleSlots := w != nil && p.totals.free > p.totals.slots/4
 	if job.Proposal.Present && verdict.Override != protocol.OverrideOutsideSubset && (hasIdleSlots || verdict.Override == protocol.OverrideUnknownWorker) {
-		s.monitor.record(signalPlacement, verdict.Override != protocol.OverrideNone)
+		s.monitor.record(signalPlacement, verdict.Override != protocol.OverrideNone && verdict.Override != protocol.OverrideWorkerRisk)
 	}
 	if job.Class != protocol.Assured {
 		if job.Proposal.Present {
