@@ -17,8 +17,10 @@ const (
 // worker is a worker process with one worker, and its core.Executor.
 type worker struct {
 	*process
-	host    *core.Host
-	hosted  *core.Worker
+	host   *core.Host
+	hosted *core.Worker
+	// epoch is the wall clock at the start, which may be wrong by minutes.
+	epoch   protocol.Time
 	timer   *timer
 	running map[*execution]bool
 	// dispatched lists the assignments that have arrived, for NoFence.
@@ -30,6 +32,7 @@ type worker struct {
 func (s *simulation) bootWorker(p *process) {
 	w := &worker{process: p, running: map[*execution]bool{}, dispatched: map[[2]uint64]bool{}}
 	w.selector = guardlink.NewSelector(p.readMonotonic(), s.GuardCount, s.random.IntN(s.GuardCount), (*socket).close)
+	w.epoch = origin.Add(s.drawDuration(-10*time.Minute, 10*time.Minute))
 	limits := core.DefaultLimits()
 	limits.ResultCacheBytes = s.ResultCacheBytes
 	w.host = core.NewHost(limits, s.drawIncarnation)
@@ -46,9 +49,11 @@ func (s *simulation) bootWorker(p *process) {
 	}
 }
 
+func (w *worker) readClock() protocol.Time { return w.epoch.Add(w.readMonotonic()) }
+
 // step makes one call to the state machine and reacts to what changed.
 func (w *worker) step(call func(now protocol.Time)) {
-	now := origin.Add(w.readMonotonic())
+	now := w.readClock()
 	call(now)
 	if deadline := w.host.GetNextDeadline(); deadline < now.Add(time.Hour) {
 		w.timer.shorten(deadline.Sub(now))
@@ -163,7 +168,7 @@ func (w *worker) sendHeartbeats() {
 }
 
 func (w *worker) sendHeartbeatsTo(sockets ...*socket) {
-	heartbeats := &protocol.Heartbeats{Process: w.incarnation, SentAt: w.host.EstimateLeaseClock(origin.Add(w.readMonotonic())),
+	heartbeats := &protocol.Heartbeats{Process: w.incarnation, SentAt: w.host.EstimateLeaseClock(w.readClock()),
 		Workers: w.host.BuildHeartbeats(nil)}
 	for _, connected := range sockets {
 		connected.send(protocol.FrameHeartbeats, heartbeats)
