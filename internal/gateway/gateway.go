@@ -195,7 +195,7 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 	g := &gateway{config: config, start: time.Now().Add(-time.Second), peers: peers,
 		endpoint: transport.Endpoint{Credentials: config.Credentials, Incarnation: transport.NewIncarnation().WithNameTag(config.Name), Logger: config.Logger}}
 	cores := min(runtime.GOMAXPROCS(0), maxThrottleCores)
-	g.server = httpserver.Server{Handler: g, Logger: config.Logger, MaxConnections: config.MaxConnections, ReadTimeout: config.ReadTimeout,
+	g.server = httpserver.Server{Handler: g, Logger: config.Logger, MaxConnections: config.MaxConnections, ReadTimeout: config.ReadTimeout, StaleAge: config.DecisionTimeout,
 		MaxAccountOutputBytes: maxUnreadOutputBytes, AccountBytesPerSecond: cores * tenantBytesPerCoreSecond, AccountErrorsPerSecond: cores * tenantErrorsPerCoreSecond}
 	if config.TLSCertificateFile != "" {
 		certificate, err := loadCertificate(config.TLSCertificateFile, config.TLSKeyFile, config.Logger)

@@ -330,7 +330,8 @@ type Update struct {
 	// ShedFor, with StateRefused and CodeOverloaded, lets the gateway shed the
 	// tenant's requests for this model by itself for that long, if they cannot be
 	// in-floor: there is no contract, they exceed its size limits, or FloorFull is
-	// set and they arrive in Window under PlansVersion.
+	// set and they arrive in Window under PlansVersion. In an admission, FloorFull
+	// holds under any version, and lets a congested gateway shed.
 	ShedFor      time.Duration
 	FloorFull    bool
 	PlansVersion uint64

@@ -62,6 +62,8 @@ type Server struct {
 	MaxConnections int
 	// ReadTimeout limits the time to receive a request, from its first byte.
 	ReadTimeout time.Duration
+	// StaleAge is the wait in the accept queue from which a connection is served after newer ones; 0 is never.
+	StaleAge time.Duration
 	// MaxAccountOutputBytes limits the output that one account's clients have not
 	// yet read. A connection that would exceed it is closed.
 	MaxAccountOutputBytes int64
@@ -94,6 +96,9 @@ func (s *Server) Serve(listener net.Listener) {
 			s.sweep(time.Since(s.start))
 		}
 	}()
+	stale := make(chan *Conn, s.MaxConnections)
+	defer close(stale)
+	go startStaleConns(stale)
 	for {
 		raw, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -114,7 +119,7 @@ func (s *Server) Serve(listener net.Listener) {
 		s.mutex.Lock()
 		s.connections[conn] = struct{}{}
 		s.mutex.Unlock()
-		go conn.serve()
+		s.startConn(conn, stale)
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	// congestedIntervals is the count of consecutive intervals over the target that lower the limit.
 	// A leader election is shorter.
 	congestedIntervals = 3
+	// cautiousDuration is how long a congestion is expected to return.
+	cautiousDuration = 5 * time.Second
 	// baselinePeriod is the time for which the shortest admission delay is remembered, at least.
 	baselinePeriod = 10 * time.Second
 	// The target is the shortest deadline over deadlineDivisor: P7 leaves a third of
@@ -70,6 +72,9 @@ type delayControl struct {
 	shortest, previousShortest time.Duration
 	intervalEnd, periodEnd     time.Duration
 	congestedCount             int
+	// Before cautiousUntil, the limit rises quickly only to safeLimit, half of the one that was too high.
+	cautiousUntil time.Duration
+	safeLimit     int
 }
 
 func (c *delayControl) addSample(delay time.Duration) {
@@ -90,21 +95,30 @@ func (c *delayControl) adjustLimit(now, target, longestWait time.Duration, l *la
 	}
 	excess := delay - min(cmp.Or(c.previousShortest, c.shortest), cmp.Or(c.shortest, c.previousShortest))
 	switch {
-	case excess <= target/2:
-		c.congestedCount, l.limit = 0, min(l.limit+l.limit/4, laneCapacity)
-	case excess <= target:
-		c.congestedCount, l.limit = 0, min(l.limit+l.limit/16+1, laneCapacity)
-	default:
-		// A lane that is already the bottleneck needs no further evidence.
-		if c.congestedCount++; c.congestedCount >= congestedIntervals || 2*l.peakCount >= l.limit {
-			factor := min(max(float64(target)/float64(excess), 0.5), 0.9)
-			l.limit = max(int(factor*float64(min(l.limit, 2*l.peakCount))), minLaneLimit)
+	case excess > target:
+		// Soon after a congestion, one interval is enough evidence.
+		if c.congestedCount++; c.congestedCount >= congestedIntervals || now < c.cautiousUntil {
+			c.lowerLimit(now, float64(target)/float64(excess), l)
 		}
+	case now >= c.cautiousUntil || l.limit < c.safeLimit:
+		c.congestedCount, l.limit = 0, min(l.limit+l.limit/4, laneCapacity)
+	case excess <= target/2:
+		c.congestedCount, l.limit = 0, min(l.limit+l.limit/64+1, laneCapacity)
+	default:
+		c.congestedCount = 0
 	}
 	c.delaySum, c.sampleCount, c.intervalEnd, l.peakCount = 0, 0, now+controlInterval, l.count
 	if now >= c.periodEnd && c.shortest != 0 {
 		c.previousShortest, c.shortest, c.periodEnd = c.shortest, 0, now+baselinePeriod
 	}
+}
+
+func (c *delayControl) lowerLimit(now time.Duration, factor float64, l *lane) {
+	used := min(l.limit, 2*l.peakCount) // One tenant gets only half of the limit.
+	if c.congestedCount == 1 || now >= c.cautiousUntil {
+		c.safeLimit = used / 2
+	}
+	l.limit, c.cautiousUntil = max(int(min(max(factor, 0.5), 0.9)*float64(used)), minLaneLimit), now+cautiousDuration
 }
 
 // getTargetDelay returns the queueing delay that the contracts tolerate in admission.

@@ -92,6 +92,10 @@ func TestBacklogOfAPauseKeepsItsWindows(t *testing.T) {
 	require.Equal(t, VerdictUnavailable, h.submit(abandoned).Verdict)
 	require.Len(t, h.takeItems().Attempts, 2)
 
+	for range 10 {
+		h.runFor(200 * time.Millisecond)
+		require.Equal(t, h.GetClusterTime(h.time).Add(-3*time.Second), h.submitAged(bestEffortTenant, 3*time.Second).Attempt.Arrival, "the backlog drains slowly")
+	}
 	h.runFor(2 * time.Second)
 	counts := h.takeItems().Counts
 	require.Equal(t, counts[len(counts)-1].Through+1, h.submitAged(assuredTenant, 3*time.Second).Attempt.Arrival.Window(), "a counted window is final")

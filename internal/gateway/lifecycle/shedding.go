@@ -84,7 +84,7 @@ func (m *Machine) controlLane(s *session) {
 type shedCounter struct {
 	// next is the first window that no Counts covers; 0 until the clock is synchronized.
 	next protocol.Window
-	// ended is the last window that had ended at the uptime endedAt, and closable the last that may be counted.
+	// closable is the last window that may be counted. ended becomes that one countingDelay after the uptime endedAt.
 	ended, closable protocol.Window
 	endedAt         time.Duration
 	open            []protocol.Shed
@@ -109,6 +109,15 @@ func (c *shedCounter) add(key protocol.Shed) {
 		index, c.indexes[key], c.open = len(c.open), len(c.open), append(c.open, key)
 	}
 	c.open[index].Count++
+}
+
+// backdateArrival returns the stamp of a request that reached its socket age before now. A window that
+// was already counted takes no further request, and the others stay open while such requests come.
+func (c *shedCounter) backdateArrival(now protocol.Time, age time.Duration) protocol.Time {
+	arrival := now.Add(-age)
+	c.ended = min(c.ended, arrival.Window()-1)
+	c.closable = min(c.closable, c.ended)
+	return max(arrival, min(c.next.Start(), now))
 }
 
 func (c *shedCounter) acknowledge(through protocol.Window) {

@@ -37,9 +37,8 @@ func (m *Machine) Submit(now time.Duration, request *Request) {
 		m.output.Finish(request)
 		return
 	}
-	if request.InputAge > 0 { // A window that was already counted takes no further request.
-		stamp := request.Attempt.Arrival
-		request.Attempt.Arrival = max(stamp.Add(-min(request.InputAge, maxInputAge)), min(s.counter.next.Start(), stamp))
+	if request.InputAge > 0 {
+		request.Attempt.Arrival = s.counter.backdateArrival(request.Attempt.Arrival, min(request.InputAge, maxInputAge))
 	}
 	m.lastHandle++
 	request.Attempt.Handle, request.Shard, request.deadline = m.lastHandle, s.shard, m.getDecisionDeadline(request.InputAge)

@@ -116,6 +116,8 @@ func (l *Leader) decide(from *session, attempt *protocol.Attempt, verdict *admis
 	if verdict.Class == protocol.Assured {
 		update.FloorRemaining = verdict.Standing.Contract.FloorRPS - verdict.Standing.Counts.Offered - 1
 	}
+	// A catalog from within the window has its final floor, so this statement needs no PlansVersion.
+	update.FloorFull = verdict.Standing.Entitlement == ledger.AboveFloor && l.catalog.Time >= update.Window.Start()
 }
 
 func (l *Leader) admitsBestEffort(id protocol.ModelID) bool {

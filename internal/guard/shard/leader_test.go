@@ -31,6 +31,9 @@ func TestFloorIsExactAcrossGatewaysAndAnElection(t *testing.T) {
 		if update := f.admit(protocol.Incarnation(1+index%2), string(rune('a'+index))); update.State != protocol.StateRefused && update.Class == protocol.Assured {
 			assuredCount++
 			assert.EqualValues(t, floorRPS-assuredCount, update.FloorRemaining)
+			assert.False(t, update.FloorFull)
+		} else {
+			assert.True(t, update.FloorFull)
 		}
 	}
 	assert.Equal(t, floorRPS, assuredCount)

@@ -1,0 +1,37 @@
+package httpserver
+
+import (
+	"runtime"
+	"time"
+)
+
+// Stale connections start at 2,000 a second for each processor, about a fifth of its time.
+const (
+	staleBatchPerProcessor = 8
+	staleBatchInterval     = 4 * time.Millisecond
+)
+
+// startConn serves a new connection. The kernel's accept queue is first in, first out, so after a pause
+// it begins with thousands of requests that are already late. Those wait in stale, behind newer ones.
+func (s *Server) startConn(conn *Conn, stale chan<- *Conn) {
+	if age, _ := conn.socket.MeasureInputAge(); s.StaleAge > 0 && age >= s.StaleAge {
+		select {
+		case stale <- conn:
+			return
+		default:
+		}
+	}
+	go conn.serve()
+}
+
+// startStaleConns serves the connections from stale at a limited rate, until it is closed.
+func startStaleConns(stale <-chan *Conn) {
+	count := 0
+	for conn := range stale {
+		go conn.serve()
+		if count++; count >= staleBatchPerProcessor*runtime.GOMAXPROCS(0) {
+			count = 0
+			time.Sleep(staleBatchInterval)
+		}
+	}
+}
