@@ -163,15 +163,17 @@ func (w *worker) endExecution(now protocol.Time, job *core.Job, ended *execution
 }
 
 func (w *worker) sendHeartbeats() {
-	w.sendHeartbeatsTo(w.selector.BeginHeartbeats(w.readMonotonic())...)
+	w.sendHeartbeatsTo(w.selector.BeginHeartbeats(w.readMonotonic()))
 	w.scheduleDial()
 }
 
-func (w *worker) sendHeartbeatsTo(sockets ...*socket) {
+func (w *worker) sendHeartbeatsTo(sockets []*socket, shouldPing bool) {
 	heartbeats := &protocol.Heartbeats{Process: w.incarnation, SentAt: w.host.EstimateLeaseClock(w.readClock()),
 		Workers: w.host.BuildHeartbeats(nil)}
 	for _, connected := range sockets {
-		connected.send(protocol.FrameHeartbeats, heartbeats)
+		if connected.send(protocol.FrameHeartbeats, heartbeats); shouldPing {
+			connected.send(protocol.FramePing, &protocol.Ping{})
+		}
 	}
 }
 
@@ -193,7 +195,11 @@ func (w *worker) serveGuard(index int, connected *socket) {
 		w.selector.HandleDialFailure(index)
 		return
 	}
-	connected.onFrame = func(_ protocol.Frame, payload []byte) {
+	connected.onFrame = func(frame protocol.Frame, payload []byte) {
+		if frame == protocol.FramePong {
+			w.selector.HandlePong(w.readMonotonic(), index, connected)
+			return
+		}
 		w.selector.HandleAnswer(index, connected)
 		w.step(func(now protocol.Time) {
 			leases := decode[protocol.Leases](payload)
@@ -206,6 +212,6 @@ func (w *worker) serveGuard(index int, connected *socket) {
 		w.scheduleDial()
 	}
 	if w.selector.HandleConnect(w.readMonotonic(), index, connected) {
-		w.sendHeartbeatsTo(connected)
+		w.sendHeartbeatsTo([]*socket{connected}, false)
 	}
 }

@@ -129,19 +129,12 @@ func (p *peer) Send(frame protocol.Frame, message codec.Codable) {
 }
 
 // serveConn handles frames until the connection ends or violates the protocol.
-// onLeases is nil unless this process dialed the connection for its heartbeats.
-func (a *agent) serveConn(conn *transport.Conn, onLeases func()) {
+func (a *agent) serveConn(conn *transport.Conn) {
 	p := &peer{agent: a, conn: conn}
 	p.session = core.NewSession(p)
 	defer a.Update(func(protocol.Time, *core.Host) { p.session.Close() })
-	_ = conn.Serve(func(frame protocol.Frame, payload []byte) (err error) {
-		if frame == protocol.FrameLeases && onLeases != nil {
-			if err = a.handleLeases(payload); err == nil {
-				onLeases()
-			}
-		} else {
-			err = p.handleFrame(frame, payload)
-		}
+	_ = conn.Serve(func(frame protocol.Frame, payload []byte) error {
+		err := p.handleFrame(frame, payload)
 		if err != nil {
 			a.config.Logger.Warn("closing connection", "peer", conn.Peer.Name, "frame", int(frame), "error", err)
 		}
@@ -176,7 +169,6 @@ func (p *peer) handleFrame(frame protocol.Frame, payload []byte) error {
 			return err
 		}
 		host.HandleStop(now, p.session, &stop)
-	case role == pki.RoleGuard && frame == protocol.FramePong: // A guard announces leader changes, which a worker does not track.
 	default:
 		return fmt.Errorf("a peer with role %q may not send this frame type to a worker", role)
 	}

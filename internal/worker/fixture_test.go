@@ -70,7 +70,10 @@ func (g *fakeGuards) serveConn(index int, conn *transport.Conn) {
 	defer g.updateState(func() { g.connectionCount[index]-- })
 	for {
 		var heartbeats protocol.Heartbeats
-		if _, payload, err := conn.Read(); err != nil || codec.Decode(payload, &heartbeats) != nil {
+		if frame, payload, err := conn.Read(); frame == protocol.FramePing {
+			conn.Send(protocol.FramePong, &protocol.Pong{})
+			continue
+		} else if err != nil || codec.Decode(payload, &heartbeats) != nil {
 			return
 		}
 		g.updateState(func() {

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -48,9 +49,9 @@ func (a *agent) runHeartbeats(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			s.sendHeartbeats(s.selector.BeginHeartbeats(a.getMonotonic())...)
+			s.sendHeartbeats(s.selector.BeginHeartbeats(a.getMonotonic()))
 		case <-a.heartbeatDue:
-			s.sendHeartbeats(s.selector.BeginHeartbeats(a.getMonotonic())...)
+			s.sendHeartbeats(s.selector.BeginHeartbeats(a.getMonotonic()))
 		case <-dialTimer.C:
 			s.dialNextGuard(ctx)
 		case handleEvent := <-s.events:
@@ -66,13 +67,15 @@ func (a *agent) runHeartbeats(ctx context.Context) {
 
 func (a *agent) getMonotonic() time.Duration { return time.Since(a.epoch) }
 
-func (s *heartbeatSender) sendHeartbeats(conns ...*transport.Conn) {
+func (s *heartbeatSender) sendHeartbeats(conns []*transport.Conn, shouldPing bool) {
 	now := s.agent.lock()
 	s.heartbeats.SentAt = s.agent.host.EstimateLeaseClock(now)
 	s.heartbeats.Workers = s.agent.host.BuildHeartbeats(s.heartbeats.Workers[:0])
 	s.agent.mutex.Unlock()
 	for _, conn := range conns {
-		conn.Enqueue(protocol.FrameHeartbeats, &s.heartbeats)
+		if conn.Enqueue(protocol.FrameHeartbeats, &s.heartbeats); shouldPing {
+			conn.Enqueue(protocol.FramePing, &protocol.Ping{})
+		}
 		conn.Flush()
 	}
 }
@@ -108,11 +111,24 @@ func (s *heartbeatSender) serveGuard(ctx context.Context, index int) {
 	defer context.AfterFunc(ctx, conn.Close)()
 	postEvent(func() {
 		if s.selector.HandleConnect(s.agent.getMonotonic(), index, conn) {
-			s.sendHeartbeats(conn)
+			s.sendHeartbeats([]*transport.Conn{conn}, false)
 		}
 	})
 	handleAnswer := func() { s.handleAnswer(index, conn) }
-	s.agent.serveConn(conn, func() { postEvent(handleAnswer) })
+	handlePong := func() { s.selector.HandlePong(s.agent.getMonotonic(), index, conn) }
+	_ = conn.Serve(func(frame protocol.Frame, payload []byte) (err error) {
+		if frame == protocol.FramePong {
+			postEvent(handlePong)
+		} else if frame != protocol.FrameLeases {
+			err = fmt.Errorf("a guard may not send frame type %d in answer to heartbeats", frame)
+		} else if err = s.agent.handleLeases(payload); err == nil {
+			postEvent(handleAnswer)
+		}
+		if err != nil {
+			s.agent.config.Logger.Warn("closing connection", "peer", conn.Peer.Name, "frame", int(frame), "error", err)
+		}
+		return err
+	})
 	postEvent(func() { s.selector.HandleClose(s.agent.getMonotonic(), index, conn) })
 }
 

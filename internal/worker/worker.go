@@ -84,7 +84,7 @@ func Run(ctx context.Context, config Config) error {
 	start(a.runHeartbeats)
 	start(func(ctx context.Context) {
 		a.endpoint.Serve(ctx, listener, transport.Server{Roles: []pki.Role{pki.RoleGateway, pki.RoleGuard},
-			HandleConn: func(conn *transport.Conn) { a.serveConn(conn, nil) }})
+			HandleConn: a.serveConn})
 	})
 	config.Logger.Info("worker listening", "address", config.Address, "model", config.Model, "workers", max(config.Count, 1))
 

@@ -11,39 +11,41 @@ const (
 	redialDelay = 20 * time.Millisecond
 	// dialInterval is the time between two dials while no guard answers.
 	dialInterval = 80 * time.Millisecond
-	// replaceInterval is the time between two dials that replace an unanswered connection, whose
-	// peer may be gone or whose retransmissions may have backed off. The first comes after half of it.
-	replaceInterval = time.Second
+	// dialTimeout is the time after which an unfinished dial no longer prevents another to the same guard.
+	dialTimeout = time.Second
+	// silenceTimeout closes a connection that returns neither answers nor pongs. Its guard
+	// may have restarted, or its retransmissions may have backed off.
+	silenceTimeout = 700 * time.Millisecond
 )
 
 // Selector keeps one connection while that is answered. Otherwise it connects to every guard, so
 // that a control leader receives the heartbeats if any guard can relay them, and then keeps the
 // connection that is answered first. C identifies a connection, and its zero value is none.
 type Selector[C comparable] struct {
-	closeConn  func(C)
-	guards     []guardState[C]
-	lastDialed int
-	// nextDialAt and nextReplaceAt are valid while isAwaitingAnswer.
-	isAwaitingAnswer          bool
-	nextDialAt, nextReplaceAt time.Duration
+	closeConn        func(C)
+	guards           []guardState[C]
+	lastDialed       int
+	isAwaitingAnswer bool
+	nextDialAt       time.Duration // valid while isAwaitingAnswer
 }
 
 type guardState[C comparable] struct {
-	conn        C
-	isConnected bool
-	connectedAt time.Duration
-	isDialing   bool
+	conn         C
+	isConnected  bool
+	silentSince  time.Duration // valid while isAwaitingAnswer
+	dialingUntil time.Duration
 }
 
 // NewSelector returns a Selector whose first dial is due, and goes to the guard at firstIndex.
 func NewSelector[C comparable](now time.Duration, guardCount, firstIndex int, closeConn func(C)) *Selector[C] {
 	return &Selector[C]{closeConn: closeConn, guards: make([]guardState[C], guardCount), lastDialed: firstIndex - 1,
-		isAwaitingAnswer: true, nextDialAt: now, nextReplaceAt: now + replaceInterval}
+		isAwaitingAnswer: true, nextDialAt: now}
 }
 
-// BeginHeartbeats returns the connections on which to send the next heartbeats.
-func (s *Selector[C]) BeginHeartbeats(now time.Duration) (conns []C) {
-	if !s.isAwaitingAnswer {
+// BeginHeartbeats returns the connections on which to send the next heartbeats, and whether a ping
+// goes with them. A pong shows that a connection works while there is no control leader to answer.
+func (s *Selector[C]) BeginHeartbeats(now time.Duration) (conns []C, shouldPing bool) {
+	if shouldPing = s.isAwaitingAnswer; !s.isAwaitingAnswer {
 		s.awaitAnswer(now, answerTimeout)
 	}
 	for _, guard := range s.guards {
@@ -51,11 +53,14 @@ func (s *Selector[C]) BeginHeartbeats(now time.Duration) (conns []C) {
 			conns = append(conns, guard.conn)
 		}
 	}
-	return conns
+	return conns, shouldPing
 }
 
 func (s *Selector[C]) awaitAnswer(now, dialDelay time.Duration) {
-	s.isAwaitingAnswer, s.nextDialAt, s.nextReplaceAt = true, now+dialDelay, now+replaceInterval/2
+	s.isAwaitingAnswer, s.nextDialAt = true, now+dialDelay
+	for index := range s.guards {
+		s.guards[index].silentSince = now
+	}
 }
 
 // GetNextDialTime returns when to call BeginDial, if at all.
@@ -69,56 +74,46 @@ func (s *Selector[C]) BeginDial(now time.Duration) (index int, isDue bool) {
 		return 0, false
 	}
 	s.nextDialAt = now + dialInterval
-	if index = s.findOldestConn(); index >= 0 && now >= s.nextReplaceAt {
-		s.nextReplaceAt = now + replaceInterval
-	} else if index = s.findUnconnected(); index >= 0 {
-		s.lastDialed = index
-	} else {
-		return 0, false
-	}
-	s.guards[index].isDialing = true
-	return index, true
-}
-
-// findUnconnected returns the next guard after lastDialed without a connection or a dial, or -1.
-func (s *Selector[C]) findUnconnected() int {
-	for offset := range s.guards {
-		if index := (s.lastDialed + 1 + offset) % len(s.guards); !s.guards[index].isConnected && !s.guards[index].isDialing {
-			return index
-		}
-	}
-	return -1
-}
-
-// findOldestConn returns the guard with the oldest connection that no dial is replacing, or -1.
-func (s *Selector[C]) findOldestConn() int {
-	oldest := -1
 	for index, guard := range s.guards {
-		if guard.isConnected && !guard.isDialing && (oldest < 0 || guard.connectedAt < s.guards[oldest].connectedAt) {
-			oldest = index
+		if now-guard.silentSince > silenceTimeout {
+			s.disconnect(index)
 		}
 	}
-	return oldest
+	for offset := range s.guards {
+		index = (s.lastDialed + 1 + offset) % len(s.guards)
+		if guard := &s.guards[index]; !guard.isConnected && now >= guard.dialingUntil {
+			s.lastDialed, guard.dialingUntil = index, now+dialTimeout
+			return index, true
+		}
+	}
+	return 0, false
 }
 
 // HandleDialFailure takes the failure of a dial to the guard at index.
-func (s *Selector[C]) HandleDialFailure(index int) { s.guards[index].isDialing = false }
+func (s *Selector[C]) HandleDialFailure(index int) { s.guards[index].dialingUntil = 0 }
 
 // HandleConnect takes a dialed connection, and reports whether it is kept. If so, the caller sends heartbeats on it.
 func (s *Selector[C]) HandleConnect(now time.Duration, index int, conn C) bool {
-	if s.guards[index].isDialing = false; !s.isAwaitingAnswer {
+	if s.guards[index].dialingUntil = 0; !s.isAwaitingAnswer {
 		s.closeConn(conn)
 		return false
 	}
 	s.disconnect(index)
-	s.guards[index] = guardState[C]{conn: conn, isConnected: true, connectedAt: now}
+	s.guards[index] = guardState[C]{conn: conn, isConnected: true, silentSince: now}
 	return true
 }
 
 func (s *Selector[C]) disconnect(index int) {
 	if guard := &s.guards[index]; guard.isConnected {
 		s.closeConn(guard.conn)
-		*guard = guardState[C]{isDialing: guard.isDialing}
+		*guard = guardState[C]{dialingUntil: guard.dialingUntil}
+	}
+}
+
+// HandlePong takes a pong on a connection to the guard at index.
+func (s *Selector[C]) HandlePong(now time.Duration, index int, conn C) {
+	if s.guards[index].conn == conn {
+		s.guards[index].silentSince = now
 	}
 }
 

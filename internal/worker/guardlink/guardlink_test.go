@@ -26,6 +26,11 @@ func newFixture(t *testing.T, guardCount int) *fixture {
 	return f
 }
 
+func (f *fixture) beginHeartbeats() []int {
+	conns, _ := f.BeginHeartbeats(f.now)
+	return conns
+}
+
 func (f *fixture) advanceTime(duration time.Duration) {
 	for end := f.now + duration; f.now < end; f.now += time.Millisecond {
 		if index, isDue := f.BeginDial(f.now); isDue {
@@ -38,7 +43,7 @@ func (f *fixture) advanceTime(duration time.Duration) {
 func TestAnsweredConnectionCausesNoDial(t *testing.T) {
 	f := newFixture(t, 3)
 	for range 10 {
-		require.Equal(t, []int{1}, f.BeginHeartbeats(f.now))
+		require.Equal(t, []int{1}, f.beginHeartbeats())
 		f.advanceTime(200 * time.Millisecond)
 		f.HandleAnswer(0, 1)
 	}
@@ -47,22 +52,37 @@ func TestAnsweredConnectionCausesNoDial(t *testing.T) {
 
 func TestUnansweredHeartbeatsReachEveryGuardWithinHalfALease(t *testing.T) {
 	f := newFixture(t, 6)
-	f.BeginHeartbeats(f.now)
-	f.advanceTime(700 * time.Millisecond)
-	conns := f.BeginHeartbeats(f.now)
+	f.beginHeartbeats()
+	f.advanceTime(690 * time.Millisecond)
+	conns := f.beginHeartbeats()
 	require.Len(t, conns, 6)
 	require.True(t, f.HandleAnswer(4, conns[4]))
-	require.Equal(t, conns[4:5], f.BeginHeartbeats(f.now))
+	require.Equal(t, conns[4:5], f.beginHeartbeats())
 	require.Len(t, f.closedConns, len(f.dialedIndexes)-1)
 	require.False(t, f.HandleAnswer(3, conns[3]), "an answer on a closed connection")
 }
 
-func TestLongOutageReplacesOneConnectionEachSecond(t *testing.T) {
+func TestOutageReplacesOnlyConnectionsWithoutPongs(t *testing.T) {
 	f := newFixture(t, 3)
-	f.BeginHeartbeats(f.now)
-	f.advanceTime(6 * time.Second)
-	require.Equal(t, []int{0, 1, 2, 0, 1, 2, 0, 1, 2}, f.dialedIndexes)
-	require.Equal(t, []int{7, 8, 9}, f.BeginHeartbeats(f.now))
+	for round := range 12 {
+		_, shouldPing := f.BeginHeartbeats(f.now)
+		require.Equal(t, round > 0, shouldPing)
+		f.HandlePong(f.now, 1, 2)
+		f.HandlePong(f.now, 2, 3)
+		f.advanceTime(200 * time.Millisecond)
+	}
+	require.Equal(t, []int{0, 1, 2, 0, 0, 0}, f.dialedIndexes)
+	require.Equal(t, []int{6, 2, 3}, f.beginHeartbeats())
+}
+
+func TestUnfinishedDialIsRepeatedEachSecond(t *testing.T) {
+	selector, dialCount := guardlink.NewSelector(0, 1, 0, func(int) {}), 0
+	for now := time.Duration(0); now < 2500*time.Millisecond; now += time.Millisecond {
+		if _, isDue := selector.BeginDial(now); isDue {
+			dialCount++
+		}
+	}
+	require.Equal(t, 3, dialCount)
 }
 
 func TestClosedConnectionIsReplacedBeforeTheNextHeartbeat(t *testing.T) {
