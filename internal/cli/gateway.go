@@ -43,7 +43,9 @@ func newGatewayCommand() *cobra.Command {
 		if config.Routing, found = gatewayRoutings[*routing]; !found {
 			return fmt.Errorf("invalid --routing %q: expected auto, direct or relay", *routing)
 		}
-		if config.Listener, err = net.Listen("tcp", *address); err != nil {
+		var listenConfig net.ListenConfig
+		listenConfig.SetMultipathTCP(false) // It adds CPU time to every handshake, and TCP_INFO then describes only one subflow.
+		if config.Listener, err = listenConfig.Listen(ctx, "tcp", *address); err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}
 		config.Credentials, config.Logger, config.Ops = environment.Credentials, environment.Logger, environment.Ops

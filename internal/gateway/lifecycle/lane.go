@@ -1,7 +1,6 @@
 package lifecycle
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/catalog"
@@ -17,15 +16,16 @@ const (
 	// controlInterval is the time between two adjustments of a lane's limit.
 	controlInterval = 50 * time.Millisecond
 	// congestedIntervals is the count of consecutive intervals over the target that lower the limit.
-	// A leader election is shorter.
-	congestedIntervals = 3
+	congestedIntervals = 2
+	// stallMultiple times the target without any decision stops further attempts. An election is shorter.
+	stallMultiple = 5
 	// cautiousDuration is how long a congestion is expected to return.
 	cautiousDuration = 5 * time.Second
-	// baselinePeriod is the time for which the shortest admission delay is remembered, at least.
+	// baselinePeriod is the time for which the fastest decision is remembered, at least.
 	baselinePeriod = 10 * time.Second
 	// The target is the shortest deadline over deadlineDivisor: P7 leaves a third of
 	// a deadline for two commits and the wait for a slot.
-	deadlineDivisor = 10
+	deadlineDivisor = 8
 	minTargetDelay  = 25 * time.Millisecond
 	maxTargetDelay  = 200 * time.Millisecond
 )
@@ -61,67 +61,81 @@ func (r *Request) leaveLane() {
 	}
 }
 
-// delayControl sets the limit of a shard's best-effort lane from the admission delay: the time from a
-// request's arrival in the socket to its decision. That delay grows whichever of the gateway's processor,
-// the network, the leader or the log is the bottleneck. journal/overload.md has the measurements.
+// delayControl sets the limit of a shard's best-effort lane from the standing delay: the mean wait of
+// requests in their sockets, plus the time by which even the fastest decision of an interval exceeded
+// the baseline. A queue in the gateway, the network, the leader or the log raises it, and jitter does not.
+// journal/overload.md has the measurements.
 type delayControl struct {
-	// delaySum and sampleCount cover the decisions of this controlInterval.
-	delaySum    time.Duration
-	sampleCount int
-	// shortest and previousShortest are the least delays in two baselinePeriods, or 0: the delay without queueing.
-	shortest, previousShortest time.Duration
-	intervalEnd, periodEnd     time.Duration
-	congestedCount             int
+	// inputAgeSum, fastest and sampleCount cover the decisions of this controlInterval.
+	inputAgeSum, fastest time.Duration
+	sampleCount          int
+	// The baseline is the lower of these, the fastest decisions of two baselinePeriods.
+	periodFastest, previousFastest time.Duration
+	intervalEnd, periodEnd         time.Duration
+	congestedCount                 int
 	// Before cautiousUntil, the limit rises quickly only to safeLimit, half of the one that was too high.
 	cautiousUntil time.Duration
 	safeLimit     int
 }
 
-func (c *delayControl) addSample(delay time.Duration) {
-	c.delaySum += delay
+func (c *delayControl) addSample(inputAge, decisionTime time.Duration) {
+	if c.sampleCount == 0 || decisionTime < c.fastest {
+		c.fastest = decisionTime
+	}
+	c.inputAgeSum += inputAge
 	c.sampleCount++
-	c.shortest = min(cmp.Or(c.shortest, delay), delay)
 }
 
-// adjustLimit ends a controlInterval if it is due. longestWait is the age of the oldest
-// undecided attempt, which is the only evidence while there are no decisions.
+// takeStandingDelay ends an interval that has samples.
+func (c *delayControl) takeStandingDelay(now time.Duration) time.Duration {
+	if c.periodEnd == 0 {
+		c.periodFastest = c.fastest
+	}
+	if now >= c.periodEnd {
+		c.previousFastest, c.periodFastest, c.periodEnd = c.periodFastest, c.fastest, now+baselinePeriod
+	}
+	c.periodFastest = min(c.periodFastest, c.fastest)
+	delay := c.inputAgeSum/time.Duration(c.sampleCount) + c.fastest - min(c.periodFastest, c.previousFastest)
+	c.inputAgeSum, c.sampleCount = 0, 0
+	return delay
+}
+
+// adjustLimit ends a controlInterval if it is due. longestWait is the age of the oldest undecided attempt, or 0.
 func (c *delayControl) adjustLimit(now, target, longestWait time.Duration, l *lane) {
 	if now < c.intervalEnd {
 		return
 	}
-	delay := longestWait
+	var delay time.Duration
+	isStalled := c.sampleCount == 0 && longestWait > 0
 	if c.sampleCount > 0 {
-		delay = c.delaySum / time.Duration(c.sampleCount)
+		delay = c.takeStandingDelay(now)
 	}
-	excess := delay - min(cmp.Or(c.previousShortest, c.shortest), cmp.Or(c.shortest, c.previousShortest))
 	switch {
-	case excess > target:
-		// Soon after a congestion, one interval is enough evidence.
-		if c.congestedCount++; c.congestedCount >= congestedIntervals || now < c.cautiousUntil {
-			c.lowerLimit(now, float64(target)/float64(excess), l)
+	case isStalled: // That says nothing of the capacity, but the backlog must stop growing.
+		if longestWait-c.periodFastest > stallMultiple*target {
+			l.limit = min(l.limit, max(l.count, minLaneLimit))
+		}
+	case delay > target:
+		if c.congestedCount++; c.congestedCount >= congestedIntervals {
+			c.lowerLimit(now, float64(target)/float64(delay), l)
 		}
 	case now >= c.cautiousUntil || l.limit < c.safeLimit:
 		c.congestedCount, l.limit = 0, min(l.limit+l.limit/4, laneCapacity)
-	case excess <= target/2:
-		c.congestedCount, l.limit = 0, min(l.limit+l.limit/64+1, laneCapacity)
 	default:
-		c.congestedCount = 0
+		c.congestedCount, l.limit = 0, min(l.limit+l.limit/32+1, laneCapacity)
 	}
-	c.delaySum, c.sampleCount, c.intervalEnd, l.peakCount = 0, 0, now+controlInterval, l.count
-	if now >= c.periodEnd && c.shortest != 0 {
-		c.previousShortest, c.shortest, c.periodEnd = c.shortest, 0, now+baselinePeriod
-	}
+	c.intervalEnd, l.peakCount = now+controlInterval, l.count
 }
 
 func (c *delayControl) lowerLimit(now time.Duration, factor float64, l *lane) {
 	used := min(l.limit, 2*l.peakCount) // One tenant gets only half of the limit.
-	if c.congestedCount == 1 || now >= c.cautiousUntil {
+	if c.congestedCount == congestedIntervals {
 		c.safeLimit = used / 2
 	}
 	l.limit, c.cautiousUntil = max(int(min(max(factor, 0.5), 0.9)*float64(used)), minLaneLimit), now+cautiousDuration
 }
 
-// getTargetDelay returns the queueing delay that the contracts tolerate in admission.
+// getTargetDelay returns the standing delay that the contracts tolerate in admission.
 func getTargetDelay(plan *catalog.Plan) time.Duration {
 	target := maxTargetDelay
 	for index := range plan.Contracts {

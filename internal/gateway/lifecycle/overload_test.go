@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -76,6 +77,31 @@ func TestLatencyWithoutQueueingShedsNothing(t *testing.T) {
 	_, shedCount = h.runWithBottleneck(&queue, 60*time.Millisecond, 0, 12, 0)
 	_, laterCount := h.runWithBottleneck(&queue, time.Second, 80*time.Millisecond, 12, 50)
 	require.Zero(t, shedCount+laterCount, "an election")
+}
+
+func TestJitterShedsNothing(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	h.targetDelay = getTargetDelay(&catalog.Plan{Contracts: []catalog.Contract{{Deadline: 300 * time.Millisecond}}})
+	var queue []*Request
+	h.runWithBottleneck(&queue, time.Second, 15*time.Millisecond, 0, 50)
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20 {
+		_, shedCount := h.runWithBottleneck(&queue, 300*time.Millisecond, time.Duration(30+random.IntN(20))*time.Millisecond, 3, 20)
+		_, stalledCount := h.runWithBottleneck(&queue, time.Duration(random.IntN(100))*time.Millisecond, 0, 3, 0)
+		require.Zero(t, shedCount+stalledCount)
+	}
+}
+
+func TestStallStopsBestEffortUntilItIsAnOutage(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	var queue []*Request
+	h.runWithBottleneck(&queue, 300*time.Millisecond, 0, 3, 0)
+	require.Equal(t, VerdictShed, h.submitAged(bestEffortTenant, 0).Verdict)
+	for _, guard := range h.guards {
+		h.unacknowledging[guard] = true
+	}
+	h.runFor(1100 * time.Millisecond)
+	require.Equal(t, laneCapacity, h.GetStatistics().BestEffortLimit)
 }
 
 func TestBacklogOfAPauseKeepsItsWindows(t *testing.T) {

@@ -171,7 +171,7 @@ func (m *Machine) handleQueryAnswer(request *Request, update *protocol.Update) {
 func (m *Machine) handleDecision(request *Request, update *protocol.Update) {
 	request.leaveLane()
 	request.Status, request.DecidedAt = *update, m.now
-	request.session.delayControl.addSample(m.now - request.ReceivedAt + request.InputAge)
+	request.session.delayControl.addSample(request.InputAge, m.now-request.ReceivedAt)
 	if m.recordShedHint(request, update); update.State == protocol.StateRefused {
 		m.finishRequest(request, VerdictAnswered)
 		return
