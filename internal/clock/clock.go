@@ -15,10 +15,11 @@ import (
 const (
 	// stepThreshold is how far behind the median cluster time may be before it steps forward.
 	stepThreshold = time.Second
-	// A correction of up to maxStagedCorrection is made at no more than twice the normal rate, in steps of at
-	// most maxStage. No step then ends a lease or a timeout that has just begun, or makes arrival stamps too old.
+	// A correction of up to maxStagedCorrection is made at 1/stageDivisor of the elapsed time, and by at most
+	// maxStage at once. A step ages every open request by its size, against deadlines and timeouts.
 	maxStagedCorrection = time.Minute
-	maxStage = 100 * time.Millisecond
+	stageDivisor        = 4
+	maxStage            = 25 * time.Millisecond
 	// slewDivisor limits a correction to 1/slewDivisor of the elapsed time.
 	slewDivisor = 20
 )
@@ -26,7 +27,7 @@ const (
 // Clock is an estimate of cluster time. Now is safe for concurrent use; the
 // caller serializes the other methods.
 type Clock struct {
-	offset      atomic.Int64  // cluster time minus monotonic time, in microseconds; 0 until synchronized
+	offset atomic.Int64 // cluster time minus monotonic time, in microseconds; 0 until synchronized
 }
 
 // Now returns the cluster time at a monotonic reading, or 0 if the clock is not synchronized.
@@ -50,6 +51,14 @@ func (c *Clock) Observe(sent, received time.Duration, remote protocol.Time) {
 	c.offset.Store(min(max(c.offset.Load(), lower), upper))
 }
 
+// AdvanceTo takes a time that cluster time has passed, such as that of a committed catalog.
+// It lets a synchronized clock follow a correction sooner than the next round trip would.
+func (c *Clock) AdvanceTo(monotonic time.Duration, passed protocol.Time) {
+	if now := c.Now(monotonic); now != 0 && now < passed {
+		c.offset.Store(int64(passed.Add(-monotonic)))
+	}
+}
+
 // Steer moves the control leader's clock toward the median of walls, which are
 // readings of the guards' wall clocks at the given monotonic time. elapsed is the
 // time since the previous call, and the clock never stays below minimum.
@@ -62,7 +71,7 @@ func (c *Clock) Steer(monotonic, elapsed time.Duration, walls []protocol.Time, m
 	if now == 0 || correction > maxStagedCorrection {
 		now = lower
 	} else if correction > stepThreshold {
-		now = now.Add(min(elapsed, maxStage))
+		now = now.Add(min(elapsed/stageDivisor, maxStage))
 	} else {
 		now = now.Add(min(max(correction, -elapsed/slewDivisor), elapsed/slewDivisor))
 	}

@@ -20,6 +20,16 @@ func TestSlowRoundTripLeavesTheEstimate(t *testing.T) {
 	require.Equal(t, epoch.Add(10*time.Second), estimate.Now(10*time.Second))
 }
 
+func TestAdvanceMovesOnlyASynchronizedClockAndOnlyForward(t *testing.T) {
+	var estimate clock.Clock
+	estimate.AdvanceTo(time.Second, epoch)
+	require.Zero(t, estimate.Now(time.Second))
+	estimate.Observe(time.Second, time.Second, epoch)
+	estimate.AdvanceTo(time.Second, epoch.Add(time.Minute))
+	estimate.AdvanceTo(time.Second, epoch)
+	require.Equal(t, epoch.Add(time.Minute), estimate.Now(time.Second))
+}
+
 func TestSteerFollowsTheMedian(t *testing.T) {
 	for name, test := range map[string]struct {
 		offsets  []time.Duration
@@ -48,14 +58,14 @@ func TestSteerMakesAStepOfSecondsInStages(t *testing.T) {
 	leader.Steer(0, 0, []protocol.Time{epoch}, 0)
 	const interval = 100 * time.Millisecond
 	var offsets []time.Duration
-	for monotonic := interval; monotonic <= 30*time.Second; monotonic += interval {
+	for monotonic := interval; monotonic <= 40*time.Second; monotonic += interval {
 		leader.Steer(monotonic, interval, []protocol.Time{epoch.Add(monotonic + 5*time.Second)}, 0)
 		offsets = append(offsets, leader.Now(monotonic).Sub(epoch.Add(monotonic)))
 	}
 	for index := 10; index < len(offsets); index++ {
-		require.LessOrEqual(t, offsets[index]-offsets[index-10], 1050*time.Millisecond, "the correction within one second")
+		require.LessOrEqual(t, offsets[index]-offsets[index-10], 250*time.Millisecond, "the correction within one second")
 	}
-	require.Equal(t, interval, offsets[0], "a larger step would time out tickets that were just queued")
+	require.Equal(t, 25*time.Millisecond, offsets[0], "a larger step would make requests late that have just arrived")
 	require.Equal(t, 5*time.Second, offsets[len(offsets)-1])
 }
 

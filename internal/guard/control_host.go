@@ -40,6 +40,7 @@ func (h *controlHost) Apply(index uint64, data []byte) {
 		panic(fmt.Sprintf("control log entry %d cannot be read by this release: %v", index, err))
 	}
 	h.appliedAt = h.node.time.getMonotonic()
+	h.node.time.advanceTo(next.Time)
 	h.publish(next, protocol.FrameCatalogChange, data)
 	if leadership := h.leadership.Load(); leadership != nil {
 		leadership.applied <- next

@@ -35,6 +35,12 @@ func (t *clusterTime) observe(pong *protocol.Pong, controlLeader protocol.Member
 	t.clock.ObservePong(t.getMonotonic(), pong, controlLeader)
 }
 
+func (t *clusterTime) advanceTo(passed protocol.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.clock.AdvanceTo(t.getMonotonic(), passed)
+}
+
 func (t *clusterTime) steer(current *catalog.Catalog) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -25,6 +25,7 @@ type controlHost struct {
 func (h *controlHost) apply(data []byte) {
 	h.appliedAt = h.readMonotonic()
 	h.publishCatalog(h.catalog.Apply(decode[catalog.Change](data)), protocol.FrameCatalogChange, data)
+	h.clock.AdvanceTo(h.readMonotonic(), h.catalog.Time)
 	if h.leadership != nil {
 		h.leadership.finishStep()
 	}

@@ -78,6 +78,7 @@ func (m *Machine) HandleCatalog(now time.Duration, guard *Guard, change *catalog
 		m.targetDelay = getTargetDelay(f.copy.Plans.Latest())
 	}
 	m.catalog = f.copy
+	m.clock.AdvanceTo(now, m.catalog.Time)
 	// A guard that delivers changes, but late, is left before the catalog stops being fresh.
 	if clusterTime := m.clock.Now(now); clusterTime.Sub(m.catalog.Time) < catalogSilenceTimeout {
 		f.deadline, f.moveCount = m.uptime+catalogSilenceTimeout, 0
