@@ -30,6 +30,13 @@ const (
 	maxElapsedStep = 100 * time.Millisecond
 	// evictionInterval lets a quiet shard advance its prune watermark.
 	evictionInterval = 10 * time.Minute
+
+	// A leader that inherits at least minRecoveryTickets open tickets is about to get a large backlog.
+	// It admits no best-effort request for recoveryTimePerTicket each, up to maxRecoveryTime, so that
+	// its own time and the workers' slots go to the in-floor part of that backlog.
+	minRecoveryTickets    = 1024
+	recoveryTimePerTicket = 10 * time.Microsecond
+	maxRecoveryTime       = 400 * time.Millisecond
 )
 
 // Config configures a Leader.
@@ -62,13 +69,18 @@ type Leader struct {
 	elapsed      time.Duration // the time base of all timers
 	sweepSlot    int
 	lastEviction time.Duration
+	recoveryEnd  time.Duration
 }
 
 // NewLeader takes ownership of working, a clone of the committed ledger.
 func NewLeader(config Config, working *ledger.Ledger) *Leader {
-	return &Leader{config: config, ledger: working, admitter: admission.New(working), output: outputBuilder{Draft: new(Draft), previous: new(Draft)},
+	l := &Leader{config: config, ledger: working, admitter: admission.New(working), output: outputBuilder{Draft: new(Draft), previous: new(Draft)},
 		scheduler: dispatch.New(dispatch.Config{Shard: config.Shard, Seed: config.Seed}),
 		sessions:  map[protocol.Incarnation]*session{}}
+	if count := working.OpenTicketCount(); count >= minRecoveryTickets {
+		l.recoveryEnd = min(time.Duration(count)*recoveryTimePerTicket, maxRecoveryTime)
+	}
+	return l
 }
 
 // Scheduler returns the scheduler, for its feed and its reports between steps.

@@ -13,7 +13,7 @@ const (
 	gapMultiple = 2
 	// At fullLoadBytesPerSecond and above, the least timeout is fullLoadMultiple times MinSilence.
 	fullLoadBytesPerSecond = 12 << 20
-	fullLoadMultiple       = 2.5
+	fullLoadMultiple       = 4
 )
 
 // decayingValue halves every halfLife.

@@ -75,13 +75,13 @@ func TestDistantFollowerCatchesUpUnderLoad(t *testing.T) {
 func TestLoadedLeaderOutlastsAShortPause(t *testing.T) {
 	t.Parallel()
 	s, leader, _ := newLoadedSimulator(t)
-	leader.pausedUntil = s.now + 60*time.Millisecond
+	leader.pausedUntil = s.now + 100*time.Millisecond
 	s.runFor(200 * time.Millisecond)
 	assert.Len(t, s.leaders, 1)
 
 	s, leader, _ = newLoadedSimulator(t)
 	leader.crash()
-	s.runFor(120 * time.Millisecond)
+	s.runFor(170 * time.Millisecond)
 	assert.NotNil(t, s.getLeader())
 }
 

@@ -1,0 +1,35 @@
+package shard_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/guard/shard"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+func TestBusyShardAdmitsOnlyFloorsJustAfterAnElection(t *testing.T) {
+	for openCount, isShedExpected := range map[int]bool{100: false, 2000: true} {
+		f := newFixture(t, shard.DefaultGenerationSize)
+		worker, model := *f.catalog.GetWorker(1), *f.catalog.GetModel(1)
+		worker.Slots, worker.CapacityRPS, model.LiveSlots, model.LiveCapacityRPS = 10_000, 100_000, 10_008, 100_010
+		f.changeCatalog(catalog.Change{Workers: []catalog.Worker{worker}, Models: []catalog.Model{model}})
+		for index := range openCount {
+			f.admit(1, strconv.Itoa(index))
+		}
+		require.Equal(t, openCount, f.committed.OpenTicketCount())
+
+		f.now = f.now.Add(time.Second)
+		f.elect()
+		for index := range floorRPS {
+			require.Equal(t, protocol.StateAssigned, f.admit(1, "in-floor-"+strconv.Itoa(index)).State)
+		}
+		require.Equal(t, isShedExpected, f.admit(1, "early").State == protocol.StateRefused)
+		f.run(shard.IdleTickInterval)
+		require.Equal(t, protocol.StateAssigned, f.admit(1, "late").State)
+	}
+}
