@@ -8,7 +8,7 @@ cluster:
   service_time_ms: 65
   arguments: {worker: [--cancel-delay, 20ms]}
 client: {generators: 2}
-limits: {max_lag: 500ms} # one generator needs that long to open the flood's connections
+limits: {max_lag: 250ms}
 
 tenants:
   - name: assured
