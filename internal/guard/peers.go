@@ -195,6 +195,10 @@ func (s *peerSet) followMembers() {
 	}
 }
 
+func (s *peerSet) getRequestFlushInterval() time.Duration {
+	return routing.GetRequestFlushInterval(len(*s.peers.Load()))
+}
+
 // relay sends a frame to a peer: at once if the link is idle, and otherwise within its flush interval.
 func (s *peerSet) relay(to protocol.MemberID, frame protocol.Frame, message codec.Codable) bool {
 	peer := s.get(to)
@@ -208,7 +212,7 @@ func (s *peerSet) relay(to protocol.MemberID, frame protocol.Frame, message code
 	if conn.Enqueue(frame, message); routing.IsBatched(frame) {
 		peer.batchPacer.scheduleFlush(conn, routing.BatchFlushInterval)
 	} else {
-		peer.requestPacer.scheduleFlush(conn, routing.RequestFlushInterval)
+		peer.requestPacer.scheduleFlush(conn, s.getRequestFlushInterval())
 	}
 	return true
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/codec"
-	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/transport"
@@ -48,7 +47,7 @@ func (r *router) SendReplies(replies []shard.Reply) {
 func (r *router) ForwardReply(incarnation protocol.Incarnation, payload []byte) {
 	if gateway := r.getClient(clientKey{incarnation: incarnation}); gateway != nil {
 		gateway.Enqueue(protocol.FrameShardReply, transport.Raw(payload))
-		gateway.pacer.scheduleFlush(gateway.Conn, routing.RequestFlushInterval)
+		gateway.pacer.scheduleFlush(gateway.Conn, r.node.peers.getRequestFlushInterval())
 	}
 }
 

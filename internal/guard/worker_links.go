@@ -15,6 +15,8 @@ const (
 	// WorkerLinkTimeout closes a connection on which the worker has sent nothing,
 	// whether it is idle or dead. The leader repeats every Stop.
 	WorkerLinkTimeout = 3 * time.Second
+	// workerRedialDelay follows a failed dial, so that the Stops for hundreds of dead workers cost few packets.
+	workerRedialDelay = 400 * time.Millisecond
 	maxWorkerLinks    = 4096
 	maxPendingStops   = 4096
 )
@@ -67,6 +69,10 @@ func (w *workerLinks) serveLink(ctx context.Context, address string, link *worke
 	}()
 	conn, err := w.node.endpoint.Dial(ctx, address, pki.RoleWorker)
 	if err != nil {
+		select {
+		case <-ctx.Done():
+		case <-time.After(workerRedialDelay):
+		}
 		return
 	}
 	context.AfterFunc(ctx, conn.Close)

@@ -33,7 +33,7 @@ func (g *guard) RelayFrame(to protocol.MemberID, frame protocol.Frame, message c
 	if target, payload := &g.peers[to-1], g.encode(message); routing.IsBatched(frame) {
 		target.batchPacer.send(target.socket, routing.BatchFlushInterval, frame, payload)
 	} else {
-		target.socket.pacer.send(target.socket, routing.RequestFlushInterval, frame, payload)
+		target.socket.pacer.send(target.socket, routing.GetRequestFlushInterval(len(g.peers)-1), frame, payload)
 	}
 	return true
 }
@@ -49,7 +49,7 @@ func (g *guard) SendReplies(replies []shard.Reply) {
 
 func (g *guard) ForwardReply(gateway protocol.Incarnation, payload []byte) {
 	if client := g.clients[gateway]; client != nil {
-		client.pacer.send(client, routing.RequestFlushInterval, protocol.FrameShardReply, slices.Clone(payload))
+		client.pacer.send(client, routing.GetRequestFlushInterval(len(g.peers)-1), protocol.FrameShardReply, slices.Clone(payload))
 	}
 }
 

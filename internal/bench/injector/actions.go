@@ -22,7 +22,8 @@ const (
 	requestTimeout    = 5 * time.Second
 )
 
-var opsClient = &http.Client{Timeout: requestTimeout}
+// opsClient keeps no connections: a partition calls thousands of nodes at once, which overflows a pool of idle ones.
+var opsClient = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 
 // aspect is the part of a node that a fault changes. A node has at most one open fault for each.
 type aspect int

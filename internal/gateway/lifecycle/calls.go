@@ -4,12 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/prefetch"
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
 const (
 	redialDelay = 50 * time.Millisecond
+	// silentRedialDelay replaces redialDelay for a worker that has missed heartbeats.
+	silentRedialDelay = 400 * time.Millisecond
 	// fetchTimeout is how long a fetch may make no progress before the output counts as expired.
 	fetchTimeout = 2 * time.Second
 	// bulkBytes is the body size from which a best-effort dispatch uses a second
@@ -119,12 +122,16 @@ func (m *Machine) writeDispatch(request *Request) {
 // A dispatch that was never written is given up, which may prove that the
 // assignment never started. Any other is repeated until the ticket moves on.
 func (m *Machine) handleCallFailure(request *Request) {
+	delay := redialDelay
+	if worker := m.catalog.GetWorker(request.call.worker); worker != nil && worker.Liveness != catalog.Live {
+		delay = silentRedialDelay
+	}
 	switch {
 	case request.phase == phaseFetching:
-		m.retryCall(request, redialDelay)
+		m.retryCall(request, delay)
 	case request.call.written:
 		m.reportAssignment(request, protocol.ReportUnreachable, protocol.Outcome{})
-		m.retryCall(request, redialDelay)
+		m.retryCall(request, delay)
 	default:
 		m.reportAssignment(request, protocol.ReportUndelivered, protocol.Outcome{})
 	}

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/protocol"
 )
 
 func TestGatewayFlushesNoFasterThanLeaderAsks(t *testing.T) {
@@ -51,4 +53,54 @@ func TestProbeOfSilentRoutePingsFewGuards(t *testing.T) {
 	pinged := slices.DeleteFunc(slices.Clone(h.guards), func(guard *Guard) bool { return guard.pingedAt != h.now })
 	assert.Len(t, pinged, probedGuardCount+1)
 	assert.Contains(t, pinged, session.route)
+}
+
+func TestHomesSpreadEvenlyOverGuardsThatLeadNoShard(t *testing.T) {
+	const gatewayCount, guardCount, shardCount = 3200, 24, 8
+	m := &Machine{now: time.Minute}
+	for index := range protocol.MemberID(guardCount) {
+		m.guards = append(m.guards, &Guard{member: index + 1, answeredPing: 1})
+	}
+	for shard := range protocol.MemberID(shardCount) {
+		m.sessions = append(m.sessions, &session{leader: 3*shard + 1, flushInterval: highFanInFlushInterval})
+	}
+	random, counts := rand.New(rand.NewPCG(1, 0)), map[protocol.MemberID]int{}
+	for range gatewayCount {
+		m.config.Incarnation, m.home = protocol.Incarnation(random.Uint64()), nil
+		m.updateHome()
+		counts[m.home.member]++
+	}
+	require.Len(t, counts, guardCount-shardCount)
+	for member, count := range counts {
+		assert.NotEqual(t, 1, int(member%3), "member %d leads a shard", member)
+		assert.InEpsilon(t, gatewayCount/(guardCount-shardCount), count, 0.25)
+	}
+}
+
+func TestGatewayReturnsToItsHomeAfterThatGuardRestarts(t *testing.T) {
+	h := newHarness(t, 8, RouteAuto)
+	home := h.getLastBatch().guard
+	h.HandleGuardDisconnect(h.time, home)
+	h.HandleGuardConnect(h.time, home)
+	h.runFor(2 * steadyDuration)
+	require.NotSame(t, home, h.getLastBatch().guard)
+	h.runFor(2 * homeReviewInterval)
+	require.Same(t, home, h.getLastBatch().guard)
+}
+
+func TestUnusedGuardsOfLargeClusterArePingedLessOften(t *testing.T) {
+	h := newHarness(t, 1, RouteDirect)
+	for range 20 {
+		h.addGuard(&Guard{configured: true})
+	}
+	h.runFor(2 * steadyDuration)
+	pingTimes := map[*Guard][]time.Duration{}
+	for range 400 {
+		h.runFor(10 * time.Millisecond)
+		for _, guard := range h.guards {
+			pingTimes[guard] = append(pingTimes[guard], guard.pingedAt)
+		}
+	}
+	assert.InDelta(t, 16, len(slices.Compact(pingTimes[h.sessions[0].route])), 1)
+	assert.InDelta(t, 4, len(slices.Compact(pingTimes[h.guards[20]])), 1)
 }

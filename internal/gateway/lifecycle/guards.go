@@ -11,6 +11,9 @@ import (
 
 const (
 	pingInterval = 250 * time.Millisecond
+	// A guard that carries nothing for this gateway is pinged less often, by a factor of the guard count over
+	// guardsPerPingFactor, up to maxPingFactor.
+	guardsPerPingFactor, maxPingFactor = 3, 4
 	// pongTimeout is the silence after which a guard is not chosen as a route.
 	pongTimeout = 200 * time.Millisecond
 	// guardReconnectTimeout is the silence after which a connection is replaced,
@@ -89,6 +92,9 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 	m.setTime(now)
 	guard.member = pong.Member
 	if pong.Sent != 0 && guard.connected {
+		if guard.steadyAt == 0 {
+			m.nextHomeReview = now + steadyDuration // or the first guard to start would be every gateway's home
+		}
 		if !m.isResponsive(guard) || pong.Time == 0 || pong.Time.Sub(pong.CatalogTime) > catalogSilenceTimeout {
 			guard.steadyAt = now + steadyDuration
 		}
@@ -142,9 +148,9 @@ func (m *Machine) pingAllGuards() {
 }
 
 func (m *Machine) tickGuards() {
-	interval := pingInterval
+	interval, unusedInterval := pingInterval, pingInterval*time.Duration(min(max(len(m.guards)/guardsPerPingFactor, 1), maxPingFactor))
 	if m.clock.Now(m.now) == 0 {
-		interval = idleTickInterval
+		interval, unusedInterval = idleTickInterval, idleTickInterval
 	}
 	for _, guard := range m.guards {
 		switch {
@@ -152,10 +158,14 @@ func (m *Machine) tickGuards() {
 		case guard.silentSince != 0 && m.uptime-guard.silentSince > guardReconnectTimeout:
 			m.output.ReconnectGuard(guard)
 			m.markDisconnected(guard)
-		case m.now-guard.pingedAt >= interval:
+		case m.now-guard.pingedAt >= unusedInterval, m.now-guard.pingedAt >= interval && (!m.isSteady(guard) || m.isInUse(guard)):
 			m.pingGuard(guard)
 		}
 	}
+}
+
+func (m *Machine) isInUse(guard *Guard) bool {
+	return guard == m.follower.source || slices.ContainsFunc(m.sessions, func(s *session) bool { return s.route == guard })
 }
 
 // reconcileMembers connects to the catalog's members and forgets discovered guards that left it.
@@ -219,9 +229,7 @@ func (m *Machine) chooseGuard(previous *Guard) *Guard {
 // findPreferredRoute returns the healthy guard that the routing names for the session, or nil.
 func (m *Machine) findPreferredRoute(s *session) *Guard {
 	if m.isRelaying() && m.now >= s.directUntil {
-		if !m.isSteady(m.home) {
-			m.home = m.findGuard(nil, m.isSteady)
-		}
+		m.updateHome()
 		if m.home != nil {
 			return m.home
 		}

@@ -102,11 +102,13 @@ type Machine struct {
 	hasPendingItems                 bool
 	stopping                        bool
 
-	guards   []*Guard
-	home     *Guard
-	follower follower
-	catalog  *catalog.Catalog
-	sessions []*session // by shard
+	guards []*Guard
+	home   *Guard
+	// nextHomeReview is the time at which a steady home may be replaced by a better one.
+	nextHomeReview time.Duration
+	follower       follower
+	catalog        *catalog.Catalog
+	sessions       []*session // by shard
 
 	lastHandle uint64
 	requests   handleTable

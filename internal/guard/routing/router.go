@@ -12,12 +12,18 @@ import (
 )
 
 const (
-	// RequestFlushInterval is the least time between two packets of relayed requests
-	// or replies on one connection, so their rate does not grow as gateways × shards.
-	RequestFlushInterval = 2 * time.Millisecond
-	// BatchFlushInterval is that time for the frames for which IsBatched is true.
+	// A guard's relayed requests and replies take at most about relayPacketsPerSecond packets, over all its peers.
+	relayPacketsPerSecond                            = 5000
+	minRequestFlushInterval, maxRequestFlushInterval = 2 * time.Millisecond, 8 * time.Millisecond
+	// BatchFlushInterval replaces GetRequestFlushInterval for the frames for which IsBatched is true.
 	BatchFlushInterval = 10 * time.Millisecond
 )
+
+// GetRequestFlushInterval returns the least time between two packets of relayed requests or replies on one
+// connection of a guard with peerCount peers. Their rate then grows neither as gateways × shards nor as guards × shards.
+func GetRequestFlushInterval(peerCount int) time.Duration {
+	return min(max(time.Duration(peerCount)*time.Second/relayPacketsPerSecond, minRequestFlushInterval), maxRequestFlushInterval)
+}
 
 // IsBatched reports whether a relayed frame is off the path of requests.
 func IsBatched(frame protocol.Frame) bool {
@@ -37,7 +43,7 @@ type Process interface {
 	RelayFrame(to protocol.MemberID, frame protocol.Frame, message codec.Codable) bool
 	// SendReplies sends a local leader's replies to gateways that are connected here.
 	SendReplies(replies []shard.Reply)
-	// ForwardReply sends a relayed reply to a gateway that is connected here, within RequestFlushInterval.
+	// ForwardReply sends a relayed reply to a gateway that is connected here, within GetRequestFlushInterval.
 	ForwardReply(gateway protocol.Incarnation, payload []byte)
 	// SendLeases sends an answer to a worker process that is connected here.
 	SendLeases(leases *protocol.Leases)

@@ -1,0 +1,41 @@
+package lifecycle
+
+import (
+	"slices"
+	"time"
+)
+
+// homeReviewInterval to twice that, depending on the gateway, passes between two moves from a steady home.
+// A move restates every open request, so the gateways must not move together.
+const homeReviewInterval = 30 * time.Second
+
+// updateHome chooses the steady guard of the highest rank as the relay. The ranks differ between gateways
+// and do not depend on the order in which the guards started, so the gateways spread evenly.
+func (m *Machine) updateHome() {
+	if m.isSteady(m.home) && m.now < m.nextHomeReview {
+		return
+	}
+	if m.home = nil; m.now >= m.nextHomeReview {
+		m.nextHomeReview = m.now + homeReviewInterval + time.Duration(uint64(m.config.Incarnation)%uint64(homeReviewInterval))
+	}
+	var bestRank uint64
+	for _, guard := range m.guards {
+		if !m.isSteady(guard) {
+			continue
+		}
+		if rank := m.getHomeRank(guard); m.home == nil || rank > bestRank {
+			m.home, bestRank = guard, rank
+		}
+	}
+}
+
+// getHomeRank is a rendezvous hash that ranks a leader with many gateways below the other guards, to spare it their packets.
+func (m *Machine) getHomeRank(guard *Guard) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	hash := (uint64(m.config.Incarnation) ^ guard.member*multiplier) * multiplier
+	hash = (hash ^ hash>>32) * multiplier >> 1
+	if slices.ContainsFunc(m.sessions, func(s *session) bool { return s.leader == guard.member && m.mustRelay(s) }) {
+		return hash
+	}
+	return hash | 1<<63
+}
