@@ -38,6 +38,8 @@ type Bench struct {
 	// Progress receives a line for each second, fault and step.
 	Progress io.Writer
 
+	// ownCluster is the cluster that Run started, or nil.
+	ownCluster    *devcluster.Cluster
 	progressMutex sync.Mutex
 }
 
@@ -66,7 +68,7 @@ func (b *Bench) runAndCollect(ctx context.Context, s *scenario.Scenario) (err er
 			return err
 		}
 		defer func() { err = errors.Join(err, cluster.Stop()) }()
-		b.Cluster, processes = cluster.GetFile(), cluster
+		b.Cluster, b.ownCluster, processes = cluster.GetFile(), cluster, cluster
 	} else if b.Cluster.APIKeys, err = b.createTenants(ctx, s); err != nil {
 		return err
 	}

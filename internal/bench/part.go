@@ -92,6 +92,9 @@ func (b *Bench) runGeneratorProcess(ctx context.Context, index int, report func(
 	if err := command.Start(); err != nil {
 		return err
 	}
+	if b.ownCluster != nil {
+		b.ownCluster.PinClient(command.Process.Pid)
+	}
 	if b.GeneratorNice != 0 {
 		// The process group covers every thread; on Linux a process ID names only one.
 		if err := syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, b.GeneratorNice); err != nil {

@@ -13,11 +13,11 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/floorguard/floorguard/internal/affinity"
 	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/pidfile"
 	"github.com/floorguard/floorguard/internal/pki"
@@ -35,6 +35,9 @@ const (
 type Cluster struct {
 	layout
 	lock io.Closer
+	// balancer is nil unless the machine is crowded.
+	balancer     *affinity.Balancer
+	stopBalancer context.CancelFunc
 
 	warningMutex sync.Mutex // serializes writes to options.Warnings
 
@@ -59,7 +62,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot use directory %s: %w", options.Directory, err)
 	}
-	cluster := &Cluster{layout: layout{options: options}, lock: lock, processes: map[string]*process{}}
+	cluster := &Cluster{layout: layout{options: options}, lock: lock, processes: map[string]*process{}, stopBalancer: func() {}}
 	ctx, cancel := context.WithTimeoutCause(ctx, options.StartTimeout, fmt.Errorf("startup timeout of %s exceeded", options.StartTimeout))
 	defer cancel()
 	if err := cluster.startNodes(ctx); err != nil {
@@ -168,6 +171,7 @@ func (c *Cluster) stopNodes(timeout time.Duration) error {
 		return nil
 	}
 	c.stopped = true
+	c.stopBalancer()
 	var failures []error
 	for _, roles := range [][]pki.Role{{pki.RoleGateway}, {pki.RoleWorker, pki.RoleLearner}, {pki.RoleGuard}} {
 		var group errgroup.Group
@@ -206,12 +210,7 @@ func (c *Cluster) startNodeLocked(node *clusterfile.Node, extraArguments []strin
 		return err
 	}
 	c.processes[node.Name], node.PID = child, child.command.Process.Pid
-	if yieldsProcessor(node.Role, c.state.Settings) {
-		// The process group covers every thread; on Linux a process ID names only one.
-		if err := syscall.Setpriority(syscall.PRIO_PGRP, node.PID, crowdedNiceValue); err != nil {
-			c.printWarning("cannot set the nice value of %s to %d: %v", node.Name, crowdedNiceValue, err)
-		}
-	}
+	c.assignCores(node)
 	return nil
 }
 

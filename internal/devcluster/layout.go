@@ -97,7 +97,7 @@ func (l layout) buildNode(role pki.Role, index int) clusterfile.Node {
 	if procs := chooseMaxProcs(role, l.state.Settings, runtime.GOMAXPROCS(0)); procs > 0 {
 		argv = append(argv, "--gomaxprocs", strconv.Itoa(procs))
 	}
-	if yieldsProcessor(role, l.state.Settings) {
+	if (role == pki.RoleGateway || role == pki.RoleWorker) && l.state.Settings.isCrowded() {
 		argv = append(argv, "--coalesce-interval", crowdedCoalesceInterval)
 	}
 	switch role {
@@ -172,17 +172,4 @@ func chooseMaxProcs(role pki.Role, settings settings, coreCount int) int {
 		share = max(2, coreCount/4) // One leader or learner carries the whole cluster's load.
 	}
 	return min(coreCount, max(1, share))
-}
-
-// With more than minCrowdedProcesses processes, and more than cores, gateways and workers batch longer and
-// run at a lower priority. Every request waits for the guards' few threads, which the kernel would otherwise
-// queue behind those of all other processes. journal/event-loop.md has the measurements.
-const (
-	minCrowdedProcesses     = 48
-	crowdedCoalesceInterval = "2ms"
-	crowdedNiceValue        = 10
-)
-
-func yieldsProcessor(role pki.Role, settings settings) bool {
-	return (role == pki.RoleGateway || role == pki.RoleWorker) && settings.countProcesses() > max(minCrowdedProcesses, runtime.GOMAXPROCS(0))
 }

@@ -51,6 +51,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	if err := c.prepareFiles(); err != nil {
 		return err
 	}
+	c.startBalancer()
 	if err := c.startProcesses(); err != nil {
 		return err
 	}
