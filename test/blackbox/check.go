@@ -21,6 +21,8 @@ type Rule struct {
 type Result struct {
 	Rules  map[string]*Rule
 	Counts map[string]int
+	// LateRequests has one line for each covered request that missed its deadline, with the time of each phase.
+	LateRequests []string
 }
 
 // ticket joins the audit records of one admission.
@@ -60,7 +62,7 @@ func Check(record *Record) (*Result, error) {
 		return nil, err
 	}
 	c := &checker{
-		Record: record, Result: Result{map[string]*Rule{}, map[string]int{}}, faults: faults, tenants: map[string]Tenant{},
+		Record: record, Result: Result{Rules: map[string]*Rule{}, Counts: map[string]int{}}, faults: faults, tenants: map[string]Tenant{},
 		tickets: map[string]*ticket{}, refusals: map[string]*AuditRecord{}, histories: map[string]*history{}, assuredCounts: map[tenantWindow]int{},
 		offers: map[tenantWindow][]*Attempt{},
 	}
@@ -145,11 +147,14 @@ func (c *checker) indexRecord() {
 		c.Counts["faults"]++
 		c.Counts["faults: "+f.kind]++
 	}
+	for _, change := range c.ContractChanges {
+		c.Counts[fmt.Sprintf("contract changes (acknowledged: %t)", change.Error == "")]++
+	}
 	for i := range c.Attempts {
 		a := &c.Attempts[i]
 		h := c.getHistory(formatKey(a.Tenant, a.RequestID))
 		h.attempts = append(h.attempts, a)
-		if (a.Kind == kindNew || a.Kind == kindRetry || a.Kind == kindDuplicate) && !a.Replayed {
+		if isOffer(a) {
 			c.offers[getArrivalWindow(a)] = append(c.offers[getArrivalWindow(a)], a)
 		}
 		c.Counts["attempts"]++
@@ -198,6 +203,11 @@ func (c *checker) indexRecord() {
 	}
 }
 
+// isOffer reports whether the attempt can have counted as a new request.
+func isOffer(a *Attempt) bool {
+	return (a.Kind == kindNew || a.Kind == kindRetry || a.Kind == kindDuplicate) && !a.Replayed
+}
+
 // isExempt reports whether the attempt's gateway, or the majority of guards, may have been faulty during it.
 func (c *checker) isExempt(a *Attempt) bool {
 	return c.faults.mayAffect(a.Gateway, a.Sent, a.Finished) || c.faults.mayAffect(NodeMajority, a.Sent, a.Finished)
@@ -208,7 +218,7 @@ func (r *Result) GetViolatedRules() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.Rules)), func(name string) bool { return r.Rules[name].Violations == 0 })
 }
 
-// WriteReport prints the counts, each rule's result, and evidence for the violated rules.
+// WriteReport prints the counts, each rule's result, evidence for the violated rules, and the late requests.
 func (r *Result) WriteReport(w io.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(r.Counts)) {
 		fmt.Fprintf(w, "%8d %s\n", r.Counts[name], name)
@@ -219,5 +229,8 @@ func (r *Result) WriteReport(w io.Writer) {
 	}
 	for _, name := range r.GetViolatedRules() {
 		fmt.Fprintf(w, "VIOLATED %s\n  %s\n", name, strings.Join(r.Rules[name].Examples, "\n  "))
+	}
+	for _, line := range slices.Sorted(slices.Values(r.LateRequests)) {
+		fmt.Fprintln(w, "LATE", line)
 	}
 }

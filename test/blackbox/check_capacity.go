@@ -2,6 +2,7 @@ package blackbox
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -37,7 +38,7 @@ func (c *checker) getCapacityBounds(model string, start, end time.Time) (bounds 
 // checkFloor checks P1 and P2 for one attempt: a new request that was not admitted as assured
 // needs a window in which its contract's reservation was used up.
 func (c *checker) checkFloor(a *Attempt) {
-	if (a.Kind != kindNew && a.Kind != kindRetry) || a.Status == 0 || a.Replayed {
+	if !isOffer(a) || a.Status == 0 {
 		return
 	}
 	bounds := c.getCapacityBounds(a.Model, a.Sent, a.Finished)
@@ -56,13 +57,13 @@ func (c *checker) checkFloor(a *Attempt) {
 		c.expect("P1 the window is the second of arrival", firstWindow <= a.Window && a.Window <= lastWindow, a)
 		firstWindow, lastWindow = a.Window, a.Window
 	}
-	floor := c.tenants[a.Tenant].FloorRPS
-	if floor == 0 {
+	if c.tenants[a.Tenant].FloorRPS == 0 {
 		return
 	}
-	assuredCount := 0
+	assuredCount, floor := 0, math.MaxInt
 	for window := firstWindow; window <= lastWindow; window++ {
-		assuredCount = max(assuredCount, c.assuredCounts[tenantWindow{a.Tenant, window}])
+		minimumFloor, _ := c.getFloorBounds(a.Tenant, window)
+		assuredCount, floor = max(assuredCount, c.assuredCounts[tenantWindow{a.Tenant, window}]), min(floor, minimumFloor)
 	}
 	if bounds.isCovered() {
 		c.expect("P1 each in-floor request is admitted as assured", a.Class == "assured" || assuredCount >= floor, a, assuredCount, floor)
@@ -125,14 +126,26 @@ func (c *checker) checkShortfallReports() {
 
 // checkWindows checks P3 for each tenant-second that has assured admissions.
 func (c *checker) checkWindows() {
+	type modelWindow struct {
+		model  string
+		window int64
+	}
+	modelCounts := map[modelWindow]int{}
 	for key, assuredCount := range c.assuredCounts {
 		tenant, start := c.tenants[key.tenant], time.Unix(key.window, 0)
+		_, floor := c.getFloorBounds(key.tenant, key.window)
+		modelCounts[modelWindow{tenant.Model, key.window}] += assuredCount
 		c.expect("P9 no assured class without a contract", tenant.FloorRPS > 0, key.tenant, key.window)
-		c.expect("P3 assured admissions fit the floor (tenant-seconds)", assuredCount <= tenant.FloorRPS, key.tenant, key.window, assuredCount)
+		c.expect("P3 assured admissions fit the floor (tenant-seconds)", assuredCount <= floor, key.tenant, key.window, assuredCount)
 		if bounds := c.getCapacityBounds(tenant.Model, start, start.Add(time.Second)); bounds.isShortfall() {
-			reservation := (tenant.FloorRPS*bounds.maximum + bounds.floorSum - 1) / bounds.floorSum
+			reservation := (floor*bounds.maximum + bounds.floorSum - 1) / bounds.floorSum
 			c.expect("P3 assured admissions fit the pro rata reservation (tenant-seconds)", assuredCount <= reservation, key.tenant, key.window, assuredCount)
 		}
+	}
+	for key, assuredCount := range modelCounts {
+		start := time.Unix(key.window, 0)
+		capacity := c.getCapacityBounds(key.model, start, start.Add(time.Second)).maximum
+		c.expect("P3 a model's assured admissions fit its capacity (model-seconds)", assuredCount <= capacity, key.model, key.window, assuredCount, capacity)
 	}
 }
 

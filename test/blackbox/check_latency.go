@@ -53,13 +53,18 @@ func (c *checker) checkDeadlines() {
 		case !isServed && t.outcome.Code == "cancelled":
 			c.Counts["P7 not covered: cancelled"]++
 		case c.faults.mayAffect(a.Gateway, a.Sent, end) || c.faults.mayAffect(NodeMajority, a.Sent, end) ||
-			slices.ContainsFunc(t.assignments, func(r *AuditRecord) bool { return c.faults.mayAffect(r.Worker, a.Sent, end) }):
+			slices.ContainsFunc(t.assignments, func(r *AuditRecord) bool {
+				// A worker that has been down for shortfallBound is no longer failing, so an assignment to it is no excuse.
+				return c.faults.mayAffect(r.Worker, a.Sent, end) && !c.faults.isDownThroughout(r.Worker, r.Time.Add(-shortfallBound), r.Time)
+			}):
 			c.Counts["P7 not covered: on a faulty machine, or no majority"]++
 		default:
 			coveredCounts[a.Tenant]++
 			if !isServed || end.Sub(a.Sent) > c.Plan.Deadline {
 				lateAttempts[a.Tenant] = append(lateAttempts[a.Tenant], a)
-				c.Counts["P7 late after "+c.describeTime(end)]++
+				timeline, longestPhase := c.describeTimeline(a, end)
+				c.LateRequests = append(c.LateRequests, timeline)
+				c.Counts[fmt.Sprintf("P7 late after %s, longest phase %s", c.describeTime(end), longestPhase)]++
 			}
 		}
 	}

@@ -10,7 +10,9 @@ import (
 func (c *checker) checkAnswer(a *Attempt) {
 	isGatewayHealthy := !c.faults.mayAffect(a.Gateway, a.Sent, a.Finished)
 	if isGatewayHealthy {
-		c.expect("P4 a healthy gateway completes its response", !a.TimedOut && (a.Status == 0 || a.TransportError == ""), a)
+		// A connection that has been idle since a fault of the gateway may be reset on its next use.
+		isConnectionStale := a.Status == 0 && c.faults.mayAffect(a.Gateway, a.Sent.Add(-a.IdleTime), a.Sent)
+		c.expect("P4 a healthy gateway completes its response", !a.TimedOut && (isConnectionStale || a.TransportError == ""), a)
 	}
 	if a.Status == 0 || a.TransportError != "" {
 		return
@@ -18,10 +20,8 @@ func (c *checker) checkAnswer(a *Attempt) {
 	if a.Stream && a.Status == 200 && !a.Abandoned {
 		c.expect("P4 a stream ends with either [DONE] or an error", (a.State == "completed" && a.Code != "result_expired") != (a.Code != ""), a)
 	}
-	if a.Code == "guard_unavailable" && a.Ticket == "" && isGatewayHealthy && (a.Kind == kindNew || a.Kind == kindRetry) {
-		c.expect("P4 guard_unavailable within decision_timeout", a.Finished.Sub(a.Sent)-a.ConnectTime <= c.Plan.DecisionTimeout+c.Plan.Tolerance && a.ShouldRetry, a)
-		// A full accept queue drops the SYN, which the client repeats after 1 s.
-		c.expect("P4 a connection within decision_timeout", a.ConnectTime < c.Plan.DecisionTimeout, a)
+	if isGatewayHealthy && isOffer(a) {
+		c.checkDecisionTime(a)
 	}
 	// A gateway that sheds a request, or has no guard, answers without examining it.
 	isUnexamined := a.Ticket == "" && a.Refusal == "" && slices.Contains([]string{"guard_unavailable", "overloaded", "capacity_shortfall"}, a.Code)
@@ -37,6 +37,19 @@ func (c *checker) checkAnswer(a *Attempt) {
 			c.expect("P4 a lookup returns the status", a.State != "", a)
 		}
 	}
+}
+
+// checkDecisionTime checks that a request is not kept waiting for a decision. The client's clock runs from before the connection is made.
+func (c *checker) checkDecisionTime(a *Attempt) {
+	bound, elapsed := c.Plan.DecisionTimeout+c.Plan.Tolerance, a.Finished.Sub(a.Sent)
+	if a.Code == "guard_unavailable" && a.Ticket == "" {
+		c.expect("P4 guard_unavailable within decision_timeout", elapsed <= bound && a.ShouldRetry, a)
+		return
+	}
+	if a.Ticket != "" {
+		elapsed = time.Duration(a.AdmissionMs * float64(time.Millisecond))
+	}
+	c.expect("P4 an admission or refusal within decision_timeout", elapsed <= bound, a)
 }
 
 // checkAcknowledgement compares what one client was told with the audit log and the model server's record.
@@ -103,6 +116,14 @@ func (c *checker) checkOutcome(t *ticket, h *history) {
 	if !c.faults.mayAffect(NodeMajority, t.admit.Time, outcome.Time) {
 		c.expect("P4 each ticket ends by request_timeout", outcome.Time.Sub(t.admit.ArrivalTime) <= requestTimeout+c.Plan.Tolerance, t.admit, outcome)
 		c.checkResolution(t, h)
+	} else {
+		deadline := t.admit.ArrivalTime.Add(requestTimeout)
+		for _, f := range c.faults {
+			if slices.Contains(f.nodes, NodeMajority) && f.begin.Before(deadline) && deadline.Before(f.end.Add(resolutionBound)) {
+				deadline = f.end.Add(resolutionBound)
+			}
+		}
+		c.expect("P4 an open ticket ends once the majority is back", outcome.Time.Sub(deadline) <= c.Plan.Tolerance, t.admit, outcome)
 	}
 	var execution Execution
 	if len(h.executions) > 0 {

@@ -67,7 +67,9 @@ func (c *client) sendAttempt(kind string, r request, gatewayIndex int, method, p
 		Stream: r.stream, Async: r.async, OutputTokens: r.outputTokens, ExpectedCode: r.expectedCode, Sent: time.Now(),
 	}
 	// net/http calls GotConn on this goroutine, before it writes the request.
-	ctx := httptrace.WithClientTrace(context.Background(), &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { a.ConnectTime = time.Since(a.Sent) }})
+	ctx := httptrace.WithClientTrace(context.Background(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		a.ConnectTime, a.IdleTime = time.Since(a.Sent), info.IdleTime
+	}})
 	httpRequest, err := http.NewRequestWithContext(ctx, method, c.plan.GatewayURLs[gatewayIndex]+path, strings.NewReader(body))
 	if err == nil {
 		header.Set("Authorization", "Bearer "+r.tenant.APIKey)

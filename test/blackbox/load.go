@@ -25,7 +25,8 @@ type load struct {
 func RunLoad(ctx context.Context, plan *Plan, directory string, seed uint64) error {
 	attempts, attemptsError := createLineWriter(directory, attemptsFile)
 	samples, samplesError := createLineWriter(directory, samplesFile)
-	if err := errors.Join(attemptsError, samplesError); err != nil {
+	changes, changesError := createLineWriter(directory, changesFile)
+	if err := errors.Join(attemptsError, samplesError, changesError); err != nil {
 		return err
 	}
 	l := &load{client: newClient(plan, attempts), ctx: ctx}
@@ -34,8 +35,9 @@ func RunLoad(ctx context.Context, plan *Plan, directory string, seed uint64) err
 	}
 	l.group.Go(func() { l.pollShortfall(samples, "status", l.readStatusShortfall) })
 	l.group.Go(func() { l.pollShortfall(samples, "metrics", l.readMetricsShortfall) })
+	l.group.Go(func() { l.changeContracts(changes, directory) })
 	l.group.Wait()
-	return errors.Join(attempts.file.Close(), samples.file.Close())
+	return errors.Join(attempts.file.Close(), samples.file.Close(), changes.file.Close())
 }
 
 // waitFor sleeps for duration and reports whether the load is still running.

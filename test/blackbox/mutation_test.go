@@ -1,6 +1,7 @@
 package blackbox
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -36,6 +37,19 @@ func setSampledShortfall(shortfall int) func(*Record) {
 	}
 }
 
+// addToFloor changes the floor of the tenant that always offers more than it.
+func addToFloor(difference int) func(*Record) {
+	return func(r *Record) {
+		tenant := &r.Plan.Tenants[1]
+		tenant.FloorRPS += difference
+		r.ContractChanges = slices.Clone(r.ContractChanges)
+		for i := range r.ContractChanges {
+			r.ContractChanges[i].Floors = maps.Clone(r.ContractChanges[i].Floors)
+			r.ContractChanges[i].Floors[tenant.Name] = tenant.FloorRPS
+		}
+	}
+}
+
 // deleteOneAuditRecord deletes the last record of recordType that a client was told of.
 func deleteOneAuditRecord(recordType string) func(*Record) {
 	return func(r *Record) {
@@ -52,57 +66,61 @@ func deleteOneAuditRecord(recordType string) func(*Record) {
 
 // mutations maps a prefix of rule names to a change of a passing record that must violate a rule with that prefix.
 var mutations = map[string]func(*Record){
-	"P1 each in-floor":                    func(r *Record) { r.Plan.Tenants[1].FloorRPS++ },
-	"P1 the window":                       mutateAttempts(func(a *Attempt) { a.Window += 60 }),
-	"P2 no shortfall refusal":             mutateAttempts(func(a *Attempt) { a.Code = "capacity_shortfall" }),
-	"P2 no best-effort":                   mutateAttempts(func(a *Attempt) { a.Class = "best_effort" }),
-	"P2 the pro rata":                     mutateAudit("admit", func(r *AuditRecord) { r.Class = "best_effort" }),
-	"P2 an in-floor refusal":              mutateAttempts(func(a *Attempt) { a.Code = "overloaded" }),
-	"P2 no shortfall in":                  setSampledShortfall(1),
-	"P2 shortfall in":                     setSampledShortfall(0),
-	"P2 no shortfall in the":              mutateAudit("capacity", func(r *AuditRecord) { r.ShortfallRPS = 1 }),
-	"P2 shortfall in the":                 mutateAudit("capacity", func(r *AuditRecord) { r.Time = r.Time.Add(4 * time.Second) }),
-	"P3 logged reservations":              mutateAudit("capacity", func(r *AuditRecord) { r.ReservedRPS++ }),
-	"P3 assured admissions fit the floor": func(r *Record) { r.Plan.Tenants[1].FloorRPS-- },
-	"P3 assured admissions fit the pro":   func(r *Record) { r.Plan.Workers[5].CapacityRPS -= 5 },
-	"P3 no worker":                        func(r *Record) { r.Plan.Workers[1].Slots-- },
-	"P4 a healthy gateway":                mutateAttempts(func(a *Attempt) { a.TimedOut = true }),
-	"P4 a stream":                         mutateAttempts(func(a *Attempt) { a.Abandoned = false }),
-	"P4 guard_unavailable":                func(r *Record) { r.Plan.DecisionTimeout = time.Second },
-	"P4 a connection":                     mutateAttempts(func(a *Attempt) { a.ConnectTime = time.Minute }),
-	"P4 a lookup":                         mutateAttempts(func(a *Attempt) { a.State = "" }),
-	"P4 every observer":                   mutateAudit("outcome", func(r *AuditRecord) { r.State = "completed" }),
-	"P4 a completion":                     mutateAttempts(func(a *Attempt) { a.Content += "." }),
-	"P4 each ticket has":                  deleteOneAuditRecord("outcome"),
-	"P4 each ticket ends":                 mutateAudit("admit", func(r *AuditRecord) { r.ArrivalTime = r.ArrivalTime.Add(-11 * time.Second) }),
-	"P4 a ticket ends within":             mutateAudit("outcome", func(r *AuditRecord) { r.Time = r.Time.Add(6 * time.Second) }),
-	"P4 no second outcome":                mutateAudit("assign", func(r *AuditRecord) { r.Type = "outcome" }),
-	"P5 a changed body":                   mutateAttempts(func(a *Attempt) { a.Code = "" }),
-	"P5 an expired ID":                    mutateAttempts(func(a *Attempt) { a.Code = "" }),
-	"P5 x-should-retry":                   mutateAttempts(func(a *Attempt) { a.ShouldRetry = true }),
-	"P5 a request ID runs":                func(r *Record) { r.Executions = append(r.Executions, r.Executions[100:110]...) },
-	"P5 a request ID has":                 mutateAudit("admit", func(r *AuditRecord) { r.RequestID = "r/1?" }),
-	"P5 no execution":                     mutateAudit("outcome", func(r *AuditRecord) { r.NeverStarted = true }),
-	"P6 each logged":                      mutateAudit("refuse", func(r *AuditRecord) { r.RequestID = "unsent" }),
-	"P6 each acknowledged t":              deleteOneAuditRecord("admit"),
-	"P6 each acknowledged r":              deleteOneAuditRecord("refuse"),
-	"P6 no success":                       mutateAttempts(func(a *Attempt) { a.Ticket = "" }),
-	"P6 an acknowledged":                  mutateAttempts(func(a *Attempt) { a.Code = "request_not_found" }),
-	"P6 report":                           func(r *Record) { r.Summary.Contracts = nil },
-	"P6 audit verify":                     func(r *Record) { r.Summary.CommandErrors = map[string]string{"verify": "exit status 1"} },
-	"P7":                                  func(r *Record) { r.Plan.Deadline = 30 * time.Millisecond },
-	"P8":                                  delayAdmissionsDuringFirstFault,
-	"P9 another tenant's":                 mutateAttempts(func(a *Attempt) { a.State = "running" }),
-	"P9 a response":                       mutateAttempts(func(a *Attempt) { a.Content = "other/r/1?" }),
-	"P9 only its owner":                   mutateAudit("outcome", func(r *AuditRecord) { r.State, r.Code = "failed", "cancelled" }),
-	"P9 no assured class":                 mutateAudit("admit", func(r *AuditRecord) { r.Class = "assured" }),
-	"P9 a tenant's priority":              func(r *Record) { r.Executions[0].Priority = -9 },
-	"Billing: a completion":               mutateAudit("outcome", func(r *AuditRecord) { r.PromptTokens++ }),
-	"Billing: a cancellation":             mutateAudit("outcome", func(r *AuditRecord) { r.Billed = !r.Billed }),
-	"Billing: a failure":                  mutateAudit("outcome", func(r *AuditRecord) { r.Billed = true }),
-	"Billing: usage":                      func(r *Record) { r.Summary.Final = false },
-	"Billing: /v1/usage":                  mutateAudit("outcome", func(r *AuditRecord) { r.CompletionTokens++ }),
-	"Best-effort tenants get ":            mutateAudit("outcome", func(r *AuditRecord) { r.Billed = false }),
+	"P1 each in-floor":                      addToFloor(1),
+	"P1 the window":                         mutateAttempts(func(a *Attempt) { a.Window += 60 }),
+	"P2 no shortfall refusal":               mutateAttempts(func(a *Attempt) { a.Code = "capacity_shortfall" }),
+	"P2 no best-effort":                     mutateAttempts(func(a *Attempt) { a.Class = "best_effort" }),
+	"P2 the pro rata":                       mutateAudit("admit", func(r *AuditRecord) { r.Class = "best_effort" }),
+	"P2 an in-floor refusal":                mutateAttempts(func(a *Attempt) { a.Code = "overloaded" }),
+	"P2 no shortfall in":                    setSampledShortfall(1),
+	"P2 shortfall in":                       setSampledShortfall(0),
+	"P2 no shortfall in the":                mutateAudit("capacity", func(r *AuditRecord) { r.ShortfallRPS = 1 }),
+	"P2 shortfall in the":                   mutateAudit("capacity", func(r *AuditRecord) { r.Time = r.Time.Add(4 * time.Second) }),
+	"P3 logged reservations":                mutateAudit("capacity", func(r *AuditRecord) { r.ReservedRPS++ }),
+	"P3 assured admissions fit the floor":   addToFloor(-1),
+	"P3 assured admissions fit the pro":     func(r *Record) { r.Plan.Workers[5].CapacityRPS -= 5 },
+	"P3 no worker":                          func(r *Record) { r.Plan.Workers[1].Slots-- },
+	"P4 a healthy gateway":                  mutateAttempts(func(a *Attempt) { a.TimedOut = true }),
+	"P4 a stream":                           mutateAttempts(func(a *Attempt) { a.Abandoned = false }),
+	"P4 guard_unavailable":                  func(r *Record) { r.Plan.DecisionTimeout = time.Second },
+	"P4 an admission or refusal":            mutateAttempts(func(a *Attempt) { a.AdmissionMs = 60_000 }),
+	"P4 an open ticket":                     mutateAudit("outcome", func(r *AuditRecord) { r.Time = r.Time.Add(time.Minute) }),
+	"P4 a healthy gateway completes":        mutateAttempts(func(a *Attempt) { a.Status, a.TransportError = 0, "connection reset" }),
+	"P3 a model's":                          func(r *Record) { r.Plan.Workers[5].CapacityRPS -= 5 },
+	"P3 assured admissions fit the floor (": func(r *Record) { r.ContractChanges = nil },
+	"P4 a lookup":                           mutateAttempts(func(a *Attempt) { a.State = "" }),
+	"P4 every observer":                     mutateAudit("outcome", func(r *AuditRecord) { r.State = "completed" }),
+	"P4 a completion":                       mutateAttempts(func(a *Attempt) { a.Content += "." }),
+	"P4 each ticket has":                    deleteOneAuditRecord("outcome"),
+	"P4 each ticket ends":                   mutateAudit("admit", func(r *AuditRecord) { r.ArrivalTime = r.ArrivalTime.Add(-11 * time.Second) }),
+	"P4 a ticket ends within":               mutateAudit("outcome", func(r *AuditRecord) { r.Time = r.Time.Add(6 * time.Second) }),
+	"P4 no second outcome":                  mutateAudit("assign", func(r *AuditRecord) { r.Type = "outcome" }),
+	"P5 a changed body":                     mutateAttempts(func(a *Attempt) { a.Code = "" }),
+	"P5 an expired ID":                      mutateAttempts(func(a *Attempt) { a.Code = "" }),
+	"P5 x-should-retry":                     mutateAttempts(func(a *Attempt) { a.ShouldRetry = true }),
+	"P5 a request ID runs":                  func(r *Record) { r.Executions = append(r.Executions, r.Executions[100:110]...) },
+	"P5 a request ID has":                   mutateAudit("admit", func(r *AuditRecord) { r.RequestID = "r/1?" }),
+	"P5 no execution":                       mutateAudit("outcome", func(r *AuditRecord) { r.NeverStarted = true }),
+	"P6 each logged":                        mutateAudit("refuse", func(r *AuditRecord) { r.RequestID = "unsent" }),
+	"P6 each acknowledged t":                deleteOneAuditRecord("admit"),
+	"P6 each acknowledged r":                deleteOneAuditRecord("refuse"),
+	"P6 no success":                         mutateAttempts(func(a *Attempt) { a.Ticket = "" }),
+	"P6 an acknowledged":                    mutateAttempts(func(a *Attempt) { a.Code = "request_not_found" }),
+	"P6 report":                             func(r *Record) { r.Summary.Contracts = nil },
+	"P6 audit verify":                       func(r *Record) { r.Summary.CommandErrors = map[string]string{"verify": "exit status 1"} },
+	"P7":                                    func(r *Record) { r.Plan.Deadline = 30 * time.Millisecond },
+	"P8":                                    delayAdmissionsDuringFirstFault,
+	"P9 another tenant's":                   mutateAttempts(func(a *Attempt) { a.State = "running" }),
+	"P9 a response":                         mutateAttempts(func(a *Attempt) { a.Content = "other/r/1?" }),
+	"P9 only its owner":                     mutateAudit("outcome", func(r *AuditRecord) { r.State, r.Code = "failed", "cancelled" }),
+	"P9 no assured class":                   mutateAudit("admit", func(r *AuditRecord) { r.Class = "assured" }),
+	"P9 a tenant's priority":                func(r *Record) { r.Executions[0].Priority = -9 },
+	"Billing: a completion":                 mutateAudit("outcome", func(r *AuditRecord) { r.PromptTokens++ }),
+	"Billing: a cancellation":               mutateAudit("outcome", func(r *AuditRecord) { r.Billed = !r.Billed }),
+	"Billing: a failure":                    mutateAudit("outcome", func(r *AuditRecord) { r.Billed = true }),
+	"Billing: usage":                        func(r *Record) { r.Summary.Final = false },
+	"Billing: /v1/usage":                    mutateAudit("outcome", func(r *AuditRecord) { r.CompletionTokens++ }),
+	"Best-effort tenants get ":              mutateAudit("outcome", func(r *AuditRecord) { r.Billed = false }),
 }
 
 func delayAdmissionsDuringFirstFault(r *Record) {

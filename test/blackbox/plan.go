@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"time"
 )
@@ -32,6 +30,7 @@ const requestTimeout = 10 * time.Second
 type Tenant struct {
 	Name, Model, Shape   string
 	FloorRPS, OfferedRPS int
+	FloorChangeRPS       int // added to FloorRPS by every second contract change; sums to 0 for each model
 	APIKey               string
 }
 
@@ -61,8 +60,8 @@ func (p *Plan) SetScale(scale int) {
 		{Name: "excess", Model: ModelSpare, Shape: shapePoisson, FloorRPS: 25, OfferedRPS: 45},
 		{Name: "bursty", Model: ModelSpare, Shape: shapeBurst, FloorRPS: 10, OfferedRPS: 10},
 		{Name: "small", Model: ModelSpare, Shape: shapePoisson, FloorRPS: 5, OfferedRPS: 4},
-		{Name: "exact-even", Model: ModelExact, Shape: shapeEven, FloorRPS: 17, OfferedRPS: 17},
-		{Name: "exact-excess", Model: ModelExact, Shape: shapePoisson, FloorRPS: 10, OfferedRPS: 18},
+		{Name: "exact-even", Model: ModelExact, Shape: shapeEven, FloorRPS: 17, OfferedRPS: 17, FloorChangeRPS: -2},
+		{Name: "exact-excess", Model: ModelExact, Shape: shapePoisson, FloorRPS: 10, OfferedRPS: 18, FloorChangeRPS: 2},
 		{Name: "exact-bursty", Model: ModelExact, Shape: shapeBurst, FloorRPS: 3, OfferedRPS: 3},
 		{Name: "flood", Model: ModelSpare, Shape: shapePoisson, OfferedRPS: 150},
 		{Name: "hobby", Model: ModelSpare, Shape: shapeBurst, OfferedRPS: 5},
@@ -71,6 +70,7 @@ func (p *Plan) SetScale(scale int) {
 	for i := range p.Tenants {
 		p.Tenants[i].FloorRPS *= scale
 		p.Tenants[i].OfferedRPS *= scale
+		p.Tenants[i].FloorChangeRPS *= scale
 	}
 	p.Workers = nil
 	for i := 1; i <= 4; i++ {
@@ -83,19 +83,7 @@ func (p *Plan) SetScale(scale int) {
 
 // Setup creates the plan's tenants and keys in a running cluster, and stores the plan in directory.
 func Setup(ctx context.Context, plan *Plan, directory string) error {
-	var text strings.Builder
-	fmt.Fprintf(&text, "settings: {request_timeout: %s}\ntenants:\n", requestTimeout)
-	for _, tenant := range plan.Tenants {
-		fmt.Fprintf(&text, "  - name: %s\n", tenant.Name)
-		if tenant.FloorRPS > 0 {
-			fmt.Fprintf(&text, "    contracts: [{model: %s, floor_rps: %d, deadline_ms: %d}]\n", tenant.Model, tenant.FloorRPS, plan.Deadline.Milliseconds())
-		}
-	}
-	path := filepath.Join(directory, "tenants.yaml")
-	if err := os.WriteFile(path, []byte(text.String()), 0o600); err != nil {
-		return err
-	}
-	if _, err := plan.runCommand(ctx, "apply", "-f", path, "--wait"); err != nil {
+	if err := plan.applyTenants(ctx, directory, plan.Tenants, "--wait"); err != nil {
 		return err
 	}
 	for i, tenant := range plan.Tenants {

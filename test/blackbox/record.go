@@ -21,6 +21,7 @@ const (
 	attemptsFile   = "attempts.jsonl"
 	lookupsFile    = "final-lookups.jsonl"
 	samplesFile    = "samples.jsonl"
+	changesFile    = "contract-changes.jsonl"
 	executionsFile = "executions.jsonl"
 	faultsFile     = "faults.jsonl"
 	auditFile      = "audit.jsonl"
@@ -47,6 +48,7 @@ type Attempt struct {
 	Sent, FirstToken, Finished              time.Time
 
 	ConnectTime    time.Duration // from Sent until the client had a connection
+	IdleTime       time.Duration // for which that connection had been idle
 	Status         int
 	Code           string `json:",omitempty"`
 	ExpectedCode   string `json:",omitempty"` // set on requests that must be refused
@@ -130,13 +132,14 @@ type Summary struct {
 
 // Record is everything that one run observed.
 type Record struct {
-	Plan        Plan
-	Attempts    []Attempt
-	Executions  []Execution
-	FaultEvents []FaultEvent
-	Samples     []Sample
-	Audit       []AuditRecord
-	Summary     Summary
+	Plan            Plan
+	Attempts        []Attempt
+	Executions      []Execution
+	FaultEvents     []FaultEvent
+	Samples         []Sample
+	ContractChanges []ContractChange
+	Audit           []AuditRecord
+	Summary         Summary
 }
 
 // ReadRecord reads a record directory after Collect has completed it.
@@ -146,7 +149,8 @@ func ReadRecord(directory string) (*Record, error) {
 		readValue(directory, planFile, &r.Plan), readValue(directory, summaryFile, &r.Summary),
 		readLines(directory, attemptsFile, &r.Attempts), readLines(directory, lookupsFile, &r.Attempts),
 		readLines(directory, executionsFile, &r.Executions), readLines(directory, faultsFile, &r.FaultEvents),
-		readLines(directory, samplesFile, &r.Samples), readLines(directory, auditFile, &r.Audit))
+		readLines(directory, samplesFile, &r.Samples), readLines(directory, auditFile, &r.Audit),
+		readLines(directory, changesFile, &r.ContractChanges))
 	return &r, err
 }
 
