@@ -12,6 +12,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,14 +27,16 @@ type request struct {
 
 // client sends attempts and records each one.
 type client struct {
-	plan     *Plan
-	http     *http.Client
-	attempts *lineWriter
+	plan      *Plan
+	http      *http.Client
+	attempts  *lineWriter
+	openCount atomic.Int64 // attempts in progress
 }
 
 func newClient(plan *Plan, attempts *lineWriter) *client {
-	transport := &http.Transport{MaxIdleConnsPerHost: 2048, IdleConnTimeout: 30 * time.Second}
-	return &client{plan, &http.Client{Transport: transport, Timeout: 2 * requestTimeout}, attempts}
+	// An outage opens thousands of connections. A smaller pool would close and reopen them, on the measured clock.
+	transport := &http.Transport{MaxIdleConnsPerHost: 16384, IdleConnTimeout: 30 * time.Second}
+	return &client{plan: plan, http: &http.Client{Transport: transport, Timeout: 2 * requestTimeout}, attempts: attempts}
 }
 
 // postCompletion sends r to a gateway. The priority fields and the class header must grant nothing.
@@ -61,6 +64,8 @@ func (c *client) queryRequest(kind, method string, r request, gatewayIndex int, 
 }
 
 func (c *client) sendAttempt(kind string, r request, gatewayIndex int, method, path string, header http.Header, body string) Attempt {
+	c.openCount.Add(1)
+	defer c.openCount.Add(-1)
 	gatewayIndex %= len(c.plan.GatewayURLs)
 	a := Attempt{
 		Kind: kind, Tenant: r.tenant.Name, Model: r.tenant.Model, RequestID: r.id, Gateway: fmt.Sprint("gateway-", gatewayIndex+1),

@@ -36,6 +36,7 @@ func RunLoad(ctx context.Context, plan *Plan, directory string, seed uint64) err
 	l.group.Go(func() { l.pollShortfall(samples, "status", l.readStatusShortfall) })
 	l.group.Go(func() { l.pollShortfall(samples, "metrics", l.readMetricsShortfall) })
 	l.group.Go(func() { l.changeContracts(changes, directory) })
+	l.group.Go(l.collectGarbage)
 	l.group.Wait()
 	return errors.Join(attempts.file.Close(), samples.file.Close(), changes.file.Close())
 }

@@ -11,7 +11,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 )
 
@@ -190,10 +189,7 @@ func readLines[T any](directory, name string, values *[]T) error {
 }
 
 // lineWriter appends JSON lines from any goroutine. It is unbuffered, so a running process's file is complete.
-type lineWriter struct {
-	mutex sync.Mutex
-	file  *os.File
-}
+type lineWriter struct{ file *os.File }
 
 func createLineWriter(directory, name string) (*lineWriter, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -205,8 +201,7 @@ func createLineWriter(directory, name string) (*lineWriter, error) {
 
 // writeLine panics on an error, because a record with a missing line could hide a violation.
 func (w *lineWriter) writeLine(value any) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	// The encoder makes one Write call, and os.File serializes those.
 	if err := json.NewEncoder(w.file).Encode(value); err != nil {
 		panic(err)
 	}

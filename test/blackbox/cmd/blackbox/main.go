@@ -54,11 +54,13 @@ func main() {
 
 	var duration time.Duration
 	var seed uint64
+	var memoryBytes int64
 	flags = addStep("load", "Offer the workload until --duration or SIGTERM, and record every attempt", func(ctx context.Context) error {
 		plan, err := blackbox.ReadPlan(*directory)
 		if err != nil {
 			return err
 		}
+		blackbox.ReserveMemory(memoryBytes)
 		ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
 		defer stop()
 		ctx, cancel := context.WithTimeout(ctx, duration)
@@ -66,6 +68,7 @@ func main() {
 		return blackbox.RunLoad(ctx, plan, *directory, seed)
 	}).Flags()
 	flags.DurationVar(&duration, "duration", 5*time.Minute, "duration of the load")
+	flags.Int64Var(&memoryBytes, "memory-bytes", 2<<30, "heap memory that the client maps before the load starts")
 	flags.Uint64Var(&seed, "seed", 1, "random seed")
 
 	addStep("collect", "Look up every ticket, and store the audit log and the bills", func(ctx context.Context) error {

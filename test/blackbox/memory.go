@@ -1,0 +1,34 @@
+package blackbox
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"time"
+)
+
+// ReserveMemory keeps the client's own stalls out of the record. It maps byteCount of heap, because on a virtual machine the first write
+// to a page is slow, and leaves garbage collection to RunLoad until the heap is four times that. Paced by the live heap, the collector
+// would run just as an outage multiplies the goroutines, and stall them for up to 200 ms. See journal/independent-check.md.
+func ReserveMemory(byteCount int64) {
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(4 * byteCount)
+	pages := make([]byte, byteCount)
+	for i := 0; i < len(pages); i += os.Getpagesize() {
+		pages[i] = 1
+	}
+	runtime.GC()
+}
+
+// collectGarbage runs the collector every 5 s, unless more than a quarter of a second's requests are open.
+func (l *load) collectGarbage() {
+	offeredRPS := 0
+	for _, tenant := range l.plan.Tenants {
+		offeredRPS += tenant.OfferedRPS
+	}
+	for l.waitFor(5 * time.Second) {
+		if 4*l.openCount.Load() < int64(offeredRPS) {
+			runtime.GC()
+		}
+	}
+}
