@@ -28,7 +28,6 @@ type Draft struct {
 	assigns   []record.Assign
 	outcomes  []record.Outcome
 
-	encoder    record.Encoder
 	buffers    [][]byte // by entry
 	replyBytes int      // of the last Encode
 }
@@ -77,16 +76,17 @@ func countReplyFrames(reply *protocol.ShardReply) int {
 
 // Encode returns what to log and send. Only Output.Entries becomes invalid with the draft.
 func (d *Draft) Encode() Output {
+	var encoder record.Encoder
 	start := 0
 	for index, entry := range d.entries {
 		if index == len(d.buffers) {
 			d.buffers = append(d.buffers, nil)
 		}
-		d.encoder.Begin(d.buffers[index], entry.header)
+		encoder.Begin(d.buffers[index], entry.header)
 		for _, next := range d.records[start:entry.end] {
-			d.encoder.Append(next)
+			encoder.Append(next)
 		}
-		d.buffers[index], start = d.encoder.Bytes(), entry.end
+		d.buffers[index], start = encoder.Bytes(), entry.end
 	}
 	return Output{Entries: d.buffers[:len(d.entries)], Replies: d.encodeReplies(), Stops: d.stops, Voided: d.voided}
 }

@@ -198,13 +198,14 @@ func TestBreakerThatOpenedOnLargeBatchesClosesAgain(t *testing.T) {
 }
 
 func TestRowLimitSettlesAtWhatTheLearnerAnswersInTime(t *testing.T) {
-	limit := learnerv1.MaxBatchRows
+	var limit rowLimit
+	limit.rowCount.Store(learnerv1.MaxBatchRows)
 	for _, rowTime := range []time.Duration{time.Microsecond, 10 * time.Microsecond, 2 * time.Microsecond} {
 		var elapsed time.Duration
 		for range 20 {
-			rowCount := min(limit, 4000)
+			rowCount := min(limit.get(), 4000)
 			elapsed = time.Duration(rowCount) * rowTime
-			limit = adaptRowLimit(limit, rowCount, elapsed <= DefaultBudget, elapsed, DefaultBudget)
+			limit.recordBatch(rowCount, elapsed <= DefaultBudget, elapsed < DefaultBudget*3/4)
 		}
 		assert.InDelta(t, DefaultBudget*3/4, elapsed, float64(DefaultBudget/4), "a row takes %s", rowTime)
 	}

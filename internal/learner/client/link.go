@@ -20,8 +20,6 @@ const (
 	// flushFeedRows sends a feed of that size at once. A batch or probe that carried a
 	// larger one would spend its time budget on it.
 	flushFeedRows = 256
-	// minRowLimit is the least link.rowLimit, and the size of a probe. So few rows cost less than their message.
-	minRowLimit = 64
 	// probeTimeout is the time after which an unanswered batch no longer delays the next probe.
 	probeTimeout = 500 * time.Millisecond
 )
@@ -42,14 +40,12 @@ type batch struct {
 // link is the state of the connection to one learner. No method blocks on the
 // network, and mutex is never held during I/O or logging.
 type link struct {
-	config  *Config
-	address string
-	logger  *slog.Logger
-	usable  atomic.Bool   // connected, and the breaker is closed
-	wakeUp  chan struct{} // tells the sender that there is something to send
-	// rowLimit is the most rows of a batch. It follows what the learner answers within its budget, so
-	// a leader that is busier than its learner gets proposals for a part of each step, instead of none.
-	rowLimit atomic.Int64
+	config   *Config
+	address  string
+	logger   *slog.Logger
+	usable   atomic.Bool   // connected, and the breaker is closed
+	wakeUp   chan struct{} // tells the sender that there is something to send
+	rowLimit rowLimit
 
 	mutex        sync.Mutex // protects the fields below
 	isConnected  bool
@@ -65,7 +61,7 @@ type link struct {
 
 func newLink(config *Config, address string) *link {
 	l := &link{config: config, address: address, logger: config.Logger.With("learner", address), wakeUp: make(chan struct{}, 1)}
-	l.rowLimit.Store(learnerv1.MaxBatchRows)
+	l.rowLimit.rowCount.Store(learnerv1.MaxBatchRows)
 	return l
 }
 
@@ -84,7 +80,7 @@ func (l *link) setConnected(isConnected bool) {
 
 // submitBatch queues the first rowLimit rows for sending. It returns nil if the learner has too many open batches.
 func (l *link) submitBatch(rows []protocol.Features) *batch {
-	features := wire.EncodeFeatures(rows[:min(len(rows), int(l.rowLimit.Load()))])
+	features := wire.EncodeFeatures(rows[:min(len(rows), l.rowLimit.get())])
 	now := time.Now()
 	l.mutex.Lock()
 	defer l.unlock()
@@ -190,20 +186,8 @@ func (l *link) scoreBatchLocked(now time.Time, scored *batch, failure error) {
 		l.breaker.recordProbe(now, failure == nil)
 	} else {
 		l.breaker.recordBatch(now, failure == nil)
-		l.rowLimit.Store(int64(adaptRowLimit(int(l.rowLimit.Load()), scored.rowCount, failure == nil, now.Sub(scored.submittedAt), l.config.Budget)))
+		l.rowLimit.recordBatch(scored.rowCount, failure == nil, now.Sub(scored.submittedAt) < l.config.Budget*3/4)
 	}
-}
-
-// adaptRowLimit returns the limit after a batch of rowCount rows. It halves after a failure, and
-// grows while batches leave a quarter of the budget unused.
-func adaptRowLimit(limit, rowCount int, succeeded bool, elapsed, budget time.Duration) int {
-	if !succeeded {
-		return max(min(limit/2, rowCount), minRowLimit)
-	}
-	if elapsed < budget*3/4 {
-		return min(max(limit, rowCount+rowCount/2), learnerv1.MaxBatchRows)
-	}
-	return limit
 }
 
 // queueFeed drops the queued feeds when the queue is full: recent events are worth more.

@@ -18,6 +18,9 @@ const (
 	proposalLifetime = 10 * time.Millisecond
 	// workerRetention is how long the parameters of a worker outlive its last listing.
 	workerRetention = 10 * time.Minute
+	// maxTrainedCompletions bounds the time for which one feed keeps the learner from answering.
+	// A leader sends so large a feed only at over 200,000 requests/s, where a sample is enough.
+	maxTrainedCompletions = 512
 )
 
 // Model advises one shard. It is not safe for concurrent use.
@@ -101,8 +104,12 @@ func (m *Model) ApplyLoad(now protocol.Time, feed *protocol.Feed) {
 
 // Train learns from the outcomes in a feed that ApplyLoad has seen.
 func (m *Model) Train(now protocol.Time, feed *protocol.Feed) {
+	stride := (len(feed.Ends) + maxTrainedCompletions - 1) / maxTrainedCompletions
 	for index := range feed.Ends {
 		end := &feed.Ends[index]
+		if end.Outcome.Cause == protocol.CodeNone && index%stride != 0 {
+			continue
+		}
 		if w := m.workers[end.Worker]; w != nil && w.slots > 0 {
 			w.pool.learnOutcome(w, w.pool.getTenant(end.Features.Tenant), end)
 		}

@@ -1,7 +1,6 @@
 package model
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -47,12 +46,19 @@ type choice struct {
 type choices [protocol.MaxProposedWorkers]choice
 
 func (p *pool) rankWorkers() {
+	keys := make([]int64, len(p.members))
 	for index, share := range rankingShares {
-		ranking := p.rankings[index][:0]
-		for _, w := range p.members {
-			ranking = append(ranking, choice{w, w.speed.Mean[0] + share*w.speed.Mean[1]})
+		getScore := func(w *worker) float64 { return w.speed.Mean[0] + share*w.speed.Mean[1] }
+		// A key is the score in fixed point, then the member's position. No batch is answered
+		// during the sort, and integers sort several times faster.
+		for position, w := range p.members {
+			keys[position] = int64(getScore(w)*(1<<20))<<32 | int64(position)
 		}
-		slices.SortFunc(ranking, func(a, b choice) int { return cmp.Compare(a.score, b.score) })
+		slices.Sort(keys)
+		ranking := p.rankings[index][:0]
+		for _, key := range keys {
+			ranking = append(ranking, choice{p.members[uint32(key)], getScore(p.members[uint32(key)])})
+		}
 		p.rankings[index] = ranking
 	}
 	for _, w := range p.members {
