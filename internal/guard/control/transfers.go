@@ -26,13 +26,16 @@ const (
 )
 
 // ErrDeferred means that a command changed nothing yet, and must be submitted again after RetryInterval.
-var ErrDeferred = errors.New("the contract change waits for the lease limits of other shards")
+var ErrDeferred = errors.New("the contract change waits for the leases of other shards")
 
 // schedulePlan delays the plan that a command added to change until no shard can hold capacity that it
 // needs. If the plan then begins too late to be committed now, it returns ErrDeferred and the lease limits to log.
 func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []catalog.Hold, err error) {
 	if change.PlansVersion == 0 || len(current.Shards) == 1 {
 		return nil, nil
+	}
+	if isIncreasePending(current) { // Holds apply to all plans, so those of this change would delay that increase.
+		return nil, ErrDeferred
 	}
 	next, previous, plan := current.Apply(change), current.Plans.Latest(), *change.Plans.Latest()
 	isRaised := map[protocol.ModelID]bool{}
@@ -65,6 +68,15 @@ func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []ca
 	}
 	change.Plans = appendPlan(current.Plans, plan)
 	return nil, nil
+}
+
+// isIncreasePending reports whether the latest plan has a floor that capacity covers, but that waits for a hold.
+func isIncreasePending(current *catalog.Catalog) bool {
+	contracts := current.Plans.Latest().Contracts
+	floorSums := SumFloors(contracts)
+	return slices.ContainsFunc(contracts, func(contract catalog.Contract) bool {
+		return contract.ReservedRPS < contract.FloorRPS && floorSums[contract.Model] <= current.GetModel(contract.Model).LiveCapacityRPS
+	})
 }
 
 // appendPlan returns a copy of plans in which plan is the last, and replaces one with the same first window.

@@ -34,6 +34,16 @@ func TestMovedFloorIsReservedBeforeItBegins(t *testing.T) {
 	}
 }
 
+func TestChangeWaitsForAPendingIncreaseButNotForAShortfall(t *testing.T) {
+	c := newFullCluster(t, 0)
+	require.NoError(t, c.setFloors(100, 300))
+	require.ErrorIs(t, c.step(buildFloorChange(50, 300)), control.ErrDeferred)
+	c.alive[0] = false
+	c.run(2 * time.Second)
+	require.Positive(t, c.catalog.Models[0].ShortfallRPS())
+	require.NoError(t, c.step(buildFloorChange(50, 250)))
+}
+
 func TestAbandonedMoveEndsNoLease(t *testing.T) {
 	c := newFullCluster(t, 0)
 	require.ErrorIs(t, c.step(buildFloorChange(100, 300)), control.ErrDeferred)
