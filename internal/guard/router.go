@@ -56,7 +56,12 @@ func newRouter(node *Node) *router {
 func (r *router) recordLeaders(reported ...protocol.Leader) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if leaders, isChanged := r.leaders.Load().Merge(reported...); isChanged {
+	if leaders, changedGroups := r.leaders.Load().Merge(reported...); len(changedGroups) > 0 {
+		for id, host := range *r.node.shards.Load() {
+			if slices.Contains(changedGroups, id.Group()) {
+				host.inbox.discardRequests()
+			}
+		}
 		r.leaders.Store(&leaders)
 		pong := r.newPong(protocol.Ping{})
 		for conn := range r.leaderWatchers {

@@ -53,6 +53,12 @@ func (i *inbox) addRequest(via protocol.MemberID, payload []byte) (bool, error) 
 	return true, nil
 }
 
+func (i *inbox) discardRequests() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.requests, i.itemCount = nil, 0
+}
+
 // signalInput starts a step, if there are requests.
 func (i *inbox) signalInput() {
 	i.mutex.Lock()

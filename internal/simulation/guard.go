@@ -108,7 +108,12 @@ func (g *guard) handlePong(from *peer, pong *protocol.Pong) {
 }
 
 func (g *guard) recordLeaders(reported ...protocol.Leader) {
-	if leaders, isChanged := g.leaders.Merge(reported...); isChanged {
+	if leaders, changedGroups := g.leaders.Merge(reported...); len(changedGroups) > 0 {
+		for _, host := range g.shards {
+			if host != nil && slices.Contains(changedGroups, host.id.Group()) {
+				host.requests = nil
+			}
+		}
 		g.leaders = leaders
 		for _, watcher := range g.leaderWatchers {
 			g.sendPong(watcher, 0)

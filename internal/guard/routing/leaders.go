@@ -21,19 +21,21 @@ func (l Leaders) GetLeader(group uint32) protocol.MemberID {
 	return 0
 }
 
-// Merge returns the table with the reported leaders of higher terms, and whether there were any.
-func (l Leaders) Merge(reported ...protocol.Leader) (merged Leaders, isChanged bool) {
+// Merge returns the table with the reported leaders of higher terms, and the groups of those leaders.
+// A shard's queued requests belong to sessions of its previous term, and the caller discards them:
+// a later leadership would admit attempts that no gateway waits for.
+func (l Leaders) Merge(reported ...protocol.Leader) (merged Leaders, changedGroups []uint32) {
 	merged = l
 	for _, leader := range reported {
 		index, found := merged.findIndex(leader.Group)
 		if leader.Member == 0 || found && merged[index].Term >= leader.Term {
 			continue
 		}
-		if merged, isChanged = slices.Clone(merged), true; found {
+		if merged, changedGroups = slices.Clone(merged), append(changedGroups, leader.Group); found {
 			merged[index] = leader
 		} else {
 			merged = slices.Insert(merged, index, leader)
 		}
 	}
-	return merged, isChanged
+	return merged, changedGroups
 }
