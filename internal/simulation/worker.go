@@ -24,9 +24,9 @@ type worker struct {
 	timer   *timer
 	running map[*execution]bool
 	// dispatched lists the assignments that have arrived, for NoFence.
-	dispatched map[[2]uint64]bool
-	selector   *guardlink.Selector[*socket]
-	dialTimer  *timer
+	dispatched    map[[2]uint64]bool
+	selector      *guardlink.Selector[*socket]
+	selectorTimer *timer
 }
 
 func (s *simulation) bootWorker(p *process) {
@@ -39,8 +39,8 @@ func (s *simulation) bootWorker(p *process) {
 	w.hosted = w.host.AddWorker(protocol.Registration{Name: p.name, Model: modelName, Address: p.name, Slots: s.WorkerSlots,
 		CapacityRPS: s.WorkerCapacityRPS, CancelDelay: s.CancelDelay}, w)
 	s.workers[p.index], p.accept = w, w.acceptSocket
-	w.timer, w.dialTimer = p.newTimer(func() { w.step(w.host.Advance) }), p.newTimer(w.dialNextGuard)
-	w.dialTimer.reset(0)
+	w.timer, w.selectorTimer = p.newTimer(func() { w.step(w.host.Advance) }), p.newTimer(w.tickSelector)
+	w.selectorTimer.reset(0)
 	p.repeat(protocol.HeartbeatInterval, w.sendHeartbeats)
 	p.onExit = func() {
 		for interrupted := range w.running {
@@ -164,7 +164,7 @@ func (w *worker) endExecution(now protocol.Time, job *core.Job, ended *execution
 
 func (w *worker) sendHeartbeats() {
 	w.sendHeartbeatsTo(w.selector.BeginHeartbeats(w.readMonotonic()))
-	w.scheduleDial()
+	w.scheduleSelector()
 }
 
 func (w *worker) sendHeartbeatsTo(sockets []*socket, shouldPing bool) {
@@ -177,17 +177,20 @@ func (w *worker) sendHeartbeatsTo(sockets []*socket, shouldPing bool) {
 	}
 }
 
-func (w *worker) scheduleDial() {
-	if at, isScheduled := w.selector.GetNextDialTime(); isScheduled {
-		w.dialTimer.shorten(at - w.readMonotonic())
+func (w *worker) scheduleSelector() {
+	if at, isScheduled := w.selector.GetNextDeadline(); isScheduled {
+		w.selectorTimer.shorten(at - w.readMonotonic())
 	}
 }
 
-func (w *worker) dialNextGuard() {
+func (w *worker) tickSelector() {
+	if w.selector.IsResendDue(w.readMonotonic()) {
+		w.sendHeartbeats()
+	}
 	if index, isDue := w.selector.BeginDial(w.readMonotonic()); isDue {
 		w.dial(w.machines[roleGuard][index], func(connected *socket) { w.serveGuard(index, connected) })
 	}
-	w.scheduleDial()
+	w.scheduleSelector()
 }
 
 func (w *worker) serveGuard(index int, connected *socket) {
@@ -209,7 +212,7 @@ func (w *worker) serveGuard(index int, connected *socket) {
 	}
 	connected.onClose = func() {
 		w.selector.HandleClose(w.readMonotonic(), index, connected)
-		w.scheduleDial()
+		w.scheduleSelector()
 	}
 	if w.selector.HandleConnect(w.readMonotonic(), index, connected) {
 		w.sendHeartbeatsTo([]*socket{connected}, false)

@@ -42,7 +42,7 @@ func (a *agent) runHeartbeats(ctx context.Context) {
 	s := &heartbeatSender{agent: a, selector: guardlink.NewSelector(a.getMonotonic(), guardCount, rand.N(guardCount), (*transport.Conn).Close),
 		events: make(chan func(), eventQueueLength), heartbeats: protocol.Heartbeats{Process: a.endpoint.Incarnation}, answeredIndex: -1}
 	defer s.handlers.Wait()
-	ticker, dialTimer := time.NewTicker(protocol.HeartbeatInterval), time.NewTimer(0)
+	ticker, selectorTimer := time.NewTicker(protocol.HeartbeatInterval), time.NewTimer(0)
 	defer ticker.Stop()
 	for {
 		select {
@@ -52,15 +52,18 @@ func (a *agent) runHeartbeats(ctx context.Context) {
 			s.sendHeartbeats(s.selector.BeginHeartbeats(a.getMonotonic()))
 		case <-a.heartbeatDue:
 			s.sendHeartbeats(s.selector.BeginHeartbeats(a.getMonotonic()))
-		case <-dialTimer.C:
+		case <-selectorTimer.C:
+			if now := a.getMonotonic(); s.selector.IsResendDue(now) {
+				s.sendHeartbeats(s.selector.BeginHeartbeats(now))
+			}
 			s.dialNextGuard(ctx)
 		case handleEvent := <-s.events:
 			handleEvent()
 		}
-		if at, isScheduled := s.selector.GetNextDialTime(); isScheduled {
-			dialTimer.Reset(at - a.getMonotonic())
+		if at, isScheduled := s.selector.GetNextDeadline(); isScheduled {
+			selectorTimer.Reset(at - a.getMonotonic())
 		} else {
-			dialTimer.Stop()
+			selectorTimer.Stop()
 		}
 	}
 }

@@ -2,11 +2,19 @@
 // deterministic state machine: the caller dials, sends and reads the monotonic clock.
 package guardlink
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// answerTimeout is how long heartbeats may be unanswered before other guards are dialed.
 	answerTimeout = 250 * time.Millisecond
+	// electionTimeout replaces answerTimeout while the guard returns pongs. It covers an election of
+	// the control leader, so that one does not make every worker dial.
+	electionTimeout = 400 * time.Millisecond
+	// resendDelay repeats unanswered heartbeats during electionTimeout, because a guard without a leader drops them.
+	resendDelay = 110 * time.Millisecond
 	// redialDelay is the time from the loss of the answering connection to the next dial.
 	redialDelay = 20 * time.Millisecond
 	// dialInterval is the time between two dials while no guard answers.
@@ -26,7 +34,9 @@ type Selector[C comparable] struct {
 	guards           []guardState[C]
 	lastDialed       int
 	isAwaitingAnswer bool
-	nextDialAt       time.Duration // valid while isAwaitingAnswer
+	// The fields below are valid while isAwaitingAnswer. resendAt is 0 unless a resend is scheduled.
+	awaitingSince, nextDialAt, resendAt time.Duration
+	hasDialed                           bool
 }
 
 type guardState[C comparable] struct {
@@ -48,6 +58,9 @@ func (s *Selector[C]) BeginHeartbeats(now time.Duration) (conns []C, shouldPing 
 	if shouldPing = s.isAwaitingAnswer; !s.isAwaitingAnswer {
 		s.awaitAnswer(now, answerTimeout)
 	}
+	if s.resendAt = now + resendDelay; s.resendAt > s.awaitingSince+electionTimeout {
+		s.resendAt = 0
+	}
 	for _, guard := range s.guards {
 		if guard.isConnected {
 			conns = append(conns, guard.conn)
@@ -57,15 +70,20 @@ func (s *Selector[C]) BeginHeartbeats(now time.Duration) (conns []C, shouldPing 
 }
 
 func (s *Selector[C]) awaitAnswer(now, dialDelay time.Duration) {
-	s.isAwaitingAnswer, s.nextDialAt = true, now+dialDelay
+	s.isAwaitingAnswer, s.awaitingSince, s.nextDialAt, s.resendAt, s.hasDialed = true, now, now+dialDelay, 0, false
 	for index := range s.guards {
 		s.guards[index].silentSince = now
 	}
 }
 
-// GetNextDialTime returns when to call BeginDial, if at all.
-func (s *Selector[C]) GetNextDialTime() (at time.Duration, isScheduled bool) {
-	return s.nextDialAt, s.isAwaitingAnswer
+// GetNextDeadline returns when to call IsResendDue and BeginDial, if at all.
+func (s *Selector[C]) GetNextDeadline() (at time.Duration, isScheduled bool) {
+	return min(s.nextDialAt, cmp.Or(s.resendAt, s.nextDialAt)), s.isAwaitingAnswer
+}
+
+// IsResendDue reports whether the caller must send heartbeats before the next regular ones.
+func (s *Selector[C]) IsResendDue(now time.Duration) bool {
+	return s.isAwaitingAnswer && s.resendAt != 0 && now >= s.resendAt
 }
 
 // BeginDial returns the index of a guard to dial, if a dial is due. HandleConnect or HandleDialFailure must follow.
@@ -73,7 +91,7 @@ func (s *Selector[C]) BeginDial(now time.Duration) (index int, isDue bool) {
 	if !s.isAwaitingAnswer || now < s.nextDialAt {
 		return 0, false
 	}
-	s.nextDialAt = now + dialInterval
+	s.nextDialAt, s.hasDialed = now+dialInterval, true
 	for index, guard := range s.guards {
 		if now-guard.silentSince > silenceTimeout {
 			s.disconnect(index)
@@ -112,8 +130,11 @@ func (s *Selector[C]) disconnect(index int) {
 
 // HandlePong takes a pong on a connection to the guard at index.
 func (s *Selector[C]) HandlePong(now time.Duration, index int, conn C) {
-	if s.guards[index].conn == conn {
-		s.guards[index].silentSince = now
+	if s.guards[index].conn != conn {
+		return
+	}
+	if s.guards[index].silentSince = now; !s.hasDialed {
+		s.nextDialAt = s.awaitingSince + electionTimeout
 	}
 }
 

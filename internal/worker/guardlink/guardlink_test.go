@@ -75,6 +75,22 @@ func TestOutageReplacesOnlyConnectionsWithoutPongs(t *testing.T) {
 	require.Equal(t, []int{6, 2, 3}, f.beginHeartbeats())
 }
 
+func TestControlElectionCausesResendsAndNoDial(t *testing.T) {
+	f := newFixture(t, 3)
+	f.beginHeartbeats()
+	for range 3 {
+		require.False(t, f.IsResendDue(f.now))
+		f.advanceTime(120 * time.Millisecond)
+		require.True(t, f.IsResendDue(f.now))
+		f.beginHeartbeats()
+		f.HandlePong(f.now, 0, 1)
+	}
+	require.Equal(t, []int{0}, f.dialedIndexes)
+	f.advanceTime(120 * time.Millisecond)
+	require.False(t, f.IsResendDue(f.now))
+	require.Equal(t, []int{0, 1}, f.dialedIndexes, "a guard that returns only pongs")
+}
+
 func TestUnfinishedDialIsRepeatedEachSecond(t *testing.T) {
 	selector, dialCount := guardlink.NewSelector(0, 1, 0, func(int) {}), 0
 	for now := time.Duration(0); now < 2500*time.Millisecond; now += time.Millisecond {
