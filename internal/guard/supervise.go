@@ -105,9 +105,12 @@ func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog) {
 	}
 	status := group.Status()
 	leadership.isDiskLow.Store(n.IsDiskLow(status))
+	host.statsMutex.Lock()
+	openTicketCount := host.stats.OpenTickets
+	host.statsMutex.Unlock()
 	successor, reason := host.handover.ChooseSuccessor(&routing.LeadershipState{Self: n.self, Shard: host.id, Epoch: leadership.epoch,
 		Commit: status.Commit, Replicas: status.Replicas, Monotonic: n.time.getMonotonic(), Now: n.Now(), Catalog: current,
-		GetCatalogTime: n.peers.getCatalogTime})
+		GetCatalogTime: n.peers.getCatalogTime, OpenTicketCount: openTicketCount, GetLeader: n.GetLeader})
 	if successor != 0 {
 		n.goroutines.Go(func() { n.handOver(host.id.Group(), successor, reason) })
 	}

@@ -221,6 +221,7 @@ func (g *guard) superviseShards() {
 		node, now := host.replica.node, g.readMonotonic()
 		successor, _ := host.handover.ChooseSuccessor(&routing.LeadershipState{Self: g.self, Shard: host.id, Epoch: host.leadership.epoch,
 			Commit: node.GetStatus().Commit, Replicas: node.ListReplicas(now), Monotonic: now, Now: g.readClusterTime(), Catalog: g.control.catalog,
+			OpenTicketCount: host.ledger.OpenTicketCount(), GetLeader: g.GetLeader,
 			GetCatalogTime: func(id protocol.MemberID) protocol.Time { return g.peers[id-1].catalogTime }})
 		if successor != 0 {
 			host.replica.transferLeadership(successor)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/replication/core"
 )
@@ -29,13 +30,15 @@ func IsCatalogFresh(now, catalogTime protocol.Time) bool {
 
 // LeadershipState is a shard leader's view of its group and of its own process.
 type LeadershipState struct {
-	Self          protocol.MemberID
-	Shard         protocol.ShardID
-	Epoch, Commit uint64
-	Replicas      []core.Replica
-	Monotonic     time.Duration
-	Now           protocol.Time
-	Catalog       *catalog.Catalog
+	Self            protocol.MemberID
+	Shard           protocol.ShardID
+	Epoch, Commit   uint64
+	Replicas        []core.Replica
+	OpenTicketCount int
+	GetLeader       func(group uint32) protocol.MemberID
+	Monotonic       time.Duration
+	Now             protocol.Time
+	Catalog         *catalog.Catalog
 	// GetCatalogTime returns the time of a peer's catalog, from its last pong.
 	GetCatalogTime func(peer protocol.MemberID) protocol.Time
 }
@@ -61,7 +64,7 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 	case !isFresh && isDue(staleHandoverInterval):
 		// Its reservation lease would end, although a peer can still renew one.
 		successor, reason = findFresherVoter(state), "no contact with the control leader"
-	case isFresh && len(state.Catalog.Shards) > 1 && isDue(rebalanceInterval) && isPreferredReady:
+	case isFresh && len(state.Catalog.Shards) > 1 && isDue(rebalanceInterval) && isPreferredReady && isReturnWorthwhile(state):
 		successor, reason = preferred, "preferred leader"
 	}
 	if successor == 0 || successor == state.Self {
@@ -69,6 +72,13 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 	}
 	p.lastHandover = state.Monotonic
 	return successor, reason
+}
+
+// isReturnWorthwhile reports whether a return to the preferred leader costs little, or relieves this guard.
+func isReturnWorthwhile(state *LeadershipState) bool {
+	return state.OpenTicketCount < shard.BusyTicketCount || slices.ContainsFunc(state.Catalog.Shards, func(other catalog.Shard) bool {
+		return other.ID != state.Shard && state.GetLeader(other.ID.Group()) == state.Self
+	})
 }
 
 func findFresherVoter(state *LeadershipState) protocol.MemberID {

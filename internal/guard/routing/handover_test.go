@@ -6,6 +6,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/guard/shard"
+	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/replication/core"
 )
 
@@ -19,4 +22,21 @@ func TestLeadershipReturnsOnlyToStableAndCurrentReplica(t *testing.T) {
 	assert.False(t, observe(14, core.Replica{State: core.StateVoter, Match: 14}), "just after its return")
 	assert.False(t, observe(17, core.Replica{State: core.StateVoter, Match: 13}), "behind the commit")
 	assert.True(t, observe(18, core.Replica{State: core.StateVoter, Match: 17}))
+}
+
+func TestBusyShardReturnsOnlyFromAGuardThatLeadsAnother(t *testing.T) {
+	for _, test := range []struct {
+		openTicketCount       int
+		otherLeader, expected protocol.MemberID
+	}{{0, 3, 1}, {shard.BusyTicketCount, 3, 0}, {shard.BusyTicketCount, 2, 1}} {
+		var policy HandoverPolicy
+		state := &LeadershipState{Self: 2, Epoch: 1, Monotonic: time.Second, Now: 1, OpenTicketCount: test.openTicketCount,
+			Replicas:  []core.Replica{{ID: 1, State: core.StateVoter}},
+			Catalog:   &catalog.Catalog{Shards: []catalog.Shard{{Replicas: []protocol.MemberID{1, 2, 3}}, {ID: 1}}},
+			GetLeader: func(uint32) protocol.MemberID { return test.otherLeader }}
+		policy.ChooseSuccessor(state)
+		state.Monotonic += stableReplicaDuration
+		successor, _ := policy.ChooseSuccessor(state)
+		assert.Equal(t, test.expected, successor, "%+v", test)
+	}
 }

@@ -25,16 +25,18 @@ const (
 	// DefaultGenerationSize is the count of closed tickets that triggers an eviction.
 	DefaultGenerationSize = 250_000
 
+	// BusyTicketCount is the count of open tickets from which a change of leader is expensive.
+	BusyTicketCount = 1024
+
 	// maxElapsedStep caps the advance of the leader's timers in one step, so that
 	// its own pause is not taken for a gateway's silence.
 	maxElapsedStep = 100 * time.Millisecond
 	// evictionInterval lets a quiet shard advance its prune watermark.
 	evictionInterval = 10 * time.Minute
 
-	// A leader that inherits at least minRecoveryTickets open tickets is about to get a large backlog.
+	// A leader that inherits at least BusyTicketCount open tickets is about to get a large backlog.
 	// It admits no best-effort request for recoveryTimePerTicket each, up to maxRecoveryTime, so that
 	// its own time and the workers' slots go to the in-floor part of that backlog.
-	minRecoveryTickets    = 1024
 	recoveryTimePerTicket = 10 * time.Microsecond
 	maxRecoveryTime       = 400 * time.Millisecond
 )
@@ -77,7 +79,7 @@ func NewLeader(config Config, working *ledger.Ledger) *Leader {
 	l := &Leader{config: config, ledger: working, admitter: admission.New(working), output: outputBuilder{Draft: new(Draft), previous: new(Draft)},
 		scheduler: dispatch.New(dispatch.Config{Shard: config.Shard, Seed: config.Seed}),
 		sessions:  map[protocol.Incarnation]*session{}}
-	if count := working.OpenTicketCount(); count >= minRecoveryTickets {
+	if count := working.OpenTicketCount(); count >= BusyTicketCount {
 		l.recoveryEnd = min(time.Duration(count)*recoveryTimePerTicket, maxRecoveryTime)
 	}
 	return l
