@@ -22,18 +22,9 @@ import (
 const MaxInterval = 5 * time.Millisecond
 
 const (
-	// rateInterval is the time over which the event rate is measured.
-	rateInterval = 100 * time.Millisecond
-	// Pacing starts and stops at these average counts of events in one interval.
-	pacingStartEvents, pacingStopEvents = 2.0, 1.5
 	// itemsPerGoroutine is the work that repays the wake-up of another thread.
 	itemsPerGoroutine = 24
 	maxEventsPerPoll  = 1024
-	// A sleep that ends more than normalLateness late shows that the machine lacks cores. The interval then
-	// grows by latenessFactor times the excess, up to maxStretch times, which lowers the cost of each event.
-	normalLateness = 100 * time.Microsecond
-	latenessFactor = 2
-	maxStretch     = 3
 )
 
 // event is the readiness that a poller reports for one descriptor.
@@ -44,13 +35,11 @@ type event struct {
 
 // Loop polls the sockets that it has adopted.
 type Loop struct {
-	interval time.Duration
-	poller   *poller
-	start    time.Time
-	// waiting is owned by Run.
+	poller *poller
+	start  time.Time
+	// waiting and pacer are owned by Run.
 	waiting readyQueues
-	// lateness is the moving average by which the sleeps between rounds end late. Run owns it.
-	lateness time.Duration
+	pacer   pacer
 	// roundRequested is set from RequestRound until the next call of finishRound.
 	roundRequested atomic.Bool
 	// isWaiting is set while Run may block, and so needs an interrupt.
@@ -69,7 +58,7 @@ func New(interval time.Duration) (*Loop, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the event loop: %w", err)
 	}
-	return &Loop{interval: interval, poller: poller, start: time.Now()}, nil
+	return &Loop{pacer: pacer{interval: interval}, poller: poller, start: time.Now()}, nil
 }
 
 // RequestRound makes Run call finishRound soon. It is cheap during a round.
@@ -86,11 +75,10 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 	defer context.AfterFunc(ctx, l.RequestRound)()
 	var events []event
 	var ready []*Socket
-	var isPaced, hasBacklog bool
+	var hasBacklog bool
 	// drainedAt is the last poll that left no event in the kernel, since Loop.start.
 	var drainedAt time.Duration
 	handleInput := func(index int) { ready[index].handleInput() }
-	rateStart, eventCount := time.Now(), 0
 	for {
 		roundStart := time.Now()
 		l.queueEvents(events, drainedAt)
@@ -106,18 +94,12 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 			return
 		}
 
-		eventCount += max(len(events), 1)
-		if elapsed := roundStart.Sub(rateStart); elapsed >= rateInterval {
-			average := float64(eventCount) * float64(l.interval) / float64(elapsed)
-			isPaced = average >= pacingStartEvents || isPaced && average >= pacingStopEvents
-			rateStart, eventCount = roundStart, 0
-		}
-		switch {
+		switch isPaced := l.pacer.countRound(roundStart, len(events)); {
 		case hasBacklog || len(events) == maxEventsPerPoll || l.hasRescheduled():
 			runtime.Gosched()
 			events = l.poller.poll(events[:0], false)
 		case isPaced:
-			l.sleepAfterRound(roundStart)
+			l.pacer.sleepAfterRound(roundStart, l.poller)
 			events = l.poller.poll(events[:0], false)
 		default:
 			l.poller.setTimeout(delay)
@@ -126,16 +108,6 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 			l.isWaiting.Store(false)
 		}
 	}
-}
-
-// sleepAfterRound pauses between two paced rounds.
-func (l *Loop) sleepAfterRound(roundStart time.Time) {
-	deadline := roundStart.Add(min(l.interval+latenessFactor*max(l.lateness-normalLateness, 0), maxStretch*l.interval))
-	// A round that overran still sleeps, because the runtime polls its own descriptors only when a processor is idle.
-	start := time.Now()
-	duration := max(deadline.Sub(start), time.Nanosecond)
-	l.poller.sleep(duration)
-	l.lateness += (min(max(time.Since(start)-duration, 0), maxStretch*l.interval) - l.lateness) / 32
 }
 
 // queueEvents records the events, which are newer than notBefore, and queues the sockets that need a handler call.

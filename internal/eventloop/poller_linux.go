@@ -28,40 +28,34 @@ type poller struct {
 	attached atomic.Pointer[os.File]
 	raw      syscall.RawConn
 
-	// timer is a timerfd in the runtime's poller. The runtime's own timers round a sleep up to a millisecond.
-	timer    *os.File
-	rawTimer syscall.RawConn
-	// sleepDuration is what startTimer has yet to set, or 0.
-	sleepDuration time.Duration
-	startTimer    func(uintptr) bool
+	sleeper *sleeper
 
 	closeMutex sync.RWMutex // keeps descriptor open during watch
 	isClosed   bool
 }
 
-func newPoller() (*poller, error) {
+// createEpoll returns an epoll instance that os.NewFile adds to the runtime's poller, which needs a non-blocking one.
+func createEpoll() (int, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return 0, err
+	}
+	if err := unix.SetNonblock(descriptor, true); err != nil {
+		return 0, errors.Join(err, unix.Close(descriptor))
+	}
+	return descriptor, nil
+}
+
+func newPoller() (*poller, error) {
+	descriptor, err := createEpoll()
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.SetNonblock(descriptor, true); err != nil { // os.NewFile polls only such descriptors
-		return nil, errors.Join(err, unix.Close(descriptor))
-	}
-	timer, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	sleeper, err := newSleeper()
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
-	p := &poller{descriptor: descriptor, timer: os.NewFile(uintptr(timer), "timerfd")}
-	p.rawTimer, _ = p.timer.SyscallConn() // It fails only for a nil file.
-	p.startTimer = func(timer uintptr) (hasExpired bool) {
-		if p.sleepDuration == 0 {
-			return true
-		}
-		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(p.sleepDuration))}
-		p.sleepDuration = 0
-		_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, timer, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-		return errno != 0
-	}
+	p := &poller{descriptor: descriptor, sleeper: sleeper}
 	p.readOnce = func(uintptr) bool {
 		p.readEvents()
 		return p.eventCount > 0
@@ -133,14 +127,22 @@ func (p *poller) close() {
 	defer p.closeMutex.Unlock()
 	p.isClosed = true
 	p.detach()
-	_, _ = p.timer.Close(), unix.Close(p.descriptor)
+	_, _ = p.sleeper.close(), unix.Close(p.descriptor)
 }
 
-// sleep lets other goroutines run for duration. The sockets' events wake no thread meanwhile.
+// sleep lets other goroutines run for duration. Only the input of an urgent socket ends it early.
 func (p *poller) sleep(duration time.Duration) {
 	p.detach()
-	p.sleepDuration = duration
-	_ = p.rawTimer.Read(p.startTimer) // It fails only after close.
+	p.sleeper.sleep(duration)
+}
+
+// watchUrgent makes the descriptor's input end a sleep, until it is closed.
+func (p *poller) watchUrgent(descriptor int) {
+	p.closeMutex.RLock()
+	defer p.closeMutex.RUnlock()
+	if !p.isClosed {
+		_ = p.sleeper.watch(descriptor) // After a failure, the input waits for the end of the sleep.
+	}
 }
 
 // ReadDescriptor reads what has arrived on a non-blocking socket.

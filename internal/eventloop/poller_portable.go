@@ -68,6 +68,8 @@ func (p *poller) close() {}
 
 func (p *poller) sleep(duration time.Duration) { time.Sleep(duration) }
 
+func (p *poller) watchUrgent(int) {}
+
 // ReadDescriptor reads what has arrived on a non-blocking socket.
 func ReadDescriptor(descriptor int, buffer []byte) (int, error) {
 	count, err := syscall.Read(descriptor, buffer)

@@ -93,6 +93,12 @@ func (s *Socket) Serve(handle func() (done bool)) {
 // IsServing reports whether the caller, which must be the socket's reader, is a Serve handler.
 func (s *Socket) IsServing() bool { return s.isServing }
 
+// SetUrgent lets the socket's input start a round early, for a peer that paces its own output.
+// The rounds then follow that peer's, and on average are at least four fifths of the interval apart.
+func (s *Socket) SetUrgent() {
+	_ = s.control(s.loop.poller.watchUrgent) // A closed socket has no input.
+}
+
 // Reschedule makes the loop call the handler in the next round.
 func (s *Socket) Reschedule() {
 	s.loop.mutex.Lock()

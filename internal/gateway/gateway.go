@@ -91,7 +91,7 @@ type Config struct {
 // DefaultConfig returns the default limits and timeouts.
 func DefaultConfig() Config {
 	return Config{DecisionTimeout: time.Second, ReadTimeout: 30 * time.Second, DrainTimeout: 30 * time.Second,
-		FlushInterval: 2 * time.Millisecond, CoalesceInterval: time.Millisecond,
+		FlushInterval: time.Millisecond, CoalesceInterval: time.Millisecond,
 		MaxRequestBytes: 8 << 20, InFloorBytes: 256 << 20, BestEffortBytes: 512 << 20}
 }
 

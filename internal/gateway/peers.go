@@ -61,6 +61,7 @@ func (g *gateway) MaintainGuard(guard *lifecycle.Guard) {
 	ctx, slot := g.attachSlot(&guard.Attachment)
 	g.goroutines.Go(func() {
 		g.endpoint.Maintain(ctx, guard.Address, pki.RoleGuard, func(conn *transport.Conn) {
+			conn.SetUrgent() // Every request waits for two replies.
 			now := g.lock()
 			slot.current = &peer{conn: conn}
 			g.machine.HandleGuardConnect(now, guard)

@@ -102,6 +102,9 @@ func (c *Conn) Serve(handle func(protocol.Frame, []byte) error) (err error) {
 	return cmp.Or(err, net.ErrClosed)
 }
 
+// SetUrgent is eventloop.Socket.SetUrgent. The connection's Endpoint must have a Loop.
+func (c *Conn) SetUrgent() { c.socket.Conn.(*eventloop.Socket).SetUrgent() }
+
 // HasBufferedInput reports whether more input is already decrypted, so that a
 // reader can batch its work until it would block.
 func (c *Conn) HasBufferedInput() bool { return c.reader.Buffered() > 0 }
