@@ -134,12 +134,18 @@ func (c *cluster) newScheduler(shard protocol.ShardID) *Scheduler {
 	return scheduler
 }
 
-// failOver replaces the scheduler of shard 0, as an election does.
+// failOver replaces the scheduler of every shard, as an election does.
 func (c *cluster) failOver() {
-	scheduler := c.newScheduler(0)
-	c.schedulers[0] = scheduler
+	for shard := range protocol.ShardID(c.shards) {
+		c.failOverShard(shard)
+	}
+}
+
+func (c *cluster) failOverShard(shard protocol.ShardID) {
+	scheduler := c.newScheduler(shard)
+	c.schedulers[shard] = scheduler
 	for _, r := range c.requests {
-		if r.closed || r.tenant.shard != 0 {
+		if r.closed || r.tenant.shard != shard {
 			continue
 		}
 		priority := r.priority
@@ -399,7 +405,7 @@ func (c *cluster) recordSlotTime(r *request, isUseful bool) {
 	if r.start == 0 || overlap <= 0 {
 		return
 	}
-	fraction := float64(overlap) / float64(c.runTime-c.measureFrom) / float64(c.workers*testSlots)
+	fraction := float64(overlap) / float64(c.runTime-c.measureFrom) / float64(c.workers*c.slots)
 	if isUseful {
 		c.useful += fraction
 		r.tenant.usefulTime += overlap

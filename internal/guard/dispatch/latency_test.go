@@ -42,7 +42,7 @@ func assertLatencyFloor(t *testing.T, c *cluster, tenantCount int) {
 		require.Positive(t, tenant.covered, "tenant %d", index)
 		assert.GreaterOrEqual(t, tenant.getOnTimeShare(), 0.999, "tenant %d: %+v", index, tenant)
 	}
-	assert.LessOrEqual(t, c.maxRunning, testSlots)
+	assert.LessOrEqual(t, c.maxRunning, c.slots)
 }
 
 func TestFloorsStepIntoClusterFullOfLongJobs(t *testing.T) {

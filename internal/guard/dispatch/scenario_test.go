@@ -78,6 +78,7 @@ type scenario struct {
 	workers, shards      int
 	gateways             int
 	workersPerAddress    int
+	slots                int // of each worker
 	cancelDelay          func(workerIndex int) time.Duration
 	commitDelay          time.Duration
 	simulator            simulator.Config
@@ -97,11 +98,13 @@ type action struct {
 func newScenario(cancelDelay, commitDelay time.Duration) *scenario {
 	config := simulator.DefaultConfig()
 	config.ServiceTime = testServiceTime
-	return &scenario{seed: *seedFlag, workers: 32, shards: 1, gateways: 4, workersPerAddress: 1, commitDelay: commitDelay, simulator: config,
+	return &scenario{seed: *seedFlag, workers: 32, shards: 1, gateways: 4, workersPerAddress: 1, slots: testSlots, commitDelay: commitDelay, simulator: config,
 		cancelDelay: func(int) time.Duration { return cancelDelay }, measureFrom: 2 * time.Second, runTime: 10 * time.Second}
 }
 
-func (s *scenario) getCapacityRPS() float64 { return float64(s.workers * testCapacityRPS) }
+func (s *scenario) getCapacityRPS() float64 {
+	return float64(s.workers * s.slots * testCapacityRPS / testSlots)
+}
 
 // addContracts adds four uneven contracts that sum to fraction of the capacity and offer their floors from start.
 func (s *scenario) addContracts(fraction float64, start time.Duration) {
@@ -139,8 +142,8 @@ func (s *scenario) buildCatalog() *catalog.Catalog {
 	for index := range s.workers {
 		name := getWorkerName(index)
 		change.Workers = append(change.Workers, catalog.Worker{ID: protocol.WorkerID(index + 1), ModelID: testModel,
-			Registration: protocol.Registration{Name: name, Model: "sim", Address: getWorkerName(index / s.workersPerAddress), Slots: testSlots,
-				CapacityRPS: testCapacityRPS, CancelDelay: s.cancelDelay(index)}})
+			Registration: protocol.Registration{Name: name, Model: "sim", Address: getWorkerName(index / s.workersPerAddress), Slots: uint32(s.slots),
+				CapacityRPS: uint32(s.slots * testCapacityRPS / testSlots), CancelDelay: s.cancelDelay(index)}})
 	}
 	for index, spec := range s.tenants {
 		id := protocol.TenantID(index + 1)

@@ -33,7 +33,7 @@ func (s *scenario) runWithControl() *cluster {
 			for _, scheduler := range c.schedulers {
 				demands = append(demands, &append(scheduler.GetDemand(), protocol.Demand{})[0])
 			}
-			next := control.AllotSlots(uint64(s.workers*testSlots), weights, demands)
+			next := control.AllotSlots(uint64(s.workers*s.slots), weights, demands)
 			if next == nil {
 				return
 			}

@@ -1,0 +1,61 @@
+package dispatch
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/worker/simulator"
+)
+
+// newFewRigidWorkers has 4 large workers that cancel too late, with contracts and best-effort tenants on a shard each.
+func newFewRigidWorkers(shardCount int) *scenario {
+	s := newScenario(250*time.Millisecond, 10*time.Millisecond)
+	s.workers, s.slots, s.shards, s.runTime = 4, 32, shardCount, 12*time.Second
+	small := func(random *rand.Rand) (uint32, uint32) { return 1, 2 + random.Uint32N(10) }
+	large := func(random *rand.Rand) (uint32, uint32) {
+		if random.IntN(100) == 0 {
+			return 1, 400
+		}
+		return 1, 8 + 4*random.Uint32N(10)
+	}
+	s.tenants = []tenantSpec{{floorRPS: 480, rate: 320, size: small}, {floorRPS: 200, rate: 360, size: small}, {floorRPS: 80, clump: 80, size: small},
+		{floorRPS: 40, rate: 32, size: small}, {rate: 1200, size: large}, {clump: 40, size: large}}
+	for index := range s.tenants {
+		s.tenants[index].shard = protocol.ShardID(index % shardCount)
+	}
+	return s
+}
+
+func TestFloorsHoldOnFewRigidWorkers(t *testing.T) {
+	for _, shardCount := range []int{1, 6} {
+		for name, disturb := range map[string]func(*scenario){
+			"elections": func(s *scenario) {
+				for at := 3030 * time.Millisecond; at < s.runTime; at += 2 * time.Second {
+					s.actions = append(s.actions, action{at, (*cluster).failOver})
+				}
+			},
+			"unreachable workers": func(s *scenario) {
+				for index := range s.workers {
+					s.actions = append(s.actions, action{time.Duration(3+2*index) * time.Second, func(c *cluster) {
+						c.unreachable = map[protocol.WorkerID]bool{protocol.WorkerID(index + 1): true}
+					}})
+				}
+			},
+			"hung worker": func(s *scenario) { s.setWorkerFault(s.measureFrom-detectionTime, 1, simulator.Fault{Hang: true}) },
+		} {
+			t.Run(fmt.Sprintf("shards=%d,%s", shardCount, name), func(t *testing.T) {
+				t.Parallel()
+				s := newFewRigidWorkers(shardCount)
+				disturb(s)
+				c := s.runWithControl()
+				assertLatencyFloor(t, c, contractCount)
+				assert.Zero(t, c.sumTenants(0, len(s.tenants)).timedOut)
+			})
+		}
+	}
+}
