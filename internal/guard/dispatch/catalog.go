@@ -122,16 +122,23 @@ func (s *Scheduler) updateContracts() {
 		for _, f := range p.contracts {
 			f.share, f.burst, f.deadline = 0, 0, 0
 		}
-		p.contracts, p.shareSum, p.minDeadline = p.contracts[:0], 0, 0
+		p.contracts, p.shareSum, p.modelShareSum, p.minDeadline = p.contracts[:0], 0, 0, 0
 	}
 	for _, plan := range s.catalog.Plans[s.planIndex:] {
 		for index := range plan.Contracts {
 			s.addContract(&plan.Contracts[index])
 		}
 	}
+	if s.planIndex < len(s.catalog.Plans) {
+		for _, contract := range s.catalog.Plans[s.planIndex].Contracts {
+			p := s.getPool(contract.Model)
+			p.modelShareSum += float64(contract.FloorRPS) * p.nominal
+		}
+	}
 	for _, p := range s.pools {
+		p.modelShareSum = max(p.modelShareSum, p.shareSum)
 		p.updateLimits()
-		p.drained, p.isAllRigid = false, true
+		p.drained, p.isAllRigid = false, len(p.workers) > 0
 		for _, w := range p.workers {
 			// A quarter of the deadline leaves the rest of the slack for the commits.
 			w.rigid = p.minDeadline > 0 && (s.config.Reclaim == ReclaimHeadroom || w.cancelDelay < 0 || w.cancelDelay > p.minDeadline/4)

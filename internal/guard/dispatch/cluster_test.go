@@ -79,6 +79,13 @@ type cluster struct {
 }
 
 func (s *scenario) run() *cluster {
+	if s.shards < *shardsFlag && s.shards == 1 {
+		s.shards = *shardsFlag
+		for index := range s.tenants {
+			s.tenants[index].shard = protocol.ShardID(index % s.shards)
+		}
+		return s.runWithControl()
+	}
 	c := &cluster{scenario: s, now: testEpoch, random: rand.New(rand.NewPCG(s.seed, 0)), catalog: s.buildCatalog(),
 		executions: map[string]*request{}, running: map[protocol.WorkerID]int{}, unreachable: map[protocol.WorkerID]bool{}}
 	var incarnation protocol.Incarnation
@@ -254,7 +261,7 @@ func (c *cluster) submitRequest(t *tenantState) {
 	if t.floorRPS > 0 {
 		r.Features.Deadline, r.Features.FloorRPS = testDeadline, t.floorRPS
 	}
-	if c.learner != nil {
+	if c.learner != nil && t.shard == 0 {
 		r.Proposal = c.learner.propose(&r.Job)
 	}
 	verdict := c.schedulers[t.shard].Submit(c.now, &r.Job)
@@ -364,6 +371,9 @@ func (c *cluster) recordOutcome(r *request, outcome *protocol.Outcome) {
 		c.count(r.Arrival, &t.preempted)
 	case outcome.Cause == protocol.CodeTimeout:
 		c.count(r.Arrival, &t.timedOut)
+		if r.assignment != 0 {
+			c.maxTimeoutAge = max(c.maxTimeoutAge, latency)
+		}
 	}
 	service := r.healthyService
 	if service == 0 {

@@ -41,7 +41,9 @@ type flow struct {
 	meanWait float64
 	// refusedAt is the last refusal of a best-effort job.
 	refusedAt protocol.Time
-	exposure  *exposure // nil until a job is placed by risk
+	// shortStartAt is the last assignment of a short best-effort job that did not wait.
+	shortStartAt protocol.Time
+	exposure     *exposure // nil until a job is placed by risk
 }
 
 func (s *Scheduler) getFlow(features *protocol.Features) *flow {

@@ -56,7 +56,8 @@ type health struct {
 
 	lastCompletion protocol.Time
 	// congested is set from a rejection until the next completion; no job then queues behind the running ones.
-	congested bool
+	congested  bool
+	rejectedAt protocol.Time
 
 	measured      bool
 	failureCount  uint8
@@ -120,6 +121,9 @@ func (w *worker) watchJob(now protocol.Time, job *Job, maxWait time.Duration) {
 	default:
 		return
 	}
+	if w.rigid && p.allottedSlots < p.slotCount {
+		maxWait += toDuration(max(p.shortSeconds, 0)) // behind the short jobs of other shards
+	}
 	dueAt := now.Add(toDuration(seconds*w.getSlowdown()+3*p.overhead+0.01) + maxWait)
 	job.isWatched, w.lastDueAt = true, max(w.lastDueAt, dueAt)
 	if w.watchedCount++; w.dueJob == nil || dueAt < w.dueAt {
@@ -142,9 +146,13 @@ func (w *worker) unwatchJob(job *Job) {
 func (w *worker) checkTimers(now protocol.Time) {
 	p := w.pool
 	w.updateLateness(p.lastCompletion)
+	if w.congested && w.slots < int32(w.declaredSlots) && now.Sub(w.rejectedAt) >= foreignRetryInterval {
+		w.congested = false // it may have no job of this shard to complete
+	}
 	// A later completion elsewhere shows that the delay is not in the log or the network.
-	// A full worker may have no dueJob, because it gets no new job or rejects it.
-	isOverdue := w.dueJob != nil && p.lastCompletion > w.dueAt || w.assigned >= w.slots && w.watchedCount > 0 && p.lastCompletion > w.lastDueAt
+	// A full or late worker may have no dueJob, because it gets no new job or rejects it.
+	isOverdue := w.dueJob != nil && p.lastCompletion > w.dueAt ||
+		(w.assigned >= w.slots || w.isLate) && w.watchedCount > 0 && p.lastCompletion > w.lastDueAt
 	if w.state <= stateSlow && isOverdue {
 		w.setState(now, stateHung)
 	}
@@ -160,7 +168,7 @@ func (w *worker) checkTimers(now protocol.Time) {
 // recordRejection handles an assignment that was undone. If it waited in vain
 // for a slot that should have been released, the worker makes no progress.
 func (w *worker) recordRejection(now protocol.Time, job *Job) {
-	if w.lastCompletion >= job.assignedAt {
+	if w.rejectedAt, w.foreignLimit = now, 0; w.lastCompletion >= job.assignedAt {
 		return
 	}
 	w.congested = true
@@ -180,6 +188,9 @@ func (w *worker) recordOutcome(now protocol.Time, job *Job, outcome *protocol.Ou
 		return
 	}
 	w.failureCount, w.dueJob, w.congested, w.lastCompletion = 0, nil, false, now
+	if w.rigid && job.priority != protocol.PriorityConforming {
+		w.adjustForeignLimit(outcome.WorkerQueue)
+	}
 	p, prompt := w.pool, job.Features.Size.PromptTokens
 	// Timer granularity dominates shorter executions.
 	const minSeconds = 0.002

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/protocol"
@@ -30,6 +31,8 @@ type Job struct {
 	// isProvisional is set while the job counts in flow.provisionalCount. It is in
 	// Scheduler.provisional, by its expiryNode, until it is demoted.
 	isProvisional bool
+	// isReturning is set while the job is in Scheduler.returning, by its queueNode.
+	isReturning bool
 	// expected and bound are the guard's own estimate and upper estimate of the
 	// execution time in seconds, or 0 if unknown.
 	expected, bound float64
@@ -41,9 +44,19 @@ type Job struct {
 	// startsBy is when the worker rejects a job that was promised a slot, or 0.
 	startsBy protocol.Time
 
+	// failsAt, unless 0, is when a job that has lost its gateway or worker fails if it is queued.
+	failsAt protocol.Time
+
 	// While queued:
 	queued                bool
 	queueNode, expiryNode heapNode[Job]
+}
+
+// maxQueueTimeAfterLoss keeps P4: a ticket that has lost its gateway or worker and is not running resolves within 5 s.
+const maxQueueTimeAfterLoss = 3 * time.Second
+
+func (j *Job) limitQueueTime(now protocol.Time) {
+	j.failsAt = cmp.Or(j.failsAt, now.Add(maxQueueTimeAfterLoss))
 }
 
 // lengthClass says how soon a lent slot returns without preemption.

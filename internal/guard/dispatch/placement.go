@@ -19,6 +19,8 @@ const (
 	maxHeadroomOverlap = 0.13
 	// maxLeaderWaitSeconds bounds a conforming job's wait for a free slot in the leader's queue.
 	maxLeaderWaitSeconds = 0.02
+	// crowdedSampleCount workers are compared for a conforming job that must wait for another assured job.
+	crowdedSampleCount = 6
 	// provisionalFactor times the nominal execution time, and at least the deadline, is Placement.DemoteAfter.
 	provisionalFactor = 3
 	// The penalties exceed every other score of a worker.
@@ -40,6 +42,8 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 	var foreign setMask
 	if job.priority == protocol.PriorityConforming {
 		foreign = setForeign
+	} else if job.length == lengthShort {
+		foreign = setForeignIdle
 	}
 	if p.totals.slots == 0 {
 		if p.totals.slowSlots == 0 {
@@ -48,6 +52,10 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 		return tiers{probe, foreign, setSlow}
 	}
 	if job.priority == protocol.PriorityConforming {
+		if job.failsAt != 0 {
+			// It has lost one assignment, and has no time for another wait behind conforming jobs.
+			return tiers{probe, anyFree, anyYielding, setClaimable, foreign, setBacklog, setSlow}
+		}
 		return tiers{probe, anyFree, anyYielding, setClaimable, setBacklog, foreign, setSlow}
 	}
 
@@ -82,9 +90,9 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 		queueable = 0
 	}
 	if borrowed && (ownShare || !p.isBestEffortStarved()) {
-		return tiers{probe, free, anyYielding & allowed, queueable, setSlow}
+		return tiers{probe, free, anyYielding & allowed, queueable, foreign, setSlow}
 	}
-	return tiers{probe, free, setSlow, queueable}
+	return tiers{probe, free, setSlow, queueable, foreign}
 }
 
 // findWorker returns the worker for a job, or nil, and the verdict on the
@@ -195,6 +203,9 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best
 	if proposed != nil && job.expected > 2*p.meanExecution {
 		sampleCount = matchSampleCount
 	}
+	if job.priority == protocol.PriorityConforming && tier&(setClaimable|setBacklog) != 0 {
+		sampleCount = crowdedSampleCount
+	}
 	var bestScore float32
 	// More samples are drawn only while every one so far is outside the subset, late or too slow.
 	for count := 0; count < sampleCount || count < 8 && bestScore >= outsidePenalty; count++ {
@@ -204,12 +215,18 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best
 			// Best-effort jobs yield, but those of light tenants should not have to.
 			load += w.totals.pinned - w.counts[protocol.PriorityBestEffort] + 4*w.lightCount
 		}
+		if job.priority == protocol.PriorityConforming && (tier&anyFree == 0 || job.Features.Size.MaxTokens == 0) {
+			load += w.unboundedCount
+		}
 		if tier&anyFree == 0 || job.length == lengthLong {
 			load += 2 * w.longCount // long jobs make the wait for a slot long
 		}
 		score := float32(load) / float32(max(w.slots, 1))
 		if tier == setForeign {
 			score = float32(w.counts[protocol.PriorityConforming]) / float32(w.declaredSlots)
+		}
+		if tier == setForeignIdle {
+			score = float32(w.assigned-w.slots) / (w.foreignLimit + 1)
 		}
 		if proposed != nil {
 			score += matchWeight * float32(math.Abs(w.logRatio-proposed.logRatio))
@@ -219,7 +236,7 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best
 		}
 		if job.priority == protocol.PriorityConforming && w.isTooSlowFor(job) {
 			score += tooSlowPenalty
-		} else if job.priority == protocol.PriorityConforming && w.isLate {
+		} else if job.priority == protocol.PriorityConforming && (w.isLate || getSecondsBetween(w.rejectedAt, s.tickedAt) < job.flow.deadline) {
 			score += latePenalty
 		}
 		if best == nil || score < bestScore {
@@ -262,6 +279,7 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 	job.isLight = job.priority == protocol.PriorityBestEffort && p.isLight(job.flow)
 	p.countJob(now, job, 1)
 	job.assignedAtStart = uint32(w.assigned)
+	s.scheduleReturn(now, job, queueWait)
 	if job.priority == protocol.PriorityConforming {
 		p.conformingPeak = max(p.conformingPeak, float64(p.counts[protocol.PriorityConforming]-p.totals.stranded))
 	} else if job.Conforming && job.length != lengthLong {
@@ -280,17 +298,22 @@ func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
 	if job.Class != protocol.Assured {
 		return placement
 	}
-	if job.priority == protocol.PriorityConforming && w.sets&setClaimable != 0 {
-		// A slot is certain unless the worker is at fault, so an early rejection may save the deadline.
+	if job.priority == protocol.PriorityConforming && w.sets&(setClaimable|setBacklog|setForeign) != 0 {
+		// A slot should be free long before, so an early rejection may save the deadline.
 		placement.MaxWait = toDuration(max(deadline/3, 4*p.overhead))
+	}
+	// Behind other conforming jobs, which may be far longer than expected, no preemption bounds the wait.
+	isBacklogged := job.priority == protocol.PriorityConforming && w.sets&(setClaimable|setBacklog) == setBacklog
+	if isBacklogged {
+		placement.MaxWait = toDuration(max(deadline/8, p.overhead))
 	}
 	if w.rigid || w.cancelDelay < 0 {
 		return placement
 	}
-	after := deadline
+	const marginFraction = 0.05
+	after, age := deadline, max(getSecondsBetween(job.Arrival, now), 0)
 	if job.Conforming && (job.Features.Stream || job.expected <= deadline) {
-		const marginFraction = 0.05
-		after = p.getSlack(deadline) - marginFraction*deadline - w.cancelDelay - max(getSecondsBetween(job.Arrival, now), 0)
+		after = p.getSlack(deadline) - marginFraction*deadline - w.cancelDelay - age
 		if job.bound > 0 {
 			after += max(deadline*2/3-job.bound*w.getSlowdown()*1.25*p.cost.tailFactor, 0)
 		}
@@ -302,7 +325,16 @@ func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
 		after = 0 // no job here is about to end
 	} else if w.sets&setYielding == 0 {
 		// The preempted job may be a conforming job of a burst, which needs only a little longer.
-		after = max(after, 0) + min(max(deadline/2-getSecondsBetween(w.demotedAt, now), 0), deadline/8)
+		extension := min(max(deadline/2-getSecondsBetween(w.demotedAt, now), 0), deadline/8)
+		if job.Conforming && job.bound > 0 && !job.Features.Stream {
+			// The extension must leave this job its own time.
+			latest := deadline*(1-marginFraction) - 2*p.overhead - w.cancelDelay - age - job.bound*w.getSlowdown()*p.cost.tailFactor
+			extension = min(extension, max(latest-after, 0))
+		}
+		after = max(after, 0) + extension
+	}
+	if isBacklogged {
+		after = min(after, deadline/16)
 	}
 	placement.Preempt, placement.PreemptAfter = true, toDuration(max(after, 0))
 	placement.MaxWait += placement.PreemptAfter + toDuration(w.cancelDelay)

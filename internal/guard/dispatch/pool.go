@@ -37,6 +37,10 @@ type worker struct {
 	counts, lasting [priorityCount]int32
 	// longCount and lightCount are the jobs of lengthLong, and those of light tenants.
 	longCount, lightCount int32
+	// unboundedCount is the conforming jobs without MaxTokens, which may hold their slots for any time.
+	unboundedCount int32
+	// foreignLimit is how many jobs beyond slots, less 1, may use other shards' idle slots.
+	foreignLimit float32
 	health
 
 	id          protocol.WorkerID
@@ -82,7 +86,8 @@ type pool struct {
 	// From the catalog, in seconds and slots:
 	nominal     float64 // declared slots / declared capacity
 	minDeadline float64 // 0 without contracts
-	shareSum    float64
+	// shareSum is over this shard's contracts, and modelShareSum over those of all shards.
+	shareSum, modelShareSum float64
 
 	// Measured, in seconds:
 	cost costModel
@@ -117,8 +122,8 @@ func (p *pool) refreshWorker(w *worker) {
 		if w.slots > 0 {
 			sets, totals = p.classifyNormalWorker(w)
 		}
-		if declared := int32(w.declaredSlots); w.slots < declared && !w.rigid && w.counts[protocol.PriorityConforming] < declared {
-			sets |= setForeign
+		if w.slots < int32(w.declaredSlots) {
+			sets |= w.classifyForeignSlots()
 		}
 	default:
 		totals.stranded = w.counts[protocol.PriorityConforming]
@@ -187,6 +192,9 @@ func (p *pool) countJob(now protocol.Time, job *Job, delta int32) {
 	if job.isLight {
 		w.lightCount += delta
 	}
+	if priority == protocol.PriorityConforming && job.Features.Size.MaxTokens == 0 {
+		w.unboundedCount += delta
+	}
 	job.flow.chargeUsage(now)
 	job.flow.counts[priority] += delta
 	p.refreshWorker(w)
@@ -202,8 +210,10 @@ func (p *pool) updateLimits() {
 		p.overlap = 0
 	}
 	// Concurrency under Poisson arrivals has a variance equal to its mean.
-	mean := p.shareSum * (1 + p.overhead/max(p.nominal, 1e-6))
-	p.reserve = int32(math.Ceil(mean + max(mean/4, 3*math.Sqrt(mean))))
+	// The shards pool their margins, because a conforming job may use the slots of any.
+	transitFactor := 1 + p.overhead/max(p.nominal, 1e-6)
+	margin := max(0.25, 3/math.Sqrt(max(p.modelShareSum*transitFactor, 1e-9)))
+	p.reserve = int32(math.Ceil(p.shareSum * transitFactor * (1 + margin)))
 	p.shortSeconds = p.getSlack(p.minDeadline)
 	p.longSeconds = max(longJobFactor*p.nominal, minLongJobSeconds)
 }

@@ -62,7 +62,11 @@ func (p *pool) getLane(job *Job) *minHeap[flowQueue] {
 func (s *Scheduler) pushJob(job *Job) {
 	f, p := job.flow, job.flow.pool
 	job.queued = true
-	s.expiry.push(&job.expiryNode, job, float64(job.Arrival))
+	timeoutStart := job.Arrival
+	if job.failsAt != 0 {
+		timeoutStart = min(timeoutStart, job.failsAt.Add(-s.catalog.Settings.QueueTimeout))
+	}
+	s.expiry.push(&job.expiryNode, job, float64(timeoutStart))
 	p.countQueuedJob(job, 1)
 	if job.priority == protocol.PriorityConforming {
 		p.conforming.push(&job.queueNode, job, float64(job.Arrival.Add(toDuration(f.deadline))))
@@ -208,9 +212,8 @@ func (p *pool) checkQueueRoom(now protocol.Time, job *Job) (hasRoom bool, shedFo
 	}
 	f := job.flow
 	jobs := f.getQueue(job).jobs
-	if len(jobs) == 0 {
-		// With every slot rigid and reserved, only short jobs ever run.
-		return job.length == lengthShort || p.getPinnedLimit() > 0 || !p.isAllRigid, 0
+	if len(jobs) == 0 || !p.canEverRun(job) {
+		return p.canEverRun(job), 0
 	}
 	// By Little's law, best-effort jobs leave the queue at this rate.
 	holdSeconds := p.meanExecution + p.overhead
@@ -223,5 +226,9 @@ func (p *pool) checkQueueRoom(now protocol.Time, job *Job) (hasRoom bool, shedFo
 	if p.isLight(f) && job.length != lengthLong {
 		return float64(len(jobs)) < max(limit, minLightQueueLength) && wait < maxQueueAge, 0
 	}
-	return float64(len(jobs)) < limit && wait < maxQueueAge, min(max(wait/3, minShedFor), maxShedFor)
+	hasRoom = float64(len(jobs)) < limit && wait < maxQueueAge
+	if p.isAllRigid && job.length != lengthShort && now.Sub(f.shortStartAt) < maxShedFor {
+		return hasRoom, 0 // shedding would also stop the tenant's short jobs, for which there are slots
+	}
+	return hasRoom, min(max(wait/3, minShedFor), maxShedFor)
 }

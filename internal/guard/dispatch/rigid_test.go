@@ -54,8 +54,18 @@ func TestFloorsHoldOnFewRigidWorkers(t *testing.T) {
 				disturb(s)
 				c := s.runWithControl()
 				assertLatencyFloor(t, c, contractCount)
-				assert.Zero(t, c.sumTenants(0, len(s.tenants)).timedOut)
+				assert.Less(t, c.maxTimeoutAge, 5*time.Second, "a ticket that lost its worker waited for queue_timeout")
 			})
 		}
 	}
+}
+
+func TestRigidSlotsAreLentToJobsThatAreAboutToEnd(t *testing.T) {
+	s := newScenario(neverCancels, shortCommit)
+	s.runTime = 6 * time.Second
+	s.addContracts(0.5, 5*time.Second)
+	s.addTenants(3, tenantSpec{rate: 2000, size: newFixedSize(110 * time.Millisecond)})
+	c := s.run()
+	assertLatencyFloor(t, c, contractCount)
+	assert.Greater(t, c.useful, 0.6)
 }

@@ -25,7 +25,10 @@ const (
 	testServiceTime = 70 * time.Millisecond
 )
 
-var seedFlag = flag.Uint64("seed", 1, "seed of the simulated scenarios")
+var (
+	seedFlag   = flag.Uint64("seed", 1, "seed of the simulated scenarios")
+	shardsFlag = flag.Int("shards", 1, "spread the tenants of one-shard scenarios over this many shards; only the checks of P7 then apply")
+)
 
 // sizeFunc draws a request's prompt and output tokens.
 type sizeFunc func(*rand.Rand) (prompt, output uint32)
@@ -177,8 +180,9 @@ type result struct {
 	addedLatencies   []time.Duration // latency minus execution time, of covered completions
 	overrides        [protocol.OverrideCount]int
 	rejections       int
-	maxRunning       int // on one worker, by the simulator's records
-	maxQueued        int // in one scheduler
+	maxRunning       int           // on one worker, by the simulator's records
+	maxTimeoutAge    time.Duration // of the requests that had a worker, and then failed with CodeTimeout
+	maxQueued        int           // in one scheduler
 	modeSwitches     []modeSwitch
 	workersByGateway []map[protocol.WorkerID]bool
 }

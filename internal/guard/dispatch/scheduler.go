@@ -70,8 +70,9 @@ type Scheduler struct {
 	workersByID    []*worker
 	workersVersion uint64
 
-	expiry      minHeap[Job] // every queued job, by arrival
+	expiry      minHeap[Job] // every queued job, by when its queue_timeout began
 	provisional minHeap[Job] // the assigned jobs with a Placement.DemoteAfter, by that time
+	returning   minHeap[Job] // the jobs that pin a slot, by when they are about to end
 	monitor     monitor
 	feed        feedBuffer
 
@@ -140,6 +141,9 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) Verdict {
 		job.flow.refusedAt, job.flow = now, nil
 	case w != nil:
 		verdict.Placement = s.assignJob(now, job, w)
+		if job.length == lengthShort && job.priority == protocol.PriorityBestEffort {
+			job.flow.shortStartAt = now
+		}
 	default:
 		s.pushJob(job)
 	}
@@ -189,8 +193,9 @@ func (s *Scheduler) Enqueue(now protocol.Time, job *Job) {
 }
 
 // Withdraw removes a job from the queue, if it is queued.
-func (s *Scheduler) Withdraw(_ protocol.Time, job *Job) {
+func (s *Scheduler) Withdraw(now protocol.Time, job *Job) {
 	if job.queued {
+		job.limitQueueTime(now)
 		s.removeJob(job)
 		job.flow.pool.drained = false
 	}
@@ -202,6 +207,7 @@ func (s *Scheduler) Unassign(now protocol.Time, job *Job, suspectWorker bool) {
 	if job.worker == nil {
 		return
 	}
+	job.limitQueueTime(now)
 	if suspectWorker {
 		job.worker.quarantine(now, stateUnreachable)
 	} else {
@@ -237,6 +243,10 @@ func (s *Scheduler) Finish(now protocol.Time, job *Job, outcome *protocol.Outcom
 func (s *Scheduler) releaseSlot(now protocol.Time, job *Job, outcome *protocol.Outcome) {
 	w := job.worker
 	w.unwatchJob(job)
+	if job.isReturning {
+		job.isReturning = false
+		s.returning.remove(&job.queueNode)
+	}
 	if job.isProvisional {
 		job.isProvisional = false
 		if job.flow.provisionalCount--; job.priority == protocol.PriorityConforming {
@@ -277,16 +287,22 @@ func (s *Scheduler) NextExpired(now protocol.Time) (*Job, protocol.Code) {
 	if job == nil {
 		return nil, protocol.CodeNone
 	}
-	if now.Sub(job.Arrival) >= s.catalog.Settings.QueueTimeout {
+	if now.Sub(protocol.Time(s.expiry[0].key)) >= s.catalog.Settings.QueueTimeout {
 		s.Withdraw(now, job)
 		return job, protocol.CodeTimeout
 	}
 	for _, p := range s.pools {
 		for _, lane := range &p.lanes[protocol.PriorityBestEffort-protocol.PriorityBorrowed] {
-			if p.shortfall && len(lane) > 0 {
-				job = lane.getMin().jobs.getMin()
+			if len(lane) == 0 {
+				continue
+			}
+			switch job = lane.getMin().jobs.getMin(); {
+			case p.shortfall:
 				s.Withdraw(now, job)
 				return job, protocol.CodeCapacityShortfall
+			case !p.canEverRun(job) && now.Sub(job.Arrival) >= maxQueueAge:
+				s.Withdraw(now, job)
+				return job, protocol.CodePreempted
 			}
 		}
 	}
@@ -310,6 +326,7 @@ func (s *Scheduler) Tick(now protocol.Time) {
 	elapsed := getSecondsBetween(s.tickedAt, now)
 	s.tickedAt = now
 	s.demoteJobs(now)
+	s.unpinJobs(now)
 	for _, p := range s.pools {
 		p.drained = false
 		for _, f := range p.contracts {

@@ -365,3 +365,16 @@ func TestJobThatArrivesAfterItsDeadlineYields(t *testing.T) {
 	assert.Equal(t, protocol.PriorityBorrowed, s.Submit(testEpoch, newJob(assuredTenant, testEpoch.Add(-2*time.Second))).Placement.Priority)
 	assert.Equal(t, protocol.PriorityConforming, s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.Priority)
 }
+
+func TestJobThatLostItsGatewayLeavesTheQueueEarly(t *testing.T) {
+	s := newTestScheduler(0)
+	job, lostAt := newJob(assuredTenant, testEpoch), testEpoch.Add(time.Second)
+	s.Submit(testEpoch, job)
+	s.Withdraw(lostAt, job)
+	s.Enqueue(lostAt.Add(time.Second), job)
+	expired, _ := s.NextExpired(lostAt.Add(maxQueueTimeAfterLoss) - 1)
+	assert.Nil(t, expired)
+	expired, cause := s.NextExpired(lostAt.Add(maxQueueTimeAfterLoss))
+	assert.Same(t, job, expired)
+	assert.Equal(t, protocol.CodeTimeout, cause)
+}

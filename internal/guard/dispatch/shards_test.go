@@ -102,8 +102,13 @@ func TestIdleFloorsAreLentToAnotherShardAndTakenBack(t *testing.T) {
 					s.spreadTenants(s.addTenants(3, tenantSpec{rate: 2000, start: time.Second / 2, size: size}), on(1)...)
 					c := s.runWithControl()
 					assertLatencyFloor(t, c, contractCount)
-					if name == "short" && cancelDelay == fastCancel {
+					switch {
+					case name == "short" && cancelDelay == fastCancel:
 						assert.Greater(t, c.useful, 0.9)
+					case name == "short" && s.commitDelay == shortCommit:
+						assert.Greater(t, c.useful, 0.85)
+					case name == "long" && cancelDelay == neverCancels:
+						assert.Greater(t, c.useful, 0.48)
 					}
 				})
 			})

@@ -21,8 +21,10 @@ const (
 	setClaimable
 	// setBacklog workers can queue a conforming job behind other conforming jobs.
 	setBacklog
-	// setForeign workers have slots of another shard, which a conforming job can preempt in time.
+	// setForeign workers have slots of another shard, which a conforming job can preempt or wait for.
 	setForeign
+	// setForeignIdle workers are rigid, and have slots of another shard that seem idle.
+	setForeignIdle
 	// setSlow workers are slow and have room.
 	setSlow
 	// setQuarantined workers are quarantined and have a free slot.

@@ -1,0 +1,64 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// A rigid worker cannot cancel in time, so its slots return only when their jobs end. This file lends more
+// of them on that one condition: a slot must be free by the time that a conforming job needs it.
+
+// foreignRetryInterval is how long other shards' slots on a worker are left alone after it has rejected a job.
+const foreignRetryInterval = time.Second
+
+// canEverRun reports whether a best-effort job can get a slot. With every slot rigid and reserved, only short jobs do.
+func (p *pool) canEverRun(job *Job) bool {
+	return job.length == lengthShort || p.getPinnedLimit() > 0 || !p.isAllRigid
+}
+
+// scheduleReturn notes when a lent job, just assigned and waiting up to queueWait, will have no more time left than a short job needs.
+func (s *Scheduler) scheduleReturn(now protocol.Time, job *Job, queueWait time.Duration) {
+	w, p := job.worker, job.worker.pool
+	if w.rigid && job.priority != protocol.PriorityConforming && job.length == lengthMedium && job.bound > 0 {
+		job.isReturning = true
+		seconds := job.bound*p.cost.tailFactor*w.getSlowdown() - p.shortSeconds
+		s.returning.push(&job.queueNode, job, float64(now.Add(queueWait+toDuration(seconds))))
+	}
+}
+
+// unpinJobs counts the jobs that are about to end as short, so that they no longer pin their slots.
+func (s *Scheduler) unpinJobs(now protocol.Time) {
+	for len(s.returning) > 0 && s.returning[0].key <= float64(now) {
+		job := s.returning.getMin()
+		s.returning.remove(&job.queueNode)
+		job.worker.pool.countJob(now, job, -1)
+		job.isReturning, job.length = false, lengthShort
+		job.worker.pool.countJob(now, job, 1)
+	}
+}
+
+// classifyForeignSlots returns the sets of a normal worker on which other shards have slots.
+// This shard does not know their jobs. On a rigid worker it infers their load from its own jobs' waits.
+func (w *worker) classifyForeignSlots() (sets setMask) {
+	if w.rigid && w.congested {
+		return 0
+	}
+	if w.counts[protocol.PriorityConforming] < int32(w.declaredSlots) {
+		sets = setForeign
+	}
+	if w.rigid && float32(w.assigned-w.slots) <= w.foreignLimit {
+		sets |= setForeignIdle
+	}
+	return sets
+}
+
+// adjustForeignLimit follows a completed job's wait on the worker: the limit grows while jobs start at once.
+func (w *worker) adjustForeignLimit(workerQueue time.Duration) {
+	const increase, decrease, waitDivisor = 0.25, 0.5, 16
+	if workerQueue.Seconds() > w.pool.meanExecution/waitDivisor {
+		w.foreignLimit = max(w.foreignLimit-decrease, 0)
+	} else {
+		w.foreignLimit = min(w.foreignLimit+increase, float32(int32(w.declaredSlots)-w.slots)*float32(1+w.pool.overlap))
+	}
+}
