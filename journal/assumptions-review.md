@@ -54,7 +54,7 @@ These were checked by reading only.
 | 11edf67: session tests wait for a steady relay | **Confirmed.** Only the setups changed; every assertion remains, and two were added |
 | 745bd06: `snapshot received` moves to the replay test | **Confirmed.** It is now required of each guard, after its precondition, and P1 to P6 are checked as before. No test now requires a snapshot transfer after log damage, only that the replica catches up |
 | The generator reads a stream's `result_expired` as completed | **Confirmed.** That is the code's documented meaning, and it is still compared with the logged outcome |
-| 002115e: the simulation waits for staged clock steps | **Slightly weaker.** The wait is bounded by the same timeout, but floors are no longer offered while cluster time is catching up |
+| 002115e: the simulation waits for staged clock steps | **Slightly weaker.** The wait is bounded by the same timeout, but floors are no longer offered while cluster time is catching up. The wait has since been removed; see bug 14 in simulation.md |
 | 002115e: the simulation tolerates a false shortfall after two guard faults | **Rejected.** The check was right: an outage of the guard must not make healthy workers dead. This is an open violation of P2 (9 of 8,000 seeds, by its author's count), which the test then tolerated. 0b38411 restored the check and removed most cases; see simulation.md |
 | 4ae6e81, f938950 and bf2583f: renames and a shared `TestMain` | No rule changed |
 

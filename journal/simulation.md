@@ -11,7 +11,7 @@ tests cover a few dozen schedules an hour and cannot repeat one.
 |---|---|
 | Run the real processes under a virtual clock | Not built. It would cover the drivers too, but goroutine order is not seedable, so a failure could not be replayed. |
 | Replace Raft with an ideal log | Not built. The Raft core is about 60% of a seed's processor time, but failover timing is what P1 depends on. |
-| The production state machines and encodings, with drivers written again | Chosen. About 0.14 s of one core for 11.6 simulated seconds, on a shared machine. The cost is a second copy of the guard's routing, which must follow the first. |
+| The production state machines and encodings, with drivers written again | Chosen. About 0.14 s of one core for 11.6 simulated seconds, on a shared machine. Routing, pacing and the worker's choice of a guard were at first written twice; see below. |
 
 Connections behave like TCP instead of dropping single messages, because the sessions assume order. That choice found
 bugs 2 and 3: data that a partition blocked arrives seconds later, even after its sender died.
@@ -71,7 +71,7 @@ ended. The strict check found that within the same 8,000 seeds.
 | bf628cc | 4,000, in batches of 1,000 | No violation. The open limit occurred 3 times, twice in one batch, which exceeds the bound of 1 for a batch of that size |
 | 0b38411 | 100,000 in 873 s of 22 shared cores | 5 failures, with the strict check of false shortfalls |
 
-Three of the five were traced, and none is fixed:
+Three of the five were traced at the time (bugs 10 and 11 below):
 
 - Seeds 10609 and 24879 (P2) have ten or more guard faults within 3 s. In 10609 the last outage lasts 0.8 s, under the
   1 s gap that starts a grace period. A lower threshold would let frequent elections keep a dead worker alive. Seeds 50714
@@ -80,7 +80,66 @@ Three of the five were traced, and none is fixed:
   reaches it. A heartbeat could carry the lease clock of the last answer that the worker received, and renew nothing when
   that is old. Over real TCP the missing acknowledgements should stall the sender too; that was not tested.
 
-## Known gap, from reading
+## Sharing the drivers' logic
 
-- A floor that moves between shards at full capacity waits for the donor's acknowledgement or its 2 s lease. If the donor
-  has no majority, the recipient's new floor can begin up to 1.3 s before its reservation.
+The second copy had drifted: it never returned a shard to its preferred leader, and counted entries in flight where the product counts
+steps. Both now call `routing.Router`, `routing.HandoverPolicy`, `routing.CatalogHistory`, `control.Sequencer`, `shard.Pipeline`,
+`clock.GuardClock` and `guardlink.Selector`. The handover policy in the simulation then led to bug 15. Timers, peer pings and the
+connections that carry Stops are still written twice.
+
+A profile of 400 seeds (0.10 s each) has no cheap gain: 63% is the Raft core and library, and no function has more than 3% of its own.
+
+## Bug 10: false shortfalls, again
+
+One failure in 25,000 seeds is too rare to compare designs on. A temporary variant ran only guard outages, one fault every 200 ms
+for 60 s, with floors equal to capacity and no load. It is called the stress below.
+
+The guess in the section above, that `outageGap` was the cause, was wrong. In the traces of seeds 50714 and 54174 a leader was reachable
+for most of the lease, but the worker was elsewhere: it dialed one guard every 250 ms to 1 s, and closed the oldest of three connections.
+
+| Worker | Check | False shortfalls in stress seeds |
+|---|---|---|
+| One guard at a time | Original | 24 of 1,000 |
+| One guard at a time | With cut-off workers | 22 of 1,000 |
+| Every guard, one dial each 80 ms; the oldest connection replaced each second | Original | 4 of 2,000 |
+| The same | With cut-off workers | 2 of 3,000 |
+| Connections replaced only when pings go unanswered | With cut-off workers | 1 of 3,000 |
+| That, with resends and 400 ms before the first dial while pings are answered (chosen) | With cut-off workers | 4 of 3,000 |
+
+The last row gives up a little for failovers under load: with 2,000 worker processes, each control election had caused 2,300 handshakes
+in the second in which the new leaders were busiest. The lease rules did not change, so a dead worker expires as before. A longer grace
+after shorter gaps was not built: one election of 350 ms would have kept a dead worker for 2.4 s.
+
+The check was wrong in one respect. Partitions of single guards from the workers can overlap, so that a worker reaches no running guard
+for a whole lease. It must then expire, but the check took it for healthy. It now counts a worker as cut off after 0.8 s without any
+route to a control leader. The remaining failures that were traced had about 0.7 s without a route, and elections that added up to 0.2 s each
+to the lease clock. No rule can tell those from a dead worker within 2 s; the threshold was not lowered to hide them.
+
+## Bugs 11 to 16
+
+| | Found by | Bug | Fix | Test |
+|---|---|---|---|---|
+| 11 | Seed 28148 | **A worker that could not receive kept its lease (P4).** | Its heartbeats' send time stops 200 ms after the last answer, so the rules for delayed heartbeats expire it. A new field for the last answer was not needed. The check of 2 s now covers inbound partitions | `TestWorkerThatReceivesNoAnswersExpires` |
+| 12 | 2 of 2,000 stress seeds | **A group without a leader for good.** A wiped replica recovered through the leader, but a follower held a higher sequence from an earlier recovery. Followers never spoke to each other, so that surfaced in the next election, and the replica began another recovery with no leader to admit it | Followers exchange their status while there is a leader | `TestRecoveredReplicaVotesDespiteAFollowersOlderRecord` |
+| 13 | Reading; then 2 of 500 seeds with a new check | **A moved floor began before its reservation (P1).** | Lease limits; see below | `TestMovedFloorIsReservedBeforeItBegins` |
+| 14 | Offering floors during clock steps again | **A step of cluster time failed fresh tickets.** A step of 1 s ended a `queue_timeout` of 1 s. With steps of 100 ms, gateways lagged by up to 350 ms, so requests looked late, lost their priority and were preempted | Catch up by 25%, at most 25 ms at once, and advance every clock to each catalog's time | `TestSteerMakesAStepOfSecondsInStages`, and 30% of the seeds |
+| 15 | Seed 203802 | **Requests from an earlier term were admitted.** A deposed leader kept its input queue. When it led again 3 s later, tickets that nobody held took its slots for 1 s | The queue is emptied when the term changes | `TestNewTermDiscardsQueuedRequests` |
+| 16 | 1 of 3,000 stress seeds | **Bug 13 again, with several changes in one second.** Holds have no window, so those of a later plan blocked the increase of an earlier one | A change waits while an increase is pending | `TestChangeWaitsForAPendingIncreaseButNotForAShortfall` |
+
+Commit 002115e had made the simulation wait for clock steps, and for at least 500 ms, before its last floors. That hid bug 14. Both waits
+are gone.
+
+### Options for bug 13
+
+A change must take effect within 2 s of its commit, and a silent donor holds its capacity for a lease of 2 s. One of them has to give.
+
+| Option | Why not |
+|---|---|
+| Begin the plan after the lease, 2.4 to 3.4 s after the commit | Breaks the 2 s |
+| Postpone the floor when the hold is still there | The window that `apply` reported would be wrong |
+| A lease of 1.5 s | Every control outage would stop admission sooner |
+| Pause the control log before the commit | Delays worker expiry and ages every catalog |
+| Log a limit on the donors' leases first, and commit later (chosen) | `apply` takes 0.4 to 1.4 s longer for a move, and a donor's lease is 1.4 to 2 s meanwhile |
+
+A limit is a `Hold` without a plans version, so the catalog's format is unchanged. With a limit for each shard the Promela model
+had 37M states; with one for both it has 2.8M.
