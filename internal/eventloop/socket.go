@@ -40,8 +40,10 @@ type Socket struct {
 	handlerMutex sync.Mutex // held during a handler call; protects the fields below
 	handler      func() bool
 	readBudget   int
-	// isServing is set by Serve's goroutine while Read must not block.
+	// isServing is set while Read must not block.
 	isServing bool
+	// next is that of ServeThen, until it is started.
+	next atomic.Pointer[func()]
 
 	mutex      sync.Mutex // held during each system call; protects descriptor
 	descriptor int        // -1 once closed
@@ -73,21 +75,38 @@ func (l *Loop) Adopt(conn net.Conn) (*Socket, error) {
 	return s, nil
 }
 
-// Serve makes the loop call handle whenever input may have arrived, and returns once handle
-// reports done or the socket is closed. handle must not block, and must Read until ErrWouldBlock unless done.
-// The handlers of different sockets may run concurrently.
-func (s *Socket) Serve(handle func() (done bool)) {
+// ServeThen makes the loop call handle whenever input may have arrived, from its next round on. Once handle
+// reports done or the socket is closed, next runs on a new goroutine; until then the socket needs none.
+// handle must not block, and must Read until ErrWouldBlock unless done. The handlers of different sockets may run concurrently.
+func (s *Socket) ServeThen(handle func() (done bool), next func()) {
 	s.handlerMutex.Lock()
-	defer s.handlerMutex.Unlock()
 	s.handler, s.isServing = handle, true
-	// The first call needs no round: it covers the input that arrived earlier.
-	s.callHandlerLocked()
-	for s.handler != nil && !s.IsClosed() {
-		s.handlerMutex.Unlock()
-		<-s.reader.signal
-		s.handlerMutex.Lock()
+	s.next.Store(&next)
+	s.handlerMutex.Unlock()
+	if s.IsClosed() {
+		s.stopServing()
+	} else {
+		s.Reschedule() // for the input that arrived earlier
 	}
-	s.handler, s.isServing = nil, false
+}
+
+// Serve is ServeThen for a caller that waits for the end.
+func (s *Socket) Serve(handle func() (done bool)) {
+	ended := make(chan struct{})
+	s.ServeThen(handle, func() { close(ended) })
+	<-ended
+}
+
+// stopServing starts ServeThen's next, after any running handler call.
+func (s *Socket) stopServing() {
+	if next := s.next.Swap(nil); next != nil {
+		go func() {
+			s.handlerMutex.Lock()
+			s.handler, s.isServing = nil, false
+			s.handlerMutex.Unlock()
+			(*next)()
+		}()
+	}
 }
 
 // IsServing reports whether the caller, which must be the socket's reader, is a Serve handler.
@@ -123,18 +142,12 @@ func (s *Socket) recordEvent(event event) bool {
 
 func (s *Socket) handleInput() {
 	s.handlerMutex.Lock()
-	if s.handler != nil {
-		s.callHandlerLocked()
-	}
+	defer s.handlerMutex.Unlock()
 	if s.handler == nil {
 		s.reader.notify()
-	}
-	s.handlerMutex.Unlock()
-}
-
-func (s *Socket) callHandlerLocked() {
-	if s.readBudget = readBudgetBytes; s.handler() {
+	} else if s.readBudget = readBudgetBytes; s.handler() {
 		s.handler = nil
+		s.stopServing()
 	} else if s.readBudget <= 0 {
 		s.Reschedule()
 	}
@@ -231,6 +244,7 @@ func (s *Socket) Close() (err error) {
 	})
 	s.reader.notify()
 	s.writer.notify()
+	s.stopServing()
 	return errors.Join(closedErr, err)
 }
 

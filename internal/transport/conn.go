@@ -139,6 +139,7 @@ func (c *Conn) Flush() {
 	if len(output) == 0 {
 		return
 	}
+	c.socket.reserve(len(output))
 	if _, err := c.tls.Write(output); err != nil {
 		c.Close()
 		return

@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -63,6 +64,16 @@ func (s *socket) Write(data []byte) (int, error) {
 	s.pending = append(s.pending, data...)
 	s.mutex.Unlock()
 	return len(data), nil
+}
+
+// reserve makes room for the TLS records of a large plaintext, which would otherwise grow pending many times.
+func (s *socket) reserve(plaintextBytes int) {
+	const recordOverheadDivisor = 64
+	if plaintextBytes > retainedBufferBytes/4 && plaintextBytes <= MaxBacklogBytes {
+		s.mutex.Lock()
+		s.pending = slices.Grow(s.pending, plaintextBytes+plaintextBytes/recordOverheadDivisor)
+		s.mutex.Unlock()
+	}
 }
 
 func (s *socket) flush() {

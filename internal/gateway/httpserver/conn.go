@@ -168,13 +168,45 @@ func (c *Conn) evict() {
 	c.close()
 }
 
-func (c *Conn) serve() {
-	defer c.releaseInput()
-	// A handshake cannot resume after eventloop.ErrWouldBlock.
+// start begins to serve the connection, without blocking.
+func (c *Conn) start() {
 	secure, isSecure := c.stream.(*tls.Conn)
-	for isConnected := !isSecure || secure.Handshake() == nil; isConnected && c.waitForHeader(); {
-		c.serveRequest()
+	if !isSecure {
+		c.park()
+		return
 	}
+	go func() { // A handshake cannot resume after eventloop.ErrWouldBlock.
+		if secure.Handshake() == nil {
+			c.park()
+		} else {
+			c.finish()
+		}
+	}()
+}
+
+// park leaves the connection to the event loop until a request needs a goroutine. A waiting
+// connection has none, because every garbage collection would scan its stack.
+func (c *Conn) park() {
+	c.hasParsedHeader = false
+	c.socket.ServeThen(c.serveOnLoop, c.serveOnGoroutine)
+}
+
+// serveOnGoroutine serves one request that may wait, or ends the connection.
+func (c *Conn) serveOnGoroutine() {
+	if !c.hasParsedHeader {
+		if !c.waitForRequest() {
+			c.finish()
+			return
+		}
+		c.headerError = c.readHeader()
+	}
+	c.serveRequest()
+	c.park()
+}
+
+// finish closes a connection whose input has ended.
+func (c *Conn) finish() {
+	defer c.releaseInput()
 	c.mutex.Lock()
 	listener := c.listener
 	c.mutex.Unlock()
@@ -185,18 +217,6 @@ func (c *Conn) serve() {
 		c.socket.waitUntilDrained()
 	}
 	c.close()
-}
-
-// waitForHeader leaves the connection to the event loop until a request needs this goroutine, and reads its header.
-func (c *Conn) waitForHeader() bool {
-	c.hasParsedHeader = false
-	if c.socket.Serve(c.serveOnLoop); c.hasParsedHeader {
-		return true
-	} else if !c.waitForRequest() {
-		return false
-	}
-	c.headerError = c.readHeader()
-	return true
 }
 
 // waitForRequest blocks until the next request starts and the previous response is written.

@@ -36,7 +36,7 @@ func (c *Conn) releaseInput() {
 }
 
 // serveOnLoop is the connection's handler on the event loop. It serves one request
-// that has arrived whole, and leaves whatever may wait to the connection's goroutine.
+// that has arrived whole, and leaves whatever may wait to a goroutine.
 func (c *Conn) serveOnLoop() (needsGoroutine bool) {
 	prefetch.Value(c)
 	if c.input == nil {

@@ -1,7 +1,7 @@
 // Package httpserver is the gateway's HTTP/1.1 front end, on fasthttp's header parser.
 //
 // The event loop parses a request that arrives whole, passes it to the handler and
-// detects a disconnect. A connection's goroutine runs only for what may wait: a TLS
+// detects a disconnect. A connection has a goroutine only for what may wait: a TLS
 // handshake, a large or slow request, or throttling. Any goroutine writes the response
 // without blocking. journal/front-end.md and journal/event-loop.md compare other designs.
 package httpserver

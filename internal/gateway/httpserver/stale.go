@@ -21,14 +21,14 @@ func (s *Server) startConn(conn *Conn, stale chan<- *Conn) {
 		default:
 		}
 	}
-	go conn.serve()
+	conn.start()
 }
 
 // startStaleConns serves the connections from stale at a limited rate, until it is closed.
 func startStaleConns(stale <-chan *Conn) {
 	count := 0
 	for conn := range stale {
-		go conn.serve()
+		conn.start()
 		if count++; count >= staleBatchPerProcessor*runtime.GOMAXPROCS(0) {
 			count = 0
 			time.Sleep(staleBatchInterval)
