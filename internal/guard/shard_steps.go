@@ -20,7 +20,7 @@ const (
 	// minPacedProcessors is the GOMAXPROCS from which one processor can be spared to sleep between rounds.
 	minPacedProcessors = 4
 	// concurrentLookupKeys is the batch size from which the archive lookup overlaps the learner call.
-	concurrentLookupKeys = 512
+	concurrentLookupKeys = 128
 )
 
 func getRoundInterval() time.Duration {
