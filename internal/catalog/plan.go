@@ -3,7 +3,7 @@ package catalog
 import (
 	"cmp"
 	"math"
-	"slices"
+	"sort"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/codec"
@@ -72,8 +72,12 @@ func (p *Plan) Code(c *codec.Coder) {
 
 // FindContract returns the tenant's contract for the model, or nil.
 func (p *Plan) FindContract(tenant protocol.TenantID, model protocol.ModelID) *Contract {
-	index, found := slices.BinarySearchFunc(p.Contracts, Contract{Tenant: tenant, Model: model}, CompareContracts)
-	if !found {
+	// It runs for every request, and slices.BinarySearchFunc would copy two contracts for each comparison.
+	index := sort.Search(len(p.Contracts), func(index int) bool {
+		contract := &p.Contracts[index]
+		return uint64(contract.Tenant)<<16|uint64(contract.Model) >= uint64(tenant)<<16|uint64(model)
+	})
+	if index == len(p.Contracts) || p.Contracts[index].Tenant != tenant || p.Contracts[index].Model != model {
 		return nil
 	}
 	return &p.Contracts[index]

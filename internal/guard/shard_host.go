@@ -11,7 +11,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/floorguard/floorguard/internal/codec"
 	"github.com/floorguard/floorguard/internal/guard/ledger"
 	"github.com/floorguard/floorguard/internal/guard/record"
 	"github.com/floorguard/floorguard/internal/guard/routing"
@@ -146,7 +145,7 @@ func (h *shardHost) Snapshot() func(io.Writer) error {
 	return func(writer io.Writer) error {
 		err := h.archive.Sync(snapshot.Generation)
 		if err == nil {
-			_, err = writer.Write(codec.Append(nil, snapshot))
+			_, err = writer.Write(snapshot.Encode())
 		}
 		return err
 	}

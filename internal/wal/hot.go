@@ -16,8 +16,18 @@ const (
 	maxHotBytes = 32 << 20
 )
 
-// recycledName is a released hot file of full size, which saves zeroing the next one.
-var recycledName = filepath.Join(hotDirectory, "recycled")
+// recycledNames are for released hot files of full size, which save zeroing the next ones. A snapshot releases two or three.
+var recycledNames = []string{filepath.Join(hotDirectory, "recycled"), filepath.Join(hotDirectory, "recycled-2"), filepath.Join(hotDirectory, "recycled-3")}
+
+// findRecycledName returns the first of recycledNames for which matches accepts the result of Stat.
+func (s *Store) findRecycledName(matches func(vfs.FileInfo, error) bool) (string, bool) {
+	for _, name := range recycledNames {
+		if matches(s.fileSystem.Stat(s.getPath(name))) {
+			return name, true
+		}
+	}
+	return "", false
+}
 
 // hotWriter is a hot file that is open for writing.
 type hotWriter struct {
@@ -47,8 +57,8 @@ func (s *Store) createHotFile(ctx context.Context, number uint64, size int64, fi
 		prefix = append(prefix, data...)
 		file.recordFrame(first.batches, len(data))
 	}
-	if info, statError := s.fileSystem.Stat(s.getPath(recycledName)); statError == nil && info.Size() >= size {
-		err = s.reuseHotFile(ctx, formatHotName(number), prefix)
+	if recycledName, found := s.findRecycledName(func(info vfs.FileInfo, err error) bool { return err == nil && info.Size() >= size }); found {
+		err = s.reuseHotFile(ctx, recycledName, formatHotName(number), prefix)
 	} else {
 		err = s.writeFile(ctx, formatHotName(number), func(writer io.Writer) error {
 			_, err := writer.Write(prefix)
@@ -65,7 +75,7 @@ func (s *Store) createHotFile(ctx context.Context, number uint64, size int64, fi
 	return s.openHotFile(file)
 }
 
-func (s *Store) reuseHotFile(ctx context.Context, name string, prefix []byte) error {
+func (s *Store) reuseHotFile(ctx context.Context, recycledName, name string, prefix []byte) error {
 	file, err := s.fileSystem.OpenReadWrite(s.getPath(recycledName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -164,8 +174,9 @@ func (s *Store) releaseHotFiles(snapshotIndex uint64) error {
 			break
 		}
 		name := formatHotName(file.Number)
-		_, err := s.fileSystem.Stat(s.getPath(recycledName))
-		if errors.Is(err, fs.ErrNotExist) && file.Size == s.options.MaxHotBytes {
+		var err error
+		recycledName, isUnused := s.findRecycledName(func(_ vfs.FileInfo, err error) bool { return errors.Is(err, fs.ErrNotExist) })
+		if isUnused && file.Size == s.options.MaxHotBytes {
 			err = s.renameFile(name, recycledName)
 		} else {
 			// One sync per file, because a crash must not leave a gap in the file numbers.

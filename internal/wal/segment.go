@@ -19,6 +19,8 @@ const (
 	maxSegmentBytes = 1 << 30
 	// segmentBlockBytes is the uncompressed size from which a block of entries is closed.
 	segmentBlockBytes = 1 << 20
+	// maxConcurrentEncoders replaces the default of one for each core. Blocks use them in turn, and each holds megabytes.
+	maxConcurrentEncoders = 4
 )
 
 var (
@@ -28,7 +30,8 @@ var (
 	// The constructors fail only for invalid options. Higher levels save 2% of the bytes for 70%
 	// more CPU (journal/log-and-recovery.md).
 	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(true), zstd.WithWindowSize(segmentBlockBytes))
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(true), zstd.WithWindowSize(segmentBlockBytes),
+			zstd.WithEncoderConcurrency(maxConcurrentEncoders))
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {

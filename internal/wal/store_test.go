@@ -239,12 +239,12 @@ func TestReleasedFilesAreRecycled(t *testing.T) {
 	_, err := store.WriteSnapshot(t.Context(), SnapshotInfo{Checkpoint: Checkpoint{Index: 290}, Term: 1}, func(io.Writer) error { return nil })
 	require.NoError(t, err)
 	require.NoError(t, store.Release(t.Context(), Checkpoint{Index: 290}))
-	_, err = options.FileSystem.Stat(store.getPath(recycledName))
+	_, err = options.FileSystem.Stat(store.getPath(recycledNames[0]))
 	require.NoError(t, err)
 	for index := uint64(301); index <= 500; index++ {
 		require.NoError(t, errors.Join(store.Append(t.Context(), buildBatch(index, 100)), store.Maintain(t.Context())))
 	}
-	_, err = options.FileSystem.Stat(store.getPath(recycledName))
+	_, err = options.FileSystem.Stat(store.getPath(recycledNames[0]))
 	require.ErrorIs(t, err, os.ErrNotExist)
 	require.NoError(t, store.Close())
 	contents := readContents(t, options)

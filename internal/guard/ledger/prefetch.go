@@ -20,16 +20,21 @@ func (l *Ledger) Prefetch(records []record.Record) {
 			l.PrefetchKey(&keys[len(keys)-1])
 			l.PrefetchAccount(next.Attempt.Tenant, next.Attempt.Model)
 		case *record.Outcome:
-			if slot, found := l.PrefetchTicket(next.Ticket); found {
+			l.PrefetchSlot(next.Ticket)
+		}
+	}
+	for _, next := range records {
+		if outcome, isOutcome := next.(*record.Outcome); isOutcome {
+			if slot, found := l.PrefetchTicket(outcome.Ticket); found {
 				slots = append(slots, slot)
 			}
 		}
 	}
-	for _, slot := range slots {
-		l.PrefetchKey(&l.tickets[slot].Key)
-	}
 	for index := range keys {
 		l.PrefetchKeyChain(&keys[index])
+	}
+	for _, slot := range slots {
+		l.PrefetchKey(&l.tickets[slot].Key)
 	}
 	l.prefetchKeys, l.prefetchSlots = keys, slots
 }

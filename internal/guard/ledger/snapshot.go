@@ -83,8 +83,32 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	codec.SliceFunc(c, &s.tickets, codeTicket)
 	codec.SliceFunc(c, &s.accounts, codeAccount)
 	codec.SliceFunc(c, &s.gateways, codeGateway)
-	s.closed = [][]requestid.Entry{slices.Concat(s.closed...)}
-	codec.Slice(c, &s.closed[0])
+	if c.Decoding() {
+		s.closed = make([][]requestid.Entry, 1)
+		codec.Slice(c, &s.closed[0])
+		return
+	}
+	// The chunks are encoded as one slice.
+	closedCount := uint64(s.countClosed())
+	codec.Uint(c, &closedCount)
+	for _, chunk := range s.closed {
+		for index := range chunk {
+			chunk[index].Code(c)
+		}
+	}
+}
+
+// Encode is codec.Append to a buffer that rarely needs to grow.
+func (s *Snapshot) Encode() []byte {
+	const typicalEntryBytes, typicalTicketBytes = 52, 96
+	return codec.Append(make([]byte, 0, typicalEntryBytes*s.countClosed()+typicalTicketBytes*len(s.tickets)), s)
+}
+
+func (s *Snapshot) countClosed() (count int) {
+	for _, chunk := range s.closed {
+		count += len(chunk)
+	}
+	return count
 }
 
 func codeTicket(c *codec.Coder, ticket *Ticket) {
