@@ -62,3 +62,67 @@ cause that could be reproduced. The benchmark now fails when the leader changes.
 - **No Raft goroutine.** Network readers, proposers and the disk writer step the core under one mutex. A design with a loop
   goroutine was not built, so the gain is not measured. A lone 128-byte commit takes 0.39 to 0.46 ms, against 0.38 ms for the
   prototype's bare write and `fdatasync`.
+
+## Elections under load
+
+### Problem
+
+Near peak on separate machines, one guard fault caused further elections and stalled admission for seconds. It was reproduced with
+`benchmarks/decisions` at 150,000 requests/s on three guard machines and one load machine, each with 8 vCPUs and about 3 ms apart. The
+leader was killed, wiped or made unable to receive, and returned after 4 s. A log line for each suspicion gave the sequence of events.
+
+| Fault, one run each | Before (`7dfddc3`): further changes of leader; worst second's added p99 | After (`b33b4e8`) |
+|---|---|---|
+| Kill and restart | 2; 737 ms, at the restart | 0; 270 ms |
+| Cannot receive, then healed | 0; 606 ms, at the healing | 0; 491 ms |
+| Wipe and restart | 1, and two failed transfers; 4,325 ms | 0; 786 ms at the kill, at most 104 ms in the catch-up |
+| Pause and resume | Not run | 0; 319 ms |
+
+Without a fault the p99 was 50 to 108 ms. The worst seconds of the second column's second and third runs coincide with one machine losing 1 to 2
+cores to other guests while it led. That machine reached 540 ms before any fault, so these runs show the counts of elections better than the latency.
+
+### Causes
+
+1. **A pair of these machines carries only 37 MB/s**, and the log takes about 15 of them. The library sends a lagging follower 8 MiB at once, so both
+   groups' heartbeats waited behind it. Copying that burst also silenced the leader toward the healthy follower for over 40 ms.
+2. **The library repeats a 256 KiB probe for every heartbeat response.** A guard that resumes after 4 s answers 400 queued heartbeats before its first
+   sync, and is owed 100 MB. This was found by reading the source. It needs no high rate, only 256 KiB of missed log.
+3. **Leadership was handed to the replica that was catching up.** It won the control group, so the shard leader's catalog went stale behind the
+   saturated link, and the shard leader twice stopped proposals for 400 ms to transfer to it.
+4. **The timeout forgot too soon.** The first false suspicion of each run came at 40 ms: the gaps of 20 to 27 ms before it had no effect.
+5. **A leader that stepped down for silence always cost an election**, even when one follower was down and nobody could replace it.
+
+Wrong guesses: packet loss (under 10 segments a second were retransmitted), and a restarted replica's missing jitter history (it cannot depose a leader
+alone). A saturated pair also did not delay pings to a third machine, so a separate connection for the control group was not built.
+
+### Pacing the catch-up
+
+| Option | Result |
+|---|---|
+| A smaller `MaxInflightBytes` | Not built: it also caps a healthy follower at one window for each round trip |
+| A fixed rate | Not built: a rate that suits this network cannot keep up with 1M decisions/s |
+| **What is proposed, plus 256 KiB each round trip** | Always gains on the leader, and queues at most 256 KiB on any link |
+
+Simulated with 10 MB/s of log and 32 MB/s for each machine (`TestCatchUpDoesNotDelayCommits`), the longest gap between commits fell from 269 to 774 ms to
+under 30 ms, for a restart, a wipe and a resumed leader. The cost is a slower catch-up on a long link: 256 KiB in 70 ms is 3.7 MB/s.
+
+### The timeout under load
+
+An election at 1,500 requests/s costs about 15 ms after its detection. At 180,000/s over HTTP on separate machines, a false one cost 1.3 s: the new leader
+rebuilds 26,000 tickets, decides the backlog at once, and fills every slot. Waiting is therefore cheaper the higher the load.
+
+| Least timeout at 12 MiB/s of log | Result |
+|---|---|
+| 40 ms | The first column above |
+| 100 ms | None false in 7 runs on the internal protocol; one in 76 s over HTTP, at a timeout of 78 ms and 13 to 19% steal |
+| **160 ms** | Chosen. A real pause or partition at peak is found 120 ms later than on an idle shard |
+
+The jitter term became twice the longest gap, with a half-life of 15 s; it was 1.5 times and 5 s. In the simulated minute of random pauses, the needless
+elections fell from 1 to 0.
+
+### After the election
+
+Timed at 180,000/s on those machines, in three failovers: the clone of the ledger took 1, 7 and 67 ms, restoring the scheduler 9 to 24 ms, and the
+restatements and backlog another 200 to 350 ms. A profile of that period is flat; growing slices into untouched memory is 12% of it. So the work was cut,
+not sped up: a busy shard's new leader refuses best-effort requests for 10 µs for each open ticket, and a busy shard does not return to its preferred leader
+unless that relieves a guard. Reordering the leader's input was rejected, because a session's batches must be handled in order.

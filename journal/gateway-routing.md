@@ -50,3 +50,21 @@ The independent check failed P7 with six shards on separate machines: elections 
 Now a disturbed session goes straight to its leader for 3 s, and a guard must be healthy for 4 s to be the relay. The cost is
 direct routing's packet rate for the affected shards during those seconds. A loopback probe of nine faults did not reproduce
 the stall either before (worst 102 ms) or after (114 ms), so only the run on separate machines can show the gain.
+
+## Probes through the route
+
+The timeouts above blamed a route by pings, which say nothing of the path from a relay to the leader. Reading the code after a metastable failure with
+640 gateways showed three ways in which one slow leader multiplied the load:
+
+- A leader that paused for 70 ms, too briefly for an election, made every gateway restate on a relay, and again on its return 2 s later.
+- One shard's silent leader made every gateway give up its healthy home guard, which restated the sessions of all shards.
+- After an election, all gateways sent straight to the new leader: 40,000 packets/s, on a network that delivers 17,000.
+
+| Option | Fault |
+|---|---|
+| A longer timeout | A gateway that alone is cut off waits longer too |
+| Pongs that carry the guard's last contact with the leader | Only a replica of the shard knows it |
+| Sessions that move without a restatement | The leader would have to keep its replies until they are acknowledged |
+| **An empty request that the leader's process echoes, sent on several routes** | Chosen |
+
+Each of the three has a deterministic test that fails on the old code. Their separate gains on real machines were not measured.
