@@ -19,7 +19,7 @@ const (
 	// maxStage at once. A step ages every open request by its size, against deadlines and timeouts.
 	maxStagedCorrection = time.Minute
 	stageDivisor        = 4
-	maxStage            = 25 * time.Millisecond
+	maxStage            = 10 * time.Millisecond
 	// slewDivisor limits a correction to 1/slewDivisor of the elapsed time.
 	slewDivisor = 20
 )

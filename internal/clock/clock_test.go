@@ -56,16 +56,16 @@ func TestSteerFollowsTheMedian(t *testing.T) {
 func TestSteerMakesAStepOfSecondsInStages(t *testing.T) {
 	var leader clock.Clock
 	leader.Steer(0, 0, []protocol.Time{epoch}, 0)
-	const interval = 100 * time.Millisecond
+	const interval, stepsPerSecond = 40 * time.Millisecond, 25
 	var offsets []time.Duration
 	for monotonic := interval; monotonic <= 40*time.Second; monotonic += interval {
 		leader.Steer(monotonic, interval, []protocol.Time{epoch.Add(monotonic + 5*time.Second)}, 0)
 		offsets = append(offsets, leader.Now(monotonic).Sub(epoch.Add(monotonic)))
 	}
-	for index := 10; index < len(offsets); index++ {
-		require.LessOrEqual(t, offsets[index]-offsets[index-10], 250*time.Millisecond, "the correction within one second")
+	for index := stepsPerSecond; index < len(offsets); index++ {
+		require.LessOrEqual(t, offsets[index]-offsets[index-stepsPerSecond], 250*time.Millisecond, "the correction within one second")
 	}
-	require.Equal(t, 25*time.Millisecond, offsets[0], "a larger step would make requests late that have just arrived")
+	require.Equal(t, 10*time.Millisecond, offsets[0], "a larger step would make requests late that have just arrived")
 	require.Equal(t, 5*time.Second, offsets[len(offsets)-1])
 }
 

@@ -236,3 +236,34 @@ func TestWorkerThatReceivesNoAnswersExpires(t *testing.T) {
 		require.EqualValues(t, 1, c.catalog.GetModel(1).LiveWorkers, "election at step %d", electionStep)
 	}
 }
+
+func TestLeaderListensBeforeItExpiresAWorkerAfterAShortOutage(t *testing.T) {
+	c := newCluster(t, 1, 2)
+	c.alive[0] = false
+	c.run(1200 * time.Millisecond)
+	c.elect()
+	c.interval = 800 * time.Millisecond
+	require.NoError(t, c.step(nil))
+	c.interval = control.StepInterval
+	c.run(300 * time.Millisecond)
+	require.EqualValues(t, 2, c.catalog.GetModel(1).LiveWorkers)
+	c.run(control.StepInterval)
+	require.EqualValues(t, 1, c.catalog.GetModel(1).LiveWorkers)
+}
+
+func TestSlowCommitsKeepNoDeadWorker(t *testing.T) {
+	c := newCluster(t, 1, 2)
+	c.alive[0], c.interval = false, 600*time.Millisecond
+	c.run(6 * time.Second)
+	require.EqualValues(t, 1, c.catalog.GetModel(1).LiveWorkers)
+}
+
+func TestStepsAreShorterWhileClusterTimeCatchesUp(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	for correction, expected := range map[time.Duration]time.Duration{5 * time.Millisecond: control.StepInterval, 10 * time.Millisecond: 40 * time.Millisecond} {
+		sequencer := control.NewSequencer(c.catalog, 0)
+		_, err := sequencer.BeginStep(control.StepInterval, c.now.Add(control.StepInterval+correction), 0, nil)
+		require.NoError(t, err)
+		require.Equal(t, expected, sequencer.GetNextStepTime()-control.StepInterval, "correction %v", correction)
+	}
+}

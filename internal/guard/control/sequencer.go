@@ -11,6 +11,9 @@ import (
 const (
 	// UrgentStepInterval batches registrations and other urgent changes.
 	UrgentStepInterval = 10 * time.Millisecond
+	// catchUpStepInterval applies while cluster time is corrected faster than by slewing. Other nodes
+	// follow with each change, so shorter steps keep their arrival stamps closer to it.
+	catchUpStepInterval = 40 * time.Millisecond
 	// commitValidity is how long after its start a committed step shows that the leader is not deposed.
 	commitValidity = 3 * StepInterval
 	// maxDeferredAnswers bounds the answers that wait for a commit.
@@ -28,6 +31,7 @@ type Answer struct {
 type Sequencer struct {
 	*Leader
 	lastStep, confirmedUntil time.Duration
+	isCatchingUp             bool
 	// deferred waits for the next step, and committing for the commit of the current one.
 	deferred, committing []Answer
 }
@@ -41,6 +45,8 @@ func NewSequencer(current *catalog.Catalog, appliedAt time.Duration) *Sequencer 
 func (s *Sequencer) GetNextStepTime() time.Duration {
 	if s.IsStepUrgent() {
 		return s.lastStep + UrgentStepInterval
+	} else if s.isCatchingUp {
+		return s.lastStep + catchUpStepInterval
 	}
 	return s.lastStep + StepInterval
 }
@@ -48,6 +54,7 @@ func (s *Sequencer) GetNextStepTime() time.Duration {
 // BeginStep returns the change to propose, as Leader.Step does. FinishStep must precede the next call.
 func (s *Sequencer) BeginStep(monotonic time.Duration, now protocol.Time, actor protocol.KeyID, command Command) (*catalog.Change, error) {
 	sinceLastChange := monotonic - s.lastStep
+	s.isCatchingUp = now.Sub(s.catalog.Time) > sinceLastChange+sinceLastChange/16 // Slewing adds at most 1/20.
 	s.lastStep, s.committing, s.deferred = monotonic, s.deferred, nil
 	return s.Step(now, sinceLastChange, actor, command)
 }

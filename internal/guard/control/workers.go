@@ -21,8 +21,10 @@ const (
 	silentAfter       = 500 * time.Millisecond
 	expiredAfter      = 1300 * time.Millisecond
 	lostAfter         = 3200 * time.Millisecond
-	// After a gap of outageGap in the log, workers retry slowly, so none expires for outageGrace.
+	// After a gap of outageGap in the log, workers may have to reconnect, so none expires for outageGrace.
 	outageGap, outageGrace = time.Second, 1800 * time.Millisecond
+	// A gap of shortOutageGap is longer than an election. A new leader then waits for one round of heartbeats.
+	shortOutageGap = 500 * time.Millisecond
 	// maxHeartbeatAge is the delay past which a heartbeat is ignored.
 	maxHeartbeatAge = time.Second
 	// removedAfter is how long a lost worker stays visible in the status.
@@ -146,8 +148,12 @@ func (u *workerUpdates) putRenewed(previous *catalog.Worker, next catalog.Worker
 }
 
 func (l *Leader) updateWorkers(change *catalog.Change) {
-	if change.Time.Sub(l.catalog.Time) > outageGap && len(l.catalog.Workers) > 0 {
+	switch gap := change.Time.Sub(l.catalog.Time); {
+	case len(l.catalog.Workers) == 0:
+	case gap > outageGap:
 		l.workers.graceUntil = l.catalog.Elapsed + outageGrace
+	case gap > shortOutageGap && l.catalog.Elapsed == l.leadingSince:
+		l.workers.graceUntil = max(l.workers.graceUntil, change.Elapsed+renewalInterval)
 	}
 	if len(change.Workers) > 0 { // A command changed a worker; the next step sees the result.
 		l.urgent = true
