@@ -19,6 +19,8 @@ const (
 	congestedIntervals = 2
 	// stallMultiple times the target without any decision stops further attempts. An election is shorter.
 	stallMultiple = 5
+	// inputAgeWeight counts the wait in a socket again for the decision and the outcome, which wait for the same processor.
+	inputAgeWeight = 3
 	// cautiousDuration is how long a congestion is expected to return.
 	cautiousDuration = 5 * time.Second
 	// baselinePeriod is the time for which the fastest decision is remembered, at least.
@@ -95,7 +97,7 @@ func (c *delayControl) takeStandingDelay(now time.Duration) time.Duration {
 		c.previousFastest, c.periodFastest, c.periodEnd = c.periodFastest, c.fastest, now+baselinePeriod
 	}
 	c.periodFastest = min(c.periodFastest, c.fastest)
-	delay := c.inputAgeSum/time.Duration(c.sampleCount) + c.fastest - min(c.periodFastest, c.previousFastest)
+	delay := inputAgeWeight*c.inputAgeSum/time.Duration(c.sampleCount) + c.fastest - min(c.periodFastest, c.previousFastest)
 	c.inputAgeSum, c.sampleCount = 0, 0
 	return delay
 }
@@ -121,8 +123,10 @@ func (c *delayControl) adjustLimit(now, target, longestWait time.Duration, l *la
 		}
 	case now >= c.cautiousUntil || l.limit < c.safeLimit:
 		c.congestedCount, l.limit = 0, min(l.limit+l.limit/4, laneCapacity)
-	default:
+	case delay <= target/2:
 		c.congestedCount, l.limit = 0, min(l.limit+l.limit/32+1, laneCapacity)
+	default:
+		c.congestedCount = 0
 	}
 	c.intervalEnd, l.peakCount = now+controlInterval, l.count
 }
