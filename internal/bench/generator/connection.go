@@ -58,12 +58,11 @@ type connection struct {
 
 // connect starts to open a connection. Requests may be written to it at once.
 func (g *generator) connect(p *pool) (*connection, history.Failure) {
-	descriptor, err := unix.Socket(p.family, unix.SOCK_STREAM, 0)
+	descriptor, err := openSocket(p.family)
 	if err != nil {
 		return nil, history.FailureNotSent
 	}
-	unix.CloseOnExec(descriptor)
-	if errors.Join(unix.SetNonblock(descriptor, true), unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)) != nil {
+	if unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1) != nil {
 		_ = unix.Close(descriptor)
 		return nil, history.FailureNotSent
 	}

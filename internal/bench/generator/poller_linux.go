@@ -20,6 +20,11 @@ func newPoller() (*poller, error) {
 	return &poller{descriptor: descriptor}, err
 }
 
+// openSocket returns a non-blocking TCP socket.
+func openSocket(family int) (int, error) {
+	return unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+}
+
 // add watches a descriptor for reading.
 func (p *poller) add(descriptor int) error {
 	return unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)})

@@ -52,3 +52,16 @@ func (p *poller) poll(handle func(descriptor int, readable, writable bool)) (boo
 func (p *poller) sleep(duration time.Duration) { time.Sleep(duration) }
 
 func (p *poller) close() error { return nil }
+
+// openSocket returns a non-blocking TCP socket.
+func openSocket(family int) (int, error) {
+	descriptor, err := unix.Socket(family, unix.SOCK_STREAM, 0)
+	if err != nil {
+		return 0, err
+	}
+	unix.CloseOnExec(descriptor)
+	if err := unix.SetNonblock(descriptor, true); err != nil {
+		return 0, errors.Join(err, unix.Close(descriptor))
+	}
+	return descriptor, nil
+}
