@@ -238,8 +238,6 @@ type Demand struct {
 	Borrowed uint32
 	// BestEffort groups the tenants by their demand for each unit of weight.
 	BestEffort []Claim
-	// IsPinned says that long jobs hold slots that no other shard could preempt.
-	IsPinned bool
 }
 
 // Code implements codec.Codable.
@@ -249,7 +247,7 @@ func (d *Demand) Code(c *codec.Coder) {
 	codec.Uint(c, &d.Reserve)
 	codec.Uint(c, &d.Borrowed)
 	codec.Slice(c, &d.BestEffort)
-	codec.Flags(c, &d.IsPinned)
+	codec.Flags(c, new(bool)) // unused, but part of protocol version 2
 }
 
 // Claim sums the demand and the weights of some tenants.

@@ -111,7 +111,6 @@ func AllotSlots(slotCount uint64, current []uint32, demands []*protocol.Demand) 
 	}
 	d := division{allotted: make([]float64, len(demands)), remaining: total}
 	d.fill(required, total)
-	minimum := slices.Clone(d.allotted)
 	d.fill(bestEffort, total/bestEffortDivisor)
 	d.fill(borrowed, total)
 	d.fill(bestEffort, total)
@@ -132,17 +131,10 @@ func AllotSlots(slotCount uint64, current []uint32, demands []*protocol.Demand) 
 	if len(current) != len(weights) {
 		return weights
 	}
-	if movesPinnedSlots(current, weights, demands) {
-		// The slots that a shard would gain may stay occupied, so it first uses the margin in its reserve.
-		for shard := range minimum {
-			minimum[shard] *= 0.75
-		}
-	} else {
-		for shard := range minimum {
-			minimum[shard] = (demanded[shard] + d.allotted[shard]) / 2
-		}
+	for shard := range demanded {
+		demanded[shard] = (demanded[shard] + d.allotted[shard]) / 2
 	}
-	if isCovered(current, minimum, total) {
+	if isCovered(current, demanded, total) {
 		return nil
 	}
 	return weights
@@ -153,19 +145,6 @@ func sumWeights(weights []uint32) (sum float64) {
 		sum += float64(weight)
 	}
 	return sum
-}
-
-// movesPinnedSlots reports whether a shard with pinned slots would lose any part of its range.
-func movesPinnedSlots(current, next []uint32, demands []*protocol.Demand) bool {
-	getShift := func(boundary int) float64 {
-		return sumWeights(next[:boundary])/sumWeights(next) - sumWeights(current[:boundary])/sumWeights(current)
-	}
-	for shard, demand := range demands {
-		if demand != nil && demand.IsPinned && (getShift(shard) > 0 || getShift(shard+1) < 0) {
-			return true
-		}
-	}
-	return false
 }
 
 // isCovered reports whether weights give each shard about its minimum of slotCount slots.

@@ -81,14 +81,6 @@ func TestSlotsOfSilentShardMoveButNotAfterElection(t *testing.T) {
 	assert.True(t, c.leader.IsStepUrgent())
 }
 
-func TestPinnedSlotsStayWithTheirShard(t *testing.T) {
-	pinned, current := newBestEffortDemand(1e6, 1), []uint32{80, 80}
-	pinned.IsPinned = true
-	assert.Nil(t, control.AllotSlots(160, current, []*protocol.Demand{pinned, newBestEffortDemand(1e6, 3)}))
-	assert.Equal(t, []float64{160, 0}, convertToSlots(control.AllotSlots(160, current, []*protocol.Demand{pinned, {}}), 160), "its range may grow")
-	assert.Equal(t, []float64{30, 130}, convertToSlots(control.AllotSlots(160, current, []*protocol.Demand{pinned, {Required: 130}}), 160), "floors come first")
-}
-
 func TestTenantsArePlacedByFloorAndLoad(t *testing.T) {
 	c := newCluster(t, 2, 10)
 	listShards := func(first int) (shards []protocol.ShardID) {

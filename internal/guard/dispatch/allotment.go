@@ -26,6 +26,8 @@ type layout struct {
 	// minRangeLength is the least subset.length.
 	minRangeLength int
 	addressCount   int
+	// isSplit is set if the slots are divided into reserved and lendable ones; see allotSlots.
+	isSplit bool
 }
 
 // rebuildPools lays out each pool's workers, with no slots allotted.
@@ -71,47 +73,85 @@ func (p *pool) layOutWorkers(shardCount int) {
 	}
 }
 
-// getAllottedRange returns this shard's part of the model's slots, within [0, 1].
-func (s *Scheduler) getAllottedRange(model protocol.ModelID) (from, to float64) {
-	var total float64
+// getWeights returns each shard's part of the model's slots, which sum to 1.
+func (s *Scheduler) getWeights(model protocol.ModelID) []float64 {
+	weights := make([]float64, max(len(s.catalog.Shards), int(s.config.Shard)+1))
 	for _, allotment := range s.catalog.Allotments {
-		if allotment.Model != model {
-			continue
-		}
-		for shard, weight := range allotment.Weights {
-			total += float64(weight)
-			if shard < int(s.config.Shard) {
-				from = total
-			}
-			if shard <= int(s.config.Shard) {
-				to = total
+		if allotment.Model == model {
+			for shard, weight := range allotment.Weights[:min(len(allotment.Weights), len(weights))] {
+				weights[shard] = float64(weight)
 			}
 		}
 	}
-	if total == 0 {
-		from, to = float64(s.config.Shard), float64(s.config.Shard)+1
-		total = max(float64(len(s.catalog.Shards)), to)
-	}
-	return from / total, to / total
+	return normalize(weights)
 }
 
-// allotSlots sets each worker.slots to its count in a range of slotOrder. Shards thus
-// own whole workers except at the boundaries, and a change of weights moves only the
-// boundaries. An empty range shares one slot, so that every shard makes progress.
-func (p *pool) allotSlots(fromFraction, toFraction float64) {
-	from := min(int64(math.Round(fromFraction*float64(p.slotCount))), p.slotCount-1)
-	to := max(int64(math.Round(toFraction*float64(p.slotCount))), from+1)
-	p.allotted, p.allottedSlots, p.drained = p.allotted[:0], 0, false
-	var start int64
-	for _, w := range p.slotOrder {
-		end := start + int64(w.declaredSlots)
-		slots := max(min(end, to)-max(start, from), 0)
-		if start = end; int32(slots) != w.slots {
-			w.slots = int32(slots)
-			p.refreshWorker(w)
+// normalize scales weights to a sum of 1. If all are 0, they become equal.
+func normalize(weights []float64) []float64 {
+	total := sumFloats(weights)
+	for index := range weights {
+		if weights[index] /= total; total == 0 {
+			weights[index] = 1 / float64(len(weights))
 		}
-		if slots > 0 {
-			p.allotted, p.allottedSlots = append(p.allotted, w), p.allottedSlots+slots
+	}
+	return weights
+}
+
+func sumFloats(values []float64) (sum float64) {
+	for _, value := range values {
+		sum += value
+	}
+	return sum
+}
+
+// slotRange is the slots from one index of layout.slotOrder up to another.
+type slotRange struct{ from, to int64 }
+
+func (r slotRange) countCommon(other slotRange) int32 {
+	return int32(max(min(r.to, other.to)-max(r.from, other.from), 0))
+}
+
+// divide returns the part of r that belongs to shard, by normalized weights.
+func (r slotRange) divide(weights []float64, shard protocol.ShardID) slotRange {
+	getBoundary := func(index int) int64 {
+		return r.from + int64(math.Round(sumFloats(weights[:index])*float64(r.to-r.from)))
+	}
+	return slotRange{getBoundary(int(shard)), getBoundary(int(shard) + 1)}
+}
+
+// allotSlots sets each worker.slots to its count in this shard's ranges of slotOrder. Shards thus
+// own whole workers except at the boundaries, and a change of weights moves only the boundaries.
+//
+// With rigid workers, the order begins with a reserved range for each shard's floors. Those depend on
+// the contracts alone and hold no pinned job, so a change of weights never hands a pinned slot to a floor.
+func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
+	var reserved, ownReserved slotRange
+	if p.isSplit = len(weights) > 1 && slices.ContainsFunc(p.workers, func(w *worker) bool { return w.rigid }); p.isSplit {
+		reserves := make([]float64, len(weights))
+		for index := range min(len(reserves), len(p.sharesByShard)) {
+			reserves[index] = p.sharesByShard[index] * getReserveFactor(sumFloats(p.sharesByShard))
+			weights[index] = max(weights[index]-reserves[index]/float64(p.slotCount), 0)
+		}
+		reserved.to = min(int64(math.Ceil(sumFloats(reserves))), p.slotCount)
+		ownReserved, weights = reserved.divide(normalize(reserves), shard), normalize(weights)
+	}
+	own := slotRange{reserved.to, p.slotCount}.divide(weights, shard)
+	if own.from == own.to && ownReserved.from == ownReserved.to {
+		// An empty range shares one slot, so that every shard makes progress.
+		own.from = min(own.from, p.slotCount-1)
+		own.to = own.from + 1
+	}
+	p.allotted, p.allottedSlots, p.drained = p.allotted[:0], 0, false
+	var slots slotRange
+	for _, w := range p.slotOrder {
+		slots = slotRange{slots.to, slots.to + int64(w.declaredSlots)}
+		w.slots, w.lendable = slots.countCommon(ownReserved)+slots.countCommon(own), 0
+		w.isForeignUsable = w.slots < int32(w.declaredSlots)
+		if w.rigid && p.isSplit {
+			w.lendable, w.isForeignUsable = slots.countCommon(own), slots.countCommon(reserved) > slots.countCommon(ownReserved)
+		}
+		if p.refreshWorker(w); w.slots > 0 {
+			p.allotted, p.allottedSlots = append(p.allotted, w), p.allottedSlots+int64(w.slots)
 		}
 	}
 }
@@ -134,11 +174,8 @@ func (p *pool) getDemand(now protocol.Time) protocol.Demand {
 	deviation := math.Sqrt(p.conformingMean)
 	required := max(p.conformingMean, float64(getCount(protocol.PriorityConforming)-p.totals.stranded)-3*deviation) + deviation/2
 	required /= 1 + p.overlap // A job in transit holds no slot.
-	for _, w := range p.allotted {
-		if w.rigid {
-			// No job could be preempted there, so the slots must be allotted before a step in load.
-			required, demand.IsPinned = float64(p.reserve), demand.IsPinned || w.longCount > 0
-		}
+	if p.isSplit {
+		required = float64(p.reserve) // no job could be preempted, so the slots must be allotted before a step in load
 	}
 	failedSlots := uint32(p.allottedSlots - int64(p.totals.slots))
 	demand.Required, demand.Reserve = min(uint32(math.Ceil(required)), uint32(p.reserve))+failedSlots, uint32(p.reserve)+failedSlots

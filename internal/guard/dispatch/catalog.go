@@ -20,18 +20,19 @@ func (s *Scheduler) SetCatalog(now protocol.Time, next *catalog.Catalog) {
 	if layoutChanged {
 		s.rebuildPools()
 	}
-	if layoutChanged || !catalog.IsSameList(previous.Allotments, next.Allotments) {
-		for _, p := range s.pools {
-			p.allotSlots(s.getAllottedRange(p.model))
-		}
-	}
 	if tenantsChanged {
 		s.updateWeights()
 	}
 	planIndex := max(next.Plans.FindIndex(now.Window()), 0)
-	if layoutChanged || tenantsChanged || planIndex != s.planIndex || !catalog.IsSameList(previous.Plans, next.Plans) {
+	contractsChanged := layoutChanged || tenantsChanged || planIndex != s.planIndex || !catalog.IsSameList(previous.Plans, next.Plans)
+	if contractsChanged {
 		s.planIndex = planIndex
 		s.updateContracts()
+	}
+	if contractsChanged || !catalog.IsSameList(previous.Allotments, next.Allotments) {
+		for _, p := range s.pools {
+			p.allotSlots(s.getWeights(p.model), s.config.Shard)
+		}
 	}
 	for index := range next.Models {
 		s.getPool(next.Models[index].ID).shortfall = next.Models[index].ShortfallRPS() > 0
@@ -122,44 +123,42 @@ func (s *Scheduler) updateContracts() {
 		for _, f := range p.contracts {
 			f.share, f.burst, f.deadline = 0, 0, 0
 		}
-		p.contracts, p.shareSum, p.modelShareSum, p.minDeadline = p.contracts[:0], 0, 0, 0
+		p.contracts, p.shareSum, p.sharesByShard, p.minDeadline = p.contracts[:0], 0, nil, 0
 	}
 	for _, plan := range s.catalog.Plans[s.planIndex:] {
+		shares := map[*pool][]float64{}
 		for index := range plan.Contracts {
-			s.addContract(&plan.Contracts[index])
-		}
-	}
-	if s.planIndex < len(s.catalog.Plans) {
-		for _, contract := range s.catalog.Plans[s.planIndex].Contracts {
-			p := s.getPool(contract.Model)
-			p.modelShareSum += float64(contract.FloorRPS) * p.nominal
+			contract := &plan.Contracts[index]
+			if tenant := s.catalog.GetTenant(contract.Tenant); tenant != nil && contract.FloorRPS > 0 {
+				p := s.addContract(contract, tenant.Shard)
+				byShard := shares[p]
+				*getEntry(&byShard, int(tenant.Shard)) += float64(contract.FloorRPS) * p.nominal
+				shares[p] = byShard
+				share := getEntry(&p.sharesByShard, int(tenant.Shard))
+				*share = max(*share, byShard[tenant.Shard])
+			}
 		}
 	}
 	for _, p := range s.pools {
-		p.modelShareSum = max(p.modelShareSum, p.shareSum)
 		p.updateLimits()
 		p.drained, p.isAllRigid = false, len(p.workers) > 0
 		for _, w := range p.workers {
 			// A quarter of the deadline leaves the rest of the slack for the commits.
 			w.rigid = p.minDeadline > 0 && (s.config.Reclaim == ReclaimHeadroom || w.cancelDelay < 0 || w.cancelDelay > p.minDeadline/4)
 			p.isAllRigid = p.isAllRigid && w.rigid
-			p.refreshWorker(w)
 		}
 	}
 }
 
-func (s *Scheduler) addContract(contract *catalog.Contract) {
-	tenant := s.catalog.GetTenant(contract.Tenant)
-	if tenant == nil || contract.FloorRPS == 0 {
-		return
-	}
+// addContract adds a contract whose tenant is on shard, and returns its pool.
+func (s *Scheduler) addContract(contract *catalog.Contract, shard protocol.ShardID) *pool {
 	// The deadlines of every shard count, because workers pass between shards.
 	p, deadline := s.getPool(contract.Model), max(contract.Deadline.Seconds(), 1e-3)
 	if p.minDeadline == 0 || deadline < p.minDeadline {
 		p.minDeadline = deadline
 	}
-	if tenant.Shard != s.config.Shard {
-		return
+	if shard != s.config.Shard {
+		return p
 	}
 	f := s.getFlow(&protocol.Features{Tenant: contract.Tenant, Model: contract.Model})
 	if f.deadline == 0 {
@@ -168,4 +167,5 @@ func (s *Scheduler) addContract(contract *catalog.Contract) {
 	share := max(f.share, float64(contract.FloorRPS)*p.nominal)
 	p.shareSum += share - f.share
 	f.share, f.burst, f.deadline = share, max(f.burst, float64(contract.Burst), 1), min(f.deadline, deadline)
+	return p
 }

@@ -146,7 +146,7 @@ func (w *worker) unwatchJob(job *Job) {
 func (w *worker) checkTimers(now protocol.Time) {
 	p := w.pool
 	w.updateLateness(p.lastCompletion)
-	if w.congested && w.slots < int32(w.declaredSlots) && now.Sub(w.rejectedAt) >= foreignRetryInterval {
+	if w.congested && p.allottedSlots < p.slotCount && now.Sub(w.rejectedAt) >= foreignRetryInterval {
 		w.congested = false // it may have no job of this shard to complete
 	}
 	// A later completion elsewhere shows that the delay is not in the log or the network.
@@ -175,6 +175,11 @@ func (w *worker) recordRejection(now protocol.Time, job *Job) {
 	if job.startsBy != 0 && now >= job.startsBy {
 		w.quarantine(now, stateHung)
 	}
+}
+
+// hasJustRejected reports whether w has rejected any job within this job's deadline, and so is fuller than it seems.
+func (w *worker) hasJustRejected(now protocol.Time, job *Job) bool {
+	return getSecondsBetween(w.rejectedAt, now) < job.flow.deadline
 }
 
 // recordOutcome updates the worker's health with the end of a job that it started.

@@ -30,7 +30,7 @@ const (
 )
 
 // tiers lists the worker sets that a job may use, best first; unused elements are 0.
-type tiers [7]setMask
+type tiers [8]setMask
 
 // getTiers returns where a job may run now.
 func (s *Scheduler) getTiers(job *Job) tiers {
@@ -54,9 +54,9 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 	if job.priority == protocol.PriorityConforming {
 		if job.failsAt != 0 {
 			// It has lost one assignment, and has no time for another wait behind conforming jobs.
-			return tiers{probe, anyFree, anyYielding, setClaimable, foreign, setBacklog, setSlow}
+			return tiers{probe, anyFree, anyYielding, setClaimable, foreign, setBacklog, setLendable, setSlow}
 		}
-		return tiers{probe, anyFree, anyYielding, setClaimable, setBacklog, foreign, setSlow}
+		return tiers{probe, anyFree, anyYielding, setClaimable, setBacklog, foreign, setLendable, setSlow}
 	}
 
 	borrowed := job.priority == protocol.PriorityBorrowed
@@ -72,9 +72,14 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 		}
 	}
 	allowed := ^setMask(0)
-	if job.length != lengthShort && p.totals.pinned >= p.getPinnedLimit() && !ownShare {
-		allowed &^= rigidSets
+	if job.length != lengthShort && !ownShare {
+		if p.totals.pinned >= p.getPinnedLimit() {
+			allowed &^= rigidSets | setLendable
+		} else if p.isSplit {
+			allowed &^= rigidSets
+		}
 	}
+	lendable := setLendable & allowed
 	free, queueable := anyFree&allowed, anyQueueable&allowed
 	if !ownShare && s.config.Reclaim != ReclaimPreemption && p.totals.free <= p.getFreeHeadroom() {
 		// Refilling the workers' queues would keep slots from becoming free. That is worth its cost only for a long commit delay.
@@ -90,9 +95,9 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 		queueable = 0
 	}
 	if borrowed && (ownShare || !p.isBestEffortStarved()) {
-		return tiers{probe, free, anyYielding & allowed, queueable, foreign, setSlow}
+		return tiers{probe, free, lendable, anyYielding & allowed, queueable, foreign, setSlow}
 	}
-	return tiers{probe, free, setSlow, queueable, foreign}
+	return tiers{probe, free, lendable, setSlow, queueable, foreign}
 }
 
 // findWorker returns the worker for a job, or nil, and the verdict on the
@@ -224,6 +229,9 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best
 		score := float32(load) / float32(max(w.slots, 1))
 		if tier == setForeign {
 			score = float32(w.counts[protocol.PriorityConforming]) / float32(w.declaredSlots)
+			if s.tickedAt.Sub(w.healthyAt) > proofLifetime {
+				score += latePenalty // its owner may know that it is slow
+			}
 		}
 		if tier == setForeignIdle {
 			score = float32(w.assigned-w.slots) / (w.foreignLimit + 1)
@@ -236,7 +244,7 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best
 		}
 		if job.priority == protocol.PriorityConforming && w.isTooSlowFor(job) {
 			score += tooSlowPenalty
-		} else if job.priority == protocol.PriorityConforming && (w.isLate || getSecondsBetween(w.rejectedAt, s.tickedAt) < job.flow.deadline) {
+		} else if job.priority == protocol.PriorityConforming && (w.isLate || w.hasJustRejected(s.tickedAt, job)) {
 			score += latePenalty
 		}
 		if best == nil || score < bestScore {
@@ -298,7 +306,7 @@ func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
 	if job.Class != protocol.Assured {
 		return placement
 	}
-	if job.priority == protocol.PriorityConforming && w.sets&(setClaimable|setBacklog|setForeign) != 0 {
+	if job.priority == protocol.PriorityConforming && w.state != stateSlow {
 		// A slot should be free long before, so an early rejection may save the deadline.
 		placement.MaxWait = toDuration(max(deadline/3, 4*p.overhead))
 	}

@@ -41,6 +41,10 @@ type worker struct {
 	unboundedCount int32
 	// foreignLimit is how many jobs beyond slots, less 1, may use other shards' idle slots.
 	foreignLimit float32
+	// lendable is the part of slots, on a rigid worker of a split pool, that jobs may pin. An earlier owner's jobs may still do so.
+	lendable int32
+	// isForeignUsable is set if another shard has slots here that return in time for a conforming job.
+	isForeignUsable bool
 	health
 
 	id          protocol.WorkerID
@@ -84,10 +88,10 @@ type pool struct {
 	queues
 
 	// From the catalog, in seconds and slots:
-	nominal     float64 // declared slots / declared capacity
-	minDeadline float64 // 0 without contracts
-	// shareSum is over this shard's contracts, and modelShareSum over those of all shards.
-	shareSum, modelShareSum float64
+	nominal       float64 // declared slots / declared capacity
+	minDeadline   float64 // 0 without contracts
+	shareSum      float64 // of this shard's contracts
+	sharesByShard []float64
 
 	// Measured, in seconds:
 	cost costModel
@@ -153,9 +157,14 @@ func (p *pool) classifyNormalWorker(w *worker) (sets setMask, totals poolTotals)
 		pinnedBestEffort = w.lasting[protocol.PriorityBestEffort]
 		pinned = pinnedBestEffort + w.lasting[protocol.PriorityBorrowed]
 	}
+	totals = poolTotals{slots: w.slots, assigned: w.assigned, free: max(w.slots-w.assigned, 0), pinned: pinned}
+	isLendable := pinned < w.lendable && !w.congested && (w.assigned < w.slots || pinned == 0 && float64(w.assigned) < float64(w.slots)*(1+p.overlap))
+	pinned, pinnedBestEffort = max(pinned, w.lendable), max(pinnedBestEffort, w.lendable)
 	claimable := conforming+pinned < w.slots
 	if w.assigned < w.slots {
-		sets |= setFree
+		if w.lendable == 0 || claimable {
+			sets |= setFree
+		}
 	} else if p.overlap > 0 && !w.congested && float64(w.assigned) < float64(w.slots)*(1+2*p.overlap)+1 && (claimable || !w.rigid) {
 		// On a rigid worker, a queued job may overtake a conforming job in transit,
 		// which must then find another slot there.
@@ -167,13 +176,16 @@ func (p *pool) classifyNormalWorker(w *worker) (sets setMask, totals poolTotals)
 	if w.rigid {
 		sets <<= 1
 	}
+	if isLendable {
+		sets |= setLendable
+	}
 	if claimable {
 		sets |= setClaimable
 	}
 	if !w.congested && float64(conforming)+0.5 < float64(w.slots-pinned)*(1+p.overlap) {
 		sets |= setBacklog
 	}
-	return sets, poolTotals{slots: w.slots, assigned: w.assigned, free: max(w.slots-w.assigned, 0), pinned: pinned}
+	return sets, totals
 }
 
 // countJob adds (delta 1) or removes (delta -1) an assigned job in every count.
@@ -209,14 +221,15 @@ func (p *pool) updateLimits() {
 	if p.overlap = min(p.overhead/max(p.meanExecution, 1e-6), maxOverlap); p.overlap < minOverlap {
 		p.overlap = 0
 	}
-	// Concurrency under Poisson arrivals has a variance equal to its mean.
-	// The shards pool their margins, because a conforming job may use the slots of any.
 	transitFactor := 1 + p.overhead/max(p.nominal, 1e-6)
-	margin := max(0.25, 3/math.Sqrt(max(p.modelShareSum*transitFactor, 1e-9)))
-	p.reserve = int32(math.Ceil(p.shareSum * transitFactor * (1 + margin)))
+	p.reserve = int32(math.Ceil(p.shareSum * transitFactor * getReserveFactor(sumFloats(p.sharesByShard)*transitFactor)))
 	p.shortSeconds = p.getSlack(p.minDeadline)
 	p.longSeconds = max(longJobFactor*p.nominal, minLongJobSeconds)
 }
+
+// getReserveFactor returns the slots to reserve for each slot of mean concurrency. mean is over all shards, because a
+// conforming job may use the reserve of any. Concurrency under Poisson arrivals has a variance equal to its mean.
+func getReserveFactor(mean float64) float64 { return 1 + max(0.25, 3/math.Sqrt(max(mean, 1e-9))) }
 
 // getSlack returns how long a job may wait for a slot if it needs two thirds of
 // deadline to run. Its admission and its outcome each take one commit.

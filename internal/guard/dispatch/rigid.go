@@ -44,7 +44,7 @@ func (w *worker) classifyForeignSlots() (sets setMask) {
 	if w.rigid && w.congested {
 		return 0
 	}
-	if w.counts[protocol.PriorityConforming] < int32(w.declaredSlots) {
+	if w.isForeignUsable && w.counts[protocol.PriorityConforming] < int32(w.declaredSlots) {
 		sets = setForeign
 	}
 	if w.rigid && float32(w.assigned-w.slots) <= w.foreignLimit {

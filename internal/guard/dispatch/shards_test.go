@@ -156,3 +156,14 @@ func TestFewerWorkersThanShards(t *testing.T) {
 		assert.Greater(t, c.useful, 0.85)
 	})
 }
+
+func TestLongJobsNeverPinTheReserveOfAnotherShard(t *testing.T) {
+	runShardedSetups(t, neverCancels, func(t *testing.T, s *scenario, on func(...protocol.ShardID) []protocol.ShardID) {
+		s.runTime = 5 * time.Second
+		s.addContracts(0.8, s.measureFrom)
+		s.spreadTenants(0, on(0, 1, 2, 3)...)
+		// They start before the first allotment, on slots that then change hands.
+		s.spreadTenants(s.addTenants(3, tenantSpec{rate: 200, size: newFixedSize(30 * time.Second)}), on(0, 1, 2)...)
+		assertLatencyFloor(t, s.runWithControl(), contractCount)
+	})
+}

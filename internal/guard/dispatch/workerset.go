@@ -25,6 +25,8 @@ const (
 	setForeign
 	// setForeignIdle workers are rigid, and have slots of another shard that seem idle.
 	setForeignIdle
+	// setLendable workers have room in their worker.lendable slots.
+	setLendable
 	// setSlow workers are slow and have room.
 	setSlow
 	// setQuarantined workers are quarantined and have a free slot.
