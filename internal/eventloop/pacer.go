@@ -53,15 +53,22 @@ func (p *pacer) planRound(roundStart time.Time) time.Time {
 	return roundStart.Add(interval)
 }
 
+// recordSleep takes the time by which a sleep ended late, which is negative if urgent input ended it.
+func (p *pacer) recordSleep(lateness time.Duration) {
+	if p.followsUrgentInput = lateness < 0; p.followsUrgentInput {
+		p.lateness -= p.lateness / 256 // The delay of this wake-up is unknown.
+	} else {
+		p.lateness += (min(lateness, maxStretch*p.interval) - p.lateness) / 32
+	}
+}
+
 // sleepAfterRound pauses between two paced rounds.
 func (p *pacer) sleepAfterRound(roundStart time.Time, poller *poller) {
 	// A round that overran still sleeps, because the runtime polls its own descriptors only when a processor is idle.
 	start := time.Now()
 	duration := max(p.planRound(roundStart).Sub(start), time.Nanosecond)
 	poller.sleep(duration)
-	lateness := time.Since(start) - duration
-	p.followsUrgentInput = lateness < 0
-	p.lateness += (min(max(lateness, 0), maxStretch*p.interval) - p.lateness) / 32
+	p.recordSleep(time.Since(start) - duration)
 	for remaining := time.Until(p.notBefore); remaining > 0; remaining = time.Until(p.notBefore) {
 		poller.sleep(remaining)
 	}
