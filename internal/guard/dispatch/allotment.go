@@ -111,6 +111,12 @@ func (r slotRange) countCommon(other slotRange) int32 {
 	return int32(max(min(r.to, other.to)-max(r.from, other.from), 0))
 }
 
+// growIfEmpty gives an empty range one slot below limit. Another shard has it too, but both make progress.
+func (r slotRange) growIfEmpty(limit int64) slotRange {
+	from := min(r.from, limit-1)
+	return slotRange{from, max(r.to, from+1)}
+}
+
 // divide returns the part of r that belongs to shard, by normalized weights.
 func (r slotRange) divide(weights []float64, shard protocol.ShardID) slotRange {
 	getBoundary := func(index int) int64 {
@@ -134,12 +140,13 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 		}
 		reserved.to = min(int64(math.Ceil(sumFloats(reserves))), p.slotCount)
 		ownReserved, weights = reserved.divide(normalize(reserves), shard), normalize(weights)
+		if int(shard) < len(p.sharesByShard) && p.sharesByShard[shard] > 0 {
+			ownReserved = ownReserved.growIfEmpty(reserved.to)
+		}
 	}
 	own := slotRange{reserved.to, p.slotCount}.divide(weights, shard)
-	if own.from == own.to && ownReserved.from == ownReserved.to {
-		// An empty range shares one slot, so that every shard makes progress.
-		own.from = min(own.from, p.slotCount-1)
-		own.to = own.from + 1
+	if ownReserved.from == ownReserved.to {
+		own = own.growIfEmpty(p.slotCount)
 	}
 	p.allotted, p.allottedSlots, p.drained = p.allotted[:0], 0, false
 	var slots slotRange

@@ -146,7 +146,7 @@ func (w *worker) unwatchJob(job *Job) {
 func (w *worker) checkTimers(now protocol.Time) {
 	p := w.pool
 	w.updateLateness(p.lastCompletion)
-	if w.congested && p.allottedSlots < p.slotCount && now.Sub(w.rejectedAt) >= foreignRetryInterval {
+	if w.congested && p.isSplit && now.Sub(w.rejectedAt) >= foreignRetryInterval {
 		w.congested = false // it may have no job of this shard to complete
 	}
 	// A later completion elsewhere shows that the delay is not in the log or the network.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/worker/simulator"
@@ -68,4 +69,20 @@ func TestRigidSlotsAreLentToJobsThatAreAboutToEnd(t *testing.T) {
 	c := s.run()
 	assertLatencyFloor(t, c, contractCount)
 	assert.Greater(t, c.useful, 0.6)
+}
+
+func TestShardsShareOneRigidSlot(t *testing.T) {
+	s := newScenario(neverCancels, shortCommit)
+	s.workers, s.slots, s.shards = 1, 1, 3
+	s.tenants = []tenantSpec{{floorRPS: 8}, {floorRPS: 1, shard: 1}, {floorRPS: 1, shard: 2}}
+	for index, tenant := range s.tenants {
+		scheduler := New(Config{Shard: tenant.shard})
+		scheduler.SetCatalog(testEpoch, s.buildCatalog())
+		job := newJob(assuredTenant, testEpoch)
+		job.Features.Tenant = protocol.TenantID(index + 1)
+		require.NotZero(t, scheduler.Submit(testEpoch, job).Placement.Worker)
+		scheduler.Unassign(testEpoch, job, false)
+		scheduler.Enqueue(testEpoch, job)
+		assert.Len(t, drainJobs(scheduler, testEpoch), 1, "shard %d after a rejection", tenant.shard)
+	}
 }
