@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,9 +19,13 @@ const maxSnapshotDistance = 256 << 20
 // proposals, and through MaxUnappliedBytes a follower's appends, so memory stays bounded.
 const maxPendingSegments = 4
 
+// maxSealStagger is the longest time between two replicas' starts on one segment.
+const maxSealStagger = time.Second
+
 // sealJob is a completed segment, or an installed snapshot if entries is nil.
 type sealJob struct {
 	entries       []wal.Entry
+	startAt       time.Time
 	snapshot      wal.SnapshotInfo
 	writeSnapshot func(io.Writer) error // nil if no snapshot was captured at the segment's end
 }
@@ -40,12 +45,14 @@ type sealer struct {
 type applier struct {
 	*Group
 	unsealed         []wal.Entry
+	unsealedBytes    int64
+	unsealedSince    time.Time
 	snapshotDistance int64
 	leading          bool
 }
 
 func (g *Group) runApplier() {
-	a := applier{Group: g}
+	a := applier{Group: g, unsealedSince: time.Now()}
 	var events []core.Event
 	for g.events.receive(g.ctx, &events) {
 		var applied uint64
@@ -80,10 +87,11 @@ func (a *applier) processEvent(event *core.Event) error {
 		if err != nil {
 			return fmt.Errorf("restore snapshot: %w", err)
 		}
-		a.unsealed, a.snapshotDistance = nil, 0
+		a.unsealed, a.unsealedBytes, a.snapshotDistance = nil, 0, 0
 		a.sealer.jobs.push(sealJob{snapshot: info})
 	case core.EventCommit:
 		a.unsealed = append(a.unsealed, event.Entry)
+		a.unsealedBytes += wal.GetEntryCost(event.Entry.Data)
 		a.snapshotDistance += wal.GetEntryCost(event.Entry.Data)
 		switch event.Entry.Kind {
 		case wal.KindApplication:
@@ -107,14 +115,23 @@ func (a *applier) endSegment(event *core.Event) {
 		a.sealer.snapshotRequested.Store(false)
 		job.writeSnapshot, a.snapshotDistance = a.config.StateMachine.Snapshot(), 0
 	}
-	a.unsealed = nil
+	if a.unsealedBytes >= a.config.SegmentBytes {
+		job.startAt = time.Now().Add(getSealDelay(event.Membership.Voters, a.config.Self, time.Since(a.unsealedSince)))
+	}
+	a.unsealed, a.unsealedBytes, a.unsealedSince = nil, 0, time.Now()
 	a.sealer.jobs.push(job)
 	if a.ctx.Err() != nil {
 		a.abandonSealJobs(nil)
 	}
 }
 
-// runSealer extends the hash chain from checkpoint, segment by segment.
+// getSealDelay spreads the voters over the time that a segment took to fill. All replicas end a
+// segment at the same entry, and would otherwise slow all the disks of a quorum at once.
+func getSealDelay(voters []MemberID, self MemberID, fillTime time.Duration) time.Duration {
+	rank := max(slices.Index(voters, self), 0)
+	return time.Duration(rank) * min(fillTime/time.Duration(max(len(voters), 1)), maxSealStagger)
+}
+
 // waitForSealer takes a pending slot, and reports false if the replica stops first. A leader that
 // waits for a failing sealer hands over: it applies nothing, and so proposes nothing whose failed
 // write would reveal its disk.
@@ -136,10 +153,12 @@ func (a *applier) waitForSealer() bool {
 	}
 }
 
+// runSealer extends the hash chain from checkpoint, segment by segment.
 func (g *Group) runSealer(checkpoint wal.Checkpoint) {
 	var jobs []sealJob
 	for g.sealer.jobs.receive(g.ctx, &jobs) {
 		for i, job := range jobs {
+			sleep(g.ctx, time.Until(job.startAt))
 			seal := func() (err error) {
 				next, err := g.store.Seal(g.ctx, checkpoint, job.entries)
 				if g.sealer.isFailing.Store(err != nil); err == nil {

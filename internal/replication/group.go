@@ -78,6 +78,7 @@ func Open(config Config) (*Group, error) {
 	if config.Self == 0 || config.Directory == "" || config.StateMachine == nil || config.Network == nil {
 		return nil, errors.New("replication.Config requires Self, Directory, StateMachine and Network")
 	}
+	config.SegmentBytes = cmp.Or(config.SegmentBytes, core.DefaultSegmentBytes)
 	config.SnapshotBytes = cmp.Or(config.SnapshotBytes, 64<<20)
 	config.MaxUnappliedBytes = cmp.Or(config.MaxUnappliedBytes, 3*maxSnapshotDistance/2)
 	config.MaxReplaySegments = cmp.Or(config.MaxReplaySegments, 256)

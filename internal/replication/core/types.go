@@ -17,6 +17,9 @@ import (
 // MaxEntryBytes is the size limit of a proposal. Larger entries would delay heartbeats.
 const MaxEntryBytes = 1 << 20
 
+// DefaultSegmentBytes is the default of Tuning.SegmentBytes.
+const DefaultSegmentBytes = 32 << 20
+
 // ErrNotLeader is returned by operations that only the leader can perform.
 var ErrNotLeader = errors.New("replica is not the leader")
 
@@ -40,7 +43,7 @@ func (t Tuning) applyDefaults() Tuning {
 	t.MinSilence = cmp.Or(t.MinSilence, 4*t.HeartbeatInterval)
 	t.MaxSilence = max(t.MinSilence, cmp.Or(t.MaxSilence, 40*t.HeartbeatInterval))
 	t.DiskStallTimeout = cmp.Or(t.DiskStallTimeout, 250*time.Millisecond)
-	t.SegmentBytes = cmp.Or(t.SegmentBytes, 32<<20)
+	t.SegmentBytes = cmp.Or(t.SegmentBytes, DefaultSegmentBytes)
 	t.SegmentAge = cmp.Or(t.SegmentAge, 10*time.Minute)
 	return t
 }
