@@ -16,7 +16,7 @@ const (
 	// The acknowledgement timeout is roundTripMultiple round trips, within these limits.
 	minAcknowledgementTimeout = 70 * time.Millisecond
 	maxAcknowledgementTimeout = 600 * time.Millisecond
-	roundTripMultiple         = 4
+	roundTripMultiple         = 3
 	maxTimeoutDoublings       = 2
 	// probedGuardCount is the count of responsive guards that are tested as the next route.
 	probedGuardCount = 4

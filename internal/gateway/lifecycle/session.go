@@ -10,8 +10,9 @@ const (
 	resetRetryDelay = 20 * time.Millisecond
 	// resetsPerRoute is the count of consecutive Resets after which another guard is tried.
 	resetsPerRoute = 10
-	// maxFlushInterval caps the interval that a slow round trip causes.
-	maxFlushInterval = 8 * time.Millisecond
+	// A slow round trip lengthens the flush interval to a flushesPerRoundTrip-th of it, up to maxFlushInterval.
+	flushesPerRoundTrip = 4
+	maxFlushInterval    = 8 * time.Millisecond
 	// flushBurst is the count of flush intervals that an idle gateway saves up.
 	flushBurst = 2
 )
@@ -182,7 +183,7 @@ func (m *Machine) flushSessions() {
 			for m.sendBatch(s); !s.pending.isEmpty(); {
 				m.sendBatch(s)
 			}
-			leaderInterval = max(leaderInterval, s.flushInterval, min(s.roundTrip/roundTripMultiple, maxFlushInterval))
+			leaderInterval = max(leaderInterval, s.flushInterval, min(s.roundTrip/flushesPerRoundTrip, maxFlushInterval))
 			if s.route != previous {
 				packetCount, previous = packetCount+1, s.route
 			}
