@@ -111,6 +111,13 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 		if tier &= p.sets.nonEmpty; tier == 0 {
 			continue
 		}
+		if tier == setProbe && job.subset != nil {
+			if w := p.findProbedWorker(job.subset); w != nil {
+				_, override := s.checkProposedWorkers(job, 0)
+				return w, override
+			}
+			continue
+		}
 		if tier&(anyYielding|setClaimable|setBacklog) != 0 && p.shouldWaitForFreeSlot(now, job) {
 			lagging = nil
 			break

@@ -110,6 +110,17 @@ func (p *pool) findPackingWorker(now protocol.Time, job *Job, tier setMask) *wor
 	return w
 }
 
+// findProbedWorker returns a worker of setProbe, which is not empty, or nil. A probe through a gateway
+// that does not use the worker costs a connection, so it waits until the probe is overdue.
+func (p *pool) findProbedWorker(s *subset) *worker {
+	for _, hash := range s.hashes {
+		if w := p.workers[p.sets.findNext(setProbe, scaleHash(hash, len(p.workers)))]; s.getDistance(w) == 0 || w.sets&setAssuredProbe != 0 {
+			return w
+		}
+	}
+	return nil
+}
+
 // sampleSubset returns a worker of the job's subset from the first normal tier that has any worker, or nil.
 func (s *Scheduler) sampleSubset(job *Job, candidates []setMask) *worker {
 	for _, tier := range candidates {

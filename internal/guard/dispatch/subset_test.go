@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -94,6 +95,31 @@ func TestProposalsKeepToSubset(t *testing.T) {
 	}
 	assert.Len(t, used, subsetSize)
 	assert.Equal(t, map[protocol.Override]int{protocol.OverrideNone: subsetSize, protocol.OverrideOutsideSubset: workerCount - subsetSize}, overrides)
+}
+
+func TestProbeLeavesSubsetOnlyWhenOverdue(t *testing.T) {
+	scheduler := newLargeScheduler(1000)
+	placeJob(scheduler, testEpoch, 1, 0)
+	p := scheduler.pools[0]
+	start := scaleHash(p.subsets[1].hashes[0], len(p.workers))
+	inside, outside := p.workers[start], p.workers[start-1]
+	for _, step := range []struct {
+		elapsed  time.Duration
+		expected []*worker
+	}{{0, nil}, {minProbeInterval, []*worker{inside}}, {(assuredProbeFactor + 1) * minProbeInterval, []*worker{inside, outside}}} {
+		now := testEpoch.Add(step.elapsed)
+		var probed []*worker
+		for _, w := range []*worker{inside, outside} {
+			w.quarantine(now, stateHung)
+			w.checkTimers(now)
+		}
+		for range 10 {
+			if w := scheduler.lookUpWorker(placeJob(scheduler, now, 1, 0).Placement.Worker); w.state == stateHung {
+				probed = append(probed, w)
+			}
+		}
+		assert.True(t, slices.Equal(step.expected, probed), "after %s, %d workers were probed", step.elapsed, len(probed))
+	}
 }
 
 func TestSubsetLengthFollowsGatewayShare(t *testing.T) {
