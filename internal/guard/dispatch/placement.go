@@ -137,12 +137,7 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 		if proposed != nil {
 			return proposed, override
 		}
-		var w *worker
-		if override == protocol.OverrideOutsideSubset && !s.monitor.fallback && tier&anyFree != 0 {
-			w = s.sampleWorker(job, tier, s.lookUpWorker(job.Proposal.Workers[0]))
-		} else if w = p.findPackingWorker(now, job, tier); w == nil {
-			w = s.sampleWorker(job, tier, nil)
-		}
+		w := s.chooseWorker(now, job, tier, override)
 		if job.priority == protocol.PriorityConforming && tier != setAssuredProbe && w.isTooSlowFor(job) {
 			// A slow worker is used only once no normal worker can have a slot in time.
 			if lagging == nil && (tier != setSlow || p.totals.slots == 0 || getSecondsBetween(job.Arrival, now) >= job.flow.deadline/3) {
@@ -150,8 +145,7 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 			}
 			continue
 		}
-		// In a saturated pool, a short wait in the gateway's own subset is better than a new connection.
-		if tier&anyFree != 0 && p.totals.free < p.totals.slots/8 && job.subset.getDistance(w) > 0 {
+		if p.isConnectionAvoidable(job, w, tier) {
 			w = cmp.Or(s.sampleSubset(job, candidates[index+1:]), w)
 		}
 		return w, override

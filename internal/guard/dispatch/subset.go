@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"math/bits"
 	"time"
 
@@ -19,6 +20,13 @@ const (
 	subsetDecayDivisor = 50
 	// packingInterval is the longest time between two assignments that probably share a packet to a worker.
 	packingInterval = time.Millisecond
+	// A worker takes such a job if packingOverlapShare of the jobs that are usually in transit would leave it a free slot, and
+	// it has at most packingExcess jobs more than the mean. A short commit delay lowers that excess in proportion.
+	packingOverlapShare, packingExcess = 0.7, 3
+	// maxPackingDifference is the largest difference in logRatio between a proposed worker and one that replaces it to share a packet.
+	maxPackingDifference = 0.15
+	// minTransitOverlap is the pool.overlap from which a job on a full worker rarely waits.
+	minTransitOverlap = 0.5
 	// A proposed worker outside the subset is replaced by one of similar speed. matchWeight is the score for
 	// each unit of difference in logRatio. A job of over twice the mean execution time gets matchSampleCount samples.
 	matchWeight      = 4
@@ -97,17 +105,38 @@ func (s *subset) getDistance(w *worker) int {
 	return max(nearest+1-s.length, 0)
 }
 
-// findPackingWorker returns the worker that has just got a job of the same gateway, if it has a free slot in tier and at most the mean load.
+// chooseWorker returns a worker of tier, which is not empty, for a job that no proposed worker can take, because of override.
+func (s *Scheduler) chooseWorker(now protocol.Time, job *Job, tier setMask, override protocol.Override) *worker {
+	var proposed *worker
+	if override == protocol.OverrideOutsideSubset && !s.monitor.fallback && tier&anyFree != 0 {
+		proposed = s.lookUpWorker(job.Proposal.Workers[0])
+	}
+	if w := job.flow.pool.findPackingWorker(now, job, tier); w != nil && (proposed == nil || math.Abs(w.logRatio-proposed.logRatio) < maxPackingDifference) {
+		return w
+	}
+	return s.sampleWorker(job, tier, proposed)
+}
+
+// findPackingWorker returns the worker that has just got a job of the same gateway, if it is in tier, it has about
+// the mean load at most, and it probably has a free slot, given that jobs in transit hold none.
 func (p *pool) findPackingWorker(now protocol.Time, job *Job, tier setMask) *worker {
 	s := job.subset
 	if s == nil || s.last == nil || now.Sub(s.lastAt) >= packingInterval || job.length == lengthLong {
 		return nil
 	}
 	w := s.last
-	if w.sets&tier&anyFree == 0 || int64(w.assigned)*int64(p.totals.slots) > int64(p.totals.assigned)*int64(w.slots) || w.isLate || w.isTooSlowFor(job) {
+	assigned, slots := float64(w.assigned), float64(w.slots)
+	if w.sets&tier&(anyFree|anyYielding|anyQueueable) == 0 || w.longCount > 0 || w.isLate || w.isTooSlowFor(job) ||
+		assigned >= slots*(1+p.overlap*packingOverlapShare) || (assigned-packingExcess*min(p.overlap, 1))*float64(p.totals.slots) > float64(p.totals.assigned)*slots {
 		return nil
 	}
 	return w
+}
+
+// isConnectionAvoidable reports whether w, the choice from tier, is outside the job's subset, and a fuller worker inside is better:
+// w is slow, the pool is saturated, or so many jobs are in transit that a full worker has free slots.
+func (p *pool) isConnectionAvoidable(job *Job, w *worker, tier setMask) bool {
+	return (tier == setSlow || tier&anyFree != 0 && (p.totals.free < p.totals.slots/8 || p.overlap > minTransitOverlap)) && job.subset.getDistance(w) > 0
 }
 
 // findProbedWorker returns a worker of setProbe, which is not empty, or nil. A probe through a gateway

@@ -35,6 +35,25 @@ func TestGatewaysKeepToSubsetsOfManyWorkers(t *testing.T) {
 	}
 }
 
+func TestRequestsOfOneGatewaySharePacketsDespiteLongCommits(t *testing.T) {
+	t.Parallel()
+	s := newScenario(fastCancel, 60*time.Millisecond)
+	s.workers, s.gateways, s.measureFrom, s.runTime = 600, 8, time.Second/2, 3*time.Second/2
+	s.addContracts(0.3, 0)
+	s.addTenants(4, tenantSpec{rate: s.getCapacityRPS() / 8, size: drawInteractiveSize})
+	c := s.run()
+	type packet struct {
+		gateway protocol.Incarnation
+		worker  protocol.WorkerID
+		round   protocol.Time
+	}
+	packets := map[packet]bool{}
+	for _, r := range c.requests {
+		packets[packet{r.Gateway, r.worker, r.assignedAt / 2000}] = true
+	}
+	assert.Less(t, float64(len(packets))/float64(len(c.requests)), 0.8)
+}
+
 func TestSubsetsKeepLatencyFloorThroughWorkerLossAndFailover(t *testing.T) {
 	t.Parallel()
 	s := newScenario(fastCancel, 10*time.Millisecond)
