@@ -98,3 +98,16 @@ func TestTenantsArePlacedByFloorAndLoad(t *testing.T) {
 	require.NoError(t, c.step(control.ApplyTenants([]control.TenantSpec{{Name: "a"}, {Name: "b"}}, false)))
 	assert.Equal(t, []protocol.ShardID{1, 1}, listShards(4), "shard 0 has fewer tenants, but all the load")
 }
+
+func TestBestEffortTenantsAvoidTheShardOfALargeNewContract(t *testing.T) {
+	c := newCluster(t, 2, 10)
+	require.NoError(t, c.setFloors(1, 1))
+	specs := []control.TenantSpec{{Name: "large", Contracts: []control.ContractSpec{{Model: c.catalog.Models[0].Name, FloorRPS: 900, Deadline: time.Second}}}}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		specs = append(specs, control.TenantSpec{Name: name})
+	}
+	require.NoError(t, c.step(control.ApplyTenants(specs, false)))
+	for _, spec := range specs[1:] {
+		assert.NotEqual(t, c.catalog.FindTenant("large").Shard, c.catalog.FindTenant(spec.Name).Shard, spec.Name)
+	}
+}

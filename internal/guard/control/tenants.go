@@ -129,6 +129,15 @@ func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.Shard
 			floors[index] += uint64(contract.FloorRPS)
 		}
 	}
+	// A new contract has no slots allotted yet, so its part of all floors stands for its load.
+	var floorTotal uint64
+	for _, sum := range floorSums {
+		floorTotal += sum
+	}
+	for _, index := range order {
+		floorTotal += floors[index]
+	}
+	tenantCount := uint64(len(current.Tenants) + len(order))
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(floors[b], floors[a]) })
 	shards := make([]protocol.ShardID, len(specs))
 	for _, index := range order {
@@ -143,7 +152,7 @@ func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.Shard
 		}
 		shards[index] = protocol.ShardID(best)
 		floorSums[best] += floors[index]
-		tenantLoads[best]++
+		tenantLoads[best] += 1 + tenantCount*floors[index]/max(floorTotal, 1)
 	}
 	return shards
 }
