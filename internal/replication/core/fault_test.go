@@ -172,6 +172,11 @@ func TestWipedReplicaDoesNotSupportDeposedLeader(t *testing.T) {
 // The leader promotes a member that reports having caught up, so that must survive a crash.
 // A follower can have seen an earlier recovery of a replica that the leader has no record of.
 func TestRecoveredReplicaVotesDespiteAFollowersOlderRecord(t *testing.T) {
+	t.Run("restarted after the recovery", func(t *testing.T) { checkVoteAfterRecovery(t, false) })
+	t.Run("cut off from the follower until the election", func(t *testing.T) { checkVoteAfterRecovery(t, true) })
+}
+
+func checkVoteAfterRecovery(t *testing.T, isCutOff bool) {
 	s := newSimulator(t, 1, 3, 0, core.Tuning{})
 	leader := s.waitForLeader()
 	wiped, follower := s.machines[leader.id%3], s.machines[(leader.id+1)%3]
@@ -182,11 +187,16 @@ func TestRecoveredReplicaVotesDespiteAFollowersOlderRecord(t *testing.T) {
 	follower.start()
 	s.runFor(time.Second)
 	leader = s.waitForLeader()
+	s.isCut = func(from, to uint64) bool { return isCutOff && from != leader.id && to != leader.id }
 	wiped.start()
 	s.runUntil("the wiped replica has recovered", func() bool { return wiped.node.GetStatus().Recovery == wal.CauseNone })
 	s.runFor(100 * time.Millisecond)
 	require.NotEqual(t, follower, leader)
 	leader.crash()
+	if s.isCut = nil; !isCutOff {
+		wiped.crash()
+		wiped.start()
+	}
 	s.waitForLeader()
 }
 

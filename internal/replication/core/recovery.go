@@ -35,6 +35,8 @@ type recoveryState struct {
 	fenceIndex uint64
 	// recoveredSequence is the batch that ends the recovery on disk, or zero until it is written.
 	recoveredSequence uint64
+	// hasRecovered is set once this process has completed a recovery.
+	hasRecovered bool
 	// minimumLog is the best log of a restored group. No shorter log may win an election.
 	minimumLog entryID
 	// nextAnnouncementAt is when announceSequence is due, unless the replica is waiting.
@@ -46,6 +48,8 @@ type attemptID struct{ incarnation, baseSequence uint64 }
 
 type peerRecovery struct {
 	waiting bool
+	// knowsIncarnation is set once the peer has shown a record of this process.
+	knowsIncarnation bool
 	// The peer's last status.
 	attempt    attemptID
 	term       uint64
@@ -75,7 +79,16 @@ func (n *Node) beginRecovery(cause wal.RecoveryCause, seenSequence uint64) {
 
 // checkSequences compares both sides' records of each other's disk, and reports whether to process m.
 func (n *Node) checkSequences(p *peer, m *message) bool {
-	if m.seenIncarnation != n.config.Incarnation && m.seenSequence > n.baseSequence {
+	switch {
+	case m.seenIncarnation == n.config.Incarnation:
+		p.knowsIncarnation = true
+	case m.seenSequence <= n.baseSequence:
+	case n.hasRecovered && n.recovery == wal.CauseNone && !p.knowsIncarnation:
+		// The peer's record is from before that recovery, which made up for any loss.
+		n.baseSequence = max(n.writes.sequence, m.seenSequence) + recoverySequenceGap
+		n.writes.sequence = n.baseSequence
+		n.writeBatch(wal.Batch{})
+	default:
 		n.beginRecovery(wal.CauseRolledBack, m.seenSequence)
 	}
 	if m.sequence >= p.Sequence {
@@ -112,8 +125,8 @@ func (n *Node) sendStatus(to uint64) {
 }
 
 // announceSequence sends the status to the other followers. One of them may hold a higher sequence of
-// this replica than the leader does. That must start a recovery now, and not with the first message
-// of an election, when no leader is left to admit the replica.
+// this replica than the leader does. The replica must exceed it before its next restart. Otherwise the first
+// message of an election would start a recovery, when no leader is left to admit the replica.
 func (n *Node) announceSequence(leader uint64, replicas []Replica) {
 	if !n.isWaiting() {
 		if n.now < n.nextAnnouncementAt {
@@ -222,7 +235,7 @@ func (n *Node) completeRecoveryIfCaughtUp() {
 		n.writeBatch(wal.Batch{})
 	case n.writes.durableSequence >= n.recoveredSequence:
 		n.config.Logger.Info("replica has caught up", "cause", n.recovery.String(), "index", n.applied)
-		n.recovery, n.fenceIndex, n.recoveredSequence = wal.CauseNone, 0, 0
+		n.recovery, n.fenceIndex, n.recoveredSequence, n.hasRecovered = wal.CauseNone, 0, 0, true
 	}
 }
 
