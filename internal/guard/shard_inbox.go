@@ -28,7 +28,6 @@ type inbox struct {
 	requests    []*shard.Request
 	stopReplies []*protocol.StopReply
 	itemCount   int
-	oldestAt    time.Time // when the first of requests arrived, or earlier
 }
 
 func countItems(request *shard.Request) int {
@@ -46,9 +45,7 @@ func (i *inbox) addRequest(via protocol.MemberID, payload []byte) (bool, error) 
 	if i.itemCount > maxInboxItems {
 		return false, nil
 	}
-	if len(i.requests) == 0 {
-		i.oldestAt = time.Now()
-	}
+	request.ReceivedAt = time.Now()
 	i.requests, i.itemCount = append(i.requests, request), i.itemCount+countItems(request)
 	return true, nil
 }
@@ -89,7 +86,9 @@ func (i *inbox) take(next *step) {
 		i.itemCount -= countItems(i.requests[count])
 	}
 	next.batch.Requests = append(next.batch.Requests[:0], i.requests[:count]...)
-	next.stopReplies, next.oldestAt, next.backlog = i.stopReplies, i.oldestAt, i.itemCount
+	if next.stopReplies, next.backlog = i.stopReplies, i.itemCount; count > 0 {
+		next.oldestAt = i.requests[0].ReceivedAt
+	}
 	remaining := copy(i.requests, i.requests[count:])
 	clear(i.requests[remaining:])
 	if i.requests = i.requests[:remaining]; remaining > 0 {

@@ -13,8 +13,10 @@ import (
 // Request is a gateway's batch, with the guard through which it came.
 type Request struct {
 	protocol.ShardRequest
-	Via     protocol.MemberID
-	payload []byte // that the request IDs point into, after Decode
+	Via protocol.MemberID
+	// ReceivedAt is the caller's own.
+	ReceivedAt time.Time
+	payload    []byte // that the request IDs point into, after Decode
 }
 
 // Decode replaces the request with a copy of an encoded protocol.ShardRequest, and reuses its buffers.

@@ -146,13 +146,17 @@ func (m *Model) Preview(now protocol.Time, features []protocol.Features, proposa
 
 func (m *Model) proposeBatch(now protocol.Time, features []protocol.Features, proposals []protocol.Proposal, willRun bool) {
 	m.expireReservations(now)
+	candidateCount := min(max(batchCandidates/max(len(features), 1), minCandidates), maxCandidates)
+	var p *pool
 	for index := range features {
 		request, proposal := &features[index], &proposals[index]
-		p := m.getPool(request.Model)
+		if index == 0 || request.Model != features[index-1].Model {
+			p = m.getPool(request.Model)
+		}
 		t := p.getTenant(request.Tenant)
 		p.advanceWindow(now, &t.usage)
 		cost := p.predictCost(float64(request.Size.PromptTokens), t.output.predictTokens(request.Size.MaxTokens))
-		choices := p.chooseWorkers(m.random, cost)
+		choices := p.chooseWorkers(m.random, cost, candidateCount)
 		*proposal = protocol.Proposal{Present: true, Class: t.predictClass(request)}
 		for rank, choice := range &choices {
 			if choice.worker != nil {

@@ -17,8 +17,10 @@ import (
 // second term prices the slot, so that small requests leave the last fast slots free.
 const (
 	slotPrice = 0.5
-	// candidateCount is the size of the sample; a pool up to twice that size is scanned whole.
-	candidateCount = 12
+	// maxCandidates is the usual size of the sample; a pool up to twice that size is scanned whole.
+	maxCandidates = 12
+	// A large batch has batchCandidates in all, and at least minCandidates a request, so that it is answered in time.
+	minCandidates, batchCandidates = 4, 2000
 	// fullPenalty ranks every worker with a free slot ahead of the others.
 	fullPenalty = 1e9
 	// With explorationProbability, a small request goes to a random free worker,
@@ -68,7 +70,7 @@ func (p *pool) rankWorkers() {
 }
 
 // chooseWorkers returns the best workers for a request, best first.
-func (p *pool) chooseWorkers(random *rand.Rand, c cost) (best choices) {
+func (p *pool) chooseWorkers(random *rand.Rand, c cost, candidateCount int) (best choices) {
 	ranking := p.rankings[0]
 	if c.shares[1] > (rankingShares[0]+rankingShares[1])/2 {
 		ranking = p.rankings[1]
@@ -77,7 +79,7 @@ func (p *pool) chooseWorkers(random *rand.Rand, c cost) (best choices) {
 		return best
 	}
 	// Separate passes let the cache misses of all candidates overlap.
-	var buffer [2 * candidateCount]choice
+	var buffer [2 * maxCandidates]choice
 	candidates := buffer[:candidateCount]
 	if len(ranking) <= len(buffer) {
 		// The random start spreads requests over workers with equal scores.
