@@ -104,11 +104,13 @@ for most of the lease, but the worker was elsewhere: it dialed one guard every 2
 | Every guard, one dial each 80 ms; the oldest connection replaced each second | Original | 4 of 2,000 |
 | The same | With cut-off workers | 2 of 3,000 |
 | Connections replaced only when pings go unanswered | With cut-off workers | 1 of 3,000 |
-| That, with resends and 400 ms before the first dial while pings are answered (chosen) | With cut-off workers | 4 of 3,000 |
+| That, with resends and 400 ms before the first dial while pings are answered | With cut-off workers | 4 of 3,000 |
+| That, and a new leader listens for 0.3 s after a gap of 0.5 s (chosen) | With cut-off workers | 3 of 3,000 |
 
-The last row gives up a little for failovers under load: with 2,000 worker processes, each control election had caused 2,300 handshakes
-in the second in which the new leaders were busiest. The lease rules did not change, so a dead worker expires as before. A longer grace
-after shorter gaps was not built: one election of 350 ms would have kept a dead worker for 2.4 s.
+The differences between the last four rows are within chance. The resends are for failovers under load: with 2,000 worker processes, each
+control election had caused 2,300 handshakes in the second in which the new leaders were busiest. The last row is for seed 306339, in which
+a leader expired a connected worker in its first step. It applies only to a new leader, or slow commits would keep a dead worker for good.
+A full grace after short gaps was not built: one election of 350 ms would have kept a dead worker for over 3 s.
 
 The check was wrong in one respect. Partitions of single guards from the workers can overlap, so that a worker reaches no running guard
 for a whole lease. It must then expire, but the check took it for healthy. It now counts a worker as cut off after 0.8 s without any
@@ -120,14 +122,18 @@ to the lease clock. No rule can tell those from a dead worker within 2 s; the th
 | | Found by | Bug | Fix | Test |
 |---|---|---|---|---|
 | 11 | Seed 28148 | **A worker that could not receive kept its lease (P4).** | Its heartbeats' send time stops 200 ms after the last answer, so the rules for delayed heartbeats expire it. A new field for the last answer was not needed. The check of 2 s now covers inbound partitions | `TestWorkerThatReceivesNoAnswersExpires` |
-| 12 | 2 of 2,000 stress seeds | **A group without a leader for good.** A wiped replica recovered through the leader, but a follower held a higher sequence from an earlier recovery. Followers never spoke to each other, so that surfaced in the next election, and the replica began another recovery with no leader to admit it | Followers exchange their status while there is a leader | `TestRecoveredReplicaVotesDespiteAFollowersOlderRecord` |
+| 12 | 2 of 2,000 stress seeds | **A group without a leader for good.** A wiped replica recovered through the leader, but a follower held a higher sequence from an earlier recovery. Followers never spoke to each other, so that surfaced in the next election, and the replica began another recovery with no leader to admit it | Followers exchange their status while there is a leader. That left 1 of 3,000, with the two cut off from each other, so a process that has recovered now only raises its sequence for such a record. If it also restarts before they meet, the group still needs its former leader | `TestRecoveredReplicaVotesDespiteAFollowersOlderRecord` |
 | 13 | Reading; then 2 of 500 seeds with a new check | **A moved floor began before its reservation (P1).** | Lease limits; see below | `TestMovedFloorIsReservedBeforeItBegins` |
-| 14 | Offering floors during clock steps again | **A step of cluster time failed fresh tickets.** A step of 1 s ended a `queue_timeout` of 1 s. With steps of 100 ms, gateways lagged by up to 350 ms, so requests looked late, lost their priority and were preempted | Catch up by 25%, at most 25 ms at once, and advance every clock to each catalog's time | `TestSteerMakesAStepOfSecondsInStages`, and 30% of the seeds |
+| 14 | Offering floors during clock steps again | **A step of cluster time failed fresh tickets.** A step of 1 s ended a `queue_timeout` of 1 s. With steps of 100 ms, gateways lagged by up to 350 ms, so requests looked late, lost their priority and were preempted | Catch up by 25%, in steps of 10 ms (25 ms still failed 2 of 15,000 seeds, with deadlines of 40 ms), and advance every clock to each catalog's time | `TestSteerMakesAStepOfSecondsInStages`, and 30% of the seeds |
 | 15 | Seed 203802 | **Requests from an earlier term were admitted.** A deposed leader kept its input queue. When it led again 3 s later, tickets that nobody held took its slots for 1 s | The queue is emptied when the term changes | `TestNewTermDiscardsQueuedRequests` |
 | 16 | 1 of 3,000 stress seeds | **Bug 13 again, with several changes in one second.** Holds have no window, so those of a later plan blocked the increase of an earlier one | A change waits while an increase is pending | `TestChangeWaitsForAPendingIncreaseButNotForAShortfall` |
 
 Commit 002115e had made the simulation wait for clock steps, and for at least 500 ms, before its last floors. That hid bug 14. Both waits
 are gone.
+
+One more check was wrong. In seed 417704 a last request was preempted without any fault: its tenant's recent requests had taken five times
+its slot share, so it ran on a borrowed slot, as the scheduler intends. Such a tenant's preemption is now accepted. Of ten seeds that had
+shown bug 14, eight still do with that change.
 
 ### Options for bug 13
 

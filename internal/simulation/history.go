@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -185,4 +186,17 @@ func (h *history) findOutage(of *machine, from, until time.Duration, accept func
 		}
 	}
 	return nil
+}
+
+// exceedsSlotShare reports whether the tenant's last completed executions took longer, on average, than
+// the workers' slots divided by their capacity. The slots that it then borrows may be reclaimed.
+func (h *history) exceedsSlotShare(tenant protocol.TenantID, executions []*execution) bool {
+	const sampleCount = 16
+	var count, total time.Duration
+	for _, ran := range slices.Backward(executions) {
+		if count < sampleCount && ran.completed && h.requests[ran.body.request].tenant == tenant {
+			count, total = count+1, total+ran.body.serviceTime
+		}
+	}
+	return total*time.Duration(h.scenario.WorkerCapacityRPS) > count*time.Duration(h.scenario.WorkerSlots)*time.Second
 }

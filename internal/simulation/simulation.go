@@ -251,6 +251,7 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 	s.runFor(window.Start().Sub(clusterTime) + margin)
 	healedAt, s.HostileClients = s.now, false
 	plan := s.history.getCatalog().Plans.At(window)
+	oldExecutions := s.history.executions
 	var probes []*attempt
 	for _, contract := range plan.Contracts {
 		for position := range contract.FloorRPS {
@@ -264,7 +265,8 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 	s.runFor(time.Second - margin)
 	s.waitUntil(healingTimeout, s.findUnfinishedWork)
 	for _, probe := range probes {
-		if !probe.isCompleted() || probe.ticket.Class != protocol.Assured {
+		isReclaimed := probe.Status.Outcome.Cause == protocol.CodePreempted && s.history.exceedsSlotShare(probe.request.tenant, oldExecutions)
+		if !probe.isCompleted() && !isReclaimed || probe.ticket.Class != protocol.Assured {
 			s.history.fail(Liveness, "after healing, %v ends with verdict %d and %+v", probe, probe.Verdict, probe.Status)
 		}
 	}
