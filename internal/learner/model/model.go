@@ -146,12 +146,13 @@ func (m *Model) Preview(now protocol.Time, features []protocol.Features, proposa
 
 func (m *Model) proposeBatch(now protocol.Time, features []protocol.Features, proposals []protocol.Proposal, willRun bool) {
 	m.expireReservations(now)
-	candidateCount := min(max(batchCandidates/max(len(features), 1), minCandidates), maxCandidates)
 	var p *pool
+	var candidateCount int
 	for index := range features {
 		request, proposal := &features[index], &proposals[index]
 		if index == 0 || request.Model != features[index-1].Model {
 			p = m.getPool(request.Model)
+			candidateCount = p.getCandidateCount(len(features))
 		}
 		t := p.getTenant(request.Tenant)
 		p.advanceWindow(now, &t.usage)

@@ -69,6 +69,13 @@ func (p *pool) rankWorkers() {
 	}
 }
 
+// getCandidateCount returns the size of the sample in a batch of rowCount requests. A busy pool
+// keeps a large one, because few of its workers have a free slot (journal/learner-hop.md).
+func (p *pool) getCandidateCount(rowCount int) int {
+	utilization := float64(p.assigned) / float64(max(p.slots, 1))
+	return min(max(batchCandidates/rowCount, minCandidates, int(math.Ceil(maxCandidates*utilization*utilization))), maxCandidates)
+}
+
 // chooseWorkers returns the best workers for a request, best first.
 func (p *pool) chooseWorkers(random *rand.Rand, c cost, candidateCount int) (best choices) {
 	ranking := p.rankings[0]
