@@ -185,7 +185,7 @@ func (s *Scheduler) checkProposedWorkers(job *Job, tier setMask) (*worker, proto
 			override = max(override, protocol.OverrideUnknownWorker)
 		case w.state != stateNormal || job.priority == protocol.PriorityConforming && (w.isLate || w.isTooSlowFor(job)):
 			override = max(override, protocol.OverrideWorkerSlow)
-		case job.subset.getDistance(w) > 0:
+		case job.subset.getDistance(w) > 0 && !job.subset.sharesAddress(w):
 			override = protocol.OverrideOutsideSubset
 		case w.sets&tier == 0:
 			override = max(override, protocol.OverrideWorkerFull)
@@ -206,7 +206,8 @@ func (s *Scheduler) checkProposedWorkers(job *Job, tier setMask) (*worker, proto
 func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best *worker) {
 	p := job.flow.pool
 	sampleCount := 2
-	if proposed != nil && job.expected > 2*p.meanExecution {
+	isLarge := job.expected > 2*p.meanExecution
+	if proposed != nil && isLarge {
 		sampleCount = matchSampleCount
 	}
 	if job.priority == protocol.PriorityConforming && tier&(setClaimable|setBacklog) != 0 {
@@ -237,7 +238,9 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best
 		if tier == setForeignIdle {
 			score = float32(w.assigned-w.slots) / (w.foreignLimit + 1)
 		}
-		if proposed != nil {
+		if proposed != nil && isLarge {
+			score += largeMatchWeight * float32(max(w.logRatio-proposed.logRatio, 0))
+		} else if proposed != nil {
 			score += matchWeight * float32(math.Abs(w.logRatio-proposed.logRatio))
 		}
 		if distance := job.subset.getDistance(w); distance > 0 {

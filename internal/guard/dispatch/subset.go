@@ -28,9 +28,11 @@ const (
 	// minTransitOverlap is the pool.overlap from which a job on a full worker rarely waits.
 	minTransitOverlap = 0.5
 	// A proposed worker outside the subset is replaced by one of similar speed. matchWeight is the score for
-	// each unit of difference in logRatio. A job of over twice the mean execution time gets matchSampleCount samples.
+	// each unit of difference in logRatio. A job of over twice the mean execution time forms the latency tail:
+	// it gets matchSampleCount samples, and any faster worker will do.
 	matchWeight      = 4
-	matchSampleCount = 8
+	largeMatchWeight = 16
+	matchSampleCount = 16
 )
 
 // subset is the workers that one gateway prefers, so that it has few connections and its requests share
@@ -115,6 +117,18 @@ func (s *Scheduler) chooseWorker(now protocol.Time, job *Job, tier setMask, over
 		return w
 	}
 	return s.sampleWorker(job, tier, proposed)
+}
+
+// sharesAddress reports whether w has the address of either end of a range, to which the gateway is connected anyway.
+func (s *subset) sharesAddress(w *worker) bool {
+	workers := w.pool.workers
+	for _, hash := range s.hashes {
+		start := scaleHash(hash, len(workers))
+		if workers[start].addressHash == w.addressHash || workers[(start+s.length-1)%len(workers)].addressHash == w.addressHash {
+			return true
+		}
+	}
+	return false
 }
 
 // findPackingWorker returns the worker that has just got a job of the same gateway, if it is in tier, it has about

@@ -180,3 +180,23 @@ func BenchmarkTenfoldConnections(b *testing.B) {
 		b.ReportMetric(float64(maxGatewayCount), "max-connections/worker")
 	}
 }
+
+func TestProposalOnAnAddressOfTheSubsetIsFollowed(t *testing.T) {
+	s := newScenario(fastCancel, shortCommit)
+	s.workers, s.workersPerAddress = 2000, 250
+	s.addTenants(1, tenantSpec{})
+	scheduler := New(Config{})
+	scheduler.SetCatalog(testEpoch, s.buildCatalog())
+	followedCount, addresses := 0, map[int]bool{}
+	for id := range protocol.WorkerID(s.workers) {
+		job := &Job{Gateway: 1, Arrival: testEpoch, Features: protocol.Features{Tenant: 1, Model: testModel},
+			Proposal: protocol.Proposal{Present: true, Admit: true, Workers: [3]protocol.WorkerID{id + 1}}}
+		verdict := scheduler.Submit(testEpoch, job)
+		if addresses[int(verdict.Placement.Worker-1)/s.workersPerAddress] = true; verdict.Override == protocol.OverrideNone {
+			followedCount++
+		}
+		scheduler.Finish(testEpoch, job, &protocol.Outcome{Cause: protocol.CodeCancelled})
+	}
+	assert.LessOrEqual(t, len(addresses), 4)
+	assert.Equal(t, len(addresses)*s.workersPerAddress, followedCount)
+}
