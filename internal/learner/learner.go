@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,9 @@ const (
 	// windowBytes is the flow control window. A small one keeps a learner that resumes
 	// after a pause from working through seconds of obsolete feed.
 	windowBytes = 4 << 20
+	// heapBallastBytes of untouched memory space out garbage collections, which delay answers. The
+	// models are so small that a busy learner would otherwise collect ten times a second.
+	heapBallastBytes = 32 << 20
 )
 
 // Config configures a learner.
@@ -76,6 +80,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("learner: %w", err)
 	}
+	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	return Serve(ctx, listener, config)
 }
 
