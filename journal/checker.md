@@ -20,6 +20,23 @@ On 10M synthetic requests, on a shared 32-vCPU machine, one run each: partitions
 262,144 took 15.5 s and 2.1 GB, with the same CPU time (111 to 114 s). The smaller size is kept. 100M requests were not run; by extrapolation they take
 under 3 minutes and under 10 GB.
 
+## Ten minutes at 180,000 requests/s
+
+108M requests needed about 80 GB: 7.5 of attempts, 40 of execution logs, 10 of audit export and 25 of partitions. The test machines had 32 GiB of disk, and one pair of them
+carried 37 MB/s. Measured on runs of 2M to 12M requests:
+
+| Change | Bytes a request | |
+|---|---|---|
+| Attempts compressed by `zstd` before the copy | 68 to 32 | Two hashed IDs, 16 bytes, do not compress |
+| Execution logs likewise | 370 to 37 | The worker's format is unchanged |
+| Partitions as transposed, compressed blocks of 256 records | 230 to about 70 | A seventh of the checker's CPU time |
+| The export in ranges of time, made on several machines | 95, unchanged | One stream compressed only 200,000 requests/s, and the log crossed the network four times |
+
+The checker costs about 17 µs a request on 8 cores, with a flat profile that is half JSON parsing. A check split over machines by tenant was not needed.
+
+Every machine with a node to kill had to run generators too, and each asked for the status before every leader fault. `--fault-parts` ends both. Scraping 2,067 processes
+at one instant would have disturbed the run, so the scrapes are 0.5 ms apart.
+
 ## Judgements
 
 - **Capacity and majority come from the injected faults.** Taking them from the audit log's `capacity` records was the obvious way, and would let a

@@ -40,6 +40,45 @@ Simulated with `go test ./internal/guard/dispatch -run '^$' -bench TenfoldConnec
 Subsets were first counted within each shard's allotment, so they moved with it, and many small shards had none. They are now ranges of the model's whole
 address order. The learner's proposals also ignored them, which would have cost a TLS handshake for most requests.
 
+## Subsets at every size
+
+With 2,000 worker processes on separate machines, 180,000 requests/s had given 60% on time, against 99.99% with 50 processes. Subsets began only above 512 addresses,
+held 256 of them, and did not bind the learner, so each gateway opened about 2,000 connections. A cold connection also costs more packets: after 40 ms without a reply to
+carry it, TCP sends each acknowledgement alone.
+
+| Option | Built | Result |
+|---|---|---|
+| One range at a hashed position | Before | Random ranges cover the pool unevenly, and a crowded region can only spill into its neighbours |
+| Ranges laid end to end by load | No | Even, but one gateway's failure or change of load moves every other gateway's range |
+| A list for each gateway that grows on demand | No | The most stable, but shards and successive leaders would not agree on it |
+| Two ranges at hashed positions, as long as the gateway's share requires, and one sample from each | Chosen | Below |
+
+Simulated: 2,000 workers, 64 gateways, a 15 ms commit, 3 s. A request is *cold* if its gateway sent nothing to that worker for 40 ms.
+
+| At 80% of capacity | Connections of a gateway | Dispatch packets a request | Cold | Added p99 | Useful work at 150% |
+|---|---|---|---|---|---|
+| No subsets | 1,955 | 1.00 | 96% | 31 ms | 96.7% |
+| Each worker in 4 subsets | 127 | 0.97 | 39% | 31 ms | 96.0% |
+| Plus consecutive jobs on one worker (chosen) | 127 | 0.64 | 34% | 31 ms | 96.0% |
+| The same with 3 subsets | 95 | 0.65 | 28% | 31 ms | 95.2% |
+
+At 95% of capacity the added p99 is 42 ms without subsets, 48 ms with 4 and 53 ms with 3. At 20,000 workers and 640 gateways, the most connections fell from 1,026 to 175
+for a gateway and from 41 to 9 for a worker, and the added p99 rose from 45 to 50 ms.
+
+**The learner** does not know the gateway. Telling it would have changed its public API, so the guard reads a proposal as a choice of speed instead. On 512 unequal
+workers, the learner cut the population's p99 by 41% without subsets, by 21% with 4 samples matched by speed for every job, and by 27% with 8 samples for large jobs only.
+Even 24 samples gave only 28%.
+
+**Packing first did nothing on separate machines.** There a slot counts as assigned for about 50 ms longer than its job runs, so every worker looked full at 57% useful work.
+Packing onto a full worker while 70% of the jobs usually in transit would leave it a slot took a 45 ms commit from 0.95 to 0.56 packets a request, at the same added p99.
+Packing even while other workers had free slots gave 0.22, but added 30 ms to the p99, and was dropped.
+
+**Connections are not opened ahead of use.** The first 4 s of a run, at a tenth of the peak and with every connection cold, were 99.994% and 100% on time. A gateway would
+have to sort the workers at each change of the catalog to know its ranges.
+
+**The subsets leak.** The simulation showed no new connection after the first second, but real gateways dialed 15 to 30 workers a second, and reached 1,200 connections in 76 s with
+a quarter of the workers restarted. The guess was probes of workers that jitter had quarantined, which went through any gateway. Keeping probes within subsets changed little.
+
 ## What failed
 
 - **A guard's machine lost power at 360,000 requests/s, and the cluster did not settle in the remaining 7 s.** Its shard had a new leader in about 130 ms. Within
