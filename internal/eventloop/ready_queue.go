@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"runtime"
+	"syscall"
 	"time"
 )
 
@@ -28,6 +29,19 @@ const (
 
 // SetPriority applies from the socket's next event.
 func (s *Socket) SetPriority(priority Priority) { s.priority.Store(int32(priority)) }
+
+// HasPendingInput reports whether input may have arrived that no handler call has finished with.
+// It must not be called from a handler.
+func (s *Socket) HasPendingInput() bool {
+	s.handlerMutex.Lock()
+	defer s.handlerMutex.Unlock()
+	if s.mayHaveInput.Load() {
+		return true
+	}
+	count := 0
+	_ = s.control(func(descriptor int) { count, _, _ = syscall.Recvfrom(descriptor, make([]byte, 1), syscall.MSG_PEEK) })
+	return count > 0
+}
 
 // HasRecentInput reports whether the input of the socket's last event certainly arrived just now.
 func (s *Socket) HasRecentInput() bool {

@@ -58,7 +58,7 @@ type Server struct {
 	// TLS is nil for plaintext.
 	TLS *tls.Config
 	// MaxConnections limits the open connections. At the limit, the account with
-	// the most connections loses some, so a new connection is always accepted.
+	// the most connections loses some, so a new connection waits only for the event loop.
 	MaxConnections int
 	// ReadTimeout limits the time to receive a request, from its first byte.
 	ReadTimeout time.Duration
@@ -113,8 +113,8 @@ func (s *Server) Serve(listener net.Listener) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		if s.GetConnectionCount() >= s.MaxConnections {
-			s.evictConnections()
+		for s.GetConnectionCount() >= s.MaxConnections && !s.evictConnections() {
+			time.Sleep(acceptRetryDelay)
 		}
 		s.mutex.Lock()
 		s.connections[conn] = struct{}{}
@@ -178,8 +178,9 @@ func (s *Server) sweep(sinceStart time.Duration) {
 }
 
 // evictConnections closes connections of the account that is furthest above its
-// reserved count: idle ones first, then the oldest.
-func (s *Server) evictConnections() {
+// reserved count: idle ones first, then the oldest. It reports false if each of
+// them has a request that only waits for its turn, which a close would reset.
+func (s *Server) evictConnections() bool {
 	type candidate struct {
 		conn  *Conn
 		phase phase
@@ -201,8 +202,16 @@ func (s *Server) evictConnections() {
 	slices.SortFunc(candidates, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(a.phase/phaseServing, b.phase/phaseServing), cmp.Compare(a.since, b.since))
 	})
-	for _, evicted := range candidates[:min(len(candidates), 1+s.MaxConnections/evictionDivisor)] {
-		evicted.conn.evict()
+	closedCount := 0
+	for _, next := range candidates {
+		if socket := &next.conn.socket; next.phase <= phaseReading && !socket.hasBacklog() && socket.HasPendingInput() {
+			continue
+		}
+		next.conn.evict()
 		s.evictionCount.Add(1)
+		if closedCount++; closedCount > s.MaxConnections/evictionDivisor {
+			break
+		}
 	}
+	return closedCount > 0
 }

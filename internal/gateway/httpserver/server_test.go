@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -75,6 +76,8 @@ type fixture struct {
 	t       *testing.T
 	handler *echoHandler
 	address string
+	// blockRounds stops the event loop at the end of its round.
+	blockRounds *sync.Mutex
 }
 
 func startServer(t *testing.T, readTimeout time.Duration) *fixture {
@@ -83,7 +86,12 @@ func startServer(t *testing.T, readTimeout time.Duration) *fixture {
 	handler := &echoHandler{disconnects: make(chan struct{}, 100)}
 	loop, err := eventloop.New(time.Millisecond)
 	require.NoError(t, err)
-	go loop.Run(t.Context(), func() time.Duration { return time.Hour })
+	blockRounds := new(sync.Mutex)
+	go loop.Run(t.Context(), func() time.Duration {
+		blockRounds.Lock()
+		defer blockRounds.Unlock()
+		return time.Hour
+	})
 	server := &Server{Handler: handler, Loop: loop, Logger: slog.Default(), MaxConnections: 8, ReadTimeout: readTimeout, MaxAccountOutputBytes: 1 << 20,
 		AccountErrorsPerSecond: 100}
 	go server.Serve(listener)
@@ -91,7 +99,7 @@ func startServer(t *testing.T, readTimeout time.Duration) *fixture {
 		require.NoError(t, listener.Close())
 		server.Close()
 	})
-	return &fixture{server, t, handler, listener.Addr().String()}
+	return &fixture{server, t, handler, listener.Addr().String(), blockRounds}
 }
 
 type client struct {
@@ -209,6 +217,22 @@ func TestConnectionFloodEvictsOnlyItsOwner(t *testing.T) {
 	for _, c := range reserved {
 		c.send(formatPost("/", "Account: 1\r\n", "c"))
 		c.requireResponse(200, "c")
+	}
+}
+
+func TestUnreadRequestIsNotEvicted(t *testing.T) {
+	f := startServer(t, time.Minute)
+	f.blockRounds.Lock()
+	f.Loop.RequestRound()
+	var clients []*client
+	for range f.MaxConnections + 1 {
+		clients = append(clients, f.connect(formatPost("/refuse", "", "a")))
+	}
+	require.Eventually(t, func() bool { return f.GetConnectionCount() == f.MaxConnections }, time.Minute, time.Millisecond)
+	time.Sleep(3 * acceptRetryDelay)
+	f.blockRounds.Unlock()
+	for _, c := range clients {
+		c.requireResponse(400, "")
 	}
 }
 
