@@ -7,8 +7,8 @@ cluster:
   capacity_rps: 100      # 1,600 requests/s in all
   service_time_ms: 65
   arguments: {worker: [--cancel-delay, 20ms]}
-client: {generators: 2}
-limits: {max_lag: 250ms}
+client: {generators: 3}
+limits: {max_lag: 250ms} # two generators need that long to open the flood's connections
 
 tenants:
   - name: assured
@@ -25,6 +25,7 @@ tenants:
     output_tokens: *interactive
   - name: flood
     generator: 2
+    last_generator: 3
     rate_rps: 3000
     arrivals: {process: uniform, burst_width: 1ms, burst_offset: 300ms}
     shares: {disconnect: 1}

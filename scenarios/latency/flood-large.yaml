@@ -6,7 +6,8 @@ cluster:
   slots: 8
   capacity_rps: 100      # 60,000 requests/s in all
   service_time_ms: 65
-  arguments: {worker: [--cancel-delay, 20ms, --prefill-share, "0"]}
+  # Without a limit, each of the 16 gateways would start 32 threads.
+  arguments: {gateway: [--gomaxprocs, "1"], worker: [--cancel-delay, 20ms, --prefill-share, "0"]}
 client: {generators: 14, connections: 48}
 
 tenants:

@@ -73,8 +73,10 @@ type Group struct {
 	// PaddingBytes enlarges the body outside its messages. The simulator counts them as prompt too.
 	PaddingBytes int    `yaml:"padding_bytes"`
 	Trace        *Trace `yaml:"trace"`
-	// Generator, unless 0, is the number of the one generator on each machine that sends the group's requests.
-	Generator int `yaml:"generator"`
+	// Generator, unless 0, is the number of the first generator on each machine that sends the group's
+	// requests, and LastGenerator, unless 0, that of the last. Without it there is only one.
+	Generator     int `yaml:"generator"`
+	LastGenerator int `yaml:"last_generator"`
 	// IDs is uuidv4 or uuidv7.
 	IDs string `yaml:"ids"`
 	// Retries is the number of further submissions with the same ID, each to another gateway.

@@ -67,6 +67,10 @@ func (s *Scenario) validate(document *config.Document) (err error) {
 		groupNames[group.Name] = true
 		requireRange(at, "count", group.Count, 1, maxTenants-len(tenantNames))
 		requireRange(at, "generator", group.Generator, 0, s.Client.Generators)
+		if group.LastGenerator != 0 {
+			at.require(group.Generator != 0, "last_generator", "needs generator")
+			requireRange(at, "last_generator", group.LastGenerator, group.Generator, s.Client.Generators)
+		}
 		if group.validate(at); err != nil {
 			return err
 		}

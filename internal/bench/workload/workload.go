@@ -111,10 +111,11 @@ func NewSchedule(s *scenario.Scenario, generator, generatorCount, gatewayCount i
 		stream.arrivals = newArrivals(tenant, s.Phases, traces[tenant.Group], random)
 		rank := generator
 		if stream.stride = generatorCount; tenant.Group.Generator != 0 {
-			if generator%s.Client.Generators != tenant.Group.Generator-1 {
+			offset, count := generator%s.Client.Generators+1-tenant.Group.Generator, max(tenant.Group.LastGenerator-tenant.Group.Generator, 0)+1
+			if offset < 0 || offset >= count {
 				continue
 			}
-			rank, stream.stride = generator/s.Client.Generators, generatorCount/s.Client.Generators
+			rank, stream.stride = generator/s.Client.Generators*count+offset, generatorCount/s.Client.Generators*count
 		}
 		if stream.skipArrivals((rank+index)%stream.stride + 1) {
 			heap.Push(&schedule.streams, stream)

@@ -65,6 +65,15 @@ func TestGroupCanUseOneGeneratorOfEachMachine(t *testing.T) {
 	}
 	assert.Equal(t, []int{0, 500, 0, 0, 500, 0}, counts)
 	assert.Len(t, offsets, 1000)
+
+	s.Groups[0].LastGenerator = 3
+	clear(counts)
+	for _, request := range listRequests(t, s, len(counts)) {
+		counts[request.Request%uint64(len(counts))]++
+		assert.True(t, offsets[request.Offset], "each arrival is sent once")
+		delete(offsets, request.Offset)
+	}
+	assert.Equal(t, []int{0, 250, 250, 0, 250, 250}, counts)
 }
 
 func TestGammaArrivalsKeepTheirShapeOverSeveralGenerators(t *testing.T) {
