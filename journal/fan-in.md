@@ -76,8 +76,9 @@ Packing even while other workers had free slots gave 0.22, but added 30 ms to th
 **Connections are not opened ahead of use.** The first 4 s of a run, at a tenth of the peak and with every connection cold, were 99.994% and 100% on time. A gateway would
 have to sort the workers at each change of the catalog to know its ranges.
 
-**The subsets leak.** The simulation showed no new connection after the first second, but real gateways dialed 15 to 30 workers a second, and reached 1,200 connections in 76 s with
-a quarter of the workers restarted. The guess was probes of workers that jitter had quarantined, which went through any gateway. Keeping probes within subsets changed little.
+**Wrong guess: that the subsets leak.** The simulation showed no new connection after the first second, but real gateways dialed up to 30 workers a second, and reached 1,200
+connections in 76 s. The guess was probes of quarantined workers, which went through any gateway; keeping them within subsets changed little. The rate matches the 1.1% of
+requests that the load looks up, polls or repeats on another gateway, which then fetches the result from a worker outside its subset. That was computed, not isolated.
 
 ## What failed
 
