@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -43,11 +44,23 @@ func (i *inbox) addRequest(via protocol.MemberID, payload []byte) (bool, error) 
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.itemCount > maxInboxItems {
+		i.discardSessionLocked(request.Gateway)
 		return false, nil
 	}
 	request.ReceivedAt = time.Now()
 	i.requests, i.itemCount = append(i.requests, request), i.itemCount+countItems(request)
 	return true, nil
+}
+
+// discardSessionLocked drops the batches of a gateway whose session is about to be reset. It will state them
+// again, and without room for that every gateway's new session would overflow too.
+func (i *inbox) discardSessionLocked(gateway protocol.Incarnation) {
+	i.requests = slices.DeleteFunc(i.requests, func(queued *shard.Request) bool {
+		if queued.Gateway == gateway {
+			i.itemCount -= countItems(queued)
+		}
+		return queued.Gateway == gateway
+	})
 }
 
 func (i *inbox) discardRequests() {
