@@ -10,7 +10,7 @@ const (
 	// A sleep that ends more than normalLateness late shows that the machine lacks cores. The interval then
 	// grows by latenessFactor times the excess, up to maxStretch times, which lowers the cost of each event.
 	normalLateness = 100 * time.Microsecond
-	latenessFactor = 2
+	latenessFactor = 4
 	maxStretch     = 3
 )
 
