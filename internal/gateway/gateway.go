@@ -166,6 +166,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
+	touchHeap(heapBallastBytes + heapBallastBytes/2)
 	config.Ops.SetReadiness(g.checkReadiness)
 	if config.EnableFaultInjection {
 		config.Ops.HandleFault(g.setFault)
