@@ -3,11 +3,13 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"github.com/spf13/cobra"
 
 	"github.com/floorguard/floorguard/internal/admin"
+	"github.com/floorguard/floorguard/internal/eventloop"
 	"github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
@@ -33,6 +35,7 @@ func newGuardCommand() *cobra.Command {
 	flags.StringVar(&adminAddress, "admin-listen", "", "`address` of the admin API (required)")
 	flags.StringSliceVar(&config.Peers, "peers", nil, "guard `addresses` from which a new or wiped guard learns the member list")
 	flags.StringSliceVar(&config.Learners, "learners", nil, "learner `addresses` (default: the baseline policy only)")
+	flags.DurationVar(&config.CoalesceInterval, "coalesce-interval", guard.DefaultCoalesceInterval, "decide in steps this far apart under load, to save CPU; 0 disables")
 	flags.DurationVar(&config.LearnerBudget, "learner-budget", learnerclient.DefaultBudget, "longest time that a decision waits for the learner")
 	flags.Uint64Var(&config.MinDiskFreeBytes, "min-disk-free-bytes", 1<<28, "free space below which best-effort traffic is shed")
 	flags.IntVar(&config.GenerationSize, "request-ids-in-memory", shard.DefaultGenerationSize, "closed tickets that a shard keeps in memory before it moves them to disk")
@@ -40,6 +43,9 @@ func newGuardCommand() *cobra.Command {
 	command.RunE = node.wrapRun(func(ctx context.Context, environment *nodeEnvironment) error {
 		if config.DataDirectory == "" || config.ListenAddress == "" || adminAddress == "" {
 			return errors.New("--data-dir, --listen and --admin-listen are required")
+		}
+		if config.CoalesceInterval < 0 || config.CoalesceInterval > eventloop.MaxInterval {
+			return fmt.Errorf("invalid --coalesce-interval %s: expected 0 to %s", config.CoalesceInterval, eventloop.MaxInterval)
 		}
 		if config.GenerationSize < 1 || config.GenerationSize > shard.DefaultGenerationSize || config.LearnerBudget <= 0 {
 			return errors.New("--request-ids-in-memory must be from 1 to 250000, and --learner-budget positive")

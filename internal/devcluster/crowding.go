@@ -11,12 +11,14 @@ import (
 
 // A machine is crowded with more than minCrowdedProcesses processes, and more than cores. Gateways and
 // workers then batch longer, and each is pinned to a core. Every request waits for the few threads of the
-// guards and the learner, so those get cores of their own. journal/core-assignment.md has the measurements.
+// guards and the learner, so those get cores of their own and shorter steps.
+// journal/core-assignment.md has the measurements.
 const (
-	minCrowdedProcesses     = 48
-	crowdedCoalesceInterval = "2ms"
-	guardCoreFraction       = 0.22
+	minCrowdedProcesses = 48
+	guardCoreFraction   = 0.22
 )
+
+var crowdedCoalesceIntervals = map[pki.Role]string{pki.RoleGateway: "2ms", pki.RoleWorker: "2ms", pki.RoleGuard: "1ms"}
 
 // The usual ratios between the loads of pinned processes.
 const (

@@ -97,8 +97,8 @@ func (l layout) buildNode(role pki.Role, index int) clusterfile.Node {
 	if procs := chooseMaxProcs(role, l.state.Settings, runtime.GOMAXPROCS(0)); procs > 0 {
 		argv = append(argv, "--gomaxprocs", strconv.Itoa(procs))
 	}
-	if (role == pki.RoleGateway || role == pki.RoleWorker) && l.state.Settings.isCrowded() {
-		argv = append(argv, "--coalesce-interval", crowdedCoalesceInterval)
+	if interval := crowdedCoalesceIntervals[role]; interval != "" && l.state.Settings.isCrowded() {
+		argv = append(argv, "--coalesce-interval", interval)
 	}
 	switch role {
 	case pki.RoleGuard:

@@ -42,6 +42,9 @@ type Config struct {
 	Peers         []string
 	Learners      []string
 	LearnerBudget time.Duration
+	// CoalesceInterval paces the reads from gateways under load, and so the steps; 0 disables pacing. Whatever its size,
+	// a step costs a learner call, a sync on every replica and a packet to each gateway in it (journal/guard-throughput.md).
+	CoalesceInterval time.Duration
 	// MinDiskFreeBytes is the free space below which best-effort traffic is shed.
 	MinDiskFreeBytes uint64
 	// GenerationSize is the count of closed tickets that a shard keeps in memory.
@@ -90,7 +93,7 @@ func Run(ctx context.Context, config Config, serve func(context.Context, *Node) 
 	}
 	n := &Node{config: config, self: identity.Self, time: newClusterTime(), superviseNow: make(chan struct{}, 1),
 		endpoint: &transport.Endpoint{Credentials: config.Credentials, Incarnation: protocol.Incarnation(identity.Self), Logger: config.Logger}}
-	if n.gatewayLoop, err = eventloop.New(getRoundInterval()); err != nil {
+	if n.gatewayLoop, err = eventloop.New(config.CoalesceInterval); err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.WithoutCancel(ctx))

@@ -3,7 +3,6 @@ package guard
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
 
@@ -13,22 +12,11 @@ import (
 )
 
 const (
-	// roundInterval paces the reads from gateways under load, and so the steps. Whatever its size, a step
-	// costs a learner call, a sync on every replica and a packet to each gateway in it (journal/guard-throughput.md).
-	// It exceeds shard.MinStepInterval, which paces the steps when their input is relayed or the rounds are not paced.
-	roundInterval = 2 * time.Millisecond
-	// minPacedProcessors is the GOMAXPROCS from which one processor can be spared to sleep between rounds.
-	minPacedProcessors = 4
+	// DefaultCoalesceInterval is the default of Config.CoalesceInterval.
+	DefaultCoalesceInterval = 2 * time.Millisecond
 	// concurrentLookupKeys is the batch size from which the archive lookup overlaps the learner call.
 	concurrentLookupKeys = 128
 )
-
-func getRoundInterval() time.Duration {
-	if runtime.GOMAXPROCS(0) < minPacedProcessors {
-		return 0
-	}
-	return roundInterval
-}
 
 // finishRound passes what a round has read from the gateways to the shard leaders.
 func (n *Node) finishRound() time.Duration {
@@ -70,7 +58,7 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *step) {
 		if next.timer = (stageTimer{}); len(next.batch.Requests) > 0 {
 			next.timer = stageTimer{l.host.stageHistograms, next.oldestAt}
 			next.timer.endStage("inbox")
-			p.notBefore = time.Now().Add(shard.MinStepInterval)
+			p.notBefore = time.Now().Add(min(shard.MinStepInterval, l.host.node.config.CoalesceInterval*3/4))
 		}
 		next.batch.Now = l.host.node.Now()
 		next.batch.Prepare(l.host.node.Catalog())
