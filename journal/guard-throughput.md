@@ -49,7 +49,36 @@ Pacing costs about 1 ms of median latency for each commit at low rates. Two late
 leave when an entry commits, before the committed ledger applies it (p50 8.4 and 9.0 to 8.2 and 8.1 ms), and closed tickets are stored in chunks.
 
 A later commit, `fe41fa5`, was slower in the same setting: at 180,000/s its p99 was 27 to 70 ms, and it saturated near 260,000/s. Between the two lie the
-removal of huge pages, the chunks, a lower limit on a step's size and backlog, and new checks in the scheduler. The runs were on different machines and the cause is not isolated.
+removal of huge pages, the chunks, a lower limit on a step's size and backlog, and new checks in the scheduler. The runs were on different machines. The chunks are the likely cause of the tail; see the next section.
+
+## From 260,000 to 480,000 decisions a second
+
+This guest has no usable L3 cache. A dependent load takes 20 ns within 1 MB and 146 ns from 4 MB on; independent loads take 12 ns each. Its cores are
+hyperthreads that other guests share, so the same binary varies by 1.5 times within a minute. `go test -bench Stages ./internal/guard/shard` runs the stages
+without I/O. Two builds were compared by running them at the same time, and by the ratio of a changed stage to an unchanged one.
+
+| Change | Commit | Own gain |
+|---|---|---|
+| Varints and UUIDs without a branch for each byte | `3ea5001` | 4% of deciding and of applying |
+| Records and replies encoded on their own goroutine; prefetch instructions a few items ahead; watermarks from the sweep instead of a list for each worker; an index for accounts | `7917958` | Deciding 3.4–4.1 to 1.7–2.4 µs, of which 0.55 µs moved to the encoder. The parts were not timed apart. 450,000/s had a p99 of 59 to 88 ms; the parent refused most of it, or never finished |
+| Evicted request ID tables are reused | `87840a6` | At 180,000/s on 11 busy cores, the added p99 fell from 64 to 32 ms, and the maximum from 96 to 46 ms, in one run each |
+| Three recycled log files, no copy of the IDs for a snapshot, 4 compressors, one more prefetch pass | `3cf6baf` | 5% of applying; the rest was not measured |
+
+**The tail was page faults.** A trace of every step showed commits of 25 to 30 ms, one generation apart. Each eviction allocated a 4 MB index, whose pages were read before
+they were written. Each page therefore faulted twice, and the second fault interrupted every other thread. That ran on the apply goroutine, which also releases the replies.
+
+Ordinary loads had been a poor prefetch, because they block retirement until they complete. The prefetch instruction does not, except while it waits for a page walk.
+
+**Past twice the saturation rate, the leader never recovered.** A full inbox reset a session, the gateway restated everything, and that overflowed an inbox that still held the dead
+session's batches. They are now dropped with the reset, and a run at 1M/s drains within seconds of its end.
+
+### The roofline again
+
+With 32 workers and 600 open tickets, so that nothing misses the cache, deciding still takes 1.3 to 1.4 µs, against 1.9 to 2.3 µs with 2,000 workers and 35,000 tickets. No function has
+over 7% of it. So perfect prefetching would give about 750,000/s here, and 1M/s needs fewer instructions or a second core. The scheduler is about 40% of the stage, admission and the ledger 35%, and
+tickets and updates the rest. They cannot overlap as they are: the ledger needs the scheduler's refusal of one request before it can admit the next with the same ID or count it.
+
+At saturation a decision costs 12.8 µs. The leader takes 7.2, of which 2.0 is deciding. Applying, sealing and archiving take about 1.0, 0.8 and 0.4 on each replica.
 
 ## What did not help
 
@@ -59,18 +88,22 @@ removal of huge pages, the chunks, a lower limit on a step's size and backlog, a
 - **Locking the deciding goroutine to a thread**, on the guess that migration emptied its cache: 2.36 and 2.40 s of CPU before, 2.39 and 2.48 s after.
 - **Prefetching the decoded requests** that other cores wrote: 2.31 and 2.36 s.
 - **Rounds of 1 ms.** The p50 fell by 0 to 1 ms, and CPU rose by 3 to 12%.
-- **Sending the learner's feed from 256 rows** instead of 1,024: no more proposals came in time.
+- **Profile-guided optimization:** no gain beyond the noise, and 36 s more for a cold build.
+- **Prefetching for write, and prefetching in the prepare and encode stages:** 1% of the leader.
+- **Avoiding store-forwarding stalls** where structs are built on the stack and copied. They were the hottest instructions, but the stall only moved.
+- **Generations of 62,000 IDs**, whose index is 1 MB: nothing for deciding, 7% for applying, and one more level of merges.
+- **Collapsing the heap into huge pages** once a second: about 15% for deciding, but more CPU in total. Locking the deciding goroutine to a thread still gained nothing.
+- **Applying on followers only every 8 ms:** 1 µs of a follower's 10 at 63,000/s. Not kept, because elections rank a follower by its apply lag.
+- **Cheaper sealing.** On a 33 MB segment, zstd gives 24.6 MB in 276 ms, S2 with Huffman coding 26.7 MB in 147 ms, and Huffman coding alone 28.1 MB in 80 ms. The last would save
+  1.3 µs a decision over three replicas, for 14% more disk and about 61 of the allowed 64 bytes. Smaller windows are slower.
 
-The main wrong guess was that cache misses explained nearly all of the deciding goroutine's 4.8 µs. With them overlapped it still takes about 3 µs on the quiet
-machine, and its profile is flat: the ledger, the scheduler, record encoding, reply encoding, the prefetch loops and the ticket sweep each take 8 to 15%.
-Parsing one UUID from the L1 cache takes 35 ns here. The prototype that made 2.9M decisions/s had no scheduler, sessions or outcomes.
+The main wrong guess, made twice, was that cache misses explain nearly all of the deciding goroutine's time. The prototype that made 2.9M decisions/s had no scheduler, sessions or outcomes.
 
 ## What is left
 
-- Encoding records and replies on another goroutine would take about a fifth off the serial part. No such change reaches 1 µs; more shards do.
-- One learner needs about 2.7 µs a request, so a step of 360 requests is near the 2 ms budget. From about 120,000/s a shard it misses many batches,
-  and the baseline policy decides. Batches are shared between two learners only from 512 rows.
-- Past saturation, a step's backlog delays assured requests too, until gateways shed. The load tool never sheds, so it shows seconds of latency there.
+- The leader applies each record twice, for about 1 µs. The second ledger gives the snapshots, the statistics and the state after a step-down, and detects a divergence.
+- A denser record format would shorten encoding, decoding and sealing, by an estimated 10% in total. It needs a second version of the decoder for good.
+- A step costs about 2.6 ms of CPU over all nodes whatever its size, mostly because each goroutine wakes on a cold core. Only fewer steps, and so more latency, would lower that.
 
 ## Bounded memory
 

@@ -53,3 +53,23 @@ Only a separate goroutine sends, so a stopped learner and a full flow control wi
 - **An eager breaker.** It opened after 8 failures or a third of the batches, probed every 20 ms and backed off to 1 s. A scheduling stall of a few milliseconds then
   cost 80 ms of proposals or more. P8 allows waiting for the budget, so the breaker only has to stop useless waiting: it now opens after 16 failures or most of the batches,
   probes back to back, and backs off to 250 ms. The machine was too noisy to measure that change by itself, and the table above precedes it except for the backoff.
+
+## In time at 180,000 requests/s
+
+The learner answered 0 to 14% there, and the guess was that it was too slow. Its profile showed only probes: **the breaker was open for good.** One stall made a batch of thousands of rows,
+a few more opened the breaker, and every probe replayed the last of them. The figures are the share of requests with a proposal, on 32 idle cores unless noted.
+
+| Change | Commit | In time |
+|---|---|---|
+| Probes of 64 rows, and a limit on a batch's rows that follows the response time | `88f2fb9` | 16 to 30% |
+| A faster deciding goroutine, so smaller steps; no sleep before a paced step | `5eef0a7` | 53 to 70% |
+| No stall at evictions; the feed leaves with each busy step; the limit ignores single failures; an integer sort for the ranking | `3cf6baf` | 75 to 87% |
+| Fewer candidates for each request of a large batch | `bacd071` | 79 to 98% on 11 cores, one run each; the machine was also quieter for the second |
+
+A round trip is mostly wake-ups: it passes eight goroutines, and a woken thread waited 0.05 ms for a core at the median, 0.4 ms at the p90 and 2.5 ms at the p99 on 11 busy cores. Halving the
+limit after every late batch therefore failed: it fell to 181 rows, whose round trip still took 1.45 ms, of which the model had 0.28 ms.
+
+The router scored 12 workers for each request, at 1.2 µs a row on a cold core, so a late step made the next one larger and later. It now scores about 2,000 in a batch. With 5 for every request,
+`go run ./experiments/routing` cuts the p99 by 37% instead of 40% at the reference load, by 29% instead of 38% at 80% load, and by 14% instead of 31% at 90%. So the sample grows again with the square of the utilization.
+
+A native protocol on the guards' own transport would save five wake-ups and the protobuf coding. It was not built, because the built-in learner should use the published protocol.
