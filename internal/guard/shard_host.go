@@ -125,6 +125,8 @@ func (h *shardHost) Apply(index uint64, data []byte) {
 	}
 	if leadership != nil {
 		leadership.committedPlanVersion.Store(h.ledger.PlansVersion)
+	} else {
+		h.ledger.PrepareClone()
 	}
 }
 

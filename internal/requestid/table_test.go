@@ -20,7 +20,7 @@ func TestTableAndCloneDivergeAtEveryChunkPosition(t *testing.T) {
 	for _, length := range []int{1, chunkEntries - 1, chunkEntries, chunkEntries + 1, maxSmallCapacity} {
 		original := new(Table)
 		shared := appendEntries(original, 1, length)
-		clone := original.Clone()
+		clone := original.Clone(new(CloneBuffer))
 		inOriginal, inClone := appendEntries(original, 2, chunkEntries+2), appendEntries(clone, 3, chunkEntries+2)
 		require.Equal(t, inOriginal, original.Entries()[length:])
 		original.Clear()

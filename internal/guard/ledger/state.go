@@ -116,6 +116,7 @@ type Ledger struct {
 	slotsByID, slotsByKey slotIndex
 	accountsByKey         slotIndex
 
+	cloneBuffer   requestid.CloneBuffer
 	prefetchKeys  []protocol.RequestKey
 	prefetchSlots []int32
 }
@@ -126,10 +127,13 @@ func New() *Ledger {
 		slotsByID: newSlotIndex(1), slotsByKey: newSlotIndex(1), accountsByKey: newSlotIndex(1)}
 }
 
+// PrepareClone allocates what the next Clone would.
+func (l *Ledger) PrepareClone() { l.cloneBuffer.Reserve(l.closed) }
+
 // Clone returns an independent copy, without OnEvict, between two entries.
 func (l *Ledger) Clone() *Ledger {
 	clone := &Ledger{Position: l.Position, Plans: l.Plans, tickets: slices.Clone(l.tickets), freeSlots: slices.Clone(l.freeSlots),
-		accounts: slices.Clone(l.accounts), gateways: map[protocol.Incarnation]*Gateway{}, closed: l.closed.Clone(),
+		accounts: slices.Clone(l.accounts), gateways: map[protocol.Incarnation]*Gateway{}, closed: l.closed.Clone(&l.cloneBuffer),
 		slotsByID: l.slotsByID.clone(), slotsByKey: l.slotsByKey.clone(), accountsByKey: l.accountsByKey.clone()}
 	for _, gateway := range l.copyGateways() {
 		clone.gateways[gateway.Incarnation] = &gateway
