@@ -70,8 +70,13 @@ ended. The strict check found that within the same 8,000 seeds.
 | 002115e | 50,000 in 285 s of 32 cores: 11.0M requests, 1.47M faults, 512,000 elections | 123 failures. The 16 that were listed pass after the fix for bug 8; the others were not read |
 | bf628cc | 4,000, in batches of 1,000 | No violation. The open limit occurred 3 times, twice in one batch, which exceeds the bound of 1 for a batch of that size |
 | 0b38411 | 100,000 in 873 s of 22 shared cores | 5 failures, with the strict check of false shortfalls |
+| 87a2bc3 | Part of 15,000 | 16 failures, all bug 14 |
+| Before 3bf634a | 4,000 | 1 failure: bug 15 |
+| 7d6e29a | 15,000 | 3 failures: two of bug 14, and seed 306339 (bug 10) |
+| 1b53e2c | 25,000 | 1 failure: seed 417704, a wrong check |
+| 977b56b | 30,000 in 505 s of 9 shared cores | No failure |
 
-Three of the five were traced at the time (bugs 10 and 11 below):
+Three of the five at 0b38411 were traced at the time (bugs 10 and 11 below):
 
 - Seeds 10609 and 24879 (P2) have ten or more guard faults within 3 s. In 10609 the last outage lasts 0.8 s, under the
   1 s gap that starts a grace period. A lower threshold would let frequent elections keep a dead worker alive. Seeds 50714
