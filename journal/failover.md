@@ -89,7 +89,7 @@ cores to other guests while it led. That machine reached 540 ms before any fault
    sync, and is owed 100 MB. This was found by reading the source. It needs no high rate, only 256 KiB of missed log.
 3. **Leadership was handed to the replica that was catching up.** It won the control group, so the shard leader's catalog went stale behind the
    saturated link, and the shard leader twice stopped proposals for 400 ms to transfer to it.
-4. **The timeout forgot too soon.** The first false suspicion of each run came at 40 ms: the gaps of 20 to 27 ms before it had no effect.
+4. **The timeout forgot too soon.** The first false suspicion of each run came at 40 ms: a gap under 27 ms had no effect, and a longer one was forgotten within seconds.
 5. **A leader that stepped down for silence always cost an election**, even when one follower was down and nobody could replace it.
 
 Wrong guesses: packet loss (under 10 segments a second were retransmitted), and a restarted replica's missing jitter history (it cannot depose a leader
@@ -123,6 +123,32 @@ elections fell from 1 to 0.
 ### After the election
 
 Timed at 180,000/s on those machines, in three failovers: the clone of the ledger took 1, 7 and 67 ms, restoring the scheduler 9 to 24 ms, and the
-restatements and backlog another 200 to 350 ms. A profile of that period is flat; growing slices into untouched memory is 12% of it. So the work was cut,
+restatements and backlog another 200 to 350 ms. A profile of that period, on one machine at 120,000/s, is flat; growing slices into untouched memory is 12% of it. So the work was cut,
 not sped up: a busy shard's new leader refuses best-effort requests for 10 µs for each open ticket, and a busy shard does not return to its preferred leader
 unless that relieves a guard. Reordering the leader's input was rejected, because a session's batches must be handled in order.
+
+With those changes, the same three machines at 180,000/s had one election for each of a kill, a pause and a one-way partition. The added p99 was 294 to 352 ms
+in that second, and the return of the guard could not be told from the noise.
+
+## The outliers of an idle failover
+
+Some trials took 30 ms longer than their election explained. The first guess was a Reset from the new leader, which a gateway retries after 20 ms; timestamps
+showed none. The clone of the ledger took 1 to 28 ms, in page faults on the 4 MiB index of closed tickets. Followers now allocate that index beforehand.
+
+| 20 partitions on 4 cores of a shared machine | Clone, ms | Median / longest stall, ms |
+|---|---|---|
+| Before, two runs | Up to 28 | 66 / 85 and 67 / 97 |
+| After | At most 1 | 54 / 60 |
+
+## The worst second without a fault
+
+Every replica seals, snapshots and evicts at the same log entry, so the work of all three falls together, and no quorum has an idle disk.
+Measured with the whole cluster and 150,000 requests/s on one 8-vCPU machine, 24 s a run, on four machines:
+
+| Change | Worst second's added p99 before, ms | After |
+|---|---|---|
+| **Voters seal up to 1 s apart** | 159, 311, 176, 75 | 110, 192, 92, 86 |
+| Merges of request IDs at 3 times their input rate, not 256 MiB/s (dropped) | 258, 143, 129, 188 | 278, 167, 180, 96 |
+
+The worst second often comes about 16 s after the start, which is when the first merge runs, but pacing the merge did not remove it. One pair of runs on separate machines
+could not show the gain of the first change, because the leader's machine lost over a core to other guests in the second run.
