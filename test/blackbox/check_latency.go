@@ -91,12 +91,16 @@ func (c *checker) checkLearnerBudget() {
 		return time.Duration(durations[len(durations)/2] * float64(time.Millisecond)), len(durations)
 	}
 	baseline, _ := getMedian(func(a *Attempt) bool { return !c.faults.mayAffect("learner", a.Sent, a.Finished) })
+	// Reported only: it shows whether a difference from the baseline is also there just before and after the faults.
+	adjacent, _ := getMedian(func(a *Attempt) bool {
+		return !c.faults.mayAffect("learner", a.Sent, a.Finished) && c.faults.mayAffect("learner", a.Sent.Add(-2*time.Second), a.Sent.Add(2*time.Second))
+	})
 	for _, f := range c.faults {
 		if !slices.Equal(f.nodes, []string{"learner"}) {
 			continue
 		}
 		median, count := getMedian(func(a *Attempt) bool { return a.Sent.After(f.begin) && a.Sent.Before(f.end) })
-		c.Counts[fmt.Sprintf("P8 admissions during learner %s (median %s, otherwise %s)", f.kind, median, baseline)] = count
+		c.Counts[fmt.Sprintf("P8 admissions during learner %s (median %s, otherwise %s, adjacent %s)", f.kind, median, baseline, adjacent)] = count
 		c.expect("P8 a faulty learner adds at most its budget (faults)", count > 0 && median <= baseline+learnerBudget+c.Plan.LearnerTolerance, f.kind, median, baseline)
 	}
 }

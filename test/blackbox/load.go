@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -22,7 +23,8 @@ type load struct {
 }
 
 // RunLoad offers the plan's workload until ctx ends, waits for the open attempts, and records them in directory.
-func RunLoad(ctx context.Context, plan *Plan, directory string, seed uint64) error {
+// If tenantNames are given, it runs only those tenants. The load that has the first tenant also polls the cluster and changes contracts.
+func RunLoad(ctx context.Context, plan *Plan, directory string, seed uint64, tenantNames ...string) error {
 	attempts, attemptsError := createLineWriter(directory, attemptsFile)
 	samples, samplesError := createLineWriter(directory, samplesFile)
 	changes, changesError := createLineWriter(directory, changesFile)
@@ -30,13 +32,20 @@ func RunLoad(ctx context.Context, plan *Plan, directory string, seed uint64) err
 		return err
 	}
 	l := &load{client: newClient(plan, attempts), ctx: ctx}
+	offeredRPS := 0
 	for i, tenant := range plan.Tenants {
+		if len(tenantNames) > 0 && !slices.Contains(tenantNames, tenant.Name) {
+			continue
+		}
+		offeredRPS += tenant.OfferedRPS
 		l.group.Go(func() { l.generateArrivals(tenant, rand.New(rand.NewPCG(seed, uint64(i)))) })
+		if i == 0 {
+			l.group.Go(func() { l.pollShortfall(samples, "status", l.readStatusShortfall) })
+			l.group.Go(func() { l.pollShortfall(samples, "metrics", l.readMetricsShortfall) })
+			l.group.Go(func() { l.changeContracts(changes, directory) })
+		}
 	}
-	l.group.Go(func() { l.pollShortfall(samples, "status", l.readStatusShortfall) })
-	l.group.Go(func() { l.pollShortfall(samples, "metrics", l.readMetricsShortfall) })
-	l.group.Go(func() { l.changeContracts(changes, directory) })
-	l.group.Go(l.collectGarbage)
+	l.group.Go(func() { l.collectGarbage(offeredRPS) })
 	l.group.Wait()
 	return errors.Join(attempts.file.Close(), samples.file.Close(), changes.file.Close())
 }

@@ -20,12 +20,8 @@ func ReserveMemory(byteCount int64) {
 	runtime.GC()
 }
 
-// collectGarbage runs the collector every 5 s, unless more than a quarter of a second's requests are open.
-func (l *load) collectGarbage() {
-	offeredRPS := 0
-	for _, tenant := range l.plan.Tenants {
-		offeredRPS += tenant.OfferedRPS
-	}
+// collectGarbage runs the collector every 5 s, unless more than offeredRPS / 4 attempts are open.
+func (l *load) collectGarbage(offeredRPS int) {
 	for l.waitFor(5 * time.Second) {
 		if 4*l.openCount.Load() < int64(offeredRPS) {
 			runtime.GC()

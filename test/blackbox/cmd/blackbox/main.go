@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
@@ -54,21 +55,28 @@ func main() {
 
 	var duration time.Duration
 	var seed uint64
+	var tenantNames []string
 	var memoryBytes int64
 	flags = addStep("load", "Offer the workload until --duration or SIGTERM, and record every attempt", func(ctx context.Context) error {
 		plan, err := blackbox.ReadPlan(*directory)
 		if err != nil {
 			return err
 		}
+		for _, name := range tenantNames {
+			if !slices.ContainsFunc(plan.Tenants, func(tenant blackbox.Tenant) bool { return tenant.Name == name }) {
+				return fmt.Errorf("--tenants has %q, which is not in the plan", name)
+			}
+		}
 		blackbox.ReserveMemory(memoryBytes)
 		ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
 		defer stop()
 		ctx, cancel := context.WithTimeout(ctx, duration)
 		defer cancel()
-		return blackbox.RunLoad(ctx, plan, *directory, seed)
+		return blackbox.RunLoad(ctx, plan, *directory, seed, tenantNames...)
 	}).Flags()
 	flags.DurationVar(&duration, "duration", 5*time.Minute, "duration of the load")
 	flags.Int64Var(&memoryBytes, "memory-bytes", 2<<30, "heap memory that the client maps before the load starts")
+	flags.StringSliceVar(&tenantNames, "tenants", nil, "run only these tenants, to divide the load among machines (default: all)")
 	flags.Uint64Var(&seed, "seed", 1, "random seed")
 
 	addStep("collect", "Look up every ticket, and store the audit log and the bills", func(ctx context.Context) error {
