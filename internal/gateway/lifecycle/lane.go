@@ -17,6 +17,8 @@ const (
 	controlInterval = 50 * time.Millisecond
 	// congestedIntervals is the count of consecutive intervals over the target that lower the limit.
 	congestedIntervals = 2
+	// futileIntervals is the count of them that shows that shedding does not lower the delay.
+	futileIntervals = 40
 	// stallMultiple times the target without any decision stops further attempts. An election is shorter.
 	stallMultiple = 5
 	// inputAgeWeight counts the wait in a socket again for the decision and the outcome, which wait for the same processor.
@@ -39,6 +41,8 @@ type lane struct {
 	countByTenant map[protocol.TenantID]int
 	// peakCount is the largest count in this controlInterval.
 	peakCount int
+	// hasRefused says that a request found no room in this baselinePeriod.
+	hasRefused bool
 }
 
 func newLane() lane { return lane{limit: laneCapacity, countByTenant: map[protocol.TenantID]int{}} }
@@ -47,6 +51,7 @@ func newLane() lane { return lane{limit: laneCapacity, countByTenant: map[protoc
 func (l *lane) enter(request *Request) bool {
 	tenant := request.Attempt.Tenant
 	if l.count >= l.limit || l.countByTenant[tenant] >= l.limit-l.count {
+		l.hasRefused = true
 		return false
 	}
 	l.countByTenant[tenant]++
@@ -89,12 +94,16 @@ func (c *delayControl) addSample(inputAge, decisionTime time.Duration) {
 }
 
 // takeStandingDelay ends an interval that has samples.
-func (c *delayControl) takeStandingDelay(now time.Duration) time.Duration {
+func (c *delayControl) takeStandingDelay(now time.Duration, l *lane) time.Duration {
 	if c.periodEnd == 0 {
-		c.periodFastest = c.fastest
+		c.periodFastest, c.previousFastest = c.fastest, c.fastest
 	}
 	if now >= c.periodEnd {
-		c.previousFastest, c.periodFastest, c.periodEnd = c.periodFastest, c.fastest, now+baselinePeriod
+		// While the limit holds a queue near the target, a new baseline would absorb that queue.
+		if !l.hasRefused || c.congestedCount >= futileIntervals {
+			c.previousFastest, c.periodFastest = c.periodFastest, c.fastest
+		}
+		c.periodEnd, l.hasRefused = now+baselinePeriod, false
 	}
 	c.periodFastest = min(c.periodFastest, c.fastest)
 	delay := inputAgeWeight*c.inputAgeSum/time.Duration(c.sampleCount) + c.fastest - min(c.periodFastest, c.previousFastest)
@@ -110,7 +119,7 @@ func (c *delayControl) adjustLimit(now, target, longestWait time.Duration, l *la
 	var delay time.Duration
 	isStalled := c.sampleCount == 0 && longestWait > 0
 	if c.sampleCount > 0 {
-		delay = c.takeStandingDelay(now)
+		delay = c.takeStandingDelay(now, l)
 	}
 	switch {
 	case isStalled: // That says nothing of the capacity, but the backlog must stop growing.

@@ -79,6 +79,20 @@ func TestLatencyWithoutQueueingShedsNothing(t *testing.T) {
 	require.Zero(t, shedCount+laterCount, "an election")
 }
 
+func TestBaselineFollowsASlowerCommitButNotAQueue(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	const latency = 5 * time.Millisecond
+	var queue []*Request
+	h.runWithBottleneck(&queue, time.Second, latency, 0, 3)
+	h.runWithBottleneck(&queue, 4*baselinePeriod, latency, 4, 3)
+	control := &h.sessions[0].delayControl
+	require.Less(t, min(control.periodFastest, control.previousFastest), latency+2*time.Millisecond)
+
+	h.runWithBottleneck(&queue, 3*baselinePeriod, 80*time.Millisecond, 2, 50)
+	_, shedCount := h.runWithBottleneck(&queue, time.Second, 80*time.Millisecond, 2, 50)
+	require.Zero(t, shedCount)
+}
+
 func TestJitterShedsNothing(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	h.targetDelay = getTargetDelay(&catalog.Plan{Contracts: []catalog.Contract{{Deadline: 300 * time.Millisecond}}})
