@@ -51,8 +51,22 @@ before this rule and 27,500 to 28,600 with it.
 - **A new leader handed its shard straight back to the paused preferred leader**, and stalled for 450 ms until the transfer timed
   out: `failovers.yaml` had 25 late requests and a longest stall of 493 ms. With a 3 s wait it has none, and 120 ms.
 
+## Workers that cannot cancel
+
+The tests above never had long jobs on a shard with floors while boundaries moved. With `-shards 4` on the one-shard tests, up to 12% of a contract was
+late: its shard was handed slots that another's 30 s jobs held, between a report and the move that it caused. A black-box run also had conforming requests wait
+300 to 570 ms with a paused worker, because such workers took no overflow.
+
+| Change | Gain, simulated, 3 ms commit unless stated |
+|---|---|
+| Conforming jobs overflow to rigid workers | 30 late of 335 became 0, with 6 shards, 4 workers, one unreachable and a 10 ms commit |
+| A job stops pinning its slot when its remaining time is short; short jobs use other shards' slots up to a limit that follows their wait | Idle floors, 70 ms requests: 79 to 96% with one shard, 44 to 63% with four |
+| Refusing a longer job no longer sheds a tenant whose short jobs start at once; shards pool their margins | 63 to 89% with four shards; with 30 s requests, 44 to 53%, against 54% with one |
+| Fixed reserved ranges that nothing pins, instead of freezing boundaries | The step into 30 s jobs on four shards: up to 311 late for a contract became at most 1 |
+
+The last change first left a shard whose reserve rounded to no slot stuck after one rejection. The whole-cluster simulation found it.
+
 ## Left open
 
-Short requests could safely use another shard's idle reserve on workers that cannot cancel (44% against 79%). That needs
-best-effort overflow too, with some knowledge of the other shard's load. Ranges are contiguous, so one shard's growth shifts
+Shards do not share what they know of slow workers; that needs a new field in the catalog. Ranges are contiguous, so one shard's growth shifts
 its neighbours' ranges; an explicit owner for each worker would move fewer.

@@ -91,3 +91,19 @@ Exploration went from 2% to 0.5%, to stay below the 1% that a p99 ignores; that 
 
 With several shards, a model sees only its own shard's load on a worker. Two learners that share a batch each see half of a tenant's requests, so they label up to twice
 its floor as assured. The router does not know a gateway's preferred subset of workers.
+
+## Within gateway subsets
+
+The learner does not know a request's gateway, so most proposals name a worker outside its subset, and the guard substitutes one of similar speed.
+Simulated with 1,000 workers at 8 addresses and 32 gateways; the baseline's p99 is about 283 ms.
+
+| Rule | Learned p99 |
+|---|---|
+| No subsets | 170 ms |
+| The nearest speed among 2 samples, or 8 for a large job | 208 ms |
+| For a large job, any faster worker among 16 | 199 to 203 ms |
+| **Also follow a proposal on an address that the subset has** | 193 ms; 194 ms with 2,000 workers and 64 gateways |
+
+More samples gained under 3%. The rest needs the subset in the learner's features, which was not built. On one machine at 90,000 to 180,000
+requests/s the gain was only 14 to 18%, and at 14,400 on four cores there was none. The learners used well under half of their usual time for each
+request there, so many proposals were probably skipped. Asking about the largest requests first is the next thing to try.

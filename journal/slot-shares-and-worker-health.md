@@ -49,6 +49,49 @@ measured noise; with σ = 0.8 the pool still did 96% useful work.
   Most of the rest start before any job is overdue, and at-most-once forbids a second run. Making that sign skip a tier was rejected
   without a trial: one paused gateway has an overdue job on every worker.
 
+## The onset of a slowdown
+
+`slow-workers.yaml` failed P7 in three of five runs. Its three contracts may lose 9, 4 and 3 requests. `BenchmarkSlowdownOnset` is the same
+case in virtual time. Each row is 600 to 1,200 seeds, so a failure rate is good to about ±0.7 points.
+
+| Placement of a conforming job | Late for each onset | Failed runs |
+|---|---|---|
+| Avoid a worker with a job past its p99 | 11.6 | 42% |
+| Least odds: time since the last proof × evidence from the ages of running jobs | 8.0 | 19% |
+| Time since the last proof, and the contract's exposure, without the evidence | 12.9 | 34% |
+| Odds and exposure, 8 candidates | 9.4 | 9% |
+| With 16 candidates, and odds shared among the workers of an address | 8.0 to 8.5 | 3.5 to 5% |
+| **With exposure that decays with age, weighted by how likely the job is to be late** | 7.8 | 2.4%; 3.3% on 1,000 fresh seeds |
+
+- The odds lower the mean but pile jobs on a few workers. P7 counts by contract, so the variance matters as much, and the exposure term removes it.
+- About 60 other settings gained nothing beyond noise. A nearly strict round robin for each contract ignores the evidence: 27%.
+- Sending small jobs to the least recently tested workers gained about 0.5 requests, but overrides every proposal. Not kept.
+- It costs the baseline policy 6% of its population p99 (229 to 243 ms) and the learner 3% (157 to 161 ms) in `comparison.yaml`, because conforming
+  jobs now take the fast workers.
+- On real clusters: 2 of 23 runs failed, with about 9 late requests a run. In the three runs inspected, all started within 57 ms of the first slowed one.
+
+**The bound.** 6.3 of the 7.8 start before any slowed job would have ended on a healthy worker. Until then a slow and a healthy worker look the
+same to the guard and to the agent, so no rule that uses only the jobs' ends can save them. A check in the agent would save one commit, about 0.6 requests. Two
+earlier signs were rejected without a trial:
+
+- Token times of unary requests. The simulator has them; a real server gives them only if the agent streams and reassembles every response
+  (see [worker-hang-detection.md](worker-hang-detection.md)). Using them in the simulator alone would pass the scenario and help nobody.
+- One-token probes every 10 ms would double a server's request count. They also gain only because the simulator slows just the jobs that start
+  later. On real hardware the running jobs slow down too, and are lost either way.
+
+## Waiting behind long conforming jobs
+
+With a 25 ms commit, the contract that turns to 10 s requests still made others late in 7 of 20 seeds. Those jobs were queued on a worker behind conforming
+jobs, most of them long, for up to 290 ms: their `MaxWait` included a preemption that had no victim.
+
+| Change | Seeds that fail |
+|---|---|
+| Avoid workers with many jobs without `max_tokens`, among 6; no longer wait for a victim than the job's own time allows | 1 of 30 |
+| No preemption, and a short `MaxWait`, if the shard knows of no victim | 5 of 80, and it broke four shards, whose victims are unknown |
+| **An early preemption and a short `MaxWait`; avoid a worker that has just rejected a job** | 0 of 80 |
+
+Skipping a whole tier when its best worker had just rejected a job made four shards over ten times worse: the next tier is worse still.
+
 ## Cost
 
 `BenchmarkSubmitAndFinish`, 4,000 uniformly drawn tenants, on a 32-core machine shared with other builds (load average 15 to 25):

@@ -101,21 +101,32 @@ func TestAnotherContractCannotDelayConformingRequests(t *testing.T) {
 	}
 }
 
+func checkContractThatTurnsToLongRequests(t *testing.T, s *scenario) {
+	const floorRPS, shortCount = 800, 1600
+	s.measureFrom, s.runTime = 0, 8*time.Second
+	s.addContracts(0.5, 0)
+	count := 0
+	s.addTenants(1, tenantSpec{floorRPS: floorRPS, rate: floorRPS, omitsMaxTokens: true, size: func(random *rand.Rand) (uint32, uint32) {
+		if count++; count <= shortCount {
+			return drawInteractiveSize(random)
+		}
+		return newFixedSize(10 * time.Second)(random)
+	}})
+	s.addTenants(2, tenantSpec{rate: 1000, size: drawInteractiveSize})
+	assertLatencyFloor(t, s.run(), contractCount)
+}
+
 func TestContractThatTurnsToLongUnstatedRequestsKeepsToItsShare(t *testing.T) {
-	runForEachSetup(t, func(t *testing.T, s *scenario) {
-		const floorRPS, shortCount = 800, 1600
-		s.measureFrom, s.runTime = 0, 8*time.Second
-		s.addContracts(0.5, 0)
-		count := 0
-		s.addTenants(1, tenantSpec{floorRPS: floorRPS, rate: floorRPS, omitsMaxTokens: true, size: func(random *rand.Rand) (uint32, uint32) {
-			if count++; count <= shortCount {
-				return drawInteractiveSize(random)
-			}
-			return newFixedSize(10 * time.Second)(random)
-		}})
-		s.addTenants(2, tenantSpec{rate: 1000, size: drawInteractiveSize})
-		assertLatencyFloor(t, s.run(), contractCount)
-	})
+	runForEachSetup(t, checkContractThatTurnsToLongRequests)
+}
+
+// With these seeds, one worker's slots fill with the long jobs while others queue behind them.
+func TestConformingJobsDoNotWaitBehindLongOnes(t *testing.T) {
+	for _, seed := range []uint64{2, 6, 21} {
+		s := newScenario(fastCancel, longCommit)
+		s.seed = seed
+		checkContractThatTurnsToLongRequests(t, s)
+	}
 }
 
 func TestFloorsWithoutMaxTokensStepIntoOverload(t *testing.T) {
