@@ -68,7 +68,7 @@ func (r *Request) leaveLane() {
 	}
 }
 
-// delayControl sets the limit of a shard's best-effort lane from the standing delay: the mean wait of
+// delayControl sets the limit of a shard's best-effort lane from the standing delay: the weighted mean wait of
 // requests in their sockets, plus the time by which even the fastest decision of an interval exceeded
 // the baseline. A queue in the gateway, the network, the leader or the log raises it, and jitter does not.
 // journal/overload.md has the measurements.
