@@ -75,6 +75,7 @@ ended. The strict check found that within the same 8,000 seeds.
 | 7d6e29a | 15,000 | 3 failures: two of bug 14, and seed 306339 (bug 10) |
 | 1b53e2c | 25,000 | 1 failure: seed 417704, a wrong check |
 | 977b56b | 30,000 in 505 s of 9 shared cores | No failure |
+| c79efeb | 22,000 | 1 failure: bug 17 |
 
 Three of the five at 0b38411 were traced at the time (bugs 10 and 11 below):
 
@@ -122,7 +123,7 @@ for a whole lease. It must then expire, but the check took it for healthy. It no
 route to a control leader. The remaining failures that were traced had about 0.7 s without a route, and elections that added up to 0.2 s each
 to the lease clock. No rule can tell those from a dead worker within 2 s; the threshold was not lowered to hide them.
 
-## Bugs 11 to 16
+## Bugs 11 to 17
 
 | | Found by | Bug | Fix | Test |
 |---|---|---|---|---|
@@ -132,6 +133,7 @@ to the lease clock. No rule can tell those from a dead worker within 2 s; the th
 | 14 | Offering floors during clock steps again | **A step of cluster time failed fresh tickets.** A step of 1 s ended a `queue_timeout` of 1 s. With steps of 100 ms, gateways lagged by up to 350 ms, so requests looked late, lost their priority and were preempted | Catch up by 25%, in steps of 10 ms (25 ms still failed 2 of 15,000 seeds, with deadlines of 40 ms), and advance every clock to each catalog's time | `TestSteerMakesAStepOfSecondsInStages`, and 30% of the seeds |
 | 15 | Seed 203802 | **Requests from an earlier term were admitted.** A deposed leader kept its input queue. When it led again 3 s later, tickets that nobody held took its slots for 1 s | The queue is emptied when the term changes | `TestNewTermDiscardsQueuedRequests` |
 | 16 | 1 of 3,000 stress seeds | **Bug 13 again, with several changes in one second.** Holds have no window, so those of a later plan blocked the increase of an earlier one | A change waits while an increase is pending | `TestChangeWaitsForAPendingIncreaseButNotForAShortfall` |
+| 17 | Seed 616258 | **A ticket closed 5.02 s after its gateway died (P4).** A delayed attempt of a failing gateway took it over. After that session expired, the ticket waited another 600 ms for a holder | The silence of an expired session counts toward that wait | `TestOldTicketOfAnExpiredSessionGetsNoSecondGrace` |
 
 Commit 002115e had made the simulation wait for clock steps, and for at least 500 ms, before its last floors. That hid bug 14. Both waits
 are gone.

@@ -79,6 +79,9 @@ func (l *Leader) handleRelease(from *session, release protocol.Release) {
 
 // reviewHolders drops ended holds, and cancels the ticket if all its clients have left.
 func (l *Leader) reviewHolders(open *ticket) {
+	if len(open.holders) > 0 && !slices.ContainsFunc(open.holders, func(h holder) bool { return !h.session.expired }) {
+		open.heldAt = l.elapsed - protocol.SessionTimeout // Their silence counts toward resumeGrace.
+	}
 	open.holders = slices.DeleteFunc(open.holders, holder.isEnded)
 	if len(open.holders) == 0 {
 		return

@@ -109,6 +109,17 @@ func TestTicketWithoutGatewayIsFencedBeforeItFreesItsRequestID(t *testing.T) {
 	assert.False(t, f.admit(2, "a").Replayed)
 }
 
+func TestOldTicketOfAnExpiredSessionGetsNoSecondGrace(t *testing.T) {
+	f := newFixture(t, shard.DefaultGenerationSize)
+	f.admit(1, "a")
+	f.run(2500 * time.Millisecond)
+	require.True(t, f.admit(2, "a").Replayed)
+	f.run(protocol.SessionTimeout + 200*time.Millisecond)
+	f.answerStop(protocol.JobRejected)
+	f.run(200 * time.Millisecond)
+	assert.Equal(t, protocol.Outcome{Cause: protocol.CodeGatewayLost, NeverStarted: true}, f.query(3, protocol.QueryLookup, "a").Outcome)
+}
+
 func TestTicketOfLostWorkerFailsForGood(t *testing.T) {
 	f := newFixture(t, shard.DefaultGenerationSize)
 	lost := *f.catalog.GetWorker(f.admit(1, "a").Worker)
