@@ -186,7 +186,7 @@ func getQuorum(voterCount int) int { return voterCount/2 + 1 }
 // one of three is down and one is paused, an end of the epoch would only add to the stall.
 func (n *Node) resign() {
 	silence := n.now - n.quorumReceivedAt
-	if silence > n.getFailureTimeout()+n.config.MaxSilence {
+	if silence > n.getResponseTimeout()+n.config.MaxSilence {
 		n.config.Logger.Warn("leader steps down without responses from a quorum", "term", n.term, "silence", silence)
 		n.restartRaft()
 		return
@@ -196,6 +196,12 @@ func (n *Node) resign() {
 	}
 	n.isResigning = true
 	n.sendResignations()
+}
+
+// getResponseTimeout counts the failure timeout's allowance for jitter and load twice, because a
+// response can be delayed in both directions.
+func (n *Node) getResponseTimeout() time.Duration {
+	return 2*n.getFailureTimeout() - n.config.MinSilence + n.config.HeartbeatInterval/2
 }
 
 // checkQuorum reports whether a quorum has responded lately.
@@ -215,7 +221,7 @@ func (n *Node) checkQuorum() bool {
 		}
 		n.quorumReceivedAt = receivedAt
 	}
-	return n.now < n.graceUntil || n.now-n.quorumReceivedAt < n.getFailureTimeout()+n.config.HeartbeatInterval/2
+	return n.now < n.graceUntil || n.now-n.quorumReceivedAt < n.getResponseTimeout()
 }
 
 func (n *Node) getMatch(id uint64) (match uint64) {

@@ -85,6 +85,18 @@ func TestLoadedLeaderOutlastsAShortPause(t *testing.T) {
 	assert.NotNil(t, s.getLeader())
 }
 
+func TestLoadedLeaderOutlastsDelayedResponses(t *testing.T) {
+	t.Parallel()
+	s, leader, _ := newLoadedSimulator(t)
+	for _, m := range s.machines {
+		if m != leader {
+			m.sendingUntil = s.now + 170*time.Millisecond
+		}
+	}
+	s.runFor(400 * time.Millisecond)
+	assert.Len(t, s.leaders, 1)
+}
+
 func TestLeaderThatCannotBeReplacedKeepsItsEpoch(t *testing.T) {
 	s := newSimulator(t, 1, 3, 0, core.Tuning{})
 	leader := s.waitForLeader()
