@@ -23,7 +23,8 @@ const (
 
 	attemptTimeout = forwardTimeout + time.Second
 	retryInterval  = 25 * time.Millisecond
-	// hedgeDelay is how long a status request waits for one guard before it also asks the next.
+	// hedgeDelay is how long a status request waits for one guard before it also asks the next. It doubles from
+	// the third unanswered request, because each makes its guard ask all others, and a large cluster is merely slow.
 	hedgeDelay = 200 * time.Millisecond
 	// maxKeysPerRequest keeps a batch of keys within the size limit of one control log entry.
 	maxKeysPerRequest = 1000
@@ -109,7 +110,14 @@ func (c *Client) sendWithRetries(ctx context.Context, call apiCall) error {
 
 // GetStatus returns the first current status that a guard gives or, if there is none, the newest
 // stale one. It asks each guard at most once.
-func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) { return c.getStatus(ctx, "") }
+
+// GetStatusSummary is GetStatus with no tenants, contracts, workers or gateways, so its cost does not grow with them.
+func (c *Client) GetStatusSummary(ctx context.Context) (*Status, error) {
+	return c.getStatus(ctx, summaryQuery)
+}
+
+func (c *Client) getStatus(ctx context.Context, query string) (*Status, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -125,9 +133,10 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 		if started < len(c.urls) {
 			go func(index int) {
 				status := new(Status)
-				answers <- answer{index, status, c.sendAttempt(ctx, index, apiCall{method: http.MethodGet, path: "/v1/status", result: status})}
+				answers <- answer{index, status, c.sendAttempt(ctx, index, apiCall{method: http.MethodGet, path: "/v1/status" + query, result: status})}
 			}((first + started) % len(c.urls))
-			started, hedge = started+1, time.After(hedgeDelay)
+			started++
+			hedge = time.After(hedgeDelay << max(started-received-2, 0))
 		}
 		select {
 		case <-hedge:

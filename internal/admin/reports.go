@@ -63,11 +63,11 @@ func getShard(current *catalog.Catalog, group uint32) *catalog.Shard {
 	return current.GetShard(protocol.ShardID(group - 1))
 }
 
-func (s *server) getNodeReport(ctx context.Context, _ *request) (any, error) {
-	return s.buildLocalReports(ctx), nil
+func (s *server) getNodeReport(ctx context.Context, r *request) (any, error) {
+	return s.buildLocalReports(ctx, r.isSummary()), nil
 }
 
-func (s *server) buildLocalReports(ctx context.Context) []replicaReport {
+func (s *server) buildLocalReports(ctx context.Context, isSummary bool) []replicaReport {
 	current, reports := s.node.Catalog(), []replicaReport{}
 	for _, number := range listGroupNumbers(current) {
 		group := s.node.GetGroup(number)
@@ -78,8 +78,8 @@ func (s *server) buildLocalReports(ctx context.Context) []replicaReport {
 		report := replicaReport{Group: number, Member: s.node.Self(), Leader: status.Leader, Term: status.Term, Commit: status.Commit,
 			Recovering: status.Recovering, IsDiskLow: s.node.IsDiskLow(status), Replicas: status.Replicas, CatalogVersion: current.Version}
 		if shard := getShard(current, number); shard != nil {
-			s.addShardCounts(ctx, current, shard.ID, &report)
-		} else {
+			s.addShardCounts(ctx, current, shard.ID, isSummary, &report)
+		} else if !isSummary {
 			report.Gateways = s.node.ListGateways()
 		}
 		reports = append(reports, report)
@@ -87,7 +87,7 @@ func (s *server) buildLocalReports(ctx context.Context) []replicaReport {
 	return reports
 }
 
-func (s *server) addShardCounts(ctx context.Context, current *catalog.Catalog, shard protocol.ShardID, report *replicaReport) {
+func (s *server) addShardCounts(ctx context.Context, current *catalog.Catalog, shard protocol.ShardID, isSummary bool, report *replicaReport) {
 	counts := s.node.GetShardStats(shard)
 	if counts == nil {
 		return
@@ -99,7 +99,9 @@ func (s *server) addShardCounts(ctx context.Context, current *catalog.Catalog, s
 	if report.Leader != report.Member {
 		return
 	}
-	report.Learners = s.node.ListLearners(shard)
+	if report.Learners = s.node.ListLearners(shard); isSummary {
+		return
+	}
 	report.Workers = slices.DeleteFunc(s.node.GetWorkerStates(ctx, shard), func(state dispatch.WorkerState) bool {
 		return state.Assigned == 0 && state.Reason == ""
 	})
@@ -115,8 +117,11 @@ func (s *server) addShardCounts(ctx context.Context, current *catalog.Catalog, s
 
 // gatherReports returns the replicas' reports by group. It asks every member, and stops waiting as soon
 // as each group's known leader has confirmed its leadership, and each member that is not down has answered.
-func (s *server) gatherReports(ctx context.Context, current *catalog.Catalog, token string) map[uint32][]replicaReport {
-	members := listMembers(current)
+func (s *server) gatherReports(ctx context.Context, current *catalog.Catalog, token string, isSummary bool) map[uint32][]replicaReport {
+	members, path := listMembers(current), "/v1/node"
+	if isSummary {
+		path += summaryQuery
+	}
 	answers := make(chan []replicaReport, len(members))
 	for _, member := range members {
 		go func() {
@@ -125,8 +130,8 @@ func (s *server) gatherReports(ctx context.Context, current *catalog.Catalog, to
 			defer cancel()
 			var reports []replicaReport
 			if member.ID == s.node.Self() {
-				reports = s.buildLocalReports(ctx)
-			} else if s.peers.send(ctx, "https://"+member.AdminAddress, token, apiCall{method: http.MethodGet, path: "/v1/node", result: &reports}) != nil {
+				reports = s.buildLocalReports(ctx, isSummary)
+			} else if s.peers.send(ctx, "https://"+member.AdminAddress, token, apiCall{method: http.MethodGet, path: path, result: &reports}) != nil {
 				reports = nil // The status shows an unreachable member as down.
 			}
 			answers <- reports

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/floorguard/floorguard/internal/audit/remote"
 	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/config"
@@ -34,13 +36,16 @@ const (
 	forwardTimeout   = operationTimeout + time.Second
 	bodyReadTimeout  = 30 * time.Second
 	// replicationDelay is how long a guard waits for a committed change to reach its own replica.
-	replicationDelay    = 200 * time.Millisecond
-	catalogPollInterval = 5 * time.Millisecond
+	replicationDelay = 200 * time.Millisecond
+	// maxConcurrentStatuses bounds the full statuses in progress: each takes megabytes from the shard leaders of a large cluster.
+	maxConcurrentStatuses = 2
+	catalogPollInterval   = 5 * time.Millisecond
 )
 
 type server struct {
-	node  *guard.Node
-	peers caller
+	node       *guard.Node
+	peers      caller
+	fullStatus *semaphore.Weighted
 }
 
 // request is an authenticated request.
@@ -60,7 +65,7 @@ func Serve(ctx context.Context, address string, credentials *pki.Credentials, no
 	if err != nil {
 		return fmt.Errorf("admin API: %w", err)
 	}
-	s := &server{node: node, peers: newCaller(credentials.ClientConfig(pki.RoleGuard), true)}
+	s := &server{node: node, peers: newCaller(credentials.ClientConfig(pki.RoleGuard), true), fullStatus: semaphore.NewWeighted(maxConcurrentStatuses)}
 	defer s.peers.httpClient.CloseIdleConnections()
 	return ops.ServeHTTP(ctx, tls.NewListener(listener, credentials.AnonymousServerConfig()), s.buildRoutes())
 }

@@ -12,20 +12,31 @@ import (
 	"github.com/floorguard/floorguard/internal/replication"
 )
 
+// summaryQuery leaves the lists that grow with the cluster out of a status or a node report.
+const summaryQuery = "?summary=true"
+
+func (r *request) isSummary() bool { return r.URL.Query().Get("summary") == "true" }
+
 func (s *server) getStatus(ctx context.Context, r *request) (any, error) {
-	reports := s.gatherReports(ctx, s.node.Catalog(), r.token)
+	if !r.isSummary() {
+		if err := s.fullStatus.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.fullStatus.Release(1)
+	}
+	reports := s.gatherReports(ctx, s.node.Catalog(), r.token, r.isSummary())
 	var newestVersion uint64
 	for _, report := range reports[protocol.ControlGroup] {
 		newestVersion = max(newestVersion, report.CatalogVersion)
 	}
 	// A status that is not marked stale includes every change that the leader had confirmed.
 	isFresh := s.waitForCatalog(func(current *catalog.Catalog) bool { return current.Version >= newestVersion }) && s.node.IsCatalogFresh()
-	return buildStatus(s.node.Catalog(), s.node.Self(), isFresh, reports), nil
+	return buildStatus(s.node.Catalog(), s.node.Self(), isFresh, r.isSummary(), reports), nil
 }
 
-func buildStatus(current *catalog.Catalog, self protocol.MemberID, isFresh bool, reports map[uint32][]replicaReport) *Status {
+func buildStatus(current *catalog.Catalog, self protocol.MemberID, isFresh, isSummary bool, reports map[uint32][]replicaReport) *Status {
 	status := &Status{Time: current.Time.UTC(), ReportedBy: getMemberName(current, self), Learner: LearnerStatus{Mode: LearnerActive},
-		Shards: []ShardStatus{}, Models: []ModelStatus{}, Tenants: listTenantNames(current)}
+		Shards: []ShardStatus{}, Models: []ModelStatus{}}
 	status.Control, _ = buildGroupStatus(current, protocol.ControlGroup, reports[protocol.ControlGroup])
 	status.Stale = !isFresh || status.Control.Leader == ""
 	var shardReports []replicaReport
@@ -47,7 +58,9 @@ func buildStatus(current *catalog.Catalog, self protocol.MemberID, isFresh bool,
 		status.Models = append(status.Models, ModelStatus{model.Name, model.LiveWorkers, model.LiveCapacityRPS, model.FloorSumRPS,
 			model.ReservedRPS, model.ShortfallRPS(), model.LiveCapacityRPS - min(model.LiveCapacityRPS, model.FloorSumRPS)})
 	}
-	status.Workers, status.Contracts = listWorkers(current, shardReports), listContracts(current, shardReports)
+	if !isSummary {
+		status.Tenants, status.Workers, status.Contracts = listTenantNames(current), listWorkers(current, shardReports), listContracts(current, shardReports)
+	}
 	status.Gateways, status.Learners = listGateways(reports[protocol.ControlGroup]), listLearners(shardReports)
 	status.Problems = listProblems(status)
 	for _, member := range listMembers(current) {

@@ -52,7 +52,7 @@ func newMonitor(run *history.Run, cluster *clusterfile.File, client *admin.Clien
 func (m *monitor) getFreshStatus(ctx context.Context) (*admin.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
-	status, err := m.client.GetStatus(ctx)
+	status, err := m.client.GetStatusSummary(ctx)
 	if err == nil && status.Stale {
 		err = errors.New("status is stale")
 	}

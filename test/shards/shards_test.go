@@ -79,6 +79,11 @@ func TestAddedShardTakesNewTenants(t *testing.T) {
 	require.NoError(t, err)
 	tenants := c.applyFloors(10, 6, 4)
 	assert.Equal(t, map[int][]string{0: tenants[:1], 1: tenants[1:]}, listTenantsByShard(c.waitForStatus(isHealthy)))
+	summary, err := c.admin.GetStatusSummary(t.Context())
+	require.NoError(t, err)
+	require.Len(t, summary.Shards, 2)
+	assert.Positive(t, summary.Models[0].LiveCapacityRPS)
+	assert.Zero(t, len(summary.Workers)+len(summary.Contracts)+len(summary.Tenants)+len(summary.Gateways))
 	stop := c.offerLoad(shortTokens, tenants[1:]...)
 	time.Sleep(loadDuration)
 
