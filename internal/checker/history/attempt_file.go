@@ -14,7 +14,11 @@ import (
 // the attempts in order of completion, and an end marker with their count, all little-endian.
 const AttemptBytes = 68
 
-const fileBufferBytes = 256 << 10
+const (
+	fileBufferBytes = 256 << 10
+	// maxQueuedBuffers is the output that may wait for the disk before Write blocks.
+	maxQueuedBuffers = 64
+)
 
 // GetAttemptsPath returns the path of one generator's attempts.
 func GetAttemptsPath(directory string, generator int) string {
@@ -26,12 +30,14 @@ func makeHeader(run RunID) []byte {
 	return binary.LittleEndian.AppendUint32(header, uint32(run))
 }
 
-// AttemptWriter writes one generator's attempts.
+// AttemptWriter writes one generator's attempts on a goroutine of its own, so that a slow disk delays no request.
 type AttemptWriter struct {
 	file   *os.File
 	buffer []byte
 	count  uint64
-	err    error
+	// full carries buffers to writeBuffers, which returns them on empty and its first error on result.
+	full, empty chan []byte
+	result      chan error
 }
 
 // CreateAttempts creates the file at path, which must not exist.
@@ -40,7 +46,24 @@ func CreateAttempts(path string, run RunID) (*AttemptWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &AttemptWriter{file: file, buffer: makeHeader(run)}, nil
+	w := &AttemptWriter{file: file, buffer: makeHeader(run),
+		full: make(chan []byte, maxQueuedBuffers), empty: make(chan []byte, 1), result: make(chan error, 1)}
+	go w.writeBuffers()
+	return w, nil
+}
+
+func (w *AttemptWriter) writeBuffers() {
+	var err error
+	for buffer := range w.full {
+		if err == nil {
+			_, err = w.file.Write(buffer)
+		}
+		select {
+		case w.empty <- buffer[:0]:
+		default:
+		}
+	}
+	w.result <- err
 }
 
 // Write appends an attempt. Close reports the first write error.
@@ -63,10 +86,12 @@ func (w *AttemptWriter) Write(a *Attempt) {
 }
 
 func (w *AttemptWriter) flush() {
-	if w.err == nil {
-		_, w.err = w.file.Write(w.buffer)
+	w.full <- w.buffer
+	select {
+	case w.buffer = <-w.empty:
+	default:
+		w.buffer = make([]byte, 0, fileBufferBytes+AttemptBytes)
 	}
-	w.buffer = w.buffer[:0]
 }
 
 // Close closes the file. Only a complete file gets the end marker, without which ReadAttempts fails.
@@ -75,7 +100,8 @@ func (w *AttemptWriter) Close(complete bool) error {
 		w.Write(&Attempt{Kind: kindEndOfFile, Key: Key{Request: w.count}})
 	}
 	w.flush()
-	return errors.Join(w.err, w.file.Close())
+	close(w.full)
+	return errors.Join(<-w.result, w.file.Close())
 }
 
 func decodeAttempt(b *[AttemptBytes]byte) Attempt {
