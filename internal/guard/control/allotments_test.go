@@ -100,9 +100,9 @@ func TestTenantsArePlacedByFloorAndLoad(t *testing.T) {
 }
 
 func TestBestEffortTenantsAvoidTheShardOfALargeNewContract(t *testing.T) {
-	c := newCluster(t, 2, 10)
+	c := newCluster(t, 2, 1000)
 	require.NoError(t, c.setFloors(1, 1))
-	specs := []control.TenantSpec{{Name: "large", Contracts: []control.ContractSpec{{Model: c.catalog.Models[0].Name, FloorRPS: 900, Deadline: time.Second}}}}
+	specs := []control.TenantSpec{{Name: "large", Contracts: []control.ContractSpec{{Model: c.catalog.Models[0].Name, FloorRPS: 90_000, Deadline: time.Second}}}}
 	for _, name := range []string{"a", "b", "c", "d"} {
 		specs = append(specs, control.TenantSpec{Name: name})
 	}

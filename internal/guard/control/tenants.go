@@ -112,6 +112,10 @@ func putTenants(current *catalog.Catalog, change *catalog.Change, specs []Tenant
 	return ids, nil
 }
 
+// minBalancedFloorRPS is the sum of floors below which they weigh less in the placement of best-effort tenants. Far below
+// one shard's capacity, it is better that every shard has best-effort tenants to fill its idle slots.
+const minBalancedFloorRPS = 100_000
+
 // placeTenants chooses a shard for each new tenant, largest floor first: the
 // lowest sum of floors for one with a contract, the lowest load otherwise.
 func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.ShardID {
@@ -152,7 +156,7 @@ func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.Shard
 		}
 		shards[index] = protocol.ShardID(best)
 		floorSums[best] += floors[index]
-		tenantLoads[best] += 1 + tenantCount*floors[index]/max(floorTotal, 1)
+		tenantLoads[best] += 1 + tenantCount*floors[index]/max(floorTotal, minBalancedFloorRPS)
 	}
 	return shards
 }
