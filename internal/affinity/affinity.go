@@ -36,23 +36,21 @@ type process struct {
 // Balancer divides the cores that the calling process may use. It is safe for concurrent use.
 // A nil Balancer leaves every process to the kernel.
 type Balancer struct {
-	reservedCores, sharedCores []int
+	sharedCores []int
 
-	mutex     sync.Mutex // protects the fields below
+	mutex     sync.Mutex // protects processes
 	processes []*process
-	// unreserved has the process IDs that the next tick confines to reservedCores.
-	unreserved []int
 }
 
-// Start returns a Balancer that runs until ctx ends, with reservedFraction of the cores for Reserve.
-// It returns nil if either part would have fewer than two cores.
+// Start returns a Balancer that runs until ctx ends, and pins nothing to reservedFraction of the cores.
+// It returns nil if either part of the cores would have fewer than two.
 func Start(ctx context.Context, reservedFraction float64) *Balancer {
 	cores := listCores()
 	reservedCount := int(reservedFraction * float64(len(cores)))
 	if min(reservedCount, len(cores)-reservedCount) < 2 {
 		return nil
 	}
-	b := &Balancer{reservedCores: cores[:reservedCount], sharedCores: cores[reservedCount:]}
+	b := &Balancer{sharedCores: cores[reservedCount:]}
 	go func() {
 		for last := time.Now(); ctx.Err() == nil; last = time.Now() {
 			time.Sleep(balanceInterval)
@@ -60,15 +58,6 @@ func Start(ctx context.Context, reservedFraction float64) *Balancer {
 		}
 	}()
 	return b
-}
-
-// Reserve confines a process to the reserved cores, which no pinned process uses.
-func (b *Balancer) Reserve(pid int) {
-	if b != nil {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		b.unreserved = append(b.unreserved, pid)
-	}
 }
 
 // Pin keeps a process on one core at a time, until it exits. weight is its expected
@@ -84,10 +73,6 @@ func (b *Balancer) Pin(pid, weight int) {
 func (b *Balancer) balanceProcesses(elapsed time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for _, pid := range b.unreserved {
-		setCores(pid, b.reservedCores)
-	}
-	b.unreserved = nil
 	b.processes = slices.DeleteFunc(b.processes, func(p *process) (hasExited bool) {
 		cpuTime, err := readCPUTime(p.pid)
 		p.load += (float64(cpuTime-p.cpuTime)/float64(elapsed) + loadPerWeight*float64(p.weight) - p.load) / 2
@@ -97,7 +82,7 @@ func (b *Balancer) balanceProcesses(elapsed time.Duration) {
 	assignCores(b.processes, len(b.sharedCores))
 	for _, p := range b.processes {
 		if p.core != p.appliedCore {
-			setCores(p.pid, b.sharedCores[p.core:][:1])
+			setCore(p.pid, b.sharedCores[p.core])
 			p.appliedCore = p.core
 		}
 	}

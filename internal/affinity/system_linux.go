@@ -21,12 +21,10 @@ func listCores() (cores []int) {
 	return cores
 }
 
-// setCores sets the affinity of every thread of a process. The errors mean that a thread has exited.
-func setCores(pid int, cores []int) {
+// setCore pins every thread of a process. The errors mean that a thread has exited.
+func setCore(pid, core int) {
 	var allowed unix.CPUSet
-	for _, core := range cores {
-		allowed.Set(core)
-	}
+	allowed.Set(core)
 	// The second pass finds the threads that were created during the first.
 	for range 2 {
 		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))

@@ -9,6 +9,6 @@ import (
 
 func listCores() []int { return nil }
 
-func setCores(int, []int) {}
+func setCore(int, int) {}
 
 func readCPUTime(int) (time.Duration, error) { return 0, errors.ErrUnsupported }

@@ -210,7 +210,7 @@ func (c *Cluster) startNodeLocked(node *clusterfile.Node, extraArguments []strin
 		return err
 	}
 	c.processes[node.Name], node.PID = child, child.command.Process.Pid
-	c.assignCores(node)
+	c.configureScheduling(node)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package devcluster
 import (
 	"context"
 	"runtime"
+	"syscall"
 
 	"github.com/floorguard/floorguard/internal/affinity"
 	"github.com/floorguard/floorguard/internal/clusterfile"
@@ -11,14 +12,14 @@ import (
 
 // A machine is crowded with more than minCrowdedProcesses processes, and more than cores. Gateways and
 // workers then batch longer, and each is pinned to a core. Every request waits for the few threads of the
-// guards and the learner, so those get cores of their own and shorter steps.
-// journal/core-assignment.md has the measurements.
+// guards and the learner, so those get a higher priority, cores without pinned processes and, with
+// minShortStepCores, shorter steps. journal/core-assignment.md has the measurements.
 const (
 	minCrowdedProcesses = 48
-	guardCoreFraction   = 0.22
+	crowdedNiceValue    = 10
+	guardCoreFraction   = 0.19
+	minShortStepCores   = 24
 )
-
-var crowdedCoalesceIntervals = map[pki.Role]string{pki.RoleGateway: "2ms", pki.RoleWorker: "2ms", pki.RoleGuard: "1ms"}
 
 // The usual ratios between the loads of pinned processes.
 const (
@@ -38,15 +39,30 @@ func (c *Cluster) startBalancer() {
 	}
 }
 
-func (c *Cluster) assignCores(node *clusterfile.Node) {
+// chooseCoalesceInterval returns a node's --coalesce-interval, or an empty string for the default.
+func chooseCoalesceInterval(role pki.Role, settings settings) string {
 	switch {
-	case node.Role == pki.RoleGuard || node.Role == pki.RoleLearner:
-		c.balancer.Reserve(node.PID)
-	case chooseMaxProcs(node.Role, c.state.Settings, runtime.GOMAXPROCS(0)) != 1:
-	case node.Role == pki.RoleWorker:
-		c.balancer.Pin(node.PID, workerWeight)
-	default:
-		c.balancer.Pin(node.PID, gatewayWeight)
+	case !settings.isCrowded():
+	case role == pki.RoleGateway || role == pki.RoleWorker:
+		return "2ms"
+	case role == pki.RoleGuard && runtime.GOMAXPROCS(0) >= minShortStepCores:
+		return "1ms"
+	}
+	return ""
+}
+
+// configureScheduling sets the priority and the core of a node that has just started.
+func (c *Cluster) configureScheduling(node *clusterfile.Node) {
+	weight := map[pki.Role]int{pki.RoleGateway: gatewayWeight, pki.RoleWorker: workerWeight}[node.Role]
+	if weight == 0 || !c.state.Settings.isCrowded() {
+		return
+	}
+	// The process group covers every thread; on Linux a process ID names only one.
+	if err := syscall.Setpriority(syscall.PRIO_PGRP, node.PID, crowdedNiceValue); err != nil {
+		c.printWarning("cannot set the nice value of %s to %d: %v", node.Name, crowdedNiceValue, err)
+	}
+	if chooseMaxProcs(node.Role, c.state.Settings, runtime.GOMAXPROCS(0)) == 1 {
+		c.balancer.Pin(node.PID, weight)
 	}
 }
 

@@ -97,7 +97,7 @@ func (l layout) buildNode(role pki.Role, index int) clusterfile.Node {
 	if procs := chooseMaxProcs(role, l.state.Settings, runtime.GOMAXPROCS(0)); procs > 0 {
 		argv = append(argv, "--gomaxprocs", strconv.Itoa(procs))
 	}
-	if interval := crowdedCoalesceIntervals[role]; interval != "" && l.state.Settings.isCrowded() {
+	if interval := chooseCoalesceInterval(role, l.state.Settings); interval != "" {
 		argv = append(argv, "--coalesce-interval", interval)
 	}
 	switch role {
