@@ -42,6 +42,7 @@ const (
 	reservedDescriptors = 256
 	// workerDescriptorDivisor sets the fraction of the other descriptors for worker connections.
 	workerDescriptorDivisor = 4
+	maxPredialedWorkers     = 32
 	maxDescriptors          = 1 << 18
 	finalCountsTimeout      = 500 * time.Millisecond
 	pollInterval            = 10 * time.Millisecond
@@ -213,7 +214,7 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.machine = lifecycle.New(lifecycle.Config{Incarnation: g.endpoint.Incarnation, Guards: config.Guards, DecisionTimeout: config.DecisionTimeout,
-		Routing: config.Routing, FlushInterval: config.FlushInterval, MaxWorkerLinks: workerLinks}, g)
+		Routing: config.Routing, FlushInterval: config.FlushInterval, MaxWorkerLinks: workerLinks, MaxPredialedWorkers: maxPredialedWorkers}, g)
 	g.view.Store(&view{catalog: g.machine.GetCatalog()})
 	g.metrics = registerMetrics(g)
 	return g, nil

@@ -16,6 +16,9 @@ const (
 	linkIdleTimeout    = 5 * time.Minute
 )
 
+// predialInterval is the time between two searches for worker processes without a link.
+const predialInterval = 500 * time.Millisecond
+
 type linkName struct {
 	address string
 	bulk    bool
@@ -99,7 +102,29 @@ func (m *Machine) HandleWorkerPong(now time.Duration, link *Link) {
 	link.silentSince, link.pinged, link.suspected = m.uptime, false, false
 }
 
+// predialWorkers connects to every worker process of a small fleet before a request needs it. When load
+// begins, each would otherwise run the TLS handshakes of all gateways at once.
+func (m *Machine) predialWorkers() {
+	var addresses []string
+	for index := range m.catalog.Workers {
+		if worker := &m.catalog.Workers[index]; worker.CountsAsCapacity() && !slices.Contains(addresses, worker.Address) {
+			if addresses = append(addresses, worker.Address); len(addresses) > m.config.MaxPredialedWorkers {
+				return
+			}
+		}
+	}
+	for _, address := range addresses {
+		if len(m.linksByName) < m.config.MaxWorkerLinks {
+			m.acquireLink(linkName{address: address})
+		}
+	}
+}
+
 func (m *Machine) tickLinks() {
+	if m.now >= m.nextPredial {
+		m.nextPredial = m.now + predialInterval
+		m.predialWorkers()
+	}
 	for _, link := range m.links {
 		switch silence := m.uptime - link.silentSince; {
 		case link.connected && len(link.calls) == 0:

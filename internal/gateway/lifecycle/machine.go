@@ -51,6 +51,8 @@ type Config struct {
 	FlushInterval time.Duration
 	// MaxWorkerLinks limits the connections to worker processes.
 	MaxWorkerLinks int
+	// MaxPredialedWorkers is the count of worker processes up to which all are dialed in advance.
+	MaxPredialedWorkers int
 }
 
 // Output receives a Machine's effects, during the call that causes them. It must
@@ -98,7 +100,7 @@ type Machine struct {
 	// so that a pause or a busy processor here is not blamed on a peer.
 	uptime                          time.Duration
 	nextTick, nextFlush, nextExpiry time.Duration
-	nextLinkTick                    time.Duration
+	nextLinkTick, nextPredial       time.Duration
 	hasPendingItems                 bool
 	stopping                        bool
 
