@@ -76,6 +76,7 @@ ended. The strict check found that within the same 8,000 seeds.
 | 1b53e2c | 25,000 | 1 failure: seed 417704, a wrong check |
 | 977b56b | 30,000 in 505 s of 9 shared cores | No failure |
 | c79efeb | 22,000 | 1 failure: bug 17 |
+| 891a176 | 15,000 | No failure |
 
 Three of the five at 0b38411 were traced at the time (bugs 10 and 11 below):
 
