@@ -30,10 +30,9 @@ type Admitter struct {
 	History
 	// Retention is request_id_retention.
 	Retention time.Duration
-	// bucketsFullAt holds, by account, the time in nanoseconds at which the token
-	// bucket is full again. A new leader starts with full buckets, which can only
+	// buckets is indexed by account. A new leader starts with full buckets, which can only
 	// mark more requests as conforming.
-	bucketsFullAt []int64
+	buckets []bucket
 }
 
 // New returns an Admitter that owns the OnEvict hook of working.
@@ -71,16 +70,11 @@ func (a *Admitter) GetPruneWatermark() protocol.Window {
 	return max(a.ledger.PruneThrough, a.ledger.Time.Add(-a.Retention).Window()-1)
 }
 
-// takeToken is the generic cell rate algorithm, with rate floor_rps and depth burst.
+// takeToken applies the contract's token bucket, with rate floor_rps and depth burst.
 func (a *Admitter) takeToken(standing *ledger.Standing, arrival protocol.Time) bool {
-	for int(standing.Account) >= len(a.bucketsFullAt) {
-		a.bucketsFullAt = append(a.bucketsFullAt, 0)
+	for int(standing.Account) >= len(a.buckets) {
+		a.buckets = append(a.buckets, bucket{})
 	}
-	now, interval := int64(arrival)*int64(time.Microsecond), int64(time.Second)/int64(standing.Contract.FloorRPS)
-	fullAt := max(a.bucketsFullAt[standing.Account], now) + interval
-	if fullAt-now > interval*int64(standing.Contract.Burst) {
-		return false
-	}
-	a.bucketsFullAt[standing.Account] = fullAt
-	return true
+	interval := int64(time.Second) / int64(standing.Contract.FloorRPS)
+	return a.buckets[standing.Account].takeToken(int64(arrival)*int64(time.Microsecond), interval, int64(standing.Contract.Burst))
 }

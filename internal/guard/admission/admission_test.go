@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"math/rand/v2"
 	"strconv"
 	"testing"
 	"time"
@@ -54,6 +55,31 @@ func TestBurstBeyondTheBucketIsAssuredButNotConforming(t *testing.T) {
 		require.Equal(t, index < 3, verdict.Conforming)
 	}
 	require.True(t, f.decide("refilled", 0, 10*time.Millisecond).Conforming)
+}
+
+func TestFirstArrivalsOfABurstConformInAnyDecisionOrder(t *testing.T) {
+	for seed := range uint64(20) {
+		f := newFixture(t)
+		earlierCounts := make([]int, 30) // by arrival index, of the requests decided so far
+		for _, index := range rand.New(rand.NewPCG(seed, 0)).Perm(len(earlierCounts)) {
+			verdict := f.decide(strconv.Itoa(index), 0, time.Duration(index)*time.Microsecond)
+			require.Equal(t, earlierCounts[index] < 3, verdict.Conforming, "seed %d, arrival %d", seed, index)
+			for later := index; later < len(earlierCounts); later++ {
+				earlierCounts[later]++
+			}
+		}
+		require.True(t, f.decide("refilled", 0, 11*time.Millisecond).Conforming, "each token is charged once")
+		require.False(t, f.decide("empty", 0, 12*time.Millisecond).Conforming)
+	}
+}
+
+func TestPacedArrivalsOfADelayedGatewayConform(t *testing.T) {
+	f := newFixture(t)
+	for _, gateway := range []int{2, 0, 1} {
+		for index := gateway; index < 90; index += 3 {
+			require.True(t, f.decide(strconv.Itoa(index), 0, time.Duration(index)*10*time.Millisecond).Conforming, index)
+		}
+	}
 }
 
 func TestEvictedIDIsFoundUntilALookupCoversIt(t *testing.T) {

@@ -32,11 +32,15 @@ type flow struct {
 	progressAt protocol.Time
 	// meanExecution is in seconds; outputFraction is the mean of completion tokens / MaxTokens.
 	meanExecution, outputFraction float64
+	// The mean size of the jobs in meanExecution.
+	meanPromptTokens, meanOutputTokens float32
 
 	// The contract, or zeros. share and burst are in slots.
 	share, burst, deadline float64
 	// debt is the slot-seconds that conforming jobs have used beyond the slot share.
 	debt float64
+	// latestArrival is the latest Job.Arrival of the conforming jobs.
+	latestArrival protocol.Time
 	// meanWait is the time of conforming jobs in a worker's queue, in seconds.
 	meanWait float64
 	// refusedAt is the last refusal of a best-effort job.
@@ -105,6 +109,15 @@ func (f *flow) isProvisional(job *Job) bool {
 	return job.Features.Size.MaxTokens == 0 && float64(firmCount) >= shareTolerance*f.share
 }
 
+// exceedsDeadline reports whether a job is expected to need more than the deadline. Other tenants' jobs
+// shape the pool's cost model, so the flow's own mean, scaled to the job's size, must agree.
+func (f *flow) exceedsDeadline(job *Job) bool {
+	if job.expected <= f.deadline || job.bound == 0 || f.meanExecution == 0 {
+		return job.expected > f.deadline
+	}
+	return f.meanExecution*job.expected/f.pool.cost.predict(uint32(f.meanPromptTokens), uint32(f.meanOutputTokens)) > f.deadline
+}
+
 // isWithinShare reports whether a conforming job may run at PriorityConforming,
 // which nothing preempts. Slots beyond the share are only for a burst: for a
 // limited time, and for jobs that are expected to release them by the deadline.
@@ -115,7 +128,7 @@ func (f *flow) isWithinShare(job *Job) bool {
 		return false
 	case excess < 0:
 		return true
-	case job.expected > f.deadline || job.bound == 0 && job.length == lengthLong:
+	case f.exceedsDeadline(job) || job.bound == 0 && job.length == lengthLong:
 		return false
 	case f.debt >= f.getDebtLimit() && (job.bound == 0 || f.meanExecution > shareTolerance*f.pool.nominal):
 		// With shorter jobs the floor fits the share, and the debt comes from waits that the tenant did not cause.
@@ -123,6 +136,9 @@ func (f *flow) isWithinShare(job *Job) bool {
 	case job.Features.Size.MaxTokens == 0:
 		// Jobs of unknown length may never release the slots, so they get only the fluctuation of Poisson arrivals.
 		return excess < min(f.burst, 3*math.Sqrt(f.share)+2)
+	case job.isReordered:
+		// Later arrivals, whose gateway reached the guard first, may hold the whole allowance.
+		return excess < 2*f.burst
 	default:
 		return excess < f.burst
 	}

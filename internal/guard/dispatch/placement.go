@@ -324,7 +324,7 @@ func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
 	}
 	const marginFraction = 0.05
 	after, age := deadline, max(getSecondsBetween(job.Arrival, now), 0)
-	if job.Conforming && (job.Features.Stream || job.expected <= deadline) {
+	if job.Conforming && (job.Features.Stream || !job.flow.exceedsDeadline(job)) {
 		after = p.getSlack(deadline) - marginFraction*deadline - w.cancelDelay - age
 		if job.bound > 0 {
 			after += max(deadline*2/3-job.bound*w.getSlowdown()*1.25*p.cost.tailFactor, 0)

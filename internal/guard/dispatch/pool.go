@@ -294,10 +294,12 @@ func (p *pool) recordCompletion(now protocol.Time, job *Job, outcome *protocol.O
 	if job.priority == protocol.PriorityConforming {
 		f.meanWait += (outcome.WorkerQueue.Seconds() - f.meanWait) / 16
 	}
-	if f.meanExecution == 0 {
-		f.meanExecution = execution
+	if gain = 1.0 / 16; f.meanExecution == 0 {
+		gain = 1
 	}
-	f.meanExecution += (execution - f.meanExecution) / 16
+	f.meanExecution += (execution - f.meanExecution) * gain
+	f.meanPromptTokens += (float32(job.Features.Size.PromptTokens) - f.meanPromptTokens) * float32(gain)
+	f.meanOutputTokens += (float32(outcome.CompletionTokens) - f.meanOutputTokens) * float32(gain)
 	if limit := job.Features.Size.MaxTokens; limit != 0 {
 		f.outputFraction += (min(float64(outcome.CompletionTokens)/float64(limit), 1) - f.outputFraction) / 16
 	}

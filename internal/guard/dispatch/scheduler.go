@@ -95,7 +95,8 @@ func (s *Scheduler) prepareJob(now protocol.Time, job *Job) *pool {
 	case job.Class != protocol.Assured:
 		job.priority = protocol.PriorityBestEffort
 	case job.Conforming:
-		job.priority = protocol.PriorityConforming
+		job.priority, job.isReordered = protocol.PriorityConforming, job.Arrival < job.flow.latestArrival
+		job.flow.latestArrival = max(job.flow.latestArrival, job.Arrival)
 	default:
 		job.priority = protocol.PriorityBorrowed
 	}

@@ -1,0 +1,43 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// countConformingJobs submits jobCount assured jobs that arrive from arrival on, and counts those at PriorityConforming.
+func countConformingJobs(s *Scheduler, arrival protocol.Time, jobCount int) (count int) {
+	for index := range jobCount {
+		job := newJob(assuredTenant, arrival+protocol.Time(index))
+		if s.Submit(testEpoch, job); job.priority == protocol.PriorityConforming {
+			count++
+		}
+	}
+	return count
+}
+
+func TestEarlierArrivalsOfABurstGetTheirOwnAllowance(t *testing.T) {
+	const burst = 30
+	s := newTestScheduler(32)
+	assert.InDelta(t, 1.1*testSlots+burst, countConformingJobs(s, testEpoch-1000, 3*burst), 1)
+	assert.Equal(t, burst, countConformingJobs(s, testEpoch-2000, 3*burst))
+}
+
+func TestAnotherTenantsSlowJobsDoNotDemoteABurst(t *testing.T) {
+	const burst = 30
+	s := newTestScheduler(32)
+	completeJobs := func(tenant protocol.TenantID, count int, execution time.Duration) {
+		for range count {
+			job := newJob(tenant, testEpoch)
+			s.Submit(testEpoch, job)
+			s.Finish(testEpoch, job, &protocol.Outcome{CompletionTokens: 16, Execution: execution})
+		}
+	}
+	completeJobs(assuredTenant, 1, 200*time.Millisecond)
+	completeJobs(bestEffortTenant, 2000, 400*time.Millisecond)
+	assert.Equal(t, burst, countConformingJobs(s, testEpoch-1000, burst))
+}
