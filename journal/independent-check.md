@@ -117,3 +117,55 @@ The report puts the other 103 after a worker's kill, which came 1.7 s after the 
 through the resumed gateway, where admission still took up to 0.37 s, so the pause is the likelier cause.
 
 Over the three commits, P7 failed in three of six cluster runs, with either shard count, and `guard_unavailable` was late in all six.
+
+## A stricter check
+
+A second reading against the promises found these gaps. Each new rule has a mutation that violates it.
+
+| Gap | Rule now |
+|---|---|
+| The `guard_unavailable` bound left out the connect time | It counts from before the connection, as it first did |
+| A request could wait through an outage and then be admitted or refused | Admissions and refusals have the same bound |
+| A healthy gateway could refuse or reset connections unnoticed | Only a connection that has been idle since that gateway's fault may be reset |
+| A duplicate that arrived first, or after a refusal, escaped P1 and P2 | It counts as a new request |
+| A ticket that was open during an outage had no time limit | `request_timeout`, or 5 s after the majority returns |
+| Any assignment to a faulty worker excused a late request | Not if the worker had been down for 2 s |
+| Contracts never changed | A floor moves between two contracts every 7 s, at full capacity and through all faults |
+
+The fault plan was rebuilt with 38 faults in 240 s: the 30 above, plus a leader's full disk; clock steps on a leader (+5 s), a gateway (−30 s) and
+a worker (+30 s); a leader, a gateway and a worker killed together; and a one-way partition in the other direction. Rollbacks restore the files in
+place, without `--restored`. Workers have `--cancel-delay 250ms`; the earlier runs' value was not recorded. The plan and the seed were then fixed.
+
+## The late `guard_unavailable` answers
+
+Two clusters each lost their majority three times for 7 s, which with retries gave about 12,000 requests/s. Packet captures on the gateways' and the
+client's machines timed each 503. A separate process pinged an echo server on every machine. The product was at 47ba76d.
+
+| Client | Answers | Over 1.1 s by the client's clock | At its network interface | At the gateway's |
+|---|---|---|---|---|
+| As before | 250,884 | 40,064 | 90 | 15 |
+| Garbage collection only at 4 GiB | 237,222 | 8,989 | 53 | 0 |
+| Also memory mapped beforehand and a larger connection pool; no collection occurred | 265,895 | 206 | not read | not read |
+| Those two, with a collection every 5 s | 248,601 | 129 | 53 | 13 |
+
+The first two rows include a few lookups and answers with tickets, which may take longer.
+
+The tunnel was the wrong guess: it added at most 10 ms at p99. An outage multiplies the client's goroutines, which started collections with marks of 120 to 217 ms,
+and every allocating goroutine had to assist. The client now collects only while few requests are open. It was still saturated for up to 0.4 s when
+thousands of answers came at once, so the best-effort tenants moved to a second 8-core machine.
+The gateway had a defect too: its median was 1,007 ms, past the bound but within the check's tolerance. It is now 957 ms.
+
+## Runs with the stricter check
+
+Rules that are not listed had no violation. Pairs are 1 shard; 6 shards.
+
+| Commit | Violations | Evidence |
+|---|---|---|
+| 47ba76d | P7: none (44 late); 3 contracts of 4 (262 late) | With 6 shards, 155 waited 300 ms or more for their first assignment, mostly under a new leader. 44; 77 followed the gateway's pause |
+| | P4, 5 s: 1; 16 | Best-effort tickets stayed unassigned for 6 to 10 s, across the death of their worker or gateway |
+| | `guard_unavailable`: 2,804; 22,095. Other decisions: 41; 1,052 | The client's garbage collection |
+| bacd071 | P7: none (0 late); 1 contract (48 late) | 27 were the client's saturation as the gateway resumed, and 12 coincided with 200 ms stalls of the ping. 6 followed a guard's partition. 3 waited 0.92 s as `borrowed` |
+| | `guard_unavailable`: 13; 112. Other decisions: 126; 664 | As the majority returned, when pings to the gateways took up to 154 ms |
+| | P8: 8 faults of 8; none | Medians of 11.9 to 15.3 ms against 9.3 ms for the rest of the run, also with the learner killed. The leader's circuit breaker had opened before the faults, so the learner is an unlikely cause. The rule is unchanged |
+
+In the first run, a mistake in the plan put the power loss on all machines after the load, during the final lookups.
