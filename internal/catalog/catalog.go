@@ -13,8 +13,8 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
-// A change has the later format only if it has Silences.
-const formatVersion, silencesFormatVersion = 1, 2
+// A change has the earliest format that holds its Silences and Suspects.
+const formatVersion, silencesFormatVersion, suspectsFormatVersion = 1, 2, 3
 
 // Change is one control log entry. Each list holds the new values of the
 // entities that changed. A snapshot is a Change that lists everything.
@@ -45,15 +45,18 @@ type Change struct {
 	Holds []Hold
 	// Silences, in ascending order, change workers that are not in Workers.
 	Silences []Silence
+	Suspects []Suspects
 }
 
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
-	if len(h.Silences) > 0 {
+	if len(h.Suspects) > 0 {
+		version = suspectsFormatVersion
+	} else if len(h.Silences) > 0 {
 		version = silencesFormatVersion
 	}
-	if codec.Uint(c, &version); version != formatVersion && version != silencesFormatVersion {
+	if codec.Uint(c, &version); version < formatVersion || version > suspectsFormatVersion {
 		c.Fail()
 	}
 	codec.Uint(c, &h.Version)
@@ -74,10 +77,15 @@ func (h *Change) Code(c *codec.Coder) {
 	codec.Uint(c, &h.PlansVersion)
 	codec.Slice(c, (*[]Plan)(&h.Plans))
 	codec.Slice(c, &h.Holds)
-	if version == silencesFormatVersion {
+	if version >= silencesFormatVersion {
 		codec.Slice(c, &h.Silences)
 	} else if c.Decoding() {
 		h.Silences = nil
+	}
+	if version >= suspectsFormatVersion {
+		codec.Slice(c, &h.Suspects)
+	} else if c.Decoding() {
+		h.Suspects = nil
 	}
 }
 
@@ -100,6 +108,7 @@ type Catalog struct {
 	PlansVersion uint64
 	Plans        Plans
 	Holds        []Hold
+	Suspects     []Suspects
 
 	tenantsByName map[string]protocol.TenantID
 	modelsByName  map[string]protocol.ModelID
@@ -123,6 +132,7 @@ func (c *Catalog) Apply(change *Change) *Catalog {
 	next.Workers = merge(c.Workers, change.Workers, func(w *Worker) uint64 { return uint64(w.ID) })
 	next.Workers = applySilences(next.Workers, change.Silences)
 	next.Allotments = merge(c.Allotments, change.Allotments, func(a *Allotment) uint64 { return uint64(a.Model) })
+	next.Suspects = merge(c.Suspects, change.Suspects, func(s *Suspects) uint64 { return uint64(s.Model) })
 	if len(change.RemovedWorkers) > 0 {
 		next.Workers = slices.DeleteFunc(slices.Clone(next.Workers), func(worker Worker) bool {
 			_, removed := slices.BinarySearch(change.RemovedWorkers, worker.ID)
@@ -157,7 +167,8 @@ func (c *Catalog) ApplyEncoded(data []byte) (*Catalog, error) {
 func (c *Catalog) Snapshot() *Change {
 	return &Change{Version: c.Version, Time: c.Time, Elapsed: c.Elapsed, RenewedAt: c.RenewedAt, LastWorkerID: c.LastWorkerID,
 		Settings: []Settings{c.Settings}, Members: c.Members, Shards: c.Shards, Tenants: c.Tenants, Models: c.Models,
-		Keys: c.Keys, Workers: c.Workers, Allotments: c.Allotments, PlansVersion: c.PlansVersion, Plans: c.Plans, Holds: c.Holds}
+		Keys: c.Keys, Workers: c.Workers, Allotments: c.Allotments, PlansVersion: c.PlansVersion, Plans: c.Plans, Holds: c.Holds,
+		Suspects: c.Suspects}
 }
 
 // IsSameList reports whether two catalogs share a list, which is then unchanged.

@@ -116,6 +116,22 @@ func (a *Allotment) Code(c *codec.Coder) {
 	codec.SliceFunc(c, &a.Weights, codec.Uint[uint32])
 }
 
+// Suspects lists the workers of a model that some shard has found slow, hung or failing, and none has
+// found normal since. It is a scheduling hint, and does not change the model's capacity.
+type Suspects struct {
+	Model   protocol.ModelID
+	Workers []protocol.WorkerVerdict // in ID order
+	// IsProbed is set while some shard measures them with best-effort jobs, so that no assured job has to.
+	IsProbed bool
+}
+
+// Code implements codec.Codable.
+func (s *Suspects) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Model)
+	codec.Slice(c, &s.Workers)
+	codec.Flags(c, &s.IsProbed)
+}
+
 // SecretHash is the SHA-256 of an API key or admin token.
 type SecretHash [sha256.Size]byte
 

@@ -238,6 +238,10 @@ type Demand struct {
 	Borrowed uint32
 	// BestEffort groups the tenants by their demand for each unit of weight.
 	BestEffort []Claim
+	// Verdicts are those of the shard's that differ from the catalog's suspects.
+	Verdicts []WorkerVerdict
+	// CanProbe is set if the shard assigns best-effort jobs, with which it measures the suspects again.
+	CanProbe bool
 }
 
 // Code implements codec.Codable.
@@ -247,7 +251,33 @@ func (d *Demand) Code(c *codec.Coder) {
 	codec.Uint(c, &d.Reserve)
 	codec.Uint(c, &d.Borrowed)
 	codec.Slice(c, &d.BestEffort)
-	codec.Flags(c, new(bool)) // unused, but part of protocol version 2
+	codec.Slice(c, &d.Verdicts)
+	codec.Flags(c, &d.CanProbe)
+}
+
+// Verdict is what a shard's measurements say of a worker whose heartbeats are normal.
+type Verdict uint8
+
+// The verdicts; see docs/scheduling.md.
+const (
+	VerdictNormal Verdict = iota
+	VerdictSlow
+	VerdictHung
+	VerdictFailing
+)
+
+// WorkerVerdict is the verdict on one worker.
+type WorkerVerdict struct {
+	Worker  WorkerID
+	Verdict Verdict
+}
+
+// Code implements codec.Codable.
+func (v *WorkerVerdict) Code(c *codec.Coder) {
+	codec.Uint(c, &v.Worker)
+	if codec.Uint(c, &v.Verdict); v.Verdict > VerdictFailing {
+		c.Fail()
+	}
 }
 
 // Claim sums the demand and the weights of some tenants.

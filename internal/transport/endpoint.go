@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	protocolVersion  = 2
+	protocolVersion  = 3
 	handshakeTimeout = 5 * time.Second
 	readBufferBytes  = 4096
 )

@@ -167,9 +167,14 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 func (s *Scheduler) GetDemand() []protocol.Demand {
 	demands := make([]protocol.Demand, 0, len(s.pools))
 	for _, p := range s.pools {
-		if len(p.flows) > 0 {
-			demands = append(demands, p.getDemand(s.tickedAt))
+		if len(p.flows) == 0 {
+			continue
 		}
+		demand := p.getDemand(s.tickedAt)
+		if len(s.catalog.Shards) > 1 {
+			demand.Verdicts, demand.CanProbe = p.listVerdicts(), s.tickedAt.Sub(p.bestEffortAssignedAt) < minProbeInterval
+		}
+		demands = append(demands, demand)
 	}
 	return demands
 }

@@ -34,6 +34,9 @@ func (s *Scheduler) SetCatalog(now protocol.Time, next *catalog.Catalog) {
 			p.allotSlots(s.getWeights(p.model), s.config.Shard)
 		}
 	}
+	if layoutChanged || !catalog.IsSameList(previous.Suspects, next.Suspects) {
+		s.updateSuspects(now)
+	}
 	for index := range next.Models {
 		s.getPool(next.Models[index].ID).shortfall = next.Models[index].ShortfallRPS() > 0
 	}
@@ -90,7 +93,7 @@ func (s *Scheduler) updateWorkers(now protocol.Time) (changed bool) {
 		if entry.Liveness != catalog.Live {
 			w.setState(now, stateSilent)
 		} else if w.state == stateSilent {
-			w.setState(now, stateNormal)
+			w.setState(now, w.sharedState)
 		}
 	}
 	for _, w := range previous {

@@ -80,11 +80,7 @@ type cluster struct {
 
 func (s *scenario) run() *cluster {
 	if s.shards < *shardsFlag && s.shards == 1 {
-		s.shards = *shardsFlag
-		for index := range s.tenants {
-			s.tenants[index].shard = protocol.ShardID(index % s.shards)
-		}
-		return s.runWithControl()
+		return s.runOnShards(*shardsFlag)
 	}
 	c := &cluster{scenario: s, now: testEpoch, random: rand.New(rand.NewPCG(s.seed, 0)), catalog: s.buildCatalog(),
 		executions: map[string]*request{}, running: map[protocol.WorkerID]int{}, unreachable: map[protocol.WorkerID]bool{}}

@@ -59,6 +59,8 @@ type health struct {
 	congested  bool
 	rejectedAt protocol.Time
 
+	// sharedState is the worker's state in catalog.Suspects.
+	sharedState   workerState
 	measured      bool
 	failureCount  uint8
 	probeSets     setMask
@@ -158,7 +160,7 @@ func (w *worker) checkTimers(now protocol.Time) {
 	}
 	if w.state != stateNormal && w.state != stateSilent && now >= w.probeAt {
 		w.probeSets = setProbe
-		if now >= w.probeAt.Add(assuredProbeFactor*w.probeInterval) {
+		if now >= w.probeAt.Add(assuredProbeFactor*w.probeInterval) && (!p.isProbed || w.sharedState == stateNormal) {
 			w.probeSets |= setAssuredProbe
 		}
 	}
@@ -233,12 +235,13 @@ func (w *worker) isTooSlowFor(job *Job) bool {
 }
 
 // updateReference takes the lower tercile of a sample of workers, which stays
-// healthy until two thirds of the pool are slow.
+// healthy until two thirds of the pool are slow. Until then it leaves out the suspects, which may be most of one shard's workers.
 func (p *pool) updateReference() {
+	includesSuspects := 3*p.suspectCount > 2*len(p.workers)
 	var buffer [referenceSampleCount]float64
 	sample := buffer[:0]
 	for index := 0; index < len(p.allotted); index += len(p.allotted)/referenceSampleCount + 1 {
-		if w := p.allotted[index]; w.measured && w.state <= stateSlow {
+		if w := p.allotted[index]; w.measured && w.state <= stateSlow && (includesSuspects || w.sharedState == stateNormal) {
 			sample = append(sample, w.logRatio)
 		}
 	}

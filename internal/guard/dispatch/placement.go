@@ -296,6 +296,8 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 		p.conformingPeak = max(p.conformingPeak, float64(p.counts[protocol.PriorityConforming]-p.totals.stranded))
 	} else if job.Conforming && job.length != lengthLong {
 		w.demotedAt = now
+	} else if job.Class != protocol.Assured {
+		p.bestEffortAssignedAt = now
 	}
 	s.feed.addStart(w)
 	return placement

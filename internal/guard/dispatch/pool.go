@@ -79,6 +79,11 @@ type pool struct {
 	subsets    map[protocol.Incarnation]*subset
 	shortfall  bool
 	isAllRigid bool
+	// suspectCount and isProbed follow catalog.Suspects.
+	suspectCount int
+	isProbed     bool
+	// bestEffortAssignedAt is the last assignment of a best-effort job.
+	bestEffortAssignedAt protocol.Time
 
 	flowsByTenant []*flow
 	flows         []*flow
@@ -138,6 +143,8 @@ func (p *pool) refreshWorker(w *worker) {
 			if sets = w.probeSets | setQuarantined; w.state == stateSlow {
 				sets = w.probeSets | setSlow
 			}
+		} else if w.assigned == 0 && w.sharedState != stateNormal {
+			sets = w.probeSets & setProbe // its owner may have no best-effort job
 		}
 	}
 	p.totals.slots += totals.slots - w.totals.slots

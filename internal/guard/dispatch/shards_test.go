@@ -24,7 +24,16 @@ func (s *scenario) spreadTenants(first int, shards ...protocol.ShardID) {
 	}
 }
 
-// runWithControl runs the scenario with the control group's allotment rule. Reports are 50 ms old.
+// runOnShards runs a one-shard scenario with its tenants spread over shardCount shards.
+func (s *scenario) runOnShards(shardCount int) *cluster {
+	s.shards = shardCount
+	for index := range s.tenants {
+		s.tenants[index].shard = protocol.ShardID(index % shardCount)
+	}
+	return s.runWithControl()
+}
+
+// runWithControl runs the scenario with the control group's rules for allotments and suspects. Reports are 50 ms old.
 func (s *scenario) runWithControl() *cluster {
 	var weights []uint32
 	for at := control.StepInterval / 2; at < s.runTime && !*fixedAllotmentsFlag; at += control.StepInterval {
@@ -33,13 +42,12 @@ func (s *scenario) runWithControl() *cluster {
 			for _, scheduler := range c.schedulers {
 				demands = append(demands, &append(scheduler.GetDemand(), protocol.Demand{})[0])
 			}
-			next := control.AllotSlots(uint64(s.workers*s.slots), weights, demands)
-			if next == nil {
-				return
+			change := catalog.Change{Suspects: control.MergeVerdicts(c.catalog, testModel, demands)}
+			if next := control.AllotSlots(uint64(s.workers*s.slots), weights, demands); next != nil {
+				weights, change.Allotments = next, []catalog.Allotment{{Model: testModel, Weights: next}}
 			}
-			weights = next
 			c.schedule(50*time.Millisecond+s.commitDelay, func() {
-				c.catalog = c.catalog.Apply(&catalog.Change{Allotments: []catalog.Allotment{{Model: testModel, Weights: next}}})
+				c.catalog = c.catalog.Apply(&change)
 				for _, scheduler := range c.schedulers {
 					scheduler.SetCatalog(c.now, c.catalog)
 				}
