@@ -75,8 +75,11 @@ The gateways' packets to the guards shared 5 Mbit/s (`tc` with `htb`, in a netwo
 
 ## The connection limit
 
-Eviction closed open streams without an event, and reset requests that were not yet read: 46,647 resets at 400,000 attempts/s. The first now get an error, and
-the second are kept. Whether eviction reset the 11 streams at the peak on separate machines is not known.
+Eviction closed open streams without an event, and reset requests that were not yet read: 46,647 resets at 400,000 attempts/s. Ending the streams with an error was
+not enough: `connection-limit` missed 8 floors, and 3,440 streams ended without an outcome. Best-effort requests are now refused before they fill the connections, and
+it passes. Whether eviction reset the 11 streams at the peak on separate machines is not known.
+
+Closing an idle connection still races with its client's next request. A generator that lags by seconds loses that race, and the checker counts a missed floor.
 
 ## Floods
 

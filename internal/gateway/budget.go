@@ -24,6 +24,7 @@ type account struct {
 	// contractBytes is the largest max_request_bytes of the tenant's contracts, or 0 without any.
 	contractBytes                 atomic.Int64
 	inFloorBytes, bestEffortBytes atomic.Int64
+	bestEffortRequests            atomic.Int64
 }
 
 func (v *view) withCatalog(next *catalog.Catalog) *view {
@@ -49,9 +50,9 @@ func (v *view) withCatalog(next *catalog.Catalog) *view {
 	return &view{catalog: next, accounts: accounts}
 }
 
-// charge is the memory that one request holds, in one of two lanes. The in-floor
-// lane belongs to the tenant alone. The best-effort pool is shared, and a tenant
-// may hold no more of it than remains free, so a flood leaves room for others.
+// charge is the memory and the connection that one request holds, in one of two lanes. The in-floor
+// lane belongs to the tenant alone. The best-effort pool is shared, and a tenant may hold no more
+// of its bytes or its requests than remain free, so a flood leaves room for others.
 type charge struct {
 	gateway   *gateway
 	account   *account
@@ -61,12 +62,12 @@ type charge struct {
 
 // Reserve implements httpserver.Reserver.
 func (c *charge) Reserve(byteCount int) bool {
-	added := int64(byteCount)
+	added, requestCount := int64(byteCount), int64(0)
 	if c.byteCount == 0 {
-		added += requestOverheadBytes
+		added, requestCount = added+requestOverheadBytes, 1
 	}
-	if !c.add(added) {
-		c.add(-added)
+	if !c.add(added, requestCount) {
+		c.add(-added, -requestCount)
 		return false
 	}
 	c.byteCount += added
@@ -74,31 +75,39 @@ func (c *charge) Reserve(byteCount int) bool {
 }
 
 // add changes the counters of the charge's lane.
-func (c *charge) add(byteCount int64) (withinLimit bool) {
+func (c *charge) add(byteCount, requestCount int64) (withinLimit bool) {
 	config := &c.gateway.config
+	freeRequests := c.gateway.getRequestLimit() - c.gateway.requestCount.Add(requestCount)
 	if c.inFloor {
 		return c.account.inFloorBytes.Add(byteCount) <= config.InFloorBytes
 	}
-	return c.account.bestEffortBytes.Add(byteCount) <= config.BestEffortBytes-c.gateway.bestEffortBytes.Add(byteCount)
+	hasConnection := c.account.bestEffortRequests.Add(requestCount) <= freeRequests || requestCount == 0
+	return c.account.bestEffortBytes.Add(byteCount) <= config.BestEffortBytes-c.gateway.bestEffortBytes.Add(byteCount) && hasConnection
 }
+
+// getRequestLimit returns the count of open requests at which none more may be best-effort.
+// The other connections are for in-floor requests, so that no open request has to be evicted.
+func (g *gateway) getRequestLimit() int64 { return int64(max(g.config.MaxConnections*3/4, 2)) }
 
 // demote moves the charge to the best-effort pool, if that has room.
 func (c *charge) demote() {
 	if c.inFloor && c.hasBestEffortRoom() {
-		c.add(-c.byteCount)
+		c.add(-c.byteCount, -1)
 		c.inFloor = false
-		c.add(c.byteCount)
+		c.add(c.byteCount, 1)
 	}
 }
 
 func (c *charge) release() {
 	if c.byteCount != 0 {
-		c.add(-c.byteCount)
+		c.add(-c.byteCount, -1)
 		c.byteCount = 0
 	}
 }
 
 // hasBestEffortRoom reports whether the best-effort pool could take an in-floor charge.
 func (c *charge) hasBestEffortRoom() bool {
-	return c.account.bestEffortBytes.Load()+2*c.byteCount <= c.gateway.config.BestEffortBytes-c.gateway.bestEffortBytes.Load()
+	g := c.gateway
+	return c.account.bestEffortBytes.Load()+2*c.byteCount <= g.config.BestEffortBytes-g.bestEffortBytes.Load() &&
+		c.account.bestEffortRequests.Load() < g.getRequestLimit()-g.requestCount.Load()
 }

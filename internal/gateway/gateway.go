@@ -144,6 +144,7 @@ type gateway struct {
 
 	view            atomic.Pointer[view]
 	bestEffortBytes atomic.Int64
+	requestCount    atomic.Int64 // of both lanes
 	wasReady        atomic.Bool
 	// wallOffset is an injected fault. The wall clock only feeds a metric.
 	wallOffset atomic.Int64

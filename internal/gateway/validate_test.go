@@ -104,7 +104,7 @@ func TestGeneratedIDCarriesClusterTime(t *testing.T) {
 }
 
 func TestBudgetIsolatesTenantsAndLanes(t *testing.T) {
-	g := &gateway{config: Config{InFloorBytes: 4 << 20, BestEffortBytes: 16 << 20}}
+	g := &gateway{config: Config{MaxConnections: 1000, InFloorBytes: 4 << 20, BestEffortBytes: 16 << 20}}
 	var held []*charge
 	fill := func(owner *account, inFloor bool) (count int) {
 		for ; ; count++ {
@@ -135,4 +135,23 @@ func BenchmarkSummarizeBody(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestBestEffortLeavesConnectionsForOthers(t *testing.T) {
+	g := &gateway{config: DefaultConfig()}
+	g.config.MaxConnections = 16
+	var charges []*charge
+	countAccepted := func(inFloor bool) (count int) {
+		for owner := new(account); count < 20; count++ {
+			if charges = append(charges, &charge{gateway: g, account: owner, inFloor: inFloor}); !charges[len(charges)-1].Reserve(1) {
+				break
+			}
+		}
+		return count
+	}
+	require.Equal(t, []int{6, 3, 20, 0}, []int{countAccepted(false), countAccepted(false), countAccepted(true), countAccepted(false)})
+	for _, c := range charges {
+		c.release()
+	}
+	require.Zero(t, g.requestCount.Load())
 }

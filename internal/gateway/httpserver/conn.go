@@ -155,6 +155,17 @@ func (c *Conn) close() {
 	c.server.mutex.Unlock()
 }
 
+func (c *Conn) getListener() DisconnectListener {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.listener
+}
+
+// hasUnansweredRequest reports whether a request waits for the event loop, or has been accepted.
+func (c *Conn) hasUnansweredRequest() bool {
+	return !c.socket.hasBacklog() && c.socket.HasPendingInput() || c.getListener() != nil
+}
+
 // evict closes the connection, after an error response to its open exchange.
 func (c *Conn) evict() {
 	c.mutex.Lock()
@@ -207,10 +218,7 @@ func (c *Conn) serveOnGoroutine() {
 // finish closes a connection whose input has ended.
 func (c *Conn) finish() {
 	defer c.releaseInput()
-	c.mutex.Lock()
-	listener := c.listener
-	c.mutex.Unlock()
-	if listener != nil {
+	if listener := c.getListener(); listener != nil {
 		listener.HandleDisconnect()
 	} else {
 		c.Flush()

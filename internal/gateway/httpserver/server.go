@@ -177,20 +177,26 @@ func (s *Server) sweep(sinceStart time.Duration) {
 	}
 }
 
-// evictConnections closes connections of the account that is furthest above its
-// reserved count: idle ones first, then the oldest. It reports false if each of
-// them has a request that only waits for its turn, which a close would reset.
+// evictConnections closes connections of the account that is furthest above its reserved count: idle ones
+// first, then the oldest. Those with an accepted request count only once they are nearly all. It reports
+// false if each candidate has a request that only waits for its turn, which a close would reset.
 func (s *Server) evictConnections() bool {
 	type candidate struct {
 		conn  *Conn
 		phase phase
 		since time.Duration
 	}
-	byAccount := make(map[*Account][]candidate)
+	byAccount, acceptedByAccount, acceptedCount := make(map[*Account][]candidate), make(map[*Account][]candidate), 0
 	for _, conn := range s.listConnections() {
 		phase, since := conn.getPhase()
-		account := conn.socket.account.Load()
-		byAccount[account] = append(byAccount[account], candidate{conn, phase, since})
+		account, group := conn.socket.account.Load(), byAccount
+		if conn.getListener() != nil {
+			group, acceptedCount = acceptedByAccount, acceptedCount+1
+		}
+		group[account] = append(group[account], candidate{conn, phase, since})
+	}
+	if acceptedCount >= s.MaxConnections-s.MaxConnections/16 {
+		byAccount = acceptedByAccount
 	}
 	var candidates []candidate
 	var largestExcess int64
@@ -204,7 +210,7 @@ func (s *Server) evictConnections() bool {
 	})
 	closedCount := 0
 	for _, next := range candidates {
-		if socket := &next.conn.socket; next.phase <= phaseReading && !socket.hasBacklog() && socket.HasPendingInput() {
+		if next.phase <= phaseReading && next.conn.hasUnansweredRequest() {
 			continue
 		}
 		next.conn.evict()
