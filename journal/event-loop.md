@@ -47,14 +47,45 @@ connections, which cost more than requests. A fixed long round would waste laten
 - **`SCHED_BATCH`** with nice 5 for gateways and workers: 74 against 67, and three times the median latency (shared).
 - **Huge pages** for these processes: a pointer chase gained 0 to 25%, but first touch cost 7 to 15 µs for 4 KiB against 2. Not adopted.
 
+## A second pass
+
+*Scaled* and *full* are as in [core-assignment.md](core-assignment.md), whose pinning was the largest gain. Scaled runs vary by about 2 µs.
+
+| Change | Setup | Before | After |
+|---|---|---|---|
+| Paced rounds sleep on a timerfd, not in a raw `nanosleep` | Scaled, two runs each | Gateway 62, 65 | 63, 63 |
+| Handles index a ring; a reply prefetches its requests; a worker's ID bounds its index | Scaled | Gateway 66 | 62 |
+| The worker's result index for each segment, 4-ary timer heap and prefetching | Scaled | Worker 20 to 23 | 18 |
+| A guard's reply starts the round, with `--flush-interval` 1 ms | Scaled | Admission p50 6.3 ms; added p50 18.2; gateway 61 | 4.9; 15.6; 59 |
+| Guard steps of 1 ms | Scaled | Admission p50 4.7 ms; added p50 15.4; guards 51 | 3.6; 12.9; 58 |
+| The heap faulted in at startup, with rounds that lengthen twice as fast | Scaled, first 3 s | Gateway 82 | 79 |
+| Worker processes dialed in advance | `corvane-20k.yaml` on 11 cores, first 2 s | Added p99 155 to 180 ms | 39 |
+
+The timerfd saved no CPU: it costs one more poll a round, and saves a second wake-up call for each packet. It is kept because other goroutines run during
+the sleep, and because a socket can now end it. Rounds that follow the leader's steps cost no more than rounds on a timer, and remove two of a request's waits.
+
+Measured and not adopted:
+
+| Option | Setup | Result |
+|---|---|---|
+| 1 ms rounds in gateways and workers | Scaled | Added p50 13.8 instead of 15.6 ms, for 12 µs more. The full load has no such margin |
+| 4 ms rounds in gateways, 3 ms in workers | Full | 112 µs in all instead of 119; p50 26 / p99 45 ms against 24 / 62. Rounds now lengthen sooner instead |
+| Profile-guided optimization | Scaled | Gateway 64 against 66 to 67, within the noise, for a 47 s build |
+| Huge pages for heap and text, by `MADV_COLLAPSE` | Scaled | Gateway 62 against 61 |
+| Reno instead of BBR | Scaled | Gateway 66, as with BBR; a third of all segments are bare ACKs with either |
+
+**Wrong guess: prefetching would remove most of the user time.** It removed the misses that the profile names. What remains, about 24 µs, has no function above
+1% and falls only with the batch size, so it is probably instruction misses and branch mispredictions after each wake-up.
+
+The ACK of a request costs the gateway 2.5 µs, and 6 µs behind a 100 ms backend, because the response comes after the kernel's 40 ms delayed-ACK timer.
+Suppressing it on the read would only move it to that timer.
+
 ## Not tried
 
-- **A subset of workers for each gateway, for the learner too.** The worker hop is about 28 µs over both ends, and would halve if a gateway used 2 processes of 8. The baseline policy has
-  subsets above 512 addresses, but the learner is not told a request's gateway, so its proposals ignore them. With 2,000 worker processes each gateway therefore holds up to 2,000 connections.
-- **Recycling requests and bodies.** Allocation is 4% of the gateway's profile.
+- **io_uring.** System call entry and descriptor lookup are about 4% of the gateway's profile.
+- **Recycling requests and bodies.** Allocation is 4%, and the state machine keeps pointers to finished requests until its next tick.
 
 ## Open
 
-- **Collapse.** One of three final runs at 180,000 requests/s did not recover from its backlog. The generator's cost rose from 32 to 52 µs, which suggests opening connections.
-- **The largest tenant's gateway** needs 0.6 of a core, and the kernel gives it the same share as 63 others. That tenant was the worst in most runs that missed P7.
-- **A returning guard** on separate machines deposed the leader 0.33 s after its start. A guess, not tested: the 8 MiB that may be in flight to a follower delays heartbeats on a slow link.
+- **The largest tenant's gateway** needs 0.6 of a core, and a new connection costs it and the generator about 55 µs each. When the machine falls behind, that
+  tenant is late first.
