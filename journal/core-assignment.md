@@ -44,9 +44,9 @@ could starve them on a smaller machine. They keep a higher priority, and 6 of 32
 ## What the machine adds
 
 - **The first run on a new guest is the worst.** The host supplies each page at its first touch. `clear_page_erms` was then 9% of the guards'
-  profile, a step took 4 to 6 ms to decide instead of 2, and four of five such runs failed or were void, against few of the later ones on a quiet host.
-- **Withheld CPU decides the verdict.** With 0 to 3% steal, short runs passed. With 8 to 20%, the floors held and P7 failed. With 30 to 45%, every build
-  failed. The leader's deciding goroutine needs about 80% of one of these cores, and a virtual core that waits for the host stalls whatever is pinned to it.
+  profile, a step took 4 to 6 ms to decide instead of 2, and all seven such runs failed or were void.
+- **Withheld CPU decides the verdict.** With up to 6% steal, the later short runs mostly passed. With 8 to 20%, the floors held and P7 failed. With 30 to 45%, every build
+  failed. The leader's deciding stage is occupied about 90% of the time on these cores, and a virtual core that waits for the host stalls whatever is pinned to it.
 
 ## Not tried
 
