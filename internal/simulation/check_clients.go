@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/protocol"
 )
@@ -292,20 +293,21 @@ func (c *checker) checkFloor(sent *attempt) bool {
 	return true
 }
 
-// sumCutOffCapacity returns the capacity of the workers that partitions of several guards cut off
-// while there was a control leader, within leaseLimit on the lease clock before the catalog at index.
+// sumCutOffCapacity returns the capacity that the catalog at index omits, of the workers that partitions of several
+// guards cut off while there was a control leader, within leaseLimit on the lease clock before that catalog.
 func (c *checker) sumCutOffCapacity(index int) (capacity uint64) {
 	if c.scenario.Mode != GuardOutages {
 		return 0
 	}
-	durations := map[*machine]time.Duration{}
+	listed, durations := c.catalogs[index].Workers, map[*machine]time.Duration{}
 	for since := c.catalogs[index].Elapsed - leaseLimit; index > 0 && c.catalogs[index].Elapsed > since; index-- {
 		for _, w := range c.cutOffWorkers[c.catalogs[index].Elapsed] {
 			durations[w] += c.catalogs[index].Elapsed - c.catalogs[index-1].Elapsed
 		}
 	}
-	for _, duration := range durations {
-		if duration >= cutOffTime {
+	for w, duration := range durations {
+		isCounted := slices.ContainsFunc(listed, func(other catalog.Worker) bool { return other.Name == w.name && other.CountsAsCapacity() })
+		if duration >= cutOffTime && !isCounted {
 			capacity += uint64(c.scenario.WorkerCapacityRPS)
 		}
 	}
@@ -323,7 +325,7 @@ func (c *checker) checkCapacity() {
 			continue
 		}
 		if healthy := c.sumHealthyCapacity(committed.at, committed.at); c.scenario.Mode != AllFaults && model.ShortfallRPS() > 0 &&
-			healthy >= model.FloorSumRPS+c.sumCutOffCapacity(index) {
+			healthy >= model.FloorSumRPS && model.ShortfallRPS() > c.sumCutOffCapacity(index) {
 			c.fail(P2, "catalog %d, committed at %v, reports a shortfall (%+v) while healthy workers offer %d", committed.Version, committed.at, model, healthy)
 		}
 		for position := range committed.Workers {

@@ -264,8 +264,10 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 	}
 	s.runFor(time.Second - margin)
 	s.waitUntil(healingTimeout, s.findUnfinishedWork)
+	// P7 covers the probes if capacity is at least 1.25 times the floors, because they are all within their slot shares.
+	isHeadroomThin := 4*uint64(s.WorkerCount)*uint64(s.WorkerCapacityRPS) < 5*sumFloors(plan)
 	for _, probe := range probes {
-		isReclaimed := probe.Status.Outcome.Cause == protocol.CodePreempted && s.history.exceedsSlotShare(probe.request.tenant, oldExecutions)
+		isReclaimed := isHeadroomThin && probe.Status.Outcome.Cause == protocol.CodePreempted && s.history.exceedsSlotShare(probe.request.tenant, oldExecutions)
 		if !probe.isCompleted() && !isReclaimed || probe.ticket.Class != protocol.Assured {
 			s.history.fail(Liveness, "after healing, %v ends with verdict %d and %+v", probe, probe.Verdict, probe.Status)
 		}

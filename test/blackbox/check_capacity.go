@@ -60,13 +60,16 @@ func (c *checker) checkFloor(a *Attempt) {
 	if c.tenants[a.Tenant].FloorRPS == 0 {
 		return
 	}
-	assuredCount, floor := 0, math.MaxInt
+	assuredCount, floor, isFloorUsed := 0, math.MaxInt, false
 	for window := firstWindow; window <= lastWindow; window++ {
-		minimumFloor, _ := c.getFloorBounds(a.Tenant, window)
-		assuredCount, floor = max(assuredCount, c.assuredCounts[tenantWindow{a.Tenant, window}]), min(floor, minimumFloor)
+		count := c.assuredCounts[tenantWindow{a.Tenant, window}]
+		minimumFloor, maximumFloor := c.getFloorBounds(a.Tenant, window)
+		assuredCount, floor = max(assuredCount, count), min(floor, minimumFloor)
+		// During a contract change the window has the old floor or the new one, and no value between them.
+		isFloorUsed = isFloorUsed || count == minimumFloor || count >= maximumFloor
 	}
 	if bounds.isCovered() {
-		c.expect("P1 each in-floor request is admitted as assured", a.Class == "assured" || assuredCount >= floor, a, assuredCount, floor)
+		c.expect("P1 each in-floor request is admitted as assured", a.Class == "assured" || isFloorUsed, a, assuredCount, floor)
 		return
 	}
 	reservation := floor * bounds.minimum / bounds.floorSum

@@ -44,6 +44,8 @@ func (c *checker) checkDecisionTime(a *Attempt) {
 	bound, elapsed := c.Plan.DecisionTimeout+c.Plan.Tolerance, a.Finished.Sub(a.Sent)
 	if a.Code == "guard_unavailable" && a.Ticket == "" {
 		c.expect("P4 guard_unavailable within decision_timeout", elapsed <= bound && a.ShouldRetry, a)
+		// A full accept queue drops the SYN, which the client repeats after 1 s: within the tolerance of the bound above.
+		c.expect("P4 a connection within decision_timeout", a.ConnectTime < c.Plan.DecisionTimeout, a)
 		return
 	}
 	if a.Ticket != "" {

@@ -83,6 +83,7 @@ var mutations = map[string]func(*Record){
 	"P4 a healthy gateway":                  mutateAttempts(func(a *Attempt) { a.TimedOut = true }),
 	"P4 a stream":                           mutateAttempts(func(a *Attempt) { a.Abandoned = false }),
 	"P4 guard_unavailable":                  func(r *Record) { r.Plan.DecisionTimeout = time.Second },
+	"P4 a connection":                       mutateAttempts(func(a *Attempt) { a.ConnectTime = time.Minute }),
 	"P4 an admission or refusal":            mutateAttempts(func(a *Attempt) { a.AdmissionMs = 60_000 }),
 	"P4 an open ticket":                     mutateAudit("outcome", func(r *AuditRecord) { r.Time = r.Time.Add(time.Minute) }),
 	"P4 a healthy gateway completes":        mutateAttempts(func(a *Attempt) { a.Status, a.TransportError = 0, "connection reset" }),
