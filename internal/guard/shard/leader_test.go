@@ -69,6 +69,18 @@ func TestNothingIsDecidedAfterTheReservationLease(t *testing.T) {
 	assert.EqualValues(t, 1, f.committed.LastDecision)
 }
 
+// Control gives a donor's capacity away at its lease limit, although later catalogs are fresh.
+func TestNothingIsDecidedAfterALeaseLimit(t *testing.T) {
+	f := newFixture(t, shard.DefaultGenerationSize)
+	limit := catalog.Hold{Model: 1, Until: f.now.Add(catalog.ReservationLease)}
+	f.now = limit.Until
+	f.changeCatalog(catalog.Change{Holds: []catalog.Hold{limit}})
+	f.admit(1, "a")
+	f.now = f.now.Add(time.Microsecond)
+	assert.Empty(t, f.send(1, request{Attempts: attempts{f.newAttempt("b")}}))
+	assert.EqualValues(t, 1, f.committed.LastDecision)
+}
+
 func TestEvictedRequestIDReplaysOrConflicts(t *testing.T) {
 	f := newFixture(t, 1)
 	ticket := f.admit(1, "a")

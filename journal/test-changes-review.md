@@ -1,0 +1,38 @@
+# Review of changed tests
+
+A fault test may be replaced only by one as strict. A model that wrote none of the changes read every difference since `fc2f106` in existing
+tests, scenarios, models, the simulation, the checker, the load generator and the black-box check, and compared each with the
+[promises](../docs/promises.md). Tests that were only added, or adapted to a renamed function, are not listed.
+
+## Weaker, and restored
+
+| Change | What it let pass | Now |
+|---|---|---|
+| `977b56b`: a last request of the simulation may be preempted if its tenant's last 16 requests exceeded the slot share | Those requests take at most 10 ms and begin when nothing else runs, so their tenant is within its share, whatever it sent before. The exemption held at any headroom. The seed that prompted it, 417704, has floors equal to capacity, where P7 does not apply | It also needs capacity below 1.25 times the floors. Below that, it stays looser than at `fc2f106` |
+| `99fe83d`: a worker without a route to the control leader for 0.8 s counts as cut off | The promise allows that worker to expire. But at floors equal to capacity it excused any shortfall, also the expiry of another, connected worker | Only a cut-off worker that the catalog omits counts, and only for its own capacity. The 0.8 s stays |
+| `TestIncreaseNeverOvercommitsLaggingShards` ends a shard's lease at `GetLeaseEnd`, up to 0.6 s earlier | It assumes that shards obey lease limits. With a shard changed to ignore them, the tests of `shard` and `control` and 300 seeds all passed | `TestNothingIsDecidedAfterALeaseLimit` fails for that change |
+| `2fc27f4`: the black-box rule on the connect time was removed, since the bound on `guard_unavailable` now includes that time | A dropped SYN, repeated after 1 s and then answered at once, is within that bound's tolerance | Both rules apply |
+| `2fc27f4`: two contracts change every 7 s, and P1 took the lower floor for the windows in which either may apply | In about half of their windows, an admission short of the higher floor | The count must equal the old or the new floor. Which of them applies is still not checked in those windows |
+
+With these, seeds 415000 to 418999 and one run of the black-box check on one machine passed.
+
+## Looser, with no effect on a promise
+
+| Change | Why it stays |
+|---|---|
+| `TestSteerMakesAStepOfSecondsInStages` allows 40 s instead of 30 s to correct 5 s | The product catches up more slowly on purpose. The limits on one step, 10 ms, and on one second, 250 ms, were 1 s |
+| The black-box client keeps 16,384 idle connections instead of 2,048, delays its garbage collection, and may run on two machines | Arrivals, bounds and clocks are the same. Gateways see fewer new connections after an outage, so a pass says less about their accept path. The pool's own effect was not measured. `flood-connections.yaml` and `gateway-resumes.yaml` load that path |
+| `TestPinnedSlotsStayWithTheirShard` was deleted | It tested a rule that no longer exists. `TestLongJobsNeverPinTheReserveOfAnotherShard` checks P7 in the situation that the rule was for |
+| A crowded development cluster pins its gateways, workers and generators to cores | It changes figures on one machine, and no limit. Latency still counts from the scheduled send |
+
+## As strict, or stricter
+
+| Area | Change |
+|---|---|
+| Checker | No rule, limit or exclusion changed. It reads compressed and split records, and a missing part fails the run. Its quantile is the same function, moved. A fault that no part injected still voids the run |
+| Generator | Fewer system calls, shared parsers, and records written on another goroutine. Schedules, seeds and time stamps are the same. The simulated workers draw the same random numbers |
+| `flood-connections.yaml` | `max_lag` falls from 500 to 250 ms, and two generators make the same burst sharper |
+| Simulation | A worker that cannot receive must expire too. Contract changes must begin within 2 s, and be reserved by then. Clocks step during 30% of the last floors, and two waits before those are gone. Workers' clocks are wrong by minutes. It runs the guard's own routing |
+| Black-box check | New bounds on admissions, refusals and tickets in an outage; duplicates count for P1; resets and assignments to long-dead workers excuse less |
+| Promela model | Lease limits, a timeliness assertion and two more planted bugs |
+| Scheduler tests | Fewer than 400 workers a gateway instead of 512; a failover replaces every shard's scheduler; two more lower bounds on utilization; quantiles round up |
