@@ -101,7 +101,7 @@ func TestAnotherContractCannotDelayConformingRequests(t *testing.T) {
 	}
 }
 
-func checkContractThatTurnsToLongRequests(t *testing.T, s *scenario) {
+func (s *scenario) addContractThatTurnsToLongRequests() *scenario {
 	const floorRPS, shortCount = 800, 1600
 	s.measureFrom, s.runTime = 0, 8*time.Second
 	s.addContracts(0.5, 0)
@@ -113,7 +113,11 @@ func checkContractThatTurnsToLongRequests(t *testing.T, s *scenario) {
 		return newFixedSize(10 * time.Second)(random)
 	}})
 	s.addTenants(2, tenantSpec{rate: 1000, size: drawInteractiveSize})
-	assertLatencyFloor(t, s.run(), contractCount)
+	return s
+}
+
+func checkContractThatTurnsToLongRequests(t *testing.T, s *scenario) {
+	assertLatencyFloor(t, s.addContractThatTurnsToLongRequests().run(), contractCount)
 }
 
 func TestContractThatTurnsToLongUnstatedRequestsKeepsToItsShare(t *testing.T) {

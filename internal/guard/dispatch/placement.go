@@ -56,7 +56,7 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 			// It has lost one assignment, and has no time for another wait behind conforming jobs.
 			return tiers{probe, anyFree, anyYielding, setClaimable, foreign, setBacklog, setLendable, setSlow}
 		}
-		return tiers{probe, anyFree, anyYielding, setClaimable, setBacklog, foreign, setLendable, setSlow}
+		return tiers{probe, anyFree, anyYielding, setClaimable, setLendable, setBacklog, foreign, setSlow}
 	}
 
 	borrowed := job.priority == protocol.PriorityBorrowed
@@ -316,9 +316,8 @@ func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
 		// A slot should be free long before, so an early rejection may save the deadline.
 		placement.MaxWait = toDuration(max(deadline/3, 4*p.overhead))
 	}
-	// Behind other conforming jobs, which may be far longer than expected, no preemption bounds the wait.
-	isBacklogged := job.priority == protocol.PriorityConforming && w.sets&(setClaimable|setBacklog) == setBacklog
-	if isBacklogged {
+	isUnbounded := w.isWaitUnbounded(job)
+	if isUnbounded {
 		placement.MaxWait = toDuration(max(deadline/8, p.overhead))
 	}
 	if w.rigid || w.cancelDelay < 0 {
@@ -347,10 +346,22 @@ func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
 		}
 		after = max(after, 0) + extension
 	}
-	if isBacklogged {
+	if isUnbounded {
 		after = min(after, deadline/16)
 	}
 	placement.Preempt, placement.PreemptAfter = true, toDuration(max(after, 0))
 	placement.MaxWait += placement.PreemptAfter + toDuration(w.cancelDelay)
 	return placement
+}
+
+// isWaitUnbounded reports whether a conforming job may find no job to preempt on w, and so should leave it
+// in time for another worker. It waits behind conforming jobs, which may be far longer than expected, or
+// for a slot that other shards' jobs may hold. Once it has lost an assignment, the latter is its best chance.
+func (w *worker) isWaitUnbounded(job *Job) bool {
+	if job.priority != protocol.PriorityConforming || w.sets&setClaimable != 0 {
+		return false
+	}
+	// With a long commit delay, an early preemption of another shard's job wastes more than the second assignment saves.
+	isForeign := w.sets&setForeign != 0 && !w.rigid && w.pool.overlap < maxHeadroomOverlap
+	return w.sets&setBacklog != 0 || job.failsAt == 0 && (w.sets&setLendable != 0 || isForeign)
 }

@@ -175,3 +175,11 @@ func TestLongJobsNeverPinTheReserveOfAnotherShard(t *testing.T) {
 		assertLatencyFloor(t, s.runWithControl(), contractCount)
 	})
 }
+
+// On rigid workers, the contract's shard needs its lendable slots. On the others, overflow meets workers that are full of the long jobs.
+func TestLongUnstatedRequestsDelayNoContractOnAnyShard(t *testing.T) {
+	for _, s := range []*scenario{newScenario(neverCancels, longCommit), newScenario(fastCancel, shortCommit)} {
+		s.seed = 15
+		assertLatencyFloor(t, s.addContractThatTurnsToLongRequests().runOnShards(testShardCount), contractCount)
+	}
+}
