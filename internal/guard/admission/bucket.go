@@ -14,6 +14,10 @@ const maxReordering = int64(time.Second)
 type bucket struct {
 	before []grant // ascending; the first stands for all older ones
 	after  []int64 // arrivals, descending
+	// unordered are granted arrivals that are not yet in the gap buffer: while tokens are plenty, their order does not matter.
+	unordered []int64
+	// latestFullAt charges every grant in decision order, so it is at least each grant.fullAt.
+	latestFullAt int64
 }
 
 // grant is an arrival that took a token, and the time at which the bucket is then full again.
@@ -22,6 +26,28 @@ type grant struct{ arrival, fullAt int64 }
 // takeToken reports whether arrival fits the bucket, given only the arrivals up to it. interval is
 // the time of one token. A later arrival that has already taken the same token keeps its verdict.
 func (b *bucket) takeToken(arrival, interval, depth int64) bool {
+	fullAt := max(b.latestFullAt, arrival) + interval
+	if fullAt-arrival <= interval*depth {
+		// Forgetting old grants can only mark more requests as conforming.
+		if middle := len(b.unordered) / 2; middle > 0 && b.unordered[middle] < arrival-maxReordering {
+			b.unordered = slices.Delete(b.unordered, 0, middle)
+		}
+		b.unordered, b.latestFullAt = append(b.unordered, arrival), fullAt
+		return true
+	}
+	slices.Sort(b.unordered)
+	for _, granted := range b.unordered {
+		b.insertGrant(granted, interval, depth)
+	}
+	if b.unordered = b.unordered[:0]; !b.insertGrant(arrival, interval, depth) {
+		return false
+	}
+	b.latestFullAt = fullAt
+	return true
+}
+
+// insertGrant moves the gap to arrival, and grants it a token if there is one.
+func (b *bucket) insertGrant(arrival, interval, depth int64) bool {
 	for last := len(b.before) - 1; last > 0 && b.before[last].arrival > arrival; last-- {
 		b.before, b.after = b.before[:last], append(b.after, b.before[last].arrival)
 	}
