@@ -23,7 +23,7 @@ With these, seeds 415000 to 418999 and one run of the black-box check on one mac
 | `TestSteerMakesAStepOfSecondsInStages` allows 40 s instead of 30 s to correct 5 s | The product catches up more slowly on purpose. The limits on one step, 10 ms, and on one second, 250 ms, were 1 s |
 | The black-box client keeps 16,384 idle connections instead of 2,048, delays its garbage collection, and may run on two machines | Arrivals, bounds and clocks are the same. Gateways see fewer new connections after an outage, so a pass says less about their accept path. The pool's own effect was not measured. `flood-connections.yaml` and `gateway-resumes.yaml` load that path |
 | `TestPinnedSlotsStayWithTheirShard` was deleted | It tested a rule that no longer exists. `TestLongJobsNeverPinTheReserveOfAnotherShard` checks P7 in the situation that the rule was for |
-| A crowded development cluster pins its gateways, workers and generators to cores | It changes figures on one machine, and no limit. Latency still counts from the scheduled send |
+| A crowded development cluster pins its gateways, workers and generators to cores | It changes figures on one machine, and no limit. The checker's clocks are the same |
 
 ## As strict, or stricter
 

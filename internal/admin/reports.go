@@ -152,7 +152,7 @@ func (s *server) gatherReports(ctx context.Context, current *catalog.Catalog, to
 	return byGroup
 }
 
-// hasAllLiveMembers reports whether every replica that a leader among reports reports as live has a report.
+// hasAllLiveMembers reports whether reports has an element for every replica that a leader in it considers live.
 func hasAllLiveMembers(reports []replicaReport) bool {
 	for _, leader := range reports {
 		if leader.Leader == leader.Member && slices.ContainsFunc(leader.Replicas, func(replica replication.Replica) bool {

@@ -24,8 +24,8 @@ var (
 	blockDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
 )
 
-// transpose stores in target the transpose of source, a matrix of rowCount rows, and returns it.
-func transpose(target, source []byte, rowCount int) []byte {
+// transposeBytes stores in target the transpose of source, a matrix of rowCount rows, and returns it.
+func transposeBytes(target, source []byte, rowCount int) []byte {
 	target = slices.Grow(target[:0], len(source))[:len(source)]
 	columnCount := len(source) / rowCount
 	for row := range rowCount {
@@ -45,7 +45,7 @@ func readSpilled[T any](file *os.File) ([]T, error) {
 		count, end := int(binary.LittleEndian.Uint32(blocks)), blockHeaderBytes+binary.LittleEndian.Uint32(blocks[4:])
 		if columns, err = blockDecoder.DecodeAll(blocks[blockHeaderBytes:end], columns[:0]); err == nil {
 			records = slices.Grow(records, count)[:len(records)+count]
-			transpose(getBytes(records[len(records)-count:]), columns, len(columns)/count)
+			transposeBytes(getBytes(records[len(records)-count:]), columns, len(columns)/count)
 		}
 		blocks = blocks[end:]
 	}
@@ -81,7 +81,7 @@ func (w *spillWriter[T]) add(request uint64, record T) {
 
 func (w *spillWriter[T]) flushPartition(index int) {
 	if w.err == nil && len(w.buffers[index]) > 0 {
-		w.columns = transpose(w.columns, getBytes(w.buffers[index]), len(w.buffers[index]))
+		w.columns = transposeBytes(w.columns, getBytes(w.buffers[index]), len(w.buffers[index]))
 		w.block = binary.LittleEndian.AppendUint64(w.block[:0], 0)
 		w.block = blockEncoder.EncodeAll(w.columns, w.block)
 		binary.LittleEndian.PutUint32(w.block, uint32(len(w.buffers[index])))

@@ -30,7 +30,7 @@ type router struct {
 
 	mutex   sync.RWMutex // serializes changes of leaders, and protects the maps
 	clients map[clientKey]*client
-	// leaderWatchers are the connections of gateways and guards, which hear of new leaders.
+	// leaderWatchers are the connections of gateways and guards, which are notified of new leaders.
 	leaderWatchers map[*transport.Conn]struct{}
 }
 

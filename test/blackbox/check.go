@@ -55,7 +55,7 @@ type checker struct {
 	offers        map[tenantWindow][]*Attempt // attempts that can have counted as new requests
 }
 
-// Check judges a record against every promise.
+// Check verifies a record against every promise.
 func Check(record *Record) (*Result, error) {
 	faults, err := parseFaults(record.FaultEvents)
 	if err != nil {

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// homeReviewInterval to twice that, depending on the gateway, passes between two moves from a steady home.
+// homeReviewInterval is the least time between two moves from a steady home. Each gateway adds up to as much again.
 // A move restates every open request, so the gateways must not move together.
 const homeReviewInterval = 30 * time.Second
 

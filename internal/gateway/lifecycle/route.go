@@ -65,7 +65,7 @@ func (m *Machine) preferDirectRoute(s *session) {
 }
 
 // checkRoute starts probing halfway to the acknowledgement timeout, and moves the session when the
-// probes, or maxAcknowledgementTimeout of silence, speak against its route.
+// probes, or maxAcknowledgementTimeout of silence, show that its route has failed.
 func (m *Machine) checkRoute(s *session) {
 	silence, probe := m.uptime-max(s.unacknowledged[0], s.repliedAt), &s.probe
 	timeout := max(roundTripMultiple*s.roundTrip, minAcknowledgementTimeout) << min(s.failureCount, maxTimeoutDoublings)

@@ -14,7 +14,7 @@ import (
 type Request struct {
 	protocol.ShardRequest
 	Via protocol.MemberID
-	// ReceivedAt is the caller's own.
+	// ReceivedAt is when the guard process queued the request. The leader does not read it.
 	ReceivedAt time.Time
 	payload    []byte // that the request IDs point into, after Decode
 }

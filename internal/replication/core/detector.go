@@ -28,7 +28,7 @@ func (v decayingValue) get(now, halfLife time.Duration) float64 {
 
 // detector derives the failure timeout from the gaps between messages of a peer that proved to be
 // alive, and from the load. The work that follows an election grows with the load, so under load
-// it costs less to outwait a short pause than to replace the leader (journal/failover.md).
+// it costs less to tolerate a short pause than to replace the leader (journal/failover.md).
 type detector struct {
 	peakGap        decayingValue
 	bytesPerSecond decayingValue

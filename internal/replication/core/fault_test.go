@@ -169,7 +169,6 @@ func TestWipedReplicaDoesNotSupportDeposedLeader(t *testing.T) {
 	s.runUntil("the wiped replica has caught up", func() bool { return wiped.node.GetStatus().Recovery == wal.CauseNone })
 }
 
-// The leader promotes a member that reports having caught up, so that must survive a crash.
 // A follower can have seen an earlier recovery of a replica that the leader has no record of.
 func TestRecoveredReplicaVotesDespiteAFollowersOlderRecord(t *testing.T) {
 	t.Run("restarted after the recovery", func(t *testing.T) { checkVoteAfterRecovery(t, false) })
@@ -200,6 +199,7 @@ func checkVoteAfterRecovery(t *testing.T, isCutOff bool) {
 	s.waitForLeader()
 }
 
+// The leader promotes a member that reports having caught up, so that must survive a crash.
 func TestRecoveryEndsOnDiskFirst(t *testing.T) {
 	s := newSimulator(t, 1, 1, 0, core.Tuning{})
 	s.diskDelay = 20 * time.Millisecond
