@@ -231,9 +231,6 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best
 		score := float32(load) / float32(max(w.slots, 1))
 		if tier == setForeign {
 			score = float32(w.counts[protocol.PriorityConforming]) / float32(w.declaredSlots)
-			if s.tickedAt.Sub(w.healthyAt) > proofLifetime {
-				score += latePenalty // its owner may know that it is slow
-			}
 		}
 		if tier == setForeignIdle {
 			score = float32(w.assigned-w.slots) / (w.foreignLimit + 1)

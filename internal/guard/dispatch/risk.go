@@ -28,9 +28,6 @@ const (
 	exposureFactor = 1.5
 	// proposalTolerance is the multiple of the least risk up to which a proposed worker is accepted.
 	proposalTolerance = 1.5
-	// A worker whose last proof of health is older than proofLifetime has staleFactor times the odds, if other shards use it too.
-	proofLifetime = time.Second
-	staleFactor   = 16
 	// oddsInterval is the least time between two calls of updateOdds.
 	oddsInterval = time.Millisecond
 )
@@ -79,9 +76,6 @@ func (p *pool) updateOdds(now protocol.Time) {
 		machineOdds := machineWeight * getOdds(healthyAt, rest[:count])
 		for index, w := range rest[:count] {
 			w.odds, w.timeFactor = machineOdds+getOdds(w.healthyAt, rest[index:index+1]), math.Exp(w.logRatio)
-			if p.allottedSlots < p.slotCount && now.Sub(w.healthyAt) > proofLifetime {
-				w.odds *= staleFactor
-			}
 		}
 		rest = rest[count:]
 	}

@@ -183,3 +183,13 @@ func TestLongUnstatedRequestsDelayNoContractOnAnyShard(t *testing.T) {
 		assertLatencyFloor(t, s.addContractThatTurnsToLongRequests().runOnShards(testShardCount), contractCount)
 	}
 }
+
+// With this seed, the few foreign workers that a shard has used lately are full.
+func TestOverflowReachesWorkersThatTheShardHasNotUsed(t *testing.T) {
+	s := newScenario(fastCancel, longCommit)
+	s.seed, s.measureFrom, s.runTime = 4, 0, 8*time.Second
+	s.addContracts(0.5, 0)
+	s.addTenants(1, tenantSpec{floorRPS: 800, rate: 800, start: time.Second, size: newFixedSize(10 * time.Second), omitsMaxTokens: true})
+	s.addTenants(2, tenantSpec{rate: 1000, size: drawInteractiveSize})
+	assertLatencyFloor(t, s.runOnShards(testShardCount), contractCount)
+}
