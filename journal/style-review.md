@@ -38,7 +38,7 @@ Another such model read nearly all changes to the Go code from `fc2f106` to `49d
 
 | Finding | Why it stays |
 |---|---|
-| The simulation still has its own timers, peer pings and connections for Stops, and a single stage for each shard step | They are the I/O that it replaces. The overlap of the real stages is tested only by real clusters and the race detector |
+| The simulation still has its own timers, peer pings and connections for Stops, and a single stage for each shard step | They are the I/O that it replaces. The overlap of the real stages is tested only by real clusters, and CI does not use the race detector. One 30 s run of a `-race` build with five faults reported no race |
 | `internal/guard` holds the process, its connections, and the hosts of control and of shards. `guard/routing` holds routing, handover, catalog history and Raft tuning | Each file has one job; the packages are divided by whether they do I/O |
 | Two intrusive doubly linked lists: `gateway/lifecycle/request.go`, `worker/core/job.go` | On the request path, so a generic list needs a benchmark |
 | Six heaps: `dispatch/heap.go`, `worker/timerheap` and `simulation/loop.go` sift by themselves; `bench/generator`, `bench/workload` and the Raft core's simulator use `container/heap` | One heap could order equal keys differently, which changes seeded runs |
@@ -46,12 +46,11 @@ Another such model read nearly all changes to the Go code from `fc2f106` to `49d
 | `bench/generator` has its own epoll and portable pollers beside `eventloop` | A change alters the generator's timing, on which all measured figures depend |
 | Two log-linear histograms (`guard/stats`, `benchmarks/internal/measure`) | One would move reported figures |
 | `httpserver` states when a connection is ready for its next request twice, in `waitForRequest` and `isReadyForRequest` | One blocks and the other runs on the event loop |
-| `Snapshot.Code` in the ledger has separate branches to encode and decode closed tickets, unlike every other `Code` | It saves a copy of the table. `TestReleasedDataOpens` and the snapshot tests cover both |
+| `Snapshot.Code` in the ledger has separate branches to encode and decode closed tickets, unlike every other `Code` | It saves a copy of the table. The ledger's tests restore what they encode |
 | Three packages write out the same multiplicative hash constant | Their inputs differ, and the checker shares no logic with the product on purpose |
 | `atomicfile`, `wal` and `requestid/archive` each sync a directory | They use different file system interfaces, and durability depends on them |
 | The other allocators of free ports and `waitUntil` loops | Those in the product and the benchmarks return errors, each with its own exit conditions. The worker's tests only wrap `require.Eventually`, and the simulation's loop runs on simulated time. `test/blackbox` shares no code on purpose |
 | `ledger/prefetch.go` and `ledger/index.go` are 128 lines of optimization inside the trusted core | They read its private tables |
-| `admission/bucket.go` reorders arrivals, at a cost that grows with the gateways: 17 ns a decision with 3, about 250 ns with 64 and 1,270 ns with 640 (measured in isolation on shared cores, with one contract on all gateways) | It decides only which requests conform, never a count. A cheaper rule changes behaviour |
+| `admission/bucket.go` evaluates the token bucket in arrival order, with a second path for a bucket that is far from empty. It is the most intricate file of the trusted core | It decides only which requests conform, never a count. Without the second path a decision cost 17 ns with 3 gateways, about 250 ns with 64 and 1,270 ns with 640, measured in isolation on shared cores |
 | Accessors mix Go's convention (`Catalog`, `Status`) with verb and noun (`GetCatalog`, `GetStatus`). Fields in `replication/core` and `shard/session.go` still say `heard`. The gateway's `home` and the scheduler's `rigid` are this project's own terms | Cosmetic, and a rename touches most packages |
 | Measured figures stand in `storage.md`, `bench.md`, `learner.md`, `audit.md` and `dashboard.md` as well as in `performance.md` and `failures.md`. Failover has two tables: of commits in `storage.md`, and of requests in `failures.md` | Each describes its own page's component |
-| `performance.md` quotes the learner's gain on an earlier build | It is history, but also the page's only evidence of the spread between runs |
