@@ -66,7 +66,40 @@ late: its shard was handed slots that another's 30 s jobs held, between a report
 
 The last change first left a shard whose reserve rounded to no slot stuck after one rejection. The whole-cluster simulation found it.
 
+## P7 with four shards
+
+The latency scenarios with `-shards 4` and seeds 201 to 220, about 2,000 simulated runs. A run fails if a contract is below 99.9%. One shard fails none.
+
+| | Failed runs | Their late requests |
+|---|---|---|
+| Before | 233 | 1,716 |
+| After the four changes below (80d955d) | 33 | 98 |
+
+| Change | Gain, simulated |
+|---|---|
+| Shards share their verdicts through the catalog, and any shard's best-effort job may probe | Slow and hung workers: 142 failed runs became 1 |
+| A conforming job takes its shard's lendable slots before it queues behind others. A dump of the slots showed 16 of 256 idle | A contract that turns to 10 s requests, rigid workers, 25 ms commit: 16 of 16 seeds failed, then none |
+| With a short commit, an overflow job preempts early and leaves early | 10 s requests, 3 ms commit: 13 of 80 runs failed, then 1. It costs `few-workers.yaml` 2 points of useful work (99.6 to 97.6%, one run each) |
+| No penalty for a foreign worker without a recent proof of health | Long requests, 25 ms commit, 180 runs: 40 failed with 398 late, then 30 with 97 |
+
+Not kept:
+
+- The early preemption with a 25 ms commit too. It failed about as often, and useful work with separate shards fell below 90%.
+- Inferring another shard's jobs on a worker from rejections. It halved the late requests but not the failed runs. Inferring them from waits too
+  collapsed on rigid workers: 26,730 late.
+- Counting old conforming jobs as long, overflowing before the shard's own backlog, and scoring workers by recent waits. None failed fewer runs.
+
+**The onset of a slowdown** is still worse than with one shard, because placement by risk can spread a contract only over its shard's workers.
+Of 300 simulated onsets, each with another order of the workers, 9 failed with one shard, 45 with two and 161 with four. On a real cluster with four shards,
+`slow-workers.yaml` failed both of two runs, with 8 and 4 late of 3,100 requests of its smallest contract.
+
+| Option, four shards | Failed onsets |
+|---|---|
+| Give each shard an even part of each machine | 177 of 300. With one fixed order it had seemed to halve the failures |
+| Place by risk on other shards' workers too | 102 to 142 of 200, against 141; one order |
+| Give each shard a slot or two of every worker | 34 to 38 of 200, against 141; one order. Its effect on useful work and on hang detection was not measured |
+
 ## Left open
 
-Shards do not share what they know of slow workers; that needs a new field in the catalog. Ranges are contiguous, so one shard's growth shifts
-its neighbours' ranges; an explicit owner for each worker would move fewer.
+The last option above is the most promising for small pools. A worker could also tell each shard how many of its slots hold jobs that cannot be
+preempted. Ranges are contiguous, so one shard's growth shifts its neighbours' ranges; an explicit owner for each worker would move fewer.

@@ -92,6 +92,22 @@ jobs, most of them long, for up to 290 ms: their `MaxWait` included a preemption
 
 Skipping a whole tier when its best worker had just rejected a job made four shards over ten times worse: the next tier is worse still.
 
+## Conformance in arrival order
+
+The token bucket took requests in decision order. In a black-box run, three of the first 13 arrivals of a burst reached the leader after 27 later
+ones, and waited 920 ms as borrowed. The same flaw denied a token to every paced request that was more than `burst` ÷ `floor_rps` older than those already decided.
+
+The bucket now keeps at least a second of grants, and judges a request by the earlier arrivals alone. A verdict is never revoked, so a reordered burst marks
+more than `burst` requests; the scheduler bounds their slots at twice the allowance. Ordering every request cost 1.3 µs with 640 gateways. Ordering only
+when the bucket may be empty costs 17 to 24 ns (`BenchmarkTakeToken`, a busy machine); a contract that keeps its bucket empty still pays for the ordering.
+
+It is not exact in one case. While the bucket is empty, a late arrival can shift which of the following requests fit, by less than one token, and
+those that were already denied stay so.
+
+A burst was also demoted if the pool's cost model expected it to exceed the deadline, which other tenants' slow requests of the same size can cause:
+9 of 30 requests kept their priority. Now the contract's own mean, scaled to the request's size, must agree. Before a contract's first completion
+under a leader, the pool's model still decides.
+
 ## Cost
 
 `BenchmarkSubmitAndFinish`, 4,000 uniformly drawn tenants, on a 32-core machine shared with other builds (load average 15 to 25):
