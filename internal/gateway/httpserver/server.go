@@ -7,12 +7,10 @@
 package httpserver
 
 import (
-	"cmp"
 	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -175,49 +173,4 @@ func (s *Server) sweep(sinceStart time.Duration) {
 			conn.close()
 		}
 	}
-}
-
-// evictConnections closes connections of the account that is furthest above its reserved count: idle ones
-// first, then the oldest. Those with an accepted request count only once they are nearly all. It reports
-// false if each candidate has a request that only waits for its turn, which a close would reset.
-func (s *Server) evictConnections() bool {
-	type candidate struct {
-		conn  *Conn
-		phase phase
-		since time.Duration
-	}
-	byAccount, acceptedByAccount, acceptedCount := make(map[*Account][]candidate), make(map[*Account][]candidate), 0
-	for _, conn := range s.listConnections() {
-		phase, since := conn.getPhase()
-		account, group := conn.socket.account.Load(), byAccount
-		if conn.getListener() != nil {
-			group, acceptedCount = acceptedByAccount, acceptedCount+1
-		}
-		group[account] = append(group[account], candidate{conn, phase, since})
-	}
-	if acceptedCount >= s.MaxConnections-s.MaxConnections/16 {
-		byAccount = acceptedByAccount
-	}
-	var candidates []candidate
-	var largestExcess int64
-	for account, owned := range byAccount {
-		if excess := int64(len(owned)) - account.ReservedConnections.Load(); candidates == nil || excess > largestExcess {
-			candidates, largestExcess = owned, excess
-		}
-	}
-	slices.SortFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.phase/phaseServing, b.phase/phaseServing), cmp.Compare(a.since, b.since))
-	})
-	closedCount := 0
-	for _, next := range candidates {
-		if next.phase <= phaseReading && next.conn.hasUnansweredRequest() {
-			continue
-		}
-		next.conn.evict()
-		s.evictionCount.Add(1)
-		if closedCount++; closedCount > s.MaxConnections/evictionDivisor {
-			break
-		}
-	}
-	return closedCount > 0
 }

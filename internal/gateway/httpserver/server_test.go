@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/eventloop"
@@ -280,4 +281,22 @@ func TestPacerSpacesWorkAndRefusesPastTheLongestDelay(t *testing.T) {
 	}
 	_, reserved := account.reserve(now+time.Second, time.Second)
 	require.True(t, reserved, "a refusal reserves nothing")
+}
+
+func TestOneUnreadRequestDoesNotBlockEviction(t *testing.T) {
+	f := startServer(t, time.Minute)
+	f.handler.accounts[1].ReservedConnections.Store(100)
+	for range f.MaxConnections - 1 {
+		f.connect(formatPost("/", "Account: 1\r\n", "a")).requireResponse(200, "a")
+	}
+	f.blockRounds.Lock()
+	f.Loop.RequestRound()
+	time.Sleep(acceptRetryDelay) // The loop reaches the end of its round.
+	clients := []*client{f.connect(formatPost("/refuse", "", "a")), f.connect(formatPost("/refuse", "", "a"))}
+	hasEvicted := assert.Eventually(t, func() bool { return f.evictionCount.Load() > 0 }, 10*time.Second, time.Millisecond)
+	f.blockRounds.Unlock()
+	require.True(t, hasEvicted)
+	for _, c := range clients {
+		c.requireResponse(400, "")
+	}
 }

@@ -1,0 +1,63 @@
+package httpserver
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+type evictionCandidate struct {
+	conn  *Conn
+	phase phase
+	since time.Duration
+}
+
+// evictConnections closes connections of the account that is furthest above its reserved count.
+// Those with an accepted request count only once they are nearly all. It reports false if that account
+// has many connections, each with a request that only waits for its turn, which a close would reset.
+func (s *Server) evictConnections() bool {
+	byAccount, acceptedByAccount, acceptedCount := make(map[*Account][]evictionCandidate), make(map[*Account][]evictionCandidate), 0
+	for _, conn := range s.listConnections() {
+		phase, since := conn.getPhase()
+		account, group := conn.socket.account.Load(), byAccount
+		if conn.getListener() != nil {
+			group, acceptedCount = acceptedByAccount, acceptedCount+1
+		}
+		group[account] = append(group[account], evictionCandidate{conn, phase, since})
+	}
+	if acceptedCount >= s.MaxConnections-s.MaxConnections/16 {
+		byAccount = acceptedByAccount
+	}
+	getExcess := func(account *Account) int64 {
+		return int64(len(byAccount[account])) - account.ReservedConnections.Load()
+	}
+	for _, account := range slices.SortedFunc(maps.Keys(byAccount), func(a, b *Account) int { return cmp.Compare(getExcess(b), getExcess(a)) }) {
+		if s.evictCandidates(byAccount[account]) {
+			return true
+		}
+		if len(byAccount[account]) > s.MaxConnections/16+1 {
+			break // One account's flood must not close another's connections.
+		}
+	}
+	return false
+}
+
+// evictCandidates closes some of candidates, idle ones first and then the oldest, and reports whether it closed any.
+func (s *Server) evictCandidates(candidates []evictionCandidate) bool {
+	slices.SortFunc(candidates, func(a, b evictionCandidate) int {
+		return cmp.Or(cmp.Compare(a.phase/phaseServing, b.phase/phaseServing), cmp.Compare(a.since, b.since))
+	})
+	closedCount := 0
+	for _, next := range candidates {
+		if next.phase <= phaseReading && next.conn.hasUnansweredRequest() {
+			continue
+		}
+		next.conn.evict()
+		s.evictionCount.Add(1)
+		if closedCount++; closedCount > s.MaxConnections/evictionDivisor {
+			break
+		}
+	}
+	return closedCount > 0
+}
