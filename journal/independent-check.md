@@ -148,7 +148,7 @@ client's machines timed each 503. A separate process pinged an echo server on ev
 | Also memory mapped beforehand and a larger connection pool; no collection occurred | 265,895 | 206 | not read | not read |
 | Those two, with a collection every 5 s | 248,601 | 129 | 53 | 13 |
 
-The first two rows include a few lookups and answers with tickets, which may take longer.
+The captures, and the client's count in the first two rows, include a few answers to which the bound does not apply, such as failures of tickets.
 
 The tunnel was the wrong guess: it added at most 10 ms at p99. An outage multiplies the client's goroutines, which started collections with marks of 120 to 217 ms,
 and every allocating goroutine had to assist. The client now collects only while few requests are open. It was still saturated for up to 0.4 s when
@@ -167,5 +167,6 @@ Rules that are not listed had no violation. Pairs are 1 shard; 6 shards.
 | bacd071 | P7: none (0 late); 1 contract (48 late) | 27 were the client's saturation as the gateway resumed, and 12 coincided with 200 ms stalls of the ping. 6 followed a guard's partition. 3 waited 0.92 s as `borrowed` |
 | | `guard_unavailable`: 13; 112. Other decisions: 126; 664 | As the majority returned, when pings to the gateways took up to 154 ms |
 | | P8: 8 faults of 8; none | Medians of 11.9 to 15.3 ms against 9.3 ms for the rest of the run, also with the learner killed. The leader's circuit breaker had opened before the faults, so the learner is an unlikely cause. The rule is unchanged |
+| 80d955d | A healthy gateway's response: 12; none | The record was wrong. The second client machine stamped the resets of an injected kill 0.6 ms before the witness stamped its `begin`. That clock is now set from the witness's, and `begin` precedes a fault by 10 ms. No request missed its deadline |
 
-In the first run, a mistake in the plan put the power loss on all machines after the load, during the final lookups.
+In the first run, a mistake in the plan put the power loss on all machines after the load, during the final lookups. The first two runs had one client machine.
