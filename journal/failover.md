@@ -118,7 +118,8 @@ rebuilds 26,000 tickets, decides the backlog at once, and fills every slot. Wait
 | **160 ms** | Chosen. A real pause or partition at peak is found 120 ms later than on an idle shard |
 
 With 12 shards at 1.8M requests/s, leaders still offered to resign after 74 and 118 ms without responses. A leader now counts the part of the timeout
-above 40 ms twice, since its round trip has the jitter of both directions. This was tested only in simulation.
+above 40 ms twice, since its round trip has the jitter of both directions. Its gain was shown only in simulation. Its cost was measured: at 180,000/s, the second
+in which a leader stops receiving has an added p99 of 540 to 573 ms, where one earlier run had 294 ms.
 
 The jitter term became twice the longest gap, with a half-life of 15 s; it was 1.5 times and 5 s. In the simulated minute of random pauses, the needless
 elections fell from 1 to 0.
