@@ -51,7 +51,7 @@ leave when an entry commits, before the committed ledger applies it (p50 8.4 and
 A later commit, `fe41fa5`, was slower in the same setting: at 180,000/s its p99 was 27 to 70 ms, and it saturated near 260,000/s. Between the two lie the
 removal of huge pages, the chunks, a lower limit on a step's size and backlog, and new checks in the scheduler. The runs were on different machines. The chunks are the likely cause of the tail; see the next section.
 
-## From 260,000 to 480,000 decisions a second
+## From 4.6 to 8 times Redis
 
 This guest has no usable L3 cache. A dependent load takes 20 ns within 1 MB and 146 ns from 4 MB on; independent loads take 12 ns each. Its cores are
 hyperthreads that other guests share, so the same binary varies by 1.5 times within a minute. `go test -bench Stages ./internal/guard/shard` runs the stages
@@ -78,7 +78,8 @@ With 32 workers and 600 open tickets, so that nothing misses the cache, deciding
 over 7% of it. So perfect prefetching would give about 750,000/s here, and 1M/s needs fewer instructions or a second core. The scheduler is about 40% of the stage, admission and the ledger 35%, and
 tickets and updates the rest. They cannot overlap as they are: the ledger needs the scheduler's refusal of one request before it can admit the next with the same ID or count it.
 
-At saturation a decision costs 12.8 µs. The leader takes 7.2, of which 2.0 is deciding. Applying, sealing and archiving take about 1.0, 0.8 and 0.4 on each replica.
+On a machine where Redis made 48,000 to 68,000/s, `3cf6baf` decided 500,000/s with 0.2 to 7% refused. On a slower one (42,000 to 51,000/s), `963f09e` refused 5 to 20% of 440,000/s.
+On the first, a decision cost 12.8 µs. The leader takes 7.2, of which 2.0 is deciding. Applying, sealing and archiving take about 1.0, 0.8 and 0.4 on each replica.
 
 ## What did not help
 

@@ -65,6 +65,7 @@ a few more opened the breaker, and every probe replayed the last of them. The fi
 | A faster deciding goroutine, so smaller steps; no sleep before a paced step | `5eef0a7` | 53 to 70% |
 | No stall at evictions; the feed leaves with each busy step; the limit ignores single failures; an integer sort for the ranking | `3cf6baf` | 75 to 87% |
 | Fewer candidates for each request of a large batch | `bacd071` | 79 to 98% on 11 cores, one run each; the machine was also quieter for the second |
+| A larger heap between the learner's garbage collections, on a slower machine | `963f09e` | 78 to 82%, and once 59%, while the host withheld CPU; otherwise 90 and 94% |
 
 A round trip is mostly wake-ups: it passes eight goroutines, and a woken thread waited 0.05 ms for a core at the median, 0.4 ms at the p90 and 2.5 ms at the p99 on 11 busy cores. Halving the
 limit after every late batch therefore failed: it fell to 181 rows, whose round trip still took 1.45 ms, of which the model had 0.28 ms.
