@@ -3,14 +3,14 @@
 A model that wrote none of the code reviewed it. It read the ledger's rules, admission and about half of the docs. It searched the rest
 with a duplicate detector, `deadcode`, lists of all function and type names, and scripts that compare the docs' links, flag names and
 metric names with the code. It did not read every file.
-Another such model read nearly all changes to the Go code from `fc2f106` to `49d82f4`, and ran the detector and `deadcode` again. Its verdicts on tests are in
+Another such model read nearly all changes to the Go code from `fc2f106` to `963f09e`, and ran the detector and `deadcode` again. Its verdicts on tests are in
 [test-changes-review.md](test-changes-review.md). Only changes that keep the product's behaviour were made.
 
 ## Answers
 
 | Question | Answer |
 |---|---|
-| Is the trusted core small? | Yes: 1,062 lines in `ledger` and `admission`, without tests, up from 936. It also relies on `record`, `requestid`, `catalog`, `protocol`, `codec` and `prefetch`, which has assembly but changes no state |
+| Is the trusted core small? | Yes: 1,088 lines in `ledger` and `admission`, without tests, up from 936. It also relies on `record`, `requestid`, `catalog`, `protocol`, `codec` and `prefetch`, which has assembly but changes no state |
 | Is it free of the learner? | Yes. No learner or scheduler package is among its transitive imports, and a test checks the direct ones. It stores one flag, `LearnerFallback`, which no rule reads |
 | Does each package and file have one job? | Yes by their names and package comments, except as listed below. No Go file that is not generated exceeds 430 lines |
 | Is logic written twice? | Yes: see both tables. The detector found almost only imports, field lists and `experiments/pebblearchive`. Equal function names found more |

@@ -1,6 +1,6 @@
 # Review of changed tests
 
-A fault test may be replaced only by one as strict. A model that wrote none of the changes read every difference since `fc2f106` in existing
+A fault test may be replaced only by one as strict. A model that wrote none of the changes read every difference from `fc2f106` to `de163b4` in existing
 tests, scenarios, models, the simulation, the checker, the load generator and the black-box check, and compared each with the
 [promises](../docs/promises.md). Tests that were only added, or adapted to a renamed function, are not listed.
 
@@ -36,3 +36,8 @@ With these, seeds 415000 to 418999 and one run of the black-box check on one mac
 | Black-box check | New bounds on admissions, refusals and tickets in an outage; duplicates count for P1; resets and assignments to long-dead workers excuse less |
 | Promela model | Lease limits, a timeliness assertion and two more planted bugs |
 | Scheduler tests | Fewer than 400 workers a gateway instead of 512; a failover replaces every shard's scheduler; two more lower bounds on utilization; quantiles round up |
+
+## Not tested
+
+`963f09e` fixed a crash of a gateway that evicted a connection while its lookup was being submitted. It has no regression test. The crash appeared
+at once with a 20 ms sleep inserted in `exchange.submit`, and not in 40 s of load without one; with the fix, the same sleep caused none.
