@@ -206,6 +206,22 @@ func TestDelayedHeartbeatProlongsNoLease(t *testing.T) {
 	}
 }
 
+func TestRepeatedSendTimeProlongsNoLeaseAcrossAnElection(t *testing.T) {
+	for roundOffset := range 3 {
+		c := newCluster(t, 1, 2)
+		c.run(time.Duration(roundOffset) * control.StepInterval)
+		c.alive[0] = false
+		last := &protocol.Heartbeats{SentAt: c.catalog.Elapsed, Workers: []protocol.Heartbeat{{Incarnation: 1}}}
+		for range 2 {
+			c.leader.HandleHeartbeats(last)
+			c.run(300 * time.Millisecond)
+		}
+		c.elect()
+		c.run(1100 * time.Millisecond)
+		require.EqualValues(t, 1, c.catalog.GetModel(1).LiveWorkers, "round offset %d", roundOffset)
+	}
+}
+
 func TestWorkersGetTimeToReconnectAfterAnOutage(t *testing.T) {
 	c := newCluster(t, 1, 2)
 	c.alive[0] = false

@@ -186,9 +186,9 @@ func (l *Leader) renewWorker(worker catalog.Worker, change *catalog.Change, isRo
 	previous, hasPrevious := l.workers.previousRenewals[worker.ID]
 	if latest, isRenewed := l.workers.renewals[worker.ID]; isRenewed {
 		worker.Health, worker.Liveness = latest.health, catalog.Live
-		// A delayed heartbeat after a silence, or with an unchanged send time, may be the last
-		// that counts, which the next leader must know too.
-		if latest.isDelayed && (!hasPrevious || previous.sentAt >= latest.sentAt) {
+		// A delayed heartbeat after a silence, or any with the previous round's send time, may be
+		// the last that counts, which the next leader must know too.
+		if !hasPrevious && latest.isDelayed || hasPrevious && previous.sentAt >= latest.sentAt {
 			worker.MissedSince = max(worker.MissedSince, latest.sentAt+renewalInterval)
 		} else {
 			worker.MissedSince = 0
