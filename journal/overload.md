@@ -90,3 +90,25 @@ Closing an idle connection still races with its client's next request. A generat
 - At 300,000 attempts/s, 16 gateways with 32 threads each had 82 to 97% on time. With 1 or 2 threads each they had 100%.
 - One generator needs 180 to 520 ms for 3,000 connections, nearly all in the kernel, so `flood-connections` was void at a `max_lag` of 250 ms in 2 of 4 quiet runs and in every busy one.
   Its flood uses two generators again.
+
+## Every run of the large scenarios on the quiet host
+
+"Withheld" is the time for which the guest's vCPUs waited for the host's, in seconds.
+
+| Commit | Load | Withheld | Result |
+|---|---|---|---|
+| `4ec1461` | `flood-large`, 32 threads a gateway | 9 | Void; no missed floor; 95% and 86% on time |
+| `4ec1461` | The same at 465,000/s | 1 | Void; no missed floor; 83% and 95% |
+| `6f717fc` | `flood-large` with 32, 2 and 1 threads | 4 to 6 | Void; pass; pass |
+| `6f717fc` | 410,000/s | 9 | 331 missed floors, 46,647 resets |
+| `891a176` | `flood-large`; 350,000/s | 100; 112 | 254 and 137 missed floors |
+| `15517bf` | `flood-large` | 7; 61; 57 | Pass; void; 152 missed floors |
+| `4ec1461` | `corvane` at twice its rate for 6 s | 0 | 17 missed floors; 100% on time from 4 s after the overload |
+| `891a176` | The same | 203 | 174 missed floors; P4 failed, with 102 streams that ended in `guard_unavailable`; no recovery within 8 s |
+| `15517bf` | The same | 31 | 174 missed floors; P4 held; no recovery within 8 s |
+
+In each run with missed floors the generators were seconds behind, and so kept offering more than the scenario's rate. In all but the first of `corvane` thousands of
+connections were reset, probably in the race above. The untried remedy is to close a busy tenant's connections with `Connection: close` on a refusal, well before the limit.
+
+`saturated-machine` on 2 quiet cores missed no floor in any of 11 runs, and failed P7 in all, with 80 to 99.3% on time. The release had 63% and 86%, and ran out of
+descriptors. On 3 cores it passed in 2 of 3 runs.
