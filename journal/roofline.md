@@ -41,8 +41,27 @@ Two things move the floor:
 - **Requests a round.** At 350 requests/s a gateway, nearly every event is a wake-up, and the floor is 4 wake-ups, about 200 µs.
 - **Streams.** Each chunk is one more packet on two hops. 2% of streams with 14 chunks add 0.56 packets to the average request.
 
+## With worker subsets and pinning
+
+A gateway now uses about 2.5 of the 8 worker processes, so a request is about 0.4 packets each way on that hop instead of 0.64. That lowers the floor by about
+6 µs, to 60. Measured, a request was 3.5 data segments and 1.7 bare ACKs over all hops before the subsets, and the floor does not count the ACKs apart.
+
+| µs a request at 180,000/s | Measured | In the kernel | Floor |
+|---|---|---|---|
+| Gateway | 49 | 26 | 28 |
+| Generator | 30 | 21 | 19 |
+| Guards | 23 | 7 | 7 |
+| Workers | 13 | about 5 | 5 |
+
+The kernel's share comes from `perf` profiles of nearby commits. It is at the floor, so the remaining 60 µs are in user space: 23 in the gateway and 16 in the guards.
+
 ## Latency
 
 A request waits for two commits and crosses a paced loop eight times: four at the gateway, two at the leader, two at the worker. Each crossing costs
 half a round on average. With 2 ms rounds and 2 ms commits the floor is a median of about 11 ms, so a p99 of 15 ms needs rounds of at most 1 ms. At 180,000 requests/s those
 cost 64 × 1,000 × 45 µs, or 3 cores for the gateways alone, and forgo most of the batching toward workers and guards.
+
+Measured since: a guard's reply starts the gateway's round, which removes two of the crossings. At 180,000 requests/s a step takes 7 ms: 1.4 in the inbox, 1.4
+for the learner and the archive, 1.8 to decide, 0.5 to encode and 1.9 to commit. With the gateway's part, an admission takes 10 ms and a request has two. The steps
+are long because the deciding goroutine is nearly saturated, and batches grow until it keeps up. At 40,000 requests/s on 11 cores an admission takes 3.6 ms, and the
+added p50 is 13 ms.
