@@ -32,7 +32,8 @@ carried 37 MB/s. Measured on runs of 2M to 12M requests:
 | Partitions as transposed, compressed blocks of 256 records | 230 to about 70 | A seventh of the checker's CPU time |
 | The export in ranges of time, made on several machines | 95, unchanged | One stream compressed only 200,000 requests/s, and the log crossed the network four times |
 
-The checker costs about 17 µs a request on 8 cores, with a flat profile that is half JSON parsing. A check split over machines by tenant was not needed.
+The checker costs about 17 µs a request on 8 cores, with a flat profile that is half JSON parsing. A check split over machines by tenant was not needed:
+108.6M requests took 235 s on one machine, with 7.5 GB of attempts and executions, 11.2 GB of export and 9.1 GB of partitions (84 bytes a request).
 
 Every machine with a node to kill had to run generators too, and each asked for the status before every leader fault. `--fault-parts` ends both. Scraping 2,067 processes
 at one instant would have disturbed the run, so the scrapes are 0.5 ms apart.

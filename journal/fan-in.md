@@ -73,12 +73,31 @@ Even 24 samples gave only 28%.
 Packing onto a full worker while 70% of the jobs usually in transit would leave it a slot took a 45 ms commit from 0.95 to 0.56 packets a request, at the same added p99.
 Packing even while other workers had free slots gave 0.22, but added 30 ms to the p99, and was dropped.
 
-**Connections are not opened ahead of use.** The first 4 s of a run, at a tenth of the peak and with every connection cold, were 99.994% and 100% on time. A gateway would
+**Subsets are not dialed ahead of use.** The first 4 s of a run, at a tenth of the peak and with every connection cold, were 99.994% and 100% on time. A gateway would
 have to sort the workers at each change of the catalog to know its ranges.
 
 **Wrong guess: that the subsets leak.** The simulation showed no new connection after the first second, but real gateways dialed up to 30 workers a second, and reached 1,200
 connections in 76 s. The guess was probes of quarantined workers, which went through any gateway; keeping them within subsets changed little. The rate matches the 1.1% of
 requests that the load looks up, polls or repeats on another gateway, which then fetches the result from a worker outside its subset. That was computed, not isolated.
+
+## Runs on separate machines
+
+All measured, and all failed the checker or were not checked. The first four lasted 76 s.
+
+| Commit | Size | Result |
+|---|---|---|
+| `75f83f3` | 31,000/s on an eighth of the machines | P7, only during guard faults |
+| `1ca3a0b` | 180,000/s, one shard | P1 (27 floors) and P7; 17% refused, with the deciding goroutine 55% busy |
+| `6f87051` | 180,000/s, three shards | P1 (110) and P7: the busiest gateway's machine exceeded its packet rate, and TCP retransmitted for 20 s |
+| `6f6ab7d` | The same, with the busiest gateways on fast machines | P7 for 21 contracts |
+| `80d955d` | The same for [10 minutes](../docs/performance.md#the-peak-on-separate-machines-t1) | P7 for one contract |
+| `6f87051` | 776,000/s, 276 gateways, 6 shards, a leader kill | P7 only |
+| `6f6ab7d` | 1.8M/s, 640 gateways | About 1.65M/s, until 37 concurrent `status` calls, each hedged to all 36 guards, overloaded them. Not checked. Hedging now backs off, and a guard computes two at a time |
+| `577e990` | 1.8M/s, 12 shards, [twice](../docs/scaling.md#the-whole-path) | P1 and P7, and in the first run P4 and P6 reports. There, 71 ms of silence caused an election, and leaders then received 25,000 to 33,000 packets/s |
+
+The 17,000 packets/s above was not the network's fixed limit: fast machines later carried 38,000 in and 47,000 out.
+
+Next: pace the gateways' restatements after an election, and scale the route timeout with the leader's input delay.
 
 ## What failed
 
