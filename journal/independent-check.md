@@ -170,3 +170,38 @@ Rules that are not listed had no violation. Pairs are 1 shard; 6 shards.
 | 80d955d | A healthy gateway's response: 12; none | The record was wrong. The second client machine stamped the resets of an injected kill 0.6 ms before the witness stamped its `begin`. That clock is now set from the witness's, and `begin` precedes a fault by 10 ms. No request missed its deadline |
 
 In the first run, a mistake in the plan put the power loss on all machines after the load, during the final lookups. The first two runs had one client machine.
+
+## Run at commit 4c6852a
+
+The same plan and seed: 38 faults and 637,000 new requests for each cluster, on 15 machines each. One rule failed.
+
+| Checked | 1 shard | 6 shards | Violations |
+|---|---|---|---|
+| Attempts, with the final lookups | 1,364,617 | 1,311,777 | |
+| Contract changes | 32 | 27 | |
+| P1: contract requests | 229,834 | 227,241 | 0 |
+| P2: requests in or around a shortfall | 8,435 | 8,481 | 0 |
+| P3: tenant-seconds; executions | 1,581; 344,689 | 1,566; 287,523 | 0 |
+| P4: tickets; observations of an outcome | 347,748; 721,992 | 290,326; 602,658 | 0 |
+| P4: tickets that lost a gateway or worker; that spanned an outage | 1,963; 13,051 | 1,911; 13,791 | 0 |
+| Within 1 s + 100 ms: `guard_unavailable`; other decisions | 86,147; 671,017 | 90,466; 687,591 | 0 |
+| P5: request IDs | 347,707 | 290,240 | 0 |
+| P6: acknowledgements of tickets; of refusals | 797,018; 327,991 | 665,176; 383,708 | 0 |
+| P7: covered requests (late) | 112,803 (0) | 112,658 (12) | 0; the lowest contract had 99.97% on time |
+| P8: admissions in 8 learner faults | 42,315 | 41,571 | **6 shards: 3 faults of 8** |
+| P9: cross-tenant queries | 18,545 | 15,513 | 0 |
+| Billing: outcomes | 347,748 | 290,326 | 0 |
+
+Ten of the late requests coincided with a 160 ms stall of the pings to every machine. Two waited 223 and 264 ms for an assignment.
+
+### P8 with 6 shards
+
+In three consecutive faults (`hotspot`, kill, pause) the median admission took 19.3 to 19.6 ms, against 17.0 ms for the rest of the run and a budget of 2 ms.
+The cause is not established, and the run was not repeated.
+
+- For drift that is unrelated to the learner: the median stayed at 19.8 to 20.0 ms for the 4 s after the last fault. With a healthy learner and a majority,
+  2-second medians ranged from 10 to 25 ms as other faults moved the leaders and the load. `hang` and `delay=500ms` were below the baseline.
+- Against: the report's `adjacent` median, of healthy requests just before and after the eight faults, was 15.2 ms.
+
+The rule failed in 2 of the 8 cluster runs of this plan. It compares different periods, so it cannot separate 2 ms from drift of that size.
+Alternating short periods with and without each fault would.
