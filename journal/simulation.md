@@ -77,6 +77,8 @@ ended. The strict check found that within the same 8,000 seeds.
 | 977b56b | 30,000 in 505 s of 9 shared cores | No failure |
 | c79efeb | 22,000 | 1 failure: bug 17 |
 | 891a176 | 15,000 | No failure |
+| 963f09e | 100,000 in 814 s of 21 cores | 1 failure, seed 72583 (P3): a worker that could not receive still counted 2.02 s after an election, because it repeated one send time. Fixed in 4c6852a |
+| 4c6852a | 100,000 in 659 s of about 22 cores | No failure |
 
 Three of the five at 0b38411 were traced at the time (bugs 10 and 11 below):
 
