@@ -23,7 +23,7 @@ func verifyModel(t *testing.T, model, macro string) string {
 	return string(output)
 }
 
-func TestProtocolsAreSafeAndPlantedBugsAreFound(t *testing.T) {
+func TestProtocolsAreSafeAndInjectedBugsAreFound(t *testing.T) {
 	for model, bugs := range map[string][]string{
 		"ticket.pml":      {"BUG_NO_FENCE", "BUG_NO_WATERMARK", "BUG_TRUST_ANY_HOLDER", "BUG_SILENCE_IS_PROOF"},
 		"reservation.pml": {"BUG_NO_HOLD", "BUG_KEEP_EXPIRED_LEASE", "BUG_IGNORE_LEASE_LIMIT", "BUG_COMMIT_AT_ONCE"},

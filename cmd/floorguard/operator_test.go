@@ -78,7 +78,7 @@ func checkTokens(c *testCluster) {
 	for _, role := range pki.Roles {
 		credentials, err := pki.Load(filepath.Join(c.directory, string(role)+"-1", "credentials"))
 		require.NoError(c, err)
-		client := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.ClientConfig(pki.RoleGuard)}}
+		client := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.GetClientConfig(pki.RoleGuard)}}
 		for _, path := range []string{"/v1/status", "/v1/node", "/v1/audit/groups/0/segments"} {
 			status, _ := sendRequest(c, client, http.MethodGet, c.file.FindNode("guard-1").AdminURL+path, "", "")
 			require.Equal(c, http.StatusUnauthorized, status, "%s certificate on %s", role, path)

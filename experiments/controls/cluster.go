@@ -156,7 +156,7 @@ func buildCatalog(s *scenario.Scenario, cancelDelay time.Duration) *catalog.Cata
 			continue
 		}
 		contract := catalog.Contract{Tenant: id, Model: modelID, FloorRPS: floor, ReservedRPS: floor, MaxRequestBytes: 1 << 20,
-			Deadline: time.Duration(tenant.DeadlineMs) * time.Millisecond, Burst: catalog.DefaultBurst(floor)}
+			Deadline: time.Duration(tenant.DeadlineMs) * time.Millisecond, Burst: catalog.GetDefaultBurst(floor)}
 		if tenant.Burst > 0 {
 			contract.Burst = uint32(tenant.Burst)
 		}
@@ -216,7 +216,7 @@ func (c *cluster) submitRequest(planned workload.Request) {
 	r := &request{planned: planned, Job: dispatch.Job{Index: int32(len(c.requests)), Gateway: protocol.Incarnation(planned.Gateway) + 1, Arrival: c.now,
 		Features: protocol.Features{Tenant: protocol.TenantID(planned.Tenant) + 1, Model: modelID,
 			Size: protocol.RequestSize{BodyBytes: 4 * prompt, PromptTokens: prompt, MaxTokens: uint32(planned.OutputTokens)}}}}
-	if contract := c.catalog.Plans.Latest().FindContract(r.Features.Tenant, modelID); contract != nil {
+	if contract := c.catalog.Plans.GetLatest().FindContract(r.Features.Tenant, modelID); contract != nil {
 		r.Features.Deadline, r.Features.FloorRPS = contract.Deadline, contract.FloorRPS
 	}
 	c.requests = append(c.requests, r)

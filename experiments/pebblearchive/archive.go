@@ -178,8 +178,8 @@ func (a *Archive) Add(number uint64, table *requestid.Table, pruneThrough protoc
 	}
 }
 
-// Generation returns the latest generation that was added, durable or not.
-func (a *Archive) Generation() uint64 {
+// GetGeneration returns the latest generation that was added, durable or not.
+func (a *Archive) GetGeneration() uint64 {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.latest
@@ -253,7 +253,7 @@ func (a *Archive) markDurable(number uint64) {
 	a.mutex.Unlock()
 	releasedCount, windows := 0, map[protocol.Window]struct{}{}
 	for ; releasedCount < len(recent) && recent[releasedCount].number+retainedGenerations <= number; releasedCount++ {
-		entries, previous := recent[releasedCount].table.Entries(), protocol.Window(0)
+		entries, previous := recent[releasedCount].table.CopyEntries(), protocol.Window(0)
 		for index := range entries {
 			if window := entries[index].EmbeddedWindow; window != previous {
 				windows[window], previous = struct{}{}, window

@@ -121,8 +121,8 @@ func TestCrashKeepsSyncedGenerations(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	for synced := uint64(2); synced < 25; synced += 3 {
 		archive := openArchive(t, "ids", fileSystem)
-		require.GreaterOrEqual(t, archive.Generation()+3, synced)
-		model.requireContent(t, archive, archive.Generation())
+		require.GreaterOrEqual(t, archive.GetGeneration()+3, synced)
+		model.requireContent(t, archive, archive.GetGeneration())
 		model.addThrough(archive, synced)
 		require.NoError(t, archive.Sync(synced))
 		model.addThrough(archive, synced+5)

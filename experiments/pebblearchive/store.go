@@ -238,7 +238,7 @@ func (s *store) ingest(ctx context.Context, generations []generation) error {
 func choosePartition(target partition, generations []generation) partition {
 	var lastAdmission, lastEmbedded protocol.Window
 	for _, added := range generations {
-		entries := added.table.Entries()
+		entries := added.table.CopyEntries()
 		for index := range entries {
 			lastAdmission, lastEmbedded = max(lastAdmission, entries[index].Window), max(lastEmbedded, entries[index].EmbeddedWindow)
 		}
@@ -261,7 +261,7 @@ type sortItem struct {
 func (s *store) writeTable(path string, target *partition, generations []generation) error {
 	tables, items := make([][]requestid.Entry, len(generations)), s.sortBuffer[:0]
 	for index, added := range generations {
-		tables[index] = added.table.Entries()
+		tables[index] = added.table.CopyEntries()
 		for position := range tables[index] {
 			items = append(items, sortItem{binary.BigEndian.Uint64(tables[index][position].Key[:]), uint32(index), uint32(position)})
 		}
@@ -291,7 +291,7 @@ func (s *store) writeTable(path string, target *partition, generations []generat
 		}
 		encoder := codec.NewEncoder(value[:0])
 		entry.CodeValue(&encoder)
-		previous, key, value = entry, append(key[:4], entry.Key[:]...), encoder.Buffer()
+		previous, key, value = entry, append(key[:4], entry.Key[:]...), encoder.GetBuffer()
 		err = writer.Set(key, value)
 	}
 	return errors.Join(err, writer.Close())

@@ -60,7 +60,7 @@ func (s *server) getActivity(ctx context.Context, r *request) (any, error) {
 	if !s.node.IsCatalogFresh() {
 		return nil, newRetryError("this guard has no contact with a majority")
 	}
-	current, last := s.node.Catalog(), s.node.Now().Window()-1
+	current, last := s.node.GetCatalog(), s.node.Now().Window()-1
 	activity := &Activity{FirstWindow: last - protocol.Window(windowCount) + 1, LastWindow: last, Shards: []ShardActivity{}}
 	isForwarded := r.Header.Get(forwardedHeader) != ""
 	if isForwarded {
@@ -72,7 +72,7 @@ func (s *server) getActivity(ctx context.Context, r *request) (any, error) {
 	}
 	remoteLeaders := map[*catalog.Member][]int{}
 	for _, shard := range current.Shards {
-		if leader := current.GetMember(s.node.GetLeader(shard.ID.Group())); leader != nil && leader.ID != s.node.Self() {
+		if leader := current.GetMember(s.node.GetLeader(shard.ID.Group())); leader != nil && leader.ID != s.node.GetMemberID() {
 			remoteLeaders[leader] = append(remoteLeaders[leader], int(shard.ID))
 		} else if counts := s.node.GetShardStats(shard.ID); leader != nil && counts != nil {
 			entry := buildShardActivity(current, counts, activity.FirstWindow, last)

@@ -27,7 +27,7 @@ func (s *server) applyTenants(ctx context.Context, r *request) (any, error) {
 	}
 	var before, after *catalog.Catalog
 	if body.DryRun {
-		before = s.node.Catalog()
+		before = s.node.GetCatalog()
 		after, err = control.Preview(before, s.node.Now(), command)
 	} else {
 		before, after, err = s.executeCommand(ctx, r, command)
@@ -36,7 +36,7 @@ func (s *server) applyTenants(ctx context.Context, r *request) (any, error) {
 		return nil, err
 	}
 	return ApplyResult{Changes: listChanges(before, after), Warnings: listWarnings(body, after),
-		EffectiveWindow: int64(after.Plans.Latest().From), Time: after.Time.UTC()}, nil
+		EffectiveWindow: int64(after.Plans.GetLatest().From), Time: after.Time.UTC()}, nil
 }
 
 func buildApplyCommand(body ApplyRequest) (control.Command, error) {
@@ -72,7 +72,7 @@ func buildApplyCommand(body ApplyRequest) (control.Command, error) {
 
 // listWarnings reports thin headroom, and what exists in the cluster although the request omits it.
 func listWarnings(body ApplyRequest, after *catalog.Catalog) []string {
-	warnings, contracts := []string{}, after.Plans.Latest().Contracts
+	warnings, contracts := []string{}, after.Plans.GetLatest().Contracts
 	floorSums := control.SumFloors(contracts)
 	for _, model := range after.Models {
 		if required := deadlineHeadroom * float64(floorSums[model.ID]); float64(model.LiveCapacityRPS) < required {
@@ -133,7 +133,7 @@ func listContractFields(contract *catalog.Contract) []field {
 // listChanges compares settings, tenants and the newest contracts. Each tenant precedes its contracts.
 func listChanges(before, after *catalog.Catalog) []Change {
 	changes := appendChange([]Change{}, Change{Kind: "settings"}, listSettingsFields(before.Settings), listSettingsFields(after.Settings))
-	oldPlan, newPlan := before.Plans.Latest(), after.Plans.Latest()
+	oldPlan, newPlan := before.Plans.GetLatest(), after.Plans.GetLatest()
 	contracts := slices.Concat(oldPlan.Contracts, newPlan.Contracts)
 	slices.SortFunc(contracts, catalog.CompareContracts)
 	contracts = slices.CompactFunc(contracts, func(a, b catalog.Contract) bool { return catalog.CompareContracts(a, b) == 0 })

@@ -33,7 +33,7 @@ func convertKey(current *catalog.Catalog, key catalog.Key) Key {
 }
 
 func (h keyHandlers) listKeys(context.Context, *request) (any, error) {
-	current, keys := h.node.Catalog(), []Key{}
+	current, keys := h.node.GetCatalog(), []Key{}
 	for _, key := range current.Keys {
 		if h.hasKind(&key) {
 			keys = append(keys, convertKey(current, key))

@@ -104,7 +104,7 @@ func (s *server) addMember(ctx context.Context, r *request) (any, error) {
 	if err := r.decodeBody(&body); err != nil {
 		return nil, err
 	}
-	groups, err := parseGroups(s.node.Catalog(), body.Groups)
+	groups, err := parseGroups(s.node.GetCatalog(), body.Groups)
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func (s *server) addMember(ctx context.Context, r *request) (any, error) {
 			return nil, err
 		}
 	}
-	current = s.node.Catalog()
+	current = s.node.GetCatalog()
 	return convertMember(current, *current.GetMember(id)), nil
 }
 
@@ -171,7 +171,7 @@ func (s *server) removeMember(ctx context.Context, r *request) (any, error) {
 	if err := r.decodeBody(&body); err != nil {
 		return nil, err
 	}
-	current, name := s.node.Catalog(), r.PathValue("name")
+	current, name := s.node.GetCatalog(), r.PathValue("name")
 	member := current.FindMember(name)
 	if member == nil && slices.ContainsFunc(current.Members, func(removed catalog.Member) bool { return removed.Name == name }) {
 		return nil, nil
@@ -231,7 +231,7 @@ func setShardHosting(group uint32, id protocol.MemberID, hosted bool) control.Co
 
 // changeReplica makes the change on the group's leader.
 func (s *server) changeReplica(ctx context.Context, r *request, change replicaChange) error {
-	if s.node.GetLeader(change.Group) == s.node.Self() {
+	if s.node.GetLeader(change.Group) == s.node.GetMemberID() {
 		return s.changeLocalReplica(ctx, change)
 	}
 	return s.callLeader(ctx, change.Group, r.token, apiCall{method: http.MethodPost, path: replicaPath, body: change})
@@ -246,7 +246,7 @@ func (s *server) serveReplicaChange(ctx context.Context, r *request) (any, error
 }
 
 func (s *server) changeLocalReplica(ctx context.Context, change replicaChange) error {
-	current, group := s.node.Catalog(), s.node.GetGroup(change.Group)
+	current, group := s.node.GetCatalog(), s.node.GetGroup(change.Group)
 	var err error
 	switch member := current.GetMember(change.Member); {
 	case group == nil:
@@ -255,7 +255,7 @@ func (s *server) changeLocalReplica(ctx context.Context, change replicaChange) e
 		err = newRetryError("the catalog does not assign this group to the member")
 	case !change.Remove:
 		err = group.AddMember(ctx, change.Member, change.Voter)
-	case change.Member != s.node.Self() || len(group.Status().Replicas) == 1:
+	case change.Member != s.node.GetMemberID() || len(group.GetStatus().Replicas) == 1:
 		err = group.RemoveMember(ctx, change.Member)
 	default:
 		// A leader hands over before its removal, which avoids an election.

@@ -68,14 +68,14 @@ func (s *server) getNodeReport(ctx context.Context, r *request) (any, error) {
 }
 
 func (s *server) buildLocalReports(ctx context.Context, isSummary bool) []replicaReport {
-	current, reports := s.node.Catalog(), []replicaReport{}
+	current, reports := s.node.GetCatalog(), []replicaReport{}
 	for _, number := range listGroupNumbers(current) {
 		group := s.node.GetGroup(number)
 		if group == nil {
 			continue
 		}
-		status := group.Status()
-		report := replicaReport{Group: number, Member: s.node.Self(), Leader: status.Leader, Term: status.Term, Commit: status.Commit,
+		status := group.GetStatus()
+		report := replicaReport{Group: number, Member: s.node.GetMemberID(), Leader: status.Leader, Term: status.Term, Commit: status.Commit,
 			Recovering: status.Recovering, IsDiskLow: s.node.IsDiskLow(status), Replicas: status.Replicas, CatalogVersion: current.Version}
 		if shard := getShard(current, number); shard != nil {
 			s.addShardCounts(ctx, current, shard.ID, isSummary, &report)
@@ -129,7 +129,7 @@ func (s *server) gatherReports(ctx context.Context, current *catalog.Catalog, to
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
 			defer cancel()
 			var reports []replicaReport
-			if member.ID == s.node.Self() {
+			if member.ID == s.node.GetMemberID() {
 				reports = s.buildLocalReports(ctx, isSummary)
 			} else if s.peers.send(ctx, "https://"+member.AdminAddress, token, apiCall{method: http.MethodGet, path: path, result: &reports}) != nil {
 				reports = nil // The status shows an unreachable member as down.

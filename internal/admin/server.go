@@ -65,9 +65,9 @@ func Serve(ctx context.Context, address string, credentials *pki.Credentials, no
 	if err != nil {
 		return fmt.Errorf("admin API: %w", err)
 	}
-	s := &server{node: node, peers: newCaller(credentials.ClientConfig(pki.RoleGuard), true), fullStatus: semaphore.NewWeighted(maxConcurrentStatuses)}
+	s := &server{node: node, peers: newCaller(credentials.GetClientConfig(pki.RoleGuard), true), fullStatus: semaphore.NewWeighted(maxConcurrentStatuses)}
 	defer s.peers.httpClient.CloseIdleConnections()
-	return ops.ServeHTTP(ctx, tls.NewListener(listener, credentials.AnonymousServerConfig()), s.buildRoutes())
+	return ops.ServeHTTP(ctx, tls.NewListener(listener, credentials.GetAnonymousServerConfig()), s.buildRoutes())
 }
 
 func (s *server) buildRoutes() http.Handler {
@@ -96,7 +96,7 @@ func (s *server) buildRoutes() http.Handler {
 			writeResponse(writer, result, err)
 		}))
 	}
-	auditHandler := remote.NewHandler(remote.HandlerConfig{DataDirectory: s.node.DataDirectory(), GetCatalog: s.node.Catalog,
+	auditHandler := remote.NewHandler(remote.HandlerConfig{DataDirectory: s.node.GetDataDirectory(), GetCatalog: s.node.GetCatalog,
 		GetReplica: func(number uint32) remote.Replica {
 			if group := s.node.GetGroup(number); group != nil {
 				return group
@@ -132,7 +132,7 @@ func (s *server) requireToken(next func(http.ResponseWriter, *request)) http.Han
 
 // waitForCatalog reports whether the local catalog satisfies condition within replicationDelay.
 func (s *server) waitForCatalog(condition func(*catalog.Catalog) bool) bool {
-	for deadline := time.Now().Add(replicationDelay); !condition(s.node.Catalog()); time.Sleep(catalogPollInterval) {
+	for deadline := time.Now().Add(replicationDelay); !condition(s.node.GetCatalog()); time.Sleep(catalogPollInterval) {
 		if time.Now().After(deadline) {
 			return false
 		}
@@ -202,7 +202,7 @@ func getStatusCode(err error) int {
 // request once.
 func (s *server) routeToControlLeader(handle handler) handler {
 	return func(ctx context.Context, r *request) (any, error) {
-		if s.node.GetLeader(protocol.ControlGroup) == s.node.Self() && s.node.IsCatalogFresh() {
+		if s.node.GetLeader(protocol.ControlGroup) == s.node.GetMemberID() && s.node.IsCatalogFresh() {
 			result, err := handle(ctx, r)
 			if r.Method != http.MethodGet {
 				slog.Info("admin request", "method", r.Method, "path", r.URL.Path, "token_id", r.actor, "error", err)
@@ -229,8 +229,8 @@ func (s *server) routeToControlLeader(handle handler) handler {
 
 // callLeader sends call to the group's leader, if that is another guard.
 func (s *server) callLeader(ctx context.Context, group uint32, token string, call apiCall) error {
-	leader := s.node.Catalog().GetMember(s.node.GetLeader(group))
-	if leader == nil || leader.ID == s.node.Self() {
+	leader := s.node.GetCatalog().GetMember(s.node.GetLeader(group))
+	if leader == nil || leader.ID == s.node.GetMemberID() {
 		return newRetryError("%s has no leader; a majority of its replicas must be running and connected", protocol.GetGroupName(group))
 	}
 	err := s.peers.send(ctx, "https://"+leader.AdminAddress, token, call)

@@ -74,7 +74,7 @@ func ChooseControlVoters(candidates []catalog.Member, shards []catalog.Shard, co
 // listLiveMembers returns the members whose control replica is caught up, as the control leader sees them.
 func (s *server) listLiveMembers() map[protocol.MemberID]bool {
 	live := map[protocol.MemberID]bool{}
-	for _, replica := range s.node.GetGroup(protocol.ControlGroup).Status().Replicas {
+	for _, replica := range s.node.GetGroup(protocol.ControlGroup).GetStatus().Replicas {
 		live[replica.ID] = replica.Match > 0 && (replica.State == replication.StateVoter || replica.State == replication.StateNonVoter)
 	}
 	return live

@@ -24,14 +24,14 @@ func (s *server) getStatus(ctx context.Context, r *request) (any, error) {
 		}
 		defer s.fullStatus.Release(1)
 	}
-	reports := s.gatherReports(ctx, s.node.Catalog(), r.token, r.isSummary())
+	reports := s.gatherReports(ctx, s.node.GetCatalog(), r.token, r.isSummary())
 	var newestVersion uint64
 	for _, report := range reports[protocol.ControlGroup] {
 		newestVersion = max(newestVersion, report.CatalogVersion)
 	}
 	// A status that is not marked stale includes every change that the leader had confirmed.
 	isFresh := s.waitForCatalog(func(current *catalog.Catalog) bool { return current.Version >= newestVersion }) && s.node.IsCatalogFresh()
-	return buildStatus(s.node.Catalog(), s.node.Self(), isFresh, r.isSummary(), reports), nil
+	return buildStatus(s.node.GetCatalog(), s.node.GetMemberID(), isFresh, r.isSummary(), reports), nil
 }
 
 func buildStatus(current *catalog.Catalog, self protocol.MemberID, isFresh, isSummary bool, reports map[uint32][]replicaReport) *Status {
@@ -56,7 +56,7 @@ func buildStatus(current *catalog.Catalog, self protocol.MemberID, isFresh, isSu
 	}
 	for _, model := range current.Models {
 		status.Models = append(status.Models, ModelStatus{model.Name, model.LiveWorkers, model.LiveCapacityRPS, model.FloorSumRPS,
-			model.ReservedRPS, model.ShortfallRPS(), model.LiveCapacityRPS - min(model.LiveCapacityRPS, model.FloorSumRPS)})
+			model.ReservedRPS, model.GetShortfallRPS(), model.LiveCapacityRPS - min(model.LiveCapacityRPS, model.FloorSumRPS)})
 	}
 	if !isSummary {
 		status.Tenants, status.Workers, status.Contracts = listTenantNames(current), listWorkers(current, shardReports), listContracts(current, shardReports)
@@ -176,12 +176,12 @@ func listContracts(current *catalog.Catalog, shardReports []replicaReport) []Con
 		return ContractStatus{tenant.Name, current.GetModel(contract.Model).Name, int(tenant.Shard), contract.FloorRPS, contract.ReservedRPS,
 			contract.Deadline.Milliseconds(), state, reason, counts[accountReport{Tenant: contract.Tenant, Model: contract.Model}]}
 	}
-	contracts, inForce, latest := []ContractStatus{}, current.Plans.At(current.Time.Window()), current.Plans.Latest()
+	contracts, inForce, latest := []ContractStatus{}, current.Plans.At(current.Time.Window()), current.Plans.GetLatest()
 	for _, contract := range inForce.Contracts {
 		switch model := current.GetModel(contract.Model); {
 		case contract.ReservedRPS >= contract.FloorRPS:
 			contracts = append(contracts, convert(contract, "reserved", ""))
-		case model.ShortfallRPS() > 0:
+		case model.GetShortfallRPS() > 0:
 			contracts = append(contracts, convert(contract, "shortfall",
 				fmt.Sprintf("live capacity of %d requests/s is below the floors of %d", model.LiveCapacityRPS, model.FloorSumRPS)))
 		default:

@@ -1,4 +1,4 @@
-// Package affinity assigns the processes of a crowded machine to cores.
+// Package affinity assigns the processes of an oversubscribed machine to cores.
 //
 // Dozens of processes that each run for a fraction of a millisecond defeat the kernel's load balancer: it
 // queues several on one core while others are idle, and moves each away from its cached data hundreds

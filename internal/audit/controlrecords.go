@@ -58,7 +58,7 @@ func describeEntities(before *catalog.Catalog, change *catalog.Change) (records 
 		if old := before.GetModel(model.ID); old == nil || *old != model {
 			records = append(records, rareRecord{"capacity", 0, model.ID, []field{{"live_workers", model.LiveWorkers},
 				{"live_capacity_rps", model.LiveCapacityRPS}, {"floor_sum_rps", model.FloorSumRPS},
-				{"reserved_rps", model.ReservedRPS}, {"shortfall_rps", model.ShortfallRPS()}}})
+				{"reserved_rps", model.ReservedRPS}, {"shortfall_rps", model.GetShortfallRPS()}}})
 		}
 	}
 	return records

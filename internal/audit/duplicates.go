@@ -49,7 +49,7 @@ func (c *duplicateCheck) addGeneration(number uint64, table *requestid.Table, pr
 func (c *duplicateCheck) finish(final *ledger.Ledger) error {
 	if final.Generation > 0 {
 		remaining := final.ClosedTickets().Clone(new(requestid.CloneBuffer))
-		for _, ticket := range final.Tickets() {
+		for _, ticket := range final.GetTickets() {
 			if ticket.ID != 0 {
 				remaining.Put(&requestid.Entry{Key: ticket.Key, Ticket: ticket.ID, Window: ticket.Arrival.Window(), EmbeddedWindow: ticket.EmbeddedWindow})
 			}
@@ -77,7 +77,7 @@ func (c *duplicateCheck) run() (err error) {
 	// A leader may forget an ID at the retention, before it logs the watermark.
 	retention := protocol.Window(c.log.control.getShortestRetention().Seconds()) - decisionDelay.Window()
 	for evicted := range c.tables {
-		tickets := evicted.table.Entries()
+		tickets := evicted.table.CopyEntries()
 		keys, embedded, earlier := make([]protocol.RequestKey, len(tickets)), make([]protocol.Window, len(tickets)), make([]requestid.Entry, len(tickets))
 		for index := range tickets {
 			keys[index], embedded[index] = tickets[index].Key, tickets[index].EmbeddedWindow

@@ -111,7 +111,7 @@ func (l *Log) Replay(ctx context.Context) (*Replay, error) {
 	sums, uses := bills{}, []planUse(nil)
 	for _, shard := range shards {
 		r.result.Shards, uses = append(r.result.Shards, shard.ShardReplay), append(uses, shard.uses...)
-		for _, account := range shard.ledger.Accounts() {
+		for _, account := range shard.ledger.GetAccounts() {
 			for class, sum := range account.Usage {
 				*sums.getOrCreate(account.Tenant, account.Model, protocol.Class(class)) = sum
 			}

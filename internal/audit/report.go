@@ -301,7 +301,7 @@ func (b *reportBuilder) markIncomplete() {
 
 func (b *reportBuilder) listContracts() []ContractReport {
 	history, rows := b.log.control, map[contractKey][]*ReportRow{}
-	for _, contract := range history.catalog.Plans.Latest().Contracts {
+	for _, contract := range history.catalog.Plans.GetLatest().Contracts {
 		if b.matches(contract.Tenant, contract.Model) {
 			rows[contractKey{contract.Tenant, contract.Model}] = []*ReportRow{}
 		}

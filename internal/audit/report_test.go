@@ -141,7 +141,7 @@ func TestReportMarksMissingGatewayCounts(t *testing.T) {
 	}
 }
 
-func TestTablesKeepTextInert(t *testing.T) {
+func TestTablesEscapeControlCharacters(t *testing.T) {
 	table := audit.Table{Columns: []string{"name", "count"}, Rows: slices.Values([][]any{{"=1+1", 1}, {"\t@x", 2}, {"a,\x1b[2J", 3}, {"é-1", 4}})}
 	var csv, text bytes.Buffer
 	require.NoError(t, table.WriteCSV(&csv))

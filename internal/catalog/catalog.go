@@ -79,12 +79,12 @@ func (h *Change) Code(c *codec.Coder) {
 	codec.Slice(c, &h.Holds)
 	if version >= silencesFormatVersion {
 		codec.Slice(c, &h.Silences)
-	} else if c.Decoding() {
+	} else if c.IsDecoding() {
 		h.Silences = nil
 	}
 	if version >= suspectsFormatVersion {
 		codec.Slice(c, &h.Suspects)
-	} else if c.Decoding() {
+	} else if c.IsDecoding() {
 		h.Suspects = nil
 	}
 }

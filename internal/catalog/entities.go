@@ -89,8 +89,10 @@ type Model struct {
 	FloorSumRPS, ReservedRPS uint64
 }
 
-// ShortfallRPS returns how far live capacity is below the sum of floors.
-func (m *Model) ShortfallRPS() uint64 { return m.FloorSumRPS - min(m.FloorSumRPS, m.LiveCapacityRPS) }
+// GetShortfallRPS returns how far live capacity is below the sum of floors.
+func (m *Model) GetShortfallRPS() uint64 {
+	return m.FloorSumRPS - min(m.FloorSumRPS, m.LiveCapacityRPS)
+}
 
 // Code implements codec.Codable.
 func (m *Model) Code(c *codec.Coder) {

@@ -29,8 +29,8 @@ type Contract struct {
 	ReservedRPS      uint32
 }
 
-// DefaultBurst returns the larger of floor/10 and 3*sqrt(floor), at most the floor.
-func DefaultBurst(floorRPS uint32) uint32 {
+// GetDefaultBurst returns the larger of floor/10 and 3*sqrt(floor), at most the floor.
+func GetDefaultBurst(floorRPS uint32) uint32 {
 	floor := float64(floorRPS)
 	return uint32(math.Ceil(min(max(floor/10, 3*math.Sqrt(floor)), floor)))
 }
@@ -105,8 +105,8 @@ func (p Plans) At(window protocol.Window) *Plan {
 	return &emptyPlan
 }
 
-// Latest returns the last scheduled plan.
-func (p Plans) Latest() *Plan { return p.At(math.MaxInt64) }
+// GetLatest returns the last scheduled plan.
+func (p Plans) GetLatest() *Plan { return p.At(math.MaxInt64) }
 
 // Hold is capacity that a shard may still count against, because it has not
 // acknowledged a decrease. It ends with that acknowledgement or with the lease.

@@ -9,7 +9,7 @@ import (
 
 // checkAudit checks P6 for one request: every acknowledged decision is in the log as the client saw
 // it, every execution was admitted, and the bill has the worker's token counts.
-func (t *tally) checkAudit(r *request) {
+func (t *aggregate) checkAudit(r *request) {
 	t.checkCompletionsRan(r)
 	if !t.hasAudit {
 		return
@@ -54,7 +54,7 @@ func (t *tally) checkAudit(r *request) {
 }
 
 // checkCompletionsRan checks that a completed ticket has an execution, unless a crash may have lost the record.
-func (t *tally) checkCompletionsRan(r *request) {
+func (t *aggregate) checkCompletionsRan(r *request) {
 	if !t.hasExecutions || slices.ContainsFunc(r.executions, func(e history.Execution) bool { return e.State == history.StateCompleted }) {
 		return
 	}
@@ -75,7 +75,7 @@ func (t *tally) checkCompletionsRan(r *request) {
 	}
 }
 
-func (t *tally) checkBill(r *request, ticket *ticket) {
+func (t *aggregate) checkBill(r *request, ticket *ticket) {
 	outcome := ticket.outcome
 	if outcome.Billed {
 		bill := &t.tenants[r.key.Tenant].bill
@@ -106,7 +106,7 @@ func (t *tally) checkBill(r *request, ticket *ticket) {
 }
 
 // checkUsage checks that the cluster's bills equal the sums of the audit log's outcomes (P6).
-func (t *tally) checkUsage() {
+func (t *aggregate) checkUsage() {
 	if t.usage == nil || !t.hasAudit {
 		return
 	}
@@ -125,7 +125,7 @@ func (t *tally) checkUsage() {
 }
 
 // checkReplay reports what the cluster's own replay of its log found (P6).
-func (t *tally) checkReplay() {
+func (t *aggregate) checkReplay() {
 	if t.replay != nil && t.replay.ViolationCount > 0 {
 		t.reportViolation(ruleReplayFailed, t.run.GetEnd(), t.replay.ViolationCount, "%.500s", strings.Join(t.replay.Violations, "; "))
 	}

@@ -4,7 +4,7 @@
 //
 // The check has three steps. Ingest splits all records into partitions on disk by request number.
 // Each partition is then sorted and checked request by request, which decides P4, P5, P6 and P9 and
-// fills a tally of windows and latencies. The merged tally decides P1, P2, P3, P7 and P8.
+// fills an aggregate of windows and latencies. The merged aggregate decides P1, P2, P3, P7 and P8.
 package checker
 
 import (
@@ -56,7 +56,7 @@ func checkInPartitions(ctx context.Context, directory string, partitionAttempts 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, partitions.remove()) }()
-	total := newTally(e)
+	total := newAggregate(e)
 	if err := ingest(ctx, directory, e, partitions, total); err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func fileExists(path string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-func checkPartitions(ctx context.Context, partitions *partitions, total *tally) error {
+func checkPartitions(ctx context.Context, partitions *partitions, total *aggregate) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var next atomic.Int64
 	for range min(runtime.GOMAXPROCS(0), maxParallelPartitions) {
@@ -142,7 +142,7 @@ func checkPartitions(ctx context.Context, partitions *partitions, total *tally) 
 				if err != nil {
 					return err
 				}
-				part := newTally(total.evidence)
+				part := newAggregate(total.evidence)
 				part.checkRecords(records)
 				total.merge(part)
 			}

@@ -46,7 +46,7 @@ type deadlineSample struct {
 }
 
 // sampleDeadlines records each assured ticket of a request for P7 and P8.
-func (t *tally) sampleDeadlines(r *request) {
+func (t *aggregate) sampleDeadlines(r *request) {
 	deadline := int64(t.run.Tenants[r.key.Tenant].DeadlineMs) * 1000
 	for index := range r.tickets {
 		ticket := &r.tickets[index]
@@ -100,7 +100,7 @@ func (t *tally) sampleDeadlines(r *request) {
 }
 
 // isOnFailingMachine reports whether a gateway or worker that held the ticket had an outage between start and end.
-func (t *tally) isOnFailingMachine(r *request, ticket *ticket, start, end int64) bool {
+func (t *aggregate) isOnFailingMachine(r *request, ticket *ticket, start, end int64) bool {
 	hasOutage := func(o outages) bool { return o.overlaps(start, end) }
 	// A lookup through a failing gateway delays the client's view of an outcome that was on time.
 	resolvedInTime := ticket.outcome == nil || ticket.outcome.Time <= end
@@ -164,7 +164,7 @@ func markConforming(tenant history.Tenant, samples []deadlineSample, tolerance i
 
 // classifySamples sorts a contract's samples and applies the exclusions that depend on their order.
 // A contract is within its slot share while its work fits a bucket that fills at the share and holds one second of it.
-func (t *tally) classifySamples(tenant history.Tenant, samples []deadlineSample) {
+func (t *aggregate) classifySamples(tenant history.Tenant, samples []deadlineSample) {
 	slices.SortFunc(samples, func(a, b deadlineSample) int { return cmp.Compare(a.arrival, b.arrival) })
 	share := float64(tenant.FloorRPS) * float64(t.timeline.slots) / float64(t.timeline.capacity) * float64(history.Second)
 	markConforming(tenant, samples, t.run.Limits.ClockTolerance.Microseconds())
@@ -193,7 +193,7 @@ func (t *tally) classifySamples(tenant history.Tenant, samples []deadlineSample)
 }
 
 // checkDeadlines checks P7 for each contract over the whole run, and collects the added latencies.
-func (t *tally) checkDeadlines(report *Report) {
+func (t *aggregate) checkDeadlines(report *Report) {
 	runInParallel(len(t.tenants), func(index int) {
 		if samples := t.tenants[index].samples; len(samples) > 0 {
 			t.classifySamples(t.run.Tenants[index], samples)
@@ -251,7 +251,7 @@ func (t *tally) checkDeadlines(report *Report) {
 // checkLearnerBudget checks P8. A client cannot see the learner's share of one request's latency,
 // so it compares seconds with a slow or absent learner with other seconds of the same load: their
 // typical median and 99th percentile may exceed the highest of the others by at most the budget.
-func (t *tally) checkLearnerBudget() {
+func (t *aggregate) checkLearnerBudget() {
 	type comparison struct {
 		start           int64
 		slow, reference []uint32

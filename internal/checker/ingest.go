@@ -20,7 +20,7 @@ import (
 const auditChunkBytes = 1 << 20
 
 // ingest copies every per-request record into the partitions, and checks each worker's slots.
-func ingest(ctx context.Context, directory string, e *evidence, partitions *partitions, total *tally) error {
+func ingest(ctx context.Context, directory string, e *evidence, partitions *partitions, total *aggregate) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	ingestFile := func(path string, read func(io.Reader) error) {
@@ -47,7 +47,7 @@ func ingest(ctx context.Context, directory string, e *evidence, partitions *part
 	}
 	for node := 0; e.hasExecutions && node < len(e.run.Workers); node++ {
 		ingestFile(history.GetExecutionsPath(directory, e.run.Workers[node].Name), func(source io.Reader) error {
-			part := newTally(e)
+			part := newAggregate(e)
 			defer total.merge(part)
 			return part.ingestExecutions(source, node, partitions)
 		})
@@ -139,7 +139,7 @@ type slotUsage struct {
 }
 
 // ingestExecutions reads one worker process's log and checks that no hosted worker exceeded its slots (P3).
-func (t *tally) ingestExecutions(source io.Reader, node int, partitions *partitions) error {
+func (t *aggregate) ingestExecutions(source io.Reader, node int, partitions *partitions) error {
 	writer := newSpillWriter[history.Execution](partitions.executions)
 	workers := make(map[string]*slotUsage)
 	tornCount, err := history.ReadExecutions(source, t.run.ID, func(execution *history.HostedExecution) {

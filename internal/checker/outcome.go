@@ -7,7 +7,7 @@ import (
 )
 
 // checkOutcomes checks P4: each ticket has one outcome, in time, and the same for every observer.
-func (t *tally) checkOutcomes(r *request) {
+func (t *aggregate) checkOutcomes(r *request) {
 	for index := range r.tickets {
 		ticket := &r.tickets[index]
 		t.getPhase(r.start).counts[countTickets]++
@@ -51,7 +51,7 @@ func (t *tally) checkOutcomes(r *request) {
 	}
 }
 
-func (t *tally) checkResolutionTime(r *request, ticket *ticket, resolved int64) {
+func (t *aggregate) checkResolutionTime(r *request, ticket *ticket, resolved int64) {
 	if ticket.origin == nil || resolved == never {
 		return
 	}
@@ -91,7 +91,7 @@ func (t *tally) checkResolutionTime(r *request, ticket *ticket, resolved int64) 
 }
 
 // checkAtMostOnce checks P5.
-func (t *tally) checkAtMostOnce(r *request) {
+func (t *aggregate) checkAtMostOnce(r *request) {
 	if len(r.executions) > 1 {
 		t.reportRequest(ruleDuplicateRun, r, "workers ran it %d times", len(r.executions))
 	}
@@ -126,7 +126,7 @@ func (t *tally) checkAtMostOnce(r *request) {
 
 // checkIsolation checks P9. Previous is the request that sorts just before r: the same request
 // number there means the same request ID under another tenant.
-func (t *tally) checkIsolation(r, previous *request) {
+func (t *aggregate) checkIsolation(r, previous *request) {
 	for index := range r.attempts {
 		attempt := &r.attempts[index]
 		if attempt.Kind != history.KindForeignLookup && attempt.Kind != history.KindForeignCancel {

@@ -155,7 +155,7 @@ func getPercentiles(values []uint32) Percentiles {
 	return Percentiles{convertToMs(quantile.Get(values, 0.5)), convertToMs(quantile.Get(values, 0.99)), convertToMs(quantile.Get(values, 0.999))}
 }
 
-func (t *tally) fillReport(report *Report) {
+func (t *aggregate) fillReport(report *Report) {
 	runInParallel(len(t.phases), func(index int) { t.fillPhase(index, &report.Phases[index]) })
 	for index := range t.tenants {
 		report.Tenants[index].Offered, report.Tenants[index].Completed = t.tenants[index].offered, t.tenants[index].completed
@@ -172,7 +172,7 @@ func (t *tally) fillReport(report *Report) {
 	t.fillPromises(report)
 }
 
-func (t *tally) fillPhase(index int, row *PhaseResult) {
+func (t *aggregate) fillPhase(index int, row *PhaseResult) {
 	phase := &t.phases[index]
 	row.Offered, row.Attempts, row.Admitted = phase.counts[countOffered], phase.counts[countAttempts], phase.counts[countAdmitted]
 	row.Assured, row.Completed = phase.counts[countAssured], phase.counts[countCompleted]
@@ -199,7 +199,7 @@ func (t *tally) fillPhase(index int, row *PhaseResult) {
 	}
 }
 
-func (t *tally) getVoidReasons() []string {
+func (t *aggregate) getVoidReasons() []string {
 	reasons := slices.Clone(t.observations.Errors)
 	for index, phase := range t.run.Phases {
 		if counts := t.phases[index].counts; t.phases[index].hasLagged() {
@@ -219,10 +219,10 @@ func (t *tally) getVoidReasons() []string {
 	return reasons
 }
 
-func (t *tally) fillPromises(report *Report) {
+func (t *aggregate) fillPromises(report *Report) {
 	t.checked["P4"], t.checked["P5"] = t.sumCounter(countTickets), t.sumCounter(countOffered)
 	t.checked["P6"], t.checked["P9"] = t.sumCounter(countDecisions), t.sumCounter(countProbes)
-	lagged := slices.ContainsFunc(t.phases, phaseTally.hasLagged)
+	lagged := slices.ContainsFunc(t.phases, phaseAggregate.hasLagged)
 	sources := []struct {
 		name, promises string
 		present        bool

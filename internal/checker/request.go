@@ -97,7 +97,7 @@ func (s *records) takeRequest(r *request) bool {
 }
 
 // checkRecords applies every per-request check to a sorted partition.
-func (t *tally) checkRecords(partition records) {
+func (t *aggregate) checkRecords(partition records) {
 	r, previous := new(request), new(request)
 	for partition.takeRequest(r) {
 		t.joinTickets(r)
@@ -114,7 +114,7 @@ func (t *tally) checkRecords(partition records) {
 }
 
 // reportRequest reports one violation about a request, with the request ID to look up in the audit log.
-func (t *tally) reportRequest(rule rule, r *request, format string, arguments ...any) {
+func (t *aggregate) reportRequest(rule rule, r *request, format string, arguments ...any) {
 	var createdMs int64
 	if len(r.attempts) > 0 && r.attempts[0].Has(history.FlagTimestampedID) {
 		createdMs = r.start / 1000
@@ -124,7 +124,7 @@ func (t *tally) reportRequest(rule rule, r *request, format string, arguments ..
 }
 
 // joinTickets fills r.tickets, in order of window.
-func (t *tally) joinTickets(r *request) {
+func (t *aggregate) joinTickets(r *request) {
 	for index := range r.attempts {
 		attempt := &r.attempts[index]
 		if !attempt.Has(history.FlagTicket) || attempt.Kind > history.KindCancel {
@@ -186,12 +186,12 @@ func isUndecided(attempt *history.Attempt) bool {
 		attempt.Code == history.CodeGuardUnavailable)
 }
 
-func (t *tally) isOnFailingGateway(attempt *history.Attempt) bool {
+func (t *aggregate) isOnFailingGateway(attempt *history.Attempt) bool {
 	return t.timeline.gateways[attempt.Gateway].overlaps(attempt.GetSendTime(), attempt.GetEndTime())
 }
 
 // countAttempts fills the counts that only the report needs.
-func (t *tally) countAttempts(r *request) {
+func (t *aggregate) countAttempts(r *request) {
 	phase := t.getPhase(r.start)
 	var completion *history.Attempt
 	for index := range r.attempts {
@@ -234,7 +234,7 @@ func (t *tally) countAttempts(r *request) {
 }
 
 // countWork splits slot time into work whose completion a client received, and the rest.
-func (t *tally) countWork(r *request) {
+func (t *aggregate) countWork(r *request) {
 	delivered := slices.ContainsFunc(r.attempts, func(attempt history.Attempt) bool { return attempt.State == history.StateCompleted })
 	for _, execution := range r.executions {
 		counter := countWastedMicroseconds

@@ -10,7 +10,7 @@ import (
 
 // countWindows adds one request to the window counts behind P1, P2 and P3. A refusal leaves the ID
 // free, so each refused attempt is an offer of its own; a duplicate of a ticket is none.
-func (t *tally) countWindows(r *request) {
+func (t *aggregate) countWindows(r *request) {
 	tenant := r.key.Tenant
 	for index, own := range r.tickets {
 		counts := t.getWindow(tenant, own.window)
@@ -90,7 +90,7 @@ func (r *request) isDuplicate(attempt *history.Attempt, window uint32) bool {
 
 // checkWindowHeader checks that the window which the cluster names lies within the attempt's
 // lifetime. Otherwise a cluster could hide a refusal in a window that was already full.
-func (t *tally) checkWindowHeader(r *request, attempt *history.Attempt) {
+func (t *aggregate) checkWindowHeader(r *request, attempt *history.Attempt) {
 	if attempt.Decision == 0 && attempt.Window == 0 || attempt.Has(history.FlagTicket) && len(r.attempts) > 1 && attempt != r.findTicket(attempt.Decision).origin {
 		return
 	}
@@ -106,7 +106,7 @@ func (t *tally) checkWindowHeader(r *request, attempt *history.Attempt) {
 }
 
 // checkWindows compares each contract's windows against the capacity that the faults left (P1, P2, P3).
-func (t *tally) checkWindows(report *Report) {
+func (t *aggregate) checkWindows(report *Report) {
 	bestEffortAdmitted := make(map[uint32]int)
 	for key, counts := range t.windows {
 		if t.run.Tenants[key.tenant].FloorRPS == 0 {
@@ -168,7 +168,7 @@ func (t *tally) checkWindows(report *Report) {
 }
 
 // checkCapacityHistory verifies what the audit log, status and metrics said about capacity (P2, P3).
-func (t *tally) checkCapacityHistory() {
+func (t *aggregate) checkCapacityHistory() {
 	line, tolerance := t.timeline, t.run.Limits.ClockTolerance.Microseconds()
 	checkReading := func(source string, start, end int64, shortfall int) {
 		if line.noControl.overlaps(start-reportBound, end) {

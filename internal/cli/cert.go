@@ -55,8 +55,8 @@ contacts no node. A running node uses replaced files from its next connection on
 		}
 		identity := pki.Identity{Role: pki.Role(*role), Name: *name}
 		directory := cmp.Or(*outputDirectory, filepath.Join(*authorityDirectory, "..", *name, provision.CredentialsDirectoryName))
-		if existing, err := pki.Load(directory); err == nil && existing.Identity() != identity {
-			return fmt.Errorf("%s holds the credentials of %s %q: choose another --output-dir", directory, existing.Identity().Role, existing.Identity().Name)
+		if existing, err := pki.Load(directory); err == nil && existing.GetIdentity() != identity {
+			return fmt.Errorf("%s holds the credentials of %s %q: choose another --output-dir", directory, existing.GetIdentity().Role, existing.GetIdentity().Name)
 		}
 		if err := authority.Issue(directory, identity, *validity, *hosts...); err != nil {
 			return err

@@ -120,7 +120,7 @@ func (f *nodeFlags) buildEnvironment(logOutput io.Writer) (*nodeEnvironment, err
 	if err != nil {
 		return nil, err
 	}
-	identity := credentials.Identity()
+	identity := credentials.GetIdentity()
 	if identity.Role != f.role {
 		return nil, fmt.Errorf("the certificate in %s has role %q, expected %q", f.credentialsDirectory, identity.Role, f.role)
 	}

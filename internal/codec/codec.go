@@ -42,20 +42,20 @@ func Append(buffer []byte, value Codable) []byte {
 func Decode(data []byte, value Codable) error {
 	coder := NewDecoder(data)
 	value.Code(&coder)
-	if coder.Remaining() > 0 {
+	if coder.GetRemaining() > 0 {
 		return ErrMalformed
 	}
 	return coder.Err()
 }
 
-// Decoding reports whether the Coder consumes input.
-func (c *Coder) Decoding() bool { return c.decoding }
+// IsDecoding reports whether the Coder consumes input.
+func (c *Coder) IsDecoding() bool { return c.decoding }
 
-// Buffer returns the encoded bytes.
-func (c *Coder) Buffer() []byte { return c.buffer }
+// GetBuffer returns the encoded bytes.
+func (c *Coder) GetBuffer() []byte { return c.buffer }
 
-// Remaining returns the count of input bytes that are not yet decoded.
-func (c *Coder) Remaining() int { return len(c.buffer) - c.offset }
+// GetRemaining returns the count of input bytes that are not yet decoded.
+func (c *Coder) GetRemaining() int { return len(c.buffer) - c.offset }
 
 // Err returns ErrMalformed after a decoding error.
 func (c *Coder) Err() error {
@@ -130,7 +130,7 @@ func (c *Coder) readUvarint() uint64 {
 }
 
 func (c *Coder) readBytes(length uint64) []byte {
-	if length > uint64(c.Remaining()) {
+	if length > uint64(c.GetRemaining()) {
 		c.Fail()
 		return nil
 	}

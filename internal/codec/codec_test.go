@@ -24,7 +24,7 @@ func FuzzVarintsAgreeWithLibrary(f *testing.F) {
 		encoder := codec.NewEncoder(make([]byte, 0, spareBytes))
 		codec.Uint(&encoder, &unsigned)
 		codec.Int(&encoder, &signed)
-		require.Equal(t, expected, encoder.Buffer())
+		require.Equal(t, expected, encoder.GetBuffer())
 
 		decoder := codec.NewDecoder(append(expected, make([]byte, spareBytes)...))
 		var decodedUnsigned uint64
@@ -32,7 +32,7 @@ func FuzzVarintsAgreeWithLibrary(f *testing.F) {
 		codec.Uint(&decoder, &decodedUnsigned)
 		codec.Int(&decoder, &decodedSigned)
 		require.NoError(t, decoder.Err())
-		require.Equal(t, []any{unsigned, signed, int(spareBytes)}, []any{decodedUnsigned, decodedSigned, decoder.Remaining()})
+		require.Equal(t, []any{unsigned, signed, int(spareBytes)}, []any{decodedUnsigned, decodedSigned, decoder.GetRemaining()})
 
 		truncated := codec.NewDecoder(expected[:len(expected)-1])
 		codec.Uint(&truncated, &decodedUnsigned)

@@ -35,7 +35,7 @@ const (
 type Cluster struct {
 	layout
 	lock io.Closer
-	// balancer is nil unless the machine is crowded.
+	// balancer is nil unless the machine is oversubscribed.
 	balancer     *affinity.Balancer
 	stopBalancer context.CancelFunc
 

@@ -8,10 +8,10 @@ const (
 	// Pacing starts and stops at these average counts of events in one interval.
 	pacingStartEvents, pacingStopEvents = 2.0, 1.5
 	// A sleep that ends more than normalLateness late shows that the machine lacks cores. The interval then
-	// grows by latenessFactor times the excess, up to maxStretch times, which lowers the cost of each event.
-	normalLateness = 100 * time.Microsecond
-	latenessFactor = 4
-	maxStretch     = 3
+	// grows by latenessFactor times the excess, up to maxIntervalFactor times, which lowers the cost of each event.
+	normalLateness    = 100 * time.Microsecond
+	latenessFactor    = 4
+	maxIntervalFactor = 3
 )
 
 // pacer decides when the next round starts.
@@ -42,7 +42,7 @@ func (p *pacer) countRound(roundStart time.Time, eventCount int) bool {
 
 // planRound returns the start of the next round if no urgent input arrives, and sets notBefore.
 func (p *pacer) planRound(roundStart time.Time) time.Time {
-	interval := min(p.interval+latenessFactor*max(p.lateness-normalLateness, 0), maxStretch*p.interval)
+	interval := min(p.interval+latenessFactor*max(p.lateness-normalLateness, 0), maxIntervalFactor*p.interval)
 	if earliest := roundStart.Add(-interval / 2); p.notBefore.Before(earliest) {
 		p.notBefore = earliest
 	}
@@ -58,7 +58,7 @@ func (p *pacer) recordSleep(lateness time.Duration) {
 	if p.followsUrgentInput = lateness < 0; p.followsUrgentInput {
 		p.lateness -= p.lateness / 256 // The delay of this wake-up is unknown.
 	} else {
-		p.lateness += (min(lateness, maxStretch*p.interval) - p.lateness) / 32
+		p.lateness += (min(lateness, maxIntervalFactor*p.interval) - p.lateness) / 32
 	}
 }
 

@@ -31,7 +31,7 @@ func TestRoundsFollowPeriodicUrgentInput(t *testing.T) {
 
 func TestLateSleepsLengthenTheIntervalUntilTheyEnd(t *testing.T) {
 	p, now := pacer{interval: time.Millisecond}, time.Unix(1, 0)
-	for _, test := range []struct{ lateness, expected time.Duration }{{time.Second, maxStretch * p.interval}, {0, p.interval}} {
+	for _, test := range []struct{ lateness, expected time.Duration }{{time.Second, maxIntervalFactor * p.interval}, {0, p.interval}} {
 		for range 200 {
 			p.recordSleep(test.lateness)
 		}

@@ -60,9 +60,9 @@ func (g *gateway) newOutcomeError(status *protocol.Update) *apiError {
 		return newCauseError(outcome.Cause, http.StatusInternalServerError, "the request failed with a cause that this gateway's release does not know")
 	case outcome.BackendStatus != 0:
 		return newCauseError(outcome.Cause, int(outcome.BackendStatus), fmt.Sprintf("the model server refused the request with status %d", outcome.BackendStatus))
-	case outcome.Cause == protocol.CodeCapacityShortfall && model != nil && model.ShortfallRPS() > 0:
+	case outcome.Cause == protocol.CodeCapacityShortfall && model != nil && model.GetShortfallRPS() > 0:
 		return newCauseError(outcome.Cause, failure.status, fmt.Sprintf("%s: live_capacity_rps %d, floor_sum_rps %d, shortfall_rps %d",
-			failure.message, model.LiveCapacityRPS, model.FloorSumRPS, model.ShortfallRPS()))
+			failure.message, model.LiveCapacityRPS, model.FloorSumRPS, model.GetShortfallRPS()))
 	}
 	return failure
 }

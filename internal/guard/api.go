@@ -24,22 +24,22 @@ var (
 	ErrOutcomeUnknown = errors.New("the control leader changed before the change was confirmed")
 )
 
-// Self returns this process's member ID.
-func (n *Node) Self() protocol.MemberID { return n.self }
+// GetMemberID returns this process's member ID.
+func (n *Node) GetMemberID() protocol.MemberID { return n.self }
 
-// DataDirectory returns the directory that holds this process's replicas.
-func (n *Node) DataDirectory() string { return n.config.DataDirectory }
+// GetDataDirectory returns the directory that holds this process's replicas.
+func (n *Node) GetDataDirectory() string { return n.config.DataDirectory }
 
 // Now returns the cluster time, or 0 while the clock is not synchronized.
 func (n *Node) Now() protocol.Time { return n.time.now() }
 
-// Catalog returns the local control replica's state. It may be stale or empty.
-func (n *Node) Catalog() *catalog.Catalog { return n.control.catalog.Load() }
+// GetCatalog returns the local control replica's state. It may be stale or empty.
+func (n *Node) GetCatalog() *catalog.Catalog { return n.control.catalog.Load() }
 
 // IsCatalogFresh reports whether the local catalog is current, as it is while a
 // control leader with a majority reaches this process.
 func (n *Node) IsCatalogFresh() bool {
-	return routing.IsCatalogFresh(n.Now(), n.Catalog().Time)
+	return routing.IsCatalogFresh(n.Now(), n.GetCatalog().Time)
 }
 
 // GetLeader returns the last known leader of any group, or 0.
@@ -106,7 +106,7 @@ func (n *Node) CheckReadiness() error {
 		if group == nil {
 			return fmt.Errorf("the replica of %s is not open", protocol.GetGroupName(number))
 		}
-		if status := group.Status(); status.Leader == 0 || status.Recovering {
+		if status := group.GetStatus(); status.Leader == 0 || status.Recovering {
 			return fmt.Errorf("the replica of %s has no leader or is recovering", protocol.GetGroupName(number))
 		}
 	}

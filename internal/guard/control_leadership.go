@@ -49,7 +49,7 @@ func (l *controlLeadership) run() {
 	node, group := l.host.node, l.host.waitForGroup(l.ctx)
 	var call controlCall
 	for group != nil && l.ctx.Err() == nil {
-		before := node.Catalog()
+		before := node.GetCatalog()
 		node.time.steer(before)
 		if node.Now() == 0 {
 			time.Sleep(control.UrgentStepInterval)

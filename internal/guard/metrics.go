@@ -45,20 +45,20 @@ func (w metricWriter) writeCounter(name, help string, value uint64, labels ...st
 // same records, so a query takes the maximum over guards, then the sum over groups.
 func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 	w := metricWriter(metrics)
-	for _, model := range n.Catalog().Models {
+	for _, model := range n.GetCatalog().Models {
 		w.writeGauge("live_workers", "Workers that count as capacity.", float64(model.LiveWorkers), "model", model.Name)
 		w.writeGauge("live_capacity_rps", "Declared capacity of the live workers.", float64(model.LiveCapacityRPS), "model", model.Name)
 		w.writeGauge("floor_sum_rps", "Sum of the contracts' floors.", float64(model.FloorSumRPS), "model", model.Name)
 		w.writeGauge("reserved_rps", "Sum of the reservations.", float64(model.ReservedRPS), "model", model.Name)
-		w.writeGauge("shortfall_rps", "Floors that live capacity does not cover.", float64(model.ShortfallRPS()), "model", model.Name)
-		w.writeGauge("headroom_rps", "Live capacity beyond the floors.", float64(model.LiveCapacityRPS+model.ShortfallRPS()-model.FloorSumRPS), "model", model.Name)
+		w.writeGauge("shortfall_rps", "Floors that live capacity does not cover.", float64(model.GetShortfallRPS()), "model", model.Name)
+		w.writeGauge("headroom_rps", "Live capacity beyond the floors.", float64(model.LiveCapacityRPS+model.GetShortfallRPS()-model.FloorSumRPS), "model", model.Name)
 	}
 	for _, number := range n.listGroups() {
 		group, name := n.GetGroup(number), protocol.GetGroupName(number)
 		if group == nil {
 			continue
 		}
-		status := group.Status()
+		status := group.GetStatus()
 		w.writeFlag("has_leader", "Whether this replica knows a leader.", status.Leader != 0, "group", name)
 		w.writeFlag("is_leader", "Whether this replica leads.", status.Leader == n.self, "group", name)
 		w.writeFlag("replica_recovering", "Whether this replica is catching up from an empty, damaged or old disk.", status.Recovering, "group", name)
@@ -125,8 +125,8 @@ func (n *Node) collectContracts(w metricWriter, shard protocol.ShardID, counts *
 		account := &counts.Accounts[index]
 		accounts[accountKey{account.Tenant, account.Model}] = account
 	}
-	current, unused := n.Catalog(), new(stats.Account)
-	for _, contract := range current.Plans.Latest().Contracts {
+	current, unused := n.GetCatalog(), new(stats.Account)
+	for _, contract := range current.Plans.GetLatest().Contracts {
 		if tenant := current.GetTenant(contract.Tenant); tenant.Shard == shard {
 			account := cmp.Or(accounts[accountKey{contract.Tenant, contract.Model}], unused)
 			names := []string{tenant.Name, current.GetModel(contract.Model).Name}

@@ -183,7 +183,7 @@ func (n *Node) openGroup(number uint32, machine replication.StateMachine, into *
 // listReplicas returns the members that host a group.
 func (n *Node) listReplicas(group uint32) []protocol.MemberID {
 	if group != protocol.ControlGroup {
-		if shard := n.Catalog().GetShard(protocol.ShardID(group - 1)); shard != nil {
+		if shard := n.GetCatalog().GetShard(protocol.ShardID(group - 1)); shard != nil {
 			return shard.Replicas
 		}
 	}
@@ -193,7 +193,7 @@ func (n *Node) listReplicas(group uint32) []protocol.MemberID {
 // listGroups returns the groups that this process should host.
 func (n *Node) listGroups() []uint32 {
 	groups := []uint32{protocol.ControlGroup}
-	for _, shard := range n.Catalog().Shards {
+	for _, shard := range n.GetCatalog().Shards {
 		if n.shouldHost(&shard) {
 			groups = append(groups, shard.ID.Group())
 		}
@@ -221,7 +221,7 @@ func (n *Node) handOverAll() {
 // handOver transfers a group's leadership, if this process has it, to a member or (0) the best one.
 func (n *Node) handOver(number uint32, to protocol.MemberID, reason string) {
 	group := n.GetGroup(number)
-	if group == nil || group.Status().Leader != n.self || len(group.Status().Replicas) < 2 {
+	if group == nil || group.GetStatus().Leader != n.self || len(group.GetStatus().Replicas) < 2 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, handoverTimeout)

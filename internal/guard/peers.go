@@ -36,7 +36,7 @@ type link struct {
 
 // getConn returns the connection if it can take more output, or nil.
 func (l *link) getConn() *transport.Conn {
-	if conn := l.conn.Load(); conn != nil && conn.Backlog() < maxPeerBacklogBytes {
+	if conn := l.conn.Load(); conn != nil && conn.GetBacklog() < maxPeerBacklogBytes {
 		return conn
 	}
 	return nil
@@ -174,7 +174,7 @@ func (s *peerSet) followMembers() {
 			return
 		case <-time.After(PingInterval):
 		}
-		current := node.Catalog()
+		current := node.GetCatalog()
 		if node.IsCatalogFresh() {
 			lastFresh = time.Now()
 		} else if time.Since(lastFresh) > 2*time.Second {

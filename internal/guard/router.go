@@ -73,7 +73,7 @@ func (r *router) recordLeaders(reported ...protocol.Leader) {
 func (r *router) newPong(ping protocol.Ping) *protocol.Pong {
 	node := r.node
 	return &protocol.Pong{Member: node.self, Sent: ping.Sent, Time: node.Now(), Wall: node.time.getWall(),
-		CatalogTime: node.Catalog().Time, Leaders: *r.leaders.Load()}
+		CatalogTime: node.GetCatalog().Time, Leaders: *r.leaders.Load()}
 }
 
 func (r *router) serveConn(conn *transport.Conn) {

@@ -162,7 +162,7 @@ func (h *shardHost) Restore(reader io.Reader) error {
 	if err != nil {
 		return err
 	}
-	if archived := h.archive.Generation(); archived < restored.Generation {
+	if archived := h.archive.GetGeneration(); archived < restored.Generation {
 		return fmt.Errorf("%w: the request ID archive has generation %d, but the snapshot needs %d", replication.ErrBulkLost, archived, restored.Generation)
 	}
 	h.setLedger(restored)

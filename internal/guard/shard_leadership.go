@@ -66,7 +66,7 @@ func (l *shardLeadership) run() {
 			l.decideStep(next)
 			decided <- next
 		case result := <-l.workerStateCalls:
-			if scheduler := l.leader.Scheduler(); scheduler != nil {
+			if scheduler := l.leader.GetScheduler(); scheduler != nil {
 				result <- scheduler.GetWorkerStates()
 			}
 			close(result)
@@ -78,7 +78,7 @@ func (l *shardLeadership) decideStep(next *step) {
 	node := l.host.node
 	stepTime, now := time.Now(), node.Now()
 	l.leader.ShedBestEffort = next.backlog > backlogItems || l.isDiskLow.Load()
-	l.leader.Begin(now, stepTime.Sub(l.lastStep), node.Catalog())
+	l.leader.Begin(now, stepTime.Sub(l.lastStep), node.GetCatalog())
 	l.lastStep = stepTime
 	for _, reply := range next.stopReplies {
 		l.leader.HandleStopReply(reply)
@@ -86,7 +86,7 @@ func (l *shardLeadership) decideStep(next *step) {
 	l.leader.HandleBatch(&next.batch)
 	next.draft = l.leader.End()
 	l.isIdle.Store(l.leader.IsIdle())
-	if scheduler := l.leader.Scheduler(); scheduler != nil {
+	if scheduler := l.leader.GetScheduler(); scheduler != nil {
 		l.host.learner.Publish(scheduler.TakeFeed(now))
 		if stepTime.Sub(l.lastReport) >= shard.ReportInterval {
 			l.lastReport = stepTime

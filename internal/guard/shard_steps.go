@@ -61,7 +61,7 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *step) {
 			p.notBefore = time.Now().Add(min(shard.MinStepInterval, l.host.node.config.CoalesceInterval*3/4))
 		}
 		next.batch.Now = l.host.node.Now()
-		next.batch.Prepare(l.host.node.Catalog())
+		next.batch.Prepare(l.host.node.GetCatalog())
 		if err := p.completeBatch(next); errors.Is(err, archive.ErrDamaged) {
 			signal(l.host.node.superviseNow)
 			return

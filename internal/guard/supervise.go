@@ -40,7 +40,7 @@ func (n *Node) superviseReplicas() {
 }
 
 func (n *Node) superviseOnce() error {
-	isFresh, current := n.IsCatalogFresh(), n.Catalog()
+	isFresh, current := n.IsCatalogFresh(), n.GetCatalog()
 	for _, shard := range current.Shards {
 		var err error
 		switch host := n.getShard(shard.ID); {
@@ -61,8 +61,8 @@ func (n *Node) superviseOnce() error {
 		}
 	}
 	for _, number := range n.listGroups() {
-		if group := n.GetGroup(number); group != nil && group.Status().Err != nil {
-			return fmt.Errorf("the replica of %s stopped: %w", protocol.GetGroupName(number), group.Status().Err)
+		if group := n.GetGroup(number); group != nil && group.GetStatus().Err != nil {
+			return fmt.Errorf("the replica of %s stopped: %w", protocol.GetGroupName(number), group.GetStatus().Err)
 		}
 	}
 	n.workers.closeIdle()
@@ -103,7 +103,7 @@ func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog) {
 	if leadership == nil || group == nil {
 		return
 	}
-	status := group.Status()
+	status := group.GetStatus()
 	leadership.isDiskLow.Store(n.IsDiskLow(status))
 	host.statsMutex.Lock()
 	openTicketCount := host.stats.OpenTickets

@@ -40,7 +40,7 @@ func newWorkerLinks(node *Node) *workerLinks {
 }
 
 func (w *workerLinks) sendStop(stop *protocol.Stop) {
-	worker := w.node.Catalog().GetWorker(stop.Worker)
+	worker := w.node.GetCatalog().GetWorker(stop.Worker)
 	if worker == nil {
 		return
 	}

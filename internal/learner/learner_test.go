@@ -103,7 +103,7 @@ func waitUntilTrained(t *testing.T, guard *client.Client) {
 // exchangeMessage sends request as a node with the given role and returns the error of the response.
 func exchangeMessage(t *testing.T, authority *pkitest.Authority, role pki.Role, address string, request *learnerv1.AdviseRequest) error {
 	connection, err := grpc.NewClient(address, grpc.WithNoProxy(),
-		grpc.WithTransportCredentials(credentials.NewTLS(authority.Issue(role, "peer").ClientConfig(pki.RoleLearner))))
+		grpc.WithTransportCredentials(credentials.NewTLS(authority.Issue(role, "peer").GetClientConfig(pki.RoleLearner))))
 	require.NoError(t, err)
 	defer func() { require.NoError(t, connection.Close()) }()
 	stream, err := learnerv1.NewLearnerServiceClient(connection).Advise(t.Context())

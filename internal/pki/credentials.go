@@ -49,15 +49,15 @@ func Load(directory string) (*Credentials, error) {
 	return &Credentials{directory: directory, identity: identity, versions: versions, current: material}, nil
 }
 
-// Identity returns the role and name in the node's certificate. A reload never changes it.
-func (c *Credentials) Identity() Identity { return c.identity }
+// GetIdentity returns the role and name in the node's certificate. A reload never changes it.
+func (c *Credentials) GetIdentity() Identity { return c.identity }
 
 // GetExpiry returns the time at which the current certificate expires.
 func (c *Credentials) GetExpiry() time.Time { return c.getKeyMaterial().certificate.Leaf.NotAfter }
 
 // ServerConfig returns a configuration that accepts only clients with one of the allowed roles.
 func (c *Credentials) ServerConfig(allowed ...Role) *tls.Config {
-	config := c.AnonymousServerConfig()
+	config := c.GetAnonymousServerConfig()
 	config.ClientAuth = tls.RequireAnyClientCert // VerifyConnection verifies it against the reloaded authorities.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		return verifyChain(state.PeerCertificates, c.getKeyMaterial().authorities, x509.ExtKeyUsageClientAuth, allowed)
@@ -65,9 +65,9 @@ func (c *Credentials) ServerConfig(allowed ...Role) *tls.Config {
 	return config
 }
 
-// AnonymousServerConfig returns a configuration that requests no client certificate, for a server
+// GetAnonymousServerConfig returns a configuration that requests no client certificate, for a server
 // that authenticates its clients with tokens.
-func (c *Credentials) AnonymousServerConfig() *tls.Config {
+func (c *Credentials) GetAnonymousServerConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		SessionTicketsDisabled: true,
@@ -77,9 +77,9 @@ func (c *Credentials) AnonymousServerConfig() *tls.Config {
 	}
 }
 
-// ClientConfig returns a configuration that presents the node's certificate and accepts only a
+// GetClientConfig returns a configuration that presents the node's certificate and accepts only a
 // server with the expected role. It does not verify the host name.
-func (c *Credentials) ClientConfig(expected Role) *tls.Config {
+func (c *Credentials) GetClientConfig(expected Role) *tls.Config {
 	config := newClientConfig(func() *x509.CertPool { return c.getKeyMaterial().authorities }, expected)
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		return &c.getKeyMaterial().certificate, nil

@@ -44,31 +44,31 @@ func TestHandshakeEnforcesRolesInBothDirections(t *testing.T) {
 	guard, gateway := authority.Issue(pki.RoleGuard, "guard-1"), authority.Issue(pki.RoleGateway, "gateway-1")
 	for _, role := range pki.Roles {
 		node := authority.Issue(role, "node-1")
-		asClient := performHandshake(t, guard.ServerConfig(pki.RoleGateway), node.ClientConfig(pki.RoleGuard))
+		asClient := performHandshake(t, guard.ServerConfig(pki.RoleGateway), node.GetClientConfig(pki.RoleGuard))
 		if role == pki.RoleGateway {
 			require.NoError(t, asClient.serverErr)
-			require.Equal(t, node.Identity(), pki.GetPeerIdentity(asClient.serverState))
-			require.Equal(t, guard.Identity(), pki.GetPeerIdentity(asClient.clientState))
+			require.Equal(t, node.GetIdentity(), pki.GetPeerIdentity(asClient.serverState))
+			require.Equal(t, guard.GetIdentity(), pki.GetPeerIdentity(asClient.clientState))
 		} else {
 			require.ErrorContains(t, asClient.serverErr, `has role "`+string(role))
 		}
-		asServer := performHandshake(t, node.ServerConfig(pki.RoleGateway), gateway.ClientConfig(pki.RoleGuard))
+		asServer := performHandshake(t, node.ServerConfig(pki.RoleGateway), gateway.GetClientConfig(pki.RoleGuard))
 		require.Equal(t, role == pki.RoleGuard, asServer.clientErr == nil, "server role %s", role)
 	}
-	require.Error(t, performHandshake(t, guard.ServerConfig(), gateway.ClientConfig(pki.RoleGuard)).serverErr)
+	require.Error(t, performHandshake(t, guard.ServerConfig(), gateway.GetClientConfig(pki.RoleGuard)).serverErr)
 }
 
 func TestHandshakeRejectsOtherClustersAndMissingCertificates(t *testing.T) {
 	authority := pkitest.NewAuthority(t)
 	guard, foreign := authority.Issue(pki.RoleGuard, "guard-1"), pkitest.NewAuthority(t).Issue(pki.RoleGuard, "guard-2")
-	require.ErrorContains(t, performHandshake(t, foreign.ServerConfig(pki.RoleGuard), guard.ClientConfig(pki.RoleGuard)).clientErr, "not valid for this cluster")
+	require.ErrorContains(t, performHandshake(t, foreign.ServerConfig(pki.RoleGuard), guard.GetClientConfig(pki.RoleGuard)).clientErr, "not valid for this cluster")
 
 	anonymous, err := pki.LoadAnonymousClientConfig(authority.File, pki.RoleGuard)
 	require.NoError(t, err)
 	require.Error(t, performHandshake(t, guard.ServerConfig(pki.Roles...), anonymous).serverErr)
-	require.NoError(t, performHandshake(t, guard.AnonymousServerConfig(), anonymous).serverErr)
+	require.NoError(t, performHandshake(t, guard.GetAnonymousServerConfig(), anonymous).serverErr)
 
-	anonymous.GetClientCertificate = foreign.ClientConfig(pki.RoleGuard).GetClientCertificate
+	anonymous.GetClientCertificate = foreign.GetClientConfig(pki.RoleGuard).GetClientCertificate
 	require.ErrorContains(t, performHandshake(t, guard.ServerConfig(pki.RoleGuard), anonymous).serverErr, "not valid for this cluster")
 }
 

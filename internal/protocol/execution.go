@@ -53,7 +53,7 @@ func (a *Assignment) Code(c *codec.Coder) {
 	isProvisional := a.DemoteAfter != 0
 	if codec.Flags(c, &a.Preempt, &isProvisional); isProvisional {
 		codec.Duration(c, &a.DemoteAfter)
-	} else if c.Decoding() {
+	} else if c.IsDecoding() {
 		a.DemoteAfter = 0
 	}
 	codec.Duration(c, &a.PreemptAfter)

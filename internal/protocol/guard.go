@@ -40,7 +40,7 @@ type Subscribe struct {
 
 // Code implements codec.Codable.
 func (s *Subscribe) Code(c *codec.Coder) {
-	if !c.Decoding() || c.Remaining() > 0 {
+	if !c.IsDecoding() || c.GetRemaining() > 0 {
 		codec.Uint(c, &s.Version)
 	}
 }

@@ -41,7 +41,7 @@ func (p *Proposal) Code(c *codec.Coder) {
 	}
 	milliseconds := p.Median.Milliseconds()
 	codec.Int(c, &milliseconds)
-	if c.Decoding() {
+	if c.IsDecoding() {
 		p.Median, p.Class = time.Duration(milliseconds)*time.Millisecond, BestEffort
 		if assured {
 			p.Class = Assured

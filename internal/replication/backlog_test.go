@@ -19,7 +19,7 @@ func TestFollowerWithBlockedStateMachineStopsAppendingAndCatchesUp(t *testing.T)
 	c.waitForConvergence()
 	blocked := c.getReachable(1, 3)
 	blocked.machine.update(func() {
-		for attempt := 0; blocked.Status().Commit+100 > c.waitForLeader(blocked).Status().Commit; attempt++ {
+		for attempt := 0; blocked.GetStatus().Commit+100 > c.waitForLeader(blocked).GetStatus().Commit; attempt++ {
 			require.Less(t, attempt, 100, "the follower's backlog is not bounded")
 			c.commitValues(20, blocked)
 		}

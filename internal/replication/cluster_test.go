@@ -286,7 +286,7 @@ func (c *cluster) waitForConvergence() {
 	c.t.Helper()
 	for _, r := range c.listRunning() {
 		c.waitUntil(fmt.Sprintf("member %d has caught up", r.id), func() bool {
-			return !r.Status().Recovering && len(r.machine.getValues()) >= len(c.expected)
+			return !r.GetStatus().Recovering && len(r.machine.getValues()) >= len(c.expected)
 		})
 		require.Equal(c.t, c.expected, r.machine.getValues())
 	}

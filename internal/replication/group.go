@@ -215,8 +215,8 @@ func (g *Group) ReportDisconnect(peer MemberID) {
 	g.stepNode(func(now time.Duration) { g.node.ReportDisconnect(now, peer) })
 }
 
-// Status returns the current status. It makes a system call, so it is not for a request path.
-func (g *Group) Status() Status {
+// GetStatus returns the current status. It makes a system call, so it is not for a request path.
+func (g *Group) GetStatus() Status {
 	freeBytes := g.store.GetFreeBytes()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

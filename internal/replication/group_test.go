@@ -31,7 +31,7 @@ func TestGroupReplicatesAndRestartsFromSnapshot(t *testing.T) {
 			}
 			c.stopReplicas(c.listRunning()...)
 			for _, id := range membership.ListMembers() {
-				require.False(t, c.startReplica(id).Status().Recovering)
+				require.False(t, c.startReplica(id).GetStatus().Recovering)
 			}
 			c.commitValues(5)
 			c.waitForConvergence()
@@ -95,13 +95,13 @@ func TestFullDisksStopCommitsUntilSpaceIsFreed(t *testing.T) {
 	leader := c.waitForLeader()
 	for _, r := range c.listRunning(leader) {
 		r.faults.SetFull(true)
-		assert.Zero(t, r.Status().DiskFreeBytes)
+		assert.Zero(t, r.GetStatus().DiskFreeBytes)
 	}
 	leader.Propose(leader.machine.getEpoch(), []byte(fmt.Sprintf("value %d", len(c.expected))))
 	require.Never(t, func() bool { return len(leader.machine.getValues()) > len(c.expected) }, 300*time.Millisecond, 10*time.Millisecond)
 	for _, r := range c.listRunning(leader) {
 		r.faults.SetFull(false)
-		assert.Positive(t, r.Status().DiskFreeBytes)
+		assert.Positive(t, r.GetStatus().DiskFreeBytes)
 	}
 	epoch := leader.machine.getEpoch()
 	c.waitUntil("the proposal is committed or its epoch has ended", func() bool {
@@ -170,13 +170,13 @@ func TestMembershipChanges(t *testing.T) {
 	others := c.listRunning(leader)
 	c.stopReplicas(others[0])
 	c.waitUntil("every replica reports the stopped voter", func() bool {
-		return slices.ContainsFunc(others[1].Status().Replicas, func(replica replication.Replica) bool {
+		return slices.ContainsFunc(others[1].GetStatus().Replicas, func(replica replication.Replica) bool {
 			return replica.ID == others[0].id && replica.State == replication.StateDown
 		})
 	})
 	err = c.callLeader(func(leader *replica) error { return leader.RemoveMember(t.Context(), others[1].id) })
 	require.ErrorContains(t, err, "fewer than a quorum")
-	assert.Len(t, c.waitForLeader().Status().Replicas, 3)
+	assert.Len(t, c.waitForLeader().GetStatus().Replicas, 3)
 }
 
 func TestFlushAndSealSegmentAreVisibleToReaders(t *testing.T) {
@@ -194,7 +194,7 @@ func TestFlushAndSealSegmentAreVisibleToReaders(t *testing.T) {
 func TestReadIndexNeedsAMajority(t *testing.T) {
 	c := startCluster(t, threeVoters, nil, nil)
 	c.commitValues(3)
-	commit := c.waitForLeader().Status().Commit
+	commit := c.waitForLeader().GetStatus().Commit
 	var index uint64
 	require.NoError(t, c.callLeader(func(leader *replica) (err error) {
 		index, err = leader.ReadIndex(t.Context())

@@ -117,7 +117,7 @@ func TestLaggingReplicaInstallsSnapshotWithBulkData(t *testing.T) {
 		flipBit(t, c.listFiles(r.id, "snapshots/*.snap")[0], 260)
 	}
 	lagging = c.startReplica(lagging.id)
-	assert.False(t, lagging.Status().Recovering)
+	assert.False(t, lagging.GetStatus().Recovering)
 	c.waitForConvergence()
 	lagging.machine.update(func() {
 		assert.Positive(t, lagging.machine.restoreCount)
@@ -178,9 +178,9 @@ func TestOldDiskDoesNotVote(t *testing.T) {
 			test.rollBack(t, c.getDirectory(2), backup)
 			faulty := c.startReplica(2, func(config *replication.Config) { config.Restored = test.restored })
 			c.startReplica(3)
-			assert.True(t, faulty.Status().Recovering)
+			assert.True(t, faulty.GetStatus().Recovering)
 			c.stopReplicas(faulty)
-			assert.True(t, c.startReplica(2).Status().Recovering, "the cause must survive a restart")
+			assert.True(t, c.startReplica(2).GetStatus().Recovering, "the cause must survive a restart")
 			c.requireNoLeader()
 			c.startReplica(1)
 			c.waitForConvergence()

@@ -84,7 +84,7 @@ func (g *Group) receiveTransfer(s stream, from MemberID, term uint64) error {
 	}
 	defer g.importMutex.Unlock()
 	var withSnapshot bool
-	if err := errors.Join(s.writeValue(g.Status().Commit), s.readValue(&withSnapshot)); err != nil {
+	if err := errors.Join(s.writeValue(g.GetStatus().Commit), s.readValue(&withSnapshot)); err != nil {
 		return err
 	}
 	if withSnapshot {
@@ -92,7 +92,7 @@ func (g *Group) receiveTransfer(s stream, from MemberID, term uint64) error {
 			return err
 		}
 	}
-	if err := s.writeValue(g.Status().Commit); err != nil {
+	if err := s.writeValue(g.GetStatus().Commit); err != nil {
 		return err
 	}
 	if err := s.readSegments(func(data []byte) error { return g.replaySegment(from, term, data) }); err != nil {

@@ -72,7 +72,7 @@ func (g *Group) runMaintenance() {
 	for ticks := time.Tick(maintenanceInterval); g.retryDiskOperation(g.ctx, "prepare log file and update watermark", maintain); {
 		select {
 		case <-ticks:
-		case <-g.store.Rotated():
+		case <-g.store.GetRotationSignal():
 		case <-g.ctx.Done():
 			return
 		}

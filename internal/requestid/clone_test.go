@@ -19,7 +19,7 @@ func TestClearReusesNoChunkThatASnapshotReads(t *testing.T) {
 		}
 	}
 	fill(2500, 1)
-	snapshot, expected := table.Chunks(), table.Entries()
+	snapshot, expected := table.GetChunks(), table.CopyEntries()
 	fill(2500, 2)
 	table.Clear()
 	fill(6000, 3)
@@ -49,7 +49,7 @@ func TestCloneIsIndependentOfItsSource(t *testing.T) {
 
 	source.Clear()
 	putRange(source, 2000, 2100, 3)
-	require.Len(t, clone.Entries(), 1050)
+	require.Len(t, clone.CopyEntries(), 1050)
 	for number := range 1000 {
 		require.EqualValues(t, min(1+number/50, 2), clone.Get(getKey(number)).Ticket)
 	}

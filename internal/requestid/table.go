@@ -108,8 +108,8 @@ func NewTable(capacity int) *Table {
 // Len returns the count of entries.
 func (t *Table) Len() int { return t.length }
 
-// Chunks returns all entries in insertion order, without copying them. Later calls of Put and Clear leave the result unchanged.
-func (t *Table) Chunks() [][]Entry {
+// GetChunks returns all entries in insertion order, without copying them. Later calls of Put and Clear leave the result unchanged.
+func (t *Table) GetChunks() [][]Entry {
 	t.sharedCount = len(t.chunks)
 	return slices.Clone(t.chunks)
 }
@@ -123,8 +123,8 @@ func (t *Table) All() iter.Seq[*Entry] {
 	}
 }
 
-// Entries returns a copy of all entries in insertion order.
-func (t *Table) Entries() []Entry { return slices.Concat(t.chunks...) }
+// CopyEntries returns a copy of all entries in insertion order.
+func (t *Table) CopyEntries() []Entry { return slices.Concat(t.chunks...) }
 
 func (t *Table) getEntry(position uint32) *Entry {
 	return &t.chunks[position/chunkEntries][position%chunkEntries]
@@ -213,7 +213,7 @@ func (b *CloneBuffer) Reserve(table *Table) {
 
 // Clone returns an independent copy, and empties buffer. It copies little besides the index, because a failover waits for it.
 func (t *Table) Clone(buffer *CloneBuffer) *Table {
-	clone := &Table{chunks: t.Chunks(), length: t.length, sharedCount: len(t.chunks), slots: append(buffer.slots[:0], t.slots...)}
+	clone := &Table{chunks: t.GetChunks(), length: t.length, sharedCount: len(t.chunks), slots: append(buffer.slots[:0], t.slots...)}
 	buffer.slots = nil
 	if last := len(clone.chunks) - 1; last >= 0 {
 		clone.chunks[last] = slices.Clip(clone.chunks[last]) // The clone's next append copies it.

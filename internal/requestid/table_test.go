@@ -22,10 +22,10 @@ func TestTableAndCloneDivergeAtEveryChunkPosition(t *testing.T) {
 		shared := appendEntries(original, 1, length)
 		clone := original.Clone(new(CloneBuffer))
 		inOriginal, inClone := appendEntries(original, 2, chunkEntries+2), appendEntries(clone, 3, chunkEntries+2)
-		require.Equal(t, inOriginal, original.Entries()[length:])
+		require.Equal(t, inOriginal, original.CopyEntries()[length:])
 		original.Clear()
 		appendEntries(original, 4, length)
-		require.Equal(t, append(shared, inClone...), clone.Entries())
+		require.Equal(t, append(shared, inClone...), clone.CopyEntries())
 		for entry := range clone.All() {
 			require.Same(t, entry, clone.Get(entry.Key))
 			require.Nil(t, original.Get(entry.Key))

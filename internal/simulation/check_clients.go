@@ -324,8 +324,8 @@ func (c *checker) checkCapacity() {
 		if model == nil {
 			continue
 		}
-		if healthy := c.sumHealthyCapacity(committed.at, committed.at); c.scenario.Mode != AllFaults && model.ShortfallRPS() > 0 &&
-			healthy >= model.FloorSumRPS && model.ShortfallRPS() > c.sumCutOffCapacity(index) {
+		if healthy := c.sumHealthyCapacity(committed.at, committed.at); c.scenario.Mode != AllFaults && model.GetShortfallRPS() > 0 &&
+			healthy >= model.FloorSumRPS && model.GetShortfallRPS() > c.sumCutOffCapacity(index) {
 			c.fail(P2, "catalog %d, committed at %v, reports a shortfall (%+v) while healthy workers offer %d", committed.Version, committed.at, model, healthy)
 		}
 		for position := range committed.Workers {

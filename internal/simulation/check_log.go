@@ -132,7 +132,7 @@ func (a *audit) readDecision(index uint64, logged *record.Decision) {
 // isShortfallSince reports whether every catalog from that time on has a shortfall.
 func (h *history) isShortfallSince(since protocol.Time) bool {
 	for _, committed := range slices.Backward(h.catalogs) {
-		if model := committed.GetModel(1); model == nil || model.ShortfallRPS() == 0 {
+		if model := committed.GetModel(1); model == nil || model.GetShortfallRPS() == 0 {
 			return false
 		} else if committed.Time < since {
 			break
@@ -165,7 +165,7 @@ func (h *history) checkCatalog(previous, current *catalog.Catalog) {
 		h.fail(P2, "catalog %d reports a capacity of %d, but its workers sum to %d", current.Version, model.LiveCapacityRPS, capacity)
 	}
 	isHeld := slices.ContainsFunc(current.Holds, func(hold catalog.Hold) bool { return hold.ReservedRPS > 0 })
-	if latest := current.Plans.Latest(); latest.From != previous.Plans.Latest().From && latest.From.Start().Sub(current.Time) > 2*time.Second {
+	if latest := current.Plans.GetLatest(); latest.From != previous.Plans.GetLatest().From && latest.From.Start().Sub(current.Time) > 2*time.Second {
 		h.fail(P1, "catalog %d has a contract change that takes effect %v after its commit", current.Version, latest.From.Start().Sub(current.Time))
 	}
 	oldest := max(current.Plans.FindIndex(current.Time.Add(-protocol.MaxAttemptAge).Window()), 0)

@@ -63,7 +63,7 @@ func (s *simulation) offerLoad(tenant protocol.TenantID) {
 	}
 	count := int(rate * s.LoadFactors[s.random.IntN(len(s.LoadFactors))])
 	spread := time.Second
-	if s.HostileClients && s.drawPercent(20) {
+	if s.AdversarialClients && s.drawPercent(20) {
 		spread = time.Millisecond
 	}
 	for range count {
@@ -77,7 +77,7 @@ func (s *simulation) startClient(tenant protocol.TenantID) {
 		return
 	}
 	created := s.newRequest(tenant)
-	if !s.HostileClients {
+	if !s.AdversarialClients {
 		s.submitAttempt(created, lifecycle.KindExecute, 0)
 		return
 	}
@@ -111,7 +111,7 @@ func (s *simulation) submitAttempt(of *request, kind lifecycle.Kind, variant uin
 	content.variant = variant
 	data := codec.Append(nil, &content)
 	sent := &attempt{request: of, variant: variant, gateway: target, Request: lifecycle.Request{Kind: kind, Body: data,
-		Async: kind == lifecycle.KindExecute && s.HostileClients && !of.stream && s.drawPercent(10), Wait: s.drawDuration(0, time.Second),
+		Async: kind == lifecycle.KindExecute && s.AdversarialClients && !of.stream && s.drawPercent(10), Wait: s.drawDuration(0, time.Second),
 		Attempt: protocol.Attempt{Tenant: of.tenant, Key: protocol.KeyID(of.tenant), Model: 1, RequestID: of.id, BodyHash: xxh3.Hash(data),
 			Size: protocol.RequestSize{BodyBytes: 100, PromptTokens: 25, MaxTokens: 16}, Stream: of.stream,
 			GeneratedID: of.generatedID && len(of.attempts) == 0}}}

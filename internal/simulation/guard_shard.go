@@ -45,7 +45,7 @@ func (g *guard) openShard(id protocol.ShardID) {
 
 func (h *shardHost) archiveGeneration(_ uint64, table *requestid.Table, pruneThrough protocol.Window) {
 	h.generations = append(h.generations, generation{table, pruneThrough})
-	for _, entry := range table.Entries() {
+	for _, entry := range table.CopyEntries() {
 		h.archive.Put(&entry)
 	}
 }
@@ -144,7 +144,7 @@ func (l *shardLeadership) drawProposals() {
 		for index := range request.Attempts {
 			proposal := &l.batch.Proposals[position]
 			switch position++; {
-			case !l.HostileLearner || behavior == 0:
+			case !l.AdversarialLearner || behavior == 0:
 			case behavior == 1:
 				*proposal = protocol.Proposal{Present: true}
 			case behavior == 2:
@@ -183,7 +183,7 @@ func (l *shardLeadership) finishStep(stopReplies []*protocol.StopReply) {
 	for _, entry := range output.Entries {
 		l.replica.propose(l.epoch, entry)
 	}
-	if scheduler := l.leader.Scheduler(); scheduler != nil && l.leadership == l && l.now-l.lastReport >= shard.ReportInterval {
+	if scheduler := l.leader.GetScheduler(); scheduler != nil && l.leadership == l && l.now-l.lastReport >= shard.ReportInterval {
 		l.lastReport = l.now
 		scheduler.TakeFeed(now)
 		l.router.RouteShardReport(&protocol.ShardReport{Shard: l.id, PlansVersion: l.ledger.PlansVersion, Demand: scheduler.GetDemand()})

@@ -77,12 +77,12 @@ func (s *simulation) runFor(duration time.Duration) {
 	s.now = end
 }
 
-// waitUntil runs until findObstacle returns "", and reports a violation if that takes longer than timeout.
-func (s *simulation) waitUntil(timeout time.Duration, findObstacle func() string) {
+// waitUntil runs until getUnmetCondition returns "", and reports a violation if that takes longer than timeout.
+func (s *simulation) waitUntil(timeout time.Duration, getUnmetCondition func() string) {
 	deadline := s.now + timeout
-	for obstacle := findObstacle(); obstacle != ""; obstacle = findObstacle() {
+	for unmetCondition := getUnmetCondition(); unmetCondition != ""; unmetCondition = getUnmetCondition() {
 		if s.now > deadline {
-			s.history.fail(Liveness, "after %v without faults: %s", timeout, obstacle)
+			s.history.fail(Liveness, "after %v without faults: %s", timeout, unmetCondition)
 		}
 		s.runFor(50 * time.Millisecond)
 	}

@@ -64,8 +64,8 @@ type Scenario struct {
 	Floors                     []uint32
 	TenantCount, BestEffortRPS int
 	// LoadFactors are the multiples of its floor, or of BestEffortRPS, that a tenant may offer in a second.
-	LoadFactors                    []float64
-	HostileClients, HostileLearner bool
+	LoadFactors                            []float64
+	AdversarialClients, AdversarialLearner bool
 
 	WorkerSlots, WorkerCapacityRPS uint32
 	ServiceTime, CancelDelay       time.Duration
@@ -83,7 +83,7 @@ func DrawScenario(seed uint64) Scenario {
 		ShardCount: drawElement(s, 1, 1, 2, 3), VoterCount: drawElement(s, 3, 3, 3, 3, 3, 5), GatewayCount: 2 + s.random.IntN(2), WorkerCount: 1 + s.random.IntN(5),
 		NetworkDelay: s.drawDuration(50*time.Microsecond, time.Millisecond), DiskDelay: s.drawDuration(100*time.Microsecond, 3*time.Millisecond),
 		Duration: 7 * time.Second, BestEffortRPS: 2 + s.random.IntN(8), LoadFactors: []float64{0.3, 1, 1, 2},
-		HostileClients: true, HostileLearner: s.drawPercent(70), WorkerSlots: uint32(1 + s.random.IntN(4)),
+		AdversarialClients: true, AdversarialLearner: s.drawPercent(70), WorkerSlots: uint32(1 + s.random.IntN(4)),
 		CancelDelay: drawElement(s, 0, 20*time.Millisecond, time.Second, -time.Second),
 		Settings: catalog.Settings{RequestTimeout: drawElement(s, 2*time.Second, 10*time.Minute, 10*time.Minute),
 			QueueTimeout: drawElement(s, time.Second, 3*time.Second), RequestIDRetention: 24 * time.Hour},

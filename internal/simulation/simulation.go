@@ -212,7 +212,7 @@ func (s *simulation) startCluster() {
 
 func (s *simulation) runLoad() {
 	if s.Mode == NoFaults { // The measured interval has only windows with contracts.
-		s.runFor(s.history.getCatalog().Plans.Latest().From.Start().Sub(origin) - s.now)
+		s.runFor(s.history.getCatalog().Plans.GetLatest().From.Start().Sub(origin) - s.now)
 	}
 	for _, counted := range slices.Concat(s.machines[:]...) {
 		counted.traffic = Traffic{Connections: counted.traffic.Connections}
@@ -249,7 +249,7 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 	clusterTime := s.findLeader(protocol.ControlGroup).readClusterTime()
 	window, margin := clusterTime.Window()+1, 100*time.Millisecond
 	s.runFor(window.Start().Sub(clusterTime) + margin)
-	healedAt, s.HostileClients = s.now, false
+	healedAt, s.AdversarialClients = s.now, false
 	plan := s.history.getCatalog().Plans.At(window)
 	oldExecutions := s.history.executions
 	var probes []*attempt
@@ -300,10 +300,10 @@ func (s *simulation) findUnfinishedWork() string {
 			return fmt.Sprintf("ticket %d-%d is open", log.shard, index+1)
 		}
 		leader := s.findLeader(log.shard.Group())
-		if leader == nil || leader.shards[log.shard].leadership == nil || leader.shards[log.shard].leadership.leader.Scheduler() == nil {
+		if leader == nil || leader.shards[log.shard].leadership == nil || leader.shards[log.shard].leadership.leader.GetScheduler() == nil {
 			return fmt.Sprintf("shard %d has no leader%s", log.shard, s.describeReplicas(log.shard.Group()))
 		}
-		for _, state := range leader.shards[log.shard].leadership.leader.Scheduler().GetWorkerStates() {
+		for _, state := range leader.shards[log.shard].leadership.leader.GetScheduler().GetWorkerStates() {
 			if state.Assigned > 0 {
 				return fmt.Sprintf("shard %d strands a slot: %+v", log.shard, state)
 			}

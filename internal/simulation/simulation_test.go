@@ -89,9 +89,9 @@ func TestSameSeedGivesSameTrace(t *testing.T) {
 	assert.Len(t, hashes, 10)
 }
 
-func TestPlantedBugsAreFound(t *testing.T) {
+func TestInjectedBugsAreFound(t *testing.T) {
 	const maxSeedCount = 1000
-	for name, planted := range map[string]struct {
+	for name, injected := range map[string]struct {
 		bug      simulation.Bug
 		expected simulation.Promise
 	}{
@@ -105,14 +105,14 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(maxSeedCount) {
 				scenario := simulation.DrawScenario(seed)
-				scenario.Bug = planted.bug
-				if violation := simulation.Run(scenario).Violation; violation != nil && violation.Promise == planted.expected {
+				scenario.Bug = injected.bug
+				if violation := simulation.Run(scenario).Violation; violation != nil && violation.Promise == injected.expected {
 					t.Logf("seed %d: %v", seed, violation)
 					require.Nil(t, simulation.Run(simulation.DrawScenario(seed)).Violation, "seed %d without the bug", seed)
 					return
 				}
 			}
-			t.Fatalf("none of %d seeds violates %s", maxSeedCount, planted.expected)
+			t.Fatalf("none of %d seeds violates %s", maxSeedCount, injected.expected)
 		})
 	}
 }

@@ -8,13 +8,13 @@ import (
 	"testing"
 )
 
-// SkipOnError ends the test if err is not nil. remedy says how to provide what is missing.
-func SkipOnError(t testing.TB, err error, remedy string) {
+// SkipOnError ends the test if err is not nil. installHint says how to provide what is missing.
+func SkipOnError(t testing.TB, err error, installHint string) {
 	t.Helper()
 	if err != nil && os.Getenv("CI") != "" {
-		t.Fatalf("%v: %s", err, remedy)
+		t.Fatalf("%v: %s", err, installHint)
 	} else if err != nil {
-		t.Skipf("%v: %s", err, remedy)
+		t.Skipf("%v: %s", err, installHint)
 	}
 }
 

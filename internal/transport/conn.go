@@ -118,10 +118,10 @@ func (r Raw) Code(c *codec.Coder) { codec.Array(c, r) }
 // Enqueue encodes a frame into the output buffer, for a later Flush or FlushSoon.
 func (c *Conn) Enqueue(frame protocol.Frame, message codec.Codable) {
 	c.mutex.Lock()
-	start := len(c.encoder.Buffer())
-	c.encoder = codec.NewEncoder(append(c.encoder.Buffer(), 0, 0, 0, 0, byte(frame)))
+	start := len(c.encoder.GetBuffer())
+	c.encoder = codec.NewEncoder(append(c.encoder.GetBuffer(), 0, 0, 0, 0, byte(frame)))
 	message.Code(&c.encoder)
-	buffer := c.encoder.Buffer()
+	buffer := c.encoder.GetBuffer()
 	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-headerBytes))
 	c.mutex.Unlock()
 }
@@ -132,7 +132,7 @@ func (c *Conn) Flush() {
 	c.flushMutex.Lock()
 	defer c.flushMutex.Unlock()
 	c.mutex.Lock()
-	output := c.encoder.Buffer()
+	output := c.encoder.GetBuffer()
 	c.encoder, c.scheduled = codec.NewEncoder(c.spare[:0]), false
 	c.mutex.Unlock()
 	c.spare = retainBuffer(output)
@@ -164,8 +164,8 @@ func (c *Conn) Send(frame protocol.Frame, message codec.Codable) {
 	c.FlushSoon()
 }
 
-// Backlog returns the count of flushed bytes that the kernel has not accepted.
-func (c *Conn) Backlog() int { return int(c.socket.backlog.Load()) }
+// GetBacklog returns the count of flushed bytes that the kernel has not accepted.
+func (c *Conn) GetBacklog() int { return int(c.socket.backlog.Load()) }
 
 // Close closes the connection and drops unsent output. Read then returns an error.
 func (c *Conn) Close() { _ = c.socket.Close() }

@@ -62,7 +62,7 @@ func (e *Endpoint) dial(ctx context.Context, address string, role pki.Role, labe
 	if err != nil {
 		return nil, err
 	}
-	conn, _, err := e.handshake(ctx, raw, tls.Client, e.Credentials.ClientConfig(role), label)
+	conn, _, err := e.handshake(ctx, raw, tls.Client, e.Credentials.GetClientConfig(role), label)
 	return conn, err
 }
 

@@ -42,7 +42,7 @@ func TestFramesKeepOrderThroughABacklog(t *testing.T) {
 		conn.Enqueue(protocol.FrameChunk, transport.Raw(bytes.Repeat([]byte{byte(index)}, 2000*index)))
 		conn.Flush()
 	}
-	require.Positive(t, conn.Backlog())
+	require.Positive(t, conn.GetBacklog())
 	close(release)
 	for index := range 200 {
 		_, payload, err := conn.Read()

@@ -85,7 +85,7 @@ func CodeEntries(c *codec.Coder, entries *[]Entry) {
 		codec.Uint(c, &entry.Term)
 		codec.Uint(c, &entry.Kind)
 		codec.Bytes(c, &entry.Data)
-		if c.Decoding() {
+		if c.IsDecoding() {
 			entry.Index = index
 			index++
 		}

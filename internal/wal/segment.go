@@ -95,7 +95,7 @@ func encodeSegmentBody(writer io.Writer, entries []Entry) error {
 		compressed = getEncoder().EncodeAll(plain, compressed[:0])
 		prefixed := codec.NewEncoder(plain[:0])
 		codec.Bytes(&prefixed, &compressed)
-		if _, err := writer.Write(prefixed.Buffer()); err != nil {
+		if _, err := writer.Write(prefixed.GetBuffer()); err != nil {
 			return err
 		}
 	}
@@ -125,7 +125,7 @@ func decodeSegment(data []byte) (header segmentHeader, entries []Entry, err erro
 		return header, nil, err
 	}
 	var size int64
-	for decoder := codec.NewDecoder(body.Bytes()); decoder.Remaining() > 0; {
+	for decoder := codec.NewDecoder(body.Bytes()); decoder.GetRemaining() > 0; {
 		var compressed []byte
 		codec.Bytes(&decoder, &compressed)
 		block, err := decodeBlock(compressed)

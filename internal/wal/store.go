@@ -240,8 +240,8 @@ func (s *Store) Maintain(ctx context.Context) error {
 	return errors.Join(s.prepareSpareFile(ctx), s.UpdateWatermark(ctx))
 }
 
-// Rotated delivers a value after Append has switched to the prepared hot file.
-func (s *Store) Rotated() <-chan struct{} { return s.rotated }
+// GetRotationSignal delivers a value after Append has switched to the prepared hot file.
+func (s *Store) GetRotationSignal() <-chan struct{} { return s.rotated }
 
 // GetFreeBytes returns the available space of the file system, or zero if it is unknown.
 func (s *Store) GetFreeBytes() uint64 {

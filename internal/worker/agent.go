@@ -150,7 +150,7 @@ func (p *peer) handleFrame(frame protocol.Frame, payload []byte) error {
 	case role == pki.RoleGateway && frame == protocol.FrameDispatch:
 		// codec.Decode would allocate a decoder for each request.
 		p.decoder = codec.NewDecoder(payload)
-		if p.dispatch.Code(&p.decoder); p.decoder.Err() != nil || p.decoder.Remaining() > 0 {
+		if p.dispatch.Code(&p.decoder); p.decoder.Err() != nil || p.decoder.GetRemaining() > 0 {
 			return codec.ErrMalformed
 		}
 		host.HandleDispatch(now, p.session, &p.dispatch)

@@ -36,7 +36,7 @@ const (
 // Replica is the part of *replication.Group that the handler uses.
 type Replica interface {
 	ReadIndex(context.Context) (uint64, error)
-	Status() replication.Status
+	GetStatus() replication.Status
 	Flush(context.Context) error
 }
 
@@ -177,7 +177,7 @@ func (h *handler) refreshListing(ctx context.Context, group uint32, through uint
 func waitUntilReadable(ctx context.Context, replica Replica, index uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	for status := replica.Status(); status.Applied < index || status.Recovering; status = replica.Status() {
+	for status := replica.GetStatus(); status.Applied < index || status.Recovering; status = replica.GetStatus() {
 		if status.Recovering || ctx.Err() != nil {
 			return fmt.Errorf("the replica is catching up: it has applied index %d of %d", status.Applied, index)
 		}

@@ -31,8 +31,8 @@ func (r replica) ReadIndex(context.Context) (uint64, error) {
 	}
 	return r.lastIndex, nil
 }
-func (r replica) Status() replication.Status { return replication.Status{Applied: r.lastIndex} }
-func (replica) Flush(context.Context) error  { return nil }
+func (r replica) GetStatus() replication.Status { return replication.Status{Applied: r.lastIndex} }
+func (replica) Flush(context.Context) error     { return nil }
 
 func writeHistory(t *testing.T, duration time.Duration) string {
 	history, directory := audittest.NewHistory(2, 4, 2, 10), t.TempDir()

@@ -55,7 +55,7 @@ func TestProbeOfSilentRoutePingsFewGuards(t *testing.T) {
 	assert.Contains(t, pinged, session.route)
 }
 
-func TestHomesSpreadEvenlyOverGuardsThatLeadNoShard(t *testing.T) {
+func TestPreferredRelaysSpreadEvenlyOverGuardsThatLeadNoShard(t *testing.T) {
 	const gatewayCount, guardCount, shardCount = 3200, 24, 8
 	m := &Machine{now: time.Minute}
 	for index := range protocol.MemberID(guardCount) {
@@ -66,9 +66,9 @@ func TestHomesSpreadEvenlyOverGuardsThatLeadNoShard(t *testing.T) {
 	}
 	random, counts := rand.New(rand.NewPCG(1, 0)), map[protocol.MemberID]int{}
 	for range gatewayCount {
-		m.config.Incarnation, m.home = protocol.Incarnation(random.Uint64()), nil
-		m.updateHome()
-		counts[m.home.member]++
+		m.config.Incarnation, m.preferredRelay = protocol.Incarnation(random.Uint64()), nil
+		m.updatePreferredRelay()
+		counts[m.preferredRelay.member]++
 	}
 	require.Len(t, counts, guardCount-shardCount)
 	for member, count := range counts {
@@ -77,15 +77,15 @@ func TestHomesSpreadEvenlyOverGuardsThatLeadNoShard(t *testing.T) {
 	}
 }
 
-func TestGatewayReturnsToItsHomeAfterThatGuardRestarts(t *testing.T) {
+func TestGatewayReturnsToItsPreferredRelayAfterThatGuardRestarts(t *testing.T) {
 	h := newHarness(t, 8, RouteAuto)
-	home := h.getLastBatch().guard
-	h.HandleGuardDisconnect(h.time, home)
-	h.HandleGuardConnect(h.time, home)
+	preferredRelay := h.getLastBatch().guard
+	h.HandleGuardDisconnect(h.time, preferredRelay)
+	h.HandleGuardConnect(h.time, preferredRelay)
 	h.runFor(2 * steadyDuration)
-	require.NotSame(t, home, h.getLastBatch().guard)
-	h.runFor(2 * homeReviewInterval)
-	require.Same(t, home, h.getLastBatch().guard)
+	require.NotSame(t, preferredRelay, h.getLastBatch().guard)
+	h.runFor(2 * relayReviewInterval)
+	require.Same(t, preferredRelay, h.getLastBatch().guard)
 }
 
 func TestUnusedGuardsOfLargeClusterArePingedLessOften(t *testing.T) {

@@ -75,7 +75,7 @@ func (m *Machine) HandleCatalog(now time.Duration, guard *Guard, change *catalog
 		return
 	}
 	if f.copy.PlansVersion != m.catalog.PlansVersion {
-		m.targetDelay = getTargetDelay(f.copy.Plans.Latest())
+		m.targetDelay = getTargetDelay(f.copy.Plans.GetLatest())
 	}
 	m.catalog = f.copy
 	m.clock.AdvanceTo(now, m.catalog.Time)

@@ -47,7 +47,7 @@ type Guard struct {
 	// silentSince is the uptime of the oldest unanswered Ping, or 0.
 	silentSince time.Duration
 	avoidUntil  time.Duration
-	// steadyAt is the time from which the guard may be the home.
+	// steadyAt is the time from which the guard may be the preferred relay.
 	steadyAt time.Duration
 }
 
@@ -93,7 +93,7 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 	guard.member = pong.Member
 	if pong.Sent != 0 && guard.connected {
 		if guard.steadyAt == 0 {
-			m.nextHomeReview = now + steadyDuration // or the first guard to start would be every gateway's home
+			m.nextRelayReview = now + steadyDuration // or the first guard to start would be every gateway's preferred relay
 		}
 		if !m.isResponsive(guard) || pong.Time == 0 || pong.Time.Sub(pong.CatalogTime) > catalogSilenceTimeout {
 			guard.steadyAt = now + steadyDuration
@@ -229,9 +229,9 @@ func (m *Machine) chooseGuard(previous *Guard) *Guard {
 // findPreferredRoute returns the healthy guard that the routing names for the session, or nil.
 func (m *Machine) findPreferredRoute(s *session) *Guard {
 	if m.isRelaying() && m.now >= s.directUntil {
-		m.updateHome()
-		if m.home != nil {
-			return m.home
+		m.updatePreferredRelay()
+		if m.preferredRelay != nil {
+			return m.preferredRelay
 		}
 	} else if m.mustRelay(s) {
 		return nil

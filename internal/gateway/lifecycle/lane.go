@@ -17,14 +17,14 @@ const (
 	controlInterval = 50 * time.Millisecond
 	// congestedIntervals is the count of consecutive intervals over the target that lower the limit.
 	congestedIntervals = 2
-	// futileIntervals is the count of them that shows that shedding does not lower the delay.
-	futileIntervals = 40
+	// maxIneffectiveIntervals is the count of them that shows that shedding does not lower the delay.
+	maxIneffectiveIntervals = 40
 	// stallMultiple times the target without any decision stops further attempts. An election is shorter.
 	stallMultiple = 5
 	// inputAgeWeight counts the wait in a socket again for the decision and the outcome, which wait for the same processor.
 	inputAgeWeight = 3
-	// cautiousDuration is how long a congestion is expected to return.
-	cautiousDuration = 5 * time.Second
+	// slowIncreaseDuration is how long a congestion is expected to return.
+	slowIncreaseDuration = 5 * time.Second
 	// baselinePeriod is the time for which the fastest decision is remembered, at least.
 	baselinePeriod = 10 * time.Second
 	// The target is the shortest deadline over deadlineDivisor: P7 leaves a third of
@@ -80,9 +80,9 @@ type delayControl struct {
 	periodFastest, previousFastest time.Duration
 	intervalEnd, periodEnd         time.Duration
 	congestedCount                 int
-	// Before cautiousUntil, the limit rises quickly only to safeLimit, half of the one that was too high.
-	cautiousUntil time.Duration
-	safeLimit     int
+	// Before slowIncreaseUntil, the limit rises quickly only to safeLimit, half of the one that was too high.
+	slowIncreaseUntil time.Duration
+	safeLimit         int
 }
 
 func (c *delayControl) addSample(inputAge, decisionTime time.Duration) {
@@ -100,7 +100,7 @@ func (c *delayControl) takeStandingDelay(now time.Duration, l *lane) time.Durati
 	}
 	if now >= c.periodEnd {
 		// While the limit holds a queue near the target, a new baseline would absorb that queue.
-		if !l.hasRefused || c.congestedCount >= futileIntervals {
+		if !l.hasRefused || c.congestedCount >= maxIneffectiveIntervals {
 			c.previousFastest, c.periodFastest = c.periodFastest, c.fastest
 		}
 		c.periodEnd, l.hasRefused = now+baselinePeriod, false
@@ -130,7 +130,7 @@ func (c *delayControl) adjustLimit(now, target, longestWait time.Duration, l *la
 		if c.congestedCount++; c.congestedCount >= congestedIntervals {
 			c.lowerLimit(now, float64(target)/float64(delay), l)
 		}
-	case now >= c.cautiousUntil || l.limit < c.safeLimit:
+	case now >= c.slowIncreaseUntil || l.limit < c.safeLimit:
 		c.congestedCount, l.limit = 0, min(l.limit+l.limit/4, laneCapacity)
 	case delay <= target/2:
 		c.congestedCount, l.limit = 0, min(l.limit+l.limit/32+1, laneCapacity)
@@ -145,7 +145,7 @@ func (c *delayControl) lowerLimit(now time.Duration, factor float64, l *lane) {
 	if c.congestedCount == congestedIntervals {
 		c.safeLimit = used / 2
 	}
-	l.limit, c.cautiousUntil = max(int(min(max(factor, 0.5), 0.9)*float64(used)), minLaneLimit), now+cautiousDuration
+	l.limit, c.slowIncreaseUntil = max(int(min(max(factor, 0.5), 0.9)*float64(used)), minLaneLimit), now+slowIncreaseDuration
 }
 
 // getTargetDelay returns the standing delay that the contracts tolerate in admission.

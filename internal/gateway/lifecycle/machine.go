@@ -36,7 +36,7 @@ const (
 	RouteAuto Routing = iota
 	// RouteDirect sends each shard's batches straight to its leader.
 	RouteDirect
-	// RouteRelay sends all batches to one home guard, which relays them.
+	// RouteRelay sends all batches to one preferred guard, which relays them.
 	RouteRelay
 )
 
@@ -104,13 +104,13 @@ type Machine struct {
 	hasPendingItems                 bool
 	stopping                        bool
 
-	guards []*Guard
-	home   *Guard
-	// nextHomeReview is the time at which a steady home may be replaced by a better one.
-	nextHomeReview time.Duration
-	follower       follower
-	catalog        *catalog.Catalog
-	sessions       []*session // by shard
+	guards         []*Guard
+	preferredRelay *Guard
+	// nextRelayReview is the time at which a steady preferred relay may be replaced by a better one.
+	nextRelayReview time.Duration
+	follower        follower
+	catalog         *catalog.Catalog
+	sessions        []*session // by shard
 
 	lastHandle uint64
 	requests   handleTable

@@ -142,7 +142,7 @@ func (m *Machine) leaveRoute(s *session) {
 	}
 	if next != s.route {
 		s.directUntil = m.now + directDuration
-		// A relay that still carries other shards stays the home, or their sessions would all be restated too.
+		// A relay that still carries other shards stays the preferred relay, or their sessions would all be restated too.
 		if !slices.ContainsFunc(m.sessions, func(other *session) bool {
 			return other.route == s.route && other.leader != s.route.member && other.repliedAt > probe.sentAt
 		}) {
@@ -167,7 +167,7 @@ func (m *Machine) avoidDeposedLeader(s *session) {
 		if guard.member != s.leader {
 			continue
 		}
-		if guard == m.home {
+		if guard == m.preferredRelay {
 			guard.steadyAt = m.now + steadyDuration
 		}
 		if len(s.probe.routes) > 0 && guard.silentSince != 0 {

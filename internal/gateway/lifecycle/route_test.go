@@ -31,8 +31,8 @@ func TestPausedLeaderRestatesNoSessionBeforeTheElection(t *testing.T) {
 
 func TestOneShardsTimeoutMovesNoOtherSession(t *testing.T) {
 	h := newRelayHarness(t, 0)
-	home := h.guards[1]
-	h.unacknowledging[home] = true
+	preferredRelay := h.guards[1]
+	h.unacknowledging[preferredRelay] = true
 	h.submit(newRequest(assuredTenant))
 	for range 300 {
 		for shard := protocol.ShardID(1); shard < 8; shard++ {
@@ -42,7 +42,7 @@ func TestOneShardsTimeoutMovesNoOtherSession(t *testing.T) {
 	}
 	require.EqualValues(t, 1, h.GetStatistics().RouteTimeouts)
 	for _, s := range h.sessions {
-		require.Equal(t, s.shard != 0, s.route == home, "shard %d", s.shard)
+		require.Equal(t, s.shard != 0, s.route == preferredRelay, "shard %d", s.shard)
 	}
 }
 

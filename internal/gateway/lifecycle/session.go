@@ -28,7 +28,7 @@ type session struct {
 	open     bool
 	reopenAt time.Duration
 	route    *Guard
-	// directUntil is the time until which the session avoids the home guard.
+	// directUntil is the time until which the session avoids the preferred relay.
 	directUntil time.Duration
 	epoch       uint64
 	// sentCount and replyCount are the next sequence numbers in each direction.

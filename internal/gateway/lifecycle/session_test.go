@@ -103,13 +103,13 @@ func TestReturningGuardDoesNotRelayBeforeItsPeersReachIt(t *testing.T) {
 	h := newHarness(t, 1, RouteRelay)
 	h.currentLeader = protocol.Leader{Term: 2, Member: 3}
 	h.runFor(2 * steadyDuration)
-	home, returning := h.getLastBatch().guard, h.guards[0]
-	require.Same(t, h.guards[1], home)
+	preferredRelay, returning := h.getLastBatch().guard, h.guards[0]
+	require.Same(t, h.guards[1], preferredRelay)
 	h.HandleGuardDisconnect(h.time, returning)
 	h.HandleGuardConnect(h.time, returning)
 	h.runFor(10 * time.Millisecond)
 	h.batches = nil
-	h.HandleGuardDisconnect(h.time, home)
+	h.HandleGuardDisconnect(h.time, preferredRelay)
 	h.runFor(steadyDuration - time.Second/2)
 	require.NotEmpty(t, h.batches)
 	for _, batch := range h.batches {

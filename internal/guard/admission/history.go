@@ -62,7 +62,7 @@ func (h *History) PrefetchKey(key *protocol.RequestKey) {
 // FindPrior returns the latest ticket of a request ID, given its entry in the archive.
 func (h *History) FindPrior(key protocol.RequestKey, archived *requestid.Entry) Prior {
 	if slot, open := h.ledger.FindSlotByKey(key); open {
-		return Prior{Open: &h.ledger.Tickets()[slot], Slot: slot}
+		return Prior{Open: &h.ledger.GetTickets()[slot], Slot: slot}
 	}
 	entry := h.ledger.ClosedTickets().Get(key)
 	for index := len(h.evicted) - 1; entry == nil && index >= 0; index-- {

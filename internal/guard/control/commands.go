@@ -88,7 +88,7 @@ func SetWorkerDrained(name string, drained, force bool) Command {
 		worker := current.Workers[index]
 		if drained && !force && worker.CountsAsCapacity() {
 			model := current.GetModel(worker.ModelID)
-			floorSum := max(model.FloorSumRPS, SumFloors(current.Plans.Latest().Contracts)[model.ID])
+			floorSum := max(model.FloorSumRPS, SumFloors(current.Plans.GetLatest().Contracts)[model.ID])
 			if remaining := model.LiveCapacityRPS - uint64(worker.CapacityRPS); remaining < floorSum {
 				return fmt.Errorf("draining worker %q leaves model %q %d requests/s for floors of %d; use --force to accept the shortfall",
 					name, model.Name, remaining, floorSum)

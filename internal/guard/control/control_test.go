@@ -94,11 +94,11 @@ func TestShortfallIsProRataAndEndsWithCapacity(t *testing.T) {
 	require.NoError(t, c.setFloors(250, 149, 1))
 	c.run(2 * time.Second)
 	require.Equal(t, []uint32{250, 149, 1}, c.getReservations(), "capacity equal to the floors covers them")
-	require.Zero(t, c.catalog.Models[0].ShortfallRPS())
+	require.Zero(t, c.catalog.Models[0].GetShortfallRPS())
 	c.alive[0] = false
 	c.run(1800 * time.Millisecond)
 	require.Equal(t, []uint32{187, 112, 1}, c.getReservations())
-	require.EqualValues(t, 100, c.catalog.Models[0].ShortfallRPS())
+	require.EqualValues(t, 100, c.catalog.Models[0].GetShortfallRPS())
 	c.alive[0] = true
 	c.run(control.StepInterval)
 	require.Equal(t, []uint32{250, 149, 1}, c.getReservations())
@@ -132,10 +132,10 @@ func TestPruneRevokesKeysAndPlainApplyKeepsTenants(t *testing.T) {
 	require.NoError(t, c.setFloors(10, 20))
 	require.NoError(t, c.step(control.CreateKeys([]catalog.Key{{Tenant: 2, Hash: catalog.HashSecret([]byte("secret"))}})))
 	require.NoError(t, c.step(control.ApplyTenants([]control.TenantSpec{{Name: "t0"}}, false)))
-	require.Len(t, c.catalog.Plans.Latest().Contracts, 2)
+	require.Len(t, c.catalog.Plans.GetLatest().Contracts, 2)
 	require.NotNil(t, c.catalog.Authenticate([]byte("secret")))
 	require.NoError(t, c.setFloors(10))
-	require.Len(t, c.catalog.Plans.Latest().Contracts, 1)
+	require.Len(t, c.catalog.Plans.GetLatest().Contracts, 1)
 	require.Nil(t, c.catalog.Authenticate([]byte("secret")))
 }
 

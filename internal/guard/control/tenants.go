@@ -47,7 +47,7 @@ type ContractSpec struct {
 // which window.
 func ApplyTenants(specs []TenantSpec, prune bool) Command {
 	return func(current *catalog.Catalog, change *catalog.Change) error {
-		latest := current.Plans.Latest()
+		latest := current.Plans.GetLatest()
 		ids, err := putTenants(current, change, specs, prune)
 		if err != nil {
 			return err
@@ -120,7 +120,7 @@ const minBalancedFloorRPS = 100_000
 // lowest sum of floors for one with a contract, the lowest load otherwise.
 func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.ShardID {
 	floorSums, tenantLoads := make([]uint64, len(current.Shards)), estimateLoads(current)
-	for _, contract := range current.Plans.Latest().Contracts {
+	for _, contract := range current.Plans.GetLatest().Contracts {
 		floorSums[current.GetTenant(contract.Tenant).Shard] += uint64(contract.FloorRPS)
 	}
 	var order []int
@@ -186,12 +186,12 @@ func estimateLoads(current *catalog.Catalog) []uint64 {
 // buildContracts returns the next plan's contracts, each with its previous reservation.
 func buildContracts(current *catalog.Catalog, change *catalog.Change, specs []TenantSpec, ids []protocol.TenantID,
 	prune bool) ([]catalog.Contract, error) {
-	latest := current.Plans.Latest()
+	latest := current.Plans.GetLatest()
 	var contracts []catalog.Contract
 	for index, tenant := range specs {
 		for position, spec := range tenant.Contracts {
 			contract := catalog.Contract{Tenant: ids[index], Model: ensureModel(current, change, spec.Model), FloorRPS: spec.FloorRPS,
-				Deadline: spec.Deadline, Burst: cmp.Or(spec.Burst, catalog.DefaultBurst(spec.FloorRPS)),
+				Deadline: spec.Deadline, Burst: cmp.Or(spec.Burst, catalog.GetDefaultBurst(spec.FloorRPS)),
 				MaxRequestBytes: cmp.Or(spec.MaxRequestBytes, catalog.DefaultMaxRequestBytes), MaxRequestTokens: spec.MaxRequestTokens}
 			if spec.Model == "" || len(spec.Model) > protocol.MaxNameBytes || contract.Model == 0 ||
 				slices.ContainsFunc(tenant.Contracts[:position], func(other ContractSpec) bool { return other.Model == spec.Model }) {

@@ -37,7 +37,7 @@ func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []ca
 	if isIncreasePending(current) { // Holds apply to all plans, so those of this change would delay that increase.
 		return nil, ErrDeferred
 	}
-	next, previous, plan := current.Apply(change), current.Plans.Latest(), *change.Plans.Latest()
+	next, previous, plan := current.Apply(change), current.Plans.GetLatest(), *change.Plans.GetLatest()
 	isRaised := map[protocol.ModelID]bool{}
 	for _, contract := range plan.Contracts {
 		if before := previous.FindContract(contract.Tenant, contract.Model); before == nil || before.FloorRPS < contract.FloorRPS {
@@ -72,7 +72,7 @@ func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []ca
 
 // isIncreasePending reports whether the latest plan has a floor that capacity covers, but that waits for a hold.
 func isIncreasePending(current *catalog.Catalog) bool {
-	contracts := current.Plans.Latest().Contracts
+	contracts := current.Plans.GetLatest().Contracts
 	floorSums := SumFloors(contracts)
 	return slices.ContainsFunc(contracts, func(contract catalog.Contract) bool {
 		return contract.ReservedRPS < contract.FloorRPS && floorSums[contract.Model] <= current.GetModel(contract.Model).LiveCapacityRPS

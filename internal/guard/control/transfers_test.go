@@ -25,11 +25,11 @@ func TestMovedFloorIsReservedBeforeItBegins(t *testing.T) {
 			for _, floors := range changes {
 				require.NoError(t, c.setFloors(floors...))
 			}
-			start := c.catalog.Plans.Latest().From.Start()
+			start := c.catalog.Plans.GetLatest().From.Start()
 			require.LessOrEqual(t, start.Sub(c.now), 2*time.Second, "%s, offset %v", name, offset)
 			c.elect()
 			c.run(start.Sub(c.now) - 2*control.StepInterval)
-			require.EqualValues(t, 300, c.catalog.Plans.Latest().Contracts[1].ReservedRPS, "%s, offset %v", name, offset)
+			require.EqualValues(t, 300, c.catalog.Plans.GetLatest().Contracts[1].ReservedRPS, "%s, offset %v", name, offset)
 		}
 	}
 }
@@ -40,7 +40,7 @@ func TestChangeWaitsForAPendingIncreaseButNotForAShortfall(t *testing.T) {
 	require.ErrorIs(t, c.step(buildFloorChange(50, 300)), control.ErrDeferred)
 	c.alive[0] = false
 	c.run(2 * time.Second)
-	require.Positive(t, c.catalog.Models[0].ShortfallRPS())
+	require.Positive(t, c.catalog.Models[0].GetShortfallRPS())
 	require.NoError(t, c.step(buildFloorChange(50, 250)))
 }
 

@@ -128,11 +128,11 @@ func (r slotRange) divide(weights []float64, shard protocol.ShardID) slotRange {
 // allotSlots sets each worker.slots to its count in this shard's ranges of slotOrder. Shards thus
 // own whole workers except at the boundaries, and a change of weights moves only the boundaries.
 //
-// With rigid workers, the order begins with a reserved range for each shard's floors. Those depend on
+// With non-preemptive workers, the order begins with a reserved range for each shard's floors. Those depend on
 // the contracts alone and hold no pinned job, so a change of weights never hands a pinned slot to a floor.
 func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 	var reserved, ownReserved slotRange
-	if p.isSplit = len(weights) > 1 && slices.ContainsFunc(p.workers, func(w *worker) bool { return w.rigid }); p.isSplit {
+	if p.isSplit = len(weights) > 1 && slices.ContainsFunc(p.workers, func(w *worker) bool { return w.nonPreemptive }); p.isSplit {
 		reserves := make([]float64, len(weights))
 		for index := range min(len(reserves), len(p.sharesByShard)) {
 			reserves[index] = p.sharesByShard[index] * getReserveFactor(sumFloats(p.sharesByShard))
@@ -154,7 +154,7 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 		slots = slotRange{slots.to, slots.to + int64(w.declaredSlots)}
 		w.slots, w.lendable = slots.countCommon(ownReserved)+slots.countCommon(own), 0
 		w.isForeignUsable = w.slots < int32(w.declaredSlots)
-		if w.rigid && p.isSplit {
+		if w.nonPreemptive && p.isSplit {
 			w.lendable, w.isForeignUsable = slots.countCommon(own), slots.countCommon(reserved) > slots.countCommon(ownReserved)
 		}
 		if p.refreshWorker(w); w.slots > 0 {
@@ -184,7 +184,7 @@ func (p *pool) getDemand(now protocol.Time) protocol.Demand {
 	demand := protocol.Demand{Model: p.model, Borrowed: uint32(getCount(protocol.PriorityBorrowed)), BestEffort: p.listClaims(now)}
 	// Fluctuations go to other shards' workers. A larger step is reported at once.
 	deviation := math.Sqrt(p.conformingMean)
-	required := max(p.conformingMean, float64(getCount(protocol.PriorityConforming)-p.totals.stranded)-3*deviation) + deviation/2
+	required := max(p.conformingMean, float64(getCount(protocol.PriorityConforming)-p.totals.unavailableConforming)-3*deviation) + deviation/2
 	required /= 1 + p.overlap // A job in transit holds no slot.
 	if p.isSplit {
 		required = float64(p.reserve) // no job could be preempted, so the slots must be allotted before a step in load

@@ -38,7 +38,7 @@ func (s *Scheduler) SetCatalog(now protocol.Time, next *catalog.Catalog) {
 		s.updateSuspects(now)
 	}
 	for index := range next.Models {
-		s.getPool(next.Models[index].ID).shortfall = next.Models[index].ShortfallRPS() > 0
+		s.getPool(next.Models[index].ID).shortfall = next.Models[index].GetShortfallRPS() > 0
 	}
 }
 
@@ -144,11 +144,11 @@ func (s *Scheduler) updateContracts() {
 	}
 	for _, p := range s.pools {
 		p.updateLimits()
-		p.drained, p.isAllRigid = false, len(p.workers) > 0
+		p.drained, p.isAllNonPreemptive = false, len(p.workers) > 0
 		for _, w := range p.workers {
 			// A quarter of the deadline leaves the rest of the slack for the commits.
-			w.rigid = p.minDeadline > 0 && (s.config.Reclaim == ReclaimHeadroom || w.cancelDelay < 0 || w.cancelDelay > p.minDeadline/4)
-			p.isAllRigid = p.isAllRigid && w.rigid
+			w.nonPreemptive = p.minDeadline > 0 && (s.config.Reclaim == ReclaimHeadroom || w.cancelDelay < 0 || w.cancelDelay > p.minDeadline/4)
+			p.isAllNonPreemptive = p.isAllNonPreemptive && w.nonPreemptive
 		}
 	}
 }

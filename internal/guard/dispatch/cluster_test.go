@@ -192,9 +192,9 @@ func (c *cluster) startTenant(t *tenantState) {
 	if t.stop != 0 {
 		stop = t.stop
 	}
-	for at := t.start; t.clump > 0 && at < stop; at += time.Second {
-		for index := range t.clump {
-			c.schedule(at+time.Millisecond*time.Duration(index)/time.Duration(t.clump), func() { c.submitRequest(t) })
+	for at := t.start; t.burstSize > 0 && at < stop; at += time.Second {
+		for index := range t.burstSize {
+			c.schedule(at+time.Millisecond*time.Duration(index)/time.Duration(t.burstSize), func() { c.submitRequest(t) })
 		}
 	}
 	var arrive func()
@@ -221,7 +221,7 @@ func (t *tenantState) classify(now protocol.Time) (class protocol.Class, conform
 		return protocol.BestEffort, false
 	}
 	t.count++
-	t.tokens = min(t.tokens+getSecondsBetween(t.refilledAt, now)*float64(t.floorRPS), float64(catalog.DefaultBurst(t.floorRPS)))
+	t.tokens = min(t.tokens+getSecondsBetween(t.refilledAt, now)*float64(t.floorRPS), float64(catalog.GetDefaultBurst(t.floorRPS)))
 	if t.refilledAt = now; t.tokens < 1 {
 		return protocol.Assured, false
 	}

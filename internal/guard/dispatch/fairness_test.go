@@ -118,7 +118,7 @@ func TestLongInFloorRequestsLeaveSlotsToLightTenants(t *testing.T) {
 func TestSimultaneousBurstRunsOnlyWhatFits(t *testing.T) {
 	s := newScenario(fastCancel, shortCommit)
 	s.workers, s.measureFrom, s.runTime = 1, 0, 11*time.Second
-	s.addTenants(1, tenantSpec{clump: 500, stop: time.Second, size: newFixedSize(30 * time.Second)})
+	s.addTenants(1, tenantSpec{burstSize: 500, stop: time.Second, size: newFixedSize(30 * time.Second)})
 	c := s.run()
 	tenant := c.tenantResults[0]
 	assert.Equal(t, testSlots, c.maxRunning)
@@ -130,7 +130,7 @@ func TestSimultaneousBurstRunsOnlyWhatFits(t *testing.T) {
 func TestUnderstatedMaxTokensWinsNoMoreSlots(t *testing.T) {
 	s := newScenario(fastCancel, shortCommit)
 	s.workers, s.measureFrom = 1, 0
-	s.addTenants(1, tenantSpec{clump: 500, stop: time.Second, size: newFixedSize(30 * time.Second), statedTokens: 1})
+	s.addTenants(1, tenantSpec{burstSize: 500, stop: time.Second, size: newFixedSize(30 * time.Second), statedTokens: 1})
 	c := s.run()
 	assert.Equal(t, testSlots, c.maxRunning)
 	assert.Equal(t, testSlots, c.tenantResults[0].open)

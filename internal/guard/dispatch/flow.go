@@ -88,7 +88,7 @@ func (f *flow) getLoad(priority protocol.Priority) float64 {
 // those in transit, in a worker's queue, or stuck on a failed worker.
 func (f *flow) getSustainedSlots() float64 {
 	p := f.pool
-	factor := shareTolerance + float64(p.totals.stranded)/max(p.shareSum, 1e-9)
+	factor := shareTolerance + float64(p.totals.unavailableConforming)/max(p.shareSum, 1e-9)
 	if f.meanExecution > 0 {
 		factor += (p.overhead + f.meanWait) / max(p.nominal, f.meanExecution)
 	}
@@ -105,8 +105,8 @@ func (f *flow) accrueDebt(seconds float64) {
 
 // isProvisional reports whether a conforming job would take a slot beyond the share for an unknown time.
 func (f *flow) isProvisional(job *Job) bool {
-	firmCount := f.counts[protocol.PriorityConforming] + f.demotedCount - f.provisionalCount
-	return job.Features.Size.MaxTokens == 0 && float64(firmCount) >= shareTolerance*f.share
+	nonProvisionalCount := f.counts[protocol.PriorityConforming] + f.demotedCount - f.provisionalCount
+	return job.Features.Size.MaxTokens == 0 && float64(nonProvisionalCount) >= shareTolerance*f.share
 }
 
 // exceedsDeadline reports whether a job is expected to need more than the deadline. Other tenants' jobs

@@ -123,7 +123,7 @@ func (w *worker) watchJob(now protocol.Time, job *Job, maxWait time.Duration) {
 	default:
 		return
 	}
-	if w.rigid && p.allottedSlots < p.slotCount {
+	if w.nonPreemptive && p.allottedSlots < p.slotCount {
 		maxWait += toDuration(max(p.shortSeconds, 0)) // behind the short jobs of other shards
 	}
 	dueAt := now.Add(toDuration(seconds*w.getSlowdown()+3*p.overhead+0.01) + maxWait)
@@ -195,7 +195,7 @@ func (w *worker) recordOutcome(now protocol.Time, job *Job, outcome *protocol.Ou
 		return
 	}
 	w.failureCount, w.dueJob, w.congested, w.lastCompletion = 0, nil, false, now
-	if w.rigid && job.priority != protocol.PriorityConforming {
+	if w.nonPreemptive && job.priority != protocol.PriorityConforming {
 		w.adjustForeignLimit(outcome.WorkerQueue)
 	}
 	p, prompt := w.pool, job.Features.Size.PromptTokens

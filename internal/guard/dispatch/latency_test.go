@@ -81,7 +81,7 @@ func TestFloorsHoldWithMixedCancelDelays(t *testing.T) {
 
 func TestAnotherContractCannotDelayConformingRequests(t *testing.T) {
 	for name, other := range map[string]tenantSpec{
-		"whole floor in 1 ms":     {floorRPS: 800, clump: 800, size: drawInteractiveSize},
+		"whole floor in 1 ms":     {floorRPS: 800, burstSize: 800, size: drawInteractiveSize},
 		"ten times the floor":     {floorRPS: 800, rate: 8000, size: drawInteractiveSize},
 		"10 s requests":           {floorRPS: 100, rate: 100, size: newFixedSize(10 * time.Second)},
 		"10 s requests, unstated": {floorRPS: 800, rate: 800, size: newFixedSize(10 * time.Second), omitsMaxTokens: true},
@@ -156,7 +156,7 @@ func TestOverloadAddsLittleToConformingRequests(t *testing.T) {
 
 func TestWholeFloorInOneMillisecondCompletes(t *testing.T) {
 	runForEachSetup(t, func(t *testing.T, s *scenario) {
-		s.addTenants(1, tenantSpec{floorRPS: 1600, clump: 1600, start: s.measureFrom, size: drawInteractiveSize})
+		s.addTenants(1, tenantSpec{floorRPS: 1600, burstSize: 1600, start: s.measureFrom, size: drawInteractiveSize})
 		s.addTenants(3, tenantSpec{rate: 200, size: newFixedSize(30 * time.Second)})
 		c := s.run()
 		t.Log(&c.result)

@@ -79,20 +79,20 @@ func (a *adversary) propose(job *Job) protocol.Proposal {
 		proposal.Admit = job.Class == protocol.Assured
 		return proposal
 	}
-	// Conforming jobs go to slow and crowded workers; other jobs are packed onto the fast ones.
-	bestHarm := -1e9
+	// Conforming jobs go to slow and loaded workers; other jobs are packed onto the fast ones.
+	maxPenalty := -1e9
 	trial.Proposal.Present = true
 	for _, w := range p.workers {
 		trial.Proposal.Workers[0] = w.id
 		if accepted, _ := s.checkProposedWorkers(&trial, tier); accepted == nil {
 			continue
 		}
-		harm := float64(w.assigned+w.longCount) + 10*w.logRatio
+		penalty := float64(w.assigned+w.longCount) + 10*w.logRatio
 		if (int(w.id) <= a.slowCount) == job.Conforming {
-			harm += 100
+			penalty += 100
 		}
-		if harm > bestHarm {
-			bestHarm, proposal.Workers[0] = harm, w.id
+		if penalty > maxPenalty {
+			maxPenalty, proposal.Workers[0] = penalty, w.id
 		}
 	}
 	return proposal
@@ -177,7 +177,7 @@ func TestMonitorSwitchesToTheBaselineAndBack(t *testing.T) {
 			s.setLearnerFault(faultEnd, "none")
 			c := s.run()
 			assertLatencyFloor(t, c, contractCount)
-			// A hotspot passes every check while it is not followed, so it may relapse.
+			// A hotspot passes every check while it is not followed, so it may recur.
 			require.Contains(t, []int{2, 4}, len(c.modeSwitches))
 			assert.Contains(t, c.modeSwitches[0].reason, test.expectedReason)
 			assert.InDelta(t, faultStart+signalInterval, c.modeSwitches[0].at, float64(signalInterval+refreshInterval))
@@ -197,5 +197,5 @@ func TestMonitorDoesNotFollowAnAlternatingLearner(t *testing.T) {
 	}
 	c := s.run()
 	assertLatencyFloor(t, c, contractCount)
-	assert.Len(t, c.modeSwitches, 3, "after one relapse, the probation is longer than the good phases")
+	assert.Len(t, c.modeSwitches, 3, "after one repeated fallback, the probation is longer than the good phases")
 }

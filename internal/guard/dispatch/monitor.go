@@ -39,10 +39,10 @@ const (
 	signalInterval   = 500 * time.Millisecond
 	// signalExpiry discards a bad rate that has had too few samples since to be evaluated again.
 	signalExpiry = 10 * time.Second
-	// The probation before the learner returns doubles with each relapse within relapseInterval.
-	minProbation    = 2 * time.Second
-	maxProbation    = 16 * time.Second
-	relapseInterval = 10 * time.Second
+	// The probation before the learner returns doubles with each repeated fallback within recurrenceInterval.
+	minProbation       = 2 * time.Second
+	maxProbation       = 16 * time.Second
+	recurrenceInterval = 10 * time.Second
 	// windowEdge is how far the learner's clock may lag the arrival times.
 	windowEdge = 100 * time.Millisecond
 	// predictionFactor is how far an execution time may be from the predicted median.
@@ -127,7 +127,7 @@ func (m *monitor) enterFallback(now protocol.Time, reason string) {
 	if m.fallback && m.reason != reasonProbation {
 		return
 	}
-	if m.restoredAt != 0 && now.Sub(m.restoredAt) < relapseInterval {
+	if m.restoredAt != 0 && now.Sub(m.restoredAt) < recurrenceInterval {
 		m.probation = min(2*m.probation, maxProbation)
 	} else {
 		m.probation = minProbation

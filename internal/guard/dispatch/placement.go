@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	anyFree      = setFree | setFreeRigid
-	anyQueueable = setQueueable | setQueueableRigid
-	anyYielding  = setYielding | setYieldingRigid
+	anyFree      = setFree | setFreeNonPreemptive
+	anyQueueable = setQueueable | setQueueableNonPreemptive
+	anyYielding  = setYielding | setYieldingNonPreemptive
 
 	// minWorkerWait is the usual Placement.MaxWait. A rejection costs a commit, so it must be rare.
 	minWorkerWait = 250 * time.Millisecond
@@ -19,8 +19,8 @@ const (
 	maxHeadroomOverlap = 0.13
 	// maxLeaderWaitSeconds bounds a conforming job's wait for a free slot in the leader's queue.
 	maxLeaderWaitSeconds = 0.02
-	// crowdedSampleCount workers are compared for a conforming job that must wait for another assured job.
-	crowdedSampleCount = 6
+	// contendedSampleCount workers are compared for a conforming job that must wait for another assured job.
+	contendedSampleCount = 6
 	// provisionalFactor times the nominal execution time, and at least the deadline, is Placement.DemoteAfter.
 	provisionalFactor = 3
 	// The penalties exceed every other score of a worker.
@@ -74,9 +74,9 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 	allowed := ^setMask(0)
 	if job.length != lengthShort && !ownShare {
 		if p.totals.pinned >= p.getPinnedLimit() {
-			allowed &^= rigidSets | setLendable
+			allowed &^= nonPreemptiveSets | setLendable
 		} else if p.isSplit {
-			allowed &^= rigidSets
+			allowed &^= nonPreemptiveSets
 		}
 	}
 	lendable := setLendable & allowed
@@ -211,7 +211,7 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best
 		sampleCount = matchSampleCount
 	}
 	if job.priority == protocol.PriorityConforming && tier&(setClaimable|setBacklog) != 0 {
-		sampleCount = crowdedSampleCount
+		sampleCount = contendedSampleCount
 	}
 	var bestScore float32
 	// More samples are drawn only while every one so far is outside the subset, late or too slow.
@@ -270,7 +270,7 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 	if job.startsBy = 0; job.priority == protocol.PriorityConforming && w.sets&setClaimable != 0 {
 		job.startsBy = now.Add(placement.MaxWait)
 	}
-	if f := job.flow; job.priority == protocol.PriorityConforming && !w.rigid && f.isProvisional(job) {
+	if f := job.flow; job.priority == protocol.PriorityConforming && !w.nonPreemptive && f.isProvisional(job) {
 		placement.DemoteAfter = toDuration(max(f.deadline, provisionalFactor*p.nominal))
 		job.isProvisional = true
 		f.provisionalCount++
@@ -290,7 +290,7 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 	job.assignedAtStart = uint32(w.assigned)
 	s.scheduleReturn(now, job, queueWait)
 	if job.priority == protocol.PriorityConforming {
-		p.conformingPeak = max(p.conformingPeak, float64(p.counts[protocol.PriorityConforming]-p.totals.stranded))
+		p.conformingPeak = max(p.conformingPeak, float64(p.counts[protocol.PriorityConforming]-p.totals.unavailableConforming))
 	} else if job.Conforming && job.length != lengthLong {
 		w.demotedAt = now
 	} else if job.Class != protocol.Assured {
@@ -317,7 +317,7 @@ func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
 	if isUnbounded {
 		placement.MaxWait = toDuration(max(deadline/8, p.overhead))
 	}
-	if w.rigid || w.cancelDelay < 0 {
+	if w.nonPreemptive || w.cancelDelay < 0 {
 		return placement
 	}
 	const marginFraction = 0.05
@@ -359,6 +359,6 @@ func (w *worker) isWaitUnbounded(job *Job) bool {
 		return false
 	}
 	// With a long commit delay, an early preemption of another shard's job wastes more than the second assignment saves.
-	isForeign := w.sets&setForeign != 0 && !w.rigid && w.pool.overlap < maxHeadroomOverlap
+	isForeign := w.sets&setForeign != 0 && !w.nonPreemptive && w.pool.overlap < maxHeadroomOverlap
 	return w.sets&setBacklog != 0 || job.failsAt == 0 && (w.sets&setLendable != 0 || isForeign)
 }

@@ -28,11 +28,11 @@ type worker struct {
 	pool  *pool
 	sets  setMask
 	state workerState
-	// rigid is set if a cancelled job does not release its slot in time for the pool's shortest deadline.
-	rigid    bool
-	position int32 // in pool.workers, or -1
-	slots    int32 // this shard's allotment
-	assigned int32
+	// nonPreemptive is set if a cancelled job does not release its slot in time for the pool's shortest deadline.
+	nonPreemptive bool
+	position      int32 // in pool.workers, or -1
+	slots         int32 // this shard's allotment
+	assigned      int32
 	// counts splits assigned by priority; lasting counts the jobs that are not lengthShort.
 	counts, lasting [priorityCount]int32
 	// longCount and lightCount are the jobs of lengthLong, and those of light tenants.
@@ -41,7 +41,7 @@ type worker struct {
 	unboundedCount int32
 	// foreignLimit is how many jobs beyond slots, less 1, may use other shards' idle slots.
 	foreignLimit float32
-	// lendable is the part of slots, on a rigid worker of a split pool, that jobs may pin. An earlier owner's jobs may still do so.
+	// lendable is the part of slots, on a non-preemptive worker of a split pool, that jobs may pin. An earlier owner's jobs may still do so.
 	lendable int32
 	// isForeignUsable is set if another shard has slots here that return in time for a conforming job.
 	isForeignUsable bool
@@ -65,8 +65,8 @@ type poolTotals struct {
 	// returns nor can be preempted in time.
 	slots, assigned, free, pinned int32
 	slowSlots                     int32
-	// stranded counts the conforming jobs on all other workers.
-	stranded int32
+	// unavailableConforming counts the conforming jobs on all other workers.
+	unavailableConforming int32
 }
 
 // pool schedules one model.
@@ -76,9 +76,9 @@ type pool struct {
 	sets    workerSets
 	totals  poolTotals
 	layout
-	subsets    map[protocol.Incarnation]*subset
-	shortfall  bool
-	isAllRigid bool
+	subsets            map[protocol.Incarnation]*subset
+	shortfall          bool
+	isAllNonPreemptive bool
 	// suspectCount and isProbed follow catalog.Suspects.
 	suspectCount int
 	isProbed     bool
@@ -126,7 +126,7 @@ func (p *pool) refreshWorker(w *worker) {
 	var totals poolTotals
 	switch {
 	case w.position < 0:
-		totals.stranded = w.counts[protocol.PriorityConforming]
+		totals.unavailableConforming = w.counts[protocol.PriorityConforming]
 	case w.state == stateNormal:
 		if w.slots > 0 {
 			sets, totals = p.classifyNormalWorker(w)
@@ -135,7 +135,7 @@ func (p *pool) refreshWorker(w *worker) {
 			sets |= w.classifyForeignSlots()
 		}
 	default:
-		totals.stranded = w.counts[protocol.PriorityConforming]
+		totals.unavailableConforming = w.counts[protocol.PriorityConforming]
 		if w.state == stateSlow {
 			totals.slowSlots = w.slots
 		}
@@ -152,7 +152,7 @@ func (p *pool) refreshWorker(w *worker) {
 	p.totals.free += totals.free - w.totals.free
 	p.totals.pinned += totals.pinned - w.totals.pinned
 	p.totals.slowSlots += totals.slowSlots - w.totals.slowSlots
-	p.totals.stranded += totals.stranded - w.totals.stranded
+	p.totals.unavailableConforming += totals.unavailableConforming - w.totals.unavailableConforming
 	p.sets.update(w.position, w.sets, sets)
 	w.sets, w.totals = sets, totals
 }
@@ -160,7 +160,7 @@ func (p *pool) refreshWorker(w *worker) {
 func (p *pool) classifyNormalWorker(w *worker) (sets setMask, totals poolTotals) {
 	conforming, borrowed := w.counts[protocol.PriorityConforming], w.counts[protocol.PriorityBorrowed]
 	var pinned, pinnedBestEffort int32
-	if w.rigid {
+	if w.nonPreemptive {
 		pinnedBestEffort = w.lasting[protocol.PriorityBestEffort]
 		pinned = pinnedBestEffort + w.lasting[protocol.PriorityBorrowed]
 	}
@@ -172,15 +172,15 @@ func (p *pool) classifyNormalWorker(w *worker) (sets setMask, totals poolTotals)
 		if w.lendable == 0 || claimable {
 			sets |= setFree
 		}
-	} else if p.overlap > 0 && !w.congested && float64(w.assigned) < float64(w.slots)*(1+2*p.overlap)+1 && (claimable || !w.rigid) {
-		// On a rigid worker, a queued job may overtake a conforming job in transit,
+	} else if p.overlap > 0 && !w.congested && float64(w.assigned) < float64(w.slots)*(1+2*p.overlap)+1 && (claimable || !w.nonPreemptive) {
+		// On a non-preemptive worker, a queued job may overtake a conforming job in transit,
 		// which must then find another slot there.
 		sets |= setQueueable
 	}
 	if conforming+borrowed+pinnedBestEffort < w.slots {
 		sets |= setYielding
 	}
-	if w.rigid {
+	if w.nonPreemptive {
 		sets <<= 1
 	}
 	if isLendable {
@@ -315,7 +315,7 @@ func (p *pool) recordCompletion(now protocol.Time, job *Job, outcome *protocol.O
 // refresh decays the pool's measurements by one refreshInterval.
 func (p *pool) refresh(now protocol.Time) {
 	p.conformingPeak *= peakDecay
-	p.conformingMean += (float64(p.counts[protocol.PriorityConforming]-p.totals.stranded) - p.conformingMean) * conformingMeanGain
+	p.conformingMean += (float64(p.counts[protocol.PriorityConforming]-p.totals.unavailableConforming) - p.conformingMean) * conformingMeanGain
 	p.updateLimits()
 	p.updateReference()
 	p.resizeSubsets()

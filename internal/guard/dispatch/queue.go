@@ -116,7 +116,7 @@ func (p *pool) reorderFlow(f *flow, priority protocol.Priority) {
 }
 
 // reclassifyQueuedJobs moves the first jobs of each medium queue that the current measurements find
-// short. A new leader finds no job short, and on rigid workers only short jobs may ever get a slot.
+// short. A new leader finds no job short, and on non-preemptive workers only short jobs may ever get a slot.
 func (s *Scheduler) reclassifyQueuedJobs(now protocol.Time, p *pool) {
 	for priority := range p.lanes {
 		for _, entry := range slices.Clone(p.lanes[priority][lengthMedium]) {
@@ -227,7 +227,7 @@ func (p *pool) checkQueueRoom(now protocol.Time, job *Job) (hasRoom bool, shedFo
 		return float64(len(jobs)) < max(limit, minLightQueueLength) && wait < maxQueueAge, 0
 	}
 	hasRoom = float64(len(jobs)) < limit && wait < maxQueueAge
-	if p.isAllRigid && job.length != lengthShort && now.Sub(f.shortStartAt) < maxShedFor {
+	if p.isAllNonPreemptive && job.length != lengthShort && now.Sub(f.shortStartAt) < maxShedFor {
 		return hasRoom, 0 // shedding would also stop the tenant's short jobs, for which there are slots
 	}
 	return hasRoom, min(max(wait/3, minShedFor), maxShedFor)

@@ -65,8 +65,8 @@ type tenantSpec struct {
 	start, stop time.Duration
 	// modulate, if set, scales rate by a factor in [0, 1].
 	modulate func(elapsed time.Duration) float64
-	// clump requests arrive within 1 ms at the start of every second.
-	clump          int
+	// burstSize requests arrive within 1 ms at the start of every second.
+	burstSize      int
 	size           sizeFunc
 	omitsMaxTokens bool
 	// statedTokens, unless 0, is the MaxTokens that every request states, whatever it generates.
@@ -153,7 +153,7 @@ func (s *scenario) buildCatalog() *catalog.Catalog {
 		change.Tenants = append(change.Tenants, catalog.Tenant{ID: id, Name: fmt.Sprint(id), Shard: spec.shard, Weight: max(spec.weight, 1)})
 		if spec.floorRPS > 0 {
 			change.Plans[0].Contracts = append(change.Plans[0].Contracts, catalog.Contract{Tenant: id, Model: testModel,
-				FloorRPS: spec.floorRPS, ReservedRPS: spec.floorRPS, Deadline: testDeadline, Burst: catalog.DefaultBurst(spec.floorRPS)})
+				FloorRPS: spec.floorRPS, ReservedRPS: spec.floorRPS, Deadline: testDeadline, Burst: catalog.GetDefaultBurst(spec.floorRPS)})
 		}
 	}
 	return new(catalog.Catalog).Apply(change)

@@ -176,7 +176,7 @@ func TestLongJobsNeverPinTheReserveOfAnotherShard(t *testing.T) {
 	})
 }
 
-// On rigid workers, the contract's shard needs its lendable slots. On the others, overflow meets workers that are full of the long jobs.
+// On non-preemptive workers, the contract's shard needs its lendable slots. On the others, overflow meets workers that are full of the long jobs.
 func TestLongUnstatedRequestsDelayNoContractOnAnyShard(t *testing.T) {
 	for _, s := range []*scenario{newScenario(neverCancels, longCommit), newScenario(fastCancel, shortCommit)} {
 		s.seed = 15

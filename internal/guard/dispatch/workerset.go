@@ -6,24 +6,24 @@ import "math/bits"
 // take some kind of job, so that placement is a search for a set bit.
 type setMask uint16
 
-// Each of the first three sets has a twin, one bit higher, for rigid workers.
+// Each of the first three sets has a twin, one bit higher, for non-preemptive workers.
 const (
 	// setFree workers have a free slot.
 	setFree setMask = 1 << iota
-	setFreeRigid
+	setFreeNonPreemptive
 	// setQueueable workers have no free slot, but room in the queue that hides the commit delay.
 	setQueueable
-	setQueueableRigid
+	setQueueableNonPreemptive
 	// setYielding workers have a slot that a best-effort job releases in time.
 	setYielding
-	setYieldingRigid
+	setYieldingNonPreemptive
 	// setClaimable workers have a slot that a best-effort or borrowed job releases in time.
 	setClaimable
 	// setBacklog workers can queue a conforming job behind other conforming jobs.
 	setBacklog
 	// setForeign workers have slots of another shard, which a conforming job can preempt or wait for.
 	setForeign
-	// setForeignIdle workers are rigid, and have slots of another shard that seem idle.
+	// setForeignIdle workers are non-preemptive, and have slots of another shard that seem idle.
 	setForeignIdle
 	// setLendable workers have room in their worker.lendable slots.
 	setLendable
@@ -36,7 +36,7 @@ const (
 	setAssuredProbe
 	setCount = iota
 
-	rigidSets = setFreeRigid | setQueueableRigid | setYieldingRigid
+	nonPreemptiveSets = setFreeNonPreemptive | setQueueableNonPreemptive | setYieldingNonPreemptive
 )
 
 // workerSets is one bitmap for each set, indexed by worker.position.

@@ -25,7 +25,7 @@ type Snapshot struct {
 // Snapshot captures the ledger between two entries, without copying its request IDs.
 func (l *Ledger) Snapshot() *Snapshot {
 	return &Snapshot{Position: l.Position, plans: l.Plans, tickets: slices.Clone(l.tickets), accounts: slices.Clone(l.accounts),
-		gateways: l.copyGateways(), closed: l.closed.Chunks()}
+		gateways: l.copyGateways(), closed: l.closed.GetChunks()}
 }
 
 // Restore builds a ledger from an encoded Snapshot.
@@ -83,7 +83,7 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	codec.SliceFunc(c, &s.tickets, codeTicket)
 	codec.SliceFunc(c, &s.accounts, codeAccount)
 	codec.SliceFunc(c, &s.gateways, codeGateway)
-	if c.Decoding() {
+	if c.IsDecoding() {
 		s.closed = make([][]requestid.Entry, 1)
 		codec.Slice(c, &s.closed[0])
 		return

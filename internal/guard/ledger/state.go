@@ -141,9 +141,9 @@ func (l *Ledger) Clone() *Ledger {
 	return clone
 }
 
-// Tickets returns the ticket slots, free ones included. Like every pointer that
+// GetTickets returns the ticket slots, free ones included. Like every pointer that
 // the ledger returns, the slice is valid until the next Apply.
-func (l *Ledger) Tickets() []Ticket { return l.tickets }
+func (l *Ledger) GetTickets() []Ticket { return l.tickets }
 
 // OpenTicketCount returns the count of tickets without an outcome.
 func (l *Ledger) OpenTicketCount() int { return len(l.tickets) - len(l.freeSlots) }
@@ -180,8 +180,8 @@ func (l *Ledger) FindGateway(incarnation protocol.Incarnation) *Gateway {
 	return l.gateways[incarnation]
 }
 
-// Accounts returns every account, in order of creation.
-func (l *Ledger) Accounts() []Account { return l.accounts }
+// GetAccounts returns every account, in order of creation.
+func (l *Ledger) GetAccounts() []Account { return l.accounts }
 
 // FindAccount returns the index of the account of a tenant and model.
 func (l *Ledger) FindAccount(tenant protocol.TenantID, model protocol.ModelID) (uint32, bool) {

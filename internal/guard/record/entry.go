@@ -44,16 +44,16 @@ func (b *deltaBase) codeHeader(c *codec.Coder, header *Header) {
 func (b *deltaBase) codeRequestID(c *codec.Coder, requestID *[]byte) {
 	var id [16]byte
 	text := *requestID
-	if !c.Decoding() && requestid.ParseCanonicalUUID(text, &id) {
+	if !c.IsDecoding() && requestid.ParseCanonicalUUID(text, &id) {
 		text = nil
 	}
 	if codec.Bytes(c, &text); len(text) == 0 {
-		if codec.Array(c, id[:]); c.Decoding() {
+		if codec.Array(c, id[:]); c.IsDecoding() {
 			b.uuidText.Format(&id)
 			text = b.uuidText[:]
 		}
 	}
-	if c.Decoding() {
+	if c.IsDecoding() {
 		*requestID = text
 	}
 }
@@ -78,7 +78,7 @@ func (e *Encoder) Append(record Record) {
 }
 
 // Bytes returns the entry so far.
-func (e *Encoder) Bytes() []byte { return e.coder.Buffer() }
+func (e *Encoder) Bytes() []byte { return e.coder.GetBuffer() }
 
 // Decoder reads entries. The zero value is ready for Begin.
 type Decoder struct {
@@ -130,7 +130,7 @@ func (d *Decoder) NextBatch() []Record {
 }
 
 func (d *Decoder) decodeRecord(storage *recordStorage) Record {
-	if d.coder.Remaining() == 0 {
+	if d.coder.GetRemaining() == 0 {
 		return nil
 	}
 	var recordKind kind

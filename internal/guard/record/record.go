@@ -70,7 +70,7 @@ func (r *Decision) code(c *codec.Coder, base *deltaBase) {
 	codec.Uint(c, &attempt.Model)
 	codec.Uint(c, &attempt.Tenant)
 	key := uint64(attempt.Key)
-	if codec.Delta(c, &key, uint64(attempt.Tenant)); c.Decoding() {
+	if codec.Delta(c, &key, uint64(attempt.Tenant)); c.IsDecoding() {
 		attempt.Key, attempt.BodyHash, r.Proposal = protocol.KeyID(key), 0, protocol.Proposal{}
 	}
 	attempt.Size.Code(c)
@@ -148,7 +148,7 @@ type Plans struct {
 func (*Plans) getKind() kind { return kindPlans }
 func (r *Plans) code(c *codec.Coder, _ *deltaBase) {
 	codec.Uint(c, &r.Version)
-	if c.Decoding() {
+	if c.IsDecoding() {
 		r.Plans = nil // The ledger retains the previous record's slices.
 	}
 	codec.Slice(c, (*[]catalog.Plan)(&r.Plans))

@@ -64,7 +64,7 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 	case !isFresh && isDue(staleHandoverInterval):
 		// Its reservation lease would end, although a peer can still renew one.
 		successor, reason = findFresherVoter(state), "no contact with the control leader"
-	case isFresh && len(state.Catalog.Shards) > 1 && isDue(rebalanceInterval) && isPreferredReady && isReturnWorthwhile(state):
+	case isFresh && len(state.Catalog.Shards) > 1 && isDue(rebalanceInterval) && isPreferredReady && shouldReturnLeadership(state):
 		successor, reason = preferred, "preferred leader"
 	}
 	if successor == 0 || successor == state.Self {
@@ -74,8 +74,8 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 	return successor, reason
 }
 
-// isReturnWorthwhile reports whether a return to the preferred leader costs little, or relieves this guard.
-func isReturnWorthwhile(state *LeadershipState) bool {
+// shouldReturnLeadership reports whether a return to the preferred leader costs little, or relieves this guard.
+func shouldReturnLeadership(state *LeadershipState) bool {
 	return state.OpenTicketCount < shard.BusyTicketCount || slices.ContainsFunc(state.Catalog.Shards, func(other catalog.Shard) bool {
 		return other.ID != state.Shard && state.GetLeader(other.ID.Group()) == state.Self
 	})

@@ -138,7 +138,7 @@ func benchmarkStages(b *testing.B, rate, attemptCount int) {
 			leader.Begin(now, benchmarkStep, current)
 			leader.HandleBatch(&batch)
 			draft = leader.End()
-			leader.Scheduler().TakeFeed(now)
+			leader.GetScheduler().TakeFeed(now)
 		})
 		timeStage("encode", func() { output = draft.Encode() })
 		timeStage("apply", func() {

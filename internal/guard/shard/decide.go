@@ -124,7 +124,7 @@ func (l *Leader) admitsBestEffort(id protocol.ModelID) bool {
 	model := l.catalog.GetModel(id)
 	// After an election the lease may come from the log, while this replica's catalog predates a shortfall.
 	isCurrent := l.catalog.PlansVersion >= l.ledger.PlansVersion && l.ledger.Time.Sub(l.catalog.Time) <= catalog.ReservationLease
-	return isCurrent && !l.ShedBestEffort && l.elapsed >= l.recoveryEnd && model != nil && model.ShortfallRPS() == 0
+	return isCurrent && !l.ShedBestEffort && l.elapsed >= l.recoveryEnd && model != nil && model.GetShortfallRPS() == 0
 }
 
 // getOverride returns the first reason why the decision differs from its proposal.
@@ -173,7 +173,7 @@ func (l *Leader) replyUsage(to *session, query protocol.Query) {
 	reply := protocol.UsageReply{Handle: query.Handle}
 	for _, model := range l.catalog.Models {
 		if account, found := l.ledger.FindAccount(query.Key.Tenant(), model.ID); found {
-			for class, usage := range l.ledger.Accounts()[account].Usage {
+			for class, usage := range l.ledger.GetAccounts()[account].Usage {
 				if usage.Requests > 0 {
 					reply.Rows = append(reply.Rows, protocol.UsageRow{Model: model.ID, Class: protocol.Class(class), Usage: usage})
 				}

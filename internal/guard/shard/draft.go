@@ -98,13 +98,13 @@ func (d *Draft) encodeReplies() []Reply {
 		updates := reply.Updates
 		for frame := range countReplyFrames(&reply.ShardReply) {
 			reply.Updates = updates[frame*maxReplyUpdates : min((frame+1)*maxReplyUpdates, len(updates))]
-			start := len(coder.Buffer())
+			start := len(coder.GetBuffer())
 			reply.Code(&coder)
-			replies = append(replies, Reply{Gateway: reply.Gateway, Via: reply.via, Payload: slices.Clip(coder.Buffer()[start:])})
+			replies = append(replies, Reply{Gateway: reply.Gateway, Via: reply.via, Payload: slices.Clip(coder.GetBuffer()[start:])})
 			reply.Sequence, reply.Usage = reply.Sequence+1, nil
 		}
 		reply.Updates = updates
 	}
-	d.replyBytes = len(coder.Buffer())
+	d.replyBytes = len(coder.GetBuffer())
 	return replies
 }

@@ -37,7 +37,7 @@ type fixture struct {
 func newFixture(t *testing.T, generationSize int) *fixture {
 	f := &fixture{t: t, config: shard.Config{GenerationSize: generationSize}, now: 1_800_000_000e6, catalog: new(catalog.Catalog), committed: ledger.New()}
 	f.committed.OnEvict = func(_ uint64, table *requestid.Table, _ protocol.Window) {
-		for _, entry := range table.Entries() {
+		for _, entry := range table.CopyEntries() {
 			f.archive.Put(&entry)
 		}
 	}

@@ -85,9 +85,9 @@ func NewLeader(config Config, working *ledger.Ledger) *Leader {
 	return l
 }
 
-// Scheduler returns the scheduler, for its feed and its reports between steps.
+// GetScheduler returns the scheduler, for its feed and its reports between steps.
 // It is nil until the first step that has a lease.
-func (l *Leader) Scheduler() *dispatch.Scheduler {
+func (l *Leader) GetScheduler() *dispatch.Scheduler {
 	if l.catalog == nil {
 		return nil
 	}

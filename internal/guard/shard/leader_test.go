@@ -167,7 +167,7 @@ func TestDelayedAttemptWithGeneratedIDIsLookedUp(t *testing.T) {
 	assert.Equal(t, ticket.Decision, f.send(1, request{Attempts: attempts{delayed}})[0].Decision)
 }
 
-func TestWatchOfSupersededTicketGetsNoInventedOutcome(t *testing.T) {
+func TestWatchOfSupersededTicketGetsNoUnloggedOutcome(t *testing.T) {
 	f := newFixture(t, shard.DefaultGenerationSize)
 	ticket := f.admit(1, "a")
 	f.run(4 * time.Second)

@@ -43,7 +43,7 @@ func (l *Leader) prefetchReports(batch *Batch) {
 	}
 	if len(later) > 2 {
 		if slot, found := l.ledger.FindSlot(later[2].Ticket); found {
-			l.ledger.PrefetchKey(&l.ledger.Tickets()[slot].Key)
+			l.ledger.PrefetchKey(&l.ledger.GetTickets()[slot].Key)
 			l.getTicket(slot).job.PrefetchFinish()
 		}
 	}

@@ -30,7 +30,7 @@ type probeState struct {
 // sweepTickets reviews the share of the tickets that is due after step, and so also finds the workers' watermarks.
 func (l *Leader) sweepTickets(step time.Duration) {
 	const prefetchDistance = 6
-	states := l.ledger.Tickets()
+	states := l.ledger.GetTickets()
 	for count := min(int(int64(len(states))*int64(step)/int64(sweepPeriod))+1, len(states)); count > 0; count-- {
 		if l.sweepSlot == len(states) {
 			l.finishSweep()

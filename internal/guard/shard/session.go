@@ -16,13 +16,13 @@ const (
 
 // session is the leader's side of a gateway's session; see protocol.SessionHeader.
 type session struct {
-	reply        protocol.ShardReply // the next reply, being built
-	via          protocol.MemberID
-	lastHeard    time.Duration
-	synchronized bool // the gateway has restated all its holds in this epoch
-	broken       bool // this epoch had a gap
-	expired      bool
-	dirty        bool
+	reply          protocol.ShardReply // the next reply, being built
+	via            protocol.MemberID
+	lastReceivedAt time.Duration
+	synchronized   bool // the gateway has restated all its holds in this epoch
+	broken         bool // this epoch had a gap
+	expired        bool
+	dirty          bool
 }
 
 // HandleBatch handles the requests of a prepared batch.
@@ -60,7 +60,7 @@ func (l *Leader) acceptRequest(request *Request, isUsable bool) *session {
 		return nil
 	}
 	current.reply.Received++
-	current.via, current.lastHeard = request.Via, l.elapsed
+	current.via, current.lastReceivedAt = request.Via, l.elapsed
 	l.markDirty(current)
 	return current
 }
@@ -124,7 +124,7 @@ func (l *Leader) flushSession(to *session) {
 // expireSessions ends silent sessions. The ticket sweep then drops their holds.
 func (l *Leader) expireSessions() {
 	l.sessionOrder = slices.DeleteFunc(l.sessionOrder, func(current *session) bool {
-		if current.expired = l.elapsed-current.lastHeard > protocol.SessionTimeout; current.expired {
+		if current.expired = l.elapsed-current.lastReceivedAt > protocol.SessionTimeout; current.expired {
 			delete(l.sessions, current.reply.Gateway)
 		}
 		return current.expired

@@ -53,7 +53,7 @@ func (l *Leader) getTicket(slot int32) *ticket {
 	return &l.ticketBlocks[uint32(slot)/ticketsPerBlock][uint32(slot)%ticketsPerBlock]
 }
 
-func (l *Leader) getState(open *ticket) *ledger.Ticket { return &l.ledger.Tickets()[open.slot] }
+func (l *Leader) getState(open *ticket) *ledger.Ticket { return &l.ledger.GetTickets()[open.slot] }
 
 func (l *Leader) getTimeLeft(state *ledger.Ticket) time.Duration {
 	return l.catalog.Settings.RequestTimeout - l.ledger.Time.Sub(state.Arrival)
@@ -80,12 +80,12 @@ func (l *Leader) resetTicket(slot int32) *ticket {
 // ticket enters the queue only when a gateway holds it again.
 func (l *Leader) restoreTickets() {
 	var assigned []*ticket
-	for slot, state := range l.ledger.Tickets() {
+	for slot, state := range l.ledger.GetTickets() {
 		restored := l.resetTicket(int32(slot))
 		if state.ID == 0 {
 			continue
 		}
-		account := &l.ledger.Accounts()[state.Account]
+		account := &l.ledger.GetAccounts()[state.Account]
 		restored.job = dispatch.Job{Index: int32(slot), Gateway: state.Gateway, Class: state.Class, Conforming: state.Conforming, Arrival: state.Arrival,
 			Features: newFeatures(account.Tenant, account.Model, state.Size, state.Stream, l.ledger.GetContract(state.Account, state.Arrival.Window()))}
 		if restored.assignment = state.Assignment; state.Assignment != 0 {

@@ -117,7 +117,7 @@ func (s *Shard) Apply(state *ledger.Ledger, next record.Record) error {
 
 // getCounts returns an account's counts in a window, which are discarded if it is too old.
 func (s *Shard) getCounts(state *ledger.Ledger, index uint32, window protocol.Window) (*Account, *Counts) {
-	for _, account := range state.Accounts()[min(len(s.Accounts), len(state.Accounts())):] {
+	for _, account := range state.GetAccounts()[min(len(s.Accounts), len(state.GetAccounts())):] {
 		s.Accounts = append(s.Accounts, Account{Tenant: account.Tenant, Model: account.Model})
 	}
 	account := &s.Accounts[index]

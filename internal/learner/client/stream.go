@@ -51,7 +51,7 @@ func (l *link) run(ctx context.Context) {
 
 func (l *link) runStream(ctx context.Context) (connectedFor time.Duration, err error) {
 	connection, err := grpc.NewClient("passthrough:///"+l.address,
-		grpc.WithTransportCredentials(credentials.NewTLS(l.config.Credentials.ClientConfig(pki.RoleLearner))),
+		grpc.WithTransportCredentials(credentials.NewTLS(l.config.Credentials.GetClientConfig(pki.RoleLearner))),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepalivePeriod, Timeout: keepaliveTimeout}),

@@ -119,7 +119,7 @@ func TestLastFastSlotIsKeptForALargeRequest(t *testing.T) {
 	assert.Equal(t, protocol.WorkerID(1), f.previewRequest(newRequest(2000, 500)).Workers[0])
 }
 
-func TestBatchDoesNotHerdAndStartsAreCountedOnce(t *testing.T) {
+func TestBatchSpreadsOverWorkersAndStartsAreCountedOnce(t *testing.T) {
 	f := newFixture(10, getGradedFactors)
 	var feed protocol.Feed
 	for _, proposal := range f.proposeCopies(newRequest(200, 100), 80) {

@@ -28,9 +28,9 @@ const (
 	maxSeconds       = 3600
 	// defaultOutputTokens is assumed for a request without a limit until its tenant has completed one.
 	defaultOutputTokens = 16
-	// surpriseDeviations is the residual beyond which a worker's speed may have changed abruptly.
-	surpriseDeviations = 3
-	failureHalfLife    = 5.0 // seconds
+	// outlierDeviations is the residual beyond which a worker's speed may have changed abruptly.
+	outlierDeviations = 3
+	failureHalfLife   = 5.0 // seconds
 )
 
 // predictor holds a pool's latency parameters. Its exported fields are checkpointed.
@@ -146,7 +146,7 @@ func (p *predictor) learnCompletion(w *worker, t *tenant, end *protocol.JobEnd) 
 	p.Costs.update(&actual.shares, residual, p.NoiseVariance+w.speed.Covariance[0][0])
 	remainder := residual - (p.Costs.Mean.dot(&actual.shares) - before)
 	deviations := w.speed.update(&gradient, remainder, p.NoiseVariance)
-	if math.Abs(deviations) > surpriseDeviations {
+	if math.Abs(deviations) > outlierDeviations {
 		w.speed.addVariance(vector{p.NoiseVariance, 0, 0}, 0.5, &workerPriorVariance)
 	}
 	for index, mean := range w.speed.Mean {

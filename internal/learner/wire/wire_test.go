@@ -46,7 +46,7 @@ func TestFeedsMergeUpToEachWorkerList(t *testing.T) {
 	assert.Equal(t, protocol.Feed{Starts: []protocol.JobStart{}, Ends: []protocol.JobEnd{sampleEnd, sampleEnd}}, feed)
 }
 
-func TestResultBlamesOnlyTheWorkersOwnFailures(t *testing.T) {
+func TestResultAttributesOnlyItsOwnFailuresToTheWorker(t *testing.T) {
 	for outcome, expected := range map[protocol.Outcome]learnerv1.Result{
 		{}:                               learnerv1.Result_RESULT_COMPLETED,
 		{Cause: protocol.CodeWorkerLost}: learnerv1.Result_RESULT_WORKER_FAILED,

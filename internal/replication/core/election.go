@@ -18,9 +18,9 @@ type electionState struct {
 	deadline time.Duration
 	extended bool // the failure timeout was extended once, because this process was paused
 
-	leaderHeardAt   time.Duration
+	leaderContactAt time.Duration
 	formerLeader    uint64 // the leader that was last lost
-	formerHeardAt   time.Duration
+	formerContactAt time.Duration
 	awaitingFormer  bool // no message from formerLeader has arrived since
 	leaderlessSince time.Duration
 	leaderlessTerms int  // terms begun since the last leader
@@ -39,8 +39,8 @@ func (n *Node) addJitter(duration time.Duration) time.Duration {
 
 // observeLeader restarts the failure timeout after a message from the leader.
 func (n *Node) observeLeader() {
-	n.detector.observeGap(n.now, n.now-n.leaderHeardAt, &n.config.Tuning)
-	n.leaderHeardAt, n.deadline, n.extended = n.now, n.now+n.getFailureTimeout(), false
+	n.detector.observeGap(n.now, n.now-n.leaderContactAt, &n.config.Tuning)
+	n.leaderContactAt, n.deadline, n.extended = n.now, n.now+n.getFailureTimeout(), false
 }
 
 // observeFormerLeader learns from a false suspicion: the leader was only late.
@@ -48,7 +48,7 @@ func (n *Node) observeFormerLeader(p *peer, m *message) {
 	if n.awaitingFormer && p.ID == n.formerLeader {
 		n.awaitingFormer = false
 		if messageType := pb.MessageType(m.raftType); messageType == pb.MsgApp || messageType == pb.MsgHeartbeat {
-			n.detector.observeGap(n.now, n.now-n.formerHeardAt, &n.config.Tuning)
+			n.detector.observeGap(n.now, n.now-n.formerContactAt, &n.config.Tuning)
 		}
 	}
 }
@@ -56,14 +56,14 @@ func (n *Node) observeFormerLeader(p *peer, m *message) {
 func (n *Node) handleLeaderChange(previousLeader uint64, newTerm bool) {
 	n.leaderView, n.yielded = nil, false
 	if previousLeader != 0 {
-		n.formerLeader, n.formerHeardAt, n.awaitingFormer = previousLeader, n.leaderHeardAt, true
+		n.formerLeader, n.formerContactAt, n.awaitingFormer = previousLeader, n.leaderContactAt, true
 		n.leaderlessSince = n.now
 	}
 	switch {
 	case n.isLeader():
 		n.leaderlessTerms = 0
 	case n.leader != 0:
-		n.leaderlessTerms, n.leaderHeardAt = 0, n.now
+		n.leaderlessTerms, n.leaderContactAt = 0, n.now
 		n.observeLeader()
 	case newTerm:
 		// An election is in progress. It needs a write here and a write on a voter.
@@ -104,7 +104,7 @@ func (n *Node) handleResignation(p *peer, m *message) {
 }
 
 func (n *Node) suspectLeader() {
-	n.config.Logger.Info("leader is suspected", "leader", n.leader, "silence", n.now-n.leaderHeardAt, "timeout", n.getFailureTimeout())
+	n.config.Logger.Info("leader is suspected", "leader", n.leader, "silence", n.now-n.leaderContactAt, "timeout", n.getFailureTimeout())
 	assertNoError(n.raft.ForgetLeader())
 	n.processReady()
 	if n.deadline <= n.now {

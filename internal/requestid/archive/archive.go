@@ -199,7 +199,7 @@ func combineGenerations(generations []generation) generation {
 	if len(generations) > 1 {
 		combined.table = requestid.NewTable(0)
 		for _, next := range generations {
-			for _, entry := range next.table.Entries() {
+			for _, entry := range next.table.CopyEntries() {
 				combined.table.Put(&entry)
 			}
 		}
@@ -207,8 +207,8 @@ func combineGenerations(generations []generation) generation {
 	return combined
 }
 
-// Generation returns the latest generation that was added, durable or not.
-func (a *Archive) Generation() uint64 {
+// GetGeneration returns the latest generation that was added, durable or not.
+func (a *Archive) GetGeneration() uint64 {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.latest

@@ -83,7 +83,7 @@ func (h *history) addThrough(archive *Archive, last uint64) {
 
 // addAsSeparateRuns waits for each generation before it adds the next, so that none are combined.
 func (h *history) addAsSeparateRuns(t *testing.T, archive *Archive, last uint64) {
-	for number := archive.Generation(); number < last; number++ {
+	for number := archive.GetGeneration(); number < last; number++ {
 		require.NoError(t, archive.Sync(number))
 		h.addThrough(archive, number+1)
 	}
@@ -181,8 +181,8 @@ func TestCrashAtEachWriteKeepsSyncedGenerations(t *testing.T) {
 	require.Greater(t, len(crashes), 100)
 	for _, crashed := range crashes {
 		reopened := openArchive(t, "ids", crashed.fileSystem)
-		require.GreaterOrEqual(t, reopened.Generation(), crashed.synced)
-		model.requireContent(t, reopened, reopened.Generation())
+		require.GreaterOrEqual(t, reopened.GetGeneration(), crashed.synced)
+		model.requireContent(t, reopened, reopened.GetGeneration())
 	}
 }
 

@@ -33,7 +33,7 @@ func TestScrubFindsABitFlipAndQuarantineEmptiesTheArchive(t *testing.T) {
 	require.NoError(t, Quarantine(directory))
 	reopened := openArchive(t, directory, vfs.Default)
 	require.NoError(t, reopened.Err())
-	require.Zero(t, reopened.Generation())
+	require.Zero(t, reopened.GetGeneration())
 	require.FileExists(t, filepath.Join(directory, damagedName, "00000001.run"))
 }
 

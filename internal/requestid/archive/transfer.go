@@ -31,7 +31,7 @@ var trailerName = fmt.Sprintf("end-of-export-v%d", formatVersion)
 
 // Export writes all generations added so far, as a tar stream of the manifest and the runs.
 func (a *Archive) Export(output io.Writer) (err error) {
-	if err := a.Sync(a.Generation()); err != nil {
+	if err := a.Sync(a.GetGeneration()); err != nil {
 		return err
 	}
 	checkpoint := a.getPath(temporaryPrefix + rand.Text())

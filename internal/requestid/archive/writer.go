@@ -138,7 +138,7 @@ func (s *entrySorter) writeEntries(output *runWriter, table *requestid.Table, se
 		start := len(part.records)
 		encoder := codec.NewEncoder(append(append(part.records, entry.Key[:]...), 0))
 		entry.CodeValue(&encoder)
-		part.records, part.order = encoder.Buffer(), append(part.order, hash.position<<partitionBits|uint64(^uint32(start)))
+		part.records, part.order = encoder.GetBuffer(), append(part.order, hash.position<<partitionBits|uint64(^uint32(start)))
 		part.records[start+keyBytes] = byte(len(part.records) - start - keyBytes - 1)
 	}
 	for index := range s {

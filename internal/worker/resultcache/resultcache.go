@@ -87,7 +87,7 @@ func (c *Cache) Put(now protocol.Time, key Key, result *Result) {
 	offset := len(last.data)
 	c.coder = codec.NewEncoder(last.data)
 	c.codeResult(result)
-	last.data, last.expiry = c.coder.Buffer(), now.Add(c.retention)
+	last.data, last.expiry = c.coder.GetBuffer(), now.Add(c.retention)
 	last.minTicket, last.maxTicket = min(last.minTicket, key.Ticket), max(last.maxTicket, key.Ticket)
 	previousCount := len(last.index)
 	last.index[key] = location{last.expiry, uint32(offset), uint32(len(last.data) - offset)}

@@ -13,8 +13,8 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/simulator"
 )
 
-// newFewRigidWorkers has 4 large workers that cancel too late, with contracts and best-effort tenants on a shard each.
-func newFewRigidWorkers(shardCount int) *scenario {
+// newFewNonPreemptiveWorkers has 4 large workers that cancel too late, with contracts and best-effort tenants on a shard each.
+func newFewNonPreemptiveWorkers(shardCount int) *scenario {
 	s := newScenario(250*time.Millisecond, 10*time.Millisecond)
 	s.workers, s.slots, s.shards, s.runTime = 4, 32, shardCount, 12*time.Second
 	small := func(random *rand.Rand) (uint32, uint32) { return 1, 2 + random.Uint32N(10) }
@@ -24,15 +24,15 @@ func newFewRigidWorkers(shardCount int) *scenario {
 		}
 		return 1, 8 + 4*random.Uint32N(10)
 	}
-	s.tenants = []tenantSpec{{floorRPS: 480, rate: 320, size: small}, {floorRPS: 200, rate: 360, size: small}, {floorRPS: 80, clump: 80, size: small},
-		{floorRPS: 40, rate: 32, size: small}, {rate: 1200, size: large}, {clump: 40, size: large}}
+	s.tenants = []tenantSpec{{floorRPS: 480, rate: 320, size: small}, {floorRPS: 200, rate: 360, size: small}, {floorRPS: 80, burstSize: 80, size: small},
+		{floorRPS: 40, rate: 32, size: small}, {rate: 1200, size: large}, {burstSize: 40, size: large}}
 	for index := range s.tenants {
 		s.tenants[index].shard = protocol.ShardID(index % shardCount)
 	}
 	return s
 }
 
-func TestFloorsHoldOnFewRigidWorkers(t *testing.T) {
+func TestFloorsHoldOnFewNonPreemptiveWorkers(t *testing.T) {
 	for _, shardCount := range []int{1, 6} {
 		for name, disturb := range map[string]func(*scenario){
 			"elections": func(s *scenario) {
@@ -51,7 +51,7 @@ func TestFloorsHoldOnFewRigidWorkers(t *testing.T) {
 		} {
 			t.Run(fmt.Sprintf("shards=%d,%s", shardCount, name), func(t *testing.T) {
 				t.Parallel()
-				s := newFewRigidWorkers(shardCount)
+				s := newFewNonPreemptiveWorkers(shardCount)
 				disturb(s)
 				c := s.runWithControl()
 				assertLatencyFloor(t, c, contractCount)
@@ -61,7 +61,7 @@ func TestFloorsHoldOnFewRigidWorkers(t *testing.T) {
 	}
 }
 
-func TestRigidSlotsAreLentToJobsThatAreAboutToEnd(t *testing.T) {
+func TestNonPreemptiveSlotsAreLentToJobsThatAreAboutToEnd(t *testing.T) {
 	s := newScenario(neverCancels, shortCommit)
 	s.runTime = 6 * time.Second
 	s.addContracts(0.5, 5*time.Second)
@@ -71,7 +71,7 @@ func TestRigidSlotsAreLentToJobsThatAreAboutToEnd(t *testing.T) {
 	assert.Greater(t, c.useful, 0.6)
 }
 
-func TestShardsShareOneRigidSlot(t *testing.T) {
+func TestShardsShareOneNonPreemptiveSlot(t *testing.T) {
 	s := newScenario(neverCancels, shortCommit)
 	s.workers, s.slots, s.shards = 1, 1, 3
 	s.tenants = []tenantSpec{{floorRPS: 8}, {floorRPS: 1, shard: 1}, {floorRPS: 1, shard: 2}}

@@ -6,21 +6,21 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
-// A rigid worker cannot cancel in time, so its slots return only when their jobs end. This file lends more
+// A non-preemptive worker cannot cancel in time, so its slots return only when their jobs end. This file lends more
 // of them on that one condition: a slot must be free by the time that a conforming job needs it.
 
 // foreignRetryInterval is how long other shards' slots on a worker are left alone after it has rejected a job.
 const foreignRetryInterval = time.Second
 
-// canEverRun reports whether a best-effort job can get a slot. With every slot rigid and reserved, only short jobs do.
+// canEverRun reports whether a best-effort job can get a slot. With every slot non-preemptive and reserved, only short jobs do.
 func (p *pool) canEverRun(job *Job) bool {
-	return job.length == lengthShort || p.getPinnedLimit() > 0 || !p.isAllRigid
+	return job.length == lengthShort || p.getPinnedLimit() > 0 || !p.isAllNonPreemptive
 }
 
 // scheduleReturn notes when a lent job, just assigned and waiting up to queueWait, will have no more time left than a short job needs.
 func (s *Scheduler) scheduleReturn(now protocol.Time, job *Job, queueWait time.Duration) {
 	w, p := job.worker, job.worker.pool
-	if w.rigid && job.priority != protocol.PriorityConforming && job.length == lengthMedium && job.bound > 0 {
+	if w.nonPreemptive && job.priority != protocol.PriorityConforming && job.length == lengthMedium && job.bound > 0 {
 		job.isReturning = true
 		seconds := job.bound*p.cost.tailFactor*w.getSlowdown() - p.shortSeconds
 		s.returning.push(&job.queueNode, job, float64(now.Add(queueWait+toDuration(seconds))))
@@ -39,15 +39,15 @@ func (s *Scheduler) unpinJobs(now protocol.Time) {
 }
 
 // classifyForeignSlots returns the sets of a normal worker on which other shards have slots.
-// This shard does not know their jobs. On a rigid worker it infers their load from its own jobs' waits.
+// This shard does not know their jobs. On a non-preemptive worker it infers their load from its own jobs' waits.
 func (w *worker) classifyForeignSlots() (sets setMask) {
-	if w.rigid && w.congested {
+	if w.nonPreemptive && w.congested {
 		return 0
 	}
 	if w.isForeignUsable && w.counts[protocol.PriorityConforming] < int32(w.declaredSlots) {
 		sets = setForeign
 	}
-	if w.rigid && float32(w.assigned-w.slots) <= w.foreignLimit {
+	if w.nonPreemptive && float32(w.assigned-w.slots) <= w.foreignLimit {
 		sets |= setForeignIdle
 	}
 	return sets

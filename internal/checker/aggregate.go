@@ -32,7 +32,7 @@ const (
 	counterCount
 )
 
-type phaseTally struct {
+type phaseAggregate struct {
 	counts     [counterCount]int64
 	violations [ruleCount]int64
 	// latencies holds the client's latency of every completed request; lags holds a sample of send lags.
@@ -40,15 +40,15 @@ type phaseTally struct {
 }
 
 // hasLagged reports whether over 1% of the phase's requests were sent too late.
-func (p phaseTally) hasLagged() bool { return 100*p.counts[countLagged] > p.counts[countOffered] }
+func (p phaseAggregate) hasLagged() bool { return 100*p.counts[countLagged] > p.counts[countOffered] }
 
 type windowKey struct {
 	tenant uint16
 	window uint32
 }
 
-// windowTally counts one tenant's new requests in one window.
-type windowTally struct {
+// windowAggregate counts one tenant's new requests in one window.
+type windowAggregate struct {
 	// assured counts assured tickets; superseded, those among them that no client saw before a retry got another.
 	assured, superseded int
 	bestEffort          int
@@ -58,7 +58,7 @@ type windowTally struct {
 	unknown int
 }
 
-type tenantTally struct {
+type tenantAggregate struct {
 	offered, completed int64
 	bill               history.TenantUsage
 	samples            []deadlineSample
@@ -71,13 +71,13 @@ type answer struct {
 	failure history.Failure
 }
 
-// tally accumulates findings. Only merge is safe for concurrent use.
-type tally struct {
+// aggregate accumulates findings. Only merge is safe for concurrent use.
+type aggregate struct {
 	*evidence
 	mutex    sync.Mutex
-	phases   []phaseTally
-	tenants  []tenantTally
-	windows  map[windowKey]*windowTally
+	phases   []phaseAggregate
+	tenants  []tenantAggregate
+	windows  map[windowKey]*windowAggregate
 	answers  map[answer]int64
 	examples [ruleCount][]string
 	// checked counts, by promise, the units that the whole-run checks covered.
@@ -86,30 +86,30 @@ type tally struct {
 	addedLatencies [][]uint32
 }
 
-func newTally(e *evidence) *tally {
-	return &tally{
+func newAggregate(e *evidence) *aggregate {
+	return &aggregate{
 		evidence: e,
-		phases:   make([]phaseTally, len(e.run.Phases)),
-		tenants:  make([]tenantTally, len(e.run.Tenants)),
-		windows:  make(map[windowKey]*windowTally),
+		phases:   make([]phaseAggregate, len(e.run.Phases)),
+		tenants:  make([]tenantAggregate, len(e.run.Tenants)),
+		windows:  make(map[windowKey]*windowAggregate),
 		answers:  make(map[answer]int64),
 		checked:  make(map[string]int64),
 	}
 }
 
-func (t *tally) getPhase(at int64) *phaseTally { return &t.phases[t.run.FindPhase(at)] }
+func (t *aggregate) getPhase(at int64) *phaseAggregate { return &t.phases[t.run.FindPhase(at)] }
 
-func (t *tally) getWindow(tenant uint16, window uint32) *windowTally {
+func (t *aggregate) getWindow(tenant uint16, window uint32) *windowAggregate {
 	key := windowKey{tenant, window}
 	counts := t.windows[key]
 	if counts == nil {
-		counts = new(windowTally)
+		counts = new(windowAggregate)
 		t.windows[key] = counts
 	}
 	return counts
 }
 
-func (t *tally) sumCounter(counter counter) (sum int64) {
+func (t *aggregate) sumCounter(counter counter) (sum int64) {
 	for index := range t.phases {
 		sum += t.phases[index].counts[counter]
 	}
@@ -117,7 +117,7 @@ func (t *tally) sumCounter(counter counter) (sum int64) {
 }
 
 // reportViolation counts violations of a rule in the phase of a time, and keeps the first descriptions.
-func (t *tally) reportViolation(rule rule, at int64, count int, format string, arguments ...any) {
+func (t *aggregate) reportViolation(rule rule, at int64, count int, format string, arguments ...any) {
 	t.getPhase(at).violations[rule] += int64(count)
 	if len(t.examples[rule]) < maxExamples {
 		offset := float64(at-t.run.Start) / float64(history.Second)
@@ -125,7 +125,7 @@ func (t *tally) reportViolation(rule rule, at int64, count int, format string, a
 	}
 }
 
-func (t *tally) merge(part *tally) {
+func (t *aggregate) merge(part *aggregate) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for index := range part.phases {

@@ -1,0 +1,41 @@
+package lifecycle
+
+import (
+	"slices"
+	"time"
+)
+
+// relayReviewInterval is the least time between two moves from a steady preferred relay. Each gateway adds up to as much again.
+// A move restates every open request, so the gateways must not move together.
+const relayReviewInterval = 30 * time.Second
+
+// updatePreferredRelay chooses the steady guard of the highest rank as the relay. The ranks differ between gateways
+// and do not depend on the order in which the guards started, so the gateways spread evenly.
+func (m *Machine) updatePreferredRelay() {
+	if m.isSteady(m.preferredRelay) && m.now < m.nextRelayReview {
+		return
+	}
+	if m.preferredRelay = nil; m.now >= m.nextRelayReview {
+		m.nextRelayReview = m.now + relayReviewInterval + time.Duration(uint64(m.config.Incarnation)%uint64(relayReviewInterval))
+	}
+	var bestRank uint64
+	for _, guard := range m.guards {
+		if !m.isSteady(guard) {
+			continue
+		}
+		if rank := m.getRelayRank(guard); m.preferredRelay == nil || rank > bestRank {
+			m.preferredRelay, bestRank = guard, rank
+		}
+	}
+}
+
+// getRelayRank is a rendezvous hash that ranks a leader with many gateways below the other guards, to spare it their packets.
+func (m *Machine) getRelayRank(guard *Guard) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	hash := (uint64(m.config.Incarnation) ^ guard.member*multiplier) * multiplier
+	hash = (hash ^ hash>>32) * multiplier >> 1
+	if slices.ContainsFunc(m.sessions, func(s *session) bool { return s.leader == guard.member && m.mustRelay(s) }) {
+		return hash
+	}
+	return hash | 1<<63
+}
