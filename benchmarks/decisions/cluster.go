@@ -22,6 +22,7 @@ import (
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/transport"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const (
@@ -207,12 +208,8 @@ func (c *cluster) prepareTenants(ctx context.Context, o *options, w *workload) e
 }
 
 func waitUntil(ctx context.Context, timeout time.Duration, subject string, isDone func() bool) error {
-	for deadline := time.Now().Add(timeout); !isDone(); time.Sleep(10 * time.Millisecond) {
-		if ctx.Err() != nil {
-			return ctx.Err()
-		} else if time.Now().After(deadline) {
-			return fmt.Errorf("timeout of %s exceeded while waiting for %s", timeout, subject)
-		}
+	if wait.Until(ctx, timeout, 10*time.Millisecond, isDone) {
+		return nil
 	}
-	return nil
+	return cmp.Or(ctx.Err(), fmt.Errorf("timeout of %s exceeded while waiting for %s", timeout, subject))
 }

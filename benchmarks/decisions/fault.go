@@ -10,6 +10,7 @@ import (
 	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/devcluster"
 	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 // A fault starts faultOffset into the measurement, and lasts faultDuration.
@@ -22,10 +23,8 @@ var faultNames = []string{"kill-leader", "kill-follower", "wipe-follower"}
 
 // injectFault kills a replica of the first shard, and starts it again.
 func (r *run) injectFault(ctx context.Context, local *devcluster.Cluster) error {
-	select {
-	case <-ctx.Done():
+	if !wait.Sleep(ctx, r.measureTime.Add(faultOffset).Sub(r.cluster.getTime())) {
 		return ctx.Err()
-	case <-time.After(r.measureTime.Add(faultOffset).Sub(r.cluster.getTime())):
 	}
 	current, leader := r.cluster.catalog.Load(), r.cluster.getLeader(protocol.ShardID(0).Group()).Member
 	index := slices.IndexFunc(current.Members, func(member catalog.Member) bool {

@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -16,6 +14,7 @@ import (
 	"github.com/floorguard/floorguard/benchmarks/internal/measure"
 	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/devcluster"
+	"github.com/floorguard/floorguard/internal/ops"
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/protocol"
 )
@@ -36,7 +35,7 @@ func (r *run) observeNodes(ctx context.Context, total *result) error {
 			return err
 		}
 		for _, node := range nodes {
-			metrics, err := fetchURL(node.OpsURL + "/metrics")
+			metrics, err := ops.Call(ctx, setupTimeout, ops.Request{URL: node.OpsURL + "/metrics"})
 			if err != nil {
 				return fmt.Errorf("read the metrics of %s: %w", node.Name, err)
 			}
@@ -47,7 +46,7 @@ func (r *run) observeNodes(ctx context.Context, total *result) error {
 				total.StageSamples[fmt.Sprintf("%s %s%s", match[2], match[1], match[3])] += sign * value
 			}
 			if instant == r.measureTime && r.options.profileDirectory != "" {
-				profiles.Go(func() error { return r.saveProfile(node) })
+				profiles.Go(func() error { return r.saveProfile(ctx, node) })
 			}
 		}
 	}
@@ -89,18 +88,6 @@ func printStages(samples map[string]float64) {
 	fmt.Println()
 }
 
-func fetchURL(url string) ([]byte, error) {
-	response, err := http.Get(url)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: %s", url, response.Status)
-	}
-	return io.ReadAll(response.Body)
-}
-
 // sumMetric adds the samples whose name and labels match pattern.
 func sumMetric(metrics []byte, pattern string) (sum float64) {
 	for _, match := range regexp.MustCompile(`(?m)^`+pattern+` ([0-9.e+]+)$`).FindAllSubmatch(metrics, -1) {
@@ -110,8 +97,9 @@ func sumMetric(metrics []byte, pattern string) (sum float64) {
 	return sum
 }
 
-func (r *run) saveProfile(node clusterfile.Node) error {
-	profile, err := fetchURL(fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", node.OpsURL, r.options.duration.Seconds()))
+func (r *run) saveProfile(ctx context.Context, node clusterfile.Node) error {
+	url := fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", node.OpsURL, r.options.duration.Seconds())
+	profile, err := ops.Call(ctx, r.options.duration+setupTimeout, ops.Request{URL: url})
 	if err != nil {
 		return err
 	}
@@ -126,7 +114,7 @@ func measureRestarts(ctx context.Context, local *devcluster.Cluster) error {
 			return err
 		}
 		if err := waitUntil(ctx, setupTimeout, "the restart of "+guard.Name, func() bool {
-			_, err := fetchURL(guard.OpsURL + "/readyz")
+			_, err := ops.Call(ctx, setupTimeout, ops.Request{URL: guard.OpsURL + "/readyz"})
 			return err == nil
 		}); err != nil {
 			return err

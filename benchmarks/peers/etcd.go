@@ -15,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const (
@@ -137,7 +139,7 @@ func (c *etcdCluster) findLeader(ctx context.Context) (leader int, err error) {
 func (c *etcdCluster) runTrial(ctx context.Context, fault etcdFault) (stall time.Duration, err error) {
 	var leader int
 	time.Sleep(c.options.electionTimeout/2 + rand.N(c.options.electionTimeout/2)) // Vary the phase of the heartbeats.
-	if err := waitUntil(ctx, func() (err error) { leader, err = c.findLeader(ctx); return err }); err != nil {
+	if err := wait.Retry(ctx, startTimeout, pollInterval, func() (err error) { leader, err = c.findLeader(ctx); return err }); err != nil {
 		return 0, err
 	}
 	lastSuccess := time.Now()

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -13,7 +12,10 @@ import (
 	"time"
 )
 
-const startTimeout = 30 * time.Second
+const (
+	startTimeout = 30 * time.Second
+	pollInterval = 20 * time.Millisecond
+)
 
 // server is a child process with a process group of its own.
 type server struct{ *exec.Cmd }
@@ -51,13 +53,4 @@ func allocatePorts(count int) (ports []string, err error) {
 		return nil, fmt.Errorf("found %d free loopback ports, expected %d", len(ports), count)
 	}
 	return ports, nil
-}
-
-// waitUntil polls check until it succeeds.
-func waitUntil(ctx context.Context, check func() error) error {
-	for deadline := time.Now().Add(startTimeout); ; time.Sleep(20 * time.Millisecond) {
-		if err := check(); err == nil || ctx.Err() != nil || time.Now().After(deadline) {
-			return err
-		}
-	}
 }

@@ -11,16 +11,17 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/google/uuid"
+	"github.com/prometheus/procfs"
 	"github.com/valyala/fasthttp"
 
 	"github.com/floorguard/floorguard/internal/config"
 	"github.com/floorguard/floorguard/internal/devcluster"
 	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const (
@@ -109,7 +110,7 @@ func measureNginx(ctx context.Context, o *options) error {
 	}
 	load := newProxyLoad("nginx", o, apiKeys)
 	load.addresses = []string{"127.0.0.1:" + ports[0]}
-	if err := waitUntil(ctx, func() (err error) {
+	if err := wait.Retry(ctx, startTimeout, pollInterval, func() (err error) {
 		if load.pidsByRole["nginx"], err = listChildren(master.Process.Pid); err == nil && len(load.pidsByRole["nginx"]) < o.proxyCount {
 			err = fmt.Errorf("nginx has fewer than %d workers", o.proxyCount)
 		}
@@ -122,12 +123,10 @@ func measureNginx(ctx context.Context, o *options) error {
 }
 
 func listChildren(parent int) (pids []int, err error) {
-	entries, err := os.ReadDir("/proc")
-	for _, entry := range entries {
-		// Most entries that cannot be read are not processes.
-		status, _ := os.ReadFile(filepath.Join("/proc", entry.Name(), "status"))
-		if pid, err := strconv.Atoi(entry.Name()); err == nil && strings.Contains(string(status), fmt.Sprintf("\nPPid:\t%d\n", parent)) {
-			pids = append(pids, pid)
+	processes, err := procfs.AllProcs()
+	for _, process := range processes {
+		if stat, err := process.Stat(); err == nil && stat.PPID == parent { // A process may have exited meanwhile.
+			pids = append(pids, process.PID)
 		}
 	}
 	return pids, err

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 // decisionScript takes the request ID, counts the tenant's window and appends an audit record. Unlike a
@@ -60,7 +62,7 @@ func measureRedis(ctx context.Context, o *options) error {
 		defer started.kill()
 		pids = append(pids, started.Process.Pid)
 	}
-	if err := waitUntil(ctx, func() error {
+	if err := wait.Retry(ctx, startTimeout, pollInterval, func() error {
 		info, err := callRedis(ports[0], "INFO", "replication")
 		if err == nil && strings.Count(info, "state=online") < 2 {
 			err = fmt.Errorf("the replicas are not online: %s", info)

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/floorguard/floorguard/internal/atomicfile"
 )
 
 // The entries of an archive's directory.
@@ -114,7 +116,7 @@ func (a *Archive) receiveFiles(reader *tar.Reader, directory string) error {
 			if _, err := reader.Next(); !errors.Is(err, io.EOF) {
 				return errors.Join(errors.New("data after the end of the export"), err)
 			}
-			return a.syncDirectory(directory)
+			return atomicfile.SyncDirectory(a.fileSystem, directory)
 		case !filepath.IsLocal(header.Name) || filepath.Base(header.Name) != header.Name:
 			return fmt.Errorf("invalid file name %q", header.Name)
 		}
@@ -136,7 +138,7 @@ func (a *Archive) finishImport() error {
 	if _, err := a.fileSystem.Stat(imported); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err := a.syncDirectory(a.directory); err != nil {
+	if err := atomicfile.SyncDirectory(a.fileSystem, a.directory); err != nil {
 		return err
 	}
 	if err := a.fileSystem.RemoveAll(current); err != nil {
@@ -145,7 +147,7 @@ func (a *Archive) finishImport() error {
 	if err := a.fileSystem.Rename(imported, current); err != nil {
 		return err
 	}
-	return a.syncDirectory(a.directory)
+	return atomicfile.SyncDirectory(a.fileSystem, a.directory)
 }
 
 // removeTemporaries deletes the exports and imports that a crash interrupted.
@@ -160,12 +162,4 @@ func (a *Archive) removeTemporaries() error {
 		}
 	}
 	return err
-}
-
-func (a *Archive) syncDirectory(path string) error {
-	directory, err := a.fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const (
@@ -100,10 +101,8 @@ func (c *Client) sendWithRetries(ctx context.Context, call apiCall) error {
 		} else if ctx.Err() == nil || lastConnectionError == nil {
 			lastConnectionError = err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, retryInterval) {
 			return fmt.Errorf("no confirmation from the cluster (%w); last error: %w", context.Cause(ctx), cmp.Or(lastAnswer, lastConnectionError))
-		case <-time.After(retryInterval):
 		}
 	}
 }

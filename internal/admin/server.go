@@ -27,6 +27,7 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/replication"
 	"github.com/floorguard/floorguard/internal/replication/core"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const (
@@ -132,12 +133,7 @@ func (s *server) requireToken(next func(http.ResponseWriter, *request)) http.Han
 
 // waitForCatalog reports whether the local catalog satisfies condition within replicationDelay.
 func (s *server) waitForCatalog(condition func(*catalog.Catalog) bool) bool {
-	for deadline := time.Now().Add(replicationDelay); !condition(s.node.GetCatalog()); time.Sleep(catalogPollInterval) {
-		if time.Now().After(deadline) {
-			return false
-		}
-	}
-	return true
+	return wait.Until(context.Background(), replicationDelay, catalogPollInterval, func() bool { return condition(s.node.GetCatalog()) })
 }
 
 var errInvalidToken = &Error{http.StatusUnauthorized, "the admin token is missing, unknown or revoked"}

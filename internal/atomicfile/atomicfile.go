@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Write durably replaces the file at path with data and sets its permissions to mode.
@@ -23,9 +25,14 @@ func Write(path string, data []byte, mode fs.FileMode) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	parent, err := os.Open(directory)
+	return SyncDirectory(vfs.Default, directory)
+}
+
+// SyncDirectory makes the creations, renames and removals in the directory at path durable.
+func SyncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -14,9 +14,9 @@ import (
 
 	"github.com/floorguard/floorguard/internal/audit"
 	"github.com/floorguard/floorguard/internal/audit/remote"
-	"github.com/floorguard/floorguard/internal/bench/injector"
 	"github.com/floorguard/floorguard/internal/checker/history"
 	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 // flushDelay lets workers flush their execution logs, and separates two readings of usage.
@@ -39,7 +39,7 @@ func (b *Bench) Collect(ctx context.Context) error {
 	var log *audit.Log
 	var usage *audit.Usage
 	for deadline := time.Now().Add(plan.Scenario.Client.Drain); usage == nil || !usage.Final && time.Now().Before(deadline); {
-		injector.SleepUntil(ctx, time.Now().Add(flushDelay))
+		wait.Sleep(ctx, flushDelay)
 		if log, err = remote.Open(ctx, remoteConfig); err != nil {
 			return fmt.Errorf("open the audit log: %w", err)
 		}

@@ -1,10 +1,10 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +17,8 @@ import (
 	"github.com/floorguard/floorguard/internal/bench/injector"
 	"github.com/floorguard/floorguard/internal/checker/history"
 	"github.com/floorguard/floorguard/internal/clusterfile"
+	"github.com/floorguard/floorguard/internal/ops"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const (
@@ -81,7 +83,7 @@ func (m *monitor) getGroup(ctx context.Context, shard int) (injector.Group, erro
 
 // sampleShortfall reads the shortfall from status and from the control leader's metrics until the load ends.
 func (m *monitor) sampleShortfall(ctx context.Context) {
-	for at := time.UnixMicro(m.run.Start).Add(shortfallInterval / 2); at.UnixMicro() < m.run.GetEnd() && injector.SleepUntil(ctx, at); at = at.Add(shortfallInterval) {
+	for at := time.UnixMicro(m.run.Start).Add(shortfallInterval / 2); at.UnixMicro() < m.run.GetEnd() && wait.Sleep(ctx, time.Until(at)); at = at.Add(shortfallInterval) {
 		start := time.Now()
 		addSample := func(source string, shortfall int) {
 			m.shortfalls = append(m.shortfalls, history.ShortfallSample{Source: source, Start: start.UnixMicro(), End: time.Now().UnixMicro(), ShortfallRPS: shortfall})
@@ -119,7 +121,7 @@ func (m *monitor) sampleCPU(ctx context.Context) {
 func (m *monitor) sampleNodeCPU(ctx context.Context, node clusterfile.Node, delay time.Duration) {
 	var previousStart, previousSeconds float64
 	sample := func(at time.Time, phase int) {
-		if !injector.SleepUntil(ctx, at.Add(delay)) {
+		if !wait.Sleep(ctx, time.Until(at)+delay) {
 			return
 		}
 		families, err := scrapeMetrics(ctx, node.OpsURL)
@@ -153,19 +155,10 @@ func (m *monitor) addCPU(phase int, role string, seconds float64) {
 }
 
 func scrapeMetrics(ctx context.Context, opsURL string) (map[string]*dto.MetricFamily, error) {
-	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, opsURL+"/metrics", nil)
-	if err != nil {
-		return nil, err
-	}
-	// Compression would cost the measured node more than the scrape itself.
-	request.Header.Set("Accept-Encoding", "identity")
-	response, err := http.DefaultClient.Do(request)
+	text, err := ops.Call(ctx, sampleTimeout, ops.Request{URL: opsURL + "/metrics"})
 	if err != nil {
 		return nil, err
 	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	return families, errors.Join(err, response.Body.Close())
+	return parser.TextToMetricFamilies(bytes.NewReader(text))
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/config"
 	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const (
@@ -116,7 +117,7 @@ func (b *Bench) createTenants(ctx context.Context, s *scenario.Scenario) (map[st
 	for _, key := range keys {
 		secrets[key.Tenant] = key.Secret
 	}
-	injector.SleepUntil(ctx, effective)
+	wait.Sleep(ctx, time.Until(effective))
 	return secrets, ctx.Err()
 }
 
@@ -159,7 +160,7 @@ func (b *Bench) waitForCluster(ctx context.Context, s *scenario.Scenario) (*hist
 		return nil, err
 	}
 	defer client.Close()
-	for deadline := time.Now().Add(settleTimeout); ; injector.SleepUntil(ctx, time.Now().Add(settleInterval)) {
+	for deadline := time.Now().Add(settleTimeout); ; wait.Sleep(ctx, settleInterval) {
 		status, err := client.GetStatus(ctx)
 		if err != nil {
 			return nil, err

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/floorguard/floorguard/internal/audit"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 func init() { registerCommand(newAuditCommand) }
@@ -115,10 +116,8 @@ func newAuditArchiveCommand() *cobra.Command {
 						return err
 					}
 				}
-				select {
-				case <-ctx.Done():
+				if !wait.Sleep(ctx, interval) {
 					return nil
-				case <-time.After(interval):
 				}
 			}
 		},

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/floorguard/floorguard/internal/admin"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const drainPollInterval = 250 * time.Millisecond
@@ -42,10 +43,8 @@ refuses to cause a shortfall without --force.`,
 // waitUntilWorkerIdle trusts a count of tickets only while every shard has a leader to report it.
 func waitUntilWorkerIdle(ctx context.Context, client *admin.Client, name string) error {
 	for {
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, drainPollInterval) {
 			return fmt.Errorf("%s is drained, but may still have open tickets: %w", name, context.Cause(ctx))
-		case <-time.After(drainPollInterval):
 		}
 		status, err := client.GetStatus(ctx)
 		if err == nil && !status.Stale &&

@@ -4,15 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/admin"
 	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/config"
+	"github.com/floorguard/floorguard/internal/ops"
 	"github.com/floorguard/floorguard/internal/pki"
 )
 
@@ -22,9 +20,6 @@ const (
 	// slowStartupDelay is the wait after which a warning says what is not ready.
 	slowStartupDelay = 10 * time.Second
 )
-
-// probeClient ignores proxy variables and keeps no connection to a node.
-var probeClient = &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 
 // waitUntilServing applies tenants, which may be nil, gives each tenant a key, and waits until every
 // contract is in force on every gateway.
@@ -162,21 +157,6 @@ func (c *Cluster) waitUntil(ctx context.Context, subject string, check func() er
 
 // probeURL returns nil if a GET request, with apiKey if that is not empty, yields status 200.
 func probeURL(ctx context.Context, url, apiKey string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	if apiKey != "" {
-		request.Header.Set("Authorization", "Bearer "+apiKey)
-	}
-	response, err := probeClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = response.Body.Close() }()
-	body, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
-		return errors.New(strings.TrimSpace(string(body)))
-	}
+	_, err := ops.Call(ctx, probeTimeout, ops.Request{URL: url, APIKey: apiKey})
 	return err
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/replication"
 	"github.com/floorguard/floorguard/internal/transport"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const (
@@ -119,10 +120,8 @@ func loadIdentity(ctx context.Context, config *Config) (*identity, error) {
 			joined := &identity{FormatVersion: identityVersion, Self: member.ID, CatalogVersion: current.Version, Members: current.Members}
 			return joined, joined.save(config.DataDirectory)
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, 200*time.Millisecond) {
 			return nil, ctx.Err()
-		case <-time.After(200 * time.Millisecond):
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/transport"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const (
@@ -169,10 +170,8 @@ func (s *peerSet) run() {
 func (s *peerSet) followMembers() {
 	node, lastFresh := s.node, time.Now()
 	for {
-		select {
-		case <-node.ctx.Done():
+		if !wait.Sleep(node.ctx, PingInterval) {
 			return
-		case <-time.After(PingInterval):
 		}
 		current := node.GetCatalog()
 		if node.IsCatalogFresh() {

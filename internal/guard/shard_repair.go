@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/requestid/archive"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 // A damaged request ID archive is repaired by emptying it and reopening the replica.
@@ -34,10 +35,8 @@ func (h *shardHost) scrubArchive(ctx context.Context) {
 		if err := h.archive.Scrub(ctx); err != nil && ctx.Err() == nil {
 			h.logger.Warn("the scrub of the request ID archive failed", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, archiveScrubInterval) {
 			return
-		case <-time.After(archiveScrubInterval):
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/transport"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const (
@@ -69,10 +70,7 @@ func (w *workerLinks) serveLink(ctx context.Context, address string, link *worke
 	}()
 	conn, err := w.node.endpoint.Dial(ctx, address, pki.RoleWorker)
 	if err != nil {
-		select {
-		case <-ctx.Done():
-		case <-time.After(workerRedialDelay):
-		}
+		wait.Sleep(ctx, workerRedialDelay)
 		return
 	}
 	context.AfterFunc(ctx, conn.Close)

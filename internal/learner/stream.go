@@ -17,6 +17,7 @@ import (
 	"github.com/floorguard/floorguard/internal/learner/model"
 	"github.com/floorguard/floorguard/internal/learner/wire"
 	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 // faultPollInterval is how soon a stalled stream notices that its fault has ended.
@@ -133,10 +134,8 @@ func (s *server) waitForFault(ctx context.Context, needsResponse bool) error {
 		default:
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, timeout) {
 			return ctx.Err()
-		case <-time.After(timeout):
 		}
 	}
 }

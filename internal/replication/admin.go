@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/replication/core"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const pollInterval = 2 * time.Millisecond
@@ -20,7 +21,7 @@ func (g *Group) pollNode(ctx context.Context, step func(now time.Duration, statu
 		if !errors.Is(err, core.ErrRetryable) {
 			return err
 		}
-		if !sleep(ctx, pollInterval) {
+		if !wait.Sleep(ctx, pollInterval) {
 			return errors.Join(ctx.Err(), err)
 		}
 	}

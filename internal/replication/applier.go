@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/replication/core"
+	"github.com/floorguard/floorguard/internal/wait"
 	"github.com/floorguard/floorguard/internal/wal"
 )
 
@@ -158,7 +159,7 @@ func (g *Group) runSealer(checkpoint wal.Checkpoint) {
 	var jobs []sealJob
 	for g.sealer.jobs.receive(g.ctx, &jobs) {
 		for i, job := range jobs {
-			sleep(g.ctx, time.Until(job.startAt))
+			wait.Sleep(g.ctx, time.Until(job.startAt))
 			seal := func() (err error) {
 				next, err := g.store.Seal(g.ctx, checkpoint, job.entries)
 				if g.sealer.isFailing.Store(err != nil); err == nil {

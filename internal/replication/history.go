@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/wait"
 	"github.com/floorguard/floorguard/internal/wal"
 )
 
@@ -142,7 +143,7 @@ func (s stream) readSegments(handle func(data []byte) error) error {
 }
 
 func (g *Group) runScrub() {
-	for running := true; running; running = sleep(g.ctx, g.config.ScrubInterval) {
+	for running := true; running; running = wait.Sleep(g.ctx, g.config.ScrubInterval) {
 		err := g.store.Scrub(g.ctx, func(corruption error) {
 			g.logger.Error("sealed segment is damaged and will be fetched from a peer", "error", corruption)
 			g.repairs.push(struct{}{})

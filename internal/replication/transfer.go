@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/replication/core"
+	"github.com/floorguard/floorguard/internal/wait"
 	"github.com/floorguard/floorguard/internal/wal"
 )
 
@@ -28,7 +29,7 @@ func (g *Group) runTransfer(to MemberID, term uint64) {
 	err := g.openStream(to, streamRequest{Kind: streamTransfer, Term: term}, g.sendTransfer)
 	if err != nil && g.ctx.Err() == nil {
 		g.logger.Warn("transfer to a lagging replica failed", "to", to, "error", err)
-		sleep(g.ctx, transferRetryInterval)
+		wait.Sleep(g.ctx, transferRetryInterval)
 	}
 	g.stepNode(func(now time.Duration) {
 		delete(g.transferTargets, to)

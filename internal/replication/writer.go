@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/wait"
 	"github.com/floorguard/floorguard/internal/wal"
 )
 
@@ -11,16 +12,6 @@ const (
 	diskRetryInterval   = 100 * time.Millisecond
 	maintenanceInterval = 200 * time.Millisecond
 )
-
-// sleep waits for duration, and reports false if ctx was cancelled first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
 
 // retryDiskOperation repeats operation until it succeeds, as it does once a full disk has space
 // again. It reports false if ctx was cancelled first.
@@ -36,7 +27,7 @@ func (g *Group) retryDiskOperation(ctx context.Context, name string, operation f
 		if attempt == 0 && ctx.Err() == nil {
 			g.logger.Error("disk operation failed and will be retried", "operation", name, "error", err)
 		}
-		if !sleep(ctx, diskRetryInterval) {
+		if !wait.Sleep(ctx, diskRetryInterval) {
 			return false
 		}
 	}

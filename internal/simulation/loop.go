@@ -11,48 +11,13 @@ import (
 const origin = protocol.Time(1_800_000_000 * 1e6)
 
 type event struct {
-	at    time.Duration
-	order uint64
 	// process, unless nil, must be alive for the event to run, and delays it while paused.
 	process *process
 	run     func()
 }
 
-func (e *event) isBefore(other *event) bool {
-	return e.at < other.at || e.at == other.at && e.order < other.order
-}
-
-// eventHeap is a binary heap. container/heap would allocate for each event.
-type eventHeap []event
-
-func (h *eventHeap) push(added event) {
-	events := append(*h, added)
-	index := len(events) - 1
-	for ; index > 0 && added.isBefore(&events[(index-1)/2]); index = (index - 1) / 2 {
-		events[index] = events[(index-1)/2]
-	}
-	events[index], *h = added, events
-}
-
-func (h *eventHeap) pop() event {
-	events, last := *h, len(*h)-1
-	first, moved, index := events[0], events[last], 0
-	for child := 1; child < last; child = 2*index + 1 {
-		if child+1 < last && events[child+1].isBefore(&events[child]) {
-			child++
-		}
-		if !events[child].isBefore(&moved) {
-			break
-		}
-		events[index], index = events[child], child
-	}
-	events[index], events[last], *h = moved, event{}, events[:last]
-	return first
-}
-
 func (s *simulation) pushEvent(at time.Duration, owner *process, run func()) {
-	s.order++
-	s.events.push(event{at: max(at, s.now), order: s.order, process: owner, run: run})
+	s.events.Push(max(at, s.now), event{process: owner, run: run})
 }
 
 // scheduleExternal runs a function after delay, outside any process.
@@ -62,9 +27,9 @@ func (s *simulation) scheduleExternal(delay time.Duration, run func()) {
 
 func (s *simulation) runFor(duration time.Duration) {
 	end := s.now + duration
-	for len(s.events) > 0 && s.events[0].at <= end {
-		next := s.events.pop()
-		s.now = next.at
+	for s.events.IsDue(end) {
+		var next event
+		s.now, next = s.events.Pop()
 		switch owner := next.process; {
 		case owner != nil && owner.dead:
 		case owner != nil && s.now < owner.pausedUntil:

@@ -18,6 +18,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/eventqueue"
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/protocol"
@@ -52,14 +53,14 @@ type Result struct {
 
 type simulation struct {
 	Scenario
-	random                       *rand.Rand
-	now, faultsEnd               time.Duration
-	events                       eventHeap
-	order, eventCount, traceHash uint64
-	buffer                       []byte
-	partitions                   []partition
-	history                      *history
-	result                       Result
+	random                *rand.Rand
+	now, faultsEnd        time.Duration
+	events                eventqueue.Queue[time.Duration, event]
+	eventCount, traceHash uint64
+	buffer                []byte
+	partitions            []partition
+	history               *history
+	result                Result
 
 	machines       [3][]*machine // by role
 	machinesByName map[string]*machine

@@ -2,20 +2,21 @@
 package testsupport
 
 import (
+	"context"
 	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 // WaitUntil polls condition every interval, and fails the test after timeout. Unlike
 // require.Eventually it calls condition on the caller's goroutine, so condition may use require.
 func WaitUntil(t testing.TB, timeout, interval time.Duration, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(interval) {
-		require.True(t, time.Now().Before(deadline), "timeout of %s exceeded while waiting until %s", timeout, description)
-	}
+	require.True(t, wait.Until(context.Background(), timeout, interval, condition), "timeout of %s exceeded while waiting until %s", timeout, description)
 }
 
 // FindFreeAddresses returns count distinct loopback addresses that were free during the call.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const (
@@ -40,10 +41,7 @@ func (e *Endpoint) Maintain(ctx context.Context, address string, role pki.Role, 
 			e.Logger.Warn("cannot connect", "peer_role", role, "address", address, "error", err)
 			warned = true
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay/2 + rand.N(delay/2)):
-		}
+		wait.Sleep(ctx, delay/2+rand.N(delay/2))
 		delay = min(2*delay, maxRedialDelay)
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/floorguard/floorguard/internal/atomicfile"
 )
 
 // FormatVersion is the version of every file that this package writes.
@@ -204,11 +206,7 @@ func (d directory) listFiles(subdirectory, suffix string) ([]string, error) {
 }
 
 func (d directory) syncDirectory(name string) error {
-	file, err := d.fileSystem.OpenDir(d.getPath(name))
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return atomicfile.SyncDirectory(d.fileSystem, d.getPath(name))
 }
 
 // createDirectory durably creates the named subdirectory and its missing parents.

@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"slices"
 	"time"
+
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 // scrubBytesPerSecond paces Scrub, so that it leaves the device to commits.
@@ -252,9 +254,7 @@ func (s *Store) Scrub(ctx context.Context, onCorruption func(error)) error {
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		select {
-		case <-time.After(time.Duration(size) * time.Second / scrubBytesPerSecond):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, time.Duration(size)*time.Second/scrubBytesPerSecond) {
 			return ctx.Err()
 		}
 	}

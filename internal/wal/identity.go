@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/floorguard/floorguard/internal/atomicfile"
 )
 
 const identityName = "identity"
@@ -98,7 +100,7 @@ func (s *Store) UpdateWatermark(ctx context.Context) error {
 		return err
 	}
 	if s.watermarkSequence == 0 {
-		if err := (directory{fileSystem: s.fileSystem, path: filepath.Dir(s.options.WatermarkFile)}).syncDirectory("."); err != nil {
+		if err := atomicfile.SyncDirectory(s.fileSystem, filepath.Dir(s.options.WatermarkFile)); err != nil {
 			return err
 		}
 	}

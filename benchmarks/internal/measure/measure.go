@@ -4,10 +4,9 @@ package measure
 import (
 	"fmt"
 	"math/bits"
-	"os"
-	"strconv"
-	"strings"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // subBucketBits gives a Histogram 32 buckets for each power of two.
@@ -59,29 +58,25 @@ func (h *Histogram) String() string {
 // ReadCPUTime returns the user and system time of Linux processes.
 func ReadCPUTime(pids ...int) (total time.Duration, err error) {
 	for _, pid := range pids {
-		data, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+		process, err := procfs.NewProc(pid)
 		if err != nil {
 			return 0, err
 		}
-		// utime and stime are fields 14 and 15, in ticks of 10 ms. Field 2 ends at the last parenthesis.
-		for _, field := range strings.Fields(string(data[strings.LastIndexByte(string(data), ')')+1:]))[11:13] {
-			ticks, err := strconv.Atoi(field)
-			if err != nil {
-				return 0, err
-			}
-			total += time.Duration(ticks) * 10 * time.Millisecond
+		stat, err := process.Stat()
+		if err != nil {
+			return 0, err
 		}
+		total += time.Duration(stat.CPUTime() * float64(time.Second))
 	}
 	return total, nil
 }
 
 // ReadAnonymousMemory returns the RssAnon of a Linux process in bytes.
-func ReadAnonymousMemory(pid int) (byteCount int64, err error) {
-	data, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+func ReadAnonymousMemory(pid int) (byteCount uint64, err error) {
+	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return 0, err
 	}
-	_, value, _ := strings.Cut(string(data), "RssAnon:")
-	_, err = fmt.Sscan(value, &byteCount)
-	return byteCount << 10, err
+	status, err := process.NewStatus()
+	return status.RssAnon, err
 }

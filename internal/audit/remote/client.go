@@ -17,6 +17,7 @@ import (
 	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/pki"
 	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/wait"
 	"github.com/floorguard/floorguard/internal/wal"
 )
 
@@ -164,10 +165,8 @@ func (s *Source) ListSegments(ctx context.Context, group uint32) ([]audit.Segmen
 		if err == nil || errors.Is(err, errPermanent) || time.Now().After(deadline) {
 			return segments, err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, 100*time.Millisecond) {
 			return nil, ctx.Err()
-		case <-time.After(100 * time.Millisecond):
 		}
 	}
 }

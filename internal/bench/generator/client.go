@@ -60,7 +60,7 @@ func (g *generator) startRequest(request workload.Request, scheduled int64) {
 	}
 	first := g.newExchange(c, history.KindSubmit, request.Gateway, scheduled)
 	if request.Has(workload.Disconnect) {
-		g.timers.add(timer{at: scheduled + g.random.Int64N(followUpDelay), exchange: first, disconnect: true})
+		g.timers.Push(scheduled+g.random.Int64N(followUpDelay), timer{exchange: first, disconnect: true})
 	}
 	g.send(first)
 }
@@ -78,7 +78,7 @@ func (g *generator) newExchange(c *call, kind history.Kind, gateway uint16, sche
 }
 
 func (g *generator) scheduleAttempt(c *call, kind history.Kind, gateway uint16, at int64) {
-	g.timers.add(timer{at: at, exchange: g.newExchange(c, kind, gateway, at)})
+	g.timers.Push(at, timer{exchange: g.newExchange(c, kind, gateway, at)})
 }
 
 func (g *generator) chooseOtherGateway(gateway uint16) uint16 {

@@ -20,6 +20,8 @@ import (
 	"github.com/floorguard/floorguard/internal/checker/history"
 	"github.com/floorguard/floorguard/internal/cputime"
 	"github.com/floorguard/floorguard/internal/eventloop"
+	"github.com/floorguard/floorguard/internal/eventqueue"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const (
@@ -81,7 +83,7 @@ type generator struct {
 	// connections is indexed by descriptor.
 	connections   []*connection
 	freeResponses []*response
-	timers        timerHeap
+	timers        eventqueue.Queue[int64, timer]
 	random        *rand.Rand
 	progress      Progress
 	// reportedCPU is the process's CPU time at the last progress report.
@@ -142,9 +144,7 @@ func (g *generator) getTime() int64 {
 
 // openConnections waits until shortly before the start, and fills the pools.
 func (g *generator) openConnections(ctx context.Context) error {
-	select {
-	case <-time.After(time.Until(time.UnixMicro(g.config.Run.Start - 2*history.Second))):
-	case <-ctx.Done():
+	if !wait.Sleep(ctx, time.Until(time.UnixMicro(g.config.Run.Start-2*history.Second))) {
 		return ctx.Err()
 	}
 	g.tickTime = g.getTime()
@@ -182,7 +182,7 @@ func (g *generator) runLoop(ctx context.Context) error {
 			// A generator that lags must still give its last tickets the whole drain time.
 			g.drainDeadline = max(g.drainDeadline, g.tickTime+g.config.Scenario.Client.Drain.Microseconds())
 		}
-		busy = g.fireTimers() || busy || sendCount == maxSendsPerPoll
+		busy = g.runDueTimers() || busy || sendCount == maxSendsPerPoll
 		if g.tickTime >= start+int64(g.progress.Second+1)*history.Second {
 			g.reportProgress()
 		}
@@ -199,14 +199,20 @@ func (g *generator) runLoop(ctx context.Context) error {
 	return nil
 }
 
-// fireTimers runs due timers, and reports whether more may be due.
-func (g *generator) fireTimers() bool {
+// timer sends an exchange, or closes its connection if disconnect is set.
+type timer struct {
+	exchange   *exchange
+	disconnect bool
+}
+
+// runDueTimers runs due timers, and reports whether more may be due.
+func (g *generator) runDueTimers() bool {
 	now := g.getTime()
 	for range maxSendsPerPoll {
-		due, found := g.timers.takeDue(now)
-		switch {
-		case !found:
+		if !g.timers.IsDue(now) {
 			return false
+		}
+		switch _, due := g.timers.Pop(); {
 		case !due.disconnect:
 			g.send(due.exchange)
 		case due.exchange.connection != nil:

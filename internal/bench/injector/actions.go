@@ -2,9 +2,7 @@ package injector
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"syscall"
@@ -13,6 +11,8 @@ import (
 	"github.com/floorguard/floorguard/internal/bench/scenario"
 	"github.com/floorguard/floorguard/internal/checker/history"
 	"github.com/floorguard/floorguard/internal/clusterfile"
+	"github.com/floorguard/floorguard/internal/ops"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const (
@@ -21,9 +21,6 @@ const (
 	readinessInterval = 20 * time.Millisecond
 	requestTimeout    = 5 * time.Second
 )
-
-// opsClient keeps no connections: a partition calls thousands of nodes at once, which overflows a pool of idle ones.
-var opsClient = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 
 // aspect is the part of a node that a fault changes. A node has at most one open fault for each.
 type aspect int
@@ -125,15 +122,11 @@ func restartNode(ctx context.Context, o operation) error {
 }
 
 func waitUntilReady(ctx context.Context, o operation) error {
-	for deadline := time.Now().Add(readinessTimeout); ; time.Sleep(readinessInterval) {
-		err := callOps(ctx, http.MethodGet, o.node.OpsURL+"/readyz", "")
-		if err == nil || ctx.Err() != nil {
-			return nil
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("not ready after %s: %w", readinessTimeout, err)
-		}
+	err := wait.Retry(ctx, readinessTimeout, readinessInterval, func() error { return callOps(ctx, http.MethodGet, o.node.OpsURL+"/readyz", "") })
+	if err == nil || ctx.Err() != nil {
+		return nil
 	}
+	return fmt.Errorf("not ready after %s: %w", readinessTimeout, err)
 }
 
 func putFault(ctx context.Context, o operation) error {
@@ -146,17 +139,6 @@ func clearFault(ctx context.Context, o operation) error {
 }
 
 func callOps(ctx context.Context, method, url, body string) error {
-	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
-	if err != nil {
-		return err
-	}
-	response, err := opsClient.Do(request)
-	if err != nil {
-		return err
-	}
-	text, err := io.ReadAll(io.LimitReader(response.Body, 1<<10))
-	if response.StatusCode/100 != 2 {
-		err = fmt.Errorf("%s %s: status %d: %s", method, url, response.StatusCode, strings.TrimSpace(string(text)))
-	}
-	return errors.Join(err, response.Body.Close())
+	_, err := ops.Call(ctx, requestTimeout, ops.Request{Method: method, URL: url, Body: body})
+	return err
 }

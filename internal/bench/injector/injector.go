@@ -14,6 +14,7 @@ import (
 	"github.com/floorguard/floorguard/internal/checker/history"
 	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 // resolutionLead is how long before a fault its target is resolved. The fault then keeps its offset
@@ -114,21 +115,11 @@ func Run(ctx context.Context, config Config) history.Observations {
 	return i.observations
 }
 
-// SleepUntil waits for the time, and returns false if ctx ended first.
-func SleepUntil(ctx context.Context, at time.Time) bool {
-	select {
-	case <-time.After(time.Until(at)):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
-
 func (i *injector) runFault(ctx context.Context, fault scenario.Fault, number int, due, end time.Time) {
 	action := actions[fault.Action]
 	// Resolving a group's member costs the cluster a status request, which a machine without guards need not send.
 	_, isGroup := groupTargets[fault.Target]
-	if !i.FirstPart && (!action.local || isGroup && !i.hasLocalGuard) || !SleepUntil(ctx, due.Add(-resolutionLead)) {
+	if !i.FirstPart && (!action.local || isGroup && !i.hasLocalGuard) || !wait.Sleep(ctx, time.Until(due)-resolutionLead) {
 		return
 	}
 	label := strings.TrimSpace(fmt.Sprintf("%s %s %s", fault.Action, fault.Value, fault.Files))
@@ -144,7 +135,7 @@ func (i *injector) runFault(ctx context.Context, fault scenario.Fault, number in
 		i.recordError(label+" on "+fault.Target, err)
 		return
 	}
-	if !SleepUntil(ctx, due) {
+	if !wait.Sleep(ctx, time.Until(due)) {
 		return
 	}
 	i.Announce(fmt.Sprintf("%s on %s", label, describeNodes(fault.Target, nodes)))
@@ -159,7 +150,7 @@ func (i *injector) runFault(ctx context.Context, fault scenario.Fault, number in
 				return
 			}
 			if opened := i.applyAction(ctx, label, operation{i.Processes, i.Cluster, fault, number, node, peers}); opened != nil {
-				SleepUntil(ctx, end)
+				wait.Sleep(ctx, time.Until(end))
 				i.nodeLocks[node.Name].Lock()
 				defer i.nodeLocks[node.Name].Unlock()
 				if i.takeOpenFault(opened) {

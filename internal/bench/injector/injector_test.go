@@ -20,6 +20,7 @@ import (
 	"github.com/floorguard/floorguard/internal/bench/scenario"
 	"github.com/floorguard/floorguard/internal/checker/history"
 	"github.com/floorguard/floorguard/internal/clusterfile"
+	"github.com/floorguard/floorguard/internal/ops"
 	"github.com/floorguard/floorguard/internal/pki"
 )
 
@@ -60,8 +61,8 @@ func (c *fakeCluster) RoundTrip(request *http.Request) (*http.Response, error) {
 func runTimeline(t *testing.T, dataDirectory string, faults ...scenario.Fault) (log []string, observations history.Observations) {
 	synctest.Test(t, func(t *testing.T) {
 		fake := &fakeCluster{start: time.Now().Add(time.Second)}
-		opsClient.Transport = fake
-		defer func() { opsClient.Transport = nil }()
+		defer func(original http.RoundTripper) { ops.Client.Transport = original }(ops.Client.Transport)
+		ops.Client.Transport = fake
 		cluster := &clusterfile.File{}
 		for role, count := range map[pki.Role]int{pki.RoleGuard: 3, pki.RoleWorker: 6, pki.RoleLearner: 1} {
 			for number := 1; number <= count; number++ {

@@ -11,6 +11,7 @@ import (
 	"github.com/floorguard/floorguard/internal/bench/scenario"
 	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const leaderTimeout = 5 * time.Second
@@ -96,7 +97,7 @@ func (i *injector) waitForLeader(ctx context.Context, shard int) (Group, error) 
 		if err == nil && group.Leader != "" {
 			return group, nil
 		}
-		if !SleepUntil(ctx, time.Now().Add(readinessInterval)) {
+		if !wait.Sleep(ctx, readinessInterval) {
 			return group, fmt.Errorf("status named no leader within %s (last error: %v)", leaderTimeout, err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	learnerv1 "github.com/floorguard/floorguard/api/learner/v1"
 	"github.com/floorguard/floorguard/internal/learner/wire"
 	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const (
@@ -41,10 +42,8 @@ func (l *link) run(ctx context.Context) {
 		if isFirstFailure || connectedFor > stablePeriod {
 			l.logger.Warn("learner is unreachable; reconnecting", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, reconnectDelay) {
 			return
-		case <-time.After(reconnectDelay):
 		}
 	}
 }

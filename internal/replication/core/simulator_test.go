@@ -2,7 +2,6 @@ package core_test
 
 import (
 	"bytes"
-	"container/heap"
 	"fmt"
 	"hash"
 	"hash/fnv"
@@ -14,29 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/eventqueue"
 	"github.com/floorguard/floorguard/internal/replication/core"
 	"github.com/floorguard/floorguard/internal/wal"
 )
-
-type task struct {
-	at    time.Duration
-	order uint64
-	run   func()
-}
-
-type taskHeap []task
-
-func (h taskHeap) Len() int { return len(h) }
-func (h taskHeap) Less(i, j int) bool {
-	return h[i].at < h[j].at || (h[i].at == h[j].at && h[i].order < h[j].order)
-}
-func (h taskHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *taskHeap) Push(x any)   { *h = append(*h, x.(task)) }
-func (h *taskHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
-}
 
 // simulator runs Nodes on a virtual clock, network and disks, and checks safety at every event.
 type simulator struct {
@@ -44,8 +24,7 @@ type simulator struct {
 	random   *rand.Rand
 	tuning   core.Tuning
 	now      time.Duration
-	tasks    taskHeap
-	order    uint64
+	tasks    eventqueue.Queue[time.Duration, func()]
 	machines []*machine
 	trace    hash.Hash64 // of every message sent
 
@@ -130,16 +109,15 @@ func (s *simulator) addMachine() *machine {
 }
 
 func (s *simulator) schedule(delay time.Duration, run func()) {
-	s.order++
-	heap.Push(&s.tasks, task{at: s.now + delay, order: s.order, run: run})
+	s.tasks.Push(s.now+delay, run)
 }
 
 func (s *simulator) runFor(duration time.Duration) {
 	end := s.now + duration
-	for len(s.tasks) > 0 && s.tasks[0].at <= end {
-		next := heap.Pop(&s.tasks).(task)
-		s.now = next.at
-		next.run()
+	for s.tasks.IsDue(end) {
+		var run func()
+		s.now, run = s.tasks.Pop()
+		run()
 	}
 	s.now = end
 }

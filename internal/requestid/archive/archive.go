@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/floorguard/floorguard/internal/atomicfile"
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/requestid"
 )
@@ -91,7 +92,7 @@ func openInEnvironment(directory string, env environment) (_ *Archive, err error
 	if archive.lock, err = env.fileSystem.Lock(archive.getPath(lockName)); err != nil {
 		return nil, fmt.Errorf("cannot lock the directory: %w", err)
 	}
-	if err := errors.Join(syncDirectory(env.fileSystem, env.fileSystem.PathDir(directory)), archive.removeTemporaries(), archive.start()); err != nil {
+	if err := errors.Join(atomicfile.SyncDirectory(env.fileSystem, env.fileSystem.PathDir(directory)), archive.removeTemporaries(), archive.start()); err != nil {
 		return nil, errors.Join(err, archive.Close())
 	}
 	return archive, nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/floorguard/floorguard/internal/atomicfile"
 	"github.com/floorguard/floorguard/internal/codec"
 	"github.com/floorguard/floorguard/internal/protocol"
 )
@@ -67,19 +68,11 @@ func (m *manifest) write(fileSystem vfs.FS, directory string) error {
 		return err
 	}
 	_, err = file.Write(binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, checksumTable)))
-	if err := errors.Join(err, file.Sync(), file.Close(), syncDirectory(fileSystem, directory)); err != nil {
+	if err := errors.Join(err, file.Sync(), file.Close(), atomicfile.SyncDirectory(fileSystem, directory)); err != nil {
 		return err
 	}
 	if err := fileSystem.Rename(path+".new", path); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, directory)
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return atomicfile.SyncDirectory(fileSystem, directory)
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/floorguard/floorguard/internal/atomicfile"
 )
 
 const (
@@ -28,7 +30,7 @@ func Quarantine(directory string) error {
 	if err := fileSystem.Rename(fileSystem.PathJoin(directory, currentName), damaged); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return syncDirectory(fileSystem, directory)
+	return atomicfile.SyncDirectory(fileSystem, directory)
 }
 
 // Scrub checks every checksum of the durable generations, and marks the archive

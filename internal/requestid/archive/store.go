@@ -18,6 +18,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const (
@@ -199,10 +201,8 @@ func (s *store) retryWhileFull(ctx context.Context, operation func() error) erro
 		if attempt == 0 {
 			s.logger.Warn("request ID archive waits for disk space", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, diskFullRetryDelay) {
 			return ctx.Err()
-		case <-time.After(diskFullRetryDelay):
 		}
 	}
 }

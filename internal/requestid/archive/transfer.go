@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
+
+	"github.com/floorguard/floorguard/internal/atomicfile"
 )
 
 // The entries of an archive's directory.
@@ -133,7 +135,7 @@ func (a *Archive) receiveFiles(reader *tar.Reader, directory string) error {
 			if _, err := reader.Next(); !errors.Is(err, io.EOF) {
 				return errors.Join(errors.New("data after the end of the export"), err)
 			}
-			return syncDirectory(a.fileSystem, directory)
+			return atomicfile.SyncDirectory(a.fileSystem, directory)
 		case !filepath.IsLocal(header.Name) || filepath.Base(header.Name) != header.Name:
 			return fmt.Errorf("invalid file name %q", header.Name)
 		}
@@ -153,7 +155,7 @@ func (a *Archive) receiveFiles(reader *tar.Reader, directory string) error {
 func (a *Archive) prepareCurrent() error {
 	imported, current := a.getPath(importedName), a.getPath(currentName)
 	if _, err := a.fileSystem.Stat(imported); err == nil {
-		if err := syncDirectory(a.fileSystem, a.directory); err != nil {
+		if err := atomicfile.SyncDirectory(a.fileSystem, a.directory); err != nil {
 			return err
 		}
 		if err := a.fileSystem.RemoveAll(current); err != nil {
@@ -165,7 +167,7 @@ func (a *Archive) prepareCurrent() error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return errors.Join(a.fileSystem.MkdirAll(current, 0o700), syncDirectory(a.fileSystem, a.directory))
+	return errors.Join(a.fileSystem.MkdirAll(current, 0o700), atomicfile.SyncDirectory(a.fileSystem, a.directory))
 }
 
 // removeTemporaries deletes the exports and imports that a crash interrupted.
