@@ -26,13 +26,21 @@ func (t *clusterTime) getMonotonic() time.Duration { return time.Since(t.start) 
 func (t *clusterTime) now() protocol.Time { return t.clock.Now(t.getMonotonic()) }
 
 func (t *clusterTime) getWall() protocol.Time {
-	return protocol.Time(time.Now().UnixMicro()).Add(time.Duration(t.wallOffset.Load()))
+	_, wall := t.readClocks()
+	return wall
+}
+
+// readClocks returns the monotonic time and the wall clock of one instant.
+func (t *clusterTime) readClocks() (monotonic time.Duration, wall protocol.Time) {
+	now := time.Now()
+	return now.Sub(t.start), protocol.Time(now.UnixMicro()).Add(time.Duration(t.wallOffset.Load()))
 }
 
 func (t *clusterTime) observe(pong *protocol.Pong, controlLeader protocol.MemberID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.clock.ObservePong(t.getMonotonic(), pong, controlLeader)
+	monotonic, wall := t.readClocks()
+	t.clock.ObservePong(monotonic, wall, pong, controlLeader)
 }
 
 func (t *clusterTime) advanceTo(passed protocol.Time) {
@@ -44,5 +52,6 @@ func (t *clusterTime) advanceTo(passed protocol.Time) {
 func (t *clusterTime) steer(current *catalog.Catalog) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.clock.SteerToMedian(t.getMonotonic(), t.getWall(), control.CountVoters(current), current.Time)
+	monotonic, wall := t.readClocks()
+	t.clock.SteerToMedian(monotonic, wall, control.CountVoters(current), current.Time)
 }

@@ -104,7 +104,7 @@ func (g *guard) pingPeers() {
 func (g *guard) handlePong(from *peer, pong *protocol.Pong) {
 	from.unanswered, from.catalogTime = 0, pong.CatalogTime
 	g.recordLeaders(pong.Leaders...)
-	g.clock.ObservePong(g.readMonotonic(), pong, g.GetLeader(protocol.ControlGroup))
+	g.clock.ObservePong(g.readMonotonic(), g.readWallClock(), pong, g.GetLeader(protocol.ControlGroup))
 }
 
 func (g *guard) recordLeaders(reported ...protocol.Leader) {
