@@ -158,9 +158,7 @@ func TestWipedReplicaDoesNotSupportDeposedLeader(t *testing.T) {
 	require.NotEqual(t, deposed.id, successor.id)
 
 	wiped := s.machines[6-deposed.id-successor.id-1]
-	wiped.crash()
-	wiped.disk = disk{state: wal.State{Recovery: wal.CauseEmpty}}
-	wiped.start()
+	wiped.restartWithEmptyDisk()
 	s.isCut = func(from, to uint64) bool { return from == successor.id || to == successor.id }
 	s.runFor(2 * time.Second)
 	assert.Zero(t, wiped.applied)
@@ -169,30 +167,36 @@ func TestWipedReplicaDoesNotSupportDeposedLeader(t *testing.T) {
 	s.runUntil("the wiped replica has caught up", func() bool { return wiped.node.GetStatus().Recovery == wal.CauseNone })
 }
 
-// A follower can have seen an earlier recovery of a replica that the leader has no record of.
-func TestRecoveredReplicaVotesDespiteAFollowersOlderRecord(t *testing.T) {
-	t.Run("restarted after the recovery", func(t *testing.T) { checkVoteAfterRecovery(t, false) })
-	t.Run("cut off from the follower until the election", func(t *testing.T) { checkVoteAfterRecovery(t, true) })
+func (m *machine) restartWithEmptyDisk() {
+	m.crash()
+	m.disk = disk{state: wal.State{Recovery: wal.CauseEmpty}}
+	m.start()
 }
 
-func checkVoteAfterRecovery(t *testing.T, isCutOff bool) {
+// A follower has seen recoveries of a replica that the leader has no record of. If that record started
+// another recovery during the election, no leader would be left to admit the replica.
+func TestRecoveredReplicaVotesDespiteAFollowersOlderRecord(t *testing.T) {
+	t.Run("restarted after the recovery", func(t *testing.T) { checkVoteAfterRecovery(t, false, true) })
+	t.Run("cut off from the follower until the election", func(t *testing.T) { checkVoteAfterRecovery(t, true, false) })
+	t.Run("cut off and restarted", func(t *testing.T) { checkVoteAfterRecovery(t, true, true) })
+}
+
+func checkVoteAfterRecovery(t *testing.T, isCutOff, isRestarted bool) {
 	s := newSimulator(t, 1, 3, 0, core.Tuning{})
 	leader := s.waitForLeader()
 	wiped, follower := s.machines[leader.id%3], s.machines[(leader.id+1)%3]
-	wiped.crash()
-	follower.crash()
-	wiped.disk = disk{state: wal.State{Recovery: wal.CauseEmpty}}
-	follower.disk.state.Peers = []wal.PeerRecord{{ID: wiped.id, Incarnation: 2, Sequence: 1 << 40}}
-	follower.start()
-	s.runFor(time.Second)
-	leader = s.waitForLeader()
+	s.isCut = func(from, to uint64) bool { return from != follower.id && to != follower.id }
+	for range 20 {
+		wiped.restartWithEmptyDisk()
+		s.runFor(500 * time.Millisecond)
+	}
 	s.isCut = func(from, to uint64) bool { return isCutOff && from != leader.id && to != leader.id }
-	wiped.start()
+	wiped.restartWithEmptyDisk()
 	s.runUntil("the wiped replica has recovered", func() bool { return wiped.node.GetStatus().Recovery == wal.CauseNone })
 	s.runFor(100 * time.Millisecond)
-	require.NotEqual(t, follower, leader)
+	require.Same(t, leader, s.getLeader())
 	leader.crash()
-	if s.isCut = nil; !isCutOff {
+	if s.isCut = nil; isRestarted {
 		wiped.crash()
 		wiped.start()
 	}
@@ -215,9 +219,7 @@ func TestReplicaDoesNotVoteWhileCatchingUp(t *testing.T) {
 	s.networkDelay = 10 * time.Millisecond
 	leader := s.waitForLeader()
 	wiped := s.machines[leader.id%3]
-	wiped.crash()
-	wiped.disk = disk{state: wal.State{Recovery: wal.CauseEmpty}}
-	wiped.start()
+	wiped.restartWithEmptyDisk()
 	s.runUntil("the wiped replica is admitted", func() bool { return wiped.node.GetStatus().Leader != 0 })
 	leader.crash()
 	s.runFor(2 * time.Second)

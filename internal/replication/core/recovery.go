@@ -21,25 +21,27 @@ import (
 // Without a leader it waits forever. The one exception is resumeRestoredGroup.
 
 const (
-	// recoverySequenceGap lifts a recovering replica's sequence above any in its delayed messages.
-	recoverySequenceGap = 1 << 32
+	// recoverySequenceGap lifts a waiting replica's sequence above those in its delayed messages. One that
+	// is higher still only makes the replica start its recovery again.
+	recoverySequenceGap = 1 << 16
+	// An admission lifts the sequence to sequencesPerIndex times the fence's index. Fences are ordered by the
+	// log, so that exceeds every peer's record from before the recovery, even one that the leader never saw.
+	sequencesPerIndex = 1 << 24
 	// placeholderID stands in for a voter in resetProgress. The library reserves the two IDs above it.
 	placeholderID uint64 = math.MaxUint64 - 2
 )
 
 type recoveryState struct {
 	recovery wal.RecoveryCause
-	// baseSequence is the sequence at startup or at the start of the last recovery, which it identifies.
+	// baseSequence is the sequence at startup or at the last admission. While waiting, it identifies the recovery.
 	baseSequence uint64
 	// fenceIndex is the index to catch up to, or zero while waiting.
 	fenceIndex uint64
 	// recoveredSequence is the batch that ends the recovery on disk, or zero until it is written.
 	recoveredSequence uint64
-	// hasRecovered is set once this process has completed a recovery.
-	hasRecovered bool
 	// minimumLog is the best log of a restored group. No shorter log may win an election.
 	minimumLog entryID
-	// nextAnnouncementAt is when announceSequence is due, unless the replica is waiting.
+	// nextAnnouncementAt is when announceSequence is due.
 	nextAnnouncementAt time.Duration
 }
 
@@ -48,8 +50,6 @@ type attemptID struct{ incarnation, baseSequence uint64 }
 
 type peerRecovery struct {
 	waiting bool
-	// knowsIncarnation is set once the peer has shown a record of this process.
-	knowsIncarnation bool
 	// The peer's last status.
 	attempt    attemptID
 	term       uint64
@@ -79,16 +79,7 @@ func (n *Node) beginRecovery(cause wal.RecoveryCause, seenSequence uint64) {
 
 // checkSequences compares both sides' records of each other's disk, and reports whether to process m.
 func (n *Node) checkSequences(p *peer, m *message) bool {
-	switch {
-	case m.seenIncarnation == n.config.Incarnation:
-		p.knowsIncarnation = true
-	case m.seenSequence <= n.baseSequence:
-	case n.hasRecovered && n.recovery == wal.CauseNone && !p.knowsIncarnation:
-		// The peer's record is from before that recovery, which made up for any loss.
-		n.baseSequence = max(n.writes.sequence, m.seenSequence) + recoverySequenceGap
-		n.writes.sequence = n.baseSequence
-		n.writeBatch(wal.Batch{})
-	default:
+	if m.seenIncarnation != n.config.Incarnation && m.seenSequence > n.baseSequence {
 		n.beginRecovery(wal.CauseRolledBack, m.seenSequence)
 	}
 	if m.sequence >= p.Sequence {
@@ -124,16 +115,13 @@ func (n *Node) sendStatus(to uint64) {
 	}
 }
 
-// announceSequence sends the status to the other followers. One of them may hold a higher sequence of
-// this replica than the leader does. The replica must exceed it before its next restart. Otherwise the first
-// message of an election would start a recovery, when no leader is left to admit the replica.
+// announceSequence sends the status to the other followers, so that their records reveal an old disk
+// while the leader is down.
 func (n *Node) announceSequence(leader uint64, replicas []Replica) {
-	if !n.isWaiting() {
-		if n.now < n.nextAnnouncementAt {
-			return
-		}
-		n.nextAnnouncementAt = n.now + n.config.MaxSilence
+	if n.now < n.nextAnnouncementAt {
+		return
 	}
+	n.nextAnnouncementAt = n.now + n.config.MaxSilence
 	for _, replica := range replicas {
 		if replica.ID != leader && replica.ID != n.config.Self {
 			n.sendStatus(replica.ID)
@@ -208,7 +196,8 @@ func (n *Node) handleAdmission(p *peer, m *message) {
 		return
 	}
 	if m.kind == kindAdmit {
-		n.fenceIndex = m.index
+		n.fenceIndex, n.baseSequence = m.index, max(n.writes.sequence, m.index*sequencesPerIndex)
+		n.writes.sequence = n.baseSequence
 	} else {
 		n.recovery, n.minimumLog = wal.CauseNone, m.getLastEntry()
 	}
@@ -235,7 +224,7 @@ func (n *Node) completeRecoveryIfCaughtUp() {
 		n.writeBatch(wal.Batch{})
 	case n.writes.durableSequence >= n.recoveredSequence:
 		n.config.Logger.Info("replica has caught up", "cause", n.recovery.String(), "index", n.applied)
-		n.recovery, n.fenceIndex, n.recoveredSequence, n.hasRecovered = wal.CauseNone, 0, 0, true
+		n.recovery, n.fenceIndex, n.recoveredSequence = wal.CauseNone, 0, 0
 	}
 }
 
