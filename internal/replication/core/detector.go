@@ -12,8 +12,8 @@ const (
 	// gapMultiple is the ratio of the timeout to the longest recent gap.
 	gapMultiple = 2
 	// At fullLoadBytesPerSecond and above, the least timeout is fullLoadMultiple times MinSilence.
-	fullLoadBytesPerSecond = 12 << 20
-	fullLoadMultiple       = 4
+	fullLoadBytesPerSecond = 4 << 20
+	fullLoadMultiple       = 1.5
 )
 
 // decayingValue halves every halfLife.

@@ -89,16 +89,18 @@ func (n *Node) scheduleCampaign() {
 	n.deadline = n.now + time.Duration(rank)*n.config.HeartbeatInterval
 }
 
-// handleResignation also answers as for a heartbeat, so that a leader whose responses were only
-// late, or that nobody can replace, continues.
+// handleResignation also answers as for a heartbeat. A leader that has not stepped down gets a quarter
+// of the failure timeout to receive that answer and continue, because its network may have recovered.
 func (n *Node) handleResignation(p *peer, m *message) {
 	if m.term != n.term || n.isWaiting() {
 		return
 	}
 	n.send(p.ID, message{raftType: uint8(pb.MsgHeartbeatResp), term: n.term})
-	if p.ID == n.leader {
-		// The next leader would have the same delays, and this replica may be that leader.
-		n.detector.observeGap(n.now, n.getFailureTimeout(), &n.config.Tuning)
+	switch {
+	case p.ID != n.leader:
+	case m.reject:
+		n.deadline = min(n.deadline, n.now+n.getFailureTimeout()/4)
+	default:
 		n.suspectLeader()
 	}
 }

@@ -58,7 +58,7 @@ func (n *Node) endLeadership(newTerm bool) {
 func (n *Node) sendResignations() {
 	for _, id := range n.membership.ListMembers() {
 		if id != n.config.Self {
-			n.send(id, message{kind: kindResign, term: n.term})
+			n.send(id, message{kind: kindResign, term: n.term, reject: n.isResigning})
 		}
 	}
 }
@@ -186,7 +186,7 @@ func getQuorum(voterCount int) int { return voterCount/2 + 1 }
 // one of three is down and one is paused, an end of the epoch would only add to the stall.
 func (n *Node) resign() {
 	silence := n.now - n.quorumReceivedAt
-	if silence > n.getResponseTimeout()+n.config.MaxSilence {
+	if silence > n.getFailureTimeout()+n.config.MaxSilence {
 		n.config.Logger.Warn("leader steps down without responses from a quorum", "term", n.term, "silence", silence)
 		n.restartRaft()
 		return
@@ -196,12 +196,6 @@ func (n *Node) resign() {
 	}
 	n.isResigning = true
 	n.sendResignations()
-}
-
-// getResponseTimeout counts the failure timeout's allowance for jitter and load twice, because a
-// response can be delayed in both directions.
-func (n *Node) getResponseTimeout() time.Duration {
-	return 2*n.getFailureTimeout() - n.config.MinSilence + n.config.HeartbeatInterval/2
 }
 
 // checkQuorum reports whether a quorum has responded lately.
@@ -221,7 +215,7 @@ func (n *Node) checkQuorum() bool {
 		}
 		n.quorumReceivedAt = receivedAt
 	}
-	return n.now < n.graceUntil || n.now-n.quorumReceivedAt < n.getResponseTimeout()
+	return n.now < n.graceUntil || n.now-n.quorumReceivedAt < n.getFailureTimeout()
 }
 
 func (n *Node) getMatch(id uint64) (match uint64) {

@@ -75,22 +75,30 @@ func TestDistantFollowerCatchesUpUnderLoad(t *testing.T) {
 func TestLoadedLeaderOutlastsAShortPause(t *testing.T) {
 	t.Parallel()
 	s, leader, _ := newLoadedSimulator(t)
-	leader.pausedUntil = s.now + 100*time.Millisecond
+	leader.pausedUntil = s.now + 50*time.Millisecond
 	s.runFor(200 * time.Millisecond)
 	assert.Len(t, s.leaders, 1)
-
-	s, leader, _ = newLoadedSimulator(t)
-	leader.crash()
-	s.runFor(170 * time.Millisecond)
-	assert.NotNil(t, s.getLeader())
 }
 
-func TestLoadedLeaderOutlastsDelayedResponses(t *testing.T) {
+func TestLoadedFailoverTime(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range leaderFaults {
+		s, leader, _ := newLoadedSimulator(t)
+		s.longestStall = 0
+		injectFault(s, leader)
+		s.runFor(500 * time.Millisecond)
+		assert.Len(t, s.leaders, 2, name)
+		assert.Less(t, max(s.longestStall, s.now-s.appliedAt), 100*time.Millisecond, name)
+	}
+}
+
+// The leader offers to resign meanwhile. An election after the pause would only prolong the stall.
+func TestLeaderOutlastsAPauseOfAllFollowers(t *testing.T) {
 	t.Parallel()
 	s, leader, _ := newLoadedSimulator(t)
 	for _, m := range s.machines {
 		if m != leader {
-			m.sendingUntil = s.now + 170*time.Millisecond
+			m.pausedUntil = s.now + 170*time.Millisecond
 		}
 	}
 	s.runFor(400 * time.Millisecond)

@@ -16,7 +16,7 @@ type messageKind uint8
 
 const (
 	kindRaft   messageKind = iota // a message of the Raft library
-	kindResign                    // the sender asks to be replaced as the leader of term
+	kindResign                    // the sender asks to be replaced as the leader of term; with reject, it has not stepped down
 	kindStatus                    // the sender's term and last entry
 	kindAdmit                     // the receiver's recovery may proceed in term, up to index
 	kindResume                    // all voters are restored, and the sender has the best log

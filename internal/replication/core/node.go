@@ -257,6 +257,9 @@ func (n *Node) handleRaftMessage(p *peer, m *message) {
 		if m.term == n.term && n.isLeader() {
 			p.respondedAt = n.now
 			n.creditResponse(p, m)
+			if n.isResigning && n.checkQuorum() {
+				n.deadline = n.now // A heartbeat withdraws the resignation.
+			}
 		}
 	}
 	n.step(m.convertToRaft(&p.ID, &n.config.Self))
