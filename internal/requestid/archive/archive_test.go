@@ -34,7 +34,7 @@ func copyFile(file vfs.File, length int) ([]byte, func() error, error) {
 }
 
 func openArchive(t testing.TB, directory string, fileSystem vfs.FS) *Archive {
-	env := environment{fileSystem, copyFile, discardLogger}
+	env := environment{fileSystem, copyFile, dropCache, discardLogger}
 	if fileSystem == vfs.Default {
 		env.mapFile = mapFile
 	}

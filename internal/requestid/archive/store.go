@@ -40,6 +40,7 @@ const (
 type environment struct {
 	fileSystem vfs.FS
 	mapFile    mapFunc
+	dropCache  func(file vfs.File, offset, length int64)
 	logger     *slog.Logger
 }
 
@@ -51,7 +52,7 @@ type store struct {
 	lastNumber                  atomic.Uint64
 	onDamage                    func(error) // receives a merge's failure
 	ingestLimiter, mergeLimiter *rate.Limiter
-	merges                      sync.WaitGroup
+	merges, releases            sync.WaitGroup
 	sorter                      entrySorter
 
 	// commitMutex orders the changes of manifest and runs. Changing runs also takes runsMutex.
@@ -122,6 +123,7 @@ func (s *store) openRun(info runInfo) (*run, error) {
 // close requires that the context of every ingest is cancelled.
 func (s *store) close() (err error) {
 	s.merges.Wait()
+	s.releases.Wait()
 	for _, closing := range s.runs {
 		err = errors.Join(err, closing.close())
 	}
@@ -244,10 +246,12 @@ func (s *store) commit(ctx context.Context, written *run, edit func(next *manife
 	s.startMergesLocked(ctx)
 	s.commitMutex.Unlock()
 
-	for _, old := range previous {
-		if !slices.Contains(runs, old) {
-			err = errors.Join(err, old.close(), s.fileSystem.Remove(s.getPath(old.getName())))
-		}
+	removed := slices.DeleteFunc(slices.Clone(previous), func(old *run) bool { return slices.Contains(runs, old) })
+	for _, old := range removed {
+		err = errors.Join(err, s.fileSystem.Remove(s.getPath(old.getName())))
+	}
+	if len(removed) > 0 {
+		s.releases.Go(func() { s.releaseRuns(ctx, removed) })
 	}
 	return err
 }
