@@ -42,7 +42,7 @@ func TestTenantAPI(t *testing.T) {
 		run  func(*testing.T, *cluster)
 	}{
 		{"unary and replay", testUnaryAndReplay}, {"stream and replay", testStreamAndReplay}, {"async and cancel", testAsyncAndCancel},
-		{"disconnect", testDisconnect}, {"resources", testResources}, {"bad input", testBadInput}, {"revocation", testRevocation},
+		{"disconnect", testDisconnect}, {"resources", testResources}, {"absolute form", testAbsoluteForm}, {"bad input", testBadInput}, {"revocation", testRevocation},
 		{"connection limit", testConnectionLimit}, {"graceful shutdown and TLS", testShutdownAndTLS}, {"worker loss", testWorkerLoss}, {"guard loss", testGuardLoss},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, c) })
@@ -132,6 +132,19 @@ func testResources(t *testing.T, c *cluster) {
 	}
 	usage := get(200, "strict", "/v1/usage")
 	require.Equal(t, []string{"1", "best_effort"}, []string{usage.getField("billed_requests"), usage.getField("rows.0.class")})
+}
+
+// testAbsoluteForm names the gateway as a proxy, which makes the client send "GET http://HOST/v1/models".
+func testAbsoluteForm(t *testing.T, c *cluster) {
+	gateway, err := url.Parse(c.GetFile().FindNode("gateway-1").URL)
+	require.NoError(t, err)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, gateway.String()+"/v1/models?limit=1", nil)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+c.GetFile().APIKeys["acme"])
+	response, err := (&http.Transport{Proxy: http.ProxyURL(gateway), DisableKeepAlives: true}).RoundTrip(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
 }
 
 func testBadInput(t *testing.T, c *cluster) {

@@ -68,7 +68,13 @@ func (x *exchange) refuse(failure *apiError) {
 // route starts the exchange, or returns the error that ends it.
 func (x *exchange) route() *apiError {
 	header := x.conn.GetHeader()
-	path, query, _ := bytes.Cut(header.RequestURI(), []byte("?"))
+	target := header.RequestURI()
+	if !bytes.HasPrefix(target, []byte("/")) { // RFC 9112 requires a server to accept the absolute form.
+		if absolute, err := url.ParseRequestURI(string(target)); err == nil {
+			target = []byte(absolute.RequestURI())
+		}
+	}
+	path, query, _ := bytes.Cut(target, []byte("?"))
 	for endpoint, endpointPath := range protocol.EndpointPaths {
 		if string(path) == endpointPath {
 			x.Endpoint = protocol.Endpoint(endpoint)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -24,6 +25,8 @@ import (
 const (
 	defaultLeaderTimeout = 10 * time.Second
 	probeTimeout         = 2 * time.Second
+	// connectTimeout ends a dial or a handshake, which outlives the request that started it.
+	connectTimeout = 5 * time.Second
 	// followerWait is how long a probe waits for other guards after the leader's answer.
 	followerWait = 50 * time.Millisecond
 	readTimeout  = time.Minute
@@ -50,7 +53,8 @@ func NewConfig(file *clusterfile.File) (Config, error) {
 		return Config{}, err
 	}
 	config := Config{Token: file.AdminToken, Client: &http.Client{
-		Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: 16, IdleConnTimeout: 10 * time.Second}}}
+		Transport: &http.Transport{DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout,
+			TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: 16, IdleConnTimeout: 10 * time.Second}}}
 	for _, node := range file.ListNodes(pki.RoleGuard) {
 		config.URLs = append(config.URLs, node.AdminURL)
 	}

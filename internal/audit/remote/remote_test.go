@@ -3,6 +3,7 @@ package remote_test
 import (
 	"bytes"
 	"context"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -16,6 +17,8 @@ import (
 	"github.com/floorguard/floorguard/internal/audit/audittest"
 	"github.com/floorguard/floorguard/internal/audit/remote"
 	"github.com/floorguard/floorguard/internal/catalog"
+	"github.com/floorguard/floorguard/internal/clusterfile"
+	"github.com/floorguard/floorguard/internal/pki/pkitest"
 	"github.com/floorguard/floorguard/internal/replication"
 )
 
@@ -135,4 +138,16 @@ func TestVerifyListsEveryReplica(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, results.Err())
 	require.Len(t, results, 6)
+}
+
+func TestHandshakeWithAPausedGuardEnds(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0") // The kernel accepts, and nothing answers.
+	require.NoError(t, err)
+	defer func() { require.NoError(t, listener.Close()) }()
+	config, err := remote.NewConfig(&clusterfile.File{CAFile: pkitest.NewAuthority(t).File})
+	require.NoError(t, err)
+	config.Client.Timeout = time.Minute
+	_, err = config.Client.Get("https://" + listener.Addr().String())
+	require.ErrorContains(t, err, "TLS handshake timeout")
 }
