@@ -33,6 +33,7 @@ func writeTenants(t *testing.T, floorRPS int) string {
 
 func checkApply(c *testCluster) {
 	const difference = "~ contract acme/sim: floor_rps 200 -> 350\n+ tenant société: weight 1, require_idempotency_key false\n"
+	c.requireFailure(`the models with live workers are ["sim"]`, "apply", "-f", writeFile(c.T, "tenants: [{name: a, contracts: [{model: SIM, floor_rps: 1, deadline_ms: 300}]}]"))
 	c.requireFailure("above its live capacity of 400", "apply", "-f", writeTenants(c.T, 401))
 	path := writeTenants(c.T, 350)
 	require.Contains(c, c.requireSuccess("apply", "-f", path, "--dry-run"), difference+"Dry run")

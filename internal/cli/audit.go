@@ -26,7 +26,7 @@ func newAuditExportCommand() *cobra.Command {
 		Short: "Print the records of all shards and the control group as JSON Lines",
 		Example: `  floorguard audit export --cluster cluster.json --tenant acme --request-id order-17
   floorguard audit export --cluster cluster.json --after "$(tail -n 1 audit.jsonl | jq -r .cursor)" >> audit.jsonl`,
-		Args: cobra.NoArgs,
+		Args: rejectArguments,
 	}
 	history, query := addHistoryFlags(command), addQueryFlags(command)
 	command.Flags().StringVar(&query.RequestID, "request-id", "", "only the records of this request ID")
@@ -48,7 +48,7 @@ func newAuditVerifyCommand() *cobra.Command {
 		Long: `Check the checksums and the hash chain. Against a cluster, each replica checks its own disk.
 The exit status is 1 if a copy is damaged. A replica that does not answer is listed, and is not a failure.`,
 		Example: "  floorguard audit verify --cluster cluster.json\n  floorguard audit verify --archive /mnt/audit",
-		Args:    cobra.NoArgs,
+		Args:    rejectArguments,
 	}
 	history, format := addHistoryFlags(command), addTableFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -72,7 +72,7 @@ func newAuditReplayCommand() *cobra.Command {
 		Long: `Apply the whole log to new ledgers, and check floors, reservations against capacity across
 shards, request IDs, outcomes and bills. The exit status is 1 if an invariant is broken.`,
 		Example: "  floorguard audit replay --data-dir /var/lib/floorguard --archive /mnt/audit",
-		Args:    cobra.NoArgs,
+		Args:    rejectArguments,
 	}
 	history, format := addHistoryFlags(command), addTableFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -101,7 +101,7 @@ func newAuditArchiveCommand() *cobra.Command {
 		Short:   "Copy and verify a guard's sealed log segments",
 		Long:    "Copy the sealed segments that the archive lacks, and verify each copy. The guard may be running.",
 		Example: "  floorguard audit archive --data-dir /var/lib/floorguard --to /mnt/audit --every 1m",
-		Args:    cobra.NoArgs,
+		Args:    rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if dataDirectory == "" || archiveDirectory == "" || interval < 0 {
 				return errors.New("--data-dir and --to are required, and --every must not be negative")
@@ -135,7 +135,7 @@ func newAuditPruneCommand() *cobra.Command {
 		Short:   "Delete a guard's log segments that an archive holds",
 		Long:    "Delete the shards' sealed segments after verifying their copies in the archive. The guard may be running.",
 		Example: "  floorguard audit prune --data-dir /var/lib/floorguard --archive /mnt/audit",
-		Args:    cobra.NoArgs,
+		Args:    rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if dataDirectory == "" || archiveDirectory == "" {
 				return errors.New("--data-dir and --archive are required")

@@ -86,7 +86,7 @@ The steps prepare, run and check do the same from several machines.`,
 		Example: `  floorguard bench --scenario quickstart
   floorguard bench --scenario scenarios/trace.yaml --trace requests.csv --json`,
 		GroupID: groupOperator,
-		Args:    cobra.NoArgs,
+		Args:    rejectArguments,
 		RunE:    func(command *cobra.Command, _ []string) error { return flags.runScenario(command) },
 	}
 	flags.addScenarioFlags(command)
@@ -132,7 +132,7 @@ func (f *benchFlags) newPrepareCommand() *cobra.Command {
 		Use:     "prepare",
 		Short:   "Create a scenario's tenants and keys, and plan a run from several machines",
 		Example: "  floorguard bench prepare --scenario corvane.yaml --cluster cluster.json --output run --parts 4 --start-in 1m",
-		Args:    cobra.NoArgs,
+		Args:    rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			s, err := f.loadScenario()
 			if err != nil {
@@ -158,7 +158,7 @@ func (f *benchFlags) newRunCommand() *cobra.Command {
 		Use:     "run",
 		Short:   "Offer one machine's part of a prepared run",
 		Example: "  floorguard bench run --cluster cluster.json --output run --part 0",
-		Args:    cobra.NoArgs,
+		Args:    rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			b, err := f.newBench(command, true)
 			if err != nil {
@@ -177,7 +177,7 @@ func (f *benchFlags) newCheckCommand() *cobra.Command {
 		Use:     "check",
 		Short:   "Check a run's files; with --cluster, fetch the audit export and usage first",
 		Example: "  floorguard bench check --cluster cluster.json --output run",
-		Args:    cobra.NoArgs,
+		Args:    rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			b, err := f.newBench(command, false)
 			if err == nil && b.Cluster != nil {
@@ -203,7 +203,7 @@ func (f *benchFlags) newGenerateCommand() *cobra.Command {
 		Use:    "generate",
 		Short:  "Run one generator process of a prepared run",
 		Hidden: true,
-		Args:   cobra.NoArgs,
+		Args:   rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return bench.Generate(command.Context(), f.outputDirectory, index, command.OutOrStdout())
 		},

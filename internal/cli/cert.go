@@ -28,7 +28,7 @@ func newCertIssueCommand() *cobra.Command {
 contacts no node. A running node uses replaced files from its next connection on.`,
 		Example: `  floorguard cert issue --cluster cluster/cluster.json --role guard --name guard-4
   floorguard cert issue --ca-dir cluster/authority --role worker --name gpu-17 --output-dir gpu-17 --validity 2160h`,
-		Args: cobra.NoArgs,
+		Args: rejectArguments,
 	}
 	flags := command.Flags()
 	role := flags.String("role", "", "guard, gateway, worker or learner (required)")

@@ -77,7 +77,7 @@ func setAdminRun(command *cobra.Command, defaultTimeout time.Duration, run func(
 	cluster := addClusterFlags(command)
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "time limit of the command, including retries")
 	if command.Args == nil {
-		command.Args = cobra.NoArgs
+		command.Args = rejectArguments
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		file, err := cluster.loadFile()
@@ -97,7 +97,7 @@ func setAdminRun(command *cobra.Command, defaultTimeout time.Duration, run func(
 
 // newParentCommand returns an operator command that only groups subcommands. It rejects an unknown one.
 func newParentCommand(use, short string, subcommands ...*cobra.Command) *cobra.Command {
-	command := &cobra.Command{Use: use, Short: short, GroupID: groupOperator, Args: cobra.NoArgs,
+	command := &cobra.Command{Use: use, Short: short, GroupID: groupOperator, Args: rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
 	command.AddCommand(subcommands...)
 	return command

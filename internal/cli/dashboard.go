@@ -25,7 +25,7 @@ Every guard also serves the dashboard on its admin address, to a browser that tr
 cluster's CA. This command needs no such setup, and moves to another guard when one fails.`,
 		Example: "  floorguard dashboard\n  FLOORGUARD_TOKEN=$READ_ONLY_TOKEN floorguard dashboard --cluster cluster/cluster.json --port 7080",
 		GroupID: groupOperator,
-		Args:    cobra.NoArgs,
+		Args:    rejectArguments,
 	}
 	cluster := addClusterFlags(command)
 	port := command.Flags().Uint16("port", 0, "loopback port (default: a free one)")

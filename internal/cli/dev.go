@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -36,7 +37,7 @@ same ports, keys and history, and each omitted size keeps its previous value.`,
   floorguard dev --dir /tmp/large --gateways 64 --workers 500 --tenants tenants.yaml
   floorguard dev --workers 1 --backend http://127.0.0.1:8000 --slots 4 --capacity-rps 10`,
 		GroupID: groupOperator,
-		Args:    cobra.NoArgs,
+		Args:    rejectArguments,
 	}
 	var options devcluster.Options
 	flags := command.Flags()
@@ -106,7 +107,8 @@ func printDevSummary(output io.Writer, cluster *devcluster.Cluster, dashboardLin
 			tenants[0], gateways[0].URL, file.APIKeys[tenants[0]], quoteForShell(`{"model": `+string(model)+`, "messages": [{"role": "user", "content": "Hello"}]}`))
 	}
 	fmt.Fprintf(output, "Open the dashboard:\n\n%s\n\n", dashboardLink)
-	fmt.Fprintf(output, "Inspect the cluster:\n\nfloorguard status --cluster %s\n\nPress Ctrl-C to stop.\n", quoteForShell(cluster.GetFilePath()))
+	// After "go run", the program is not on PATH.
+	fmt.Fprintf(output, "Inspect the cluster:\n\n%s status --cluster %s\n\nPress Ctrl-C to stop.\n", quoteForShell(os.Args[0]), quoteForShell(cluster.GetFilePath()))
 }
 
 var shellSafePattern = regexp.MustCompile(`^[A-Za-z0-9_./:,=-]+$`)

@@ -33,6 +33,12 @@ func TestFlagOverridesEnvironmentWhichOverridesFile(t *testing.T) {
 	}
 }
 
+func TestUnexpectedArgumentIsNotCalledACommand(t *testing.T) {
+	root := NewRootCommand()
+	root.SetArgs([]string{"apply", "tenants.yaml"})
+	require.EqualError(t, root.Execute(), `unexpected argument "tenants.yaml": this command takes only flags (see 'floorguard apply --help')`)
+}
+
 func TestInvalidFlagValuesNameTheirSource(t *testing.T) {
 	for content, expected := range map[string]string{
 		"slots: 1\nlisen: x":       `node.yaml: line 2: unknown flag "lisen"`,

@@ -42,7 +42,7 @@ starts on an empty directory and catches up from its peers.`,
     --guard guard-2=guard-2.internal:7000,zone=b \
     --guard guard-3=guard-3.internal:7000,zone=c`,
 		GroupID: groupOperator,
-		Args:    cobra.NoArgs,
+		Args:    rejectArguments,
 	}
 	var spec provision.Spec
 	flags := command.Flags()

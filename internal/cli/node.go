@@ -55,7 +55,7 @@ type nodeEnvironment struct {
 
 // addNodeFlags adds the shared flags to command and lists it among the node commands.
 func addNodeFlags(command *cobra.Command, role pki.Role) *nodeFlags {
-	command.GroupID, command.Args = groupNodes, cobra.NoArgs
+	command.GroupID, command.Args = groupNodes, rejectArguments
 	node, flags := &nodeFlags{role: role}, command.Flags()
 	flags.StringVar(&node.name, "name", "", "node name (default: the name in the certificate)")
 	flags.StringVar(&node.credentialsDirectory, "credentials", "", "`directory` with ca.pem, cert.pem and key.pem (required)")

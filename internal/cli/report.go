@@ -17,7 +17,7 @@ A row is incomplete when a gateway's counts are missing: more may have been offe
 		Example: `  floorguard report --cluster cluster.json --tenant acme --from 2027-01-08T09:00 --to 2027-01-08T09:05
   floorguard report --cluster cluster.json --from 2027-01 --to 2027-02 --interval 24h --csv`,
 		GroupID: groupRecords,
-		Args:    cobra.NoArgs,
+		Args:    rejectArguments,
 	}
 	history, query, format := addHistoryFlags(command), addQueryFlags(command), addTableFlags(command)
 	command.Flags().DurationVar(&query.Interval, "interval", time.Second, "sum the windows of each interval of this length into one row")

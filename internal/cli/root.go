@@ -29,6 +29,14 @@ func registerCommand(constructor func() *cobra.Command) {
 	commandConstructors = append(commandConstructors, constructor)
 }
 
+// rejectArguments is cobra.NoArgs, except that a command without subcommands does not call its argument an unknown command.
+func rejectArguments(command *cobra.Command, arguments []string) error {
+	if len(arguments) == 0 || command.HasSubCommands() {
+		return cobra.NoArgs(command, arguments)
+	}
+	return fmt.Errorf("unexpected argument %q: this command takes only flags (see '%s --help')", arguments[0], command.CommandPath())
+}
+
 // NewRootCommand returns a new floorguard command tree.
 func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{

@@ -12,7 +12,7 @@ func newUsageCommand() *cobra.Command {
 The result is final when none of those tickets is open.`,
 		Example: "  floorguard usage --cluster cluster.json --from 2027-01 --to 2027-02 --csv\n  floorguard usage --data-dir /var/lib/floorguard --tenant acme --json",
 		GroupID: groupRecords,
-		Args:    cobra.NoArgs,
+		Args:    rejectArguments,
 	}
 	history, query, format := addHistoryFlags(command), addQueryFlags(command), addTableFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {

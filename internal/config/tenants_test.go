@@ -68,6 +68,7 @@ func TestErrorsNameTheLineAndCause(t *testing.T) {
 		"tenants:\n- acme":                          `line 2: each element of tenants must be a mapping`,
 		"tenants:\n\t- name: a":                     `line 2 is indented with a tab`,
 		"tenants:\n- name:\u00a0a\n  weight: 1":     `line 2 has a non-breaking space`,
+		"settings:\n  queue_timeout:\u00a05s":       `line 2 has a non-breaking space`,
 		"tenants: []\n---\ntenants: []":             `line 3: expected one YAML document`,
 		"settings:\n  queue_timeout: 5":             `line 2: queue_timeout must be a duration`,
 		"# nothing":                                 `expected a "tenants" list`,

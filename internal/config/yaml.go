@@ -69,7 +69,7 @@ func Decode(name string, input io.Reader, target any) (*Document, error) {
 		return document, nil
 	}
 	if err := document.checkNode(document.root, reflect.TypeOf(target), "the document", map[checkedAlias]bool{}); err != nil {
-		return nil, err
+		return nil, addSyntaxHint(err, data)
 	}
 	if err := document.root.Decode(target); err != nil {
 		return nil, document.convertError(err)

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -19,16 +21,61 @@ type traceRow struct {
 	promptTokens, outputTokens uint32
 }
 
-// traceFormats maps a CSV header to the parser of its first column, which returns seconds.
-var traceFormats = map[string]func(string) (float64, error){
-	"TIMESTAMP,ContextTokens,GeneratedTokens": func(text string) (float64, error) {
-		parsed, err := time.Parse(time.DateTime, strings.TrimSuffix(text, "+00:00"))
+// traceFormat names the CSV columns of the time, the prompt tokens and the output tokens.
+type traceFormat struct {
+	columns [3]string
+	// parseTime returns seconds. timeDescription says what it accepts.
+	parseTime       func(string) (float64, error)
+	timeDescription string
+}
+
+var traceFormats = []traceFormat{
+	{[3]string{"TIMESTAMP", "ContextTokens", "GeneratedTokens"}, func(text string) (float64, error) {
+		parsed, err := time.Parse(time.DateTime, strings.TrimSuffix(strings.TrimSuffix(strings.Replace(text, "T", " ", 1), "+00:00"), "Z"))
 		return float64(parsed.UnixMicro()) / 1e6, err
-	},
-	"timestamp_ms,input_length,output_length": func(text string) (float64, error) {
-		milliseconds, err := strconv.ParseUint(text, 10, 53)
-		return float64(milliseconds) / 1e3, err
-	},
+	}, "a UTC time such as 2023-11-16 18:15:46.680"},
+	{[3]string{"timestamp_ms", "input_length", "output_length"}, func(text string) (float64, error) {
+		milliseconds, err := parseWholeNumber(text, 1<<53)
+		return milliseconds / 1e3, err
+	}, "a whole number of milliseconds"},
+}
+
+// parseWholeNumber also accepts the spellings of spreadsheets and data frames, such as 44.0 and 3.74E+03.
+// It refuses 3.000, where the point may separate thousands.
+func parseWholeNumber(text string, limit float64) (float64, error) {
+	value, err := strconv.ParseFloat(text, 64)
+	if err == nil && (value < 0 || value > limit || value != math.Trunc(value) || strings.HasSuffix(text, ".000")) {
+		err = strconv.ErrRange
+	}
+	return value, err
+}
+
+// findTraceFormat returns the format whose columns are in header, in any order and case, and their indexes.
+func findTraceFormat(header []string) (format traceFormat, indexes [3]int, err error) {
+	for _, format = range traceFormats {
+		for column, name := range format.columns {
+			indexes[column] = slices.IndexFunc(header, func(cell string) bool { return strings.EqualFold(strings.Trim(cell, "\uFEFF \t"), name) })
+		}
+		if !slices.Contains(indexes[:], -1) {
+			return format, indexes, nil
+		}
+	}
+	return format, indexes, fmt.Errorf("header is %.100q, expected TIMESTAMP,ContextTokens,GeneratedTokens (Azure) or timestamp_ms,input_length,output_length (Mooncake)", strings.Join(header, ","))
+}
+
+// parseRow returns the row's time in seconds, and its token counts.
+func (f *traceFormat) parseRow(record []string, indexes [3]int) (float64, traceRow, error) {
+	seconds, err := f.parseTime(strings.TrimSpace(record[indexes[0]]))
+	if err != nil {
+		return 0, traceRow{}, fmt.Errorf("%s must be %s, got %.100q", f.columns[0], f.timeDescription, record[indexes[0]])
+	}
+	var counts [3]float64
+	for column := 1; column < len(counts); column++ {
+		if counts[column], err = parseWholeNumber(strings.TrimSpace(record[indexes[column]]), math.MaxUint32); err != nil {
+			return 0, traceRow{}, fmt.Errorf("%s must be a whole number from 0 to %d, got %.100q", f.columns[column], uint32(math.MaxUint32), record[indexes[column]])
+		}
+	}
+	return seconds, traceRow{promptTokens: uint32(counts[1]), outputTokens: uint32(counts[2])}, nil
 }
 
 func loadTrace(path string) ([]traceRow, error) {
@@ -50,10 +97,9 @@ func parseTrace(source io.Reader) ([]traceRow, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the header: %w", err)
 	}
-	columns := strings.TrimPrefix(strings.Join(header, ","), "\uFEFF")
-	parseTime := traceFormats[columns]
-	if parseTime == nil || len(header) != 3 {
-		return nil, fmt.Errorf("header is %.100q, expected TIMESTAMP,ContextTokens,GeneratedTokens (Azure) or timestamp_ms,input_length,output_length (Mooncake)", columns)
+	format, indexes, err := findTraceFormat(header)
+	if err != nil {
+		return nil, err
 	}
 	var rows []traceRow
 	var times []float64
@@ -61,13 +107,13 @@ func parseTrace(source io.Reader) ([]traceRow, error) {
 		record, err := reader.Read()
 		if errors.Is(err, io.EOF) {
 			return rows, fillGaps(rows, times)
+		} else if len(record) > 0 && strings.TrimSpace(strings.Join(record, "")) == "" && (err == nil || errors.Is(err, csv.ErrFieldCount)) {
+			continue
 		} else if err != nil {
 			return nil, err
 		}
-		seconds, timeErr := parseTime(record[0])
-		prompt, promptErr := strconv.ParseUint(record[1], 10, 32)
-		output, outputErr := strconv.ParseUint(record[2], 10, 32)
-		if err = errors.Join(timeErr, promptErr, outputErr); err == nil && len(times) > 0 && seconds < times[len(times)-1] {
+		seconds, row, err := format.parseRow(record, indexes)
+		if err == nil && len(times) > 0 && seconds < times[len(times)-1] {
 			err = errors.New("timestamp is earlier than the previous row's")
 		}
 		if len(rows) == maxTraceRows {
@@ -77,7 +123,7 @@ func parseTrace(source io.Reader) ([]traceRow, error) {
 			line, _ := reader.FieldPos(0)
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
-		rows, times = append(rows, traceRow{promptTokens: uint32(prompt), outputTokens: uint32(output)}), append(times, seconds)
+		rows, times = append(rows, row), append(times, seconds)
 	}
 }
 

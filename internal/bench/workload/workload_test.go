@@ -127,6 +127,18 @@ func TestTraceRowsWithOneTimestampAreSpread(t *testing.T) {
 	}
 }
 
+func TestTraceSpellingsOfSpreadsheetsChangeNothing(t *testing.T) {
+	expected, err := parseTrace(strings.NewReader("TIMESTAMP,ContextTokens,GeneratedTokens\n2023-11-16 18:15:46.5,3740,44\n2023-11-16 18:15:47,5,6\n2023-11-16 18:15:49,7,8\n"))
+	require.NoError(t, err)
+	actual, err := parseTrace(strings.NewReader("\uFEFFgeneratedtokens, Timestamp ,Remarks,ContextTokens\r\n44.0,2023-11-16T18:15:46.5Z,a,3.74E+03\r\n,,,\r\n \r\n6, 2023-11-16 18:15:47+00:00,, 5\r\n8,2023-11-16 18:15:49,,7"))
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	for _, cell := range []string{"NaN", "3.740", "3.000", "-1", ""} {
+		_, err = parseTrace(strings.NewReader("timestamp_ms,input_length,output_length\n0," + cell + ",1\n"))
+		require.ErrorContains(t, err, "line 2: input_length must be a whole number", cell)
+	}
+}
+
 func TestBadTracesNameTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
 		"a,b,c\n":                    "expected TIMESTAMP",

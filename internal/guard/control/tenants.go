@@ -224,11 +224,24 @@ func checkCapacity(current *catalog.Catalog, before, after []catalog.Contract) e
 	sumsBefore, sumsAfter := SumFloors(before), SumFloors(after)
 	for _, model := range current.Models {
 		if sum := sumsAfter[model.ID]; sum > sumsBefore[model.ID] && sum > model.LiveCapacityRPS {
-			return fmt.Errorf("floors of model %q would sum to %d requests/s, above its live capacity of %d from %d workers",
+			err := fmt.Errorf("floors of model %q would sum to %d requests/s, above its live capacity of %d from %d workers",
 				model.Name, sum, model.LiveCapacityRPS, model.LiveWorkers)
+			if model.LiveWorkers == 0 {
+				return fmt.Errorf("%w; the models with live workers are %q", err, listServedModels(current))
+			}
+			return err
 		}
 	}
 	return nil
+}
+
+func listServedModels(current *catalog.Catalog) (names []string) {
+	for _, model := range current.Models {
+		if model.LiveWorkers > 0 {
+			names = append(names, model.Name)
+		}
+	}
+	return names
 }
 
 // SumFloors returns the sum of floors of each model.
