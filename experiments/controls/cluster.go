@@ -231,8 +231,7 @@ func (c *cluster) dispatchRequest(r *request, placement dispatch.Placement) {
 	message := &protocol.Dispatch{Handle: uint64(r.Index), Worker: c.host.GetWorkers()[r.worker-1].Incarnation,
 		Ticket: protocol.DecisionID(r.Index + 1), Size: r.Features.Size,
 		Body: fmt.Appendf(nil, `{"max_tokens":%d,"user":%q}`, r.planned.OutputTokens, c.recorder.run.ID.AppendUser(nil, r.planned.Key)),
-		Assignment: protocol.Assignment{ID: c.lastAssignment, Priority: placement.Priority, Preempt: placement.Preempt,
-			PreemptAfter: placement.PreemptAfter, MaxWait: placement.MaxWait, DemoteAfter: placement.DemoteAfter, Timeout: c.scenario.Limits.RequestTimeout}}
+		Assignment: placement.ToAssignment(c.lastAssignment, 0, c.scenario.Limits.RequestTimeout)}
 	c.scheduleEvent(c.drawCommitDelay(), func() { c.host.HandleDispatch(c.now, c.session, message) })
 }
 

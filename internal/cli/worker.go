@@ -65,6 +65,7 @@ func addBackendFlags(flags *pflag.FlagSet, config *backend.Config) {
 	flags.StringVar(&config.Model, "backend-model", "", "backend: the server's own model `name`, if it differs from --model")
 	flags.StringVar(&config.APIKey, "backend-api-key", "", "backend: bearer `token`; FLOORGUARD_BACKEND_API_KEY keeps it out of the process list")
 	flags.BoolVar(&config.SendPriority, "backend-priority", false, "backend: send priority 0 to 2 by class instead of 0, for vLLM with --scheduling-policy priority")
+	flags.BoolVar(&config.StreamUnary, "backend-stream-unary", false, "backend: run plain unary requests as streams, to see a slowdown at the first overdue token")
 	flags.DurationVar(&config.HealthInterval, "health-interval", config.HealthInterval, "backend: time between health checks")
 	flags.DurationVar(&config.ProbeTimeout, "probe-timeout", config.ProbeTimeout, "backend: time limit of a health check or a one-token probe")
 	flags.DurationVar(&config.PromptTokenTime, "prompt-token-time", config.PromptTokenTime, "backend: time allowed for each prompt token before --stall-timeout starts")
@@ -84,6 +85,7 @@ func addSimulatorFlags(flags *pflag.FlagSet, config *simulator.Config) {
 	flags.DurationVar(&config.DriftPeriod, "drift-period", config.DriftPeriod, "simulator: period of the drift")
 	flags.Float64Var(&config.Contention, "contention", config.Contention, "simulator: relative slowdown when every slot is in use")
 	flags.DurationVar(&config.ChunkInterval, "chunk-interval", config.ChunkInterval, "simulator: minimum time between the writes of a stream")
+	flags.BoolVar(&config.HideUnaryTokens, "hide-unary-tokens", false, "simulator: show a unary request's tokens only at its end, like a backend without --backend-stream-unary")
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "simulator: random seed, combined with each worker's name")
 }
 

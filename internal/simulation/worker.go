@@ -145,6 +145,12 @@ func (w *worker) Cancel(_ protocol.Time, job *core.Job) {
 	}
 }
 
+// CountTokens implements core.Executor.
+func (w *worker) CountTokens(_ protocol.Time, job *core.Job) (count uint32, isVisible bool) {
+	running := job.Execution.(*execution)
+	return running.getTokens().Completion, running.stream
+}
+
 // scheduleExecutor makes a call after delay and after any hang, unless the execution has ended.
 func (w *worker) scheduleExecutor(delay time.Duration, running *execution, call func(now protocol.Time)) {
 	w.schedule(delay, func() {

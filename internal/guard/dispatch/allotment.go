@@ -15,6 +15,8 @@ const (
 	conformingMeanGain = 0.25
 	// backlogMemory is how long after a refusal a tenant counts as backlogged.
 	backlogMemory = 300 * time.Millisecond
+	// smallPoolStripeCount is layout.stripeCount for several shards on at most maxRiskPoolSize workers.
+	smallPoolStripeCount = 8
 )
 
 // layout says which of a pool's workers this shard and each gateway use.
@@ -23,6 +25,10 @@ type layout struct {
 	// computes alike. allotted is the part of it with this shard's allottedSlots.
 	slotOrder, allotted      []*worker
 	slotCount, allottedSlots int64
+	// stripeCount is how many times the numbering passes through slotOrder, taking an equal part of each worker's slots. With one stripe,
+	// shards own whole workers. With several, each has a part of every worker, so that no shard can fill one with long jobs, and a
+	// contract spreads over all machines. A large pool has one, which keeps each shard's packets and cache lines on few workers.
+	stripeCount int64
 	// minRangeLength is the least subset.length.
 	minRangeLength int
 	addressCount   int
@@ -55,6 +61,9 @@ func (p *pool) layOutWorkers(shardCount int) {
 		return cmp.Or(cmp.Compare(a.addressHash, b.addressHash), cmp.Compare(a.id, b.id))
 	})
 	p.sets, p.layout = newWorkerSets(len(p.workers)), layout{slotOrder: p.workers, minRangeLength: max(minRangeLength, minRangeLengthPerShard*shardCount)}
+	if p.stripeCount = 1; shardCount > 1 && len(p.workers) <= maxRiskPoolSize {
+		p.stripeCount = smallPoolStripeCount
+	}
 	if shardCount > 1 {
 		// Hashing spreads the workers of one machine over the shards.
 		p.slotOrder = slices.Clone(p.workers)
@@ -125,8 +134,8 @@ func (r slotRange) divide(weights []float64, shard protocol.ShardID) slotRange {
 	return slotRange{getBoundary(int(shard)), getBoundary(int(shard) + 1)}
 }
 
-// allotSlots sets each worker.slots to its count in this shard's ranges of slotOrder. Shards thus
-// own whole workers except at the boundaries, and a change of weights moves only the boundaries.
+// allotSlots sets each worker.slots to its count in this shard's ranges of slotOrder.
+// A change of weights moves only the boundaries.
 //
 // With non-preemptive workers, the order begins with a reserved range for each shard's floors. Those depend on
 // the contracts alone and hold no pinned job, so a change of weights never hands a pinned slot to a floor.
@@ -149,13 +158,23 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 		own = own.growIfEmpty(p.slotCount)
 	}
 	p.allotted, p.allottedSlots, p.drained = p.allotted[:0], 0, false
-	var slots slotRange
 	for _, w := range p.slotOrder {
-		slots = slotRange{slots.to, slots.to + int64(w.declaredSlots)}
-		w.slots, w.lendable = slots.countCommon(ownReserved)+slots.countCommon(own), 0
-		w.isForeignUsable = w.slots < int32(w.declaredSlots)
-		if w.nonPreemptive && p.isSplit {
-			w.lendable, w.isForeignUsable = slots.countCommon(own), slots.countCommon(reserved) > slots.countCommon(ownReserved)
+		w.slots, w.lendable, w.isForeignUsable = 0, 0, false
+	}
+	var slots slotRange
+	for stripe := range p.stripeCount {
+		for _, w := range p.slotOrder {
+			declared := int64(w.declaredSlots)
+			slots = slotRange{slots.to, slots.to + declared*(stripe+1)/p.stripeCount - declared*stripe/p.stripeCount}
+			if w.slots += slots.countCommon(ownReserved) + slots.countCommon(own); w.nonPreemptive && p.isSplit {
+				w.lendable += slots.countCommon(own)
+				w.isForeignUsable = w.isForeignUsable || slots.countCommon(reserved) > slots.countCommon(ownReserved)
+			}
+		}
+	}
+	for _, w := range p.slotOrder {
+		if !w.nonPreemptive || !p.isSplit {
+			w.isForeignUsable = w.slots < int32(w.declaredSlots)
 		}
 		if p.refreshWorker(w); w.slots > 0 {
 			p.allotted, p.allottedSlots = append(p.allotted, w), p.allottedSlots+int64(w.slots)

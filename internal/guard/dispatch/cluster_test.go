@@ -307,9 +307,8 @@ func (c *cluster) dispatchRequest(r *request, placement Placement) {
 		}
 		c.host.HandleDispatch(c.now, c.session, &protocol.Dispatch{Handle: uint64(r.Index), Worker: c.getIncarnation(r.worker),
 			Shard: r.tenant.shard, Ticket: protocol.DecisionID(r.Index), Size: r.Features.Size,
-			Body: fmt.Appendf(nil, `{"max_tokens":%d}`, r.outputTokens),
-			Assignment: protocol.Assignment{ID: r.assignment, Priority: placement.Priority, Preempt: placement.Preempt,
-				PreemptAfter: placement.PreemptAfter, MaxWait: placement.MaxWait, DemoteAfter: placement.DemoteAfter, Timeout: time.Hour}})
+			Body:       fmt.Appendf(nil, `{"max_tokens":%d}`, r.outputTokens),
+			Assignment: placement.ToAssignment(r.assignment, 0, time.Hour)})
 	})
 }
 

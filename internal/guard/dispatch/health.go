@@ -47,6 +47,8 @@ const (
 type health struct {
 	// logRatio is the smoothed log(actual / predicted execution time).
 	logRatio float64
+	// reportedSlowUntil is not 0 for one deadline after the worker has rejected a job because its tokens are overdue.
+	reportedSlowUntil protocol.Time
 	// dueJob is the job that should end first, at dueAt, among those assigned since the last completion.
 	dueJob *Job
 	dueAt  protocol.Time
@@ -148,6 +150,9 @@ func (w *worker) unwatchJob(job *Job) {
 func (w *worker) checkTimers(now protocol.Time) {
 	p := w.pool
 	w.updateLateness(p.lastCompletion)
+	if now >= w.reportedSlowUntil {
+		w.reportedSlowUntil = 0
+	}
 	if w.congested && p.isSplit && now.Sub(w.rejectedAt) >= foreignRetryInterval {
 		w.congested = false // it may have no job of this shard to complete
 	}
@@ -167,14 +172,19 @@ func (w *worker) checkTimers(now protocol.Time) {
 	p.refreshWorker(w)
 }
 
-// recordRejection handles an assignment that was undone. If it waited in vain
-// for a slot that should have been released, the worker makes no progress.
+// recordRejection handles an assignment that was undone. If it did not wait, the worker has found itself slow.
+// If it waited in vain for a slot that should have been released, the worker makes no progress.
 func (w *worker) recordRejection(now protocol.Time, job *Job) {
+	job.rejectionCount = min(job.rejectionCount, math.MaxUint8-1) + 1
+	if job.rejectIfSlow && now < job.startsBy {
+		w.reportedSlowUntil = now.Add(toDuration(job.flow.deadline))
+		return
+	}
 	if w.rejectedAt, w.foreignLimit = now, 0; w.lastCompletion >= job.assignedAt {
 		return
 	}
 	w.congested = true
-	if job.startsBy != 0 && now >= job.startsBy {
+	if job.isPromisedSlot && now >= job.startsBy {
 		w.quarantine(now, stateHung)
 	}
 }
@@ -228,9 +238,9 @@ func (w *worker) recordOutcome(now protocol.Time, job *Job, outcome *protocol.Ou
 	p.cost.train(prompt, outcome.CompletionTokens, ratio)
 }
 
-// isTooSlowFor reports whether w lags its peers enough to endanger the deadline of a conforming job.
+// isTooSlowFor reports whether w says that it is slow, or lags its peers enough to endanger the deadline of a conforming job.
 func (w *worker) isTooSlowFor(job *Job) bool {
-	return w.logRatio-w.pool.reference > laggingLogRatio &&
+	return w.reportedSlowUntil != 0 || w.logRatio-w.pool.reference > laggingLogRatio &&
 		(job.expected == 0 || job.expected*w.getSlowdown()*w.pool.cost.tailFactor > job.flow.deadline/2)
 }
 

@@ -28,6 +28,11 @@ type Job struct {
 	isReordered bool
 	// isWatched is set while the job counts in health.watchedCount.
 	isWatched bool
+	// rejectionCount counts the assignments that workers have rejected, up to 255.
+	rejectionCount uint8
+	// isPromisedSlot is set for an assigned conforming job whose worker should free a slot by startsBy.
+	// rejectIfSlow is its Placement.RejectIfSlow.
+	isPromisedSlot, rejectIfSlow bool
 	// timerMask is the job's bit in lateness.usedMask, or 0.
 	timerMask uint8
 	// isProvisional is set while the job counts in flow.provisionalCount. It is in
@@ -43,7 +48,7 @@ type Job struct {
 	worker          *worker
 	assignedAt      protocol.Time // 0 if restored
 	assignedAtStart uint32
-	// startsBy is when the worker rejects a job that was promised a slot, or 0.
+	// startsBy is when the worker rejects the job if it still waits, or 0 if it was restored.
 	startsBy protocol.Time
 
 	// failsAt, unless 0, is when a job that has lost its gateway or worker fails if it is queued.
@@ -82,6 +87,13 @@ type Placement struct {
 	Preempt               bool
 	PreemptAfter, MaxWait time.Duration
 	DemoteAfter           time.Duration
+	RejectIfSlow          bool
+}
+
+// ToAssignment returns the placement as a worker receives it.
+func (p *Placement) ToAssignment(id, watermark protocol.AssignmentID, timeout time.Duration) protocol.Assignment {
+	return protocol.Assignment{ID: id, Watermark: watermark, Priority: p.Priority, Preempt: p.Preempt, PreemptAfter: p.PreemptAfter,
+		MaxWait: p.MaxWait, DemoteAfter: p.DemoteAfter, RejectIfSlow: p.RejectIfSlow, Timeout: timeout}
 }
 
 // Verdict answers Submit.

@@ -47,15 +47,20 @@ func (w *worker) classifyForeignSlots() (sets setMask) {
 	if w.isForeignUsable && w.counts[protocol.PriorityConforming] < int32(w.declaredSlots) {
 		sets = setForeign
 	}
-	if w.nonPreemptive && float32(w.assigned-w.slots) <= w.foreignLimit {
+	if w.hasIdleForeignSlot() {
 		sets |= setForeignIdle
 	}
 	return sets
 }
 
+// hasIdleForeignSlot reports whether one more job beyond this shard's slots would probably start at once.
+func (w *worker) hasIdleForeignSlot() bool {
+	return w.nonPreemptive && w.slots < int32(w.declaredSlots) && float32(w.assigned-w.slots) <= w.foreignLimit
+}
+
 // adjustForeignLimit follows a completed job's wait on the worker: the limit grows while jobs start at once.
 func (w *worker) adjustForeignLimit(workerQueue time.Duration) {
-	const increase, decrease, waitDivisor = 0.25, 0.5, 16
+	const increase, decrease, waitDivisor = 0.25, 0.5, 4
 	if workerQueue.Seconds() > w.pool.meanExecution/waitDivisor {
 		w.foreignLimit = max(w.foreignLimit-decrease, 0)
 	} else {

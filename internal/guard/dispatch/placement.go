@@ -23,6 +23,8 @@ const (
 	contendedSampleCount = 6
 	// provisionalFactor times the nominal execution time, and at least the deadline, is Placement.DemoteAfter.
 	provisionalFactor = 3
+	// maxSlowRejections bounds the commits that a job costs when every worker has turned slow.
+	maxSlowRejections = 3
 	// The penalties exceed every other score of a worker.
 	outsidePenalty = 1 << 7
 	latePenalty    = 1 << 9
@@ -267,9 +269,8 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 			queueWait = placement.PreemptAfter + toDuration(w.cancelDelay)
 		}
 	}
-	if job.startsBy = 0; job.priority == protocol.PriorityConforming && w.sets&setClaimable != 0 {
-		job.startsBy = now.Add(placement.MaxWait)
-	}
+	job.startsBy, job.rejectIfSlow = now.Add(placement.MaxWait), placement.RejectIfSlow
+	job.isPromisedSlot = job.priority == protocol.PriorityConforming && w.sets&setClaimable != 0
 	if f := job.flow; job.priority == protocol.PriorityConforming && !w.nonPreemptive && f.isProvisional(job) {
 		placement.DemoteAfter = toDuration(max(f.deadline, provisionalFactor*p.nominal))
 		job.isProvisional = true
@@ -304,7 +305,7 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 // allowed, even with a free slot, because another shard may hold that slot. It
 // comes as late as the deadline permits: usually some job ends first.
 func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
-	p, deadline := w.pool, job.flow.deadline
+	p, deadline, age := w.pool, job.flow.deadline, max(getSecondsBetween(job.Arrival, now), 0)
 	placement := Placement{Worker: w.id, Priority: job.priority, MaxWait: max(minWorkerWait, toDuration(4*p.overhead))}
 	if job.Class != protocol.Assured {
 		return placement
@@ -312,6 +313,7 @@ func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
 	if job.priority == protocol.PriorityConforming && w.state != stateSlow {
 		// A slot should be free long before, so an early rejection may save the deadline.
 		placement.MaxWait = toDuration(max(deadline/3, 4*p.overhead))
+		placement.RejectIfSlow = job.rejectionCount < maxSlowRejections && len(p.workers) > 1 && age+2*p.overhead < deadline/3
 	}
 	isUnbounded := w.isWaitUnbounded(job)
 	if isUnbounded {
@@ -321,7 +323,7 @@ func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
 		return placement
 	}
 	const marginFraction = 0.05
-	after, age := deadline, max(getSecondsBetween(job.Arrival, now), 0)
+	after := deadline
 	if job.Conforming && (job.Features.Stream || !job.flow.exceedsDeadline(job)) {
 		after = p.getSlack(deadline) - marginFraction*deadline - w.cancelDelay - age
 		if job.bound > 0 {

@@ -165,7 +165,7 @@ func (p *pool) classifyNormalWorker(w *worker) (sets setMask, totals poolTotals)
 		pinned = pinnedBestEffort + w.lasting[protocol.PriorityBorrowed]
 	}
 	totals = poolTotals{slots: w.slots, assigned: w.assigned, free: max(w.slots-w.assigned, 0), pinned: pinned}
-	isLendable := pinned < w.lendable && !w.congested && (w.assigned < w.slots || pinned == 0 && float64(w.assigned) < float64(w.slots)*(1+p.overlap))
+	isLendable := pinned < w.lendable && !w.congested && (w.assigned < w.slots || w.hasIdleForeignSlot() || pinned == 0 && float64(w.assigned) < float64(w.slots)*(1+p.overlap))
 	pinned, pinnedBestEffort = max(pinned, w.lendable), max(pinnedBestEffort, w.lendable)
 	claimable := conforming+pinned < w.slots
 	if w.assigned < w.slots {

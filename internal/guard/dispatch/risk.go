@@ -7,7 +7,7 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
-// A worker that turns slow shows it only when a job that started afterwards is overdue, and a started job
+// A worker that turns slow shows it only when a token or a job is overdue, and a started job
 // never moves. The conforming jobs that start there meanwhile are late. This file shortens that interval and
 // spreads each contract over the machines, so that none loses much more than its part. The constants are
 // fitted in journal/slot-shares-and-worker-health.md.
@@ -23,7 +23,7 @@ const (
 	evidenceWeight = 4
 	machineWeight  = 3
 	// Each job of a contract's mean count on one machine multiplies that machine's risk by up to e^exposureWeight.
-	exposureWeight = 5
+	exposureWeight = 10
 	// exposureFactor times the mean execution time is how long a job counts as exposure.
 	exposureFactor = 1.5
 	// proposalTolerance is the multiple of the least risk up to which a proposed worker is accepted.

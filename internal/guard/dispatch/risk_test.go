@@ -1,7 +1,10 @@
 package dispatch
 
 import (
+	"cmp"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,26 +16,29 @@ import (
 
 // onsetResult sums runs of the slowdown of scenarios/latency/slow-workers.yaml.
 type onsetResult struct {
-	// earlyCount is the part of lateCount that started before any job that followed the onset could have ended.
-	lateCount, earlyCount int
+	lateCount int
+	// Parts of lateCount, by what the request's worker had shown at its start: firstCount had no slowed job
+	// before them, and earlyCount had one whose first token, or whose end if tokens are hidden, was not yet due.
+	firstCount, earlyCount int
 	// failedRunCount counts the runs in which a contract lost over 0.1% of its requests of that scenario's 22 s.
 	failedRunCount int
 }
 
-func runSlowdownOnsets(firstSeed, runCount uint64) (sum onsetResult) {
+func runSlowdownOnsets(firstSeed, runCount uint64, shardCount int, hideUnaryTokens bool) (sum onsetResult) {
 	const onset, slowCount, scenarioSeconds = 2 * time.Second, 4, 21.6 // 2% of the requests are not covered
 	size := func(random *rand.Rand) (uint32, uint32) { return 64, drawLogNormal(random, 15, 0.3, 32) }
 	for seed := range runCount {
 		s := newScenario(fastCancel, 5*time.Millisecond)
 		s.seed, s.workers, s.workersPerAddress, s.simulator.ServiceTime = firstSeed+seed, 16, 2, 65*time.Millisecond
 		s.measureFrom, s.runTime, s.newLearner = onset-testDeadline, onset+2*testDeadline, newRealLearner("none")
+		s.simulator.HideUnaryTokens = hideUnaryTokens
 		for _, floor := range []uint32{436, 218, 146} {
 			s.addTenants(1, tenantSpec{floorRPS: floor, rate: float64(floor), size: size})
 		}
 		s.addTenants(4, tenantSpec{rate: 75, size: size})
 		s.setLearnerFault(onset, "slowest")
 		s.setWorkerFault(onset, slowCount, simulator.Fault{Slowdown: 5})
-		c, hasFailed := s.run(), false
+		c, hasFailed := s.runOnShards(shardCount), false
 		for index, tenant := range c.tenantResults {
 			sum.lateCount += tenant.late
 			hasFailed = hasFailed || float64(tenant.late) > scenarioSeconds*float64(s.tenants[index].floorRPS)/1000
@@ -40,42 +46,64 @@ func runSlowdownOnsets(firstSeed, runCount uint64) (sum onsetResult) {
 		if hasFailed {
 			sum.failedRunCount++
 		}
-		sum.earlyCount += countEarlyLosses(c, testEpoch.Add(onset), slowCount)
+		sum.classifyLosses(c, testEpoch.Add(onset), slowCount)
 	}
 	return sum
 }
 
-// countEarlyLosses counts the late requests that started before the first slowed job would have ended on a healthy worker.
-func countEarlyLosses(c *cluster, onset protocol.Time, slowCount protocol.WorkerID) (count int) {
-	isSlowed := func(r *request) bool { return r.worker <= slowCount && r.start >= onset }
-	firstSign := onset.Add(time.Hour)
-	for _, r := range c.requests {
-		if isSlowed(r) {
-			firstSign = min(firstSign, r.start.Add(r.healthyService))
+// classifyLosses adds the late requests that started before their worker could have shown any sign.
+func (sum *onsetResult) classifyLosses(c *cluster, onset protocol.Time, slowCount protocol.WorkerID) {
+	slowed := slices.DeleteFunc(slices.Clone(c.requests), func(r *request) bool { return r.worker > slowCount || r.start < onset })
+	slices.SortStableFunc(slowed, func(a, b *request) int { return cmp.Compare(a.start, b.start) })
+	firstSigns := map[protocol.WorkerID]protocol.Time{}
+	for _, r := range slowed {
+		firstSign, isPreceded := firstSigns[r.worker]
+		switch {
+		case !r.Conforming || r.start.Add(5*r.healthyService+c.commitDelay).Sub(r.Arrival) <= testDeadline:
+		case !isPreceded:
+			sum.firstCount++
+		case r.start < firstSign:
+			sum.earlyCount++
+		}
+		due := r.healthyService.Seconds()
+		if prefill := c.simulator.PrefillShare; !c.simulator.HideUnaryTokens {
+			due *= (prefill + (1-prefill)/16) / (prefill + (1-prefill)*float64(r.outputTokens)/16)
+		}
+		if sign := r.start.Add(toDuration(due)); !isPreceded || sign < firstSign {
+			firstSigns[r.worker] = sign
 		}
 	}
-	for _, r := range c.requests {
-		if isSlowed(r) && r.Conforming && r.start < firstSign && r.start.Add(5*r.healthyService+c.commitDelay).Sub(r.Arrival) > testDeadline {
-			count++
-		}
-	}
-	return count
 }
 
 func TestSlowdownCostsEachContractFewRequests(t *testing.T) {
-	t.Parallel()
 	const runCount = 24
-	sum := runSlowdownOnsets(*seedFlag*runCount, runCount)
-	t.Logf("%+v", sum)
-	assert.Less(t, float64(sum.lateCount)/runCount, 9.5)
-	assert.LessOrEqual(t, sum.failedRunCount, 3)
+	for _, test := range []struct {
+		shardCount                 int
+		hideUnaryTokens            bool
+		maxMeanLate, maxFailedRuns int
+	}{{1, false, 5, 0}, {testShardCount, false, 5, 0}, {1, true, 9, 3}} {
+		t.Run(fmt.Sprintf("shards=%d,hideUnaryTokens=%v", test.shardCount, test.hideUnaryTokens), func(t *testing.T) {
+			t.Parallel()
+			sum := runSlowdownOnsets(*seedFlag*runCount, runCount, test.shardCount, test.hideUnaryTokens)
+			t.Logf("%+v", sum)
+			assert.Less(t, sum.lateCount, test.maxMeanLate*runCount)
+			assert.LessOrEqual(t, sum.failedRunCount, test.maxFailedRuns)
+		})
+	}
 }
 
 // BenchmarkSlowdownOnset uses seeds on which nothing was tuned. Run it with -benchtime=1x.
 func BenchmarkSlowdownOnset(b *testing.B) {
 	const firstSeed, runCount = 100_000, 1000
-	sum := runSlowdownOnsets(firstSeed, runCount)
-	b.ReportMetric(float64(sum.lateCount)/runCount, "late/onset")
-	b.ReportMetric(float64(sum.earlyCount)/runCount, "before-any-sign/onset")
-	b.ReportMetric(100*float64(sum.failedRunCount)/runCount, "failed-runs-%")
+	for _, shardCount := range []int{1, testShardCount} {
+		for _, hideUnaryTokens := range []bool{false, true} {
+			b.Run(fmt.Sprintf("shards=%d/hideUnaryTokens=%v", shardCount, hideUnaryTokens), func(b *testing.B) {
+				sum := runSlowdownOnsets(firstSeed, runCount, shardCount, hideUnaryTokens)
+				b.ReportMetric(float64(sum.lateCount)/runCount, "late/onset")
+				b.ReportMetric(float64(sum.firstCount)/runCount, "first-on-worker/onset")
+				b.ReportMetric(float64(sum.earlyCount)/runCount, "before-any-sign/onset")
+				b.ReportMetric(100*float64(sum.failedRunCount)/runCount, "failed-runs-%")
+			})
+		}
+	}
 }

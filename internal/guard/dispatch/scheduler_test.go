@@ -222,14 +222,23 @@ func TestAllotmentsPartitionTheSlots(t *testing.T) {
 }
 
 func TestSmallWeightChangeMovesFewSlots(t *testing.T) {
-	before, after := getAllottedSlots(100, []uint32{50, 25, 25}), getAllottedSlots(100, []uint32{48, 25, 27})
-	var moved int32
-	for shard := range before {
-		for index := range before[shard] {
-			moved += max(after[shard][index]-before[shard][index], 0)
+	// Each of two boundaries moves by 2%. With stripes, the middle shard gains and loses slots on the same workers.
+	for workerCount, movedFraction := range map[int]float64{2 * maxRiskPoolSize: 2 * 0.02, 100: 0.02} {
+		before, after := getAllottedSlots(workerCount, []uint32{50, 25, 25}), getAllottedSlots(workerCount, []uint32{48, 25, 27})
+		var moved int32
+		for shard := range before {
+			for index := range before[shard] {
+				moved += max(after[shard][index]-before[shard][index], 0)
+			}
 		}
+		assert.InDelta(t, movedFraction*float64(workerCount*testSlots), moved, 2)
 	}
-	assert.InDelta(t, 2*0.02*100*testSlots, moved, 2, "each of two boundaries moves by 2%")
+}
+
+func TestEachShardHasAPartOfEveryWorkerOfASmallPool(t *testing.T) {
+	for _, slots := range getAllottedSlots(16, []uint32{1, 1, 1, 1}) {
+		assert.Equal(t, slices.Repeat([]int32{testSlots / 4}, 16), slots)
+	}
 }
 
 func TestSameSeedGivesSameRun(t *testing.T) {

@@ -189,9 +189,7 @@ func (l *Leader) describeOpen(update *protocol.Update, open *ticket) {
 	update.Class, update.Model, update.Stream = state.Class, open.job.Features.Model, state.Stream
 	if state.Assignment != 0 {
 		update.State, update.Worker = protocol.StateAssigned, state.Worker
-		update.Assignment = protocol.Assignment{ID: state.Assignment, Watermark: l.workers[state.Worker].watermark, Priority: state.Priority,
-			Preempt: open.placement.Preempt, PreemptAfter: open.placement.PreemptAfter, MaxWait: open.placement.MaxWait,
-			DemoteAfter: open.placement.DemoteAfter, Timeout: max(l.getTimeLeft(state), time.Millisecond)}
+		update.Assignment = open.placement.ToAssignment(state.Assignment, l.workers[state.Worker].watermark, max(l.getTimeLeft(state), time.Millisecond))
 	}
 }
 

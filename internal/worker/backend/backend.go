@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -62,8 +63,10 @@ type call struct {
 	discarded bool          // Cancel was called
 	// firstToken is the time from start to the first event of a stream, or 0.
 	firstToken time.Duration
-	// generating says that a token has arrived. A stream's first event may hold only the role and precede the prefill.
-	generating bool
+	// outputEventCount counts the events with tokens. A stream's first event may hold only the role and precede the prefill.
+	outputEventCount uint32
+	// isStream says that the server answers with a stream. It is set before the request is sent.
+	isStream atomic.Bool
 }
 
 // New adds a worker to the driver's host. It is unavailable until Monitor finds
@@ -108,9 +111,16 @@ func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
 	}
 }
 
+// CountTokens implements core.Executor. An event with several tokens counts as one.
+func (b *Backend) CountTokens(_ protocol.Time, job *core.Job) (count uint32, isVisible bool) {
+	c := job.Execution.(*call)
+	return c.outputEventCount, c.isStream.Load()
+}
+
 func (b *Backend) runCall(ctx context.Context, c *call, body []byte) {
 	defer c.close()
 	request, err := b.rewriteRequest(c.job, body)
+	c.isStream.Store(request.isStream)
 	if b.recorder != nil {
 		b.recorder.RecordStart(executionlog.Start{Worker: b.worker.Name, Slots: b.worker.Slots, Execution: c.id, User: request.user,
 			Shard: c.job.Shard, Ticket: c.job.Ticket, Time: c.start})

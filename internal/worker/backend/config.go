@@ -20,6 +20,10 @@ type Config struct {
 	// with --scheduling-policy priority favour assured requests. It is off because other vLLM
 	// configurations may refuse a non-zero priority (journal/worker-hang-detection.md).
 	SendPriority bool
+	// StreamUnary asks the server for a stream in place of a plain unary response, and rebuilds that response. The worker
+	// then sees a slowdown at the first overdue token. It is off because fields that a server puts only in unary responses
+	// are lost. Turn it on if contracts send mostly unary requests (journal/slot-shares-and-worker-health.md).
+	StreamUnary bool
 
 	// HealthInterval is the time between health checks.
 	HealthInterval time.Duration

@@ -114,3 +114,23 @@ func TestLlamaServerCancellationAndPause(t *testing.T) {
 	result, _ = f.runChat(llamaChat + `"max_tokens":2}`)
 	require.True(t, result.Outcome.Billed)
 }
+
+func TestLlamaServerGivesTheSameUnaryResponseThroughAStream(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t)
+	direct := startFixture(t, config, 1, time.Second)
+	config.StreamUnary = true
+	streamed := startFixture(t, config, 1, time.Second)
+	for endpoint, body := range map[protocol.Endpoint]string{
+		protocol.EndpointChatCompletions: llamaChat + `"max_tokens":8}`,
+		protocol.EndpointCompletions:     `{"prompt":"hello","max_tokens":8}`,
+	} {
+		expected, _ := direct.waitForResult(direct.submitRequest(endpoint, body))
+		actual, _ := streamed.waitForResult(streamed.submitRequest(endpoint, body))
+		const stableFields = "[object,model,choices,usage.prompt_tokens,usage.completion_tokens,usage.total_tokens]"
+		require.JSONEq(t, gjson.GetBytes(expected.Body, stableFields).Raw, gjson.GetBytes(actual.Body, stableFields).Raw)
+		require.EqualValues(t, 8, actual.Outcome.CompletionTokens)
+	}
+	invalid, _ := streamed.runChat(`{"model":"m"}`)
+	require.EqualValues(t, 400, invalid.Outcome.BackendStatus)
+}

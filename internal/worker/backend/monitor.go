@@ -100,7 +100,7 @@ func (m *monitor) getActivity() (state activity) {
 		state = activity{now: now, lastProgress: m.lastProgress, endpoint: m.lastEndpoint, failures: m.failures}
 		var promptTokens uint32
 		for c := range m.calls {
-			if c.generating {
+			if c.outputEventCount > 0 {
 				state.generating = true
 			} else {
 				promptTokens = max(promptTokens, c.job.Size.PromptTokens)

@@ -20,6 +20,8 @@ type rewrittenRequest struct {
 	user string
 	// includeUsage says that the tenant asked for the usage event of a stream.
 	includeUsage bool
+	// isStream says that the server answers with a stream, which may be for a unary job.
+	isStream bool
 }
 
 type jsonObject map[string]json.RawMessage
@@ -67,15 +69,16 @@ func (b *Backend) rewriteRequest(job *core.Job, body []byte) (request rewrittenR
 		fields.deleteFields("model")
 		fields["model"] = executionlog.AppendJSONString(nil, b.config.Model)
 	}
-	if isStream(job) {
+	request.isStream = job.Endpoint != protocol.EndpointEmbeddings && (job.Stream || b.config.StreamUnary && fields.isPlain())
+	if request.isStream {
 		var streamOptions jsonObject
-		if options != nil && json.Unmarshal(options, &streamOptions) != nil {
+		if job.Stream && options != nil && json.Unmarshal(options, &streamOptions) != nil {
 			return request, errors.New("stream_options must be a JSON object")
 		}
 		if streamOptions == nil {
 			streamOptions = jsonObject{}
 		}
-		request.includeUsage = string(streamOptions["include_usage"]) == "true"
+		request.includeUsage = !job.Stream || string(streamOptions["include_usage"]) == "true"
 		streamOptions.deleteFields("include_usage")
 		fields["stream"], streamOptions["include_usage"] = json.RawMessage("true"), json.RawMessage("true")
 		if fields["stream_options"], err = encodeJSON(streamOptions); err != nil {
@@ -85,5 +88,3 @@ func (b *Backend) rewriteRequest(job *core.Job, body []byte) (request rewrittenR
 	request.body, err = encodeJSON(fields)
 	return request, err
 }
-
-func isStream(job *core.Job) bool { return job.Stream && job.Endpoint != protocol.EndpointEmbeddings }

@@ -46,18 +46,8 @@ func (b *Backend) forwardRequest(ctx context.Context, c *call, request rewritten
 		return core.Completion{BackendStatus: uint16(status), Body: normalizeError(body, status)}, nil
 	}
 	completion.Tokens.Prompt = c.job.Size.PromptTokens
-	if isStream(c.job) {
-		err = relayStream(response.Body, b.maxOutputBytes, request.includeUsage, &completion.Tokens, func(event []byte) {
-			b.driver.Update(func(now protocol.Time, host *core.Host) {
-				b.lastProgress, c.firstToken = now, cmp.Or(c.firstToken, max(now.Sub(c.start), time.Microsecond))
-				c.generating = completion.Tokens.Completion > 0
-				host.Emit(now, c.job, event, completion.Tokens)
-			})
-		})
-		if err == nil {
-			defer time.AfterFunc(streamTrailerTimeout, c.close).Stop()
-			_, _ = io.Copy(io.Discard, response.Body)
-		}
+	if request.isStream {
+		err = b.readStream(c, response.Body, request.includeUsage, &completion)
 		return completion, err
 	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, int64(b.maxOutputBytes)+1))
@@ -73,6 +63,39 @@ func (b *Backend) forwardRequest(ctx context.Context, c *call, request rewritten
 		readUsage(document, &completion.Tokens)
 	}
 	return completion, err
+}
+
+// readStream relays a stream to the job or, if that is unary, rebuilds its response.
+func (b *Backend) readStream(c *call, stream io.Reader, includeUsage bool, completion *core.Completion) error {
+	var assembler *unaryAssembler
+	if !c.job.Stream {
+		assembler = newUnaryAssembler(c.job.Endpoint, b.maxOutputBytes)
+	}
+	var previousCount uint32
+	err := relayStream(stream, b.maxOutputBytes, includeUsage, &completion.Tokens, func(event []byte) {
+		b.driver.Update(func(now protocol.Time, host *core.Host) {
+			elapsed := max(now.Sub(c.start), time.Microsecond)
+			if b.lastProgress = now; completion.Tokens.Completion > previousCount {
+				previousCount, completion.FirstToken = completion.Tokens.Completion, cmp.Or(completion.FirstToken, elapsed)
+				c.outputEventCount++
+			}
+			if assembler == nil {
+				c.firstToken = cmp.Or(c.firstToken, elapsed)
+				host.Emit(now, c.job, event, completion.Tokens)
+			}
+		})
+		if assembler != nil {
+			assembler.addEvent(event)
+		}
+	})
+	if err == nil {
+		defer time.AfterFunc(streamTrailerTimeout, c.close).Stop()
+		_, _ = io.Copy(io.Discard, stream)
+	}
+	if assembler != nil && err == nil {
+		completion.Body, err = assembler.encodeResponse()
+	}
+	return err
 }
 
 // parseResponse parses a response or stream event, which must be a JSON object that reports no error.

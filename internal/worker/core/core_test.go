@@ -19,6 +19,7 @@ type fixture struct {
 	now                protocol.Time
 	jobs               map[uint64]*core.Job // started and not completed
 	bodies             map[uint64]string
+	tokenCounts        map[uint64]uint32 // of the jobs whose tokens are visible
 	started, cancelled []uint64
 }
 
@@ -35,6 +36,11 @@ func (f *fixture) Start(_ protocol.Time, job *core.Job, body []byte) {
 
 func (f *fixture) Cancel(_ protocol.Time, job *core.Job) {
 	f.cancelled = append(f.cancelled, uint64(job.Ticket))
+}
+
+func (f *fixture) CountTokens(_ protocol.Time, job *core.Job) (uint32, bool) {
+	count, isVisible := f.tokenCounts[uint64(job.Ticket)]
+	return count, isVisible
 }
 
 type option func(*protocol.Dispatch)

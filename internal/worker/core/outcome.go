@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/worker/resultcache"
 )
@@ -11,7 +13,9 @@ type Tokens struct{ Prompt, Completion uint32 }
 // Completion is an executor's statement that a job has stopped.
 type Completion struct {
 	Tokens Tokens
-	Failed bool
+	// FirstToken is the time from the start to the first token, or 0 if Executor.CountTokens did not show it.
+	FirstToken time.Duration
+	Failed     bool
 	// BackendStatus is a model server's own 4xx status; it implies Failed.
 	BackendStatus uint16
 	// Body is the response of a unary job or, with BackendStatus, {"error": {...}}.
@@ -55,6 +59,8 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 			outcome.Cause = protocol.CodeWorkerError
 		default:
 			outcome.Billed, body = true, completion.Body
+			tokenCount, _ := worker.executor.CountTokens(now, job)
+			worker.tokenTimes.train(job.Size.PromptTokens, tokenCount, completion.FirstToken, now.Sub(job.start))
 		}
 	} else {
 		worker.cancelling.remove(job)

@@ -22,7 +22,8 @@ type Worker struct {
 	running    [priorityCount]jobList
 	cancelling jobList // phaseCancelling and phaseAborted
 	// usedSlots counts running and cancelling jobs and reserved slots. It never exceeds Slots.
-	usedSlots int
+	usedSlots  int
+	tokenTimes tokenTimes
 }
 
 // GetUsedSlots returns the count of occupied slots.

@@ -38,6 +38,9 @@ func (s *Simulator) SetFault(now protocol.Time, name string, fault Fault) error 
 		if name != "" && name != d.worker.Name {
 			continue
 		}
+		if !d.fault.Hang {
+			d.hungAt = now
+		}
 		found, d.fault = true, fault
 		if !fault.Hang {
 			for _, e := range d.suspended {

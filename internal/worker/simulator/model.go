@@ -44,7 +44,11 @@ type Config struct {
 	ChunkInterval time.Duration
 	// StallTimeout is how long a worker's jobs make no progress before it is checked for a hang.
 	StallTimeout time.Duration
-	Seed         uint64
+	// HideUnaryTokens hides a unary job's tokens from the worker until its end, as a model server does without
+	// --backend-stream-unary. It is off because it delays the detection of a slowdown; turn it on to
+	// simulate such a server (journal/slot-shares-and-worker-health.md).
+	HideUnaryTokens bool
+	Seed            uint64
 }
 
 // DefaultConfig returns a mildly irregular simulator.

@@ -37,6 +37,7 @@ type device struct {
 	fault        Fault
 	running      int
 	lastProgress protocol.Time
+	hungAt       protocol.Time // the start of fault.Hang
 	// suspended holds the executions whose timers expired during a hang.
 	suspended []*execution
 }
@@ -151,6 +152,22 @@ func (d *device) Cancel(now protocol.Time, job *core.Job) {
 	d.simulator.scheduleExecution(now, e)
 }
 
+// CountTokens implements core.Executor.
+func (d *device) CountTokens(now protocol.Time, job *core.Job) (count uint32, isVisible bool) {
+	e := job.Execution.(*execution)
+	if d.fault.Hang {
+		now = min(now, d.hungAt)
+	}
+	if now > e.decodeStart {
+		count = uint32(float64(e.outputTokens) * min(float64(now-e.decodeStart)/float64(e.end-e.decodeStart), 1))
+	}
+	return count * uint32(e.choices), e.hasVisibleTokens()
+}
+
+func (e *execution) hasVisibleTokens() bool {
+	return e.outputTokens > 0 && e.invalid == "" && (e.job.Stream || !e.device.simulator.config.HideUnaryTokens)
+}
+
 func (s *Simulator) newExecution(owner *device, job *core.Job) *execution {
 	var e *execution
 	if last := len(s.free) - 1; last >= 0 {
@@ -214,7 +231,9 @@ func (s *Simulator) completeExecution(now protocol.Time, e *execution) {
 		s.output = e.appendBody(s.output[:0])
 		completion.Body = s.output
 	}
-	completion.Tokens = e.getTokens()
+	if completion.Tokens = e.getTokens(); e.hasVisibleTokens() {
+		completion.FirstToken = e.getTokenTime(1).Sub(e.start)
+	}
 	if s.recorder != nil {
 		s.recorder.RecordEnd(executionlog.End{Worker: e.device.worker.Name, Execution: e.id, Time: now, State: state,
 			Tokens: completion.Tokens, FirstToken: e.firstToken, HealthyService: e.healthyService})

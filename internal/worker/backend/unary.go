@@ -1,0 +1,143 @@
+package backend
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// plainFields are the request fields that leave a response plain text, which unaryAssembler can rebuild from a stream.
+var plainFields = []string{"model", "messages", "prompt", "max_tokens", "max_completion_tokens", "temperature", "top_p", "top_k", "min_p",
+	"seed", "stop", "user", "presence_penalty", "frequency_penalty", "repetition_penalty", "logit_bias", "response_format", "priority"}
+
+func (o jsonObject) isPlain() bool {
+	for key := range o {
+		if !slices.Contains(plainFields, key) {
+			return false
+		}
+	}
+	return true
+}
+
+// unaryAssembler rebuilds the unary response of a plain request from its stream. Texts are
+// concatenated; every other field has its last value that is not null.
+type unaryAssembler struct {
+	endpoint protocol.Endpoint
+	maxBytes int
+	fields   map[string]any
+	choices  map[int64]*assembledChoice
+	// byteCount is the length of the texts and of the fields' names and first values.
+	byteCount int
+	err       error
+}
+
+type assembledChoice struct{ fields, message map[string]any }
+
+// text is a string that grows.
+type text struct{ bytes.Buffer }
+
+// MarshalJSON implements json.Marshaler.
+func (t *text) MarshalJSON() ([]byte, error) { return encodeJSON(t.String()) }
+
+func newUnaryAssembler(endpoint protocol.Endpoint, maxBytes int) *unaryAssembler {
+	return &unaryAssembler{endpoint: endpoint, maxBytes: maxBytes, fields: map[string]any{}, choices: map[int64]*assembledChoice{}}
+}
+
+// addEvent takes one event of relayStream.
+func (a *unaryAssembler) addEvent(event []byte) {
+	if a.err != nil {
+		return
+	}
+	gjson.ParseBytes(bytes.TrimPrefix(event, []byte("data: "))).ForEach(func(key, value gjson.Result) bool {
+		if key.Str != "choices" {
+			a.setField(a.fields, key.Str, value)
+			return true
+		}
+		for _, choice := range value.Array() {
+			a.addChoice(choice)
+		}
+		return true
+	})
+	if a.byteCount > a.maxBytes {
+		a.err = fmt.Errorf("the response exceeds --max-output-bytes (%d)", a.maxBytes)
+	}
+}
+
+func (a *unaryAssembler) addChoice(source gjson.Result) {
+	index := source.Get("index").Int()
+	if a.choices[index] == nil {
+		a.choices[index] = &assembledChoice{fields: map[string]any{}, message: map[string]any{"role": "assistant", "content": new(text)}}
+		a.byteCount += len(`{"index":0},`)
+	}
+	choice := a.choices[index]
+	source.ForEach(func(key, value gjson.Result) bool {
+		switch key.Str {
+		case "text":
+			a.appendText(choice.fields, key.Str, value)
+		case "delta":
+			value.ForEach(func(key, value gjson.Result) bool {
+				if key.Str != "role" {
+					a.appendText(choice.message, key.Str, value)
+				}
+				return true
+			})
+		default:
+			a.setField(choice.fields, key.Str, value)
+		}
+		return true
+	})
+}
+
+func (a *unaryAssembler) setField(object map[string]any, name string, value gjson.Result) {
+	_, found := object[name]
+	if !found {
+		a.byteCount += len(name) + len(value.Raw)
+	}
+	if !found || value.Type != gjson.Null {
+		object[name] = json.RawMessage(value.Raw)
+	}
+}
+
+func (a *unaryAssembler) appendText(object map[string]any, name string, value gjson.Result) {
+	if value.Type == gjson.Null || value.Raw == "[]" {
+		return
+	}
+	if value.Type != gjson.String {
+		a.err = fmt.Errorf("the streamed field %q is not text, so --backend-stream-unary cannot rebuild the response", name)
+		return
+	}
+	target, found := object[name].(*text)
+	if !found {
+		target, a.byteCount = new(text), a.byteCount+len(name)
+		object[name] = target
+	}
+	target.WriteString(value.Str)
+	a.byteCount += len(value.Str)
+}
+
+// encodeResponse returns the response, after the last event.
+func (a *unaryAssembler) encodeResponse() ([]byte, error) {
+	if a.err != nil {
+		return nil, a.err
+	}
+	if len(a.choices) == 0 {
+		return nil, errors.New("the stream had no choice")
+	}
+	var choices []map[string]any
+	for _, index := range slices.Sorted(maps.Keys(a.choices)) {
+		choice := a.choices[index]
+		if a.endpoint == protocol.EndpointChatCompletions {
+			a.fields["object"], choice.fields["message"] = "chat.completion", choice.message
+		}
+		choices = append(choices, choice.fields)
+	}
+	a.fields["choices"] = choices
+	return encodeJSON(a.fields)
+}

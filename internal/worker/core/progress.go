@@ -1,0 +1,80 @@
+package core
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// A guard learns of a slowdown from completions, several execution times later. The worker sees it at the
+// first overdue token of any shard's job, and then rejects the assignments that allow it. A wrong rejection
+// costs one commit. The constants are measured in journal/slot-shares-and-worker-health.md.
+const (
+	// minTokenSampleCount completions precede the first verdict, and the means cover about tokenSampleWindow.
+	minTokenSampleCount = 8
+	tokenSampleWindow   = 64
+	// A token is overdue at 1 + max(minExcess, excessFactor × tokenTimes.excess) times its usual time.
+	minExcess    = 0.5
+	excessFactor = 10
+	// minOverdueSeconds keeps the jitter of timers and sockets from counting as a slowdown.
+	minOverdueSeconds = 0.003
+)
+
+// tokenTimes is the usual speed of one worker. Times are in seconds.
+type tokenTimes struct {
+	sampleCount int32
+	// The means of the time to the first token, of the prompt's size, and of the time between tokens.
+	firstToken, promptTokens, interval float32
+	// excess is the mean fraction by which a completion exceeds its prediction, counting 0 for an early one.
+	excess float32
+}
+
+// predict returns the usual time from a job's start to its token with that number, from 1.
+// It is an upper bound for any prefill time that is a constant plus a cost for each prompt token.
+func (t *tokenTimes) predict(promptTokens, number uint32) float32 {
+	return t.firstToken*max(float32(promptTokens)/max(t.promptTokens, 1), 1) + t.interval*float32(number-1)
+}
+
+func (t *tokenTimes) getOverdueFactor() float32 { return 1 + max(minExcess, excessFactor*t.excess) }
+
+// train adds a completion whose first token was observed.
+func (t *tokenTimes) train(promptTokens, tokenCount uint32, firstToken, execution time.Duration) {
+	if firstToken <= 0 || tokenCount < 2 {
+		return
+	}
+	first, total := float32(firstToken.Seconds()), float32(execution.Seconds())
+	t.sampleCount = min(t.sampleCount+1, tokenSampleWindow)
+	gain := 1 / float32(t.sampleCount)
+	if t.sampleCount > 1 {
+		ratio := max(first/t.predict(promptTokens, 1), total/t.predict(promptTokens, tokenCount))
+		if limit := t.getOverdueFactor(); ratio > limit && t.sampleCount > minTokenSampleCount {
+			// A lasting change of speed becomes the usual speed gradually, after the guards have measured it.
+			first, total, ratio = first*limit/ratio, total*limit/ratio, limit
+		}
+		t.excess += (max(ratio-1, 0) - t.excess) * gain
+	}
+	t.firstToken += (first - t.firstToken) * gain
+	t.promptTokens += (float32(promptTokens) - t.promptTokens) * gain
+	t.interval += ((total-first)/float32(tokenCount-1) - t.interval) * gain
+}
+
+// isSlow reports whether a running job's next token is overdue, and no later job has shown the usual speed.
+func (w *Worker) isSlow(now protocol.Time) (isSlow bool) {
+	times := &w.tokenTimes
+	if times.sampleCount < minTokenSampleCount {
+		return false
+	}
+	var latestStart protocol.Time // of the jobs that show the speed
+	for priority := range w.running {
+		for job := w.running[priority].last; job != nil && job.start >= latestStart; job = job.previous {
+			tokenCount, isVisible := w.executor.CountTokens(now, job)
+			expected := times.predict(job.Size.PromptTokens, tokenCount+1)
+			isOverdue := float32(now.Sub(job.start).Seconds()) > max(expected*times.getOverdueFactor(), expected+minOverdueSeconds)
+			if isVisible && (isOverdue || tokenCount > 0) {
+				latestStart, isSlow = job.start, isOverdue
+				break
+			}
+		}
+	}
+	return isSlow
+}

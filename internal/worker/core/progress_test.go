@@ -1,0 +1,63 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+func withRejectIfSlow(d *protocol.Dispatch) { d.Assignment.RejectIfSlow = true }
+
+// newTrainedFixture has completed jobs 1 to 20, each with a first token after 10 ms and ten more 4 ms apart.
+func newTrainedFixture() *fixture {
+	f := newFixture(core.DefaultLimits(), 8, 0)
+	f.tokenCounts = map[uint64]uint32{}
+	for id := uint64(1); id <= 20; id++ {
+		f.sendDispatch(id)
+		f.now, f.tokenCounts[id] = f.now.Add(50*time.Millisecond), 11
+		f.host.Complete(f.now, f.jobs[id], core.Completion{FirstToken: 10 * time.Millisecond})
+	}
+	return f
+}
+
+func TestWorkerWithOverdueTokensRejectsOnlyWhatAllowsIt(t *testing.T) {
+	const hidden = -1
+	type runningJob struct {
+		age        time.Duration
+		tokenCount int
+	}
+	for name, test := range map[string]struct {
+		running    []runningJob // oldest first
+		isRejected bool
+	}{
+		"first token not yet overdue":     {[]runningJob{{14 * time.Millisecond, 0}}, false},
+		"first token overdue":             {[]runningJob{{16 * time.Millisecond, 0}}, true},
+		"later token overdue":             {[]runningJob{{100 * time.Millisecond, 5}}, true},
+		"long job at the usual speed":     {[]runningJob{{time.Second, 240}}, false},
+		"hidden tokens":                   {[]runningJob{{time.Second, hidden}}, false},
+		"a later job has the usual speed": {[]runningJob{{100 * time.Millisecond, 0}, {12 * time.Millisecond, 1}}, false},
+		"a later job shows nothing yet":   {[]runningJob{{100 * time.Millisecond, 0}, {2 * time.Millisecond, 0}}, true},
+	} {
+		f := newTrainedFixture()
+		end := f.now.Add(time.Second)
+		for index, job := range test.running {
+			id := uint64(21 + index)
+			f.now = end.Add(-job.age)
+			f.sendDispatch(id, withPriority(protocol.PriorityBestEffort-protocol.Priority(index)))
+			if job.tokenCount != hidden {
+				f.tokenCounts[id] = uint32(job.tokenCount)
+			}
+		}
+		f.now = end
+		f.sendDispatch(30, withRejectIfSlow)
+		f.sendDispatch(31)
+		assert.Equal(t, test.isRejected, f.Results[30].State == protocol.JobRejected, name)
+		assert.Contains(t, f.started, uint64(31), name)
+		f.sendDispatch(30)
+		assert.Equal(t, test.isRejected, f.jobs[30] == nil, "%s: a rejection is fenced", name)
+	}
+}
