@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,7 +26,7 @@ func (s *simulation) startFaults() {
 		skewed := drawElement(s, s.machines[roleGuard]...)
 		s.repeatFault(3*time.Second, func(time.Duration) { s.stepWallClock(skewed) })
 	case GuardOutages, AllFaults:
-		s.repeatFault(drawElement(s, 200*time.Millisecond, 700*time.Millisecond, 2*time.Second), s.failGuards)
+		s.repeatFault(cmp.Or(s.GuardFaultInterval, drawElement(s, 200*time.Millisecond, 700*time.Millisecond, 2*time.Second)), s.failGuards)
 	}
 	if s.Mode == MinorityFailures || s.Mode == AllFaults {
 		s.repeatFault(drawElement(s, 500*time.Millisecond, 2*time.Second), s.failWorker)

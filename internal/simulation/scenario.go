@@ -59,6 +59,8 @@ type Scenario struct {
 	NetworkDelay, DiskDelay                                       time.Duration // each varies up to twice this
 	// Duration is the time of load and faults, before healing.
 	Duration time.Duration
+	// GuardFaultInterval is the mean time between guard faults that may overlap. Zero draws one.
+	GuardFaultInterval time.Duration
 
 	// Floors has one element for each tenant with a contract. The other tenants offer BestEffortRPS.
 	Floors                     []uint32
@@ -108,6 +110,17 @@ func DrawScenario(seed uint64) Scenario {
 		drawn.Floors[unit]++
 	}
 	drawn.TenantCount = len(drawn.Floors) + 1
+	return drawn
+}
+
+// DrawStressScenario returns a minute of five guard faults a second, without load, with floors equal to capacity.
+func DrawStressScenario(seed uint64) Scenario {
+	drawn := DrawScenario(seed)
+	drawn.Mode, drawn.Duration, drawn.GuardFaultInterval, drawn.LoadFactors = GuardOutages, time.Minute, 200*time.Millisecond, []float64{0}
+	drawn.Floors[0] = drawn.WorkerCapacityRPS * uint32(drawn.WorkerCount)
+	for _, floor := range drawn.Floors[1:] {
+		drawn.Floors[0] -= floor
+	}
 	return drawn
 }
 

@@ -22,6 +22,7 @@ var (
 	firstSeed = flag.Uint64("first-seed", 0, "the first seed of TestSeeds")
 	seedCount = flag.Uint64("seeds", 300, "the count of seeds of TestSeeds")
 	trace     = flag.Bool("trace", false, "print the faults and messages of TestSeeds; use it with -seeds 1")
+	isStress  = flag.Bool("stress", false, "make TestSeeds run a minute of five guard faults a second, without load")
 	largeRate = flag.Int("large-rate", 0, "the requests per second of TestLargeCluster, which 0 skips")
 )
 
@@ -34,6 +35,9 @@ func TestSeeds(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		group.Go(func() error {
 			scenario := simulation.DrawScenario(seed)
+			if *isStress {
+				scenario = simulation.DrawStressScenario(seed)
+			}
 			if *trace {
 				t.Logf("%+v", scenario)
 				scenario.Log = os.Stdout
@@ -50,7 +54,7 @@ func TestSeeds(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	t.Logf("%d seeds: %+v", *seedCount, total)
-	if *seedCount < 100 {
+	if *seedCount < 100 || *isStress {
 		return
 	}
 	// A simulation that stops reaching these paths proves nothing about them.

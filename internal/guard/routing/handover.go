@@ -15,6 +15,9 @@ const (
 	catalogFreshness = 600 * time.Millisecond
 	// staleHandoverInterval is the least time from a handover to one that a stale catalog causes.
 	staleHandoverInterval = time.Second
+	// fresherVoterDuration is how long a peer's catalog must have been fresher. After an election of the
+	// control leader, one guard always receives the next change before another.
+	fresherVoterDuration = 250 * time.Millisecond
 	// rebalanceInterval is the least time from a handover to a return to the preferred leader.
 	rebalanceInterval = 30 * time.Second
 	// stableReplicaDuration is how long a replica must be a live voter before a leadership returns
@@ -47,13 +50,20 @@ type LeadershipState struct {
 type HandoverPolicy struct {
 	lastHandover time.Duration // monotonic; 0 before the first
 	epoch        uint64
-	preferred    replicaWatch // during epoch
+	preferred    replicaWatch  // during epoch
+	fresherSince time.Duration // 0 while no voter has a fresher catalog
 }
 
 // ChooseSuccessor returns the member to which the leadership must move now, and why, or 0.
 func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor protocol.MemberID, reason string) {
 	if p.epoch != state.Epoch {
-		p.epoch, p.preferred = state.Epoch, replicaWatch{}
+		p.epoch, p.preferred, p.fresherSince = state.Epoch, replicaWatch{}, 0
+	}
+	fresherVoter := findFresherVoter(state)
+	if fresherVoter == 0 {
+		p.fresherSince = 0
+	} else if p.fresherSince == 0 {
+		p.fresherSince = state.Monotonic
 	}
 	preferred := state.Catalog.GetShard(state.Shard).Replicas[0]
 	isPreferredReady := p.preferred.observe(state, preferred)
@@ -61,9 +71,9 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 		return p.lastHandover == 0 || state.Monotonic-p.lastHandover > interval
 	}
 	switch isFresh := IsCatalogFresh(state.Now, state.Catalog.Time); {
-	case !isFresh && isDue(staleHandoverInterval):
+	case !isFresh && isDue(staleHandoverInterval) && state.Monotonic-p.fresherSince >= fresherVoterDuration:
 		// Its reservation lease would end, although a peer can still renew one.
-		successor, reason = findFresherVoter(state), "no contact with the control leader"
+		successor, reason = fresherVoter, "no contact with the control leader"
 	case isFresh && len(state.Catalog.Shards) > 1 && isDue(rebalanceInterval) && isPreferredReady && shouldReturnLeadership(state):
 		successor, reason = preferred, "preferred leader"
 	}
