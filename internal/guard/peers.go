@@ -157,7 +157,7 @@ func (s *peerSet) run() {
 				if conn := link.conn.Load(); conn != nil && link.unanswered.Add(1) > MaxUnansweredPings {
 					conn.Close()
 				} else if conn != nil {
-					conn.Enqueue(protocol.FramePing, &protocol.Ping{Sent: s.node.time.getMonotonic()})
+					conn.Enqueue(protocol.FramePing, &protocol.Ping{Sent: s.node.time.getMonotonic(), MutesAnnouncements: link == &peer.relay})
 					conn.Flush()
 				}
 			}

@@ -31,7 +31,8 @@ type router struct {
 	mutex   sync.RWMutex // serializes changes of leaders, and protects the maps
 	clients map[clientKey]*client
 	// leaderWatchers are the connections of gateways and guards, which are notified of new leaders.
-	leaderWatchers map[*transport.Conn]struct{}
+	// A value is the protocol.Ping.MutesAnnouncements of the connection's last Ping.
+	leaderWatchers map[*transport.Conn]*atomic.Bool
 }
 
 // client is the connection of a gateway or a worker process.
@@ -46,7 +47,7 @@ type clientKey struct {
 }
 
 func newRouter(node *Node) *router {
-	r := &router{node: node, clients: map[clientKey]*client{}, leaderWatchers: map[*transport.Conn]struct{}{}}
+	r := &router{node: node, clients: map[clientKey]*client{}, leaderWatchers: map[*transport.Conn]*atomic.Bool{}}
 	r.Router = routing.Router{Self: node.self, Process: r}
 	r.leaders.Store(new(routing.Leaders))
 	return r
@@ -64,9 +65,19 @@ func (r *router) recordLeaders(reported ...protocol.Leader) {
 		}
 		r.leaders.Store(&leaders)
 		pong := r.newPong(protocol.Ping{})
-		for conn := range r.leaderWatchers {
-			conn.Send(protocol.FramePong, pong)
+		for conn, isMuted := range r.leaderWatchers {
+			if !isMuted.Load() && routing.NeedsAnnouncement(conn.Peer.Role == pki.RoleGuard, changedGroups) {
+				conn.Send(protocol.FramePong, pong)
+			}
 		}
+	}
+}
+
+func (r *router) muteAnnouncements(conn *transport.Conn, isMuted bool) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if watcher := r.leaderWatchers[conn]; watcher != nil {
+		watcher.Store(isMuted)
 	}
 }
 
@@ -83,7 +94,7 @@ func (r *router) serveConn(conn *transport.Conn) {
 		r.clients[key] = &client{Conn: conn}
 	}
 	if !key.isWorker {
-		r.leaderWatchers[conn] = struct{}{}
+		r.leaderWatchers[conn] = new(atomic.Bool)
 	}
 	r.mutex.Unlock()
 	defer func() {
@@ -147,6 +158,7 @@ func (r *router) handleFrame(conn *transport.Conn, via protocol.MemberID, frame 
 		})
 	case protocol.FramePing:
 		return routing.HandleMessage(payload, func(ping *protocol.Ping) {
+			r.muteAnnouncements(conn, ping.MutesAnnouncements)
 			conn.Enqueue(protocol.FramePong, r.newPong(*ping))
 			conn.Flush()
 		})

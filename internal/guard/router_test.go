@@ -1,12 +1,18 @@
 package guard
 
 import (
+	"log/slog"
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/codec"
+	"github.com/floorguard/floorguard/internal/eventloop"
+	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/pki/pkitest"
 	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/transport"
 )
 
 func TestNewTermDiscardsQueuedRequests(t *testing.T) {
@@ -21,4 +27,45 @@ func TestNewTermDiscardsQueuedRequests(t *testing.T) {
 	leader.Term++
 	node.router.recordLeaders(leader)
 	require.Empty(t, host.inbox.requests)
+}
+
+func TestGatewayIsToldOnlyOfShardElectionsThatItHasNotMuted(t *testing.T) {
+	node := &Node{self: 1, time: newClusterTime()}
+	node.router, node.control = newRouter(node), newControlHost(node)
+	node.shards.Store(&map[protocol.ShardID]*shardHost{})
+	loop, err := eventloop.New(0)
+	require.NoError(t, err)
+	go loop.Run(t.Context(), node.finishRound)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	authority := pkitest.NewAuthority(t)
+	newEndpoint := func(role pki.Role) *transport.Endpoint {
+		return &transport.Endpoint{Credentials: authority.Issue(role, string(role)+"-1"), Incarnation: 7, Logger: slog.New(slog.DiscardHandler)}
+	}
+	go newEndpoint(pki.RoleGuard).Serve(t.Context(), listener, transport.Server{Roles: []pki.Role{pki.RoleGateway},
+		HandleConn: node.router.serveConn, Loops: map[pki.Role]*eventloop.Loop{pki.RoleGateway: loop}})
+	conn, err := newEndpoint(pki.RoleGateway).Dial(t.Context(), listener.Addr().String(), pki.RoleGuard)
+	require.NoError(t, err)
+	defer conn.Close()
+
+	// countAnnouncements pings, and counts the unasked pongs that precede the answer.
+	countAnnouncements := func(isMuted bool) (count int) {
+		conn.Send(protocol.FramePing, &protocol.Ping{Sent: 1, MutesAnnouncements: isMuted})
+		for pong := (protocol.Pong{}); pong.Sent == 0; count++ {
+			_, payload, err := conn.Read()
+			require.NoError(t, err)
+			require.NoError(t, codec.Decode(payload, &pong))
+		}
+		return count - 1
+	}
+	shardGroup := protocol.ShardID(0).Group()
+	for index, testCase := range []struct {
+		group         uint32
+		isMuted       bool
+		expectedCount int
+	}{{shardGroup, false, 1}, {shardGroup, true, 0}, {protocol.ControlGroup, false, 0}} {
+		countAnnouncements(testCase.isMuted)
+		node.router.recordLeaders(protocol.Leader{Group: testCase.group, Term: uint64(index + 1), Member: 2})
+		require.Equal(t, testCase.expectedCount, countAnnouncements(false), "%+v", testCase)
+	}
 }

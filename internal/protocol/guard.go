@@ -48,10 +48,16 @@ func (s *Subscribe) Code(c *codec.Coder) {
 // Ping asks a guard for the cluster time and the leaders.
 type Ping struct {
 	Sent time.Duration // the sender's monotonic clock
+	// MutesAnnouncements asks for no unasked Pong on this connection until the next Ping. If every guard told
+	// every gateway of an election, those packets would delay the heartbeats of all other groups.
+	MutesAnnouncements bool
 }
 
 // Code implements codec.Codable.
-func (p *Ping) Code(c *codec.Coder) { codec.Int(c, &p.Sent) }
+func (p *Ping) Code(c *codec.Coder) {
+	codec.Int(c, &p.Sent)
+	codec.Flags(c, &p.MutesAnnouncements)
+}
 
 // Pong answers a Ping.
 type Pong struct {

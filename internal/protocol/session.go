@@ -13,8 +13,8 @@ import (
 //
 // The gateway opens a session (Epoch+1, Sequence 0) at start, when the shard's
 // term changes, on a Reset reply (after a short backoff), on a gap in reply
-// sequence numbers, when it changes route, and when a batch has had no
-// acknowledgement for too long (then on another route). In a new session it
+// sequence numbers, when it changes route, and after MaxAttemptAge without a
+// reply. In a new session it
 // sends an Attempt (Resent) for each undecided attempt, a Watch for each ticket
 // that it holds, and its unanswered Reports, cancelling Releases, Queries and
 // Counts; the batch that completes this, and each later one, has Synchronized
@@ -290,15 +290,17 @@ const (
 type ShardReply struct {
 	SessionHeader
 	// Reset says that the leader has no session with this Epoch, or found a gap
-	// in it. Sequence and all other fields are then meaningless.
+	// in it. Sequence is then that of the refused batch, and all other fields are meaningless.
 	Reset bool
 	// Received is the count of batches of this session that the leader has handled.
 	Received       uint64
 	CountedThrough Window
 	// FlushInterval is the least average time between batches that the leader asks of each gateway.
 	FlushInterval time.Duration
-	Updates       []Update
-	Usage         []UsageReply
+	// ShedFor lets the gateway shed, for that long, all of the shard's requests that cannot be in-floor.
+	ShedFor time.Duration
+	Updates []Update
+	Usage   []UsageReply
 }
 
 // Code implements codec.Codable.
@@ -308,6 +310,7 @@ func (r *ShardReply) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Received)
 	codec.Int(c, &r.CountedThrough)
 	codec.Duration(c, &r.FlushInterval)
+	codec.Duration(c, &r.ShedFor)
 	codec.Slice(c, &r.Updates)
 	codec.Slice(c, &r.Usage)
 }

@@ -116,7 +116,9 @@ func (g *guard) recordLeaders(reported ...protocol.Leader) {
 		}
 		g.leaders = leaders
 		for _, watcher := range g.leaderWatchers {
-			g.sendPong(watcher, 0)
+			if !watcher.mutesAnnouncements && routing.NeedsAnnouncement(watcher.peer.owner.role == roleGuard, changedGroups) {
+				g.sendPong(watcher, 0)
+			}
 		}
 	}
 }
@@ -154,7 +156,9 @@ func (g *guard) handleFrame(from *socket, via protocol.MemberID, frame protocol.
 			r.step(func(now time.Duration) { mustSucceed(r.node.Receive(now, via, payload[1:])) })
 		}
 	case protocol.FramePing:
-		g.sendPong(from, decode[protocol.Ping](payload).Sent)
+		ping := decode[protocol.Ping](payload)
+		from.mutesAnnouncements = ping.MutesAnnouncements
+		g.sendPong(from, ping.Sent)
 	case protocol.FrameSubscribe:
 		g.control.addSubscriber(from, decode[protocol.Subscribe](payload).Version)
 	case protocol.FrameUnsubscribe:

@@ -65,6 +65,8 @@ type socket struct {
 	// onFrame may retain the payload. onClose is called once, whichever end closes.
 	onFrame func(frame protocol.Frame, payload []byte)
 	onClose func()
+	// mutesAnnouncements is from the last protocol.Ping that a guard received here.
+	mutesAnnouncements bool
 
 	pacer        pacer
 	unsent       []segment

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	protocolVersion  = 3
+	protocolVersion  = 4
 	handshakeTimeout = 5 * time.Second
 	readBufferBytes  = 4096
 )

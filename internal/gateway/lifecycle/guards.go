@@ -76,6 +76,9 @@ func (m *Machine) HandleGuardDisconnect(now time.Duration, guard *Guard) {
 
 func (m *Machine) markDisconnected(guard *Guard) {
 	guard.connected, guard.answeredPing = false, 0
+	if guard == m.preferredRelay {
+		m.demoteRelay(guard)
+	}
 	if m.follower.source == guard {
 		m.subscribe()
 	}
@@ -116,7 +119,7 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 			if s.leader != leader.Member {
 				m.avoidDeposedLeader(s)
 			}
-			s.term, s.leader, s.failureCount, s.directUntil = leader.Term, leader.Member, 0, 0
+			s.term, s.leader, s.termAt, s.failureCount, s.directUntil = leader.Term, leader.Member, m.now, 0, 0
 			m.preferDirectRoute(s)
 			if leader.Member == guard.member {
 				guard.avoidUntil = 0
@@ -125,7 +128,8 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 			m.openSession(s, m.chooseRoute(s))
 		} else if leader.Term == s.term && !slices.Contains(s.informed, guard) {
 			if s.informed = append(s.informed, guard); s.open && s.route == guard && s.replyCount == 0 && guard.member != s.leader {
-				m.openSession(s, guard)
+				// If the first batches went to the previous leader, the answer to this one is a Reset.
+				s.needsBatch, m.hasPendingItems, m.nextFlush = true, true, min(m.nextFlush, m.now)
 			}
 		}
 	}
@@ -136,7 +140,8 @@ func (m *Machine) pingGuard(guard *Guard) {
 		guard.silentSince = m.uptime
 	}
 	guard.pingedAt = m.now
-	m.output.SendToGuard(guard, protocol.FramePing, &protocol.Ping{Sent: m.now})
+	isMuted := !m.isInUse(guard) && slices.ContainsFunc(m.sessions, m.mustRelay)
+	m.output.SendToGuard(guard, protocol.FramePing, &protocol.Ping{Sent: m.now, MutesAnnouncements: isMuted})
 }
 
 func (m *Machine) pingAllGuards() {
@@ -229,11 +234,13 @@ func (m *Machine) chooseGuard(previous *Guard) *Guard {
 // findPreferredRoute returns the healthy guard that the routing names for the session, or nil.
 func (m *Machine) findPreferredRoute(s *session) *Guard {
 	if m.isRelaying() && m.now >= s.directUntil {
-		m.updatePreferredRelay()
-		if m.preferredRelay != nil {
+		if m.updatePreferredRelay(); m.isPreferred(m.preferredRelay) {
 			return m.preferredRelay
+		} else if m.preferredRelay != nil {
+			return nil
 		}
-	} else if m.mustRelay(s) {
+	}
+	if m.mustRelay(s) {
 		return nil
 	}
 	return m.findGuard(nil, func(guard *Guard) bool { return guard.member == s.leader && m.isPreferred(guard) })

@@ -43,6 +43,11 @@ type harness struct {
 	catalogFrozen bool
 	headers       map[protocol.ShardID]*protocol.ShardReply
 
+	// The leader answers every probe through a guard in probeDelays, but that much later, and commits nothing.
+	probeDelays map[*Guard]time.Duration
+
+	probeCounts map[*Guard]int
+	lastPings   map[*Guard]protocol.Ping
 	batches     []sentBatch
 	dialed      []*Link
 	dispatches  []protocol.Dispatch
@@ -54,7 +59,8 @@ type harness struct {
 
 func newHarness(t *testing.T, shardCount int, routing Routing) *harness {
 	h := &harness{t: t, time: time.Second, currentLeader: protocol.Leader{Term: 1, Member: 1}, paused: map[*Guard]bool{},
-		unacknowledging: map[*Guard]bool{}, silentShards: map[protocol.ShardID]bool{}, subscribed: map[*Guard]bool{}, headers: map[protocol.ShardID]*protocol.ShardReply{}}
+		unacknowledging: map[*Guard]bool{}, silentShards: map[protocol.ShardID]bool{}, subscribed: map[*Guard]bool{}, headers: map[protocol.ShardID]*protocol.ShardReply{},
+		probeDelays: map[*Guard]time.Duration{}, probeCounts: map[*Guard]int{}, lastPings: map[*Guard]protocol.Ping{}}
 	change := &catalog.Change{Version: 1, LastWorkerID: 2, Settings: []catalog.Settings{catalog.DefaultSettings},
 		Tenants: []catalog.Tenant{{ID: 1}, {ID: 2}, {ID: 3}}, Keys: []catalog.Key{{ID: 1, Tenant: 1}, {ID: 2, Tenant: 2}, {ID: 3, Tenant: 3}},
 		Workers:      []catalog.Worker{newWorker(1, "worker-a"), newWorker(2, "worker-b")},
@@ -91,6 +97,16 @@ func (h *harness) runFor(duration time.Duration) {
 		}
 		h.Advance(h.time)
 	}
+}
+
+func (h *harness) deliverAfter(delay time.Duration, deliver func()) {
+	h.inbox = append(h.inbox, func() {
+		if delay > time.Millisecond {
+			h.deliverAfter(delay-time.Millisecond, deliver)
+		} else {
+			deliver()
+		}
+	})
 }
 
 func (h *harness) publish(change catalog.Change) {
@@ -200,9 +216,10 @@ func (h *harness) ReconnectGuard(guard *Guard) {
 
 func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.Codable) {
 	if request, isRequest := message.(*protocol.ShardRequest); isRequest && request.Epoch == protocol.ProbeEpoch {
+		h.probeCounts[guard]++
 		// A leader answers a probe even when it commits nothing.
 		if !h.paused[guard] && !h.silentShards[request.Shard] && (!h.unacknowledging[guard] || guard.member == h.currentLeader.Member) {
-			h.inbox = append(h.inbox, func() { h.HandleReply(h.time, &protocol.ShardReply{SessionHeader: request.SessionHeader}) })
+			h.deliverAfter(h.probeDelays[guard], func() { h.HandleReply(h.time, &protocol.ShardReply{SessionHeader: request.SessionHeader}) })
 		}
 		return
 	}
@@ -215,14 +232,19 @@ func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.
 	switch {
 	case h.paused[guard]:
 	case frame == protocol.FramePing:
-		h.sendPong(guard, message.(*protocol.Ping).Sent)
+		h.lastPings[guard] = *message.(*protocol.Ping)
+		h.sendPong(guard, h.lastPings[guard].Sent)
 	case frame == protocol.FrameSubscribe:
 		snapshot := h.state.Snapshot()
 		h.subscribed[guard], h.inbox = true, append(h.inbox, func() { h.HandleCatalog(h.time, guard, snapshot, true) })
 	case frame == protocol.FrameUnsubscribe:
 		h.subscribed[guard] = false
-	case !h.unacknowledging[guard] && !h.silentShards[batch.Shard]:
+	case !h.unacknowledging[guard] && !h.silentShards[batch.Shard] && h.probeDelays[guard] == 0:
 		if header := h.headers[batch.Shard]; header == nil || header.Epoch != batch.Epoch {
+			if batch.Sequence > 0 {
+				h.inbox = append(h.inbox, func() { h.HandleReply(h.time, &protocol.ShardReply{SessionHeader: batch.SessionHeader, Reset: true}) })
+				return
+			}
 			h.headers[batch.Shard] = &protocol.ShardReply{SessionHeader: protocol.SessionHeader{Shard: batch.Shard, Gateway: batch.Gateway, Epoch: batch.Epoch},
 				FlushInterval: h.flushInterval}
 		}

@@ -5,27 +5,33 @@ import (
 	"time"
 )
 
-// relayReviewInterval is the least time between two moves from a steady preferred relay. Each gateway adds up to as much again.
+// relayReviewInterval is the least time between two moves from a working preferred relay. Each gateway adds up to as much again.
 // A move restates every open request, so the gateways must not move together.
 const relayReviewInterval = 30 * time.Second
 
 // updatePreferredRelay chooses the steady guard of the highest rank as the relay. The ranks differ between gateways
 // and do not depend on the order in which the guards started, so the gateways spread evenly.
+//
+// Between reviews, only a failure of its own replaces the relay. A late pong or a stale catalog does not:
+// an election in the control group makes every guard's catalog stale at once.
 func (m *Machine) updatePreferredRelay() {
-	if m.isSteady(m.preferredRelay) && m.now < m.nextRelayReview {
+	if m.preferredRelay != nil && m.now < m.nextRelayReview {
 		return
 	}
-	if m.preferredRelay = nil; m.now >= m.nextRelayReview {
+	if m.now >= m.nextRelayReview {
 		m.nextRelayReview = m.now + relayReviewInterval + time.Duration(uint64(m.config.Incarnation)%uint64(relayReviewInterval))
 	}
-	var bestRank uint64
 	for _, guard := range m.guards {
-		if !m.isSteady(guard) {
-			continue
+		if m.isSteady(guard) && (m.preferredRelay == nil || m.getRelayRank(guard) > m.getRelayRank(m.preferredRelay)) {
+			m.preferredRelay = guard
 		}
-		if rank := m.getRelayRank(guard); m.preferredRelay == nil || rank > bestRank {
-			m.preferredRelay, bestRank = guard, rank
-		}
+	}
+}
+
+// demoteRelay keeps the guard from being the preferred relay for steadyDuration.
+func (m *Machine) demoteRelay(guard *Guard) {
+	if guard.steadyAt = m.now + steadyDuration; guard == m.preferredRelay {
+		m.preferredRelay = nil
 	}
 }
 

@@ -9,6 +9,9 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
+// highFanIn is the flush interval that a leader with 640 gateways asks for.
+const highFanIn = 16 * time.Millisecond
+
 // newRelayHarness relays 8 shards through member 2 to member 3, which asks for flushInterval.
 func newRelayHarness(t *testing.T, flushInterval time.Duration) *harness {
 	h := newHarness(t, 8, RouteAuto)
@@ -47,7 +50,7 @@ func TestOneShardsTimeoutMovesNoOtherSession(t *testing.T) {
 }
 
 func TestLeaderWithManyGatewaysIsNotReachedDirectly(t *testing.T) {
-	h := newRelayHarness(t, 16*time.Millisecond)
+	h := newRelayHarness(t, highFanIn)
 	h.currentLeader.Term++
 	h.runFor(time.Second)
 	h.paused[h.guards[1]] = true

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/protocol"
@@ -22,6 +23,7 @@ type session struct {
 	shard  protocol.ShardID
 	term   uint64
 	leader protocol.MemberID
+	termAt time.Duration // when the gateway learned of term
 	// informed has the guards that have named this leader. Another may still relay to the previous one.
 	informed []*Guard
 
@@ -34,20 +36,24 @@ type session struct {
 	// sentCount and replyCount are the next sequence numbers in each direction.
 	sentCount, replyCount uint64
 	synchronized          bool
-	lastSentAt            time.Duration
-	flushInterval         time.Duration // asked by the leader
+	// needsBatch makes the next flush send a batch, even an empty one.
+	needsBatch    bool
+	lastSentAt    time.Duration
+	flushInterval time.Duration // asked by the leader
 
 	// The times below are in uptime. unacknowledged has the send time of each such batch.
 	unacknowledged           []time.Duration
 	repliedAt                time.Duration
 	roundTrip                time.Duration
-	probe                    probeRound
+	probes                   routeProbes
 	failureCount, resetCount int
 
 	// first and last delimit the shard's requests, in Handle order.
 	first, last *Request
 	pending     pendingItems
 	counter     shedCounter
+	// shedUntil ends the time in which the leader admits no best-effort request.
+	shedUntil time.Duration
 	// lane has the undecided best-effort attempts.
 	lane         lane
 	delayControl delayControl
@@ -71,8 +77,13 @@ func newSession(shard protocol.ShardID) *session {
 	return &session{shard: shard, lane: newLane(), counter: shedCounter{indexes: map[protocol.Shed]int{}}}
 }
 
-func (p *pendingItems) isEmpty() bool {
-	return len(p.watches)+len(p.reports)+len(p.releases)+len(p.inFloor)+len(p.bestEffort)+len(p.queries)+len(p.counts) == 0
+// isStalled reports whether the leader has yet to answer in this epoch, or has become silent. Best-effort attempts
+// then stay in the gateway, so that the in-floor backlog of every gateway reaches the leader before them.
+func (s *session) isStalled() bool { return s.replyCount == 0 || s.probes.isActive() }
+
+func (s *session) hasSendableItems() bool {
+	p := &s.pending
+	return len(p.watches)+len(p.reports)+len(p.releases)+len(p.inFloor)+len(p.queries)+len(p.counts) > 0 || len(p.bestEffort) > 0 && !s.isStalled()
 }
 
 // enqueue adds an item to a list of s.pending. A closed session drops it, because openSession restates everything.
@@ -85,12 +96,12 @@ func enqueue[T any](m *Machine, s *session, list *[]T, item T) {
 // openSession starts a new epoch on route and restates what the gateway holds. A nil route closes the session.
 func (m *Machine) openSession(s *session, route *Guard) {
 	s.pending, s.unacknowledged = pendingItems{}, s.unacknowledged[:0]
-	s.probe.end()
+	s.probes.end()
 	if s.open = route != nil; !s.open {
 		s.reopenAt = m.now + resetRetryDelay
 		return
 	}
-	s.route, s.sentCount, s.replyCount, s.synchronized = route, 0, 0, false
+	s.route, s.sentCount, s.replyCount, s.synchronized, s.needsBatch = route, 0, 0, false, true
 	s.epoch++
 	m.statistics.Sessions++
 	for request := s.first; request != nil; request = request.next {
@@ -114,20 +125,19 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	case !s.open || reply.Epoch != s.epoch:
 		return
 	case reply.Reset:
-		m.preferDirectRoute(s)
-		if s.resetCount++; s.resetCount%resetsPerRoute == 0 {
-			s.route.avoidUntil = now + avoidDuration
-		}
-		m.openSession(s, nil)
+		m.handleReset(s, reply.Sequence)
 		return
 	case reply.Sequence != s.replyCount || reply.Received > s.sentCount:
 		m.openSession(s, s.route)
 		return
 	}
 	s.replyCount++
-	s.flushInterval = reply.FlushInterval
+	// A new leader has not yet counted all its gateways.
+	if reply.FlushInterval > s.flushInterval || now-s.termAt >= protocol.SessionTimeout {
+		s.flushInterval = reply.FlushInterval
+	}
 	s.repliedAt, s.failureCount, s.resetCount = m.uptime, 0, 0
-	s.probe.end()
+	s.probes.end()
 	if acknowledged := len(s.unacknowledged) - int(s.sentCount-reply.Received); acknowledged > 0 {
 		s.roundTrip += (m.uptime - s.unacknowledged[acknowledged-1] - s.roundTrip) / 8
 		s.unacknowledged = append(s.unacknowledged[:0], s.unacknowledged[acknowledged:]...)
@@ -136,12 +146,44 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	for index := range reply.Updates {
 		m.handleUpdate(s, &reply.Updates[index])
 	}
+	if reply.ShedFor > 0 {
+		m.shedUnsentAttempts(s, reply.ShedFor)
+	}
+	m.hasPendingItems = m.hasPendingItems || len(s.pending.bestEffort) > 0
 	for _, usage := range reply.Usage {
 		if request := m.FindRequest(usage.Handle); request != nil && request.Kind == KindUsage {
 			request.Usage = usage.Rows
 			m.finishRequest(request, VerdictAnswered)
 		}
 	}
+}
+
+// handleReset ends a session whose batch with that sequence was not accepted.
+func (m *Machine) handleReset(s *session, sequence uint64) {
+	m.preferDirectRoute(s)
+	if s.resetCount++; s.resetCount%resetsPerRoute == 0 {
+		s.route.avoidUntil = m.now + avoidDuration
+	}
+	if s.resetCount == 1 && s.replyCount == 0 && sequence > 0 { // The leader did not refuse the first batch, but missed it.
+		m.openSession(s, s.route)
+		return
+	}
+	m.openSession(s, nil)
+	if s.resetCount > 1 { // A leader that cannot decide must not get every gateway's open requests at each retry.
+		s.reopenAt = max(s.reopenAt, m.now+probeFlushMultiple*s.flushInterval)
+	}
+}
+
+// shedUnsentAttempts refuses the best-effort attempts that no leader has seen, and those that arrive within duration.
+func (m *Machine) shedUnsentAttempts(s *session, duration time.Duration) {
+	s.shedUntil = m.now + duration
+	s.pending.bestEffort = slices.DeleteFunc(s.pending.bestEffort, func(request *Request) bool {
+		if request.phase == phaseUndecided && !request.Attempt.Resent {
+			request.Status.ShedFor = duration
+			m.finishRequest(request, VerdictShed)
+		}
+		return request.phase != phaseUndecided
+	})
 }
 
 func (m *Machine) tickSession(s *session) {
@@ -153,10 +195,13 @@ func (m *Machine) tickSession(s *session) {
 		}
 		return
 	}
+	for held := &s.pending.bestEffort; len(*held) > 0 && (*held)[0].phase != phaseUndecided; {
+		(*held)[0], *held = nil, (*held)[1:] // It timed out during a stall, and its body must not be retained.
+	}
 	if len(s.unacknowledged) > 0 {
 		m.checkRoute(s)
 	}
-	if preferred := m.findPreferredRoute(s); preferred != nil && preferred != s.route && s.replyCount > 0 {
+	if preferred := m.findPreferredRoute(s); preferred != nil && preferred != s.route && !s.isStalled() {
 		m.openSession(s, preferred)
 	}
 	if m.needsHeartbeat(s, protocol.SessionHeartbeatInterval-idleTickInterval) {
@@ -179,8 +224,8 @@ func (m *Machine) flushSessions() {
 	var previous *Guard
 	for _, s := range m.sessions {
 		// Heartbeats that are nearly due share this packet.
-		if s.open && (!s.pending.isEmpty() || !s.synchronized || m.needsHeartbeat(s, protocol.SessionHeartbeatInterval/2)) {
-			for m.sendBatch(s); !s.pending.isEmpty(); {
+		if s.open && (s.hasSendableItems() || s.needsBatch || m.needsHeartbeat(s, protocol.SessionHeartbeatInterval/2)) {
+			for m.sendBatch(s); s.hasSendableItems(); {
 				m.sendBatch(s)
 			}
 			leaderInterval = max(leaderInterval, s.flushInterval, min(s.roundTrip/flushesPerRoundTrip, maxFlushInterval))
@@ -215,6 +260,9 @@ func (m *Machine) sendBatch(s *session) {
 	batch.Releases = takeItems(&pending.releases, &room)
 	batch.Attempts = batch.Attempts[:0]
 	for _, lane := range [...]*[]*Request{&pending.inFloor, &pending.bestEffort} {
+		if lane == &pending.bestEffort && s.isStalled() {
+			break
+		}
 		requests := takeItems(lane, &room)
 		for _, request := range requests {
 			if request.phase == phaseUndecided {
@@ -230,7 +278,7 @@ func (m *Machine) sendBatch(s *session) {
 		room -= 1 + len(pending.counts[count].Shed)
 	}
 	batch.Counts = takeItems(&pending.counts, &count)
-	s.synchronized = s.synchronized || pending.isEmpty()
+	s.synchronized, s.needsBatch = s.synchronized || !s.hasSendableItems() && len(pending.bestEffort) == 0, false
 	batch.Synchronized = s.synchronized
 	m.output.SendToGuard(s.route, protocol.FrameShardRequest, batch)
 	s.sentCount, s.lastSentAt, s.unacknowledged = s.sentCount+1, m.now, append(s.unacknowledged, m.uptime)

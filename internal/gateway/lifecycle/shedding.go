@@ -40,8 +40,8 @@ func (m *Machine) classifyAttempt(request *Request) (shed bool) {
 			return false
 		}
 	}
-	if m.now < hint.until {
-		request.Status.ShedFor = hint.until - m.now
+	if until := max(hint.until, request.session.shedUntil); m.now < until {
+		request.Status.ShedFor = until - m.now
 		return true
 	}
 	return request.OverBudget || request.InputAge >= m.config.DecisionTimeout || !request.session.lane.enter(request)

@@ -29,7 +29,9 @@ func TestBusyShardAdmitsOnlyFloorsJustAfterAnElection(t *testing.T) {
 			require.Equal(t, protocol.StateAssigned, f.admit(1, "in-floor-"+strconv.Itoa(index)).State)
 		}
 		require.Equal(t, isShedExpected, f.admit(1, "early").State == protocol.StateRefused)
+		require.Equal(t, isShedExpected, f.shedFor > 0)
 		f.run(shard.IdleTickInterval)
 		require.Equal(t, protocol.StateAssigned, f.admit(1, "late").State)
+		require.Zero(t, f.shedFor)
 	}
 }

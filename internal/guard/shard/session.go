@@ -113,6 +113,7 @@ func (l *Leader) addUpdate(to *session, handle uint64) *protocol.Update {
 func (l *Leader) flushSession(to *session) {
 	reply := &to.reply
 	reply.FlushInterval = min(time.Duration(len(l.sessions))*time.Second/maxBatchesPerSecond, protocol.SessionHeartbeatInterval/2)
+	reply.ShedFor = max(l.recoveryEnd-l.elapsed, 0)
 	if gateway := l.ledger.FindGateway(reply.Gateway); gateway != nil {
 		reply.CountedThrough = gateway.CountedThrough
 	}

@@ -1,0 +1,124 @@
+package lifecycle
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// Each test here covers one way in which an election made all gateways add to the load that delayed its recovery.
+
+func TestCongestedLeaderCausesNoRestatement(t *testing.T) {
+	for name, delays := range map[string][3]time.Duration{
+		"equal on all routes":             {300 * time.Millisecond, 300 * time.Millisecond, 300 * time.Millisecond},
+		"longest on the route of batches": {50 * time.Millisecond, 150 * time.Millisecond, 10 * time.Millisecond},
+	} {
+		h := newRelayHarness(t, highFanIn)
+		sessionCount := h.GetStatistics().Sessions
+		for index, delay := range delays {
+			h.probeDelays[h.guards[index]] = delay
+		}
+		h.submit(newRequest(assuredTenant))
+		h.runFor(3 * time.Second)
+		assert.Equal(t, sessionCount, h.GetStatistics().Sessions, name)
+	}
+}
+
+func TestControlElectionMovesNoSession(t *testing.T) {
+	for _, flushInterval := range []time.Duration{0, highFanIn} {
+		h := newRelayHarness(t, flushInterval)
+		sessionCount := h.GetStatistics().Sessions
+		h.catalogFrozen = true
+		h.runFor(800 * time.Millisecond)
+		h.catalogFrozen = false
+		h.runFor(2 * steadyDuration)
+		assert.Equal(t, sessionCount, h.GetStatistics().Sessions, "flush interval %s", flushInterval)
+	}
+}
+
+func TestElectionIsRestatedOnceIfTheRelayAnnouncesItSecond(t *testing.T) {
+	h := newRelayHarness(t, highFanIn)
+	sessionCount := h.GetStatistics().Sessions
+	h.currentLeader.Term++
+	h.sendPong(h.guards[2], 0)
+	h.runFor(time.Millisecond)
+	h.sendPong(h.guards[1], 0)
+	h.inbox[0], h.inbox[len(h.inbox)-1] = h.inbox[len(h.inbox)-1], h.inbox[0]
+	h.runFor(time.Second)
+	assert.Equal(t, sessionCount+uint64(len(h.sessions)), h.GetStatistics().Sessions)
+}
+
+func TestNewLeaderThatKnowsFewGatewaysKeepsTheFlushInterval(t *testing.T) {
+	h := newRelayHarness(t, highFanIn)
+	h.currentLeader.Term, h.flushInterval = h.currentLeader.Term+1, time.Millisecond
+	h.sendPong(h.guards[1], 0)
+	h.runFor(protocol.SessionTimeout / 2)
+	assert.Equal(t, highFanIn, h.sessions[0].flushInterval)
+	h.runFor(protocol.SessionTimeout)
+	assert.Equal(t, time.Millisecond, h.sessions[0].flushInterval)
+}
+
+func TestSilentLeaderWithManyGatewaysIsFirstProbedThroughTwoRelays(t *testing.T) {
+	h := newRelayHarness(t, highFanIn)
+	for range 20 {
+		h.addGuard(&Guard{configured: true})
+	}
+	h.runFor(time.Second)
+	clear(h.probeCounts)
+	h.silentShards[0] = true
+	h.submit(newRequest(assuredTenant))
+	h.runFor(probeFlushMultiple * highFanIn)
+	assert.Len(t, h.probeCounts, 2)
+	assert.NotContains(t, h.probeCounts, h.guards[2])
+}
+
+func TestOnlyGuardsInUseAnnounceElectionsToOneOfManyGateways(t *testing.T) {
+	for _, flushInterval := range []time.Duration{0, highFanIn} {
+		h := newRelayHarness(t, flushInterval)
+		for _, guard := range h.guards {
+			isInUse := guard == h.preferredRelay || guard == h.follower.source
+			assert.Equal(t, flushInterval == highFanIn && !isInUse, h.lastPings[guard].MutesAnnouncements, guard.Address)
+		}
+	}
+}
+
+func TestBestEffortBacklogWaitsForTheNewLeadersReply(t *testing.T) {
+	for _, shedFor := range []time.Duration{0, 200 * time.Millisecond} {
+		h := newHarness(t, 1, RouteDirect)
+		h.paused[h.guards[0]], h.silentShards[0] = true, true
+		sent := h.submit(newRequest(bestEffortTenant))
+		h.runFor(minAcknowledgementTimeout)
+		unsent, inFloor := h.submit(newRequest(bestEffortTenant)), h.submit(newRequest(assuredTenant))
+		h.takeItems()
+		h.currentLeader, h.silentShards[0] = protocol.Leader{Term: 2, Member: 2}, false
+		h.sendPong(h.guards[1], 0)
+		h.runFor(time.Millisecond)
+		require.Equal(t, []uint64{inFloor.Attempt.Handle}, h.takeAttemptHandles())
+
+		h.inbox, h.headers[0].Sequence, h.headers[0].ShedFor = nil, 0, shedFor
+		h.sendReply(0)
+		h.runFor(5 * time.Millisecond)
+		later, laterInFloor := h.submit(newRequest(lightTenant)), h.submit(newRequest(assuredTenant))
+		expected, expectedShed := []*Request{sent, unsent, later, laterInFloor}, []*Request(nil)
+		if shedFor > 0 { // The previous leader may have admitted the attempt that it was sent.
+			expected, expectedShed = []*Request{sent, laterInFloor}, []*Request{unsent, later}
+		}
+		handles := h.takeAttemptHandles()
+		require.Len(t, handles, len(expected))
+		for index, request := range expected {
+			assert.Equal(t, request.Attempt.Handle, handles[index])
+		}
+		assert.Equal(t, expectedShed, h.finished)
+	}
+}
+
+func (h *harness) takeAttemptHandles() (handles []uint64) {
+	for _, attempt := range h.takeItems().Attempts {
+		handles = append(handles, attempt.Handle)
+	}
+	return handles
+}
