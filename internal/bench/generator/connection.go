@@ -23,6 +23,8 @@ type pool struct {
 	family  int
 	address unix.Sockaddr
 	idle    []*connection
+	// isLoopback says that address is in 127.0.0.0/8.
+	isLoopback bool
 }
 
 func newPool(gatewayURL string) (*pool, error) {
@@ -36,7 +38,7 @@ func newPool(gatewayURL string) (*pool, error) {
 	}
 	ip := address.AddrPort().Addr().Unmap()
 	if ip.Is4() {
-		return &pool{host: parsed.Host, family: unix.AF_INET, address: &unix.SockaddrInet4{Port: address.Port, Addr: ip.As4()}}, nil
+		return &pool{host: parsed.Host, family: unix.AF_INET, address: &unix.SockaddrInet4{Port: address.Port, Addr: ip.As4()}, isLoopback: ip.IsLoopback()}, nil
 	}
 	return &pool{host: parsed.Host, family: unix.AF_INET6, address: &unix.SockaddrInet6{Port: address.Port, Addr: ip.As16()}}, nil
 }
@@ -62,7 +64,9 @@ func (g *generator) connect(p *pool) (*connection, history.Failure) {
 	if err != nil {
 		return nil, history.FailureNotSent
 	}
-	if unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1) != nil {
+	// Each generator stands for a client machine, with its own address and range of ports.
+	source := [4]byte{127, 1, byte((g.config.Index + 1) >> 8), byte(g.config.Index + 1)}
+	if unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1) != nil || p.isLoopback && bindLoopbackSource(descriptor, source) != nil {
 		_ = unix.Close(descriptor)
 		return nil, history.FailureNotSent
 	}
@@ -204,6 +208,9 @@ func (g *generator) closeConnection(c *connection, failure history.Failure) {
 func (g *generator) closeExpired(now int64) {
 	for _, c := range g.connections {
 		if c != nil && c.deadline <= now {
+			if c.exchange != nil { // After an ordinary close, the kernel could still deliver the request once the run has ended.
+				_ = unix.SetsockoptLinger(c.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+			}
 			g.closeConnection(c, history.FailureTimeout)
 		}
 	}

@@ -25,6 +25,14 @@ func openSocket(family int) (int, error) {
 	return unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 }
 
+// bindLoopbackSource gives a socket a source address in 127.0.0.0/8, and leaves the choice of its port to connect.
+func bindLoopbackSource(descriptor int, address [4]byte) error {
+	if err := unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1); err != nil {
+		return err
+	}
+	return unix.Bind(descriptor, &unix.SockaddrInet4{Addr: address})
+}
+
 // add watches a descriptor for reading.
 func (p *poller) add(descriptor int) error {
 	return unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)})

@@ -65,3 +65,6 @@ func openSocket(family int) (int, error) {
 	}
 	return descriptor, nil
 }
+
+// bindLoopbackSource keeps the default source address, because other systems configure only 127.0.0.1.
+func bindLoopbackSource(int, [4]byte) error { return nil }
