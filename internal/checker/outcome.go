@@ -43,12 +43,34 @@ func (t *aggregate) checkOutcomes(r *request) {
 		if attempt.Kind != history.KindSubmit || !attempt.Has(history.FlagStream) || attempt.Status != 200 || attempt.State != history.StateUnknown {
 			continue
 		}
+		if attempt.Failure == history.FailureNone && attempt.Code == history.CodeGuardUnavailable {
+			t.checkDetachedStream(r, attempt)
+			continue
+		}
 		// A client can detect a cut connection, which is all that a failing gateway can offer.
 		if attempt.Failure == history.FailureNone ||
 			attempt.Failure != history.FailureDisconnect && attempt.Failure != history.FailureTimeout && !t.isOnFailingGateway(attempt) {
 			t.reportRequest(ruleQuietStream, r, "a stream ended with neither [DONE] nor an error frame %s", attempt.Failure)
 		}
 	}
+}
+
+// checkDetachedStream checks a stream whose error frame has no outcome, and tells the client to retry. The
+// client must still learn the outcome, which checkOutcomes requires, and the gateway must not cancel the ticket.
+func (t *aggregate) checkDetachedStream(r *request, attempt *history.Attempt) {
+	ticket := r.findTicket(attempt.Decision)
+	if ticket == nil {
+		t.reportRequest(ruleQuietStream, r, "a stream without a ticket ended with guard_unavailable")
+	} else if _, code, _ := ticket.getOutcome(); code == history.CodeCancelled && !r.mayBeCancelledByClient() {
+		t.reportRequest(ruleQuietStream, r, "a stream ended with guard_unavailable, which hid that the gateway cancelled it")
+	}
+}
+
+// mayBeCancelledByClient reports whether the client sent a cancellation or lost the connection of a stream.
+func (r *request) mayBeCancelledByClient() bool {
+	return slices.ContainsFunc(r.attempts, func(a history.Attempt) bool {
+		return a.Kind == history.KindCancel || a.Has(history.FlagStream) && a.Failure != history.FailureNone
+	})
 }
 
 func (t *aggregate) checkResolutionTime(r *request, ticket *ticket, resolved int64) {
@@ -157,11 +179,8 @@ func (t *aggregate) checkIsolation(r, previous *request) {
 				t.reportRequest(ruleIDCollision, own, "it met the request of tenant %s with the same ID", t.run.Tenants[other.key.Tenant].Name)
 			}
 		}
-		cancelledByOwner := slices.ContainsFunc(own.attempts, func(a history.Attempt) bool {
-			return a.Kind == history.KindCancel || a.Has(history.FlagStream) && a.Failure != history.FailureNone
-		})
 		for index := range own.tickets {
-			if _, code, _ := own.tickets[index].getOutcome(); code == history.CodeCancelled && !cancelledByOwner && other.attempts[0].Kind == history.KindForeignCancel {
+			if _, code, _ := own.tickets[index].getOutcome(); code == history.CodeCancelled && !own.mayBeCancelledByClient() && other.attempts[0].Kind == history.KindForeignCancel {
 				t.reportRequest(ruleForeignAccess, own, "tenant %s cancelled it", t.run.Tenants[other.key.Tenant].Name)
 			}
 		}

@@ -112,6 +112,15 @@ var brokenHistories = []struct {
 		addFollowUp(r, history.KindLookup)
 		r.attempts[0].Flags, r.attempts[0].State = r.attempts[0].Flags|history.FlagStream, history.StateUnknown
 	}},
+	{"a gateway ends a stream with guard_unavailable and cancels it", []rule{ruleQuietStream}, func(f *fixture, _ *records) {
+		r := f.addCompletion(hobby, getTime(5), false)
+		failTicket(r, history.CodeCancelled)
+		addFollowUp(r, history.KindLookup)
+		detachStream(&r.attempts[0])
+	}},
+	{"a stream ends with guard_unavailable, and no gateway tells its outcome", []rule{ruleSilentTicket}, func(f *fixture, _ *records) {
+		detachStream(&f.addCompletion(hobby, getTime(5), false).attempts[0])
+	}},
 	{"a dead worker's ticket resolves after 6 s", []rule{ruleLateResolution}, func(f *fixture, _ *records) {
 		f.addShortfall()
 		r := f.addCompletion(hobby, getTime(1.99), false)
@@ -209,4 +218,10 @@ func TestEachBrokenHistoryFailsItsPromise(t *testing.T) {
 	for rule, description := range rules {
 		assert.True(t, tested[rule], "no history breaks rule %s", description.name)
 	}
+}
+
+// detachStream makes an attempt a stream whose last frame is the error guard_unavailable.
+func detachStream(attempt *history.Attempt) {
+	attempt.Flags |= history.FlagStream
+	attempt.Status, attempt.State, attempt.Code = 200, history.StateUnknown, history.CodeGuardUnavailable
 }

@@ -255,7 +255,7 @@ func (x *exchange) HandleEviction() {
 	g := x.gateway
 	if now := g.lock(); x.conn != nil {
 		x.writeError(&g.scratch, errEvicted)
-		g.machine.Abandon(now, &x.Request)
+		g.machine.Evict(now, &x.Request)
 	}
 	g.unlock()
 }

@@ -108,6 +108,14 @@ func (m *Machine) sendRelease(request *Request, reason protocol.StopReason) {
 // Abandon reports that the client has left. A request without an Idempotency-Key
 // is cancelled, and so is a stream that has delivered output.
 func (m *Machine) Abandon(now time.Duration, request *Request) {
+	m.detachClient(now, request, request.StreamedBytes > 0)
+}
+
+// Evict reports that the gateway has told the client to retry. A request with an Idempotency-Key
+// keeps running for that retry, and one without is cancelled. The client is billed for no cancellation.
+func (m *Machine) Evict(now time.Duration, request *Request) { m.detachClient(now, request, false) }
+
+func (m *Machine) detachClient(now time.Duration, request *Request, hasLeftStream bool) {
 	m.setTime(now)
 	if request.phase == phaseFinished || request.abandoned {
 		return
@@ -118,7 +126,7 @@ func (m *Machine) Abandon(now time.Duration, request *Request) {
 		m.finishRequest(request, VerdictUnavailable)
 		return
 	case request.Kind != KindExecute:
-	case request.StreamedBytes > 0:
+	case hasLeftStream:
 		request.stop = protocol.StopCancel
 	case request.Attempt.GeneratedID:
 		request.stop = protocol.StopCancelUnbilled

@@ -162,6 +162,22 @@ func TestAbandonCancelsByRequestIDAndOutput(t *testing.T) {
 	}
 }
 
+func TestEvictedStreamIsNotBilledAsAbandoned(t *testing.T) {
+	for _, generatedID := range []bool{false, true} {
+		h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+		request.Attempt.GeneratedID, request.Attempt.Stream = generatedID, true
+		link := h.startRunning(request)
+		h.HandleChunk(h.time, link, &protocol.Chunk{Handle: h.getLastDispatch().Handle, Data: []byte("abc")})
+		h.Evict(h.time, request)
+		h.runFor(5 * time.Millisecond)
+		if releases := h.takeItems().Releases; generatedID {
+			require.Equal(t, []protocol.Release{{Handle: request.Attempt.Handle, Ticket: 50, Reason: protocol.StopCancelUnbilled}}, releases)
+		} else {
+			require.Empty(t, releases, "the ticket keeps running for the retry")
+		}
+	}
+}
+
 func TestAbandonedAttemptIsCancelledWithoutDispatch(t *testing.T) {
 	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
 	request.Attempt.GeneratedID = true
