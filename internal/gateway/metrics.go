@@ -54,6 +54,7 @@ func registerMetrics(g *gateway) *metrics {
 	addGauge("open_requests", "Requests that have no final answer.", func() float64 { return float64(getStatistics().OpenRequests) })
 	addGauge("worker_connections", "Connections to worker processes.", func() float64 { return float64(getStatistics().WorkerLinks) })
 	addGauge("connections", "Open tenant connections.", func() float64 { return float64(g.server.GetConnectionCount()) })
+	addGauge("heavy_sources", "Client addresses whose new connections wait in the second accept queue.", func() float64 { return float64(g.server.GetHeavySourceCount()) })
 	addGauge("best_effort_bytes", "Use of the best-effort memory pool.", func() float64 { return float64(g.bestEffortBytes.Load()) })
 	addGauge("best_effort_limit", "Limit on undecided best-effort attempts, for the most congested shard; 8192 without congestion.", func() float64 {
 		return float64(getStatistics().BestEffortLimit)

@@ -144,7 +144,7 @@ func (x *exchange) writeError(scratch *responseScratch, failure *apiError) {
 		return
 	}
 	if failure.status < http.StatusInternalServerError {
-		x.conn.SetPreferred(false)
+		x.conn.SetInFloor(false)
 	}
 	headers := &scratch.headers
 	x.startHeaders(headers, "application/json")
@@ -187,8 +187,7 @@ func (g *gateway) Admit(request *lifecycle.Request) {
 	if x.conn == nil {
 		return
 	}
-	// A connection that carried an in-floor request will probably carry more.
-	if x.conn.SetPreferred(x.Status.Class == protocol.Assured); !x.Async {
+	if x.conn.SetInFloor(x.Status.Class == protocol.Assured); !x.Async {
 		return
 	}
 	g.markClientDirty(x.conn)

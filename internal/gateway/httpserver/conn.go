@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -15,8 +14,6 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
-
-	"github.com/floorguard/floorguard/internal/eventloop"
 )
 
 // Errors from reading a request. Any other error means that it is malformed or truncated.
@@ -59,6 +56,7 @@ type DisconnectListener interface {
 // Conn is a client connection with at most one open exchange.
 type Conn struct {
 	server *Server
+	source *source
 	socket socket
 	stream io.ReadWriter // socket, or TLS over it
 	*input               // nil while the connection waits
@@ -74,6 +72,8 @@ type Conn struct {
 	// requestCount includes the current request. isPipelined says that it arrived before the previous response.
 	requestCount int
 	isPipelined  bool
+	// isTemporary says that the server was crowded when it accepted the connection.
+	isTemporary bool
 
 	mutex     sync.Mutex // protects the fields below
 	ended     sync.Cond
@@ -85,6 +85,10 @@ type Conn struct {
 	omitBody  bool
 	output    *[]byte
 	closed    bool
+	// closesFully says that no input is expected after the last response, so the close need not linger.
+	closesFully           bool
+	isInFloor, isReserved bool
+	isRemoved             bool // from the server's counts
 }
 
 func newConn(server *Server, raw net.Conn) (*Conn, error) {
@@ -97,31 +101,9 @@ func newConn(server *Server, raw net.Conn) (*Conn, error) {
 	if server.TLS != nil {
 		c.stream = tls.Server(&c.socket, server.TLS)
 	}
-	c.SetAccount(nil)
-	c.SetPreferred(false)
+	c.socket.account.Store(&server.anonymous)
 	c.setPhase(phaseAccepted)
 	return c, nil
-}
-
-// SetAccount charges the connection and its unread output to account, or to the anonymous
-// account if that is nil. Call it once from ServeRequest. It may wait if the previous request
-// failed and was of the same account: a proxy sends many accounts' requests on one connection.
-func (c *Conn) SetAccount(account *Account) {
-	account = cmp.Or(account, &c.server.anonymous)
-	c.socket.account.Store(account)
-	if c.failedAccount == account {
-		c.throttle(&account.errors, 1, c.server.AccountErrorsPerSecond)
-	}
-	c.failedAccount = nil
-}
-
-// SetPreferred selects the queue in which the connection's later requests wait when the gateway is saturated.
-func (c *Conn) SetPreferred(isPreferred bool) {
-	if isPreferred {
-		c.socket.SetPriority(eventloop.PriorityPreferred)
-	} else {
-		c.socket.SetPriority(eventloop.PriorityNormal)
-	}
 }
 
 // SetDisconnectListener names the listener of the open exchange. Call it from ServeRequest.
@@ -147,12 +129,13 @@ func (c *Conn) getPhase() (current phase, since time.Duration) {
 func (c *Conn) close() {
 	_ = c.socket.Close()
 	c.mutex.Lock()
-	c.closed = true
+	wasRemoved := c.isRemoved
+	c.closed, c.isRemoved = true, true
 	c.ended.Signal()
 	c.mutex.Unlock()
-	c.server.mutex.Lock()
-	delete(c.server.connections, c)
-	c.server.mutex.Unlock()
+	if !wasRemoved {
+		c.server.removeConn(c)
+	}
 }
 
 func (c *Conn) getListener() DisconnectListener {

@@ -14,9 +14,9 @@ type evictionCandidate struct {
 }
 
 // evictConnections closes connections of the account that is furthest above its reserved count.
-// Those with an accepted request count only once they are nearly all. It reports false if that account
-// has many connections, each with a request that only waits for its turn, which a close would reset.
-func (s *Server) evictConnections() bool {
+// Those with an accepted request count only once they are nearly all, and limit is MaxConnections. It closes none if
+// that account has many connections, each with a request that only waits for its turn, which a close would reset.
+func (s *Server) evictConnections(limit int) {
 	byAccount, acceptedByAccount, acceptedCount := make(map[*Account][]evictionCandidate), make(map[*Account][]evictionCandidate), 0
 	for _, conn := range s.listConnections() {
 		phase, since := conn.getPhase()
@@ -26,21 +26,18 @@ func (s *Server) evictConnections() bool {
 		}
 		group[account] = append(group[account], evictionCandidate{conn, phase, since})
 	}
-	if acceptedCount >= s.MaxConnections-s.MaxConnections/16 {
+	if limit == s.MaxConnections && acceptedCount >= s.getHeavyLimit() {
 		byAccount = acceptedByAccount
 	}
 	getExcess := func(account *Account) int64 {
 		return int64(len(byAccount[account])) - account.ReservedConnections.Load()
 	}
 	for _, account := range slices.SortedFunc(maps.Keys(byAccount), func(a, b *Account) int { return cmp.Compare(getExcess(b), getExcess(a)) }) {
-		if s.evictCandidates(byAccount[account]) {
-			return true
-		}
-		if len(byAccount[account]) > s.MaxConnections/16+1 {
-			break // One account's flood must not close another's connections.
+		// One account's flood must not close another's connections.
+		if limit < s.MaxConnections && getExcess(account) <= 0 || s.evictCandidates(byAccount[account]) || len(byAccount[account]) > s.MaxConnections/16+1 {
+			return
 		}
 	}
-	return false
 }
 
 // evictCandidates closes some of candidates, idle ones first and then the oldest, and reports whether it closed any.

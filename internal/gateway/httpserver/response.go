@@ -74,7 +74,10 @@ func (c *Conn) appendHeadLocked(status int, headers []byte) *[]byte {
 	head = append(append(append(head, ' '), http.StatusText(status)...), "\r\n"...)
 	if c.failed = status >= http.StatusBadRequest; c.server.draining.Load() || (c.unreadBytes != 0 && !c.canDiscardBody()) {
 		c.keepAlive = false
+	} else if c.keepAlive && c.isSurplus() {
+		c.keepAlive, c.closesFully = false, c.unreadBytes == 0
 	}
+	c.socket.SetPriority(c.choosePriority())
 	if !c.keepAlive {
 		head = append(head, "Connection: close\r\n"...)
 	} else if !c.isHTTP11 {
@@ -100,7 +103,7 @@ func (c *Conn) flushLocked() {
 		return
 	}
 	c.output = nil
-	if _, err := c.stream.Write(*output); err != nil {
+	if _, err := c.stream.Write(*output); err != nil || !c.open && c.closesFully && !c.socket.hasBacklog() {
 		_ = c.socket.Close()
 		c.closed = true
 		c.ended.Signal()

@@ -22,11 +22,12 @@ const (
 	// MaxHeaderBytes limits the request line and headers together.
 	MaxHeaderBytes = 8 << 10
 
-	idleTimeout      = 2 * time.Minute
-	writeTimeout     = 30 * time.Second
-	lingerTimeout    = time.Second
-	sweepInterval    = 250 * time.Millisecond
-	acceptRetryDelay = 20 * time.Millisecond
+	idleTimeout  = 2 * time.Minute
+	writeTimeout = 30 * time.Second
+	// crowdedIdleTimeout replaces idleTimeout above getCrowdedCount connections, for accounts without a floor.
+	crowdedIdleTimeout = 10 * time.Second
+	lingerTimeout      = time.Second
+	sweepInterval      = 250 * time.Millisecond
 	// evictionDivisor sets the fraction of MaxConnections that one eviction closes.
 	evictionDivisor = 128
 )
@@ -39,15 +40,6 @@ type Handler interface {
 	RefuseRequest(*Conn, error)
 }
 
-// Account groups the connections of one client, so that limits fall on the heaviest.
-type Account struct {
-	// ReservedConnections are not counted when the server picks an account for eviction.
-	ReservedConnections atomic.Int64
-
-	outputBytes    atomic.Int64
-	bodies, errors pacer
-}
-
 // Server accepts connections. Set the exported fields before Serve.
 type Server struct {
 	Handler Handler
@@ -55,8 +47,8 @@ type Server struct {
 	Logger  *slog.Logger
 	// TLS is nil for plaintext.
 	TLS *tls.Config
-	// MaxConnections limits the open connections. At the limit, the account with
-	// the most connections loses some, so a new connection waits only for the event loop.
+	// MaxConnections limits the open connections. Near the limit, new ones close after
+	// a response. At the limit, the account with the most connections loses some.
 	MaxConnections int
 	// ReadTimeout limits the time to receive a request, from its first byte.
 	ReadTimeout time.Duration
@@ -77,8 +69,11 @@ type Server struct {
 	evictionCount atomic.Uint64
 	anonymous     Account
 
-	mutex       sync.Mutex // protects connections
+	connectionCount atomic.Int64
+
+	mutex       sync.Mutex // protects the fields below
 	connections map[*Conn]struct{}
+	sources     sourceTable
 }
 
 // Serve accepts until the listener is closed. Accepted connections stay open
@@ -86,6 +81,7 @@ type Server struct {
 func (s *Server) Serve(listener net.Listener) {
 	s.mutex.Lock()
 	s.connections, s.start = make(map[*Conn]struct{}), time.Now()
+	s.sources = sourceTable{all: make(map[sourceKey]*source), heavy: make(map[sourceKey]*source)}
 	s.mutex.Unlock()
 	var stopped atomic.Bool
 	defer stopped.Store(true)
@@ -94,31 +90,20 @@ func (s *Server) Serve(listener net.Listener) {
 			s.sweep(time.Since(s.start))
 		}
 	}()
-	stale := make(chan *Conn, s.MaxConnections)
-	defer close(stale)
-	go startStaleConns(stale)
-	for {
-		raw, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		var conn *Conn
-		if err == nil {
-			conn, err = newConn(s, raw)
-		}
-		if err != nil {
-			s.Logger.Warn("accept failed", "error", err)
-			time.Sleep(acceptRetryDelay)
-			continue
-		}
-		for s.GetConnectionCount() >= s.MaxConnections && !s.evictConnections() {
-			time.Sleep(acceptRetryDelay)
-		}
+	if heavy, steerSources, err := openHeavyQueue(listener); err != nil {
+		s.Logger.Info("all sources share one accept queue", "error", err)
+	} else {
+		defer func() { _ = heavy.Close() }()
 		s.mutex.Lock()
-		s.connections[conn] = struct{}{}
+		s.sources.steerSources = func(keys []sourceKey) {
+			if err := steerSources(keys); err != nil && !errors.Is(err, net.ErrClosed) {
+				s.Logger.Warn("heavy sources were not steered", "error", err)
+			}
+		}
 		s.mutex.Unlock()
-		s.startConn(conn, stale)
+		go s.acceptConns(heavy, s.getHeavyLimit())
 	}
+	s.acceptConns(listener, s.MaxConnections)
 }
 
 // Drain makes every later response close its connection, and closes idle connections after a short delay.
@@ -132,10 +117,13 @@ func (s *Server) Close() {
 }
 
 // GetConnectionCount returns the count of open connections.
-func (s *Server) GetConnectionCount() int {
+func (s *Server) GetConnectionCount() int { return int(s.connectionCount.Load()) }
+
+// GetHeavySourceCount returns the count of client addresses whose new connections wait in the second accept queue.
+func (s *Server) GetHeavySourceCount() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.connections)
+	return len(s.sources.heavy)
 }
 
 // GetEvictionCount returns the count of connections closed at MaxConnections.
@@ -160,12 +148,19 @@ func (s *Server) sweep(sinceStart time.Duration) {
 	if s.draining.Load() {
 		timeouts[phaseIdle], timeouts[phaseAccepted] = sweepInterval, sweepInterval
 	}
+	s.mutex.Lock()
+	s.sources.releaseLightSources(s.getHeavyThreshold())
+	s.mutex.Unlock()
 	for _, conn := range s.listConnections() {
 		phase, since := conn.getPhase()
 		switch {
 		case phase == phaseServing:
 		case conn.socket.hasBacklog(): // writeTimeout applies, and the phase starts afterwards
 			conn.phase.CompareAndSwap(encodePhase(phase, since), encodePhase(phase, now))
+		case phase == phaseIdle && now-since > crowdedIdleTimeout && s.GetConnectionCount() > s.getCrowdedCount() &&
+			conn.socket.account.Load().ReservedConnections.Load() == 0 && !conn.hasUnansweredRequest():
+			conn.close()
+			s.evictionCount.Add(1)
 		case now-since <= timeouts[phase]+sweepInterval:
 		case phase == phaseReading:
 			_ = conn.socket.SetReadDeadline(time.Unix(1, 0)) // the reader answers 408

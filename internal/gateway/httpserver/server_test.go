@@ -79,10 +79,18 @@ type fixture struct {
 	address string
 	// blockRounds stops the event loop at the end of its round.
 	blockRounds *sync.Mutex
+	// source is the address from which connect dials, or nil.
+	source net.IP
 }
 
 func startServer(t *testing.T, readTimeout time.Duration) *fixture {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	return startServerWithLimit(t, readTimeout, 8)
+}
+
+func startServerWithLimit(t *testing.T, readTimeout time.Duration, maxConnections int) *fixture {
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	handler := &echoHandler{disconnects: make(chan struct{}, 100)}
 	loop, err := eventloop.New(time.Millisecond)
@@ -93,14 +101,14 @@ func startServer(t *testing.T, readTimeout time.Duration) *fixture {
 		defer blockRounds.Unlock()
 		return time.Hour
 	})
-	server := &Server{Handler: handler, Loop: loop, Logger: slog.Default(), MaxConnections: 8, ReadTimeout: readTimeout, MaxAccountOutputBytes: 1 << 20,
+	server := &Server{Handler: handler, Loop: loop, Logger: slog.Default(), MaxConnections: maxConnections, ReadTimeout: readTimeout, MaxAccountOutputBytes: 1 << 20,
 		AccountErrorsPerSecond: 100}
 	go server.Serve(listener)
 	t.Cleanup(func() {
 		require.NoError(t, listener.Close())
 		server.Close()
 	})
-	return &fixture{server, t, handler, listener.Addr().String(), blockRounds}
+	return &fixture{server, t, handler, listener.Addr().String(), blockRounds, nil}
 }
 
 type client struct {
@@ -110,7 +118,7 @@ type client struct {
 }
 
 func (f *fixture) connect(input string) *client {
-	conn, err := net.Dial("tcp", f.address)
+	conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: f.source}}).Dial("tcp", f.address)
 	require.NoError(f.t, err)
 	require.NoError(f.t, conn.SetDeadline(time.Now().Add(time.Minute)))
 	f.t.Cleanup(func() { _ = conn.Close() })
@@ -219,6 +227,32 @@ func TestConnectionFloodEvictsOnlyItsOwner(t *testing.T) {
 		c.send(formatPost("/", "Account: 1\r\n", "c"))
 		c.requireResponse(200, "c")
 	}
+}
+
+// A client that lags sends its next request on a connection that has long been idle, so an eviction would reset it.
+func TestCrowdedServerClosesNewConnectionsAfterTheResponse(t *testing.T) {
+	f := startServerWithLimit(t, time.Minute, 64)
+	f.handler.accounts[1].ReservedConnections.Store(1)
+	var idle []*client
+	for range f.getCrowdedCount() {
+		idle = append(idle, f.connect(formatPost("/", "", "a")))
+		idle[len(idle)-1].requireResponse(200, "a")
+	}
+	for range f.MaxConnections {
+		c := f.connect(formatPost("/refuse", "", ""))
+		response, err := http.ReadResponse(c.reader, nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.True(t, response.Close)
+		c.requireClosed()
+	}
+	reserved := f.connect(formatPost("/", "Account: 1\r\n", "b"))
+	reserved.requireResponse(200, "b")
+	for _, c := range append(idle, reserved) {
+		c.send(formatPost("/", "", "c"))
+		c.requireResponse(200, "c")
+	}
+	require.Zero(t, f.GetEvictionCount())
 }
 
 func TestUnreadRequestIsNotEvicted(t *testing.T) {

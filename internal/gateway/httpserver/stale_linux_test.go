@@ -20,9 +20,10 @@ func TestOnlyAConnectionWithOldInputIsDeferred(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		raw, err := listener.Accept()
 		require.NoError(t, err)
-		conn, err := newConn(&Server{Handler: f.handler, Loop: f.Loop, StaleAge: staleAge}, raw)
+		conn, err := newConn(f.Server, raw)
 		require.NoError(t, err)
-		conn.server.startConn(conn, stale)
+		require.True(t, f.addConn(conn, f.MaxConnections))
+		(&Server{StaleAge: staleAge}).startConn(conn, stale)
 		return c
 	}
 	acceptAfterDelay(time.Hour).requireResponse(200, "body")

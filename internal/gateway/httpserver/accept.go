@@ -1,0 +1,90 @@
+package httpserver
+
+import (
+	"errors"
+	"net"
+	"runtime"
+	"time"
+)
+
+const (
+	acceptRetryDelay = 20 * time.Millisecond
+	// acceptsPerYield bounds the time for which accepting from heavy sources keeps a processor from the event loop.
+	acceptsPerYield = 32
+)
+
+// getCrowdedCount returns the count of connections above which a new one is temporary: it closes after a response
+// unless it is reserved. Closing an idle connection instead would race with its client's next request.
+func (s *Server) getCrowdedCount() int { return s.MaxConnections - s.MaxConnections/4 }
+
+// getHeavyLimit returns the count of connections from which those of heavy sources wait to be accepted.
+func (s *Server) getHeavyLimit() int { return s.MaxConnections - s.MaxConnections/16 }
+
+// acceptConns accepts until the listener is closed. A new connection waits while limit connections are open.
+func (s *Server) acceptConns(listener net.Listener, limit int) {
+	stale := make(chan *Conn, s.MaxConnections)
+	defer close(stale)
+	go startStaleConns(stale)
+	for acceptCount := 1; ; acceptCount++ {
+		raw, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		var conn *Conn
+		if err == nil {
+			conn, err = newConn(s, raw)
+		}
+		if err != nil {
+			s.Logger.Warn("accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		for !s.addConn(conn, limit) {
+			// Temporary connections close by themselves, so an eviction is the last resort.
+			if !s.waitForClose() {
+				s.evictConnections(limit)
+			}
+		}
+		s.startConn(conn, stale)
+		if limit < s.MaxConnections && acceptCount%acceptsPerYield == 0 {
+			runtime.Gosched()
+		}
+	}
+}
+
+// addConn registers a new connection, unless limit connections are open.
+func (s *Server) addConn(conn *Conn, limit int) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.connections) >= limit {
+		return false
+	}
+	conn.isTemporary = len(s.connections) >= s.getCrowdedCount()
+	s.connections[conn] = struct{}{}
+	s.connectionCount.Add(1)
+	s.anonymous.connectionCount.Add(1)
+	conn.source = s.sources.addConnection(getSourceKey(conn.socket.RemoteAddr()), s.getHeavyThreshold())
+	conn.socket.SetPriority(conn.choosePriority())
+	return true
+}
+
+// removeConn reverses addConn. The connection's account and reservation must no longer change.
+func (s *Server) removeConn(conn *Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, conn)
+	s.connectionCount.Add(-1)
+	conn.socket.account.Load().connectionCount.Add(-1)
+	s.sources.removeConnection(conn.source, conn.isReserved)
+}
+
+// waitForClose reports whether a connection closed within acceptRetryDelay.
+func (s *Server) waitForClose() bool {
+	count := s.GetConnectionCount()
+	for range acceptRetryDelay / time.Millisecond {
+		if time.Sleep(time.Millisecond); s.GetConnectionCount() < count {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,75 @@
+package httpserver
+
+import (
+	"cmp"
+	"sync/atomic"
+
+	"github.com/floorguard/floorguard/internal/eventloop"
+)
+
+// Account groups the connections of one client, so that limits fall on the heaviest.
+type Account struct {
+	// ReservedConnections is the count of connections that the account's floors need. While it has no more,
+	// all are reserved: read first, and kept open. Otherwise only those whose last request was in-floor are.
+	ReservedConnections atomic.Int64
+
+	connectionCount, outputBytes atomic.Int64
+	bodies, errors               pacer
+}
+
+// SetAccount charges the connection and its unread output to account, or to the anonymous
+// account if that is nil. Call it once from ServeRequest. It may wait if the previous request
+// failed and was of the same account: a proxy sends many accounts' requests on one connection.
+func (c *Conn) SetAccount(account *Account) {
+	account = cmp.Or(account, &c.server.anonymous)
+	c.mutex.Lock()
+	if previous := c.socket.account.Load(); previous != account && !c.isRemoved {
+		previous.connectionCount.Add(-1)
+		account.connectionCount.Add(1)
+		c.socket.account.Store(account)
+		c.isInFloor = false
+		c.updateReservationLocked()
+	}
+	c.mutex.Unlock()
+	if c.failedAccount == account {
+		c.throttle(&account.errors, 1, c.server.AccountErrorsPerSecond)
+	}
+	c.failedAccount = nil
+}
+
+// SetInFloor records the class of the current request: a connection that carried an in-floor one will probably carry more.
+func (c *Conn) SetInFloor(isInFloor bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isInFloor = isInFloor
+	c.updateReservationLocked()
+}
+
+func (c *Conn) updateReservationLocked() {
+	account := c.socket.account.Load()
+	isReserved := c.isInFloor || account.connectionCount.Load() <= account.ReservedConnections.Load()
+	if isReserved != c.isReserved && !c.isRemoved {
+		if c.isReserved = isReserved; isReserved {
+			c.source.unreservedCount.Add(-1)
+		} else {
+			c.source.unreservedCount.Add(1)
+		}
+	}
+	c.socket.SetPriority(c.choosePriority())
+}
+
+// choosePriority returns the queue in which the connection's next request waits when the gateway is saturated.
+func (c *Conn) choosePriority() eventloop.Priority {
+	switch {
+	case c.isReserved:
+		return eventloop.PriorityPreferred
+	case c.failed || c.source.isHeavy.Load():
+		return eventloop.PriorityLow
+	}
+	return eventloop.PriorityNormal
+}
+
+// isSurplus reports whether the connection must close after the current response.
+func (c *Conn) isSurplus() bool {
+	return c.isTemporary && !c.isReserved && c.server.GetConnectionCount() > c.server.getCrowdedCount()
+}
