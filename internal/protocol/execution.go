@@ -41,8 +41,9 @@ type Assignment struct {
 	// DemoteAfter, unless 0, makes a job of PriorityConforming preemptible by others of
 	// that priority, after every borrowed job, once it has been on the worker that long.
 	DemoteAfter time.Duration
-	// RejectIfSlow makes the worker reject the job on arrival if the tokens of its running jobs are overdue.
-	RejectIfSlow bool
+	// RejectEarly makes the worker reject the job on arrival if the tokens of its running jobs are
+	// overdue, or if it expects no slot within MaxWait. Only a job of PriorityConforming has it.
+	RejectEarly bool
 	// Timeout is the time left until request_timeout; the worker then ends the job with CodeTimeout.
 	Timeout time.Duration
 }
@@ -53,7 +54,7 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.Delta(c, &a.Watermark, a.ID)
 	codec.Uint(c, &a.Priority)
 	isProvisional := a.DemoteAfter != 0
-	if codec.Flags(c, &a.Preempt, &isProvisional, &a.RejectIfSlow); isProvisional {
+	if codec.Flags(c, &a.Preempt, &isProvisional, &a.RejectEarly); isProvisional {
 		codec.Duration(c, &a.DemoteAfter)
 	} else if c.IsDecoding() {
 		a.DemoteAfter = 0

@@ -15,8 +15,8 @@ const (
 	conformingMeanGain = 0.25
 	// backlogMemory is how long after a refusal a tenant counts as backlogged.
 	backlogMemory = 300 * time.Millisecond
-	// smallPoolStripeCount is layout.stripeCount for several shards on at most maxRiskPoolSize workers.
-	smallPoolStripeCount = 8
+	// With several shards, layout.stripeCount is maxStripedPartCount divided by the count of workers, from 1 to maxStripeCount.
+	maxStripedPartCount, maxStripeCount = 1024, 8
 )
 
 // layout says which of a pool's workers this shard and each gateway use.
@@ -61,10 +61,8 @@ func (p *pool) layOutWorkers(shardCount int) {
 		return cmp.Or(cmp.Compare(a.addressHash, b.addressHash), cmp.Compare(a.id, b.id))
 	})
 	p.sets, p.layout = newWorkerSets(len(p.workers)), layout{slotOrder: p.workers, minRangeLength: max(minRangeLength, minRangeLengthPerShard*shardCount)}
-	if p.stripeCount = 1; shardCount > 1 && len(p.workers) <= maxRiskPoolSize {
-		p.stripeCount = smallPoolStripeCount
-	}
-	if shardCount > 1 {
+	if p.stripeCount = 1; shardCount > 1 {
+		p.stripeCount = int64(min(max(maxStripedPartCount/max(len(p.workers), 1), 1), maxStripeCount))
 		// Hashing spreads the workers of one machine over the shards.
 		p.slotOrder = slices.Clone(p.workers)
 		slices.SortFunc(p.slotOrder, func(a, b *worker) int { return cmp.Compare(mixBits(uint64(a.id)), mixBits(uint64(b.id))) })

@@ -176,7 +176,7 @@ func (w *worker) checkTimers(now protocol.Time) {
 // If it waited in vain for a slot that should have been released, the worker makes no progress.
 func (w *worker) recordRejection(now protocol.Time, job *Job) {
 	job.rejectionCount = min(job.rejectionCount, math.MaxUint8-1) + 1
-	if job.rejectIfSlow && now < job.startsBy {
+	if job.isSlowIfRejected && now < job.startsBy {
 		w.reportedSlowUntil = now.Add(toDuration(job.flow.deadline))
 		return
 	}

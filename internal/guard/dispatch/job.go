@@ -31,8 +31,8 @@ type Job struct {
 	// rejectionCount counts the assignments that workers have rejected, up to 255.
 	rejectionCount uint8
 	// isPromisedSlot is set for an assigned conforming job whose worker should free a slot by startsBy.
-	// rejectIfSlow is its Placement.RejectIfSlow.
-	isPromisedSlot, rejectIfSlow bool
+	// isSlowIfRejected is set if it has Placement.RejectEarly and should find a free slot.
+	isPromisedSlot, isSlowIfRejected bool
 	// timerMask is the job's bit in lateness.usedMask, or 0.
 	timerMask uint8
 	// isProvisional is set while the job counts in flow.provisionalCount. It is in
@@ -87,13 +87,13 @@ type Placement struct {
 	Preempt               bool
 	PreemptAfter, MaxWait time.Duration
 	DemoteAfter           time.Duration
-	RejectIfSlow          bool
+	RejectEarly           bool
 }
 
 // ToAssignment returns the placement as a worker receives it.
 func (p *Placement) ToAssignment(id, watermark protocol.AssignmentID, timeout time.Duration) protocol.Assignment {
 	return protocol.Assignment{ID: id, Watermark: watermark, Priority: p.Priority, Preempt: p.Preempt, PreemptAfter: p.PreemptAfter,
-		MaxWait: p.MaxWait, DemoteAfter: p.DemoteAfter, RejectIfSlow: p.RejectIfSlow, Timeout: timeout}
+		MaxWait: p.MaxWait, DemoteAfter: p.DemoteAfter, RejectEarly: p.RejectEarly, Timeout: timeout}
 }
 
 // Verdict answers Submit.

@@ -9,8 +9,12 @@ import (
 // A non-preemptive worker cannot cancel in time, so its slots return only when their jobs end. This file lends more
 // of them on that one condition: a slot must be free by the time that a conforming job needs it.
 
-// foreignRetryInterval is how long other shards' slots on a worker are left alone after it has rejected a job.
-const foreignRetryInterval = time.Second
+const (
+	// foreignRetryInterval is how long other shards' slots on a worker are left alone after it has rejected a job.
+	foreignRetryInterval = time.Second
+	// Other shards' slots count as idle while jobs wait there for less than the mean execution time over foreignWaitDivisor.
+	foreignWaitDivisor = 4
+)
 
 // canEverRun reports whether a best-effort job can get a slot. With every slot non-preemptive and reserved, only short jobs do.
 func (p *pool) canEverRun(job *Job) bool {
@@ -60,8 +64,8 @@ func (w *worker) hasIdleForeignSlot() bool {
 
 // adjustForeignLimit follows a completed job's wait on the worker: the limit grows while jobs start at once.
 func (w *worker) adjustForeignLimit(workerQueue time.Duration) {
-	const increase, decrease, waitDivisor = 0.25, 0.5, 4
-	if workerQueue.Seconds() > w.pool.meanExecution/waitDivisor {
+	const increase, decrease = 0.25, 0.5
+	if workerQueue.Seconds() > w.pool.meanExecution/foreignWaitDivisor {
 		w.foreignLimit = max(w.foreignLimit-decrease, 0)
 	} else {
 		w.foreignLimit = min(w.foreignLimit+increase, float32(int32(w.declaredSlots)-w.slots)*float32(1+w.pool.overlap))

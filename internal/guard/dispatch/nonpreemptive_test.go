@@ -86,3 +86,14 @@ func TestShardsShareOneNonPreemptiveSlot(t *testing.T) {
 		assert.Len(t, drainJobs(scheduler, testEpoch), 1, "shard %d after a rejection", tenant.shard)
 	}
 }
+
+// The flood's shard owns only the slots beyond the reserves, so most of its jobs run in other shards' slots.
+func TestIdleFloorsOfNonPreemptiveWorkersAreLentToAnotherShard(t *testing.T) {
+	s := newScenario(neverCancels, 10*time.Millisecond)
+	s.runTime = 4 * time.Second
+	s.addContracts(0.5, 3500*time.Millisecond)
+	s.addTenants(1, tenantSpec{rate: 6000, size: drawInteractiveSize})
+	c := s.runOnShards(len(s.tenants))
+	assertLatencyFloor(t, c, contractCount)
+	assert.Greater(t, c.useful, 0.88)
+}

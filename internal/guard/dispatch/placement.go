@@ -23,8 +23,8 @@ const (
 	contendedSampleCount = 6
 	// provisionalFactor times the nominal execution time, and at least the deadline, is Placement.DemoteAfter.
 	provisionalFactor = 3
-	// maxSlowRejections bounds the commits that a job costs when every worker has turned slow.
-	maxSlowRejections = 3
+	// maxEarlyRejections bounds the commits that a job costs when every worker is slow or full.
+	maxEarlyRejections = 3
 	// The penalties exceed every other score of a worker.
 	outsidePenalty = 1 << 7
 	latePenalty    = 1 << 9
@@ -269,7 +269,7 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 			queueWait = placement.PreemptAfter + toDuration(w.cancelDelay)
 		}
 	}
-	job.startsBy, job.rejectIfSlow = now.Add(placement.MaxWait), placement.RejectIfSlow
+	job.startsBy, job.isSlowIfRejected = now.Add(placement.MaxWait), placement.RejectEarly && w.assigned < w.slots
 	job.isPromisedSlot = job.priority == protocol.PriorityConforming && w.sets&setClaimable != 0
 	if f := job.flow; job.priority == protocol.PriorityConforming && !w.nonPreemptive && f.isProvisional(job) {
 		placement.DemoteAfter = toDuration(max(f.deadline, provisionalFactor*p.nominal))
@@ -281,6 +281,9 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 	w.watchJob(now, job, queueWait)
 	if p.isPlacedByRisk(job) {
 		job.flow.recordExposure(now, job, w)
+	}
+	if w.hasIdleForeignSlot() {
+		queueWait = 0
 	}
 	job.worker, job.assignedAt = w, now
 	if job.subset != nil {
@@ -313,7 +316,7 @@ func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
 	if job.priority == protocol.PriorityConforming && w.state != stateSlow {
 		// A slot should be free long before, so an early rejection may save the deadline.
 		placement.MaxWait = toDuration(max(deadline/3, 4*p.overhead))
-		placement.RejectIfSlow = job.rejectionCount < maxSlowRejections && len(p.workers) > 1 && age+2*p.overhead < deadline/3
+		placement.RejectEarly = job.rejectionCount < maxEarlyRejections && len(p.workers) > 1 && age+2*p.overhead < deadline/3
 	}
 	isUnbounded := w.isWaitUnbounded(job)
 	if isUnbounded {

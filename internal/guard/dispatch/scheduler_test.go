@@ -223,7 +223,7 @@ func TestAllotmentsPartitionTheSlots(t *testing.T) {
 
 func TestSmallWeightChangeMovesFewSlots(t *testing.T) {
 	// Each of two boundaries moves by 2%. With stripes, the middle shard gains and loses slots on the same workers.
-	for workerCount, movedFraction := range map[int]float64{2 * maxRiskPoolSize: 2 * 0.02, 100: 0.02} {
+	for workerCount, movedFraction := range map[int]float64{maxStripedPartCount: 2 * 0.02, 100: 0.02} {
 		before, after := getAllottedSlots(workerCount, []uint32{50, 25, 25}), getAllottedSlots(workerCount, []uint32{48, 25, 27})
 		var moved int32
 		for shard := range before {

@@ -193,3 +193,15 @@ func TestOverflowReachesWorkersThatTheShardHasNotUsed(t *testing.T) {
 	s.addTenants(2, tenantSpec{rate: 1000, size: drawInteractiveSize})
 	assertLatencyFloor(t, s.runOnShards(testShardCount), contractCount)
 }
+
+// The pool is too large for every shard to own a part of each worker, so workers must return the jobs that they cannot start.
+func TestWorkersReturnJobsThatWouldWaitBehindAnotherShard(t *testing.T) {
+	s := newScenario(neverCancels, shortCommit)
+	s.workers, s.measureFrom, s.runTime = maxStripedPartCount/2+1, 0, 2*time.Second
+	s.addContracts(0.5, 0)
+	s.addTenants(1, tenantSpec{floorRPS: 12800, rate: 12800, start: time.Second / 2, size: newFixedSize(190 * time.Millisecond)})
+	s.addTenants(2, tenantSpec{rate: 16000, size: drawInteractiveSize})
+	c := s.runOnShards(testShardCount)
+	t.Log(&c.result)
+	assert.LessOrEqual(t, c.sumTenants(0, contractCount).late, 2)
+}

@@ -27,7 +27,7 @@ func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *pro
 	}
 	entry, inserted := check.getEntry(assignment.ID)
 	switch {
-	case inserted && worker.available && isRunnable(dispatch) && (!assignment.RejectIfSlow || !worker.isSlow(now)):
+	case inserted && worker.available && isRunnable(dispatch) && (!assignment.RejectEarly || !worker.isSlow(now) && worker.expectsSlot(now, assignment)):
 		entry.job = h.newJob(now, worker, dispatch)
 		h.attachJob(target, entry.job)
 		h.submitJob(now, entry.job, dispatch.Body)

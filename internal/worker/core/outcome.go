@@ -59,6 +59,7 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 			outcome.Cause = protocol.CodeWorkerError
 		default:
 			outcome.Billed, body = true, completion.Body
+			worker.durations.train(job.Size.MaxTokens, now.Sub(job.start))
 			tokenCount, _ := worker.executor.CountTokens(now, job)
 			worker.tokenTimes.train(job.Size.PromptTokens, tokenCount, completion.FirstToken, now.Sub(job.start))
 		}

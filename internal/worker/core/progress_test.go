@@ -10,7 +10,7 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
-func withRejectIfSlow(d *protocol.Dispatch) { d.Assignment.RejectIfSlow = true }
+func withRejectEarly(d *protocol.Dispatch) { d.Assignment.RejectEarly = true }
 
 // newTrainedFixture has completed jobs 1 to 20, each with a first token after 10 ms and ten more 4 ms apart.
 func newTrainedFixture() *fixture {
@@ -53,7 +53,7 @@ func TestWorkerWithOverdueTokensRejectsOnlyWhatAllowsIt(t *testing.T) {
 			}
 		}
 		f.now = end
-		f.sendDispatch(30, withRejectIfSlow)
+		f.sendDispatch(30, withRejectEarly)
 		f.sendDispatch(31)
 		assert.Equal(t, test.isRejected, f.Results[30].State == protocol.JobRejected, name)
 		assert.Contains(t, f.started, uint64(31), name)

@@ -24,6 +24,7 @@ type Worker struct {
 	// usedSlots counts running and cancelling jobs and reserved slots. It never exceeds Slots.
 	usedSlots  int
 	tokenTimes tokenTimes
+	durations  jobDurations
 }
 
 // GetUsedSlots returns the count of occupied slots.

@@ -1,0 +1,62 @@
+package core
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/protocol"
+)
+
+// A shard does not know other shards' jobs, so it may send a conforming job to a worker that cannot start it
+// in time. The worker knows them all, and returns such a job at once instead of after its MaxWait.
+
+// maxWaitFraction is the part of a job's MaxWait within which a slot must be expected.
+const maxWaitFraction = 0.8
+
+// jobDurations relates the execution time of a worker's recent completions to their MaxTokens.
+type jobDurations struct{ seconds, maxTokens float32 }
+
+func (d *jobDurations) train(maxTokens uint32, execution time.Duration) {
+	if maxTokens != 0 {
+		d.seconds += (float32(execution.Seconds()) - d.seconds) / sampleWindow
+		d.maxTokens += (float32(maxTokens) - d.maxTokens) / sampleWindow
+	}
+}
+
+// predictRemaining returns the time that a running job still needs. One without MaxTokens is assumed to be half done.
+func (d *jobDurations) predictRemaining(now protocol.Time, job *Job) time.Duration {
+	age := now.Sub(job.start)
+	if job.Size.MaxTokens == 0 || d.maxTokens == 0 {
+		return age
+	}
+	const maxSeconds = 1e6 // keeps the duration from overflowing
+	return time.Duration(min(float32(job.Size.MaxTokens)*d.seconds/d.maxTokens, maxSeconds)*float32(time.Second)) - age
+}
+
+// expectsSlot reports whether a new conforming job will probably get a slot well within its MaxWait.
+func (w *Worker) expectsSlot(now protocol.Time, assignment *protocol.Assignment) bool {
+	missingCount := w.queued[protocol.PriorityConforming].length + 1 - (int(w.Slots) - w.usedSlots)
+	if missingCount <= 0 || assignment.MaxWait == 0 {
+		return true
+	}
+	limit := time.Duration(maxWaitFraction * float64(assignment.MaxWait))
+	countEndingJobs := func(list *jobList) {
+		for job := list.first; job != nil && missingCount > 0; job = job.next {
+			remaining := w.durations.predictRemaining(now, job)
+			if after := job.Assignment.DemoteAfter; after != 0 && assignment.Preempt {
+				remaining = min(remaining, job.arrival.Add(after).Sub(now)+w.CancelDelay)
+			}
+			if remaining <= limit {
+				missingCount--
+			}
+		}
+	}
+	for _, list := range [...]*jobList{&w.cancelling, &w.running[protocol.PriorityBestEffort], &w.running[protocol.PriorityBorrowed]} {
+		if assignment.Preempt {
+			missingCount -= list.length
+		} else {
+			countEndingJobs(list)
+		}
+	}
+	countEndingJobs(&w.running[protocol.PriorityConforming])
+	return missingCount <= 0
+}
