@@ -3,6 +3,7 @@ package guard
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,9 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/replication"
 )
+
+// minHelperCores is the count of cores from which the scheduler gets one of its own. With fewer, the other stages need it more.
+const minHelperCores = 6
 
 // shardLeadership drives a shard.Leader for one epoch. A step passes four goroutines, so consecutive
 // steps overlap: prepareSteps does the I/O that its decisions need, run decides, proposeSteps
@@ -57,6 +61,9 @@ func (l *shardLeadership) run() {
 	go l.prepareSteps(prepared)
 	go l.proposeSteps(group, decided)
 	defer close(decided)
+	if runtime.GOMAXPROCS(0) >= minHelperCores {
+		go l.leader.RunHelper(l.ctx)
+	}
 	for {
 		select {
 		case next := <-prepared:

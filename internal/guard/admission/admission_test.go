@@ -43,6 +43,7 @@ func (f fixture) decide(requestID string, bodyHash uint64, delay time.Duration) 
 	verdict := f.Decide(&attempt, f.FindPrior(protocol.NewRequestKey(1, attempt.RequestID), new(requestid.Entry)))
 	if !verdict.Duplicate {
 		f.apply(&record.Decision{ID: f.state.LastDecision + 1, Attempt: attempt, Cause: verdict.Cause, Class: verdict.Class})
+		f.ClearUnlogged()
 	}
 	return verdict
 }

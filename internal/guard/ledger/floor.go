@@ -40,18 +40,24 @@ func (l *Ledger) GetStanding(attempt *protocol.Attempt) (standing Standing) {
 	if contract == nil || !contract.Covers(attempt.Size) {
 		return standing
 	}
-	if counts := l.accounts[account].Windows[uint64(window)%windowCount]; counts.Window == window {
+	if counts := l.accounts[account].Windows[uint64(window)%WindowCount]; counts.Window == window {
 		standing.Counts = counts
 	}
-	switch {
-	case standing.Counts.Offered >= contract.FloorRPS:
-		standing.Entitlement = AboveFloor
-	case standing.Counts.Assured < contract.ReservedRPS:
-		standing.Entitlement = Reserved
-	default:
-		standing.Entitlement = Shortfall
-	}
+	standing.Advance(0)
 	return standing
+}
+
+// Advance moves a request that its contract covers behind requestCount further ones of the same window.
+func (s *Standing) Advance(requestCount uint32) {
+	s.Counts.Offered, s.Counts.Assured = s.Counts.Offered+requestCount, s.Counts.Assured+requestCount
+	switch {
+	case s.Counts.Offered >= s.Contract.FloorRPS:
+		s.Entitlement = AboveFloor
+	case s.Counts.Assured < s.Contract.ReservedRPS:
+		s.Entitlement = Reserved
+	default:
+		s.Entitlement = Shortfall
+	}
 }
 
 // AcceptsArrival reports whether the counts of an arrival stamp's window are kept.
@@ -82,5 +88,5 @@ func (l *Ledger) countRequest(standing *Standing) {
 	if standing.Entitlement == Reserved {
 		counts.Assured++
 	}
-	l.accounts[standing.Account].Windows[uint64(counts.Window)%windowCount] = counts
+	l.accounts[standing.Account].Windows[uint64(counts.Window)%WindowCount] = counts
 }

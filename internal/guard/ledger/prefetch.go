@@ -34,7 +34,7 @@ func (l *Ledger) Prefetch(records []record.Record) {
 		l.PrefetchKeyChain(&keys[index])
 	}
 	for _, slot := range slots {
-		l.PrefetchKey(&l.tickets[slot].Key)
+		l.PrefetchOutcome(slot)
 	}
 	l.prefetchKeys, l.prefetchSlots = keys, slots
 }
@@ -56,6 +56,15 @@ func (l *Ledger) PrefetchTicket(id protocol.DecisionID) (int32, bool) {
 	slot := *l.slotsByID.getHead(uint64(id))
 	l.prefetchChainedTicket(slot)
 	return slot, slot != noSlot
+}
+
+// PrefetchOutcome follows PrefetchTicket, and loads what closing the ticket changes.
+func (l *Ledger) PrefetchOutcome(slot int32) {
+	ticket := &l.tickets[slot]
+	l.PrefetchKey(&ticket.Key)
+	account := &l.accounts[ticket.Account]
+	prefetch.Value(&account.Model)
+	prefetch.Value(&account.Usage[ticket.Class])
 }
 
 // PrefetchKey loads the index entries of a request ID.

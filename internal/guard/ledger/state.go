@@ -12,8 +12,8 @@ import (
 	"github.com/floorguard/floorguard/internal/requestid"
 )
 
-// windowCount covers the arrival stamps that the ledger accepts at one time.
-const windowCount = 8
+// WindowCount covers the arrival stamps that the ledger accepts at one time.
+const WindowCount = 8
 
 // Ticket is an admitted request that has no outcome yet.
 type Ticket struct {
@@ -50,7 +50,7 @@ type Account struct {
 	// contracts has the contract, or nil, in each of the ledger's plans.
 	contracts []*catalog.Contract
 	Usage     [2]protocol.Usage // by class
-	Windows   [windowCount]WindowCounts
+	Windows   [WindowCount]WindowCounts
 }
 
 // Decided is a decision that its gateway may not have received.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -42,16 +43,26 @@ type Batch struct {
 	Archived          []requestid.Entry
 	ArchiveGeneration uint64
 
-	// attempts and reports list those of all requests.
-	attempts                            []keyedAttempt
-	reports                             []*protocol.Report
-	nextAttempt, nextReport, nextLookup int
+	// attempts and reports list those of all requests. offsets has an element for each request, and one for the end.
+	attempts []keyedAttempt
+	reports  []*protocol.Report
+	offsets  []itemOffset
+	// attemptsByKey is an open-addressing index: a position in attempts plus 1, or 0.
+	attemptsByKey []int32
 }
 
 type keyedAttempt struct {
 	*protocol.Attempt
-	key protocol.RequestKey
+	key    protocol.RequestKey
+	lookup int32 // its position in Archived, or noLookup
+	// isRepeated is set if an earlier attempt of the batch has the same key.
+	isRepeated bool
 }
+
+const noLookup = -1
+
+// itemOffset has the positions of a request's first items. Its lookups are for its watches, then its queries, then its attempts.
+type itemOffset struct{ attempt, report, lookup int }
 
 // maxPrivateIDAge is the age up to which no client can have learned a generated request ID.
 const maxPrivateIDAge = 100 * time.Millisecond
@@ -64,7 +75,8 @@ func (b *Batch) needsLookup(attempt *protocol.Attempt) bool {
 
 // Prepare lists the features and the keys of Requests, and zeroes the answers.
 func (b *Batch) Prepare(current *catalog.Catalog) {
-	b.Features, b.Keys, b.EmbeddedWindows, b.attempts, b.reports = b.Features[:0], b.Keys[:0], b.EmbeddedWindows[:0], b.attempts[:0], b.reports[:0]
+	b.Features, b.Keys, b.EmbeddedWindows = b.Features[:0], b.Keys[:0], b.EmbeddedWindows[:0]
+	b.attempts, b.reports, b.offsets = b.attempts[:0], b.reports[:0], append(b.offsets[:0], itemOffset{})
 	addLookup := func(key protocol.RequestKey, embedded protocol.Window) {
 		b.Keys, b.EmbeddedWindows = append(b.Keys, key), append(b.EmbeddedWindows, embedded)
 	}
@@ -72,42 +84,45 @@ func (b *Batch) Prepare(current *catalog.Catalog) {
 		for _, watch := range request.Watches {
 			addLookup(watch.Key, 0)
 		}
+		for _, query := range request.Queries {
+			addLookup(query.Key, 0)
+		}
 		for index := range request.Reports {
 			b.reports = append(b.reports, &request.Reports[index])
 		}
 		for index := range request.Attempts {
 			attempt := &request.Attempts[index]
-			key := protocol.NewRequestKey(attempt.Tenant, attempt.RequestID)
+			keyed := keyedAttempt{Attempt: attempt, key: protocol.NewRequestKey(attempt.Tenant, attempt.RequestID), lookup: noLookup}
 			if b.needsLookup(attempt) {
-				addLookup(key, requestid.ParseEmbeddedWindow(attempt.RequestID))
+				keyed.lookup = int32(len(b.Keys))
+				addLookup(keyed.key, requestid.ParseEmbeddedWindow(attempt.RequestID))
 			}
 			contract := current.Plans.At(attempt.Arrival.Window()).FindContract(attempt.Tenant, attempt.Model)
 			b.Features = append(b.Features, newFeatures(attempt.Tenant, attempt.Model, attempt.Size, attempt.Stream, contract))
-			b.attempts = append(b.attempts, keyedAttempt{attempt, key})
+			b.attempts = append(b.attempts, keyed)
 		}
-		for _, query := range request.Queries {
-			addLookup(query.Key, 0)
-		}
+		b.offsets = append(b.offsets, itemOffset{attempt: len(b.attempts), report: len(b.reports), lookup: len(b.Keys)})
 	}
+	b.markRepeatedKeys()
 	b.Proposals, b.Archived = resizeZeroed(b.Proposals, len(b.Features)), resizeZeroed(b.Archived, len(b.Keys))
-	b.nextAttempt, b.nextReport, b.nextLookup = 0, 0, 0
 }
 
-func (b *Batch) takeArchived() *requestid.Entry {
-	b.nextLookup++
-	return &b.Archived[b.nextLookup-1]
-}
-
-// skip advances past a request that is not handled.
-func (b *Batch) skip(request *Request) {
-	b.nextAttempt += len(request.Attempts)
-	b.nextReport += len(request.Reports)
-	b.nextLookup += len(request.Watches) + len(request.Queries)
-	for index := range request.Attempts {
-		if b.needsLookup(&request.Attempts[index]) {
-			b.nextLookup++
+func (b *Batch) markRepeatedKeys() {
+	b.attemptsByKey = resizeZeroed(b.attemptsByKey, 4<<bits.Len(uint(len(b.attempts))))
+	mask := uint64(len(b.attemptsByKey) - 1)
+	for position := range b.attempts {
+		next := &b.attempts[position]
+		index := requestid.HashKey(&next.key) & mask
+		for b.attemptsByKey[index] != 0 && b.attempts[b.attemptsByKey[index]-1].key != next.key {
+			index = (index + 1) & mask
 		}
+		next.isRepeated, b.attemptsByKey[index] = b.attemptsByKey[index] != 0, int32(position+1)
 	}
+}
+
+// countItems returns the count of attempts and reports in Requests[start:end].
+func (b *Batch) countItems(start, end int) int {
+	return b.offsets[end].attempt - b.offsets[start].attempt + b.offsets[end].report - b.offsets[start].report
 }
 
 func newFeatures(tenant protocol.TenantID, model protocol.ModelID, size protocol.RequestSize, stream bool,

@@ -51,8 +51,19 @@ func newBenchmarkCatalog(rate int, now protocol.Time) *catalog.Catalog {
 // benchmarkGateway has the reports that are due in each of the next steps.
 type benchmarkGateway struct {
 	batch      protocol.ShardRequest
+	reply      protocol.ShardReply
 	lastHandle uint64
 	reports    [maxServiceSteps + 1][]protocol.Report
+}
+
+// newBenchmarkGateways returns gateways, and a batch with one request for each.
+func newBenchmarkGateways(count int) ([]benchmarkGateway, *shard.Batch) {
+	gateways, batch := make([]benchmarkGateway, count), new(shard.Batch)
+	for index := range gateways {
+		gateways[index].batch = protocol.ShardRequest{SessionHeader: protocol.SessionHeader{Gateway: protocol.Incarnation(index + 1), Epoch: 1}, Synchronized: true}
+		batch.Requests = append(batch.Requests, new(shard.Request))
+	}
+	return gateways, batch
 }
 
 func (g *benchmarkGateway) encodeBatch(random *rand.Rand, now protocol.Time, step, attemptCount int) []byte {
@@ -75,8 +86,9 @@ func (g *benchmarkGateway) encodeBatch(random *rand.Rand, now protocol.Time, ste
 	return payload
 }
 
-func (g *benchmarkGateway) scheduleReports(random *rand.Rand, step int, reply *protocol.ShardReply) {
-	for _, update := range reply.Updates {
+func (g *benchmarkGateway) scheduleReports(t testing.TB, random *rand.Rand, step int, encodedReply []byte) {
+	require.NoError(t, codec.Decode(encodedReply, &g.reply))
+	for _, update := range g.reply.Updates {
 		if update.State == protocol.StateAssigned {
 			stepCount := minServiceSteps + random.IntN(maxServiceSteps-minServiceSteps)
 			due := &g.reports[(step+stepCount)%len(g.reports)]
@@ -91,23 +103,23 @@ func (g *benchmarkGateway) scheduleReports(random *rand.Rand, step int, reply *p
 func BenchmarkStages(b *testing.B) {
 	for _, attemptCount := range []int{6, 24} {
 		rate := attemptCount * benchmarkGateways * int(time.Second/benchmarkStep)
-		b.Run(fmt.Sprint("rate=", rate), func(b *testing.B) { benchmarkStages(b, rate, attemptCount) })
+		for _, hasHelper := range []bool{false, true} {
+			b.Run(fmt.Sprintf("rate=%d/helper=%t", rate, hasHelper), func(b *testing.B) { benchmarkStages(b, rate, attemptCount, hasHelper) })
+		}
 	}
 }
 
-func benchmarkStages(b *testing.B, rate, attemptCount int) {
+func benchmarkStages(b *testing.B, rate, attemptCount int, hasHelper bool) {
 	random, now := rand.New(rand.NewPCG(1, 1)), protocol.Time(1_800_000_000e6)
 	current, committed := newBenchmarkCatalog(rate, now), ledger.New()
 	leader := shard.NewLeader(shard.Config{GenerationSize: shard.DefaultGenerationSize}, committed.Clone())
-	gateways, batch := make([]benchmarkGateway, benchmarkGateways), shard.Batch{}
-	for index := range gateways {
-		gateways[index].batch = protocol.ShardRequest{SessionHeader: protocol.SessionHeader{Gateway: protocol.Incarnation(index + 1), Epoch: 1}, Synchronized: true}
-		batch.Requests = append(batch.Requests, new(shard.Request))
+	if hasHelper {
+		go leader.RunHelper(b.Context())
 	}
+	gateways, batch := newBenchmarkGateways(benchmarkGateways)
 	var (
 		decoder  record.Decoder
 		counts   stats.Shard
-		reply    protocol.ShardReply
 		payloads [benchmarkGateways][]byte
 		draft    *shard.Draft
 		output   shard.Output
@@ -136,7 +148,7 @@ func benchmarkStages(b *testing.B, rate, attemptCount int) {
 		})
 		timeStage("decide", func() {
 			leader.Begin(now, benchmarkStep, current)
-			leader.HandleBatch(&batch)
+			leader.HandleBatch(batch)
 			draft = leader.End()
 			leader.GetScheduler().TakeFeed(now)
 		})
@@ -154,8 +166,7 @@ func benchmarkStages(b *testing.B, rate, attemptCount int) {
 			}
 		})
 		for _, encoded := range output.Replies {
-			require.NoError(b, codec.Decode(encoded.Payload, &reply))
-			gateways[encoded.Gateway-1].scheduleReports(random, step, &reply)
+			gateways[encoded.Gateway-1].scheduleReports(b, random, step, encoded.Payload)
 		}
 	}
 	requestCount := b.N * attemptCount * benchmarkGateways

@@ -18,29 +18,105 @@ const shedInterval = 100 * time.Millisecond
 
 var noEntry requestid.Entry
 
-func (l *Leader) handleAttempt(from *session, attempt *protocol.Attempt, batch *Batch) {
-	position, archived := batch.nextAttempt, &noEntry
-	batch.nextAttempt++
-	if batch.needsLookup(attempt) {
-		archived = batch.takeArchived()
+// candidate is a new request with its verdict from admission.
+type candidate struct {
+	from     *session
+	attempt  *protocol.Attempt
+	proposal *protocol.Proposal
+	contract *catalog.Contract // nil without one
+	job      *dispatch.Job     // nil if it is refused without asking the scheduler
+	gateway  protocol.Incarnation
+
+	floorRemaining             uint32
+	cause                      protocol.Code
+	class                      protocol.Class
+	isConforming, isAboveFloor bool
+}
+
+// findDecided returns an earlier session's decision on an attempt, or nil. gateway may be nil.
+func findDecided(gateway *ledger.Gateway, attempt *protocol.Attempt) *ledger.Decided {
+	if gateway == nil {
+		return nil
 	}
-	prior := l.admitter.FindPrior(batch.attempts[position].key, archived)
-	isStale := false
-	if gateway := l.ledger.FindGateway(from.reply.Gateway); gateway != nil {
-		if decided := gateway.FindDecided(attempt.Handle); decided != nil {
-			l.repeatDecision(from, attempt, decided, prior)
-			return
+	return gateway.FindDecided(attempt.Handle)
+}
+
+// isDecidable reports whether an attempt is valid, and neither abandoned nor too old. gateway may be nil.
+func (l *Leader) isDecidable(gateway *ledger.Gateway, attempt *protocol.Attempt) bool {
+	return (gateway == nil || attempt.Handle >= gateway.DecidedBelow) && l.ledger.AcceptsArrival(attempt.Arrival) &&
+		len(attempt.RequestID) > 0 && len(attempt.RequestID) <= protocol.MaxRequestIDBytes
+}
+
+// tryAddCandidate adds batch.attempts[position] to the candidates if it is a new request, and otherwise changes nothing.
+// No candidate may have the same request ID.
+func (l *Leader) tryAddCandidate(from *session, gateway *ledger.Gateway, batch *Batch, position int) bool {
+	s, attempt := &l.section, batch.attempts[position].Attempt
+	if findDecided(gateway, attempt) != nil || !l.isDecidable(gateway, attempt) {
+		return false
+	}
+	verdict := l.admitter.Decide(attempt, l.findPrior(batch, position))
+	if verdict.Duplicate {
+		return false
+	}
+	added, standing := appendZero(&s.candidates), &verdict.Standing
+	added.from, added.gateway, added.attempt, added.proposal = from, from.reply.Gateway, attempt, &batch.Proposals[position]
+	added.cause, added.class, added.isConforming = verdict.Cause, verdict.Class, verdict.Conforming
+	added.contract, added.isAboveFloor = standing.Contract, standing.Entitlement == ledger.AboveFloor
+	if verdict.Class == protocol.Assured {
+		added.floorRemaining = standing.Contract.FloorRPS - standing.Counts.Offered - 1
+	}
+	if verdict.Cause == protocol.CodeNone && (verdict.Class == protocol.Assured || l.admitsBestEffort(attempt.Model)) {
+		added.job = l.scheduling.allocateJob()
+	}
+	if len(s.candidates)-s.submittedCount == jobsPerTask {
+		l.submitCandidates()
+	}
+	return true
+}
+
+func (l *Leader) findPrior(batch *Batch, position int) admission.Prior {
+	attempt, archived := &batch.attempts[position], &noEntry
+	if attempt.lookup != noLookup {
+		archived = &batch.Archived[attempt.lookup]
+	}
+	return l.admitter.FindPrior(attempt.key, archived)
+}
+
+// submitCandidates passes the candidates that are in no task yet to the scheduler.
+func (l *Leader) submitCandidates() {
+	s := &l.section
+	if start, end := s.submittedCount, len(s.candidates); start < end {
+		s.verdicts, s.submittedCount = s.verdicts[:end], end
+		s.submitTasks = append(s.submitTasks, l.scheduling.deferSubmit(s.candidates[start:], s.verdicts[start:]))
+	}
+}
+
+// decideCandidates logs and answers the submitted candidates, each as soon as the scheduler's verdict is there.
+func (l *Leader) decideCandidates() {
+	s := &l.section
+	for index, taskCount := range s.submitTasks {
+		l.scheduling.tasks.Wait(taskCount)
+		start, end := index*jobsPerTask, min((index+1)*jobsPerTask, len(s.candidates))
+		l.prefetchVerdicts(s.candidates[start:end], s.verdicts[start:end])
+		for position := start; position < end; position++ {
+			l.decide(&s.candidates[position], &s.verdicts[position])
 		}
-		isStale = attempt.Handle < gateway.DecidedBelow
 	}
-	if isStale || !l.ledger.AcceptsArrival(attempt.Arrival) || len(attempt.RequestID) == 0 || len(attempt.RequestID) > protocol.MaxRequestIDBytes {
+	l.admitter.ClearUnlogged()
+	s.candidates, s.submitTasks, s.submittedCount = s.candidates[:0], s.submitTasks[:0], 0
+}
+
+// handlePostponedAttempt answers any attempt. It requires that there is no candidate.
+func (l *Leader) handlePostponedAttempt(from *session, batch *Batch, position int) {
+	attempt, gateway, prior := batch.attempts[position].Attempt, l.ledger.FindGateway(from.reply.Gateway), l.findPrior(batch, position)
+	switch decided := findDecided(gateway, attempt); {
+	case decided != nil:
+		l.repeatDecision(from, attempt, decided, prior)
+	case !l.isDecidable(gateway, attempt):
 		l.addUpdate(from, attempt.Handle).State = protocol.StateUndecided
-		return
-	}
-	verdict := l.admitter.Decide(attempt, prior)
-	switch {
-	case !verdict.Duplicate:
-		l.decide(from, attempt, &verdict, &batch.Proposals[position])
+	case l.tryAddCandidate(from, gateway, batch, position):
+		l.submitCandidates()
+		l.decideCandidates()
 	case prior.Open != nil:
 		l.holdTicket(from, attempt.Handle, l.getTicket(prior.Slot))
 	default:
@@ -61,63 +137,57 @@ func (l *Leader) repeatDecision(to *session, attempt *protocol.Attempt, decided 
 	update.Window, update.Model = attempt.Arrival.Window(), attempt.Model
 }
 
-// decide logs the decision on a new request and answers it.
-func (l *Leader) decide(from *session, attempt *protocol.Attempt, verdict *admission.Verdict, proposal *protocol.Proposal) {
+// decide logs the decision on a new request and answers it. scheduled is set only if the candidate has a job.
+func (l *Leader) decide(next *candidate, scheduled *dispatch.Verdict) {
+	from, attempt := next.from, next.attempt
 	decision := appendZero(&l.output.decisions)
-	decision.ID, decision.Attempt, decision.Proposal = l.ledger.LastDecision+1, *attempt, *proposal
-	decision.Cause, decision.Class, decision.Conforming = verdict.Cause, verdict.Class, verdict.Conforming
-	var admitted *ticket
-	scheduled := dispatch.Verdict{ShedFor: shedInterval, Override: protocol.OverrideNoCapacity}
-	if verdict.Cause == protocol.CodeNone {
-		if verdict.Class == protocol.Assured || l.admitsBestEffort(attempt.Model) {
-			admitted = l.resetTicket(l.ledger.GetNextSlot())
-			job := &admitted.job
-			job.Gateway, job.Class, job.Conforming, job.Arrival, job.Proposal = from.reply.Gateway, verdict.Class, verdict.Conforming, attempt.Arrival, *proposal
-			job.Features = newFeatures(attempt.Tenant, attempt.Model, attempt.Size, attempt.Stream, verdict.Standing.Contract)
-			scheduled = l.scheduler.Submit(l.ledger.Time, job)
-		} else if !proposal.Admit {
-			scheduled.Override = protocol.OverrideNone
+	decision.ID, decision.Attempt, decision.Proposal = l.ledger.LastDecision+1, *attempt, *next.proposal
+	decision.Cause, decision.Class, decision.Conforming = next.cause, next.class, next.isConforming
+	if next.job == nil {
+		if *scheduled = (dispatch.Verdict{ShedFor: shedInterval}); next.proposal.Admit {
+			scheduled.Override = protocol.OverrideNoCapacity
 		}
-		if !scheduled.Admitted {
-			admitted = nil
-			if verdict.Class == protocol.BestEffort {
-				decision.Cause = protocol.CodeOverloaded
-			} else { // The scheduler has no say on an in-floor request.
-				admitted = l.getTicket(l.ledger.GetNextSlot())
-				l.scheduler.Enqueue(l.ledger.Time, &admitted.job)
-			}
+	}
+	switch {
+	case scheduled.Admitted || next.cause != protocol.CodeNone:
+	case next.class == protocol.Assured: // The scheduler has no say on an in-floor request.
+		l.scheduling.acquire().Enqueue(l.ledger.Time, next.job)
+	default:
+		if decision.Cause = protocol.CodeOverloaded; next.job != nil {
+			l.scheduling.freeJob(next.job)
 		}
 	}
 	decision.Override = getOverride(decision, scheduled.Override)
+	slot := l.ledger.GetNextSlot()
+	l.output.selectGateway(from)
 	if err := l.tryLog(decision); err != nil {
 		l.output.voided = append(l.output.voided, err)
-		if admitted != nil {
-			l.scheduler.Finish(l.ledger.Time, &admitted.job, &protocol.Outcome{Cause: protocol.CodeGuardUnavailable, NeverStarted: true})
+		if decision.Cause == protocol.CodeNone {
+			l.scheduling.deferFinish(next.job, &protocol.Outcome{Cause: protocol.CodeGuardUnavailable, NeverStarted: true})
 		}
 		l.addUpdate(from, attempt.Handle).State = protocol.StateUndecided
 		return
 	}
 
 	update := l.addUpdate(from, attempt.Handle)
-	if admitted == nil {
+	if decision.Cause != protocol.CodeNone {
 		update.State, update.Decision, update.Outcome.Cause = protocol.StateRefused, decision.ID, decision.Cause
 		update.Window, update.Model, update.PlansVersion = attempt.Arrival.Window(), attempt.Model, l.ledger.PlansVersion
 		if decision.Cause == protocol.CodeOverloaded {
-			update.ShedFor, update.FloorFull = scheduled.ShedFor, verdict.Standing.Entitlement == ledger.AboveFloor
+			update.ShedFor, update.FloorFull = scheduled.ShedFor, next.isAboveFloor
 		}
 		return
 	}
-	admitted.queued = true
+	admitted := l.resetTicket(slot, next.job, attempt.Model)
 	if scheduled.Placement.Worker != 0 {
-		l.assignTicket(admitted, scheduled.Placement)
+		l.assignTicket(admitted, &scheduled.Placement)
+	} else {
+		admitted.markQueued()
 	}
 	admitted.holders = append(admitted.holders, holder{session: from, epoch: from.reply.Epoch, handle: attempt.Handle})
 	l.describeOpen(update, admitted)
-	if verdict.Class == protocol.Assured {
-		update.FloorRemaining = verdict.Standing.Contract.FloorRPS - verdict.Standing.Counts.Offered - 1
-	}
 	// A catalog from within the window has its final floor, so this statement needs no PlansVersion.
-	update.FloorFull = verdict.Standing.Entitlement == ledger.AboveFloor && l.catalog.Time >= update.Window.Start()
+	update.FloorRemaining, update.FloorFull = next.floorRemaining, next.isAboveFloor && l.catalog.Time >= update.Window.Start()
 }
 
 func (l *Leader) admitsBestEffort(id protocol.ModelID) bool {
@@ -183,12 +253,17 @@ func (l *Leader) replyUsage(to *session, query protocol.Query) {
 	to.reply.Usage, l.output.needsCommit = append(to.reply.Usage, reply), true
 }
 
+// describeTicket sets the fields that an open and a closed ticket have.
+func describeTicket(update *protocol.Update, open *ticket, state *ledger.Ticket) {
+	update.Decision, update.Window, update.Worker = state.ID, state.Arrival.Window(), state.Worker
+	update.Class, update.Model, update.Stream = state.Class, open.model, state.Stream
+}
+
 func (l *Leader) describeOpen(update *protocol.Update, open *ticket) {
 	state := l.getState(open)
-	update.State, update.Decision, update.Window = protocol.StateQueued, state.ID, state.Arrival.Window()
-	update.Class, update.Model, update.Stream = state.Class, open.job.Features.Model, state.Stream
-	if state.Assignment != 0 {
-		update.State, update.Worker = protocol.StateAssigned, state.Worker
+	describeTicket(update, open, state)
+	if update.State = protocol.StateQueued; state.Assignment != 0 {
+		update.State = protocol.StateAssigned
 		update.Assignment = open.placement.ToAssignment(state.Assignment, l.workers[state.Worker].watermark, max(l.getTimeLeft(state), time.Millisecond))
 	}
 }

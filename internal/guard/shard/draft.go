@@ -48,11 +48,15 @@ const appendPrefetchDistance = 2
 
 // appendZero appends a zero element and returns it. Pointers to earlier elements stay readable.
 func appendZero[T any](list *[]T) *T {
-	*list = append(*list, *new(T))
-	if later := len(*list) + appendPrefetchDistance; later < cap(*list) {
+	length := len(*list)
+	if later := length + appendPrefetchDistance; later < cap(*list) {
 		prefetch.Value(&(*list)[:later+1][later])
+	} else {
+		*list = slices.Grow(*list, 1)
 	}
-	return &(*list)[len(*list)-1]
+	*list = (*list)[:length+1]
+	clear((*list)[length:]) // append would copy a zero value from the stack.
+	return &(*list)[length]
 }
 
 func (d *Draft) reset() {

@@ -33,6 +33,7 @@ func (l *Leader) holdTicket(from *session, handle uint64, open *ticket) {
 	state := l.getState(open)
 	isDuplicate := state.Gateway != from.reply.Gateway || state.Handle != handle
 	if isDuplicate && !state.Shared {
+		l.output.selectGateway(from)
 		l.log(&record.Attach{Ticket: state.ID})
 	}
 	if index := open.findHolder(from, handle); index >= 0 {

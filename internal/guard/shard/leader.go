@@ -7,6 +7,7 @@
 package shard
 
 import (
+	"context"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/catalog"
@@ -15,6 +16,7 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/ledger"
 	"github.com/floorguard/floorguard/internal/guard/record"
 	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/taskqueue"
 )
 
 const (
@@ -55,12 +57,13 @@ type Leader struct {
 	// the floors from a backlog or a nearly full disk.
 	ShedBestEffort bool
 
-	config    Config
-	ledger    *ledger.Ledger
-	admitter  *admission.Admitter
-	scheduler *dispatch.Scheduler
-	catalog   *catalog.Catalog
-	output    outputBuilder
+	config     Config
+	ledger     *ledger.Ledger
+	admitter   *admission.Admitter
+	scheduling deferredScheduler
+	catalog    *catalog.Catalog
+	output     outputBuilder
+	section    section
 
 	sessions     map[protocol.Incarnation]*session
 	sessionOrder []*session
@@ -77,8 +80,8 @@ type Leader struct {
 // NewLeader takes ownership of working, a clone of the committed ledger.
 func NewLeader(config Config, working *ledger.Ledger) *Leader {
 	l := &Leader{config: config, ledger: working, admitter: admission.New(working), output: outputBuilder{Draft: new(Draft), previous: new(Draft)},
-		scheduler: dispatch.New(dispatch.Config{Shard: config.Shard, Seed: config.Seed}),
-		sessions:  map[protocol.Incarnation]*session{}}
+		scheduling: deferredScheduler{scheduler: dispatch.New(dispatch.Config{Shard: config.Shard, Seed: config.Seed}), tasks: taskqueue.New()},
+		sessions:   map[protocol.Incarnation]*session{}}
 	if count := working.OpenTicketCount(); count >= BusyTicketCount {
 		l.recoveryEnd = min(time.Duration(count)*recoveryTimePerTicket, maxRecoveryTime)
 	}
@@ -91,8 +94,12 @@ func (l *Leader) GetScheduler() *dispatch.Scheduler {
 	if l.catalog == nil {
 		return nil
 	}
-	return l.scheduler
+	return l.scheduling.acquire()
 }
+
+// RunHelper does the scheduler's part of large steps on the calling goroutine, until ctx ends.
+// It changes no result, and gains nothing without a core of its own.
+func (l *Leader) RunHelper(ctx context.Context) { l.scheduling.tasks.RunHelper(ctx) }
 
 // IsIdle reports whether no ticket is open.
 func (l *Leader) IsIdle() bool { return l.ledger.OpenTicketCount() == 0 }
@@ -113,6 +120,7 @@ func (l *Leader) Begin(now protocol.Time, sinceLastStep time.Duration, current *
 	step := min(sinceLastStep, maxElapsedStep)
 	l.elapsed += step
 	l.ledger.Begin(header)
+	l.scheduling.beginStep(l.ledger.Time)
 	l.beginEntry()
 	if current.PlansVersion > l.ledger.PlansVersion {
 		l.log(&record.Plans{Version: current.PlansVersion, Plans: selectPlans(current, l.config.Shard)})
@@ -127,12 +135,13 @@ func (l *Leader) Begin(now protocol.Time, sinceLastStep time.Duration, current *
 // End finishes the step and returns what to log and send.
 func (l *Leader) End() *Draft {
 	if l.hasLease {
-		l.scheduler.Tick(l.ledger.Time)
-		l.drainQueue()
-		for job, cause := l.scheduler.NextExpired(l.ledger.Time); job != nil; job, cause = l.scheduler.NextExpired(l.ledger.Time) {
+		l.scheduling.deferTick()
+		l.assignPlacedJobs(l.scheduling.deferDrain(&l.section.placed))
+		scheduler := l.scheduling.acquire()
+		for job, cause := scheduler.NextExpired(l.ledger.Time); job != nil; job, cause = l.scheduling.acquire().NextExpired(l.ledger.Time) {
 			l.failTicket(l.getTicket(job.Index), cause)
 		}
-		if fallback, reason := l.scheduler.GetLearnerMode(); fallback != l.ledger.LearnerFallback {
+		if fallback, reason := scheduler.GetLearnerMode(); fallback != l.ledger.LearnerFallback {
 			l.log(&record.LearnerMode{Fallback: fallback, Reason: reason})
 		}
 		if l.ledger.ClosedTickets().Len() > 0 && l.elapsed-l.lastEviction > evictionInterval {
@@ -150,9 +159,9 @@ func (l *Leader) evictRequestIDs() {
 func (l *Leader) setCatalog(current *catalog.Catalog) {
 	previous := l.catalog
 	l.catalog, l.admitter.Retention = current, current.Settings.RequestIDRetention
-	l.scheduler.SetCatalog(l.ledger.Time, current)
+	l.scheduling.acquire().SetCatalog(l.ledger.Time, current)
 	if previous == nil {
-		l.scheduler.SetFallback(l.ledger.LearnerFallback)
+		l.scheduling.acquire().SetFallback(l.ledger.LearnerFallback)
 		l.restoreTickets()
 	} else if !catalog.IsSameList(previous.Workers, current.Workers) {
 		for id := range l.workers {

@@ -54,8 +54,8 @@ type outputBuilder struct {
 	entryBytes int
 	// needsCommit is set when a reply states something, which a deposed leader must not do.
 	needsCommit bool
-	// gateway is the batch being handled; gatewayLogged says whether the entry names it yet.
-	gateway       record.Gateway
+	// sender is the session of the next records; gatewayLogged says whether the entry names its gateway yet.
+	sender        *session
 	gatewayLogged bool
 	dirtySessions []*session
 }
@@ -99,11 +99,18 @@ func (l *Leader) tryLog(next record.Record) error {
 	return nil
 }
 
-// logGateway names the gateway of the batch being handled, unless the entry does so already.
+// selectGateway must precede each record that belongs to a record.Gateway.
+func (o *outputBuilder) selectGateway(sender *session) {
+	if o.sender != sender {
+		o.sender, o.gatewayLogged = sender, false
+	}
+}
+
+// logGateway names the selected gateway, unless the entry does so already.
 func (l *Leader) logGateway() {
 	if output := &l.output; !output.gatewayLogged {
 		gateway := appendZero(&output.gateways)
-		*gateway, output.gatewayLogged = output.gateway, true
+		gateway.Incarnation, gateway.DecidedBelow, output.gatewayLogged = output.sender.reply.Gateway, output.sender.decidedBelow, true
 		_ = l.ledger.Apply(gateway) // A Gateway record is never void.
 		output.records, output.entryBytes = append(output.records, gateway), output.entryBytes+typicalRecordBytes
 	}

@@ -1,6 +1,10 @@
 package shard
 
-import "github.com/floorguard/floorguard/internal/prefetch"
+import (
+	"github.com/floorguard/floorguard/internal/guard/dispatch"
+	"github.com/floorguard/floorguard/internal/prefetch"
+	"github.com/floorguard/floorguard/internal/protocol"
+)
 
 // A request touches about 40 cache lines that are not in the cache. Before each batch, report or attempt, the leader
 // therefore starts to load those of later ones, one pointer further for each that is nearer. This changes no state.
@@ -28,40 +32,50 @@ func (l *Leader) prefetchRequests(later []*Request) {
 	}
 }
 
-func (l *Leader) prefetchReports(batch *Batch) {
-	later := batch.reports[batch.nextReport:]
+func (l *Leader) prefetchReports(later []*protocol.Report) {
+	if len(later) > 16 {
+		prefetch.Value(later[16])
+	}
+	if len(later) > 12 {
+		l.ledger.PrefetchSlot(later[12].Ticket)
+	}
 	if len(later) > 8 {
-		prefetch.Value(later[8])
-	}
-	if len(later) > 6 {
-		l.ledger.PrefetchSlot(later[6].Ticket)
-	}
-	if len(later) > 4 {
-		if slot, found := l.ledger.PrefetchTicket(later[4].Ticket); found {
+		if slot, found := l.ledger.PrefetchTicket(later[8].Ticket); found {
 			prefetch.Value(l.getTicket(slot))
 		}
 	}
-	if len(later) > 2 {
-		if slot, found := l.ledger.FindSlot(later[2].Ticket); found {
-			l.ledger.PrefetchKey(&l.ledger.GetTickets()[slot].Key)
-			l.getTicket(slot).job.PrefetchFinish()
+	if len(later) > 4 {
+		if slot, found := l.ledger.FindSlot(later[4].Ticket); found {
+			l.ledger.PrefetchOutcome(slot)
 		}
 	}
 }
 
-func (l *Leader) prefetchAttempts(batch *Batch) {
-	if later := batch.nextAttempt + 3; later < len(batch.attempts) {
-		prefetch.Value(batch.attempts[later].Attempt)
-		l.admitter.PrefetchKey(&batch.attempts[later].key)
+func (l *Leader) prefetchAttempts(later []keyedAttempt) {
+	if len(later) > 8 {
+		prefetch.Value(later[8].Attempt)
+		l.admitter.PrefetchKey(&later[8].key)
 	}
-	if later := batch.nextAttempt + 1; later < len(batch.attempts) {
-		attempt := &batch.attempts[later]
-		if length := len(attempt.RequestID); length > 0 {
-			prefetch.Value(&attempt.RequestID[0])
-			prefetch.Value(&attempt.RequestID[length-1])
-		}
+	if len(later) > 4 {
+		attempt := &later[4]
+		prefetch.Slice(attempt.RequestID)
 		l.ledger.PrefetchKeyChain(&attempt.key)
 		l.ledger.PrefetchAccount(attempt.Tenant, attempt.Model)
-		l.scheduler.PrefetchSubmit(&batch.Features[later], &batch.Proposals[later])
+	}
+}
+
+func (l *Leader) prefetchVerdicts(candidates []candidate, verdicts []dispatch.Verdict) {
+	for index := range verdicts {
+		prefetch.Value(&verdicts[index])
+		prefetch.Value(candidates[index].proposal)
+	}
+	for index := range verdicts {
+		l.prefetchWorker(verdicts[index].Placement.Worker)
+	}
+}
+
+func (l *Leader) prefetchWorker(id protocol.WorkerID) {
+	if int(id) < len(l.workers) {
+		prefetch.Value(&l.workers[id])
 	}
 }

@@ -37,9 +37,10 @@ func (l *Leader) sweepTickets(step time.Duration) {
 		}
 		slot := l.sweepSlot
 		l.sweepSlot++
-		if later := slot + prefetchDistance; later < len(states) {
+		if later := slot + 2*prefetchDistance; later < len(states) {
 			prefetch.Value(&states[later])
 			prefetch.Value(&l.getTicket(int32(later)).supervision)
+			l.prefetchWorker(states[slot+prefetchDistance].Worker)
 		}
 		if state := &states[slot]; state.ID != 0 {
 			if state.Assignment != 0 {
@@ -91,11 +92,13 @@ func (l *Leader) reviewUnassigned(open *ticket) {
 	case l.getTimeLeft(state) <= 0:
 		l.failTicket(open, protocol.CodeTimeout)
 	case isHeld && !open.queued:
-		open.queued, open.job.Gateway = true, open.holders[0].session.reply.Gateway
-		l.scheduler.Enqueue(l.ledger.Time, &open.job)
+		scheduler := l.scheduling.acquire()
+		open.markQueued()
+		open.job.Gateway = open.holders[0].session.reply.Gateway
+		scheduler.Enqueue(l.ledger.Time, open.job)
 	case !isHeld && open.queued:
 		open.queued = false
-		l.scheduler.Withdraw(l.ledger.Time, &open.job)
+		l.scheduling.acquire().Withdraw(l.ledger.Time, open.job)
 	case !isHeld && l.elapsed-open.heldAt >= resumeGrace && l.ledger.Time.Sub(state.Arrival) >= takeoverGrace:
 		l.failTicket(open, protocol.CodeGatewayLost)
 	}

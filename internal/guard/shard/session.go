@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/guard/record"
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
@@ -19,24 +18,11 @@ type session struct {
 	reply          protocol.ShardReply // the next reply, being built
 	via            protocol.MemberID
 	lastReceivedAt time.Duration
-	synchronized   bool // the gateway has restated all its holds in this epoch
-	broken         bool // this epoch had a gap
+	decidedBelow   uint64 // from its latest batch
+	synchronized   bool   // the gateway has restated all its holds in this epoch
+	broken         bool   // this epoch had a gap
 	expired        bool
 	dirty          bool
-}
-
-// HandleBatch handles the requests of a prepared batch.
-func (l *Leader) HandleBatch(batch *Batch) {
-	// Advance also runs without lookups, since it releases the evicted generations.
-	isUsable := l.hasLease && (l.admitter.Advance(batch.ArchiveGeneration) || len(batch.Keys) == 0)
-	for index, request := range batch.Requests {
-		l.prefetchRequests(batch.Requests[index:])
-		if session := l.acceptRequest(request, isUsable); session != nil {
-			l.handleRequest(session, request, batch)
-		} else {
-			batch.skip(request)
-		}
-	}
 }
 
 // acceptRequest returns the request's session if it is the next batch of it.
@@ -63,36 +49,6 @@ func (l *Leader) acceptRequest(request *Request, isUsable bool) *session {
 	current.via, current.lastReceivedAt = request.Via, l.elapsed
 	l.markDirty(current)
 	return current
-}
-
-func (l *Leader) handleRequest(from *session, request *Request, batch *Batch) {
-	l.output.gateway = record.Gateway{Incarnation: request.Gateway, DecidedBelow: request.DecidedBelow}
-	l.output.gatewayLogged = false
-	for _, watch := range request.Watches {
-		l.resumeHold(from, watch.Handle, watch.Ticket, l.admitter.FindPrior(watch.Key, batch.takeArchived()))
-	}
-	for index := range request.Reports {
-		l.prefetchReports(batch)
-		batch.nextReport++
-		l.handleReport(from, &request.Reports[index])
-	}
-	for _, release := range request.Releases {
-		l.handleRelease(from, release)
-	}
-	if len(request.Reports) > 0 {
-		l.drainQueue()
-	}
-	for index := range request.Attempts {
-		l.prefetchAttempts(batch)
-		l.handleAttempt(from, &request.Attempts[index], batch)
-	}
-	for _, query := range request.Queries {
-		l.handleQuery(from, query, l.admitter.FindPrior(query.Key, batch.takeArchived()))
-	}
-	for _, counts := range request.Counts {
-		_ = l.tryLog(&record.Counts{Counts: counts}) // The ledger refuses counts that it already has.
-	}
-	from.synchronized = request.Synchronized
 }
 
 func (l *Leader) markDirty(to *session) {

@@ -14,17 +14,18 @@ import (
 // ticketsPerBlock keeps consecutive slots adjacent in memory, for the sweep.
 const ticketsPerBlock = 256
 
-// ticket is the leader's volatile state for the ledger slot job.Index.
+// ticket is the leader's volatile state for a ledger slot.
 type ticket struct {
-	job       dispatch.Job
+	job       *dispatch.Job      // see deferredScheduler for when it may be used
 	placement dispatch.Placement // of the current assignment
 	supervision
 }
 
 // supervision is the part of a ticket that the sweep reads.
 type supervision struct {
-	slot        int32 // equals job.Index
-	queued      bool  // the scheduler has it in a queue
+	slot        int32
+	model       protocol.ModelID
+	queued      bool // the scheduler has it in a queue
 	stopReason  protocol.StopReason
 	holders     []holder // in firstHolder while there is at most one
 	firstHolder [1]holder
@@ -66,27 +67,35 @@ func (l *Leader) findTicket(id protocol.DecisionID) *ticket {
 	return nil
 }
 
-func (l *Leader) resetTicket(slot int32) *ticket {
-	for int(slot) >= ticketsPerBlock*len(l.ticketBlocks) {
+func (l *Leader) growTickets(slotCount int) {
+	for slotCount > ticketsPerBlock*len(l.ticketBlocks) {
 		l.ticketBlocks = append(l.ticketBlocks, new([ticketsPerBlock]ticket))
 	}
+}
+
+func (l *Leader) resetTicket(slot int32, job *dispatch.Job, model protocol.ModelID) *ticket {
+	l.growTickets(int(slot) + 1)
 	reused := l.getTicket(slot)
 	*reused = ticket{}
-	reused.slot, reused.job.Index, reused.holders, reused.heldAt = slot, slot, reused.firstHolder[:0], l.elapsed
+	reused.slot, reused.job, reused.model, reused.holders, reused.heldAt = slot, job, model, reused.firstHolder[:0], l.elapsed
 	return reused
 }
+
+// markQueued lets the leader find the ticket when its job leaves the queue. The scheduler never reads Job.Index.
+func (t *ticket) markQueued() { t.queued, t.job.Index = true, t.slot }
 
 // restoreTickets rebuilds the volatile state after an election. An unassigned
 // ticket enters the queue only when a gateway holds it again.
 func (l *Leader) restoreTickets() {
 	var assigned []*ticket
+	l.growTickets(len(l.ledger.GetTickets()))
 	for slot, state := range l.ledger.GetTickets() {
-		restored := l.resetTicket(int32(slot))
 		if state.ID == 0 {
 			continue
 		}
 		account := &l.ledger.GetAccounts()[state.Account]
-		restored.job = dispatch.Job{Index: int32(slot), Gateway: state.Gateway, Class: state.Class, Conforming: state.Conforming, Arrival: state.Arrival,
+		restored := l.resetTicket(int32(slot), l.scheduling.allocateJob(), account.Model)
+		*restored.job = dispatch.Job{Gateway: state.Gateway, Class: state.Class, Conforming: state.Conforming, Arrival: state.Arrival,
 			Features: newFeatures(account.Tenant, account.Model, state.Size, state.Stream, l.ledger.GetContract(state.Account, state.Arrival.Window()))}
 		if restored.assignment = state.Assignment; state.Assignment != 0 {
 			restored.placement = dispatch.Placement{Worker: state.Worker, Priority: state.Priority, Preempt: state.Priority == protocol.PriorityConforming}
@@ -96,7 +105,7 @@ func (l *Leader) restoreTickets() {
 	slices.SortFunc(assigned, func(a, b *ticket) int { return cmp.Compare(a.assignment, b.assignment) })
 	for _, restored := range assigned {
 		l.trackWorker(restored)
-		l.scheduler.Restore(l.ledger.Time, &restored.job, restored.placement.Worker, restored.placement.Priority)
+		l.scheduling.acquire().Restore(l.ledger.Time, restored.job, restored.placement.Worker, restored.placement.Priority)
 	}
 }
 
@@ -114,14 +123,17 @@ func (l *Leader) trackWorker(open *ticket) {
 
 func (t *ticket) clearAssignment() { t.assignment, t.probe = 0, probeState{} }
 
-func (l *Leader) drainQueue() {
-	for job, placement := l.scheduler.Next(l.ledger.Time); job != nil; job, placement = l.scheduler.Next(l.ledger.Time) {
-		l.assignTicket(l.getTicket(job.Index), placement)
+// assignPlacedJobs waits for the task from deferDrain, and logs its result. No ticket may have changed since that call.
+func (l *Leader) assignPlacedJobs(drainTask uint64) {
+	l.scheduling.tasks.Wait(drainTask)
+	for index := range l.section.placed {
+		placed := &l.section.placed[index]
+		l.assignTicket(l.getTicket(placed.job.Index), &placed.placement)
 	}
 }
 
-func (l *Leader) assignTicket(open *ticket, placement dispatch.Placement) {
-	open.queued, open.assignment, open.placement = false, l.ledger.LastAssignment+1, placement
+func (l *Leader) assignTicket(open *ticket, placement *dispatch.Placement) {
+	open.queued, open.assignment, open.placement = false, l.ledger.LastAssignment+1, *placement
 	assign := appendZero(&l.output.assigns)
 	*assign = record.Assign{Ticket: l.getState(open).ID, Assignment: open.assignment, Worker: placement.Worker, Priority: placement.Priority}
 	l.log(assign)
@@ -132,7 +144,7 @@ func (l *Leader) assignTicket(open *ticket, placement dispatch.Placement) {
 // unassignTicket undoes an assignment that is proven never to have started.
 func (l *Leader) unassignTicket(open *ticket, fenced bool) {
 	l.log(&record.Unassign{Ticket: l.getState(open).ID, Fenced: fenced})
-	l.scheduler.Unassign(l.ledger.Time, &open.job, !fenced)
+	l.scheduling.acquire().Unassign(l.ledger.Time, open.job, !fenced)
 	open.clearAssignment()
 	l.notifyHolders(open)
 	l.reviewTicket(open)
@@ -155,14 +167,14 @@ func (l *Leader) closeTicket(open *ticket, outcome *protocol.Outcome) {
 	for _, holder := range open.holders {
 		if holder.isReachable() {
 			update := l.addUpdate(holder.session, holder.handle)
-			l.describeOpen(update, open)
+			describeTicket(update, open, l.getState(open))
 			update.State, update.Outcome = protocol.StateClosed, *outcome
 		}
 	}
 	logged := appendZero(&l.output.outcomes)
 	logged.Ticket, logged.Outcome = l.getState(open).ID, *outcome
 	l.log(logged)
-	l.scheduler.Finish(l.ledger.Time, &open.job, &logged.Outcome)
+	l.scheduling.deferFinish(open.job, &logged.Outcome)
 	open.clearAssignment()
 	if l.ledger.ClosedTickets().Len() >= l.config.GenerationSize {
 		l.evictRequestIDs()
@@ -198,7 +210,7 @@ func (l *Leader) handleReport(from *session, report *protocol.Report) {
 	case report.Kind == protocol.ReportUndelivered && !state.Shared && state.Gateway == from.reply.Gateway && state.Handle == report.Handle:
 		l.unassignTicket(open, false)
 	default:
-		l.scheduler.SuspectWorker(l.ledger.Time, state.Worker)
+		l.scheduling.acquire().SuspectWorker(l.ledger.Time, state.Worker)
 		open.probe.required = true
 		l.reviewTicket(open)
 	}

@@ -1,0 +1,42 @@
+package taskqueue_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/taskqueue"
+)
+
+func TestTasksRunOnceAndInOrder(t *testing.T) {
+	for _, hasHelper := range []bool{false, true} {
+		queue := taskqueue.New()
+		if hasHelper {
+			go queue.RunHelper(t.Context())
+		}
+		var results, expected []int
+		for round := range 20 {
+			queue.StartSharing()
+			for range 10 * round { // The later rounds exceed the queue's capacity.
+				number := len(expected)
+				expected = append(expected, number)
+				queue.Add(func() { results = append(results, number) })
+			}
+			if round%2 == 0 {
+				queue.StopSharing()
+			}
+			queue.WaitForAll()
+			queue.StopSharing()
+			require.Equal(t, expected, results)
+		}
+	}
+}
+
+func TestHelperRunsTasksWithoutWait(t *testing.T) {
+	queue, finished := taskqueue.New(), make(chan struct{})
+	go queue.RunHelper(t.Context())
+	queue.StartSharing()
+	defer queue.StopSharing()
+	queue.Add(func() { close(finished) })
+	<-finished
+}
