@@ -105,12 +105,15 @@ func (l *shardLeadership) decideStep(next *step) {
 
 func (l *shardLeadership) proposeSteps(group *replication.Group, decided <-chan *step) {
 	for next := range decided {
-		output := next.draft.Encode()
+		entries := next.draft.EncodeEntries()
 		next.timer.endStage("encode")
-		l.queueOutput(output, next.timer)
-		for _, entry := range output.Entries {
+		l.queueOutput(shard.Output{Entries: entries}, next.timer)
+		for _, entry := range entries {
 			group.Propose(l.epoch, entry)
 		}
+		// The replies are encoded during the commit.
+		output := next.draft.EncodeMessages()
+		l.queueOutput(output, stageTimer{})
 		for _, err := range output.Voided {
 			l.host.node.voidedDecisions.Add(1)
 			l.host.logger.Error("the ledger voided a decision", "error", err)

@@ -80,6 +80,13 @@ func countReplyFrames(reply *protocol.ShardReply) int {
 
 // Encode returns what to log and send. Only Output.Entries becomes invalid with the draft.
 func (d *Draft) Encode() Output {
+	output := d.EncodeMessages()
+	output.Entries = d.EncodeEntries()
+	return output
+}
+
+// EncodeEntries returns only Output.Entries.
+func (d *Draft) EncodeEntries() [][]byte {
 	var encoder record.Encoder
 	start := 0
 	for index, entry := range d.entries {
@@ -92,7 +99,12 @@ func (d *Draft) Encode() Output {
 		}
 		d.buffers[index], start = encoder.Bytes(), entry.end
 	}
-	return Output{Entries: d.buffers[:len(d.entries)], Replies: d.encodeReplies(), Stops: d.stops, Voided: d.voided}
+	return d.buffers[:len(d.entries)]
+}
+
+// EncodeMessages returns all but Output.Entries.
+func (d *Draft) EncodeMessages() Output {
+	return Output{Replies: d.encodeReplies(), Stops: d.stops, Voided: d.voided}
 }
 
 func (d *Draft) encodeReplies() []Reply {
