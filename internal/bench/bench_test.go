@@ -95,6 +95,8 @@ func TestRunInPartsOnAnExistingCluster(t *testing.T) {
 		})
 	}
 	require.NoError(t, parts.Wait())
+	_, err = runCommand(t, append(shared, "drain")...)
+	require.NoError(t, err)
 	output, err := runCommand(t, append(shared, "check", "--json")...)
 	require.NoError(t, err)
 	requireWholeReport(t, output)

@@ -82,7 +82,7 @@ workers' own records. The exit status is non-zero if a promise is broken or the 
 
 Without --cluster, bench starts the scenario's cluster on loopback. With it, bench creates the
 scenario's tenants and keys on that cluster and injects faults into it: use a test cluster.
-The steps prepare, run and check do the same from several machines.`,
+The steps prepare, run, drain and check do the same from several machines.`,
 		Example: `  floorguard bench --scenario quickstart
   floorguard bench --scenario scenarios/trace.yaml --trace requests.csv --json`,
 		GroupID: groupOperator,
@@ -95,7 +95,7 @@ The steps prepare, run and check do the same from several machines.`,
 	command.PersistentFlags().StringVar(&flags.clusterFile, "cluster", "", "cluster.json `file` of a running cluster")
 	command.PersistentFlags().StringVar(&flags.outputDirectory, "output", "",
 		"`directory` for the run's files (default for a whole run: a temporary one, deleted if the run passes)")
-	command.AddCommand(flags.newPrepareCommand(), flags.newRunCommand(), flags.newCheckCommand(), flags.newGenerateCommand())
+	command.AddCommand(flags.newPrepareCommand(), flags.newRunCommand(), flags.newDrainCommand(), flags.newCheckCommand(), flags.newGenerateCommand())
 	return command
 }
 
@@ -169,6 +169,25 @@ func (f *benchFlags) newRunCommand() *cobra.Command {
 	}
 	f.addNiceFlag(command)
 	command.Flags().IntVar(&part, "part", 0, "this machine's part, from 0")
+	return command
+}
+
+func (f *benchFlags) newDrainCommand() *cobra.Command {
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:     "drain",
+		Short:   "Wait until the cluster has no open ticket, so that its logs can be copied",
+		Example: "  floorguard bench drain --cluster cluster.json --output run",
+		Args:    rejectArguments,
+		RunE: func(command *cobra.Command, _ []string) error {
+			b, err := f.newBench(command, true)
+			if err != nil {
+				return err
+			}
+			return b.Drain(command.Context(), timeout)
+		},
+	}
+	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "time after which an open ticket is an error")
 	return command
 }
 
