@@ -23,7 +23,7 @@ type Change struct {
 	Time    protocol.Time
 	// Elapsed is the lease clock: monotonic time during which the group had a leader.
 	Elapsed time.Duration
-	// RenewedAt is the Elapsed of the latest renewal round.
+	// RenewedAt is the Elapsed of the latest change that listed every worker with missed heartbeats.
 	RenewedAt time.Duration
 	// Actor is the admin token that caused the change, or 0.
 	Actor        protocol.KeyID

@@ -181,8 +181,7 @@ type Worker struct {
 	Health   protocol.WorkerHealth
 	Liveness Liveness
 	Drained  bool
-	// MissedSince is the Elapsed of the last renewal round in which the worker
-	// sent a heartbeat, or 0 if that is the latest round.
+	// MissedSince is the Elapsed at which the worker's silence began, or 0 while its heartbeats arrive.
 	MissedSince time.Duration
 }
 

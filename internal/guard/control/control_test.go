@@ -253,6 +253,27 @@ func TestWorkerThatReceivesNoAnswersExpires(t *testing.T) {
 	}
 }
 
+func TestElectionShortensNoLease(t *testing.T) {
+	for stepCount := range 3 {
+		c := newCluster(t, 1, 1)
+		c.run(time.Duration(stepCount) * control.StepInterval)
+		c.alive[0] = false
+		c.elect()
+		c.run(1300 * time.Millisecond)
+		require.EqualValues(t, 1, c.catalog.GetModel(1).LiveWorkers, "election after %d steps", stepCount)
+	}
+}
+
+func TestLeaderWithAnOverdueCommitAnswersNoHeartbeat(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	sequencer, heartbeats := control.NewSequencer(c.catalog, 0), &protocol.Heartbeats{Workers: []protocol.Heartbeat{{Incarnation: 1}}}
+	change, err := sequencer.BeginStep(0, c.now, 0, nil)
+	require.NoError(t, err)
+	sequencer.FinishStep(c.catalog.Apply(change))
+	require.NotNil(t, sequencer.AnswerHeartbeats(control.StepInterval, 0, heartbeats))
+	require.Nil(t, sequencer.AnswerHeartbeats(2*control.StepInterval, 0, heartbeats))
+}
+
 func TestLeaderListensBeforeItExpiresAWorkerAfterAShortOutage(t *testing.T) {
 	c := newCluster(t, 1, 2)
 	c.alive[0] = false

@@ -14,8 +14,9 @@ const (
 	// catchUpStepInterval applies while cluster time is corrected faster than by slewing. Other nodes
 	// follow with each change, so shorter steps keep their arrival stamps closer to it.
 	catchUpStepInterval = 40 * time.Millisecond
-	// commitValidity is how long after its start a committed step shows that the leader is not deposed.
-	commitValidity = 3 * StepInterval
+	// commitValidity is how long after its start a committed step shows that the leader is not deposed. A worker
+	// looks for another leader only once its answers stop, so this leaves the next step just 50 ms to commit.
+	commitValidity = 3 * StepInterval / 2
 	// maxDeferredAnswers bounds the answers that wait for a commit.
 	maxDeferredAnswers = 65536
 )

@@ -11,13 +11,14 @@ import (
 	"github.com/floorguard/floorguard/internal/protocol"
 )
 
-// Renewals are logged in rounds, as the exceptions only: the workers that sent no
-// heartbeat. Silence is measured on the log's lease clock from the last round in
-// which a worker sent one, so it accumulates across any number of elections.
+// Renewals are logged as the exceptions only: each change lists the workers that have begun to miss
+// their heartbeats, and its RenewedAt covers all others. Silence is measured on the log's lease
+// clock, so it accumulates across any number of elections.
 const (
+	// renewalInterval is how long a heartbeat keeps a worker's silence out of the log.
 	renewalInterval = 300 * time.Millisecond
-	// firstRenewalDelay is how long a new leader listens before its first round.
-	firstRenewalDelay = 100 * time.Millisecond
+	// firstRenewalDelay is how long after the last renewal a new leader logs the workers that it has not heard.
+	firstRenewalDelay = 300 * time.Millisecond
 	silentAfter       = 500 * time.Millisecond
 	expiredAfter      = 1300 * time.Millisecond
 	lostAfter         = 3200 * time.Millisecond
@@ -38,17 +39,21 @@ const (
 type workerTracker struct {
 	byIncarnation map[protocol.Incarnation]*catalog.Worker // not lost
 	byName        map[string]*catalog.Worker               // the latest registration
-	// renewals is of the current round, and previousRenewals of the one before.
-	renewals, previousRenewals map[protocol.WorkerID]renewal
-	pending                    []pendingRegistration
-	graceUntil                 time.Duration // in Elapsed
-	isPending                  map[protocol.Incarnation]bool
+	renewals      map[protocol.WorkerID]renewal            // since this leadership began
+	hasListened   bool                                     // firstRenewalDelay has passed
+	pending       []pendingRegistration
+	graceUntil    time.Duration // in Elapsed
+	isPending     map[protocol.Incarnation]bool
 }
 
+// renewal describes a worker's latest heartbeat. Its times are in Elapsed.
 type renewal struct {
-	isDelayed bool
-	health    protocol.WorkerHealth
-	sentAt    time.Duration // in Elapsed
+	health             protocol.WorkerHealth
+	sentAt, receivedAt time.Duration
+	// isReceived and isAdvanced are set until the next step by a heartbeat, and by one that continues a
+	// series with a later send time. renewedUntil is renewalInterval after the last step with isAdvanced.
+	isReceived, isAdvanced bool
+	renewedUntil           time.Duration
 }
 
 type pendingRegistration struct {
@@ -57,8 +62,7 @@ type pendingRegistration struct {
 }
 
 func newWorkerTracker() workerTracker {
-	return workerTracker{renewals: map[protocol.WorkerID]renewal{}, previousRenewals: map[protocol.WorkerID]renewal{},
-		isPending: map[protocol.Incarnation]bool{}}
+	return workerTracker{renewals: map[protocol.WorkerID]renewal{}, isPending: map[protocol.Incarnation]bool{}}
 }
 
 func (t *workerTracker) rebuildIndex(current *catalog.Catalog) {
@@ -93,8 +97,12 @@ func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, sentAt time.Dura
 	case l.catalog.Elapsed-sentAt > maxHeartbeatAge:
 		l.urgent = true // A live sender needs the answer to correct its estimate of the lease clock.
 	case worker != nil:
-		sentAt = max(sentAt, tracker.renewals[worker.ID].sentAt)
-		tracker.renewals[worker.ID] = renewal{health: heartbeat.Health, sentAt: sentAt, isDelayed: l.catalog.Elapsed-sentAt > renewalInterval}
+		latest := tracker.renewals[worker.ID]
+		// A delayed heartbeat after a silence may be the last one, so only its send time counts.
+		isTimely := l.catalog.Elapsed-sentAt <= renewalInterval || l.catalog.Elapsed-latest.receivedAt <= 2*renewalInterval
+		latest.isAdvanced = latest.isAdvanced || isTimely && sentAt > latest.sentAt
+		latest.health, latest.sentAt, latest.receivedAt, latest.isReceived = heartbeat.Health, max(sentAt, latest.sentAt), l.catalog.Elapsed, true
+		tracker.renewals[worker.ID] = latest
 		lease.Health = worker.Health
 		if worker.Health == heartbeat.Health && worker.Liveness == catalog.Live {
 			lease.State = protocol.LeaseGranted
@@ -160,51 +168,52 @@ func (l *Leader) updateWorkers(change *catalog.Change) {
 		return
 	}
 	updates := workerUpdates{change: change}
-	isRound := change.Elapsed-change.RenewedAt >= renewalInterval && change.Elapsed-l.leadingSince >= firstRenewalDelay
+	l.workers.hasListened = l.workers.hasListened || change.Elapsed-change.RenewedAt >= firstRenewalDelay
 	for index := 0; index < len(l.catalog.Workers) && !updates.isFull(); index++ {
 		worker := &l.catalog.Workers[index]
-		if next := l.renewWorker(*worker, change, isRound); next != *worker {
+		if next := l.renewWorker(*worker, change); next != *worker {
 			updates.putRenewed(worker, next)
 		} else if worker.Liveness == catalog.Lost && change.Elapsed-worker.MissedSince > removedAfter {
 			change.RemovedWorkers = append(change.RemovedWorkers, worker.ID)
 		}
 	}
-	if isRound && !updates.isFull() {
+	if l.workers.hasListened && !updates.isFull() {
 		change.RenewedAt = change.Elapsed
-		l.workers.renewals, l.workers.previousRenewals = l.workers.previousRenewals, l.workers.renewals
-		clear(l.workers.renewals)
 	}
 	l.registerWorkers(&updates)
 	slices.Sort(change.RemovedWorkers)
+	for _, id := range change.RemovedWorkers {
+		delete(l.workers.renewals, id)
+	}
 	l.urgent = l.urgent || updates.isFull()
 }
 
-func (l *Leader) renewWorker(worker catalog.Worker, change *catalog.Change, isRound bool) catalog.Worker {
+func (l *Leader) renewWorker(worker catalog.Worker, change *catalog.Change) catalog.Worker {
 	if worker.Liveness == catalog.Lost {
 		return worker
 	}
-	previous, hasPrevious := l.workers.previousRenewals[worker.ID]
-	if latest, isRenewed := l.workers.renewals[worker.ID]; isRenewed {
-		worker.Health, worker.Liveness = latest.health, catalog.Live
-		// A delayed heartbeat after a silence, or any with the previous round's send time, may be
-		// the last that counts, which the next leader must know too.
-		if !hasPrevious && latest.isDelayed || hasPrevious && previous.sentAt >= latest.sentAt {
-			worker.MissedSince = max(worker.MissedSince, latest.sentAt+renewalInterval)
-		} else {
-			worker.MissedSince = 0
+	latest, isKnown := l.workers.renewals[worker.ID]
+	if latest.isReceived {
+		if latest.isAdvanced {
+			latest.renewedUntil = change.Elapsed + renewalInterval
 		}
-		return worker
+		latest.isReceived, latest.isAdvanced = false, false
+		l.workers.renewals[worker.ID] = latest
+		worker.Health, worker.Liveness = latest.health, catalog.Live
 	}
 	// The grace period is logged as a later start of the silence, so that it survives elections.
 	graceStart := l.workers.graceUntil - expiredAfter
-	if worker.MissedSince == 0 {
-		if !isRound && change.Elapsed >= graceStart {
-			return worker
-		}
+	switch {
+	case change.Elapsed < latest.renewedUntil:
+		worker.MissedSince = 0
+		return worker
+	case isKnown:
+		worker.MissedSince = max(worker.MissedSince, latest.sentAt+protocol.HeartbeatInterval)
+	case worker.MissedSince != 0:
+	case l.workers.hasListened || change.Elapsed < graceStart:
 		worker.MissedSince = max(change.RenewedAt, time.Microsecond)
-		if hasPrevious { // That heartbeat may have been delayed.
-			worker.MissedSince = min(worker.MissedSince, previous.sentAt+renewalInterval)
-		}
+	default:
+		return worker
 	}
 	if worker.Liveness < catalog.Expired {
 		worker.MissedSince = max(worker.MissedSince, graceStart)
@@ -243,7 +252,7 @@ func (l *Leader) registerWorkers(updates *workerUpdates) {
 			worker.Drained = previous.Drained
 			change.RemovedWorkers = append(change.RemovedWorkers, previous.ID)
 		}
-		tracker.renewals[worker.ID] = renewal{health: heartbeat.Health, sentAt: heartbeat.sentAt}
+		tracker.renewals[worker.ID] = renewal{health: heartbeat.Health, sentAt: heartbeat.sentAt, renewedUntil: change.Elapsed + renewalInterval}
 		updates.put(worker)
 	}
 }

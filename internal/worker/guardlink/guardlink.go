@@ -12,7 +12,7 @@ const (
 	answerTimeout = 250 * time.Millisecond
 	// electionTimeout replaces answerTimeout while the guard returns pongs. It covers an election of
 	// the control leader, so that one does not make every worker dial.
-	electionTimeout = 400 * time.Millisecond
+	electionTimeout = 300 * time.Millisecond
 	// resendDelay repeats unanswered heartbeats during electionTimeout, because a guard without a leader drops them.
 	resendDelay = 110 * time.Millisecond
 	// redialDelay is the time from the loss of the answering connection to the next dial.

@@ -78,7 +78,7 @@ func TestOutageReplacesOnlyConnectionsWithoutPongs(t *testing.T) {
 func TestControlElectionCausesResendsAndNoDial(t *testing.T) {
 	f := newFixture(t, 3)
 	f.beginHeartbeats()
-	for range 3 {
+	for range 2 {
 		require.False(t, f.IsResendDue(f.now))
 		f.advanceTime(120 * time.Millisecond)
 		require.True(t, f.IsResendDue(f.now))
@@ -86,7 +86,7 @@ func TestControlElectionCausesResendsAndNoDial(t *testing.T) {
 		f.HandlePong(f.now, 0, 1)
 	}
 	require.Equal(t, []int{0}, f.dialedIndexes)
-	f.advanceTime(120 * time.Millisecond)
+	f.advanceTime(70 * time.Millisecond)
 	require.False(t, f.IsResendDue(f.now))
 	require.Equal(t, []int{0, 1}, f.dialedIndexes, "a guard that returns only pongs")
 }
