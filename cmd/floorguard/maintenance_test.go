@@ -107,16 +107,22 @@ func (c *testCluster) stopNode(node clusterfile.Node) {
 	require.Eventually(c, func() bool { return !isRunning(node.PID) }, waitTimeout, pollInterval, node.Name)
 }
 
-func (c *testCluster) replaceGuard(name string) {
+// startFourthGuard returns the argument of member add, and the guard's admin URL.
+func (c *testCluster) startFourthGuard(peer string) (member, adminURL string) {
 	addresses := testsupport.FindFreeAddresses(c.T, 2)
 	c.requireSuccess("cert", "issue", "--role", "guard", "--name", "guard-4")
 	startProcess(c.T, "guard", "--credentials", filepath.Join(c.directory, "guard-4", "credentials"), "--data-dir", c.TempDir(),
-		"--listen", addresses[0], "--admin-listen", addresses[1], "--peers", c.file.FindNode(name).Address)
-	c.requireSuccess("member", "add", fmt.Sprintf("guard-4=%s,admin=%s", addresses[0], addresses[1]))
+		"--listen", addresses[0], "--admin-listen", addresses[1], "--peers", c.file.FindNode(peer).Address)
+	return fmt.Sprintf("guard-4=%s,admin=%s", addresses[0], addresses[1]), "https://" + addresses[1]
+}
+
+func (c *testCluster) replaceGuard(name string) {
+	member, adminURL := c.startFourthGuard(name)
+	c.requireSuccess("member", "add", member)
 	c.requireSuccess("member", "remove", name)
 	c.stopNode(*c.file.FindNode(name))
 	c.waitForStatus(isHealthy)
-	c.file.FindNode(name).AdminURL = "https://" + addresses[1]
+	c.file.FindNode(name).AdminURL = adminURL
 	require.NoError(c, c.file.Write(filepath.Join(c.directory, clusterfile.FileName)))
 }
 

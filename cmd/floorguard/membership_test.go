@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/admin"
+	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/testsupport"
 )
 
@@ -63,6 +64,31 @@ func TestGuardReplacementAndShardAddition(t *testing.T) {
 	c.requireSuccess("member", "remove", remaining[0])
 	c.requireFailure("has 2 voters", "status", "--check")
 	c.waitForCompletionStatus(c.file.APIKeys["acme"], http.StatusOK)
+}
+
+// The shard's leader dies once the addition has begun. The last kill leaves a majority only if the new guard votes.
+func TestGuardIsReplacedUnderLoadWhileLeadersDie(t *testing.T) {
+	c := startDev(t, t.TempDir(), "--workers", "3")
+	status := c.waitForStatus(isHealthy)
+	leader := status.Shards[0].Leader
+	survivors := slices.DeleteFunc(listReplicaNames(status.Control), func(name string) bool { return name == leader })
+	load := c.startLoad(c.file.APIKeys["acme"])
+	load.waitForCompletions(t, 50)
+
+	member, _ := c.startFourthGuard(survivors[0])
+	addition := newCommand(t, "member", "add", member, "--cluster", filepath.Join(c.directory, clusterfile.FileName))
+	require.NoError(t, addition.Start())
+	c.waitForStatus(func(status admin.Status) bool { return len(status.Control.Replicas) == 4 })
+	c.killNode(leader)
+	t.Logf("the interrupted member add returned: %v", addition.Wait())
+	c.requireSuccess("member", "add", member)
+	c.requireSuccess("member", "remove", leader)
+	c.waitForStatus(isHealthy)
+
+	c.killNode(survivors[0])
+	load.waitForCompletions(t, 100)
+	require.Empty(t, load.stop())
+	c.requireBilledCount(load.completedCount.Load())
 }
 
 func TestInitCreatesAClusterThatStartsFromCopiedDirectories(t *testing.T) {
