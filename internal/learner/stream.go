@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"time"
 
@@ -85,6 +86,7 @@ func (s *session) handleRequest(request *learnerv1.AdviseRequest) error {
 		if !request.Probe {
 			s.server.metrics.recordBatch(s.proposals, time.Since(receivedAt))
 		}
+		runtime.Gosched() // gRPC's writer then runs on this thread, and waits for no other to wake up
 	}
 
 	advised.mutex.Lock()

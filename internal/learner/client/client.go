@@ -4,7 +4,7 @@
 //
 // Each shard orders the learners differently. The first maxActiveLinks usable
 // ones receive the feed. The first of those decides every batch, and shares large
-// batches with the second, which is also its trained standby.
+// batches with the others, which are also its trained standbys.
 package client
 
 import (
@@ -23,10 +23,11 @@ const (
 	// DefaultBudget is the default time that a learner has to answer a batch.
 	DefaultBudget = 2 * time.Millisecond
 
-	maxActiveLinks = 2
-	// minSplitRows is the smallest batch that two learners share. Below it, a second
+	// maxActiveLinks bounds the copies of one shard's feed.
+	maxActiveLinks = 4
+	// minSplitRows is the smallest part of a shared batch. Below it, another
 	// message costs more than the model's time that it saves.
-	minSplitRows = 512
+	minSplitRows = 128
 )
 
 // Config configures a Client.
@@ -93,9 +94,7 @@ func (c *Client) Propose(deadline time.Time, features []protocol.Features, propo
 		c.skipped.Add(uint64(len(features)))
 		return
 	}
-	if len(features) < minSplitRows {
-		links = links[:1]
-	}
+	links = links[:min(max(len(features)/minSplitRows, 1), len(links))]
 	rowsPerLink := (len(features) + len(links) - 1) / len(links)
 	for index, link := range links {
 		rows := features[index*rowsPerLink:]

@@ -125,19 +125,41 @@ func TestShardsPreferDifferentLearnersAndFailOver(t *testing.T) {
 }
 
 func TestLargeBatchIsSplitInOrder(t *testing.T) {
-	client, _ := startCluster(t, 3, Config{Budget: testTimeout})
-	for index, proposal := range proposeRows(client, 1001, testTimeout) {
-		require.Equal(t, [3]protocol.WorkerID{protocol.WorkerID(1 + index/501), protocol.WorkerID(index + 1)}, proposal.Workers)
+	client, _ := startCluster(t, maxActiveLinks+1, Config{Budget: testTimeout})
+	for rowCount, rowsPerLearner := range map[int]int{255: 255, 401: 134, 1001: 251} {
+		for index, proposal := range proposeRows(client, rowCount, testTimeout) {
+			require.Equal(t, [3]protocol.WorkerID{protocol.WorkerID(1 + index/rowsPerLearner), protocol.WorkerID(index + 1)}, proposal.Workers)
+		}
 	}
-	proposeRows(client, 2*learnerv1.MaxBatchRows+5, testTimeout)
-	assert.Equal(t, Statistics{Proposed: 1001 + 2*learnerv1.MaxBatchRows, Skipped: 5}, client.GetStatistics())
+	proposeRows(client, maxActiveLinks*learnerv1.MaxBatchRows+5, testTimeout)
+	assert.Equal(t, Statistics{Proposed: 255 + 401 + 1001 + maxActiveLinks*learnerv1.MaxBatchRows, Skipped: 5}, client.GetStatistics())
 }
 
 func TestFeedReachesTheActiveLearnersWithoutABatch(t *testing.T) {
-	client, learners := startCluster(t, 3, Config{})
+	client, learners := startCluster(t, maxActiveLinks+1, Config{})
 	client.Publish(protocol.Feed{Starts: make([]protocol.JobStart, 7)})
-	require.Eventually(t, func() bool { return learners[0].startCount.Load() == 7 && learners[1].startCount.Load() == 7 }, testTimeout, testPollInterval)
-	assert.Zero(t, learners[2].startCount.Load())
+	for _, learner := range learners[:maxActiveLinks] {
+		require.Eventually(t, func() bool { return learner.startCount.Load() == 7 }, testTimeout, testPollInterval)
+	}
+	assert.Zero(t, learners[maxActiveLinks].startCount.Load())
+}
+
+func TestLargeFeedFollowsTheNextBatch(t *testing.T) {
+	for startCount, expectedFeedCounts := range map[int][]int{1: {1}, flushFeedRows: {0, 1}} {
+		l := newLink(&Config{Logger: slog.New(slog.DiscardHandler)}, "")
+		l.setConnected(true)
+		l.submitBatch(make([]protocol.Features, 1))
+		<-l.wakeUp
+		l.takeUnsent()
+		l.queueFeed(protocol.Feed{Starts: make([]protocol.JobStart, startCount)})
+		require.Empty(t, l.wakeUp)
+		l.submitBatch(make([]protocol.Features, 1))
+		var feedCounts []int
+		for _, unsent := range l.takeUnsent() {
+			feedCounts = append(feedCounts, len(unsent.feeds))
+		}
+		assert.Equal(t, expectedFeedCounts, feedCounts)
+	}
 }
 
 func TestMalformedResponsesAreDiscarded(t *testing.T) {

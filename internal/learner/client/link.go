@@ -17,8 +17,8 @@ const (
 	// maxQueuedFeedRows bounds the unsent feed of one learner. At under 100 encoded
 	// bytes a row, a message stays below learnerv1.MaxRequestBytes.
 	maxQueuedFeedRows = 128 << 10
-	// flushFeedRows sends a feed of that size at once. A batch or probe that carried a
-	// larger one would spend its time budget on it.
+	// A feed of flushFeedRows gets a message of its own, because a batch or probe that carried it would spend its time
+	// budget on it. That message is sent at once or, while batches are sent, behind the next one.
 	flushFeedRows = 256
 	// probeTimeout is the time after which an unanswered batch no longer delays the next probe.
 	probeTimeout = 500 * time.Millisecond
@@ -28,6 +28,7 @@ const (
 type batch struct {
 	sequence    uint64
 	features    *learnerv1.Features
+	feeds       []protocol.Feed // set and read by the sender
 	rowCount    int
 	isProbe     bool
 	submittedAt time.Time
@@ -57,6 +58,8 @@ type link struct {
 	unsent       []*batch
 	feeds        []protocol.Feed
 	feedRowCount int
+	// expectsBatch is set by a batch, and cleared at each flushInterval.
+	expectsBatch bool
 }
 
 func newLink(config *Config, address string) *link {
@@ -89,6 +92,7 @@ func (l *link) submitBatch(rows []protocol.Features) *batch {
 		l.breaker.recordBatch(now, false)
 		return nil
 	}
+	l.expectsBatch = true
 	l.probeRows = append(l.probeRows[:0], rows[:min(len(rows), minRowLimit)]...)
 	return l.addBatchLocked(now, features, false)
 }
@@ -97,7 +101,7 @@ func (l *link) submitBatch(rows []protocol.Features) *batch {
 func (l *link) submitProbe(now time.Time) {
 	l.mutex.Lock()
 	defer l.unlock()
-	if !l.breaker.shouldProbe(now) || len(l.unsent) > 0 {
+	if l.expectsBatch = false; !l.breaker.shouldProbe(now) || len(l.unsent) > 0 {
 		return
 	}
 	if len(l.open) > 0 {
@@ -202,17 +206,22 @@ func (l *link) queueFeed(feed protocol.Feed) {
 		l.feeds, l.feedRowCount = nil, 0
 	}
 	l.feeds, l.feedRowCount = append(l.feeds, feed), l.feedRowCount+rowCount
-	if l.feedRowCount >= flushFeedRows {
+	if l.feedRowCount >= flushFeedRows && !l.expectsBatch {
 		l.wakeSender()
 	}
 }
 
-func (l *link) takeUnsent() (batches []*batch, feeds []protocol.Feed) {
+// takeUnsent returns the messages to send. A batch with sequence 0 carries only feeds.
+func (l *link) takeUnsent() (batches []*batch) {
 	l.mutex.Lock()
 	defer l.unlock()
-	batches, feeds = l.unsent, l.feeds
+	if batches = l.unsent; len(batches) > 0 && l.feedRowCount < flushFeedRows {
+		batches[0].feeds = l.feeds
+	} else if len(l.feeds) > 0 {
+		batches = append(batches, &batch{feeds: l.feeds})
+	}
 	l.unsent, l.feeds, l.feedRowCount = nil, nil, 0
-	return batches, feeds
+	return batches
 }
 
 // getOpenCause returns why the breaker is open, or nil if it is closed.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -91,18 +92,15 @@ func (l *link) sendRequests(ctx context.Context, stream adviseStream) {
 		case <-ticker.C:
 			l.submitProbe(time.Now())
 		}
-		batches, feeds := l.takeUnsent()
-		if len(batches) == 0 && len(feeds) > 0 {
-			batches = []*batch{{}} // sequence 0 carries only the feeds
-		}
-		for _, unsent := range batches {
+		for _, unsent := range l.takeUnsent() {
 			request := &learnerv1.AdviseRequest{
 				Sequence: unsent.sequence, Shard: uint32(l.config.Shard), Features: unsent.features, Probe: unsent.isProbe,
-				Feeds: wire.EncodeFeeds(feeds),
+				Feeds: wire.EncodeFeeds(unsent.feeds),
 			}
-			if feeds = nil; stream.Send(request) != nil {
+			if stream.Send(request) != nil {
 				return
 			}
+			runtime.Gosched() // gRPC's writer then runs on this thread, and waits for no other to wake up
 		}
 	}
 }

@@ -96,10 +96,10 @@ func TestLongRequestIsNotAHang(t *testing.T) {
 				defer f.mutex.Unlock()
 				return f.host.GetHealth(f.backend.worker) != protocol.WorkerHealthy
 			}, 3*config.ProbeTimeout/2, 5*time.Millisecond)
+			require.Equal(t, test.slots > 1, server.probes.Load() > 0, "a probe needs a free slot")
 			close(server.release)
 			result, _ := f.waitForResult(id)
 			require.True(t, result.Outcome.Billed)
-			require.Equal(t, test.slots > 1, server.probes.Load() > 0, "a probe needs a free slot")
 		})
 	}
 }
