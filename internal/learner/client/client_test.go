@@ -131,8 +131,8 @@ func TestLargeBatchIsSplitInOrder(t *testing.T) {
 			require.Equal(t, [3]protocol.WorkerID{protocol.WorkerID(1 + index/rowsPerLearner), protocol.WorkerID(index + 1)}, proposal.Workers)
 		}
 	}
-	proposeRows(client, maxActiveLinks*learnerv1.MaxBatchRows+5, testTimeout)
-	assert.Equal(t, Statistics{Proposed: 255 + 401 + 1001 + maxActiveLinks*learnerv1.MaxBatchRows, Skipped: 5}, client.GetStatistics())
+	proposeRows(client, maxActiveLinks*learnerv1.MaxBatchRows+4, testTimeout)
+	assert.Equal(t, Statistics{Proposed: 255 + 401 + 1001 + maxActiveLinks*learnerv1.MaxBatchRows, Skipped: 4}, client.GetStatistics())
 }
 
 func TestFeedReachesTheActiveLearnersWithoutABatch(t *testing.T) {

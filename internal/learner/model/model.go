@@ -19,8 +19,8 @@ const (
 	// workerRetention is how long the parameters of a worker outlive its last listing.
 	workerRetention = 10 * time.Minute
 	// maxTrainedCompletions bounds the time for which one feed keeps the learner from answering.
-	// A leader sends so large a feed only at over 6,000 requests/s, where a sample is enough.
-	maxTrainedCompletions = 128
+	// A leader sends so large a feed only at over 200,000 requests/s, where a sample is enough.
+	maxTrainedCompletions = 512
 )
 
 // Model advises one shard. It is not safe for concurrent use.
