@@ -76,13 +76,13 @@ type sdkFixture struct {
 }
 
 func startSDKFixture(t *testing.T) *sdkFixture {
-	// The learner's refusals are followed whenever no slot is idle.
-	fixture := &sdkFixture{startDev(t, t.TempDir(), "--workers", "1", "--service-time-ms", "10", "--learner-fault", "refuse-all"),
+	// With a hung learner, a refusal means a full queue, and does not depend on an answer within the learner's budget.
+	fixture := &sdkFixture{startDev(t, t.TempDir(), "--workers", "1", "--service-time-ms", "10", "--learner-fault", "hang"),
 		&scriptedBackend{executions: map[string]int{}, released: make(chan struct{})}}
 	server := httptest.NewServer(fixture.backend)
 	t.Cleanup(server.Close)
 	startProcess(t, "worker", "--name", "scripted", "--model", "scripted", "--slots", "1", "--capacity-rps", "10", "--backend", server.URL, "--stall-timeout", "1m",
-		"--credentials", filepath.Join(fixture.directory, "worker-1", "credentials"), "--guards", fixture.file.FindNode("guard-1").Address, "--listen", "127.0.0.1:0")
+		"--shutdown-timeout", "1s", "--credentials", filepath.Join(fixture.directory, "worker-1", "credentials"), "--guards", fixture.file.FindNode("guard-1").Address, "--listen", "127.0.0.1:0")
 	fixture.waitForStatus(func(status admin.Status) bool {
 		return slices.ContainsFunc(status.Models, func(model admin.ModelStatus) bool { return model.Name == "scripted" && model.LiveWorkers == 1 })
 	})
