@@ -6,17 +6,25 @@ VERSION ?= $(shell git describe --tags --always --dirty)
 FUZZ_TIME ?= 10s
 TIMED_PACKAGES = $(shell go list ./test/...)
 OTHER_PACKAGES = $(filter-out $(TIMED_PACKAGES),$(shell go list ./...))
+# The packages that share memory between goroutines. The gateway's tests also run guards, workers and a learner.
+RACE_PACKAGES ?= $(addprefix ./internal/,eventloop gateway gateway/httpserver guard learner learner/client replication transport wal worker worker/backend)
+# Several packages start whole clusters, so each package that runs at once gets four cores.
+PACKAGE_PARALLELISM = $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 3) / 4 ))
 
-.PHONY: build test fuzz lint release clean
+.PHONY: build test race fuzz lint release clean
 
 build:
 	go build -o bin/floorguard ./cmd/floorguard
 
-# Several packages start whole clusters, so each package that runs at once gets four cores.
 # The packages under test/ check time limits of real processes, so they run alone.
 test:
-	@go test -p $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 3) / 4 )) -timeout 10m $(OTHER_PACKAGES)
+	@go test -p $(PACKAGE_PARALLELISM) -timeout 10m $(OTHER_PACKAGES)
 	go test -p 1 -timeout 10m $(TIMED_PACKAGES)
+
+# A race in a node that a test started does not fail that test, so every process writes its reports to one directory.
+race:
+	@reports=$$(mktemp -d); GORACE="log_path=$$reports/race" go test -race -count 1 -p $(PACKAGE_PARALLELISM) -timeout 10m $(RACE_PACKAGES); \
+		status=$$?; find "$$reports" -type f -exec cat {} +; rmdir "$$reports" && exit $$status
 
 # Runs each fuzz target for FUZZ_TIME.
 fuzz:
