@@ -127,17 +127,20 @@ func (s *RequestSize) Code(c *codec.Coder) {
 	codec.Uint(c, &s.MaxTokens)
 }
 
-// Watch restates a hold in a new session. It is answered with the current state.
+// Watch restates a hold in a new session. It is answered with the current state, unless the
+// ticket still has Assignment.
 type Watch struct {
-	Handle uint64
-	Ticket DecisionID
-	Key    RequestKey
+	Handle     uint64
+	Ticket     DecisionID
+	Assignment AssignmentID // of the last Update, or 0
+	Key        RequestKey
 }
 
 // Code implements codec.Codable.
 func (w *Watch) Code(c *codec.Coder) {
 	codec.Uint(c, &w.Handle)
 	codec.Uint(c, &w.Ticket)
+	codec.Uint(c, &w.Assignment)
 	codec.Array(c, w.Key[:])
 }
 

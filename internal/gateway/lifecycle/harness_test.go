@@ -143,7 +143,11 @@ func (h *harness) update(request *Request, update protocol.Update) {
 }
 
 func (h *harness) assign(request *Request, worker protocol.WorkerID, assignment protocol.AssignmentID) {
-	h.update(request, protocol.Update{State: protocol.StateAssigned, Worker: worker, Assignment: protocol.Assignment{ID: assignment}})
+	update := protocol.Update{State: protocol.StateAssigned, Worker: worker, Assignment: protocol.Assignment{ID: assignment}}
+	if request.Attempt.Tenant == assuredTenant {
+		update.Class = protocol.Assured
+	}
+	h.update(request, update)
 }
 
 func newRequest(tenant protocol.TenantID) *Request {

@@ -122,3 +122,18 @@ func (h *harness) takeAttemptHandles() (handles []uint64) {
 	}
 	return handles
 }
+
+func TestBestEffortHoldsAreRestatedAfterTheFirstReply(t *testing.T) {
+	h := newHarness(t, 1, RouteDirect)
+	bestEffort, assured := h.submit(newRequest(bestEffortTenant)), h.submit(newRequest(assuredTenant))
+	h.update(bestEffort, protocol.Update{State: protocol.StateQueued, Class: protocol.BestEffort})
+	h.update(assured, protocol.Update{State: protocol.StateAssigned, Class: protocol.Assured, Worker: 1, Assignment: protocol.Assignment{ID: 9}})
+	h.takeItems()
+	h.currentLeader = protocol.Leader{Term: 2, Member: 2}
+	h.sendPong(h.guards[1], 0)
+	h.runFor(2 * time.Millisecond)
+	require.Len(t, h.batches, 2)
+	assert.Equal(t, []protocol.Watch{{Handle: assured.Attempt.Handle, Ticket: 50, Assignment: 9, Key: assured.getKey()}}, h.batches[0].Watches)
+	assert.Equal(t, []protocol.Watch{{Handle: bestEffort.Attempt.Handle, Ticket: 50, Key: bestEffort.getKey()}}, h.batches[1].Watches)
+	assert.Equal(t, []bool{false, true}, []bool{h.batches[0].Synchronized, h.batches[1].Synchronized})
+}

@@ -36,6 +36,9 @@ type session struct {
 	// sentCount and replyCount are the next sequence numbers in each direction.
 	sentCount, replyCount uint64
 	synchronized          bool
+	// hasDeferredHolds says that the holds of best-effort tickets are not yet restated. They wait for the first
+	// reply, so that they follow the assured requests of all gateways in the leader's queue.
+	hasDeferredHolds bool
 	// needsBatch makes the next flush send a batch, even an empty one.
 	needsBatch    bool
 	lastSentAt    time.Duration
@@ -104,11 +107,29 @@ func (m *Machine) openSession(s *session, route *Guard) {
 	s.route, s.sentCount, s.replyCount, s.synchronized, s.needsBatch = route, 0, 0, false, true
 	s.epoch++
 	m.statistics.Sessions++
+	s.hasDeferredHolds = false
 	for request := s.first; request != nil; request = request.next {
-		m.restateRequest(request)
+		if request.isBestEffortHold() {
+			s.hasDeferredHolds = true
+		} else {
+			m.restateRequest(request)
+		}
 	}
 	s.pending.counts = append(s.pending.counts, s.counter.unacknowledged...)
 	m.hasPendingItems, m.nextFlush = true, min(m.nextFlush, m.now)
+}
+
+func (r *Request) isBestEffortHold() bool {
+	return r.phase == phaseHolding && r.Status.Class == protocol.BestEffort
+}
+
+func (m *Machine) restateDeferredHolds(s *session) {
+	for request := s.first; request != nil; request = request.next {
+		if request.isBestEffortHold() {
+			m.restateRequest(request)
+		}
+	}
+	s.hasDeferredHolds, m.nextFlush = false, min(m.nextFlush, m.now)
 }
 
 // HandleReply takes a shard leader's batch, from any guard.
@@ -143,6 +164,9 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 		s.unacknowledged = append(s.unacknowledged[:0], s.unacknowledged[acknowledged:]...)
 	}
 	s.counter.acknowledge(reply.CountedThrough)
+	if s.hasDeferredHolds {
+		m.restateDeferredHolds(s)
+	}
 	for index := range reply.Updates {
 		m.handleUpdate(s, &reply.Updates[index])
 	}
@@ -278,7 +302,7 @@ func (m *Machine) sendBatch(s *session) {
 		room -= 1 + len(pending.counts[count].Shed)
 	}
 	batch.Counts = takeItems(&pending.counts, &count)
-	s.synchronized, s.needsBatch = s.synchronized || !s.hasSendableItems() && len(pending.bestEffort) == 0, false
+	s.synchronized, s.needsBatch = s.synchronized || !s.hasSendableItems() && len(pending.bestEffort) == 0 && !s.hasDeferredHolds, false
 	batch.Synchronized = s.synchronized
 	m.output.SendToGuard(s.route, protocol.FrameShardRequest, batch)
 	s.sentCount, s.lastSentAt, s.unacknowledged = s.sentCount+1, m.now, append(s.unacknowledged, m.uptime)

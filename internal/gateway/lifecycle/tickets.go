@@ -82,7 +82,8 @@ func (m *Machine) restateRequest(request *Request) {
 	s := request.session
 	switch {
 	case request.phase == phaseHolding:
-		enqueue(m, s, &s.pending.watches, protocol.Watch{Handle: request.Attempt.Handle, Ticket: request.Status.Decision, Key: request.getKey()})
+		enqueue(m, s, &s.pending.watches, protocol.Watch{Handle: request.Attempt.Handle, Ticket: request.Status.Decision,
+			Assignment: request.call.assignment, Key: request.getKey()})
 		if request.call.hasReport {
 			enqueue(m, s, &s.pending.reports, request.call.report)
 		}

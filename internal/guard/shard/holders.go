@@ -6,6 +6,7 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/admission"
 	"github.com/floorguard/floorguard/internal/guard/record"
 	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/requestid"
 )
 
 // holder is an attempt that has a ticket's body and waits for its outcome.
@@ -28,10 +29,10 @@ func (t *ticket) findHolder(from *session, handle uint64) int {
 	return slices.IndexFunc(t.holders, func(h holder) bool { return h.session == from && h.handle == handle })
 }
 
-// holdTicket makes an attempt a holder and tells it the ticket's state.
-func (l *Leader) holdTicket(from *session, handle uint64, open *ticket) {
+// addHolder makes an attempt a holder, and reports whether another attempt created the ticket.
+func (l *Leader) addHolder(from *session, handle uint64, open *ticket) (isDuplicate bool) {
 	state := l.getState(open)
-	isDuplicate := state.Gateway != from.reply.Gateway || state.Handle != handle
+	isDuplicate = state.Gateway != from.reply.Gateway || state.Handle != handle
 	if isDuplicate && !state.Shared {
 		l.output.selectGateway(from)
 		l.log(&record.Attach{Ticket: state.ID})
@@ -41,10 +42,25 @@ func (l *Leader) holdTicket(from *session, handle uint64, open *ticket) {
 	} else {
 		open.holders = append(open.holders, holder{session: from, epoch: from.reply.Epoch, handle: handle})
 	}
+	return isDuplicate
+}
+
+// holdTicket makes an attempt a holder and tells it the ticket's state.
+func (l *Leader) holdTicket(from *session, handle uint64, open *ticket) {
+	isDuplicate := l.addHolder(from, handle, open)
 	update := l.addUpdate(from, handle)
 	l.describeOpen(update, open)
 	update.Replayed = isDuplicate
 	l.reviewTicket(open)
+}
+
+// handleWatch restores a hold. After an election most tickets are as their gateways know them, and need no update.
+func (l *Leader) handleWatch(from *session, watch *protocol.Watch, archived *requestid.Entry) {
+	if open := l.findTicket(watch.Ticket); open != nil && watch.Assignment != 0 && watch.Assignment == open.assignment {
+		l.addHolder(from, watch.Handle, open)
+	} else {
+		l.resumeHold(from, watch.Handle, watch.Ticket, l.admitter.FindPrior(watch.Key, archived))
+	}
 }
 
 // resumeHold answers an attempt that held the given ticket in an earlier session.

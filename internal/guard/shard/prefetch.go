@@ -32,6 +32,17 @@ func (l *Leader) prefetchRequests(later []*Request) {
 	}
 }
 
+func (l *Leader) prefetchWatches(later []protocol.Watch) {
+	if len(later) > 8 {
+		l.ledger.PrefetchSlot(later[8].Ticket)
+	}
+	if len(later) > 4 {
+		if slot, found := l.ledger.PrefetchTicket(later[4].Ticket); found {
+			prefetch.Value(&l.getTicket(slot).supervision)
+		}
+	}
+}
+
 func (l *Leader) prefetchReports(later []*protocol.Report) {
 	if len(later) > 16 {
 		prefetch.Value(later[16])

@@ -35,3 +35,19 @@ func TestBusyShardAdmitsOnlyFloorsJustAfterAnElection(t *testing.T) {
 		require.Zero(t, f.shedFor)
 	}
 }
+
+func TestWatchIsAnsweredOnlyIfTheAssignmentDiffers(t *testing.T) {
+	for _, isCurrent := range []bool{true, false} {
+		f := newFixture(t, shard.DefaultGenerationSize)
+		ticket := f.admit(1, "a")
+		f.elect()
+		watch := protocol.Watch{Handle: ticket.Handle, Ticket: ticket.Decision, Assignment: ticket.Assignment.ID, Key: protocol.NewRequestKey(1, []byte("a"))}
+		if !isCurrent {
+			watch.Assignment++
+		}
+		require.Equal(t, isCurrent, len(f.send(1, request{Watches: []protocol.Watch{watch}})) == 0)
+		updates := f.send(1, request{Reports: []protocol.Report{{Handle: ticket.Handle, Ticket: ticket.Decision, Assignment: ticket.Assignment.ID}}})
+		require.Len(t, updates, 1)
+		require.Equal(t, protocol.StateClosed, updates[0].State)
+	}
+}

@@ -106,8 +106,9 @@ func (l *Leader) handleSection(batch *Batch, start, end int, isUsable bool) {
 // handleHolds handles the part of a request that concerns existing tickets.
 func (l *Leader) handleHolds(from *session, request *Request, batch *Batch, offset itemOffset) {
 	from.decidedBelow = request.DecidedBelow
-	for index, watch := range request.Watches {
-		l.resumeHold(from, watch.Handle, watch.Ticket, l.admitter.FindPrior(watch.Key, &batch.Archived[offset.lookup+index]))
+	for index := range request.Watches {
+		l.prefetchWatches(request.Watches[index:])
+		l.handleWatch(from, &request.Watches[index], &batch.Archived[offset.lookup+index])
 	}
 	for index := range request.Reports {
 		l.prefetchReports(batch.reports[offset.report+index:])
