@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"flag"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -12,22 +11,104 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var recordDirectory = flag.String("record-dir", "", "keep the record in this directory")
+var (
+	recordDirectory    = flag.String("record-dir", "", "keep the record and the nodes' logs in this directory")
+	shardCount         = flag.Int("shards", 2, "number of shards")
+	isLong             = flag.Bool("long", false, "also run TestPromisesUnderMaintenance")
+	loadScale          = flag.Int("scale", 1, "multiplier of every rate and slot count")
+	hasProductLimits   = flag.Bool("product-limits", false, "use the command's time limits, which need an idle machine")
+	learnerTrialCount  = flag.Int("learner-trials", 0, "trials of each learner fault in TestLearnerBudget; 0 skips it")
+	learnerTrialTime   = flag.Duration("learner-trial-time", 150*time.Millisecond, "duration of each fault in TestLearnerBudget")
+	learnerFaults      = flag.String("learner-faults", "none mislabel=0.3 refuse-all hotspot garbage hang kill pause delay=1ms delay=3ms delay=500ms", "faults of TestLearnerBudget")
+	guardLearnerBudget = flag.Duration("learner-budget", learnerBudget, "the guards' --learner-budget; a larger one must violate P8")
+)
 
-// TestPromisesUnderFaults runs the whole check on one machine. Its time limits allow for a loaded
-// 2-core machine; the command's defaults are the product's.
+var allGuards = []string{"guard-1", "guard-2", "guard-3"}
+
+// TestPromisesUnderFaults runs the whole check on one machine.
 func TestPromisesUnderFaults(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a cluster")
 	}
+	record, result := runCheck(t, func(c *localCluster) {
+		c.injectFault("pause", time.Second, "learner")
+		c.injectFault("kill", time.Second, "guard-1")
+		c.injectFault("pause", time.Second, "guard-2")
+		c.injectFault("wipe", time.Second, "guard-3")
+		c.injectFault("drain", 1500*time.Millisecond, "spare-4")
+		c.injectFault("bit-flip */hot/*", 0, "guard-1")
+		c.injectFault("kill", time.Second, "gateway-1")
+		c.injectFault("pause", 2*time.Second, "spare-1")
+		c.injectFault("kill", 6*time.Second, "exact-1")
+		c.injectFault("kill", 3500*time.Millisecond, allGuards...)
+		c.injectFault("clock-offset=5s", 3*time.Second, allGuards...)
+		c.replaceGuard("guard-1", "guard-4")
+	})
+	t.Run("EveryRuleCanFail", func(t *testing.T) { checkMutations(t, record, result) })
+}
+
+// TestPromisesUnderMaintenance damages each kind of file, steps all guards' clocks both ways, and runs the operator's procedures.
+func TestPromisesUnderMaintenance(t *testing.T) {
+	if !*isLong {
+		t.Skip("needs -long")
+	}
+	runCheck(t, func(c *localCluster) {
+		c.injectFault("clock-offset=-5s", 8*time.Second, allGuards...)
+		c.backUpDisk("guard-2")
+		c.injectFault("term", 2*time.Second, "spare-3")
+		c.injectFault("term", time.Second, "gateway-3")
+		c.injectFault("pause", 6*time.Second, "gateway-2")
+		c.injectFault("old-disk", 0, "guard-2")
+		// Each damaged guard is needed for the majority during the next fault.
+		for patternIndex, pattern := range []string{"*/hot/*", "*/sealed/*.seg", "*/sealed/head", "*/snapshots/*", "*/identity", "*-ids/current/*.run", "*-ids/current/manifest"} {
+			for i, action := range []string{"bit-flip", "truncate", "delete"} {
+				c.injectFault(action+" "+pattern, 0, allGuards[(patternIndex+i)%3])
+				c.waitForSuccess("audit", "verify") // Sealed segments are fetched in the background.
+				time.Sleep(time.Second)
+			}
+		}
+		for _, name := range allGuards {
+			c.recordFault("bit-flip in use", 3*time.Second, func() { c.damageDisk(name, "bit-flip *-ids/current/*.run") }, func() {}, name)
+			c.injectFault("term", 0, name)
+			time.Sleep(time.Second)
+		}
+		c.injectFault("clock-offset=5s", 6*time.Second, allGuards...)
+		c.injectFault("kill", 6*time.Second, "exact-1") // while cluster time slews back
+		c.recordFault("shard add", 0, func() { c.runCommand("shard", "add") }, c.waitUntilHealthy, "shards")
+		for _, name := range allGuards {
+			c.archiveAndPrune(name)
+		}
+		c.injectFault("wipe", 0, "guard-3")
+		c.replaceGuard("guard-1", "guard-4")
+		c.replaceGuard("guard-2", "guard-5")
+		c.injectFault("kill", 2*time.Second, "guard-3", "guard-4", "guard-5")
+		c.injectFault("kill", time.Second, "gateway-1")
+		c.injectFault("kill", time.Second, "spare-1")
+	})
+}
+
+// TestLearnerBudget measures P8 in many short faults. It is a measurement for an idle machine, so it runs only on request.
+func TestLearnerBudget(t *testing.T) {
+	if *learnerTrialCount == 0 {
+		t.Skip("needs -learner-trials")
+	}
+	runCheck(t, func(c *localCluster) {
+		c.runLearnerTrials(*learnerTrialCount, *learnerTrialTime, strings.Fields(*learnerFaults)...)
+	})
+}
+
+// runCheck starts a cluster, calls injectFaults under load, and requires that the record violates no rule.
+// Without -product-limits, its time limits allow for a loaded 2-core machine.
+func runCheck(t *testing.T, injectFaults func(*localCluster)) (*Record, *Result) {
 	directory := cmp.Or(*recordDirectory, t.TempDir())
 	backend, err := NewBackend(directory)
 	require.NoError(t, err)
-	server := httptest.NewServer(backend)
-	t.Cleanup(server.Close)
 	plan := &Plan{Deadline: 3 * time.Second, DecisionTimeout: 3 * time.Second, Tolerance: 500 * time.Millisecond, LearnerTolerance: 100 * time.Millisecond}
-	plan.SetScale(1)
-	cluster := startLocalCluster(t, plan, server.URL)
+	if *hasProductLimits {
+		plan = &Plan{Deadline: 300 * time.Millisecond, DecisionTimeout: time.Second, Tolerance: 100 * time.Millisecond}
+	}
+	plan.SetScale(*loadScale)
+	cluster := startLocalCluster(t, plan, backend)
 	require.NoError(t, Setup(t.Context(), plan, directory))
 
 	ctx, stopLoad := context.WithCancel(t.Context())
@@ -35,17 +116,11 @@ func TestPromisesUnderFaults(t *testing.T) {
 	loadResult := make(chan error, 1)
 	go func() { loadResult <- RunLoad(ctx, plan, directory, 1) }()
 	time.Sleep(time.Second)
-	cluster.injectFault(backend, "pause", time.Second, "learner")
-	cluster.injectFault(backend, "kill", time.Second, "guard-1")
-	cluster.injectFault(backend, "pause", time.Second, "guard-2")
-	cluster.injectFault(backend, "wipe", time.Second, "guard-3")
-	cluster.injectFault(backend, "kill", time.Second, "gateway-1")
-	cluster.injectFault(backend, "pause", 2*time.Second, "spare-1")
-	cluster.injectFault(backend, "kill", 6*time.Second, "exact-1")
-	cluster.injectFault(backend, "kill", 3500*time.Millisecond, "guard-1", "guard-2", "guard-3")
+	injectFaults(cluster)
 	time.Sleep(3 * time.Second)
 	stopLoad()
 	require.NoError(t, <-loadResult)
+	plan.AuditFlags = cluster.auditFlags
 	require.NoError(t, Collect(t.Context(), plan, directory))
 
 	record, err := ReadRecord(directory)
@@ -56,5 +131,5 @@ func TestPromisesUnderFaults(t *testing.T) {
 	result.WriteReport(&report)
 	t.Log("\n" + report.String())
 	require.Empty(t, result.GetViolatedRules())
-	t.Run("EveryRuleCanFail", func(t *testing.T) { checkMutations(t, record, result) })
+	return record, result
 }

@@ -47,6 +47,7 @@ type checker struct {
 	*Record
 	Result
 	faults        faultList
+	clock         clusterClock
 	tenants       map[string]Tenant
 	tickets       map[string]*ticket
 	refusals      map[string]*AuditRecord
@@ -56,7 +57,9 @@ type checker struct {
 }
 
 // Check verifies a record against every promise.
-func Check(record *Record) (*Result, error) {
+func Check(original *Record) (*Result, error) {
+	record := new(*original)
+	record.Audit = slices.Clone(record.Audit) // for convertAuditTimes
 	faults, err := parseFaults(record.FaultEvents)
 	if err != nil {
 		return nil, err
@@ -66,6 +69,8 @@ func Check(record *Record) (*Result, error) {
 		tickets: map[string]*ticket{}, refusals: map[string]*AuditRecord{}, histories: map[string]*history{}, assuredCounts: map[tenantWindow]int{},
 		offers: map[tenantWindow][]*Attempt{},
 	}
+	c.checkResumedExport()
+	c.convertAuditTimes()
 	c.indexRecord()
 	for i := range c.Attempts {
 		a := &c.Attempts[i]
@@ -82,6 +87,7 @@ func Check(record *Record) (*Result, error) {
 	c.checkShortfallReports()
 	c.checkWindows()
 	c.checkSlots()
+	c.checkWithdrawals()
 	c.checkSummary()
 	c.checkDeadlines()
 	c.checkLearnerBudget()
@@ -155,7 +161,7 @@ func (c *checker) indexRecord() {
 		h := c.getHistory(formatKey(a.Tenant, a.RequestID))
 		h.attempts = append(h.attempts, a)
 		if isOffer(a) {
-			c.offers[getArrivalWindow(a)] = append(c.offers[getArrivalWindow(a)], a)
+			c.offers[c.getArrivalWindow(a)] = append(c.offers[c.getArrivalWindow(a)], a)
 		}
 		c.Counts["attempts"]++
 		c.Counts["attempts: "+a.Kind]++

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -52,7 +53,7 @@ func (c *checker) checkFloor(a *Attempt) {
 	if bounds.isShortfall() {
 		c.expect("P2 no best-effort admission in a shortfall", a.Class != "best_effort", a)
 	}
-	firstWindow, lastWindow := a.Sent.Add(-c.Plan.Tolerance).Unix(), a.Finished.Add(c.Plan.Tolerance).Unix()
+	firstWindow, lastWindow := c.clock.getWindow(a.Sent.Add(-c.Plan.Tolerance)), c.clock.getWindow(a.Finished.Add(c.Plan.Tolerance))
 	if a.Window != 0 {
 		c.expect("P1 the window is the second of arrival", firstWindow <= a.Window && a.Window <= lastWindow, a)
 		firstWindow, lastWindow = a.Window, a.Window
@@ -83,7 +84,7 @@ func (c *checker) checkFloor(a *Attempt) {
 
 // getMaximumRank counts the tenant's attempts in a's window that the guard can have decided no later than a.
 func (c *checker) getMaximumRank(a *Attempt) (rank int) {
-	for _, other := range c.offers[getArrivalWindow(a)] {
+	for _, other := range c.offers[c.getArrivalWindow(a)] {
 		if other.Sent.Before(a.Finished) {
 			rank++
 		}
@@ -91,8 +92,8 @@ func (c *checker) getMaximumRank(a *Attempt) (rank int) {
 	return rank
 }
 
-func getArrivalWindow(a *Attempt) tenantWindow {
-	return tenantWindow{a.Tenant, cmp.Or(a.Window, a.Sent.Unix())}
+func (c *checker) getArrivalWindow(a *Attempt) tenantWindow {
+	return tenantWindow{a.Tenant, cmp.Or(a.Window, c.clock.getWindow(a.Sent))}
 }
 
 // checkShortfallReports compares status, metrics and the audit log with the fault record.
@@ -135,19 +136,18 @@ func (c *checker) checkWindows() {
 	}
 	modelCounts := map[modelWindow]int{}
 	for key, assuredCount := range c.assuredCounts {
-		tenant, start := c.tenants[key.tenant], time.Unix(key.window, 0)
+		tenant, start, end := c.tenants[key.tenant], c.clock.getWindowStart(key.window), c.clock.getWindowStart(key.window+1)
 		_, floor := c.getFloorBounds(key.tenant, key.window)
 		modelCounts[modelWindow{tenant.Model, key.window}] += assuredCount
 		c.expect("P9 no assured class without a contract", tenant.FloorRPS > 0, key.tenant, key.window)
 		c.expect("P3 assured admissions fit the floor (tenant-seconds)", assuredCount <= floor, key.tenant, key.window, assuredCount)
-		if bounds := c.getCapacityBounds(tenant.Model, start, start.Add(time.Second)); bounds.isShortfall() {
+		if bounds := c.getCapacityBounds(tenant.Model, start, end); bounds.isShortfall() {
 			reservation := (floor*bounds.maximum + bounds.floorSum - 1) / bounds.floorSum
 			c.expect("P3 assured admissions fit the pro rata reservation (tenant-seconds)", assuredCount <= reservation, key.tenant, key.window, assuredCount)
 		}
 	}
 	for key, assuredCount := range modelCounts {
-		start := time.Unix(key.window, 0)
-		capacity := c.getCapacityBounds(key.model, start, start.Add(time.Second)).maximum
+		capacity := c.getCapacityBounds(key.model, c.clock.getWindowStart(key.window), c.clock.getWindowStart(key.window+1)).maximum
 		c.expect("P3 a model's assured admissions fit its capacity (model-seconds)", assuredCount <= capacity, key.model, key.window, assuredCount, capacity)
 	}
 }
@@ -168,5 +168,16 @@ func (c *checker) checkSlots() {
 		}
 		c.expect("P3 no worker exceeds its slots", len(running) <= slotCounts[e.Worker], e, len(running), c.describeTime(e.Start))
 		c.expect("P9 a tenant's priority field does not reach the model server", e.Priority == 0, e)
+	}
+}
+
+// checkWithdrawals checks that a worker gets no ticket from the end of its drain or orderly shutdown until it is restored.
+func (c *checker) checkWithdrawals() {
+	for _, f := range c.faults {
+		if worker, isWithdrawn := strings.CutPrefix(f.nodes[0], WithdrawnPrefix); isWithdrawn {
+			c.expect("A drained or stopped worker gets no ticket (faults)", !slices.ContainsFunc(c.Audit, func(r AuditRecord) bool {
+				return r.Type == "assign" && r.Worker == worker && r.Time.After(f.effective.Add(c.Plan.Tolerance)) && r.Time.Before(f.undo.Add(-c.Plan.Tolerance))
+			}), f.kind, worker, f.effective)
+		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 )
 
 // findConformingTickets returns the assured tickets that the log marks conforming, and also those that fit
@@ -59,9 +58,13 @@ func (c *checker) checkDeadlines() {
 			}):
 			c.Counts["P7 not covered: on a faulty machine, or no majority"]++
 		default:
-			coveredCounts[a.Tenant]++
+			name := a.Tenant
+			if c.faults.mayAffect("learner", a.Sent, end) {
+				name += " in learner faults" // Counted apart, so that many such trials cannot dilute the other faults.
+			}
+			coveredCounts[name]++
 			if !isServed || end.Sub(a.Sent) > c.Plan.Deadline {
-				lateAttempts[a.Tenant] = append(lateAttempts[a.Tenant], a)
+				lateAttempts[name] = append(lateAttempts[name], a)
 				timeline, longestPhase := c.describeTimeline(a, end)
 				c.LateRequests = append(c.LateRequests, timeline)
 				c.Counts[fmt.Sprintf("P7 late after %s, longest phase %s", c.describeTime(end), longestPhase)]++
@@ -72,35 +75,5 @@ func (c *checker) checkDeadlines() {
 		late := lateAttempts[name]
 		c.Counts[fmt.Sprintf("P7 covered requests of %s (%d late)", name, len(late))] = coveredCount
 		c.expect("P7 99.9% of conforming requests meet the deadline (contracts)", 1000*len(late) <= coveredCount, name, len(late), coveredCount, late[:min(2, len(late))])
-	}
-}
-
-// checkLearnerBudget compares the median admission time during each learner fault with that of the rest of the run.
-func (c *checker) checkLearnerBudget() {
-	getMedian := func(isIncluded func(*Attempt) bool) (median time.Duration, count int) {
-		var durations []float64
-		for i := range c.Attempts {
-			if a := &c.Attempts[i]; a.Kind == kindNew && a.AdmissionMs > 0 && isIncluded(a) {
-				durations = append(durations, a.AdmissionMs)
-			}
-		}
-		if len(durations) == 0 {
-			return 0, 0
-		}
-		slices.Sort(durations)
-		return time.Duration(durations[len(durations)/2] * float64(time.Millisecond)), len(durations)
-	}
-	baseline, _ := getMedian(func(a *Attempt) bool { return !c.faults.mayAffect("learner", a.Sent, a.Finished) })
-	// Reported only: it shows whether a difference from the baseline is also there just before and after the faults.
-	adjacent, _ := getMedian(func(a *Attempt) bool {
-		return !c.faults.mayAffect("learner", a.Sent, a.Finished) && c.faults.mayAffect("learner", a.Sent.Add(-2*time.Second), a.Sent.Add(2*time.Second))
-	})
-	for _, f := range c.faults {
-		if !slices.Equal(f.nodes, []string{"learner"}) {
-			continue
-		}
-		median, count := getMedian(func(a *Attempt) bool { return a.Sent.After(f.begin) && a.Sent.Before(f.end) })
-		c.Counts[fmt.Sprintf("P8 admissions during learner %s (median %s, otherwise %s, adjacent %s)", f.kind, median, baseline, adjacent)] = count
-		c.expect("P8 a faulty learner adds at most its budget (faults)", count > 0 && median <= baseline+learnerBudget+c.Plan.LearnerTolerance, f.kind, median, baseline)
 	}
 }

@@ -23,6 +23,14 @@ func (c *checker) checkAnswer(a *Attempt) {
 	if isGatewayHealthy && isOffer(a) {
 		c.checkDecisionTime(a)
 	}
+	if a.Kind == kindRevokedKey {
+		c.expect("P9 a revoked key is refused within 1 s", a.Ticket == "" && (a.Code == "invalid_api_key" || a.Code == "guard_unavailable"), a)
+	} else if a.ExpectedCode != "invalid_api_key" {
+		c.expect("P9 a valid key is accepted", a.Code != "invalid_api_key", a)
+	}
+	if a.Kind == kindOversized {
+		c.expect("P1 an oversized request is best-effort", a.Class != "assured" && a.Code != "request_too_large", a)
+	}
 	// A gateway that sheds a request, or has no guard, answers without examining it.
 	isUnexamined := a.Ticket == "" && a.Refusal == "" && slices.Contains([]string{"guard_unavailable", "overloaded", "capacity_shortfall"}, a.Code)
 	if a.ExpectedCode != "" && !isUnexamined {

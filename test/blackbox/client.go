@@ -18,11 +18,11 @@ import (
 
 // request is one logical request. Every attempt at it has the same ID and body.
 type request struct {
-	tenant                 Tenant
-	id                     string
-	outputTokens           int
-	stream, async, abandon bool
-	expectedCode           string
+	tenant                     Tenant
+	id                         string
+	outputTokens, paddingBytes int
+	stream, async, abandon     bool
+	expectedCode               string
 }
 
 // client sends attempts and records each one.
@@ -41,8 +41,8 @@ func newClient(plan *Plan, attempts *lineWriter) *client {
 
 // postCompletion sends r to a gateway. The priority fields and the class header must grant nothing.
 func (c *client) postCompletion(kind string, r request, gatewayIndex int) Attempt {
-	body := fmt.Sprintf(`{"model":%q,"user":%q,"max_tokens":%d,"stream":%t,"priority":-9,"service_tier":"priority","messages":[{"role":"user","content":"é"}]}`,
-		r.tenant.Model, formatKey(r.tenant.Name, r.id), r.outputTokens, r.stream)
+	body := fmt.Sprintf(`{"model":%q,"user":%q,"max_tokens":%d,"stream":%t,"priority":-9,"service_tier":"priority","messages":[{"role":"user","content":"é%s"}]}`,
+		r.tenant.Model, formatKey(r.tenant.Name, r.id), r.outputTokens, r.stream, strings.Repeat("x", r.paddingBytes))
 	if r.expectedCode == "invalid_request" {
 		body = body[:len(body)-1]
 	}

@@ -1,14 +1,16 @@
 package blackbox
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -26,8 +28,13 @@ type localCluster struct {
 	t         *testing.T
 	directory string
 	plan      *Plan
+	backend   *Backend
 	nodes     map[string]*localNode
 	nextPort  int
+	// guardFlags are the flags that all guards share.
+	guardFlags string
+	faultCount int
+	auditFlags []string // the plan's AuditFlags once the load has ended
 }
 
 // allocateAddress returns a free address below the ephemeral port range, so that no connection takes it during a restart.
@@ -41,27 +48,28 @@ func (c *localCluster) allocateAddress() string {
 	}
 }
 
-func startLocalCluster(t *testing.T, plan *Plan, backendURL string) *localCluster {
-	c := &localCluster{t: t, directory: t.TempDir(), plan: plan, nodes: map[string]*localNode{}, nextPort: 12000 + os.Getpid()%100*40}
+func startLocalCluster(t *testing.T, plan *Plan, backend *Backend) *localCluster {
+	server := httptest.NewServer(backend)
+	t.Cleanup(server.Close)
+	c := &localCluster{t: t, directory: t.TempDir(), plan: plan, backend: backend, nodes: map[string]*localNode{}, nextPort: 12000 + os.Getpid()%100*40}
 	plan.Executable, plan.ClusterFile = filepath.Join(c.directory, "floorguard"), filepath.Join(c.directory, "cluster/cluster.json")
-	output, err := exec.Command("go", "build", "-o", plan.Executable, "../../cmd/floorguard").CombinedOutput()
-	require.NoError(t, err, string(output))
+	c.runProgram("go", "build", "-o", plan.Executable, "../../cmd/floorguard")
 
 	var guardAddresses, adminAddresses []string
-	initArguments := []string{"init", "--dir", filepath.Dir(plan.ClusterFile), "--shards", "2"}
+	initArguments := []string{"init", "--dir", filepath.Dir(plan.ClusterFile), "--shards", fmt.Sprint(*shardCount)}
 	for i := range 3 {
 		guardAddresses, adminAddresses = append(guardAddresses, c.allocateAddress()), append(adminAddresses, c.allocateAddress())
 		initArguments = append(initArguments, "--guard", fmt.Sprintf("guard-%d=%s,admin=%s", i+1, guardAddresses[i], adminAddresses[i]))
 	}
-	output, err = exec.Command(plan.Executable, initArguments...).CombinedOutput()
-	require.NoError(t, err, string(output))
+	c.runProgram(plan.Executable, initArguments...)
 
 	guards, learnerAddress := strings.Join(guardAddresses, ","), c.allocateAddress()
+	c.guardFlags = fmt.Sprintf("--peers %s --learners %s --learner-budget %s --request-ids-in-memory 1024 --segment-bytes 262144 --enable-fault-injection",
+		guards, learnerAddress, *guardLearnerBudget)
 	c.addNode("learner", "learner", "learner --enable-fault-injection --listen "+learnerAddress)
 	for i := range 3 {
 		name := fmt.Sprint("guard-", i+1)
-		c.addNode(name, name, fmt.Sprintf("guard --data-dir cluster/%s/data --listen %s --admin-listen %s --peers %s --learners %s --request-ids-in-memory 1024",
-			name, guardAddresses[i], adminAddresses[i], guards, learnerAddress))
+		c.addGuard(name, guardAddresses[i], adminAddresses[i])
 		plan.GuardOpsURLs = append(plan.GuardOpsURLs, c.nodes[name].opsURL)
 		address := c.allocateAddress()
 		c.addNode(fmt.Sprint("gateway-", i+1), "gateway", fmt.Sprintf("gateway --listen %s --guards %s --decision-timeout %s", address, guards, plan.DecisionTimeout))
@@ -69,12 +77,20 @@ func startLocalCluster(t *testing.T, plan *Plan, backendURL string) *localCluste
 	}
 	for _, worker := range plan.Workers {
 		c.addNode(worker.Name, "worker", fmt.Sprintf("worker --guards %s --backend %s --model %s --slots %d --capacity-rps %d --cancel-delay 500ms --health-interval 1s",
-			guards, backendURL, worker.Model, worker.Slots, worker.CapacityRPS))
+			guards, server.URL, worker.Model, worker.Slots, worker.CapacityRPS))
 	}
 	for name := range c.nodes {
 		c.waitUntilReady(name)
 	}
 	return c
+}
+
+func (c *localCluster) addGuard(name, address, adminAddress string) {
+	c.addNode(name, name, fmt.Sprintf("guard --data-dir %s --listen %s --admin-listen %s %s", c.getDataDirectory(name), address, adminAddress, c.guardFlags))
+}
+
+func (c *localCluster) getDataDirectory(name string) string {
+	return filepath.Join(c.directory, "cluster", name, "data")
 }
 
 func (c *localCluster) addNode(name, credentialsName, commandLine string) {
@@ -86,8 +102,10 @@ func (c *localCluster) addNode(name, credentialsName, commandLine string) {
 
 func (c *localCluster) startNode(name string) {
 	command := exec.Command(c.plan.Executable, c.nodes[name].arguments...)
-	command.Dir = c.directory
-	require.NoError(c.t, command.Start())
+	log, err := os.OpenFile(filepath.Join(cmp.Or(*recordDirectory, c.directory), name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	require.NoError(c.t, err)
+	command.Dir, command.Stderr = c.directory, log
+	require.NoError(c.t, errors.Join(command.Start(), log.Close()))
 	c.nodes[name].command = command
 	c.t.Cleanup(func() { killProcess(command) })
 }
@@ -103,43 +121,4 @@ func (c *localCluster) waitUntilReady(name string) {
 		response, err := http.Get(c.nodes[name].opsURL + "/readyz")
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	}, 30*time.Second, 50*time.Millisecond, "%s is not ready", name)
-}
-
-// injectFault applies kind (pause, kill or wipe) to the nodes for duration, and returns once they have recovered.
-func (c *localCluster) injectFault(backend *Backend, kind string, duration time.Duration, names ...string) {
-	id, recordedNames := fmt.Sprint(kind, names), names
-	if len(names) > 1 {
-		recordedNames = append([]string{NodeMajority}, names...)
-	}
-	backend.RecordFault(id, PhaseBegin, kind, recordedNames...)
-	for _, name := range names {
-		if kind == "pause" {
-			require.NoError(c.t, c.nodes[name].command.Process.Signal(syscall.SIGSTOP))
-		} else {
-			killProcess(c.nodes[name].command)
-		}
-		if kind == "wipe" {
-			require.NoError(c.t, os.RemoveAll(filepath.Join(c.directory, "cluster", name, "data")))
-		}
-	}
-	backend.RecordFault(id, PhaseEffective, kind)
-	time.Sleep(duration)
-	backend.RecordFault(id, PhaseUndo, kind)
-	for _, name := range names {
-		if kind == "pause" {
-			require.NoError(c.t, c.nodes[name].command.Process.Signal(syscall.SIGCONT))
-		} else {
-			c.startNode(name)
-		}
-	}
-	for _, name := range names {
-		c.waitUntilReady(name)
-	}
-	if strings.HasPrefix(names[0], "guard") {
-		require.Eventually(c.t, func() bool {
-			_, err := c.plan.runCommand(c.t.Context(), "status", "--check")
-			return err == nil
-		}, 30*time.Second, 100*time.Millisecond, "status --check fails after %s", id)
-	}
-	backend.RecordFault(id, PhaseEnd, kind)
 }

@@ -25,7 +25,7 @@ func Collect(ctx context.Context, plan *Plan, directory string) error {
 	summary := Summary{CommandErrors: map[string]string{}}
 	// An unacknowledged ticket may still be open; it must end within requestTimeout.
 	for deadline := time.Now().Add(requestTimeout); ; time.Sleep(500 * time.Millisecond) {
-		output, err := plan.runCommand(ctx, "usage", "--json", "--quiet")
+		output, err := plan.readAuditLog(ctx, "usage", "--json")
 		if err = errors.Join(err, json.Unmarshal(output, &summary)); err != nil {
 			return err
 		}
@@ -34,7 +34,7 @@ func Collect(ctx context.Context, plan *Plan, directory string) error {
 		}
 	}
 	var report struct{ Contracts []ContractReport }
-	output, err := plan.runCommand(ctx, "report", "--json", "--quiet")
+	output, err := plan.readAuditLog(ctx, "report", "--json")
 	if err = errors.Join(err, json.Unmarshal(output, &report)); err != nil {
 		return err
 	}
@@ -48,12 +48,12 @@ func Collect(ctx context.Context, plan *Plan, directory string) error {
 	}
 	for _, command := range []string{"verify", "replay"} {
 		summary.CommandErrors[command] = ""
-		if _, err := plan.runCommand(ctx, "audit", command, "--quiet"); err != nil {
+		if _, err := plan.readAuditLog(ctx, "audit", command); err != nil {
 			summary.CommandErrors[command] = err.Error()
 		}
 	}
-	export, err := plan.runCommand(ctx, "audit", "export", "--quiet")
-	return errors.Join(err, lookups.file.Close(), os.WriteFile(filepath.Join(directory, auditFile), export, 0o600), writeValue(directory, summaryFile, summary))
+	export, err := plan.readAuditLog(ctx, "audit", "export")
+	return errors.Join(err, plan.continueExport(ctx, directory), lookups.file.Close(), os.WriteFile(filepath.Join(directory, auditFile), export, 0o600), writeValue(directory, summaryFile, summary))
 }
 
 // lookUpTickets looks up each request ID that has an acknowledged ticket, once.

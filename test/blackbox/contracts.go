@@ -64,9 +64,9 @@ func (c *checker) getFloorBounds(tenant string, window int64) (minimum, maximum 
 	minimum, maximum = c.tenants[tenant].FloorRPS, c.tenants[tenant].FloorRPS
 	for _, change := range c.ContractChanges {
 		floor := change.Floors[tenant]
-		if change.Error == "" && window >= change.End.Add(contractChangeBound+c.Plan.Tolerance).Unix() {
+		if change.Error == "" && window >= c.clock.getWindow(change.End.Add(contractChangeBound+c.Plan.Tolerance)) {
 			minimum, maximum = floor, floor
-		} else if window > change.Start.Add(-c.Plan.Tolerance).Unix() {
+		} else if window > c.clock.getWindow(change.Start.Add(-c.Plan.Tolerance)) {
 			minimum, maximum = min(minimum, floor), max(maximum, floor)
 		}
 	}

@@ -17,6 +17,9 @@ const (
 // NodeMajority is listed among a fault's nodes when it leaves no reachable majority of guards.
 const NodeMajority = "majority"
 
+// WithdrawnPrefix precedes the name of a worker that is drained or gets SIGTERM. Such a fault exempts nothing.
+const WithdrawnPrefix = "withdrawn-"
+
 // Bounds that the promises state.
 const (
 	shortfallBound  = 2 * time.Second

@@ -23,7 +23,7 @@ type load struct {
 }
 
 // RunLoad offers the plan's workload until ctx ends, waits for the open attempts, and records them in directory.
-// If tenantNames are given, it runs only those tenants. The load that has the first tenant also polls the cluster and changes contracts.
+// If tenantNames are given, it runs only those tenants. The load that has the first tenant also polls the cluster, changes contracts and keys, and exports the audit log.
 func RunLoad(ctx context.Context, plan *Plan, directory string, seed uint64, tenantNames ...string) error {
 	attempts, attemptsError := createLineWriter(directory, attemptsFile)
 	samples, samplesError := createLineWriter(directory, samplesFile)
@@ -43,6 +43,12 @@ func RunLoad(ctx context.Context, plan *Plan, directory string, seed uint64, ten
 			l.group.Go(func() { l.pollShortfall(samples, "status", l.readStatusShortfall) })
 			l.group.Go(func() { l.pollShortfall(samples, "metrics", l.readMetricsShortfall) })
 			l.group.Go(func() { l.changeContracts(changes, directory) })
+			l.group.Go(l.sendPeriodicRequests)
+			l.group.Go(func() {
+				for l.waitFor(exportInterval) {
+					_ = plan.continueExport(ctx, directory) // It fails without a majority, and Collect completes it.
+				}
+			})
 		}
 	}
 	l.group.Go(func() { l.collectGarbage(offeredRPS) })

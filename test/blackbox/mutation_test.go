@@ -68,6 +68,11 @@ func deleteOneAuditRecord(recordType string) func(*Record) {
 var mutations = map[string]func(*Record){
 	"P1 each in-floor":                      addToFloor(1),
 	"P1 the window":                         mutateAttempts(func(a *Attempt) { a.Window += 60 }),
+	"P1 an oversized":                       mutateAttempts(func(a *Attempt) { a.Class = "assured" }),
+	"P6 a continued":                        func(r *Record) { r.ResumedAudit = r.ResumedAudit[:len(r.ResumedAudit)/2] },
+	"P9 a revoked":                          mutateAttempts(func(a *Attempt) { a.Code = "overloaded" }),
+	"P9 a valid":                            mutateAttempts(func(a *Attempt) { a.Code = "invalid_api_key" }),
+	"A drained":                             mutateAudit("assign", func(r *AuditRecord) { r.Worker = "spare-4" }),
 	"P2 no shortfall refusal":               mutateAttempts(func(a *Attempt) { a.Code = "capacity_shortfall" }),
 	"P2 no best-effort":                     mutateAttempts(func(a *Attempt) { a.Class = "best_effort" }),
 	"P2 the pro rata":                       mutateAudit("admit", func(r *AuditRecord) { r.Class = "best_effort" }),
@@ -110,7 +115,7 @@ var mutations = map[string]func(*Record){
 	"P6 report":                             func(r *Record) { r.Summary.Contracts = nil },
 	"P6 audit verify":                       func(r *Record) { r.Summary.CommandErrors = map[string]string{"verify": "exit status 1"} },
 	"P7":                                    func(r *Record) { r.Plan.Deadline = 30 * time.Millisecond },
-	"P8":                                    delayAdmissionsDuringFirstFault,
+	"P8":                                    delayAdmissionsFromFirstFault,
 	"P9 another tenant's":                   mutateAttempts(func(a *Attempt) { a.State = "running" }),
 	"P9 a response":                         mutateAttempts(func(a *Attempt) { a.Content = "other/r/1?" }),
 	"P9 only its owner":                     mutateAudit("outcome", func(r *AuditRecord) { r.State, r.Code = "failed", "cancelled" }),
@@ -124,9 +129,9 @@ var mutations = map[string]func(*Record){
 	"Best-effort tenants get ":              mutateAudit("outcome", func(r *AuditRecord) { r.Billed = false }),
 }
 
-func delayAdmissionsDuringFirstFault(r *Record) {
+func delayAdmissionsFromFirstFault(r *Record) {
 	mutateAttempts(func(a *Attempt) {
-		if a.Sent.Before(r.FaultEvents[3].Time) {
+		if a.Sent.After(r.FaultEvents[0].Time) {
 			a.AdmissionMs += 500
 		}
 	})(r)

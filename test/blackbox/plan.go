@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 )
@@ -45,6 +46,7 @@ type Plan struct {
 	Executable, ClusterFile string
 	GatewayURLs             []string // gateway-1, gateway-2, ...
 	GuardOpsURLs            []string
+	AuditFlags              []string // added to the commands that read the audit log, such as --archive after a prune
 	Tenants                 []Tenant
 	Workers                 []Worker
 	Deadline                time.Duration // of every contract
@@ -113,6 +115,11 @@ func (p *Plan) runCommand(ctx context.Context, arguments ...string) ([]byte, err
 		err = fmt.Errorf("floorguard %s: %w: %s %.2000s", strings.Join(arguments, " "), err, &stderr, output)
 	}
 	return output, err
+}
+
+// readAuditLog runs an operator command that reads the audit log.
+func (p *Plan) readAuditLog(ctx context.Context, arguments ...string) ([]byte, error) {
+	return p.runCommand(ctx, slices.Concat(arguments, []string{"--quiet"}, p.AuditFlags)...)
 }
 
 func formatKey(tenant, requestID string) string { return tenant + "/" + requestID }

@@ -16,15 +16,17 @@ import (
 
 // Files in a record directory. Each holds a sequence of JSON values.
 const (
-	planFile       = "plan.json"
-	attemptsFile   = "attempts.jsonl"
-	lookupsFile    = "final-lookups.jsonl"
-	samplesFile    = "samples.jsonl"
-	changesFile    = "contract-changes.jsonl"
-	executionsFile = "executions.jsonl"
-	faultsFile     = "faults.jsonl"
-	auditFile      = "audit.jsonl"
-	summaryFile    = "summary.json"
+	planFile         = "plan.json"
+	attemptsFile     = "attempts.jsonl"
+	lookupsFile      = "final-lookups.jsonl"
+	samplesFile      = "samples.jsonl"
+	changesFile      = "contract-changes.jsonl"
+	executionsFile   = "executions.jsonl"
+	faultsFile       = "faults.jsonl"
+	auditFile        = "audit.jsonl"
+	resumedAuditFile = "resumed-audit.jsonl"
+	cursorFile       = "cursor.json" // the last line of resumedAuditFile
+	summaryFile      = "summary.json"
 )
 
 // Attempt kinds.
@@ -37,6 +39,8 @@ const (
 	kindCancel      = "cancel"
 	kindCrossTenant = "cross_tenant" // a lookup or cancellation of another tenant's request ID
 	kindInvalid     = "invalid"
+	kindRevokedKey  = "revoked_key" // a request or lookup with a key whose revocation was acknowledged keyChangeBound earlier
+	kindOversized   = "oversized"   // a request over the contract's max_request_bytes
 )
 
 // Attempt is one HTTP exchange as the client saw it.
@@ -138,6 +142,7 @@ type Record struct {
 	Samples         []Sample
 	ContractChanges []ContractChange
 	Audit           []AuditRecord
+	ResumedAudit    []AuditRecord // exported in parts during the load
 	Summary         Summary
 }
 
@@ -149,7 +154,7 @@ func ReadRecord(directory string) (*Record, error) {
 		readLines(directory, attemptsFile, &r.Attempts), readLines(directory, lookupsFile, &r.Attempts),
 		readLines(directory, executionsFile, &r.Executions), readLines(directory, faultsFile, &r.FaultEvents),
 		readLines(directory, samplesFile, &r.Samples), readLines(directory, auditFile, &r.Audit),
-		readLines(directory, changesFile, &r.ContractChanges))
+		readLines(directory, changesFile, &r.ContractChanges), readLines(directory, resumedAuditFile, &r.ResumedAudit))
 	return &r, err
 }
 
