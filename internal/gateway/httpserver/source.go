@@ -26,8 +26,8 @@ func getSourceKey(address net.Addr) sourceKey {
 type source struct {
 	key             sourceKey
 	connectionCount int
+	isHeavy         bool
 	unreservedCount atomic.Int64
-	isHeavy         atomic.Bool
 }
 
 // sourceTable finds the heavy sources: those with many unreserved connections. Their new connections get
@@ -52,8 +52,8 @@ func (t *sourceTable) addConnection(key sourceKey, heavyThreshold int) *source {
 		t.all[key] = from
 	}
 	from.connectionCount++
-	if from.unreservedCount.Add(1) > int64(heavyThreshold) && !from.isHeavy.Load() && len(t.heavy) < maxHeavySources {
-		from.isHeavy.Store(true)
+	if from.unreservedCount.Add(1) > int64(heavyThreshold) && !from.isHeavy && len(t.heavy) < maxHeavySources {
+		from.isHeavy = true
 		t.heavy[key] = from
 		t.publishHeavySources()
 	}
@@ -64,7 +64,7 @@ func (t *sourceTable) removeConnection(from *source, isReserved bool) {
 	if !isReserved {
 		from.unreservedCount.Add(-1)
 	}
-	if from.connectionCount--; from.connectionCount == 0 && !from.isHeavy.Load() {
+	if from.connectionCount--; from.connectionCount == 0 && !from.isHeavy {
 		delete(t.all, from.key)
 	}
 }
@@ -74,7 +74,7 @@ func (t *sourceTable) releaseLightSources(heavyThreshold int) {
 	heavyCount := len(t.heavy)
 	for key, from := range t.heavy {
 		if from.unreservedCount.Load() <= int64(heavyThreshold/2) {
-			from.isHeavy.Store(false)
+			from.isHeavy = false
 			if delete(t.heavy, key); from.connectionCount == 0 {
 				delete(t.all, key)
 			}

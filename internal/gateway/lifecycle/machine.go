@@ -122,6 +122,9 @@ type Machine struct {
 	// targetDelay is the queueing delay in admission above which best-effort attempts are shed.
 	targetDelay time.Duration
 	shedHints   map[poolKey]shedHint
+	// delayedCount counts the best-effort requests that waited for targetDelay in their sockets, until delayedIntervalEnd.
+	delayedCount       int
+	delayedIntervalEnd time.Duration
 
 	lastCall    uint64
 	calls       handleTable

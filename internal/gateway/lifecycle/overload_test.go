@@ -106,6 +106,21 @@ func TestJitterShedsNothing(t *testing.T) {
 	}
 }
 
+func TestSocketBacklogShedsBestEffortAtOnce(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	for range 2 {
+		for range maxDelayedRequests {
+			h.submitAged(bestEffortTenant, 2*h.targetDelay)
+		}
+		h.submitAged(assuredTenant, 2*h.targetDelay)
+		h.submitAged(bestEffortTenant, h.targetDelay)
+		require.Empty(t, h.finished)
+		require.Equal(t, VerdictShed, h.submitAged(bestEffortTenant, 2*h.targetDelay).Verdict)
+		h.runFor(controlInterval)
+		h.finished = nil
+	}
+}
+
 func TestStallStopsBestEffortUntilItIsAnOutage(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	var queue []*Request

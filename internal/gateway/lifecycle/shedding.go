@@ -13,6 +13,9 @@ const (
 	// maxUnacknowledgedCounts limits the Counts that wait for a leader. Older ones
 	// are dropped, which reports show as incomplete windows.
 	maxUnacknowledgedCounts = 3600
+	// maxDelayedRequests best-effort requests in a controlInterval may have waited for the target delay in
+	// their sockets, so that a short stall of a lightly loaded gateway refuses nothing.
+	maxDelayedRequests = 16
 )
 
 type poolKey struct {
@@ -44,7 +47,20 @@ func (m *Machine) classifyAttempt(request *Request) (shed bool) {
 		request.Status.ShedFor = until - m.now
 		return true
 	}
-	return request.OverBudget || request.InputAge >= m.config.DecisionTimeout || !request.session.lane.enter(request)
+	return request.OverBudget || m.isBacklogged(request) || !request.session.lane.enter(request)
+}
+
+// isBacklogged reports whether a best-effort request waited in its socket behind so many others that it must be
+// shed. The lane's limit cannot see that queue: a gateway that reads too slowly has few undecided attempts.
+func (m *Machine) isBacklogged(request *Request) bool {
+	if request.InputAge <= m.targetDelay {
+		return false
+	}
+	if m.now >= m.delayedIntervalEnd {
+		m.delayedCount, m.delayedIntervalEnd = 0, m.now+controlInterval
+	}
+	m.delayedCount++
+	return m.delayedCount > maxDelayedRequests || request.InputAge >= m.config.DecisionTimeout
 }
 
 func (m *Machine) recordShedHint(request *Request, update *protocol.Update) {
