@@ -24,7 +24,7 @@ func newWorkerCommand() *cobra.Command {
 		Use:   "worker",
 		Short: "Run a worker: an agent with a model server or the simulator",
 		Example: "  floorguard worker --credentials worker-1 --guards 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000 \\\n" +
-			"    --listen 10.0.1.1:7100 --backend http://127.0.0.1:8000 --model llama --slots 16 --capacity-rps 20",
+			"    --listen 10.0.1.1:7200 --backend http://127.0.0.1:8000 --model llama --slots 16 --capacity-rps 20",
 	}
 	node, config, flags := addNodeFlags(command, pki.RoleWorker), worker.DefaultConfig(), command.Flags()
 	flags.StringVar(&config.Listen, "listen", config.Listen, "`address` for connections from gateways and guards")

@@ -128,9 +128,44 @@ func (p probe) getRank() int {
 	}
 }
 
-// probeGuards asks urls at once, and then any further guards that they name if none is the
-// leader. It omits the guards that do not host the group. With isQuick it returns soon after the leader's answer.
-func (s *Source) probeGuards(ctx context.Context, urls []string, group uint32, isQuick bool) []probe {
+// probeGuards asks the configured guards. Those may have been replaced, or be only some of the members, so it also asks the
+// members that they name, and keeps the better set of answers. It omits the guards that do not host the group. With isQuick
+// it returns soon after the leader's answer.
+func (s *Source) probeGuards(ctx context.Context, group uint32, isQuick bool) []probe {
+	probes := s.probeURLs(ctx, s.config.URLs, group, isQuick)
+	var members []string
+	for _, result := range probes {
+		for _, address := range result.AdminAddresses {
+			if !slices.Contains(members, "https://"+address) {
+				members = append(members, "https://"+address)
+			}
+		}
+	}
+	hasNewMember := slices.ContainsFunc(members, func(url string) bool { return !slices.Contains(s.config.URLs, url) })
+	if hasNewMember && (!hasLeader(probes) || !isQuick && countAnswers(probes) < len(members)) {
+		// The members' addresses may be unreachable from here, as behind a forwarded port.
+		if discovered := s.probeURLs(ctx, members, group, isQuick); hasLeader(discovered) || !hasLeader(probes) && countAnswers(discovered) >= countAnswers(probes) {
+			probes = discovered
+		}
+	}
+	return slices.DeleteFunc(probes, func(p probe) bool { return p.err == nil && !p.Hosted })
+}
+
+func hasLeader(probes []probe) bool {
+	return slices.ContainsFunc(probes, func(p probe) bool { return p.Index != 0 })
+}
+
+func countAnswers(probes []probe) (count int) {
+	for _, result := range probes {
+		if result.err == nil {
+			count++
+		}
+	}
+	return count
+}
+
+// probeURLs asks urls at once.
+func (s *Source) probeURLs(ctx context.Context, urls []string, group uint32, isQuick bool) []probe {
 	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	probes := make([]probe, len(urls))
@@ -145,20 +180,7 @@ func (s *Source) probeGuards(ctx context.Context, urls []string, group uint32, i
 		})
 	}
 	requests.Wait()
-	if len(urls) == len(s.config.URLs) {
-		for _, result := range probes {
-			if len(result.AdminAddresses) > len(urls) {
-				discovered := make([]string, len(result.AdminAddresses))
-				for position, address := range result.AdminAddresses {
-					discovered[position] = "https://" + address
-				}
-				if !slices.ContainsFunc(probes, func(p probe) bool { return p.Index != 0 }) || !isQuick {
-					return s.probeGuards(ctx, discovered, group, isQuick)
-				}
-			}
-		}
-	}
-	return slices.DeleteFunc(probes, func(p probe) bool { return p.err == nil && !p.Hosted })
+	return probes
 }
 
 // ListSegments implements audit.Source. The segments hold every entry that was committed before the call.
@@ -176,7 +198,7 @@ func (s *Source) ListSegments(ctx context.Context, group uint32) ([]audit.Segmen
 }
 
 func (s *Source) listSegmentsOnce(ctx context.Context, group uint32) ([]audit.Segment, error) {
-	probes := s.probeGuards(ctx, s.config.URLs, group, true)
+	probes := s.probeGuards(ctx, group, true)
 	slices.SortStableFunc(probes, func(a, b probe) int { return cmp.Compare(a.getRank(), b.getRank()) })
 	var through uint64
 	var failures []error
@@ -257,7 +279,7 @@ func (s *Source) readEntries(ctx context.Context, replicas *replicaList, group u
 
 // Verify implements audit.Source. Each replica verifies its own disk.
 func (s *Source) Verify(ctx context.Context, group uint32) ([]audit.Verification, error) {
-	probes := s.probeGuards(ctx, s.config.URLs, group, false)
+	probes := s.probeGuards(ctx, group, false)
 	results := make([]audit.Verification, len(probes))
 	var requests sync.WaitGroup
 	for position, result := range probes {

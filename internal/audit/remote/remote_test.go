@@ -19,6 +19,7 @@ import (
 	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/clusterfile"
 	"github.com/floorguard/floorguard/internal/pki/pkitest"
+	"github.com/floorguard/floorguard/internal/protocol"
 	"github.com/floorguard/floorguard/internal/replication"
 )
 
@@ -44,8 +45,8 @@ func writeHistory(t *testing.T, duration time.Duration) string {
 	return directory
 }
 
-func newGuard(t *testing.T, directory string, isLeader bool) http.Handler {
-	return remote.NewHandler(remote.HandlerConfig{DataDirectory: directory, GetCatalog: func() *catalog.Catalog { return &catalog.Catalog{} },
+func newGuard(t *testing.T, directory string, isLeader bool, members ...catalog.Member) http.Handler {
+	return remote.NewHandler(remote.HandlerConfig{DataDirectory: directory, GetCatalog: func() *catalog.Catalog { return &catalog.Catalog{Members: members} },
 		GetReplica: func(group uint32) remote.Replica {
 			segments, _ := audit.Directories{directory}.ListSegments(t.Context(), group)
 			if len(segments) == 0 {
@@ -150,4 +151,16 @@ func TestHandshakeWithAPausedGuardEnds(t *testing.T) {
 	config.Client.Timeout = time.Minute
 	_, err = config.Client.Get("https://" + listener.Addr().String())
 	require.ErrorContains(t, err, "TLS handshake timeout")
+}
+
+func TestFollowerLeadsToTheLeaderAfterGuardsWereReplaced(t *testing.T) {
+	directory := writeHistory(t, time.Second)
+	leader := httptest.NewTLSServer(newGuard(t, directory, true))
+	defer leader.Close()
+	follower := httptest.NewTLSServer(newGuard(t, directory, false, catalog.Member{AdminAddress: leader.Listener.Addr().String()}))
+	defer follower.Close()
+	source := remote.NewSource(remote.Config{URLs: []string{follower.URL}, Client: follower.Client(), LeaderTimeout: time.Nanosecond})
+	segments, err := source.ListSegments(t.Context(), protocol.ControlGroup)
+	require.NoError(t, err)
+	require.NotEmpty(t, segments)
 }
