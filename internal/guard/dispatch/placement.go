@@ -204,13 +204,13 @@ func (s *Scheduler) checkProposedWorkers(job *Job, tier setMask) (*worker, proto
 // sampleWorker is the baseline policy: the less loaded of two random workers of
 // tier, which is not empty. Each search starts in the gateway's subset and
 // continues past its end, so a busy gateway extends its subset contiguously.
-// If proposed is not nil, it prefers a worker of the same measured speed.
+// If proposed is not nil, it prefers a worker of the same measured speed. A large job follows the learner's preferences.
 func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best *worker) {
 	p := job.flow.pool
 	sampleCount := 2
-	isLarge := job.expected > 2*p.meanExecution
-	if proposed != nil && isLarge {
-		sampleCount = matchSampleCount
+	weight := s.getPreferenceWeight(job, tier)
+	if weight > 0 {
+		sampleCount = preferenceSampleCount
 	}
 	if job.priority == protocol.PriorityConforming && tier&(setClaimable|setBacklog) != 0 {
 		sampleCount = contendedSampleCount
@@ -237,8 +237,8 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best
 		if tier == setForeignIdle {
 			score = float32(w.assigned-w.slots) / (w.foreignLimit + 1)
 		}
-		if proposed != nil && isLarge {
-			score += largeMatchWeight * float32(max(w.logRatio-proposed.logRatio, 0))
+		if weight > 0 {
+			score += maxPreferenceScore / (1 + weight*w.preference/maxPreferenceScore)
 		} else if proposed != nil {
 			score += matchWeight * float32(math.Abs(w.logRatio-proposed.logRatio))
 		}

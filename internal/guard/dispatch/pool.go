@@ -50,6 +50,8 @@ type worker struct {
 	id          protocol.WorkerID
 	totals      poolTotals // its contribution to pool.totals
 	cancelDelay float64    // seconds; negative if jobs cannot be cancelled
+	// preference is the decayed count of the learner's proposals of this worker for large jobs.
+	preference float32
 	// demotedAt is when it last got a conforming job at PriorityBorrowed that may end by its deadline.
 	demotedAt protocol.Time
 
@@ -91,6 +93,7 @@ type pool struct {
 	// counts and longCounts are the assigned jobs, and those of lengthLong, by priority.
 	counts, longCounts [priorityCount]int32
 	queues
+	preferences
 
 	// From the catalog, in seconds and slots:
 	nominal       float64 // declared slots / declared capacity
@@ -319,6 +322,7 @@ func (p *pool) refresh(now protocol.Time) {
 	p.updateLimits()
 	p.updateReference()
 	p.resizeSubsets()
+	p.decayPreferences()
 	var usageSum, weightedSum float64
 	for _, f := range p.flows {
 		f.chargeUsage(now)

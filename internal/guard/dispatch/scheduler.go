@@ -109,6 +109,7 @@ func (s *Scheduler) prepareJob(now protocol.Time, job *Job) *pool {
 func (s *Scheduler) Submit(now protocol.Time, job *Job) Verdict {
 	p := s.prepareJob(now, job)
 	s.monitor.scoreProposal(job)
+	s.recordPreference(now, job)
 	// A job that arrives after its deadline would go first, and make others late too.
 	isLate := job.flow.deadline > 0 && getSecondsBetween(job.Arrival, now) > job.flow.deadline
 	if job.priority == protocol.PriorityConforming && (isLate || !job.flow.isWithinShare(job)) {

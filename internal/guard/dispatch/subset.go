@@ -28,11 +28,8 @@ const (
 	// minTransitOverlap is the pool.overlap from which a job on a full worker rarely waits.
 	minTransitOverlap = 0.5
 	// A proposed worker outside the subset is replaced by one of similar speed. matchWeight is the score for
-	// each unit of difference in logRatio. A job of over twice the mean execution time forms the latency tail:
-	// it gets matchSampleCount samples, and any faster worker will do.
-	matchWeight      = 4
-	largeMatchWeight = 16
-	matchSampleCount = 16
+	// each unit of difference in logRatio. Large jobs follow the learner's preferences instead.
+	matchWeight = 4
 )
 
 // subset is the workers that one gateway prefers, so that it has few connections and its requests share
@@ -113,7 +110,7 @@ func (s *Scheduler) chooseWorker(now protocol.Time, job *Job, tier setMask, over
 	if override == protocol.OverrideOutsideSubset && !s.monitor.fallback && tier&anyFree != 0 {
 		proposed = s.lookUpWorker(job.Proposal.Workers[0])
 	}
-	if w := job.flow.pool.findPackingWorker(now, job, tier); w != nil && (proposed == nil || math.Abs(w.logRatio-proposed.logRatio) < maxPackingDifference) {
+	if w := job.flow.pool.findPackingWorker(now, job, tier); w != nil && s.getPreferenceWeight(job, tier) == 0 && (proposed == nil || math.Abs(w.logRatio-proposed.logRatio) < maxPackingDifference) {
 		return w
 	}
 	return s.sampleWorker(job, tier, proposed)
