@@ -68,8 +68,7 @@ func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
 // isPermanent reports whether repeating the request cannot change its result.
 func isPermanent(err error) bool {
-	var failure *Error
-	if errors.As(err, &failure) {
+	if failure, isAnswer := errors.AsType[*Error](err); isAnswer {
 		return failure.StatusCode < http.StatusInternalServerError
 	}
 	return errors.As(err, new(x509.UnknownAuthorityError))

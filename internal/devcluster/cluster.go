@@ -86,9 +86,6 @@ func resolveOptions(options Options) (Options, error) {
 	return options, err
 }
 
-// GetDirectory returns the cluster's absolute directory.
-func (c *Cluster) GetDirectory() string { return c.options.Directory }
-
 // GetFilePath returns the absolute path of cluster.json.
 func (c *Cluster) GetFilePath() string {
 	return filepath.Join(c.options.Directory, clusterfile.FileName)

@@ -105,10 +105,6 @@ func (c *Conn) Serve(handle func(protocol.Frame, []byte) error) (err error) {
 // SetUrgent is eventloop.Socket.SetUrgent. The connection's Endpoint must have a Loop.
 func (c *Conn) SetUrgent() { c.socket.Conn.(*eventloop.Socket).SetUrgent() }
 
-// HasBufferedInput reports whether more input is already decrypted, so that a
-// reader can batch its work until it would block.
-func (c *Conn) HasBufferedInput() bool { return c.reader.Buffered() > 0 }
-
 // Raw is an encoded payload, for relaying a frame.
 type Raw []byte
 
