@@ -53,6 +53,7 @@ func newContractClassifier(c *cluster) func(*request) {
 		attempt := protocol.Attempt{Handle: uint64(r.Index) + 1, Tenant: r.Features.Tenant, Model: modelID, Arrival: r.Arrival,
 			Size: r.Features.Size, RequestID: binary.AppendUvarint(nil, uint64(r.Index))}
 		verdict := admitter.Decide(&attempt, admission.Prior{})
+		defer admitter.ClearUnlogged()
 		if r.Class, r.Conforming = verdict.Class, verdict.Conforming; r.Class == protocol.Assured {
 			apply(&record.Gateway{Incarnation: r.Gateway, DecidedBelow: attempt.Handle})
 			apply(&record.Decision{ID: state.LastDecision + 1, Attempt: attempt, Class: r.Class, Conforming: r.Conforming})
