@@ -25,14 +25,14 @@ func (x *slotIndex) clone() slotIndex { return slotIndex{slices.Clone(x.heads), 
 func (x *slotIndex) getHead(hash uint64) *int32 { return &x.heads[hash&uint64(len(x.heads)-1)] }
 
 // add inserts slot. One beyond the capacity requires that all lower slots are in use, since it indexes them again.
-func (x *slotIndex) add(slot int32, hashSlot func(int32) uint64) {
+func (x *slotIndex) add(hash uint64, slot int32, hashSlot func(int32) uint64) {
 	if int(slot) == len(x.next) {
 		*x = newSlotIndex(2 * len(x.next))
 		for lower := range slot {
 			x.insert(hashSlot(lower), lower)
 		}
 	}
-	x.insert(hashSlot(slot), slot)
+	x.insert(hash, slot)
 }
 
 func (x *slotIndex) insert(hash uint64, slot int32) {

@@ -58,6 +58,15 @@ func (l *Ledger) PrefetchTicket(id protocol.DecisionID) (int32, bool) {
 	return slot, slot != noSlot
 }
 
+// PrefetchNextSlots loads, and returns, the free slots that the next count tickets take.
+func (l *Ledger) PrefetchNextSlots(count int) []int32 {
+	slots := l.freeSlots[max(len(l.freeSlots)-count, 0):]
+	for _, slot := range slots {
+		l.prefetchChainedTicket(slot)
+	}
+	return slots
+}
+
 // PrefetchOutcome follows PrefetchTicket, and loads what closing the ticket changes.
 func (l *Ledger) PrefetchOutcome(slot int32) {
 	ticket := &l.tickets[slot]

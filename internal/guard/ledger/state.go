@@ -220,7 +220,8 @@ func (l *Ledger) ensureAccount(tenant protocol.TenantID, model protocol.ModelID)
 
 func (l *Ledger) insertAccount(account *Account) {
 	l.accounts = append(l.accounts, *account)
-	l.accountsByKey.add(int32(len(l.accounts)-1), func(index int32) uint64 { return hashAccount(l.accounts[index].Tenant, l.accounts[index].Model) })
+	l.accountsByKey.add(hashAccount(account.Tenant, account.Model), int32(len(l.accounts)-1),
+		func(index int32) uint64 { return hashAccount(l.accounts[index].Tenant, l.accounts[index].Model) })
 }
 
 func (l *Ledger) setPlans(plans catalog.Plans) {
@@ -256,8 +257,8 @@ func (l *Ledger) insertTicket(ticket *Ticket) {
 	} else {
 		l.tickets = append(l.tickets, *ticket)
 	}
-	l.slotsByID.add(slot, func(slot int32) uint64 { return uint64(l.tickets[slot].ID) })
-	l.slotsByKey.add(slot, func(slot int32) uint64 { return requestid.HashKey(&l.tickets[slot].Key) })
+	l.slotsByID.add(uint64(ticket.ID), slot, func(slot int32) uint64 { return uint64(l.tickets[slot].ID) })
+	l.slotsByKey.add(requestid.HashKey(&ticket.Key), slot, func(slot int32) uint64 { return requestid.HashKey(&l.tickets[slot].Key) })
 }
 
 func (l *Ledger) removeTicket(slot int32) {

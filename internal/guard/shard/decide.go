@@ -22,6 +22,7 @@ var noEntry requestid.Entry
 type candidate struct {
 	from     *session
 	attempt  *protocol.Attempt
+	key      *protocol.RequestKey
 	proposal *protocol.Proposal
 	contract *catalog.Contract // nil without one
 	job      *dispatch.Job     // nil if it is refused without asking the scheduler
@@ -60,7 +61,7 @@ func (l *Leader) tryAddCandidate(from *session, gateway *ledger.Gateway, batch *
 	}
 	added, standing := appendZero(&s.candidates), &verdict.Standing
 	added.from, added.gateway, added.attempt, added.proposal = from, from.reply.Gateway, attempt, &batch.Proposals[position]
-	added.cause, added.class, added.isConforming = verdict.Cause, verdict.Class, verdict.Conforming
+	added.key, added.cause, added.class, added.isConforming = &batch.attempts[position].key, verdict.Cause, verdict.Class, verdict.Conforming
 	added.contract, added.isAboveFloor = standing.Contract, standing.Entitlement == ledger.AboveFloor
 	if verdict.Class == protocol.Assured {
 		added.floorRemaining = standing.Contract.FloorRPS - standing.Counts.Offered - 1

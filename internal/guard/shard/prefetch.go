@@ -79,8 +79,15 @@ func (l *Leader) prefetchVerdicts(candidates []candidate, verdicts []dispatch.Ve
 	for index := range verdicts {
 		prefetch.Value(&verdicts[index])
 		prefetch.Value(candidates[index].proposal)
+		prefetch.Value(candidates[index].attempt)
+		prefetch.Value(candidates[index].key)
+	}
+	for _, slot := range l.ledger.PrefetchNextSlots(len(candidates)) {
+		prefetch.Value(l.getTicket(slot))
 	}
 	for index := range verdicts {
+		l.ledger.PrefetchKey(candidates[index].key)
+		prefetch.Slice(candidates[index].attempt.RequestID)
 		l.prefetchWorker(verdicts[index].Placement.Worker)
 	}
 }

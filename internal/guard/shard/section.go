@@ -12,7 +12,7 @@ const (
 	// maxSectionItems keeps what one pass over a section has loaded in the cache for the next pass.
 	maxSectionItems = 768
 	// minSharedItems is the least count of attempts and reports in a step that repays waking a second core.
-	minSharedItems = 256
+	minSharedItems = 384
 )
 
 // section is the state of consecutive requests of a batch that the leader handles together, in four passes:
