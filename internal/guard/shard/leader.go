@@ -64,6 +64,7 @@ type Leader struct {
 	catalog    *catalog.Catalog
 	output     outputBuilder
 	section    section
+	lookahead  reportLookahead
 
 	sessions     map[protocol.Incarnation]*session
 	sessionOrder []*session
@@ -148,6 +149,7 @@ func (l *Leader) End() *Draft {
 			l.evictRequestIDs()
 		}
 	}
+	l.scheduling.tasks.StopSharing()
 	return l.takeDraft()
 }
 
