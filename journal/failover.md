@@ -156,3 +156,56 @@ Measured with the whole cluster and 150,000 requests/s on one 8-vCPU machine, 24
 
 The worst second often comes about 16 s after the start, which is when the first merge runs, but pacing the merge did not remove it. One pair of runs on separate machines
 could not show the gain of the first change, because the leader's machine lost over a core to other guests in the second run.
+
+## Elections without a fault
+
+### Problem
+
+The ten-minute peak run on separate machines had about five such elections, and the timeout of up to 160 ms that was meant to prevent them was most of a real failover's stall.
+
+### Cause
+
+In that run's logs, a leader's timers were punctual while it could neither send nor receive for 90 to 190 ms, in both of its groups. So the process ran and its machine's
+network had stopped. A second program then exchanged UDP packets every 4 ms between three guard machines, and sampled their disks, under 180,000 requests/s.
+
+| Guess | Measured |
+|---|---|
+| Heartbeats wait behind appends, or the Go scheduler delays them | No: each of the 15 gaps of over 28 ms between a leader's messages was also a gap of the UDP packets |
+| Garbage collection | No: the longest pause was 3 ms |
+| Sealing, snapshots, large writes or reads | No gap for 200 MB written at once, or 800 MB read in 0.2 s |
+| CPU time withheld by the host | No gap of over 25 ms at up to 20% steal |
+| Discarding a deleted file's blocks | No gap of over 30 ms for 800 MB that were not cached |
+| **Freeing page cache** | 800 MB stopped the network for 30 to 72 ms at a time, back to back, in bursts 2 s apart |
+
+Those guests report free pages to their host every 2 s. The archive's merge of 64 generations deletes 700 MB of cached files, and 14 of the 15 gaps followed that merge within 5 s.
+It comes every 90 s at 180,000 requests/s on one shard, and every 200 to 360 s on each of three, which fits the times of the elections. The earlier runs of 22 s never reached it.
+
+| Option | Result |
+|---|---|
+| Keep the buckets out of the page cache | Not built: every false positive of a filter would wait for the disk |
+| Overwrite old run files instead of deleting them | Not built: an export shares them through hard links |
+| Truncate at 60 MB/s | Still gaps of 40 to 80 ms, on an idle machine |
+| **Drop the cache at 8 MiB/s, about the rate at which the guard fills it** | The worst second's added p99 around the merge fell from 184 to 73 ms, with no gap of over 22 ms |
+
+Four gaps of 45 to 66 ms remained on one follower, over a minute after that merge and after six failovers. Their cause was not isolated. A killed guard's machine has such gaps 2 s later.
+
+### The timeout
+
+With the cause gone, the least timeout under load became 60 ms, from 4 MiB/s of log. A leader without responses had waited twice as long, because its resignation
+was final: it could arrive after the network had recovered, and cause an election that gained nothing. Followers now answer it and wait a quarter of the timeout, and a heartbeat withdraws it.
+
+| Added p99 of the failure's second at 180,000/s, ms | `80d955d`, two runs | `2c85ec2`, three faults |
+|---|---|---|
+| Killed | 208, 335 | 155 to 217 |
+| Paused | 335, 434 | 180 to 245 |
+| Cannot receive | 540, 573 | 212 to 278 |
+
+The second column includes other changes to the work after an election. The time to the election, 64 to 130 ms, is this change's alone. A killed guard's connections were not reset
+before the timeout had expired, presumably because the kernel frees its memory first.
+
+A handover by a leader that turns out to be alive was not built. It is unreachable at the time of the election, and has nothing to hand over afterwards.
+
+### Handovers after a control election
+
+A shard's leader hands over when its catalog is stale and a follower's is fresh. After a slow control election that is true for a moment whenever a follower receives the next
+change first, and eight shards once moved within 0.5 s. The follower must now stay ahead for 250 ms.

@@ -61,6 +61,21 @@ disk before it votes, and discards delayed acknowledgements from before a wipe.
 Detecting a copied directory has a cost: a whole cluster moved to new disks would wait forever for a leader. So a group resumes when
 every voter is present and each is only moved, or declared restored.
 
+## Ordering recoveries
+
+Each recovery raised the sequence by 2^32 above the records that the replica had seen. A follower that was cut off could hold a higher one from an earlier recovery. At the next
+election it looked like a rollback, and no leader was left to admit the replica. Twenty wipes that only that follower saw reproduce it.
+
+| Option | Verdict |
+|---|---|
+| Ignore such a record in a process that has recovered | The first fix. A restart forgets it |
+| Make that flag durable | Unsafe: a disk that is rolled back to a time with the flag ignores true evidence |
+| Relay the followers' records through the leader | Misses a follower of five that is down |
+| A generation number beside the sequence | Correct, but changes the formats on disk and on the wire |
+| **At admission, raise the sequence to 2^24 times the fence's index** | The log orders the fences, and no format changes |
+
+A recovery that is not yet admitted now adds only 2^16, so 256 of them fit between two entries. The sequence lasts for 2^40 entries, 35 years at 1,000 a second.
+
 ## What the simulation found
 
 Seed 1879 of the first 3,000 never elected a leader. The leader had committed its own removal and held the longest log. The others

@@ -126,12 +126,32 @@ for a whole lease. It must then expire, but the check took it for healthy. It no
 route to a control leader. The remaining failures that were traced had about 0.7 s without a route, and elections that added up to 0.2 s each
 to the lease clock. No rule can tell those from a dead worker within 2 s; the threshold was not lowered to hide them.
 
+### The rest of bug 10
+
+"No rule can tell those from a dead worker" was wrong. The stress is now the flag `-stress`, and failed 2 of 4,000 seeds. In both, the worker had a route to the leader throughout. Three delays added up to its lease:
+
+1. A new leader knew only the last logged round, so up to 300 ms of heartbeats that its predecessor had received counted as silence.
+2. A deposed leader kept answering for 300 ms after its last commit.
+3. The worker then waited 200 ms for its next heartbeat, and 400 ms more because that guard still returned pongs.
+
+Two failures in 4,000 cannot rank designs, so these runs used a lease of 950 instead of 1,300 ms.
+
+| Change, each added to the previous | Failures in 600 seeds |
+|---|---|
+| None | 22 |
+| Answers stop after 150 ms, and the worker dials after 300 ms | 8 |
+| **Every change renews, instead of one in each round; a new leader logs the unheard workers 300 ms after the last renewal** | 2 |
+| The same after 400 ms, to log fewer of them (dropped) | 9 |
+
+With the real lease, 6,000 seeds pass, with the checker unchanged. That does not prove the rate to be zero. A longer lease was no option: a dead worker must expire within 2 s across an election. The tests are
+`TestElectionShortensNoLease` and `TestLeaderWithAnOverdueCommitAnswersNoHeartbeat`.
+
 ## Bugs 11 to 17
 
 | | Found by | Bug | Fix | Test |
 |---|---|---|---|---|
 | 11 | Seed 28148 | **A worker that could not receive kept its lease (P4).** | Its heartbeats' send time stops 200 ms after the last answer, so the rules for delayed heartbeats expire it. A new field for the last answer was not needed. The check of 2 s now covers inbound partitions | `TestWorkerThatReceivesNoAnswersExpires` |
-| 12 | 2 of 2,000 stress seeds | **A group without a leader for good.** A wiped replica recovered through the leader, but a follower held a higher sequence from an earlier recovery. Followers never spoke to each other, so that surfaced in the next election, and the replica began another recovery with no leader to admit it | Followers exchange their status while there is a leader. That left 1 of 3,000, with the two cut off from each other, so a process that has recovered now only raises its sequence for such a record. If it also restarts before they meet, the group still needs its former leader | `TestRecoveredReplicaVotesDespiteAFollowersOlderRecord` |
+| 12 | 2 of 2,000 stress seeds | **A group without a leader for good.** A wiped replica recovered through the leader, but a follower held a higher sequence from an earlier recovery. Followers never spoke to each other, so that surfaced in the next election, and the replica began another recovery with no leader to admit it | Followers exchange their status while there is a leader. That left 1 of 3,000, with the two cut off from each other, so a process that has recovered now only raises its sequence for such a record. That failed if it also restarted before they met; [fences now order the sequences](log-and-recovery.md#ordering-recoveries) | `TestRecoveredReplicaVotesDespiteAFollowersOlderRecord` |
 | 13 | Reading; then 2 of 500 seeds with a new check | **A moved floor began before its reservation (P1).** | Lease limits; see below | `TestMovedFloorIsReservedBeforeItBegins` |
 | 14 | Offering floors during clock steps again | **A step of cluster time failed fresh tickets.** A step of 1 s ended a `queue_timeout` of 1 s. With steps of 100 ms, gateways lagged by up to 350 ms, so requests looked late, lost their priority and were preempted | Catch up by 25%, in steps of 10 ms (25 ms still failed 2 of 15,000 seeds, with deadlines of 40 ms), and advance every clock to each catalog's time | `TestSteerMakesAStepOfSecondsInStages`, and 30% of the seeds |
 | 15 | Seed 203802 | **Requests from an earlier term were admitted.** A deposed leader kept its input queue. When it led again 3 s later, tickets that nobody held took its slots for 1 s | The queue is emptied when the term changes | `TestNewTermDiscardsQueuedRequests` |
