@@ -122,7 +122,7 @@ func (s *Scheduler) reclassifyQueuedJobs(now protocol.Time, p *pool) {
 		for _, entry := range slices.Clone(p.lanes[priority][lengthMedium]) {
 			for queue := entry.node.owner; len(queue.jobs) > 0; {
 				job := queue.jobs.getMin()
-				estimated := *job
+				estimated := Job{flow: job.flow, Features: job.Features} // The caller may be writing job.Index.
 				if p.estimateJob(now, &estimated); estimated.length != lengthShort {
 					break
 				}

@@ -4,10 +4,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/guard/ledger"
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/protocol"
@@ -102,4 +105,20 @@ func runOverloadedSteps(t *testing.T, hasHelper bool) (encoded [][]byte) {
 
 func TestHelperChangesNoOutput(t *testing.T) {
 	require.True(t, slices.EqualFunc(runOverloadedSteps(t, false), runOverloadedSteps(t, true), slices.Equal))
+}
+
+// The leader sets Job.Index while the helper runs Tick. Only the race detector can find a read of it.
+func TestTickDoesNotReadTheIndexOfAQueuedJob(t *testing.T) {
+	now := protocol.Time(1_800_000_000e6)
+	leader := shard.NewLeader(shard.Config{GenerationSize: shard.DefaultGenerationSize}, ledger.New())
+	leader.Begin(now, benchmarkStep, newBenchmarkCatalog(50_000, now))
+	scheduler, job := leader.GetScheduler(), &dispatch.Job{Arrival: now, Features: protocol.Features{Tenant: 1, Model: 1}}
+	scheduler.Enqueue(now, job)
+	now = now.Add(100 * time.Millisecond)
+	var helper sync.WaitGroup
+	helper.Go(func() { scheduler.Tick(now) })
+	job.Index = 1
+	helper.Wait()
+	placed, _ := scheduler.Next(now)
+	require.Same(t, job, placed)
 }
