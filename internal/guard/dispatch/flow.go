@@ -135,7 +135,7 @@ func (f *flow) isWithinShare(job *Job) bool {
 		return false
 	case job.Features.Size.MaxTokens == 0:
 		// Jobs of unknown length may never release the slots, so they get only the fluctuation of Poisson arrivals.
-		return excess < min(f.burst, 3*math.Sqrt(f.share)+2)
+		return excess < min(f.burst, 3*math.Sqrt(f.getSustainedSlots())+2)
 	case job.isReordered:
 		// Later arrivals, whose gateway reached the guard first, may hold the whole allowance.
 		return excess < 2*f.burst

@@ -172,6 +172,13 @@ func (w *worker) checkTimers(now protocol.Time) {
 	p.refreshWorker(w)
 }
 
+// shouldWaitForSmallerProbe reports whether a conforming job would be late if w is still slow. A job that
+// fits the deadline is awaited for as long again as a best-effort job was.
+func (w *worker) shouldWaitForSmallerProbe(now protocol.Time, job *Job) bool {
+	return job.priority == protocol.PriorityConforming && now < w.probeAt.Add(2*assuredProbeFactor*w.probeInterval) &&
+		job.expected*w.getSlowdown()*w.pool.cost.tailFactor+2*w.pool.overhead > job.flow.deadline
+}
+
 // recordRejection handles an assignment that was undone. If it did not wait, the worker has found itself slow.
 // If it waited in vain for a slot that should have been released, the worker makes no progress.
 func (w *worker) recordRejection(now protocol.Time, job *Job) {

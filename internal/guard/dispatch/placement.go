@@ -140,6 +140,9 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 			return proposed, override
 		}
 		w := s.chooseWorker(now, job, tier, override)
+		if tier == setAssuredProbe && w.shouldWaitForSmallerProbe(now, job) {
+			continue
+		}
 		if job.priority == protocol.PriorityConforming && tier != setAssuredProbe && w.isTooSlowFor(job) {
 			// A slow worker is used only once no normal worker can have a slot in time.
 			if lagging == nil && (tier != setSlow || p.totals.slots == 0 || getSecondsBetween(job.Arrival, now) >= job.flow.deadline/3) {

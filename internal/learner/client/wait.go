@@ -11,8 +11,9 @@ const (
 	// runtime sleeps in epoll_wait for whole milliseconds.
 	timerResolution = 1100 * time.Microsecond
 	pollInterval    = 50 * time.Microsecond
-	// wakeUpMargin covers the kernel's timer slack (50 µs) and the wake-up after a sleep.
-	wakeUpMargin = 100 * time.Microsecond
+	// wakeUpMargin covers the kernel's timer slack (50 µs), the wake-up after a sleep, and those of the
+	// threads that have gone idle during the wait and that the step needs next.
+	wakeUpMargin = 300 * time.Microsecond
 )
 
 // waiter waits with a deadline that is more precise than a Go timer; journal/learner-hop.md has the measurements.

@@ -12,20 +12,31 @@ import (
 // maxWaitFraction is the part of a job's MaxWait within which a slot must be expected.
 const maxWaitFraction = 0.8
 
-// jobDurations relates the execution time of a worker's recent completions to their MaxTokens.
-type jobDurations struct{ seconds, maxTokens float32 }
+// jobDurations describes the execution times of a worker's recent completions.
+type jobDurations struct {
+	sampleCount int32
+	mean        time.Duration
+	// seconds and maxTokens are decayed sums over the jobs with MaxTokens.
+	seconds, maxTokens float32
+}
 
 func (d *jobDurations) train(maxTokens uint32, execution time.Duration) {
+	d.sampleCount = min(d.sampleCount+1, sampleWindow)
+	d.mean += (execution - d.mean) / time.Duration(d.sampleCount)
 	if maxTokens != 0 {
 		d.seconds += (float32(execution.Seconds()) - d.seconds) / sampleWindow
 		d.maxTokens += (float32(maxTokens) - d.maxTokens) / sampleWindow
 	}
 }
 
-// predictRemaining returns the time that a running job still needs. One without MaxTokens is assumed to be half done.
+// predictRemaining returns the time that a running job still needs. One without MaxTokens
+// is assumed to need the mean time or, once it has run for twice that, to be half done.
 func (d *jobDurations) predictRemaining(now protocol.Time, job *Job) time.Duration {
 	age := now.Sub(job.start)
 	if job.Size.MaxTokens == 0 || d.maxTokens == 0 {
+		if age < 2*d.mean || d.sampleCount == 0 {
+			return d.mean - age
+		}
 		return age
 	}
 	const maxSeconds = 1e6 // keeps the duration from overflowing
