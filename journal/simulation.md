@@ -165,6 +165,10 @@ One more check was wrong. In seed 417704 a last request was preempted without an
 its slot share, so it ran on a borrowed slot, as the scheduler intends. Such a tenant's preemption is now accepted. Of ten seeds that had
 shown bug 14, eight still do with that change.
 
+Steps of over a minute were still made at once. With real processes, one of 10 minutes failed 8 open tickets, and missed 3 floors in one of two runs. The limit is now 30 minutes,
+and that scenario passes. The cost is up to 2 hours in which cluster time lags correct clocks; the gain, beside the promises, is that a wrong step moves it by a quarter of the
+error's duration, not by its size. Never stepping was rejected: once cluster time lags by an hour, every correctly dated UUIDv7 is refused.
+
 ### Options for bug 13
 
 A change must take effect within 2 s of its commit, and a silent donor holds its capacity for a lease of 2 s. One of them has to give.

@@ -17,7 +17,8 @@ const (
 	stepThreshold = time.Second
 	// A correction of up to maxStagedCorrection is made at 1/stageDivisor of the elapsed time, and by at most
 	// maxStage at once. A step ages every open request by its size, against deadlines and timeouts.
-	maxStagedCorrection = time.Minute
+	// The limit is well below the hour by which a request ID's timestamp may be ahead of cluster time.
+	maxStagedCorrection = 30 * time.Minute
 	stageDivisor        = 4
 	maxStage            = 10 * time.Millisecond
 	// slewDivisor limits a correction to 1/slewDivisor of the elapsed time.

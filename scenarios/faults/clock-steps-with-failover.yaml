@@ -1,5 +1,4 @@
 # Most wall clocks step back by seconds and later forward by ten minutes, while leaders fail.
-# The forward step ends the open tickets with `timeout`, so P7 fails.
 cluster: {gateways: 2, workers: 3, slots: 8, capacity_rps: 100, service_time_ms: 30}
 tenants:
   - name: assured
