@@ -1,7 +1,7 @@
 // Package taskqueue lets one goroutine overlap its own work with an ordered sequence of short tasks.
 //
 // The tasks run one at a time and in order, on a helper goroutine or on the owner itself, so their results do not
-// depend on timing. Both goroutines wait by spinning: a wake-up takes longer than a task, and continues on a
+// depend on timing. Both goroutines first wait by spinning: a wake-up takes longer than a task, and continues on a
 // core whose cache is cold (journal/deciding-stage.md).
 package taskqueue
 
@@ -9,11 +9,15 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
 	// capacity is the count of unfinished tasks at which Add waits.
 	capacity = 64
+	// maxSpinTime is how long one goroutine spins without progress of the other before it blocks. The kernel may have
+	// put both on one core, where spinning would waste a whole time slice.
+	maxSpinTime = 300 * time.Microsecond
 	// cacheLineBytes separates the fields that different goroutines write.
 	cacheLineBytes = 64
 )
@@ -42,18 +46,31 @@ func (q *Queue) Add(task func()) (taskCount uint64) {
 		q.Wait(number - capacity + 1)
 	}
 	q.tasks[number%capacity] = task
-	return q.addedCount.Add(1)
+	if taskCount = q.addedCount.Add(1); q.isShared.Load() {
+		q.wakeHelper()
+	}
+	return taskCount
 }
 
 // Wait returns when the first taskCount tasks have finished. It runs them itself unless the helper
 // does, so a helper that wakes late delays nothing.
 func (q *Queue) Wait(taskCount uint64) {
-	for q.finishedCount.Load() < taskCount {
-		if q.runMutex.TryLock() {
-			q.runTasks(taskCount)
-			q.runMutex.Unlock()
+	if q.finishedCount.Load() >= taskCount {
+		return
+	}
+	for start := time.Now(); !q.runMutex.TryLock(); {
+		if q.finishedCount.Load() >= taskCount {
+			return
+		}
+		if time.Since(start) > maxSpinTime {
+			wasShared := q.isShared.Swap(false)
+			q.runMutex.Lock()
+			q.isShared.Store(wasShared)
+			break
 		}
 	}
+	q.runTasks(taskCount)
+	q.runMutex.Unlock()
 }
 
 // WaitForAll is Wait for every added task.
@@ -65,9 +82,13 @@ func (q *Queue) runTasks(taskCount uint64) {
 	}
 }
 
-// StartSharing wakes the helper, which then occupies a core until StopSharing.
+// StartSharing wakes the helper, which then occupies a core while tasks arrive, until StopSharing.
 func (q *Queue) StartSharing() {
 	q.isShared.Store(true)
+	q.wakeHelper()
+}
+
+func (q *Queue) wakeHelper() {
 	select {
 	case q.wakeUp <- struct{}{}:
 	default:
@@ -86,8 +107,11 @@ func (q *Queue) RunHelper(ctx context.Context) {
 		case <-q.wakeUp:
 		}
 		q.runMutex.Lock()
-		for q.isShared.Load() {
-			q.runTasks(q.addedCount.Load())
+		for idleSince := time.Now(); q.isShared.Load() && time.Since(idleSince) < maxSpinTime; {
+			if taskCount := q.addedCount.Load(); taskCount > q.finishedCount.Load() {
+				q.runTasks(taskCount)
+				idleSince = time.Now()
+			}
 		}
 		q.runMutex.Unlock()
 	}

@@ -2,6 +2,7 @@ package taskqueue_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,6 +31,21 @@ func TestTasksRunOnceAndInOrder(t *testing.T) {
 			require.Equal(t, expected, results)
 		}
 	}
+}
+
+func TestWaitOutlastsASlowTaskOnTheHelper(t *testing.T) {
+	queue, started, finishedCount := taskqueue.New(), make(chan struct{}), 0
+	go queue.RunHelper(t.Context())
+	queue.StartSharing()
+	defer queue.StopSharing()
+	queue.Add(func() {
+		close(started)
+		time.Sleep(5 * time.Millisecond)
+		finishedCount++
+	})
+	<-started
+	queue.Wait(queue.Add(func() { finishedCount++ }))
+	require.Equal(t, 2, finishedCount)
 }
 
 func TestHelperRunsTasksWithoutWait(t *testing.T) {
