@@ -14,6 +14,7 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/ledger"
 	"github.com/floorguard/floorguard/internal/guard/record"
 	"github.com/floorguard/floorguard/internal/guard/routing"
+	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/protocol"
@@ -41,9 +42,10 @@ type shardHost struct {
 	// stopScrub ends scrubArchive and waits for it.
 	stopScrub func()
 
-	// ledger and decoder are owned by the apply goroutine.
+	// ledger, decoder and spare are owned by the apply goroutine.
 	ledger  *ledger.Ledger
 	decoder record.Decoder
+	spare   shard.Spare
 
 	statsMutex sync.Mutex
 	stats      stats.Shard
@@ -127,6 +129,7 @@ func (h *shardHost) Apply(index uint64, data []byte) {
 		leadership.committedPlanVersion.Store(h.ledger.PlansVersion)
 	} else {
 		h.ledger.PrepareClone()
+		h.spare.Grow(len(h.ledger.GetTickets()))
 	}
 }
 

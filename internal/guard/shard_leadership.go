@@ -40,7 +40,8 @@ type shardLeadership struct {
 }
 
 func newShardLeadership(host *shardHost, epoch uint64) *shardLeadership {
-	config := shard.Config{Shard: host.id, Seed: rand.Uint64(), GenerationSize: host.node.config.GenerationSize}
+	config := shard.Config{Shard: host.id, Seed: rand.Uint64(), GenerationSize: host.node.config.GenerationSize, Spare: host.spare}
+	host.spare = shard.Spare{}
 	l := &shardLeadership{host: host, epoch: epoch, leader: shard.NewLeader(config, host.ledger.Clone()), lastStep: time.Now(),
 		confirmed: make(chan struct{}, 1), workerStateCalls: make(chan chan []dispatch.WorkerState)}
 	l.pipeline.SendOutput = host.node.router.RouteOutput

@@ -116,6 +116,7 @@ type Ledger struct {
 	slotsByID, slotsByKey slotIndex
 	accountsByKey         slotIndex
 
+	cloneTickets  []Ticket
 	cloneBuffer   requestid.CloneBuffer
 	prefetchKeys  []protocol.RequestKey
 	prefetchSlots []int32
@@ -128,13 +129,19 @@ func New() *Ledger {
 }
 
 // PrepareClone allocates what the next Clone would.
-func (l *Ledger) PrepareClone() { l.cloneBuffer.Reserve(l.closed) }
+func (l *Ledger) PrepareClone() {
+	if l.cloneBuffer.Reserve(l.closed); 2*len(l.cloneTickets) < 3*len(l.tickets) {
+		l.cloneTickets = make([]Ticket, 2*len(l.tickets)) // with room for the backlog of an election
+		clear(l.cloneTickets)
+	}
+}
 
 // Clone returns an independent copy, without OnEvict, between two entries.
 func (l *Ledger) Clone() *Ledger {
-	clone := &Ledger{Position: l.Position, Plans: l.Plans, tickets: slices.Clone(l.tickets), freeSlots: slices.Clone(l.freeSlots),
+	clone := &Ledger{Position: l.Position, Plans: l.Plans, tickets: append(l.cloneTickets[:0], l.tickets...), freeSlots: slices.Clone(l.freeSlots),
 		accounts: slices.Clone(l.accounts), gateways: map[protocol.Incarnation]*Gateway{}, closed: l.closed.Clone(&l.cloneBuffer),
 		slotsByID: l.slotsByID.clone(), slotsByKey: l.slotsByKey.clone(), accountsByKey: l.accountsByKey.clone()}
+	l.cloneTickets = nil
 	for _, gateway := range l.copyGateways() {
 		clone.gateways[gateway.Incarnation] = &gateway
 	}

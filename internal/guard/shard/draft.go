@@ -51,8 +51,8 @@ func appendZero[T any](list *[]T) *T {
 	length := len(*list)
 	if later := length + appendPrefetchDistance; later < cap(*list) {
 		prefetch.Value(&(*list)[:later+1][later])
-	} else {
-		*list = slices.Grow(*list, 1)
+	} else if length == cap(*list) {
+		*list = slices.Grow(*list, length+1) // append would grow a large list by only a quarter.
 	}
 	*list = (*list)[:length+1]
 	clear((*list)[length:]) // append would copy a zero value from the stack.

@@ -64,6 +64,11 @@ func (f *fixture) changeCatalog(change catalog.Change) {
 }
 
 func (f *fixture) elect() {
+	f.config.Spare = shard.Spare{}
+	for range 100 {
+		f.committed.PrepareClone()
+		f.config.Spare.Grow(len(f.committed.GetTickets()))
+	}
 	f.working, f.lastStep, f.sessions = f.committed.Clone(), f.now, map[protocol.Incarnation]*protocol.SessionHeader{}
 	f.leader = shard.NewLeader(f.config, f.working)
 }

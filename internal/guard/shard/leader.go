@@ -48,6 +48,8 @@ type Config struct {
 	Shard          protocol.ShardID
 	Seed           uint64
 	GenerationSize int
+	// Spare is memory that the leader takes over. It changes no decision.
+	Spare Spare
 }
 
 // Leader is the working state of one leadership. A step is Begin, any count of
@@ -80,9 +82,9 @@ type Leader struct {
 
 // NewLeader takes ownership of working, a clone of the committed ledger.
 func NewLeader(config Config, working *ledger.Ledger) *Leader {
-	l := &Leader{config: config, ledger: working, admitter: admission.New(working), output: outputBuilder{Draft: new(Draft), previous: new(Draft)},
-		scheduling: deferredScheduler{scheduler: dispatch.New(dispatch.Config{Shard: config.Shard, Seed: config.Seed}), tasks: taskqueue.New()},
-		sessions:   map[protocol.Incarnation]*session{}}
+	l := &Leader{config: config, ledger: working, admitter: admission.New(working), output: outputBuilder{Draft: &config.Spare.draft, previous: &config.Spare.previous},
+		scheduling: deferredScheduler{scheduler: dispatch.New(dispatch.Config{Shard: config.Shard, Seed: config.Seed}), tasks: taskqueue.New(), freeJobs: config.Spare.jobs},
+		sessions:   map[protocol.Incarnation]*session{}, ticketBlocks: config.Spare.ticketBlocks}
 	if count := working.OpenTicketCount(); count >= BusyTicketCount {
 		l.recoveryEnd = min(time.Duration(count)*recoveryTimePerTicket, maxRecoveryTime)
 	}

@@ -56,15 +56,20 @@ func (d *deferredScheduler) acquire() *dispatch.Scheduler {
 // allocateJob returns a job that unfinished tasks may still use, so only a later task, or a caller of acquire, may initialize it.
 func (d *deferredScheduler) allocateJob() *dispatch.Job {
 	if len(d.freeJobs) == 0 {
-		block := new([jobsPerBlock]dispatch.Job)
-		for index := range block {
-			d.freeJobs = append(d.freeJobs, &block[index])
-		}
+		d.freeJobs = appendJobBlock(d.freeJobs)
 	}
 	last := len(d.freeJobs) - 1
 	job := d.freeJobs[last]
 	d.freeJobs = d.freeJobs[:last]
 	return job
+}
+
+func appendJobBlock(jobs []*dispatch.Job) []*dispatch.Job {
+	block := new([jobsPerBlock]dispatch.Job)
+	for index := range block {
+		jobs = append(jobs, &block[index])
+	}
+	return jobs
 }
 
 func (d *deferredScheduler) freeJob(job *dispatch.Job) { d.freeJobs = append(d.freeJobs, job) }
