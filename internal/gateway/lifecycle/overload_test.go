@@ -167,6 +167,16 @@ func TestUnavailableLeavesWithinTheTimeoutOfArrival(t *testing.T) {
 	}
 }
 
+func TestStallOfTheGatewayDoesNotExpireAnAttempt(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	request := h.submitAged(assuredTenant, 0)
+	h.pause(1200 * time.Millisecond)
+	require.Empty(t, h.finished)
+	require.NotEmpty(t, h.takeItems().Attempts)
+	h.runFor(250 * time.Millisecond)
+	require.Equal(t, VerdictUnavailable, request.Verdict)
+}
+
 func TestAdmissionAboveTheFloorMovesTheContractToTheLane(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	first := h.submit(newRequest(assuredTenant))

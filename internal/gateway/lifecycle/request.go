@@ -89,7 +89,9 @@ type Request struct {
 	stop protocol.StopReason
 	// deadline ends phaseParked, phaseUndecided, phasePolling and phaseFetching.
 	deadline time.Duration
-	call     call
+	// minExpiryUptime must also have passed to end phaseParked or phaseUndecided.
+	minExpiryUptime time.Duration
+	call            call
 }
 
 func (r *Request) getKey() protocol.RequestKey {

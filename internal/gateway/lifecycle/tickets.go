@@ -41,7 +41,8 @@ func (m *Machine) Submit(now time.Duration, request *Request) {
 		request.Attempt.Arrival = s.counter.backdateArrival(request.Attempt.Arrival, min(request.InputAge, maxInputAge))
 	}
 	m.lastHandle++
-	request.Attempt.Handle, request.Shard, request.deadline = m.lastHandle, s.shard, m.getDecisionDeadline(request.InputAge)
+	request.Attempt.Handle, request.Shard = m.lastHandle, s.shard
+	m.setDecisionDeadline(request, request.InputAge)
 	m.requests.addRequest(m.lastHandle, request)
 	s.appendRequest(request)
 	if request.HasLeft && request.Kind == KindExecute && request.InputAge >= m.config.DecisionTimeout {
@@ -58,11 +59,13 @@ func (m *Machine) Submit(now time.Duration, request *Request) {
 	}
 }
 
-// getDecisionDeadline returns when a request gets guard_unavailable, so that the answer leaves within
-// DecisionTimeout of its arrival. One that waited long in its socket still gets half of that time.
-func (m *Machine) getDecisionDeadline(inputAge time.Duration) time.Duration {
+// setDecisionDeadline sets when a request gets guard_unavailable, so that the answer leaves within
+// DecisionTimeout of its arrival. One that waited long in its socket still gets half of that time, and each
+// gets a quarter of it in uptime: a gateway that was not running may not even have sent the attempt.
+func (m *Machine) setDecisionDeadline(request *Request, inputAge time.Duration) {
 	timeout := m.config.DecisionTimeout
-	return m.now + max(timeout-timeout/answerMarginDivisor-inputAge, timeout/2)
+	request.deadline = m.now + max(timeout-timeout/answerMarginDivisor-inputAge, timeout/2)
+	request.minExpiryUptime = m.uptime + timeout/4
 }
 
 // startRequest sends or sheds a request, under a fresh catalog.
@@ -298,7 +301,7 @@ func (m *Machine) tickRequests() {
 }
 
 func (m *Machine) tickUndecided(request *Request) {
-	if request.phase <= phaseUndecided && m.now >= request.deadline {
+	if request.phase <= phaseUndecided && m.now >= request.deadline && m.uptime >= request.minExpiryUptime {
 		m.finishRequest(request, VerdictUnavailable)
 	} else if request.phase == phaseParked && m.isFresh() {
 		m.startRequest(request)
@@ -310,7 +313,8 @@ func (m *Machine) tickWaiting(request *Request) {
 	case request.phase <= phaseUndecided:
 		m.tickUndecided(request)
 	case request.phase == phasePolling && m.now >= request.deadline:
-		request.phase, request.deadline = phaseUndecided, m.getDecisionDeadline(0)
+		request.phase = phaseUndecided
+		m.setDecisionDeadline(request, 0)
 		m.restateRequest(request)
 	case request.phase == phaseFetching && m.uptime >= request.deadline:
 		m.finishRequest(request, VerdictAnswered)
