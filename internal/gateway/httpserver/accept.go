@@ -9,6 +9,8 @@ import (
 
 const (
 	acceptRetryDelay = 20 * time.Millisecond
+	// heavyEvictionDelay is how long a heavy source's connection waits for a close before each eviction.
+	heavyEvictionDelay = 100 * time.Millisecond
 	// acceptsPerYield bounds the time for which accepting from heavy sources keeps a processor from the event loop.
 	acceptsPerYield = 32
 )
@@ -17,11 +19,17 @@ const (
 // unless it is reserved. Closing an idle connection instead would race with its client's next request.
 func (s *Server) getCrowdedCount() int { return s.MaxConnections - s.MaxConnections/4 }
 
+func (s *Server) isCrowded() bool { return s.GetConnectionCount() > s.getCrowdedCount() }
+
 // getHeavyLimit returns the count of connections from which those of heavy sources wait to be accepted.
 func (s *Server) getHeavyLimit() int { return s.MaxConnections - s.MaxConnections/16 }
 
-// acceptConns accepts until the listener is closed. A new connection waits while limit connections are open.
-func (s *Server) acceptConns(listener net.Listener, limit int) {
+// acceptConns accepts until the listener is closed. isHeavy says that it is the listener of heavy sources.
+func (s *Server) acceptConns(listener net.Listener, isHeavy bool) {
+	limit, evictionDelay := s.MaxConnections, acceptRetryDelay
+	if isHeavy {
+		limit, evictionDelay = s.getHeavyLimit(), heavyEvictionDelay
+	}
 	stale := make(chan *Conn, s.MaxConnections)
 	defer close(stale)
 	go startStaleConns(stale)
@@ -41,12 +49,12 @@ func (s *Server) acceptConns(listener net.Listener, limit int) {
 		}
 		for !s.addConn(conn, limit) {
 			// Temporary connections close by themselves, so an eviction is the last resort.
-			if !s.waitForClose() {
-				s.evictConnections(limit)
+			if !s.waitForClose(limit, evictionDelay) {
+				s.evictConnections(isHeavy)
 			}
 		}
 		s.startConn(conn, stale)
-		if limit < s.MaxConnections && acceptCount%acceptsPerYield == 0 {
+		if isHeavy && acceptCount%acceptsPerYield == 0 {
 			runtime.Gosched()
 		}
 	}
@@ -78,11 +86,10 @@ func (s *Server) removeConn(conn *Conn) {
 	s.sources.removeConnection(conn.source, conn.isReserved)
 }
 
-// waitForClose reports whether a connection closed within acceptRetryDelay.
-func (s *Server) waitForClose() bool {
-	count := s.GetConnectionCount()
-	for range acceptRetryDelay / time.Millisecond {
-		if time.Sleep(time.Millisecond); s.GetConnectionCount() < count {
+// waitForClose reports whether the count of connections fell below limit within timeout.
+func (s *Server) waitForClose(limit int, timeout time.Duration) bool {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
+		if time.Sleep(time.Millisecond); s.GetConnectionCount() < limit {
 			return true
 		}
 	}

@@ -7,6 +7,11 @@ import (
 	"time"
 )
 
+// minHeavyEvictionAge is how long a connection must have made no progress to be closed for one of a heavy
+// source. The client of a younger one may only be lagging, and its next request would be reset.
+// One that has sent nothing is left to ReadTimeout, because its request may wait for a retransmission.
+const minHeavyEvictionAge = 5 * time.Second
+
 type evictionCandidate struct {
 	conn  *Conn
 	phase phase
@@ -14,19 +19,22 @@ type evictionCandidate struct {
 }
 
 // evictConnections closes connections of the account that is furthest above its reserved count.
-// Those with an accepted request count only once they are nearly all, and limit is MaxConnections. It closes none if
+// Those with an accepted request count only once they are nearly all, and never for a heavy source. It closes none if
 // that account has many connections, each with a request that only waits for its turn, which a close would reset.
-func (s *Server) evictConnections(limit int) {
+func (s *Server) evictConnections(isForHeavySource bool) {
 	byAccount, acceptedByAccount, acceptedCount := make(map[*Account][]evictionCandidate), make(map[*Account][]evictionCandidate), 0
 	for _, conn := range s.listConnections() {
 		phase, since := conn.getPhase()
+		if isForHeavySource && (phase == phaseAccepted || time.Duration(s.elapsed.Load())-since < minHeavyEvictionAge) {
+			continue
+		}
 		account, group := conn.socket.account.Load(), byAccount
 		if conn.getListener() != nil {
 			group, acceptedCount = acceptedByAccount, acceptedCount+1
 		}
 		group[account] = append(group[account], evictionCandidate{conn, phase, since})
 	}
-	if limit == s.MaxConnections && acceptedCount >= s.getHeavyLimit() {
+	if !isForHeavySource && acceptedCount >= s.getHeavyLimit() {
 		byAccount = acceptedByAccount
 	}
 	getExcess := func(account *Account) int64 {
@@ -34,7 +42,7 @@ func (s *Server) evictConnections(limit int) {
 	}
 	for _, account := range slices.SortedFunc(maps.Keys(byAccount), func(a, b *Account) int { return cmp.Compare(getExcess(b), getExcess(a)) }) {
 		// One account's flood must not close another's connections.
-		if limit < s.MaxConnections && getExcess(account) <= 0 || s.evictCandidates(byAccount[account]) || len(byAccount[account]) > s.MaxConnections/16+1 {
+		if isForHeavySource && getExcess(account) <= 0 || s.evictCandidates(byAccount[account]) || len(byAccount[account]) > s.MaxConnections/16+1 {
 			return
 		}
 	}

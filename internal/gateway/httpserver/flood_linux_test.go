@@ -24,6 +24,8 @@ func TestSteeringProgramSelectsTheQueueBySource(t *testing.T) {
 		source := &net.TCPAddr{IP: net.IPv4(127, 0, 0, lastByte)}
 		conn, err := (&net.Dialer{LocalAddr: source}).Dial("tcp", listener.Addr().String())
 		require.NoError(t, err)
+		_, err = conn.Write([]byte("P"))
+		require.NoError(t, err)
 		require.NoError(t, expected.(*net.TCPListener).SetDeadline(time.Now().Add(30*time.Second)))
 		accepted, err := expected.Accept()
 		require.NoError(t, err, "source %s", source)
@@ -56,6 +58,8 @@ func TestSteeringProgramMatchesAnIPv6Source(t *testing.T) {
 	for expected, steered := range map[net.Listener]sourceKey{heavy: key, listener: key + 1} {
 		require.NoError(t, steerSources([]sourceKey{steered}))
 		conn, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		_, err = conn.Write([]byte("P"))
 		require.NoError(t, err)
 		require.NoError(t, expected.(*net.TCPListener).SetDeadline(time.Now().Add(30*time.Second)))
 		accepted, err := expected.Accept()

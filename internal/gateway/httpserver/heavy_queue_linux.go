@@ -9,8 +9,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// networkHeaderOffset is SKF_NET_OFF of linux/filter.h: a load from it reads the IP header.
-const networkHeaderOffset = 1<<32 - 0x100000
+const (
+	// networkHeaderOffset is SKF_NET_OFF of linux/filter.h: a load from it reads the IP header.
+	networkHeaderOffset = 1<<32 - 0x100000
+	// deferAcceptSeconds is how long the kernel keeps a heavy source's connection until its first byte. After the
+	// queue has overflowed, clients retransmit that byte only seconds later, and would hold a connection meanwhile.
+	deferAcceptSeconds = 30
+)
 
 // openHeavyQueue returns a second listener on the address of listener, which must not use Multipath TCP, and a
 // function that sets the sources whose new connections go to it. listener was bound without SO_REUSEPORT,
@@ -27,10 +32,12 @@ func openHeavyQueue(listener net.Listener) (heavy net.Listener, steerSources fun
 				&unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 		})
 	}
-	if err := enableReusePort(raw); err != nil {
+	if err := setOption(raw, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1); err != nil {
 		return nil, nil, err
 	}
-	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error { return enableReusePort(raw) }}
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+		return errors.Join(setOption(raw, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1), setOption(raw, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferAcceptSeconds))
+	}}
 	config.SetMultipathTCP(false)
 	if heavy, err = config.Listen(context.Background(), "tcp", listener.Addr().String()); err != nil {
 		return nil, nil, err
@@ -46,10 +53,8 @@ func controlSocket(raw syscall.RawConn, use func(descriptor int) error) (err err
 	return errors.Join(closedErr, err)
 }
 
-func enableReusePort(raw syscall.RawConn) error {
-	return controlSocket(raw, func(descriptor int) error {
-		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
-	})
+func setOption(raw syscall.RawConn, level, option, value int) error {
+	return controlSocket(raw, func(descriptor int) error { return unix.SetsockoptInt(descriptor, level, option, value) })
 }
 
 // buildSteeringProgram returns classic BPF that computes getSourceKey of a SYN, and

@@ -7,10 +7,6 @@ import (
 	"github.com/floorguard/floorguard/internal/eventloop"
 )
 
-// maxNormalConnections is the count of one source's unreserved connections above which they are read last.
-// It is far below the heavy threshold, because a flood's first connections would delay others' by several rounds.
-const maxNormalConnections = 256
-
 // Account groups the connections of one client, so that limits fall on the heaviest.
 type Account struct {
 	// ReservedConnections is the count of connections that the account's floors need. While it has no more,
@@ -67,7 +63,7 @@ func (c *Conn) choosePriority() eventloop.Priority {
 	switch {
 	case c.isReserved:
 		return eventloop.PriorityPreferred
-	case c.failed || c.source.unreservedCount.Load() > maxNormalConnections:
+	case c.failed || c.source.isHeavy.Load():
 		return eventloop.PriorityLow
 	}
 	return eventloop.PriorityNormal
@@ -75,5 +71,5 @@ func (c *Conn) choosePriority() eventloop.Priority {
 
 // isSurplus reports whether the connection must close after the current response.
 func (c *Conn) isSurplus() bool {
-	return c.isTemporary && !c.isReserved && c.server.GetConnectionCount() > c.server.getCrowdedCount()
+	return c.isTemporary && !c.isReserved && c.server.isCrowded()
 }

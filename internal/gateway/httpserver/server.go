@@ -101,9 +101,9 @@ func (s *Server) Serve(listener net.Listener) {
 			}
 		}
 		s.mutex.Unlock()
-		go s.acceptConns(heavy, s.getHeavyLimit())
+		go s.acceptConns(heavy, true)
 	}
-	s.acceptConns(listener, s.MaxConnections)
+	s.acceptConns(listener, false)
 }
 
 // Drain makes every later response close its connection, and closes idle connections after a short delay.
@@ -157,7 +157,7 @@ func (s *Server) sweep(sinceStart time.Duration) {
 		case phase == phaseServing:
 		case conn.socket.hasBacklog(): // writeTimeout applies, and the phase starts afterwards
 			conn.phase.CompareAndSwap(encodePhase(phase, since), encodePhase(phase, now))
-		case phase == phaseIdle && now-since > crowdedIdleTimeout && s.GetConnectionCount() > s.getCrowdedCount() &&
+		case phase == phaseIdle && now-since > crowdedIdleTimeout && s.isCrowded() &&
 			conn.socket.account.Load().ReservedConnections.Load() == 0 && !conn.hasUnansweredRequest():
 			conn.close()
 			s.evictionCount.Add(1)

@@ -26,7 +26,7 @@ func getSourceKey(address net.Addr) sourceKey {
 type source struct {
 	key             sourceKey
 	connectionCount int
-	isHeavy         bool
+	isHeavy         atomic.Bool
 	unreservedCount atomic.Int64
 }
 
@@ -38,11 +38,12 @@ type sourceTable struct {
 	steerSources func([]sourceKey)
 }
 
-// getHeavyThreshold returns the count of unreserved connections above which a source is heavy.
-// It falls with the free connections, so a flood from up to 60 sources is heavy as a whole.
-func (s *Server) getHeavyThreshold() int {
-	return max(s.MaxConnections-s.GetConnectionCount(), s.MaxConnections-s.getHeavyLimit()) / 4
-}
+// getExcess returns the count by which the source's unreserved connections exceed its reserved ones.
+func (s *source) getExcess() int { return 2*int(s.unreservedCount.Load()) - s.connectionCount }
+
+// getHeavyThreshold returns the excess above which a source is heavy. It is low, because that state costs nothing
+// without a flood, and because a flood's connections from before the change remain in the first queue.
+func (s *Server) getHeavyThreshold() int { return min(max(s.MaxConnections/64, 16), 256) }
 
 // addConnection counts a new connection, which is unreserved.
 func (t *sourceTable) addConnection(key sourceKey, heavyThreshold int) *source {
@@ -52,8 +53,9 @@ func (t *sourceTable) addConnection(key sourceKey, heavyThreshold int) *source {
 		t.all[key] = from
 	}
 	from.connectionCount++
-	if from.unreservedCount.Add(1) > int64(heavyThreshold) && !from.isHeavy && len(t.heavy) < maxHeavySources {
-		from.isHeavy = true
+	from.unreservedCount.Add(1)
+	if from.getExcess() > heavyThreshold && !from.isHeavy.Load() && len(t.heavy) < maxHeavySources {
+		from.isHeavy.Store(true)
 		t.heavy[key] = from
 		t.publishHeavySources()
 	}
@@ -64,7 +66,7 @@ func (t *sourceTable) removeConnection(from *source, isReserved bool) {
 	if !isReserved {
 		from.unreservedCount.Add(-1)
 	}
-	if from.connectionCount--; from.connectionCount == 0 && !from.isHeavy {
+	if from.connectionCount--; from.connectionCount == 0 && !from.isHeavy.Load() {
 		delete(t.all, from.key)
 	}
 }
@@ -73,8 +75,8 @@ func (t *sourceTable) removeConnection(from *source, isReserved bool) {
 func (t *sourceTable) releaseLightSources(heavyThreshold int) {
 	heavyCount := len(t.heavy)
 	for key, from := range t.heavy {
-		if from.unreservedCount.Load() <= int64(heavyThreshold/2) {
-			from.isHeavy = false
+		if from.getExcess() <= heavyThreshold/2 {
+			from.isHeavy.Store(false)
 			if delete(t.heavy, key); from.connectionCount == 0 {
 				delete(t.all, key)
 			}
