@@ -2,6 +2,7 @@
 
 A model that wrote none of the code read it against the source of etcd's raft 3.7.0, Pebble 2.1.7, fasthttp 1.80.0 and Go 1.26,
 and against model servers' documentation and issues. Each fix has a test that failed before it.
+A second model read the HTTP server, the event loop, the backend and the Raft core's changes since `fc2f106` in the same way, at `0eddafe`.
 
 ## Wrong assumptions
 
@@ -13,6 +14,8 @@ and against model servers' documentation and issues. Each fix has a test that fa
 | A request's context bounds its dial | net/http detaches the dial from it | Each health check of a hung HTTPS server leaked a connection | TCP and TLS timeouts |
 | Any line before the empty one is a trailer | After `0\r\n` or `0\r\n\n` those lines are the next request's header | The next request on the connection lost its header, and its body was parsed as a request | 400 and a close |
 | fasthttp refuses every transfer coding but `chunked` | It accepts and drops `identity` | The body was parsed as a request | 400 and a close |
+| A request target starts with `/` | RFC 9112 requires a server to accept the absolute form, and fasthttp's header passes it on unchanged | 404 for a client that treats the gateway as a proxy | The gateway takes its path |
+| The audit client's context bounds its dial | As for the backend, it does not | A dial to a paused guard stayed open until the command ended | TCP and TLS timeouts |
 
 ## Assumptions that hold
 
@@ -21,6 +24,10 @@ These were checked by reading only.
 | Library | Checked |
 |---|---|
 | raft | Votes and acknowledgements, the leader's own included, arrive as `Responses` and wait for the write. Reporting entries as stable early affects only when they are applied. Proposals are cloned, an empty one is never dropped, and unknown entry types pass through. A membership change is never replaced silently, because an epoch begins after `pendingConfIndex` is applied. The commit index shares a frame with the entries, so a restart cannot fall two memberships behind. The placeholder voter never lowers a quorum. A snapshot at or below the commit index is ignored. `MemoryStorage` never overwrites a slice that it has returned |
+| raft, with paced appends | An append's `Index` and entries show whether it continues the held ones, and a gap means that the library has gone back. Dropping an empty append delays only a commit index, which each heartbeat repeats. A heartbeat response without a context, as sent for a resignation, confirms no read |
+| zstd | `EncodeAll` takes one of `WithEncoderConcurrency` encoders and waits if none is free |
+| Mapped files | `SetPanicOnFault` holds for one goroutine, and the lookup that sets it starts none |
+| fasthttp on the event loop | It parses a buffered header without a read. A buffered body is below the size from which reads are throttled, so the handler does not sleep |
 | Pebble | The product uses only `vfs`. `SyncData` is `fdatasync`; `List` is unsorted and the log sorts it; `OpenReadWrite` creates a missing file, which the watermark needs |
 | fasthttp | It refuses two lengths, two codings and a coding in HTTP/1.0, and closes after a length with a coding. Header values are copies, and each read resets them |
 | net/http | A POST without `GetBody` is never resent. The admin client's own retries name the shard ID or the key's hash |
@@ -31,8 +38,7 @@ These were checked by reading only.
 ## Not fixed
 
 - `vfs.File.Write` may modify its argument, and the log's writer passes large slices through. Only Pebble's in-memory file does so, in race builds.
-- The audit client has no TLS handshake timeout. A dial to a paused guard stays open until the command exits.
-- A request target in absolute form (`POST http://host/v1/...`) gets 404.
+- With `--backend-stream-unary`, a server that reports a tenant's mistake inside a stream gives `worker_error`, where its unary call gave a 4xx. Not run.
 - The worker removes known fields. Another server extension passes through, and tenants of one server share its prefix cache.
 - A wrong `--backend-model` gives tenants the server's 404, which cannot be told from an unsupported endpoint.
 

@@ -5,6 +5,8 @@ with a duplicate detector, `deadcode`, lists of all function and type names, and
 metric names with the code. It did not read every file.
 Another such model read nearly all changes to the Go code from `fc2f106` to `963f09e`, and ran the detector and `deadcode` again. Its verdicts on tests are in
 [test-changes-review.md](test-changes-review.md). Only changes that keep the product's behaviour were made.
+A third started at `0eddafe`. It read a list of all words in identifiers, worked through the open findings, ran the race detector, and used the product from
+the docs with files as people save them.
 
 ## Answers
 
@@ -33,24 +35,49 @@ Another such model read nearly all changes to the Go code from `fc2f106` to `963
 | Four quantile functions with three rounding rules | `quantile.Get` |
 | A stray execution trace was committed, because the documented `-trace` is also a flag of `go test` | Removed; the command has `-args` |
 | Of the switches that are off by default, only `--backend-priority` gave its reason and journal entry | Comments, and [switches.md](switches.md) |
+| Everyday words in names: home, rigid, heard, crowded, tally, hostile, planted, stranded, clump, relapse and a few more | Renamed. Older journal entries keep them: a home is a preferred relay, and a rigid worker is non-preemptive |
+| Accessors mixed `Catalog` and `GetCatalog` | All have a verb, except conversions (`Time.Window`, `ShardID.Group`) and names that the standard library sets (`Now`, `Len`, `Bytes`) |
+| About 20 sleeps on a context and 5 polling loops | `wait.Sleep`, `wait.Until` and `wait.Retry` |
+| Three heaps of timed events, in both simulations and the generator | `eventqueue`. The simulations already broke ties by insertion, so their order is the same |
+| Four HTTP clients of the operations endpoints | `ops.Call` |
+| Four directory syncs | `atomicfile.SyncDirectory` |
+| Three parsers of `/proc` in the benchmarks | `procfs` |
+| Two exported methods without a caller. `deadcode` had missed them | Removed. Counting each name's occurrences found them |
+| `storage.md` had a second, older table of failovers | Removed; it is in [failover.md](failover.md) |
+| CI did not use the race detector, and a race in a node that a test starts would not have failed the test | `make race`; see below |
+| A trace was refused for its column order, an extra column, `44.0` or an ISO time, with a `strconv` error | Columns are found by name, and an error names the line, the column and the value |
+| `apply tenants.yaml` gave "unknown command"; a misspelled model gave only "capacity of 0"; a non-breaking space gave "must be a mapping" | Each names its cause |
+| After `go run`, the `status` command that `dev` prints was not on `PATH` | It prints the running program's path |
+| The audit commands did not find guards that had replaced the configured ones, because the member count was the same | They ask the named members whenever no leader has answered |
+| `TestOfficialSDKs` needed a learner's refusal within 2 ms. It failed in a race build, and its cleanup then waited for a held request | The refusal now comes from a full queue |
+
+## Data races
+
+| Run with `-race` | Result |
+|---|---|
+| The tests of `cmd` and of all `internal` packages but six deterministic ones, at `71dc8f3` | No race. 17 minutes on 9 shared cores, so CI runs only 13 packages |
+| Five fault scenarios at `4bde582` | No race |
+| Four scenarios at `0f3ddc8`, with the shard's helper goroutine used for every step of two items or more | **One race**, in `quickstart` only: `Tick` copied a whole queued job while the leader wrote its `Index`. The copy was discarded. Fixed, with a test |
+| Seven scenarios at `a72b6b0`, likewise | No race |
+
+The helper's own test had not found that race: it needs a job that becomes the head of a queue in the step in which the scheduler refreshes.
+At the loads that a race build can serve, the helper's real threshold is rarely reached, so it was lowered for these runs.
 
 ## Open
 
 | Finding | Why it stays |
 |---|---|
-| The simulation still has its own timers, peer pings and connections for Stops, and a single stage for each shard step | They are the I/O that it replaces. The overlap of the real stages is tested only by real clusters, and CI does not use the race detector. One 30 s run of a `-race` build with five faults reported no race |
+| The simulation still has its own timers, peer pings and connections for Stops, and a single stage for each shard step | They are the I/O that it replaces. The overlap of the real stages is tested only by real clusters |
 | `internal/guard` holds the process, its connections, and the hosts of control and of shards. `guard/routing` holds routing, handover, catalog history and Raft tuning | Each file has one job; the packages are divided by whether they do I/O |
-| Two intrusive doubly linked lists: `gateway/lifecycle/request.go`, `worker/core/job.go` | On the request path, so a generic list needs a benchmark |
-| Six heaps: `dispatch/heap.go`, `worker/timerheap` and `simulation/loop.go` sift by themselves; `bench/generator`, `bench/workload` and the Raft core's simulator use `container/heap` | One heap could order equal keys differently, which changes seeded runs |
-| `transport/socket.go` and `gateway/httpserver/socket.go` both write without blocking and drain the rest on a goroutine | Their limits and deadlines differ, and both are on the request path |
+| Two intrusive doubly linked lists: `gateway/lifecycle/request.go`, `worker/core/job.go` | Each is about 20 lines. A generic list needs an indirect call to reach the links, on the request path, and would save few lines |
+| `dispatch/heap.go` and `worker/timerheap` are both intrusive heaps, and `bench/workload` uses `container/heap` | Their arities differ, so one heap would order equal keys differently. That changes seeded runs, and the workload of every scenario |
+| `transport/socket.go` and `gateway/httpserver/socket.go` both write without blocking and drain the rest on a goroutine | Only the loop of 15 lines is alike. One collects output until a flush; the other writes at once, charges an account and has a deadline |
 | `bench/generator` has its own epoll and portable pollers beside `eventloop` | A change alters the generator's timing, on which all measured figures depend |
-| Two log-linear histograms (`guard/stats`, `benchmarks/internal/measure`) | One would move reported figures |
+| Two log-linear histograms (`guard/stats`, `benchmarks/internal/measure`) | Their resolutions differ (25% and 3%), and the first one's buckets are part of the admin API |
 | `httpserver` states when a connection is ready for its next request twice, in `waitForRequest` and `isReadyForRequest` | One blocks and the other runs on the event loop |
 | `Snapshot.Code` in the ledger has separate branches to encode and decode closed tickets, unlike every other `Code` | It saves a copy of the table. The ledger's tests restore what they encode |
 | Three packages write out the same multiplicative hash constant | Their inputs differ, and the checker shares no logic with the product on purpose |
-| `atomicfile`, `wal` and `requestid/archive` each sync a directory | They use different file system interfaces, and durability depends on them |
-| The other allocators of free ports and `waitUntil` loops | Those in the product and the benchmarks return errors, each with its own exit conditions. The worker's tests only wrap `require.Eventually`, and the simulation's loop runs on simulated time. `test/blackbox` shares no code on purpose |
+| Three allocators of free ports, and a few `waitUntil` loops | `dev` reserves blocks of ports, the benchmarks avoid the ephemeral range, and tests take any. The loops also watch processes, or run on simulated time. `test/blackbox` shares no code on purpose |
 | `ledger/prefetch.go` and `ledger/index.go` are 128 lines of optimization inside the trusted core | They read its private tables |
 | `admission/bucket.go` evaluates the token bucket in arrival order, with a second path for a bucket that is far from empty. It is the most intricate file of the trusted core | It decides only which requests conform, never a count. Without the second path a decision cost 17 ns with 3 gateways, about 250 ns with 64 and 1,270 ns with 640, measured in isolation on shared cores |
-| Accessors mix Go's convention (`Catalog`, `Status`) with verb and noun (`GetCatalog`, `GetStatus`). Fields in `replication/core` and `shard/session.go` still say `heard`. The gateway's `home` and the scheduler's `rigid` are this project's own terms | Cosmetic, and a rename touches most packages |
-| Measured figures stand in `storage.md`, `bench.md`, `learner.md`, `audit.md` and `dashboard.md` as well as in `performance.md` and `failures.md`. Failover has two tables: of commits in `storage.md`, and of requests in `failures.md` | Each describes its own page's component |
+| Measured figures stand in `storage.md`, `bench.md`, `learner.md`, `audit.md` and `dashboard.md` as well as in `performance.md` and `failures.md`. | Each describes its own page's component |

@@ -15,11 +15,11 @@ const (
 	acceptsPerYield = 32
 )
 
-// getCrowdedCount returns the count of connections above which a new one is temporary: it closes after a response
+// getSoftLimit returns the count of connections above which a new one is temporary: it closes after a response
 // unless it is reserved. Closing an idle connection instead would race with its client's next request.
-func (s *Server) getCrowdedCount() int { return s.MaxConnections - s.MaxConnections/4 }
+func (s *Server) getSoftLimit() int { return s.MaxConnections - s.MaxConnections/4 }
 
-func (s *Server) isCrowded() bool { return s.GetConnectionCount() > s.getCrowdedCount() }
+func (s *Server) isAboveSoftLimit() bool { return s.GetConnectionCount() > s.getSoftLimit() }
 
 // getHeavyLimit returns the count of connections from which those of heavy sources wait to be accepted.
 func (s *Server) getHeavyLimit() int { return s.MaxConnections - s.MaxConnections/16 }
@@ -67,7 +67,7 @@ func (s *Server) addConn(conn *Conn, limit int) bool {
 	if len(s.connections) >= limit {
 		return false
 	}
-	conn.isTemporary = len(s.connections) >= s.getCrowdedCount()
+	conn.isTemporary = len(s.connections) >= s.getSoftLimit()
 	s.connections[conn] = struct{}{}
 	s.connectionCount.Add(1)
 	s.anonymous.connectionCount.Add(1)

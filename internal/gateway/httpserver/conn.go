@@ -72,7 +72,7 @@ type Conn struct {
 	// requestCount includes the current request. isPipelined says that it arrived before the previous response.
 	requestCount int
 	isPipelined  bool
-	// isTemporary says that the server was crowded when it accepted the connection.
+	// isTemporary says that the server was above its soft limit when it accepted the connection.
 	isTemporary bool
 
 	mutex     sync.Mutex // protects the fields below

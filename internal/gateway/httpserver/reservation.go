@@ -71,5 +71,5 @@ func (c *Conn) choosePriority() eventloop.Priority {
 
 // isSurplus reports whether the connection must close after the current response.
 func (c *Conn) isSurplus() bool {
-	return c.isTemporary && !c.isReserved && c.server.isCrowded()
+	return c.isTemporary && !c.isReserved && c.server.isAboveSoftLimit()
 }

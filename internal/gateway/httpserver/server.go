@@ -24,10 +24,10 @@ const (
 
 	idleTimeout  = 2 * time.Minute
 	writeTimeout = 30 * time.Second
-	// crowdedIdleTimeout replaces idleTimeout above getCrowdedCount connections, for accounts without a floor.
-	crowdedIdleTimeout = 10 * time.Second
-	lingerTimeout      = time.Second
-	sweepInterval      = 250 * time.Millisecond
+	// softLimitIdleTimeout replaces idleTimeout above getSoftLimit connections, for accounts without a floor.
+	softLimitIdleTimeout = 10 * time.Second
+	lingerTimeout        = time.Second
+	sweepInterval        = 250 * time.Millisecond
 	// evictionDivisor sets the fraction of MaxConnections that one eviction closes.
 	evictionDivisor = 128
 )
@@ -157,7 +157,7 @@ func (s *Server) sweep(sinceStart time.Duration) {
 		case phase == phaseServing:
 		case conn.socket.hasBacklog(): // writeTimeout applies, and the phase starts afterwards
 			conn.phase.CompareAndSwap(encodePhase(phase, since), encodePhase(phase, now))
-		case phase == phaseIdle && now-since > crowdedIdleTimeout && s.isCrowded() &&
+		case phase == phaseIdle && now-since > softLimitIdleTimeout && s.isAboveSoftLimit() &&
 			conn.socket.account.Load().ReservedConnections.Load() == 0 && !conn.hasUnansweredRequest():
 			conn.close()
 			s.evictionCount.Add(1)

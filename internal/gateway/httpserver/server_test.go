@@ -230,11 +230,11 @@ func TestConnectionFloodEvictsOnlyItsOwner(t *testing.T) {
 }
 
 // A client that lags sends its next request on a connection that has long been idle, so an eviction would reset it.
-func TestCrowdedServerClosesNewConnectionsAfterTheResponse(t *testing.T) {
+func TestServerAboveItsSoftLimitClosesNewConnectionsAfterTheResponse(t *testing.T) {
 	f := startServerWithLimit(t, time.Minute, 64)
 	f.handler.accounts[1].ReservedConnections.Store(1)
 	var idle []*client
-	for range f.getCrowdedCount() {
+	for range f.getSoftLimit() {
 		idle = append(idle, f.connect(formatPost("/", "", "a")))
 		idle[len(idle)-1].requireResponse(200, "a")
 	}

@@ -24,13 +24,13 @@ func (s *Server) startConn(conn *Conn, stale chan<- *Conn) {
 	conn.start()
 }
 
-// startStaleConns serves the connections from stale at a limited rate, until it is closed. A crowded
+// startStaleConns serves the connections from stale at a limited rate, until it is closed. Above its soft limit, a
 // server does not limit the rate: the waiting connections would keep newer ones from being accepted.
 func startStaleConns(stale <-chan *Conn) {
 	count := 0
 	for conn := range stale {
 		conn.start()
-		if count++; count >= staleBatchPerProcessor*runtime.GOMAXPROCS(0) && !conn.server.isCrowded() {
+		if count++; count >= staleBatchPerProcessor*runtime.GOMAXPROCS(0) && !conn.server.isAboveSoftLimit() {
 			count = 0
 			time.Sleep(staleBatchInterval)
 		}
