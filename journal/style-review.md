@@ -37,7 +37,7 @@ the docs with files as people save them.
 | Of the switches that are off by default, only `--backend-priority` gave its reason and journal entry | Comments, and [switches.md](switches.md) |
 | Everyday words in names: home, rigid, heard, crowded, tally, hostile, planted, stranded, clump, relapse and a few more | Renamed. Older journal entries keep them: a home is a preferred relay, and a rigid worker is non-preemptive |
 | Accessors mixed `Catalog` and `GetCatalog` | All have a verb, except conversions (`Time.Window`, `ShardID.Group`) and names that the standard library sets (`Now`, `Len`, `Bytes`) |
-| About 20 sleeps on a context and 5 polling loops | `wait.Sleep`, `wait.Until` and `wait.Retry` |
+| 17 sleeps on a context and 5 polling loops | `wait.Sleep`, `wait.Until` and `wait.Retry` |
 | Three heaps of timed events, in both simulations and the generator | `eventqueue`. The simulations already broke ties by insertion, so their order is the same |
 | Four HTTP clients of the operations endpoints | `ops.Call` |
 | Four directory syncs | `atomicfile.SyncDirectory` |
@@ -55,8 +55,8 @@ the docs with files as people save them.
 
 | Run with `-race` | Result |
 |---|---|
-| The tests of `cmd` and of all `internal` packages but six deterministic ones, at `71dc8f3` | No race. 17 minutes on 9 shared cores, so CI runs only 13 packages |
-| Five fault scenarios at `4bde582` | No race |
+| The tests of `cmd` and of all `internal` packages but seven deterministic ones, at `71dc8f3` | No race. 17 minutes on 9 shared cores, so CI runs only 13 packages |
+| Five fault scenarios, shortly after `4bde582` | No race |
 | Four scenarios at `0f3ddc8`, with the shard's helper goroutine used for every step of two items or more | **One race**, in `quickstart` only: `Tick` copied a whole queued job while the leader wrote its `Index`. The copy was discarded. Fixed, with a test |
 | Seven scenarios at `a72b6b0`, likewise | No race |
 
