@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/replication/core"
-	"github.com/floorguard/floorguard/internal/wait"
 	"github.com/floorguard/floorguard/internal/wal"
 )
 
@@ -26,7 +26,7 @@ const maxSealStagger = time.Second
 // sealJob is a completed segment, or an installed snapshot if entries is nil.
 type sealJob struct {
 	entries       []wal.Entry
-	startAt       time.Time
+	delay         context.Context // ends when sealing may start
 	snapshot      wal.SnapshotInfo
 	writeSnapshot func(io.Writer) error // nil if no snapshot was captured at the segment's end
 }
@@ -50,10 +50,12 @@ type applier struct {
 	unsealedSince    time.Time
 	snapshotDistance int64
 	leading          bool
+	// endSealDelay ends the delay of the last job.
+	endSealDelay context.CancelFunc
 }
 
 func (g *Group) runApplier() {
-	a := applier{Group: g, unsealedSince: time.Now()}
+	a := applier{Group: g, unsealedSince: time.Now(), endSealDelay: func() {}}
 	var events []core.Event
 	for g.events.receive(g.ctx, &events) {
 		var applied uint64
@@ -89,7 +91,7 @@ func (a *applier) processEvent(event *core.Event) error {
 			return fmt.Errorf("restore snapshot: %w", err)
 		}
 		a.unsealed, a.unsealedBytes, a.snapshotDistance = nil, 0, 0
-		a.sealer.jobs.push(sealJob{snapshot: info})
+		a.queueSealJob(sealJob{snapshot: info}, 0)
 	case core.EventCommit:
 		a.unsealed = append(a.unsealed, event.Entry)
 		a.unsealedBytes += wal.GetEntryCost(event.Entry.Data)
@@ -116,14 +118,23 @@ func (a *applier) endSegment(event *core.Event) {
 		a.sealer.snapshotRequested.Store(false)
 		job.writeSnapshot, a.snapshotDistance = a.config.StateMachine.Snapshot(), 0
 	}
+	var delay time.Duration
 	if a.unsealedBytes >= a.config.SegmentBytes {
-		job.startAt = time.Now().Add(getSealDelay(event.Membership.Voters, a.config.Self, time.Since(a.unsealedSince)))
+		delay = getSealDelay(event.Membership.Voters, a.config.Self, time.Since(a.unsealedSince))
 	}
 	a.unsealed, a.unsealedBytes, a.unsealedSince = nil, 0, time.Now()
-	a.sealer.jobs.push(job)
+	a.queueSealJob(job, delay)
 	if a.ctx.Err() != nil {
 		a.abandonSealJobs(nil)
 	}
+}
+
+// queueSealJob also ends the previous job's delay. That was computed from a slower rate, and would let
+// segments accumulate until applying waits for the sealer.
+func (a *applier) queueSealJob(job sealJob, delay time.Duration) {
+	a.endSealDelay()
+	job.delay, a.endSealDelay = context.WithTimeout(a.ctx, delay)
+	a.sealer.jobs.push(job)
 }
 
 // getSealDelay spreads the voters over the time that a segment took to fill. All replicas end a
@@ -159,7 +170,7 @@ func (g *Group) runSealer(checkpoint wal.Checkpoint) {
 	var jobs []sealJob
 	for g.sealer.jobs.receive(g.ctx, &jobs) {
 		for i, job := range jobs {
-			wait.Sleep(g.ctx, time.Until(job.startAt))
+			<-job.delay.Done()
 			seal := func() (err error) {
 				next, err := g.store.Seal(g.ctx, checkpoint, job.entries)
 				if g.sealer.isFailing.Store(err != nil); err == nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -55,6 +56,9 @@ type Group struct {
 	timerDeadline   time.Duration
 	leadership      leadership // the last one passed to leaderChanges
 	transferTargets map[MemberID]bool
+	// The last incoming transfer, which may have ended.
+	importTerm uint64
+	importConn net.Conn
 }
 
 type leadership struct{ leader, term uint64 }

@@ -1,6 +1,9 @@
 package replication_test
 
 import (
+	"encoding/binary"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -98,6 +101,30 @@ func TestSlowBulkTransferHappensOnce(t *testing.T) {
 	close(resumed)
 	c.waitForConvergence()
 	assert.EqualValues(t, 1, importCount.Load())
+}
+
+// A leader that is cut off in mid-transfer leaves its stream open until the idle timeout.
+func TestTransferReplacesThatOfAnEarlierLeader(t *testing.T) {
+	c := startCluster(t, threeVoters, nil, nil)
+	follower := c.listRunning(c.waitForLeader())[0]
+	openTransfer := func(term uint64) (net.Conn, error) {
+		client, server := net.Pipe()
+		go follower.ServeStream(9, server)
+		t.Cleanup(func() { _ = client.Close() })
+		request := append(binary.LittleEndian.AppendUint64([]byte{1, 1}, term), make([]byte, 16)...)
+		_, err := client.Write(request)
+		require.NoError(t, err)
+		_, err = io.ReadFull(client, make([]byte, 8)) // The follower's commit index.
+		return client, err
+	}
+	earlier, err := openTransfer(5)
+	require.NoError(t, err)
+	_, err = openTransfer(6)
+	require.NoError(t, err)
+	_, err = earlier.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+	_, err = openTransfer(5)
+	require.ErrorIs(t, err, io.EOF, "a transfer of an earlier term is refused")
 }
 
 func TestLaggingReplicaInstallsSnapshotWithBulkData(t *testing.T) {

@@ -149,7 +149,7 @@ func (g *Group) ServeStream(from MemberID, conn net.Conn) {
 		case err != nil:
 			return err
 		case request.Version == streamVersion && request.Kind == streamTransfer:
-			return g.receiveTransfer(s, from, request.Term)
+			return g.receiveTransfer(conn, s, from, request.Term)
 		case request.Version == streamVersion && request.Kind == streamHistory:
 			return g.sendHistory(s, request)
 		default:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/replication/core"
@@ -79,10 +80,29 @@ func (g *Group) sendSnapshot(s stream) error {
 	return s.writeSection(g.config.StateMachine.ExportBulk)
 }
 
-func (g *Group) receiveTransfer(s stream, from MemberID, term uint64) error {
-	if !g.importMutex.TryLock() {
-		return errors.New("another transfer is being received")
+// replaceImport ends the previous incoming transfer, unless its term is later. Its sender may be cut
+// off, and commits may be waiting for this replica.
+func (g *Group) replaceImport(conn net.Conn, term uint64) error {
+	g.mutex.Lock()
+	previous, previousTerm := g.importConn, g.importTerm
+	if term >= previousTerm {
+		g.importConn, g.importTerm = conn, term
 	}
+	g.mutex.Unlock()
+	if term < previousTerm {
+		return fmt.Errorf("a transfer of term %d follows one of term %d", term, previousTerm)
+	}
+	if previous != nil {
+		_ = previous.Close() // It may be closed already.
+	}
+	return nil
+}
+
+func (g *Group) receiveTransfer(conn net.Conn, s stream, from MemberID, term uint64) error {
+	if err := g.replaceImport(conn, term); err != nil {
+		return err
+	}
+	g.importMutex.Lock()
 	defer g.importMutex.Unlock()
 	var withSnapshot bool
 	if err := errors.Join(s.writeValue(g.GetStatus().Commit), s.readValue(&withSnapshot)); err != nil {
