@@ -104,3 +104,12 @@ meanwhile: about 45 s at 180,000 requests/s. That was wrong twice, by arithmetic
 so an absence of seconds would cost a transfer of up to a day's IDs; and that transfer would outlast the retained log and start again
 forever. The history is on disk anyway, so the leader now streams sealed segments: alone after a short absence, and after the
 snapshot otherwise. The retention rule is gone.
+
+## Two stalls of a catch-up
+
+One run of `five-guards` missed 5 floors, in outages of 2 and 3 s without any election. The fifth voter delays each seal by up to 4 s, computed from the time that the segment took to fill.
+After the idle start, the scenario's small segments filled in 0.6 s; four of them accumulated, and applying waited. That wait then counted as the next segment's fill time. The guard first led the shard,
+and was later needed for its majority. The end of the next segment now ends the delay. Nine further runs missed no floor; three before the change had not either, so the evidence is the log and `TestNextSegmentEndsTheSealDelay`.
+
+The same log showed a new leader's transfers refused while its predecessor's was still open. Had that one been cut off instead of killed, the refusals would have lasted for the idle timeout of 30 s. A transfer now
+closes the previous one, unless that has a later term.
