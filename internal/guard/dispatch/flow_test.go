@@ -41,3 +41,13 @@ func TestAnotherTenantsSlowJobsDoNotDemoteABurst(t *testing.T) {
 	completeJobs(bestEffortTenant, 2000, 400*time.Millisecond)
 	assert.Equal(t, burst, countConformingJobs(s, testEpoch-1000, burst))
 }
+
+func TestNewLeaderChargesNoDebtForTheTimeBeforeItsElection(t *testing.T) {
+	const restoredCount, jobCount = 12, 10
+	s := newTestScheduler(32)
+	for range restoredCount {
+		s.Restore(testEpoch, newJob(assuredTenant, testEpoch-2000), 1, protocol.PriorityConforming)
+	}
+	s.Tick(testEpoch)
+	assert.Equal(t, jobCount, countConformingJobs(s, testEpoch-1000, jobCount))
+}

@@ -16,6 +16,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -325,7 +326,8 @@ func (s *Scheduler) demoteJobs(now protocol.Time) {
 
 // Tick runs the timers. The caller calls it every few milliseconds while jobs are open.
 func (s *Scheduler) Tick(now protocol.Time) {
-	elapsed := getSecondsBetween(s.tickedAt, now)
+	// The time before an election, in a stall or in a step of the clock says nothing of the jobs' use of slots.
+	elapsed := min(now.Sub(cmp.Or(s.tickedAt, now)), refreshInterval).Seconds()
 	s.tickedAt = now
 	s.demoteJobs(now)
 	s.unpinJobs(now)
