@@ -1,12 +1,11 @@
 // Command learnerhop measures the cost of asking the learner over one stream at the shard
-// leader, against one stream per gateway, the design that lost. Both use the product's client
-// and a learner in a child process. journal/learner-hop.md has its results.
+// leader, against one stream per gateway, the design that lost, and the gain from more learners. It uses the
+// product's client, and learners in child processes. journal/learner-hop.md has its results.
 package main
 
 import (
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"log"
 	"log/slog"
@@ -18,13 +17,17 @@ import (
 	"syscall"
 	"time"
 
+	flag "github.com/spf13/pflag"
+
 	"github.com/floorguard/floorguard/internal/learner"
 	"github.com/floorguard/floorguard/internal/ops"
 	"github.com/floorguard/floorguard/internal/pki"
 )
 
 var (
-	rate           = flag.Int("rate", 180_000, "requests per second")
+	rates          = flag.IntSlice("rates", []int{180_000}, "requests per second")
+	streamCounts   = flag.IntSlice("streams", []int{1, 64}, "counts of callers")
+	learnerCounts  = flag.IntSlice("learners", []int{1}, "counts of learner processes")
 	duration       = flag.Duration("duration", 5*time.Second, "length of each run")
 	repeatCount    = flag.Int("repeats", 3, "runs of each design")
 	learnerFault   = flag.String("fault", "", "the learner's fault")
@@ -73,11 +76,15 @@ func compareDesigns() (err error) {
 			return err
 		}
 	}
-	fmt.Println("| Streams | Rows per batch | Caller CPU | Learner CPU | Wait p50 | p99 | p99.9 | Answered |\n|---|---|---|---|---|---|---|---|")
+	fmt.Println("| Rate | Streams | Learners | Rows per batch | Caller CPU | CPU of the learners | Wait p50 | p99 | p99.9 | Answered |\n|---|---|---|---|---|---|---|---|---|---|")
 	for range *repeatCount {
-		for _, streamCount := range []int{1, 64} {
-			if err := measureDesign(directory, streamCount); err != nil {
-				return err
+		for _, rate := range *rates {
+			for _, streamCount := range *streamCounts {
+				for _, learnerCount := range *learnerCounts {
+					if err := measureDesign(directory, rate, streamCount, learnerCount); err != nil {
+						return err
+					}
+				}
 			}
 		}
 	}
@@ -85,34 +92,48 @@ func compareDesigns() (err error) {
 }
 
 // measureDesign prints one row. The caller's CPU excludes the load generator's, measured without a learner.
-func measureDesign(directory string, streamCount int) error {
+func measureDesign(directory string, rate, streamCount, learnerCount int) error {
 	credentials, err := pki.Load(filepath.Join(directory, string(pki.RoleGuard)))
 	if err != nil {
 		return err
 	}
-	idle := offerLoad(credentials, nil, streamCount, *rate, *duration)
-
-	child := exec.Command(os.Args[0], "-child", filepath.Join(directory, string(pki.RoleLearner)), "-fault", *learnerFault)
-	stdout, err := child.StdoutPipe()
-	if err != nil {
-		return err
-	}
-	if err := child.Start(); err != nil {
-		return err
-	}
-	var address string
+	idle := offerLoad(credentials, nil, streamCount, rate, *duration)
 	var measured measurement
-	if _, err = fmt.Fscan(stdout, &address); err == nil {
-		measured = offerLoad(credentials, []string{address}, streamCount, *rate, *duration)
-	}
-	if err := errors.Join(err, child.Process.Signal(syscall.SIGTERM), child.Wait()); err != nil {
+	learnerCPU, err := runWithLearners(directory, learnerCount, nil, func(addresses []string) {
+		measured = offerLoad(credentials, addresses, streamCount, rate, *duration)
+	})
+	if err != nil {
 		return err
 	}
 	requestCount := float64(len(measured.waits))
 	getMicroseconds := func(cpu time.Duration) float64 { return float64(cpu.Microseconds()) / requestCount }
 	getWait := func(quantile float64) int64 { return measured.waits[int(quantile*requestCount)].Microseconds() }
-	fmt.Printf("| %d | %.1f | %.2f µs | %.2f µs | %d µs | %d µs | %d µs | %.2f%% |\n", streamCount, requestCount/float64(measured.batchCount),
-		getMicroseconds(measured.cpu-idle.cpu), getMicroseconds(child.ProcessState.UserTime()+child.ProcessState.SystemTime()),
+	fmt.Printf("| %d | %d | %d | %.1f | %.2f µs | %.2f µs | %d µs | %d µs | %d µs | %.2f%% |\n", rate, streamCount, learnerCount,
+		requestCount/float64(measured.batchCount), getMicroseconds(measured.cpu-idle.cpu), getMicroseconds(learnerCPU),
 		getWait(0.5), getWait(0.99), getWait(0.999), 100*float64(measured.answeredCount)/requestCount)
 	return nil
+}
+
+// runWithLearners starts learners until there are learnerCount addresses, calls run, and returns the CPU time of those that it started.
+func runWithLearners(directory string, learnerCount int, addresses []string, run func(addresses []string)) (cpu time.Duration, err error) {
+	if len(addresses) >= learnerCount {
+		run(addresses)
+		return 0, nil
+	}
+	child := exec.Command(os.Args[0], "--child", filepath.Join(directory, string(pki.RoleLearner)), "--fault", *learnerFault)
+	stdout, err := child.StdoutPipe()
+	if err != nil {
+		return 0, err
+	}
+	if err := child.Start(); err != nil {
+		return 0, err
+	}
+	var address string
+	if _, err = fmt.Fscan(stdout, &address); err == nil {
+		cpu, err = runWithLearners(directory, learnerCount, append(addresses, address), run)
+	}
+	if err := errors.Join(err, child.Process.Signal(syscall.SIGTERM), child.Wait()); err != nil {
+		return 0, err
+	}
+	return cpu + child.ProcessState.UserTime() + child.ProcessState.SystemTime(), nil
 }

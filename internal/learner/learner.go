@@ -80,12 +80,12 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("learner: %w", err)
 	}
-	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	return Serve(ctx, listener, config)
 }
 
 // Serve is Run on a listener, which it closes.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
+	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	s, err := newServer(&config)
 	if err != nil {
 		return errors.Join(err, listener.Close())

@@ -27,7 +27,7 @@ const (
 	maxActiveLinks = 4
 	// minSplitRows is the smallest part of a shared batch. Below it, another
 	// message costs more than the model's time that it saves.
-	minSplitRows = 128
+	minSplitRows = 256
 )
 
 // Config configures a Client.

@@ -126,13 +126,13 @@ func TestShardsPreferDifferentLearnersAndFailOver(t *testing.T) {
 
 func TestLargeBatchIsSplitInOrder(t *testing.T) {
 	client, _ := startCluster(t, maxActiveLinks+1, Config{Budget: testTimeout})
-	for rowCount, rowsPerLearner := range map[int]int{255: 255, 401: 134, 1001: 251} {
+	for rowCount, rowsPerLearner := range map[int]int{511: 511, 1001: 334, 2001: 501} {
 		for index, proposal := range proposeRows(client, rowCount, testTimeout) {
 			require.Equal(t, [3]protocol.WorkerID{protocol.WorkerID(1 + index/rowsPerLearner), protocol.WorkerID(index + 1)}, proposal.Workers)
 		}
 	}
 	proposeRows(client, maxActiveLinks*learnerv1.MaxBatchRows+4, testTimeout)
-	assert.Equal(t, Statistics{Proposed: 255 + 401 + 1001 + maxActiveLinks*learnerv1.MaxBatchRows, Skipped: 4}, client.GetStatistics())
+	assert.Equal(t, Statistics{Proposed: 511 + 1001 + 2001 + maxActiveLinks*learnerv1.MaxBatchRows, Skipped: 4}, client.GetStatistics())
 }
 
 func TestFeedReachesTheActiveLearnersWithoutABatch(t *testing.T) {
