@@ -39,8 +39,8 @@ type flow struct {
 	share, burst, deadline float64
 	// debt is the slot-seconds that conforming jobs have used beyond the slot share.
 	debt float64
-	// latestArrival is the latest Job.Arrival of the conforming jobs.
-	latestArrival protocol.Time
+	// latestArrival is the latest Job.Arrival of the conforming jobs, and reorderedAt is when one with an earlier Arrival last followed it.
+	latestArrival, reorderedAt protocol.Time
 	// meanWait is the time of conforming jobs in a worker's queue, in seconds.
 	meanWait float64
 	// refusedAt is the last refusal of a best-effort job.
@@ -136,8 +136,8 @@ func (f *flow) isWithinShare(job *Job) bool {
 	case job.Features.Size.MaxTokens == 0:
 		// Jobs of unknown length may never release the slots, so they get only the fluctuation of Poisson arrivals.
 		return excess < min(f.burst, 3*math.Sqrt(f.getSustainedSlots())+2)
-	case job.isReordered:
-		// Later arrivals, whose gateway reached the guard first, may hold the whole allowance.
+	case getSecondsBetween(f.reorderedAt, f.latestArrival) < f.deadline:
+		// Later arrivals, whose gateway reached the guard first, may hold the whole allowance beside the earlier ones.
 		return excess < 2*f.burst
 	default:
 		return excess < f.burst

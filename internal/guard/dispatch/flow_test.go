@@ -51,3 +51,32 @@ func TestNewLeaderChargesNoDebtForTheTimeBeforeItsElection(t *testing.T) {
 	s.Tick(testEpoch)
 	assert.Equal(t, jobCount, countConformingJobs(s, testEpoch-1000, jobCount))
 }
+
+func TestJobAfterAReorderedBurstKeepsItsPriority(t *testing.T) {
+	const burst = 30
+	s := newTestScheduler(32)
+	assert.Equal(t, burst, countConformingJobs(s, testEpoch-1000, burst))
+	assert.Equal(t, burst/2, countConformingJobs(s, testEpoch-2000, burst/2))
+	assert.Equal(t, 1, countConformingJobs(s, testEpoch, 1))
+}
+
+func TestDemotedConformingJobGoesBeforeTheRestOfItsBurst(t *testing.T) {
+	s := newTestScheduler(1)
+	var running []*Job
+	for range 60 {
+		running = append(running, newJob(assuredTenant, testEpoch))
+		s.Restore(testEpoch, running[len(running)-1], 1, protocol.PriorityConforming)
+	}
+	for range 4 * testSlots {
+		job := newJob(assuredTenant, testEpoch)
+		job.Conforming = false
+		s.Submit(testEpoch, job)
+	}
+	last := newJob(assuredTenant, testEpoch+1)
+	s.Submit(testEpoch, last)
+	assert.Equal(t, protocol.PriorityBorrowed, last.priority)
+	for _, job := range running {
+		s.Finish(testEpoch, job, &protocol.Outcome{Cause: protocol.CodeCancelled})
+	}
+	assert.Same(t, last, drainJobs(s, testEpoch)[0])
+}

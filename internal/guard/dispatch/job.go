@@ -24,8 +24,6 @@ type Job struct {
 	length   lengthClass
 	// isLight is set for an assigned best-effort job whose tenant is below its fair share.
 	isLight bool
-	// isReordered is set for a conforming job that was submitted after one of its flow with a later Arrival.
-	isReordered bool
 	// isWatched is set while the job counts in health.watchedCount.
 	isWatched bool
 	// rejectionCount counts the assignments that workers have rejected, up to 255.

@@ -73,7 +73,11 @@ func (s *Scheduler) pushJob(job *Job) {
 		return
 	}
 	queue := f.getQueue(job)
-	if queue.jobs.push(&job.queueNode, job, float64(job.Arrival)); len(queue.jobs) == 1 {
+	rank := job.Arrival
+	if job.Conforming {
+		rank = rank.Add(-toDuration(f.deadline)) // ahead of the jobs that are not conforming and arrived with it
+	}
+	if queue.jobs.push(&job.queueNode, job, float64(rank)); len(queue.jobs) == 1 {
 		p.getLane(job).push(&queue.node, queue, f.getLoad(job.priority))
 	}
 }

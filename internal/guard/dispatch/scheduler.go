@@ -96,7 +96,9 @@ func (s *Scheduler) prepareJob(now protocol.Time, job *Job) *pool {
 	case job.Class != protocol.Assured:
 		job.priority = protocol.PriorityBestEffort
 	case job.Conforming:
-		job.priority, job.isReordered = protocol.PriorityConforming, job.Arrival < job.flow.latestArrival
+		if job.priority = protocol.PriorityConforming; job.Arrival < job.flow.latestArrival {
+			job.flow.reorderedAt = now
+		}
 		job.flow.latestArrival = max(job.flow.latestArrival, job.Arrival)
 	default:
 		job.priority = protocol.PriorityBorrowed
