@@ -72,7 +72,7 @@ func TestPromisesUnderMaintenance(t *testing.T) {
 			c.injectFault("term", 0, name)
 			time.Sleep(time.Second)
 		}
-		c.injectFault("clock-offset=5s", 6*time.Second, allGuards...)
+		c.injectFault("clock-offset=2m", 6*time.Second, allGuards...)
 		c.injectFault("kill", 6*time.Second, "exact-1") // while cluster time slews back
 		c.recordFault("shard add", 0, func() { c.runCommand("shard", "add") }, c.waitUntilHealthy, "shards")
 		for _, name := range allGuards {

@@ -129,13 +129,12 @@ var zeroField = regexp.MustCompile(`,"\w+":(false|""|"0001-01-01T00:00:00Z")`)
 
 // describeTime names the latest fault that began before instant.
 func (c *checker) describeTime(instant time.Time) string {
-	description := "the start"
-	for _, f := range c.faults {
+	for _, f := range slices.Backward(c.faults) {
 		if f.begin.Before(instant) {
-			description = fmt.Sprintf("%s %s %s", f.begin.UTC().Format("15:04:05.000"), f.kind, strings.Join(f.nodes, ","))
+			return fmt.Sprintf("%s %s %s", f.begin.UTC().Format("15:04:05.000"), f.kind, strings.Join(f.nodes, ","))
 		}
 	}
-	return description
+	return "the start"
 }
 
 func (c *checker) getHistory(key string) *history {

@@ -2,7 +2,6 @@ package blackbox
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -12,7 +11,7 @@ import (
 // NodeClocks is listed among the nodes of a fault of kind clock-offset=DURATION that steps the wall clocks of a majority of guards.
 const NodeClocks = "clocks"
 
-// The documented rates at which cluster time follows the wall clocks. It follows a forward step of over a minute at once.
+// The documented rates at which cluster time follows the wall clocks.
 const (
 	forwardSlewRate = 0.25
 	slewRate        = 0.05
@@ -38,9 +37,7 @@ func (l faultList) getOffsetBounds(instant time.Time) (minimum, maximum time.Dur
 			continue
 		}
 		rate := slewRate
-		if step > time.Minute {
-			rate = math.MaxInt32
-		} else if step > 0 {
+		if step > 0 {
 			rate = forwardSlewRate
 		}
 		// The control leader learns of the restored clocks within recoveryTime.

@@ -65,13 +65,13 @@ func parseFaults(events []FaultEvent) (faultList, error) {
 // mayAffect reports whether node may have been faulty at any instant from start to end.
 func (l faultList) mayAffect(node string, start, end time.Time) bool {
 	return slices.ContainsFunc(l, func(f *fault) bool {
-		return !end.Before(f.begin) && !start.After(f.end.Add(recoveryTime)) && slices.Contains(f.nodes, node)
+		return slices.Contains(f.nodes, node) && !end.Before(f.begin) && !start.After(f.end.Add(recoveryTime))
 	})
 }
 
 // isDownThroughout reports whether node was certainly killed, paused or cut off from start to end.
 func (l faultList) isDownThroughout(node string, start, end time.Time) bool {
 	return slices.ContainsFunc(l, func(f *fault) bool {
-		return !f.effective.IsZero() && start.After(f.effective) && end.Before(f.undo) && slices.Contains(f.nodes, node)
+		return slices.Contains(f.nodes, node) && !f.effective.IsZero() && start.After(f.effective) && end.Before(f.undo)
 	})
 }
