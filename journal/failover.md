@@ -209,3 +209,6 @@ A handover by a leader that turns out to be alive was not built. It is unreachab
 
 A shard's leader hands over when its catalog is stale and a follower's is fresh. After a slow control election that is true for a moment whenever a follower receives the next
 change first, and eight shards once moved within 0.5 s. The follower must now stay ahead for 250 ms.
+
+A black-box run cut off a preferred leader just as a shard returned to it, and admission stopped for the transfer's whole deadline of 400 ms. A transfer now also ends
+when its target has been silent for the failure timeout.

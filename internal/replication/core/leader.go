@@ -239,8 +239,8 @@ func (n *Node) isDiskLagging() bool {
 
 // TransferLeadership ends the epoch and asks a voter to campaign as soon as it has the whole log.
 // Zero selects the voter with the longest log. Proposals pause meanwhile, so a voter that could not
-// lead at once is refused with ErrRetryable. If the voter has not taken over after MaxSilence, a new
-// epoch begins here.
+// lead at once is refused with ErrRetryable. If the voter is silent for the failure timeout, or has
+// not taken over after MaxSilence, a new epoch begins here.
 func (n *Node) TransferLeadership(now time.Duration, to uint64) error {
 	n.now = now
 	if err := n.checkEpoch(); err != nil || to == n.config.Self {
@@ -270,7 +270,7 @@ func (n *Node) isLagging(replica Replica) bool {
 
 // continueTransfer does not use the library's transfer, which only an election timeout can abort.
 func (n *Node) continueTransfer() {
-	if n.now >= n.transferDeadline {
+	if n.now >= n.transferDeadline || n.now-n.getPeer(n.transferTarget).respondedAt > n.getFailureTimeout() {
 		n.transferTarget = 0
 		n.endEpoch()
 		n.proposeEntry(wal.KindEmpty, nil)

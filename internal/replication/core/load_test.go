@@ -143,6 +143,19 @@ func TestLaggingVoterIsNoTransferTarget(t *testing.T) {
 	}
 }
 
+func TestTransferToASilentVoterEndsAfterTheFailureTimeout(t *testing.T) {
+	s := newSimulator(t, 1, 3, 0, core.Tuning{})
+	leader := s.waitForLeader()
+	s.runFor(100 * time.Millisecond)
+	target := s.machines[leader.id%3]
+	target.crash()
+	s.longestStall = 0
+	require.NoError(t, leader.node.TransferLeadership(s.now, target.id))
+	s.runFor(time.Second)
+	assert.Same(t, leader, s.getLeader())
+	assert.Less(t, s.longestStall, 60*time.Millisecond)
+}
+
 func TestVoterWithApplyBacklogCampaignsLast(t *testing.T) {
 	for _, offset := range []uint64{0, 1} {
 		s := newSimulator(t, 1, 3, 0, core.Tuning{})
