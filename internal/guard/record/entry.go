@@ -8,8 +8,8 @@ import (
 	"github.com/floorguard/floorguard/internal/requestid"
 )
 
-// formatVersion is the version of both the encoding and the ledger's rules.
-const formatVersion = 1
+// formatVersion is the version of both the encoding and the ledger's rules. Version 1 differs only in that it has no omissions.
+const firstFormatVersion, formatVersion = 1, 2
 
 // Header starts each log entry. An entry decodes without any earlier state.
 type Header struct {
@@ -28,33 +28,37 @@ type deltaBase struct {
 	decision   protocol.DecisionID
 	assignment protocol.AssignmentID
 	handle     uint64
-	uuidText   *requestid.UUIDText // receives the next decoded UUID
+	model      protocol.ModelID
+	keyOffset  int64
+
+	// The fields below belong to the current record.
+	omitted  omissions
+	uuid     [16]byte            // its request ID, if that is a canonical UUID
+	uuidText *requestid.UUIDText // receives a decoded UUID
 }
 
 func (b *deltaBase) codeHeader(c *codec.Coder, header *Header) {
-	codec.Version(c, formatVersion)
+	version := uint8(formatVersion)
+	if codec.Uint(c, &version); version < firstFormatVersion || version > formatVersion {
+		c.Fail()
+	}
 	codec.Int(c, &header.Time)
 	codec.Delta(c, &header.LeaseUntil, header.Time)
 	codec.Uint(c, &header.LastDecision)
 	codec.Uint(c, &header.LastAssignment)
-	b.time, b.decision, b.assignment, b.handle = header.Time, header.LastDecision, header.LastAssignment, 0
+	*b = deltaBase{time: header.Time, decision: header.LastDecision, assignment: header.LastAssignment}
 }
 
-// codeRequestID stores a UUID in canonical text form as an empty ID and 16 bytes.
+// codeRequestID stores a UUID in canonical text form as 16 bytes. Version 1 has an empty ID before them.
 func (b *deltaBase) codeRequestID(c *codec.Coder, requestID *[]byte) {
-	var id [16]byte
-	text := *requestID
-	if !c.IsDecoding() && requestid.ParseCanonicalUUID(text, &id) {
-		text = nil
-	}
-	if codec.Bytes(c, &text); len(text) == 0 {
-		if codec.Array(c, id[:]); c.IsDecoding() {
-			b.uuidText.Format(&id)
-			text = b.uuidText[:]
+	if b.omitted&omitIDLength == 0 {
+		if codec.Bytes(c, requestID); len(*requestID) > 0 {
+			return
 		}
 	}
-	if c.IsDecoding() {
-		*requestID = text
+	if codec.Array(c, b.uuid[:]); c.IsDecoding() {
+		b.uuidText.Format(&b.uuid)
+		*requestID = b.uuidText[:]
 	}
 }
 
@@ -72,8 +76,9 @@ func (e *Encoder) Begin(buffer []byte, header Header) {
 
 // Append adds a record.
 func (e *Encoder) Append(record Record) {
-	recordKind := record.getKind()
-	codec.Uint(&e.coder, &recordKind)
+	e.base.omitted = e.base.findOmissions(record)
+	tag := uint16(record.getKind()) | uint16(e.base.omitted)<<kindBits
+	codec.Uint(&e.coder, &tag)
 	record.code(&e.coder, &e.base)
 }
 
@@ -133,8 +138,10 @@ func (d *Decoder) decodeRecord(storage *recordStorage) Record {
 	if d.coder.GetRemaining() == 0 {
 		return nil
 	}
-	var recordKind kind
-	if codec.Uint(&d.coder, &recordKind); recordKind == 0 || recordKind >= kindCount {
+	var tag uint16
+	codec.Uint(&d.coder, &tag)
+	recordKind := kind(tag % (1 << kindBits))
+	if d.base.omitted = omissions(tag >> kindBits); recordKind == 0 || recordKind >= kindCount {
 		d.coder.Fail()
 		return nil
 	}

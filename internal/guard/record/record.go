@@ -59,22 +59,45 @@ type Decision struct {
 
 func (*Decision) getKind() kind { return kindDecision }
 func (r *Decision) code(c *codec.Coder, base *deltaBase) {
-	attempt := &r.Attempt
-	codec.Delta(c, &r.ID, base.decision)
-	codec.Delta(c, &attempt.Handle, base.handle)
-	base.decision, base.handle = r.ID, attempt.Handle
-	codec.Uint(c, &r.Cause)
-	codec.Uint(c, &r.Class)
-	codec.Flags(c, &r.Conforming, &attempt.Stream)
-	codec.Uint(c, &r.Override)
-	codec.Uint(c, &attempt.Model)
-	codec.Uint(c, &attempt.Tenant)
-	key := uint64(attempt.Key)
-	if codec.Delta(c, &key, uint64(attempt.Tenant)); c.IsDecoding() {
-		attempt.Key, attempt.BodyHash, r.Proposal = protocol.KeyID(key), 0, protocol.Proposal{}
+	attempt, omitted := &r.Attempt, base.omitted
+	if c.IsDecoding() {
+		*r = Decision{}
+		r.ID, attempt.Handle, attempt.Model = base.decision+1, base.handle+1, base.model
 	}
+	if omitted&omitID == 0 {
+		codec.Delta(c, &r.ID, base.decision)
+	}
+	if omitted&omitHandle == 0 {
+		codec.Delta(c, &attempt.Handle, base.handle)
+	}
+	if omitted&omitCause == 0 {
+		codec.Uint(c, &r.Cause)
+	}
+	if omitted&omitClass == 0 {
+		codec.Uint(c, &r.Class)
+		codec.Flags(c, &r.Conforming, &attempt.Stream)
+	} else if c.IsDecoding() && omitted&impliesConforming != 0 {
+		r.Class, r.Conforming = protocol.Assured, true
+	}
+	if omitted&omitOverride == 0 {
+		codec.Uint(c, &r.Override)
+	}
+	if omitted&omitModel == 0 {
+		codec.Uint(c, &attempt.Model)
+	}
+	codec.Uint(c, &attempt.Tenant)
+	if omitted&omitKey == 0 {
+		base.keyOffset = getKeyOffset(attempt)
+		codec.Int(c, &base.keyOffset)
+	}
+	if c.IsDecoding() {
+		attempt.Key = protocol.KeyID(int64(attempt.Tenant) + base.keyOffset)
+	}
+	base.decision, base.handle, base.model = r.ID, attempt.Handle, attempt.Model
 	attempt.Size.Code(c)
-	r.Proposal.Code(c)
+	if omitted&omitProposal == 0 {
+		r.Proposal.Code(c)
+	}
 	codec.Delta(c, &attempt.Arrival, base.time)
 	base.codeRequestID(c, &attempt.RequestID)
 	if r.Cause == protocol.CodeNone {
@@ -92,8 +115,12 @@ type Assign struct {
 
 func (*Assign) getKind() kind { return kindAssign }
 func (r *Assign) code(c *codec.Coder, base *deltaBase) {
-	codec.Delta(c, &r.Ticket, base.decision)
-	codec.Delta(c, &r.Assignment, base.assignment)
+	if base.omitted&omitNumbers == 0 {
+		codec.Delta(c, &r.Ticket, base.decision)
+		codec.Delta(c, &r.Assignment, base.assignment)
+	} else if c.IsDecoding() {
+		r.Ticket, r.Assignment = base.decision, base.assignment+1
+	}
 	base.assignment = r.Assignment
 	codec.Uint(c, &r.Priority)
 	codec.Uint(c, &r.Worker)
@@ -130,7 +157,18 @@ type Outcome struct {
 func (*Outcome) getKind() kind { return kindOutcome }
 func (r *Outcome) code(c *codec.Coder, base *deltaBase) {
 	codec.Delta(c, &r.Ticket, base.decision)
-	r.Outcome.Code(c)
+	outcome := &r.Outcome
+	if base.omitted&omitStatus == 0 {
+		outcome.Code(c)
+		return
+	}
+	if c.IsDecoding() {
+		*outcome = protocol.Outcome{Billed: true}
+	}
+	codec.Uint(c, &outcome.PromptTokens)
+	codec.Uint(c, &outcome.CompletionTokens)
+	codec.Duration(c, &outcome.WorkerQueue)
+	codec.Duration(c, &outcome.Execution)
 }
 
 // Counts logs, once, what a gateway shed by itself.
