@@ -87,16 +87,6 @@ func (i *inbox) addStopReply(reply *protocol.StopReply) {
 	signal(i.ready)
 }
 
-// listWaiting appends the queued requests to list, unless they are more than one step's.
-func (i *inbox) listWaiting(list []*shard.Request) []*shard.Request {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if i.itemCount > maxStepItems {
-		return list
-	}
-	return append(list, i.requests...)
-}
-
 // take moves one step's input to next, whose previous requests must no longer be in use.
 func (i *inbox) take(next *step) {
 	for _, handled := range next.batch.Requests {

@@ -72,7 +72,6 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *step) {
 			return
 		}
 		next.timer.endStage("prepare")
-		next.batch.Waiting = l.host.inbox.listWaiting(next.batch.Waiting[:0])
 		prepared <- next
 		if l.isIdle.Load() && len(next.batch.Features) == 0 {
 			p.timer.Reset(shard.IdleTickInterval)

@@ -174,7 +174,6 @@ func (l *shardLeadership) finishStep(stopReplies []*protocol.StopReply) {
 	for _, reply := range stopReplies {
 		l.leader.HandleStopReply(reply)
 	}
-	l.batch.Waiting = l.requests
 	l.leader.HandleBatch(&l.batch)
 	output := l.leader.End().Encode()
 	for _, err := range output.Voided {

@@ -18,13 +18,11 @@ type Request struct {
 	// ReceivedAt is when the guard process queued the request. The leader does not read it.
 	ReceivedAt time.Time
 	payload    []byte // that the request IDs point into, after Decode
-	// areReportsHandled is set by the leader, and only it reads it.
-	areReportsHandled bool
 }
 
 // Decode replaces the request with a copy of an encoded protocol.ShardRequest, and reuses its buffers.
 func (r *Request) Decode(via protocol.MemberID, payload []byte) error {
-	r.Via, r.payload, r.areReportsHandled = via, append(r.payload[:0], payload...), false
+	r.Via, r.payload = via, append(r.payload[:0], payload...)
 	return codec.Decode(r.payload, &r.ShardRequest)
 }
 
@@ -34,9 +32,6 @@ func (r *Request) Decode(via protocol.MemberID, payload []byte) error {
 type Batch struct {
 	Requests []*Request
 	Now      protocol.Time
-	// Waiting may list requests that arrived after Requests, and will be in later batches. Their reports
-	// need neither the learner nor the archive, so the leader may handle them in this step.
-	Waiting []*Request
 
 	// Features and Proposals have one element for each attempt.
 	Features  []protocol.Features
@@ -48,8 +43,9 @@ type Batch struct {
 	Archived          []requestid.Entry
 	ArchiveGeneration uint64
 
-	// attempts lists those of all requests. offsets has an element for each request, and one for the end.
+	// attempts and reports list those of all requests. offsets has an element for each request, and one for the end.
 	attempts []keyedAttempt
+	reports  []*protocol.Report
 	offsets  []itemOffset
 	// attemptsByKey is an open-addressing index: a position in attempts plus 1, or 0.
 	attemptsByKey []int32
@@ -80,8 +76,7 @@ func (b *Batch) needsLookup(attempt *protocol.Attempt) bool {
 // Prepare lists the features and the keys of Requests, and zeroes the answers.
 func (b *Batch) Prepare(current *catalog.Catalog) {
 	b.Features, b.Keys, b.EmbeddedWindows = b.Features[:0], b.Keys[:0], b.EmbeddedWindows[:0]
-	b.attempts, b.offsets = b.attempts[:0], append(b.offsets[:0], itemOffset{})
-	reportCount := 0
+	b.attempts, b.reports, b.offsets = b.attempts[:0], b.reports[:0], append(b.offsets[:0], itemOffset{})
 	addLookup := func(key protocol.RequestKey, embedded protocol.Window) {
 		b.Keys, b.EmbeddedWindows = append(b.Keys, key), append(b.EmbeddedWindows, embedded)
 	}
@@ -92,7 +87,9 @@ func (b *Batch) Prepare(current *catalog.Catalog) {
 		for _, query := range request.Queries {
 			addLookup(query.Key, 0)
 		}
-		reportCount += len(request.Reports)
+		for index := range request.Reports {
+			b.reports = append(b.reports, &request.Reports[index])
+		}
 		for index := range request.Attempts {
 			attempt := &request.Attempts[index]
 			keyed := keyedAttempt{Attempt: attempt, key: protocol.NewRequestKey(attempt.Tenant, attempt.RequestID), lookup: noLookup}
@@ -104,7 +101,7 @@ func (b *Batch) Prepare(current *catalog.Catalog) {
 			b.Features = append(b.Features, newFeatures(attempt.Tenant, attempt.Model, attempt.Size, attempt.Stream, contract))
 			b.attempts = append(b.attempts, keyed)
 		}
-		b.offsets = append(b.offsets, itemOffset{attempt: len(b.attempts), report: reportCount, lookup: len(b.Keys)})
+		b.offsets = append(b.offsets, itemOffset{attempt: len(b.attempts), report: len(b.reports), lookup: len(b.Keys)})
 	}
 	b.markRepeatedKeys()
 	b.Proposals, b.Archived = resizeZeroed(b.Proposals, len(b.Features)), resizeZeroed(b.Archived, len(b.Keys))

@@ -33,7 +33,6 @@ type fixture struct {
 	resetCount         int
 	shedFor            time.Duration // of the last reply
 	stops              []shard.Stop
-	waiting            []*shard.Request // for Batch.Waiting
 }
 
 func newFixture(t *testing.T, generationSize int) *fixture {
@@ -75,7 +74,7 @@ func (f *fixture) elect() {
 
 // step runs one step of the leader, commits its entries, and returns the updates in its replies.
 func (f *fixture) step(stopReply *protocol.StopReply, requests ...*shard.Request) (updates []protocol.Update) {
-	batch := shard.Batch{Requests: requests, Waiting: f.waiting, Now: f.now, ArchiveGeneration: f.committed.Generation}
+	batch := shard.Batch{Requests: requests, Now: f.now, ArchiveGeneration: f.committed.Generation}
 	batch.Prepare(f.catalog)
 	f.archive.FillMissing(batch.Keys, batch.Archived)
 	f.leader.Begin(f.now, f.now.Sub(f.lastStep), f.catalog)

@@ -66,7 +66,6 @@ type Leader struct {
 	catalog    *catalog.Catalog
 	output     outputBuilder
 	section    section
-	lookahead  reportLookahead
 
 	sessions     map[protocol.Incarnation]*session
 	sessionOrder []*session
@@ -151,7 +150,6 @@ func (l *Leader) End() *Draft {
 			l.evictRequestIDs()
 		}
 	}
-	l.scheduling.tasks.StopSharing()
 	return l.takeDraft()
 }
 

@@ -10,6 +10,9 @@ import (
 // therefore starts to load those of later ones, one pointer further for each that is nearer. This changes no state.
 
 func (l *Leader) prefetchRequests(later []*Request) {
+	if len(later) > 3 {
+		prefetch.Value(later[3])
+	}
 	if len(later) > 2 {
 		prefetch.Value(l.sessions[later[2].Gateway])
 		prefetch.Value(l.ledger.FindGateway(later[2].Gateway))
@@ -38,32 +41,6 @@ func (l *Leader) prefetchWatches(later []protocol.Watch) {
 			prefetch.Value(&l.getTicket(slot).supervision)
 		}
 	}
-}
-
-// reportLookahead lists the reports that the leader is about to handle.
-type reportLookahead struct {
-	reports []*protocol.Report
-	next    int
-}
-
-func (r *reportLookahead) listReports(requests []*Request) {
-	for _, request := range requests {
-		prefetch.Value(request)
-	}
-	r.reports, r.next = r.reports[:0], 0
-	for _, request := range requests {
-		if !request.areReportsHandled {
-			for index := range request.Reports {
-				r.reports = append(r.reports, &request.Reports[index])
-			}
-		}
-	}
-}
-
-// advance returns the reports from the next one on.
-func (r *reportLookahead) advance() []*protocol.Report {
-	r.next++
-	return r.reports[r.next-1:]
 }
 
 func (l *Leader) prefetchReports(later []*protocol.Report) {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/guard/record"
-	"github.com/floorguard/floorguard/internal/prefetch"
 	"github.com/floorguard/floorguard/internal/requestid"
 )
 
@@ -35,59 +34,24 @@ type section struct {
 	submitTasks    []uint64
 	// postponed has the positions in Batch.attempts of the attempts that are left to the last pass.
 	postponed []int
-	// early is the buffer of handleWaitingReports.
-	early []*Request
 }
 
 // HandleBatch handles the requests of a prepared batch.
 func (l *Leader) HandleBatch(batch *Batch) {
 	// Advance also runs without lookups, since it releases the evicted generations.
 	isUsable := l.hasLease && (l.admitter.Advance(batch.ArchiveGeneration) || len(batch.Keys) == 0)
-	if batch.countItems(0, len(batch.Requests)) >= minSharedItems {
+	if len(batch.attempts)+len(batch.reports) >= minSharedItems {
 		l.scheduling.tasks.StartSharing()
+		defer l.scheduling.tasks.StopSharing()
 	}
 	// Tasks use these arrays, so no append may move them.
 	l.section.candidates = slices.Grow(l.section.candidates, len(batch.attempts))
 	l.section.verdicts = slices.Grow(l.section.verdicts, len(batch.attempts))
-	l.lookahead.listReports(batch.Requests)
 	for start, end := 0, 0; start < len(batch.Requests); start = end {
 		for end++; end < len(batch.Requests) && batch.Requests[end].Sequence != 0 && batch.countItems(start, end) < maxSectionItems; {
 			end++
 		}
 		l.handleSection(batch, start, end, isUsable)
-	}
-	if isUsable {
-		l.handleWaitingReports(batch.Waiting)
-	}
-}
-
-// handleWaitingReports handles the reports of each request that is next in its session, and whose gateway gets a
-// reply in this step anyway. Those outcomes then commit one step earlier, without any further packet.
-func (l *Leader) handleWaitingReports(waiting []*Request) {
-	for _, request := range waiting {
-		prefetch.Value(request)
-	}
-	s := &l.section
-	s.senders, s.early = s.senders[:0], s.early[:0]
-	for _, request := range waiting {
-		if from := l.sessions[request.Gateway]; from != nil && from.dirty && from.isNext(request) && len(request.Watches) == 0 {
-			s.senders, s.early = append(s.senders, from), append(s.early, request)
-		}
-	}
-	l.lookahead.listReports(s.early)
-	for index, request := range s.early {
-		l.handleReports(s.senders[index], request)
-	}
-}
-
-func (l *Leader) handleReports(from *session, request *Request) {
-	if request.areReportsHandled {
-		return
-	}
-	request.areReportsHandled = true
-	for index := range request.Reports {
-		l.prefetchReports(l.lookahead.advance())
-		l.handleReport(from, &request.Reports[index])
 	}
 }
 
@@ -146,7 +110,10 @@ func (l *Leader) handleHolds(from *session, request *Request, batch *Batch, offs
 		l.prefetchWatches(request.Watches[index:])
 		l.handleWatch(from, &request.Watches[index], &batch.Archived[offset.lookup+index])
 	}
-	l.handleReports(from, request)
+	for index := range request.Reports {
+		l.prefetchReports(batch.reports[offset.report+index:])
+		l.handleReport(from, &request.Reports[index])
+	}
 	for _, release := range request.Releases {
 		l.handleRelease(from, release)
 	}

@@ -48,25 +48,6 @@ func TestRefusedRequestIDIsDecidedAgainInTheSameBatch(t *testing.T) {
 	require.Equal(t, protocol.Assured, updates[1].Class)
 }
 
-func TestWaitingReportIsHandledOnceAndOnlyWithAnotherReply(t *testing.T) {
-	f := newFixture(t, shard.DefaultGenerationSize)
-	admitted := f.admit(1, "a")
-	header := *f.sessions[1]
-	header.Sequence++
-	later := &shard.Request{ShardRequest: protocol.ShardRequest{SessionHeader: header, Synchronized: true,
-		Reports: []protocol.Report{{Handle: admitted.Handle, Ticket: admitted.Decision, Assignment: admitted.Assignment.ID}}}}
-	f.waiting = []*shard.Request{later}
-	require.Empty(t, f.send(2, protocol.ShardRequest{}), "gateway 1 has no reply in this step")
-
-	updates := f.send(1, protocol.ShardRequest{})
-	require.Len(t, updates, 1)
-	require.Equal(t, protocol.StateClosed, updates[0].State)
-
-	f.waiting = nil
-	require.Empty(t, f.step(nil, later))
-	require.Zero(t, f.resetCount)
-}
-
 // runOverloadedSteps returns the entries and replies of a seeded load that fills the queues, with duplicates and rejections.
 func runOverloadedSteps(t *testing.T, hasHelper bool) (encoded [][]byte) {
 	const gatewayCount, attemptCount, stepCount = 8, 80, 60

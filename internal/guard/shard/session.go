@@ -25,11 +25,6 @@ type session struct {
 	dirty          bool
 }
 
-// isNext reports whether request continues the session.
-func (s *session) isNext(request *Request) bool {
-	return !s.broken && request.Epoch == s.reply.Epoch && request.Sequence == s.reply.Received
-}
-
 // acceptRequest returns the request's session if it is the next batch of it.
 func (l *Leader) acceptRequest(request *Request, isUsable bool) *session {
 	current := l.sessions[request.Gateway]
@@ -43,7 +38,7 @@ func (l *Leader) acceptRequest(request *Request, isUsable bool) *session {
 		}
 		*current = session{reply: protocol.ShardReply{SessionHeader: request.SessionHeader}, dirty: current.dirty}
 	}
-	if !isUsable || current == nil || !current.isNext(request) {
+	if !isUsable || current == nil || current.broken || request.Epoch != current.reply.Epoch || request.Sequence != current.reply.Received {
 		if current != nil {
 			current.broken = true
 		}
