@@ -99,7 +99,40 @@ Of 300 simulated onsets, each with another order of the workers, 9 failed with o
 | Place by risk on other shards' workers too | 102 to 142 of 200, against 141; one order |
 | Give each shard a slot or two of every worker | 34 to 38 of 200, against 141; one order. Its effect on useful work and on hang detection was not measured |
 
+## Stripes and early rejection
+
+Both ideas that were left open were built. A **stripe** is one pass of the slot numbering through all workers, so with 8 stripes a shard has a part of every worker. **Early rejection** lets the worker, which
+knows all jobs, return a conforming job on arrival unless it expects a slot within 80% of the job's `MaxWait`. Late requests in 8 runs with four shards, floors of 75%:
+
+| 160 workers | 10 s requests, 25 ms commit | 190 ms requests, 25 ms commit | The same, 3 ms, no cancellation |
+|---|---|---|---|
+| Neither | 80 | 80 | 87 |
+| Early rejection | 30 | 22 | 2 |
+| 2 stripes | 10 | 15 | 6 |
+| 8 stripes | 5 | 7 | 0 |
+| Early rejection and 2 stripes | 6 | 7 | 1 |
+
+Stripes multiply the workers that a shard touches, and leave fewer free slots on each for jobs that share a packet. That cost was not measured, so pools of over 512 workers keep one stripe and rely on early rejection.
+With 640 workers, no contract failed in 16 runs, which had 103 late requests.
+
+On seeds 801 to 820, 52 of 2,140 four-shard runs failed before, with 80 late requests, and 7 after, with 13. The worst case failed 4 of 48 seeds, against 2 of 48 with one shard. There a contract's jobs cannot be told from honest ones for 300 ms, and conforming jobs fill about 90% of the slots.
+
+- Assuming that a job without `max_tokens` is half done rejected jobs behind healthy ones. It now needs the mean time until it has run for twice that.
+- Allowing early rejections for as long as the job could still finish changed nothing.
+
+**Lending on workers that cannot cancel**, idle floors, four shards, simulated useful work:
+
+| Change | 6 ms commit | 15 ms |
+|---|---|---|
+| Before | 85% | |
+| Stripes | 72% | |
+| A longer job may start while short ones fill the shard's own slots | 86% | |
+| Other shards' slots count as idle up to a wait of a quarter of a job, not a sixteenth | 90% | 53% |
+| **A job in such a slot is not assumed to wait its whole `MaxWait` before it runs** | 98% | 88% |
+
+The last was the cause of the gap: each longer job pinned its slot for 250 ms too long. One shard has 90% and 75%. Judging a job as short by its median instead of its p99 gave another 20 points at a 15 ms
+commit, but simultaneous bursts of all contracts then failed 7 of 24 seeds at 25 ms, against 2. Not kept.
+
 ## Left open
 
-The last option above is the most promising for small pools. A worker could also tell each shard how many of its slots hold jobs that cannot be
-preempted. Ranges are contiguous, so one shard's growth shifts its neighbours' ranges; an explicit owner for each worker would move fewer.
+Ranges are contiguous, so one shard's growth shifts its neighbours' ranges; an explicit owner for each worker would move fewer.

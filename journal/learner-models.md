@@ -106,4 +106,19 @@ Simulated with 1,000 workers at 8 addresses and 32 gateways; the baseline's p99 
 
 More samples gained under 3%. The rest needs the subset in the learner's features, which was not built. On one machine at 90,000 to 180,000
 requests/s the gain was only 14 to 18%, and at 14,400 on four cores there was none. The learners used well under half of their usual time for each
-request there, so many proposals were probably skipped. Asking about the largest requests first is the next thing to try.
+request there, so many proposals were probably skipped. The next section has the cause.
+
+## Late proposals
+
+A p99 is set by the largest few percent of the requests, and each of them that lacks a proposal is placed blindly. Simulated at 90,000 requests/s with 1,000 workers at 8 addresses, 32 gateways and a 15 ms commit;
+the baseline's p99 is 297 ms. Whole 4 ms batches lose their proposals.
+
+| Large job without a usable proposal | None lost | 15% | 40% |
+|---|---|---|---|
+| The baseline policy; outside the subset, any faster worker among 16 | 211 ms | 232 | 258 |
+| The worker that the learner proposed most for large jobs lately, among 16; large is twice the mean | 204 | 211 | 217 |
+| Large is 1.5 times the mean | 198 | 199 | 202 |
+| The same among 8 | 201 | 203 | 206 |
+
+The first row reproduces the 14 to 18% that were measured. The product samples 12. The counts replace the guard's own speed estimates for large jobs, so they also gain when nothing is lost. They come from the learner alone, and
+end with its proposals, so the baseline policy is unchanged. Asking about the largest requests first was not built: most proposals are lost with their whole batch, not to the row limit.

@@ -79,6 +79,51 @@ earlier signs were rejected without a trial:
 - One-token probes every 10 ms would double a server's request count. They also gain only because the simulator slows just the jobs that start
   later. On real hardware the running jobs slow down too, and are lost either way.
 
+## The worker's own view
+
+The first of those two rejections was wrong in one respect: streams show their tokens on every server, and a plain unary request can be rebuilt from a stream in
+150 lines. With llama.cpp the rebuilt choices and usage equal the unary ones. It is a switch, because other servers were not run. So the worker now learns its own time
+to the first token and between tokens, and rejects a conforming job, fenced, while a token is overdue. It reads the counts when a job arrives, which needs no timer.
+
+| Change | Late for each onset, 1 shard / 4 | Failed runs, 1 shard / 4 | Onsets |
+|---|---|---|---|
+| Before | 7.8 / not counted | 3% / 54% | 1,000 and 300 |
+| The worker rejects while a token is 1.5 times overdue | 4.4 / 6.1 | 0 / 35% | 240 |
+| Shards own stripes of the workers ([allotments.md](allotments.md#stripes-and-early-rejection)) | 4.4 / 4.6 | 0 / 3.4% | 640 |
+| Such a rejection counts as slowness for one deadline, which skips the tier | 4.4 / 3.6 | 0 / 0.1% | 960 |
+| **Twice the weight on a contract's exposure** | 4.2 / 3.4 | 0 / 0 | 960 |
+| The same on fresh seeds | 4.1 / 3.5 | 0 / 0.1% | 1,000 |
+
+Before the fourth row, the only free slots of a shard were often on the slow workers, and a job used up its three rejections among them.
+
+**The late requests**, for each onset with one shard and visible tokens:
+
+| Class | Count | Removable |
+|---|---|---|
+| Already running at the onset | 0 | The simulator slows only jobs that start later. On real hardware they are lost |
+| The first job to start on a slowed worker | 1.8 | No: the worker has shown nothing |
+| Started before that job's first token was due, 10 ms later | 1.7 | Only by delaying jobs |
+| Started later; in a sample, within the 5 ms margin for noise | 0.6 | Only with more false rejections |
+| Started after a sign existed on another shard | 0 | The worker sees all shards |
+
+**The bound.** The onset is unannounced, so a policy that never reruns a job loses each vulnerable job that is the first on a slowed worker, unless another job probes just before it. 47% of this
+scenario's jobs are vulnerable, which gives 4 × 0.47 = 1.9. Without added delay it also loses those of the next 10 ms: 4 × 32/s × 10 ms = 1.3. Together that is 3.2, against 4.1 reached, where
+the contracts may lose 9, 4 and 3. With hidden tokens the 10 ms become an execution time, and 7.6 of 8.0 precede any sign on their worker. One real run was inspected: its 8 late jobs started within 11 ms of the
+first slowed one, and 3 of them were the first on their worker.
+
+Holding each job until the previous one on its worker has a token would remove the second class. It would add up to 10 ms to half of all jobs at all times, so it was not built.
+
+What it costs:
+
+- Healthy workers rejected about 0.2% of conforming jobs with σ = 0.8, each for one commit.
+- When every worker slows 1.7 times at once, the rejections are useless: late jobs rose by 0 to 32% in four setups.
+- With stripes, every shard probes a slow worker, and a small contract's jobs were used as often as a large one's: 6 of 20 seeds failed. A probe now waits for a job that fits the deadline at the measured speed.
+
+## Two demotions that the black-box check found
+
+- A new leader's first tick measured the time since 0. Any contract with more restored jobs than its share got its full debt at once, and lost its burst allowance until the cost model was trained.
+- A reordered burst got the doubled allowance only for the reordered jobs. The next job in order was demoted, and waited behind the rest of the burst. That cause was inferred from two tickets and reproduced in a unit test.
+
 ## Waiting behind long conforming jobs
 
 With a 25 ms commit, the contract that turns to 10 s requests still made others late in 7 of 20 seeds. Those jobs were queued on a worker behind conforming

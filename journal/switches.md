@@ -1,6 +1,6 @@
 # Switches that are off by default
 
-The problem: a default must be safe on any network and any disk layout. None of these switches selects a faster design, and the
+The problem: a default must be safe on any network and any disk layout. Only the last of these switches selects a better-performing design, and the
 cost of each is reasoned, not measured.
 
 | Switch | Gain | Why it is off | Set it |
@@ -12,3 +12,4 @@ cost of each is reasoned, not measured.
 | `--enable-profiling` | `/debug/pprof` | The same | To diagnose a node on a private address |
 | `worker --execution-log`, `dev --execution-logs` | A record of executions that is independent of the guard | The file grows by two lines a request | For the checker; `bench` does ([checker.md](checker.md)) |
 | `worker --backend-priority` | vLLM orders its own queue by class | Other vLLM configurations may refuse it | With `--scheduling-policy priority` ([worker-hang-detection.md](worker-hang-detection.md)) |
+| `worker --backend-stream-unary` | A slowdown shows at the first overdue token; about half as many requests are late | Fields that only unary responses have are lost | If contracts send mostly unary requests ([slot-shares-and-worker-health.md](slot-shares-and-worker-health.md)) |
