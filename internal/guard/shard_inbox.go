@@ -12,7 +12,7 @@ import (
 const (
 	// maxStepItems bounds the work of one step, and so its delay for other requests.
 	maxStepItems = 8192
-	// backlogItems is the backlog past which the leader sheds best-effort requests.
+	// backlogItems is the backlog past which the leader is congested.
 	backlogItems = 4 * maxStepItems
 	// maxInboxItems is the backlog past which a batch is dropped and its session reset.
 	maxInboxItems = 1 << 20

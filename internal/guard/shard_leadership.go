@@ -85,7 +85,7 @@ func (l *shardLeadership) run() {
 func (l *shardLeadership) decideStep(next *step) {
 	node := l.host.node
 	stepTime, now := time.Now(), node.Now()
-	l.leader.ShedBestEffort = next.backlog > backlogItems || l.isDiskLow.Load()
+	l.leader.IsCongested, l.leader.ShedBestEffort = next.backlog > backlogItems, l.isDiskLow.Load()
 	l.leader.Begin(now, stepTime.Sub(l.lastStep), node.GetCatalog())
 	l.lastStep = stepTime
 	for _, reply := range next.stopReplies {

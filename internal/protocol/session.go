@@ -295,6 +295,8 @@ type ShardReply struct {
 	// Reset says that the leader has no session with this Epoch, or found a gap
 	// in it. Sequence is then that of the refused batch, and all other fields are meaningless.
 	Reset bool
+	// IsCongested says that the leader has a backlog of batches. The gateway then limits its unacknowledged attempts and queries.
+	IsCongested bool
 	// Received is the count of batches of this session that the leader has handled.
 	Received       uint64
 	CountedThrough Window
@@ -309,7 +311,7 @@ type ShardReply struct {
 // Code implements codec.Codable.
 func (r *ShardReply) Code(c *codec.Coder) {
 	r.SessionHeader.Code(c)
-	codec.Flags(c, &r.Reset)
+	codec.Flags(c, &r.Reset, &r.IsCongested)
 	codec.Uint(c, &r.Received)
 	codec.Int(c, &r.CountedThrough)
 	codec.Duration(c, &r.FlushInterval)

@@ -84,7 +84,7 @@ func TestGatewayReturnsToItsPreferredRelayAfterThatGuardRestarts(t *testing.T) {
 	h.HandleGuardConnect(h.time, preferredRelay)
 	h.runFor(2 * steadyDuration)
 	require.NotSame(t, preferredRelay, h.getLastBatch().guard)
-	h.runFor(2 * relayReviewInterval)
+	h.runFor(demotionDuration)
 	require.Same(t, preferredRelay, h.getLastBatch().guard)
 }
 

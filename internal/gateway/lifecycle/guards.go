@@ -49,6 +49,8 @@ type Guard struct {
 	avoidUntil  time.Duration
 	// steadyAt is the time from which the guard may be the preferred relay.
 	steadyAt time.Duration
+	// demotedUntil ends the time in which it ranks below the other guards, after it has failed as a relay.
+	demotedUntil time.Duration
 }
 
 // emptyPayload is the payload of a frame that has none.
@@ -95,9 +97,6 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 	m.setTime(now)
 	guard.member = pong.Member
 	if pong.Sent != 0 && guard.connected {
-		if guard.steadyAt == 0 {
-			m.nextRelayReview = now + steadyDuration // or the first guard to start would be every gateway's preferred relay
-		}
 		if !m.isResponsive(guard) || pong.Time == 0 || pong.Time.Sub(pong.CatalogTime) > catalogSilenceTimeout {
 			guard.steadyAt = now + steadyDuration
 		}
@@ -120,6 +119,7 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 				m.avoidDeposedLeader(s)
 			}
 			s.term, s.leader, s.termAt, s.failureCount, s.directUntil = leader.Term, leader.Member, m.now, 0, 0
+			s.window = sendWindow{}
 			m.preferDirectRoute(s)
 			if leader.Member == guard.member {
 				guard.avoidUntil = 0

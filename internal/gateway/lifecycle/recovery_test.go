@@ -137,3 +137,55 @@ func TestBestEffortHoldsAreRestatedAfterTheFirstReply(t *testing.T) {
 	assert.Equal(t, []protocol.Watch{{Handle: bestEffort.Attempt.Handle, Ticket: 50, Key: bestEffort.getKey()}}, h.batches[1].Watches)
 	assert.Equal(t, []bool{false, true}, []bool{h.batches[0].Synchronized, h.batches[1].Synchronized})
 }
+
+func TestLeaderWithTooLittleCapacityDecidesOnlyAttemptsThatStillWait(t *testing.T) {
+	const capacity, offered, congestedBacklog = 4, 8, 400 // the first two in each millisecond
+	h := newHarness(t, 1, RouteDirect)
+	h.unacknowledging[h.guards[0]], h.batches = true, nil
+	var backlog, longestBacklog, credit, decidedCount, expiredCount int
+	var queue []sentBatch
+	runLeader := func(attemptCount int) {
+		for range attemptCount {
+			h.Submit(h.time, newRequest(assuredTenant))
+		}
+		h.runFor(time.Millisecond)
+		for _, batch := range h.batches {
+			queue, backlog = append(queue, batch), backlog+len(batch.Attempts)
+		}
+		h.batches, longestBacklog = nil, max(longestBacklog, backlog)
+		for credit = min(credit+capacity, backlog); len(queue) > 0 && len(queue[0].Attempts) <= credit; queue = queue[1:] {
+			var updates []protocol.Update
+			for _, attempt := range queue[0].Attempts {
+				if updates, decidedCount = append(updates, protocol.Update{Handle: attempt.Handle, State: protocol.StateRefused}), decidedCount+1; h.FindRequest(attempt.Handle) == nil {
+					expiredCount++
+				}
+			}
+			credit, backlog = credit-len(updates), backlog-len(updates)
+			h.headers[0].Received, h.headers[0].IsCongested = queue[0].Sequence+1, backlog > congestedBacklog
+			h.sendReply(0, updates...)
+		}
+	}
+	for range 5000 {
+		runLeader(offered)
+	}
+	assert.Less(t, longestBacklog, 3*congestedBacklog)
+	assert.Greater(t, decidedCount, 5000*capacity*95/100)
+	assert.Zero(t, expiredCount)
+
+	for range 2000 {
+		runLeader(capacity / 2)
+	}
+	assert.Less(t, h.GetStatistics().OpenRequests, 2*minSendWindow, "the backlog must drain when the load falls")
+}
+
+func TestGatewayMovesToItsBestRelaySoonAfterThatBecomesSteady(t *testing.T) {
+	h := newRelayHarness(t, highFanIn)
+	for range 20 {
+		h.addGuard(&Guard{configured: true})
+		h.runFor(time.Second)
+	}
+	h.runFor(2 * steadyDuration)
+	for _, guard := range h.guards {
+		require.LessOrEqual(t, h.getRelayRank(guard), h.getRelayRank(h.getLastBatch().guard))
+	}
+}

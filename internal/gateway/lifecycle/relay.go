@@ -5,9 +5,14 @@ import (
 	"time"
 )
 
-// relayReviewInterval is the least time between two moves from a working preferred relay. Each gateway adds up to as much again.
-// A move restates every open request, so the gateways must not move together.
-const relayReviewInterval = 30 * time.Second
+const (
+	// relayReviewInterval is the least time between two moves from a working preferred relay. Each gateway adds up to
+	// as much again, because a move restates every open request. A long interval would leave the gateways that
+	// start together with the cluster on the first few steady guards.
+	relayReviewInterval = 2 * time.Second
+	// demotionDuration bounds how often a gateway returns to a relay that keeps failing.
+	demotionDuration = 30 * time.Second
+)
 
 // updatePreferredRelay chooses the steady guard of the highest rank as the relay. The ranks differ between gateways
 // and do not depend on the order in which the guards started, so the gateways spread evenly.
@@ -28,9 +33,9 @@ func (m *Machine) updatePreferredRelay() {
 	}
 }
 
-// demoteRelay keeps the guard from being the preferred relay for steadyDuration.
+// demoteRelay keeps the guard from being the preferred relay for steadyDuration, and lowers its rank for demotionDuration.
 func (m *Machine) demoteRelay(guard *Guard) {
-	if guard.steadyAt = m.now + steadyDuration; guard == m.preferredRelay {
+	if guard.steadyAt, guard.demotedUntil = m.now+steadyDuration, m.now+demotionDuration; guard == m.preferredRelay {
 		m.preferredRelay = nil
 	}
 }
@@ -39,7 +44,10 @@ func (m *Machine) demoteRelay(guard *Guard) {
 func (m *Machine) getRelayRank(guard *Guard) uint64 {
 	const multiplier = 0x9e3779b97f4a7c15
 	hash := (uint64(m.config.Incarnation) ^ guard.member*multiplier) * multiplier
-	hash = (hash ^ hash>>32) * multiplier >> 1
+	hash = (hash ^ hash>>32) * multiplier >> 2
+	if m.now >= guard.demotedUntil {
+		hash |= 1 << 62
+	}
 	if slices.ContainsFunc(m.sessions, func(s *session) bool { return s.leader == guard.member && m.mustRelay(s) }) {
 		return hash
 	}

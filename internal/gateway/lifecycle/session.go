@@ -44,8 +44,8 @@ type session struct {
 	lastSentAt    time.Duration
 	flushInterval time.Duration // asked by the leader
 
-	// The times below are in uptime. unacknowledged has the send time of each such batch.
-	unacknowledged           []time.Duration
+	window sendWindow
+	// The times below are in uptime.
 	repliedAt                time.Duration
 	roundTrip                time.Duration
 	probes                   routeProbes
@@ -86,7 +86,8 @@ func (s *session) isStalled() bool { return s.replyCount == 0 || s.probes.isActi
 
 func (s *session) hasSendableItems() bool {
 	p := &s.pending
-	return len(p.watches)+len(p.reports)+len(p.releases)+len(p.inFloor)+len(p.queries)+len(p.counts) > 0 || len(p.bestEffort) > 0 && !s.isStalled()
+	return len(p.watches)+len(p.reports)+len(p.releases)+len(p.counts) > 0 ||
+		s.window.getRoom() > 0 && (len(p.inFloor)+len(p.queries) > 0 || len(p.bestEffort) > 0 && !s.isStalled())
 }
 
 // enqueue adds an item to a list of s.pending. A closed session drops it, because openSession restates everything.
@@ -98,7 +99,8 @@ func enqueue[T any](m *Machine, s *session, list *[]T, item T) {
 
 // openSession starts a new epoch on route and restates what the gateway holds. A nil route closes the session.
 func (m *Machine) openSession(s *session, route *Guard) {
-	s.pending, s.unacknowledged = pendingItems{}, s.unacknowledged[:0]
+	s.pending = pendingItems{}
+	s.window.clearBatches()
 	s.probes.end()
 	if s.open = route != nil; !s.open {
 		s.reopenAt = m.now + resetRetryDelay
@@ -159,9 +161,9 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	}
 	s.repliedAt, s.failureCount, s.resetCount = m.uptime, 0, 0
 	s.probes.end()
-	if acknowledged := len(s.unacknowledged) - int(s.sentCount-reply.Received); acknowledged > 0 {
-		s.roundTrip += (m.uptime - s.unacknowledged[acknowledged-1] - s.roundTrip) / 8
-		s.unacknowledged = append(s.unacknowledged[:0], s.unacknowledged[acknowledged:]...)
+	if acknowledged := len(s.window.batches) - int(s.sentCount-reply.Received); acknowledged > 0 {
+		s.roundTrip += (m.uptime - s.window.batches[acknowledged-1].sentAt - s.roundTrip) / 8
+		s.window.acknowledgeBatches(acknowledged, reply.IsCongested)
 	}
 	s.counter.acknowledge(reply.CountedThrough)
 	if s.hasDeferredHolds {
@@ -173,7 +175,7 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	if reply.ShedFor > 0 {
 		m.shedUnsentAttempts(s, reply.ShedFor)
 	}
-	m.hasPendingItems = m.hasPendingItems || len(s.pending.bestEffort) > 0
+	m.hasPendingItems = m.hasPendingItems || s.hasSendableItems()
 	for _, usage := range reply.Usage {
 		if request := m.FindRequest(usage.Handle); request != nil && request.Kind == KindUsage {
 			request.Usage = usage.Rows
@@ -219,10 +221,13 @@ func (m *Machine) tickSession(s *session) {
 		}
 		return
 	}
-	for held := &s.pending.bestEffort; len(*held) > 0 && (*held)[0].phase != phaseUndecided; {
-		(*held)[0], *held = nil, (*held)[1:] // It timed out during a stall, and its body must not be retained.
+	// The bodies of attempts that time out while they are held back must not be retained.
+	m.dropUnsendableAttempts(s, &s.pending.inFloor)
+	m.dropUnsendableAttempts(s, &s.pending.bestEffort)
+	for queries := &s.pending.queries; s.window.isFull && len(*queries) > 0 && m.FindRequest((*queries)[0].Handle) == nil; {
+		*queries = (*queries)[1:]
 	}
-	if len(s.unacknowledged) > 0 {
+	if len(s.window.batches) > 0 {
 		m.checkRoute(s)
 	}
 	if preferred := m.findPreferredRoute(s); preferred != nil && preferred != s.route && !s.isStalled() {
@@ -283,11 +288,13 @@ func (m *Machine) sendBatch(s *session) {
 	batch.Reports = takeItems(&pending.reports, &room)
 	batch.Releases = takeItems(&pending.releases, &room)
 	batch.Attempts = batch.Attempts[:0]
+	requestRoom := min(room, s.window.getRoom())
 	for _, lane := range [...]*[]*Request{&pending.inFloor, &pending.bestEffort} {
 		if lane == &pending.bestEffort && s.isStalled() {
 			break
 		}
-		requests := takeItems(lane, &room)
+		m.dropUnsendableAttempts(s, lane)
+		requests := takeItems(lane, &requestRoom)
 		for _, request := range requests {
 			if request.phase == phaseUndecided {
 				batch.Attempts = append(batch.Attempts, request.Attempt)
@@ -296,16 +303,18 @@ func (m *Machine) sendBatch(s *session) {
 		}
 		clear(requests)
 	}
-	batch.Queries = takeItems(&pending.queries, &room)
+	batch.Queries = takeItems(&pending.queries, &requestRoom)
+	room -= len(batch.Attempts) + len(batch.Queries)
 	count := 0
 	for ; count < len(pending.counts) && len(pending.counts[count].Shed) < room; count++ {
 		room -= 1 + len(pending.counts[count].Shed)
 	}
 	batch.Counts = takeItems(&pending.counts, &count)
-	s.synchronized, s.needsBatch = s.synchronized || !s.hasSendableItems() && len(pending.bestEffort) == 0 && !s.hasDeferredHolds, false
+	s.synchronized, s.needsBatch = s.synchronized || !s.hasSendableItems() && (len(pending.bestEffort) == 0 || !s.isStalled()) && !s.hasDeferredHolds, false
 	batch.Synchronized = s.synchronized
 	m.output.SendToGuard(s.route, protocol.FrameShardRequest, batch)
-	s.sentCount, s.lastSentAt, s.unacknowledged = s.sentCount+1, m.now, append(s.unacknowledged, m.uptime)
+	s.sentCount, s.lastSentAt = s.sentCount+1, m.now
+	s.window.addBatch(unacknowledgedBatch{m.uptime, len(batch.Attempts) + len(batch.Queries)})
 	m.statistics.Batches++
 }
 

@@ -195,7 +195,7 @@ func (l *Leader) admitsBestEffort(id protocol.ModelID) bool {
 	model := l.catalog.GetModel(id)
 	// After an election the lease may come from the log, while this replica's catalog predates a shortfall.
 	isCurrent := l.catalog.PlansVersion >= l.ledger.PlansVersion && l.ledger.Time.Sub(l.catalog.Time) <= catalog.ReservationLease
-	return isCurrent && !l.ShedBestEffort && l.elapsed >= l.recoveryEnd && model != nil && model.GetShortfallRPS() == 0
+	return isCurrent && !l.ShedBestEffort && !l.IsCongested && l.elapsed >= l.recoveryEnd && model != nil && model.GetShortfallRPS() == 0
 }
 
 // getOverride returns the first reason why the decision differs from its proposal.

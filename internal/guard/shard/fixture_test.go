@@ -31,7 +31,7 @@ type fixture struct {
 	lastHandle         uint64
 	lastEpoch          uint64
 	resetCount         int
-	shedFor            time.Duration // of the last reply
+	lastReply          protocol.ShardReply
 	stops              []shard.Stop
 }
 
@@ -96,7 +96,7 @@ func (f *fixture) step(stopReply *protocol.StopReply, requests ...*shard.Request
 	for _, encoded := range output.Replies {
 		var reply protocol.ShardReply
 		require.NoError(f.t, codec.Decode(encoded.Payload, &reply))
-		f.shedFor = reply.ShedFor
+		f.lastReply = reply
 		if updates = append(updates, reply.Updates...); reply.Reset {
 			f.resetCount++
 		}

@@ -56,8 +56,10 @@ type Config struct {
 // Handle calls, then End.
 type Leader struct {
 	// ShedBestEffort makes the leader refuse all best-effort requests, to protect
-	// the floors from a backlog or a nearly full disk.
+	// the floors from a nearly full disk.
 	ShedBestEffort bool
+	// IsCongested does the same, and makes the gateways shed those requests and limit the others.
+	IsCongested bool
 
 	config     Config
 	ledger     *ledger.Ledger

@@ -29,10 +29,10 @@ func TestBusyShardAdmitsOnlyFloorsJustAfterAnElection(t *testing.T) {
 			require.Equal(t, protocol.StateAssigned, f.admit(1, "in-floor-"+strconv.Itoa(index)).State)
 		}
 		require.Equal(t, isShedExpected, f.admit(1, "early").State == protocol.StateRefused)
-		require.Equal(t, isShedExpected, f.shedFor > 0)
+		require.Equal(t, isShedExpected, f.lastReply.ShedFor > 0)
 		f.run(shard.IdleTickInterval)
 		require.Equal(t, protocol.StateAssigned, f.admit(1, "late").State)
-		require.Zero(t, f.shedFor)
+		require.Zero(t, f.lastReply.ShedFor)
 	}
 }
 
@@ -50,4 +50,15 @@ func TestWatchIsAnsweredOnlyIfTheAssignmentDiffers(t *testing.T) {
 		require.Len(t, updates, 1)
 		require.Equal(t, protocol.StateClosed, updates[0].State)
 	}
+}
+
+func TestCongestedLeaderAdmitsOnlyFloorsAndTellsTheGateway(t *testing.T) {
+	f := newFixture(t, shard.DefaultGenerationSize)
+	f.leader.IsCongested = true
+	for index := range floorRPS {
+		require.NotEqual(t, protocol.StateRefused, f.admit(1, strconv.Itoa(index)).State)
+	}
+	require.Equal(t, protocol.StateRefused, f.admit(1, "above").State)
+	require.True(t, f.lastReply.IsCongested)
+	require.Positive(t, f.lastReply.ShedFor)
 }

@@ -69,7 +69,9 @@ func (l *Leader) addUpdate(to *session, handle uint64) *protocol.Update {
 func (l *Leader) flushSession(to *session) {
 	reply := &to.reply
 	reply.FlushInterval = min(time.Duration(len(l.sessions))*time.Second/maxBatchesPerSecond, protocol.SessionHeartbeatInterval/2)
-	reply.ShedFor = max(l.recoveryEnd-l.elapsed, 0)
+	if reply.IsCongested, reply.ShedFor = l.IsCongested, max(l.recoveryEnd-l.elapsed, 0); l.IsCongested {
+		reply.ShedFor = max(reply.ShedFor, shedInterval)
+	}
 	if gateway := l.ledger.FindGateway(reply.Gateway); gateway != nil {
 		reply.CountedThrough = gateway.CountedThrough
 	}
