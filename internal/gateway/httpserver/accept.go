@@ -67,11 +67,12 @@ func (s *Server) addConn(conn *Conn, limit int) bool {
 	if len(s.connections) >= limit {
 		return false
 	}
-	conn.isTemporary = len(s.connections) >= s.getSoftLimit()
 	s.connections[conn] = struct{}{}
 	s.connectionCount.Add(1)
 	s.anonymous.connectionCount.Add(1)
 	conn.source = s.sources.addConnection(getSourceKey(conn.socket.RemoteAddr()), s.getHeavyThreshold())
+	// While heavy sources fill the server, they alone pay for new connections.
+	conn.isTemporary = s.isAboveSoftLimit() && (conn.source.isHeavy.Load() || len(s.sources.heavy) == 0)
 	conn.socket.SetPriority(conn.choosePriority())
 	return true
 }

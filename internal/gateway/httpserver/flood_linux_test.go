@@ -80,7 +80,10 @@ func TestHeavySourceDoesNotDelayAnotherSourcesConnection(t *testing.T) {
 	require.Equal(t, 1, f.GetHeavySourceCount())
 
 	f.source = net.IPv4(127, 0, 0, 3)
-	f.connect(formatPost("/", "Account: 1\r\n", "a")).requireResponse(http.StatusOK, "a")
+	other := f.connect(formatPost("/", "Account: 1\r\n", "a"))
+	other.requireResponse(http.StatusOK, "a")
+	other.send(formatPost("/", "Account: 1\r\n", "b"))
+	other.requireResponse(http.StatusOK, "b")
 	require.Zero(t, f.GetEvictionCount())
 
 	go func() {

@@ -121,6 +121,18 @@ func TestSocketBacklogShedsBestEffortAtOnce(t *testing.T) {
 	}
 }
 
+func TestOneClientsBacklogDoesNotLowerTheLimit(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	for range 100 {
+		for _, request := range []*Request{h.submitAged(bestEffortTenant, 800*time.Millisecond),
+			h.submitAged(assuredTenant, 0), h.submitAged(assuredTenant, 0), h.submitAged(assuredTenant, 0)} {
+			h.update(request, protocol.Update{State: protocol.StateClosed})
+		}
+		h.runFor(10 * time.Millisecond)
+	}
+	require.Equal(t, laneCapacity, h.GetStatistics().BestEffortLimit)
+}
+
 func TestStallStopsBestEffortUntilItIsAnOutage(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	var queue []*Request

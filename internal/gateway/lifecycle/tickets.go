@@ -183,7 +183,8 @@ func (m *Machine) handleQueryAnswer(request *Request, update *protocol.Update) {
 func (m *Machine) handleDecision(request *Request, update *protocol.Update) {
 	request.leaveLane()
 	request.Status, request.DecidedAt = *update, m.now
-	request.session.delayControl.addSample(request.InputAge, m.now-request.ReceivedAt)
+	// isBacklogged handles longer waits. They may be one flooding client's, and must not lower every tenant's limit.
+	request.session.delayControl.addSample(min(request.InputAge, m.targetDelay), m.now-request.ReceivedAt)
 	if m.recordShedHint(request, update); update.State == protocol.StateRefused {
 		m.finishRequest(request, VerdictAnswered)
 		return
