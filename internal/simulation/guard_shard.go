@@ -85,7 +85,7 @@ func (h *shardHost) restore(from snapshot) {
 }
 
 func (h *shardHost) lead(epoch uint64) {
-	config := shard.Config{Shard: h.id, Seed: h.random.Uint64(), GenerationSize: h.GenerationSize}
+	config := shard.Config{Shard: h.id, Seed: h.random.Uint64(), GenerationSize: h.GenerationSize, SectionItems: int(h.Seed % 4)}
 	l := &shardLeadership{shardHost: h, epoch: epoch, leader: shard.NewLeader(config, h.ledger.Clone()), lastStep: h.now}
 	l.pipeline.SendOutput = h.router.RouteOutput
 	h.leadership, l.timer = l, h.newTimer(l.startStep)

@@ -48,6 +48,8 @@ type Config struct {
 	Shard          protocol.ShardID
 	Seed           uint64
 	GenerationSize int
+	// SectionItems is the count of attempts and reports that ends a section, or 0 for the default. Tests lower it.
+	SectionItems int
 	// Spare is memory that the leader takes over. It changes no decision.
 	Spare Spare
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
@@ -9,8 +10,8 @@ import (
 )
 
 const (
-	// maxSectionItems keeps what one pass over a section has loaded in the cache for the next pass.
-	maxSectionItems = 768
+	// defaultSectionItems keeps what one pass over a section has loaded in the cache for the next pass.
+	defaultSectionItems = 256
 	// minSharedItems is the least count of attempts and reports in a step that repays waking a second core.
 	minSharedItems = 384
 )
@@ -22,9 +23,10 @@ const (
 //  3. the records and updates of those placements and requests;
 //  4. all other attempts, queries and counts.
 //
-// Only its first request may open a session, so each session has one epoch throughout.
+// The next section's first pass precedes the third, which would otherwise wait for the scheduler. That
+// excludes a section whose first request opens a session, and no other request may, so a session keeps its epoch meanwhile.
 type section struct {
-	// senders has the session of each request, or nil if the request is not handled.
+	// senders has the session of each request of the batch that has had its first pass, or nil if the request is not handled.
 	senders []*session
 	placed  []placedJob
 	// candidates are the new requests. The first submittedCount are in the tasks of submitTasks, which fill verdicts.
@@ -47,31 +49,45 @@ func (l *Leader) HandleBatch(batch *Batch) {
 	// Tasks use these arrays, so no append may move them.
 	l.section.candidates = slices.Grow(l.section.candidates, len(batch.attempts))
 	l.section.verdicts = slices.Grow(l.section.verdicts, len(batch.attempts))
+	l.section.senders = l.section.senders[:0]
 	for start, end := 0, 0; start < len(batch.Requests); start = end {
-		for end++; end < len(batch.Requests) && batch.Requests[end].Sequence != 0 && batch.countItems(start, end) < maxSectionItems; {
-			end++
-		}
+		end = l.findSectionEnd(batch, start)
 		l.handleSection(batch, start, end, isUsable)
+	}
+}
+
+func (l *Leader) findSectionEnd(batch *Batch, start int) int {
+	end, limit := start+1, cmp.Or(l.config.SectionItems, defaultSectionItems)
+	for end < len(batch.Requests) && batch.Requests[end].Sequence != 0 && batch.countItems(start, end) < limit {
+		end++
+	}
+	return end
+}
+
+// acceptRequests is the first pass over the requests before end that have not had it.
+func (l *Leader) acceptRequests(batch *Batch, end int, isUsable bool) {
+	for s := &l.section; len(s.senders) < end; {
+		index := len(s.senders)
+		l.prefetchRequests(batch.Requests[index:])
+		from := l.acceptRequest(batch.Requests[index], isUsable)
+		if s.senders = append(s.senders, from); from != nil {
+			l.handleHolds(from, batch.Requests[index], batch, batch.offsets[index])
+		}
 	}
 }
 
 // handleSection handles batch.Requests[start:end].
 func (l *Leader) handleSection(batch *Batch, start, end int, isUsable bool) {
-	s, requests, offsets := &l.section, batch.Requests[start:end], batch.offsets[start:end+1]
-	s.senders, s.postponed = s.senders[:0], s.postponed[:0]
-	for index, request := range requests {
-		l.prefetchRequests(batch.Requests[start+index:])
-		from := l.acceptRequest(request, isUsable)
-		if s.senders = append(s.senders, from); from != nil {
-			l.handleHolds(from, request, batch, offsets[index])
-		}
-	}
+	l.acceptRequests(batch, end, isUsable)
 	if !isUsable {
 		return
 	}
 
+	s, requests, offsets := &l.section, batch.Requests[start:end], batch.offsets[start:end+1]
+	senders := s.senders[start:end]
+	s.postponed = s.postponed[:0]
 	drainTask := l.scheduling.deferDrain(&s.placed)
-	for index, from := range s.senders {
+	for index, from := range senders {
 		if from == nil {
 			continue
 		}
@@ -89,10 +105,13 @@ func (l *Leader) handleSection(batch *Batch, start, end int, isUsable bool) {
 	}
 
 	l.assignPlacedJobs(drainTask)
+	if end < len(batch.Requests) && batch.Requests[end].Sequence != 0 {
+		l.acceptRequests(batch, l.findSectionEnd(batch, end), isUsable)
+	}
 	l.decideCandidates()
 
 	postponed := s.postponed
-	for index, from := range s.senders {
+	for index, from := range senders {
 		if from == nil {
 			continue
 		}
