@@ -97,7 +97,7 @@ All measured, and all failed the checker or were not checked. The first four las
 
 The 17,000 packets/s above was not the network's fixed limit: fast machines later carried 38,000 in and 47,000 out.
 
-Next: pace the gateways' restatements after an election, and scale the route timeout with the leader's input delay.
+[election-recovery.md](election-recovery.md) has the causes of that failure, and later runs.
 
 ## What failed
 

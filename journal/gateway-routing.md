@@ -68,3 +68,5 @@ The timeouts above blamed a route by pings, which say nothing of the path from a
 | **An empty request that the leader's process echoes, sent on several routes** | Chosen |
 
 Each of the three has a deterministic test that fails on the old code. Their separate gains on real machines were not measured.
+
+They were not enough: see [election-recovery.md](election-recovery.md).

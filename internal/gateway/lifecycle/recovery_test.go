@@ -182,7 +182,6 @@ func TestGatewayMovesToItsBestRelaySoonAfterThatBecomesSteady(t *testing.T) {
 	h := newRelayHarness(t, highFanIn)
 	for range 20 {
 		h.addGuard(&Guard{configured: true})
-		h.runFor(time.Second)
 	}
 	h.runFor(2 * steadyDuration)
 	for _, guard := range h.guards {
