@@ -205,3 +205,58 @@ The cause is not established, and the run was not repeated.
 
 The rule failed in 2 of the 8 cluster runs of this plan. It compares different periods, so it cannot separate 2 ms from drift of that size.
 Alternating short periods with and without each fault would.
+
+## P8 by experiment
+
+Each fault was injected 20 to 40 times for 150 ms, in random order, and compared with the healthy 150 ms before it. `none` is the placebo.
+The cluster ran on 4 cores of one machine with its data in memory: 1 shard, 1,000 requests/s, a median admission of 4 ms.
+Cells are the median added time in ms, with its 95% interval, at 71dc8f3.
+
+| Fault | Trials | Whole fault | First 20 ms |
+|---|---|---|---|
+| `none` | 40 | +0.10 [−0.16, +0.26] | −0.24 [−0.49, +0.28] |
+| Killed | 40 | −0.95 [−1.59, −0.54] | −0.72 [−1.27, −0.45] |
+| `hang` | 40 | −0.80 [−0.99, −0.34] | +1.70 [+1.16, +1.92] |
+| `delay=1ms` | 40 | +1.12 [+0.44, +1.44] | +1.41 [+1.07, +1.96] |
+| `delay=1500us` | 40 | −0.44 [−0.59, +0.05] | +1.61 [+1.22, +1.82] |
+| `delay=500ms` | 20 | −0.46 [−0.83, −0.17] | +1.24 [+1.08, +1.92] |
+| Paused | 20 | −0.55 [−0.69, −0.19] | +1.33 [+1.03, +1.67] |
+| `garbage` | 20 | +0.27 [−0.04, +0.84] | −0.02 [−0.28, +0.70] |
+| `hotspot` | 20 | +0.05 [−0.31, +0.37] | 0.00 [−0.35, +0.37] |
+| `mislabel=0.3` | 20 | −0.01 [−0.45, +0.21] | +0.08 [−0.62, +0.32] |
+| `refuse-all` | 20 | +0.08 [−0.31, +0.62] | +0.12 [−0.19, +0.75] |
+
+**The earlier reports were drift.** The three accused faults add nothing, and a killed or paused learner makes admission faster. In a first run with 6 shards on disk,
+which saturated its 4 cores (median 14 ms; P7 failed too), the old rule failed 83 of 220 faults, among them 7 of 20 placebos.
+
+**The old rule also missed a real excess.** A healthy learner costs about 0.9 ms, and the circuit breaker ends the waiting within 40 ms, so a median over a 2 s fault
+against a healthy learner never sees the wait. Against a killed learner, the first 20 ms of a hang cost about 2.5 ms. The wait then was shortened by 0.3 ms (6cf58c1).
+
+The new rules keep the limit. One compares the median trial with a healthy learner; the other compares with a killed one, also in the first 20 ms.
+
+| Planted delay | Measured against a killed learner | Rules violated |
+|---|---|---|
+| `--learner-budget 3ms` on the guards, and `hang` | +3.25 [+2.58, +4.02] in the first 20 ms; −0.29 for the whole fault against a healthy learner, which the old rule would pass | The second |
+| `--learner-budget 6ms`, and `delay=3ms` | +5.51 [+4.79, +6.19]: a request also waits for the batch before its own | Both |
+| 3 ms added to synthetic times that drift by 12 ms | `TestLearnerRulesSeparateDelayFromDrift` | Both |
+
+Short faults could miss an effect that builds up. Eight trials of 2 s for each fault, with 6 shards at 693f61c, found none: −1.01 to +0.29 ms.
+
+On separate machines the median admission is 17 ms, and one trial has a standard deviation of 3.5 ms (2.3 ms for periods of 1 s). A rehearsal with 16 trials
+passed, but with intervals of ±2.5 ms, so 32 were fixed before the final run. Only the single machine resolves the first 20 ms.
+
+## More promises
+
+The check now covers clock steps on all guards, damaged files, guard replacement, drains, `shard add`, pruning, key revocation, oversized requests and a continued export.
+To keep the rules exact under a clock step, it measures the offset of cluster time from logged arrival times, and limits it to the documented slew rates.
+
+| Commit | Run | Violation | Outcome |
+|---|---|---|---|
+| f219abe | Maintenance, 2 shards | `usage` failed when `cluster.json` named only one running guard, a follower; the docs say that any guard is enough | Fixed in b47d40c |
+| b47d40c | All guards' clocks +2 min | P1: 3 in-floor requests got `guard_unavailable`. 39 open tickets failed with `timeout` | Steps of up to 30 minutes are now followed gradually (2218de2) |
+| b47d40c | Maintenance, 6 shards | P7: 20 of one contract's 636 requests waited up to 1 s as `borrowed`, after elections | Fixed in 45a00c8 |
+| eed4b2f | Separate machines, 6 shards | P7: one contract 99.48% on time. 43 requests waited while a leader handed over to a guard that had just been cut off, for 400 ms. 9 conforming requests ran as `borrowed` after 250 ms | A transfer now ends after one failure timeout of silence; f0d1f1a for the second |
+| 65ed55b | Random faults, 6 shards, 4 cores | 12 answers took just over 1.1 s by the client's clock as a majority returned. The three refusals examined took under 0.96 s by `Server-Timing` | Not established; the client shared the cluster's cores |
+
+Two other Maintenance runs (d72d268 with 2 shards, 45a00c8 with 6) and two other runs of random faults (1 and 4 shards) had no violation.
+In the 2-minute step the check also reported P3 and P4 violations. Those examined came from its own conversion of times at the instant of the step.
