@@ -230,7 +230,7 @@ func (c *cluster) dispatchRequest(r *request, placement dispatch.Placement) {
 	c.assignedCounts[r.worker-1]++
 	message := &protocol.Dispatch{Handle: uint64(r.Index), Worker: c.host.GetWorkers()[r.worker-1].Incarnation,
 		Ticket: protocol.DecisionID(r.Index + 1), Size: r.Features.Size,
-		Body: fmt.Appendf(nil, `{"max_tokens":%d,"user":%q}`, r.planned.OutputTokens, c.recorder.run.ID.AppendUser(nil, r.planned.Key)),
+		Body:       fmt.Appendf(nil, `{"max_tokens":%d,"user":%q}`, r.planned.OutputTokens, c.recorder.run.ID.AppendUser(nil, r.planned.Key)),
 		Assignment: placement.ToAssignment(c.lastAssignment, 0, c.scenario.Limits.RequestTimeout)}
 	c.scheduleEvent(c.drawCommitDelay(), func() { c.host.HandleDispatch(c.now, c.session, message) })
 }
