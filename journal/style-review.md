@@ -58,7 +58,7 @@ the docs with files as people save them.
 | The tests of `cmd` and of all `internal` packages but seven deterministic ones, at `71dc8f3` | No race. 17 minutes on 9 shared cores, so CI runs only 13 packages |
 | Five fault scenarios, shortly after `4bde582` | No race |
 | Four scenarios at `0f3ddc8`, with the shard's helper goroutine used for every step of two items or more | **One race**, in `quickstart` only: `Tick` copied a whole queued job while the leader wrote its `Index`. The copy was discarded. Fixed, with a test |
-| Seven scenarios at `a72b6b0`, likewise | No race |
+| Seven scenarios at `a72b6b0` and six at `05c0a0d`, likewise | No race |
 
 The helper's own test had not found that race: it needs a job that becomes the head of a queue in the step in which the scheduler refreshes.
 At the loads that a race build can serve, the helper's real threshold is rarely reached, so it was lowered for these runs.

@@ -17,7 +17,7 @@ import (
 const (
 	// renewalInterval is how long a heartbeat keeps a worker's silence out of the log.
 	renewalInterval = 300 * time.Millisecond
-	// firstRenewalDelay is how long after the last renewal a new leader logs the workers that it has not heard.
+	// firstRenewalDelay is how long after the last renewal a new leader logs the workers whose heartbeats it has not received.
 	firstRenewalDelay = 300 * time.Millisecond
 	silentAfter       = 500 * time.Millisecond
 	expiredAfter      = 1300 * time.Millisecond
