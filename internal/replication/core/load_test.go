@@ -80,6 +80,17 @@ func TestLoadedLeaderOutlastsAShortPause(t *testing.T) {
 	assert.Len(t, s.leaders, 1)
 }
 
+// A pause just over the failure timeout may cause one election, which must cost less than the pause.
+func TestElectionDoesNotProlongAPause(t *testing.T) {
+	t.Parallel()
+	const pause = 100 * time.Millisecond
+	s, leader, _ := newLoadedSimulator(t)
+	leader.pausedUntil, s.longestStall = s.now+pause, 0
+	s.runFor(500 * time.Millisecond)
+	assert.LessOrEqual(t, len(s.leaders), 2)
+	assert.Less(t, max(s.longestStall, s.now-s.appliedAt), pause)
+}
+
 func TestLoadedFailoverTime(t *testing.T) {
 	t.Parallel()
 	for name, injectFault := range leaderFaults {
@@ -90,6 +101,18 @@ func TestLoadedFailoverTime(t *testing.T) {
 		assert.Len(t, s.leaders, 2, name)
 		assert.Less(t, max(s.longestStall, s.now-s.appliedAt), 100*time.Millisecond, name)
 	}
+}
+
+func TestLoadedLeaderOutlastsDelayedResponses(t *testing.T) {
+	t.Parallel()
+	s, leader, _ := newLoadedSimulator(t)
+	for _, m := range s.machines {
+		if m != leader {
+			m.sendingUntil = s.now + 170*time.Millisecond
+		}
+	}
+	s.runFor(400 * time.Millisecond)
+	assert.Len(t, s.leaders, 1)
 }
 
 // The leader offers to resign meanwhile. An election after the pause would only prolong the stall.
