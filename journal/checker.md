@@ -59,3 +59,5 @@ at one instant would have disturbed the run, so the scrapes are 0.5 ms apart.
 | 429 for an in-floor request in a shortfall | Refusals were counted once a request, but a retry of a refusal is a new offer | Every refusal counts |
 | 9 late requests | Their lookup went to a paused gateway | Left out, if the logged outcome was on time |
 | 2 late requests | They waited 3 s for a paused worker and then ran elsewhere | `unassign` records name the failing machine |
+| 491 `unlogged_run` in a flood | The generator closed timed-out connections, and the kernel kept retransmitting their requests. They ran after the audit export | It resets them |
+| `quiet_stream` for an evicted stream | The stream did end with an error frame, `guard_unavailable`. But the alarm hid a real bug: the gateway advised a retry, and cancelled and billed the ticket | The ticket keeps running. The rule now reports that frame if the gateway cancelled the ticket |

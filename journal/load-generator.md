@@ -46,3 +46,5 @@ other work whose size varied, so the rows are not a controlled comparison:
   burstiness that the scenario asks for. The cost is 4% of the profile at six generators, and grows with their number.
 - **Request numbers are hidden in the UUIDs.** A record then needs 8 bytes for its ID, and the checker joins the audit export with no table of IDs. The
   number is masked with a hash of the other bits, so the ID store sees scattered keys, as with real UUIDv4.
+- **Each generator has its own loopback address.** A gateway tells clients apart by address. With one address, generators in a flood also shared 28,000 ports to each gateway, and together
+  sent 6,000 to 11,000 requests/s once half were in use, probably because `connect` searches them.

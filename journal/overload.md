@@ -108,7 +108,83 @@ Closing an idle connection still races with its client's next request. A generat
 | `15517bf` | The same | 31 | 174 missed floors; P4 held; no recovery within 8 s |
 
 In each run with missed floors the generators were seconds behind, and so kept offering more than the scenario's rate. In all but the first of `corvane` thousands of
-connections were reset, probably in the race above. The untried remedy is to close a busy tenant's connections with `Connection: close` on a refusal, well before the limit.
+connections were reset, probably in the race above.
 
 `saturated-machine` on 2 quiet cores missed no floor in any of 11 runs, and failed P7 in all, with 80 to 99.3% on time. The release had 63% and 86%, and ran out of
 descriptors. On 3 cores it passed in 2 of 3 runs.
+
+## A flood past the gateway's refusal rate
+
+A gateway core refuses about 30,000 attempts/s, and no design reads an unbounded flood. So the question is who waits. Local figures are from 4 vCPUs of a busy host, one run each.
+
+| Option | Result |
+|---|---|
+| Delay refusals, or stop reading a flood's connections | Not built. An open-loop HTTP/1.1 client then opens more connections, and each costs more than a refusal |
+| Reset a flooding address's connections at accept | Not built: still linear in the flood, and not an explicit refusal |
+| A socket filter that drops its SYN packets | Not built: an address that was misjudged, such as a proxy's, could not connect at all |
+| A second listener for heavy addresses, chosen by `SO_ATTACH_REUSEPORT_CBPF` | Chosen. The kernel drops the excess, and a misjudged address only shares a queue with the flood |
+
+One gateway, floors of 2,000, and 40,000 to 50,000 attempts/s from two other addresses:
+
+| Build | Missed floors | On time |
+|---|---|---|
+| Before (80,000 attempts/s and half the connections) | The run had not ended after 95 s: 12 s of load | |
+| Second queue; `Connection: close` above ¾ of the limit; heavy from a quarter of the free connections | 0 | 99.0 to 99.3% |
+| Plus a low read priority from 256 connections, and shedding by the wait in the socket | 0 | 100% in 3 runs |
+
+All late requests of the second row came in the flood's first 200 ms, before their admission. In `flood-past-gateway.yaml` the release had 99.1% on time and 469 resets, and its light
+tenants completed 68%. They completed 95% with the above, since the flood's waits lowered the lane's limit to 8, and 99.6% and 100% once each wait counted only up to the target and only heavy addresses got `Connection: close`.
+
+### Shared connections
+
+30,000 attempts/s for 5 s from two addresses that also carry the floors, to a gateway that served about half of that. 16% were on time in every row.
+
+| Build | Resets | Missed floors | Added p99 |
+|---|---|---|---|
+| Evicting for a heavy address only what is 5 s old | 1,886 | 9 | 16 s |
+| Plus `TCP_DEFER_ACCEPT`, and no eviction before the first byte | 0 | 0 | 20 s |
+| Plus no pacing of stale connections above the soft limit | 0 | 0 | 15 s |
+| The same without `TCP_DEFER_ACCEPT` | 962 | 6 | 14 s |
+| With it, and `somaxconn` 65535 | 0 | 0 | 5.7 s |
+
+After the accept queue overflows, a handshake completes long before the client retransmits its request. Such a connection looked idle, held a slot and was evicted.
+An earlier build missed 87 floors in a similar run whose clients timed out after 5 s; nothing since then prevents that.
+
+**Wrong guess:** that 20 ms without a close means that no temporary connection is left. They sit together in one FIFO queue, so their closes come in bursts.
+
+### Late requests on 2 cores
+
+In `saturated-machine` the late requests were one gateway's at a time, with 180 to 270 ms before admission. A gateway that reads too slowly has few undecided attempts, so the lane's limit had to
+fall for hundreds of milliseconds before it refused anything. Best-effort requests that waited longer than the target are now shed at once.
+
+| Cluster on 2 cores, generator on 2 others | On time |
+|---|---|
+| Busy host, 12 s: before; shedding by the wait; that with 256 sockets a round | 99.63, 98.94, 99.99%; 99.99, 100%; 99.53, 99.85% |
+| Quiet host, 16,000/s: `598cc12`; `693f61c` | 97.35, 99.91, 100%; 98.00, 99.95, 99.98% |
+| Quiet host, 25,000/s: the same | 96.58, 98.76, 98.26%; 94.68, 99.17, 99.77% |
+| Quiet host, 16,000/s, generator on the cluster's cores: the same | 93.2, 90.6, 98.6%; 98.3, 88.1, 96.9% |
+
+The gain is small, and none is visible when the generator shares the cores.
+
+### A stalled gateway
+
+With generators at nice -10 and gateways at 10, `corvane` at twice its rate missed floors with hardly a reset, but with `guard_unavailable` and `gateway_lost`. A gateway that is descheduled after
+reading a request expired it on its next tick, possibly before sending it. An attempt now also needs a quarter of the timeout in uptime. The later run had no nice value, so this change's own gain was not measured.
+
+### A paused gateway
+
+`gateway-resumes` passed with 6 shards. At four times its rate it had 98.7% on time, as did the release (98.6%). No request that the guard called conforming waited on another gateway.
+The pause overflowed the accept queue, and the retransmitted requests arrived after it as new ones. With `somaxconn` 65535 it passed, at 99.95%.
+
+### Runs on the quiet host
+
+| Commit | Load | Withheld | Missed floors | On time in the flood |
+|---|---|---|---|---|
+| `20ef2d6`, generators at nice -10 | `flood-large`; at 420,000/s | 47; 4 | 60; 27, with 1,572; 850 resets | 47%; 40% |
+| | `corvane` at twice its rate, two runs | 1; 2 | 126; 140 | 82%; 85% |
+| | Own addresses on shared cores, 420,000/s; 600,000/s | 10; 6 | 0; 0 | 92%; 90% |
+| `64156ec` | `flood-large` twice; at 360,000/s | 37; 175; 22 | 0 in all, and no reset | 90%; 51%; 99.8% |
+| | `corvane` at twice its rate | 6 | 0 | 88% |
+| | Own addresses and cores, 300,000/s; 480,000/s | 10; 1 | 0; 0 | 100%; 99.77% |
+
+Only the run at 300,000/s with its own cores was valid. Why 0.2% were late at 480,000/s is not known. docs/performance.md has the runs of `693f61c`.

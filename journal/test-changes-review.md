@@ -41,3 +41,4 @@ With these, seeds 415000 to 418999 and one run of the black-box check on one mac
 
 `963f09e` fixed a crash of a gateway that evicted a connection while its lookup was being submitted. It has no regression test. The crash appeared
 at once with a 20 ms sleep inserted in `exchange.submit`, and not in 40 s of load without one; with the fix, the same sleep caused none.
+`TestEvictionDoesNotReachAnUnsubmittedRequest` was added later, and fails when the two statements are swapped back.
