@@ -7,12 +7,13 @@ Another such model read nearly all changes to the Go code from `fc2f106` to `963
 [test-changes-review.md](test-changes-review.md). Only changes that keep the product's behaviour were made.
 A third started at `0eddafe`. It read a list of all words in identifiers, worked through the open findings, ran the race detector, and used the product from
 the docs with files as people save them.
+A fourth read most changes to the request path, replication and the clocks from `598cc12` to `6117d3b`; [review-of-risky-changes.md](review-of-risky-changes.md) has its findings on correctness.
 
 ## Answers
 
 | Question | Answer |
 |---|---|
-| Is the trusted core small? | Yes: 1,088 lines in `ledger` and `admission`, without tests, up from 936. It also relies on `record`, `requestid`, `catalog`, `protocol`, `codec` and `prefetch`, which has assembly but changes no state |
+| Is the trusted core small? | Yes, but growing: 1,144 lines in `ledger` and `admission`, without tests, after 936 and 1,088. It also relies on `record`, `requestid`, `catalog`, `protocol`, `codec` and `prefetch`, which has assembly but changes no state |
 | Is it free of the learner? | Yes. No learner or scheduler package is among its transitive imports, and a test checks the direct ones. It stores one flag, `LearnerFallback`, which no rule reads |
 | Does each package and file have one job? | Yes by their names and package comments, except as listed below. No Go file that is not generated exceeds 430 lines |
 | Is logic written twice? | Yes: see both tables. The detector found almost only imports, field lists and `experiments/pebblearchive`. Equal function names found more |
@@ -59,6 +60,7 @@ the docs with files as people save them.
 | Five fault scenarios, shortly after `4bde582` | No race |
 | Four scenarios at `0f3ddc8`, with the shard's helper goroutine used for every step of two items or more | **One race**, in `quickstart` only: `Tick` copied a whole queued job while the leader wrote its `Index`. The copy was discarded. Fixed, with a test |
 | Seven scenarios at `a72b6b0` and six at `05c0a0d`, likewise | No race |
+| 340 seeds of the simulation at `6117d3b`, with a helper goroutine for every step | No race and no violation; the same seed gave the same trace |
 
 The helper's own test had not found that race: it needs a job that becomes the head of a queue in the step in which the scheduler refreshes.
 At the loads that a race build can serve, the helper's real threshold is rarely reached, so it was lowered for these runs.
@@ -78,6 +80,10 @@ At the loads that a race build can serve, the helper's real threshold is rarely 
 | `Snapshot.Code` in the ledger has separate branches to encode and decode closed tickets, unlike every other `Code` | It saves a copy of the table. The ledger's tests restore what they encode |
 | Three packages write out the same multiplicative hash constant | Their inputs differ, and the checker shares no logic with the product on purpose |
 | Three allocators of free ports, and a few `waitUntil` loops | `dev` reserves blocks of ports, the benchmarks avoid the ephemeral range, and tests take any. The loops also watch processes, or run on simulated time. `test/blackbox` shares no code on purpose |
-| `ledger/prefetch.go` and `ledger/index.go` are 128 lines of optimization inside the trusted core | They read its private tables |
+| `ledger/prefetch.go` and `ledger/index.go` are 146 lines of optimization inside the trusted core, and `PrepareClone` touches memory in advance | They read its private tables |
+| `Admitter` counts verdicts that are not yet logged, so that a section can be admitted before the scheduler answers. Its caller must log them in order and call `ClearUnlogged` | The ledger checks each decision again from its own counts, so a mistake voids a decision and overcommits nothing |
+| Three estimates of a job's execution time: `dispatch/costmodel.go`, and `tokenTimes` and `jobDurations` in `worker/core` | They have different inputs: one shard's completions, tokens as they appear, and all shards' completions on one worker |
+| `shard.Config.SectionItems` exists only for tests | The simulation's steps are too small to have several sections otherwise |
+| A flow gets twice its burst of slots for one deadline after any two of its requests arrive out of order. With many gateways that is probably always | Read from the code, not measured. The allowance stays bounded |
 | `admission/bucket.go` evaluates the token bucket in arrival order, with a second path for a bucket that is far from empty. It is the most intricate file of the trusted core | It decides only which requests conform, never a count. Without the second path a decision cost 17 ns with 3 gateways, about 250 ns with 64 and 1,270 ns with 640, measured in isolation on shared cores |
 | Measured figures stand in `storage.md`, `bench.md`, `learner.md`, `audit.md` and `dashboard.md` as well as in `performance.md` and `failures.md`. | Each describes its own page's component |

@@ -42,3 +42,39 @@ With these, seeds 415000 to 418999 and one run of the black-box check on one mac
 `963f09e` fixed a crash of a gateway that evicted a connection while its lookup was being submitted. It has no regression test. The crash appeared
 at once with a 20 ms sleep inserted in `exchange.submit`, and not in 40 s of load without one; with the fix, the same sleep caused none.
 `TestEvictionDoesNotReachAnUnsubmittedRequest` was added later, and fails when the two statements are swapped back.
+
+## From `598cc12` to `6117d3b`
+
+Another model that wrote none of the changes read the differences in existing tests, scenarios, checkers and the generator. For the renames and moves of
+`71dc8f3` and `4bde582` it compared only the changed words that contain a digit. Of the black-box check it read the rules and the lists of faults, not the code that injects them.
+
+### Weaker, and restored
+
+| Change | What it let pass | Now |
+|---|---|---|
+| `918ae1b` replaced `TestLoadedLeaderOutlastsDelayedResponses` with a pause of the followers | An election whenever a loaded leader's responses are 170 ms late. The original was not wrong | It is back, unchanged, and passes |
+| `918ae1b`: a loaded leader must outlast a pause of 50 ms instead of 100 ms | The shorter timeout is deliberate, and pauses from 80 ms now cause an election (simulated). Nothing bounded the cost of that election | `TestElectionDoesNotProlongAPause`: at most one election, and a stall below the pause. It is 71 ms |
+
+### Easier load, which the docs must state
+
+| Change | Effect |
+|---|---|
+| `9ab85d5`: each generator has its own loopback address | A flood that has its own generators gets its own accept queue. Rebuilt with one address, `flood-connections` and `connection-limit` still passed. `flood-past-gateway` **failed** P1 and P7, with 23 missed floors and 82.6% on time, and passed as committed. One run each, on 4 cores; in the failed one the generators also shared their ports and lagged by seconds. The known defects list floods that share an address |
+| `c7cc896`: simulated workers show a unary request's tokens by default | A model server does so only with `--backend-stream-unary`, which is off. Results on slow workers hold for that flag. The scheduler's test keeps the hidden case, with a limit of 9 instead of 9.5 |
+
+### As strict as the promise
+
+| Change | Was the original wrong? | Verdict |
+|---|---|---|
+| `cb78b93`: an error frame `guard_unavailable` is no longer always `quiet_stream` | Yes: P4 forbids a quiet end, not an error | The client must still learn the outcome, and a hidden cancellation is reported. Each has a broken history. The rule does not limit how many streams end so |
+| `a377412`: the black-box rule on P8 | Yes: it failed on 7 of 20 placebo faults, by its author's runs | The limit is the same, and two comparisons with an absent learner are new. It judges the median trial of each kind, so it would miss a delay in under half of them. The new comparisons need 6 trials, which CI does not run |
+| `a377412`: windows follow the measured cluster time | No such fault was injected before | The offset is 0 without a step of most clocks, and otherwise limited to the documented rates |
+| `a377412`: P7 is counted apart during learner faults | No | Stricter |
+| `65ed55b`: the clocks step by 2 minutes instead of 5 s | No | Stricter: the checker no longer allows a jump. The other changes keep their results |
+| `9ab85d5`: a client resets its connection at a timeout | Yes: the kernel delivered requests after the audit export | On Linux a gateway still reads a request that arrived before the reset, and takes it as abandoned, so `gateway-paused` keeps its backlog. Only undelivered requests are gone |
+| `55c86f8`: the SDK tests use a hung learner | Yes: they depended on an answer within 2 ms | No assertion changed |
+| `1955b44`: 20 real wipes replace a planted record | The planted value cannot arise under the new numbering | The same assertions, and a third case |
+| `0e0e4b9`: a worker dials another guard after 300 ms instead of 400 ms | No | It follows the constant. Elections that take longer now cause dials |
+| `TestLongRequestIsNotAHang` reads its count earlier | Yes: a probe could take the freed slot | Same assertion |
+| `TestSmallWeightChangeMovesFewSlots`, the learner client's tests, the return to a preferred relay | No | They follow new constants, with equal or tighter bounds |
+| `773beb4`: the stress mode skips the simulation's coverage checks | No | Only in that new mode. No checker of the simulation changed |

@@ -14,11 +14,11 @@ import (
 // The gateway opens a session (Epoch+1, Sequence 0) at start, when the shard's
 // term changes, on a Reset reply (after a short backoff), on a gap in reply
 // sequence numbers, when it changes route, and after MaxAttemptAge without a
-// reply. In a new session it
-// sends an Attempt (Resent) for each undecided attempt, a Watch for each ticket
-// that it holds, and its unanswered Reports, cancelling Releases, Queries and
-// Counts; the batch that completes this, and each later one, has Synchronized
-// set. The leader then drops every hold that was not restated.
+// reply. In a new session it sends an Attempt (Resent) for each undecided attempt,
+// a Watch for each ticket that it holds, and its unanswered Reports, cancelling
+// Releases, Queries and Counts; the batch that completes this, and each later one,
+// has Synchronized set. The leader then drops every hold that was not restated.
+// Attempts and Queries that wait for a congested leader may follow that batch.
 //
 // The leader acknowledges every batch. Every reply follows the commit of a log
 // entry that was proposed after the batch arrived, so replies are linearizable.

@@ -23,8 +23,8 @@ const (
 //  3. the records and updates of those placements and requests;
 //  4. all other attempts, queries and counts.
 //
-// The next section's first pass precedes the third, which would otherwise wait for the scheduler. That
-// excludes a section whose first request opens a session, and no other request may, so a session keeps its epoch meanwhile.
+// The next section's first pass precedes the third, which would otherwise wait for the scheduler. A request that opens
+// a session always starts a section, and that section does not start early, so a session keeps its epoch through all four passes.
 type section struct {
 	// senders has the session of each request of the batch that has had its first pass, or nil if the request is not handled.
 	senders []*session
