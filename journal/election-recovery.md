@@ -10,7 +10,7 @@ ran `lifecycle.Machine` for each gateway, with real guards, on 11 cores of a bus
 
 ## Causes
 
-The guards' logs of the failed runs had the first clue: 230 ms after an election, followers of nine other shards suspected their leaders, and TCP retransmitted on every guard
+The guards' logs of the failed runs had the first clue: 230 ms after an election, followers of eight other shards suspected their leaders, and TCP retransmitted on every guard
 in that second. The rest was found by reading. Each cause has a test in `lifecycle/recovery_test.go` or `guard/router_test.go`; their separate gains were not measured.
 
 | Cause | Change |
@@ -58,6 +58,16 @@ Over HTTP on separate machines, before the last change, in ms:
 A request then still needs its two commits, 55 to 80 ms there. No part dominates any more. A killed leader is found by its silence, not by a reset; the probable cause is that the kernel
 frees the process's memory before it closes its sockets. The takeover allocated 100 MB, mostly in slices that grew by a quarter at a time.
 
+All changes of this period together, over HTTP on one idle 32-core machine, in three alternated runs. The first run of `598cc12` was also the machine's first.
+
+| Stall, ms | `598cc12` | `6117d3b` |
+|---|---|---|
+| Paused | 661, 434, 426 | 361, 212, 223 |
+| Partitioned | 366, 457, 435 | 202, 246, 245 |
+| Killed | 478, 256, 220 | 205, 195, 230 |
+| Disk stalled | 155, 132, 184 | 164, 174, 146 |
+| Contracts that failed P7, of 40 | 40, 40, 40 | 1, 0, 0 |
+
 ## A leader with too little capacity
 
 At 1.8M requests/s, no election spread any more, but the largest tenant's new leader handled about 240,000 of the 400,000 items a second that it needed to. Its queue averaged 2.4 s. So it admitted
@@ -98,6 +108,6 @@ guess: the first 3 s of the later runs, in which every connection is new, were 1
 
 ## What is left
 
-- A step from half the peak to the peak missed floors in two runs, without a fault. In the second, the gateways' machines were saturated, and the generators lagged by 2 s. It was not profiled.
+- A step to the peak missed floors in two runs, without a fault. In the second, the gateways' machines were saturated, and the generators lagged by 2 s. It was not profiled.
 - The window and the reviews of relays have not run at 1.8M requests/s.
 - Tenants without a contract are placed by count, so one shard had 30% of the best-effort load, and its gateways shed most of that.
