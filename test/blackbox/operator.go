@@ -94,14 +94,14 @@ func (p *Plan) continueExport(ctx context.Context, directory string) error {
 // checkResumedExport compares the export that was continued through the faults with the final one, for the records about requests.
 func (c *checker) checkResumedExport() {
 	type recordKey struct {
-		recordType, id, worker string
-		time                   time.Time
+		recordType, id, tenant, worker string
+		time                           time.Time
 	}
 	differences := map[recordKey]int{}
 	for sign, records := range map[int][]AuditRecord{1: c.ResumedAudit, -1: c.Audit} {
 		for i := range records {
 			if r := &records[i]; r.ID != "" {
-				differences[recordKey{r.Type, r.ID, r.Worker, r.Time}] += sign
+				differences[recordKey{r.Type, r.ID, r.Tenant, r.Worker, r.Time}] += sign
 			}
 		}
 	}
