@@ -74,3 +74,21 @@ The router scored 12 workers for each request, at 1.2 µs a row on a cold core, 
 `go run ./experiments/routing` cuts the p99 by 37% instead of 40% at the reference load, by 29% instead of 38% at 80% load, and by 14% instead of 31% at 90%. So the sample grows again with the square of the utilization.
 
 A native protocol on the guards' own transport would save five wake-ups and the protobuf coding. It was not built, because the built-in learner should use the published protocol.
+
+## Several learners
+
+A step's feed was sent just before the next batch, which then waited for the learner to decode it and train on it. A large feed now follows the batch, and both sides yield to gRPC's writer after a send. On 11 cores at 180,000 requests/s
+that changed 91% in time to 93%, one run each, which is within the noise: the same binary had 39% while the host was busy.
+
+Up to four learners now share a batch. [performance.md](../docs/performance.md#the-learners-gain) has the figures from a quiet machine. Three runs of `learnerhop` on 11 busy cores answered 36 to 57%, 39 to 96% and 66 to 96% in time at 800,000 requests/s
+with 1, 2 and 4 learners. Two limits remain:
+
+- A round trip takes about 0.9 ms with 230 rows or with 470, because it is mostly wake-ups. Parts of 128 rows were therefore no faster than parts of 256, and cost more CPU.
+- Every learner reads the whole feed, at about 1 µs a request. Dividing the workers among the learners would divide that too. It was not built: one shard saturates first, and a failed learner would leave its workers without proposals.
+
+Training on only 128 completions of a feed left a small pool untrained in two tests, and was reverted.
+
+## The margin before the deadline
+
+The black-box check compared faulty learners with a killed one. In the first 20 ms of a hang, the median admission took 2.2 ms longer when the wait ended 0.1 ms before the budget, and 1.9 ms with 0.3 ms. Each has an error of about 0.4 ms.
+A larger margin was not tried, because at the peak a fifth to a third of the proposals are already late.
