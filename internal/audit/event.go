@@ -30,7 +30,7 @@ type request struct {
 	requestID          string // only for an export
 	arrival            protocol.Time
 	size               protocol.RequestSize
-	tenant             protocol.TenantID // 0 if the decision was pruned
+	tenant             protocol.TenantID
 	worker             protocol.WorkerID
 	model              protocol.ModelID
 	class              protocol.Class

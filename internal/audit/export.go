@@ -120,9 +120,6 @@ func (w *lineWriter) beginTicket(recordType string, e *event) {
 	w.beginRecord(recordType, e.tenant, e.model)
 	w.writeName("id")
 	w.buffer = append(e.id.AppendText(append(w.buffer, '"'), protocol.ShardID(w.entry.group-1)), '"')
-	if e.tenant == 0 {
-		return
-	}
 	if w.writeString("request_id", e.requestID); !utf8.ValidString(e.requestID) {
 		w.writeString("request_id_base64", base64.StdEncoding.EncodeToString([]byte(e.requestID)))
 	}
@@ -169,9 +166,7 @@ func (w *lineWriter) writeOutcome(e *event) {
 	w.writeBool("billed", outcome.Billed)
 	w.writeInteger("prompt_tokens", int64(outcome.PromptTokens))
 	w.writeInteger("completion_tokens", int64(outcome.CompletionTokens))
-	if e.tenant != 0 {
-		w.writeDuration("latency_ms", w.entry.header.Time.Sub(e.arrival))
-	}
+	w.writeDuration("latency_ms", w.entry.header.Time.Sub(e.arrival))
 	w.writeDuration("execution_ms", outcome.Execution)
 	if outcome.FirstToken > 0 {
 		w.writeDuration("first_token_ms", outcome.FirstToken)

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/guard/record"
@@ -79,18 +80,16 @@ func (s *scan) joinChunk(ctx context.Context, target *chunk, joins []*ticketJoin
 					return err
 				}
 			}
-			s.joinEvent(join, next)
+			join.joinEvent(next)
 		default:
 		}
 	}
 	return nil
 }
 
-func (s *scan) joinEvent(join *ticketJoin, next *event) {
+func (j *ticketJoin) joinEvent(next *event) {
 	assigned := next.worker
-	found := join.open.take(next.id, &next.request)
-	// An unfiltered export also shows the records of a ticket whose decision was pruned.
-	if !found && (!s.forExport || next.id > join.readAbove || s.requestID != "" || !s.matches(0, 0)) {
+	if !j.open.take(next.id, &next.request) {
 		next.kind = eventDropped
 		return
 	}
@@ -102,15 +101,20 @@ func (s *scan) joinEvent(join *ticketJoin, next *event) {
 		if next.kind == eventUnassign {
 			remaining.worker = 0
 		}
-		join.open.put(next.id, &remaining)
+		j.open.put(next.id, &remaining)
 	}
 }
 
 // readBackwards adds the tickets from id upwards that were open when the scan began.
+// It fails if the decision of id was pruned.
 func (s *scan) readBackwards(ctx context.Context, join *ticketJoin, group uint32, id protocol.DecisionID) (err error) {
 	var decoder record.Decoder
 	var events []event
-	for id <= join.readAbove && len(join.unread)+len(join.segments) > 0 {
+	for id <= join.readAbove {
+		if len(join.unread)+len(join.segments) == 0 {
+			return fmt.Errorf("%s was pruned before index %d, after the admission of ticket %s: pass its --archive",
+				protocol.GetGroupName(group), join.nextIndex, id.AppendText(nil, protocol.ShardID(group-1)))
+		}
 		if len(join.unread) == 0 {
 			last := len(join.segments) - 1
 			if join.unread, err = join.segments[last].Read(ctx); err != nil {
