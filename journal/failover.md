@@ -203,6 +203,8 @@ was final: it could arrive after the network had recovered, and cause an electio
 The second column includes other changes to the work after an election. The time to the election, 64 to 130 ms, is this change's alone. A killed guard's connections were not reset
 before the timeout had expired, presumably because the kernel frees its memory first.
 
+The ten-minute run on `6117d3b` then had no election without a fault, on guards with up to 15% steal. Five times, one follower alone suspected a shard's leader.
+
 A handover by a leader that turns out to be alive was not built. It is unreachable at the time of the election, and has nothing to hand over afterwards.
 
 ### Handovers after a control election
