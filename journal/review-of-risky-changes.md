@@ -1,6 +1,6 @@
 # Review of risky changes
 
-A model that wrote none of the code read these changes between `598cc12` and `6117d3b`, and looked for an order of events that breaks P1 to P6. It found none.
+A model that wrote none of the code read these changes between `598cc12` and `9841f01`, and looked for an order of events that breaks P1 to P6. It found none.
 Unless a row names a run, its verdict comes from reading.
 
 | Change | Suspected | Why it holds |
@@ -20,6 +20,7 @@ Unless a row names a run, its verdict comes from reading.
 | Cluster time (`e49eb8f`, `2218de2`) | A restart after an outage of under 30 minutes catches up gradually | An unsynchronized clock starts at the median, and the log's time does not synchronize it |
 | Record format 2 (`9552053`) | Old or mixed logs | Each entry has its version. `TestReleasedDataOpens` passed for both releases; it appends to their logs, then exports, verifies and replays them |
 | Node protocol | A changed message without a new version | It is 4, and the changelog has the upgrade step |
+| An export fails at a pruned admission (`9841f01`) | It also fails `usage`, or on a log that was never pruned | Only an export reads backwards, and the first entry of a whole log follows no decision. A filtered export also fails for another tenant's ticket, which it cannot recognize |
 
 One cost was not documented. While cluster time follows a forward step, for up to two hours, a window lasts 0.8 s. Floors then admit 25% more requests a second,
 which is all the headroom that P7 assumes. No run offered that load; [the docs](../docs/failures.md#guards) now state the rate.

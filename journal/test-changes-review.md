@@ -43,7 +43,7 @@ With these, seeds 415000 to 418999 and one run of the black-box check on one mac
 at once with a 20 ms sleep inserted in `exchange.submit`, and not in 40 s of load without one; with the fix, the same sleep caused none.
 `TestEvictionDoesNotReachAnUnsubmittedRequest` was added later, and fails when the two statements are swapped back.
 
-## From `598cc12` to `6117d3b`
+## From `598cc12` to `9841f01`
 
 Another model that wrote none of the changes read the differences in existing tests, scenarios, checkers and the generator. For the renames and moves of
 `71dc8f3` and `4bde582` it compared only the changed words that contain a digit. Of the black-box check it read the rules and the lists of faults, not the code that injects them.
@@ -78,3 +78,4 @@ Another model that wrote none of the changes read the differences in existing te
 | `TestLongRequestIsNotAHang` reads its count earlier | Yes: a probe could take the freed slot | Same assertion |
 | `TestSmallWeightChangeMovesFewSlots`, the learner client's tests, the return to a preferred relay | No | They follow new constants, with equal or tighter bounds |
 | `773beb4`: the stress mode skips the simulation's coverage checks | No | Only in that new mode. No checker of the simulation changed |
+| `41ce7df`: the continued export must also agree on tenants | No | Stricter |
