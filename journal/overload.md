@@ -188,3 +188,10 @@ The pause overflowed the accept queue, and the retransmitted requests arrived af
 | | Own addresses and cores, 300,000/s; 480,000/s | 10; 1 | 0; 0 | 100%; 99.77% |
 
 Only the run at 300,000/s with its own cores was valid. Why 0.2% were late at 480,000/s is not known. docs/performance.md has the runs of `693f61c`.
+
+## `flood-bodies` at 9841f01
+
+On 4 otherwise idle cores, three runs gave void, pass and fail (P7, 6 of 13,567 late), in that order. The cluster and its generators used 3.3 of those cores in the
+failed run. Three earlier runs on a busy machine were void with 1 to 7% late, as was a control run of 598cc12. On 8 cores, alternated three times, both
+commits passed each time, with an added p99 during the flood of 99 to 146 ms (9841f01) and 72 to 137 ms (598cc12). The guards use about 2 cores at 900 requests/s
+in both commits, because their cost is for each step.
