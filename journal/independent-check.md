@@ -257,6 +257,21 @@ To keep the rules exact under a clock step, it measures the offset of cluster ti
 | b47d40c | Maintenance, 6 shards | P7: 20 of one contract's 636 requests waited up to 1 s as `borrowed`, after elections | Fixed in 45a00c8 |
 | eed4b2f | Separate machines, 6 shards | P7: one contract 99.48% on time. 43 requests waited while a leader handed over to a guard that had just been cut off, for 400 ms. 9 conforming requests ran as `borrowed` after 250 ms | A transfer now ends after one failure timeout of silence; f0d1f1a for the second |
 | 65ed55b | Random faults, 6 shards, 4 cores | 12 answers took just over 1.1 s by the client's clock as a majority returned. The three refusals examined took under 0.96 s by `Server-Timing` | Not established; the client shared the cluster's cores |
+| 6117d3b | Maintenance, 1 shard | An export that was continued across a prune printed 21 records without their tenant, billed outcomes among them | Such an export now fails and asks for `--archive` (9841f01) |
+| 2f05d0c | Maintenance, 6 shards, 4 cores | 136 answers took over 1.1 s as the majority returned | The client's own even arrivals stalled for 0.3 s then, so probably the shared cores. It did not recur on 8 idle cores |
 
-Two other Maintenance runs (d72d268 with 2 shards, 45a00c8 with 6) and two other runs of random faults (1 and 4 shards) had no violation.
+Two other Maintenance runs (d72d268 with 2 shards, 45a00c8 with 6) and three other runs of random faults (1, 4 and 6 shards) had no violation.
 In the 2-minute step the check also reported P3 and P4 violations. Those examined came from its own conversion of times at the instant of the step.
+
+## Run at commit 9841f01
+
+[Verification](../docs/verification.md#black-box-check) has the figures. The 38 faults and the seed were unchanged, and 9 faults and 288 learner trials followed them.
+Neither cluster violated a rule, and the run was not repeated.
+
+- With 6 shards, one of the planned pauses of a shard's leader hit no guard, so that cluster had 46 faults.
+- Its 7 late requests took 300 ms or somewhat more: 5 at a one-way partition of a guard, 1 as a guard was killed for a bit flip, and 1 during the replacement.
+- Against a healthy learner, the faults added −0.60 to +0.31 ms with 1 shard, and −1.15 to +1.10 ms with 6. The placebo was +0.07 [−0.88, +1.00] and −0.21 [−1.42, +2.51].
+  With 6 shards the estimates against a killed learner reached +4.14 [−0.79, +5.65], so that run says little about P8.
+- On idle 8-core machines, Maintenance passed with 1, 2 and 6 shards (45 faults and about 60,000 new requests each), and so did the learner trials with 1 and 6. No request was late.
+
+The P8 row of the known defects stays. The rules pass, but they judge medians, and a median of 1.9 to 2.2 ms means that some requests exceed 2 ms.
