@@ -63,6 +63,9 @@ Three small changes were not timed alone on an idle guest:
 
 - **Handling outcomes one step earlier** (`c2bdfe2`, removed). They need no learner, so the leader also took those that had arrived during the learner call. Over HTTP, idle, the added p50 and
   p99 were 23.6 to 37.9 and 45 to 78 ms before, and 23.5 to 29.2 and 40 to 66 ms after. The host explains the spread; the two quietest runs had 23.6 and 23.5 ms.
+- **The next section's reports before this section's records** (`c57e111`), with sections of 256 items instead of 768. The guess was that the leader's waits for the scheduler, 10 to 20% of its
+  time, came from the order of the passes. At 500,000/s, idle, the p50 and p99 were 15 to 17 and 32 ms before, and 14 to 17 and 29 to 38 ms after. The parent's first run, on a new guest, fell
+  seconds behind and failed the exactness check. The change is still in the product, and can be removed.
 - **Other round lengths**, one run each at 180,000 requests/s:
 
   | Gateway, worker and guard rounds, ms | Added p50 / p99, ms | CPU µs: gateway, worker, guards |
@@ -80,14 +83,20 @@ Three small changes were not timed alone on an idle guest:
 
 ## What is left
 
-A request's added latency has no dominant part any more. Joining the clients', the log's and the workers' times for 1 request in 20 gave these means, in a run with a p50 of 29 ms:
+**Over HTTP at 180,000 requests/s, all of this changed little.** A step fell from 6.7 to about 5 ms, but three alternated runs of `598cc12` and `9841f01` had the same added p50 and p99, 25 and 44 ms,
+in the quiet pair. The wrong guess was that the deciding stage set the latency there. The gain is in what one shard can take: at 440,000/s on the internal protocol, the p99 fell from 52 to 100 ms to 25 to 29 ms,
+for 12% fewer decisions per CPU-second, since the steps are smaller and the helper spins.
+
+A request's added latency has no dominant part. Joining the clients', the log's and the workers' times for 1 request in 20 gave these means, in a run with a p50 of 29 ms
+(rounds of 1.5, 1 and 1.5 ms that never lengthen; the host withheld 3% of the CPU):
 
 | Milliseconds | To the gateway's stamp | To the decision | To the worker's start | From its end to the outcome's entry | To the client |
 |---|---|---|---|---|---|
 | The faster half | 1.6 | 4.2 | 6.1 | 5.0 | 5.8 |
 | The slowest 2% | 5.3 | 10.5 | 15.5 | 12.2 | 12.4 |
 
-Every hop is 2.5 times slower for the slowest requests, and they are spread over all gateways and seconds. That is the machine: about 90 processes take turns on 32 virtual cores.
+Every hop is 2 to 3 times slower for the slowest requests, and no gateway has a tenth of them. The likely cause is that about 90 processes take turns on 32 virtual cores.
+Keeping idle virtual cores from halting was not tried.
 
 The ledger's goroutine still takes 1.7 µs a request on the idle guest. About a fifth of that is prefetch instructions that wait for a page walk, and a fifth is the request ID
 indexes. Applying takes 1.0 µs on one goroutine, so 1M/s needs both to be divided, by tenant. Shards do that already.

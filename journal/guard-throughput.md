@@ -102,6 +102,8 @@ The main wrong guess, made twice, was that cache misses explain nearly all of th
 
 ## What is left
 
+The second core and the denser record format were built later: see [deciding-stage.md](deciding-stage.md).
+
 - The leader applies each record twice, for about 1 µs. The second ledger gives the snapshots, the statistics and the state after a step-down, and detects a divergence.
 - A denser record format would shorten encoding, decoding and sealing, by an estimated 10% in total. It needs a second version of the decoder for good.
 - A step costs about 2.6 ms of CPU over all nodes whatever its size, mostly because each goroutine wakes on a cold core. Only fewer steps, and so more latency, would lower that.
