@@ -29,6 +29,9 @@ const (
 	refreshInterval = 100 * time.Millisecond
 	// workersPerTick bounds the workers whose timers one Tick checks.
 	workersPerTick = 512
+	// minLateAge is the least age at which a submitted job counts as late. While cluster time catches up
+	// by 25%, a gateway's estimate, and thus Job.Arrival, is behind by up to a quarter of its 250 ms ping interval.
+	minLateAge = 100 * time.Millisecond
 )
 
 // Reclaim selects how lent slots are taken back from workers that can cancel in
@@ -114,7 +117,7 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) Verdict {
 	s.monitor.scoreProposal(job)
 	s.recordPreference(now, job)
 	// A job that arrives after its deadline would go first, and make others late too.
-	isLate := job.flow.deadline > 0 && getSecondsBetween(job.Arrival, now) > job.flow.deadline
+	isLate := job.flow.deadline > 0 && getSecondsBetween(job.Arrival, now) > max(job.flow.deadline, minLateAge.Seconds())
 	if job.priority == protocol.PriorityConforming && (isLate || !job.flow.isWithinShare(job)) {
 		job.priority = protocol.PriorityBorrowed
 	}

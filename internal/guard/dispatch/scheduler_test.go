@@ -387,3 +387,11 @@ func TestJobThatLostItsGatewayLeavesTheQueueEarly(t *testing.T) {
 	assert.Same(t, job, expired)
 	assert.Equal(t, protocol.CodeTimeout, cause)
 }
+
+func TestLagOfAGatewaysClockDoesNotMakeAJobLate(t *testing.T) {
+	s := newTestScheduler(1)
+	job := newJob(assuredTenant, testEpoch.Add(-70*time.Millisecond))
+	s.prepareJob(testEpoch, job)
+	job.flow.deadline = 0.04
+	assert.Equal(t, protocol.PriorityConforming, s.Submit(testEpoch, job).Placement.Priority)
+}
