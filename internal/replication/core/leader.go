@@ -143,9 +143,12 @@ func (n *Node) checkEpoch() error {
 }
 
 func (n *Node) tickLeader() {
-	if n.now-n.deadline > n.config.HeartbeatInterval {
-		// The timer is late, so the followers had no heartbeat to respond to.
-		n.graceUntil = max(n.graceUntil, n.now+n.getFailureTimeout())
+	if delay := n.now - n.deadline; delay > n.config.HeartbeatInterval {
+		// The timer is late, so the followers had no heartbeat to respond to. Only the delay is excused, and the two
+		// intervals by which quorumReceivedAt is normally old: a busy machine would renew a whole timeout forever.
+		timeout := n.getFailureTimeout()
+		expiry := max(n.graceUntil, n.quorumReceivedAt+timeout+2*n.config.HeartbeatInterval)
+		n.graceUntil = max(n.graceUntil, min(expiry+delay, n.now+timeout))
 	}
 	n.deadline = n.now + n.config.HeartbeatInterval
 	if len(n.membership.Voters)+len(n.membership.NonVoters) == 1 {

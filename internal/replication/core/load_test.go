@@ -128,6 +128,20 @@ func TestLeaderOutlastsAPauseOfAllFollowers(t *testing.T) {
 	assert.Len(t, s.leaders, 1)
 }
 
+// On a busy machine, timers are late more often than the failure timeout lasts.
+func TestLeaderWithLateTimersResignsIfItCannotReceive(t *testing.T) {
+	t.Parallel()
+	s := newSimulator(t, 1, 3, 0, core.Tuning{MinSilence: 200 * time.Millisecond})
+	leader := s.waitForLeader()
+	s.runFor(time.Second)
+	leaderFaults["cannot receive"](s, leader)
+	for range 5 {
+		leader.pausedUntil = s.now + 25*time.Millisecond
+		s.runFor(100 * time.Millisecond)
+	}
+	assert.Len(t, s.leaders, 2)
+}
+
 func TestLeaderThatCannotBeReplacedKeepsItsEpoch(t *testing.T) {
 	s := newSimulator(t, 1, 3, 0, core.Tuning{})
 	leader := s.waitForLeader()
