@@ -214,3 +214,13 @@ change first, and eight shards once moved within 0.5 s. The follower must now st
 
 A black-box run cut off a preferred leader just as a shard returned to it, and admission stopped for the transfer's whole deadline of 400 ms. A transfer now also ends
 when its target has been silent for the failure timeout.
+
+## Late timers kept a leader that could not receive
+
+`make test` on 2 cores at 9841f01 failed `TestPartitionedLeadersStepDown` with 5 missed floors: a shard leader could not receive for 1 s and never offered to
+resign. The failure timeouts had grown to between 140 and 340 ms there, and each timer that was over one heartbeat late renewed the whole timeout. The logs do not show timers,
+so that cause is inferred; `TestLeaderWithLateTimersResignsIfItCannotReceive` reproduces the symptom. Since eb3d038 a late timer excuses only its own delay. The effect on
+false elections at the peak was not measured.
+
+Unexplained: in 3 of 4 fault-free runs of `corvane.yaml` at efdde71, the audit log's arrival times were a steady 43 to 47 ms ahead of the generators' send times for some
+seconds. No promise failed. Whether cluster time or the generators' clock was off is not known.
