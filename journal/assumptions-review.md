@@ -11,6 +11,7 @@ A second model read the HTTP server, the event loop, the backend and the Raft co
 | Unknown body fields concern only their request | `request_id` (vLLM, issue 10583) and `rid` (SGLang, pull request 19035) are keys for the whole server; `id_slot` selects a llama.cpp slot | P9: tenants could collide, which crashes some releases. Not run against vLLM or SGLang | The worker removes them |
 | `max_tokens` × `n` bounds the output | llama.cpp prefers `n_predict`: a real server produced 20 tokens for `max_tokens` 2. `best_of` and a list of prompts multiply the sequences | A request above `max_request_tokens` was assured, and was scheduled as short | The gateway counts the sequences; the worker removes `n_predict` and `n_cmpl` |
 | Every 4xx concerns the tenant | A 401 refuses the worker's key, and `/health` needs none | Tenants got 401 for a valid key, and the worker kept its capacity | 401 is `worker_error`, and fails a probe |
+| A response with `Keep-Alive` leaves its connection open | llama.cpp closes it after every stream | `TestLlamaServerResponses` failed once with EOF, and then passed 60 times; that this was the cause is inferred | A stream's request has `Connection: close` |
 | A request's context bounds its dial | net/http detaches the dial from it | Each health check of a hung HTTPS server leaked a connection | TCP and TLS timeouts |
 | Any line before the empty one is a trailer | After `0\r\n` or `0\r\n\n` those lines are the next request's header | The next request on the connection lost its header, and its body was parsed as a request | 400 and a close |
 | fasthttp refuses every transfer coding but `chunked` | It accepts and drops `identity` | The body was parsed as a request | 400 and a close |

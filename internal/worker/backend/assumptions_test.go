@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -87,5 +88,20 @@ func TestLlamaServerKeepsTheOutputLimit(t *testing.T) {
 		result, _ := f.waitForResult(f.lastID)
 		require.EqualValues(t, 2, result.Outcome.CompletionTokens, fields)
 		require.Equal(t, 1, strings.Count(string(result.Body), `"finish_reason"`), fields)
+	}
+}
+
+// llama.cpp announces keep-alive for a stream and then closes the connection, which would fail the next request on it.
+func TestConnectionOfAStreamIsNotReused(t *testing.T) {
+	var streamedAddresses sync.Map
+	f := startFixture(t, startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		if _, isReused := streamedAddresses.LoadOrStore(request.RemoteAddr, true); isReused {
+			panic(http.ErrAbortHandler)
+		}
+		writeFlushed(writer, "data: {}\n\ndata: [DONE]\n\n")
+	}, nil), 1, 0)
+	for range 5 {
+		result, _ := f.runChat(`{"stream":true}`)
+		require.Equal(t, protocol.CodeNone, result.Outcome.Cause)
 	}
 }

@@ -171,7 +171,7 @@ func (b *Backend) completeCall(now protocol.Time, host *core.Host, c *call, comp
 }
 
 // sendRequest sends a POST with body, or a GET if body is nil.
-func (b *Backend) sendRequest(ctx context.Context, path string, body []byte) (*http.Response, error) {
+func (b *Backend) sendRequest(ctx context.Context, path string, body []byte, isStream bool) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, b.config.getRootURL()+path, nil)
 	if err != nil {
 		return nil, err
@@ -181,6 +181,8 @@ func (b *Backend) sendRequest(ctx context.Context, path string, body []byte) (*h
 		request.Method, request.Body, request.ContentLength = http.MethodPost, io.NopCloser(bytes.NewReader(body)), int64(len(body))
 		request.Header.Set("Content-Type", "application/json")
 	}
+	// llama.cpp closes a connection after a stream without announcing it, and a POST that was written to it would fail.
+	request.Close = isStream
 	request.Header.Set("Floorguard-Worker", b.worker.Name)
 	if b.config.APIKey != "" {
 		request.Header.Set("Authorization", "Bearer "+b.config.APIKey)

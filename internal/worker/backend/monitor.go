@@ -196,7 +196,7 @@ func (m *monitor) checkProgress(ctx context.Context, state activity, healthError
 func (m *monitor) fetchResponse(ctx context.Context, path string, body []byte) (status int, content []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, m.config.ProbeTimeout)
 	defer cancel()
-	response, err := m.sendRequest(ctx, path, body)
+	response, err := m.sendRequest(ctx, path, body, false)
 	if err != nil {
 		return 0, nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -23,7 +23,7 @@ import (
 const (
 	maxErrorBytes        = 64 << 10
 	maxErrorMessageBytes = 4096
-	// streamTrailerTimeout bounds the wait for the end of a response after [DONE], which allows connection reuse.
+	// streamTrailerTimeout bounds the wait for the end of a response after [DONE], so that the server sees no disconnect.
 	streamTrailerTimeout = 20 * time.Millisecond
 )
 
@@ -32,7 +32,7 @@ func isTenantError(status int) bool { return status/100 == 4 && status != http.S
 
 // forwardRequest runs the call's HTTP request. With an error, the completion still has the tokens so far.
 func (b *Backend) forwardRequest(ctx context.Context, c *call, request rewrittenRequest) (completion core.Completion, err error) {
-	response, err := b.sendRequest(ctx, protocol.EndpointPaths[c.job.Endpoint], request.body)
+	response, err := b.sendRequest(ctx, protocol.EndpointPaths[c.job.Endpoint], request.body, request.isStream)
 	if err != nil {
 		return completion, err
 	}
