@@ -265,8 +265,22 @@ In the 2-minute step the check also reported P3 and P4 violations. Those examine
 
 ## Run at commit 9841f01
 
-[Verification](../docs/verification.md#black-box-check) has the figures. The 38 faults and the seed were unchanged, and 9 faults and 288 learner trials followed them.
+The 38 faults and the seed were unchanged, and 9 faults and 288 learner trials followed them.
 Neither cluster violated a rule, and the run was not repeated.
+
+| Measured over | 1 shard | 6 shards |
+|---|---|---|
+| New requests | 1,080,360 | 1,093,503 |
+| Faults; short learner trials | 47; 288 | 46; 288 |
+| P1: contract requests | 419,739 | 425,609 |
+| P2: contract requests in or around a shortfall | 8,405 | 8,532 |
+| P3: tenant-seconds; executions | 2,747; 638,481 | 2,779; 509,255 |
+| P4 and billing: tickets | 643,813 | 515,042 |
+| P5: request IDs | 643,723 | 514,914 |
+| P6: acknowledgements of tickets; of refusals | 1,482,090; 537,940 | 1,185,435; 641,997 |
+| P7: covered requests (late) | 203,544 (0) | 207,530 (7) |
+| P8: admissions in learner faults and placebos | 149,600 | 131,938 |
+| P9: cross-tenant queries; uses of a revoked key | 34,943; 8,271 | 28,127; 8,420 |
 
 - With 6 shards, one of the planned pauses of a shard's leader hit no guard, so that cluster had 46 faults.
 - Its 7 late requests took 300 ms or somewhat more: 5 at a one-way partition of a guard, 1 as a guard was killed for a bit flip, and 1 during the replacement.
@@ -275,3 +289,48 @@ Neither cluster violated a rule, and the run was not repeated.
 - On idle 8-core machines, Maintenance passed with 1, 2 and 6 shards (45 faults and about 60,000 new requests each), and so did the learner trials with 1 and 6. No request was late.
 
 The P8 row of the known defects stays. The rules pass, but they judge medians, and a median of 1.9 to 2.2 ms means that some requests exceed 2 ms.
+
+## Run at commit eb3d038
+
+Two fixes followed 9841f01, so someone who wrote neither the product nor the check repeated it, with the same machine sizes, faults and seed.
+[Verification](../docs/verification.md#black-box-check) has the figures. One rule failed once, with 6 shards, and the run was not repeated.
+
+- With 1 shard, 34 requests were late, all in two seconds in which the witness's pings to every machine stalled for 117 to 264 ms. The lowest contract had 99.95% on time in learner faults.
+- With 6 shards, 2 were late at a guard's partition, and 2 during a 220 ms stall of the pings.
+- Against a healthy learner, the faults added −0.95 to +0.11 ms with 1 shard, and −1.05 to +0.58 ms with 6. The placebo was +0.34 [−0.23, +0.65] and +0.53 [−0.62, +1.30].
+- On idle 8-core machines, Maintenance passed with 1, 2 and 6 shards (45 faults and about 60,000 new requests each), and so did the learner trials with 1 and 6. No request was late.
+  With 1 shard, the first 20 ms of `hang` and `delay=3ms` cost 2.07 and 2.11 ms against a killed learner (1.16 and 1.85 ms at 9841f01). The rule passes because their intervals include 2 ms.
+
+### A refusal after 14.4 s
+
+Two best-effort requests reached a healthy gateway 14.4 s after they were sent, and were then decided in 12 ms. One was refused, which is the violation. The other was admitted,
+and the check did not report it, because it bounds an admission only by `Server-Timing`. Both used connections that had been idle for 18.5 s, since just after the
+power loss on all machines. They arrived 33 s after that time.
+
+The listener for heavy addresses has a `TCP_DEFER_ACCEPT` of 30 s, so a connection without data stays a request socket in the kernel. On loopback with Linux 7.3, the gateway's
+HTTP server answered none of 2,767 such connections within 2 s once they had been idle for about 22 s, and all of them after 15 s or less. Plain sockets isolate the cause:
+
+| `TCP_DEFER_ACCEPT` | Client's keepalive | Idle time | The first byte is read after |
+|---|---|---|---|
+| 30 s | 15 s, Go's default | 18.5 s | **13.9 s** |
+| 30 s | 15 s | 12 s | 1 ms |
+| 30 s | None | 18.5 s | 1 ms |
+| 10 s, 7 s or none | 15 s | 18.5 s | 1 to 3 ms |
+
+The kernel's `TSEcrRejected` counter rose by 7 meanwhile. Presumably the answer to the probe has a newer timestamp than any SYN-ACK, the client echoes it, and the kernel rejects
+the data until it sends the next SYN-ACK. The kernel's source was not read, and the gateway's machine had no capture at that time. The effect of a shorter deferral on floods was not measured.
+
+### Review of the last three fixes
+
+The regression tests of 9841f01, 6efb84f and eb3d038 fail without their fixes. Seeds 76467 and 95150 fail before 6efb84f and pass at eb3d038.
+
+Since eb3d038 a leader that cannot receive is replaced, but the time still grows with the delay of its timers, because each delay is excused. Simulated, with one seed:
+
+| The leader's process is paused for | Failure timeout of 40 ms | 200 ms | 340 ms | 340 ms, before the fix |
+|---|---|---|---|---|
+| No time | 58 ms | 258 ms | 433 ms | 433 ms |
+| 25 ms of every 100 | 90 ms | 327 ms | 542 ms | Over 10 s |
+| 25 ms of every 26 | 170 ms | 623 ms | 937 ms | Over 10 s |
+| 50 ms of every 51 | 40 ms | 1,123 ms | 1,837 ms | Over 10 s |
+
+With random pauses of up to 30, 60 and 150 ms on all three replicas, 60 simulated minutes had 27 elections with the fix and 30 without it.
