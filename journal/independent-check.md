@@ -318,7 +318,10 @@ HTTP server answered none of 2,767 such connections within 2 s once they had bee
 | 10 s, 7 s or none | 15 s | 18.5 s | 1 to 3 ms |
 
 The kernel's `TSEcrRejected` counter rose by 7 meanwhile. Presumably the answer to the probe has a newer timestamp than any SYN-ACK, the client echoes it, and the kernel rejects
-the data until it sends the next SYN-ACK. The kernel's source was not read, and the gateway's machine had no capture at that time. The effect of a shorter deferral on floods was not measured.
+the data until it sends the next SYN-ACK. The kernel's source was not read, and the gateway's machine had no capture at that time.
+
+32fa5d0 shortens the deferral to 7 s. With the floors on the flood's two addresses (30,000 attempts/s for 5 s, three runs each, side by side), neither build missed a floor, and both
+failed P7: 55 to 84% were on time with 30 s, and 65 to 88% with 7 s. `flood-past-gateway.yaml` passed once.
 
 ### Review of the last three fixes
 

@@ -80,6 +80,7 @@ ended. The strict check found that within the same 8,000 seeds.
 | 963f09e | 100,000 in 814 s of 21 cores | 1 failure, seed 72583 (P3): a worker that could not receive still counted 2.02 s after an election, because it repeated one send time. Fixed in 4c6852a |
 | 4c6852a | 100,000 in 659 s of about 22 cores | No failure |
 | 9841f01 | 100,000 in 830 s of 25 cores | 2 failures, seeds 76467 and 95150: an in-floor request was preempted while cluster time caught up by 25%. The gateway's estimate was about 30 ms behind, so the request seemed to reach the guard after its deadline of 37.5 ms, and ran as borrowed. The first guesses, slot debt and the cost model, were wrong. Fixed in 6efb84f by a least age of 100 ms; the lag itself remains |
+| eb3d038 | 100,000 in 965 s of 18 cores | No failure |
 
 Three of the five at 0b38411 were traced at the time (bugs 10 and 11 below):
 
