@@ -1,10 +1,13 @@
 package httpserver
 
 import (
+	"context"
 	"errors"
 	"net"
 	"runtime"
 	"time"
+
+	"github.com/floorguard/floorguard/internal/wait"
 )
 
 const (
@@ -49,7 +52,7 @@ func (s *Server) acceptConns(listener net.Listener, isHeavy bool) {
 		}
 		for !s.addConn(conn, limit) {
 			// Temporary connections close by themselves, so an eviction is the last resort.
-			if !s.waitForClose(limit, evictionDelay) {
+			if !wait.Until(context.Background(), evictionDelay, time.Millisecond, func() bool { return s.GetConnectionCount() < limit }) {
 				s.evictConnections(isHeavy)
 			}
 		}
@@ -85,14 +88,4 @@ func (s *Server) removeConn(conn *Conn) {
 	s.connectionCount.Add(-1)
 	conn.socket.account.Load().connectionCount.Add(-1)
 	s.sources.removeConnection(conn.source, conn.isReserved)
-}
-
-// waitForClose reports whether the count of connections fell below limit within timeout.
-func (s *Server) waitForClose(limit int, timeout time.Duration) bool {
-	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
-		if time.Sleep(time.Millisecond); s.GetConnectionCount() < limit {
-			return true
-		}
-	}
-	return false
 }

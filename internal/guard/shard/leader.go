@@ -143,11 +143,10 @@ func (l *Leader) End() *Draft {
 	if l.hasLease {
 		l.scheduling.deferTick()
 		l.assignPlacedJobs(l.scheduling.deferDrain(&l.section.placed))
-		scheduler := l.scheduling.acquire()
-		for job, cause := scheduler.NextExpired(l.ledger.Time); job != nil; job, cause = l.scheduling.acquire().NextExpired(l.ledger.Time) {
+		for job, cause := l.scheduling.acquire().NextExpired(l.ledger.Time); job != nil; job, cause = l.scheduling.acquire().NextExpired(l.ledger.Time) {
 			l.failTicket(l.getTicket(job.Index), cause)
 		}
-		if fallback, reason := scheduler.GetLearnerMode(); fallback != l.ledger.LearnerFallback {
+		if fallback, reason := l.scheduling.acquire().GetLearnerMode(); fallback != l.ledger.LearnerFallback {
 			l.log(&record.LearnerMode{Fallback: fallback, Reason: reason})
 		}
 		if l.ledger.ClosedTickets().Len() > 0 && l.elapsed-l.lastEviction > evictionInterval {
