@@ -1,6 +1,7 @@
 version: "2"
 
 run:
+  allow-parallel-runners: true
   timeout: 10m
 
 linters:
@@ -18,6 +19,13 @@ linters:
 formatters:
   enable:
     - gofmt
+    - golines
+  settings:
+    golines:
+      max-len: 120
+      tab-len: 1
+      shorten-comments: false
+      reformat-tags: false
 
 issues:
   max-issues-per-linter: 0

@@ -7,11 +7,11 @@ FUZZ_TIME ?= 10s
 TIMED_PACKAGES = $(shell go list ./test/...)
 OTHER_PACKAGES = $(filter-out $(TIMED_PACKAGES),$(shell go list ./...))
 # The packages that share memory between goroutines. The gateway's tests also run guards, workers and a learner.
-RACE_PACKAGES ?= $(addprefix ./internal/,eventloop gateway gateway/httpserver guard guard/shard learner learner/client replication taskqueue transport wal worker worker/backend)
+RACE_PACKAGES ?= $(addprefix ./internal/,net/eventloop net/transport gateway gateway/httpserver guard guard/shard learner learner/client storage/replication storage/wal base/taskqueue worker worker/backend)
 # Several packages start whole clusters, so each package that runs at once gets four cores.
 PACKAGE_PARALLELISM = $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 3) / 4 ))
 
-.PHONY: build test race fuzz lint release clean
+.PHONY: build test test-experiments race fuzz lint release clean
 
 build:
 	go build -o bin/floorguard ./cmd/floorguard
@@ -20,6 +20,10 @@ build:
 test:
 	@go test -p $(PACKAGE_PARALLELISM) -timeout 10m $(OTHER_PACKAGES)
 	go test -p 1 -timeout 10m $(TIMED_PACKAGES)
+
+# experiments/ is a module of its own, so that the product does not depend on its libraries.
+test-experiments:
+	go -C experiments test -p $(PACKAGE_PARALLELISM) -timeout 10m ./...
 
 # A race in a node that a test started does not fail that test, so every process writes its reports to one directory.
 race:
@@ -35,6 +39,8 @@ fuzz:
 lint: $(GOLANGCI_LINT)
 	go vet ./...
 	$(GOLANGCI_LINT) run ./...
+	go -C experiments vet ./...
+	cd experiments && ../$(GOLANGCI_LINT) run ./...
 
 $(GOLANGCI_LINT):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/floorguard/floorguard/internal/testenv"
+	"github.com/floorguard/floorguard/internal/testing/testenv"
 )
 
 // verifyModel runs an exhaustive search with the given macro defined, and returns its report.

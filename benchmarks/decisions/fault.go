@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/catalog"
-	"github.com/floorguard/floorguard/internal/devcluster"
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/wait"
+	"github.com/floorguard/floorguard/internal/base/wait"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/tools/devcluster"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 // A fault starts faultOffset into the measurement, and lasts faultDuration.

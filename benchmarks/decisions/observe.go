@@ -12,11 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/floorguard/floorguard/benchmarks/internal/measure"
-	"github.com/floorguard/floorguard/internal/clusterfile"
-	"github.com/floorguard/floorguard/internal/devcluster"
-	"github.com/floorguard/floorguard/internal/ops"
-	"github.com/floorguard/floorguard/internal/pki"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/cli/clusterfile"
+	"github.com/floorguard/floorguard/internal/net/ops"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/tools/devcluster"
 )
 
 // observeNodes waits until the load ends. For part 0, it records in total what each guard and learner

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/floorguard/floorguard/benchmarks/internal/measure"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 type windowCounts struct{ Offered, Assured uint32 }

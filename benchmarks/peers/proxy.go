@@ -18,10 +18,10 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/valyala/fasthttp"
 
-	"github.com/floorguard/floorguard/internal/config"
-	"github.com/floorguard/floorguard/internal/devcluster"
-	"github.com/floorguard/floorguard/internal/pki"
-	"github.com/floorguard/floorguard/internal/wait"
+	"github.com/floorguard/floorguard/internal/base/wait"
+	"github.com/floorguard/floorguard/internal/cli/config"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/tools/devcluster"
 )
 
 const (

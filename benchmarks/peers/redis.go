@@ -14,7 +14,7 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/floorguard/floorguard/internal/wait"
+	"github.com/floorguard/floorguard/internal/base/wait"
 )
 
 // decisionScript takes the request ID, counts the tenant's window and appends an audit record. Unlike a

@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/floorguard/floorguard/internal/clusterfile"
-	"github.com/floorguard/floorguard/internal/testsupport"
+	"github.com/floorguard/floorguard/internal/cli/clusterfile"
+	"github.com/floorguard/floorguard/internal/testing/testsupport"
 )
 
 var recordedRelease = flag.String("record-release", "", "path of a release's binary, named after the release; adds its data to "+releaseDirectory)

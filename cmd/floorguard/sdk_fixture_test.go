@@ -20,10 +20,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/floorguard/floorguard/internal/admin"
-	"github.com/floorguard/floorguard/internal/pki"
-	"github.com/floorguard/floorguard/internal/testenv"
-	"github.com/floorguard/floorguard/internal/testsupport"
+	"github.com/floorguard/floorguard/internal/guard/admin"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/testing/testenv"
+	"github.com/floorguard/floorguard/internal/testing/testsupport"
 )
 
 const repositoryRoot = "../.."

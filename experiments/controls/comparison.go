@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/floorguard/floorguard/internal/bench/scenario"
-	"github.com/floorguard/floorguard/internal/checker"
 	"github.com/floorguard/floorguard/internal/learner/fault"
+	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
+	"github.com/floorguard/floorguard/internal/tools/checker"
 )
 
 // The phases of the comparison's scenario, after the warm-up.

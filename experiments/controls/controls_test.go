@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/floorguard/floorguard/internal/bench/scenario"
-	"github.com/floorguard/floorguard/internal/checker"
+	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
+	"github.com/floorguard/floorguard/internal/tools/checker"
 )
 
 // loadShortScenario returns the comparison's scenario with phases of 2 s.
@@ -81,7 +81,7 @@ func TestComparisonWritesTableAndChart(t *testing.T) {
 }
 
 func TestProductImportsNoExperiment(t *testing.T) {
-	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "../../cmd/floorguard").Output()
+	output, err := exec.CommandContext(t.Context(), "go", "-C", "../..", "list", "-deps", "./cmd/floorguard").Output()
 	require.NoError(t, err)
 	assert.Contains(t, string(output), "floorguard/internal/guard/dispatch")
 	assert.NotContains(t, string(output), "floorguard/experiments/")

@@ -7,7 +7,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/learner/fault"
 	"github.com/floorguard/floorguard/internal/learner/model"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // The advice that is not a learner fault.

@@ -11,14 +11,14 @@ import (
 	"log"
 	"strings"
 
-	"github.com/floorguard/floorguard/internal/bench/scenario"
+	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
 )
 
 func main() {
-	scenarioPath := flag.String("scenario", "scenarios/learner/comparison.yaml", "the comparison's scenario `file`; its faults are ignored")
-	stalePath := flag.String("stale-scenario", "experiments/controls/stale.yaml", "the scenario `file` for stale counts, or empty to skip it")
+	scenarioPath := flag.String("scenario", "../scenarios/learner/comparison.yaml", "the comparison's scenario `file`; its faults are ignored")
+	stalePath := flag.String("stale-scenario", "controls/stale.yaml", "the scenario `file` for stale counts, or empty to skip it")
 	tracePath := flag.String("trace", "", "the CSV `file` for groups that use a trace")
-	chartPath := flag.String("chart", "docs/comparison.png", "the PNG `file` to write")
+	chartPath := flag.String("chart", "../docs/comparison.png", "the PNG `file` to write")
 	seed := flag.Uint64("seed", 0, "replaces the seed of --scenario, unless 0")
 	flag.Parse()
 	if err := printComparison(*scenarioPath, *tracePath, *chartPath, *seed); err != nil {

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/floorguard/floorguard/internal/bench/scenario"
-	"github.com/floorguard/floorguard/internal/checker/history"
+	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
+	"github.com/floorguard/floorguard/internal/tools/checker/history"
 	"github.com/floorguard/floorguard/internal/worker/executionlog"
 )
 

@@ -3,7 +3,7 @@ package main
 import (
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // staleness is the age of what a gateway knows of the other gateways' admissions.

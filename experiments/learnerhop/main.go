@@ -20,8 +20,8 @@ import (
 	flag "github.com/spf13/pflag"
 
 	"github.com/floorguard/floorguard/internal/learner"
-	"github.com/floorguard/floorguard/internal/ops"
-	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/net/ops"
+	"github.com/floorguard/floorguard/internal/net/pki"
 )
 
 var (

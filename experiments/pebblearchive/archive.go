@@ -1,5 +1,5 @@
 // Package pebblearchive is the request ID archive on a Pebble database. It takes several times
-// the CPU time of internal/requestid/archive; see journal/request-id-store.md.
+// the CPU time of internal/storage/requestid/archive; see journal/request-id-store.md.
 //
 // Generations are collected in memory and ingested as sorted tables. The archive
 // has no write-ahead log: after a crash it reopens at an earlier generation, and
@@ -18,8 +18,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/requestid"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/requestid"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/requestid"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/requestid"
 )
 
 // probe is one key of a Lookup that may be on disk.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/floorguard/floorguard/internal/atomicfile"
+	"github.com/floorguard/floorguard/internal/base/atomicfile"
 )
 
 // The entries of an archive's directory.

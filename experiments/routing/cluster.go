@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/quantile"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/tools/quantile"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"github.com/floorguard/floorguard/internal/learner/model"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // policy stands in for the learner.

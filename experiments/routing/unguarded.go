@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // guard is the part of dispatch.Scheduler that stands between a policy and the workers.

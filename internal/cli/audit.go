@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/floorguard/floorguard/internal/audit"
-	"github.com/floorguard/floorguard/internal/wait"
+	"github.com/floorguard/floorguard/internal/base/wait"
+	"github.com/floorguard/floorguard/internal/storage/audit"
 )
 
 func init() { registerCommand(newAuditCommand) }

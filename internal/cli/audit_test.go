@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
-	"github.com/floorguard/floorguard/internal/audit/audittest"
+	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
 )
 
 func TestRecordCommandsReadDataDirectoryAndArchive(t *testing.T) {

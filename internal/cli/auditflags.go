@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/floorguard/floorguard/internal/audit"
-	"github.com/floorguard/floorguard/internal/audit/remote"
+	"github.com/floorguard/floorguard/internal/storage/audit"
+	"github.com/floorguard/floorguard/internal/storage/audit/remote"
 )
 
 // progressInterval is the time before the first progress line, and between two.

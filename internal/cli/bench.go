@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/floorguard/floorguard/internal/bench"
-	"github.com/floorguard/floorguard/internal/bench/scenario"
-	"github.com/floorguard/floorguard/internal/checker"
-	"github.com/floorguard/floorguard/internal/clusterfile"
+	"github.com/floorguard/floorguard/internal/cli/clusterfile"
+	"github.com/floorguard/floorguard/internal/tools/bench"
+	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
+	"github.com/floorguard/floorguard/internal/tools/checker"
 )
 
 func init() { registerCommand(newBenchCommand) }

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/floorguard/floorguard/internal/admin"
-	"github.com/floorguard/floorguard/internal/clusterfile"
-	"github.com/floorguard/floorguard/internal/ops"
+	"github.com/floorguard/floorguard/internal/cli/clusterfile"
+	"github.com/floorguard/floorguard/internal/guard/admin"
+	"github.com/floorguard/floorguard/internal/net/ops"
 )
 
 func init() { registerCommand(newDashboardCommand) }

@@ -15,9 +15,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/floorguard/floorguard/internal/devcluster"
 	"github.com/floorguard/floorguard/internal/learner/fault"
-	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/tools/devcluster"
 )
 
 func init() { registerCommand(newDevCommand) }

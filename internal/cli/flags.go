@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/floorguard/floorguard/internal/config"
+	"github.com/floorguard/floorguard/internal/cli/config"
 )
 
 const configFlagName = "config"

@@ -9,7 +9,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/gateway"
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
-	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/net/pki"
 )
 
 func init() { registerCommand(newGatewayCommand) }

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/floorguard/floorguard/internal/learner"
-	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/net/pki"
 )
 
 func init() { registerCommand(newLearnerCommand) }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/floorguard/floorguard/internal/admin"
+	"github.com/floorguard/floorguard/internal/guard/admin"
 )
 
 func init() { registerCommand(newStatusCommand) }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/floorguard/floorguard/internal/admin"
+	"github.com/floorguard/floorguard/internal/guard/admin"
 )
 
 func TestStatusOfManyContractsListsOnlyTheUnhealthyOnes(t *testing.T) {

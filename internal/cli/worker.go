@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/worker"
 	"github.com/floorguard/floorguard/internal/worker/backend"
 	"github.com/floorguard/floorguard/internal/worker/simulator"

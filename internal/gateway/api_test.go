@@ -20,7 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
-	"github.com/floorguard/floorguard/internal/devcluster"
+	"github.com/floorguard/floorguard/internal/tools/devcluster"
 )
 
 // endlessTokens makes a simulated request outlast the test.

@@ -21,9 +21,9 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/cli/clitest"
-	"github.com/floorguard/floorguard/internal/clusterfile"
-	"github.com/floorguard/floorguard/internal/devcluster"
-	"github.com/floorguard/floorguard/internal/testsupport"
+	"github.com/floorguard/floorguard/internal/cli/clusterfile"
+	"github.com/floorguard/floorguard/internal/testing/testsupport"
+	"github.com/floorguard/floorguard/internal/tools/devcluster"
 )
 
 const (

@@ -3,8 +3,8 @@ package gateway
 import (
 	"time"
 
-	"github.com/floorguard/floorguard/internal/eventloop"
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
+	"github.com/floorguard/floorguard/internal/net/eventloop"
 )
 
 // flushList holds the connections with output that the state machine produced.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
-	"github.com/floorguard/floorguard/internal/ops"
+	"github.com/floorguard/floorguard/internal/net/ops"
 )
 
 // lookupHandler submits every request as a lookup, without authentication.

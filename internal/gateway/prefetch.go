@@ -1,9 +1,9 @@
 package gateway
 
 import (
+	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
-	"github.com/floorguard/floorguard/internal/prefetch"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // prefetchUpdates starts to load what the handling of a shard's reply reads. The requests were last used

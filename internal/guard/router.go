@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/routing"
-	"github.com/floorguard/floorguard/internal/pki"
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/transport"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/net/transport"
 )
 
 // allowedFrames is what each role may send to a guard.

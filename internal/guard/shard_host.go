@@ -11,15 +11,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/floorguard/floorguard/internal/guard/ledger"
-	"github.com/floorguard/floorguard/internal/guard/record"
 	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/replication"
-	"github.com/floorguard/floorguard/internal/requestid/archive"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/replication"
+	"github.com/floorguard/floorguard/internal/storage/requestid/archive"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
+	"github.com/floorguard/floorguard/internal/trusted/record"
 )
 
 // shardHost is a shard's replication.StateMachine.

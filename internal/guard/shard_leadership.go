@@ -10,8 +10,8 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/guard/shard"
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/replication"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/replication"
 )
 
 // minHelperCores is the count of cores from which the scheduler gets one of its own. With fewer, the other stages need it more.

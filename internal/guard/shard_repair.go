@@ -7,8 +7,8 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/requestid/archive"
-	"github.com/floorguard/floorguard/internal/wait"
+	"github.com/floorguard/floorguard/internal/base/wait"
+	"github.com/floorguard/floorguard/internal/storage/requestid/archive"
 )
 
 // A damaged request ID archive is repaired by emptying it and reopening the replica.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/shard"
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/requestid/archive"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/requestid/archive"
 )
 
 const (

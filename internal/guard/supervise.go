@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/catalog"
 	"github.com/floorguard/floorguard/internal/guard/routing"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 // SuperviseInterval is the time between two checks of the local replicas against the catalog.

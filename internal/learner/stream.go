@@ -14,11 +14,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	learnerv1 "github.com/floorguard/floorguard/api/learner/v1"
+	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/learner/fault"
 	"github.com/floorguard/floorguard/internal/learner/model"
 	"github.com/floorguard/floorguard/internal/learner/wire"
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/wait"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // faultPollInterval is how soon a stalled stream notices that its fault has ended.

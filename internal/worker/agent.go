@@ -5,11 +5,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/codec"
-	"github.com/floorguard/floorguard/internal/eventloop"
-	"github.com/floorguard/floorguard/internal/pki"
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/transport"
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/eventloop"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/net/transport"
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/simulator"
 )

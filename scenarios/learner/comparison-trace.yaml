@@ -1,6 +1,6 @@
 # comparison.yaml with the heavy tenants' sizes and arrivals from a trace:
 #
-#   go run ./experiments/controls -scenario scenarios/learner/comparison-trace.yaml -trace FILE.csv -chart trace.png
+#   go -C experiments run ./controls -scenario ../scenarios/learner/comparison-trace.yaml -trace FILE.csv -chart trace.png
 seed: 203
 cluster:
   gateways: 2

@@ -1,4 +1,4 @@
-# The load of `go run ./experiments/controls`, which applies each learner fault after the warm-up.
+# The load of `go -C experiments run ./controls`, which applies each learner fault after the warm-up.
 # Under `floorguard bench` it measures T7 with a healthy learner.
 seed: 201
 cluster:

@@ -17,10 +17,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/floorguard/floorguard/internal/audit"
-	"github.com/floorguard/floorguard/internal/checker"
-	"github.com/floorguard/floorguard/internal/checker/history"
 	"github.com/floorguard/floorguard/internal/cli/clitest"
+	"github.com/floorguard/floorguard/internal/storage/audit"
+	"github.com/floorguard/floorguard/internal/tools/checker"
+	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
 // clusterCount is the default number of clusters that run at once. Three fit on two cores.

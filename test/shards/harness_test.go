@@ -19,13 +19,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/floorguard/floorguard/internal/admin"
-	"github.com/floorguard/floorguard/internal/audit"
-	"github.com/floorguard/floorguard/internal/audit/remote"
 	"github.com/floorguard/floorguard/internal/cli/clitest"
-	"github.com/floorguard/floorguard/internal/config"
-	"github.com/floorguard/floorguard/internal/devcluster"
-	"github.com/floorguard/floorguard/internal/pki"
+	"github.com/floorguard/floorguard/internal/cli/config"
+	"github.com/floorguard/floorguard/internal/guard/admin"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/storage/audit"
+	"github.com/floorguard/floorguard/internal/storage/audit/remote"
+	"github.com/floorguard/floorguard/internal/tools/devcluster"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/floorguard/floorguard/internal/admin"
+	"github.com/floorguard/floorguard/internal/guard/admin"
 )
 
 // loadDuration includes at least one whole window.

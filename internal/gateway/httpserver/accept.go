@@ -7,7 +7,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/wait"
+	"github.com/floorguard/floorguard/internal/base/wait"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/floorguard/floorguard/internal/eventloop"
-	"github.com/floorguard/floorguard/internal/prefetch"
+	"github.com/floorguard/floorguard/internal/base/prefetch"
+	"github.com/floorguard/floorguard/internal/net/eventloop"
 )
 
 // input is the memory for parsing one request. A connection holds one

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"sync/atomic"
 
-	"github.com/floorguard/floorguard/internal/eventloop"
+	"github.com/floorguard/floorguard/internal/net/eventloop"
 )
 
 // Account groups the connections of one client, so that limits fall on the heaviest.

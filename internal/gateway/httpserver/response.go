@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/floorguard/floorguard/internal/prefetch"
+	"github.com/floorguard/floorguard/internal/base/prefetch"
 )
 
 const maxPooledOutputBytes = 64 << 10

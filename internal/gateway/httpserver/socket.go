@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/eventloop"
+	"github.com/floorguard/floorguard/internal/net/eventloop"
 )
 
 // drainStepBytes is the output that a client must read within each writeTimeout.

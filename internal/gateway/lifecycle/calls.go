@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/catalog"
-	"github.com/floorguard/floorguard/internal/prefetch"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/base/prefetch"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 const (

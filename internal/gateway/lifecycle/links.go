@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // The silence on a link with open calls after which it is pinged, its calls are

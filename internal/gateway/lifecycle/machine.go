@@ -10,10 +10,10 @@ package lifecycle
 import (
 	"time"
 
-	"github.com/floorguard/floorguard/internal/catalog"
-	"github.com/floorguard/floorguard/internal/clock"
-	"github.com/floorguard/floorguard/internal/codec"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/base/clock"
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 const (

@@ -3,7 +3,7 @@ package lifecycle
 import (
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // Kind is what a client asks for.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // A new session restates every open request, and all gateways see a slow leader at the same time.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/floorguard/floorguard/internal/catalog"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 func TestNewTermRestatesEverythingBeforeSynchronized(t *testing.T) {

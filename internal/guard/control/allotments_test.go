@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/guard/control"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 func convertToSlots(weights []uint32, slotCount float64) (slots []float64) {

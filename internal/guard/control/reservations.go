@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/floorguard/floorguard/internal/catalog"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 // updateReservations recomputes each model's capacity and each contract's

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/floorguard/floorguard/internal/catalog"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 // MergeVerdicts applies the verdicts in demands, which are nil for a shard that is down, to

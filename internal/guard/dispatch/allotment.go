@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 const (

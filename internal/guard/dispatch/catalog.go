@@ -3,8 +3,8 @@ package dispatch
 import (
 	"github.com/zeebo/xxh3"
 
-	"github.com/floorguard/floorguard/internal/catalog"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 // SetCatalog updates the workers, contracts, weights, allotments and settings.

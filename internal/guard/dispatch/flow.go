@@ -3,7 +3,7 @@ package dispatch
 import (
 	"math"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // workerState is the guard's own verdict on a worker. Every state from stateHung

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // Job is an open ticket. The caller sets the exported fields, does not copy the

@@ -4,7 +4,7 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // lateness is the earliest sign that a worker has turned slow: a short job runs longer than most

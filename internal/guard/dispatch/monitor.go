@@ -3,7 +3,7 @@ package dispatch
 import (
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // signal is one error rate that the monitor scores.

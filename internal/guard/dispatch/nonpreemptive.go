@@ -3,7 +3,7 @@ package dispatch
 import (
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // A non-preemptive worker cannot cancel in time, so its slots return only when their jobs end. This file lends more

@@ -3,7 +3,7 @@ package dispatch
 import (
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // The largest few percent of the jobs form the latency tail, so losing the learner's advice on a seventh of them loses a

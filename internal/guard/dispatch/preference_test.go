@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // lossyLearner loses the proposals of every second millisecond, and all of them from stopAt.

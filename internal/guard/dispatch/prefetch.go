@@ -1,8 +1,8 @@
 package dispatch
 
 import (
-	"github.com/floorguard/floorguard/internal/prefetch"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/base/prefetch"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // The methods in this file decide nothing. They start to load what a later call will need.

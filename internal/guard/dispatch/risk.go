@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // A worker that turns slow shows it only when a token or a job is overdue, and a started job

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/catalog"
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/quantile"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/tools/quantile"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
 	"github.com/floorguard/floorguard/internal/worker/simulator"
 )
 

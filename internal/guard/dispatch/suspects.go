@@ -1,7 +1,7 @@
 package dispatch
 
 import (
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // Workers pass between shards, and conforming jobs overflow to other shards' workers. So each shard reports

@@ -1,9 +1,9 @@
 package routing
 
 import (
-	"github.com/floorguard/floorguard/internal/catalog"
-	"github.com/floorguard/floorguard/internal/codec"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 const (

@@ -3,7 +3,7 @@ package routing
 import (
 	"slices"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // Leaders has the leader of each group's highest known term, in group order. It is immutable.

@@ -5,10 +5,10 @@ package routing
 import (
 	"time"
 
-	"github.com/floorguard/floorguard/internal/codec"
 	"github.com/floorguard/floorguard/internal/guard/shard"
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/transport"
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/net/transport"
 )
 
 const (

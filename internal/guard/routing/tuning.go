@@ -3,8 +3,8 @@ package routing
 import (
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/replication/core"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/replication/core"
 )
 
 // GetTuning returns a group's replication settings. No request waits for the control group, so it

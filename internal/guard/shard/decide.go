@@ -3,13 +3,13 @@ package shard
 import (
 	"time"
 
-	"github.com/floorguard/floorguard/internal/catalog"
-	"github.com/floorguard/floorguard/internal/guard/admission"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
-	"github.com/floorguard/floorguard/internal/guard/ledger"
-	"github.com/floorguard/floorguard/internal/guard/record"
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/requestid"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/requestid"
+	"github.com/floorguard/floorguard/internal/trusted/admission"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
+	"github.com/floorguard/floorguard/internal/trusted/record"
 )
 
 // shedInterval is how long gateways shed a tenant's best-effort requests by

@@ -3,10 +3,10 @@ package shard
 import (
 	"slices"
 
-	"github.com/floorguard/floorguard/internal/guard/admission"
-	"github.com/floorguard/floorguard/internal/guard/record"
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/requestid"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/requestid"
+	"github.com/floorguard/floorguard/internal/trusted/admission"
+	"github.com/floorguard/floorguard/internal/trusted/record"
 )
 
 // holder is an attempt that has a ticket's body and waits for its outcome.

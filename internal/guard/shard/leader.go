@@ -10,13 +10,13 @@ import (
 	"context"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/catalog"
-	"github.com/floorguard/floorguard/internal/guard/admission"
+	"github.com/floorguard/floorguard/internal/base/taskqueue"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
-	"github.com/floorguard/floorguard/internal/guard/ledger"
-	"github.com/floorguard/floorguard/internal/guard/record"
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/taskqueue"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/admission"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
+	"github.com/floorguard/floorguard/internal/trusted/record"
 )
 
 const (

@@ -1,9 +1,9 @@
 package shard
 
 import (
+	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
-	"github.com/floorguard/floorguard/internal/prefetch"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // A request touches about 40 cache lines that are not in the cache. Before each batch, report or attempt, the leader

@@ -1,10 +1,10 @@
 package shard
 
 import (
+	"github.com/floorguard/floorguard/internal/base/prefetch"
+	"github.com/floorguard/floorguard/internal/base/taskqueue"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
-	"github.com/floorguard/floorguard/internal/prefetch"
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/taskqueue"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/guard/ledger"
-	"github.com/floorguard/floorguard/internal/guard/record"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
+	"github.com/floorguard/floorguard/internal/trusted/record"
 )
 
 // WindowCount is the count of recent windows kept for each account.

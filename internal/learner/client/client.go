@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/learner/wire"
-	"github.com/floorguard/floorguard/internal/pki"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 
 	learnerv1 "github.com/floorguard/floorguard/api/learner/v1"
 	"github.com/floorguard/floorguard/internal/learner/wire"
-	"github.com/floorguard/floorguard/internal/pki"
-	"github.com/floorguard/floorguard/internal/pki/pkitest"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/pki/pkitest"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 const (

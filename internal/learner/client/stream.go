@@ -12,9 +12,9 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	learnerv1 "github.com/floorguard/floorguard/api/learner/v1"
+	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/learner/wire"
-	"github.com/floorguard/floorguard/internal/pki"
-	"github.com/floorguard/floorguard/internal/wait"
+	"github.com/floorguard/floorguard/internal/net/pki"
 )
 
 const (

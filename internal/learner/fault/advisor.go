@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/learner/model"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // maxDelayedRows bounds the memory of Stale. Beyond it, the oldest feeds are dropped.

@@ -3,7 +3,7 @@ package model
 import (
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 const checkpointVersion = 1

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // The execution time of a request on a worker is modelled as

@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	learnerv1 "github.com/floorguard/floorguard/api/learner/v1"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // EncodeFeeds merges consecutive feeds into as few messages as possible. A feed

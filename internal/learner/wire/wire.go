@@ -10,7 +10,7 @@ import (
 	"time"
 
 	learnerv1 "github.com/floorguard/floorguard/api/learner/v1"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // ErrMalformed is wrapped by every decoding error.

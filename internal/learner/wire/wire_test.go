@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	learnerv1 "github.com/floorguard/floorguard/api/learner/v1"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 var (

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
-	"github.com/floorguard/floorguard/internal/protocol"
-	"github.com/floorguard/floorguard/internal/testsupport"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/testsupport"
 )
 
 // startLlamaServer runs llama.cpp's server with two slots, or skips the test if it is not on PATH.

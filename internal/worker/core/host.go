@@ -11,8 +11,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/codec"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/resultcache"
 	"github.com/floorguard/floorguard/internal/worker/timerheap"
 )

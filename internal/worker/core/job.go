@@ -1,8 +1,8 @@
 package core
 
 import (
-	"github.com/floorguard/floorguard/internal/prefetch"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/base/prefetch"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/timerheap"
 )
 

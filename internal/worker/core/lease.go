@@ -3,7 +3,7 @@ package core
 import (
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // GetHealth returns the health that the worker reports.

@@ -3,7 +3,7 @@ package core
 import (
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // A guard learns of a slowdown from completions, several execution times later. The worker sees it at the

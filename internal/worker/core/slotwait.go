@@ -3,7 +3,7 @@ package core
 import (
 	"time"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // A shard does not know other shards' jobs, so it may send a conforming job to a worker that cannot start it

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // startCheck fences the assignments of one shard on one worker incarnation. It

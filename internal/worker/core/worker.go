@@ -3,8 +3,8 @@ package core
 import (
 	"unsafe"
 
-	"github.com/floorguard/floorguard/internal/prefetch"
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/base/prefetch"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // Worker is one hosted worker. Its exported fields are read-only.

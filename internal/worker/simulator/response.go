@@ -6,7 +6,7 @@ import (
 	"math"
 	"strconv"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/executionlog"
 )
 

@@ -5,7 +5,7 @@ package timerheap
 import (
 	"math"
 
-	"github.com/floorguard/floorguard/internal/protocol"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // Never is later than every deadline.

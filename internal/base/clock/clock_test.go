@@ -1,0 +1,77 @@
+package clock_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/base/clock"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+const epoch = protocol.Time(1_799_364_000e6)
+
+func TestSlowRoundTripLeavesTheEstimate(t *testing.T) {
+	var estimate clock.Clock
+	require.Zero(t, estimate.Now(time.Second))
+	estimate.Observe(time.Second, time.Second+time.Millisecond, epoch.Add(time.Second+time.Millisecond))
+	estimate.Observe(2*time.Second, 9*time.Second, epoch.Add(3*time.Second))
+	require.Equal(t, epoch.Add(10*time.Second), estimate.Now(10*time.Second))
+}
+
+func TestAdvanceMovesOnlyASynchronizedClockAndOnlyForward(t *testing.T) {
+	var estimate clock.Clock
+	estimate.AdvanceTo(time.Second, epoch)
+	require.Zero(t, estimate.Now(time.Second))
+	estimate.Observe(time.Second, time.Second, epoch)
+	estimate.AdvanceTo(time.Second, epoch.Add(time.Minute))
+	estimate.AdvanceTo(time.Second, epoch)
+	require.Equal(t, epoch.Add(time.Minute), estimate.Now(time.Second))
+}
+
+func TestSteerFollowsTheMedian(t *testing.T) {
+	for name, test := range map[string]struct {
+		offsets  []time.Duration
+		expected time.Duration
+	}{
+		"one clock far ahead":       {[]time.Duration{0, 0, time.Hour}, 0},
+		"one of two far ahead":      {[]time.Duration{0, time.Hour}, 0},
+		"one of two far behind":     {[]time.Duration{0, -time.Hour}, 0},
+		"majority far ahead steps":  {[]time.Duration{0, time.Hour, time.Hour}, time.Hour},
+		"majority minutes ahead":    {[]time.Duration{0, 10 * time.Minute, 10 * time.Minute}, 10 * time.Millisecond},
+		"majority just ahead slews": {[]time.Duration{0, time.Second / 2, time.Second / 2}, 5 * time.Millisecond},
+		"majority behind slews":     {[]time.Duration{0, -time.Hour, -time.Hour}, -5 * time.Millisecond},
+	} {
+		var leader clock.Clock
+		leader.Steer(0, 0, []protocol.Time{epoch}, 0)
+		var walls []protocol.Time
+		for _, offset := range test.offsets {
+			walls = append(walls, epoch.Add(time.Second+offset))
+		}
+		leader.Steer(time.Second, 100*time.Millisecond, walls, 0)
+		require.Equal(t, test.expected, leader.Now(time.Second).Sub(epoch.Add(time.Second)), name)
+	}
+}
+
+func TestSteerMakesAStepOfSecondsInStages(t *testing.T) {
+	var leader clock.Clock
+	leader.Steer(0, 0, []protocol.Time{epoch}, 0)
+	const interval, stepsPerSecond = 40 * time.Millisecond, 25
+	var offsets []time.Duration
+	for monotonic := interval; monotonic <= 40*time.Second; monotonic += interval {
+		leader.Steer(monotonic, interval, []protocol.Time{epoch.Add(monotonic + 5*time.Second)}, 0)
+		offsets = append(offsets, leader.Now(monotonic).Sub(epoch.Add(monotonic)))
+	}
+	for index := stepsPerSecond; index < len(offsets); index++ {
+		require.LessOrEqual(t, offsets[index]-offsets[index-stepsPerSecond], 250*time.Millisecond, "the correction within one second")
+	}
+	require.Equal(t, 10*time.Millisecond, offsets[0], "a larger step would make requests late that have just arrived")
+	require.Equal(t, 5*time.Second, offsets[len(offsets)-1])
+}
+
+func TestSteerNeverStartsBeforeTheLog(t *testing.T) {
+	var leader clock.Clock
+	leader.Steer(0, 0, []protocol.Time{epoch}, epoch.Add(time.Minute))
+	require.Equal(t, epoch.Add(time.Minute), leader.Now(0))
+}

@@ -1,0 +1,155 @@
+package config
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// TenantsFile is the desired tenants and contracts. Its JSON form is the admin API's.
+type TenantsFile struct {
+	Settings Settings `yaml:"settings,omitempty" json:"settings,omitzero"`
+	// Tenants is nil if the file has no such list, and empty if the list is.
+	Tenants []Tenant `yaml:"tenants" json:"tenants"`
+}
+
+// Settings are the cluster-wide timeouts. A zero field keeps the cluster's current value.
+type Settings struct {
+	RequestTimeout     time.Duration `yaml:"request_timeout,omitempty" json:"request_timeout_ns,omitempty"`
+	QueueTimeout       time.Duration `yaml:"queue_timeout,omitempty" json:"queue_timeout_ns,omitempty"`
+	RequestIDRetention time.Duration `yaml:"request_id_retention,omitempty" json:"request_id_retention_ns,omitempty"`
+}
+
+// Tenant is one customer. Without contracts, all of its traffic is best-effort.
+type Tenant struct {
+	Name string `yaml:"name" json:"name"`
+	// Weight is the tenant's relative share of best-effort capacity. Zero means 1.
+	Weight                uint32     `yaml:"weight,omitempty" json:"weight,omitempty"`
+	RequireIdempotencyKey bool       `yaml:"require_idempotency_key,omitempty" json:"require_idempotency_key,omitempty"`
+	Contracts             []Contract `yaml:"contracts,omitempty" json:"contracts,omitempty"`
+}
+
+// Contract is a tenant's floor for one model. A zero optional field means its default.
+type Contract struct {
+	Model            string `yaml:"model" json:"model"`
+	FloorRPS         uint32 `yaml:"floor_rps" json:"floor_rps"`
+	DeadlineMS       uint32 `yaml:"deadline_ms" json:"deadline_ms"`
+	Burst            uint32 `yaml:"burst,omitempty" json:"burst,omitempty"`
+	MaxRequestBytes  uint32 `yaml:"max_request_bytes,omitempty" json:"max_request_bytes,omitempty"`
+	MaxRequestTokens uint32 `yaml:"max_request_tokens,omitempty" json:"max_request_tokens,omitempty"`
+}
+
+// LoadTenants reads and validates the tenants file at path.
+func LoadTenants(path string) (*TenantsFile, error) {
+	var file TenantsFile
+	document, err := Load(path, &file)
+	if err != nil {
+		return nil, err
+	}
+	return &file, file.validate(document)
+}
+
+// DecodeTenants reads and validates a tenants file. Errors start with name.
+func DecodeTenants(name string, input io.Reader) (*TenantsFile, error) {
+	var file TenantsFile
+	document, err := Decode(name, input, &file)
+	if err != nil {
+		return nil, err
+	}
+	return &file, file.validate(document)
+}
+
+// CheckName returns an error unless name is printable UTF-8 of a valid length, without surrounding
+// whitespace. It applies to tenants, models and labels.
+func CheckName(name string) error {
+	if name == "" || len(name) > protocol.MaxNameBytes {
+		return fmt.Errorf("must have 1 to %d bytes, got %d", protocol.MaxNameBytes, len(name))
+	}
+	if !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) || name != strings.TrimSpace(name) {
+		return fmt.Errorf("must be UTF-8 without control characters or surrounding whitespace, got %q", name)
+	}
+	return nil
+}
+
+func (f *TenantsFile) validate(document *Document) error {
+	if f.Tenants == nil && f.Settings == (Settings{}) {
+		return document.Errorf(nil, `expected a "tenants" list; write "tenants: []" for none`)
+	}
+	if err := rejectExplicitZeros(document, []any{"settings"}, []optionalField{
+		{"request_timeout", int64(f.Settings.RequestTimeout)},
+		{"queue_timeout", int64(f.Settings.QueueTimeout)},
+		{"request_id_retention", int64(f.Settings.RequestIDRetention)},
+	}); err != nil {
+		return err
+	}
+	firstIndexes := make(map[string]int, len(f.Tenants))
+	for index, tenant := range f.Tenants {
+		path := []any{"tenants", index}
+		if err := CheckName(tenant.Name); err != nil {
+			return document.Errorf(append(path, "name"), "tenant name %w", err)
+		}
+		if first, found := firstIndexes[tenant.Name]; found {
+			return document.Errorf(append(path, "name"), "duplicate tenant %q, first defined on line %d",
+				tenant.Name, document.findNode([]any{"tenants", first, "name"}).Line)
+		}
+		firstIndexes[tenant.Name] = index
+		if err := rejectExplicitZeros(document, path, []optionalField{{"weight", int64(tenant.Weight)}}); err != nil {
+			return err
+		}
+		if err := tenant.validateContracts(document, path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t Tenant) validateContracts(document *Document, tenantPath []any) error {
+	models := map[string]bool{}
+	for index, contract := range t.Contracts {
+		path := slices.Concat(tenantPath, []any{"contracts", index})
+		if err := CheckName(contract.Model); err != nil {
+			return document.Errorf(append(path, "model"), "tenant %q: model %w", t.Name, err)
+		}
+		switch {
+		case models[contract.Model]:
+			return document.Errorf(append(path, "model"), "tenant %q has a second contract for model %q", t.Name, contract.Model)
+		case contract.FloorRPS == 0:
+			return document.Errorf(append(path, "floor_rps"), "tenant %q: floor_rps is required and must be positive", t.Name)
+		case contract.DeadlineMS == 0:
+			return document.Errorf(append(path, "deadline_ms"), "tenant %q: deadline_ms is required and must be positive", t.Name)
+		case contract.Burst > contract.FloorRPS:
+			return document.Errorf(append(path, "burst"), "tenant %q: burst %d exceeds floor_rps %d", t.Name, contract.Burst, contract.FloorRPS)
+		}
+		models[contract.Model] = true
+		if err := rejectExplicitZeros(document, path, []optionalField{
+			{"burst", int64(contract.Burst)},
+			{"max_request_bytes", int64(contract.MaxRequestBytes)},
+			{"max_request_tokens", int64(contract.MaxRequestTokens)},
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type optionalField struct {
+	key   string
+	value int64
+}
+
+// rejectExplicitZeros returns an error if the mapping at path sets a field to zero or less, since a
+// zero would silently select the default.
+func rejectExplicitZeros(document *Document, path []any, fields []optionalField) error {
+	for _, field := range fields {
+		if node := findChild(document.findNode(path), field.key); node != nil && field.value <= 0 {
+			return document.errorAt(node, "%s must be positive; omit it for the default", field.key)
+		}
+	}
+	return nil
+}

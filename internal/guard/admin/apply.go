@@ -1,0 +1,168 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/cli/config"
+	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+)
+
+// deadlineHeadroom is the least ratio of capacity to floors at which P7 holds.
+const deadlineHeadroom = 1.25
+
+func (s *server) applyTenants(ctx context.Context, r *request) (any, error) {
+	var body ApplyRequest
+	if err := r.decodeBody(&body); err != nil {
+		return nil, err
+	}
+	command, err := buildApplyCommand(body)
+	if err != nil {
+		return nil, err
+	}
+	var before, after *catalog.Catalog
+	if body.DryRun {
+		before = s.node.GetCatalog()
+		after, err = control.Preview(before, s.node.Now(), command)
+	} else {
+		before, after, err = s.executeCommand(ctx, r, command)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return ApplyResult{Changes: listChanges(before, after), Warnings: listWarnings(body, after),
+		EffectiveWindow: int64(after.Plans.GetLatest().From), Time: after.Time.UTC()}, nil
+}
+
+func buildApplyCommand(body ApplyRequest) (control.Command, error) {
+	if body.Prune && body.Tenants == nil {
+		return nil, errors.New(`prune needs a "tenants" list; write "tenants: []" to delete every tenant`)
+	}
+	specs := make([]control.TenantSpec, len(body.Tenants))
+	for index, tenant := range body.Tenants {
+		if err := config.CheckName(tenant.Name); err != nil {
+			return nil, fmt.Errorf("tenant name %w", err)
+		}
+		specs[index] = control.TenantSpec{Name: tenant.Name, Weight: tenant.Weight, RequireIdempotencyKey: tenant.RequireIdempotencyKey}
+		for _, contract := range tenant.Contracts {
+			specs[index].Contracts = append(specs[index].Contracts, control.ContractSpec{
+				Model: contract.Model, FloorRPS: contract.FloorRPS, Deadline: time.Duration(contract.DeadlineMS) * time.Millisecond,
+				Burst: contract.Burst, MaxRequestBytes: contract.MaxRequestBytes, MaxRequestTokens: contract.MaxRequestTokens})
+		}
+	}
+	return func(current *catalog.Catalog, change *catalog.Change) error {
+		settings := catalog.Settings{
+			RequestTimeout:     cmp.Or(body.Settings.RequestTimeout, current.Settings.RequestTimeout),
+			QueueTimeout:       cmp.Or(body.Settings.QueueTimeout, current.Settings.QueueTimeout),
+			RequestIDRetention: cmp.Or(body.Settings.RequestIDRetention, current.Settings.RequestIDRetention),
+		}
+		if settings != current.Settings {
+			if err := control.SetSettings(settings)(current, change); err != nil {
+				return err
+			}
+		}
+		return control.ApplyTenants(specs, body.Prune)(current, change)
+	}, nil
+}
+
+// listWarnings reports thin headroom, and what exists in the cluster although the request omits it.
+func listWarnings(body ApplyRequest, after *catalog.Catalog) []string {
+	warnings, contracts := []string{}, after.Plans.GetLatest().Contracts
+	floorSums := control.SumFloors(contracts)
+	for _, model := range after.Models {
+		if required := deadlineHeadroom * float64(floorSums[model.ID]); float64(model.LiveCapacityRPS) < required {
+			warnings = append(warnings, fmt.Sprintf("model %q has %d requests/s of live capacity for floors of %d; deadlines (P7) need %.2f times the floors, or %v",
+				model.Name, model.LiveCapacityRPS, floorSums[model.ID], deadlineHeadroom, required))
+		}
+	}
+	omittedTenants, omittedContracts := len(listTenantNames(after))-len(body.Tenants), len(contracts)
+	for _, tenant := range body.Tenants {
+		omittedContracts -= len(tenant.Contracts)
+	}
+	if body.Tenants != nil && omittedTenants+omittedContracts > 0 {
+		warnings = append(warnings, fmt.Sprintf("the cluster keeps what the file omits (tenants: %d, contracts: %d); --prune deletes it", omittedTenants, omittedContracts))
+	}
+	return warnings
+}
+
+func listTenantNames(current *catalog.Catalog) []string {
+	names := []string{}
+	for _, tenant := range current.Tenants {
+		if !tenant.Deleted {
+			names = append(names, tenant.Name)
+		}
+	}
+	return names
+}
+
+// field is a named value of an object, as the tenants file spells it.
+type field struct {
+	name  string
+	value any
+}
+
+func listSettingsFields(settings catalog.Settings) []field {
+	return []field{{"request_timeout", settings.RequestTimeout.String()}, {"queue_timeout", settings.QueueTimeout.String()},
+		{"request_id_retention", settings.RequestIDRetention.String()}}
+}
+
+func listTenantFields(tenant *catalog.Tenant) []field {
+	if tenant == nil || tenant.Deleted {
+		return nil
+	}
+	return []field{{"weight", tenant.Weight}, {"require_idempotency_key", tenant.RequireIdempotencyKey}}
+}
+
+func listContractFields(contract *catalog.Contract) []field {
+	if contract == nil {
+		return nil
+	}
+	var maxRequestTokens any = contract.MaxRequestTokens
+	if contract.MaxRequestTokens == 0 {
+		maxRequestTokens = "unlimited"
+	}
+	return []field{{"floor_rps", contract.FloorRPS}, {"deadline_ms", contract.Deadline.Milliseconds()}, {"burst", contract.Burst},
+		{"max_request_bytes", contract.MaxRequestBytes}, {"max_request_tokens", maxRequestTokens}}
+}
+
+// listChanges compares settings, tenants and the newest contracts. Each tenant precedes its contracts.
+func listChanges(before, after *catalog.Catalog) []Change {
+	changes := appendChange([]Change{}, Change{Kind: "settings"}, listSettingsFields(before.Settings), listSettingsFields(after.Settings))
+	oldPlan, newPlan := before.Plans.GetLatest(), after.Plans.GetLatest()
+	contracts := slices.Concat(oldPlan.Contracts, newPlan.Contracts)
+	slices.SortFunc(contracts, catalog.CompareContracts)
+	contracts = slices.CompactFunc(contracts, func(a, b catalog.Contract) bool { return catalog.CompareContracts(a, b) == 0 })
+	for _, tenant := range after.Tenants {
+		changes = appendChange(changes, Change{Kind: "tenant", Tenant: tenant.Name}, listTenantFields(before.GetTenant(tenant.ID)), listTenantFields(&tenant))
+		for ; len(contracts) > 0 && contracts[0].Tenant == tenant.ID; contracts = contracts[1:] {
+			model := contracts[0].Model
+			changes = appendChange(changes, Change{Kind: "contract", Tenant: tenant.Name, Model: after.GetModel(model).Name},
+				listContractFields(oldPlan.FindContract(tenant.ID, model)), listContractFields(newPlan.FindContract(tenant.ID, model)))
+		}
+	}
+	return changes
+}
+
+// appendChange appends change if the fields differ. A nil list means that the object does not exist.
+func appendChange(changes []Change, change Change, before, after []field) []Change {
+	if slices.Equal(before, after) {
+		return changes
+	}
+	change.Action = "update"
+	if before == nil {
+		change.Action, before = "create", make([]field, len(after))
+	} else if after == nil {
+		change.Action, after = "delete", make([]field, len(before))
+	}
+	for index := range before {
+		if before[index] != after[index] {
+			change.Fields = append(change.Fields, FieldChange{cmp.Or(before[index].name, after[index].name), before[index].value, after[index].value})
+		}
+	}
+	return append(changes, change)
+}

@@ -1,0 +1,109 @@
+package admin
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/floorguard/floorguard/internal/cli/config"
+	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+)
+
+// keyHandlers serves one kind of key, so that a request for API keys never touches an admin token.
+type keyHandlers struct {
+	*server
+	kind KeyKind
+}
+
+func (h keyHandlers) hasKind(key *catalog.Key) bool {
+	return key != nil && (key.Tenant == 0) == (h.kind == AdminTokens)
+}
+
+func convertKey(current *catalog.Catalog, key catalog.Key) Key {
+	converted := Key{ID: uint32(key.ID), KeySpec: KeySpec{Label: key.Label, ReadOnly: key.ReadOnly}, Created: key.Created.UTC(), Revoked: key.Revoked}
+	if tenant := current.GetTenant(key.Tenant); tenant != nil {
+		converted.Tenant = tenant.Name
+	}
+	return converted
+}
+
+func (h keyHandlers) listKeys(context.Context, *request) (any, error) {
+	current, keys := h.node.GetCatalog(), []Key{}
+	for _, key := range current.Keys {
+		if h.hasKind(&key) {
+			keys = append(keys, convertKey(current, key))
+		}
+	}
+	return keys, nil
+}
+
+func (h keyHandlers) createKeys(ctx context.Context, r *request) (any, error) {
+	var creations []keyCreation
+	if err := r.decodeBody(&creations); err != nil {
+		return nil, err
+	}
+	requested := make([]catalog.Key, len(creations))
+	_, after, err := h.executeCommand(ctx, r, func(current *catalog.Catalog, change *catalog.Change) (err error) {
+		for index, creation := range creations {
+			if requested[index], err = h.buildKey(current, creation); err != nil {
+				return err
+			}
+		}
+		return control.CreateKeys(requested)(current, change)
+	})
+	if err != nil {
+		return nil, err
+	}
+	stored := make(map[catalog.SecretHash]catalog.Key, len(after.Keys))
+	for _, key := range after.Keys {
+		stored[key.Hash] = key
+	}
+	keys := make([]Key, len(requested))
+	for index, key := range requested {
+		keys[index] = convertKey(after, stored[key.Hash])
+		if keys[index].KeySpec != creations[index].KeySpec {
+			return nil, fmt.Errorf("sha256 %s already belongs to key %d", creations[index].SHA256, keys[index].ID)
+		}
+	}
+	return keys, nil
+}
+
+func (h keyHandlers) buildKey(current *catalog.Catalog, creation keyCreation) (catalog.Key, error) {
+	key := catalog.Key{Label: creation.Label, ReadOnly: creation.ReadOnly}
+	hash, err := hex.DecodeString(creation.SHA256)
+	if err != nil || len(hash) != len(key.Hash) || creation.SHA256 == formatSecretHash("") {
+		return key, fmt.Errorf("sha256 must be the %d hexadecimal digits of a non-empty secret's hash", 2*len(key.Hash))
+	}
+	key.Hash = catalog.SecretHash(hash)
+	if err := config.CheckName(key.Label); key.Label != "" && err != nil {
+		return key, fmt.Errorf("label %w", err)
+	}
+	switch tenant := current.FindTenant(creation.Tenant); {
+	case h.kind == AdminTokens && creation.Tenant != "":
+		return key, errors.New("an admin token has no tenant")
+	case h.kind == AdminTokens:
+	case key.ReadOnly:
+		return key, errors.New("only an admin token can be read-only")
+	case tenant == nil || tenant.Deleted:
+		return key, fmt.Errorf("tenant %q does not exist; create it with 'floorguard apply'", creation.Tenant)
+	default:
+		key.Tenant = tenant.ID
+	}
+	return key, nil
+}
+
+func (h keyHandlers) revokeKey(ctx context.Context, r *request) (any, error) {
+	id, parseErr := strconv.ParseUint(r.PathValue("id"), 10, 32)
+	_, _, err := h.executeCommand(ctx, r, func(current *catalog.Catalog, change *catalog.Change) error {
+		if parseErr != nil || !h.hasKind(current.GetKey(protocol.KeyID(id))) {
+			return &Error{http.StatusNotFound, fmt.Sprintf("none of the %s has ID %q", h.kind, r.PathValue("id"))}
+		}
+		return control.RevokeKey(protocol.KeyID(id))(current, change)
+	})
+	return nil, err
+}

@@ -1,0 +1,41 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/guard/admin/dashboard"
+)
+
+// proxyTimeout bounds one request of the dashboard, which polls again a second later.
+const proxyTimeout = 2 * time.Second
+
+// NewDashboardProxy returns a handler that serves the dashboard and relays its two queries to whichever
+// guard answers. It presents only the browser's token, never the client's own.
+func (c *Client) NewDashboardProxy() http.Handler {
+	mux := http.NewServeMux()
+	dashboard.Register(mux)
+	addQuery := func(path string, query func(context.Context, *Client, *http.Request) (any, error)) {
+		mux.HandleFunc("GET "+path, func(writer http.ResponseWriter, r *http.Request) {
+			ctx, cancel := context.WithTimeout(r.Context(), proxyTimeout)
+			defer cancel()
+			client := &Client{caller: c.caller, urls: c.urls, token: strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")}
+			client.preferred.Store(c.preferred.Load())
+			result, err := query(ctx, client, r)
+			c.preferred.Store(client.preferred.Load())
+			if err != nil && !isPermanent(err) {
+				err = newRetryError("%v", err)
+			}
+			writeResponse(writer, result, err)
+		})
+	}
+	addQuery("/v1/status", func(ctx context.Context, client *Client, _ *http.Request) (any, error) { return client.GetStatus(ctx) })
+	addQuery("/v1/activity", func(ctx context.Context, client *Client, r *http.Request) (any, error) {
+		windowCount, _ := strconv.Atoi(r.URL.Query().Get("windows")) // The guard refuses 0.
+		return client.GetActivity(ctx, windowCount)
+	})
+	return mux
+}

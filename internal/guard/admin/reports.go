@@ -1,0 +1,165 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/guard"
+	"github.com/floorguard/floorguard/internal/guard/dispatch"
+	"github.com/floorguard/floorguard/internal/guard/stats"
+	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/replication"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+)
+
+// reportTimeout bounds the wait for other guards' reports.
+const reportTimeout = 500 * time.Millisecond
+
+// replicaReport is one replica's view of its group. GET /v1/node returns a guard's reports to its peers.
+type replicaReport struct {
+	Group        uint32
+	Member       protocol.MemberID
+	Leader       protocol.MemberID
+	Term, Commit uint64
+	Recovering   bool
+	IsDiskLow    bool
+	Replicas     []replication.Replica
+	// CatalogVersion is the version of the member's catalog.
+	CatalogVersion uint64
+	// Gateways is set in the control group's report.
+	Gateways []guard.GatewayContact
+
+	// The remaining fields describe a shard. Only its leader sets Learners, Workers and Accounts.
+	OpenTickets int
+	Learner     LearnerStatus
+	Learners    []learnerclient.LinkState
+	Workers     []dispatch.WorkerState
+	Accounts    []accountReport
+}
+
+type accountReport struct {
+	Tenant protocol.TenantID
+	Model  protocol.ModelID
+	Counts WindowCounts
+}
+
+// listGroupNumbers returns the control group and every shard's group.
+func listGroupNumbers(current *catalog.Catalog) []uint32 {
+	numbers := []uint32{protocol.ControlGroup}
+	for _, shard := range current.Shards {
+		numbers = append(numbers, shard.ID.Group())
+	}
+	return numbers
+}
+
+// getShard returns the shard of a group, or nil for the control group.
+func getShard(current *catalog.Catalog, group uint32) *catalog.Shard {
+	if group == protocol.ControlGroup || group > uint32(len(current.Shards)) {
+		return nil
+	}
+	return current.GetShard(protocol.ShardID(group - 1))
+}
+
+func (s *server) getNodeReport(ctx context.Context, r *request) (any, error) {
+	return s.buildLocalReports(ctx, r.isSummary()), nil
+}
+
+func (s *server) buildLocalReports(ctx context.Context, isSummary bool) []replicaReport {
+	current, reports := s.node.GetCatalog(), []replicaReport{}
+	for _, number := range listGroupNumbers(current) {
+		group := s.node.GetGroup(number)
+		if group == nil {
+			continue
+		}
+		status := group.GetStatus()
+		report := replicaReport{Group: number, Member: s.node.GetMemberID(), Leader: status.Leader, Term: status.Term, Commit: status.Commit,
+			Recovering: status.Recovering, IsDiskLow: s.node.IsDiskLow(status), Replicas: status.Replicas, CatalogVersion: current.Version}
+		if shard := getShard(current, number); shard != nil {
+			s.addShardCounts(ctx, current, shard.ID, isSummary, &report)
+		} else if !isSummary {
+			report.Gateways = s.node.ListGateways()
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+func (s *server) addShardCounts(ctx context.Context, current *catalog.Catalog, shard protocol.ShardID, isSummary bool, report *replicaReport) {
+	counts := s.node.GetShardStats(shard)
+	if counts == nil {
+		return
+	}
+	report.OpenTickets, report.Learner = counts.OpenTickets, LearnerStatus{Mode: LearnerActive}
+	if counts.LearnerFallback {
+		report.Learner = LearnerStatus{Mode: LearnerFallback, Reason: counts.LearnerReason}
+	}
+	if report.Leader != report.Member {
+		return
+	}
+	if report.Learners = s.node.ListLearners(shard); isSummary {
+		return
+	}
+	report.Workers = slices.DeleteFunc(s.node.GetWorkerStates(ctx, shard), func(state dispatch.WorkerState) bool {
+		return state.Assigned == 0 && state.Reason == ""
+	})
+	window := s.node.Now().Window() - 1
+	for index := range counts.Accounts {
+		account := &counts.Accounts[index]
+		if last := account.Windows[uint64(window)%stats.WindowCount]; last.Window == window && current.Plans.At(window).FindContract(account.Tenant, account.Model) != nil {
+			report.Accounts = append(report.Accounts, accountReport{account.Tenant, account.Model,
+				WindowCounts{last.Offered, last.Assured, last.BestEffort, last.FloorMissed, last.DeadlineMissed}})
+		}
+	}
+}
+
+// gatherReports returns the replicas' reports by group. It asks every member, and stops waiting as soon
+// as each group's known leader has confirmed its leadership, and each member that is not down has answered.
+func (s *server) gatherReports(ctx context.Context, current *catalog.Catalog, token string, isSummary bool) map[uint32][]replicaReport {
+	members, path := listMembers(current), "/v1/node"
+	if isSummary {
+		path += summaryQuery
+	}
+	answers := make(chan []replicaReport, len(members))
+	for _, member := range members {
+		go func() {
+			// A request that outlives the caller completes, which keeps its connection reusable.
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
+			defer cancel()
+			var reports []replicaReport
+			if member.ID == s.node.GetMemberID() {
+				reports = s.buildLocalReports(ctx, isSummary)
+			} else if s.peers.send(ctx, "https://"+member.AdminAddress, token, apiCall{method: http.MethodGet, path: path, result: &reports}) != nil {
+				reports = nil // The status shows an unreachable member as down.
+			}
+			answers <- reports
+		}()
+	}
+	byGroup, confirmed := map[uint32][]replicaReport{}, map[uint32]bool{}
+	for range members {
+		for _, report := range <-answers {
+			byGroup[report.Group] = append(byGroup[report.Group], report)
+			if report.Leader == report.Member && report.Leader == s.node.GetLeader(report.Group) {
+				confirmed[report.Group] = true
+			}
+		}
+		if len(confirmed) > len(current.Shards) && hasAllLiveMembers(byGroup[protocol.ControlGroup]) {
+			break
+		}
+	}
+	return byGroup
+}
+
+// hasAllLiveMembers reports whether reports has an element for every replica that a leader in it considers live.
+func hasAllLiveMembers(reports []replicaReport) bool {
+	for _, leader := range reports {
+		if leader.Leader == leader.Member && slices.ContainsFunc(leader.Replicas, func(replica replication.Replica) bool {
+			return replica.State != replication.StateDown && !slices.ContainsFunc(reports, func(report replicaReport) bool { return report.Member == replica.ID })
+		}) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,256 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/floorguard/floorguard/internal/base/wait"
+	"github.com/floorguard/floorguard/internal/cli/config"
+	"github.com/floorguard/floorguard/internal/guard"
+	"github.com/floorguard/floorguard/internal/guard/admin/dashboard"
+	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/net/ops"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/audit/remote"
+	"github.com/floorguard/floorguard/internal/storage/replication"
+	"github.com/floorguard/floorguard/internal/storage/replication/core"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+)
+
+const (
+	// operationTimeout bounds the work on one request. An unfinished operation answers 503 and
+	// continues when the client repeats it.
+	operationTimeout = 3 * time.Second
+	forwardTimeout   = operationTimeout + time.Second
+	bodyReadTimeout  = 30 * time.Second
+	// replicationDelay is how long a guard waits for a committed change to reach its own replica.
+	replicationDelay = 200 * time.Millisecond
+	// maxConcurrentStatuses bounds the full statuses in progress: each takes megabytes from the shard leaders of a large cluster.
+	maxConcurrentStatuses = 2
+	catalogPollInterval   = 5 * time.Millisecond
+)
+
+type server struct {
+	node       *guard.Node
+	peers      caller
+	fullStatus *semaphore.Weighted
+}
+
+// request is an authenticated request.
+type request struct {
+	*http.Request
+	token string
+	actor protocol.KeyID
+	body  []byte
+}
+
+// handler returns a value for the JSON response body.
+type handler func(ctx context.Context, r *request) (any, error)
+
+// Serve serves the admin API of node, including the audit log, on address until ctx is cancelled.
+func Serve(ctx context.Context, address string, credentials *pki.Credentials, node *guard.Node) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("admin API: %w", err)
+	}
+	s := &server{node: node, peers: newCaller(credentials.GetClientConfig(pki.RoleGuard), true), fullStatus: semaphore.NewWeighted(maxConcurrentStatuses)}
+	defer s.peers.httpClient.CloseIdleConnections()
+	return ops.ServeHTTP(ctx, tls.NewListener(listener, credentials.GetAnonymousServerConfig()), s.buildRoutes())
+}
+
+func (s *server) buildRoutes() http.Handler {
+	routes := map[string]handler{
+		"GET /v1/status":                    s.getStatus,
+		"GET /v1/activity":                  s.getActivity,
+		"GET /v1/node":                      s.getNodeReport,
+		"POST /v1/apply":                    s.routeToControlLeader(s.applyTenants),
+		"PUT /v1/workers/{name}/drain":      s.routeToControlLeader(s.setWorkerDrained),
+		"POST /v1/members":                  s.routeToControlLeader(s.addMember),
+		"DELETE /v1/members/{name}":         s.routeToControlLeader(s.removeMember),
+		"POST /v1/shards":                   s.routeToControlLeader(s.addShard),
+		http.MethodPost + " " + replicaPath: s.serveReplicaChange,
+	}
+	for _, kind := range []KeyKind{APIKeys, AdminTokens} {
+		keys := keyHandlers{s, kind}
+		routes["GET /v1/"+string(kind)] = s.routeToControlLeader(keys.listKeys)
+		routes["POST /v1/"+string(kind)] = s.routeToControlLeader(keys.createKeys)
+		routes["DELETE /v1/"+string(kind)+"/{id}"] = s.routeToControlLeader(keys.revokeKey)
+	}
+	mux := http.NewServeMux()
+	dashboard.Register(mux)
+	for pattern, handle := range routes {
+		mux.Handle(pattern, s.requireToken(func(writer http.ResponseWriter, r *request) {
+			result, err := runHandler(writer, r, handle)
+			writeResponse(writer, result, err)
+		}))
+	}
+	auditHandler := remote.NewHandler(remote.HandlerConfig{DataDirectory: s.node.GetDataDirectory(), GetCatalog: s.node.GetCatalog,
+		GetReplica: func(number uint32) remote.Replica {
+			if group := s.node.GetGroup(number); group != nil {
+				return group
+			}
+			return nil
+		}})
+	mux.Handle("GET /v1/audit/", s.requireToken(func(writer http.ResponseWriter, r *request) { auditHandler.ServeHTTP(writer, r.Request) }))
+	return mux
+}
+
+// requireToken admits a request with an admin token. A read-only token admits only GET requests.
+func (s *server) requireToken(next func(http.ResponseWriter, *request)) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
+		token, _ := strings.CutPrefix(httpRequest.Header.Get("Authorization"), "Bearer ")
+		var key *catalog.Key
+		s.waitForCatalog(func(current *catalog.Catalog) bool {
+			key = current.Authenticate([]byte(token))
+			return key != nil || token == ""
+		})
+		switch {
+		case key == nil && token != "" && !s.node.IsCatalogFresh():
+			writeResponse(writer, nil, newRetryError("this guard does not know the admin token and has no contact with a majority"))
+		case key == nil || key.Tenant != 0:
+			writer.Header().Set("WWW-Authenticate", "Bearer")
+			writeResponse(writer, nil, errInvalidToken)
+		case key.ReadOnly && httpRequest.Method != http.MethodGet:
+			writeResponse(writer, nil, &Error{http.StatusForbidden, "the admin token is read-only"})
+		default:
+			next(writer, &request{Request: httpRequest, token: token, actor: key.ID})
+		}
+	})
+}
+
+// waitForCatalog reports whether the local catalog satisfies condition within replicationDelay.
+func (s *server) waitForCatalog(condition func(*catalog.Catalog) bool) bool {
+	return wait.Until(context.Background(), replicationDelay, catalogPollInterval, func() bool { return condition(s.node.GetCatalog()) })
+}
+
+var errInvalidToken = &Error{http.StatusUnauthorized, "the admin token is missing, unknown or revoked"}
+
+func newRetryError(format string, arguments ...any) error {
+	return &Error{http.StatusServiceUnavailable, fmt.Sprintf(format, arguments...)}
+}
+
+func runHandler(writer http.ResponseWriter, r *request, handle handler) (any, error) {
+	if err := http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyReadTimeout)); err != nil {
+		return nil, err
+	}
+	var err error
+	if r.body, err = io.ReadAll(http.MaxBytesReader(writer, r.Body, config.MaxFileBytes)); err != nil {
+		return nil, &Error{http.StatusBadRequest, fmt.Sprintf("read the request body (limit %d bytes): %v", config.MaxFileBytes, err)}
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), operationTimeout)
+	defer cancel()
+	return handle(ctx, r)
+}
+
+// decodeBody decodes the JSON body, if there is one, and rejects unknown fields.
+func (r *request) decodeBody(target any) error {
+	decoder := json.NewDecoder(bytes.NewReader(r.body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
+		return &Error{http.StatusBadRequest, "invalid JSON body: " + err.Error()}
+	} else if len(bytes.TrimSpace(r.body[decoder.InputOffset():])) > 0 {
+		return &Error{http.StatusBadRequest, "invalid JSON body: data after the first value"}
+	}
+	return nil
+}
+
+func writeResponse(writer http.ResponseWriter, result any, err error) {
+	writer.Header().Set("Content-Type", "application/json")
+	if err != nil {
+		failure := &Error{getStatusCode(err), err.Error()}
+		writer.WriteHeader(failure.StatusCode)
+		result = errorBody{failure}
+	} else if result == nil {
+		result = struct{}{}
+	}
+	_ = json.NewEncoder(writer).Encode(result) // The client detects a truncated body.
+}
+
+// getStatusCode returns 503 for an error that a repeated request may overcome, and 422 for a refusal.
+func getStatusCode(err error) int {
+	var failure *Error
+	if errors.As(err, &failure) {
+		return failure.StatusCode
+	}
+	for _, transient := range []error{guard.ErrNotLeader, guard.ErrOutcomeUnknown, replication.ErrClosed, core.ErrRetryable,
+		context.DeadlineExceeded, context.Canceled} {
+		if errors.Is(err, transient) {
+			return http.StatusServiceUnavailable
+		}
+	}
+	return http.StatusUnprocessableEntity
+}
+
+// routeToControlLeader runs handle if this guard leads the control group, and otherwise forwards the
+// request once.
+func (s *server) routeToControlLeader(handle handler) handler {
+	return func(ctx context.Context, r *request) (any, error) {
+		if s.node.GetLeader(protocol.ControlGroup) == s.node.GetMemberID() && s.node.IsCatalogFresh() {
+			result, err := handle(ctx, r)
+			if r.Method != http.MethodGet {
+				slog.Info("admin request", "method", r.Method, "path", r.URL.Path, "token_id", r.actor, "error", err)
+			}
+			return result, err
+		}
+		if r.Header.Get(forwardedHeader) != "" {
+			return nil, newRetryError("the control group is changing its leader")
+		}
+		var result json.RawMessage
+		call := apiCall{method: r.Method, path: r.URL.EscapedPath(), result: &result}
+		if len(r.body) > 0 {
+			if !json.Valid(r.body) {
+				return nil, r.decodeBody(new(any))
+			}
+			call.body = json.RawMessage(r.body)
+		}
+		forwardContext, cancel := context.WithTimeout(r.Context(), forwardTimeout)
+		defer cancel()
+		err := s.callLeader(forwardContext, protocol.ControlGroup, r.token, call)
+		return result, err
+	}
+}
+
+// callLeader sends call to the group's leader, if that is another guard.
+func (s *server) callLeader(ctx context.Context, group uint32, token string, call apiCall) error {
+	leader := s.node.GetCatalog().GetMember(s.node.GetLeader(group))
+	if leader == nil || leader.ID == s.node.GetMemberID() {
+		return newRetryError("%s has no leader; a majority of its replicas must be running and connected", protocol.GetGroupName(group))
+	}
+	err := s.peers.send(ctx, "https://"+leader.AdminAddress, token, call)
+	if err != nil && !errors.As(err, new(*Error)) {
+		return newRetryError("%s, the last known leader of %s, does not answer: %v", leader.Name, protocol.GetGroupName(group), err)
+	}
+	return err
+}
+
+// executeCommand commits command, provided that the request's token is still valid at that log position.
+func (s *server) executeCommand(ctx context.Context, r *request, command control.Command) (before, after *catalog.Catalog, err error) {
+	return s.node.ExecuteControl(ctx, r.actor, func(current *catalog.Catalog, change *catalog.Change) error {
+		if current.Authenticate([]byte(r.token)) == nil {
+			return errInvalidToken
+		}
+		return command(current, change)
+	})
+}
+
+func (s *server) setWorkerDrained(ctx context.Context, r *request) (any, error) {
+	var body drainRequest
+	if err := r.decodeBody(&body); err != nil {
+		return nil, err
+	}
+	_, _, err := s.executeCommand(ctx, r, control.SetWorkerDrained(r.PathValue("name"), body.Drained, body.Force))
+	return nil, err
+}

@@ -1,0 +1,170 @@
+// Package eventloop reads many sockets on one goroutine, in paced rounds.
+//
+// A wake-up costs several times the work of one packet. A round therefore takes
+// the ready sockets from one poll, runs their handlers, and then lets the owner
+// write once to each peer. Under load, rounds start one interval apart, or up to three on
+// a saturated machine, which delays each event by at most that; otherwise a round starts at once.
+// journal/event-loop.md has the measurements.
+package eventloop
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/base/prefetch"
+)
+
+// MaxInterval is the longest interval between rounds that a node's configuration may set.
+const MaxInterval = 5 * time.Millisecond
+
+const (
+	// itemsPerGoroutine is the work that repays the wake-up of another thread.
+	itemsPerGoroutine = 24
+	maxEventsPerPoll  = 1024
+)
+
+// event is the readiness that a poller reports for one descriptor.
+type event struct {
+	descriptor                 int
+	readable, writable, hangup bool
+}
+
+// Loop polls the sockets that it has adopted.
+type Loop struct {
+	poller *poller
+	start  time.Time
+	// waiting and pacer are owned by Run.
+	waiting readyQueues
+	pacer   pacer
+	// roundRequested is set from RequestRound until the next call of finishRound.
+	roundRequested atomic.Bool
+	// isWaiting is set while Run may block, and so needs an interrupt.
+	isWaiting atomic.Bool
+
+	mutex   sync.Mutex // protects the fields below
+	sockets []*Socket  // by descriptor
+	// rescheduled sockets get a handler call in the next round, without an event.
+	rescheduled []*Socket
+}
+
+// New returns a Loop whose rounds are interval apart under load; 0 disables pacing. The caller must call Run.
+func New(interval time.Duration) (*Loop, error) {
+	ReserveDescriptors()
+	poller, err := newPoller()
+	if err != nil {
+		return nil, fmt.Errorf("create the event loop: %w", err)
+	}
+	return &Loop{pacer: pacer{interval: interval}, poller: poller, start: time.Now()}, nil
+}
+
+// RequestRound makes Run call finishRound soon. It is cheap during a round.
+func (l *Loop) RequestRound() {
+	if !l.roundRequested.Load() && !l.roundRequested.Swap(true) && l.isWaiting.Load() {
+		l.poller.interrupt()
+	}
+}
+
+// Run runs rounds until ctx ends. Each round ends with finishRound, which returns
+// the longest delay before the next one.
+func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
+	defer l.poller.close()
+	defer context.AfterFunc(ctx, l.RequestRound)()
+	var events []event
+	var ready []*Socket
+	var hasBacklog bool
+	// drainedAt is the last poll that left no event in the kernel, since Loop.start.
+	var drainedAt time.Duration
+	handleInput := func(index int) { ready[index].handleInput() }
+	for {
+		roundStart := time.Now()
+		l.queueEvents(events, drainedAt)
+		if len(events) < maxEventsPerPoll {
+			drainedAt = roundStart.Sub(l.start)
+		}
+		ready, hasBacklog = l.waiting.take(ready[:0])
+		RunBatch(len(ready), handleInput)
+		clear(ready)
+		l.roundRequested.Store(false)
+		delay := finishRound()
+		if ctx.Err() != nil {
+			return
+		}
+
+		switch isPaced := l.pacer.countRound(roundStart, len(events)); {
+		case hasBacklog || len(events) == maxEventsPerPoll || l.hasRescheduled():
+			runtime.Gosched()
+			events = l.poller.poll(events[:0], false)
+		case isPaced:
+			l.pacer.sleepAfterRound(roundStart, l.poller)
+			events = l.poller.poll(events[:0], false)
+		default:
+			l.poller.setTimeout(delay)
+			l.isWaiting.Store(true)
+			events = l.poller.poll(events[:0], !l.roundRequested.Load())
+			l.isWaiting.Store(false)
+		}
+	}
+}
+
+// queueEvents records the events, which are newer than notBefore, and queues the sockets that need a handler call.
+func (l *Loop) queueEvents(events []event, notBefore time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, event := range events {
+		prefetch.Value(l.sockets[event.descriptor])
+	}
+	for _, event := range events {
+		// An event of a closed socket may reach the next owner of its descriptor, which then reads nothing.
+		if socket := l.sockets[event.descriptor]; socket != nil && socket.recordEvent(event) {
+			l.waiting.add(socket, notBefore)
+		}
+	}
+	for _, socket := range l.rescheduled {
+		l.waiting.add(socket, notBefore)
+	}
+	clear(l.rescheduled)
+	l.rescheduled = l.rescheduled[:0]
+}
+
+func (l *Loop) hasRescheduled() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.rescheduled) > 0
+}
+
+func (l *Loop) setSocket(descriptor int, socket *Socket) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.sockets) <= descriptor {
+		l.sockets = append(l.sockets, nil)
+	}
+	l.sockets[descriptor] = socket
+}
+
+// RunBatch calls run for each index below count and waits. A large batch is shared with other threads.
+func RunBatch(count int, run func(index int)) {
+	if count < 2*itemsPerGoroutine || runtime.GOMAXPROCS(0) == 1 {
+		for index := range count {
+			run(index)
+		}
+		return
+	}
+	var next atomic.Int64
+	var unfinished sync.WaitGroup
+	unfinished.Add(count)
+	runItems := func() {
+		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+			run(index)
+			unfinished.Done()
+		}
+	}
+	for range min(count/itemsPerGoroutine, runtime.GOMAXPROCS(0)) - 1 {
+		go runItems()
+	}
+	runItems()
+	unfinished.Wait()
+}

@@ -1,0 +1,227 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+)
+
+// Priority orders work in a worker's queue; a lower value goes first.
+type Priority uint8
+
+// The priorities.
+const (
+	// PriorityConforming is an assured request within its token bucket and slot share.
+	PriorityConforming Priority = iota
+	// PriorityBorrowed is any other assured request.
+	PriorityBorrowed
+	// PriorityBestEffort is a best-effort request.
+	PriorityBestEffort
+)
+
+// Assignment is the committed permission to start a ticket on one worker.
+//
+// The worker's start check keeps, for each shard, the highest Watermark seen and
+// the state (queued, running, finished with its Outcome, or rejected) of every
+// assignment at or above it. An assignment starts at most once, and never when it
+// is rejected or below the watermark.
+type Assignment struct {
+	ID AssignmentID
+	// Watermark is at most the shard's lowest open assignment on this worker.
+	Watermark AssignmentID
+	Priority  Priority
+	// Preempt lets the job, once it has waited PreemptAfter in the worker's queue,
+	// cancel a running job of a lower priority (lowest priority first, then the
+	// most recently started), unless a slot is already being freed for it.
+	Preempt      bool
+	PreemptAfter time.Duration
+	// MaxWait, unless 0, makes the worker reject the job when it has waited that
+	// long in the queue, so that the leader can place it elsewhere.
+	MaxWait time.Duration
+	// DemoteAfter, unless 0, makes a job of PriorityConforming preemptible by others of
+	// that priority, after every borrowed job, once it has been on the worker that long.
+	DemoteAfter time.Duration
+	// RejectEarly makes the worker reject the job on arrival if the tokens of its running jobs are
+	// overdue, or if it expects no slot within MaxWait. Only a job of PriorityConforming has it.
+	RejectEarly bool
+	// Timeout is the time left until request_timeout; the worker then ends the job with CodeTimeout.
+	Timeout time.Duration
+}
+
+// Code implements codec.Codable.
+func (a *Assignment) Code(c *codec.Coder) {
+	codec.Uint(c, &a.ID)
+	codec.Delta(c, &a.Watermark, a.ID)
+	codec.Uint(c, &a.Priority)
+	isProvisional := a.DemoteAfter != 0
+	if codec.Flags(c, &a.Preempt, &isProvisional, &a.RejectEarly); isProvisional {
+		codec.Duration(c, &a.DemoteAfter)
+	} else if c.IsDecoding() {
+		a.DemoteAfter = 0
+	}
+	codec.Duration(c, &a.PreemptAfter)
+	codec.Duration(c, &a.MaxWait)
+	codec.Duration(c, &a.Timeout)
+}
+
+// Endpoint is the tenant API path of a request.
+type Endpoint uint8
+
+// The endpoints.
+const (
+	EndpointChatCompletions Endpoint = iota
+	EndpointCompletions
+	EndpointEmbeddings
+)
+
+// EndpointPaths maps each Endpoint to its path.
+var EndpointPaths = [...]string{"/v1/chat/completions", "/v1/completions", "/v1/embeddings"}
+
+// Dispatch (gateway to worker) starts an assignment or attaches to it; sending
+// it again is safe. The worker answers on the same connection with every Chunk
+// from the first, for a stream, and then one Result.
+//
+// With Assignment.ID 0 it is a fetch: it has no Body, starts nothing, and
+// replays the ticket's cached result.
+type Dispatch struct {
+	Handle     uint64      // chosen by the gateway, unique among its calls
+	Worker     Incarnation // of the hosted worker
+	Shard      ShardID
+	Ticket     DecisionID
+	Assignment Assignment
+	Endpoint   Endpoint
+	Stream     bool
+	Size       RequestSize
+	Body       []byte
+}
+
+// Code implements codec.Codable.
+func (d *Dispatch) Code(c *codec.Coder) {
+	codec.Uint(c, &d.Handle)
+	codec.Fixed64(c, &d.Worker)
+	codec.Uint(c, &d.Shard)
+	codec.Uint(c, &d.Ticket)
+	d.Assignment.Code(c)
+	codec.Uint(c, &d.Endpoint)
+	codec.Flags(c, &d.Stream)
+	d.Size.Code(c)
+	codec.Bytes(c, &d.Body)
+}
+
+// Detach (gateway to worker) stops the replies to a Dispatch. The job continues.
+type Detach struct{ Handle uint64 }
+
+// Code implements codec.Codable.
+func (d *Detach) Code(c *codec.Coder) { codec.Uint(c, &d.Handle) }
+
+// Chunk (worker to gateway) is a part of a stream: whole server-sent events,
+// ready for the client, never the final [DONE], which the gateway writes once
+// the outcome is committed.
+type Chunk struct {
+	Handle uint64
+	// Offset is the position of Data in the stream, so that a gateway that
+	// attaches again can skip what it has already delivered.
+	Offset uint64
+	Data   []byte
+}
+
+// Code implements codec.Codable.
+func (k *Chunk) Code(c *codec.Coder) {
+	codec.Uint(c, &k.Handle)
+	codec.Uint(c, &k.Offset)
+	codec.Bytes(c, &k.Data)
+}
+
+// JobState is a worker's statement about an assignment.
+type JobState uint8
+
+// The statements.
+const (
+	// JobFinished comes with the Outcome.
+	JobFinished JobState = iota
+	// JobRejected proves that the assignment never started and never will.
+	JobRejected
+	// JobRunning answers a Stop for a job that has started.
+	JobRunning
+	// JobExpired proves nothing: the assignment is below the watermark and no result is cached.
+	JobExpired
+	// JobWrongWorker says that this process does not host that incarnation, so this message started nothing.
+	JobWrongWorker
+)
+
+// Result (worker to gateway) ends the replies to a Dispatch.
+type Result struct {
+	Handle  uint64
+	State   JobState
+	Outcome Outcome
+	// BodyExpired says that the job finished but its output is no longer cached.
+	BodyExpired bool
+	// Body is the JSON response of a unary completion, or the error object of a
+	// failure with Outcome.BackendStatus.
+	Body []byte
+}
+
+// Code implements codec.Codable.
+func (r *Result) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Handle)
+	codec.Uint(c, &r.State)
+	r.Outcome.Code(c)
+	codec.Flags(c, &r.BodyExpired)
+	codec.Bytes(c, &r.Body)
+}
+
+// StopReason says what a Stop does to a job that has started.
+type StopReason uint8
+
+// The reasons.
+const (
+	// StopNone leaves a started job running.
+	StopNone StopReason = iota
+	// StopCancel ends it with CodeCancelled, billed if it has sent a Chunk.
+	StopCancel
+	// StopCancelUnbilled ends it with CodeCancelled, unbilled: the client received no output.
+	StopCancelUnbilled
+	// StopTimeout ends it with CodeTimeout.
+	StopTimeout
+)
+
+// Stop (guard to worker) fences an assignment: one that has not started, whether
+// queued or unknown, becomes rejected. The worker answers with a StopReply at
+// once and, after JobRunning, again when the job ends. The leader repeats a Stop
+// until the ticket moves on.
+type Stop struct {
+	Shard       ShardID
+	Worker      WorkerID // for a relaying guard's lookup
+	Incarnation Incarnation
+	Ticket      DecisionID
+	Assignment  AssignmentID
+	Reason      StopReason
+}
+
+// Code implements codec.Codable.
+func (s *Stop) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Shard)
+	codec.Uint(c, &s.Worker)
+	codec.Fixed64(c, &s.Incarnation)
+	codec.Uint(c, &s.Ticket)
+	codec.Uint(c, &s.Assignment)
+	codec.Uint(c, &s.Reason)
+}
+
+// StopReply (worker to guard) answers a Stop on the connection that carried it.
+type StopReply struct {
+	Shard      ShardID
+	Ticket     DecisionID
+	Assignment AssignmentID
+	State      JobState
+	Outcome    Outcome
+}
+
+// Code implements codec.Codable.
+func (r *StopReply) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Shard)
+	codec.Uint(c, &r.Ticket)
+	codec.Uint(c, &r.Assignment)
+	codec.Uint(c, &r.State)
+	r.Outcome.Code(c)
+}

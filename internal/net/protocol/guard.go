@@ -1,0 +1,298 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+)
+
+// Frame is the type of a transport frame.
+type Frame uint8
+
+// The frame types, with their payloads.
+const (
+	FramePing            Frame = iota + 1 // Ping: to a guard; from a gateway to a worker, which answers with an empty FramePong
+	FramePong                             // Pong: from a guard, also unasked when a leader changes
+	FrameSubscribe                        // Subscribe: gateway to guard; answered by the missing changes or a snapshot, then each later change
+	FrameUnsubscribe                      // empty
+	FrameCatalogSnapshot                  // catalog.Change, to apply to an empty catalog
+	FrameCatalogChange                    // catalog.Change
+	FrameShardRequest                     // ShardRequest: gateway to any guard, which relays it to the leader
+	FrameShardReply                       // ShardReply
+	FrameHeartbeats                       // Heartbeats: worker to any guard, which relays it to the control leader
+	FrameLeases                           // Leases
+	FrameDispatch                         // Dispatch
+	FrameDetach                           // Detach
+	FrameChunk                            // Chunk
+	FrameResult                           // Result
+	FrameStop                             // Stop
+	FrameStopReply                        // StopReply
+	FrameShardReport                      // ShardReport: shard leader to control leader
+	FrameRaft                             // a group number as a varint, then a replication message
+)
+
+// Subscribe asks a guard for the catalog. An empty payload is version 0.
+type Subscribe struct {
+	// Version is the catalog that the sender has. A guard that still has all later
+	// changes sends them instead of a snapshot.
+	Version uint64
+}
+
+// Code implements codec.Codable.
+func (s *Subscribe) Code(c *codec.Coder) {
+	if !c.IsDecoding() || c.GetRemaining() > 0 {
+		codec.Uint(c, &s.Version)
+	}
+}
+
+// Ping asks a guard for the cluster time and the leaders.
+type Ping struct {
+	Sent time.Duration // the sender's monotonic clock
+	// MutesAnnouncements asks for no unasked Pong on this connection until the next Ping. If every guard told
+	// every gateway of an election, those packets would delay the heartbeats of all other groups.
+	MutesAnnouncements bool
+}
+
+// Code implements codec.Codable.
+func (p *Ping) Code(c *codec.Coder) {
+	codec.Int(c, &p.Sent)
+	codec.Flags(c, &p.MutesAnnouncements)
+}
+
+// Pong answers a Ping.
+type Pong struct {
+	Member MemberID
+	Sent   time.Duration // from the Ping; 0 when unasked
+	// Time is the guard's cluster time, or 0 while its clock is not synchronized.
+	Time Time
+	// Wall is the guard's own wall clock.
+	Wall Time
+	// CatalogTime is the Time of the guard's catalog.
+	CatalogTime Time
+	// Leaders has one element for each group of which this guard knows a term.
+	Leaders []Leader
+}
+
+// Code implements codec.Codable.
+func (p *Pong) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Member)
+	codec.Int(c, &p.Sent)
+	codec.Int(c, &p.Time)
+	codec.Int(c, &p.Wall)
+	codec.Int(c, &p.CatalogTime)
+	codec.Slice(c, &p.Leaders)
+}
+
+// Leader is the leader of a Raft group; a higher Term supersedes a lower one.
+type Leader struct {
+	Group  uint32
+	Term   uint64
+	Member MemberID // 0 when unknown
+}
+
+// Code implements codec.Codable.
+func (l *Leader) Code(c *codec.Coder) {
+	codec.Uint(c, &l.Group)
+	codec.Uint(c, &l.Term)
+	codec.Uint(c, &l.Member)
+}
+
+// HeartbeatInterval is the time between a worker process's Heartbeats.
+const HeartbeatInterval = 200 * time.Millisecond
+
+// WorkerHealth is a worker's own statement about its capacity.
+type WorkerHealth uint8
+
+// The statements. Only a healthy worker counts as capacity and gets new tickets.
+const (
+	WorkerHealthy   WorkerHealth = iota
+	WorkerUnhealthy              // its backend fails health checks or makes no progress
+	WorkerStopping               // it is finishing its tickets before it exits
+)
+
+// Heartbeats renews the leases of all the workers that one process hosts.
+type Heartbeats struct {
+	Process Incarnation // of the transport connection; relays route Leases by it
+	// SentAt is the sender's estimate of the lease clock, at most HeartbeatInterval after the last
+	// Leases.Elapsed that it received. Heartbeats that were delayed, or whose sender receives no
+	// answers, therefore prolong no lease. 0 means now.
+	SentAt  time.Duration
+	Workers []Heartbeat
+}
+
+// Code implements codec.Codable.
+func (h *Heartbeats) Code(c *codec.Coder) {
+	codec.Fixed64(c, &h.Process)
+	codec.Duration(c, &h.SentAt)
+	codec.Slice(c, &h.Workers)
+}
+
+// Heartbeat is one worker's renewal. It carries a Registration from the start,
+// and after LeaseUnknown, until LeaseGranted.
+type Heartbeat struct {
+	Incarnation  Incarnation
+	Health       WorkerHealth
+	Register     bool
+	Registration Registration
+}
+
+// Code implements codec.Codable.
+func (h *Heartbeat) Code(c *codec.Coder) {
+	codec.Fixed64(c, &h.Incarnation)
+	codec.Uint(c, &h.Health)
+	if codec.Flags(c, &h.Register); h.Register {
+		h.Registration.Code(c)
+	}
+}
+
+// Limits on a Registration.
+const (
+	MaxNameBytes         = 255
+	MaxWorkerSlots       = 65536
+	MaxWorkerCapacityRPS = 10_000_000
+)
+
+// Registration is what a worker declares about itself.
+type Registration struct {
+	Name, Model, Address string
+	Slots, CapacityRPS   uint32
+	// CancelDelay is how long a cancelled job keeps its slot; negative if jobs cannot be cancelled.
+	CancelDelay time.Duration
+}
+
+// Code implements codec.Codable.
+func (r *Registration) Code(c *codec.Coder) {
+	codec.String(c, &r.Name)
+	codec.String(c, &r.Model)
+	codec.String(c, &r.Address)
+	codec.Uint(c, &r.Slots)
+	codec.Uint(c, &r.CapacityRPS)
+	codec.Duration(c, &r.CancelDelay)
+}
+
+// LeaseState answers a Heartbeat.
+type LeaseState uint8
+
+// The answers.
+const (
+	// LeaseGranted says that the worker is registered and counted as its Health says.
+	LeaseGranted LeaseState = iota
+	// LeasePending says that the registration or change of Health is not yet committed.
+	LeasePending
+	// LeaseUnknown says that the worker must register. If it was registered, its tickets have failed.
+	LeaseUnknown
+	// LeaseNameInUse says that a live worker at another address has this name.
+	LeaseNameInUse
+	// LeaseInvalid says that the Registration is outside the limits.
+	LeaseInvalid
+)
+
+// Leases is the control leader's answer to Heartbeats.
+type Leases struct {
+	Process Incarnation
+	Elapsed time.Duration // the lease clock
+	Workers []Lease
+}
+
+// Code implements codec.Codable.
+func (l *Leases) Code(c *codec.Coder) {
+	codec.Fixed64(c, &l.Process)
+	codec.Duration(c, &l.Elapsed)
+	codec.Slice(c, &l.Workers)
+}
+
+// Lease is the answer for one worker.
+type Lease struct {
+	Incarnation Incarnation
+	State       LeaseState
+	Health      WorkerHealth // as committed
+}
+
+// Code implements codec.Codable.
+func (l *Lease) Code(c *codec.Coder) {
+	codec.Fixed64(c, &l.Incarnation)
+	codec.Uint(c, &l.State)
+	codec.Uint(c, &l.Health)
+}
+
+// ShardReport tells the control leader which reservations a shard has committed
+// and how many slots it could use.
+type ShardReport struct {
+	Shard        ShardID
+	PlansVersion uint64
+	Demand       []Demand
+	// CreatedBy, if not 0, says only that this member has created the new shard on its disk.
+	CreatedBy MemberID
+}
+
+// Code implements codec.Codable.
+func (r *ShardReport) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Shard)
+	codec.Uint(c, &r.PlansVersion)
+	codec.Slice(c, &r.Demand)
+	codec.Uint(c, &r.CreatedBy)
+}
+
+// Demand is the count of one model's slots that a shard could fill, by priority.
+type Demand struct {
+	Model ModelID
+	// Required is what the shard's conforming jobs need now, plus the slots that it
+	// holds on failed workers.
+	Required uint32
+	// Reserve is what Required would be if every contract used its floor.
+	Reserve  uint32
+	Borrowed uint32
+	// BestEffort groups the tenants by their demand for each unit of weight.
+	BestEffort []Claim
+	// Verdicts are those of the shard's that differ from the catalog's suspects.
+	Verdicts []WorkerVerdict
+	// CanProbe is set if the shard assigns best-effort jobs, with which it measures the suspects again.
+	CanProbe bool
+}
+
+// Code implements codec.Codable.
+func (d *Demand) Code(c *codec.Coder) {
+	codec.Uint(c, &d.Model)
+	codec.Uint(c, &d.Required)
+	codec.Uint(c, &d.Reserve)
+	codec.Uint(c, &d.Borrowed)
+	codec.Slice(c, &d.BestEffort)
+	codec.Slice(c, &d.Verdicts)
+	codec.Flags(c, &d.CanProbe)
+}
+
+// Verdict is what a shard's measurements say of a worker whose heartbeats are normal.
+type Verdict uint8
+
+// The verdicts; see docs/scheduling.md.
+const (
+	VerdictNormal Verdict = iota
+	VerdictSlow
+	VerdictHung
+	VerdictFailing
+)
+
+// WorkerVerdict is the verdict on one worker.
+type WorkerVerdict struct {
+	Worker  WorkerID
+	Verdict Verdict
+}
+
+// Code implements codec.Codable.
+func (v *WorkerVerdict) Code(c *codec.Coder) {
+	codec.Uint(c, &v.Worker)
+	if codec.Uint(c, &v.Verdict); v.Verdict > VerdictFailing {
+		c.Fail()
+	}
+}
+
+// Claim sums the demand and the weights of some tenants.
+type Claim struct {
+	Slots, Weight uint64
+}
+
+// Code implements codec.Codable.
+func (m *Claim) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Slots)
+	codec.Uint(c, &m.Weight)
+}

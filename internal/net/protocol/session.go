@@ -1,0 +1,402 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+)
+
+// A session is an ordered, gap-free exchange between one gateway incarnation
+// and one shard leader, over any route of guard processes. All of it is
+// volatile: after any loss the gateway opens a new session and restates what it
+// holds.
+//
+// The gateway opens a session (Epoch+1, Sequence 0) at start, when the shard's
+// term changes, on a Reset reply (after a short backoff), on a gap in reply
+// sequence numbers, when it changes route, and after MaxAttemptAge without a
+// reply. In a new session it sends an Attempt (Resent) for each undecided attempt,
+// a Watch for each ticket that it holds, and its unanswered Reports, cancelling
+// Releases, Queries and Counts; the batch that completes this, and each later one,
+// has Synchronized set. The leader then drops every hold that was not restated.
+// Attempts and Queries that wait for a congested leader may follow that batch.
+//
+// The leader acknowledges every batch. Every reply follows the commit of a log
+// entry that was proposed after the batch arrived, so replies are linearizable.
+const (
+	// SessionHeartbeatInterval is the longest that a gateway waits between batches.
+	SessionHeartbeatInterval = 100 * time.Millisecond
+	// SessionTimeout is the silence after which the leader drops a session's holds.
+	SessionTimeout = time.Second
+	// MaxAttemptAge bounds decision_timeout: an older arrival stamp is not decided.
+	MaxAttemptAge = 5 * time.Second
+	// MaxAttemptLead bounds how far an arrival stamp may be ahead of the leader's clock.
+	MaxAttemptLead = time.Second
+	// MaxBatchItems bounds the items of a ShardRequest, over all its lists.
+	MaxBatchItems = 512
+)
+
+// SessionHeader starts every ShardRequest and ShardReply. Relays decode only this.
+type SessionHeader struct {
+	Shard    ShardID
+	Gateway  Incarnation
+	Epoch    uint64 // from 1
+	Sequence uint64 // from 0 in each epoch, separately for each direction
+}
+
+// Code implements codec.Codable.
+func (h *SessionHeader) Code(c *codec.Coder) {
+	codec.Uint(c, &h.Shard)
+	codec.Fixed64(c, &h.Gateway)
+	codec.Uint(c, &h.Epoch)
+	codec.Uint(c, &h.Sequence)
+}
+
+// ShardRequest is a gateway's batch. The leader handles its lists in field order.
+type ShardRequest struct {
+	SessionHeader
+	Synchronized bool
+	// DecidedBelow promises that no attempt with a lower Handle will be sent again.
+	DecidedBelow uint64
+	Watches      []Watch
+	Reports      []Report
+	Releases     []Release
+	Attempts     []Attempt
+	Queries      []Query
+	Counts       []Counts
+}
+
+// Code implements codec.Codable.
+func (r *ShardRequest) Code(c *codec.Coder) {
+	r.SessionHeader.Code(c)
+	codec.Flags(c, &r.Synchronized)
+	codec.Uint(c, &r.DecidedBelow)
+	codec.Slice(c, &r.Watches)
+	codec.Slice(c, &r.Reports)
+	codec.Slice(c, &r.Releases)
+	codec.Slice(c, &r.Attempts)
+	codec.Slice(c, &r.Queries)
+	codec.Slice(c, &r.Counts)
+}
+
+// Attempt asks for a decision on one HTTP request. If the request is admitted,
+// or duplicates an open ticket, the attempt holds that ticket: it receives an
+// Update at each change, and dispatches each assignment. Duplicates dispatch
+// too; the worker runs an assignment once and attaches the others.
+type Attempt struct {
+	// Handle numbers a gateway incarnation's attempts and queries, from 1.
+	Handle    uint64
+	Tenant    TenantID
+	Model     ModelID
+	Key       KeyID
+	RequestID []byte
+	BodyHash  uint64 // of the endpoint and the body
+	Arrival   Time
+	Size      RequestSize
+	Stream    bool
+	// GeneratedID marks a request ID that the gateway drew, which cannot be in the archive.
+	GeneratedID bool
+	// Resent marks an attempt that an earlier session may have delivered.
+	Resent bool
+}
+
+// Code implements codec.Codable.
+func (a *Attempt) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Handle)
+	codec.Uint(c, &a.Tenant)
+	codec.Uint(c, &a.Model)
+	codec.Uint(c, &a.Key)
+	codec.Bytes(c, &a.RequestID)
+	codec.Fixed64(c, &a.BodyHash)
+	codec.Fixed64(c, &a.Arrival)
+	a.Size.Code(c)
+	codec.Flags(c, &a.Stream, &a.GeneratedID, &a.Resent)
+}
+
+// RequestSize is what the gateway knows of a request's cost before it runs.
+type RequestSize struct {
+	BodyBytes    uint32
+	PromptTokens uint32 // an estimate
+	// MaxTokens is the larger of max_tokens and max_completion_tokens, times the count of generated sequences; 0 if neither is given.
+	MaxTokens uint32
+}
+
+// Code implements codec.Codable.
+func (s *RequestSize) Code(c *codec.Coder) {
+	codec.Uint(c, &s.BodyBytes)
+	codec.Uint(c, &s.PromptTokens)
+	codec.Uint(c, &s.MaxTokens)
+}
+
+// Watch restates a hold in a new session. It is answered with the current state, unless the
+// ticket still has Assignment.
+type Watch struct {
+	Handle     uint64
+	Ticket     DecisionID
+	Assignment AssignmentID // of the last Update, or 0
+	Key        RequestKey
+}
+
+// Code implements codec.Codable.
+func (w *Watch) Code(c *codec.Coder) {
+	codec.Uint(c, &w.Handle)
+	codec.Uint(c, &w.Ticket)
+	codec.Uint(c, &w.Assignment)
+	codec.Array(c, w.Key[:])
+}
+
+// ReportKind says what became of an assignment.
+type ReportKind uint8
+
+// The kinds of report.
+const (
+	// ReportFinished relays the worker's outcome.
+	ReportFinished ReportKind = iota
+	// ReportRejected relays the worker's fenced rejection: it never ran the assignment and never will.
+	ReportRejected
+	// ReportUndelivered states that this attempt never wrote the dispatch to that
+	// worker incarnation and never will. It is a proof only from a sole holder.
+	ReportUndelivered
+	// ReportUnreachable says that the dispatch may have arrived, but the worker
+	// does not answer. The leader probes the worker; the gateway keeps redialing.
+	ReportUnreachable
+)
+
+// Report tells the leader what became of an assignment. It has no answer of its
+// own: holders get an Update when the ticket closes or is assigned again.
+type Report struct {
+	Handle     uint64
+	Ticket     DecisionID
+	Assignment AssignmentID
+	Kind       ReportKind
+	Outcome    Outcome // with ReportFinished
+}
+
+// Code implements codec.Codable.
+func (r *Report) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Handle)
+	codec.Uint(c, &r.Ticket)
+	codec.Uint(c, &r.Assignment)
+	if codec.Uint(c, &r.Kind); r.Kind == ReportFinished {
+		r.Outcome.Code(c)
+	}
+}
+
+// Release ends a hold. A gateway also sends it for any Update about an open
+// ticket whose Handle it has forgotten, such as one past decision_timeout.
+//
+// With a Reason other than StopNone, the ticket is cancelled unless it has other
+// holders. A hold that cancels lasts until its Update says StateClosed or
+// StateReleased, so that the gateway can restate it after a failover.
+type Release struct {
+	Handle uint64
+	Ticket DecisionID
+	Reason StopReason // StopNone, StopCancel or StopCancelUnbilled
+}
+
+// Code implements codec.Codable.
+func (r *Release) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Handle)
+	codec.Uint(c, &r.Ticket)
+	codec.Uint(c, &r.Reason)
+}
+
+// QueryKind selects what a Query does.
+type QueryKind uint8
+
+// The kinds of query.
+const (
+	// QueryLookup is answered by one Update with the state of the request ID.
+	QueryLookup QueryKind = iota
+	// QueryCancel is QueryLookup after starting to cancel the ticket. Repeat it until the ticket is closed.
+	QueryCancel
+	// QueryUsage is answered by a UsageReply for Key's tenant.
+	QueryUsage
+)
+
+// Query reads or cancels without holding. To wait for an outcome, poll.
+type Query struct {
+	Handle uint64
+	Kind   QueryKind
+	Key    RequestKey
+}
+
+// Code implements codec.Codable.
+func (q *Query) Code(c *codec.Coder) {
+	codec.Uint(c, &q.Handle)
+	codec.Uint(c, &q.Kind)
+	codec.Array(c, q.Key[:])
+}
+
+// Counts lists the requests of a shard's tenants that a gateway answered alone
+// in the finished windows From to Through. A gateway sends one each second, even
+// an empty one, without gaps, and resends those above ShardReply.CountedThrough
+// in a new session. Each Shed is one of the MaxBatchItems; a window with more is
+// split into parts, of which all but the last have Partial set.
+type Counts struct {
+	From, Through Window
+	Part          uint32
+	Partial       bool
+	// Final marks the last Counts of a gateway that shuts down in order.
+	Final bool
+	Shed  []Shed
+}
+
+// Code implements codec.Codable.
+func (n *Counts) Code(c *codec.Coder) {
+	codec.Int(c, &n.From)
+	codec.Delta(c, &n.Through, n.From)
+	codec.Uint(c, &n.Part)
+	codec.Flags(c, &n.Partial, &n.Final)
+	codec.Slice(c, &n.Shed)
+}
+
+// Shed counts the requests of one tenant and model that a gateway answered alone.
+type Shed struct {
+	Window Window
+	Tenant TenantID
+	Model  ModelID
+	Cause  Code // CodeOverloaded or CodeGuardUnavailable
+	Count  uint32
+}
+
+// Code implements codec.Codable.
+func (s *Shed) Code(c *codec.Coder) {
+	codec.Int(c, &s.Window)
+	codec.Uint(c, &s.Tenant)
+	codec.Uint(c, &s.Model)
+	codec.Uint(c, &s.Cause)
+	codec.Uint(c, &s.Count)
+}
+
+// State is the state of a request as an Update tells it.
+type State uint8
+
+// The states.
+const (
+	// StateUndecided means that the leader did not decide the attempt: answer guard_unavailable.
+	StateUndecided State = iota
+	// StateRefused is a logged refusal; Outcome.Cause has the cause.
+	StateRefused
+	// StateQueued is an open ticket without a worker, also after an assignment was undone.
+	StateQueued
+	// StateAssigned is an open ticket with a worker.
+	StateAssigned
+	// StateClosed is a ticket with its committed Outcome. It ends the hold.
+	StateClosed
+	// StateNotFound answers a Query for an unknown request ID.
+	StateNotFound
+	// StateReleased ends a cancelling hold on a ticket that has other holders.
+	StateReleased
+)
+
+// ShardReply is the leader's batch to a gateway.
+type ShardReply struct {
+	SessionHeader
+	// Reset says that the leader has no session with this Epoch, or found a gap
+	// in it. Sequence is then that of the refused batch, and all other fields are meaningless.
+	Reset bool
+	// IsCongested says that the leader has a backlog of batches. The gateway then limits its unacknowledged attempts and queries.
+	IsCongested bool
+	// Received is the count of batches of this session that the leader has handled.
+	Received       uint64
+	CountedThrough Window
+	// FlushInterval is the least average time between batches that the leader asks of each gateway.
+	FlushInterval time.Duration
+	// ShedFor lets the gateway shed, for that long, all of the shard's requests that cannot be in-floor.
+	ShedFor time.Duration
+	Updates []Update
+	Usage   []UsageReply
+}
+
+// Code implements codec.Codable.
+func (r *ShardReply) Code(c *codec.Coder) {
+	r.SessionHeader.Code(c)
+	codec.Flags(c, &r.Reset, &r.IsCongested)
+	codec.Uint(c, &r.Received)
+	codec.Int(c, &r.CountedThrough)
+	codec.Duration(c, &r.FlushInterval)
+	codec.Duration(c, &r.ShedFor)
+	codec.Slice(c, &r.Updates)
+	codec.Slice(c, &r.Usage)
+}
+
+// Update is the committed state of the request with the given Handle.
+type Update struct {
+	Handle   uint64
+	State    State
+	Decision DecisionID // the ticket or the refusal
+	Window   Window
+	Class    Class
+	Model    ModelID
+	// Replayed is set when another attempt created the ticket. Only the answer to an Attempt sets it.
+	Replayed bool
+	// Stream is set when the ticket's request asked for a stream.
+	Stream bool
+	// FloorRemaining is the unused part of the contract's floor in Window, in the answer to an Attempt.
+	FloorRemaining uint32
+
+	// ShedFor, with StateRefused and CodeOverloaded, lets the gateway shed the
+	// tenant's requests for this model by itself for that long, if they cannot be
+	// in-floor: there is no contract, they exceed its size limits, or FloorFull is
+	// set and they arrive in Window under PlansVersion. In an admission, FloorFull
+	// holds under any version, and lets a congested gateway shed.
+	ShedFor      time.Duration
+	FloorFull    bool
+	PlansVersion uint64
+
+	// Worker is set with StateAssigned, and with StateClosed if a worker may cache the result.
+	Worker     WorkerID
+	Assignment Assignment // with StateAssigned
+	Outcome    Outcome    // with StateRefused (Cause only) and StateClosed
+}
+
+// Code implements codec.Codable.
+func (u *Update) Code(c *codec.Coder) {
+	codec.Uint(c, &u.Handle)
+	codec.Uint(c, &u.State)
+	codec.Uint(c, &u.Decision)
+	codec.Int(c, &u.Window)
+	codec.Uint(c, &u.Class)
+	codec.Uint(c, &u.Model)
+	codec.Flags(c, &u.Replayed, &u.Stream, &u.FloorFull)
+	codec.Uint(c, &u.FloorRemaining)
+	switch u.State {
+	case StateRefused:
+		codec.Uint(c, &u.Outcome.Cause)
+		codec.Duration(c, &u.ShedFor)
+		codec.Uint(c, &u.PlansVersion)
+	case StateAssigned:
+		codec.Uint(c, &u.Worker)
+		u.Assignment.Code(c)
+	case StateClosed:
+		codec.Uint(c, &u.Worker)
+		u.Outcome.Code(c)
+	default:
+	}
+}
+
+// UsageReply is one tenant's billed totals since the cluster was created.
+type UsageReply struct {
+	Handle uint64
+	Rows   []UsageRow
+}
+
+// Code implements codec.Codable.
+func (r *UsageReply) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Handle)
+	codec.Slice(c, &r.Rows)
+}
+
+// UsageRow is the usage of one model and class.
+type UsageRow struct {
+	Model ModelID
+	Class Class
+	Usage Usage
+}
+
+// Code implements codec.Codable.
+func (r *UsageRow) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Model)
+	codec.Uint(c, &r.Class)
+	r.Usage.Code(c)
+}

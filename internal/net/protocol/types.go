@@ -1,0 +1,203 @@
+// Package protocol defines the identifiers and messages that nodes exchange.
+//
+// A gateway holds a session with each shard leader (session.go) and sends
+// request bodies straight to workers (execution.go). Gateways and workers reach
+// leaders through any guard process (guard.go). The shard leader consults the
+// learner (learner.go).
+package protocol
+
+import (
+	"encoding/binary"
+	"strconv"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+)
+
+// Identifiers that the control group allocates, from 1, and never reuses.
+type (
+	// TenantID identifies a tenant.
+	TenantID uint32
+	// ModelID identifies a model.
+	ModelID uint16
+	// KeyID identifies an API key.
+	KeyID uint32
+	// WorkerID identifies one registration of a worker.
+	WorkerID uint32
+	// MemberID identifies a guard process; it is its Raft node ID in every group.
+	MemberID = uint64
+)
+
+// ShardID identifies a shard, from 0.
+type ShardID uint16
+
+// ControlGroup is the Raft group number of the control group.
+const ControlGroup uint32 = 0
+
+// Group returns the shard's Raft group number.
+func (s ShardID) Group() uint32 { return uint32(s) + 1 }
+
+// GetGroupName returns "control" or "shard-N", which also names the group's directory.
+func GetGroupName(group uint32) string {
+	if group == ControlGroup {
+		return "control"
+	}
+	return "shard-" + strconv.FormatUint(uint64(group-1), 10)
+}
+
+// Incarnation is a random, non-zero number that a process, or a worker that it
+// hosts, draws at each start.
+type Incarnation uint64
+
+// DecisionID numbers a shard's admissions and refusals, from 1. The ID of an
+// admission is its ticket.
+type DecisionID uint64
+
+// AppendText appends the public form of the ID, "SHARD-NUMBER".
+func (d DecisionID) AppendText(buffer []byte, shard ShardID) []byte {
+	buffer = append(strconv.AppendUint(buffer, uint64(shard), 10), '-')
+	return strconv.AppendUint(buffer, uint64(d), 10)
+}
+
+// AssignmentID numbers a shard's assignments of tickets to workers, from 1.
+type AssignmentID uint64
+
+// Time is cluster time in microseconds since the Unix epoch.
+type Time int64
+
+// Window is one whole second of cluster time, in Unix seconds.
+type Window int64
+
+// Window returns the window that contains t.
+func (t Time) Window() Window { return Window(t / 1e6) }
+
+// Add returns t+duration.
+func (t Time) Add(duration time.Duration) Time { return t + Time(duration/time.Microsecond) }
+
+// Sub returns t-earlier.
+func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t-earlier) * time.Microsecond }
+
+// UTC converts t to a time.Time.
+func (t Time) UTC() time.Time { return time.UnixMicro(int64(t)).UTC() }
+
+// Start returns the first instant of the window.
+func (w Window) Start() Time { return Time(w) * 1e6 }
+
+// Class is the service class of a ticket.
+type Class uint8
+
+// The service classes.
+const (
+	BestEffort Class = iota
+	Assured
+)
+
+// String returns the public name of the class.
+func (c Class) String() string {
+	if c == Assured {
+		return "assured"
+	}
+	return "best_effort"
+}
+
+// Code is the cause of a refusal or failure. The values are stored in the log.
+type Code uint8
+
+// The causes. CodeNone is an admission or a completion.
+const (
+	CodeNone Code = iota
+	CodeOverloaded
+	CodeCapacityShortfall
+	CodeRequestIDConflict
+	CodeRequestIDExpired
+	CodeGuardUnavailable
+	CodeCancelled
+	CodeWorkerLost
+	CodeWorkerError
+	CodeGatewayLost
+	CodePreempted
+	CodeTimeout
+)
+
+var codeNames = [...]string{"", "overloaded", "capacity_shortfall", "request_id_conflict", "request_id_expired",
+	"guard_unavailable", "cancelled", "worker_lost", "worker_error", "gateway_lost", "preempted", "timeout"}
+
+// String returns the public error code.
+func (c Code) String() string { return getName(codeNames[:], uint8(c)) }
+
+func getName(names []string, value uint8) string {
+	if int(value) < len(names) {
+		return names[value]
+	}
+	return "unknown_" + strconv.Itoa(int(value))
+}
+
+// MaxRequestIDBytes limits the length of a request ID.
+const MaxRequestIDBytes = 255
+
+// RequestKey stands for a tenant's request ID: the tenant ID, so that tenants
+// cannot collide, then a 96-bit hash of the request ID.
+type RequestKey [16]byte
+
+// NewRequestKey derives the key of a tenant's request ID.
+func NewRequestKey(tenant TenantID, requestID []byte) (key RequestKey) {
+	hash := xxh3.Hash128(requestID)
+	binary.BigEndian.PutUint32(key[:], uint32(tenant))
+	binary.BigEndian.PutUint64(key[4:], hash.Lo)
+	binary.BigEndian.PutUint32(key[12:], uint32(hash.Hi))
+	return key
+}
+
+// Tenant returns the tenant that owns the key.
+func (k RequestKey) Tenant() TenantID { return TenantID(binary.BigEndian.Uint32(k[:])) }
+
+// Outcome is the end of a ticket.
+type Outcome struct {
+	Cause Code // CodeNone for a completion
+	// NeverStarted is set only with proof that no worker started the request.
+	NeverStarted bool
+	// Billed is set for a completion, and for a cancellation after output was delivered.
+	Billed bool
+	// BackendStatus is a model server's own 4xx status, with CodeWorkerError; otherwise 0.
+	BackendStatus    uint16
+	PromptTokens     uint32
+	CompletionTokens uint32
+	// Durations on the worker: in its queue, from start to first token (streams only), from start to end.
+	WorkerQueue, FirstToken, Execution time.Duration
+}
+
+// FreesRequestID reports whether a retry with the same request ID is a new request.
+func (o *Outcome) FreesRequestID() bool { return o.NeverStarted && o.Cause != CodeCancelled }
+
+// Code implements codec.Codable.
+func (o *Outcome) Code(c *codec.Coder) {
+	codec.Uint(c, &o.Cause)
+	codec.Flags(c, &o.NeverStarted, &o.Billed)
+	codec.Uint(c, &o.BackendStatus)
+	codec.Uint(c, &o.PromptTokens)
+	codec.Uint(c, &o.CompletionTokens)
+	codec.Duration(c, &o.WorkerQueue)
+	codec.Duration(c, &o.FirstToken)
+	codec.Duration(c, &o.Execution)
+}
+
+// Usage is a sum of billed requests.
+type Usage struct{ Requests, PromptTokens, CompletionTokens uint64 }
+
+// Add bills outcome, if it is billable.
+func (u *Usage) Add(outcome *Outcome) {
+	if outcome.Billed {
+		u.Requests++
+		u.PromptTokens += uint64(outcome.PromptTokens)
+		u.CompletionTokens += uint64(outcome.CompletionTokens)
+	}
+}
+
+// Code implements codec.Codable.
+func (u *Usage) Code(c *codec.Coder) {
+	codec.Uint(c, &u.Requests)
+	codec.Uint(c, &u.PromptTokens)
+	codec.Uint(c, &u.CompletionTokens)
+}

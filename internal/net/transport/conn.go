@@ -1,0 +1,174 @@
+// Package transport carries frames between nodes over mutual TLS.
+//
+// A frame is a 4-byte little-endian payload length, a type byte and the payload.
+// Sending never blocks: output is buffered up to a limit, past which the
+// connection closes, and every protocol on top recovers from a lost connection.
+package transport
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/eventloop"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+const (
+	// MaxFrameBytes limits the payload of one frame.
+	MaxFrameBytes = 64 << 20
+	// MaxBacklogBytes limits the unsent output of one connection.
+	MaxBacklogBytes = 128 << 20
+
+	headerBytes = 5
+	// retainedBufferBytes is the largest buffer that a connection keeps for reuse.
+	retainedBufferBytes = 256 << 10
+)
+
+// Conn is a framed connection. One goroutine may Read; any may send.
+type Conn struct {
+	Peer            pki.Identity
+	PeerIncarnation protocol.Incarnation
+
+	tls    *tls.Conn
+	socket *socket
+	reader *bufio.Reader
+	// payload holds a frame that is larger than the buffered input; missingBytes of it are still to be read.
+	payload      []byte
+	frame        protocol.Frame
+	missingBytes int
+
+	flushMutex sync.Mutex // orders flushes; protects spare
+	spare      []byte
+
+	mutex     sync.Mutex // protects the fields below
+	encoder   codec.Coder
+	scheduled bool
+}
+
+// Read returns the next frame. The payload is valid until the next Read.
+func (c *Conn) Read() (protocol.Frame, []byte, error) {
+	// Every step can resume after eventloop.ErrWouldBlock.
+	if c.missingBytes == 0 {
+		header, err := c.reader.Peek(headerBytes)
+		if err != nil {
+			return 0, nil, err
+		}
+		length := int(binary.LittleEndian.Uint32(header))
+		if length > MaxFrameBytes {
+			return 0, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d", length, MaxFrameBytes)
+		}
+		c.frame = protocol.Frame(header[4])
+		_, _ = c.reader.Discard(headerBytes) // Peek has buffered these bytes.
+		if length <= c.reader.Buffered() {
+			payload, _ := c.reader.Peek(length)
+			_, _ = c.reader.Discard(length)
+			return c.frame, payload[:length:length], nil
+		}
+		c.payload, c.missingBytes = slices.Grow(c.payload[:0], length)[:length], length
+	}
+	payload := c.payload
+	count, err := io.ReadFull(c.reader, payload[len(payload)-c.missingBytes:])
+	if c.missingBytes -= count; c.missingBytes == 0 {
+		c.payload = retainBuffer(payload)
+	}
+	return c.frame, payload, err
+}
+
+// Serve passes each frame to handle on the event loop, until the connection or handle fails.
+// handle must not block or retain the payload. The connection's Endpoint must have a Loop.
+func (c *Conn) Serve(handle func(protocol.Frame, []byte) error) (err error) {
+	c.socket.Conn.(*eventloop.Socket).Serve(func() bool {
+		for {
+			frame, payload, readErr := c.Read()
+			if readErr == eventloop.ErrWouldBlock {
+				return false
+			} else if err = readErr; err == nil {
+				err = handle(frame, payload)
+			}
+			if err != nil {
+				return true
+			}
+		}
+	})
+	return cmp.Or(err, net.ErrClosed)
+}
+
+// SetUrgent is eventloop.Socket.SetUrgent. The connection's Endpoint must have a Loop.
+func (c *Conn) SetUrgent() { c.socket.Conn.(*eventloop.Socket).SetUrgent() }
+
+// Raw is an encoded payload, for relaying a frame.
+type Raw []byte
+
+// Code implements codec.Codable, for encoding only.
+func (r Raw) Code(c *codec.Coder) { codec.Array(c, r) }
+
+// Enqueue encodes a frame into the output buffer, for a later Flush or FlushSoon.
+func (c *Conn) Enqueue(frame protocol.Frame, message codec.Codable) {
+	c.mutex.Lock()
+	start := len(c.encoder.GetBuffer())
+	c.encoder = codec.NewEncoder(append(c.encoder.GetBuffer(), 0, 0, 0, 0, byte(frame)))
+	message.Code(&c.encoder)
+	buffer := c.encoder.GetBuffer()
+	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-headerBytes))
+	c.mutex.Unlock()
+}
+
+// Flush encrypts the enqueued frames and writes them with one non-blocking
+// system call on the caller's goroutine.
+func (c *Conn) Flush() {
+	c.flushMutex.Lock()
+	defer c.flushMutex.Unlock()
+	c.mutex.Lock()
+	output := c.encoder.GetBuffer()
+	c.encoder, c.scheduled = codec.NewEncoder(c.spare[:0]), false
+	c.mutex.Unlock()
+	c.spare = retainBuffer(output)
+	if len(output) == 0 {
+		return
+	}
+	c.socket.reserve(len(output))
+	if _, err := c.tls.Write(output); err != nil {
+		c.Close()
+		return
+	}
+	c.socket.flush()
+}
+
+// FlushSoon flushes on another goroutine, together with what is enqueued meanwhile.
+func (c *Conn) FlushSoon() {
+	c.mutex.Lock()
+	scheduled := c.scheduled
+	c.scheduled = true
+	c.mutex.Unlock()
+	if !scheduled {
+		go c.Flush()
+	}
+}
+
+// Send is Enqueue and FlushSoon.
+func (c *Conn) Send(frame protocol.Frame, message codec.Codable) {
+	c.Enqueue(frame, message)
+	c.FlushSoon()
+}
+
+// GetBacklog returns the count of flushed bytes that the kernel has not accepted.
+func (c *Conn) GetBacklog() int { return int(c.socket.backlog.Load()) }
+
+// Close closes the connection and drops unsent output. Read then returns an error.
+func (c *Conn) Close() { _ = c.socket.Close() }
+
+func retainBuffer(buffer []byte) []byte {
+	if cap(buffer) > retainedBufferBytes {
+		return nil
+	}
+	return buffer
+}

@@ -1,0 +1,166 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/eventloop"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+const (
+	protocolVersion  = 4
+	handshakeTimeout = 5 * time.Second
+	readBufferBytes  = 4096
+)
+
+// Endpoint is one process's identity on the transport.
+type Endpoint struct {
+	Credentials *pki.Credentials
+	Incarnation protocol.Incarnation
+	Logger      *slog.Logger
+	// Loop, unless nil, polls the connections instead of the runtime, which Conn.Serve requires.
+	Loop *eventloop.Loop
+}
+
+// NewIncarnation draws a random, non-zero incarnation.
+func NewIncarnation() protocol.Incarnation { return protocol.Incarnation(rand.Uint64() | 1) }
+
+// Dial opens a framed connection to a node with the given role. ctx bounds only the dial.
+func (e *Endpoint) Dial(ctx context.Context, address string, role pki.Role) (*Conn, error) {
+	conn, err := e.dial(ctx, address, role, 0)
+	if err == nil {
+		conn.startFraming()
+	}
+	return conn, err
+}
+
+// DialStream opens a blocking byte stream, with a non-zero label for the acceptor.
+func (e *Endpoint) DialStream(ctx context.Context, address string, role pki.Role, label uint32) (net.Conn, error) {
+	conn, err := e.dial(ctx, address, role, label)
+	if err != nil {
+		return nil, err
+	}
+	return conn.tls, nil
+}
+
+func (e *Endpoint) dial(ctx context.Context, address string, role pki.Role, label uint32) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn, _, err := e.handshake(ctx, raw, tls.Client, e.Credentials.GetClientConfig(role), label)
+	return conn, err
+}
+
+// Server accepts connections from nodes with the given roles.
+type Server struct {
+	Roles []pki.Role
+	// HandleConn serves one framed connection, which is closed when it returns.
+	HandleConn func(*Conn)
+	// Loops, if set, moves the framed connections of some roles to an event loop after their handshake.
+	Loops map[pki.Role]*eventloop.Loop
+	// HandleStream, if set, serves one DialStream connection in the same way.
+	HandleStream func(peer pki.Identity, label uint32, stream net.Conn)
+}
+
+// Serve accepts until ctx ends, then closes the listener and every accepted
+// connection and waits for the handlers.
+func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, server Server) {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	for {
+		raw, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			e.Logger.Warn("accept failed", "error", err)
+			time.Sleep(50 * time.Millisecond)
+			continue
+		}
+		handlers.Go(func() { e.serveConn(ctx, raw, server) })
+	}
+}
+
+func (e *Endpoint) serveConn(ctx context.Context, raw net.Conn, server Server) {
+	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	conn, label, err := e.handshake(handshakeContext, raw, tls.Server, e.Credentials.ServerConfig(server.Roles...), 0)
+	cancel()
+	if err == nil && label == 0 && server.Loops[conn.Peer.Role] != nil {
+		err = conn.socket.moveToLoop(server.Loops[conn.Peer.Role])
+	}
+	if err != nil {
+		e.Logger.Warn("handshake failed", "peer", raw.RemoteAddr().String(), "error", err)
+		return
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Close)()
+	if label == 0 {
+		conn.startFraming()
+		server.HandleConn(conn)
+	} else if server.HandleStream != nil {
+		server.HandleStream(conn.Peer, label, conn.tls)
+	}
+}
+
+// handshake runs TLS, then exchanges the version, the stream label and the incarnation.
+func (e *Endpoint) handshake(ctx context.Context, raw net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn,
+	config *tls.Config, label uint32) (*Conn, uint32, error) {
+	if e.Loop != nil {
+		adopted, err := e.Loop.Adopt(raw)
+		if err != nil {
+			return nil, 0, err
+		}
+		raw = adopted
+	}
+	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
+	config = config.Clone()
+	config.DynamicRecordSizingDisabled = true
+	socket, err := newSocket(raw)
+	conn := &Conn{socket: socket, tls: wrap(socket, config)}
+	hello := binary.LittleEndian.AppendUint32([]byte{protocolVersion}, label)
+	hello = binary.LittleEndian.AppendUint64(hello, uint64(e.Incarnation))
+	if err == nil {
+		err = conn.tls.Handshake()
+	}
+	if err == nil {
+		conn.Peer = pki.GetPeerIdentity(conn.tls.ConnectionState())
+		socket.peerName = conn.Peer.Name
+		socket.waitWhilePartitioned()
+		_, err = conn.tls.Write(hello)
+	}
+	if err == nil {
+		_, err = io.ReadFull(conn.tls, hello)
+	}
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err == nil && hello[0] != protocolVersion {
+		err = fmt.Errorf("peer speaks protocol version %d, expected %d", hello[0], protocolVersion)
+	}
+	if err != nil {
+		conn.Close()
+		return nil, 0, err
+	}
+	conn.PeerIncarnation = protocol.Incarnation(binary.LittleEndian.Uint64(hello[5:]))
+	return conn, binary.LittleEndian.Uint32(hello[1:]), nil
+}
+
+func (c *Conn) startFraming() {
+	c.socket.buffering = true
+	c.reader = bufio.NewReaderSize(c.tls, readBufferBytes)
+}

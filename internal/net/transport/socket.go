@@ -1,0 +1,112 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/floorguard/floorguard/internal/net/eventloop"
+)
+
+var errBacklogFull = errors.New("unsent output exceeds MaxBacklogBytes")
+
+// socket lies under TLS. Once buffering, Write only collects TLS records and
+// flush writes them without blocking, so a sender needs no goroutine handoff
+// and a slow peer cannot stall it.
+type socket struct {
+	net.Conn
+	raw       syscall.RawConn
+	buffering bool
+	peerName  string // empty until the TLS handshake has ended
+	writeOnce func(descriptor uintptr) bool
+	backlog   atomic.Int64
+	// isRetryScheduled is set while a read that a partition held back waits for its timer.
+	isRetryScheduled atomic.Bool
+
+	mutex    sync.Mutex // protects the fields below
+	pending  []byte
+	written  int
+	draining bool // a goroutine is in a blocking write
+}
+
+func newSocket(conn net.Conn) (*socket, error) {
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	s := &socket{Conn: conn, raw: raw}
+	s.writeOnce = func(descriptor uintptr) bool {
+		// An error leaves output pending; the blocking write in drain reports it.
+		s.written, _ = eventloop.WriteDescriptor(int(descriptor), s.pending)
+		return true
+	}
+	return s, err
+}
+
+// moveToLoop must not overlap any other call. After an error the socket is closed.
+func (s *socket) moveToLoop(loop *eventloop.Loop) error {
+	adopted, err := loop.Adopt(s.Conn)
+	if err == nil {
+		s.Conn = adopted
+		s.raw, err = adopted.SyscallConn()
+	}
+	return err
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	if !s.buffering {
+		return s.Conn.Write(data)
+	}
+	if s.backlog.Add(int64(len(data))) > MaxBacklogBytes {
+		return 0, errBacklogFull
+	}
+	s.mutex.Lock()
+	s.pending = append(s.pending, data...)
+	s.mutex.Unlock()
+	return len(data), nil
+}
+
+// reserve makes room for the TLS records of a large plaintext, which would otherwise grow pending many times.
+func (s *socket) reserve(plaintextBytes int) {
+	const recordOverheadDivisor = 64
+	if plaintextBytes > retainedBufferBytes/4 && plaintextBytes <= MaxBacklogBytes {
+		s.mutex.Lock()
+		s.pending = slices.Grow(s.pending, plaintextBytes+plaintextBytes/recordOverheadDivisor)
+		s.mutex.Unlock()
+	}
+}
+
+func (s *socket) flush() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.draining {
+		return
+	}
+	s.written = 0
+	_ = s.raw.Write(s.writeOnce)
+	written := max(s.written, 0)
+	s.backlog.Add(-int64(written))
+	if written == len(s.pending) {
+		s.pending = retainBuffer(s.pending[:0])
+		return
+	}
+	s.pending, s.draining = s.pending[written:], true
+	go s.drain()
+}
+
+func (s *socket) drain() {
+	for {
+		s.mutex.Lock()
+		output := s.pending
+		s.pending, s.draining = nil, len(output) > 0
+		s.mutex.Unlock()
+		if len(output) == 0 {
+			return
+		}
+		if _, err := s.Conn.Write(output); err != nil {
+			_ = s.Close()
+			return
+		}
+		s.backlog.Add(-int64(len(output)))
+	}
+}

@@ -1,0 +1,136 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+)
+
+// controlChange is one entry of the control log.
+type controlChange struct {
+	index uint64
+	*catalog.Change
+}
+
+// controlHistory is the control log without its lease renewals.
+type controlHistory struct {
+	segments []Segment
+	catalog  *catalog.Catalog // after all segments
+	changes  []controlChange
+	// planChanges are the changes that replace the plans.
+	planChanges []controlChange
+	workerNames map[protocol.WorkerID]string // lost workers included
+	// firstTime and lastTime are the lowest non-zero and the highest time of its entries.
+	firstTime, lastTime protocol.Time
+}
+
+func newControlHistory() *controlHistory {
+	return &controlHistory{catalog: &catalog.Catalog{}, workerNames: map[protocol.WorkerID]string{}}
+}
+
+func (h *controlHistory) getLastIndex() uint64 {
+	if len(h.segments) == 0 {
+		return 0
+	}
+	return h.segments[len(h.segments)-1].LastIndex
+}
+
+// extend applies the entries of segments that are not yet applied.
+func (h *controlHistory) extend(ctx context.Context, segments []Segment) error {
+	if len(segments) == 0 || segments[0].FirstIndex > 1 {
+		return errors.New("the start of the control log is missing")
+	}
+	applied := h.getLastIndex()
+	unread := slices.DeleteFunc(slices.Clone(segments), func(segment Segment) bool { return segment.LastIndex <= applied })
+	for changes, err := range mapOrdered(ctx, iterateSlice(unread), getParallelism(), func(segment Segment) ([]controlChange, error) {
+		entries, err := segment.Read(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return decodeChanges(entries, applied)
+	}) {
+		if err != nil {
+			return fmt.Errorf("control: %w", err)
+		}
+		for _, change := range changes {
+			h.firstTime, h.lastTime = cmp.Or(h.firstTime, change.Time), max(h.lastTime, change.Time)
+			h.catalog, h.changes = h.catalog.Apply(change.Change), append(h.changes, change)
+			if change.PlansVersion != 0 {
+				h.planChanges = append(h.planChanges, change)
+			}
+			for _, worker := range change.Workers {
+				h.workerNames[worker.ID] = worker.Name
+			}
+		}
+	}
+	if len(h.changes) > 0 && h.changes[0].Time == 0 { // The first entry is equal on all replicas, so it has no time.
+		h.changes[0].Time = h.firstTime
+	}
+	if len(unread) > 0 {
+		h.segments = segments
+	}
+	return nil
+}
+
+// decodeChanges returns the changes above index applied that modify an entity, and the last one.
+func decodeChanges(entries []wal.Entry, applied uint64) ([]controlChange, error) {
+	var changes []controlChange
+	change := new(catalog.Change)
+	for position, entry := range entries {
+		if entry.Index <= applied {
+			continue
+		}
+		if err := codec.Decode(entry.Data, change); err != nil {
+			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
+		}
+		if position == len(entries)-1 || change.PlansVersion != 0 || len(change.Settings)+len(change.Members)+len(change.Shards)+len(change.Tenants)+
+			len(change.Models)+len(change.Keys)+len(change.Workers)+len(change.RemovedWorkers) > 0 {
+			changes, change = append(changes, controlChange{entry.Index, change}), new(catalog.Change)
+		}
+	}
+	return changes, nil
+}
+
+// findContract returns the contract in force in window, with the lowest reservation
+// that it had during the window.
+func (h *controlHistory) findContract(tenant protocol.TenantID, model protocol.ModelID, window protocol.Window) (result catalog.Contract, found bool) {
+	end := sort.Search(len(h.planChanges), func(index int) bool { return h.planChanges[index].Time.Window() > window })
+	for _, change := range slices.Backward(h.planChanges[:end]) {
+		contract := change.Plans.At(window).FindContract(tenant, model)
+		if contract == nil {
+			break
+		}
+		if !found {
+			result, found = *contract, true
+		}
+		if result.ReservedRPS = min(result.ReservedRPS, contract.ReservedRPS); change.Time.Window() < window {
+			break
+		}
+	}
+	return result, found
+}
+
+func (h *controlHistory) getTenantName(id protocol.TenantID) string {
+	if tenant := h.catalog.GetTenant(id); tenant != nil {
+		return tenant.Name
+	}
+	return formatUnknownName(uint32(id))
+}
+
+func (h *controlHistory) getModelName(id protocol.ModelID) string {
+	if model := h.catalog.GetModel(id); model != nil {
+		return model.Name
+	}
+	return formatUnknownName(uint32(id))
+}
+
+// formatUnknownName stands for an ID that the control log does not have, such as one that a learner invented.
+func formatUnknownName(id uint32) string { return fmt.Sprintf("#%d", id) }

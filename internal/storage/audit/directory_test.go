@@ -1,0 +1,108 @@
+package audit_test
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/audit"
+	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+	"github.com/floorguard/floorguard/internal/trusted/record"
+)
+
+func TestArchiveAndPruneKeepTheHistory(t *testing.T) {
+	data, archive := t.TempDir(), filepath.Join(t.TempDir(), "archive")
+	newLoadedHistory(t).Write(t, data, segmentBytes)
+	expected := exportLines(t, openDirectories(t, data), audit.Query{})
+
+	_, err := audit.Prune(t.Context(), data, archive)
+	require.Error(t, err)
+	copiedCount, err := audit.Archive(t.Context(), data, archive)
+	require.NoError(t, err)
+	removedCount, err := audit.Prune(t.Context(), data, archive)
+	require.NoError(t, err)
+	require.Greater(t, copiedCount, 10)
+	require.Equal(t, copiedCount, removedCount)
+
+	require.Equal(t, expected, exportLines(t, openDirectories(t, archive, data), audit.Query{}))
+	early := audit.Query{To: getTime(10).UTC()}
+	archived := exportLines(t, openDirectories(t, archive), early)
+	require.Equal(t, expected[:len(archived)], archived)
+	require.Greater(t, len(archived), len(expected)/3)
+
+	pruned := openDirectories(t, data)
+	_, err = pruned.ComputeUsage(t.Context(), early)
+	require.ErrorContains(t, err, "pass its --archive")
+	_, err = pruned.Replay(t.Context())
+	require.ErrorContains(t, err, "pass its --archive")
+}
+
+func TestExportFailsIfATicketsAdmissionWasPruned(t *testing.T) {
+	history, data, archive := audittest.NewHistory(1, 1, 1), t.TempDir(), t.TempDir()
+	history.Shards[0].AppendEntry(getTime(10), gatewayRecord, newDecision(1, 1, protocol.BestEffort, "a", getTime(10)), newAssign(1))
+	history.Shards[0].AppendEntry(getTime(11), &record.LearnerMode{Reason: string(make([]byte, segmentBytes))})
+	history.Shards[0].AppendEntry(getTime(12), &record.LearnerMode{})
+	history.Shards[0].AppendEntry(getTime(30), newCompletion(1))
+	history.Write(t, data, segmentBytes)
+	_, err := audit.Archive(t.Context(), data, archive)
+	require.NoError(t, err)
+	_, err = audit.Prune(t.Context(), data, archive)
+	require.NoError(t, err)
+
+	for _, query := range []audit.Query{{From: getTime(20).UTC()}, {From: getTime(20).UTC(), RequestID: "a"}} {
+		require.ErrorContains(t, openDirectories(t, data).Export(t.Context(), query, io.Discard), "ticket 0-1: pass its --archive")
+		require.Len(t, exportLines(t, openDirectories(t, archive, data), query), 1)
+	}
+}
+
+func TestUsagePastTheEndOfAnArchiveIsNotFinal(t *testing.T) {
+	history, data, archive := audittest.NewHistory(1, 1, 1), t.TempDir(), t.TempDir()
+	history.Shards[0].AppendEntry(getTime(20), &record.LearnerMode{Reason: string(make([]byte, segmentBytes))})
+	history.Shards[0].AppendEntry(getTime(30), gatewayRecord, newDecision(1, 1, protocol.BestEffort, "a", getTime(30)), newAssign(1), newCompletion(1))
+	history.Write(t, data, segmentBytes)
+	_, err := audit.Archive(t.Context(), data, archive)
+	require.NoError(t, err)
+	isFinal := func(toSeconds float64, directories ...string) bool {
+		usage, err := openDirectories(t, directories...).ComputeUsage(t.Context(), audit.Query{To: getTime(toSeconds).UTC()})
+		require.NoError(t, err)
+		return usage.Final
+	}
+	require.True(t, isFinal(10, archive))
+	require.False(t, isFinal(40, archive))
+	require.True(t, isFinal(40, archive, data))
+}
+
+func TestDamageIsNeverAShortResult(t *testing.T) {
+	data := t.TempDir()
+	newLoadedHistory(t).Write(t, data, segmentBytes)
+	results, err := audit.Verify(t.Context(), audit.Directories{data})
+	require.NoError(t, err)
+	require.NoError(t, results.Err())
+	require.Len(t, results, 3)
+
+	reader, err := wal.OpenReader(filepath.Join(data, "shard-1"))
+	require.NoError(t, err)
+	path := reader.Segments[3].Path
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	content[len(content)/2] ^= 1
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	require.ErrorIs(t, openDirectories(t, data).Export(t.Context(), audit.Query{}, io.Discard), wal.ErrCorrupt)
+	for range 2 { // altered, then missing
+		results, err = audit.Verify(t.Context(), audit.Directories{data})
+		require.NoError(t, err)
+		require.ErrorContains(t, results.Err(), "shard-1 at")
+		require.NoError(t, os.RemoveAll(path))
+	}
+
+	require.NoError(t, os.RemoveAll(filepath.Join(data, "shard-1")))
+	_, err = openDirectories(t, data).ComputeUsage(t.Context(), audit.Query{})
+	require.ErrorContains(t, err, "no directory holds shard-1")
+	_, err = audit.Open(t.Context(), audit.Directories{t.TempDir()})
+	require.ErrorContains(t, err, "is not a guard's data directory")
+}

@@ -1,0 +1,107 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/requestid"
+	"github.com/floorguard/floorguard/internal/storage/requestid/archive"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
+)
+
+// evictedTable is a generation of request IDs; number 0 marks one that is only checked.
+type evictedTable struct {
+	number       uint64
+	table        *requestid.Table
+	pruneThrough protocol.Window
+}
+
+// duplicateCheck finds a request ID that was admitted again after it left the ledger's
+// memory, which the ledger itself cannot see.
+type duplicateCheck struct {
+	*replayer
+	shard  protocol.ShardID
+	tables chan evictedTable
+	done   chan error
+}
+
+func startDuplicateCheck(shared *replayer, shard protocol.ShardID) *duplicateCheck {
+	check := &duplicateCheck{replayer: shared, shard: shard, tables: make(chan evictedTable, 2), done: make(chan error, 1)}
+	go func() {
+		err := check.run()
+		for range check.tables { //nolint:revive // After an error, senders must not block.
+		}
+		check.done <- err
+	}()
+	return check
+}
+
+func (c *duplicateCheck) addGeneration(number uint64, table *requestid.Table, pruneThrough protocol.Window) {
+	c.tables <- evictedTable{number, table, pruneThrough}
+}
+
+// finish checks the tickets that were never evicted, and waits for the result.
+func (c *duplicateCheck) finish(final *ledger.Ledger) error {
+	if final.Generation > 0 {
+		remaining := final.ClosedTickets().Clone(new(requestid.CloneBuffer))
+		for _, ticket := range final.GetTickets() {
+			if ticket.ID != 0 {
+				remaining.Put(&requestid.Entry{Key: ticket.Key, Ticket: ticket.ID, Window: ticket.Arrival.Window(), EmbeddedWindow: ticket.EmbeddedWindow})
+			}
+		}
+		c.tables <- evictedTable{table: remaining}
+	}
+	close(c.tables)
+	if err := <-c.done; err != nil {
+		return fmt.Errorf("check the request IDs of %s: %w", protocol.GetGroupName(c.shard.Group()), err)
+	}
+	return nil
+}
+
+func (c *duplicateCheck) run() (err error) {
+	directory, err := os.MkdirTemp("", "floorguard-replay-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	seen, err := archive.Open(directory, slog.Default())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, seen.Close()) }()
+	// A leader may forget an ID at the retention, before it logs the watermark.
+	retention := protocol.Window(c.log.control.getShortestRetention().Seconds()) - decisionDelay.Window()
+	for evicted := range c.tables {
+		tickets := evicted.table.CopyEntries()
+		keys, embedded, earlier := make([]protocol.RequestKey, len(tickets)), make([]protocol.Window, len(tickets)), make([]requestid.Entry, len(tickets))
+		for index := range tickets {
+			keys[index], embedded[index] = tickets[index].Key, tickets[index].EmbeddedWindow
+		}
+		if _, err := seen.Lookup(keys, embedded, earlier); err != nil {
+			return err
+		}
+		for index := range earlier {
+			if first := &earlier[index]; first.IsTaken() && first.Window+retention > tickets[index].Window {
+				c.reportViolation(c.shard.Group(), "ticket %s has the request ID of ticket %s",
+					tickets[index].Ticket.AppendText(nil, c.shard), first.Ticket.AppendText(nil, c.shard))
+			}
+		}
+		seen.Add(evicted.number, evicted.table, evicted.pruneThrough)
+	}
+	return nil
+}
+
+func (h *controlHistory) getShortestRetention() time.Duration {
+	shortest := catalog.DefaultSettings.RequestIDRetention
+	for _, change := range h.changes {
+		for _, settings := range change.Settings {
+			shortest = min(shortest, settings.RequestIDRetention)
+		}
+	}
+	return shortest
+}

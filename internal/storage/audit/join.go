@@ -1,0 +1,160 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+	"github.com/floorguard/floorguard/internal/trusted/record"
+)
+
+// openTickets maps tickets to their requests. Tickets are consecutive and mostly
+// short-lived, so an array indexed by the ID's low bits holds nearly all of them.
+type openTickets struct {
+	recent [1 << 16]openTicket
+	older  map[protocol.DecisionID]request
+}
+
+type openTicket struct {
+	id protocol.DecisionID // 0 in a free slot
+	request
+}
+
+func (t *openTickets) put(id protocol.DecisionID, value *request) {
+	slot := &t.recent[uint16(id)]
+	if slot.id != 0 && slot.id != id {
+		t.older[slot.id] = slot.request
+	}
+	slot.id, slot.request = id, *value
+}
+
+// take removes a ticket and copies its request, and reports whether it was open.
+func (t *openTickets) take(id protocol.DecisionID, value *request) (found bool) {
+	if slot := &t.recent[uint16(id)]; slot.id == id {
+		slot.id, *value = 0, slot.request
+		return true
+	}
+	if *value, found = t.older[id]; found {
+		delete(t.older, id)
+	}
+	return found
+}
+
+// ticketJoin holds one shard's open tickets.
+type ticketJoin struct {
+	open *openTickets
+	// Decisions above readAbove have been read. An export that meets an earlier ticket
+	// reads backwards, through unread and then segments, until it has that decision.
+	readAbove protocol.DecisionID
+	nextIndex uint64 // the earliest entry read
+	unread    []wal.Entry
+	segments  []Segment
+	// earlier holds what reading backwards has learned of tickets whose decisions are unread.
+	earlier map[protocol.DecisionID]earlierTicket
+}
+
+type earlierTicket struct {
+	worker protocol.WorkerID
+	closed bool
+}
+
+func (s *scan) joinChunk(ctx context.Context, target *chunk, joins []*ticketJoin) error {
+	for position := range target.entries {
+		if first := &target.entries[position]; first.group != protocol.ControlGroup && joins[first.group] == nil {
+			segments := s.log.shards[first.group-1]
+			joins[first.group] = &ticketJoin{open: &openTickets{older: map[protocol.DecisionID]request{}}, earlier: map[protocol.DecisionID]earlierTicket{},
+				readAbove: first.header.LastDecision, nextIndex: first.index, segments: segments[:findSegment(segments, first.index)+1]}
+		}
+	}
+	for position := range target.events {
+		next := &target.events[position]
+		group := target.entries[next.entry].group
+		switch join := joins[group]; next.kind {
+		case eventAdmit:
+			join.open.put(next.id, &next.request)
+		case eventAssign, eventUnassign, eventAttach, eventOutcome:
+			if s.forExport && next.id <= join.readAbove {
+				if err := s.readBackwards(ctx, join, group, next.id); err != nil {
+					return err
+				}
+			}
+			join.joinEvent(next)
+		default:
+		}
+	}
+	return nil
+}
+
+func (j *ticketJoin) joinEvent(next *event) {
+	assigned := next.worker
+	if !j.open.take(next.id, &next.request) {
+		next.kind = eventDropped
+		return
+	}
+	if next.kind == eventAssign {
+		next.worker = assigned
+	}
+	if next.kind != eventOutcome {
+		remaining := next.request
+		if next.kind == eventUnassign {
+			remaining.worker = 0
+		}
+		j.open.put(next.id, &remaining)
+	}
+}
+
+// readBackwards adds the tickets from id upwards that were open when the scan began.
+// It fails if the decision of id was pruned.
+func (s *scan) readBackwards(ctx context.Context, join *ticketJoin, group uint32, id protocol.DecisionID) (err error) {
+	var decoder record.Decoder
+	var events []event
+	for id <= join.readAbove {
+		if len(join.unread)+len(join.segments) == 0 {
+			return fmt.Errorf("%s was pruned before index %d, after the admission of ticket %s: pass its --archive",
+				protocol.GetGroupName(group), join.nextIndex, id.AppendText(nil, protocol.ShardID(group-1)))
+		}
+		if len(join.unread) == 0 {
+			last := len(join.segments) - 1
+			if join.unread, err = join.segments[last].Read(ctx); err != nil {
+				return err
+			}
+			join.segments = join.segments[:last]
+			continue
+		}
+		last := len(join.unread) - 1
+		source, err := newShardEntry(&decoder, group, join.unread[last])
+		if err != nil {
+			return err
+		}
+		if join.unread = join.unread[:last]; source.index >= join.nextIndex {
+			continue
+		}
+		if events, err = s.appendEvents(events[:0], &decoder, &source, 0); err != nil {
+			return err
+		}
+		for _, previous := range slices.Backward(events) {
+			join.addEarlier(&previous)
+		}
+		join.readAbove, join.nextIndex = source.header.LastDecision, source.index
+	}
+	return nil
+}
+
+// addEarlier takes events in reverse order, so the first one of a ticket gives its state.
+func (j *ticketJoin) addEarlier(previous *event) {
+	state, known := j.earlier[previous.id]
+	switch previous.kind {
+	case eventAdmit:
+		if delete(j.earlier, previous.id); !state.closed {
+			previous.worker = state.worker
+			j.open.put(previous.id, &previous.request)
+		}
+	case eventAssign, eventUnassign, eventOutcome:
+		if !known {
+			j.earlier[previous.id] = earlierTicket{previous.worker, previous.kind == eventOutcome}
+		}
+	default:
+	}
+}

@@ -1,0 +1,270 @@
+// Package audit reads the logs of the control group and of all shards as one
+// history: it exports records, computes bills and contract reports, and replays
+// the ledger. The same code reads a data directory, an archive or a cluster.
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+	"github.com/floorguard/floorguard/internal/trusted/record"
+)
+
+// Segment is a range of one group's committed entries. Its functions are safe for concurrent use.
+type Segment struct {
+	FirstIndex, LastIndex uint64
+	// IsSealed is set by a directory for a sealed segment. A history that ends with one, as an archive does, continues elsewhere.
+	IsSealed bool
+	// UncommittedCount is the count of later entries that the disk holds without knowing them to be committed.
+	UncommittedCount uint64
+	// Read returns the application entries, with verified checksums and hash chain.
+	Read func(context.Context) ([]wal.Entry, error)
+	// ReadFirst returns at most the first application entry, cheaply.
+	ReadFirst func(context.Context) ([]wal.Entry, error)
+}
+
+// Source is a place that holds logs.
+type Source interface {
+	// ListSegments returns the contiguous segments of a group, in log order, or none
+	// if the source does not have the group.
+	ListSegments(ctx context.Context, group uint32) ([]Segment, error)
+	// Verify checks all that the source stores of a group, and returns one result for each copy.
+	Verify(ctx context.Context, group uint32) ([]Verification, error)
+}
+
+// Log is a fixed prefix of every group's history.
+type Log struct {
+	// Progress, if set, receives the count of segments read so far and the count expected.
+	Progress func(readCount, totalCount int)
+
+	control *controlHistory
+	shards  [][]Segment // by shard ID; nil for a shard that no source has
+}
+
+// Open lists the history that sources hold. Earlier sources are preferred, and
+// later ones continue them: list archives before a cluster.
+func Open(ctx context.Context, sources ...Source) (*Log, error) {
+	log := &Log{control: newControlHistory()}
+	// The control log is read again after the shards, so that it names all that they refer to.
+	for isCurrent := false; !isCurrent; {
+		segments, err := listSegments(ctx, sources, protocol.ControlGroup)
+		if err != nil {
+			return nil, err
+		}
+		if err := log.control.extend(ctx, segments); err != nil {
+			return nil, err
+		}
+		isCurrent = true
+		for _, shard := range log.control.catalog.Shards[len(log.shards):] {
+			segments := []Segment{}
+			if len(shard.Pending) == 0 {
+				if segments, err = listSegments(ctx, sources, shard.ID.Group()); err != nil {
+					return nil, err
+				}
+			}
+			log.shards, isCurrent = append(log.shards, segments), false
+		}
+	}
+	return log, nil
+}
+
+func listSegments(ctx context.Context, sources []Source, group uint32) (merged []Segment, err error) {
+	for _, source := range sources {
+		segments, err := source.ListSegments(ctx, group)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", protocol.GetGroupName(group), err)
+		}
+		if group == protocol.ControlGroup {
+			if err := checkSameCluster(ctx, merged, segments); err != nil {
+				return nil, err
+			}
+		}
+		if merged, err = appendSegments(merged, segments); err != nil {
+			return nil, fmt.Errorf("%s: %w", protocol.GetGroupName(group), err)
+		}
+	}
+	return merged, nil
+}
+
+// checkSameCluster compares the first entries of two control logs, which hold the hash of a random token.
+func checkSameCluster(ctx context.Context, a, b []Segment) error {
+	if len(a) == 0 || len(b) == 0 {
+		return nil
+	}
+	first, firstError := a[0].ReadFirst(ctx)
+	second, secondError := b[0].ReadFirst(ctx)
+	if err := errors.Join(firstError, secondError); err != nil {
+		return err
+	}
+	if !slices.EqualFunc(first, second, func(x, y wal.Entry) bool { return bytes.Equal(x.Data, y.Data) }) {
+		return errors.New("the archive is of another cluster")
+	}
+	return nil
+}
+
+// CountUncommitted returns the count of shard entries that were left out because the disks
+// do not know them to be committed. After a crash, some of them may have been acknowledged.
+func (l *Log) CountUncommitted() (count uint64) {
+	for _, segments := range l.shards {
+		if len(segments) > 0 {
+			count += segments[len(segments)-1].UncommittedCount
+		}
+	}
+	return count
+}
+
+// appendSegments returns earlier, extended in both directions by later.
+func appendSegments(earlier, later []Segment) ([]Segment, error) {
+	if len(earlier) == 0 || len(later) == 0 {
+		return append(earlier, later...), nil
+	}
+	if later[0].FirstIndex < earlier[0].FirstIndex {
+		earlier, later = later, earlier
+	}
+	for _, segment := range later {
+		last := &earlier[len(earlier)-1]
+		switch {
+		case segment.LastIndex <= last.LastIndex:
+			last.IsSealed = last.IsSealed && (segment.IsSealed || segment.LastIndex < last.LastIndex)
+		case segment.FirstIndex == last.FirstIndex: // last was unsealed
+			*last = segment
+		case segment.FirstIndex == last.LastIndex+1:
+			earlier = append(earlier, segment)
+		default:
+			return nil, fmt.Errorf("the history ends at index %d and continues at index %d", last.LastIndex, segment.FirstIndex)
+		}
+	}
+	return earlier, nil
+}
+
+// Query selects records. The zero value selects all.
+type Query struct {
+	// From and To are a half-open range; a zero value is no bound.
+	From, To      time.Time
+	Tenant, Model string
+	// RequestID and After, the cursor of the last record that the caller has, apply to Export.
+	RequestID, After string
+	// Interval is the length of a Report's rows, in whole seconds; the default is one window.
+	Interval time.Duration
+}
+
+// The bounds of an open range. Arithmetic near them does not overflow.
+const (
+	minTime protocol.Time = math.MinInt64 / 2
+	maxTime protocol.Time = math.MaxInt64 / 2
+)
+
+// filter is a Query with resolved names. A zero ID or empty requestID selects all.
+type filter struct {
+	from, to  protocol.Time
+	tenant    protocol.TenantID
+	model     protocol.ModelID
+	requestID string
+}
+
+func (l *Log) resolveQuery(query Query) (filter, error) {
+	result := filter{from: minTime, to: maxTime, requestID: query.RequestID}
+	if !query.From.IsZero() {
+		result.from = protocol.Time(query.From.UnixMicro())
+	}
+	if !query.To.IsZero() {
+		result.to = protocol.Time(query.To.UnixMicro())
+	}
+	if result.from > result.to {
+		return result, fmt.Errorf("--from %s is after --to %s", formatTime(result.from), formatTime(result.to))
+	}
+	if query.Tenant != "" {
+		tenant := l.control.catalog.FindTenant(query.Tenant)
+		if tenant == nil {
+			return result, fmt.Errorf("tenant %q does not exist", query.Tenant)
+		}
+		result.tenant = tenant.ID
+	}
+	if query.Model != "" {
+		model := l.control.catalog.FindModel(query.Model)
+		if model == nil {
+			return result, fmt.Errorf("model %q does not exist", query.Model)
+		}
+		result.model = model.ID
+	}
+	return result, nil
+}
+
+func (f *filter) matches(tenant protocol.TenantID, model protocol.ModelID) bool {
+	return (f.tenant == 0 || f.tenant == tenant) && (f.model == 0 || f.model == model)
+}
+
+func (f *filter) containsWindow(window protocol.Window) bool {
+	return window.Start() >= f.from && window.Start() < f.to
+}
+
+// selectShards returns the shards that can hold records of tenant, or all for tenant 0.
+func (l *Log) selectShards(tenant protocol.TenantID) ([]protocol.ShardID, error) {
+	var selected []protocol.ShardID
+	for index, segments := range l.shards {
+		shard := protocol.ShardID(index)
+		if tenant != 0 && l.control.catalog.GetTenant(tenant).Shard != shard {
+			continue
+		}
+		if segments == nil {
+			return nil, fmt.Errorf("no directory holds %s: add the --data-dir of a guard that hosts it", protocol.GetGroupName(shard.Group()))
+		}
+		selected = append(selected, shard)
+	}
+	return selected, nil
+}
+
+// readStartTime returns the time of the first entry of segments, or maxTime if they have none.
+func readStartTime(ctx context.Context, segments []Segment) (protocol.Time, error) {
+	for _, segment := range segments {
+		entries, err := segment.ReadFirst(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if len(entries) > 0 {
+			header, err := new(record.Decoder).Begin(entries[0].Data)
+			return header.Time, err
+		}
+	}
+	return maxTime, nil
+}
+
+// seekTime returns the position of the first segment that can hold an entry at or after start.
+func seekTime(ctx context.Context, segments []Segment, start protocol.Time) (position int, err error) {
+	position = sort.Search(len(segments), func(index int) bool {
+		if err != nil || start <= minTime {
+			return true
+		}
+		var first protocol.Time
+		first, err = readStartTime(ctx, segments[index:])
+		return first >= start
+	})
+	return max(position-1, 0), err
+}
+
+// checkNotPruned fails if a shard's entries at or after start may have been pruned.
+func (l *Log) checkNotPruned(ctx context.Context, shard protocol.ShardID, start protocol.Time) error {
+	segments := l.shards[shard]
+	if len(segments) == 0 || segments[0].FirstIndex <= 1 {
+		return nil
+	}
+	first, err := readStartTime(ctx, segments)
+	if err != nil || first < start {
+		return err
+	}
+	hint := ""
+	if first < maxTime {
+		hint = ", or a --from of " + formatTime((first.Add(protocol.MaxAttemptLead).Window() + 1).Start()) + " or later"
+	}
+	return fmt.Errorf("%s was pruned before index %d: pass its --archive%s", protocol.GetGroupName(shard.Group()), segments[0].FirstIndex, hint)
+}
+
+func formatTime(instant protocol.Time) string { return instant.UTC().Format(time.RFC3339Nano) }

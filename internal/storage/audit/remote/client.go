@@ -1,0 +1,302 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/base/wait"
+	"github.com/floorguard/floorguard/internal/cli/clusterfile"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/audit"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+)
+
+const (
+	defaultLeaderTimeout = 10 * time.Second
+	probeTimeout         = 2 * time.Second
+	// connectTimeout ends a dial or a handshake, which outlives the request that started it.
+	connectTimeout = 5 * time.Second
+	// followerWait is how long a probe waits for other guards after the leader's answer.
+	followerWait = 50 * time.Millisecond
+	readTimeout  = time.Minute
+	maxBodyBytes = 1 << 30
+)
+
+// errPermanent marks a refusal, such as of the token, that no retry can change.
+var errPermanent = errors.New("request refused")
+
+// Config tells how to reach a cluster.
+type Config struct {
+	// URLs are the admin URLs of one or more guards.
+	URLs   []string
+	Client *http.Client
+	Token  string
+	// LeaderTimeout bounds the wait for a group to have a leader. The default is 10 s.
+	LeaderTimeout time.Duration
+}
+
+// NewConfig returns the configuration for the cluster of a cluster file.
+func NewConfig(file *clusterfile.File) (Config, error) {
+	tlsConfig, err := pki.LoadAnonymousClientConfig(file.CAFile, pki.RoleGuard)
+	if err != nil {
+		return Config{}, err
+	}
+	config := Config{Token: file.AdminToken, Client: &http.Client{
+		Transport: &http.Transport{DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout,
+			TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: 16, IdleConnTimeout: 10 * time.Second}}}
+	for _, node := range file.ListNodes(pki.RoleGuard) {
+		config.URLs = append(config.URLs, node.AdminURL)
+	}
+	return config, nil
+}
+
+// Open returns the cluster's history, with every record that was acknowledged before the call.
+func Open(ctx context.Context, config Config) (*audit.Log, error) {
+	return audit.Open(ctx, NewSource(config))
+}
+
+// Source is an audit.Source of a running cluster.
+type Source struct{ config Config }
+
+// NewSource returns a Source. It makes no request.
+func NewSource(config Config) *Source { return &Source{config} }
+
+func (s *Source) get(ctx context.Context, guardURL string, group uint32, resource string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s%s%d/%s", strings.TrimSuffix(guardURL, "/"), pathPrefix, group, resource), nil)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errPermanent, err)
+	}
+	request.Header.Set("Authorization", "Bearer "+s.config.Token)
+	response, err := s.config.Client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusOK {
+		message, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // The status is the error.
+		err := fmt.Errorf("%s: %s: %s", guardURL, response.Status, strings.TrimSpace(string(message)))
+		if response.StatusCode < http.StatusInternalServerError {
+			err = fmt.Errorf("%w: %w", errPermanent, err)
+		}
+		return nil, err
+	}
+	if response.ContentLength < 0 || response.ContentLength > maxBodyBytes {
+		return nil, fmt.Errorf("%s: Content-Length %d is not between 0 and %d", guardURL, response.ContentLength, maxBodyBytes)
+	}
+	body := make([]byte, response.ContentLength)
+	if _, err := io.ReadFull(response.Body, body); err != nil {
+		return nil, fmt.Errorf("%s: truncated response: %w", guardURL, err)
+	}
+	return body, nil
+}
+
+func (s *Source) getJSON(ctx context.Context, guardURL string, group uint32, resource string, result any) error {
+	body, err := s.get(ctx, guardURL, group, resource)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, result)
+}
+
+// probe is one guard's answer about a group.
+type probe struct {
+	url string
+	readIndexResponse
+	err error
+}
+
+// getRank orders replicas for reading: followers, so as to spare the leader, then the leader, then the silent.
+func (p probe) getRank() int {
+	switch {
+	case p.err != nil:
+		return 2
+	case p.Index != 0:
+		return 1
+	default:
+		return 0
+	}
+}
+
+// probeGuards asks the configured guards. Those may have been replaced, or be only some of the members, so it also asks the
+// members that they name, and keeps the better set of answers. It omits the guards that do not host the group. With isQuick
+// it returns soon after the leader's answer.
+func (s *Source) probeGuards(ctx context.Context, group uint32, isQuick bool) []probe {
+	probes := s.probeURLs(ctx, s.config.URLs, group, isQuick)
+	var members []string
+	for _, result := range probes {
+		for _, address := range result.AdminAddresses {
+			if !slices.Contains(members, "https://"+address) {
+				members = append(members, "https://"+address)
+			}
+		}
+	}
+	hasNewMember := slices.ContainsFunc(members, func(url string) bool { return !slices.Contains(s.config.URLs, url) })
+	if hasNewMember && (!hasLeader(probes) || !isQuick && countAnswers(probes) < len(members)) {
+		// The members' addresses may be unreachable from here, as behind a forwarded port.
+		if discovered := s.probeURLs(ctx, members, group, isQuick); hasLeader(discovered) || !hasLeader(probes) && countAnswers(discovered) >= countAnswers(probes) {
+			probes = discovered
+		}
+	}
+	return slices.DeleteFunc(probes, func(p probe) bool { return p.err == nil && !p.Hosted })
+}
+
+func hasLeader(probes []probe) bool {
+	return slices.ContainsFunc(probes, func(p probe) bool { return p.Index != 0 })
+}
+
+func countAnswers(probes []probe) (count int) {
+	for _, result := range probes {
+		if result.err == nil {
+			count++
+		}
+	}
+	return count
+}
+
+// probeURLs asks urls at once.
+func (s *Source) probeURLs(ctx context.Context, urls []string, group uint32, isQuick bool) []probe {
+	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	probes := make([]probe, len(urls))
+	var requests sync.WaitGroup
+	for position, url := range urls {
+		requests.Go(func() {
+			result := &probes[position]
+			result.url = url
+			if result.err = s.getJSON(probeContext, url, group, "read-index", &result.readIndexResponse); result.Index != 0 && isQuick {
+				time.AfterFunc(followerWait, cancel)
+			}
+		})
+	}
+	requests.Wait()
+	return probes
+}
+
+// ListSegments implements audit.Source. The segments hold every entry that was committed before the call.
+func (s *Source) ListSegments(ctx context.Context, group uint32) ([]audit.Segment, error) {
+	deadline := time.Now().Add(cmp.Or(s.config.LeaderTimeout, defaultLeaderTimeout))
+	for {
+		segments, err := s.listSegmentsOnce(ctx, group)
+		if err == nil || errors.Is(err, errPermanent) || time.Now().After(deadline) {
+			return segments, err
+		}
+		if !wait.Sleep(ctx, 100*time.Millisecond) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *Source) listSegmentsOnce(ctx context.Context, group uint32) ([]audit.Segment, error) {
+	probes := s.probeGuards(ctx, group, true)
+	slices.SortStableFunc(probes, func(a, b probe) int { return cmp.Compare(a.getRank(), b.getRank()) })
+	var through uint64
+	var failures []error
+	for _, result := range probes {
+		through, failures = max(through, result.Index), append(failures, result.err)
+	}
+	if err := errors.Join(failures...); through == 0 && errors.Is(err, errPermanent) {
+		return nil, failures[slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, errPermanent) })]
+	} else if through == 0 {
+		return nil, errors.Join(errors.New("no guard is the leader with a majority; --data-dir reads a guard's disk without one"), err)
+	}
+	var best []indexRange
+	var urls []string // the replica of best first
+	for _, result := range probes {
+		urls = append(urls, result.url)
+		if best != nil && (best[0].First == 1 || result.err != nil) { // Otherwise another replica may have pruned less.
+			continue
+		}
+		var ranges []indexRange
+		listContext, cancel := context.WithTimeout(ctx, readTimeout)
+		err := s.getJSON(listContext, result.url, group, fmt.Sprintf("segments?through=%d", through), &ranges)
+		cancel()
+		if failures = append(failures, err); err == nil && len(ranges) > 0 && (best == nil || ranges[0].First < best[0].First) {
+			best, urls[0], urls[len(urls)-1] = ranges, result.url, urls[0]
+		}
+	}
+	if best == nil {
+		return nil, errors.Join(errors.New("no replica can list its log"), errors.Join(failures...))
+	}
+	replicas := &replicaList{urls: urls}
+	segments := make([]audit.Segment, len(best))
+	for position, bounds := range best {
+		segments[position] = audit.Segment{FirstIndex: bounds.First, LastIndex: bounds.Last,
+			Read: func(ctx context.Context) ([]wal.Entry, error) { return s.readEntries(ctx, replicas, group, bounds, "") },
+			ReadFirst: func(ctx context.Context) ([]wal.Entry, error) {
+				return s.readEntries(ctx, replicas, group, bounds, "&head=1")
+			}}
+	}
+	return segments, nil
+}
+
+// replicaList is a group's replicas in order of preference.
+type replicaList struct {
+	mutex sync.Mutex
+	urls  []string
+}
+
+func (l *replicaList) getURLs() []string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.urls)
+}
+
+func (l *replicaList) moveToEnd(url string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.urls = append(slices.DeleteFunc(l.urls, func(other string) bool { return other == url }), url)
+}
+
+// readEntries reads a segment from the first replica that can serve it. All replicas seal at the same indexes.
+func (s *Source) readEntries(ctx context.Context, replicas *replicaList, group uint32, bounds indexRange, options string) ([]wal.Entry, error) {
+	var failures []error
+	for _, url := range replicas.getURLs() {
+		readContext, cancel := context.WithTimeout(ctx, readTimeout)
+		body, err := s.get(readContext, url, group, fmt.Sprintf("entries?first=%d&last=%d%s", bounds.First, bounds.Last, options))
+		cancel()
+		if err == nil {
+			var content audit.EntryRange
+			if content, err = audit.DecodeEntryRange(body); err == nil {
+				return content.Entries, nil
+			}
+		}
+		failures = append(failures, err)
+		replicas.moveToEnd(url)
+	}
+	return nil, errors.Join(failures...)
+}
+
+// Verify implements audit.Source. Each replica verifies its own disk.
+func (s *Source) Verify(ctx context.Context, group uint32) ([]audit.Verification, error) {
+	probes := s.probeGuards(ctx, group, false)
+	results := make([]audit.Verification, len(probes))
+	var requests sync.WaitGroup
+	for position, result := range probes {
+		requests.Go(func() {
+			var copies []audit.Verification
+			if result.err == nil {
+				result.err = s.getJSON(ctx, result.url, group, "verify", &copies)
+			}
+			if result.err == nil && len(copies) == 1 {
+				results[position] = copies[0]
+			} else {
+				results[position] = audit.Verification{Group: protocol.GetGroupName(group), Unreachable: true,
+					Error: cmp.Or(result.err, errors.New("the guard has no log of this group yet")).Error()}
+			}
+			results[position].Location = result.url
+		})
+	}
+	requests.Wait()
+	return results, ctx.Err()
+}

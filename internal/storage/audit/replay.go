@@ -1,0 +1,223 @@
+package audit
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"reflect"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
+	"github.com/floorguard/floorguard/internal/trusted/record"
+)
+
+// maxListedViolations bounds Replay.Violations.
+const maxListedViolations = 100
+
+// Replay is the state that the whole history rebuilds, and the invariants that it breaks.
+type Replay struct {
+	Shards  []ShardReplay `json:"shards"`
+	Tenants []TenantUsage `json:"tenants"` // the ledgers' bills
+	// Violations describes the first of the ViolationCount violations.
+	ViolationCount int      `json:"violation_count"`
+	Violations     []string `json:"violations"`
+}
+
+// ShardReplay is one shard's rebuilt ledger.
+type ShardReplay struct {
+	Shard       protocol.ShardID `json:"id"`
+	LastIndex   uint64           `json:"last_index"`
+	Records     uint64           `json:"records"`
+	Admitted    uint64           `json:"admitted"`
+	Refused     uint64           `json:"refused"`
+	Completed   uint64           `json:"completed"`
+	Failed      uint64           `json:"failed"`
+	OpenTickets int              `json:"open_tickets"`
+	// StateHash is the SHA-256 of the ledger's snapshot, equal on all replicas at LastIndex.
+	StateHash string `json:"state_hash"`
+}
+
+// Err returns the violations, or nil.
+func (r *Replay) Err() error {
+	if r.ViolationCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d violations:\n%s", r.ViolationCount, strings.Join(r.Violations, "\n"))
+}
+
+// replayer holds what the replays of the shards share.
+type replayer struct {
+	log      *Log
+	versions planVersions
+
+	mutex                 sync.Mutex // protects the fields below
+	result                Replay
+	readCount, totalCount int
+}
+
+func (r *replayer) reportViolation(group uint32, format string, arguments ...any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.result.ViolationCount++; len(r.result.Violations) < maxListedViolations {
+		r.result.Violations = append(r.result.Violations, protocol.GetGroupName(group)+": "+fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (r *replayer) countSegment() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.readCount++; r.log.Progress != nil {
+		r.log.Progress(r.readCount, r.totalCount)
+	}
+}
+
+// Replay applies every shard's log to a new ledger, with the code that the guards run, and
+// checks what no single ledger can: reservations against capacity, request IDs against all
+// earlier generations, and ComputeUsage against the ledgers' bills. It keeps the request IDs
+// in a temporary directory. A broken invariant is in the result, not the error.
+func (l *Log) Replay(ctx context.Context) (*Replay, error) {
+	selected, err := l.newScan(ctx, Query{}, 0)
+	if err != nil {
+		return nil, err
+	}
+	r := &replayer{log: l, result: Replay{Violations: []string{}}}
+	r.versions = r.checkControl()
+	shards := make([]*shardReplayer, len(selected.shards))
+	for _, segments := range l.shards {
+		r.totalCount += len(segments)
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, shard := range selected.shards {
+		shards[shard] = &shardReplayer{replayer: r, ledger: ledger.New(), ShardReplay: ShardReplay{Shard: shard}}
+		group.Go(func() error { return shards[shard].run(groupContext) })
+	}
+	var usage *Usage
+	group.Go(func() (err error) {
+		usage, err = (&Log{control: l.control, shards: l.shards}).ComputeUsage(groupContext, Query{})
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+
+	sums, uses := bills{}, []planUse(nil)
+	for _, shard := range shards {
+		r.result.Shards, uses = append(r.result.Shards, shard.ShardReplay), append(uses, shard.uses...)
+		for _, account := range shard.ledger.GetAccounts() {
+			for class, sum := range account.Usage {
+				*sums.getOrCreate(account.Tenant, account.Model, protocol.Class(class)) = sum
+			}
+		}
+	}
+	r.checkConcurrentPlans(uses)
+	if r.result.Tenants = l.listBills(sums, 0); !reflect.DeepEqual(r.result.Tenants, usage.Tenants) {
+		r.reportViolation(protocol.ControlGroup, "the bills of usage differ from those of the ledgers")
+	}
+	return &r.result, nil
+}
+
+type shardReplayer struct {
+	*replayer
+	ShardReplay
+	ledger  *ledger.Ledger
+	decoder record.Decoder
+	uses    []planUse
+	// leaseLimit is the latest lease that the control group can have given on the ledger's plans.
+	leaseLimit protocol.Time
+}
+
+func (s *shardReplayer) run(ctx context.Context) (err error) {
+	duplicates := startDuplicateCheck(s.replayer, s.Shard)
+	defer func() { err = errors.Join(err, duplicates.finish(s.ledger)) }()
+	s.ledger.OnEvict = duplicates.addGeneration
+	segments := s.log.shards[s.Shard]
+	for entries, err := range readSegments(ctx, segments, 2) {
+		if err != nil {
+			return fmt.Errorf("%s: %w", protocol.GetGroupName(s.Shard.Group()), err)
+		}
+		for _, next := range entries {
+			if err := s.applyEntry(next); err != nil {
+				return (&entry{group: s.Shard.Group(), index: next.Index}).wrapError(err)
+			}
+		}
+		s.countSegment()
+	}
+	if len(segments) > 0 {
+		s.LastIndex = segments[len(segments)-1].LastIndex
+	}
+	hash := sha256.Sum256(codec.Append(nil, s.ledger.Snapshot()))
+	s.OpenTickets, s.StateHash = s.ledger.OpenTicketCount(), hex.EncodeToString(hash[:])
+	return nil
+}
+
+func (s *shardReplayer) applyEntry(next wal.Entry) error {
+	header, err := s.decoder.Begin(next.Data)
+	if err != nil {
+		return err
+	}
+	if header.Time < s.ledger.Time || header.LastDecision != s.ledger.LastDecision || header.LastAssignment != s.ledger.LastAssignment {
+		s.reportViolation(s.Shard.Group(), "entry %d: header %+v does not follow %+v", next.Index, header, s.ledger.Position)
+	}
+	s.ledger.Begin(header)
+	for applied := s.decoder.Next(); applied != nil; applied = s.decoder.Next() {
+		s.Records++
+		err := s.ledger.Apply(applied)
+		if err == nil {
+			err = s.checkRecord(applied)
+		}
+		if err != nil {
+			s.reportViolation(s.Shard.Group(), "entry %d: %s: %v", next.Index, s.describeRecord(applied), err)
+		}
+	}
+	return s.decoder.Err()
+}
+
+// checkRecord counts a record that the ledger accepted, and compares it with the control log.
+func (s *shardReplayer) checkRecord(applied record.Record) error {
+	switch applied := applied.(type) {
+	case *record.Decision:
+		if applied.Cause == protocol.CodeNone {
+			s.Admitted++
+		} else {
+			s.Refused++
+		}
+		if tenant := s.log.control.catalog.GetTenant(applied.Attempt.Tenant); tenant == nil || tenant.Shard != s.Shard {
+			return fmt.Errorf("tenant %d is not of this shard", applied.Attempt.Tenant)
+		}
+		if len(s.uses) > 0 {
+			if s.uses[len(s.uses)-1].last = s.ledger.Time; s.ledger.Time > s.leaseLimit {
+				return fmt.Errorf("plans version %d is in use after its lease ended at %s", s.ledger.PlansVersion, formatTime(s.leaseLimit))
+			}
+		}
+	case *record.Outcome:
+		if applied.Outcome.Cause == protocol.CodeNone {
+			s.Completed++
+		} else {
+			s.Failed++
+		}
+	case *record.Plans:
+		s.uses = append(s.uses, planUse{shard: s.Shard, version: applied.Version, first: s.ledger.Time})
+		s.leaseLimit = s.versions.getLeaseLimit(applied.Version)
+		return s.checkShardPlans(s.Shard, applied)
+	}
+	return nil
+}
+
+func (s *shardReplayer) describeRecord(described record.Record) string {
+	switch described := described.(type) {
+	case *record.Decision:
+		return "decision " + string(described.ID.AppendText(nil, s.Shard))
+	case *record.Outcome:
+		return "outcome of " + string(described.Ticket.AppendText(nil, s.Shard))
+	default:
+		return reflect.TypeOf(described).Elem().Name() + " record"
+	}
+}

@@ -1,0 +1,326 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+)
+
+// maxReportRows bounds the memory of a report.
+const maxReportRows = 5_000_000
+
+// Counts are the requests of one contract in some windows.
+type Counts struct {
+	// Offered is Admitted + Refused + Shed. Refused was decided by the guard, Shed by a gateway alone.
+	Offered  uint64 `json:"offered"`
+	Admitted uint64 `json:"admitted"`
+	Refused  uint64 `json:"refused"`
+	Shed     uint64 `json:"shed"`
+	// Assured is the in-floor part of Admitted.
+	Assured uint64 `json:"assured"`
+	// FloorMissed sums, over the windows, how far Assured was below min(offered, floor).
+	FloorMissed uint64 `json:"floor_missed"`
+	// Each assured ticket is one of OnTime, Late, Failed, Cancelled and Open.
+	OnTime    uint64 `json:"on_time"`
+	Late      uint64 `json:"late"`
+	Failed    uint64 `json:"failed"`
+	Cancelled uint64 `json:"cancelled"`
+	Open      uint64 `json:"open"`
+	// Conforming is the part of Assured that the deadline covers.
+	Conforming       uint64 `json:"conforming"`
+	ConformingOnTime uint64 `json:"conforming_on_time"`
+	// Incomplete is set if a gateway's counts are missing, so Offered is a lower bound.
+	Incomplete bool `json:"incomplete"`
+}
+
+func (c *Counts) add(other *Counts) {
+	c.Offered += other.Offered
+	c.Admitted += other.Admitted
+	c.Refused += other.Refused
+	c.Shed += other.Shed
+	c.Assured += other.Assured
+	c.FloorMissed += other.FloorMissed
+	c.OnTime += other.OnTime
+	c.Late += other.Late
+	c.Failed += other.Failed
+	c.Cancelled += other.Cancelled
+	c.Open += other.Open
+	c.Conforming += other.Conforming
+	c.ConformingOnTime += other.ConformingOnTime
+	c.Incomplete = c.Incomplete || other.Incomplete
+}
+
+// ReportRow is one interval of one contract.
+type ReportRow struct {
+	// Window is the first window of the interval.
+	Window protocol.Window `json:"window"`
+	// FloorRPS and ReservedRPS are the lowest values in the interval's reported windows.
+	FloorRPS    uint32 `json:"floor_rps"`
+	ReservedRPS uint32 `json:"reserved_rps"`
+	Counts
+}
+
+// ContractReport is the totals and the rows of one contract.
+type ContractReport struct {
+	Tenant string `json:"tenant"`
+	Model  string `json:"model"`
+	Counts
+	// Windows omits each interval that is complete and has no request.
+	Windows []*ReportRow `json:"windows"`
+}
+
+// Report tells how each contract was served in the windows that start in a range.
+type Report struct {
+	Period
+	IntervalSeconds int64            `json:"interval_seconds"`
+	Contracts       []ContractReport `json:"contracts"` // by tenant and model
+}
+
+// windowKey has no padding, which makes it a faster map key.
+type windowKey struct {
+	window protocol.Window
+	tenant protocol.TenantID
+	model  uint32
+}
+
+// windowState is one contract's window, while its requests may still be counted.
+type windowState struct {
+	row      *ReportRow
+	contract catalog.Contract
+	// eligibleCount counts the offered requests within the contract's size limits.
+	eligibleCount, assuredCount uint64
+}
+
+func (w *windowState) getMissedCount() uint64 {
+	return max(min(w.eligibleCount, uint64(w.contract.FloorRPS)), w.assuredCount) - w.assuredCount
+}
+
+type reportBuilder struct {
+	*scan
+	interval protocol.Window
+	// contracted has each tenant and model that ever had a contract.
+	contracted map[contractKey]bool
+	windows    map[windowKey]*windowState
+	rows       map[windowKey]*ReportRow
+	coverage   map[uint32]*coverage // by group
+	// releasedBelow is the window below which states were last released.
+	releasedBelow protocol.Window
+}
+
+// ComputeReport returns the counts of the selected contracts.
+func (l *Log) ComputeReport(ctx context.Context, query Query) (*Report, error) {
+	interval := cmp.Or(query.Interval, time.Second)
+	if interval < 0 || interval%time.Second != 0 {
+		return nil, fmt.Errorf("--interval %s is not a positive, whole count of seconds", interval)
+	}
+	s, err := l.newScan(ctx, query, decisionLead)
+	if err != nil {
+		return nil, err
+	}
+	s.start -= maxSilentWindows.Start() // A gateway that fell silent before the range affects it.
+	b := &reportBuilder{scan: s, interval: protocol.Window(interval / time.Second), contracted: l.control.listContracts(&s.filter),
+		windows: map[windowKey]*windowState{}, rows: map[windowKey]*ReportRow{}, coverage: map[uint32]*coverage{}}
+	for _, shard := range s.shards {
+		b.coverage[shard.Group()] = newCoverage()
+	}
+	s.onEntry = func(next *entry) { b.coverage[next.group].observeTime(next.header.Time, s.to) }
+	openCount, err := s.visitWindows(ctx, b.visitEvent, b.finishChunk)
+	if err != nil {
+		return nil, err
+	}
+	if b.markIncomplete(); b.isOverLimit() {
+		return nil, fmt.Errorf("the report has over %d rows: raise --interval or narrow the query", maxReportRows)
+	}
+	period, err := s.describePeriod(ctx, query, openCount)
+	return &Report{period, int64(b.interval), b.listContracts()}, err
+}
+
+func (h *controlHistory) listContracts(selected *filter) map[contractKey]bool {
+	keys := map[contractKey]bool{}
+	for _, change := range h.planChanges {
+		for _, plan := range change.Plans {
+			for _, contract := range plan.Contracts {
+				if selected.matches(contract.Tenant, contract.Model) {
+					keys[contractKey{contract.Tenant, contract.Model}] = true
+				}
+			}
+		}
+	}
+	return keys
+}
+
+func (b *reportBuilder) isOverLimit() bool { return len(b.rows) > maxReportRows }
+
+// getWindow returns the state of a contract's window, or nil if it has no contract then.
+func (b *reportBuilder) getWindow(tenant protocol.TenantID, model protocol.ModelID, window protocol.Window) *windowState {
+	key := windowKey{window, tenant, uint32(model)}
+	state, found := b.windows[key]
+	if !found {
+		if contract, row := b.getRow(key); row != nil {
+			state = &windowState{row: row, contract: contract}
+		}
+		b.windows[key] = state
+	}
+	return state
+}
+
+// getRow returns the contract in force in key's window, and its row; or a nil row.
+func (b *reportBuilder) getRow(key windowKey) (contract catalog.Contract, row *ReportRow) {
+	model := protocol.ModelID(key.model)
+	if !b.contracted[contractKey{key.tenant, model}] || b.isOverLimit() {
+		return contract, nil
+	}
+	contract, found := b.log.control.findContract(key.tenant, model, key.window)
+	if !found {
+		return contract, nil
+	}
+	key.window -= key.window % b.interval
+	if row = b.rows[key]; row == nil {
+		row = &ReportRow{Window: key.window, FloorRPS: contract.FloorRPS, ReservedRPS: contract.ReservedRPS}
+		b.rows[key] = row
+	}
+	row.FloorRPS, row.ReservedRPS = min(row.FloorRPS, contract.FloorRPS), min(row.ReservedRPS, contract.ReservedRPS)
+	return contract, row
+}
+
+func (b *reportBuilder) visitEvent(next *event, source *entry) {
+	if next.kind == eventGateway {
+		b.coverage[source.group].observeGateway(protocol.Incarnation(next.id), source.header.Time.Window())
+		return
+	}
+	if next.kind == eventCounts {
+		counts := next.detail.(*protocol.Counts)
+		b.coverage[source.group].addCounts(protocol.Incarnation(next.id), counts)
+		b.addSheds(counts.Shed)
+		return
+	}
+	state := b.getWindow(next.tenant, next.model, next.arrival.Window())
+	cause := next.outcome.Cause
+	switch {
+	case state == nil:
+	case next.kind == eventAdmit:
+		state.addOffered(1, state.contract.Covers(next.size), next.class == protocol.Assured)
+		state.row.Admitted++
+		if next.class == protocol.Assured {
+			state.row.Assured++
+			state.row.Open++
+		}
+		if next.conforming {
+			state.row.Conforming++
+		}
+	case next.kind == eventRefuse && cause != protocol.CodeRequestIDConflict && cause != protocol.CodeRequestIDExpired:
+		state.addOffered(1, state.contract.Covers(next.size), false)
+		state.row.Refused++
+	case next.kind == eventOutcome && next.class == protocol.Assured:
+		state.addOutcome(next, source.header.Time)
+	}
+}
+
+func (b *reportBuilder) addSheds(sheds []protocol.Shed) {
+	for _, shed := range sheds {
+		if !b.containsWindow(shed.Window) {
+			continue
+		}
+		if state := b.getWindow(shed.Tenant, shed.Model, shed.Window); state != nil {
+			// A gateway sheds as overloaded only what cannot be in-floor.
+			state.addOffered(uint64(shed.Count), shed.Cause != protocol.CodeOverloaded, false)
+			state.row.Shed += uint64(shed.Count)
+		}
+	}
+}
+
+func (w *windowState) addOffered(count uint64, isEligible, isAssured bool) {
+	w.row.FloorMissed -= w.getMissedCount()
+	w.row.Offered += count
+	if isEligible || isAssured {
+		w.eligibleCount += count
+	}
+	if isAssured {
+		w.assuredCount += count
+	}
+	w.row.FloorMissed += w.getMissedCount()
+}
+
+func (w *windowState) addOutcome(next *event, now protocol.Time) {
+	outcome, row, latency := &next.outcome, w.row, now.Sub(next.arrival)
+	hasFirstToken := next.stream && outcome.FirstToken > 0
+	if hasFirstToken {
+		latency -= outcome.Execution - outcome.FirstToken
+	}
+	switch row.Open--; {
+	case outcome.Cause == protocol.CodeCancelled && !hasFirstToken:
+		row.Cancelled++
+	case outcome.Cause != protocol.CodeNone && outcome.Cause != protocol.CodeCancelled:
+		row.Failed++
+	case latency > w.contract.Deadline:
+		row.Late++
+	default:
+		if row.OnTime++; next.conforming {
+			row.ConformingOnTime++
+		}
+	}
+}
+
+// finishChunk releases old window states, and reports whether counts of the range are still expected.
+func (b *reportBuilder) finishChunk(now protocol.Time) bool {
+	if limit := now.Window() - 2*maxSilentWindows; limit > b.releasedBelow+maxSilentWindows {
+		maps.DeleteFunc(b.windows, func(key windowKey, _ *windowState) bool { return key.window < limit })
+		b.releasedBelow = limit
+	}
+	for _, shard := range b.coverage {
+		if shard.awaitsCounts((b.to - 1).Window()) {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *reportBuilder) markIncomplete() {
+	history := b.log.control
+	first, last := max(b.from+1e6-1, history.firstTime).Window(), min(b.to-1, history.lastTime).Window()
+	gaps := map[uint32][]windowRange{}
+	for group, shard := range b.coverage {
+		gaps[group] = shard.listGaps(windowRange{first, min(max(last, shard.lastWindow), (b.to - 1).Window())})
+	}
+	for key := range b.contracted {
+		for _, gap := range gaps[history.catalog.GetTenant(key.tenant).Shard.Group()] {
+			for window := gap.first; window <= gap.last; window++ {
+				if _, row := b.getRow(windowKey{window, key.tenant, uint32(key.model)}); row != nil {
+					row.Incomplete = true
+				}
+			}
+		}
+	}
+}
+
+func (b *reportBuilder) listContracts() []ContractReport {
+	history, rows := b.log.control, map[contractKey][]*ReportRow{}
+	for _, contract := range history.catalog.Plans.GetLatest().Contracts {
+		if b.matches(contract.Tenant, contract.Model) {
+			rows[contractKey{contract.Tenant, contract.Model}] = []*ReportRow{}
+		}
+	}
+	for key, row := range b.rows {
+		contract := contractKey{key.tenant, protocol.ModelID(key.model)}
+		rows[contract] = append(rows[contract], row)
+	}
+	contracts := make([]ContractReport, 0, len(rows))
+	for key, windows := range rows {
+		slices.SortFunc(windows, func(a, b *ReportRow) int { return cmp.Compare(a.Window, b.Window) })
+		report := ContractReport{Tenant: history.getTenantName(key.tenant), Model: history.getModelName(key.model), Windows: windows}
+		for _, row := range windows {
+			report.add(&row.Counts)
+		}
+		contracts = append(contracts, report)
+	}
+	slices.SortFunc(contracts, func(a, b ContractReport) int {
+		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Model, b.Model))
+	})
+	return contracts
+}

@@ -1,0 +1,151 @@
+package audit_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/audit"
+	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
+	"github.com/floorguard/floorguard/internal/trusted/record"
+)
+
+func TestUsageEqualsExportedOutcomesByTicketWindow(t *testing.T) {
+	log := openHistory(t, newLoadedHistory(t))
+	all := exportLines(t, log, audit.Query{})
+	for _, bounds := range [][2]int64{{0, 5}, {5, 6}, {6, 60}} {
+		expected := map[string]audit.Totals{}
+		for _, line := range all {
+			if window := gjson.Get(line, "window").Int() - int64(audittest.Start); gjson.Get(line, "billed").Bool() && window >= bounds[0] && window < bounds[1] {
+				sum := expected[gjson.Get(line, "tenant").Str]
+				expected[gjson.Get(line, "tenant").Str] = audit.Totals{BilledRequests: sum.BilledRequests + 1,
+					PromptTokens: sum.PromptTokens + gjson.Get(line, "prompt_tokens").Uint(), CompletionTokens: sum.CompletionTokens + gjson.Get(line, "completion_tokens").Uint()}
+			}
+		}
+		usage, err := log.ComputeUsage(t.Context(), audit.Query{From: getTime(float64(bounds[0])).UTC(), To: getTime(float64(bounds[1])).UTC()})
+		require.NoError(t, err)
+		require.Equal(t, bounds[1] < 20, usage.Final)
+		require.Len(t, usage.Tenants, 6)
+		for _, tenant := range usage.Tenants {
+			require.Equal(t, expected[tenant.Name], tenant.Totals, "%s in %v", tenant.Name, bounds)
+		}
+	}
+}
+
+func TestUsageFollowsALongTicketPastTheRange(t *testing.T) {
+	history := audittest.NewHistory(1, 1, 1)
+	history.Shards[0].AppendEntry(getTime(1), gatewayRecord, newDecision(1, 1, protocol.BestEffort, "long", getTime(0.9)), newAssign(1))
+	for second := range 500 {
+		history.Shards[0].AppendEntry(getTime(float64(2+second)), &record.LearnerMode{Reason: string(make([]byte, 1000))})
+	}
+	history.Shards[0].AppendEntry(getTime(550), newCompletion(1))
+	log := openHistory(t, history)
+	usage, err := log.ComputeUsage(t.Context(), audit.Query{To: getTime(1).UTC()})
+	require.NoError(t, err)
+	require.True(t, usage.Final)
+	require.EqualValues(t, 1, usage.Tenants[0].BilledRequests)
+	require.Equal(t, "long", gjson.Get(exportLines(t, log, audit.Query{From: getTime(540).UTC()})[0], "request_id").Str)
+}
+
+func TestReportCountsOneWindow(t *testing.T) {
+	history := audittest.NewHistory(1, 2, 1, 5)
+	shard, arrival := history.Shards[0], getTime(0.5)
+	for id := range protocol.DecisionID(4) {
+		decision := newDecision(id+1, 1, protocol.Assured, string(rune('a'+id)), arrival)
+		decision.Attempt.Stream = id == 1
+		shard.AppendEntry(arrival, gatewayRecord, decision, newAssign(id+1))
+	}
+	conflict, stream := newDecision(5, 1, protocol.BestEffort, "a", arrival), newCompletion(2)
+	conflict.Cause = protocol.CodeRequestIDConflict
+	stream.Outcome.FirstToken, stream.Outcome.Execution = 100*time.Millisecond, 900*time.Millisecond
+	shard.AppendEntry(getTime(0.8), gatewayRecord, conflict, newCompletion(1))
+	shard.AppendEntry(getTime(1.5), stream, newCompletion(3), gatewayRecord, &record.Counts{Counts: protocol.Counts{From: audittest.Start, Through: audittest.Start,
+		Shed: []protocol.Shed{{Window: audittest.Start, Tenant: 1, Model: 1, Cause: protocol.CodeGuardUnavailable, Count: 3}}}})
+
+	report, err := openHistory(t, history).ComputeReport(t.Context(), audit.Query{To: getTime(1).UTC()})
+	require.NoError(t, err)
+	expected := audit.Counts{Offered: 7, Admitted: 4, Shed: 3, Assured: 4, FloorMissed: 1, OnTime: 2, Late: 1, Open: 1, Conforming: 4, ConformingOnTime: 2}
+	require.Equal(t, []audit.ContractReport{{Tenant: "tenant-1", Model: "sim", Counts: expected,
+		Windows: []*audit.ReportRow{{Window: audittest.Start, FloorRPS: 5, ReservedRPS: 5, Counts: expected}}}}, report.Contracts)
+	require.False(t, report.Final)
+}
+
+func TestReportIntervalsSumWindows(t *testing.T) {
+	log := openHistory(t, newLoadedHistory(t))
+	byWindow, err := log.ComputeReport(t.Context(), audit.Query{})
+	require.NoError(t, err)
+	byInterval, err := log.ComputeReport(t.Context(), audit.Query{Interval: 10 * time.Second})
+	require.NoError(t, err)
+	for index, contract := range byWindow.Contracts {
+		require.Equal(t, contract.Counts, byInterval.Contracts[index].Counts)
+		require.Len(t, byInterval.Contracts[index].Windows, 3)
+		for _, row := range contract.Windows {
+			require.Equal(t, min(row.Offered, uint64(row.FloorRPS)), row.Assured)
+			require.Equal(t, row.Window == audittest.Start+20, row.Incomplete)
+		}
+	}
+	_, err = log.ComputeReport(t.Context(), audit.Query{Interval: time.Millisecond})
+	require.ErrorContains(t, err, "--interval")
+}
+
+func TestReportMarksMissingGatewayCounts(t *testing.T) {
+	// A gateway counts the windows first to last, and delivers none before window silentUntil.
+	type gateway struct {
+		first, last, silentUntil int
+		final                    bool
+		name                     string
+	}
+	steady := gateway{first: 0, last: 400}
+	for name, test := range map[string]struct {
+		gateways []gateway
+		expected [2]int // the half-open range of incomplete windows
+	}{
+		"orderly stop":                   {[]gateway{steady, {last: 9, final: true}}, [2]int{}},
+		"late delivery":                  {[]gateway{steady, {last: 400, silentUntil: 100}}, [2]int{}},
+		"killed":                         {[]gateway{steady, {last: 9}}, [2]int{10, 311}},
+		"killed, restart":                {[]gateway{steady, {last: 9}, {first: 15, last: 400}}, [2]int{10, 16}},
+		"silent, another gateway starts": {[]gateway{steady, {last: 9, name: "a"}, {first: 15, last: 400, name: "b"}}, [2]int{10, 311}},
+		"no gateway":                     {[]gateway{{last: 9, final: true}, {first: 20, last: 400}}, [2]int{10, 20}},
+	} {
+		history := audittest.NewHistory(1, 1, 1, 5)
+		for window := range 400 {
+			for index, g := range test.gateways {
+				counts := protocol.Counts{From: audittest.Start + protocol.Window(window), Through: audittest.Start + protocol.Window(window), Final: g.final && window == g.last}
+				if window == g.silentUntil {
+					counts.From = audittest.Start
+				}
+				if window >= max(g.first, g.silentUntil) && window <= g.last {
+					history.Shards[0].AppendEntry(getTime(float64(window+1)), &record.Gateway{Incarnation: protocol.Incarnation(index + 1).WithNameTag(g.name)}, &record.Counts{Counts: counts})
+				}
+			}
+		}
+		log := openHistory(t, history)
+		for _, from := range []int{0, 12, 200} {
+			report, err := log.ComputeReport(t.Context(), audit.Query{From: getTime(float64(from)).UTC(), To: getTime(390).UTC()})
+			require.NoError(t, err)
+			var expected, actual []int
+			for window := max(from, test.expected[0]); window < test.expected[1]; window++ {
+				expected = append(expected, window)
+			}
+			for _, row := range report.Contracts[0].Windows {
+				require.True(t, row.Incomplete)
+				actual = append(actual, int(row.Window-audittest.Start))
+			}
+			require.Equal(t, expected, actual, "%s, from %d", name, from)
+		}
+	}
+}
+
+func TestTablesEscapeControlCharacters(t *testing.T) {
+	table := audit.Table{Columns: []string{"name", "count"}, Rows: slices.Values([][]any{{"=1+1", 1}, {"\t@x", 2}, {"a,\x1b[2J", 3}, {"é-1", 4}})}
+	var csv, text bytes.Buffer
+	require.NoError(t, table.WriteCSV(&csv))
+	require.Equal(t, "name,count\n'=1+1,1\n'\t@x,2\n\"a,\x1b[2J\",3\né-1,4\n", csv.String())
+	require.NoError(t, table.WriteText(&text))
+	require.NotContains(t, text.String(), "\x1b")
+}

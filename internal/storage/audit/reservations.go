@@ -1,0 +1,143 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/trusted/record"
+)
+
+// maxClockSkew is how far the clocks of two groups may differ. A shorter overlap of two
+// shards' plans is no evidence that they were in use at once.
+const maxClockSkew = 500 * time.Millisecond
+
+// rates holds requests per second by model.
+type rates map[protocol.ModelID]uint64
+
+func (r rates) raiseTo(other rates) {
+	for model, rate := range other {
+		r[model] = max(r[model], rate)
+	}
+}
+
+// planVersion is one version of the control group's plans.
+type planVersion struct {
+	plans      catalog.Plans
+	replacedAt protocol.Time
+	// capacity is the highest live capacity while the version was current.
+	capacity rates
+}
+
+type planVersions map[uint64]*planVersion
+
+func (v planVersions) getLeaseLimit(number uint64) protocol.Time {
+	if version := v[number]; version != nil {
+		return version.replacedAt.Add(catalog.ReservationLease)
+	}
+	return maxTime
+}
+
+// checkControl checks, at each change, that the reservations fit the capacity of the live workers.
+func (r *replayer) checkControl() planVersions {
+	versions, current, latest := planVersions{}, &catalog.Catalog{}, &planVersion{capacity: rates{}}
+	for _, change := range r.log.control.changes {
+		current = current.Apply(change.Change)
+		if change.PlansVersion != 0 {
+			latest.replacedAt, latest = change.Time, &planVersion{plans: change.Plans, replacedAt: maxTime, capacity: rates{}}
+			versions[change.PlansVersion] = latest
+		}
+		capacity := rates{}
+		for index := range current.Workers {
+			if worker := &current.Workers[index]; worker.CountsAsCapacity() {
+				capacity[worker.ModelID] += uint64(worker.CapacityRPS)
+			}
+		}
+		latest.capacity.raiseTo(capacity)
+		for _, model := range current.Models {
+			if model.LiveCapacityRPS != capacity[model.ID] {
+				r.reportViolation(protocol.ControlGroup, "entry %d: model %q states a live capacity of %d/s, but its workers have %d/s",
+					change.index, model.Name, model.LiveCapacityRPS, capacity[model.ID])
+			}
+		}
+		for _, plan := range current.Plans[max(current.Plans.FindIndex(change.Time.Window()), 0):] {
+			if err := r.checkCapacity(plan.Contracts, capacity); err != nil {
+				r.reportViolation(protocol.ControlGroup, "entry %d: from window %d: %v", change.index, plan.From, err)
+			}
+		}
+	}
+	return versions
+}
+
+func (r *replayer) checkCapacity(contracts []catalog.Contract, capacity rates) error {
+	reserved := rates{}
+	for _, contract := range contracts {
+		reserved[contract.Model] += uint64(contract.ReservedRPS)
+	}
+	for _, model := range slices.Sorted(maps.Keys(reserved)) {
+		if reserved[model] > capacity[model] {
+			return fmt.Errorf("reservations of %d/s exceed the live capacity of model %q, %d/s", reserved[model], r.log.control.getModelName(model), capacity[model])
+		}
+	}
+	return nil
+}
+
+func (r *replayer) selectContracts(plan *catalog.Plan, shard protocol.ShardID) []catalog.Contract {
+	return slices.DeleteFunc(slices.Clone(plan.Contracts), func(contract catalog.Contract) bool {
+		tenant := r.log.control.catalog.GetTenant(contract.Tenant)
+		return tenant == nil || tenant.Shard != shard
+	})
+}
+
+// checkShardPlans checks that a shard's plans are its part of the control group's.
+func (r *replayer) checkShardPlans(shard protocol.ShardID, logged *record.Plans) error {
+	version := r.versions[logged.Version]
+	if version == nil {
+		return fmt.Errorf("the control log has no plans version %d", logged.Version)
+	}
+	for _, plan := range slices.Concat(logged.Plans, version.plans) {
+		if !slices.Equal(logged.Plans.At(plan.From).Contracts, r.selectContracts(version.plans.At(plan.From), shard)) {
+			return fmt.Errorf("the contracts from window %d differ from plans version %d of the control log", plan.From, logged.Version)
+		}
+	}
+	return nil
+}
+
+// planUse is the time from when a shard logged a version of the plans until its last decision under it.
+type planUse struct {
+	shard       protocol.ShardID
+	version     uint64
+	first, last protocol.Time
+}
+
+// checkConcurrentPlans checks that shards that count against different versions at once
+// reserve, together, no more than the highest capacity that backed any of those versions.
+func (r *replayer) checkConcurrentPlans(uses []planUse) {
+	slices.SortStableFunc(uses, func(a, b planUse) int { return cmp.Compare(a.first, b.first) })
+	var active []planUse
+	for _, started := range uses {
+		if started.last == 0 || r.versions[started.version] == nil {
+			continue
+		}
+		active = append(slices.DeleteFunc(active, func(use planUse) bool {
+			return use.shard == started.shard || use.last.Add(-maxClockSkew) < started.first
+		}), started)
+		var contracts []catalog.Contract
+		capacity := rates{}
+		for _, use := range active {
+			contracts = append(contracts, r.selectContracts(r.versions[use.version].plans.At(started.first.Window()), use.shard)...)
+			for number := min(use.version, started.version); number <= max(use.version, started.version); number++ {
+				if version := r.versions[number]; version != nil {
+					capacity.raiseTo(version.capacity)
+				}
+			}
+		}
+		if err := r.checkCapacity(contracts, capacity); err != nil && len(active) > 1 {
+			r.reportViolation(started.shard.Group(), "plans version %d at %s, with the other shards' plans: %v", started.version, formatTime(started.first), err)
+		}
+	}
+}

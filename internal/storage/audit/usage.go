@@ -1,0 +1,182 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/record"
+)
+
+// A window's decisions are logged from decisionLead before it until decisionDelay after it.
+const (
+	decisionLead  = protocol.Time(protocol.MaxAttemptLead / time.Microsecond)
+	decisionDelay = protocol.Time((protocol.MaxAttemptAge + 2*time.Second) / time.Microsecond)
+)
+
+// Totals is a sum of billed requests.
+type Totals struct {
+	BilledRequests   uint64 `json:"billed_requests"`
+	PromptTokens     uint64 `json:"prompt_tokens"`
+	CompletionTokens uint64 `json:"completion_tokens"`
+}
+
+// Period is the range of a query. A missing bound is nil.
+type Period struct {
+	From *time.Time `json:"from"`
+	To   *time.Time `json:"to"`
+	// Final is set if no ticket in the range is open, and the range does not pass the end of an archive.
+	Final       bool  `json:"final"`
+	OpenTickets int64 `json:"open_tickets"`
+}
+
+// Usage is the bills of the tickets whose windows start in a range.
+type Usage struct {
+	Period
+	Tenants []TenantUsage `json:"tenants"` // by name
+}
+
+// TenantUsage is one tenant's bill.
+type TenantUsage struct {
+	Name string `json:"name"`
+	Totals
+	Rows []UsageRow `json:"rows"`
+}
+
+// UsageRow is the part of a bill for one model and class.
+type UsageRow struct {
+	Model string `json:"model"`
+	Class string `json:"class"`
+	Totals
+}
+
+// billKey has no padding, which makes it a faster map key.
+type billKey struct {
+	tenant       protocol.TenantID
+	model, class uint16
+}
+
+type bills map[billKey]*protocol.Usage
+
+func (b bills) getOrCreate(tenant protocol.TenantID, model protocol.ModelID, class protocol.Class) *protocol.Usage {
+	key := billKey{tenant, uint16(model), uint16(class)}
+	usage := b[key]
+	if usage == nil {
+		usage = new(protocol.Usage)
+		b[key] = usage
+	}
+	return usage
+}
+
+func (s *scan) describePeriod(ctx context.Context, query Query, openCount int64) (Period, error) {
+	period := Period{Final: openCount == 0, OpenTickets: openCount}
+	for _, shard := range s.shards {
+		if segments := s.log.shards[shard]; len(segments) > 0 && segments[len(segments)-1].IsSealed {
+			end, err := readEndTime(ctx, segments[len(segments)-1])
+			if err != nil {
+				return period, err
+			}
+			period.Final = period.Final && end > s.to+decisionDelay
+		}
+	}
+	if !query.From.IsZero() {
+		period.From = new(query.From.UTC())
+	}
+	if !query.To.IsZero() {
+		period.To = new(query.To.UTC())
+	}
+	return period, nil
+}
+
+// readEndTime returns the time of a segment's last entry, or minTime if it has none.
+func readEndTime(ctx context.Context, segment Segment) (protocol.Time, error) {
+	entries, err := segment.Read(ctx)
+	if len(entries) == 0 {
+		return minTime, err
+	}
+	header, err := new(record.Decoder).Begin(entries[len(entries)-1].Data)
+	return header.Time, err
+}
+
+// visitWindows calls visit, in order, for the decisions and outcomes of the selected windows.
+// After the last possible decision it reads on while a selected ticket is
+// open or needsMore says so. It returns the count of selected tickets that are still open.
+func (s *scan) visitWindows(ctx context.Context, visit func(*event, *entry), needsMore func(now protocol.Time) bool) (openCount int64, err error) {
+	for decoded, err := range s.readChunks(ctx) {
+		if err != nil {
+			return 0, err
+		}
+		for position := range decoded.events {
+			next := &decoded.events[position]
+			switch next.kind {
+			case eventDropped, eventRare:
+				continue
+			case eventAdmit:
+				openCount++
+			case eventOutcome:
+				openCount--
+			default:
+			}
+			visit(next, &decoded.entries[next.entry])
+		}
+		for position := 0; s.onEntry != nil && position < len(decoded.entries); position++ {
+			s.onEntry(&decoded.entries[position])
+		}
+		now := decoded.entries[len(decoded.entries)-1].header.Time
+		if decoded.release(); !needsMore(now) && now > s.to+decisionDelay && openCount == 0 {
+			break
+		}
+	}
+	return openCount, nil
+}
+
+// ComputeUsage returns the bills of the selected tenants.
+func (l *Log) ComputeUsage(ctx context.Context, query Query) (*Usage, error) {
+	s, err := l.newScan(ctx, query, decisionLead)
+	if err != nil {
+		return nil, err
+	}
+	sums := bills{}
+	openCount, err := s.visitWindows(ctx, func(next *event, _ *entry) {
+		if next.kind == eventOutcome {
+			sums.getOrCreate(next.tenant, next.model, next.class).Add(&next.outcome)
+		}
+	}, func(protocol.Time) bool { return false })
+	if err != nil {
+		return nil, err
+	}
+	period, err := s.describePeriod(ctx, query, openCount)
+	return &Usage{period, l.listBills(sums, s.tenant)}, err
+}
+
+// listBills names the bills, and adds an empty one for each selected tenant that has none.
+func (l *Log) listBills(sums bills, selected protocol.TenantID) []TenantUsage {
+	rows := map[protocol.TenantID][]UsageRow{}
+	for _, tenant := range l.control.catalog.Tenants {
+		if selected == tenant.ID || selected == 0 && !tenant.Deleted {
+			rows[tenant.ID] = []UsageRow{}
+		}
+	}
+	for key, sum := range sums {
+		if sum.Requests > 0 {
+			rows[key.tenant] = append(rows[key.tenant], UsageRow{l.control.getModelName(protocol.ModelID(key.model)),
+				protocol.Class(key.class).String(), Totals{sum.Requests, sum.PromptTokens, sum.CompletionTokens}})
+		}
+	}
+	tenants := make([]TenantUsage, 0, len(rows))
+	for _, id := range slices.Sorted(maps.Keys(rows)) {
+		bill := TenantUsage{Name: l.control.getTenantName(id), Rows: rows[id]}
+		slices.SortFunc(bill.Rows, func(a, b UsageRow) int { return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(a.Class, b.Class)) })
+		for _, row := range bill.Rows {
+			bill.BilledRequests += row.BilledRequests
+			bill.PromptTokens += row.PromptTokens
+			bill.CompletionTokens += row.CompletionTokens
+		}
+		tenants = append(tenants, bill)
+	}
+	slices.SortStableFunc(tenants, func(a, b TenantUsage) int { return cmp.Compare(a.Name, b.Name) })
+	return tenants
+}

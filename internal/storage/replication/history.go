@@ -1,0 +1,155 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/base/wait"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+)
+
+const (
+	gapCheckInterval       = time.Minute
+	minRepairRetryInterval = 100 * time.Millisecond
+	maxSegmentFileBytes    = 1 << 30
+)
+
+// runRepair fetches missing sealed segments from peers: at startup, after an installed snapshot or
+// a quarantined segment, and periodically. The replica votes and answers meanwhile.
+func (g *Group) runRepair() {
+	var requests []struct{}
+	retryInterval := minRepairRetryInterval
+	for g.ctx.Err() == nil {
+		interval := gapCheckInterval
+		if err := g.fillGaps(); err == nil {
+			retryInterval = minRepairRetryInterval
+		} else if g.ctx.Err() == nil {
+			g.logger.Warn("sealed history is incomplete; the fetch will be retried", "error", err)
+			interval, retryInterval = retryInterval, min(2*retryInterval, gapCheckInterval)
+		}
+		ctx, cancel := context.WithTimeout(g.ctx, interval)
+		g.repairs.receive(ctx, &requests)
+		cancel()
+	}
+}
+
+// listHistorySources returns the other members, with the leader last because it is the busiest.
+func (g *Group) listHistorySources() []MemberID {
+	var ids []MemberID
+	var leader MemberID
+	g.stepNode(func(time.Duration) {
+		status := g.node.GetStatus()
+		ids, leader = status.Membership.ListMembers(), status.Leader
+	})
+	if len(ids) == 0 && g.config.Peers != nil {
+		ids = slices.Clone(g.config.Peers())
+	}
+	ids = append(slices.DeleteFunc(ids, func(id MemberID) bool { return id == leader }), leader)
+	return slices.DeleteFunc(ids, func(id MemberID) bool { return id == 0 || id == g.config.Self })
+}
+
+func (g *Group) fillGaps() error {
+	gaps, err := g.store.ListGaps()
+	if err != nil || len(gaps) == 0 {
+		return err
+	}
+	var pruned wal.Checkpoint
+	var fetchErrors error
+	for _, source := range g.listHistorySources() {
+		for _, gap := range gaps {
+			checkpoint, err := g.fetchHistory(source, gap)
+			if fetchErrors = errors.Join(fetchErrors, err); checkpoint.Index > pruned.Index {
+				pruned = checkpoint
+			}
+		}
+		if gaps, err = g.store.ListGaps(); err != nil || len(gaps) == 0 {
+			return err
+		}
+	}
+	// A peer prunes only what it has verified in an archive, so that range is not lost.
+	if pruned.Index >= gaps[0].FirstIndex {
+		if err := g.store.AdoptPruned(g.ctx, pruned); err != nil {
+			return err
+		}
+	}
+	return errors.Join(newPendingError("no peer supplied entries %d to %d", gaps[0].FirstIndex, gaps[0].LastIndex), fetchErrors)
+}
+
+// fetchHistory stores the segments of gap that source has, and returns how far source has pruned.
+func (g *Group) fetchHistory(source MemberID, gap wal.Gap) (pruned wal.Checkpoint, err error) {
+	request := streamRequest{Kind: streamHistory, FirstIndex: gap.FirstIndex, LastIndex: gap.LastIndex}
+	err = g.openStream(source, request, func(s stream) error {
+		if err := s.readSegments(func(data []byte) error { return g.store.ImportSegment(g.ctx, data) }); err != nil {
+			return err
+		}
+		return s.readValue(&pruned)
+	})
+	return pruned, err
+}
+
+func (g *Group) sendHistory(s stream, request streamRequest) error {
+	if err := g.sendSegments(s, wal.Gap{FirstIndex: request.FirstIndex, LastIndex: request.LastIndex}); err != nil {
+		return err
+	}
+	pruned, err := g.store.GetPruned()
+	if err != nil {
+		return err
+	}
+	return s.writeValue(pruned)
+}
+
+// sendSegments sends one section for each segment of gap, including those sealed meanwhile, and
+// then an empty section.
+func (g *Group) sendSegments(s stream, gap wal.Gap) error {
+	sendSection := func(data []byte) error {
+		return s.writeSection(func(writer io.Writer) error {
+			_, err := writer.Write(data)
+			return err
+		})
+	}
+	for {
+		nextIndex, err := g.store.ExportSegments(gap, sendSection)
+		if errors.Is(err, wal.ErrCorrupt) {
+			g.repairs.push(struct{}{})
+		}
+		if err != nil {
+			return err
+		}
+		if nextIndex == gap.FirstIndex {
+			return sendSection(nil)
+		}
+		gap.FirstIndex = nextIndex
+	}
+}
+
+// readSegments passes each file from sendSegments to handle.
+func (s stream) readSegments(handle func(data []byte) error) error {
+	for {
+		var data []byte
+		err := s.readSection(func(reader io.Reader) (err error) {
+			data, err = io.ReadAll(io.LimitReader(reader, maxSegmentFileBytes))
+			return err
+		})
+		if err != nil || len(data) == 0 {
+			return err
+		}
+		if err := handle(data); err != nil {
+			return err
+		}
+	}
+}
+
+func (g *Group) runScrub() {
+	for running := true; running; running = wait.Sleep(g.ctx, g.config.ScrubInterval) {
+		err := g.store.Scrub(g.ctx, func(corruption error) {
+			g.logger.Error("sealed segment is damaged and will be fetched from a peer", "error", corruption)
+			g.repairs.push(struct{}{})
+		})
+		if err != nil && g.ctx.Err() == nil {
+			g.logger.Error("scrub of sealed segments failed", "error", err)
+		}
+	}
+}

@@ -1,0 +1,236 @@
+package archive
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/storage/requestid"
+)
+
+const (
+	// writeBytesPerSecond paces writes, so that the log's fsync on the same disk never waits
+	// behind a burst. Generations and merges each have this rate.
+	writeBytesPerSecond = 256 << 20
+	writeBytes          = 512 << 10
+)
+
+// pacedWriter writes a region of a file, and starts the write-back of each piece at once.
+type pacedWriter struct {
+	ctx     context.Context
+	file    vfs.File
+	limiter *rate.Limiter
+	offset  int64
+}
+
+func (w *pacedWriter) Write(data []byte) (written int, err error) {
+	for piece := range slices.Chunk(data, writeBytes) {
+		if err := w.limiter.WaitN(w.ctx, len(piece)); err != nil {
+			return written, err
+		}
+		count, err := w.file.WriteAt(piece, w.offset)
+		if written, w.offset = written+count, w.offset+int64(count); err != nil {
+			return written, err
+		}
+		if _, err := w.file.SyncTo(w.offset); err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+// runWriter writes records in hash order.
+type runWriter struct {
+	runInfo
+	lines, buckets *bufio.Writer
+	// The bucket being filled:
+	bucket  uint64
+	filter  [filterWords]uint64
+	records []byte
+	// Its records from groupStart on have the hash position groupPosition.
+	groupStart    int
+	groupPosition uint64
+	line          [lineBytes]byte
+}
+
+// newRunWriter starts a run of at most info.entryCount entries.
+func newRunWriter(output pacedWriter, info runInfo) *runWriter {
+	info.bucketCount, info.entryCount = info.entryCount/entriesPerBucket+1, 0
+	info.fileBytes = info.bucketCount * lineBytes
+	buckets := output
+	buckets.offset = int64(info.fileBytes)
+	return &runWriter{runInfo: info, lines: bufio.NewWriterSize(&output, writeBytes), buckets: bufio.NewWriterSize(&buckets, writeBytes)}
+}
+
+// add appends a record, unless it has its key already: of equal keys, the latest must come first.
+func (w *runWriter) add(hash keyHash, record []byte) error {
+	if err := w.advanceTo(hash.getBucket(w.bucketCount)); err != nil {
+		return err
+	}
+	if hash.position != w.groupPosition {
+		w.groupStart, w.groupPosition = len(w.records), hash.position
+	} else if findRecord(w.records[w.groupStart:], record[:keyBytes]) != nil {
+		return nil
+	}
+	for word := range w.filter {
+		w.filter[word] |= hash.getFilterBit(word)
+	}
+	w.records = append(w.records, record...)
+	w.entryCount++
+	return nil
+}
+
+// advanceTo writes the buckets below bucket.
+func (w *runWriter) advanceTo(bucket uint64) error {
+	for ; w.bucket < bucket; w.bucket++ {
+		data := binary.LittleEndian.AppendUint32(w.records, crc32.Checksum(w.records, checksumTable))
+		if len(data) >= 1<<bucketLengthBits {
+			return fmt.Errorf("%s: bucket %d has %d bytes", w.getName(), w.bucket, len(data))
+		}
+		for word, value := range w.filter {
+			binary.LittleEndian.PutUint64(w.line[8*word:], value)
+		}
+		binary.LittleEndian.PutUint64(w.line[locationOffset:], w.fileBytes<<bucketLengthBits|uint64(len(data)))
+		binary.LittleEndian.PutUint64(w.line[checksumOffset:], w.getLineChecksum(w.line[:], w.bucket))
+		w.fileBytes, w.records, w.filter, w.groupStart = w.fileBytes+uint64(len(data)), data[:0], [filterWords]uint64{}, 0
+		if _, err := w.lines.Write(w.line[:]); err != nil {
+			return err
+		}
+		if _, err := w.buckets.Write(data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *runWriter) flush() error {
+	return errors.Join(w.advanceTo(w.bucketCount), w.lines.Flush(), w.buckets.Flush())
+}
+
+// partitionBits divides a generation into parts that are sorted within the CPU's cache.
+const partitionBits = positionBits - 32
+
+// entrySorter puts a generation's entries in hash order. It keeps its buffers between generations.
+type entrySorter [1 << partitionBits]struct {
+	records []byte // each after its keyHash.filter
+	// order has the rest of each hash position, then the complement of the record's offset.
+	order []uint64
+}
+
+func (s *entrySorter) writeEntries(output *runWriter, table *requestid.Table, seed uint64) error {
+	for index := range s {
+		s[index].records, s[index].order = s[index].records[:0], s[index].order[:0]
+	}
+	for entry := range table.All() {
+		hash := hashKey(entry.Key[:], seed)
+		part := &s[hash.position>>(64-partitionBits)]
+		part.records = binary.LittleEndian.AppendUint64(part.records, hash.filter)
+		start := len(part.records)
+		encoder := codec.NewEncoder(append(append(part.records, entry.Key[:]...), 0))
+		entry.CodeValue(&encoder)
+		part.records, part.order = encoder.GetBuffer(), append(part.order, hash.position<<partitionBits|uint64(^uint32(start)))
+		part.records[start+keyBytes] = byte(len(part.records) - start - keyBytes - 1)
+	}
+	for index := range s {
+		slices.Sort(s[index].order)
+		for _, item := range s[index].order {
+			start := ^uint32(item)
+			hash := keyHash{position: uint64(index)<<(64-partitionBits) | item>>32<<(32-partitionBits), filter: binary.LittleEndian.Uint64(s[index].records[start-8:])}
+			record := s[index].records[start:]
+			if err := output.add(hash, record[:getRecordLength(record)]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// endPosition is above every hash position.
+const endPosition = math.MaxUint64
+
+// runReader reads a run's records in order.
+type runReader struct {
+	*run
+	seed                     uint64
+	lineReader, bucketReader *bufio.Reader
+	nextBucket               uint64
+	buffer, records          []byte
+	// record is the current record, unless hash.position is endPosition.
+	record []byte
+	hash   keyHash
+}
+
+func newRunReader(input *run, seed uint64) *runReader {
+	linesEnd := int64(input.bucketCount * lineBytes)
+	return &runReader{run: input, seed: seed, lineReader: bufio.NewReaderSize(io.NewSectionReader(input.file, 0, linesEnd), 16<<10),
+		bucketReader: bufio.NewReaderSize(io.NewSectionReader(input.file, linesEnd, int64(input.fileBytes)-linesEnd), 128<<10)}
+}
+
+func (r *runReader) advance() error {
+	for len(r.records) == 0 {
+		if r.nextBucket == r.bucketCount {
+			r.hash.position = endPosition
+			return nil
+		}
+		if err := r.readBucket(); err != nil {
+			return fmt.Errorf("read %s: %w", r.getName(), err)
+		}
+	}
+	length := getRecordLength(r.records)
+	r.record, r.records, r.hash = r.records[:length], r.records[length:], hashKey(r.records[:keyBytes], r.seed)
+	return nil
+}
+
+func (r *runReader) readBucket() error {
+	r.buffer = slices.Grow(r.buffer[:0], lineBytes)[:lineBytes]
+	if _, err := io.ReadFull(r.lineReader, r.buffer); err != nil {
+		return err
+	}
+	_, length, err := r.locateBucket(r.buffer, r.nextBucket)
+	if err != nil {
+		return err
+	}
+	r.nextBucket, r.buffer = r.nextBucket+1, slices.Grow(r.buffer[:0], length)[:length]
+	if _, err := io.ReadFull(r.bucketReader, r.buffer); err != nil {
+		return err
+	}
+	r.records, err = r.checkBucket(r.buffer)
+	return err
+}
+
+// mergeRuns writes the records of inputs, which are oldest first.
+func mergeRuns(output *runWriter, inputs []*run, seed uint64) error {
+	readers, positions := make([]*runReader, len(inputs)), make([]uint64, len(inputs))
+	// The low bits of a position are free, and hold the reader's index: the latest run has the lowest.
+	advance := func(index int) error {
+		err := readers[index].advance()
+		positions[index] = readers[index].hash.position | uint64(index)
+		return err
+	}
+	for index := range readers {
+		readers[index] = newRunReader(inputs[len(inputs)-1-index], seed)
+		if err := advance(index); err != nil {
+			return err
+		}
+	}
+	for lowest := slices.Min(positions); lowest != endPosition; lowest = slices.Min(positions) {
+		index := int(uint8(lowest))
+		if err := output.add(readers[index].hash, readers[index].record); err != nil {
+			return err
+		}
+		if err := advance(index); err != nil {
+			return err
+		}
+	}
+	return nil
+}

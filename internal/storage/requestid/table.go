@@ -1,0 +1,249 @@
+// Package requestid remembers the request IDs of closed tickets. The current
+// generation is a Table in the ledger; a log record evicts it to the archive.
+package requestid
+
+import (
+	"encoding/binary"
+	"iter"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/base/prefetch"
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// Entry is what is remembered of a closed ticket. It holds no pointer.
+type Entry struct {
+	Key      protocol.RequestKey
+	Ticket   protocol.DecisionID // 0 means that there is no entry
+	BodyHash uint64
+	Window   protocol.Window
+	// EmbeddedWindow is the creation time that the request ID carries, or 0.
+	// The entry may be pruned once both windows are at or below the prune watermark.
+	EmbeddedWindow protocol.Window
+	Worker         protocol.WorkerID
+
+	PromptTokens, CompletionTokens uint32
+	BackendStatus                  uint16
+	Model                          protocol.ModelID
+	Class                          protocol.Class
+	Cause                          protocol.Code
+	NeverStarted, Billed, Stream   bool
+}
+
+// GetOutcome returns the ticket's outcome, without its durations.
+func (e *Entry) GetOutcome() protocol.Outcome {
+	return protocol.Outcome{Cause: e.Cause, NeverStarted: e.NeverStarted, Billed: e.Billed,
+		BackendStatus: e.BackendStatus, PromptTokens: e.PromptTokens, CompletionTokens: e.CompletionTokens}
+}
+
+// IsTaken reports whether the entry exists and forbids a new ticket with its request ID.
+func (e *Entry) IsTaken() bool {
+	outcome := e.GetOutcome()
+	return e.Ticket != 0 && !outcome.FreesRequestID()
+}
+
+// Code implements codec.Codable.
+func (e *Entry) Code(c *codec.Coder) {
+	codec.Array(c, e.Key[:])
+	e.CodeValue(c)
+}
+
+// CodeValue codes all fields but Key.
+func (e *Entry) CodeValue(c *codec.Coder) {
+	codec.Uint(c, &e.Ticket)
+	codec.Fixed64(c, &e.BodyHash)
+	codec.Int(c, &e.Window)
+	codec.Int(c, &e.EmbeddedWindow)
+	codec.Uint(c, &e.Worker)
+	codec.Uint(c, &e.PromptTokens)
+	codec.Uint(c, &e.CompletionTokens)
+	codec.Uint(c, &e.BackendStatus)
+	codec.Uint(c, &e.Model)
+	codec.Uint(c, &e.Class)
+	codec.Uint(c, &e.Cause)
+	codec.Flags(c, &e.NeverStarted, &e.Billed, &e.Stream)
+}
+
+// Table is an append-only list of entries with a hash index. A later entry hides
+// an earlier one with the same key. The zero value is empty.
+type Table struct {
+	// chunks are full, except for the last, and a clone shares the full ones. One allocation
+	// for a whole generation would stall the shard while its pages are zeroed.
+	chunks [][]Entry
+	length int
+	// The first sharedCount chunks may have other readers. Clear moves the others to spareChunks, because
+	// new memory costs page faults, which stall the shard.
+	sharedCount int
+	spareChunks [][]Entry
+	// slots is an open-addressing index: the hash's high 32 bits, then the
+	// entry's position plus 1. A miss therefore reads no entry.
+	slots []uint64
+}
+
+const (
+	chunkEntries = 1024
+	// An index that outgrows maxSmallCapacity gets room for a whole generation, so no large one is rebuilt.
+	maxSmallCapacity, generationCapacity = 4096, 1 << 18
+)
+
+// seeds keep tenants from choosing IDs that collide in an index. No result depends on them.
+var seeds = [2]uint64{rand.Uint64(), rand.Uint64()}
+
+// HashKey returns this process's hash of key, for an index in memory.
+func HashKey(key *protocol.RequestKey) uint64 {
+	high, low := bits.Mul64(binary.LittleEndian.Uint64(key[:])^seeds[0], binary.LittleEndian.Uint64(key[8:])^seeds[1])
+	return high ^ low
+}
+
+// NewTable returns a table whose index has room for capacity entries.
+func NewTable(capacity int) *Table {
+	table := new(Table)
+	table.resize(capacity)
+	return table
+}
+
+// Len returns the count of entries.
+func (t *Table) Len() int { return t.length }
+
+// GetChunks returns all entries in insertion order, without copying them. Later calls of Put and Clear leave the result unchanged.
+func (t *Table) GetChunks() [][]Entry {
+	t.sharedCount = len(t.chunks)
+	return slices.Clone(t.chunks)
+}
+
+// All yields the entries in insertion order.
+func (t *Table) All() iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for position := 0; position < t.length && yield(t.getEntry(uint32(position))); {
+			position++
+		}
+	}
+}
+
+// CopyEntries returns a copy of all entries in insertion order.
+func (t *Table) CopyEntries() []Entry { return slices.Concat(t.chunks...) }
+
+func (t *Table) getEntry(position uint32) *Entry {
+	return &t.chunks[position/chunkEntries][position%chunkEntries]
+}
+
+// Get returns the latest entry with that key, or nil.
+func (t *Table) Get(key protocol.RequestKey) *Entry {
+	if len(t.slots) == 0 {
+		return nil
+	}
+	if slot, _ := t.findSlot(key); *slot != 0 {
+		return t.getEntry(uint32(*slot) - 1)
+	}
+	return nil
+}
+
+// FillMissing sets each absent entries[i] to the latest entry with keys[i], if there is one.
+func (t *Table) FillMissing(keys []protocol.RequestKey, entries []Entry) {
+	const prefetchDistance = 16
+	for index, key := range keys {
+		if later := index + prefetchDistance; later < len(keys) {
+			t.Prefetch(HashKey(&keys[later]))
+		}
+		if entries[index].Ticket != 0 {
+			continue
+		}
+		if entry := t.Get(key); entry != nil {
+			entries[index] = *entry
+		}
+	}
+}
+
+// Put appends an entry.
+func (t *Table) Put(entry *Entry) {
+	if t.length == len(t.slots)/2 {
+		if t.length < maxSmallCapacity {
+			t.resize(4 * t.length)
+		} else {
+			t.resize(max(2*t.length, generationCapacity))
+		}
+	}
+	if t.length%chunkEntries == 0 {
+		t.addChunk()
+	}
+	last := &t.chunks[len(t.chunks)-1]
+	*last = append(*last, *entry)
+	if later := len(*last) + 2; later < cap(*last) {
+		prefetch.Value(&(*last)[:later+1][later])
+	}
+	t.indexEntry(uint32(t.length))
+	t.length++
+}
+
+func (t *Table) addChunk() {
+	if last := len(t.spareChunks) - 1; last >= 0 {
+		t.chunks, t.spareChunks = append(t.chunks, t.spareChunks[last][:0]), t.spareChunks[:last]
+	} else {
+		t.chunks = append(t.chunks, make([]Entry, 0, min(t.length, chunkEntries))) // The first chunk grows gradually.
+	}
+}
+
+// Clear removes all entries and keeps their memory, so the results of Get and All become invalid.
+func (t *Table) Clear() {
+	t.spareChunks = append(t.spareChunks, t.chunks[t.sharedCount:]...)
+	t.chunks, t.length, t.sharedCount = nil, 0, 0
+	clear(t.slots)
+}
+
+// Prefetch starts to load the index entry of the key with that HashKey.
+func (t *Table) Prefetch(hash uint64) {
+	if len(t.slots) > 0 {
+		prefetch.Value(&t.slots[hash&uint64(len(t.slots)-1)])
+	}
+}
+
+// CloneBuffer is memory for the index of a Table's next clone. The zero value is empty.
+type CloneBuffer struct{ slots []uint64 }
+
+// Reserve makes room for table's index, and takes the page faults of that now.
+func (b *CloneBuffer) Reserve(table *Table) {
+	if len(b.slots) < len(table.slots) {
+		b.slots = make([]uint64, len(table.slots))
+		clear(b.slots)
+	}
+}
+
+// Clone returns an independent copy, and empties buffer. It copies little besides the index, because a failover waits for it.
+func (t *Table) Clone(buffer *CloneBuffer) *Table {
+	clone := &Table{chunks: t.GetChunks(), length: t.length, sharedCount: len(t.chunks), slots: append(buffer.slots[:0], t.slots...)}
+	buffer.slots = nil
+	if last := len(clone.chunks) - 1; last >= 0 {
+		clone.chunks[last] = slices.Clip(clone.chunks[last]) // The clone's next append copies it.
+	}
+	return clone
+}
+
+func (t *Table) indexEntry(position uint32) {
+	slot, tag := t.findSlot(t.getEntry(position).Key)
+	*slot = tag<<32 | uint64(position+1)
+}
+
+func (t *Table) findSlot(key protocol.RequestKey) (slot *uint64, tag uint64) {
+	hash, mask := HashKey(&key), uint64(len(t.slots)-1)
+	for index := hash; ; index++ {
+		slot = &t.slots[index&mask]
+		if *slot == 0 || *slot>>32 == hash>>32 && t.getEntry(uint32(*slot)-1).Key == key {
+			return slot, hash >> 32
+		}
+	}
+}
+
+func (t *Table) resize(capacity int) {
+	size := 16
+	for size < 2*capacity {
+		size *= 2
+	}
+	t.slots = make([]uint64, size)
+	clear(t.slots) // A new page that is read before it is written faults twice, and interrupts every other thread.
+	for position := range uint32(t.length) {
+		t.indexEntry(position)
+	}
+}

@@ -1,0 +1,41 @@
+// Package waltest writes replication directories for tests of their readers.
+package waltest
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/storage/wal"
+)
+
+// WriteLog creates a replication directory of committed application entries: one sealed segment
+// for each element of sealed, then the unsealed tail. Like a real log, it also has entries of
+// other kinds, so the application entries' indexes start at 2 and skip one after each segment.
+func WriteLog(t testing.TB, directory string, group uint32, sealed [][][]byte, tail [][]byte) {
+	t.Helper()
+	options := wal.Options{Directory: directory, Group: group, Member: 1}
+	entries := []wal.Entry{{Index: 1, Term: 1, Kind: wal.KindEmpty}}
+	require.NoError(t, wal.Create(t.Context(), options, wal.Batch{Entries: entries, State: wal.State{Term: 1, Commit: 1}}))
+	store, _, err := wal.Open(t.Context(), options)
+	require.NoError(t, err)
+	appendEntries := func(kind wal.Kind, payloads ...[]byte) {
+		for _, data := range payloads {
+			entries = append(entries, wal.Entry{Index: uint64(len(entries) + 1), Term: 1, Kind: kind, Data: data})
+		}
+	}
+	var checkpoint wal.Checkpoint
+	for _, payloads := range sealed {
+		appendEntries(wal.KindApplication, payloads...)
+		appendEntries(wal.KindSeal, nil)
+		checkpoint, err = store.Seal(t.Context(), checkpoint, entries[checkpoint.Index:])
+		require.NoError(t, err)
+	}
+	appendEntries(wal.KindApplication, tail...)
+	// The last seal entry is the oldest that the hot files must hold. The second frame proves the
+	// first durable, as after a clean shutdown.
+	state := wal.State{Term: 1, Commit: uint64(len(entries))}
+	require.NoError(t, store.Append(t.Context(), wal.Batch{Entries: entries[max(checkpoint.Index, 1)-1:], State: state}))
+	require.NoError(t, store.Append(t.Context(), wal.Batch{State: state}))
+	require.NoError(t, store.Close())
+}

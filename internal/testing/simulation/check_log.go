@@ -1,0 +1,238 @@
+package simulation
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
+	"github.com/floorguard/floorguard/internal/trusted/record"
+)
+
+// reservationLease is stated here so that a change of the product's constant does not weaken the check.
+const reservationLease = 2 * time.Second
+
+// decision is an admission or refusal as the log has it.
+type decision struct {
+	tenant    protocol.TenantID
+	requestID string
+	bodyHash  uint64
+	window    protocol.Window
+	cause     protocol.Code
+	class     protocol.Class
+	worker    protocol.WorkerID // of the current assignment
+	outcome   protocol.Outcome
+	// decidedIndex and closedIndex are log positions; closedIndex is 0 while the ticket is open.
+	decidedIndex, closedIndex       uint64
+	decidedAt, assignedAt, closedAt time.Duration
+}
+
+type tenantWindow struct {
+	tenant protocol.TenantID
+	window protocol.Window
+}
+
+type windowCounts struct{ offered, assured uint32 }
+
+// audit reads one shard's committed log. It keeps its own counts, and takes the
+// contracts from the control log, so it relies on none of the ledger's rules.
+type audit struct {
+	*history
+	shard     protocol.ShardID
+	decoder   record.Decoder
+	replayed  *ledger.Ledger // only for the comparison with each replica's snapshots
+	header    record.Header
+	version   uint64 // of the plans in use
+	decisions []decision
+	counts    map[tenantWindow]windowCounts
+	openCount int
+}
+
+func newAudit(h *history, shard protocol.ShardID) *audit {
+	return &audit{history: h, shard: shard, replayed: ledger.New(), counts: map[tenantWindow]windowCounts{}}
+}
+
+func (a *audit) readEntry(entry wal.Entry) {
+	header, err := a.decoder.Begin(entry.Data)
+	if mustSucceed(err); header.Time < a.header.Time {
+		a.fail(P6, "the time of shard %d moves back at index %d", a.shard, entry.Index)
+	}
+	a.header = header
+	a.replayed.Begin(header)
+	for next := a.decoder.Next(); next != nil; next = a.decoder.Next() {
+		switch next := next.(type) {
+		case *record.Plans:
+			a.version = next.Version
+		case *record.Decision:
+			a.readDecision(entry.Index, next)
+		case *record.Assign:
+			a.decisions[next.Ticket-1].worker, a.decisions[next.Ticket-1].assignedAt = next.Worker, *a.now
+		case *record.Unassign:
+			a.decisions[next.Ticket-1].worker = 0
+		case *record.Outcome:
+			closed := &a.decisions[next.Ticket-1]
+			if closed.closedIndex != 0 || closed.cause != protocol.CodeNone {
+				a.fail(P4, "ticket %d-%d has a second outcome", a.shard, next.Ticket)
+			}
+			closed.outcome, closed.closedIndex, closed.closedAt = next.Outcome, entry.Index, *a.now
+			a.openCount--
+		}
+		if err := a.replayed.Apply(next); err != nil {
+			a.fail(P6, "a replay of shard %d voids %T%+v: %v", a.shard, next, next, err)
+		}
+	}
+	mustSucceed(a.decoder.Err())
+}
+
+// findLastCatalog returns the last committed catalog that has a version of the plans.
+func (h *history) findLastCatalog(plansVersion uint64) *catalog.Catalog {
+	return h.catalogs[sort.Search(len(h.catalogs), func(index int) bool { return h.catalogs[index].PlansVersion > plansVersion })-1].Catalog
+}
+
+func (a *audit) readDecision(index uint64, logged *record.Decision) {
+	sent := &logged.Attempt
+	key, source := tenantWindow{sent.Tenant, sent.Arrival.Window()}, a.findLastCatalog(a.version)
+	a.decisions = append(a.decisions, decision{tenant: sent.Tenant, requestID: string(sent.RequestID), bodyHash: sent.BodyHash,
+		window: key.window, cause: logged.Cause, class: logged.Class, decidedIndex: index, decidedAt: *a.now})
+	if logged.Cause == protocol.CodeNone {
+		a.openCount++
+	}
+	if logged.Cause == protocol.CodeRequestIDConflict || logged.Cause == protocol.CodeRequestIDExpired {
+		return
+	}
+	if age := a.header.Time.Sub(source.Time); age > reservationLease {
+		a.fail(P3, "decision %d-%d uses reservations whose lease ended %v before", a.shard, logged.ID, age-reservationLease)
+	}
+	counts, contract := a.counts[key], source.Plans.At(key.window).FindContract(sent.Tenant, sent.Model)
+	isCovered := contract != nil && sent.Size.BodyBytes <= maxRequestBytes
+	isInFloor := isCovered && counts.offered < contract.FloorRPS
+	isReserved, isAssured := isInFloor && counts.assured < contract.ReservedRPS, logged.Cause == protocol.CodeNone && logged.Class == protocol.Assured
+	switch {
+	case isReserved && !isAssured:
+		a.fail(P1, "decision %d-%d denies an in-floor request: %+v of %+v", a.shard, logged.ID, counts, contract)
+	case isAssured && !isReserved:
+		a.fail(P3, "decision %d-%d exceeds the reservation: %+v of %+v", a.shard, logged.ID, counts, contract)
+	case (isInFloor && !isReserved) != (logged.Cause == protocol.CodeCapacityShortfall):
+		a.fail(P2, "decision %d-%d has cause %q: %+v of %+v", a.shard, logged.ID, logged.Cause, counts, contract)
+	case !isAssured && logged.Cause == protocol.CodeNone && a.isShortfallSince(a.header.Time.Add(-reservationLease)):
+		a.fail(P2, "decision %d-%d admits a best-effort request more than 2 s into a shortfall", a.shard, logged.ID)
+	}
+	if isAssured {
+		counts.assured++
+	}
+	if isCovered {
+		counts.offered++
+	}
+	a.counts[key] = counts
+}
+
+// isShortfallSince reports whether every catalog from that time on has a shortfall.
+func (h *history) isShortfallSince(since protocol.Time) bool {
+	for _, committed := range slices.Backward(h.catalogs) {
+		if model := committed.GetModel(1); model == nil || model.GetShortfallRPS() == 0 {
+			return false
+		} else if committed.Time < since {
+			break
+		}
+	}
+	return true
+}
+
+// isCovered reports whether capacity has covered floorSum in every catalog of the two leases before now.
+func (h *history) isCovered(floorSum uint64, now protocol.Time) bool {
+	for _, committed := range slices.Backward(h.catalogs) {
+		if model := committed.GetModel(1); model == nil || model.LiveCapacityRPS < floorSum {
+			return false
+		} else if now.Sub(committed.Time) > 2*reservationLease {
+			break
+		}
+	}
+	return true
+}
+
+// checkCatalog checks each control log position against the one before it.
+func (h *history) checkCatalog(previous, current *catalog.Catalog) {
+	var capacity uint64
+	for index := range current.Workers {
+		if listed := &current.Workers[index]; listed.CountsAsCapacity() {
+			capacity += uint64(listed.CapacityRPS)
+		}
+	}
+	if model := current.GetModel(1); model != nil && model.LiveCapacityRPS != capacity {
+		h.fail(P2, "catalog %d reports a capacity of %d, but its workers sum to %d", current.Version, model.LiveCapacityRPS, capacity)
+	}
+	isHeld := slices.ContainsFunc(current.Holds, func(hold catalog.Hold) bool { return hold.ReservedRPS > 0 })
+	if latest := current.Plans.GetLatest(); latest.From != previous.Plans.GetLatest().From && latest.From.Start().Sub(current.Time) > 2*time.Second {
+		h.fail(P1, "catalog %d has a contract change that takes effect %v after its commit", current.Version, latest.From.Start().Sub(current.Time))
+	}
+	oldest := max(current.Plans.FindIndex(current.Time.Add(-protocol.MaxAttemptAge).Window()), 0)
+	for _, plan := range current.Plans[oldest:] {
+		floorSum, isIncrease := sumFloors(&plan), false
+		for _, contract := range plan.Contracts {
+			share := uint64(contract.FloorRPS) * min(capacity, floorSum) / floorSum
+			if reserved := uint64(contract.ReservedRPS); reserved > min(share+1, uint64(contract.FloorRPS)) || reserved < share && !isHeld {
+				h.fail(P2, "catalog %d reserves %+v, with capacity %d for floors of %d", current.Version, contract, capacity, floorSum)
+			}
+			if contract.ReservedRPS < contract.FloorRPS && plan.From == current.Plans.At(current.Time.Window()).From && h.isCovered(floorSum, current.Time) {
+				h.fail(P1, "catalog %d has not reserved %+v, which began in window %d", current.Version, contract, plan.From)
+			}
+			before := previous.Plans.At(plan.From).FindContract(contract.Tenant, contract.Model)
+			isIncrease = isIncrease || contract.ReservedRPS > 0 && (before == nil || contract.ReservedRPS > before.ReservedRPS)
+		}
+		var total uint64
+		for _, shard := range h.audits {
+			usable := shard.sumReservations(current, &plan)
+			if isIncrease && shard.header.LeaseUntil >= current.Time {
+				usable = max(usable, shard.sumReservations(current, h.findLastCatalog(shard.version).Plans.At(plan.From)))
+			}
+			total += usable
+		}
+		if total > capacity {
+			h.fail(P3, "under catalog %d the shards may use %d of a capacity of %d from window %d", current.Version, total, capacity, plan.From)
+		}
+	}
+}
+
+func sumFloors(plan *catalog.Plan) (sum uint64) {
+	for _, contract := range plan.Contracts {
+		sum += uint64(contract.FloorRPS)
+	}
+	return sum
+}
+
+func (a *audit) sumReservations(current *catalog.Catalog, plan *catalog.Plan) (sum uint64) {
+	for _, contract := range plan.Contracts {
+		if current.GetTenant(contract.Tenant).Shard == a.shard {
+			sum += uint64(contract.ReservedRPS)
+		}
+	}
+	return sum
+}
+
+// checkDurability checks, as a client gets an answer, that a majority's disks have it.
+func (s *simulation) checkDurability(answered *attempt) {
+	id, log := answered.Status.Decision, s.history.audits[answered.Shard]
+	if id == 0 {
+		return
+	} else if int(id) > len(log.decisions) {
+		s.history.fail(P6, "%v gets decision %d, which is not committed", answered, id)
+	}
+	index, group := log.decisions[id-1].decidedIndex, answered.Shard.Group()
+	if answered.Status.State == protocol.StateClosed {
+		if index = log.decisions[id-1].closedIndex; index == 0 {
+			s.history.fail(P6, "%v gets an outcome of ticket %d, which is open", answered, id)
+		}
+	}
+	copyCount := 0
+	for _, directories := range s.directories {
+		if stored := directories[group]; stored != nil && (index <= stored.lostThrough || stored.contains(index, s.history.entries[group][index-1].Term)) {
+			copyCount++
+		}
+	}
+	if copyCount <= s.VoterCount/2 {
+		s.history.fail(P6, "%v is answered while index %d is on %d of %d disks", answered, index, copyCount, s.VoterCount)
+	}
+}

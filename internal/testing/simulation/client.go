@@ -1,0 +1,159 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"strconv"
+	"time"
+
+	"github.com/oklog/ulid/v2"
+	"github.com/zeebo/xxh3"
+
+	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+const (
+	maxRequestBytes = 1000
+	maxServiceTime  = 3 * time.Second
+	maxRetryCount   = 3
+)
+
+// body is the content of a request. Executors read it, so their record does not depend on the guard.
+type body struct {
+	request     uint32 // index in history.requests
+	variant     uint32 // differs when a client reuses the request ID for another body
+	serviceTime time.Duration
+	fails       bool
+}
+
+// Code implements codec.Codable.
+func (b *body) Code(c *codec.Coder) {
+	codec.Uint(c, &b.request)
+	codec.Uint(c, &b.variant)
+	codec.Int(c, &b.serviceTime)
+	codec.Flags(c, &b.fails)
+}
+
+// newRequest returns a plain request. Tenants number their requests alike, so their IDs are equal.
+func (s *simulation) newRequest(tenant protocol.TenantID) *request {
+	s.requestCounts[tenant]++
+	number := s.requestCounts[tenant]
+	created := &request{tenant: tenant, id: strconv.AppendUint([]byte("id-"), number, 10),
+		body: body{request: uint32(len(s.history.requests)), serviceTime: s.drawDuration(s.ServiceTime/2, s.ServiceTime)}}
+	// Only an ID that carries its creation time is protected beyond the retention.
+	if s.Settings.RequestIDRetention < time.Hour || number%4 == 0 {
+		var id ulid.ULID
+		mustSucceed(id.SetTime(uint64(s.history.getCatalog().Time / 1000)))
+		binary.BigEndian.PutUint64(id[8:], number)
+		created.id = []byte(id.String())
+	}
+	s.history.requests = append(s.history.requests, created)
+	return created
+}
+
+// offerLoad sends a tenant's requests until the faults end, at a rate that changes each second.
+func (s *simulation) offerLoad(tenant protocol.TenantID) {
+	if s.now >= s.faultsEnd {
+		return
+	}
+	rate := float64(s.BestEffortRPS)
+	if int(tenant) <= len(s.Floors) {
+		rate = float64(s.Floors[tenant-1])
+	}
+	count := int(rate * s.LoadFactors[s.random.IntN(len(s.LoadFactors))])
+	spread := time.Second
+	if s.AdversarialClients && s.drawPercent(20) {
+		spread = time.Millisecond
+	}
+	for range count {
+		s.scheduleExternal(s.drawDuration(0, spread), func() { s.startClient(tenant) })
+	}
+	s.scheduleExternal(time.Second, func() { s.offerLoad(tenant) })
+}
+
+func (s *simulation) startClient(tenant protocol.TenantID) {
+	if s.now >= s.faultsEnd {
+		return
+	}
+	created := s.newRequest(tenant)
+	if !s.AdversarialClients {
+		s.submitAttempt(created, lifecycle.KindExecute, 0)
+		return
+	}
+	created.stream, created.oversize, created.body.fails = s.drawPercent(30), s.drawPercent(3), s.drawPercent(3)
+	created.generatedID, created.retryCount = s.drawPercent(25), s.random.IntN(maxRetryCount+1)
+	if s.drawPercent(4) {
+		created.body.serviceTime = s.drawDuration(0, maxServiceTime)
+	}
+	first := s.submitAttempt(created, lifecycle.KindExecute, 0)
+	if s.drawPercent(12) {
+		s.scheduleExternal(s.drawDuration(0, 2*s.ServiceTime), func() { s.disconnectClient(first) })
+	}
+	for !created.generatedID && s.drawPercent(30) {
+		kind := [...]lifecycle.Kind{lifecycle.KindExecute, lifecycle.KindExecute, lifecycle.KindLookup, lifecycle.KindCancel}[s.random.IntN(4)]
+		delay := s.drawDuration(0, [...]time.Duration{time.Millisecond, 2 * s.ServiceTime, 5 * time.Second}[s.random.IntN(3)])
+		s.scheduleAttempt(delay, created, kind, uint32(s.random.IntN(5)/4))
+	}
+}
+
+func (s *simulation) scheduleAttempt(delay time.Duration, of *request, kind lifecycle.Kind, variant uint32) {
+	s.scheduleExternal(delay, func() {
+		if s.now < s.faultsEnd {
+			s.submitAttempt(of, kind, variant)
+		}
+	})
+}
+
+// submitAttempt sends one HTTP request to a random gateway.
+func (s *simulation) submitAttempt(of *request, kind lifecycle.Kind, variant uint32) *attempt {
+	target, content := s.gateways[s.random.IntN(s.GatewayCount)], of.body
+	content.variant = variant
+	data := codec.Append(nil, &content)
+	sent := &attempt{request: of, variant: variant, gateway: target, Request: lifecycle.Request{Kind: kind, Body: data,
+		Async: kind == lifecycle.KindExecute && s.AdversarialClients && !of.stream && s.drawPercent(10), Wait: s.drawDuration(0, time.Second),
+		Attempt: protocol.Attempt{Tenant: of.tenant, Key: protocol.KeyID(of.tenant), Model: 1, RequestID: of.id, BodyHash: xxh3.Hash(data),
+			Size: protocol.RequestSize{BodyBytes: 100, PromptTokens: 25, MaxTokens: 16}, Stream: of.stream,
+			GeneratedID: of.generatedID && len(of.attempts) == 0}}}
+	if sent.Attachment = sent; of.oversize {
+		sent.Attempt.Size.BodyBytes = maxRequestBytes + 1
+	}
+	of.attempts, target.attempts = append(of.attempts, sent), append(target.attempts, sent)
+	if s.openAttemptCount++; target.dead {
+		sent.isLost = true
+		s.finishAttempt(sent)
+		return sent
+	}
+	target.schedule(0, func() {
+		sent.submittedAt = s.now
+		target.step(func(now time.Duration) { target.lifecycle.Submit(now, &sent.Request) })
+	})
+	return sent
+}
+
+func (s *simulation) disconnectClient(sent *attempt) {
+	target := sent.gateway
+	target.schedule(0, func() {
+		if sent.submittedAt != 0 {
+			sent.isDisconnected = true
+			target.step(func(now time.Duration) { target.lifecycle.Abandon(now, &sent.Request) })
+		}
+	})
+}
+
+// finishAttempt ends an attempt. The client retries anything but a completion, whether or not that is useful.
+func (s *simulation) finishAttempt(sent *attempt) {
+	if sent.finishedAt != 0 {
+		s.history.fail(P4, "%v is answered twice", sent)
+	}
+	sent.finishedAt = s.now
+	s.openAttemptCount--
+	if s.Log != nil {
+		s.logf("%v ends: lost %v, verdict %d, %+v", sent, sent.isLost, sent.Verdict, sent.Status)
+	}
+	of := sent.request
+	if sent.Kind == lifecycle.KindExecute && !sent.isCompleted() && of.retryCount > 0 && (!of.generatedID || !sent.isLost) {
+		of.retryCount--
+		s.scheduleAttempt(s.drawDuration(0, 500*time.Millisecond), of, lifecycle.KindExecute, sent.variant)
+	}
+}

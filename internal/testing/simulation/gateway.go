@@ -1,0 +1,144 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+)
+
+const decisionTimeout = time.Second
+
+// gateway is a gateway process: the lifecycle.Output of one lifecycle.Machine.
+type gateway struct {
+	*process
+	lifecycle *lifecycle.Machine
+	timer     *timer
+	attempts  []*attempt
+}
+
+// closedLink is the Attachment of a link that was closed while it dialed.
+type closedLink struct{}
+
+func (s *simulation) bootGateway(p *process) {
+	g := &gateway{process: p}
+	config := lifecycle.Config{Incarnation: p.incarnation, DecisionTimeout: decisionTimeout, Routing: s.Routing,
+		FlushInterval: 2 * time.Millisecond, MaxWorkerLinks: s.MaxWorkerLinks}
+	for _, other := range s.machines[roleGuard] {
+		config.Guards = append(config.Guards, other.name)
+	}
+	s.gateways[p.index], g.lifecycle = g, lifecycle.New(config, g)
+	g.timer = p.newTimer(func() { g.step(func(time.Duration) {}) })
+	g.timer.reset(0)
+	p.onExit = func() {
+		for _, open := range g.attempts {
+			if open.finishedAt == 0 {
+				open.isLost = true
+				s.finishAttempt(open)
+			}
+		}
+	}
+}
+
+// step makes one call to the state machine, then advances it.
+func (g *gateway) step(call func(now time.Duration)) {
+	now := g.readMonotonic()
+	call(now)
+	g.timer.shorten(g.lifecycle.Advance(now) - now)
+}
+
+// MaintainGuard implements lifecycle.Output.
+func (g *gateway) MaintainGuard(target *lifecycle.Guard) {
+	g.maintainConnection(g.machinesByName[target.Address], func(connected *socket) {
+		target.Attachment, connected.onFrame = connected, func(frame protocol.Frame, payload []byte) {
+			g.step(func(now time.Duration) {
+				switch frame {
+				case protocol.FrameShardReply:
+					g.lifecycle.HandleReply(now, decode[protocol.ShardReply](payload))
+				case protocol.FramePong:
+					g.lifecycle.HandlePong(now, target, decode[protocol.Pong](payload))
+				default:
+					g.lifecycle.HandleCatalog(now, target, decode[catalog.Change](payload), frame == protocol.FrameCatalogSnapshot)
+				}
+			})
+		}
+		g.step(func(now time.Duration) { g.lifecycle.HandleGuardConnect(now, target) })
+	}, func() {
+		g.step(func(now time.Duration) { g.lifecycle.HandleGuardDisconnect(now, target) })
+	})
+}
+
+// ForgetGuard implements lifecycle.Output.
+func (g *gateway) ForgetGuard(target *lifecycle.Guard) {
+	panic("the gateway forgets the configured guard " + target.Address)
+}
+
+// ReconnectGuard implements lifecycle.Output.
+func (g *gateway) ReconnectGuard(target *lifecycle.Guard) { target.Attachment.(*socket).close() }
+
+// SendToGuard implements lifecycle.Output.
+func (g *gateway) SendToGuard(target *lifecycle.Guard, frame protocol.Frame, message codec.Codable) {
+	target.Attachment.(*socket).send(frame, message)
+}
+
+// DialWorker implements lifecycle.Output.
+func (g *gateway) DialWorker(link *lifecycle.Link) {
+	disconnect := func() { g.step(func(now time.Duration) { g.lifecycle.HandleWorkerDisconnect(now, link) }) }
+	g.dial(g.machinesByName[link.Address], func(connected *socket) {
+		if connected == nil || link.Attachment != nil {
+			connected.close()
+			disconnect()
+			return
+		}
+		link.Attachment, connected.onClose = connected, disconnect
+		connected.onFrame = func(frame protocol.Frame, payload []byte) {
+			g.step(func(now time.Duration) {
+				switch frame {
+				case protocol.FrameChunk:
+					g.lifecycle.HandleChunk(now, link, decode[protocol.Chunk](payload))
+				case protocol.FrameResult:
+					g.lifecycle.HandleResult(now, link, decode[protocol.Result](payload))
+				default:
+					g.lifecycle.HandleWorkerPong(now, link)
+				}
+			})
+		}
+		g.step(func(now time.Duration) { g.lifecycle.HandleWorkerConnect(now, link) })
+	})
+}
+
+// CloseWorker implements lifecycle.Output.
+func (g *gateway) CloseWorker(link *lifecycle.Link) {
+	if connected, ok := link.Attachment.(*socket); ok {
+		connected.close()
+	} else {
+		link.Attachment = closedLink{}
+	}
+}
+
+// SendToWorker implements lifecycle.Output.
+func (g *gateway) SendToWorker(link *lifecycle.Link, frame protocol.Frame, message codec.Codable) {
+	link.Attachment.(*socket).send(frame, message)
+}
+
+// Admit implements lifecycle.Output.
+func (g *gateway) Admit(request *lifecycle.Request) {
+	admitted := request.Attachment.(*attempt)
+	admitted.ticket = request.Status
+	g.checkDurability(admitted)
+}
+
+// Deliver implements lifecycle.Output.
+func (g *gateway) Deliver(request *lifecycle.Request, data []byte) {
+	receiver := request.Attachment.(*attempt)
+	receiver.streamed = append(receiver.streamed, data...)
+}
+
+// Finish implements lifecycle.Output.
+func (g *gateway) Finish(request *lifecycle.Request) {
+	finished := request.Attachment.(*attempt)
+	g.checkDurability(finished)
+	g.finishAttempt(finished)
+}

@@ -1,0 +1,123 @@
+package simulation
+
+import (
+	"errors"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/guard/routing"
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+)
+
+// controlHost is the control group's stateMachine.
+type controlHost struct {
+	*guard
+	replica     *replica
+	catalog     *catalog.Catalog
+	updates     routing.CatalogHistory
+	appliedAt   time.Duration
+	subscribers []*socket
+	leadership  *controlLeadership
+}
+
+func (h *controlHost) apply(data []byte) {
+	h.appliedAt = h.readMonotonic()
+	h.publishCatalog(h.catalog.Apply(decode[catalog.Change](data)), protocol.FrameCatalogChange, data)
+	h.clock.AdvanceTo(h.readMonotonic(), h.catalog.Time)
+	if h.leadership != nil {
+		h.leadership.finishStep()
+	}
+}
+
+func (h *controlHost) publishCatalog(next *catalog.Catalog, frame protocol.Frame, payload []byte) {
+	h.catalog = next
+	h.updates.AddUpdate(frame, payload)
+	for _, subscriber := range h.subscribers {
+		subscriber.sendPayload(frame, payload)
+	}
+}
+
+func (h *controlHost) addSubscriber(added *socket, version uint64) {
+	h.subscribers = append(removeSocket(h.subscribers, added), added)
+	if h.drawPercent(20) { // A run is too short to exceed the history, so it is discarded at random.
+		h.updates = routing.CatalogHistory{}
+	}
+	frame, payloads := h.updates.ListUpdates(h.catalog, version)
+	for _, payload := range payloads {
+		added.sendPayload(frame, payload)
+	}
+}
+
+func (h *controlHost) capture() snapshot {
+	return snapshot{data: codec.Append(nil, h.catalog.Snapshot())}
+}
+
+func (h *controlHost) restore(from snapshot) {
+	h.publishCatalog(new(catalog.Catalog).Apply(decode[catalog.Change](from.data)), protocol.FrameCatalogSnapshot, from.data)
+}
+
+func (h *controlHost) lead(epoch uint64) {
+	l := &controlLeadership{controlHost: h, epoch: epoch, sequencer: control.NewSequencer(h.catalog, h.appliedAt)}
+	h.leadership, l.timer = l, h.newTimer(l.startStep)
+	l.timer.reset(0)
+}
+
+func (h *controlHost) stepDown() {
+	h.leadership.timer.stop()
+	h.leadership = nil
+}
+
+// controlLeadership drives a control.Sequencer for one epoch.
+type controlLeadership struct {
+	*controlHost
+	epoch      uint64
+	sequencer  *control.Sequencer
+	timer      *timer
+	isInFlight bool
+	commands   []control.Command
+}
+
+func (l *controlLeadership) startStep() {
+	l.clock.SteerToMedian(l.readMonotonic(), l.readWallClock(), control.CountVoters(l.catalog), l.catalog.Time)
+	if l.readClusterTime() == 0 {
+		l.timer.reset(control.UrgentStepInterval)
+		return
+	}
+	if l.Bug == KeepExpiredWorkerLease {
+		for _, worker := range l.catalog.Workers {
+			l.sequencer.HandleHeartbeats(&protocol.Heartbeats{Workers: []protocol.Heartbeat{{Incarnation: worker.Incarnation}}})
+		}
+	}
+	var command control.Command
+	if len(l.commands) > 0 {
+		command, l.commands = l.commands[0], l.commands[1:]
+	}
+	change, err := l.sequencer.BeginStep(l.readMonotonic(), l.readClusterTime(), 0, command)
+	if errors.Is(err, control.ErrDeferred) && l.now < l.faultsEnd {
+		l.schedule(control.RetryInterval, func() { l.submitCommand(command) })
+	} else if err != nil { // A contract change during a shortfall is refused.
+		l.logf("%s refuses a command: %v", l.name, err)
+	}
+	l.isInFlight, l.history.cutOffWorkers[change.Elapsed] = true, l.listCutOffWorkers(l.machine)
+	l.replica.propose(l.epoch, codec.Append(nil, change))
+}
+
+func (l *controlLeadership) finishStep() {
+	l.isInFlight = false
+	for _, answer := range l.sequencer.FinishStep(l.catalog) {
+		l.router.RouteLeases(answer.Via, answer.Leases)
+	}
+	l.scheduleStep()
+}
+
+func (l *controlLeadership) scheduleStep() {
+	switch {
+	case l.isInFlight:
+	case len(l.commands) > 0:
+		l.timer.shorten(0)
+	default:
+		l.timer.shorten(l.sequencer.GetNextStepTime() - l.readMonotonic())
+	}
+}

@@ -1,0 +1,202 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+// Promise names what a Violation breaks.
+type Promise string
+
+// The promises of docs/promises.md, and two more causes of failure.
+const (
+	P1       Promise = "P1"
+	P2       Promise = "P2"
+	P3       Promise = "P3"
+	P4       Promise = "P4"
+	P5       Promise = "P5"
+	P6       Promise = "P6"
+	Liveness Promise = "liveness"
+	Panic    Promise = "panic"
+)
+
+// Violation is the first broken promise of a run.
+type Violation struct {
+	Promise Promise
+	Detail  string
+}
+
+// Error implements error.
+func (v *Violation) Error() string { return string(v.Promise) + ": " + v.Detail }
+
+// request is one request ID of one tenant.
+type request struct {
+	tenant                        protocol.TenantID
+	id                            []byte
+	body                          body
+	stream, oversize, generatedID bool
+	retryCount                    int
+	attempts                      []*attempt
+}
+
+// attempt is what a client sent in one HTTP request, and what it got.
+type attempt struct {
+	lifecycle.Request
+	request                 *request
+	variant                 uint32
+	gateway                 *gateway
+	submittedAt, finishedAt time.Duration
+	isLost                  bool            // its gateway died
+	isDisconnected          bool            // its client left
+	ticket                  protocol.Update // the admission, if there was one
+	streamed                []byte
+}
+
+func (a *attempt) String() string {
+	return fmt.Sprintf("attempt %d on %s (kind %d, tenant %d, request ID %s, submitted at %v)",
+		a.Attempt.Handle, a.gateway.name, a.Kind, a.request.tenant, a.request.id, a.submittedAt)
+}
+
+func (a *attempt) isCompleted() bool {
+	return a.Status.State == protocol.StateClosed && a.Status.Outcome.Cause == protocol.CodeNone
+}
+
+// execution is an executor's own record of one start.
+type execution struct {
+	number            uint32
+	body              body
+	shard             protocol.ShardID
+	ticket            protocol.DecisionID
+	worker            *machine
+	stream, completed bool
+	chunkCount        uint32
+	endedAt           time.Duration
+}
+
+// getTokens returns counts that no other execution has.
+func (e *execution) getTokens() core.Tokens {
+	return core.Tokens{Prompt: e.number, Completion: e.chunkCount}
+}
+
+func (e *execution) formatChunk(position uint32) []byte {
+	return fmt.Appendf(nil, "%d.%d;", e.number, position)
+}
+
+func (e *execution) formatOutput() (output []byte) {
+	for position := range uint32(streamChunkCount) {
+		output = append(output, e.formatChunk(position+1)...)
+	}
+	return output
+}
+
+// outage is an interval in which a fault impaired a gateway or worker.
+type outage struct {
+	from, until time.Duration
+	// isSilent is set if it could not send to the guards or not receive from them, and isDeath if its process ended.
+	isSilent, isDeath bool
+}
+
+type committedCatalog struct {
+	*catalog.Catalog
+	at time.Duration
+}
+
+// history is the checker's input: the records of clients and executors, the
+// injected faults, and the committed logs. Its methods read no other state.
+type history struct {
+	scenario *Scenario
+	now      *time.Duration
+
+	requests   []*request
+	executions []*execution
+	outages    map[*machine][]outage
+	// cutOffWorkers has, by the lease clock of each proposed change, the workers that had no route to its leader.
+	cutOffWorkers map[time.Duration][]*machine
+
+	entries        [][]wal.Entry // by group, from index 1
+	snapshotHashes map[[2]uint64]uint64
+	catalogs       []committedCatalog
+	audits         []*audit // by shard
+}
+
+func newHistory(scenario *Scenario, now *time.Duration) *history {
+	h := &history{scenario: scenario, now: now, outages: map[*machine][]outage{}, entries: make([][]wal.Entry, scenario.ShardCount+1),
+		snapshotHashes: map[[2]uint64]uint64{}, cutOffWorkers: map[time.Duration][]*machine{}, catalogs: []committedCatalog{{Catalog: new(catalog.Catalog)}}}
+	for id := range scenario.ShardCount {
+		h.audits = append(h.audits, newAudit(h, protocol.ShardID(id)))
+	}
+	return h
+}
+
+// fail ends the run.
+func (h *history) fail(promise Promise, format string, arguments ...any) {
+	panic(&Violation{promise, fmt.Sprintf("at %v: ", *h.now) + fmt.Sprintf(format, arguments...)})
+}
+
+func (h *history) getCatalog() *catalog.Catalog { return h.catalogs[len(h.catalogs)-1].Catalog }
+
+// recordEntry takes each entry that any replica applies.
+func (h *history) recordEntry(group uint32, entry wal.Entry) {
+	if known := h.entries[group]; entry.Index <= uint64(len(known)) {
+		if first := known[entry.Index-1]; first.Term != entry.Term || !bytes.Equal(first.Data, entry.Data) {
+			h.fail(P6, "two different entries are committed at index %d of group %d", entry.Index, group)
+		}
+		return
+	}
+	h.entries[group] = append(h.entries[group], entry)
+	switch isControl, key := group == protocol.ControlGroup, [2]uint64{uint64(group), entry.Index}; {
+	case entry.Kind == wal.KindApplication && isControl:
+		h.catalogs = append(h.catalogs, committedCatalog{h.getCatalog().Apply(decode[catalog.Change](entry.Data)), *h.now})
+		if h.scenario.Log != nil {
+			fmt.Fprintf(h.scenario.Log, "%10.6f catalog %+v\n", h.now.Seconds(), *decode[catalog.Change](entry.Data))
+		}
+		h.checkCatalog(h.catalogs[len(h.catalogs)-2].Catalog, h.getCatalog())
+	case entry.Kind == wal.KindApplication:
+		h.audits[group-1].readEntry(entry)
+	case entry.Kind == wal.KindSeal && isControl:
+		h.snapshotHashes[key] = xxh3.Hash(codec.Append(nil, h.getCatalog().Snapshot()))
+	case entry.Kind == wal.KindSeal:
+		h.snapshotHashes[key] = xxh3.Hash(codec.Append(nil, h.audits[group-1].replayed.Snapshot()))
+	}
+}
+
+// checkSnapshot compares a replica's state with a replay of the whole log.
+func (h *history) checkSnapshot(name string, group uint32, index uint64, data []byte) {
+	if xxh3.Hash(data) != h.snapshotHashes[[2]uint64{uint64(group), index}] {
+		h.fail(P6, "the state of %s at index %d of group %d differs from a replay of the log", name, index, group)
+	}
+}
+
+// findOutage returns an outage of the machine that overlaps the interval and is accepted, or nil.
+func (h *history) findOutage(of *machine, from, until time.Duration, accept func(*outage) bool) *outage {
+	for index := range h.outages[of] {
+		if found := &h.outages[of][index]; found.from <= until && found.until >= from && (accept == nil || accept(found)) {
+			return found
+		}
+	}
+	return nil
+}
+
+// exceedsSlotShare reports whether the tenant's last completed executions took longer, on average, than
+// the workers' slots divided by their capacity. The slots that it then borrows may be reclaimed.
+func (h *history) exceedsSlotShare(tenant protocol.TenantID, executions []*execution) bool {
+	const sampleCount = 16
+	var count, total time.Duration
+	for _, ran := range slices.Backward(executions) {
+		if count < sampleCount && ran.completed && h.requests[ran.body.request].tenant == tenant {
+			count, total = count+1, total+ran.body.serviceTime
+		}
+	}
+	return total*time.Duration(h.scenario.WorkerCapacityRPS) > count*time.Duration(h.scenario.WorkerSlots)*time.Second
+}

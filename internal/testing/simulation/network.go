@@ -1,0 +1,276 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+const (
+	retransmissionTimeout = 200 * time.Millisecond
+	dialTimeout           = time.Second
+	minRedialDelay        = 20 * time.Millisecond
+	maxRedialDelay        = 200 * time.Millisecond
+	// frameClose ends a direction of a connection, after the frames before it.
+	frameClose protocol.Frame = 0
+)
+
+// Traffic counts what a node sent and received. A packet is the frames of one write.
+type Traffic struct {
+	Frames, Packets, Bytes, Connections uint64
+}
+
+// partition blocks the packets that it matches.
+type partition struct {
+	until   time.Duration
+	matches func(from, to *machine) bool
+}
+
+func (s *simulation) isBlocked(from, to *machine) bool {
+	for _, active := range s.partitions {
+		if s.now < active.until && active.matches(from, to) {
+			return true
+		}
+	}
+	return to.poweredOff
+}
+
+func (s *simulation) drawDelay(from, to *machine) time.Duration {
+	delay := s.drawDuration(s.NetworkDelay, 2*s.NetworkDelay)
+	for _, end := range [...]*machine{from, to} {
+		if s.now < end.delayedUntil {
+			delay += s.drawDuration(0, end.extraDelay)
+		}
+	}
+	return delay
+}
+
+type segment struct {
+	at      time.Duration
+	frame   protocol.Frame
+	payload []byte
+}
+
+// socket is one end of a connection. Like TCP, a connection keeps order, and
+// delivers what a partition blocked once it heals, also after the sender closed it.
+type socket struct {
+	owner  *process
+	peer   *socket
+	closed bool
+	// onFrame may retain the payload. onClose is called once, whichever end closes.
+	onFrame func(frame protocol.Frame, payload []byte)
+	onClose func()
+	// mutesAnnouncements is from the last protocol.Ping that a guard received here.
+	mutesAnnouncements bool
+
+	pacer        pacer
+	unsent       []segment
+	transmitting bool
+	transmit     func()
+	lastWrite    uint64 // the event in which it last sent
+}
+
+func (s *simulation) encode(message codec.Codable) []byte {
+	s.buffer = codec.Append(s.buffer[:0], message)
+	return slices.Clone(s.buffer)
+}
+
+func (k *socket) send(frame protocol.Frame, message codec.Codable) {
+	k.sendPayload(frame, k.owner.encode(message))
+}
+
+func (k *socket) sendPayload(frame protocol.Frame, payload []byte) {
+	if k.closed {
+		return
+	}
+	from, to := k.owner.machine, k.peer.owner.machine
+	from.traceHash = (from.traceHash ^ xxh3.HashSeed(payload, uint64(from.now)+uint64(to.index))) * 1099511628211
+	at, packetCount := from.now, uint64(0)
+	if k.lastWrite != from.eventCount {
+		at, packetCount, k.lastWrite = at+from.drawDelay(from, to), 1, from.eventCount
+	}
+	for _, traffic := range [...]*Traffic{&from.traffic, &to.traffic} {
+		traffic.Frames, traffic.Packets, traffic.Bytes = traffic.Frames+1, traffic.Packets+packetCount, traffic.Bytes+uint64(len(payload))
+	}
+	if k.unsent = append(k.unsent, segment{at, frame, payload}); !k.transmitting {
+		k.transmitting = true
+		from.pushEvent(at, nil, k.transmit)
+	}
+}
+
+func (k *socket) deliverSegments() {
+	s, receiver := k.owner.simulation, k.peer.owner
+	for len(k.unsent) > 0 {
+		next := k.unsent[0]
+		switch {
+		case s.isBlocked(k.owner.machine, receiver.machine):
+			next.at = s.now + s.drawDuration(retransmissionTimeout/4, retransmissionTimeout)
+		case k.peer.closed: // The receiver answers with a reset.
+			k.unsent = nil
+			k.peer.sendReset()
+			continue
+		default:
+			next.at = max(next.at, receiver.pausedUntil)
+		}
+		if next.at > s.now {
+			s.pushEvent(next.at, nil, k.transmit)
+			return
+		}
+		k.unsent = slices.Delete(k.unsent, 0, 1)
+		if s.Log != nil {
+			s.logFrame(k.owner.name, receiver.name, next.frame, next.payload)
+		}
+		if next.frame == frameClose {
+			k.peer.close()
+		} else {
+			k.peer.onFrame(next.frame, next.payload)
+		}
+	}
+	k.transmitting = false
+}
+
+// sendReset tells the peer that this end is closed, unless it knows.
+func (k *socket) sendReset() {
+	if !k.peer.closed && len(k.unsent) == 0 {
+		k.closed = false
+		k.sendPayload(frameClose, nil)
+		k.closed = true
+	}
+}
+
+func (k *socket) close() {
+	if k == nil || k.closed {
+		return
+	}
+	k.sendPayload(frameClose, nil)
+	if k.closed = true; k.onClose != nil {
+		k.owner.schedule(0, k.onClose)
+	}
+}
+
+// pacer limits how often frames are written to a socket.
+type pacer struct {
+	buffered  []segment
+	flushedAt time.Duration
+}
+
+func (p *pacer) send(to *socket, interval time.Duration, frame protocol.Frame, payload []byte) {
+	if p.buffered = append(p.buffered, segment{frame: frame, payload: payload}); len(p.buffered) == 1 {
+		to.owner.schedule(p.flushedAt+interval-to.owner.now, func() {
+			p.flushedAt = to.owner.now
+			p.flush(to)
+		})
+	}
+}
+
+func (p *pacer) flush(to *socket) {
+	for _, buffered := range p.buffered {
+		to.sendPayload(buffered.frame, buffered.payload)
+	}
+	p.buffered = p.buffered[:0]
+}
+
+func (p *process) newSocket() *socket {
+	k := &socket{owner: p}
+	k.transmit = k.deliverSegments
+	p.sockets = append(p.sockets, k)
+	p.traffic.Connections++
+	return k
+}
+
+// dial calls done with a connection to the machine, or with nil.
+func (p *process) dial(to *machine, done func(*socket)) {
+	deadline := p.now + dialTimeout
+	var try func()
+	try = func() {
+		server := to.current
+		isSilent := p.isBlocked(p.machine, to) || p.isBlocked(to, p.machine) || server != nil && p.now < server.pausedUntil
+		switch {
+		case isSilent && p.now < deadline:
+			p.schedule(retransmissionTimeout, try)
+		case isSilent || server == nil:
+			done(nil)
+		default:
+			local, remote := p.newSocket(), server.newSocket()
+			local.peer, remote.peer = remote, local
+			server.accept(remote)
+			done(local)
+		}
+	}
+	p.schedule(min(4*p.drawDelay(p.machine, to), dialTimeout), try)
+}
+
+// maintainConnection dials again whenever the connection ends, as transport.Endpoint.Maintain does.
+func (p *process) maintainConnection(to *machine, onConnect func(*socket), onDisconnect func()) {
+	delay := minRedialDelay
+	var connect func()
+	redial := func() {
+		p.schedule(p.drawDuration(delay/2, delay), connect)
+		delay = min(2*delay, maxRedialDelay)
+	}
+	connect = func() {
+		p.dial(to, func(connected *socket) {
+			if connected == nil {
+				redial()
+				return
+			}
+			delay, connected.onClose = minRedialDelay, func() {
+				onDisconnect()
+				redial()
+			}
+			onConnect(connected)
+		})
+	}
+	connect()
+}
+
+// decode panics on a malformed payload, which only a bug can produce here.
+func decode[T any, P interface {
+	*T
+	codec.Codable
+}](payload []byte) P {
+	message := P(new(T))
+	mustSucceed(codec.Decode(payload, message))
+	return message
+}
+
+func mustSucceed(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// logFrame logs the frames that concern requests and leases.
+func (s *simulation) logFrame(from, to string, frame protocol.Frame, payload []byte) {
+	var message any
+	switch frame {
+	case frameClose:
+		message = "close"
+	case protocol.FrameShardRequest:
+		message = decode[protocol.ShardRequest](payload)
+	case protocol.FrameShardReply:
+		message = decode[protocol.ShardReply](payload)
+	case protocol.FrameHeartbeats:
+		message = decode[protocol.Heartbeats](payload)
+	case protocol.FrameLeases:
+		message = decode[protocol.Leases](payload)
+	case protocol.FrameDispatch:
+		message = decode[protocol.Dispatch](payload)
+	case protocol.FrameResult:
+		message = decode[protocol.Result](payload)
+	case protocol.FrameStop:
+		message = decode[protocol.Stop](payload)
+	case protocol.FrameStopReply:
+		message = decode[protocol.StopReply](payload)
+	case protocol.FrameSubscribe:
+		message = "subscribe"
+	default:
+		return
+	}
+	s.logf("%s -> %s %s", from, to, fmt.Sprintf("%T%+v", message, message))
+}

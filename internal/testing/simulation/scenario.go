@@ -1,0 +1,139 @@
+package simulation
+
+import (
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
+	"github.com/floorguard/floorguard/internal/guard/shard"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+)
+
+// Mode selects the faults, and so the time limits that apply. Safety is checked in every mode.
+type Mode uint8
+
+// The modes.
+const (
+	NoFaults Mode = iota
+	// GuardFailure fails one guard at a time, usually a leader. No floor may be missed.
+	GuardFailure
+	// MinorityFailures adds failures of any gateways and workers. All time limits apply.
+	MinorityFailures
+	// GuardOutages fails any guards together. No shortfall may be reported.
+	GuardOutages
+	// AllFaults fails anything.
+	AllFaults
+)
+
+func (m Mode) keepsMajority() bool { return m <= MinorityFailures }
+
+// Bug is a defect that the simulation plants around the production code, to test the checker.
+type Bug uint8
+
+// The bugs.
+const (
+	NoBug Bug = iota
+	// AcknowledgeBeforeSync reports a write as durable when it is issued.
+	AcknowledgeBeforeSync
+	// NoFence makes a worker reject an assignment that has not arrived, without remembering that.
+	NoFence
+	// TrustLabel makes a request best-effort when the learner says so.
+	TrustLabel
+	// KeepExpiredWorkerLease renews the leases of silent workers.
+	KeepExpiredWorkerLease
+	// KeepExpiredReservationLease lets a shard decide without contact with the control group.
+	KeepExpiredReservationLease
+)
+
+// Scenario determines a run.
+type Scenario struct {
+	Seed uint64
+	Mode Mode
+	Bug  Bug
+	// Log, unless nil, receives every fault, message about a request, and answer.
+	Log io.Writer
+
+	// Each group has VoterCount voters. The control group's are the first guards.
+	GuardCount, VoterCount, ShardCount, GatewayCount, WorkerCount int
+	NetworkDelay, DiskDelay                                       time.Duration // each varies up to twice this
+	// Duration is the time of load and faults, before healing.
+	Duration time.Duration
+	// GuardFaultInterval is the mean time between guard faults that may overlap. Zero draws one.
+	GuardFaultInterval time.Duration
+
+	// Floors has one element for each tenant with a contract. The other tenants offer BestEffortRPS.
+	Floors                     []uint32
+	TenantCount, BestEffortRPS int
+	// LoadFactors are the multiples of its floor, or of BestEffortRPS, that a tenant may offer in a second.
+	LoadFactors                            []float64
+	AdversarialClients, AdversarialLearner bool
+
+	WorkerSlots, WorkerCapacityRPS uint32
+	ServiceTime, CancelDelay       time.Duration
+
+	Settings                                         catalog.Settings
+	Routing                                          lifecycle.Routing
+	GenerationSize, ResultCacheBytes, MaxWorkerLinks int
+	SegmentBytes                                     int64
+}
+
+// DrawScenario returns the small scenario of a seed.
+func DrawScenario(seed uint64) Scenario {
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 1))}
+	drawn := Scenario{Seed: seed, Mode: [...]Mode{AllFaults, GuardFailure, AllFaults, MinorityFailures, GuardOutages}[seed%5],
+		ShardCount: drawElement(s, 1, 1, 2, 3), VoterCount: drawElement(s, 3, 3, 3, 3, 3, 5), GatewayCount: 2 + s.random.IntN(2), WorkerCount: 1 + s.random.IntN(5),
+		NetworkDelay: s.drawDuration(50*time.Microsecond, time.Millisecond), DiskDelay: s.drawDuration(100*time.Microsecond, 3*time.Millisecond),
+		Duration: 7 * time.Second, BestEffortRPS: 2 + s.random.IntN(8), LoadFactors: []float64{0.3, 1, 1, 2},
+		AdversarialClients: true, AdversarialLearner: s.drawPercent(70), WorkerSlots: uint32(1 + s.random.IntN(4)),
+		CancelDelay: drawElement(s, 0, 20*time.Millisecond, time.Second, -time.Second),
+		Settings: catalog.Settings{RequestTimeout: drawElement(s, 2*time.Second, 10*time.Minute, 10*time.Minute),
+			QueueTimeout: drawElement(s, time.Second, 3*time.Second), RequestIDRetention: 24 * time.Hour},
+		Routing:        drawElement(s, lifecycle.RouteDirect, lifecycle.RouteDirect, lifecycle.RouteRelay),
+		GenerationSize: drawElement(s, 1, 5, 40, shard.DefaultGenerationSize), ResultCacheBytes: drawElement(s, 0, 4<<10, 64<<10),
+		MaxWorkerLinks: drawElement(s, 2, 100, 100), SegmentBytes: drawElement[int64](s, 2<<10, 8<<10, 32<<10)}
+	if drawn.GuardCount = drawn.VoterCount; drawn.VoterCount == 3 && drawn.ShardCount > 1 {
+		drawn.GuardCount = drawElement(s, 3, 4, 6)
+	}
+	if drawn.Settings.RequestTimeout < time.Minute && s.drawPercent(50) {
+		drawn.Settings.RequestIDRetention = drawn.Settings.RequestTimeout
+	}
+	drawn.WorkerCapacityRPS = uint32(12+s.random.IntN(30)) / uint32(drawn.WorkerCount)
+	drawn.ServiceTime = time.Duration(drawn.WorkerSlots) * time.Second / time.Duration(2*drawn.WorkerCapacityRPS)
+	// In half of the scenarios the floors sum to exactly the capacity.
+	floorSum := int(drawn.WorkerCapacityRPS) * drawn.WorkerCount * drawElement(s, 100, 100, 80, 50) / 100
+	drawn.Floors = make([]uint32, drawn.ShardCount+1)
+	for unit := range floorSum {
+		if unit >= len(drawn.Floors) { // Every contract has a floor of at least 1.
+			unit = s.random.IntN(1 + s.random.IntN(len(drawn.Floors)))
+		}
+		drawn.Floors[unit]++
+	}
+	drawn.TenantCount = len(drawn.Floors) + 1
+	return drawn
+}
+
+// DrawStressScenario returns a minute of five guard faults a second, without load, with floors equal to capacity.
+func DrawStressScenario(seed uint64) Scenario {
+	drawn := DrawScenario(seed)
+	drawn.Mode, drawn.Duration, drawn.GuardFaultInterval, drawn.LoadFactors = GuardOutages, time.Minute, 200*time.Millisecond, []float64{0}
+	drawn.Floors[0] = drawn.WorkerCapacityRPS * uint32(drawn.WorkerCount)
+	for _, floor := range drawn.Floors[1:] {
+		drawn.Floors[0] -= floor
+	}
+	return drawn
+}
+
+// NewLargeScenario returns 8 shards, 4,000 tenants, 640 gateways and 20,000
+// workers, without faults, at a total rate of requestsPerSecond.
+func NewLargeScenario(requestsPerSecond int) Scenario {
+	large := Scenario{Mode: NoFaults, GuardCount: 12, VoterCount: 3, ShardCount: 8, GatewayCount: 640, WorkerCount: 20_000,
+		NetworkDelay: 100 * time.Microsecond, DiskDelay: 400 * time.Microsecond, Duration: 3 * time.Second,
+		Floors: make([]uint32, 400), TenantCount: 4000, BestEffortRPS: requestsPerSecond / 2 / 3600, LoadFactors: []float64{1},
+		WorkerSlots: 8, WorkerCapacityRPS: 120, ServiceTime: 60 * time.Millisecond, CancelDelay: 20 * time.Millisecond,
+		Settings: catalog.DefaultSettings, GenerationSize: shard.DefaultGenerationSize, ResultCacheBytes: 16 << 10, MaxWorkerLinks: 16_000}
+	for index := range large.Floors {
+		large.Floors[index] = uint32(requestsPerSecond / 2 / len(large.Floors))
+	}
+	return large
+}

@@ -1,0 +1,342 @@
+// Package simulation runs a whole cluster on one goroutine, in virtual time, from a seed.
+//
+// The Raft core, the control and shard leaders, the ledger, the scheduler, the
+// gateway's lifecycle and the worker's core are the production state machines,
+// and exchange the production encodings. The package replaces what drives them:
+// goroutines, sockets, disks, clocks, the learner, executors and clients. A run
+// injects faults under load, heals them, requires progress, and checks the record
+// against P1 to P6. The product never imports this package.
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
+	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/replication/core"
+	"github.com/floorguard/floorguard/internal/testing/eventqueue"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+)
+
+const (
+	startupTimeout = 5 * time.Second
+	// healingTimeout covers a failover, the longest queue_timeout and the longest execution.
+	healingTimeout = 10 * time.Second
+	// maxWallOffset bounds the error of a wall clock that has no fault.
+	maxWallOffset = 20 * time.Millisecond
+)
+
+// Result describes a run.
+type Result struct {
+	// Violation is nil if every promise was kept.
+	Violation *Violation
+	// TraceHash covers the time, receiver and bytes of every message.
+	TraceHash uint64
+	Simulated time.Duration
+
+	Faults, Elections, SnapshotInstalls int
+	Requests, Executions                int
+	// FloorAttempts counts the attempts to which P1 applied.
+	FloorAttempts int
+	// Refusals and Outcomes count the logged decisions and outcomes by cause.
+	Refusals, Outcomes [protocol.CodeTimeout + 1]int
+	// Traffic has, for guards, gateways and workers, each node's counts during Scenario.Duration.
+	Traffic [3][]Traffic
+}
+
+type simulation struct {
+	Scenario
+	random                *rand.Rand
+	now, faultsEnd        time.Duration
+	events                eventqueue.Queue[time.Duration, event]
+	eventCount, traceHash uint64
+	buffer                []byte
+	partitions            []partition
+	history               *history
+	result                Result
+
+	machines       [3][]*machine // by role
+	machinesByName map[string]*machine
+	directories    [][]*directory // by guard, then group; nil where it hosts no replica
+	// The latest process of each machine, which may be dead.
+	guards   []*guard
+	gateways []*gateway
+	workers  []*worker
+
+	requestCounts    map[protocol.TenantID]uint64
+	openAttemptCount int
+}
+
+// Run simulates a scenario. The same scenario always gives the same result.
+func Run(scenario Scenario) (result Result) {
+	s := &simulation{Scenario: scenario, random: rand.New(rand.NewPCG(scenario.Seed, 2)), machinesByName: map[string]*machine{},
+		guards: make([]*guard, scenario.GuardCount), gateways: make([]*gateway, scenario.GatewayCount),
+		workers: make([]*worker, scenario.WorkerCount), requestCounts: map[protocol.TenantID]uint64{}}
+	s.history = newHistory(&s.Scenario, &s.now)
+	defer func() {
+		switch failure := recover().(type) {
+		case nil:
+		case *Violation:
+			s.result.Violation = failure
+		default:
+			s.result.Violation = &Violation{Panic, fmt.Sprintf("at %v: %v\n%s", s.now, failure, debug.Stack())}
+		}
+		result = s.summarizeRun()
+	}()
+	s.startCluster()
+	s.runLoad()
+	healedAt := s.checkLiveness()
+	s.result.FloorAttempts = s.history.checkRun(s.machines[roleWorker], healedAt)
+	return result
+}
+
+func (s *simulation) summarizeRun() Result {
+	result := s.result
+	result.TraceHash, result.Simulated = s.traceHash, s.now
+	result.Requests, result.Executions = len(s.history.requests), len(s.history.executions)
+	for _, log := range s.history.audits {
+		for _, logged := range log.decisions {
+			if logged.cause != protocol.CodeNone {
+				result.Refusals[logged.cause]++
+			} else if logged.closedIndex != 0 {
+				result.Outcomes[logged.outcome.Cause]++
+			}
+		}
+	}
+	return result
+}
+
+func (s *simulation) addMachines(kind role, prefix string, count int, boot func(*process)) {
+	for index := range count {
+		added := &machine{simulation: s, role: kind, index: index, name: prefix + strconv.Itoa(index+1), boot: boot,
+			wallOffset: s.drawDuration(-maxWallOffset, maxWallOffset)}
+		s.machines[kind], s.machinesByName[added.name] = append(s.machines[kind], added), added
+	}
+}
+
+func (s *simulation) startMachines(kind role) {
+	for _, started := range s.machines[kind] {
+		started.start()
+	}
+}
+
+// bootstrapGuards writes every replica's first entries. Shards start on the guards after the control group's voters.
+func (s *simulation) bootstrapGuards() {
+	genesis := catalog.Change{Version: 1, Settings: []catalog.Settings{s.Settings}}
+	var ids []protocol.MemberID
+	for index, member := range s.machines[roleGuard] {
+		ids, s.directories = append(ids, uint64(index+1)), append(s.directories, make([]*directory, s.ShardCount+1))
+		genesis.Members = append(genesis.Members, catalog.Member{ID: ids[index], Name: member.name, Address: member.name, ControlVoter: index < s.VoterCount})
+	}
+	bootstrap := func(group uint32, voters, nonVoters []protocol.MemberID, firstEntry []byte) {
+		batch, err := core.BuildBootstrapBatch(voters, nonVoters, firstEntry)
+		mustSucceed(err)
+		for _, id := range slices.Concat(voters, nonVoters) {
+			stored := new(directory)
+			stored.applyBatch(batch)
+			stored.backup, s.directories[id-1][group] = stored.clone(), stored
+		}
+	}
+	for id := range protocol.ShardID(s.ShardCount) {
+		placement := catalog.Shard{ID: id}
+		for position := range s.VoterCount {
+			placement.Replicas = append(placement.Replicas, ids[(s.VoterCount+int(id)+position)%len(ids)])
+		}
+		genesis.Shards = append(genesis.Shards, placement)
+		bootstrap(id.Group(), placement.Replicas, nil, nil)
+	}
+	bootstrap(protocol.ControlGroup, ids[:s.VoterCount], ids[s.VoterCount:], codec.Append(nil, &genesis))
+}
+
+// findLeader returns the running replica that leads the group in the highest epoch, or nil.
+func (s *simulation) findLeader(group uint32) (leader *replica) {
+	var highest uint64
+	for _, g := range s.guards {
+		if r := g.replicas[group]; r != nil && !g.dead && r.node.GetStatus().Epoch > highest {
+			leader, highest = r, r.node.GetStatus().Epoch
+		}
+	}
+	return leader
+}
+
+// submitCommand gives the command to the control leader. Without one it is lost.
+func (s *simulation) submitCommand(command control.Command) {
+	if leader := s.findLeader(protocol.ControlGroup); leader != nil && leader.control.leadership != nil {
+		leadership := leader.control.leadership
+		leadership.commands = append(leadership.commands, command)
+		leadership.scheduleStep()
+	}
+}
+
+func (s *simulation) buildTenantSpecs(floors []uint32) []control.TenantSpec {
+	specs := make([]control.TenantSpec, s.TenantCount)
+	for index := range specs {
+		if specs[index].Name = "tenant-" + strconv.Itoa(index+1); index < len(floors) {
+			specs[index].Contracts = []control.ContractSpec{{Model: modelName, FloorRPS: floors[index], Deadline: 3 * s.ServiceTime, MaxRequestBytes: maxRequestBytes}}
+		}
+	}
+	return specs
+}
+
+func (s *simulation) startCluster() {
+	s.addMachines(roleGuard, "guard-", s.GuardCount, s.bootGuard)
+	s.addMachines(roleGateway, "gateway-", s.GatewayCount, s.bootGateway)
+	s.addMachines(roleWorker, "worker-", s.WorkerCount, s.bootWorker)
+	s.bootstrapGuards()
+	s.runFor(s.drawDuration(time.Millisecond, time.Second)) // Varies the position within a window.
+	s.startMachines(roleGuard)
+	s.startMachines(roleWorker)
+	s.waitUntil(startupTimeout, s.findMissingCapacity)
+	keys := make([]catalog.Key, s.TenantCount)
+	for index := range keys {
+		keys[index] = catalog.Key{Tenant: protocol.TenantID(index + 1), Hash: catalog.HashSecret([]byte(strconv.Itoa(index)))}
+	}
+	s.submitCommand(control.ApplyTenants(s.buildTenantSpecs(s.Floors), false))
+	s.submitCommand(control.CreateKeys(keys))
+	s.startMachines(roleGateway)
+	s.waitUntil(startupTimeout, func() string {
+		for _, g := range s.gateways {
+			if live, _ := g.lifecycle.CountLiveSessions(); live < s.ShardCount || len(g.lifecycle.GetCatalog().Keys) == 0 {
+				return g.name + " is not ready"
+			}
+		}
+		return ""
+	})
+}
+
+func (s *simulation) runLoad() {
+	if s.Mode == NoFaults { // The measured interval has only windows with contracts.
+		s.runFor(s.history.getCatalog().Plans.GetLatest().From.Start().Sub(origin) - s.now)
+	}
+	for _, counted := range slices.Concat(s.machines[:]...) {
+		counted.traffic = Traffic{Connections: counted.traffic.Connections}
+	}
+	s.faultsEnd = s.now + s.Duration
+	for index := range s.TenantCount {
+		s.offerLoad(protocol.TenantID(index + 1))
+	}
+	s.startFaults()
+	s.runFor(s.Duration)
+	for kind, machines := range s.machines {
+		for _, healed := range machines {
+			s.result.Traffic[kind], healed.wallOffset = append(s.result.Traffic[kind], healed.traffic), 0
+		}
+	}
+	s.logf("all faults have ended")
+}
+
+// checkLiveness requires that the healed cluster resolves every ticket, then admits and
+// completes the full floors. It also replays old requests and reads the bills. It
+// returns the time at which the floors were offered.
+func (s *simulation) checkLiveness() (healedAt time.Duration) {
+	s.waitUntil(healingTimeout, s.findUnfinishedWork)
+	if s.Mode == NoFaults {
+		return s.now
+	}
+	oldRequests := s.history.requests
+	// Packets that a fault delayed arrive within 2 s, and a contract change takes effect.
+	s.runFor(max(s.faultsEnd+2*time.Second-s.now, 0))
+	s.waitUntil(healingTimeout, s.findUnfinishedWork)
+	if s.drawPercent(30) { // The floors are then offered while cluster time steps forward.
+		s.stepAllWallClocks()
+	}
+	clusterTime := s.findLeader(protocol.ControlGroup).readClusterTime()
+	window, margin := clusterTime.Window()+1, 100*time.Millisecond
+	s.runFor(window.Start().Sub(clusterTime) + margin)
+	healedAt, s.AdversarialClients = s.now, false
+	plan := s.history.getCatalog().Plans.At(window)
+	oldExecutions := s.history.executions
+	var probes []*attempt
+	for _, contract := range plan.Contracts {
+		for position := range contract.FloorRPS {
+			s.scheduleExternal((time.Second-2*margin)*time.Duration(position)/time.Duration(contract.FloorRPS), func() {
+				probe := s.newRequest(contract.Tenant)
+				probe.body.serviceTime = min(probe.body.serviceTime, 10*time.Millisecond)
+				probes = append(probes, s.submitAttempt(probe, lifecycle.KindExecute, 0))
+			})
+		}
+	}
+	s.runFor(time.Second - margin)
+	s.waitUntil(healingTimeout, s.findUnfinishedWork)
+	// P7 covers the probes if capacity is at least 1.25 times the floors, because they are all within their slot shares.
+	isHeadroomThin := 4*uint64(s.WorkerCount)*uint64(s.WorkerCapacityRPS) < 5*sumFloors(plan)
+	for _, probe := range probes {
+		isReclaimed := isHeadroomThin && probe.Status.Outcome.Cause == protocol.CodePreempted && s.history.exceedsSlotShare(probe.request.tenant, oldExecutions)
+		if !probe.isCompleted() && !isReclaimed || probe.ticket.Class != protocol.Assured {
+			s.history.fail(Liveness, "after healing, %v ends with verdict %d and %+v", probe, probe.Verdict, probe.Status)
+		}
+	}
+	for range min(len(oldRequests), 20) {
+		if replayed := drawElement(s, oldRequests...); replayed.body.serviceTime <= s.ServiceTime {
+			s.submitAttempt(replayed, drawElement(s, lifecycle.KindExecute, lifecycle.KindLookup), 0)
+		}
+	}
+	s.waitUntil(healingTimeout, s.findUnfinishedWork)
+	for index := range s.TenantCount {
+		s.submitAttempt(s.newRequest(protocol.TenantID(index+1)), lifecycle.KindUsage, 0)
+	}
+	s.waitUntil(healingTimeout, s.findUnfinishedWork)
+	return healedAt
+}
+
+func (s *simulation) findMissingCapacity() string {
+	if model := s.history.getCatalog().GetModel(1); model == nil || model.LiveWorkers != uint64(s.WorkerCount) || model.ReservedRPS != model.FloorSumRPS {
+		return fmt.Sprintf("capacity or reservations are missing: %+v", model)
+	}
+	return ""
+}
+
+// findUnfinishedWork describes something that an idle, healthy cluster does not have.
+func (s *simulation) findUnfinishedWork() string {
+	for _, log := range s.history.audits {
+		if log.openCount > 0 {
+			index := slices.IndexFunc(log.decisions, func(logged decision) bool { return logged.cause == protocol.CodeNone && logged.closedIndex == 0 })
+			return fmt.Sprintf("ticket %d-%d is open", log.shard, index+1)
+		}
+		leader := s.findLeader(log.shard.Group())
+		if leader == nil || leader.shards[log.shard].leadership == nil || leader.shards[log.shard].leadership.leader.GetScheduler() == nil {
+			return fmt.Sprintf("shard %d has no leader%s", log.shard, s.describeReplicas(log.shard.Group()))
+		}
+		for _, state := range leader.shards[log.shard].leadership.leader.GetScheduler().GetWorkerStates() {
+			if state.Assigned > 0 {
+				return fmt.Sprintf("shard %d strands a slot: %+v", log.shard, state)
+			}
+		}
+	}
+	if s.openAttemptCount > 0 {
+		return fmt.Sprintf("%d attempts have no answer", s.openAttemptCount)
+	}
+	for _, w := range s.workers {
+		if w.hosted.GetUsedSlots()+w.host.GetOpenJobCount() > 0 {
+			return w.name + " has an open job"
+		}
+	}
+	for index, directories := range s.directories {
+		for group, stored := range directories {
+			const maxLag = 5
+			if r := s.guards[index].replicas[group]; stored != nil && (r == nil || r.applied+maxLag < uint64(len(s.history.entries[group]))) {
+				return fmt.Sprintf("%s lags in group %d", s.guards[index].name, group)
+			}
+		}
+	}
+	if s.findLeader(protocol.ControlGroup) == nil {
+		return "the control group has no leader"
+	}
+	return s.findRecoveringDisk() + s.findMissingCapacity()
+}
+
+func (s *simulation) describeReplicas(group uint32) (description string) {
+	for _, g := range s.guards {
+		if r := g.replicas[group]; r != nil {
+			description += fmt.Sprintf("\n%s: last index %d, %+v, %+v", g.name, r.directory.log.GetLastIndex(), r.node.GetStatus(), r.directory.state)
+		}
+	}
+	return description
+}

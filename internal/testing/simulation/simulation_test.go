@@ -1,0 +1,155 @@
+package simulation_test
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/simulation"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "the first seed of TestSeeds")
+	seedCount = flag.Uint64("seeds", 300, "the count of seeds of TestSeeds")
+	trace     = flag.Bool("trace", false, "print the faults and messages of TestSeeds; use it with -seeds 1")
+	isStress  = flag.Bool("stress", false, "make TestSeeds run a minute of five guard faults a second, without load")
+	largeRate = flag.Int("large-rate", 0, "the requests per second of TestLargeCluster, which 0 skips")
+)
+
+func TestSeeds(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(800)) // The live heap is a few megabytes for each core.
+	var mutex sync.Mutex
+	var total simulation.Result
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		group.Go(func() error {
+			scenario := simulation.DrawScenario(seed)
+			if *isStress {
+				scenario = simulation.DrawStressScenario(seed)
+			}
+			if *trace {
+				t.Logf("%+v", scenario)
+				scenario.Log = os.Stdout
+			}
+			result := simulation.Run(scenario)
+			if result.Violation != nil {
+				t.Errorf("seed %d: %v", seed, result.Violation)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			addResult(&total, &result)
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	t.Logf("%d seeds: %+v", *seedCount, total)
+	if *seedCount < 100 || *isStress {
+		return
+	}
+	// A simulation that stops reaching these paths proves nothing about them.
+	assert.Positive(t, total.SnapshotInstalls)
+	assert.Greater(t, total.FloorAttempts, total.Requests/10)
+	for cause := protocol.CodeOverloaded; cause <= protocol.CodeRequestIDExpired; cause++ {
+		assert.Positive(t, total.Refusals[cause], "refusals with %s", cause)
+	}
+	for cause := protocol.CodeCancelled; cause <= protocol.CodeTimeout; cause++ {
+		assert.Positive(t, total.Outcomes[cause], "outcomes with %s", cause)
+	}
+}
+
+func addResult(total, added *simulation.Result) {
+	total.Simulated += added.Simulated
+	total.Faults += added.Faults
+	total.Elections += added.Elections
+	total.SnapshotInstalls += added.SnapshotInstalls
+	total.Requests += added.Requests
+	total.Executions += added.Executions
+	total.FloorAttempts += added.FloorAttempts
+	for cause := range total.Outcomes {
+		total.Refusals[cause] += added.Refusals[cause]
+		total.Outcomes[cause] += added.Outcomes[cause]
+	}
+}
+
+func TestSameSeedGivesSameTrace(t *testing.T) {
+	t.Parallel()
+	hashes := map[uint64]bool{}
+	for seed := range uint64(10) {
+		first := simulation.Run(simulation.DrawScenario(seed))
+		assert.Equal(t, first, simulation.Run(simulation.DrawScenario(seed)), "seed %d", seed)
+		hashes[first.TraceHash] = true
+	}
+	assert.Len(t, hashes, 10)
+}
+
+func TestInjectedBugsAreFound(t *testing.T) {
+	const maxSeedCount = 1000
+	for name, injected := range map[string]struct {
+		bug      simulation.Bug
+		expected simulation.Promise
+	}{
+		"acknowledge before sync":           {simulation.AcknowledgeBeforeSync, simulation.P6},
+		"no fence":                          {simulation.NoFence, simulation.P5},
+		"trust the label":                   {simulation.TrustLabel, simulation.P1},
+		"keep an expired worker lease":      {simulation.KeepExpiredWorkerLease, simulation.P3},
+		"keep an expired reservation lease": {simulation.KeepExpiredReservationLease, simulation.P3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(maxSeedCount) {
+				scenario := simulation.DrawScenario(seed)
+				scenario.Bug = injected.bug
+				if violation := simulation.Run(scenario).Violation; violation != nil && violation.Promise == injected.expected {
+					t.Logf("seed %d: %v", seed, violation)
+					require.Nil(t, simulation.Run(simulation.DrawScenario(seed)).Violation, "seed %d without the bug", seed)
+					return
+				}
+			}
+			t.Fatalf("none of %d seeds violates %s", maxSeedCount, injected.expected)
+		})
+	}
+}
+
+func TestProductDoesNotImportSimulation(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "../../../cmd/floorguard").Output()
+	require.NoError(t, err)
+	assert.Contains(t, string(output), "internal/guard/shard\n")
+	assert.NotContains(t, string(output), "internal/testing/simulation")
+}
+
+func TestLargeCluster(t *testing.T) {
+	if *largeRate == 0 {
+		t.Skip("needs -large-rate, minutes and several gigabytes")
+	}
+	scenario := simulation.NewLargeScenario(*largeRate)
+	result := simulation.Run(scenario)
+	require.Nil(t, result.Violation)
+	t.Logf("%d requests, %d executions, refusals %v, outcomes %v", result.Requests, result.Executions, result.Refusals, result.Outcomes)
+	seconds := uint64(scenario.Duration.Seconds())
+	for role, name := range []string{"guard", "gateway", "worker"} {
+		describe := func(getValue func(simulation.Traffic) uint64) [2]uint64 {
+			var values []uint64
+			for _, traffic := range result.Traffic[role] {
+				values = append(values, getValue(traffic))
+			}
+			slices.Sort(values)
+			return [2]uint64{values[len(values)/2], values[len(values)-1]}
+		}
+		t.Logf("%s, median and maximum: frames/s %v, packets/s %v, bytes/s %v, connections %v", name,
+			describe(func(traffic simulation.Traffic) uint64 { return traffic.Frames / seconds }),
+			describe(func(traffic simulation.Traffic) uint64 { return traffic.Packets / seconds }),
+			describe(func(traffic simulation.Traffic) uint64 { return traffic.Bytes / seconds }),
+			describe(func(traffic simulation.Traffic) uint64 { return traffic.Connections }))
+	}
+}

@@ -1,0 +1,226 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/guardlink"
+)
+
+const (
+	modelName        = "model"
+	streamChunkCount = 3
+)
+
+// worker is a worker process with one worker, and its core.Executor.
+type worker struct {
+	*process
+	host   *core.Host
+	hosted *core.Worker
+	// epoch is the wall clock at the start, which may be wrong by minutes.
+	epoch   protocol.Time
+	timer   *timer
+	running map[*execution]bool
+	// dispatched lists the assignments that have arrived, for NoFence.
+	dispatched    map[[2]uint64]bool
+	selector      *guardlink.Selector[*socket]
+	selectorTimer *timer
+}
+
+func (s *simulation) bootWorker(p *process) {
+	w := &worker{process: p, running: map[*execution]bool{}, dispatched: map[[2]uint64]bool{}}
+	w.selector = guardlink.NewSelector(p.readMonotonic(), s.GuardCount, s.random.IntN(s.GuardCount), (*socket).close)
+	w.epoch = origin.Add(s.drawDuration(-10*time.Minute, 10*time.Minute))
+	limits := core.DefaultLimits()
+	limits.ResultCacheBytes = s.ResultCacheBytes
+	w.host = core.NewHost(limits, s.drawIncarnation)
+	w.hosted = w.host.AddWorker(protocol.Registration{Name: p.name, Model: modelName, Address: p.name, Slots: s.WorkerSlots,
+		CapacityRPS: s.WorkerCapacityRPS, CancelDelay: s.CancelDelay}, w)
+	s.workers[p.index], p.accept = w, w.acceptSocket
+	w.timer, w.selectorTimer = p.newTimer(func() { w.step(w.host.Advance) }), p.newTimer(w.tickSelector)
+	w.selectorTimer.reset(0)
+	p.repeat(protocol.HeartbeatInterval, w.sendHeartbeats)
+	p.onExit = func() {
+		for interrupted := range w.running {
+			interrupted.endedAt = s.now
+		}
+	}
+}
+
+func (w *worker) readClock() protocol.Time { return w.epoch.Add(w.readMonotonic()) }
+
+// step makes one call to the state machine and reacts to what changed.
+func (w *worker) step(call func(now protocol.Time)) {
+	now := w.readClock()
+	call(now)
+	if deadline := w.host.GetNextDeadline(); deadline < now.Add(time.Hour) {
+		w.timer.shorten(deadline.Sub(now))
+	}
+	if w.host.IsHeartbeatDue() {
+		w.sendHeartbeats()
+	}
+}
+
+// checkHealth makes the worker unavailable for as long as it hangs.
+func (w *worker) checkHealth() {
+	isHung := w.now < w.hungUntil
+	if w.step(func(now protocol.Time) { w.host.SetAvailable(now, w.hosted, !isHung) }); isHung {
+		w.schedule(w.hungUntil-w.now, w.checkHealth)
+	}
+}
+
+type socketSender struct{ *socket }
+
+func (s socketSender) Send(frame protocol.Frame, message codec.Codable) { s.send(frame, message) }
+
+func (w *worker) acceptSocket(accepted *socket) {
+	session := core.NewSession(socketSender{accepted})
+	accepted.onClose = session.Close
+	accepted.onFrame = func(frame protocol.Frame, payload []byte) {
+		w.step(func(now protocol.Time) {
+			switch frame {
+			case protocol.FrameDispatch:
+				dispatch := decode[protocol.Dispatch](payload)
+				if w.Bug == NoFence {
+					w.dispatched[[2]uint64{uint64(dispatch.Shard), uint64(dispatch.Assignment.ID)}] = true
+				}
+				w.host.HandleDispatch(now, session, dispatch)
+			case protocol.FrameDetach:
+				w.host.HandleDetach(session, decode[protocol.Detach](payload).Handle)
+			case protocol.FramePing:
+				accepted.sendPayload(protocol.FramePong, nil)
+			case protocol.FrameStop:
+				stop := decode[protocol.Stop](payload)
+				if w.Bug == NoFence && stop.Incarnation == w.hosted.Incarnation && !w.dispatched[[2]uint64{uint64(stop.Shard), uint64(stop.Assignment)}] {
+					accepted.send(protocol.FrameStopReply,
+						&protocol.StopReply{Shard: stop.Shard, Ticket: stop.Ticket, Assignment: stop.Assignment, State: protocol.JobRejected})
+				} else {
+					w.host.HandleStop(now, session, stop)
+				}
+			}
+		})
+	}
+}
+
+// Start implements core.Executor.
+func (w *worker) Start(_ protocol.Time, job *core.Job, data []byte) {
+	started := &execution{number: uint32(len(w.history.executions) + 1), body: *decode[body](data), shard: job.Shard, ticket: job.Ticket,
+		worker: w.machine, stream: job.Stream}
+	w.history.executions, w.running[started], job.Execution = append(w.history.executions, started), true, started
+	w.logf("%s starts execution %d of ticket %d-%d", w.name, started.number, job.Shard, job.Ticket)
+	if len(w.running) > int(w.WorkerSlots) {
+		w.history.fail(P3, "%s runs %d requests in %d slots", w.name, len(w.running), w.WorkerSlots)
+	}
+	w.continueExecution(job, started)
+}
+
+func (w *worker) continueExecution(job *core.Job, running *execution) {
+	delay := running.body.serviceTime
+	if running.stream {
+		delay /= streamChunkCount
+	}
+	w.scheduleExecutor(delay, running, func(now protocol.Time) {
+		if running.stream {
+			running.chunkCount++
+			w.host.Emit(now, job, running.formatChunk(running.chunkCount), running.getTokens())
+		}
+		if running.stream && running.chunkCount < streamChunkCount {
+			w.continueExecution(job, running)
+			return
+		}
+		completion := core.Completion{Failed: running.body.fails}
+		if running.completed = !running.body.fails; !running.stream {
+			completion.Body = running.formatOutput()
+		}
+		w.endExecution(now, job, running, completion)
+	})
+}
+
+// Cancel implements core.Executor.
+func (w *worker) Cancel(_ protocol.Time, job *core.Job) {
+	if running := job.Execution.(*execution); w.CancelDelay >= 0 {
+		w.scheduleExecutor(w.CancelDelay, running, func(now protocol.Time) { w.endExecution(now, job, running, core.Completion{}) })
+	}
+}
+
+// CountTokens implements core.Executor.
+func (w *worker) CountTokens(_ protocol.Time, job *core.Job) (count uint32, isVisible bool) {
+	running := job.Execution.(*execution)
+	return running.getTokens().Completion, running.stream
+}
+
+// scheduleExecutor makes a call after delay and after any hang, unless the execution has ended.
+func (w *worker) scheduleExecutor(delay time.Duration, running *execution, call func(now protocol.Time)) {
+	w.schedule(delay, func() {
+		if w.now < w.hungUntil {
+			w.scheduleExecutor(w.hungUntil-w.now, running, call)
+		} else if running.endedAt == 0 {
+			w.step(call)
+		}
+	})
+}
+
+func (w *worker) endExecution(now protocol.Time, job *core.Job, ended *execution, completion core.Completion) {
+	delete(w.running, ended)
+	ended.endedAt, completion.Tokens = w.now, ended.getTokens()
+	w.host.Complete(now, job, completion)
+}
+
+func (w *worker) sendHeartbeats() {
+	w.sendHeartbeatsTo(w.selector.BeginHeartbeats(w.readMonotonic()))
+	w.scheduleSelector()
+}
+
+func (w *worker) sendHeartbeatsTo(sockets []*socket, shouldPing bool) {
+	heartbeats := &protocol.Heartbeats{Process: w.incarnation, SentAt: w.host.EstimateLeaseClock(w.readClock()),
+		Workers: w.host.BuildHeartbeats(nil)}
+	for _, connected := range sockets {
+		if connected.send(protocol.FrameHeartbeats, heartbeats); shouldPing {
+			connected.send(protocol.FramePing, &protocol.Ping{})
+		}
+	}
+}
+
+func (w *worker) scheduleSelector() {
+	if at, isScheduled := w.selector.GetNextDeadline(); isScheduled {
+		w.selectorTimer.shorten(at - w.readMonotonic())
+	}
+}
+
+func (w *worker) tickSelector() {
+	if w.selector.IsResendDue(w.readMonotonic()) {
+		w.sendHeartbeats()
+	}
+	if index, isDue := w.selector.BeginDial(w.readMonotonic()); isDue {
+		w.dial(w.machines[roleGuard][index], func(connected *socket) { w.serveGuard(index, connected) })
+	}
+	w.scheduleSelector()
+}
+
+func (w *worker) serveGuard(index int, connected *socket) {
+	if connected == nil {
+		w.selector.HandleDialFailure(index)
+		return
+	}
+	connected.onFrame = func(frame protocol.Frame, payload []byte) {
+		if frame == protocol.FramePong {
+			w.selector.HandlePong(w.readMonotonic(), index, connected)
+			return
+		}
+		w.selector.HandleAnswer(index, connected)
+		w.step(func(now protocol.Time) {
+			leases := decode[protocol.Leases](payload)
+			w.host.ObserveLeaseClock(now, leases.Elapsed)
+			w.host.HandleLeases(now, leases.Workers)
+		})
+	}
+	connected.onClose = func() {
+		w.selector.HandleClose(w.readMonotonic(), index, connected)
+		w.scheduleSelector()
+	}
+	if w.selector.HandleConnect(w.readMonotonic(), index, connected) {
+		w.sendHeartbeatsTo([]*socket{connected}, false)
+	}
+}

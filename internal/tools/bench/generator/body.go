@@ -1,0 +1,106 @@
+package generator
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/tools/checker/history"
+)
+
+// interpretResponse copies what a complete or partial response says into the attempt.
+func interpretResponse(r *response, attempt *history.Attempt) {
+	attempt.Status, attempt.Decision, attempt.Window = r.status, r.decision, r.window
+	attempt.Flags |= r.flags
+	if r.isEvents {
+		interpretStream(r.body, attempt)
+		return
+	}
+	if r.state != stateDone {
+		return
+	}
+	isStatusObject := interpretObject(gjson.Parse(viewString(r.body)), attempt)
+	switch {
+	case isStatusObject || !attempt.Has(history.FlagTicket):
+	case attempt.Kind != history.KindSubmit && attempt.Code != history.CodeCancelled:
+	case r.status == 200 || attempt.Code == history.CodeResultExpired:
+		attempt.State = history.StateCompleted
+	case r.status >= 400 && attempt.Code != history.CodeGuardUnavailable && attempt.Code != history.CodeRequestIDConflict:
+		attempt.State = history.StateFailed
+	}
+}
+
+// interpretObject reads a completion, a stream's chunk, an error or a status object, and reports
+// whether it was a status object.
+func interpretObject(object gjson.Result, attempt *history.Attempt) (isStatusObject bool) {
+	object.ForEach(func(name, value gjson.Result) bool {
+		switch name.Str {
+		case "id":
+			attempt.Completion = history.HashID(value.Str)
+		case "response":
+			attempt.Completion = history.HashID(value.Get("id").Str)
+		case "usage":
+			if value.IsObject() {
+				attempt.PromptTokens = uint32(value.Get("prompt_tokens").Uint())
+				attempt.CompletionTokens = uint32(value.Get("completion_tokens").Uint())
+			}
+		case "error":
+			if value.IsObject() {
+				attempt.Code = max(history.ParseCode(value.Get("code").Str), history.CodeOther)
+			}
+		case "state":
+			attempt.State, isStatusObject = history.ParseState(value.Str), true
+		case "ticket":
+			attempt.Decision, attempt.Flags = history.HashID(value.Str), attempt.Flags|history.FlagTicket
+		case "window":
+			attempt.Window = uint32(value.Uint())
+		case "class":
+			if value.Str == "assured" {
+				attempt.Flags |= history.FlagAssured
+			}
+		}
+		return true
+	})
+	return isStatusObject
+}
+
+// cutLastFrame returns the data of the last complete data frame of an event stream, and what precedes that frame.
+func cutLastFrame(events []byte) (before []byte, data string) {
+	for {
+		end := bytes.LastIndex(events, []byte("\n\n"))
+		if end < 0 {
+			return nil, ""
+		}
+		start := bytes.LastIndexByte(events[:end], '\n') + 1
+		if data, found := strings.CutPrefix(viewString(events[start:end]), "data:"); found {
+			return events[:start], strings.TrimSpace(data)
+		}
+		events = events[:start]
+	}
+}
+
+// interpretStream reads the outcome from the last frames. Any other ending leaves the state unknown.
+func interpretStream(events []byte, attempt *history.Attempt) {
+	before, data := cutLastFrame(events)
+	if data == "[DONE]" {
+		_, data = cutLastFrame(before)
+		attempt.State = history.StateCompleted
+	}
+	interpretObject(gjson.Parse(data), attempt)
+	if attempt.Code == history.CodeResultExpired {
+		attempt.State = history.StateCompleted
+	} else if attempt.Code != history.CodeNone && attempt.Code != history.CodeGuardUnavailable {
+		attempt.State = history.StateFailed
+	}
+}
+
+// containsToken reports whether an event stream has delivered generated text.
+func containsToken(events []byte) bool {
+	for line := range bytes.Lines(events) {
+		if data, found := bytes.CutPrefix(line, []byte("data:")); found && gjson.Get(viewString(data), "choices.0.delta.content").Str != "" {
+			return true
+		}
+	}
+	return false
+}

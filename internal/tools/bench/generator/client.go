@@ -1,0 +1,138 @@
+package generator
+
+import (
+	"github.com/google/uuid"
+
+	"github.com/floorguard/floorguard/internal/tools/bench/workload"
+	"github.com/floorguard/floorguard/internal/tools/checker/history"
+)
+
+// Delays of a client, in microseconds.
+const (
+	// reconnectDelay precedes a retry that has no hint from the server.
+	reconnectDelay = 10_000
+	// lookupDelay precedes another lookup after one that failed.
+	lookupDelay = 100_000
+	// followUpDelay is the range of the random delay before a disconnect, a probe or a replay.
+	followUpDelay = 50_000
+)
+
+// call is one client's pursuit of an outcome for a logical request.
+type call struct {
+	workload.Request
+	id          uuid.UUID
+	retriesLeft int
+	// hasOpenTicket is set while the client holds a ticket whose outcome it does not know.
+	hasOpenTicket bool
+}
+
+// exchange is one attempt of a call.
+type exchange struct {
+	call    *call
+	attempt history.Attempt
+	// connection is set while the attempt is in flight.
+	connection *connection
+}
+
+// startRequest sends a scheduled request, and its duplicate or probe.
+func (g *generator) startRequest(request workload.Request, scheduled int64) {
+	c := &call{Request: request, retriesLeft: request.Group.Retries}
+	var createdMs int64
+	if request.Group.IDs == "uuidv7" {
+		createdMs = scheduled / 1000
+	}
+	c.id = g.config.Run.ID.MakeRequestID(request.Request, createdMs)
+	g.progress.Offered++
+	if request.Has(workload.Duplicate) {
+		duplicate := *c
+		duplicate.Behavior &^= workload.Lookup | workload.Replay | workload.Conflict
+		g.scheduleAttempt(&duplicate, history.KindSubmit, g.chooseOtherGateway(request.Gateway), scheduled)
+	}
+	if tenantCount := len(g.config.APIKeys); request.Has(workload.Probe) && tenantCount > 1 {
+		probe := &call{Request: request, id: c.id, retriesLeft: c.retriesLeft}
+		probe.Tenant = uint16((int(request.Tenant) + 1 + g.random.IntN(tenantCount-1)) % tenantCount)
+		probe.Behavior = workload.Probe
+		kind, at := [...]history.Kind{history.KindSubmit, history.KindForeignLookup, history.KindForeignCancel}[g.random.IntN(3)], scheduled
+		if kind != history.KindSubmit {
+			at += g.random.Int64N(followUpDelay)
+		}
+		g.scheduleAttempt(probe, kind, request.Gateway, at)
+	}
+	first := g.newExchange(c, history.KindSubmit, request.Gateway, scheduled)
+	if request.Has(workload.Disconnect) {
+		g.timers.Push(scheduled+g.random.Int64N(followUpDelay), timer{exchange: first, disconnect: true})
+	}
+	g.send(first)
+}
+
+func (g *generator) newExchange(c *call, kind history.Kind, gateway uint16, scheduled int64) *exchange {
+	e := &exchange{call: c, attempt: history.Attempt{Key: c.Key, Kind: kind, Gateway: gateway, Scheduled: scheduled}}
+	if c.Has(workload.Stream) && kind == history.KindSubmit {
+		e.attempt.Flags |= history.FlagStream
+	}
+	if c.id.Version() == 7 {
+		e.attempt.Flags |= history.FlagTimestampedID
+	}
+	g.progress.Open++
+	return e
+}
+
+func (g *generator) scheduleAttempt(c *call, kind history.Kind, gateway uint16, at int64) {
+	g.timers.Push(at, timer{exchange: g.newExchange(c, kind, gateway, at)})
+}
+
+func (g *generator) chooseOtherGateway(gateway uint16) uint16 {
+	if len(g.pools) == 1 {
+		return gateway
+	}
+	return uint16((int(gateway) + 1 + g.random.IntN(len(g.pools)-1)) % len(g.pools))
+}
+
+// finishAttempt records an attempt and schedules the call's next one, which goes to another gateway.
+func (g *generator) finishAttempt(e *exchange, retryAfterMs int64) {
+	attempt, now := &e.attempt, g.getTime()
+	attempt.Latency = history.ClampDuration(now - attempt.Scheduled)
+	g.attempts.Write(attempt)
+	g.progress.Open--
+	g.progress.count(attempt)
+	if kind, delay, more := g.chooseNextAttempt(e.call, attempt, retryAfterMs); more && now < g.drainDeadline {
+		g.scheduleAttempt(e.call, kind, g.chooseOtherGateway(attempt.Gateway), now+delay)
+	}
+}
+
+// chooseNextAttempt is the client's policy: retry as the server advises, and follow every ticket to its outcome.
+func (g *generator) chooseNextAttempt(c *call, attempt *history.Attempt, retryAfterMs int64) (kind history.Kind, delay int64, more bool) {
+	if attempt.Kind > history.KindCancel {
+		return 0, 0, false
+	}
+	resolved := attempt.State != history.StateUnknown
+	c.hasOpenTicket = (c.hasOpenTicket || attempt.Has(history.FlagTicket)) && !resolved
+	retryable := attempt.Failure != history.FailureNone && !resolved ||
+		attempt.Has(history.FlagShouldRetry) && (attempt.Status != 429 || c.Group.RetryOverloaded)
+	switch {
+	case attempt.Kind == history.KindSubmit && retryable && c.retriesLeft > 0:
+		c.retriesLeft--
+		return history.KindSubmit, max(retryAfterMs*1000, reconnectDelay), true
+	case c.hasOpenTicket && c.Has(workload.Cancel):
+		c.Behavior = c.Behavior&^workload.Cancel | workload.Async
+		return history.KindCancel, g.random.Int64N(followUpDelay), true
+	case c.hasOpenTicket && attempt.Kind == history.KindLookup && attempt.Status != 200:
+		return history.KindLookup, lookupDelay, attempt.Code != history.CodeRequestNotFound
+	case c.hasOpenTicket && attempt.Kind == history.KindLookup:
+		return history.KindLookup, reconnectDelay, true
+	case c.hasOpenTicket:
+		return history.KindLookup, 0, true
+	}
+	followUp := c.Behavior
+	c.Behavior &^= workload.Lookup | workload.Replay | workload.Conflict
+	c.retriesLeft = 0
+	switch completed := attempt.State == history.StateCompleted; {
+	case resolved && followUp&workload.Lookup != 0:
+		return history.KindLookup, 0, true
+	case resolved && followUp&workload.Replay != 0:
+		return history.KindSubmit, g.random.Int64N(followUpDelay), true
+	case completed && followUp&workload.Conflict != 0:
+		return history.KindConflict, 0, true
+	}
+	return 0, 0, false
+}

@@ -1,0 +1,217 @@
+package generator
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/floorguard/floorguard/internal/base/prefetch"
+	"github.com/floorguard/floorguard/internal/net/eventloop"
+	"github.com/floorguard/floorguard/internal/tools/checker/history"
+)
+
+// idleTimeout is shorter than a gateway's, so that no request races with the gateway's close.
+const idleTimeout = 30 * history.Second
+
+// pool holds the idle connections to one gateway, the most recently used last.
+type pool struct {
+	host    string
+	family  int
+	address unix.Sockaddr
+	idle    []*connection
+	// isLoopback says that address is in 127.0.0.0/8.
+	isLoopback bool
+}
+
+func newPool(gatewayURL string) (*pool, error) {
+	parsed, err := url.Parse(gatewayURL)
+	if err != nil || parsed.Scheme != "http" {
+		return nil, fmt.Errorf("gateway URL %q must have the form http://HOST:PORT: the generator does not speak TLS", gatewayURL)
+	}
+	address, err := net.ResolveTCPAddr("tcp", parsed.Host)
+	if err != nil {
+		return nil, fmt.Errorf("gateway URL %q: %w", gatewayURL, err)
+	}
+	ip := address.AddrPort().Addr().Unmap()
+	if ip.Is4() {
+		return &pool{host: parsed.Host, family: unix.AF_INET, address: &unix.SockaddrInet4{Port: address.Port, Addr: ip.As4()}, isLoopback: ip.IsLoopback()}, nil
+	}
+	return &pool{host: parsed.Host, family: unix.AF_INET6, address: &unix.SockaddrInet6{Port: address.Port, Addr: ip.As16()}}, nil
+}
+
+// connection is a non-blocking socket with at most one exchange in flight.
+type connection struct {
+	descriptor int
+	pool       *pool
+	exchange   *exchange
+	// response is nil until the first byte of one has arrived.
+	response *response
+	// unsent is the part of the request that the socket has not accepted yet.
+	unsent []byte
+	// wroteRequest is set once the socket has accepted a byte of the current request.
+	wroteRequest, watchesWrites bool
+	// deadline is the end of the exchange's timeout, or of the idle timeout.
+	deadline int64
+}
+
+// connect starts to open a connection. Requests may be written to it at once.
+func (g *generator) connect(p *pool) (*connection, history.Failure) {
+	descriptor, err := openSocket(p.family)
+	if err != nil {
+		return nil, history.FailureNotSent
+	}
+	// Each generator stands for a client machine, with its own address and range of ports.
+	source := [4]byte{127, 1, byte((g.config.Index + 1) >> 8), byte(g.config.Index + 1)}
+	if unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1) != nil || p.isLoopback && bindLoopbackSource(descriptor, source) != nil {
+		_ = unix.Close(descriptor)
+		return nil, history.FailureNotSent
+	}
+	failure := history.FailureNone
+	if err := unix.Connect(descriptor, p.address); errors.Is(err, unix.EADDRNOTAVAIL) {
+		failure = history.FailureNotSent
+	} else if err != nil && !errors.Is(err, unix.EINPROGRESS) && !errors.Is(err, unix.EINTR) {
+		failure = history.FailureConnect
+	} else if g.poller.add(descriptor) != nil {
+		failure = history.FailureNotSent
+	}
+	if failure != history.FailureNone {
+		_ = unix.Close(descriptor)
+		return nil, failure
+	}
+	for len(g.connections) <= descriptor {
+		g.connections = append(g.connections, nil)
+	}
+	g.connections[descriptor] = &connection{descriptor: descriptor, pool: p}
+	return g.connections[descriptor], history.FailureNone
+}
+
+// send writes an exchange's request to an idle connection, or else to a new one: an open-loop client never waits.
+func (g *generator) send(e *exchange) {
+	now, p := g.getTime(), g.pools[e.attempt.Gateway]
+	e.attempt.Lag = history.ClampDuration(now - e.attempt.Scheduled)
+	if last := len(p.idle) - 1; last >= 0 {
+		e.connection, p.idle = p.idle[last], p.idle[:last]
+	} else if e.connection, e.attempt.Failure = g.connect(p); e.connection == nil {
+		g.finishAttempt(e, 0)
+		return
+	}
+	c := e.connection
+	prefetch.Value(c)
+	c.unsent = g.encodeRequest(e)
+	c.exchange, c.wroteRequest, c.deadline = e, false, now+g.config.Scenario.Client.Timeout.Microseconds()
+	if g.writeRequest(c); len(c.unsent) > 0 {
+		c.unsent = slices.Clone(c.unsent)
+	}
+}
+
+func (g *generator) writeRequest(c *connection) {
+	count, err := eventloop.WriteDescriptor(c.descriptor, c.unsent)
+	if err == nil {
+		c.unsent, c.wroteRequest = c.unsent[count:], true
+	} else if isTransient(err) || errors.Is(err, unix.ENOTCONN) {
+		err = nil
+	}
+	if pending := len(c.unsent) > 0; err == nil && pending != c.watchesWrites {
+		c.watchesWrites, err = pending, g.poller.watchWrites(c.descriptor, pending)
+	}
+	if err != nil {
+		g.closeConnection(c, history.FailureReset)
+	}
+}
+
+func isTransient(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }
+
+func (g *generator) handleEvent(descriptor int, readable, writable bool) {
+	switch c := g.connections[descriptor]; {
+	case c == nil:
+	case readable:
+		g.readResponse(c)
+	case writable && len(c.unsent) > 0:
+		g.writeRequest(c)
+	}
+}
+
+func (g *generator) readResponse(c *connection) {
+	prefetch.Value(c.exchange) // The load overlaps the system call.
+	count, err := eventloop.ReadDescriptor(c.descriptor, g.input[:])
+	if err != nil && isTransient(err) {
+		return
+	}
+	if count <= 0 || c.exchange == nil {
+		g.closeConnection(c, history.FailureReset)
+		return
+	}
+	prefetch.Value(c.exchange.call)
+	if g.acquireResponse(c); c.response.feed(g.input[:count]) != nil {
+		g.closeConnection(c, history.FailureMalformed)
+		return
+	}
+	if attempt := &c.exchange.attempt; c.response.isEvents && attempt.FirstToken == 0 && containsToken(c.response.body) {
+		attempt.FirstToken = max(history.ClampDuration(g.getTime()-attempt.Scheduled), 1)
+	}
+	switch {
+	case c.response.state != stateDone:
+	case c.response.closing || len(c.unsent) > 0:
+		g.closeConnection(c, history.FailureNone)
+	default:
+		g.endExchange(c, history.FailureNone)
+		g.releaseConnection(c)
+	}
+}
+
+func (g *generator) releaseConnection(c *connection) {
+	c.deadline = g.tickTime + idleTimeout
+	c.pool.idle = append(c.pool.idle, c)
+}
+
+func (g *generator) endExchange(c *connection, failure history.Failure) {
+	e := c.exchange
+	if failure == history.FailureReset && !c.wroteRequest {
+		failure = history.FailureConnect
+	}
+	e.attempt.Failure, e.connection, c.exchange, c.unsent = failure, nil, nil, nil
+	g.acquireResponse(c)
+	interpretResponse(c.response, &e.attempt)
+	g.finishAttempt(e, c.response.retryAfterMs)
+	c.response.reset()
+	g.freeResponses, c.response = append(g.freeResponses, c.response), nil
+}
+
+// acquireResponse gives the connection a parser if it has none: the last one used, whose buffers are in the processor's cache.
+func (g *generator) acquireResponse(c *connection) {
+	if c.response != nil {
+		return
+	} else if last := len(g.freeResponses) - 1; last >= 0 {
+		c.response, g.freeResponses = g.freeResponses[last], g.freeResponses[:last]
+	} else {
+		c.response = new(response)
+	}
+}
+
+// closeConnection closes a connection, and ends its exchange, if any, with the failure.
+func (g *generator) closeConnection(c *connection, failure history.Failure) {
+	g.poller.forget(c.descriptor)
+	_ = unix.Close(c.descriptor) // The descriptor is released whatever the result.
+	g.connections[c.descriptor] = nil
+	if c.exchange != nil {
+		g.endExchange(c, failure)
+	} else if index := slices.Index(c.pool.idle, c); index >= 0 {
+		c.pool.idle = slices.Delete(c.pool.idle, index, index+1)
+	}
+}
+
+// closeExpired closes the connections whose deadline is at or before the time.
+func (g *generator) closeExpired(now int64) {
+	for _, c := range g.connections {
+		if c != nil && c.deadline <= now {
+			if c.exchange != nil { // After an ordinary close, the kernel could still deliver the request once the run has ended.
+				_ = unix.SetsockoptLinger(c.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+			}
+			g.closeConnection(c, history.FailureTimeout)
+		}
+	}
+}

@@ -1,0 +1,170 @@
+package generator
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
+	"github.com/floorguard/floorguard/internal/tools/checker/history"
+)
+
+// mockGateway completes each request at once, and remembers it by API key and request ID.
+type mockGateway struct {
+	mutex   sync.Mutex
+	tickets map[string]mockTicket
+}
+
+type mockTicket struct {
+	number   int
+	bodyHash [sha256.Size]byte
+}
+
+func (m *mockGateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	body, _ := io.ReadAll(request.Body)
+	key := request.Header.Get("Authorization") + request.Header.Get("Idempotency-Key") + strings.TrimPrefix(request.URL.Path, "/v1/requests/")
+	key = strings.TrimSuffix(key, "/v1/chat/completions")
+	m.mutex.Lock()
+	ticket, known := m.tickets[key]
+	if !known && request.Method == http.MethodPost {
+		ticket = mockTicket{len(m.tickets) + 1, sha256.Sum256(body)}
+		m.tickets[key] = ticket
+	}
+	m.mutex.Unlock()
+	status, text := http.StatusOK, usageFrame[6:]
+	switch {
+	case request.Method != http.MethodPost && !known:
+		status, text = http.StatusNotFound, formatError("request_not_found")
+	case request.Method != http.MethodPost:
+		text = `{"state":"completed"}`
+	case !gjson.ValidBytes(body):
+		status, text = http.StatusBadRequest, formatError("invalid_request")
+	case ticket.bodyHash != sha256.Sum256(body):
+		status, text = http.StatusUnprocessableEntity, formatError("request_id_conflict")
+	case request.Header.Get("Prefer") == "respond-async":
+		status, text = http.StatusAccepted, `{"state":"queued"}`
+	case gjson.GetBytes(body, "stream").Bool():
+		writer.Header().Set("Content-Type", "text/event-stream")
+		text = strings.Repeat(tokenFrame, 100) + usageFrame + "data: [DONE]\n\n"
+	}
+	if status < 400 {
+		writer.Header().Set("Floorguard-Ticket", fmt.Sprint(ticket.number))
+	}
+	writer.WriteHeader(status)
+	_, _ = io.WriteString(writer, text)
+}
+
+func startGateway(t *testing.T, handler http.Handler) string {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// runLoad offers one second of a group of two tenants, and returns the attempts of each request.
+func runLoad(t *testing.T, group scenario.Group, timeout time.Duration, gatewayURLs ...string) map[history.Key][]history.Attempt {
+	group.Name, group.Count, group.Arrivals.Process = "tenant", 2, scenario.ProcessUniform
+	group.PromptTokens, group.OutputTokens = scenario.Distribution{Median: 64, Max: 64}, scenario.Distribution{Median: 16, Max: 16}
+	run := &history.Run{ID: 1, Model: "sim", Start: time.Now().Add(time.Second).UnixMicro(), Phases: []history.Phase{{Seconds: 1}},
+		Tenants: make([]history.Tenant, 2), Gateways: gatewayURLs, Generators: 1}
+	directory := t.TempDir()
+	require.NoError(t, Run(t.Context(), Config{
+		Scenario: &scenario.Scenario{Groups: []scenario.Group{group}, Phases: []scenario.Phase{{Duration: time.Second}},
+			Client: scenario.Client{Connections: 1, Timeout: timeout, Drain: time.Minute}},
+		Run: run, GatewayURLs: gatewayURLs, APIKeys: []string{"first", "second"}, Directory: directory, ReportProgress: func(Progress) {},
+	}))
+	data, err := os.ReadFile(history.GetAttemptsPath(directory, 0))
+	require.NoError(t, err)
+	requests := make(map[history.Key][]history.Attempt)
+	require.NoError(t, history.ReadAttempts(bytes.NewReader(data), run, func(attempt history.Attempt) {
+		requests[attempt.Key] = append(requests[attempt.Key], attempt)
+	}))
+	return requests
+}
+
+func TestEveryBehaviorFollowsItsTicketToTheOutcome(t *testing.T) {
+	t.Parallel()
+	mock := &mockGateway{tickets: make(map[string]mockTicket)}
+	requests := runLoad(t, scenario.Group{RateRPS: 400, Retries: 1, IDs: "uuidv7", Shares: scenario.Shares{
+		Stream: 0.2, Async: 0.2, Cancel: 0.2, Duplicate: 0.2, Disconnect: 0.2, Lookup: 0.2, Replay: 0.2, Conflict: 0.2, Probe: 0.2,
+	}}, time.Minute, startGateway(t, mock), startGateway(t, mock))
+
+	expectedStatuses := map[history.Kind][]uint16{history.KindSubmit: {200, 202}, history.KindLookup: {200}, history.KindCancel: {200},
+		history.KindConflict: {422}, history.KindForeignLookup: {404}, history.KindForeignCancel: {404}}
+	kinds, numbers, submittedCount := make(map[history.Kind]bool), make(map[uint64]bool), 0
+	for key, attempts := range requests {
+		numbers[key.Request] = true
+		completed := false
+		for _, attempt := range attempts {
+			kinds[attempt.Kind], completed = true, completed || attempt.State == history.StateCompleted
+			if attempt.Failure != history.FailureDisconnect {
+				require.Contains(t, expectedStatuses[attempt.Kind], attempt.Status)
+				require.Equal(t, attempt.Has(history.FlagStream), attempt.FirstToken > 0)
+			}
+		}
+		if attempts[0].Kind < history.KindForeignLookup {
+			submittedCount++
+			require.True(t, completed)
+		}
+	}
+	assert.Len(t, numbers, 400)
+	assert.Len(t, kinds, len(expectedStatuses))
+	assert.Len(t, mock.tickets, submittedCount)
+}
+
+func TestLargeBodiesAreRetriedOnAnotherGateway(t *testing.T) {
+	t.Parallel()
+	resetting := startGateway(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	requests := runLoad(t, scenario.Group{RateRPS: 10, Retries: 1, PaddingBytes: 6 << 20}, time.Minute,
+		resetting, startGateway(t, &mockGateway{tickets: make(map[string]mockTicket)}))
+	require.Len(t, requests, 10)
+	retryCount := 0
+	for _, attempts := range requests {
+		last := attempts[len(attempts)-1]
+		assert.Equal(t, []any{uint16(1), history.StateCompleted}, []any{last.Gateway, last.State})
+		if len(attempts) == 2 {
+			retryCount++
+			assert.Equal(t, history.FailureReset, attempts[0].Failure)
+		}
+	}
+	assert.Positive(t, retryCount)
+}
+
+func TestUnansweredRequestsDoNotHoldBackLaterOnes(t *testing.T) {
+	t.Parallel()
+	const requestCount = 50
+	var arrived sync.WaitGroup
+	arrived.Add(requestCount)
+	requests := runLoad(t, scenario.Group{RateRPS: requestCount}, time.Minute, startGateway(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		arrived.Done()
+		arrived.Wait()
+		writer.WriteHeader(http.StatusTooManyRequests)
+	})))
+	require.Len(t, requests, requestCount)
+	for _, attempts := range requests {
+		assert.Equal(t, uint16(429), attempts[0].Status)
+	}
+}
+
+func TestSilentGatewayCausesTimeouts(t *testing.T) {
+	t.Parallel()
+	requests := runLoad(t, scenario.Group{RateRPS: 4}, time.Millisecond, startGateway(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		<-request.Context().Done()
+	})))
+	require.Len(t, requests, 4)
+	for _, attempts := range requests {
+		assert.Equal(t, history.FailureTimeout, attempts[0].Failure)
+	}
+}

@@ -1,0 +1,164 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"github.com/floorguard/floorguard/internal/base/wait"
+	"github.com/floorguard/floorguard/internal/cli/clusterfile"
+	"github.com/floorguard/floorguard/internal/guard/admin"
+	"github.com/floorguard/floorguard/internal/net/ops"
+	"github.com/floorguard/floorguard/internal/tools/bench/injector"
+	"github.com/floorguard/floorguard/internal/tools/checker/history"
+)
+
+const (
+	shortfallInterval = time.Second
+	// cpuInterval bounds the CPU time that is lost with a killed node.
+	cpuInterval   = 5 * time.Second
+	sampleTimeout = time.Second
+	// scrapeSpacing separates the nodes' samples, because thousands of scrapes at once would delay requests.
+	scrapeSpacing = 500 * time.Microsecond
+)
+
+// monitor samples what the cluster says about itself during a run. A failed sample is skipped,
+// since nodes are down on purpose.
+type monitor struct {
+	run        *history.Run
+	cluster    *clusterfile.File
+	client     *admin.Client
+	shortfalls []history.ShortfallSample
+
+	mutex      sync.Mutex // protects cpuSeconds
+	cpuSeconds []map[string]float64
+}
+
+func newMonitor(run *history.Run, cluster *clusterfile.File, client *admin.Client) *monitor {
+	m := &monitor{run: run, cluster: cluster, client: client}
+	for range run.Phases {
+		m.cpuSeconds = append(m.cpuSeconds, make(map[string]float64))
+	}
+	return m
+}
+
+// getFreshStatus returns the status unless it is marked stale.
+func (m *monitor) getFreshStatus(ctx context.Context) (*admin.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+	defer cancel()
+	status, err := m.client.GetStatusSummary(ctx)
+	if err == nil && status.Stale {
+		err = errors.New("status is stale")
+	}
+	return status, err
+}
+
+func (m *monitor) getGroup(ctx context.Context, shard int) (injector.Group, error) {
+	status, err := m.getFreshStatus(ctx)
+	if err != nil {
+		return injector.Group{}, err
+	}
+	selected := status.Control
+	if shard >= len(status.Shards) {
+		return injector.Group{}, fmt.Errorf("the cluster has no shard %d", shard)
+	} else if shard != injector.ControlGroup {
+		selected = status.Shards[shard].GroupStatus
+	}
+	group := injector.Group{Leader: selected.Leader}
+	for _, replica := range selected.Replicas {
+		if replica.State == "voter" && replica.Name != selected.Leader {
+			group.Followers = append(group.Followers, replica.Name)
+		}
+	}
+	return group, nil
+}
+
+// sampleShortfall reads the shortfall from status and from the control leader's metrics until the load ends.
+func (m *monitor) sampleShortfall(ctx context.Context) {
+	for at := time.UnixMicro(m.run.Start).Add(shortfallInterval / 2); at.UnixMicro() < m.run.GetEnd() && wait.Sleep(ctx, time.Until(at)); at = at.Add(shortfallInterval) {
+		start := time.Now()
+		addSample := func(source string, shortfall int) {
+			m.shortfalls = append(m.shortfalls, history.ShortfallSample{Source: source, Start: start.UnixMicro(), End: time.Now().UnixMicro(), ShortfallRPS: shortfall})
+		}
+		status, err := m.getFreshStatus(ctx)
+		if err != nil {
+			continue
+		}
+		addSample("status", int(findModel(status, m.run.Model).ShortfallRPS))
+		leader := m.cluster.FindNode(status.Control.Leader)
+		if leader == nil {
+			continue
+		}
+		if families, err := scrapeMetrics(ctx, leader.OpsURL); err == nil {
+			shortfall := 0.0
+			for _, metric := range families["floorguard_shortfall_rps"].GetMetric() {
+				if !slices.ContainsFunc(metric.GetLabel(), func(label *dto.LabelPair) bool { return label.GetName() == "model" && label.GetValue() != m.run.Model }) {
+					shortfall += metric.GetGauge().GetValue()
+				}
+			}
+			addSample("metrics", int(shortfall))
+		}
+	}
+}
+
+// sampleCPU reads every node's CPU time at each phase boundary and every cpuInterval between.
+func (m *monitor) sampleCPU(ctx context.Context) {
+	var group sync.WaitGroup
+	for index, node := range m.cluster.Nodes {
+		group.Go(func() { m.sampleNodeCPU(ctx, node, time.Duration(index)*scrapeSpacing) })
+	}
+	group.Wait()
+}
+
+func (m *monitor) sampleNodeCPU(ctx context.Context, node clusterfile.Node, delay time.Duration) {
+	var previousStart, previousSeconds float64
+	sample := func(at time.Time, phase int) {
+		if !wait.Sleep(ctx, time.Until(at)+delay) {
+			return
+		}
+		families, err := scrapeMetrics(ctx, node.OpsURL)
+		cpu, started := families["process_cpu_seconds_total"].GetMetric(), families["process_start_time_seconds"].GetMetric()
+		if err != nil || len(cpu) == 0 || len(started) == 0 {
+			return
+		}
+		start, seconds := started[0].GetGauge().GetValue(), cpu[0].GetCounter().GetValue()
+		if start != previousStart {
+			previousSeconds = 0
+		}
+		if previousStart != 0 {
+			m.addCPU(phase, string(node.Role), seconds-previousSeconds)
+		}
+		previousStart, previousSeconds = start, seconds
+	}
+	at := time.UnixMicro(m.run.Start)
+	sample(at, 0)
+	for index, phase := range m.run.Phases {
+		for end := at.Add(time.Duration(phase.Seconds) * time.Second); at.Before(end); {
+			at = at.Add(min(cpuInterval, end.Sub(at)))
+			sample(at, index)
+		}
+	}
+}
+
+func (m *monitor) addCPU(phase int, role string, seconds float64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.cpuSeconds[phase][role] += seconds
+}
+
+func scrapeMetrics(ctx context.Context, opsURL string) (map[string]*dto.MetricFamily, error) {
+	text, err := ops.Call(ctx, sampleTimeout, ops.Request{URL: opsURL + "/metrics"})
+	if err != nil {
+		return nil, err
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	return parser.TextToMetricFamilies(bytes.NewReader(text))
+}

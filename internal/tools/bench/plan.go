@@ -1,0 +1,236 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/floorguard/floorguard/internal/base/wait"
+	"github.com/floorguard/floorguard/internal/cli/clusterfile"
+	"github.com/floorguard/floorguard/internal/cli/config"
+	"github.com/floorguard/floorguard/internal/guard/admin"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/tools/bench/injector"
+	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
+	"github.com/floorguard/floorguard/internal/tools/checker/history"
+)
+
+const (
+	tenantsFileName = "tenants.yaml"
+	planFileName    = "plan.json"
+	settleTimeout   = 5 * time.Second
+	settleInterval  = 100 * time.Millisecond
+	maxParts        = 1000
+)
+
+// plan is what the generators need beyond history.Run, whose format version covers it. It holds secrets.
+type plan struct {
+	Scenario    *scenario.Scenario `json:"scenario"`
+	GatewayURLs []string           `json:"gateway_urls"`
+	APIKeys     []string           `json:"api_keys"`
+}
+
+func readPlan(directory string) (*history.Run, *plan, error) {
+	run, err := history.ReadRun(directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	p := new(plan)
+	return run, p, history.ReadJSON(filepath.Join(directory, planFileName), p)
+}
+
+// Parts counts the machines of a run.
+type Parts struct {
+	// Load counts those that offer load. They have the first part numbers.
+	Load int
+	// FaultsOnly counts those that only inject the faults on their own nodes.
+	FaultsOnly int
+}
+
+// Prepare creates the scenario's tenants and keys on the cluster, and plans a run that starts after startDelay.
+func (b *Bench) Prepare(ctx context.Context, s *scenario.Scenario, parts Parts, startDelay time.Duration) (err error) {
+	if parts.Load < 1 || parts.Load > maxParts || startDelay < localStartDelay {
+		return fmt.Errorf("--parts must be from 1 to %d and --start-in at least %s, got %d and %s", maxParts, localStartDelay, parts.Load, startDelay)
+	}
+	if parts.FaultsOnly < 0 || parts.FaultsOnly > len(b.Cluster.Nodes) {
+		return fmt.Errorf("--fault-parts must be from 0 to the count of nodes, %d, got %d", len(b.Cluster.Nodes), parts.FaultsOnly)
+	}
+	if err := b.createDirectory(s); err != nil {
+		return err
+	}
+	if b.Cluster.APIKeys, err = b.createTenants(ctx, s); err != nil {
+		return err
+	}
+	return b.writePlan(ctx, s, parts, startDelay)
+}
+
+func makeTenantsFile(s *scenario.Scenario) config.TenantsFile {
+	file := config.TenantsFile{Settings: config.Settings{RequestTimeout: s.Limits.RequestTimeout, QueueTimeout: s.Cluster.QueueTimeout}}
+	for _, tenant := range s.ListTenants() {
+		entry := config.Tenant{Name: tenant.Name}
+		if tenant.FloorRPS > 0 {
+			entry.Contracts = []config.Contract{{Model: s.Model, FloorRPS: uint32(tenant.FloorRPS), DeadlineMS: uint32(tenant.DeadlineMs), Burst: uint32(tenant.Burst)}}
+		}
+		file.Tenants = append(file.Tenants, entry)
+	}
+	return file
+}
+
+func writeTenantsFile(path string, s *scenario.Scenario) error {
+	data, err := yaml.Marshal(makeTenantsFile(s))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o600)
+}
+
+// createTenants applies the scenario's tenants to an existing cluster, and returns a new key for
+// each once their contracts are in force.
+func (b *Bench) createTenants(ctx context.Context, s *scenario.Scenario) (map[string]string, error) {
+	client, err := admin.NewClientFromFile(b.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	tenants := makeTenantsFile(s)
+	result, err := client.Apply(ctx, admin.ApplyRequest{TenantsFile: tenants})
+	if err != nil {
+		return nil, fmt.Errorf("apply the scenario's tenants: %w", err)
+	}
+	effective := time.Now().Add(result.GetEffectiveDelay())
+	var specs []admin.KeySpec
+	for _, tenant := range tenants.Tenants {
+		specs = append(specs, admin.KeySpec{Tenant: tenant.Name, Label: "bench"})
+	}
+	keys, err := client.CreateKeys(ctx, admin.APIKeys, specs...)
+	if err != nil {
+		return nil, fmt.Errorf("create the scenario's keys: %w", err)
+	}
+	secrets := make(map[string]string)
+	for _, key := range keys {
+		secrets[key.Tenant] = key.Secret
+	}
+	wait.Sleep(ctx, time.Until(effective))
+	return secrets, ctx.Err()
+}
+
+func findModel(status *admin.Status, name string) admin.ModelStatus {
+	if index := slices.IndexFunc(status.Models, func(model admin.ModelStatus) bool { return model.Name == name }); index >= 0 {
+		return status.Models[index]
+	}
+	return admin.ModelStatus{}
+}
+
+func (b *Bench) writePlan(ctx context.Context, s *scenario.Scenario, parts Parts, startDelay time.Duration) error {
+	if err := injector.ValidateTargets(s, b.Cluster); err != nil {
+		return err
+	}
+	run, err := b.waitForCluster(ctx, s)
+	if err != nil {
+		return err
+	}
+	start := time.Now().Add(startDelay + time.Second).Truncate(time.Second)
+	run.Start, run.Parts, run.Generators = start.UnixMicro(), parts.Load+parts.FaultsOnly, parts.Load*s.Client.Generators
+	p := plan{Scenario: s}
+	for _, gateway := range b.Cluster.ListNodes(pki.RoleGateway) {
+		run.Gateways, p.GatewayURLs = append(run.Gateways, gateway.Name), append(p.GatewayURLs, gateway.URL)
+	}
+	if len(run.Gateways) == 0 {
+		return errors.New("the cluster file lists no gateway")
+	}
+	for _, tenant := range run.Tenants {
+		p.APIKeys = append(p.APIKeys, b.Cluster.APIKeys[tenant.Name])
+	}
+	b.printProgress("%s: %d tenants, %d gateways, %d worker processes; %d s of load from %s", s.Name, len(run.Tenants), len(run.Gateways),
+		len(run.Workers), (run.GetEnd()-run.Start)/history.Second, start.UTC().Format(time.RFC3339))
+	return errors.Join(history.WriteJSON(filepath.Join(b.Directory, planFileName), p), history.WriteJSON(filepath.Join(b.Directory, history.RunFile), run))
+}
+
+// waitForCluster polls status until it matches the scenario, since new floors show a moment after they apply.
+func (b *Bench) waitForCluster(ctx context.Context, s *scenario.Scenario) (*history.Run, error) {
+	client, err := admin.NewClientFromFile(b.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	for deadline := time.Now().Add(settleTimeout); ; wait.Sleep(ctx, settleInterval) {
+		status, err := client.GetStatus(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if run, err := describeRun(s, b.Cluster, status); err == nil || time.Now().After(deadline) {
+			return run, err
+		}
+	}
+}
+
+func listVoters(group admin.GroupStatus) (names []string) {
+	for _, replica := range group.Replicas {
+		if replica.State != "non_voter" {
+			names = append(names, replica.Name)
+		}
+	}
+	return names
+}
+
+// describeRun takes the workers' declarations from status, and checks that the model has no
+// capacity and no floors beyond those that the checker will know of.
+func describeRun(s *scenario.Scenario, cluster *clusterfile.File, status *admin.Status) (*history.Run, error) {
+	run := &history.Run{Version: history.FormatVersion, ID: history.RunID(rand.Uint32()), Scenario: s.Name, Model: s.Model, Limits: s.Limits}
+	for _, phase := range s.Phases {
+		var multipliers []float64
+		for _, group := range s.Groups {
+			multipliers = append(multipliers, phase.GetMultiplier(group.Name))
+		}
+		run.Phases = append(run.Phases, history.Phase{Name: phase.Name, Seconds: int(phase.Duration / time.Second), Load: fmt.Sprint(multipliers)})
+		for _, fault := range phase.Faults {
+			run.Limits.ClockTolerance = max(run.Limits.ClockTolerance, s.Limits.ClockTolerance+fault.GetClockOffset())
+		}
+	}
+	run.ControlVoters = listVoters(status.Control)
+	run.Voters = len(run.ControlVoters)
+	for _, shard := range status.Shards {
+		run.ShardVoters = append(run.ShardVoters, listVoters(shard.GroupStatus))
+	}
+	shards := make(map[string]int)
+	for _, contract := range status.Contracts {
+		shards[contract.Tenant] = contract.Shard
+	}
+	var floorSum, capacity uint64
+	for _, tenant := range s.ListTenants() {
+		tenant.Shard = shards[tenant.Name]
+		run.Tenants, floorSum = append(run.Tenants, tenant.Tenant), floorSum+uint64(tenant.FloorRPS)
+	}
+	workers := make(map[string]admin.WorkerStatus)
+	for _, worker := range status.Workers {
+		if worker.Model == s.Model {
+			workers[worker.Name] = worker
+		}
+	}
+	for _, node := range cluster.ListNodes(pki.RoleWorker) {
+		process := history.WorkerNode{Name: node.Name, Workers: len(node.Workers)}
+		for _, name := range node.Workers {
+			process.CapacityRPS += int(workers[name].CapacityRPS)
+			process.Slots += int(workers[name].Slots)
+		}
+		run.Workers, capacity = append(run.Workers, process), capacity+uint64(process.CapacityRPS)
+	}
+	switch model := findModel(status, s.Model); {
+	case status.Stale:
+		return nil, errors.New("the cluster has no majority")
+	case capacity == 0 || model.LiveCapacityRPS != capacity:
+		return nil, fmt.Errorf("model %q has a live capacity of %d requests/s, but the cluster file's workers declare %d: list every worker, and start them all",
+			s.Model, model.LiveCapacityRPS, capacity)
+	case model.FloorSumRPS != floorSum:
+		return nil, fmt.Errorf("the floors of model %q sum to %d, but the scenario's sum to %d: remove the other contracts, or add them to the scenario",
+			s.Model, model.FloorSumRPS, floorSum)
+	}
+	return run, nil
+}

@@ -1,0 +1,95 @@
+package workload
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
+	"github.com/floorguard/floorguard/internal/tools/checker/history"
+)
+
+// arrivals is one tenant's sequence of arrival times. Gaps are drawn with a mean of 1 and spent at
+// the rate of the current phase, so a change of rate needs no restart of the process.
+type arrivals struct {
+	tenant scenario.Tenant
+	phases []scenario.Phase
+	random *rand.Rand
+	trace  []traceRow
+	// row indexes trace at the latest arrival.
+	row int
+	// phase is the index of the current phase, and rate the tenant's rate in it.
+	phase int
+	rate  float64
+	// phaseStart is in seconds from the run's start; spent is the sum of the gaps since then.
+	phaseStart, spent float64
+}
+
+func newArrivals(tenant scenario.Tenant, phases []scenario.Phase, trace []traceRow, random *rand.Rand) *arrivals {
+	a := &arrivals{tenant: tenant, phases: phases, trace: trace, random: random}
+	a.rate = tenant.RateRPS * phases[0].GetMultiplier(tenant.Group.Name)
+	if len(trace) > 0 {
+		a.row = random.IntN(len(trace))
+	}
+	if tenant.Group.Arrivals.Process == scenario.ProcessUniform {
+		// The first request falls within the first gap, at another offset for each tenant.
+		a.spent = -0.25 - random.Float64()/2
+	}
+	return a
+}
+
+// advance returns the next arrival in microseconds from the run's start, or false after the last phase.
+func (a *arrivals) advance() (int64, bool) {
+	a.spent += a.drawGap()
+	for a.phase < len(a.phases) {
+		seconds := a.phases[a.phase].Duration.Seconds()
+		if a.spent < a.rate*seconds {
+			return a.packIntoBurst(int64((a.phaseStart + a.spent/a.rate) * float64(history.Second))), true
+		}
+		a.spent -= a.rate * seconds
+		a.phaseStart += seconds
+		if a.phase++; a.phase < len(a.phases) {
+			a.rate = a.tenant.RateRPS * a.phases[a.phase].GetMultiplier(a.tenant.Group.Name)
+		}
+	}
+	return 0, false
+}
+
+func (a *arrivals) packIntoBurst(at int64) int64 {
+	shape := a.tenant.Group.Arrivals
+	if shape.BurstWidth == 0 {
+		return at
+	}
+	fraction := at % history.Second
+	return at - fraction + shape.BurstOffset.Microseconds() + fraction*shape.BurstWidth.Microseconds()/history.Second
+}
+
+func (a *arrivals) drawGap() float64 {
+	traceGap := 0.0
+	if len(a.trace) > 0 {
+		traceGap, a.row = a.trace[a.row].gap, (a.row+1)%len(a.trace)
+	}
+	switch shape := &a.tenant.Group.Arrivals; shape.Process {
+	case scenario.ProcessUniform:
+		return 1
+	case scenario.ProcessTrace:
+		return traceGap
+	case scenario.ProcessGamma:
+		return drawGamma(a.random, 1/(shape.CV*shape.CV)) * shape.CV * shape.CV
+	}
+	return a.random.ExpFloat64()
+}
+
+// drawGamma draws from a gamma distribution of scale 1, by Marsaglia and Tsang's method.
+func drawGamma(random *rand.Rand, shape float64) float64 {
+	if shape < 1 {
+		return drawGamma(random, shape+1) * math.Exp(-random.ExpFloat64()/shape)
+	}
+	d := shape - 1.0/3
+	for {
+		x := random.NormFloat64()
+		v := 1 + x/math.Sqrt(9*d)
+		if v = v * v * v; v > 0 && -random.ExpFloat64() < x*x/2+d-d*v+d*math.Log(v) {
+			return d * v
+		}
+	}
+}

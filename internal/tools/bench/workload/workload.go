@@ -1,0 +1,184 @@
+// Package workload turns a scenario into a deterministic schedule of requests. Every generator
+// computes the same arrival times for a tenant and takes every Nth of them, so the combined load
+// has the same shape for any number of generators.
+package workload
+
+import (
+	"cmp"
+	"container/heap"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
+	"github.com/floorguard/floorguard/internal/tools/checker/history"
+)
+
+// Behavior is a set of things that a client does with one request.
+type Behavior uint16
+
+// The behaviours, which match the fields of scenario.Shares.
+const (
+	Stream Behavior = 1 << iota
+	Async
+	// Cancel submits asynchronously and then cancels.
+	Cancel
+	// Duplicate submits to two gateways at once.
+	Duplicate
+	// Disconnect closes the first submission's connection early.
+	Disconnect
+	// Lookup, Replay and Conflict follow the outcome on another gateway: with a lookup, the same
+	// submission, or a submission with another body.
+	Lookup
+	Replay
+	Conflict
+	// Probe makes the request claim a class, and makes another tenant use its ID.
+	Probe
+)
+
+// Request is one logical request.
+type Request struct {
+	history.Key
+	// Offset is the scheduled time in microseconds from the run's start.
+	Offset                     int64
+	Group                      *scenario.Group
+	PromptTokens, OutputTokens int
+	Gateway                    uint16
+	Behavior                   Behavior
+}
+
+// Has reports whether the request has any of the behaviours.
+func (r *Request) Has(behaviors Behavior) bool { return r.Behavior&behaviors != 0 }
+
+type tenantStream struct {
+	*arrivals
+	index uint16
+	next  int64
+	// stride is the count of generators that share the tenant's arrivals.
+	stride int
+	// cumulativeWeights selects among the gateways that follow firstGateway.
+	firstGateway      int
+	cumulativeWeights []float64
+}
+
+// streamHeap orders tenants by their next arrival.
+type streamHeap []*tenantStream
+
+func (h streamHeap) Len() int           { return len(h) }
+func (h streamHeap) Less(i, j int) bool { return h[i].next < h[j].next }
+func (h streamHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *streamHeap) Push(value any)    { *h = append(*h, value.(*tenantStream)) }
+func (h *streamHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// Schedule yields one generator's requests in order of time.
+type Schedule struct {
+	streams                      streamHeap
+	random                       *rand.Rand
+	nextNumber                   uint64
+	generatorCount, gatewayCount int
+}
+
+// NewSchedule returns the schedule of one of generatorCount generators. It reads the trace files.
+func NewSchedule(s *scenario.Scenario, generator, generatorCount, gatewayCount int) (*Schedule, error) {
+	schedule := &Schedule{
+		random:     rand.New(rand.NewPCG(s.Seed, math.MaxUint64-uint64(generator))),
+		nextNumber: uint64(generator), generatorCount: generatorCount, gatewayCount: gatewayCount,
+	}
+	traces := make(map[*scenario.Group][]traceRow)
+	weights := make(map[*scenario.Group][]float64)
+	for index := range s.Groups {
+		group := &s.Groups[index]
+		if group.Trace != nil {
+			rows, err := loadTrace(group.Trace.File)
+			if err != nil {
+				return nil, err
+			}
+			traces[group] = rows
+		}
+		cumulative := scenario.GetZipfWeights(min(cmp.Or(group.Gateways, gatewayCount), gatewayCount), group.GatewayZipf)
+		for rank := 1; rank < len(cumulative); rank++ {
+			cumulative[rank] += cumulative[rank-1]
+		}
+		weights[group] = cumulative
+	}
+	for index, tenant := range s.ListTenants() {
+		random := rand.New(rand.NewPCG(s.Seed, uint64(index)))
+		stream := &tenantStream{index: uint16(index), firstGateway: random.IntN(gatewayCount), cumulativeWeights: weights[tenant.Group]}
+		stream.arrivals = newArrivals(tenant, s.Phases, traces[tenant.Group], random)
+		rank := generator
+		if stream.stride = generatorCount; tenant.Group.Generator != 0 {
+			offset, count := generator%s.Client.Generators+1-tenant.Group.Generator, max(tenant.Group.LastGenerator-tenant.Group.Generator, 0)+1
+			if offset < 0 || offset >= count {
+				continue
+			}
+			rank, stream.stride = generator/s.Client.Generators*count+offset, generatorCount/s.Client.Generators*count
+		}
+		if stream.skipArrivals((rank+index)%stream.stride + 1) {
+			heap.Push(&schedule.streams, stream)
+		}
+	}
+	return schedule, nil
+}
+
+func (t *tenantStream) skipArrivals(count int) (more bool) {
+	for range count {
+		t.next, more = t.advance()
+	}
+	return more
+}
+
+// Next returns the next request, or false after the last.
+func (s *Schedule) Next() (Request, bool) {
+	if len(s.streams) == 0 {
+		return Request{}, false
+	}
+	stream := s.streams[0]
+	group := stream.tenant.Group
+	rank, _ := slices.BinarySearch(stream.cumulativeWeights[:len(stream.cumulativeWeights)-1], s.random.Float64())
+	request := Request{
+		Key:    history.Key{Request: s.nextNumber, Tenant: stream.index},
+		Offset: stream.next, Group: group,
+		Gateway: uint16((stream.firstGateway + rank) % s.gatewayCount),
+		Behavior: s.drawOneOf(Stream, group.Shares.Stream, group.Shares.Async, group.Shares.Cancel) |
+			s.drawOneOf(Duplicate, group.Shares.Duplicate, group.Shares.Disconnect) |
+			s.drawOneOf(Lookup, group.Shares.Lookup, group.Shares.Replay, group.Shares.Conflict) |
+			s.drawOneOf(Probe, group.Shares.Probe),
+	}
+	if group.Trace != nil {
+		row := stream.trace[stream.row]
+		request.PromptTokens = limitTokens(float64(row.promptTokens)*group.Trace.PromptScale, group.PromptTokens)
+		request.OutputTokens = limitTokens(float64(row.outputTokens)*group.Trace.OutputScale, group.OutputTokens)
+	} else {
+		request.PromptTokens, request.OutputTokens = s.drawTokens(group.PromptTokens), s.drawTokens(group.OutputTokens)
+	}
+	s.nextNumber += uint64(s.generatorCount)
+	if stream.skipArrivals(stream.stride) {
+		heap.Fix(&s.streams, 0)
+	} else {
+		heap.Pop(&s.streams)
+	}
+	return request, true
+}
+
+// drawOneOf picks at most one of the consecutive behaviours from first on, each with its share.
+func (s *Schedule) drawOneOf(first Behavior, shares ...float64) Behavior {
+	draw := s.random.Float64()
+	for index, share := range shares {
+		if draw -= share; draw < 0 {
+			return first << index
+		}
+	}
+	return 0
+}
+
+func (s *Schedule) drawTokens(distribution scenario.Distribution) int {
+	return limitTokens(distribution.Median*math.Exp(distribution.Sigma*s.random.NormFloat64()), distribution)
+}
+
+func limitTokens(count float64, distribution scenario.Distribution) int {
+	return int(min(max(math.Round(count), 1), float64(distribution.Max)))
+}

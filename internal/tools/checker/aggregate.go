@@ -1,0 +1,170 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/floorguard/floorguard/internal/tools/checker/history"
+)
+
+const maxExamples = 3
+
+// counter is a per-phase count.
+type counter int
+
+const (
+	countOffered counter = iota
+	countAttempts
+	countAdmitted
+	countAssured
+	countCompleted
+	countUsefulMicroseconds
+	countWastedMicroseconds
+	countLagged
+	countNotSent
+	countClientErrors
+	countTickets
+	countDecisions
+	countProbes
+	// countLostOnFailingGateway counts the attempts of contracts that P1 leaves out.
+	countLostOnFailingGateway
+	counterCount
+)
+
+type phaseAggregate struct {
+	counts     [counterCount]int64
+	violations [ruleCount]int64
+	// latencies holds the client's latency of every completed request; lags holds a sample of send lags.
+	latencies, lags []uint32
+}
+
+// hasLagged reports whether over 1% of the phase's requests were sent too late.
+func (p phaseAggregate) hasLagged() bool { return 100*p.counts[countLagged] > p.counts[countOffered] }
+
+type windowKey struct {
+	tenant uint16
+	window uint32
+}
+
+// windowAggregate counts one tenant's new requests in one window.
+type windowAggregate struct {
+	// assured counts assured tickets; superseded, those among them that no client saw before a retry got another.
+	assured, superseded int
+	bestEffort          int
+	// refused counts attempts that got no ticket; the next two count those with the given code.
+	refused, overloaded, shortfall int
+	// unknown counts requests that got no answer and that no audit export accounts for.
+	unknown int
+}
+
+type tenantAggregate struct {
+	offered, completed int64
+	bill               history.TenantUsage
+	samples            []deadlineSample
+}
+
+// answer is how an attempt ended.
+type answer struct {
+	status  uint16
+	code    history.Code
+	failure history.Failure
+}
+
+// aggregate accumulates findings. Only merge is safe for concurrent use.
+type aggregate struct {
+	*evidence
+	mutex    sync.Mutex
+	phases   []phaseAggregate
+	tenants  []tenantAggregate
+	windows  map[windowKey]*windowAggregate
+	answers  map[answer]int64
+	examples [ruleCount][]string
+	// checked counts, by promise, the units that the whole-run checks covered.
+	checked map[string]int64
+	// addedLatencies holds the sorted added latencies of assured requests, by second since the start.
+	addedLatencies [][]uint32
+}
+
+func newAggregate(e *evidence) *aggregate {
+	return &aggregate{
+		evidence: e,
+		phases:   make([]phaseAggregate, len(e.run.Phases)),
+		tenants:  make([]tenantAggregate, len(e.run.Tenants)),
+		windows:  make(map[windowKey]*windowAggregate),
+		answers:  make(map[answer]int64),
+		checked:  make(map[string]int64),
+	}
+}
+
+func (t *aggregate) getPhase(at int64) *phaseAggregate { return &t.phases[t.run.FindPhase(at)] }
+
+func (t *aggregate) getWindow(tenant uint16, window uint32) *windowAggregate {
+	key := windowKey{tenant, window}
+	counts := t.windows[key]
+	if counts == nil {
+		counts = new(windowAggregate)
+		t.windows[key] = counts
+	}
+	return counts
+}
+
+func (t *aggregate) sumCounter(counter counter) (sum int64) {
+	for index := range t.phases {
+		sum += t.phases[index].counts[counter]
+	}
+	return sum
+}
+
+// reportViolation counts violations of a rule in the phase of a time, and keeps the first descriptions.
+func (t *aggregate) reportViolation(rule rule, at int64, count int, format string, arguments ...any) {
+	t.getPhase(at).violations[rule] += int64(count)
+	if len(t.examples[rule]) < maxExamples {
+		offset := float64(at-t.run.Start) / float64(history.Second)
+		t.examples[rule] = append(t.examples[rule], fmt.Sprintf("at %.3f s: ", offset)+fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (t *aggregate) merge(part *aggregate) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := range part.phases {
+		target, source := &t.phases[index], &part.phases[index]
+		addCounts(target.counts[:], source.counts[:])
+		addCounts(target.violations[:], source.violations[:])
+		target.latencies = append(target.latencies, source.latencies...)
+		target.lags = append(target.lags, source.lags...)
+	}
+	for index := range part.tenants {
+		target, source := &t.tenants[index], &part.tenants[index]
+		target.offered += source.offered
+		target.completed += source.completed
+		target.bill.BilledRequests += source.bill.BilledRequests
+		target.bill.PromptTokens += source.bill.PromptTokens
+		target.bill.CompletionTokens += source.bill.CompletionTokens
+		target.samples = append(target.samples, source.samples...)
+	}
+	for key, source := range part.windows {
+		target := t.getWindow(key.tenant, key.window)
+		target.assured += source.assured
+		target.superseded += source.superseded
+		target.bestEffort += source.bestEffort
+		target.refused += source.refused
+		target.overloaded += source.overloaded
+		target.shortfall += source.shortfall
+		target.unknown += source.unknown
+	}
+	for answer, count := range part.answers {
+		t.answers[answer] += count
+	}
+	for rule, examples := range part.examples {
+		merged := slices.Concat(t.examples[rule], examples)
+		t.examples[rule] = merged[:min(len(merged), maxExamples)]
+	}
+}
+
+func addCounts(target, source []int64) {
+	for index, count := range source {
+		target[index] += count
+	}
+}

@@ -1,0 +1,152 @@
+// Package checker verifies promises P1 to P9 from the files of a benchmark run (package history).
+// It imports nothing of the product: its sources are the clients' attempts, the workers'
+// execution logs, the injected faults, and the audit export and usage as a customer gets them.
+//
+// The check has three steps. Ingest splits all records into partitions on disk by request number.
+// Each partition is then sorted and checked request by request, which decides P4, P5, P6 and P9 and
+// fills an aggregate of windows and latencies. The merged aggregate decides P1, P2, P3, P7 and P8.
+package checker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/floorguard/floorguard/internal/tools/checker/history"
+)
+
+// maxParallelPartitions bounds memory: each partition in progress holds about 150 MB.
+const maxParallelPartitions = 12
+
+// evidence is everything about a run that is not a per-request record. It is read-only after ingest.
+type evidence struct {
+	run          *history.Run
+	observations history.Observations
+	timeline     *timeline
+	// usage and replay are nil if the run has no such file.
+	replay        *history.Replay
+	usage         *history.Usage
+	capacities    []history.Capacity
+	auditPaths    []string
+	hasAudit      bool
+	hasExecutions bool
+}
+
+// Check verifies the run in directory. It needs temporary space there of about 90 bytes a
+// request. An error means that the files are unusable, not that a promise is broken.
+func Check(ctx context.Context, directory string) (*Report, error) {
+	return checkInPartitions(ctx, directory, defaultPartitionAttempts)
+}
+
+func checkInPartitions(ctx context.Context, directory string, partitionAttempts int64) (report *Report, err error) {
+	e, err := readEvidence(directory)
+	if err != nil {
+		return nil, err
+	}
+	partitions, err := createPartitions(directory, e.run, partitionAttempts)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, partitions.remove()) }()
+	total := newAggregate(e)
+	if err := ingest(ctx, directory, e, partitions, total); err != nil {
+		return nil, err
+	}
+	if err := checkPartitions(ctx, partitions, total); err != nil {
+		return nil, err
+	}
+	report = newReport(e.run)
+	total.checkWindows(report)
+	total.checkCapacityHistory()
+	total.checkUsage()
+	total.checkReplay()
+	total.checkDeadlines(report)
+	total.checkLearnerBudget()
+	total.fillReport(report)
+	return report, nil
+}
+
+func readEvidence(directory string) (*evidence, error) {
+	run, err := history.ReadRun(directory)
+	if err != nil {
+		return nil, err
+	}
+	e := &evidence{run: run}
+	all := &e.observations
+	for range run.Phases {
+		all.CPUSeconds = append(all.CPUSeconds, make(map[string]float64))
+	}
+	accepted := make(map[string]bool)
+	for part := range run.Parts {
+		var observations history.Observations
+		if err := history.ReadJSON(history.GetObservationsPath(directory, part), &observations); err != nil {
+			return nil, err
+		}
+		all.Faults = append(all.Faults, observations.Faults...)
+		all.Shortfalls = append(all.Shortfalls, observations.Shortfalls...)
+		all.Errors = append(all.Errors, observations.Errors...)
+		all.Skipped = append(all.Skipped, observations.Skipped...)
+		for _, fault := range observations.Accepted {
+			accepted[fault] = true
+		}
+		for phase, byRole := range observations.CPUSeconds[:min(len(run.Phases), len(observations.CPUSeconds))] {
+			for role, seconds := range byRole {
+				all.CPUSeconds[phase][role] += seconds
+			}
+		}
+	}
+	for _, fault := range all.Skipped {
+		if !accepted[fault] {
+			all.Errors = append(all.Errors, fault+": no part of the run is on that node's machine")
+		}
+	}
+	slices.SortStableFunc(all.Faults, func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) })
+	e.timeline = newTimeline(run, all.Faults)
+	for name, value := range map[string]any{history.UsageFile: &e.usage, history.ReplayFile: &e.replay} {
+		if err := history.ReadJSON(filepath.Join(directory, name), value); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	if e.auditPaths, err = history.ListAuditPaths(directory); err != nil {
+		return nil, err
+	}
+	e.hasAudit = len(e.auditPaths) > 0
+	e.hasExecutions = fileExists(filepath.Join(directory, history.ExecutionDirectory))
+	return e, nil
+}
+
+func fileExists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func checkPartitions(ctx context.Context, partitions *partitions, total *aggregate) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var next atomic.Int64
+	for range min(runtime.GOMAXPROCS(0), maxParallelPartitions) {
+		group.Go(func() error {
+			for {
+				index := int(next.Add(1) - 1)
+				if index >= partitions.count || ctx.Err() != nil {
+					return ctx.Err()
+				}
+				records, err := partitions.load(index)
+				if err != nil {
+					return err
+				}
+				part := newAggregate(total.evidence)
+				part.checkRecords(records)
+				total.merge(part)
+			}
+		})
+	}
+	return group.Wait()
+}

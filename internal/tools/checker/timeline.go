@@ -1,0 +1,173 @@
+package checker
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/tools/checker/history"
+)
+
+// Bounds that the promises state, and allowances for what they leave open.
+const (
+	// leaseBound is the time within which a dead, paused or cut-off worker stops counting.
+	leaseBound = 2 * history.Second
+	// reportBound is the time within which a shortfall is reported.
+	reportBound = 2 * history.Second
+	// resolutionBound is the time within which a ticket resolves after its gateway or worker died.
+	resolutionBound = 5 * history.Second
+	// recoveryAllowance is the time that a returning worker has to count again, and a returning
+	// majority to elect leaders.
+	recoveryAllowance = 2 * history.Second
+	// flushAllowance is how much of its execution log a crashing worker may lose: four flush intervals.
+	flushAllowance = history.Second / 5
+	// never is later than any time of a run, and leaves room for arithmetic.
+	never = math.MaxInt64 / 4
+)
+
+// outage is certain from start to reverted. From then to end, the node may or may not be back.
+type outage struct {
+	start, reverted, end int64
+	effect               history.Effect
+}
+
+// outages are the faults of one node by start time, or the periods without a majority.
+type outages []outage
+
+func (o outages) overlaps(start, end int64) bool {
+	return slices.ContainsFunc(o, func(outage outage) bool { return outage.start <= end && start <= outage.end })
+}
+
+// findCrash returns the time of the first crash that a process running at the time did not survive, or never.
+func (o outages) findCrash(after int64) int64 {
+	for _, outage := range o {
+		if outage.effect == history.EffectCrash && outage.reverted >= after {
+			return max(outage.start, after)
+		}
+	}
+	return never
+}
+
+func (o outages) countCrashes() (count int) {
+	for _, outage := range o {
+		if outage.effect == history.EffectCrash {
+			count++
+		}
+	}
+	return count
+}
+
+// timeline answers what the injected faults imply at a given time. It does not depend on anything
+// that the cluster reports, so a cluster cannot excuse itself by declaring a shortfall.
+type timeline struct {
+	run               *history.Run
+	gateways, workers []outages
+	// nodes holds every outage of a guard, gateway or worker.
+	nodes, learners outages
+	// noControl, noMajority and noShard are the periods without a majority: in the control group, in any
+	// group, and in the control group or each shard.
+	noControl, noMajority     outages
+	noShard                   []outages
+	floorSum, capacity, slots int
+}
+
+func newTimeline(run *history.Run, faults []history.Fault) *timeline {
+	t := &timeline{run: run}
+	byNode := make(map[string]outages)
+	guards := make(map[string]outages)
+	for _, fault := range faults {
+		if fault.Effect == history.EffectNone {
+			continue
+		}
+		span := outage{fault.Start, cmp.Or(fault.Reverted, fault.End, never), cmp.Or(fault.End, never), fault.Effect}
+		byNode[fault.Node] = append(byNode[fault.Node], span)
+		if fault.Role == "learner" {
+			t.learners = append(t.learners, span)
+		} else {
+			t.nodes = append(t.nodes, span)
+		}
+		if fault.Role == "guard" {
+			guards[fault.Node] = byNode[fault.Node]
+		}
+	}
+	for _, name := range run.Gateways {
+		t.gateways = append(t.gateways, byNode[name])
+	}
+	for _, node := range run.Workers {
+		t.workers = append(t.workers, byNode[node.Name])
+		t.capacity += node.CapacityRPS
+		t.slots += node.Slots
+	}
+	for _, tenant := range run.Tenants {
+		t.floorSum += tenant.FloorRPS
+	}
+	if len(run.ShardVoters) == 0 {
+		t.noControl = findMajorityLosses(guards, slices.Collect(maps.Keys(guards)), run.Voters)
+	} else {
+		t.noControl = findMajorityLosses(guards, run.ControlVoters, len(run.ControlVoters))
+	}
+	t.noMajority = slices.Clone(t.noControl)
+	for _, voters := range run.ShardVoters {
+		losses := findMajorityLosses(guards, voters, len(voters))
+		t.noShard, t.noMajority = append(t.noShard, slices.Concat(t.noControl, losses)), append(t.noMajority, losses...)
+	}
+	return t
+}
+
+// findMajorityLosses returns the periods in which too many of the named guards are down for a group of
+// voterCount. One can only begin with an outage, and lasts until enough of those in progress have ended.
+func findMajorityLosses(guards map[string]outages, names []string, voterCount int) (losses outages) {
+	for _, name := range names {
+		for _, candidate := range guards[name] {
+			var ends []int64
+			for _, other := range names {
+				spans := guards[other]
+				if index := slices.IndexFunc(spans, func(o outage) bool { return o.start <= candidate.start && candidate.start <= o.end }); index >= 0 {
+					ends = append(ends, spans[index].end)
+				}
+			}
+			if excess := len(ends) - (voterCount-1)/2; excess > 0 {
+				slices.Sort(ends)
+				losses = append(losses, outage{start: candidate.start, end: ends[excess-1] + recoveryAllowance})
+			}
+		}
+	}
+	return losses
+}
+
+// lacksMajority reports whether the control group or the tenant's shard had no majority at some time from
+// start to end. The shard of a tenant without a contract is unknown, so any shard's outage counts.
+func (t *timeline) lacksMajority(tenant *history.Tenant, start, end int64) bool {
+	if tenant.FloorRPS > 0 && tenant.Shard < len(t.noShard) {
+		return t.noShard[tenant.Shard].overlaps(start, end)
+	}
+	return t.noMajority.overlaps(start, end)
+}
+
+// getCapacityBounds returns bounds on the live declared capacity at every moment from start to end.
+// They differ while a lease may or may not have expired, and while a worker is stalled.
+func (t *timeline) getCapacityBounds(start, end int64) (lower, upper int) {
+	lower, upper = t.capacity, t.capacity
+	// Without a majority nothing can remove a worker.
+	canExpire := !t.noControl.overlaps(start-leaseBound, end)
+	for node, spans := range t.workers {
+		if spans.overlaps(start-recoveryAllowance, end) {
+			lower -= t.run.Workers[node].CapacityRPS
+		}
+		if canExpire && slices.ContainsFunc(spans, func(o outage) bool {
+			return o.effect != history.EffectStalled && o.start+leaseBound <= start && end <= o.reverted
+		}) {
+			upper -= t.run.Workers[node].CapacityRPS
+		}
+	}
+	return lower, upper
+}
+
+// getReservation returns a floor's pro rata share of a capacity, rounded down and up.
+func (t *timeline) getReservation(floor, capacity int) (roundedDown, roundedUp int) {
+	if capacity >= t.floorSum {
+		return floor, floor
+	}
+	return floor * capacity / t.floorSum, (floor*capacity + t.floorSum - 1) / t.floorSum
+}

@@ -1,0 +1,162 @@
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/cli/clusterfile"
+	"github.com/floorguard/floorguard/internal/cli/config"
+	"github.com/floorguard/floorguard/internal/guard/admin"
+	"github.com/floorguard/floorguard/internal/net/ops"
+	"github.com/floorguard/floorguard/internal/net/pki"
+)
+
+const (
+	pollInterval = 15 * time.Millisecond
+	probeTimeout = 2 * time.Second
+	// slowStartupDelay is the wait after which a warning says what is not ready.
+	slowStartupDelay = 10 * time.Second
+)
+
+// waitUntilServing applies tenants, which may be nil, gives each tenant a key, and waits until every
+// contract is in force on every gateway.
+func (c *Cluster) waitUntilServing(ctx context.Context, tenants *config.TenantsFile) error {
+	client, err := admin.NewClientFromFile(&c.file)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	// Contracts need live capacity, so the workers come first.
+	if err := c.waitForNodes(ctx, c.file.ListNodes(pki.RoleWorker)); err != nil {
+		return err
+	}
+	var effectiveTime time.Time
+	if tenants != nil {
+		result, err := client.Apply(ctx, admin.ApplyRequest{TenantsFile: *tenants})
+		if err != nil {
+			return fmt.Errorf("apply the tenants: %w", err)
+		}
+		for _, warning := range result.Warnings {
+			c.printWarning("%s", warning)
+		}
+		c.state.TenantsApplied, effectiveTime = true, time.Unix(result.EffectiveWindow, 0)
+	}
+	status, err := c.waitForStatus(ctx, client, func(*admin.Status) error { return nil })
+	if err != nil {
+		return err
+	}
+	newestKey, err := c.createMissingKeys(ctx, client, status.Tenants)
+	if err != nil {
+		return err
+	}
+	// A guard that 'member remove' took out of the cluster never becomes ready.
+	if err := c.waitForNodes(ctx, slices.DeleteFunc(slices.Clone(c.file.Nodes), func(node clusterfile.Node) bool {
+		return node.Role == pki.RoleWorker ||
+			node.Role == pki.RoleGuard && !slices.ContainsFunc(status.Members, func(member admin.Member) bool { return member.Name == node.Name })
+	})); err != nil {
+		return err
+	}
+	for _, gateway := range c.file.ListNodes(pki.RoleGateway) {
+		if newestKey == "" {
+			break
+		}
+		if err := c.waitUntil(ctx, gateway.Name, func() error { return probeURL(ctx, gateway.URL+"/v1/models", newestKey) }); err != nil {
+			return err
+		}
+	}
+	_, err = c.waitForStatus(ctx, client, func(status *admin.Status) error {
+		if status.Time.Before(effectiveTime) || slices.ContainsFunc(status.Contracts, func(contract admin.ContractStatus) bool { return contract.State == "scheduled" }) {
+			return errors.New("the contracts are not yet in force")
+		}
+		return nil
+	})
+	return err
+}
+
+// createMissingKeys leaves one valid key for each tenant in the saved state. It returns the newest key
+// that it created, or an empty string.
+func (c *Cluster) createMissingKeys(ctx context.Context, client *admin.Client, tenants []string) (string, error) {
+	stored, err := client.ListKeys(ctx, admin.APIKeys)
+	if err != nil {
+		return "", err
+	}
+	secrets := map[string]string{}
+	for _, key := range stored {
+		if saved := c.state.APIKeys[key.Tenant]; saved.ID == key.ID && !key.Revoked {
+			secrets[key.Tenant] = saved.Secret
+		}
+	}
+	var specs []admin.KeySpec
+	for _, tenant := range tenants {
+		if secrets[tenant] == "" {
+			specs = append(specs, admin.KeySpec{Tenant: tenant, Label: "dev"})
+		}
+	}
+	created, err := client.CreateKeys(ctx, admin.APIKeys, specs...)
+	if err != nil {
+		return "", fmt.Errorf("create API keys: %w", err)
+	}
+	var newest string
+	for _, key := range created {
+		c.state.APIKeys[key.Tenant], secrets[key.Tenant], newest = savedKey{key.ID, key.Secret}, key.Secret, key.Secret
+	}
+	c.file.APIKeys = secrets
+	return newest, c.state.save(c.options.Directory)
+}
+
+func (c *Cluster) waitForNodes(ctx context.Context, nodes []clusterfile.Node) error {
+	for _, node := range nodes {
+		if err := c.waitUntil(ctx, node.Name, func() error { return probeURL(ctx, node.OpsURL+"/readyz", "") }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForStatus waits for a current status that passes check.
+func (c *Cluster) waitForStatus(ctx context.Context, client *admin.Client, check func(*admin.Status) error) (status *admin.Status, err error) {
+	err = c.waitUntil(ctx, "the cluster", func() (err error) {
+		if status, err = client.GetStatus(ctx); err != nil {
+			return err
+		} else if status.Stale {
+			return errors.New("the guards have no majority")
+		}
+		return check(status)
+	})
+	return status, err
+}
+
+// waitUntil polls check until it succeeds. It fails as soon as any node exits.
+func (c *Cluster) waitUntil(ctx context.Context, subject string, check func() error) error {
+	slowStartup := time.After(slowStartupDelay)
+	var lastErr error
+	for {
+		err := check()
+		if err == nil {
+			return nil
+		} else if ctx.Err() == nil || lastErr == nil {
+			lastErr = err
+		}
+		for _, node := range c.file.Nodes {
+			if child := c.processes[node.Name]; child != nil && child.hasExited() {
+				return fmt.Errorf("%s exited during startup (%s); %s ends with:\n%s", node.Name, child.command.ProcessState, node.LogFile, readLogTail(node.LogFile))
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%s is not ready (%w): %w", subject, context.Cause(ctx), lastErr)
+		case <-slowStartup:
+			c.printWarning("still waiting for %s: %v", subject, lastErr)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// probeURL returns nil if a GET request, with apiKey if that is not empty, yields status 200.
+func probeURL(ctx context.Context, url, apiKey string) error {
+	_, err := ops.Call(ctx, probeTimeout, ops.Request{URL: url, APIKey: apiKey})
+	return err
+}

@@ -1,0 +1,203 @@
+// Package catalog is the replicated state of the control group: members, shards,
+// tenants, keys, contracts, workers and reservations. A Catalog is immutable, so
+// any goroutine may read one; each control log entry is a Change that yields the
+// next. Gateways follow the same changes.
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// A change has the earliest format that holds its Silences and Suspects.
+const formatVersion, silencesFormatVersion, suspectsFormatVersion = 1, 2, 3
+
+// Change is one control log entry. Each list holds the new values of the
+// entities that changed. A snapshot is a Change that lists everything.
+type Change struct {
+	Version uint64 // of the catalog that this change yields
+	Time    protocol.Time
+	// Elapsed is the lease clock: monotonic time during which the group had a leader.
+	Elapsed time.Duration
+	// RenewedAt is the Elapsed of the latest change that listed every worker with missed heartbeats.
+	RenewedAt time.Duration
+	// Actor is the admin token that caused the change, or 0.
+	Actor        protocol.KeyID
+	LastWorkerID protocol.WorkerID
+
+	Settings       []Settings // at most one
+	Members        []Member
+	Shards         []Shard
+	Tenants        []Tenant
+	Models         []Model
+	Keys           []Key
+	Workers        []Worker
+	RemovedWorkers []protocol.WorkerID // in ascending order
+	Allotments     []Allotment
+	// Plans replaces all plans if PlansVersion is not 0.
+	PlansVersion uint64
+	Plans        Plans
+	// Holds replaces all holds.
+	Holds []Hold
+	// Silences, in ascending order, change workers that are not in Workers.
+	Silences []Silence
+	Suspects []Suspects
+}
+
+// Code implements codec.Codable.
+func (h *Change) Code(c *codec.Coder) {
+	version := uint8(formatVersion)
+	if len(h.Suspects) > 0 {
+		version = suspectsFormatVersion
+	} else if len(h.Silences) > 0 {
+		version = silencesFormatVersion
+	}
+	if codec.Uint(c, &version); version < formatVersion || version > suspectsFormatVersion {
+		c.Fail()
+	}
+	codec.Uint(c, &h.Version)
+	codec.Int(c, &h.Time)
+	codec.Duration(c, &h.Elapsed)
+	codec.Delta(c, &h.RenewedAt, h.Elapsed)
+	codec.Uint(c, &h.Actor)
+	codec.Uint(c, &h.LastWorkerID)
+	codec.Slice(c, &h.Settings)
+	codec.Slice(c, &h.Members)
+	codec.Slice(c, &h.Shards)
+	codec.Slice(c, &h.Tenants)
+	codec.Slice(c, &h.Models)
+	codec.Slice(c, &h.Keys)
+	codec.Slice(c, &h.Workers)
+	codec.SliceFunc(c, &h.RemovedWorkers, codec.Uint[protocol.WorkerID])
+	codec.Slice(c, &h.Allotments)
+	codec.Uint(c, &h.PlansVersion)
+	codec.Slice(c, (*[]Plan)(&h.Plans))
+	codec.Slice(c, &h.Holds)
+	if version >= silencesFormatVersion {
+		codec.Slice(c, &h.Silences)
+	} else if c.IsDecoding() {
+		h.Silences = nil
+	}
+	if version >= suspectsFormatVersion {
+		codec.Slice(c, &h.Suspects)
+	} else if c.IsDecoding() {
+		h.Suspects = nil
+	}
+}
+
+// Catalog is the control state after some change. The zero value is empty.
+// Every list is in ID order.
+type Catalog struct {
+	Version            uint64
+	Time               protocol.Time
+	Elapsed, RenewedAt time.Duration
+	LastWorkerID       protocol.WorkerID
+
+	Settings     Settings
+	Members      []Member
+	Shards       []Shard
+	Tenants      []Tenant
+	Models       []Model
+	Keys         []Key
+	Workers      []Worker
+	Allotments   []Allotment
+	PlansVersion uint64
+	Plans        Plans
+	Holds        []Hold
+	Suspects     []Suspects
+
+	tenantsByName map[string]protocol.TenantID
+	modelsByName  map[string]protocol.ModelID
+	keysByHash    map[SecretHash]protocol.KeyID
+}
+
+// Apply returns the catalog after change, whose lists it may retain. A list that
+// did not change keeps its backing array, which IsSameList detects.
+func (c *Catalog) Apply(change *Change) *Catalog {
+	next := *c
+	next.Version, next.Time, next.LastWorkerID = change.Version, change.Time, change.LastWorkerID
+	next.Elapsed, next.RenewedAt, next.Holds = change.Elapsed, change.RenewedAt, change.Holds
+	for _, settings := range change.Settings {
+		next.Settings = settings
+	}
+	next.Members = merge(c.Members, change.Members, func(m *Member) uint64 { return m.ID })
+	next.Shards = merge(c.Shards, change.Shards, func(s *Shard) uint64 { return uint64(s.ID) })
+	next.Tenants = merge(c.Tenants, change.Tenants, func(t *Tenant) uint64 { return uint64(t.ID) })
+	next.Models = merge(c.Models, change.Models, func(m *Model) uint64 { return uint64(m.ID) })
+	next.Keys = merge(c.Keys, change.Keys, func(k *Key) uint64 { return uint64(k.ID) })
+	next.Workers = merge(c.Workers, change.Workers, func(w *Worker) uint64 { return uint64(w.ID) })
+	next.Workers = applySilences(next.Workers, change.Silences)
+	next.Allotments = merge(c.Allotments, change.Allotments, func(a *Allotment) uint64 { return uint64(a.Model) })
+	next.Suspects = merge(c.Suspects, change.Suspects, func(s *Suspects) uint64 { return uint64(s.Model) })
+	if len(change.RemovedWorkers) > 0 {
+		next.Workers = slices.DeleteFunc(slices.Clone(next.Workers), func(worker Worker) bool {
+			_, removed := slices.BinarySearch(change.RemovedWorkers, worker.ID)
+			return removed
+		})
+	}
+	if change.PlansVersion != 0 {
+		next.PlansVersion, next.Plans = change.PlansVersion, change.Plans
+	}
+	if len(change.Tenants) > 0 {
+		next.tenantsByName = buildIndex(next.Tenants, func(t *Tenant) (string, protocol.TenantID) { return t.Name, t.ID })
+	}
+	if len(change.Models) > 0 {
+		next.modelsByName = buildIndex(next.Models, func(m *Model) (string, protocol.ModelID) { return m.Name, m.ID })
+	}
+	if len(change.Keys) > 0 {
+		next.keysByHash = buildIndex(next.Keys, func(k *Key) (SecretHash, protocol.KeyID) { return k.Hash, k.ID })
+	}
+	return &next
+}
+
+// ApplyEncoded decodes a Change and applies it.
+func (c *Catalog) ApplyEncoded(data []byte) (*Catalog, error) {
+	var change Change
+	if err := codec.Decode(data, &change); err != nil {
+		return nil, err
+	}
+	return c.Apply(&change), nil
+}
+
+// Snapshot returns the Change that turns an empty catalog into this one.
+func (c *Catalog) Snapshot() *Change {
+	return &Change{Version: c.Version, Time: c.Time, Elapsed: c.Elapsed, RenewedAt: c.RenewedAt, LastWorkerID: c.LastWorkerID,
+		Settings: []Settings{c.Settings}, Members: c.Members, Shards: c.Shards, Tenants: c.Tenants, Models: c.Models,
+		Keys: c.Keys, Workers: c.Workers, Allotments: c.Allotments, PlansVersion: c.PlansVersion, Plans: c.Plans, Holds: c.Holds,
+		Suspects: c.Suspects}
+}
+
+// IsSameList reports whether two catalogs share a list, which is then unchanged.
+func IsSameList[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
+
+// merge returns sorted with each of updates replacing or inserted by ID.
+func merge[T any](sorted, updates []T, getID func(*T) uint64) []T {
+	if len(updates) == 0 {
+		return sorted
+	}
+	merged := slices.Clone(sorted)
+	for index := range updates {
+		position, found := slices.BinarySearchFunc(merged, getID(&updates[index]), func(element T, id uint64) int {
+			return cmp.Compare(getID(&element), id)
+		})
+		if found {
+			merged[position] = updates[index]
+		} else {
+			merged = slices.Insert(merged, position, updates[index])
+		}
+	}
+	return merged
+}
+
+func buildIndex[T any, K comparable, V any](list []T, getPair func(*T) (K, V)) map[K]V {
+	index := make(map[K]V, len(list))
+	for position := range list {
+		key, value := getPair(&list[position])
+		index[key] = value
+	}
+	return index
+}

@@ -1,0 +1,203 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// Settings are the cluster-wide timeouts.
+type Settings struct {
+	RequestTimeout, QueueTimeout, RequestIDRetention time.Duration
+}
+
+// DefaultSettings are the settings of a new cluster.
+var DefaultSettings = Settings{RequestTimeout: 10 * time.Minute, QueueTimeout: 10 * time.Second, RequestIDRetention: 24 * time.Hour}
+
+// Code implements codec.Codable.
+func (s *Settings) Code(c *codec.Coder) {
+	codec.Duration(c, &s.RequestTimeout)
+	codec.Duration(c, &s.QueueTimeout)
+	codec.Duration(c, &s.RequestIDRetention)
+}
+
+// Member is a guard process.
+type Member struct {
+	ID                                protocol.MemberID
+	Name, Address, AdminAddress, Zone string
+	// ControlVoter is set if its control replica is meant to vote.
+	ControlVoter bool
+	Removed      bool
+}
+
+// Code implements codec.Codable.
+func (m *Member) Code(c *codec.Coder) {
+	codec.Uint(c, &m.ID)
+	codec.String(c, &m.Name)
+	codec.String(c, &m.Address)
+	codec.String(c, &m.AdminAddress)
+	codec.String(c, &m.Zone)
+	codec.Flags(c, &m.ControlVoter, &m.Removed)
+}
+
+// Shard is the placement of one shard.
+type Shard struct {
+	ID protocol.ShardID
+	// Replicas are the members that host it; the first is the preferred leader.
+	Replicas []protocol.MemberID
+	// Pending are the first replicas of a new shard that have yet to create it on
+	// disk. No replica runs until the list is empty, and none is created afterwards
+	// except from its peers.
+	Pending []protocol.MemberID
+}
+
+// Code implements codec.Codable.
+func (s *Shard) Code(c *codec.Coder) {
+	codec.Uint(c, &s.ID)
+	codec.SliceFunc(c, &s.Replicas, codec.Uint[protocol.MemberID])
+	codec.SliceFunc(c, &s.Pending, codec.Uint[protocol.MemberID])
+}
+
+// Tenant is a customer. A deleted tenant keeps its ID and name, for the audit log.
+type Tenant struct {
+	ID                    protocol.TenantID
+	Name                  string
+	Shard                 protocol.ShardID
+	Weight                uint32 // its share of best-effort capacity
+	RequireIdempotencyKey bool
+	Deleted               bool
+}
+
+// Code implements codec.Codable.
+func (t *Tenant) Code(c *codec.Coder) {
+	codec.Uint(c, &t.ID)
+	codec.String(c, &t.Name)
+	codec.Uint(c, &t.Shard)
+	codec.Uint(c, &t.Weight)
+	codec.Flags(c, &t.RequireIdempotencyKey, &t.Deleted)
+}
+
+// Model is a worker pool and its capacity.
+type Model struct {
+	ID   protocol.ModelID
+	Name string
+	// LiveWorkers, LiveSlots and LiveCapacityRPS sum the workers that count as capacity.
+	LiveWorkers, LiveSlots, LiveCapacityRPS uint64
+	// FloorSumRPS and ReservedRPS sum the contracts of the current plan.
+	FloorSumRPS, ReservedRPS uint64
+}
+
+// GetShortfallRPS returns how far live capacity is below the sum of floors.
+func (m *Model) GetShortfallRPS() uint64 {
+	return m.FloorSumRPS - min(m.FloorSumRPS, m.LiveCapacityRPS)
+}
+
+// Code implements codec.Codable.
+func (m *Model) Code(c *codec.Coder) {
+	codec.Uint(c, &m.ID)
+	codec.String(c, &m.Name)
+	codec.Uint(c, &m.LiveWorkers)
+	codec.Uint(c, &m.LiveSlots)
+	codec.Uint(c, &m.LiveCapacityRPS)
+	codec.Uint(c, &m.FloorSumRPS)
+	codec.Uint(c, &m.ReservedRPS)
+}
+
+// Allotment divides a model's slots among the shards. It is a scheduling hint:
+// no count depends on it, and the worker enforces its own slots.
+type Allotment struct {
+	Model   protocol.ModelID
+	Weights []uint32 // by shard
+}
+
+// Code implements codec.Codable.
+func (a *Allotment) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Model)
+	codec.SliceFunc(c, &a.Weights, codec.Uint[uint32])
+}
+
+// Suspects lists the workers of a model that some shard has found slow, hung or failing, and none has
+// found normal since. It is a scheduling hint, and does not change the model's capacity.
+type Suspects struct {
+	Model   protocol.ModelID
+	Workers []protocol.WorkerVerdict // in ID order
+	// IsProbed is set while some shard measures them with best-effort jobs, so that no assured job has to.
+	IsProbed bool
+}
+
+// Code implements codec.Codable.
+func (s *Suspects) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Model)
+	codec.Slice(c, &s.Workers)
+	codec.Flags(c, &s.IsProbed)
+}
+
+// SecretHash is the SHA-256 of an API key or admin token.
+type SecretHash [sha256.Size]byte
+
+// HashSecret hashes an API key or admin token.
+func HashSecret(secret []byte) SecretHash { return sha256.Sum256(secret) }
+
+// Key is a tenant's API key or, with Tenant 0, an admin token.
+type Key struct {
+	ID       protocol.KeyID
+	Tenant   protocol.TenantID
+	Label    string
+	Hash     SecretHash
+	Created  protocol.Time
+	ReadOnly bool // admin tokens only
+	Revoked  bool
+}
+
+// Code implements codec.Codable.
+func (k *Key) Code(c *codec.Coder) {
+	codec.Uint(c, &k.ID)
+	codec.Uint(c, &k.Tenant)
+	codec.String(c, &k.Label)
+	codec.Array(c, k.Hash[:])
+	codec.Int(c, &k.Created)
+	codec.Flags(c, &k.ReadOnly, &k.Revoked)
+}
+
+// Liveness is the state of a worker's lease.
+type Liveness uint8
+
+// The states, in the order that silence causes them.
+const (
+	Live    Liveness = iota
+	Silent           // it missed heartbeats: still capacity, but new tickets avoid it
+	Expired          // its lease ended: not capacity, but its tickets stay open
+	Lost             // final for this WorkerID: its tickets fail
+)
+
+// Worker is one registration of a worker.
+type Worker struct {
+	ID          protocol.WorkerID
+	Incarnation protocol.Incarnation
+	protocol.Registration
+	ModelID  protocol.ModelID
+	Health   protocol.WorkerHealth
+	Liveness Liveness
+	Drained  bool
+	// MissedSince is the Elapsed at which the worker's silence began, or 0 while its heartbeats arrive.
+	MissedSince time.Duration
+}
+
+// CountsAsCapacity reports whether the worker's declared capacity backs reservations.
+func (w *Worker) CountsAsCapacity() bool {
+	return w.Liveness <= Silent && w.Health == protocol.WorkerHealthy && !w.Drained
+}
+
+// Code implements codec.Codable.
+func (w *Worker) Code(c *codec.Coder) {
+	codec.Uint(c, &w.ID)
+	codec.Fixed64(c, &w.Incarnation)
+	w.Registration.Code(c)
+	codec.Uint(c, &w.ModelID)
+	codec.Uint(c, &w.Health)
+	codec.Uint(c, &w.Liveness)
+	codec.Flags(c, &w.Drained)
+	codec.Duration(c, &w.MissedSince)
+}

@@ -1,0 +1,79 @@
+package catalog
+
+import (
+	"sort"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// getByID indexes a list whose IDs run from 1 without gaps.
+func getByID[T any](list []T, id uint64) *T {
+	if id == 0 || id > uint64(len(list)) {
+		return nil
+	}
+	return &list[id-1]
+}
+
+// GetMember returns the member, removed or not, or nil.
+func (c *Catalog) GetMember(id protocol.MemberID) *Member { return getByID(c.Members, id) }
+
+// GetShard returns the shard, or nil.
+func (c *Catalog) GetShard(id protocol.ShardID) *Shard { return getByID(c.Shards, uint64(id)+1) }
+
+// GetTenant returns the tenant, deleted or not, or nil.
+func (c *Catalog) GetTenant(id protocol.TenantID) *Tenant { return getByID(c.Tenants, uint64(id)) }
+
+// GetModel returns the model, or nil.
+func (c *Catalog) GetModel(id protocol.ModelID) *Model { return getByID(c.Models, uint64(id)) }
+
+// GetKey returns the key or token, revoked or not, or nil.
+func (c *Catalog) GetKey(id protocol.KeyID) *Key { return getByID(c.Keys, uint64(id)) }
+
+// GetWorker returns the worker, or nil. An absent ID up to LastWorkerID was lost;
+// a higher one is newer than this catalog.
+func (c *Catalog) GetWorker(id protocol.WorkerID) *Worker {
+	count := len(c.Workers)
+	if count == 0 || id < c.Workers[0].ID || id > c.Workers[count-1].ID {
+		return nil
+	}
+	// IDs ascend, so the distances to the first and the last bound the index. Without gaps they determine it.
+	low, high := max(count-1-int(c.Workers[count-1].ID-id), 0), min(int(id-c.Workers[0].ID), count-1)
+	index := low + sort.Search(high-low, func(offset int) bool { return c.Workers[low+offset].ID >= id })
+	if c.Workers[index].ID != id {
+		return nil
+	}
+	return &c.Workers[index]
+}
+
+// IsWorkerLost reports whether the worker's registration has ended for good.
+func (c *Catalog) IsWorkerLost(id protocol.WorkerID) bool {
+	if worker := c.GetWorker(id); worker != nil {
+		return worker.Liveness == Lost
+	}
+	return id <= c.LastWorkerID
+}
+
+// FindTenant returns the tenant with that name, deleted or not, or nil.
+func (c *Catalog) FindTenant(name string) *Tenant { return c.GetTenant(c.tenantsByName[name]) }
+
+// FindModel returns the model with that name, or nil.
+func (c *Catalog) FindModel(name string) *Model { return c.GetModel(c.modelsByName[name]) }
+
+// FindMember returns the current member with that name, or nil.
+func (c *Catalog) FindMember(name string) *Member {
+	for index := range c.Members {
+		if member := &c.Members[index]; member.Name == name && !member.Removed {
+			return member
+		}
+	}
+	return nil
+}
+
+// Authenticate returns the unrevoked key or admin token with that secret, or nil.
+// The caller checks Key.Tenant: 0 is an administrator, and no tenant.
+func (c *Catalog) Authenticate(secret []byte) *Key {
+	if key := c.GetKey(c.keysByHash[HashSecret(secret)]); key != nil && !key.Revoked {
+		return key
+	}
+	return nil
+}

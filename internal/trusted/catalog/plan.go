@@ -1,0 +1,146 @@
+package catalog
+
+import (
+	"cmp"
+	"math"
+	"sort"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+const (
+	// DefaultMaxRequestBytes is the size limit of a contract that states none.
+	DefaultMaxRequestBytes = 1 << 20
+	// ReservationLease is how long after a catalog's Time a shard may count against its reservations.
+	ReservationLease = 2 * time.Second
+)
+
+// Contract is a tenant's floor for one model, and the part of it that live capacity backs.
+type Contract struct {
+	Tenant           protocol.TenantID
+	Model            protocol.ModelID
+	FloorRPS         uint32
+	Deadline         time.Duration
+	Burst            uint32
+	MaxRequestBytes  uint32
+	MaxRequestTokens uint32 // 0 is no limit
+	ReservedRPS      uint32
+}
+
+// GetDefaultBurst returns the larger of floor/10 and 3*sqrt(floor), at most the floor.
+func GetDefaultBurst(floorRPS uint32) uint32 {
+	floor := float64(floorRPS)
+	return uint32(math.Ceil(min(max(floor/10, 3*math.Sqrt(floor)), floor)))
+}
+
+// Covers reports whether a request is within the contract's size limits.
+func (t *Contract) Covers(size protocol.RequestSize) bool {
+	return size.BodyBytes <= t.MaxRequestBytes &&
+		(t.MaxRequestTokens == 0 || uint64(size.PromptTokens)+uint64(size.MaxTokens) <= uint64(t.MaxRequestTokens))
+}
+
+// Code implements codec.Codable.
+func (t *Contract) Code(c *codec.Coder) {
+	codec.Uint(c, &t.Tenant)
+	codec.Uint(c, &t.Model)
+	codec.Uint(c, &t.FloorRPS)
+	codec.Duration(c, &t.Deadline)
+	codec.Uint(c, &t.Burst)
+	codec.Uint(c, &t.MaxRequestBytes)
+	codec.Uint(c, &t.MaxRequestTokens)
+	codec.Uint(c, &t.ReservedRPS)
+}
+
+// CompareContracts orders contracts by tenant, then model.
+func CompareContracts(a, b Contract) int {
+	return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Model, b.Model))
+}
+
+// Plan is the whole set of contracts from one window until the next plan's.
+type Plan struct {
+	From      protocol.Window
+	Contracts []Contract // in CompareContracts order
+}
+
+// Code implements codec.Codable.
+func (p *Plan) Code(c *codec.Coder) {
+	codec.Int(c, &p.From)
+	codec.Slice(c, &p.Contracts)
+}
+
+// FindContract returns the tenant's contract for the model, or nil.
+func (p *Plan) FindContract(tenant protocol.TenantID, model protocol.ModelID) *Contract {
+	// It runs for every request, and slices.BinarySearchFunc would copy two contracts for each comparison.
+	index := sort.Search(len(p.Contracts), func(index int) bool {
+		contract := &p.Contracts[index]
+		return uint64(contract.Tenant)<<16|uint64(contract.Model) >= uint64(tenant)<<16|uint64(model)
+	})
+	if index == len(p.Contracts) || p.Contracts[index].Tenant != tenant || p.Contracts[index].Model != model {
+		return nil
+	}
+	return &p.Contracts[index]
+}
+
+// Plans are the recent, current and scheduled plans, in order of From.
+type Plans []Plan
+
+// FindIndex returns the index of the plan in force in window, or -1.
+func (p Plans) FindIndex(window protocol.Window) int {
+	index := len(p) - 1
+	for index >= 0 && p[index].From > window {
+		index--
+	}
+	return index
+}
+
+var emptyPlan Plan
+
+// At returns the plan in force in window; it is empty before the first.
+func (p Plans) At(window protocol.Window) *Plan {
+	if index := p.FindIndex(window); index >= 0 {
+		return &p[index]
+	}
+	return &emptyPlan
+}
+
+// GetLatest returns the last scheduled plan.
+func (p Plans) GetLatest() *Plan { return p.At(math.MaxInt64) }
+
+// Hold is capacity that a shard may still count against, because it has not
+// acknowledged a decrease. It ends with that acknowledgement or with the lease.
+//
+// A Hold without a PlansVersion is a lease limit instead. It holds no capacity: a decrease is
+// about to be committed, and the shard's lease is not renewed past Until.
+type Hold struct {
+	Shard        protocol.ShardID
+	Model        protocol.ModelID
+	ReservedRPS  uint64 // the shard's sum before the decrease
+	PlansVersion uint64 // that made the decrease
+	Until        protocol.Time
+}
+
+// Code implements codec.Codable.
+func (h *Hold) Code(c *codec.Coder) {
+	codec.Uint(c, &h.Shard)
+	codec.Uint(c, &h.Model)
+	codec.Uint(c, &h.ReservedRPS)
+	codec.Uint(c, &h.PlansVersion)
+	codec.Int(c, &h.Until)
+}
+
+// IsLeaseLimit reports whether the hold is a lease limit.
+func (h *Hold) IsLeaseLimit() bool { return h.PlansVersion == 0 }
+
+// GetLeaseEnd returns the time until which the shard may count against this catalog's
+// reservations. It is never earlier in a later catalog.
+func (c *Catalog) GetLeaseEnd(shard protocol.ShardID) protocol.Time {
+	end := c.Time.Add(ReservationLease)
+	for _, hold := range c.Holds {
+		if hold.Shard == shard && hold.IsLeaseLimit() {
+			end = min(end, hold.Until)
+		}
+	}
+	return end
+}

@@ -1,0 +1,56 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// Silence sets the Liveness and MissedSince of Count workers with consecutive IDs. An
+// election or a congested link changes these for thousands of workers at once, and every
+// gateway receives each change. It never changes which workers count as capacity.
+type Silence struct {
+	First, Count protocol.WorkerID
+	Liveness     Liveness
+	MissedSince  time.Duration
+}
+
+// Code implements codec.Codable.
+func (s *Silence) Code(c *codec.Coder) {
+	codec.Uint(c, &s.First)
+	codec.Uint(c, &s.Count)
+	codec.Uint(c, &s.Liveness)
+	codec.Duration(c, &s.MissedSince)
+}
+
+// AppendSilence adds the state of a worker whose ID is above all those in silences.
+func AppendSilence(silences []Silence, worker *Worker) []Silence {
+	if len(silences) > 0 {
+		if last := &silences[len(silences)-1]; last.First+last.Count == worker.ID && last.Liveness == worker.Liveness && last.MissedSince == worker.MissedSince {
+			last.Count++
+			return silences
+		}
+	}
+	return append(silences, Silence{First: worker.ID, Count: 1, Liveness: worker.Liveness, MissedSince: worker.MissedSince})
+}
+
+func applySilences(workers []Worker, silences []Silence) []Worker {
+	if len(silences) == 0 {
+		return workers
+	}
+	workers = slices.Clone(workers)
+	for index := 0; index < len(workers) && len(silences) > 0; {
+		switch worker, silence := &workers[index], &silences[0]; {
+		case worker.ID < silence.First:
+			index++
+		case worker.ID-silence.First < silence.Count:
+			worker.Liveness, worker.MissedSince = silence.Liveness, silence.MissedSince
+			index++
+		default:
+			silences = silences[1:]
+		}
+	}
+	return workers
+}

@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+)
+
+// Entitlement is what a tenant's contract owes one new request.
+type Entitlement uint8
+
+// The entitlements.
+const (
+	// NoFloor means that there is no contract, or the request exceeds its size limits.
+	NoFloor Entitlement = iota
+	// AboveFloor means that the window's floor is used up.
+	AboveFloor
+	// Reserved is an in-floor request that must be admitted as assured.
+	Reserved
+	// Shortfall is an in-floor request beyond the reservation; it must be refused.
+	Shortfall
+)
+
+// Standing is a new request's position against its contract.
+type Standing struct {
+	Entitlement Entitlement
+	Account     uint32            // unless Contract is nil
+	Contract    *catalog.Contract // nil without one
+	Counts      WindowCounts      // before this request
+}
+
+// GetStanding places a new request against its contract's floor.
+func (l *Ledger) GetStanding(attempt *protocol.Attempt) (standing Standing) {
+	window := attempt.Arrival.Window()
+	account, found := l.FindAccount(attempt.Tenant, attempt.Model)
+	if !found {
+		return standing
+	}
+	contract := l.GetContract(account, window)
+	standing = Standing{Account: account, Contract: contract, Counts: WindowCounts{Window: window}}
+	if contract == nil || !contract.Covers(attempt.Size) {
+		return standing
+	}
+	if counts := l.accounts[account].Windows[uint64(window)%WindowCount]; counts.Window == window {
+		standing.Counts = counts
+	}
+	standing.Advance(0)
+	return standing
+}
+
+// Advance moves a request that its contract covers behind requestCount further ones of the same window.
+func (s *Standing) Advance(requestCount uint32) {
+	s.Counts.Offered, s.Counts.Assured = s.Counts.Offered+requestCount, s.Counts.Assured+requestCount
+	switch {
+	case s.Counts.Offered >= s.Contract.FloorRPS:
+		s.Entitlement = AboveFloor
+	case s.Counts.Assured < s.Contract.ReservedRPS:
+		s.Entitlement = Reserved
+	default:
+		s.Entitlement = Shortfall
+	}
+}
+
+// AcceptsArrival reports whether the counts of an arrival stamp's window are kept.
+func (l *Ledger) AcceptsArrival(arrival protocol.Time) bool {
+	return arrival >= l.Time.Add(-protocol.MaxAttemptAge) && arrival <= l.Time.Add(protocol.MaxAttemptLead)
+}
+
+// checkEntitlement voids a decision that gives a request more or less than it is owed.
+func checkEntitlement(entitlement Entitlement, cause protocol.Code, class protocol.Class) error {
+	assured := cause == protocol.CodeNone && class == protocol.Assured
+	switch {
+	case entitlement == Reserved && !assured, entitlement == Shortfall && !assured && cause != protocol.CodeCapacityShortfall:
+		return ErrFloorDenied
+	case entitlement != Reserved && assured:
+		return ErrReservationExceeded
+	case entitlement != Shortfall && cause != protocol.CodeNone && cause != protocol.CodeOverloaded:
+		return ErrInvalidRecord
+	}
+	return nil
+}
+
+func (l *Ledger) countRequest(standing *Standing) {
+	if standing.Entitlement == NoFloor {
+		return
+	}
+	counts := standing.Counts
+	counts.Offered++
+	if standing.Entitlement == Reserved {
+		counts.Assured++
+	}
+	l.accounts[standing.Account].Windows[uint64(counts.Window)%WindowCount] = counts
+}

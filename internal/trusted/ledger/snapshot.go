@@ -1,0 +1,156 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/requestid"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+)
+
+const snapshotVersion = 1
+
+// Snapshot is an immutable copy of a ledger. Equal ledgers encode to equal bytes.
+type Snapshot struct {
+	Position
+	plans    []catalog.Plan
+	tickets  []Ticket
+	accounts []Account
+	gateways []Gateway
+	closed   [][]requestid.Entry
+}
+
+// Snapshot captures the ledger between two entries, without copying its request IDs.
+func (l *Ledger) Snapshot() *Snapshot {
+	return &Snapshot{Position: l.Position, plans: l.Plans, tickets: slices.Clone(l.tickets), accounts: slices.Clone(l.accounts),
+		gateways: l.copyGateways(), closed: l.closed.GetChunks()}
+}
+
+// Restore builds a ledger from an encoded Snapshot.
+func Restore(data []byte) (*Ledger, error) {
+	var snapshot Snapshot
+	if err := codec.Decode(data, &snapshot); err != nil {
+		return nil, err
+	}
+	l := New()
+	l.Position, l.closed = snapshot.Position, requestid.NewTable(len(snapshot.closed[0]))
+	for index := range snapshot.accounts {
+		l.insertAccount(&snapshot.accounts[index])
+	}
+	for _, ticket := range snapshot.tickets {
+		if int(ticket.Account) >= len(l.accounts) || ticket.Class > protocol.Assured {
+			return nil, codec.ErrMalformed
+		}
+		l.insertTicket(&ticket)
+	}
+	for _, gateway := range snapshot.gateways {
+		l.gateways[gateway.Incarnation] = &gateway
+	}
+	for index := range snapshot.closed[0] {
+		l.closed.Put(&snapshot.closed[0][index])
+	}
+	l.setPlans(snapshot.plans)
+	return l, nil
+}
+
+func (l *Ledger) copyGateways() []Gateway {
+	gateways := make([]Gateway, 0, len(l.gateways))
+	for _, gateway := range l.gateways {
+		gateways = append(gateways, *gateway)
+		gateways[len(gateways)-1].Decided = slices.Clone(gateway.Decided)
+	}
+	slices.SortFunc(gateways, func(a, b Gateway) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
+	return gateways
+}
+
+// Code implements codec.Codable.
+func (s *Snapshot) Code(c *codec.Coder) {
+	// Slot numbers depend on where a replica restored from, so they are not stored.
+	s.tickets = slices.DeleteFunc(s.tickets, func(ticket Ticket) bool { return ticket.ID == 0 })
+	slices.SortFunc(s.tickets, func(a, b Ticket) int { return cmp.Compare(a.ID, b.ID) })
+	codec.Version(c, snapshotVersion)
+	codec.Int(c, &s.Time)
+	codec.Int(c, &s.LeaseUntil)
+	codec.Uint(c, &s.LastDecision)
+	codec.Uint(c, &s.LastAssignment)
+	codec.Uint(c, &s.PlansVersion)
+	codec.Uint(c, &s.Generation)
+	codec.Int(c, &s.PruneThrough)
+	codec.Flags(c, &s.LearnerFallback)
+	codec.Slice(c, &s.plans)
+	codec.SliceFunc(c, &s.tickets, codeTicket)
+	codec.SliceFunc(c, &s.accounts, codeAccount)
+	codec.SliceFunc(c, &s.gateways, codeGateway)
+	if c.IsDecoding() {
+		s.closed = make([][]requestid.Entry, 1)
+		codec.Slice(c, &s.closed[0])
+		return
+	}
+	// The chunks are encoded as one slice.
+	closedCount := uint64(s.countClosed())
+	codec.Uint(c, &closedCount)
+	for _, chunk := range s.closed {
+		for index := range chunk {
+			chunk[index].Code(c)
+		}
+	}
+}
+
+// Encode is codec.Append to a buffer that rarely needs to grow.
+func (s *Snapshot) Encode() []byte {
+	const typicalEntryBytes, typicalTicketBytes = 52, 96
+	return codec.Append(make([]byte, 0, typicalEntryBytes*s.countClosed()+typicalTicketBytes*len(s.tickets)), s)
+}
+
+func (s *Snapshot) countClosed() (count int) {
+	for _, chunk := range s.closed {
+		count += len(chunk)
+	}
+	return count
+}
+
+func codeTicket(c *codec.Coder, ticket *Ticket) {
+	codec.Uint(c, &ticket.ID)
+	codec.Array(c, ticket.Key[:])
+	codec.Fixed64(c, &ticket.BodyHash)
+	codec.Int(c, &ticket.Arrival)
+	codec.Int(c, &ticket.EmbeddedWindow)
+	codec.Fixed64(c, &ticket.Gateway)
+	codec.Uint(c, &ticket.Handle)
+	codec.Uint(c, &ticket.Assignment)
+	codec.Uint(c, &ticket.Worker)
+	codec.Uint(c, &ticket.Account)
+	ticket.Size.Code(c)
+	codec.Uint(c, &ticket.Class)
+	codec.Uint(c, &ticket.Priority)
+	codec.Flags(c, &ticket.Conforming, &ticket.Stream, &ticket.Shared)
+}
+
+func codeAccount(c *codec.Coder, account *Account) {
+	codec.Uint(c, &account.Tenant)
+	codec.Uint(c, &account.Model)
+	for index := range account.Windows {
+		counts := &account.Windows[index]
+		codec.Int(c, &counts.Window)
+		codec.Uint(c, &counts.Offered)
+		codec.Uint(c, &counts.Assured)
+	}
+	account.Usage[protocol.BestEffort].Code(c)
+	account.Usage[protocol.Assured].Code(c)
+}
+
+func codeGateway(c *codec.Coder, gateway *Gateway) {
+	codec.Fixed64(c, &gateway.Incarnation)
+	codec.Int(c, &gateway.LastSeen)
+	codec.Uint(c, &gateway.DecidedBelow)
+	codec.Uint(c, &gateway.HighestHandle)
+	codec.Int(c, &gateway.CountedThrough)
+	codec.Uint(c, &gateway.CountedParts)
+	codec.SliceFunc(c, &gateway.Decided, func(c *codec.Coder, decided *Decided) {
+		codec.Uint(c, &decided.Handle)
+		codec.Uint(c, &decided.ID)
+		codec.Uint(c, &decided.Cause)
+	})
+}

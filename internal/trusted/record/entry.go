@@ -1,0 +1,160 @@
+package record
+
+import (
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/requestid"
+)
+
+// formatVersion is the version of both the encoding and the ledger's rules. Version 1 differs only in that it has no omissions.
+const firstFormatVersion, formatVersion = 1, 2
+
+// Header starts each log entry. An entry decodes without any earlier state.
+type Header struct {
+	Time protocol.Time // never lower than the previous entry's
+	// LeaseUntil is the end of the lease on the reservations. A Plans record that
+	// the lease refers to comes first in the entry.
+	LeaseUntil protocol.Time
+	// LastDecision and LastAssignment are the highest IDs before this entry.
+	LastDecision   protocol.DecisionID
+	LastAssignment protocol.AssignmentID
+}
+
+// deltaBase holds the values against which records code their fields.
+type deltaBase struct {
+	time       protocol.Time
+	decision   protocol.DecisionID
+	assignment protocol.AssignmentID
+	handle     uint64
+	model      protocol.ModelID
+	keyOffset  int64
+
+	// The fields below belong to the current record.
+	omitted  omissions
+	uuid     [16]byte            // its request ID, if that is a canonical UUID
+	uuidText *requestid.UUIDText // receives a decoded UUID
+}
+
+func (b *deltaBase) codeHeader(c *codec.Coder, header *Header) {
+	version := uint8(formatVersion)
+	if codec.Uint(c, &version); version < firstFormatVersion || version > formatVersion {
+		c.Fail()
+	}
+	codec.Int(c, &header.Time)
+	codec.Delta(c, &header.LeaseUntil, header.Time)
+	codec.Uint(c, &header.LastDecision)
+	codec.Uint(c, &header.LastAssignment)
+	*b = deltaBase{time: header.Time, decision: header.LastDecision, assignment: header.LastAssignment}
+}
+
+// codeRequestID stores a UUID in canonical text form as 16 bytes. Version 1 has an empty ID before them.
+func (b *deltaBase) codeRequestID(c *codec.Coder, requestID *[]byte) {
+	if b.omitted&omitIDLength == 0 {
+		if codec.Bytes(c, requestID); len(*requestID) > 0 {
+			return
+		}
+	}
+	if codec.Array(c, b.uuid[:]); c.IsDecoding() {
+		b.uuidText.Format(&b.uuid)
+		*requestID = b.uuidText[:]
+	}
+}
+
+// Encoder builds one entry.
+type Encoder struct {
+	coder codec.Coder
+	base  deltaBase
+}
+
+// Begin starts an entry in buffer.
+func (e *Encoder) Begin(buffer []byte, header Header) {
+	e.coder = codec.NewEncoder(buffer[:0])
+	e.base.codeHeader(&e.coder, &header)
+}
+
+// Append adds a record.
+func (e *Encoder) Append(record Record) {
+	e.base.omitted = e.base.findOmissions(record)
+	tag := uint16(record.getKind()) | uint16(e.base.omitted)<<kindBits
+	codec.Uint(&e.coder, &tag)
+	record.code(&e.coder, &e.base)
+}
+
+// Bytes returns the entry so far.
+func (e *Encoder) Bytes() []byte { return e.coder.GetBuffer() }
+
+// Decoder reads entries. The zero value is ready for Begin.
+type Decoder struct {
+	coder   codec.Coder
+	base    deltaBase
+	storage []recordStorage // by position in a batch
+	batch   []Record
+}
+
+// batchSize is the most records that NextBatch returns.
+const batchSize = 128
+
+// recordStorage is reused for the records at one position of a batch.
+type recordStorage struct {
+	records  [kindCount]Record
+	uuidText requestid.UUIDText
+}
+
+func newRecord(recordKind kind) Record {
+	records := []Record{new(Gateway), new(Decision), new(Assign), new(Unassign), new(Attach),
+		new(Outcome), new(Counts), new(Plans), new(Evict), new(LearnerMode)}
+	return records[slices.IndexFunc(records, func(record Record) bool { return record.getKind() == recordKind })]
+}
+
+// Begin starts reading an entry and returns its header.
+func (d *Decoder) Begin(entry []byte) (header Header, err error) {
+	if d.storage == nil {
+		d.storage = make([]recordStorage, batchSize)
+	}
+	d.coder = codec.NewDecoder(entry)
+	d.base.codeHeader(&d.coder, &header)
+	return header, d.coder.Err()
+}
+
+// Next returns the next record, or nil at the end of the entry or after an
+// error. The record and its slices are valid until the next call.
+func (d *Decoder) Next() Record { return d.decodeRecord(&d.storage[0]) }
+
+// NextBatch is Next for several records. Its result is empty where Next returns nil.
+func (d *Decoder) NextBatch() []Record {
+	for d.batch = d.batch[:0]; len(d.batch) < batchSize; {
+		record := d.decodeRecord(&d.storage[len(d.batch)])
+		if record == nil {
+			break
+		}
+		d.batch = append(d.batch, record)
+	}
+	return d.batch
+}
+
+func (d *Decoder) decodeRecord(storage *recordStorage) Record {
+	if d.coder.GetRemaining() == 0 {
+		return nil
+	}
+	var tag uint16
+	codec.Uint(&d.coder, &tag)
+	recordKind := kind(tag % (1 << kindBits))
+	if d.base.omitted = omissions(tag >> kindBits); recordKind == 0 || recordKind >= kindCount {
+		d.coder.Fail()
+		return nil
+	}
+	if storage.records[recordKind] == nil {
+		storage.records[recordKind] = newRecord(recordKind)
+	}
+	record := storage.records[recordKind]
+	d.base.uuidText = &storage.uuidText
+	if record.code(&d.coder, &d.base); d.coder.Err() != nil {
+		return nil
+	}
+	return record
+}
+
+// Err returns the error that ended the entry early, if any.
+func (d *Decoder) Err() error { return d.coder.Err() }

@@ -1,0 +1,68 @@
+package record
+
+import (
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/requestid"
+)
+
+// A record starts with a varint: its kind in the low kindBits bits, and its omissions above them.
+const kindBits = 4
+
+// omissions lists the fields that a record leaves out because they have their usual values. Every replica
+// transfers, writes, hashes and compresses each byte, so the three records of a typical request have few others.
+type omissions uint16
+
+// The omissions of a Decision, with the value that each implies. "Previous" is within the entry.
+const (
+	omitID            omissions = 1 << iota // the previous one plus 1
+	omitHandle                              // the previous one, or the gateway's DecidedBelow, plus 1
+	omitCause                               // CodeNone
+	omitClass                               // BestEffort, and neither Conforming nor Stream
+	impliesConforming                       // with omitClass: Assured and Conforming instead
+	omitOverride                            // OverrideNone
+	omitModel                               // the previous one
+	omitKey                                 // the previous one's distance from its tenant ID
+	omitProposal                            // not Present
+	omitIDLength                            // the request ID is a canonical UUID
+)
+
+const (
+	// omitNumbers says that an Assign is the next assignment, and of the latest Decision.
+	omitNumbers omissions = 1
+	// omitStatus says that an Outcome is a billed completion without BackendStatus and FirstToken.
+	omitStatus omissions = 1
+)
+
+func selectIf(condition bool, selected omissions) omissions {
+	if condition {
+		return selected
+	}
+	return 0
+}
+
+func getKeyOffset(attempt *protocol.Attempt) int64 { return int64(attempt.Key) - int64(attempt.Tenant) }
+
+// findOmissions returns what the encoding of the next record leaves out. It also sets uuid.
+func (b *deltaBase) findOmissions(next Record) omissions {
+	switch next := next.(type) {
+	case *Decision:
+		attempt := &next.Attempt
+		isConforming := next.Class == protocol.Assured && next.Conforming
+		return selectIf(next.ID == b.decision+1, omitID) |
+			selectIf(attempt.Handle == b.handle+1, omitHandle) |
+			selectIf(next.Cause == protocol.CodeNone, omitCause) |
+			selectIf(!attempt.Stream && (isConforming || next.Class == protocol.BestEffort && !next.Conforming), omitClass) |
+			selectIf(isConforming, impliesConforming) |
+			selectIf(next.Override == protocol.OverrideNone, omitOverride) |
+			selectIf(attempt.Model == b.model, omitModel) |
+			selectIf(getKeyOffset(attempt) == b.keyOffset, omitKey) |
+			selectIf(!next.Proposal.Present, omitProposal) |
+			selectIf(requestid.ParseCanonicalUUID(attempt.RequestID, &b.uuid), omitIDLength)
+	case *Assign:
+		return selectIf(next.Ticket == b.decision && next.Assignment == b.assignment+1, omitNumbers)
+	case *Outcome:
+		outcome := &next.Outcome
+		return selectIf(outcome.Cause == protocol.CodeNone && outcome.Billed && !outcome.NeverStarted && outcome.BackendStatus == 0 && outcome.FirstToken == 0, omitStatus)
+	}
+	return 0
+}

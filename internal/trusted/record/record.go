@@ -1,0 +1,215 @@
+// Package record is the format of a shard's log. The log holds decisions, not
+// inputs to decide again, so it can be read without the scheduler.
+package record
+
+import (
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/catalog"
+)
+
+// Record is a pointer to one of the record types of this package.
+type Record interface {
+	getKind() kind
+	code(*codec.Coder, *deltaBase)
+}
+
+type kind uint8
+
+const (
+	kindGateway kind = iota + 1
+	kindDecision
+	kindAssign
+	kindUnassign
+	kindAttach
+	kindOutcome
+	kindCounts
+	kindPlans
+	kindEvict
+	kindLearnerMode
+	kindCount
+)
+
+// Gateway names the gateway of the Decision, Attach and Counts records that
+// follow it in the same entry.
+type Gateway struct {
+	Incarnation  protocol.Incarnation
+	DecidedBelow uint64
+}
+
+func (*Gateway) getKind() kind { return kindGateway }
+func (r *Gateway) code(c *codec.Coder, base *deltaBase) {
+	codec.Fixed64(c, &r.Incarnation)
+	codec.Uint(c, &r.DecidedBelow)
+	base.handle = r.DecidedBelow
+}
+
+// Decision admits (Cause is CodeNone) or refuses one attempt.
+type Decision struct {
+	ID protocol.DecisionID
+	// Attempt is stored without GeneratedID and Resent, and a refusal's without BodyHash.
+	Attempt protocol.Attempt
+	Cause   protocol.Code
+	Class   protocol.Class
+	// Conforming is set for an in-floor request that fits the contract's token bucket.
+	Conforming bool
+	Proposal   protocol.Proposal
+	Override   protocol.Override
+}
+
+func (*Decision) getKind() kind { return kindDecision }
+func (r *Decision) code(c *codec.Coder, base *deltaBase) {
+	attempt, omitted := &r.Attempt, base.omitted
+	if c.IsDecoding() {
+		*r = Decision{}
+		r.ID, attempt.Handle, attempt.Model = base.decision+1, base.handle+1, base.model
+	}
+	if omitted&omitID == 0 {
+		codec.Delta(c, &r.ID, base.decision)
+	}
+	if omitted&omitHandle == 0 {
+		codec.Delta(c, &attempt.Handle, base.handle)
+	}
+	if omitted&omitCause == 0 {
+		codec.Uint(c, &r.Cause)
+	}
+	if omitted&omitClass == 0 {
+		codec.Uint(c, &r.Class)
+		codec.Flags(c, &r.Conforming, &attempt.Stream)
+	} else if c.IsDecoding() && omitted&impliesConforming != 0 {
+		r.Class, r.Conforming = protocol.Assured, true
+	}
+	if omitted&omitOverride == 0 {
+		codec.Uint(c, &r.Override)
+	}
+	if omitted&omitModel == 0 {
+		codec.Uint(c, &attempt.Model)
+	}
+	codec.Uint(c, &attempt.Tenant)
+	if omitted&omitKey == 0 {
+		base.keyOffset = getKeyOffset(attempt)
+		codec.Int(c, &base.keyOffset)
+	}
+	if c.IsDecoding() {
+		attempt.Key = protocol.KeyID(int64(attempt.Tenant) + base.keyOffset)
+	}
+	base.decision, base.handle, base.model = r.ID, attempt.Handle, attempt.Model
+	attempt.Size.Code(c)
+	if omitted&omitProposal == 0 {
+		r.Proposal.Code(c)
+	}
+	codec.Delta(c, &attempt.Arrival, base.time)
+	base.codeRequestID(c, &attempt.RequestID)
+	if r.Cause == protocol.CodeNone {
+		codec.Fixed64(c, &attempt.BodyHash)
+	}
+}
+
+// Assign permits one worker to start a ticket.
+type Assign struct {
+	Ticket     protocol.DecisionID
+	Assignment protocol.AssignmentID
+	Worker     protocol.WorkerID
+	Priority   protocol.Priority
+}
+
+func (*Assign) getKind() kind { return kindAssign }
+func (r *Assign) code(c *codec.Coder, base *deltaBase) {
+	if base.omitted&omitNumbers == 0 {
+		codec.Delta(c, &r.Ticket, base.decision)
+		codec.Delta(c, &r.Assignment, base.assignment)
+	} else if c.IsDecoding() {
+		r.Ticket, r.Assignment = base.decision, base.assignment+1
+	}
+	base.assignment = r.Assignment
+	codec.Uint(c, &r.Priority)
+	codec.Uint(c, &r.Worker)
+}
+
+// Unassign undoes an assignment that is proven never to have started.
+type Unassign struct {
+	Ticket protocol.DecisionID
+	// Fenced is set if the proof is the worker's rejection; otherwise it is the sole holder's statement.
+	Fenced bool
+}
+
+func (*Unassign) getKind() kind { return kindUnassign }
+func (r *Unassign) code(c *codec.Coder, base *deltaBase) {
+	codec.Delta(c, &r.Ticket, base.decision)
+	codec.Flags(c, &r.Fenced)
+}
+
+// Attach says that an attempt other than the first holds the ticket, so that no
+// single holder can state any more that it was never dispatched.
+type Attach struct{ Ticket protocol.DecisionID }
+
+func (*Attach) getKind() kind { return kindAttach }
+func (r *Attach) code(c *codec.Coder, base *deltaBase) {
+	codec.Delta(c, &r.Ticket, base.decision)
+}
+
+// Outcome closes a ticket, at the Time of its entry.
+type Outcome struct {
+	Ticket  protocol.DecisionID
+	Outcome protocol.Outcome
+}
+
+func (*Outcome) getKind() kind { return kindOutcome }
+func (r *Outcome) code(c *codec.Coder, base *deltaBase) {
+	codec.Delta(c, &r.Ticket, base.decision)
+	outcome := &r.Outcome
+	if base.omitted&omitStatus == 0 {
+		outcome.Code(c)
+		return
+	}
+	if c.IsDecoding() {
+		*outcome = protocol.Outcome{Billed: true}
+	}
+	codec.Uint(c, &outcome.PromptTokens)
+	codec.Uint(c, &outcome.CompletionTokens)
+	codec.Duration(c, &outcome.WorkerQueue)
+	codec.Duration(c, &outcome.Execution)
+}
+
+// Counts logs, once, what a gateway shed by itself.
+type Counts struct{ protocol.Counts }
+
+func (*Counts) getKind() kind                       { return kindCounts }
+func (r *Counts) code(c *codec.Coder, _ *deltaBase) { r.Code(c) }
+
+// Plans replaces the contracts and reservations of the shard's tenants.
+type Plans struct {
+	Version uint64
+	Plans   catalog.Plans
+}
+
+func (*Plans) getKind() kind { return kindPlans }
+func (r *Plans) code(c *codec.Coder, _ *deltaBase) {
+	codec.Uint(c, &r.Version)
+	if c.IsDecoding() {
+		r.Plans = nil // The ledger retains the previous record's slices.
+	}
+	codec.Slice(c, (*[]catalog.Plan)(&r.Plans))
+}
+
+// Evict moves the request IDs in memory to the archive, as the next generation.
+type Evict struct {
+	// PruneThrough is the prune watermark: the archive may forget request IDs at or
+	// below it, and timestamped IDs at or below it are refused from here on.
+	PruneThrough protocol.Window
+}
+
+func (*Evict) getKind() kind                       { return kindEvict }
+func (r *Evict) code(c *codec.Coder, _ *deltaBase) { codec.Int(c, &r.PruneThrough) }
+
+// LearnerMode logs a switch to or from the baseline policy.
+type LearnerMode struct {
+	Fallback bool
+	Reason   string
+}
+
+func (*LearnerMode) getKind() kind { return kindLearnerMode }
+func (r *LearnerMode) code(c *codec.Coder, _ *deltaBase) {
+	codec.Flags(c, &r.Fallback)
+	codec.String(c, &r.Reason)
+}
