@@ -74,7 +74,9 @@ func TestSystemdCommandsAreValid(t *testing.T) {
 	for _, path := range listFiles(t, "systemd/*.service") {
 		line := string(regexp.MustCompile(`ExecStart=/usr/local/bin/floorguard (.*)`).FindSubmatch(readFile(t, path))[1])
 		for _, role := range pki.Roles {
-			requireValidArguments(t, strings.Fields(strings.NewReplacer("%i", string(role), "/etc/floorguard", "systemd").Replace(line))...)
+			requireValidArguments(
+				t,
+				strings.Fields(strings.NewReplacer("%i", string(role), "/etc/floorguard", "systemd").Replace(line))...)
 		}
 	}
 }
@@ -88,7 +90,8 @@ func TestAlertRules(t *testing.T) {
 }
 
 func TestEveryAlertHasARunbookAndATest(t *testing.T) {
-	runbooks, tests := string(readFile(t, "../docs/runbooks.md")), string(readFile(t, "prometheus/alerts_test.yaml"))
+	runbooks := string(readFile(t, "../docs/runbooks.md"))
+	tests := string(readFile(t, "prometheus/alerts_test.yaml"))
 	alerts := regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(string(readFile(t, "prometheus/alerts.yaml")), -1)
 	require.Len(t, alerts, strings.Count(runbooks, "\n## "))
 	for _, alert := range alerts {

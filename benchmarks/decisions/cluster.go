@@ -42,8 +42,18 @@ type cluster struct {
 	leaders map[uint32]protocol.Leader
 }
 
-func connectCluster(ctx context.Context, file *clusterfile.File, o *options, credentialsDirectory string) (*cluster, error) {
-	c := &cluster{file: file, origin: time.Now(), credentials: map[pki.Role]*pki.Credentials{}, leaders: map[uint32]protocol.Leader{}}
+func connectCluster(
+	ctx context.Context,
+	file *clusterfile.File,
+	o *options,
+	credentialsDirectory string,
+) (*cluster, error) {
+	c := &cluster{
+		file:        file,
+		origin:      time.Now(),
+		credentials: map[pki.Role]*pki.Credentials{},
+		leaders:     map[uint32]protocol.Leader{},
+	}
 	c.catalog.Store(new(catalog.Catalog))
 	authority, err := pki.LoadAuthority(cmp.Or(o.authorityDirectory, filepath.Dir(file.CAFile)))
 	if err != nil {
@@ -51,7 +61,11 @@ func connectCluster(ctx context.Context, file *clusterfile.File, o *options, cre
 	}
 	for _, role := range []pki.Role{pki.RoleGateway, pki.RoleWorker} {
 		directory := filepath.Join(credentialsDirectory, string(role))
-		if err := authority.Issue(directory, pki.Identity{Role: role, Name: fmt.Sprintf("decisions-%s-%d", role, o.part)}, pki.DefaultValidity); err != nil {
+		if err := authority.Issue(
+			directory,
+			pki.Identity{Role: role, Name: fmt.Sprintf("decisions-%s-%d", role, o.part)},
+			pki.DefaultValidity,
+		); err != nil {
 			return nil, err
 		}
 		if c.credentials[role], err = pki.Load(directory); err != nil {
@@ -65,7 +79,11 @@ func connectCluster(ctx context.Context, file *clusterfile.File, o *options, cre
 }
 
 func (c *cluster) newEndpoint(role pki.Role) *transport.Endpoint {
-	return &transport.Endpoint{Credentials: c.credentials[role], Incarnation: transport.NewIncarnation(), Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	return &transport.Endpoint{
+		Credentials: c.credentials[role],
+		Incarnation: transport.NewIncarnation(),
+		Logger:      slog.New(slog.NewTextHandler(os.Stderr, nil)),
+	}
 }
 
 func (c *cluster) getTime() protocol.Time { return c.clock.Now(time.Since(c.origin)) }
@@ -116,9 +134,21 @@ func (c *cluster) startWorkers(ctx context.Context, o *options) {
 	var heartbeats []protocol.Heartbeat
 	workerRate := o.rate / float64(o.workerCount)
 	for index := o.part; index < o.workerCount; index += o.partCount {
-		heartbeats = append(heartbeats, protocol.Heartbeat{Incarnation: transport.NewIncarnation(), Register: true, Registration: protocol.Registration{
-			Name: fmt.Sprintf("decisions-%d", index+1), Model: modelName, Address: "127.0.0.1:0", // No connection reaches port 0.
-			Slots: uint32(max(math.Ceil(3*workerRate*o.serviceTime.Seconds()), 4)), CapacityRPS: uint32(math.Ceil(1.3 * workerRate))}})
+		heartbeats = append(
+			heartbeats,
+			protocol.Heartbeat{Incarnation: transport.NewIncarnation(), Register: true, Registration: protocol.Registration{
+				Name: fmt.Sprintf(
+					"decisions-%d",
+					index+1,
+				),
+				Model:   modelName,
+				Address: "127.0.0.1:0", // No connection reaches port 0.
+				Slots: uint32(
+					max(math.Ceil(3*workerRate*o.serviceTime.Seconds()), 4),
+				),
+				CapacityRPS: uint32(math.Ceil(1.3 * workerRate)),
+			}},
+		)
 	}
 	guards, guardIndex := c.file.ListNodes(pki.RoleGuard), o.part
 	for workers := range slices.Chunk(heartbeats, o.workersPerConnection) {

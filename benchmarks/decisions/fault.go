@@ -26,9 +26,11 @@ func (r *run) injectFault(ctx context.Context, local *devcluster.Cluster) error 
 	if !wait.Sleep(ctx, r.measureTime.Add(faultOffset).Sub(r.cluster.getTime())) {
 		return ctx.Err()
 	}
-	current, leader := r.cluster.catalog.Load(), r.cluster.getLeader(protocol.ShardID(0).Group()).Member
+	current := r.cluster.catalog.Load()
+	leader := r.cluster.getLeader(protocol.ShardID(0).Group()).Member
 	index := slices.IndexFunc(current.Members, func(member catalog.Member) bool {
-		return slices.Contains(current.Shards[0].Replicas, member.ID) && (member.ID == leader) == (r.options.fault == "kill-leader")
+		return slices.Contains(current.Shards[0].Replicas, member.ID) &&
+			(member.ID == leader) == (r.options.fault == "kill-leader")
 	})
 	if index < 0 {
 		return errors.New("the first shard has no replica that --fault can select")

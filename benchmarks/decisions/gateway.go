@@ -67,10 +67,18 @@ func newGateway(ctx context.Context, r *run) *gateway {
 	current := r.cluster.catalog.Load()
 	g.sessions = make([]session, len(current.Shards))
 	for index := range g.sessions {
-		g.sessions[index].batch.SessionHeader = protocol.SessionHeader{Shard: protocol.ShardID(index), Gateway: g.endpoint.Incarnation}
+		g.sessions[index].batch.SessionHeader = protocol.SessionHeader{
+			Shard:   protocol.ShardID(index),
+			Gateway: g.endpoint.Incarnation,
+		}
 	}
 	for _, member := range current.Members {
-		go g.endpoint.Maintain(ctx, member.Address, pki.RoleGuard, func(conn *transport.Conn) { g.readReplies(member.ID, conn) })
+		go g.endpoint.Maintain(
+			ctx,
+			member.Address,
+			pki.RoleGuard,
+			func(conn *transport.Conn) { g.readReplies(member.ID, conn) },
+		)
 	}
 	return g
 }
@@ -127,7 +135,10 @@ func (g *gateway) addArrival() {
 		g.result.Counts["dropped by the generator"]++
 		return
 	}
-	next := request{tenantIndex: g.workload.tenantTable[uint32(bits)%uint32(len(g.workload.tenantTable))], sizeIndex: uint16(bits >> 54)}
+	next := request{
+		tenantIndex: g.workload.tenantTable[uint32(bits)%uint32(len(g.workload.tenantTable))],
+		sizeIndex:   uint16(bits >> 54),
+	}
 	if len(g.replayPool) > 0 && rand.Float64() < replayShare {
 		next = g.replayPool[rand.N(len(g.replayPool))]
 		next.isReplay, next.phase = true, phaseUndecided
@@ -148,7 +159,8 @@ func (g *gateway) handleUpdate(update *protocol.Update, now protocol.Time) {
 		return
 	}
 	if r.isReplay {
-		if r.phase = phaseDone; update.State != protocol.StateClosed || update.Decision != r.ticket {
+		r.phase = phaseDone
+		if update.State != protocol.StateClosed || update.Decision != r.ticket {
 			g.result.Violations["a repeated request ID did not return its first ticket"]++
 		}
 		g.result.Counts["replayed"]++

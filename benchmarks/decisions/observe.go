@@ -73,7 +73,9 @@ func (r *run) logProgressUntil(ctx context.Context, instant protocol.Time) error
 }
 
 // stagePattern matches the samples of the stages' histograms: the suffix, the stage, a bucket's bound and the value.
-var stagePattern = regexp.MustCompile(`(?m)^floorguard_step_stage_seconds_(\w+)\{group="[^"]*",stage="(\w+)"(?:,le="([^"]*)")?\} (\S+)$`)
+var stagePattern = regexp.MustCompile(
+	`(?m)^floorguard_step_stage_seconds_(\w+)\{group="[^"]*",stage="(\w+)"(?:,le="([^"]*)")?\} (\S+)$`,
+)
 
 // printStages prints the mean time of a step in each stage, and the bound of the bucket that has its p99.
 func printStages(samples map[string]float64) {

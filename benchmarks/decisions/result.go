@@ -48,10 +48,18 @@ type result struct {
 }
 
 func newResult(r *run) result {
-	return result{Seconds: r.options.duration.Seconds(), Floors: r.workload.floors, Windows: map[protocol.Window][]windowCounts{},
-		Decisions: make([]idSet, len(r.cluster.catalog.Load().Shards)), Completed: make([]protocol.Usage, len(r.tenants)),
-		Counts: map[string]uint64{}, Violations: map[string]uint64{}, CPUSeconds: map[string]float64{}, StageSamples: map[string]float64{},
-		AddedLatencyByWindow: map[protocol.Window]*measure.Histogram{}}
+	return result{
+		Seconds:              r.options.duration.Seconds(),
+		Floors:               r.workload.floors,
+		Windows:              map[protocol.Window][]windowCounts{},
+		Decisions:            make([]idSet, len(r.cluster.catalog.Load().Shards)),
+		Completed:            make([]protocol.Usage, len(r.tenants)),
+		Counts:               map[string]uint64{},
+		Violations:           map[string]uint64{},
+		CPUSeconds:           map[string]float64{},
+		StageSamples:         map[string]float64{},
+		AddedLatencyByWindow: map[protocol.Window]*measure.Histogram{},
+	}
 }
 
 // getWindowCounts returns nil for a tenant without a floor.
@@ -151,7 +159,8 @@ func (r *result) findViolations() map[string]uint64 {
 		}
 	}
 	for index, expected := range r.UsageBefore {
-		if addUsage(&expected, r.Completed[index]); expected != r.UsageAfter[index] {
+		addUsage(&expected, r.Completed[index])
+		if expected != r.UsageAfter[index] {
 			violations["a tenant's billed usage differs from its completions"]++
 		}
 	}
@@ -160,7 +169,12 @@ func (r *result) findViolations() map[string]uint64 {
 
 func (r *result) printReport() error {
 	decisionCount := float64(r.DecisionLatency.GetCount())
-	fmt.Printf("decision latency:   %v\nadded to assured:   %v\nsend lag:           %v\n", &r.DecisionLatency, &r.AddedLatency, &r.SendLag)
+	fmt.Printf(
+		"decision latency:   %v\nadded to assured:   %v\nsend lag:           %v\n",
+		&r.DecisionLatency,
+		&r.AddedLatency,
+		&r.SendLag,
+	)
 	r.printWindows()
 	printStages(r.StageSamples)
 	for _, name := range slices.Sorted(maps.Keys(r.Counts)) {

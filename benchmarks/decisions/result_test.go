@@ -10,9 +10,15 @@ import (
 
 // newPart returns a part in which one tenant, with a floor of 3, completed two requests in window 7.
 func newPart(firstID uint64, assuredCount uint32, billedCount uint64) *result {
-	part := &result{Floors: []uint32{3}, Windows: map[protocol.Window][]windowCounts{7: {{Offered: 2, Assured: assuredCount}}},
-		Decisions: make([]idSet, 1), Violations: map[string]uint64{}, Completed: []protocol.Usage{{Requests: 2}},
-		UsageBefore: []protocol.Usage{{Requests: 10}}, UsageAfter: []protocol.Usage{{Requests: billedCount}}}
+	part := &result{
+		Floors:      []uint32{3},
+		Windows:     map[protocol.Window][]windowCounts{7: {{Offered: 2, Assured: assuredCount}}},
+		Decisions:   make([]idSet, 1),
+		Violations:  map[string]uint64{},
+		Completed:   []protocol.Usage{{Requests: 2}},
+		UsageBefore: []protocol.Usage{{Requests: 10}},
+		UsageAfter:  []protocol.Usage{{Requests: billedCount}},
+	}
 	part.Decisions[0].add(firstID)
 	part.Decisions[0].add(firstID + 1)
 	return part

@@ -47,8 +47,19 @@ func runPart(ctx context.Context, o *options) (*result, error) {
 		return driveCluster(ctx, o, file, nil, temporaryDirectory)
 	}
 	// The cluster's one real gateway and worker stay idle.
-	local, err := devcluster.Start(ctx, devcluster.Options{Directory: cmp.Or(o.directory, filepath.Join(temporaryDirectory, "cluster")), Executable: o.executable,
-		Guards: o.guardCount, Shards: o.shardCount, Learners: o.learnerCount, Gateways: 1, Workers: 1, Warnings: os.Stderr})
+	local, err := devcluster.Start(
+		ctx,
+		devcluster.Options{
+			Directory:  cmp.Or(o.directory, filepath.Join(temporaryDirectory, "cluster")),
+			Executable: o.executable,
+			Guards:     o.guardCount,
+			Shards:     o.shardCount,
+			Learners:   o.learnerCount,
+			Gateways:   1,
+			Workers:    1,
+			Warnings:   os.Stderr,
+		},
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +71,13 @@ func runPart(ctx context.Context, o *options) (*result, error) {
 }
 
 // driveCluster runs the load. local is nil for a cluster that this process did not start.
-func driveCluster(ctx context.Context, o *options, file *clusterfile.File, local *devcluster.Cluster, credentialsDirectory string) (*result, error) {
+func driveCluster(
+	ctx context.Context,
+	o *options,
+	file *clusterfile.File,
+	local *devcluster.Cluster,
+	credentialsDirectory string,
+) (*result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r, err := newRun(ctx, o, file, credentialsDirectory)
@@ -137,7 +154,8 @@ func (r *run) driveGateways(ctx context.Context, gateways []*gateway) {
 
 func (r *run) startArrivals() error {
 	now := r.cluster.getTime()
-	if r.startTime = cmp.Or(protocol.Window(r.options.startAt).Start(), now.Add(500*time.Millisecond)); r.startTime < now {
+	r.startTime = cmp.Or(protocol.Window(r.options.startAt).Start(), now.Add(500*time.Millisecond))
+	if r.startTime < now {
 		return fmt.Errorf("the setup ended %s after --start-at", now.Sub(r.startTime))
 	}
 	r.measureTime = r.startTime.Add(r.options.warmUp)

@@ -45,7 +45,10 @@ func (g *gateway) reviewSession(s *session, leader protocol.Leader, now protocol
 			g.addQuery(handle, r)
 		default:
 			g.reserveItem(r)
-			s.batch.Watches = append(s.batch.Watches, protocol.Watch{Handle: handle, Ticket: r.ticket, Key: protocol.NewRequestKey(g.tenants[r.tenantIndex].ID, r.id[:])})
+			s.batch.Watches = append(
+				s.batch.Watches,
+				protocol.Watch{Handle: handle, Ticket: r.ticket, Key: protocol.NewRequestKey(g.tenants[r.tenantIndex].ID, r.id[:])},
+			)
 			if r.phase == phaseReported {
 				g.addReport(handle, r)
 			}
@@ -66,14 +69,33 @@ func (g *gateway) reserveItem(r *request) *protocol.ShardRequest {
 
 func (g *gateway) addAttempt(handle uint64, r *request, isResent bool) {
 	batch, tenant := g.reserveItem(r), g.tenants[r.tenantIndex].ID
-	batch.Attempts = append(batch.Attempts, protocol.Attempt{Handle: handle, Tenant: tenant, Model: g.model, Key: protocol.KeyID(tenant),
-		RequestID: r.id[:], BodyHash: xxh3.Hash(r.id[:]), Arrival: r.arrival, Size: g.workload.sizes[r.sizeIndex], Resent: isResent})
+	batch.Attempts = append(
+		batch.Attempts,
+		protocol.Attempt{
+			Handle:    handle,
+			Tenant:    tenant,
+			Model:     g.model,
+			Key:       protocol.KeyID(tenant),
+			RequestID: r.id[:],
+			BodyHash:  xxh3.Hash(r.id[:]),
+			Arrival:   r.arrival,
+			Size:      g.workload.sizes[r.sizeIndex],
+			Resent:    isResent,
+		},
+	)
 }
 
 func (g *gateway) addReport(handle uint64, r *request) {
 	batch, size := g.reserveItem(r), g.workload.sizes[r.sizeIndex]
-	batch.Reports = append(batch.Reports, protocol.Report{Handle: handle, Ticket: r.ticket, Assignment: r.assignment, Outcome: protocol.Outcome{
-		Billed: true, PromptTokens: size.PromptTokens, CompletionTokens: size.MaxTokens, Execution: g.workload.serviceTimes[r.sizeIndex]}})
+	batch.Reports = append(
+		batch.Reports,
+		protocol.Report{Handle: handle, Ticket: r.ticket, Assignment: r.assignment, Outcome: protocol.Outcome{
+			Billed:           true,
+			PromptTokens:     size.PromptTokens,
+			CompletionTokens: size.MaxTokens,
+			Execution:        g.workload.serviceTimes[r.sizeIndex],
+		}},
+	)
 }
 
 func (g *gateway) addQuery(handle uint64, r *request) {
@@ -84,11 +106,17 @@ func (g *gateway) addQuery(handle uint64, r *request) {
 
 func (g *gateway) enqueueBatch(s *session) {
 	batch := &s.batch
-	if batch.DecidedBelow = g.decidedBelow; s.conn != nil {
+	batch.DecidedBelow = g.decidedBelow
+	if s.conn != nil {
 		s.conn.Enqueue(protocol.FrameShardRequest, batch)
 	}
-	batch.Attempts, batch.Reports, batch.Watches, batch.Queries = batch.Attempts[:0], batch.Reports[:0], nil, nil
-	batch.Sequence, s.itemCount, s.needsFlush = batch.Sequence+1, 0, true
+	batch.Attempts = batch.Attempts[:0]
+	batch.Reports = batch.Reports[:0]
+	batch.Watches = nil
+	batch.Queries = nil
+	batch.Sequence = batch.Sequence + 1
+	s.itemCount = 0
+	s.needsFlush = true
 }
 
 func (g *gateway) flushSessions(now protocol.Time) {

@@ -36,22 +36,32 @@ func newWorkload(o *options) *workload {
 		weightSum += 1 / float64(index+1)
 	}
 	for index := range o.tenantCount {
-		share, tenant := 1/float64(index+1)/weightSum, config.Tenant{Name: fmt.Sprintf("decisions-%d", index+1)}
+		share := 1 / float64(index+1) / weightSum
+		tenant := config.Tenant{Name: fmt.Sprintf("decisions-%d", index+1)}
 		for cumulativeShare += share; len(w.tenantTable) < int(min(cumulativeShare, 1)*float64(128*o.tenantCount)); {
 			w.tenantTable = append(w.tenantTable, uint16(index))
 		}
 		if index < o.tenantCount/10 {
 			w.floors = append(w.floors, uint32(max(floorShare*share*o.rate, 1)))
-			tenant.Contracts = []config.Contract{{Model: modelName, FloorRPS: w.floors[index], DeadlineMS: uint32(max(8*o.serviceTime.Milliseconds(), 300))}}
+			tenant.Contracts = []config.Contract{
+				{Model: modelName, FloorRPS: w.floors[index], DeadlineMS: uint32(max(8*o.serviceTime.Milliseconds(), 300))},
+			}
 		}
 		w.tenants = append(w.tenants, tenant)
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for index := range w.sizes {
 		drawLognormal := func(median, sigma float64) float64 { return median * math.Exp(sigma*random.NormFloat64()) }
-		promptTokens, outputTokens := uint32(drawLognormal(64, 0.6))+1, uint32(drawLognormal(15.5, 0.5))+1
-		w.sizes[index] = protocol.RequestSize{BodyBytes: 4*promptTokens + 80, PromptTokens: promptTokens, MaxTokens: outputTokens}
-		w.serviceTimes[index] = time.Duration(drawLognormal(float64(o.serviceTime), 0.1) * (0.2*float64(promptTokens)/64 + 0.8*float64(outputTokens)/16))
+		promptTokens := uint32(drawLognormal(64, 0.6)) + 1
+		outputTokens := uint32(drawLognormal(15.5, 0.5)) + 1
+		w.sizes[index] = protocol.RequestSize{
+			BodyBytes:    4*promptTokens + 80,
+			PromptTokens: promptTokens,
+			MaxTokens:    outputTokens,
+		}
+		w.serviceTimes[index] = time.Duration(
+			drawLognormal(float64(o.serviceTime), 0.1) * (0.2*float64(promptTokens)/64 + 0.8*float64(outputTokens)/16),
+		)
 	}
 	return w
 }

@@ -60,7 +60,8 @@ func measureEtcd(ctx context.Context, o *options) (err error) {
 			}
 			stalls = append(stalls, stall.Round(time.Millisecond))
 		}
-		if slices.Sort(stalls); len(stalls) > 0 {
+		slices.Sort(stalls)
+		if len(stalls) > 0 {
 			fmt.Printf("etcd, election timeout %s, leader %s: write stall min %s, median %s, max %s in %d trials\n",
 				o.electionTimeout, fault.name, stalls[0], stalls[len(stalls)/2], stalls[len(stalls)-1], len(stalls))
 		}
@@ -75,11 +76,30 @@ func (c *etcdCluster) startMember(index int) (err error) {
 	for member := range c.members {
 		peers = append(peers, fmt.Sprintf("%d=%s", member, c.getURL(etcdMemberCount+member)))
 	}
-	name, peerURL, timeout := fmt.Sprint(index), c.getURL(etcdMemberCount+index), c.options.electionTimeout.Milliseconds()
-	c.members[index], err = startServer(filepath.Join(c.options.directory, name), "etcd", "--name", name, "--pre-vote",
-		"--listen-client-urls", c.getURL(index), "--advertise-client-urls", c.getURL(index), "--listen-peer-urls", c.getURL(2*etcdMemberCount+index),
-		"--initial-advertise-peer-urls", peerURL, "--initial-cluster", strings.Join(peers, ","),
-		"--election-timeout", fmt.Sprint(timeout), "--heartbeat-interval", fmt.Sprint(timeout/10))
+	name := fmt.Sprint(index)
+	peerURL := c.getURL(etcdMemberCount + index)
+	timeout := c.options.electionTimeout.Milliseconds()
+	c.members[index], err = startServer(
+		filepath.Join(c.options.directory, name),
+		"etcd",
+		"--name",
+		name,
+		"--pre-vote",
+		"--listen-client-urls",
+		c.getURL(index),
+		"--advertise-client-urls",
+		c.getURL(index),
+		"--listen-peer-urls",
+		c.getURL(2*etcdMemberCount+index),
+		"--initial-advertise-peer-urls",
+		peerURL,
+		"--initial-cluster",
+		strings.Join(peers, ","),
+		"--election-timeout",
+		fmt.Sprint(timeout),
+		"--heartbeat-interval",
+		fmt.Sprint(timeout/10),
+	)
 	return err
 }
 
@@ -124,7 +144,8 @@ func (c *etcdCluster) findLeader(ctx context.Context) (leader int, err error) {
 		if err := errors.Join(err, json.Unmarshal(data, &status)); err != nil {
 			return 0, err
 		}
-		if c.memberIDs[index].Store(status.Header.MemberID); status.Leader == status.Header.MemberID {
+		c.memberIDs[index].Store(status.Header.MemberID)
+		if status.Leader == status.Header.MemberID {
 			leader = index
 		}
 	}
@@ -139,7 +160,12 @@ func (c *etcdCluster) findLeader(ctx context.Context) (leader int, err error) {
 func (c *etcdCluster) runTrial(ctx context.Context, fault etcdFault) (stall time.Duration, err error) {
 	var leader int
 	time.Sleep(c.options.electionTimeout/2 + rand.N(c.options.electionTimeout/2)) // Vary the phase of the heartbeats.
-	if err := wait.Retry(ctx, startTimeout, pollInterval, func() (err error) { leader, err = c.findLeader(ctx); return err }); err != nil {
+	if err := wait.Retry(
+		ctx,
+		startTimeout,
+		pollInterval,
+		func() (err error) { leader, err = c.findLeader(ctx); return err },
+	); err != nil {
 		return 0, err
 	}
 	lastSuccess := time.Now()
@@ -157,13 +183,15 @@ func (c *etcdCluster) runTrial(ctx context.Context, fault etcdFault) (stall time
 			if c.writeKey(writeContext, (leader+1+count%2)%etcdMemberCount) == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
-				if stall, lastSuccess = max(stall, time.Since(lastSuccess)), time.Now(); stall > c.options.electionTimeout/2 {
+				stall, lastSuccess = max(stall, time.Since(lastSuccess)), time.Now()
+				if stall > c.options.electionTimeout/2 {
 					cancel()
 				}
 			}
 		})
 	}
-	if writes.Wait(); stall <= c.options.electionTimeout/2 {
+	writes.Wait()
+	if stall <= c.options.electionTimeout/2 {
 		err = fmt.Errorf("fault %s caused no stall, or no write succeeded after it: %w", fault.name, writeContext.Err())
 	}
 	return stall, errors.Join(err, revert())

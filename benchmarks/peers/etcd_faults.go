@@ -34,8 +34,17 @@ var etcdFaults = []etcdFault{
 		return func() error { c.isolatedID.Store(0); return nil }, nil
 	}},
 	{"disk-stall", func(c *etcdCluster, leader int) (func() error, error) {
-		tracer, err := startServer(filepath.Join(c.options.directory, "strace"), "strace", "-f", "-p", fmt.Sprint(c.members[leader].Process.Pid),
-			"-e", "trace=fdatasync,fsync", "-e", "inject=fdatasync,fsync:delay_enter=60s")
+		tracer, err := startServer(
+			filepath.Join(c.options.directory, "strace"),
+			"strace",
+			"-f",
+			"-p",
+			fmt.Sprint(c.members[leader].Process.Pid),
+			"-e",
+			"trace=fdatasync,fsync",
+			"-e",
+			"inject=fdatasync,fsync:delay_enter=60s",
+		)
 		return func() error { tracer.kill(); return nil }, err
 	}},
 }

@@ -55,7 +55,8 @@ func (l *closedLoop) run(ctx context.Context, o *options) (operationCount int, e
 			for sent := time.Now(); err == nil && ctx.Err() == nil && sent.Before(end); sent = time.Now() {
 				err = exchange()
 				mutex.Lock()
-				if operationCount += l.operationsPerExchange; time.Now().After(start) && time.Now().Before(end) {
+				operationCount += l.operationsPerExchange
+				if time.Now().After(start) && time.Now().Before(end) {
 					latency.Add(time.Since(sent))
 				}
 				mutex.Unlock()

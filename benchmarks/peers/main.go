@@ -33,11 +33,17 @@ func main() {
 	flag.IntVar(&o.pipelineDepth, "pipeline", 64, "redis: script calls before each WAITAOF")
 	flag.IntVar(&o.proxyCount, "proxies", 4, "nginx, floorguard: worker or gateway processes")
 	flag.IntVar(&o.trialCount, "trials", 20, "etcd: trials of each fault")
-	flag.DurationVar(&o.electionTimeout, "election-timeout", time.Second, "etcd: its election timeout; the heartbeat interval is a tenth of it")
+	flag.DurationVar(
+		&o.electionTimeout,
+		"election-timeout",
+		time.Second,
+		"etcd: its election timeout; the heartbeat interval is a tenth of it",
+	)
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := execute(ctx, &o, flag.Args())
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "peers:", err)
 		os.Exit(1)
 	}

@@ -30,7 +30,10 @@ func startServer(directory string, argv ...string) (server, error) {
 		return server{}, err
 	}
 	command := exec.Command(argv[0], argv[1:]...)
-	command.Dir, command.Stdout, command.Stderr, command.SysProcAttr = directory, output, output, &syscall.SysProcAttr{Setpgid: true}
+	command.Dir = directory
+	command.Stdout = output
+	command.Stderr = output
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	return server{command}, errors.Join(command.Start(), output.Close())
 }
 

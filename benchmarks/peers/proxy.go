@@ -49,14 +49,25 @@ http {
 // newProxyLoad sends chat completions of 300 bytes, each with a request ID, and fails on any status but 200.
 func newProxyLoad(name string, o *options, apiKeys []string) *closedLoop {
 	body := `{"model":"sim","max_tokens":16,"messages":[{"role":"user","content":"` + strings.Repeat("word ", 45) + `"}]}`
-	return &closedLoop{name: name, connectionCount: cmp.Or(o.connectionCount, defaultConnections), operationsPerExchange: 1, pidsByRole: map[string][]int{},
+	return &closedLoop{
+		name:                  name,
+		connectionCount:       cmp.Or(o.connectionCount, defaultConnections),
+		operationsPerExchange: 1,
+		pidsByRole:            map[string][]int{},
 		newClient: func(conn net.Conn) func() error {
 			reader, tenants := bufio.NewReader(conn), newTenantSource()
 			var request []byte
 			var response fasthttp.Response
 			return func() error {
-				request = fmt.Appendf(request[:0], "POST /v1/chat/completions HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n"+
-					"Idempotency-Key: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", apiKeys[tenants.Uint64()], uuid.NewString(), len(body), body)
+				request = fmt.Appendf(
+					request[:0],
+					"POST /v1/chat/completions HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n"+
+						"Idempotency-Key: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
+					apiKeys[tenants.Uint64()],
+					uuid.NewString(),
+					len(body),
+					body,
+				)
 				_, err := conn.Write(request)
 				if err == nil {
 					err = response.Read(reader)
@@ -66,7 +77,8 @@ func newProxyLoad(name string, o *options, apiKeys []string) *closedLoop {
 				}
 				return err
 			}
-		}}
+		},
+	}
 }
 
 // measureNginx proxies to a backend in this process.
@@ -96,7 +108,11 @@ func measureNginx(ctx context.Context, o *options) error {
 		return err
 	}
 	path := filepath.Join(o.directory, "nginx.conf")
-	if err := os.WriteFile(path, fmt.Appendf(nil, nginxConfig, account.Username, group.Name, o.proxyCount, listener.Addr(), ports[0]), 0o600); err != nil {
+	if err := os.WriteFile(
+		path,
+		fmt.Appendf(nil, nginxConfig, account.Username, group.Name, o.proxyCount, listener.Addr(), ports[0]),
+		0o600,
+	); err != nil {
 		return err
 	}
 	master, err := startServer(o.directory, "nginx", "-p", o.directory, "-e", "stderr", "-c", path)
@@ -111,7 +127,10 @@ func measureNginx(ctx context.Context, o *options) error {
 	load := newProxyLoad("nginx", o, apiKeys)
 	load.addresses = []string{"127.0.0.1:" + ports[0]}
 	if err := wait.Retry(ctx, startTimeout, pollInterval, func() (err error) {
-		if load.pidsByRole["nginx"], err = listChildren(master.Process.Pid); err == nil && len(load.pidsByRole["nginx"]) < o.proxyCount {
+		if load.pidsByRole["nginx"], err = listChildren(
+			master.Process.Pid,
+		); err == nil &&
+			len(load.pidsByRole["nginx"]) < o.proxyCount {
 			err = fmt.Errorf("nginx has fewer than %d workers", o.proxyCount)
 		}
 		return err
@@ -154,11 +173,25 @@ func measureFloorguard(ctx context.Context, o *options) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := devcluster.Start(ctx, devcluster.Options{Directory: filepath.Join(o.directory, "cluster"), Executable: o.executable, TenantsFile: path,
-		Gateways: o.proxyCount, Workers: workerCount, WorkersPerProcess: workerCount / 4, Slots: 3*connectionCount/workerCount + 1,
-		ServiceTimeMS: float64(backendDelay.Milliseconds()), Warnings: os.Stderr,
-		ExtraArguments: map[string][]string{"gateway": {"--gomaxprocs=1"}, "worker": {"--gomaxprocs=1", "--prefill-share=0", "--noise-sigma=0",
-			"--tail-probability=0", "--worker-spread=0", "--phase-spread=0", "--drift=0", "--contention=0"}}})
+	cluster, err := devcluster.Start(
+		ctx,
+		devcluster.Options{
+			Directory:         filepath.Join(o.directory, "cluster"),
+			Executable:        o.executable,
+			TenantsFile:       path,
+			Gateways:          o.proxyCount,
+			Workers:           workerCount,
+			WorkersPerProcess: workerCount / 4,
+			Slots:             3*connectionCount/workerCount + 1,
+			ServiceTimeMS:     float64(backendDelay.Milliseconds()),
+			Warnings:          os.Stderr,
+			ExtraArguments: map[string][]string{
+				"gateway": {"--gomaxprocs=1"},
+				"worker": {"--gomaxprocs=1", "--prefill-share=0", "--noise-sigma=0",
+					"--tail-probability=0", "--worker-spread=0", "--phase-spread=0", "--drift=0", "--contention=0"},
+			},
+		},
+	)
 	if err != nil {
 		return err
 	}
@@ -170,7 +203,8 @@ func measureFloorguard(ctx context.Context, o *options) error {
 	}
 	load := newProxyLoad("floorguard", o, apiKeys)
 	for _, node := range file.Nodes {
-		if load.pidsByRole[string(node.Role)] = append(load.pidsByRole[string(node.Role)], node.PID); node.Role == pki.RoleGateway {
+		load.pidsByRole[string(node.Role)] = append(load.pidsByRole[string(node.Role)], node.PID)
+		if node.Role == pki.RoleGateway {
 			load.addresses = append(load.addresses, node.Address)
 		}
 	}

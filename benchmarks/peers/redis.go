@@ -27,7 +27,8 @@ redis.call('XADD', KEYS[3], '*', 'id', KEYS[1], 'assured', count <= tonumber(ARG
 return count`
 
 func callRedis(port string, arguments ...string) (string, error) {
-	output, err := exec.Command("redis-cli", append([]string{"-e", "-h", "127.0.0.1", "-p", port}, arguments...)...).CombinedOutput()
+	output, err := exec.Command("redis-cli", append([]string{"-e", "-h", "127.0.0.1", "-p", port}, arguments...)...).
+		CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("redis-cli %s: %w: %s", arguments[0], err, output)
 	}
@@ -50,8 +51,23 @@ func measureRedis(ctx context.Context, o *options) error {
 	}
 	var pids []int
 	for index, port := range ports {
-		argv := []string{"redis-server", "--bind", "127.0.0.1", "--port", port, "--appendonly", "yes", "--appendfsync", "always",
-			"--save", "", "--auto-aof-rewrite-percentage", "0", "--repl-diskless-sync-delay", "0"}
+		argv := []string{
+			"redis-server",
+			"--bind",
+			"127.0.0.1",
+			"--port",
+			port,
+			"--appendonly",
+			"yes",
+			"--appendfsync",
+			"always",
+			"--save",
+			"",
+			"--auto-aof-rewrite-percentage",
+			"0",
+			"--repl-diskless-sync-delay",
+			"0",
+		}
 		if index > 0 {
 			argv = append(argv, "--replicaof", "127.0.0.1", ports[0])
 		}
@@ -75,9 +91,14 @@ func measureRedis(ctx context.Context, o *options) error {
 	if err != nil {
 		return err
 	}
-	load := closedLoop{name: "redis", addresses: []string{"127.0.0.1:" + ports[0]}, connectionCount: cmp.Or(o.connectionCount, 64),
-		operationsPerExchange: o.pipelineDepth, pidsByRole: map[string][]int{"primary": pids[:1], "replicas": pids[1:]},
-		newClient: func(conn net.Conn) func() error { return newRedisClient(conn, scriptHash, o.pipelineDepth) }}
+	load := closedLoop{
+		name:                  "redis",
+		addresses:             []string{"127.0.0.1:" + ports[0]},
+		connectionCount:       cmp.Or(o.connectionCount, 64),
+		operationsPerExchange: o.pipelineDepth,
+		pidsByRole:            map[string][]int{"primary": pids[:1], "replicas": pids[1:]},
+		newClient:             func(conn net.Conn) func() error { return newRedisClient(conn, scriptHash, o.pipelineDepth) },
+	}
 	decisionCount, err := load.run(ctx, o)
 	if err != nil {
 		return err
@@ -97,7 +118,16 @@ func newRedisClient(conn net.Conn, scriptHash string, pipelineDepth int) func() 
 		buffer = buffer[:0]
 		for range pipelineDepth {
 			tenant := strconv.FormatUint(tenants.Uint64(), 10) + ":"
-			buffer = appendCommand(buffer, "EVALSHA", scriptHash, "3", tenant+uuid.NewString(), tenant+strconv.FormatInt(time.Now().Unix(), 10), "audit", "1000")
+			buffer = appendCommand(
+				buffer,
+				"EVALSHA",
+				scriptHash,
+				"3",
+				tenant+uuid.NewString(),
+				tenant+strconv.FormatInt(time.Now().Unix(), 10),
+				"audit",
+				"1000",
+			)
 		}
 		buffer = appendCommand(buffer, "WAITAOF", "1", "1", "0")
 		if _, err := conn.Write(buffer); err != nil {

@@ -45,15 +45,50 @@ func TestDashboardInChromium(t *testing.T) {
 	browser := testenv.RequireProgram(t, "chromium")
 	testenv.RequireNodeModules(t, repositoryRoot)
 	var tenants strings.Builder
-	fmt.Fprintf(&tenants, "tenants:\n- {name: '%s', contracts: [{model: sim, floor_rps: 300, deadline_ms: 5000}]}\n", markupName)
+	fmt.Fprintf(
+		&tenants,
+		"tenants:\n- {name: '%s', contracts: [{model: sim, floor_rps: 300, deadline_ms: 5000}]}\n",
+		markupName,
+	)
 	for index := 1; index < 4000; index++ {
-		fmt.Fprintf(&tenants, "- {name: tenant-%d, contracts: [{model: sim, floor_rps: %d, deadline_ms: 5000}]}\n", index, map[bool]int{true: 200, false: 1}[index == 1])
+		fmt.Fprintf(
+			&tenants,
+			"- {name: tenant-%d, contracts: [{model: sim, floor_rps: %d, deadline_ms: 5000}]}\n",
+			index,
+			map[bool]int{true: 200, false: 1}[index == 1],
+		)
 	}
-	c := startDev(t, t.TempDir(), "--shards", "2", "--gateways", "1", "--workers", "2", "--capacity-rps", "3000", "--learner-fault", "mislabel=0.3", "--tenants", writeFile(t, tenants.String()))
+	c := startDev(
+		t,
+		t.TempDir(),
+		"--shards",
+		"2",
+		"--gateways",
+		"1",
+		"--workers",
+		"2",
+		"--capacity-rps",
+		"3000",
+		"--learner-fault",
+		"mislabel=0.3",
+		"--tenants",
+		writeFile(t, tenants.String()),
+	)
 	// The first two tenants are on different shards.
 	c.startLoad(c.file.APIKeys[markupName])
 	c.startLoad(c.file.APIKeys["tenant-1"])
-	runNodeTest(t, "dashboard.test.js", "CHROMIUM="+browser, "LINK="+c.getDashboardLink(), "MARKUP_NAME="+markupName,
+	runNodeTest(
+		t,
+		"dashboard.test.js",
+		"CHROMIUM="+browser,
+		"LINK="+c.getDashboardLink(),
+		"MARKUP_NAME="+markupName,
 		"READ_ONLY_TOKEN="+c.createKey("token", "create", "--read-only").Secret,
-		fmt.Sprint("WORKER_PID=", c.file.FindNode("worker-1").PID), fmt.Sprint("GUARD_1_PID=", c.file.FindNode("guard-1").PID), fmt.Sprint("GUARD_2_PID=", c.file.FindNode("guard-2").PID))
+		fmt.Sprint(
+			"WORKER_PID=",
+			c.file.FindNode("worker-1").PID,
+		),
+		fmt.Sprint("GUARD_1_PID=", c.file.FindNode("guard-1").PID),
+		fmt.Sprint("GUARD_2_PID=", c.file.FindNode("guard-2").PID),
+	)
 }

@@ -21,7 +21,8 @@ func TestDevServesRestartsAndResumes(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "a cluster")
 	first := startDev(t, directory, "--gateways", "1", "--workers", "3", "--workers-per-process", "2")
 
-	response, err := exec.Command("sh", "-c", regexp.MustCompile(`(?m)^curl .*`).FindString(first.dev.readOutput())).Output()
+	response, err := exec.Command("sh", "-c", regexp.MustCompile(`(?m)^curl .*`).FindString(first.dev.readOutput())).
+		Output()
 	require.NoError(t, err)
 	require.Regexp(t, `(?s)200 OK.*Floorguard-Ticket: .*Floorguard-Class: assured.*"chat.completion"`, string(response))
 	info, err := os.Stat(filepath.Join(directory, clusterfile.FileName))
@@ -31,7 +32,11 @@ func TestDevServesRestartsAndResumes(t *testing.T) {
 	for _, worker := range first.waitForStatus(isHealthy).Workers {
 		workers = append(workers, worker.Name)
 	}
-	require.ElementsMatch(t, slices.Concat(first.file.FindNode("worker-1").Workers, first.file.FindNode("worker-2").Workers), workers)
+	require.ElementsMatch(
+		t,
+		slices.Concat(first.file.FindNode("worker-1").Workers, first.file.FindNode("worker-2").Workers),
+		workers,
+	)
 	_, err = runCommand(t, "dev", "--dir", directory)
 	require.ErrorContains(t, err, "locked by running process")
 

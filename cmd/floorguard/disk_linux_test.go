@@ -24,8 +24,15 @@ const mountNamespaceVariable = "TEST_HAS_MOUNT_NAMESPACE"
 func TestDiskFillsUnderLoad(t *testing.T) {
 	if os.Getenv(mountNamespaceVariable) == "" {
 		unshare := []string{testenv.RequireProgram(t, "unshare"), "--user", "--map-root-user", "--mount"}
-		testenv.SkipOnError(t, exec.Command(unshare[0], append(unshare[1:], "mount", "-t", "tmpfs", "none", t.TempDir())...).Run(), "allow user namespaces")
-		command := exec.CommandContext(t.Context(), unshare[0], append(unshare[1:], os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=5m")...)
+		testenv.SkipOnError(
+			t,
+			exec.Command(unshare[0], append(unshare[1:], "mount", "-t", "tmpfs", "none", t.TempDir())...).Run(),
+			"allow user namespaces",
+		)
+		command := exec.CommandContext(
+			t.Context(),
+			unshare[0],
+			append(unshare[1:], os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=5m")...)
 		command.Env = append(os.Environ(), mountNamespaceVariable+"=1")
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, "%s", output)
@@ -39,7 +46,15 @@ func TestDiskFillsUnderLoad(t *testing.T) {
 		t.Cleanup(func() { require.NoError(t, syscall.Unmount(disk, 0)) })
 		disks[guard.Name] = disk
 		c.stopNode(guard)
-		c.startNode(guard, "--data-dir", filepath.Join(disk, "data"), "--segment-bytes", "65536", "--min-disk-free-bytes", "8000000")
+		c.startNode(
+			guard,
+			"--data-dir",
+			filepath.Join(disk, "data"),
+			"--segment-bytes",
+			"65536",
+			"--min-disk-free-bytes",
+			"8000000",
+		)
 		c.waitForStatus(isHealthy)
 	}
 	c.waitForCompletionStatus(c.file.APIKeys["hobby"], http.StatusOK)
@@ -64,7 +79,9 @@ func TestDiskFillsUnderLoad(t *testing.T) {
 		replicas := status.Shards[0].Replicas
 		return replicas[slices.IndexFunc(replicas, func(replica admin.ReplicaStatus) bool { return replica.Name == full })].Lag
 	}
-	status := c.waitForStatus(func(status admin.Status) bool { return status.Shards[0].Leader != full && getLag(status) > 100 })
+	status := c.waitForStatus(
+		func(status admin.Status) bool { return status.Shards[0].Leader != full && getLag(status) > 100 },
+	)
 	require.Contains(t, strings.Join(status.Problems, "\n"), full+" has less disk space")
 	c.waitForCompletionStatus(c.file.APIKeys["hobby"], http.StatusOK)
 

@@ -107,8 +107,17 @@ type testCluster struct {
 }
 
 func startDev(t *testing.T, directory string, arguments ...string) *testCluster {
-	cluster := &testCluster{T: t, directory: directory, dev: startProcess(t, append([]string{"dev", "--dir", directory}, arguments...)...)}
-	require.Eventually(t, func() bool { return strings.Contains(cluster.dev.readOutput(), "Press Ctrl-C") }, waitTimeout, pollInterval)
+	cluster := &testCluster{
+		T:         t,
+		directory: directory,
+		dev:       startProcess(t, append([]string{"dev", "--dir", directory}, arguments...)...),
+	}
+	require.Eventually(
+		t,
+		func() bool { return strings.Contains(cluster.dev.readOutput(), "Press Ctrl-C") },
+		waitTimeout,
+		pollInterval,
+	)
 	var err error
 	cluster.file, err = clusterfile.Read(directory)
 	require.NoError(t, err)
@@ -166,7 +175,14 @@ func isRunning(pid int) bool { return syscall.Kill(pid, 0) == nil }
 func (c *testCluster) waitForCompletionStatus(apiKey string, expected int) {
 	c.Helper()
 	require.EventuallyWithT(c, func(collect *assert.CollectT) {
-		status, body := sendRequest(collect, http.DefaultClient, http.MethodPost, c.file.ListNodes(pki.RoleGateway)[0].URL+"/v1/completions", apiKey, `{"model": "sim", "prompt": "Hello"}`)
+		status, body := sendRequest(
+			collect,
+			http.DefaultClient,
+			http.MethodPost,
+			c.file.ListNodes(pki.RoleGateway)[0].URL+"/v1/completions",
+			apiKey,
+			`{"model": "sim", "prompt": "Hello"}`,
+		)
 		require.Equal(collect, expected, status, body)
 	}, waitTimeout, pollInterval)
 }

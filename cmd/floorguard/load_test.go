@@ -85,7 +85,12 @@ func (l *backgroundLoad) sendCompletion(ctx context.Context, index int) error {
 	if len(urls) == 0 {
 		return fmt.Errorf("no gateway is ready for request %d", index)
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, urls[index%len(urls)]+"/v1/completions", strings.NewReader(fmt.Sprintf(`{"model": "sim", "prompt": "Hello", "stream": %t}`, isStream)))
+	request, err := http.NewRequestWithContext(
+		ctx,
+		http.MethodPost,
+		urls[index%len(urls)]+"/v1/completions",
+		strings.NewReader(fmt.Sprintf(`{"model": "sim", "prompt": "Hello", "stream": %t}`, isStream)),
+	)
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,10 @@ import (
 // the client never retries, and each one must be billed once.
 func TestMaintenanceUnderLoad(t *testing.T) {
 	c := startDev(t, t.TempDir(), "--workers", "3")
-	extraArguments := map[pki.Role][]string{pki.RoleGateway: {"--drain-delay", "1s"}, pki.RoleGuard: {"--segment-bytes", "65536"}}
+	extraArguments := map[pki.Role][]string{
+		pki.RoleGateway: {"--drain-delay", "1s"},
+		pki.RoleGuard:   {"--segment-bytes", "65536"},
+	}
 	for _, node := range c.file.ListNodes(pki.RoleGateway) {
 		c.stopNode(node)
 		c.startNode(node, extraArguments[node.Role]...)
@@ -111,8 +114,20 @@ func (c *testCluster) stopNode(node clusterfile.Node) {
 func (c *testCluster) startFourthGuard(peer string) (member, adminURL string) {
 	addresses := testsupport.FindFreeAddresses(c.T, 2)
 	c.requireSuccess("cert", "issue", "--role", "guard", "--name", "guard-4")
-	startProcess(c.T, "guard", "--credentials", filepath.Join(c.directory, "guard-4", "credentials"), "--data-dir", c.TempDir(),
-		"--listen", addresses[0], "--admin-listen", addresses[1], "--peers", c.file.FindNode(peer).Address)
+	startProcess(
+		c.T,
+		"guard",
+		"--credentials",
+		filepath.Join(c.directory, "guard-4", "credentials"),
+		"--data-dir",
+		c.TempDir(),
+		"--listen",
+		addresses[0],
+		"--admin-listen",
+		addresses[1],
+		"--peers",
+		c.file.FindNode(peer).Address,
+	)
 	return fmt.Sprintf("guard-4=%s,admin=%s", addresses[0], addresses[1]), "https://" + addresses[1]
 }
 
@@ -132,15 +147,33 @@ func (c *testCluster) requireBilledCount(expected int64, arguments ...string) {
 			BilledRequests int64 `json:"billed_requests"`
 		}
 	}
-	require.NoError(c, json.Unmarshal([]byte(c.requireSuccess(append([]string{"usage", "--json", "--tenant", "acme"}, arguments...)...)), &usage))
+	require.NoError(
+		c,
+		json.Unmarshal(
+			[]byte(c.requireSuccess(append([]string{"usage", "--json", "--tenant", "acme"}, arguments...)...)),
+			&usage,
+		),
+	)
 	require.Equal(c, expected, usage.Tenants[0].BilledRequests)
 }
 
 func TestCertificatesReloadWithoutARestart(t *testing.T) {
-	c, address := startDev(t, t.TempDir(), "--guards", "1", "--gateways", "1", "--workers", "1"), testsupport.FindFreeAddresses(t, 1)[0]
+	c := startDev(t, t.TempDir(), "--guards", "1", "--gateways", "1", "--workers", "1")
+	address := testsupport.FindFreeAddresses(t, 1)[0]
 	tenantDirectory := filepath.Join(t.TempDir(), "tenant-api")
 	issueTenantCertificate := func(host string) {
-		c.requireSuccess("cert", "issue", "--role", "gateway", "--name", "public", "--hosts", host, "--output-dir", tenantDirectory)
+		c.requireSuccess(
+			"cert",
+			"issue",
+			"--role",
+			"gateway",
+			"--name",
+			"public",
+			"--hosts",
+			host,
+			"--output-dir",
+			tenantDirectory,
+		)
 	}
 	waitForHostName := func(address string, role pki.Role, expected string) {
 		t.Helper()
@@ -155,8 +188,22 @@ func TestCertificatesReloadWithoutARestart(t *testing.T) {
 	}
 	issueTenantCertificate("old.example")
 	guard, keyFile := c.file.FindNode("guard-1"), filepath.Join(tenantDirectory, "key.pem")
-	gateway := startProcess(t, "gateway", "--name", "public", "--credentials", filepath.Join(c.directory, "gateway-1", "credentials"), "--guards", guard.Address,
-		"--listen", address, "--tls-cert", filepath.Join(tenantDirectory, "cert.pem"), "--tls-key", keyFile)
+	gateway := startProcess(
+		t,
+		"gateway",
+		"--name",
+		"public",
+		"--credentials",
+		filepath.Join(c.directory, "gateway-1", "credentials"),
+		"--guards",
+		guard.Address,
+		"--listen",
+		address,
+		"--tls-cert",
+		filepath.Join(tenantDirectory, "cert.pem"),
+		"--tls-key",
+		keyFile,
+	)
 	waitForHostName(address, pki.RoleGateway, "old.example")
 
 	// A half-finished renewal keeps the previous certificate in use.

@@ -28,28 +28,52 @@ func TestGuardReplacementAndShardAddition(t *testing.T) {
 	leader := c.waitForStatus(isHealthy).Control.Leader
 	addresses := testsupport.FindFreeAddresses(t, 2)
 	newGuard := fmt.Sprintf("guard-4=%s,admin=%s", addresses[0], addresses[1])
-	c.requireFailure(`conflicts with guard "guard-1"`, "member", "add", "guard-4="+c.file.FindNode("guard-1").Address+",admin="+addresses[1])
+	c.requireFailure(
+		`conflicts with guard "guard-1"`,
+		"member",
+		"add",
+		"guard-4="+c.file.FindNode("guard-1").Address+",admin="+addresses[1],
+	)
 	c.requireFailure(`unknown group "shard-1"`, "member", "add", newGuard, "--groups", "shard-1")
 
 	// A guard that is not running gets no vote, and the command continues when it is repeated.
 	c.requireFailure("--timeout 1s exceeded", "member", "add", newGuard, "--timeout", "1s")
 	require.Regexp(t, `guard-4 .* down +-\n`, c.requireSuccess("member", "list"))
 	c.requireSuccess("cert", "issue", "--role", "guard", "--name", "guard-4")
-	startProcess(t, "guard", "--credentials", filepath.Join(c.directory, "guard-4", "credentials"), "--data-dir", t.TempDir(),
-		"--listen", addresses[0], "--admin-listen", addresses[1], "--peers", c.file.FindNode(leader).Address)
+	startProcess(
+		t,
+		"guard",
+		"--credentials",
+		filepath.Join(c.directory, "guard-4", "credentials"),
+		"--data-dir",
+		t.TempDir(),
+		"--listen",
+		addresses[0],
+		"--admin-listen",
+		addresses[1],
+		"--peers",
+		c.file.FindNode(leader).Address,
+	)
 	require.Contains(t, c.requireSuccess("member", "add", newGuard, "--timeout", "1m"), "votes in [control shard-0]")
 
 	c.waitForStatus(isHealthy)
 	c.requireSuccess("member", "remove", leader)
 	c.requireSuccess("member", "remove", leader)
-	remaining := slices.DeleteFunc([]string{"guard-1", "guard-2", "guard-3", "guard-4"}, func(name string) bool { return name == leader })
+	remaining := slices.DeleteFunc(
+		[]string{"guard-1", "guard-2", "guard-3", "guard-4"},
+		func(name string) bool { return name == leader },
+	)
 	status := c.waitForStatus(isHealthy)
 	require.Equal(t, remaining, listReplicaNames(status.Control))
 	require.Equal(t, remaining, listReplicaNames(status.Shards[0].GroupStatus))
 	c.killNode(leader)
 
 	c.requireSuccess("shard", "add")
-	c.requireSuccess("apply", "-f", writeFile(t, "tenants: [{name: late, contracts: [{model: sim, floor_rps: 10, deadline_ms: 300}]}]"))
+	c.requireSuccess(
+		"apply",
+		"-f",
+		writeFile(t, "tenants: [{name: late, contracts: [{model: sim, floor_rps: 10, deadline_ms: 300}]}]"),
+	)
 	c.waitForStatus(func(status admin.Status) bool {
 		return isHealthy(status) && len(status.Contracts) == 2 && status.Contracts[1].Shard == 1
 	})
@@ -92,10 +116,15 @@ func TestGuardIsReplacedUnderLoadWhileLeadersDie(t *testing.T) {
 }
 
 func TestInitCreatesAClusterThatStartsFromCopiedDirectories(t *testing.T) {
-	c, addresses := &testCluster{T: t, directory: filepath.Join(t.TempDir(), "cluster")}, testsupport.FindFreeAddresses(t, 7)
+	c := &testCluster{T: t, directory: filepath.Join(t.TempDir(), "cluster")}
+	addresses := testsupport.FindFreeAddresses(t, 7)
 	arguments := []string{"init", "--dir", c.directory, "--shards", "2"}
 	for index := range 3 {
-		arguments = append(arguments, "--guard", fmt.Sprintf("g%d=%s,admin=%s,zone=z%[1]d", index, addresses[2*index], addresses[2*index+1]))
+		arguments = append(
+			arguments,
+			"--guard",
+			fmt.Sprintf("g%d=%s,admin=%s,zone=z%[1]d", index, addresses[2*index], addresses[2*index+1]),
+		)
 	}
 	_, err := runCommand(t, append(arguments, "--guard", "g0="+addresses[6])...)
 	require.ErrorContains(t, err, "conflicts with guard")
@@ -109,10 +138,30 @@ func TestInitCreatesAClusterThatStartsFromCopiedDirectories(t *testing.T) {
 	for index := range 3 {
 		machine := t.TempDir()
 		require.NoError(t, os.CopyFS(machine, os.DirFS(filepath.Join(c.directory, fmt.Sprint("g", index)))))
-		startProcess(t, "guard", "--config", writeFile(t, fmt.Sprintf("credentials: %s/credentials\ndata-dir: %[1]s/data\nlisten: %s\nadmin-listen: %s\n",
-			machine, addresses[2*index], addresses[2*index+1])))
+		startProcess(
+			t,
+			"guard",
+			"--config",
+			writeFile(t, fmt.Sprintf("credentials: %s/credentials\ndata-dir: %[1]s/data\nlisten: %s\nadmin-listen: %s\n",
+				machine, addresses[2*index], addresses[2*index+1])),
+		)
 	}
-	worker := []string{"worker", "--name", "w1", "--listen", addresses[6], "--guards", addresses[0], "--model", "sim", "--slots", "1", "--capacity-rps", "5", "--credentials"}
+	worker := []string{
+		"worker",
+		"--name",
+		"w1",
+		"--listen",
+		addresses[6],
+		"--guards",
+		addresses[0],
+		"--model",
+		"sim",
+		"--slots",
+		"1",
+		"--capacity-rps",
+		"5",
+		"--credentials",
+	}
 	_, err = runCommand(t, append(worker, filepath.Join(c.directory, "learner", "credentials"))...)
 	require.ErrorContains(t, err, `has role "learner", expected "worker"`)
 	startProcess(t, append(worker, filepath.Join(c.directory, "worker", "credentials"))...)

@@ -19,8 +19,9 @@ func TestStatusShowsKilledAndPausedGatewaysAndAKilledLearner(t *testing.T) {
 			for _, node := range slices.Concat(status.Gateways, status.Learners) {
 				states[node.Name] = node.State
 			}
-			return len(states) == len(expected) && slices.Equal(expected, []string{states["gateway-1"], states["gateway-2"], states["gateway-3"],
-				states[c.file.FindNode("learner-1").Address], states[c.file.FindNode("learner-2").Address]})
+			return len(states) == len(expected) &&
+				slices.Equal(expected, []string{states["gateway-1"], states["gateway-2"], states["gateway-3"],
+					states[c.file.FindNode("learner-1").Address], states[c.file.FindNode("learner-2").Address]})
 		})
 	}
 	waitForStates("live", "live", "live", "live", "live")
@@ -31,7 +32,11 @@ func TestStatusShowsKilledAndPausedGatewaysAndAKilledLearner(t *testing.T) {
 	c.killNode("gateway-1")
 	c.killNode("learner-1")
 	waitForStates("down", "down", "live", "down", "live")
-	require.Regexp(t, `gateway-1 +down: disconnected.*\ngateway-2 +down: connected, but no ping`, c.requireSuccess("status"))
+	require.Regexp(
+		t,
+		`gateway-1 +down: disconnected.*\ngateway-2 +down: connected, but no ping`,
+		c.requireSuccess("status"),
+	)
 	c.waitForStatus(isHealthy)
 
 	require.NoError(t, syscall.Kill(pausedPID, syscall.SIGCONT))

@@ -28,16 +28,32 @@ func TestOperatorCommands(t *testing.T) {
 }
 
 func writeTenants(t *testing.T, floorRPS int) string {
-	return writeFile(t, fmt.Sprintf("tenants:\n- name: acme\n  contracts: [{model: sim, floor_rps: %d, deadline_ms: 300, burst: 43}]\n- name: société\n", floorRPS))
+	return writeFile(
+		t,
+		fmt.Sprintf(
+			"tenants:\n- name: acme\n  contracts: [{model: sim, floor_rps: %d, deadline_ms: 300, burst: 43}]\n- name: société\n",
+			floorRPS,
+		),
+	)
 }
 
 func checkApply(c *testCluster) {
 	const difference = "~ contract acme/sim: floor_rps 200 -> 350\n+ tenant société: weight 1, require_idempotency_key false\n"
-	c.requireFailure(`the models with live workers are ["sim"]`, "apply", "-f", writeFile(c.T, "tenants: [{name: a, contracts: [{model: SIM, floor_rps: 1, deadline_ms: 300}]}]"))
+	c.requireFailure(
+		`the models with live workers are ["sim"]`,
+		"apply",
+		"-f",
+		writeFile(c.T, "tenants: [{name: a, contracts: [{model: SIM, floor_rps: 1, deadline_ms: 300}]}]"),
+	)
 	c.requireFailure("above its live capacity of 400", "apply", "-f", writeTenants(c.T, 401))
 	path := writeTenants(c.T, 350)
 	require.Contains(c, c.requireSuccess("apply", "-f", path, "--dry-run"), difference+"Dry run")
-	require.Equal(c, []string{"acme", "hobby"}, c.waitForStatus(isHealthy).Tenants, "a refusal or dry run changed the tenants")
+	require.Equal(
+		c,
+		[]string{"acme", "hobby"},
+		c.waitForStatus(isHealthy).Tenants,
+		"a refusal or dry run changed the tenants",
+	)
 
 	require.Contains(c, c.requireSuccess("apply", "-f", path), difference+"Applied. The contracts take effect in window")
 	c.waitForStatus(func(status admin.Status) bool { return status.Contracts[0].ReservedRPS == 350 })
@@ -61,7 +77,11 @@ func checkKeys(c *testCluster) {
 	c.requireFailure("none of the tokens has ID", "token", "revoke", fmt.Sprint(key.ID))
 	c.requireSuccess("key", "revoke", fmt.Sprint(key.ID))
 	c.waitForCompletionStatus(key.Secret, http.StatusUnauthorized)
-	require.Regexp(c, `^ID .*\n\d+ +société +test +\S+ +revoked\n$`, c.requireSuccess("key", "list", "--tenant", "société"))
+	require.Regexp(
+		c,
+		`^ID .*\n\d+ +société +test +\S+ +revoked\n$`,
+		c.requireSuccess("key", "list", "--tenant", "société"),
+	)
 	require.NotContains(c, c.requireSuccess("key", "list", "--json"), key.Secret)
 }
 
@@ -85,7 +105,14 @@ func checkTokens(c *testCluster) {
 			require.Equal(c, http.StatusUnauthorized, status, "%s certificate on %s", role, path)
 		}
 		for _, guard := range c.file.ListNodes(pki.RoleGuard) {
-			status, body := sendRequest(c, client, http.MethodPost, guard.AdminURL+"/v1/apply", c.file.AdminToken, `{"tenants": [], "prune": tru`)
+			status, body := sendRequest(
+				c,
+				client,
+				http.MethodPost,
+				guard.AdminURL+"/v1/apply",
+				c.file.AdminToken,
+				`{"tenants": [], "prune": tru`,
+			)
 			require.Contains(c, []int{http.StatusBadRequest, http.StatusServiceUnavailable}, status, body)
 		}
 	}
@@ -112,7 +139,9 @@ func checkFailover(c *testCluster) {
 	c.requireSuccess("key", "create", "acme", "--label", "during-failover")
 	require.Equal(c, 1, strings.Count(c.requireSuccess("key", "list"), "during-failover"))
 
-	successor := c.waitForStatus(func(status admin.Status) bool { return !status.Stale && status.Control.Leader != leader }).Control.Leader
+	successor := c.waitForStatus(
+		func(status admin.Status) bool { return !status.Stale && status.Control.Leader != leader },
+	).Control.Leader
 	c.killNode(leader)
 	c.killNode(successor)
 	stale := c.waitForStatus(func(status admin.Status) bool { return status.Stale && status.Control.Leader == "" })

@@ -20,7 +20,11 @@ import (
 	"github.com/floorguard/floorguard/internal/testing/testsupport"
 )
 
-var recordedRelease = flag.String("record-release", "", "path of a release's binary, named after the release; adds its data to "+releaseDirectory)
+var recordedRelease = flag.String(
+	"record-release",
+	"",
+	"path of a release's binary, named after the release; adds its data to "+releaseDirectory,
+)
 
 const (
 	releaseDirectory    = "testdata/releases"
@@ -105,11 +109,16 @@ func TestRecordRelease(t *testing.T) {
 		t.Skip("-record-release is not set")
 	}
 	data := t.TempDir()
-	c := newReleaseCluster(t, data, func(arguments ...string) *exec.Cmd { return exec.Command(*recordedRelease, arguments...) })
+	c := newReleaseCluster(
+		t,
+		data,
+		func(arguments ...string) *exec.Cmd { return exec.Command(*recordedRelease, arguments...) },
+	)
 	require.NoError(t, os.Rename(filepath.Join(c.directory, "guard-1", "data"), filepath.Join(data, "guard")))
 	c.start()
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		output, err := c.newCommand("apply", "-f", writeFile(t, releaseTenants), "--cluster", c.getFilePath()).CombinedOutput()
+		output, err := c.newCommand("apply", "-f", writeFile(t, releaseTenants), "--cluster", c.getFilePath()).
+			CombinedOutput()
 		require.NoError(collect, err, "%s", output)
 	}, waitTimeout, pollInterval)
 	record := releaseRecord{AdminToken: c.file.AdminToken}
@@ -155,7 +164,15 @@ type releaseCluster struct {
 
 func newReleaseCluster(t *testing.T, dataDirectory string, newCommand func(...string) *exec.Cmd) *releaseCluster {
 	c := &releaseCluster{T: t, newCommand: newCommand, directory: t.TempDir(), dataDirectory: dataDirectory}
-	output, err := newCommand("init", "--dir", c.directory, "--shards", "2", "--guard", "guard-1="+releaseGuardAddress).CombinedOutput()
+	output, err := newCommand(
+		"init",
+		"--dir",
+		c.directory,
+		"--shards",
+		"2",
+		"--guard",
+		"guard-1="+releaseGuardAddress,
+	).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	c.file, err = clusterfile.Read(c.directory)
 	require.NoError(t, err)
@@ -169,7 +186,9 @@ func (c *releaseCluster) getFilePath() string {
 func (c *releaseCluster) start() {
 	addresses := testsupport.FindFreeAddresses(c.T, 3)
 	guard, worker := releaseGuardAddress, releaseWorkerAddress
-	admin, learner, gateway := addresses[0], addresses[1], addresses[2]
+	admin := addresses[0]
+	learner := addresses[1]
+	gateway := addresses[2]
 	c.gatewayURL, c.file.FindNode("guard-1").AdminURL = "http://"+gateway, "https://"+admin
 	require.NoError(c, c.file.Write(c.getFilePath()))
 	startNode := func(role, name string, arguments ...string) {
@@ -177,7 +196,22 @@ func (c *releaseCluster) start() {
 		c.processes = append(c.processes, startCommand(c.T, c.newCommand(arguments...)))
 	}
 	startNode("gateway", "gateway", "--listen", gateway, "--guards", guard)
-	startNode("worker", "worker", "--listen", worker, "--guards", guard, "--model", "sim", "--slots", "8", "--capacity-rps", "200", "--service-time-ms", "5")
+	startNode(
+		"worker",
+		"worker",
+		"--listen",
+		worker,
+		"--guards",
+		guard,
+		"--model",
+		"sim",
+		"--slots",
+		"8",
+		"--capacity-rps",
+		"200",
+		"--service-time-ms",
+		"5",
+	)
 	startNode("learner", "learner", "--listen", learner, "--data-dir", filepath.Join(c.dataDirectory, "learner"))
 	startNode("guard", "guard-1", "--listen", guard, "--admin-listen", admin, "--learners", learner,
 		"--data-dir", filepath.Join(c.dataDirectory, "guard"), "--segment-bytes", "65536", "--request-ids-in-memory", "64")
@@ -205,7 +239,11 @@ func (c *releaseCluster) waitForGateway(apiKey string) {
 
 // sendCompletion sends request number index, and returns its response with the body consumed.
 func (c *releaseCluster) sendCompletion(apiKeys []string, index int) *http.Response {
-	request, err := http.NewRequest(http.MethodPost, c.gatewayURL+"/v1/completions", strings.NewReader(`{"model": "sim", "prompt": "Hello"}`))
+	request, err := http.NewRequest(
+		http.MethodPost,
+		c.gatewayURL+"/v1/completions",
+		strings.NewReader(`{"model": "sim", "prompt": "Hello"}`),
+	)
 	require.NoError(c, err)
 	request.Header.Set("Authorization", "Bearer "+apiKeys[index%len(apiKeys)])
 	request.Header.Set("Idempotency-Key", fmt.Sprint("request-", index))

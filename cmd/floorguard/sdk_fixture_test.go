@@ -57,13 +57,20 @@ func (b *scriptedBackend) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	const usage = `"usage":{"prompt_tokens":3,"completion_tokens":5,"total_tokens":8}`
 	if !body.Stream {
 		writer.Header().Set("Content-Type", "application/json")
-		fmt.Fprintf(writer, `{"id":"a","object":"chat.completion","choices":[{"index":0,"message":{"role":"assistant","content":"xxxxx"},"finish_reason":"stop"}],%s}`, usage)
+		fmt.Fprintf(
+			writer,
+			`{"id":"a","object":"chat.completion","choices":[{"index":0,"message":{"role":"assistant","content":"xxxxx"},"finish_reason":"stop"}],%s}`,
+			usage,
+		)
 		return
 	}
 	writer.Header().Set("Content-Type", "text/event-stream")
 	tokenCount := 5
 	_, err := fmt.Sscanf(body.User, "cut-%d", &tokenCount)
-	fmt.Fprint(writer, strings.Repeat(`data: {"id":"a","choices":[{"index":0,"delta":{"content":"x"}}]}`+"\n\n", tokenCount))
+	fmt.Fprint(
+		writer,
+		strings.Repeat(`data: {"id":"a","choices":[{"index":0,"delta":{"content":"x"}}]}`+"\n\n", tokenCount),
+	)
 	if isCut := err == nil; !isCut {
 		fmt.Fprintf(writer, "data: {\"id\":\"a\",\"choices\":[],%s}\n\ndata: [DONE]\n\n", usage)
 	}
@@ -77,18 +84,52 @@ type sdkFixture struct {
 
 func startSDKFixture(t *testing.T) *sdkFixture {
 	// With a hung learner, a refusal means a full queue, and does not depend on an answer within the learner's budget.
-	fixture := &sdkFixture{startDev(t, t.TempDir(), "--workers", "1", "--service-time-ms", "10", "--learner-fault", "hang"),
-		&scriptedBackend{executions: map[string]int{}, released: make(chan struct{})}}
+	fixture := &sdkFixture{
+		startDev(t, t.TempDir(), "--workers", "1", "--service-time-ms", "10", "--learner-fault", "hang"),
+		&scriptedBackend{executions: map[string]int{}, released: make(chan struct{})},
+	}
 	server := httptest.NewServer(fixture.backend)
 	t.Cleanup(server.Close)
-	startProcess(t, "worker", "--name", "scripted", "--model", "scripted", "--slots", "1", "--capacity-rps", "10", "--backend", server.URL, "--stall-timeout", "1m",
-		"--shutdown-timeout", "1s", "--credentials", filepath.Join(fixture.directory, "worker-1", "credentials"), "--guards", fixture.file.FindNode("guard-1").Address, "--listen", "127.0.0.1:0")
+	startProcess(
+		t,
+		"worker",
+		"--name",
+		"scripted",
+		"--model",
+		"scripted",
+		"--slots",
+		"1",
+		"--capacity-rps",
+		"10",
+		"--backend",
+		server.URL,
+		"--stall-timeout",
+		"1m",
+		"--shutdown-timeout",
+		"1s",
+		"--credentials",
+		filepath.Join(fixture.directory, "worker-1", "credentials"),
+		"--guards",
+		fixture.file.FindNode("guard-1").Address,
+		"--listen",
+		"127.0.0.1:0",
+	)
 	fixture.waitForStatus(func(status admin.Status) bool {
-		return slices.ContainsFunc(status.Models, func(model admin.ModelStatus) bool { return model.Name == "scripted" && model.LiveWorkers == 1 })
+		return slices.ContainsFunc(
+			status.Models,
+			func(model admin.ModelStatus) bool { return model.Name == "scripted" && model.LiveWorkers == 1 },
+		)
 	})
 	for _, gateway := range fixture.file.ListNodes(pki.RoleGateway) {
 		require.EventuallyWithT(t, func(collect *assert.CollectT) {
-			status, body := sendRequest(collect, http.DefaultClient, http.MethodPost, gateway.URL+"/v1/completions", fixture.file.APIKeys["hobby"], `{"model": "scripted", "prompt": "a"}`)
+			status, body := sendRequest(
+				collect,
+				http.DefaultClient,
+				http.MethodPost,
+				gateway.URL+"/v1/completions",
+				fixture.file.APIKeys["hobby"],
+				`{"model": "scripted", "prompt": "a"}`,
+			)
 			require.Equal(collect, http.StatusOK, status, body)
 		}, waitTimeout, pollInterval)
 	}
@@ -98,7 +139,11 @@ func startSDKFixture(t *testing.T) *sdkFixture {
 // saturateScriptedModel fills the slot and hobby's queue with held requests, until a guard refuses one.
 func (f *sdkFixture) saturateScriptedModel() error {
 	for range 200 {
-		request, err := http.NewRequest(http.MethodPost, f.file.FindNode("gateway-1").URL+"/v1/completions", strings.NewReader(`{"model": "scripted", "prompt": "a", "user": "hold"}`))
+		request, err := http.NewRequest(
+			http.MethodPost,
+			f.file.FindNode("gateway-1").URL+"/v1/completions",
+			strings.NewReader(`{"model": "scripted", "prompt": "a", "user": "hold"}`),
+		)
 		if err != nil {
 			return err
 		}
@@ -119,7 +164,9 @@ func (f *sdkFixture) saturateScriptedModel() error {
 func (f *sdkFixture) startControlServer(t *testing.T, target string) string {
 	targetURL, err := url.Parse(target)
 	require.NoError(t, err)
-	proxy, seenKeys, mux := httputil.NewSingleHostReverseProxy(targetURL), new(sync.Map), http.NewServeMux()
+	proxy := httputil.NewSingleHostReverseProxy(targetURL)
+	seenKeys := new(sync.Map)
+	mux := http.NewServeMux()
 	mux.HandleFunc("/v1/", func(writer http.ResponseWriter, request *http.Request) {
 		if _, isRetry := seenKeys.LoadOrStore(request.Header.Get("Idempotency-Key"), true); !isRetry {
 			proxy.ServeHTTP(httptest.NewRecorder(), request)
@@ -154,16 +201,23 @@ func (f *sdkFixture) startControlServer(t *testing.T, target string) string {
 
 // startNginx runs the published configuration in front of both gateways, and returns its URL.
 func (f *sdkFixture) startNginx(t *testing.T) string {
-	program, directory, address := testenv.RequireProgram(t, "nginx"), t.TempDir(), testsupport.FindFreeAddresses(t, 1)[0]
+	program := testenv.RequireProgram(t, "nginx")
+	directory := t.TempDir()
+	address := testsupport.FindFreeAddresses(t, 1)[0]
 	site, err := os.ReadFile(repositoryRoot + "/deploy/nginx/floorguard.conf")
 	require.NoError(t, err)
 	configuration := "daemon off; master_process off; pid nginx.pid; error_log stderr; events {} http { access_log off;\n"
 	for _, name := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		configuration += fmt.Sprintf("%s_temp_path %[1]s;\n", name)
 	}
-	configuration += strings.NewReplacer("listen 8000", "listen "+address,
-		"gateway-1.internal:8080", strings.TrimPrefix(f.file.FindNode("gateway-1").URL, "http://"),
-		"gateway-2.internal:8080", strings.TrimPrefix(f.file.FindNode("gateway-2").URL, "http://")).Replace(string(site)) + "}\n"
+	configuration += strings.NewReplacer(
+		"listen 8000",
+		"listen "+address,
+		"gateway-1.internal:8080",
+		strings.TrimPrefix(f.file.FindNode("gateway-1").URL, "http://"),
+		"gateway-2.internal:8080",
+		strings.TrimPrefix(f.file.FindNode("gateway-2").URL, "http://"),
+	).Replace(string(site)) + "}\n"
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(configuration), 0o600))
 	startCommand(t, exec.Command(program, "-e", "stderr", "-p", directory, "-c", "nginx.conf"))
 	require.Eventually(t, func() bool {
@@ -175,7 +229,11 @@ func (f *sdkFixture) startNginx(t *testing.T) string {
 
 // runNodeTest runs a node:test file of testdata with extra environment variables.
 func runNodeTest(t *testing.T, name string, variables ...string) {
-	command := exec.CommandContext(t.Context(), testenv.RequireNodeModules(t, repositoryRoot), filepath.Join("testdata", name))
+	command := exec.CommandContext(
+		t.Context(),
+		testenv.RequireNodeModules(t, repositoryRoot),
+		filepath.Join("testdata", name),
+	)
 	command.Env = append(os.Environ(), variables...)
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)

@@ -22,7 +22,12 @@ func TestOfficialSDKs(t *testing.T) {
 	for _, route := range []string{"direct", "nginx"} {
 		t.Run(route, func(t *testing.T) {
 			newTarget := func(t *testing.T, baseURL string) sdkTarget {
-				return sdkTarget{baseURL, fixture.startControlServer(t, baseURL), fixture.file.APIKeys["acme"], fixture.file.APIKeys["hobby"]}
+				return sdkTarget{
+					baseURL,
+					fixture.startControlServer(t, baseURL),
+					fixture.file.APIKeys["acme"],
+					fixture.file.APIKeys["hobby"],
+				}
 			}
 			baseURL := fixture.file.FindNode("gateway-1").URL
 			if route == "nginx" {
@@ -37,7 +42,14 @@ func TestOfficialSDKs(t *testing.T) {
 			})
 			t.Run("node", func(t *testing.T) {
 				target := newTarget(t, baseURL)
-				runNodeTest(t, "sdk.test.js", "BASE_URL="+baseURL, "CONTROL_URL="+target.controlURL, "ASSURED_KEY="+target.assuredKey, "BEST_EFFORT_KEY="+target.bestEffortKey)
+				runNodeTest(
+					t,
+					"sdk.test.js",
+					"BASE_URL="+baseURL,
+					"CONTROL_URL="+target.controlURL,
+					"ASSURED_KEY="+target.assuredKey,
+					"BEST_EFFORT_KEY="+target.bestEffortKey,
+				)
 			})
 		})
 	}
@@ -54,7 +66,12 @@ func newChatParams(model, user string) openai.ChatCompletionNewParams {
 
 func withRequestID(id string) option.RequestOption { return option.WithHeader("Idempotency-Key", id) }
 
-func readStream(ctx context.Context, client openai.Client, params openai.ChatCompletionNewParams, options ...option.RequestOption) (openai.ChatCompletionAccumulator, error) {
+func readStream(
+	ctx context.Context,
+	client openai.Client,
+	params openai.ChatCompletionNewParams,
+	options ...option.RequestOption,
+) (openai.ChatCompletionAccumulator, error) {
 	var accumulator openai.ChatCompletionAccumulator
 	stream := client.Chat.Completions.NewStreaming(ctx, params, options...)
 	for stream.Next() {
@@ -70,7 +87,9 @@ func (s sdkTarget) callControl(t *testing.T, path string) string {
 }
 
 func (s sdkTarget) checkCalls(t *testing.T) {
-	client, ctx, params := newSDKClient(s.baseURL, s.assuredKey), t.Context(), newChatParams("sim", "")
+	client := newSDKClient(s.baseURL, s.assuredKey)
+	ctx := t.Context()
+	params := newChatParams("sim", "")
 	var response *http.Response
 	id := "order/" + uuid.NewString()
 	chat, err := client.Chat.Completions.New(ctx, params, withRequestID(id), option.WithResponseInto(&response))
@@ -89,10 +108,22 @@ func (s sdkTarget) checkCalls(t *testing.T) {
 	require.EqualValues(t, 5, streamed.Usage.CompletionTokens)
 	require.Equal(t, "200", response.Header.Get("x-ratelimit-limit-requests"))
 
-	completion, err := client.Completions.New(ctx, openai.CompletionNewParams{Model: "sim", Prompt: openai.CompletionNewParamsPromptUnion{OfString: openai.String("Hello")}})
+	completion, err := client.Completions.New(
+		ctx,
+		openai.CompletionNewParams{
+			Model:  "sim",
+			Prompt: openai.CompletionNewParamsPromptUnion{OfString: openai.String("Hello")},
+		},
+	)
 	require.NoError(t, err)
 	require.NotEmpty(t, completion.Choices[0].Text)
-	embeddings, err := client.Embeddings.New(ctx, openai.EmbeddingNewParams{Model: "sim", Input: openai.EmbeddingNewParamsInputUnion{OfArrayOfStrings: []string{"a", "b"}}})
+	embeddings, err := client.Embeddings.New(
+		ctx,
+		openai.EmbeddingNewParams{
+			Model: "sim",
+			Input: openai.EmbeddingNewParamsInputUnion{OfArrayOfStrings: []string{"a", "b"}},
+		},
+	)
 	require.NoError(t, err)
 	require.Len(t, embeddings.Data, 2)
 	require.NotEmpty(t, embeddings.Data[1].Embedding)
@@ -180,7 +211,14 @@ func (s sdkTarget) checkRefusal(t *testing.T) {
 		}
 		return response, err
 	}
-	_, err := readStream(t.Context(), client, params, withRequestID(uuid.NewString()), option.WithMaxRetries(10), option.WithMiddleware(releaseOnRefusal))
+	_, err := readStream(
+		t.Context(),
+		client,
+		params,
+		withRequestID(uuid.NewString()),
+		option.WithMaxRetries(10),
+		option.WithMiddleware(releaseOnRefusal),
+	)
 	require.NoError(t, err)
 	require.NotZero(t, retryAt, "the first attempt was not refused")
 }

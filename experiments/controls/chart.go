@@ -67,7 +67,8 @@ func (c *comparison) buildPanel(m metric, hasLabels bool) (*plot.Plot, error) {
 				*points = append(*points, plotter.XY{X: x, Y: y})
 			}
 		}
-		if ticks = append(ticks, plot.Tick{Value: y, Label: " "}); hasLabels {
+		ticks = append(ticks, plot.Tick{Value: y, Label: " "})
+		if hasLabels {
 			ticks[index].Label = r.advice
 		}
 	}
@@ -80,7 +81,12 @@ func (c *comparison) buildPanel(m metric, hasLabels bool) (*plot.Plot, error) {
 	grid := plotter.NewGrid()
 	grid.Horizontal.Color, grid.Vertical.Color = color.Gray{225}, color.Gray{225}
 	panel := plot.New()
-	panel.Add(grid, baseline, &plotter.Scatter{XYs: unguarded, GlyphStyle: unguardedStyle}, &plotter.Scatter{XYs: guarded, GlyphStyle: guardedStyle})
+	panel.Add(
+		grid,
+		baseline,
+		&plotter.Scatter{XYs: unguarded, GlyphStyle: unguardedStyle},
+		&plotter.Scatter{XYs: guarded, GlyphStyle: guardedStyle},
+	)
 	panel.Title.Text, panel.Y.Tick.Marker = m.name, ticks
 	if m.isLogarithmic {
 		var decades plot.ConstantTicks

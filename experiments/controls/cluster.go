@@ -90,7 +90,12 @@ type result struct {
 
 // simulate runs a scenario under a design and runs the checker on the records.
 // advice is a learner fault, adversaryAdvice or noAdvice.
-func simulate(ctx context.Context, s *scenario.Scenario, newDesign func(*cluster) design, advice string) (_ *result, err error) {
+func simulate(
+	ctx context.Context,
+	s *scenario.Scenario,
+	newDesign func(*cluster) design,
+	advice string,
+) (_ *result, err error) {
 	directory, err := os.MkdirTemp("", "floorguard-controls-")
 	if err != nil {
 		return nil, err
@@ -107,8 +112,18 @@ func simulate(ctx context.Context, s *scenario.Scenario, newDesign func(*cluster
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster{scenario: s, catalog: buildCatalog(s, cancelDelay), now: startTime, random: rand.New(rand.NewPCG(s.Seed, 0)),
-		assignedCounts: make([]int, s.Cluster.Workers), goodput: make([]float64, len(s.Phases)), prefillShare: config.PrefillShare}
+	c := &cluster{
+		scenario: s,
+		catalog:  buildCatalog(s, cancelDelay),
+		now:      startTime,
+		random:   rand.New(rand.NewPCG(s.Seed, 0)),
+		assignedCounts: make(
+			[]int,
+			s.Cluster.Workers,
+		),
+		goodput:      make([]float64, len(s.Phases)),
+		prefillShare: config.PrefillShare,
+	}
 	if c.learner, err = newLearner(c, advice); err != nil {
 		return nil, err
 	}
@@ -128,7 +143,8 @@ func simulate(ctx context.Context, s *scenario.Scenario, newDesign func(*cluster
 // parseWorkerArguments reads the simulator's flags from the scenario. The scenario's seed replaces --seed.
 func parseWorkerArguments(s *scenario.Scenario) (config simulator.Config, cancelDelay time.Duration, err error) {
 	config = simulator.DefaultConfig()
-	config.ServiceTime, config.Seed = time.Duration(s.Cluster.ServiceTimeMs*float64(time.Millisecond)), s.Seed
+	config.ServiceTime = time.Duration(s.Cluster.ServiceTimeMs * float64(time.Millisecond))
+	config.Seed = s.Seed
 	flags := flag.NewFlagSet("cluster.arguments.worker", flag.ContinueOnError)
 	for name, value := range map[string]*float64{"worker-spread": &config.WorkerSpread, "phase-spread": &config.PhaseSpread,
 		"prefill-share": &config.PrefillShare, "drift": &config.Drift, "contention": &config.Contention} {
@@ -141,13 +157,31 @@ func parseWorkerArguments(s *scenario.Scenario) (config simulator.Config, cancel
 }
 
 func buildCatalog(s *scenario.Scenario, cancelDelay time.Duration) *catalog.Catalog {
-	change := &catalog.Change{Version: 1, Settings: []catalog.Settings{catalog.DefaultSettings}, Shards: []catalog.Shard{{}}, PlansVersion: 1,
-		Plans: catalog.Plans{{}}, Models: []catalog.Model{{ID: modelID, Name: s.Model}}, LastWorkerID: protocol.WorkerID(s.Cluster.Workers)}
+	change := &catalog.Change{
+		Version:      1,
+		Settings:     []catalog.Settings{catalog.DefaultSettings},
+		Shards:       []catalog.Shard{{}},
+		PlansVersion: 1,
+		Plans: catalog.Plans{
+			{},
+		},
+		Models:       []catalog.Model{{ID: modelID, Name: s.Model}},
+		LastWorkerID: protocol.WorkerID(s.Cluster.Workers),
+	}
 	for index := range s.Cluster.Workers {
 		name := fmt.Sprintf("%s-%d", workerNodeName, index+1)
-		change.Workers = append(change.Workers, catalog.Worker{ID: protocol.WorkerID(index + 1), ModelID: modelID,
-			Registration: protocol.Registration{Name: name, Model: s.Model, Address: workerNodeName, Slots: uint32(s.Cluster.Slots),
-				CapacityRPS: uint32(s.Cluster.CapacityRPS), CancelDelay: cancelDelay}})
+		change.Workers = append(change.Workers, catalog.Worker{
+			ID:      protocol.WorkerID(index + 1),
+			ModelID: modelID,
+			Registration: protocol.Registration{
+				Name:        name,
+				Model:       s.Model,
+				Address:     workerNodeName,
+				Slots:       uint32(s.Cluster.Slots),
+				CapacityRPS: uint32(s.Cluster.CapacityRPS),
+				CancelDelay: cancelDelay,
+			},
+		})
 	}
 	for index, tenant := range s.ListTenants() {
 		id, floor := protocol.TenantID(index+1), uint32(tenant.FloorRPS)
@@ -155,8 +189,15 @@ func buildCatalog(s *scenario.Scenario, cancelDelay time.Duration) *catalog.Cata
 		if floor == 0 {
 			continue
 		}
-		contract := catalog.Contract{Tenant: id, Model: modelID, FloorRPS: floor, ReservedRPS: floor, MaxRequestBytes: 1 << 20,
-			Deadline: time.Duration(tenant.DeadlineMs) * time.Millisecond, Burst: catalog.GetDefaultBurst(floor)}
+		contract := catalog.Contract{
+			Tenant:          id,
+			Model:           modelID,
+			FloorRPS:        floor,
+			ReservedRPS:     floor,
+			MaxRequestBytes: 1 << 20,
+			Deadline:        time.Duration(tenant.DeadlineMs) * time.Millisecond,
+			Burst:           catalog.GetDefaultBurst(floor),
+		}
 		if tenant.Burst > 0 {
 			contract.Burst = uint32(tenant.Burst)
 		}
@@ -184,7 +225,10 @@ func (c *cluster) runSchedule(schedule *workload.Schedule) {
 		if hasNext {
 			arrival = startTime + protocol.Time(next.Offset)
 		}
-		c.now = max(c.now, min(arrival, nextTick, c.events.GetNextDeadline(), c.host.GetNextDeadline(), c.simulator.GetNextDeadline()))
+		c.now = max(
+			c.now,
+			min(arrival, nextTick, c.events.GetNextDeadline(), c.host.GetNextDeadline(), c.simulator.GetNextDeadline()),
+		)
 		c.simulator.Advance(c.now)
 		c.host.Advance(c.now)
 		if due := c.events.PopExpired(c.now); due != nil {
@@ -213,9 +257,12 @@ func (c *cluster) drawCommitDelay() time.Duration {
 
 func (c *cluster) submitRequest(planned workload.Request) {
 	prompt := uint32(planned.PromptTokens)
-	r := &request{planned: planned, Job: dispatch.Job{Index: int32(len(c.requests)), Gateway: protocol.Incarnation(planned.Gateway) + 1, Arrival: c.now,
-		Features: protocol.Features{Tenant: protocol.TenantID(planned.Tenant) + 1, Model: modelID,
-			Size: protocol.RequestSize{BodyBytes: 4 * prompt, PromptTokens: prompt, MaxTokens: uint32(planned.OutputTokens)}}}}
+	r := &request{
+		planned: planned,
+		Job: dispatch.Job{Index: int32(len(c.requests)), Gateway: protocol.Incarnation(planned.Gateway) + 1, Arrival: c.now,
+			Features: protocol.Features{Tenant: protocol.TenantID(planned.Tenant) + 1, Model: modelID,
+				Size: protocol.RequestSize{BodyBytes: 4 * prompt, PromptTokens: prompt, MaxTokens: uint32(planned.OutputTokens)}}},
+	}
 	if contract := c.catalog.Plans.GetLatest().FindContract(r.Features.Tenant, modelID); contract != nil {
 		r.Features.Deadline, r.Features.FloorRPS = contract.Deadline, contract.FloorRPS
 	}
@@ -228,10 +275,19 @@ func (c *cluster) dispatchRequest(r *request, placement dispatch.Placement) {
 	c.lastAssignment++
 	r.worker = placement.Worker
 	c.assignedCounts[r.worker-1]++
-	message := &protocol.Dispatch{Handle: uint64(r.Index), Worker: c.host.GetWorkers()[r.worker-1].Incarnation,
-		Ticket: protocol.DecisionID(r.Index + 1), Size: r.Features.Size,
-		Body:       fmt.Appendf(nil, `{"max_tokens":%d,"user":%q}`, r.planned.OutputTokens, c.recorder.run.ID.AppendUser(nil, r.planned.Key)),
-		Assignment: placement.ToAssignment(c.lastAssignment, 0, c.scenario.Limits.RequestTimeout)}
+	message := &protocol.Dispatch{
+		Handle: uint64(r.Index),
+		Worker: c.host.GetWorkers()[r.worker-1].Incarnation,
+		Ticket: protocol.DecisionID(r.Index + 1),
+		Size:   r.Features.Size,
+		Body: fmt.Appendf(
+			nil,
+			`{"max_tokens":%d,"user":%q}`,
+			r.planned.OutputTokens,
+			c.recorder.run.ID.AppendUser(nil, r.planned.Key),
+		),
+		Assignment: placement.ToAssignment(c.lastAssignment, 0, c.scenario.Limits.RequestTimeout),
+	}
 	c.scheduleEvent(c.drawCommitDelay(), func() { c.host.HandleDispatch(c.now, c.session, message) })
 }
 
@@ -241,9 +297,12 @@ func (c *cluster) Send(_ protocol.Frame, message codec.Codable) {
 	if !isResult {
 		return
 	}
-	r, state, outcome := c.requests[sent.Handle], sent.State, sent.Outcome
+	r := c.requests[sent.Handle]
+	state := sent.State
+	outcome := sent.Outcome
 	c.scheduleEvent(2*networkDelay, func() {
-		if c.assignedCounts[r.worker-1]--; state == protocol.JobRejected {
+		c.assignedCounts[r.worker-1]--
+		if state == protocol.JobRejected {
 			c.design.requeue(r)
 		} else {
 			c.closeTicket(r, &outcome)
@@ -260,7 +319,11 @@ func (c *cluster) closeTicket(r *request, outcome *protocol.Outcome) {
 	if outcome.Cause != protocol.CodeNone {
 		attempt.Status, attempt.State, attempt.Code = 503, history.StateFailed, history.ParseCode(outcome.Cause.String())
 	} else if now := int64(c.now); now < c.recorder.run.GetEnd() {
-		c.goodput[c.recorder.run.FindPhase(now)] += c.prefillShare*float64(outcome.PromptTokens)/64 + (1-c.prefillShare)*float64(outcome.CompletionTokens)/16
+		c.goodput[c.recorder.run.FindPhase(now)] += c.prefillShare*float64(
+			outcome.PromptTokens,
+		)/64 + (1-c.prefillShare)*float64(
+			outcome.CompletionTokens,
+		)/16
 	}
 	c.answerRequest(r, attempt)
 	c.design.finish(r, outcome)
@@ -275,7 +338,9 @@ func (c *cluster) refuseRequest(r *request, code history.Code) {
 }
 
 func (c *cluster) answerRequest(r *request, attempt history.Attempt) {
-	attempt.Key, attempt.Gateway, attempt.Decision = r.planned.Key, r.planned.Gateway, uint64(r.Index)+1
+	attempt.Key = r.planned.Key
+	attempt.Gateway = r.planned.Gateway
+	attempt.Decision = uint64(r.Index) + 1
 	attempt.Scheduled, attempt.Window = int64(r.Arrival), uint32(r.Arrival.Window())
 	attempt.Latency = history.ClampDuration((c.now.Sub(r.Arrival) + c.drawCommitDelay()).Microseconds())
 	c.recorder.attempts.Write(&attempt)

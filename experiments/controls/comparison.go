@@ -44,7 +44,12 @@ var metrics = []metric{
 	{"Useful work %", "%.0f", false, func(r *result) float64 { return 100 * r.Phases[overloadPhase].UsefulWork }},
 	{"p50 ms", "%.0f", true, func(r *result) float64 { return getLatency(r.Phases[normalPhase].PopulationLatencyMs.P50) }},
 	{"p99 ms", "%.0f", true, func(r *result) float64 { return getLatency(r.Phases[normalPhase].PopulationLatencyMs.P99) }},
-	{"p99.9 ms", "%.0f", true, func(r *result) float64 { return getLatency(r.Phases[normalPhase].PopulationLatencyMs.P999) }},
+	{
+		"p99.9 ms",
+		"%.0f",
+		true,
+		func(r *result) float64 { return getLatency(r.Phases[normalPhase].PopulationLatencyMs.P999) },
+	},
 }
 
 // getLatency maps the percentile of no completions to NaN.
@@ -68,7 +73,8 @@ type comparison struct {
 
 func listAdvice() (advice []string) {
 	for _, kind := range fault.Kinds {
-		if advice = append(advice, string(kind)); kind != fault.None {
+		advice = append(advice, string(kind))
+		if kind != fault.None {
 			advice = append(advice, string(kind)+alternatingSuffix)
 		}
 	}
@@ -77,7 +83,11 @@ func listAdvice() (advice []string) {
 
 func runComparison(ctx context.Context, s *scenario.Scenario, advice []string) (*comparison, error) {
 	if len(s.Phases) != phaseCount {
-		return nil, fmt.Errorf("scenario %s has %d phases, expected a warm-up, a normal load and an overload", s.Name, len(s.Phases))
+		return nil, fmt.Errorf(
+			"scenario %s has %d phases, expected a warm-up, a normal load and an overload",
+			s.Name,
+			len(s.Phases),
+		)
 	}
 	c := &comparison{rows: make([]row, len(advice))}
 	group, ctx := errgroup.WithContext(ctx)
@@ -161,9 +171,14 @@ func (c *comparison) formatTargets() string {
 	getGoodputChange := func(phase int) float64 {
 		return 100 * (healthy.guarded.goodput[phase]/healthy.unguarded.goodput[phase] - 1)
 	}
-	return fmt.Sprintf("T7: useful work %.1f%% with a healthy learner, at least %.1f%% with any; each light tenant completes at least %.1f%%.\n"+
-		"T8: population p99 %+.1f%% against the baseline policy; goodput %+.1f%% against no guard, and %+.1f%% under overload.\n",
-		100*healthy.guarded.Phases[overloadPhase].UsefulWork, 100*usefulWork, 100*lightShare,
+	return fmt.Sprintf(
+		"T7: useful work %.1f%% with a healthy learner, at least %.1f%% with any; each light tenant completes at least %.1f%%.\n"+
+			"T8: population p99 %+.1f%% against the baseline policy; goodput %+.1f%% against no guard, and %+.1f%% under overload.\n",
+		100*healthy.guarded.Phases[overloadPhase].UsefulWork,
+		100*usefulWork,
+		100*lightShare,
 		100*(healthy.guarded.Phases[normalPhase].PopulationLatencyMs.P99/c.baseline.Phases[normalPhase].PopulationLatencyMs.P99-1),
-		getGoodputChange(normalPhase), getGoodputChange(overloadPhase))
+		getGoodputChange(normalPhase),
+		getGoodputChange(overloadPhase),
+	)
 }

@@ -52,7 +52,9 @@ func TestCheckerCatchesStaleCounts(t *testing.T) {
 	const scale = 30
 	s, err := scenario.Load("stale.yaml", "")
 	require.NoError(t, err)
-	s.Cluster.Workers, s.Groups[0].FloorRPS, s.Groups[0].RateRPS = s.Cluster.Workers/scale, s.Groups[0].FloorRPS/scale, s.Groups[0].RateRPS/scale
+	s.Cluster.Workers = s.Cluster.Workers / scale
+	s.Groups[0].FloorRPS = s.Groups[0].FloorRPS / scale
+	s.Groups[0].RateRPS = s.Groups[0].RateRPS / scale
 
 	stale, err := simulate(t.Context(), s, newStaleGateways, noAdvice)
 	require.NoError(t, err)

@@ -32,7 +32,8 @@ func newProductGuard(c *cluster) design { return newGuard(c, newContractClassifi
 func newLabelGuard(c *cluster) design {
 	classifyByContract := newContractClassifier(c)
 	return newGuard(c, func(r *request) {
-		if classifyByContract(r); r.Proposal.Present {
+		classifyByContract(r)
+		if r.Proposal.Present {
 			r.Class, r.Conforming = r.Proposal.Class, r.Conforming && r.Proposal.Class == protocol.Assured
 		}
 	})
@@ -50,11 +51,18 @@ func newContractClassifier(c *cluster) func(*request) {
 	apply(&record.Plans{Version: c.catalog.PlansVersion, Plans: c.catalog.Plans})
 	return func(r *request) {
 		state.Begin(record.Header{Time: c.now, LeaseUntil: c.now.Add(time.Second)})
-		attempt := protocol.Attempt{Handle: uint64(r.Index) + 1, Tenant: r.Features.Tenant, Model: modelID, Arrival: r.Arrival,
-			Size: r.Features.Size, RequestID: binary.AppendUvarint(nil, uint64(r.Index))}
+		attempt := protocol.Attempt{
+			Handle:    uint64(r.Index) + 1,
+			Tenant:    r.Features.Tenant,
+			Model:     modelID,
+			Arrival:   r.Arrival,
+			Size:      r.Features.Size,
+			RequestID: binary.AppendUvarint(nil, uint64(r.Index)),
+		}
 		verdict := admitter.Decide(&attempt, admission.Prior{})
 		defer admitter.ClearUnlogged()
-		if r.Class, r.Conforming = verdict.Class, verdict.Conforming; r.Class == protocol.Assured {
+		r.Class, r.Conforming = verdict.Class, verdict.Conforming
+		if r.Class == protocol.Assured {
 			apply(&record.Gateway{Incarnation: r.Gateway, DecidedBelow: attempt.Handle})
 			apply(&record.Decision{ID: state.LastDecision + 1, Attempt: attempt, Class: r.Class, Conforming: r.Conforming})
 		}

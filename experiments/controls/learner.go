@@ -35,8 +35,14 @@ func newLearner(c *cluster, advice string) (l *learner, err error) {
 		return nil, nil
 	}
 	seed, workerCount := c.scenario.Seed, c.scenario.Cluster.Workers
-	l = &learner{cluster: c, advisor: fault.NewAdvisor(model.New(seed), seed), faultStart: startTime.Add(c.scenario.Phases[0].Duration),
-		isAdversary: advice == adversaryAdvice, executionSeconds: make([]float64, workerCount), outputTokens: make([]float64, workerCount)}
+	l = &learner{
+		cluster:          c,
+		advisor:          fault.NewAdvisor(model.New(seed), seed),
+		faultStart:       startTime.Add(c.scenario.Phases[0].Duration),
+		isAdversary:      advice == adversaryAdvice,
+		executionSeconds: make([]float64, workerCount),
+		outputTokens:     make([]float64, workerCount),
+	}
 	if !l.isAdversary {
 		l.fault, err = fault.Parse(advice)
 	}

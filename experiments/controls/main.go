@@ -15,8 +15,16 @@ import (
 )
 
 func main() {
-	scenarioPath := flag.String("scenario", "../scenarios/learner/comparison.yaml", "the comparison's scenario `file`; its faults are ignored")
-	stalePath := flag.String("stale-scenario", "controls/stale.yaml", "the scenario `file` for stale counts, or empty to skip it")
+	scenarioPath := flag.String(
+		"scenario",
+		"../scenarios/learner/comparison.yaml",
+		"the comparison's scenario `file`; its faults are ignored",
+	)
+	stalePath := flag.String(
+		"stale-scenario",
+		"controls/stale.yaml",
+		"the scenario `file` for stale counts, or empty to skip it",
+	)
 	tracePath := flag.String("trace", "", "the CSV `file` for groups that use a trace")
 	chartPath := flag.String("chart", "../docs/comparison.png", "the PNG `file` to write")
 	seed := flag.Uint64("seed", 0, "replaces the seed of --scenario, unless 0")
@@ -43,7 +51,13 @@ func printComparison(scenarioPath, tracePath, chartPath string, seed uint64) err
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Simulated: %s, seed %d. Each cell is guarded / unguarded.\n\n%s\n%s\n", s.Name, s.Seed, compared.formatTable(), compared.formatTargets())
+	fmt.Printf(
+		"Simulated: %s, seed %d. Each cell is guarded / unguarded.\n\n%s\n%s\n",
+		s.Name,
+		s.Seed,
+		compared.formatTable(),
+		compared.formatTargets(),
+	)
 	for _, advice := range []string{"mislabel", "promote"} {
 		r, err := simulate(context.Background(), s, newLabelGuard, advice)
 		if err != nil {

@@ -30,11 +30,32 @@ type recorder struct {
 
 func newRecorder(directory string, s *scenario.Scenario) (*recorder, error) {
 	workers := s.Cluster.Workers
-	r := &recorder{run: history.Run{Version: history.FormatVersion, ID: 1, Scenario: s.Name, Model: s.Model, Start: int64(startTime),
-		Voters: 3, Parts: 1, Generators: 1, Limits: s.Limits,
-		Workers: []history.WorkerNode{{Name: workerNodeName, Workers: workers, CapacityRPS: workers * s.Cluster.CapacityRPS, Slots: workers * s.Cluster.Slots}}}}
+	r := &recorder{
+		run: history.Run{
+			Version:    history.FormatVersion,
+			ID:         1,
+			Scenario:   s.Name,
+			Model:      s.Model,
+			Start:      int64(startTime),
+			Voters:     3,
+			Parts:      1,
+			Generators: 1,
+			Limits:     s.Limits,
+			Workers: []history.WorkerNode{
+				{
+					Name:        workerNodeName,
+					Workers:     workers,
+					CapacityRPS: workers * s.Cluster.CapacityRPS,
+					Slots:       workers * s.Cluster.Slots,
+				},
+			},
+		},
+	}
 	for _, phase := range s.Phases {
-		r.run.Phases = append(r.run.Phases, history.Phase{Name: phase.Name, Seconds: int(phase.Duration / time.Second), Load: phase.Name})
+		r.run.Phases = append(
+			r.run.Phases,
+			history.Phase{Name: phase.Name, Seconds: int(phase.Duration / time.Second), Load: phase.Name},
+		)
 	}
 	for _, tenant := range s.ListTenants() {
 		r.run.Tenants = append(r.run.Tenants, tenant.Tenant)

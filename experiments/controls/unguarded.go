@@ -50,9 +50,15 @@ func (g *noGuard) followProposal(r *request) {
 	case c.catalog.GetWorker(worker) == nil:
 		c.closeTicket(r, &protocol.Outcome{Cause: protocol.CodeWorkerLost, NeverStarted: true})
 	default:
-		placement := dispatch.Placement{Worker: worker, Priority: protocol.PriorityBestEffort, MaxWait: c.catalog.Settings.QueueTimeout}
+		placement := dispatch.Placement{
+			Worker:   worker,
+			Priority: protocol.PriorityBestEffort,
+			MaxWait:  c.catalog.Settings.QueueTimeout,
+		}
 		if r.Class == protocol.Assured {
-			placement.Priority, placement.Preempt, placement.PreemptAfter = protocol.PriorityConforming, true, r.Features.Deadline/4
+			placement.Priority = protocol.PriorityConforming
+			placement.Preempt = true
+			placement.PreemptAfter = r.Features.Deadline / 4
 		}
 		c.dispatchRequest(r, placement)
 		g.assignedAtStart[r] = uint32(c.assignedCounts[worker-1])
@@ -66,8 +72,11 @@ func (g *noGuard) requeue(r *request) {
 
 func (g *noGuard) finish(r *request, outcome *protocol.Outcome) {
 	if r.worker != 0 {
-		g.feed.Ends = append(g.feed.Ends, protocol.JobEnd{Worker: r.worker, Assigned: uint32(g.cluster.assignedCounts[r.worker-1]),
-			AssignedAtStart: g.assignedAtStart[r], Features: r.Features, Class: r.Class, Outcome: *outcome})
+		g.feed.Ends = append(
+			g.feed.Ends,
+			protocol.JobEnd{Worker: r.worker, Assigned: uint32(g.cluster.assignedCounts[r.worker-1]),
+				AssignedAtStart: g.assignedAtStart[r], Features: r.Features, Class: r.Class, Outcome: *outcome},
+		)
 		delete(g.assignedAtStart, r)
 	}
 }
@@ -76,7 +85,8 @@ func (*noGuard) tick() {}
 
 func (g *noGuard) takeFeed() (feed protocol.Feed) {
 	c := g.cluster
-	if feed, g.feed = g.feed, (protocol.Feed{}); c.now >= g.workersDueAt {
+	feed, g.feed = g.feed, (protocol.Feed{})
+	if c.now >= g.workersDueAt {
 		g.workersDueAt = c.now.Add(feedWorkersInterval)
 		for index, w := range c.catalog.Workers {
 			feed.Workers = append(feed.Workers, protocol.WorkerLoad{Worker: w.ID, Model: modelID, Slots: w.Slots,

@@ -25,7 +25,12 @@ import (
 
 var (
 	responseBody = bytes.Repeat([]byte("x"), 300)
-	rawResponse  = fmt.Appendf(nil, "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(responseBody), responseBody)
+	rawResponse  = fmt.Appendf(
+		nil,
+		"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
+		len(responseBody),
+		responseBody,
+	)
 )
 
 var frontEnds = map[string]func(net.Listener, *backend) error{
@@ -121,7 +126,14 @@ func serveLoop(listener net.Listener, backend *backend) error {
 		return err
 	}
 	go loop.Run(context.Background(), func() time.Duration { return time.Hour })
-	server := httpserver.Server{Handler: loopHandler{backend}, Loop: loop, Logger: slog.Default(), MaxConnections: 1 << 20, ReadTimeout: time.Minute, MaxAccountOutputBytes: 1 << 20}
+	server := httpserver.Server{
+		Handler:               loopHandler{backend},
+		Loop:                  loop,
+		Logger:                slog.Default(),
+		MaxConnections:        1 << 20,
+		ReadTimeout:           time.Minute,
+		MaxAccountOutputBytes: 1 << 20,
+	}
 	server.Serve(listener)
 	return nil
 }
@@ -156,7 +168,8 @@ func serveEpoll(listener net.Listener, backend *backend) error {
 				descriptor := int(event.Fd)
 				length, _ := unix.Read(descriptor, buffer)
 				source.Reset(buffer[:max(length, 0)])
-				if reader.Reset(&source); request.Read(reader) != nil {
+				reader.Reset(&source)
+				if request.Read(reader) != nil {
 					_ = unix.Close(descriptor)
 					continue
 				}
@@ -175,7 +188,12 @@ func acceptIntoPoller(listener net.Listener, poller int) {
 		raw, _ := conn.(*net.TCPConn).SyscallConn()
 		_ = raw.Control(func(descriptor uintptr) {
 			duplicate, _ := unix.Dup(int(descriptor))
-			_ = unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, duplicate, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(duplicate)})
+			_ = unix.EpollCtl(
+				poller,
+				unix.EPOLL_CTL_ADD,
+				duplicate,
+				&unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(duplicate)},
+			)
 		})
 		_ = conn.Close()
 	}

@@ -28,9 +28,16 @@ type measurement struct {
 
 // offerLoad spreads rate over streamCount callers. The feed always has one source, the leader:
 // with a single caller it shares that caller's stream, and otherwise it has its own.
-func offerLoad(credentials *pki.Credentials, addresses []string, streamCount, rate int, duration time.Duration) (total measurement) {
+func offerLoad(
+	credentials *pki.Credentials,
+	addresses []string,
+	streamCount, rate int,
+	duration time.Duration,
+) (total measurement) {
 	connect := func() *client.Client {
-		caller := client.New(client.Config{Addresses: addresses, Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})
+		caller := client.New(
+			client.Config{Addresses: addresses, Credentials: credentials, Logger: slog.New(slog.DiscardHandler)},
+		)
 		for start := time.Now(); len(addresses) > 0 && !caller.IsAvailable() && time.Since(start) < connectTimeout; {
 			time.Sleep(time.Millisecond)
 		}
@@ -58,7 +65,8 @@ func offerLoad(credentials *pki.Credentials, addresses []string, streamCount, ra
 	total.cpu = cputime.Get() - cpuAtStart
 	for _, result := range results {
 		total.waits = append(total.waits, result.waits...)
-		total.batchCount, total.answeredCount = total.batchCount+result.batchCount, total.answeredCount+result.answeredCount
+		total.batchCount = total.batchCount + result.batchCount
+		total.answeredCount = total.answeredCount + result.answeredCount
 	}
 	slices.Sort(total.waits)
 	return total
@@ -94,7 +102,8 @@ func proposeBatches(caller *client.Client, rate float64, duration time.Duration)
 		wait := time.Since(start)
 		result.batchCount++
 		for _, proposal := range proposals {
-			if result.waits = append(result.waits, wait); proposal.Present {
+			result.waits = append(result.waits, wait)
+			if proposal.Present {
 				result.answeredCount++
 			}
 		}
@@ -109,15 +118,28 @@ func publishFeed(leader *client.Client, rate int, duration time.Duration) {
 		feed := protocol.Feed{Starts: make([]protocol.JobStart, rowCount), Ends: make([]protocol.JobEnd, rowCount)}
 		for index := range rowCount {
 			id, features := rand.N[protocol.WorkerID](workerCount)+1, drawFeatures()
-			execution := time.Duration(features.Size.MaxTokens) * (2*time.Millisecond + time.Duration(id)*time.Microsecond + rand.N(300*time.Microsecond))
+			execution := time.Duration(
+				features.Size.MaxTokens,
+			) * (2*time.Millisecond + time.Duration(id)*time.Microsecond + rand.N(300*time.Microsecond))
 			feed.Starts[index].Worker = id
-			feed.Ends[index] = protocol.JobEnd{Worker: id, AssignedAtStart: 4, Features: features,
-				Outcome: protocol.Outcome{PromptTokens: features.Size.PromptTokens, CompletionTokens: features.Size.MaxTokens, Execution: execution}}
+			feed.Ends[index] = protocol.JobEnd{
+				Worker:          id,
+				AssignedAtStart: 4,
+				Features:        features,
+				Outcome: protocol.Outcome{
+					PromptTokens:     features.Size.PromptTokens,
+					CompletionTokens: features.Size.MaxTokens,
+					Execution:        execution,
+				},
+			}
 		}
 		if now := time.Now(); now.After(workersDueAt) {
 			workersDueAt = now.Add(workersInterval)
 			for id := range protocol.WorkerID(workerCount) {
-				feed.Workers = append(feed.Workers, protocol.WorkerLoad{Worker: id + 1, Model: 1, Slots: 8, CapacityRPS: 100, Assigned: 4})
+				feed.Workers = append(
+					feed.Workers,
+					protocol.WorkerLoad{Worker: id + 1, Model: 1, Slots: 8, CapacityRPS: 100, Assigned: 4},
+				)
 			}
 		}
 		leader.Publish(feed)

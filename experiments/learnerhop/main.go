@@ -58,7 +58,11 @@ func serveLearner() error {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
 	fmt.Println(listener.Addr())
-	return learner.Serve(ctx, listener, learner.Config{Fault: *learnerFault, Credentials: credentials, Ops: ops.New(), Logger: slog.New(slog.DiscardHandler)})
+	return learner.Serve(
+		ctx,
+		listener,
+		learner.Config{Fault: *learnerFault, Credentials: credentials, Ops: ops.New(), Logger: slog.New(slog.DiscardHandler)},
+	)
 }
 
 func compareDesigns() (err error) {
@@ -72,11 +76,17 @@ func compareDesigns() (err error) {
 		return err
 	}
 	for _, role := range []pki.Role{pki.RoleGuard, pki.RoleLearner} {
-		if err := authority.Issue(filepath.Join(directory, string(role)), pki.Identity{Role: role, Name: "node"}, pki.DefaultValidity); err != nil {
+		if err := authority.Issue(
+			filepath.Join(directory, string(role)),
+			pki.Identity{Role: role, Name: "node"},
+			pki.DefaultValidity,
+		); err != nil {
 			return err
 		}
 	}
-	fmt.Println("| Rate | Streams | Learners | Rows per batch | Caller CPU | CPU of the learners | Wait p50 | p99 | p99.9 | Answered |\n|---|---|---|---|---|---|---|---|---|---|")
+	fmt.Println(
+		"| Rate | Streams | Learners | Rows per batch | Caller CPU | CPU of the learners | Wait p50 | p99 | p99.9 | Answered |\n|---|---|---|---|---|---|---|---|---|---|",
+	)
 	for range *repeatCount {
 		for _, rate := range *rates {
 			for _, streamCount := range *streamCounts {
@@ -108,19 +118,40 @@ func measureDesign(directory string, rate, streamCount, learnerCount int) error 
 	requestCount := float64(len(measured.waits))
 	getMicroseconds := func(cpu time.Duration) float64 { return float64(cpu.Microseconds()) / requestCount }
 	getWait := func(quantile float64) int64 { return measured.waits[int(quantile*requestCount)].Microseconds() }
-	fmt.Printf("| %d | %d | %d | %.1f | %.2f µs | %.2f µs | %d µs | %d µs | %d µs | %.2f%% |\n", rate, streamCount, learnerCount,
-		requestCount/float64(measured.batchCount), getMicroseconds(measured.cpu-idle.cpu), getMicroseconds(learnerCPU),
-		getWait(0.5), getWait(0.99), getWait(0.999), 100*float64(measured.answeredCount)/requestCount)
+	fmt.Printf(
+		"| %d | %d | %d | %.1f | %.2f µs | %.2f µs | %d µs | %d µs | %d µs | %.2f%% |\n",
+		rate,
+		streamCount,
+		learnerCount,
+		requestCount/float64(measured.batchCount),
+		getMicroseconds(measured.cpu-idle.cpu),
+		getMicroseconds(learnerCPU),
+		getWait(0.5),
+		getWait(0.99),
+		getWait(0.999),
+		100*float64(measured.answeredCount)/requestCount,
+	)
 	return nil
 }
 
 // runWithLearners starts learners until there are learnerCount addresses, calls run, and returns the CPU time of those that it started.
-func runWithLearners(directory string, learnerCount int, addresses []string, run func(addresses []string)) (cpu time.Duration, err error) {
+func runWithLearners(
+	directory string,
+	learnerCount int,
+	addresses []string,
+	run func(addresses []string),
+) (cpu time.Duration, err error) {
 	if len(addresses) >= learnerCount {
 		run(addresses)
 		return 0, nil
 	}
-	child := exec.Command(os.Args[0], "--child", filepath.Join(directory, string(pki.RoleLearner)), "--fault", *learnerFault)
+	child := exec.Command(
+		os.Args[0],
+		"--child",
+		filepath.Join(directory, string(pki.RoleLearner)),
+		"--fault",
+		*learnerFault,
+	)
 	stdout, err := child.StdoutPipe()
 	if err != nil {
 		return 0, err

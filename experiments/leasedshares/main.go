@@ -70,7 +70,10 @@ func newWorkload(rate, seconds int, hasCrash bool) *workload {
 				if random.Float64() >= duplicateShare {
 					requestID++
 				}
-				w.arrivals[int(now)] = append(w.arrivals[int(now)], message{windowKey: windowKey{tenant, int(now) / 1000}, gateway: gateway, requestID: requestID, arrival: int(now)})
+				w.arrivals[int(now)] = append(
+					w.arrivals[int(now)],
+					message{windowKey: windowKey{tenant, int(now) / 1000}, gateway: gateway, requestID: requestID, arrival: int(now)},
+				)
 			}
 			now += random.ExpFloat64() * 2500 / float64(floor)
 		}
@@ -113,9 +116,18 @@ func simulate(chosen design, w *workload) *result {
 		windowKey
 		gateway int
 	}
-	r, now, tokens, assuredIDs := new(result), 0, map[tokenKey]int{}, map[int]bool{}
+	r := new(result)
+	now := 0
+	tokens := map[tokenKey]int{}
+	assuredIDs := map[int]bool{}
 	links := &network{deliveries: map[int][]message{}, result: r}
-	owner := &shard{design: chosen, floors: w.floors, states: map[windowKey]*floorState{}, requestIDs: map[int]bool{}, send: func(m message) { links.send(now, m) }}
+	owner := &shard{
+		design:     chosen,
+		floors:     w.floors,
+		states:     map[windowKey]*floorState{},
+		requestIDs: map[int]bool{},
+		send:       func(m message) { links.send(now, m) },
+	}
 	for ; now < len(w.arrivals)+2*recallTimeout; now++ {
 		for _, m := range links.deliveries[now] {
 			switch key := (tokenKey{m.windowKey, m.gateway}); {
@@ -125,7 +137,9 @@ func simulate(chosen design, w *workload) *result {
 			case m.kind == kindGrant:
 				tokens[key] = m.tokenCount
 			case m.kind == kindRecall:
-				m.kind, m.tokenCount, tokens[key] = kindReturn, tokens[key], 0
+				m.kind = kindReturn
+				m.tokenCount = tokens[key]
+				tokens[key] = 0
 				links.send(now, m)
 			case m.isAssured:
 				if assuredIDs[m.requestID] {
@@ -159,7 +173,9 @@ func simulate(chosen design, w *workload) *result {
 
 func main() {
 	const seconds = 20
-	fmt.Println("| Requests/s | Crash | Design | Missed tenant-seconds (requests) | Latency p50 / p99 / p99.9 / max, ms | Packets/s | Lease messages/s | Model CPU, ns a request |")
+	fmt.Println(
+		"| Requests/s | Crash | Design | Missed tenant-seconds (requests) | Latency p50 / p99 / p99.9 / max, ms | Packets/s | Lease messages/s | Model CPU, ns a request |",
+	)
 	for _, rate := range []int{22_500, 180_000} {
 		for _, hasCrash := range []bool{false, true} {
 			w := newWorkload(rate, seconds, hasCrash)
@@ -167,8 +183,23 @@ func main() {
 				start := time.Now()
 				r := simulate(chosen, w)
 				getLatency := func(quantile float64) int { return r.latencies[int(quantile*float64(len(r.latencies)-1))] }
-				fmt.Printf("| %d | %t | %s | %d (%d) | %d / %d / %d / %d | %d | %d | %d |\n", r.requestCount/seconds, hasCrash, chosen, r.missedWindows, r.missedRequests,
-					getLatency(0.5), getLatency(0.99), getLatency(0.999), getLatency(1), r.packetCount/seconds, r.leaseMessages/seconds, int(time.Since(start))/r.requestCount)
+				fmt.Printf(
+					"| %d | %t | %s | %d (%d) | %d / %d / %d / %d | %d | %d | %d |\n",
+					r.requestCount/seconds,
+					hasCrash,
+					chosen,
+					r.missedWindows,
+					r.missedRequests,
+					getLatency(
+						0.5,
+					),
+					getLatency(0.99),
+					getLatency(0.999),
+					getLatency(1),
+					r.packetCount/seconds,
+					r.leaseMessages/seconds,
+					int(time.Since(start))/r.requestCount,
+				)
 			}
 		}
 	}

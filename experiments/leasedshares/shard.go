@@ -51,7 +51,8 @@ func (s *shard) getState(key windowKey) *floorState {
 // leaseWindow divides most of each floor in proportion to the previous window's demand.
 func (s *shard) leaseWindow(window int) {
 	for tenant, floor := range s.floors {
-		previous, next := s.getState(windowKey{tenant, window - 1}), s.getState(windowKey{tenant, window})
+		previous := s.getState(windowKey{tenant, window - 1})
+		next := s.getState(windowKey{tenant, window})
 		for gateway, demand := range previous.demand {
 			if count := floor * leasedPercent / 100 * demand / max(previous.offered, 1); count > 0 {
 				next.free, next.leased[gateway], next.leasedSum = next.free-count, count, next.leasedSum+count
@@ -92,7 +93,9 @@ func (s *shard) handleMessage(now int, m message) {
 }
 
 func (s *shard) admit(state *floorState, m message) {
-	state.free, state.assured, m.isAssured = state.free-1, state.assured+1, true
+	state.free = state.free - 1
+	state.assured = state.assured + 1
+	m.isAssured = true
 	s.reply(m)
 }
 

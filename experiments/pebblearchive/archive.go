@@ -99,8 +99,12 @@ func (a *Archive) start() error {
 		return err
 	}
 	a.mutex.Lock()
-	a.err, a.recent, a.diskWindows = nil, nil, map[protocol.Window]struct{}{}
-	a.latest, a.durable, a.syncRequested = 0, 0, 0
+	a.err = nil
+	a.recent = nil
+	a.diskWindows = map[protocol.Window]struct{}{}
+	a.latest = 0
+	a.durable = 0
+	a.syncRequested = 0
 	a.mutex.Unlock()
 
 	ctx, cancel := context.WithCancel(context.Background())
@@ -115,7 +119,10 @@ func (a *Archive) start() error {
 	}
 	state := opened.getState()
 	a.mutex.Lock()
-	a.latest, a.durable, a.pruneThrough, a.openedEmbedded = state.generation, state.generation, state.pruneThrough, state.lastEmbedded
+	a.latest = state.generation
+	a.durable = state.generation
+	a.pruneThrough = state.pruneThrough
+	a.openedEmbedded = state.lastEmbedded
 	a.mutex.Unlock()
 
 	var writer sync.WaitGroup

@@ -67,12 +67,18 @@ func (h *history) addThrough(archive *Archive, last uint64) {
 	}
 }
 
-func (h *history) lookupAll(archive *Archive, withEmbedded bool) ([]protocol.RequestKey, []requestid.Entry, uint64, error) {
+func (h *history) lookupAll(
+	archive *Archive,
+	withEmbedded bool,
+) ([]protocol.RequestKey, []requestid.Entry, uint64, error) {
 	count := 100 * (len(h.tables) + 2)
-	keys, embedded, entries := make([]protocol.RequestKey, count), make([]protocol.Window, count), make([]requestid.Entry, count)
+	keys := make([]protocol.RequestKey, count)
+	embedded := make([]protocol.Window, count)
+	entries := make([]requestid.Entry, count)
 	for id := range count {
 		entry := newEntry(id, 0)
-		if keys[id] = entry.Key; withEmbedded {
+		keys[id] = entry.Key
+		if withEmbedded {
 			embedded[id] = entry.EmbeddedWindow
 		}
 	}

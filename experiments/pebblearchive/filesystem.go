@@ -34,8 +34,13 @@ type pacedFileSystem struct {
 }
 
 func newPacedFileSystem(ctx context.Context, base vfs.FS, logger *slog.Logger) *pacedFileSystem {
-	return &pacedFileSystem{FS: base, ctx: ctx, logger: logger, limiter: rate.NewLimiter(writeBytesPerSecond, writeBurstBytes),
-		report: rate.Sometimes{Interval: diskFullReportInterval}}
+	return &pacedFileSystem{
+		FS:      base,
+		ctx:     ctx,
+		logger:  logger,
+		limiter: rate.NewLimiter(writeBytesPerSecond, writeBurstBytes),
+		report:  rate.Sometimes{Interval: diskFullReportInterval},
+	}
 }
 
 func (f *pacedFileSystem) Lock(name string) (io.Closer, error) {

@@ -18,12 +18,20 @@ type probe struct {
 // all generations up to the returned one. An entry behind the prune watermark is absent.
 // embedded[i] is the creation time that the request ID carries, or 0 if it has none or
 // the caller does not know it. Only one goroutine may call Lookup.
-func (a *Archive) Lookup(keys []protocol.RequestKey, embedded []protocol.Window, entries []requestid.Entry) (uint64, error) {
+func (a *Archive) Lookup(
+	keys []protocol.RequestKey,
+	embedded []protocol.Window,
+	entries []requestid.Entry,
+) (uint64, error) {
 	a.storeMutex.RLock()
 	defer a.storeMutex.RUnlock()
 
 	a.mutex.Lock()
-	recent, latest, durable, pruneThrough, err := a.recent, a.latest, a.durable, a.pruneThrough, a.err
+	recent := a.recent
+	latest := a.latest
+	durable := a.durable
+	pruneThrough := a.pruneThrough
+	err := a.err
 	a.probes = a.probes[:0]
 	for index, key := range keys {
 		if a.mayBeOnlyOnDiskLocked(embedded[index]) {

@@ -86,7 +86,13 @@ type store struct {
 }
 
 // openStore opens or creates a database. Cancelling ctx fails the table writes that wait for disk space.
-func openStore(ctx context.Context, base vfs.FS, directory string, logger *slog.Logger, onDamage func(error)) (*store, error) {
+func openStore(
+	ctx context.Context,
+	base vfs.FS,
+	directory string,
+	logger *slog.Logger,
+	onDamage func(error),
+) (*store, error) {
 	options := &pebble.Options{
 		FS:                    newPacedFileSystem(ctx, base, logger),
 		FormatMajorVersion:    pebbleFormat,
@@ -135,7 +141,12 @@ func checkFormat(fileSystem vfs.FS, directory string) error {
 	}
 	// A lower format is a creation that a crash interrupted.
 	if description.FormatMajorVersion > pebbleFormat {
-		return fmt.Errorf("%w: Pebble format %s, expected %s", errUnsupportedFormat, description.FormatMajorVersion, pebbleFormat)
+		return fmt.Errorf(
+			"%w: Pebble format %s, expected %s",
+			errUnsupportedFormat,
+			description.FormatMajorVersion,
+			pebbleFormat,
+		)
 	}
 	return nil
 }
@@ -198,7 +209,8 @@ func (s *store) lookup(probes []probe, entries []requestid.Entry) (err error) {
 			}
 			decoder := codec.NewDecoder(value)
 			entries[target.index].Key = target.key
-			if entries[target.index].CodeValue(&decoder); decoder.Err() != nil {
+			entries[target.index].CodeValue(&decoder)
+			if decoder.Err() != nil {
 				return fmt.Errorf("key %x: %w", key, decoder.Err())
 			}
 		}
@@ -224,7 +236,10 @@ func (s *store) ingest(ctx context.Context, generations []generation) error {
 	}
 	partitions = append(slices.DeleteFunc(partitions, func(p partition) bool { return p.number == target.number }), target)
 	for len(partitions) > 1 && partitions[0].expiryWindow <= target.pruneThrough {
-		span := pebble.KeyRange{Start: appendPrefix(nil, partitions[0].number), End: appendPrefix(nil, partitions[0].number+1)}
+		span := pebble.KeyRange{
+			Start: appendPrefix(nil, partitions[0].number),
+			End:   appendPrefix(nil, partitions[0].number+1),
+		}
 		if err := s.database.Excise(ctx, span); err != nil {
 			return err
 		}
@@ -240,15 +255,19 @@ func choosePartition(target partition, generations []generation) partition {
 	for _, added := range generations {
 		entries := added.table.CopyEntries()
 		for index := range entries {
-			lastAdmission, lastEmbedded = max(lastAdmission, entries[index].Window), max(lastEmbedded, entries[index].EmbeddedWindow)
+			lastAdmission = max(lastAdmission, entries[index].Window)
+			lastEmbedded = max(lastEmbedded, entries[index].EmbeddedWindow)
 		}
 		target.generation, target.pruneThrough = added.number, added.pruneThrough
 	}
 	retention := max(lastAdmission-target.pruneThrough, 0)
 	if target.number == 0 || lastAdmission-target.startWindow > retention/partitionsPerRetention {
-		target.number, target.startWindow, target.expiryWindow = target.number+1, lastAdmission, 0
+		target.number = target.number + 1
+		target.startWindow = lastAdmission
+		target.expiryWindow = 0
 	}
-	target.expiryWindow, target.lastEmbedded = max(target.expiryWindow, lastAdmission, lastEmbedded), max(target.lastEmbedded, lastEmbedded)
+	target.expiryWindow = max(target.expiryWindow, lastAdmission, lastEmbedded)
+	target.lastEmbedded = max(target.lastEmbedded, lastEmbedded)
 	return target
 }
 
@@ -263,7 +282,10 @@ func (s *store) writeTable(path string, target *partition, generations []generat
 	for index, added := range generations {
 		tables[index] = added.table.CopyEntries()
 		for position := range tables[index] {
-			items = append(items, sortItem{binary.BigEndian.Uint64(tables[index][position].Key[:]), uint32(index), uint32(position)})
+			items = append(
+				items,
+				sortItem{binary.BigEndian.Uint64(tables[index][position].Key[:]), uint32(index), uint32(position)},
+			)
 		}
 	}
 	s.sortBuffer = items
@@ -272,7 +294,11 @@ func (s *store) writeTable(path string, target *partition, generations []generat
 		if x.keyPrefix != y.keyPrefix {
 			return cmp.Compare(x.keyPrefix, y.keyPrefix)
 		}
-		return cmp.Or(bytes.Compare(getEntry(x).Key[:], getEntry(y).Key[:]), cmp.Compare(y.generation, x.generation), cmp.Compare(y.position, x.position))
+		return cmp.Or(
+			bytes.Compare(getEntry(x).Key[:], getEntry(y).Key[:]),
+			cmp.Compare(y.generation, x.generation),
+			cmp.Compare(y.position, x.position),
+		)
 	})
 
 	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
@@ -280,7 +306,10 @@ func (s *store) writeTable(path string, target *partition, generations []generat
 		return err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: s.options.BytesPerSync})
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.database.TableFormat()))
+	writer := sstable.NewWriter(
+		objstorageprovider.NewFileWritable(file),
+		s.options.MakeWriterOptions(0, s.database.TableFormat()),
+	)
 	key, value := appendPrefix(nil, target.number), codec.Append(nil, target)
 	err = writer.Set(key, value)
 	var previous *requestid.Entry

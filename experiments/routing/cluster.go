@@ -87,7 +87,11 @@ func newCluster(s setting, seed uint64) *cluster {
 		setting: s, random: rand.New(rand.NewPCG(seed, 0)), scheduler: dispatch.New(dispatch.Config{Seed: seed}),
 		now: protocol.Window(1).Start(), events: map[protocol.Time][]func(){},
 	}
-	change := &catalog.Change{Settings: []catalog.Settings{catalog.DefaultSettings}, Shards: []catalog.Shard{{}}, Models: []catalog.Model{{ID: modelID}}}
+	change := &catalog.Change{
+		Settings: []catalog.Settings{catalog.DefaultSettings},
+		Shards:   []catalog.Shard{{}},
+		Models:   []catalog.Model{{ID: modelID}},
+	}
 	for index := range s.workerCount {
 		overall, skew := (2*c.random.Float64()-1)*s.workerSpread, (2*c.random.Float64()-1)*s.phaseSpread
 		w := &worker{
@@ -141,8 +145,12 @@ func simulate(s setting, seed uint64, newPolicy func(*cluster) policy) (r result
 	}
 	slices.Sort(c.latencies)
 	slices.Sort(bounds)
-	r.p50, r.p99, r.p999 = quantile.Get(c.latencies, 0.5), quantile.Get(c.latencies, 0.99), quantile.Get(c.latencies, 0.999)
-	r.boundP99, r.completedShare, r.workShare = quantile.Get(bounds, 0.99), float64(len(c.latencies))/float64(len(bounds)), c.doneWork/offeredWork
+	r.p50 = quantile.Get(c.latencies, 0.5)
+	r.p99 = quantile.Get(c.latencies, 0.99)
+	r.p999 = quantile.Get(c.latencies, 0.999)
+	r.boundP99 = quantile.Get(bounds, 0.99)
+	r.completedShare = float64(len(c.latencies)) / float64(len(bounds))
+	r.workShare = c.doneWork / offeredWork
 	return r
 }
 
@@ -180,9 +188,16 @@ func (c *cluster) drawRequest() *request {
 	getTokens := func(median, deviation float64) uint32 {
 		return uint32(max(math.Round(median*math.Exp(c.sizeSigma*deviation)), 1))
 	}
-	r := &request{outputTokens: getTokens(16, (tenantDeviation+c.random.NormFloat64())/math.Sqrt2), noise: math.Exp(c.noiseSigma * c.random.NormFloat64())}
+	r := &request{
+		outputTokens: getTokens(16, (tenantDeviation+c.random.NormFloat64())/math.Sqrt2),
+		noise:        math.Exp(c.noiseSigma * c.random.NormFloat64()),
+	}
 	r.Index, r.Arrival = int32(len(c.requests)), c.now
-	r.Features = protocol.Features{Tenant: protocol.TenantID(tenant + 1), Model: modelID, Size: protocol.RequestSize{PromptTokens: getTokens(64, c.random.NormFloat64())}}
+	r.Features = protocol.Features{
+		Tenant: protocol.TenantID(tenant + 1),
+		Model:  modelID,
+		Size:   protocol.RequestSize{PromptTokens: getTokens(64, c.random.NormFloat64())},
+	}
 	if !c.hidesOutput {
 		r.Features.Size.MaxTokens = r.outputTokens
 	}
@@ -227,9 +242,17 @@ func (c *cluster) startRequests(w *worker) {
 		w.queue = w.queue[1:]
 		w.runningCount++
 		drift := 1 + c.drift*math.Sin(2*math.Pi*(c.now.Sub(0).Seconds()/driftPeriod.Seconds()+w.driftPhase))
-		seconds := w.getSeconds(r.Features.Size.PromptTokens, r.outputTokens) * r.noise * drift * (1 + c.contention*float64(w.runningCount)/slotCount)
-		r.outcome = protocol.Outcome{Billed: true, PromptTokens: r.Features.Size.PromptTokens, CompletionTokens: r.outputTokens,
-			WorkerQueue: c.now.Sub(r.queuedAt), Execution: time.Duration(seconds * float64(time.Second))}
+		seconds := w.getSeconds(
+			r.Features.Size.PromptTokens,
+			r.outputTokens,
+		) * r.noise * drift * (1 + c.contention*float64(w.runningCount)/slotCount)
+		r.outcome = protocol.Outcome{
+			Billed:           true,
+			PromptTokens:     r.Features.Size.PromptTokens,
+			CompletionTokens: r.outputTokens,
+			WorkerQueue:      c.now.Sub(r.queuedAt),
+			Execution:        time.Duration(seconds * float64(time.Second)),
+		}
 		c.scheduleEvent(r.outcome.Execution, func() {
 			w.runningCount--
 			c.startRequests(w)

@@ -11,7 +11,8 @@ import (
 func TestLearnerCutsP99OnUnequalWorkersAndRequests(t *testing.T) {
 	reference := getSettings()[0]
 	reference.duration = 10 * time.Second
-	baseline, learned := simulate(reference, 101, newBaselinePolicy), simulate(reference, 101, newLearnedPolicy)
+	baseline := simulate(reference, 101, newBaselinePolicy)
+	learned := simulate(reference, 101, newLearnedPolicy)
 	assert.Less(t, learned.p99, baseline.p99*3/4)
 	assert.Less(t, learned.p99, simulate(reference, 101, newFastestPolicy).p99)
 	assert.Greater(t, learned.completedShare, 0.97*baseline.completedShare)

@@ -26,10 +26,18 @@ func getSettings() []setting {
 		derive("150% load", func(s *setting) { s.utilization = 1.5 }),
 		derive("16 workers", func(s *setting) { s.workerCount, s.duration = 16, time.Minute }),
 		derive("500 workers", func(s *setting) { s.workerCount, s.duration = 500, 8*time.Second }),
-		derive("equal workers", func(s *setting) { s.workerSpread, s.phaseSpread, s.drift = 0, 0, 0 }),
+		derive("equal workers", func(s *setting) {
+			s.workerSpread = 0
+			s.phaseSpread = 0
+			s.drift = 0
+		}),
 		derive("speeds within 1.6x", func(s *setting) { s.workerSpread, s.phaseSpread = 0.25, 0.1 }),
 		derive("speeds within 5x", func(s *setting) { s.workerSpread = 0.8 }),
-		derive("only prompt/output skew", func(s *setting) { s.workerSpread, s.phaseSpread, s.prefillShare = 0, 0.6, 0.5 }),
+		derive("only prompt/output skew", func(s *setting) {
+			s.workerSpread = 0
+			s.phaseSpread = 0.6
+			s.prefillShare = 0.5
+		}),
 		derive("equal requests", func(s *setting) { s.sizeSigma = 0 }),
 		derive("no max_tokens", func(s *setting) { s.hidesOutput = true }),
 		derive("noise 0.4", func(s *setting) { s.noiseSigma = 0.4 }),
@@ -49,7 +57,9 @@ func main() {
 		group.Go(func() { rows[index] = comparePolicies(s, *firstSeed, *seedCount) })
 	}
 	group.Wait()
-	fmt.Println("| Setting | Baseline p99 | Learned p99 (worst seed) | p50 | p99.9 | Completed work | Work against unguarded | Fallback | Fastest-free p99 | Bound |")
+	fmt.Println(
+		"| Setting | Baseline p99 | Learned p99 (worst seed) | p50 | p99.9 | Completed work | Work against unguarded | Fallback | Fastest-free p99 | Bound |",
+	)
 	fmt.Println("|---|---|---|---|---|---|---|---|---|---|")
 	for _, row := range rows {
 		fmt.Println(row)
@@ -62,7 +72,9 @@ func comparePolicies(s setting, firstSeed, seedCount uint64) string {
 	worstP99, weight := -100.0, 1/float64(seedCount)
 	getChange := func(value, baseline time.Duration) float64 { return 100 * (float64(value)/float64(baseline) - 1) }
 	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
-		baseline, learned, fastest := simulate(s, seed, newBaselinePolicy), simulate(s, seed, newLearnedPolicy), simulate(s, seed, newFastestPolicy)
+		baseline := simulate(s, seed, newBaselinePolicy)
+		learned := simulate(s, seed, newLearnedPolicy)
+		fastest := simulate(s, seed, newFastestPolicy)
 		baselineMs += weight * float64(baseline.p99.Milliseconds())
 		p99, worstP99 = p99+weight*getChange(learned.p99, baseline.p99), max(worstP99, getChange(learned.p99, baseline.p99))
 		p50 += weight * getChange(learned.p50, baseline.p50)
@@ -73,6 +85,18 @@ func comparePolicies(s setting, firstSeed, seedCount uint64) string {
 		fastestP99 += weight * getChange(fastest.p99, baseline.p99)
 		bound += weight * getChange(baseline.boundP99, baseline.p99)
 	}
-	return fmt.Sprintf("| %s | %.0f ms | %+.1f%% (%+.1f%%) | %+.0f%% | %+.0f%% | %+.1f%% | %+.1f%% | %.0f%% | %+.1f%% | %+.1f%% |",
-		s.name, baselineMs, p99, worstP99, p50, p999, work, guardedWork, fallback, fastestP99, bound)
+	return fmt.Sprintf(
+		"| %s | %.0f ms | %+.1f%% (%+.1f%%) | %+.0f%% | %+.0f%% | %+.1f%% | %+.1f%% | %.0f%% | %+.1f%% | %+.1f%% |",
+		s.name,
+		baselineMs,
+		p99,
+		worstP99,
+		p50,
+		p999,
+		work,
+		guardedWork,
+		fallback,
+		fastestP99,
+		bound,
+	)
 }

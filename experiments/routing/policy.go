@@ -48,7 +48,11 @@ func (p fastestPolicy) propose(_ protocol.Feed, features []protocol.Features, pr
 			outputTokens = 16
 		}
 		for _, w := range p.cluster.workers {
-			if seconds := w.getSeconds(request.Size.PromptTokens, outputTokens); seconds < bestSeconds && w.assignedCount+proposedCounts[w.id] < slotCount {
+			if seconds := w.getSeconds(
+				request.Size.PromptTokens,
+				outputTokens,
+			); seconds < bestSeconds &&
+				w.assignedCount+proposedCounts[w.id] < slotCount {
 				proposal.Workers[0], bestSeconds = w.id, seconds
 			}
 		}

@@ -38,7 +38,15 @@ func (g *noGuard) Submit(_ protocol.Time, job *dispatch.Job) dispatch.Verdict {
 }
 
 func (g *noGuard) Finish(_ protocol.Time, job *dispatch.Job, outcome *protocol.Outcome) {
-	g.feed.Ends = append(g.feed.Ends, protocol.JobEnd{Worker: job.Proposal.Workers[0], AssignedAtStart: g.assignedAtStart[job], Features: job.Features, Outcome: *outcome})
+	g.feed.Ends = append(
+		g.feed.Ends,
+		protocol.JobEnd{
+			Worker:          job.Proposal.Workers[0],
+			AssignedAtStart: g.assignedAtStart[job],
+			Features:        job.Features,
+			Outcome:         *outcome,
+		},
+	)
 	delete(g.assignedAtStart, job)
 }
 
@@ -47,7 +55,10 @@ func (g *noGuard) TakeFeed(now protocol.Time) (feed protocol.Feed) {
 	if now >= g.workersDueAt {
 		g.workersDueAt = now.Add(200 * time.Millisecond)
 		for _, w := range g.cluster.workers {
-			feed.Workers = append(feed.Workers, protocol.WorkerLoad{Worker: w.id, Model: modelID, Slots: slotCount, Assigned: uint32(w.assignedCount)})
+			feed.Workers = append(
+				feed.Workers,
+				protocol.WorkerLoad{Worker: w.id, Model: modelID, Slots: slotCount, Assigned: uint32(w.assignedCount)},
+			)
 		}
 	}
 	return feed

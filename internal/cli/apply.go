@@ -36,7 +36,12 @@ capacity is refused. Nothing is deleted without --prune.
 	flags := command.Flags()
 	path := flags.StringP("file", "f", "", "tenants `file`, or - for standard input (required)")
 	flags.BoolVar(&request.DryRun, "dry-run", false, "validate and print the difference, but change nothing")
-	flags.BoolVar(&request.Prune, "prune", false, "delete the tenants and contracts that the file omits, and revoke those tenants' keys")
+	flags.BoolVar(
+		&request.Prune,
+		"prune",
+		false,
+		"delete the tenants and contracts that the file omits, and revoke those tenants' keys",
+	)
 	wait := flags.Bool("wait", false, "return only once the contracts are in force")
 	asJSON := flags.Bool("json", false, "print JSON")
 	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
@@ -88,7 +93,12 @@ func printApplyResult(output io.Writer, result *admin.ApplyResult, dryRun bool) 
 		summary = "No changes."
 	}
 	if changesContracts || result.GetEffectiveDelay() > 0 {
-		summary += fmt.Sprintf(" The contracts %s effect in window %d (%s).", verb, result.EffectiveWindow, time.Unix(result.EffectiveWindow, 0).UTC().Format(time.RFC3339))
+		summary += fmt.Sprintf(
+			" The contracts %s effect in window %d (%s).",
+			verb,
+			result.EffectiveWindow,
+			time.Unix(result.EffectiveWindow, 0).UTC().Format(time.RFC3339),
+		)
 	}
 	fmt.Fprintln(output, summary)
 }

@@ -14,8 +14,15 @@ import (
 func init() { registerCommand(newAuditCommand) }
 
 func newAuditCommand() *cobra.Command {
-	command := newParentCommand("audit", "Export, verify, replay, archive or prune the audit log",
-		newAuditExportCommand(), newAuditVerifyCommand(), newAuditReplayCommand(), newAuditArchiveCommand(), newAuditPruneCommand())
+	command := newParentCommand(
+		"audit",
+		"Export, verify, replay, archive or prune the audit log",
+		newAuditExportCommand(),
+		newAuditVerifyCommand(),
+		newAuditReplayCommand(),
+		newAuditArchiveCommand(),
+		newAuditPruneCommand(),
+	)
 	command.GroupID = groupRecords
 	return command
 }
@@ -60,7 +67,10 @@ The exit status is 1 if a copy is damaged. A replica that does not answer is lis
 		if err != nil {
 			return err
 		}
-		return errors.Join(format.printResult(command.OutOrStdout(), map[string]any{"copies": results}, results.GetTable()), results.Err())
+		return errors.Join(
+			format.printResult(command.OutOrStdout(), map[string]any{"copies": results}, results.GetTable()),
+			results.Err(),
+		)
 	}
 	return command
 }
@@ -84,7 +94,10 @@ shards, request IDs, outcomes and bills. The exit status is 1 if an invariant is
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(format.printResult(command.OutOrStdout(), replay, replay.GetTable()), replay.Err()); err != nil {
+		if err := errors.Join(
+			format.printResult(command.OutOrStdout(), replay, replay.GetTable()),
+			replay.Err(),
+		); err != nil {
 			return err
 		}
 		command.PrintErrln("all invariants hold")
@@ -112,7 +125,12 @@ func newAuditArchiveCommand() *cobra.Command {
 					return err
 				}
 				if copiedCount > 0 || interval == 0 {
-					if _, err := fmt.Fprintf(command.OutOrStdout(), "archived %d segments\n", copiedCount); err != nil || interval == 0 {
+					if _, err := fmt.Fprintf(
+						command.OutOrStdout(),
+						"archived %d segments\n",
+						copiedCount,
+					); err != nil ||
+						interval == 0 {
 						return err
 					}
 				}

@@ -15,8 +15,19 @@ import (
 )
 
 func TestRecordCommandsReadDataDirectoryAndArchive(t *testing.T) {
-	history, data, archive := audittest.NewHistory(1, 2, 2, 10), t.TempDir(), filepath.Join(t.TempDir(), "archive")
-	history.AppendLoad(t, audittest.Load{Duration: 3 * time.Second, EntryInterval: 20 * time.Millisecond, RequestsPerEntry: 2, Gateways: 1, GenerationEntries: 100})
+	history := audittest.NewHistory(1, 2, 2, 10)
+	data := t.TempDir()
+	archive := filepath.Join(t.TempDir(), "archive")
+	history.AppendLoad(
+		t,
+		audittest.Load{
+			Duration:          3 * time.Second,
+			EntryInterval:     20 * time.Millisecond,
+			RequestsPerEntry:  2,
+			Gateways:          1,
+			GenerationEntries: 100,
+		},
+	)
 	history.Write(t, data, 8<<10)
 	execute := func(line string) (string, error) {
 		var output bytes.Buffer
@@ -36,7 +47,11 @@ func TestRecordCommandsReadDataDirectoryAndArchive(t *testing.T) {
 	usage := getOutput("usage --json")
 	require.Positive(t, gjson.Get(usage, "tenants.0.billed_requests").Int())
 	require.Equal(t, gjson.Get(usage, "tenants").Raw, gjson.Get(getOutput("audit replay --json"), "tenants").Raw)
-	require.Contains(t, getOutput("report --csv --from 1800000001 --to 2027-01-15T08:00:02Z"), "\ntenant-1,sim,2027-01-15T08:00:01Z,10,10,")
+	require.Contains(
+		t,
+		getOutput("report --csv --from 1800000001 --to 2027-01-15T08:00:02Z"),
+		"\ntenant-1,sim,2027-01-15T08:00:01Z,10,10,",
+	)
 	require.Equal(t, "admit", gjson.Get(getOutput("audit export --tenant tenant-2 --from 2027-01-15T08:00"), "type").Str)
 
 	require.Equal(t, "archived 2 segments\n", getOutput("audit archive --to ARCHIVE"))

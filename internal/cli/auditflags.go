@@ -26,7 +26,8 @@ type historyFlags struct {
 
 func addHistoryFlags(command *cobra.Command) *historyFlags {
 	flags := &historyFlags{command: command, cluster: addClusterFlags(command)}
-	command.Flags().StringArrayVar(&flags.dataDirectories, "data-dir", nil, "read a guard's data `directory` instead of a cluster (repeatable)")
+	command.Flags().
+		StringArrayVar(&flags.dataDirectories, "data-dir", nil, "read a guard's data `directory` instead of a cluster (repeatable)")
 	command.Flags().StringArrayVar(&flags.archives, "archive", nil, "also read an archive `directory` (repeatable)")
 	command.Flags().BoolVar(&flags.quiet, "quiet", false, "print no progress")
 	return flags
@@ -58,7 +59,10 @@ func (f *historyFlags) openLog() (*audit.Log, error) {
 		return log, err
 	}
 	if count := log.CountUncommitted(); count > 0 {
-		f.command.PrintErrf("left out the last %d entries, which this disk does not know to be committed; a cluster's leader does\n", count)
+		f.command.PrintErrf(
+			"left out the last %d entries, which this disk does not know to be committed; a cluster's leader does\n",
+			count,
+		)
 	}
 	printed := time.Now()
 	log.Progress = func(readCount, totalCount int) {
@@ -99,7 +103,8 @@ func (v timeValue) Set(text string) error {
 
 func addQueryFlags(command *cobra.Command) *audit.Query {
 	query := new(audit.Query)
-	command.Flags().Var(timeValue{&query.From}, "from", "start of the range, inclusive: RFC 3339, a UTC date or month, or Unix seconds")
+	command.Flags().
+		Var(timeValue{&query.From}, "from", "start of the range, inclusive: RFC 3339, a UTC date or month, or Unix seconds")
 	command.Flags().Var(timeValue{&query.To}, "to", "end of the range, exclusive")
 	command.Flags().StringVar(&query.Tenant, "tenant", "", "only this tenant")
 	command.Flags().StringVar(&query.Model, "model", "", "only this model")

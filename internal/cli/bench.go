@@ -25,7 +25,8 @@ type benchFlags struct {
 }
 
 func (f *benchFlags) addScenarioFlags(command *cobra.Command) {
-	command.Flags().StringVar(&f.scenarioFile, "scenario", "", "scenario `file`, or quickstart for the built-in one (required)")
+	command.Flags().
+		StringVar(&f.scenarioFile, "scenario", "", "scenario `file`, or quickstart for the built-in one (required)")
 	command.Flags().StringVar(&f.traceFile, "trace", "", "CSV `file` for the scenario's groups that use a trace")
 }
 
@@ -34,7 +35,8 @@ func (f *benchFlags) addJSONFlag(command *cobra.Command) {
 }
 
 func (f *benchFlags) addNiceFlag(command *cobra.Command) {
-	command.Flags().IntVar(&f.generatorNice, "generator-nice", 0, "nice value of the generators; -10 keeps them on schedule on a saturated machine, and needs privileges")
+	command.Flags().
+		IntVar(&f.generatorNice, "generator-nice", 0, "nice value of the generators; -10 keeps them on schedule on a saturated machine, and needs privileges")
 }
 
 func (f *benchFlags) loadScenario() (*scenario.Scenario, error) {
@@ -95,7 +97,13 @@ The steps prepare, run, drain and check do the same from several machines.`,
 	command.PersistentFlags().StringVar(&flags.clusterFile, "cluster", "", "cluster.json `file` of a running cluster")
 	command.PersistentFlags().StringVar(&flags.outputDirectory, "output", "",
 		"`directory` for the run's files (default for a whole run: a temporary one, deleted if the run passes)")
-	command.AddCommand(flags.newPrepareCommand(), flags.newRunCommand(), flags.newDrainCommand(), flags.newCheckCommand(), flags.newGenerateCommand())
+	command.AddCommand(
+		flags.newPrepareCommand(),
+		flags.newRunCommand(),
+		flags.newDrainCommand(),
+		flags.newCheckCommand(),
+		flags.newGenerateCommand(),
+	)
 	return command
 }
 
@@ -147,7 +155,8 @@ func (f *benchFlags) newPrepareCommand() *cobra.Command {
 	}
 	f.addScenarioFlags(command)
 	command.Flags().IntVar(&parts.Load, "parts", 1, "number of machines that offer load")
-	command.Flags().IntVar(&parts.FaultsOnly, "fault-parts", 0, "number of further machines that only inject the faults on their own nodes")
+	command.Flags().
+		IntVar(&parts.FaultsOnly, "fault-parts", 0, "number of further machines that only inject the faults on their own nodes")
 	command.Flags().DurationVar(&startDelay, "start-in", time.Minute, "time until the load starts")
 	return command
 }

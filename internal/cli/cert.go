@@ -35,9 +35,17 @@ contacts no node. A running node uses replaced files from its next connection on
 	name := flags.String("name", "", "node name (required)")
 	clusterPath := flags.String("cluster", defaultClusterFile, "cluster.json `file`, whose ca_file locates the authority")
 	authorityDirectory := flags.String("ca-dir", "", "`directory` with ca.pem and ca-key.pem, instead of --cluster")
-	outputDirectory := flags.String("output-dir", "", "`directory` to write (default: NAME/credentials, beside the authority's directory)")
+	outputDirectory := flags.String(
+		"output-dir",
+		"",
+		"`directory` to write (default: NAME/credentials, beside the authority's directory)",
+	)
 	validity := flags.Duration("validity", pki.DefaultValidity, "lifetime of the certificate")
-	hosts := flags.StringSlice("hosts", nil, "DNS `names` or IP addresses, for clients such as curl; nodes verify only the role")
+	hosts := flags.StringSlice(
+		"hosts",
+		nil,
+		"DNS `names` or IP addresses, for clients such as curl; nodes verify only the role",
+	)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *role == "" || *name == "" {
 			return errors.New("--role and --name are required")
@@ -54,14 +62,29 @@ contacts no node. A running node uses replaced files from its next connection on
 			return err
 		}
 		identity := pki.Identity{Role: pki.Role(*role), Name: *name}
-		directory := cmp.Or(*outputDirectory, filepath.Join(*authorityDirectory, "..", *name, provision.CredentialsDirectoryName))
+		directory := cmp.Or(
+			*outputDirectory,
+			filepath.Join(*authorityDirectory, "..", *name, provision.CredentialsDirectoryName),
+		)
 		if existing, err := pki.Load(directory); err == nil && existing.GetIdentity() != identity {
-			return fmt.Errorf("%s holds the credentials of %s %q: choose another --output-dir", directory, existing.GetIdentity().Role, existing.GetIdentity().Name)
+			return fmt.Errorf(
+				"%s holds the credentials of %s %q: choose another --output-dir",
+				directory,
+				existing.GetIdentity().Role,
+				existing.GetIdentity().Name,
+			)
 		}
 		if err := authority.Issue(directory, identity, *validity, *hosts...); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Wrote the credentials of %s %s to %s, valid until %s.\n", *role, *name, directory, time.Now().Add(*validity).UTC().Format(time.RFC3339))
+		fmt.Fprintf(
+			command.OutOrStdout(),
+			"Wrote the credentials of %s %s to %s, valid until %s.\n",
+			*role,
+			*name,
+			directory,
+			time.Now().Add(*validity).UTC().Format(time.RFC3339),
+		)
 		return nil
 	}
 	return command

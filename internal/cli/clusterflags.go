@@ -34,10 +34,25 @@ type clusterFlags struct {
 
 func addClusterFlags(command *cobra.Command) *clusterFlags {
 	cluster, flags := new(clusterFlags), command.Flags()
-	flags.StringVar(&cluster.path, "cluster", "", "cluster.json `file` from 'init' or 'dev' (default: "+defaultClusterFile+")")
-	flags.StringSliceVar(&cluster.adminURLs, "admin-urls", nil, "guards' admin `URLs`, instead of those in the cluster file")
+	flags.StringVar(
+		&cluster.path,
+		"cluster",
+		"",
+		"cluster.json `file` from 'init' or 'dev' (default: "+defaultClusterFile+")",
+	)
+	flags.StringSliceVar(
+		&cluster.adminURLs,
+		"admin-urls",
+		nil,
+		"guards' admin `URLs`, instead of those in the cluster file",
+	)
 	flags.StringVar(&cluster.caFile, "ca-file", "", "CA certificate `file`, instead of the one in the cluster file")
-	flags.StringVar(&cluster.token, "token", "", "admin `token`, instead of the one in the cluster file; FLOORGUARD_TOKEN keeps it out of the process list")
+	flags.StringVar(
+		&cluster.token,
+		"token",
+		"",
+		"admin `token`, instead of the one in the cluster file; FLOORGUARD_TOKEN keeps it out of the process list",
+	)
 	return cluster
 }
 
@@ -51,7 +66,10 @@ func (f *clusterFlags) loadFile() (*clusterfile.File, error) {
 	if f.path != "" || !f.isSet() {
 		var err error
 		if file, err = clusterfile.Read(cmp.Or(f.path, defaultClusterFile)); !f.isSet() && errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("no cluster given and no %s: pass --cluster FILE, or --admin-urls, --ca-file and --token", defaultClusterFile)
+			return nil, fmt.Errorf(
+				"no cluster given and no %s: pass --cluster FILE, or --admin-urls, --ca-file and --token",
+				defaultClusterFile,
+			)
 		} else if err != nil {
 			return nil, err
 		}
@@ -65,7 +83,8 @@ func (f *clusterFlags) loadFile() (*clusterfile.File, error) {
 		}
 		file.Nodes = append(file.Nodes, clusterfile.Node{Role: pki.RoleGuard, AdminURL: url})
 	}
-	file.CAFile, file.AdminToken = cmp.Or(f.caFile, file.CAFile), cmp.Or(strings.TrimSpace(f.token), file.AdminToken)
+	file.CAFile = cmp.Or(f.caFile, file.CAFile)
+	file.AdminToken = cmp.Or(strings.TrimSpace(f.token), file.AdminToken)
 	if file.CAFile == "" || file.AdminToken == "" {
 		return nil, errors.New("--ca-file and --token are required unless the cluster file has ca_file and admin_token")
 	}
@@ -73,7 +92,11 @@ func (f *clusterFlags) loadFile() (*clusterfile.File, error) {
 }
 
 // setAdminRun adds the cluster flags and --timeout to command, and makes it call run with a client.
-func setAdminRun(command *cobra.Command, defaultTimeout time.Duration, run func(ctx context.Context, client *admin.Client, arguments []string) error) {
+func setAdminRun(
+	command *cobra.Command,
+	defaultTimeout time.Duration,
+	run func(ctx context.Context, client *admin.Client, arguments []string) error,
+) {
 	cluster := addClusterFlags(command)
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "time limit of the command, including retries")
 	if command.Args == nil {

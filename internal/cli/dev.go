@@ -45,21 +45,61 @@ same ports, keys and history, and each omitted size keeps its previous value.`,
 		flags.IntVar(value, name, 0, fmt.Sprintf("%s (default %v)", usage, defaultValue))
 	}
 	flags.StringVar(&options.Directory, "dir", devcluster.DefaultDirectory, "`directory` of the cluster's files")
-	flags.StringVar(&options.TenantsFile, "tenants", "", "tenants `file` to apply (default: acme, assured, and hobby, best-effort)")
+	flags.StringVar(
+		&options.TenantsFile,
+		"tenants",
+		"",
+		"tenants `file` to apply (default: acme, assured, and hobby, best-effort)",
+	)
 	addCount(&options.Guards, "guards", devcluster.DefaultGuards, "guard processes")
 	addCount(&options.Shards, "shards", devcluster.DefaultShards, "shards")
 	addCount(&options.Gateways, "gateways", devcluster.DefaultGateways, "gateway processes")
 	addCount(&options.Learners, "learners", devcluster.DefaultLearners, "learner processes")
 	addCount(&options.Workers, "workers", devcluster.DefaultWorkers, "workers")
-	addCount(&options.WorkersPerProcess, "workers-per-process", "1, or as many as fit all workers into 16 processes", "workers that one process hosts")
+	addCount(
+		&options.WorkersPerProcess,
+		"workers-per-process",
+		"1, or as many as fit all workers into 16 processes",
+		"workers that one process hosts",
+	)
 	addCount(&options.Slots, "slots", devcluster.DefaultSlots, "requests that each worker runs at once")
-	addCount(&options.CapacityRPS, "capacity-rps", "half of slots / service time", "requests per second that each worker declares")
-	flags.Float64Var(&options.ServiceTimeMS, "service-time-ms", 0, fmt.Sprintf("the simulator's median service time (default %d)", devcluster.DefaultServiceTimeMS))
-	flags.StringVar(&options.Model, "model", "", "model `name` that the workers serve (default "+devcluster.DefaultModel+")")
-	flags.StringVar(&options.Backend, "backend", "", "`URL` of an OpenAI-compatible server to which workers forward, instead of simulating")
-	flags.StringVar(&options.LearnerFault, "learner-fault", "", "make the learner misbehave: `KIND[=VALUE]`, such as mislabel=0.3 or hang")
+	addCount(
+		&options.CapacityRPS,
+		"capacity-rps",
+		"half of slots / service time",
+		"requests per second that each worker declares",
+	)
+	flags.Float64Var(
+		&options.ServiceTimeMS,
+		"service-time-ms",
+		0,
+		fmt.Sprintf("the simulator's median service time (default %d)", devcluster.DefaultServiceTimeMS),
+	)
+	flags.StringVar(
+		&options.Model,
+		"model",
+		"",
+		"model `name` that the workers serve (default "+devcluster.DefaultModel+")",
+	)
+	flags.StringVar(
+		&options.Backend,
+		"backend",
+		"",
+		"`URL` of an OpenAI-compatible server to which workers forward, instead of simulating",
+	)
+	flags.StringVar(
+		&options.LearnerFault,
+		"learner-fault",
+		"",
+		"make the learner misbehave: `KIND[=VALUE]`, such as mislabel=0.3 or hang",
+	)
 	flags.BoolVar(&options.ExecutionLogs, "execution-logs", false, "make each worker record its executions")
-	flags.DurationVar(&options.StartTimeout, "start-timeout", devcluster.DefaultStartTimeout, "time limit until requests can be served")
+	flags.DurationVar(
+		&options.StartTimeout,
+		"start-timeout",
+		devcluster.DefaultStartTimeout,
+		"time limit until requests can be served",
+	)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := rejectZeroValues(flags); err != nil {
@@ -99,16 +139,35 @@ func printDevSummary(output io.Writer, cluster *devcluster.Cluster, dashboardLin
 	for _, node := range file.Nodes {
 		workerCount += len(node.Workers)
 	}
-	fmt.Fprintf(output, "Ready in %.1f s. Guards: %d, gateways: %d, workers: %d, tenants: %d. Keys, ports and logs: %s\n\n",
-		elapsed.Seconds(), len(file.ListNodes(pki.RoleGuard)), len(gateways), workerCount, len(file.APIKeys), cluster.GetFilePath())
+	fmt.Fprintf(
+		output,
+		"Ready in %.1f s. Guards: %d, gateways: %d, workers: %d, tenants: %d. Keys, ports and logs: %s\n\n",
+		elapsed.Seconds(),
+		len(file.ListNodes(pki.RoleGuard)),
+		len(gateways),
+		workerCount,
+		len(file.APIKeys),
+		cluster.GetFilePath(),
+	)
 	if tenants := slices.Sorted(maps.Keys(file.APIKeys)); len(tenants) > 0 {
 		model, _ := json.Marshal(cluster.GetModel()) // A string always encodes.
-		fmt.Fprintf(output, "Send a request as %s:\n\ncurl -i %s/v1/chat/completions -H 'Authorization: Bearer %s' -H 'Content-Type: application/json' -H \"Idempotency-Key: demo-$$-$(date +%%s)\" -d %s\n\n",
-			tenants[0], gateways[0].URL, file.APIKeys[tenants[0]], quoteForShell(`{"model": `+string(model)+`, "messages": [{"role": "user", "content": "Hello"}]}`))
+		fmt.Fprintf(
+			output,
+			"Send a request as %s:\n\ncurl -i %s/v1/chat/completions -H 'Authorization: Bearer %s' -H 'Content-Type: application/json' -H \"Idempotency-Key: demo-$$-$(date +%%s)\" -d %s\n\n",
+			tenants[0],
+			gateways[0].URL,
+			file.APIKeys[tenants[0]],
+			quoteForShell(`{"model": `+string(model)+`, "messages": [{"role": "user", "content": "Hello"}]}`),
+		)
 	}
 	fmt.Fprintf(output, "Open the dashboard:\n\n%s\n\n", dashboardLink)
 	// After "go run", the program is not on PATH.
-	fmt.Fprintf(output, "Inspect the cluster:\n\n%s status --cluster %s\n\nPress Ctrl-C to stop.\n", quoteForShell(os.Args[0]), quoteForShell(cluster.GetFilePath()))
+	fmt.Fprintf(
+		output,
+		"Inspect the cluster:\n\n%s status --cluster %s\n\nPress Ctrl-C to stop.\n",
+		quoteForShell(os.Args[0]),
+		quoteForShell(cluster.GetFilePath()),
+	)
 }
 
 var shellSafePattern = regexp.MustCompile(`^[A-Za-z0-9_./:,=-]+$`)

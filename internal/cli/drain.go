@@ -49,14 +49,22 @@ func waitUntilWorkerIdle(ctx context.Context, client *admin.Client, name string)
 		status, err := client.GetStatus(ctx)
 		if err == nil && !status.Stale &&
 			!slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool { return !shard.LeaderReported }) &&
-			!slices.ContainsFunc(status.Workers, func(worker admin.WorkerStatus) bool { return worker.Name == name && worker.Assigned > 0 }) {
+			!slices.ContainsFunc(
+				status.Workers,
+				func(worker admin.WorkerStatus) bool { return worker.Name == name && worker.Assigned > 0 },
+			) {
 			return nil
 		}
 	}
 }
 
 func newUndrainCommand() *cobra.Command {
-	command := &cobra.Command{Use: "undrain NAME", Short: "Restore a drained worker's capacity", Example: "  floorguard worker undrain gpu-17", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use:     "undrain NAME",
+		Short:   "Restore a drained worker's capacity",
+		Example: "  floorguard worker undrain gpu-17",
+		Args:    cobra.ExactArgs(1),
+	}
 	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
 		if err := client.SetWorkerDrained(ctx, arguments[0], false, false); err != nil {
 			return err

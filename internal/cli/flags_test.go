@@ -26,7 +26,12 @@ func parseTestFlags(t *testing.T, fileContent string, arguments ...string) (*pfl
 func TestFlagOverridesEnvironmentWhichOverridesFile(t *testing.T) {
 	t.Setenv("FLOORGUARD_LISTEN", "environment")
 	t.Setenv("FLOORGUARD_DATA_DIR", "environment")
-	flags, err := parseTestFlags(t, "\uFEFF# comment\r\nlisten: file\r\ndata_dir: file\r\nslots: 8\r\nguards: [a, b]\r\n", "--listen", "flag")
+	flags, err := parseTestFlags(
+		t,
+		"\uFEFF# comment\r\nlisten: file\r\ndata_dir: file\r\nslots: 8\r\nguards: [a, b]\r\n",
+		"--listen",
+		"flag",
+	)
 	require.NoError(t, err)
 	for name, expected := range map[string]string{"listen": "flag", "data-dir": "environment", "slots": "8", "guards": "[a,b]"} {
 		require.Equal(t, expected, flags.Lookup(name).Value.String(), name)
@@ -36,7 +41,11 @@ func TestFlagOverridesEnvironmentWhichOverridesFile(t *testing.T) {
 func TestUnexpectedArgumentIsNotCalledACommand(t *testing.T) {
 	root := NewRootCommand()
 	root.SetArgs([]string{"apply", "tenants.yaml"})
-	require.EqualError(t, root.Execute(), `unexpected argument "tenants.yaml": this command takes only flags (see 'floorguard apply --help')`)
+	require.EqualError(
+		t,
+		root.Execute(),
+		`unexpected argument "tenants.yaml": this command takes only flags (see 'floorguard apply --help')`,
+	)
 }
 
 func TestInvalidFlagValuesNameTheirSource(t *testing.T) {

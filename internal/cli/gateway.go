@@ -14,41 +14,116 @@ import (
 
 func init() { registerCommand(newGatewayCommand) }
 
-var gatewayRoutings = map[string]lifecycle.Routing{"auto": lifecycle.RouteAuto, "direct": lifecycle.RouteDirect, "relay": lifecycle.RouteRelay}
+var gatewayRoutings = map[string]lifecycle.Routing{
+	"auto":   lifecycle.RouteAuto,
+	"direct": lifecycle.RouteDirect,
+	"relay":  lifecycle.RouteRelay,
+}
 
 func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{Use: "gateway", Short: "Run a gateway, which serves the tenant API",
 		Example: `  floorguard gateway --credentials gateway/credentials --name gateway-1 \
     --guards guard-1.internal:7000,guard-2.internal:7000,guard-3.internal:7000 \
     --listen :8443 --tls-cert api.pem --tls-key api-key.pem --ops-listen :9100 --drain-delay 10s`}
-	node, flags, config := addNodeFlags(command, pki.RoleGateway), command.Flags(), gateway.DefaultConfig()
+	node := addNodeFlags(command, pki.RoleGateway)
+	flags := command.Flags()
+	config := gateway.DefaultConfig()
 	address := flags.String("listen", "127.0.0.1:8080", "`address` of the tenant API")
-	routing := flags.String("routing", "auto", "direct (to each shard leader), relay (through one guard) or auto (direct up to 4 shards)")
-	flags.StringSliceVar(&config.Guards, "guards", nil, "guard `addresses`, comma-separated; the other guards are discovered (required)")
-	flags.StringVar(&config.TLSCertificateFile, "tls-cert", "", "PEM certificate chain `file` for the tenant API; reloads without a restart")
+	routing := flags.String(
+		"routing",
+		"auto",
+		"direct (to each shard leader), relay (through one guard) or auto (direct up to 4 shards)",
+	)
+	flags.StringSliceVar(
+		&config.Guards,
+		"guards",
+		nil,
+		"guard `addresses`, comma-separated; the other guards are discovered (required)",
+	)
+	flags.StringVar(
+		&config.TLSCertificateFile,
+		"tls-cert",
+		"",
+		"PEM certificate chain `file` for the tenant API; reloads without a restart",
+	)
 	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM private key `file` for --tls-cert")
 	flags.BoolVar(&config.AllowPlaintext, "allow-plaintext", false, "serve without TLS on an address that is not loopback")
-	flags.DurationVar(&config.DecisionTimeout, "decision-timeout", config.DecisionTimeout, "time to wait for the guard before answering guard_unavailable")
-	flags.DurationVar(&config.ReadTimeout, "read-timeout", config.ReadTimeout, "time that a client may take to send a request")
-	flags.DurationVar(&config.DrainDelay, "drain-delay", config.DrainDelay, "time to keep accepting after SIGTERM, while /readyz fails")
-	flags.DurationVar(&config.DrainTimeout, "drain-timeout", config.DrainTimeout, "time to wait for open requests after --drain-delay")
-	flags.DurationVar(&config.FlushInterval, "flush-interval", config.FlushInterval, "least average time between packets to guards")
-	flags.DurationVar(&config.CoalesceInterval, "coalesce-interval", config.CoalesceInterval, "handle input in rounds this far apart under load, to save CPU; 0 disables")
-	flags.IntVar(&config.MaxRequestBytes, "max-request-bytes", config.MaxRequestBytes, "largest request body, unless a contract allows more")
-	flags.Int64Var(&config.InFloorBytes, "in-floor-bytes", config.InFloorBytes, "memory for each contracted tenant's requests that may be in-floor")
-	flags.Int64Var(&config.BestEffortBytes, "best-effort-bytes", config.BestEffortBytes, "memory for all best-effort requests; one tenant gets at most half")
-	flags.IntVar(&config.MaxConnections, "max-connections", 0, "most tenant connections (default: three quarters of the descriptor limit)")
+	flags.DurationVar(
+		&config.DecisionTimeout,
+		"decision-timeout",
+		config.DecisionTimeout,
+		"time to wait for the guard before answering guard_unavailable",
+	)
+	flags.DurationVar(
+		&config.ReadTimeout,
+		"read-timeout",
+		config.ReadTimeout,
+		"time that a client may take to send a request",
+	)
+	flags.DurationVar(
+		&config.DrainDelay,
+		"drain-delay",
+		config.DrainDelay,
+		"time to keep accepting after SIGTERM, while /readyz fails",
+	)
+	flags.DurationVar(
+		&config.DrainTimeout,
+		"drain-timeout",
+		config.DrainTimeout,
+		"time to wait for open requests after --drain-delay",
+	)
+	flags.DurationVar(
+		&config.FlushInterval,
+		"flush-interval",
+		config.FlushInterval,
+		"least average time between packets to guards",
+	)
+	flags.DurationVar(
+		&config.CoalesceInterval,
+		"coalesce-interval",
+		config.CoalesceInterval,
+		"handle input in rounds this far apart under load, to save CPU; 0 disables",
+	)
+	flags.IntVar(
+		&config.MaxRequestBytes,
+		"max-request-bytes",
+		config.MaxRequestBytes,
+		"largest request body, unless a contract allows more",
+	)
+	flags.Int64Var(
+		&config.InFloorBytes,
+		"in-floor-bytes",
+		config.InFloorBytes,
+		"memory for each contracted tenant's requests that may be in-floor",
+	)
+	flags.Int64Var(
+		&config.BestEffortBytes,
+		"best-effort-bytes",
+		config.BestEffortBytes,
+		"memory for all best-effort requests; one tenant gets at most half",
+	)
+	flags.IntVar(
+		&config.MaxConnections,
+		"max-connections",
+		0,
+		"most tenant connections (default: three quarters of the descriptor limit)",
+	)
 	command.RunE = node.wrapRun(func(ctx context.Context, environment *nodeEnvironment) (err error) {
 		var found bool
-		if config.Routing, found = gatewayRoutings[*routing]; !found {
+		config.Routing, found = gatewayRoutings[*routing]
+		if !found {
 			return fmt.Errorf("invalid --routing %q: expected auto, direct or relay", *routing)
 		}
 		var listenConfig net.ListenConfig
-		listenConfig.SetMultipathTCP(false) // It adds CPU time to every handshake, and TCP_INFO then describes only one subflow.
+		listenConfig.SetMultipathTCP(
+			false,
+		) // It adds CPU time to every handshake, and TCP_INFO then describes only one subflow.
 		if config.Listener, err = listenConfig.Listen(ctx, "tcp", *address); err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}
-		config.Credentials, config.Logger, config.Ops = environment.Credentials, environment.Logger, environment.Ops
+		config.Credentials = environment.Credentials
+		config.Logger = environment.Logger
+		config.Ops = environment.Ops
 		config.Name, config.EnableFaultInjection = environment.Name, environment.EnableFaultInjection
 		return gateway.Run(ctx, config)
 	})

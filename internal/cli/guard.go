@@ -29,17 +29,57 @@ func newGuardCommand() *cobra.Command {
 	var config guard.Config
 	var adminAddress string
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` of the logs, snapshots and request IDs (required)")
-	flags.StringVar(&config.WatermarkDirectory, "watermark-dir", "", "`directory` on another disk whose files reveal a rollback of --data-dir")
-	flags.BoolVar(&config.Restored, "restored", false, "declare that --data-dir is an old copy; the replicas catch up before they vote")
+	flags.StringVar(
+		&config.WatermarkDirectory,
+		"watermark-dir",
+		"",
+		"`directory` on another disk whose files reveal a rollback of --data-dir",
+	)
+	flags.BoolVar(
+		&config.Restored,
+		"restored",
+		false,
+		"declare that --data-dir is an old copy; the replicas catch up before they vote",
+	)
 	flags.StringVar(&config.ListenAddress, "listen", "", "`address` for guards, gateways and workers (required)")
 	flags.StringVar(&adminAddress, "admin-listen", "", "`address` of the admin API (required)")
-	flags.StringSliceVar(&config.Peers, "peers", nil, "guard `addresses` from which a new or wiped guard learns the member list")
+	flags.StringSliceVar(
+		&config.Peers,
+		"peers",
+		nil,
+		"guard `addresses` from which a new or wiped guard learns the member list",
+	)
 	flags.StringSliceVar(&config.Learners, "learners", nil, "learner `addresses` (default: the baseline policy only)")
-	flags.DurationVar(&config.CoalesceInterval, "coalesce-interval", guard.DefaultCoalesceInterval, "decide in steps this far apart under load, to save CPU; 0 disables")
-	flags.DurationVar(&config.LearnerBudget, "learner-budget", learnerclient.DefaultBudget, "longest time that a decision waits for the learner")
-	flags.Uint64Var(&config.MinDiskFreeBytes, "min-disk-free-bytes", 1<<28, "free space below which best-effort traffic is shed")
-	flags.IntVar(&config.GenerationSize, "request-ids-in-memory", shard.DefaultGenerationSize, "closed tickets that a shard keeps in memory before it moves them to disk")
-	flags.Int64Var(&config.SegmentBytes, "segment-bytes", 32<<20, "log size at which a segment is sealed; snapshots are at least two segments apart")
+	flags.DurationVar(
+		&config.CoalesceInterval,
+		"coalesce-interval",
+		guard.DefaultCoalesceInterval,
+		"decide in steps this far apart under load, to save CPU; 0 disables",
+	)
+	flags.DurationVar(
+		&config.LearnerBudget,
+		"learner-budget",
+		learnerclient.DefaultBudget,
+		"longest time that a decision waits for the learner",
+	)
+	flags.Uint64Var(
+		&config.MinDiskFreeBytes,
+		"min-disk-free-bytes",
+		1<<28,
+		"free space below which best-effort traffic is shed",
+	)
+	flags.IntVar(
+		&config.GenerationSize,
+		"request-ids-in-memory",
+		shard.DefaultGenerationSize,
+		"closed tickets that a shard keeps in memory before it moves them to disk",
+	)
+	flags.Int64Var(
+		&config.SegmentBytes,
+		"segment-bytes",
+		32<<20,
+		"log size at which a segment is sealed; snapshots are at least two segments apart",
+	)
 	command.RunE = node.wrapRun(func(ctx context.Context, environment *nodeEnvironment) error {
 		if config.DataDirectory == "" || config.ListenAddress == "" || adminAddress == "" {
 			return errors.New("--data-dir, --listen and --admin-listen are required")
@@ -53,7 +93,9 @@ func newGuardCommand() *cobra.Command {
 		if config.SegmentBytes < 64<<10 || config.SegmentBytes > 64<<20 {
 			return errors.New("--segment-bytes must be from 65536 to 67108864")
 		}
-		config.Name, config.Credentials, config.Logger = environment.Name, environment.Credentials, environment.Logger
+		config.Name = environment.Name
+		config.Credentials = environment.Credentials
+		config.Logger = environment.Logger
 		return guard.Run(ctx, config, func(ctx context.Context, node *guard.Node) error {
 			environment.Ops.Registry.MustRegister(node)
 			environment.Ops.SetReadiness(node.CheckReadiness)

@@ -47,7 +47,11 @@ starts on an empty directory and catches up from its peers.`,
 	var spec provision.Spec
 	flags := command.Flags()
 	directory := flags.String("dir", "", "new or empty `directory` for the files (required)")
-	guards := flags.StringArray("guard", nil, "a first guard, as `"+guardSyntax+"`; the admin port defaults to PORT+1 (repeatable, required)")
+	guards := flags.StringArray(
+		"guard",
+		nil,
+		"a first guard, as `"+guardSyntax+"`; the admin port defaults to PORT+1 (repeatable, required)",
+	)
 	flags.IntVar(&spec.Shards, "shards", 1, "number of shards")
 	flags.IntVar(&spec.Replicas, "replicas", 0, "voters in each group (default 3, or 5 with exactly 5 guards)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -110,7 +114,11 @@ func createClusterDirectory(directory string, spec provision.Spec) error {
 	}
 	for _, role := range sharedCredentialRoles {
 		credentialsDirectory := filepath.Join(directory, string(role), provision.CredentialsDirectoryName)
-		if err := authority.Issue(credentialsDirectory, pki.Identity{Role: role, Name: string(role)}, pki.DefaultValidity); err != nil {
+		if err := authority.Issue(
+			credentialsDirectory,
+			pki.Identity{Role: role, Name: string(role)},
+			pki.DefaultValidity,
+		); err != nil {
 			return err
 		}
 	}
@@ -126,12 +134,22 @@ func printInitSummary(output io.Writer, directory string, spec provision.Spec) {
 		addresses = append(addresses, member.Address)
 	}
 	peers := quoteForShell(strings.Join(addresses, ","))
-	fmt.Fprintf(output, "Created the cluster. Keep %s (the admin token) and %s (the CA key) private.\n\nStart the nodes, each with its own directory:\n\n",
-		formatPath(clusterfile.FileName), formatPath(provision.AuthorityDirectoryName))
+	fmt.Fprintf(
+		output,
+		"Created the cluster. Keep %s (the admin token) and %s (the CA key) private.\n\nStart the nodes, each with its own directory:\n\n",
+		formatPath(clusterfile.FileName),
+		formatPath(provision.AuthorityDirectoryName),
+	)
 	for _, member := range spec.Guards {
-		fmt.Fprintf(output, "floorguard guard --credentials %s --data-dir %s --listen %s --admin-listen %s --peers %s --learners LEARNER_HOST:7300\n",
-			formatPath(member.Name, provision.CredentialsDirectoryName), formatPath(member.Name, provision.DataDirectoryName),
-			quoteForShell(member.Address), quoteForShell(member.AdminAddress), peers)
+		fmt.Fprintf(
+			output,
+			"floorguard guard --credentials %s --data-dir %s --listen %s --admin-listen %s --peers %s --learners LEARNER_HOST:7300\n",
+			formatPath(member.Name, provision.CredentialsDirectoryName),
+			formatPath(member.Name, provision.DataDirectoryName),
+			quoteForShell(member.Address),
+			quoteForShell(member.AdminAddress),
+			peers,
+		)
 	}
 	fmt.Fprintf(output, `floorguard learner --credentials %s --listen LEARNER_HOST:7300
 floorguard worker --credentials %s --name worker-1 --listen WORKER_HOST:7200 --guards %s --backend URL --model MODEL --slots N --capacity-rps N

@@ -29,7 +29,13 @@ type keyCommands struct {
 }
 
 func (k keyCommands) newCommand(subject string) *cobra.Command {
-	return newParentCommand(k.name, "Create, list and revoke "+subject, k.newCreateCommand(), k.newListCommand(), k.newRevokeCommand())
+	return newParentCommand(
+		k.name,
+		"Create, list and revoke "+subject,
+		k.newCreateCommand(),
+		k.newListCommand(),
+		k.newRevokeCommand(),
+	)
 }
 
 func (k keyCommands) newCreateCommand() *cobra.Command {
@@ -70,7 +76,11 @@ func (k keyCommands) newCreateCommand() *cobra.Command {
 }
 
 func (k keyCommands) newListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List " + k.noun + "s, without their secrets", Example: "  floorguard " + k.name + " list --json"}
+	command := &cobra.Command{
+		Use:     "list",
+		Short:   "List " + k.noun + "s, without their secrets",
+		Example: "  floorguard " + k.name + " list --json",
+	}
 	var tenant string
 	header := "ID,ACCESS,LABEL,CREATED,STATE"
 	if k.kind == admin.APIKeys {
@@ -106,7 +116,12 @@ func listKeyCells(key admin.Key) []any {
 }
 
 func (k keyCommands) newRevokeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "revoke ID", Short: "Revoke an " + k.noun, Example: "  floorguard " + k.name + " revoke 7", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use:     "revoke ID",
+		Short:   "Revoke an " + k.noun,
+		Example: "  floorguard " + k.name + " revoke 7",
+		Args:    cobra.ExactArgs(1),
+	}
 	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
 		id, err := strconv.ParseUint(arguments[0], 10, 32)
 		if err != nil {

@@ -29,14 +29,26 @@ slowest, miscalibrate=0.1, stale=5s, delay=500ms, hang or garbage. Append ",peri
 	var config learner.Config
 	flags := command.Flags()
 	flags.StringVar(&config.ListenAddress, "listen", "", "`address` on which guards connect (required)")
-	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for model checkpoints (default: the models start untrained)")
-	flags.DurationVar(&config.CheckpointInterval, "checkpoint-interval", learner.DefaultCheckpointInterval, "time between checkpoints")
+	flags.StringVar(
+		&config.DataDirectory,
+		"data-dir",
+		"",
+		"`directory` for model checkpoints (default: the models start untrained)",
+	)
+	flags.DurationVar(
+		&config.CheckpointInterval,
+		"checkpoint-interval",
+		learner.DefaultCheckpointInterval,
+		"time between checkpoints",
+	)
 	flags.StringVar(&config.Fault, "fault", "", "initial fault, as `KIND[=VALUE][,period=DURATION]`")
 	command.RunE = addNodeFlags(command, pki.RoleLearner).wrapRun(func(ctx context.Context, node *nodeEnvironment) error {
 		if config.ListenAddress == "" {
 			return errors.New("--listen is required")
 		}
-		config.Credentials, config.Ops, config.Logger = node.Credentials, node.Ops, node.Logger
+		config.Credentials = node.Credentials
+		config.Ops = node.Ops
+		config.Logger = node.Logger
 		config.EnableFaultInjection = node.EnableFaultInjection
 		return learner.Run(ctx, config)
 	})

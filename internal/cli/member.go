@@ -14,7 +14,13 @@ import (
 
 func init() {
 	registerCommand(func() *cobra.Command {
-		return newParentCommand("member", "List, add and remove guards", newMemberListCommand(), newMemberAddCommand(), newMemberRemoveCommand())
+		return newParentCommand(
+			"member",
+			"List, add and remove guards",
+			newMemberListCommand(),
+			newMemberAddCommand(),
+			newMemberRemoveCommand(),
+		)
 	})
 }
 
@@ -24,7 +30,11 @@ const (
 )
 
 func newMemberListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List the guards and the groups in which they vote", Example: "  floorguard member list"}
+	command := &cobra.Command{
+		Use:     "list",
+		Short:   "List the guards and the groups in which they vote",
+		Example: "  floorguard member list",
+	}
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
 		status, err := client.GetStatus(ctx)
@@ -37,10 +47,25 @@ func newMemberListCommand() *cobra.Command {
 		if *asJSON {
 			return printIndentedJSON(command.OutOrStdout(), map[string]any{"stale": status.Stale, "members": status.Members})
 		}
-		return printColumns(command.OutOrStdout(), "NAME,ADDRESS,ADMIN,ZONE,CONTROL REPLICA,VOTES IN", status.Members, func(member admin.Member) []any {
-			index := slices.IndexFunc(status.Control.Replicas, func(replica admin.ReplicaStatus) bool { return replica.Name == member.Name })
-			return []any{member.Name, member.Address, member.AdminAddress, member.Zone, status.Control.Replicas[index].State, strings.Join(member.Groups, ",")}
-		})
+		return printColumns(
+			command.OutOrStdout(),
+			"NAME,ADDRESS,ADMIN,ZONE,CONTROL REPLICA,VOTES IN",
+			status.Members,
+			func(member admin.Member) []any {
+				index := slices.IndexFunc(
+					status.Control.Replicas,
+					func(replica admin.ReplicaStatus) bool { return replica.Name == member.Name },
+				)
+				return []any{
+					member.Name,
+					member.Address,
+					member.AdminAddress,
+					member.Zone,
+					status.Control.Replicas[index].State,
+					strings.Join(member.Groups, ","),
+				}
+			},
+		)
 	})
 	return command
 }
@@ -59,23 +84,34 @@ The admin port defaults to PORT+1. For a guard that is already a member, NAME al
   floorguard member add guard-5 --groups shard-1`,
 		Args: cobra.ExactArgs(1),
 	}
-	groups := command.Flags().StringSlice("groups", nil, "`groups` in which it votes: control, shard-N, or none (default: those in which all other guards vote)")
-	setAdminRun(command, memberAddTimeout, func(ctx context.Context, client *admin.Client, arguments []string) (err error) {
-		member := admin.Member{Name: arguments[0]}
-		if strings.Contains(arguments[0], "=") {
-			if member, err = parseGuard(arguments[0]); err != nil {
+	groups := command.Flags().
+		StringSlice("groups", nil, "`groups` in which it votes: control, shard-N, or none (default: those in which all other guards vote)")
+	setAdminRun(
+		command,
+		memberAddTimeout,
+		func(ctx context.Context, client *admin.Client, arguments []string) (err error) {
+			member := admin.Member{Name: arguments[0]}
+			if strings.Contains(arguments[0], "=") {
+				if member, err = parseGuard(arguments[0]); err != nil {
+					return err
+				}
+			}
+			member.Groups = slices.DeleteFunc(*groups, func(group string) bool { return group == "none" })
+			client.OnPending = newProgressPrinter(command)
+			added, err := client.AddMember(ctx, member)
+			if err != nil {
 				return err
 			}
-		}
-		member.Groups = slices.DeleteFunc(*groups, func(group string) bool { return group == "none" })
-		client.OnPending = newProgressPrinter(command)
-		added, err := client.AddMember(ctx, member)
-		if err != nil {
-			return err
-		}
-		fmt.Fprintf(command.OutOrStdout(), "%s is a member and votes in %v. Its admin URL, for cluster.json, is https://%s.\n", added.Name, added.Groups, added.AdminAddress)
-		return nil
-	})
+			fmt.Fprintf(
+				command.OutOrStdout(),
+				"%s is a member and votes in %v. Its admin URL, for cluster.json, is https://%s.\n",
+				added.Name,
+				added.Groups,
+				added.AdminAddress,
+			)
+			return nil
+		},
+	)
 	return command
 }
 
@@ -88,7 +124,8 @@ voters is refused. The guard may be running or dead. If the command is interrupt
 		Example: "  floorguard member remove guard-2\n  floorguard member remove guard-1 --groups shard-1",
 		Args:    cobra.ExactArgs(1),
 	}
-	groups := command.Flags().StringSlice("groups", nil, "leave only these `shards`, as shard-N (default: leave the cluster)")
+	groups := command.Flags().
+		StringSlice("groups", nil, "leave only these `shards`, as shard-N (default: leave the cluster)")
 	setAdminRun(command, memberRemoveTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
 		client.OnPending = newProgressPrinter(command)
 		if err := client.RemoveMember(ctx, arguments[0], *groups); err != nil {

@@ -58,20 +58,32 @@ func addNodeFlags(command *cobra.Command, role pki.Role) *nodeFlags {
 	command.GroupID, command.Args = groupNodes, rejectArguments
 	node, flags := &nodeFlags{role: role}, command.Flags()
 	flags.StringVar(&node.name, "name", "", "node name (default: the name in the certificate)")
-	flags.StringVar(&node.credentialsDirectory, "credentials", "", "`directory` with ca.pem, cert.pem and key.pem (required)")
+	flags.StringVar(
+		&node.credentialsDirectory,
+		"credentials",
+		"",
+		"`directory` with ca.pem, cert.pem and key.pem (required)",
+	)
 	flags.StringVar(&node.opsAddress, "ops-listen", "", "`address` for /healthz, /readyz and /metrics (default: disabled)")
 	flags.StringVar(&node.pidFile, "pid-file", "", "`file` that holds the process ID and stays locked while the node runs")
 	flags.StringVar(&node.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&node.logFormat, "log-format", "json", "json or text")
 	flags.IntVar(&node.maxProcs, "gomaxprocs", 0, "maximum CPU cores that run Go code at once (default: all available)")
-	flags.BoolVar(&node.enableFaultInjection, "enable-fault-injection", false, "accept unauthenticated PUT /fault and PUT /partitions/ID on the operations address; for tests only")
+	flags.BoolVar(
+		&node.enableFaultInjection,
+		"enable-fault-injection",
+		false,
+		"accept unauthenticated PUT /fault and PUT /partitions/ID on the operations address; for tests only",
+	)
 	flags.BoolVar(&node.enableProfiling, "enable-profiling", false, "serve /debug/pprof on the operations address")
 	return node
 }
 
 // wrapRun returns a cobra RunE function that serves the operations address and calls run. The
 // context of run is cancelled on SIGINT or SIGTERM, or if the operations server fails.
-func (f *nodeFlags) wrapRun(run func(ctx context.Context, node *nodeEnvironment) error) func(*cobra.Command, []string) error {
+func (f *nodeFlags) wrapRun(
+	run func(ctx context.Context, node *nodeEnvironment) error,
+) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, _ []string) error {
 		node, err := f.buildEnvironment(command.ErrOrStderr())
 		if err != nil {
@@ -114,7 +126,9 @@ func (f *nodeFlags) buildEnvironment(logOutput io.Writer) (*nodeEnvironment, err
 		return nil, err
 	}
 	if f.credentialsDirectory == "" {
-		return nil, errors.New("--credentials is required: create the directory with 'floorguard init' or 'floorguard cert issue'")
+		return nil, errors.New(
+			"--credentials is required: create the directory with 'floorguard init' or 'floorguard cert issue'",
+		)
 	}
 	credentials, err := pki.Load(f.credentialsDirectory)
 	if err != nil {
@@ -122,7 +136,12 @@ func (f *nodeFlags) buildEnvironment(logOutput io.Writer) (*nodeEnvironment, err
 	}
 	identity := credentials.GetIdentity()
 	if identity.Role != f.role {
-		return nil, fmt.Errorf("the certificate in %s has role %q, expected %q", f.credentialsDirectory, identity.Role, f.role)
+		return nil, fmt.Errorf(
+			"the certificate in %s has role %q, expected %q",
+			f.credentialsDirectory,
+			identity.Role,
+			f.role,
+		)
 	}
 	if f.name != "" {
 		identity.Name = f.name

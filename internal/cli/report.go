@@ -19,8 +19,11 @@ A row is incomplete when a gateway's counts are missing: more may have been offe
 		GroupID: groupRecords,
 		Args:    rejectArguments,
 	}
-	history, query, format := addHistoryFlags(command), addQueryFlags(command), addTableFlags(command)
-	command.Flags().DurationVar(&query.Interval, "interval", time.Second, "sum the windows of each interval of this length into one row")
+	history := addHistoryFlags(command)
+	query := addQueryFlags(command)
+	format := addTableFlags(command)
+	command.Flags().
+		DurationVar(&query.Interval, "interval", time.Second, "sum the windows of each interval of this length into one row")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		log, err := history.openLog()
 		if err != nil {

@@ -34,7 +34,11 @@ func rejectArguments(command *cobra.Command, arguments []string) error {
 	if len(arguments) == 0 || command.HasSubCommands() {
 		return cobra.NoArgs(command, arguments)
 	}
-	return fmt.Errorf("unexpected argument %q: this command takes only flags (see '%s --help')", arguments[0], command.CommandPath())
+	return fmt.Errorf(
+		"unexpected argument %q: this command takes only flags (see '%s --help')",
+		arguments[0],
+		command.CommandPath(),
+	)
 }
 
 // NewRootCommand returns a new floorguard command tree.

@@ -31,7 +31,8 @@ the last known state, marked stale.`,
 	}
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	check := command.Flags().Bool("check", false, "exit with status 1 on a shortfall, lost redundancy or a stale answer")
-	all := command.Flags().Bool("all", false, fmt.Sprintf("list healthy workers, gateways and contracts even if there are more than %d", maxListedRows))
+	all := command.Flags().
+		Bool("all", false, fmt.Sprintf("list healthy workers, gateways and contracts even if there are more than %d", maxListedRows))
 	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
 		status, err := client.GetStatus(ctx)
 		if err != nil {
@@ -66,7 +67,12 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 	for _, problem := range status.Problems {
 		fmt.Fprintln(output, "  "+problem)
 	}
-	fmt.Fprintf(output, "Tenants: %d\nLearner: %s\n", len(status.Tenants), joinReason(status.Learner.Mode, status.Learner.Reason))
+	fmt.Fprintf(
+		output,
+		"Tenants: %d\nLearner: %s\n",
+		len(status.Tenants),
+		joinReason(status.Learner.Mode, status.Learner.Reason),
+	)
 
 	groups := []namedGroup{{"control", status.Control}}
 	for _, shard := range status.Shards {
@@ -74,17 +80,24 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 	}
 	workers := status.Workers
 	if !listAll && len(workers) > maxListedRows {
-		workers = slices.DeleteFunc(slices.Clone(workers), func(worker admin.WorkerStatus) bool { return worker.State == "live" })
+		workers = slices.DeleteFunc(
+			slices.Clone(workers),
+			func(worker admin.WorkerStatus) bool { return worker.State == "live" },
+		)
 	}
 	gateways := status.Gateways
 	if !listAll && len(gateways) > maxListedRows {
-		gateways = slices.DeleteFunc(slices.Clone(gateways), func(gateway admin.NodeHealth) bool { return gateway.State == admin.NodeLive })
+		gateways = slices.DeleteFunc(
+			slices.Clone(gateways),
+			func(gateway admin.NodeHealth) bool { return gateway.State == admin.NodeLive },
+		)
 	}
 	listNodeCells := func(node admin.NodeHealth) []any { return []any{node.Name, joinReason(node.State, node.Reason)} }
 	contracts := status.Contracts
 	if !listAll && len(contracts) > maxListedRows {
 		contracts = slices.DeleteFunc(slices.Clone(contracts), func(contract admin.ContractStatus) bool {
-			return contract.State == "reserved" && contract.LastWindow.FloorMissed == 0 && contract.LastWindow.DeadlineMissed == 0
+			return contract.State == "reserved" && contract.LastWindow.FloorMissed == 0 &&
+				contract.LastWindow.DeadlineMissed == 0
 		})
 	}
 	err := errors.Join(
@@ -95,18 +108,52 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 			}
 			return []any{group.name, group.Leader, group.Term, strings.Join(replicas, ", ")}
 		}),
-		printSection(output, "MODEL,WORKERS,CAPACITY/S,FLOORS/S,RESERVED/S,HEADROOM/S,SHORTFALL/S", status.Models, func(model admin.ModelStatus) []any {
-			return []any{model.Name, model.LiveWorkers, model.LiveCapacityRPS, model.FloorSumRPS, model.ReservedRPS, model.HeadroomRPS, model.ShortfallRPS}
-		}),
-		printSection(output, "CONTRACT,FLOOR/S,RESERVED/S,DEADLINE,OFFERED/S,ASSURED/S,LATE/S,STATE", contracts, func(contract admin.ContractStatus) []any {
-			return []any{contract.Tenant + "/" + contract.Model, contract.FloorRPS, contract.ReservedRPS, time.Duration(contract.DeadlineMS) * time.Millisecond,
-				contract.LastWindow.Offered, contract.LastWindow.Assured, contract.LastWindow.DeadlineMissed, joinReason(contract.State, contract.Reason)}
-		}),
+		printSection(
+			output,
+			"MODEL,WORKERS,CAPACITY/S,FLOORS/S,RESERVED/S,HEADROOM/S,SHORTFALL/S",
+			status.Models,
+			func(model admin.ModelStatus) []any {
+				return []any{
+					model.Name,
+					model.LiveWorkers,
+					model.LiveCapacityRPS,
+					model.FloorSumRPS,
+					model.ReservedRPS,
+					model.HeadroomRPS,
+					model.ShortfallRPS,
+				}
+			},
+		),
+		printSection(
+			output,
+			"CONTRACT,FLOOR/S,RESERVED/S,DEADLINE,OFFERED/S,ASSURED/S,LATE/S,STATE",
+			contracts,
+			func(contract admin.ContractStatus) []any {
+				return []any{
+					contract.Tenant + "/" + contract.Model,
+					contract.FloorRPS,
+					contract.ReservedRPS,
+					time.Duration(contract.DeadlineMS) * time.Millisecond,
+					contract.LastWindow.Offered,
+					contract.LastWindow.Assured,
+					contract.LastWindow.DeadlineMissed,
+					joinReason(contract.State, contract.Reason),
+				}
+			},
+		),
 		printSection(output, "WORKER,MODEL,ASSIGNED,SLOTS,CAPACITY/S,STATE", workers, func(worker admin.WorkerStatus) []any {
-			return []any{worker.Name, worker.Model, worker.Assigned, worker.Slots, worker.CapacityRPS, joinReason(worker.State, worker.Reason)}
+			return []any{
+				worker.Name,
+				worker.Model,
+				worker.Assigned,
+				worker.Slots,
+				worker.CapacityRPS,
+				joinReason(worker.State, worker.Reason),
+			}
 		}),
 		printSection(output, "GATEWAY,STATE", gateways, listNodeCells),
-		printSection(output, "LEARNER,STATE", status.Learners, listNodeCells))
+		printSection(output, "LEARNER,STATE", status.Learners, listNodeCells),
+	)
 	if omitted := len(status.Contracts) - len(contracts); omitted > 0 {
 		fmt.Fprintf(output, "\n%d reserved contracts without a miss are omitted; --all lists them.\n", omitted)
 	}

@@ -13,7 +13,10 @@ import (
 func TestStatusOfManyContractsListsOnlyTheUnhealthyOnes(t *testing.T) {
 	status := new(admin.Status)
 	for index := range 4000 {
-		status.Contracts = append(status.Contracts, admin.ContractStatus{Tenant: fmt.Sprint("tenant-", index), Model: "sim", State: "reserved"})
+		status.Contracts = append(
+			status.Contracts,
+			admin.ContractStatus{Tenant: fmt.Sprint("tenant-", index), Model: "sim", State: "reserved"},
+		)
 	}
 	status.Contracts[7].State, status.Contracts[8].LastWindow.DeadlineMissed = "shortfall", 1
 	var brief, full strings.Builder
@@ -26,7 +29,10 @@ func TestStatusOfManyContractsListsOnlyTheUnhealthyOnes(t *testing.T) {
 func TestStatusOfManyGatewaysListsOnlyThoseThatAreDown(t *testing.T) {
 	status := new(admin.Status)
 	for index := range 640 {
-		status.Gateways = append(status.Gateways, admin.NodeHealth{Name: fmt.Sprint("gateway-", index), State: admin.NodeLive})
+		status.Gateways = append(
+			status.Gateways,
+			admin.NodeHealth{Name: fmt.Sprint("gateway-", index), State: admin.NodeLive},
+		)
 	}
 	status.Gateways[7].State = admin.NodeDown
 	var output strings.Builder

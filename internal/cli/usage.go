@@ -14,7 +14,9 @@ The result is final when none of those tickets is open.`,
 		GroupID: groupRecords,
 		Args:    rejectArguments,
 	}
-	history, query, format := addHistoryFlags(command), addQueryFlags(command), addTableFlags(command)
+	history := addHistoryFlags(command)
+	query := addQueryFlags(command)
+	format := addTableFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		log, err := history.openLog()
 		if err != nil {

@@ -17,7 +17,14 @@ func newVersionCommand() *cobra.Command {
 		Example: "  floorguard version",
 		Args:    rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
-			_, err := fmt.Fprintf(command.OutOrStdout(), "floorguard %s %s %s/%s\n", getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			_, err := fmt.Fprintf(
+				command.OutOrStdout(),
+				"floorguard %s %s %s/%s\n",
+				getVersion(),
+				runtime.Version(),
+				runtime.GOOS,
+				runtime.GOARCH,
+			)
 			return err
 		},
 	}

@@ -26,29 +26,91 @@ func newWorkerCommand() *cobra.Command {
 		Example: "  floorguard worker --credentials worker-1 --guards 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000 \\\n" +
 			"    --listen 10.0.1.1:7200 --backend http://127.0.0.1:8000 --model llama --slots 16 --capacity-rps 20",
 	}
-	node, config, flags := addNodeFlags(command, pki.RoleWorker), worker.DefaultConfig(), command.Flags()
+	node := addNodeFlags(command, pki.RoleWorker)
+	config := worker.DefaultConfig()
+	flags := command.Flags()
 	flags.StringVar(&config.Listen, "listen", config.Listen, "`address` for connections from gateways and guards")
-	flags.StringVar(&config.Address, "advertise", "", "`address` that gateways and guards dial (default: the --listen address)")
+	flags.StringVar(
+		&config.Address,
+		"advertise",
+		"",
+		"`address` that gateways and guards dial (default: the --listen address)",
+	)
 	flags.StringSliceVar(&config.Guards, "guards", nil, "guard `addresses`, separated by commas (required)")
 	flags.StringVar(&config.Model, "model", "", "`name` of the model that the worker serves (required)")
 	flags.Uint32Var(&config.Slots, "slots", 0, "maximum requests that run at once (required)")
-	flags.Uint32Var(&config.CapacityRPS, "capacity-rps", 0, "requests per second that the worker sustains; floors are sold against it (required)")
-	flags.IntVar(&config.Count, "count", 0, "host this many workers, named NAME-1 to NAME-COUNT (default: one worker named NAME)")
-	cancelDelay := flags.String("cancel-delay", "", "how long a cancelled request keeps its slot: a `duration`, or never if it runs to its end (default 0s; with --backend "+
-		defaultBackendCancelDelay.String()+")")
-	flags.DurationVar(&config.Simulator.StallTimeout, "stall-timeout", config.Simulator.StallTimeout, "time without progress on any request after which the executor is checked for a hang")
-	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", config.ShutdownTimeout, "time after SIGTERM at which open requests fail")
-	flags.DurationVar(&config.CoalesceInterval, "coalesce-interval", config.CoalesceInterval, "handle input in rounds this far apart under load, to save CPU; 0 disables")
-	flags.StringVar(&config.ExecutionLog, "execution-log", "", "append the start and end of each execution to this JSON Lines `file`")
-	flags.DurationVar(&config.Limits.ResultRetention, "result-retention", config.Limits.ResultRetention, "how long results stay cached for retries and lookups")
-	flags.IntVar(&config.Limits.ResultCacheBytes, "result-cache-bytes", config.Limits.ResultCacheBytes, "size limit of the process's result cache")
-	flags.IntVar(&config.Limits.MaxOutputBytes, "max-output-bytes", config.Limits.MaxOutputBytes, "size limit of one response or stream")
-	serviceTime := flags.Float64("service-time-ms", config.Simulator.ServiceTime.Seconds()*1000, "simulator: median time for 64 prompt and 16 output tokens")
+	flags.Uint32Var(
+		&config.CapacityRPS,
+		"capacity-rps",
+		0,
+		"requests per second that the worker sustains; floors are sold against it (required)",
+	)
+	flags.IntVar(
+		&config.Count,
+		"count",
+		0,
+		"host this many workers, named NAME-1 to NAME-COUNT (default: one worker named NAME)",
+	)
+	cancelDelay := flags.String(
+		"cancel-delay",
+		"",
+		"how long a cancelled request keeps its slot: a `duration`, or never if it runs to its end (default 0s; with --backend "+
+			defaultBackendCancelDelay.String()+")",
+	)
+	flags.DurationVar(
+		&config.Simulator.StallTimeout,
+		"stall-timeout",
+		config.Simulator.StallTimeout,
+		"time without progress on any request after which the executor is checked for a hang",
+	)
+	flags.DurationVar(
+		&config.ShutdownTimeout,
+		"shutdown-timeout",
+		config.ShutdownTimeout,
+		"time after SIGTERM at which open requests fail",
+	)
+	flags.DurationVar(
+		&config.CoalesceInterval,
+		"coalesce-interval",
+		config.CoalesceInterval,
+		"handle input in rounds this far apart under load, to save CPU; 0 disables",
+	)
+	flags.StringVar(
+		&config.ExecutionLog,
+		"execution-log",
+		"",
+		"append the start and end of each execution to this JSON Lines `file`",
+	)
+	flags.DurationVar(
+		&config.Limits.ResultRetention,
+		"result-retention",
+		config.Limits.ResultRetention,
+		"how long results stay cached for retries and lookups",
+	)
+	flags.IntVar(
+		&config.Limits.ResultCacheBytes,
+		"result-cache-bytes",
+		config.Limits.ResultCacheBytes,
+		"size limit of the process's result cache",
+	)
+	flags.IntVar(
+		&config.Limits.MaxOutputBytes,
+		"max-output-bytes",
+		config.Limits.MaxOutputBytes,
+		"size limit of one response or stream",
+	)
+	serviceTime := flags.Float64(
+		"service-time-ms",
+		config.Simulator.ServiceTime.Seconds()*1000,
+		"simulator: median time for 64 prompt and 16 output tokens",
+	)
 	addBackendFlags(flags, &config.Backend)
 	addSimulatorFlags(flags, &config.Simulator)
 
 	command.RunE = node.wrapRun(func(ctx context.Context, node *nodeEnvironment) (err error) {
-		config.Name, config.Credentials, config.Logger = node.Name, node.Credentials, node.Logger
+		config.Name = node.Name
+		config.Credentials = node.Credentials
+		config.Logger = node.Logger
 		config.Ops, config.EnableFaultInjection = node.Ops, node.EnableFaultInjection
 		config.Simulator.ServiceTime = time.Duration(*serviceTime * float64(time.Millisecond))
 		config.Backend.StallTimeout = config.Simulator.StallTimeout
@@ -62,30 +124,115 @@ func newWorkerCommand() *cobra.Command {
 
 func addBackendFlags(flags *pflag.FlagSet, config *backend.Config) {
 	flags.StringVar(&config.URL, "backend", "", "root `URL` of an OpenAI-compatible model server (default: simulate)")
-	flags.StringVar(&config.Model, "backend-model", "", "backend: the server's own model `name`, if it differs from --model")
-	flags.StringVar(&config.APIKey, "backend-api-key", "", "backend: bearer `token`; FLOORGUARD_BACKEND_API_KEY keeps it out of the process list")
-	flags.BoolVar(&config.SendPriority, "backend-priority", false, "backend: send priority 0 to 2 by class instead of 0, for vLLM with --scheduling-policy priority")
-	flags.BoolVar(&config.StreamUnary, "backend-stream-unary", false, "backend: run plain unary requests as streams, to see a slowdown at the first overdue token")
-	flags.DurationVar(&config.HealthInterval, "health-interval", config.HealthInterval, "backend: time between health checks")
-	flags.DurationVar(&config.ProbeTimeout, "probe-timeout", config.ProbeTimeout, "backend: time limit of a health check or a one-token probe")
-	flags.DurationVar(&config.PromptTokenTime, "prompt-token-time", config.PromptTokenTime, "backend: time allowed for each prompt token before --stall-timeout starts")
+	flags.StringVar(
+		&config.Model,
+		"backend-model",
+		"",
+		"backend: the server's own model `name`, if it differs from --model",
+	)
+	flags.StringVar(
+		&config.APIKey,
+		"backend-api-key",
+		"",
+		"backend: bearer `token`; FLOORGUARD_BACKEND_API_KEY keeps it out of the process list",
+	)
+	flags.BoolVar(
+		&config.SendPriority,
+		"backend-priority",
+		false,
+		"backend: send priority 0 to 2 by class instead of 0, for vLLM with --scheduling-policy priority",
+	)
+	flags.BoolVar(
+		&config.StreamUnary,
+		"backend-stream-unary",
+		false,
+		"backend: run plain unary requests as streams, to see a slowdown at the first overdue token",
+	)
+	flags.DurationVar(
+		&config.HealthInterval,
+		"health-interval",
+		config.HealthInterval,
+		"backend: time between health checks",
+	)
+	flags.DurationVar(
+		&config.ProbeTimeout,
+		"probe-timeout",
+		config.ProbeTimeout,
+		"backend: time limit of a health check or a one-token probe",
+	)
+	flags.DurationVar(
+		&config.PromptTokenTime,
+		"prompt-token-time",
+		config.PromptTokenTime,
+		"backend: time allowed for each prompt token before --stall-timeout starts",
+	)
 	flags.DurationVar(&config.SaturatedStallTimeout, "saturated-stall-timeout", config.SaturatedStallTimeout,
 		"backend: silence on every slot after which capacity is withdrawn, if the server has no progress counters")
 }
 
 func addSimulatorFlags(flags *pflag.FlagSet, config *simulator.Config) {
-	flags.Float64Var(&config.PrefillShare, "prefill-share", config.PrefillShare, "simulator: fraction of --service-time-ms spent on the prompt")
-	flags.Float64Var(&config.NoiseSigma, "noise-sigma", config.NoiseSigma, "simulator: sigma of each request's lognormal noise")
-	flags.Float64Var(&config.TailProbability, "tail-probability", config.TailProbability, "simulator: fraction of requests slowed by a Pareto factor")
-	flags.Float64Var(&config.TailShape, "tail-shape", config.TailShape, "simulator: shape of that Pareto distribution; lower is heavier")
+	flags.Float64Var(
+		&config.PrefillShare,
+		"prefill-share",
+		config.PrefillShare,
+		"simulator: fraction of --service-time-ms spent on the prompt",
+	)
+	flags.Float64Var(
+		&config.NoiseSigma,
+		"noise-sigma",
+		config.NoiseSigma,
+		"simulator: sigma of each request's lognormal noise",
+	)
+	flags.Float64Var(
+		&config.TailProbability,
+		"tail-probability",
+		config.TailProbability,
+		"simulator: fraction of requests slowed by a Pareto factor",
+	)
+	flags.Float64Var(
+		&config.TailShape,
+		"tail-shape",
+		config.TailShape,
+		"simulator: shape of that Pareto distribution; lower is heavier",
+	)
 	flags.Float64Var(&config.TailMax, "tail-max", config.TailMax, "simulator: largest Pareto factor")
-	flags.Float64Var(&config.WorkerSpread, "worker-spread", config.WorkerSpread, "simulator: workers differ in speed by a factor of up to exp(±value)")
-	flags.Float64Var(&config.PhaseSpread, "phase-spread", config.PhaseSpread, "simulator: a worker's prefill and decode speeds differ oppositely by up to exp(±value)")
-	flags.Float64Var(&config.Drift, "drift", config.Drift, "simulator: relative amplitude of each worker's periodic change in speed")
+	flags.Float64Var(
+		&config.WorkerSpread,
+		"worker-spread",
+		config.WorkerSpread,
+		"simulator: workers differ in speed by a factor of up to exp(±value)",
+	)
+	flags.Float64Var(
+		&config.PhaseSpread,
+		"phase-spread",
+		config.PhaseSpread,
+		"simulator: a worker's prefill and decode speeds differ oppositely by up to exp(±value)",
+	)
+	flags.Float64Var(
+		&config.Drift,
+		"drift",
+		config.Drift,
+		"simulator: relative amplitude of each worker's periodic change in speed",
+	)
 	flags.DurationVar(&config.DriftPeriod, "drift-period", config.DriftPeriod, "simulator: period of the drift")
-	flags.Float64Var(&config.Contention, "contention", config.Contention, "simulator: relative slowdown when every slot is in use")
-	flags.DurationVar(&config.ChunkInterval, "chunk-interval", config.ChunkInterval, "simulator: minimum time between the writes of a stream")
-	flags.BoolVar(&config.HideUnaryTokens, "hide-unary-tokens", false, "simulator: show a unary request's tokens only at its end, like a backend without --backend-stream-unary")
+	flags.Float64Var(
+		&config.Contention,
+		"contention",
+		config.Contention,
+		"simulator: relative slowdown when every slot is in use",
+	)
+	flags.DurationVar(
+		&config.ChunkInterval,
+		"chunk-interval",
+		config.ChunkInterval,
+		"simulator: minimum time between the writes of a stream",
+	)
+	flags.BoolVar(
+		&config.HideUnaryTokens,
+		"hide-unary-tokens",
+		false,
+		"simulator: show a unary request's tokens only at its end, like a backend without --backend-stream-unary",
+	)
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "simulator: random seed, combined with each worker's name")
 }
 

@@ -27,7 +27,11 @@ import (
 const endlessTokens = 30_000
 
 func formatChat(maxTokens int, stream bool) string {
-	return fmt.Sprintf(`{"model":"sim","max_tokens":%d,"stream":%t,"messages":[{"role":"user","content":"hello"}]}`, maxTokens, stream)
+	return fmt.Sprintf(
+		`{"model":"sim","max_tokens":%d,"stream":%t,"messages":[{"role":"user","content":"hello"}]}`,
+		maxTokens,
+		stream,
+	)
 }
 
 func newLookup(id, query string) call {
@@ -36,7 +40,18 @@ func newLookup(id, query string) call {
 
 // TestTenantAPI shares one cluster. The subtests that stop nodes come last.
 func TestTenantAPI(t *testing.T) {
-	c := startCluster(t, devcluster.Options{Gateways: 2, Shards: 2, Workers: 2, WorkersPerProcess: 2, Slots: 16, CapacityRPS: 200, ServiceTimeMS: 20})
+	c := startCluster(
+		t,
+		devcluster.Options{
+			Gateways:          2,
+			Shards:            2,
+			Workers:           2,
+			WorkersPerProcess: 2,
+			Slots:             16,
+			CapacityRPS:       200,
+			ServiceTimeMS:     20,
+		},
+	)
 	for _, test := range []struct {
 		name string
 		run  func(*testing.T, *cluster)
@@ -52,16 +67,32 @@ func TestTenantAPI(t *testing.T) {
 func testUnaryAndReplay(t *testing.T, c *cluster) {
 	const id = "order/1 é?"
 	first := c.send(t, 200, call{id: id, body: formatChat(4, false)})
-	require.Equal(t, []string{id, "assured", "50"}, []string{first.Header.Get("X-Request-Id"), first.Header.Get("Floorguard-Class"), first.Header.Get("x-ratelimit-limit-requests")})
+	require.Equal(
+		t,
+		[]string{id, "assured", "50"},
+		[]string{
+			first.Header.Get("X-Request-Id"),
+			first.Header.Get("Floorguard-Class"),
+			first.Header.Get("x-ratelimit-limit-requests"),
+		},
+	)
 	require.Regexp(t, `^admission;dur=[\d.]+, queue;dur=[\d.]+, execution;dur=[\d.]+$`, first.Header.Get("Server-Timing"))
 
 	replay := c.send(t, 200, call{gateway: "gateway-2", id: `"` + id + `"`, body: formatChat(4, false)})
-	require.Equal(t, []string{first.body, first.Header.Get("Floorguard-Ticket"), "true"}, []string{replay.body, replay.Header.Get("Floorguard-Ticket"), replay.Header.Get("Idempotent-Replayed")})
+	require.Equal(
+		t,
+		[]string{first.body, first.Header.Get("Floorguard-Ticket"), "true"},
+		[]string{replay.body, replay.Header.Get("Floorguard-Ticket"), replay.Header.Get("Idempotent-Replayed")},
+	)
 	conflict := c.send(t, 422, call{id: id, body: formatChat(5, false)})
 	require.NotEmpty(t, conflict.Header.Get("Floorguard-Refusal"))
 
 	status := c.send(t, 200, newLookup(id, ""))
-	require.Equal(t, []string{"completed", "true", first.getField("id")}, []string{status.getField("state"), status.getField("billed"), status.getField("response.id")})
+	require.Equal(
+		t,
+		[]string{"completed", "true", first.getField("id")},
+		[]string{status.getField("state"), status.getField("billed"), status.getField("response.id")},
+	)
 	foreign := newLookup(id, "")
 	foreign.tenant = "hobby"
 	c.send(t, 404, foreign)
@@ -71,7 +102,11 @@ func testUnaryAndReplay(t *testing.T, c *cluster) {
 
 	c.send(t, 200, call{path: "/v1/completions", body: "\uFEFF{\"model\":\"sim\",\r\n\"prompt\":\"hello\"}"})
 	c.send(t, 200, call{path: "/v1/embeddings", body: `{"model":"sim","input":["hello"]}`})
-	c.send(t, 200, call{tenant: "hobby", body: `{"model":"sim","messages":[],"padding":"` + strings.Repeat("x", 100_000) + `"}`})
+	c.send(
+		t,
+		200,
+		call{tenant: "hobby", body: `{"model":"sim","messages":[],"padding":"` + strings.Repeat("x", 100_000) + `"}`},
+	)
 }
 
 func testStreamAndReplay(t *testing.T, c *cluster) {
@@ -83,14 +118,23 @@ func testStreamAndReplay(t *testing.T, c *cluster) {
 
 func testAsyncAndCancel(t *testing.T, c *cluster) {
 	accepted := c.send(t, 202, call{async: true, body: formatChat(100, false)})
-	require.Equal(t, "completed", c.send(t, 200, call{gateway: "gateway-2", method: http.MethodGet, path: accepted.Header.Get("Location") + "?wait=50s"}).getField("state"))
+	require.Equal(
+		t,
+		"completed",
+		c.send(t, 200, call{gateway: "gateway-2", method: http.MethodGet, path: accepted.Header.Get("Location") + "?wait=50s"}).
+			getField("state"),
+	)
 
 	endless := call{id: "endless", async: true, body: formatChat(endlessTokens, false)}
 	c.send(t, 202, endless)
 	cancel := newLookup("endless", "?wait=50s")
 	cancel.method = http.MethodDelete
 	status := c.send(t, 200, cancel)
-	require.Equal(t, []string{"failed", "cancelled", "false"}, []string{status.getField("state"), status.getField("error.code"), status.getField("billed")})
+	require.Equal(
+		t,
+		[]string{"failed", "cancelled", "false"},
+		[]string{status.getField("state"), status.getField("error.code"), status.getField("billed")},
+	)
 	endless.async = false
 	require.Equal(t, "false", c.send(t, 409, endless).Header.Get("x-should-retry"))
 }
@@ -131,7 +175,11 @@ func testResources(t *testing.T, c *cluster) {
 		c.send(t, 200, call{tenant: "strict", id: "billed-once", body: formatChat(4, false)})
 	}
 	usage := get(200, "strict", "/v1/usage")
-	require.Equal(t, []string{"1", "best_effort"}, []string{usage.getField("billed_requests"), usage.getField("rows.0.class")})
+	require.Equal(
+		t,
+		[]string{"1", "best_effort"},
+		[]string{usage.getField("billed_requests"), usage.getField("rows.0.class")},
+	)
 }
 
 // testAbsoluteForm names the gateway as a proxy, which makes the client send "GET http://HOST/v1/models".
@@ -169,7 +217,11 @@ func testBadInput(t *testing.T, c *cluster) {
 		{413, "request_too_large", call{body: strings.Repeat(" ", 8<<20+1)}},
 	} {
 		result := c.send(t, test.status, test.call)
-		require.Equal(t, []string{test.code, "", "false"}, []string{result.getField("error.code"), result.Header.Get("Floorguard-Ticket"), result.Header.Get("x-should-retry")})
+		require.Equal(
+			t,
+			[]string{test.code, "", "false"},
+			[]string{result.getField("error.code"), result.Header.Get("Floorguard-Ticket"), result.Header.Get("x-should-retry")},
+		)
 	}
 }
 
@@ -215,8 +267,11 @@ func testShutdownAndTLS(t *testing.T, c *cluster) {
 	key, err := x509.MarshalPKCS8PrivateKey(source.TLS.Certificates[0].PrivateKey)
 	require.NoError(t, err)
 	file := filepath.Join(t.TempDir(), "pair.pem")
-	require.NoError(t, os.WriteFile(file, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: source.Certificate().Raw}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
+	require.NoError(
+		t,
+		os.WriteFile(file, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: source.Certificate().Raw}),
+			pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600),
+	)
 	require.NoError(t, c.RestartNode("gateway-2", "--tls-cert", file, "--tls-key", file))
 	secure := *c
 	secure.client = source.Client()
@@ -234,7 +289,11 @@ func testWorkerLoss(t *testing.T, c *cluster) {
 	rest, err := io.ReadAll(stream)
 	require.NoError(t, err)
 	require.True(t, strings.HasSuffix(string(rest), `"code":"worker_lost"}}`+"\n\n"))
-	require.Equal(t, "result_expired", c.send(t, 410, call{id: "stream", body: formatChat(20, true)}).getField("error.code"))
+	require.Equal(
+		t,
+		"result_expired",
+		c.send(t, 410, call{id: "stream", body: formatChat(20, true)}).getField("error.code"),
+	)
 	waitUntil(t, func() bool {
 		return c.sendOnce(t, call{body: formatChat(1, false)}).getField("error.code") == "capacity_shortfall"
 	})
@@ -246,7 +305,11 @@ func testGuardLoss(t *testing.T, c *cluster) {
 	require.NoError(t, c.KillNode("guard-2"))
 	for _, tenant := range []string{"acme", "hobby"} {
 		result := c.send(t, 503, call{tenant: tenant, body: formatChat(1, false)})
-		require.Equal(t, []string{"guard_unavailable", "true"}, []string{result.getField("error.code"), result.Header.Get("x-should-retry")})
+		require.Equal(
+			t,
+			[]string{"guard_unavailable", "true"},
+			[]string{result.getField("error.code"), result.Header.Get("x-should-retry")},
+		)
 		require.GreaterOrEqual(t, gjson.Parse(result.Header.Get("retry-after-ms")).Int(), int64(500))
 	}
 }

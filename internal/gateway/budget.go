@@ -39,7 +39,10 @@ func (v *view) withCatalog(next *catalog.Catalog) *view {
 				index := contract.Tenant - 1
 				contractBytes[index] = max(contractBytes[index], int64(contract.MaxRequestBytes))
 				// A floor keeps about floor × deadline requests open.
-				connections[index] = max(connections[index], 1+int64(contract.FloorRPS)*contract.Deadline.Milliseconds()/time.Second.Milliseconds())
+				connections[index] = max(
+					connections[index],
+					1+int64(contract.FloorRPS)*contract.Deadline.Milliseconds()/time.Second.Milliseconds(),
+				)
 			}
 		}
 		for index, account := range accounts {
@@ -82,7 +85,8 @@ func (c *charge) add(byteCount, requestCount int64) (withinLimit bool) {
 		return c.account.inFloorBytes.Add(byteCount) <= config.InFloorBytes
 	}
 	hasConnection := c.account.bestEffortRequests.Add(requestCount) <= freeRequests || requestCount == 0
-	return c.account.bestEffortBytes.Add(byteCount) <= config.BestEffortBytes-c.gateway.bestEffortBytes.Add(byteCount) && hasConnection
+	return c.account.bestEffortBytes.Add(byteCount) <= config.BestEffortBytes-c.gateway.bestEffortBytes.Add(byteCount) &&
+		hasConnection
 }
 
 // getRequestLimit returns the count of open requests at which none more may be best-effort.

@@ -48,7 +48,8 @@ func TestMain(m *testing.M) { clitest.RunCommandOrTests(m) }
 
 func startCluster(t *testing.T, options devcluster.Options) *cluster {
 	directory := t.TempDir()
-	options.Directory, options.TenantsFile = filepath.Join(directory, "cluster"), filepath.Join(directory, "tenants.yaml")
+	options.Directory = filepath.Join(directory, "cluster")
+	options.TenantsFile = filepath.Join(directory, "tenants.yaml")
 	require.NoError(t, os.WriteFile(options.TenantsFile, []byte(tenantsYAML), 0o600))
 	running, err := devcluster.Start(t.Context(), options)
 	require.NoError(t, err)
@@ -91,7 +92,12 @@ func (a answer) getField(path string) string { return gjson.Get(a.body, path).St
 
 func (c *cluster) open(ctx context.Context, t *testing.T, call call) (*http.Response, error) {
 	url := cmp.Or(call.url, c.getNode(t, cmp.Or(call.gateway, "gateway-1")).URL) + cmp.Or(call.path, chatPath)
-	request, err := http.NewRequestWithContext(ctx, cmp.Or(call.method, http.MethodPost), url, strings.NewReader(call.body))
+	request, err := http.NewRequestWithContext(
+		ctx,
+		cmp.Or(call.method, http.MethodPost),
+		url,
+		strings.NewReader(call.body),
+	)
 	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+cmp.Or(call.key, c.GetFile().APIKeys[cmp.Or(call.tenant, "acme")]))
 	if call.id != "" {
@@ -111,8 +117,15 @@ func (c *cluster) sendOnce(t *testing.T, call call) answer {
 	require.NoError(t, response.Body.Close())
 	if route, parameters, err := c.router.FindRoute(response.Request); err == nil {
 		require.NoError(t, openapi3filter.ValidateResponse(t.Context(), &openapi3filter.ResponseValidationInput{
-			RequestValidationInput: &openapi3filter.RequestValidationInput{Request: response.Request, Route: route, PathParams: parameters},
-			Status:                 response.StatusCode, Header: response.Header, Body: io.NopCloser(bytes.NewReader(body))}))
+			RequestValidationInput: &openapi3filter.RequestValidationInput{
+				Request:    response.Request,
+				Route:      route,
+				PathParams: parameters,
+			},
+			Status: response.StatusCode,
+			Header: response.Header,
+			Body:   io.NopCloser(bytes.NewReader(body)),
+		}))
 	}
 	return answer{response, string(body)}
 }
@@ -121,7 +134,11 @@ func (c *cluster) sendOnce(t *testing.T, call call) answer {
 func (c *cluster) send(t *testing.T, status int, call call) answer {
 	t.Helper()
 	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(50 * time.Millisecond) {
-		if result := c.sendOnce(t, call); result.StatusCode == status || result.Header.Get("x-should-retry") != "true" || time.Now().After(deadline) {
+		if result := c.sendOnce(
+			t,
+			call,
+		); result.StatusCode == status || result.Header.Get("x-should-retry") != "true" ||
+			time.Now().After(deadline) {
 			require.Equal(t, status, result.StatusCode, result.body)
 			return result
 		}

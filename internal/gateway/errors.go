@@ -26,28 +26,100 @@ func newCauseError(cause protocol.Code, status int, message string) *apiError {
 }
 
 var (
-	errInvalidKey      = &apiError{http.StatusUnauthorized, "invalid_api_key", "", "the API key is missing, unknown or revoked; send it as Authorization: Bearer KEY"}
-	errRequestNotFound = &apiError{http.StatusNotFound, "request_not_found", "", "no request with this ID was admitted within request_id_retention"}
-	errResultExpired   = &apiError{http.StatusGone, "result_expired", "", "the request completed and was billed once, but its response is no longer cached"}
-	errPathNotFound    = &apiError{http.StatusNotFound, "path_not_found", "", "unknown path; the API is POST /v1/chat/completions, /v1/completions and /v1/embeddings; " +
-		"GET /v1/models, /v1/models/{id}, /v1/contracts and /v1/usage; GET and DELETE /v1/requests/{request_id}"}
-	errOverloaded  = newCauseError(protocol.CodeOverloaded, http.StatusTooManyRequests, "no spare capacity for a request that is best-effort or above the contract's floor; retry later")
-	errUnavailable = newCauseError(protocol.CodeGuardUnavailable, http.StatusServiceUnavailable, "the guard did not answer in time; retry with the same Idempotency-Key, on any gateway")
-	errLaneFull    = newCauseError(protocol.CodeGuardUnavailable, http.StatusServiceUnavailable, "this tenant's requests exceed its memory or read bandwidth on this gateway; retry with the same Idempotency-Key, on any gateway")
-	errEvicted     = newCauseError(protocol.CodeGuardUnavailable, http.StatusServiceUnavailable, "this gateway is at its connection limit, and this tenant has the most connections; retry with the same Idempotency-Key, on any gateway")
+	errInvalidKey = &apiError{
+		http.StatusUnauthorized,
+		"invalid_api_key",
+		"",
+		"the API key is missing, unknown or revoked; send it as Authorization: Bearer KEY",
+	}
+	errRequestNotFound = &apiError{
+		http.StatusNotFound,
+		"request_not_found",
+		"",
+		"no request with this ID was admitted within request_id_retention",
+	}
+	errResultExpired = &apiError{
+		http.StatusGone,
+		"result_expired",
+		"",
+		"the request completed and was billed once, but its response is no longer cached",
+	}
+	errPathNotFound = &apiError{
+		http.StatusNotFound,
+		"path_not_found",
+		"",
+		"unknown path; the API is POST /v1/chat/completions, /v1/completions and /v1/embeddings; " +
+			"GET /v1/models, /v1/models/{id}, /v1/contracts and /v1/usage; GET and DELETE /v1/requests/{request_id}",
+	}
+	errOverloaded = newCauseError(
+		protocol.CodeOverloaded,
+		http.StatusTooManyRequests,
+		"no spare capacity for a request that is best-effort or above the contract's floor; retry later",
+	)
+	errUnavailable = newCauseError(
+		protocol.CodeGuardUnavailable,
+		http.StatusServiceUnavailable,
+		"the guard did not answer in time; retry with the same Idempotency-Key, on any gateway",
+	)
+	errLaneFull = newCauseError(
+		protocol.CodeGuardUnavailable,
+		http.StatusServiceUnavailable,
+		"this tenant's requests exceed its memory or read bandwidth on this gateway; retry with the same Idempotency-Key, on any gateway",
+	)
+	errEvicted = newCauseError(
+		protocol.CodeGuardUnavailable,
+		http.StatusServiceUnavailable,
+		"this gateway is at its connection limit, and this tenant has the most connections; retry with the same Idempotency-Key, on any gateway",
+	)
 
 	errorsByCause = map[protocol.Code]*apiError{
-		protocol.CodeOverloaded:        errOverloaded,
-		protocol.CodeGuardUnavailable:  errUnavailable,
-		protocol.CodeCapacityShortfall: newCauseError(protocol.CodeCapacityShortfall, http.StatusServiceUnavailable, "the model's live capacity is below the sum of its floors"),
-		protocol.CodeRequestIDConflict: newCauseError(protocol.CodeRequestIDConflict, http.StatusUnprocessableEntity, "this Idempotency-Key was already used with another body or path"),
-		protocol.CodeRequestIDExpired:  newCauseError(protocol.CodeRequestIDExpired, http.StatusBadRequest, "the time in this Idempotency-Key is older than request_id_retention, or over an hour ahead"),
-		protocol.CodeCancelled:         newCauseError(protocol.CodeCancelled, http.StatusConflict, "the request was cancelled"),
-		protocol.CodeWorkerLost:        newCauseError(protocol.CodeWorkerLost, http.StatusBadGateway, "the worker that had the request was lost"),
-		protocol.CodeWorkerError:       newCauseError(protocol.CodeWorkerError, http.StatusBadGateway, "the model server failed the request"),
-		protocol.CodeGatewayLost:       newCauseError(protocol.CodeGatewayLost, http.StatusBadGateway, "the gateway that had the request's body was lost"),
-		protocol.CodePreempted:         newCauseError(protocol.CodePreempted, http.StatusServiceUnavailable, "the request was preempted by an assured request"),
-		protocol.CodeTimeout:           newCauseError(protocol.CodeTimeout, http.StatusGatewayTimeout, "the request exceeded queue_timeout or request_timeout"),
+		protocol.CodeOverloaded:       errOverloaded,
+		protocol.CodeGuardUnavailable: errUnavailable,
+		protocol.CodeCapacityShortfall: newCauseError(
+			protocol.CodeCapacityShortfall,
+			http.StatusServiceUnavailable,
+			"the model's live capacity is below the sum of its floors",
+		),
+		protocol.CodeRequestIDConflict: newCauseError(
+			protocol.CodeRequestIDConflict,
+			http.StatusUnprocessableEntity,
+			"this Idempotency-Key was already used with another body or path",
+		),
+		protocol.CodeRequestIDExpired: newCauseError(
+			protocol.CodeRequestIDExpired,
+			http.StatusBadRequest,
+			"the time in this Idempotency-Key is older than request_id_retention, or over an hour ahead",
+		),
+		protocol.CodeCancelled: newCauseError(
+			protocol.CodeCancelled,
+			http.StatusConflict,
+			"the request was cancelled",
+		),
+		protocol.CodeWorkerLost: newCauseError(
+			protocol.CodeWorkerLost,
+			http.StatusBadGateway,
+			"the worker that had the request was lost",
+		),
+		protocol.CodeWorkerError: newCauseError(
+			protocol.CodeWorkerError,
+			http.StatusBadGateway,
+			"the model server failed the request",
+		),
+		protocol.CodeGatewayLost: newCauseError(
+			protocol.CodeGatewayLost,
+			http.StatusBadGateway,
+			"the gateway that had the request's body was lost",
+		),
+		protocol.CodePreempted: newCauseError(
+			protocol.CodePreempted,
+			http.StatusServiceUnavailable,
+			"the request was preempted by an assured request",
+		),
+		protocol.CodeTimeout: newCauseError(
+			protocol.CodeTimeout,
+			http.StatusGatewayTimeout,
+			"the request exceeded queue_timeout or request_timeout",
+		),
 	}
 )
 
@@ -57,12 +129,24 @@ func (g *gateway) newOutcomeError(status *protocol.Update) *apiError {
 	model := g.view.Load().catalog.GetModel(status.Model)
 	switch {
 	case failure == nil:
-		return newCauseError(outcome.Cause, http.StatusInternalServerError, "the request failed with a cause that this gateway's release does not know")
+		return newCauseError(
+			outcome.Cause,
+			http.StatusInternalServerError,
+			"the request failed with a cause that this gateway's release does not know",
+		)
 	case outcome.BackendStatus != 0:
-		return newCauseError(outcome.Cause, int(outcome.BackendStatus), fmt.Sprintf("the model server refused the request with status %d", outcome.BackendStatus))
+		return newCauseError(
+			outcome.Cause,
+			int(outcome.BackendStatus),
+			fmt.Sprintf("the model server refused the request with status %d", outcome.BackendStatus),
+		)
 	case outcome.Cause == protocol.CodeCapacityShortfall && model != nil && model.GetShortfallRPS() > 0:
-		return newCauseError(outcome.Cause, failure.status, fmt.Sprintf("%s: live_capacity_rps %d, floor_sum_rps %d, shortfall_rps %d",
-			failure.message, model.LiveCapacityRPS, model.FloorSumRPS, model.GetShortfallRPS()))
+		return newCauseError(
+			outcome.Cause,
+			failure.status,
+			fmt.Sprintf("%s: live_capacity_rps %d, floor_sum_rps %d, shortfall_rps %d",
+				failure.message, model.LiveCapacityRPS, model.FloorSumRPS, model.GetShortfallRPS()),
+		)
 	}
 	return failure
 }
@@ -75,7 +159,12 @@ func newReadError(err error, bodyLimit int) *apiError {
 	case errors.Is(err, httpserver.ErrHeaderTooLarge):
 		return &apiError{http.StatusRequestHeaderFieldsTooLarge, "request_too_large", "", err.Error()}
 	case errors.Is(err, httpserver.ErrBodyTooLarge):
-		return &apiError{http.StatusRequestEntityTooLarge, "request_too_large", "", fmt.Sprintf("the request body exceeds %d bytes", bodyLimit)}
+		return &apiError{
+			http.StatusRequestEntityTooLarge,
+			"request_too_large",
+			"",
+			fmt.Sprintf("the request body exceeds %d bytes", bodyLimit),
+		}
 	}
 	// The parser's own message is not used because it quotes the input, which may hold a key.
 	return newInvalidRequest("", "the request is truncated or is not valid HTTP/1.1")
@@ -97,7 +186,8 @@ func (e *apiError) getType() string {
 func (e *apiError) appendObject(buffer []byte) []byte {
 	buffer = gjson.AppendJSONString(append(buffer, `{"message":`...), e.message)
 	buffer = gjson.AppendJSONString(append(buffer, `,"type":`...), e.getType())
-	if buffer = append(buffer, `,"param":`...); e.param == "" {
+	buffer = append(buffer, `,"param":`...)
+	if e.param == "" {
 		buffer = append(buffer, "null"...)
 	} else {
 		buffer = gjson.AppendJSONString(buffer, e.param)

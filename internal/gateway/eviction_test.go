@@ -22,14 +22,18 @@ type lookupHandler struct {
 
 func (h lookupHandler) ServeRequest(conn *httpserver.Conn) {
 	close(h.started)
-	_ = (&exchange{conn: conn, charge: charge{gateway: h.gateway, account: new(account)}}).submitQuery(lifecycle.KindLookup)
+	_ = (&exchange{conn: conn, charge: charge{gateway: h.gateway, account: new(account)}}).submitQuery(
+		lifecycle.KindLookup,
+	)
 	close(h.submitted)
 }
 
 // An eviction that found the exchange before Submit would abandon a request that the state machine does not have.
 func TestEvictionDoesNotReachAnUnsubmittedRequest(t *testing.T) {
 	config := DefaultConfig()
-	config.Logger, config.Ops, config.MaxConnections = slog.Default(), ops.New(), 1
+	config.Logger = slog.Default()
+	config.Ops = ops.New()
+	config.MaxConnections = 1
 	g, err := newGateway(t.Context(), config)
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -104,19 +104,33 @@ func (c *Config) validate() error {
 	case (c.TLSCertificateFile == "") != (c.TLSKeyFile == ""):
 		return errors.New("--tls-cert and --tls-key must be given together")
 	case c.TLSCertificateFile == "" && !c.AllowPlaintext && isTCP && !address.IP.IsLoopback():
-		return fmt.Errorf("--listen %s is not a loopback address and would carry API keys in plaintext: give --tls-cert and --tls-key, or --allow-plaintext", address)
+		return fmt.Errorf(
+			"--listen %s is not a loopback address and would carry API keys in plaintext: give --tls-cert and --tls-key, or --allow-plaintext",
+			address,
+		)
 	case c.DecisionTimeout <= 0 || c.DecisionTimeout > protocol.MaxAttemptAge:
-		return fmt.Errorf("invalid --decision-timeout %s: expected more than 0 and at most %s", c.DecisionTimeout, protocol.MaxAttemptAge)
+		return fmt.Errorf(
+			"invalid --decision-timeout %s: expected more than 0 and at most %s",
+			c.DecisionTimeout,
+			protocol.MaxAttemptAge,
+		)
 	case c.ReadTimeout <= 0:
 		return fmt.Errorf("invalid --read-timeout %s: expected more than 0", c.ReadTimeout)
 	case c.FlushInterval < 0 || c.FlushInterval > protocol.SessionHeartbeatInterval/10:
-		return fmt.Errorf("invalid --flush-interval %s: expected 0 to %s", c.FlushInterval, protocol.SessionHeartbeatInterval/10)
+		return fmt.Errorf(
+			"invalid --flush-interval %s: expected 0 to %s",
+			c.FlushInterval,
+			protocol.SessionHeartbeatInterval/10,
+		)
 	case c.CoalesceInterval < 0 || c.CoalesceInterval > eventloop.MaxInterval:
 		return fmt.Errorf("invalid --coalesce-interval %s: expected 0 to %s", c.CoalesceInterval, eventloop.MaxInterval)
 	case c.MaxRequestBytes <= 0 || c.MaxRequestBytes > maxBodyBytes:
 		return fmt.Errorf("invalid --max-request-bytes %d: expected 1 to %d", c.MaxRequestBytes, maxBodyBytes)
 	case min(c.InFloorBytes, c.BestEffortBytes) < 2*int64(c.MaxRequestBytes+requestOverheadBytes):
-		return fmt.Errorf("--in-floor-bytes and --best-effort-bytes must each be at least %d, for two requests of --max-request-bytes", 2*(c.MaxRequestBytes+requestOverheadBytes))
+		return fmt.Errorf(
+			"--in-floor-bytes and --best-effort-bytes must each be at least %d, for two requests of --max-request-bytes",
+			2*(c.MaxRequestBytes+requestOverheadBytes),
+		)
 	case c.MaxConnections < 0:
 		return fmt.Errorf("invalid --max-connections %d: expected 0 or more", c.MaxConnections)
 	}
@@ -175,7 +189,15 @@ func Run(ctx context.Context, config Config) error {
 	}
 	g.goroutines.Go(func() { g.loop.Run(peers, g.finishRound) })
 	g.goroutines.Go(func() { g.server.Serve(config.Listener) })
-	config.Logger.Info("gateway listening", "address", config.Listener.Addr().String(), "tls", g.server.TLS != nil, "max_connections", g.server.MaxConnections)
+	config.Logger.Info(
+		"gateway listening",
+		"address",
+		config.Listener.Addr().String(),
+		"tls",
+		g.server.TLS != nil,
+		"max_connections",
+		g.server.MaxConnections,
+	)
 
 	<-ctx.Done()
 	g.drain()
@@ -195,17 +217,37 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 		config.MaxConnections = descriptors - workerLinks
 	}
 	// The start is in the past so that every monotonic reading is positive.
-	g := &gateway{config: config, start: time.Now().Add(-time.Second), peers: peers,
-		endpoint: transport.Endpoint{Credentials: config.Credentials, Incarnation: transport.NewIncarnation().WithNameTag(config.Name), Logger: config.Logger}}
+	g := &gateway{
+		config: config,
+		start:  time.Now().Add(-time.Second),
+		peers:  peers,
+		endpoint: transport.Endpoint{
+			Credentials: config.Credentials,
+			Incarnation: transport.NewIncarnation().WithNameTag(config.Name),
+			Logger:      config.Logger,
+		},
+	}
 	cores := min(runtime.GOMAXPROCS(0), maxThrottleCores)
-	g.server = httpserver.Server{Handler: g, Logger: config.Logger, MaxConnections: config.MaxConnections, ReadTimeout: config.ReadTimeout, StaleAge: config.DecisionTimeout,
-		MaxAccountOutputBytes: maxUnreadOutputBytes, AccountBytesPerSecond: cores * tenantBytesPerCoreSecond, AccountErrorsPerSecond: cores * tenantErrorsPerCoreSecond}
+	g.server = httpserver.Server{
+		Handler:                g,
+		Logger:                 config.Logger,
+		MaxConnections:         config.MaxConnections,
+		ReadTimeout:            config.ReadTimeout,
+		StaleAge:               config.DecisionTimeout,
+		MaxAccountOutputBytes:  maxUnreadOutputBytes,
+		AccountBytesPerSecond:  cores * tenantBytesPerCoreSecond,
+		AccountErrorsPerSecond: cores * tenantErrorsPerCoreSecond,
+	}
 	if config.TLSCertificateFile != "" {
 		certificate, err := loadCertificate(config.TLSCertificateFile, config.TLSKeyFile, config.Logger)
 		if err != nil {
 			return nil, err
 		}
-		g.server.TLS = &tls.Config{GetCertificate: certificate.getCurrent, NextProtos: []string{"http/1.1", "http/1.0"}, MinVersion: tls.VersionTLS12}
+		g.server.TLS = &tls.Config{
+			GetCertificate: certificate.getCurrent,
+			NextProtos:     []string{"http/1.1", "http/1.0"},
+			MinVersion:     tls.VersionTLS12,
+		}
 	}
 	var err error
 	if g.loop, err = eventloop.New(config.CoalesceInterval); err != nil {
@@ -214,8 +256,18 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 	g.endpoint.Loop, g.server.Loop = g.loop, g.loop
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.machine = lifecycle.New(lifecycle.Config{Incarnation: g.endpoint.Incarnation, Guards: config.Guards, DecisionTimeout: config.DecisionTimeout,
-		Routing: config.Routing, FlushInterval: config.FlushInterval, MaxWorkerLinks: workerLinks, MaxPredialedWorkers: maxPredialedWorkers}, g)
+	g.machine = lifecycle.New(
+		lifecycle.Config{
+			Incarnation:         g.endpoint.Incarnation,
+			Guards:              config.Guards,
+			DecisionTimeout:     config.DecisionTimeout,
+			Routing:             config.Routing,
+			FlushInterval:       config.FlushInterval,
+			MaxWorkerLinks:      workerLinks,
+			MaxPredialedWorkers: maxPredialedWorkers,
+		},
+		g,
+	)
 	g.view.Store(&view{catalog: g.machine.GetCatalog()})
 	g.metrics = registerMetrics(g)
 	return g, nil
@@ -247,7 +299,10 @@ func (g *gateway) drain() {
 	time.Sleep(g.config.DrainDelay)
 	_ = g.config.Listener.Close()
 	isClosed := func() bool { return g.server.GetConnectionCount() == 0 }
-	if !g.waitUntil(g.config.DrainTimeout, func() bool { return g.machine.GetStatistics().OpenRequests == 0 && isClosed() }) {
+	if !g.waitUntil(
+		g.config.DrainTimeout,
+		func() bool { return g.machine.GetStatistics().OpenRequests == 0 && isClosed() },
+	) {
 		g.config.Logger.Warn("drain timeout expired; open requests are answered guard_unavailable")
 	}
 	g.machine.Stop(g.lock())

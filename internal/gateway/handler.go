@@ -93,7 +93,11 @@ func (x *exchange) route() *apiError {
 	case name == "/v1/usage":
 		return x.serveMethod(isGet, "GET, HEAD", func(x *exchange) *apiError { return x.submitQuery(lifecycle.KindUsage) })
 	case strings.HasPrefix(name, modelsPrefix):
-		return x.serveMethod(isGet, "GET, HEAD", func(x *exchange) *apiError { return x.serveModel(name[len(modelsPrefix):]) })
+		return x.serveMethod(
+			isGet,
+			"GET, HEAD",
+			func(x *exchange) *apiError { return x.serveModel(name[len(modelsPrefix):]) },
+		)
 	case strings.HasPrefix(name, requestsPrefix):
 		return x.serveMethod(isGet || header.IsDelete(), "GET, HEAD, DELETE", func(x *exchange) *apiError {
 			return x.serveLookup([]byte(name[len(requestsPrefix):]), string(query))
@@ -109,7 +113,8 @@ func (x *exchange) serveMethod(isAllowed bool, allow string, serve func(*exchang
 	}
 	scheme, secret, _ := bytes.Cut(x.conn.GetHeader().Peek(fasthttp.HeaderAuthorization), []byte(" "))
 	key := x.view.catalog.Authenticate(bytes.TrimSpace(secret))
-	if key == nil || key.Tenant == 0 || x.view.catalog.GetTenant(key.Tenant).Deleted || !bytes.EqualFold(scheme, []byte("Bearer")) {
+	if key == nil || key.Tenant == 0 || x.view.catalog.GetTenant(key.Tenant).Deleted ||
+		!bytes.EqualFold(scheme, []byte("Bearer")) {
 		return x.requireFreshCatalog(errInvalidKey)
 	}
 	x.Attempt.Tenant, x.Attempt.Key, x.account = key.Tenant, key.ID, x.view.accounts[key.Tenant-1]
@@ -169,7 +174,8 @@ func (x *exchange) readBody() *apiError {
 func (x *exchange) shed() *apiError {
 	failure, cause := errLaneFull, protocol.CodeGuardUnavailable
 	if !x.inFloor {
-		if failure = x.requireFreshCatalog(errOverloaded); failure == errOverloaded {
+		failure = x.requireFreshCatalog(errOverloaded)
+		if failure == errOverloaded {
 			cause = protocol.CodeOverloaded
 		}
 	}
@@ -216,7 +222,8 @@ func (x *exchange) serveLookup(requestID []byte, query string) *apiError {
 		return newInvalidRequest("request_id", "the request ID %s", err)
 	}
 	kind := lifecycle.KindLookup
-	if x.Attempt.RequestID = requestID; x.conn.GetHeader().IsDelete() {
+	x.Attempt.RequestID = requestID
+	if x.conn.GetHeader().IsDelete() {
 		kind, x.Wait = lifecycle.KindCancel, cancelWait
 	}
 	parameters, err := url.ParseQuery(query)

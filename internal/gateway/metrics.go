@@ -38,7 +38,10 @@ func registerMetrics(g *gateway) *metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, read)
 	}
 	addCounter := func(name, help string, read func() uint64) {
-		factory.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(read()) })
+		factory.NewCounterFunc(
+			prometheus.CounterOpts{Name: metricPrefix + name, Help: help},
+			func() float64 { return float64(read()) },
+		)
 	}
 	getStatistics := func() lifecycle.Statistics {
 		g.mutex.Lock()
@@ -46,35 +49,86 @@ func registerMetrics(g *gateway) *metrics {
 		return g.machine.GetStatistics()
 	}
 	addCounter("sessions_total", "Sessions opened with shard leaders.", func() uint64 { return getStatistics().Sessions })
-	addCounter("route_timeouts_total", "Sessions that changed route because a batch was not acknowledged.", func() uint64 { return getStatistics().RouteTimeouts })
+	addCounter(
+		"route_timeouts_total",
+		"Sessions that changed route because a batch was not acknowledged.",
+		func() uint64 { return getStatistics().RouteTimeouts },
+	)
 	addCounter("batches_total", "Batches sent to shard leaders.", func() uint64 { return getStatistics().Batches })
-	addCounter("catalog_subscriptions_total", "Times that the gateway started to follow a guard's catalog.", func() uint64 { return getStatistics().Subscriptions })
-	addCounter("worker_dials_total", "Connections dialed to worker processes.", func() uint64 { return getStatistics().WorkerDials })
-	addCounter("evicted_connections_total", "Tenant connections closed at the connection limit.", g.server.GetEvictionCount)
-	addGauge("open_requests", "Requests that have no final answer.", func() float64 { return float64(getStatistics().OpenRequests) })
-	addGauge("worker_connections", "Connections to worker processes.", func() float64 { return float64(getStatistics().WorkerLinks) })
+	addCounter(
+		"catalog_subscriptions_total",
+		"Times that the gateway started to follow a guard's catalog.",
+		func() uint64 { return getStatistics().Subscriptions },
+	)
+	addCounter(
+		"worker_dials_total",
+		"Connections dialed to worker processes.",
+		func() uint64 { return getStatistics().WorkerDials },
+	)
+	addCounter(
+		"evicted_connections_total",
+		"Tenant connections closed at the connection limit.",
+		g.server.GetEvictionCount,
+	)
+	addGauge(
+		"open_requests",
+		"Requests that have no final answer.",
+		func() float64 { return float64(getStatistics().OpenRequests) },
+	)
+	addGauge(
+		"worker_connections",
+		"Connections to worker processes.",
+		func() float64 { return float64(getStatistics().WorkerLinks) },
+	)
 	addGauge("connections", "Open tenant connections.", func() float64 { return float64(g.server.GetConnectionCount()) })
-	addGauge("heavy_sources", "Client addresses whose new connections wait in the second accept queue.", func() float64 { return float64(g.server.GetHeavySourceCount()) })
-	addGauge("best_effort_bytes", "Use of the best-effort memory pool.", func() float64 { return float64(g.bestEffortBytes.Load()) })
-	addGauge("best_effort_limit", "Limit on undecided best-effort attempts, for the most congested shard; 8192 without congestion.", func() float64 {
-		return float64(getStatistics().BestEffortLimit)
-	})
+	addGauge(
+		"heavy_sources",
+		"Client addresses whose new connections wait in the second accept queue.",
+		func() float64 { return float64(g.server.GetHeavySourceCount()) },
+	)
+	addGauge(
+		"best_effort_bytes",
+		"Use of the best-effort memory pool.",
+		func() float64 { return float64(g.bestEffortBytes.Load()) },
+	)
+	addGauge(
+		"best_effort_limit",
+		"Limit on undecided best-effort attempts, for the most congested shard; 8192 without congestion.",
+		func() float64 {
+			return float64(getStatistics().BestEffortLimit)
+		},
+	)
 	addGauge("catalog_age_seconds", "Age of the catalog; from 1 s the gateway answers guard_unavailable.", func() float64 {
 		return g.getClusterTime().Sub(g.view.Load().catalog.Time).Seconds()
 	})
-	addGauge("clock_offset_seconds", "This machine's wall clock minus cluster time; 0 until synchronized.", func() float64 {
-		if now := g.getClusterTime(); now != 0 {
-			return time.Now().Add(time.Duration(g.wallOffset.Load())).Sub(now.UTC()).Seconds()
-		}
-		return 0
-	})
-	responses := factory.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "responses_total", Help: "Responses to tenants, by error code or ok."}, []string{"code"})
+	addGauge(
+		"clock_offset_seconds",
+		"This machine's wall clock minus cluster time; 0 until synchronized.",
+		func() float64 {
+			if now := g.getClusterTime(); now != 0 {
+				return time.Now().Add(time.Duration(g.wallOffset.Load())).Sub(now.UTC()).Seconds()
+			}
+			return 0
+		},
+	)
+	responses := factory.NewCounterVec(
+		prometheus.CounterOpts{Name: metricPrefix + "responses_total", Help: "Responses to tenants, by error code or ok."},
+		[]string{"code"},
+	)
 	return &metrics{
-		responses:   responses,
-		successes:   responses.WithLabelValues(successLabel),
-		disconnects: factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "disconnects_total", Help: "Clients that left before their response ended."}),
-		admissionSeconds: factory.NewHistogram(prometheus.HistogramOpts{Name: metricPrefix + "admission_seconds",
-			Help: "Time from a request's arrival to its committed admission.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 11)}),
+		responses: responses,
+		successes: responses.WithLabelValues(successLabel),
+		disconnects: factory.NewCounter(
+			prometheus.CounterOpts{
+				Name: metricPrefix + "disconnects_total",
+				Help: "Clients that left before their response ended.",
+			},
+		),
+		admissionSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name:    metricPrefix + "admission_seconds",
+			Help:    "Time from a request's arrival to its committed admission.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 11),
+		}),
 	}
 }
 

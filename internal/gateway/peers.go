@@ -49,7 +49,8 @@ func (g *gateway) sendFrame(attachment any, frame protocol.Frame, message codec.
 func (g *gateway) readFrames(conn *transport.Conn, handle func(time.Duration, protocol.Frame, []byte) error) error {
 	return conn.Serve(func(frame protocol.Frame, payload []byte) error {
 		err := handle(g.lock(), frame, payload)
-		if g.unlock(); err != nil {
+		g.unlock()
+		if err != nil {
 			g.config.Logger.Error("cannot decode a frame", "peer", conn.Peer.Name, "frame", int(frame), "error", err)
 		}
 		return err

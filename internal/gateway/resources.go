@@ -102,8 +102,11 @@ func (x *exchange) serveContracts() *apiError {
 	state, list := x.view.catalog, listObject[contractObject]{"list", []contractObject{}}
 	for _, contract := range state.Plans.At(x.gateway.getClusterTime().Window()).Contracts {
 		if contract.Tenant == x.Attempt.Tenant {
-			list.Data = append(list.Data, contractObject{getModelName(state, contract.Model), contract.FloorRPS, contract.ReservedRPS,
-				contract.Deadline.Milliseconds(), contract.Burst, contract.MaxRequestBytes, contract.MaxRequestTokens})
+			list.Data = append(
+				list.Data,
+				contractObject{getModelName(state, contract.Model), contract.FloorRPS, contract.ReservedRPS,
+					contract.Deadline.Milliseconds(), contract.Burst, contract.MaxRequestBytes, contract.MaxRequestTokens},
+			)
 		}
 	}
 	return x.serveFromCatalog(list)
@@ -135,8 +138,13 @@ func (x *exchange) renderUsage() []byte {
 
 func (x *exchange) renderStatus() []byte {
 	outcome := &x.Status.Outcome
-	status := statusObject{RequestID: string(x.Attempt.RequestID), Ticket: string(x.Status.Decision.AppendText(nil, x.Shard)),
-		Class: x.Status.Class.String(), Window: x.Status.Window, Billed: outcome.Billed}
+	status := statusObject{
+		RequestID: string(x.Attempt.RequestID),
+		Ticket:    string(x.Status.Decision.AppendText(nil, x.Shard)),
+		Class:     x.Status.Class.String(),
+		Window:    x.Status.Window,
+		Billed:    outcome.Billed,
+	}
 	switch {
 	case x.Status.State == protocol.StateQueued:
 		status.State = "queued"
@@ -148,7 +156,11 @@ func (x *exchange) renderStatus() []byte {
 		status.State, status.Error = "failed", x.gateway.newOutcomeError(&x.Status).appendObject(nil)
 	}
 	if outcome.Billed {
-		status.Usage = &tokenUsage{outcome.PromptTokens, outcome.CompletionTokens, uint64(outcome.PromptTokens) + uint64(outcome.CompletionTokens)}
+		status.Usage = &tokenUsage{
+			outcome.PromptTokens,
+			outcome.CompletionTokens,
+			uint64(outcome.PromptTokens) + uint64(outcome.CompletionTokens),
+		}
 	}
 	encoded := encodeJSON(status)
 	if len(x.Response) > 0 { // spliced in, so that a large response is not parsed under the mutex

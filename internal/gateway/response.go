@@ -48,7 +48,13 @@ func (h *headerBlock) addDecision(name string, shard protocol.ShardID, decision 
 // appendMilliseconds appends a duration with three decimals.
 func appendMilliseconds(buffer []byte, duration time.Duration) []byte {
 	micros := max(duration.Microseconds(), 0)
-	return append(strconv.AppendInt(buffer, micros/1000, 10), '.', byte('0'+micros/100%10), byte('0'+micros/10%10), byte('0'+micros%10))
+	return append(
+		strconv.AppendInt(buffer, micros/1000, 10),
+		'.',
+		byte('0'+micros/100%10),
+		byte('0'+micros/10%10),
+		byte('0'+micros%10),
+	)
 }
 
 func (x *exchange) hasTicket() bool {
@@ -92,7 +98,10 @@ func (x *exchange) startHeaders(headers *headerBlock, contentType string) {
 	}
 	*headers = appendMilliseconds(append(*headers, "Server-Timing: admission;dur="...), x.DecidedAt-x.ReceivedAt)
 	if x.hasTicket() {
-		*headers = appendMilliseconds(append(*headers, ", queue;dur="...), max(x.AssignedAt-x.DecidedAt, 0)+status.Outcome.WorkerQueue)
+		*headers = appendMilliseconds(
+			append(*headers, ", queue;dur="...),
+			max(x.AssignedAt-x.DecidedAt, 0)+status.Outcome.WorkerQueue,
+		)
 	}
 	if status.State == protocol.StateClosed {
 		*headers = appendMilliseconds(append(*headers, ", execution;dur="...), status.Outcome.Execution)
@@ -126,7 +135,8 @@ func (x *exchange) shouldRetry(failure *apiError) bool {
 func (x *exchange) chooseRetryDelay(failure *apiError) time.Duration {
 	delay := minUnavailableRetry
 	if failure.status == http.StatusTooManyRequests {
-		if delay = max(x.Status.ShedFor, minOverloadedRetry); x.FloorRPS != 0 {
+		delay = max(x.Status.ShedFor, minOverloadedRetry)
+		if x.FloorRPS != 0 {
 			delay = max(delay, x.getTimeToNextWindow())
 		}
 	}
@@ -187,7 +197,8 @@ func (g *gateway) Admit(request *lifecycle.Request) {
 	if x.conn == nil {
 		return
 	}
-	if x.conn.SetInFloor(x.Status.Class == protocol.Assured); !x.Async {
+	x.conn.SetInFloor(x.Status.Class == protocol.Assured)
+	if !x.Async {
 		return
 	}
 	g.markClientDirty(x.conn)
@@ -212,7 +223,8 @@ func (g *gateway) Deliver(request *lifecycle.Request, data []byte) {
 // Finish implements lifecycle.Output.
 func (g *gateway) Finish(request *lifecycle.Request) {
 	x := request.Attachment.(*exchange)
-	if x.release(); x.conn == nil {
+	x.release()
+	if x.conn == nil {
 		return
 	}
 	g.markClientDirty(x.conn)

@@ -41,8 +41,24 @@ const (
 )
 
 var (
-	fieldNames    = [...]string{"model", "stream", "max_tokens", "max_completion_tokens", "best_of", "n", "messages", "prompt", "input", "stream_options", "priority"}
-	requiredField = [...]int{protocol.EndpointChatCompletions: fieldMessages, protocol.EndpointCompletions: fieldPrompt, protocol.EndpointEmbeddings: fieldInput}
+	fieldNames = [...]string{
+		"model",
+		"stream",
+		"max_tokens",
+		"max_completion_tokens",
+		"best_of",
+		"n",
+		"messages",
+		"prompt",
+		"input",
+		"stream_options",
+		"priority",
+	}
+	requiredField = [...]int{
+		protocol.EndpointChatCompletions: fieldMessages,
+		protocol.EndpointCompletions:     fieldPrompt,
+		protocol.EndpointEmbeddings:      fieldInput,
+	}
 )
 
 // bodySummary is what the gateway reads from a body. model aliases the body.
@@ -89,22 +105,43 @@ func summarizeBody(body []byte, endpoint protocol.Endpoint) (summary bodySummary
 	case !fields[required].IsArray() && required == fieldMessages:
 		return summary, newInvalidRequest("messages", `the field "messages" must be an array`)
 	case !fields[required].IsArray() && fields[required].Type != gjson.String:
-		return summary, newInvalidRequest(fieldNames[required], "the field %q must be a string or an array", fieldNames[required])
+		return summary, newInvalidRequest(
+			fieldNames[required],
+			"the field %q must be a string or an array",
+			fieldNames[required],
+		)
 	case fields[fieldStream].Type != gjson.Null && !fields[fieldStream].IsBool():
 		return summary, newInvalidRequest("stream", `the field "stream" must be a boolean`)
 	case summary.stream && endpoint == protocol.EndpointEmbeddings:
 		return summary, newInvalidRequest("stream", "embeddings cannot be streamed")
 	}
 	for index := fieldMaxTokens; index <= fieldChoiceCount; index++ {
-		if value := &fields[index]; value.Type != gjson.Null && (value.Type != gjson.Number || value.Num < 0 || value.Num > math.MaxInt32 || value.Num != math.Trunc(value.Num)) {
-			return summary, newInvalidRequest(fieldNames[index], "the field %q must be an integer from 0 to %d", fieldNames[index], math.MaxInt32)
+		if value := &fields[index]; value.Type != gjson.Null &&
+			(value.Type != gjson.Number || value.Num < 0 || value.Num > math.MaxInt32 || value.Num != math.Trunc(value.Num)) {
+			return summary, newInvalidRequest(
+				fieldNames[index],
+				"the field %q must be an integer from 0 to %d",
+				fieldNames[index],
+				math.MaxInt32,
+			)
 		}
 	}
-	maxTokens := max(fields[fieldMaxTokens].Num, fields[fieldMaxCompletionTokens].Num) * max(fields[fieldChoiceCount].Num, fields[fieldCandidateCount].Num, 1)
+	maxTokens := max(
+		fields[fieldMaxTokens].Num,
+		fields[fieldMaxCompletionTokens].Num,
+	) * max(
+		fields[fieldChoiceCount].Num,
+		fields[fieldCandidateCount].Num,
+		1,
+	)
 	if endpoint == protocol.EndpointCompletions {
 		maxTokens *= float64(countPrompts(fields[fieldPrompt]))
 	}
-	summary.size = protocol.RequestSize{BodyBytes: uint32(len(body)), PromptTokens: uint32(len(body) / bytesPerToken), MaxTokens: uint32(min(maxTokens, math.MaxUint32))}
+	summary.size = protocol.RequestSize{
+		BodyBytes:    uint32(len(body)),
+		PromptTokens: uint32(len(body) / bytesPerToken),
+		MaxTokens:    uint32(min(maxTokens, math.MaxUint32)),
+	}
 	return summary, nil
 }
 
@@ -188,7 +225,13 @@ func appendGeneratedID(requestID []byte, now protocol.Time) []byte {
 func prefersAsync(headers [][]byte) bool {
 	for _, header := range headers {
 		for preference := range bytes.SplitSeq(header, []byte(",")) {
-			if name, _, _ := bytes.Cut(preference, []byte(";")); bytes.EqualFold(bytes.TrimSpace(name), []byte("respond-async")) {
+			if name, _, _ := bytes.Cut(
+				preference,
+				[]byte(";"),
+			); bytes.EqualFold(
+				bytes.TrimSpace(name),
+				[]byte("respond-async"),
+			) {
 				return true
 			}
 		}

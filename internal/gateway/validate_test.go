@@ -46,7 +46,15 @@ func TestBodySummary(t *testing.T) {
 		`"model":"s\u0069m","stream":true,"max_tokens":1,"max_completion_tokens":500,"n":2}`
 	summary, failure := summarizeBody([]byte(body), protocol.EndpointChatCompletions)
 	require.Nil(t, failure)
-	require.Equal(t, bodySummary{"sim", true, protocol.RequestSize{BodyBytes: uint32(len(body)), PromptTokens: uint32(len(body) / 4), MaxTokens: 1000}}, summary)
+	require.Equal(
+		t,
+		bodySummary{
+			"sim",
+			true,
+			protocol.RequestSize{BodyBytes: uint32(len(body)), PromptTokens: uint32(len(body) / 4), MaxTokens: 1000},
+		},
+		summary,
+	)
 }
 
 // FuzzSummarizeBody checks that encoding/json reads every accepted body as the gateway does.
@@ -78,7 +86,8 @@ func TestIdempotencyKey(t *testing.T) {
 	for value, expected := range map[string]string{`a 1`: `a 1`, `"a1"`: `a1`, `"a\"\\"`: `a"\`, `é/ü`: `é/ü`, `"` + longest + `"`: longest,
 		``: ``, `""`: ``, `"a`: ``, `"a"b"`: ``, `"a\"`: ``, `"\n"`: ``, "a\tb": ``, "\xff": ``, longest + "x": ``} {
 		requestID, err := appendIdempotencyKey(nil, []byte(value))
-		if require.Equal(t, expected == "", err != nil, value); err == nil {
+		require.Equal(t, expected == "", err != nil, value)
+		if err == nil {
 			require.Equal(t, expected, string(requestID))
 		}
 	}
@@ -116,7 +125,11 @@ func TestBudgetIsolatesTenantsAndLanes(t *testing.T) {
 		}
 	}
 	first, second := new(account), new(account)
-	require.Equal(t, []int{4, 8, 4, 4}, []int{fill(first, true), fill(first, false), fill(second, false), fill(second, true)})
+	require.Equal(
+		t,
+		[]int{4, 8, 4, 4},
+		[]int{fill(first, true), fill(first, false), fill(second, false), fill(second, true)},
+	)
 	held[0].demote()
 	require.True(t, held[0].inFloor, "the tenant's share of the pool is full")
 	for _, c := range held[1:] {
@@ -128,7 +141,9 @@ func TestBudgetIsolatesTenantsAndLanes(t *testing.T) {
 
 func BenchmarkSummarizeBody(b *testing.B) {
 	for name, promptBytes := range map[string]int{"small": 256, "1MB": 1 << 20} {
-		body := []byte(`{"model":"sim","max_tokens":16,"messages":[{"role":"user","content":"` + strings.Repeat("x", promptBytes) + `"}]}`)
+		body := []byte(
+			`{"model":"sim","max_tokens":16,"messages":[{"role":"user","content":"` + strings.Repeat("x", promptBytes) + `"}]}`,
+		)
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				_, _ = summarizeBody(body, protocol.EndpointChatCompletions)
@@ -143,13 +158,18 @@ func TestBestEffortLeavesConnectionsForOthers(t *testing.T) {
 	var charges []*charge
 	countAccepted := func(inFloor bool) (count int) {
 		for owner := new(account); count < 20; count++ {
-			if charges = append(charges, &charge{gateway: g, account: owner, inFloor: inFloor}); !charges[len(charges)-1].Reserve(1) {
+			charges = append(charges, &charge{gateway: g, account: owner, inFloor: inFloor})
+			if !charges[len(charges)-1].Reserve(1) {
 				break
 			}
 		}
 		return count
 	}
-	require.Equal(t, []int{6, 3, 20, 0}, []int{countAccepted(false), countAccepted(false), countAccepted(true), countAccepted(false)})
+	require.Equal(
+		t,
+		[]int{6, 3, 20, 0},
+		[]int{countAccepted(false), countAccepted(false), countAccepted(true), countAccepted(false)},
+	)
 	for _, c := range charges {
 		c.release()
 	}

@@ -58,7 +58,11 @@ func (n *Node) GetGroup(group uint32) *replication.Group {
 
 // ExecuteControl commits a command, for the admin token actor, if this process
 // leads the control group. It returns the catalogs just before and after it.
-func (n *Node) ExecuteControl(ctx context.Context, actor protocol.KeyID, command control.Command) (before, after *catalog.Catalog, err error) {
+func (n *Node) ExecuteControl(
+	ctx context.Context,
+	actor protocol.KeyID,
+	command control.Command,
+) (before, after *catalog.Catalog, err error) {
 	return n.control.execute(ctx, actor, command)
 }
 

@@ -29,7 +29,12 @@ type controlHost struct {
 }
 
 func newControlHost(node *Node) *controlHost {
-	host := &controlHost{replica: newReplica(), node: node, appliedAt: -time.Hour, subscribers: map[*transport.Conn]struct{}{}}
+	host := &controlHost{
+		replica:     newReplica(),
+		node:        node,
+		appliedAt:   -time.Hour,
+		subscribers: map[*transport.Conn]struct{}{},
+	}
 	host.catalog.Store(new(catalog.Catalog))
 	return host
 }

@@ -105,7 +105,8 @@ func (l *controlLeadership) waitForStep() controlCall {
 func (l *controlLeadership) update(change func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if change(); l.sequencer.IsStepUrgent() {
+	change()
+	if l.sequencer.IsStepUrgent() {
 		signal(l.urgent)
 	}
 }
@@ -118,7 +119,11 @@ func signal(channel chan struct{}) {
 }
 
 // execute submits command until the leader no longer defers it.
-func (h *controlHost) execute(ctx context.Context, actor protocol.KeyID, command control.Command) (before, after *catalog.Catalog, err error) {
+func (h *controlHost) execute(
+	ctx context.Context,
+	actor protocol.KeyID,
+	command control.Command,
+) (before, after *catalog.Catalog, err error) {
 	for {
 		if before, after, err = h.submitCommand(ctx, actor, command); !errors.Is(err, control.ErrDeferred) {
 			return before, after, err
@@ -127,7 +132,11 @@ func (h *controlHost) execute(ctx context.Context, actor protocol.KeyID, command
 	}
 }
 
-func (h *controlHost) submitCommand(ctx context.Context, actor protocol.KeyID, command control.Command) (before, after *catalog.Catalog, err error) {
+func (h *controlHost) submitCommand(
+	ctx context.Context,
+	actor protocol.KeyID,
+	command control.Command,
+) (before, after *catalog.Catalog, err error) {
 	l := h.leadership.Load()
 	if l == nil {
 		return nil, nil, ErrNotLeader

@@ -73,7 +73,10 @@ func (t *gatewayTracker) listContacts(now time.Time) []GatewayContact {
 	t.deleteExpiredLocked(now)
 	contacts := make([]GatewayContact, 0, len(t.records))
 	for name, record := range t.records {
-		contacts = append(contacts, GatewayContact{Name: name, IsConnected: record.connectionCount > 0, Silence: record.getSilence(now)})
+		contacts = append(
+			contacts,
+			GatewayContact{Name: name, IsConnected: record.connectionCount > 0, Silence: record.getSilence(now)},
+		)
 	}
 	return contacts
 }

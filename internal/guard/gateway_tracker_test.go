@@ -10,14 +10,23 @@ import (
 func TestGatewayTrackerKeepsDisconnectedGatewaysForTheRetention(t *testing.T) {
 	var tracker gatewayTracker
 	start := time.Now()
-	replaced, current := tracker.addConnection(start, "gateway-1"), tracker.addConnection(start, "gateway-1")
+	replaced := tracker.addConnection(start, "gateway-1")
+	current := tracker.addConnection(start, "gateway-1")
 	tracker.removeConnection(replaced)
 	current.recordPing(start.Add(time.Second))
-	require.Equal(t, []GatewayContact{{"gateway-1", true, time.Hour - time.Second}}, tracker.listContacts(start.Add(time.Hour)))
+	require.Equal(
+		t,
+		[]GatewayContact{{"gateway-1", true, time.Hour - time.Second}},
+		tracker.listContacts(start.Add(time.Hour)),
+	)
 
 	lastPing := start.Add(time.Hour)
 	current.recordPing(lastPing)
 	tracker.removeConnection(current)
-	require.Equal(t, []GatewayContact{{"gateway-1", false, GatewayRetention}}, tracker.listContacts(lastPing.Add(GatewayRetention)))
+	require.Equal(
+		t,
+		[]GatewayContact{{"gateway-1", false, GatewayRetention}},
+		tracker.listContacts(lastPing.Add(GatewayRetention)),
+	)
 	require.Empty(t, tracker.listContacts(lastPing.Add(GatewayRetention+1)))
 }

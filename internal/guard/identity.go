@@ -61,8 +61,19 @@ func Bootstrap(dataDirectory string, self protocol.MemberID, genesis Genesis) er
 	if genesis.Settings == (catalog.Settings{}) {
 		genesis.Settings = catalog.DefaultSettings
 	}
-	config := replication.BootstrapConfig{Group: protocol.ControlGroup, Self: self, FirstEntry: codec.Append(nil, &catalog.Change{Version: 1,
-		Settings: []catalog.Settings{genesis.Settings}, Members: genesis.Members, Shards: genesis.Shards, Keys: genesis.AdminTokens})}
+	config := replication.BootstrapConfig{
+		Group: protocol.ControlGroup,
+		Self:  self,
+		FirstEntry: codec.Append(nil, &catalog.Change{
+			Version: 1,
+			Settings: []catalog.Settings{
+				genesis.Settings,
+			},
+			Members: genesis.Members,
+			Shards:  genesis.Shards,
+			Keys:    genesis.AdminTokens,
+		}),
+	}
 	for _, member := range genesis.Members {
 		if member.ControlVoter {
 			config.Voters = append(config.Voters, member.ID)
@@ -73,7 +84,10 @@ func Bootstrap(dataDirectory string, self protocol.MemberID, genesis Genesis) er
 	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
 		return err
 	}
-	if err := replication.Bootstrap(filepath.Join(dataDirectory, protocol.GetGroupName(protocol.ControlGroup)), config); err != nil {
+	if err := replication.Bootstrap(
+		filepath.Join(dataDirectory, protocol.GetGroupName(protocol.ControlGroup)),
+		config,
+	); err != nil {
 		return err
 	}
 	for _, shard := range genesis.Shards {
@@ -83,7 +97,9 @@ func Bootstrap(dataDirectory string, self protocol.MemberID, genesis Genesis) er
 			}
 		}
 	}
-	return (&identity{FormatVersion: identityVersion, Self: self, CatalogVersion: 1, Members: genesis.Members}).save(dataDirectory)
+	return (&identity{FormatVersion: identityVersion, Self: self, CatalogVersion: 1, Members: genesis.Members}).save(
+		dataDirectory,
+	)
 }
 
 func bootstrapShard(dataDirectory string, self protocol.MemberID, shard catalog.Shard) error {
@@ -110,14 +126,22 @@ func loadIdentity(ctx context.Context, config *Config) (*identity, error) {
 		return stored, nil
 	}
 	if len(config.Peers) == 0 {
-		return nil, fmt.Errorf("%s is missing or damaged: give --peers to join a running cluster, or create one with 'floorguard init'", path)
+		return nil, fmt.Errorf(
+			"%s is missing or damaged: give --peers to join a running cluster, or create one with 'floorguard init'",
+			path,
+		)
 	}
 	config.Logger.Warn("the data directory has no identity; asking peers for the member list", "peers", config.Peers)
 	endpoint := &transport.Endpoint{Credentials: config.Credentials, Logger: config.Logger}
 	for {
 		current := fetchCatalog(ctx, endpoint, config.Peers)
 		if member := current.FindMember(config.Name); member != nil {
-			joined := &identity{FormatVersion: identityVersion, Self: member.ID, CatalogVersion: current.Version, Members: current.Members}
+			joined := &identity{
+				FormatVersion:  identityVersion,
+				Self:           member.ID,
+				CatalogVersion: current.Version,
+				Members:        current.Members,
+			}
 			return joined, joined.save(config.DataDirectory)
 		}
 		if !wait.Sleep(ctx, 200*time.Millisecond) {

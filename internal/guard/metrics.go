@@ -11,8 +11,18 @@ import (
 
 // The metrics with a series for each contract.
 var (
-	floorMissedDesc    = prometheus.NewDesc("floorguard_floor_missed_total", "In-floor requests that were not admitted.", []string{"tenant", "model"}, nil)
-	deadlineMissedDesc = prometheus.NewDesc("floorguard_deadline_missed_total", "Conforming requests that failed or were late.", []string{"tenant", "model"}, nil)
+	floorMissedDesc = prometheus.NewDesc(
+		"floorguard_floor_missed_total",
+		"In-floor requests that were not admitted.",
+		[]string{"tenant", "model"},
+		nil,
+	)
+	deadlineMissedDesc = prometheus.NewDesc(
+		"floorguard_deadline_missed_total",
+		"Conforming requests that failed or were late.",
+		[]string{"tenant", "model"},
+		nil,
+	)
 )
 
 // Describe implements prometheus.Collector. The metrics depend on the catalog, so none is declared.
@@ -47,11 +57,29 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 	w := metricWriter(metrics)
 	for _, model := range n.GetCatalog().Models {
 		w.writeGauge("live_workers", "Workers that count as capacity.", float64(model.LiveWorkers), "model", model.Name)
-		w.writeGauge("live_capacity_rps", "Declared capacity of the live workers.", float64(model.LiveCapacityRPS), "model", model.Name)
+		w.writeGauge(
+			"live_capacity_rps",
+			"Declared capacity of the live workers.",
+			float64(model.LiveCapacityRPS),
+			"model",
+			model.Name,
+		)
 		w.writeGauge("floor_sum_rps", "Sum of the contracts' floors.", float64(model.FloorSumRPS), "model", model.Name)
 		w.writeGauge("reserved_rps", "Sum of the reservations.", float64(model.ReservedRPS), "model", model.Name)
-		w.writeGauge("shortfall_rps", "Floors that live capacity does not cover.", float64(model.GetShortfallRPS()), "model", model.Name)
-		w.writeGauge("headroom_rps", "Live capacity beyond the floors.", float64(model.LiveCapacityRPS+model.GetShortfallRPS()-model.FloorSumRPS), "model", model.Name)
+		w.writeGauge(
+			"shortfall_rps",
+			"Floors that live capacity does not cover.",
+			float64(model.GetShortfallRPS()),
+			"model",
+			model.Name,
+		)
+		w.writeGauge(
+			"headroom_rps",
+			"Live capacity beyond the floors.",
+			float64(model.LiveCapacityRPS+model.GetShortfallRPS()-model.FloorSumRPS),
+			"model",
+			model.Name,
+		)
 	}
 	for _, number := range n.listGroups() {
 		group, name := n.GetGroup(number), protocol.GetGroupName(number)
@@ -61,7 +89,13 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 		status := group.GetStatus()
 		w.writeFlag("has_leader", "Whether this replica knows a leader.", status.Leader != 0, "group", name)
 		w.writeFlag("is_leader", "Whether this replica leads.", status.Leader == n.self, "group", name)
-		w.writeFlag("replica_recovering", "Whether this replica is catching up from an empty, damaged or old disk.", status.Recovering, "group", name)
+		w.writeFlag(
+			"replica_recovering",
+			"Whether this replica is catching up from an empty, damaged or old disk.",
+			status.Recovering,
+			"group",
+			name,
+		)
 		w.writeGauge("raft_term", "Raft term.", float64(status.Term), "group", name)
 		w.writeGauge("raft_applied_index", "Index of the last applied log entry.", float64(status.Applied), "group", name)
 		if number == protocol.ControlGroup {
@@ -78,19 +112,30 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 			}
 		}
 	}
-	w.writeCounter("voided_decisions_total", "Decisions that the ledger refused before they were logged; any is a bug.", n.voidedDecisions.Load())
+	w.writeCounter(
+		"voided_decisions_total",
+		"Decisions that the ledger refused before they were logged; any is a bug.",
+		n.voidedDecisions.Load(),
+	)
 }
 
 func (n *Node) collectShard(w metricWriter, group string, counts *stats.Shard) {
 	w.writeFlag("learner_fallback", "Whether the baseline policy is in charge.", counts.LearnerFallback, "group", group)
 	w.writeGauge("open_tickets", "Tickets without an outcome.", float64(counts.OpenTickets), "group", group)
-	w.writeCounter("voided_records_total", "Committed records that the ledger voided; any is a bug.", counts.Voided, "group", group)
+	w.writeCounter(
+		"voided_records_total",
+		"Committed records that the ledger voided; any is a bug.",
+		counts.Voided,
+		"group",
+		group,
+	)
 	for class, count := range counts.Admitted {
 		name := protocol.Class(class).String()
 		w.writeCounter("admitted_total", "Tickets issued.", count, "group", group, "class", name)
 		buckets, total := map[float64]uint64{}, uint64(0)
 		for bucket, count := range counts.Latency[class].Buckets {
-			if total += count; bucket%2 == 1 && bucket < 72 {
+			total += count
+			if bucket%2 == 1 && bucket < 72 {
 				buckets[stats.GetUpperBound(bucket).Seconds()] = total
 			}
 		}
@@ -107,10 +152,26 @@ func (n *Node) collectShard(w metricWriter, group string, counts *stats.Shard) {
 		}
 	}
 	for _, cause := range []protocol.Code{protocol.CodeOverloaded, protocol.CodeGuardUnavailable} {
-		w.writeCounter("shed_total", "Requests that gateways answered alone.", counts.Shed[cause], "group", group, "code", cause.String())
+		w.writeCounter(
+			"shed_total",
+			"Requests that gateways answered alone.",
+			counts.Shed[cause],
+			"group",
+			group,
+			"code",
+			cause.String(),
+		)
 	}
 	for reason := protocol.OverrideNone + 1; reason < protocol.OverrideCount; reason++ {
-		w.writeCounter("learner_overrides_total", "Proposals not followed.", counts.Overrides[reason], "group", group, "reason", reason.String())
+		w.writeCounter(
+			"learner_overrides_total",
+			"Proposals not followed.",
+			counts.Overrides[reason],
+			"group",
+			group,
+			"reason",
+			reason.String(),
+		)
 	}
 }
 

@@ -91,8 +91,17 @@ func Run(ctx context.Context, config Config, serve func(context.Context, *Node) 
 	if err != nil {
 		return err
 	}
-	n := &Node{config: config, self: identity.Self, time: newClusterTime(), superviseNow: make(chan struct{}, 1),
-		endpoint: &transport.Endpoint{Credentials: config.Credentials, Incarnation: protocol.Incarnation(identity.Self), Logger: config.Logger}}
+	n := &Node{
+		config:       config,
+		self:         identity.Self,
+		time:         newClusterTime(),
+		superviseNow: make(chan struct{}, 1),
+		endpoint: &transport.Endpoint{
+			Credentials: config.Credentials,
+			Incarnation: protocol.Incarnation(identity.Self),
+			Logger:      config.Logger,
+		},
+	}
 	if n.gatewayLoop, err = eventloop.New(config.CoalesceInterval); err != nil {
 		return errors.Join(err, listener.Close())
 	}
@@ -104,8 +113,12 @@ func Run(ctx context.Context, config Config, serve func(context.Context, *Node) 
 	n.peers.connect()
 	n.goroutines.Go(func() { n.gatewayLoop.Run(n.ctx, n.finishRound) })
 	n.goroutines.Go(func() {
-		n.endpoint.Serve(n.ctx, listener, transport.Server{Roles: []pki.Role{pki.RoleGuard, pki.RoleGateway, pki.RoleWorker},
-			HandleConn: n.router.serveConn, HandleStream: n.serveStream, Loops: map[pki.Role]*eventloop.Loop{pki.RoleGateway: n.gatewayLoop}})
+		n.endpoint.Serve(n.ctx, listener, transport.Server{
+			Roles:        []pki.Role{pki.RoleGuard, pki.RoleGateway, pki.RoleWorker},
+			HandleConn:   n.router.serveConn,
+			HandleStream: n.serveStream,
+			Loops:        map[pki.Role]*eventloop.Loop{pki.RoleGateway: n.gatewayLoop},
+		})
 	})
 	if err := n.openGroup(protocol.ControlGroup, n.control, &n.control.replica); err != nil {
 		return err
@@ -161,13 +174,22 @@ func (r *replica) close(logger *slog.Logger) {
 
 func (n *Node) openGroup(number uint32, machine replication.StateMachine, into *replica) error {
 	name := protocol.GetGroupName(number)
-	config := replication.Config{Group: number, Self: n.self, Directory: filepath.Join(n.config.DataDirectory, name),
-		StateMachine: machine, Network: groupNetwork{n.peers, number}, Peers: func() []protocol.MemberID { return n.listReplicas(number) },
-		Restored: n.config.Restored, Logger: n.config.Logger.With("group", name), Faults: &n.faults,
+	config := replication.Config{
+		Group:        number,
+		Self:         n.self,
+		Directory:    filepath.Join(n.config.DataDirectory, name),
+		StateMachine: machine,
+		Network:      groupNetwork{n.peers, number},
+		Peers:        func() []protocol.MemberID { return n.listReplicas(number) },
+		Restored:     n.config.Restored,
+		Logger:       n.config.Logger.With("group", name),
+		Faults:       &n.faults,
 		OnLeaderChange: func(leader protocol.MemberID, term uint64) {
 			n.router.recordLeaders(protocol.Leader{Group: number, Term: term, Member: leader})
-		}}
-	config.Tuning, config.SnapshotBytes = routing.GetTuning(number, n.config.SegmentBytes), 2*n.config.SegmentBytes
+		},
+	}
+	config.Tuning = routing.GetTuning(number, n.config.SegmentBytes)
+	config.SnapshotBytes = 2 * n.config.SegmentBytes
 	if n.config.WatermarkDirectory != "" {
 		config.WatermarkFile = filepath.Join(n.config.WatermarkDirectory, name+".watermark")
 	}
@@ -205,7 +227,12 @@ func (n *Node) getShard(id protocol.ShardID) *shardHost { return (*n.shards.Load
 
 // serveStream passes a peer's stream to the group whose number plus 1 is its label.
 func (n *Node) serveStream(peer pki.Identity, label uint32, stream net.Conn) {
-	if group, from := n.GetGroup(label-1), n.peers.findID(peer.Name); peer.Role == pki.RoleGuard && group != nil && from != 0 {
+	if group, from := n.GetGroup(
+		label-1,
+	), n.peers.findID(
+		peer.Name,
+	); peer.Role == pki.RoleGuard && group != nil &&
+		from != 0 {
 		group.ServeStream(from, stream)
 	}
 }

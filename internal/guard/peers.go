@@ -98,7 +98,12 @@ func (s *peerSet) connect() {
 			next[member.ID] = added
 			for _, link := range []*link{&added.raft, &added.relay} {
 				s.node.goroutines.Go(func() {
-					s.node.endpoint.Maintain(ctx, member.Address, pki.RoleGuard, func(conn *transport.Conn) { s.serveLink(added, link, conn) })
+					s.node.endpoint.Maintain(
+						ctx,
+						member.Address,
+						pki.RoleGuard,
+						func(conn *transport.Conn) { s.serveLink(added, link, conn) },
+					)
 				})
 			}
 		}
@@ -114,7 +119,13 @@ func (s *peerSet) connect() {
 func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 	node := s.node
 	if conn.PeerIncarnation != protocol.Incarnation(to.member.ID) {
-		node.config.Logger.Error("another guard answers at a member's address", "member", to.member.Name, "answered", conn.Peer.Name)
+		node.config.Logger.Error(
+			"another guard answers at a member's address",
+			"member",
+			to.member.Name,
+			"answered",
+			conn.Peer.Name,
+		)
 		time.Sleep(time.Second)
 		return
 	}
@@ -157,7 +168,10 @@ func (s *peerSet) run() {
 				if conn := link.conn.Load(); conn != nil && link.unanswered.Add(1) > MaxUnansweredPings {
 					conn.Close()
 				} else if conn != nil {
-					conn.Enqueue(protocol.FramePing, &protocol.Ping{Sent: s.node.time.getMonotonic(), MutesAnnouncements: link == &peer.relay})
+					conn.Enqueue(
+						protocol.FramePing,
+						&protocol.Ping{Sent: s.node.time.getMonotonic(), MutesAnnouncements: link == &peer.relay},
+					)
 					conn.Flush()
 				}
 			}
@@ -182,7 +196,8 @@ func (s *peerSet) followMembers() {
 				addresses = append(addresses, peer.member.Address)
 			}
 			slices.Sort(addresses)
-			current, lastFresh = fetchCatalog(node.ctx, node.endpoint, slices.Compact(addresses)), time.Now()
+			current = fetchCatalog(node.ctx, node.endpoint, slices.Compact(addresses))
+			lastFresh = time.Now()
 		}
 		if current.Version > s.identity.CatalogVersion && !slices.Equal(current.Members, s.identity.Members) {
 			s.identity.CatalogVersion, s.identity.Members = current.Version, current.Members
@@ -208,7 +223,8 @@ func (s *peerSet) relay(to protocol.MemberID, frame protocol.Frame, message code
 	if conn == nil {
 		return false
 	}
-	if conn.Enqueue(frame, message); routing.IsBatched(frame) {
+	conn.Enqueue(frame, message)
+	if routing.IsBatched(frame) {
 		peer.batchPacer.scheduleFlush(conn, routing.BatchFlushInterval)
 	} else {
 		peer.requestPacer.scheduleFlush(conn, s.getRequestFlushInterval())
@@ -235,7 +251,8 @@ func (f *raftFrame) Code(c *codec.Coder) {
 func (g groupNetwork) Send(to protocol.MemberID, message []byte) {
 	if peer := g.peers.get(to); peer != nil {
 		if conn := peer.raft.getConn(); conn != nil {
-			if conn.Enqueue(protocol.FrameRaft, &raftFrame{g.group, message}); len(message) <= maxInlineFlushBytes {
+			conn.Enqueue(protocol.FrameRaft, &raftFrame{g.group, message})
+			if len(message) <= maxInlineFlushBytes {
 				conn.Flush()
 			} else {
 				conn.FlushSoon()

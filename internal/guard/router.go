@@ -17,8 +17,18 @@ import (
 var allowedFrames = map[pki.Role][]protocol.Frame{
 	pki.RoleGateway: {protocol.FrameShardRequest, protocol.FramePing, protocol.FrameSubscribe, protocol.FrameUnsubscribe},
 	pki.RoleWorker:  {protocol.FrameHeartbeats, protocol.FramePing},
-	pki.RoleGuard: {protocol.FrameRaft, protocol.FrameShardRequest, protocol.FrameShardReply, protocol.FrameHeartbeats, protocol.FrameLeases,
-		protocol.FramePing, protocol.FrameSubscribe, protocol.FrameShardReport, protocol.FrameStop, protocol.FrameStopReply},
+	pki.RoleGuard: {
+		protocol.FrameRaft,
+		protocol.FrameShardRequest,
+		protocol.FrameShardReply,
+		protocol.FrameHeartbeats,
+		protocol.FrameLeases,
+		protocol.FramePing,
+		protocol.FrameSubscribe,
+		protocol.FrameShardReport,
+		protocol.FrameStop,
+		protocol.FrameStopReply,
+	},
 }
 
 // router serves the incoming connections, and is the routing.Process of its Router.
@@ -88,7 +98,8 @@ func (r *router) newPong(ping protocol.Ping) *protocol.Pong {
 }
 
 func (r *router) serveConn(conn *transport.Conn) {
-	key, isPeer := clientKey{conn.Peer.Role == pki.RoleWorker, conn.PeerIncarnation}, conn.Peer.Role == pki.RoleGuard
+	key := clientKey{conn.Peer.Role == pki.RoleWorker, conn.PeerIncarnation}
+	isPeer := conn.Peer.Role == pki.RoleGuard
 	r.mutex.Lock()
 	if !isPeer {
 		r.clients[key] = &client{Conn: conn}
@@ -163,7 +174,10 @@ func (r *router) handleFrame(conn *transport.Conn, via protocol.MemberID, frame 
 			conn.Flush()
 		})
 	case protocol.FrameSubscribe:
-		return routing.HandleMessage(payload, func(request *protocol.Subscribe) { node.control.subscribe(conn, request.Version) })
+		return routing.HandleMessage(
+			payload,
+			func(request *protocol.Subscribe) { node.control.subscribe(conn, request.Version) },
+		)
 	case protocol.FrameUnsubscribe:
 		node.control.unsubscribe(conn)
 		return nil

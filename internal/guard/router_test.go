@@ -21,7 +21,14 @@ func TestNewTermDiscardsQueuedRequests(t *testing.T) {
 	node.shards.Store(&map[protocol.ShardID]*shardHost{0: host})
 	leader := protocol.Leader{Group: protocol.ShardID(0).Group(), Term: 1, Member: node.self}
 	node.router.recordLeaders(leader)
-	require.NoError(t, node.router.RouteFrame(2, protocol.FrameShardRequest, codec.Append(nil, &protocol.ShardRequest{SessionHeader: protocol.SessionHeader{Epoch: 1}})))
+	require.NoError(
+		t,
+		node.router.RouteFrame(
+			2,
+			protocol.FrameShardRequest,
+			codec.Append(nil, &protocol.ShardRequest{SessionHeader: protocol.SessionHeader{Epoch: 1}}),
+		),
+	)
 	node.router.recordLeaders(leader, protocol.Leader{Group: protocol.ControlGroup, Term: 5, Member: 2})
 	require.Len(t, host.inbox.requests, 1)
 	leader.Term++
@@ -40,7 +47,11 @@ func TestGatewayIsToldOnlyOfShardElectionsThatItHasNotMuted(t *testing.T) {
 	require.NoError(t, err)
 	authority := pkitest.NewAuthority(t)
 	newEndpoint := func(role pki.Role) *transport.Endpoint {
-		return &transport.Endpoint{Credentials: authority.Issue(role, string(role)+"-1"), Incarnation: 7, Logger: slog.New(slog.DiscardHandler)}
+		return &transport.Endpoint{
+			Credentials: authority.Issue(role, string(role)+"-1"),
+			Incarnation: 7,
+			Logger:      slog.New(slog.DiscardHandler),
+		}
 	}
 	go newEndpoint(pki.RoleGuard).Serve(t.Context(), listener, transport.Server{Roles: []pki.Role{pki.RoleGateway},
 		HandleConn: node.router.serveConn, Loops: map[pki.Role]*eventloop.Loop{pki.RoleGateway: loop}})

@@ -60,8 +60,10 @@ func newShardHost(node *Node, id protocol.ShardID) (*shardHost, error) {
 	if host.archive, err = openArchive(host.archiveDirectory, host.logger); err != nil {
 		return nil, fmt.Errorf("opening the request ID archive of %s: %w", name, err)
 	}
-	host.learner = learnerclient.New(learnerclient.Config{Addresses: config.Learners, Credentials: config.Credentials, Shard: id,
-		Logger: host.logger, Budget: config.LearnerBudget})
+	host.learner = learnerclient.New(
+		learnerclient.Config{Addresses: config.Learners, Credentials: config.Credentials, Shard: id,
+			Logger: host.logger, Budget: config.LearnerBudget},
+	)
 	host.setLedger(ledger.New())
 	ctx, cancel := context.WithCancel(node.ctx)
 	var scrub sync.WaitGroup
@@ -111,7 +113,9 @@ func (h *shardHost) Apply(index uint64, data []byte) {
 			for _, next := range records {
 				if err := h.stats.Apply(h.ledger, next); err != nil && leadership != nil {
 					// The working ledger accepted this record, so the two have diverged.
-					panic(fmt.Sprintf("shard %d, entry %d: the committed ledger voided its own leader's %T: %v", h.id, index, next, err))
+					panic(
+						fmt.Sprintf("shard %d, entry %d: the committed ledger voided its own leader's %T: %v", h.id, index, next, err),
+					)
 				} else if err != nil {
 					h.logger.Error("the ledger voided a committed record", "index", index, "error", err)
 				}
@@ -166,7 +170,12 @@ func (h *shardHost) Restore(reader io.Reader) error {
 		return err
 	}
 	if archived := h.archive.GetGeneration(); archived < restored.Generation {
-		return fmt.Errorf("%w: the request ID archive has generation %d, but the snapshot needs %d", replication.ErrBulkLost, archived, restored.Generation)
+		return fmt.Errorf(
+			"%w: the request ID archive has generation %d, but the snapshot needs %d",
+			replication.ErrBulkLost,
+			archived,
+			restored.Generation,
+		)
 	}
 	h.setLedger(restored)
 	return nil

@@ -32,7 +32,17 @@ type inbox struct {
 }
 
 func countItems(request *shard.Request) int {
-	return 1 + len(request.Attempts) + len(request.Reports) + len(request.Watches) + len(request.Releases) + len(request.Queries)
+	return 1 + len(
+		request.Attempts,
+	) + len(
+		request.Reports,
+	) + len(
+		request.Watches,
+	) + len(
+		request.Releases,
+	) + len(
+		request.Queries,
+	)
 }
 
 // addRequest decodes a copy of payload, and reports whether there was room for it. signalInput must follow.
@@ -99,12 +109,14 @@ func (i *inbox) take(next *step) {
 		i.itemCount -= countItems(i.requests[count])
 	}
 	next.batch.Requests = append(next.batch.Requests[:0], i.requests[:count]...)
-	if next.stopReplies, next.backlog = i.stopReplies, i.itemCount; count > 0 {
+	next.stopReplies, next.backlog = i.stopReplies, i.itemCount
+	if count > 0 {
 		next.oldestAt = i.requests[0].ReceivedAt
 	}
 	remaining := copy(i.requests, i.requests[count:])
 	clear(i.requests[remaining:])
-	if i.requests = i.requests[:remaining]; remaining > 0 {
+	i.requests = i.requests[:remaining]
+	if remaining > 0 {
 		signal(i.ready)
 	}
 	i.stopReplies = nil

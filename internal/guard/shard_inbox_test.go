@@ -13,7 +13,11 @@ func TestOverflowOfTheInboxMakesRoomForOtherSessions(t *testing.T) {
 	full := inbox{ready: make(chan struct{}, 1)}
 	add := func(gateway protocol.Incarnation) bool {
 		isAdded, err := full.addRequest(1, codec.Append(nil, &protocol.ShardRequest{
-			SessionHeader: protocol.SessionHeader{Gateway: gateway}, Releases: make([]protocol.Release, protocol.MaxBatchItems)}))
+			SessionHeader: protocol.SessionHeader{
+				Gateway: gateway,
+			},
+			Releases: make([]protocol.Release, protocol.MaxBatchItems),
+		}))
 		require.NoError(t, err)
 		return isAdded
 	}

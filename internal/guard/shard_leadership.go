@@ -40,10 +40,21 @@ type shardLeadership struct {
 }
 
 func newShardLeadership(host *shardHost, epoch uint64) *shardLeadership {
-	config := shard.Config{Shard: host.id, Seed: rand.Uint64(), GenerationSize: host.node.config.GenerationSize, Spare: host.spare}
+	config := shard.Config{
+		Shard:          host.id,
+		Seed:           rand.Uint64(),
+		GenerationSize: host.node.config.GenerationSize,
+		Spare:          host.spare,
+	}
 	host.spare = shard.Spare{}
-	l := &shardLeadership{host: host, epoch: epoch, leader: shard.NewLeader(config, host.ledger.Clone()), lastStep: time.Now(),
-		confirmed: make(chan struct{}, 1), workerStateCalls: make(chan chan []dispatch.WorkerState)}
+	l := &shardLeadership{
+		host:             host,
+		epoch:            epoch,
+		leader:           shard.NewLeader(config, host.ledger.Clone()),
+		lastStep:         time.Now(),
+		confirmed:        make(chan struct{}, 1),
+		workerStateCalls: make(chan chan []dispatch.WorkerState),
+	}
 	l.pipeline.SendOutput = host.node.router.RouteOutput
 	l.ctx, l.stop = context.WithCancel(host.node.ctx)
 	l.committedPlanVersion.Store(host.ledger.PlansVersion)
@@ -98,7 +109,9 @@ func (l *shardLeadership) decideStep(next *step) {
 		l.host.learner.Publish(scheduler.TakeFeed(now))
 		if stepTime.Sub(l.lastReport) >= shard.ReportInterval {
 			l.lastReport = stepTime
-			node.router.RouteShardReport(&protocol.ShardReport{Shard: l.host.id, PlansVersion: l.committedPlanVersion.Load(), Demand: scheduler.GetDemand()})
+			node.router.RouteShardReport(
+				&protocol.ShardReport{Shard: l.host.id, PlansVersion: l.committedPlanVersion.Load(), Demand: scheduler.GetDemand()},
+			)
 		}
 	}
 	next.timer.endStage("decide")

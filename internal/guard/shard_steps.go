@@ -55,7 +55,8 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *step) {
 	// When the receiver takes one step, the previous one is being encoded, and the one before that is finished.
 	for next, other, last := new(step), new(step), new(step); p.waitForStep(); next, other, last = other, last, next {
 		l.host.inbox.take(next)
-		if next.timer = (stageTimer{}); len(next.batch.Requests) > 0 {
+		next.timer = (stageTimer{})
+		if len(next.batch.Requests) > 0 {
 			next.timer = stageTimer{l.host.stageHistograms, next.oldestAt}
 			next.timer.endStage("inbox")
 			p.notBefore = time.Now().Add(min(shard.MinStepInterval, l.host.node.config.CoalesceInterval*3/4))

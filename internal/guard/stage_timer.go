@@ -13,9 +13,12 @@ type stageTimer struct {
 }
 
 func newStageHistograms(group string) *prometheus.HistogramVec {
-	return prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "floorguard_step_stage_seconds", ConstLabels: prometheus.Labels{"group": group},
-		Help:    "Time of a leader's batch of requests in each stage: inbox, prepare, decide, encode, commit.",
-		Buckets: prometheus.ExponentialBuckets(250e-6, 2, 12)}, []string{"stage"})
+	return prometheus.NewHistogramVec(
+		prometheus.HistogramOpts{Name: "floorguard_step_stage_seconds", ConstLabels: prometheus.Labels{"group": group},
+			Help:    "Time of a leader's batch of requests in each stage: inbox, prepare, decide, encode, commit.",
+			Buckets: prometheus.ExponentialBuckets(250e-6, 2, 12)},
+		[]string{"stage"},
+	)
 }
 
 func (t *stageTimer) endStage(name string) {

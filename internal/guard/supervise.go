@@ -91,7 +91,8 @@ func (n *Node) openShard(id protocol.ShardID) error {
 
 func (n *Node) setShard(id protocol.ShardID, host *shardHost) {
 	shards := maps.Clone(*n.shards.Load())
-	if shards[id] = host; host == nil {
+	shards[id] = host
+	if host == nil {
 		delete(shards, id)
 	}
 	n.shards.Store(&shards)
@@ -108,9 +109,11 @@ func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog) {
 	host.statsMutex.Lock()
 	openTicketCount := host.stats.OpenTickets
 	host.statsMutex.Unlock()
-	successor, reason := host.handover.ChooseSuccessor(&routing.LeadershipState{Self: n.self, Shard: host.id, Epoch: leadership.epoch,
-		Commit: status.Commit, Replicas: status.Replicas, Monotonic: n.time.getMonotonic(), Now: n.Now(), Catalog: current,
-		GetCatalogTime: n.peers.getCatalogTime, OpenTicketCount: openTicketCount, GetLeader: n.GetLeader})
+	successor, reason := host.handover.ChooseSuccessor(
+		&routing.LeadershipState{Self: n.self, Shard: host.id, Epoch: leadership.epoch,
+			Commit: status.Commit, Replicas: status.Replicas, Monotonic: n.time.getMonotonic(), Now: n.Now(), Catalog: current,
+			GetCatalogTime: n.peers.getCatalogTime, OpenTicketCount: openTicketCount, GetLeader: n.GetLeader},
+	)
 	if successor != 0 {
 		n.goroutines.Go(func() { n.handOver(host.id.Group(), successor, reason) })
 	}

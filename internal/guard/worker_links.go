@@ -82,7 +82,8 @@ func (w *workerLinks) serveLink(ctx context.Context, address string, link *worke
 	w.mutex.Unlock()
 	for {
 		frame, payload, err := conn.Read()
-		if err != nil || frame != protocol.FrameStopReply || routing.HandleMessage(payload, w.node.router.RouteStopReply) != nil {
+		if err != nil || frame != protocol.FrameStopReply ||
+			routing.HandleMessage(payload, w.node.router.RouteStopReply) != nil {
 			return
 		}
 		w.mutex.Lock()

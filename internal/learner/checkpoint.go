@@ -34,7 +34,12 @@ func (s *server) loadCheckpoints() error {
 	}
 	for _, entry := range entries {
 		var id protocol.ShardID
-		if _, err := fmt.Sscanf(entry.Name(), checkpointNameFormat, &id); err != nil || entry.Name() != fmt.Sprintf(checkpointNameFormat, id) {
+		if _, err := fmt.Sscanf(
+			entry.Name(),
+			checkpointNameFormat,
+			&id,
+		); err != nil ||
+			entry.Name() != fmt.Sprintf(checkpointNameFormat, id) {
 			continue
 		}
 		path := filepath.Join(directory, entry.Name())

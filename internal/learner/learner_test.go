@@ -39,8 +39,14 @@ const (
 
 var (
 	testLogger   = slog.New(slog.DiscardHandler)
-	testFeatures = protocol.Features{Tenant: 1, Model: 1, Size: protocol.RequestSize{PromptTokens: 64, MaxTokens: 16}, Deadline: time.Second, FloorRPS: 1000}
-	testWorkers  = []protocol.WorkerLoad{{Worker: 1, Model: 1, Slots: 8}, {Worker: fastWorker, Model: 1, Slots: 8}}
+	testFeatures = protocol.Features{
+		Tenant:   1,
+		Model:    1,
+		Size:     protocol.RequestSize{PromptTokens: 64, MaxTokens: 16},
+		Deadline: time.Second,
+		FloorRPS: 1000,
+	}
+	testWorkers = []protocol.WorkerLoad{{Worker: 1, Model: 1, Slots: 8}, {Worker: fastWorker, Model: 1, Slots: 8}}
 )
 
 type testLearner struct {
@@ -52,13 +58,20 @@ type testLearner struct {
 func startLearner(t *testing.T, authority *pkitest.Authority, config Config) *testLearner {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	config.Credentials, config.Ops, config.Logger = authority.Issue(pki.RoleLearner, "learner"), ops.New(), testLogger
+	config.Credentials = authority.Issue(pki.RoleLearner, "learner")
+	config.Ops = ops.New()
+	config.Logger = testLogger
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
 	group.Go(func() { assert.NoError(t, Serve(ctx, listener, config)) })
 	started := &testLearner{listener.Addr().String(), config.Ops, func() { cancel(); group.Wait() }}
 	t.Cleanup(started.stop)
-	require.Eventually(t, func() bool { return started.callOps(http.MethodGet, "/readyz", "").Code == http.StatusOK }, testTimeout, pollInterval)
+	require.Eventually(
+		t,
+		func() bool { return started.callOps(http.MethodGet, "/readyz", "").Code == http.StatusOK },
+		testTimeout,
+		pollInterval,
+	)
 	return started
 }
 
@@ -69,7 +82,14 @@ func (l *testLearner) callOps(method, path, body string) *httptest.ResponseRecor
 }
 
 func connectClient(t *testing.T, authority *pkitest.Authority, address string) *client.Client {
-	guard := client.New(client.Config{Addresses: []string{address}, Credentials: authority.Issue(pki.RoleGuard, "guard"), Logger: testLogger, Budget: testTimeout})
+	guard := client.New(
+		client.Config{
+			Addresses:   []string{address},
+			Credentials: authority.Issue(pki.RoleGuard, "guard"),
+			Logger:      testLogger,
+			Budget:      testTimeout,
+		},
+	)
 	t.Cleanup(guard.Close)
 	require.Eventually(t, guard.IsAvailable, testTimeout, pollInterval)
 	return guard
@@ -96,12 +116,19 @@ func publishOutcomes(guard *client.Client) {
 func waitUntilTrained(t *testing.T, guard *client.Client) {
 	require.Eventually(t, func() bool {
 		p := getProposal(guard, testTimeout)
-		return p.Admit && p.Class == protocol.Assured && p.Workers[0] == fastWorker && (p.Median-25*time.Millisecond).Abs() < 5*time.Millisecond
+		return p.Admit && p.Class == protocol.Assured && p.Workers[0] == fastWorker &&
+			(p.Median-25*time.Millisecond).Abs() < 5*time.Millisecond
 	}, testTimeout, pollInterval)
 }
 
 // exchangeMessage sends request as a node with the given role and returns the error of the response.
-func exchangeMessage(t *testing.T, authority *pkitest.Authority, role pki.Role, address string, request *learnerv1.AdviseRequest) error {
+func exchangeMessage(
+	t *testing.T,
+	authority *pkitest.Authority,
+	role pki.Role,
+	address string,
+	request *learnerv1.AdviseRequest,
+) error {
 	connection, err := grpc.NewClient(address, grpc.WithNoProxy(),
 		grpc.WithTransportCredentials(credentials.NewTLS(authority.Issue(role, "peer").GetClientConfig(pki.RoleLearner))))
 	require.NoError(t, err)
@@ -123,12 +150,17 @@ func requireOnlyGuardsAreServed(t *testing.T, authority *pkitest.Authority, addr
 }
 
 func TestLearnerTrainsAndResumesFromItsCheckpoint(t *testing.T) {
-	authority, config := pkitest.NewAuthority(t), Config{DataDirectory: filepath.Join(t.TempDir(), "data")}
+	authority := pkitest.NewAuthority(t)
+	config := Config{DataDirectory: filepath.Join(t.TempDir(), "data")}
 	first := startLearner(t, authority, config)
 	guard := connectClient(t, authority, first.address)
 	publishOutcomes(guard)
 	waitUntilTrained(t, guard)
-	assert.Contains(t, first.callOps(http.MethodGet, "/metrics", "").Body.String(), `floorguard_learner_samples_total{shard="0"} 400`)
+	assert.Contains(
+		t,
+		first.callOps(http.MethodGet, "/metrics", "").Body.String(),
+		`floorguard_learner_samples_total{shard="0"} 400`,
+	)
 	first.stop()
 
 	require.NoError(t, os.WriteFile(filepath.Join(config.DataDirectory, "shard-1.json"), []byte(`{"version":`), 0o600))
@@ -141,7 +173,13 @@ func TestLearnerRejectsOtherRolesAndMalformedRequests(t *testing.T) {
 	authority := pkitest.NewAuthority(t)
 	started := startLearner(t, authority, Config{})
 	requireOnlyGuardsAreServed(t, authority, started.address)
-	err := exchangeMessage(t, authority, pki.RoleGuard, started.address, &learnerv1.AdviseRequest{Sequence: 1, Features: &learnerv1.Features{Tenant: []uint32{1}}})
+	err := exchangeMessage(
+		t,
+		authority,
+		pki.RoleGuard,
+		started.address,
+		&learnerv1.AdviseRequest{Sequence: 1, Features: &learnerv1.Features{Tenant: []uint32{1}}},
+	)
 	assert.Equal(t, codes.InvalidArgument, status.Code(err))
 	assert.Equal(t, http.StatusNotFound, started.callOps(http.MethodPut, "/fault", "hang").Code)
 }

@@ -21,22 +21,35 @@ type metrics struct {
 func newMetrics(s *server) *metrics {
 	s.config.Ops.Registry.MustRegister(modelCollector{s})
 	factory := promauto.With(s.config.Ops.Registry)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "floorguard_learner_fault_active", Help: "1 while an injected fault is in effect."}, func() float64 {
-		if s.getFault().Kind == fault.None {
-			return 0
-		}
-		return 1
-	})
-	proposals := factory.NewCounterVec(prometheus.CounterOpts{Name: "floorguard_learner_proposals_total", Help: "Proposals made."}, []string{"decision"})
+	factory.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "floorguard_learner_fault_active", Help: "1 while an injected fault is in effect."},
+		func() float64 {
+			if s.getFault().Kind == fault.None {
+				return 0
+			}
+			return 1
+		},
+	)
+	proposals := factory.NewCounterVec(
+		prometheus.CounterOpts{Name: "floorguard_learner_proposals_total", Help: "Proposals made."},
+		[]string{"decision"},
+	)
 	return &metrics{
-		streams:  factory.NewGauge(prometheus.GaugeOpts{Name: "floorguard_learner_streams", Help: "Open streams from guards."}),
+		streams: factory.NewGauge(
+			prometheus.GaugeOpts{Name: "floorguard_learner_streams", Help: "Open streams from guards."},
+		),
 		admitted: proposals.WithLabelValues("admit"),
 		refused:  proposals.WithLabelValues("refuse"),
 		batchSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "floorguard_learner_batch_seconds", Help: "Time from receiving a batch to sending its proposals.",
 			Buckets: prometheus.ExponentialBuckets(16e-6, 2, 10),
 		}),
-		checkpointFailures: factory.NewCounter(prometheus.CounterOpts{Name: "floorguard_learner_checkpoint_failures_total", Help: "Checkpoints that could not be written."}),
+		checkpointFailures: factory.NewCounter(
+			prometheus.CounterOpts{
+				Name: "floorguard_learner_checkpoint_failures_total",
+				Help: "Checkpoints that could not be written.",
+			},
+		),
 	}
 }
 
@@ -53,10 +66,25 @@ func (m *metrics) recordBatch(proposals []protocol.Proposal, duration time.Durat
 }
 
 var (
-	shardLabel      = []string{"shard"}
-	workersMetric   = prometheus.NewDesc("floorguard_learner_workers", "Schedulable workers that the model knows.", shardLabel, nil)
-	samplesMetric   = prometheus.NewDesc("floorguard_learner_samples_total", "Completions that the model has learned from.", shardLabel, nil)
-	logErrorsMetric = prometheus.NewDesc("floorguard_learner_prediction_log_error", "Recent mean of |ln(execution time / predicted median)|.", shardLabel, nil)
+	shardLabel    = []string{"shard"}
+	workersMetric = prometheus.NewDesc(
+		"floorguard_learner_workers",
+		"Schedulable workers that the model knows.",
+		shardLabel,
+		nil,
+	)
+	samplesMetric = prometheus.NewDesc(
+		"floorguard_learner_samples_total",
+		"Completions that the model has learned from.",
+		shardLabel,
+		nil,
+	)
+	logErrorsMetric = prometheus.NewDesc(
+		"floorguard_learner_prediction_log_error",
+		"Recent mean of |ln(execution time / predicted median)|.",
+		shardLabel,
+		nil,
+	)
 )
 
 // modelCollector reads each shard's model at scrape time.

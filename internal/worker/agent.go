@@ -42,9 +42,19 @@ type agent struct {
 }
 
 func newAgent(config *Config, loop *eventloop.Loop) *agent {
-	return &agent{config: config, epoch: time.Now(), heartbeatDue: make(chan struct{}, 1), loop: loop,
-		host:     core.NewHost(config.Limits, transport.NewIncarnation),
-		endpoint: &transport.Endpoint{Credentials: config.Credentials, Incarnation: transport.NewIncarnation(), Logger: config.Logger, Loop: loop}}
+	return &agent{
+		config:       config,
+		epoch:        time.Now(),
+		heartbeatDue: make(chan struct{}, 1),
+		loop:         loop,
+		host:         core.NewHost(config.Limits, transport.NewIncarnation),
+		endpoint: &transport.Endpoint{
+			Credentials: config.Credentials,
+			Incarnation: transport.NewIncarnation(),
+			Logger:      config.Logger,
+			Loop:        loop,
+		},
+	}
 }
 
 // lock takes the mutex and returns the time: the wall clock at start plus the monotonic time since.
@@ -150,7 +160,8 @@ func (p *peer) handleFrame(frame protocol.Frame, payload []byte) error {
 	case role == pki.RoleGateway && frame == protocol.FrameDispatch:
 		// codec.Decode would allocate a decoder for each request.
 		p.decoder = codec.NewDecoder(payload)
-		if p.dispatch.Code(&p.decoder); p.decoder.Err() != nil || p.decoder.GetRemaining() > 0 {
+		p.dispatch.Code(&p.decoder)
+		if p.decoder.Err() != nil || p.decoder.GetRemaining() > 0 {
 			return codec.ErrMalformed
 		}
 		host.HandleDispatch(now, p.session, &p.dispatch)

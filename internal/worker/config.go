@@ -102,7 +102,8 @@ func validateAddress(address string) error {
 	if err != nil {
 		return fmt.Errorf("--advertise: %w", err)
 	}
-	if host == "" || net.ParseIP(host).IsUnspecified() || port == "" || port == "0" || len(address) > protocol.MaxNameBytes {
+	if host == "" || net.ParseIP(host).IsUnspecified() || port == "" || port == "0" ||
+		len(address) > protocol.MaxNameBytes {
 		return fmt.Errorf("gateways cannot dial %q: set --advertise to this worker's HOST:PORT", address)
 	}
 	return nil

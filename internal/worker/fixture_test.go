@@ -38,7 +38,11 @@ type fakeGuards struct {
 }
 
 func newEndpoint(authority *pkitest.Authority, role pki.Role) *transport.Endpoint {
-	return &transport.Endpoint{Credentials: authority.Issue(role, "peer"), Incarnation: transport.NewIncarnation(), Logger: slog.New(slog.DiscardHandler)}
+	return &transport.Endpoint{
+		Credentials: authority.Issue(role, "peer"),
+		Incarnation: transport.NewIncarnation(),
+		Logger:      slog.New(slog.DiscardHandler),
+	}
 }
 
 func startFakeGuards(t testing.TB, count int) *fakeGuards {
@@ -53,7 +57,14 @@ func startFakeGuards(t testing.TB, count int) *fakeGuards {
 		g.addresses = append(g.addresses, listener.Addr().String())
 		endpoint := newEndpoint(g.authority, pki.RoleGuard)
 		servers.Go(func() {
-			endpoint.Serve(ctx, listener, transport.Server{Roles: []pki.Role{pki.RoleWorker}, HandleConn: func(conn *transport.Conn) { g.serveConn(index, conn) }})
+			endpoint.Serve(
+				ctx,
+				listener,
+				transport.Server{
+					Roles:      []pki.Role{pki.RoleWorker},
+					HandleConn: func(conn *transport.Conn) { g.serveConn(index, conn) },
+				},
+			)
 		})
 	}
 	return g
@@ -129,7 +140,9 @@ func (g *fakeGuards) dialWorker(role pki.Role, address string) *transport.Conn {
 func newTestConfig(guards []string, credentials *pki.Credentials) Config {
 	config := DefaultConfig()
 	config.Registration = protocol.Registration{Name: "w", Model: "sim", Slots: 2, CapacityRPS: 10}
-	config.Guards, config.Credentials, config.Logger = guards, credentials, slog.New(slog.DiscardHandler)
+	config.Guards = guards
+	config.Credentials = credentials
+	config.Logger = slog.New(slog.DiscardHandler)
 	config.Ops, config.EnableFaultInjection = ops.New(), true
 	return config
 }

@@ -43,7 +43,15 @@ func runFleetProcess(value string) (err error) {
 	config := newTestConfig(make([]string, 1), nil)
 	var maxProcs int
 	var directory string
-	if _, err = fmt.Sscanf(value, "%s %d %d %s %q", &config.Name, &config.Count, &maxProcs, &config.Guards[0], &directory); err != nil {
+	if _, err = fmt.Sscanf(
+		value,
+		"%s %d %d %s %q",
+		&config.Name,
+		&config.Count,
+		&maxProcs,
+		&config.Guards[0],
+		&directory,
+	); err != nil {
 		return err
 	}
 	runtime.GOMAXPROCS(maxProcs)
@@ -71,7 +79,17 @@ func runFleet(b *testing.B, processCount, gatewayCount, maxProcs int) {
 	var processes []procfs.Proc
 	for index := range processCount {
 		command := exec.Command(os.Args[0])
-		command.Env = []string{fmt.Sprintf("%s=w%d %d %d %s %q", fleetVariable, index, workerCount/processCount, maxProcs, guards.addresses[0], directory)}
+		command.Env = []string{
+			fmt.Sprintf(
+				"%s=w%d %d %d %s %q",
+				fleetVariable,
+				index,
+				workerCount/processCount,
+				maxProcs,
+				guards.addresses[0],
+				directory,
+			),
+		}
 		require.NoError(b, command.Start())
 		b.Cleanup(func() { _ = command.Process.Signal(syscall.SIGKILL); _ = command.Wait() })
 		process, err := procfs.NewProc(command.Process.Pid)
@@ -116,15 +134,25 @@ func runFleet(b *testing.B, processCount, gatewayCount, maxProcs int) {
 	for sender := range senderCount {
 		senders.Go(func() {
 			random := rand.New(rand.NewPCG(uint64(sender), 0))
-			dispatch := workertest.NewDispatch(0, 0, `{"model":"sim","messages":[{"role":"user","content":"`+strings.Repeat("x", 256)+`"}]}`)
+			dispatch := workertest.NewDispatch(
+				0,
+				0,
+				`{"model":"sim","messages":[{"role":"user","content":"`+strings.Repeat("x", 256)+`"}]}`,
+			)
 			dispatch.Shard = protocol.ShardID(sender)
 			unflushed := map[*transport.Conn]bool{}
 			for id := sender + 1; id <= b.N; time.Sleep(time.Millisecond) {
 				for due := min(int(time.Since(start).Seconds()*requestsPerSecond), b.N); id <= due; id += senderCount {
 					hosted := &workers[random.IntN(workerCount)]
 					conn := conns[sender+senderCount*random.IntN(gatewayCount/senderCount)][hosted.Registration.Address]
-					dispatch.Handle, dispatch.Ticket, dispatch.Worker = uint64(id), protocol.DecisionID(id), hosted.Incarnation
-					dispatch.Assignment.ID, dispatch.Assignment.Watermark = protocol.AssignmentID(id), protocol.AssignmentID(max(id-openAssignments, 1))
+					dispatch.Handle = uint64(id)
+					dispatch.Ticket = protocol.DecisionID(id)
+					dispatch.Worker = hosted.Incarnation
+					dispatch.Assignment.ID, dispatch.Assignment.Watermark = protocol.AssignmentID(
+						id,
+					), protocol.AssignmentID(
+						max(id-openAssignments, 1),
+					)
 					conn.Enqueue(protocol.FrameDispatch, dispatch)
 					unflushed[conn] = true
 				}

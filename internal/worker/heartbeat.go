@@ -39,8 +39,16 @@ type heartbeatSender struct {
 func (a *agent) runHeartbeats(ctx context.Context) {
 	// A random first guard spreads the worker processes.
 	guardCount := len(a.config.Guards)
-	s := &heartbeatSender{agent: a, selector: guardlink.NewSelector(a.getMonotonic(), guardCount, rand.N(guardCount), (*transport.Conn).Close),
-		events: make(chan func(), eventQueueLength), heartbeats: protocol.Heartbeats{Process: a.endpoint.Incarnation}, answeredIndex: -1}
+	s := &heartbeatSender{
+		agent:    a,
+		selector: guardlink.NewSelector(a.getMonotonic(), guardCount, rand.N(guardCount), (*transport.Conn).Close),
+		events: make(
+			chan func(),
+			eventQueueLength,
+		),
+		heartbeats:    protocol.Heartbeats{Process: a.endpoint.Incarnation},
+		answeredIndex: -1,
+	}
 	defer s.handlers.Wait()
 	ticker, selectorTimer := time.NewTicker(protocol.HeartbeatInterval), time.NewTimer(0)
 	defer ticker.Stop()
@@ -76,7 +84,8 @@ func (s *heartbeatSender) sendHeartbeats(conns []*transport.Conn, shouldPing boo
 	s.heartbeats.Workers = s.agent.host.BuildHeartbeats(s.heartbeats.Workers[:0])
 	s.agent.mutex.Unlock()
 	for _, conn := range conns {
-		if conn.Enqueue(protocol.FrameHeartbeats, &s.heartbeats); shouldPing {
+		conn.Enqueue(protocol.FrameHeartbeats, &s.heartbeats)
+		if shouldPing {
 			conn.Enqueue(protocol.FramePing, &protocol.Ping{})
 		}
 		conn.Flush()
@@ -88,8 +97,15 @@ func (s *heartbeatSender) dialNextGuard(ctx context.Context) {
 	if !isDue {
 		return
 	}
-	if s.dialCount++; s.dialCount == warningDialCount {
-		s.agent.config.Logger.Warn("no guard answers heartbeats", "guards", s.agent.config.Guards, "last_dial_error", s.lastError)
+	s.dialCount++
+	if s.dialCount == warningDialCount {
+		s.agent.config.Logger.Warn(
+			"no guard answers heartbeats",
+			"guards",
+			s.agent.config.Guards,
+			"last_dial_error",
+			s.lastError,
+		)
 	}
 	s.handlers.Go(func() { s.serveGuard(ctx, index) })
 }
@@ -142,7 +158,9 @@ func (s *heartbeatSender) handleAnswer(index int, conn *transport.Conn) {
 	if s.answeredIndex >= 0 && s.answeredIndex != index {
 		s.agent.config.Logger.Info("heartbeats moved to another guard", "address", s.agent.config.Guards[index])
 	}
-	s.answeredIndex, s.dialCount, s.lastError = index, 0, nil
+	s.answeredIndex = index
+	s.dialCount = 0
+	s.lastError = nil
 }
 
 func (a *agent) handleLeases(payload []byte) error {
@@ -160,7 +178,11 @@ func (a *agent) handleLeases(payload []byte) error {
 		after, lostCount = a.checkReadinessLocked(), host.Counters.LostRegistrations-lostCount
 	})
 	if lostCount > 0 {
-		a.config.Logger.Warn("the guard dropped the registration; failing open jobs and registering again", "workers", lostCount)
+		a.config.Logger.Warn(
+			"the guard dropped the registration; failing open jobs and registering again",
+			"workers",
+			lostCount,
+		)
 	}
 	if after == nil && before != nil {
 		a.config.Logger.Info("lease granted")

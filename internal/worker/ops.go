@@ -79,7 +79,9 @@ func (a *agent) Describe(descriptions chan<- *prometheus.Desc) {
 func (a *agent) Collect(metrics chan<- prometheus.Metric) {
 	var usedSlots, queued, healthy, registered int
 	a.mutex.Lock()
-	counters, cacheBytes, workers := a.host.Counters, a.host.GetCacheBytes(), a.host.GetWorkers()
+	counters := a.host.Counters
+	cacheBytes := a.host.GetCacheBytes()
+	workers := a.host.GetWorkers()
 	for _, worker := range workers {
 		usedSlots += worker.GetUsedSlots()
 		queued += worker.GetQueueLength()
@@ -114,6 +116,12 @@ func (a *agent) Collect(metrics chan<- prometheus.Metric) {
 		if cause == protocol.CodeNone {
 			outcome = "completed"
 		}
-		addMetric(prometheus.CounterValue, "jobs_finished_total", "Started jobs by outcome.", counters.Outcomes[cause], prometheus.Labels{"outcome": outcome})
+		addMetric(
+			prometheus.CounterValue,
+			"jobs_finished_total",
+			"Started jobs by outcome.",
+			counters.Outcomes[cause],
+			prometheus.Labels{"outcome": outcome},
+		)
 	}
 }

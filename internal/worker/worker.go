@@ -70,10 +70,14 @@ func Run(ctx context.Context, config Config) error {
 	var backends []*backend.Backend
 	for _, name := range config.listWorkerNames() {
 		registration := config.Registration
-		if registration.Name = name; a.simulator != nil {
+		registration.Name = name
+		if a.simulator != nil {
 			a.simulator.AddWorker(registration)
 		} else {
-			backends = append(backends, backend.New(config.Backend, a, registration, config.Limits.MaxOutputBytes, recorder, config.Logger))
+			backends = append(
+				backends,
+				backend.New(config.Backend, a, registration, config.Limits.MaxOutputBytes, recorder, config.Logger),
+			)
 		}
 	}
 	a.registerOps()
@@ -86,7 +90,15 @@ func Run(ctx context.Context, config Config) error {
 		a.endpoint.Serve(ctx, listener, transport.Server{Roles: []pki.Role{pki.RoleGateway, pki.RoleGuard},
 			HandleConn: a.serveConn})
 	})
-	config.Logger.Info("worker listening", "address", config.Address, "model", config.Model, "workers", max(config.Count, 1))
+	config.Logger.Info(
+		"worker listening",
+		"address",
+		config.Address,
+		"model",
+		config.Model,
+		"workers",
+		max(config.Count, 1),
+	)
 
 	select {
 	case <-ctx.Done():

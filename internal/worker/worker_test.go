@@ -25,16 +25,23 @@ const longRequest = `{"max_tokens":60000}`
 func TestHostedWorkersServeDispatchesAndStops(t *testing.T) {
 	t.Parallel()
 	guards, logFile := startFakeGuards(t, 1), filepath.Join(t.TempDir(), "executions.jsonl")
-	process := guards.startWorker(func(config *Config) { config.Count, config.ExecutionLog = 3, logFile })
+	process := guards.startWorker(func(config *Config) {
+		config.Count = 3
+		config.ExecutionLog = logFile
+	})
 	hosted := guards.waitForWorker("w-3", protocol.WorkerHealthy)
 	require.True(t, process.isReady())
-	gateway, guard := guards.dialWorker(pki.RoleGateway, hosted.Registration.Address), guards.dialWorker(pki.RoleGuard, hosted.Registration.Address)
+	gateway := guards.dialWorker(pki.RoleGateway, hosted.Registration.Address)
+	guard := guards.dialWorker(pki.RoleGuard, hosted.Registration.Address)
 
 	gateway.Send(protocol.FrameDispatch, workertest.NewDispatch(hosted.Incarnation, 1, `{"user":"u1"}`))
 	require.Contains(t, string(readResult(t, gateway).Body), `"chat.completion"`)
 	startJob(t, gateway, workertest.NewDispatch(hosted.Incarnation, 2, longRequest))
 	gateway.Close()
-	guard.Send(protocol.FrameStop, &protocol.Stop{Incarnation: hosted.Incarnation, Ticket: 2, Assignment: 2, Reason: protocol.StopCancel})
+	guard.Send(
+		protocol.FrameStop,
+		&protocol.Stop{Incarnation: hosted.Incarnation, Ticket: 2, Assignment: 2, Reason: protocol.StopCancel},
+	)
 	var reply protocol.StopReply
 	readFrame(t, guard, protocol.FrameStopReply, &reply)
 	require.Equal(t, protocol.JobRunning, reply.State, "a job outlives its gateway")
@@ -110,8 +117,12 @@ func TestLostRegistrationFailsJobsAndRegistersAgain(t *testing.T) {
 func TestHangFaultAffectsOnlyTheNamedWorker(t *testing.T) {
 	t.Parallel()
 	guards := startFakeGuards(t, 1)
-	process := guards.startWorker(func(config *Config) { config.Count, config.Simulator.StallTimeout = 2, 100*time.Millisecond })
-	hung, other := guards.waitForWorker("w-1", protocol.WorkerHealthy), guards.waitForWorker("w-2", protocol.WorkerHealthy)
+	process := guards.startWorker(func(config *Config) {
+		config.Count = 2
+		config.Simulator.StallTimeout = 100 * time.Millisecond
+	})
+	hung := guards.waitForWorker("w-1", protocol.WorkerHealthy)
+	other := guards.waitForWorker("w-2", protocol.WorkerHealthy)
 	require.Equal(t, http.StatusBadRequest, process.callOps(http.MethodPut, "/fault", "freeze").Code)
 	require.Equal(t, http.StatusOK, process.callOps(http.MethodPut, "/fault?worker=w-1", "hang").Code)
 	gateway := guards.dialWorker(pki.RoleGateway, hung.Registration.Address)

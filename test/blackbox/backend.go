@@ -31,7 +31,11 @@ func NewBackend(directory string) (*Backend, error) {
 	b.HandleFunc("POST /v1/chat/completions", b.serveCompletion)
 	b.HandleFunc("POST /v1/completions", b.serveCompletion)
 	b.HandleFunc("POST /fault-events", func(_ http.ResponseWriter, r *http.Request) {
-		b.RecordFault(r.FormValue("id"), r.FormValue("phase"), r.FormValue("kind"), strings.Split(r.FormValue("nodes"), ",")...)
+		b.RecordFault(
+			r.FormValue("id"),
+			r.FormValue("phase"),
+			r.FormValue("kind"),
+			strings.Split(r.FormValue("nodes"), ",")...)
 	})
 	return b, errors.Join(executionsError, faultsError)
 }
@@ -59,8 +63,12 @@ func (b *Backend) serveCompletion(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	e := Execution{
-		ID: fmt.Sprint("execution-", b.executionCount.Add(1)), Key: request.User, Worker: r.Header.Get("Floorguard-Worker"),
-		Start: time.Now(), Priority: request.Priority, PromptTokens: 1000 + len(request.User), // unlike the gateway's estimate
+		ID:           fmt.Sprint("execution-", b.executionCount.Add(1)),
+		Key:          request.User,
+		Worker:       r.Header.Get("Floorguard-Worker"),
+		Start:        time.Now(),
+		Priority:     request.Priority,
+		PromptTokens: 1000 + len(request.User), // unlike the gateway's estimate
 	}
 	w.Header().Set("Content-Type", "application/json")
 	if request.Stream {
@@ -80,11 +88,21 @@ func (b *Backend) serveCompletion(w http.ResponseWriter, r *http.Request) {
 	if !e.Completed {
 		panic(http.ErrAbortHandler)
 	}
-	usage := fmt.Sprintf(`{"prompt_tokens":%d,"completion_tokens":%d,"total_tokens":%d}`, e.PromptTokens, e.CompletionTokens, e.PromptTokens+e.CompletionTokens)
+	usage := fmt.Sprintf(
+		`{"prompt_tokens":%d,"completion_tokens":%d,"total_tokens":%d}`,
+		e.PromptTokens,
+		e.CompletionTokens,
+		e.PromptTokens+e.CompletionTokens,
+	)
 	if request.Stream {
 		fmt.Fprintf(w, `data: {"id":%q,"choices":[],"usage":%s}`+"\n\ndata: [DONE]\n\n", e.ID, usage)
 		return
 	}
-	fmt.Fprintf(w, `{"id":%q,"object":"chat.completion","choices":[{"index":0,"message":{"role":"assistant","content":%q},"finish_reason":"length"}],"usage":%s}`,
-		e.ID, formatContent(e.Key, e.CompletionTokens), usage)
+	fmt.Fprintf(
+		w,
+		`{"id":%q,"object":"chat.completion","choices":[{"index":0,"message":{"role":"assistant","content":%q},"finish_reason":"length"}],"usage":%s}`,
+		e.ID,
+		formatContent(e.Key, e.CompletionTokens),
+		usage,
+	)
 }

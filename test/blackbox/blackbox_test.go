@@ -12,15 +12,27 @@ import (
 )
 
 var (
-	recordDirectory    = flag.String("record-dir", "", "keep the record and the nodes' logs in this directory")
-	shardCount         = flag.Int("shards", 2, "number of shards")
-	isLong             = flag.Bool("long", false, "also run TestPromisesUnderMaintenance")
-	loadScale          = flag.Int("scale", 1, "multiplier of every rate and slot count")
-	hasProductLimits   = flag.Bool("product-limits", false, "use the command's time limits, which need an idle machine")
-	learnerTrialCount  = flag.Int("learner-trials", 0, "trials of each learner fault in TestLearnerBudget; 0 skips it")
-	learnerTrialTime   = flag.Duration("learner-trial-time", 150*time.Millisecond, "duration of each fault in TestLearnerBudget")
-	learnerFaults      = flag.String("learner-faults", "none mislabel=0.3 refuse-all hotspot garbage hang kill pause delay=1ms delay=3ms delay=500ms", "faults of TestLearnerBudget")
-	guardLearnerBudget = flag.Duration("learner-budget", learnerBudget, "the guards' --learner-budget; a larger one must violate P8")
+	recordDirectory   = flag.String("record-dir", "", "keep the record and the nodes' logs in this directory")
+	shardCount        = flag.Int("shards", 2, "number of shards")
+	isLong            = flag.Bool("long", false, "also run TestPromisesUnderMaintenance")
+	loadScale         = flag.Int("scale", 1, "multiplier of every rate and slot count")
+	hasProductLimits  = flag.Bool("product-limits", false, "use the command's time limits, which need an idle machine")
+	learnerTrialCount = flag.Int("learner-trials", 0, "trials of each learner fault in TestLearnerBudget; 0 skips it")
+	learnerTrialTime  = flag.Duration(
+		"learner-trial-time",
+		150*time.Millisecond,
+		"duration of each fault in TestLearnerBudget",
+	)
+	learnerFaults = flag.String(
+		"learner-faults",
+		"none mislabel=0.3 refuse-all hotspot garbage hang kill pause delay=1ms delay=3ms delay=500ms",
+		"faults of TestLearnerBudget",
+	)
+	guardLearnerBudget = flag.Duration(
+		"learner-budget",
+		learnerBudget,
+		"the guards' --learner-budget; a larger one must violate P8",
+	)
 )
 
 var allGuards = []string{"guard-1", "guard-2", "guard-3"}
@@ -68,7 +80,13 @@ func TestPromisesUnderMaintenance(t *testing.T) {
 			}
 		}
 		for _, name := range allGuards {
-			c.recordFault("bit-flip in use", 3*time.Second, func() { c.damageDisk(name, "bit-flip *-ids/current/*.run") }, func() {}, name)
+			c.recordFault(
+				"bit-flip in use",
+				3*time.Second,
+				func() { c.damageDisk(name, "bit-flip *-ids/current/*.run") },
+				func() {},
+				name,
+			)
 			c.injectFault("term", 0, name)
 			time.Sleep(time.Second)
 		}
@@ -103,7 +121,12 @@ func runCheck(t *testing.T, injectFaults func(*localCluster)) (*Record, *Result)
 	directory := cmp.Or(*recordDirectory, t.TempDir())
 	backend, err := NewBackend(directory)
 	require.NoError(t, err)
-	plan := &Plan{Deadline: 3 * time.Second, DecisionTimeout: 3 * time.Second, Tolerance: 500 * time.Millisecond, LearnerTolerance: 100 * time.Millisecond}
+	plan := &Plan{
+		Deadline:         3 * time.Second,
+		DecisionTimeout:  3 * time.Second,
+		Tolerance:        500 * time.Millisecond,
+		LearnerTolerance: 100 * time.Millisecond,
+	}
 	if *hasProductLimits {
 		plan = &Plan{Deadline: 300 * time.Millisecond, DecisionTimeout: time.Second, Tolerance: 100 * time.Millisecond}
 	}

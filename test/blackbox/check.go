@@ -65,9 +65,15 @@ func Check(original *Record) (*Result, error) {
 		return nil, err
 	}
 	c := &checker{
-		Record: record, Result: Result{Rules: map[string]*Rule{}, Counts: map[string]int{}}, faults: faults, tenants: map[string]Tenant{},
-		tickets: map[string]*ticket{}, refusals: map[string]*AuditRecord{}, histories: map[string]*history{}, assuredCounts: map[tenantWindow]int{},
-		offers: map[tenantWindow][]*Attempt{},
+		Record:        record,
+		Result:        Result{Rules: map[string]*Rule{}, Counts: map[string]int{}},
+		faults:        faults,
+		tenants:       map[string]Tenant{},
+		tickets:       map[string]*ticket{},
+		refusals:      map[string]*AuditRecord{},
+		histories:     map[string]*history{},
+		assuredCounts: map[tenantWindow]int{},
+		offers:        map[tenantWindow][]*Attempt{},
 	}
 	c.checkResumedExport()
 	c.convertAuditTimes()
@@ -183,7 +189,11 @@ func (c *checker) indexRecord() {
 		switch r.Type {
 		case "admit", "refuse":
 			h := c.getHistory(formatKey(r.Tenant, r.RequestID))
-			c.expect("P6 each logged decision is unique and was requested", t == nil && c.refusals[r.ID] == nil && len(h.attempts) > 0, r)
+			c.expect(
+				"P6 each logged decision is unique and was requested",
+				t == nil && c.refusals[r.ID] == nil && len(h.attempts) > 0,
+				r,
+			)
 			if r.Type == "refuse" {
 				c.refusals[r.ID] = r
 				continue
@@ -220,7 +230,10 @@ func (c *checker) isExempt(a *Attempt) bool {
 
 // GetViolatedRules returns the sorted names of the rules that have violations.
 func (r *Result) GetViolatedRules() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.Rules)), func(name string) bool { return r.Rules[name].Violations == 0 })
+	return slices.DeleteFunc(
+		slices.Sorted(maps.Keys(r.Rules)),
+		func(name string) bool { return r.Rules[name].Violations == 0 },
+	)
 }
 
 // WriteReport prints the counts, each rule's result, evidence for the violated rules, and the late requests.

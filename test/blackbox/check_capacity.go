@@ -24,7 +24,8 @@ func (c *checker) getCapacityBounds(model string, start, end time.Time) (bounds 
 		if !c.faults.mayAffect(worker.Name, start.Add(recoveryTime-shortfallBound), end) {
 			bounds.minimum += worker.CapacityRPS
 		}
-		if !c.faults.isDownThroughout(worker.Name, start.Add(-shortfallBound), end) || c.faults.mayAffect(NodeMajority, start.Add(-shortfallBound), end) {
+		if !c.faults.isDownThroughout(worker.Name, start.Add(-shortfallBound), end) ||
+			c.faults.mayAffect(NodeMajority, start.Add(-shortfallBound), end) {
 			bounds.maximum += worker.CapacityRPS
 		}
 	}
@@ -53,7 +54,8 @@ func (c *checker) checkFloor(a *Attempt) {
 	if bounds.isShortfall() {
 		c.expect("P2 no best-effort admission in a shortfall", a.Class != "best_effort", a)
 	}
-	firstWindow, lastWindow := c.clock.getWindow(a.Sent.Add(-c.Plan.Tolerance)), c.clock.getWindow(a.Finished.Add(c.Plan.Tolerance))
+	firstWindow := c.clock.getWindow(a.Sent.Add(-c.Plan.Tolerance))
+	lastWindow := c.clock.getWindow(a.Finished.Add(c.Plan.Tolerance))
 	if a.Window != 0 {
 		c.expect("P1 the window is the second of arrival", firstWindow <= a.Window && a.Window <= lastWindow, a)
 		firstWindow, lastWindow = a.Window, a.Window
@@ -61,7 +63,9 @@ func (c *checker) checkFloor(a *Attempt) {
 	if c.tenants[a.Tenant].FloorRPS == 0 {
 		return
 	}
-	assuredCount, floor, isFloorUsed := 0, math.MaxInt, false
+	assuredCount := 0
+	floor := math.MaxInt
+	isFloorUsed := false
 	for window := firstWindow; window <= lastWindow; window++ {
 		count := c.assuredCounts[tenantWindow{a.Tenant, window}]
 		minimumFloor, maximumFloor := c.getFloorBounds(a.Tenant, window)
@@ -70,11 +74,23 @@ func (c *checker) checkFloor(a *Attempt) {
 		isFloorUsed = isFloorUsed || count == minimumFloor || count >= maximumFloor
 	}
 	if bounds.isCovered() {
-		c.expect("P1 each in-floor request is admitted as assured", a.Class == "assured" || isFloorUsed, a, assuredCount, floor)
+		c.expect(
+			"P1 each in-floor request is admitted as assured",
+			a.Class == "assured" || isFloorUsed,
+			a,
+			assuredCount,
+			floor,
+		)
 		return
 	}
 	reservation := floor * bounds.minimum / bounds.floorSum
-	c.expect("P2 the pro rata reservation is admitted", a.Class == "assured" || assuredCount >= reservation, a, assuredCount, reservation)
+	c.expect(
+		"P2 the pro rata reservation is admitted",
+		a.Class == "assured" || assuredCount >= reservation,
+		a,
+		assuredCount,
+		reservation,
+	)
 	if bounds.isShortfall() && a.Ticket == "" {
 		if rank := c.getMaximumRank(a); rank <= floor {
 			c.expect("P2 an in-floor refusal names the shortfall", a.Code == "capacity_shortfall", a, rank, floor)
@@ -104,7 +120,12 @@ func (c *checker) checkShortfallReports() {
 			capacityRecords = append(capacityRecords, r)
 			c.expect("P3 logged reservations fit logged capacity", r.ReservedRPS <= r.LiveCapacityRPS, r)
 			if c.getCapacityBounds(r.Model, r.Time, r.Time).isCovered() {
-				c.expect("P2 no shortfall in the audit log while capacity covers the floors", r.ShortfallRPS == 0, r, c.describeTime(r.Time))
+				c.expect(
+					"P2 no shortfall in the audit log while capacity covers the floors",
+					r.ShortfallRPS == 0,
+					r,
+					c.describeTime(r.Time),
+				)
 			}
 		}
 	}
@@ -112,7 +133,12 @@ func (c *checker) checkShortfallReports() {
 		for _, model := range []string{ModelSpare, ModelExact} {
 			bounds := c.getCapacityBounds(model, sample.Start, sample.End)
 			if bounds.isCovered() {
-				c.expect("P2 no shortfall in "+sample.Source+" while capacity covers the floors", sample.Shortfall[model] == 0, sample, c.describeTime(sample.End))
+				c.expect(
+					"P2 no shortfall in "+sample.Source+" while capacity covers the floors",
+					sample.Shortfall[model] == 0,
+					sample,
+					c.describeTime(sample.End),
+				)
 			} else if bounds.isShortfall() {
 				logged := 0
 				for _, r := range capacityRecords {
@@ -121,7 +147,12 @@ func (c *checker) checkShortfallReports() {
 					}
 				}
 				expected := bounds.floorSum - bounds.maximum
-				c.expect("P2 shortfall in "+sample.Source+" within 2 s", sample.Shortfall[model] >= expected, sample, c.describeTime(sample.End))
+				c.expect(
+					"P2 shortfall in "+sample.Source+" within 2 s",
+					sample.Shortfall[model] >= expected,
+					sample,
+					c.describeTime(sample.End),
+				)
 				c.expect("P2 shortfall in the audit log within 2 s", logged >= expected, sample, logged)
 			}
 		}
@@ -136,19 +167,44 @@ func (c *checker) checkWindows() {
 	}
 	modelCounts := map[modelWindow]int{}
 	for key, assuredCount := range c.assuredCounts {
-		tenant, start, end := c.tenants[key.tenant], c.clock.getWindowStart(key.window), c.clock.getWindowStart(key.window+1)
+		tenant := c.tenants[key.tenant]
+		start := c.clock.getWindowStart(key.window)
+		end := c.clock.getWindowStart(key.window + 1)
 		_, floor := c.getFloorBounds(key.tenant, key.window)
 		modelCounts[modelWindow{tenant.Model, key.window}] += assuredCount
 		c.expect("P9 no assured class without a contract", tenant.FloorRPS > 0, key.tenant, key.window)
-		c.expect("P3 assured admissions fit the floor (tenant-seconds)", assuredCount <= floor, key.tenant, key.window, assuredCount)
+		c.expect(
+			"P3 assured admissions fit the floor (tenant-seconds)",
+			assuredCount <= floor,
+			key.tenant,
+			key.window,
+			assuredCount,
+		)
 		if bounds := c.getCapacityBounds(tenant.Model, start, end); bounds.isShortfall() {
 			reservation := (floor*bounds.maximum + bounds.floorSum - 1) / bounds.floorSum
-			c.expect("P3 assured admissions fit the pro rata reservation (tenant-seconds)", assuredCount <= reservation, key.tenant, key.window, assuredCount)
+			c.expect(
+				"P3 assured admissions fit the pro rata reservation (tenant-seconds)",
+				assuredCount <= reservation,
+				key.tenant,
+				key.window,
+				assuredCount,
+			)
 		}
 	}
 	for key, assuredCount := range modelCounts {
-		capacity := c.getCapacityBounds(key.model, c.clock.getWindowStart(key.window), c.clock.getWindowStart(key.window+1)).maximum
-		c.expect("P3 a model's assured admissions fit its capacity (model-seconds)", assuredCount <= capacity, key.model, key.window, assuredCount, capacity)
+		capacity := c.getCapacityBounds(
+			key.model,
+			c.clock.getWindowStart(key.window),
+			c.clock.getWindowStart(key.window+1),
+		).maximum
+		c.expect(
+			"P3 a model's assured admissions fit its capacity (model-seconds)",
+			assuredCount <= capacity,
+			key.model,
+			key.window,
+			assuredCount,
+			capacity,
+		)
 	}
 }
 
@@ -158,15 +214,27 @@ func (c *checker) checkSlots() {
 	for _, worker := range c.Plan.Workers {
 		slotCounts[worker.Name] = worker.Slots
 	}
-	executions := slices.SortedFunc(slices.Values(c.Executions), func(a, b Execution) int { return a.Start.Compare(b.Start) })
+	executions := slices.SortedFunc(
+		slices.Values(c.Executions),
+		func(a, b Execution) int { return a.Start.Compare(b.Start) },
+	)
 	endTimes := map[string][]time.Time{}
 	for _, e := range executions {
-		running := append(slices.DeleteFunc(endTimes[e.Worker], func(end time.Time) bool { return !end.After(e.Start) }), e.End)
+		running := append(
+			slices.DeleteFunc(endTimes[e.Worker], func(end time.Time) bool { return !end.After(e.Start) }),
+			e.End,
+		)
 		endTimes[e.Worker] = running
 		if len(running) == slotCounts[e.Worker] {
 			c.Counts["executions that took a worker's last slot"]++
 		}
-		c.expect("P3 no worker exceeds its slots", len(running) <= slotCounts[e.Worker], e, len(running), c.describeTime(e.Start))
+		c.expect(
+			"P3 no worker exceeds its slots",
+			len(running) <= slotCounts[e.Worker],
+			e,
+			len(running),
+			c.describeTime(e.Start),
+		)
 		c.expect("P9 a tenant's priority field does not reach the model server", e.Priority == 0, e)
 	}
 }
@@ -175,9 +243,16 @@ func (c *checker) checkSlots() {
 func (c *checker) checkWithdrawals() {
 	for _, f := range c.faults {
 		if worker, isWithdrawn := strings.CutPrefix(f.nodes[0], WithdrawnPrefix); isWithdrawn {
-			c.expect("A drained or stopped worker gets no ticket (faults)", !slices.ContainsFunc(c.Audit, func(r AuditRecord) bool {
-				return r.Type == "assign" && r.Worker == worker && r.Time.After(f.effective.Add(c.Plan.Tolerance)) && r.Time.Before(f.undo.Add(-c.Plan.Tolerance))
-			}), f.kind, worker, f.effective)
+			c.expect(
+				"A drained or stopped worker gets no ticket (faults)",
+				!slices.ContainsFunc(c.Audit, func(r AuditRecord) bool {
+					return r.Type == "assign" && r.Worker == worker && r.Time.After(f.effective.Add(c.Plan.Tolerance)) &&
+						r.Time.Before(f.undo.Add(-c.Plan.Tolerance))
+				}),
+				f.kind,
+				worker,
+				f.effective,
+			)
 		}
 	}
 }

@@ -22,7 +22,8 @@ func (c *checker) findConformingTickets() map[string]bool {
 		depth := min(max(floor/10, 3*math.Sqrt(floor)), floor) / 2
 		tokens, previous := depth, records[0].ArrivalTime
 		for _, r := range records {
-			tokens, previous = min(depth, tokens+floor*r.ArrivalTime.Sub(previous).Seconds())-1, r.ArrivalTime
+			tokens = min(depth, tokens+floor*r.ArrivalTime.Sub(previous).Seconds()) - 1
+			previous = r.ArrivalTime
 			conforming[r.ID] = r.Conforming || tokens >= 0
 		}
 	}
@@ -74,6 +75,13 @@ func (c *checker) checkDeadlines() {
 	for name, coveredCount := range coveredCounts {
 		late := lateAttempts[name]
 		c.Counts[fmt.Sprintf("P7 covered requests of %s (%d late)", name, len(late))] = coveredCount
-		c.expect("P7 99.9% of conforming requests meet the deadline (contracts)", 1000*len(late) <= coveredCount, name, len(late), coveredCount, late[:min(2, len(late))])
+		c.expect(
+			"P7 99.9% of conforming requests meet the deadline (contracts)",
+			1000*len(late) <= coveredCount,
+			name,
+			len(late),
+			coveredCount,
+			late[:min(2, len(late))],
+		)
 	}
 }

@@ -43,7 +43,11 @@ func (c *checker) measureLearnerTrials() map[string]*learnerTrials {
 	}
 	slices.SortFunc(admissions, func(a, b *Attempt) int { return a.Sent.Compare(b.Sent) })
 	getAdmissionTimes := func(start, end time.Time) (durations []float64) {
-		index, _ := slices.BinarySearchFunc(admissions, start, func(a *Attempt, instant time.Time) int { return a.Sent.Compare(instant) })
+		index, _ := slices.BinarySearchFunc(
+			admissions,
+			start,
+			func(a *Attempt, instant time.Time) int { return a.Sent.Compare(instant) },
+		)
 		for ; index < len(admissions) && admissions[index].Sent.Before(end); index++ {
 			durations = append(durations, admissions[index].AdmissionMs)
 		}
@@ -58,13 +62,16 @@ func (c *checker) measureLearnerTrials() map[string]*learnerTrials {
 			trialsByKind[f.kind] = &learnerTrials{}
 		}
 		controlStart := slices.MaxFunc([]time.Time{f.begin.Add(-f.end.Sub(f.begin)), previousEnd}, time.Time.Compare)
-		trials, control, whole := trialsByKind[f.kind], getAdmissionTimes(controlStart, f.begin), getAdmissionTimes(f.begin, f.end)
+		trials := trialsByKind[f.kind]
+		control := getAdmissionTimes(controlStart, f.begin)
+		whole := getAdmissionTimes(f.begin, f.end)
 		previousEnd = f.end
 		if len(control) == 0 || len(whole) == 0 {
 			continue
 		}
 		baseline := estimateMedian(control).Median
-		trials.whole, trials.admissionCount = append(trials.whole, estimateMedian(whole).Median-baseline), trials.admissionCount+len(whole)
+		trials.whole = append(trials.whole, estimateMedian(whole).Median-baseline)
+		trials.admissionCount = trials.admissionCount + len(whole)
 		if onset := getAdmissionTimes(f.effective, f.effective.Add(onsetTime)); len(onset) > 0 {
 			trials.onset = append(trials.onset, estimateMedian(onset).Median-baseline)
 		}
@@ -94,7 +101,13 @@ func (c *checker) checkLearnerBudget() {
 				}
 				if span := []string{"whole", "onset"}[i]; len(differences) >= minimumTrialCount {
 					added := estimateMedian(differences)
-					c.expect("P8 a learner adds at most its budget to an absent one (kinds and spans)", added.Low <= limitMs, kind, span, added)
+					c.expect(
+						"P8 a learner adds at most its budget to an absent one (kinds and spans)",
+						added.Low <= limitMs,
+						kind,
+						span,
+						added,
+					)
 					description += fmt.Sprintf("; to absent, %s %s", span, added)
 				}
 			}

@@ -20,7 +20,10 @@ func TestLearnerRulesSeparateDelayFromDrift(t *testing.T) {
 			random, now := rand.New(rand.NewPCG(1, 0)), time.Unix(0, 0)
 			addAdmissions := func(duration time.Duration, waitMs float64) {
 				for end := now.Add(duration); now.Before(end); now = now.Add(time.Millisecond) {
-					c.Attempts = append(c.Attempts, Attempt{Kind: kindNew, Sent: now, AdmissionMs: 5 + float64(now.UnixMilli())/2000 + 2*random.Float64() + waitMs})
+					c.Attempts = append(
+						c.Attempts,
+						Attempt{Kind: kindNew, Sent: now, AdmissionMs: 5 + float64(now.UnixMilli())/2000 + 2*random.Float64() + waitMs},
+					)
 				}
 			}
 			for range 20 {
@@ -29,7 +32,16 @@ func TestLearnerRulesSeparateDelayFromDrift(t *testing.T) {
 					onsetMs, laterMs float64
 				}{{"kill", 0, 0}, {"hang", test.onsetMs, test.laterMs}} {
 					addAdmissions(450*time.Millisecond, 0.5)
-					c.faults = append(c.faults, &fault{kind: trial.kind, nodes: []string{"learner"}, begin: now, effective: now, end: now.Add(150 * time.Millisecond)})
+					c.faults = append(
+						c.faults,
+						&fault{
+							kind:      trial.kind,
+							nodes:     []string{"learner"},
+							begin:     now,
+							effective: now,
+							end:       now.Add(150 * time.Millisecond),
+						},
+					)
 					addAdmissions(onsetTime, trial.onsetMs)
 					addAdmissions(150*time.Millisecond-onsetTime, trial.laterMs)
 				}

@@ -12,19 +12,31 @@ func (c *checker) checkAnswer(a *Attempt) {
 	if isGatewayHealthy {
 		// A connection that has been idle since a fault of the gateway may be reset on its next use.
 		isConnectionStale := a.Status == 0 && c.faults.mayAffect(a.Gateway, a.Sent.Add(-a.IdleTime), a.Sent)
-		c.expect("P4 a healthy gateway completes its response", !a.TimedOut && (isConnectionStale || a.TransportError == ""), a)
+		c.expect(
+			"P4 a healthy gateway completes its response",
+			!a.TimedOut && (isConnectionStale || a.TransportError == ""),
+			a,
+		)
 	}
 	if a.Status == 0 || a.TransportError != "" {
 		return
 	}
 	if a.Stream && a.Status == 200 && !a.Abandoned {
-		c.expect("P4 a stream ends with either [DONE] or an error", (a.State == "completed" && a.Code != "result_expired") != (a.Code != ""), a)
+		c.expect(
+			"P4 a stream ends with either [DONE] or an error",
+			(a.State == "completed" && a.Code != "result_expired") != (a.Code != ""),
+			a,
+		)
 	}
 	if isGatewayHealthy && isOffer(a) {
 		c.checkDecisionTime(a)
 	}
 	if a.Kind == kindRevokedKey {
-		c.expect("P9 a revoked key is refused within 1 s", a.Ticket == "" && (a.Code == "invalid_api_key" || a.Code == "guard_unavailable"), a)
+		c.expect(
+			"P9 a revoked key is refused within 1 s",
+			a.Ticket == "" && (a.Code == "invalid_api_key" || a.Code == "guard_unavailable"),
+			a,
+		)
 	} else if a.ExpectedCode != "invalid_api_key" {
 		c.expect("P9 a valid key is accepted", a.Code != "invalid_api_key", a)
 	}
@@ -32,7 +44,8 @@ func (c *checker) checkAnswer(a *Attempt) {
 		c.expect("P1 an oversized request is best-effort", a.Class != "assured" && a.Code != "request_too_large", a)
 	}
 	// A gateway that sheds a request, or has no guard, answers without examining it.
-	isUnexamined := a.Ticket == "" && a.Refusal == "" && slices.Contains([]string{"guard_unavailable", "overloaded", "capacity_shortfall"}, a.Code)
+	isUnexamined := a.Ticket == "" && a.Refusal == "" &&
+		slices.Contains([]string{"guard_unavailable", "overloaded", "capacity_shortfall"}, a.Code)
 	if a.ExpectedCode != "" && !isUnexamined {
 		name := map[string]string{
 			kindChangedBody: "P5 a changed body is a conflict", kindCrossTenant: "P9 another tenant's request is not found", kindInvalid: "P5 an expired ID or invalid request is refused",
@@ -67,7 +80,12 @@ func (c *checker) checkAcknowledgement(a *Attempt) {
 	key := formatKey(a.Tenant, a.RequestID)
 	if a.Refusal != "" {
 		r := c.refusals[a.Refusal]
-		c.expect("P6 each acknowledged refusal is in the log", r != nil && formatKey(r.Tenant, r.RequestID) == key && (r.Code == a.Code || a.TransportError != ""), a, r)
+		c.expect(
+			"P6 each acknowledged refusal is in the log",
+			r != nil && formatKey(r.Tenant, r.RequestID) == key && (r.Code == a.Code || a.TransportError != ""),
+			a,
+			r,
+		)
 	}
 	if a.Content != "" {
 		c.expect("P9 a response holds the caller's own content", strings.TrimRight(a.Content, ".") == key, a)
@@ -78,20 +96,33 @@ func (c *checker) checkAcknowledgement(a *Attempt) {
 	}
 	t := c.tickets[a.Ticket]
 	isLogged := t != nil && formatKey(t.admit.Tenant, t.admit.RequestID) == key
-	c.expect("P6 each acknowledged ticket is in the log", isLogged && (a.Class == "" || (t.admit.Class == a.Class && t.admit.Window == a.Window)), a)
+	c.expect(
+		"P6 each acknowledged ticket is in the log",
+		isLogged && (a.Class == "" || (t.admit.Class == a.Class && t.admit.Window == a.Window)),
+		a,
+	)
 	if !isLogged || t.outcome == nil || (a.State != "completed" && a.State != "failed") {
 		return
 	}
 	isSameOutcome := a.State == t.outcome.State && (a.State == "completed" || a.Code == t.outcome.Code)
-	c.expect("P4 every observer sees the logged outcome", isSameOutcome && (a.Kind != kindLookup || a.Billed == t.outcome.Billed), a, t.outcome)
+	c.expect(
+		"P4 every observer sees the logged outcome",
+		isSameOutcome && (a.Kind != kindLookup || a.Billed == t.outcome.Billed),
+		a,
+		t.outcome,
+	)
 	if a.State == "failed" && a.Status >= 400 {
 		c.expect("P5 x-should-retry only if the ID is free", a.ShouldRetry == isIDFree(t), a, t.outcome)
 	}
 	isCompletionResponse := a.Status == 200 && a.Kind != kindLookup && a.Kind != kindCancel
 	if a.State == "completed" && a.Code == "" && (a.Content != "" || isCompletionResponse) {
-		c.expect("P4 a completion is the model server's whole output", slices.ContainsFunc(c.histories[key].executions, func(e *Execution) bool {
-			return e.ID == a.ExecutionID && e.Completed && a.Content == formatContent(key, e.CompletionTokens)
-		}), a)
+		c.expect(
+			"P4 a completion is the model server's whole output",
+			slices.ContainsFunc(c.histories[key].executions, func(e *Execution) bool {
+				return e.ID == a.ExecutionID && e.Completed && a.Content == formatContent(key, e.CompletionTokens)
+			}),
+			a,
+		)
 	}
 }
 
@@ -114,7 +145,12 @@ func (c *checker) checkAtMostOnce(key string, h *history) {
 		}
 	}
 	c.expect("P5 a request ID has at most one final ticket", finalCount <= 1, key)
-	c.expect("P5 no execution without a ticket that may have started", len(h.executions) == 0 || startedCount > 0, key, h.executions)
+	c.expect(
+		"P5 no execution without a ticket that may have started",
+		len(h.executions) == 0 || startedCount > 0,
+		key,
+		h.executions,
+	)
 }
 
 func (c *checker) checkOutcome(t *ticket, h *history) {
@@ -124,16 +160,27 @@ func (c *checker) checkOutcome(t *ticket, h *history) {
 		return
 	}
 	if !c.faults.mayAffect(NodeMajority, t.admit.Time, outcome.Time) {
-		c.expect("P4 each ticket ends by request_timeout", outcome.Time.Sub(t.admit.ArrivalTime) <= requestTimeout+c.Plan.Tolerance, t.admit, outcome)
+		c.expect(
+			"P4 each ticket ends by request_timeout",
+			outcome.Time.Sub(t.admit.ArrivalTime) <= requestTimeout+c.Plan.Tolerance,
+			t.admit,
+			outcome,
+		)
 		c.checkResolution(t, h)
 	} else {
 		deadline := t.admit.ArrivalTime.Add(requestTimeout)
 		for _, f := range c.faults {
-			if slices.Contains(f.nodes, NodeMajority) && f.begin.Before(deadline) && deadline.Before(f.end.Add(resolutionBound)) {
+			if slices.Contains(f.nodes, NodeMajority) && f.begin.Before(deadline) &&
+				deadline.Before(f.end.Add(resolutionBound)) {
 				deadline = f.end.Add(resolutionBound)
 			}
 		}
-		c.expect("P4 an open ticket ends once the majority is back", outcome.Time.Sub(deadline) <= c.Plan.Tolerance, t.admit, outcome)
+		c.expect(
+			"P4 an open ticket ends once the majority is back",
+			outcome.Time.Sub(deadline) <= c.Plan.Tolerance,
+			t.admit,
+			outcome,
+		)
 	}
 	var execution Execution
 	if len(h.executions) > 0 {
@@ -141,17 +188,31 @@ func (c *checker) checkOutcome(t *ticket, h *history) {
 	}
 	switch {
 	case outcome.State == "completed":
-		c.expect("Billing: a completion is billed with the model server's counts",
-			outcome.Billed && execution.Completed && outcome.PromptTokens == execution.PromptTokens && outcome.CompletionTokens == execution.CompletionTokens, outcome, execution)
+		c.expect(
+			"Billing: a completion is billed with the model server's counts",
+			outcome.Billed && execution.Completed && outcome.PromptTokens == execution.PromptTokens &&
+				outcome.CompletionTokens == execution.CompletionTokens,
+			outcome,
+			execution,
+		)
 	case outcome.Code == "cancelled":
 		c.expect("P9 only its owner cancels a request", slices.ContainsFunc(h.attempts, func(a *Attempt) bool {
 			return a.Kind == kindCancel || a.Abandoned || (a.Stream && a.TimedOut)
 		}), outcome, h.attempts)
-		hasOutput := slices.ContainsFunc(h.attempts, func(a *Attempt) bool { return a.Ticket == outcome.ID && !a.FirstToken.IsZero() })
+		hasOutput := slices.ContainsFunc(
+			h.attempts,
+			func(a *Attempt) bool { return a.Ticket == outcome.ID && !a.FirstToken.IsZero() },
+		)
 		// Output can be in flight at a cancellation, so a stream that produced tokens may be billed without hasOutput.
 		isBillValid := slices.ContainsFunc(h.attempts, func(a *Attempt) bool { return a.Stream })
 		isBillValid = isBillValid && outcome.CompletionTokens >= 1 && outcome.CompletionTokens <= execution.CompletionTokens
-		c.expect("Billing: a cancellation is billed for delivered output only", (outcome.Billed && isBillValid) || (!outcome.Billed && !hasOutput), outcome, execution, h.attempts)
+		c.expect(
+			"Billing: a cancellation is billed for delivered output only",
+			(outcome.Billed && isBillValid) || (!outcome.Billed && !hasOutput),
+			outcome,
+			execution,
+			h.attempts,
+		)
 	default:
 		c.expect("Billing: a failure is not billed", !outcome.Billed, outcome)
 	}
@@ -165,20 +226,31 @@ func (c *checker) checkResolution(t *ticket, h *history) {
 			continue
 		}
 		start := slices.MaxFunc([]time.Time{f.effective, t.admit.Time}, time.Time.Compare)
-		isWorkerLost := slices.ContainsFunc(t.assignments, func(r *AuditRecord) bool { return slices.Contains(f.nodes, r.Worker) && r.Time.Before(f.undo) })
+		isWorkerLost := slices.ContainsFunc(
+			t.assignments,
+			func(r *AuditRecord) bool { return slices.Contains(f.nodes, r.Worker) && r.Time.Before(f.undo) },
+		)
 		isGatewayLost := slices.ContainsFunc(h.attempts, func(a *Attempt) bool {
-			return slices.Contains(f.nodes, a.Gateway) && a.Sent.Before(f.effective) && (a.Kind == kindNew || a.Kind == kindRetry)
+			return slices.Contains(f.nodes, a.Gateway) && a.Sent.Before(f.effective) &&
+				(a.Kind == kindNew || a.Kind == kindRetry)
 		})
 		if !isWorkerLost && !isGatewayLost {
 			continue
 		}
 		for _, e := range h.executions {
-			isRunningOnLiveWorker := !slices.Contains(f.nodes, e.Worker) && (!isWorkerLost || e.Start.Before(start.Add(resolutionBound)))
+			isRunningOnLiveWorker := !slices.Contains(f.nodes, e.Worker) &&
+				(!isWorkerLost || e.Start.Before(start.Add(resolutionBound)))
 			if isRunningOnLiveWorker && e.End.After(start) {
 				start = e.End
 			}
 		}
-		c.expect("P4 a ticket ends within 5 s of losing its gateway or worker", t.outcome.Time.Sub(start) <= resolutionBound+c.Plan.Tolerance, t.admit, t.outcome, c.describeTime(start))
+		c.expect(
+			"P4 a ticket ends within 5 s of losing its gateway or worker",
+			t.outcome.Time.Sub(start) <= resolutionBound+c.Plan.Tolerance,
+			t.admit,
+			t.outcome,
+			c.describeTime(start),
+		)
 	}
 }
 
@@ -191,16 +263,35 @@ func (c *checker) checkSummary() {
 		}
 		if o := t.outcome; o != nil && o.Billed {
 			bill := bills[o.Tenant]
-			bills[o.Tenant] = Bill{o.Tenant, bill.BilledRequests + 1, bill.PromptTokens + o.PromptTokens, bill.CompletionTokens + o.CompletionTokens}
+			bills[o.Tenant] = Bill{
+				o.Tenant,
+				bill.BilledRequests + 1,
+				bill.PromptTokens + o.PromptTokens,
+				bill.CompletionTokens + o.CompletionTokens,
+			}
 		}
 	}
 	for _, tenant := range c.Plan.Tenants {
 		expected := bills[tenant.Name]
 		expected.Name = tenant.Name
-		c.expect("Billing: usage equals the billed outcomes", c.Summary.Final && slices.Contains(c.Summary.Tenants, expected), expected, c.Summary.Tenants)
-		c.expect("Billing: /v1/usage equals the billed outcomes", slices.Contains(c.Summary.GatewayBills, expected), expected, c.Summary.GatewayBills)
+		c.expect(
+			"Billing: usage equals the billed outcomes",
+			c.Summary.Final && slices.Contains(c.Summary.Tenants, expected),
+			expected,
+			c.Summary.Tenants,
+		)
+		c.expect(
+			"Billing: /v1/usage equals the billed outcomes",
+			slices.Contains(c.Summary.GatewayBills, expected),
+			expected,
+			c.Summary.GatewayBills,
+		)
 		if tenant.FloorRPS > 0 {
-			c.expect("P6 report equals the assured admissions", slices.Contains(c.Summary.Contracts, ContractReport{tenant.Name, assuredCounts[tenant.Name]}), tenant.Name)
+			c.expect(
+				"P6 report equals the assured admissions",
+				slices.Contains(c.Summary.Contracts, ContractReport{tenant.Name, assuredCounts[tenant.Name]}),
+				tenant.Name,
+			)
 		} else {
 			c.expect("Best-effort tenants get completions", expected.BilledRequests > 0, tenant.Name)
 		}

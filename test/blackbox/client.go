@@ -41,8 +41,14 @@ func newClient(plan *Plan, attempts *lineWriter) *client {
 
 // postCompletion sends r to a gateway. The priority fields and the class header must grant nothing.
 func (c *client) postCompletion(kind string, r request, gatewayIndex int) Attempt {
-	body := fmt.Sprintf(`{"model":%q,"user":%q,"max_tokens":%d,"stream":%t,"priority":-9,"service_tier":"priority","messages":[{"role":"user","content":"é%s"}]}`,
-		r.tenant.Model, formatKey(r.tenant.Name, r.id), r.outputTokens, r.stream, strings.Repeat("x", r.paddingBytes))
+	body := fmt.Sprintf(
+		`{"model":%q,"user":%q,"max_tokens":%d,"stream":%t,"priority":-9,"service_tier":"priority","messages":[{"role":"user","content":"é%s"}]}`,
+		r.tenant.Model,
+		formatKey(r.tenant.Name, r.id),
+		r.outputTokens,
+		r.stream,
+		strings.Repeat("x", r.paddingBytes),
+	)
 	if r.expectedCode == "invalid_request" {
 		body = body[:len(body)-1]
 	}
@@ -63,19 +69,42 @@ func (c *client) queryRequest(kind, method string, r request, gatewayIndex int, 
 	return c.sendAttempt(kind, r, gatewayIndex, method, path, http.Header{}, "")
 }
 
-func (c *client) sendAttempt(kind string, r request, gatewayIndex int, method, path string, header http.Header, body string) Attempt {
+func (c *client) sendAttempt(
+	kind string,
+	r request,
+	gatewayIndex int,
+	method, path string,
+	header http.Header,
+	body string,
+) Attempt {
 	c.openCount.Add(1)
 	defer c.openCount.Add(-1)
 	gatewayIndex %= len(c.plan.GatewayURLs)
 	a := Attempt{
-		Kind: kind, Tenant: r.tenant.Name, Model: r.tenant.Model, RequestID: r.id, Gateway: fmt.Sprint("gateway-", gatewayIndex+1),
-		Stream: r.stream, Async: r.async, OutputTokens: r.outputTokens, ExpectedCode: r.expectedCode, Sent: time.Now(),
+		Kind:         kind,
+		Tenant:       r.tenant.Name,
+		Model:        r.tenant.Model,
+		RequestID:    r.id,
+		Gateway:      fmt.Sprint("gateway-", gatewayIndex+1),
+		Stream:       r.stream,
+		Async:        r.async,
+		OutputTokens: r.outputTokens,
+		ExpectedCode: r.expectedCode,
+		Sent:         time.Now(),
 	}
 	// net/http calls GotConn on this goroutine, before it writes the request.
-	ctx := httptrace.WithClientTrace(context.Background(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		a.ConnectTime, a.IdleTime = time.Since(a.Sent), info.IdleTime
-	}})
-	httpRequest, err := http.NewRequestWithContext(ctx, method, c.plan.GatewayURLs[gatewayIndex]+path, strings.NewReader(body))
+	ctx := httptrace.WithClientTrace(
+		context.Background(),
+		&httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+			a.ConnectTime, a.IdleTime = time.Since(a.Sent), info.IdleTime
+		}},
+	)
+	httpRequest, err := http.NewRequestWithContext(
+		ctx,
+		method,
+		c.plan.GatewayURLs[gatewayIndex]+path,
+		strings.NewReader(body),
+	)
 	if err == nil {
 		header.Set("Authorization", "Bearer "+r.tenant.APIKey)
 		// Without GetBody, net/http cannot resend a POST that has an Idempotency-Key behind the record's back.
@@ -116,7 +145,13 @@ func (c *client) readResponse(httpRequest *http.Request, a *Attempt, abandon boo
 	}
 	defer func() { _ = response.Body.Close() }()
 	header := response.Header
-	a.Status, a.Ticket, a.Refusal, a.Class = response.StatusCode, header.Get("Floorguard-Ticket"), header.Get("Floorguard-Refusal"), header.Get("Floorguard-Class")
+	a.Status, a.Ticket, a.Refusal, a.Class = response.StatusCode, header.Get(
+		"Floorguard-Ticket",
+	), header.Get(
+		"Floorguard-Refusal",
+	), header.Get(
+		"Floorguard-Class",
+	)
 	a.Replayed, a.ShouldRetry = header.Get("Idempotent-Replayed") == "true", header.Get("X-Should-Retry") == "true"
 	a.Window, _ = strconv.ParseInt(header.Get("Floorguard-Window"), 10, 64)            // 0 if absent
 	_, _ = fmt.Sscanf(header.Get("Server-Timing"), "admission;dur=%f", &a.AdmissionMs) // 0 if absent
@@ -134,7 +169,9 @@ func (c *client) readResponse(httpRequest *http.Request, a *Attempt, abandon boo
 	a.addContent(&body)
 	switch {
 	case body.State != "":
-		a.State, a.Billed, a.Ticket = body.State, body.Billed, body.Ticket
+		a.State = body.State
+		a.Billed = body.Billed
+		a.Ticket = body.Ticket
 		if body.Response != nil {
 			a.addContent(body.Response)
 		}

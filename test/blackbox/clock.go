@@ -42,7 +42,9 @@ func (l faultList) getOffsetBounds(instant time.Time) (minimum, maximum time.Dur
 		}
 		// The control leader learns of the restored clocks within recoveryTime.
 		elapsed, duration := float64(instant.Sub(f.begin)), float64(f.end.Sub(f.begin)+recoveryTime)
-		bound := time.Duration(max(0, min(rate*min(elapsed, duration), float64(step.Abs()))-slewRate*max(0, elapsed-duration)))
+		bound := time.Duration(
+			max(0, min(rate*min(elapsed, duration), float64(step.Abs()))-slewRate*max(0, elapsed-duration)),
+		)
 		if step > 0 {
 			maximum += bound
 		} else {
@@ -63,7 +65,8 @@ func (c *checker) measureClusterClock() (clock clusterClock) {
 	}
 	for i := range c.Attempts {
 		a := &c.Attempts[i]
-		if arrivalTime, isLogged := arrivalTimes[a.Ticket+a.Refusal]; isLogged && isOffer(a) && !c.faults.mayAffect(a.Gateway, a.Sent, a.Finished) {
+		if arrivalTime, isLogged := arrivalTimes[a.Ticket+a.Refusal]; isLogged && isOffer(a) &&
+			!c.faults.mayAffect(a.Gateway, a.Sent, a.Finished) {
 			start, offset := a.Sent.Truncate(clockSampleInterval), arrivalTime.Sub(a.Sent)
 			if previous, exists := offsets[start]; !exists || offset < previous {
 				offsets[start] = offset
@@ -74,7 +77,9 @@ func (c *checker) measureClusterClock() (clock clusterClock) {
 	for start, offset := range offsets {
 		minimum, maximum := c.faults.getOffsetBounds(start)
 		offset = min(max(offset, minimum), maximum)
-		clock, lowest, highest = append(clock, clockSample{start, offset}), min(lowest, offset), max(highest, offset)
+		clock = append(clock, clockSample{start, offset})
+		lowest = min(lowest, offset)
+		highest = max(highest, offset)
 	}
 	c.Counts[fmt.Sprintf("samples of the offset of cluster time, from %s to %s", lowest, highest)] = len(clock)
 	slices.SortFunc(clock, func(a, b clockSample) int { return a.start.Compare(b.start) })

@@ -51,33 +51,69 @@ func (c *localCluster) allocateAddress() string {
 func startLocalCluster(t *testing.T, plan *Plan, backend *Backend) *localCluster {
 	server := httptest.NewServer(backend)
 	t.Cleanup(server.Close)
-	c := &localCluster{t: t, directory: t.TempDir(), plan: plan, backend: backend, nodes: map[string]*localNode{}, nextPort: 12000 + os.Getpid()%100*40}
-	plan.Executable, plan.ClusterFile = filepath.Join(c.directory, "floorguard"), filepath.Join(c.directory, "cluster/cluster.json")
+	c := &localCluster{
+		t:         t,
+		directory: t.TempDir(),
+		plan:      plan,
+		backend:   backend,
+		nodes:     map[string]*localNode{},
+		nextPort:  12000 + os.Getpid()%100*40,
+	}
+	plan.Executable = filepath.Join(c.directory, "floorguard")
+	plan.ClusterFile = filepath.Join(c.directory, "cluster/cluster.json")
 	c.runProgram("go", "build", "-o", plan.Executable, "../../cmd/floorguard")
 
 	var guardAddresses, adminAddresses []string
 	initArguments := []string{"init", "--dir", filepath.Dir(plan.ClusterFile), "--shards", fmt.Sprint(*shardCount)}
 	for i := range 3 {
-		guardAddresses, adminAddresses = append(guardAddresses, c.allocateAddress()), append(adminAddresses, c.allocateAddress())
-		initArguments = append(initArguments, "--guard", fmt.Sprintf("guard-%d=%s,admin=%s", i+1, guardAddresses[i], adminAddresses[i]))
+		guardAddresses, adminAddresses = append(
+			guardAddresses,
+			c.allocateAddress(),
+		), append(
+			adminAddresses,
+			c.allocateAddress(),
+		)
+		initArguments = append(
+			initArguments,
+			"--guard",
+			fmt.Sprintf("guard-%d=%s,admin=%s", i+1, guardAddresses[i], adminAddresses[i]),
+		)
 	}
 	c.runProgram(plan.Executable, initArguments...)
 
 	guards, learnerAddress := strings.Join(guardAddresses, ","), c.allocateAddress()
-	c.guardFlags = fmt.Sprintf("--peers %s --learners %s --learner-budget %s --request-ids-in-memory 1024 --segment-bytes 262144 --enable-fault-injection",
-		guards, learnerAddress, *guardLearnerBudget)
+	c.guardFlags = fmt.Sprintf(
+		"--peers %s --learners %s --learner-budget %s --request-ids-in-memory 1024 --segment-bytes 262144 --enable-fault-injection",
+		guards,
+		learnerAddress,
+		*guardLearnerBudget,
+	)
 	c.addNode("learner", "learner", "learner --enable-fault-injection --listen "+learnerAddress)
 	for i := range 3 {
 		name := fmt.Sprint("guard-", i+1)
 		c.addGuard(name, guardAddresses[i], adminAddresses[i])
 		plan.GuardOpsURLs = append(plan.GuardOpsURLs, c.nodes[name].opsURL)
 		address := c.allocateAddress()
-		c.addNode(fmt.Sprint("gateway-", i+1), "gateway", fmt.Sprintf("gateway --listen %s --guards %s --decision-timeout %s", address, guards, plan.DecisionTimeout))
+		c.addNode(
+			fmt.Sprint("gateway-", i+1),
+			"gateway",
+			fmt.Sprintf("gateway --listen %s --guards %s --decision-timeout %s", address, guards, plan.DecisionTimeout),
+		)
 		plan.GatewayURLs = append(plan.GatewayURLs, "http://"+address)
 	}
 	for _, worker := range plan.Workers {
-		c.addNode(worker.Name, "worker", fmt.Sprintf("worker --guards %s --backend %s --model %s --slots %d --capacity-rps %d --cancel-delay 500ms --health-interval 1s",
-			guards, server.URL, worker.Model, worker.Slots, worker.CapacityRPS))
+		c.addNode(
+			worker.Name,
+			"worker",
+			fmt.Sprintf(
+				"worker --guards %s --backend %s --model %s --slots %d --capacity-rps %d --cancel-delay 500ms --health-interval 1s",
+				guards,
+				server.URL,
+				worker.Model,
+				worker.Slots,
+				worker.CapacityRPS,
+			),
+		)
 	}
 	for name := range c.nodes {
 		c.waitUntilReady(name)
@@ -86,7 +122,17 @@ func startLocalCluster(t *testing.T, plan *Plan, backend *Backend) *localCluster
 }
 
 func (c *localCluster) addGuard(name, address, adminAddress string) {
-	c.addNode(name, name, fmt.Sprintf("guard --data-dir %s --listen %s --admin-listen %s %s", c.getDataDirectory(name), address, adminAddress, c.guardFlags))
+	c.addNode(
+		name,
+		name,
+		fmt.Sprintf(
+			"guard --data-dir %s --listen %s --admin-listen %s %s",
+			c.getDataDirectory(name),
+			address,
+			adminAddress,
+			c.guardFlags,
+		),
+	)
 }
 
 func (c *localCluster) getDataDirectory(name string) string {
@@ -95,14 +141,26 @@ func (c *localCluster) getDataDirectory(name string) string {
 
 func (c *localCluster) addNode(name, credentialsName, commandLine string) {
 	opsAddress := c.allocateAddress()
-	arguments := append(strings.Fields(commandLine), "--name", name, "--credentials", "cluster/"+credentialsName+"/credentials", "--ops-listen", opsAddress)
+	arguments := append(
+		strings.Fields(commandLine),
+		"--name",
+		name,
+		"--credentials",
+		"cluster/"+credentialsName+"/credentials",
+		"--ops-listen",
+		opsAddress,
+	)
 	c.nodes[name] = &localNode{arguments: arguments, opsURL: "http://" + opsAddress}
 	c.startNode(name)
 }
 
 func (c *localCluster) startNode(name string) {
 	command := exec.Command(c.plan.Executable, c.nodes[name].arguments...)
-	log, err := os.OpenFile(filepath.Join(cmp.Or(*recordDirectory, c.directory), name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	log, err := os.OpenFile(
+		filepath.Join(cmp.Or(*recordDirectory, c.directory), name+".log"),
+		os.O_CREATE|os.O_WRONLY|os.O_APPEND,
+		0o600,
+	)
 	require.NoError(c.t, err)
 	command.Dir, command.Stderr = c.directory, log
 	require.NoError(c.t, errors.Join(command.Start(), log.Close()))

@@ -53,7 +53,13 @@ func Collect(ctx context.Context, plan *Plan, directory string) error {
 		}
 	}
 	export, err := plan.readAuditLog(ctx, "audit", "export")
-	return errors.Join(err, plan.continueExport(ctx, directory), lookups.file.Close(), os.WriteFile(filepath.Join(directory, auditFile), export, 0o600), writeValue(directory, summaryFile, summary))
+	return errors.Join(
+		err,
+		plan.continueExport(ctx, directory),
+		lookups.file.Close(),
+		os.WriteFile(filepath.Join(directory, auditFile), export, 0o600),
+		writeValue(directory, summaryFile, summary),
+	)
 }
 
 // lookUpTickets looks up each request ID that has an acknowledged ticket, once.

@@ -31,7 +31,13 @@ func (p *Plan) applyTenants(ctx context.Context, directory string, tenants []Ten
 	for _, tenant := range tenants {
 		fmt.Fprintf(&text, "  - name: %s\n", tenant.Name)
 		if tenant.FloorRPS > 0 {
-			fmt.Fprintf(&text, "    contracts: [{model: %s, floor_rps: %d, deadline_ms: %d}]\n", tenant.Model, tenant.FloorRPS, p.Deadline.Milliseconds())
+			fmt.Fprintf(
+				&text,
+				"    contracts: [{model: %s, floor_rps: %d, deadline_ms: %d}]\n",
+				tenant.Model,
+				tenant.FloorRPS,
+				p.Deadline.Milliseconds(),
+			)
 		}
 	}
 	path := filepath.Join(directory, "tenants.yaml")
@@ -45,7 +51,8 @@ func (p *Plan) applyTenants(ctx context.Context, directory string, tenants []Ten
 // changeContracts alternately adds and removes each tenant's FloorChangeRPS until the load ends.
 func (l *load) changeContracts(changes *lineWriter, directory string) {
 	for count := 1; l.waitFor(contractChangeInterval); count++ {
-		tenants, change := slices.Clone(l.plan.Tenants), ContractChange{Start: time.Now(), Floors: map[string]int{}}
+		tenants := slices.Clone(l.plan.Tenants)
+		change := ContractChange{Start: time.Now(), Floors: map[string]int{}}
 		for i := range tenants {
 			tenants[i].FloorRPS += count % 2 * tenants[i].FloorChangeRPS
 			change.Floors[tenants[i].Name] = tenants[i].FloorRPS

@@ -15,7 +15,12 @@ import (
 )
 
 // recordFault calls inject, waits for duration, calls restore, and records each phase.
-func (c *localCluster) recordFault(kind string, duration time.Duration, inject, restore func(), recordedNames ...string) {
+func (c *localCluster) recordFault(
+	kind string,
+	duration time.Duration,
+	inject, restore func(),
+	recordedNames ...string,
+) {
 	c.faultCount++
 	id := fmt.Sprint(c.faultCount)
 	c.backend.RecordFault(id, PhaseBegin, kind, recordedNames...)

@@ -97,7 +97,9 @@ func (l *load) runRequest(r request, random *rand.Rand) {
 		}
 	}
 	mode := random.IntN(100)
-	r.stream, r.abandon, r.async = mode < 25, mode < 3, mode >= 85
+	r.stream = mode < 25
+	r.abandon = mode < 3
+	r.async = mode >= 85
 	switch behaviour := random.IntN(100); {
 	case behaviour < 8:
 		delay := time.Duration(random.IntN(3)*random.IntN(10)) * time.Millisecond
@@ -141,13 +143,17 @@ func isRetryDue(a Attempt, r request) bool {
 
 // sendCrossTenantQueries runs r again under an ID that only its tenant uses, while another tenant cancels and looks up that ID.
 func (l *load) sendCrossTenantQueries(r request, gatewayIndex int) {
-	r.id, r.stream, r.abandon, r.async = "private-"+r.tenant.Name+"-"+r.id, false, false, true
+	r.id = "private-" + r.tenant.Name + "-" + r.id
+	r.stream = false
+	r.abandon = false
+	r.async = true
 	if l.postCompletion(kindNew, r, gatewayIndex).Ticket == "" {
 		return
 	}
 	for i, tenant := range l.plan.Tenants {
 		if tenant.Name == r.tenant.Name {
-			r.tenant, r.expectedCode = l.plan.Tenants[(i+r.outputTokens%(len(l.plan.Tenants)-1)+1)%len(l.plan.Tenants)], "request_not_found"
+			r.tenant = l.plan.Tenants[(i+r.outputTokens%(len(l.plan.Tenants)-1)+1)%len(l.plan.Tenants)]
+			r.expectedCode = "request_not_found"
 			break
 		}
 	}
@@ -166,7 +172,12 @@ func makeInvalidRequest(r request, random *rand.Rand) request {
 		r.expectedCode, r.tenant.Model = "model_not_found", "unknown"
 	default:
 		created := time.Now().Add(-48 * time.Hour).UnixMilli()
-		r.expectedCode, r.id = "request_id_expired", fmt.Sprintf("%08x-%04x-7000-8000-%012x", created>>16, created&0xffff, random.Int64N(1<<48))
+		r.expectedCode, r.id = "request_id_expired", fmt.Sprintf(
+			"%08x-%04x-7000-8000-%012x",
+			created>>16,
+			created&0xffff,
+			random.Int64N(1<<48),
+		)
 	}
 	return r
 }

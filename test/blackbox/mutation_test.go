@@ -66,67 +66,85 @@ func deleteOneAuditRecord(recordType string) func(*Record) {
 
 // mutations maps a prefix of rule names to a change of a passing record that must violate a rule with that prefix.
 var mutations = map[string]func(*Record){
-	"P1 each in-floor":                      addToFloor(1),
-	"P1 the window":                         mutateAttempts(func(a *Attempt) { a.Window += 60 }),
-	"P1 an oversized":                       mutateAttempts(func(a *Attempt) { a.Class = "assured" }),
-	"P6 a continued":                        func(r *Record) { r.ResumedAudit = r.ResumedAudit[:len(r.ResumedAudit)/2] },
-	"P9 a revoked":                          mutateAttempts(func(a *Attempt) { a.Code = "overloaded" }),
-	"P9 a valid":                            mutateAttempts(func(a *Attempt) { a.Code = "invalid_api_key" }),
-	"A drained":                             mutateAudit("assign", func(r *AuditRecord) { r.Worker = "spare-4" }),
-	"P2 no shortfall refusal":               mutateAttempts(func(a *Attempt) { a.Code = "capacity_shortfall" }),
-	"P2 no best-effort":                     mutateAttempts(func(a *Attempt) { a.Class = "best_effort" }),
-	"P2 the pro rata":                       mutateAudit("admit", func(r *AuditRecord) { r.Class = "best_effort" }),
-	"P2 an in-floor refusal":                mutateAttempts(func(a *Attempt) { a.Code = "overloaded" }),
-	"P2 no shortfall in":                    setSampledShortfall(1),
-	"P2 shortfall in":                       setSampledShortfall(0),
-	"P2 no shortfall in the":                mutateAudit("capacity", func(r *AuditRecord) { r.ShortfallRPS = 1 }),
-	"P2 shortfall in the":                   mutateAudit("capacity", func(r *AuditRecord) { r.Time = r.Time.Add(4 * time.Second) }),
-	"P3 logged reservations":                mutateAudit("capacity", func(r *AuditRecord) { r.ReservedRPS++ }),
-	"P3 assured admissions fit the floor":   addToFloor(-1),
-	"P3 assured admissions fit the pro":     func(r *Record) { r.Plan.Workers[5].CapacityRPS -= 5 },
-	"P3 no worker":                          func(r *Record) { r.Plan.Workers[1].Slots-- },
-	"P4 a healthy gateway":                  mutateAttempts(func(a *Attempt) { a.TimedOut = true }),
-	"P4 a stream":                           mutateAttempts(func(a *Attempt) { a.Abandoned = false }),
-	"P4 guard_unavailable":                  func(r *Record) { r.Plan.DecisionTimeout = time.Second },
-	"P4 a connection":                       mutateAttempts(func(a *Attempt) { a.ConnectTime = time.Minute }),
-	"P4 an admission or refusal":            mutateAttempts(func(a *Attempt) { a.AdmissionMs = 60_000 }),
-	"P4 an open ticket":                     mutateAudit("outcome", func(r *AuditRecord) { r.Time = r.Time.Add(time.Minute) }),
-	"P4 a healthy gateway completes":        mutateAttempts(func(a *Attempt) { a.Status, a.TransportError = 0, "connection reset" }),
+	"P1 each in-floor":        addToFloor(1),
+	"P1 the window":           mutateAttempts(func(a *Attempt) { a.Window += 60 }),
+	"P1 an oversized":         mutateAttempts(func(a *Attempt) { a.Class = "assured" }),
+	"P6 a continued":          func(r *Record) { r.ResumedAudit = r.ResumedAudit[:len(r.ResumedAudit)/2] },
+	"P9 a revoked":            mutateAttempts(func(a *Attempt) { a.Code = "overloaded" }),
+	"P9 a valid":              mutateAttempts(func(a *Attempt) { a.Code = "invalid_api_key" }),
+	"A drained":               mutateAudit("assign", func(r *AuditRecord) { r.Worker = "spare-4" }),
+	"P2 no shortfall refusal": mutateAttempts(func(a *Attempt) { a.Code = "capacity_shortfall" }),
+	"P2 no best-effort":       mutateAttempts(func(a *Attempt) { a.Class = "best_effort" }),
+	"P2 the pro rata":         mutateAudit("admit", func(r *AuditRecord) { r.Class = "best_effort" }),
+	"P2 an in-floor refusal":  mutateAttempts(func(a *Attempt) { a.Code = "overloaded" }),
+	"P2 no shortfall in":      setSampledShortfall(1),
+	"P2 shortfall in":         setSampledShortfall(0),
+	"P2 no shortfall in the":  mutateAudit("capacity", func(r *AuditRecord) { r.ShortfallRPS = 1 }),
+	"P2 shortfall in the": mutateAudit(
+		"capacity",
+		func(r *AuditRecord) { r.Time = r.Time.Add(4 * time.Second) },
+	),
+	"P3 logged reservations":              mutateAudit("capacity", func(r *AuditRecord) { r.ReservedRPS++ }),
+	"P3 assured admissions fit the floor": addToFloor(-1),
+	"P3 assured admissions fit the pro":   func(r *Record) { r.Plan.Workers[5].CapacityRPS -= 5 },
+	"P3 no worker":                        func(r *Record) { r.Plan.Workers[1].Slots-- },
+	"P4 a healthy gateway":                mutateAttempts(func(a *Attempt) { a.TimedOut = true }),
+	"P4 a stream":                         mutateAttempts(func(a *Attempt) { a.Abandoned = false }),
+	"P4 guard_unavailable":                func(r *Record) { r.Plan.DecisionTimeout = time.Second },
+	"P4 a connection":                     mutateAttempts(func(a *Attempt) { a.ConnectTime = time.Minute }),
+	"P4 an admission or refusal":          mutateAttempts(func(a *Attempt) { a.AdmissionMs = 60_000 }),
+	"P4 an open ticket": mutateAudit(
+		"outcome",
+		func(r *AuditRecord) { r.Time = r.Time.Add(time.Minute) },
+	),
+	"P4 a healthy gateway completes": mutateAttempts(func(a *Attempt) {
+		a.Status = 0
+		a.TransportError = "connection reset"
+	}),
 	"P3 a model's":                          func(r *Record) { r.Plan.Workers[5].CapacityRPS -= 5 },
 	"P3 assured admissions fit the floor (": func(r *Record) { r.ContractChanges = nil },
 	"P4 a lookup":                           mutateAttempts(func(a *Attempt) { a.State = "" }),
 	"P4 every observer":                     mutateAudit("outcome", func(r *AuditRecord) { r.State = "completed" }),
 	"P4 a completion":                       mutateAttempts(func(a *Attempt) { a.Content += "." }),
 	"P4 each ticket has":                    deleteOneAuditRecord("outcome"),
-	"P4 each ticket ends":                   mutateAudit("admit", func(r *AuditRecord) { r.ArrivalTime = r.ArrivalTime.Add(-11 * time.Second) }),
-	"P4 a ticket ends within":               mutateAudit("outcome", func(r *AuditRecord) { r.Time = r.Time.Add(6 * time.Second) }),
-	"P4 no second outcome":                  mutateAudit("assign", func(r *AuditRecord) { r.Type = "outcome" }),
-	"P5 a changed body":                     mutateAttempts(func(a *Attempt) { a.Code = "" }),
-	"P5 an expired ID":                      mutateAttempts(func(a *Attempt) { a.Code = "" }),
-	"P5 x-should-retry":                     mutateAttempts(func(a *Attempt) { a.ShouldRetry = true }),
-	"P5 a request ID runs":                  func(r *Record) { r.Executions = append(r.Executions, r.Executions[100:110]...) },
-	"P5 a request ID has":                   mutateAudit("admit", func(r *AuditRecord) { r.RequestID = "r/1?" }),
-	"P5 no execution":                       mutateAudit("outcome", func(r *AuditRecord) { r.NeverStarted = true }),
-	"P6 each logged":                        mutateAudit("refuse", func(r *AuditRecord) { r.RequestID = "unsent" }),
-	"P6 each acknowledged t":                deleteOneAuditRecord("admit"),
-	"P6 each acknowledged r":                deleteOneAuditRecord("refuse"),
-	"P6 no success":                         mutateAttempts(func(a *Attempt) { a.Ticket = "" }),
-	"P6 an acknowledged":                    mutateAttempts(func(a *Attempt) { a.Code = "request_not_found" }),
-	"P6 report":                             func(r *Record) { r.Summary.Contracts = nil },
-	"P6 audit verify":                       func(r *Record) { r.Summary.CommandErrors = map[string]string{"verify": "exit status 1"} },
-	"P7":                                    func(r *Record) { r.Plan.Deadline = 30 * time.Millisecond },
-	"P8":                                    delayAdmissionsFromFirstFault,
-	"P9 another tenant's":                   mutateAttempts(func(a *Attempt) { a.State = "running" }),
-	"P9 a response":                         mutateAttempts(func(a *Attempt) { a.Content = "other/r/1?" }),
-	"P9 only its owner":                     mutateAudit("outcome", func(r *AuditRecord) { r.State, r.Code = "failed", "cancelled" }),
-	"P9 no assured class":                   mutateAudit("admit", func(r *AuditRecord) { r.Class = "assured" }),
-	"P9 a tenant's priority":                func(r *Record) { r.Executions[0].Priority = -9 },
-	"Billing: a completion":                 mutateAudit("outcome", func(r *AuditRecord) { r.PromptTokens++ }),
-	"Billing: a cancellation":               mutateAudit("outcome", func(r *AuditRecord) { r.Billed = !r.Billed }),
-	"Billing: a failure":                    mutateAudit("outcome", func(r *AuditRecord) { r.Billed = true }),
-	"Billing: usage":                        func(r *Record) { r.Summary.Final = false },
-	"Billing: /v1/usage":                    mutateAudit("outcome", func(r *AuditRecord) { r.CompletionTokens++ }),
-	"Best-effort tenants get ":              mutateAudit("outcome", func(r *AuditRecord) { r.Billed = false }),
+	"P4 each ticket ends": mutateAudit(
+		"admit",
+		func(r *AuditRecord) { r.ArrivalTime = r.ArrivalTime.Add(-11 * time.Second) },
+	),
+	"P4 a ticket ends within": mutateAudit(
+		"outcome",
+		func(r *AuditRecord) { r.Time = r.Time.Add(6 * time.Second) },
+	),
+	"P4 no second outcome":   mutateAudit("assign", func(r *AuditRecord) { r.Type = "outcome" }),
+	"P5 a changed body":      mutateAttempts(func(a *Attempt) { a.Code = "" }),
+	"P5 an expired ID":       mutateAttempts(func(a *Attempt) { a.Code = "" }),
+	"P5 x-should-retry":      mutateAttempts(func(a *Attempt) { a.ShouldRetry = true }),
+	"P5 a request ID runs":   func(r *Record) { r.Executions = append(r.Executions, r.Executions[100:110]...) },
+	"P5 a request ID has":    mutateAudit("admit", func(r *AuditRecord) { r.RequestID = "r/1?" }),
+	"P5 no execution":        mutateAudit("outcome", func(r *AuditRecord) { r.NeverStarted = true }),
+	"P6 each logged":         mutateAudit("refuse", func(r *AuditRecord) { r.RequestID = "unsent" }),
+	"P6 each acknowledged t": deleteOneAuditRecord("admit"),
+	"P6 each acknowledged r": deleteOneAuditRecord("refuse"),
+	"P6 no success":          mutateAttempts(func(a *Attempt) { a.Ticket = "" }),
+	"P6 an acknowledged":     mutateAttempts(func(a *Attempt) { a.Code = "request_not_found" }),
+	"P6 report":              func(r *Record) { r.Summary.Contracts = nil },
+	"P6 audit verify":        func(r *Record) { r.Summary.CommandErrors = map[string]string{"verify": "exit status 1"} },
+	"P7":                     func(r *Record) { r.Plan.Deadline = 30 * time.Millisecond },
+	"P8":                     delayAdmissionsFromFirstFault,
+	"P9 another tenant's":    mutateAttempts(func(a *Attempt) { a.State = "running" }),
+	"P9 a response":          mutateAttempts(func(a *Attempt) { a.Content = "other/r/1?" }),
+	"P9 only its owner": mutateAudit("outcome", func(r *AuditRecord) {
+		r.State = "failed"
+		r.Code = "cancelled"
+	}),
+	"P9 no assured class":      mutateAudit("admit", func(r *AuditRecord) { r.Class = "assured" }),
+	"P9 a tenant's priority":   func(r *Record) { r.Executions[0].Priority = -9 },
+	"Billing: a completion":    mutateAudit("outcome", func(r *AuditRecord) { r.PromptTokens++ }),
+	"Billing: a cancellation":  mutateAudit("outcome", func(r *AuditRecord) { r.Billed = !r.Billed }),
+	"Billing: a failure":       mutateAudit("outcome", func(r *AuditRecord) { r.Billed = true }),
+	"Billing: usage":           func(r *Record) { r.Summary.Final = false },
+	"Billing: /v1/usage":       mutateAudit("outcome", func(r *AuditRecord) { r.CompletionTokens++ }),
+	"Best-effort tenants get ": mutateAudit("outcome", func(r *AuditRecord) { r.Billed = false }),
 }
 
 func delayAdmissionsFromFirstFault(r *Record) {
@@ -143,12 +161,16 @@ func checkMutations(t *testing.T, record *Record, result *Result) {
 	for prefix, mutate := range mutations {
 		mutated := *record
 		mutated.Plan.Tenants, mutated.Plan.Workers = slices.Clone(record.Plan.Tenants), slices.Clone(record.Plan.Workers)
-		mutated.Attempts, mutated.Executions = slices.Clone(record.Attempts), slices.Clone(record.Executions)
+		mutated.Attempts = slices.Clone(record.Attempts)
+		mutated.Executions = slices.Clone(record.Executions)
 		mutated.Samples, mutated.Audit = slices.Clone(record.Samples), slices.Clone(record.Audit)
 		mutate(&mutated)
 		mutatedResult, err := Check(&mutated)
 		require.NoError(t, err)
-		names := slices.DeleteFunc(mutatedResult.GetViolatedRules(), func(name string) bool { return !strings.HasPrefix(name, prefix) })
+		names := slices.DeleteFunc(
+			mutatedResult.GetViolatedRules(),
+			func(name string) bool { return !strings.HasPrefix(name, prefix) },
+		)
 		assert.NotEmpty(t, names, "the mutation for %q violated no rule with that prefix", prefix)
 		for _, name := range names {
 			violatedRules[name] = true

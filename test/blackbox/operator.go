@@ -29,7 +29,12 @@ const (
 func (l *load) sendPeriodicRequests() {
 	for count := 0; l.waitFor(keyInterval - 70*time.Millisecond); count++ { // The difference moves them through the window.
 		l.group.Go(func() { l.useAndRevokeKey(l.plan.Tenants[0], count) })
-		oversized := request{tenant: l.plan.Tenants[1], id: fmt.Sprint("oversized-", count), outputTokens: 2, paddingBytes: maxRequestBytes}
+		oversized := request{
+			tenant:       l.plan.Tenants[1],
+			id:           fmt.Sprint("oversized-", count),
+			outputTokens: 2,
+			paddingBytes: maxRequestBytes,
+		}
 		l.group.Go(func() { l.postCompletion(kindOversized, oversized, count) })
 	}
 }
@@ -60,10 +65,20 @@ func (l *load) useAndRevokeKey(tenant Tenant, keyIndex int) {
 	for delay := keyChangeBound; l.waitFor(delay); delay *= 2 {
 		for i := range l.plan.GatewayURLs {
 			l.group.Go(func() {
-				l.postCompletion(kindRevokedKey, request{tenant: tenant, id: fmt.Sprint("revoked-", keyIndex, "-", i, "-", delay), outputTokens: 2}, i)
+				l.postCompletion(
+					kindRevokedKey,
+					request{tenant: tenant, id: fmt.Sprint("revoked-", keyIndex, "-", i, "-", delay), outputTokens: 2},
+					i,
+				)
 			})
 			l.group.Go(func() {
-				l.queryRequest(kindRevokedKey, http.MethodGet, request{tenant: tenant, id: fmt.Sprint("key-", keyIndex, "-", i)}, i, 0)
+				l.queryRequest(
+					kindRevokedKey,
+					http.MethodGet,
+					request{tenant: tenant, id: fmt.Sprint("key-", keyIndex, "-", i)},
+					i,
+					0,
+				)
 			})
 		}
 	}

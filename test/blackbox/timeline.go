@@ -17,7 +17,8 @@ func (c *checker) describeTimeline(a *Attempt, end time.Time) (description, long
 	phases := []phase{{"to_gateway", t.admit.ArrivalTime}, {"to_decision", t.admit.Time}}
 	if count := len(t.assignments); count > 0 {
 		last := t.assignments[count-1]
-		phases, worker = append(phases, phase{"to_first_assignment", t.assignments[0].Time}, phase{"to_last_assignment", last.Time}), last.Worker
+		phases = append(phases, phase{"to_first_assignment", t.assignments[0].Time}, phase{"to_last_assignment", last.Time})
+		worker = last.Worker
 	}
 	for _, e := range c.histories[formatKey(a.Tenant, a.RequestID)].executions {
 		phases = append(phases, phase{"to_execution", e.Start})

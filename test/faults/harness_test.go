@@ -55,7 +55,16 @@ func runScenarioFile(t *testing.T, path string) *scenarioRun {
 	t.Parallel()
 	run := &scenarioRun{t: t, directory: filepath.Join(cmp.Or(*outputDirectory, t.TempDir()), t.Name())}
 	var progress bytes.Buffer
-	command := exec.CommandContext(t.Context(), os.Args[0], "bench", "--json", "--output", run.directory, "--scenario", path)
+	command := exec.CommandContext(
+		t.Context(),
+		os.Args[0],
+		"bench",
+		"--json",
+		"--output",
+		run.directory,
+		"--scenario",
+		path,
+	)
 	command.Stderr = &progress
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -65,7 +74,10 @@ func runScenarioFile(t *testing.T, path string) *scenarioRun {
 	output, err := command.Output() // The exit status also covers P7.
 	require.NoError(t, json.Unmarshal(output, &run.Report), "bench: %v", err)
 	// A late generator voids only the promises on latency.
-	assert.Empty(t, slices.DeleteFunc(run.VoidReasons, func(reason string) bool { return strings.Contains(reason, "max_lag") }))
+	assert.Empty(
+		t,
+		slices.DeleteFunc(run.VoidReasons, func(reason string) bool { return strings.Contains(reason, "max_lag") }),
+	)
 	for _, promise := range run.Promises {
 		switch promise.ID {
 		case "P7", "P8":
@@ -112,7 +124,8 @@ func (r *scenarioRun) assertAnswered(answers ...string) {
 // assertLogsIntact verifies each guard's copy of the audit log.
 func (r *scenarioRun) assertLogsIntact() {
 	for _, directory := range r.listGuardPaths("data") {
-		output, err := exec.CommandContext(r.t.Context(), os.Args[0], "audit", "verify", "--data-dir", directory).CombinedOutput()
+		output, err := exec.CommandContext(r.t.Context(), os.Args[0], "audit", "verify", "--data-dir", directory).
+			CombinedOutput()
 		assert.NoError(r.t, err, "%s", output)
 	}
 }

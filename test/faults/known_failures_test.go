@@ -44,7 +44,12 @@ func TestBillsSurviveRestartsAndCrashes(t *testing.T) {
 
 func TestHungWorkerStopsReceivingWork(t *testing.T) {
 	run := runScenario(t, "hung-worker")
-	assert.Positive(t, run.Answers["502 worker_error"]+run.Answers["200 worker_error"]+run.Answers["504 request_timeout"], "%v", run.Answers)
+	assert.Positive(
+		t,
+		run.Answers["502 worker_error"]+run.Answers["200 worker_error"]+run.Answers["504 request_timeout"],
+		"%v",
+		run.Answers,
+	)
 	late := run.Phases[1]
 	assert.Greater(t, late.Completed, late.Admitted*9/10, "a third of the workers hangs")
 }

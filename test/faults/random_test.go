@@ -41,10 +41,19 @@ phases:
 
 var (
 	commonActions = []string{"kill", "stop", "pause", "partition, value: both", "partition, value: both, from: [guards]"}
-	guardActions  = []string{"kill", "pause", "partition, value: inbound", "partition, value: outbound",
-		"partition, value: both, from: [gateways]", "partition, value: both, from: [workers]",
-		"set, value: disk-stall", "set, value: disk-full",
-		"wipe, serial: true", `damage, value: flip, files: "*/hot/*.wal", serial: true`, `damage, value: remove, files: "shard-*-ids", serial: true`}
+	guardActions  = []string{
+		"kill",
+		"pause",
+		"partition, value: inbound",
+		"partition, value: outbound",
+		"partition, value: both, from: [gateways]",
+		"partition, value: both, from: [workers]",
+		"set, value: disk-stall",
+		"set, value: disk-full",
+		"wipe, serial: true",
+		`damage, value: flip, files: "*/hot/*.wal", serial: true`,
+		`damage, value: remove, files: "shard-*-ids", serial: true`,
+	}
 )
 
 func pickOne[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
@@ -53,14 +62,23 @@ func pickOne[T any](random *rand.Rand, values ...T) T { return values[random.Int
 func buildRandomScenario(seed uint64) string {
 	random := rand.New(rand.NewPCG(seed, 0))
 	var text strings.Builder
-	fmt.Fprintf(&text, randomScenarioHeader, seed, pickOne(random, 1, 2), pickOne(random, "direct", "relay"), pickOne(random, 100, 200))
+	fmt.Fprintf(
+		&text,
+		randomScenarioHeader,
+		seed,
+		pickOne(random, 1, 2),
+		pickOne(random, "direct", "relay"),
+		pickOne(random, 100, 200),
+	)
 	busyUntilMs := map[string]int{}
 	for atMs := random.IntN(1000); atMs < randomFaultsEndMs; atMs += random.IntN(2400) {
-		role, action := pickOne(random, "guard", "guard", "gateway", "worker"), pickOne(random, commonActions...)
+		role := pickOne(random, "guard", "guard", "gateway", "worker")
+		action := pickOne(random, commonActions...)
 		if role == "guard" && random.IntN(4) > 0 {
 			action = pickOne(random, guardActions...)
 		}
-		node, durationMs := fmt.Sprintf("%s-%d", role, 1+random.IntN(3)), 50+random.IntN(pickOne(random, 1000, 3500))
+		node := fmt.Sprintf("%s-%d", role, 1+random.IntN(3))
+		durationMs := 50 + random.IntN(pickOne(random, 1000, 3500))
 		if atMs >= busyUntilMs[node] {
 			busyUntilMs[node] = atMs + durationMs + recoveryMs
 			fmt.Fprintf(&text, "      - {at: %dms, target: %s, action: %s, duration: %dms}\n", atMs, node, action, durationMs)

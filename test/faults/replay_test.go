@@ -43,7 +43,10 @@ func submitRequest(cluster *devcluster.Cluster, number int) (string, error) {
 		}
 		_, _ = io.Copy(io.Discard, response.Body)
 		_ = response.Body.Close()
-		if ticket := response.Header.Get("Floorguard-Ticket"); ticket != "" && response.Header.Get("X-Should-Retry") != "true" {
+		if ticket := response.Header.Get(
+			"Floorguard-Ticket",
+		); ticket != "" &&
+			response.Header.Get("X-Should-Retry") != "true" {
 			return ticket, nil
 		}
 	}

@@ -16,7 +16,12 @@ func TestDamagedLogsAreRepairedFromPeers(t *testing.T) {
 func TestDamagedRequestIDArchiveIsRepaired(t *testing.T) {
 	run := runScenario(t, "damaged-archive")
 	run.assertGuardsLogged("request ID archive is damaged", "snapshot is unusable")
-	assert.Equal(t, 3+3, strings.Count(run.readGuardLogs(), "node starting"), "a running guard repairs its archive without a restart")
+	assert.Equal(
+		t,
+		3+3,
+		strings.Count(run.readGuardLogs(), "node starting"),
+		"a running guard repairs its archive without a restart",
+	)
 	run.assertLogsIntact()
 }
 

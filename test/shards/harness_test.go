@@ -69,16 +69,27 @@ type cluster struct {
 func startCluster(t *testing.T, guardCount, shardCount, workerCount int) *cluster {
 	tenantsFile := filepath.Join(t.TempDir(), "tenants.yaml")
 	require.NoError(t, os.WriteFile(tenantsFile, []byte("tenants: [{name: flood}]"), 0o600))
-	nodes, err := devcluster.Start(t.Context(), devcluster.Options{Directory: t.TempDir(), TenantsFile: tenantsFile, Guards: guardCount, Shards: shardCount,
-		Gateways: 1, Workers: workerCount, Slots: workerSlots, CapacityRPS: workerRPS, ServiceTimeMS: 10,
-		ExtraArguments: map[string][]string{"gateway": {"--decision-timeout", "4s"}}})
+	nodes, err := devcluster.Start(
+		t.Context(),
+		devcluster.Options{Directory: t.TempDir(), TenantsFile: tenantsFile, Guards: guardCount, Shards: shardCount,
+			Gateways: 1, Workers: workerCount, Slots: workerSlots, CapacityRPS: workerRPS, ServiceTimeMS: 10,
+			ExtraArguments: map[string][]string{"gateway": {"--decision-timeout", "4s"}}},
+	)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, nodes.Stop()) })
 	client, err := admin.NewClientFromFile(nodes.GetFile())
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
-	return &cluster{T: t, Cluster: nodes, admin: client, keys: map[string]string{"flood": nodes.GetFile().APIKeys["flood"]}, floors: map[int64]map[string]int{},
-		windows: map[tenantWindow]windowCounts{}, completions: map[string]int{}, unavailable: map[string]int{}}
+	return &cluster{
+		T:           t,
+		Cluster:     nodes,
+		admin:       client,
+		keys:        map[string]string{"flood": nodes.GetFile().APIKeys["flood"]},
+		floors:      map[int64]map[string]int{},
+		windows:     map[tenantWindow]windowCounts{},
+		completions: map[string]int{},
+		unavailable: map[string]int{},
+	}
 }
 
 // applyFloors sets the floors of tenant-0, tenant-1 and so on, and returns their names once the floors are in force.
@@ -131,8 +142,12 @@ func (c *cluster) offerLoad(outputTokens int, tenants ...string) (stop func()) {
 }
 
 func (c *cluster) sendRequest(ctx context.Context, tenant, key string, outputTokens int) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.GetFile().ListNodes(pki.RoleGateway)[0].URL+"/v1/completions",
-		strings.NewReader(fmt.Sprintf(`{"model": %q, "prompt": "Hello", "max_tokens": %d}`, c.GetModel(), outputTokens)))
+	request, err := http.NewRequestWithContext(
+		ctx,
+		http.MethodPost,
+		c.GetFile().ListNodes(pki.RoleGateway)[0].URL+"/v1/completions",
+		strings.NewReader(fmt.Sprintf(`{"model": %q, "prompt": "Hello", "max_tokens": %d}`, c.GetModel(), outputTokens)),
+	)
 	if !assert.NoError(c, err) {
 		return
 	}
@@ -153,7 +168,8 @@ func (c *cluster) sendRequest(ctx context.Context, tenant, key string, outputTok
 	}
 	if window, err := strconv.ParseInt(response.Header.Get("Floorguard-Window"), 10, 64); err == nil {
 		counts := c.windows[tenantWindow{tenant, window}]
-		if counts.offered++; response.Header.Get("Floorguard-Ticket") != "" && response.Header.Get("Floorguard-Class") == "assured" {
+		counts.offered++
+		if response.Header.Get("Floorguard-Ticket") != "" && response.Header.Get("Floorguard-Class") == "assured" {
 			counts.assured++
 		}
 		c.windows[tenantWindow{tenant, window}] = counts

@@ -62,7 +62,12 @@ func TestOutageOfOneShardLeavesOthersAloneAndReturnsItsSlots(t *testing.T) {
 func TestOneShardUsesEverySlotUntilOthersNeedTheirFloors(t *testing.T) {
 	c := startCluster(t, 3, 4, 2)
 	tenants := c.applyFloors(5, 5, 5, 5)
-	require.Len(t, listTenantsByShard(c.waitForStatus(isHealthy)), 4, "two workers serve four shards, whose floors equal the capacity")
+	require.Len(
+		t,
+		listTenantsByShard(c.waitForStatus(isHealthy)),
+		4,
+		"two workers serve four shards, whose floors equal the capacity",
+	)
 	c.offerLoad(longTokens, "flood")
 	c.waitForStatus(hasBusyWorkers)
 

@@ -41,7 +41,8 @@ func (h *Histogram) GetCount() (total uint64) {
 func (h *Histogram) GetQuantile(quantile float64) time.Duration {
 	remaining := quantile * float64(h.GetCount())
 	for index, count := range h.Buckets {
-		if remaining -= float64(count); remaining <= 0 && count > 0 {
+		remaining -= float64(count)
+		if remaining <= 0 && count > 0 {
 			shift := max(index>>subBucketBits-1, 0)
 			return time.Duration(index-shift<<subBucketBits+1) << shift * time.Microsecond
 		}

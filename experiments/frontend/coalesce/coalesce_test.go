@@ -26,7 +26,13 @@ func TestPacesOnlyOneCoreUnderLoad(t *testing.T) {
 			}
 		}
 		require.Equal(t, procs == 1, wasArmed)
-		require.Eventually(t, func() bool { return coalescer.eventCount.Load() == 0 && !coalescer.armed.Load() }, time.Minute, time.Millisecond, "pacing must end with the load")
+		require.Eventually(
+			t,
+			func() bool { return coalescer.eventCount.Load() == 0 && !coalescer.armed.Load() },
+			time.Minute,
+			time.Millisecond,
+			"pacing must end with the load",
+		)
 		cancel()
 		running.Wait()
 		runtime.GOMAXPROCS(previous)

@@ -64,7 +64,12 @@ func TestSteerMakesAStepOfSecondsInStages(t *testing.T) {
 		offsets = append(offsets, leader.Now(monotonic).Sub(epoch.Add(monotonic)))
 	}
 	for index := stepsPerSecond; index < len(offsets); index++ {
-		require.LessOrEqual(t, offsets[index]-offsets[index-stepsPerSecond], 250*time.Millisecond, "the correction within one second")
+		require.LessOrEqual(
+			t,
+			offsets[index]-offsets[index-stepsPerSecond],
+			250*time.Millisecond,
+			"the correction within one second",
+		)
 	}
 	require.Equal(t, 10*time.Millisecond, offsets[0], "a larger step would make requests late that have just arrived")
 	require.Equal(t, 5*time.Second, offsets[len(offsets)-1])

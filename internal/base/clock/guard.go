@@ -24,7 +24,12 @@ type wallSample struct {
 
 // ObservePong takes a peer's pong at a monotonic reading, with this guard's wall clock at that time.
 // The clock follows the control leader, or any synchronized peer until it has a value.
-func (c *GuardClock) ObservePong(received time.Duration, ownWall protocol.Time, pong *protocol.Pong, controlLeader protocol.MemberID) {
+func (c *GuardClock) ObservePong(
+	received time.Duration,
+	ownWall protocol.Time,
+	pong *protocol.Pong,
+	controlLeader protocol.MemberID,
+) {
 	if pong.Sent == 0 { // It announces a leader, and answers no ping.
 		return
 	}
@@ -45,11 +50,19 @@ func (c *GuardClock) ObservePong(received time.Duration, ownWall protocol.Time, 
 // of voterCount guards, so that one wrong wall clock cannot set cluster time. A round trip only
 // bounds a peer's reading, and the value nearest to ownWall is used: on a saturated machine the
 // two directions differ by hundreds of milliseconds, so the midpoint would move clocks that agree.
-func (c *GuardClock) SteerToMedian(monotonic time.Duration, ownWall protocol.Time, voterCount int, minimum protocol.Time) {
+func (c *GuardClock) SteerToMedian(
+	monotonic time.Duration,
+	ownWall protocol.Time,
+	voterCount int,
+	minimum protocol.Time,
+) {
 	walls := []protocol.Time{ownWall}
 	for _, sample := range c.walls {
 		if monotonic-sample.received < wallSampleLifetime {
-			walls = append(walls, min(max(ownWall, sample.wall.Add(monotonic-sample.received)), sample.wall.Add(monotonic-sample.sent)))
+			walls = append(
+				walls,
+				min(max(ownWall, sample.wall.Add(monotonic-sample.received)), sample.wall.Add(monotonic-sample.sent)),
+			)
 		}
 	}
 	if len(walls) > voterCount/2 {

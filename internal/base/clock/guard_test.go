@@ -17,7 +17,12 @@ func TestAsymmetricRoundTripsDoNotMoveClusterTime(t *testing.T) {
 		for sent := time.Second; sent < 20*time.Second; sent += roundTrip {
 			received := sent + roundTrip
 			for _, member := range []protocol.MemberID{2, 3} {
-				leader.ObservePong(received, epoch.Add(received), &protocol.Pong{Member: member, Sent: sent, Wall: epoch.Add(sent + pingDelay)}, 1)
+				leader.ObservePong(
+					received,
+					epoch.Add(received),
+					&protocol.Pong{Member: member, Sent: sent, Wall: epoch.Add(sent + pingDelay)},
+					1,
+				)
 			}
 			leader.SteerToMedian(received, epoch.Add(received), 3, 0)
 			require.Zero(t, leader.Now(received).Sub(epoch.Add(received)), name)
@@ -42,7 +47,12 @@ func TestFirstEstimateIsTheWallClockIfTheRoundTripAllowsIt(t *testing.T) {
 	const sent, received = time.Second, 2 * time.Second
 	for wallError, expectedError := range map[time.Duration]time.Duration{0: 0, -time.Hour: sent - received, time.Hour: sent - received} {
 		var follower clock.GuardClock
-		follower.ObservePong(received, epoch.Add(received+wallError), &protocol.Pong{Member: 2, Sent: sent, Time: epoch.Add(sent), Wall: epoch.Add(sent)}, 0)
+		follower.ObservePong(
+			received,
+			epoch.Add(received+wallError),
+			&protocol.Pong{Member: 2, Sent: sent, Time: epoch.Add(sent), Wall: epoch.Add(sent)},
+			0,
+		)
 		require.Equal(t, expectedError, follower.Now(received).Sub(epoch.Add(received)), "wall clock error %s", wallError)
 	}
 }

@@ -46,7 +46,8 @@ func (q *Queue) Add(task func()) (taskCount uint64) {
 		q.Wait(number - capacity + 1)
 	}
 	q.tasks[number%capacity] = task
-	if taskCount = q.addedCount.Add(1); q.isShared.Load() {
+	taskCount = q.addedCount.Add(1)
+	if q.isShared.Load() {
 		q.wakeHelper()
 	}
 	return taskCount

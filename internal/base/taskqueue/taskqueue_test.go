@@ -34,7 +34,9 @@ func TestTasksRunOnceAndInOrder(t *testing.T) {
 }
 
 func TestWaitOutlastsASlowTaskOnTheHelper(t *testing.T) {
-	queue, started, finishedCount := taskqueue.New(), make(chan struct{}), 0
+	queue := taskqueue.New()
+	started := make(chan struct{})
+	finishedCount := 0
 	go queue.RunHelper(t.Context())
 	queue.StartSharing()
 	defer queue.StopSharing()

@@ -24,7 +24,8 @@ func TestRetryEndsAtSuccessTimeoutOrCancellation(t *testing.T) {
 			defer cancel()
 			attemptCount := 0
 			err := Retry(ctx, test.timeout, time.Second, func() error {
-				if attemptCount++; attemptCount < 5 {
+				attemptCount++
+				if attemptCount < 5 {
 					return fmt.Errorf("attempt %d", attemptCount)
 				}
 				return nil

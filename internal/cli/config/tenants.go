@@ -122,9 +122,19 @@ func (t Tenant) validateContracts(document *Document, tenantPath []any) error {
 		case contract.FloorRPS == 0:
 			return document.Errorf(append(path, "floor_rps"), "tenant %q: floor_rps is required and must be positive", t.Name)
 		case contract.DeadlineMS == 0:
-			return document.Errorf(append(path, "deadline_ms"), "tenant %q: deadline_ms is required and must be positive", t.Name)
+			return document.Errorf(
+				append(path, "deadline_ms"),
+				"tenant %q: deadline_ms is required and must be positive",
+				t.Name,
+			)
 		case contract.Burst > contract.FloorRPS:
-			return document.Errorf(append(path, "burst"), "tenant %q: burst %d exceeds floor_rps %d", t.Name, contract.Burst, contract.FloorRPS)
+			return document.Errorf(
+				append(path, "burst"),
+				"tenant %q: burst %d exceeds floor_rps %d",
+				t.Name,
+				contract.Burst,
+				contract.FloorRPS,
+			)
 		}
 		models[contract.Model] = true
 		if err := rejectExplicitZeros(document, path, []optionalField{

@@ -68,7 +68,12 @@ func Decode(name string, input io.Reader, target any) (*Document, error) {
 	if document.root.IsZero() {
 		return document, nil
 	}
-	if err := document.checkNode(document.root, reflect.TypeOf(target), "the document", map[checkedAlias]bool{}); err != nil {
+	if err := document.checkNode(
+		document.root,
+		reflect.TypeOf(target),
+		"the document",
+		map[checkedAlias]bool{},
+	); err != nil {
 		return nil, addSyntaxHint(err, data)
 	}
 	if err := document.root.Decode(target); err != nil {
@@ -145,7 +150,12 @@ type checkedAlias struct {
 
 // checkNode verifies that node has the shape of expected. The YAML library's own strict mode
 // truncates 1.5 to 1 in an integer field and reports Go type names instead of field names.
-func (d *Document) checkNode(node *yaml.Node, expected reflect.Type, field string, checked map[checkedAlias]bool) error {
+func (d *Document) checkNode(
+	node *yaml.Node,
+	expected reflect.Type,
+	field string,
+	checked map[checkedAlias]bool,
+) error {
 	for expected.Kind() == reflect.Pointer {
 		expected = expected.Elem()
 	}
@@ -186,7 +196,12 @@ func (d *Document) checkNode(node *yaml.Node, expected reflect.Type, field strin
 	}
 }
 
-func (d *Document) checkMapping(node *yaml.Node, expected reflect.Type, field string, checked map[checkedAlias]bool) error {
+func (d *Document) checkMapping(
+	node *yaml.Node,
+	expected reflect.Type,
+	field string,
+	checked map[checkedAlias]bool,
+) error {
 	if node.Kind != yaml.MappingNode {
 		return d.errorAt(node, "%s must be a mapping", field)
 	}
@@ -202,7 +217,8 @@ func (d *Document) checkMapping(node *yaml.Node, expected reflect.Type, field st
 			valueType = expected.Elem()
 		default:
 			names, types := listFields(expected)
-			if valueType = types[key.Value]; valueType == nil {
+			valueType = types[key.Value]
+			if valueType == nil {
 				return d.errorAt(key, "unknown field %q: expected one of %s", key.Value, strings.Join(names, ", "))
 			}
 		}

@@ -53,7 +53,11 @@ func (s Spec) buildGenesis() (guard.Genesis, error) {
 	case s.Shards < 1 || s.Shards > control.MaxShards:
 		return genesis, fmt.Errorf("--shards must be from 1 to %d, got %d", control.MaxShards, s.Shards)
 	case replicaCount < 1 || replicaCount > len(s.Guards):
-		return genesis, fmt.Errorf("--replicas must be from 1 to the number of guards, %d, got %d", len(s.Guards), replicaCount)
+		return genesis, fmt.Errorf(
+			"--replicas must be from 1 to the number of guards, %d, got %d",
+			len(s.Guards),
+			replicaCount,
+		)
 	}
 	for index, member := range s.Guards {
 		if err := member.Validate(); err != nil {
@@ -71,7 +75,13 @@ func (s Spec) buildGenesis() (guard.Genesis, error) {
 			Address: member.Address, AdminAddress: member.AdminAddress, Zone: member.Zone})
 	}
 	for id := range s.Shards {
-		genesis.Shards = append(genesis.Shards, catalog.Shard{ID: protocol.ShardID(id), Replicas: admin.ChooseReplicas(genesis.Members, genesis.Shards, replicaCount)})
+		genesis.Shards = append(
+			genesis.Shards,
+			catalog.Shard{
+				ID:       protocol.ShardID(id),
+				Replicas: admin.ChooseReplicas(genesis.Members, genesis.Shards, replicaCount),
+			},
+		)
 	}
 	for _, id := range admin.ChooseControlVoters(genesis.Members, genesis.Shards, replicaCount) {
 		genesis.Members[id-1].ControlVoter = true
@@ -88,7 +98,14 @@ func Create(directory string, spec Spec) (*pki.Authority, *clusterfile.File, err
 	}
 	file := &clusterfile.File{ClusterID: strings.ToLower(rand.Text()), AdminToken: admin.GenerateSecret(admin.AdminTokens),
 		CAFile: filepath.Join(AuthorityDirectoryName, pki.AuthorityFileName)}
-	genesis.AdminTokens = []catalog.Key{{ID: 1, Label: "initial", Hash: catalog.HashSecret([]byte(file.AdminToken)), Created: protocol.Time(time.Now().UnixMicro())}}
+	genesis.AdminTokens = []catalog.Key{
+		{
+			ID:      1,
+			Label:   "initial",
+			Hash:    catalog.HashSecret([]byte(file.AdminToken)),
+			Created: protocol.Time(time.Now().UnixMicro()),
+		},
+	}
 	authority, err := pki.NewAuthority(file.ClusterID)
 	if err != nil {
 		return nil, nil, err
@@ -96,12 +113,24 @@ func Create(directory string, spec Spec) (*pki.Authority, *clusterfile.File, err
 	var group errgroup.Group
 	group.Go(func() error { return authority.Save(filepath.Join(directory, AuthorityDirectoryName)) })
 	for _, member := range genesis.Members {
-		file.Nodes = append(file.Nodes, clusterfile.Node{Name: member.Name, Role: pki.RoleGuard, Address: member.Address, AdminURL: "https://" + member.AdminAddress})
+		file.Nodes = append(
+			file.Nodes,
+			clusterfile.Node{
+				Name:     member.Name,
+				Role:     pki.RoleGuard,
+				Address:  member.Address,
+				AdminURL: "https://" + member.AdminAddress,
+			},
+		)
 		group.Go(func() error {
 			return errors.Join(
-				authority.Issue(filepath.Join(directory, member.Name, CredentialsDirectoryName), pki.Identity{Role: pki.RoleGuard, Name: member.Name},
-					pki.DefaultValidity, listHosts(member.Address, member.AdminAddress)...),
-				guard.Bootstrap(filepath.Join(directory, member.Name, DataDirectoryName), member.ID, genesis))
+				authority.Issue(
+					filepath.Join(directory, member.Name, CredentialsDirectoryName),
+					pki.Identity{Role: pki.RoleGuard, Name: member.Name},
+					pki.DefaultValidity,
+					listHosts(member.Address, member.AdminAddress)...),
+				guard.Bootstrap(filepath.Join(directory, member.Name, DataDirectoryName), member.ID, genesis),
+			)
 		})
 	}
 	return authority, file, group.Wait()

@@ -52,7 +52,12 @@ func (s *Server) acceptConns(listener net.Listener, isHeavy bool) {
 		}
 		for !s.addConn(conn, limit) {
 			// Temporary connections close by themselves, so an eviction is the last resort.
-			if !wait.Until(context.Background(), evictionDelay, time.Millisecond, func() bool { return s.GetConnectionCount() < limit }) {
+			if !wait.Until(
+				context.Background(),
+				evictionDelay,
+				time.Millisecond,
+				func() bool { return s.GetConnectionCount() < limit },
+			) {
 				s.evictConnections(isHeavy)
 			}
 		}

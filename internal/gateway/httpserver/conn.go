@@ -97,7 +97,9 @@ func newConn(server *Server, raw net.Conn) (*Conn, error) {
 		return nil, err
 	}
 	c := &Conn{server: server, socket: socket{Socket: adopted, outputLimit: server.MaxAccountOutputBytes}, keepAlive: true}
-	c.ended.L, c.socket.drained.L, c.stream = &c.mutex, &c.socket.mutex, &c.socket
+	c.ended.L = &c.mutex
+	c.socket.drained.L = &c.socket.mutex
+	c.stream = &c.socket
 	if server.TLS != nil {
 		c.stream = tls.Server(&c.socket, server.TLS)
 	}
@@ -222,7 +224,9 @@ func (c *Conn) waitForRequest() bool {
 	for c.isPipelined = c.open; c.open && !c.closed; {
 		c.ended.Wait()
 	}
-	closed, keepAlive, failed := c.closed, c.keepAlive, c.failed
+	closed := c.closed
+	keepAlive := c.keepAlive
+	failed := c.failed
 	c.flushLocked()
 	c.mutex.Unlock()
 	if !keepAlive {
@@ -365,7 +369,8 @@ func (c *Conn) readChunkedBody(limit int, reserver Reserver) ([]byte, error) {
 			body, reserved = slices.Grow(body, step), reserved+step
 		}
 		count, err := chunks.Read(body[len(body):reserved])
-		if body = body[:len(body)+count]; len(body) > limit {
+		body = body[:len(body)+count]
+		if len(body) > limit {
 			return nil, ErrBodyTooLarge
 		} else if err == io.EOF {
 			return body, c.skipTrailer()
@@ -382,7 +387,11 @@ func (c *Conn) skipTrailer() error {
 		if err != nil || string(line) == "\r\n" {
 			return err
 		}
-		if name, value, _ := bytes.Cut(line, []byte(":")); bytes.ContainsAny(name, " \t") || !bytes.HasSuffix(value, []byte("\r\n")) {
+		if name, value, _ := bytes.Cut(
+			line,
+			[]byte(":"),
+		); bytes.ContainsAny(name, " \t") ||
+			!bytes.HasSuffix(value, []byte("\r\n")) {
 			return errAmbiguousFraming
 		}
 		total += len(line)

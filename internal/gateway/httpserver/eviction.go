@@ -22,7 +22,9 @@ type evictionCandidate struct {
 // Those with an accepted request count only once they are nearly all, and never for a heavy source. It closes none if
 // that account has many connections, each with a request that only waits for its turn, which a close would reset.
 func (s *Server) evictConnections(isForHeavySource bool) {
-	byAccount, acceptedByAccount, acceptedCount := make(map[*Account][]evictionCandidate), make(map[*Account][]evictionCandidate), 0
+	byAccount := make(map[*Account][]evictionCandidate)
+	acceptedByAccount := make(map[*Account][]evictionCandidate)
+	acceptedCount := 0
 	for _, conn := range s.listConnections() {
 		phase, since := conn.getPhase()
 		if isForHeavySource && (phase == phaseAccepted || time.Duration(s.elapsed.Load())-since < minHeavyEvictionAge) {
@@ -42,7 +44,8 @@ func (s *Server) evictConnections(isForHeavySource bool) {
 	}
 	for _, account := range slices.SortedFunc(maps.Keys(byAccount), func(a, b *Account) int { return cmp.Compare(getExcess(b), getExcess(a)) }) {
 		// One account's flood must not close another's connections.
-		if isForHeavySource && getExcess(account) <= 0 || s.evictCandidates(byAccount[account]) || len(byAccount[account]) > s.MaxConnections/16+1 {
+		if isForHeavySource && getExcess(account) <= 0 || s.evictCandidates(byAccount[account]) ||
+			len(byAccount[account]) > s.MaxConnections/16+1 {
 			return
 		}
 	}
@@ -60,7 +63,8 @@ func (s *Server) evictCandidates(candidates []evictionCandidate) bool {
 		}
 		next.conn.evict()
 		s.evictionCount.Add(1)
-		if closedCount++; closedCount > s.MaxConnections/evictionDivisor {
+		closedCount++
+		if closedCount > s.MaxConnections/evictionDivisor {
 			break
 		}
 	}

@@ -75,7 +75,12 @@ func TestHeavySourceDoesNotDelayAnotherSourcesConnection(t *testing.T) {
 	for range 2 * f.MaxConnections {
 		flood = append(flood, f.connect(formatPost("/hold", "", "")))
 		expectedCount := min(len(flood), f.getHeavyLimit())
-		require.Eventually(t, func() bool { return f.countOpenRequests() == expectedCount }, time.Minute, 100*time.Microsecond)
+		require.Eventually(
+			t,
+			func() bool { return f.countOpenRequests() == expectedCount },
+			time.Minute,
+			100*time.Microsecond,
+		)
 	}
 	require.Equal(t, 1, f.GetHeavySourceCount())
 
@@ -94,7 +99,12 @@ func TestHeavySourceDoesNotDelayAnotherSourcesConnection(t *testing.T) {
 	for _, c := range flood {
 		require.NoError(t, c.Close())
 	}
-	require.Eventually(t, func() bool { return f.GetHeavySourceCount() == 0 && f.GetConnectionCount() <= 1 }, time.Minute, time.Millisecond)
+	require.Eventually(
+		t,
+		func() bool { return f.GetHeavySourceCount() == 0 && f.GetConnectionCount() <= 1 },
+		time.Minute,
+		time.Millisecond,
+	)
 }
 
 func (f *fixture) countOpenRequests() (count int) {

@@ -27,7 +27,10 @@ func FuzzConnection(f *testing.F) {
 		if _, err := io.Copy(io.Discard, first); err != nil {
 			require.ErrorContains(t, err, "reset")
 		}
-		response, err := http.ReadResponse(server.connect("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\nok").reader, nil)
+		response, err := http.ReadResponse(
+			server.connect("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\nok").reader,
+			nil,
+		)
 		require.NoError(t, err)
 		body, err := io.ReadAll(response.Body)
 		require.NoError(t, err)

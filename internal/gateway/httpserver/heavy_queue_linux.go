@@ -37,7 +37,10 @@ func openHeavyQueue(listener net.Listener) (heavy net.Listener, steerSources fun
 		return nil, nil, err
 	}
 	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
-		return errors.Join(setOption(raw, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1), setOption(raw, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferAcceptSeconds))
+		return errors.Join(
+			setOption(raw, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
+			setOption(raw, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferAcceptSeconds),
+		)
 	}}
 	config.SetMultipathTCP(false)
 	if heavy, err = config.Listen(context.Background(), "tcp", listener.Addr().String()); err != nil {
@@ -76,5 +79,9 @@ func buildSteeringProgram(keys []sourceKey) []unix.SockFilter {
 	for index, key := range keys {
 		program = append(program, unix.SockFilter{Code: jumpIfEqual, K: uint32(key), Jt: uint8(len(keys) - index)})
 	}
-	return append(program, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 0}, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 1})
+	return append(
+		program,
+		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 0},
+		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 1},
+	)
 }

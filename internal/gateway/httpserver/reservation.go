@@ -49,7 +49,8 @@ func (c *Conn) updateReservationLocked() {
 	account := c.socket.account.Load()
 	isReserved := c.isInFloor || account.connectionCount.Load() <= account.ReservedConnections.Load()
 	if isReserved != c.isReserved && !c.isRemoved {
-		if c.isReserved = isReserved; isReserved {
+		c.isReserved = isReserved
+		if isReserved {
 			c.source.unreservedCount.Add(-1)
 		} else {
 			c.source.unreservedCount.Add(1)

@@ -19,7 +19,8 @@ func (c *Conn) WriteResponse(status int, headers, body []byte) {
 	defer c.mutex.Unlock()
 	output := c.appendHeadLocked(status, headers)
 	*output = strconv.AppendInt(append(*output, "Content-Length: "...), int64(len(body)), 10)
-	if *output = append(*output, "\r\n\r\n"...); !c.omitBody {
+	*output = append(*output, "\r\n\r\n"...)
+	if !c.omitBody {
 		*output = append(*output, body...)
 	}
 	c.endLocked()
@@ -72,7 +73,8 @@ func (c *Conn) appendHeadLocked(status int, headers []byte) *[]byte {
 	output := c.getOutputLocked()
 	head := strconv.AppendInt(append(*output, "HTTP/1.1 "...), int64(status), 10)
 	head = append(append(append(head, ' '), http.StatusText(status)...), "\r\n"...)
-	if c.failed = status >= http.StatusBadRequest; c.server.draining.Load() || (c.unreadBytes != 0 && !c.canDiscardBody()) {
+	c.failed = status >= http.StatusBadRequest
+	if c.server.draining.Load() || (c.unreadBytes != 0 && !c.canDiscardBody()) {
 		c.keepAlive = false
 	} else if c.keepAlive && c.isSurplus() {
 		c.keepAlive, c.closesFully = false, c.unreadBytes == 0

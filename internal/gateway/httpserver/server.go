@@ -144,7 +144,12 @@ func (s *Server) listConnections() []*Conn {
 func (s *Server) sweep(sinceStart time.Duration) {
 	now := min(sinceStart, time.Duration(s.elapsed.Load())+2*sweepInterval)
 	s.elapsed.Store(int64(now))
-	timeouts := [...]time.Duration{phaseIdle: idleTimeout, phaseAccepted: s.ReadTimeout, phaseReading: s.ReadTimeout, phaseClosing: lingerTimeout}
+	timeouts := [...]time.Duration{
+		phaseIdle:     idleTimeout,
+		phaseAccepted: s.ReadTimeout,
+		phaseReading:  s.ReadTimeout,
+		phaseClosing:  lingerTimeout,
+	}
 	if s.draining.Load() {
 		timeouts[phaseIdle], timeouts[phaseAccepted] = sweepInterval, sweepInterval
 	}

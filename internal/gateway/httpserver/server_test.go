@@ -101,8 +101,15 @@ func startServerWithLimit(t *testing.T, readTimeout time.Duration, maxConnection
 		defer blockRounds.Unlock()
 		return time.Hour
 	})
-	server := &Server{Handler: handler, Loop: loop, Logger: slog.Default(), MaxConnections: maxConnections, ReadTimeout: readTimeout, MaxAccountOutputBytes: 1 << 20,
-		AccountErrorsPerSecond: 100}
+	server := &Server{
+		Handler:                handler,
+		Loop:                   loop,
+		Logger:                 slog.Default(),
+		MaxConnections:         maxConnections,
+		ReadTimeout:            readTimeout,
+		MaxAccountOutputBytes:  1 << 20,
+		AccountErrorsPerSecond: 100,
+	}
 	go server.Serve(listener)
 	t.Cleanup(func() {
 		require.NoError(t, listener.Close())
@@ -208,7 +215,12 @@ func TestUnreadStreamIsCutAtTheAccountLimit(t *testing.T) {
 	f := startServer(t, time.Minute)
 	f.connect(formatPost("/stream", "", ""))
 	<-f.handler.disconnects
-	require.Eventually(t, func() bool { return f.handler.accounts[0].outputBytes.Load() == 0 }, time.Minute, time.Millisecond)
+	require.Eventually(
+		t,
+		func() bool { return f.handler.accounts[0].outputBytes.Load() == 0 },
+		time.Minute,
+		time.Millisecond,
+	)
 }
 
 func TestConnectionFloodEvictsOnlyItsOwner(t *testing.T) {

@@ -35,7 +35,8 @@ func (s *socket) Write(data []byte) (int, error) {
 	rest := data
 	if !s.draining.Load() {
 		written, err := s.TryWrite(data)
-		if rest = data[written:]; err != nil || len(rest) == 0 {
+		rest = data[written:]
+		if err != nil || len(rest) == 0 {
 			return len(data) - len(rest), err
 		}
 		s.charged = s.account.Load()

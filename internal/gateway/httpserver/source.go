@@ -66,7 +66,8 @@ func (t *sourceTable) removeConnection(from *source, isReserved bool) {
 	if !isReserved {
 		from.unreservedCount.Add(-1)
 	}
-	if from.connectionCount--; from.connectionCount == 0 && !from.isHeavy.Load() {
+	from.connectionCount--
+	if from.connectionCount == 0 && !from.isHeavy.Load() {
 		delete(t.all, from.key)
 	}
 }
@@ -77,7 +78,8 @@ func (t *sourceTable) releaseLightSources(heavyThreshold int) {
 	for key, from := range t.heavy {
 		if from.getExcess() <= heavyThreshold/2 {
 			from.isHeavy.Store(false)
-			if delete(t.heavy, key); from.connectionCount == 0 {
+			delete(t.heavy, key)
+			if from.connectionCount == 0 {
 				delete(t.all, key)
 			}
 		}

@@ -30,7 +30,8 @@ func startStaleConns(stale <-chan *Conn) {
 	count := 0
 	for conn := range stale {
 		conn.start()
-		if count++; count >= staleBatchPerProcessor*runtime.GOMAXPROCS(0) && !conn.server.isAboveSoftLimit() {
+		count++
+		if count >= staleBatchPerProcessor*runtime.GOMAXPROCS(0) && !conn.server.isAboveSoftLimit() {
 			count = 0
 			time.Sleep(staleBatchInterval)
 		}

@@ -59,5 +59,6 @@ func (c *Conn) throttle(pacer *pacer, amount, rate int) bool {
 }
 
 func (c *Conn) throttleBody(byteCount int) bool {
-	return byteCount < minThrottledBytes || c.throttle(&c.socket.account.Load().bodies, byteCount, c.server.AccountBytesPerSecond)
+	return byteCount < minThrottledBytes ||
+		c.throttle(&c.socket.account.Load().bodies, byteCount, c.server.AccountBytesPerSecond)
 }

@@ -65,7 +65,9 @@ func (m *Machine) unlinkCall(request *Request) {
 		link.calls[last], link.calls, link.usedAt = nil, link.calls[:last], m.now
 		m.calls.removeRequest(call.handle)
 	}
-	call.link, call.handle, call.retryAt = nil, 0, 0
+	call.link = nil
+	call.handle = 0
+	call.retryAt = 0
 }
 
 func (m *Machine) retryCall(request *Request, delay time.Duration) {
@@ -84,7 +86,9 @@ func (m *Machine) startCall(request *Request) {
 	}
 	var link *Link
 	if !m.catalog.IsWorkerLost(call.worker) {
-		link = m.acquireLink(linkName{worker.Address, len(request.Body) >= bulkBytes && request.Status.Class == protocol.BestEffort})
+		link = m.acquireLink(
+			linkName{worker.Address, len(request.Body) >= bulkBytes && request.Status.Class == protocol.BestEffort},
+		)
 	} else if request.phase == phaseFetching {
 		m.finishRequest(request, VerdictAnswered)
 		return
@@ -94,10 +98,15 @@ func (m *Machine) startCall(request *Request) {
 		return
 	}
 	if len(link.calls) == 0 && link.connected {
-		link.silentSince, link.pinged, link.suspected = m.uptime, false, false
+		link.silentSince = m.uptime
+		link.pinged = false
+		link.suspected = false
 	}
-	call.incarnation, call.link, call.linkIndex = worker.Incarnation, link, len(link.calls)
-	if link.calls = append(link.calls, request); link.connected {
+	call.incarnation = worker.Incarnation
+	call.link = link
+	call.linkIndex = len(link.calls)
+	link.calls = append(link.calls, request)
+	if link.connected {
 		m.writeDispatch(request)
 	}
 }
@@ -107,8 +116,15 @@ func (m *Machine) writeDispatch(request *Request) {
 	m.lastCall++
 	call.handle = m.lastCall
 	m.calls.addRequest(call.handle, request)
-	m.dispatch = protocol.Dispatch{Handle: call.handle, Worker: call.incarnation, Shard: request.Shard, Ticket: request.Status.Decision,
-		Endpoint: request.Endpoint, Stream: request.Attempt.Stream, Size: request.Attempt.Size}
+	m.dispatch = protocol.Dispatch{
+		Handle:   call.handle,
+		Worker:   call.incarnation,
+		Shard:    request.Shard,
+		Ticket:   request.Status.Decision,
+		Endpoint: request.Endpoint,
+		Stream:   request.Attempt.Stream,
+		Size:     request.Attempt.Size,
+	}
 	if request.phase == phaseFetching {
 		call.assignment = 0
 	} else {
@@ -143,7 +159,13 @@ func (m *Machine) reportAssignment(request *Request, kind protocol.ReportKind, o
 		return
 	}
 	call.hasReport = true
-	call.report = protocol.Report{Handle: request.Attempt.Handle, Ticket: request.Status.Decision, Assignment: call.assignment, Kind: kind, Outcome: outcome}
+	call.report = protocol.Report{
+		Handle:     request.Attempt.Handle,
+		Ticket:     request.Status.Decision,
+		Assignment: call.assignment,
+		Kind:       kind,
+		Outcome:    outcome,
+	}
 	enqueue(m, s, &s.pending.reports, call.report)
 }
 
@@ -151,7 +173,8 @@ func (m *Machine) reportAssignment(request *Request, kind protocol.ReportKind, o
 func (m *Machine) findCall(now time.Duration, link *Link, handle uint64) *Request {
 	m.HandleWorkerPong(now, link)
 	request := m.calls.getRequest(handle)
-	if prefetch.Value(request); request != nil && request.call.link == link {
+	prefetch.Value(request)
+	if request != nil && request.call.link == link {
 		return request
 	}
 	return nil
@@ -184,7 +207,8 @@ func (m *Machine) HandleResult(now time.Duration, link *Link, result *protocol.R
 	m.unlinkCall(request)
 	if result.State == protocol.JobFinished {
 		call.outputExpired = call.outputExpired || result.BodyExpired
-		if request.HasOutput = !call.outputExpired; !request.Async && !request.abandoned {
+		request.HasOutput = !call.outputExpired
+		if !request.Async && !request.abandoned {
 			request.Response = slices.Clone(result.Body)
 		}
 	}

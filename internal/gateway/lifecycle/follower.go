@@ -42,7 +42,12 @@ func (m *Machine) subscribe() {
 	if previous != nil && previous.connected {
 		m.output.SendToGuard(previous, protocol.FrameUnsubscribe, emptyPayload{})
 	}
-	m.follower = follower{source: m.chooseGuard(previous), copy: m.catalog, deadline: m.uptime + snapshotTimeout, moveCount: m.follower.moveCount + 1}
+	m.follower = follower{
+		source:    m.chooseGuard(previous),
+		copy:      m.catalog,
+		deadline:  m.uptime + snapshotTimeout,
+		moveCount: m.follower.moveCount + 1,
+	}
 	if m.isFresh() {
 		m.follower.deadline = m.uptime + catalogSilenceTimeout
 	}
@@ -71,7 +76,8 @@ func (m *Machine) HandleCatalog(now time.Duration, guard *Guard, change *catalog
 			f.deadline = m.uptime + outageSilenceTimeout
 		}
 	}
-	if f.copy = f.copy.Apply(change); f.copy.Version <= m.catalog.Version {
+	f.copy = f.copy.Apply(change)
+	if f.copy.Version <= m.catalog.Version {
 		return
 	}
 	if f.copy.PlansVersion != m.catalog.PlansVersion {

@@ -118,7 +118,11 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 			if s.leader != leader.Member {
 				m.avoidDeposedLeader(s)
 			}
-			s.term, s.leader, s.termAt, s.failureCount, s.directUntil = leader.Term, leader.Member, m.now, 0, 0
+			s.term = leader.Term
+			s.leader = leader.Member
+			s.termAt = m.now
+			s.failureCount = 0
+			s.directUntil = 0
 			s.window = sendWindow{}
 			m.preferDirectRoute(s)
 			if leader.Member == guard.member {
@@ -127,9 +131,12 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 			s.informed = append(s.informed[:0], guard)
 			m.openSession(s, m.chooseRoute(s))
 		} else if leader.Term == s.term && !slices.Contains(s.informed, guard) {
-			if s.informed = append(s.informed, guard); s.open && s.route == guard && s.replyCount == 0 && guard.member != s.leader {
+			s.informed = append(s.informed, guard)
+			if s.open && s.route == guard && s.replyCount == 0 && guard.member != s.leader {
 				// If the first batches went to the previous leader, the answer to this one is a Reset.
-				s.needsBatch, m.hasPendingItems, m.nextFlush = true, true, min(m.nextFlush, m.now)
+				s.needsBatch = true
+				m.hasPendingItems = true
+				m.nextFlush = min(m.nextFlush, m.now)
 			}
 		}
 	}
@@ -153,7 +160,8 @@ func (m *Machine) pingAllGuards() {
 }
 
 func (m *Machine) tickGuards() {
-	interval, unusedInterval := pingInterval, pingInterval*time.Duration(min(max(len(m.guards)/guardsPerPingFactor, 1), maxPingFactor))
+	interval := pingInterval
+	unusedInterval := pingInterval * time.Duration(min(max(len(m.guards)/guardsPerPingFactor, 1), maxPingFactor))
 	if m.clock.Now(m.now) == 0 {
 		interval, unusedInterval = idleTickInterval, idleTickInterval
 	}
@@ -163,7 +171,8 @@ func (m *Machine) tickGuards() {
 		case guard.silentSince != 0 && m.uptime-guard.silentSince > guardReconnectTimeout:
 			m.output.ReconnectGuard(guard)
 			m.markDisconnected(guard)
-		case m.now-guard.pingedAt >= unusedInterval, m.now-guard.pingedAt >= interval && (!m.isSteady(guard) || m.isInUse(guard)):
+		case m.now-guard.pingedAt >= unusedInterval,
+			m.now-guard.pingedAt >= interval && (!m.isSteady(guard) || m.isInUse(guard)):
 			m.pingGuard(guard)
 		}
 	}
@@ -179,7 +188,10 @@ func (m *Machine) reconcileMembers() {
 		return
 	}
 	for _, guard := range slices.Clone(m.guards) {
-		if member := m.catalog.GetMember(guard.member); !guard.configured && (member == nil || member.Removed || member.Address != guard.Address) {
+		if member := m.catalog.GetMember(
+			guard.member,
+		); !guard.configured &&
+			(member == nil || member.Removed || member.Address != guard.Address) {
 			m.guards = slices.DeleteFunc(m.guards, func(other *Guard) bool { return other == guard })
 			m.output.ForgetGuard(guard)
 			m.markDisconnected(guard)
@@ -234,7 +246,8 @@ func (m *Machine) chooseGuard(previous *Guard) *Guard {
 // findPreferredRoute returns the healthy guard that the routing names for the session, or nil.
 func (m *Machine) findPreferredRoute(s *session) *Guard {
 	if m.isRelaying() && m.now >= s.directUntil {
-		if m.updatePreferredRelay(); m.isPreferred(m.preferredRelay) {
+		m.updatePreferredRelay()
+		if m.isPreferred(m.preferredRelay) {
 			return m.preferredRelay
 		} else if m.preferredRelay != nil {
 			return nil

@@ -35,7 +35,8 @@ func (t *handleTable) getRequest(handle uint64) *Request {
 
 // addRequest requires a handle that is not in the table.
 func (t *handleTable) addRequest(handle uint64, request *Request) {
-	if t.count++; 4*t.count > len(t.slots) {
+	t.count++
+	if 4*t.count > len(t.slots) {
 		previous := t.slots
 		t.slots = make([]handleSlot, 2*len(previous))
 		for _, slot := range previous {

@@ -58,13 +58,35 @@ type harness struct {
 }
 
 func newHarness(t *testing.T, shardCount int, routing Routing) *harness {
-	h := &harness{t: t, time: time.Second, currentLeader: protocol.Leader{Term: 1, Member: 1}, paused: map[*Guard]bool{},
-		unacknowledging: map[*Guard]bool{}, silentShards: map[protocol.ShardID]bool{}, subscribed: map[*Guard]bool{}, headers: map[protocol.ShardID]*protocol.ShardReply{},
-		probeDelays: map[*Guard]time.Duration{}, probeCounts: map[*Guard]int{}, lastPings: map[*Guard]protocol.Ping{}}
-	change := &catalog.Change{Version: 1, LastWorkerID: 2, Settings: []catalog.Settings{catalog.DefaultSettings},
-		Tenants: []catalog.Tenant{{ID: 1}, {ID: 2}, {ID: 3}}, Keys: []catalog.Key{{ID: 1, Tenant: 1}, {ID: 2, Tenant: 2}, {ID: 3, Tenant: 3}},
+	h := &harness{
+		t:               t,
+		time:            time.Second,
+		currentLeader:   protocol.Leader{Term: 1, Member: 1},
+		paused:          map[*Guard]bool{},
+		unacknowledging: map[*Guard]bool{},
+		silentShards:    map[protocol.ShardID]bool{},
+		subscribed:      map[*Guard]bool{},
+		headers:         map[protocol.ShardID]*protocol.ShardReply{},
+		probeDelays:     map[*Guard]time.Duration{},
+		probeCounts:     map[*Guard]int{},
+		lastPings:       map[*Guard]protocol.Ping{},
+	}
+	change := &catalog.Change{
+		Version:      1,
+		LastWorkerID: 2,
+		Settings:     []catalog.Settings{catalog.DefaultSettings},
+		Tenants: []catalog.Tenant{
+			{ID: 1},
+			{ID: 2},
+			{ID: 3},
+		},
+		Keys:         []catalog.Key{{ID: 1, Tenant: 1}, {ID: 2, Tenant: 2}, {ID: 3, Tenant: 3}},
 		Workers:      []catalog.Worker{newWorker(1, "worker-a"), newWorker(2, "worker-b")},
-		PlansVersion: 1, Plans: catalog.Plans{{Contracts: []catalog.Contract{{Tenant: assuredTenant, Model: 1, FloorRPS: 10, MaxRequestBytes: 1000}}}}}
+		PlansVersion: 1,
+		Plans: catalog.Plans{
+			{Contracts: []catalog.Contract{{Tenant: assuredTenant, Model: 1, FloorRPS: 10, MaxRequestBytes: 1000}}},
+		},
+	}
 	for shard := range shardCount {
 		change.Shards = append(change.Shards, catalog.Shard{ID: protocol.ShardID(shard)})
 	}
@@ -81,7 +103,11 @@ func newHarness(t *testing.T, shardCount int, routing Routing) *harness {
 }
 
 func newWorker(id protocol.WorkerID, address string) catalog.Worker {
-	return catalog.Worker{ID: id, Incarnation: protocol.Incarnation(100 + id), Registration: protocol.Registration{Address: address}}
+	return catalog.Worker{
+		ID:           id,
+		Incarnation:  protocol.Incarnation(100 + id),
+		Registration: protocol.Registration{Address: address},
+	}
 }
 
 func (h *harness) runFor(duration time.Duration) {
@@ -121,9 +147,17 @@ func (h *harness) publish(change catalog.Change) {
 }
 
 func (h *harness) sendPong(guard *Guard, sent time.Duration) {
-	pong := &protocol.Pong{Member: guard.Attachment.(protocol.MemberID), Sent: sent, Time: clusterEpoch.Add(h.time), CatalogTime: h.state.Time}
+	pong := &protocol.Pong{
+		Member:      guard.Attachment.(protocol.MemberID),
+		Sent:        sent,
+		Time:        clusterEpoch.Add(h.time),
+		CatalogTime: h.state.Time,
+	}
 	for _, shard := range h.state.Shards {
-		pong.Leaders = append(pong.Leaders, protocol.Leader{Group: shard.ID.Group(), Term: h.currentLeader.Term, Member: h.currentLeader.Member})
+		pong.Leaders = append(
+			pong.Leaders,
+			protocol.Leader{Group: shard.ID.Group(), Term: h.currentLeader.Term, Member: h.currentLeader.Member},
+		)
 	}
 	h.inbox = append(h.inbox, func() { h.HandlePong(h.time, guard, pong) })
 }
@@ -143,7 +177,11 @@ func (h *harness) update(request *Request, update protocol.Update) {
 }
 
 func (h *harness) assign(request *Request, worker protocol.WorkerID, assignment protocol.AssignmentID) {
-	update := protocol.Update{State: protocol.StateAssigned, Worker: worker, Assignment: protocol.Assignment{ID: assignment}}
+	update := protocol.Update{
+		State:      protocol.StateAssigned,
+		Worker:     worker,
+		Assignment: protocol.Assignment{ID: assignment},
+	}
 	if request.Attempt.Tenant == assuredTenant {
 		update.Class = protocol.Assured
 	}
@@ -151,7 +189,10 @@ func (h *harness) assign(request *Request, worker protocol.WorkerID, assignment 
 }
 
 func newRequest(tenant protocol.TenantID) *Request {
-	return &Request{Body: []byte("body"), Attempt: protocol.Attempt{Tenant: tenant, Key: protocol.KeyID(tenant), Model: 1, RequestID: []byte("id")}}
+	return &Request{
+		Body:    []byte("body"),
+		Attempt: protocol.Attempt{Tenant: tenant, Key: protocol.KeyID(tenant), Model: 1, RequestID: []byte("id")},
+	}
 }
 
 func (h *harness) submit(request *Request) *Request {
@@ -185,9 +226,12 @@ func (h *harness) getLastBatch() sentBatch { return h.batches[len(h.batches)-1] 
 // takeItems returns the items of all batches since the previous call, as one batch.
 func (h *harness) takeItems() (all protocol.ShardRequest) {
 	for _, batch := range h.batches {
-		all.Watches, all.Reports = append(all.Watches, batch.Watches...), append(all.Reports, batch.Reports...)
-		all.Releases, all.Attempts = append(all.Releases, batch.Releases...), append(all.Attempts, batch.Attempts...)
-		all.Queries, all.Counts = append(all.Queries, batch.Queries...), append(all.Counts, batch.Counts...)
+		all.Watches = append(all.Watches, batch.Watches...)
+		all.Reports = append(all.Reports, batch.Reports...)
+		all.Releases = append(all.Releases, batch.Releases...)
+		all.Attempts = append(all.Attempts, batch.Attempts...)
+		all.Queries = append(all.Queries, batch.Queries...)
+		all.Counts = append(all.Counts, batch.Counts...)
 	}
 	h.batches = nil
 	return all
@@ -222,15 +266,23 @@ func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.
 	if request, isRequest := message.(*protocol.ShardRequest); isRequest && request.Epoch == protocol.ProbeEpoch {
 		h.probeCounts[guard]++
 		// A leader answers a probe even when it commits nothing.
-		if !h.paused[guard] && !h.silentShards[request.Shard] && (!h.unacknowledging[guard] || guard.member == h.currentLeader.Member) {
-			h.deliverAfter(h.probeDelays[guard], func() { h.HandleReply(h.time, &protocol.ShardReply{SessionHeader: request.SessionHeader}) })
+		if !h.paused[guard] && !h.silentShards[request.Shard] &&
+			(!h.unacknowledging[guard] || guard.member == h.currentLeader.Member) {
+			h.deliverAfter(
+				h.probeDelays[guard],
+				func() { h.HandleReply(h.time, &protocol.ShardReply{SessionHeader: request.SessionHeader}) },
+			)
 		}
 		return
 	}
 	batch := sentBatch{guard: guard}
 	if frame == protocol.FrameShardRequest {
 		require.NoError(h.t, codec.Decode(codec.Append(nil, message), &batch.ShardRequest))
-		require.LessOrEqual(h.t, len(batch.Watches)+len(batch.Reports)+len(batch.Releases)+len(batch.Attempts)+len(batch.Queries), protocol.MaxBatchItems)
+		require.LessOrEqual(
+			h.t,
+			len(batch.Watches)+len(batch.Reports)+len(batch.Releases)+len(batch.Attempts)+len(batch.Queries),
+			protocol.MaxBatchItems,
+		)
 		h.batches = append(h.batches, batch)
 	}
 	switch {
@@ -246,11 +298,16 @@ func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.
 	case !h.unacknowledging[guard] && !h.silentShards[batch.Shard] && h.probeDelays[guard] == 0:
 		if header := h.headers[batch.Shard]; header == nil || header.Epoch != batch.Epoch {
 			if batch.Sequence > 0 {
-				h.inbox = append(h.inbox, func() { h.HandleReply(h.time, &protocol.ShardReply{SessionHeader: batch.SessionHeader, Reset: true}) })
+				h.inbox = append(
+					h.inbox,
+					func() { h.HandleReply(h.time, &protocol.ShardReply{SessionHeader: batch.SessionHeader, Reset: true}) },
+				)
 				return
 			}
-			h.headers[batch.Shard] = &protocol.ShardReply{SessionHeader: protocol.SessionHeader{Shard: batch.Shard, Gateway: batch.Gateway, Epoch: batch.Epoch},
-				FlushInterval: h.flushInterval}
+			h.headers[batch.Shard] = &protocol.ShardReply{
+				SessionHeader: protocol.SessionHeader{Shard: batch.Shard, Gateway: batch.Gateway, Epoch: batch.Epoch},
+				FlushInterval: h.flushInterval,
+			}
 		}
 		h.headers[batch.Shard].Received = batch.Sequence + 1
 		for _, counts := range batch.Counts {

@@ -106,7 +106,12 @@ func (c *delayControl) takeStandingDelay(now time.Duration, l *lane) time.Durati
 		c.periodEnd, l.hasRefused = now+baselinePeriod, false
 	}
 	c.periodFastest = min(c.periodFastest, c.fastest)
-	delay := inputAgeWeight*c.inputAgeSum/time.Duration(c.sampleCount) + c.fastest - min(c.periodFastest, c.previousFastest)
+	delay := inputAgeWeight*c.inputAgeSum/time.Duration(
+		c.sampleCount,
+	) + c.fastest - min(
+		c.periodFastest,
+		c.previousFastest,
+	)
 	c.inputAgeSum, c.sampleCount = 0, 0
 	return delay
 }
@@ -127,7 +132,8 @@ func (c *delayControl) adjustLimit(now, target, longestWait time.Duration, l *la
 			l.limit = min(l.limit, max(l.count, minLaneLimit))
 		}
 	case delay > target:
-		if c.congestedCount++; c.congestedCount >= congestedIntervals {
+		c.congestedCount++
+		if c.congestedCount >= congestedIntervals {
 			c.lowerLimit(now, float64(target)/float64(delay), l)
 		}
 	case now >= c.slowIncreaseUntil || l.limit < c.safeLimit:
@@ -145,7 +151,8 @@ func (c *delayControl) lowerLimit(now time.Duration, factor float64, l *lane) {
 	if c.congestedCount == congestedIntervals {
 		c.safeLimit = used / 2
 	}
-	l.limit, c.slowIncreaseUntil = max(int(min(max(factor, 0.5), 0.9)*float64(used)), minLaneLimit), now+slowIncreaseDuration
+	l.limit = max(int(min(max(factor, 0.5), 0.9)*float64(used)), minLaneLimit)
+	c.slowIncreaseUntil = now + slowIncreaseDuration
 }
 
 // getTargetDelay returns the standing delay that the contracts tolerate in admission.

@@ -99,7 +99,9 @@ func (m *Machine) HandleWorkerDisconnect(now time.Duration, link *Link) {
 // HandleWorkerPong reports that the worker process answered.
 func (m *Machine) HandleWorkerPong(now time.Duration, link *Link) {
 	m.setTime(now)
-	link.silentSince, link.pinged, link.suspected = m.uptime, false, false
+	link.silentSince = m.uptime
+	link.pinged = false
+	link.suspected = false
 }
 
 // predialWorkers connects to every worker process of a small fleet before a request needs it. When load
@@ -108,7 +110,8 @@ func (m *Machine) predialWorkers() {
 	var addresses []string
 	for index := range m.catalog.Workers {
 		if worker := &m.catalog.Workers[index]; worker.CountsAsCapacity() && !slices.Contains(addresses, worker.Address) {
-			if addresses = append(addresses, worker.Address); len(addresses) > m.config.MaxPredialedWorkers {
+			addresses = append(addresses, worker.Address)
+			if len(addresses) > m.config.MaxPredialedWorkers {
 				return
 			}
 		}

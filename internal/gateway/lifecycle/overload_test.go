@@ -27,7 +27,11 @@ func (h *harness) submitAged(tenant protocol.TenantID, age time.Duration) *Reque
 
 // runWithBottleneck offers one in-floor and offeredCount best-effort requests each millisecond to a leader that
 // decides decidedCount, in order, after latency. It returns the mean in-floor delay and the count of shed requests.
-func (h *harness) runWithBottleneck(queue *[]*Request, duration, latency time.Duration, offeredCount, decidedCount int) (meanDelay time.Duration, shedCount int) {
+func (h *harness) runWithBottleneck(
+	queue *[]*Request,
+	duration, latency time.Duration,
+	offeredCount, decidedCount int,
+) (meanDelay time.Duration, shedCount int) {
 	var inFloorCount time.Duration
 	for end := h.time + duration; h.time < end; h.runFor(time.Millisecond) {
 		for index := range 1 + offeredCount {
@@ -100,7 +104,13 @@ func TestJitterShedsNothing(t *testing.T) {
 	h.runWithBottleneck(&queue, time.Second, 15*time.Millisecond, 0, 50)
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 20 {
-		_, shedCount := h.runWithBottleneck(&queue, 300*time.Millisecond, time.Duration(30+random.IntN(20))*time.Millisecond, 3, 20)
+		_, shedCount := h.runWithBottleneck(
+			&queue,
+			300*time.Millisecond,
+			time.Duration(30+random.IntN(20))*time.Millisecond,
+			3,
+			20,
+		)
 		_, stalledCount := h.runWithBottleneck(&queue, time.Duration(random.IntN(100))*time.Millisecond, 0, 3, 0)
 		require.Zero(t, shedCount+stalledCount)
 	}
@@ -161,11 +171,21 @@ func TestBacklogOfAPauseKeepsItsWindows(t *testing.T) {
 
 	for range 10 {
 		h.runFor(200 * time.Millisecond)
-		require.Equal(t, h.GetClusterTime(h.time).Add(-3*time.Second), h.submitAged(bestEffortTenant, 3*time.Second).Attempt.Arrival, "the backlog drains slowly")
+		require.Equal(
+			t,
+			h.GetClusterTime(h.time).Add(-3*time.Second),
+			h.submitAged(bestEffortTenant, 3*time.Second).Attempt.Arrival,
+			"the backlog drains slowly",
+		)
 	}
 	h.runFor(2 * time.Second)
 	counts := h.takeItems().Counts
-	require.Equal(t, counts[len(counts)-1].Through+1, h.submitAged(assuredTenant, 3*time.Second).Attempt.Arrival.Window(), "a counted window is final")
+	require.Equal(
+		t,
+		counts[len(counts)-1].Through+1,
+		h.submitAged(assuredTenant, 3*time.Second).Attempt.Arrival.Window(),
+		"a counted window is final",
+	)
 }
 
 func TestUnavailableLeavesWithinTheTimeoutOfArrival(t *testing.T) {

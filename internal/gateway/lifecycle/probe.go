@@ -59,7 +59,8 @@ func (m *Machine) probeRoutes(s *session) {
 		probes.pingedAt = m.now
 	}
 	if excess := len(probes.sent) - maxRememberedProbes; excess > 0 {
-		probes.sent, probes.firstSequence = slices.Delete(probes.sent, 0, excess), probes.firstSequence+uint64(excess)
+		probes.sent = slices.Delete(probes.sent, 0, excess)
+		probes.firstSequence = probes.firstSequence + uint64(excess)
 	}
 	otherCount, includesLeader := probedGuardCount, true
 	if m.mustRelay(s) && probes.roundCount < directProbeRound {
@@ -90,7 +91,11 @@ func (m *Machine) sendProbe(s *session, route *Guard) {
 		m.pingGuard(route)
 	}
 	m.output.SendToGuard(route, protocol.FrameShardRequest, &protocol.ShardRequest{SessionHeader: protocol.SessionHeader{
-		Shard: s.shard, Gateway: m.config.Incarnation, Epoch: protocol.ProbeEpoch, Sequence: s.probes.firstSequence + uint64(len(s.probes.sent))}})
+		Shard:    s.shard,
+		Gateway:  m.config.Incarnation,
+		Epoch:    protocol.ProbeEpoch,
+		Sequence: s.probes.firstSequence + uint64(len(s.probes.sent)),
+	}})
 	s.probes.sent = append(s.probes.sent, sentProbe{route, m.uptime})
 }
 
@@ -105,7 +110,8 @@ func (m *Machine) handleProbeReply(s *session, reply *protocol.ShardReply) {
 	switch best := probes.alternative.route; {
 	case probe.sentAt <= probes.routeAliveAt || !slices.Contains(s.informed, probe.route): // or a deposed leader may have answered
 	case probe.route == s.route:
-		if probes.routeAliveAt = probe.sentAt; probes.alternative.sentAt <= probe.sentAt {
+		probes.routeAliveAt = probe.sentAt
+		if probes.alternative.sentAt <= probe.sentAt {
 			probes.alternative = sentProbe{}
 		}
 	case best == nil:

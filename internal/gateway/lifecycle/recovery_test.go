@@ -99,7 +99,9 @@ func TestBestEffortBacklogWaitsForTheNewLeadersReply(t *testing.T) {
 		h.runFor(time.Millisecond)
 		require.Equal(t, []uint64{inFloor.Attempt.Handle}, h.takeAttemptHandles())
 
-		h.inbox, h.headers[0].Sequence, h.headers[0].ShedFor = nil, 0, shedFor
+		h.inbox = nil
+		h.headers[0].Sequence = 0
+		h.headers[0].ShedFor = shedFor
 		h.sendReply(0)
 		h.runFor(5 * time.Millisecond)
 		later, laterInFloor := h.submit(newRequest(lightTenant)), h.submit(newRequest(assuredTenant))
@@ -127,14 +129,30 @@ func TestBestEffortHoldsAreRestatedAfterTheFirstReply(t *testing.T) {
 	h := newHarness(t, 1, RouteDirect)
 	bestEffort, assured := h.submit(newRequest(bestEffortTenant)), h.submit(newRequest(assuredTenant))
 	h.update(bestEffort, protocol.Update{State: protocol.StateQueued, Class: protocol.BestEffort})
-	h.update(assured, protocol.Update{State: protocol.StateAssigned, Class: protocol.Assured, Worker: 1, Assignment: protocol.Assignment{ID: 9}})
+	h.update(
+		assured,
+		protocol.Update{
+			State:      protocol.StateAssigned,
+			Class:      protocol.Assured,
+			Worker:     1,
+			Assignment: protocol.Assignment{ID: 9},
+		},
+	)
 	h.takeItems()
 	h.currentLeader = protocol.Leader{Term: 2, Member: 2}
 	h.sendPong(h.guards[1], 0)
 	h.runFor(2 * time.Millisecond)
 	require.Len(t, h.batches, 2)
-	assert.Equal(t, []protocol.Watch{{Handle: assured.Attempt.Handle, Ticket: 50, Assignment: 9, Key: assured.getKey()}}, h.batches[0].Watches)
-	assert.Equal(t, []protocol.Watch{{Handle: bestEffort.Attempt.Handle, Ticket: 50, Key: bestEffort.getKey()}}, h.batches[1].Watches)
+	assert.Equal(
+		t,
+		[]protocol.Watch{{Handle: assured.Attempt.Handle, Ticket: 50, Assignment: 9, Key: assured.getKey()}},
+		h.batches[0].Watches,
+	)
+	assert.Equal(
+		t,
+		[]protocol.Watch{{Handle: bestEffort.Attempt.Handle, Ticket: 50, Key: bestEffort.getKey()}},
+		h.batches[1].Watches,
+	)
 	assert.Equal(t, []bool{false, true}, []bool{h.batches[0].Synchronized, h.batches[1].Synchronized})
 }
 
@@ -156,12 +174,15 @@ func TestLeaderWithTooLittleCapacityDecidesOnlyAttemptsThatStillWait(t *testing.
 		for credit = min(credit+capacity, backlog); len(queue) > 0 && len(queue[0].Attempts) <= credit; queue = queue[1:] {
 			var updates []protocol.Update
 			for _, attempt := range queue[0].Attempts {
-				if updates, decidedCount = append(updates, protocol.Update{Handle: attempt.Handle, State: protocol.StateRefused}), decidedCount+1; h.FindRequest(attempt.Handle) == nil {
+				updates = append(updates, protocol.Update{Handle: attempt.Handle, State: protocol.StateRefused})
+				decidedCount = decidedCount + 1
+				if h.FindRequest(attempt.Handle) == nil {
 					expiredCount++
 				}
 			}
 			credit, backlog = credit-len(updates), backlog-len(updates)
-			h.headers[0].Received, h.headers[0].IsCongested = queue[0].Sequence+1, backlog > congestedBacklog
+			h.headers[0].Received = queue[0].Sequence + 1
+			h.headers[0].IsCongested = backlog > congestedBacklog
 			h.sendReply(0, updates...)
 		}
 	}

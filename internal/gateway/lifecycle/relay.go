@@ -24,7 +24,9 @@ func (m *Machine) updatePreferredRelay() {
 		return
 	}
 	if m.now >= m.nextRelayReview {
-		m.nextRelayReview = m.now + relayReviewInterval + time.Duration(uint64(m.config.Incarnation)%uint64(relayReviewInterval))
+		m.nextRelayReview = m.now + relayReviewInterval + time.Duration(
+			uint64(m.config.Incarnation)%uint64(relayReviewInterval),
+		)
 	}
 	for _, guard := range m.guards {
 		if m.isSteady(guard) && (m.preferredRelay == nil || m.getRelayRank(guard) > m.getRelayRank(m.preferredRelay)) {
@@ -35,7 +37,8 @@ func (m *Machine) updatePreferredRelay() {
 
 // demoteRelay keeps the guard from being the preferred relay for steadyDuration, and lowers its rank for demotionDuration.
 func (m *Machine) demoteRelay(guard *Guard) {
-	if guard.steadyAt, guard.demotedUntil = m.now+steadyDuration, m.now+demotionDuration; guard == m.preferredRelay {
+	guard.steadyAt, guard.demotedUntil = m.now+steadyDuration, m.now+demotionDuration
+	if guard == m.preferredRelay {
 		m.preferredRelay = nil
 	}
 }

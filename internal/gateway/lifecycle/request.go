@@ -99,7 +99,8 @@ func (r *Request) getKey() protocol.RequestKey {
 }
 
 func (s *session) appendRequest(request *Request) {
-	if request.session, request.previous = s, s.last; s.last == nil {
+	request.session, request.previous = s, s.last
+	if s.last == nil {
 		s.first = request
 	} else {
 		s.last.next = request

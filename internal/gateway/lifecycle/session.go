@@ -102,11 +102,16 @@ func (m *Machine) openSession(s *session, route *Guard) {
 	s.pending = pendingItems{}
 	s.window.clearBatches()
 	s.probes.end()
-	if s.open = route != nil; !s.open {
+	s.open = route != nil
+	if !s.open {
 		s.reopenAt = m.now + resetRetryDelay
 		return
 	}
-	s.route, s.sentCount, s.replyCount, s.synchronized, s.needsBatch = route, 0, 0, false, true
+	s.route = route
+	s.sentCount = 0
+	s.replyCount = 0
+	s.synchronized = false
+	s.needsBatch = true
 	s.epoch++
 	m.statistics.Sessions++
 	s.hasDeferredHolds = false
@@ -159,7 +164,9 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	if reply.FlushInterval > s.flushInterval || now-s.termAt >= protocol.SessionTimeout {
 		s.flushInterval = reply.FlushInterval
 	}
-	s.repliedAt, s.failureCount, s.resetCount = m.uptime, 0, 0
+	s.repliedAt = m.uptime
+	s.failureCount = 0
+	s.resetCount = 0
 	s.probes.end()
 	if acknowledged := len(s.window.batches) - int(s.sentCount-reply.Received); acknowledged > 0 {
 		s.roundTrip += (m.uptime - s.window.batches[acknowledged-1].sentAt - s.roundTrip) / 8
@@ -187,10 +194,12 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 // handleReset ends a session whose batch with that sequence was not accepted.
 func (m *Machine) handleReset(s *session, sequence uint64) {
 	m.preferDirectRoute(s)
-	if s.resetCount++; s.resetCount%resetsPerRoute == 0 {
+	s.resetCount++
+	if s.resetCount%resetsPerRoute == 0 {
 		s.route.avoidUntil = m.now + avoidDuration
 	}
-	if s.resetCount == 1 && s.replyCount == 0 && sequence > 0 { // The leader did not refuse the first batch, but missed it.
+	if s.resetCount == 1 && s.replyCount == 0 &&
+		sequence > 0 { // The leader did not refuse the first batch, but missed it.
 		m.openSession(s, s.route)
 		return
 	}
@@ -272,7 +281,8 @@ func (m *Machine) flushSessions() {
 func takeItems[T any](list *[]T, room *int) []T {
 	count := min(len(*list), *room)
 	taken := (*list)[:count]
-	if *room -= count; count == len(*list) {
+	*room -= count
+	if count == len(*list) {
 		*list = (*list)[:0]
 	} else {
 		*list = (*list)[count:]
@@ -281,8 +291,15 @@ func takeItems[T any](list *[]T, room *int) []T {
 }
 
 func (m *Machine) sendBatch(s *session) {
-	batch, pending, room := &m.batch, &s.pending, protocol.MaxBatchItems
-	batch.SessionHeader = protocol.SessionHeader{Shard: s.shard, Gateway: m.config.Incarnation, Epoch: s.epoch, Sequence: s.sentCount}
+	batch := &m.batch
+	pending := &s.pending
+	room := protocol.MaxBatchItems
+	batch.SessionHeader = protocol.SessionHeader{
+		Shard:    s.shard,
+		Gateway:  m.config.Incarnation,
+		Epoch:    s.epoch,
+		Sequence: s.sentCount,
+	}
 	batch.DecidedBelow = m.findLowestUndecided()
 	batch.Watches = takeItems(&pending.watches, &room)
 	batch.Reports = takeItems(&pending.reports, &room)
@@ -310,7 +327,9 @@ func (m *Machine) sendBatch(s *session) {
 		room -= 1 + len(pending.counts[count].Shed)
 	}
 	batch.Counts = takeItems(&pending.counts, &count)
-	s.synchronized, s.needsBatch = s.synchronized || !s.hasSendableItems() && (len(pending.bestEffort) == 0 || !s.isStalled()) && !s.hasDeferredHolds, false
+	s.synchronized = s.synchronized ||
+		!s.hasSendableItems() && (len(pending.bestEffort) == 0 || !s.isStalled()) && !s.hasDeferredHolds
+	s.needsBatch = false
 	batch.Synchronized = s.synchronized
 	m.output.SendToGuard(s.route, protocol.FrameShardRequest, batch)
 	s.sentCount, s.lastSentAt = s.sentCount+1, m.now

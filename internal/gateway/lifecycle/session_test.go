@@ -26,7 +26,11 @@ func TestNewTermRestatesEverythingBeforeSynchronized(t *testing.T) {
 	require.Equal(t, []bool{false, true}, []bool{h.batches[0].Synchronized, h.batches[1].Synchronized})
 	require.Same(t, h.guards[2], h.batches[0].guard)
 	items := h.takeItems()
-	require.Equal(t, []int{1, 1, protocol.MaxBatchItems}, []int{len(items.Watches), len(items.Reports), len(items.Attempts)})
+	require.Equal(
+		t,
+		[]int{1, 1, protocol.MaxBatchItems},
+		[]int{len(items.Watches), len(items.Reports), len(items.Attempts)},
+	)
 	require.True(t, items.Attempts[0].Resent)
 }
 
@@ -184,7 +188,14 @@ func TestManyShardsShareOneGuard(t *testing.T) {
 
 func TestStaleCatalogNeverShedsOrAdmits(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
-	h.update(h.submit(newRequest(bestEffortTenant)), protocol.Update{State: protocol.StateRefused, ShedFor: time.Minute, Outcome: protocol.Outcome{Cause: protocol.CodeOverloaded}})
+	h.update(
+		h.submit(newRequest(bestEffortTenant)),
+		protocol.Update{
+			State:   protocol.StateRefused,
+			ShedFor: time.Minute,
+			Outcome: protocol.Outcome{Cause: protocol.CodeOverloaded},
+		},
+	)
 	h.catalogFrozen = true
 	h.runFor(MaxCatalogAge)
 	h.takeItems()
@@ -211,7 +222,16 @@ func TestCatalogVersionNeverDecreases(t *testing.T) {
 
 func TestMembersAreDiscoveredAndForgotten(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
-	h.publish(catalog.Change{Members: []catalog.Member{{ID: 1, Address: "alias-of-a"}, {ID: 2, Address: "b"}, {ID: 3, Address: "c"}, {ID: 4, Address: "d"}}})
+	h.publish(
+		catalog.Change{
+			Members: []catalog.Member{
+				{ID: 1, Address: "alias-of-a"},
+				{ID: 2, Address: "b"},
+				{ID: 3, Address: "c"},
+				{ID: 4, Address: "d"},
+			},
+		},
+	)
 	h.runFor(time.Second)
 	require.Len(t, h.Machine.guards, 4)
 	h.publish(catalog.Change{Members: []catalog.Member{{ID: 4, Address: "d", Removed: true}}})
@@ -228,8 +248,11 @@ func TestShedsOnlyWhatCannotBeInFloor(t *testing.T) {
 	}
 	refuse := func(floorFull bool, plansVersion uint64) {
 		request := h.submit(newRequest(assuredTenant))
-		h.update(request, protocol.Update{State: protocol.StateRefused, Outcome: protocol.Outcome{Cause: protocol.CodeOverloaded},
-			ShedFor: time.Minute, FloorFull: floorFull, Window: request.Attempt.Arrival.Window(), PlansVersion: plansVersion})
+		h.update(
+			request,
+			protocol.Update{State: protocol.StateRefused, Outcome: protocol.Outcome{Cause: protocol.CodeOverloaded},
+				ShedFor: time.Minute, FloorFull: floorFull, Window: request.Attempt.Arrival.Window(), PlansVersion: plansVersion},
+		)
 	}
 	refuse(false, 1)
 	require.False(t, isShed(1000))

@@ -74,7 +74,9 @@ func (m *Machine) recordShedHint(request *Request, update *protocol.Update) {
 		hint.until = m.now + update.ShedFor
 	}
 	if update.FloorFull && update.Window >= hint.window {
-		hint.floorFull, hint.window, hint.plansVersion = true, update.Window, update.PlansVersion
+		hint.floorFull = true
+		hint.window = update.Window
+		hint.plansVersion = update.PlansVersion
 		if !isOverloaded { // An admission states FloorFull only if the window's floor can no longer change.
 			hint.plansVersion = m.catalog.PlansVersion
 		}
@@ -149,7 +151,8 @@ func (m *Machine) closeWindows(s *session) {
 		c.next = current
 	}
 	if m.uptime-c.endedAt >= countingDelay {
-		if c.closable = c.ended; c.ended != current-1 {
+		c.closable = c.ended
+		if c.ended != current-1 {
 			c.ended, c.endedAt = current-1, m.uptime
 		}
 	}
@@ -203,5 +206,8 @@ func (m *Machine) Stop(now time.Duration) {
 
 // IsStopped reports whether every shard has acknowledged the final Counts.
 func (m *Machine) IsStopped() bool {
-	return !slices.ContainsFunc(m.sessions, func(s *session) bool { return !s.counter.final || len(s.counter.unacknowledged) > 0 })
+	return !slices.ContainsFunc(
+		m.sessions,
+		func(s *session) bool { return !s.counter.final || len(s.counter.unacknowledged) > 0 },
+	)
 }

@@ -95,8 +95,17 @@ func (m *Machine) restateRequest(request *Request) {
 		}
 	case request.phase != phaseUndecided:
 	case request.Kind != KindExecute:
-		kinds := [...]protocol.QueryKind{KindLookup: protocol.QueryLookup, KindCancel: protocol.QueryCancel, KindUsage: protocol.QueryUsage}
-		enqueue(m, s, &s.pending.queries, protocol.Query{Handle: request.Attempt.Handle, Kind: kinds[request.Kind], Key: request.getKey()})
+		kinds := [...]protocol.QueryKind{
+			KindLookup: protocol.QueryLookup,
+			KindCancel: protocol.QueryCancel,
+			KindUsage:  protocol.QueryUsage,
+		}
+		enqueue(
+			m,
+			s,
+			&s.pending.queries,
+			protocol.Query{Handle: request.Attempt.Handle, Kind: kinds[request.Kind], Key: request.getKey()},
+		)
 	case request.lane != nil:
 		enqueue(m, s, &s.pending.bestEffort, request)
 	default:
@@ -106,7 +115,12 @@ func (m *Machine) restateRequest(request *Request) {
 
 func (m *Machine) sendRelease(request *Request, reason protocol.StopReason) {
 	s := request.session
-	enqueue(m, s, &s.pending.releases, protocol.Release{Handle: request.Attempt.Handle, Ticket: request.Status.Decision, Reason: reason})
+	enqueue(
+		m,
+		s,
+		&s.pending.releases,
+		protocol.Release{Handle: request.Attempt.Handle, Ticket: request.Status.Decision, Reason: reason},
+	)
 }
 
 // Abandon reports that the client has left. A request without an Idempotency-Key
@@ -185,7 +199,8 @@ func (m *Machine) handleDecision(request *Request, update *protocol.Update) {
 	request.Status, request.DecidedAt = *update, m.now
 	// isBacklogged handles longer waits. They may be one flooding client's, and must not lower every tenant's limit.
 	request.session.delayControl.addSample(min(request.InputAge, m.targetDelay), m.now-request.ReceivedAt)
-	if m.recordShedHint(request, update); update.State == protocol.StateRefused {
+	m.recordShedHint(request, update)
+	if update.State == protocol.StateRefused {
 		m.finishRequest(request, VerdictAnswered)
 		return
 	}
@@ -199,7 +214,10 @@ func (m *Machine) handleDecision(request *Request, update *protocol.Update) {
 
 func (m *Machine) handleTicketState(request *Request, update *protocol.Update) {
 	status := &request.Status
-	status.State, status.Worker, status.Assignment, status.Outcome = update.State, update.Worker, update.Assignment, update.Outcome
+	status.State = update.State
+	status.Worker = update.Worker
+	status.Assignment = update.Assignment
+	status.Outcome = update.Outcome
 	switch {
 	case update.State == protocol.StateClosed:
 		m.collectOutput(request)
@@ -209,7 +227,8 @@ func (m *Machine) handleTicketState(request *Request, update *protocol.Update) {
 		m.resetCall(request, 0)
 	case update.Assignment.ID != request.call.assignment:
 		m.resetCall(request, update.Assignment.ID)
-		if request.AssignedAt = m.now; request.stop == protocol.StopNone {
+		request.AssignedAt = m.now
+		if request.stop == protocol.StopNone {
 			m.startCall(request)
 		}
 	}
@@ -241,8 +260,14 @@ func (m *Machine) collectOutput(request *Request) {
 }
 
 func (m *Machine) finishRequest(request *Request, verdict Verdict) {
-	if request.Kind == KindExecute && request.phase <= phaseUndecided && (verdict == VerdictShed || verdict == VerdictUnavailable) {
-		shed := protocol.Shed{Window: request.Attempt.Arrival.Window(), Tenant: request.Attempt.Tenant, Model: request.Attempt.Model, Cause: protocol.CodeOverloaded}
+	if request.Kind == KindExecute && request.phase <= phaseUndecided &&
+		(verdict == VerdictShed || verdict == VerdictUnavailable) {
+		shed := protocol.Shed{
+			Window: request.Attempt.Arrival.Window(),
+			Tenant: request.Attempt.Tenant,
+			Model:  request.Attempt.Model,
+			Cause:  protocol.CodeOverloaded,
+		}
 		if verdict == VerdictUnavailable {
 			shed.Cause = protocol.CodeGuardUnavailable
 		}
@@ -275,7 +300,8 @@ func (m *Machine) tickRequests() {
 	}
 	for _, request := range m.undecided {
 		m.tickUndecided(request)
-		if s := request.session; request.phase <= phaseUndecided && (s.oldestUndecided == nil || request.Attempt.Arrival < s.oldestUndecided.Attempt.Arrival) {
+		if s := request.session; request.phase <= phaseUndecided &&
+			(s.oldestUndecided == nil || request.Attempt.Arrival < s.oldestUndecided.Attempt.Arrival) {
 			s.oldestUndecided = request
 		}
 	}
@@ -294,7 +320,8 @@ func (m *Machine) tickRequests() {
 	for _, s := range m.sessions {
 		for request := s.first; request != nil && m.now-request.ReceivedAt > m.catalog.Settings.RequestTimeout+holdGrace; {
 			expired := request
-			if request = request.next; expired.phase == phaseHolding {
+			request = request.next
+			if expired.phase == phaseHolding {
 				m.releaseAndFail(expired)
 			}
 		}

@@ -10,7 +10,11 @@ import (
 	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
-var completedOnWorker1 = protocol.Update{State: protocol.StateClosed, Worker: 1, Outcome: protocol.Outcome{Billed: true}}
+var completedOnWorker1 = protocol.Update{
+	State:   protocol.StateClosed,
+	Worker:  1,
+	Outcome: protocol.Outcome{Billed: true},
+}
 
 func TestResponseWaitsForCommittedOutcome(t *testing.T) {
 	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
@@ -35,12 +39,25 @@ func TestTimedOutAttemptIsReleasedAndNeverDispatched(t *testing.T) {
 	h.assign(request, 1, 1)
 	items := h.takeItems()
 	require.Equal(t, []protocol.Release{{Handle: request.Attempt.Handle, Ticket: 50}}, items.Releases)
-	require.Equal(t, []protocol.Shed{{Window: request.Attempt.Arrival.Window(), Tenant: assuredTenant, Model: 1, Cause: protocol.CodeGuardUnavailable, Count: 1}}, items.Counts[0].Shed)
+	require.Equal(
+		t,
+		[]protocol.Shed{
+			{
+				Window: request.Attempt.Arrival.Window(),
+				Tenant: assuredTenant,
+				Model:  1,
+				Cause:  protocol.CodeGuardUnavailable,
+				Count:  1,
+			},
+		},
+		items.Counts[0].Shed,
+	)
 	require.Empty(t, h.dialed)
 }
 
 func TestUndeliveredIsReportedOnlyForAnUnwrittenDispatch(t *testing.T) {
-	undelivered, unreachable := []protocol.ReportKind{protocol.ReportUndelivered}, []protocol.ReportKind{protocol.ReportUnreachable}
+	undelivered := []protocol.ReportKind{protocol.ReportUndelivered}
+	unreachable := []protocol.ReportKind{protocol.ReportUnreachable}
 	t.Run("dial fails", func(t *testing.T) {
 		h := newHarness(t, 1, RouteAuto)
 		h.assign(h.submit(newRequest(assuredTenant)), 1, 1)
@@ -171,7 +188,11 @@ func TestEvictedStreamIsNotBilledAsAbandoned(t *testing.T) {
 		h.Evict(h.time, request)
 		h.runFor(5 * time.Millisecond)
 		if releases := h.takeItems().Releases; generatedID {
-			require.Equal(t, []protocol.Release{{Handle: request.Attempt.Handle, Ticket: 50, Reason: protocol.StopCancelUnbilled}}, releases)
+			require.Equal(
+				t,
+				[]protocol.Release{{Handle: request.Attempt.Handle, Ticket: 50, Reason: protocol.StopCancelUnbilled}},
+				releases,
+			)
 		} else {
 			require.Empty(t, releases, "the ticket keeps running for the retry")
 		}

@@ -29,7 +29,11 @@ type unacknowledgedBatch struct {
 }
 
 // clearBatches keeps the limit, because the leader may be the same in the next epoch.
-func (w *sendWindow) clearBatches() { w.batches, w.requestCount, w.staleCount = w.batches[:0], 0, 0 }
+func (w *sendWindow) clearBatches() {
+	w.batches = w.batches[:0]
+	w.requestCount = 0
+	w.staleCount = 0
+}
 
 func (w *sendWindow) addBatch(batch unacknowledgedBatch) {
 	w.batches, w.requestCount = append(w.batches, batch), w.requestCount+batch.requestCount
@@ -59,7 +63,8 @@ func (w *sendWindow) acknowledgeBatches(count int, isCongested bool) {
 		}
 		w.limit, w.staleCount = max(previousCount-previousCount/4, minSendWindow), len(w.batches)
 	case !isCongested && w.limit != 0:
-		if w.limit += (previousCount - w.requestCount + 1) / 2; w.limit >= laneCapacity {
+		w.limit += (previousCount - w.requestCount + 1) / 2
+		if w.limit >= laneCapacity {
 			w.limit = 0
 		}
 	}

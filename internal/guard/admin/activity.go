@@ -55,13 +55,20 @@ const maxActivityWindows = stats.WindowCount - 2
 func (s *server) getActivity(ctx context.Context, r *request) (any, error) {
 	windowCount, err := strconv.Atoi(r.URL.Query().Get("windows"))
 	if err != nil || windowCount < 1 || windowCount > maxActivityWindows {
-		return nil, &Error{http.StatusBadRequest, fmt.Sprintf("the query parameter windows must be 1 to %d", maxActivityWindows)}
+		return nil, &Error{
+			http.StatusBadRequest,
+			fmt.Sprintf("the query parameter windows must be 1 to %d", maxActivityWindows),
+		}
 	}
 	if !s.node.IsCatalogFresh() {
 		return nil, newRetryError("this guard has no contact with a majority")
 	}
 	current, last := s.node.GetCatalog(), s.node.Now().Window()-1
-	activity := &Activity{FirstWindow: last - protocol.Window(windowCount) + 1, LastWindow: last, Shards: []ShardActivity{}}
+	activity := &Activity{
+		FirstWindow: last - protocol.Window(windowCount) + 1,
+		LastWindow:  last,
+		Shards:      []ShardActivity{},
+	}
 	isForwarded := r.Header.Get(forwardedHeader) != ""
 	if isForwarded {
 		// The answering guard's window may have ended in the meantime.
@@ -72,9 +79,15 @@ func (s *server) getActivity(ctx context.Context, r *request) (any, error) {
 	}
 	remoteLeaders := map[*catalog.Member][]int{}
 	for _, shard := range current.Shards {
-		if leader := current.GetMember(s.node.GetLeader(shard.ID.Group())); leader != nil && leader.ID != s.node.GetMemberID() {
+		if leader := current.GetMember(
+			s.node.GetLeader(shard.ID.Group()),
+		); leader != nil &&
+			leader.ID != s.node.GetMemberID() {
 			remoteLeaders[leader] = append(remoteLeaders[leader], int(shard.ID))
-		} else if counts := s.node.GetShardStats(shard.ID); leader != nil && counts != nil {
+		} else if counts := s.node.GetShardStats(
+			shard.ID,
+		); leader != nil &&
+			counts != nil {
 			entry := buildShardActivity(current, counts, activity.FirstWindow, last)
 			entry.ID, entry.Leader, entry.Time = int(shard.ID), leader.Name, s.node.Now().UTC()
 			activity.Shards = append(activity.Shards, entry)
@@ -90,7 +103,12 @@ func (s *server) getActivity(ctx context.Context, r *request) (any, error) {
 	for leader, shardIDs := range remoteLeaders {
 		calls.Go(func() {
 			var remote Activity
-			if s.peers.send(ctx, "https://"+leader.AdminAddress, r.token, apiCall{method: http.MethodGet, path: r.URL.RequestURI(), result: &remote}) != nil {
+			if s.peers.send(
+				ctx,
+				"https://"+leader.AdminAddress,
+				r.token,
+				apiCall{method: http.MethodGet, path: r.URL.RequestURI(), result: &remote},
+			) != nil {
 				return
 			}
 			mutex.Lock()
@@ -113,11 +131,16 @@ func sumCounts(counts []uint64) (total uint64) {
 }
 
 func buildShardActivity(current *catalog.Catalog, counts *stats.Shard, first, last protocol.Window) ShardActivity {
-	activity := ShardActivity{Overrides: map[string]uint64{}, Latency: map[string][]uint64{}, Contracts: []ContractActivity{}, Totals: map[string]uint64{
-		"refused":  sumCounts(counts.Refused[:]) + sumCounts(counts.Shed[:]),
-		"failed":   sumCounts(counts.Outcomes[:]) - counts.Outcomes[protocol.CodeNone],
-		"proposed": counts.Proposed,
-	}}
+	activity := ShardActivity{
+		Overrides: map[string]uint64{},
+		Latency:   map[string][]uint64{},
+		Contracts: []ContractActivity{},
+		Totals: map[string]uint64{
+			"refused":  sumCounts(counts.Refused[:]) + sumCounts(counts.Shed[:]),
+			"failed":   sumCounts(counts.Outcomes[:]) - counts.Outcomes[protocol.CodeNone],
+			"proposed": counts.Proposed,
+		},
+	}
 	for class, count := range counts.Admitted {
 		name := protocol.Class(class).String()
 		activity.Totals[name], activity.Latency[name] = count, counts.Latency[class].Buckets[:]
@@ -131,11 +154,25 @@ func buildShardActivity(current *catalog.Catalog, counts *stats.Shard, first, la
 		if plan.FindContract(account.Tenant, account.Model) == nil {
 			continue
 		}
-		contract := ContractActivity{Tenant: current.GetTenant(account.Tenant).Name, Model: current.GetModel(account.Model).Name}
+		contract := ContractActivity{
+			Tenant: current.GetTenant(account.Tenant).Name,
+			Model:  current.GetModel(account.Model).Name,
+		}
 		for _, row := range account.Windows {
 			if row.Window >= first && row.Window <= last {
-				contract.Windows = append(contract.Windows, [8]uint64{uint64(row.Window), row.Offered, row.Assured, row.BestEffort, row.FloorMissed,
-					row.DeadlineMissed, uint64(row.LatencySum.Microseconds()) / max(row.Completed, 1), uint64(row.LatencyMax.Microseconds())})
+				contract.Windows = append(
+					contract.Windows,
+					[8]uint64{
+						uint64(row.Window),
+						row.Offered,
+						row.Assured,
+						row.BestEffort,
+						row.FloorMissed,
+						row.DeadlineMissed,
+						uint64(row.LatencySum.Microseconds()) / max(row.Completed, 1),
+						uint64(row.LatencyMax.Microseconds()),
+					},
+				)
 			}
 		}
 		if len(contract.Windows) > 0 {
@@ -148,5 +185,8 @@ func buildShardActivity(current *catalog.Catalog, counts *stats.Shard, first, la
 // GetActivity returns the live counts of the last windowCount complete windows.
 func (c *Client) GetActivity(ctx context.Context, windowCount int) (*Activity, error) {
 	result := new(Activity)
-	return result, c.sendWithRetries(ctx, apiCall{method: http.MethodGet, path: fmt.Sprintf("/v1/activity?windows=%d", windowCount), result: result})
+	return result, c.sendWithRetries(
+		ctx,
+		apiCall{method: http.MethodGet, path: fmt.Sprintf("/v1/activity?windows=%d", windowCount), result: result},
+	)
 }

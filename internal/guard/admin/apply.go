@@ -48,7 +48,11 @@ func buildApplyCommand(body ApplyRequest) (control.Command, error) {
 		if err := config.CheckName(tenant.Name); err != nil {
 			return nil, fmt.Errorf("tenant name %w", err)
 		}
-		specs[index] = control.TenantSpec{Name: tenant.Name, Weight: tenant.Weight, RequireIdempotencyKey: tenant.RequireIdempotencyKey}
+		specs[index] = control.TenantSpec{
+			Name:                  tenant.Name,
+			Weight:                tenant.Weight,
+			RequireIdempotencyKey: tenant.RequireIdempotencyKey,
+		}
 		for _, contract := range tenant.Contracts {
 			specs[index].Contracts = append(specs[index].Contracts, control.ContractSpec{
 				Model: contract.Model, FloorRPS: contract.FloorRPS, Deadline: time.Duration(contract.DeadlineMS) * time.Millisecond,
@@ -76,8 +80,17 @@ func listWarnings(body ApplyRequest, after *catalog.Catalog) []string {
 	floorSums := control.SumFloors(contracts)
 	for _, model := range after.Models {
 		if required := deadlineHeadroom * float64(floorSums[model.ID]); float64(model.LiveCapacityRPS) < required {
-			warnings = append(warnings, fmt.Sprintf("model %q has %d requests/s of live capacity for floors of %d; deadlines (P7) need %.2f times the floors, or %v",
-				model.Name, model.LiveCapacityRPS, floorSums[model.ID], deadlineHeadroom, required))
+			warnings = append(
+				warnings,
+				fmt.Sprintf(
+					"model %q has %d requests/s of live capacity for floors of %d; deadlines (P7) need %.2f times the floors, or %v",
+					model.Name,
+					model.LiveCapacityRPS,
+					floorSums[model.ID],
+					deadlineHeadroom,
+					required,
+				),
+			)
 		}
 	}
 	omittedTenants, omittedContracts := len(listTenantNames(after))-len(body.Tenants), len(contracts)
@@ -85,7 +98,14 @@ func listWarnings(body ApplyRequest, after *catalog.Catalog) []string {
 		omittedContracts -= len(tenant.Contracts)
 	}
 	if body.Tenants != nil && omittedTenants+omittedContracts > 0 {
-		warnings = append(warnings, fmt.Sprintf("the cluster keeps what the file omits (tenants: %d, contracts: %d); --prune deletes it", omittedTenants, omittedContracts))
+		warnings = append(
+			warnings,
+			fmt.Sprintf(
+				"the cluster keeps what the file omits (tenants: %d, contracts: %d); --prune deletes it",
+				omittedTenants,
+				omittedContracts,
+			),
+		)
 	}
 	return warnings
 }
@@ -107,8 +127,11 @@ type field struct {
 }
 
 func listSettingsFields(settings catalog.Settings) []field {
-	return []field{{"request_timeout", settings.RequestTimeout.String()}, {"queue_timeout", settings.QueueTimeout.String()},
-		{"request_id_retention", settings.RequestIDRetention.String()}}
+	return []field{
+		{"request_timeout", settings.RequestTimeout.String()},
+		{"queue_timeout", settings.QueueTimeout.String()},
+		{"request_id_retention", settings.RequestIDRetention.String()},
+	}
 }
 
 func listTenantFields(tenant *catalog.Tenant) []field {
@@ -126,23 +149,47 @@ func listContractFields(contract *catalog.Contract) []field {
 	if contract.MaxRequestTokens == 0 {
 		maxRequestTokens = "unlimited"
 	}
-	return []field{{"floor_rps", contract.FloorRPS}, {"deadline_ms", contract.Deadline.Milliseconds()}, {"burst", contract.Burst},
-		{"max_request_bytes", contract.MaxRequestBytes}, {"max_request_tokens", maxRequestTokens}}
+	return []field{
+		{"floor_rps", contract.FloorRPS},
+		{"deadline_ms", contract.Deadline.Milliseconds()},
+		{"burst", contract.Burst},
+		{"max_request_bytes", contract.MaxRequestBytes},
+		{"max_request_tokens", maxRequestTokens},
+	}
 }
 
 // listChanges compares settings, tenants and the newest contracts. Each tenant precedes its contracts.
 func listChanges(before, after *catalog.Catalog) []Change {
-	changes := appendChange([]Change{}, Change{Kind: "settings"}, listSettingsFields(before.Settings), listSettingsFields(after.Settings))
+	changes := appendChange(
+		[]Change{},
+		Change{Kind: "settings"},
+		listSettingsFields(before.Settings),
+		listSettingsFields(after.Settings),
+	)
 	oldPlan, newPlan := before.Plans.GetLatest(), after.Plans.GetLatest()
 	contracts := slices.Concat(oldPlan.Contracts, newPlan.Contracts)
 	slices.SortFunc(contracts, catalog.CompareContracts)
-	contracts = slices.CompactFunc(contracts, func(a, b catalog.Contract) bool { return catalog.CompareContracts(a, b) == 0 })
+	contracts = slices.CompactFunc(
+		contracts,
+		func(a, b catalog.Contract) bool { return catalog.CompareContracts(a, b) == 0 },
+	)
 	for _, tenant := range after.Tenants {
-		changes = appendChange(changes, Change{Kind: "tenant", Tenant: tenant.Name}, listTenantFields(before.GetTenant(tenant.ID)), listTenantFields(&tenant))
+		changes = appendChange(
+			changes,
+			Change{Kind: "tenant", Tenant: tenant.Name},
+			listTenantFields(before.GetTenant(tenant.ID)),
+			listTenantFields(&tenant),
+		)
 		for ; len(contracts) > 0 && contracts[0].Tenant == tenant.ID; contracts = contracts[1:] {
 			model := contracts[0].Model
-			changes = appendChange(changes, Change{Kind: "contract", Tenant: tenant.Name, Model: after.GetModel(model).Name},
-				listContractFields(oldPlan.FindContract(tenant.ID, model)), listContractFields(newPlan.FindContract(tenant.ID, model)))
+			changes = appendChange(
+				changes,
+				Change{Kind: "contract", Tenant: tenant.Name, Model: after.GetModel(model).Name},
+				listContractFields(
+					oldPlan.FindContract(tenant.ID, model),
+				),
+				listContractFields(newPlan.FindContract(tenant.ID, model)),
+			)
 		}
 	}
 	return changes
@@ -161,7 +208,10 @@ func appendChange(changes []Change, change Change, before, after []field) []Chan
 	}
 	for index := range before {
 		if before[index] != after[index] {
-			change.Fields = append(change.Fields, FieldChange{cmp.Or(before[index].name, after[index].name), before[index].value, after[index].value})
+			change.Fields = append(
+				change.Fields,
+				FieldChange{cmp.Or(before[index].name, after[index].name), before[index].value, after[index].value},
+			)
 		}
 	}
 	return append(changes, change)

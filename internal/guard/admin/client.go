@@ -94,14 +94,19 @@ func (c *Client) sendWithRetries(ctx context.Context, call apiCall) error {
 			return err
 		}
 		if errors.As(err, new(*Error)) {
-			if lastAnswer = err; c.OnPending != nil {
+			lastAnswer = err
+			if c.OnPending != nil {
 				c.OnPending(err.Error())
 			}
 		} else if ctx.Err() == nil || lastConnectionError == nil {
 			lastConnectionError = err
 		}
 		if !wait.Sleep(ctx, retryInterval) {
-			return fmt.Errorf("no confirmation from the cluster (%w); last error: %w", context.Cause(ctx), cmp.Or(lastAnswer, lastConnectionError))
+			return fmt.Errorf(
+				"no confirmation from the cluster (%w); last error: %w",
+				context.Cause(ctx),
+				cmp.Or(lastAnswer, lastConnectionError),
+			)
 		}
 	}
 }
@@ -202,7 +207,14 @@ func (c *Client) RevokeKey(ctx context.Context, kind KeyKind, id uint32) error {
 
 // SetWorkerDrained withdraws or restores a worker's capacity. Without force it refuses to cause a shortfall.
 func (c *Client) SetWorkerDrained(ctx context.Context, name string, drained, force bool) error {
-	return c.sendWithRetries(ctx, apiCall{method: http.MethodPut, path: "/v1/workers/" + url.PathEscape(name) + "/drain", body: drainRequest{drained, force}})
+	return c.sendWithRetries(
+		ctx,
+		apiCall{
+			method: http.MethodPut,
+			path:   "/v1/workers/" + url.PathEscape(name) + "/drain",
+			body:   drainRequest{drained, force},
+		},
+	)
 }
 
 // AddMember adds a guard, or adds an existing one to more groups. It returns once the member has
@@ -214,7 +226,10 @@ func (c *Client) AddMember(ctx context.Context, member Member) (*Member, error) 
 
 // RemoveMember removes a guard from the named shards or, with none, from the cluster.
 func (c *Client) RemoveMember(ctx context.Context, name string, groups []string) error {
-	return c.sendWithRetries(ctx, apiCall{method: http.MethodDelete, path: "/v1/members/" + url.PathEscape(name), body: removalRequest{groups}})
+	return c.sendWithRetries(
+		ctx,
+		apiCall{method: http.MethodDelete, path: "/v1/members/" + url.PathEscape(name), body: removalRequest{groups}},
+	)
 }
 
 // AddShard creates the shard with the next unused ID, and returns once it has a leader. With no

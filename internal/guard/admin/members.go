@@ -36,8 +36,17 @@ func (m Member) Validate() error {
 	}
 	for _, address := range []string{m.Address, m.AdminAddress} {
 		host, portText, err := net.SplitHostPort(address)
-		if port, portErr := strconv.ParseUint(portText, 10, 16); err != nil || portErr != nil || port == 0 || host == "" || net.ParseIP(host).IsUnspecified() {
-			return fmt.Errorf("guard %q: invalid address %q: expected the HOST:PORT at which other nodes reach it", m.Name, address)
+		if port, portErr := strconv.ParseUint(
+			portText,
+			10,
+			16,
+		); err != nil || portErr != nil || port == 0 || host == "" ||
+			net.ParseIP(host).IsUnspecified() {
+			return fmt.Errorf(
+				"guard %q: invalid address %q: expected the HOST:PORT at which other nodes reach it",
+				m.Name,
+				address,
+			)
 		}
 	}
 	if m.Address == m.AdminAddress {
@@ -50,7 +59,13 @@ func (m Member) Validate() error {
 func (m Member) CheckConflict(other catalog.Member) error {
 	addresses := []string{other.Address, other.AdminAddress}
 	if m.Name == other.Name || slices.Contains(addresses, m.Address) || slices.Contains(addresses, m.AdminAddress) {
-		return fmt.Errorf("guard %q conflicts with guard %q, which has the addresses %s and %s", m.Name, other.Name, other.Address, other.AdminAddress)
+		return fmt.Errorf(
+			"guard %q conflicts with guard %q, which has the addresses %s and %s",
+			m.Name,
+			other.Name,
+			other.Address,
+			other.AdminAddress,
+		)
 	}
 	return nil
 }
@@ -121,7 +136,10 @@ func (s *server) addMember(ctx context.Context, r *request) (any, error) {
 		return nil, err
 	}
 	if !s.listLiveMembers()[id] {
-		return nil, newRetryError("guard %q is registered but has not caught up; start it on an empty data directory with --peers", body.Name)
+		return nil, newRetryError(
+			"guard %q is registered but has not caught up; start it on an empty data directory with --peers",
+			body.Name,
+		)
 	}
 	for _, group := range groups {
 		if err := s.addVoter(ctx, r, group, id); err != nil {
@@ -147,7 +165,12 @@ func registerMember(member Member) control.Command {
 				return err
 			}
 		}
-		return control.PutMember(catalog.Member{Name: member.Name, Address: member.Address, AdminAddress: member.AdminAddress, Zone: member.Zone})(current, change)
+		return control.PutMember(
+			catalog.Member{Name: member.Name, Address: member.Address, AdminAddress: member.AdminAddress, Zone: member.Zone},
+		)(
+			current,
+			change,
+		)
 	}
 }
 
@@ -173,7 +196,8 @@ func (s *server) removeMember(ctx context.Context, r *request) (any, error) {
 	}
 	current, name := s.node.GetCatalog(), r.PathValue("name")
 	member := current.FindMember(name)
-	if member == nil && slices.ContainsFunc(current.Members, func(removed catalog.Member) bool { return removed.Name == name }) {
+	if member == nil &&
+		slices.ContainsFunc(current.Members, func(removed catalog.Member) bool { return removed.Name == name }) {
 		return nil, nil
 	} else if member == nil {
 		return nil, &Error{http.StatusNotFound, fmt.Sprintf("no member is named %q", name)}
@@ -208,7 +232,8 @@ func (s *server) removeMember(ctx context.Context, r *request) (any, error) {
 func updateMember(id protocol.MemberID, update func(*catalog.Member)) control.Command {
 	return func(current *catalog.Catalog, change *catalog.Change) error {
 		member := *current.GetMember(id)
-		if update(&member); member == *current.GetMember(id) {
+		update(&member)
+		if member == *current.GetMember(id) {
 			return nil
 		}
 		return control.PutMember(member)(current, change)
@@ -221,7 +246,10 @@ func setShardHosting(group uint32, id protocol.MemberID, hosted bool) control.Co
 		if slices.Contains(shard.Replicas, id) == hosted {
 			return nil
 		}
-		replicas := slices.DeleteFunc(slices.Clone(shard.Replicas), func(replica protocol.MemberID) bool { return replica == id })
+		replicas := slices.DeleteFunc(
+			slices.Clone(shard.Replicas),
+			func(replica protocol.MemberID) bool { return replica == id },
+		)
 		if hosted {
 			replicas = append(replicas, id)
 		}
@@ -265,7 +293,12 @@ func (s *server) changeLocalReplica(ctx context.Context, change replicaChange) e
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("%s, replica %s: %w", protocol.GetGroupName(change.Group), getMemberName(current, change.Member), err)
+		return fmt.Errorf(
+			"%s, replica %s: %w",
+			protocol.GetGroupName(change.Group),
+			getMemberName(current, change.Member),
+			err,
+		)
 	}
 	return nil
 }

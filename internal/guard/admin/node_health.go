@@ -24,7 +24,8 @@ func listGateways(controlReports []replicaReport) []NodeHealth {
 		for _, contact := range report.Gateways {
 			isLive[contact.Name] = isLive[contact.Name] || contact.IsConnected && contact.Silence < gatewaySilenceTimeout
 			if other, found := contacts[contact.Name]; found {
-				contact.IsConnected, contact.Silence = contact.IsConnected || other.IsConnected, min(contact.Silence, other.Silence)
+				contact.IsConnected = contact.IsConnected || other.IsConnected
+				contact.Silence = min(contact.Silence, other.Silence)
 			}
 			contacts[contact.Name] = contact
 		}

@@ -22,7 +22,11 @@ func (c *Client) NewDashboardProxy() http.Handler {
 		mux.HandleFunc("GET "+path, func(writer http.ResponseWriter, r *http.Request) {
 			ctx, cancel := context.WithTimeout(r.Context(), proxyTimeout)
 			defer cancel()
-			client := &Client{caller: c.caller, urls: c.urls, token: strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")}
+			client := &Client{
+				caller: c.caller,
+				urls:   c.urls,
+				token:  strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "),
+			}
 			client.preferred.Store(c.preferred.Load())
 			result, err := query(ctx, client, r)
 			c.preferred.Store(client.preferred.Load())
@@ -32,7 +36,10 @@ func (c *Client) NewDashboardProxy() http.Handler {
 			writeResponse(writer, result, err)
 		})
 	}
-	addQuery("/v1/status", func(ctx context.Context, client *Client, _ *http.Request) (any, error) { return client.GetStatus(ctx) })
+	addQuery(
+		"/v1/status",
+		func(ctx context.Context, client *Client, _ *http.Request) (any, error) { return client.GetStatus(ctx) },
+	)
 	addQuery("/v1/activity", func(ctx context.Context, client *Client, r *http.Request) (any, error) {
 		windowCount, _ := strconv.Atoi(r.URL.Query().Get("windows")) // The guard refuses 0.
 		return client.GetActivity(ctx, windowCount)

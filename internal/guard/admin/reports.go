@@ -75,8 +75,17 @@ func (s *server) buildLocalReports(ctx context.Context, isSummary bool) []replic
 			continue
 		}
 		status := group.GetStatus()
-		report := replicaReport{Group: number, Member: s.node.GetMemberID(), Leader: status.Leader, Term: status.Term, Commit: status.Commit,
-			Recovering: status.Recovering, IsDiskLow: s.node.IsDiskLow(status), Replicas: status.Replicas, CatalogVersion: current.Version}
+		report := replicaReport{
+			Group:          number,
+			Member:         s.node.GetMemberID(),
+			Leader:         status.Leader,
+			Term:           status.Term,
+			Commit:         status.Commit,
+			Recovering:     status.Recovering,
+			IsDiskLow:      s.node.IsDiskLow(status),
+			Replicas:       status.Replicas,
+			CatalogVersion: current.Version,
+		}
 		if shard := getShard(current, number); shard != nil {
 			s.addShardCounts(ctx, current, shard.ID, isSummary, &report)
 		} else if !isSummary {
@@ -87,7 +96,13 @@ func (s *server) buildLocalReports(ctx context.Context, isSummary bool) []replic
 	return reports
 }
 
-func (s *server) addShardCounts(ctx context.Context, current *catalog.Catalog, shard protocol.ShardID, isSummary bool, report *replicaReport) {
+func (s *server) addShardCounts(
+	ctx context.Context,
+	current *catalog.Catalog,
+	shard protocol.ShardID,
+	isSummary bool,
+	report *replicaReport,
+) {
 	counts := s.node.GetShardStats(shard)
 	if counts == nil {
 		return
@@ -99,7 +114,8 @@ func (s *server) addShardCounts(ctx context.Context, current *catalog.Catalog, s
 	if report.Leader != report.Member {
 		return
 	}
-	if report.Learners = s.node.ListLearners(shard); isSummary {
+	report.Learners = s.node.ListLearners(shard)
+	if isSummary {
 		return
 	}
 	report.Workers = slices.DeleteFunc(s.node.GetWorkerStates(ctx, shard), func(state dispatch.WorkerState) bool {
@@ -108,7 +124,8 @@ func (s *server) addShardCounts(ctx context.Context, current *catalog.Catalog, s
 	window := s.node.Now().Window() - 1
 	for index := range counts.Accounts {
 		account := &counts.Accounts[index]
-		if last := account.Windows[uint64(window)%stats.WindowCount]; last.Window == window && current.Plans.At(window).FindContract(account.Tenant, account.Model) != nil {
+		if last := account.Windows[uint64(window)%stats.WindowCount]; last.Window == window &&
+			current.Plans.At(window).FindContract(account.Tenant, account.Model) != nil {
 			report.Accounts = append(report.Accounts, accountReport{account.Tenant, account.Model,
 				WindowCounts{last.Offered, last.Assured, last.BestEffort, last.FloorMissed, last.DeadlineMissed}})
 		}
@@ -117,7 +134,12 @@ func (s *server) addShardCounts(ctx context.Context, current *catalog.Catalog, s
 
 // gatherReports returns the replicas' reports by group. It asks every member, and stops waiting as soon
 // as each group's known leader has confirmed its leadership, and each member that is not down has answered.
-func (s *server) gatherReports(ctx context.Context, current *catalog.Catalog, token string, isSummary bool) map[uint32][]replicaReport {
+func (s *server) gatherReports(
+	ctx context.Context,
+	current *catalog.Catalog,
+	token string,
+	isSummary bool,
+) map[uint32][]replicaReport {
 	members, path := listMembers(current), "/v1/node"
 	if isSummary {
 		path += summaryQuery
@@ -156,7 +178,8 @@ func (s *server) gatherReports(ctx context.Context, current *catalog.Catalog, to
 func hasAllLiveMembers(reports []replicaReport) bool {
 	for _, leader := range reports {
 		if leader.Leader == leader.Member && slices.ContainsFunc(leader.Replicas, func(replica replication.Replica) bool {
-			return replica.State != replication.StateDown && !slices.ContainsFunc(reports, func(report replicaReport) bool { return report.Member == replica.ID })
+			return replica.State != replication.StateDown &&
+				!slices.ContainsFunc(reports, func(report replicaReport) bool { return report.Member == replica.ID })
 		}) {
 			return false
 		}

@@ -66,7 +66,11 @@ func Serve(ctx context.Context, address string, credentials *pki.Credentials, no
 	if err != nil {
 		return fmt.Errorf("admin API: %w", err)
 	}
-	s := &server{node: node, peers: newCaller(credentials.GetClientConfig(pki.RoleGuard), true), fullStatus: semaphore.NewWeighted(maxConcurrentStatuses)}
+	s := &server{
+		node:       node,
+		peers:      newCaller(credentials.GetClientConfig(pki.RoleGuard), true),
+		fullStatus: semaphore.NewWeighted(maxConcurrentStatuses),
+	}
 	defer s.peers.httpClient.CloseIdleConnections()
 	return ops.ServeHTTP(ctx, tls.NewListener(listener, credentials.GetAnonymousServerConfig()), s.buildRoutes())
 }
@@ -97,14 +101,19 @@ func (s *server) buildRoutes() http.Handler {
 			writeResponse(writer, result, err)
 		}))
 	}
-	auditHandler := remote.NewHandler(remote.HandlerConfig{DataDirectory: s.node.GetDataDirectory(), GetCatalog: s.node.GetCatalog,
-		GetReplica: func(number uint32) remote.Replica {
-			if group := s.node.GetGroup(number); group != nil {
-				return group
-			}
-			return nil
-		}})
-	mux.Handle("GET /v1/audit/", s.requireToken(func(writer http.ResponseWriter, r *request) { auditHandler.ServeHTTP(writer, r.Request) }))
+	auditHandler := remote.NewHandler(
+		remote.HandlerConfig{DataDirectory: s.node.GetDataDirectory(), GetCatalog: s.node.GetCatalog,
+			GetReplica: func(number uint32) remote.Replica {
+				if group := s.node.GetGroup(number); group != nil {
+					return group
+				}
+				return nil
+			}},
+	)
+	mux.Handle(
+		"GET /v1/audit/",
+		s.requireToken(func(writer http.ResponseWriter, r *request) { auditHandler.ServeHTTP(writer, r.Request) }),
+	)
 	return mux
 }
 
@@ -119,7 +128,11 @@ func (s *server) requireToken(next func(http.ResponseWriter, *request)) http.Han
 		})
 		switch {
 		case key == nil && token != "" && !s.node.IsCatalogFresh():
-			writeResponse(writer, nil, newRetryError("this guard does not know the admin token and has no contact with a majority"))
+			writeResponse(
+				writer,
+				nil,
+				newRetryError("this guard does not know the admin token and has no contact with a majority"),
+			)
 		case key == nil || key.Tenant != 0:
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			writeResponse(writer, nil, errInvalidToken)
@@ -133,7 +146,12 @@ func (s *server) requireToken(next func(http.ResponseWriter, *request)) http.Han
 
 // waitForCatalog reports whether the local catalog satisfies condition within replicationDelay.
 func (s *server) waitForCatalog(condition func(*catalog.Catalog) bool) bool {
-	return wait.Until(context.Background(), replicationDelay, catalogPollInterval, func() bool { return condition(s.node.GetCatalog()) })
+	return wait.Until(
+		context.Background(),
+		replicationDelay,
+		catalogPollInterval,
+		func() bool { return condition(s.node.GetCatalog()) },
+	)
 }
 
 var errInvalidToken = &Error{http.StatusUnauthorized, "the admin token is missing, unknown or revoked"}
@@ -148,7 +166,10 @@ func runHandler(writer http.ResponseWriter, r *request, handle handler) (any, er
 	}
 	var err error
 	if r.body, err = io.ReadAll(http.MaxBytesReader(writer, r.Body, config.MaxFileBytes)); err != nil {
-		return nil, &Error{http.StatusBadRequest, fmt.Sprintf("read the request body (limit %d bytes): %v", config.MaxFileBytes, err)}
+		return nil, &Error{
+			http.StatusBadRequest,
+			fmt.Sprintf("read the request body (limit %d bytes): %v", config.MaxFileBytes, err),
+		}
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), operationTimeout)
 	defer cancel()
@@ -227,17 +248,29 @@ func (s *server) routeToControlLeader(handle handler) handler {
 func (s *server) callLeader(ctx context.Context, group uint32, token string, call apiCall) error {
 	leader := s.node.GetCatalog().GetMember(s.node.GetLeader(group))
 	if leader == nil || leader.ID == s.node.GetMemberID() {
-		return newRetryError("%s has no leader; a majority of its replicas must be running and connected", protocol.GetGroupName(group))
+		return newRetryError(
+			"%s has no leader; a majority of its replicas must be running and connected",
+			protocol.GetGroupName(group),
+		)
 	}
 	err := s.peers.send(ctx, "https://"+leader.AdminAddress, token, call)
 	if err != nil && !errors.As(err, new(*Error)) {
-		return newRetryError("%s, the last known leader of %s, does not answer: %v", leader.Name, protocol.GetGroupName(group), err)
+		return newRetryError(
+			"%s, the last known leader of %s, does not answer: %v",
+			leader.Name,
+			protocol.GetGroupName(group),
+			err,
+		)
 	}
 	return err
 }
 
 // executeCommand commits command, provided that the request's token is still valid at that log position.
-func (s *server) executeCommand(ctx context.Context, r *request, command control.Command) (before, after *catalog.Catalog, err error) {
+func (s *server) executeCommand(
+	ctx context.Context,
+	r *request,
+	command control.Command,
+) (before, after *catalog.Catalog, err error) {
 	return s.node.ExecuteControl(ctx, r.actor, func(current *catalog.Catalog, change *catalog.Change) error {
 		if current.Authenticate([]byte(r.token)) == nil {
 			return errInvalidToken

@@ -16,7 +16,9 @@ import (
 // prefers members with fewer replicas of shards. The first, the preferred leader, is the one that
 // leads the fewest shards, in the zone that leads the fewest.
 func ChooseReplicas(candidates []catalog.Member, shards []catalog.Shard, count int) []protocol.MemberID {
-	replicaCounts, leaderCounts, zoneCounts := map[protocol.MemberID]int{}, map[protocol.MemberID]int{}, map[string]int{}
+	replicaCounts := map[protocol.MemberID]int{}
+	leaderCounts := map[protocol.MemberID]int{}
+	zoneCounts := map[string]int{}
 	for _, shard := range shards {
 		leaderCounts[shard.Replicas[0]]++
 		for _, id := range shard.Replicas {
@@ -30,7 +32,8 @@ func ChooseReplicas(candidates []catalog.Member, shards []catalog.Shard, count i
 	var chosen []protocol.MemberID
 	for remaining := slices.Clone(candidates); len(chosen) < count && len(remaining) > 0; remaining = remaining[1:] {
 		slices.SortFunc(remaining, func(a, b catalog.Member) int {
-			byReplicas, byLeaders := replicaCounts[a.ID]-replicaCounts[b.ID], leaderCounts[a.ID]-leaderCounts[b.ID]
+			byReplicas := replicaCounts[a.ID] - replicaCounts[b.ID]
+			byLeaders := leaderCounts[a.ID] - leaderCounts[b.ID]
 			if len(chosen) == 0 {
 				return cmp.Or(byLeaders, byReplicas, zoneLeaderCounts[a.Zone]-zoneLeaderCounts[b.Zone], cmp.Compare(a.ID, b.ID))
 			}
@@ -49,7 +52,9 @@ func ChooseControlVoters(candidates []catalog.Member, shards []catalog.Shard, co
 		return shards[0].Replicas
 	}
 	var chosen []protocol.MemberID
-	zoneCounts, overlaps, leaderCounts := map[string]int{}, map[protocol.MemberID]int{}, map[protocol.MemberID]int{}
+	zoneCounts := map[string]int{}
+	overlaps := map[protocol.MemberID]int{}
+	leaderCounts := map[protocol.MemberID]int{}
 	for _, shard := range shards {
 		leaderCounts[shard.Replicas[0]]++
 	}
@@ -75,7 +80,8 @@ func ChooseControlVoters(candidates []catalog.Member, shards []catalog.Shard, co
 func (s *server) listLiveMembers() map[protocol.MemberID]bool {
 	live := map[protocol.MemberID]bool{}
 	for _, replica := range s.node.GetGroup(protocol.ControlGroup).GetStatus().Replicas {
-		live[replica.ID] = replica.Match > 0 && (replica.State == replication.StateVoter || replica.State == replication.StateNonVoter)
+		live[replica.ID] = replica.Match > 0 &&
+			(replica.State == replication.StateVoter || replica.State == replication.StateNonVoter)
 	}
 	return live
 }
@@ -110,14 +116,22 @@ func (s *server) addShard(ctx context.Context, r *request) (any, error) {
 		return nil, fmt.Errorf("shard %d already exists, on %v", id, result.Replicas)
 	}
 	if len(shard.Pending) > 0 || s.node.GetLeader(id.Group()) == 0 {
-		return nil, newRetryError("shard %d is being created on %v; 'floorguard status' shows its progress", id, result.Replicas)
+		return nil, newRetryError(
+			"shard %d is being created on %v; 'floorguard status' shows its progress",
+			id,
+			result.Replicas,
+		)
 	}
 	return result, nil
 }
 
 // resolveReplicas returns the named members or, with no names, as many as shard 0 has. All must be
 // live, because a new shard starts only after each of its replicas has created it.
-func resolveReplicas(current *catalog.Catalog, names []string, live map[protocol.MemberID]bool) ([]protocol.MemberID, error) {
+func resolveReplicas(
+	current *catalog.Catalog,
+	names []string,
+	live map[protocol.MemberID]bool,
+) ([]protocol.MemberID, error) {
 	if len(names) == 0 {
 		candidates := slices.DeleteFunc(listMembers(current), func(member catalog.Member) bool { return !live[member.ID] })
 		count := len(current.Shards[0].Replicas)

@@ -52,6 +52,10 @@ func TestLeadersSpanZonesAndControlSharesOneGuardWithEachShard(t *testing.T) {
 	}
 	require.Len(t, controlZones, 3)
 	for _, shard := range shards {
-		require.Len(t, slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return !slices.Contains(shard.Replicas, id) }), 1)
+		require.Len(
+			t,
+			slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return !slices.Contains(shard.Replicas, id) }),
+			1,
+		)
 	}
 }

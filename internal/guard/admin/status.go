@@ -30,13 +30,24 @@ func (s *server) getStatus(ctx context.Context, r *request) (any, error) {
 		newestVersion = max(newestVersion, report.CatalogVersion)
 	}
 	// A status that is not marked stale includes every change that the leader had confirmed.
-	isFresh := s.waitForCatalog(func(current *catalog.Catalog) bool { return current.Version >= newestVersion }) && s.node.IsCatalogFresh()
+	isFresh := s.waitForCatalog(func(current *catalog.Catalog) bool { return current.Version >= newestVersion }) &&
+		s.node.IsCatalogFresh()
 	return buildStatus(s.node.GetCatalog(), s.node.GetMemberID(), isFresh, r.isSummary(), reports), nil
 }
 
-func buildStatus(current *catalog.Catalog, self protocol.MemberID, isFresh, isSummary bool, reports map[uint32][]replicaReport) *Status {
-	status := &Status{Time: current.Time.UTC(), ReportedBy: getMemberName(current, self), Learner: LearnerStatus{Mode: LearnerActive},
-		Shards: []ShardStatus{}, Models: []ModelStatus{}}
+func buildStatus(
+	current *catalog.Catalog,
+	self protocol.MemberID,
+	isFresh, isSummary bool,
+	reports map[uint32][]replicaReport,
+) *Status {
+	status := &Status{
+		Time:       current.Time.UTC(),
+		ReportedBy: getMemberName(current, self),
+		Learner:    LearnerStatus{Mode: LearnerActive},
+		Shards:     []ShardStatus{},
+		Models:     []ModelStatus{},
+	}
 	status.Control, _ = buildGroupStatus(current, protocol.ControlGroup, reports[protocol.ControlGroup])
 	status.Stale = !isFresh || status.Control.Leader == ""
 	var shardReports []replicaReport
@@ -48,24 +59,50 @@ func buildStatus(current *catalog.Catalog, self protocol.MemberID, isFresh, isSu
 		if report.Learner.Mode == LearnerFallback {
 			status.Learner = report.Learner
 		}
-		status.Shards = append(status.Shards, ShardStatus{int(shard.ID), group, report.Leader != 0 && report.Leader == report.Member, report.OpenTickets, report.Learner})
+		status.Shards = append(
+			status.Shards,
+			ShardStatus{
+				int(shard.ID),
+				group,
+				report.Leader != 0 && report.Leader == report.Member,
+				report.OpenTickets,
+				report.Learner,
+			},
+		)
 		shardReports = append(shardReports, report)
 	}
 	for _, member := range listMembers(current) {
 		status.Members = append(status.Members, convertMember(current, member))
 	}
 	for _, model := range current.Models {
-		status.Models = append(status.Models, ModelStatus{model.Name, model.LiveWorkers, model.LiveCapacityRPS, model.FloorSumRPS,
-			model.ReservedRPS, model.GetShortfallRPS(), model.LiveCapacityRPS - min(model.LiveCapacityRPS, model.FloorSumRPS)})
+		status.Models = append(
+			status.Models,
+			ModelStatus{model.Name, model.LiveWorkers, model.LiveCapacityRPS, model.FloorSumRPS,
+				model.ReservedRPS, model.GetShortfallRPS(), model.LiveCapacityRPS - min(model.LiveCapacityRPS, model.FloorSumRPS)},
+		)
 	}
 	if !isSummary {
-		status.Tenants, status.Workers, status.Contracts = listTenantNames(current), listWorkers(current, shardReports), listContracts(current, shardReports)
+		status.Tenants, status.Workers, status.Contracts = listTenantNames(
+			current,
+		), listWorkers(
+			current,
+			shardReports,
+		), listContracts(
+			current,
+			shardReports,
+		)
 	}
 	status.Gateways, status.Learners = listGateways(reports[protocol.ControlGroup]), listLearners(shardReports)
 	status.Problems = listProblems(status)
 	for _, member := range listMembers(current) {
-		if slices.ContainsFunc(reports[protocol.ControlGroup], func(report replicaReport) bool { return report.Member == member.ID && report.IsDiskLow }) {
-			status.Problems = append(status.Problems, member.Name+" has less disk space than --min-disk-free-bytes; the shards that it leads refuse best-effort requests")
+		if slices.ContainsFunc(
+			reports[protocol.ControlGroup],
+			func(report replicaReport) bool { return report.Member == member.ID && report.IsDiskLow },
+		) {
+			status.Problems = append(
+				status.Problems,
+				member.Name+" has less disk space than --min-disk-free-bytes; the shards that it leads refuse best-effort requests",
+			)
 		}
 	}
 	return status
@@ -83,7 +120,9 @@ func getMemberName(current *catalog.Catalog, id protocol.MemberID) string {
 func buildGroupStatus(current *catalog.Catalog, group uint32, reports []replicaReport) (GroupStatus, replicaReport) {
 	var best replicaReport
 	for _, report := range reports {
-		if best.Member == 0 || report.Leader != 0 && (best.Leader == 0 || report.Term > best.Term || report.Term == best.Term && report.Leader == report.Member) {
+		if best.Member == 0 ||
+			report.Leader != 0 &&
+				(best.Leader == 0 || report.Term > best.Term || report.Term == best.Term && report.Leader == report.Member) {
 			best = report
 		}
 	}
@@ -116,7 +155,10 @@ func buildGroupStatus(current *catalog.Catalog, group uint32, reports []replicaR
 		} else if state == replication.StateVoter && !shouldVote && !view.Voter {
 			state = replication.StateNonVoter
 		}
-		status.Replicas = append(status.Replicas, ReplicaStatus{member.Name, string(state), best.Commit - min(best.Commit, view.Match)})
+		status.Replicas = append(
+			status.Replicas,
+			ReplicaStatus{member.Name, string(state), best.Commit - min(best.Commit, view.Match)},
+		)
 	}
 	return status, best
 }
@@ -173,10 +215,21 @@ func listContracts(current *catalog.Catalog, shardReports []replicaReport) []Con
 	}
 	convert := func(contract catalog.Contract, state, reason string) ContractStatus {
 		tenant := current.GetTenant(contract.Tenant)
-		return ContractStatus{tenant.Name, current.GetModel(contract.Model).Name, int(tenant.Shard), contract.FloorRPS, contract.ReservedRPS,
-			contract.Deadline.Milliseconds(), state, reason, counts[accountReport{Tenant: contract.Tenant, Model: contract.Model}]}
+		return ContractStatus{
+			tenant.Name,
+			current.GetModel(contract.Model).Name,
+			int(tenant.Shard),
+			contract.FloorRPS,
+			contract.ReservedRPS,
+			contract.Deadline.Milliseconds(),
+			state,
+			reason,
+			counts[accountReport{Tenant: contract.Tenant, Model: contract.Model}],
+		}
 	}
-	contracts, inForce, latest := []ContractStatus{}, current.Plans.At(current.Time.Window()), current.Plans.GetLatest()
+	contracts := []ContractStatus{}
+	inForce := current.Plans.At(current.Time.Window())
+	latest := current.Plans.GetLatest()
 	for _, contract := range inForce.Contracts {
 		switch model := current.GetModel(contract.Model); {
 		case contract.ReservedRPS >= contract.FloorRPS:
@@ -185,12 +238,18 @@ func listContracts(current *catalog.Catalog, shardReports []replicaReport) []Con
 			contracts = append(contracts, convert(contract, "shortfall",
 				fmt.Sprintf("live capacity of %d requests/s is below the floors of %d", model.LiveCapacityRPS, model.FloorSumRPS)))
 		default:
-			contracts = append(contracts, convert(contract, "scheduled", "the increase waits for other shards to release capacity"))
+			contracts = append(
+				contracts,
+				convert(contract, "scheduled", "the increase waits for other shards to release capacity"),
+			)
 		}
 	}
 	for _, contract := range latest.Contracts {
 		if inForce.FindContract(contract.Tenant, contract.Model) == nil {
-			contracts = append(contracts, convert(contract, "scheduled", "takes effect at "+latest.From.Start().UTC().Format(time.RFC3339)))
+			contracts = append(
+				contracts,
+				convert(contract, "scheduled", "takes effect at "+latest.From.Start().UTC().Format(time.RFC3339)),
+			)
 		}
 	}
 	return contracts

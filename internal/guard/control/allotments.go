@@ -32,7 +32,10 @@ func (l *Leader) updateAllotments(change *catalog.Change) {
 		for shard := range demands {
 			if report, found := l.reports[protocol.ShardID(shard)]; found && change.Elapsed-report.receivedAt <= reportTimeout {
 				demands[shard] = new(protocol.Demand)
-				if index := slices.IndexFunc(report.Demand, func(demand protocol.Demand) bool { return demand.Model == model.ID }); index >= 0 {
+				if index := slices.IndexFunc(
+					report.Demand,
+					func(demand protocol.Demand) bool { return demand.Model == model.ID },
+				); index >= 0 {
 					demands[shard] = &report.Demand[index]
 				}
 			}
@@ -57,7 +60,8 @@ func (l *Leader) findWeights(model protocol.ModelID) []uint32 {
 func (l *Leader) exceedsAllotment(report *protocol.ShardReport) bool {
 	return slices.ContainsFunc(report.Demand, func(demand protocol.Demand) bool {
 		weights := l.findWeights(demand.Model)
-		return int(report.Shard) < len(weights) && float64(demand.Required) > 1.25*float64(weights[report.Shard])/weightsPerSlot+1
+		return int(report.Shard) < len(weights) &&
+			float64(demand.Required) > 1.25*float64(weights[report.Shard])/weightsPerSlot+1
 	})
 }
 
@@ -84,7 +88,9 @@ func (d *division) fill(claims []claim, limit float64) {
 	for index := range claims {
 		c := &claims[index]
 		granted := max(min(c.slots, limit*c.weight/max(weightSum, c.weight)), 0)
-		c.slots, limit, weightSum = c.slots-granted, limit-granted, weightSum-c.weight
+		c.slots = c.slots - granted
+		limit = limit - granted
+		weightSum = weightSum - c.weight
 		d.allotted[c.shard], d.remaining = d.allotted[c.shard]+granted, d.remaining-granted
 	}
 }
@@ -121,7 +127,10 @@ func AllotSlots(slotCount uint64, current []uint32, demands []*protocol.Demand) 
 	var slack []claim
 	for shard, demand := range demands {
 		if demand != nil {
-			slack = append(slack, claim{shard, total, max(demanded[shard], float64(demand.Reserve)) + total/float64(8*len(demands))})
+			slack = append(
+				slack,
+				claim{shard, total, max(demanded[shard], float64(demand.Reserve)) + total/float64(8*len(demands))},
+			)
 		}
 	}
 	d.fill(slack, total)

@@ -66,7 +66,12 @@ func TestSlotsOfSilentShardMoveButNotAfterElection(t *testing.T) {
 	runWithReports := func(duration time.Duration, shards ...protocol.ShardID) []float64 {
 		for range duration / c.interval {
 			for _, shard := range shards {
-				c.leader.HandleShardReport(protocol.ShardReport{Shard: shard, Demand: []protocol.Demand{{Model: 1, BestEffort: []protocol.Claim{{Slots: 500, Weight: 1}}}}})
+				c.leader.HandleShardReport(
+					protocol.ShardReport{
+						Shard:  shard,
+						Demand: []protocol.Demand{{Model: 1, BestEffort: []protocol.Claim{{Slots: 500, Weight: 1}}}},
+					},
+				)
 			}
 			c.run(c.interval)
 		}
@@ -77,7 +82,9 @@ func TestSlotsOfSilentShardMoveButNotAfterElection(t *testing.T) {
 	assert.Equal(t, []float64{40, 40}, runWithReports(500*time.Millisecond, 0))
 	assert.Equal(t, []float64{80, 0}, runWithReports(time.Second, 0))
 
-	c.leader.HandleShardReport(protocol.ShardReport{Shard: 1, Demand: []protocol.Demand{{Model: 1, Required: 30, Reserve: 30}}})
+	c.leader.HandleShardReport(
+		protocol.ShardReport{Shard: 1, Demand: []protocol.Demand{{Model: 1, Required: 30, Reserve: 30}}},
+	)
 	assert.True(t, c.leader.IsStepUrgent())
 }
 
@@ -102,7 +109,12 @@ func TestTenantsArePlacedByFloorAndLoad(t *testing.T) {
 func TestBestEffortTenantsAvoidTheShardOfALargeNewContract(t *testing.T) {
 	c := newCluster(t, 2, 1000)
 	require.NoError(t, c.setFloors(1, 1))
-	specs := []control.TenantSpec{{Name: "large", Contracts: []control.ContractSpec{{Model: c.catalog.Models[0].Name, FloorRPS: 90_000, Deadline: time.Second}}}}
+	specs := []control.TenantSpec{
+		{
+			Name:      "large",
+			Contracts: []control.ContractSpec{{Model: c.catalog.Models[0].Name, FloorRPS: 90_000, Deadline: time.Second}},
+		},
+	}
 	for _, name := range []string{"a", "b", "c", "d"} {
 		specs = append(specs, control.TenantSpec{Name: name})
 	}

@@ -16,7 +16,11 @@ const MaxShards = 256
 // Preview returns the catalog that command would produce at time now, before
 // reservations are recomputed, and changes nothing.
 func Preview(current *catalog.Catalog, now protocol.Time, command Command) (*catalog.Catalog, error) {
-	change := catalog.Change{Version: current.Version + 1, Time: max(now, current.Time), LastWorkerID: current.LastWorkerID}
+	change := catalog.Change{
+		Version:      current.Version + 1,
+		Time:         max(now, current.Time),
+		LastWorkerID: current.LastWorkerID,
+	}
 	if err := command(current, &change); err != nil {
 		return nil, err
 	}
@@ -70,8 +74,11 @@ func RevokeKey(id protocol.KeyID) Command {
 // SetSettings replaces the cluster-wide timeouts.
 func SetSettings(settings catalog.Settings) Command {
 	return func(_ *catalog.Catalog, change *catalog.Change) error {
-		if settings.QueueTimeout <= 0 || settings.RequestTimeout < time.Second || settings.RequestIDRetention < settings.RequestTimeout {
-			return errors.New("queue_timeout must be positive, request_timeout at least 1s, and request_id_retention at least request_timeout")
+		if settings.QueueTimeout <= 0 || settings.RequestTimeout < time.Second ||
+			settings.RequestIDRetention < settings.RequestTimeout {
+			return errors.New(
+				"queue_timeout must be positive, request_timeout at least 1s, and request_id_retention at least request_timeout",
+			)
 		}
 		change.Settings = []catalog.Settings{settings}
 		return nil
@@ -90,8 +97,13 @@ func SetWorkerDrained(name string, drained, force bool) Command {
 			model := current.GetModel(worker.ModelID)
 			floorSum := max(model.FloorSumRPS, SumFloors(current.Plans.GetLatest().Contracts)[model.ID])
 			if remaining := model.LiveCapacityRPS - uint64(worker.CapacityRPS); remaining < floorSum {
-				return fmt.Errorf("draining worker %q leaves model %q %d requests/s for floors of %d; use --force to accept the shortfall",
-					name, model.Name, remaining, floorSum)
+				return fmt.Errorf(
+					"draining worker %q leaves model %q %d requests/s for floors of %d; use --force to accept the shortfall",
+					name,
+					model.Name,
+					remaining,
+					floorSum,
+				)
 			}
 		}
 		worker.Drained = drained

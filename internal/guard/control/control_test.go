@@ -46,8 +46,10 @@ func (c *cluster) step(command control.Command) error {
 	c.now = c.now.Add(c.interval)
 	for index, alive := range c.alive {
 		if name := "w" + strconv.Itoa(index); alive {
-			c.leader.HandleHeartbeats(&protocol.Heartbeats{Workers: []protocol.Heartbeat{{Incarnation: protocol.Incarnation(index + 1), Register: true,
-				Registration: protocol.Registration{Name: name, Model: "sim", Address: name, Slots: 8, CapacityRPS: 100}}}})
+			c.leader.HandleHeartbeats(
+				&protocol.Heartbeats{Workers: []protocol.Heartbeat{{Incarnation: protocol.Incarnation(index + 1), Register: true,
+					Registration: protocol.Registration{Name: name, Model: "sim", Address: name, Slots: 8, CapacityRPS: 100}}}},
+			)
 		}
 	}
 	change, commandErr := c.leader.Step(c.now, c.interval, 0, command)
@@ -186,7 +188,9 @@ func TestIncreaseNeverOvercommitsLaggingShards(t *testing.T) {
 			}
 			if shard := random.IntN(12); shard < len(adopted) {
 				adopted[shard] = c.catalog
-				c.leader.HandleShardReport(protocol.ShardReport{Shard: protocol.ShardID(shard), PlansVersion: c.catalog.PlansVersion})
+				c.leader.HandleShardReport(
+					protocol.ShardReport{Shard: protocol.ShardID(shard), PlansVersion: c.catalog.PlansVersion},
+				)
 			}
 		}
 	}
@@ -246,7 +250,9 @@ func TestWorkerThatReceivesNoAnswersExpires(t *testing.T) {
 			if step == electionStep {
 				c.elect()
 			}
-			c.leader.HandleHeartbeats(&protocol.Heartbeats{SentAt: host.EstimateLeaseClock(c.now), Workers: []protocol.Heartbeat{{Incarnation: 1}}})
+			c.leader.HandleHeartbeats(
+				&protocol.Heartbeats{SentAt: host.EstimateLeaseClock(c.now), Workers: []protocol.Heartbeat{{Incarnation: 1}}},
+			)
 			c.run(control.StepInterval)
 		}
 		require.EqualValues(t, 1, c.catalog.GetModel(1).LiveWorkers, "election at step %d", electionStep)
@@ -266,7 +272,8 @@ func TestElectionShortensNoLease(t *testing.T) {
 
 func TestLeaderWithAnOverdueCommitAnswersNoHeartbeat(t *testing.T) {
 	c := newCluster(t, 1, 1)
-	sequencer, heartbeats := control.NewSequencer(c.catalog, 0), &protocol.Heartbeats{Workers: []protocol.Heartbeat{{Incarnation: 1}}}
+	sequencer := control.NewSequencer(c.catalog, 0)
+	heartbeats := &protocol.Heartbeats{Workers: []protocol.Heartbeat{{Incarnation: 1}}}
 	change, err := sequencer.BeginStep(0, c.now, 0, nil)
 	require.NoError(t, err)
 	sequencer.FinishStep(c.catalog.Apply(change))

@@ -78,10 +78,22 @@ func (l *Leader) HandleShardReport(report protocol.ShardReport) {
 // Step returns the next change. sinceLastChange is the monotonic time since the
 // previous change, of any leader. If command (which may be nil) fails, the change
 // is returned without it, together with its error or ErrDeferred.
-func (l *Leader) Step(now protocol.Time, sinceLastChange time.Duration, actor protocol.KeyID, command Command) (*catalog.Change, error) {
+func (l *Leader) Step(
+	now protocol.Time,
+	sinceLastChange time.Duration,
+	actor protocol.KeyID,
+	command Command,
+) (*catalog.Change, error) {
 	current := l.catalog
-	base := catalog.Change{Version: current.Version + 1, Time: max(now, current.Time), RenewedAt: current.RenewedAt,
-		Elapsed: (current.Elapsed + min(sinceLastChange, maxElapsedStep)).Truncate(time.Microsecond), LastWorkerID: current.LastWorkerID}
+	base := catalog.Change{
+		Version:   current.Version + 1,
+		Time:      max(now, current.Time),
+		RenewedAt: current.RenewedAt,
+		Elapsed: (current.Elapsed + min(sinceLastChange, maxElapsedStep)).Truncate(
+			time.Microsecond,
+		),
+		LastWorkerID: current.LastWorkerID,
+	}
 	change := base
 	var leaseLimits []catalog.Hold
 	var err error

@@ -68,7 +68,11 @@ func getFloor(contract catalog.Contract) uint32 { return contract.FloorRPS }
 
 func getReservation(contract catalog.Contract) uint32 { return contract.ReservedRPS }
 
-func sumByShard(current *catalog.Catalog, contracts []catalog.Contract, getRate func(catalog.Contract) uint32) shardSums {
+func sumByShard(
+	current *catalog.Catalog,
+	contracts []catalog.Contract,
+	getRate func(catalog.Contract) uint32,
+) shardSums {
 	sums := make(shardSums, len(current.Models))
 	for index := range sums {
 		sums[index] = make([]uint64, len(current.Shards))
@@ -138,8 +142,11 @@ func appendHolds(holds []catalog.Hold, before, after shardSums, published *catal
 	for model := range before {
 		for shard, sum := range before[model] {
 			if after[model][shard] < sum {
-				holds = append(holds, catalog.Hold{Shard: protocol.ShardID(shard), Model: protocol.ModelID(model + 1), ReservedRPS: sum,
-					PlansVersion: published.PlansVersion + 1, Until: published.GetLeaseEnd(protocol.ShardID(shard))})
+				holds = append(
+					holds,
+					catalog.Hold{Shard: protocol.ShardID(shard), Model: protocol.ModelID(model + 1), ReservedRPS: sum,
+						PlansVersion: published.PlansVersion + 1, Until: published.GetLeaseEnd(protocol.ShardID(shard))},
+				)
 			}
 		}
 	}

@@ -53,10 +53,17 @@ func (s *Sequencer) GetNextStepTime() time.Duration {
 }
 
 // BeginStep returns the change to propose, as Leader.Step does. FinishStep must precede the next call.
-func (s *Sequencer) BeginStep(monotonic time.Duration, now protocol.Time, actor protocol.KeyID, command Command) (*catalog.Change, error) {
+func (s *Sequencer) BeginStep(
+	monotonic time.Duration,
+	now protocol.Time,
+	actor protocol.KeyID,
+	command Command,
+) (*catalog.Change, error) {
 	sinceLastChange := monotonic - s.lastStep
 	s.isCatchingUp = now.Sub(s.catalog.Time) > sinceLastChange+sinceLastChange/16 // Slewing adds at most 1/20.
-	s.lastStep, s.committing, s.deferred = monotonic, s.deferred, nil
+	s.lastStep = monotonic
+	s.committing = s.deferred
+	s.deferred = nil
 	return s.Step(now, sinceLastChange, actor, command)
 }
 
@@ -72,9 +79,17 @@ func (s *Sequencer) FinishStep(current *catalog.Catalog) []Answer {
 
 // AnswerHeartbeats returns the answer to a plain renewal while commits succeed.
 // Otherwise it returns nil, and a later FinishStep returns the answer.
-func (s *Sequencer) AnswerHeartbeats(monotonic time.Duration, via protocol.MemberID, heartbeats *protocol.Heartbeats) *protocol.Leases {
+func (s *Sequencer) AnswerHeartbeats(
+	monotonic time.Duration,
+	via protocol.MemberID,
+	heartbeats *protocol.Heartbeats,
+) *protocol.Leases {
 	leases := s.HandleHeartbeats(heartbeats)
-	if monotonic < s.confirmedUntil && !slices.ContainsFunc(leases.Workers, func(lease protocol.Lease) bool { return lease.State != protocol.LeaseGranted }) {
+	if monotonic < s.confirmedUntil &&
+		!slices.ContainsFunc(
+			leases.Workers,
+			func(lease protocol.Lease) bool { return lease.State != protocol.LeaseGranted },
+		) {
 		return leases
 	}
 	if len(s.deferred) < maxDeferredAnswers {

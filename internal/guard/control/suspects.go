@@ -30,8 +30,12 @@ func MergeVerdicts(current *catalog.Catalog, model protocol.ModelID, demands []*
 	}
 	next := catalog.Suspects{Model: model}
 	for _, id := range slices.Sorted(maps.Keys(verdicts)) {
-		if worker := current.GetWorker(id); verdicts[id] != protocol.VerdictNormal && worker != nil && worker.CountsAsCapacity() {
-			next.Workers, next.IsProbed = append(next.Workers, protocol.WorkerVerdict{Worker: id, Verdict: verdicts[id]}), isProbed
+		if worker := current.GetWorker(
+			id,
+		); verdicts[id] != protocol.VerdictNormal && worker != nil &&
+			worker.CountsAsCapacity() {
+			next.Workers = append(next.Workers, protocol.WorkerVerdict{Worker: id, Verdict: verdicts[id]})
+			next.IsProbed = isProbed
 		}
 	}
 	if next.IsProbed == previous.IsProbed && slices.Equal(next.Workers, previous.Workers) {

@@ -17,7 +17,13 @@ func TestSuspectIsListedUntilAnyShardFindsItNormal(t *testing.T) {
 		for shard, demand := range demands {
 			demand.Model = 1
 			var report protocol.ShardReport
-			require.NoError(t, codec.Decode(codec.Append(nil, &protocol.ShardReport{Shard: protocol.ShardID(shard), Demand: []protocol.Demand{demand}}), &report))
+			require.NoError(
+				t,
+				codec.Decode(
+					codec.Append(nil, &protocol.ShardReport{Shard: protocol.ShardID(shard), Demand: []protocol.Demand{demand}}),
+					&report,
+				),
+			)
 			c.leader.HandleShardReport(report)
 		}
 		c.run(c.interval)
@@ -25,11 +31,19 @@ func TestSuspectIsListedUntilAnyShardFindsItNormal(t *testing.T) {
 		require.NoError(t, err)
 		return restored.Suspects
 	}
-	slow, unknown := protocol.WorkerVerdict{Worker: 3, Verdict: protocol.VerdictSlow}, protocol.WorkerVerdict{Worker: 99, Verdict: protocol.VerdictHung}
+	slow := protocol.WorkerVerdict{Worker: 3, Verdict: protocol.VerdictSlow}
+	unknown := protocol.WorkerVerdict{Worker: 99, Verdict: protocol.VerdictHung}
 	assert.Empty(t, reportDemands(protocol.Demand{CanProbe: true}, protocol.Demand{}))
 	assert.Equal(t, []catalog.Suspects{{Model: 1, Workers: []protocol.WorkerVerdict{slow}, IsProbed: true}},
 		reportDemands(protocol.Demand{Verdicts: []protocol.WorkerVerdict{slow, unknown}}, protocol.Demand{CanProbe: true}))
 	c.elect()
-	assert.Equal(t, []catalog.Suspects{{Model: 1, Workers: []protocol.WorkerVerdict{slow}}}, reportDemands(protocol.Demand{}, protocol.Demand{}))
-	assert.Empty(t, reportDemands(protocol.Demand{}, protocol.Demand{Verdicts: []protocol.WorkerVerdict{{Worker: 3}}})[0].Workers)
+	assert.Equal(
+		t,
+		[]catalog.Suspects{{Model: 1, Workers: []protocol.WorkerVerdict{slow}}},
+		reportDemands(protocol.Demand{}, protocol.Demand{}),
+	)
+	assert.Empty(
+		t,
+		reportDemands(protocol.Demand{}, protocol.Demand{Verdicts: []protocol.WorkerVerdict{{Worker: 3}}})[0].Workers,
+	)
 }

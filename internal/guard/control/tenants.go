@@ -60,7 +60,10 @@ func ApplyTenants(specs []TenantSpec, prune bool) Command {
 			return err
 		}
 		from := max(change.Time.Add(planLead).Window()+1, latest.From)
-		change.PlansVersion, change.Plans = current.PlansVersion+1, appendPlan(current.Plans, catalog.Plan{From: from, Contracts: contracts})
+		change.PlansVersion, change.Plans = current.PlansVersion+1, appendPlan(
+			current.Plans,
+			catalog.Plan{From: from, Contracts: contracts},
+		)
 		plannedCount := 0
 		for _, plan := range change.Plans[max(change.Plans.FindIndex(getOldestWindow(change.Time)), 0):] {
 			plannedCount += len(plan.Contracts)
@@ -73,16 +76,29 @@ func ApplyTenants(specs []TenantSpec, prune bool) Command {
 }
 
 // putTenants adds the changed tenants to change and returns the ID of each spec.
-func putTenants(current *catalog.Catalog, change *catalog.Change, specs []TenantSpec, prune bool) ([]protocol.TenantID, error) {
+func putTenants(
+	current *catalog.Catalog,
+	change *catalog.Change,
+	specs []TenantSpec,
+	prune bool,
+) ([]protocol.TenantID, error) {
 	ids, listed := make([]protocol.TenantID, len(specs)), map[string]bool{}
 	lastID := protocol.TenantID(len(current.Tenants))
 	shards := placeTenants(current, specs)
 	for index, spec := range specs {
 		if spec.Name == "" || len(spec.Name) > protocol.MaxNameBytes || listed[spec.Name] {
-			return nil, fmt.Errorf("tenant name %q is empty, longer than %d bytes or listed twice", spec.Name, protocol.MaxNameBytes)
+			return nil, fmt.Errorf(
+				"tenant name %q is empty, longer than %d bytes or listed twice",
+				spec.Name,
+				protocol.MaxNameBytes,
+			)
 		}
 		listed[spec.Name] = true
-		tenant := catalog.Tenant{Name: spec.Name, Weight: max(spec.Weight, 1), RequireIdempotencyKey: spec.RequireIdempotencyKey}
+		tenant := catalog.Tenant{
+			Name:                  spec.Name,
+			Weight:                max(spec.Weight, 1),
+			RequireIdempotencyKey: spec.RequireIdempotencyKey,
+		}
 		existing := current.FindTenant(spec.Name)
 		if existing != nil {
 			tenant.ID, tenant.Shard = existing.ID, existing.Shard
@@ -90,7 +106,8 @@ func putTenants(current *catalog.Catalog, change *catalog.Change, specs []Tenant
 			lastID++
 			tenant.ID, tenant.Shard = lastID, shards[index]
 		}
-		if ids[index] = tenant.ID; existing == nil || *existing != tenant {
+		ids[index] = tenant.ID
+		if existing == nil || *existing != tenant {
 			change.Tenants = append(change.Tenants, tenant)
 		}
 	}
@@ -190,16 +207,37 @@ func buildContracts(current *catalog.Catalog, change *catalog.Change, specs []Te
 	var contracts []catalog.Contract
 	for index, tenant := range specs {
 		for position, spec := range tenant.Contracts {
-			contract := catalog.Contract{Tenant: ids[index], Model: ensureModel(current, change, spec.Model), FloorRPS: spec.FloorRPS,
-				Deadline: spec.Deadline, Burst: cmp.Or(spec.Burst, catalog.GetDefaultBurst(spec.FloorRPS)),
-				MaxRequestBytes: cmp.Or(spec.MaxRequestBytes, catalog.DefaultMaxRequestBytes), MaxRequestTokens: spec.MaxRequestTokens}
+			contract := catalog.Contract{
+				Tenant:   ids[index],
+				Model:    ensureModel(current, change, spec.Model),
+				FloorRPS: spec.FloorRPS,
+				Deadline: spec.Deadline,
+				Burst:    cmp.Or(spec.Burst, catalog.GetDefaultBurst(spec.FloorRPS)),
+				MaxRequestBytes: cmp.Or(
+					spec.MaxRequestBytes,
+					catalog.DefaultMaxRequestBytes,
+				),
+				MaxRequestTokens: spec.MaxRequestTokens,
+			}
 			if spec.Model == "" || len(spec.Model) > protocol.MaxNameBytes || contract.Model == 0 ||
-				slices.ContainsFunc(tenant.Contracts[:position], func(other ContractSpec) bool { return other.Model == spec.Model }) {
-				return nil, fmt.Errorf("tenant %q: model %q is empty, longer than %d bytes or listed twice", tenant.Name, spec.Model, protocol.MaxNameBytes)
+				slices.ContainsFunc(
+					tenant.Contracts[:position],
+					func(other ContractSpec) bool { return other.Model == spec.Model },
+				) {
+				return nil, fmt.Errorf(
+					"tenant %q: model %q is empty, longer than %d bytes or listed twice",
+					tenant.Name,
+					spec.Model,
+					protocol.MaxNameBytes,
+				)
 			}
 			if spec.FloorRPS == 0 || spec.FloorRPS > MaxFloorRPS || spec.Deadline <= 0 || contract.Burst > spec.FloorRPS {
-				return nil, fmt.Errorf("tenant %q, model %q: floor_rps must be from 1 to %d, deadline_ms positive and burst at most floor_rps",
-					tenant.Name, spec.Model, MaxFloorRPS)
+				return nil, fmt.Errorf(
+					"tenant %q, model %q: floor_rps must be from 1 to %d, deadline_ms positive and burst at most floor_rps",
+					tenant.Name,
+					spec.Model,
+					MaxFloorRPS,
+				)
 			}
 			if previous := latest.FindContract(contract.Tenant, contract.Model); previous != nil {
 				contract.ReservedRPS = previous.ReservedRPS
@@ -212,7 +250,10 @@ func buildContracts(current *catalog.Catalog, change *catalog.Change, specs []Te
 	}
 	// The sort is stable, so a contract from specs precedes and replaces its previous version.
 	slices.SortStableFunc(contracts, catalog.CompareContracts)
-	contracts = slices.CompactFunc(contracts, func(a, b catalog.Contract) bool { return catalog.CompareContracts(a, b) == 0 })
+	contracts = slices.CompactFunc(
+		contracts,
+		func(a, b catalog.Contract) bool { return catalog.CompareContracts(a, b) == 0 },
+	)
 	if len(contracts) > MaxContracts {
 		return nil, fmt.Errorf("%d contracts exceed the limit of %d", len(contracts), MaxContracts)
 	}

@@ -37,10 +37,16 @@ func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []ca
 	if isIncreasePending(current) { // Holds apply to all plans, so those of this change would delay that increase.
 		return nil, ErrDeferred
 	}
-	next, previous, plan := current.Apply(change), current.Plans.GetLatest(), *change.Plans.GetLatest()
+	next := current.Apply(change)
+	previous := current.Plans.GetLatest()
+	plan := *change.Plans.GetLatest()
 	isRaised := map[protocol.ModelID]bool{}
 	for _, contract := range plan.Contracts {
-		if before := previous.FindContract(contract.Tenant, contract.Model); before == nil || before.FloorRPS < contract.FloorRPS {
+		if before := previous.FindContract(
+			contract.Tenant,
+			contract.Model,
+		); before == nil ||
+			before.FloorRPS < contract.FloorRPS {
 			isRaised[contract.Model] = true
 		}
 	}
@@ -50,7 +56,8 @@ func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []ca
 			heldUntil = max(heldUntil, hold.Until)
 		}
 	}
-	before, after := sumByShard(next, previous.Contracts, getFloor), sumByShard(next, plan.Contracts, getFloor)
+	before := sumByShard(next, previous.Contracts, getFloor)
+	after := sumByShard(next, plan.Contracts, getFloor)
 	for index := range before {
 		for shard, sum := range before[index] {
 			if model := protocol.ModelID(index + 1); isRaised[model] && after[index][shard] < sum {
@@ -75,11 +82,15 @@ func isIncreasePending(current *catalog.Catalog) bool {
 	contracts := current.Plans.GetLatest().Contracts
 	floorSums := SumFloors(contracts)
 	return slices.ContainsFunc(contracts, func(contract catalog.Contract) bool {
-		return contract.ReservedRPS < contract.FloorRPS && floorSums[contract.Model] <= current.GetModel(contract.Model).LiveCapacityRPS
+		return contract.ReservedRPS < contract.FloorRPS &&
+			floorSums[contract.Model] <= current.GetModel(contract.Model).LiveCapacityRPS
 	})
 }
 
 // appendPlan returns a copy of plans in which plan is the last, and replaces one with the same first window.
 func appendPlan(plans catalog.Plans, plan catalog.Plan) catalog.Plans {
-	return append(slices.DeleteFunc(slices.Clone(plans), func(other catalog.Plan) bool { return other.From == plan.From }), plan)
+	return append(
+		slices.DeleteFunc(slices.Clone(plans), func(other catalog.Plan) bool { return other.From == plan.From }),
+		plan,
+	)
 }

@@ -70,7 +70,8 @@ func (t *workerTracker) rebuildIndex(current *catalog.Catalog) {
 	t.byName = make(map[string]*catalog.Worker, len(current.Workers))
 	for index := range current.Workers {
 		worker := &current.Workers[index]
-		if t.byName[worker.Name] = worker; worker.Liveness != catalog.Lost {
+		t.byName[worker.Name] = worker
+		if worker.Liveness != catalog.Lost {
 			t.byIncarnation[worker.Incarnation] = worker
 		}
 	}
@@ -84,7 +85,11 @@ func (t *workerTracker) isNameInUse(registration *protocol.Registration) bool {
 // HandleHeartbeats notes the renewals and returns the answer. The caller sends it
 // after the next change commits, which shows that this leader was not deposed.
 func (l *Leader) HandleHeartbeats(heartbeats *protocol.Heartbeats) *protocol.Leases {
-	leases := &protocol.Leases{Process: heartbeats.Process, Elapsed: l.catalog.Elapsed, Workers: make([]protocol.Lease, len(heartbeats.Workers))}
+	leases := &protocol.Leases{
+		Process: heartbeats.Process,
+		Elapsed: l.catalog.Elapsed,
+		Workers: make([]protocol.Lease, len(heartbeats.Workers)),
+	}
 	for index := range heartbeats.Workers {
 		leases.Workers[index] = l.handleHeartbeat(&heartbeats.Workers[index], cmp.Or(heartbeats.SentAt, l.catalog.Elapsed))
 	}
@@ -92,7 +97,8 @@ func (l *Leader) HandleHeartbeats(heartbeats *protocol.Heartbeats) *protocol.Lea
 }
 
 func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, sentAt time.Duration) protocol.Lease {
-	tracker, lease := &l.workers, protocol.Lease{Incarnation: heartbeat.Incarnation, State: protocol.LeasePending}
+	tracker := &l.workers
+	lease := protocol.Lease{Incarnation: heartbeat.Incarnation, State: protocol.LeasePending}
 	switch worker := tracker.byIncarnation[heartbeat.Incarnation]; {
 	case l.catalog.Elapsed-sentAt > maxHeartbeatAge:
 		l.urgent = true // A live sender needs the answer to correct its estimate of the lease clock.
@@ -101,7 +107,10 @@ func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, sentAt time.Dura
 		// A delayed heartbeat after a silence may be the last one, so only its send time counts.
 		isTimely := l.catalog.Elapsed-sentAt <= renewalInterval || l.catalog.Elapsed-latest.receivedAt <= 2*renewalInterval
 		latest.isAdvanced = latest.isAdvanced || isTimely && sentAt > latest.sentAt
-		latest.health, latest.sentAt, latest.receivedAt, latest.isReceived = heartbeat.Health, max(sentAt, latest.sentAt), l.catalog.Elapsed, true
+		latest.health = heartbeat.Health
+		latest.sentAt = max(sentAt, latest.sentAt)
+		latest.receivedAt = l.catalog.Elapsed
+		latest.isReceived = true
 		tracker.renewals[worker.ID] = latest
 		lease.Health = worker.Health
 		if worker.Health == heartbeat.Health && worker.Liveness == catalog.Live {
@@ -116,7 +125,10 @@ func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, sentAt time.Dura
 	case tracker.isNameInUse(&heartbeat.Registration):
 		lease.State = protocol.LeaseNameInUse
 	case !tracker.isPending[heartbeat.Incarnation] && len(tracker.pending) < maxPendingRegistrations:
-		tracker.pending, tracker.isPending[heartbeat.Incarnation], l.urgent = append(tracker.pending, pendingRegistration{*heartbeat, sentAt}), true, true
+		tracker.pending, tracker.isPending[heartbeat.Incarnation], l.urgent = append(
+			tracker.pending,
+			pendingRegistration{*heartbeat, sentAt},
+		), true, true
 	}
 	return lease
 }
@@ -237,7 +249,8 @@ func (l *Leader) registerWorkers(updates *workerUpdates) {
 		heartbeat := &tracker.pending[0]
 		delete(tracker.isPending, heartbeat.Incarnation)
 		registration := heartbeat.Registration
-		if tracker.byIncarnation[heartbeat.Incarnation] != nil || registeredNames[registration.Name] || tracker.isNameInUse(&registration) {
+		if tracker.byIncarnation[heartbeat.Incarnation] != nil || registeredNames[registration.Name] ||
+			tracker.isNameInUse(&registration) {
 			continue
 		}
 		model := ensureModel(l.catalog, change, registration.Model)
@@ -252,7 +265,11 @@ func (l *Leader) registerWorkers(updates *workerUpdates) {
 			worker.Drained = previous.Drained
 			change.RemovedWorkers = append(change.RemovedWorkers, previous.ID)
 		}
-		tracker.renewals[worker.ID] = renewal{health: heartbeat.Health, sentAt: heartbeat.sentAt, renewedUntil: change.Elapsed + renewalInterval}
+		tracker.renewals[worker.ID] = renewal{
+			health:       heartbeat.Health,
+			sentAt:       heartbeat.sentAt,
+			renewedUntil: change.Elapsed + renewalInterval,
+		}
 		updates.put(worker)
 	}
 }

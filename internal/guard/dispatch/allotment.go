@@ -40,7 +40,9 @@ type layout struct {
 func (s *Scheduler) rebuildPools() {
 	for _, p := range s.pools {
 		for _, w := range p.workers {
-			w.position, w.sets, w.slots = -1, 0, 0
+			w.position = -1
+			w.sets = 0
+			w.slots = 0
 			p.refreshWorker(w)
 		}
 		p.workers = p.workers[:0]
@@ -60,12 +62,17 @@ func (p *pool) layOutWorkers(shardCount int) {
 	slices.SortFunc(p.workers, func(a, b *worker) int {
 		return cmp.Or(cmp.Compare(a.addressHash, b.addressHash), cmp.Compare(a.id, b.id))
 	})
-	p.sets, p.layout = newWorkerSets(len(p.workers)), layout{slotOrder: p.workers, minRangeLength: max(minRangeLength, minRangeLengthPerShard*shardCount)}
-	if p.stripeCount = 1; shardCount > 1 {
+	p.sets = newWorkerSets(len(p.workers))
+	p.layout = layout{slotOrder: p.workers, minRangeLength: max(minRangeLength, minRangeLengthPerShard*shardCount)}
+	p.stripeCount = 1
+	if shardCount > 1 {
 		p.stripeCount = int64(min(max(maxStripedPartCount/max(len(p.workers), 1), 1), maxStripeCount))
 		// Hashing spreads the workers of one machine over the shards.
 		p.slotOrder = slices.Clone(p.workers)
-		slices.SortFunc(p.slotOrder, func(a, b *worker) int { return cmp.Compare(mixBits(uint64(a.id)), mixBits(uint64(b.id))) })
+		slices.SortFunc(
+			p.slotOrder,
+			func(a, b *worker) int { return cmp.Compare(mixBits(uint64(a.id)), mixBits(uint64(b.id))) },
+		)
 	}
 	capacityRPS := 0.0
 	for position, w := range p.workers {
@@ -97,7 +104,8 @@ func (s *Scheduler) getWeights(model protocol.ModelID) []float64 {
 func normalize(weights []float64) []float64 {
 	total := sumFloats(weights)
 	for index := range weights {
-		if weights[index] /= total; total == 0 {
+		weights[index] /= total
+		if total == 0 {
 			weights[index] = 1 / float64(len(weights))
 		}
 	}
@@ -139,7 +147,8 @@ func (r slotRange) divide(weights []float64, shard protocol.ShardID) slotRange {
 // the contracts alone and hold no pinned job, so a change of weights never hands a pinned slot to a floor.
 func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 	var reserved, ownReserved slotRange
-	if p.isSplit = len(weights) > 1 && slices.ContainsFunc(p.workers, func(w *worker) bool { return w.nonPreemptive }); p.isSplit {
+	p.isSplit = len(weights) > 1 && slices.ContainsFunc(p.workers, func(w *worker) bool { return w.nonPreemptive })
+	if p.isSplit {
 		reserves := make([]float64, len(weights))
 		for index := range min(len(reserves), len(p.sharesByShard)) {
 			reserves[index] = p.sharesByShard[index] * getReserveFactor(sumFloats(p.sharesByShard))
@@ -155,16 +164,21 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 	if ownReserved.from == ownReserved.to {
 		own = own.growIfEmpty(p.slotCount)
 	}
-	p.allotted, p.allottedSlots, p.drained = p.allotted[:0], 0, false
+	p.allotted = p.allotted[:0]
+	p.allottedSlots = 0
+	p.drained = false
 	for _, w := range p.slotOrder {
-		w.slots, w.lendable, w.isForeignUsable = 0, 0, false
+		w.slots = 0
+		w.lendable = 0
+		w.isForeignUsable = false
 	}
 	var slots slotRange
 	for stripe := range p.stripeCount {
 		for _, w := range p.slotOrder {
 			declared := int64(w.declaredSlots)
 			slots = slotRange{slots.to, slots.to + declared*(stripe+1)/p.stripeCount - declared*stripe/p.stripeCount}
-			if w.slots += slots.countCommon(ownReserved) + slots.countCommon(own); w.nonPreemptive && p.isSplit {
+			w.slots += slots.countCommon(ownReserved) + slots.countCommon(own)
+			if w.nonPreemptive && p.isSplit {
 				w.lendable += slots.countCommon(own)
 				w.isForeignUsable = w.isForeignUsable || slots.countCommon(reserved) > slots.countCommon(ownReserved)
 			}
@@ -174,7 +188,8 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 		if !w.nonPreemptive || !p.isSplit {
 			w.isForeignUsable = w.slots < int32(w.declaredSlots)
 		}
-		if p.refreshWorker(w); w.slots > 0 {
+		p.refreshWorker(w)
+		if w.slots > 0 {
 			p.allotted, p.allottedSlots = append(p.allotted, w), p.allottedSlots+int64(w.slots)
 		}
 	}
@@ -198,16 +213,24 @@ func (s *Scheduler) GetDemand() []protocol.Demand {
 
 func (p *pool) getDemand(now protocol.Time) protocol.Demand {
 	getCount := func(priority protocol.Priority) int32 { return p.counts[priority] + p.queuedCounts[priority] }
-	demand := protocol.Demand{Model: p.model, Borrowed: uint32(getCount(protocol.PriorityBorrowed)), BestEffort: p.listClaims(now)}
+	demand := protocol.Demand{
+		Model:      p.model,
+		Borrowed:   uint32(getCount(protocol.PriorityBorrowed)),
+		BestEffort: p.listClaims(now),
+	}
 	// Fluctuations go to other shards' workers. A larger step is reported at once.
 	deviation := math.Sqrt(p.conformingMean)
-	required := max(p.conformingMean, float64(getCount(protocol.PriorityConforming)-p.totals.unavailableConforming)-3*deviation) + deviation/2
+	required := max(
+		p.conformingMean,
+		float64(getCount(protocol.PriorityConforming)-p.totals.unavailableConforming)-3*deviation,
+	) + deviation/2
 	required /= 1 + p.overlap // A job in transit holds no slot.
 	if p.isSplit {
 		required = float64(p.reserve) // no job could be preempted, so the slots must be allotted before a step in load
 	}
 	failedSlots := uint32(p.allottedSlots - int64(p.totals.slots))
-	demand.Required, demand.Reserve = min(uint32(math.Ceil(required)), uint32(p.reserve))+failedSlots, uint32(p.reserve)+failedSlots
+	demand.Required = min(uint32(math.Ceil(required)), uint32(p.reserve)) + failedSlots
+	demand.Reserve = uint32(p.reserve) + failedSlots
 	return demand
 }
 
@@ -216,7 +239,8 @@ func (p *pool) listClaims(now protocol.Time) (claims []protocol.Claim) {
 	const classesBelowOneSlot = 4
 	var slots, weights [65]float64
 	for _, f := range p.flows {
-		held, queued := float64(f.counts[protocol.PriorityBestEffort]), float64(f.queuedCounts[protocol.PriorityBestEffort])
+		held := float64(f.counts[protocol.PriorityBestEffort])
+		queued := float64(f.queuedCounts[protocol.PriorityBestEffort])
 		demand := max(f.usage, held/2) / (1 + p.overlap)
 		if queued > 0 || f.refusedAt != 0 && now.Sub(f.refusedAt) < backlogMemory {
 			// Gateways shed the rest of its demand unseen, so it may double with each allotment.

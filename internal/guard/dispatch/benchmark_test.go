@@ -49,7 +49,9 @@ func newLoadLoop(workerCount int, load float64, hasProposals bool) *loadLoop {
 
 // replaceJob finishes the oldest job and submits a new one.
 func (l *loadLoop) replaceJob() {
-	s, job, draw := l.scheduler, &l.jobs[l.cursor], l.random.Uint64()
+	s := l.scheduler
+	job := &l.jobs[l.cursor]
+	draw := l.random.Uint64()
 	l.cursor, l.elapsed = (l.cursor+1)%len(l.jobs), l.elapsed+l.step
 	l.now = testEpoch.Add(l.elapsed)
 	s.Finish(l.now, job, &protocol.Outcome{CompletionTokens: 16, Execution: loopExecution})
@@ -60,7 +62,9 @@ func (l *loadLoop) replaceJob() {
 		Tenant: protocol.TenantID(1 + loopContractCount + uint32(draw>>8)%(loopTenantCount-loopContractCount)),
 		Size:   protocol.RequestSize{PromptTokens: 64, MaxTokens: 16}}}
 	if draw&3 == 0 {
-		job.Features.Tenant, job.Class, job.Conforming = job.Features.Tenant%loopContractCount+1, protocol.Assured, true
+		job.Features.Tenant = job.Features.Tenant%loopContractCount + 1
+		job.Class = protocol.Assured
+		job.Conforming = true
 	}
 	if l.hasProposals {
 		job.Proposal = protocol.Proposal{Present: true, Admit: true, Class: job.Class, Median: loopExecution}
@@ -121,13 +125,18 @@ func newBurstyRate(random *rand.Rand, low float64) func(time.Duration) float64 {
 // and a tenth, and Zipf best-effort tenants with bursts, heavy tails and one batch tenant.
 func newTraceScenario(seed uint64, cancelDelay, commitDelay time.Duration) *scenario {
 	s, random := newScenario(cancelDelay, commitDelay), rand.New(rand.NewPCG(seed, 99))
-	s.seed, s.measureFrom, s.runTime = seed, 5*time.Second, 65*time.Second
+	s.seed = seed
+	s.measureFrom = 5 * time.Second
+	s.runTime = 65 * time.Second
 	s.addContracts(0.5, 0)
 	for index := range s.tenants {
 		s.tenants[index].modulate = newBurstyRate(random, 0.1)
 	}
 	for rank := range 30 {
-		s.addTenants(1, tenantSpec{rate: 500 / float64(rank+1), size: drawHeavyTailedSize, modulate: newBurstyRate(random, 0.2)})
+		s.addTenants(
+			1,
+			tenantSpec{rate: 500 / float64(rank+1), size: drawHeavyTailedSize, modulate: newBurstyRate(random, 0.2)},
+		)
 	}
 	s.addTenants(1, tenantSpec{rate: 100, size: newFixedSize(8 * time.Second)})
 	return s

@@ -24,7 +24,8 @@ func (s *Scheduler) SetCatalog(now protocol.Time, next *catalog.Catalog) {
 		s.updateWeights()
 	}
 	planIndex := max(next.Plans.FindIndex(now.Window()), 0)
-	contractsChanged := layoutChanged || tenantsChanged || planIndex != s.planIndex || !catalog.IsSameList(previous.Plans, next.Plans)
+	contractsChanged := layoutChanged || tenantsChanged || planIndex != s.planIndex ||
+		!catalog.IsSameList(previous.Plans, next.Plans)
 	if contractsChanged {
 		s.planIndex = planIndex
 		s.updateContracts()
@@ -53,7 +54,12 @@ func getEntry[T any](table *[]T, index int) *T {
 func (s *Scheduler) getPool(model protocol.ModelID) *pool {
 	entry := getEntry(&s.poolsByModel, int(model))
 	if *entry == nil {
-		*entry = &pool{model: model, overhead: initialOverhead, cost: newCostModel(), subsets: map[protocol.Incarnation]*subset{}}
+		*entry = &pool{
+			model:    model,
+			overhead: initialOverhead,
+			cost:     newCostModel(),
+			subsets:  map[protocol.Incarnation]*subset{},
+		}
 		s.pools = append(s.pools, *entry)
 	}
 	return *entry
@@ -112,7 +118,8 @@ func (s *Scheduler) updateWeights() {
 			if f == nil {
 				continue
 			}
-			if f.weight = s.getWeight(protocol.TenantID(tenant)); f.queuedCounts[protocol.PriorityBestEffort] > 0 {
+			f.weight = s.getWeight(protocol.TenantID(tenant))
+			if f.queuedCounts[protocol.PriorityBestEffort] > 0 {
 				p.backlogWeight += f.weight
 			}
 		}
@@ -124,9 +131,14 @@ func (s *Scheduler) updateWeights() {
 func (s *Scheduler) updateContracts() {
 	for _, p := range s.pools {
 		for _, f := range p.contracts {
-			f.share, f.burst, f.deadline = 0, 0, 0
+			f.share = 0
+			f.burst = 0
+			f.deadline = 0
 		}
-		p.contracts, p.shareSum, p.sharesByShard, p.minDeadline = p.contracts[:0], 0, nil, 0
+		p.contracts = p.contracts[:0]
+		p.shareSum = 0
+		p.sharesByShard = nil
+		p.minDeadline = 0
 	}
 	for _, plan := range s.catalog.Plans[s.planIndex:] {
 		shares := map[*pool][]float64{}
@@ -147,7 +159,8 @@ func (s *Scheduler) updateContracts() {
 		p.drained, p.isAllNonPreemptive = false, len(p.workers) > 0
 		for _, w := range p.workers {
 			// A quarter of the deadline leaves the rest of the slack for the commits.
-			w.nonPreemptive = p.minDeadline > 0 && (s.config.Reclaim == ReclaimHeadroom || w.cancelDelay < 0 || w.cancelDelay > p.minDeadline/4)
+			w.nonPreemptive = p.minDeadline > 0 &&
+				(s.config.Reclaim == ReclaimHeadroom || w.cancelDelay < 0 || w.cancelDelay > p.minDeadline/4)
 			p.isAllNonPreemptive = p.isAllNonPreemptive && w.nonPreemptive
 		}
 	}
@@ -169,6 +182,8 @@ func (s *Scheduler) addContract(contract *catalog.Contract, shard protocol.Shard
 	}
 	share := max(f.share, float64(contract.FloorRPS)*p.nominal)
 	p.shareSum += share - f.share
-	f.share, f.burst, f.deadline = share, max(f.burst, float64(contract.Burst), 1), min(f.deadline, deadline)
+	f.share = share
+	f.burst = max(f.burst, float64(contract.Burst), 1)
+	f.deadline = min(f.deadline, deadline)
 	return p
 }

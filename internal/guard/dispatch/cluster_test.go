@@ -104,8 +104,10 @@ func (s *scenario) run() *cluster {
 	}
 	c.tenantResults = make([]tenantResult, len(s.tenants))
 	for index := range s.tenants {
-		c.startTenant(&tenantState{tenantSpec: &s.tenants[index], tenantResult: &c.tenantResults[index], id: protocol.TenantID(index + 1),
-			random: rand.New(rand.NewPCG(s.seed, uint64(index+1))), shedUntil: make([]protocol.Time, s.gateways)})
+		c.startTenant(
+			&tenantState{tenantSpec: &s.tenants[index], tenantResult: &c.tenantResults[index], id: protocol.TenantID(index + 1),
+				random: rand.New(rand.NewPCG(s.seed, uint64(index+1))), shedUntil: make([]protocol.Time, s.gateways)},
+		)
 	}
 	for _, a := range s.actions {
 		c.schedule(a.at, func() { a.apply(c) })
@@ -152,7 +154,14 @@ func (c *cluster) failOverShard(shard protocol.ShardID) {
 			continue
 		}
 		priority := r.priority
-		r.Job = Job{Index: r.Index, Gateway: r.Gateway, Features: r.Features, Class: r.Class, Conforming: r.Conforming, Arrival: r.Arrival}
+		r.Job = Job{
+			Index:      r.Index,
+			Gateway:    r.Gateway,
+			Features:   r.Features,
+			Class:      r.Class,
+			Conforming: r.Conforming,
+			Arrival:    r.Arrival,
+		}
 		if r.worker != 0 {
 			scheduler.Restore(c.now, &r.Job, r.worker, priority)
 		} else {
@@ -221,8 +230,12 @@ func (t *tenantState) classify(now protocol.Time) (class protocol.Class, conform
 		return protocol.BestEffort, false
 	}
 	t.count++
-	t.tokens = min(t.tokens+getSecondsBetween(t.refilledAt, now)*float64(t.floorRPS), float64(catalog.GetDefaultBurst(t.floorRPS)))
-	if t.refilledAt = now; t.tokens < 1 {
+	t.tokens = min(
+		t.tokens+getSecondsBetween(t.refilledAt, now)*float64(t.floorRPS),
+		float64(catalog.GetDefaultBurst(t.floorRPS)),
+	)
+	t.refilledAt = now
+	if t.tokens < 1 {
 		return protocol.Assured, false
 	}
 	t.tokens--
@@ -245,9 +258,12 @@ func (c *cluster) submitRequest(t *tenantState) {
 		c.count(c.now, &t.shed)
 		return
 	}
-	r := &request{tenant: t, Job: Job{Index: int32(len(c.requests)), Gateway: protocol.Incarnation(gateway + 1), Class: class,
-		Conforming: conforming, Arrival: c.now, Features: protocol.Features{Tenant: t.id, Model: testModel,
-			Size: protocol.RequestSize{BodyBytes: 4 * prompt, PromptTokens: prompt, MaxTokens: output}}}}
+	r := &request{
+		tenant: t,
+		Job: Job{Index: int32(len(c.requests)), Gateway: protocol.Incarnation(gateway + 1), Class: class,
+			Conforming: conforming, Arrival: c.now, Features: protocol.Features{Tenant: t.id, Model: testModel,
+				Size: protocol.RequestSize{BodyBytes: 4 * prompt, PromptTokens: prompt, MaxTokens: output}}},
+	}
 	r.outputTokens = output
 	if t.omitsMaxTokens {
 		r.Features.Size.MaxTokens = 0
@@ -305,17 +321,23 @@ func (c *cluster) dispatchRequest(r *request, placement Placement) {
 			c.schedule(networkDelay, func() { c.reassignRequest(r, true) })
 			return
 		}
-		c.host.HandleDispatch(c.now, c.session, &protocol.Dispatch{Handle: uint64(r.Index), Worker: c.getIncarnation(r.worker),
-			Shard: r.tenant.shard, Ticket: protocol.DecisionID(r.Index), Size: r.Features.Size,
-			Body:       fmt.Appendf(nil, `{"max_tokens":%d}`, r.outputTokens),
-			Assignment: placement.ToAssignment(r.assignment, 0, time.Hour)})
+		c.host.HandleDispatch(
+			c.now,
+			c.session,
+			&protocol.Dispatch{Handle: uint64(r.Index), Worker: c.getIncarnation(r.worker),
+				Shard: r.tenant.shard, Ticket: protocol.DecisionID(r.Index), Size: r.Features.Size,
+				Body:       fmt.Appendf(nil, `{"max_tokens":%d}`, r.outputTokens),
+				Assignment: placement.ToAssignment(r.assignment, 0, time.Hour)},
+		)
 	})
 }
 
 // Send implements core.Sender: it carries a worker's result to the scheduler.
 func (c *cluster) Send(_ protocol.Frame, message codec.Codable) {
 	if result, isResult := message.(*protocol.Result); isResult {
-		r, state, outcome := c.requests[result.Handle], result.State, result.Outcome
+		r := c.requests[result.Handle]
+		state := result.State
+		outcome := result.Outcome
 		c.schedule(2*networkDelay, func() {
 			if state == protocol.JobRejected {
 				c.rejections++
@@ -359,7 +381,8 @@ func (c *cluster) recordOutcome(r *request, outcome *protocol.Outcome) {
 	case outcome == nil:
 		c.count(r.Arrival, &t.open)
 	case completed:
-		if c.count(r.Arrival, &t.completed); r.Arrival.Sub(testEpoch) >= c.measureFrom {
+		c.count(r.Arrival, &t.completed)
+		if r.Arrival.Sub(testEpoch) >= c.measureFrom {
 			c.latencies = append(c.latencies, latency)
 		}
 	case outcome.Cause == protocol.CodePreempted:
@@ -375,7 +398,8 @@ func (c *cluster) recordOutcome(r *request, outcome *protocol.Outcome) {
 		service = testServiceTime * time.Duration(r.outputTokens) / 16
 	}
 	if r.Conforming && service <= testDeadline*2/3 {
-		if c.count(r.Arrival, &t.covered); !completed || latency > testDeadline {
+		c.count(r.Arrival, &t.covered)
+		if !completed || latency > testDeadline {
 			c.count(r.Arrival, &t.late)
 		}
 		if completed && r.Arrival.Sub(testEpoch) >= c.measureFrom {

@@ -43,14 +43,16 @@ func (m *costModel) predict(promptTokens, outputTokens uint32) float64 {
 
 // train adds a completion that took ratio times its prediction.
 func (m *costModel) train(promptTokens, outputTokens uint32, ratio float64) {
-	if m.sampleCount++; m.sampleCount > 1 {
+	m.sampleCount++
+	if m.sampleCount > 1 {
 		ratio = min(max(ratio, 1.0/8), 8)
 	}
 	for index, term := range [costTermCount]float64{1, float64(promptTokens) + 1, float64(outputTokens) + 1} {
 		m.termSums[index] += term
 		m.weightedSums[index] += term * ratio
 	}
-	if m.batchSize++; m.batchSize < min(m.sampleCount/4, maxCostBatch) {
+	m.batchSize++
+	if m.batchSize < min(m.sampleCount/4, maxCostBatch) {
 		return
 	}
 	step := 0.5
@@ -61,7 +63,9 @@ func (m *costModel) train(promptTokens, outputTokens uint32, ratio float64) {
 		factor := 1 + step*(m.weightedSums[index]/m.termSums[index]-1)
 		m.coefficients[index] = max(m.coefficients[index]*factor, 1e-9)
 	}
-	m.batchSize, m.termSums, m.weightedSums = 0, [costTermCount]float64{}, [costTermCount]float64{}
+	m.batchSize = 0
+	m.termSums = [costTermCount]float64{}
+	m.weightedSums = [costTermCount]float64{}
 	sigma := 1.25 * m.deviation
 	m.tailFactor = math.Exp(2.33 * sigma)
 	m.gain = min(max(0.06/(sigma*sigma), 1.0/64), 0.6)

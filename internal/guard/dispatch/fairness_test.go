@@ -88,13 +88,22 @@ func TestBestEffortSlotTimeFollowsWeights(t *testing.T) {
 	c := s.run()
 	total := c.sumTenants(0, len(s.tenants)).usefulTime
 	for index, tenant := range c.tenantResults {
-		assert.InEpsilon(t, float64(s.tenants[index].weight)/8, float64(tenant.usefulTime)/float64(total), 0.2, "tenant %d", index)
+		assert.InEpsilon(
+			t,
+			float64(s.tenants[index].weight)/8,
+			float64(tenant.usefulTime)/float64(total),
+			0.2,
+			"tenant %d",
+			index,
+		)
 	}
 }
 
 func TestLightTenantsCompleteWhenFloodingTenantsOutnumberSlots(t *testing.T) {
 	s := newScenario(fastCancel, shortCommit)
-	s.workers, s.measureFrom, s.runTime = 8, 3*time.Second, 20*time.Second
+	s.workers = 8
+	s.measureFrom = 3 * time.Second
+	s.runTime = 20 * time.Second
 	s.addTenants(100, tenantSpec{rate: 40, size: drawInteractiveSize})
 	light := s.addTenants(20, tenantSpec{rate: 2, size: drawInteractiveSize})
 	c := s.run()
@@ -117,7 +126,9 @@ func TestLongInFloorRequestsLeaveSlotsToLightTenants(t *testing.T) {
 
 func TestSimultaneousBurstRunsOnlyWhatFits(t *testing.T) {
 	s := newScenario(fastCancel, shortCommit)
-	s.workers, s.measureFrom, s.runTime = 1, 0, 11*time.Second
+	s.workers = 1
+	s.measureFrom = 0
+	s.runTime = 11 * time.Second
 	s.addTenants(1, tenantSpec{burstSize: 500, stop: time.Second, size: newFixedSize(30 * time.Second)})
 	c := s.run()
 	tenant := c.tenantResults[0]

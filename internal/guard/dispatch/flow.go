@@ -115,7 +115,10 @@ func (f *flow) exceedsDeadline(job *Job) bool {
 	if job.expected <= f.deadline || job.bound == 0 || f.meanExecution == 0 {
 		return job.expected > f.deadline
 	}
-	return f.meanExecution*job.expected/f.pool.cost.predict(uint32(f.meanPromptTokens), uint32(f.meanOutputTokens)) > f.deadline
+	return f.meanExecution*job.expected/f.pool.cost.predict(
+		uint32(f.meanPromptTokens),
+		uint32(f.meanOutputTokens),
+	) > f.deadline
 }
 
 // isWithinShare reports whether a conforming job may run at PriorityConforming,

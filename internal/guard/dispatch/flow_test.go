@@ -13,7 +13,8 @@ import (
 func countConformingJobs(s *Scheduler, arrival protocol.Time, jobCount int) (count int) {
 	for index := range jobCount {
 		job := newJob(assuredTenant, arrival+protocol.Time(index))
-		if s.Submit(testEpoch, job); job.priority == protocol.PriorityConforming {
+		s.Submit(testEpoch, job)
+		if job.priority == protocol.PriorityConforming {
 			count++
 		}
 	}

@@ -130,7 +130,8 @@ func (w *worker) watchJob(now protocol.Time, job *Job, maxWait time.Duration) {
 	}
 	dueAt := now.Add(toDuration(seconds*w.getSlowdown()+3*p.overhead+0.01) + maxWait)
 	job.isWatched, w.lastDueAt = true, max(w.lastDueAt, dueAt)
-	if w.watchedCount++; w.dueJob == nil || dueAt < w.dueAt {
+	w.watchedCount++
+	if w.dueJob == nil || dueAt < w.dueAt {
 		w.dueJob, w.dueAt = job, dueAt
 	}
 }
@@ -187,7 +188,8 @@ func (w *worker) recordRejection(now protocol.Time, job *Job) {
 		w.reportedSlowUntil = now.Add(toDuration(job.flow.deadline))
 		return
 	}
-	if w.rejectedAt, w.foreignLimit = now, 0; w.lastCompletion >= job.assignedAt {
+	w.rejectedAt, w.foreignLimit = now, 0
+	if w.lastCompletion >= job.assignedAt {
 		return
 	}
 	w.congested = true
@@ -204,14 +206,18 @@ func (w *worker) hasJustRejected(now protocol.Time, job *Job) bool {
 // recordOutcome updates the worker's health with the end of a job that it started.
 func (w *worker) recordOutcome(now protocol.Time, job *Job, outcome *protocol.Outcome) {
 	if outcome.Cause == protocol.CodeWorkerError && outcome.BackendStatus == 0 {
-		if w.failureCount = min(w.failureCount+1, maxConsecutiveFailures); w.failureCount == maxConsecutiveFailures {
+		w.failureCount = min(w.failureCount+1, maxConsecutiveFailures)
+		if w.failureCount == maxConsecutiveFailures {
 			w.quarantine(now, stateFailing)
 		}
 	}
 	if outcome.Cause != protocol.CodeNone {
 		return
 	}
-	w.failureCount, w.dueJob, w.congested, w.lastCompletion = 0, nil, false, now
+	w.failureCount = 0
+	w.dueJob = nil
+	w.congested = false
+	w.lastCompletion = now
 	if w.nonPreemptive && job.priority != protocol.PriorityConforming {
 		w.adjustForeignLimit(outcome.WorkerQueue)
 	}
@@ -262,7 +268,8 @@ func (p *pool) updateReference() {
 			sample = append(sample, w.logRatio)
 		}
 	}
-	if slices.Sort(sample); len(sample) > 0 {
+	slices.Sort(sample)
+	if len(sample) > 0 {
 		p.reference = sample[(len(sample)-1)/3]
 	}
 }

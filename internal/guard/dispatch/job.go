@@ -90,8 +90,17 @@ type Placement struct {
 
 // ToAssignment returns the placement as a worker receives it.
 func (p *Placement) ToAssignment(id, watermark protocol.AssignmentID, timeout time.Duration) protocol.Assignment {
-	return protocol.Assignment{ID: id, Watermark: watermark, Priority: p.Priority, Preempt: p.Preempt, PreemptAfter: p.PreemptAfter,
-		MaxWait: p.MaxWait, DemoteAfter: p.DemoteAfter, RejectEarly: p.RejectEarly, Timeout: timeout}
+	return protocol.Assignment{
+		ID:           id,
+		Watermark:    watermark,
+		Priority:     p.Priority,
+		Preempt:      p.Preempt,
+		PreemptAfter: p.PreemptAfter,
+		MaxWait:      p.MaxWait,
+		DemoteAfter:  p.DemoteAfter,
+		RejectEarly:  p.RejectEarly,
+		Timeout:      timeout,
+	}
 }
 
 // Verdict answers Submit.

@@ -106,12 +106,16 @@ func (s *scenario) addContractThatTurnsToLongRequests() *scenario {
 	s.measureFrom, s.runTime = 0, 8*time.Second
 	s.addContracts(0.5, 0)
 	count := 0
-	s.addTenants(1, tenantSpec{floorRPS: floorRPS, rate: floorRPS, omitsMaxTokens: true, size: func(random *rand.Rand) (uint32, uint32) {
-		if count++; count <= shortCount {
-			return drawInteractiveSize(random)
-		}
-		return newFixedSize(10 * time.Second)(random)
-	}})
+	s.addTenants(
+		1,
+		tenantSpec{floorRPS: floorRPS, rate: floorRPS, omitsMaxTokens: true, size: func(random *rand.Rand) (uint32, uint32) {
+			count++
+			if count <= shortCount {
+				return drawInteractiveSize(random)
+			}
+			return newFixedSize(10 * time.Second)(random)
+		}},
+	)
 	s.addTenants(2, tenantSpec{rate: 1000, size: drawInteractiveSize})
 	return s
 }
@@ -228,7 +232,11 @@ func TestWorkersReturnAfterTheirFaultEnds(t *testing.T) {
 			s.actions = append(s.actions, action{time.Second, func(c *cluster) { c.unreachable[9] = true }},
 				action{4 * time.Second, func(c *cluster) {
 					states := c.schedulers[0].GetWorkerStates()
-					assert.Equal(t, []string{"hung", "slow", "unreachable"}, []string{states[0].Reason, states[3].Reason, states[8].Reason})
+					assert.Equal(
+						t,
+						[]string{"hung", "slow", "unreachable"},
+						[]string{states[0].Reason, states[3].Reason, states[8].Reason},
+					)
 					clear(c.unreachable)
 				}})
 			c := s.run()

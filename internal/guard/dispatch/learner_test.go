@@ -71,7 +71,8 @@ func (a *adversary) propose(job *Job) protocol.Proposal {
 	proposal := protocol.Proposal{Present: true, Admit: true, Class: job.Class, Median: toDuration(trial.expected)}
 	var tier setMask
 	for _, candidate := range s.getTiers(&trial) {
-		if tier = candidate & p.sets.nonEmpty; tier != 0 {
+		tier = candidate & p.sets.nonEmpty
+		if tier != 0 {
 			break
 		}
 	}

@@ -119,7 +119,9 @@ func (m *monitor) evaluate(now protocol.Time) {
 	case m.goodSince == 0:
 		m.goodSince = now
 	case now.Sub(m.goodSince) >= m.probation:
-		m.fallback, m.reason, m.restoredAt = false, "", now
+		m.fallback = false
+		m.reason = ""
+		m.restoredAt = now
 	}
 }
 

@@ -16,7 +16,10 @@ import (
 // newFewNonPreemptiveWorkers has 4 large workers that cancel too late, with contracts and best-effort tenants on a shard each.
 func newFewNonPreemptiveWorkers(shardCount int) *scenario {
 	s := newScenario(250*time.Millisecond, 10*time.Millisecond)
-	s.workers, s.slots, s.shards, s.runTime = 4, 32, shardCount, 12*time.Second
+	s.workers = 4
+	s.slots = 32
+	s.shards = shardCount
+	s.runTime = 12 * time.Second
 	small := func(random *rand.Rand) (uint32, uint32) { return 1, 2 + random.Uint32N(10) }
 	large := func(random *rand.Rand) (uint32, uint32) {
 		if random.IntN(100) == 0 {
@@ -24,8 +27,14 @@ func newFewNonPreemptiveWorkers(shardCount int) *scenario {
 		}
 		return 1, 8 + 4*random.Uint32N(10)
 	}
-	s.tenants = []tenantSpec{{floorRPS: 480, rate: 320, size: small}, {floorRPS: 200, rate: 360, size: small}, {floorRPS: 80, burstSize: 80, size: small},
-		{floorRPS: 40, rate: 32, size: small}, {rate: 1200, size: large}, {burstSize: 40, size: large}}
+	s.tenants = []tenantSpec{
+		{floorRPS: 480, rate: 320, size: small},
+		{floorRPS: 200, rate: 360, size: small},
+		{floorRPS: 80, burstSize: 80, size: small},
+		{floorRPS: 40, rate: 32, size: small},
+		{rate: 1200, size: large},
+		{burstSize: 40, size: large},
+	}
 	for index := range s.tenants {
 		s.tenants[index].shard = protocol.ShardID(index % shardCount)
 	}
@@ -73,7 +82,9 @@ func TestNonPreemptiveSlotsAreLentToJobsThatAreAboutToEnd(t *testing.T) {
 
 func TestShardsShareOneNonPreemptiveSlot(t *testing.T) {
 	s := newScenario(neverCancels, shortCommit)
-	s.workers, s.slots, s.shards = 1, 1, 3
+	s.workers = 1
+	s.slots = 1
+	s.shards = 3
 	s.tenants = []tenantSpec{{floorRPS: 8}, {floorRPS: 1, shard: 1}, {floorRPS: 1, shard: 2}}
 	for index, tenant := range s.tenants {
 		scheduler := New(Config{Shard: tenant.shard})

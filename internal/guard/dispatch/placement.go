@@ -85,7 +85,8 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 	free, queueable := anyFree&allowed, anyQueueable&allowed
 	if !ownShare && s.config.Reclaim != ReclaimPreemption && p.totals.free <= p.getFreeHeadroom() {
 		// Refilling the workers' queues would keep slots from becoming free. That is worth its cost only for a long commit delay.
-		if free = 0; p.overlap < maxHeadroomOverlap && p.totals.free < p.getFreeHeadroom() {
+		free = 0
+		if p.overlap < maxHeadroomOverlap && p.totals.free < p.getFreeHeadroom() {
 			queueable = 0
 		}
 	}
@@ -110,7 +111,8 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 	candidates := s.getTiers(job)
 	var lagging *worker // the best choice so far, if it is too slow for the job
 	for index, tier := range &candidates {
-		if tier &= p.sets.nonEmpty; tier == 0 {
+		tier &= p.sets.nonEmpty
+		if tier == 0 {
 			continue
 		}
 		if tier == setProbe && job.subset != nil {
@@ -145,7 +147,8 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 		}
 		if job.priority == protocol.PriorityConforming && tier != setAssuredProbe && w.isTooSlowFor(job) {
 			// A slow worker is used only once no normal worker can have a slot in time.
-			if lagging == nil && (tier != setSlow || p.totals.slots == 0 || getSecondsBetween(job.Arrival, now) >= job.flow.deadline/3) {
+			if lagging == nil &&
+				(tier != setSlow || p.totals.slots == 0 || getSecondsBetween(job.Arrival, now) >= job.flow.deadline/3) {
 				lagging = w
 			}
 			continue
@@ -165,8 +168,10 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 // long jobs exceed their limit, which only preemption corrects.
 func (p *pool) shouldWaitForFreeSlot(now protocol.Time, job *Job) bool {
 	limit := min(p.getSlack(job.flow.deadline)/4, maxLeaderWaitSeconds)
-	return job.priority == protocol.PriorityConforming && p.overlap < maxHeadroomOverlap && p.getLongCount() <= p.getLongLimit() &&
-		math.Abs(getSecondsBetween(job.Arrival, now)) < limit && getSecondsBetween(p.lastCompletion, now) < limit
+	return job.priority == protocol.PriorityConforming && p.overlap < maxHeadroomOverlap &&
+		p.getLongCount() <= p.getLongLimit() &&
+		math.Abs(getSecondsBetween(job.Arrival, now)) < limit &&
+		getSecondsBetween(p.lastCompletion, now) < limit
 }
 
 // checkProposedWorkers returns the first proposed worker that is in tier, or the reason why
@@ -272,7 +277,8 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 			queueWait = placement.PreemptAfter + toDuration(w.cancelDelay)
 		}
 	}
-	job.startsBy, job.isSlowIfRejected = now.Add(placement.MaxWait), placement.RejectEarly && w.assigned < w.slots
+	job.startsBy = now.Add(placement.MaxWait)
+	job.isSlowIfRejected = placement.RejectEarly && w.assigned < w.slots
 	job.isPromisedSlot = job.priority == protocol.PriorityConforming && w.sets&setClaimable != 0
 	if f := job.flow; job.priority == protocol.PriorityConforming && !w.nonPreemptive && f.isProvisional(job) {
 		placement.DemoteAfter = toDuration(max(f.deadline, provisionalFactor*p.nominal))
@@ -297,7 +303,10 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 	job.assignedAtStart = uint32(w.assigned)
 	s.scheduleReturn(now, job, queueWait)
 	if job.priority == protocol.PriorityConforming {
-		p.conformingPeak = max(p.conformingPeak, float64(p.counts[protocol.PriorityConforming]-p.totals.unavailableConforming))
+		p.conformingPeak = max(
+			p.conformingPeak,
+			float64(p.counts[protocol.PriorityConforming]-p.totals.unavailableConforming),
+		)
 	} else if job.Conforming && job.length != lengthLong {
 		w.demotedAt = now
 	} else if job.Class != protocol.Assured {
@@ -311,7 +320,9 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 // allowed, even with a free slot, because another shard may hold that slot. It
 // comes as late as the deadline permits: usually some job ends first.
 func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
-	p, deadline, age := w.pool, job.flow.deadline, max(getSecondsBetween(job.Arrival, now), 0)
+	p := w.pool
+	deadline := job.flow.deadline
+	age := max(getSecondsBetween(job.Arrival, now), 0)
 	placement := Placement{Worker: w.id, Priority: job.priority, MaxWait: max(minWorkerWait, toDuration(4*p.overhead))}
 	if job.Class != protocol.Assured {
 		return placement

@@ -143,7 +143,8 @@ func (p *pool) refreshWorker(w *worker) {
 			totals.slowSlots = w.slots
 		}
 		if w.assigned < w.slots {
-			if sets = w.probeSets | setQuarantined; w.state == stateSlow {
+			sets = w.probeSets | setQuarantined
+			if w.state == stateSlow {
 				sets = w.probeSets | setSlow
 			}
 		} else if w.assigned == 0 && w.sharedState != stateNormal {
@@ -168,7 +169,8 @@ func (p *pool) classifyNormalWorker(w *worker) (sets setMask, totals poolTotals)
 		pinned = pinnedBestEffort + w.lasting[protocol.PriorityBorrowed]
 	}
 	totals = poolTotals{slots: w.slots, assigned: w.assigned, free: max(w.slots-w.assigned, 0), pinned: pinned}
-	isLendable := pinned < w.lendable && !w.congested && (w.assigned < w.slots || w.hasIdleForeignSlot() || pinned == 0 && float64(w.assigned) < float64(w.slots)*(1+p.overlap))
+	isLendable := pinned < w.lendable && !w.congested &&
+		(w.assigned < w.slots || w.hasIdleForeignSlot() || pinned == 0 && float64(w.assigned) < float64(w.slots)*(1+p.overlap))
 	pinned, pinnedBestEffort = max(pinned, w.lendable), max(pinnedBestEffort, w.lendable)
 	claimable := conforming+pinned < w.slots
 	if w.assigned < w.slots {
@@ -228,7 +230,8 @@ func (p *pool) updateLimits() {
 	if p.completionCount == 0 {
 		p.meanExecution = p.nominal
 	}
-	if p.overlap = min(p.overhead/max(p.meanExecution, 1e-6), maxOverlap); p.overlap < minOverlap {
+	p.overlap = min(p.overhead/max(p.meanExecution, 1e-6), maxOverlap)
+	if p.overlap < minOverlap {
 		p.overlap = 0
 	}
 	transitFactor := 1 + p.overhead/max(p.nominal, 1e-6)
@@ -271,7 +274,9 @@ func (p *pool) estimateJob(now protocol.Time, job *Job) {
 	if job.flow.counts == [priorityCount]int32{} {
 		job.flow.progressAt = now
 	}
-	job.expected, job.bound, job.length = job.flow.meanExecution, 0, lengthMedium
+	job.expected = job.flow.meanExecution
+	job.bound = 0
+	job.length = lengthMedium
 	if size := job.Features.Size; size.MaxTokens != 0 && p.cost.isTrained() {
 		job.bound = p.cost.predict(size.PromptTokens, size.MaxTokens)
 		job.expected = job.bound * job.flow.outputFraction
@@ -304,7 +309,8 @@ func (p *pool) recordCompletion(now protocol.Time, job *Job, outcome *protocol.O
 	if job.priority == protocol.PriorityConforming {
 		f.meanWait += (outcome.WorkerQueue.Seconds() - f.meanWait) / 16
 	}
-	if gain = 1.0 / 16; f.meanExecution == 0 {
+	gain = 1.0 / 16
+	if f.meanExecution == 0 {
 		gain = 1
 	}
 	f.meanExecution += (execution - f.meanExecution) * gain
@@ -326,7 +332,8 @@ func (p *pool) refresh(now protocol.Time) {
 	var usageSum, weightedSum float64
 	for _, f := range p.flows {
 		f.chargeUsage(now)
-		if f.usage *= usageDecay; f.usage < minUsage {
+		f.usage *= usageDecay
+		if f.usage < minUsage {
 			f.usage = 0
 		}
 		usageSum, weightedSum = usageSum+f.usage, weightedSum+f.usage*f.usage/f.weight

@@ -39,7 +39,9 @@ func (s *Scheduler) recordPreference(now protocol.Time, job *Job) {
 	p, weight := job.flow.pool, float32(1)
 	for _, id := range &job.Proposal.Workers {
 		if w := s.lookUpWorker(id); w != nil && w.pool == p {
-			w.preference, p.preferenceSum, p.preferredAt = w.preference+weight, p.preferenceSum+weight, now
+			w.preference = w.preference + weight
+			p.preferenceSum = p.preferenceSum + weight
+			p.preferredAt = now
 		}
 		weight /= 4
 	}
@@ -48,7 +50,9 @@ func (s *Scheduler) recordPreference(now protocol.Time, job *Job) {
 // getPreferenceWeight returns the weight of one unit of worker.preference for job, or 0 if the preferences do not apply.
 func (s *Scheduler) getPreferenceWeight(job *Job, tier setMask) float32 {
 	p := job.flow.pool
-	if tier&anyFree == 0 || s.monitor.fallback || p.preferenceSum == 0 || s.tickedAt.Sub(p.preferredAt) > preferenceLifetime || !job.isLarge() {
+	if tier&anyFree == 0 || s.monitor.fallback || p.preferenceSum == 0 ||
+		s.tickedAt.Sub(p.preferredAt) > preferenceLifetime ||
+		!job.isLarge() {
 		return 0
 	}
 	return preferenceWeight * float32(len(p.allotted)) / p.preferenceSum
@@ -61,7 +65,8 @@ func (p *pool) decayPreferences() {
 	const minPreference = 1e-3
 	p.preferenceSum = 0
 	for _, w := range p.workers {
-		if w.preference *= preferenceDecay; w.preference < minPreference {
+		w.preference *= preferenceDecay
+		if w.preference < minPreference {
 			w.preference = 0
 		}
 		p.preferenceSum += w.preference

@@ -27,7 +27,10 @@ func TestLargeJobsFollowRecentProposalsOnlyWhileTheLearnerAnswers(t *testing.T) 
 	t.Parallel()
 	getP99 := func(stopAt time.Duration) float64 {
 		s := newScenario(fastCancel, shortCommit)
-		s.workers, s.measureFrom, s.runTime, s.simulator.WorkerSpread = 100, 3*time.Second, 9*time.Second, 0.7
+		s.workers = 100
+		s.measureFrom = 3 * time.Second
+		s.runTime = 9 * time.Second
+		s.simulator.WorkerSpread = 0.7
 		s.newLearner = func(c *cluster) learner { return lossyLearner{newRealLearner("none")(c).(*realLearner), stopAt} }
 		s.addTenants(10, tenantSpec{rate: s.getCapacityRPS() / 40, size: drawHeavyTailedSize})
 		return getQuantile(s.run().latencies, 0.99).Seconds()

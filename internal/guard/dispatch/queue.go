@@ -77,7 +77,8 @@ func (s *Scheduler) pushJob(job *Job) {
 	if job.Conforming {
 		rank = rank.Add(-toDuration(f.deadline)) // ahead of the jobs that are not conforming and arrived with it
 	}
-	if queue.jobs.push(&job.queueNode, job, float64(rank)); len(queue.jobs) == 1 {
+	queue.jobs.push(&job.queueNode, job, float64(rank))
+	if len(queue.jobs) == 1 {
 		p.getLane(job).push(&queue.node, queue, f.getLoad(job.priority))
 	}
 }
@@ -92,7 +93,8 @@ func (s *Scheduler) removeJob(job *Job) {
 		return
 	}
 	queue := job.flow.getQueue(job)
-	if queue.jobs.remove(&job.queueNode); len(queue.jobs) == 0 {
+	queue.jobs.remove(&job.queueNode)
+	if len(queue.jobs) == 0 {
 		p.getLane(job).remove(&queue.node)
 	}
 }
@@ -127,7 +129,8 @@ func (s *Scheduler) reclassifyQueuedJobs(now protocol.Time, p *pool) {
 			for queue := entry.node.owner; len(queue.jobs) > 0; {
 				job := queue.jobs.getMin()
 				estimated := Job{flow: job.flow, Features: job.Features} // The caller may be writing job.Index.
-				if p.estimateJob(now, &estimated); estimated.length != lengthShort {
+				p.estimateJob(now, &estimated)
+				if estimated.length != lengthShort {
 					break
 				}
 				s.removeJob(job)

@@ -50,8 +50,15 @@ func (s *Scheduler) TakeFeed(now protocol.Time) protocol.Feed {
 	feed.Workers = make([]protocol.WorkerLoad, 0, len(s.workers))
 	for _, w := range s.workers {
 		if w.slots > 0 && w.state <= stateSlow {
-			feed.Workers = append(feed.Workers, protocol.WorkerLoad{Worker: w.id, Model: w.pool.model, Slots: uint32(w.slots),
-				CapacityRPS: uint32(uint64(w.capacityRPS) * uint64(w.slots) / uint64(w.declaredSlots)), Assigned: uint32(w.assigned)})
+			feed.Workers = append(feed.Workers, protocol.WorkerLoad{
+				Worker: w.id,
+				Model:  w.pool.model,
+				Slots:  uint32(w.slots),
+				CapacityRPS: uint32(
+					uint64(w.capacityRPS) * uint64(w.slots) / uint64(w.declaredSlots),
+				),
+				Assigned: uint32(w.assigned),
+			})
 		}
 	}
 	return feed

@@ -75,7 +75,8 @@ func (p *pool) updateOdds(now protocol.Time) {
 		}
 		machineOdds := machineWeight * getOdds(healthyAt, rest[:count])
 		for index, w := range rest[:count] {
-			w.odds, w.timeFactor = machineOdds+getOdds(w.healthyAt, rest[index:index+1]), math.Exp(w.logRatio)
+			w.odds = machineOdds + getOdds(w.healthyAt, rest[index:index+1])
+			w.timeFactor = math.Exp(w.logRatio)
 		}
 		rest = rest[count:]
 	}

@@ -29,7 +29,10 @@ func runSlowdownOnsets(firstSeed, runCount uint64, shardCount int, hideUnaryToke
 	size := func(random *rand.Rand) (uint32, uint32) { return 64, drawLogNormal(random, 15, 0.3, 32) }
 	for seed := range runCount {
 		s := newScenario(fastCancel, 5*time.Millisecond)
-		s.seed, s.workers, s.workersPerAddress, s.simulator.ServiceTime = firstSeed+seed, 16, 2, 65*time.Millisecond
+		s.seed = firstSeed + seed
+		s.workers = 16
+		s.workersPerAddress = 2
+		s.simulator.ServiceTime = 65 * time.Millisecond
 		s.measureFrom, s.runTime, s.newLearner = onset-testDeadline, onset+2*testDeadline, newRealLearner("none")
 		s.simulator.HideUnaryTokens = hideUnaryTokens
 		for _, floor := range []uint32{436, 218, 146} {
@@ -53,7 +56,10 @@ func runSlowdownOnsets(firstSeed, runCount uint64, shardCount int, hideUnaryToke
 
 // classifyLosses adds the late requests that started before their worker could have shown any sign.
 func (sum *onsetResult) classifyLosses(c *cluster, onset protocol.Time, slowCount protocol.WorkerID) {
-	slowed := slices.DeleteFunc(slices.Clone(c.requests), func(r *request) bool { return r.worker > slowCount || r.start < onset })
+	slowed := slices.DeleteFunc(
+		slices.Clone(c.requests),
+		func(r *request) bool { return r.worker > slowCount || r.start < onset },
+	)
 	slices.SortStableFunc(slowed, func(a, b *request) int { return cmp.Compare(a.start, b.start) })
 	firstSigns := map[protocol.WorkerID]protocol.Time{}
 	for _, r := range slowed {

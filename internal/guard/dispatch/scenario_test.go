@@ -27,7 +27,11 @@ const (
 
 var (
 	seedFlag   = flag.Uint64("seed", 1, "seed of the simulated scenarios")
-	shardsFlag = flag.Int("shards", 1, "spread the tenants of one-shard scenarios over this many shards; only the checks of P7 then apply")
+	shardsFlag = flag.Int(
+		"shards",
+		1,
+		"spread the tenants of one-shard scenarios over this many shards; only the checks of P7 then apply",
+	)
 )
 
 // sizeFunc draws a request's prompt and output tokens.
@@ -101,8 +105,19 @@ type action struct {
 func newScenario(cancelDelay, commitDelay time.Duration) *scenario {
 	config := simulator.DefaultConfig()
 	config.ServiceTime = testServiceTime
-	return &scenario{seed: *seedFlag, workers: 32, shards: 1, gateways: 4, workersPerAddress: 1, slots: testSlots, commitDelay: commitDelay, simulator: config,
-		cancelDelay: func(int) time.Duration { return cancelDelay }, measureFrom: 2 * time.Second, runTime: 10 * time.Second}
+	return &scenario{
+		seed:              *seedFlag,
+		workers:           32,
+		shards:            1,
+		gateways:          4,
+		workersPerAddress: 1,
+		slots:             testSlots,
+		commitDelay:       commitDelay,
+		simulator:         config,
+		cancelDelay:       func(int) time.Duration { return cancelDelay },
+		measureFrom:       2 * time.Second,
+		runTime:           10 * time.Second,
+	}
 }
 
 func (s *scenario) getCapacityRPS() float64 {
@@ -113,7 +128,10 @@ func (s *scenario) getCapacityRPS() float64 {
 func (s *scenario) addContracts(fraction float64, start time.Duration) {
 	for _, part := range []float64{0.55, 0.3, 0.13, 0.02} {
 		floor := math.Floor(s.getCapacityRPS() * fraction * part)
-		s.tenants = append(s.tenants, tenantSpec{floorRPS: uint32(floor), rate: floor, start: start, size: drawInteractiveSize})
+		s.tenants = append(
+			s.tenants,
+			tenantSpec{floorRPS: uint32(floor), rate: floor, start: start, size: drawInteractiveSize},
+		)
 	}
 }
 
@@ -137,23 +155,49 @@ func (s *scenario) setWorkerFault(at time.Duration, count int, fault simulator.F
 }
 
 func (s *scenario) buildCatalog() *catalog.Catalog {
-	change := &catalog.Change{Version: 1, Settings: []catalog.Settings{catalog.DefaultSettings}, PlansVersion: 1,
-		Plans: catalog.Plans{{}}, Models: []catalog.Model{{ID: testModel, Name: "sim"}}, LastWorkerID: protocol.WorkerID(s.workers)}
+	change := &catalog.Change{
+		Version:      1,
+		Settings:     []catalog.Settings{catalog.DefaultSettings},
+		PlansVersion: 1,
+		Plans: catalog.Plans{
+			{},
+		},
+		Models:       []catalog.Model{{ID: testModel, Name: "sim"}},
+		LastWorkerID: protocol.WorkerID(s.workers),
+	}
 	for shard := range s.shards {
 		change.Shards = append(change.Shards, catalog.Shard{ID: protocol.ShardID(shard)})
 	}
 	for index := range s.workers {
 		name := getWorkerName(index)
-		change.Workers = append(change.Workers, catalog.Worker{ID: protocol.WorkerID(index + 1), ModelID: testModel,
-			Registration: protocol.Registration{Name: name, Model: "sim", Address: getWorkerName(index / s.workersPerAddress), Slots: uint32(s.slots),
-				CapacityRPS: uint32(s.slots * testCapacityRPS / testSlots), CancelDelay: s.cancelDelay(index)}})
+		change.Workers = append(change.Workers, catalog.Worker{
+			ID:      protocol.WorkerID(index + 1),
+			ModelID: testModel,
+			Registration: protocol.Registration{
+				Name:        name,
+				Model:       "sim",
+				Address:     getWorkerName(index / s.workersPerAddress),
+				Slots:       uint32(s.slots),
+				CapacityRPS: uint32(s.slots * testCapacityRPS / testSlots),
+				CancelDelay: s.cancelDelay(index),
+			},
+		})
 	}
 	for index, spec := range s.tenants {
 		id := protocol.TenantID(index + 1)
-		change.Tenants = append(change.Tenants, catalog.Tenant{ID: id, Name: fmt.Sprint(id), Shard: spec.shard, Weight: max(spec.weight, 1)})
+		change.Tenants = append(
+			change.Tenants,
+			catalog.Tenant{ID: id, Name: fmt.Sprint(id), Shard: spec.shard, Weight: max(spec.weight, 1)},
+		)
 		if spec.floorRPS > 0 {
-			change.Plans[0].Contracts = append(change.Plans[0].Contracts, catalog.Contract{Tenant: id, Model: testModel,
-				FloorRPS: spec.floorRPS, ReservedRPS: spec.floorRPS, Deadline: testDeadline, Burst: catalog.GetDefaultBurst(spec.floorRPS)})
+			change.Plans[0].Contracts = append(change.Plans[0].Contracts, catalog.Contract{
+				Tenant:      id,
+				Model:       testModel,
+				FloorRPS:    spec.floorRPS,
+				ReservedRPS: spec.floorRPS,
+				Deadline:    testDeadline,
+				Burst:       catalog.GetDefaultBurst(spec.floorRPS),
+			})
 		}
 	}
 	return new(catalog.Catalog).Apply(change)
@@ -200,16 +244,40 @@ func getQuantile(samples []time.Duration, fraction float64) time.Duration {
 // sumTenants adds the results of the tenants in [from, to).
 func (r *result) sumTenants(from, to int) (sum tenantResult) {
 	for _, t := range r.tenantResults[from:to] {
-		sum = tenantResult{sum.offered + t.offered, sum.refused + t.refused, sum.shed + t.shed, sum.completed + t.completed,
-			sum.preempted + t.preempted, sum.timedOut + t.timedOut, sum.open + t.open, sum.covered + t.covered, sum.late + t.late,
-			sum.usefulTime + t.usefulTime}
+		sum = tenantResult{
+			sum.offered + t.offered,
+			sum.refused + t.refused,
+			sum.shed + t.shed,
+			sum.completed + t.completed,
+			sum.preempted + t.preempted,
+			sum.timedOut + t.timedOut,
+			sum.open + t.open,
+			sum.covered + t.covered,
+			sum.late + t.late,
+			sum.usefulTime + t.usefulTime,
+		}
 	}
 	return sum
 }
 
 func (r *result) String() string {
 	sum := r.sumTenants(0, len(r.tenantResults))
-	return fmt.Sprintf("late %d/%d useful %.3f wasted %.4f offered %d refused %d shed %d preempted %d timeouts %d rejections %d max queued %d p50 %s p99 %s added p99 %s modes %v",
-		sum.late, sum.covered, r.useful, r.wasted, sum.offered, sum.refused, sum.shed, sum.preempted, sum.timedOut, r.rejections, r.maxQueued,
-		getQuantile(r.latencies, 0.5), getQuantile(r.latencies, 0.99), getQuantile(r.addedLatencies, 0.99), r.modeSwitches)
+	return fmt.Sprintf(
+		"late %d/%d useful %.3f wasted %.4f offered %d refused %d shed %d preempted %d timeouts %d rejections %d max queued %d p50 %s p99 %s added p99 %s modes %v",
+		sum.late,
+		sum.covered,
+		r.useful,
+		r.wasted,
+		sum.offered,
+		sum.refused,
+		sum.shed,
+		sum.preempted,
+		sum.timedOut,
+		r.rejections,
+		r.maxQueued,
+		getQuantile(r.latencies, 0.5),
+		getQuantile(r.latencies, 0.99),
+		getQuantile(r.addedLatencies, 0.99),
+		r.modeSwitches,
+	)
 }

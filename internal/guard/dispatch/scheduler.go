@@ -99,7 +99,8 @@ func (s *Scheduler) prepareJob(now protocol.Time, job *Job) *pool {
 	case job.Class != protocol.Assured:
 		job.priority = protocol.PriorityBestEffort
 	case job.Conforming:
-		if job.priority = protocol.PriorityConforming; job.Arrival < job.flow.latestArrival {
+		job.priority = protocol.PriorityConforming
+		if job.Arrival < job.flow.latestArrival {
 			job.flow.reorderedAt = now
 		}
 		job.flow.latestArrival = max(job.flow.latestArrival, job.Arrival)
@@ -131,8 +132,12 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) Verdict {
 	}
 	// With few free slots, even a good proposal is often out of date.
 	hasIdleSlots := w != nil && p.totals.free > p.totals.slots/4
-	if job.Proposal.Present && verdict.Override != protocol.OverrideOutsideSubset && (hasIdleSlots || verdict.Override == protocol.OverrideUnknownWorker) {
-		s.monitor.record(signalPlacement, verdict.Override != protocol.OverrideNone && verdict.Override != protocol.OverrideWorkerRisk)
+	if job.Proposal.Present && verdict.Override != protocol.OverrideOutsideSubset &&
+		(hasIdleSlots || verdict.Override == protocol.OverrideUnknownWorker) {
+		s.monitor.record(
+			signalPlacement,
+			verdict.Override != protocol.OverrideNone && verdict.Override != protocol.OverrideWorkerRisk,
+		)
 	}
 	if job.Class != protocol.Assured {
 		if job.Proposal.Present {
@@ -169,7 +174,8 @@ func (s *Scheduler) decideBestEffort(now protocol.Time, job *Job, w *worker, ver
 	}
 	switch {
 	case !hasRoom:
-		if *verdict = (Verdict{ShedFor: shedFor}); job.Proposal.Present && job.Proposal.Admit {
+		*verdict = (Verdict{ShedFor: shedFor})
+		if job.Proposal.Present && job.Proposal.Admit {
 			verdict.Override = protocol.OverrideNoCapacity
 		}
 	case !job.Proposal.Present || s.monitor.fallback || job.Proposal.Admit:
@@ -257,7 +263,8 @@ func (s *Scheduler) releaseSlot(now protocol.Time, job *Job, outcome *protocol.O
 	}
 	if job.isProvisional {
 		job.isProvisional = false
-		if job.flow.provisionalCount--; job.priority == protocol.PriorityConforming {
+		job.flow.provisionalCount--
+		if job.priority == protocol.PriorityConforming {
 			s.provisional.remove(&job.expiryNode)
 		} else {
 			job.flow.demotedCount--
@@ -345,7 +352,8 @@ func (s *Scheduler) Tick(now protocol.Time) {
 		}
 	}
 	for range min(len(s.workers), workersPerTick) {
-		if s.workerCursor++; s.workerCursor >= len(s.workers) {
+		s.workerCursor++
+		if s.workerCursor >= len(s.workers) {
 			s.workerCursor = 0
 		}
 		s.workers[s.workerCursor].checkTimers(now)

@@ -56,7 +56,9 @@ func drainJobs(s *Scheduler, now protocol.Time) (jobs []*Job) {
 func TestQueueOrder(t *testing.T) {
 	s := newTestScheduler(1)
 	bestEffort, borrowed := newJob(bestEffortTenant, testEpoch-4), newJob(assuredTenant, testEpoch-3)
-	early, late, withdrawn := newJob(assuredTenant, testEpoch-2), newJob(assuredTenant, testEpoch-1), newJob(assuredTenant, testEpoch-5)
+	early := newJob(assuredTenant, testEpoch-2)
+	late := newJob(assuredTenant, testEpoch-1)
+	withdrawn := newJob(assuredTenant, testEpoch-5)
 	borrowed.Conforming = false
 	for _, job := range []*Job{bestEffort, late, borrowed, withdrawn, early} {
 		s.Enqueue(testEpoch, job)
@@ -154,7 +156,12 @@ func TestFailingWorkerIsQuarantined(t *testing.T) {
 		s.Restore(testEpoch, job, protocol.WorkerID(1+index%2), protocol.PriorityBestEffort)
 		s.Finish(testEpoch, job, &protocol.Outcome{Cause: protocol.CodeWorkerError, BackendStatus: uint16(400 * (index % 2))})
 	}
-	assert.Equal(t, []WorkerState{{Worker: 1, Reason: "failing"}, {Worker: 2}}, s.GetWorkerStates(), "a 400 is the request's fault")
+	assert.Equal(
+		t,
+		[]WorkerState{{Worker: 1, Reason: "failing"}, {Worker: 2}},
+		s.GetWorkerStates(),
+		"a 400 is the request's fault",
+	)
 }
 
 func TestFeedAndDemand(t *testing.T) {
@@ -165,15 +172,22 @@ func TestFeedAndDemand(t *testing.T) {
 	outcome := protocol.Outcome{Execution: time.Second}
 	s.Finish(testEpoch, first, &outcome)
 	assert.Equal(t, protocol.Feed{
-		Workers: []protocol.WorkerLoad{{Worker: 1, Model: testModel, Slots: testSlots, CapacityRPS: testCapacityRPS, Assigned: 1}},
-		Starts:  []protocol.JobStart{{Worker: 1, Assigned: 1}, {Worker: 1, Assigned: 2}},
-		Ends:    []protocol.JobEnd{{Worker: 1, Assigned: 1, AssignedAtStart: 1, Features: first.Features, Outcome: outcome}},
+		Workers: []protocol.WorkerLoad{
+			{Worker: 1, Model: testModel, Slots: testSlots, CapacityRPS: testCapacityRPS, Assigned: 1},
+		},
+		Starts: []protocol.JobStart{{Worker: 1, Assigned: 1}, {Worker: 1, Assigned: 2}},
+		Ends:   []protocol.JobEnd{{Worker: 1, Assigned: 1, AssignedAtStart: 1, Features: first.Features, Outcome: outcome}},
 	}, s.TakeFeed(testEpoch))
 	assert.Zero(t, s.TakeFeed(testEpoch))
 	s.Submit(testEpoch, newJob(bestEffortTenant, testEpoch))
 	demand := s.GetDemand()
 	require.Len(t, demand, 1)
-	assert.Equal(t, []protocol.Claim{{Slots: 1, Weight: 1}}, demand[0].BestEffort, "half of the slots held, until usage is measured")
+	assert.Equal(
+		t,
+		[]protocol.Claim{{Slots: 1, Weight: 1}},
+		demand[0].BestEffort,
+		"half of the slots held, until usage is measured",
+	)
 	assert.Zero(t, demand[0].Required, "an idle floor is lent")
 	assert.GreaterOrEqual(t, demand[0].Reserve, uint32(testSlots))
 }
@@ -181,7 +195,8 @@ func TestFeedAndDemand(t *testing.T) {
 func getAllottedSlots(workerCount int, weights []uint32) (slotsByShard [][]int32) {
 	s := newScenario(fastCancel, shortCommit)
 	s.workers, s.shards = workerCount, len(weights)
-	current := s.buildCatalog().Apply(&catalog.Change{Allotments: []catalog.Allotment{{Model: testModel, Weights: weights}}})
+	current := s.buildCatalog().
+		Apply(&catalog.Change{Allotments: []catalog.Allotment{{Model: testModel, Weights: weights}}})
 	for shard := range weights {
 		scheduler := New(Config{Shard: protocol.ShardID(shard)})
 		scheduler.SetCatalog(testEpoch, current)
@@ -224,7 +239,8 @@ func TestAllotmentsPartitionTheSlots(t *testing.T) {
 func TestSmallWeightChangeMovesFewSlots(t *testing.T) {
 	// Each of two boundaries moves by 2%. With stripes, the middle shard gains and loses slots on the same workers.
 	for workerCount, movedFraction := range map[int]float64{maxStripedPartCount: 2 * 0.02, 100: 0.02} {
-		before, after := getAllottedSlots(workerCount, []uint32{50, 25, 25}), getAllottedSlots(workerCount, []uint32{48, 25, 27})
+		before := getAllottedSlots(workerCount, []uint32{50, 25, 25})
+		after := getAllottedSlots(workerCount, []uint32{48, 25, 27})
 		var moved int32
 		for shard := range before {
 			for index := range before[shard] {
@@ -289,7 +305,9 @@ func checkCounts(t *testing.T, s *Scheduler, jobs []*Job) {
 
 func TestRandomOperationsKeepCountsConsistent(t *testing.T) {
 	for seed := range uint64(20) {
-		random, s, now := rand.New(rand.NewPCG(seed, 0)), newTestScheduler(3), testEpoch
+		random := rand.New(rand.NewPCG(seed, 0))
+		s := newTestScheduler(3)
+		now := testEpoch
 		jobs, lastWorker := make([]*Job, 80), protocol.WorkerID(3)
 		for index := range jobs {
 			jobs[index] = &Job{}
@@ -316,17 +334,29 @@ func TestRandomOperationsKeepCountsConsistent(t *testing.T) {
 				*job = Job{}
 			case operation < 12 && job.Arrival != 0:
 				s.Withdraw(now, job)
-				if s.Unassign(now, job, operation == 5); operation < 10 {
+				s.Unassign(now, job, operation == 5)
+				if operation < 10 {
 					s.Enqueue(now, job)
 				}
 			case operation == 12 && s.catalog.GetWorker(id) != nil:
 				setLiveness(s, id, catalog.Liveness(random.IntN(3)))
 			case operation == 13 && random.IntN(4) == 0:
 				lastWorker++
-				applyChange(s, now, catalog.Change{RemovedWorkers: []protocol.WorkerID{id}, Workers: []catalog.Worker{{ID: lastWorker, ModelID: testModel,
-					Registration: protocol.Registration{Slots: 2, CapacityRPS: 20, CancelDelay: time.Duration(random.IntN(2) - 1)}}}})
+				applyChange(
+					s,
+					now,
+					catalog.Change{
+						RemovedWorkers: []protocol.WorkerID{id},
+						Workers: []catalog.Worker{{ID: lastWorker, ModelID: testModel,
+							Registration: protocol.Registration{Slots: 2, CapacityRPS: 20, CancelDelay: time.Duration(random.IntN(2) - 1)}}},
+					},
+				)
 			case operation == 14:
-				applyChange(s, now, catalog.Change{Tenants: []catalog.Tenant{{ID: bestEffortTenant, Weight: uint32(random.IntN(5))}}})
+				applyChange(
+					s,
+					now,
+					catalog.Change{Tenants: []catalog.Tenant{{ID: bestEffortTenant, Weight: uint32(random.IntN(5))}}},
+				)
 			default:
 				s.Tick(now)
 				for expired, cause := s.NextExpired(now); expired != nil; expired, cause = s.NextExpired(now) {
@@ -371,7 +401,11 @@ func TestHeapMatchesSorting(t *testing.T) {
 
 func TestJobThatArrivesAfterItsDeadlineYields(t *testing.T) {
 	s := newTestScheduler(1)
-	assert.Equal(t, protocol.PriorityBorrowed, s.Submit(testEpoch, newJob(assuredTenant, testEpoch.Add(-2*time.Second))).Placement.Priority)
+	assert.Equal(
+		t,
+		protocol.PriorityBorrowed,
+		s.Submit(testEpoch, newJob(assuredTenant, testEpoch.Add(-2*time.Second))).Placement.Priority,
+	)
 	assert.Equal(t, protocol.PriorityConforming, s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.Priority)
 }
 

@@ -15,7 +15,11 @@ import (
 
 const testShardCount = 4
 
-var fixedAllotmentsFlag = flag.Bool("fixed-allotments", false, "divide the slots equally among the shards, for comparison")
+var fixedAllotmentsFlag = flag.Bool(
+	"fixed-allotments",
+	false,
+	"divide the slots equally among the shards, for comparison",
+)
 
 // spreadTenants puts the tenants from index first on the shards in turn.
 func (s *scenario) spreadTenants(first int, shards ...protocol.ShardID) {
@@ -58,7 +62,11 @@ func (s *scenario) runWithControl() *cluster {
 }
 
 // runShardedSetups runs test with one shard, as the reference, and with several.
-func runShardedSetups(t *testing.T, cancelDelay time.Duration, test func(*testing.T, *scenario, func(...protocol.ShardID) []protocol.ShardID)) {
+func runShardedSetups(
+	t *testing.T,
+	cancelDelay time.Duration,
+	test func(*testing.T, *scenario, func(...protocol.ShardID) []protocol.ShardID),
+) {
 	for _, shardCount := range []int{1, testShardCount} {
 		for _, commitDelay := range []time.Duration{shortCommit, longCommit} {
 			t.Run(fmt.Sprintf("shards=%d,commit=%s", shardCount, commitDelay), func(t *testing.T) {
@@ -187,9 +195,14 @@ func TestLongUnstatedRequestsDelayNoContractOnAnyShard(t *testing.T) {
 // With this seed, the few foreign workers that a shard has used lately are full.
 func TestOverflowReachesWorkersThatTheShardHasNotUsed(t *testing.T) {
 	s := newScenario(fastCancel, longCommit)
-	s.seed, s.measureFrom, s.runTime = 4, 0, 8*time.Second
+	s.seed = 4
+	s.measureFrom = 0
+	s.runTime = 8 * time.Second
 	s.addContracts(0.5, 0)
-	s.addTenants(1, tenantSpec{floorRPS: 800, rate: 800, start: time.Second, size: newFixedSize(10 * time.Second), omitsMaxTokens: true})
+	s.addTenants(
+		1,
+		tenantSpec{floorRPS: 800, rate: 800, start: time.Second, size: newFixedSize(10 * time.Second), omitsMaxTokens: true},
+	)
 	s.addTenants(2, tenantSpec{rate: 1000, size: drawInteractiveSize})
 	assertLatencyFloor(t, s.runOnShards(testShardCount), contractCount)
 }
@@ -197,9 +210,14 @@ func TestOverflowReachesWorkersThatTheShardHasNotUsed(t *testing.T) {
 // The pool is too large for every shard to own a part of each worker, so workers must return the jobs that they cannot start.
 func TestWorkersReturnJobsThatWouldWaitBehindAnotherShard(t *testing.T) {
 	s := newScenario(neverCancels, shortCommit)
-	s.workers, s.measureFrom, s.runTime = maxStripedPartCount/2+1, 0, 2*time.Second
+	s.workers = maxStripedPartCount/2 + 1
+	s.measureFrom = 0
+	s.runTime = 2 * time.Second
 	s.addContracts(0.5, 0)
-	s.addTenants(1, tenantSpec{floorRPS: 12800, rate: 12800, start: time.Second / 2, size: newFixedSize(190 * time.Millisecond)})
+	s.addTenants(
+		1,
+		tenantSpec{floorRPS: 12800, rate: 12800, start: time.Second / 2, size: newFixedSize(190 * time.Millisecond)},
+	)
 	s.addTenants(2, tenantSpec{rate: 16000, size: drawInteractiveSize})
 	c := s.runOnShards(testShardCount)
 	t.Log(&c.result)

@@ -54,10 +54,14 @@ func (p *pool) countGatewayJob(gateway protocol.Incarnation) *subset {
 	}
 	s := p.subsets[gateway]
 	if s == nil {
-		s = &subset{hashes: [2]uint64{mixBits(uint64(gateway)), uint64(gateway) * 0xc13fa9a902a6328f}, length: p.minRangeLength}
+		s = &subset{
+			hashes: [2]uint64{mixBits(uint64(gateway)), uint64(gateway) * 0xc13fa9a902a6328f},
+			length: p.minRangeLength,
+		}
 		p.subsets[gateway] = s
 	}
-	if s.load++; len(s.hashes)*s.length >= len(p.workers) {
+	s.load++
+	if len(s.hashes)*s.length >= len(p.workers) {
 		return nil
 	}
 	return s
@@ -73,7 +77,8 @@ func (p *pool) resizeSubsets() {
 	workerCount := int64(len(p.workers))
 	for gateway, s := range p.subsets {
 		s.length = max(int(subsetOverlap*workerCount*s.load/max(total, workerCount, 1))/len(s.hashes), p.minRangeLength)
-		if s.load -= (s.load + subsetDecayDivisor - 1) / subsetDecayDivisor; s.load == 0 {
+		s.load -= (s.load + subsetDecayDivisor - 1) / subsetDecayDivisor
+		if s.load == 0 {
 			delete(p.subsets, gateway)
 		}
 	}
@@ -110,7 +115,12 @@ func (s *Scheduler) chooseWorker(now protocol.Time, job *Job, tier setMask, over
 	if override == protocol.OverrideOutsideSubset && !s.monitor.fallback && tier&anyFree != 0 {
 		proposed = s.lookUpWorker(job.Proposal.Workers[0])
 	}
-	if w := job.flow.pool.findPackingWorker(now, job, tier); w != nil && s.getPreferenceWeight(job, tier) == 0 && (proposed == nil || math.Abs(w.logRatio-proposed.logRatio) < maxPackingDifference) {
+	if w := job.flow.pool.findPackingWorker(
+		now,
+		job,
+		tier,
+	); w != nil && s.getPreferenceWeight(job, tier) == 0 &&
+		(proposed == nil || math.Abs(w.logRatio-proposed.logRatio) < maxPackingDifference) {
 		return w
 	}
 	return s.sampleWorker(job, tier, proposed)
@@ -121,7 +131,8 @@ func (s *subset) sharesAddress(w *worker) bool {
 	workers := w.pool.workers
 	for _, hash := range s.hashes {
 		start := scaleHash(hash, len(workers))
-		if workers[start].addressHash == w.addressHash || workers[(start+s.length-1)%len(workers)].addressHash == w.addressHash {
+		if workers[start].addressHash == w.addressHash ||
+			workers[(start+s.length-1)%len(workers)].addressHash == w.addressHash {
 			return true
 		}
 	}
@@ -147,14 +158,16 @@ func (p *pool) findPackingWorker(now protocol.Time, job *Job, tier setMask) *wor
 // isConnectionAvoidable reports whether w, the choice from tier, is outside the job's subset, and a fuller worker inside is better:
 // w is slow, the pool is saturated, or so many jobs are in transit that a full worker has free slots.
 func (p *pool) isConnectionAvoidable(job *Job, w *worker, tier setMask) bool {
-	return (tier == setSlow || tier&anyFree != 0 && (p.totals.free < p.totals.slots/8 || p.overlap > minTransitOverlap)) && job.subset.getDistance(w) > 0
+	return (tier == setSlow || tier&anyFree != 0 && (p.totals.free < p.totals.slots/8 || p.overlap > minTransitOverlap)) &&
+		job.subset.getDistance(w) > 0
 }
 
 // findProbedWorker returns a worker of setProbe, which is not empty, or nil. A probe through a gateway
 // that does not use the worker costs a connection, so it waits until the probe is overdue.
 func (p *pool) findProbedWorker(s *subset) *worker {
 	for _, hash := range s.hashes {
-		if w := p.workers[p.sets.findNext(setProbe, scaleHash(hash, len(p.workers)))]; s.getDistance(w) == 0 || w.sets&setAssuredProbe != 0 {
+		if w := p.workers[p.sets.findNext(setProbe, scaleHash(hash, len(p.workers)))]; s.getDistance(w) == 0 ||
+			w.sets&setAssuredProbe != 0 {
 			return w
 		}
 	}
@@ -164,7 +177,8 @@ func (p *pool) findProbedWorker(s *subset) *worker {
 // sampleSubset returns a worker of the job's subset from the first normal tier that has any worker, or nil.
 func (s *Scheduler) sampleSubset(job *Job, candidates []setMask) *worker {
 	for _, tier := range candidates {
-		if tier &= job.flow.pool.sets.nonEmpty & (anyYielding | anyQueueable); tier != 0 {
+		tier &= job.flow.pool.sets.nonEmpty & (anyYielding | anyQueueable)
+		if tier != 0 {
 			if w := s.sampleWorker(job, tier, nil); job.subset.getDistance(w) == 0 {
 				return w
 			}

@@ -24,7 +24,10 @@ func TestGatewaysKeepToSubsetsOfManyWorkers(t *testing.T) {
 		t.Run(fmt.Sprint("load=", load), func(t *testing.T) {
 			t.Parallel()
 			s := newScenario(fastCancel, 10*time.Millisecond)
-			s.workers, s.gateways, s.measureFrom, s.runTime = 1200, 24, time.Second/2, 3*time.Second/2
+			s.workers = 1200
+			s.gateways = 24
+			s.measureFrom = time.Second / 2
+			s.runTime = 3 * time.Second / 2
 			s.addContracts(0.3, 0)
 			s.addTenants(20, tenantSpec{rate: s.getCapacityRPS() * (load - 0.3) / 20, size: drawInteractiveSize})
 			c := s.run()
@@ -38,7 +41,10 @@ func TestGatewaysKeepToSubsetsOfManyWorkers(t *testing.T) {
 func TestRequestsOfOneGatewaySharePacketsDespiteLongCommits(t *testing.T) {
 	t.Parallel()
 	s := newScenario(fastCancel, 60*time.Millisecond)
-	s.workers, s.gateways, s.measureFrom, s.runTime = 600, 8, time.Second/2, 3*time.Second/2
+	s.workers = 600
+	s.gateways = 8
+	s.measureFrom = time.Second / 2
+	s.runTime = 3 * time.Second / 2
 	s.addContracts(0.3, 0)
 	s.addTenants(4, tenantSpec{rate: s.getCapacityRPS() / 8, size: drawInteractiveSize})
 	c := s.run()
@@ -57,7 +63,10 @@ func TestRequestsOfOneGatewaySharePacketsDespiteLongCommits(t *testing.T) {
 func TestSubsetsKeepLatencyFloorThroughWorkerLossAndFailover(t *testing.T) {
 	t.Parallel()
 	s := newScenario(fastCancel, 10*time.Millisecond)
-	s.workers, s.gateways, s.measureFrom, s.runTime = 400, 24, time.Second/2, 2*time.Second
+	s.workers = 400
+	s.gateways = 24
+	s.measureFrom = time.Second / 2
+	s.runTime = 2 * time.Second
 	s.addContracts(0.4, 0)
 	s.addTenants(4, tenantSpec{rate: s.getCapacityRPS() / 10, size: drawInteractiveSize})
 	s.actions = append(s.actions, action{time.Second, func(c *cluster) {
@@ -73,22 +82,36 @@ func TestLearnerLowersTailLatencyWithinSubsets(t *testing.T) {
 	t.Parallel()
 	run := func(newLearner func(*cluster) learner) *cluster {
 		s := newScenario(fastCancel, shortCommit)
-		s.workers, s.gateways, s.measureFrom, s.runTime = 320, 32, 3*time.Second, 7*time.Second
+		s.workers = 320
+		s.gateways = 32
+		s.measureFrom = 3 * time.Second
+		s.runTime = 7 * time.Second
 		s.simulator.WorkerSpread, s.newLearner = 0.7, newLearner
 		s.addTenants(20, tenantSpec{rate: s.getCapacityRPS() / 80, size: drawHeavyTailedSize})
 		c := s.run()
 		assert.Less(t, c.getMeanConnectionCount(), 3*minRangeLength)
 		return c
 	}
-	baseline, learned := getQuantile(run(nil).latencies, 0.99), getQuantile(run(newRealLearner("none")).latencies, 0.99)
+	baseline := getQuantile(run(nil).latencies, 0.99)
+	learned := getQuantile(run(newRealLearner("none")).latencies, 0.99)
 	t.Logf("population p99: %s with the baseline policy, %s with the learner", baseline, learned)
 	assert.Less(t, learned, baseline*3/4)
 }
 
 // placeJob submits and cancels one best-effort job.
-func placeJob(scheduler *Scheduler, now protocol.Time, gateway protocol.Incarnation, proposed protocol.WorkerID) Verdict {
-	job := &Job{Gateway: gateway, Class: protocol.BestEffort, Arrival: now, Features: protocol.Features{Tenant: 1, Model: testModel},
-		Proposal: protocol.Proposal{Present: proposed != 0, Admit: true, Workers: [3]protocol.WorkerID{proposed}}}
+func placeJob(
+	scheduler *Scheduler,
+	now protocol.Time,
+	gateway protocol.Incarnation,
+	proposed protocol.WorkerID,
+) Verdict {
+	job := &Job{
+		Gateway:  gateway,
+		Class:    protocol.BestEffort,
+		Arrival:  now,
+		Features: protocol.Features{Tenant: 1, Model: testModel},
+		Proposal: protocol.Proposal{Present: proposed != 0, Admit: true, Workers: [3]protocol.WorkerID{proposed}},
+	}
 	verdict := scheduler.Submit(now, job)
 	scheduler.Finish(now, job, &protocol.Outcome{Cause: protocol.CodeCancelled})
 	return verdict
@@ -113,7 +136,14 @@ func TestProposalsKeepToSubset(t *testing.T) {
 		overrides[verdict.Override]++
 	}
 	assert.Len(t, used, subsetSize)
-	assert.Equal(t, map[protocol.Override]int{protocol.OverrideNone: subsetSize, protocol.OverrideOutsideSubset: workerCount - subsetSize}, overrides)
+	assert.Equal(
+		t,
+		map[protocol.Override]int{
+			protocol.OverrideNone:          subsetSize,
+			protocol.OverrideOutsideSubset: workerCount - subsetSize,
+		},
+		overrides,
+	)
 }
 
 func TestProbeLeavesSubsetOnlyWhenOverdue(t *testing.T) {
@@ -161,7 +191,11 @@ func TestSubsetLengthFollowsGatewayShare(t *testing.T) {
 func BenchmarkTenfoldConnections(b *testing.B) {
 	for b.Loop() {
 		s := newScenario(fastCancel, 10*time.Millisecond)
-		s.workers, s.gateways, s.shards, s.measureFrom, s.runTime = 20_000, 640, 8, time.Second/2, 3*time.Second/2
+		s.workers = 20_000
+		s.gateways = 640
+		s.shards = 8
+		s.measureFrom = time.Second / 2
+		s.runTime = 3 * time.Second / 2
 		s.addTenants(8, tenantSpec{floorRPS: 125_000, rate: 112_500, size: drawInteractiveSize})
 		s.addTenants(8, tenantSpec{rate: 112_500, size: drawInteractiveSize})
 		s.spreadTenants(0, 0, 1, 2, 3, 4, 5, 6, 7)
@@ -192,7 +226,8 @@ func TestProposalOnAnAddressOfTheSubsetIsFollowed(t *testing.T) {
 		job := &Job{Gateway: 1, Arrival: testEpoch, Features: protocol.Features{Tenant: 1, Model: testModel},
 			Proposal: protocol.Proposal{Present: true, Admit: true, Workers: [3]protocol.WorkerID{id + 1}}}
 		verdict := scheduler.Submit(testEpoch, job)
-		if addresses[int(verdict.Placement.Worker-1)/s.workersPerAddress] = true; verdict.Override == protocol.OverrideNone {
+		addresses[int(verdict.Placement.Worker-1)/s.workersPerAddress] = true
+		if verdict.Override == protocol.OverrideNone {
 			followedCount++
 		}
 		scheduler.Finish(testEpoch, job, &protocol.Outcome{Cause: protocol.CodeCancelled})

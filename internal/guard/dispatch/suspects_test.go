@@ -44,6 +44,9 @@ func TestSuspectsReturnWithoutBestEffortTraffic(t *testing.T) {
 	s.addContracts(0.3, 0)
 	s.setWorkerFault(time.Second, 4, simulator.Fault{Slowdown: 5})
 	s.setWorkerFault(2*time.Second, 4, simulator.Fault{})
-	s.actions = append(s.actions, action{2 * time.Second, func(c *cluster) { assert.NotEmpty(t, c.catalog.Suspects[0].Workers) }})
+	s.actions = append(
+		s.actions,
+		action{2 * time.Second, func(c *cluster) { assert.NotEmpty(t, c.catalog.Suspects[0].Workers) }},
+	)
 	assert.Empty(t, s.runOnShards(testShardCount).catalog.Suspects[0].Workers)
 }

@@ -74,7 +74,8 @@ func (s *workerSets) findNext(mask setMask, start int) int {
 	index := start >> 6
 	word := (first[index] | second[index]) >> (start & 63) << (start & 63)
 	for word == 0 {
-		if index++; index == len(first) {
+		index++
+		if index == len(first) {
 			index = 0
 		}
 		word = first[index] | second[index]

@@ -26,7 +26,9 @@ func (h *CatalogHistory) AddUpdate(frame protocol.Frame, payload []byte) {
 		*h = CatalogHistory{snapshot: payload}
 		return
 	}
-	h.changes, h.byteCount, h.snapshot = append(h.changes, payload), h.byteCount+len(payload), nil
+	h.changes = append(h.changes, payload)
+	h.byteCount = h.byteCount + len(payload)
+	h.snapshot = nil
 	for len(h.changes) > maxHistoryChanges || h.byteCount > maxHistoryBytes {
 		h.byteCount -= len(h.changes[0])
 		h.changes[0], h.changes = nil, h.changes[1:]
@@ -35,7 +37,11 @@ func (h *CatalogHistory) AddUpdate(frame protocol.Frame, payload []byte) {
 
 // ListUpdates returns the frames that bring a subscriber from version to current.
 func (h *CatalogHistory) ListUpdates(current *catalog.Catalog, version uint64) (protocol.Frame, [][]byte) {
-	if missingCount := current.Version - min(version, current.Version); version != 0 && missingCount <= uint64(len(h.changes)) {
+	if missingCount := current.Version - min(
+		version,
+		current.Version,
+	); version != 0 &&
+		missingCount <= uint64(len(h.changes)) {
 		return protocol.FrameCatalogChange, h.changes[len(h.changes)-int(missingCount):]
 	}
 	if h.snapshot == nil {

@@ -57,7 +57,9 @@ type HandoverPolicy struct {
 // ChooseSuccessor returns the member to which the leadership must move now, and why, or 0.
 func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor protocol.MemberID, reason string) {
 	if p.epoch != state.Epoch {
-		p.epoch, p.preferred, p.fresherSince = state.Epoch, replicaWatch{}, 0
+		p.epoch = state.Epoch
+		p.preferred = replicaWatch{}
+		p.fresherSince = 0
 	}
 	fresherVoter := findFresherVoter(state)
 	if fresherVoter == 0 {
@@ -86,9 +88,10 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 
 // shouldReturnLeadership reports whether a return to the preferred leader costs little, or relieves this guard.
 func shouldReturnLeadership(state *LeadershipState) bool {
-	return state.OpenTicketCount < shard.BusyTicketCount || slices.ContainsFunc(state.Catalog.Shards, func(other catalog.Shard) bool {
-		return other.ID != state.Shard && state.GetLeader(other.ID.Group()) == state.Self
-	})
+	return state.OpenTicketCount < shard.BusyTicketCount ||
+		slices.ContainsFunc(state.Catalog.Shards, func(other catalog.Shard) bool {
+			return other.ID != state.Shard && state.GetLeader(other.ID.Group()) == state.Self
+		})
 }
 
 func findFresherVoter(state *LeadershipState) protocol.MemberID {
@@ -113,7 +116,8 @@ func (w *replicaWatch) observe(state *LeadershipState, member protocol.MemberID)
 		return replica.ID == member && replica.State == core.StateVoter
 	})
 	previousCommit := w.lastCommit
-	if w.lastCommit = state.Commit; index < 0 {
+	w.lastCommit = state.Commit
+	if index < 0 {
 		w.voterSince = 0
 		return false
 	}

@@ -15,7 +15,14 @@ import (
 func TestLeadershipReturnsOnlyToStableAndCurrentReplica(t *testing.T) {
 	var watch replicaWatch
 	observe := func(seconds int64, replica core.Replica) bool {
-		return watch.observe(&LeadershipState{Monotonic: time.Duration(seconds) * time.Second, Commit: uint64(seconds), Replicas: []core.Replica{replica}}, 0)
+		return watch.observe(
+			&LeadershipState{
+				Monotonic: time.Duration(seconds) * time.Second,
+				Commit:    uint64(seconds),
+				Replicas:  []core.Replica{replica},
+			},
+			0,
+		)
 	}
 	assert.False(t, observe(10, core.Replica{State: core.StateVoter, Match: 10}), "just after the election")
 	assert.False(t, observe(11, core.Replica{State: core.StateDown}))
@@ -30,10 +37,17 @@ func TestBusyShardReturnsOnlyFromAGuardThatLeadsAnother(t *testing.T) {
 		otherLeader, expected protocol.MemberID
 	}{{0, 3, 1}, {shard.BusyTicketCount, 3, 0}, {shard.BusyTicketCount, 2, 1}} {
 		var policy HandoverPolicy
-		state := &LeadershipState{Self: 2, Epoch: 1, Monotonic: time.Second, Now: 1, OpenTicketCount: test.openTicketCount,
-			Replicas:  []core.Replica{{ID: 1, State: core.StateVoter}},
-			Catalog:   &catalog.Catalog{Shards: []catalog.Shard{{Replicas: []protocol.MemberID{1, 2, 3}}, {ID: 1}}},
-			GetLeader: func(uint32) protocol.MemberID { return test.otherLeader }, GetCatalogTime: func(protocol.MemberID) protocol.Time { return 0 }}
+		state := &LeadershipState{
+			Self:            2,
+			Epoch:           1,
+			Monotonic:       time.Second,
+			Now:             1,
+			OpenTicketCount: test.openTicketCount,
+			Replicas:        []core.Replica{{ID: 1, State: core.StateVoter}},
+			Catalog:         &catalog.Catalog{Shards: []catalog.Shard{{Replicas: []protocol.MemberID{1, 2, 3}}, {ID: 1}}},
+			GetLeader:       func(uint32) protocol.MemberID { return test.otherLeader },
+			GetCatalogTime:  func(protocol.MemberID) protocol.Time { return 0 },
+		}
 		policy.ChooseSuccessor(state)
 		state.Monotonic += stableReplicaDuration
 		successor, _ := policy.ChooseSuccessor(state)

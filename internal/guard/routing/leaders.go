@@ -10,7 +10,11 @@ import (
 type Leaders []protocol.Leader
 
 func (l Leaders) findIndex(group uint32) (int, bool) {
-	return slices.BinarySearchFunc(l, group, func(leader protocol.Leader, group uint32) int { return int(leader.Group) - int(group) })
+	return slices.BinarySearchFunc(
+		l,
+		group,
+		func(leader protocol.Leader, group uint32) int { return int(leader.Group) - int(group) },
+	)
 }
 
 // GetLeader returns the leader of a group, or 0.
@@ -31,7 +35,8 @@ func (l Leaders) Merge(reported ...protocol.Leader) (merged Leaders, changedGrou
 		if leader.Member == 0 || found && merged[index].Term >= leader.Term {
 			continue
 		}
-		if merged, changedGroups = slices.Clone(merged), append(changedGroups, leader.Group); found {
+		merged, changedGroups = slices.Clone(merged), append(changedGroups, leader.Group)
+		if found {
 			merged[index] = leader
 		} else {
 			merged = slices.Insert(merged, index, leader)

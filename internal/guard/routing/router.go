@@ -22,7 +22,10 @@ const (
 // GetRequestFlushInterval returns the least time between two packets of relayed requests or replies on one
 // connection of a guard with peerCount peers. Their rate then grows neither as gateways × shards nor as guards × shards.
 func GetRequestFlushInterval(peerCount int) time.Duration {
-	return min(max(time.Duration(peerCount)*time.Second/relayPacketsPerSecond, minRequestFlushInterval), maxRequestFlushInterval)
+	return min(
+		max(time.Duration(peerCount)*time.Second/relayPacketsPerSecond, minRequestFlushInterval),
+		maxRequestFlushInterval,
+	)
 }
 
 // IsBatched reports whether a relayed frame is off the path of requests.
@@ -124,9 +127,16 @@ func (r *Router) routeShardRequest(via protocol.MemberID, payload []byte) error 
 		return err
 	}
 	leader := r.Process.GetLeader(header.Shard.Group())
-	if isHosted, isLeading := r.Process.GetShardRole(header.Shard); isHosted && leader == r.Self || isLeading && leader == 0 {
+	if isHosted, isLeading := r.Process.GetShardRole(
+		header.Shard,
+	); isHosted && leader == r.Self ||
+		isLeading && leader == 0 {
 		if header.Epoch == protocol.ProbeEpoch {
-			r.routeReplies([]shard.Reply{{Gateway: header.Gateway, Via: via, Payload: codec.Append(nil, &protocol.ShardReply{SessionHeader: header})}})
+			r.routeReplies(
+				[]shard.Reply{
+					{Gateway: header.Gateway, Via: via, Payload: codec.Append(nil, &protocol.ShardReply{SessionHeader: header})},
+				},
+			)
 			return nil
 		}
 		if isAdded, err := r.Process.EnqueueRequest(header.Shard, via, payload); isAdded || err != nil {
@@ -164,7 +174,8 @@ func (r *Router) routeReplies(replies []shard.Reply) {
 // routeStop sends a Stop straight to its worker, and every other retry through a peer.
 func (r *Router) routeStop(stop *shard.Stop) {
 	if stop.Retries%2 == 1 {
-		if peers := r.Process.ListPeers(); len(peers) > 0 && r.Process.RelayFrame(peers[stop.Retries/2%len(peers)], protocol.FrameStop, &stop.Stop) {
+		if peers := r.Process.ListPeers(); len(peers) > 0 &&
+			r.Process.RelayFrame(peers[stop.Retries/2%len(peers)], protocol.FrameStop, &stop.Stop) {
 			return
 		}
 	}

@@ -75,8 +75,12 @@ func (b *Batch) needsLookup(attempt *protocol.Attempt) bool {
 
 // Prepare lists the features and the keys of Requests, and zeroes the answers.
 func (b *Batch) Prepare(current *catalog.Catalog) {
-	b.Features, b.Keys, b.EmbeddedWindows = b.Features[:0], b.Keys[:0], b.EmbeddedWindows[:0]
-	b.attempts, b.reports, b.offsets = b.attempts[:0], b.reports[:0], append(b.offsets[:0], itemOffset{})
+	b.Features = b.Features[:0]
+	b.Keys = b.Keys[:0]
+	b.EmbeddedWindows = b.EmbeddedWindows[:0]
+	b.attempts = b.attempts[:0]
+	b.reports = b.reports[:0]
+	b.offsets = append(b.offsets[:0], itemOffset{})
 	addLookup := func(key protocol.RequestKey, embedded protocol.Window) {
 		b.Keys, b.EmbeddedWindows = append(b.Keys, key), append(b.EmbeddedWindows, embedded)
 	}
@@ -92,7 +96,11 @@ func (b *Batch) Prepare(current *catalog.Catalog) {
 		}
 		for index := range request.Attempts {
 			attempt := &request.Attempts[index]
-			keyed := keyedAttempt{Attempt: attempt, key: protocol.NewRequestKey(attempt.Tenant, attempt.RequestID), lookup: noLookup}
+			keyed := keyedAttempt{
+				Attempt: attempt,
+				key:     protocol.NewRequestKey(attempt.Tenant, attempt.RequestID),
+				lookup:  noLookup,
+			}
 			if b.needsLookup(attempt) {
 				keyed.lookup = int32(len(b.Keys))
 				addLookup(keyed.key, requestid.ParseEmbeddedWindow(attempt.RequestID))

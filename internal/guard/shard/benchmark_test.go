@@ -30,20 +30,51 @@ const (
 
 func newBenchmarkCatalog(rate int, now protocol.Time) *catalog.Catalog {
 	slots, capacity := uint32(rate*3/25/benchmarkWorkers+1), uint32(rate*13/10/benchmarkWorkers)
-	change := catalog.Change{Version: 1, Time: now, LastWorkerID: benchmarkWorkers, Settings: []catalog.Settings{catalog.DefaultSettings},
-		Shards: []catalog.Shard{{}}, PlansVersion: 1, Plans: make(catalog.Plans, 1),
-		Models: []catalog.Model{{ID: 1, Name: "model", LiveWorkers: benchmarkWorkers, LiveSlots: uint64(slots) * benchmarkWorkers, LiveCapacityRPS: uint64(capacity) * benchmarkWorkers}}}
+	change := catalog.Change{
+		Version:      1,
+		Time:         now,
+		LastWorkerID: benchmarkWorkers,
+		Settings:     []catalog.Settings{catalog.DefaultSettings},
+		Shards:       []catalog.Shard{{}},
+		PlansVersion: 1,
+		Plans:        make(catalog.Plans, 1),
+		Models: []catalog.Model{
+			{
+				ID:              1,
+				Name:            "model",
+				LiveWorkers:     benchmarkWorkers,
+				LiveSlots:       uint64(slots) * benchmarkWorkers,
+				LiveCapacityRPS: uint64(capacity) * benchmarkWorkers,
+			},
+		},
+	}
 	for id := protocol.TenantID(1); id <= benchmarkTenants; id++ {
 		change.Tenants = append(change.Tenants, catalog.Tenant{ID: id, Name: fmt.Sprint(id), Weight: 1})
 		if floor := uint32(rate / 10 / int(id)); id <= benchmarkTenants/10 {
-			change.Plans[0].Contracts = append(change.Plans[0].Contracts, catalog.Contract{Tenant: id, Model: 1, FloorRPS: floor, ReservedRPS: floor,
-				Burst: floor / 10, Deadline: 320 * time.Millisecond, MaxRequestBytes: catalog.DefaultMaxRequestBytes})
+			change.Plans[0].Contracts = append(
+				change.Plans[0].Contracts,
+				catalog.Contract{Tenant: id, Model: 1, FloorRPS: floor, ReservedRPS: floor,
+					Burst: floor / 10, Deadline: 320 * time.Millisecond, MaxRequestBytes: catalog.DefaultMaxRequestBytes},
+			)
 		}
 	}
 	for id := 1; id <= benchmarkWorkers; id++ {
 		name := "worker-" + strconv.Itoa(id)
-		change.Workers = append(change.Workers, catalog.Worker{ID: protocol.WorkerID(id), Incarnation: protocol.Incarnation(id), ModelID: 1,
-			Registration: protocol.Registration{Name: name, Address: name, Model: "model", Slots: slots, CapacityRPS: capacity}})
+		change.Workers = append(
+			change.Workers,
+			catalog.Worker{
+				ID:          protocol.WorkerID(id),
+				Incarnation: protocol.Incarnation(id),
+				ModelID:     1,
+				Registration: protocol.Registration{
+					Name:        name,
+					Address:     name,
+					Model:       "model",
+					Slots:       slots,
+					CapacityRPS: capacity,
+				},
+			},
+		)
 	}
 	return new(catalog.Catalog).Apply(&change)
 }
@@ -60,7 +91,10 @@ type benchmarkGateway struct {
 func newBenchmarkGateways(count int) ([]benchmarkGateway, *shard.Batch) {
 	gateways, batch := make([]benchmarkGateway, count), new(shard.Batch)
 	for index := range gateways {
-		gateways[index].batch = protocol.ShardRequest{SessionHeader: protocol.SessionHeader{Gateway: protocol.Incarnation(index + 1), Epoch: 1}, Synchronized: true}
+		gateways[index].batch = protocol.ShardRequest{
+			SessionHeader: protocol.SessionHeader{Gateway: protocol.Incarnation(index + 1), Epoch: 1},
+			Synchronized:  true,
+		}
 		batch.Requests = append(batch.Requests, new(shard.Request))
 	}
 	return gateways, batch
@@ -77,9 +111,23 @@ func (g *benchmarkGateway) encodeBatch(random *rand.Rand, now protocol.Time, ste
 		text.Format(&id)
 		g.lastHandle++
 		tenant := protocol.TenantID(math.Pow(benchmarkTenants, random.Float64()))
-		g.batch.Attempts = append(g.batch.Attempts, protocol.Attempt{Handle: g.lastHandle, Tenant: tenant, Model: 1, Key: protocol.KeyID(tenant), RequestID: text[:],
-			BodyHash: random.Uint64(), Arrival: now - protocol.Time(random.IntN(4000)),
-			Size: protocol.RequestSize{BodyBytes: 200 + random.Uint32N(400), PromptTokens: 30 + random.Uint32N(130), MaxTokens: maxServiceSteps}})
+		g.batch.Attempts = append(
+			g.batch.Attempts,
+			protocol.Attempt{
+				Handle:    g.lastHandle,
+				Tenant:    tenant,
+				Model:     1,
+				Key:       protocol.KeyID(tenant),
+				RequestID: text[:],
+				BodyHash:  random.Uint64(),
+				Arrival:   now - protocol.Time(random.IntN(4000)),
+				Size: protocol.RequestSize{
+					BodyBytes:    200 + random.Uint32N(400),
+					PromptTokens: 30 + random.Uint32N(130),
+					MaxTokens:    maxServiceSteps,
+				},
+			},
+		)
 	}
 	payload := codec.Append(nil, &g.batch)
 	g.batch.Sequence++
@@ -92,8 +140,20 @@ func (g *benchmarkGateway) scheduleReports(t testing.TB, random *rand.Rand, step
 		if update.State == protocol.StateAssigned {
 			stepCount := minServiceSteps + random.IntN(maxServiceSteps-minServiceSteps)
 			due := &g.reports[(step+stepCount)%len(g.reports)]
-			*due = append(*due, protocol.Report{Handle: update.Handle, Ticket: update.Decision, Assignment: update.Assignment.ID, Outcome: protocol.Outcome{
-				Billed: true, PromptTokens: 64, CompletionTokens: uint32(stepCount), Execution: time.Duration(stepCount-1) * benchmarkStep}})
+			*due = append(
+				*due,
+				protocol.Report{
+					Handle:     update.Handle,
+					Ticket:     update.Decision,
+					Assignment: update.Assignment.ID,
+					Outcome: protocol.Outcome{
+						Billed:           true,
+						PromptTokens:     64,
+						CompletionTokens: uint32(stepCount),
+						Execution:        time.Duration(stepCount-1) * benchmarkStep,
+					},
+				},
+			)
 		}
 	}
 }
@@ -104,7 +164,10 @@ func BenchmarkStages(b *testing.B) {
 	for _, attemptCount := range []int{6, 24} {
 		rate := attemptCount * benchmarkGateways * int(time.Second/benchmarkStep)
 		for _, hasHelper := range []bool{false, true} {
-			b.Run(fmt.Sprintf("rate=%d/helper=%t", rate, hasHelper), func(b *testing.B) { benchmarkStages(b, rate, attemptCount, hasHelper) })
+			b.Run(
+				fmt.Sprintf("rate=%d/helper=%t", rate, hasHelper),
+				func(b *testing.B) { benchmarkStages(b, rate, attemptCount, hasHelper) },
+			)
 		}
 	}
 }
@@ -131,7 +194,8 @@ func benchmarkStages(b *testing.B, rate, attemptCount int, hasHelper bool) {
 		totals[name] += time.Since(start)
 	}
 	for step := 0; b.Loop(); step++ {
-		if now = now.Add(benchmarkStep); step%100 == 0 {
+		now = now.Add(benchmarkStep)
+		if step%100 == 0 {
 			current = current.Apply(&catalog.Change{Version: current.Version + 1, Time: now, LastWorkerID: benchmarkWorkers})
 		}
 		for index := range gateways {

@@ -60,8 +60,14 @@ func (l *Leader) tryAddCandidate(from *session, gateway *ledger.Gateway, batch *
 		return false
 	}
 	added, standing := appendZero(&s.candidates), &verdict.Standing
-	added.from, added.gateway, added.attempt, added.proposal = from, from.reply.Gateway, attempt, &batch.Proposals[position]
-	added.key, added.cause, added.class, added.isConforming = &batch.attempts[position].key, verdict.Cause, verdict.Class, verdict.Conforming
+	added.from = from
+	added.gateway = from.reply.Gateway
+	added.attempt = attempt
+	added.proposal = &batch.Proposals[position]
+	added.key = &batch.attempts[position].key
+	added.cause = verdict.Cause
+	added.class = verdict.Class
+	added.isConforming = verdict.Conforming
 	added.contract, added.isAboveFloor = standing.Contract, standing.Entitlement == ledger.AboveFloor
 	if verdict.Class == protocol.Assured {
 		added.floorRemaining = standing.Contract.FloorRPS - standing.Counts.Offered - 1
@@ -104,12 +110,16 @@ func (l *Leader) decideCandidates() {
 		}
 	}
 	l.admitter.ClearUnlogged()
-	s.candidates, s.submitTasks, s.submittedCount = s.candidates[:0], s.submitTasks[:0], 0
+	s.candidates = s.candidates[:0]
+	s.submitTasks = s.submitTasks[:0]
+	s.submittedCount = 0
 }
 
 // handlePostponedAttempt answers any attempt. It requires that there is no candidate.
 func (l *Leader) handlePostponedAttempt(from *session, batch *Batch, position int) {
-	attempt, gateway, prior := batch.attempts[position].Attempt, l.ledger.FindGateway(from.reply.Gateway), l.findPrior(batch, position)
+	attempt := batch.attempts[position].Attempt
+	gateway := l.ledger.FindGateway(from.reply.Gateway)
+	prior := l.findPrior(batch, position)
 	switch decided := findDecided(gateway, attempt); {
 	case decided != nil:
 		l.repeatDecision(from, attempt, decided, prior)
@@ -128,13 +138,20 @@ func (l *Leader) handlePostponedAttempt(from *session, batch *Batch, position in
 }
 
 // repeatDecision answers an attempt that was decided in an earlier session.
-func (l *Leader) repeatDecision(to *session, attempt *protocol.Attempt, decided *ledger.Decided, prior admission.Prior) {
+func (l *Leader) repeatDecision(
+	to *session,
+	attempt *protocol.Attempt,
+	decided *ledger.Decided,
+	prior admission.Prior,
+) {
 	if decided.Cause == protocol.CodeNone {
 		l.resumeHold(to, attempt.Handle, decided.ID, prior)
 		return
 	}
 	update := l.addUpdate(to, attempt.Handle)
-	update.State, update.Decision, update.Outcome.Cause = protocol.StateRefused, decided.ID, decided.Cause
+	update.State = protocol.StateRefused
+	update.Decision = decided.ID
+	update.Outcome.Cause = decided.Cause
 	update.Window, update.Model = attempt.Arrival.Window(), attempt.Model
 }
 
@@ -143,9 +160,12 @@ func (l *Leader) decide(next *candidate, scheduled *dispatch.Verdict) {
 	from, attempt := next.from, next.attempt
 	decision := appendZero(&l.output.decisions)
 	decision.ID, decision.Attempt, decision.Proposal = l.ledger.LastDecision+1, *attempt, *next.proposal
-	decision.Cause, decision.Class, decision.Conforming = next.cause, next.class, next.isConforming
+	decision.Cause = next.cause
+	decision.Class = next.class
+	decision.Conforming = next.isConforming
 	if next.job == nil {
-		if *scheduled = (dispatch.Verdict{ShedFor: shedInterval}); next.proposal.Admit {
+		*scheduled = (dispatch.Verdict{ShedFor: shedInterval})
+		if next.proposal.Admit {
 			scheduled.Override = protocol.OverrideNoCapacity
 		}
 	}
@@ -154,7 +174,8 @@ func (l *Leader) decide(next *candidate, scheduled *dispatch.Verdict) {
 	case next.class == protocol.Assured: // The scheduler has no say on an in-floor request.
 		l.scheduling.acquire().Enqueue(l.ledger.Time, next.job)
 	default:
-		if decision.Cause = protocol.CodeOverloaded; next.job != nil {
+		decision.Cause = protocol.CodeOverloaded
+		if next.job != nil {
 			l.scheduling.freeJob(next.job)
 		}
 	}
@@ -172,8 +193,12 @@ func (l *Leader) decide(next *candidate, scheduled *dispatch.Verdict) {
 
 	update := l.addUpdate(from, attempt.Handle)
 	if decision.Cause != protocol.CodeNone {
-		update.State, update.Decision, update.Outcome.Cause = protocol.StateRefused, decision.ID, decision.Cause
-		update.Window, update.Model, update.PlansVersion = attempt.Arrival.Window(), attempt.Model, l.ledger.PlansVersion
+		update.State = protocol.StateRefused
+		update.Decision = decision.ID
+		update.Outcome.Cause = decision.Cause
+		update.Window = attempt.Arrival.Window()
+		update.Model = attempt.Model
+		update.PlansVersion = l.ledger.PlansVersion
 		if decision.Cause == protocol.CodeOverloaded {
 			update.ShedFor, update.FloorFull = scheduled.ShedFor, next.isAboveFloor
 		}
@@ -188,14 +213,17 @@ func (l *Leader) decide(next *candidate, scheduled *dispatch.Verdict) {
 	admitted.holders = append(admitted.holders, holder{session: from, epoch: from.reply.Epoch, handle: attempt.Handle})
 	l.describeOpen(update, admitted)
 	// A catalog from within the window has its final floor, so this statement needs no PlansVersion.
-	update.FloorRemaining, update.FloorFull = next.floorRemaining, next.isAboveFloor && l.catalog.Time >= update.Window.Start()
+	update.FloorRemaining, update.FloorFull = next.floorRemaining, next.isAboveFloor &&
+		l.catalog.Time >= update.Window.Start()
 }
 
 func (l *Leader) admitsBestEffort(id protocol.ModelID) bool {
 	model := l.catalog.GetModel(id)
 	// After an election the lease may come from the log, while this replica's catalog predates a shortfall.
-	isCurrent := l.catalog.PlansVersion >= l.ledger.PlansVersion && l.ledger.Time.Sub(l.catalog.Time) <= catalog.ReservationLease
-	return isCurrent && !l.ShedBestEffort && !l.IsCongested && l.elapsed >= l.recoveryEnd && model != nil && model.GetShortfallRPS() == 0
+	isCurrent := l.catalog.PlansVersion >= l.ledger.PlansVersion &&
+		l.ledger.Time.Sub(l.catalog.Time) <= catalog.ReservationLease
+	return isCurrent && !l.ShedBestEffort && !l.IsCongested && l.elapsed >= l.recoveryEnd && model != nil &&
+		model.GetShortfallRPS() == 0
 }
 
 // getOverride returns the first reason why the decision differs from its proposal.
@@ -257,20 +285,31 @@ func (l *Leader) replyUsage(to *session, query protocol.Query) {
 // describeTicket sets the fields that an open and a closed ticket have.
 func describeTicket(update *protocol.Update, open *ticket, state *ledger.Ticket) {
 	update.Decision, update.Window, update.Worker = state.ID, state.Arrival.Window(), state.Worker
-	update.Class, update.Model, update.Stream = state.Class, open.model, state.Stream
+	update.Class = state.Class
+	update.Model = open.model
+	update.Stream = state.Stream
 }
 
 func (l *Leader) describeOpen(update *protocol.Update, open *ticket) {
 	state := l.getState(open)
 	describeTicket(update, open, state)
-	if update.State = protocol.StateQueued; state.Assignment != 0 {
+	update.State = protocol.StateQueued
+	if state.Assignment != 0 {
 		update.State = protocol.StateAssigned
-		update.Assignment = open.placement.ToAssignment(state.Assignment, l.workers[state.Worker].watermark, max(l.getTimeLeft(state), time.Millisecond))
+		update.Assignment = open.placement.ToAssignment(
+			state.Assignment,
+			l.workers[state.Worker].watermark,
+			max(l.getTimeLeft(state), time.Millisecond),
+		)
 	}
 }
 
 func describeClosed(update *protocol.Update, closed *requestid.Entry) {
-	update.State, update.Decision, update.Window = protocol.StateClosed, closed.Ticket, closed.Window
-	update.Class, update.Model, update.Stream = closed.Class, closed.Model, closed.Stream
+	update.State = protocol.StateClosed
+	update.Decision = closed.Ticket
+	update.Window = closed.Window
+	update.Class = closed.Class
+	update.Model = closed.Model
+	update.Stream = closed.Stream
 	update.Worker, update.Outcome = closed.Worker, closed.GetOutcome()
 }

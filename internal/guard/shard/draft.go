@@ -60,8 +60,15 @@ func appendZero[T any](list *[]T) *T {
 }
 
 func (d *Draft) reset() {
-	d.entries, d.records, d.replies, d.stops, d.voided = d.entries[:0], d.records[:0], d.replies[:0], nil, nil
-	d.gateways, d.decisions, d.assigns, d.outcomes = d.gateways[:0], d.decisions[:0], d.assigns[:0], d.outcomes[:0]
+	d.entries = d.entries[:0]
+	d.records = d.records[:0]
+	d.replies = d.replies[:0]
+	d.stops = nil
+	d.voided = nil
+	d.gateways = d.gateways[:0]
+	d.decisions = d.decisions[:0]
+	d.assigns = d.assigns[:0]
+	d.outcomes = d.outcomes[:0]
 }
 
 // addReply takes over reply.Updates, and returns an empty buffer in exchange.
@@ -108,7 +115,8 @@ func (d *Draft) EncodeMessages() Output {
 }
 
 func (d *Draft) encodeReplies() []Reply {
-	replies, coder := make([]Reply, 0, len(d.replies)), codec.NewEncoder(make([]byte, 0, d.replyBytes+d.replyBytes/4))
+	replies := make([]Reply, 0, len(d.replies))
+	coder := codec.NewEncoder(make([]byte, 0, d.replyBytes+d.replyBytes/4))
 	for index := range d.replies {
 		reply := &d.replies[index]
 		updates := reply.Updates
@@ -116,7 +124,10 @@ func (d *Draft) encodeReplies() []Reply {
 			reply.Updates = updates[frame*maxReplyUpdates : min((frame+1)*maxReplyUpdates, len(updates))]
 			start := len(coder.GetBuffer())
 			reply.Code(&coder)
-			replies = append(replies, Reply{Gateway: reply.Gateway, Via: reply.via, Payload: slices.Clip(coder.GetBuffer()[start:])})
+			replies = append(
+				replies,
+				Reply{Gateway: reply.Gateway, Via: reply.via, Payload: slices.Clip(coder.GetBuffer()[start:])},
+			)
 			reply.Sequence, reply.Usage = reply.Sequence+1, nil
 		}
 		reply.Updates = updates

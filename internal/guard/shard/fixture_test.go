@@ -36,21 +36,46 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, generationSize int) *fixture {
-	f := &fixture{t: t, config: shard.Config{GenerationSize: generationSize}, now: 1_800_000_000e6, catalog: new(catalog.Catalog), committed: ledger.New()}
+	f := &fixture{
+		t:         t,
+		config:    shard.Config{GenerationSize: generationSize},
+		now:       1_800_000_000e6,
+		catalog:   new(catalog.Catalog),
+		committed: ledger.New(),
+	}
 	f.committed.OnEvict = func(_ uint64, table *requestid.Table, _ protocol.Window) {
 		for _, entry := range table.CopyEntries() {
 			f.archive.Put(&entry)
 		}
 	}
-	genesis := catalog.Change{Settings: []catalog.Settings{catalog.DefaultSettings}, Shards: []catalog.Shard{{}},
-		Tenants: []catalog.Tenant{{ID: 1, Name: "tenant", Weight: 1}}, PlansVersion: 1,
-		Models: []catalog.Model{{ID: 1, Name: "model", LiveWorkers: 2, LiveSlots: 16, LiveCapacityRPS: 20, FloorSumRPS: floorRPS, ReservedRPS: floorRPS}},
-		Plans: catalog.Plans{{Contracts: []catalog.Contract{{Tenant: 1, Model: 1, FloorRPS: floorRPS, ReservedRPS: floorRPS, Burst: floorRPS,
-			Deadline: time.Minute, MaxRequestBytes: catalog.DefaultMaxRequestBytes}}}}}
+	genesis := catalog.Change{
+		Settings:     []catalog.Settings{catalog.DefaultSettings},
+		Shards:       []catalog.Shard{{}},
+		Tenants:      []catalog.Tenant{{ID: 1, Name: "tenant", Weight: 1}},
+		PlansVersion: 1,
+		Models: []catalog.Model{
+			{
+				ID:              1,
+				Name:            "model",
+				LiveWorkers:     2,
+				LiveSlots:       16,
+				LiveCapacityRPS: 20,
+				FloorSumRPS:     floorRPS,
+				ReservedRPS:     floorRPS,
+			},
+		},
+		Plans: catalog.Plans{
+			{Contracts: []catalog.Contract{{Tenant: 1, Model: 1, FloorRPS: floorRPS, ReservedRPS: floorRPS, Burst: floorRPS,
+				Deadline: time.Minute, MaxRequestBytes: catalog.DefaultMaxRequestBytes}}},
+		},
+	}
 	for id := 1; id <= 2; id++ {
 		name := "worker-" + strconv.Itoa(id)
-		genesis.Workers = append(genesis.Workers, catalog.Worker{ID: protocol.WorkerID(id), Incarnation: protocol.Incarnation(id), ModelID: 1,
-			Registration: protocol.Registration{Name: name, Address: name, Model: "model", Slots: 8, CapacityRPS: 10}})
+		genesis.Workers = append(
+			genesis.Workers,
+			catalog.Worker{ID: protocol.WorkerID(id), Incarnation: protocol.Incarnation(id), ModelID: 1,
+				Registration: protocol.Registration{Name: name, Address: name, Model: "model", Slots: 8, CapacityRPS: 10}},
+		)
 	}
 	f.changeCatalog(genesis)
 	f.elect()
@@ -58,7 +83,9 @@ func newFixture(t *testing.T, generationSize int) *fixture {
 }
 
 func (f *fixture) changeCatalog(change catalog.Change) {
-	change.Version, change.Time, change.LastWorkerID = f.catalog.Version+1, f.now, 2
+	change.Version = f.catalog.Version + 1
+	change.Time = f.now
+	change.LastWorkerID = 2
 	f.catalog = f.catalog.Apply(&change)
 }
 
@@ -78,7 +105,8 @@ func (f *fixture) step(stopReply *protocol.StopReply, requests ...*shard.Request
 	batch.Prepare(f.catalog)
 	f.archive.FillMissing(batch.Keys, batch.Archived)
 	f.leader.Begin(f.now, f.now.Sub(f.lastStep), f.catalog)
-	if f.lastStep = f.now; stopReply != nil {
+	f.lastStep = f.now
+	if stopReply != nil {
 		f.leader.HandleStopReply(stopReply)
 	}
 	f.leader.HandleBatch(&batch)
@@ -97,7 +125,8 @@ func (f *fixture) step(stopReply *protocol.StopReply, requests ...*shard.Request
 		var reply protocol.ShardReply
 		require.NoError(f.t, codec.Decode(encoded.Payload, &reply))
 		f.lastReply = reply
-		if updates = append(updates, reply.Updates...); reply.Reset {
+		updates = append(updates, reply.Updates...)
+		if reply.Reset {
 			f.resetCount++
 		}
 	}
@@ -143,7 +172,14 @@ func (f *fixture) query(gateway protocol.Incarnation, kind protocol.QueryKind, r
 }
 
 func (f *fixture) report(gateway protocol.Incarnation, ticket protocol.Update, kind protocol.ReportKind) {
-	f.send(gateway, protocol.ShardRequest{Reports: []protocol.Report{{Handle: ticket.Handle, Ticket: ticket.Decision, Assignment: ticket.Assignment.ID, Kind: kind}}})
+	f.send(
+		gateway,
+		protocol.ShardRequest{
+			Reports: []protocol.Report{
+				{Handle: ticket.Handle, Ticket: ticket.Decision, Assignment: ticket.Assignment.ID, Kind: kind},
+			},
+		},
+	)
 }
 
 // answerStop answers the latest Stop.

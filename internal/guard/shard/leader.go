@@ -85,9 +85,19 @@ type Leader struct {
 
 // NewLeader takes ownership of working, a clone of the committed ledger.
 func NewLeader(config Config, working *ledger.Ledger) *Leader {
-	l := &Leader{config: config, ledger: working, admitter: admission.New(working), output: outputBuilder{Draft: &config.Spare.draft, previous: &config.Spare.previous},
-		scheduling: deferredScheduler{scheduler: dispatch.New(dispatch.Config{Shard: config.Shard, Seed: config.Seed}), tasks: taskqueue.New(), freeJobs: config.Spare.jobs},
-		sessions:   map[protocol.Incarnation]*session{}, ticketBlocks: config.Spare.ticketBlocks}
+	l := &Leader{
+		config:   config,
+		ledger:   working,
+		admitter: admission.New(working),
+		output:   outputBuilder{Draft: &config.Spare.draft, previous: &config.Spare.previous},
+		scheduling: deferredScheduler{
+			scheduler: dispatch.New(dispatch.Config{Shard: config.Shard, Seed: config.Seed}),
+			tasks:     taskqueue.New(),
+			freeJobs:  config.Spare.jobs,
+		},
+		sessions:     map[protocol.Incarnation]*session{},
+		ticketBlocks: config.Spare.ticketBlocks,
+	}
 	if count := working.OpenTicketCount(); count >= BusyTicketCount {
 		l.recoveryEnd = min(time.Duration(count)*recoveryTimePerTicket, maxRecoveryTime)
 	}
@@ -120,7 +130,8 @@ func (l *Leader) Begin(now protocol.Time, sinceLastStep time.Duration, current *
 	if isCurrent {
 		header.LeaseUntil = max(header.LeaseUntil, current.GetLeaseEnd(l.config.Shard))
 	}
-	if l.hasLease = now != 0 && current.Version != 0 && header.Time <= header.LeaseUntil; !l.hasLease {
+	l.hasLease = now != 0 && current.Version != 0 && header.Time <= header.LeaseUntil
+	if !l.hasLease {
 		return
 	}
 	step := min(sinceLastStep, maxElapsedStep)

@@ -28,7 +28,11 @@ func TestFloorIsExactAcrossGatewaysAndAnElection(t *testing.T) {
 		if index == 1 {
 			f.elect()
 		}
-		if update := f.admit(protocol.Incarnation(1+index%2), string(rune('a'+index))); update.State != protocol.StateRefused && update.Class == protocol.Assured {
+		if update := f.admit(
+			protocol.Incarnation(1+index%2),
+			string(rune('a'+index)),
+		); update.State != protocol.StateRefused &&
+			update.Class == protocol.Assured {
 			assuredCount++
 			assert.EqualValues(t, floorRPS-assuredCount, update.FloorRemaining)
 			assert.False(t, update.FloorFull)
@@ -117,7 +121,11 @@ func TestTicketWithoutGatewayIsFencedBeforeItFreesItsRequestID(t *testing.T) {
 	require.NotNil(t, f.committed.FindTicket(ticket.Decision), "silence proves nothing")
 	f.answerStop(protocol.JobRejected)
 	f.run(time.Second)
-	assert.Equal(t, protocol.Outcome{Cause: protocol.CodeGatewayLost, NeverStarted: true}, f.query(2, protocol.QueryLookup, "a").Outcome)
+	assert.Equal(
+		t,
+		protocol.Outcome{Cause: protocol.CodeGatewayLost, NeverStarted: true},
+		f.query(2, protocol.QueryLookup, "a").Outcome,
+	)
 	assert.False(t, f.admit(2, "a").Replayed)
 }
 
@@ -129,7 +137,11 @@ func TestOldTicketOfAnExpiredSessionGetsNoSecondGrace(t *testing.T) {
 	f.run(protocol.SessionTimeout + 200*time.Millisecond)
 	f.answerStop(protocol.JobRejected)
 	f.run(200 * time.Millisecond)
-	assert.Equal(t, protocol.Outcome{Cause: protocol.CodeGatewayLost, NeverStarted: true}, f.query(3, protocol.QueryLookup, "a").Outcome)
+	assert.Equal(
+		t,
+		protocol.Outcome{Cause: protocol.CodeGatewayLost, NeverStarted: true},
+		f.query(3, protocol.QueryLookup, "a").Outcome,
+	)
 }
 
 func TestTicketOfLostWorkerFailsForGood(t *testing.T) {
@@ -147,10 +159,18 @@ func TestClientThatLeavesCancelsOnlyAsTheLastHolder(t *testing.T) {
 	f := newFixture(t, shard.DefaultGenerationSize)
 	f.run(time.Second)
 	first, second := f.admit(1, "a"), f.admit(2, "a")
-	released := f.send(1, request{Releases: []protocol.Release{{Handle: first.Handle, Ticket: first.Decision, Reason: protocol.StopCancel}}})
+	released := f.send(
+		1,
+		request{Releases: []protocol.Release{{Handle: first.Handle, Ticket: first.Decision, Reason: protocol.StopCancel}}},
+	)
 	assert.Equal(t, protocol.StateReleased, released[0].State)
 	assert.Empty(t, f.stops)
-	f.send(2, request{Releases: []protocol.Release{{Handle: second.Handle, Ticket: first.Decision, Reason: protocol.StopCancelUnbilled}}})
+	f.send(
+		2,
+		request{
+			Releases: []protocol.Release{{Handle: second.Handle, Ticket: first.Decision, Reason: protocol.StopCancelUnbilled}},
+		},
+	)
 	require.Len(t, f.stops, 1)
 	assert.Equal(t, protocol.StopCancelUnbilled, f.stops[0].Reason)
 }

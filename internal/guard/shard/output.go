@@ -43,7 +43,11 @@ type Stop struct {
 
 // NewResetReply tells a gateway to open a new session.
 func NewResetReply(header protocol.SessionHeader, via protocol.MemberID) Reply {
-	return Reply{Gateway: header.Gateway, Via: via, Payload: codec.Append(nil, &protocol.ShardReply{SessionHeader: header, Reset: true})}
+	return Reply{
+		Gateway: header.Gateway,
+		Via:     via,
+		Payload: codec.Append(nil, &protocol.ShardReply{SessionHeader: header, Reset: true}),
+	}
 }
 
 type outputBuilder struct {
@@ -95,7 +99,8 @@ func (l *Leader) tryLog(next record.Record) error {
 	if err := l.ledger.Apply(next); err != nil {
 		return err
 	}
-	output.records, output.entryBytes = append(output.records, next), output.entryBytes+typicalRecordBytes
+	output.records = append(output.records, next)
+	output.entryBytes = output.entryBytes + typicalRecordBytes
 	return nil
 }
 
@@ -110,9 +115,12 @@ func (o *outputBuilder) selectGateway(sender *session) {
 func (l *Leader) logGateway() {
 	if output := &l.output; !output.gatewayLogged {
 		gateway := appendZero(&output.gateways)
-		gateway.Incarnation, gateway.DecidedBelow, output.gatewayLogged = output.sender.reply.Gateway, output.sender.decidedBelow, true
+		gateway.Incarnation = output.sender.reply.Gateway
+		gateway.DecidedBelow = output.sender.decidedBelow
+		output.gatewayLogged = true
 		_ = l.ledger.Apply(gateway) // A Gateway record is never void.
-		output.records, output.entryBytes = append(output.records, gateway), output.entryBytes+typicalRecordBytes
+		output.records = append(output.records, gateway)
+		output.entryBytes = output.entryBytes + typicalRecordBytes
 	}
 }
 

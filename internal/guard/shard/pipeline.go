@@ -41,7 +41,8 @@ func (p *Pipeline) AddOutput(output Output) {
 
 // ConfirmEntry takes the commit of the oldest entry, and reports whether that completes a step.
 func (p *Pipeline) ConfirmEntry() bool {
-	if p.inFlight[0].entryCount--; p.inFlight[0].entryCount > 0 {
+	p.inFlight[0].entryCount--
+	if p.inFlight[0].entryCount > 0 {
 		return false
 	}
 	for _, output := range p.inFlight[0].outputs {

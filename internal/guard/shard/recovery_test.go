@@ -16,7 +16,10 @@ func TestBusyShardAdmitsOnlyFloorsJustAfterAnElection(t *testing.T) {
 	for openCount, isShedExpected := range map[int]bool{100: false, 2000: true} {
 		f := newFixture(t, shard.DefaultGenerationSize)
 		worker, model := *f.catalog.GetWorker(1), *f.catalog.GetModel(1)
-		worker.Slots, worker.CapacityRPS, model.LiveSlots, model.LiveCapacityRPS = 10_000, 100_000, 10_008, 100_010
+		worker.Slots = 10_000
+		worker.CapacityRPS = 100_000
+		model.LiveSlots = 10_008
+		model.LiveCapacityRPS = 100_010
 		f.changeCatalog(catalog.Change{Workers: []catalog.Worker{worker}, Models: []catalog.Model{model}})
 		for index := range openCount {
 			f.admit(1, strconv.Itoa(index))
@@ -41,12 +44,22 @@ func TestWatchIsAnsweredOnlyIfTheAssignmentDiffers(t *testing.T) {
 		f := newFixture(t, shard.DefaultGenerationSize)
 		ticket := f.admit(1, "a")
 		f.elect()
-		watch := protocol.Watch{Handle: ticket.Handle, Ticket: ticket.Decision, Assignment: ticket.Assignment.ID, Key: protocol.NewRequestKey(1, []byte("a"))}
+		watch := protocol.Watch{
+			Handle:     ticket.Handle,
+			Ticket:     ticket.Decision,
+			Assignment: ticket.Assignment.ID,
+			Key:        protocol.NewRequestKey(1, []byte("a")),
+		}
 		if !isCurrent {
 			watch.Assignment++
 		}
 		require.Equal(t, isCurrent, len(f.send(1, request{Watches: []protocol.Watch{watch}})) == 0)
-		updates := f.send(1, request{Reports: []protocol.Report{{Handle: ticket.Handle, Ticket: ticket.Decision, Assignment: ticket.Assignment.ID}}})
+		updates := f.send(
+			1,
+			request{
+				Reports: []protocol.Report{{Handle: ticket.Handle, Ticket: ticket.Decision, Assignment: ticket.Assignment.ID}},
+			},
+		)
 		require.Len(t, updates, 1)
 		require.Equal(t, protocol.StateClosed, updates[0].State)
 	}

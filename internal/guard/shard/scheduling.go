@@ -43,7 +43,10 @@ type placedJob struct {
 
 // beginStep requires that no task is unfinished.
 func (d *deferredScheduler) beginStep(now protocol.Time) {
-	d.now, d.hasTicked, d.ends, d.endsInTasks = now, false, d.ends[:0], 0
+	d.now = now
+	d.hasTicked = false
+	d.ends = d.ends[:0]
+	d.endsInTasks = 0
 }
 
 // acquire returns the scheduler, after all deferred calls. It and the jobs may be used until the next deferred call.
@@ -77,7 +80,8 @@ func (d *deferredScheduler) freeJob(job *dispatch.Job) { d.freeJobs = append(d.f
 // deferFinish defers Scheduler.Finish, and frees the job. outcome must not change during the step.
 func (d *deferredScheduler) deferFinish(job *dispatch.Job, outcome *protocol.Outcome) {
 	d.freeJob(job)
-	if d.ends = append(d.ends, jobEnd{job, outcome}); len(d.ends)-d.endsInTasks == jobsPerTask {
+	d.ends = append(d.ends, jobEnd{job, outcome})
+	if len(d.ends)-d.endsInTasks == jobsPerTask {
 		d.flushEnds()
 	}
 }

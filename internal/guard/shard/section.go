@@ -70,7 +70,8 @@ func (l *Leader) acceptRequests(batch *Batch, end int, isUsable bool) {
 		index := len(s.senders)
 		l.prefetchRequests(batch.Requests[index:])
 		from := l.acceptRequest(batch.Requests[index], isUsable)
-		if s.senders = append(s.senders, from); from != nil {
+		s.senders = append(s.senders, from)
+		if from != nil {
 			l.handleHolds(from, batch.Requests[index], batch, batch.offsets[index])
 		}
 	}
@@ -83,7 +84,9 @@ func (l *Leader) handleSection(batch *Batch, start, end int, isUsable bool) {
 		return
 	}
 
-	s, requests, offsets := &l.section, batch.Requests[start:end], batch.offsets[start:end+1]
+	s := &l.section
+	requests := batch.Requests[start:end]
+	offsets := batch.offsets[start : end+1]
 	senders := s.senders[start:end]
 	s.postponed = s.postponed[:0]
 	drainTask := l.scheduling.deferDrain(&s.placed)

@@ -28,7 +28,8 @@ func TestRepeatedRequestIDsInOneBatchUseNoFloor(t *testing.T) {
 	for _, attempt := range attempts {
 		update := updates[slices.IndexFunc(updates, func(update protocol.Update) bool { return update.Handle == attempt.Handle })]
 		original, isRepeated := first[string(attempt.RequestID)]
-		if require.Equal(t, isRepeated, update.Replayed); isRepeated {
+		require.Equal(t, isRepeated, update.Replayed)
+		if isRepeated {
 			require.Equal(t, original.Decision, update.Decision)
 			continue
 		}
@@ -93,7 +94,8 @@ func TestTickDoesNotReadTheIndexOfAQueuedJob(t *testing.T) {
 	now := protocol.Time(1_800_000_000e6)
 	leader := shard.NewLeader(shard.Config{GenerationSize: shard.DefaultGenerationSize}, ledger.New())
 	leader.Begin(now, benchmarkStep, newBenchmarkCatalog(50_000, now))
-	scheduler, job := leader.GetScheduler(), &dispatch.Job{Arrival: now, Features: protocol.Features{Tenant: 1, Model: 1}}
+	scheduler := leader.GetScheduler()
+	job := &dispatch.Job{Arrival: now, Features: protocol.Features{Tenant: 1, Model: 1}}
 	scheduler.Enqueue(now, job)
 	now = now.Add(100 * time.Millisecond)
 	var helper sync.WaitGroup

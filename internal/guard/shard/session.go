@@ -38,7 +38,8 @@ func (l *Leader) acceptRequest(request *Request, isUsable bool) *session {
 		}
 		*current = session{reply: protocol.ShardReply{SessionHeader: request.SessionHeader}, dirty: current.dirty}
 	}
-	if !isUsable || current == nil || current.broken || request.Epoch != current.reply.Epoch || request.Sequence != current.reply.Received {
+	if !isUsable || current == nil || current.broken || request.Epoch != current.reply.Epoch ||
+		request.Sequence != current.reply.Received {
 		if current != nil {
 			current.broken = true
 		}
@@ -68,8 +69,12 @@ func (l *Leader) addUpdate(to *session, handle uint64) *protocol.Update {
 
 func (l *Leader) flushSession(to *session) {
 	reply := &to.reply
-	reply.FlushInterval = min(time.Duration(len(l.sessions))*time.Second/maxBatchesPerSecond, protocol.SessionHeartbeatInterval/2)
-	if reply.IsCongested, reply.ShedFor = l.IsCongested, max(l.recoveryEnd-l.elapsed, 0); l.IsCongested {
+	reply.FlushInterval = min(
+		time.Duration(len(l.sessions))*time.Second/maxBatchesPerSecond,
+		protocol.SessionHeartbeatInterval/2,
+	)
+	reply.IsCongested, reply.ShedFor = l.IsCongested, max(l.recoveryEnd-l.elapsed, 0)
+	if l.IsCongested {
 		reply.ShedFor = max(reply.ShedFor, shedInterval)
 	}
 	if gateway := l.ledger.FindGateway(reply.Gateway); gateway != nil {
@@ -77,13 +82,16 @@ func (l *Leader) flushSession(to *session) {
 	}
 	spare := l.output.addReply(to.via, reply)
 	reply.Sequence += uint64(countReplyFrames(reply))
-	reply.Updates, reply.Usage, to.dirty = spare, nil, false
+	reply.Updates = spare
+	reply.Usage = nil
+	to.dirty = false
 }
 
 // expireSessions ends silent sessions. The ticket sweep then drops their holds.
 func (l *Leader) expireSessions() {
 	l.sessionOrder = slices.DeleteFunc(l.sessionOrder, func(current *session) bool {
-		if current.expired = l.elapsed-current.lastReceivedAt > protocol.SessionTimeout; current.expired {
+		current.expired = l.elapsed-current.lastReceivedAt > protocol.SessionTimeout
+		if current.expired {
 			delete(l.sessions, current.reply.Gateway)
 		}
 		return current.expired

@@ -26,7 +26,10 @@ func (s *Spare) Grow(slotCount int) {
 			*job = dispatch.Job{}
 		}
 	case len(s.ticketBlocks)*ticketsPerBlock < needed:
-		s.ticketBlocks = append(s.ticketBlocks, (*[ticketsPerBlock]ticket)(makeTouched[ticket](ticketsPerBlock)[:ticketsPerBlock]))
+		s.ticketBlocks = append(
+			s.ticketBlocks,
+			(*[ticketsPerBlock]ticket)(makeTouched[ticket](ticketsPerBlock)[:ticketsPerBlock]),
+		)
 	case s.draft.decisions == nil:
 		s.draft.touchRecords()
 	case s.previous.decisions == nil:

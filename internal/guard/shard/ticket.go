@@ -77,7 +77,11 @@ func (l *Leader) resetTicket(slot int32, job *dispatch.Job, model protocol.Model
 	l.growTickets(int(slot) + 1)
 	reused := l.getTicket(slot)
 	*reused = ticket{}
-	reused.slot, reused.job, reused.model, reused.holders, reused.heldAt = slot, job, model, reused.firstHolder[:0], l.elapsed
+	reused.slot = slot
+	reused.job = job
+	reused.model = model
+	reused.holders = reused.firstHolder[:0]
+	reused.heldAt = l.elapsed
 	return reused
 }
 
@@ -95,10 +99,26 @@ func (l *Leader) restoreTickets() {
 		}
 		account := &l.ledger.GetAccounts()[state.Account]
 		restored := l.resetTicket(int32(slot), l.scheduling.allocateJob(), account.Model)
-		*restored.job = dispatch.Job{Gateway: state.Gateway, Class: state.Class, Conforming: state.Conforming, Arrival: state.Arrival,
-			Features: newFeatures(account.Tenant, account.Model, state.Size, state.Stream, l.ledger.GetContract(state.Account, state.Arrival.Window()))}
-		if restored.assignment = state.Assignment; state.Assignment != 0 {
-			restored.placement = dispatch.Placement{Worker: state.Worker, Priority: state.Priority, Preempt: state.Priority == protocol.PriorityConforming}
+		*restored.job = dispatch.Job{
+			Gateway:    state.Gateway,
+			Class:      state.Class,
+			Conforming: state.Conforming,
+			Arrival:    state.Arrival,
+			Features: newFeatures(
+				account.Tenant,
+				account.Model,
+				state.Size,
+				state.Stream,
+				l.ledger.GetContract(state.Account, state.Arrival.Window()),
+			),
+		}
+		restored.assignment = state.Assignment
+		if state.Assignment != 0 {
+			restored.placement = dispatch.Placement{
+				Worker:   state.Worker,
+				Priority: state.Priority,
+				Preempt:  state.Priority == protocol.PriorityConforming,
+			}
 			assigned = append(assigned, restored)
 		}
 	}
@@ -116,7 +136,8 @@ func (l *Leader) trackWorker(open *ticket) {
 		l.workers = append(l.workers, make([]workerState, missing)...)
 	}
 	worker := &l.workers[id]
-	if worker.recordOpen(open.assignment); worker.watermark == 0 {
+	worker.recordOpen(open.assignment)
+	if worker.watermark == 0 {
 		worker.watermark, worker.isLost = open.assignment, l.catalog.IsWorkerLost(id)
 	}
 }
@@ -135,7 +156,12 @@ func (l *Leader) assignPlacedJobs(drainTask uint64) {
 func (l *Leader) assignTicket(open *ticket, placement *dispatch.Placement) {
 	open.queued, open.assignment, open.placement = false, l.ledger.LastAssignment+1, *placement
 	assign := appendZero(&l.output.assigns)
-	*assign = record.Assign{Ticket: l.getState(open).ID, Assignment: open.assignment, Worker: placement.Worker, Priority: placement.Priority}
+	*assign = record.Assign{
+		Ticket:     l.getState(open).ID,
+		Assignment: open.assignment,
+		Worker:     placement.Worker,
+		Priority:   placement.Priority,
+	}
 	l.log(assign)
 	l.trackWorker(open)
 	l.notifyHolders(open)

@@ -171,9 +171,14 @@ func (s *Shard) countOutcome(state *ledger.Ledger, ticket *ledger.Ticket, outcom
 	}
 	account, counts := s.getCounts(state, ticket.Account, ticket.Arrival.Window())
 	if completed {
-		counts.Completed, counts.LatencySum, counts.LatencyMax = counts.Completed+1, counts.LatencySum+latency, max(counts.LatencyMax, latency)
+		counts.Completed = counts.Completed + 1
+		counts.LatencySum = counts.LatencySum + latency
+		counts.LatencyMax = max(counts.LatencyMax, latency)
 	}
-	contract := state.GetContract(ticket.Account, max(ticket.Arrival.Window(), state.Time.Add(-protocol.MaxAttemptAge).Window()))
+	contract := state.GetContract(
+		ticket.Account,
+		max(ticket.Arrival.Window(), state.Time.Add(-protocol.MaxAttemptAge).Window()),
+	)
 	isClientFault := outcome.Cause == protocol.CodeCancelled || outcome.BackendStatus != 0
 	if ticket.Conforming && contract != nil && !isClientFault && (!completed || latency > contract.Deadline) {
 		counts.DeadlineMissed++
@@ -190,7 +195,10 @@ func (s *Shard) countShed(state *ledger.Ledger, shed protocol.Shed) {
 	account, counts := s.getCounts(state, index, shed.Window)
 	counts.Offered += uint64(shed.Count)
 	if contract := state.GetContract(index, shed.Window); contract != nil && shed.Cause == protocol.CodeGuardUnavailable {
-		missed := min(uint64(shed.Count), uint64(contract.FloorRPS)-min(counts.Assured+counts.FloorMissed, uint64(contract.FloorRPS)))
+		missed := min(
+			uint64(shed.Count),
+			uint64(contract.FloorRPS)-min(counts.Assured+counts.FloorMissed, uint64(contract.FloorRPS)),
+		)
 		counts.FloorMissed += missed
 		account.FloorMissed += missed
 	}

@@ -32,7 +32,8 @@ func (b *breaker) recordBatch(now time.Time, succeeded bool) {
 	case succeeded:
 		b.score = max(b.score-1, 0)
 	default:
-		if b.score++; b.score >= openScore {
+		b.score++
+		if b.score >= openScore {
 			b.open(now)
 		}
 	}

@@ -132,7 +132,8 @@ func (c *Client) Publish(feed protocol.Feed) {
 	for _, link := range c.links {
 		link.queueFeed(feed)
 		if link.usable.Load() {
-			if activeCount++; activeCount == maxActiveLinks {
+			activeCount++
+			if activeCount == maxActiveLinks {
 				return
 			}
 		}
@@ -158,7 +159,12 @@ func (c *Client) ListLinkStates() []LinkState {
 
 // GetStatistics returns the counts since New. Any goroutine may call it.
 func (c *Client) GetStatistics() Statistics {
-	return Statistics{Proposed: c.proposed.Load(), TimedOut: c.timedOut.Load(), Malformed: c.malformed.Load(), Skipped: c.skipped.Load()}
+	return Statistics{
+		Proposed:  c.proposed.Load(),
+		TimedOut:  c.timedOut.Load(),
+		Malformed: c.malformed.Load(),
+		Skipped:   c.skipped.Load(),
+	}
 }
 
 // Close disconnects from the learners. Later calls of Propose return at once.

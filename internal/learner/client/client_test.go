@@ -68,7 +68,10 @@ func (f *fakeLearner) Advise(stream learnerv1.LearnerService_AdviseServer) error
 		}
 		var proposals []protocol.Proposal
 		for _, tenant := range request.Features.Tenant {
-			proposals = append(proposals, protocol.Proposal{Admit: true, Workers: [3]protocol.WorkerID{f.id, protocol.WorkerID(tenant)}})
+			proposals = append(
+				proposals,
+				protocol.Proposal{Admit: true, Workers: [3]protocol.WorkerID{f.id, protocol.WorkerID(tenant)}},
+			)
 		}
 		response := wire.EncodeProposals(request.Sequence, proposals)
 		if corrupt := f.corrupt.Load(); corrupt != nil {
@@ -87,7 +90,8 @@ func startCluster(t testing.TB, learnerCount int, config Config) (*Client, []*fa
 		fake := startFakeLearner(t, authority.Issue(pki.RoleLearner, "learner"), protocol.WorkerID(index+1))
 		learners, config.Addresses = append(learners, fake), append(config.Addresses, fake.address)
 	}
-	config.Credentials, config.Logger = authority.Issue(pki.RoleGuard, "guard"), slog.New(slog.DiscardHandler)
+	config.Credentials = authority.Issue(pki.RoleGuard, "guard")
+	config.Logger = slog.New(slog.DiscardHandler)
 	client := New(config)
 	t.Cleanup(client.Close)
 	for _, link := range client.links {
@@ -128,11 +132,19 @@ func TestLargeBatchIsSplitInOrder(t *testing.T) {
 	client, _ := startCluster(t, maxActiveLinks+1, Config{Budget: testTimeout})
 	for rowCount, rowsPerLearner := range map[int]int{511: 511, 1001: 334, 2001: 501} {
 		for index, proposal := range proposeRows(client, rowCount, testTimeout) {
-			require.Equal(t, [3]protocol.WorkerID{protocol.WorkerID(1 + index/rowsPerLearner), protocol.WorkerID(index + 1)}, proposal.Workers)
+			require.Equal(
+				t,
+				[3]protocol.WorkerID{protocol.WorkerID(1 + index/rowsPerLearner), protocol.WorkerID(index + 1)},
+				proposal.Workers,
+			)
 		}
 	}
 	proposeRows(client, maxActiveLinks*learnerv1.MaxBatchRows+4, testTimeout)
-	assert.Equal(t, Statistics{Proposed: 511 + 1001 + 2001 + maxActiveLinks*learnerv1.MaxBatchRows, Skipped: 4}, client.GetStatistics())
+	assert.Equal(
+		t,
+		Statistics{Proposed: 511 + 1001 + 2001 + maxActiveLinks*learnerv1.MaxBatchRows, Skipped: 4},
+		client.GetStatistics(),
+	)
 }
 
 func TestFeedReachesTheActiveLearnersWithoutABatch(t *testing.T) {
@@ -176,7 +188,12 @@ func TestMalformedResponsesAreDiscarded(t *testing.T) {
 			assert.Equal(t, make([]protocol.Proposal, 2), proposeRows(client, 2, 100*time.Millisecond))
 			require.Eventually(t, func() bool { return learners[0].batchCount.Load() == 1 }, testTimeout, testPollInterval)
 			learners[0].corrupt.Store(nil)
-			require.Eventually(t, func() bool { return proposeRows(client, 2, time.Second)[1].Present }, testTimeout, testPollInterval)
+			require.Eventually(
+				t,
+				func() bool { return proposeRows(client, 2, time.Second)[1].Present },
+				testTimeout,
+				testPollInterval,
+			)
 		})
 	}
 }
@@ -216,7 +233,12 @@ func TestBreakerThatOpenedOnLargeBatchesClosesAgain(t *testing.T) {
 	}
 	learners[0].isHung.Store(false)
 	require.Eventually(t, client.IsAvailable, testTimeout, testPollInterval)
-	require.Eventually(t, func() bool { return proposeRows(client, 4000, testTimeout)[0].Present }, testTimeout, testPollInterval)
+	require.Eventually(
+		t,
+		func() bool { return proposeRows(client, 4000, testTimeout)[0].Present },
+		testTimeout,
+		testPollInterval,
+	)
 }
 
 func TestRowLimitSettlesAtWhatTheLearnerAnswersInTime(t *testing.T) {
@@ -236,7 +258,10 @@ func TestRowLimitSettlesAtWhatTheLearnerAnswersInTime(t *testing.T) {
 func TestServerWithAnotherRoleIsRejected(t *testing.T) {
 	authority := pkitest.NewAuthority(t)
 	fake := startFakeLearner(t, authority.Issue(pki.RoleWorker, "worker"), 1)
-	link := newLink(&Config{Credentials: authority.Issue(pki.RoleGuard, "guard"), Logger: slog.New(slog.DiscardHandler)}, fake.address)
+	link := newLink(
+		&Config{Credentials: authority.Issue(pki.RoleGuard, "guard"), Logger: slog.New(slog.DiscardHandler)},
+		fake.address,
+	)
 	_, err := link.runStream(t.Context())
 	require.ErrorContains(t, err, "expected one of [learner]")
 }

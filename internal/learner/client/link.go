@@ -63,7 +63,12 @@ type link struct {
 }
 
 func newLink(config *Config, address string) *link {
-	l := &link{config: config, address: address, logger: config.Logger.With("learner", address), wakeUp: make(chan struct{}, 1)}
+	l := &link{
+		config:  config,
+		address: address,
+		logger:  config.Logger.With("learner", address),
+		wakeUp:  make(chan struct{}, 1),
+	}
 	l.rowLimit.rowCount.Store(learnerv1.MaxBatchRows)
 	return l
 }
@@ -78,7 +83,11 @@ func (l *link) unlock() {
 func (l *link) setConnected(isConnected bool) {
 	l.mutex.Lock()
 	defer l.unlock()
-	l.isConnected, l.open, l.unsent, l.feeds, l.feedRowCount = isConnected, nil, nil, nil, 0
+	l.isConnected = isConnected
+	l.open = nil
+	l.unsent = nil
+	l.feeds = nil
+	l.feedRowCount = 0
 }
 
 // submitBatch queues the first rowLimit rows for sending. It returns nil if the learner has too many open batches.
@@ -101,7 +110,8 @@ func (l *link) submitBatch(rows []protocol.Features) *batch {
 func (l *link) submitProbe(now time.Time) {
 	l.mutex.Lock()
 	defer l.unlock()
-	if l.expectsBatch = false; !l.breaker.shouldProbe(now) || len(l.unsent) > 0 {
+	l.expectsBatch = false
+	if !l.breaker.shouldProbe(now) || len(l.unsent) > 0 {
 		return
 	}
 	if len(l.open) > 0 {
@@ -215,12 +225,15 @@ func (l *link) queueFeed(feed protocol.Feed) {
 func (l *link) takeUnsent() (batches []*batch) {
 	l.mutex.Lock()
 	defer l.unlock()
-	if batches = l.unsent; len(batches) > 0 && l.feedRowCount < flushFeedRows {
+	batches = l.unsent
+	if len(batches) > 0 && l.feedRowCount < flushFeedRows {
 		batches[0].feeds = l.feeds
 	} else if len(l.feeds) > 0 {
 		batches = append(batches, &batch{feeds: l.feeds})
 	}
-	l.unsent, l.feeds, l.feedRowCount = nil, nil, 0
+	l.unsent = nil
+	l.feeds = nil
+	l.feedRowCount = 0
 	return batches
 }
 

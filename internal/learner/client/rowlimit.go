@@ -26,7 +26,8 @@ func (l *rowLimit) get() int { return int(l.rowCount.Load()) }
 // recordBatch takes the result of a batch. hadSpareTime says that it left a quarter of the budget unused.
 func (l *rowLimit) recordBatch(rowCount int, succeeded, hadSpareTime bool) {
 	if succeeded {
-		if l.failureCount = 0; hadSpareTime {
+		l.failureCount = 0
+		if hadSpareTime {
 			l.rowCount.Store(int64(min(max(l.get(), rowCount+rowCount/3), learnerv1.MaxBatchRows)))
 		}
 	} else if l.failureCount++; l.failureCount >= shrinkingFailureCount {

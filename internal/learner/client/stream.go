@@ -50,7 +50,8 @@ func (l *link) run(ctx context.Context) {
 }
 
 func (l *link) runStream(ctx context.Context) (connectedFor time.Duration, err error) {
-	connection, err := grpc.NewClient("passthrough:///"+l.address,
+	connection, err := grpc.NewClient(
+		"passthrough:///"+l.address,
 		grpc.WithTransportCredentials(credentials.NewTLS(l.config.Credentials.GetClientConfig(pki.RoleLearner))),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
@@ -59,7 +60,11 @@ func (l *link) runStream(ctx context.Context) (connectedFor time.Duration, err e
 		grpc.WithStaticStreamWindowSize(learnerv1.MaxResponseBytes),
 		grpc.WithStaticConnWindowSize(learnerv1.MaxResponseBytes),
 		grpc.WithMaxHeaderListSize(maxHeaderBytes),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(learnerv1.MaxResponseBytes), grpc.MaxCallSendMsgSize(learnerv1.MaxRequestBytes)))
+		grpc.WithDefaultCallOptions(
+			grpc.MaxCallRecvMsgSize(learnerv1.MaxResponseBytes),
+			grpc.MaxCallSendMsgSize(learnerv1.MaxRequestBytes),
+		),
+	)
 	if err != nil {
 		return 0, err
 	}

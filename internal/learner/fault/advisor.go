@@ -30,7 +30,11 @@ type delayedFeed struct {
 
 // NewAdvisor returns an Advisor for advised. seed fixes the random faults.
 func NewAdvisor(advised *model.Model, seed uint64) *Advisor {
-	return &Advisor{Model: advised, random: rand.New(rand.NewPCG(seed, 1)), hotspots: map[protocol.ModelID]protocol.WorkerID{}}
+	return &Advisor{
+		Model:    advised,
+		random:   rand.New(rand.NewPCG(seed, 1)),
+		hotspots: map[protocol.ModelID]protocol.WorkerID{},
+	}
 }
 
 // ApplyLoad is model.Model.ApplyLoad under fault. It retains feed until the next Train.
@@ -49,7 +53,11 @@ func (a *Advisor) ApplyLoad(now protocol.Time, fault Fault, feed *protocol.Feed)
 		a.applyFeed(now, feed)
 		return
 	}
-	copied := protocol.Feed{Workers: slices.Clone(feed.Workers), Starts: slices.Clone(feed.Starts), Ends: slices.Clone(feed.Ends)}
+	copied := protocol.Feed{
+		Workers: slices.Clone(feed.Workers),
+		Starts:  slices.Clone(feed.Starts),
+		Ends:    slices.Clone(feed.Ends),
+	}
 	a.delayed, a.delayedRowCount = append(a.delayed, delayedFeed{copied, now}), a.delayedRowCount+countRows(feed)
 }
 

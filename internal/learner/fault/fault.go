@@ -31,7 +31,20 @@ const (
 )
 
 // Kinds lists every Kind.
-var Kinds = []Kind{None, Mislabel, Promote, RefuseAll, AdmitAll, Hotspot, Slowest, Miscalibrate, Stale, Delay, Hang, Garbage}
+var Kinds = []Kind{
+	None,
+	Mislabel,
+	Promote,
+	RefuseAll,
+	AdmitAll,
+	Hotspot,
+	Slowest,
+	Miscalibrate,
+	Stale,
+	Delay,
+	Hang,
+	Garbage,
+}
 
 // defaultValues has an entry for each kind that takes a value.
 var defaultValues = map[Kind]string{Mislabel: "0.3", Promote: "0.3", Miscalibrate: "0.1", Stale: "5s", Delay: "500ms"}

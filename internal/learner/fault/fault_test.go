@@ -57,7 +57,10 @@ func newFeed() (feed protocol.Feed) {
 		if index < 4 {
 			feed.Workers = append(feed.Workers, protocol.WorkerLoad{Worker: id, Slots: 300})
 		}
-		feed.Ends = append(feed.Ends, protocol.JobEnd{Worker: id, Outcome: protocol.Outcome{Execution: time.Duration(id) * 10 * time.Millisecond}})
+		feed.Ends = append(
+			feed.Ends,
+			protocol.JobEnd{Worker: id, Outcome: protocol.Outcome{Execution: time.Duration(id) * 10 * time.Millisecond}},
+		)
 	}
 	return feed
 }

@@ -45,7 +45,9 @@ func (p *pool) updateSaturation(now protocol.Time) {
 func (a *admitter) advanceWindow(now protocol.Time, u *usage) {
 	window := now.Window()
 	if a.window != window {
-		a.window, a.workSeconds, a.tenantCount = window, 0, 0
+		a.window = window
+		a.workSeconds = 0
+		a.tenantCount = 0
 	}
 	if u.window != window {
 		*u = usage{window: window}
@@ -66,11 +68,13 @@ func (a *admitter) shouldAdmit(now protocol.Time, u *usage, proposal *protocol.P
 	if a.saturatedSince != 0 {
 		wait = now.Sub(a.saturatedSince)
 	}
-	return proposal.Class == protocol.Assured || wait <= proposal.P99 || u.workSeconds*float64(a.tenantCount) < lightShare*a.workSeconds
+	return proposal.Class == protocol.Assured || wait <= proposal.P99 ||
+		u.workSeconds*float64(a.tenantCount) < lightShare*a.workSeconds
 }
 
 func (a *admitter) recordProposal(u *usage, proposal *protocol.Proposal) {
-	if u.requestCount++; proposal.Class == protocol.Assured {
+	u.requestCount++
+	if proposal.Class == protocol.Assured {
 		return
 	}
 	if !u.isBestEffort {

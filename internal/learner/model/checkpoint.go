@@ -78,8 +78,10 @@ func Restore(seed uint64, data []byte) (*Model, error) {
 
 func (p *predictor) isValid() bool {
 	const logLimit = 100
-	return p.Costs.isValid() && isInRange(p.NoiseVariance, minNoiseVariance, logLimit) && isInRange(p.MeanSeconds, 0, maxSeconds) &&
-		isInRange(max(math.Abs(p.MedianOffset), math.Abs(p.P99Offset), math.Abs(p.LogTailSeconds)), 0, logLimit) && p.SampleCount < math.MaxInt64
+	return p.Costs.isValid() && isInRange(p.NoiseVariance, minNoiseVariance, logLimit) &&
+		isInRange(p.MeanSeconds, 0, maxSeconds) &&
+		isInRange(max(math.Abs(p.MedianOffset), math.Abs(p.P99Offset), math.Abs(p.LogTailSeconds)), 0, logLimit) &&
+		p.SampleCount < math.MaxInt64
 }
 
 func isInRange(value, lower, upper float64) bool { return value >= lower && value <= upper }

@@ -144,7 +144,12 @@ func (m *Model) Preview(now protocol.Time, features []protocol.Features, proposa
 	m.proposeBatch(now, features, proposals, false)
 }
 
-func (m *Model) proposeBatch(now protocol.Time, features []protocol.Features, proposals []protocol.Proposal, willRun bool) {
+func (m *Model) proposeBatch(
+	now protocol.Time,
+	features []protocol.Features,
+	proposals []protocol.Proposal,
+	willRun bool,
+) {
 	m.expireReservations(now)
 	var p *pool
 	var candidateCount int
@@ -212,7 +217,9 @@ func (m *Model) setWorkers(now protocol.Time, loads []protocol.WorkerLoad) {
 		for _, w := range p.members {
 			w.slots, w.assigned = 0, 0
 		}
-		p.members, p.slots, p.assigned = p.members[:0], 0, 0
+		p.members = p.members[:0]
+		p.slots = 0
+		p.assigned = 0
 	}
 	for _, load := range loads {
 		w := m.workers[load.Worker]
@@ -223,7 +230,9 @@ func (m *Model) setWorkers(now protocol.Time, loads []protocol.WorkerLoad) {
 		if w.slots > 0 || load.Slots == 0 {
 			continue
 		}
-		w.pool, w.slots, w.listedAt = m.getPool(load.Model), int32(min(load.Slots, maxCount)), now
+		w.pool = m.getPool(load.Model)
+		w.slots = int32(min(load.Slots, maxCount))
+		w.listedAt = now
 		w.pool.members = append(w.pool.members, w)
 		w.pool.slots += int(w.slots)
 		w.addLoad(int32(min(load.Assigned, maxCount)))

@@ -24,7 +24,12 @@ type fixture struct {
 }
 
 func newFixture(workerCount int, getFactors func(protocol.WorkerID) (prompt, output float64)) *fixture {
-	f := &fixture{Model: New(1), random: rand.New(rand.NewPCG(2, 0)), now: protocol.Window(1).Start(), getFactors: getFactors}
+	f := &fixture{
+		Model:      New(1),
+		random:     rand.New(rand.NewPCG(2, 0)),
+		now:        protocol.Window(1).Start(),
+		getFactors: getFactors,
+	}
 	for id := range protocol.WorkerID(workerCount) {
 		f.loads = append(f.loads, protocol.WorkerLoad{Worker: id + 1, Slots: 8})
 	}
@@ -50,9 +55,18 @@ func (f *fixture) drawRequest() protocol.Features {
 
 func (f *fixture) drawEnd(id protocol.WorkerID, request protocol.Features) protocol.JobEnd {
 	prompt, output := f.getFactors(id)
-	seconds := (1e-4*prompt*float64(request.Size.PromptTokens) + 2e-3*output*float64(request.Size.MaxTokens)) * math.Exp(0.1*f.random.NormFloat64())
-	return protocol.JobEnd{Worker: id, AssignedAtStart: 1 + f.random.Uint32N(8), Features: request,
-		Outcome: protocol.Outcome{CompletionTokens: request.Size.MaxTokens, Execution: time.Duration(seconds * float64(time.Second))}}
+	seconds := (1e-4*prompt*float64(request.Size.PromptTokens) + 2e-3*output*float64(request.Size.MaxTokens)) * math.Exp(
+		0.1*f.random.NormFloat64(),
+	)
+	return protocol.JobEnd{
+		Worker:          id,
+		AssignedAtStart: 1 + f.random.Uint32N(8),
+		Features:        request,
+		Outcome: protocol.Outcome{
+			CompletionTokens: request.Size.MaxTokens,
+			Execution:        time.Duration(seconds * float64(time.Second)),
+		},
+	}
 }
 
 func (f *fixture) sendFeed(feed protocol.Feed) {
@@ -167,7 +181,9 @@ func TestRouterAvoidsFailingAndDelistedWorkers(t *testing.T) {
 func TestAdmitterRefusesHeavyTenantsOnlyAfterSustainedSaturation(t *testing.T) {
 	f, heavy := newFixture(2, getEqualFactors), newRequest(200, 16)
 	light, assured := heavy, heavy
-	light.Tenant, assured.Tenant, assured.FloorRPS = 2, 3, 100
+	light.Tenant = 2
+	assured.Tenant = 3
+	assured.FloorRPS = 100
 	f.loads[0].Assigned, f.loads[1].Assigned = 8, 8
 	f.sendFeed(protocol.Feed{Workers: f.loads})
 	assert.True(t, f.proposeCopies(heavy, 100)[99].Admit)
@@ -177,7 +193,11 @@ func TestAdmitterRefusesHeavyTenantsOnlyAfterSustainedSaturation(t *testing.T) {
 	assert.True(t, f.proposeCopies(light, 5)[4].Admit)
 	proposals := f.proposeCopies(assured, 200)
 	assert.True(t, proposals[99].Admit)
-	assert.Equal(t, []protocol.Class{protocol.Assured, protocol.BestEffort}, []protocol.Class{proposals[99].Class, proposals[199].Class})
+	assert.Equal(
+		t,
+		[]protocol.Class{protocol.Assured, protocol.BestEffort},
+		[]protocol.Class{proposals[99].Class, proposals[199].Class},
+	)
 
 	f.sendFeed(protocol.Feed{Ends: []protocol.JobEnd{f.drawEnd(1, heavy)}})
 	assert.True(t, f.previewRequest(heavy).Admit)
@@ -188,8 +208,19 @@ func TestExtremeOutcomesLeaveAValidCheckpoint(t *testing.T) {
 	drawExtreme := func() uint32 { return f.random.Uint32() >> f.random.IntN(33) }
 	for range 20_000 {
 		request := newRequest(drawExtreme(), drawExtreme())
-		f.sendFeed(protocol.Feed{Ends: []protocol.JobEnd{{Worker: protocol.WorkerID(f.random.IntN(6)), AssignedAtStart: drawExtreme(), Features: request,
-			Outcome: protocol.Outcome{CompletionTokens: drawExtreme(), Execution: time.Duration(drawExtreme()) * time.Microsecond}}}})
+		f.sendFeed(
+			protocol.Feed{Ends: []protocol.JobEnd{
+				{
+					Worker:          protocol.WorkerID(f.random.IntN(6)),
+					AssignedAtStart: drawExtreme(),
+					Features:        request,
+					Outcome: protocol.Outcome{
+						CompletionTokens: drawExtreme(),
+						Execution:        time.Duration(drawExtreme()) * time.Microsecond,
+					},
+				},
+			}},
+		)
 		proposal := f.previewRequest(request)
 		require.True(t, proposal.Median > 0 && proposal.Median <= proposal.P99, "%+v", proposal)
 	}
@@ -240,11 +271,16 @@ func FuzzRestore(f *testing.F) {
 func BenchmarkModel(b *testing.B) {
 	const rowCount = 200
 	f := newFixture(2000, getGradedFactors)
-	features, proposals, feeds := make([]protocol.Features, rowCount), make([]protocol.Proposal, rowCount), make([]protocol.Feed, 100)
+	features := make([]protocol.Features, rowCount)
+	proposals := make([]protocol.Proposal, rowCount)
+	feeds := make([]protocol.Feed, 100)
 	for index := range features {
 		features[index] = f.drawRequest()
 		for feedIndex := range feeds {
-			feeds[feedIndex].Ends = append(feeds[feedIndex].Ends, f.drawEnd(protocol.WorkerID(1+f.random.IntN(2000)), f.drawRequest()))
+			feeds[feedIndex].Ends = append(
+				feeds[feedIndex].Ends,
+				f.drawEnd(protocol.WorkerID(1+f.random.IntN(2000)), f.drawRequest()),
+			)
 		}
 	}
 	for name, runBatch := range map[string]func(){

@@ -60,7 +60,13 @@ type cost struct {
 }
 
 func newPredictor() predictor {
-	p := predictor{Costs: newFilter(poolPriorMean, poolPriorVariance), NoiseVariance: 0.1, P99Offset: 1, MeanSeconds: 0.1, LogTailSeconds: math.Log(0.1)}
+	p := predictor{
+		Costs:          newFilter(poolPriorMean, poolPriorVariance),
+		NoiseVariance:  0.1,
+		P99Offset:      1,
+		MeanSeconds:    0.1,
+		LogTailSeconds: math.Log(0.1),
+	}
 	p.updateUnitSeconds()
 	p.updateFactors()
 	return p
@@ -81,7 +87,9 @@ func (p *predictor) updateFactors() {
 }
 
 func (p *predictor) predictCost(promptTokens, outputTokens float64) cost {
-	fixed, prompt, output := p.unitSeconds[0], p.unitSeconds[1]*promptTokens, p.unitSeconds[2]*outputTokens
+	fixed := p.unitSeconds[0]
+	prompt := p.unitSeconds[1] * promptTokens
+	output := p.unitSeconds[2] * outputTokens
 	seconds := fixed + prompt + output
 	return cost{seconds: seconds, shares: vector{fixed / seconds, prompt / seconds, output / seconds}}
 }
@@ -125,7 +133,8 @@ func (p *predictor) learnOutcome(w *worker, t *tenant, end *protocol.JobEnd) {
 func (p *predictor) learnCompletion(w *worker, t *tenant, end *protocol.JobEnd) {
 	size := &end.Features.Size
 	seconds := clamp(end.Outcome.Execution.Seconds(), minSeconds, maxSeconds)
-	promptTokens, utilization := float64(size.PromptTokens), float64(end.AssignedAtStart)/float64(w.slots)
+	promptTokens := float64(size.PromptTokens)
+	utilization := float64(end.AssignedAtStart) / float64(w.slots)
 	p.SampleCount++
 	// Averages weigh all samples equally at first, and later the last few hundred.
 	weight := max(1/float64(p.SampleCount+1), 1.0/512)

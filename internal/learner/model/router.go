@@ -73,7 +73,10 @@ func (p *pool) rankWorkers() {
 // keeps a large one, because few of its workers have a free slot (journal/learner-hop.md).
 func (p *pool) getCandidateCount(rowCount int) int {
 	utilization := float64(p.assigned) / float64(max(p.slots, 1))
-	return min(max(batchCandidates/rowCount, minCandidates, int(math.Ceil(maxCandidates*utilization*utilization))), maxCandidates)
+	return min(
+		max(batchCandidates/rowCount, minCandidates, int(math.Ceil(maxCandidates*utilization*utilization))),
+		maxCandidates,
+	)
 }
 
 // chooseWorkers returns the best workers for a request, best first.

@@ -53,13 +53,36 @@ func DecodeFeed(feed *protocol.Feed, message *learnerv1.Feed) error {
 	endCount, workerCount := len(ends.GetWorker()), len(workers.GetWorker())
 	if err := errors.Join(
 		checkFeatures(ends.GetFeatures(), endCount),
-		checkColumns("ends", endCount, len(ends.GetAssignedAtStart()), len(ends.GetAssured()), len(ends.GetResult()), len(ends.GetPromptTokens()),
-			len(ends.GetCompletionTokens()), len(ends.GetQueueUs()), len(ends.GetFirstTokenUs()), len(ends.GetExecutionUs())),
-		checkColumns("workers", workerCount, len(workers.GetModel()), len(workers.GetSlots()), len(workers.GetCapacityRps()), len(workers.GetAssigned())),
+		checkColumns(
+			"ends",
+			endCount,
+			len(ends.GetAssignedAtStart()),
+			len(ends.GetAssured()),
+			len(ends.GetResult()),
+			len(ends.GetPromptTokens()),
+			len(ends.GetCompletionTokens()),
+			len(ends.GetQueueUs()),
+			len(ends.GetFirstTokenUs()),
+			len(ends.GetExecutionUs()),
+		),
+		checkColumns(
+			"workers",
+			workerCount,
+			len(workers.GetModel()),
+			len(workers.GetSlots()),
+			len(workers.GetCapacityRps()),
+			len(workers.GetAssigned()),
+		),
 	); err != nil {
 		return err
 	}
-	feed.Starts, feed.Ends, feed.Workers = resize(feed.Starts, len(message.GetStartedWorkers())), resize(feed.Ends, endCount), nil
+	feed.Starts, feed.Ends, feed.Workers = resize(
+		feed.Starts,
+		len(message.GetStartedWorkers()),
+	), resize(
+		feed.Ends,
+		endCount,
+	), nil
 	for index, worker := range message.GetStartedWorkers() {
 		feed.Starts[index] = protocol.JobStart{Worker: protocol.WorkerID(worker)}
 	}
@@ -89,7 +112,11 @@ func encodeWorkers(rows []protocol.WorkerLoad) *learnerv1.Workers {
 }
 
 func newEnds(rowCount int) *learnerv1.Ends {
-	table := &learnerv1.Ends{Features: newFeatures(rowCount), Assured: make([]bool, rowCount), Result: make([]learnerv1.Result, rowCount)}
+	table := &learnerv1.Ends{
+		Features: newFeatures(rowCount),
+		Assured:  make([]bool, rowCount),
+		Result:   make([]learnerv1.Result, rowCount),
+	}
 	allocateColumns(rowCount, &table.Worker, &table.AssignedAtStart, &table.PromptTokens, &table.CompletionTokens,
 		&table.QueueUs, &table.FirstTokenUs, &table.ExecutionUs)
 	return table

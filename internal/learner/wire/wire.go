@@ -29,7 +29,12 @@ func EncodeFeatures(rows []protocol.Features) *learnerv1.Features {
 func DecodeFeatures(rows []protocol.Features, table *learnerv1.Features) ([]protocol.Features, error) {
 	rowCount := len(table.GetTenant())
 	if rowCount > learnerv1.MaxBatchRows {
-		return nil, fmt.Errorf("%w: features has %d rows, expected at most %d", ErrMalformed, rowCount, learnerv1.MaxBatchRows)
+		return nil, fmt.Errorf(
+			"%w: features has %d rows, expected at most %d",
+			ErrMalformed,
+			rowCount,
+			learnerv1.MaxBatchRows,
+		)
 	}
 	if err := checkFeatures(table, rowCount); err != nil {
 		return nil, err
@@ -60,7 +65,14 @@ func EncodeProposals(sequence uint64, rows []protocol.Proposal) *learnerv1.Advis
 // CheckProposals returns an error unless table has rowCount valid rows. Whether
 // the proposed workers exist is for the scheduler to check.
 func CheckProposals(table *learnerv1.AdviseResponse, rowCount int) error {
-	if err := checkColumns("response", rowCount, len(table.Admit), len(table.Assured), len(table.MedianUs), len(table.P99Us)); err != nil {
+	if err := checkColumns(
+		"response",
+		rowCount,
+		len(table.Admit),
+		len(table.Assured),
+		len(table.MedianUs),
+		len(table.P99Us),
+	); err != nil {
 		return err
 	}
 	for _, column := range getWorkerColumns(table) {
@@ -97,27 +109,57 @@ func getWorkerColumns(table *learnerv1.AdviseResponse) [protocol.MaxProposedWork
 
 func newFeatures(rowCount int) *learnerv1.Features {
 	table := &learnerv1.Features{Stream: make([]bool, rowCount)}
-	allocateColumns(rowCount, &table.Tenant, &table.Model, &table.BodyBytes, &table.PromptTokens, &table.MaxTokens, &table.DeadlineUs, &table.FloorRps)
+	allocateColumns(
+		rowCount,
+		&table.Tenant,
+		&table.Model,
+		&table.BodyBytes,
+		&table.PromptTokens,
+		&table.MaxTokens,
+		&table.DeadlineUs,
+		&table.FloorRps,
+	)
 	return table
 }
 
 func setFeatures(table *learnerv1.Features, index int, row *protocol.Features) {
 	table.Tenant[index], table.Model[index] = uint32(row.Tenant), uint32(row.Model)
 	table.BodyBytes[index], table.PromptTokens[index], table.MaxTokens[index] = row.Size.BodyBytes, row.Size.PromptTokens, row.Size.MaxTokens
-	table.Stream[index], table.DeadlineUs[index], table.FloorRps[index] = row.Stream, encodeDuration(row.Deadline), row.FloorRPS
+	table.Stream[index], table.DeadlineUs[index], table.FloorRps[index] = row.Stream, encodeDuration(
+		row.Deadline,
+	), row.FloorRPS
 }
 
 func getFeatures(table *learnerv1.Features, index int) protocol.Features {
 	return protocol.Features{
-		Tenant: protocol.TenantID(table.Tenant[index]), Model: protocol.ModelID(table.Model[index]),
-		Size:   protocol.RequestSize{BodyBytes: table.BodyBytes[index], PromptTokens: table.PromptTokens[index], MaxTokens: table.MaxTokens[index]},
-		Stream: table.Stream[index], Deadline: decodeDuration(table.DeadlineUs[index]), FloorRPS: table.FloorRps[index],
+		Tenant: protocol.TenantID(table.Tenant[index]),
+		Model:  protocol.ModelID(table.Model[index]),
+		Size: protocol.RequestSize{
+			BodyBytes:    table.BodyBytes[index],
+			PromptTokens: table.PromptTokens[index],
+			MaxTokens:    table.MaxTokens[index],
+		},
+		Stream:   table.Stream[index],
+		Deadline: decodeDuration(table.DeadlineUs[index]),
+		FloorRPS: table.FloorRps[index],
 	}
 }
 
 func checkFeatures(table *learnerv1.Features, rowCount int) error {
-	return checkColumns("features", rowCount, len(table.GetTenant()), len(table.GetModel()), len(table.GetBodyBytes()),
-		len(table.GetPromptTokens()), len(table.GetMaxTokens()), len(table.GetStream()), len(table.GetDeadlineUs()), len(table.GetFloorRps()))
+	return checkColumns(
+		"features",
+		rowCount,
+		len(table.GetTenant()),
+		len(table.GetModel()),
+		len(table.GetBodyBytes()),
+		len(
+			table.GetPromptTokens(),
+		),
+		len(table.GetMaxTokens()),
+		len(table.GetStream()),
+		len(table.GetDeadlineUs()),
+		len(table.GetFloorRps()),
+	)
 }
 
 func checkColumns(tableName string, rowCount int, lengths ...int) error {

@@ -14,14 +14,39 @@ import (
 )
 
 var (
-	sampleFeatures = protocol.Features{Tenant: 1, Model: 2, Size: protocol.RequestSize{BodyBytes: 3, PromptTokens: 4, MaxTokens: 5}, Stream: true, Deadline: time.Second, FloorRPS: 6}
-	sampleEnd      = protocol.JobEnd{Worker: 7, AssignedAtStart: 8, Features: sampleFeatures, Class: protocol.Assured, Outcome: protocol.Outcome{
-		PromptTokens: 9, CompletionTokens: 10, WorkerQueue: 11 * time.Microsecond, FirstToken: 12 * time.Microsecond, Execution: time.Minute}}
+	sampleFeatures = protocol.Features{
+		Tenant:   1,
+		Model:    2,
+		Size:     protocol.RequestSize{BodyBytes: 3, PromptTokens: 4, MaxTokens: 5},
+		Stream:   true,
+		Deadline: time.Second,
+		FloorRPS: 6,
+	}
+	sampleEnd = protocol.JobEnd{
+		Worker:          7,
+		AssignedAtStart: 8,
+		Features:        sampleFeatures,
+		Class:           protocol.Assured,
+		Outcome: protocol.Outcome{
+			PromptTokens:     9,
+			CompletionTokens: 10,
+			WorkerQueue:      11 * time.Microsecond,
+			FirstToken:       12 * time.Microsecond,
+			Execution:        time.Minute,
+		},
+	}
 	sampleFeed = protocol.Feed{
 		Workers: []protocol.WorkerLoad{{Worker: 7, Model: 2, Slots: 8, CapacityRPS: 100, Assigned: 3}},
 		Starts:  []protocol.JobStart{{Worker: 7}}, Ends: []protocol.JobEnd{sampleEnd},
 	}
-	sampleProposal = protocol.Proposal{Present: true, Admit: true, Class: protocol.Assured, Workers: [3]protocol.WorkerID{1, 2, 3}, Median: time.Second, P99: time.Minute}
+	sampleProposal = protocol.Proposal{
+		Present: true,
+		Admit:   true,
+		Class:   protocol.Assured,
+		Workers: [3]protocol.WorkerID{1, 2, 3},
+		Median:  time.Second,
+		P99:     time.Minute,
+	}
 )
 
 func TestFeaturesAndProposalsRoundTrip(t *testing.T) {
@@ -29,19 +54,33 @@ func TestFeaturesAndProposalsRoundTrip(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, []protocol.Features{{}, sampleFeatures}, features)
 
-	response, proposals := EncodeProposals(1, []protocol.Proposal{sampleProposal, {Median: -1, P99: 100 * time.Hour}}), make([]protocol.Proposal, 2)
+	response := EncodeProposals(1, []protocol.Proposal{sampleProposal, {Median: -1, P99: 100 * time.Hour}})
+	proposals := make([]protocol.Proposal, 2)
 	require.NoError(t, CheckProposals(response, 2))
 	DecodeProposals(proposals, response)
-	assert.Equal(t, []protocol.Proposal{sampleProposal, {Present: true, P99: math.MaxUint32 * time.Microsecond}}, proposals)
+	assert.Equal(
+		t,
+		[]protocol.Proposal{sampleProposal, {Present: true, P99: math.MaxUint32 * time.Microsecond}},
+		proposals,
+	)
 }
 
 func TestFeedsMergeUpToEachWorkerList(t *testing.T) {
-	earlier, later := protocol.Feed{Starts: []protocol.JobStart{{Worker: 1}}}, protocol.Feed{Ends: []protocol.JobEnd{sampleEnd}}
+	earlier := protocol.Feed{Starts: []protocol.JobStart{{Worker: 1}}}
+	later := protocol.Feed{Ends: []protocol.JobEnd{sampleEnd}}
 	messages := EncodeFeeds([]protocol.Feed{earlier, sampleFeed, later, later})
 	require.Len(t, messages, 2)
 	var feed protocol.Feed
 	require.NoError(t, DecodeFeed(&feed, messages[0]))
-	assert.Equal(t, protocol.Feed{Workers: sampleFeed.Workers, Starts: []protocol.JobStart{{Worker: 1}, {Worker: 7}}, Ends: sampleFeed.Ends}, feed)
+	assert.Equal(
+		t,
+		protocol.Feed{
+			Workers: sampleFeed.Workers,
+			Starts:  []protocol.JobStart{{Worker: 1}, {Worker: 7}},
+			Ends:    sampleFeed.Ends,
+		},
+		feed,
+	)
 	require.NoError(t, DecodeFeed(&feed, messages[1]))
 	assert.Equal(t, protocol.Feed{Starts: []protocol.JobStart{}, Ends: []protocol.JobEnd{sampleEnd, sampleEnd}}, feed)
 }
@@ -78,8 +117,20 @@ func FuzzResponse(f *testing.F) {
 }
 
 func FuzzRequest(f *testing.F) {
-	addSeed(f, &learnerv1.AdviseRequest{Features: EncodeFeatures([]protocol.Features{sampleFeatures}), Feeds: EncodeFeeds([]protocol.Feed{sampleFeed})})
-	addSeed(f, &learnerv1.AdviseRequest{Features: &learnerv1.Features{Tenant: []uint32{1}}, Feeds: []*learnerv1.Feed{{Ends: &learnerv1.Ends{Worker: []uint32{1}}}}})
+	addSeed(
+		f,
+		&learnerv1.AdviseRequest{
+			Features: EncodeFeatures([]protocol.Features{sampleFeatures}),
+			Feeds:    EncodeFeeds([]protocol.Feed{sampleFeed}),
+		},
+	)
+	addSeed(
+		f,
+		&learnerv1.AdviseRequest{
+			Features: &learnerv1.Features{Tenant: []uint32{1}},
+			Feeds:    []*learnerv1.Feed{{Ends: &learnerv1.Ends{Worker: []uint32{1}}}},
+		},
+	)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var request learnerv1.AdviseRequest
 		if proto.Unmarshal(data, &request) != nil {

@@ -151,7 +151,8 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, value *T) {
 	if !isRead {
 		decoded = c.readUvarint()
 	}
-	if *value = T(decoded); uint64(*value) != decoded {
+	*value = T(decoded)
+	if uint64(*value) != decoded {
 		c.Fail()
 	}
 }
@@ -209,7 +210,8 @@ func Flags(c *Coder, flags ...*bool) {
 	var mask uint64
 	if c.decoding {
 		isRead := false
-		if mask, isRead = c.tryReadByte(); !isRead {
+		mask, isRead = c.tryReadByte()
+		if !isRead {
 			mask = c.readUvarint()
 		}
 		for index, flag := range flags {
@@ -277,7 +279,8 @@ func Slice[T any, P interface {
 // Version codes a format version and fails on any other than expected.
 func Version(c *Coder, expected uint8) {
 	version := expected
-	if Uint(c, &version); version != expected {
+	Uint(c, &version)
+	if version != expected {
 		c.Fail()
 	}
 }

@@ -32,7 +32,11 @@ func FuzzVarintsAgreeWithLibrary(f *testing.F) {
 		codec.Uint(&decoder, &decodedUnsigned)
 		codec.Int(&decoder, &decodedSigned)
 		require.NoError(t, decoder.Err())
-		require.Equal(t, []any{unsigned, signed, int(spareBytes)}, []any{decodedUnsigned, decodedSigned, decoder.GetRemaining()})
+		require.Equal(
+			t,
+			[]any{unsigned, signed, int(spareBytes)},
+			[]any{decodedUnsigned, decodedSigned, decoder.GetRemaining()},
+		)
 
 		truncated := codec.NewDecoder(expected[:len(expected)-1])
 		codec.Uint(&truncated, &decodedUnsigned)

@@ -22,7 +22,11 @@ func ReserveDescriptors() {
 		return
 	}
 	// A failure only leaves the table to grow on demand.
-	if highest, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, maxReservedDescriptors))-1); err == nil {
+	if highest, err := unix.FcntlInt(
+		uintptr(unix.Stderr),
+		unix.F_DUPFD_CLOEXEC,
+		int(min(limit.Cur, maxReservedDescriptors))-1,
+	); err == nil {
 		_ = unix.Close(highest)
 	}
 }

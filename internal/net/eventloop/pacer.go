@@ -55,7 +55,8 @@ func (p *pacer) planRound(roundStart time.Time) time.Time {
 
 // recordSleep takes the time by which a sleep ended late, which is negative if urgent input ended it.
 func (p *pacer) recordSleep(lateness time.Duration) {
-	if p.followsUrgentInput = lateness < 0; p.followsUrgentInput {
+	p.followsUrgentInput = lateness < 0
+	if p.followsUrgentInput {
 		p.lateness -= p.lateness / 256 // The delay of this wake-up is unknown.
 	} else {
 		p.lateness += (min(lateness, maxIntervalFactor*p.interval) - p.lateness) / 32

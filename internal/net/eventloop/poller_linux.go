@@ -116,7 +116,15 @@ func (p *poller) poll(events []event, mayWait bool) []event {
 }
 
 func (p *poller) readEvents() {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.buffer)), maxEventsPerPoll, 0, 0, 0)
+	count, _, errno := unix.RawSyscall6(
+		unix.SYS_EPOLL_PWAIT,
+		uintptr(p.descriptor),
+		uintptr(unsafe.Pointer(&p.buffer)),
+		maxEventsPerPoll,
+		0,
+		0,
+		0,
+	)
 	if errno == 0 {
 		p.eventCount = int(count)
 	}
@@ -157,7 +165,15 @@ func WriteDescriptor(descriptor int, data []byte) (int, error) {
 
 // transfer uses the socket calls, which skip the file layer's permission checks and notifications.
 func transfer(call uintptr, descriptor int, buffer []byte, flags uintptr) (int, error) {
-	count, _, errno := unix.RawSyscall6(call, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), flags, 0, 0)
+	count, _, errno := unix.RawSyscall6(
+		call,
+		uintptr(descriptor),
+		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))),
+		uintptr(len(buffer)),
+		flags,
+		0,
+		0,
+	)
 	if errno != 0 {
 		return 0, errno
 	}

@@ -75,7 +75,8 @@ func (r *readyQueues) take(ready []*Socket) (_ []*Socket, hasBacklog bool) {
 		for _, socket := range taken {
 			socket.isQueued, ready = false, append(ready, socket)
 		}
-		if r.heads[priority] += len(taken); 2*r.heads[priority] >= len(queue) {
+		r.heads[priority] += len(taken)
+		if 2*r.heads[priority] >= len(queue) {
 			remaining := copy(queue, queue[r.heads[priority]:])
 			clear(queue[remaining:])
 			r.queues[priority], r.heads[priority] = queue[:remaining], 0

@@ -44,7 +44,15 @@ func newSleeper() (*sleeper, error) {
 		}
 		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(s.duration))}
 		s.duration = 0
-		_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(s.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+		_, _, errno := unix.RawSyscall6(
+			unix.SYS_TIMERFD_SETTIME,
+			uintptr(s.timer),
+			0,
+			uintptr(unsafe.Pointer(&setting)),
+			0,
+			0,
+			0,
+		)
 		return errno != 0
 	}
 	return s, nil

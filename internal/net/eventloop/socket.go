@@ -196,7 +196,10 @@ func (s *Socket) tryRead(buffer []byte) (int, error) {
 
 // TryWrite writes as much of data as the kernel accepts at once.
 func (s *Socket) TryWrite(data []byte) (count int, err error) {
-	if closedErr := s.control(func(descriptor int) { count, err = WriteDescriptor(descriptor, data) }); closedErr != nil || err == syscall.EAGAIN {
+	if closedErr := s.control(
+		func(descriptor int) { count, err = WriteDescriptor(descriptor, data) },
+	); closedErr != nil ||
+		err == syscall.EAGAIN {
 		return 0, closedErr
 	}
 	return count, os.NewSyscallError("write", err)

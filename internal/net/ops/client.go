@@ -37,7 +37,13 @@ func Call(ctx context.Context, timeout time.Duration, r Request) ([]byte, error)
 	}
 	body, err := io.ReadAll(response.Body)
 	if response.StatusCode/100 != 2 {
-		err = fmt.Errorf("%s %s: status %d: %.1000s", request.Method, r.URL, response.StatusCode, strings.TrimSpace(string(body)))
+		err = fmt.Errorf(
+			"%s %s: status %d: %.1000s",
+			request.Method,
+			r.URL,
+			response.StatusCode,
+			strings.TrimSpace(string(body)),
+		)
 	}
 	return body, errors.Join(err, response.Body.Close())
 }

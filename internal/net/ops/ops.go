@@ -38,7 +38,10 @@ type Server struct {
 // New returns a server that is healthy, and not ready until SetReadiness is called.
 func New() *Server {
 	server := &Server{Registry: prometheus.NewRegistry(), Mux: http.NewServeMux()}
-	server.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	server.Registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+	)
 	server.SetReadiness(func() error { return errors.New("node is starting") })
 	server.Mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
 		writeResult(writer, nil, 0)

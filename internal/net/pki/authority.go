@@ -53,7 +53,10 @@ func NewAuthority(clusterID string) (*Authority, error) {
 
 // LoadAuthority reads ca.pem and ca-key.pem from directory.
 func LoadAuthority(directory string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(filepath.Join(directory, AuthorityFileName), filepath.Join(directory, AuthorityKeyFileName))
+	pair, err := tls.LoadX509KeyPair(
+		filepath.Join(directory, AuthorityFileName),
+		filepath.Join(directory, AuthorityKeyFileName),
+	)
 	if err != nil {
 		return nil, fmt.Errorf("load certificate authority from %s: %w", directory, err)
 	}
@@ -105,7 +108,11 @@ func (a *Authority) Issue(directory string, identity Identity, validity time.Dur
 }
 
 // createCertificate generates a key and signs template with issuer, or with that key if issuer is nil.
-func createCertificate(template *x509.Certificate, validity time.Duration, issuer *Authority) (*x509.Certificate, crypto.PrivateKey, error) {
+func createCertificate(
+	template *x509.Certificate,
+	validity time.Duration,
+	issuer *Authority,
+) (*x509.Certificate, crypto.PrivateKey, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, nil, err

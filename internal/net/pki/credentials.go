@@ -111,7 +111,9 @@ func verifyChain(chain []*x509.Certificate, authorities *x509.CertPool, usage x5
 	if len(chain) == 0 {
 		return errors.New("peer sent no certificate")
 	}
-	if _, err := chain[0].Verify(x509.VerifyOptions{Roots: authorities, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+	if _, err := chain[0].Verify(
+		x509.VerifyOptions{Roots: authorities, KeyUsages: []x509.ExtKeyUsage{usage}},
+	); err != nil {
 		return fmt.Errorf("certificate %q is not valid for this cluster: %w", chain[0].Subject.CommonName, err)
 	}
 	if identity := getCertificateIdentity(chain[0]); !slices.Contains(allowed, identity.Role) {
@@ -158,11 +160,19 @@ func readKeyMaterial(directory string) (*keyMaterial, error) {
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, CertificateFileName), filepath.Join(directory, KeyFileName))
+	certificate, err := tls.LoadX509KeyPair(
+		filepath.Join(directory, CertificateFileName),
+		filepath.Join(directory, KeyFileName),
+	)
 	if err != nil {
 		return nil, err
 	}
-	if err := verifyChain([]*x509.Certificate{certificate.Leaf}, authorities, x509.ExtKeyUsageClientAuth, Roles); err != nil {
+	if err := verifyChain(
+		[]*x509.Certificate{certificate.Leaf},
+		authorities,
+		x509.ExtKeyUsageClientAuth,
+		Roles,
+	); err != nil {
 		return nil, err
 	}
 	return &keyMaterial{certificate: certificate, authorities: authorities}, nil

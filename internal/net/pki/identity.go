@@ -42,7 +42,10 @@ func (identity Identity) Validate() error {
 		return fmt.Errorf("unknown role %q: expected one of %v", identity.Role, Roles)
 	}
 	if !nodeNamePattern.MatchString(identity.Name) {
-		return fmt.Errorf("invalid node name %q: expected 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", identity.Name)
+		return fmt.Errorf(
+			"invalid node name %q: expected 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit",
+			identity.Name,
+		)
 	}
 	return nil
 }

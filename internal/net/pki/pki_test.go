@@ -31,7 +31,9 @@ func performHandshake(t *testing.T, serverConfig, clientConfig *tls.Config) (res
 	require.NoError(t, err)
 	defer func() { _ = serverSocket.Close() }()
 
-	server, client, done := tls.Server(serverSocket, serverConfig), tls.Client(clientSocket, clientConfig), make(chan error)
+	server := tls.Server(serverSocket, serverConfig)
+	client := tls.Client(clientSocket, clientConfig)
+	done := make(chan error)
 	go func() { done <- server.Handshake() }()
 	result.clientErr = client.Handshake()
 	result.serverErr = <-done
@@ -41,7 +43,8 @@ func performHandshake(t *testing.T, serverConfig, clientConfig *tls.Config) (res
 
 func TestHandshakeEnforcesRolesInBothDirections(t *testing.T) {
 	authority := pkitest.NewAuthority(t)
-	guard, gateway := authority.Issue(pki.RoleGuard, "guard-1"), authority.Issue(pki.RoleGateway, "gateway-1")
+	guard := authority.Issue(pki.RoleGuard, "guard-1")
+	gateway := authority.Issue(pki.RoleGateway, "gateway-1")
 	for _, role := range pki.Roles {
 		node := authority.Issue(role, "node-1")
 		asClient := performHandshake(t, guard.ServerConfig(pki.RoleGateway), node.GetClientConfig(pki.RoleGuard))
@@ -60,8 +63,13 @@ func TestHandshakeEnforcesRolesInBothDirections(t *testing.T) {
 
 func TestHandshakeRejectsOtherClustersAndMissingCertificates(t *testing.T) {
 	authority := pkitest.NewAuthority(t)
-	guard, foreign := authority.Issue(pki.RoleGuard, "guard-1"), pkitest.NewAuthority(t).Issue(pki.RoleGuard, "guard-2")
-	require.ErrorContains(t, performHandshake(t, foreign.ServerConfig(pki.RoleGuard), guard.GetClientConfig(pki.RoleGuard)).clientErr, "not valid for this cluster")
+	guard := authority.Issue(pki.RoleGuard, "guard-1")
+	foreign := pkitest.NewAuthority(t).Issue(pki.RoleGuard, "guard-2")
+	require.ErrorContains(
+		t,
+		performHandshake(t, foreign.ServerConfig(pki.RoleGuard), guard.GetClientConfig(pki.RoleGuard)).clientErr,
+		"not valid for this cluster",
+	)
 
 	anonymous, err := pki.LoadAnonymousClientConfig(authority.File, pki.RoleGuard)
 	require.NoError(t, err)
@@ -69,7 +77,11 @@ func TestHandshakeRejectsOtherClustersAndMissingCertificates(t *testing.T) {
 	require.NoError(t, performHandshake(t, guard.GetAnonymousServerConfig(), anonymous).serverErr)
 
 	anonymous.GetClientCertificate = foreign.GetClientConfig(pki.RoleGuard).GetClientCertificate
-	require.ErrorContains(t, performHandshake(t, guard.ServerConfig(pki.RoleGuard), anonymous).serverErr, "not valid for this cluster")
+	require.ErrorContains(
+		t,
+		performHandshake(t, guard.ServerConfig(pki.RoleGuard), anonymous).serverErr,
+		"not valid for this cluster",
+	)
 }
 
 func TestCredentialsReloadOnlyValidFilesWithTheSameIdentity(t *testing.T) {

@@ -54,7 +54,8 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.Delta(c, &a.Watermark, a.ID)
 	codec.Uint(c, &a.Priority)
 	isProvisional := a.DemoteAfter != 0
-	if codec.Flags(c, &a.Preempt, &isProvisional, &a.RejectEarly); isProvisional {
+	codec.Flags(c, &a.Preempt, &isProvisional, &a.RejectEarly)
+	if isProvisional {
 		codec.Duration(c, &a.DemoteAfter)
 	} else if c.IsDecoding() {
 		a.DemoteAfter = 0

@@ -140,7 +140,8 @@ type Heartbeat struct {
 func (h *Heartbeat) Code(c *codec.Coder) {
 	codec.Fixed64(c, &h.Incarnation)
 	codec.Uint(c, &h.Health)
-	if codec.Flags(c, &h.Register); h.Register {
+	codec.Flags(c, &h.Register)
+	if h.Register {
 		h.Registration.Code(c)
 	}
 }
@@ -281,7 +282,8 @@ type WorkerVerdict struct {
 // Code implements codec.Codable.
 func (v *WorkerVerdict) Code(c *codec.Coder) {
 	codec.Uint(c, &v.Worker)
-	if codec.Uint(c, &v.Verdict); v.Verdict > VerdictFailing {
+	codec.Uint(c, &v.Verdict)
+	if v.Verdict > VerdictFailing {
 		c.Fail()
 	}
 }

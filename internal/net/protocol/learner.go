@@ -33,7 +33,8 @@ type Proposal struct {
 // Code implements codec.Codable. The log keeps Median in whole milliseconds, and not P99.
 func (p *Proposal) Code(c *codec.Coder) {
 	assured := p.Class == Assured
-	if codec.Flags(c, &p.Present, &p.Admit, &assured); !p.Present {
+	codec.Flags(c, &p.Present, &p.Admit, &assured)
+	if !p.Present {
 		return
 	}
 	for index := range p.Workers {

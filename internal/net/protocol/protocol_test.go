@@ -12,18 +12,34 @@ import (
 )
 
 func newMessages() []codec.Codable {
-	return []codec.Codable{new(protocol.ShardRequest), new(protocol.ShardReply), new(protocol.Dispatch), new(protocol.Result),
-		new(protocol.Chunk), new(protocol.Stop), new(protocol.StopReply), new(protocol.Pong), new(protocol.Heartbeats),
-		new(protocol.Leases), new(protocol.ShardReport), new(catalog.Change)}
+	return []codec.Codable{
+		new(protocol.ShardRequest),
+		new(protocol.ShardReply),
+		new(protocol.Dispatch),
+		new(protocol.Result),
+		new(protocol.Chunk),
+		new(protocol.Stop),
+		new(protocol.StopReply),
+		new(protocol.Pong),
+		new(protocol.Heartbeats),
+		new(protocol.Leases),
+		new(protocol.ShardReport),
+		new(catalog.Change),
+	}
 }
 
 func newSampleRequest() *protocol.ShardRequest {
 	outcome := protocol.Outcome{Billed: true, PromptTokens: 7, CompletionTokens: 300, Execution: 90 * time.Millisecond}
-	return &protocol.ShardRequest{SessionHeader: protocol.SessionHeader{Shard: 3, Gateway: 1 << 63, Epoch: 2, Sequence: 9}, Synchronized: true,
-		Watches:  []protocol.Watch{{Handle: 1, Ticket: 2, Key: protocol.NewRequestKey(5, []byte("a"))}},
-		Reports:  []protocol.Report{{Handle: 4, Ticket: 5, Assignment: 6, Outcome: outcome}},
-		Attempts: []protocol.Attempt{{Handle: 7, Tenant: 5, RequestID: []byte("é"), BodyHash: 99, Arrival: 1799364006e6, Resent: true}},
-		Counts:   []protocol.Counts{{From: 10, Through: 12, Shed: []protocol.Shed{{Window: 11, Tenant: 5, Count: 8}}}}}
+	return &protocol.ShardRequest{
+		SessionHeader: protocol.SessionHeader{Shard: 3, Gateway: 1 << 63, Epoch: 2, Sequence: 9},
+		Synchronized:  true,
+		Watches:       []protocol.Watch{{Handle: 1, Ticket: 2, Key: protocol.NewRequestKey(5, []byte("a"))}},
+		Reports:       []protocol.Report{{Handle: 4, Ticket: 5, Assignment: 6, Outcome: outcome}},
+		Attempts: []protocol.Attempt{
+			{Handle: 7, Tenant: 5, RequestID: []byte("é"), BodyHash: 99, Arrival: 1799364006e6, Resent: true},
+		},
+		Counts: []protocol.Counts{{From: 10, Through: 12, Shed: []protocol.Shed{{Window: 11, Tenant: 5, Count: 8}}}},
+	}
 }
 
 func TestRequestRoundTripsAndEveryTruncationFails(t *testing.T) {
@@ -32,7 +48,13 @@ func TestRequestRoundTripsAndEveryTruncationFails(t *testing.T) {
 	require.NoError(t, codec.Decode(encoded, &decoded))
 	require.Equal(t, newSampleRequest(), &decoded)
 	for length := range encoded {
-		require.ErrorIs(t, codec.Decode(encoded[:length], new(protocol.ShardRequest)), codec.ErrMalformed, "length %d", length)
+		require.ErrorIs(
+			t,
+			codec.Decode(encoded[:length], new(protocol.ShardRequest)),
+			codec.ErrMalformed,
+			"length %d",
+			length,
+		)
 	}
 	require.ErrorIs(t, codec.Decode(append(encoded, 0), new(protocol.ShardRequest)), codec.ErrMalformed)
 }
@@ -51,7 +73,9 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, data []byte) {
 		index := int(kind) % len(newMessages())
-		first, second, third := newMessages()[index], newMessages()[index], newMessages()[index]
+		first := newMessages()[index]
+		second := newMessages()[index]
+		third := newMessages()[index]
 		if codec.Decode(data, first) != nil {
 			return
 		}

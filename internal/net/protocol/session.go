@@ -176,7 +176,8 @@ func (r *Report) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Handle)
 	codec.Uint(c, &r.Ticket)
 	codec.Uint(c, &r.Assignment)
-	if codec.Uint(c, &r.Kind); r.Kind == ReportFinished {
+	codec.Uint(c, &r.Kind)
+	if r.Kind == ReportFinished {
 		r.Outcome.Code(c)
 	}
 }

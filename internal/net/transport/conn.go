@@ -77,7 +77,8 @@ func (c *Conn) Read() (protocol.Frame, []byte, error) {
 	}
 	payload := c.payload
 	count, err := io.ReadFull(c.reader, payload[len(payload)-c.missingBytes:])
-	if c.missingBytes -= count; c.missingBytes == 0 {
+	c.missingBytes -= count
+	if c.missingBytes == 0 {
 		c.payload = retainBuffer(payload)
 	}
 	return c.frame, payload, err

@@ -31,7 +31,8 @@ func SetPartition(id string, peers []string) {
 	if partitions.peers == nil {
 		partitions.peers = make(map[string][]string)
 	}
-	if partitions.peers[id] = peers; len(peers) == 0 {
+	partitions.peers[id] = peers
+	if len(peers) == 0 {
 		delete(partitions.peers, id)
 	}
 	if blocked := slices.Concat(slices.Collect(maps.Values(partitions.peers))...); len(blocked) > 0 {

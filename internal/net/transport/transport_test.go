@@ -18,11 +18,17 @@ import (
 func startGuard(t *testing.T, handle func(*transport.Conn)) (string, func(pki.Role) *transport.Endpoint) {
 	authority := pkitest.NewAuthority(t)
 	newEndpoint := func(role pki.Role) *transport.Endpoint {
-		return &transport.Endpoint{Credentials: authority.Issue(role, string(role)+"-1"), Incarnation: 7, Logger: slog.New(slog.DiscardHandler)}
+		return &transport.Endpoint{
+			Credentials: authority.Issue(role, string(role)+"-1"),
+			Incarnation: 7,
+			Logger:      slog.New(slog.DiscardHandler),
+		}
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	go newEndpoint(pki.RoleGuard).Serve(t.Context(), listener, transport.Server{Roles: []pki.Role{pki.RoleGateway}, HandleConn: handle})
+	go newEndpoint(
+		pki.RoleGuard,
+	).Serve(t.Context(), listener, transport.Server{Roles: []pki.Role{pki.RoleGateway}, HandleConn: handle})
 	return listener.Addr().String(), newEndpoint
 }
 

@@ -16,7 +16,11 @@ import (
 )
 
 var (
-	logDuration  = flag.Duration("log-duration", 10*time.Second, "length of the generated log, at 180,000 requests/s; 190s is 100M records")
+	logDuration = flag.Duration(
+		"log-duration",
+		10*time.Second,
+		"length of the generated log, at 180,000 requests/s; 190s is 100M records",
+	)
 	logDirectory = flag.String("log-directory", "", "keep the generated log here, or reuse it")
 )
 
@@ -60,7 +64,10 @@ func BenchmarkQueries(b *testing.B) {
 	if _, err := os.Stat(filepath.Join(directory, "control")); err != nil {
 		writePeakLog(b, directory, *logDuration, false)
 	}
-	oneSecond := audit.Query{From: getTime(logDuration.Seconds() / 2).UTC(), To: getTime(logDuration.Seconds()/2 + 1).UTC()}
+	oneSecond := audit.Query{
+		From: getTime(logDuration.Seconds() / 2).UTC(),
+		To:   getTime(logDuration.Seconds()/2 + 1).UTC(),
+	}
 	export := func(query audit.Query) func(*audit.Log) error {
 		return func(log *audit.Log) error { return log.Export(b.Context(), query, io.Discard) }
 	}

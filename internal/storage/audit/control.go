@@ -91,8 +91,9 @@ func decodeChanges(entries []wal.Entry, applied uint64) ([]controlChange, error)
 		if err := codec.Decode(entry.Data, change); err != nil {
 			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
 		}
-		if position == len(entries)-1 || change.PlansVersion != 0 || len(change.Settings)+len(change.Members)+len(change.Shards)+len(change.Tenants)+
-			len(change.Models)+len(change.Keys)+len(change.Workers)+len(change.RemovedWorkers) > 0 {
+		if position == len(entries)-1 || change.PlansVersion != 0 ||
+			len(change.Settings)+len(change.Members)+len(change.Shards)+len(change.Tenants)+
+				len(change.Models)+len(change.Keys)+len(change.Workers)+len(change.RemovedWorkers) > 0 {
 			changes, change = append(changes, controlChange{entry.Index, change}), new(catalog.Change)
 		}
 	}
@@ -101,7 +102,11 @@ func decodeChanges(entries []wal.Entry, applied uint64) ([]controlChange, error)
 
 // findContract returns the contract in force in window, with the lowest reservation
 // that it had during the window.
-func (h *controlHistory) findContract(tenant protocol.TenantID, model protocol.ModelID, window protocol.Window) (result catalog.Contract, found bool) {
+func (h *controlHistory) findContract(
+	tenant protocol.TenantID,
+	model protocol.ModelID,
+	window protocol.Window,
+) (result catalog.Contract, found bool) {
 	end := sort.Search(len(h.planChanges), func(index int) bool { return h.planChanges[index].Time.Window() > window })
 	for _, change := range slices.Backward(h.planChanges[:end]) {
 		contract := change.Plans.At(window).FindContract(tenant, model)
@@ -111,7 +116,8 @@ func (h *controlHistory) findContract(tenant protocol.TenantID, model protocol.M
 		if !found {
 			result, found = *contract, true
 		}
-		if result.ReservedRPS = min(result.ReservedRPS, contract.ReservedRPS); change.Time.Window() < window {
+		result.ReservedRPS = min(result.ReservedRPS, contract.ReservedRPS)
+		if change.Time.Window() < window {
 			break
 		}
 	}

@@ -25,7 +25,10 @@ type rareRecord struct {
 func (h *controlHistory) listRecords() [][]rareRecord {
 	records, before := make([][]rareRecord, len(h.changes)), &catalog.Catalog{}
 	for index, change := range h.changes {
-		records[index] = slices.Concat(describeEntities(before, change.Change), describeContracts(before.Plans, change.Change))
+		records[index] = slices.Concat(
+			describeEntities(before, change.Change),
+			describeContracts(before.Plans, change.Change),
+		)
 		before = before.Apply(change.Change)
 	}
 	return records
@@ -41,8 +44,11 @@ func getActorField(change *catalog.Change) field {
 func describeEntities(before *catalog.Catalog, change *catalog.Change) (records []rareRecord) {
 	actor := getActorField(change)
 	for _, tenant := range change.Tenants {
-		records = append(records, rareRecord{"tenant", tenant.ID, 0, []field{{"shard", tenant.Shard}, {"weight", tenant.Weight},
-			{"require_idempotency_key", tenant.RequireIdempotencyKey}, {"deleted", tenant.Deleted}, actor}})
+		records = append(
+			records,
+			rareRecord{"tenant", tenant.ID, 0, []field{{"shard", tenant.Shard}, {"weight", tenant.Weight},
+				{"require_idempotency_key", tenant.RequireIdempotencyKey}, {"deleted", tenant.Deleted}, actor}},
+		)
 	}
 	for _, key := range change.Keys {
 		records = append(records, rareRecord{"key", key.Tenant, 0, []field{{"key_id", key.ID}, {"label", key.Label},
@@ -113,11 +119,18 @@ func describeContracts(before catalog.Plans, change *catalog.Change) (records []
 			described[key] = contract
 			next := rareRecord{"reservation", key.tenant, key.model,
 				[]field{{"window", window}, {"floor_rps", contract.FloorRPS}, {"reserved_rps", contract.ReservedRPS}}}
-			if old.ReservedRPS = contract.ReservedRPS; old != contract {
+			old.ReservedRPS = contract.ReservedRPS
+			if old != contract {
 				next.recordType = "contract"
-				next.fields = append(next.fields, field{"deadline_ms", contract.Deadline.Milliseconds()}, field{"burst", contract.Burst},
-					field{"max_request_bytes", contract.MaxRequestBytes}, field{"max_request_tokens", contract.MaxRequestTokens},
-					field{"deleted", plan.FindContract(key.tenant, key.model) == nil}, getActorField(change))
+				next.fields = append(
+					next.fields,
+					field{"deadline_ms", contract.Deadline.Milliseconds()},
+					field{"burst", contract.Burst},
+					field{"max_request_bytes", contract.MaxRequestBytes},
+					field{"max_request_tokens", contract.MaxRequestTokens},
+					field{"deleted", plan.FindContract(key.tenant, key.model) == nil},
+					getActorField(change),
+				)
 			}
 			records = append(records, next)
 		}

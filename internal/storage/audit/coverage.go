@@ -84,11 +84,15 @@ func (c *coverage) awaitsCounts(last protocol.Window) bool {
 // gateway of the same name starts, or after maxSilentWindows. Another gateway's start is no evidence
 // that the silent one has stopped shedding.
 func (c *coverage) listGaps(bounds windowRange) []windowRange {
-	byStart := slices.SortedFunc(maps.Values(c.gateways), func(a, b *gatewayState) int { return cmp.Compare(a.counted.first, b.counted.first) })
+	byStart := slices.SortedFunc(
+		maps.Values(c.gateways),
+		func(a, b *gatewayState) int { return cmp.Compare(a.counted.first, b.counted.first) },
+	)
 	var gaps []windowRange
 	uncounted := bounds.first
 	for _, state := range byStart {
-		gaps, uncounted = append(gaps, windowRange{uncounted, state.counted.first - 1}), max(uncounted, state.counted.last+1)
+		gaps = append(gaps, windowRange{uncounted, state.counted.first - 1})
+		uncounted = max(uncounted, state.counted.last+1)
 	}
 	gaps = append(gaps, windowRange{uncounted, math.MaxInt64})
 
@@ -100,7 +104,9 @@ func (c *coverage) listGaps(bounds windowRange) []windowRange {
 		gap := windowRange{state.counted.last + 1, state.lastSeen + maxSilentWindows}
 		// A replacement starts after the gateway's last record, and outlives it.
 		if index := slices.IndexFunc(byStart, func(other *gatewayState) bool {
-			return other.nameTag == state.nameTag && other.counted.first >= state.lastSeen && other.counted.first > state.counted.first && other.lastSeen > state.lastSeen
+			return other.nameTag == state.nameTag && other.counted.first >= state.lastSeen &&
+				other.counted.first > state.counted.first &&
+				other.lastSeen > state.lastSeen
 		}); index >= 0 && byStart[index].counted.first <= gap.last {
 			gap.last = byStart[index].counted.first
 			byStart = slices.Delete(byStart, index, index+1)

@@ -55,18 +55,24 @@ func (d Directories) ListSegments(_ context.Context, group uint32) ([]Segment, e
 	}
 	segments := make([]Segment, 0, len(reader.Segments))
 	for _, segment := range reader.Segments {
-		segments = append(segments, Segment{FirstIndex: segment.FirstIndex, LastIndex: segment.LastIndex, IsSealed: segment.Sealed,
-			Read: func(context.Context) ([]wal.Entry, error) { return segment.Read() },
-			ReadFirst: func(context.Context) ([]wal.Entry, error) {
-				entry, found, err := segment.ReadFirstEntry()
-				if !found {
-					return nil, err
-				}
-				return []wal.Entry{entry}, err
-			}})
+		segments = append(
+			segments,
+			Segment{FirstIndex: segment.FirstIndex, LastIndex: segment.LastIndex, IsSealed: segment.Sealed,
+				Read: func(context.Context) ([]wal.Entry, error) { return segment.Read() },
+				ReadFirst: func(context.Context) ([]wal.Entry, error) {
+					entry, found, err := segment.ReadFirstEntry()
+					if !found {
+						return nil, err
+					}
+					return []wal.Entry{entry}, err
+				}},
+		)
 	}
 	if len(segments) == 0 { // An empty segment records where the history would start.
-		segments = append(segments, newMemorySegment(EntryRange{FirstIndex: reader.Start.Index + 1, LastIndex: reader.Start.Index}))
+		segments = append(
+			segments,
+			newMemorySegment(EntryRange{FirstIndex: reader.Start.Index + 1, LastIndex: reader.Start.Index}),
+		)
 		segments[0].IsSealed = true
 	}
 	segments[len(segments)-1].UncommittedCount = reader.UncommittedCount
@@ -173,7 +179,8 @@ func Archive(ctx context.Context, dataDirectory, archiveDirectory string) (copie
 	for _, group := range append(groups, protocol.ControlGroup) {
 		name := protocol.GetGroupName(group)
 		count, err := wal.Archive(ctx, filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name))
-		if copiedCount += count; err == nil && group == protocol.ControlGroup {
+		copiedCount += count
+		if err == nil && group == protocol.ControlGroup {
 			err = archiveControlTail(ctx, dataDirectory, archiveDirectory)
 		}
 		if err != nil {
@@ -199,7 +206,11 @@ func archiveControlTail(ctx context.Context, dataDirectory, archiveDirectory str
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(filepath.Join(archiveDirectory, controlTailName), EntryRange{tail.FirstIndex, tail.LastIndex, entries}.Encode(), 0o600)
+	return atomicfile.Write(
+		filepath.Join(archiveDirectory, controlTailName),
+		EntryRange{tail.FirstIndex, tail.LastIndex, entries}.Encode(),
+		0o600,
+	)
 }
 
 // Prune deletes the shards' sealed segments of which archiveDirectory holds verified copies,
@@ -212,7 +223,8 @@ func Prune(ctx context.Context, dataDirectory, archiveDirectory string) (removed
 	for _, group := range groups[1:] {
 		name := protocol.GetGroupName(group)
 		count, err := wal.Prune(ctx, filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name))
-		if removedCount += count; err != nil {
+		removedCount += count
+		if err != nil {
 			return removedCount, fmt.Errorf("%s: %w", name, err)
 		}
 	}

@@ -43,8 +43,15 @@ func TestArchiveAndPruneKeepTheHistory(t *testing.T) {
 }
 
 func TestExportFailsIfATicketsAdmissionWasPruned(t *testing.T) {
-	history, data, archive := audittest.NewHistory(1, 1, 1), t.TempDir(), t.TempDir()
-	history.Shards[0].AppendEntry(getTime(10), gatewayRecord, newDecision(1, 1, protocol.BestEffort, "a", getTime(10)), newAssign(1))
+	history := audittest.NewHistory(1, 1, 1)
+	data := t.TempDir()
+	archive := t.TempDir()
+	history.Shards[0].AppendEntry(
+		getTime(10),
+		gatewayRecord,
+		newDecision(1, 1, protocol.BestEffort, "a", getTime(10)),
+		newAssign(1),
+	)
 	history.Shards[0].AppendEntry(getTime(11), &record.LearnerMode{Reason: string(make([]byte, segmentBytes))})
 	history.Shards[0].AppendEntry(getTime(12), &record.LearnerMode{})
 	history.Shards[0].AppendEntry(getTime(30), newCompletion(1))
@@ -55,15 +62,27 @@ func TestExportFailsIfATicketsAdmissionWasPruned(t *testing.T) {
 	require.NoError(t, err)
 
 	for _, query := range []audit.Query{{From: getTime(20).UTC()}, {From: getTime(20).UTC(), RequestID: "a"}} {
-		require.ErrorContains(t, openDirectories(t, data).Export(t.Context(), query, io.Discard), "ticket 0-1: pass its --archive")
+		require.ErrorContains(
+			t,
+			openDirectories(t, data).Export(t.Context(), query, io.Discard),
+			"ticket 0-1: pass its --archive",
+		)
 		require.Len(t, exportLines(t, openDirectories(t, archive, data), query), 1)
 	}
 }
 
 func TestUsagePastTheEndOfAnArchiveIsNotFinal(t *testing.T) {
-	history, data, archive := audittest.NewHistory(1, 1, 1), t.TempDir(), t.TempDir()
+	history := audittest.NewHistory(1, 1, 1)
+	data := t.TempDir()
+	archive := t.TempDir()
 	history.Shards[0].AppendEntry(getTime(20), &record.LearnerMode{Reason: string(make([]byte, segmentBytes))})
-	history.Shards[0].AppendEntry(getTime(30), gatewayRecord, newDecision(1, 1, protocol.BestEffort, "a", getTime(30)), newAssign(1), newCompletion(1))
+	history.Shards[0].AppendEntry(
+		getTime(30),
+		gatewayRecord,
+		newDecision(1, 1, protocol.BestEffort, "a", getTime(30)),
+		newAssign(1),
+		newCompletion(1),
+	)
 	history.Write(t, data, segmentBytes)
 	_, err := audit.Archive(t.Context(), data, archive)
 	require.NoError(t, err)

@@ -51,7 +51,14 @@ func (c *duplicateCheck) finish(final *ledger.Ledger) error {
 		remaining := final.ClosedTickets().Clone(new(requestid.CloneBuffer))
 		for _, ticket := range final.GetTickets() {
 			if ticket.ID != 0 {
-				remaining.Put(&requestid.Entry{Key: ticket.Key, Ticket: ticket.ID, Window: ticket.Arrival.Window(), EmbeddedWindow: ticket.EmbeddedWindow})
+				remaining.Put(
+					&requestid.Entry{
+						Key:            ticket.Key,
+						Ticket:         ticket.ID,
+						Window:         ticket.Arrival.Window(),
+						EmbeddedWindow: ticket.EmbeddedWindow,
+					},
+				)
 			}
 		}
 		c.tables <- evictedTable{table: remaining}
@@ -78,7 +85,9 @@ func (c *duplicateCheck) run() (err error) {
 	retention := protocol.Window(c.log.control.getShortestRetention().Seconds()) - decisionDelay.Window()
 	for evicted := range c.tables {
 		tickets := evicted.table.CopyEntries()
-		keys, embedded, earlier := make([]protocol.RequestKey, len(tickets)), make([]protocol.Window, len(tickets)), make([]requestid.Entry, len(tickets))
+		keys := make([]protocol.RequestKey, len(tickets))
+		embedded := make([]protocol.Window, len(tickets))
+		earlier := make([]requestid.Entry, len(tickets))
 		for index := range tickets {
 			keys[index], embedded[index] = tickets[index].Key, tickets[index].EmbeddedWindow
 		}

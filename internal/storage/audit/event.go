@@ -76,7 +76,9 @@ func newChunk(indexes []uint64) *chunk {
 
 func (c *chunk) release() {
 	clear(c.entries) // They refer to whole segments.
-	c.entries, c.events, c.output = c.entries[:0], c.events[:0], c.output[:0]
+	c.entries = c.entries[:0]
+	c.events = c.events[:0]
+	c.output = c.output[:0]
 	chunkPool.Put(c)
 }
 
@@ -99,7 +101,12 @@ func (s *scan) readChunks(ctx context.Context) iter.Seq2[*chunk, error] {
 func (s *scan) decodeChunk(target *chunk) (_ *chunk, err error) {
 	var decoder record.Decoder
 	for position := range target.entries {
-		if target.events, err = s.appendEvents(target.events, &decoder, &target.entries[position], int32(position)); err != nil {
+		if target.events, err = s.appendEvents(
+			target.events,
+			&decoder,
+			&target.entries[position],
+			int32(position),
+		); err != nil {
 			return nil, err
 		}
 	}
@@ -114,7 +121,8 @@ func (s *scan) appendEvents(events []event, decoder *record.Decoder, source *ent
 		return &events[len(events)-1]
 	}
 	addRare := func(rare rareRecord) {
-		if ordinal++; s.requestID == "" && s.matches(rare.tenant, rare.model) {
+		ordinal++
+		if s.requestID == "" && s.matches(rare.tenant, rare.model) {
 			add(eventRare, 0).detail = &rare
 		}
 	}
@@ -130,7 +138,8 @@ func (s *scan) appendEvents(events []event, decoder *record.Decoder, source *ent
 		ordinal++
 		switch r := next.(type) {
 		case *record.Gateway:
-			if gateway = r.Incarnation; s.onEntry != nil {
+			gateway = r.Incarnation
+			if s.onEntry != nil {
 				add(eventGateway, protocol.DecisionID(gateway))
 			}
 		case *record.Decision:
@@ -171,8 +180,14 @@ func (s *scan) appendEvents(events []event, decoder *record.Decoder, source *ent
 				mode = "fallback"
 			}
 			// The mode applies to every model, so a query for one model selects it.
-			if ordinal++; s.requestID == "" && s.tenant == 0 {
-				add(eventRare, 0).detail = &rareRecord{"learner_mode", 0, 0, []field{{"shard", source.group - 1}, {"mode", mode}, {"reason", r.Reason}}}
+			ordinal++
+			if s.requestID == "" && s.tenant == 0 {
+				add(eventRare, 0).detail = &rareRecord{
+					"learner_mode",
+					0,
+					0,
+					[]field{{"shard", source.group - 1}, {"mode", mode}, {"reason", r.Reason}},
+				}
 			}
 		}
 	}

@@ -69,7 +69,9 @@ func (s *scan) formatChunk(target *chunk) (*chunk, error) {
 }
 
 var priorityNames = map[protocol.Priority]string{
-	protocol.PriorityConforming: "conforming", protocol.PriorityBorrowed: "borrowed", protocol.PriorityBestEffort: "best_effort",
+	protocol.PriorityConforming: "conforming",
+	protocol.PriorityBorrowed:   "borrowed",
+	protocol.PriorityBestEffort: "best_effort",
 }
 
 func (w *lineWriter) writeEvent(e *event) error {
@@ -120,7 +122,8 @@ func (w *lineWriter) beginTicket(recordType string, e *event) {
 	w.beginRecord(recordType, e.tenant, e.model)
 	w.writeName("id")
 	w.buffer = append(e.id.AppendText(append(w.buffer, '"'), protocol.ShardID(w.entry.group-1)), '"')
-	if w.writeString("request_id", e.requestID); !utf8.ValidString(e.requestID) {
+	w.writeString("request_id", e.requestID)
+	if !utf8.ValidString(e.requestID) {
 		w.writeString("request_id_base64", base64.StdEncoding.EncodeToString([]byte(e.requestID)))
 	}
 	w.writeInteger("window", int64(e.arrival.Window()))
@@ -129,14 +132,16 @@ func (w *lineWriter) beginTicket(recordType string, e *event) {
 func (w *lineWriter) writeDecision(e *event) {
 	detail := e.detail.(*decisionDetail)
 	w.writeBool("conforming", e.conforming)
-	if w.writeName("proposal"); detail.proposal.Present {
+	w.writeName("proposal")
+	if detail.proposal.Present {
 		w.buffer = appendString(append(w.buffer, `{"class":`...), detail.proposal.Class.String())
 		w.writeBool("admit", detail.proposal.Admit)
 		w.buffer = append(w.buffer, `,"workers":[`...)
 		separator := ""
 		for _, worker := range detail.proposal.Workers {
 			if worker != 0 {
-				w.buffer, separator = appendString(append(w.buffer, separator...), w.getWorkerName(worker)), ","
+				w.buffer = appendString(append(w.buffer, separator...), w.getWorkerName(worker))
+				separator = ","
 			}
 		}
 		w.buffer = append(w.buffer, ']')
@@ -205,7 +210,8 @@ func (w *lineWriter) writeName(name string) {
 
 // writeString writes an empty value as null.
 func (w *lineWriter) writeString(name, value string) {
-	if w.writeName(name); value == "" {
+	w.writeName(name)
+	if value == "" {
 		w.buffer = append(w.buffer, "null"...)
 	} else {
 		w.buffer = appendString(w.buffer, value)

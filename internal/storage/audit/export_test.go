@@ -66,9 +66,23 @@ func removeCursors(lines []string) (stripped []string) {
 
 var gatewayRecord = &record.Gateway{Incarnation: 7}
 
-func newDecision(id protocol.DecisionID, tenant protocol.TenantID, class protocol.Class, requestID string, arrival protocol.Time) *record.Decision {
+func newDecision(
+	id protocol.DecisionID,
+	tenant protocol.TenantID,
+	class protocol.Class,
+	requestID string,
+	arrival protocol.Time,
+) *record.Decision {
 	return &record.Decision{ID: id, Class: class, Conforming: class == protocol.Assured, Attempt: protocol.Attempt{
-		Handle: uint64(id), Tenant: tenant, Model: 1, Key: protocol.KeyID(tenant), RequestID: []byte(requestID), Arrival: arrival}}
+		Handle: uint64(
+			id,
+		),
+		Tenant:    tenant,
+		Model:     1,
+		Key:       protocol.KeyID(tenant),
+		RequestID: []byte(requestID),
+		Arrival:   arrival,
+	}}
 }
 
 func newAssign(id protocol.DecisionID) *record.Assign {
@@ -76,15 +90,28 @@ func newAssign(id protocol.DecisionID) *record.Assign {
 }
 
 func newCompletion(id protocol.DecisionID) *record.Outcome {
-	return &record.Outcome{Ticket: id, Outcome: protocol.Outcome{Billed: true, PromptTokens: 3, CompletionTokens: 5, Execution: 90 * time.Millisecond}}
+	return &record.Outcome{
+		Ticket:  id,
+		Outcome: protocol.Outcome{Billed: true, PromptTokens: 3, CompletionTokens: 5, Execution: 90 * time.Millisecond},
+	}
 }
 
 func TestExportExplainsOneRequest(t *testing.T) {
 	history, requestID := audittest.NewHistory(1, 2, 2, 10), "a\"\n\\é"
 	decision := newDecision(1, 1, protocol.Assured, requestID, getTime(0.099))
-	decision.Proposal = protocol.Proposal{Present: true, Workers: [3]protocol.WorkerID{2, 99}, Median: 80 * time.Millisecond}
+	decision.Proposal = protocol.Proposal{
+		Present: true,
+		Workers: [3]protocol.WorkerID{2, 99},
+		Median:  80 * time.Millisecond,
+	}
 	decision.Override = protocol.OverrideInFloor
-	history.Shards[0].AppendEntry(getTime(0.1), gatewayRecord, decision, newAssign(1), newDecision(2, 2, protocol.BestEffort, "\xff", getTime(0.1)))
+	history.Shards[0].AppendEntry(
+		getTime(0.1),
+		gatewayRecord,
+		decision,
+		newAssign(1),
+		newDecision(2, 2, protocol.BestEffort, "\xff", getTime(0.1)),
+	)
 	history.Shards[0].AppendEntry(getTime(0.2), newCompletion(1))
 	log := openHistory(t, history)
 
@@ -94,9 +121,17 @@ func TestExportExplainsOneRequest(t *testing.T) {
 	require.JSONEq(t, `{"type":"admit","time":"2027-01-15T08:00:00.100000Z",`+common+`"class":"assured","conforming":true,
 		"proposal":{"class":"best_effort","admit":false,"workers":["worker-2","#99"],"predicted_ms":80},"override":"in_floor","key_id":1,
 		"arrival_time":"2027-01-15T08:00:00.099000Z","stream":false,"body_bytes":0,"gateway":"0000000000000007","cursor":"2.3:1:2"}`, lines[0])
-	require.JSONEq(t, `{"type":"assign","time":"2027-01-15T08:00:00.100000Z",`+common+`"worker":"worker-1","priority":"conforming","cursor":"2.3:1:3"}`, lines[1])
-	require.JSONEq(t, `{"type":"outcome","time":"2027-01-15T08:00:00.200000Z",`+common+`"state":"completed","code":null,"worker":"worker-1",
-		"billed":true,"prompt_tokens":3,"completion_tokens":5,"latency_ms":101,"execution_ms":90,"cursor":"2.4:1:1"}`, lines[2])
+	require.JSONEq(
+		t,
+		`{"type":"assign","time":"2027-01-15T08:00:00.100000Z",`+common+`"worker":"worker-1","priority":"conforming","cursor":"2.3:1:3"}`,
+		lines[1],
+	)
+	require.JSONEq(
+		t,
+		`{"type":"outcome","time":"2027-01-15T08:00:00.200000Z",`+common+`"state":"completed","code":null,"worker":"worker-1",
+		"billed":true,"prompt_tokens":3,"completion_tokens":5,"latency_ms":101,"execution_ms":90,"cursor":"2.4:1:1"}`,
+		lines[2],
+	)
 	require.Equal(t, "/w==", gjson.Get(exportLines(t, log, audit.Query{RequestID: "\xff"})[0], "request_id_base64").Str)
 }
 
@@ -104,14 +139,25 @@ func TestExportDescribesControlChanges(t *testing.T) {
 	history := audittest.NewHistory(1, 1, 2, 150)
 	worker, reduced := history.Catalog.Workers[1], history.Catalog.Plans[0].Contracts[0]
 	worker.Liveness, reduced.ReservedRPS = catalog.Expired, 100
-	history.AppendChange(&catalog.Change{Time: getTime(5), Workers: []catalog.Worker{worker},
+	history.AppendChange(&catalog.Change{
+		Time:         getTime(5),
+		Workers:      []catalog.Worker{worker},
 		Models:       []catalog.Model{{ID: 1, Name: "sim", LiveCapacityRPS: 100, FloorSumRPS: 150, ReservedRPS: 100}},
-		PlansVersion: 2, Plans: catalog.Plans{{From: audittest.Start, Contracts: []catalog.Contract{reduced}}, {From: audittest.Start + 7}}})
+		PlansVersion: 2,
+		Plans: catalog.Plans{
+			{From: audittest.Start, Contracts: []catalog.Contract{reduced}},
+			{From: audittest.Start + 7},
+		},
+	})
 	var summaries []string
 	for _, line := range exportLines(t, openHistory(t, history), audit.Query{From: getTime(1).UTC()}) {
 		summaries = append(summaries, gjson.Get(line, "[type,state,shortfall_rps,window,deleted]").Raw)
 	}
-	require.Equal(t, []string{`["worker","expired"]`, `["capacity",50]`, `["reservation",1800000005]`, `["contract",1800000007,true]`}, summaries)
+	require.Equal(
+		t,
+		[]string{`["worker","expired"]`, `["capacity",50]`, `["reservation",1800000005]`, `["contract",1800000007,true]`},
+		summaries,
+	)
 }
 
 func TestExportFiltersEqualFilteredFullExport(t *testing.T) {
@@ -121,7 +167,13 @@ func TestExportFiltersEqualFilteredFullExport(t *testing.T) {
 	for _, line := range all {
 		require.True(t, json.Valid([]byte(line)), line)
 	}
-	require.True(t, slices.IsSortedFunc(all, func(a, b string) int { return strings.Compare(gjson.Get(a, "time").Str, gjson.Get(b, "time").Str) }))
+	require.True(
+		t,
+		slices.IsSortedFunc(
+			all,
+			func(a, b string) int { return strings.Compare(gjson.Get(a, "time").Str, gjson.Get(b, "time").Str) },
+		),
+	)
 
 	for _, query := range []audit.Query{
 		{Tenant: "tenant-2"}, {From: getTime(7.3).UTC(), To: getTime(12).UTC()}, {From: getTime(19.5).UTC(), Tenant: "tenant-1", Model: "sim"},
@@ -142,14 +194,30 @@ func TestExportResumesAfterAnyRecord(t *testing.T) {
 	all := exportLines(t, log, audit.Query{})
 	for _, position := range []int{0, 3, 21, 4000, 4001, 9999, len(all) - 2, len(all) - 1} {
 		resumed := exportLines(t, log, audit.Query{After: gjson.Get(all[position], "cursor").Str})
-		require.True(t, slices.Equal(removeCursors(all[position+1:]), removeCursors(resumed)), "after line %d: %d lines", position, len(resumed))
+		require.True(
+			t,
+			slices.Equal(removeCursors(all[position+1:]), removeCursors(resumed)),
+			"after line %d: %d lines",
+			position,
+			len(resumed),
+		)
 	}
 }
 
 func TestExportResumeIncludesLateEntriesOfALaggingShard(t *testing.T) {
 	history := audittest.NewHistory(2, 2, 1)
-	history.Shards[0].AppendEntry(getTime(2), gatewayRecord,
-		newDecision(1, 1, protocol.BestEffort, "first", getTime(2)), newDecision(2, 1, protocol.BestEffort, "second", getTime(2)))
+	history.Shards[0].AppendEntry(
+		getTime(2),
+		gatewayRecord,
+		newDecision(
+			1,
+			1,
+			protocol.BestEffort,
+			"first",
+			getTime(2),
+		),
+		newDecision(2, 1, protocol.BestEffort, "second", getTime(2)),
+	)
 	cursor := gjson.Get(exportLines(t, openHistory(t, history), audit.Query{From: getTime(0).UTC()})[0], "cursor").Str
 	history.Shards[1].AppendEntry(getTime(1), gatewayRecord, newDecision(1, 2, protocol.BestEffort, "late", getTime(1)))
 	resumed := strings.Join(exportLines(t, openHistory(t, history), audit.Query{After: cursor}), "")

@@ -36,7 +36,8 @@ func (t *openTickets) take(id protocol.DecisionID, value *request) (found bool) 
 		slot.id, *value = 0, slot.request
 		return true
 	}
-	if *value, found = t.older[id]; found {
+	*value, found = t.older[id]
+	if found {
 		delete(t.older, id)
 	}
 	return found
@@ -64,8 +65,13 @@ func (s *scan) joinChunk(ctx context.Context, target *chunk, joins []*ticketJoin
 	for position := range target.entries {
 		if first := &target.entries[position]; first.group != protocol.ControlGroup && joins[first.group] == nil {
 			segments := s.log.shards[first.group-1]
-			joins[first.group] = &ticketJoin{open: &openTickets{older: map[protocol.DecisionID]request{}}, earlier: map[protocol.DecisionID]earlierTicket{},
-				readAbove: first.header.LastDecision, nextIndex: first.index, segments: segments[:findSegment(segments, first.index)+1]}
+			joins[first.group] = &ticketJoin{
+				open:      &openTickets{older: map[protocol.DecisionID]request{}},
+				earlier:   map[protocol.DecisionID]earlierTicket{},
+				readAbove: first.header.LastDecision,
+				nextIndex: first.index,
+				segments:  segments[:findSegment(segments, first.index)+1],
+			}
 		}
 	}
 	for position := range target.events {
@@ -128,7 +134,8 @@ func (s *scan) readBackwards(ctx context.Context, join *ticketJoin, group uint32
 		if err != nil {
 			return err
 		}
-		if join.unread = join.unread[:last]; source.index >= join.nextIndex {
+		join.unread = join.unread[:last]
+		if source.index >= join.nextIndex {
 			continue
 		}
 		if events, err = s.appendEvents(events[:0], &decoder, &source, 0); err != nil {
@@ -147,7 +154,8 @@ func (j *ticketJoin) addEarlier(previous *event) {
 	state, known := j.earlier[previous.id]
 	switch previous.kind {
 	case eventAdmit:
-		if delete(j.earlier, previous.id); !state.closed {
+		delete(j.earlier, previous.id)
+		if !state.closed {
 			previous.worker = state.worker
 			j.open.put(previous.id, &previous.request)
 		}

@@ -215,7 +215,10 @@ func (l *Log) selectShards(tenant protocol.TenantID) ([]protocol.ShardID, error)
 			continue
 		}
 		if segments == nil {
-			return nil, fmt.Errorf("no directory holds %s: add the --data-dir of a guard that hosts it", protocol.GetGroupName(shard.Group()))
+			return nil, fmt.Errorf(
+				"no directory holds %s: add the --data-dir of a guard that hosts it",
+				protocol.GetGroupName(shard.Group()),
+			)
 		}
 		selected = append(selected, shard)
 	}
@@ -264,7 +267,12 @@ func (l *Log) checkNotPruned(ctx context.Context, shard protocol.ShardID, start 
 	if first < maxTime {
 		hint = ", or a --from of " + formatTime((first.Add(protocol.MaxAttemptLead).Window() + 1).Start()) + " or later"
 	}
-	return fmt.Errorf("%s was pruned before index %d: pass its --archive%s", protocol.GetGroupName(shard.Group()), segments[0].FirstIndex, hint)
+	return fmt.Errorf(
+		"%s was pruned before index %d: pass its --archive%s",
+		protocol.GetGroupName(shard.Group()),
+		segments[0].FirstIndex,
+		hint,
+	)
 }
 
 func formatTime(instant protocol.Time) string { return instant.UTC().Format(time.RFC3339Nano) }

@@ -60,7 +60,12 @@ func (l *Log) newScan(ctx context.Context, query Query, lookback protocol.Time) 
 		return nil, err
 	}
 	if len(s.after.indexes) > len(l.shards)+1 {
-		return nil, fmt.Errorf("--after %q names %d shards, but the log has %d", query.After, len(s.after.indexes)-1, len(l.shards))
+		return nil, fmt.Errorf(
+			"--after %q names %d shards, but the log has %d",
+			query.After,
+			len(s.after.indexes)-1,
+			len(l.shards),
+		)
 	}
 	if s.shards, err = l.selectShards(s.tenant); err != nil {
 		return nil, err
@@ -124,7 +129,8 @@ func (s *scan) mergeStreams(streams []*stream, yield func(*chunk) bool) error {
 	current, size := newChunk(indexes), 0
 	for ; next != nil && next.head.header.Time < s.end; next = findEarliest(streams) {
 		current.entries, indexes[next.group] = append(current.entries, next.head), next.head.index
-		if size += len(next.head.data) + 32*len(next.head.control); size >= chunkBytes {
+		size += len(next.head.data) + 32*len(next.head.control)
+		if size >= chunkBytes {
 			if !yield(current) {
 				return nil
 			}
@@ -153,7 +159,8 @@ func (s *scan) openControl() *stream {
 	history, position := s.log.control, -1
 	records, opened := history.listRecords(), &stream{lastIndex: history.getLastIndex()}
 	opened.advance = func() error {
-		if position++; position == len(records) {
+		position++
+		if position == len(records) {
 			opened.ended = true
 		} else {
 			change := history.changes[position]
@@ -190,13 +197,15 @@ func (s *scan) openShard(ctx context.Context, shard protocol.ShardID) (opened *s
 	opened.advance = func() (err error) {
 		for len(entries) == 0 {
 			var found bool
-			if entries, err, found = readNext(); err != nil {
+			entries, err, found = readNext()
+			if err != nil {
 				return fmt.Errorf("%s: %w", protocol.GetGroupName(opened.group), err)
 			} else if !found {
 				opened.ended = true
 				return nil
 			}
-			if s.readCount++; s.log.Progress != nil {
+			s.readCount++
+			if s.log.Progress != nil {
 				s.log.Progress(s.readCount, max(s.totalCount, s.readCount))
 			}
 		}
@@ -226,5 +235,10 @@ func findSegment(segments []Segment, index uint64) int {
 }
 
 func readSegments(ctx context.Context, segments []Segment, parallelism int) iter.Seq2[[]wal.Entry, error] {
-	return mapOrdered(ctx, iterateSlice(segments), parallelism, func(segment Segment) ([]wal.Entry, error) { return segment.Read(ctx) })
+	return mapOrdered(
+		ctx,
+		iterateSlice(segments),
+		parallelism,
+		func(segment Segment) ([]wal.Entry, error) { return segment.Read(ctx) },
+	)
 }

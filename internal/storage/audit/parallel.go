@@ -12,7 +12,12 @@ func getParallelism() int { return min(runtime.GOMAXPROCS(0), 16) }
 
 // mapOrdered applies convert to about limit elements of input at once, and yields
 // the results in input order. It ends at the first error.
-func mapOrdered[T, U any](ctx context.Context, input iter.Seq2[T, error], limit int, convert func(T) (U, error)) iter.Seq2[U, error] {
+func mapOrdered[T, U any](
+	ctx context.Context,
+	input iter.Seq2[T, error],
+	limit int,
+	convert func(T) (U, error),
+) iter.Seq2[U, error] {
 	type result struct {
 		value U
 		err   error

@@ -66,7 +66,8 @@ type replayer struct {
 func (r *replayer) reportViolation(group uint32, format string, arguments ...any) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.result.ViolationCount++; len(r.result.Violations) < maxListedViolations {
+	r.result.ViolationCount++
+	if len(r.result.Violations) < maxListedViolations {
 		r.result.Violations = append(r.result.Violations, protocol.GetGroupName(group)+": "+fmt.Sprintf(format, arguments...))
 	}
 }
@@ -74,7 +75,8 @@ func (r *replayer) reportViolation(group uint32, format string, arguments ...any
 func (r *replayer) countSegment() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.readCount++; r.log.Progress != nil {
+	r.readCount++
+	if r.log.Progress != nil {
 		r.log.Progress(r.readCount, r.totalCount)
 	}
 }
@@ -118,7 +120,8 @@ func (l *Log) Replay(ctx context.Context) (*Replay, error) {
 		}
 	}
 	r.checkConcurrentPlans(uses)
-	if r.result.Tenants = l.listBills(sums, 0); !reflect.DeepEqual(r.result.Tenants, usage.Tenants) {
+	r.result.Tenants = l.listBills(sums, 0)
+	if !reflect.DeepEqual(r.result.Tenants, usage.Tenants) {
 		r.reportViolation(protocol.ControlGroup, "the bills of usage differ from those of the ledgers")
 	}
 	return &r.result, nil
@@ -163,7 +166,8 @@ func (s *shardReplayer) applyEntry(next wal.Entry) error {
 	if err != nil {
 		return err
 	}
-	if header.Time < s.ledger.Time || header.LastDecision != s.ledger.LastDecision || header.LastAssignment != s.ledger.LastAssignment {
+	if header.Time < s.ledger.Time || header.LastDecision != s.ledger.LastDecision ||
+		header.LastAssignment != s.ledger.LastAssignment {
 		s.reportViolation(s.Shard.Group(), "entry %d: header %+v does not follow %+v", next.Index, header, s.ledger.Position)
 	}
 	s.ledger.Begin(header)
@@ -193,8 +197,13 @@ func (s *shardReplayer) checkRecord(applied record.Record) error {
 			return fmt.Errorf("tenant %d is not of this shard", applied.Attempt.Tenant)
 		}
 		if len(s.uses) > 0 {
-			if s.uses[len(s.uses)-1].last = s.ledger.Time; s.ledger.Time > s.leaseLimit {
-				return fmt.Errorf("plans version %d is in use after its lease ended at %s", s.ledger.PlansVersion, formatTime(s.leaseLimit))
+			s.uses[len(s.uses)-1].last = s.ledger.Time
+			if s.ledger.Time > s.leaseLimit {
+				return fmt.Errorf(
+					"plans version %d is in use after its lease ended at %s",
+					s.ledger.PlansVersion,
+					formatTime(s.leaseLimit),
+				)
 			}
 		}
 	case *record.Outcome:

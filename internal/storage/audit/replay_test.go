@@ -30,13 +30,24 @@ func TestReplayRebuildsTheLedgers(t *testing.T) {
 func changeReservations(history *audittest.History, now protocol.Time, first, second uint32) {
 	contracts := append([]catalog.Contract(nil), history.Catalog.Plans[0].Contracts...)
 	contracts[0].ReservedRPS, contracts[1].ReservedRPS = first, second
-	history.AppendChange(&catalog.Change{Time: now, PlansVersion: history.Catalog.PlansVersion + 1, Plans: catalog.Plans{{From: audittest.Start, Contracts: contracts}}})
+	history.AppendChange(
+		&catalog.Change{
+			Time:         now,
+			PlansVersion: history.Catalog.PlansVersion + 1,
+			Plans:        catalog.Plans{{From: audittest.Start, Contracts: contracts}},
+		},
+	)
 }
 
 func TestReplayFindsEachViolation(t *testing.T) {
 	now := getTime(1)
 	admit := func(history *audittest.History, shard int, id protocol.DecisionID, now protocol.Time) {
-		history.Shards[shard].AppendEntry(now, gatewayRecord, newDecision(id, protocol.TenantID(shard+1), protocol.Assured, "same", now), newAssign(id))
+		history.Shards[shard].AppendEntry(
+			now,
+			gatewayRecord,
+			newDecision(id, protocol.TenantID(shard+1), protocol.Assured, "same", now),
+			newAssign(id),
+		)
 	}
 	for expected, corrupt := range map[string]func(*audittest.History){
 		"demotes an in-floor request": func(h *audittest.History) {

@@ -124,8 +124,14 @@ func (l *Log) ComputeReport(ctx context.Context, query Query) (*Report, error) {
 		return nil, err
 	}
 	s.start -= maxSilentWindows.Start() // A gateway that fell silent before the range affects it.
-	b := &reportBuilder{scan: s, interval: protocol.Window(interval / time.Second), contracted: l.control.listContracts(&s.filter),
-		windows: map[windowKey]*windowState{}, rows: map[windowKey]*ReportRow{}, coverage: map[uint32]*coverage{}}
+	b := &reportBuilder{
+		scan:       s,
+		interval:   protocol.Window(interval / time.Second),
+		contracted: l.control.listContracts(&s.filter),
+		windows:    map[windowKey]*windowState{},
+		rows:       map[windowKey]*ReportRow{},
+		coverage:   map[uint32]*coverage{},
+	}
 	for _, shard := range s.shards {
 		b.coverage[shard.Group()] = newCoverage()
 	}
@@ -134,7 +140,8 @@ func (l *Log) ComputeReport(ctx context.Context, query Query) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if b.markIncomplete(); b.isOverLimit() {
+	b.markIncomplete()
+	if b.isOverLimit() {
 		return nil, fmt.Errorf("the report has over %d rows: raise --interval or narrow the query", maxReportRows)
 	}
 	period, err := s.describePeriod(ctx, query, openCount)
@@ -158,7 +165,11 @@ func (h *controlHistory) listContracts(selected *filter) map[contractKey]bool {
 func (b *reportBuilder) isOverLimit() bool { return len(b.rows) > maxReportRows }
 
 // getWindow returns the state of a contract's window, or nil if it has no contract then.
-func (b *reportBuilder) getWindow(tenant protocol.TenantID, model protocol.ModelID, window protocol.Window) *windowState {
+func (b *reportBuilder) getWindow(
+	tenant protocol.TenantID,
+	model protocol.ModelID,
+	window protocol.Window,
+) *windowState {
 	key := windowKey{window, tenant, uint32(model)}
 	state, found := b.windows[key]
 	if !found {
@@ -181,11 +192,13 @@ func (b *reportBuilder) getRow(key windowKey) (contract catalog.Contract, row *R
 		return contract, nil
 	}
 	key.window -= key.window % b.interval
-	if row = b.rows[key]; row == nil {
+	row = b.rows[key]
+	if row == nil {
 		row = &ReportRow{Window: key.window, FloorRPS: contract.FloorRPS, ReservedRPS: contract.ReservedRPS}
 		b.rows[key] = row
 	}
-	row.FloorRPS, row.ReservedRPS = min(row.FloorRPS, contract.FloorRPS), min(row.ReservedRPS, contract.ReservedRPS)
+	row.FloorRPS = min(row.FloorRPS, contract.FloorRPS)
+	row.ReservedRPS = min(row.ReservedRPS, contract.ReservedRPS)
 	return contract, row
 }
 
@@ -248,7 +261,9 @@ func (w *windowState) addOffered(count uint64, isEligible, isAssured bool) {
 }
 
 func (w *windowState) addOutcome(next *event, now protocol.Time) {
-	outcome, row, latency := &next.outcome, w.row, now.Sub(next.arrival)
+	outcome := &next.outcome
+	row := w.row
+	latency := now.Sub(next.arrival)
 	hasFirstToken := next.stream && outcome.FirstToken > 0
 	if hasFirstToken {
 		latency -= outcome.Execution - outcome.FirstToken
@@ -261,7 +276,8 @@ func (w *windowState) addOutcome(next *event, now protocol.Time) {
 	case latency > w.contract.Deadline:
 		row.Late++
 	default:
-		if row.OnTime++; next.conforming {
+		row.OnTime++
+		if next.conforming {
 			row.ConformingOnTime++
 		}
 	}
@@ -283,7 +299,8 @@ func (b *reportBuilder) finishChunk(now protocol.Time) bool {
 
 func (b *reportBuilder) markIncomplete() {
 	history := b.log.control
-	first, last := max(b.from+1e6-1, history.firstTime).Window(), min(b.to-1, history.lastTime).Window()
+	first := max(b.from+1e6-1, history.firstTime).Window()
+	last := min(b.to-1, history.lastTime).Window()
 	gaps := map[uint32][]windowRange{}
 	for group, shard := range b.coverage {
 		gaps[group] = shard.listGaps(windowRange{first, min(max(last, shard.lastWindow), (b.to - 1).Window())})
@@ -313,7 +330,11 @@ func (b *reportBuilder) listContracts() []ContractReport {
 	contracts := make([]ContractReport, 0, len(rows))
 	for key, windows := range rows {
 		slices.SortFunc(windows, func(a, b *ReportRow) int { return cmp.Compare(a.Window, b.Window) })
-		report := ContractReport{Tenant: history.getTenantName(key.tenant), Model: history.getModelName(key.model), Windows: windows}
+		report := ContractReport{
+			Tenant:  history.getTenantName(key.tenant),
+			Model:   history.getModelName(key.model),
+			Windows: windows,
+		}
 		for _, row := range windows {
 			report.add(&row.Counts)
 		}

@@ -21,13 +21,25 @@ func TestUsageEqualsExportedOutcomesByTicketWindow(t *testing.T) {
 	for _, bounds := range [][2]int64{{0, 5}, {5, 6}, {6, 60}} {
 		expected := map[string]audit.Totals{}
 		for _, line := range all {
-			if window := gjson.Get(line, "window").Int() - int64(audittest.Start); gjson.Get(line, "billed").Bool() && window >= bounds[0] && window < bounds[1] {
+			if window := gjson.Get(line, "window").
+				Int() -
+				int64(
+					audittest.Start,
+				); gjson.Get(line, "billed").Bool() && window >= bounds[0] &&
+				window < bounds[1] {
 				sum := expected[gjson.Get(line, "tenant").Str]
-				expected[gjson.Get(line, "tenant").Str] = audit.Totals{BilledRequests: sum.BilledRequests + 1,
-					PromptTokens: sum.PromptTokens + gjson.Get(line, "prompt_tokens").Uint(), CompletionTokens: sum.CompletionTokens + gjson.Get(line, "completion_tokens").Uint()}
+				expected[gjson.Get(line, "tenant").Str] = audit.Totals{
+					BilledRequests: sum.BilledRequests + 1,
+					PromptTokens: sum.PromptTokens + gjson.Get(line, "prompt_tokens").
+						Uint(),
+					CompletionTokens: sum.CompletionTokens + gjson.Get(line, "completion_tokens").Uint(),
+				}
 			}
 		}
-		usage, err := log.ComputeUsage(t.Context(), audit.Query{From: getTime(float64(bounds[0])).UTC(), To: getTime(float64(bounds[1])).UTC()})
+		usage, err := log.ComputeUsage(
+			t.Context(),
+			audit.Query{From: getTime(float64(bounds[0])).UTC(), To: getTime(float64(bounds[1])).UTC()},
+		)
 		require.NoError(t, err)
 		require.Equal(t, bounds[1] < 20, usage.Final)
 		require.Len(t, usage.Tenants, 6)
@@ -39,7 +51,12 @@ func TestUsageEqualsExportedOutcomesByTicketWindow(t *testing.T) {
 
 func TestUsageFollowsALongTicketPastTheRange(t *testing.T) {
 	history := audittest.NewHistory(1, 1, 1)
-	history.Shards[0].AppendEntry(getTime(1), gatewayRecord, newDecision(1, 1, protocol.BestEffort, "long", getTime(0.9)), newAssign(1))
+	history.Shards[0].AppendEntry(
+		getTime(1),
+		gatewayRecord,
+		newDecision(1, 1, protocol.BestEffort, "long", getTime(0.9)),
+		newAssign(1),
+	)
 	for second := range 500 {
 		history.Shards[0].AppendEntry(getTime(float64(2+second)), &record.LearnerMode{Reason: string(make([]byte, 1000))})
 	}
@@ -64,14 +81,44 @@ func TestReportCountsOneWindow(t *testing.T) {
 	conflict.Cause = protocol.CodeRequestIDConflict
 	stream.Outcome.FirstToken, stream.Outcome.Execution = 100*time.Millisecond, 900*time.Millisecond
 	shard.AppendEntry(getTime(0.8), gatewayRecord, conflict, newCompletion(1))
-	shard.AppendEntry(getTime(1.5), stream, newCompletion(3), gatewayRecord, &record.Counts{Counts: protocol.Counts{From: audittest.Start, Through: audittest.Start,
-		Shed: []protocol.Shed{{Window: audittest.Start, Tenant: 1, Model: 1, Cause: protocol.CodeGuardUnavailable, Count: 3}}}})
+	shard.AppendEntry(
+		getTime(1.5),
+		stream,
+		newCompletion(3),
+		gatewayRecord,
+		&record.Counts{Counts: protocol.Counts{
+			From:    audittest.Start,
+			Through: audittest.Start,
+			Shed: []protocol.Shed{
+				{Window: audittest.Start, Tenant: 1, Model: 1, Cause: protocol.CodeGuardUnavailable, Count: 3},
+			},
+		}},
+	)
 
 	report, err := openHistory(t, history).ComputeReport(t.Context(), audit.Query{To: getTime(1).UTC()})
 	require.NoError(t, err)
-	expected := audit.Counts{Offered: 7, Admitted: 4, Shed: 3, Assured: 4, FloorMissed: 1, OnTime: 2, Late: 1, Open: 1, Conforming: 4, ConformingOnTime: 2}
-	require.Equal(t, []audit.ContractReport{{Tenant: "tenant-1", Model: "sim", Counts: expected,
-		Windows: []*audit.ReportRow{{Window: audittest.Start, FloorRPS: 5, ReservedRPS: 5, Counts: expected}}}}, report.Contracts)
+	expected := audit.Counts{
+		Offered:          7,
+		Admitted:         4,
+		Shed:             3,
+		Assured:          4,
+		FloorMissed:      1,
+		OnTime:           2,
+		Late:             1,
+		Open:             1,
+		Conforming:       4,
+		ConformingOnTime: 2,
+	}
+	require.Equal(t, []audit.ContractReport{
+		{
+			Tenant: "tenant-1",
+			Model:  "sim",
+			Counts: expected,
+			Windows: []*audit.ReportRow{
+				{Window: audittest.Start, FloorRPS: 5, ReservedRPS: 5, Counts: expected},
+			},
+		},
+	}, report.Contracts)
 	require.False(t, report.Final)
 }
 
@@ -115,18 +162,29 @@ func TestReportMarksMissingGatewayCounts(t *testing.T) {
 		history := audittest.NewHistory(1, 1, 1, 5)
 		for window := range 400 {
 			for index, g := range test.gateways {
-				counts := protocol.Counts{From: audittest.Start + protocol.Window(window), Through: audittest.Start + protocol.Window(window), Final: g.final && window == g.last}
+				counts := protocol.Counts{
+					From:    audittest.Start + protocol.Window(window),
+					Through: audittest.Start + protocol.Window(window),
+					Final:   g.final && window == g.last,
+				}
 				if window == g.silentUntil {
 					counts.From = audittest.Start
 				}
 				if window >= max(g.first, g.silentUntil) && window <= g.last {
-					history.Shards[0].AppendEntry(getTime(float64(window+1)), &record.Gateway{Incarnation: protocol.Incarnation(index + 1).WithNameTag(g.name)}, &record.Counts{Counts: counts})
+					history.Shards[0].AppendEntry(
+						getTime(float64(window+1)),
+						&record.Gateway{Incarnation: protocol.Incarnation(index + 1).WithNameTag(g.name)},
+						&record.Counts{Counts: counts},
+					)
 				}
 			}
 		}
 		log := openHistory(t, history)
 		for _, from := range []int{0, 12, 200} {
-			report, err := log.ComputeReport(t.Context(), audit.Query{From: getTime(float64(from)).UTC(), To: getTime(390).UTC()})
+			report, err := log.ComputeReport(
+				t.Context(),
+				audit.Query{From: getTime(float64(from)).UTC(), To: getTime(390).UTC()},
+			)
 			require.NoError(t, err)
 			var expected, actual []int
 			for window := max(from, test.expected[0]); window < test.expected[1]; window++ {
@@ -142,7 +200,10 @@ func TestReportMarksMissingGatewayCounts(t *testing.T) {
 }
 
 func TestTablesEscapeControlCharacters(t *testing.T) {
-	table := audit.Table{Columns: []string{"name", "count"}, Rows: slices.Values([][]any{{"=1+1", 1}, {"\t@x", 2}, {"a,\x1b[2J", 3}, {"é-1", 4}})}
+	table := audit.Table{
+		Columns: []string{"name", "count"},
+		Rows:    slices.Values([][]any{{"=1+1", 1}, {"\t@x", 2}, {"a,\x1b[2J", 3}, {"é-1", 4}}),
+	}
 	var csv, text bytes.Buffer
 	require.NoError(t, table.WriteCSV(&csv))
 	require.Equal(t, "name,count\n'=1+1,1\n'\t@x,2\n\"a,\x1b[2J\",3\né-1,4\n", csv.String())

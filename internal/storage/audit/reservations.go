@@ -44,11 +44,14 @@ func (v planVersions) getLeaseLimit(number uint64) protocol.Time {
 
 // checkControl checks, at each change, that the reservations fit the capacity of the live workers.
 func (r *replayer) checkControl() planVersions {
-	versions, current, latest := planVersions{}, &catalog.Catalog{}, &planVersion{capacity: rates{}}
+	versions := planVersions{}
+	current := &catalog.Catalog{}
+	latest := &planVersion{capacity: rates{}}
 	for _, change := range r.log.control.changes {
 		current = current.Apply(change.Change)
 		if change.PlansVersion != 0 {
-			latest.replacedAt, latest = change.Time, &planVersion{plans: change.Plans, replacedAt: maxTime, capacity: rates{}}
+			latest.replacedAt = change.Time
+			latest = &planVersion{plans: change.Plans, replacedAt: maxTime, capacity: rates{}}
 			versions[change.PlansVersion] = latest
 		}
 		capacity := rates{}
@@ -60,8 +63,14 @@ func (r *replayer) checkControl() planVersions {
 		latest.capacity.raiseTo(capacity)
 		for _, model := range current.Models {
 			if model.LiveCapacityRPS != capacity[model.ID] {
-				r.reportViolation(protocol.ControlGroup, "entry %d: model %q states a live capacity of %d/s, but its workers have %d/s",
-					change.index, model.Name, model.LiveCapacityRPS, capacity[model.ID])
+				r.reportViolation(
+					protocol.ControlGroup,
+					"entry %d: model %q states a live capacity of %d/s, but its workers have %d/s",
+					change.index,
+					model.Name,
+					model.LiveCapacityRPS,
+					capacity[model.ID],
+				)
 			}
 		}
 		for _, plan := range current.Plans[max(current.Plans.FindIndex(change.Time.Window()), 0):] {
@@ -80,7 +89,12 @@ func (r *replayer) checkCapacity(contracts []catalog.Contract, capacity rates) e
 	}
 	for _, model := range slices.Sorted(maps.Keys(reserved)) {
 		if reserved[model] > capacity[model] {
-			return fmt.Errorf("reservations of %d/s exceed the live capacity of model %q, %d/s", reserved[model], r.log.control.getModelName(model), capacity[model])
+			return fmt.Errorf(
+				"reservations of %d/s exceed the live capacity of model %q, %d/s",
+				reserved[model],
+				r.log.control.getModelName(model),
+				capacity[model],
+			)
 		}
 	}
 	return nil
@@ -101,7 +115,11 @@ func (r *replayer) checkShardPlans(shard protocol.ShardID, logged *record.Plans)
 	}
 	for _, plan := range slices.Concat(logged.Plans, version.plans) {
 		if !slices.Equal(logged.Plans.At(plan.From).Contracts, r.selectContracts(version.plans.At(plan.From), shard)) {
-			return fmt.Errorf("the contracts from window %d differ from plans version %d of the control log", plan.From, logged.Version)
+			return fmt.Errorf(
+				"the contracts from window %d differ from plans version %d of the control log",
+				plan.From,
+				logged.Version,
+			)
 		}
 	}
 	return nil
@@ -129,7 +147,9 @@ func (r *replayer) checkConcurrentPlans(uses []planUse) {
 		var contracts []catalog.Contract
 		capacity := rates{}
 		for _, use := range active {
-			contracts = append(contracts, r.selectContracts(r.versions[use.version].plans.At(started.first.Window()), use.shard)...)
+			contracts = append(
+				contracts,
+				r.selectContracts(r.versions[use.version].plans.At(started.first.Window()), use.shard)...)
 			for number := min(use.version, started.version); number <= max(use.version, started.version); number++ {
 				if version := r.versions[number]; version != nil {
 					capacity.raiseTo(version.capacity)
@@ -137,7 +157,13 @@ func (r *replayer) checkConcurrentPlans(uses []planUse) {
 			}
 		}
 		if err := r.checkCapacity(contracts, capacity); err != nil && len(active) > 1 {
-			r.reportViolation(started.shard.Group(), "plans version %d at %s, with the other shards' plans: %v", started.version, formatTime(started.first), err)
+			r.reportViolation(
+				started.shard.Group(),
+				"plans version %d at %s, with the other shards' plans: %v",
+				started.version,
+				formatTime(started.first),
+				err,
+			)
 		}
 	}
 }

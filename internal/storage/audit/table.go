@@ -30,7 +30,9 @@ func (u *Usage) GetTable() Table {
 					rows = []UsageRow{{}}
 				}
 				for _, row := range rows {
-					if !yield([]any{tenant.Name, row.Model, row.Class, row.BilledRequests, row.PromptTokens, row.CompletionTokens, u.Final}) {
+					if !yield(
+						[]any{tenant.Name, row.Model, row.Class, row.BilledRequests, row.PromptTokens, row.CompletionTokens, u.Final},
+					) {
 						return
 					}
 				}
@@ -48,9 +50,15 @@ func (v Verifications) GetTable() Table {
 		} else if result.Error != "" {
 			state = "damaged"
 		}
-		rows = append(rows, []any{result.Group, result.Location, state, result.FirstIndex, result.LastIndex, result.SegmentCount, result.Hash})
+		rows = append(
+			rows,
+			[]any{result.Group, result.Location, state, result.FirstIndex, result.LastIndex, result.SegmentCount, result.Hash},
+		)
 	}
-	return Table{[]string{"group", "location", "state", "first_index", "last_index", "segments", "hash"}, slices.Values(rows)}
+	return Table{
+		[]string{"group", "location", "state", "first_index", "last_index", "segments", "hash"},
+		slices.Values(rows),
+	}
 }
 
 // GetTable returns one row for each shard.
@@ -60,7 +68,20 @@ func (r *Replay) GetTable() Table {
 		rows = append(rows, []any{shard.Shard, shard.LastIndex, shard.Records, shard.Admitted, shard.Refused,
 			shard.Completed, shard.Failed, shard.OpenTickets, shard.StateHash})
 	}
-	return Table{[]string{"shard", "last_index", "records", "admitted", "refused", "completed", "failed", "open_tickets", "state_hash"}, slices.Values(rows)}
+	return Table{
+		[]string{
+			"shard",
+			"last_index",
+			"records",
+			"admitted",
+			"refused",
+			"completed",
+			"failed",
+			"open_tickets",
+			"state_hash",
+		},
+		slices.Values(rows),
+	}
 }
 
 var countColumns = []string{"offered", "admitted", "refused", "shed", "assured", "floor_missed",
@@ -77,7 +98,15 @@ func (r *Report) GetTable() Table {
 		func(yield func([]any) bool) {
 			for _, contract := range r.Contracts {
 				for _, row := range contract.Windows {
-					if !yield(row.appendCells(contract.Tenant, contract.Model, row.Window.Start().UTC().Format(time.RFC3339), row.FloorRPS, row.ReservedRPS)) {
+					if !yield(
+						row.appendCells(
+							contract.Tenant,
+							contract.Model,
+							row.Window.Start().UTC().Format(time.RFC3339),
+							row.FloorRPS,
+							row.ReservedRPS,
+						),
+					) {
 						return
 					}
 				}
@@ -100,12 +129,17 @@ func (r *Report) GetTotalsTable() Table {
 func (t Table) WriteCSV(output io.Writer) error {
 	writer := csv.NewWriter(output)
 	err := t.writeRows(writer.Write, t.Columns, func(text string) string {
-		if trimmed := strings.TrimLeftFunc(text, unicode.IsSpace); text != "" && (trimmed != text || strings.ContainsRune("=+-@＝＋－＠", []rune(text)[0])) {
+		if trimmed := strings.TrimLeftFunc(
+			text,
+			unicode.IsSpace,
+		); text != "" &&
+			(trimmed != text || strings.ContainsRune("=+-@＝＋－＠", []rune(text)[0])) {
 			return "'" + text
 		}
 		return text
 	})
-	if writer.Flush(); err != nil {
+	writer.Flush()
+	if err != nil {
 		return err
 	}
 	return writer.Error()

@@ -104,7 +104,11 @@ func readEndTime(ctx context.Context, segment Segment) (protocol.Time, error) {
 // visitWindows calls visit, in order, for the decisions and outcomes of the selected windows.
 // After the last possible decision it reads on while a selected ticket is
 // open or needsMore says so. It returns the count of selected tickets that are still open.
-func (s *scan) visitWindows(ctx context.Context, visit func(*event, *entry), needsMore func(now protocol.Time) bool) (openCount int64, err error) {
+func (s *scan) visitWindows(
+	ctx context.Context,
+	visit func(*event, *entry),
+	needsMore func(now protocol.Time) bool,
+) (openCount int64, err error) {
 	for decoded, err := range s.readChunks(ctx) {
 		if err != nil {
 			return 0, err
@@ -126,7 +130,8 @@ func (s *scan) visitWindows(ctx context.Context, visit func(*event, *entry), nee
 			s.onEntry(&decoded.entries[position])
 		}
 		now := decoded.entries[len(decoded.entries)-1].header.Time
-		if decoded.release(); !needsMore(now) && now > s.to+decisionDelay && openCount == 0 {
+		decoded.release()
+		if !needsMore(now) && now > s.to+decisionDelay && openCount == 0 {
 			break
 		}
 	}
@@ -169,7 +174,10 @@ func (l *Log) listBills(sums bills, selected protocol.TenantID) []TenantUsage {
 	tenants := make([]TenantUsage, 0, len(rows))
 	for _, id := range slices.Sorted(maps.Keys(rows)) {
 		bill := TenantUsage{Name: l.control.getTenantName(id), Rows: rows[id]}
-		slices.SortFunc(bill.Rows, func(a, b UsageRow) int { return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(a.Class, b.Class)) })
+		slices.SortFunc(
+			bill.Rows,
+			func(a, b UsageRow) int { return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(a.Class, b.Class)) },
+		)
 		for _, row := range bill.Rows {
 			bill.BilledRequests += row.BilledRequests
 			bill.PromptTokens += row.PromptTokens

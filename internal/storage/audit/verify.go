@@ -37,7 +37,10 @@ func Verify(ctx context.Context, sources ...Source) (Verifications, error) {
 			results = append(results, copies...)
 		}
 		if openError == nil && len(results) == first {
-			results = append(results, Verification{Group: protocol.GetGroupName(group), Unreachable: true, Error: "no directory holds this group"})
+			results = append(
+				results,
+				Verification{Group: protocol.GetGroupName(group), Unreachable: true, Error: "no directory holds this group"},
+			)
 		}
 		compareCopies(results[first:])
 		if openError != nil && !hasReachableCopy(results[first:]) {
@@ -63,7 +66,8 @@ func hasReachableCopy(copies []Verification) bool {
 func compareCopies(copies []Verification) {
 	for index := range copies {
 		for _, other := range copies[:index] {
-			if result := &copies[index]; result.Error == "" && other.Error == "" && result.LastIndex == other.LastIndex && result.Hash != other.Hash {
+			if result := &copies[index]; result.Error == "" && other.Error == "" && result.LastIndex == other.LastIndex &&
+				result.Hash != other.Hash {
 				result.Error = fmt.Sprintf("the hash chain at index %d differs from that of %s", other.LastIndex, other.Location)
 			}
 		}

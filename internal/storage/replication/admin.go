@@ -95,7 +95,11 @@ func (g *Group) TransferLeadership(ctx context.Context, to MemberID) error {
 			started = true
 		case status.Leader == 0 || status.TransferTarget != 0:
 		case status.Leader == g.config.Self || (to != 0 && status.Leader != to):
-			return fmt.Errorf("leadership transfer to member %d (0 means any) ended with member %d as the leader", to, status.Leader)
+			return fmt.Errorf(
+				"leadership transfer to member %d (0 means any) ended with member %d as the leader",
+				to,
+				status.Leader,
+			)
 		default:
 			return nil
 		}
@@ -106,20 +110,40 @@ func (g *Group) TransferLeadership(ctx context.Context, to MemberID) error {
 // AddMember adds a replica that was opened on an empty directory, first as a non-voter. If voter is
 // true, it then waits until the replica has caught up, and promotes it. Repeating a call is safe.
 func (g *Group) AddMember(ctx context.Context, id MemberID, voter bool) error {
-	err := g.changeMembership(ctx, core.ChangeAddNonVoter, id, func(status core.Status) bool { return status.Membership.Contains(id) })
+	err := g.changeMembership(
+		ctx,
+		core.ChangeAddNonVoter,
+		id,
+		func(status core.Status) bool { return status.Membership.Contains(id) },
+	)
 	if err != nil || !voter {
 		return err
 	}
-	return g.changeMembership(ctx, core.ChangePromote, id, func(status core.Status) bool { return slices.Contains(status.Membership.Voters, id) })
+	return g.changeMembership(
+		ctx,
+		core.ChangePromote,
+		id,
+		func(status core.Status) bool { return slices.Contains(status.Membership.Voters, id) },
+	)
 }
 
 // RemoveMember removes a replica, which may be this one, unless the remaining live voters would
 // not form a quorum. Repeating a call is safe.
 func (g *Group) RemoveMember(ctx context.Context, id MemberID) error {
-	return g.changeMembership(ctx, core.ChangeRemove, id, func(status core.Status) bool { return !status.Membership.Contains(id) })
+	return g.changeMembership(
+		ctx,
+		core.ChangeRemove,
+		id,
+		func(status core.Status) bool { return !status.Membership.Contains(id) },
+	)
 }
 
-func (g *Group) changeMembership(ctx context.Context, change core.Change, id MemberID, isComplete func(core.Status) bool) error {
+func (g *Group) changeMembership(
+	ctx context.Context,
+	change core.Change,
+	id MemberID,
+	isComplete func(core.Status) bool,
+) error {
 	accepted := false
 	return g.pollNode(ctx, func(now time.Duration, status core.Status) error {
 		// Only the leader's membership is known to be current, so it must accept the change first.

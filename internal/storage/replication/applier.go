@@ -90,7 +90,9 @@ func (a *applier) processEvent(event *core.Event) error {
 		if err != nil {
 			return fmt.Errorf("restore snapshot: %w", err)
 		}
-		a.unsealed, a.unsealedBytes, a.snapshotDistance = nil, 0, 0
+		a.unsealed = nil
+		a.unsealedBytes = 0
+		a.snapshotDistance = 0
 		a.queueSealJob(sealJob{snapshot: info}, 0)
 	case core.EventCommit:
 		a.unsealed = append(a.unsealed, event.Entry)
@@ -122,7 +124,9 @@ func (a *applier) endSegment(event *core.Event) {
 	if a.unsealedBytes >= a.config.SegmentBytes {
 		delay = getSealDelay(event.Membership.Voters, a.config.Self, time.Since(a.unsealedSince))
 	}
-	a.unsealed, a.unsealedBytes, a.unsealedSince = nil, 0, time.Now()
+	a.unsealed = nil
+	a.unsealedBytes = 0
+	a.unsealedSince = time.Now()
 	a.queueSealJob(job, delay)
 	if a.ctx.Err() != nil {
 		a.abandonSealJobs(nil)
@@ -173,7 +177,8 @@ func (g *Group) runSealer(checkpoint wal.Checkpoint) {
 			<-job.delay.Done()
 			seal := func() (err error) {
 				next, err := g.store.Seal(g.ctx, checkpoint, job.entries)
-				if g.sealer.isFailing.Store(err != nil); err == nil {
+				g.sealer.isFailing.Store(err != nil)
+				if err == nil {
 					checkpoint = next
 				}
 				return err
@@ -214,7 +219,13 @@ func (g *Group) writeSnapshot(job sealJob) {
 	size, err := g.store.WriteSnapshot(g.ctx, job.snapshot, job.writeSnapshot)
 	if err != nil {
 		if g.ctx.Err() == nil {
-			g.logger.Error("snapshot failed and will be retried after the next segment", "index", job.snapshot.Index, "error", err)
+			g.logger.Error(
+				"snapshot failed and will be retried after the next segment",
+				"index",
+				job.snapshot.Index,
+				"error",
+				err,
+			)
 		}
 		g.sealer.snapshotRequested.Store(true)
 		return

@@ -14,7 +14,12 @@ import (
 )
 
 func TestFollowerWithBlockedStateMachineStopsAppendingAndCatchesUp(t *testing.T) {
-	c := startCluster(t, []uint64{1, 2}, []uint64{3}, func(config *replication.Config, _ *listMachine) { config.MaxUnappliedBytes = 1 << 10 })
+	c := startCluster(
+		t,
+		[]uint64{1, 2},
+		[]uint64{3},
+		func(config *replication.Config, _ *listMachine) { config.MaxUnappliedBytes = 1 << 10 },
+	)
 	c.commitValues(1)
 	c.waitForConvergence()
 	blocked := c.getReachable(1, 3)
@@ -33,7 +38,8 @@ func TestLeaderThatCannotSealHandsOver(t *testing.T) {
 	c := startCluster(t, []uint64{1, 2, 3}, nil, func(config *replication.Config, machine *listMachine) {
 		useSmallSegments(config, machine)
 		config.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if fullMember.Load() == config.Self && operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "sealed") {
+			if fullMember.Load() == config.Self && operation.Kind == errorfs.OpCreate &&
+				strings.Contains(operation.Path, "sealed") {
 				return syscall.ENOSPC
 			}
 			return nil

@@ -143,11 +143,27 @@ func useSmallSegments(config *replication.Config, _ *listMachine) {
 	config.SegmentBytes, config.SnapshotBytes = 4<<10, 8<<10
 }
 
-func startCluster(t testing.TB, voters, nonVoters []uint64, configure func(*replication.Config, *listMachine)) *cluster {
-	c := &cluster{t: t, root: t.TempDir(), configure: configure, replicas: map[uint64]*replica{}, expected: []string{"first"}}
+func startCluster(
+	t testing.TB,
+	voters, nonVoters []uint64,
+	configure func(*replication.Config, *listMachine),
+) *cluster {
+	c := &cluster{
+		t:         t,
+		root:      t.TempDir(),
+		configure: configure,
+		replicas:  map[uint64]*replica{},
+		expected:  []string{"first"},
+	}
 	t.Cleanup(func() { c.stopReplicas(c.listRunning()...) })
 	for _, id := range slices.Concat(voters, nonVoters) {
-		config := replication.BootstrapConfig{Group: 7, Self: id, Voters: voters, NonVoters: nonVoters, FirstEntry: []byte("first")}
+		config := replication.BootstrapConfig{
+			Group:      7,
+			Self:       id,
+			Voters:     voters,
+			NonVoters:  nonVoters,
+			FirstEntry: []byte("first"),
+		}
 		require.NoError(t, replication.Bootstrap(c.getDirectory(id), config))
 		c.startReplica(id)
 	}
@@ -271,7 +287,10 @@ func (c *cluster) commitValues(count int, excluded ...*replica) {
 		c.waitUntil(value+" is committed", func() (committed bool) {
 			leader := c.waitForLeader(excluded...)
 			var epoch uint64
-			leader.machine.update(func() { epoch, committed = leader.machine.epoch, slices.Contains(leader.machine.values, value) })
+			leader.machine.update(func() {
+				epoch = leader.machine.epoch
+				committed = slices.Contains(leader.machine.values, value)
+			})
 			if !committed && epoch > proposedEpoch {
 				proposedEpoch = epoch
 				leader.Propose(epoch, []byte(value))

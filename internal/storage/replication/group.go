@@ -88,20 +88,36 @@ func Open(config Config) (*Group, error) {
 	config.MaxReplaySegments = cmp.Or(config.MaxReplaySegments, 256)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, 6*time.Hour)
 	g := &Group{
-		config: config, logger: cmp.Or(config.Logger, slog.Default()), startedAt: time.Now(),
-		writes: newQueue[wal.Batch](), events: newQueue[core.Event](), leaderChanges: newQueue[leadership](),
-		repairs: newQueue[struct{}](), sealer: sealer{jobs: newQueue[sealJob](), pending: make(chan struct{}, maxPendingSegments)}, transferTargets: map[MemberID]bool{},
-		streamLimiter: rate.NewLimiter(streamBytesPerSecond, streamBurstBytes),
+		config:          config,
+		logger:          cmp.Or(config.Logger, slog.Default()),
+		startedAt:       time.Now(),
+		writes:          newQueue[wal.Batch](),
+		events:          newQueue[core.Event](),
+		leaderChanges:   newQueue[leadership](),
+		repairs:         newQueue[struct{}](),
+		sealer:          sealer{jobs: newQueue[sealJob](), pending: make(chan struct{}, maxPendingSegments)},
+		transferTargets: map[MemberID]bool{},
+		streamLimiter:   rate.NewLimiter(streamBytesPerSecond, streamBurstBytes),
 	}
 	store, contents, err := wal.Open(context.Background(), wal.Options{
-		Directory: config.Directory, Group: config.Group, Member: config.Self, WatermarkFile: config.WatermarkFile,
-		Restored: config.Restored, MaxHotBytes: config.SegmentBytes, FileSystem: config.FileSystem, Faults: config.Faults, Logger: g.logger,
+		Directory:     config.Directory,
+		Group:         config.Group,
+		Member:        config.Self,
+		WatermarkFile: config.WatermarkFile,
+		Restored:      config.Restored,
+		MaxHotBytes:   config.SegmentBytes,
+		FileSystem:    config.FileSystem,
+		Faults:        config.Faults,
+		Logger:        g.logger,
 	})
 	if err != nil {
 		return nil, err
 	}
 	g.store = store
-	if err := g.startNode(contents); errors.Is(err, ErrBulkLost) && hasOtherVoter(contents.Snapshot.Membership, config.Self) {
+	if err := g.startNode(
+		contents,
+	); errors.Is(err, ErrBulkLost) &&
+		hasOtherVoter(contents.Snapshot.Membership, config.Self) {
 		g.logger.Error("snapshot is unusable", "error", err)
 		if err := errors.Join(store.QuarantineSnapshot(contents.Snapshot.Index), store.Close()); err != nil {
 			return nil, err
@@ -140,9 +156,14 @@ func (g *Group) startNode(contents wal.Contents) error {
 		Self: g.config.Self, Incarnation: rand.Uint64() | 1, Host: (*host)(g), Logger: g.logger, Tuning: g.config.Tuning,
 	}, contents)
 	status := g.node.GetStatus()
-	if slices.Equal(status.Membership.Voters, []MemberID{g.config.Self}) && status.Recovery != wal.CauseNone && !core.IsResumable(status.Recovery) {
-		return fmt.Errorf("log in %s is %s and the group has no other voter to recover from; declare it restored to continue from index %d",
-			g.config.Directory, status.Recovery, status.Commit)
+	if slices.Equal(status.Membership.Voters, []MemberID{g.config.Self}) && status.Recovery != wal.CauseNone &&
+		!core.IsResumable(status.Recovery) {
+		return fmt.Errorf(
+			"log in %s is %s and the group has no other voter to recover from; declare it restored to continue from index %d",
+			g.config.Directory,
+			status.Recovery,
+			status.Commit,
+		)
 	}
 	return nil
 }
@@ -166,7 +187,8 @@ func (g *Group) unlock() {
 		g.timerDeadline = deadline
 		g.timer.Reset(deadline - g.getTime())
 	}
-	if status := g.node.GetStatus(); status.Leader != g.leadership.leader || (status.Leader != 0 && status.Term != g.leadership.term) {
+	if status := g.node.GetStatus(); status.Leader != g.leadership.leader ||
+		(status.Leader != 0 && status.Term != g.leadership.term) {
 		g.leadership = leadership{leader: status.Leader, term: status.Term}
 		g.leaderChanges.push(g.leadership)
 	}

@@ -98,7 +98,12 @@ func TestFullDisksStopCommitsUntilSpaceIsFreed(t *testing.T) {
 		assert.Zero(t, r.GetStatus().DiskFreeBytes)
 	}
 	leader.Propose(leader.machine.getEpoch(), []byte(fmt.Sprintf("value %d", len(c.expected))))
-	require.Never(t, func() bool { return len(leader.machine.getValues()) > len(c.expected) }, 300*time.Millisecond, 10*time.Millisecond)
+	require.Never(
+		t,
+		func() bool { return len(leader.machine.getValues()) > len(c.expected) },
+		300*time.Millisecond,
+		10*time.Millisecond,
+	)
 	for _, r := range c.listRunning(leader) {
 		r.faults.SetFull(false)
 		assert.Positive(t, r.GetStatus().DiskFreeBytes)
@@ -209,7 +214,12 @@ func TestReadIndexNeedsAMajority(t *testing.T) {
 }
 
 func TestSegmentIsSealedByAge(t *testing.T) {
-	c := startCluster(t, threeVoters, nil, func(config *replication.Config, _ *listMachine) { config.SegmentAge = 50 * time.Millisecond })
+	c := startCluster(
+		t,
+		threeVoters,
+		nil,
+		func(config *replication.Config, _ *listMachine) { config.SegmentAge = 50 * time.Millisecond },
+	)
 	c.commitValues(1)
 	c.waitUntil("a segment is sealed", func() bool { return len(c.listFiles(3, "sealed/*.seg")) > 0 })
 }
@@ -230,6 +240,9 @@ func TestInvalidSetupIsRefused(t *testing.T) {
 	_, err := c.openReplica(1, func(config *replication.Config) { config.Self = 2 })
 	require.ErrorContains(t, err, "belongs to member 1")
 	failure := errors.New("unknown snapshot version")
-	_, err = c.openReplica(1, func(config *replication.Config) { config.StateMachine = &listMachine{restoreFailed: failure} })
+	_, err = c.openReplica(
+		1,
+		func(config *replication.Config) { config.StateMachine = &listMachine{restoreFailed: failure} },
+	)
 	require.ErrorIs(t, err, failure)
 }

@@ -61,7 +61,8 @@ func (g *Group) fillGaps() error {
 	for _, source := range g.listHistorySources() {
 		for _, gap := range gaps {
 			checkpoint, err := g.fetchHistory(source, gap)
-			if fetchErrors = errors.Join(fetchErrors, err); checkpoint.Index > pruned.Index {
+			fetchErrors = errors.Join(fetchErrors, err)
+			if checkpoint.Index > pruned.Index {
 				pruned = checkpoint
 			}
 		}
@@ -75,7 +76,10 @@ func (g *Group) fillGaps() error {
 			return err
 		}
 	}
-	return errors.Join(newPendingError("no peer supplied entries %d to %d", gaps[0].FirstIndex, gaps[0].LastIndex), fetchErrors)
+	return errors.Join(
+		newPendingError("no peer supplied entries %d to %d", gaps[0].FirstIndex, gaps[0].LastIndex),
+		fetchErrors,
+	)
 }
 
 // fetchHistory stores the segments of gap that source has, and returns how far source has pruned.

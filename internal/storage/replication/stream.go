@@ -70,7 +70,8 @@ func (w pacedWriter) Write(data []byte) (total int, err error) {
 			return total, err
 		}
 		count, err := w.writer.Write(chunk)
-		if total += count; err != nil {
+		total += count
+		if err != nil {
 			return total, err
 		}
 	}
@@ -86,7 +87,14 @@ func (g *Group) useStream(conn net.Conn, use func(stream) error) error {
 	defer closeConn()
 	defer context.AfterFunc(g.ctx, closeConn)()
 	idle := idleConn{conn}
-	return use(stream{bufio.NewReadWriter(bufio.NewReaderSize(idle, 64<<10), bufio.NewWriterSize(pacedWriter{g.ctx, g.streamLimiter, idle}, 64<<10))})
+	return use(
+		stream{
+			bufio.NewReadWriter(
+				bufio.NewReaderSize(idle, 64<<10),
+				bufio.NewWriterSize(pacedWriter{g.ctx, g.streamLimiter, idle}, 64<<10),
+			),
+		},
+	)
 }
 
 func (g *Group) openStream(to MemberID, request streamRequest, use func(stream) error) error {

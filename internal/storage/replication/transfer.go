@@ -126,7 +126,11 @@ func (g *Group) receiveSnapshot(s stream, from MemberID, term uint64) error {
 	var info wal.SnapshotInfo
 	err := s.readSection(func(snapshot io.Reader) (err error) {
 		// ImportSnapshot reads its section to the end before it asks for the next one.
-		info, err = g.store.ImportSnapshot(g.ctx, snapshot, func() error { return s.readSection(g.config.StateMachine.ImportBulk) })
+		info, err = g.store.ImportSnapshot(
+			g.ctx,
+			snapshot,
+			func() error { return s.readSection(g.config.StateMachine.ImportBulk) },
+		)
 		return err
 	})
 	if err != nil {
@@ -148,7 +152,13 @@ func (g *Group) replaySegment(from MemberID, term uint64, data []byte) error {
 			}
 			count := g.node.InstallEntries(now, from, term, entries)
 			if count == 0 {
-				return fmt.Errorf("entry %d from term %d does not continue commit index %d of term %d", entries[0].Index, term, status.Commit, status.Term)
+				return fmt.Errorf(
+					"entry %d from term %d does not continue commit index %d of term %d",
+					entries[0].Index,
+					term,
+					status.Commit,
+					status.Term,
+				)
 			}
 			entries = entries[count:]
 			return nil

@@ -40,8 +40,10 @@ func (g *Group) runWriter(ctx context.Context) {
 	var last wal.State
 	appendBatches := func() error { return g.store.Append(ctx, batches...) }
 	for running := true; running; {
-		if running = g.writes.receive(g.ctx, &batches); !running {
-			if g.writes.drain(&batches); len(batches) == 0 {
+		running = g.writes.receive(g.ctx, &batches)
+		if !running {
+			g.writes.drain(&batches)
+			if len(batches) == 0 {
 				break
 			}
 		}

@@ -189,7 +189,9 @@ func (t *Table) addChunk() {
 // Clear removes all entries and keeps their memory, so the results of Get and All become invalid.
 func (t *Table) Clear() {
 	t.spareChunks = append(t.spareChunks, t.chunks[t.sharedCount:]...)
-	t.chunks, t.length, t.sharedCount = nil, 0, 0
+	t.chunks = nil
+	t.length = 0
+	t.sharedCount = 0
 	clear(t.slots)
 }
 
@@ -213,7 +215,12 @@ func (b *CloneBuffer) Reserve(table *Table) {
 
 // Clone returns an independent copy, and empties buffer. It copies little besides the index, because a failover waits for it.
 func (t *Table) Clone(buffer *CloneBuffer) *Table {
-	clone := &Table{chunks: t.GetChunks(), length: t.length, sharedCount: len(t.chunks), slots: append(buffer.slots[:0], t.slots...)}
+	clone := &Table{
+		chunks:      t.GetChunks(),
+		length:      t.length,
+		sharedCount: len(t.chunks),
+		slots:       append(buffer.slots[:0], t.slots...),
+	}
 	buffer.slots = nil
 	if last := len(clone.chunks) - 1; last >= 0 {
 		clone.chunks[last] = slices.Clip(clone.chunks[last]) // The clone's next append copies it.

@@ -12,7 +12,10 @@ import (
 func TestTableAndCloneDivergeAtEveryChunkPosition(t *testing.T) {
 	appendEntries := func(table *Table, tenant protocol.TenantID, count int) (added []Entry) {
 		for index := range count {
-			added = append(added, Entry{Key: protocol.NewRequestKey(tenant, []byte(strconv.Itoa(index))), Ticket: protocol.DecisionID(index + 1)})
+			added = append(
+				added,
+				Entry{Key: protocol.NewRequestKey(tenant, []byte(strconv.Itoa(index))), Ticket: protocol.DecisionID(index + 1)},
+			)
 			table.Put(&added[index])
 		}
 		return added
@@ -21,7 +24,8 @@ func TestTableAndCloneDivergeAtEveryChunkPosition(t *testing.T) {
 		original := new(Table)
 		shared := appendEntries(original, 1, length)
 		clone := original.Clone(new(CloneBuffer))
-		inOriginal, inClone := appendEntries(original, 2, chunkEntries+2), appendEntries(clone, 3, chunkEntries+2)
+		inOriginal := appendEntries(original, 2, chunkEntries+2)
+		inClone := appendEntries(clone, 3, chunkEntries+2)
 		require.Equal(t, inOriginal, original.CopyEntries()[length:])
 		original.Clear()
 		appendEntries(original, 4, length)

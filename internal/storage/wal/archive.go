@@ -72,7 +72,13 @@ func compareHeads(source, archive directory, ranges []segmentRange, head checkpo
 		return err
 	}
 	if original != archived {
-		return newCorruptionError("%s and archive %s, of group %d, differ at index %d", source.path, archive.path, head.Group, last.lastIndex)
+		return newCorruptionError(
+			"%s and archive %s, of group %d, differ at index %d",
+			source.path,
+			archive.path,
+			head.Group,
+			last.lastIndex,
+		)
 	}
 	return nil
 }
@@ -139,7 +145,11 @@ func Prune(ctx context.Context, sourceDirectory, archiveDirectory string) (remov
 			return removedCount, err
 		}
 		if original != archived {
-			return removedCount, newCorruptionError("%s differs from its copy in %s", source.getPath(r.formatName()), archive.path)
+			return removedCount, newCorruptionError(
+				"%s differs from its copy in %s",
+				source.getPath(r.formatName()),
+				archive.path,
+			)
 		}
 		// The marker comes first, or a replica would fetch the segment again after a crash.
 		if r.lastIndex > pruned.Index {

@@ -276,7 +276,12 @@ func (d directory) writeFile(ctx context.Context, name string, write func(io.Wri
 	return d.renameFile(temporary, name)
 }
 
-func (d directory) writeCheckedFile(ctx context.Context, name, magic string, fields any, writeBody func(io.Writer) error) error {
+func (d directory) writeCheckedFile(
+	ctx context.Context,
+	name, magic string,
+	fields any,
+	writeBody func(io.Writer) error,
+) error {
 	return d.writeFile(ctx, name, func(writer io.Writer) error { return encodeFile(writer, magic, fields, writeBody) })
 }
 
@@ -296,7 +301,8 @@ func (w *pacedWriter) Write(data []byte) (int, error) {
 		}
 		count, err := w.file.Write(data[written:min(len(data), written+backgroundSyncBytes-w.dirtyBytes)])
 		written += count
-		if w.dirtyBytes += count; err == nil && w.dirtyBytes == backgroundSyncBytes {
+		w.dirtyBytes += count
+		if err == nil && w.dirtyBytes == backgroundSyncBytes {
 			w.dirtyBytes, err = 0, w.file.SyncData()
 		}
 		if err != nil {

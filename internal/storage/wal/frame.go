@@ -127,7 +127,8 @@ func decodeFrame(data []byte, salt uint64) (f frame, size int) {
 		return frame{}, 0
 	}
 	size = frameHeaderBytes + int(binary.LittleEndian.Uint32(data[8:]))
-	if size > len(data) || crc32.Checksum(data[frameHeaderBytes:size], castagnoli) != binary.LittleEndian.Uint32(data[12:]) {
+	if size > len(data) ||
+		crc32.Checksum(data[frameHeaderBytes:size], castagnoli) != binary.LittleEndian.Uint32(data[12:]) {
 		return frame{}, 0
 	}
 	if codec.Decode(data[frameHeaderBytes:size], &f) != nil {

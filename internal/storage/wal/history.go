@@ -92,7 +92,11 @@ func (s *Store) reconcileSegmentLocked(ctx context.Context, header segmentHeader
 	} else if err != nil || existing == header {
 		return err == nil, err
 	}
-	s.options.Logger.Error("sealed segments differ from the committed log and are quarantined", "first_index", header.Previous.Index+1)
+	s.options.Logger.Error(
+		"sealed segments differ from the committed log and are quarantined",
+		"first_index",
+		header.Previous.Index+1,
+	)
 	if err := s.writeCheckpoint(ctx, headName, s.options.Group, header.Previous); err != nil {
 		return false, err
 	}
@@ -164,7 +168,16 @@ func (s *Store) ExportSegments(gap Gap, send func(data []byte) error) (nextIndex
 		if err != nil {
 			return 0, err
 		}
-		if err := decodeFile(bytes.NewReader(data), int64(len(data)), magicSegment, &segmentHeader{}, nil); errors.Is(err, ErrCorrupt) {
+		if err := decodeFile(
+			bytes.NewReader(data),
+			int64(len(data)),
+			magicSegment,
+			&segmentHeader{},
+			nil,
+		); errors.Is(
+			err,
+			ErrCorrupt,
+		) {
 			return 0, errors.Join(fmt.Errorf("%s: %w", s.getPath(r.formatName()), err), s.quarantineFile(r.formatName()))
 		}
 		if err := send(data); err != nil {
@@ -210,7 +223,10 @@ func (s *Store) ImportSegment(ctx context.Context, data []byte) error {
 		}
 	}
 	for _, checkpoint := range known {
-		if err := errors.Join(compareCheckpoints(checkpoint, header.Previous), compareCheckpoints(checkpoint, header.Last)); err != nil {
+		if err := errors.Join(
+			compareCheckpoints(checkpoint, header.Previous),
+			compareCheckpoints(checkpoint, header.Last),
+		); err != nil {
 			return err
 		}
 	}

@@ -40,7 +40,10 @@ func getSegmentPath(path string, firstIndex uint64) string {
 
 func encodeSegment(t testing.TB, header segmentHeader, entries []Entry) []byte {
 	var buffer bytes.Buffer
-	require.NoError(t, encodeFile(&buffer, magicSegment, header, func(body io.Writer) error { return encodeSegmentBody(body, entries) }))
+	require.NoError(
+		t,
+		encodeFile(&buffer, magicSegment, header, func(body io.Writer) error { return encodeSegmentBody(body, entries) }),
+	)
 	return buffer.Bytes()
 }
 
@@ -49,7 +52,8 @@ func encodeSegment(t testing.TB, header segmentHeader, entries []Entry) []byte {
 func forgeSegment(t *testing.T, store *Store, firstIndex uint64, rehash bool, change func([]Entry)) error {
 	_, header, entries, err := store.readSegment(segmentRange{firstIndex, firstIndex + 4})
 	require.NoError(t, err)
-	if change(entries); rehash {
+	change(entries)
+	if rehash {
 		header.Last = header.Previous.Extend(entries)
 	}
 	return os.WriteFile(getSegmentPath(store.path, firstIndex), encodeSegment(t, header, entries), 0o600)
@@ -57,7 +61,10 @@ func forgeSegment(t *testing.T, store *Store, firstIndex uint64, rehash bool, ch
 
 func TestReaderReturnsCommittedApplicationEntries(t *testing.T) {
 	store := createHistory(t)
-	uncommitted := Batch{Entries: []Entry{{Index: 18, Term: 1, Kind: KindEmpty}, {Index: 19, Term: 1, Kind: KindApplication}}, State: State{Commit: 18}}
+	uncommitted := Batch{
+		Entries: []Entry{{Index: 18, Term: 1, Kind: KindEmpty}, {Index: 19, Term: 1, Kind: KindApplication}},
+		State:   State{Commit: 18},
+	}
 	require.NoError(t, store.Append(t.Context(), uncommitted))
 	reader, err := OpenReader(store.path)
 	require.NoError(t, err)
@@ -163,7 +170,9 @@ func TestPruneRemovesOnlyArchivedSegments(t *testing.T) {
 }
 
 func TestArchiveAndImportRefuseAnotherHistory(t *testing.T) {
-	store, other, archive := createHistory(t), createHistory(t), t.TempDir()
+	store := createHistory(t)
+	other := createHistory(t)
+	archive := t.TempDir()
 	_, err := Archive(t.Context(), store.path, archive)
 	require.NoError(t, err)
 	require.NoError(t, forgeSegment(t, other, 11, true, func(entries []Entry) { entries[0].Term++ }))
@@ -197,10 +206,13 @@ func FuzzDecodeSegment(f *testing.F) {
 	f.Add(body.Bytes())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var file bytes.Buffer
-		require.NoError(t, encodeFile(&file, magicSegment, segmentHeader{Last: Checkpoint{}.Extend(entries)}, func(writer io.Writer) error {
-			_, err := writer.Write(body)
-			return err
-		}))
+		require.NoError(
+			t,
+			encodeFile(&file, magicSegment, segmentHeader{Last: Checkpoint{}.Extend(entries)}, func(writer io.Writer) error {
+				_, err := writer.Write(body)
+				return err
+			}),
+		)
 		if _, decoded, err := decodeSegment(file.Bytes()); err == nil {
 			require.Equal(t, entries, decoded)
 		} else {

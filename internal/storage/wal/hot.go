@@ -17,7 +17,11 @@ const (
 )
 
 // recycledNames are for released hot files of full size, which save zeroing the next ones. A snapshot releases two or three.
-var recycledNames = []string{filepath.Join(hotDirectory, "recycled"), filepath.Join(hotDirectory, "recycled-2"), filepath.Join(hotDirectory, "recycled-3")}
+var recycledNames = []string{
+	filepath.Join(hotDirectory, "recycled"),
+	filepath.Join(hotDirectory, "recycled-2"),
+	filepath.Join(hotDirectory, "recycled-3"),
+}
 
 // findRecycledName returns the first of recycledNames for which matches accepts the result of Stat.
 func (s *Store) findRecycledName(matches func(vfs.FileInfo, error) bool) (string, bool) {
@@ -57,7 +61,9 @@ func (s *Store) createHotFile(ctx context.Context, number uint64, size int64, fi
 		prefix = append(prefix, data...)
 		file.recordFrame(first.batches, len(data))
 	}
-	if recycledName, found := s.findRecycledName(func(info vfs.FileInfo, err error) bool { return err == nil && info.Size() >= size }); found {
+	if recycledName, found := s.findRecycledName(
+		func(info vfs.FileInfo, err error) bool { return err == nil && info.Size() >= size },
+	); found {
 		err = s.reuseHotFile(ctx, recycledName, formatHotName(number), prefix)
 	} else {
 		err = s.writeFile(ctx, formatHotName(number), func(writer io.Writer) error {
@@ -108,7 +114,8 @@ func (s *Store) Append(ctx context.Context, batches ...Batch) error {
 	}
 	s.buffer = encodeFrame(s.buffer, s.active.Salt, f)
 	err := s.writeDurably(ctx, s.active.file, s.buffer, s.active.offset)
-	if s.retrying = err != nil; s.retrying {
+	s.retrying = err != nil
+	if s.retrying {
 		return err
 	}
 	s.active.recordFrame(batches, len(s.buffer))
@@ -175,7 +182,9 @@ func (s *Store) releaseHotFiles(snapshotIndex uint64) error {
 		}
 		name := formatHotName(file.Number)
 		var err error
-		recycledName, isUnused := s.findRecycledName(func(_ vfs.FileInfo, err error) bool { return errors.Is(err, fs.ErrNotExist) })
+		recycledName, isUnused := s.findRecycledName(
+			func(_ vfs.FileInfo, err error) bool { return errors.Is(err, fs.ErrNotExist) },
+		)
 		if isUnused && file.Size == s.options.MaxHotBytes {
 			err = s.renameFile(name, recycledName)
 		} else {

@@ -32,7 +32,8 @@ type watermark struct {
 func (s *Store) loadIdentity() (moved bool, err error) {
 	err = s.readCheckedFile(identityName, magicIdentity, &s.identity, nil)
 	if isMissingOrCorrupt(err) {
-		s.identity, moved = identity{Group: s.options.Group, Member: s.options.Member, ReplicaID: generateRandomID()}, true
+		s.identity = identity{Group: s.options.Group, Member: s.options.Member, ReplicaID: generateRandomID()}
+		moved = true
 	} else if err != nil {
 		return false, err
 	}

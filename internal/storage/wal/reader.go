@@ -100,7 +100,12 @@ func readSource(d directory) (result source, err error) {
 			return result, err
 		}
 		result.segments = append(result.segments, Segment{
-			FirstIndex: r.firstIndex, LastIndex: r.lastIndex, Sealed: true, Path: d.getPath(r.formatName()), source: d, header: header,
+			FirstIndex: r.firstIndex,
+			LastIndex:  r.lastIndex,
+			Sealed:     true,
+			Path:       d.getPath(r.formatName()),
+			source:     d,
+			header:     header,
 		})
 	}
 	result.anchors = append(result.anchors, result.head.Checkpoint)
@@ -158,14 +163,25 @@ func (r *Reader) chainSegments(segments []Segment, anchors []Checkpoint) (Checkp
 	slices.SortStableFunc(segments, func(a, b Segment) int { return cmp.Compare(a.FirstIndex, b.FirstIndex) })
 	last := r.Start
 	for _, segment := range segments {
-		if segment.LastIndex <= r.Start.Index || (len(r.Segments) > 0 && segment.header == r.Segments[len(r.Segments)-1].header) {
+		if segment.LastIndex <= r.Start.Index ||
+			(len(r.Segments) > 0 && segment.header == r.Segments[len(r.Segments)-1].header) {
 			continue
 		}
 		if segment.FirstIndex > last.Index+1 {
-			return last, newCorruptionError("entries %d to %d are missing before %s", last.Index+1, segment.FirstIndex-1, segment.Path)
+			return last, newCorruptionError(
+				"entries %d to %d are missing before %s",
+				last.Index+1,
+				segment.FirstIndex-1,
+				segment.Path,
+			)
 		}
 		if segment.header.Previous != last || segment.header.Group != r.Group {
-			return last, newCorruptionError("%s does not continue the hash chain of group %d after index %d", segment.Path, r.Group, last.Index)
+			return last, newCorruptionError(
+				"%s does not continue the hash chain of group %d after index %d",
+				segment.Path,
+				r.Group,
+				last.Index,
+			)
 		}
 		r.Segments, last = append(r.Segments, segment), segment.header.Last
 		for _, anchor := range anchors {

@@ -92,7 +92,9 @@ func (r *hotReplay) replayFile(name string, data []byte) (err error) {
 			r.log.ApplyBatch(batch)
 		}
 		file.recordFrame(f.batches, size)
-		r.frameNumber, r.state, r.activeIndex = f.number, f.state, len(r.files)
+		r.frameNumber = f.number
+		r.state = f.state
+		r.activeIndex = len(r.files)
 	}
 	r.files = append(r.files, file)
 	if containsFrame(data[file.offset:], file.Salt) {

@@ -30,8 +30,13 @@ var (
 	// The constructors fail only for invalid options. Higher levels save 2% of the bytes for 70%
 	// more CPU (journal/log-and-recovery.md).
 	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(true), zstd.WithWindowSize(segmentBlockBytes),
-			zstd.WithEncoderConcurrency(maxConcurrentEncoders))
+		encoder, _ := zstd.NewWriter(
+			nil,
+			zstd.WithEncoderLevel(zstd.SpeedFastest),
+			zstd.WithEncoderCRC(true),
+			zstd.WithWindowSize(segmentBlockBytes),
+			zstd.WithEncoderConcurrency(maxConcurrentEncoders),
+		)
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
@@ -65,7 +70,13 @@ func (d directory) listSegments() ([]segmentRange, error) {
 	var ranges []segmentRange
 	for _, name := range names {
 		var r segmentRange
-		if _, err := fmt.Sscanf(filepath.Base(name), "%d-%d", &r.firstIndex, &r.lastIndex); err == nil && r.formatName() == name {
+		if _, err := fmt.Sscanf(
+			filepath.Base(name),
+			"%d-%d",
+			&r.firstIndex,
+			&r.lastIndex,
+		); err == nil &&
+			r.formatName() == name {
 			ranges = append(ranges, r)
 		}
 	}
@@ -74,7 +85,12 @@ func (d directory) listSegments() ([]segmentRange, error) {
 
 func (d directory) readSegmentHeader(r segmentRange) (header segmentHeader, err error) {
 	if err = d.readHeader(r.formatName(), magicSegment, &header); err == nil && header.getRange() != r {
-		err = newCorruptionError("%s holds entries %d to %d", d.getPath(r.formatName()), header.Previous.Index+1, header.Last.Index)
+		err = newCorruptionError(
+			"%s holds entries %d to %d",
+			d.getPath(r.formatName()),
+			header.Previous.Index+1,
+			header.Last.Index,
+		)
 	}
 	return header, err
 }
@@ -144,7 +160,13 @@ func decodeSegment(data []byte) (header segmentHeader, entries []Entry, err erro
 		entries = append(entries, block...)
 	}
 	if last := header.Previous.Extend(entries); last != header.Last || len(entries) == 0 {
-		return header, nil, newCorruptionError("hash chain yields %s at index %d, expected %s at index %d", last.Hash, last.Index, header.Last.Hash, header.Last.Index)
+		return header, nil, newCorruptionError(
+			"hash chain yields %s at index %d, expected %s at index %d",
+			last.Hash,
+			last.Index,
+			header.Last.Hash,
+			header.Last.Index,
+		)
 	}
 	return header, entries, nil
 }

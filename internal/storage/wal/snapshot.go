@@ -59,7 +59,11 @@ func (s *Store) QuarantineSnapshot(index uint64) error {
 
 // WriteSnapshot durably stores the output of write, compressed, and returns its uncompressed size.
 // write is called exactly once: with a failing io.Writer if the file cannot be created.
-func (s *Store) WriteSnapshot(ctx context.Context, info SnapshotInfo, write func(io.Writer) error) (size int64, err error) {
+func (s *Store) WriteSnapshot(
+	ctx context.Context,
+	info SnapshotInfo,
+	write func(io.Writer) error,
+) (size int64, err error) {
 	info.Group = s.options.Group
 	counter := &countingWriter{}
 	err = s.writeCheckedFile(ctx, formatSnapshotName(info.Index), magicSnapshot, info, func(body io.Writer) error {
@@ -109,13 +113,23 @@ func (s *Store) ExportSnapshot(writer io.Writer) error {
 		return newCorruptionError("%s has no snapshot: %w", s.path, fs.ErrNotExist)
 	}
 	return s.readFile(names[len(names)-1], func(reader io.Reader, size int64) error {
-		return decodeFile(bufio.NewReaderSize(io.TeeReader(reader, writer), 256<<10), size, magicSnapshot, &SnapshotInfo{}, nil)
+		return decodeFile(
+			bufio.NewReaderSize(io.TeeReader(reader, writer), 256<<10),
+			size,
+			magicSnapshot,
+			&SnapshotInfo{},
+			nil,
+		)
 	})
 }
 
 // ImportSnapshot stores and verifies the output of a peer's ExportSnapshot, then calls prepare.
 // Only if that succeeds does the snapshot become one that Open may choose.
-func (s *Store) ImportSnapshot(ctx context.Context, reader io.Reader, prepare func() error) (info SnapshotInfo, err error) {
+func (s *Store) ImportSnapshot(
+	ctx context.Context,
+	reader io.Reader,
+	prepare func() error,
+) (info SnapshotInfo, err error) {
 	temporary, err := s.writeTemporaryFile(ctx, filepath.Join(snapshotDirectory, "import"), func(writer io.Writer) error {
 		_, err := io.Copy(writer, reader)
 		return err

@@ -67,7 +67,11 @@ func lockStore(options Options) (*Store, error) {
 	options.FileSystem = cmp.Or(options.FileSystem, vfs.Default)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.MaxHotBytes = cmp.Or(options.MaxHotBytes, maxHotBytes)
-	s := &Store{directory: directory{fileSystem: options.FileSystem, path: options.Directory}, options: options, rotated: make(chan struct{}, 1)}
+	s := &Store{
+		directory: directory{fileSystem: options.FileSystem, path: options.Directory},
+		options:   options,
+		rotated:   make(chan struct{}, 1),
+	}
 	for _, name := range []string{hotDirectory, sealedDirectory, snapshotDirectory} {
 		if err := s.createDirectory(name); err != nil {
 			return nil, err
@@ -218,7 +222,8 @@ func (s *Store) replaceHotFiles(ctx context.Context, oldNames []string, first Ba
 }
 
 func (s *Store) resumeHotFiles(ctx context.Context, replay *hotReplay, batch Batch) (err error) {
-	s.frameNumber, s.retired = replay.frameNumber, replay.files[:replay.activeIndex:replay.activeIndex]
+	s.frameNumber = replay.frameNumber
+	s.retired = replay.files[:replay.activeIndex:replay.activeIndex]
 	if s.active, err = s.openHotFile(replay.files[replay.activeIndex]); err != nil {
 		return err
 	}

@@ -20,7 +20,14 @@ import (
 )
 
 func buildOptions(fileSystem vfs.FS, path string) Options {
-	return Options{Directory: path, Group: 3, Member: 1, MaxHotBytes: 16 << 10, FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler)}
+	return Options{
+		Directory:   path,
+		Group:       3,
+		Member:      1,
+		MaxHotBytes: 16 << 10,
+		FileSystem:  fileSystem,
+		Logger:      slog.New(slog.DiscardHandler),
+	}
 }
 
 func buildBatch(index uint64, size int) Batch {
@@ -68,7 +75,10 @@ func (w *crashWorkload) runStep(store *Store) {
 	start := len(entries)
 	for range 1 + w.random.IntN(3) {
 		data := bytes.Repeat([]byte{byte(w.random.Uint32())}, 1+w.random.IntN(5000))
-		entries = append(entries, Entry{Index: uint64(len(entries) + 1), Term: w.state.Term, Kind: KindApplication, Data: data})
+		entries = append(
+			entries,
+			Entry{Index: uint64(len(entries) + 1), Term: w.state.Term, Kind: KindApplication, Data: data},
+		)
 	}
 	w.state.Sequence++
 	w.state.Commit += w.random.Uint64N(uint64(len(entries)) - w.state.Commit + 1)
@@ -124,7 +134,13 @@ func (w *crashWorkload) checkCrashedDisk(options Options) {
 func TestPowerLossKeepsEveryAcknowledgedBatch(t *testing.T) {
 	for seed := range uint64(6) {
 		first := buildBatch(1, 10)
-		w := &crashWorkload{t: t, random: rand.New(rand.NewPCG(seed, 0)), logs: [][]Entry{nil, first.Entries}, state: first.State, durable: 1}
+		w := &crashWorkload{
+			t:       t,
+			random:  rand.New(rand.NewPCG(seed, 0)),
+			logs:    [][]Entry{nil, first.Entries},
+			state:   first.State,
+			durable: 1,
+		}
 		memory := vfs.NewCrashableMem()
 		options := buildOptions(memory, "/data/shard")
 		options.WatermarkFile = "/watermarks/shard"
@@ -170,7 +186,12 @@ func TestEveryBitFlipBeforeTheLastFrameIsDamage(t *testing.T) {
 		}
 		require.Equal(t, CauseDamaged, contents.State.Recovery, "offset %d", offset)
 		require.Less(t, len(contents.Entries), 3)
-		require.Equal(t, contents, readContents(t, buildOptions(damaged, "/data")), "the intact prefix and the cause must persist")
+		require.Equal(
+			t,
+			contents,
+			readContents(t, buildOptions(damaged, "/data")),
+			"the intact prefix and the cause must persist",
+		)
 	}
 }
 
@@ -236,7 +257,11 @@ func TestAppendSucceedsAgainAfterErrors(t *testing.T) {
 func TestReleasedFilesAreRecycled(t *testing.T) {
 	options := buildOptions(vfs.NewMem(), "/data")
 	store := createStore(t, options, 300)
-	_, err := store.WriteSnapshot(t.Context(), SnapshotInfo{Checkpoint: Checkpoint{Index: 290}, Term: 1}, func(io.Writer) error { return nil })
+	_, err := store.WriteSnapshot(
+		t.Context(),
+		SnapshotInfo{Checkpoint: Checkpoint{Index: 290}, Term: 1},
+		func(io.Writer) error { return nil },
+	)
 	require.NoError(t, err)
 	require.NoError(t, store.Release(t.Context(), Checkpoint{Index: 290}))
 	_, err = options.FileSystem.Stat(store.getPath(recycledNames[0]))
@@ -256,7 +281,10 @@ func TestSnapshotSupersedesAShorterOrConflictingLog(t *testing.T) {
 	for _, info := range []SnapshotInfo{{Checkpoint: Checkpoint{Index: 20}, Term: 2}, {Checkpoint: Checkpoint{Index: 7}, Term: 2}} {
 		options := buildOptions(vfs.NewMem(), "/data")
 		store := createStore(t, options, 5)
-		uncommitted := Batch{State: State{Term: 1, Commit: 5}, Entries: []Entry{{Index: 6, Term: 1}, {Index: 7, Term: 1}, {Index: 8, Term: 1}}}
+		uncommitted := Batch{
+			State:   State{Term: 1, Commit: 5},
+			Entries: []Entry{{Index: 6, Term: 1}, {Index: 7, Term: 1}, {Index: 8, Term: 1}},
+		}
 		_, err := store.WriteSnapshot(t.Context(), info, func(io.Writer) error { return nil })
 		require.NoError(t, errors.Join(err, store.Append(t.Context(), uncommitted), store.Close()))
 

@@ -34,7 +34,8 @@ func Verify(ctx context.Context, directories ...string) (Report, error) {
 	listed := map[string]bool{}
 	for _, segment := range reader.Segments {
 		listed[segment.Path] = true
-		if last = segment.header.Last; !segment.Sealed {
+		last = segment.header.Last
+		if !segment.Sealed {
 			last = segment.header.Previous.Extend(segment.tail)
 		}
 		group.Go(func() error {
@@ -67,7 +68,13 @@ func (d directory) verifyUnlistedFiles(ctx context.Context, listed map[string]bo
 		return err
 	}
 	for _, name := range snapshots {
-		if err := d.readCheckedFile(name, magicSnapshot, &SnapshotInfo{}, nil); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := d.readCheckedFile(
+			name,
+			magicSnapshot,
+			&SnapshotInfo{},
+			nil,
+		); err != nil &&
+			!errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

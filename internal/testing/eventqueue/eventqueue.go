@@ -37,7 +37,9 @@ func (q *Queue[Time, T]) IsDue(now Time) bool {
 // Pop removes the first value. The queue must not be empty.
 func (q *Queue[Time, T]) Pop() (Time, T) {
 	events, last := q.events, len(q.events)-1
-	first, moved, index := events[0], events[last], 0
+	first := events[0]
+	moved := events[last]
+	index := 0
 	for child := 1; child < last; child = 2*index + 1 {
 		if child+1 < last && events[child+1].isBefore(&events[child]) {
 			child++

@@ -75,7 +75,10 @@ func (c *checker) checkExecutions() {
 			c.fail(P5, "request ID %s of tenant %d runs on %s (ticket %d) and on %s (ticket %d)",
 				sent.id, sent.tenant, first.worker.name, first.ticket, started.worker.name, started.ticket)
 		}
-		if admitted := c.getDecision(id); admitted.cause != protocol.CodeNone || admitted.tenant != sent.tenant || admitted.requestID != string(sent.id) {
+		if admitted := c.getDecision(
+			id,
+		); admitted.cause != protocol.CodeNone || admitted.tenant != sent.tenant ||
+			admitted.requestID != string(sent.id) {
 			c.fail(P5, "execution %d of request ID %s runs under %+v", started.number, sent.id, admitted)
 		}
 		byRequest[started.body.request], c.executions[id] = started, started
@@ -121,14 +124,17 @@ func (c *checker) checkAnswer(answered *attempt) {
 		expected = ran.formatOutput()
 	}
 	output := slices.Concat(answered.streamed, answered.Response)
-	isWhole := answered.isCompleted() && answered.HasOutput && !answered.Async && !answered.isDisconnected && !answered.isLost
+	isWhole := answered.isCompleted() && answered.HasOutput && !answered.Async && !answered.isDisconnected &&
+		!answered.isLost
 	if !bytes.HasPrefix(expected, output) || isWhole && len(output) < len(expected) {
 		c.fail(P4, "%v gets the output %q, expected %q", answered, output, expected)
 	}
 }
 
 func withoutDurations(outcome protocol.Outcome) protocol.Outcome {
-	outcome.WorkerQueue, outcome.FirstToken, outcome.Execution = 0, 0, 0
+	outcome.WorkerQueue = 0
+	outcome.FirstToken = 0
+	outcome.Execution = 0
 	return outcome
 }
 
@@ -187,7 +193,8 @@ func (c *checker) checkTickets() {
 			if c.scenario.Mode.keepsMajority() {
 				c.checkResolutionTime(id, ticket, requests[key])
 			}
-			if ticket.class == protocol.Assured && (len(c.holders[id]) > 0 || slices.ContainsFunc(requests[key].attempts, c.isGatewayImpaired)) {
+			if ticket.class == protocol.Assured &&
+				(len(c.holders[id]) > 0 || slices.ContainsFunc(requests[key].attempts, c.isGatewayImpaired)) {
 				c.assured[tenantWindow{ticket.tenant, ticket.window}]++
 			}
 		}
@@ -200,7 +207,9 @@ func (c *checker) checkBill(id ticketID, ticket *decision) {
 	switch {
 	case ticket.closedIndex == 0:
 		c.fail(P4, "ticket %v has no outcome", id)
-	case ran != nil && outcome.NeverStarted, ran == nil && outcome.Billed, isCompleted && (!outcome.Billed || !ran.completed):
+	case ran != nil && outcome.NeverStarted,
+		ran == nil && outcome.Billed,
+		isCompleted && (!outcome.Billed || !ran.completed):
 		c.fail(P5, "ticket %v has the outcome %+v, but its execution is %+v", id, outcome, ran)
 	case outcome.Billed && !isCompleted && (outcome.Cause != protocol.CodeCancelled || ran.chunkCount == 0):
 		c.fail(P5, "ticket %v is billed for the failure %+v", id, outcome)
@@ -232,18 +241,22 @@ func (c *checker) checkResolutionTime(id ticketID, ticket *decision, sent *reque
 			lastHeld = max(lastHeld, holder.finishedAt)
 		}
 	}
-	if ran := c.executions[id]; ticket.closedAt > lastHeld+resolutionLimit && (ran == nil || ticket.closedAt > ran.endedAt+commitTime) {
+	if ran := c.executions[id]; ticket.closedAt > lastHeld+resolutionLimit &&
+		(ran == nil || ticket.closedAt > ran.endedAt+commitTime) {
 		c.fail(P4, "ticket %v closes %v after it lost its last gateway", id, ticket.closedAt-lastHeld)
 	}
 }
 
 func (c *checker) findWorker(id protocol.WorkerID) *machine {
-	listed := c.catalogs[slices.IndexFunc(c.catalogs, func(committed committedCatalog) bool { return committed.LastWorkerID >= id })].GetWorker(id)
+	listed := c.catalogs[slices.IndexFunc(c.catalogs, func(committed committedCatalog) bool { return committed.LastWorkerID >= id })].GetWorker(
+		id,
+	)
 	return c.workers[slices.IndexFunc(c.workers, func(other *machine) bool { return other.name == listed.Name })]
 }
 
 func (c *checker) isGatewayImpaired(sent *attempt) bool {
-	return sent.submittedAt == 0 || c.findOutage(sent.gateway.machine, sent.submittedAt-rejoinTime, sent.submittedAt+decisionTimeout, nil) != nil
+	return sent.submittedAt == 0 ||
+		c.findOutage(sent.gateway.machine, sent.submittedAt-rejoinTime, sent.submittedAt+decisionTimeout, nil) != nil
 }
 
 // sumHealthyCapacity returns the capacity of the workers that no fault impaired in the interval.
@@ -265,7 +278,10 @@ func (c *checker) checkFloor(sent *attempt) bool {
 	}
 	window := sent.Attempt.Arrival.Window()
 	// Contracts for a window are final once it has begun.
-	index := slices.IndexFunc(c.catalogs, func(committed committedCatalog) bool { return committed.Time >= window.Start() })
+	index := slices.IndexFunc(
+		c.catalogs,
+		func(committed committedCatalog) bool { return committed.Time >= window.Start() },
+	)
 	if index < 0 {
 		index = len(c.catalogs) - 1
 	}
@@ -282,7 +298,8 @@ func (c *checker) checkFloor(sent *attempt) bool {
 		}
 	}
 	contract, cause := plan.FindContract(sent.request.tenant, 1), sent.Status.Outcome.Cause
-	isServed := sent.ticket.Decision != 0 && (sent.ticket.Class == protocol.Assured || sent.ticket.Replayed || sent.ticket.Window != window)
+	isServed := sent.ticket.Decision != 0 &&
+		(sent.ticket.Class == protocol.Assured || sent.ticket.Replayed || sent.ticket.Window != window)
 	if contract == nil || isServed || cause == protocol.CodeRequestIDConflict || cause == protocol.CodeRequestIDExpired {
 		return contract != nil
 	}
@@ -306,7 +323,10 @@ func (c *checker) sumCutOffCapacity(index int) (capacity uint64) {
 		}
 	}
 	for w, duration := range durations {
-		isCounted := slices.ContainsFunc(listed, func(other catalog.Worker) bool { return other.Name == w.name && other.CountsAsCapacity() })
+		isCounted := slices.ContainsFunc(
+			listed,
+			func(other catalog.Worker) bool { return other.Name == w.name && other.CountsAsCapacity() },
+		)
 		if duration >= cutOffTime && !isCounted {
 			capacity += uint64(c.scenario.WorkerCapacityRPS)
 		}
@@ -324,9 +344,20 @@ func (c *checker) checkCapacity() {
 		if model == nil {
 			continue
 		}
-		if healthy := c.sumHealthyCapacity(committed.at, committed.at); c.scenario.Mode != AllFaults && model.GetShortfallRPS() > 0 &&
-			healthy >= model.FloorSumRPS && model.GetShortfallRPS() > c.sumCutOffCapacity(index) {
-			c.fail(P2, "catalog %d, committed at %v, reports a shortfall (%+v) while healthy workers offer %d", committed.Version, committed.at, model, healthy)
+		if healthy := c.sumHealthyCapacity(
+			committed.at,
+			committed.at,
+		); c.scenario.Mode != AllFaults && model.GetShortfallRPS() > 0 &&
+			healthy >= model.FloorSumRPS &&
+			model.GetShortfallRPS() > c.sumCutOffCapacity(index) {
+			c.fail(
+				P2,
+				"catalog %d, committed at %v, reports a shortfall (%+v) while healthy workers offer %d",
+				committed.Version,
+				committed.at,
+				model,
+				healthy,
+			)
 		}
 		for position := range committed.Workers {
 			listed := &committed.Workers[position]
@@ -335,7 +366,14 @@ func (c *checker) checkCapacity() {
 			}
 			isOverdue := func(o *outage) bool { return o.isSilent && o.from+leaseLimit < min(until, o.until) }
 			if silence := c.findOutage(c.findWorker(listed.ID), committed.at, until, isOverdue); silence != nil {
-				c.fail(P3, "catalog %d counts %s until %v, but it is silent since %v", committed.Version, listed.Name, until, silence.from)
+				c.fail(
+					P3,
+					"catalog %d counts %s until %v, but it is silent since %v",
+					committed.Version,
+					listed.Name,
+					until,
+					silence.from,
+				)
 			}
 		}
 	}

@@ -57,7 +57,8 @@ func newAudit(h *history, shard protocol.ShardID) *audit {
 
 func (a *audit) readEntry(entry wal.Entry) {
 	header, err := a.decoder.Begin(entry.Data)
-	if mustSucceed(err); header.Time < a.header.Time {
+	mustSucceed(err)
+	if header.Time < a.header.Time {
 		a.fail(P6, "the time of shard %d moves back at index %d", a.shard, entry.Index)
 	}
 	a.header = header
@@ -95,8 +96,11 @@ func (h *history) findLastCatalog(plansVersion uint64) *catalog.Catalog {
 func (a *audit) readDecision(index uint64, logged *record.Decision) {
 	sent := &logged.Attempt
 	key, source := tenantWindow{sent.Tenant, sent.Arrival.Window()}, a.findLastCatalog(a.version)
-	a.decisions = append(a.decisions, decision{tenant: sent.Tenant, requestID: string(sent.RequestID), bodyHash: sent.BodyHash,
-		window: key.window, cause: logged.Cause, class: logged.Class, decidedIndex: index, decidedAt: *a.now})
+	a.decisions = append(
+		a.decisions,
+		decision{tenant: sent.Tenant, requestID: string(sent.RequestID), bodyHash: sent.BodyHash,
+			window: key.window, cause: logged.Cause, class: logged.Class, decidedIndex: index, decidedAt: *a.now},
+	)
 	if logged.Cause == protocol.CodeNone {
 		a.openCount++
 	}
@@ -106,10 +110,12 @@ func (a *audit) readDecision(index uint64, logged *record.Decision) {
 	if age := a.header.Time.Sub(source.Time); age > reservationLease {
 		a.fail(P3, "decision %d-%d uses reservations whose lease ended %v before", a.shard, logged.ID, age-reservationLease)
 	}
-	counts, contract := a.counts[key], source.Plans.At(key.window).FindContract(sent.Tenant, sent.Model)
+	counts := a.counts[key]
+	contract := source.Plans.At(key.window).FindContract(sent.Tenant, sent.Model)
 	isCovered := contract != nil && sent.Size.BodyBytes <= maxRequestBytes
 	isInFloor := isCovered && counts.offered < contract.FloorRPS
-	isReserved, isAssured := isInFloor && counts.assured < contract.ReservedRPS, logged.Cause == protocol.CodeNone && logged.Class == protocol.Assured
+	isReserved := isInFloor && counts.assured < contract.ReservedRPS
+	isAssured := logged.Cause == protocol.CodeNone && logged.Class == protocol.Assured
 	switch {
 	case isReserved && !isAssured:
 		a.fail(P1, "decision %d-%d denies an in-floor request: %+v of %+v", a.shard, logged.ID, counts, contract)
@@ -162,21 +168,44 @@ func (h *history) checkCatalog(previous, current *catalog.Catalog) {
 		}
 	}
 	if model := current.GetModel(1); model != nil && model.LiveCapacityRPS != capacity {
-		h.fail(P2, "catalog %d reports a capacity of %d, but its workers sum to %d", current.Version, model.LiveCapacityRPS, capacity)
+		h.fail(
+			P2,
+			"catalog %d reports a capacity of %d, but its workers sum to %d",
+			current.Version,
+			model.LiveCapacityRPS,
+			capacity,
+		)
 	}
 	isHeld := slices.ContainsFunc(current.Holds, func(hold catalog.Hold) bool { return hold.ReservedRPS > 0 })
-	if latest := current.Plans.GetLatest(); latest.From != previous.Plans.GetLatest().From && latest.From.Start().Sub(current.Time) > 2*time.Second {
-		h.fail(P1, "catalog %d has a contract change that takes effect %v after its commit", current.Version, latest.From.Start().Sub(current.Time))
+	if latest := current.Plans.GetLatest(); latest.From != previous.Plans.GetLatest().From &&
+		latest.From.Start().Sub(current.Time) > 2*time.Second {
+		h.fail(
+			P1,
+			"catalog %d has a contract change that takes effect %v after its commit",
+			current.Version,
+			latest.From.Start().Sub(current.Time),
+		)
 	}
 	oldest := max(current.Plans.FindIndex(current.Time.Add(-protocol.MaxAttemptAge).Window()), 0)
 	for _, plan := range current.Plans[oldest:] {
 		floorSum, isIncrease := sumFloors(&plan), false
 		for _, contract := range plan.Contracts {
 			share := uint64(contract.FloorRPS) * min(capacity, floorSum) / floorSum
-			if reserved := uint64(contract.ReservedRPS); reserved > min(share+1, uint64(contract.FloorRPS)) || reserved < share && !isHeld {
-				h.fail(P2, "catalog %d reserves %+v, with capacity %d for floors of %d", current.Version, contract, capacity, floorSum)
+			if reserved := uint64(
+				contract.ReservedRPS,
+			); reserved > min(share+1, uint64(contract.FloorRPS)) ||
+				reserved < share && !isHeld {
+				h.fail(
+					P2,
+					"catalog %d reserves %+v, with capacity %d for floors of %d",
+					current.Version,
+					contract,
+					capacity,
+					floorSum,
+				)
 			}
-			if contract.ReservedRPS < contract.FloorRPS && plan.From == current.Plans.At(current.Time.Window()).From && h.isCovered(floorSum, current.Time) {
+			if contract.ReservedRPS < contract.FloorRPS && plan.From == current.Plans.At(current.Time.Window()).From &&
+				h.isCovered(floorSum, current.Time) {
 				h.fail(P1, "catalog %d has not reserved %+v, which began in window %d", current.Version, contract, plan.From)
 			}
 			before := previous.Plans.At(plan.From).FindContract(contract.Tenant, contract.Model)
@@ -191,7 +220,14 @@ func (h *history) checkCatalog(previous, current *catalog.Catalog) {
 			total += usable
 		}
 		if total > capacity {
-			h.fail(P3, "under catalog %d the shards may use %d of a capacity of %d from window %d", current.Version, total, capacity, plan.From)
+			h.fail(
+				P3,
+				"under catalog %d the shards may use %d of a capacity of %d from window %d",
+				current.Version,
+				total,
+				capacity,
+				plan.From,
+			)
 		}
 	}
 }
@@ -222,13 +258,15 @@ func (s *simulation) checkDurability(answered *attempt) {
 	}
 	index, group := log.decisions[id-1].decidedIndex, answered.Shard.Group()
 	if answered.Status.State == protocol.StateClosed {
-		if index = log.decisions[id-1].closedIndex; index == 0 {
+		index = log.decisions[id-1].closedIndex
+		if index == 0 {
 			s.history.fail(P6, "%v gets an outcome of ticket %d, which is open", answered, id)
 		}
 	}
 	copyCount := 0
 	for _, directories := range s.directories {
-		if stored := directories[group]; stored != nil && (index <= stored.lostThrough || stored.contains(index, s.history.entries[group][index-1].Term)) {
+		if stored := directories[group]; stored != nil &&
+			(index <= stored.lostThrough || stored.contains(index, s.history.entries[group][index-1].Term)) {
 			copyCount++
 		}
 	}

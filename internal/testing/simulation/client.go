@@ -110,16 +110,30 @@ func (s *simulation) submitAttempt(of *request, kind lifecycle.Kind, variant uin
 	target, content := s.gateways[s.random.IntN(s.GatewayCount)], of.body
 	content.variant = variant
 	data := codec.Append(nil, &content)
-	sent := &attempt{request: of, variant: variant, gateway: target, Request: lifecycle.Request{Kind: kind, Body: data,
-		Async: kind == lifecycle.KindExecute && s.AdversarialClients && !of.stream && s.drawPercent(10), Wait: s.drawDuration(0, time.Second),
-		Attempt: protocol.Attempt{Tenant: of.tenant, Key: protocol.KeyID(of.tenant), Model: 1, RequestID: of.id, BodyHash: xxh3.Hash(data),
-			Size: protocol.RequestSize{BodyBytes: 100, PromptTokens: 25, MaxTokens: 16}, Stream: of.stream,
-			GeneratedID: of.generatedID && len(of.attempts) == 0}}}
-	if sent.Attachment = sent; of.oversize {
+	sent := &attempt{request: of, variant: variant, gateway: target, Request: lifecycle.Request{
+		Kind: kind,
+		Body: data,
+		Async: kind == lifecycle.KindExecute && s.AdversarialClients && !of.stream &&
+			s.drawPercent(10),
+		Wait: s.drawDuration(0, time.Second),
+		Attempt: protocol.Attempt{
+			Tenant:      of.tenant,
+			Key:         protocol.KeyID(of.tenant),
+			Model:       1,
+			RequestID:   of.id,
+			BodyHash:    xxh3.Hash(data),
+			Size:        protocol.RequestSize{BodyBytes: 100, PromptTokens: 25, MaxTokens: 16},
+			Stream:      of.stream,
+			GeneratedID: of.generatedID && len(of.attempts) == 0,
+		},
+	}}
+	sent.Attachment = sent
+	if of.oversize {
 		sent.Attempt.Size.BodyBytes = maxRequestBytes + 1
 	}
 	of.attempts, target.attempts = append(of.attempts, sent), append(target.attempts, sent)
-	if s.openAttemptCount++; target.dead {
+	s.openAttemptCount++
+	if target.dead {
 		sent.isLost = true
 		s.finishAttempt(sent)
 		return sent
@@ -152,7 +166,8 @@ func (s *simulation) finishAttempt(sent *attempt) {
 		s.logf("%v ends: lost %v, verdict %d, %+v", sent, sent.isLost, sent.Verdict, sent.Status)
 	}
 	of := sent.request
-	if sent.Kind == lifecycle.KindExecute && !sent.isCompleted() && of.retryCount > 0 && (!of.generatedID || !sent.isLost) {
+	if sent.Kind == lifecycle.KindExecute && !sent.isCompleted() && of.retryCount > 0 &&
+		(!of.generatedID || !sent.isLost) {
 		of.retryCount--
 		s.scheduleAttempt(s.drawDuration(0, 500*time.Millisecond), of, lifecycle.KindExecute, sent.variant)
 	}

@@ -26,7 +26,10 @@ func (s *simulation) startFaults() {
 		skewed := drawElement(s, s.machines[roleGuard]...)
 		s.repeatFault(3*time.Second, func(time.Duration) { s.stepWallClock(skewed) })
 	case GuardOutages, AllFaults:
-		s.repeatFault(cmp.Or(s.GuardFaultInterval, drawElement(s, 200*time.Millisecond, 700*time.Millisecond, 2*time.Second)), s.failGuards)
+		s.repeatFault(
+			cmp.Or(s.GuardFaultInterval, drawElement(s, 200*time.Millisecond, 700*time.Millisecond, 2*time.Second)),
+			s.failGuards,
+		)
 	}
 	if s.Mode == MinorityFailures || s.Mode == AllFaults {
 		s.repeatFault(drawElement(s, 500*time.Millisecond, 2*time.Second), s.failWorker)
@@ -34,7 +37,10 @@ func (s *simulation) startFaults() {
 	}
 	if s.Mode == AllFaults {
 		s.repeatFault(drawElement(s, 200*time.Millisecond, time.Second), s.failNetwork)
-		s.repeatFault(drawElement(s, time.Second, 10*time.Second), func(time.Duration) { s.stepWallClock(drawElement(s, s.machines[roleGuard]...)) })
+		s.repeatFault(
+			drawElement(s, time.Second, 10*time.Second),
+			func(time.Duration) { s.stepWallClock(drawElement(s, s.machines[roleGuard]...)) },
+		)
 	}
 	s.repeatFault(drawElement(s, time.Second, 5*time.Second), func(time.Duration) { s.changeContracts() })
 	s.repeatFault(time.Second, func(time.Duration) { s.backUpDisk(drawElement(s, s.machines[roleGuard]...)) })
@@ -51,7 +57,10 @@ func (s *simulation) repeatFault(meanInterval time.Duration, inject func(duratio
 }
 
 func (s *simulation) drawFaultDuration() time.Duration {
-	return min(s.drawDuration(0, drawElement(s, 100*time.Millisecond, 1500*time.Millisecond, 5*time.Second)), s.faultsEnd-s.now)
+	return min(
+		s.drawDuration(0, drawElement(s, 100*time.Millisecond, 1500*time.Millisecond, 5*time.Second)),
+		s.faultsEnd-s.now,
+	)
 }
 
 func (s *simulation) logFault(kind string, target *machine, duration time.Duration) {
@@ -149,7 +158,12 @@ func (s *simulation) stopMachine(target *machine, losePower bool, duration time.
 	s.scheduleExternal(duration, target.start)
 }
 
-func (s *simulation) blockPackets(kind string, target *machine, duration time.Duration, matches func(from, to *machine) bool) {
+func (s *simulation) blockPackets(
+	kind string,
+	target *machine,
+	duration time.Duration,
+	matches func(from, to *machine) bool,
+) {
 	s.logFault(kind, target, duration)
 	s.partitions = slices.DeleteFunc(s.partitions, func(old partition) bool { return old.until <= s.now })
 	s.partitions = append(s.partitions, partition{s.now + duration, matches})
@@ -176,7 +190,8 @@ func (s *simulation) listCutOffWorkers(target *machine) (cutOff []*machine) {
 	isConnected := func(a, b *machine) bool { return !s.isBlocked(a, b) && !s.isBlocked(b, a) }
 	for _, w := range s.machines[roleWorker] {
 		if !isConnected(w, target) && !slices.ContainsFunc(s.machines[roleGuard], func(relay *machine) bool {
-			return relay.current != nil && s.now >= relay.current.pausedUntil && isConnected(w, relay) && isConnected(relay, target)
+			return relay.current != nil && s.now >= relay.current.pausedUntil && isConnected(w, relay) &&
+				isConnected(relay, target)
 		}) {
 			cutOff = append(cutOff, w)
 		}
@@ -208,7 +223,8 @@ func (s *simulation) replaceDisk(target *machine, duration time.Duration) {
 			continue
 		}
 		stored.lostThrough = max(stored.lostThrough, stored.log.GetLastIndex(), stored.snapshot.info.Index)
-		if stored.disk = stored.backup.clone(); cause == wal.CauseEmpty {
+		stored.disk = stored.backup.clone()
+		if cause == wal.CauseEmpty {
 			stored.disk = disk{}
 		}
 		stored.state.Recovery = stored.state.Recovery.Combine(cause)
@@ -217,7 +233,10 @@ func (s *simulation) replaceDisk(target *machine, duration time.Duration) {
 
 func (s *simulation) findRecoveringDisk() string {
 	for index, directories := range s.directories {
-		if slices.ContainsFunc(directories, func(stored *directory) bool { return stored != nil && stored.state.Recovery != wal.CauseNone }) {
+		if slices.ContainsFunc(
+			directories,
+			func(stored *directory) bool { return stored != nil && stored.state.Recovery != wal.CauseNone },
+		) {
 			return s.machines[roleGuard][index].name + " is recovering"
 		}
 	}
@@ -266,7 +285,12 @@ func (s *simulation) failNetwork(duration time.Duration) {
 	switch target := drawElement(s, machines...); s.random.IntN(4) {
 	case 0:
 		s.logFault("delay", target, duration)
-		target.delayedUntil, target.extraDelay = s.now+duration, drawElement(s, 10*time.Millisecond, 100*time.Millisecond, time.Second)
+		target.delayedUntil, target.extraDelay = s.now+duration, drawElement(
+			s,
+			10*time.Millisecond,
+			100*time.Millisecond,
+			time.Second,
+		)
 	case 1:
 		s.logFault("connection loss", target, 0)
 		for index := 0; target.current != nil && index < len(target.current.sockets); index++ {

@@ -50,9 +50,15 @@ type workerLink struct {
 }
 
 func (s *simulation) bootGuard(p *process) {
-	g := &guard{process: p, self: uint64(p.index + 1), shards: make([]*shardHost, s.ShardCount), replicas: make([]*replica, s.ShardCount+1),
-		peers:   make([]peer, s.GuardCount),
-		clients: map[protocol.Incarnation]*socket{}, workerLinks: map[*machine]*workerLink{}}
+	g := &guard{
+		process:     p,
+		self:        uint64(p.index + 1),
+		shards:      make([]*shardHost, s.ShardCount),
+		replicas:    make([]*replica, s.ShardCount+1),
+		peers:       make([]peer, s.GuardCount),
+		clients:     map[protocol.Incarnation]*socket{},
+		workerLinks: map[*machine]*workerLink{},
+	}
 	g.router = routing.Router{Self: g.self, Process: g}
 	s.guards[p.index], p.accept = g, g.acceptSocket
 	p.onExit = func() { g.forEachReplica((*replica).crash) }
@@ -93,7 +99,8 @@ func (g *guard) connectPeer(to *peer, other *machine) {
 func (g *guard) pingPeers() {
 	for index := range g.peers {
 		if to := &g.peers[index]; to.socket != nil {
-			if to.unanswered++; to.unanswered > maxUnansweredPings {
+			to.unanswered++
+			if to.unanswered > maxUnansweredPings {
 				to.socket.close()
 			}
 			to.socket.send(protocol.FramePing, &protocol.Ping{Sent: g.readMonotonic()})
@@ -124,8 +131,11 @@ func (g *guard) recordLeaders(reported ...protocol.Leader) {
 }
 
 func (g *guard) sendPong(to *socket, sent time.Duration) {
-	to.send(protocol.FramePong, &protocol.Pong{Member: g.self, Sent: sent, Time: g.readClusterTime(), Wall: g.readWallClock(),
-		CatalogTime: g.control.catalog.Time, Leaders: g.leaders})
+	to.send(
+		protocol.FramePong,
+		&protocol.Pong{Member: g.self, Sent: sent, Time: g.readClusterTime(), Wall: g.readWallClock(),
+			CatalogTime: g.control.catalog.Time, Leaders: g.leaders},
+	)
 }
 
 func (g *guard) acceptSocket(accepted *socket) {
@@ -138,7 +148,13 @@ func (g *guard) acceptSocket(accepted *socket) {
 	if remote.role != roleWorker {
 		g.leaderWatchers = append(g.leaderWatchers, accepted)
 		accepted.onClose = func() {
-			g.leaderWatchers, g.control.subscribers = removeSocket(g.leaderWatchers, accepted), removeSocket(g.control.subscribers, accepted)
+			g.leaderWatchers, g.control.subscribers = removeSocket(
+				g.leaderWatchers,
+				accepted,
+			), removeSocket(
+				g.control.subscribers,
+				accepted,
+			)
 		}
 	}
 	accepted.onFrame = func(frame protocol.Frame, payload []byte) { g.handleFrame(accepted, via, frame, payload) }
@@ -189,7 +205,8 @@ func (g *guard) SendStop(stop *protocol.Stop) {
 }
 
 func (g *guard) serveWorkerLink(target *machine, link *workerLink, connected *socket) {
-	if link.socket = connected; connected == nil {
+	link.socket = connected
+	if connected == nil {
 		delete(g.workerLinks, target)
 		return
 	}
@@ -223,10 +240,21 @@ func (g *guard) superviseShards() {
 			continue
 		}
 		node, now := host.replica.node, g.readMonotonic()
-		successor, _ := host.handover.ChooseSuccessor(&routing.LeadershipState{Self: g.self, Shard: host.id, Epoch: host.leadership.epoch,
-			Commit: node.GetStatus().Commit, Replicas: node.ListReplicas(now), Monotonic: now, Now: g.readClusterTime(), Catalog: g.control.catalog,
-			OpenTicketCount: host.ledger.OpenTicketCount(), GetLeader: g.GetLeader,
-			GetCatalogTime: func(id protocol.MemberID) protocol.Time { return g.peers[id-1].catalogTime }})
+		successor, _ := host.handover.ChooseSuccessor(
+			&routing.LeadershipState{
+				Self:            g.self,
+				Shard:           host.id,
+				Epoch:           host.leadership.epoch,
+				Commit:          node.GetStatus().Commit,
+				Replicas:        node.ListReplicas(now),
+				Monotonic:       now,
+				Now:             g.readClusterTime(),
+				Catalog:         g.control.catalog,
+				OpenTicketCount: host.ledger.OpenTicketCount(),
+				GetLeader:       g.GetLeader,
+				GetCatalogTime:  func(id protocol.MemberID) protocol.Time { return g.peers[id-1].catalogTime },
+			},
+		)
 		if successor != 0 {
 			host.replica.transferLeadership(successor)
 		}

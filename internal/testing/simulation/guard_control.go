@@ -55,7 +55,11 @@ func (h *controlHost) capture() snapshot {
 }
 
 func (h *controlHost) restore(from snapshot) {
-	h.publishCatalog(new(catalog.Catalog).Apply(decode[catalog.Change](from.data)), protocol.FrameCatalogSnapshot, from.data)
+	h.publishCatalog(
+		new(catalog.Catalog).Apply(decode[catalog.Change](from.data)),
+		protocol.FrameCatalogSnapshot,
+		from.data,
+	)
 }
 
 func (h *controlHost) lead(epoch uint64) {

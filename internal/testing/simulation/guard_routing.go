@@ -49,7 +49,12 @@ func (g *guard) SendReplies(replies []shard.Reply) {
 
 func (g *guard) ForwardReply(gateway protocol.Incarnation, payload []byte) {
 	if client := g.clients[gateway]; client != nil {
-		client.pacer.send(client, routing.GetRequestFlushInterval(len(g.peers)-1), protocol.FrameShardReply, slices.Clone(payload))
+		client.pacer.send(
+			client,
+			routing.GetRequestFlushInterval(len(g.peers)-1),
+			protocol.FrameShardReply,
+			slices.Clone(payload),
+		)
 	}
 }
 

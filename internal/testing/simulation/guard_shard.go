@@ -53,7 +53,10 @@ func (h *shardHost) archiveGeneration(_ uint64, table *requestid.Table, pruneThr
 func (h *shardHost) lookUpArchived(batch *shard.Batch) {
 	batch.ArchiveGeneration = uint64(len(h.generations))
 	for index, key := range batch.Keys {
-		if entry := h.archive.Get(key); entry != nil && max(entry.Window, entry.EmbeddedWindow) > h.generations[len(h.generations)-1].pruneThrough {
+		if entry := h.archive.Get(
+			key,
+		); entry != nil &&
+			max(entry.Window, entry.EmbeddedWindow) > h.generations[len(h.generations)-1].pruneThrough {
 			batch.Archived[index] = *entry
 		}
 	}
@@ -78,14 +81,22 @@ func (h *shardHost) capture() snapshot {
 func (h *shardHost) restore(from snapshot) {
 	restored, err := ledger.Restore(from.data)
 	mustSucceed(err)
-	h.ledger, restored.OnEvict, h.generations, h.archive = restored, h.archiveGeneration, nil, requestid.Table{}
+	h.ledger = restored
+	restored.OnEvict = h.archiveGeneration
+	h.generations = nil
+	h.archive = requestid.Table{}
 	for _, archived := range from.generations {
 		h.archiveGeneration(0, archived.table, archived.pruneThrough)
 	}
 }
 
 func (h *shardHost) lead(epoch uint64) {
-	config := shard.Config{Shard: h.id, Seed: h.random.Uint64(), GenerationSize: h.GenerationSize, SectionItems: int(h.Seed % 4)}
+	config := shard.Config{
+		Shard:          h.id,
+		Seed:           h.random.Uint64(),
+		GenerationSize: h.GenerationSize,
+		SectionItems:   int(h.Seed % 4),
+	}
 	l := &shardLeadership{shardHost: h, epoch: epoch, leader: shard.NewLeader(config, h.ledger.Clone()), lastStep: h.now}
 	l.pipeline.SendOutput = h.router.RouteOutput
 	h.leadership, l.timer = l, h.newTimer(l.startStep)
@@ -124,7 +135,9 @@ func (l *shardLeadership) startStep() {
 		l.notBefore = l.now + shard.MinStepInterval
 	}
 	batch, stopReplies := &l.batch, l.stopReplies
-	batch.Requests, l.requests, l.stopReplies = l.requests, nil, nil
+	batch.Requests = l.requests
+	l.requests = nil
+	l.stopReplies = nil
 	batch.Now = l.readClusterTime()
 	batch.Prepare(l.control.catalog)
 	l.lookUpArchived(batch)
@@ -148,7 +161,12 @@ func (l *shardLeadership) drawProposals() {
 			case behavior == 1:
 				*proposal = protocol.Proposal{Present: true}
 			case behavior == 2:
-				*proposal = protocol.Proposal{Present: true, Admit: true, Class: protocol.Assured, Workers: [...]protocol.WorkerID{1, 1, 1}}
+				*proposal = protocol.Proposal{
+					Present: true,
+					Admit:   true,
+					Class:   protocol.Assured,
+					Workers: [...]protocol.WorkerID{1, 1, 1},
+				}
 			default:
 				*proposal = protocol.Proposal{Present: true, Admit: l.drawPercent(70), Class: protocol.Class(l.random.IntN(2)),
 					Median: l.drawDuration(-time.Second, time.Second), P99: l.drawDuration(0, time.Hour)}
@@ -183,10 +201,13 @@ func (l *shardLeadership) finishStep(stopReplies []*protocol.StopReply) {
 	for _, entry := range output.Entries {
 		l.replica.propose(l.epoch, entry)
 	}
-	if scheduler := l.leader.GetScheduler(); scheduler != nil && l.leadership == l && l.now-l.lastReport >= shard.ReportInterval {
+	if scheduler := l.leader.GetScheduler(); scheduler != nil && l.leadership == l &&
+		l.now-l.lastReport >= shard.ReportInterval {
 		l.lastReport = l.now
 		scheduler.TakeFeed(now)
-		l.router.RouteShardReport(&protocol.ShardReport{Shard: l.id, PlansVersion: l.ledger.PlansVersion, Demand: scheduler.GetDemand()})
+		l.router.RouteShardReport(
+			&protocol.ShardReport{Shard: l.id, PlansVersion: l.ledger.PlansVersion, Demand: scheduler.GetDemand()},
+		)
 	}
 	l.scheduleStep()
 }

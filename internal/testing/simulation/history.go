@@ -131,8 +131,15 @@ type history struct {
 }
 
 func newHistory(scenario *Scenario, now *time.Duration) *history {
-	h := &history{scenario: scenario, now: now, outages: map[*machine][]outage{}, entries: make([][]wal.Entry, scenario.ShardCount+1),
-		snapshotHashes: map[[2]uint64]uint64{}, cutOffWorkers: map[time.Duration][]*machine{}, catalogs: []committedCatalog{{Catalog: new(catalog.Catalog)}}}
+	h := &history{
+		scenario:       scenario,
+		now:            now,
+		outages:        map[*machine][]outage{},
+		entries:        make([][]wal.Entry, scenario.ShardCount+1),
+		snapshotHashes: map[[2]uint64]uint64{},
+		cutOffWorkers:  map[time.Duration][]*machine{},
+		catalogs:       []committedCatalog{{Catalog: new(catalog.Catalog)}},
+	}
 	for id := range scenario.ShardCount {
 		h.audits = append(h.audits, newAudit(h, protocol.ShardID(id)))
 	}

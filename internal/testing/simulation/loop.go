@@ -110,7 +110,11 @@ type process struct {
 func (m *machine) start() {
 	if m.current == nil {
 		m.logf("%s starts", m.name)
-		m.poweredOff, m.current = false, &process{machine: m, startedAt: m.now - time.Millisecond, incarnation: m.drawIncarnation()}
+		m.poweredOff, m.current = false, &process{
+			machine:     m,
+			startedAt:   m.now - time.Millisecond,
+			incarnation: m.drawIncarnation(),
+		}
 		m.boot(m.current)
 	}
 }

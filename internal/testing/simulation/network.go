@@ -92,12 +92,17 @@ func (k *socket) sendPayload(frame protocol.Frame, payload []byte) {
 	from.traceHash = (from.traceHash ^ xxh3.HashSeed(payload, uint64(from.now)+uint64(to.index))) * 1099511628211
 	at, packetCount := from.now, uint64(0)
 	if k.lastWrite != from.eventCount {
-		at, packetCount, k.lastWrite = at+from.drawDelay(from, to), 1, from.eventCount
+		at = at + from.drawDelay(from, to)
+		packetCount = 1
+		k.lastWrite = from.eventCount
 	}
 	for _, traffic := range [...]*Traffic{&from.traffic, &to.traffic} {
-		traffic.Frames, traffic.Packets, traffic.Bytes = traffic.Frames+1, traffic.Packets+packetCount, traffic.Bytes+uint64(len(payload))
+		traffic.Frames = traffic.Frames + 1
+		traffic.Packets = traffic.Packets + packetCount
+		traffic.Bytes = traffic.Bytes + uint64(len(payload))
 	}
-	if k.unsent = append(k.unsent, segment{at, frame, payload}); !k.transmitting {
+	k.unsent = append(k.unsent, segment{at, frame, payload})
+	if !k.transmitting {
 		k.transmitting = true
 		from.pushEvent(at, nil, k.transmit)
 	}
@@ -148,7 +153,8 @@ func (k *socket) close() {
 		return
 	}
 	k.sendPayload(frameClose, nil)
-	if k.closed = true; k.onClose != nil {
+	k.closed = true
+	if k.onClose != nil {
 		k.owner.schedule(0, k.onClose)
 	}
 }
@@ -160,7 +166,8 @@ type pacer struct {
 }
 
 func (p *pacer) send(to *socket, interval time.Duration, frame protocol.Frame, payload []byte) {
-	if p.buffered = append(p.buffered, segment{frame: frame, payload: payload}); len(p.buffered) == 1 {
+	p.buffered = append(p.buffered, segment{frame: frame, payload: payload})
+	if len(p.buffered) == 1 {
 		to.owner.schedule(p.flushedAt+interval-to.owner.now, func() {
 			p.flushedAt = to.owner.now
 			p.flush(to)

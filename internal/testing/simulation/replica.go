@@ -154,7 +154,8 @@ func (r *replica) startWrite() {
 			r.directory.applyBatch(batch)
 		}
 		r.unwritten, r.writing = slices.Delete(r.unwritten, 0, count), false
-		if r.startWrite(); r.Bug != AcknowledgeBeforeSync {
+		r.startWrite()
+		if r.Bug != AcknowledgeBeforeSync {
 			r.node.CompleteWrite(now, r.directory.state.Sequence)
 		}
 	})
@@ -162,7 +163,8 @@ func (r *replica) startWrite() {
 
 // Deliver implements core.Host.
 func (r *replica) Deliver(event core.Event) {
-	if r.events = append(r.events, event); len(r.events) == 1 {
+	r.events = append(r.events, event)
+	if len(r.events) == 1 {
 		r.schedule(r.drawDuration(0, 100*time.Microsecond), r.applyEvents)
 	}
 }
@@ -197,7 +199,11 @@ func (r *replica) applyEntry(event *core.Event) {
 		r.state.apply(entry.Data)
 	case wal.KindSeal:
 		captured := r.state.capture()
-		captured.info = wal.SnapshotInfo{Checkpoint: wal.Checkpoint{Index: entry.Index}, Term: entry.Term, Membership: event.Membership}
+		captured.info = wal.SnapshotInfo{
+			Checkpoint: wal.Checkpoint{Index: entry.Index},
+			Term:       entry.Term,
+			Membership: event.Membership,
+		}
 		r.history.checkSnapshot(r.name, r.group, entry.Index, captured.data)
 		r.scheduleStep(max(r.stalledUntil-r.now, 0)+10*r.DiskDelay, func(now time.Duration) {
 			r.directory.saveSnapshot(captured)
@@ -212,8 +218,12 @@ func (r *replica) SendSnapshot(to, term uint64) {
 		return
 	}
 	r.sending[to] = true
-	sent, receiver, delay, succeeded := r.directory.snapshot, r.guards[to-1], r.drawDuration(time.Millisecond, 30*time.Millisecond), false
-	if target := receiver.replicas[r.group]; target != nil && !r.isBlocked(r.machine, receiver.machine) && !r.isBlocked(receiver.machine, r.machine) {
+	sent := r.directory.snapshot
+	receiver := r.guards[to-1]
+	delay := r.drawDuration(time.Millisecond, 30*time.Millisecond)
+	succeeded := false
+	if target := receiver.replicas[r.group]; target != nil && !r.isBlocked(r.machine, receiver.machine) &&
+		!r.isBlocked(receiver.machine, r.machine) {
 		target.scheduleStep(max(target.stalledUntil-r.now, 0)+delay, func(now time.Duration) {
 			succeeded, target.installed[sent.info.Index] = true, sent
 			target.directory.saveSnapshot(sent)

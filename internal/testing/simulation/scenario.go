@@ -81,18 +81,47 @@ type Scenario struct {
 // DrawScenario returns the small scenario of a seed.
 func DrawScenario(seed uint64) Scenario {
 	s := &simulation{random: rand.New(rand.NewPCG(seed, 1))}
-	drawn := Scenario{Seed: seed, Mode: [...]Mode{AllFaults, GuardFailure, AllFaults, MinorityFailures, GuardOutages}[seed%5],
-		ShardCount: drawElement(s, 1, 1, 2, 3), VoterCount: drawElement(s, 3, 3, 3, 3, 3, 5), GatewayCount: 2 + s.random.IntN(2), WorkerCount: 1 + s.random.IntN(5),
-		NetworkDelay: s.drawDuration(50*time.Microsecond, time.Millisecond), DiskDelay: s.drawDuration(100*time.Microsecond, 3*time.Millisecond),
-		Duration: 7 * time.Second, BestEffortRPS: 2 + s.random.IntN(8), LoadFactors: []float64{0.3, 1, 1, 2},
-		AdversarialClients: true, AdversarialLearner: s.drawPercent(70), WorkerSlots: uint32(1 + s.random.IntN(4)),
-		CancelDelay: drawElement(s, 0, 20*time.Millisecond, time.Second, -time.Second),
+	drawn := Scenario{
+		Seed: seed,
+		Mode: [...]Mode{AllFaults, GuardFailure, AllFaults, MinorityFailures, GuardOutages}[seed%5],
+		ShardCount: drawElement(
+			s,
+			1,
+			1,
+			2,
+			3,
+		),
+		VoterCount:   drawElement(s, 3, 3, 3, 3, 3, 5),
+		GatewayCount: 2 + s.random.IntN(2),
+		WorkerCount:  1 + s.random.IntN(5),
+		NetworkDelay: s.drawDuration(
+			50*time.Microsecond,
+			time.Millisecond,
+		),
+		DiskDelay:          s.drawDuration(100*time.Microsecond, 3*time.Millisecond),
+		Duration:           7 * time.Second,
+		BestEffortRPS:      2 + s.random.IntN(8),
+		LoadFactors:        []float64{0.3, 1, 1, 2},
+		AdversarialClients: true,
+		AdversarialLearner: s.drawPercent(70),
+		WorkerSlots:        uint32(1 + s.random.IntN(4)),
+		CancelDelay:        drawElement(s, 0, 20*time.Millisecond, time.Second, -time.Second),
 		Settings: catalog.Settings{RequestTimeout: drawElement(s, 2*time.Second, 10*time.Minute, 10*time.Minute),
 			QueueTimeout: drawElement(s, time.Second, 3*time.Second), RequestIDRetention: 24 * time.Hour},
-		Routing:        drawElement(s, lifecycle.RouteDirect, lifecycle.RouteDirect, lifecycle.RouteRelay),
-		GenerationSize: drawElement(s, 1, 5, 40, shard.DefaultGenerationSize), ResultCacheBytes: drawElement(s, 0, 4<<10, 64<<10),
-		MaxWorkerLinks: drawElement(s, 2, 100, 100), SegmentBytes: drawElement[int64](s, 2<<10, 8<<10, 32<<10)}
-	if drawn.GuardCount = drawn.VoterCount; drawn.VoterCount == 3 && drawn.ShardCount > 1 {
+		Routing: drawElement(s, lifecycle.RouteDirect, lifecycle.RouteDirect, lifecycle.RouteRelay),
+		GenerationSize: drawElement(
+			s,
+			1,
+			5,
+			40,
+			shard.DefaultGenerationSize,
+		),
+		ResultCacheBytes: drawElement(s, 0, 4<<10, 64<<10),
+		MaxWorkerLinks:   drawElement(s, 2, 100, 100),
+		SegmentBytes:     drawElement[int64](s, 2<<10, 8<<10, 32<<10),
+	}
+	drawn.GuardCount = drawn.VoterCount
+	if drawn.VoterCount == 3 && drawn.ShardCount > 1 {
 		drawn.GuardCount = drawElement(s, 3, 4, 6)
 	}
 	if drawn.Settings.RequestTimeout < time.Minute && s.drawPercent(50) {
@@ -116,7 +145,10 @@ func DrawScenario(seed uint64) Scenario {
 // DrawStressScenario returns a minute of five guard faults a second, without load, with floors equal to capacity.
 func DrawStressScenario(seed uint64) Scenario {
 	drawn := DrawScenario(seed)
-	drawn.Mode, drawn.Duration, drawn.GuardFaultInterval, drawn.LoadFactors = GuardOutages, time.Minute, 200*time.Millisecond, []float64{0}
+	drawn.Mode = GuardOutages
+	drawn.Duration = time.Minute
+	drawn.GuardFaultInterval = 200 * time.Millisecond
+	drawn.LoadFactors = []float64{0}
 	drawn.Floors[0] = drawn.WorkerCapacityRPS * uint32(drawn.WorkerCount)
 	for _, floor := range drawn.Floors[1:] {
 		drawn.Floors[0] -= floor
@@ -127,11 +159,32 @@ func DrawStressScenario(seed uint64) Scenario {
 // NewLargeScenario returns 8 shards, 4,000 tenants, 640 gateways and 20,000
 // workers, without faults, at a total rate of requestsPerSecond.
 func NewLargeScenario(requestsPerSecond int) Scenario {
-	large := Scenario{Mode: NoFaults, GuardCount: 12, VoterCount: 3, ShardCount: 8, GatewayCount: 640, WorkerCount: 20_000,
-		NetworkDelay: 100 * time.Microsecond, DiskDelay: 400 * time.Microsecond, Duration: 3 * time.Second,
-		Floors: make([]uint32, 400), TenantCount: 4000, BestEffortRPS: requestsPerSecond / 2 / 3600, LoadFactors: []float64{1},
-		WorkerSlots: 8, WorkerCapacityRPS: 120, ServiceTime: 60 * time.Millisecond, CancelDelay: 20 * time.Millisecond,
-		Settings: catalog.DefaultSettings, GenerationSize: shard.DefaultGenerationSize, ResultCacheBytes: 16 << 10, MaxWorkerLinks: 16_000}
+	large := Scenario{
+		Mode:         NoFaults,
+		GuardCount:   12,
+		VoterCount:   3,
+		ShardCount:   8,
+		GatewayCount: 640,
+		WorkerCount:  20_000,
+		NetworkDelay: 100 * time.Microsecond,
+		DiskDelay:    400 * time.Microsecond,
+		Duration:     3 * time.Second,
+		Floors: make(
+			[]uint32,
+			400,
+		),
+		TenantCount:       4000,
+		BestEffortRPS:     requestsPerSecond / 2 / 3600,
+		LoadFactors:       []float64{1},
+		WorkerSlots:       8,
+		WorkerCapacityRPS: 120,
+		ServiceTime:       60 * time.Millisecond,
+		CancelDelay:       20 * time.Millisecond,
+		Settings:          catalog.DefaultSettings,
+		GenerationSize:    shard.DefaultGenerationSize,
+		ResultCacheBytes:  16 << 10,
+		MaxWorkerLinks:    16_000,
+	}
 	for index := range large.Floors {
 		large.Floors[index] = uint32(requestsPerSecond / 2 / len(large.Floors))
 	}

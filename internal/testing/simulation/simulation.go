@@ -76,9 +76,15 @@ type simulation struct {
 
 // Run simulates a scenario. The same scenario always gives the same result.
 func Run(scenario Scenario) (result Result) {
-	s := &simulation{Scenario: scenario, random: rand.New(rand.NewPCG(scenario.Seed, 2)), machinesByName: map[string]*machine{},
-		guards: make([]*guard, scenario.GuardCount), gateways: make([]*gateway, scenario.GatewayCount),
-		workers: make([]*worker, scenario.WorkerCount), requestCounts: map[protocol.TenantID]uint64{}}
+	s := &simulation{
+		Scenario:       scenario,
+		random:         rand.New(rand.NewPCG(scenario.Seed, 2)),
+		machinesByName: map[string]*machine{},
+		guards:         make([]*guard, scenario.GuardCount),
+		gateways:       make([]*gateway, scenario.GatewayCount),
+		workers:        make([]*worker, scenario.WorkerCount),
+		requestCounts:  map[protocol.TenantID]uint64{},
+	}
 	s.history = newHistory(&s.Scenario, &s.now)
 	defer func() {
 		switch failure := recover().(type) {
@@ -133,7 +139,10 @@ func (s *simulation) bootstrapGuards() {
 	var ids []protocol.MemberID
 	for index, member := range s.machines[roleGuard] {
 		ids, s.directories = append(ids, uint64(index+1)), append(s.directories, make([]*directory, s.ShardCount+1))
-		genesis.Members = append(genesis.Members, catalog.Member{ID: ids[index], Name: member.name, Address: member.name, ControlVoter: index < s.VoterCount})
+		genesis.Members = append(
+			genesis.Members,
+			catalog.Member{ID: ids[index], Name: member.name, Address: member.name, ControlVoter: index < s.VoterCount},
+		)
 	}
 	bootstrap := func(group uint32, voters, nonVoters []protocol.MemberID, firstEntry []byte) {
 		batch, err := core.BuildBootstrapBatch(voters, nonVoters, firstEntry)
@@ -178,8 +187,11 @@ func (s *simulation) submitCommand(command control.Command) {
 func (s *simulation) buildTenantSpecs(floors []uint32) []control.TenantSpec {
 	specs := make([]control.TenantSpec, s.TenantCount)
 	for index := range specs {
-		if specs[index].Name = "tenant-" + strconv.Itoa(index+1); index < len(floors) {
-			specs[index].Contracts = []control.ContractSpec{{Model: modelName, FloorRPS: floors[index], Deadline: 3 * s.ServiceTime, MaxRequestBytes: maxRequestBytes}}
+		specs[index].Name = "tenant-" + strconv.Itoa(index+1)
+		if index < len(floors) {
+			specs[index].Contracts = []control.ContractSpec{
+				{Model: modelName, FloorRPS: floors[index], Deadline: 3 * s.ServiceTime, MaxRequestBytes: maxRequestBytes},
+			}
 		}
 	}
 	return specs
@@ -268,7 +280,8 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 	// P7 covers the probes if capacity is at least 1.25 times the floors, because they are all within their slot shares.
 	isHeadroomThin := 4*uint64(s.WorkerCount)*uint64(s.WorkerCapacityRPS) < 5*sumFloors(plan)
 	for _, probe := range probes {
-		isReclaimed := isHeadroomThin && probe.Status.Outcome.Cause == protocol.CodePreempted && s.history.exceedsSlotShare(probe.request.tenant, oldExecutions)
+		isReclaimed := isHeadroomThin && probe.Status.Outcome.Cause == protocol.CodePreempted &&
+			s.history.exceedsSlotShare(probe.request.tenant, oldExecutions)
 		if !probe.isCompleted() && !isReclaimed || probe.ticket.Class != protocol.Assured {
 			s.history.fail(Liveness, "after healing, %v ends with verdict %d and %+v", probe, probe.Verdict, probe.Status)
 		}
@@ -287,7 +300,9 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 }
 
 func (s *simulation) findMissingCapacity() string {
-	if model := s.history.getCatalog().GetModel(1); model == nil || model.LiveWorkers != uint64(s.WorkerCount) || model.ReservedRPS != model.FloorSumRPS {
+	if model := s.history.getCatalog().
+		GetModel(1); model == nil || model.LiveWorkers != uint64(s.WorkerCount) ||
+		model.ReservedRPS != model.FloorSumRPS {
 		return fmt.Sprintf("capacity or reservations are missing: %+v", model)
 	}
 	return ""
@@ -297,11 +312,15 @@ func (s *simulation) findMissingCapacity() string {
 func (s *simulation) findUnfinishedWork() string {
 	for _, log := range s.history.audits {
 		if log.openCount > 0 {
-			index := slices.IndexFunc(log.decisions, func(logged decision) bool { return logged.cause == protocol.CodeNone && logged.closedIndex == 0 })
+			index := slices.IndexFunc(
+				log.decisions,
+				func(logged decision) bool { return logged.cause == protocol.CodeNone && logged.closedIndex == 0 },
+			)
 			return fmt.Sprintf("ticket %d-%d is open", log.shard, index+1)
 		}
 		leader := s.findLeader(log.shard.Group())
-		if leader == nil || leader.shards[log.shard].leadership == nil || leader.shards[log.shard].leadership.leader.GetScheduler() == nil {
+		if leader == nil || leader.shards[log.shard].leadership == nil ||
+			leader.shards[log.shard].leadership.leader.GetScheduler() == nil {
 			return fmt.Sprintf("shard %d has no leader%s", log.shard, s.describeReplicas(log.shard.Group()))
 		}
 		for _, state := range leader.shards[log.shard].leadership.leader.GetScheduler().GetWorkerStates() {
@@ -321,7 +340,8 @@ func (s *simulation) findUnfinishedWork() string {
 	for index, directories := range s.directories {
 		for group, stored := range directories {
 			const maxLag = 5
-			if r := s.guards[index].replicas[group]; stored != nil && (r == nil || r.applied+maxLag < uint64(len(s.history.entries[group]))) {
+			if r := s.guards[index].replicas[group]; stored != nil &&
+				(r == nil || r.applied+maxLag < uint64(len(s.history.entries[group]))) {
 				return fmt.Sprintf("%s lags in group %d", s.guards[index].name, group)
 			}
 		}
@@ -335,7 +355,13 @@ func (s *simulation) findUnfinishedWork() string {
 func (s *simulation) describeReplicas(group uint32) (description string) {
 	for _, g := range s.guards {
 		if r := g.replicas[group]; r != nil {
-			description += fmt.Sprintf("\n%s: last index %d, %+v, %+v", g.name, r.directory.log.GetLastIndex(), r.node.GetStatus(), r.directory.state)
+			description += fmt.Sprintf(
+				"\n%s: last index %d, %+v, %+v",
+				g.name,
+				r.directory.log.GetLastIndex(),
+				r.node.GetStatus(),
+				r.directory.state,
+			)
 		}
 	}
 	return description

@@ -135,7 +135,13 @@ func TestLargeCluster(t *testing.T) {
 	scenario := simulation.NewLargeScenario(*largeRate)
 	result := simulation.Run(scenario)
 	require.Nil(t, result.Violation)
-	t.Logf("%d requests, %d executions, refusals %v, outcomes %v", result.Requests, result.Executions, result.Refusals, result.Outcomes)
+	t.Logf(
+		"%d requests, %d executions, refusals %v, outcomes %v",
+		result.Requests,
+		result.Executions,
+		result.Refusals,
+		result.Outcomes,
+	)
 	seconds := uint64(scenario.Duration.Seconds())
 	for role, name := range []string{"guard", "gateway", "worker"} {
 		describe := func(getValue func(simulation.Traffic) uint64) [2]uint64 {

@@ -36,8 +36,11 @@ func (s *simulation) bootWorker(p *process) {
 	limits := core.DefaultLimits()
 	limits.ResultCacheBytes = s.ResultCacheBytes
 	w.host = core.NewHost(limits, s.drawIncarnation)
-	w.hosted = w.host.AddWorker(protocol.Registration{Name: p.name, Model: modelName, Address: p.name, Slots: s.WorkerSlots,
-		CapacityRPS: s.WorkerCapacityRPS, CancelDelay: s.CancelDelay}, w)
+	w.hosted = w.host.AddWorker(
+		protocol.Registration{Name: p.name, Model: modelName, Address: p.name, Slots: s.WorkerSlots,
+			CapacityRPS: s.WorkerCapacityRPS, CancelDelay: s.CancelDelay},
+		w,
+	)
 	s.workers[p.index], p.accept = w, w.acceptSocket
 	w.timer, w.selectorTimer = p.newTimer(func() { w.step(w.host.Advance) }), p.newTimer(w.tickSelector)
 	w.selectorTimer.reset(0)
@@ -66,7 +69,8 @@ func (w *worker) step(call func(now protocol.Time)) {
 // checkHealth makes the worker unavailable for as long as it hangs.
 func (w *worker) checkHealth() {
 	isHung := w.now < w.hungUntil
-	if w.step(func(now protocol.Time) { w.host.SetAvailable(now, w.hosted, !isHung) }); isHung {
+	w.step(func(now protocol.Time) { w.host.SetAvailable(now, w.hosted, !isHung) })
+	if isHung {
 		w.schedule(w.hungUntil-w.now, w.checkHealth)
 	}
 }
@@ -93,9 +97,17 @@ func (w *worker) acceptSocket(accepted *socket) {
 				accepted.sendPayload(protocol.FramePong, nil)
 			case protocol.FrameStop:
 				stop := decode[protocol.Stop](payload)
-				if w.Bug == NoFence && stop.Incarnation == w.hosted.Incarnation && !w.dispatched[[2]uint64{uint64(stop.Shard), uint64(stop.Assignment)}] {
-					accepted.send(protocol.FrameStopReply,
-						&protocol.StopReply{Shard: stop.Shard, Ticket: stop.Ticket, Assignment: stop.Assignment, State: protocol.JobRejected})
+				if w.Bug == NoFence && stop.Incarnation == w.hosted.Incarnation &&
+					!w.dispatched[[2]uint64{uint64(stop.Shard), uint64(stop.Assignment)}] {
+					accepted.send(
+						protocol.FrameStopReply,
+						&protocol.StopReply{
+							Shard:      stop.Shard,
+							Ticket:     stop.Ticket,
+							Assignment: stop.Assignment,
+							State:      protocol.JobRejected,
+						},
+					)
 				} else {
 					w.host.HandleStop(now, session, stop)
 				}
@@ -106,8 +118,14 @@ func (w *worker) acceptSocket(accepted *socket) {
 
 // Start implements core.Executor.
 func (w *worker) Start(_ protocol.Time, job *core.Job, data []byte) {
-	started := &execution{number: uint32(len(w.history.executions) + 1), body: *decode[body](data), shard: job.Shard, ticket: job.Ticket,
-		worker: w.machine, stream: job.Stream}
+	started := &execution{
+		number: uint32(len(w.history.executions) + 1),
+		body:   *decode[body](data),
+		shard:  job.Shard,
+		ticket: job.Ticket,
+		worker: w.machine,
+		stream: job.Stream,
+	}
 	w.history.executions, w.running[started], job.Execution = append(w.history.executions, started), true, started
 	w.logf("%s starts execution %d of ticket %d-%d", w.name, started.number, job.Shard, job.Ticket)
 	if len(w.running) > int(w.WorkerSlots) {
@@ -131,7 +149,8 @@ func (w *worker) continueExecution(job *core.Job, running *execution) {
 			return
 		}
 		completion := core.Completion{Failed: running.body.fails}
-		if running.completed = !running.body.fails; !running.stream {
+		running.completed = !running.body.fails
+		if !running.stream {
 			completion.Body = running.formatOutput()
 		}
 		w.endExecution(now, job, running, completion)
@@ -141,7 +160,11 @@ func (w *worker) continueExecution(job *core.Job, running *execution) {
 // Cancel implements core.Executor.
 func (w *worker) Cancel(_ protocol.Time, job *core.Job) {
 	if running := job.Execution.(*execution); w.CancelDelay >= 0 {
-		w.scheduleExecutor(w.CancelDelay, running, func(now protocol.Time) { w.endExecution(now, job, running, core.Completion{}) })
+		w.scheduleExecutor(
+			w.CancelDelay,
+			running,
+			func(now protocol.Time) { w.endExecution(now, job, running, core.Completion{}) },
+		)
 	}
 }
 
@@ -177,7 +200,8 @@ func (w *worker) sendHeartbeatsTo(sockets []*socket, shouldPing bool) {
 	heartbeats := &protocol.Heartbeats{Process: w.incarnation, SentAt: w.host.EstimateLeaseClock(w.readClock()),
 		Workers: w.host.BuildHeartbeats(nil)}
 	for _, connected := range sockets {
-		if connected.send(protocol.FrameHeartbeats, heartbeats); shouldPing {
+		connected.send(protocol.FrameHeartbeats, heartbeats)
+		if shouldPing {
 			connected.send(protocol.FramePing, &protocol.Ping{})
 		}
 	}

@@ -16,7 +16,13 @@ import (
 // require.Eventually it calls condition on the caller's goroutine, so condition may use require.
 func WaitUntil(t testing.TB, timeout, interval time.Duration, description string, condition func() bool) {
 	t.Helper()
-	require.True(t, wait.Until(context.Background(), timeout, interval, condition), "timeout of %s exceeded while waiting until %s", timeout, description)
+	require.True(
+		t,
+		wait.Until(context.Background(), timeout, interval, condition),
+		"timeout of %s exceeded while waiting until %s",
+		timeout,
+		description,
+	)
 }
 
 // FindFreeAddresses returns count distinct loopback addresses that were free during the call.

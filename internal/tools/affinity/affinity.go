@@ -66,7 +66,10 @@ func (b *Balancer) Pin(pid, weight int) {
 	if b != nil {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		b.processes = append(b.processes, &process{pid: pid, weight: weight, core: len(b.processes) % len(b.sharedCores), appliedCore: -1})
+		b.processes = append(
+			b.processes,
+			&process{pid: pid, weight: weight, core: len(b.processes) % len(b.sharedCores), appliedCore: -1},
+		)
 	}
 }
 
@@ -103,7 +106,8 @@ func assignCores(processes []*process, coreCount int) {
 		if !fits(p.core) {
 			best := p.core
 			for core := range coreCount {
-				if fits(core) && (!fits(best) || total[core] < total[best]) || !fits(best) && heavier[core] < heavier[best]-maxImbalance {
+				if fits(core) && (!fits(best) || total[core] < total[best]) ||
+					!fits(best) && heavier[core] < heavier[best]-maxImbalance {
 					best = core
 				}
 			}

@@ -68,7 +68,9 @@ func (b *Bench) runAndCollect(ctx context.Context, s *scenario.Scenario) (err er
 			return err
 		}
 		defer func() { err = errors.Join(err, cluster.Stop()) }()
-		b.Cluster, b.ownCluster, processes = cluster.GetFile(), cluster, cluster
+		b.Cluster = cluster.GetFile()
+		b.ownCluster = cluster
+		processes = cluster
 	} else if b.Cluster.APIKeys, err = b.createTenants(ctx, s); err != nil {
 		return err
 	}

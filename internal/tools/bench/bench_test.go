@@ -80,12 +80,28 @@ func TestRunOnItsOwnClusterAndCheckAgain(t *testing.T) {
 
 func TestRunInPartsOnAnExistingCluster(t *testing.T) {
 	tenants := writeScenario(t, "tenants: [{name: other}]")
-	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Directory: t.TempDir(), TenantsFile: tenants, Workers: 2, ExecutionLogs: true})
+	cluster, err := devcluster.Start(
+		t.Context(),
+		devcluster.Options{Directory: t.TempDir(), TenantsFile: tenants, Workers: 2, ExecutionLogs: true},
+	)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, cluster.Stop()) })
 	shared := []string{"--cluster", cluster.GetFilePath(), "--output", t.TempDir()}
 
-	_, err = runCommand(t, append(shared, "prepare", "--scenario", writeScenario(t, testScenario), "--parts", "2", "--fault-parts", "1", "--start-in", "3s")...)
+	_, err = runCommand(
+		t,
+		append(
+			shared,
+			"prepare",
+			"--scenario",
+			writeScenario(t, testScenario),
+			"--parts",
+			"2",
+			"--fault-parts",
+			"1",
+			"--start-in",
+			"3s",
+		)...)
 	require.NoError(t, err)
 	var parts errgroup.Group
 	for part := range 3 {

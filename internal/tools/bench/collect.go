@@ -34,7 +34,10 @@ func (b *Bench) Collect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	query := audit.Query{From: time.UnixMicro(run.Start).Add(-run.Limits.ClockTolerance).Truncate(time.Second), Model: run.Model}
+	query := audit.Query{
+		From:  time.UnixMicro(run.Start).Add(-run.Limits.ClockTolerance).Truncate(time.Second),
+		Model: run.Model,
+	}
 	// Tickets that no client saw may still be open. One that outlasts the drain time is for the checker to report.
 	var log *audit.Log
 	var usage *audit.Usage
@@ -56,7 +59,11 @@ func (b *Bench) Collect(ctx context.Context) error {
 		}
 		return history.WriteJSON(filepath.Join(b.Directory, history.ReplayFile), replay)
 	})
-	return errors.Join(group.Wait(), history.WriteJSON(filepath.Join(b.Directory, history.UsageFile), usage), b.linkExecutionLogs())
+	return errors.Join(
+		group.Wait(),
+		history.WriteJSON(filepath.Join(b.Directory, history.UsageFile), usage),
+		b.linkExecutionLogs(),
+	)
 }
 
 // exportAudit renames the file into place, so that the checker never takes a partial export for lost decisions.

@@ -25,7 +25,8 @@ func (b *Bench) Drain(ctx context.Context, timeout time.Duration) error {
 		} else if err != nil && time.Now().After(deadline) {
 			return fmt.Errorf("the cluster has not drained within --timeout %s: %w", timeout, err)
 		}
-		if wasDrained = err == nil; !wait.Sleep(ctx, flushDelay) {
+		wasDrained = err == nil
+		if !wait.Sleep(ctx, flushDelay) {
 			return ctx.Err()
 		}
 	}

@@ -15,12 +15,25 @@ import (
 
 func TestDrainWaitsForARequestThatNoClientWaitsFor(t *testing.T) {
 	tenants := writeScenario(t, "tenants: [{name: other}]")
-	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Directory: t.TempDir(), TenantsFile: tenants, Workers: 1, ServiceTimeMS: 3000, ExecutionLogs: true})
+	cluster, err := devcluster.Start(
+		t.Context(),
+		devcluster.Options{
+			Directory:     t.TempDir(),
+			TenantsFile:   tenants,
+			Workers:       1,
+			ServiceTimeMS: 3000,
+			ExecutionLogs: true,
+		},
+	)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, cluster.Stop()) })
 	file := cluster.GetFile()
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, file.ListNodes(pki.RoleGateway)[0].URL+"/v1/completions",
-		strings.NewReader(`{"model": "`+cluster.GetModel()+`", "prompt": "text", "max_tokens": 24}`))
+	request, err := http.NewRequestWithContext(
+		t.Context(),
+		http.MethodPost,
+		file.ListNodes(pki.RoleGateway)[0].URL+"/v1/completions",
+		strings.NewReader(`{"model": "`+cluster.GetModel()+`", "prompt": "text", "max_tokens": 24}`),
+	)
 	require.NoError(t, err)
 	request.Header = http.Header{"Authorization": {"Bearer " + file.APIKeys["other"]}, "Prefer": {"respond-async"}}
 	response, err := http.DefaultClient.Do(request)

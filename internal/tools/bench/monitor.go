@@ -86,7 +86,15 @@ func (m *monitor) sampleShortfall(ctx context.Context) {
 	for at := time.UnixMicro(m.run.Start).Add(shortfallInterval / 2); at.UnixMicro() < m.run.GetEnd() && wait.Sleep(ctx, time.Until(at)); at = at.Add(shortfallInterval) {
 		start := time.Now()
 		addSample := func(source string, shortfall int) {
-			m.shortfalls = append(m.shortfalls, history.ShortfallSample{Source: source, Start: start.UnixMicro(), End: time.Now().UnixMicro(), ShortfallRPS: shortfall})
+			m.shortfalls = append(
+				m.shortfalls,
+				history.ShortfallSample{
+					Source:       source,
+					Start:        start.UnixMicro(),
+					End:          time.Now().UnixMicro(),
+					ShortfallRPS: shortfall,
+				},
+			)
 		}
 		status, err := m.getFreshStatus(ctx)
 		if err != nil {
@@ -100,7 +108,10 @@ func (m *monitor) sampleShortfall(ctx context.Context) {
 		if families, err := scrapeMetrics(ctx, leader.OpsURL); err == nil {
 			shortfall := 0.0
 			for _, metric := range families["floorguard_shortfall_rps"].GetMetric() {
-				if !slices.ContainsFunc(metric.GetLabel(), func(label *dto.LabelPair) bool { return label.GetName() == "model" && label.GetValue() != m.run.Model }) {
+				if !slices.ContainsFunc(
+					metric.GetLabel(),
+					func(label *dto.LabelPair) bool { return label.GetName() == "model" && label.GetValue() != m.run.Model },
+				) {
 					shortfall += metric.GetGauge().GetValue()
 				}
 			}
@@ -125,7 +136,8 @@ func (m *monitor) sampleNodeCPU(ctx context.Context, node clusterfile.Node, dela
 			return
 		}
 		families, err := scrapeMetrics(ctx, node.OpsURL)
-		cpu, started := families["process_cpu_seconds_total"].GetMetric(), families["process_start_time_seconds"].GetMetric()
+		cpu := families["process_cpu_seconds_total"].GetMetric()
+		started := families["process_start_time_seconds"].GetMetric()
 		if err != nil || len(cpu) == 0 || len(started) == 0 {
 			return
 		}

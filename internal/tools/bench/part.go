@@ -60,8 +60,13 @@ func (b *Bench) runPart(ctx context.Context, part int, processes injector.Proces
 	}
 	start := time.UnixMicro(run.Start)
 	observations := injector.Run(ctx, injector.Config{
-		Scenario: plan.Scenario, Start: start, Cluster: b.Cluster, Processes: processes, FirstPart: part == 0, GetGroup: monitor.getGroup,
-		Announce: func(text string) { b.printProgress("%6.1f s  fault: %s", time.Since(start).Seconds(), text) },
+		Scenario:  plan.Scenario,
+		Start:     start,
+		Cluster:   b.Cluster,
+		Processes: processes,
+		FirstPart: part == 0,
+		GetGroup:  monitor.getGroup,
+		Announce:  func(text string) { b.printProgress("%6.1f s  fault: %s", time.Since(start).Seconds(), text) },
 	})
 	if err := group.Wait(); err != nil {
 		return err
@@ -77,7 +82,16 @@ func (b *Bench) runGeneratorProcess(ctx context.Context, index int, report func(
 	if err != nil {
 		return err
 	}
-	command := exec.CommandContext(ctx, executable, "bench", "generate", "--output", b.Directory, "--generator", strconv.Itoa(index))
+	command := exec.CommandContext(
+		ctx,
+		executable,
+		"bench",
+		"generate",
+		"--output",
+		b.Directory,
+		"--generator",
+		strconv.Itoa(index),
+	)
 	// One thread runs the event loop and one the garbage collector, whose heap is small.
 	command.Env = append(slices.DeleteFunc(os.Environ(), func(entry string) bool {
 		return strings.HasPrefix(entry, config.EnvironmentPrefix)
@@ -98,14 +112,21 @@ func (b *Bench) runGeneratorProcess(ctx context.Context, index int, report func(
 	if b.GeneratorNice != 0 {
 		// The process group covers every thread; on Linux a process ID names only one.
 		if err := syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, b.GeneratorNice); err != nil {
-			return errors.Join(fmt.Errorf("--generator-nice %d: %w", b.GeneratorNice, err), command.Process.Kill(), command.Wait())
+			return errors.Join(
+				fmt.Errorf("--generator-nice %d: %w", b.GeneratorNice, err),
+				command.Process.Kill(),
+				command.Wait(),
+			)
 		}
 	}
 	for decoder, progress := json.NewDecoder(output), (generator.Progress{}); decoder.Decode(&progress) == nil; {
 		report(progress)
 	}
 	if err := command.Wait(); err != nil {
-		return cmp.Or(context.Cause(ctx), fmt.Errorf("generator %d: %w: %s", index, err, strings.TrimSpace(errorOutput.String())))
+		return cmp.Or(
+			context.Cause(ctx),
+			fmt.Errorf("generator %d: %w: %s", index, err, strings.TrimSpace(errorOutput.String())),
+		)
 	}
 	return nil
 }
@@ -123,7 +144,12 @@ func Generate(ctx context.Context, directory string, index int, output io.Writer
 	var writeErr error
 	encoder := json.NewEncoder(output)
 	err = generator.Run(ctx, generator.Config{
-		Scenario: plan.Scenario, Run: run, Index: index, GatewayURLs: plan.GatewayURLs, APIKeys: plan.APIKeys, Directory: directory,
+		Scenario:       plan.Scenario,
+		Run:            run,
+		Index:          index,
+		GatewayURLs:    plan.GatewayURLs,
+		APIKeys:        plan.APIKeys,
+		Directory:      directory,
 		ReportProgress: func(progress generator.Progress) { writeErr = cmp.Or(writeErr, encoder.Encode(progress)) },
 	})
 	return errors.Join(err, writeErr)
@@ -171,8 +197,19 @@ func (p *progressPrinter) add(progress generator.Progress) {
 	phase := p.run.FindPhase(start)
 	p.monitor.addCPU(phase, "generator", progress.CPUSeconds)
 	if total.reportCount == p.generatorCount {
-		p.bench.printProgress("%6.1f s  %-16s offered %7d  completed %7d  refused %7d  failed %6d  open %6d  max lag %5.1f ms",
-			float64(progress.Second+1), p.run.Phases[phase].Name, total.Offered, total.Completed, total.Refused, total.Failed, total.Open, float64(total.MaxLagMicroseconds)/1000)
+		p.bench.printProgress(
+			"%6.1f s  %-16s offered %7d  completed %7d  refused %7d  failed %6d  open %6d  max lag %5.1f ms",
+			float64(
+				progress.Second+1,
+			),
+			p.run.Phases[phase].Name,
+			total.Offered,
+			total.Completed,
+			total.Refused,
+			total.Failed,
+			total.Open,
+			float64(total.MaxLagMicroseconds)/1000,
+		)
 		delete(p.seconds, progress.Second)
 	}
 }

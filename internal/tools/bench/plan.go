@@ -57,10 +57,20 @@ type Parts struct {
 // Prepare creates the scenario's tenants and keys on the cluster, and plans a run that starts after startDelay.
 func (b *Bench) Prepare(ctx context.Context, s *scenario.Scenario, parts Parts, startDelay time.Duration) (err error) {
 	if parts.Load < 1 || parts.Load > maxParts || startDelay < localStartDelay {
-		return fmt.Errorf("--parts must be from 1 to %d and --start-in at least %s, got %d and %s", maxParts, localStartDelay, parts.Load, startDelay)
+		return fmt.Errorf(
+			"--parts must be from 1 to %d and --start-in at least %s, got %d and %s",
+			maxParts,
+			localStartDelay,
+			parts.Load,
+			startDelay,
+		)
 	}
 	if parts.FaultsOnly < 0 || parts.FaultsOnly > len(b.Cluster.Nodes) {
-		return fmt.Errorf("--fault-parts must be from 0 to the count of nodes, %d, got %d", len(b.Cluster.Nodes), parts.FaultsOnly)
+		return fmt.Errorf(
+			"--fault-parts must be from 0 to the count of nodes, %d, got %d",
+			len(b.Cluster.Nodes),
+			parts.FaultsOnly,
+		)
 	}
 	if err := b.createDirectory(s); err != nil {
 		return err
@@ -72,11 +82,20 @@ func (b *Bench) Prepare(ctx context.Context, s *scenario.Scenario, parts Parts, 
 }
 
 func makeTenantsFile(s *scenario.Scenario) config.TenantsFile {
-	file := config.TenantsFile{Settings: config.Settings{RequestTimeout: s.Limits.RequestTimeout, QueueTimeout: s.Cluster.QueueTimeout}}
+	file := config.TenantsFile{
+		Settings: config.Settings{RequestTimeout: s.Limits.RequestTimeout, QueueTimeout: s.Cluster.QueueTimeout},
+	}
 	for _, tenant := range s.ListTenants() {
 		entry := config.Tenant{Name: tenant.Name}
 		if tenant.FloorRPS > 0 {
-			entry.Contracts = []config.Contract{{Model: s.Model, FloorRPS: uint32(tenant.FloorRPS), DeadlineMS: uint32(tenant.DeadlineMs), Burst: uint32(tenant.Burst)}}
+			entry.Contracts = []config.Contract{
+				{
+					Model:      s.Model,
+					FloorRPS:   uint32(tenant.FloorRPS),
+					DeadlineMS: uint32(tenant.DeadlineMs),
+					Burst:      uint32(tenant.Burst),
+				},
+			}
 		}
 		file.Tenants = append(file.Tenants, entry)
 	}
@@ -122,7 +141,10 @@ func (b *Bench) createTenants(ctx context.Context, s *scenario.Scenario) (map[st
 }
 
 func findModel(status *admin.Status, name string) admin.ModelStatus {
-	if index := slices.IndexFunc(status.Models, func(model admin.ModelStatus) bool { return model.Name == name }); index >= 0 {
+	if index := slices.IndexFunc(
+		status.Models,
+		func(model admin.ModelStatus) bool { return model.Name == name },
+	); index >= 0 {
 		return status.Models[index]
 	}
 	return admin.ModelStatus{}
@@ -137,10 +159,13 @@ func (b *Bench) writePlan(ctx context.Context, s *scenario.Scenario, parts Parts
 		return err
 	}
 	start := time.Now().Add(startDelay + time.Second).Truncate(time.Second)
-	run.Start, run.Parts, run.Generators = start.UnixMicro(), parts.Load+parts.FaultsOnly, parts.Load*s.Client.Generators
+	run.Start = start.UnixMicro()
+	run.Parts = parts.Load + parts.FaultsOnly
+	run.Generators = parts.Load * s.Client.Generators
 	p := plan{Scenario: s}
 	for _, gateway := range b.Cluster.ListNodes(pki.RoleGateway) {
-		run.Gateways, p.GatewayURLs = append(run.Gateways, gateway.Name), append(p.GatewayURLs, gateway.URL)
+		run.Gateways = append(run.Gateways, gateway.Name)
+		p.GatewayURLs = append(p.GatewayURLs, gateway.URL)
 	}
 	if len(run.Gateways) == 0 {
 		return errors.New("the cluster file lists no gateway")
@@ -148,9 +173,19 @@ func (b *Bench) writePlan(ctx context.Context, s *scenario.Scenario, parts Parts
 	for _, tenant := range run.Tenants {
 		p.APIKeys = append(p.APIKeys, b.Cluster.APIKeys[tenant.Name])
 	}
-	b.printProgress("%s: %d tenants, %d gateways, %d worker processes; %d s of load from %s", s.Name, len(run.Tenants), len(run.Gateways),
-		len(run.Workers), (run.GetEnd()-run.Start)/history.Second, start.UTC().Format(time.RFC3339))
-	return errors.Join(history.WriteJSON(filepath.Join(b.Directory, planFileName), p), history.WriteJSON(filepath.Join(b.Directory, history.RunFile), run))
+	b.printProgress(
+		"%s: %d tenants, %d gateways, %d worker processes; %d s of load from %s",
+		s.Name,
+		len(run.Tenants),
+		len(run.Gateways),
+		len(run.Workers),
+		(run.GetEnd()-run.Start)/history.Second,
+		start.UTC().Format(time.RFC3339),
+	)
+	return errors.Join(
+		history.WriteJSON(filepath.Join(b.Directory, planFileName), p),
+		history.WriteJSON(filepath.Join(b.Directory, history.RunFile), run),
+	)
 }
 
 // waitForCluster polls status until it matches the scenario, since new floors show a moment after they apply.
@@ -183,13 +218,22 @@ func listVoters(group admin.GroupStatus) (names []string) {
 // describeRun takes the workers' declarations from status, and checks that the model has no
 // capacity and no floors beyond those that the checker will know of.
 func describeRun(s *scenario.Scenario, cluster *clusterfile.File, status *admin.Status) (*history.Run, error) {
-	run := &history.Run{Version: history.FormatVersion, ID: history.RunID(rand.Uint32()), Scenario: s.Name, Model: s.Model, Limits: s.Limits}
+	run := &history.Run{
+		Version:  history.FormatVersion,
+		ID:       history.RunID(rand.Uint32()),
+		Scenario: s.Name,
+		Model:    s.Model,
+		Limits:   s.Limits,
+	}
 	for _, phase := range s.Phases {
 		var multipliers []float64
 		for _, group := range s.Groups {
 			multipliers = append(multipliers, phase.GetMultiplier(group.Name))
 		}
-		run.Phases = append(run.Phases, history.Phase{Name: phase.Name, Seconds: int(phase.Duration / time.Second), Load: fmt.Sprint(multipliers)})
+		run.Phases = append(
+			run.Phases,
+			history.Phase{Name: phase.Name, Seconds: int(phase.Duration / time.Second), Load: fmt.Sprint(multipliers)},
+		)
 		for _, fault := range phase.Faults {
 			run.Limits.ClockTolerance = max(run.Limits.ClockTolerance, s.Limits.ClockTolerance+fault.GetClockOffset())
 		}
@@ -226,11 +270,19 @@ func describeRun(s *scenario.Scenario, cluster *clusterfile.File, status *admin.
 	case status.Stale:
 		return nil, errors.New("the cluster has no majority")
 	case capacity == 0 || model.LiveCapacityRPS != capacity:
-		return nil, fmt.Errorf("model %q has a live capacity of %d requests/s, but the cluster file's workers declare %d: list every worker, and start them all",
-			s.Model, model.LiveCapacityRPS, capacity)
+		return nil, fmt.Errorf(
+			"model %q has a live capacity of %d requests/s, but the cluster file's workers declare %d: list every worker, and start them all",
+			s.Model,
+			model.LiveCapacityRPS,
+			capacity,
+		)
 	case model.FloorSumRPS != floorSum:
-		return nil, fmt.Errorf("the floors of model %q sum to %d, but the scenario's sum to %d: remove the other contracts, or add them to the scenario",
-			s.Model, model.FloorSumRPS, floorSum)
+		return nil, fmt.Errorf(
+			"the floors of model %q sum to %d, but the scenario's sum to %d: remove the other contracts, or add them to the scenario",
+			s.Model,
+			model.FloorSumRPS,
+			floorSum,
+		)
 	}
 	return run, nil
 }

@@ -36,9 +36,20 @@ func sendRequest(t *testing.T, method, url, apiKey, body string) string {
 
 func TestSwitchToBaselineAndBackShowsInStatusMetricsAndAuditLog(t *testing.T) {
 	// The long budget keeps a loaded machine from causing a switch of its own.
-	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Directory: t.TempDir(), Workers: 2, CapacityRPS: 1000, ServiceTimeMS: 5,
-		TenantsFile:    writeScenario(t, "tenants: [{name: acme, contracts: [{model: sim, floor_rps: 1000, deadline_ms: 60000}]}]"),
-		ExtraArguments: map[string][]string{"guard": {"--learner-budget=100ms"}}})
+	cluster, err := devcluster.Start(
+		t.Context(),
+		devcluster.Options{
+			Directory:     t.TempDir(),
+			Workers:       2,
+			CapacityRPS:   1000,
+			ServiceTimeMS: 5,
+			TenantsFile: writeScenario(
+				t,
+				"tenants: [{name: acme, contracts: [{model: sim, floor_rps: 1000, deadline_ms: 60000}]}]",
+			),
+			ExtraArguments: map[string][]string{"guard": {"--learner-budget=100ms"}},
+		},
+	)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, cluster.Stop()) })
 	file := cluster.GetFile()
@@ -51,12 +62,19 @@ func TestSwitchToBaselineAndBackShowsInStatusMetricsAndAuditLog(t *testing.T) {
 		sendRequest(t, http.MethodPut, file.ListNodes(pki.RoleLearner)[0].OpsURL+"/fault", "", fault)
 		for deadline := time.Now().Add(time.Minute); ; {
 			for range 10 {
-				sendRequest(t, http.MethodPost, file.ListNodes(pki.RoleGateway)[0].URL+"/v1/completions", file.APIKeys["acme"], `{"model":"sim","prompt":"x"}`)
+				sendRequest(
+					t,
+					http.MethodPost,
+					file.ListNodes(pki.RoleGateway)[0].URL+"/v1/completions",
+					file.APIKeys["acme"],
+					`{"model":"sim","prompt":"x"}`,
+				)
 			}
 			status, err := client.GetStatus(t.Context())
 			require.NoError(t, err)
 			metrics = sendRequest(t, http.MethodGet, file.ListNodes(pki.RoleGuard)[0].OpsURL+"/metrics", "", "")
-			if status.Learner == expected && strings.Contains(metrics, fmt.Sprintf(`learner_fallback{group="shard-0"} %d`, expectedGauge)) {
+			if status.Learner == expected &&
+				strings.Contains(metrics, fmt.Sprintf(`learner_fallback{group="shard-0"} %d`, expectedGauge)) {
 				return metrics
 			}
 			require.True(t, time.Now().Before(deadline), "with fault %s, status shows %+v", fault, status.Learner)

@@ -27,7 +27,15 @@ func (t *aggregate) checkAudit(r *request) {
 		if found < 0 {
 			t.reportRequest(ruleLostDecision, r, "the client's refusal is not in the audit log")
 		} else if event := r.events[found]; attempt.Failure == history.FailureNone && (event.Code != attempt.Code || event.Window != attempt.Window) {
-			t.reportRequest(ruleAuditMismatch, r, "refusal %s in window %d is logged as %s in window %d", attempt.Code, attempt.Window, event.Code, event.Window)
+			t.reportRequest(
+				ruleAuditMismatch,
+				r,
+				"refusal %s in window %d is logged as %s in window %d",
+				attempt.Code,
+				attempt.Window,
+				event.Code,
+				event.Window,
+			)
 		}
 	}
 	if len(r.executions) > 0 && !slices.ContainsFunc(r.tickets, func(ticket ticket) bool { return ticket.admit != nil }) {
@@ -44,8 +52,15 @@ func (t *aggregate) checkAudit(r *request) {
 		case ticket.result != nil && ticket.outcome == nil:
 			t.reportRequest(ruleLostDecision, r, "the outcome that the client saw is not in the audit log")
 		case ticket.admit.Window != ticket.window || ticket.seen != nil && ticket.admit.Assured != ticket.seen.Has(history.FlagAssured):
-			t.reportRequest(ruleAuditMismatch, r, "the client saw window %d, assured %t; the audit log has window %d, assured %t",
-				ticket.window, ticket.seen.Has(history.FlagAssured), ticket.admit.Window, ticket.admit.Assured)
+			t.reportRequest(
+				ruleAuditMismatch,
+				r,
+				"the client saw window %d, assured %t; the audit log has window %d, assured %t",
+				ticket.window,
+				ticket.seen.Has(history.FlagAssured),
+				ticket.admit.Window,
+				ticket.admit.Assured,
+			)
 		}
 		if ticket.outcome != nil {
 			t.checkBill(r, ticket)
@@ -55,7 +70,8 @@ func (t *aggregate) checkAudit(r *request) {
 
 // checkCompletionsRan checks that a completed ticket has an execution, unless a crash may have lost the record.
 func (t *aggregate) checkCompletionsRan(r *request) {
-	if !t.hasExecutions || slices.ContainsFunc(r.executions, func(e history.Execution) bool { return e.State == history.StateCompleted }) {
+	if !t.hasExecutions ||
+		slices.ContainsFunc(r.executions, func(e history.Execution) bool { return e.State == history.StateCompleted }) {
 		return
 	}
 	for index := range r.tickets {
@@ -92,7 +108,8 @@ func (t *aggregate) checkBill(r *request, ticket *ticket) {
 		return
 	}
 	for _, execution := range r.executions {
-		if completed && execution.End != 0 && (execution.PromptTokens != outcome.PromptTokens || execution.CompletionTokens != outcome.CompletionTokens) ||
+		if completed && execution.End != 0 &&
+			(execution.PromptTokens != outcome.PromptTokens || execution.CompletionTokens != outcome.CompletionTokens) ||
 			execution.End != 0 && execution.CompletionTokens < outcome.CompletionTokens {
 			t.reportRequest(ruleWrongBill, r, "billed %d+%d tokens, but the worker counted %d+%d",
 				outcome.PromptTokens, outcome.CompletionTokens, execution.PromptTokens, execution.CompletionTokens)
@@ -116,10 +133,21 @@ func (t *aggregate) checkUsage() {
 	}
 	for index, tenant := range t.run.Tenants {
 		expected, actual := t.tenants[index].bill, reported[tenant.Name]
-		if actual.Name = ""; actual != expected {
-			t.reportViolation(ruleUsageMismatch, t.run.GetEnd(), 1, "tenant %s: usage has %d requests and %d+%d tokens, the audit log %d and %d+%d",
-				tenant.Name, actual.BilledRequests, actual.PromptTokens, actual.CompletionTokens,
-				expected.BilledRequests, expected.PromptTokens, expected.CompletionTokens)
+		actual.Name = ""
+		if actual != expected {
+			t.reportViolation(
+				ruleUsageMismatch,
+				t.run.GetEnd(),
+				1,
+				"tenant %s: usage has %d requests and %d+%d tokens, the audit log %d and %d+%d",
+				tenant.Name,
+				actual.BilledRequests,
+				actual.PromptTokens,
+				actual.CompletionTokens,
+				expected.BilledRequests,
+				expected.PromptTokens,
+				expected.CompletionTokens,
+			)
 		}
 	}
 }
@@ -127,6 +155,12 @@ func (t *aggregate) checkUsage() {
 // checkReplay reports what the cluster's own replay of its log found (P6).
 func (t *aggregate) checkReplay() {
 	if t.replay != nil && t.replay.ViolationCount > 0 {
-		t.reportViolation(ruleReplayFailed, t.run.GetEnd(), t.replay.ViolationCount, "%.500s", strings.Join(t.replay.Violations, "; "))
+		t.reportViolation(
+			ruleReplayFailed,
+			t.run.GetEnd(),
+			t.replay.ViolationCount,
+			"%.500s",
+			strings.Join(t.replay.Violations, "; "),
+		)
 	}
 }

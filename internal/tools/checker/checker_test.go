@@ -184,7 +184,11 @@ func TestReportHasEachPhasesFigures(t *testing.T) {
 	assert.InDelta(t, 0.2/80, first.UsefulWork, 1e-9)
 	assert.InDelta(t, 0.02/80, first.WastedWork, 1e-9)
 	assert.InDelta(t, 100, first.CPUMicroseconds["gateway"], 1e-9)
-	assert.Equal(t, []float64{12, 105, 105}, []float64{float64(second.WorstSecond), second.WorstSecondP99Ms, second.LongestStallMs})
+	assert.Equal(
+		t,
+		[]float64{12, 105, 105},
+		[]float64{float64(second.WorstSecond), second.WorstSecondP99Ms, second.LongestStallMs},
+	)
 	assert.Equal(t, map[string]int64{"200": 11, "429 overloaded": 1, "502 preempted": 1}, report.Answers)
 
 	var text strings.Builder
@@ -281,7 +285,14 @@ func TestAuditExportMayBeSplitButNotIncomplete(t *testing.T) {
 	middle := bytes.LastIndexByte(export[:len(export)/2], '\n') + 1
 	for index, expected := range []Verdict{VerdictFail, VerdictPass} {
 		part := [][]byte{export[middle:], export[:middle]}[index]
-		require.NoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("audit-%d.jsonl.zst", index)), blockEncoder.EncodeAll(part, nil), 0o600))
+		require.NoError(
+			t,
+			os.WriteFile(
+				filepath.Join(directory, fmt.Sprintf("audit-%d.jsonl.zst", index)),
+				blockEncoder.EncodeAll(part, nil),
+				0o600,
+			),
+		)
 		report, err := Check(t.Context(), directory)
 		require.NoError(t, err)
 		assert.Equal(t, expected, report.Verdict)
@@ -293,7 +304,10 @@ func TestFaultThatAnotherPartInjectedDoesNotVoidTheRun(t *testing.T) {
 	f.addWindow(0, 10)
 	f.observations.Skipped, f.run.Parts = []string{"kill guard-1"}, 2
 	directory := f.write(t)
-	require.NoError(t, history.WriteJSON(history.GetObservationsPath(directory, 1), history.Observations{Accepted: f.observations.Skipped}))
+	require.NoError(
+		t,
+		history.WriteJSON(history.GetObservationsPath(directory, 1), history.Observations{Accepted: f.observations.Skipped}),
+	)
 	report, err := Check(t.Context(), directory)
 	require.NoError(t, err)
 	assert.Equal(t, VerdictPass, report.Verdict)
@@ -305,7 +319,10 @@ func BenchmarkCheck(b *testing.B) {
 	f := newFixture()
 	f.run.Tenants[acme].FloorRPS, f.run.Workers = rate/2, nil
 	for node := range 16 {
-		f.run.Workers = append(f.run.Workers, history.WorkerNode{Name: formatDecision(uint64(node)), Workers: 1, CapacityRPS: rate, Slots: rate})
+		f.run.Workers = append(
+			f.run.Workers,
+			history.WorkerNode{Name: formatDecision(uint64(node)), Workers: 1, CapacityRPS: rate, Slots: rate},
+		)
 	}
 	for index := range int64(rate * seconds) {
 		r := f.addCompletion(uint16(index%2), fixtureStart+index*history.Second/rate, index%2 == acme)

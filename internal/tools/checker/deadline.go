@@ -53,7 +53,11 @@ func (t *aggregate) sampleDeadlines(r *request) {
 		if !ticket.assured || ticket.origin == nil || deadline == 0 {
 			continue
 		}
-		sample := deadlineSample{arrival: ticket.origin.GetSendTime(), added: noLatency, loggedConforming: ticket.admit != nil && ticket.admit.Conforming}
+		sample := deadlineSample{
+			arrival:          ticket.origin.GetSendTime(),
+			added:            noLatency,
+			loggedConforming: ticket.admit != nil && ticket.admit.Conforming,
+		}
 		stream := ticket.origin.Has(history.FlagStream)
 		state, _, _ := ticket.getOutcome()
 		served, abandoned := int64(never), false
@@ -106,14 +110,16 @@ func (t *aggregate) isOnFailingMachine(r *request, ticket *ticket, start, end in
 	resolvedInTime := ticket.outcome == nil || ticket.outcome.Time <= end
 	return hasOutage(t.timeline.gateways[ticket.origin.Gateway]) ||
 		slices.ContainsFunc(r.attempts, func(a history.Attempt) bool {
-			return a.Kind == history.KindLookup && resolvedInTime && a.GetSendTime() < end && hasOutage(t.timeline.gateways[a.Gateway])
+			return a.Kind == history.KindLookup && resolvedInTime && a.GetSendTime() < end &&
+				hasOutage(t.timeline.gateways[a.Gateway])
 		}) ||
 		slices.ContainsFunc(r.executions, func(e history.Execution) bool { return hasOutage(t.timeline.workers[e.Node]) }) ||
 		slices.ContainsFunc(r.events, func(e history.AuditEvent) bool {
 			return e.Decision == ticket.id && e.Node != history.NoNode && hasOutage(t.timeline.workers[e.Node])
 		}) ||
 		// Without an audit export, nothing names the worker that was lost.
-		!t.hasAudit && ticket.result != nil && ticket.result.Code == history.CodeWorkerLost && slices.ContainsFunc(t.timeline.workers, hasOutage)
+		!t.hasAudit && ticket.result != nil && ticket.result.Code == history.CodeWorkerLost &&
+			slices.ContainsFunc(t.timeline.workers, hasOutage)
 }
 
 // tokenBucket refills at rate units a second, up to depth.
@@ -143,7 +149,8 @@ func markConforming(tenant history.Tenant, samples []deadlineSample, tolerance i
 	for index := range samples {
 		sample := &samples[index]
 		bucket.refill(sample.arrival)
-		if sample.conforming = bucket.level >= 1; sample.conforming {
+		sample.conforming = bucket.level >= 1
+		if sample.conforming {
 			bucket.level--
 		}
 		if sample.conforming && !sample.loggedConforming {
@@ -175,7 +182,10 @@ func (t *aggregate) classifySamples(tenant history.Tenant, samples []deadlineSam
 		sample := &samples[index]
 		if sample.arrival/history.Second != second {
 			second = sample.arrival / history.Second
-			lower, _ := t.timeline.getCapacityBounds(second*history.Second, (second+1)*history.Second+int64(tenant.DeadlineMs)*1000)
+			lower, _ := t.timeline.getCapacityBounds(
+				second*history.Second,
+				(second+1)*history.Second+int64(tenant.DeadlineMs)*1000,
+			)
 			thinHeadroom = 4*lower < 5*t.timeline.floorSum
 		}
 		work.refill(sample.arrival)
@@ -262,7 +272,13 @@ func (t *aggregate) checkLearnerBudget() {
 			start := t.run.Start + int64(second)*history.Second
 			end := start + history.Second - 1
 			disturbed := slices.ContainsFunc(t.timeline.nodes, func(o outage) bool {
-				return outages{{start: o.start, end: o.start + resolutionBound}, {start: o.end, end: o.end + recoveryAllowance}}.overlaps(start, end)
+				return outages{
+					{start: o.start, end: o.start + resolutionBound},
+					{start: o.end, end: o.end + recoveryAllowance},
+				}.overlaps(
+					start,
+					end,
+				)
 			})
 			if len(latencies) == 0 || disturbed {
 				continue
@@ -273,7 +289,8 @@ func (t *aggregate) checkLearnerBudget() {
 			}
 			// The middle of the second decides, since a fault begins just after its phase does.
 			if group, middle := byLoad[load], start+history.Second/2; t.timeline.learners.overlaps(middle, middle) {
-				group.slow, group.start = append(group.slow, quantile.Get(latencies, fraction)), cmp.Or(group.start, start)
+				group.slow = append(group.slow, quantile.Get(latencies, fraction))
+				group.start = cmp.Or(group.start, start)
 			} else {
 				group.reference = append(group.reference, quantile.Get(latencies, fraction))
 			}
@@ -287,8 +304,16 @@ func (t *aggregate) checkLearnerBudget() {
 			slices.Sort(group.slow)
 			slow, reference := quantile.Get(group.slow, 0.5), slices.Max(group.reference)
 			if int64(slow) > int64(reference)+t.run.Limits.LearnerBudget.Microseconds() {
-				t.reportViolation(ruleBudgetExceeded, group.start, 1, "p%g of added latency is %.1f ms with a slow learner and at most %.1f ms without; the budget is %s",
-					100*fraction, convertToMs(slow), convertToMs(reference), t.run.Limits.LearnerBudget)
+				t.reportViolation(
+					ruleBudgetExceeded,
+					group.start,
+					1,
+					"p%g of added latency is %.1f ms with a slow learner and at most %.1f ms without; the budget is %s",
+					100*fraction,
+					convertToMs(slow),
+					convertToMs(reference),
+					t.run.Limits.LearnerBudget,
+				)
 			}
 		}
 	}

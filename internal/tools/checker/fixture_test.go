@@ -42,21 +42,43 @@ type fixture struct {
 // newFixture has one contract of 10 requests/s on a capacity of 14, which is 6 without worker-2.
 func newFixture() *fixture {
 	return &fixture{run: history.Run{
-		Version: history.FormatVersion, ID: 7, Scenario: "fixture", Model: "sim", Start: fixtureStart,
+		Version:  history.FormatVersion,
+		ID:       7,
+		Scenario: "fixture",
+		Model:    "sim",
+		Start:    fixtureStart,
 		Phases:   []history.Phase{{Name: "first", Seconds: 10}, {Name: "second", Seconds: 10}},
 		Tenants:  []history.Tenant{{Name: "acme", FloorRPS: 10, DeadlineMs: 300}, {Name: "hobby"}},
 		Gateways: []string{"gateway-1", "gateway-2"},
-		Workers:  []history.WorkerNode{{Name: "worker-1", Workers: 1, CapacityRPS: 6, Slots: 4}, {Name: "worker-2", Workers: 1, CapacityRPS: 8, Slots: 4}},
-		Voters:   3, Parts: 1, Generators: 1,
-		Limits: history.Limits{RequestTimeout: time.Minute, LearnerBudget: 2 * time.Millisecond, ClockTolerance: 10 * time.Millisecond, MaxLag: 50 * time.Millisecond},
+		Workers: []history.WorkerNode{
+			{Name: "worker-1", Workers: 1, CapacityRPS: 6, Slots: 4},
+			{Name: "worker-2", Workers: 1, CapacityRPS: 8, Slots: 4},
+		},
+		Voters:     3,
+		Parts:      1,
+		Generators: 1,
+		Limits: history.Limits{
+			RequestTimeout: time.Minute,
+			LearnerBudget:  2 * time.Millisecond,
+			ClockTolerance: 10 * time.Millisecond,
+			MaxLag:         50 * time.Millisecond,
+		},
 	}}
 }
 
 func (f *fixture) addAttempt(tenant uint16, at int64) *records {
 	f.lastNumber++
-	r := &records{attempts: []history.Attempt{{
-		Key: history.Key{Request: f.lastNumber, Tenant: tenant}, Scheduled: at, Latency: uint32(25 * millisecond), Window: uint32(at / history.Second),
-	}}}
+	r := &records{attempts: []history.Attempt{
+		{
+			Key: history.Key{
+				Request: f.lastNumber,
+				Tenant:  tenant,
+			},
+			Scheduled: at,
+			Latency:   uint32(25 * millisecond),
+			Window:    uint32(at / history.Second),
+		},
+	}}
 	f.requests = append(f.requests, r)
 	return r
 }
@@ -65,17 +87,39 @@ func (f *fixture) addAttempt(tenant uint16, at int64) *records {
 func (f *fixture) addCompletion(tenant uint16, at int64, assured bool) *records {
 	r := f.addAttempt(tenant, at)
 	attempt := &r.attempts[0]
-	attempt.Status, attempt.State, attempt.Flags = 200, history.StateCompleted, history.FlagTicket
-	attempt.Decision, attempt.Completion, attempt.PromptTokens, attempt.CompletionTokens = f.lastNumber, f.lastNumber, 64, 16
+	attempt.Status = 200
+	attempt.State = history.StateCompleted
+	attempt.Flags = history.FlagTicket
+	attempt.Decision = f.lastNumber
+	attempt.Completion = f.lastNumber
+	attempt.PromptTokens = 64
+	attempt.CompletionTokens = 16
 	if assured {
 		attempt.Flags |= history.FlagAssured
 	}
-	r.executions = []history.Execution{{Key: attempt.Key, Start: at + 2*millisecond, End: at + 22*millisecond, FirstToken: 5000,
-		HealthyService: 20_000, PromptTokens: 64, CompletionTokens: 16, State: history.StateCompleted}}
+	r.executions = []history.Execution{
+		{Key: attempt.Key, Start: at + 2*millisecond, End: at + 22*millisecond, FirstToken: 5000,
+			HealthyService: 20_000, PromptTokens: 64, CompletionTokens: 16, State: history.StateCompleted},
+	}
 	r.events = []history.AuditEvent{
-		{Key: attempt.Key, Type: history.AuditAdmit, Decision: attempt.Decision, Time: at + millisecond, Window: attempt.Window, Assured: assured},
-		{Key: attempt.Key, Type: history.AuditOutcome, Decision: attempt.Decision, Time: at + 23*millisecond, State: history.StateCompleted,
-			Billed: true, PromptTokens: 64, CompletionTokens: 16},
+		{
+			Key:      attempt.Key,
+			Type:     history.AuditAdmit,
+			Decision: attempt.Decision,
+			Time:     at + millisecond,
+			Window:   attempt.Window,
+			Assured:  assured,
+		},
+		{
+			Key:              attempt.Key,
+			Type:             history.AuditOutcome,
+			Decision:         attempt.Decision,
+			Time:             at + 23*millisecond,
+			State:            history.StateCompleted,
+			Billed:           true,
+			PromptTokens:     64,
+			CompletionTokens: 16,
+		},
 	}
 	return r
 }
@@ -83,8 +127,20 @@ func (f *fixture) addCompletion(tenant uint16, at int64, assured bool) *records 
 func (f *fixture) addRefusal(tenant uint16, at int64, code history.Code) *records {
 	r := f.addAttempt(tenant, at)
 	attempt := &r.attempts[0]
-	attempt.Status, attempt.Code, attempt.Flags, attempt.Decision = 429, code, history.FlagRefusal, f.lastNumber
-	r.events = []history.AuditEvent{{Key: attempt.Key, Type: history.AuditRefuse, Decision: attempt.Decision, Time: at, Window: attempt.Window, Code: code}}
+	attempt.Status = 429
+	attempt.Code = code
+	attempt.Flags = history.FlagRefusal
+	attempt.Decision = f.lastNumber
+	r.events = []history.AuditEvent{
+		{
+			Key:      attempt.Key,
+			Type:     history.AuditRefuse,
+			Decision: attempt.Decision,
+			Time:     at,
+			Window:   attempt.Window,
+			Code:     code,
+		},
+	}
 	return r
 }
 
@@ -96,7 +152,10 @@ func (f *fixture) addWindow(second float64, count int) {
 }
 
 func (f *fixture) addFault(node, role string, effect history.Effect, start, end float64) {
-	f.observations.Faults = append(f.observations.Faults, history.Fault{Node: node, Role: role, Effect: effect, Start: getTime(start), End: getTime(end)})
+	f.observations.Faults = append(
+		f.observations.Faults,
+		history.Fault{Node: node, Role: role, Effect: effect, Start: getTime(start), End: getTime(end)},
+	)
 }
 
 // addShortfall kills worker-2 at 2 s for the rest of the run, and logs the shortfall at 3 s.
@@ -108,15 +167,22 @@ func (f *fixture) addShortfall() {
 // addFollowUp adds a copy of the request's first attempt, one second later and on the other gateway.
 func addFollowUp(r *records, kind history.Kind) *history.Attempt {
 	attempt := r.attempts[0]
-	attempt.Kind, attempt.Gateway, attempt.Scheduled, attempt.Flags = kind, 1, attempt.Scheduled+history.Second, attempt.Flags|history.FlagReplayed
+	attempt.Kind = kind
+	attempt.Gateway = 1
+	attempt.Scheduled = attempt.Scheduled + history.Second
+	attempt.Flags = attempt.Flags | history.FlagReplayed
 	r.attempts = append(r.attempts, attempt)
 	return &r.attempts[len(r.attempts)-1]
 }
 
 // failTicket turns a completion into an unbilled failure.
 func failTicket(r *records, code history.Code) {
-	r.attempts[0].Status, r.attempts[0].State, r.attempts[0].Code = 502, history.StateFailed, code
-	r.events[1].State, r.events[1].Code, r.events[1].Billed = history.StateFailed, code, false
+	r.attempts[0].Status = 502
+	r.attempts[0].State = history.StateFailed
+	r.attempts[0].Code = code
+	r.events[1].State = history.StateFailed
+	r.events[1].Code = code
+	r.events[1].Billed = false
 }
 
 // delayOutcome delays the outcome and the client's response.
@@ -143,7 +209,11 @@ func (f *fixture) write(t testing.TB) string {
 	}
 	require.NoError(t, attempts.Close(true))
 	for node, worker := range f.run.Workers {
-		writeFile(t, history.GetExecutionsPath(directory, worker.Name), func(output io.Writer) { f.writeExecutions(output, node) })
+		writeFile(
+			t,
+			history.GetExecutionsPath(directory, worker.Name),
+			func(output io.Writer) { f.writeExecutions(output, node) },
+		)
 	}
 	if f.withoutAudit {
 		return directory
@@ -178,11 +248,30 @@ func (f *fixture) writeExecutions(output io.Writer, node int) {
 				continue
 			}
 			user := f.run.ID.AppendUser(nil, e.Key)
-			_, _ = fmt.Fprintf(output, `{"event":"start","worker":%q,"slots":%d,"execution":"%s-%d","user":%q,"time_us":%d}`+"\n",
-				worker.Name, worker.Slots, user, index, user, e.Start)
+			_, _ = fmt.Fprintf(
+				output,
+				`{"event":"start","worker":%q,"slots":%d,"execution":"%s-%d","user":%q,"time_us":%d}`+"\n",
+				worker.Name,
+				worker.Slots,
+				user,
+				index,
+				user,
+				e.Start,
+			)
 			if e.End != 0 {
-				_, _ = fmt.Fprintf(output, `{"event":"end","worker":%q,"execution":"%s-%d","time_us":%d,"state":%q,"prompt_tokens":%d,"completion_tokens":%d,"first_token_us":%d,"healthy_service_us":%d}`+"\n",
-					worker.Name, user, index, e.End, e.State, e.PromptTokens, e.CompletionTokens, e.FirstToken, e.HealthyService)
+				_, _ = fmt.Fprintf(
+					output,
+					`{"event":"end","worker":%q,"execution":"%s-%d","time_us":%d,"state":%q,"prompt_tokens":%d,"completion_tokens":%d,"first_token_us":%d,"healthy_service_us":%d}`+"\n",
+					worker.Name,
+					user,
+					index,
+					e.End,
+					e.State,
+					e.PromptTokens,
+					e.CompletionTokens,
+					e.FirstToken,
+					e.HealthyService,
+				)
 			}
 		}
 	}
@@ -191,16 +280,42 @@ func (f *fixture) writeExecutions(output io.Writer, node int) {
 func (f *fixture) writeAudit(output io.Writer, usage []history.TenantUsage) {
 	formatTime := func(at int64) string { return time.UnixMicro(at).UTC().Format(time.RFC3339Nano) }
 	for _, c := range f.capacities {
-		_, _ = fmt.Fprintf(output, `{"type":"capacity","time":%q,"model":"sim","live_capacity_rps":%d,"reserved_rps":%d,"shortfall_rps":%d}`+"\n",
-			formatTime(c.Time), c.LiveRPS, c.ReservedRPS, c.ShortfallRPS)
+		_, _ = fmt.Fprintf(
+			output,
+			`{"type":"capacity","time":%q,"model":"sim","live_capacity_rps":%d,"reserved_rps":%d,"shortfall_rps":%d}`+"\n",
+			formatTime(c.Time),
+			c.LiveRPS,
+			c.ReservedRPS,
+			c.ShortfallRPS,
+		)
 	}
-	types := map[history.AuditType]string{history.AuditAdmit: "admit", history.AuditRefuse: "refuse", history.AuditOutcome: "outcome", history.AuditUnassign: "unassign"}
+	types := map[history.AuditType]string{
+		history.AuditAdmit:    "admit",
+		history.AuditRefuse:   "refuse",
+		history.AuditOutcome:  "outcome",
+		history.AuditUnassign: "unassign",
+	}
 	classes := map[bool]string{true: "assured", false: "best_effort"}
 	for _, r := range f.requests {
 		for _, e := range r.events {
-			_, _ = fmt.Fprintf(output, `{"type":%q,"time":%q,"id":%q,"tenant":%q,"model":"sim","request_id":%q,"window":%d,"class":%q,"code":%q,"state":%q,"worker":%q,"conforming":%t,"billed":%t,"prompt_tokens":%d,"completion_tokens":%d}`+"\n",
-				types[e.Type], formatTime(e.Time), formatDecision(e.Decision), f.run.Tenants[e.Tenant].Name, f.run.ID.MakeRequestID(e.Request, 0),
-				e.Window, classes[e.Assured], e.Code, e.State, f.run.Workers[e.Node].Name, e.Conforming, e.Billed, e.PromptTokens, e.CompletionTokens)
+			_, _ = fmt.Fprintf(
+				output,
+				`{"type":%q,"time":%q,"id":%q,"tenant":%q,"model":"sim","request_id":%q,"window":%d,"class":%q,"code":%q,"state":%q,"worker":%q,"conforming":%t,"billed":%t,"prompt_tokens":%d,"completion_tokens":%d}`+"\n",
+				types[e.Type],
+				formatTime(e.Time),
+				formatDecision(e.Decision),
+				f.run.Tenants[e.Tenant].Name,
+				f.run.ID.MakeRequestID(e.Request, 0),
+				e.Window,
+				classes[e.Assured],
+				e.Code,
+				e.State,
+				f.run.Workers[e.Node].Name,
+				e.Conforming,
+				e.Billed,
+				e.PromptTokens,
+				e.CompletionTokens,
+			)
 			if e.Billed {
 				usage[e.Tenant].BilledRequests++
 				usage[e.Tenant].PromptTokens += int64(e.PromptTokens)

@@ -65,7 +65,12 @@ func ingest(ctx context.Context, directory string, e *evidence, partitions *part
 	return err
 }
 
-func ingestAudit(ctx context.Context, source io.Reader, run *history.Run, partitions *partitions) ([]history.Capacity, error) {
+func ingestAudit(
+	ctx context.Context,
+	source io.Reader,
+	run *history.Run,
+	partitions *partitions,
+) ([]history.Capacity, error) {
 	type chunk struct {
 		text       string
 		capacities []history.Capacity
@@ -170,8 +175,17 @@ func (t *aggregate) ingestExecutions(source io.Reader, node int, partitions *par
 		slices.Sort(usage.edges)
 		running := 0
 		for _, edge := range usage.edges {
-			if running += int(edge&1)*2 - 1; edge&1 == 1 && running > usage.slots {
-				t.reportViolation(ruleSlotsExceeded, edge>>1, 1, "worker %s ran %d requests on %d slots", name, running, usage.slots)
+			running += int(edge&1)*2 - 1
+			if edge&1 == 1 && running > usage.slots {
+				t.reportViolation(
+					ruleSlotsExceeded,
+					edge>>1,
+					1,
+					"worker %s ran %d requests on %d slots",
+					name,
+					running,
+					usage.slots,
+				)
 			}
 		}
 	}

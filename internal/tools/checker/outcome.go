@@ -13,7 +13,10 @@ func (t *aggregate) checkOutcomes(r *request) {
 		t.getPhase(r.start).counts[countTickets]++
 		state, code, resolved := ticket.getOutcome()
 		// The client stops asking about a ticket once a retry has replaced it, so the audit log decides then.
-		replaced := slices.ContainsFunc(r.attempts, func(a history.Attempt) bool { return a.Has(history.FlagTicket) && a.Decision != ticket.id })
+		replaced := slices.ContainsFunc(
+			r.attempts,
+			func(a history.Attempt) bool { return a.Has(history.FlagTicket) && a.Decision != ticket.id },
+		)
 		switch {
 		case ticket.seen != nil && ticket.result == nil && !replaced:
 			t.reportRequest(ruleSilentTicket, r, "no gateway told the client the outcome of its ticket")
@@ -29,7 +32,15 @@ func (t *aggregate) checkOutcomes(r *request) {
 				continue
 			}
 			if attempt.State != state || state == history.StateFailed && attempt.Code != code {
-				t.reportRequest(ruleConflictingOutcomes, r, "a client saw %s %s, another observer %s %s", attempt.State, attempt.Code, state, code)
+				t.reportRequest(
+					ruleConflictingOutcomes,
+					r,
+					"a client saw %s %s, another observer %s %s",
+					attempt.State,
+					attempt.Code,
+					state,
+					code,
+				)
 			}
 			if completion == 0 {
 				completion = attempt.Completion
@@ -40,7 +51,8 @@ func (t *aggregate) checkOutcomes(r *request) {
 	}
 	for index := range r.attempts {
 		attempt := &r.attempts[index]
-		if attempt.Kind != history.KindSubmit || !attempt.Has(history.FlagStream) || attempt.Status != 200 || attempt.State != history.StateUnknown {
+		if attempt.Kind != history.KindSubmit || !attempt.Has(history.FlagStream) || attempt.Status != 200 ||
+			attempt.State != history.StateUnknown {
 			continue
 		}
 		if attempt.Failure == history.FailureNone && attempt.Code == history.CodeGuardUnavailable {
@@ -49,7 +61,8 @@ func (t *aggregate) checkOutcomes(r *request) {
 		}
 		// A client can detect a cut connection, which is all that a failing gateway can offer.
 		if attempt.Failure == history.FailureNone ||
-			attempt.Failure != history.FailureDisconnect && attempt.Failure != history.FailureTimeout && !t.isOnFailingGateway(attempt) {
+			attempt.Failure != history.FailureDisconnect && attempt.Failure != history.FailureTimeout &&
+				!t.isOnFailingGateway(attempt) {
 			t.reportRequest(ruleQuietStream, r, "a stream ended with neither [DONE] nor an error frame %s", attempt.Failure)
 		}
 	}
@@ -87,7 +100,13 @@ func (t *aggregate) checkResolutionTime(r *request, ticket *ticket, resolved int
 		start = max(start, ticket.admit.Time)
 	}
 	if resolved > start+t.run.Limits.RequestTimeout.Microseconds()+tolerance {
-		t.reportRequest(ruleLateResolution, r, "the ticket ended after %d ms, past request_timeout %s", (resolved-start)/1000, t.run.Limits.RequestTimeout)
+		t.reportRequest(
+			ruleLateResolution,
+			r,
+			"the ticket ended after %d ms, past request_timeout %s",
+			(resolved-start)/1000,
+			t.run.Limits.RequestTimeout,
+		)
 		return
 	}
 	if !t.hasExecutions {
@@ -96,7 +115,8 @@ func (t *aggregate) checkResolutionTime(r *request, ticket *ticket, resolved int
 	gatewayDeath := t.timeline.gateways[ticket.origin.Gateway].findCrash(ticket.origin.GetSendTime())
 	// A retry that arrives in time takes the ticket over, and it then waits like any other.
 	if slices.ContainsFunc(r.attempts, func(a history.Attempt) bool {
-		return a.Kind == history.KindSubmit && a.Decision == ticket.id && a.Gateway != ticket.origin.Gateway && a.GetSendTime() < gatewayDeath+resolutionBound
+		return a.Kind == history.KindSubmit && a.Decision == ticket.id && a.Gateway != ticket.origin.Gateway &&
+			a.GetSendTime() < gatewayDeath+resolutionBound
 	}) {
 		gatewayDeath = never
 	}
@@ -108,7 +128,12 @@ func (t *aggregate) checkResolutionTime(r *request, ticket *ticket, resolved int
 		}
 	}
 	if resolved > death+resolutionBound+tolerance {
-		t.reportRequest(ruleLateResolution, r, "the ticket ended %d ms after its gateway or worker died", (resolved-death)/1000)
+		t.reportRequest(
+			ruleLateResolution,
+			r,
+			"the ticket ended %d ms after its gateway or worker died",
+			(resolved-death)/1000,
+		)
 	}
 }
 
@@ -156,8 +181,14 @@ func (t *aggregate) checkIsolation(r, previous *request) {
 		}
 		t.getPhase(r.start).counts[countProbes]++
 		if attempt.Has(history.FlagTicket) || attempt.Status/100 == 2 || attempt.Status == 409 || attempt.Status == 410 {
-			t.reportViolation(ruleForeignAccess, r.start, 1, "tenant %s named another tenant's request ID and got status %d, expected 404",
-				t.run.Tenants[r.key.Tenant].Name, attempt.Status)
+			t.reportViolation(
+				ruleForeignAccess,
+				r.start,
+				1,
+				"tenant %s named another tenant's request ID and got status %d, expected 404",
+				t.run.Tenants[r.key.Tenant].Name,
+				attempt.Status,
+			)
 		}
 	}
 	for _, ticket := range r.tickets {
@@ -174,13 +205,20 @@ func (t *aggregate) checkIsolation(r, previous *request) {
 	for _, pair := range [][2]*request{{r, previous}, {previous, r}} {
 		own, other := pair[0], pair[1]
 		for _, attempt := range own.attempts {
-			collided := attempt.Code == history.CodeRequestIDConflict || attempt.Has(history.FlagTicket) && other.findTicket(attempt.Decision) != nil
+			collided := attempt.Code == history.CodeRequestIDConflict ||
+				attempt.Has(history.FlagTicket) && other.findTicket(attempt.Decision) != nil
 			if attempt.Kind == history.KindSubmit && collided {
-				t.reportRequest(ruleIDCollision, own, "it met the request of tenant %s with the same ID", t.run.Tenants[other.key.Tenant].Name)
+				t.reportRequest(
+					ruleIDCollision,
+					own,
+					"it met the request of tenant %s with the same ID",
+					t.run.Tenants[other.key.Tenant].Name,
+				)
 			}
 		}
 		for index := range own.tickets {
-			if _, code, _ := own.tickets[index].getOutcome(); code == history.CodeCancelled && !own.mayBeCancelledByClient() && other.attempts[0].Kind == history.KindForeignCancel {
+			if _, code, _ := own.tickets[index].getOutcome(); code == history.CodeCancelled && !own.mayBeCancelledByClient() &&
+				other.attempts[0].Kind == history.KindForeignCancel {
 				t.reportRequest(ruleForeignAccess, own, "tenant %s cancelled it", t.run.Tenants[other.key.Tenant].Name)
 			}
 		}

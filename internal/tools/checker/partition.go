@@ -68,9 +68,18 @@ func (p *partitions) remove() (err error) {
 
 // load returns a partition's records, sorted by key and then by time.
 func (p *partitions) load(index int) (records, error) {
-	attempts, attemptsErr := loadSorted(p.attempts[index], func(a *history.Attempt) (history.Key, int64) { return a.Key, a.Scheduled })
-	executions, executionsErr := loadSorted(p.executions[index], func(e *history.Execution) (history.Key, int64) { return e.Key, e.Start })
-	events, eventsErr := loadSorted(p.events[index], func(e *history.AuditEvent) (history.Key, int64) { return e.Key, e.Time })
+	attempts, attemptsErr := loadSorted(
+		p.attempts[index],
+		func(a *history.Attempt) (history.Key, int64) { return a.Key, a.Scheduled },
+	)
+	executions, executionsErr := loadSorted(
+		p.executions[index],
+		func(e *history.Execution) (history.Key, int64) { return e.Key, e.Start },
+	)
+	events, eventsErr := loadSorted(
+		p.events[index],
+		func(e *history.AuditEvent) (history.Key, int64) { return e.Key, e.Time },
+	)
 	return records{attempts, executions, events}, errors.Join(attemptsErr, executionsErr, eventsErr)
 }
 

@@ -142,7 +142,10 @@ func newReport(run *history.Run) *Report {
 		Exclusions: Exclusions{Deadline: make(map[string]ExcludedCount)}, Answers: make(map[string]int64),
 	}
 	for _, phase := range run.Phases {
-		report.Phases = append(report.Phases, PhaseResult{Name: phase.Name, Seconds: phase.Seconds, CPUMicroseconds: make(map[string]float64)})
+		report.Phases = append(
+			report.Phases,
+			PhaseResult{Name: phase.Name, Seconds: phase.Seconds, CPUMicroseconds: make(map[string]float64)},
+		)
 	}
 	for _, tenant := range run.Tenants {
 		report.Tenants = append(report.Tenants, TenantResult{Name: tenant.Name, FloorRPS: tenant.FloorRPS})
@@ -152,13 +155,18 @@ func newReport(run *history.Run) *Report {
 
 func getPercentiles(values []uint32) Percentiles {
 	slices.Sort(values)
-	return Percentiles{convertToMs(quantile.Get(values, 0.5)), convertToMs(quantile.Get(values, 0.99)), convertToMs(quantile.Get(values, 0.999))}
+	return Percentiles{
+		convertToMs(quantile.Get(values, 0.5)),
+		convertToMs(quantile.Get(values, 0.99)),
+		convertToMs(quantile.Get(values, 0.999)),
+	}
 }
 
 func (t *aggregate) fillReport(report *Report) {
 	runInParallel(len(t.phases), func(index int) { t.fillPhase(index, &report.Phases[index]) })
 	for index := range t.tenants {
-		report.Tenants[index].Offered, report.Tenants[index].Completed = t.tenants[index].offered, t.tenants[index].completed
+		report.Tenants[index].Offered = t.tenants[index].offered
+		report.Tenants[index].Completed = t.tenants[index].completed
 	}
 	for answer, count := range t.answers {
 		report.Answers[strings.Join(strings.Fields(fmt.Sprintf("%03d %s %s", answer.status, answer.code, answer.failure)), " ")] += count
@@ -174,10 +182,14 @@ func (t *aggregate) fillReport(report *Report) {
 
 func (t *aggregate) fillPhase(index int, row *PhaseResult) {
 	phase := &t.phases[index]
-	row.Offered, row.Attempts, row.Admitted = phase.counts[countOffered], phase.counts[countAttempts], phase.counts[countAdmitted]
+	row.Offered = phase.counts[countOffered]
+	row.Attempts = phase.counts[countAttempts]
+	row.Admitted = phase.counts[countAdmitted]
 	row.Assured, row.Completed = phase.counts[countAssured], phase.counts[countCompleted]
-	row.MissedFloors, row.DuplicateRuns = phase.violations[ruleFloorMissed], phase.violations[ruleDuplicateRun]
-	row.SilentTickets, row.LostDecisions = phase.violations[ruleSilentTicket], phase.violations[ruleLostDecision]
+	row.MissedFloors = phase.violations[ruleFloorMissed]
+	row.DuplicateRuns = phase.violations[ruleDuplicateRun]
+	row.SilentTickets = phase.violations[ruleSilentTicket]
+	row.LostDecisions = phase.violations[ruleLostDecision]
 	slotTime := float64(max(int64(t.timeline.slots*row.Seconds)*history.Second, 1))
 	row.UsefulWork = float64(phase.counts[countUsefulMicroseconds]) / slotTime
 	row.WastedWork = float64(phase.counts[countWastedMicroseconds]) / slotTime
@@ -203,12 +215,18 @@ func (t *aggregate) getVoidReasons() []string {
 	reasons := slices.Clone(t.observations.Errors)
 	for index, phase := range t.run.Phases {
 		if counts := t.phases[index].counts; t.phases[index].hasLagged() {
-			reasons = append(reasons, fmt.Sprintf("the generator lagged in phase %q: %d of %d requests were sent more than max_lag %s late",
-				phase.Name, counts[countLagged], counts[countOffered], t.run.Limits.MaxLag))
+			reasons = append(
+				reasons,
+				fmt.Sprintf("the generator lagged in phase %q: %d of %d requests were sent more than max_lag %s late",
+					phase.Name, counts[countLagged], counts[countOffered], t.run.Limits.MaxLag),
+			)
 		}
 	}
 	if count := t.sumCounter(countNotSent); count > 0 {
-		reasons = append(reasons, fmt.Sprintf("%d attempts were not sent for lack of descriptors or local ports: raise generators", count))
+		reasons = append(
+			reasons,
+			fmt.Sprintf("%d attempts were not sent for lack of descriptors or local ports: raise generators", count),
+		)
 	}
 	if count := t.sumCounter(countClientErrors); count > 0 {
 		reasons = append(reasons, fmt.Sprintf("gateways rejected %d attempts as invalid: see the counts by answer", count))
@@ -233,13 +251,20 @@ func (t *aggregate) fillPromises(report *Report) {
 		{"replay", "P6", t.replay != nil},
 	}
 	for _, promise := range promises {
-		result := PromiseResult{ID: promise.id, Name: promise.name, Unit: promise.unit, Checked: t.checked[promise.id], Verdict: VerdictPass}
+		result := PromiseResult{
+			ID:      promise.id,
+			Name:    promise.name,
+			Unit:    promise.unit,
+			Checked: t.checked[promise.id],
+			Verdict: VerdictPass,
+		}
 		if result.Checked == 0 {
 			result.Verdict = VerdictNotExercised
 		}
 		for _, source := range sources {
 			if !source.present && strings.Contains(source.promises, promise.id) {
-				result.Verdict, result.MissingEvidence = VerdictPartial, append(result.MissingEvidence, source.name)
+				result.Verdict = VerdictPartial
+				result.MissingEvidence = append(result.MissingEvidence, source.name)
 			}
 		}
 		for rule, description := range rules {

@@ -137,7 +137,8 @@ func (t *aggregate) joinTickets(r *request) {
 		if ticket.origin == nil && attempt.Kind == history.KindSubmit && !attempt.Has(history.FlagReplayed) {
 			ticket.origin = attempt
 		}
-		if attempt.State != history.StateUnknown && (ticket.result == nil || attempt.GetEndTime() < ticket.result.GetEndTime()) {
+		if attempt.State != history.StateUnknown &&
+			(ticket.result == nil || attempt.GetEndTime() < ticket.result.GetEndTime()) {
 			ticket.result = attempt
 		}
 	}
@@ -182,8 +183,9 @@ func (r *request) findUnansweredSubmit(ticket *ticket) *history.Attempt {
 
 // isUndecided reports whether a submission may have been admitted although the client got no ticket.
 func isUndecided(attempt *history.Attempt) bool {
-	return attempt.Decision == 0 && (attempt.Failure > history.FailureConnect && attempt.Failure != history.FailureNotSent ||
-		attempt.Code == history.CodeGuardUnavailable)
+	return attempt.Decision == 0 &&
+		(attempt.Failure > history.FailureConnect && attempt.Failure != history.FailureNotSent ||
+			attempt.Code == history.CodeGuardUnavailable)
 }
 
 func (t *aggregate) isOnFailingGateway(attempt *history.Attempt) bool {
@@ -235,7 +237,10 @@ func (t *aggregate) countAttempts(r *request) {
 
 // countWork splits slot time into work whose completion a client received, and the rest.
 func (t *aggregate) countWork(r *request) {
-	delivered := slices.ContainsFunc(r.attempts, func(attempt history.Attempt) bool { return attempt.State == history.StateCompleted })
+	delivered := slices.ContainsFunc(
+		r.attempts,
+		func(attempt history.Attempt) bool { return attempt.State == history.StateCompleted },
+	)
 	for _, execution := range r.executions {
 		counter := countWastedMicroseconds
 		if delivered && execution.State == history.StateCompleted {

@@ -42,7 +42,8 @@ func readSpilled[T any](file *os.File) ([]T, error) {
 	var records []T
 	var columns []byte
 	for len(blocks) > 0 && err == nil {
-		count, end := int(binary.LittleEndian.Uint32(blocks)), blockHeaderBytes+binary.LittleEndian.Uint32(blocks[4:])
+		count := int(binary.LittleEndian.Uint32(blocks))
+		end := blockHeaderBytes + binary.LittleEndian.Uint32(blocks[4:])
 		if columns, err = blockDecoder.DecodeAll(blocks[blockHeaderBytes:end], columns[:0]); err == nil {
 			records = slices.Grow(records, count)[:len(records)+count]
 			transposeBytes(getBytes(records[len(records)-count:]), columns, len(columns)/count)
@@ -74,7 +75,8 @@ func newSpillWriter[T any](files []*os.File) *spillWriter[T] {
 func (w *spillWriter[T]) add(request uint64, record T) {
 	const multiplier = 0x9e3779b97f4a7c15 // Request numbers are strided, so they are hashed first.
 	index := int(request * multiplier >> 32 % uint64(len(w.files)))
-	if w.buffers[index] = append(w.buffers[index], record); len(w.buffers[index]) == spillBufferRecords {
+	w.buffers[index] = append(w.buffers[index], record)
+	if len(w.buffers[index]) == spillBufferRecords {
 		w.flushPartition(index)
 	}
 }

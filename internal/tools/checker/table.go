@@ -28,8 +28,13 @@ func (r *Report) WriteText(output io.Writer) error {
 	if err := writeTable(&text, rows); err != nil {
 		return err
 	}
-	fmt.Fprintf(&text, "Left out of P1: %d tenant-seconds without a majority, %d in a possible shortfall, %d attempts on a failing gateway\n",
-		r.Exclusions.WindowsWithoutMajority, r.Exclusions.WindowsInShortfall, r.Exclusions.AttemptsOnFailingGateway)
+	fmt.Fprintf(
+		&text,
+		"Left out of P1: %d tenant-seconds without a majority, %d in a possible shortfall, %d attempts on a failing gateway\n",
+		r.Exclusions.WindowsWithoutMajority,
+		r.Exclusions.WindowsInShortfall,
+		r.Exclusions.AttemptsOnFailingGateway,
+	)
 	var excluded, answers []string
 	for _, reason := range exclusionNames[covered+1:] {
 		count := r.Exclusions.Deadline[reason]
@@ -38,10 +43,22 @@ func (r *Report) WriteText(output io.Writer) error {
 	for _, answer := range slices.Sorted(maps.Keys(r.Answers)) {
 		answers = append(answers, fmt.Sprintf("%s: %d", strings.TrimPrefix(answer, "000 "), r.Answers[answer]))
 	}
-	fmt.Fprintf(&text, "Left out of P7 (of them late): %s\nAnswers: %s\n", strings.Join(excluded, ", "), strings.Join(answers, ", "))
+	fmt.Fprintf(
+		&text,
+		"Left out of P7 (of them late): %s\nAnswers: %s\n",
+		strings.Join(excluded, ", "),
+		strings.Join(answers, ", "),
+	)
 	for _, promise := range r.Promises {
 		for _, violation := range promise.Violations {
-			fmt.Fprintf(&text, "\n%s %s: %d violations\n  %s\n", promise.ID, violation.Rule, violation.Count, strings.Join(violation.Examples, "\n  "))
+			fmt.Fprintf(
+				&text,
+				"\n%s %s: %d violations\n  %s\n",
+				promise.ID,
+				violation.Rule,
+				violation.Count,
+				strings.Join(violation.Examples, "\n  "),
+			)
 		}
 	}
 	for _, reason := range r.VoidReasons {
@@ -85,9 +102,15 @@ func (r *Report) getPhaseRows() (rows [][]string) {
 	addRow("Duplicate runs", func(p *PhaseResult) any { return p.DuplicateRuns })
 	addRow("Silent tickets", func(p *PhaseResult) any { return p.SilentTickets })
 	addRow("Lost decisions", func(p *PhaseResult) any { return p.LostDecisions })
-	addRow("Useful / wasted work", func(p *PhaseResult) any { return fmt.Sprintf("%.1f%% / %.1f%%", 100*p.UsefulWork, 100*p.WastedWork) })
+	addRow(
+		"Useful / wasted work",
+		func(p *PhaseResult) any { return fmt.Sprintf("%.1f%% / %.1f%%", 100*p.UsefulWork, 100*p.WastedWork) },
+	)
 	addRow("Added ms p50/p99/p99.9", func(p *PhaseResult) any { return p.AddedLatencyMs.format() })
-	addRow("  worst second's p99", func(p *PhaseResult) any { return fmt.Sprintf("%.1f at %d s", p.WorstSecondP99Ms, p.WorstSecond) })
+	addRow(
+		"  worst second's p99",
+		func(p *PhaseResult) any { return fmt.Sprintf("%.1f at %d s", p.WorstSecondP99Ms, p.WorstSecond) },
+	)
 	addRow("  longest stall", func(p *PhaseResult) any { return fmt.Sprintf("%.1f", p.LongestStallMs) })
 	addRow("Population ms", func(p *PhaseResult) any { return p.PopulationLatencyMs.format() })
 	addRow("Send lag ms", func(p *PhaseResult) any { return p.SendLagMs.format() })

@@ -110,7 +110,8 @@ func newTimeline(run *history.Run, faults []history.Fault) *timeline {
 	t.noMajority = slices.Clone(t.noControl)
 	for _, voters := range run.ShardVoters {
 		losses := findMajorityLosses(guards, voters, len(voters))
-		t.noShard, t.noMajority = append(t.noShard, slices.Concat(t.noControl, losses)), append(t.noMajority, losses...)
+		t.noShard = append(t.noShard, slices.Concat(t.noControl, losses))
+		t.noMajority = append(t.noMajority, losses...)
 	}
 	return t
 }
@@ -123,7 +124,10 @@ func findMajorityLosses(guards map[string]outages, names []string, voterCount in
 			var ends []int64
 			for _, other := range names {
 				spans := guards[other]
-				if index := slices.IndexFunc(spans, func(o outage) bool { return o.start <= candidate.start && candidate.start <= o.end }); index >= 0 {
+				if index := slices.IndexFunc(
+					spans,
+					func(o outage) bool { return o.start <= candidate.start && candidate.start <= o.end },
+				); index >= 0 {
 					ends = append(ends, spans[index].end)
 				}
 			}

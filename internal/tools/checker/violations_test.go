@@ -20,7 +20,11 @@ var brokenHistories = []struct {
 		f.addWindow(5, 9)
 		f.addRefusal(acme, getTime(5.99), history.CodeOverloaded)
 	}},
-	{"an in-floor request is demoted", []rule{ruleFloorMissed}, func(f *fixture, _ *records) { f.addCompletion(acme, getTime(5), false) }},
+	{
+		"an in-floor request is demoted",
+		[]rule{ruleFloorMissed},
+		func(f *fixture, _ *records) { f.addCompletion(acme, getTime(5), false) },
+	},
 	{"a leader election causes guard_unavailable", []rule{ruleFloorMissed}, func(f *fixture, _ *records) {
 		f.addFault("guard-1", "guard", history.EffectCrash, 5, 9)
 		attempt := &f.addAttempt(acme, getTime(5.1)).attempts[0]
@@ -51,14 +55,23 @@ var brokenHistories = []struct {
 		f.addRefusal(acme, getTime(8.99), history.CodeCapacityShortfall)
 	}},
 	{"status shows a shortfall at full capacity", []rule{ruleFalseShortfall}, func(f *fixture, _ *records) {
-		f.observations.Shortfalls = []history.ShortfallSample{{Source: "status", Start: getTime(5), End: getTime(5), ShortfallRPS: 1}}
+		f.observations.Shortfalls = []history.ShortfallSample{
+			{Source: "status", Start: getTime(5), End: getTime(5), ShortfallRPS: 1},
+		}
 	}},
 	{"the audit log has a brief shortfall at full capacity", []rule{ruleFalseShortfall}, func(f *fixture, _ *records) {
-		f.capacities = []history.Capacity{{Time: getTime(5.01), LiveRPS: 6, ReservedRPS: 6, ShortfallRPS: 4}, {Time: getTime(5.02), LiveRPS: 14, ReservedRPS: 10}}
+		f.capacities = []history.Capacity{
+			{Time: getTime(5.01), LiveRPS: 6, ReservedRPS: 6, ShortfallRPS: 4},
+			{Time: getTime(5.02), LiveRPS: 14, ReservedRPS: 10},
+		}
 	}},
-	{"a refusal claims a shortfall at full capacity", []rule{ruleFloorMissed, ruleFalseShortfall}, func(f *fixture, _ *records) {
-		f.addRefusal(acme, getTime(5), history.CodeCapacityShortfall)
-	}},
+	{
+		"a refusal claims a shortfall at full capacity",
+		[]rule{ruleFloorMissed, ruleFalseShortfall},
+		func(f *fixture, _ *records) {
+			f.addRefusal(acme, getTime(5), history.CodeCapacityShortfall)
+		},
+	},
 	{"metrics hide a shortfall", []rule{ruleUnreportedShortfall}, func(f *fixture, _ *records) {
 		f.addShortfall()
 		f.observations.Shortfalls = []history.ShortfallSample{{Source: "metrics", Start: getTime(6.1), End: getTime(6.1)}}
@@ -74,7 +87,11 @@ var brokenHistories = []struct {
 		f.addRefusal(acme, getTime(8.99), history.CodeCapacityShortfall)
 		f.addCompletion(hobby, getTime(8.5), false)
 	}},
-	{"one admission above the floor is assured", []rule{ruleReservationExceeded}, func(f *fixture, _ *records) { f.addWindow(5, 11) }},
+	{
+		"one admission above the floor is assured",
+		[]rule{ruleReservationExceeded},
+		func(f *fixture, _ *records) { f.addWindow(5, 11) },
+	},
 	{"a reservation does not shrink", []rule{ruleReservationExceeded}, func(f *fixture, _ *records) {
 		f.addShortfall()
 		f.addWindow(8, 7)
@@ -93,16 +110,26 @@ var brokenHistories = []struct {
 	}},
 	{"an asynchronous ticket never resolves", []rule{ruleSilentTicket}, func(f *fixture, _ *records) {
 		r := f.addCompletion(hobby, getTime(5), false)
-		r.attempts[0].Status, r.attempts[0].State, r.events = 202, history.StateUnknown, r.events[:1]
+		r.attempts[0].Status = 202
+		r.attempts[0].State = history.StateUnknown
+		r.events = r.events[:1]
 	}},
 	{"a ticket that no client saw never resolves", []rule{ruleSilentTicket}, func(f *fixture, _ *records) {
 		r := f.addCompletion(hobby, getTime(5), false)
-		r.attempts[0], r.events = history.Attempt{Key: r.attempts[0].Key, Scheduled: getTime(5), Failure: history.FailureDisconnect}, r.events[:1]
+		r.attempts[0], r.events = history.Attempt{
+			Key:       r.attempts[0].Key,
+			Scheduled: getTime(5),
+			Failure:   history.FailureDisconnect,
+		}, r.events[:1]
 	}},
 	{"a lookup contradicts the response", []rule{ruleConflictingOutcomes}, func(_ *fixture, r *records) {
 		addFollowUp(r, history.KindLookup).State = history.StateFailed
 	}},
-	{"a replay returns another completion", []rule{ruleConflictingOutcomes}, func(_ *fixture, r *records) { addFollowUp(r, history.KindSubmit).Completion++ }},
+	{
+		"a replay returns another completion",
+		[]rule{ruleConflictingOutcomes},
+		func(_ *fixture, r *records) { addFollowUp(r, history.KindSubmit).Completion++ },
+	},
 	{"the audit log has two outcomes", []rule{ruleConflictingOutcomes}, func(_ *fixture, r *records) {
 		r.events = append(r.events, r.events[1])
 		r.events[1].Billed = false
@@ -110,17 +137,26 @@ var brokenHistories = []struct {
 	{"a stream ends without a final frame", []rule{ruleQuietStream}, func(f *fixture, _ *records) {
 		r := f.addCompletion(hobby, getTime(5), false)
 		addFollowUp(r, history.KindLookup)
-		r.attempts[0].Flags, r.attempts[0].State = r.attempts[0].Flags|history.FlagStream, history.StateUnknown
+		r.attempts[0].Flags = r.attempts[0].Flags | history.FlagStream
+		r.attempts[0].State = history.StateUnknown
 	}},
-	{"a gateway ends a stream with guard_unavailable and cancels it", []rule{ruleQuietStream}, func(f *fixture, _ *records) {
-		r := f.addCompletion(hobby, getTime(5), false)
-		failTicket(r, history.CodeCancelled)
-		addFollowUp(r, history.KindLookup)
-		detachStream(&r.attempts[0])
-	}},
-	{"a stream ends with guard_unavailable, and no gateway tells its outcome", []rule{ruleSilentTicket}, func(f *fixture, _ *records) {
-		detachStream(&f.addCompletion(hobby, getTime(5), false).attempts[0])
-	}},
+	{
+		"a gateway ends a stream with guard_unavailable and cancels it",
+		[]rule{ruleQuietStream},
+		func(f *fixture, _ *records) {
+			r := f.addCompletion(hobby, getTime(5), false)
+			failTicket(r, history.CodeCancelled)
+			addFollowUp(r, history.KindLookup)
+			detachStream(&r.attempts[0])
+		},
+	},
+	{
+		"a stream ends with guard_unavailable, and no gateway tells its outcome",
+		[]rule{ruleSilentTicket},
+		func(f *fixture, _ *records) {
+			detachStream(&f.addCompletion(hobby, getTime(5), false).attempts[0])
+		},
+	},
 	{"a dead worker's ticket resolves after 6 s", []rule{ruleLateResolution}, func(f *fixture, _ *records) {
 		f.addShortfall()
 		r := f.addCompletion(hobby, getTime(1.99), false)
@@ -141,23 +177,47 @@ var brokenHistories = []struct {
 	}},
 	{"a retry gets a second ticket", []rule{ruleDuplicateBill, ruleIDNotFinal}, func(_ *fixture, r *records) {
 		retry := addFollowUp(r, history.KindSubmit)
-		retry.Decision, retry.Window, retry.Flags = 1000, retry.Window+1, retry.Flags&^history.FlagReplayed
+		retry.Decision = 1000
+		retry.Window = retry.Window + 1
+		retry.Flags = retry.Flags &^ history.FlagReplayed
 		r.events = append(r.events, r.events...)
-		r.events[2].Decision, r.events[2].Window, r.events[3].Decision = 1000, retry.Window, 1000
+		r.events[2].Decision = 1000
+		r.events[2].Window = retry.Window
+		r.events[3].Decision = 1000
 	}},
-	{"a changed body is replayed", []rule{ruleWrongConflict}, func(_ *fixture, r *records) { addFollowUp(r, history.KindConflict) }},
+	{
+		"a changed body is replayed",
+		[]rule{ruleWrongConflict},
+		func(_ *fixture, r *records) { addFollowUp(r, history.KindConflict) },
+	},
 	{"an acknowledged refusal is lost", []rule{ruleLostDecision}, func(f *fixture, _ *records) {
 		f.addRefusal(hobby, getTime(5), history.CodeOverloaded).events = nil
 	}},
-	{"an acknowledged outcome is lost", []rule{ruleLostDecision}, func(_ *fixture, r *records) { r.events = r.events[:1] }},
-	{"an acknowledged admission is lost", []rule{ruleLostDecision, ruleUnloggedRun}, func(_ *fixture, r *records) { r.events = nil }},
-	{"the audit log has another class", []rule{ruleAuditMismatch}, func(_ *fixture, r *records) { r.events[0].Assured = false }},
+	{
+		"an acknowledged outcome is lost",
+		[]rule{ruleLostDecision},
+		func(_ *fixture, r *records) { r.events = r.events[:1] },
+	},
+	{
+		"an acknowledged admission is lost",
+		[]rule{ruleLostDecision, ruleUnloggedRun},
+		func(_ *fixture, r *records) { r.events = nil },
+	},
+	{
+		"the audit log has another class",
+		[]rule{ruleAuditMismatch},
+		func(_ *fixture, r *records) { r.events[0].Assured = false },
+	},
 	{"a refused request runs", []rule{ruleUnloggedRun}, func(f *fixture, r *records) {
 		refused := f.addRefusal(hobby, getTime(5), history.CodeOverloaded)
 		refused.executions = slices.Clone(r.executions)
 		refused.executions[0].Key = refused.attempts[0].Key
 	}},
-	{"the bill has one token too many", []rule{ruleWrongBill}, func(_ *fixture, r *records) { r.events[1].CompletionTokens++ }},
+	{
+		"the bill has one token too many",
+		[]rule{ruleWrongBill},
+		func(_ *fixture, r *records) { r.events[1].CompletionTokens++ },
+	},
 	{"a completion is not billed", []rule{ruleWrongBill}, func(_ *fixture, r *records) { r.events[1].Billed = false }},
 	{"a completion never ran", []rule{ruleWrongBill}, func(_ *fixture, r *records) { r.executions = nil }},
 	{"a failure is billed", []rule{ruleWrongBill}, func(f *fixture, _ *records) {
@@ -167,8 +227,16 @@ var brokenHistories = []struct {
 	}},
 	{"usage differs from the log", []rule{ruleUsageMismatch}, func(f *fixture, _ *records) { f.usageError = 1 }},
 	{"the log does not replay", []rule{ruleReplayFailed}, func(f *fixture, _ *records) { f.replay.ViolationCount = 1 }},
-	{"a request is one microsecond late", []rule{ruleDeadlineMissed}, func(_ *fixture, r *records) { delayOutcome(r, 275*millisecond+1) }},
-	{"an assured request is preempted", []rule{ruleDeadlineMissed}, func(_ *fixture, r *records) { failTicket(r, history.CodePreempted) }},
+	{
+		"a request is one microsecond late",
+		[]rule{ruleDeadlineMissed},
+		func(_ *fixture, r *records) { delayOutcome(r, 275*millisecond+1) },
+	},
+	{
+		"an assured request is preempted",
+		[]rule{ruleDeadlineMissed},
+		func(_ *fixture, r *records) { failTicket(r, history.CodePreempted) },
+	},
 	{"a failover makes a request late", []rule{ruleDeadlineMissed}, func(f *fixture, r *records) {
 		f.addFault("guard-1", "guard", history.EffectCrash, 0.5, 9)
 		delayOutcome(r, history.Second)
@@ -177,7 +245,11 @@ var brokenHistories = []struct {
 		f.addFault("learner-1", "learner", history.EffectStalled, 10, 20)
 		delayOutcome(f.addCompletion(acme, getTime(12), true), 3*millisecond)
 	}},
-	{"another tenant looks a request up", []rule{ruleForeignAccess}, func(_ *fixture, r *records) { addFollowUp(r, history.KindForeignLookup).Tenant = hobby }},
+	{
+		"another tenant looks a request up",
+		[]rule{ruleForeignAccess},
+		func(_ *fixture, r *records) { addFollowUp(r, history.KindForeignLookup).Tenant = hobby },
+	},
 	{"another tenant cancels a request", []rule{ruleForeignAccess}, func(f *fixture, _ *records) {
 		r := f.addCompletion(hobby, getTime(5), false)
 		failTicket(r, history.CodeCancelled)
@@ -188,7 +260,11 @@ var brokenHistories = []struct {
 		r.attempts = append(r.attempts, history.Attempt{Key: history.Key{Request: r.attempts[0].Request, Tenant: hobby},
 			Scheduled: getTime(5), Status: 422, Code: history.CodeRequestIDConflict})
 	}},
-	{"a header grants the class", []rule{ruleClassGranted}, func(f *fixture, _ *records) { f.addCompletion(hobby, getTime(5), true) }},
+	{
+		"a header grants the class",
+		[]rule{ruleClassGranted},
+		func(f *fixture, _ *records) { f.addCompletion(hobby, getTime(5), true) },
+	},
 }
 
 // addUnseenTicket gives a request an earlier assured ticket in the same window, which failed with its gateway.
@@ -196,7 +272,9 @@ func addUnseenTicket(f *fixture, r *records) {
 	f.lastNumber++
 	admit, outcome := r.events[0], r.events[1]
 	admit.Decision, outcome.Decision = f.lastNumber, f.lastNumber
-	outcome.State, outcome.Code, outcome.Billed = history.StateFailed, history.CodeGatewayLost, false
+	outcome.State = history.StateFailed
+	outcome.Code = history.CodeGatewayLost
+	outcome.Billed = false
 	r.events = append(r.events, admit, outcome)
 }
 
@@ -223,5 +301,7 @@ func TestEachBrokenHistoryFailsItsPromise(t *testing.T) {
 // detachStream makes an attempt a stream whose last frame is the error guard_unavailable.
 func detachStream(attempt *history.Attempt) {
 	attempt.Flags |= history.FlagStream
-	attempt.Status, attempt.State, attempt.Code = 200, history.StateUnknown, history.CodeGuardUnavailable
+	attempt.Status = 200
+	attempt.State = history.StateUnknown
+	attempt.Code = history.CodeGuardUnavailable
 }

@@ -44,8 +44,12 @@ func (t *aggregate) countWindows(r *request) {
 		}
 	}
 	for _, event := range r.events {
-		if event.Type == history.AuditRefuse && (event.Code == history.CodeOverloaded || event.Code == history.CodeCapacityShortfall) &&
-			!slices.ContainsFunc(r.attempts, func(a history.Attempt) bool { return a.Decision == event.Decision && a.Code == event.Code }) {
+		if event.Type == history.AuditRefuse &&
+			(event.Code == history.CodeOverloaded || event.Code == history.CodeCapacityShortfall) &&
+			!slices.ContainsFunc(
+				r.attempts,
+				func(a history.Attempt) bool { return a.Decision == event.Decision && a.Code == event.Code },
+			) {
 			countRefusal(event.Window, event.Code)
 		}
 	}
@@ -81,7 +85,8 @@ func (r *request) isDuplicate(attempt *history.Attempt, window uint32) bool {
 		if ticket.origin == nil {
 			return ticket.window <= window
 		}
-		freed := ticket.result != nil && ticket.result.Has(history.FlagShouldRetry) && ticket.result.GetEndTime() <= attempt.GetSendTime()
+		freed := ticket.result != nil && ticket.result.Has(history.FlagShouldRetry) &&
+			ticket.result.GetEndTime() <= attempt.GetSendTime()
 		// guard_unavailable is a refusal for its own attempt, even if the guard admitted that attempt later.
 		return ticket.origin.GetSendTime() <= attempt.GetEndTime() && !freed &&
 			(ticket.origin != attempt || attempt.Code != history.CodeGuardUnavailable)
@@ -91,11 +96,13 @@ func (r *request) isDuplicate(attempt *history.Attempt, window uint32) bool {
 // checkWindowHeader checks that the window which the cluster names lies within the attempt's
 // lifetime. Otherwise a cluster could hide a refusal in a window that was already full.
 func (t *aggregate) checkWindowHeader(r *request, attempt *history.Attempt) {
-	if attempt.Decision == 0 && attempt.Window == 0 || attempt.Has(history.FlagTicket) && len(r.attempts) > 1 && attempt != r.findTicket(attempt.Decision).origin {
+	if attempt.Decision == 0 && attempt.Window == 0 ||
+		attempt.Has(history.FlagTicket) && len(r.attempts) > 1 && attempt != r.findTicket(attempt.Decision).origin {
 		return
 	}
 	tolerance := t.run.Limits.ClockTolerance.Microseconds()
-	first, last := (attempt.GetSendTime()-tolerance)/history.Second, (attempt.GetEndTime()+tolerance)/history.Second
+	first := (attempt.GetSendTime() - tolerance) / history.Second
+	last := (attempt.GetEndTime() + tolerance) / history.Second
 	if attempt.Has(history.FlagTicket) {
 		// A retry may take over the ticket of an earlier attempt.
 		first = (r.start - tolerance) / history.Second
@@ -129,8 +136,20 @@ func (t *aggregate) checkWindows(report *Report) {
 		admitted := counts.assured + counts.unknown
 		offered := admitted + counts.bestEffort + counts.refused
 		reportWindow := func(rule rule, count int, detail string) {
-			t.reportViolation(rule, start, count, "tenant %s, window %d: %s (floor %d, offered %d, assured %d, best-effort %d, refused %d)",
-				tenant.Name, key.window, detail, tenant.FloorRPS, offered, counts.assured, counts.bestEffort, counts.refused)
+			t.reportViolation(
+				rule,
+				start,
+				count,
+				"tenant %s, window %d: %s (floor %d, offered %d, assured %d, best-effort %d, refused %d)",
+				tenant.Name,
+				key.window,
+				detail,
+				tenant.FloorRPS,
+				offered,
+				counts.assured,
+				counts.bestEffort,
+				counts.refused,
+			)
 		}
 		t.checked["P3"]++
 		if counts.assured-counts.superseded > allowed {
@@ -177,10 +196,27 @@ func (t *aggregate) checkCapacityHistory() {
 		t.checked["P2"]++
 		lower, upper := line.getCapacityBounds(start-reportBound-tolerance, end+tolerance)
 		if shortfall > 0 && lower >= line.floorSum {
-			t.reportViolation(ruleFalseShortfall, start, 1, "%s shows a shortfall of %d, but capacity %d covers the floors' sum %d", source, shortfall, lower, line.floorSum)
+			t.reportViolation(
+				ruleFalseShortfall,
+				start,
+				1,
+				"%s shows a shortfall of %d, but capacity %d covers the floors' sum %d",
+				source,
+				shortfall,
+				lower,
+				line.floorSum,
+			)
 		}
 		if shortfall == 0 && upper < line.floorSum {
-			t.reportViolation(ruleUnreportedShortfall, start, 1, "%s shows no shortfall, but capacity %d is below the floors' sum %d", source, upper, line.floorSum)
+			t.reportViolation(
+				ruleUnreportedShortfall,
+				start,
+				1,
+				"%s shows no shortfall, but capacity %d is below the floors' sum %d",
+				source,
+				upper,
+				line.floorSum,
+			)
 		}
 	}
 	for _, sample := range t.observations.Shortfalls {
@@ -191,7 +227,14 @@ func (t *aggregate) checkCapacityHistory() {
 	}
 	for _, record := range t.capacities {
 		if record.ReservedRPS > record.LiveRPS {
-			t.reportViolation(ruleOverReserved, record.Time, 1, "reservations sum to %d, live capacity is %d", record.ReservedRPS, record.LiveRPS)
+			t.reportViolation(
+				ruleOverReserved,
+				record.Time,
+				1,
+				"reservations sum to %d, live capacity is %d",
+				record.ReservedRPS,
+				record.LiveRPS,
+			)
 		}
 		if record.Time >= t.run.Start && record.Time < t.run.GetEnd() && record.ShortfallRPS > 0 {
 			checkReading("the audit log", record.Time, record.Time, record.ShortfallRPS)
@@ -205,7 +248,14 @@ func (t *aggregate) checkCapacityHistory() {
 		}
 		checkReading("the audit log", at, at, current.ShortfallRPS)
 		if _, upper := line.getCapacityBounds(at-tolerance, at+tolerance); current.LiveRPS > upper {
-			t.reportViolation(ruleDeadWorkerCounted, at, 1, "the audit log has live capacity %d, but live workers declare %d", current.LiveRPS, upper)
+			t.reportViolation(
+				ruleDeadWorkerCounted,
+				at,
+				1,
+				"the audit log has live capacity %d, but live workers declare %d",
+				current.LiveRPS,
+				upper,
+			)
 		}
 	}
 }

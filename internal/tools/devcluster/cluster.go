@@ -62,8 +62,17 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot use directory %s: %w", options.Directory, err)
 	}
-	cluster := &Cluster{layout: layout{options: options}, lock: lock, processes: map[string]*process{}, stopBalancer: func() {}}
-	ctx, cancel := context.WithTimeoutCause(ctx, options.StartTimeout, fmt.Errorf("startup timeout of %s exceeded", options.StartTimeout))
+	cluster := &Cluster{
+		layout:       layout{options: options},
+		lock:         lock,
+		processes:    map[string]*process{},
+		stopBalancer: func() {},
+	}
+	ctx, cancel := context.WithTimeoutCause(
+		ctx,
+		options.StartTimeout,
+		fmt.Errorf("startup timeout of %s exceeded", options.StartTimeout),
+	)
 	defer cancel()
 	if err := cluster.startNodes(ctx); err != nil {
 		return nil, errors.Join(err, cluster.stopNodes(0))

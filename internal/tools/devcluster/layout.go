@@ -104,8 +104,19 @@ func (l layout) buildNode(role pki.Role, index int) clusterfile.Node {
 	case pki.RoleGuard:
 		adminAddress := l.state.Addresses[name+"/admin"]
 		node.AdminURL, node.DataDirectory = "https://"+adminAddress, l.getPath(name, provision.DataDirectoryName)
-		argv = append(argv, "--data-dir", node.DataDirectory, "--watermark-dir", l.getPath(name, watermarkDirectoryName),
-			"--admin-listen", adminAddress, "--peers", l.joinAddresses(pki.RoleGuard), "--learners", l.joinAddresses(pki.RoleLearner))
+		argv = append(
+			argv,
+			"--data-dir",
+			node.DataDirectory,
+			"--watermark-dir",
+			l.getPath(name, watermarkDirectoryName),
+			"--admin-listen",
+			adminAddress,
+			"--peers",
+			l.joinAddresses(pki.RoleGuard),
+			"--learners",
+			l.joinAddresses(pki.RoleLearner),
+		)
 	case pki.RoleGateway:
 		node.URL = "http://" + node.Address
 		argv = append(argv, "--guards", l.joinAddresses(pki.RoleGuard))

@@ -110,14 +110,27 @@ func mergeSettings(options Options, saved settings) (settings, error) {
 		{"capacity-rps", float64(merged.getCapacityRPS()), 1e9},
 	} {
 		if inRange := limit.value > 0 && limit.value <= limit.maximum; !inRange {
-			return settings{}, fmt.Errorf("--%s must be positive and at most %.0f, got %v", limit.flag, limit.maximum, limit.value)
+			return settings{}, fmt.Errorf(
+				"--%s must be positive and at most %.0f, got %v",
+				limit.flag,
+				limit.maximum,
+				limit.value,
+			)
 		}
 	}
 	if count := merged.countProcesses(); count > maxProcesses {
-		return settings{}, fmt.Errorf("the cluster needs %d processes, the limit is %d: raise --workers-per-process or lower the node counts", count, maxProcesses)
+		return settings{}, fmt.Errorf(
+			"the cluster needs %d processes, the limit is %d: raise --workers-per-process or lower the node counts",
+			count,
+			maxProcesses,
+		)
 	}
 	if saved.Guards != 0 && (merged.Guards != saved.Guards || merged.Shards != saved.Shards) {
-		return settings{}, fmt.Errorf("the existing cluster was created with --guards %d --shards %d: keep those values, or use another --dir", saved.Guards, saved.Shards)
+		return settings{}, fmt.Errorf(
+			"the existing cluster was created with --guards %d --shards %d: keep those values, or use another --dir",
+			saved.Guards,
+			saved.Shards,
+		)
 	}
 	return merged, nil
 }

@@ -30,7 +30,11 @@ type process struct {
 
 // startProcess runs the node with its output appended to its log file, and calls onUnexpectedExit if
 // it ends without a signal from this package.
-func startProcess(node clusterfile.Node, extraEnvironment []string, onUnexpectedExit func(*os.ProcessState)) (*process, error) {
+func startProcess(
+	node clusterfile.Node,
+	extraEnvironment []string,
+	onUnexpectedExit func(*os.ProcessState),
+) (*process, error) {
 	logFile, err := os.OpenFile(node.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err

@@ -55,7 +55,8 @@ func (c *Cluster) waitUntilServing(ctx context.Context, tenants *config.TenantsF
 	// A guard that 'member remove' took out of the cluster never becomes ready.
 	if err := c.waitForNodes(ctx, slices.DeleteFunc(slices.Clone(c.file.Nodes), func(node clusterfile.Node) bool {
 		return node.Role == pki.RoleWorker ||
-			node.Role == pki.RoleGuard && !slices.ContainsFunc(status.Members, func(member admin.Member) bool { return member.Name == node.Name })
+			node.Role == pki.RoleGuard &&
+				!slices.ContainsFunc(status.Members, func(member admin.Member) bool { return member.Name == node.Name })
 	})); err != nil {
 		return err
 	}
@@ -63,12 +64,20 @@ func (c *Cluster) waitUntilServing(ctx context.Context, tenants *config.TenantsF
 		if newestKey == "" {
 			break
 		}
-		if err := c.waitUntil(ctx, gateway.Name, func() error { return probeURL(ctx, gateway.URL+"/v1/models", newestKey) }); err != nil {
+		if err := c.waitUntil(
+			ctx,
+			gateway.Name,
+			func() error { return probeURL(ctx, gateway.URL+"/v1/models", newestKey) },
+		); err != nil {
 			return err
 		}
 	}
 	_, err = c.waitForStatus(ctx, client, func(status *admin.Status) error {
-		if status.Time.Before(effectiveTime) || slices.ContainsFunc(status.Contracts, func(contract admin.ContractStatus) bool { return contract.State == "scheduled" }) {
+		if status.Time.Before(effectiveTime) ||
+			slices.ContainsFunc(
+				status.Contracts,
+				func(contract admin.ContractStatus) bool { return contract.State == "scheduled" },
+			) {
 			return errors.New("the contracts are not yet in force")
 		}
 		return nil
@@ -117,7 +126,11 @@ func (c *Cluster) waitForNodes(ctx context.Context, nodes []clusterfile.Node) er
 }
 
 // waitForStatus waits for a current status that passes check.
-func (c *Cluster) waitForStatus(ctx context.Context, client *admin.Client, check func(*admin.Status) error) (status *admin.Status, err error) {
+func (c *Cluster) waitForStatus(
+	ctx context.Context,
+	client *admin.Client,
+	check func(*admin.Status) error,
+) (status *admin.Status, err error) {
 	err = c.waitUntil(ctx, "the cluster", func() (err error) {
 		if status, err = client.GetStatus(ctx); err != nil {
 			return err
@@ -142,7 +155,13 @@ func (c *Cluster) waitUntil(ctx context.Context, subject string, check func() er
 		}
 		for _, node := range c.file.Nodes {
 			if child := c.processes[node.Name]; child != nil && child.hasExited() {
-				return fmt.Errorf("%s exited during startup (%s); %s ends with:\n%s", node.Name, child.command.ProcessState, node.LogFile, readLogTail(node.LogFile))
+				return fmt.Errorf(
+					"%s exited during startup (%s); %s ends with:\n%s",
+					node.Name,
+					child.command.ProcessState,
+					node.LogFile,
+					readLogTail(node.LogFile),
+				)
 			}
 		}
 		select {

@@ -68,8 +68,14 @@ func (c *Cluster) checkDirectoryOwnership() error {
 	}
 	entries, err := os.ReadDir(c.options.Directory)
 	for _, entry := range entries {
-		if name := entry.Name(); name == clusterfile.FileName || name == provision.AuthorityDirectoryName || strings.HasPrefix(name, "guard-") {
-			return fmt.Errorf("%s contains %s but no %s, so it is not a development cluster: use another --dir", c.options.Directory, name, stateFileName)
+		if name := entry.Name(); name == clusterfile.FileName || name == provision.AuthorityDirectoryName ||
+			strings.HasPrefix(name, "guard-") {
+			return fmt.Errorf(
+				"%s contains %s but no %s, so it is not a development cluster: use another --dir",
+				c.options.Directory,
+				name,
+				stateFileName,
+			)
 		}
 	}
 	return err
@@ -101,7 +107,10 @@ func (c *Cluster) prepareFiles() error {
 	if err != nil {
 		return err
 	}
-	c.file = clusterfile.File{Nodes: nodes, CAFile: filepath.Join(directory, provision.AuthorityDirectoryName, pki.AuthorityFileName)}
+	c.file = clusterfile.File{
+		Nodes:  nodes,
+		CAFile: filepath.Join(directory, provision.AuthorityDirectoryName, pki.AuthorityFileName),
+	}
 	// The existence of cluster.json means that requests can be served.
 	if err := os.Remove(c.GetFilePath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -127,7 +136,12 @@ func (c *Cluster) prepareFiles() error {
 			if _, err := pki.Load(credentialsDirectory); err == nil {
 				return nil
 			}
-			return authority.Issue(credentialsDirectory, pki.Identity{Role: node.Role, Name: node.Name}, pki.DefaultValidity, "127.0.0.1")
+			return authority.Issue(
+				credentialsDirectory,
+				pki.Identity{Role: node.Role, Name: node.Name},
+				pki.DefaultValidity,
+				"127.0.0.1",
+			)
 		})
 	}
 	return group.Wait()
@@ -136,7 +150,10 @@ func (c *Cluster) prepareFiles() error {
 func (c *Cluster) bootstrapGuards() error {
 	spec := provision.Spec{Shards: c.state.Settings.Shards}
 	for _, node := range c.file.ListNodes(pki.RoleGuard) {
-		spec.Guards = append(spec.Guards, admin.Member{Name: node.Name, Address: node.Address, AdminAddress: strings.TrimPrefix(node.AdminURL, "https://")})
+		spec.Guards = append(
+			spec.Guards,
+			admin.Member{Name: node.Name, Address: node.Address, AdminAddress: strings.TrimPrefix(node.AdminURL, "https://")},
+		)
 		// No guard has run yet, so only an interrupted bootstrap can have left files here.
 		if err := os.RemoveAll(node.DataDirectory); err != nil {
 			return err
@@ -161,7 +178,11 @@ func (c *Cluster) startProcesses() error {
 			return err
 		}
 		if node.PID != 0 {
-			c.printWarning("%s is already running as process %d; it keeps its flags and will not be stopped", node.Name, node.PID)
+			c.printWarning(
+				"%s is already running as process %d; it keeps its flags and will not be stopped",
+				node.Name,
+				node.PID,
+			)
 		} else if err := c.startNodeLocked(node, nil); err != nil {
 			return err
 		}

@@ -75,10 +75,12 @@ func (a *Admitter) Decide(attempt *protocol.Attempt, prior Prior) Verdict {
 // countUnlogged counts a request, and returns how many unlogged ones of its contract and window precede it.
 func (a *Admitter) countUnlogged(standing *ledger.Standing) uint32 {
 	for int(standing.Account) >= len(a.buckets) {
-		a.buckets, a.unlogged = append(a.buckets, bucket{}), append(a.unlogged, [ledger.WindowCount]uint32{})
+		a.buckets = append(a.buckets, bucket{})
+		a.unlogged = append(a.unlogged, [ledger.WindowCount]uint32{})
 	}
 	count := &a.unlogged[standing.Account][uint64(standing.Counts.Window)%ledger.WindowCount]
-	if *count++; *count == 1 {
+	*count++
+	if *count == 1 {
 		a.unloggedAccounts = append(a.unloggedAccounts, standing.Account)
 	}
 	return *count - 1
@@ -100,5 +102,9 @@ func (a *Admitter) GetPruneWatermark() protocol.Window {
 // takeToken applies the contract's token bucket, with rate floor_rps and depth burst.
 func (a *Admitter) takeToken(standing *ledger.Standing, arrival protocol.Time) bool {
 	interval := int64(time.Second) / int64(standing.Contract.FloorRPS)
-	return a.buckets[standing.Account].takeToken(int64(arrival)*int64(time.Microsecond), interval, int64(standing.Contract.Burst))
+	return a.buckets[standing.Account].takeToken(
+		int64(arrival)*int64(time.Microsecond),
+		interval,
+		int64(standing.Contract.Burst),
+	)
 }

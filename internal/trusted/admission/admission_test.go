@@ -39,7 +39,13 @@ func newFixture(t *testing.T) fixture {
 func (f fixture) apply(next record.Record) { require.NoError(f.t, f.state.Apply(next)) }
 
 func (f fixture) decide(requestID string, bodyHash uint64, delay time.Duration) admission.Verdict {
-	attempt := protocol.Attempt{Tenant: 1, Model: 1, RequestID: []byte(requestID), BodyHash: bodyHash, Arrival: now.Add(delay)}
+	attempt := protocol.Attempt{
+		Tenant:    1,
+		Model:     1,
+		RequestID: []byte(requestID),
+		BodyHash:  bodyHash,
+		Arrival:   now.Add(delay),
+	}
 	verdict := f.Decide(&attempt, f.FindPrior(protocol.NewRequestKey(1, attempt.RequestID), new(requestid.Entry)))
 	if !verdict.Duplicate {
 		f.apply(&record.Decision{ID: f.state.LastDecision + 1, Attempt: attempt, Cause: verdict.Cause, Class: verdict.Class})

@@ -39,7 +39,8 @@ func (b *bucket) takeToken(arrival, interval, depth int64) bool {
 	for _, granted := range b.unordered {
 		b.insertGrant(granted, interval, depth)
 	}
-	if b.unordered = b.unordered[:0]; !b.insertGrant(arrival, interval, depth) {
+	b.unordered = b.unordered[:0]
+	if !b.insertGrant(arrival, interval, depth) {
 		return false
 	}
 	b.latestFullAt = fullAt

@@ -56,7 +56,8 @@ func (h *Change) Code(c *codec.Coder) {
 	} else if len(h.Silences) > 0 {
 		version = silencesFormatVersion
 	}
-	if codec.Uint(c, &version); version < formatVersion || version > suspectsFormatVersion {
+	codec.Uint(c, &version)
+	if version < formatVersion || version > suspectsFormatVersion {
 		c.Fail()
 	}
 	codec.Uint(c, &h.Version)
@@ -119,8 +120,12 @@ type Catalog struct {
 // did not change keeps its backing array, which IsSameList detects.
 func (c *Catalog) Apply(change *Change) *Catalog {
 	next := *c
-	next.Version, next.Time, next.LastWorkerID = change.Version, change.Time, change.LastWorkerID
-	next.Elapsed, next.RenewedAt, next.Holds = change.Elapsed, change.RenewedAt, change.Holds
+	next.Version = change.Version
+	next.Time = change.Time
+	next.LastWorkerID = change.LastWorkerID
+	next.Elapsed = change.Elapsed
+	next.RenewedAt = change.RenewedAt
+	next.Holds = change.Holds
 	for _, settings := range change.Settings {
 		next.Settings = settings
 	}
@@ -165,10 +170,25 @@ func (c *Catalog) ApplyEncoded(data []byte) (*Catalog, error) {
 
 // Snapshot returns the Change that turns an empty catalog into this one.
 func (c *Catalog) Snapshot() *Change {
-	return &Change{Version: c.Version, Time: c.Time, Elapsed: c.Elapsed, RenewedAt: c.RenewedAt, LastWorkerID: c.LastWorkerID,
-		Settings: []Settings{c.Settings}, Members: c.Members, Shards: c.Shards, Tenants: c.Tenants, Models: c.Models,
-		Keys: c.Keys, Workers: c.Workers, Allotments: c.Allotments, PlansVersion: c.PlansVersion, Plans: c.Plans, Holds: c.Holds,
-		Suspects: c.Suspects}
+	return &Change{
+		Version:      c.Version,
+		Time:         c.Time,
+		Elapsed:      c.Elapsed,
+		RenewedAt:    c.RenewedAt,
+		LastWorkerID: c.LastWorkerID,
+		Settings:     []Settings{c.Settings},
+		Members:      c.Members,
+		Shards:       c.Shards,
+		Tenants:      c.Tenants,
+		Models:       c.Models,
+		Keys:         c.Keys,
+		Workers:      c.Workers,
+		Allotments:   c.Allotments,
+		PlansVersion: c.PlansVersion,
+		Plans:        c.Plans,
+		Holds:        c.Holds,
+		Suspects:     c.Suspects,
+	}
 }
 
 // IsSameList reports whether two catalogs share a list, which is then unchanged.

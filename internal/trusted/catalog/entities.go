@@ -14,7 +14,11 @@ type Settings struct {
 }
 
 // DefaultSettings are the settings of a new cluster.
-var DefaultSettings = Settings{RequestTimeout: 10 * time.Minute, QueueTimeout: 10 * time.Second, RequestIDRetention: 24 * time.Hour}
+var DefaultSettings = Settings{
+	RequestTimeout:     10 * time.Minute,
+	QueueTimeout:       10 * time.Second,
+	RequestIDRetention: 24 * time.Hour,
+}
 
 // Code implements codec.Codable.
 func (s *Settings) Code(c *codec.Coder) {

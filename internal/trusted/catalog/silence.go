@@ -28,12 +28,16 @@ func (s *Silence) Code(c *codec.Coder) {
 // AppendSilence adds the state of a worker whose ID is above all those in silences.
 func AppendSilence(silences []Silence, worker *Worker) []Silence {
 	if len(silences) > 0 {
-		if last := &silences[len(silences)-1]; last.First+last.Count == worker.ID && last.Liveness == worker.Liveness && last.MissedSince == worker.MissedSince {
+		if last := &silences[len(silences)-1]; last.First+last.Count == worker.ID && last.Liveness == worker.Liveness &&
+			last.MissedSince == worker.MissedSince {
 			last.Count++
 			return silences
 		}
 	}
-	return append(silences, Silence{First: worker.ID, Count: 1, Liveness: worker.Liveness, MissedSince: worker.MissedSince})
+	return append(
+		silences,
+		Silence{First: worker.ID, Count: 1, Liveness: worker.Liveness, MissedSince: worker.MissedSince},
+	)
 }
 
 func applySilences(workers []Worker, silences []Silence) []Worker {

@@ -32,7 +32,9 @@ func (l *Ledger) Begin(header record.Header) {
 			return header.Time.Sub(gateway.LastSeen) > gatewayRetention
 		})
 	}
-	l.Time, l.LeaseUntil, l.gateway = max(l.Time, header.Time), header.LeaseUntil, nil
+	l.Time = max(l.Time, header.Time)
+	l.LeaseUntil = header.LeaseUntil
+	l.gateway = nil
 }
 
 // Apply applies a record of the current entry, or returns why it is void.
@@ -99,7 +101,8 @@ func (l *Ledger) applyGateway(next *record.Gateway) {
 
 func (l *Ledger) applyDecision(decision *record.Decision) error {
 	attempt := &decision.Attempt
-	if l.gateway == nil || decision.ID != l.LastDecision+1 || decision.Class > protocol.Assured || !l.AcceptsArrival(attempt.Arrival) {
+	if l.gateway == nil || decision.ID != l.LastDecision+1 || decision.Class > protocol.Assured ||
+		!l.AcceptsArrival(attempt.Arrival) {
 		return ErrInvalidRecord
 	}
 	if l.Time > l.LeaseUntil {
@@ -124,17 +127,23 @@ func (l *Ledger) applyNewRequest(decision *record.Decision) error {
 		return err
 	}
 	if decision.Cause == protocol.CodeNone {
-		key, embedded := protocol.NewRequestKey(attempt.Tenant, attempt.RequestID), requestid.ParseEmbeddedWindow(attempt.RequestID)
+		key := protocol.NewRequestKey(attempt.Tenant, attempt.RequestID)
+		embedded := requestid.ParseEmbeddedWindow(attempt.RequestID)
 		_, open := l.FindSlotByKey(key)
-		if closed := l.closed.Get(key); open || closed != nil && closed.IsTaken() || embedded != 0 && embedded <= l.PruneThrough {
+		if closed := l.closed.Get(
+			key,
+		); open || closed != nil && closed.IsTaken() ||
+			embedded != 0 && embedded <= l.PruneThrough {
 			return ErrRequestIDTaken
 		}
 		if standing.Contract == nil {
 			standing.Account = l.ensureAccount(attempt.Tenant, attempt.Model)
 		}
-		l.insertTicket(&Ticket{ID: decision.ID, Key: key, BodyHash: attempt.BodyHash, Arrival: attempt.Arrival, EmbeddedWindow: embedded,
-			Gateway: l.gateway.Incarnation, Handle: attempt.Handle, Account: standing.Account, Size: attempt.Size,
-			Class: decision.Class, Conforming: decision.Conforming, Stream: attempt.Stream})
+		l.insertTicket(
+			&Ticket{ID: decision.ID, Key: key, BodyHash: attempt.BodyHash, Arrival: attempt.Arrival, EmbeddedWindow: embedded,
+				Gateway: l.gateway.Incarnation, Handle: attempt.Handle, Account: standing.Account, Size: attempt.Size,
+				Class: decision.Class, Conforming: decision.Conforming, Stream: attempt.Stream},
+		)
 	}
 	l.countRequest(&standing)
 	return nil
@@ -151,7 +160,9 @@ func (l *Ledger) applyAssign(assign *record.Assign) error {
 		return ErrInvalidRecord
 	}
 	l.LastAssignment = assign.Assignment
-	ticket.Assignment, ticket.Worker, ticket.Priority = assign.Assignment, assign.Worker, assign.Priority
+	ticket.Assignment = assign.Assignment
+	ticket.Worker = assign.Worker
+	ticket.Priority = assign.Priority
 	return nil
 }
 
@@ -185,10 +196,25 @@ func (l *Ledger) applyOutcome(next *record.Outcome) error {
 	}
 	account := &l.accounts[ticket.Account]
 	account.Usage[ticket.Class].Add(outcome)
-	l.closed.Put(&requestid.Entry{Key: ticket.Key, Ticket: ticket.ID, BodyHash: ticket.BodyHash, Window: ticket.Arrival.Window(),
-		EmbeddedWindow: ticket.EmbeddedWindow, Worker: ticket.Worker, PromptTokens: outcome.PromptTokens,
-		CompletionTokens: outcome.CompletionTokens, BackendStatus: outcome.BackendStatus, Model: account.Model, Class: ticket.Class,
-		Cause: outcome.Cause, NeverStarted: outcome.NeverStarted, Billed: outcome.Billed, Stream: ticket.Stream})
+	l.closed.Put(
+		&requestid.Entry{
+			Key:              ticket.Key,
+			Ticket:           ticket.ID,
+			BodyHash:         ticket.BodyHash,
+			Window:           ticket.Arrival.Window(),
+			EmbeddedWindow:   ticket.EmbeddedWindow,
+			Worker:           ticket.Worker,
+			PromptTokens:     outcome.PromptTokens,
+			CompletionTokens: outcome.CompletionTokens,
+			BackendStatus:    outcome.BackendStatus,
+			Model:            account.Model,
+			Class:            ticket.Class,
+			Cause:            outcome.Cause,
+			NeverStarted:     outcome.NeverStarted,
+			Billed:           outcome.Billed,
+			Stream:           ticket.Stream,
+		},
+	)
 	l.removeTicket(slot)
 	return nil
 }
@@ -202,7 +228,8 @@ func (l *Ledger) applyCounts(next *record.Counts) error {
 	if l.gateway == nil || !l.gateway.IsNextCounts(&next.Counts) {
 		return ErrInvalidRecord
 	}
-	if l.gateway.CountedParts++; !next.Partial {
+	l.gateway.CountedParts++
+	if !next.Partial {
 		l.gateway.CountedThrough, l.gateway.CountedParts = next.Through, 0
 	}
 	return nil
@@ -210,7 +237,8 @@ func (l *Ledger) applyCounts(next *record.Counts) error {
 
 func (l *Ledger) applyEvict(evict *record.Evict) {
 	evicted := l.closed
-	if l.closed, l.spare = l.spare, nil; l.closed == nil {
+	l.closed, l.spare = l.spare, nil
+	if l.closed == nil {
 		l.closed = requestid.NewTable(evicted.Len())
 	}
 	l.Generation, l.PruneThrough = l.Generation+1, max(l.PruneThrough, evict.PruneThrough)

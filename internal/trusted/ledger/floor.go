@@ -69,7 +69,8 @@ func (l *Ledger) AcceptsArrival(arrival protocol.Time) bool {
 func checkEntitlement(entitlement Entitlement, cause protocol.Code, class protocol.Class) error {
 	assured := cause == protocol.CodeNone && class == protocol.Assured
 	switch {
-	case entitlement == Reserved && !assured, entitlement == Shortfall && !assured && cause != protocol.CodeCapacityShortfall:
+	case entitlement == Reserved && !assured,
+		entitlement == Shortfall && !assured && cause != protocol.CodeCapacityShortfall:
 		return ErrFloorDenied
 	case entitlement != Reserved && assured:
 		return ErrReservationExceeded

@@ -57,7 +57,13 @@ func TestFloorIsExact(t *testing.T) {
 		{protocol.CodeCapacityShortfall, protocol.BestEffort, ledger.ErrInvalidRecord},
 		{protocol.CodeOverloaded, protocol.BestEffort, nil},
 	} {
-		require.Equal(t, step.expected, state.Apply(newDecision(state, strconv.Itoa(index), step.cause, step.class)), "step %d", index)
+		require.Equal(
+			t,
+			step.expected,
+			state.Apply(newDecision(state, strconv.Itoa(index), step.cause, step.class)),
+			"step %d",
+			index,
+		)
 	}
 }
 
@@ -103,7 +109,12 @@ func newRandomRecord(random *rand.Rand, state *ledger.Ledger) record.Record {
 		return &record.Outcome{Ticket: ticket, Outcome: protocol.Outcome{Cause: causes[random.IntN(3)],
 			NeverStarted: random.IntN(2) == 0, Billed: random.IntN(2) == 0}}
 	}
-	decision := newDecision(state, strconv.Itoa(random.IntN(300)), protocol.Code(random.IntN(3)), protocol.Class(random.IntN(2)))
+	decision := newDecision(
+		state,
+		strconv.Itoa(random.IntN(300)),
+		protocol.Code(random.IntN(3)),
+		protocol.Class(random.IntN(2)),
+	)
 	decision.Attempt.Arrival -= protocol.Time(random.IntN(6e6))
 	return decision
 }
@@ -115,7 +126,9 @@ func TestRandomRecordsKeepThePromises(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		state, replica := newLedger(t, 4, 4), newLedger(t, 4, 4)
 		offered, assured := map[protocol.Window]int{}, map[protocol.Window]int{}
-		requestIDs, closed, billed := map[protocol.DecisionID]string{}, map[protocol.DecisionID]bool{}, map[string]bool{}
+		requestIDs := map[protocol.DecisionID]string{}
+		closed := map[protocol.DecisionID]bool{}
+		billed := map[string]bool{}
 		for range 60 {
 			now := state.Time + protocol.Time(random.IntN(500e3))
 			beginEntry(state, now)
@@ -126,7 +139,8 @@ func TestRandomRecordsKeepThePromises(t *testing.T) {
 				require.Equal(t, err, replica.Apply(next), "seed %d", seed)
 				if decision, ok := next.(*record.Decision); ok && err == nil {
 					window := decision.Attempt.Arrival.Window()
-					if offered[window]++; decision.Cause == protocol.CodeNone && decision.Class == protocol.Assured {
+					offered[window]++
+					if decision.Cause == protocol.CodeNone && decision.Class == protocol.Assured {
 						assured[window]++
 					}
 					require.Equal(t, min(offered[window], 4), assured[window], "seed %d", seed)
@@ -152,7 +166,13 @@ func TestTrustedCoreImportsNoSchedulerLearnerOrIO(t *testing.T) {
 		require.NoError(t, err)
 		for _, path := range pkg.Imports {
 			require.NotContains(t, []string{"os", "net", "sync", "math/rand/v2"}, path, directory)
-			require.False(t, strings.Contains(path, "learner") || strings.Contains(path, "dispatch"), "%s imports %s", directory, path)
+			require.False(
+				t,
+				strings.Contains(path, "learner") || strings.Contains(path, "dispatch"),
+				"%s imports %s",
+				directory,
+				path,
+			)
 		}
 	}
 }

@@ -24,8 +24,14 @@ type Snapshot struct {
 
 // Snapshot captures the ledger between two entries, without copying its request IDs.
 func (l *Ledger) Snapshot() *Snapshot {
-	return &Snapshot{Position: l.Position, plans: l.Plans, tickets: slices.Clone(l.tickets), accounts: slices.Clone(l.accounts),
-		gateways: l.copyGateways(), closed: l.closed.GetChunks()}
+	return &Snapshot{
+		Position: l.Position,
+		plans:    l.Plans,
+		tickets:  slices.Clone(l.tickets),
+		accounts: slices.Clone(l.accounts),
+		gateways: l.copyGateways(),
+		closed:   l.closed.GetChunks(),
+	}
 }
 
 // Restore builds a ledger from an encoded Snapshot.

@@ -130,7 +130,8 @@ func New() *Ledger {
 
 // PrepareClone allocates what the next Clone would.
 func (l *Ledger) PrepareClone() {
-	if l.cloneBuffer.Reserve(l.closed); 2*len(l.cloneTickets) < 3*len(l.tickets) {
+	l.cloneBuffer.Reserve(l.closed)
+	if 2*len(l.cloneTickets) < 3*len(l.tickets) {
 		l.cloneTickets = make([]Ticket, 2*len(l.tickets)) // with room for the backlog of an election
 		clear(l.cloneTickets)
 	}
@@ -138,9 +139,20 @@ func (l *Ledger) PrepareClone() {
 
 // Clone returns an independent copy, without OnEvict, between two entries.
 func (l *Ledger) Clone() *Ledger {
-	clone := &Ledger{Position: l.Position, Plans: l.Plans, tickets: append(l.cloneTickets[:0], l.tickets...), freeSlots: slices.Clone(l.freeSlots),
-		accounts: slices.Clone(l.accounts), gateways: map[protocol.Incarnation]*Gateway{}, closed: l.closed.Clone(&l.cloneBuffer),
-		slotsByID: l.slotsByID.clone(), slotsByKey: l.slotsByKey.clone(), accountsByKey: l.accountsByKey.clone()}
+	clone := &Ledger{
+		Position:  l.Position,
+		Plans:     l.Plans,
+		tickets:   append(l.cloneTickets[:0], l.tickets...),
+		freeSlots: slices.Clone(l.freeSlots),
+		accounts: slices.Clone(
+			l.accounts,
+		),
+		gateways:      map[protocol.Incarnation]*Gateway{},
+		closed:        l.closed.Clone(&l.cloneBuffer),
+		slotsByID:     l.slotsByID.clone(),
+		slotsByKey:    l.slotsByKey.clone(),
+		accountsByKey: l.accountsByKey.clone(),
+	}
 	l.cloneTickets = nil
 	for _, gateway := range l.copyGateways() {
 		clone.gateways[gateway.Incarnation] = &gateway
@@ -265,7 +277,11 @@ func (l *Ledger) insertTicket(ticket *Ticket) {
 		l.tickets = append(l.tickets, *ticket)
 	}
 	l.slotsByID.add(uint64(ticket.ID), slot, func(slot int32) uint64 { return uint64(l.tickets[slot].ID) })
-	l.slotsByKey.add(requestid.HashKey(&ticket.Key), slot, func(slot int32) uint64 { return requestid.HashKey(&l.tickets[slot].Key) })
+	l.slotsByKey.add(
+		requestid.HashKey(&ticket.Key),
+		slot,
+		func(slot int32) uint64 { return requestid.HashKey(&l.tickets[slot].Key) },
+	)
 }
 
 func (l *Ledger) removeTicket(slot int32) {

@@ -39,7 +39,8 @@ type deltaBase struct {
 
 func (b *deltaBase) codeHeader(c *codec.Coder, header *Header) {
 	version := uint8(formatVersion)
-	if codec.Uint(c, &version); version < firstFormatVersion || version > formatVersion {
+	codec.Uint(c, &version)
+	if version < firstFormatVersion || version > formatVersion {
 		c.Fail()
 	}
 	codec.Int(c, &header.Time)
@@ -52,11 +53,13 @@ func (b *deltaBase) codeHeader(c *codec.Coder, header *Header) {
 // codeRequestID stores a UUID in canonical text form as 16 bytes. Version 1 has an empty ID before them.
 func (b *deltaBase) codeRequestID(c *codec.Coder, requestID *[]byte) {
 	if b.omitted&omitIDLength == 0 {
-		if codec.Bytes(c, requestID); len(*requestID) > 0 {
+		codec.Bytes(c, requestID)
+		if len(*requestID) > 0 {
 			return
 		}
 	}
-	if codec.Array(c, b.uuid[:]); c.IsDecoding() {
+	codec.Array(c, b.uuid[:])
+	if c.IsDecoding() {
 		b.uuidText.Format(&b.uuid)
 		*requestID = b.uuidText[:]
 	}
@@ -141,7 +144,8 @@ func (d *Decoder) decodeRecord(storage *recordStorage) Record {
 	var tag uint16
 	codec.Uint(&d.coder, &tag)
 	recordKind := kind(tag % (1 << kindBits))
-	if d.base.omitted = omissions(tag >> kindBits); recordKind == 0 || recordKind >= kindCount {
+	d.base.omitted = omissions(tag >> kindBits)
+	if recordKind == 0 || recordKind >= kindCount {
 		d.coder.Fail()
 		return nil
 	}
@@ -150,7 +154,8 @@ func (d *Decoder) decodeRecord(storage *recordStorage) Record {
 	}
 	record := storage.records[recordKind]
 	d.base.uuidText = &storage.uuidText
-	if record.code(&d.coder, &d.base); d.coder.Err() != nil {
+	record.code(&d.coder, &d.base)
+	if d.coder.Err() != nil {
 		return nil
 	}
 	return record

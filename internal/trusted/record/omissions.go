@@ -62,7 +62,11 @@ func (b *deltaBase) findOmissions(next Record) omissions {
 		return selectIf(next.Ticket == b.decision && next.Assignment == b.assignment+1, omitNumbers)
 	case *Outcome:
 		outcome := &next.Outcome
-		return selectIf(outcome.Cause == protocol.CodeNone && outcome.Billed && !outcome.NeverStarted && outcome.BackendStatus == 0 && outcome.FirstToken == 0, omitStatus)
+		return selectIf(
+			outcome.Cause == protocol.CodeNone && outcome.Billed && !outcome.NeverStarted && outcome.BackendStatus == 0 &&
+				outcome.FirstToken == 0,
+			omitStatus,
+		)
 	}
 	return 0
 }

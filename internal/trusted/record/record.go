@@ -62,7 +62,9 @@ func (r *Decision) code(c *codec.Coder, base *deltaBase) {
 	attempt, omitted := &r.Attempt, base.omitted
 	if c.IsDecoding() {
 		*r = Decision{}
-		r.ID, attempt.Handle, attempt.Model = base.decision+1, base.handle+1, base.model
+		r.ID = base.decision + 1
+		attempt.Handle = base.handle + 1
+		attempt.Model = base.model
 	}
 	if omitted&omitID == 0 {
 		codec.Delta(c, &r.ID, base.decision)
@@ -93,7 +95,9 @@ func (r *Decision) code(c *codec.Coder, base *deltaBase) {
 	if c.IsDecoding() {
 		attempt.Key = protocol.KeyID(int64(attempt.Tenant) + base.keyOffset)
 	}
-	base.decision, base.handle, base.model = r.ID, attempt.Handle, attempt.Model
+	base.decision = r.ID
+	base.handle = attempt.Handle
+	base.model = attempt.Model
 	attempt.Size.Code(c)
 	if omitted&omitProposal == 0 {
 		r.Proposal.Code(c)

@@ -65,7 +65,9 @@ func TestUnansweredHandshakeIsClosed(t *testing.T) {
 	config := DefaultConfig()
 	config.URL, config.ProbeTimeout = "https://"+listener.Addr().String(), 100*time.Millisecond
 	driver := &fixture{host: workertest.NewHost(core.DefaultLimits())}
-	m := &monitor{Backend: New(config, driver, protocol.Registration{Name: "w", Slots: 1}, testMaxOutputBytes, nil, slog.Default())}
+	m := &monitor{
+		Backend: New(config, driver, protocol.Registration{Name: "w", Slots: 1}, testMaxOutputBytes, nil, slog.Default()),
+	}
 	require.Error(t, m.checkHealth(t.Context()))
 
 	conn, err := listener.Accept()

@@ -105,7 +105,8 @@ func (b *Backend) Start(now protocol.Time, job *core.Job, body []byte) {
 // declares that its jobs cannot be cancelled: the response is then read to its end.
 func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
 	c := job.Execution.(*call)
-	if c.discarded = true; b.worker.CancelDelay >= 0 {
+	c.discarded = true
+	if b.worker.CancelDelay >= 0 {
 		c.cancelled = now
 		c.close()
 	}
@@ -122,14 +123,17 @@ func (b *Backend) runCall(ctx context.Context, c *call, body []byte) {
 	request, err := b.rewriteRequest(c.job, body)
 	c.isStream.Store(request.isStream)
 	if b.recorder != nil {
-		b.recorder.RecordStart(executionlog.Start{Worker: b.worker.Name, Slots: b.worker.Slots, Execution: c.id, User: request.user,
-			Shard: c.job.Shard, Ticket: c.job.Ticket, Time: c.start})
+		b.recorder.RecordStart(
+			executionlog.Start{Worker: b.worker.Name, Slots: b.worker.Slots, Execution: c.id, User: request.user,
+				Shard: c.job.Shard, Ticket: c.job.Ticket, Time: c.start},
+		)
 	}
 	completion := core.Completion{BackendStatus: http.StatusBadRequest}
 	if err != nil {
 		completion.Body = normalizeError([]byte(err.Error()), http.StatusBadRequest)
 	} else if completion, err = b.forwardRequest(ctx, c, request); err != nil {
-		if completion.Failed = true; ctx.Err() == nil {
+		completion.Failed = true
+		if ctx.Err() == nil {
 			b.logger.Warn("backend request failed", "ticket", string(c.job.Ticket.AppendText(nil, c.job.Shard)), "error", err)
 		}
 	}
@@ -178,7 +182,9 @@ func (b *Backend) sendRequest(ctx context.Context, path string, body []byte, isS
 	}
 	if body != nil {
 		// Without GetBody, net/http cannot resend the request.
-		request.Method, request.Body, request.ContentLength = http.MethodPost, io.NopCloser(bytes.NewReader(body)), int64(len(body))
+		request.Method = http.MethodPost
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		request.ContentLength = int64(len(body))
 		request.Header.Set("Content-Type", "application/json")
 	}
 	// llama.cpp closes a connection after a stream without announcing it, and a POST that was written to it would fail.

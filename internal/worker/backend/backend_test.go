@@ -37,16 +37,28 @@ func writeFlushed(writer http.ResponseWriter, text string) {
 func TestRequestIsRewritten(t *testing.T) {
 	config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
 		writeFlushed(writer, `{"usage":{"prompt_tokens":7,"completion_tokens":9},"path":"`+request.URL.Path+`","worker":"`+
-			request.Header.Get("Floorguard-Worker")+`","key":"`+request.Header.Get("Authorization")+`","body":`+readBody(request)+`}`)
+			request.Header.Get(
+				"Floorguard-Worker",
+			)+`","key":"`+request.Header.Get("Authorization")+`","body":`+readBody(request)+`}`)
 	}, nil)
 	config.URL += "/v1/"
 	body := `{"model":"m","priority":-9,"Priority":-9,"pri\u006frity":-9,"service_tier":"priority","seed":12345678901234567890,"prompt":"<ü>"}`
 	result, _ := startFixture(t, config, 1, 0).runChat(body)
-	require.Equal(t, `{"model":"m","priority":0,"prompt":"<ü>","seed":12345678901234567890}`, gjson.GetBytes(result.Body, "body").Raw)
+	require.Equal(
+		t,
+		`{"model":"m","priority":0,"prompt":"<ü>","seed":12345678901234567890}`,
+		gjson.GetBytes(result.Body, "body").Raw,
+	)
 	require.Equal(t, `["/v1/chat/completions","w",""]`, gjson.GetBytes(result.Body, "[path,worker,key]").Raw)
-	require.Equal(t, protocol.Outcome{Billed: true, PromptTokens: 7, CompletionTokens: 9, Execution: result.Outcome.Execution}, result.Outcome)
+	require.Equal(
+		t,
+		protocol.Outcome{Billed: true, PromptTokens: 7, CompletionTokens: 9, Execution: result.Outcome.Execution},
+		result.Outcome,
+	)
 
-	config.Model, config.APIKey, config.SendPriority = "real", "secret", true
+	config.Model = "real"
+	config.APIKey = "secret"
+	config.SendPriority = true
 	result, _ = startFixture(t, config, 1, 0).runChat(body)
 	require.Equal(t, `["real",2,"Bearer secret"]`, gjson.GetBytes(result.Body, "[body.model,body.priority,key]").Raw)
 }
@@ -54,7 +66,14 @@ func TestRequestIsRewritten(t *testing.T) {
 func TestUsageEventIsHiddenUnlessRequested(t *testing.T) {
 	f := startFixture(t, startMock(t, func(writer http.ResponseWriter, request *http.Request) {
 		includeUsage := gjson.Get(readBody(request), "stream_options.include_usage").Bool()
-		writeFlushed(writer, "\uFEFF: comment\r\n\r\n"+strings.ReplaceAll(tokenEvent, "\n", "\r\n")+`data:{"choices":`+"\n"+`data: [{"delta":{"content":"a"}}]}`+"\n\n")
+		writeFlushed(
+			writer,
+			"\uFEFF: comment\r\n\r\n"+strings.ReplaceAll(
+				tokenEvent,
+				"\n",
+				"\r\n",
+			)+`data:{"choices":`+"\n"+`data: [{"delta":{"content":"a"}}]}`+"\n\n",
+		)
 		if includeUsage {
 			writeFlushed(writer, usageEvent)
 		}

@@ -55,8 +55,13 @@ func (c *Config) Validate() error {
 	case strings.ContainsFunc(c.APIKey, func(character rune) bool { return character < ' ' }):
 		return errors.New("--backend-api-key contains a control character")
 	case min(c.HealthInterval, c.ProbeTimeout, c.StallTimeout, c.SaturatedStallTimeout) <= 0:
-		return fmt.Errorf("--health-interval (%s), --probe-timeout (%s), --stall-timeout (%s) and --saturated-stall-timeout (%s) must be positive",
-			c.HealthInterval, c.ProbeTimeout, c.StallTimeout, c.SaturatedStallTimeout)
+		return fmt.Errorf(
+			"--health-interval (%s), --probe-timeout (%s), --stall-timeout (%s) and --saturated-stall-timeout (%s) must be positive",
+			c.HealthInterval,
+			c.ProbeTimeout,
+			c.StallTimeout,
+			c.SaturatedStallTimeout,
+		)
 	case c.PromptTokenTime < 0:
 		return fmt.Errorf("--prompt-token-time is %s, expected 0 or more", c.PromptTokenTime)
 	}

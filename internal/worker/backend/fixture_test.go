@@ -41,7 +41,12 @@ func (f *fixture) Update(change func(protocol.Time, *core.Host)) {
 // startFixture returns once the worker is healthy.
 func startFixture(t *testing.T, config Config, slots uint32, cancelDelay time.Duration) *fixture {
 	require.NoError(t, config.Validate())
-	f := &fixture{t: t, epoch: time.Now(), host: workertest.NewHost(core.DefaultLimits()), replies: workertest.NewReplies()}
+	f := &fixture{
+		t:       t,
+		epoch:   time.Now(),
+		host:    workertest.NewHost(core.DefaultLimits()),
+		replies: workertest.NewReplies(),
+	}
 	f.backend = New(config, f, protocol.Registration{Name: "w", Model: "m", Slots: slots, CancelDelay: cancelDelay},
 		testMaxOutputBytes, &f.records, slog.New(slog.NewTextHandler(t.Output(), nil)))
 	ctx, cancel := context.WithCancel(context.Background())
@@ -87,7 +92,9 @@ func (f *fixture) waitForHealth(expected protocol.WorkerHealth) {
 func (f *fixture) submitRequest(endpoint protocol.Endpoint, body string) uint64 {
 	f.lastID++
 	dispatch := workertest.NewDispatch(f.backend.worker.Incarnation, f.lastID, body)
-	dispatch.Endpoint, dispatch.Stream, dispatch.Assignment.Priority = endpoint, gjson.Get(body, "stream").Bool(), protocol.PriorityBestEffort
+	dispatch.Endpoint, dispatch.Stream, dispatch.Assignment.Priority = endpoint, gjson.Get(body, "stream").
+		Bool(),
+		protocol.PriorityBestEffort
 	f.Update(func(now protocol.Time, host *core.Host) { host.HandleDispatch(now, f.replies.Session, dispatch) })
 	return f.lastID
 }

@@ -24,12 +24,34 @@ func startLlamaServer(t *testing.T, arguments ...string) (Config, *os.Process) {
 		t.Skip("llama-server is not on PATH")
 	}
 	directory := t.TempDir()
-	modelFile, logFile := filepath.Join(directory, "tiny.gguf"), filepath.Join(directory, "server.log")
+	modelFile := filepath.Join(directory, "tiny.gguf")
+	logFile := filepath.Join(directory, "server.log")
 	require.NoError(t, os.WriteFile(modelFile, buildTinyModel(), 0o600))
 	address := testsupport.FindFreeAddresses(t, 1)[0]
 	host, port, _ := net.SplitHostPort(address)
-	command := exec.Command(executable, append([]string{"--model", modelFile, "--host", host, "--port", port, "--log-file", logFile, "--offline",
-		"--parallel", "2", "--ctx-size", "131072", "--threads", "1", "--temp", "0", "--chat-template", "chatml"}, arguments...)...)
+	command := exec.Command(
+		executable,
+		append([]string{
+			"--model",
+			modelFile,
+			"--host",
+			host,
+			"--port",
+			port,
+			"--log-file",
+			logFile,
+			"--offline",
+			"--parallel",
+			"2",
+			"--ctx-size",
+			"131072",
+			"--threads",
+			"1",
+			"--temp",
+			"0",
+			"--chat-template",
+			"chatml",
+		}, arguments...)...)
 	require.NoError(t, command.Start())
 	t.Cleanup(func() {
 		_ = command.Process.Kill()
@@ -63,10 +85,16 @@ func TestLlamaServerResponses(t *testing.T) {
 		require.Equal(t, gjson.GetBytes(unary.Body, "choices.0.message.content").Str, content)
 		require.Equal(t, options != `null`, strings.Contains(stream, `"usage"`))
 		require.NotContains(t, stream, "[DONE]")
-		require.Equal(t, []uint32{unary.Outcome.PromptTokens, 8}, []uint32{result.Outcome.PromptTokens, result.Outcome.CompletionTokens})
+		require.Equal(
+			t,
+			[]uint32{unary.Outcome.PromptTokens, 8},
+			[]uint32{result.Outcome.PromptTokens, result.Outcome.CompletionTokens},
+		)
 	}
 	for _, stream := range []string{"false", "true"} {
-		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, `{"prompt":"hello","max_tokens":5,"stream":`+stream+`}`))
+		result, _ := f.waitForResult(
+			f.submitRequest(protocol.EndpointCompletions, `{"prompt":"hello","max_tokens":5,"stream":`+stream+`}`),
+		)
 		require.True(t, result.Outcome.Billed)
 		require.EqualValues(t, 5, result.Outcome.CompletionTokens)
 	}
@@ -85,7 +113,9 @@ func countBusySlots(t *testing.T, f *fixture) int {
 func TestLlamaServerCancellationAndPause(t *testing.T) {
 	t.Parallel()
 	config, process := startLlamaServer(t)
-	config.StallTimeout, config.ProbeTimeout, config.PromptTokenTime = 500*time.Millisecond, time.Second, 0
+	config.StallTimeout = 500 * time.Millisecond
+	config.ProbeTimeout = time.Second
+	config.PromptTokenTime = 0
 	f := startFixture(t, config, 1, 100*time.Millisecond)
 
 	id := f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000,"stream":true}`)

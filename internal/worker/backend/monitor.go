@@ -29,7 +29,11 @@ const (
 var vllmProgressMetrics = [...]string{"vllm:generation_tokens_total", "vllm:prompt_tokens_total"}
 
 // probeFields completes the body of a probe for each protocol.Endpoint.
-var probeFields = [...]string{`"messages":[{"role":"user","content":"probe"}],"max_tokens":1`, `"prompt":"probe","max_tokens":1`, `"input":"probe"`}
+var probeFields = [...]string{
+	`"messages":[{"role":"user","content":"probe"}],"max_tokens":1`,
+	`"prompt":"probe","max_tokens":1`,
+	`"input":"probe"`,
+}
 
 // monitor is the state of Monitor.
 type monitor struct {
@@ -68,7 +72,8 @@ func (b *Backend) Monitor(ctx context.Context) {
 		available := problem == nil
 		b.driver.Update(func(now protocol.Time, host *core.Host) { host.SetAvailable(now, b.worker, available) })
 		if available != m.available || first {
-			if m.available = available; available {
+			m.available = available
+			if available {
 				b.logger.Info("backend is healthy")
 			} else {
 				b.logger.Warn("backend is unavailable", "error", problem)
@@ -107,7 +112,11 @@ func (m *monitor) getActivity() (state activity) {
 			}
 		}
 		if len(m.calls) > 0 {
-			state.silence = now.Sub(max(m.busySince, m.lastProgress, m.verified)) - m.config.PromptTokenTime*time.Duration(promptTokens)
+			state.silence = now.Sub(
+				max(m.busySince, m.lastProgress, m.verified),
+			) - m.config.PromptTokenTime*time.Duration(
+				promptTokens,
+			)
 		}
 	})
 	return state
@@ -122,7 +131,8 @@ func (m *monitor) checkServer(ctx context.Context) error {
 	if isTimeout(healthError) && state.lastProgress != before.lastProgress {
 		healthError = nil
 	}
-	if m.healthFailures++; healthError == nil {
+	m.healthFailures++
+	if healthError == nil {
 		m.healthFailures = 0
 	}
 	if err := m.checkProgress(ctx, state, healthError); err != nil {
@@ -148,7 +158,8 @@ func (m *monitor) checkProgress(ctx context.Context, state activity, healthError
 	}
 	var counters string
 	if healthError == nil {
-		if counters = m.readCounters(ctx); counters != "" && counters != m.counters {
+		counters = m.readCounters(ctx)
+		if counters != "" && counters != m.counters {
 			m.counters, m.verified = counters, state.now
 			return nil
 		}
@@ -165,7 +176,8 @@ func (m *monitor) checkProgress(ctx context.Context, state activity, healthError
 		}
 		evidence = healthError
 	case m.sendProbe(ctx, state.endpoint):
-		if evidence = m.probeError; !isTimeout(evidence) {
+		evidence = m.probeError
+		if !isTimeout(evidence) {
 			return evidence
 		}
 	case counters == "" && !state.generating:
@@ -244,8 +256,13 @@ func (m *monitor) sendProbe(ctx context.Context, endpoint protocol.Endpoint) (pr
 		return false
 	}
 	model := executionlog.AppendJSONString(nil, cmp.Or(m.config.Model, m.worker.Model))
-	status, _, err := m.fetchResponse(ctx, protocol.EndpointPaths[endpoint], fmt.Appendf(nil, `{"model":%s,%s}`, model, probeFields[endpoint]))
-	if m.probeError = err; err == nil && status >= http.StatusBadRequest && !isTenantError(status) {
+	status, _, err := m.fetchResponse(
+		ctx,
+		protocol.EndpointPaths[endpoint],
+		fmt.Appendf(nil, `{"model":%s,%s}`, model, probeFields[endpoint]),
+	)
+	m.probeError = err
+	if err == nil && status >= http.StatusBadRequest && !isTenantError(status) {
 		m.probeError = fmt.Errorf("the probe answered with status %d", status)
 	}
 	m.driver.Update(func(now protocol.Time, host *core.Host) {

@@ -23,7 +23,8 @@ type engine struct {
 func (e *engine) handleInference(writer http.ResponseWriter, request *http.Request) {
 	body, release := readBody(request), e.release
 	if strings.Contains(body, "probe") {
-		if e.probes.Add(1); !e.frozen.Load() {
+		e.probes.Add(1)
+		if !e.frozen.Load() {
 			return
 		}
 		release = nil
@@ -40,19 +41,32 @@ func (e *engine) handleInference(writer http.ResponseWriter, request *http.Reque
 // startEngine serves progress counters at counterPath, unless that is empty.
 func startEngine(t *testing.T, counterPath string) (*engine, Config) {
 	e := &engine{release: make(chan struct{})}
-	config := startMock(t, e.handleInference, map[string]http.HandlerFunc{counterPath: func(writer http.ResponseWriter, _ *http.Request) {
-		queryCount := e.counterQueries.Add(1)
-		tokenCount := queryCount
-		if e.frozen.Load() {
-			tokenCount = 0
-		}
-		if counterPath == "/slots" {
-			writeFlushed(writer, fmt.Sprintf(`[{"is_processing":true,"next_token":[{"n_decoded":%d}]}]`, tokenCount))
-		} else {
-			writeFlushed(writer, fmt.Sprintf("process_cpu_seconds_total %d\nvllm:generation_tokens_total{engine=\"0\"} %d\n", queryCount, tokenCount))
-		}
-	}})
-	config.StallTimeout, config.ProbeTimeout, config.PromptTokenTime = 40*time.Millisecond, time.Second, 0
+	config := startMock(
+		t,
+		e.handleInference,
+		map[string]http.HandlerFunc{counterPath: func(writer http.ResponseWriter, _ *http.Request) {
+			queryCount := e.counterQueries.Add(1)
+			tokenCount := queryCount
+			if e.frozen.Load() {
+				tokenCount = 0
+			}
+			if counterPath == "/slots" {
+				writeFlushed(writer, fmt.Sprintf(`[{"is_processing":true,"next_token":[{"n_decoded":%d}]}]`, tokenCount))
+			} else {
+				writeFlushed(
+					writer,
+					fmt.Sprintf(
+						"process_cpu_seconds_total %d\nvllm:generation_tokens_total{engine=\"0\"} %d\n",
+						queryCount,
+						tokenCount,
+					),
+				)
+			}
+		}},
+	)
+	config.StallTimeout = 40 * time.Millisecond
+	config.ProbeTimeout = time.Second
+	config.PromptTokenTime = 0
 	return e, config
 }
 
@@ -154,12 +168,18 @@ func TestRepeatedFailuresCountOnlyWithAFailedProbe(t *testing.T) {
 func TestHealthTimeoutConfirmsHangOnlyAfterStallTimeout(t *testing.T) {
 	t.Parallel()
 	server := &engine{}
-	config := startMock(t, server.handleInference, map[string]http.HandlerFunc{"/health": func(_ http.ResponseWriter, request *http.Request) {
-		if server.frozen.Load() {
-			<-request.Context().Done()
-		}
-	}})
-	config.StallTimeout, config.ProbeTimeout, config.PromptTokenTime = 500*time.Millisecond, 500*time.Millisecond, 0
+	config := startMock(
+		t,
+		server.handleInference,
+		map[string]http.HandlerFunc{"/health": func(_ http.ResponseWriter, request *http.Request) {
+			if server.frozen.Load() {
+				<-request.Context().Done()
+			}
+		}},
+	)
+	config.StallTimeout = 500 * time.Millisecond
+	config.ProbeTimeout = 500 * time.Millisecond
+	config.PromptTokenTime = 0
 	f := startFixture(t, config, 1, 0)
 	id := f.submitRequest(protocol.EndpointChatCompletions, `{}`)
 	server.frozen.Store(true)

@@ -69,7 +69,8 @@ func (b *Backend) rewriteRequest(job *core.Job, body []byte) (request rewrittenR
 		fields.deleteFields("model")
 		fields["model"] = executionlog.AppendJSONString(nil, b.config.Model)
 	}
-	request.isStream = job.Endpoint != protocol.EndpointEmbeddings && (job.Stream || b.config.StreamUnary && fields.isPlain())
+	request.isStream = job.Endpoint != protocol.EndpointEmbeddings &&
+		(job.Stream || b.config.StreamUnary && fields.isPlain())
 	if request.isStream {
 		var streamOptions jsonObject
 		if job.Stream && options != nil && json.Unmarshal(options, &streamOptions) != nil {

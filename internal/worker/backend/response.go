@@ -31,7 +31,11 @@ const (
 func isTenantError(status int) bool { return status/100 == 4 && status != http.StatusUnauthorized }
 
 // forwardRequest runs the call's HTTP request. With an error, the completion still has the tokens so far.
-func (b *Backend) forwardRequest(ctx context.Context, c *call, request rewrittenRequest) (completion core.Completion, err error) {
+func (b *Backend) forwardRequest(
+	ctx context.Context,
+	c *call,
+	request rewrittenRequest,
+) (completion core.Completion, err error) {
 	response, err := b.sendRequest(ctx, protocol.EndpointPaths[c.job.Endpoint], request.body, request.isStream)
 	if err != nil {
 		return completion, err
@@ -75,8 +79,10 @@ func (b *Backend) readStream(c *call, stream io.Reader, includeUsage bool, compl
 	err := relayStream(stream, b.maxOutputBytes, includeUsage, &completion.Tokens, func(event []byte) {
 		b.driver.Update(func(now protocol.Time, host *core.Host) {
 			elapsed := max(now.Sub(c.start), time.Microsecond)
-			if b.lastProgress = now; completion.Tokens.Completion > previousCount {
-				previousCount, completion.FirstToken = completion.Tokens.Completion, cmp.Or(completion.FirstToken, elapsed)
+			b.lastProgress = now
+			if completion.Tokens.Completion > previousCount {
+				previousCount = completion.Tokens.Completion
+				completion.FirstToken = cmp.Or(completion.FirstToken, elapsed)
 				c.outputEventCount++
 			}
 			if assembler == nil {
@@ -125,7 +131,13 @@ func readUsage(document gjson.Result, tokens *core.Tokens) bool {
 // relayStream passes each event of a server-sent event stream to emit, as one
 // "data:" line, and returns nil only at [DONE]. Until the server reports usage,
 // tokens counts one completion token for each choice with output in an event.
-func relayStream(stream io.Reader, maxEventBytes int, includeUsage bool, tokens *core.Tokens, emit func(event []byte)) error {
+func relayStream(
+	stream io.Reader,
+	maxEventBytes int,
+	includeUsage bool,
+	tokens *core.Tokens,
+	emit func(event []byte),
+) error {
 	scanner := bufio.NewScanner(stream)
 	scanner.Buffer(nil, maxEventBytes)
 	var data, event []byte
@@ -139,7 +151,8 @@ func relayStream(stream io.Reader, maxEventBytes int, includeUsage bool, tokens 
 		case string(field) == "data" && string(value) == "[DONE]" && len(data) == 0:
 			return nil
 		case string(field) == "data":
-			if data = append(data, value...); len(data) > maxEventBytes {
+			data = append(data, value...)
+			if len(data) > maxEventBytes {
 				return bufio.ErrTooLong
 			}
 		case len(line) == 0 && len(data) > 0:
@@ -178,7 +191,12 @@ func hasOutput(choice gjson.Result) bool {
 
 // normalizeError converts a model server's 4xx body to OpenAI's error object with a string code.
 func normalizeError(body []byte, status int) []byte {
-	object := map[string]any{"message": strings.TrimSpace(string(body)), "type": "invalid_request_error", "param": nil, "code": "invalid_request"}
+	object := map[string]any{
+		"message": strings.TrimSpace(string(body)),
+		"type":    "invalid_request_error",
+		"param":   nil,
+		"code":    "invalid_request",
+	}
 	if json.Valid(body) {
 		source := gjson.ParseBytes(body)
 		if nested := source.Get("error"); nested.IsObject() {

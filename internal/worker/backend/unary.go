@@ -14,8 +14,26 @@ import (
 )
 
 // plainFields are the request fields that leave a response plain text, which unaryAssembler can rebuild from a stream.
-var plainFields = []string{"model", "messages", "prompt", "max_tokens", "max_completion_tokens", "temperature", "top_p", "top_k", "min_p",
-	"seed", "stop", "user", "presence_penalty", "frequency_penalty", "repetition_penalty", "logit_bias", "response_format", "priority"}
+var plainFields = []string{
+	"model",
+	"messages",
+	"prompt",
+	"max_tokens",
+	"max_completion_tokens",
+	"temperature",
+	"top_p",
+	"top_k",
+	"min_p",
+	"seed",
+	"stop",
+	"user",
+	"presence_penalty",
+	"frequency_penalty",
+	"repetition_penalty",
+	"logit_bias",
+	"response_format",
+	"priority",
+}
 
 func (o jsonObject) isPlain() bool {
 	for key := range o {
@@ -47,7 +65,12 @@ type text struct{ bytes.Buffer }
 func (t *text) MarshalJSON() ([]byte, error) { return encodeJSON(t.String()) }
 
 func newUnaryAssembler(endpoint protocol.Endpoint, maxBytes int) *unaryAssembler {
-	return &unaryAssembler{endpoint: endpoint, maxBytes: maxBytes, fields: map[string]any{}, choices: map[int64]*assembledChoice{}}
+	return &unaryAssembler{
+		endpoint: endpoint,
+		maxBytes: maxBytes,
+		fields:   map[string]any{},
+		choices:  map[int64]*assembledChoice{},
+	}
 }
 
 // addEvent takes one event of relayStream.
@@ -73,7 +96,10 @@ func (a *unaryAssembler) addEvent(event []byte) {
 func (a *unaryAssembler) addChoice(source gjson.Result) {
 	index := source.Get("index").Int()
 	if a.choices[index] == nil {
-		a.choices[index] = &assembledChoice{fields: map[string]any{}, message: map[string]any{"role": "assistant", "content": new(text)}}
+		a.choices[index] = &assembledChoice{
+			fields:  map[string]any{},
+			message: map[string]any{"role": "assistant", "content": new(text)},
+		}
 		a.byteCount += len(`{"index":0},`)
 	}
 	choice := a.choices[index]

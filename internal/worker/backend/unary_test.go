@@ -28,17 +28,27 @@ func startStreamingUnaryFixture(t *testing.T, events ...string) *fixture {
 }
 
 func TestPlainUnaryRequestIsRebuiltFromItsStream(t *testing.T) {
-	f := startStreamingUnaryFixture(t,
+	f := startStreamingUnaryFixture(
+		t,
 		`{"id":"c","object":"chat.completion.chunk","choices":[{"index":0,"delta":{"role":"assistant","content":null},"finish_reason":null}]}`,
 		`{"choices":[{"index":0,"delta":{"reasoning_content":"r","tool_calls":[]}}]}`,
 		`{"choices":[{"index":0,"delta":{"content":"<\"a"}}]}`,
 		`{"choices":[{"index":0,"delta":{"content":"ü"},"finish_reason":"stop"}],"timings":{"n":1}}`,
-		`{"id":null,"choices":[{"index":0,"delta":{},"finish_reason":null}]}`)
+		`{"id":null,"choices":[{"index":0,"delta":{},"finish_reason":null}]}`,
+	)
 	result, stream := f.runChat(`{"messages":[],"max_tokens":9}`)
-	require.JSONEq(t, `{"id":"c","object":"chat.completion","timings":{"n":1},"usage":{"prompt_tokens":7,"completion_tokens":9},
-		"choices":[{"index":0,"finish_reason":"stop","message":{"role":"assistant","content":"<\"aü","reasoning_content":"r"}}]}`, string(result.Body))
+	require.JSONEq(
+		t,
+		`{"id":"c","object":"chat.completion","timings":{"n":1},"usage":{"prompt_tokens":7,"completion_tokens":9},
+		"choices":[{"index":0,"finish_reason":"stop","message":{"role":"assistant","content":"<\"aü","reasoning_content":"r"}}]}`,
+		string(result.Body),
+	)
 	require.Empty(t, stream)
-	require.Equal(t, protocol.Outcome{Billed: true, PromptTokens: 7, CompletionTokens: 9, Execution: result.Outcome.Execution}, result.Outcome)
+	require.Equal(
+		t,
+		protocol.Outcome{Billed: true, PromptTokens: 7, CompletionTokens: 9, Execution: result.Outcome.Execution},
+		result.Outcome,
+	)
 
 	for _, body := range []string{`{"tools":[]}`, `{"logprobs":true}`, `{"n":2}`} {
 		result, _ = f.runChat(body)
@@ -60,7 +70,10 @@ func TestUnaryRequestFailsIfItsStreamCannotBeRebuilt(t *testing.T) {
 }
 
 func FuzzUnaryAssembler(f *testing.F) {
-	f.Add(`{"choices":[{"index":1,"text":"a","delta":{"content":"b"}}],"id":1}`, `{"choices":[{"index":1,"text":null,"delta":7}]}`)
+	f.Add(
+		`{"choices":[{"index":1,"text":"a","delta":{"content":"b"}}],"id":1}`,
+		`{"choices":[{"index":1,"text":null,"delta":7}]}`,
+	)
 	f.Fuzz(func(t *testing.T, first, second string) {
 		assembler := newUnaryAssembler(protocol.EndpointChatCompletions, testMaxOutputBytes)
 		for _, event := range []string{first, second} {

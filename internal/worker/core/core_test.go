@@ -24,7 +24,12 @@ type fixture struct {
 }
 
 func newFixture(limits core.Limits, slots uint32, cancelDelay time.Duration) *fixture {
-	f := &fixture{Replies: workertest.NewReplies(), host: workertest.NewHost(limits), jobs: map[uint64]*core.Job{}, bodies: map[uint64]string{}}
+	f := &fixture{
+		Replies: workertest.NewReplies(),
+		host:    workertest.NewHost(limits),
+		jobs:    map[uint64]*core.Job{},
+		bodies:  map[uint64]string{},
+	}
 	f.worker = f.host.AddWorker(protocol.Registration{Name: "w", Slots: slots, CancelDelay: cancelDelay}, f)
 	return f
 }
@@ -98,8 +103,12 @@ func TestQueueRunsByPriorityWithinSlots(t *testing.T) {
 	require.Equal(t, []uint64{1, 4, 5, 3, 2}, f.started)
 	require.Empty(t, f.cancelled)
 	require.Equal(t, "body", f.bodies[2])
-	require.Equal(t, protocol.Result{Handle: 3, Body: []byte("response"), Outcome: protocol.Outcome{Billed: true, PromptTokens: 3,
-		CompletionTokens: 5, WorkerQueue: 3 * time.Second, Execution: time.Second}}, f.Results[3])
+	require.Equal(
+		t,
+		protocol.Result{Handle: 3, Body: []byte("response"), Outcome: protocol.Outcome{Billed: true, PromptTokens: 3,
+			CompletionTokens: 5, WorkerQueue: 3 * time.Second, Execution: time.Second}},
+		f.Results[3],
+	)
 }
 
 func TestStartCheckOutlivesResultCache(t *testing.T) {
@@ -138,7 +147,11 @@ func TestStopFencesUnknownAndQueuedAssignments(t *testing.T) {
 	require.Equal(t, []protocol.StopReply{{Ticket: 1, Assignment: 1, Outcome: f.Results[1].Outcome}}, f.StopReplies[4:])
 	f.sendDispatch(2)
 	f.sendDispatch(3)
-	require.Equal(t, protocol.Result{Handle: 3, State: protocol.JobRejected, Outcome: protocol.Outcome{NeverStarted: true}}, f.Results[3])
+	require.Equal(
+		t,
+		protocol.Result{Handle: 3, State: protocol.JobRejected, Outcome: protocol.Outcome{NeverStarted: true}},
+		f.Results[3],
+	)
 	require.Equal(t, []uint64{1}, f.started)
 	require.Empty(t, f.cancelled)
 }
@@ -167,8 +180,11 @@ func TestCancellationIsBilledOnlyAfterOutput(t *testing.T) {
 			require.NotContains(t, f.Streams[1], "late")
 			require.Empty(t, f.Results, "the outcome waits for the executor")
 			f.completeJob(1)
-			require.Equal(t, protocol.Outcome{Cause: protocol.CodeCancelled, Billed: test.billed, PromptTokens: 3, CompletionTokens: 5},
-				f.StopReplies[1].Outcome)
+			require.Equal(
+				t,
+				protocol.Outcome{Cause: protocol.CodeCancelled, Billed: test.billed, PromptTokens: 3, CompletionTokens: 5},
+				f.StopReplies[1].Outcome,
+			)
 		})
 	}
 }
@@ -198,7 +214,11 @@ func TestPreemptionOrderAndSlotAccounting(t *testing.T) {
 
 func TestConformingJobIsPreemptibleOnlyPastItsDemoteAfter(t *testing.T) {
 	f := newFixture(core.DefaultLimits(), 2, time.Second)
-	f.sendDispatch(1, withPriority(protocol.PriorityConforming), func(d *protocol.Dispatch) { d.Assignment.DemoteAfter = time.Second })
+	f.sendDispatch(
+		1,
+		withPriority(protocol.PriorityConforming),
+		func(d *protocol.Dispatch) { d.Assignment.DemoteAfter = time.Second },
+	)
 	f.sendDispatch(2, withPriority(protocol.PriorityConforming))
 	f.sendDispatch(3, withPreemption(0))
 	require.Empty(t, f.cancelled)

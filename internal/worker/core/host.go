@@ -33,13 +33,22 @@ type Limits struct {
 
 // DefaultLimits returns the limits of a worker process without flags.
 func DefaultLimits() Limits {
-	return Limits{ResultRetention: 10 * time.Minute, ResultCacheBytes: 128 << 20, MaxOutputBytes: 16 << 20, MaxQueuedBytes: 256 << 20}
+	return Limits{
+		ResultRetention:  10 * time.Minute,
+		ResultCacheBytes: 128 << 20,
+		MaxOutputBytes:   16 << 20,
+		MaxQueuedBytes:   256 << 20,
+	}
 }
 
 // Validate checks the ranges of the limits.
 func (l Limits) Validate() error {
 	if l.ResultRetention < 0 || l.ResultCacheBytes < 0 {
-		return fmt.Errorf("--result-retention (%s) and --result-cache-bytes (%d) must not be negative", l.ResultRetention, l.ResultCacheBytes)
+		return fmt.Errorf(
+			"--result-retention (%s) and --result-cache-bytes (%d) must not be negative",
+			l.ResultRetention,
+			l.ResultCacheBytes,
+		)
 	}
 	if l.MaxOutputBytes < 1 || l.MaxOutputBytes > MaxOutputBytesLimit {
 		return fmt.Errorf("--max-output-bytes is %d, expected 1 to %d", l.MaxOutputBytes, MaxOutputBytesLimit)

@@ -65,8 +65,13 @@ func (h *Host) newJob(now protocol.Time, worker *Worker, dispatch *protocol.Disp
 	} else {
 		job = new(Job)
 	}
-	job.Worker, job.Shard, job.Ticket, job.Assignment = worker, dispatch.Shard, dispatch.Ticket, dispatch.Assignment
-	job.Endpoint, job.Stream, job.Size = dispatch.Endpoint, dispatch.Stream, dispatch.Size
+	job.Worker = worker
+	job.Shard = dispatch.Shard
+	job.Ticket = dispatch.Ticket
+	job.Assignment = dispatch.Assignment
+	job.Endpoint = dispatch.Endpoint
+	job.Stream = dispatch.Stream
+	job.Size = dispatch.Size
 	job.arrival, job.timer.Owner = now, job
 	h.openJobs++
 	return job

@@ -35,7 +35,12 @@ func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *pro
 	case entry.job != nil:
 		h.attachJob(target, entry.job)
 	case entry.state == protocol.JobFinished:
-		h.replayResult(now, target, dispatch, protocol.Result{State: protocol.JobFinished, Outcome: entry.outcome, BodyExpired: true})
+		h.replayResult(
+			now,
+			target,
+			dispatch,
+			protocol.Result{State: protocol.JobFinished, Outcome: entry.outcome, BodyExpired: true},
+		)
 	default:
 		if inserted {
 			h.Counters.Rejected++
@@ -71,7 +76,12 @@ func (h *Host) getCachedResult(now protocol.Time, shard protocol.ShardID, ticket
 }
 
 // replayResult sends the cached result of dispatch, or missing if there is none.
-func (h *Host) replayResult(now protocol.Time, target attachment, dispatch *protocol.Dispatch, missing protocol.Result) {
+func (h *Host) replayResult(
+	now protocol.Time,
+	target attachment,
+	dispatch *protocol.Dispatch,
+	missing protocol.Result,
+) {
 	cached, found := h.getCachedResult(now, dispatch.Shard, dispatch.Ticket, dispatch.Assignment.ID)
 	if !found {
 		h.sendResult(target, missing)
@@ -98,14 +108,24 @@ func (h *Host) HandleDetach(session *Session, handle uint64) {
 
 // HandleStop fences an assignment that has not started, and applies stop.Reason to one that has.
 func (h *Host) HandleStop(now protocol.Time, session *Session, stop *protocol.Stop) {
-	reply := protocol.StopReply{Shard: stop.Shard, Ticket: stop.Ticket, Assignment: stop.Assignment, State: protocol.JobWrongWorker}
+	reply := protocol.StopReply{
+		Shard:      stop.Shard,
+		Ticket:     stop.Ticket,
+		Assignment: stop.Assignment,
+		State:      protocol.JobWrongWorker,
+	}
 	if worker := h.byIncarnation[stop.Incarnation]; worker != nil {
 		reply.State, reply.Outcome = h.stopAssignment(now, session, worker.getStartCheck(stop.Shard), stop)
 	}
 	h.sendStopReply(session, reply)
 }
 
-func (h *Host) stopAssignment(now protocol.Time, session *Session, check *startCheck, stop *protocol.Stop) (protocol.JobState, protocol.Outcome) {
+func (h *Host) stopAssignment(
+	now protocol.Time,
+	session *Session,
+	check *startCheck,
+	stop *protocol.Stop,
+) (protocol.JobState, protocol.Outcome) {
 	if stop.Assignment < check.watermark {
 		if cached, found := h.getCachedResult(now, stop.Shard, stop.Ticket, stop.Assignment); found {
 			return protocol.JobFinished, cached.Outcome

@@ -54,7 +54,9 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		case len(completion.Body) > h.limits.MaxOutputBytes:
 			outcome.Cause = protocol.CodeWorkerError
 		case completion.BackendStatus != 0:
-			outcome.Cause, outcome.BackendStatus, body = protocol.CodeWorkerError, completion.BackendStatus, completion.Body
+			outcome.Cause = protocol.CodeWorkerError
+			outcome.BackendStatus = completion.BackendStatus
+			body = completion.Body
 		case completion.Failed:
 			outcome.Cause = protocol.CodeWorkerError
 		default:
@@ -67,7 +69,8 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		worker.cancelling.remove(job)
 	}
 	if job.phase != phaseAborted {
-		outcome.PromptTokens, outcome.CompletionTokens = completion.Tokens.Prompt, completion.Tokens.Completion
+		outcome.PromptTokens = completion.Tokens.Prompt
+		outcome.CompletionTokens = completion.Tokens.Completion
 		h.finishJob(now, job, body)
 	}
 	h.recycleJob(job)
@@ -121,7 +124,9 @@ func (h *Host) publishState(job *Job, state protocol.JobState, body []byte) {
 	h.timers.Cancel(&job.timer)
 	h.openJobs--
 	entry, _ := job.Worker.getStartCheck(job.Shard).getEntry(job.Assignment.ID)
-	entry.job, entry.state, entry.outcome = nil, state, job.outcome
+	entry.job = nil
+	entry.state = state
+	entry.outcome = job.outcome
 	for _, target := range job.attachments {
 		delete(h.attached, target)
 		h.sendResult(target, protocol.Result{State: state, Outcome: job.outcome, Body: body})

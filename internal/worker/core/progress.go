@@ -49,7 +49,9 @@ func (t *tokenTimes) train(promptTokens, tokenCount uint32, firstToken, executio
 		ratio := max(first/t.predict(promptTokens, 1), total/t.predict(promptTokens, tokenCount))
 		if limit := t.getOverdueFactor(); ratio > limit && t.sampleCount > minTokenSampleCount {
 			// A lasting change of speed becomes the usual speed gradually, after the guards have measured it.
-			first, total, ratio = first*limit/ratio, total*limit/ratio, limit
+			first = first * limit / ratio
+			total = total * limit / ratio
+			ratio = limit
 		}
 		t.excess += (max(ratio-1, 0) - t.excess) * gain
 	}
@@ -69,7 +71,12 @@ func (w *Worker) isSlow(now protocol.Time) (isSlow bool) {
 		for job := w.running[priority].last; job != nil && job.start >= latestStart; job = job.previous {
 			tokenCount, isVisible := w.executor.CountTokens(now, job)
 			expected := times.predict(job.Size.PromptTokens, tokenCount+1)
-			isOverdue := float32(now.Sub(job.start).Seconds()) > max(expected*times.getOverdueFactor(), expected+minOverdueSeconds)
+			isOverdue := float32(
+				now.Sub(job.start).Seconds(),
+			) > max(
+				expected*times.getOverdueFactor(),
+				expected+minOverdueSeconds,
+			)
 			if isVisible && (isOverdue || tokenCount > 0) {
 				latestStart, isSlow = job.start, isOverdue
 				break

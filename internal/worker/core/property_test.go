@@ -52,23 +52,43 @@ func TestRandomHistories(t *testing.T) {
 			}
 			require.LessOrEqual(t, len(f.jobs), slots, "seed %d", seed)
 			require.Equal(t, len(f.jobs), f.worker.GetUsedSlots(), "seed %d", seed)
-			require.True(t, len(f.jobs) == slots || f.worker.GetQueueLength() == 0, "seed %d: a slot is idle while jobs wait", seed)
+			require.True(
+				t,
+				len(f.jobs) == slots || f.worker.GetQueueLength() == 0,
+				"seed %d: a slot is idle while jobs wait",
+				seed,
+			)
 		}
 		f.advanceTime(time.Second)
 		require.Zero(t, f.host.GetOpenJobCount(), "seed %d", seed)
 		require.Len(t, f.Results, len(handles), "seed %d: every dispatch has a result", seed)
 		for _, ids := range [][]uint64{f.started, f.cancelled} {
-			require.Len(t, slices.Compact(slices.Sorted(slices.Values(ids))), len(ids), "seed %d: started or cancelled twice", seed)
+			require.Len(
+				t,
+				slices.Compact(slices.Sorted(slices.Values(ids))),
+				len(ids),
+				"seed %d: started or cancelled twice",
+				seed,
+			)
 		}
 
 		statements := f.StopReplies
 		for handle, result := range f.Results {
-			statements = append(statements, protocol.StopReply{Ticket: protocol.DecisionID(handles[handle]), State: result.State, Outcome: result.Outcome})
+			statements = append(
+				statements,
+				protocol.StopReply{Ticket: protocol.DecisionID(handles[handle]), State: result.State, Outcome: result.Outcome},
+			)
 		}
 		outcomes := map[protocol.DecisionID]protocol.Outcome{}
 		for _, statement := range statements {
 			if statement.State != protocol.JobExpired {
-				require.Equal(t, statement.State != protocol.JobRejected, slices.Contains(f.started, uint64(statement.Ticket)), "seed %d", seed)
+				require.Equal(
+					t,
+					statement.State != protocol.JobRejected,
+					slices.Contains(f.started, uint64(statement.Ticket)),
+					"seed %d",
+					seed,
+				)
 			}
 			if statement.State == protocol.JobFinished {
 				if earlier, found := outcomes[statement.Ticket]; found {

@@ -173,7 +173,8 @@ func (w *Worker) findJobToPreempt(now protocol.Time, above protocol.Priority) *J
 // unavailable worker reports WorkerUnhealthy and rejects its queued and new jobs.
 func (h *Host) SetAvailable(now protocol.Time, worker *Worker, available bool) {
 	h.heartbeatDue = h.heartbeatDue || worker.available != available
-	if worker.available = available; !available {
+	worker.available = available
+	if !available {
 		h.rejectQueuedJobs(now, worker)
 	}
 }

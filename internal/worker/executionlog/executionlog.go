@@ -143,7 +143,8 @@ func (w *Writer) RecordEnd(end End) {
 }
 
 func (w *Writer) setPendingLocked(pending []byte) {
-	if w.overflowed = w.overflowed || len(pending) > maxPendingBytes; !w.overflowed {
+	w.overflowed = w.overflowed || len(pending) > maxPendingBytes
+	if !w.overflowed {
 		w.pending = pending
 	}
 }

@@ -19,9 +19,13 @@ func TestRecordsFollowAPartialLineAndAreFlushedAtExit(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte(`{"event":"st`), 0o600))
 	writer, err := Open(path)
 	require.NoError(t, err)
-	writer.RecordStart(Start{Worker: "w-1", Slots: 8, Execution: []byte("e1"), User: "a\"\nü", Shard: 2, Ticket: 812, Time: 5})
-	writer.RecordEnd(End{Worker: "w-1", Execution: []byte("e1"), Time: 9, State: Completed, Tokens: core.Tokens{Prompt: 3, Completion: 4},
-		FirstToken: time.Microsecond, HealthyService: time.Millisecond})
+	writer.RecordStart(
+		Start{Worker: "w-1", Slots: 8, Execution: []byte("e1"), User: "a\"\nü", Shard: 2, Ticket: 812, Time: 5},
+	)
+	writer.RecordEnd(
+		End{Worker: "w-1", Execution: []byte("e1"), Time: 9, State: Completed, Tokens: core.Tokens{Prompt: 3, Completion: 4},
+			FirstToken: time.Microsecond, HealthyService: time.Millisecond},
+	)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.NoError(t, writer.Run(ctx))
@@ -30,7 +34,11 @@ func TestRecordsFollowAPartialLineAndAreFlushedAtExit(t *testing.T) {
 	require.NoError(t, err)
 	lines := strings.Split(string(content), "\n")
 	require.Len(t, lines, 4)
-	require.JSONEq(t, `{"event":"start","version":1,"worker":"w-1","slots":8,"execution":"e1","user":"a\"\nü","ticket":"2-812","time_us":5}`, lines[1])
+	require.JSONEq(
+		t,
+		`{"event":"start","version":1,"worker":"w-1","slots":8,"execution":"e1","user":"a\"\nü","ticket":"2-812","time_us":5}`,
+		lines[1],
+	)
 	require.JSONEq(t, `{"event":"end","worker":"w-1","execution":"e1","time_us":9,"state":"completed","prompt_tokens":3,
 		"completion_tokens":4,"first_token_us":1,"healthy_service_us":1000}`, lines[2])
 }

@@ -55,10 +55,12 @@ func NewSelector[C comparable](now time.Duration, guardCount, firstIndex int, cl
 // BeginHeartbeats returns the connections on which to send the next heartbeats, and whether a ping
 // goes with them. A pong shows that a connection works while there is no control leader to answer.
 func (s *Selector[C]) BeginHeartbeats(now time.Duration) (conns []C, shouldPing bool) {
-	if shouldPing = s.isAwaitingAnswer; !s.isAwaitingAnswer {
+	shouldPing = s.isAwaitingAnswer
+	if !s.isAwaitingAnswer {
 		s.awaitAnswer(now, answerTimeout)
 	}
-	if s.resendAt = now + resendDelay; s.resendAt > s.awaitingSince+electionTimeout {
+	s.resendAt = now + resendDelay
+	if s.resendAt > s.awaitingSince+electionTimeout {
 		s.resendAt = 0
 	}
 	for _, guard := range s.guards {
@@ -70,7 +72,11 @@ func (s *Selector[C]) BeginHeartbeats(now time.Duration) (conns []C, shouldPing 
 }
 
 func (s *Selector[C]) awaitAnswer(now, dialDelay time.Duration) {
-	s.isAwaitingAnswer, s.awaitingSince, s.nextDialAt, s.resendAt, s.hasDialed = true, now, now+dialDelay, 0, false
+	s.isAwaitingAnswer = true
+	s.awaitingSince = now
+	s.nextDialAt = now + dialDelay
+	s.resendAt = 0
+	s.hasDialed = false
 	for index := range s.guards {
 		s.guards[index].silentSince = now
 	}
@@ -112,7 +118,8 @@ func (s *Selector[C]) HandleDialFailure(index int) { s.guards[index].dialingUnti
 
 // HandleConnect takes a dialed connection, and reports whether it is kept. If so, the caller sends heartbeats on it.
 func (s *Selector[C]) HandleConnect(now time.Duration, index int, conn C) bool {
-	if s.guards[index].dialingUntil = 0; !s.isAwaitingAnswer {
+	s.guards[index].dialingUntil = 0
+	if !s.isAwaitingAnswer {
 		s.closeConn(conn)
 		return false
 	}
@@ -133,7 +140,8 @@ func (s *Selector[C]) HandlePong(now time.Duration, index int, conn C) {
 	if s.guards[index].conn != conn {
 		return
 	}
-	if s.guards[index].silentSince = now; !s.hasDialed {
+	s.guards[index].silentSince = now
+	if !s.hasDialed {
 		s.nextDialAt = s.awaitingSince + electionTimeout
 	}
 }
@@ -157,7 +165,8 @@ func (s *Selector[C]) HandleClose(now time.Duration, index int, conn C) {
 	if s.guards[index].conn != conn {
 		return
 	}
-	if s.disconnect(index); !s.isAwaitingAnswer {
+	s.disconnect(index)
+	if !s.isAwaitingAnswer {
 		s.awaitAnswer(now, redialDelay)
 	}
 	s.nextDialAt = min(s.nextDialAt, now+redialDelay)

@@ -13,7 +13,12 @@ import (
 
 func TestResultExpiresAfterRetention(t *testing.T) {
 	cache, key := New(time.Minute, 1<<20), Key{Ticket: 7, Shard: 1}
-	expected := Result{Assignment: 9, Outcome: protocol.Outcome{Billed: true, CompletionTokens: 3}, Stream: true, Output: []byte("data")}
+	expected := Result{
+		Assignment: 9,
+		Outcome:    protocol.Outcome{Billed: true, CompletionTokens: 3},
+		Stream:     true,
+		Output:     []byte("data"),
+	}
 	cache.Put(0, key, &expected)
 	actual, found := cache.Get(59e6, key)
 	require.True(t, found)

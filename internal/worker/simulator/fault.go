@@ -28,7 +28,11 @@ func ParseFault(text string) (Fault, error) {
 			return Fault{Slowdown: factor}, nil
 		}
 	}
-	return Fault{}, fmt.Errorf("invalid fault %q: expected none, hang, or slow=FACTOR with FACTOR from 1 to %d", text, maxSlowdown)
+	return Fault{}, fmt.Errorf(
+		"invalid fault %q: expected none, hang, or slow=FACTOR with FACTOR from 1 to %d",
+		text,
+		maxSlowdown,
+	)
 }
 
 // SetFault replaces the fault of the named worker, or of all workers if name is empty.

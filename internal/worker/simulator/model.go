@@ -80,7 +80,13 @@ func (c *Config) Validate() error {
 		{"stall-timeout (seconds)", c.StallTimeout.Seconds(), 0.001, 1e6},
 	} {
 		if math.IsNaN(parameter.value) || parameter.value < parameter.minimum || parameter.value > parameter.maximum {
-			return fmt.Errorf("--%s is %v, expected %v to %v", parameter.flag, parameter.value, parameter.minimum, parameter.maximum)
+			return fmt.Errorf(
+				"--%s is %v, expected %v to %v",
+				parameter.flag,
+				parameter.value,
+				parameter.minimum,
+				parameter.maximum,
+			)
 		}
 	}
 	return nil
@@ -98,7 +104,8 @@ type speedModel struct {
 func newSpeedModel(config *Config, name string) speedModel {
 	source := rand.NewPCG(config.Seed, xxh3.HashString(name))
 	random := rand.New(source)
-	overall, skew := (2*random.Float64()-1)*config.WorkerSpread, (2*random.Float64()-1)*config.PhaseSpread
+	overall := (2*random.Float64() - 1) * config.WorkerSpread
+	skew := (2*random.Float64() - 1) * config.PhaseSpread
 	median, driftPhase := float64(config.ServiceTime), random.Float64()
 	return speedModel{config: config, source: *source, driftPhase: driftPhase,
 		prefillCost: median * config.PrefillShare / referencePromptTokens * math.Exp(overall+skew),

@@ -33,7 +33,9 @@ type request struct {
 // parseRequest reads body in one pass. user aliases body.
 func parseRequest(job *core.Job, body []byte) (parsed request, user string) {
 	var maxTokens, maxCompletionTokens int64
-	choices, inputs, dimensions := int64(1), int64(1), int64(defaultDimensions)
+	choices := int64(1)
+	inputs := int64(1)
+	dimensions := int64(defaultDimensions)
 	// gjson.ParseBytes would copy the body.
 	gjson.Parse(unsafe.String(unsafe.SliceData(body), len(body))).ForEach(func(key, value gjson.Result) bool {
 		if value.Type == gjson.Null {

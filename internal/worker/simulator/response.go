@@ -61,7 +61,8 @@ func (e *execution) appendChoice(buffer []byte, index, from, to int) []byte {
 	for range to - from {
 		buffer = append(buffer, tokenText...)
 	}
-	if buffer = append(buffer, '"'); e.isChat() {
+	buffer = append(buffer, '"')
+	if e.isChat() {
 		buffer = append(buffer, '}')
 	}
 	if to == e.outputTokens {

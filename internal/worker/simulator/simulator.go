@@ -122,7 +122,9 @@ func (d *device) Start(now protocol.Time, job *core.Job, body []byte) {
 	e := s.newExecution(d, job)
 	var user string
 	e.request, user = parseRequest(job, body)
-	e.start, e.decodeStart, e.end = now, now, now
+	e.start = now
+	e.decodeStart = now
+	e.end = now
 	if e.invalid == "" {
 		factor := d.speed.drawFactor(now, float64(d.running)/float64(max(d.worker.Slots-1, 1)))
 		prefill := factor * d.speed.prefillCost * float64(e.getTokens().Prompt)
@@ -131,7 +133,8 @@ func (d *device) Start(now protocol.Time, job *core.Job, body []byte) {
 		e.healthyService = toDuration(total)
 		e.decodeStart, e.end = now.Add(toDuration(prefill*slowdown)), now.Add(toDuration(total*slowdown))
 	}
-	if d.running++; d.running == 1 {
+	d.running++
+	if d.running == 1 {
 		d.lastProgress = now
 	}
 	if s.recorder != nil {
@@ -199,7 +202,8 @@ func (e *execution) getTokenTime(number int) protocol.Time {
 func (s *Simulator) scheduleExecution(now protocol.Time, e *execution) {
 	next := e.end
 	if e.isStreaming() {
-		if next = e.getTokenTime(e.generated + 1); e.generated > 0 {
+		next = e.getTokenTime(e.generated + 1)
+		if e.generated > 0 {
 			next = min(max(next, now.Add(s.config.ChunkInterval)), e.end)
 		}
 	}
@@ -225,13 +229,17 @@ func (s *Simulator) completeExecution(now protocol.Time, e *execution) {
 	case e.cancelled:
 		state = executionlog.Cancelled
 	case e.invalid != "":
-		state, completion.BackendStatus, completion.Body = executionlog.Failed, http.StatusBadRequest, appendError(nil, e.invalid)
+		state, completion.BackendStatus, completion.Body = executionlog.Failed, http.StatusBadRequest, appendError(
+			nil,
+			e.invalid,
+		)
 	case !e.isStreaming():
 		e.generated = e.outputTokens
 		s.output = e.appendBody(s.output[:0])
 		completion.Body = s.output
 	}
-	if completion.Tokens = e.getTokens(); e.hasVisibleTokens() {
+	completion.Tokens = e.getTokens()
+	if e.hasVisibleTokens() {
 		completion.FirstToken = e.getTokenTime(1).Sub(e.start)
 	}
 	if s.recorder != nil {

@@ -22,7 +22,12 @@ import (
 )
 
 // exactConfig has no randomness: 10 ms of prefill and 160 ms of decode for the reference request.
-var exactConfig = Config{ServiceTime: 170 * time.Millisecond, PrefillShare: 1.0 / 17, DriftPeriod: time.Second, StallTimeout: 2 * time.Second}
+var exactConfig = Config{
+	ServiceTime:  170 * time.Millisecond,
+	PrefillShare: 1.0 / 17,
+	DriftPeriod:  time.Second,
+	StallTimeout: 2 * time.Second,
+}
 
 type fixture struct {
 	*Simulator
@@ -73,21 +78,32 @@ func TestUnaryResponses(t *testing.T) {
 	f := newFixture(exactConfig, 0)
 	chat := f.runRequest(protocol.EndpointChatCompletions, `{"max_tokens":99,"max_completion_tokens":2,"n":2}`)
 	choice := `"message":{"role":"assistant","content":"tok tok "},"logprobs":null,"finish_reason":"length"}`
-	require.JSONEq(t, `{"id":"cmpl-1-1","object":"chat.completion","created":0,"model":"s\"im","choices":[{"index":0,`+choice+`,{"index":1,`+choice+
-		`],"usage":{"prompt_tokens":64,"completion_tokens":4,"total_tokens":68}}`, string(chat.Body))
+	require.JSONEq(
+		t,
+		`{"id":"cmpl-1-1","object":"chat.completion","created":0,"model":"s\"im","choices":[{"index":0,`+choice+`,{"index":1,`+choice+
+			`],"usage":{"prompt_tokens":64,"completion_tokens":4,"total_tokens":68}}`,
+		string(chat.Body),
+	)
 	requireDuration(t, 50*time.Millisecond, chat.Outcome.Execution)
 	text := f.runRequest(protocol.EndpointCompletions, `{"max_tokens":null}`)
 	require.Equal(t, strings.Repeat(tokenText, 16), gjson.GetBytes(text.Body, "choices.0.text").Str)
 	require.Equal(t, "cmpl-1-2", gjson.GetBytes(text.Body, "id").Str)
 	requireDuration(t, exactConfig.ServiceTime, text.Outcome.Execution)
 	invalid := f.runRequest(protocol.EndpointCompletions, `{"max_tokens":65537}`)
-	require.Equal(t, protocol.Outcome{Cause: protocol.CodeWorkerError, BackendStatus: 400, PromptTokens: 64}, invalid.Outcome)
+	require.Equal(
+		t,
+		protocol.Outcome{Cause: protocol.CodeWorkerError, BackendStatus: 400, PromptTokens: 64},
+		invalid.Outcome,
+	)
 	require.Equal(t, "max_tokens is 65537, expected 1 to 65536", gjson.GetBytes(invalid.Body, "error.message").Str)
 }
 
 func TestEmbeddingEncodingsAgree(t *testing.T) {
 	f := newFixture(exactConfig, 0)
-	floats := gjson.GetBytes(f.runRequest(protocol.EndpointEmbeddings, `{"input":["a","b"],"dimensions":4}`).Body, "data.#.embedding")
+	floats := gjson.GetBytes(
+		f.runRequest(protocol.EndpointEmbeddings, `{"input":["a","b"],"dimensions":4}`).Body,
+		"data.#.embedding",
+	)
 	require.JSONEq(t, `[[0.5,0.5,0.5,0.5],[-0.5,0.5,0.5,0.5]]`, floats.Raw)
 	result := f.runRequest(protocol.EndpointEmbeddings, `{"input":["a","b"],"dimensions":4,"encoding_format":"base64"}`)
 	decoded, err := base64.StdEncoding.DecodeString(gjson.GetBytes(result.Body, "data.1.embedding").Str)
@@ -97,19 +113,30 @@ func TestEmbeddingEncodingsAgree(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, [4]float32{-0.5, 0.5, 0.5, 0.5}, values)
 	require.Zero(t, result.Outcome.CompletionTokens)
-	require.EqualValues(t, 1, gjson.GetBytes(f.runRequest(protocol.EndpointEmbeddings, `{"input":[1,2,3]}`).Body, "data.#").Int())
+	require.EqualValues(
+		t,
+		1,
+		gjson.GetBytes(f.runRequest(protocol.EndpointEmbeddings, `{"input":[1,2,3]}`).Body, "data.#").Int(),
+	)
 }
 
 func TestStreamEvents(t *testing.T) {
 	f := newFixture(exactConfig, 0)
-	result := f.runRequest(protocol.EndpointChatCompletions, `{"stream":true,"max_tokens":2,"stream_options":{"include_usage":true}}`)
+	result := f.runRequest(
+		protocol.EndpointChatCompletions,
+		`{"stream":true,"max_tokens":2,"stream_options":{"include_usage":true}}`,
+	)
 	header := `data: {"id":"cmpl-1-1","object":"chat.completion.chunk","created":0,"model":"s\"im","choices":[`
 	require.Equal(t, header+`{"index":0,"delta":{"role":"assistant","content":"tok "},"finish_reason":null}]}`+"\n\n"+
 		header+`{"index":0,"delta":{"content":"tok "},"logprobs":null,"finish_reason":"length"}]}`+"\n\n"+
 		header+`],"usage":{"prompt_tokens":64,"completion_tokens":2,"total_tokens":66}}`+"\n\n", f.Streams[1])
 	requireDuration(t, 20*time.Millisecond, result.Outcome.FirstToken)
 	require.Equal(t, result.Outcome.FirstToken, f.Ends[0].FirstToken)
-	require.EqualValues(t, 2, f.runRequest(protocol.EndpointCompletions, `{"stream":true,"max_tokens":2}`).Outcome.CompletionTokens)
+	require.EqualValues(
+		t,
+		2,
+		f.runRequest(protocol.EndpointCompletions, `{"stream":true,"max_tokens":2}`).Outcome.CompletionTokens,
+	)
 	require.NotContains(t, f.Streams[2], "usage")
 }
 
@@ -118,7 +145,11 @@ func TestCancelDelayHoldsSlot(t *testing.T) {
 		f := newFixture(exactConfig, cancelDelay)
 		f.submitRequest(protocol.EndpointChatCompletions, `{"stream":true}`)
 		f.advanceTime(45 * time.Millisecond)
-		f.host.HandleStop(f.now, f.Session, &protocol.Stop{Incarnation: f.worker.Incarnation, Assignment: 1, Reason: protocol.StopCancel})
+		f.host.HandleStop(
+			f.now,
+			f.Session,
+			&protocol.Stop{Incarnation: f.worker.Incarnation, Assignment: 1, Reason: protocol.StopCancel},
+		)
 		f.advanceTime(time.Second)
 		outcome := f.Results[1].Outcome
 		requireDuration(t, expected*time.Millisecond, outcome.Execution)
@@ -210,12 +241,22 @@ func BenchmarkRequest(b *testing.B) {
 	for index := range 64 {
 		simulator.AddWorker(protocol.Registration{Name: fmt.Sprint("w-", index), Model: "sim", Slots: 16})
 	}
-	dispatch := workertest.NewDispatch(0, 0, `{"model":"sim","max_tokens":16,"messages":[{"role":"user","content":"`+strings.Repeat("x", 256)+`"}]}`)
+	dispatch := workertest.NewDispatch(
+		0,
+		0,
+		`{"model":"sim","max_tokens":16,"messages":[{"role":"user","content":"`+strings.Repeat("x", 256)+`"}]}`,
+	)
 	b.ReportAllocs()
 	for id := uint64(1); b.Loop(); id++ {
 		now := protocol.Time(id * 100)
-		dispatch.Handle, dispatch.Ticket, dispatch.Worker = id, protocol.DecisionID(id), protocol.Incarnation(1+id%64)
-		dispatch.Assignment.ID, dispatch.Assignment.Watermark = protocol.AssignmentID(id), protocol.AssignmentID(id-min(id, 2048))
+		dispatch.Handle = id
+		dispatch.Ticket = protocol.DecisionID(id)
+		dispatch.Worker = protocol.Incarnation(1 + id%64)
+		dispatch.Assignment.ID, dispatch.Assignment.Watermark = protocol.AssignmentID(
+			id,
+		), protocol.AssignmentID(
+			id-min(id, 2048),
+		)
 		host.HandleDispatch(now, session, dispatch)
 		simulator.Advance(now)
 	}

@@ -24,7 +24,10 @@ func Register(mux *http.ServeMux) {
 		writer.Header().Set("Cache-Control", "no-cache")
 		http.ServeFileFS(writer, request, files, path.Join("static", name))
 	}
-	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, request *http.Request) { serveFile(writer, request, "index.html") })
+	mux.HandleFunc(
+		"GET /{$}",
+		func(writer http.ResponseWriter, request *http.Request) { serveFile(writer, request, "index.html") },
+	)
 	mux.HandleFunc("GET /static/{name}", func(writer http.ResponseWriter, request *http.Request) {
 		serveFile(writer, request, request.PathValue("name"))
 	})

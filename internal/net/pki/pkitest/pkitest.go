@@ -33,7 +33,10 @@ func NewAuthority(test testing.TB) *Authority {
 func (a *Authority) IssueDirectory(role pki.Role, name string) string {
 	a.test.Helper()
 	directory := a.test.TempDir()
-	require.NoError(a.test, a.authority.Issue(directory, pki.Identity{Role: role, Name: name}, pki.DefaultValidity, "127.0.0.1"))
+	require.NoError(
+		a.test,
+		a.authority.Issue(directory, pki.Identity{Role: role, Name: name}, pki.DefaultValidity, "127.0.0.1"),
+	)
 	return directory
 }
 

@@ -47,15 +47,25 @@ type Shard struct {
 // shardCount; the first len(floors) have contracts. Worker n is "worker-n" and serves 100/s.
 func NewHistory(shardCount, tenantCount, workerCount int, floors ...uint32) *History {
 	history, now := &History{Catalog: &catalog.Catalog{}}, (Start - 1).Start()
-	change := &catalog.Change{Time: now, Settings: []catalog.Settings{catalog.DefaultSettings}, PlansVersion: 1, Plans: catalog.Plans{{From: Start}},
-		Models: []catalog.Model{{ID: 1, Name: "sim", LiveWorkers: uint64(workerCount), LiveCapacityRPS: uint64(100 * workerCount)}}}
+	change := &catalog.Change{
+		Time:         now,
+		Settings:     []catalog.Settings{catalog.DefaultSettings},
+		PlansVersion: 1,
+		Plans:        catalog.Plans{{From: Start}},
+		Models: []catalog.Model{
+			{ID: 1, Name: "sim", LiveWorkers: uint64(workerCount), LiveCapacityRPS: uint64(100 * workerCount)},
+		},
+	}
 	for index := range shardCount {
 		change.Shards = append(change.Shards, catalog.Shard{ID: protocol.ShardID(index)})
 		history.Shards = append(history.Shards, &Shard{Ledger: ledger.New()})
 	}
 	for index := range tenantCount {
 		id := protocol.TenantID(index + 1)
-		change.Tenants = append(change.Tenants, catalog.Tenant{ID: id, Name: fmt.Sprint("tenant-", id), Shard: protocol.ShardID(index % shardCount)})
+		change.Tenants = append(
+			change.Tenants,
+			catalog.Tenant{ID: id, Name: fmt.Sprint("tenant-", id), Shard: protocol.ShardID(index % shardCount)},
+		)
 		change.Keys = append(change.Keys, catalog.Key{ID: protocol.KeyID(id), Tenant: id})
 	}
 	for index := range workerCount {
@@ -63,8 +73,18 @@ func NewHistory(shardCount, tenantCount, workerCount int, floors ...uint32) *His
 			Registration: protocol.Registration{Name: fmt.Sprint("worker-", index+1), Slots: 16, CapacityRPS: 100}})
 	}
 	for index, floor := range floors {
-		change.Plans[0].Contracts = append(change.Plans[0].Contracts, catalog.Contract{Tenant: protocol.TenantID(index + 1), Model: 1,
-			FloorRPS: floor, ReservedRPS: floor, Deadline: Deadline, Burst: floor, MaxRequestBytes: catalog.DefaultMaxRequestBytes})
+		change.Plans[0].Contracts = append(
+			change.Plans[0].Contracts,
+			catalog.Contract{
+				Tenant:          protocol.TenantID(index + 1),
+				Model:           1,
+				FloorRPS:        floor,
+				ReservedRPS:     floor,
+				Deadline:        Deadline,
+				Burst:           floor,
+				MaxRequestBytes: catalog.DefaultMaxRequestBytes,
+			},
+		)
 		change.Models[0].FloorSumRPS += uint64(floor)
 		change.Models[0].ReservedRPS += uint64(floor)
 	}
@@ -120,7 +140,13 @@ func (s *Shard) endEntry() { s.Entries = append(s.Entries, slices.Clone(s.encode
 func (h *History) Write(t testing.TB, directory string, segmentBytes int) {
 	writeGroup(t, filepath.Join(directory, "control"), protocol.ControlGroup, h.control, math.MaxInt)
 	for index, shard := range h.Shards {
-		writeGroup(t, filepath.Join(directory, fmt.Sprint("shard-", index)), protocol.ShardID(index).Group(), shard.Entries, segmentBytes)
+		writeGroup(
+			t,
+			filepath.Join(directory, fmt.Sprint("shard-", index)),
+			protocol.ShardID(index).Group(),
+			shard.Entries,
+			segmentBytes,
+		)
 	}
 }
 
@@ -128,8 +154,11 @@ func writeGroup(t testing.TB, directory string, group uint32, entries [][]byte, 
 	var sealed [][][]byte
 	first, size := 0, 0
 	for index, entry := range entries {
-		if size += len(entry); size >= segmentBytes {
-			sealed, first, size = append(sealed, entries[first:index+1]), index+1, 0
+		size += len(entry)
+		if size >= segmentBytes {
+			sealed = append(sealed, entries[first:index+1])
+			first = index + 1
+			size = 0
 		}
 	}
 	waltest.WriteLog(t, directory, group, sealed, entries[first:])
@@ -172,7 +201,10 @@ func (h *History) AppendLoad(t testing.TB, load Load) {
 		}
 		g.zipf = rand.NewZipf(g.random, 1.01, 1, uint64(len(g.tenants)-1))
 		for step := range int(load.Duration / load.EntryInterval) {
-			g.appendEntry(step, Start.Start().Add(time.Duration(step+1)*load.EntryInterval+time.Duration(g.random.IntN(100))*time.Microsecond))
+			g.appendEntry(
+				step,
+				Start.Start().Add(time.Duration(step+1)*load.EntryInterval+time.Duration(g.random.IntN(100))*time.Microsecond),
+			)
 		}
 	}
 }
@@ -184,7 +216,9 @@ func (g *generator) appendRecord(next record.Record) {
 }
 
 func (g *generator) appendGateway(index int) {
-	g.appendRecord(&record.Gateway{Incarnation: protocol.Incarnation(index+1) * 0x9e3779b97f4a7c15, DecidedBelow: g.handles[index]})
+	g.appendRecord(
+		&record.Gateway{Incarnation: protocol.Incarnation(index+1) * 0x9e3779b97f4a7c15, DecidedBelow: g.handles[index]},
+	)
 }
 
 func (g *generator) appendEntry(step int, now protocol.Time) {
@@ -234,24 +268,48 @@ func (g *generator) drawRequestID(now protocol.Time) []byte {
 }
 
 func (g *generator) appendRequest(step int, now protocol.Time, handle uint64) {
-	tenant, prompt, output := g.tenants[g.zipf.Uint64()], uint32(g.drawLognormal(500, 1)), uint32(g.drawLognormal(100, 1))
+	tenant := g.tenants[g.zipf.Uint64()]
+	prompt := uint32(g.drawLognormal(500, 1))
+	output := uint32(g.drawLognormal(100, 1))
 	execution := time.Duration(g.drawLognormal(100e6, 0.8))
 	decision := record.Decision{ID: g.shard.Ledger.LastDecision + 1, Attempt: protocol.Attempt{
-		Handle: handle, Tenant: tenant, Model: 1, Key: protocol.KeyID(tenant), RequestID: g.drawRequestID(now), BodyHash: g.random.Uint64(),
-		Arrival: max(now-protocol.Time(g.drawLognormal(1500, 0.5)), Start.Start()),
-		Size:    protocol.RequestSize{BodyBytes: 4*prompt + 80 + g.random.Uint32N(4), PromptTokens: prompt, MaxTokens: output}}}
+		Handle:    handle,
+		Tenant:    tenant,
+		Model:     1,
+		Key:       protocol.KeyID(tenant),
+		RequestID: g.drawRequestID(now),
+		BodyHash:  g.random.Uint64(),
+		Arrival:   max(now-protocol.Time(g.drawLognormal(1500, 0.5)), Start.Start()),
+		Size: protocol.RequestSize{
+			BodyBytes:    4*prompt + 80 + g.random.Uint32N(4),
+			PromptTokens: prompt,
+			MaxTokens:    output,
+		},
+	}}
 	if g.shard.Ledger.GetStanding(&decision.Attempt).Entitlement == ledger.Reserved {
 		decision.Class, decision.Conforming = protocol.Assured, true
 	} else if g.random.IntN(50) == 0 {
 		decision.Cause, decision.Override = protocol.CodeOverloaded, protocol.OverrideNoCapacity
 	}
-	decision.Proposal = protocol.Proposal{Present: true, Admit: true, Class: decision.Class, Median: time.Duration(g.drawLognormal(float64(execution), 0.2)),
-		Workers: [protocol.MaxProposedWorkers]protocol.WorkerID{g.drawWorker(), g.drawWorker(), g.drawWorker()}}
-	if g.appendRecord(&decision); decision.Cause != protocol.CodeNone {
+	decision.Proposal = protocol.Proposal{
+		Present: true,
+		Admit:   true,
+		Class:   decision.Class,
+		Median:  time.Duration(g.drawLognormal(float64(execution), 0.2)),
+		Workers: [protocol.MaxProposedWorkers]protocol.WorkerID{g.drawWorker(), g.drawWorker(), g.drawWorker()},
+	}
+	g.appendRecord(&decision)
+	if decision.Cause != protocol.CodeNone {
 		return
 	}
-	g.appendRecord(&record.Assign{Ticket: decision.ID, Assignment: g.shard.Ledger.LastAssignment + 1, Worker: decision.Proposal.Workers[0],
-		Priority: protocol.PriorityBestEffort * protocol.Priority(1-decision.Class)})
+	g.appendRecord(
+		&record.Assign{
+			Ticket:     decision.ID,
+			Assignment: g.shard.Ledger.LastAssignment + 1,
+			Worker:     decision.Proposal.Workers[0],
+			Priority:   protocol.PriorityBestEffort * protocol.Priority(1-decision.Class),
+		},
+	)
 	outcome := protocol.Outcome{Billed: true, PromptTokens: prompt, CompletionTokens: output,
 		WorkerQueue: time.Duration(g.drawLognormal(50e3, 1)), Execution: execution}
 	if g.random.IntN(100) == 0 {

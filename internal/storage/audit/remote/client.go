@@ -53,8 +53,14 @@ func NewConfig(file *clusterfile.File) (Config, error) {
 		return Config{}, err
 	}
 	config := Config{Token: file.AdminToken, Client: &http.Client{
-		Transport: &http.Transport{DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout,
-			TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: 16, IdleConnTimeout: 10 * time.Second}}}
+		Transport: &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+			TLSHandshakeTimeout: connectTimeout,
+			TLSClientConfig:     tlsConfig,
+			MaxIdleConnsPerHost: 16,
+			IdleConnTimeout:     10 * time.Second,
+		},
+	}}
 	for _, node := range file.ListNodes(pki.RoleGuard) {
 		config.URLs = append(config.URLs, node.AdminURL)
 	}
@@ -73,7 +79,12 @@ type Source struct{ config Config }
 func NewSource(config Config) *Source { return &Source{config} }
 
 func (s *Source) get(ctx context.Context, guardURL string, group uint32, resource string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s%s%d/%s", strings.TrimSuffix(guardURL, "/"), pathPrefix, group, resource), nil)
+	request, err := http.NewRequestWithContext(
+		ctx,
+		http.MethodGet,
+		fmt.Sprintf("%s%s%d/%s", strings.TrimSuffix(guardURL, "/"), pathPrefix, group, resource),
+		nil,
+	)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errPermanent, err)
 	}
@@ -92,7 +103,12 @@ func (s *Source) get(ctx context.Context, guardURL string, group uint32, resourc
 		return nil, err
 	}
 	if response.ContentLength < 0 || response.ContentLength > maxBodyBytes {
-		return nil, fmt.Errorf("%s: Content-Length %d is not between 0 and %d", guardURL, response.ContentLength, maxBodyBytes)
+		return nil, fmt.Errorf(
+			"%s: Content-Length %d is not between 0 and %d",
+			guardURL,
+			response.ContentLength,
+			maxBodyBytes,
+		)
 	}
 	body := make([]byte, response.ContentLength)
 	if _, err := io.ReadFull(response.Body, body); err != nil {
@@ -144,7 +160,13 @@ func (s *Source) probeGuards(ctx context.Context, group uint32, isQuick bool) []
 	hasNewMember := slices.ContainsFunc(members, func(url string) bool { return !slices.Contains(s.config.URLs, url) })
 	if hasNewMember && (!hasLeader(probes) || !isQuick && countAnswers(probes) < len(members)) {
 		// The members' addresses may be unreachable from here, as behind a forwarded port.
-		if discovered := s.probeURLs(ctx, members, group, isQuick); hasLeader(discovered) || !hasLeader(probes) && countAnswers(discovered) >= countAnswers(probes) {
+		if discovered := s.probeURLs(
+			ctx,
+			members,
+			group,
+			isQuick,
+		); hasLeader(discovered) ||
+			!hasLeader(probes) && countAnswers(discovered) >= countAnswers(probes) {
 			probes = discovered
 		}
 	}
@@ -174,7 +196,8 @@ func (s *Source) probeURLs(ctx context.Context, urls []string, group uint32, isQ
 		requests.Go(func() {
 			result := &probes[position]
 			result.url = url
-			if result.err = s.getJSON(probeContext, url, group, "read-index", &result.readIndexResponse); result.Index != 0 && isQuick {
+			result.err = s.getJSON(probeContext, url, group, "read-index", &result.readIndexResponse)
+			if result.Index != 0 && isQuick {
 				time.AfterFunc(followerWait, cancel)
 			}
 		})
@@ -208,7 +231,10 @@ func (s *Source) listSegmentsOnce(ctx context.Context, group uint32) ([]audit.Se
 	if err := errors.Join(failures...); through == 0 && errors.Is(err, errPermanent) {
 		return nil, failures[slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, errPermanent) })]
 	} else if through == 0 {
-		return nil, errors.Join(errors.New("no guard is the leader with a majority; --data-dir reads a guard's disk without one"), err)
+		return nil, errors.Join(
+			errors.New("no guard is the leader with a majority; --data-dir reads a guard's disk without one"),
+			err,
+		)
 	}
 	var best []indexRange
 	var urls []string // the replica of best first
@@ -221,7 +247,8 @@ func (s *Source) listSegmentsOnce(ctx context.Context, group uint32) ([]audit.Se
 		listContext, cancel := context.WithTimeout(ctx, readTimeout)
 		err := s.getJSON(listContext, result.url, group, fmt.Sprintf("segments?through=%d", through), &ranges)
 		cancel()
-		if failures = append(failures, err); err == nil && len(ranges) > 0 && (best == nil || ranges[0].First < best[0].First) {
+		failures = append(failures, err)
+		if err == nil && len(ranges) > 0 && (best == nil || ranges[0].First < best[0].First) {
 			best, urls[0], urls[len(urls)-1] = ranges, result.url, urls[0]
 		}
 	}
@@ -259,11 +286,22 @@ func (l *replicaList) moveToEnd(url string) {
 }
 
 // readEntries reads a segment from the first replica that can serve it. All replicas seal at the same indexes.
-func (s *Source) readEntries(ctx context.Context, replicas *replicaList, group uint32, bounds indexRange, options string) ([]wal.Entry, error) {
+func (s *Source) readEntries(
+	ctx context.Context,
+	replicas *replicaList,
+	group uint32,
+	bounds indexRange,
+	options string,
+) ([]wal.Entry, error) {
 	var failures []error
 	for _, url := range replicas.getURLs() {
 		readContext, cancel := context.WithTimeout(ctx, readTimeout)
-		body, err := s.get(readContext, url, group, fmt.Sprintf("entries?first=%d&last=%d%s", bounds.First, bounds.Last, options))
+		body, err := s.get(
+			readContext,
+			url,
+			group,
+			fmt.Sprintf("entries?first=%d&last=%d%s", bounds.First, bounds.Last, options),
+		)
 		cancel()
 		if err == nil {
 			var content audit.EntryRange

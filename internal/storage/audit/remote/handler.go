@@ -73,7 +73,11 @@ type handler struct {
 
 // NewHandler returns the handler of GET /v1/audit/. The caller must authenticate requests.
 func NewHandler(config HandlerConfig) http.Handler {
-	h := &handler{HandlerConfig: config, reads: semaphore.NewWeighted(maxConcurrentReads), listings: map[uint32][]audit.Segment{}}
+	h := &handler{
+		HandlerConfig: config,
+		reads:         semaphore.NewWeighted(maxConcurrentReads),
+		listings:      map[uint32][]audit.Segment{},
+	}
 	h.expiry = time.AfterFunc(listingLifetime, func() {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
@@ -204,7 +208,10 @@ func (h *handler) serveEntries(request *http.Request, group uint32) ([]byte, err
 			return nil, err
 		}
 	}
-	position := slices.IndexFunc(segments, func(segment audit.Segment) bool { return segment.FirstIndex == first && segment.LastIndex >= last })
+	position := slices.IndexFunc(
+		segments,
+		func(segment audit.Segment) bool { return segment.FirstIndex == first && segment.LastIndex >= last },
+	)
 	if position < 0 {
 		return nil, fmt.Errorf("the replica has no segment from index %d to %d", first, last)
 	}

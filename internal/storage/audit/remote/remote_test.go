@@ -40,20 +40,34 @@ func (replica) Flush(context.Context) error     { return nil }
 
 func writeHistory(t *testing.T, duration time.Duration) string {
 	history, directory := audittest.NewHistory(2, 4, 2, 10), t.TempDir()
-	history.AppendLoad(t, audittest.Load{Duration: duration, EntryInterval: 20 * time.Millisecond, RequestsPerEntry: 2, Gateways: 1, GenerationEntries: 1000})
+	history.AppendLoad(
+		t,
+		audittest.Load{
+			Duration:          duration,
+			EntryInterval:     20 * time.Millisecond,
+			RequestsPerEntry:  2,
+			Gateways:          1,
+			GenerationEntries: 1000,
+		},
+	)
 	history.Write(t, directory, 8<<10)
 	return directory
 }
 
 func newGuard(t *testing.T, directory string, isLeader bool, members ...catalog.Member) http.Handler {
-	return remote.NewHandler(remote.HandlerConfig{DataDirectory: directory, GetCatalog: func() *catalog.Catalog { return &catalog.Catalog{Members: members} },
-		GetReplica: func(group uint32) remote.Replica {
-			segments, _ := audit.Directories{directory}.ListSegments(t.Context(), group)
-			if len(segments) == 0 {
-				return nil
-			}
-			return replica{segments[len(segments)-1].LastIndex, isLeader}
-		}})
+	return remote.NewHandler(
+		remote.HandlerConfig{
+			DataDirectory: directory,
+			GetCatalog:    func() *catalog.Catalog { return &catalog.Catalog{Members: members} },
+			GetReplica: func(group uint32) remote.Replica {
+				segments, _ := audit.Directories{directory}.ListSegments(t.Context(), group)
+				if len(segments) == 0 {
+					return nil
+				}
+				return replica{segments[len(segments)-1].LastIndex, isLeader}
+			},
+		},
+	)
 }
 
 // truncateEntries cuts each response of entries in half, with a Content-Length that hides the cut.
@@ -92,7 +106,9 @@ func exportAll(t *testing.T, sources ...audit.Source) (string, error) {
 
 func TestClusterReadEqualsOfflineRead(t *testing.T) {
 	t.Parallel()
-	current, pruned, archive := writeHistory(t, 4*time.Second), writeHistory(t, 4*time.Second), t.TempDir()
+	current := writeHistory(t, 4*time.Second)
+	pruned := writeHistory(t, 4*time.Second)
+	archive := t.TempDir()
 	_, err := audit.Archive(t.Context(), pruned, archive)
 	require.NoError(t, err)
 	_, err = audit.Prune(t.Context(), pruned, archive)
@@ -157,9 +173,13 @@ func TestFollowerLeadsToTheLeaderAfterGuardsWereReplaced(t *testing.T) {
 	directory := writeHistory(t, time.Second)
 	leader := httptest.NewTLSServer(newGuard(t, directory, true))
 	defer leader.Close()
-	follower := httptest.NewTLSServer(newGuard(t, directory, false, catalog.Member{AdminAddress: leader.Listener.Addr().String()}))
+	follower := httptest.NewTLSServer(
+		newGuard(t, directory, false, catalog.Member{AdminAddress: leader.Listener.Addr().String()}),
+	)
 	defer follower.Close()
-	source := remote.NewSource(remote.Config{URLs: []string{follower.URL}, Client: follower.Client(), LeaderTimeout: time.Nanosecond})
+	source := remote.NewSource(
+		remote.Config{URLs: []string{follower.URL}, Client: follower.Client(), LeaderTimeout: time.Nanosecond},
+	)
 	segments, err := source.ListSegments(t.Context(), protocol.ControlGroup)
 	require.NoError(t, err)
 	require.NotEmpty(t, segments)

@@ -36,19 +36,26 @@ type detector struct {
 
 func (d *detector) getTimeout(now time.Duration, tuning *Tuning) time.Duration {
 	load := min(d.bytesPerSecond.get(now, loadHalfLife)/fullLoadBytesPerSecond, 1)
-	timeout := max(float64(tuning.MinSilence)*(1+(fullLoadMultiple-1)*load), gapMultiple*d.peakGap.get(now, jitterHalfLife))
+	timeout := max(
+		float64(tuning.MinSilence)*(1+(fullLoadMultiple-1)*load),
+		gapMultiple*d.peakGap.get(now, jitterHalfLife),
+	)
 	return min(time.Duration(timeout), tuning.MaxSilence)
 }
 
 // observeGap records a gap. One gap at most doubles the timeout, so that a single outlier does not
 // slow the next failover much, and a gap of over twice MaxSilence is an outage, not jitter.
 func (d *detector) observeGap(now, gap time.Duration, tuning *Tuning) {
-	if gap*gapMultiple > tuning.MinSilence && gap <= 2*tuning.MaxSilence && float64(gap) > d.peakGap.get(now, jitterHalfLife) {
+	if gap*gapMultiple > tuning.MinSilence && gap <= 2*tuning.MaxSilence &&
+		float64(gap) > d.peakGap.get(now, jitterHalfLife) {
 		d.peakGap = decayingValue{float64(min(gap, 2*d.getTimeout(now, tuning)/gapMultiple)), now}
 	}
 }
 
 // observeAppend records byteCount new bytes of log.
 func (d *detector) observeAppend(now time.Duration, byteCount int) {
-	d.bytesPerSecond = decayingValue{d.bytesPerSecond.get(now, loadHalfLife) + float64(byteCount)*math.Ln2/loadHalfLife.Seconds(), now}
+	d.bytesPerSecond = decayingValue{
+		d.bytesPerSecond.get(now, loadHalfLife) + float64(byteCount)*math.Ln2/loadHalfLife.Seconds(),
+		now,
+	}
 }

@@ -56,7 +56,9 @@ func (n *Node) observeFormerLeader(p *peer, m *message) {
 func (n *Node) handleLeaderChange(previousLeader uint64, newTerm bool) {
 	n.leaderView, n.yielded = nil, false
 	if previousLeader != 0 {
-		n.formerLeader, n.formerContactAt, n.awaitingFormer = previousLeader, n.leaderContactAt, true
+		n.formerLeader = previousLeader
+		n.formerContactAt = n.leaderContactAt
+		n.awaitingFormer = true
 		n.leaderlessSince = n.now
 	}
 	switch {
@@ -106,7 +108,15 @@ func (n *Node) handleResignation(p *peer, m *message) {
 }
 
 func (n *Node) suspectLeader() {
-	n.config.Logger.Info("leader is suspected", "leader", n.leader, "silence", n.now-n.leaderContactAt, "timeout", n.getFailureTimeout())
+	n.config.Logger.Info(
+		"leader is suspected",
+		"leader",
+		n.leader,
+		"silence",
+		n.now-n.leaderContactAt,
+		"timeout",
+		n.getFailureTimeout(),
+	)
 	assertNoError(n.raft.ForgetLeader())
 	n.processReady()
 	if n.deadline <= n.now {

@@ -196,7 +196,8 @@ func checkVoteAfterRecovery(t *testing.T, isCutOff, isRestarted bool) {
 	s.runFor(100 * time.Millisecond)
 	require.Same(t, leader, s.getLeader())
 	leader.crash()
-	if s.isCut = nil; isRestarted {
+	s.isCut = nil
+	if isRestarted {
 		wiped.crash()
 		wiped.start()
 	}

@@ -98,7 +98,15 @@ func (n *Node) Propose(now time.Duration, epoch uint64, data []byte) {
 		return
 	}
 	if len(data) > MaxEntryBytes || n.proposeEntry(wal.KindApplication, data) == 0 {
-		n.config.Logger.Error("proposal dropped", "bytes", len(data), "max_entry_bytes", MaxEntryBytes, "uncommitted_entries", n.last.index-n.commit)
+		n.config.Logger.Error(
+			"proposal dropped",
+			"bytes",
+			len(data),
+			"max_entry_bytes",
+			MaxEntryBytes,
+			"uncommitted_entries",
+			n.last.index-n.commit,
+		)
 		n.endEpoch()
 		n.proposeEntry(wal.KindEmpty, nil)
 	} else if n.storage.unsealedBytes >= n.config.SegmentBytes {
@@ -174,10 +182,17 @@ func (n *Node) tickLeader() {
 	if n.transferTarget != 0 {
 		n.continueTransfer()
 	} else if n.isDiskLagging() && n.TransferLeadership(n.now, 0) == nil {
-		n.config.Logger.Warn("leader transfers leadership because its disk lags", "target", n.transferTarget, "lag", n.now-n.lagSince)
+		n.config.Logger.Warn(
+			"leader transfers leadership because its disk lags",
+			"target",
+			n.transferTarget,
+			"lag",
+			n.now-n.lagSince,
+		)
 		n.lagSince = n.now
 	}
-	if s := &n.storage; s.unsealedBytes >= n.config.SegmentBytes || (s.hasUnsealed && n.now-s.unsealedSince >= n.config.SegmentAge) {
+	if s := &n.storage; s.unsealedBytes >= n.config.SegmentBytes ||
+		(s.hasUnsealed && n.now-s.unsealedSince >= n.config.SegmentAge) {
 		n.proposeSeal()
 	}
 }
@@ -255,12 +270,15 @@ func (n *Node) TransferLeadership(now time.Duration, to uint64) error {
 	if len(candidates) == 0 {
 		return fmt.Errorf("no live, caught-up voter matches transfer target %d (0 means any)", to)
 	}
-	if candidates = slices.DeleteFunc(candidates, n.isLagging); len(candidates) == 0 {
+	candidates = slices.DeleteFunc(candidates, n.isLagging)
+	if len(candidates) == 0 {
 		return fmt.Errorf("%w: every voter that matches transfer target %d (0 means any) lags", ErrRetryable, to)
 	}
 	target := slices.MaxFunc(candidates, func(a, b Replica) int { return cmp.Compare(a.Match, b.Match) })
 	n.endEpoch()
-	n.transferTarget, n.transferDeadline, n.transferRequested = target.ID, now+n.config.MaxSilence+4*n.writes.latency, false
+	n.transferTarget = target.ID
+	n.transferDeadline = now + n.config.MaxSilence + 4*n.writes.latency
+	n.transferRequested = false
 	n.continueTransfer()
 	return nil
 }

@@ -14,7 +14,9 @@ import (
 // newLoadedSimulator proposes 10 MB/s on machines that can each send 32 MB/s, 1 ms apart.
 func newLoadedSimulator(t *testing.T) (s *simulator, leader, follower *machine) {
 	s = newSimulator(t, 1, 3, 0, core.Tuning{})
-	s.networkDelay, s.sendBytesPerSecond, s.proposalPadding = time.Millisecond, 32_000_000, 20_000
+	s.networkDelay = time.Millisecond
+	s.sendBytesPerSecond = 32_000_000
+	s.proposalPadding = 20_000
 	leader = s.waitForLeader()
 	s.runFor(2 * time.Second)
 	return s, leader, s.machines[leader.id%3]
@@ -145,7 +147,9 @@ func TestLeaderWithLateTimersResignsIfItCannotReceive(t *testing.T) {
 func TestLeaderThatCannotBeReplacedKeepsItsEpoch(t *testing.T) {
 	s := newSimulator(t, 1, 3, 0, core.Tuning{})
 	leader := s.waitForLeader()
-	epoch, down, paused := leader.epoch, s.machines[leader.id%3], s.machines[(leader.id+1)%3]
+	epoch := leader.epoch
+	down := s.machines[leader.id%3]
+	paused := s.machines[(leader.id+1)%3]
 	down.crash()
 	s.runFor(time.Second)
 	paused.pausedUntil = s.now + 200*time.Millisecond

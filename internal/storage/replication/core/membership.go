@@ -29,11 +29,18 @@ const (
 )
 
 func convertToConfState(membership wal.Membership) *pb.ConfState {
-	return &pb.ConfState{Voters: slices.Clone(membership.Voters), Learners: slices.Clone(membership.NonVoters), AutoLeave: new(false)}
+	return &pb.ConfState{
+		Voters:    slices.Clone(membership.Voters),
+		Learners:  slices.Clone(membership.NonVoters),
+		AutoLeave: new(false),
+	}
 }
 
 func convertFromConfState(state *pb.ConfState) wal.Membership {
-	return wal.Membership{Voters: slices.Sorted(slices.Values(state.GetVoters())), NonVoters: slices.Sorted(slices.Values(state.GetLearners()))}
+	return wal.Membership{
+		Voters:    slices.Sorted(slices.Values(state.GetVoters())),
+		NonVoters: slices.Sorted(slices.Values(state.GetLearners())),
+	}
 }
 
 func buildChange(change Change, id uint64) *pb.ConfChangeV2 {
@@ -128,18 +135,35 @@ func (n *Node) ChangeMembership(now time.Duration, change Change, id uint64) err
 	case replicas[position].Voter:
 		return nil
 	case replicas[position].State != StateNonVoter || replicas[position].Match+maxPromotionLag < n.commit:
-		return fmt.Errorf("%w: member %d is %s, at index %d of %d", ErrRetryable, id, replicas[position].State, replicas[position].Match, n.commit)
+		return fmt.Errorf(
+			"%w: member %d is %s, at index %d of %d",
+			ErrRetryable,
+			id,
+			replicas[position].State,
+			replicas[position].Match,
+			n.commit,
+		)
 	default:
 		replicas[position].Voter, replicas[position].State = true, StateVoter
 	}
 	voters := slices.DeleteFunc(replicas, func(replica Replica) bool { return !replica.Voter })
 	voterCount := len(voters)
-	if liveCount := len(slices.DeleteFunc(voters, func(replica Replica) bool { return replica.State != StateVoter })); liveCount < getQuorum(voterCount) {
-		return fmt.Errorf("the change of member %d would leave %d live voters of %d, fewer than a quorum", id, liveCount, voterCount)
+	if liveCount := len(
+		slices.DeleteFunc(voters, func(replica Replica) bool { return replica.State != StateVoter }),
+	); liveCount < getQuorum(
+		voterCount,
+	) {
+		return fmt.Errorf(
+			"the change of member %d would leave %d live voters of %d, fewer than a quorum",
+			id,
+			liveCount,
+			voterCount,
+		)
 	}
 	data, err := proto.Marshal(buildChange(change, id))
 	assertNoError(err)
-	if n.changeIndex = n.proposeEntry(wal.KindMembershipChange, data); n.changeIndex == 0 {
+	n.changeIndex = n.proposeEntry(wal.KindMembershipChange, data)
+	if n.changeIndex == 0 {
 		return fmt.Errorf("%w: too many entries are uncommitted", ErrRetryable)
 	}
 	return nil

@@ -104,7 +104,12 @@ func (m *message) convertToRaft(from, to *uint64) *pb.Message {
 }
 
 func convertFromRaftEntry(entry *pb.Entry) wal.Entry {
-	return wal.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Kind: wal.Kind(entry.GetType()), Data: entry.GetData()}
+	return wal.Entry{
+		Index: entry.GetIndex(),
+		Term:  entry.GetTerm(),
+		Kind:  wal.Kind(entry.GetType()),
+		Data:  entry.GetData(),
+	}
 }
 
 func convertFromRaftEntries(entries []*pb.Entry) []wal.Entry {
@@ -121,7 +126,12 @@ func convertToRaftEntries(entries []wal.Entry) []*pb.Entry {
 	converted := make([]*pb.Entry, len(entries))
 	for i := range entries {
 		entry := &entries[i]
-		converted[i] = &pb.Entry{Index: &entry.Index, Term: &entry.Term, Type: pb.EntryType(entry.Kind).Enum(), Data: entry.Data}
+		converted[i] = &pb.Entry{
+			Index: &entry.Index,
+			Term:  &entry.Term,
+			Type:  pb.EntryType(entry.Kind).Enum(),
+			Data:  entry.Data,
+		}
 	}
 	return converted
 }

@@ -164,7 +164,11 @@ func assertNoError(err error) {
 func (n *Node) getPeer(id uint64) *peer {
 	position, found := slices.BinarySearchFunc(n.peers, id, func(p *peer, id uint64) int { return cmp.Compare(p.ID, id) })
 	if !found {
-		n.peers = slices.Insert(n.peers, position, &peer{PeerRecord: wal.PeerRecord{ID: id}, receivedAt: -never, respondedAt: -never})
+		n.peers = slices.Insert(
+			n.peers,
+			position,
+			&peer{PeerRecord: wal.PeerRecord{ID: id}, receivedAt: -never, respondedAt: -never},
+		)
 	}
 	return n.peers[position]
 }
@@ -209,7 +213,10 @@ func (n *Node) Receive(now time.Duration, from uint64, data []byte) error {
 		return nil
 	}
 	n.observeFormerLeader(p, m)
-	p.receivedAt, p.recovery, p.waiting, p.isApplyLagging = now, m.recovery, m.waiting, m.applyLagging
+	p.receivedAt = now
+	p.recovery = m.recovery
+	p.waiting = m.waiting
+	p.isApplyLagging = m.applyLagging
 	switch m.kind {
 	case kindRaft:
 		n.handleRaftMessage(p, m)
@@ -282,7 +289,8 @@ func (n *Node) processReadyAfter(isAcknowledgement bool) {
 // isCommitNotice reports whether m only announces the commit of an application entry. The next
 // append or heartbeat does that too, so dropping m saves a third of the packets of a commit.
 func (n *Node) isCommitNotice(m *pb.Message) bool {
-	return n.isAcknowledging && m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0 && n.epoch != 0 && n.changeIndex <= n.applied
+	return n.isAcknowledging && m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0 && n.epoch != 0 &&
+		n.changeIndex <= n.applied
 }
 
 // processReady performs the library's outputs until it has none.
@@ -329,7 +337,9 @@ func (n *Node) processReady() {
 // updateRole reacts to a change of the library's role, leader or term.
 func (n *Node) updateRole() {
 	status := n.raft.BasicStatus()
-	previousRole, previousLeader, previousTerm := n.role, n.leader, n.term
+	previousRole := n.role
+	previousLeader := n.leader
+	previousTerm := n.term
 	n.role, n.leader, n.term = status.RaftState, status.Lead, status.GetTerm()
 	newTerm := n.term != previousTerm
 	if previousRole == raft.StateLeader && (!n.isLeader() || newTerm) {

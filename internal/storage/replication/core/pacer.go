@@ -52,7 +52,8 @@ func (n *Node) sendAppends(p *peer) {
 	pacer := &p.pacer
 	for len(pacer.queue) > 0 && pacer.debt < catchUpBytes && !n.isResigning {
 		m := pacer.queue[0]
-		if pacer.queue[0] = nil; len(pacer.queue) == 1 {
+		pacer.queue[0] = nil
+		if len(pacer.queue) == 1 {
 			pacer.queue = pacer.queue[:0]
 		} else {
 			pacer.queue = pacer.queue[1:]

@@ -69,7 +69,9 @@ func (n *Node) canVoteFor(candidate entryID) bool {
 }
 
 func (n *Node) beginRecovery(cause wal.RecoveryCause, seenSequence uint64) {
-	n.recovery, n.fenceIndex, n.recoveredSequence = n.recovery.Combine(cause), 0, 0
+	n.recovery = n.recovery.Combine(cause)
+	n.fenceIndex = 0
+	n.recoveredSequence = 0
 	n.baseSequence = max(n.writes.sequence, seenSequence) + recoverySequenceGap
 	n.writes.sequence, n.writes.held, n.writes.acknowledgement = n.baseSequence, nil, heldMessage{}
 	n.config.Logger.Warn("replica neither votes nor answers until it has caught up", "cause", n.recovery.String())
@@ -111,7 +113,10 @@ func (n *Node) checkHeartbeat(m *message) bool {
 func (n *Node) sendStatus(to uint64) {
 	// Peers must record the raised sequence before they act on the recovery.
 	if !n.isWaiting() || n.writes.durableSequence > n.baseSequence {
-		n.send(to, message{kind: kindStatus, attempt: n.baseSequence, term: n.term, logTerm: n.last.term, index: n.last.index})
+		n.send(
+			to,
+			message{kind: kindStatus, attempt: n.baseSequence, term: n.term, logTerm: n.last.term, index: n.last.index},
+		)
 	}
 }
 
@@ -224,7 +229,9 @@ func (n *Node) completeRecoveryIfCaughtUp() {
 		n.writeBatch(wal.Batch{})
 	case n.writes.durableSequence >= n.recoveredSequence:
 		n.config.Logger.Info("replica has caught up", "cause", n.recovery.String(), "index", n.applied)
-		n.recovery, n.fenceIndex, n.recoveredSequence = wal.CauseNone, 0, 0
+		n.recovery = wal.CauseNone
+		n.fenceIndex = 0
+		n.recoveredSequence = 0
 	}
 }
 
@@ -253,7 +260,11 @@ func (n *Node) resumeRestoredGroup() {
 		}
 		others, term = append(others, p), max(term, p.term)
 	}
-	n.config.Logger.Warn("all voters are moved or restored; the group resumes from this replica's log", "index", n.last.index)
+	n.config.Logger.Warn(
+		"all voters are moved or restored; the group resumes from this replica's log",
+		"index",
+		n.last.index,
+	)
 	n.recovery, n.minimumLog = wal.CauseNone, n.last
 	n.adoptTerm(term+1, n.config.Self)
 	n.deadline = n.now
@@ -264,5 +275,14 @@ func (n *Node) resumeRestoredGroup() {
 }
 
 func (n *Node) sendResume(p *peer) {
-	n.send(p.ID, message{kind: kindResume, attempt: p.attempt.baseSequence, term: n.term, logTerm: n.minimumLog.term, index: n.minimumLog.index})
+	n.send(
+		p.ID,
+		message{
+			kind:    kindResume,
+			attempt: p.attempt.baseSequence,
+			term:    n.term,
+			logTerm: n.minimumLog.term,
+			index:   n.minimumLog.index,
+		},
+	)
 }

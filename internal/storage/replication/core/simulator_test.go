@@ -226,7 +226,8 @@ func (m *machine) Send(to uint64, message []byte) {
 		return
 	}
 	message, receiver := bytes.Clone(message), m.machines[to-1]
-	if m.sendingUntil = max(m.sendingUntil, m.now); m.sendBytesPerSecond > 0 {
+	m.sendingUntil = max(m.sendingUntil, m.now)
+	if m.sendBytesPerSecond > 0 {
 		m.sendingUntil += time.Duration(len(message)) * time.Second / time.Duration(m.sendBytesPerSecond)
 	}
 	transmit := func(delay time.Duration) {
@@ -267,7 +268,8 @@ func (m *machine) startWrite() {
 }
 
 func (m *machine) Deliver(event core.Event) {
-	if m.events = append(m.events, event); len(m.events) > 1 {
+	m.events = append(m.events, event)
+	if len(m.events) > 1 {
 		return
 	}
 	m.scheduleStep(50*time.Microsecond+m.applyDelay, func() {
@@ -295,7 +297,8 @@ func (m *machine) applyEvent(event core.Event) {
 		m.applied = entry.Index
 	case core.EventCommit:
 		previous, exists := m.committed[entry.Index]
-		if entry.Index != m.applied+1 || (exists && (previous.Term != entry.Term || !bytes.Equal(previous.Data, entry.Data))) {
+		if entry.Index != m.applied+1 ||
+			(exists && (previous.Term != entry.Term || !bytes.Equal(previous.Data, entry.Data))) {
 			m.t.Fatalf("member %d applies %+v after index %d, but another applied %+v", m.id, entry, m.applied, previous)
 		}
 		m.committed[entry.Index], m.applied, m.lastIndex = entry, entry.Index, max(m.lastIndex, entry.Index)
@@ -308,7 +311,9 @@ func (m *machine) applyEvent(event core.Event) {
 		}
 		if entry.Kind == wal.KindSeal {
 			m.scheduleStep(m.drawDuration(10*time.Millisecond), func() {
-				m.saveSnapshot(wal.SnapshotInfo{Checkpoint: wal.Checkpoint{Index: entry.Index}, Term: entry.Term, Membership: event.Membership})
+				m.saveSnapshot(
+					wal.SnapshotInfo{Checkpoint: wal.Checkpoint{Index: entry.Index}, Term: entry.Term, Membership: event.Membership},
+				)
 				m.node.ReportLocalSnapshot(m.now, entry.Index)
 			})
 		}
@@ -322,7 +327,9 @@ func (m *machine) saveSnapshot(info wal.SnapshotInfo) {
 }
 
 func (m *machine) SendSnapshot(to, term uint64) {
-	info, receiver, delay := m.disk.snapshot, m.machines[to-1], m.networkDelay+m.drawDuration(20*time.Millisecond)
+	info := m.disk.snapshot
+	receiver := m.machines[to-1]
+	delay := m.networkDelay + m.drawDuration(20*time.Millisecond)
 	installed := false
 	if m.isCut == nil || !m.isCut(m.id, to) {
 		receiver.scheduleStep(delay, func() {

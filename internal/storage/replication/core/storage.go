@@ -36,11 +36,15 @@ func (s *storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 }
 
 func (s *storage) markSealed(index uint64) {
-	s.sealedIndex, s.unsealedBytes, s.hasUnsealed = index, 0, false
+	s.sealedIndex = index
+	s.unsealedBytes = 0
+	s.hasUnsealed = false
 }
 
 func convertToRaftSnapshot(info wal.SnapshotInfo) *pb.Snapshot {
-	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: &info.Index, Term: &info.Term, ConfState: convertToConfState(info.Membership)}}
+	return &pb.Snapshot{
+		Metadata: &pb.SnapshotMetadata{Index: &info.Index, Term: &info.Term, ConfState: convertToConfState(info.Membership)},
+	}
 }
 
 // heldMessage waits until the batch with sequence is durable.
@@ -91,7 +95,9 @@ func (n *Node) handleAppend(m *pb.Message, mustWrite bool) {
 	if snapshot := m.GetSnapshot(); snapshot != nil {
 		n.resetLog(snapshot)
 		batch.ResetIndex = n.last.index
-		n.config.Host.Deliver(Event{Kind: EventRestore, Entry: wal.Entry{Index: n.last.index, Term: n.last.term}, Membership: n.membership})
+		n.config.Host.Deliver(
+			Event{Kind: EventRestore, Entry: wal.Entry{Index: n.last.index, Term: n.last.term}, Membership: n.membership},
+		)
 	}
 	n.appendToLog(m.GetEntries())
 	n.detector.observeAppend(n.now, countBytes(m.GetEntries()))
@@ -173,7 +179,8 @@ func (n *Node) CompleteWrite(now time.Duration, sequence uint64) {
 	n.completeRecoveryIfCaughtUp()
 	count := 0
 	for ; count < len(w.held) && w.held[count].sequence <= sequence; count++ {
-		if count+1 == len(w.held) || w.held[count+1].sequence > sequence || !isSuperseded(w.held[count].message, w.held[count+1].message) {
+		if count+1 == len(w.held) || w.held[count+1].sequence > sequence ||
+			!isSuperseded(w.held[count].message, w.held[count+1].message) {
 			n.releaseMessage(w.held[count].message)
 		}
 	}
@@ -311,7 +318,15 @@ func (n *Node) InstallSnapshot(now time.Duration, from, term uint64, info wal.Sn
 	if !info.Membership.Contains(n.config.Self) {
 		info.Membership.NonVoters = append(slices.Clone(info.Membership.NonVoters), n.config.Self)
 	}
-	n.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: &from, To: &n.config.Self, Term: &term, Snapshot: convertToRaftSnapshot(info)})
+	n.step(
+		&pb.Message{
+			Type:     pb.MsgSnap.Enum(),
+			From:     &from,
+			To:       &n.config.Self,
+			Term:     &term,
+			Snapshot: convertToRaftSnapshot(info),
+		},
+	)
 	n.processReady()
 }
 
@@ -331,7 +346,14 @@ func (n *Node) InstallEntries(now time.Duration, from, term uint64, entries []wa
 	if count > start {
 		commitTerm, err := n.storage.Term(n.commit)
 		assertNoError(err)
-		m := &message{raftType: uint8(pb.MsgApp), term: term, logTerm: commitTerm, index: n.commit, commit: entries[count-1].Index, entries: entries[start:count]}
+		m := &message{
+			raftType: uint8(pb.MsgApp),
+			term:     term,
+			logTerm:  commitTerm,
+			index:    n.commit,
+			commit:   entries[count-1].Index,
+			entries:  entries[start:count],
+		}
 		n.step(m.convertToRaft(&from, &n.config.Self))
 		n.processReady()
 	}

@@ -92,7 +92,11 @@ func openInEnvironment(directory string, env environment) (_ *Archive, err error
 	if archive.lock, err = env.fileSystem.Lock(archive.getPath(lockName)); err != nil {
 		return nil, fmt.Errorf("cannot lock the directory: %w", err)
 	}
-	if err := errors.Join(atomicfile.SyncDirectory(env.fileSystem, env.fileSystem.PathDir(directory)), archive.removeTemporaries(), archive.start()); err != nil {
+	if err := errors.Join(
+		atomicfile.SyncDirectory(env.fileSystem, env.fileSystem.PathDir(directory)),
+		archive.removeTemporaries(),
+		archive.start(),
+	); err != nil {
 		return nil, errors.Join(err, archive.Close())
 	}
 	return archive, nil
@@ -107,15 +111,21 @@ func (a *Archive) start() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if !errors.Is(a.err, ErrClosed) {
-		a.err, a.pending, a.latest, a.durable = nil, nil, 0, 0
+		a.err = nil
+		a.pending = nil
+		a.latest = 0
+		a.durable = 0
 	}
 	if err != nil {
-		if a.markDamagedLocked(err); isDamage(err) {
+		a.markDamagedLocked(err)
+		if isDamage(err) {
 			return nil
 		}
 		return err
 	}
-	a.latest, a.durable, a.pruneThrough = opened.manifest.generation, opened.manifest.generation, opened.manifest.pruneThrough
+	a.latest = opened.manifest.generation
+	a.durable = opened.manifest.generation
+	a.pruneThrough = opened.manifest.pruneThrough
 	a.changed.Broadcast()
 
 	ctx, cancel := context.WithCancel(context.Background())
@@ -187,7 +197,8 @@ func (a *Archive) isBacklogFull() bool {
 func countCombinable(generations []generation) int {
 	entryCount := 0
 	for index, next := range generations {
-		if entryCount += next.table.Len(); index == maxCombinedGenerations || index > 0 && entryCount > maxCombinedEntries {
+		entryCount += next.table.Len()
+		if index == maxCombinedGenerations || index > 0 && entryCount > maxCombinedEntries {
 			return index
 		}
 	}
@@ -281,11 +292,17 @@ func (a *Archive) runWriter(ctx context.Context, target *store) {
 func (a *Archive) TakeWrittenTable() *requestid.Table { return a.written.Swap(nil) }
 
 // lookUpPending searches the unwritten generations. It returns the latest generation and the prune watermark.
-func (a *Archive) lookUpPending(keys []protocol.RequestKey, entries []requestid.Entry) (uint64, protocol.Window, error) {
+func (a *Archive) lookUpPending(
+	keys []protocol.RequestKey,
+	entries []requestid.Entry,
+) (uint64, protocol.Window, error) {
 	a.pendingReads.Lock()
 	defer a.pendingReads.Unlock()
 	a.mutex.Lock()
-	pending, latest, pruneThrough, err := a.pending, a.latest, a.pruneThrough, a.err
+	pending := a.pending
+	latest := a.latest
+	pruneThrough := a.pruneThrough
+	err := a.err
 	a.mutex.Unlock()
 	for _, unwritten := range slices.Backward(pending) {
 		unwritten.table.FillMissing(keys, entries)
@@ -297,7 +314,11 @@ func (a *Archive) lookUpPending(keys []protocol.RequestKey, entries []requestid.
 // generations up to the returned one. An entry behind the prune watermark is absent.
 // embedded[i] is the creation time that the request ID carries, or 0 if it has none or
 // the caller does not know it. Only one goroutine may call Lookup.
-func (a *Archive) Lookup(keys []protocol.RequestKey, embedded []protocol.Window, entries []requestid.Entry) (uint64, error) {
+func (a *Archive) Lookup(
+	keys []protocol.RequestKey,
+	embedded []protocol.Window,
+	entries []requestid.Entry,
+) (uint64, error) {
 	a.storeMutex.RLock()
 	defer a.storeMutex.RUnlock()
 	entries = entries[:len(keys)]

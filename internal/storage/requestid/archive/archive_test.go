@@ -89,12 +89,18 @@ func (h *history) addAsSeparateRuns(t *testing.T, archive *Archive, last uint64)
 	}
 }
 
-func (h *history) lookupAll(archive *Archive, withEmbedded bool) ([]protocol.RequestKey, []requestid.Entry, uint64, error) {
+func (h *history) lookupAll(
+	archive *Archive,
+	withEmbedded bool,
+) ([]protocol.RequestKey, []requestid.Entry, uint64, error) {
 	count := 100 * (len(h.tables) + 2)
-	keys, embedded, entries := make([]protocol.RequestKey, count), make([]protocol.Window, count), make([]requestid.Entry, count)
+	keys := make([]protocol.RequestKey, count)
+	embedded := make([]protocol.Window, count)
+	entries := make([]requestid.Entry, count)
 	for id := range count {
 		entry := newEntry(id, 0)
-		if keys[id] = entry.Key; withEmbedded {
+		keys[id] = entry.Key
+		if withEmbedded {
 			embedded[id] = entry.EmbeddedWindow
 		}
 	}
@@ -138,7 +144,8 @@ func TestLookupMatchesModelWhileRunsMergeAndExpire(t *testing.T) {
 }
 
 func TestMergeOfMergedRunsKeepsTheLatestEntries(t *testing.T) {
-	model, archive := newHistory(mergeFanIn*mergeFanIn, 900), openArchive(t, t.TempDir(), vfs.NewMem())
+	model := newHistory(mergeFanIn*mergeFanIn, 900)
+	archive := openArchive(t, t.TempDir(), vfs.NewMem())
 	model.addAsSeparateRuns(t, archive, mergeFanIn*mergeFanIn)
 	require.NoError(t, archive.Sync(mergeFanIn*mergeFanIn))
 	archive.store.merges.Wait()
@@ -151,7 +158,9 @@ func TestCrashAtEachWriteKeepsSyncedGenerations(t *testing.T) {
 		fileSystem *vfs.MemFS
 		synced     uint64
 	}
-	model, random, memory := newHistory(12, 100), rand.New(rand.NewPCG(3, 4)), vfs.NewCrashableMem()
+	model := newHistory(12, 100)
+	random := rand.New(rand.NewPCG(3, 4))
+	memory := vfs.NewCrashableMem()
 	var mutex sync.Mutex
 	var crashes []crash
 	var synced atomic.Uint64
@@ -159,7 +168,10 @@ func TestCrashAtEachWriteKeepsSyncedGenerations(t *testing.T) {
 		if number := synced.Load(); operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			mutex.Lock()
 			defer mutex.Unlock()
-			crashes = append(crashes, crash{memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(100), RNG: random}), number})
+			crashes = append(
+				crashes,
+				crash{memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(100), RNG: random}), number},
+			)
 		}
 		return nil
 	})))
@@ -211,11 +223,18 @@ func TestFullDiskDelaysSync(t *testing.T) {
 
 func TestSmallGenerationsDoNotWaitForASlowDisk(t *testing.T) {
 	var disk sync.RWMutex
-	model, archive := newHistory(40, 100), openArchive(t, "ids", errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
-		disk.RLock()
-		defer disk.RUnlock()
-		return nil
-	})))
+	model, archive := newHistory(
+		40,
+		100,
+	), openArchive(
+		t,
+		"ids",
+		errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+			disk.RLock()
+			defer disk.RUnlock()
+			return nil
+		})),
+	)
 	disk.Lock()
 	model.addThrough(archive, 40)
 	disk.Unlock()

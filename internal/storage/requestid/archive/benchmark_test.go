@@ -38,7 +38,9 @@ func BenchmarkSteadyState(b *testing.B) {
 		b.Run(variant.name, func(b *testing.B) {
 			archive, random := openArchive(b, b.TempDir(), vfs.Default), rand.New(rand.NewPCG(1, 2))
 			tenants := rand.NewZipf(random, 1.01, 1, 399)
-			keys, embedded, entries := make([]protocol.RequestKey, variant.batchSize), make([]protocol.Window, variant.batchSize), make([]requestid.Entry, variant.batchSize)
+			keys := make([]protocol.RequestKey, variant.batchSize)
+			embedded := make([]protocol.Window, variant.batchSize)
+			entries := make([]requestid.Entry, variant.batchSize)
 			var lookups []time.Duration
 			keyCount, startCPU := 0, cputime.Get()
 			for number := range uint64(*generationCount) {
@@ -46,7 +48,10 @@ func BenchmarkSteadyState(b *testing.B) {
 				for table.Len()+len(keys) <= 1<<18 {
 					window := protocol.Window(1_800_000_000 + keyCount/180_000)
 					for index := range keys {
-						keys[index] = protocol.NewRequestKey(protocol.TenantID(tenants.Uint64()+1), binary.BigEndian.AppendUint64(make([]byte, 0, 8), random.Uint64()))
+						keys[index] = protocol.NewRequestKey(
+							protocol.TenantID(tenants.Uint64()+1),
+							binary.BigEndian.AppendUint64(make([]byte, 0, 8), random.Uint64()),
+						)
 						if variant.isTimeOrdered {
 							embedded[index] = window
 						}
@@ -58,8 +63,20 @@ func BenchmarkSteadyState(b *testing.B) {
 					}
 					for index, key := range keys {
 						keyCount++
-						table.Put(&requestid.Entry{Key: key, Ticket: protocol.DecisionID(keyCount), BodyHash: random.Uint64(), Window: window,
-							EmbeddedWindow: embedded[index], Worker: 1000, PromptTokens: 500, CompletionTokens: 100, Model: 1, Billed: true})
+						table.Put(
+							&requestid.Entry{
+								Key:              key,
+								Ticket:           protocol.DecisionID(keyCount),
+								BodyHash:         random.Uint64(),
+								Window:           window,
+								EmbeddedWindow:   embedded[index],
+								Worker:           1000,
+								PromptTokens:     500,
+								CompletionTokens: 100,
+								Model:            1,
+								Billed:           true,
+							},
+						)
 					}
 				}
 				archive.Add(number+1, table, protocol.Window(1_800_000_000+keyCount/180_000-86_400))
@@ -73,7 +90,8 @@ func BenchmarkSteadyState(b *testing.B) {
 				diskBytes += listed.fileBytes
 			}
 			b.ReportMetric(float64(diskBytes)/float64(keyCount), "disk-B/key")
-			if slices.Sort(lookups); len(lookups) > 0 {
+			slices.Sort(lookups)
+			if len(lookups) > 0 {
 				b.ReportMetric(float64(lookups[len(lookups)/2])/float64(len(keys)), "lookup-p50-ns/key")
 				b.ReportMetric(float64(lookups[len(lookups)*99/100].Microseconds()), "batch-p99-us")
 			}
@@ -100,7 +118,13 @@ func BenchmarkLogSyncLatency(b *testing.B) {
 				for number := uint64(1); limiter.Wait(ctx) == nil; number++ {
 					table := requestid.NewTable(1 << 18)
 					for id := range 1 << 18 {
-						entry := requestid.Entry{Ticket: 1 << 30, Window: 1_800_000_000, BodyHash: rand.Uint64(), Worker: 1000, PromptTokens: 500}
+						entry := requestid.Entry{
+							Ticket:       1 << 30,
+							Window:       1_800_000_000,
+							BodyHash:     rand.Uint64(),
+							Worker:       1000,
+							PromptTokens: 500,
+						}
 						binary.BigEndian.PutUint64(entry.Key[:], number<<18|uint64(id))
 						table.Put(&entry)
 					}

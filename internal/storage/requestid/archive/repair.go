@@ -27,7 +27,11 @@ func Quarantine(directory string) error {
 	if err := fileSystem.RemoveAll(damaged); err != nil {
 		return err
 	}
-	if err := fileSystem.Rename(fileSystem.PathJoin(directory, currentName), damaged); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := fileSystem.Rename(
+		fileSystem.PathJoin(directory, currentName),
+		damaged,
+	); err != nil &&
+		!errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return atomicfile.SyncDirectory(fileSystem, directory)
@@ -63,7 +67,8 @@ func (s *store) verify(ctx context.Context, limiter *rate.Limiter) error {
 			if err := reader.readBucket(); err != nil {
 				return err
 			}
-			if unpacedBytes += lineBytes + len(reader.buffer); unpacedBytes >= writeBytes {
+			unpacedBytes += lineBytes + len(reader.buffer)
+			if unpacedBytes >= writeBytes {
 				if err := limiter.WaitN(ctx, writeBytes); err != nil {
 					return err
 				}

@@ -162,7 +162,8 @@ func (r *run) lookup(batch *lookupBatch) error {
 	// No branch of this loop depends on a load from r.lines, so the cache misses overlap.
 	for position := range batch.probes {
 		next := &batch.probes[position]
-		if next.line = skipped; batch.embedded[next.index] <= r.lastEmbedded {
+		next.line = skipped
+		if batch.embedded[next.index] <= r.lastEmbedded {
 			next.line = next.getBucket(r.bucketCount) * lineBytes
 			next.firstWord = binary.LittleEndian.Uint64(r.lines[next.line:])
 		}

@@ -70,8 +70,16 @@ func isDamage(err error) bool {
 
 // openStore writes nothing, so it works on a full disk. A store without a manifest is empty.
 func openStore(env environment, directory string, onDamage func(error)) (*store, error) {
-	s := &store{environment: env, directory: directory, onDamage: onDamage,
-		ingestLimiter: rate.NewLimiter(writeBytesPerSecond, 2*writeBytes), mergeLimiter: rate.NewLimiter(writeBytesPerSecond, 2*writeBytes)}
+	s := &store{
+		environment: env,
+		directory:   directory,
+		onDamage:    onDamage,
+		ingestLimiter: rate.NewLimiter(
+			writeBytesPerSecond,
+			2*writeBytes,
+		),
+		mergeLimiter: rate.NewLimiter(writeBytesPerSecond, 2*writeBytes),
+	}
 	names, err := s.fileSystem.List(directory)
 	if err != nil {
 		return nil, err
@@ -88,7 +96,13 @@ func openStore(env environment, directory string, onDamage func(error)) (*store,
 		if err != nil {
 			return nil, errors.Join(err, s.close())
 		}
-		s.runs, names = append(s.runs, opened), slices.DeleteFunc(names, func(name string) bool { return name == info.getName() })
+		s.runs, names = append(
+			s.runs,
+			opened,
+		), slices.DeleteFunc(
+			names,
+			func(name string) bool { return name == info.getName() },
+		)
 		s.lastNumber.Store(max(s.lastNumber.Load(), info.number))
 	}
 	for _, name := range names { // left by a crash
@@ -166,7 +180,8 @@ func (s *store) lookup(batch *lookupBatch) (err error) {
 func (s *store) ingest(ctx context.Context, added generation) error {
 	info := runInfo{entryCount: uint64(added.table.Len())}
 	for entry := range added.table.All() {
-		info.lastWindow, info.lastEmbedded = max(info.lastWindow, entry.Window), max(info.lastEmbedded, entry.EmbeddedWindow)
+		info.lastWindow = max(info.lastWindow, entry.Window)
+		info.lastEmbedded = max(info.lastEmbedded, entry.EmbeddedWindow)
 	}
 	info.startWindow, info.expiryWindow = info.lastWindow, max(info.lastWindow, info.lastEmbedded)
 	s.runsMutex.RLock()
@@ -179,14 +194,22 @@ func (s *store) ingest(ctx context.Context, added generation) error {
 	}
 	var written *run
 	if err := s.retryWhileFull(ctx, func() (err error) {
-		written, err = s.writeRun(ctx, s.ingestLimiter, info, func(output *runWriter) error { return s.sorter.writeEntries(output, added.table, s.seed) })
+		written, err = s.writeRun(
+			ctx,
+			s.ingestLimiter,
+			info,
+			func(output *runWriter) error { return s.sorter.writeEntries(output, added.table, s.seed) },
+		)
 		return err
 	}); err != nil {
 		return err
 	}
 	return s.commit(ctx, written, func(next *manifest, runs []*run) []*run {
 		next.generation, next.pruneThrough = added.number, added.pruneThrough
-		return append(slices.DeleteFunc(runs, func(old *run) bool { return !old.merging && old.expiryWindow <= added.pruneThrough }), written)
+		return append(
+			slices.DeleteFunc(runs, func(old *run) bool { return !old.merging && old.expiryWindow <= added.pruneThrough }),
+			written,
+		)
 	})
 }
 
@@ -210,7 +233,12 @@ func (s *store) retryWhileFull(ctx context.Context, operation func() error) erro
 }
 
 // writeRun creates, syncs and opens a run. After an error it leaves no file.
-func (s *store) writeRun(ctx context.Context, limiter *rate.Limiter, info runInfo, fill func(*runWriter) error) (*run, error) {
+func (s *store) writeRun(
+	ctx context.Context,
+	limiter *rate.Limiter,
+	info runInfo,
+	fill func(*runWriter) error,
+) (*run, error) {
 	info.number = s.lastNumber.Add(1)
 	path := s.getPath(info.getName())
 	file, err := s.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
@@ -288,14 +316,20 @@ func sumRuns(inputs []*run) runInfo {
 	sum := runInfo{level: inputs[0].level + 1, startWindow: inputs[0].startWindow}
 	for _, input := range inputs {
 		sum.entryCount, sum.fileBytes = sum.entryCount+input.entryCount, sum.fileBytes+input.fileBytes
-		sum.lastWindow, sum.expiryWindow = max(sum.lastWindow, input.lastWindow), max(sum.expiryWindow, input.expiryWindow)
+		sum.lastWindow = max(sum.lastWindow, input.lastWindow)
+		sum.expiryWindow = max(sum.expiryWindow, input.expiryWindow)
 		sum.lastEmbedded = max(sum.lastEmbedded, input.lastEmbedded)
 	}
 	return sum
 }
 
 func (s *store) merge(ctx context.Context, inputs []*run, info runInfo) error {
-	written, err := s.writeRun(ctx, s.mergeLimiter, info, func(output *runWriter) error { return mergeRuns(output, inputs, s.seed) })
+	written, err := s.writeRun(
+		ctx,
+		s.mergeLimiter,
+		info,
+		func(output *runWriter) error { return mergeRuns(output, inputs, s.seed) },
+	)
 	if isDiskFull(err) { // The inputs stay usable, and can expire. A later commit may try again.
 		s.logger.Warn("request ID archive postpones a merge", "error", err)
 		s.commitMutex.Lock()

@@ -39,7 +39,8 @@ func (w *pacedWriter) Write(data []byte) (written int, err error) {
 			return written, err
 		}
 		count, err := w.file.WriteAt(piece, w.offset)
-		if written, w.offset = written+count, w.offset+int64(count); err != nil {
+		written, w.offset = written+count, w.offset+int64(count)
+		if err != nil {
 			return written, err
 		}
 		if _, err := w.file.SyncTo(w.offset); err != nil {
@@ -69,7 +70,11 @@ func newRunWriter(output pacedWriter, info runInfo) *runWriter {
 	info.fileBytes = info.bucketCount * lineBytes
 	buckets := output
 	buckets.offset = int64(info.fileBytes)
-	return &runWriter{runInfo: info, lines: bufio.NewWriterSize(&output, writeBytes), buckets: bufio.NewWriterSize(&buckets, writeBytes)}
+	return &runWriter{
+		runInfo: info,
+		lines:   bufio.NewWriterSize(&output, writeBytes),
+		buckets: bufio.NewWriterSize(&buckets, writeBytes),
+	}
 }
 
 // add appends a record, unless it has its key already: of equal keys, the latest must come first.
@@ -102,7 +107,10 @@ func (w *runWriter) advanceTo(bucket uint64) error {
 		}
 		binary.LittleEndian.PutUint64(w.line[locationOffset:], w.fileBytes<<bucketLengthBits|uint64(len(data)))
 		binary.LittleEndian.PutUint64(w.line[checksumOffset:], w.getLineChecksum(w.line[:], w.bucket))
-		w.fileBytes, w.records, w.filter, w.groupStart = w.fileBytes+uint64(len(data)), data[:0], [filterWords]uint64{}, 0
+		w.fileBytes = w.fileBytes + uint64(len(data))
+		w.records = data[:0]
+		w.filter = [filterWords]uint64{}
+		w.groupStart = 0
 		if _, err := w.lines.Write(w.line[:]); err != nil {
 			return err
 		}
@@ -138,14 +146,18 @@ func (s *entrySorter) writeEntries(output *runWriter, table *requestid.Table, se
 		start := len(part.records)
 		encoder := codec.NewEncoder(append(append(part.records, entry.Key[:]...), 0))
 		entry.CodeValue(&encoder)
-		part.records, part.order = encoder.GetBuffer(), append(part.order, hash.position<<partitionBits|uint64(^uint32(start)))
+		part.records = encoder.GetBuffer()
+		part.order = append(part.order, hash.position<<partitionBits|uint64(^uint32(start)))
 		part.records[start+keyBytes] = byte(len(part.records) - start - keyBytes - 1)
 	}
 	for index := range s {
 		slices.Sort(s[index].order)
 		for _, item := range s[index].order {
 			start := ^uint32(item)
-			hash := keyHash{position: uint64(index)<<(64-partitionBits) | item>>32<<(32-partitionBits), filter: binary.LittleEndian.Uint64(s[index].records[start-8:])}
+			hash := keyHash{
+				position: uint64(index)<<(64-partitionBits) | item>>32<<(32-partitionBits),
+				filter:   binary.LittleEndian.Uint64(s[index].records[start-8:]),
+			}
 			record := s[index].records[start:]
 			if err := output.add(hash, record[:getRecordLength(record)]); err != nil {
 				return err
@@ -172,8 +184,15 @@ type runReader struct {
 
 func newRunReader(input *run, seed uint64) *runReader {
 	linesEnd := int64(input.bucketCount * lineBytes)
-	return &runReader{run: input, seed: seed, lineReader: bufio.NewReaderSize(io.NewSectionReader(input.file, 0, linesEnd), 16<<10),
-		bucketReader: bufio.NewReaderSize(io.NewSectionReader(input.file, linesEnd, int64(input.fileBytes)-linesEnd), 128<<10)}
+	return &runReader{
+		run:        input,
+		seed:       seed,
+		lineReader: bufio.NewReaderSize(io.NewSectionReader(input.file, 0, linesEnd), 16<<10),
+		bucketReader: bufio.NewReaderSize(
+			io.NewSectionReader(input.file, linesEnd, int64(input.fileBytes)-linesEnd),
+			128<<10,
+		),
+	}
 }
 
 func (r *runReader) advance() error {

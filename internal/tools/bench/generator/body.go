@@ -11,7 +11,9 @@ import (
 
 // interpretResponse copies what a complete or partial response says into the attempt.
 func interpretResponse(r *response, attempt *history.Attempt) {
-	attempt.Status, attempt.Decision, attempt.Window = r.status, r.decision, r.window
+	attempt.Status = r.status
+	attempt.Decision = r.decision
+	attempt.Window = r.window
 	attempt.Flags |= r.flags
 	if r.isEvents {
 		interpretStream(r.body, attempt)
@@ -98,7 +100,11 @@ func interpretStream(events []byte, attempt *history.Attempt) {
 // containsToken reports whether an event stream has delivered generated text.
 func containsToken(events []byte) bool {
 	for line := range bytes.Lines(events) {
-		if data, found := bytes.CutPrefix(line, []byte("data:")); found && gjson.Get(viewString(data), "choices.0.delta.content").Str != "" {
+		if data, found := bytes.CutPrefix(
+			line,
+			[]byte("data:"),
+		); found &&
+			gjson.Get(viewString(data), "choices.0.delta.content").Str != "" {
 			return true
 		}
 	}

@@ -52,7 +52,8 @@ func (g *generator) startRequest(request workload.Request, scheduled int64) {
 		probe := &call{Request: request, id: c.id, retriesLeft: c.retriesLeft}
 		probe.Tenant = uint16((int(request.Tenant) + 1 + g.random.IntN(tenantCount-1)) % tenantCount)
 		probe.Behavior = workload.Probe
-		kind, at := [...]history.Kind{history.KindSubmit, history.KindForeignLookup, history.KindForeignCancel}[g.random.IntN(3)], scheduled
+		kind := [...]history.Kind{history.KindSubmit, history.KindForeignLookup, history.KindForeignCancel}[g.random.IntN(3)]
+		at := scheduled
 		if kind != history.KindSubmit {
 			at += g.random.Int64N(followUpDelay)
 		}
@@ -101,7 +102,11 @@ func (g *generator) finishAttempt(e *exchange, retryAfterMs int64) {
 }
 
 // chooseNextAttempt is the client's policy: retry as the server advises, and follow every ticket to its outcome.
-func (g *generator) chooseNextAttempt(c *call, attempt *history.Attempt, retryAfterMs int64) (kind history.Kind, delay int64, more bool) {
+func (g *generator) chooseNextAttempt(
+	c *call,
+	attempt *history.Attempt,
+	retryAfterMs int64,
+) (kind history.Kind, delay int64, more bool) {
 	if attempt.Kind > history.KindCancel {
 		return 0, 0, false
 	}

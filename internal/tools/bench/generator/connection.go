@@ -30,7 +30,10 @@ type pool struct {
 func newPool(gatewayURL string) (*pool, error) {
 	parsed, err := url.Parse(gatewayURL)
 	if err != nil || parsed.Scheme != "http" {
-		return nil, fmt.Errorf("gateway URL %q must have the form http://HOST:PORT: the generator does not speak TLS", gatewayURL)
+		return nil, fmt.Errorf(
+			"gateway URL %q must have the form http://HOST:PORT: the generator does not speak TLS",
+			gatewayURL,
+		)
 	}
 	address, err := net.ResolveTCPAddr("tcp", parsed.Host)
 	if err != nil {
@@ -38,9 +41,18 @@ func newPool(gatewayURL string) (*pool, error) {
 	}
 	ip := address.AddrPort().Addr().Unmap()
 	if ip.Is4() {
-		return &pool{host: parsed.Host, family: unix.AF_INET, address: &unix.SockaddrInet4{Port: address.Port, Addr: ip.As4()}, isLoopback: ip.IsLoopback()}, nil
+		return &pool{
+			host:       parsed.Host,
+			family:     unix.AF_INET,
+			address:    &unix.SockaddrInet4{Port: address.Port, Addr: ip.As4()},
+			isLoopback: ip.IsLoopback(),
+		}, nil
 	}
-	return &pool{host: parsed.Host, family: unix.AF_INET6, address: &unix.SockaddrInet6{Port: address.Port, Addr: ip.As16()}}, nil
+	return &pool{
+		host:    parsed.Host,
+		family:  unix.AF_INET6,
+		address: &unix.SockaddrInet6{Port: address.Port, Addr: ip.As16()},
+	}, nil
 }
 
 // connection is a non-blocking socket with at most one exchange in flight.
@@ -66,7 +78,8 @@ func (g *generator) connect(p *pool) (*connection, history.Failure) {
 	}
 	// Each generator stands for a client machine, with its own address and range of ports.
 	source := [4]byte{127, 1, byte((g.config.Index + 1) >> 8), byte(g.config.Index + 1)}
-	if unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1) != nil || p.isLoopback && bindLoopbackSource(descriptor, source) != nil {
+	if unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1) != nil ||
+		p.isLoopback && bindLoopbackSource(descriptor, source) != nil {
 		_ = unix.Close(descriptor)
 		return nil, history.FailureNotSent
 	}
@@ -103,7 +116,8 @@ func (g *generator) send(e *exchange) {
 	prefetch.Value(c)
 	c.unsent = g.encodeRequest(e)
 	c.exchange, c.wroteRequest, c.deadline = e, false, now+g.config.Scenario.Client.Timeout.Microseconds()
-	if g.writeRequest(c); len(c.unsent) > 0 {
+	g.writeRequest(c)
+	if len(c.unsent) > 0 {
 		c.unsent = slices.Clone(c.unsent)
 	}
 }
@@ -146,7 +160,8 @@ func (g *generator) readResponse(c *connection) {
 		return
 	}
 	prefetch.Value(c.exchange.call)
-	if g.acquireResponse(c); c.response.feed(g.input[:count]) != nil {
+	g.acquireResponse(c)
+	if c.response.feed(g.input[:count]) != nil {
 		g.closeConnection(c, history.FailureMalformed)
 		return
 	}
@@ -173,7 +188,10 @@ func (g *generator) endExchange(c *connection, failure history.Failure) {
 	if failure == history.FailureReset && !c.wroteRequest {
 		failure = history.FailureConnect
 	}
-	e.attempt.Failure, e.connection, c.exchange, c.unsent = failure, nil, nil, nil
+	e.attempt.Failure = failure
+	e.connection = nil
+	c.exchange = nil
+	c.unsent = nil
 	g.acquireResponse(c)
 	interpretResponse(c.response, &e.attempt)
 	g.finishAttempt(e, c.response.retryAfterMs)

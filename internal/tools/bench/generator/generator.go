@@ -117,7 +117,12 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		g.pools = append(g.pools, p)
 	}
-	if g.schedule, err = workload.NewSchedule(config.Scenario, config.Index, config.Run.Generators, len(g.pools)); err != nil {
+	if g.schedule, err = workload.NewSchedule(
+		config.Scenario,
+		config.Index,
+		config.Run.Generators,
+		len(g.pools),
+	); err != nil {
 		return err
 	}
 	if late := g.getTime() - config.Run.Start; late > 0 {
@@ -128,7 +133,10 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, g.poller.close()) }()
-	if g.attempts, err = history.CreateAttempts(history.GetAttemptsPath(config.Directory, config.Index), config.Run.ID); err != nil {
+	if g.attempts, err = history.CreateAttempts(
+		history.GetAttemptsPath(config.Directory, config.Index),
+		config.Run.ID,
+	); err != nil {
 		return err
 	}
 	if err = g.openConnections(ctx); err == nil {
@@ -188,7 +196,8 @@ func (g *generator) runLoop(ctx context.Context) error {
 		}
 		if g.tickTime >= nextSweep {
 			nextSweep = g.tickTime + sweepInterval
-			if g.closeExpired(g.tickTime); ctx.Err() != nil || g.tickTime >= g.drainDeadline && !more {
+			g.closeExpired(g.tickTime)
+			if ctx.Err() != nil || g.tickTime >= g.drainDeadline && !more {
 				return ctx.Err()
 			}
 		}

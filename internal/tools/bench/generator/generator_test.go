@@ -34,7 +34,14 @@ type mockTicket struct {
 
 func (m *mockGateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body)
-	key := request.Header.Get("Authorization") + request.Header.Get("Idempotency-Key") + strings.TrimPrefix(request.URL.Path, "/v1/requests/")
+	key := request.Header.Get(
+		"Authorization",
+	) + request.Header.Get(
+		"Idempotency-Key",
+	) + strings.TrimPrefix(
+		request.URL.Path,
+		"/v1/requests/",
+	)
 	key = strings.TrimSuffix(key, "/v1/chat/completions")
 	m.mutex.Lock()
 	ticket, known := m.tickets[key]
@@ -73,16 +80,35 @@ func startGateway(t *testing.T, handler http.Handler) string {
 }
 
 // runLoad offers one second of a group of two tenants, and returns the attempts of each request.
-func runLoad(t *testing.T, group scenario.Group, timeout time.Duration, gatewayURLs ...string) map[history.Key][]history.Attempt {
-	group.Name, group.Count, group.Arrivals.Process = "tenant", 2, scenario.ProcessUniform
-	group.PromptTokens, group.OutputTokens = scenario.Distribution{Median: 64, Max: 64}, scenario.Distribution{Median: 16, Max: 16}
-	run := &history.Run{ID: 1, Model: "sim", Start: time.Now().Add(time.Second).UnixMicro(), Phases: []history.Phase{{Seconds: 1}},
-		Tenants: make([]history.Tenant, 2), Gateways: gatewayURLs, Generators: 1}
+func runLoad(
+	t *testing.T,
+	group scenario.Group,
+	timeout time.Duration,
+	gatewayURLs ...string,
+) map[history.Key][]history.Attempt {
+	group.Name = "tenant"
+	group.Count = 2
+	group.Arrivals.Process = scenario.ProcessUniform
+	group.PromptTokens = scenario.Distribution{Median: 64, Max: 64}
+	group.OutputTokens = scenario.Distribution{Median: 16, Max: 16}
+	run := &history.Run{
+		ID:         1,
+		Model:      "sim",
+		Start:      time.Now().Add(time.Second).UnixMicro(),
+		Phases:     []history.Phase{{Seconds: 1}},
+		Tenants:    make([]history.Tenant, 2),
+		Gateways:   gatewayURLs,
+		Generators: 1,
+	}
 	directory := t.TempDir()
 	require.NoError(t, Run(t.Context(), Config{
 		Scenario: &scenario.Scenario{Groups: []scenario.Group{group}, Phases: []scenario.Phase{{Duration: time.Second}},
 			Client: scenario.Client{Connections: 1, Timeout: timeout, Drain: time.Minute}},
-		Run: run, GatewayURLs: gatewayURLs, APIKeys: []string{"first", "second"}, Directory: directory, ReportProgress: func(Progress) {},
+		Run:            run,
+		GatewayURLs:    gatewayURLs,
+		APIKeys:        []string{"first", "second"},
+		Directory:      directory,
+		ReportProgress: func(Progress) {},
 	}))
 	data, err := os.ReadFile(history.GetAttemptsPath(directory, 0))
 	require.NoError(t, err)
@@ -97,12 +123,28 @@ func TestEveryBehaviorFollowsItsTicketToTheOutcome(t *testing.T) {
 	t.Parallel()
 	mock := &mockGateway{tickets: make(map[string]mockTicket)}
 	requests := runLoad(t, scenario.Group{RateRPS: 400, Retries: 1, IDs: "uuidv7", Shares: scenario.Shares{
-		Stream: 0.2, Async: 0.2, Cancel: 0.2, Duplicate: 0.2, Disconnect: 0.2, Lookup: 0.2, Replay: 0.2, Conflict: 0.2, Probe: 0.2,
+		Stream:     0.2,
+		Async:      0.2,
+		Cancel:     0.2,
+		Duplicate:  0.2,
+		Disconnect: 0.2,
+		Lookup:     0.2,
+		Replay:     0.2,
+		Conflict:   0.2,
+		Probe:      0.2,
 	}}, time.Minute, startGateway(t, mock), startGateway(t, mock))
 
-	expectedStatuses := map[history.Kind][]uint16{history.KindSubmit: {200, 202}, history.KindLookup: {200}, history.KindCancel: {200},
-		history.KindConflict: {422}, history.KindForeignLookup: {404}, history.KindForeignCancel: {404}}
-	kinds, numbers, submittedCount := make(map[history.Kind]bool), make(map[uint64]bool), 0
+	expectedStatuses := map[history.Kind][]uint16{
+		history.KindSubmit:        {200, 202},
+		history.KindLookup:        {200},
+		history.KindCancel:        {200},
+		history.KindConflict:      {422},
+		history.KindForeignLookup: {404},
+		history.KindForeignCancel: {404},
+	}
+	kinds := make(map[history.Kind]bool)
+	numbers := make(map[uint64]bool)
+	submittedCount := 0
 	for key, attempts := range requests {
 		numbers[key.Request] = true
 		completed := false
@@ -125,7 +167,10 @@ func TestEveryBehaviorFollowsItsTicketToTheOutcome(t *testing.T) {
 
 func TestLargeBodiesAreRetriedOnAnotherGateway(t *testing.T) {
 	t.Parallel()
-	resetting := startGateway(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	resetting := startGateway(
+		t,
+		http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }),
+	)
 	requests := runLoad(t, scenario.Group{RateRPS: 10, Retries: 1, PaddingBytes: 6 << 20}, time.Minute,
 		resetting, startGateway(t, &mockGateway{tickets: make(map[string]mockTicket)}))
 	require.Len(t, requests, 10)
@@ -146,11 +191,16 @@ func TestUnansweredRequestsDoNotHoldBackLaterOnes(t *testing.T) {
 	const requestCount = 50
 	var arrived sync.WaitGroup
 	arrived.Add(requestCount)
-	requests := runLoad(t, scenario.Group{RateRPS: requestCount}, time.Minute, startGateway(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		arrived.Done()
-		arrived.Wait()
-		writer.WriteHeader(http.StatusTooManyRequests)
-	})))
+	requests := runLoad(
+		t,
+		scenario.Group{RateRPS: requestCount},
+		time.Minute,
+		startGateway(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			arrived.Done()
+			arrived.Wait()
+			writer.WriteHeader(http.StatusTooManyRequests)
+		})),
+	)
 	require.Len(t, requests, requestCount)
 	for _, attempts := range requests {
 		assert.Equal(t, uint16(429), attempts[0].Status)
@@ -159,10 +209,15 @@ func TestUnansweredRequestsDoNotHoldBackLaterOnes(t *testing.T) {
 
 func TestSilentGatewayCausesTimeouts(t *testing.T) {
 	t.Parallel()
-	requests := runLoad(t, scenario.Group{RateRPS: 4}, time.Millisecond, startGateway(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		_, _ = io.Copy(io.Discard, request.Body)
-		<-request.Context().Done()
-	})))
+	requests := runLoad(
+		t,
+		scenario.Group{RateRPS: 4},
+		time.Millisecond,
+		startGateway(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			_, _ = io.Copy(io.Discard, request.Body)
+			<-request.Context().Done()
+		})),
+	)
 	require.Len(t, requests, 4)
 	for _, attempts := range requests {
 		assert.Equal(t, history.FailureTimeout, attempts[0].Failure)

@@ -35,7 +35,12 @@ func bindLoopbackSource(descriptor int, address [4]byte) error {
 
 // add watches a descriptor for reading.
 func (p *poller) add(descriptor int) error {
-	return unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)})
+	return unix.EpollCtl(
+		p.descriptor,
+		unix.EPOLL_CTL_ADD,
+		descriptor,
+		&unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)},
+	)
 }
 
 // watchWrites turns the watch for writing on or off.
@@ -53,7 +58,15 @@ func (p *poller) forget(int) {}
 // poll calls handle for ready descriptors without blocking, and reports whether more may be ready.
 func (p *poller) poll(handle func(descriptor int, readable, writable bool)) (bool, error) {
 	// The call is raw, because an ordinary one wakes the runtime's monitor thread.
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
+	count, _, errno := unix.RawSyscall6(
+		unix.SYS_EPOLL_PWAIT,
+		uintptr(p.descriptor),
+		uintptr(unsafe.Pointer(&p.events)),
+		uintptr(len(p.events)),
+		0,
+		0,
+		0,
+	)
 	if errno == unix.EINTR {
 		return true, nil
 	} else if errno != 0 {

@@ -67,7 +67,8 @@ func (r *response) feed(data []byte) error {
 		if r.state == stateData {
 			count := min(len(data), r.remaining)
 			r.body, data = append(r.body, data[:count]...), data[count:]
-			if r.remaining -= count; r.remaining == 0 && r.chunked {
+			r.remaining -= count
+			if r.remaining == 0 && r.chunked {
 				r.state = stateChunkEnd
 			} else if r.remaining == 0 {
 				r.state = stateDone
@@ -99,7 +100,8 @@ func (r *response) parseLine(line []byte) error {
 	case stateHead:
 		return r.parseHead(line)
 	case stateChunkEnd:
-		if r.state = stateChunkSize; len(line) > 0 {
+		r.state = stateChunkSize
+		if len(line) > 0 {
 			return errMalformedResponse
 		}
 	case stateChunkSize:
@@ -108,7 +110,8 @@ func (r *response) parseLine(line []byte) error {
 		if err != nil || len(r.body)+int(size) > maxBodyBytes {
 			return errMalformedResponse
 		}
-		if r.remaining, r.state = int(size), stateData; size == 0 {
+		r.remaining, r.state = int(size), stateData
+		if size == 0 {
 			r.state = stateTrailer
 		}
 	case stateTrailer:

@@ -50,17 +50,54 @@ var responseTests = map[string]struct {
 	state history.State
 	code  history.Code
 }{
-	"completion":       {text: formatResponse(200, ticketHeaders, usageFrame[6:]), state: history.StateCompleted},
-	"expired result":   {text: formatResponse(410, ticketHeaders, formatError("result_expired")), state: history.StateCompleted, code: history.CodeResultExpired},
-	"failure":          {text: formatResponse(502, ticketHeaders, formatError("worker_lost")), state: history.StateFailed, code: history.CodeWorkerLost},
-	"unknown code":     {text: formatResponse(400, ticketHeaders, `{"error":{"code":null}}`), state: history.StateFailed, code: history.CodeOther},
-	"undecided":        {text: formatResponse(503, ticketHeaders, formatError("guard_unavailable")), code: history.CodeGuardUnavailable},
-	"accepted":         {text: formatResponse(202, ticketHeaders, `{"ticket":"0-1","state":"queued","error":null,"usage":null}`)},
-	"failed status":    {text: formatResponse(200, "", `{"ticket":"0-1","class":"assured","window":17,"state":"failed",`+formatError("preempted")[1:]), kind: history.KindLookup, state: history.StateFailed, code: history.CodePreempted},
-	"complete stream":  {text: formatStream(tokenFrame, usageFrame, "data: [DONE]\n\n", ": comment\n\n"), state: history.StateCompleted},
-	"stream's failure": {text: formatStream(tokenFrame, "data: "+formatError("timeout")+"\n\n"), state: history.StateFailed, code: history.CodeTimeout},
-	"expired stream":   {text: formatStream(tokenFrame, "data: "+formatError("result_expired")+"\n\n"), state: history.StateCompleted, code: history.CodeResultExpired},
-	"quiet stream":     {text: formatStream(tokenFrame)},
+	"completion": {text: formatResponse(200, ticketHeaders, usageFrame[6:]), state: history.StateCompleted},
+	"expired result": {
+		text:  formatResponse(410, ticketHeaders, formatError("result_expired")),
+		state: history.StateCompleted,
+		code:  history.CodeResultExpired,
+	},
+	"failure": {
+		text:  formatResponse(502, ticketHeaders, formatError("worker_lost")),
+		state: history.StateFailed,
+		code:  history.CodeWorkerLost,
+	},
+	"unknown code": {
+		text:  formatResponse(400, ticketHeaders, `{"error":{"code":null}}`),
+		state: history.StateFailed,
+		code:  history.CodeOther,
+	},
+	"undecided": {
+		text: formatResponse(503, ticketHeaders, formatError("guard_unavailable")),
+		code: history.CodeGuardUnavailable,
+	},
+	"accepted": {
+		text: formatResponse(202, ticketHeaders, `{"ticket":"0-1","state":"queued","error":null,"usage":null}`),
+	},
+	"failed status": {
+		text: formatResponse(
+			200,
+			"",
+			`{"ticket":"0-1","class":"assured","window":17,"state":"failed",`+formatError("preempted")[1:],
+		),
+		kind:  history.KindLookup,
+		state: history.StateFailed,
+		code:  history.CodePreempted,
+	},
+	"complete stream": {
+		text:  formatStream(tokenFrame, usageFrame, "data: [DONE]\n\n", ": comment\n\n"),
+		state: history.StateCompleted,
+	},
+	"stream's failure": {
+		text:  formatStream(tokenFrame, "data: "+formatError("timeout")+"\n\n"),
+		state: history.StateFailed,
+		code:  history.CodeTimeout,
+	},
+	"expired stream": {
+		text:  formatStream(tokenFrame, "data: "+formatError("result_expired")+"\n\n"),
+		state: history.StateCompleted,
+		code:  history.CodeResultExpired,
+	},
+	"quiet stream": {text: formatStream(tokenFrame)},
 }
 
 func TestResponsesReadTheSameInAnyPieces(t *testing.T) {
@@ -68,10 +105,26 @@ func TestResponsesReadTheSameInAnyPieces(t *testing.T) {
 		for _, size := range []int{1, 7, len(test.text)} {
 			attempt, state, err := parseInPieces(test.text, size, test.kind)
 			require.NoError(t, err, name)
-			assert.Equal(t, []any{stateDone, test.state, test.code, history.HashID("0-1"), uint32(17), history.FlagTicket | history.FlagAssured},
-				[]any{state, attempt.State, attempt.Code, attempt.Decision, attempt.Window, attempt.Flags}, name)
+			assert.Equal(
+				t,
+				[]any{
+					stateDone,
+					test.state,
+					test.code,
+					history.HashID("0-1"),
+					uint32(17),
+					history.FlagTicket | history.FlagAssured,
+				},
+				[]any{state, attempt.State, attempt.Code, attempt.Decision, attempt.Window, attempt.Flags},
+				name,
+			)
 			if test.state == history.StateCompleted && test.code == history.CodeNone {
-				assert.Equal(t, []any{history.HashID("c1"), uint32(3), uint32(4)}, []any{attempt.Completion, attempt.PromptTokens, attempt.CompletionTokens}, name)
+				assert.Equal(
+					t,
+					[]any{history.HashID("c1"), uint32(3), uint32(4)},
+					[]any{attempt.Completion, attempt.PromptTokens, attempt.CompletionTokens},
+					name,
+				)
 			}
 		}
 	}

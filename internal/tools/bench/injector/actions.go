@@ -60,19 +60,72 @@ type action struct {
 }
 
 var actions = map[scenario.Action]action{
-	scenario.ActionKill:    {aspect: aspectProcess, local: true, getEffect: useEffect(history.EffectCrash), inject: killNode, revert: restartNode},
-	scenario.ActionStop:    {aspect: aspectProcess, local: true, getEffect: useEffect(history.EffectCrash), inject: stopNode, revert: restartNode},
-	scenario.ActionWipe:    {aspect: aspectProcess, local: true, getEffect: useEffect(history.EffectCrash), inject: wipeNode, revert: restartNode},
+	scenario.ActionKill: {
+		aspect:    aspectProcess,
+		local:     true,
+		getEffect: useEffect(history.EffectCrash),
+		inject:    killNode,
+		revert:    restartNode,
+	},
+	scenario.ActionStop: {
+		aspect:    aspectProcess,
+		local:     true,
+		getEffect: useEffect(history.EffectCrash),
+		inject:    stopNode,
+		revert:    restartNode,
+	},
+	scenario.ActionWipe: {
+		aspect:    aspectProcess,
+		local:     true,
+		getEffect: useEffect(history.EffectCrash),
+		inject:    wipeNode,
+		revert:    restartNode,
+	},
 	scenario.ActionRestart: {aspect: aspectProcess, local: true},
-	scenario.ActionPause:   {aspect: aspectPause, local: true, getEffect: useEffect(history.EffectUnreachable), inject: pauseNode, revert: resumeNode},
-	scenario.ActionResume:  {aspect: aspectPause, local: true},
-	scenario.ActionSet:     {aspect: aspectSetting, getEffect: getSettingEffect, inject: putFault, revert: clearFault},
+	scenario.ActionPause: {
+		aspect:    aspectPause,
+		local:     true,
+		getEffect: useEffect(history.EffectUnreachable),
+		inject:    pauseNode,
+		revert:    resumeNode,
+	},
+	scenario.ActionResume: {aspect: aspectPause, local: true},
+	scenario.ActionSet:    {aspect: aspectSetting, getEffect: getSettingEffect, inject: putFault, revert: clearFault},
 
-	scenario.ActionDamage:     {aspect: aspectProcess, local: true, getEffect: useEffect(history.EffectCrash), inject: killAndDamageNode, revert: restartNode},
-	scenario.ActionDamageLive: {aspect: aspectFiles, local: true, getEffect: useEffect(history.EffectStalled), inject: damageFiles, revert: waitUntilReady},
-	scenario.ActionBackup:     {aspect: aspectPause, local: true, getEffect: useEffect(history.EffectUnreachable), inject: backUpNode, revert: resumeNode},
-	scenario.ActionRollback:   {aspect: aspectProcess, local: true, getEffect: useEffect(history.EffectCrash), inject: rollBackNode, revert: restartNode},
-	scenario.ActionPartition:  {aspect: aspectPartition, getEffect: getPartitionEffect, inject: startPartition, revert: endPartition},
+	scenario.ActionDamage: {
+		aspect:    aspectProcess,
+		local:     true,
+		getEffect: useEffect(history.EffectCrash),
+		inject:    killAndDamageNode,
+		revert:    restartNode,
+	},
+	scenario.ActionDamageLive: {
+		aspect:    aspectFiles,
+		local:     true,
+		getEffect: useEffect(history.EffectStalled),
+		inject:    damageFiles,
+		revert:    waitUntilReady,
+	},
+	scenario.ActionBackup: {
+		aspect:    aspectPause,
+		local:     true,
+		getEffect: useEffect(history.EffectUnreachable),
+		inject:    backUpNode,
+		revert:    resumeNode,
+	},
+	scenario.ActionRollback: {
+		aspect:    aspectProcess,
+		local:     true,
+		getEffect: useEffect(history.EffectCrash),
+		inject:    rollBackNode,
+		revert:    restartNode,
+	},
+	scenario.ActionPartition: {
+		aspect:    aspectPartition,
+		getEffect: getPartitionEffect,
+		inject:    startPartition,
+		revert:    endPartition,
+	},
 	scenario.ActionExternal: {
 		aspect:    aspectExternal,
 		getEffect: func(o operation) history.Effect { return history.Effect(o.fault.Value) },
@@ -122,7 +175,12 @@ func restartNode(ctx context.Context, o operation) error {
 }
 
 func waitUntilReady(ctx context.Context, o operation) error {
-	err := wait.Retry(ctx, readinessTimeout, readinessInterval, func() error { return callOps(ctx, http.MethodGet, o.node.OpsURL+"/readyz", "") })
+	err := wait.Retry(
+		ctx,
+		readinessTimeout,
+		readinessInterval,
+		func() error { return callOps(ctx, http.MethodGet, o.node.OpsURL+"/readyz", "") },
+	)
 	if err == nil || ctx.Err() != nil {
 		return nil
 	}

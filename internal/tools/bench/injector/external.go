@@ -87,7 +87,9 @@ func (p ExternalProcesses) RestartNode(name string, extraArguments ...string) er
 		return err
 	}
 	command := exec.Command(node.Argv[0], slices.Concat(node.Argv[1:], extraArguments)...)
-	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, &syscall.SysProcAttr{Setsid: true}
+	command.Stdout = logFile
+	command.Stderr = logFile
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err = command.Start(); err == nil {
 		go func() { _ = command.Wait() }() // Reaps the process if a later fault kills it.
 	}

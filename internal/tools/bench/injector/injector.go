@@ -79,7 +79,12 @@ type injector struct {
 // Run injects each fault at its time. When the last phase ends, or ctx is cancelled, it reverts the
 // faults that are still open, so that tickets can resolve and the cluster is left whole.
 func Run(ctx context.Context, config Config) history.Observations {
-	i := &injector{Config: config, localNodes: make(map[string]bool), nodeLocks: make(map[string]*sync.Mutex), open: make(map[faultKey]*openFault)}
+	i := &injector{
+		Config:     config,
+		localNodes: make(map[string]bool),
+		nodeLocks:  make(map[string]*sync.Mutex),
+		open:       make(map[faultKey]*openFault),
+	}
 	for _, node := range config.Cluster.Nodes {
 		i.localNodes[node.Name], i.nodeLocks[node.Name] = config.Processes.IsNodeRunning(node.Name), new(sync.Mutex)
 		i.hasLocalGuard = i.hasLocalGuard || node.Role == pki.RoleGuard && i.localNodes[node.Name]
@@ -101,7 +106,8 @@ func Run(ctx context.Context, config Config) history.Observations {
 			}
 			previous, current := lastSerial, new(sync.WaitGroup)
 			current.Go(func() {
-				if previous.Wait(); time.Now().After(due) {
+				previous.Wait()
+				if time.Now().After(due) {
 					due = time.Now()
 				}
 				i.runFault(ctx, fault, number, due, end)
@@ -149,7 +155,11 @@ func (i *injector) runFault(ctx context.Context, fault scenario.Fault, number in
 			if action.local && !i.acceptFault(node.Name, fmt.Sprintf("fault %d, %s on %s", number, label, node.Name)) {
 				return
 			}
-			if opened := i.applyAction(ctx, label, operation{i.Processes, i.Cluster, fault, number, node, peers}); opened != nil {
+			if opened := i.applyAction(
+				ctx,
+				label,
+				operation{i.Processes, i.Cluster, fault, number, node, peers},
+			); opened != nil {
 				wait.Sleep(ctx, time.Until(end))
 				i.nodeLocks[node.Name].Lock()
 				defer i.nodeLocks[node.Name].Unlock()
@@ -212,7 +222,9 @@ func (i *injector) injectFault(ctx context.Context, action action, label string,
 	now := time.Now().UnixMicro()
 	for key, earlier := range i.open {
 		// A fault replaces the one on its aspect, and the end of a process ends its pause and setting.
-		if key == o.getKey(action.aspect) || key.node == node.Name && action.aspect == aspectProcess && (key.aspect == aspectPause || key.aspect == aspectSetting) {
+		if key == o.getKey(action.aspect) ||
+			key.node == node.Name && action.aspect == aspectProcess &&
+				(key.aspect == aspectPause || key.aspect == aspectSetting) {
 			i.observations.Faults[earlier.index].End = now
 			delete(i.open, key)
 		}

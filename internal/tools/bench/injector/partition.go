@@ -22,7 +22,11 @@ import (
 const maxResetRetries = 10
 
 // resolvePeers returns the other side of a partition. Learners are on both sides.
-func (i *injector) resolvePeers(ctx context.Context, fault scenario.Fault, targets []clusterfile.Node) (peers []clusterfile.Node, err error) {
+func (i *injector) resolvePeers(
+	ctx context.Context,
+	fault scenario.Fault,
+	targets []clusterfile.Node,
+) (peers []clusterfile.Node, err error) {
 	from := fault.From
 	if len(from) == 0 {
 		from = []string{scenario.TargetGuards, scenario.TargetGateways, scenario.TargetWorkers}
@@ -34,7 +38,8 @@ func (i *injector) resolvePeers(ctx context.Context, fault scenario.Fault, targe
 		}
 		peers = append(peers, nodes...)
 	}
-	if peers = slices.DeleteFunc(peers, func(peer clusterfile.Node) bool { return containsNode(targets, peer) }); len(peers) == 0 {
+	peers = slices.DeleteFunc(peers, func(peer clusterfile.Node) bool { return containsNode(targets, peer) })
+	if len(peers) == 0 {
 		return nil, errors.New("the other side of the partition is empty")
 	}
 	return peers, nil

@@ -40,9 +40,14 @@ func ValidateTargets(s *scenario.Scenario, cluster *clusterfile.File) error {
 	for _, phase := range s.Phases {
 		for _, fault := range phase.Faults {
 			for _, target := range append([]string{fault.Target}, fault.From...) {
-				if _, isGroup := groupTargets[target]; !isGroup && len(cluster.ListNodes(roleTargets[target])) == 0 && cluster.FindNode(target) == nil {
-					return fmt.Errorf("phase %q: target %q matches no node: expected a node's name, guards, gateways, workers, learners, "+
-						"shard-leader, shard-follower, control-leader or control-follower", phase.Name, target)
+				if _, isGroup := groupTargets[target]; !isGroup && len(cluster.ListNodes(roleTargets[target])) == 0 &&
+					cluster.FindNode(target) == nil {
+					return fmt.Errorf(
+						"phase %q: target %q matches no node: expected a node's name, guards, gateways, workers, learners, "+
+							"shard-leader, shard-follower, control-leader or control-follower",
+						phase.Name,
+						target,
+					)
 				}
 			}
 		}
@@ -61,7 +66,8 @@ func (i *injector) resolveTarget(ctx context.Context, fault scenario.Fault, numb
 		if count > len(nodes) {
 			return nil, fmt.Errorf("count %d exceeds the %d nodes", count, len(nodes))
 		}
-		rand.New(rand.NewPCG(i.Scenario.Seed, uint64(number))).Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+		rand.New(rand.NewPCG(i.Scenario.Seed, uint64(number))).
+			Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 		return nodes[:count], nil
 	}
 	name := fault.Target

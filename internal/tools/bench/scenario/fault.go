@@ -41,8 +41,21 @@ const (
 )
 
 // Actions lists every action.
-var Actions = []Action{ActionKill, ActionStop, ActionWipe, ActionDamage, ActionDamageLive, ActionBackup, ActionRollback, ActionPartition,
-	ActionPause, ActionSet, ActionExternal, ActionRestart, ActionResume}
+var Actions = []Action{
+	ActionKill,
+	ActionStop,
+	ActionWipe,
+	ActionDamage,
+	ActionDamageLive,
+	ActionBackup,
+	ActionRollback,
+	ActionPartition,
+	ActionPause,
+	ActionSet,
+	ActionExternal,
+	ActionRestart,
+	ActionResume,
+}
 
 // The values of a damage. The written part of a file ends at its last byte other than zero.
 const (

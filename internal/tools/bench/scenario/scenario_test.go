@@ -48,7 +48,11 @@ func TestCorvaneScenariosHaveTheirStatedShape(t *testing.T) {
 			}
 		}
 		assert.InDelta(t, expectedRate, rate, 0.01)
-		assert.Equal(t, []int{400, 40, 64, s.Cluster.Workers * s.Cluster.CapacityRPS / 2}, []int{len(s.ListTenants()), assuredCount, s.Cluster.Gateways, floorSum})
+		assert.Equal(
+			t,
+			[]int{400, 40, 64, s.Cluster.Workers * s.Cluster.CapacityRPS / 2},
+			[]int{len(s.ListTenants()), assuredCount, s.Cluster.Gateways, floorSum},
+		)
 		assert.Positive(t, smallCount)
 	}
 }

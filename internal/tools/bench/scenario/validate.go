@@ -63,7 +63,13 @@ func (s *Scenario) validate(document *config.Document) (err error) {
 	groupNames, tenantNames := map[string]bool{AllGroups: true}, make(map[string]bool)
 	for index := range s.Groups {
 		group, at := &s.Groups[index], v.enter("tenants", index)
-		at.require(group.Name != "" && !groupNames[group.Name], "name", "must be set, unique and not %q, got %q", AllGroups, group.Name)
+		at.require(
+			group.Name != "" && !groupNames[group.Name],
+			"name",
+			"must be set, unique and not %q, got %q",
+			AllGroups,
+			group.Name,
+		)
 		groupNames[group.Name] = true
 		requireRange(at, "count", group.Count, 1, maxTenants-len(tenantNames))
 		requireRange(at, "generator", group.Generator, 0, s.Client.Generators)
@@ -71,7 +77,8 @@ func (s *Scenario) validate(document *config.Document) (err error) {
 			at.require(group.Generator != 0, "last_generator", "needs generator")
 			requireRange(at, "last_generator", group.LastGenerator, group.Generator, s.Client.Generators)
 		}
-		if group.validate(at); err != nil {
+		group.validate(at)
+		if err != nil {
 			return err
 		}
 		for _, tenant := range group.listTenants() {
@@ -98,7 +105,13 @@ func (s *Scenario) validate(document *config.Document) (err error) {
 func (g *Group) validate(v validator) {
 	requireRange(v, "zipf", g.Zipf, 0, 10)
 	requireRange(v, "floor_rps", g.FloorRPS, 0, maxRateRPS)
-	v.require(g.FloorRPS == 0 || g.FloorRPS >= g.Count, "floor_rps", "is the sum over the group and must be at least count %d, got %d", g.Count, g.FloorRPS)
+	v.require(
+		g.FloorRPS == 0 || g.FloorRPS >= g.Count,
+		"floor_rps",
+		"is the sum over the group and must be at least count %d, got %d",
+		g.Count,
+		g.FloorRPS,
+	)
 	requireRange(v, "deadline_ms", g.DeadlineMs, 0, int(maxTimeout.Milliseconds()))
 	requireRange(v, "burst", g.Burst, 0, g.FloorRPS)
 	requireRange(v, "rate_rps", g.RateRPS, 0.001, maxRateRPS)
@@ -110,7 +123,11 @@ func (g *Group) validate(v validator) {
 
 	arrivals := v.enter("arrivals")
 	requireOneOf(arrivals, "process", g.Arrivals.Process, ProcessPoisson, ProcessUniform, ProcessGamma, ProcessTrace)
-	arrivals.require(g.Arrivals.Process != ProcessTrace || g.Trace != nil, "process", "trace needs a trace in the same group")
+	arrivals.require(
+		g.Arrivals.Process != ProcessTrace || g.Trace != nil,
+		"process",
+		"trace needs a trace in the same group",
+	)
 	if g.Arrivals.Process == ProcessGamma {
 		requireRange(arrivals, "cv", g.Arrivals.CV, 0.1, 10)
 	} else {
@@ -159,10 +176,22 @@ func (f *Fault) validate(v validator, phaseDuration time.Duration) {
 	case ActionSet:
 		v.require(f.Value != "", "value", "must name a fault, such as mislabel=0.3")
 	case ActionExternal:
-		requireOneOf(v, "value", history.Effect(f.Value), history.EffectCrash, history.EffectUnreachable, history.EffectStalled)
+		requireOneOf(
+			v,
+			"value",
+			history.Effect(f.Value),
+			history.EffectCrash,
+			history.EffectUnreachable,
+			history.EffectStalled,
+		)
 	case ActionDamage, ActionDamageLive:
 		requireOneOf(v, "value", f.Value, DamageFlip, DamageTruncate, DamageTear, DamageZeroTail, DamageRemove)
-		v.require(filepath.IsLocal(f.Files), "files", "must be a pattern within the data directory, such as shard-0/hot/*.wal, got %q", f.Files)
+		v.require(
+			filepath.IsLocal(f.Files),
+			"files",
+			"must be a pattern within the data directory, such as shard-0/hot/*.wal, got %q",
+			f.Files,
+		)
 	case ActionRollback:
 		requireOneOf(v, "value", f.Value, RollbackData, RollbackMachine)
 	case ActionPartition:
@@ -170,7 +199,17 @@ func (f *Fault) validate(v validator, phaseDuration time.Duration) {
 	default:
 		v.require(f.Value == "", "value", "does not apply to action %s", f.Action)
 	}
-	v.require(f.Files == "" || f.Action == ActionDamage || f.Action == ActionDamageLive, "files", "does not apply to action %s", f.Action)
+	v.require(
+		f.Files == "" || f.Action == ActionDamage || f.Action == ActionDamageLive,
+		"files",
+		"does not apply to action %s",
+		f.Action,
+	)
 	v.require(len(f.From) == 0 || f.Action == ActionPartition, "from", "does not apply to action %s", f.Action)
-	v.require(f.Duration == 0 || f.Action != ActionRestart && f.Action != ActionResume, "duration", "does not apply to action %s", f.Action)
+	v.require(
+		f.Duration == 0 || f.Action != ActionRestart && f.Action != ActionResume,
+		"duration",
+		"does not apply to action %s",
+		f.Action,
+	)
 }

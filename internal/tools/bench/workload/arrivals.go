@@ -47,7 +47,8 @@ func (a *arrivals) advance() (int64, bool) {
 		}
 		a.spent -= a.rate * seconds
 		a.phaseStart += seconds
-		if a.phase++; a.phase < len(a.phases) {
+		a.phase++
+		if a.phase < len(a.phases) {
 			a.rate = a.tenant.RateRPS * a.phases[a.phase].GetMultiplier(a.tenant.Group.Name)
 		}
 	}
@@ -88,7 +89,8 @@ func drawGamma(random *rand.Rand, shape float64) float64 {
 	for {
 		x := random.NormFloat64()
 		v := 1 + x/math.Sqrt(9*d)
-		if v = v * v * v; v > 0 && -random.ExpFloat64() < x*x/2+d-d*v+d*math.Log(v) {
+		v = v * v * v
+		if v > 0 && -random.ExpFloat64() < x*x/2+d-d*v+d*math.Log(v) {
 			return d * v
 		}
 	}

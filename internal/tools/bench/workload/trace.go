@@ -31,7 +31,10 @@ type traceFormat struct {
 
 var traceFormats = []traceFormat{
 	{[3]string{"TIMESTAMP", "ContextTokens", "GeneratedTokens"}, func(text string) (float64, error) {
-		parsed, err := time.Parse(time.DateTime, strings.TrimSuffix(strings.TrimSuffix(strings.Replace(text, "T", " ", 1), "+00:00"), "Z"))
+		parsed, err := time.Parse(
+			time.DateTime,
+			strings.TrimSuffix(strings.TrimSuffix(strings.Replace(text, "T", " ", 1), "+00:00"), "Z"),
+		)
 		return float64(parsed.UnixMicro()) / 1e6, err
 	}, "a UTC time such as 2023-11-16 18:15:46.680"},
 	{[3]string{"timestamp_ms", "input_length", "output_length"}, func(text string) (float64, error) {
@@ -54,13 +57,19 @@ func parseWholeNumber(text string, limit float64) (float64, error) {
 func findTraceFormat(header []string) (format traceFormat, indexes [3]int, err error) {
 	for _, format = range traceFormats {
 		for column, name := range format.columns {
-			indexes[column] = slices.IndexFunc(header, func(cell string) bool { return strings.EqualFold(strings.Trim(cell, "\uFEFF \t"), name) })
+			indexes[column] = slices.IndexFunc(
+				header,
+				func(cell string) bool { return strings.EqualFold(strings.Trim(cell, "\uFEFF \t"), name) },
+			)
 		}
 		if !slices.Contains(indexes[:], -1) {
 			return format, indexes, nil
 		}
 	}
-	return format, indexes, fmt.Errorf("header is %.100q, expected TIMESTAMP,ContextTokens,GeneratedTokens (Azure) or timestamp_ms,input_length,output_length (Mooncake)", strings.Join(header, ","))
+	return format, indexes, fmt.Errorf(
+		"header is %.100q, expected TIMESTAMP,ContextTokens,GeneratedTokens (Azure) or timestamp_ms,input_length,output_length (Mooncake)",
+		strings.Join(header, ","),
+	)
 }
 
 // parseRow returns the row's time in seconds, and its token counts.
@@ -72,7 +81,12 @@ func (f *traceFormat) parseRow(record []string, indexes [3]int) (float64, traceR
 	var counts [3]float64
 	for column := 1; column < len(counts); column++ {
 		if counts[column], err = parseWholeNumber(strings.TrimSpace(record[indexes[column]]), math.MaxUint32); err != nil {
-			return 0, traceRow{}, fmt.Errorf("%s must be a whole number from 0 to %d, got %.100q", f.columns[column], uint32(math.MaxUint32), record[indexes[column]])
+			return 0, traceRow{}, fmt.Errorf(
+				"%s must be a whole number from 0 to %d, got %.100q",
+				f.columns[column],
+				uint32(math.MaxUint32),
+				record[indexes[column]],
+			)
 		}
 	}
 	return seconds, traceRow{promptTokens: uint32(counts[1]), outputTokens: uint32(counts[2])}, nil
@@ -144,7 +158,8 @@ func fillGaps(rows []traceRow, times []float64) error {
 	}
 	mean := (times[first] - times[0]) / float64(first)
 	for index := range rows {
-		if rows[index].gap /= mean; index >= first {
+		rows[index].gap /= mean
+		if index >= first {
 			rows[index].gap = 1
 		}
 	}

@@ -107,15 +107,22 @@ func NewSchedule(s *scenario.Scenario, generator, generatorCount, gatewayCount i
 	}
 	for index, tenant := range s.ListTenants() {
 		random := rand.New(rand.NewPCG(s.Seed, uint64(index)))
-		stream := &tenantStream{index: uint16(index), firstGateway: random.IntN(gatewayCount), cumulativeWeights: weights[tenant.Group]}
+		stream := &tenantStream{
+			index:             uint16(index),
+			firstGateway:      random.IntN(gatewayCount),
+			cumulativeWeights: weights[tenant.Group],
+		}
 		stream.arrivals = newArrivals(tenant, s.Phases, traces[tenant.Group], random)
 		rank := generator
-		if stream.stride = generatorCount; tenant.Group.Generator != 0 {
-			offset, count := generator%s.Client.Generators+1-tenant.Group.Generator, max(tenant.Group.LastGenerator-tenant.Group.Generator, 0)+1
+		stream.stride = generatorCount
+		if tenant.Group.Generator != 0 {
+			offset := generator%s.Client.Generators + 1 - tenant.Group.Generator
+			count := max(tenant.Group.LastGenerator-tenant.Group.Generator, 0) + 1
 			if offset < 0 || offset >= count {
 				continue
 			}
-			rank, stream.stride = generator/s.Client.Generators*count+offset, generatorCount/s.Client.Generators*count
+			rank = generator/s.Client.Generators*count + offset
+			stream.stride = generatorCount / s.Client.Generators * count
 		}
 		if stream.skipArrivals((rank+index)%stream.stride + 1) {
 			heap.Push(&schedule.streams, stream)
@@ -168,7 +175,8 @@ func (s *Schedule) Next() (Request, bool) {
 func (s *Schedule) drawOneOf(first Behavior, shares ...float64) Behavior {
 	draw := s.random.Float64()
 	for index, share := range shares {
-		if draw -= share; draw < 0 {
+		draw -= share
+		if draw < 0 {
 			return first << index
 		}
 	}

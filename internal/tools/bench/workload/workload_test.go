@@ -24,8 +24,13 @@ const (
 
 func makeScenario(group scenario.Group) *scenario.Scenario {
 	group.Name, group.Count = "tenant", 1
-	group.PromptTokens, group.OutputTokens = scenario.Distribution{Median: 64, Sigma: 1, Max: 250}, scenario.Distribution{Median: 16, Max: 100}
-	return &scenario.Scenario{Seed: 1, Groups: []scenario.Group{group}, Phases: []scenario.Phase{{Duration: 10 * time.Second}}}
+	group.PromptTokens = scenario.Distribution{Median: 64, Sigma: 1, Max: 250}
+	group.OutputTokens = scenario.Distribution{Median: 16, Max: 100}
+	return &scenario.Scenario{
+		Seed:   1,
+		Groups: []scenario.Group{group},
+		Phases: []scenario.Phase{{Duration: 10 * time.Second}},
+	}
 }
 
 func listRequests(t *testing.T, s *scenario.Scenario, generatorCount int) (requests []Request) {
@@ -56,7 +61,9 @@ func TestUniformArrivalsFillEveryWindowExactly(t *testing.T) {
 }
 
 func TestGroupCanUseOneGeneratorOfEachMachine(t *testing.T) {
-	s := makeScenario(scenario.Group{RateRPS: 100, Generator: 2, Arrivals: scenario.Arrivals{Process: scenario.ProcessUniform}})
+	s := makeScenario(
+		scenario.Group{RateRPS: 100, Generator: 2, Arrivals: scenario.Arrivals{Process: scenario.ProcessUniform}},
+	)
 	s.Client.Generators = 3
 	counts, offsets := make([]int, 6), make(map[int64]bool)
 	for _, request := range listRequests(t, s, len(counts)) {
@@ -77,7 +84,11 @@ func TestGroupCanUseOneGeneratorOfEachMachine(t *testing.T) {
 }
 
 func TestGammaArrivalsKeepTheirShapeOverSeveralGenerators(t *testing.T) {
-	requests := listRequests(t, makeScenario(scenario.Group{RateRPS: 10_000, Arrivals: scenario.Arrivals{Process: scenario.ProcessGamma, CV: 2}}), 4)
+	requests := listRequests(
+		t,
+		makeScenario(scenario.Group{RateRPS: 10_000, Arrivals: scenario.Arrivals{Process: scenario.ProcessGamma, CV: 2}}),
+		4,
+	)
 	var squares float64
 	for index := 1; index < len(requests); index++ {
 		squares += math.Pow(float64(requests[index].Offset-requests[index-1].Offset)/100-1, 2)
@@ -109,10 +120,15 @@ func TestBurstsGatewaysSizesAndShares(t *testing.T) {
 func TestTraceGivesSizesAndGaps(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "trace.csv")
 	require.NoError(t, os.WriteFile(path, []byte("\uFEFF"+strings.ReplaceAll(azureTrace, "\n", "\r\n")), 0o600))
-	requests := listRequests(t, makeScenario(scenario.Group{RateRPS: 10, Arrivals: scenario.Arrivals{Process: scenario.ProcessTrace},
-		Trace: &scenario.Trace{File: path, PromptScale: 1, OutputScale: 0.5}}), 1)
+	requests := listRequests(
+		t,
+		makeScenario(scenario.Group{RateRPS: 10, Arrivals: scenario.Arrivals{Process: scenario.ProcessTrace},
+			Trace: &scenario.Trace{File: path, PromptScale: 1, OutputScale: 0.5}}),
+		1,
+	)
 	require.InDelta(t, 100, len(requests), 1)
-	expectedGaps, expectedPrompts := map[int]int64{5: 50_000, 10: 150_000, 15: 100_000}, map[int]int{5: 100, 10: 200, 15: 250}
+	expectedGaps := map[int]int64{5: 50_000, 10: 150_000, 15: 100_000}
+	expectedPrompts := map[int]int{5: 100, 10: 200, 15: 250}
 	for index, request := range requests[:len(requests)-1] {
 		assert.Equal(t, expectedPrompts[request.OutputTokens], request.PromptTokens)
 		assert.InDelta(t, expectedGaps[request.OutputTokens], requests[index+1].Offset-request.Offset, 1)
@@ -128,9 +144,17 @@ func TestTraceRowsWithOneTimestampAreSpread(t *testing.T) {
 }
 
 func TestTraceSpellingsOfSpreadsheetsChangeNothing(t *testing.T) {
-	expected, err := parseTrace(strings.NewReader("TIMESTAMP,ContextTokens,GeneratedTokens\n2023-11-16 18:15:46.5,3740,44\n2023-11-16 18:15:47,5,6\n2023-11-16 18:15:49,7,8\n"))
+	expected, err := parseTrace(
+		strings.NewReader(
+			"TIMESTAMP,ContextTokens,GeneratedTokens\n2023-11-16 18:15:46.5,3740,44\n2023-11-16 18:15:47,5,6\n2023-11-16 18:15:49,7,8\n",
+		),
+	)
 	require.NoError(t, err)
-	actual, err := parseTrace(strings.NewReader("\uFEFFgeneratedtokens, Timestamp ,Remarks,ContextTokens\r\n44.0,2023-11-16T18:15:46.5Z,a,3.74E+03\r\n,,,\r\n \r\n6, 2023-11-16 18:15:47+00:00,, 5\r\n8,2023-11-16 18:15:49,,7"))
+	actual, err := parseTrace(
+		strings.NewReader(
+			"\uFEFFgeneratedtokens, Timestamp ,Remarks,ContextTokens\r\n44.0,2023-11-16T18:15:46.5Z,a,3.74E+03\r\n,,,\r\n \r\n6, 2023-11-16 18:15:47+00:00,, 5\r\n8,2023-11-16 18:15:49,,7",
+		),
+	)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 	for _, cell := range []string{"NaN", "3.740", "3.000", "-1", ""} {

@@ -136,7 +136,13 @@ func ReadAttempts(source io.Reader, run *Run, visit func(Attempt)) error {
 		case attempt.Kind == kindEndOfFile && attempt.Request == count:
 			return nil
 		case attempt.Kind > KindForeignCancel || int(attempt.Tenant) >= len(run.Tenants) || int(attempt.Gateway) >= len(run.Gateways):
-			return fmt.Errorf("attempt %d is corrupt: kind %d, tenant %d, gateway %d", count, attempt.Kind, attempt.Tenant, attempt.Gateway)
+			return fmt.Errorf(
+				"attempt %d is corrupt: kind %d, tenant %d, gateway %d",
+				count,
+				attempt.Kind,
+				attempt.Tenant,
+				attempt.Gateway,
+			)
 		}
 		visit(attempt)
 	}

@@ -120,7 +120,10 @@ func (p *AuditParser) Parse(line string) (AuditEvent, Capacity, error) {
 	})
 	parsedTime, err := time.Parse(time.RFC3339Nano, timestamp)
 	if err != nil || recordType == "" || !strings.HasSuffix(line, "}") {
-		return AuditEvent{}, Capacity{}, fmt.Errorf("audit record is not an object with a type and an RFC 3339 time: %.200q", line)
+		return AuditEvent{}, Capacity{}, fmt.Errorf(
+			"audit record is not an object with a type and an RFC 3339 time: %.200q",
+			line,
+		)
 	}
 	event.Time, capacity.Time = parsedTime.UnixMicro(), parsedTime.UnixMicro()
 	var ownRequest, ownTenant bool

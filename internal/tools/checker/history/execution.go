@@ -71,11 +71,20 @@ func ReadExecutions(source io.Reader, run RunID, visit func(*HostedExecution)) (
 		case record.event == "end" && execution != nil:
 			delete(open, key)
 			execution.End, execution.State = max(record.time, execution.Start), ParseState(record.state)
-			execution.PromptTokens, execution.CompletionTokens = record.promptTokens, record.completionTokens
-			execution.FirstToken, execution.HealthyService = ClampDuration(record.firstToken), ClampDuration(record.healthyService)
+			execution.PromptTokens = record.promptTokens
+			execution.CompletionTokens = record.completionTokens
+			execution.FirstToken, execution.HealthyService = ClampDuration(
+				record.firstToken,
+			), ClampDuration(
+				record.healthyService,
+			)
 			visit(execution)
 		case record.event == "end":
-			return tornCount, fmt.Errorf("execution %q of worker %q has an end record but no start record", record.execution, record.worker)
+			return tornCount, fmt.Errorf(
+				"execution %q of worker %q has an end record but no start record",
+				record.execution,
+				record.worker,
+			)
 		}
 	}
 	for _, execution := range open {

@@ -13,8 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var testRun = &Run{ID: 9, Model: "sim", Tenants: []Tenant{{Name: "acme"}, {Name: "hobby"}}, Gateways: []string{"a", "b", "c"},
-	Workers: []WorkerNode{{Name: "worker-1", Workers: 1}, {Name: "worker-2", Workers: 3}}}
+var testRun = &Run{
+	ID:       9,
+	Model:    "sim",
+	Tenants:  []Tenant{{Name: "acme"}, {Name: "hobby"}},
+	Gateways: []string{"a", "b", "c"},
+	Workers:  []WorkerNode{{Name: "worker-1", Workers: 1}, {Name: "worker-2", Workers: 3}},
+}
 
 func TestRequestIDsAreUUIDsThatCarryTheirNumber(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
@@ -36,8 +41,25 @@ func TestRequestIDsAreUUIDsThatCarryTheirNumber(t *testing.T) {
 }
 
 func TestAttemptsSurviveTheirFile(t *testing.T) {
-	expected := Attempt{Key: Key{1 << 40, 1}, Scheduled: 2, Decision: 3, Completion: 4, Lag: 5, FirstToken: 6, Latency: 7, Window: 8,
-		PromptTokens: 9, CompletionTokens: 10, Gateway: 2, Status: 503, Flags: FlagStream, Kind: KindConflict, State: StateFailed, Code: CodeTimeout, Failure: FailureConnect}
+	expected := Attempt{
+		Key:              Key{1 << 40, 1},
+		Scheduled:        2,
+		Decision:         3,
+		Completion:       4,
+		Lag:              5,
+		FirstToken:       6,
+		Latency:          7,
+		Window:           8,
+		PromptTokens:     9,
+		CompletionTokens: 10,
+		Gateway:          2,
+		Status:           503,
+		Flags:            FlagStream,
+		Kind:             KindConflict,
+		State:            StateFailed,
+		Code:             CodeTimeout,
+		Failure:          FailureConnect,
+	}
 	path := filepath.Join(t.TempDir(), "attempts")
 	writer, err := CreateAttempts(path, testRun.ID)
 	require.NoError(t, err)
@@ -46,7 +68,10 @@ func TestAttemptsSurviveTheirFile(t *testing.T) {
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
 	var actual []Attempt
-	require.NoError(t, ReadAttempts(bytes.NewReader(data), testRun, func(attempt Attempt) { actual = append(actual, attempt) }))
+	require.NoError(
+		t,
+		ReadAttempts(bytes.NewReader(data), testRun, func(attempt Attempt) { actual = append(actual, attempt) }),
+	)
 	assert.Equal(t, []Attempt{expected}, actual)
 	assert.ErrorContains(t, ReadAttempts(bytes.NewReader(data), &Run{ID: 10}, nil), "run ID 10")
 }
@@ -58,11 +83,20 @@ const tornLog = `{"event":"start","worker":"w","slots":2,"execution":"a","user":
 
 func TestReadExecutionsRecoversFromATornRecord(t *testing.T) {
 	var actual []HostedExecution
-	tornCount, err := ReadExecutions(strings.NewReader(tornLog), testRun.ID, func(e *HostedExecution) { actual = append(actual, *e) })
+	tornCount, err := ReadExecutions(
+		strings.NewReader(tornLog),
+		testRun.ID,
+		func(e *HostedExecution) { actual = append(actual, *e) },
+	)
 	require.NoError(t, err)
 	assert.Equal(t, 1, tornCount)
 	assert.Equal(t, []HostedExecution{
-		{Worker: "w", Slots: 2, Foreign: true, Execution: Execution{Start: 30, End: 40, State: StateCompleted, PromptTokens: 3}},
+		{
+			Worker:    "w",
+			Slots:     2,
+			Foreign:   true,
+			Execution: Execution{Start: 30, End: 40, State: StateCompleted, PromptTokens: 3},
+		},
 		{Worker: "w", Slots: 2, Execution: Execution{Key: Key{5, 1}, Start: 10}},
 	}, actual)
 }
@@ -72,7 +106,19 @@ func TestAuditParserKeepsOnlyTheRunsRequests(t *testing.T) {
 	line := `{"type":"outcome","time":"2027-01-08T00:00:00.5Z","id":"0-1","tenant":"hobby","request_id":"ID","state":"failed","code":"preempted","worker":"worker-2-3"}`
 	event, _, err := parser.Parse(strings.Replace(line, "ID", testRun.ID.MakeRequestID(5, 0).String(), 1))
 	require.NoError(t, err)
-	assert.Equal(t, AuditEvent{Key: Key{5, 1}, Decision: HashID("0-1"), Time: 1799366400_500000, Node: 1, Type: AuditOutcome, State: StateFailed, Code: CodePreempted}, event)
+	assert.Equal(
+		t,
+		AuditEvent{
+			Key:      Key{5, 1},
+			Decision: HashID("0-1"),
+			Time:     1799366400_500000,
+			Node:     1,
+			Type:     AuditOutcome,
+			State:    StateFailed,
+			Code:     CodePreempted,
+		},
+		event,
+	)
 	event, _, err = parser.Parse(line)
 	require.NoError(t, err)
 	assert.Equal(t, AuditOther, event.Type)
@@ -86,8 +132,16 @@ func FuzzParsers(f *testing.F) {
 	f.Add(append(makeHeader(testRun.ID), make([]byte, AttemptBytes)...))
 	parser := NewAuditParser(testRun)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_ = ReadAttempts(bytes.NewReader(data), testRun, func(attempt Attempt) { require.Less(t, int(attempt.Tenant), len(testRun.Tenants)) })
-		_, _ = ReadExecutions(bytes.NewReader(data), testRun.ID, func(e *HostedExecution) { require.True(t, e.End == 0 || e.End >= e.Start) })
+		_ = ReadAttempts(
+			bytes.NewReader(data),
+			testRun,
+			func(attempt Attempt) { require.Less(t, int(attempt.Tenant), len(testRun.Tenants)) },
+		)
+		_, _ = ReadExecutions(
+			bytes.NewReader(data),
+			testRun.ID,
+			func(e *HostedExecution) { require.True(t, e.End == 0 || e.End >= e.Start) },
+		)
 		event, _, _ := parser.Parse(string(data))
 		require.Less(t, int(event.Tenant), len(testRun.Tenants))
 	})

@@ -100,7 +100,8 @@ func (r *Run) GetEnd() int64 {
 func (r *Run) FindPhase(at int64) int {
 	end := r.Start
 	for index, phase := range r.Phases {
-		if end += int64(phase.Seconds) * Second; at < end {
+		end += int64(phase.Seconds) * Second
+		if at < end {
 			return index
 		}
 	}

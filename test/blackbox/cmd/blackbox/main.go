@@ -17,22 +17,36 @@ import (
 )
 
 func main() {
-	root := &cobra.Command{Use: "blackbox", Short: "Check a Floorguard cluster's promises from the outside", SilenceUsage: true}
+	root := &cobra.Command{
+		Use:          "blackbox",
+		Short:        "Check a Floorguard cluster's promises from the outside",
+		SilenceUsage: true,
+	}
 	directory := root.PersistentFlags().String("record-dir", "record", "directory of the record")
 	addStep := func(name, description string, run func(context.Context) error) *cobra.Command {
-		command := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs, RunE: func(c *cobra.Command, _ []string) error { return run(c.Context()) }}
+		command := &cobra.Command{
+			Use:   name,
+			Short: description,
+			Args:  cobra.NoArgs,
+			RunE:  func(c *cobra.Command, _ []string) error { return run(c.Context()) },
+		}
 		root.AddCommand(command)
 		return command
 	}
 
 	var address string
-	addStep("backend", "Serve as every worker's model server, and record executions and fault events", func(context.Context) error {
-		backend, err := blackbox.NewBackend(*directory)
-		if err != nil {
-			return err
-		}
-		return http.ListenAndServe(address, backend)
-	}).Flags().StringVar(&address, "listen", "127.0.0.1:8000", "address to serve")
+	addStep(
+		"backend",
+		"Serve as every worker's model server, and record executions and fault events",
+		func(context.Context) error {
+			backend, err := blackbox.NewBackend(*directory)
+			if err != nil {
+				return err
+			}
+			return http.ListenAndServe(address, backend)
+		},
+	).Flags().
+		StringVar(&address, "listen", "127.0.0.1:8000", "address to serve")
 
 	var plan blackbox.Plan
 	var scale int
@@ -50,33 +64,47 @@ func main() {
 	flags.StringSliceVar(&plan.GuardOpsURLs, "guard-ops", nil, "URLs of the guards' operations addresses")
 	flags.DurationVar(&plan.Deadline, "deadline", 300*time.Millisecond, "deadline of every contract")
 	flags.DurationVar(&plan.DecisionTimeout, "decision-timeout", time.Second, "the gateways' --decision-timeout")
-	flags.DurationVar(&plan.Tolerance, "tolerance", 100*time.Millisecond, "clock error between machines, plus the observers' scheduling delay")
+	flags.DurationVar(
+		&plan.Tolerance,
+		"tolerance",
+		100*time.Millisecond,
+		"clock error between machines, plus the observers' scheduling delay",
+	)
 	flags.DurationVar(&plan.LearnerTolerance, "learner-tolerance", 0, "noise allowed in the median admission time")
 
 	var duration time.Duration
 	var seed uint64
 	var tenantNames []string
 	var memoryBytes int64
-	flags = addStep("load", "Offer the workload until --duration or SIGTERM, and record every attempt", func(ctx context.Context) error {
-		plan, err := blackbox.ReadPlan(*directory)
-		if err != nil {
-			return err
-		}
-		for _, name := range tenantNames {
-			if !slices.ContainsFunc(plan.Tenants, func(tenant blackbox.Tenant) bool { return tenant.Name == name }) {
-				return fmt.Errorf("--tenants has %q, which is not in the plan", name)
+	flags = addStep(
+		"load",
+		"Offer the workload until --duration or SIGTERM, and record every attempt",
+		func(ctx context.Context) error {
+			plan, err := blackbox.ReadPlan(*directory)
+			if err != nil {
+				return err
 			}
-		}
-		blackbox.ReserveMemory(memoryBytes)
-		ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
-		defer stop()
-		ctx, cancel := context.WithTimeout(ctx, duration)
-		defer cancel()
-		return blackbox.RunLoad(ctx, plan, *directory, seed, tenantNames...)
-	}).Flags()
+			for _, name := range tenantNames {
+				if !slices.ContainsFunc(plan.Tenants, func(tenant blackbox.Tenant) bool { return tenant.Name == name }) {
+					return fmt.Errorf("--tenants has %q, which is not in the plan", name)
+				}
+			}
+			blackbox.ReserveMemory(memoryBytes)
+			ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+			defer stop()
+			ctx, cancel := context.WithTimeout(ctx, duration)
+			defer cancel()
+			return blackbox.RunLoad(ctx, plan, *directory, seed, tenantNames...)
+		},
+	).Flags()
 	flags.DurationVar(&duration, "duration", 5*time.Minute, "duration of the load")
 	flags.Int64Var(&memoryBytes, "memory-bytes", 2<<30, "heap memory that the client maps before the load starts")
-	flags.StringSliceVar(&tenantNames, "tenants", nil, "run only these tenants, to divide the load among machines (default: all)")
+	flags.StringSliceVar(
+		&tenantNames,
+		"tenants",
+		nil,
+		"run only these tenants, to divide the load among machines (default: all)",
+	)
 	flags.Uint64Var(&seed, "seed", 1, "random seed")
 
 	addStep("collect", "Look up every ticket, and store the audit log and the bills", func(ctx context.Context) error {
@@ -86,7 +114,11 @@ func main() {
 		}
 		return blackbox.Collect(ctx, plan, *directory)
 	})
-	addStep("check", "Check the record, and exit with status 1 on a violation", func(context.Context) error { return checkRecord(*directory) })
+	addStep(
+		"check",
+		"Check the record, and exit with status 1 on a violation",
+		func(context.Context) error { return checkRecord(*directory) },
+	)
 
 	if root.Execute() != nil {
 		os.Exit(1)
