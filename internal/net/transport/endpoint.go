@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	protocolVersion  = 4
+	protocolVersion  = 5
 	handshakeTimeout = 5 * time.Second
 	readBufferBytes  = 4096
 )
