@@ -160,6 +160,8 @@ type Outcome struct {
 	NeverStarted bool
 	// Billed is set for a completion, and for a cancellation after output was delivered.
 	Billed bool
+	// Estimated is set for a bill whose token counts are lower bounds, because the model server gave none.
+	Estimated bool
 	// BackendStatus is a model server's own 4xx status, with CodeWorkerError; otherwise 0.
 	BackendStatus    uint16
 	PromptTokens     uint32
@@ -174,7 +176,7 @@ func (o *Outcome) FreesRequestID() bool { return o.NeverStarted && o.Cause != Co
 // Code implements codec.Codable.
 func (o *Outcome) Code(c *codec.Coder) {
 	codec.Uint(c, &o.Cause)
-	codec.Flags(c, &o.NeverStarted, &o.Billed)
+	codec.Flags(c, &o.NeverStarted, &o.Billed, &o.Estimated)
 	codec.Uint(c, &o.BackendStatus)
 	codec.Uint(c, &o.PromptTokens)
 	codec.Uint(c, &o.CompletionTokens)

@@ -8,8 +8,9 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/requestid"
 )
 
-// formatVersion is the version of both the encoding and the ledger's rules. Version 1 differs only in that it has no omissions.
-const firstFormatVersion, formatVersion = 1, 2
+// formatVersion is the version of both the encoding and the ledger's rules. Version 1 has no omissions, and
+// versions 1 and 2 never set Outcome.Estimated.
+const firstFormatVersion, formatVersion = 1, 3
 
 // Header starts each log entry. An entry decodes without any earlier state.
 type Header struct {

@@ -100,6 +100,17 @@ func TestVersion1StaysReadable(t *testing.T) {
 	requireRecords(t, entry, newSampleRecords())
 }
 
+func TestVersion2StaysReadable(t *testing.T) {
+	entry, err := hex.DecodeString(
+		"0280d6b1c6e2a0b2068092f401000008010100010101090000000009014d0000000000000028f24701011000000005040500d00f" +
+			"bf0c018f3a2b7c4d4e5f8a9b0c1d2e3f4a5b0500000000000000d21f000100000005040500d00fbf0c2430313846334132422d37" +
+			"4334442d344535462d384139422d3043314432453346344135420500000000000000d21f000100000005040500d00fbf0c026131" +
+			"05000000000000000303020004050304030106030b0100000000000007060000000009100a0106616273656e74",
+	)
+	require.NoError(t, err)
+	requireRecords(t, entry, newSampleRecords())
+}
+
 // TestOmittedFieldsRoundTrip draws each field from so few values that it often has its usual one.
 func TestOmittedFieldsRoundTrip(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
@@ -142,6 +153,7 @@ func TestOmittedFieldsRoundTrip(t *testing.T) {
 			&record.Outcome{
 				Ticket: 1,
 				Outcome: protocol.Outcome{Cause: protocol.Code(random.IntN(2)), NeverStarted: drawBool(), Billed: drawBool(),
+					Estimated:     drawBool(),
 					BackendStatus: uint16(random.IntN(2)), PromptTokens: random.Uint32(), CompletionTokens: random.Uint32(),
 					WorkerQueue: time.Millisecond, FirstToken: time.Duration(random.IntN(2)) * time.Second, Execution: time.Minute},
 			},
