@@ -126,21 +126,21 @@ func summarizeBody(body []byte, endpoint protocol.Endpoint) (summary bodySummary
 			)
 		}
 	}
-	maxTokens := max(
-		fields[fieldMaxTokens].Num,
-		fields[fieldMaxCompletionTokens].Num,
-	) * max(
-		fields[fieldChoiceCount].Num,
-		fields[fieldCandidateCount].Num,
-		1,
-	)
-	if endpoint == protocol.EndpointCompletions {
-		maxTokens *= float64(countPrompts(fields[fieldPrompt]))
+	sequences := 1.0
+	if endpoint != protocol.EndpointEmbeddings {
+		sequences = max(fields[fieldChoiceCount].Num, fields[fieldCandidateCount].Num, 1)
 	}
+	if endpoint == protocol.EndpointCompletions {
+		sequences *= float64(countPrompts(fields[fieldPrompt]))
+	}
+	maxTokens := max(fields[fieldMaxTokens].Num, fields[fieldMaxCompletionTokens].Num) * sequences
 	summary.size = protocol.RequestSize{
 		BodyBytes:    uint32(len(body)),
 		PromptTokens: uint32(len(body) / bytesPerToken),
 		MaxTokens:    uint32(min(maxTokens, math.MaxUint32)),
+	}
+	if sequences > 1 {
+		summary.size.Sequences = uint32(min(sequences, math.MaxUint32))
 	}
 	return summary, nil
 }

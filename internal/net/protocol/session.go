@@ -116,15 +116,25 @@ func (a *Attempt) Code(c *codec.Coder) {
 type RequestSize struct {
 	BodyBytes    uint32
 	PromptTokens uint32 // an estimate
-	// MaxTokens is the larger of max_tokens and max_completion_tokens, times the count of generated sequences; 0 if neither is given.
+	// MaxTokens is the larger of max_tokens and max_completion_tokens, times GetSequences; 0 if neither is given.
 	MaxTokens uint32
+	// Sequences is n or best_of, times the count of prompts. It is 0 for the usual single sequence: use GetSequences.
+	Sequences uint32
 }
 
-// Code implements codec.Codable.
+// GetSequences returns the count of sequences that the request generates, at least 1. Embeddings count 1.
+func (s RequestSize) GetSequences() uint32 { return max(s.Sequences, 1) }
+
+// Code implements codec.Codable. Sequences is the upper half of the varint of MaxTokens. So it takes no byte in a
+// usual request, and the formats that predate it decode unchanged.
 func (s *RequestSize) Code(c *codec.Coder) {
 	codec.Uint(c, &s.BodyBytes)
 	codec.Uint(c, &s.PromptTokens)
-	codec.Uint(c, &s.MaxTokens)
+	output := uint64(s.Sequences)<<32 | uint64(s.MaxTokens)
+	codec.Uint(c, &output)
+	if c.IsDecoding() {
+		s.Sequences, s.MaxTokens = uint32(output>>32), uint32(output)
+	}
 }
 
 // Watch restates a hold in a new session. It is answered with the current state, unless the
