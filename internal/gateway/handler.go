@@ -212,6 +212,7 @@ func (x *exchange) serveInference() *apiError {
 	}
 	x.Attempt.Model, x.Attempt.Stream, x.Attempt.Size = model.ID, summary.stream, summary.size
 	x.Attempt.BodyHash = xxh3.Hash(x.Body) + uint64(x.Endpoint)
+	x.Trace = readTraceContext(header)
 	x.OverBudget = x.inFloor && !x.hasBestEffortRoom()
 	x.submit()
 	return nil

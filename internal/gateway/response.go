@@ -140,7 +140,7 @@ func (x *exchange) chooseRetryDelay(failure *apiError) time.Duration {
 			delay = max(delay, x.getTimeToNextWindow())
 		}
 	}
-	return delay + rand.N(retryJitter)
+	return max(delay, x.RetryAfter) + rand.N(retryJitter)
 }
 
 func (x *exchange) writeError(scratch *responseScratch, failure *apiError) {

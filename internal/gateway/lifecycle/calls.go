@@ -128,7 +128,9 @@ func (m *Machine) writeDispatch(request *Request) {
 	if request.phase == phaseFetching {
 		call.assignment = 0
 	} else {
-		m.dispatch.Assignment, m.dispatch.Body = request.Status.Assignment, request.Body
+		m.dispatch.Assignment = request.Status.Assignment
+		m.dispatch.Trace = request.Trace
+		m.dispatch.Body = request.Body
 		call.written, call.rewritten = true, call.written
 	}
 	m.output.SendToWorker(call.link, protocol.FrameDispatch, &m.dispatch)
@@ -194,6 +196,7 @@ func (m *Machine) HandleChunk(now time.Duration, link *Link, chunk *protocol.Chu
 	} else if skipped := request.StreamedBytes - chunk.Offset; skipped < uint64(len(chunk.Data)) {
 		m.output.Deliver(request, chunk.Data[skipped:])
 		request.StreamedBytes = chunk.Offset + uint64(len(chunk.Data))
+		request.HasDeliveredContent = chunk.HasContent
 	}
 }
 
@@ -208,6 +211,7 @@ func (m *Machine) HandleResult(now time.Duration, link *Link, result *protocol.R
 	if result.State == protocol.JobFinished {
 		call.outputExpired = call.outputExpired || result.BodyExpired
 		request.HasOutput = !call.outputExpired
+		request.RetryAfter = result.RetryAfter
 		if !request.Async && !request.abandoned {
 			request.Response = slices.Clone(result.Body)
 		}

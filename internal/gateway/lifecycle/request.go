@@ -51,6 +51,7 @@ type Request struct {
 	// KindExecute, everything except Handle, Arrival and Resent.
 	Attempt  protocol.Attempt
 	Endpoint protocol.Endpoint
+	Trace    protocol.TraceContext
 	Body     []byte
 	// Async marks a request whose client needs the ticket but not the output.
 	Async bool
@@ -75,7 +76,11 @@ type Request struct {
 	HasOutput     bool
 	Response      []byte
 	StreamedBytes uint64
-	Usage         []protocol.UsageRow
+	// HasDeliveredContent says that the streamed bytes include generated content.
+	HasDeliveredContent bool
+	// RetryAfter is the model server's hint with its refusal, or 0.
+	RetryAfter time.Duration
+	Usage      []protocol.UsageRow
 	// The monotonic times of Submit, the decision and the last assignment; 0 if not reached.
 	ReceivedAt, DecidedAt, AssignedAt time.Duration
 

@@ -126,7 +126,7 @@ func (m *Machine) sendRelease(request *Request, reason protocol.StopReason) {
 // Abandon reports that the client has left. A request without an Idempotency-Key
 // is cancelled, and so is a stream that has delivered output.
 func (m *Machine) Abandon(now time.Duration, request *Request) {
-	m.detachClient(now, request, request.StreamedBytes > 0)
+	m.detachClient(now, request, request.HasDeliveredContent)
 }
 
 // Evict reports that the gateway has told the client to retry. A request with an Idempotency-Key

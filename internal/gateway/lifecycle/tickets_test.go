@@ -130,7 +130,7 @@ func TestStreamResumesWithoutRepeatingBytes(t *testing.T) {
 	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
 	request.Attempt.Stream = true
 	link := h.startRunning(request)
-	h.HandleChunk(h.time, link, &protocol.Chunk{Handle: h.getLastDispatch().Handle, Data: []byte("abc")})
+	h.HandleChunk(h.time, link, &protocol.Chunk{Handle: h.getLastDispatch().Handle, HasContent: true, Data: []byte("abc")})
 	h.HandleWorkerDisconnect(h.time, link)
 	h.update(request, completedOnWorker1)
 	link = h.connectWorker()
@@ -166,7 +166,7 @@ func TestAbandonCancelsByRequestIDAndOutput(t *testing.T) {
 		h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
 		request.Attempt.GeneratedID, request.Attempt.Stream = test.generatedID, true
 		if link := h.startRunning(request); test.streamed {
-			h.HandleChunk(h.time, link, &protocol.Chunk{Handle: h.getLastDispatch().Handle, Data: []byte("abc")})
+			h.HandleChunk(h.time, link, &protocol.Chunk{Handle: h.getLastDispatch().Handle, HasContent: true, Data: []byte("abc")})
 		}
 		h.Abandon(h.time, request)
 		h.runFor(5 * time.Millisecond)
@@ -184,7 +184,7 @@ func TestEvictedStreamIsNotBilledAsAbandoned(t *testing.T) {
 		h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
 		request.Attempt.GeneratedID, request.Attempt.Stream = generatedID, true
 		link := h.startRunning(request)
-		h.HandleChunk(h.time, link, &protocol.Chunk{Handle: h.getLastDispatch().Handle, Data: []byte("abc")})
+		h.HandleChunk(h.time, link, &protocol.Chunk{Handle: h.getLastDispatch().Handle, HasContent: true, Data: []byte("abc")})
 		h.Evict(h.time, request)
 		h.runFor(5 * time.Millisecond)
 		if releases := h.takeItems().Releases; generatedID {

@@ -167,13 +167,17 @@ func (l *Leader) assignTicket(open *ticket, placement *dispatch.Placement) {
 	l.notifyHolders(open)
 }
 
-// unassignTicket undoes an assignment that is proven never to have started.
+// unassignTicket queues a ticket again whose assignment is proven never to have started.
 func (l *Leader) unassignTicket(open *ticket, fenced bool) {
+	l.undoAssignment(open, fenced)
+	l.notifyHolders(open)
+	l.reviewTicket(open)
+}
+
+func (l *Leader) undoAssignment(open *ticket, fenced bool) {
 	l.log(&record.Unassign{Ticket: l.getState(open).ID, Fenced: fenced})
 	l.scheduling.acquire().Unassign(l.ledger.Time, open.job, !fenced)
 	open.clearAssignment()
-	l.notifyHolders(open)
-	l.reviewTicket(open)
 }
 
 func (l *Leader) notifyHolders(open *ticket) {
@@ -210,7 +214,12 @@ func (l *Leader) closeTicket(open *ticket, outcome *protocol.Outcome) {
 // finishTicket closes a ticket with a worker's outcome, which it first makes
 // consistent with the billing rule.
 func (l *Leader) finishTicket(open *ticket, outcome protocol.Outcome) {
-	switch outcome.NeverStarted = false; outcome.Cause {
+	// A model server that refused the request did not start it, and the worker has fenced the assignment.
+	outcome.NeverStarted = outcome.NeverStarted && outcome.Cause == protocol.CodeWorkerError
+	if outcome.NeverStarted {
+		l.undoAssignment(open, true)
+	}
+	switch outcome.Cause {
 	case protocol.CodeNone:
 		outcome.Billed = true
 	case protocol.CodeCancelled:

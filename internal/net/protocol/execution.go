@@ -78,6 +78,9 @@ const (
 // EndpointPaths maps each Endpoint to its path.
 var EndpointPaths = [...]string{"/v1/chat/completions", "/v1/completions", "/v1/embeddings"}
 
+// TraceContext holds a request's valid W3C traceparent and tracestate headers. State is empty without Parent.
+type TraceContext struct{ Parent, State string }
+
 // Dispatch (gateway to worker) starts an assignment or attaches to it; sending
 // it again is safe. The worker answers on the same connection with every Chunk
 // from the first, for a stream, and then one Result.
@@ -93,6 +96,7 @@ type Dispatch struct {
 	Endpoint   Endpoint
 	Stream     bool
 	Size       RequestSize
+	Trace      TraceContext
 	Body       []byte
 }
 
@@ -104,8 +108,15 @@ func (d *Dispatch) Code(c *codec.Coder) {
 	codec.Uint(c, &d.Ticket)
 	d.Assignment.Code(c)
 	codec.Uint(c, &d.Endpoint)
-	codec.Flags(c, &d.Stream)
+	hasTrace := d.Trace.Parent != ""
+	codec.Flags(c, &d.Stream, &hasTrace)
 	d.Size.Code(c)
+	if hasTrace {
+		codec.String(c, &d.Trace.Parent)
+		codec.String(c, &d.Trace.State)
+	} else if c.IsDecoding() {
+		d.Trace = TraceContext{}
+	}
 	codec.Bytes(c, &d.Body)
 }
 
@@ -123,13 +134,16 @@ type Chunk struct {
 	// Offset is the position of Data in the stream, so that a gateway that
 	// attaches again can skip what it has already delivered.
 	Offset uint64
-	Data   []byte
+	// HasContent says that the stream up to the end of Data has generated content.
+	HasContent bool
+	Data       []byte
 }
 
 // Code implements codec.Codable.
 func (k *Chunk) Code(c *codec.Coder) {
 	codec.Uint(c, &k.Handle)
 	codec.Uint(c, &k.Offset)
+	codec.Flags(c, &k.HasContent)
 	codec.Bytes(c, &k.Data)
 }
 
@@ -138,7 +152,7 @@ type JobState uint8
 
 // The statements.
 const (
-	// JobFinished comes with the Outcome.
+	// JobFinished comes with the Outcome. With Outcome.NeverStarted, the model server refused the job as overloaded.
 	JobFinished JobState = iota
 	// JobRejected proves that the assignment never started and never will.
 	JobRejected
@@ -157,6 +171,8 @@ type Result struct {
 	Outcome Outcome
 	// BodyExpired says that the job finished but its output is no longer cached.
 	BodyExpired bool
+	// RetryAfter is the model server's hint with a refusal (Outcome.NeverStarted), or 0.
+	RetryAfter time.Duration
 	// Body is the JSON response of a unary completion, or the error object of a
 	// failure with Outcome.BackendStatus.
 	Body []byte
@@ -168,6 +184,7 @@ func (r *Result) Code(c *codec.Coder) {
 	codec.Uint(c, &r.State)
 	r.Outcome.Code(c)
 	codec.Flags(c, &r.BodyExpired)
+	codec.Duration(c, &r.RetryAfter)
 	codec.Bytes(c, &r.Body)
 }
 

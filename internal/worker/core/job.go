@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/timerheap"
@@ -31,6 +33,7 @@ type Job struct {
 	Endpoint   protocol.Endpoint
 	Stream     bool
 	Size       protocol.RequestSize
+	Trace      protocol.TraceContext
 	// Execution is the executor's own state.
 	Execution any
 
@@ -40,6 +43,8 @@ type Job struct {
 	arrival, start protocol.Time
 	deadline       protocol.Time // of the queue wait, then of the execution
 	chunkSent      bool
+	hasContent     bool // the stream has generated content
+	retryAfter     time.Duration
 	outcome        protocol.Outcome
 	// buffer holds the request body while queued, then the stream so far.
 	buffer      []byte
@@ -72,6 +77,7 @@ func (h *Host) newJob(now protocol.Time, worker *Worker, dispatch *protocol.Disp
 	job.Endpoint = dispatch.Endpoint
 	job.Stream = dispatch.Stream
 	job.Size = dispatch.Size
+	job.Trace = dispatch.Trace
 	job.arrival, job.timer.Owner = now, job
 	h.openJobs++
 	return job

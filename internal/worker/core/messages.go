@@ -64,7 +64,7 @@ func (h *Host) attachJob(target attachment, job *Job) {
 	job.attachments = append(job.attachments, target)
 	h.attached[target] = job
 	if job.phase != phaseQueued {
-		job.chunkSent = h.sendChunk(target, 0, job.buffer) || job.chunkSent
+		job.chunkSent = h.sendChunk(target, 0, job.buffer, job.hasContent) || job.chunkSent
 	}
 }
 
@@ -90,7 +90,7 @@ func (h *Host) replayResult(
 	h.Counters.Replayed++
 	result := protocol.Result{State: protocol.JobFinished, Outcome: cached.Outcome}
 	if cached.Stream {
-		h.sendChunk(target, 0, cached.Output)
+		h.sendChunk(target, 0, cached.Output, true)
 	} else {
 		result.Body = cached.Output
 	}

@@ -16,16 +16,36 @@ type Completion struct {
 	// FirstToken is the time from the start to the first token, or 0 if Executor.CountTokens did not show it.
 	FirstToken time.Duration
 	Failed     bool
-	// BackendStatus is a model server's own 4xx status; it implies Failed.
+	// BackendStatus is a model server's own 4xx status, or 503 with IsRefused; it implies Failed.
 	BackendStatus uint16
+	// IsRefused, with BackendStatus 429 or 503, says that the server did not start the request,
+	// so the request ID stays free. RetryAfter is the server's hint, or 0.
+	IsRefused  bool
+	RetryAfter time.Duration
+	// IsOutputTooLarge says that the executor stopped at Limits.MaxOutputBytes; it implies Failed.
+	IsOutputTooLarge bool
 	// Body is the response of a unary job or, with BackendStatus, {"error": {...}}.
 	Body []byte
 }
 
-// Emit appends whole server-sent events to a started job's stream and sends them
-// to its attachments. Output after a cancellation is dropped.
+// Emit appends whole server-sent events with generated content to a started job's stream.
+// Output after a cancellation is dropped.
 func (h *Host) Emit(now protocol.Time, job *Job, events []byte, tokens Tokens) {
-	if job.phase != phaseRunning {
+	h.appendEvents(now, job, events, true)
+	if job.phase == phaseRunning {
+		job.outcome.PromptTokens = tokens.Prompt
+		job.outcome.CompletionTokens = tokens.Completion
+	}
+}
+
+// EmitMetadata is Emit for events without generated content, such as a comment, a role or
+// the usage. They are no first token, and make no cancellation billable.
+func (h *Host) EmitMetadata(now protocol.Time, job *Job, events []byte) {
+	h.appendEvents(now, job, events, false)
+}
+
+func (h *Host) appendEvents(now protocol.Time, job *Job, events []byte, isContent bool) {
+	if job.phase != phaseRunning || len(events) == 0 {
 		return
 	}
 	offset := len(job.buffer)
@@ -33,13 +53,13 @@ func (h *Host) Emit(now protocol.Time, job *Job, events []byte, tokens Tokens) {
 		h.cancelJob(now, job, protocol.CodeWorkerError)
 		return
 	}
-	if offset == 0 {
+	if isContent && !job.hasContent {
+		job.hasContent = true
 		job.outcome.FirstToken = now.Sub(job.start)
 	}
 	job.buffer = append(job.buffer, events...)
-	job.outcome.PromptTokens, job.outcome.CompletionTokens = tokens.Prompt, tokens.Completion
 	for _, target := range job.attachments {
-		job.chunkSent = h.sendChunk(target, offset, events) || job.chunkSent
+		job.chunkSent = h.sendChunk(target, offset, events, job.hasContent) || job.chunkSent
 	}
 }
 
@@ -51,11 +71,13 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 	if job.phase == phaseRunning {
 		worker.running[job.Assignment.Priority].remove(job)
 		switch {
-		case len(completion.Body) > h.limits.MaxOutputBytes:
+		case completion.IsOutputTooLarge || len(completion.Body) > h.limits.MaxOutputBytes:
 			outcome.Cause = protocol.CodeWorkerError
 		case completion.BackendStatus != 0:
 			outcome.Cause = protocol.CodeWorkerError
 			outcome.BackendStatus = completion.BackendStatus
+			outcome.NeverStarted = completion.IsRefused && len(job.buffer) == 0
+			job.retryAfter = completion.RetryAfter
 			body = completion.Body
 		case completion.Failed:
 			outcome.Cause = protocol.CodeWorkerError
@@ -129,7 +151,7 @@ func (h *Host) publishState(job *Job, state protocol.JobState, body []byte) {
 	entry.outcome = job.outcome
 	for _, target := range job.attachments {
 		delete(h.attached, target)
-		h.sendResult(target, protocol.Result{State: state, Outcome: job.outcome, Body: body})
+		h.sendResult(target, protocol.Result{State: state, Outcome: job.outcome, RetryAfter: job.retryAfter, Body: body})
 	}
 	for _, session := range job.stopWaiters {
 		h.sendStopReply(session, protocol.StopReply{Shard: job.Shard, Ticket: job.Ticket, Assignment: job.Assignment.ID,
@@ -137,14 +159,14 @@ func (h *Host) publishState(job *Job, state protocol.JobState, body []byte) {
 	}
 }
 
-// sendChunk reports whether it sent anything.
-func (h *Host) sendChunk(target attachment, offset int, events []byte) bool {
+// sendChunk reports whether it sent generated content.
+func (h *Host) sendChunk(target attachment, offset int, events []byte, hasContent bool) bool {
 	if len(events) == 0 || target.session.isClosed() {
 		return false
 	}
-	h.chunk = protocol.Chunk{Handle: target.handle, Offset: uint64(offset), Data: events}
+	h.chunk = protocol.Chunk{Handle: target.handle, Offset: uint64(offset), HasContent: hasContent, Data: events}
 	target.session.send(protocol.FrameChunk, &h.chunk)
-	return true
+	return hasContent
 }
 
 func (h *Host) sendResult(target attachment, result protocol.Result) {
