@@ -21,28 +21,28 @@ func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *pro
 	worker.Prefetch()
 	check := worker.getStartCheck(dispatch.Shard)
 	h.raiseWatermark(now, check, assignment.Watermark)
-	if assignment.ID == 0 || assignment.ID < check.watermark {
+	if check.IsExpired(assignment.ID) {
 		h.replayResult(now, target, dispatch, protocol.Result{State: protocol.JobExpired})
 		return
 	}
-	entry, inserted := check.getEntry(assignment.ID)
+	entry, mayStart := check.Claim(assignment.ID)
 	switch {
-	case inserted && worker.available && isRunnable(dispatch) && (!assignment.RejectEarly || !worker.isSlow(now) && worker.expectsSlot(now, assignment)):
-		entry.job = h.newJob(now, worker, dispatch)
-		h.attachJob(target, entry.job)
-		h.submitJob(now, entry.job, dispatch.Body)
+	case mayStart && worker.available && isRunnable(dispatch) && (!assignment.RejectEarly || !worker.isSlow(now) && worker.expectsSlot(now, assignment)):
+		entry.Job = h.newJob(now, worker, dispatch)
+		h.attachJob(target, entry.Job)
+		h.submitJob(now, entry.Job, dispatch.Body)
 		h.scheduleJobs(now, worker)
-	case entry.job != nil:
-		h.attachJob(target, entry.job)
-	case entry.state == protocol.JobFinished:
+	case entry.Job != nil:
+		h.attachJob(target, entry.Job)
+	case entry.State == protocol.JobFinished:
 		h.replayResult(
 			now,
 			target,
 			dispatch,
-			protocol.Result{State: protocol.JobFinished, Outcome: entry.outcome, BodyExpired: true},
+			protocol.Result{State: protocol.JobFinished, Outcome: entry.Outcome, BodyExpired: true},
 		)
 	default:
-		if inserted {
+		if mayStart {
 			h.Counters.Rejected++
 		}
 		h.sendResult(target, protocol.Result{State: protocol.JobRejected, Outcome: protocol.Outcome{NeverStarted: true}})
@@ -126,14 +126,14 @@ func (h *Host) stopAssignment(
 	check *startCheck,
 	stop *protocol.Stop,
 ) (protocol.JobState, protocol.Outcome) {
-	if stop.Assignment < check.watermark {
+	if check.IsExpired(stop.Assignment) {
 		if cached, found := h.getCachedResult(now, stop.Shard, stop.Ticket, stop.Assignment); found {
 			return protocol.JobFinished, cached.Outcome
 		}
 		return protocol.JobExpired, protocol.Outcome{}
 	}
-	entry, _ := check.getEntry(stop.Assignment)
-	switch job := entry.job; {
+	entry, _ := check.Claim(stop.Assignment)
+	switch job := entry.Job; {
 	case job == nil:
 	case job.phase == phaseQueued:
 		h.rejectJob(now, job)
@@ -149,8 +149,8 @@ func (h *Host) stopAssignment(
 		}
 		return protocol.JobRunning, protocol.Outcome{}
 	}
-	if entry.state == protocol.JobRejected {
+	if entry.State == protocol.JobRejected {
 		return protocol.JobRejected, protocol.Outcome{NeverStarted: true}
 	}
-	return entry.state, entry.outcome
+	return entry.State, entry.Outcome
 }

@@ -145,10 +145,10 @@ func (h *Host) rejectJob(now protocol.Time, job *Job) {
 func (h *Host) publishState(job *Job, state protocol.JobState, body []byte) {
 	h.timers.Cancel(&job.timer)
 	h.openJobs--
-	entry, _ := job.Worker.getStartCheck(job.Shard).getEntry(job.Assignment.ID)
-	entry.job = nil
-	entry.state = state
-	entry.outcome = job.outcome
+	entry, _ := job.Worker.getStartCheck(job.Shard).Claim(job.Assignment.ID)
+	entry.Job = nil
+	entry.State = state
+	entry.Outcome = job.outcome
 	for _, target := range job.attachments {
 		delete(h.attached, target)
 		h.sendResult(target, protocol.Result{State: state, Outcome: job.outcome, RetryAfter: job.retryAfter, Body: body})

@@ -42,7 +42,7 @@ func (w *Worker) GetQueueLength() (length int) {
 func (w *Worker) Prefetch() {
 	prefetch.Value(unsafe.StringData(w.Name))
 	if len(w.checks) > 0 {
-		prefetch.Slice(w.checks[0].entries)
+		prefetch.Slice(w.checks[0].GetEntries())
 	}
 }
 
