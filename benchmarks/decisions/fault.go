@@ -9,8 +9,8 @@ import (
 
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/tools/devcluster"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 // A fault starts faultOffset into the measurement, and lasts faultDuration.

@@ -16,8 +16,8 @@ import (
 
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/tools/devcluster"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 const drainTimeout = 30 * time.Second

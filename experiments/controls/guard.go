@@ -6,10 +6,10 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 	"github.com/floorguard/floorguard/internal/trusted/admission"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
-	"github.com/floorguard/floorguard/internal/trusted/record"
 )
 
 // guard is the product's scheduler behind a classifier, which sets a request's Class and Conforming.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/tools/quantile"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 const (

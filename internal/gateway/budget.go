@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // requestOverheadBytes is charged for each open request, beside its body.

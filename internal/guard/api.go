@@ -12,8 +12,8 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/replication"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 // Errors of ExecuteControl. Any other error is the command's own refusal.

@@ -8,7 +8,7 @@ import (
 	"github.com/floorguard/floorguard/internal/base/clock"
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // clusterTime connects a clock.GuardClock to the machine's clocks.

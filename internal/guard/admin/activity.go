@@ -11,7 +11,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // Activity is the body of GET /v1/activity?windows=N: the shard leaders' live counts. They are volatile;

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/cli/config"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // ApplyRequest is the body of POST /v1/apply.

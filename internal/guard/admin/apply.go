@@ -10,7 +10,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/cli/config"
 	"github.com/floorguard/floorguard/internal/guard/control"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // deadlineHeadroom is the least ratio of capacity to floors at which P7 holds.

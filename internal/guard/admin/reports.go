@@ -11,8 +11,8 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/replication"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 // reportTimeout bounds the wait for other guards' reports.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/replication"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 // ChooseReplicas picks up to count of candidates for a new group. It spreads them over zones, then

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // updateReservations recomputes each model's capacity and each contract's

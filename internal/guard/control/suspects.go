@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // MergeVerdicts applies the verdicts in demands, which are nil for a shard that is down, to

@@ -8,7 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // Renewals are logged as the exceptions only: each change lists the workers that have begun to miss

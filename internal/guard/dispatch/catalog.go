@@ -4,7 +4,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // SetCatalog updates the workers, contracts, weights, allotments and settings.

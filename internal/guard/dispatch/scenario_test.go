@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/tools/quantile"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
 	"github.com/floorguard/floorguard/internal/worker/simulator"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 const testShardCount = 4

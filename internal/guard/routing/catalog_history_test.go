@@ -8,7 +8,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 func TestHistorySendsSnapshotOnlyWhenChangesAreMissing(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/replication/core"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 const (

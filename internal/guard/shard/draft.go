@@ -6,7 +6,7 @@ import (
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/record"
+	"github.com/floorguard/floorguard/internal/storage/record"
 )
 
 // maxReplyUpdates bounds one reply frame.

@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
 	"github.com/floorguard/floorguard/internal/trusted/admission"
-	"github.com/floorguard/floorguard/internal/trusted/record"
 )
 
 // holder is an attempt that has a ticket's body and waits for its outcome.

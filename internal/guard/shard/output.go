@@ -5,7 +5,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/record"
+	"github.com/floorguard/floorguard/internal/storage/record"
 )
 
 const (

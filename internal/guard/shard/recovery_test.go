@@ -9,7 +9,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 func TestBusyShardAdmitsOnlyFloorsJustAfterAnElection(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
+	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
-	"github.com/floorguard/floorguard/internal/trusted/record"
 )
 
 const (

@@ -2,7 +2,7 @@ package shard
 
 import (
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
-	"github.com/floorguard/floorguard/internal/trusted/record"
+	"github.com/floorguard/floorguard/internal/storage/record"
 )
 
 // spareDraftRecords is the count of records of each kind that a Spare's drafts hold. A full step has about as many.

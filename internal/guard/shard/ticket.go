@@ -7,8 +7,8 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
-	"github.com/floorguard/floorguard/internal/trusted/record"
 )
 
 // ticketsPerBlock keeps consecutive slots adjacent in memory, for the sweep.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // A watermark above an open assignment would abort its job. One that never rises would leak the worker's memory.

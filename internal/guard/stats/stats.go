@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
-	"github.com/floorguard/floorguard/internal/trusted/record"
 )
 
 // WindowCount is the count of recent windows kept for each account.

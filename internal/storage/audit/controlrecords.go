@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // field is a name and a value that encoding/json can encode.

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/record"
+	"github.com/floorguard/floorguard/internal/storage/record"
 )
 
 type eventKind uint8

@@ -15,8 +15,8 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
-	"github.com/floorguard/floorguard/internal/trusted/record"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/record"
 )
 
 const segmentBytes = 16 << 10

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/wal"
-	"github.com/floorguard/floorguard/internal/trusted/record"
 )
 
 // openTickets maps tickets to their requests. Tickets are consecutive and mostly

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/wal"
-	"github.com/floorguard/floorguard/internal/trusted/record"
 )
 
 // Segment is a range of one group's committed entries. Its functions are safe for concurrent use.

@@ -7,8 +7,8 @@ import (
 	"sort"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/wal"
-	"github.com/floorguard/floorguard/internal/trusted/record"
 )
 
 // chunkBytes is the size of the entries that one goroutine decodes at a time.

@@ -14,9 +14,9 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
-	"github.com/floorguard/floorguard/internal/trusted/record"
 )
 
 // maxListedViolations bounds Replay.Violations.

@@ -10,8 +10,8 @@ import (
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
-	"github.com/floorguard/floorguard/internal/trusted/record"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/record"
 )
 
 func TestReplayRebuildsTheLedgers(t *testing.T) {

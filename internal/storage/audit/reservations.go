@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
-	"github.com/floorguard/floorguard/internal/trusted/record"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/record"
 )
 
 // maxClockSkew is how far the clocks of two groups may differ. A shorter overlap of two

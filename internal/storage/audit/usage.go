@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/record"
+	"github.com/floorguard/floorguard/internal/storage/record"
 )
 
 // A window's decisions are logged from decisionLead before it until decisionDelay after it.

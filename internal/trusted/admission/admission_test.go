@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
 	"github.com/floorguard/floorguard/internal/trusted/admission"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
-	"github.com/floorguard/floorguard/internal/trusted/record"
 )
 
 const now = protocol.Time(1_799_364_000e6)

@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // Entitlement is what a tenant's contract owes one new request.

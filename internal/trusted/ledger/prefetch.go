@@ -3,8 +3,8 @@ package ledger
 import (
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
-	"github.com/floorguard/floorguard/internal/trusted/record"
 )
 
 // The methods in this file decide nothing. They start to load what later records will need. Each

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 // WindowCount covers the arrival stamps that the ledger accepts at one time.

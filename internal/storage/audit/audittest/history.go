@@ -17,10 +17,10 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/wal/waltest"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
-	"github.com/floorguard/floorguard/internal/trusted/record"
 )
 
 // Start is the first window of every history.

@@ -19,8 +19,8 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
 	"github.com/floorguard/floorguard/internal/storage/audit/remote"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/replication"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
 )
 
 // replica is a stopped replica whose disk holds all that it applied.

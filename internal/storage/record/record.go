@@ -5,7 +5,7 @@ package record
 import (
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/catalog"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // Record is a pointer to one of the record types of this package.
