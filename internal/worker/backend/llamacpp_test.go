@@ -15,6 +15,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/testing/testsupport"
+	"github.com/floorguard/floorguard/internal/testing/tinymodel"
 )
 
 // startLlamaServer runs llama.cpp's server with two slots, or skips the test if it is not on PATH.
@@ -26,7 +27,7 @@ func startLlamaServer(t *testing.T, arguments ...string) (Config, *os.Process) {
 	directory := t.TempDir()
 	modelFile := filepath.Join(directory, "tiny.gguf")
 	logFile := filepath.Join(directory, "server.log")
-	require.NoError(t, os.WriteFile(modelFile, buildTinyModel(), 0o600))
+	require.NoError(t, os.WriteFile(modelFile, tinymodel.BuildGGUF(), 0o600))
 	address := testsupport.FindFreeAddresses(t, 1)[0]
 	host, port, _ := net.SplitHostPort(address)
 	command := exec.Command(

@@ -1,4 +1,5 @@
-package backend
+// Package tinymodel generates a language model that real model servers load in milliseconds.
+package tinymodel
 
 import (
 	"bytes"
@@ -38,9 +39,9 @@ func (s *ggufSection) addEntry(values ...any) {
 	s.writeValues(values...)
 }
 
-// buildTinyModel returns a GGUF file with a two-layer llama model of random
+// BuildGGUF returns a GGUF file with a two-layer llama model of random
 // weights. At temperature 0 it generates only letters, so it never stops by itself.
-func buildTinyModel() []byte {
+func BuildGGUF() []byte {
 	const width, hiddenWidth, layerCount, alignment = 64, 128, 2, 32
 	tokens, tokenTypes := []any{"<unk>", "<s>", "</s>"}, []int32{2, 3, 3}
 	for value := range 256 {
