@@ -75,6 +75,15 @@ func ApplyTenants(specs []TenantSpec, prune bool) Command {
 	}
 }
 
+// findActiveTenant returns the undeleted tenant with that name, or nil. Request IDs, results and bills belong to a
+// tenant's ID, so a name that is created again must get a new one.
+func findActiveTenant(current *catalog.Catalog, name string) *catalog.Tenant {
+	if tenant := current.FindTenant(name); tenant != nil && !tenant.Deleted {
+		return tenant
+	}
+	return nil
+}
+
 // putTenants adds the changed tenants to change and returns the ID of each spec.
 func putTenants(
 	current *catalog.Catalog,
@@ -99,7 +108,7 @@ func putTenants(
 			Weight:                max(spec.Weight, 1),
 			RequireIdempotencyKey: spec.RequireIdempotencyKey,
 		}
-		existing := current.FindTenant(spec.Name)
+		existing := findActiveTenant(current, spec.Name)
 		if existing != nil {
 			tenant.ID, tenant.Shard = existing.ID, existing.Shard
 		} else {
@@ -143,7 +152,7 @@ func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.Shard
 	var order []int
 	floors := make([]uint64, len(specs))
 	for index, spec := range specs {
-		if current.FindTenant(spec.Name) == nil {
+		if findActiveTenant(current, spec.Name) == nil {
 			order = append(order, index)
 		}
 		for _, contract := range spec.Contracts {

@@ -124,11 +124,30 @@ func (h *controlHistory) findContract(
 	return result, found
 }
 
+// getTenantName returns a name that no other tenant has. A deleted tenant whose name was reused is "NAME#ID".
 func (h *controlHistory) getTenantName(id protocol.TenantID) string {
-	if tenant := h.catalog.GetTenant(id); tenant != nil {
-		return tenant.Name
+	tenant := h.catalog.GetTenant(id)
+	if tenant == nil {
+		return formatUnknownName(uint32(id))
 	}
-	return formatUnknownName(uint32(id))
+	name := tenant.Name
+	for tenant.Deleted {
+		if owner := h.catalog.FindTenant(name); owner == nil || owner == tenant {
+			break
+		}
+		name += formatUnknownName(uint32(id))
+	}
+	return name
+}
+
+// findTenant is the inverse of getTenantName. It returns nil for an unknown name.
+func (h *controlHistory) findTenant(name string) *catalog.Tenant {
+	for index := range h.catalog.Tenants {
+		if tenant := &h.catalog.Tenants[index]; h.getTenantName(tenant.ID) == name {
+			return tenant
+		}
+	}
+	return nil
 }
 
 func (h *controlHistory) getModelName(id protocol.ModelID) string {

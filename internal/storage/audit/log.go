@@ -182,7 +182,7 @@ func (l *Log) resolveQuery(query Query) (filter, error) {
 		return result, fmt.Errorf("--from %s is after --to %s", formatTime(result.from), formatTime(result.to))
 	}
 	if query.Tenant != "" {
-		tenant := l.control.catalog.FindTenant(query.Tenant)
+		tenant := l.control.findTenant(query.Tenant)
 		if tenant == nil {
 			return result, fmt.Errorf("tenant %q does not exist", query.Tenant)
 		}

@@ -53,7 +53,7 @@ func (c *Catalog) IsWorkerLost(id protocol.WorkerID) bool {
 	return id <= c.LastWorkerID
 }
 
-// FindTenant returns the tenant with that name, deleted or not, or nil.
+// FindTenant returns the newest tenant with that name, deleted or not, or nil.
 func (c *Catalog) FindTenant(name string) *Tenant { return c.GetTenant(c.tenantsByName[name]) }
 
 // FindModel returns the model with that name, or nil.
