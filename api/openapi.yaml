@@ -277,6 +277,7 @@ components:
             prompt_tokens: {type: integer}
             completion_tokens: {type: integer}
             total_tokens: {type: integer}
+            estimated: {type: boolean, description: Present if the token counts are lower bounds.}
         response: {type: object, description: Present for a completed unary request while the worker caches it}
     Model:
       type: object
@@ -313,11 +314,12 @@ components:
               max_request_tokens: {type: integer}
     UsageTotals:
       type: object
-      required: [billed_requests, prompt_tokens, completion_tokens]
+      required: [billed_requests, prompt_tokens, completion_tokens, estimated_requests]
       properties:
         billed_requests: {type: integer, format: int64}
         prompt_tokens: {type: integer, format: int64}
         completion_tokens: {type: integer, format: int64}
+        estimated_requests: {type: integer, format: int64, description: Billed requests whose token counts are lower bounds.}
     Usage:
       allOf:
         - $ref: '#/components/schemas/UsageTotals'

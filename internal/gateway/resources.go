@@ -30,9 +30,10 @@ type contractObject struct {
 }
 
 type usageTotals struct {
-	Requests         uint64 `json:"billed_requests"`
-	PromptTokens     uint64 `json:"prompt_tokens"`
-	CompletionTokens uint64 `json:"completion_tokens"`
+	Requests          uint64 `json:"billed_requests"`
+	PromptTokens      uint64 `json:"prompt_tokens"`
+	CompletionTokens  uint64 `json:"completion_tokens"`
+	EstimatedRequests uint64 `json:"estimated_requests"`
 }
 
 type usageRow struct {
@@ -45,6 +46,7 @@ type tokenUsage struct {
 	PromptTokens     uint32 `json:"prompt_tokens"`
 	CompletionTokens uint32 `json:"completion_tokens"`
 	TotalTokens      uint64 `json:"total_tokens"`
+	Estimated        bool   `json:"estimated,omitempty"`
 }
 
 type statusObject struct {
@@ -128,6 +130,7 @@ func (x *exchange) renderUsage() []byte {
 		totals.Requests += row.Usage.Requests
 		totals.PromptTokens += row.Usage.PromptTokens
 		totals.CompletionTokens += row.Usage.CompletionTokens
+		totals.EstimatedRequests += row.Usage.EstimatedRequests
 	}
 	return encodeJSON(struct {
 		Name string `json:"name"`
@@ -160,6 +163,7 @@ func (x *exchange) renderStatus() []byte {
 			outcome.PromptTokens,
 			outcome.CompletionTokens,
 			uint64(outcome.PromptTokens) + uint64(outcome.CompletionTokens),
+			outcome.Estimated,
 		}
 	}
 	encoded := encodeJSON(status)

@@ -186,19 +186,33 @@ func (o *Outcome) Code(c *codec.Coder) {
 }
 
 // Usage is a sum of billed requests.
-type Usage struct{ Requests, PromptTokens, CompletionTokens uint64 }
+type Usage struct {
+	Requests, PromptTokens, CompletionTokens uint64
+	// EstimatedRequests is the part of Requests whose outcome is Estimated.
+	EstimatedRequests uint64
+}
 
 // Add bills outcome, if it is billable.
 func (u *Usage) Add(outcome *Outcome) {
-	if outcome.Billed {
-		u.Requests++
-		u.PromptTokens += uint64(outcome.PromptTokens)
-		u.CompletionTokens += uint64(outcome.CompletionTokens)
+	if !outcome.Billed {
+		return
+	}
+	u.Requests++
+	u.PromptTokens += uint64(outcome.PromptTokens)
+	u.CompletionTokens += uint64(outcome.CompletionTokens)
+	if outcome.Estimated {
+		u.EstimatedRequests++
 	}
 }
 
 // Code implements codec.Codable.
 func (u *Usage) Code(c *codec.Coder) {
+	u.CodeTotals(c)
+	codec.Uint(c, &u.EstimatedRequests)
+}
+
+// CodeTotals codes all fields but EstimatedRequests.
+func (u *Usage) CodeTotals(c *codec.Coder) {
 	codec.Uint(c, &u.Requests)
 	codec.Uint(c, &u.PromptTokens)
 	codec.Uint(c, &u.CompletionTokens)

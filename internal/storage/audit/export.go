@@ -176,6 +176,9 @@ func (w *lineWriter) writeOutcome(e *event) {
 	if outcome.FirstToken > 0 {
 		w.writeDuration("first_token_ms", outcome.FirstToken)
 	}
+	if outcome.Billed && outcome.Estimated {
+		w.writeBool("estimated", true)
+	}
 	if outcome.NeverStarted {
 		w.writeBool("never_started", true)
 	}

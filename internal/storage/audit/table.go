@@ -22,22 +22,23 @@ type Table struct {
 
 // GetTable returns one row for each tenant, model and class, and an empty row for a tenant without a bill.
 func (u *Usage) GetTable() Table {
-	return Table{[]string{"tenant", "model", "class", "billed_requests", "prompt_tokens", "completion_tokens", "final"},
-		func(yield func([]any) bool) {
-			for _, tenant := range u.Tenants {
-				rows := tenant.Rows
-				if len(rows) == 0 {
-					rows = []UsageRow{{}}
-				}
-				for _, row := range rows {
-					if !yield(
-						[]any{tenant.Name, row.Model, row.Class, row.BilledRequests, row.PromptTokens, row.CompletionTokens, u.Final},
-					) {
-						return
-					}
+	columns := []string{"tenant", "model", "class", "billed_requests", "prompt_tokens", "completion_tokens", "final",
+		"estimated_requests"}
+	return Table{columns, func(yield func([]any) bool) {
+		for _, tenant := range u.Tenants {
+			rows := tenant.Rows
+			if len(rows) == 0 {
+				rows = []UsageRow{{}}
+			}
+			for _, row := range rows {
+				cells := []any{tenant.Name, row.Model, row.Class, row.BilledRequests, row.PromptTokens, row.CompletionTokens,
+					u.Final, row.EstimatedRequests}
+				if !yield(cells) {
+					return
 				}
 			}
-		}}
+		}
+	}}
 }
 
 // GetTable returns one row for each copy.

@@ -22,6 +22,8 @@ type Totals struct {
 	BilledRequests   uint64 `json:"billed_requests"`
 	PromptTokens     uint64 `json:"prompt_tokens"`
 	CompletionTokens uint64 `json:"completion_tokens"`
+	// EstimatedRequests is the part of BilledRequests whose token counts are lower bounds.
+	EstimatedRequests uint64 `json:"estimated_requests"`
 }
 
 // Period is the range of a query. A missing bound is nil.
@@ -168,7 +170,8 @@ func (l *Log) listBills(sums bills, selected protocol.TenantID) []TenantUsage {
 	for key, sum := range sums {
 		if sum.Requests > 0 {
 			rows[key.tenant] = append(rows[key.tenant], UsageRow{l.control.getModelName(protocol.ModelID(key.model)),
-				protocol.Class(key.class).String(), Totals{sum.Requests, sum.PromptTokens, sum.CompletionTokens}})
+				protocol.Class(key.class).String(),
+				Totals{sum.Requests, sum.PromptTokens, sum.CompletionTokens, sum.EstimatedRequests}})
 		}
 	}
 	tenants := make([]TenantUsage, 0, len(rows))
@@ -182,6 +185,7 @@ func (l *Log) listBills(sums bills, selected protocol.TenantID) []TenantUsage {
 			bill.BilledRequests += row.BilledRequests
 			bill.PromptTokens += row.PromptTokens
 			bill.CompletionTokens += row.CompletionTokens
+			bill.EstimatedRequests += row.EstimatedRequests
 		}
 		tenants = append(tenants, bill)
 	}

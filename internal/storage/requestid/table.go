@@ -31,11 +31,12 @@ type Entry struct {
 	Class                          protocol.Class
 	Cause                          protocol.Code
 	NeverStarted, Billed, Stream   bool
+	Estimated                      bool
 }
 
 // GetOutcome returns the ticket's outcome, without its durations.
 func (e *Entry) GetOutcome() protocol.Outcome {
-	return protocol.Outcome{Cause: e.Cause, NeverStarted: e.NeverStarted, Billed: e.Billed,
+	return protocol.Outcome{Cause: e.Cause, NeverStarted: e.NeverStarted, Billed: e.Billed, Estimated: e.Estimated,
 		BackendStatus: e.BackendStatus, PromptTokens: e.PromptTokens, CompletionTokens: e.CompletionTokens}
 }
 
@@ -64,7 +65,7 @@ func (e *Entry) CodeValue(c *codec.Coder) {
 	codec.Uint(c, &e.Model)
 	codec.Uint(c, &e.Class)
 	codec.Uint(c, &e.Cause)
-	codec.Flags(c, &e.NeverStarted, &e.Billed, &e.Stream)
+	codec.Flags(c, &e.NeverStarted, &e.Billed, &e.Stream, &e.Estimated)
 }
 
 // Table is an append-only list of entries with a hash index. A later entry hides

@@ -212,6 +212,7 @@ func (l *Ledger) applyOutcome(next *record.Outcome) error {
 			Cause:            outcome.Cause,
 			NeverStarted:     outcome.NeverStarted,
 			Billed:           outcome.Billed,
+			Estimated:        outcome.Estimated,
 			Stream:           ticket.Stream,
 		},
 	)

@@ -10,7 +10,8 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/requestid"
 )
 
-const snapshotVersion = 1
+// Version 1 has no Usage.EstimatedRequests.
+const firstSnapshotVersion, snapshotVersion = 1, 2
 
 // Snapshot is an immutable copy of a ledger. Equal ledgers encode to equal bytes.
 type Snapshot struct {
@@ -76,7 +77,11 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	// Slot numbers depend on where a replica restored from, so they are not stored.
 	s.tickets = slices.DeleteFunc(s.tickets, func(ticket Ticket) bool { return ticket.ID == 0 })
 	slices.SortFunc(s.tickets, func(a, b Ticket) int { return cmp.Compare(a.ID, b.ID) })
-	codec.Version(c, snapshotVersion)
+	version := uint8(snapshotVersion)
+	codec.Uint(c, &version)
+	if version < firstSnapshotVersion || version > snapshotVersion {
+		c.Fail()
+	}
 	codec.Int(c, &s.Time)
 	codec.Int(c, &s.LeaseUntil)
 	codec.Uint(c, &s.LastDecision)
@@ -87,7 +92,7 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	codec.Flags(c, &s.LearnerFallback)
 	codec.Slice(c, &s.plans)
 	codec.SliceFunc(c, &s.tickets, codeTicket)
-	codec.SliceFunc(c, &s.accounts, codeAccount)
+	codec.SliceFunc(c, &s.accounts, func(c *codec.Coder, account *Account) { codeAccount(c, account, version) })
 	codec.SliceFunc(c, &s.gateways, codeGateway)
 	if c.IsDecoding() {
 		s.closed = make([][]requestid.Entry, 1)
@@ -134,7 +139,7 @@ func codeTicket(c *codec.Coder, ticket *Ticket) {
 	codec.Flags(c, &ticket.Conforming, &ticket.Stream, &ticket.Shared)
 }
 
-func codeAccount(c *codec.Coder, account *Account) {
+func codeAccount(c *codec.Coder, account *Account, version uint8) {
 	codec.Uint(c, &account.Tenant)
 	codec.Uint(c, &account.Model)
 	for index := range account.Windows {
@@ -143,8 +148,13 @@ func codeAccount(c *codec.Coder, account *Account) {
 		codec.Uint(c, &counts.Offered)
 		codec.Uint(c, &counts.Assured)
 	}
-	account.Usage[protocol.BestEffort].Code(c)
-	account.Usage[protocol.Assured].Code(c)
+	for class := range account.Usage {
+		if version == firstSnapshotVersion {
+			account.Usage[class].CodeTotals(c)
+		} else {
+			account.Usage[class].Code(c)
+		}
+	}
 }
 
 func codeGateway(c *codec.Coder, gateway *Gateway) {
