@@ -34,7 +34,7 @@ func (n *Node) GetDataDirectory() string { return n.config.DataDirectory }
 func (n *Node) Now() protocol.Time { return n.time.now() }
 
 // GetCatalog returns the local control replica's state. It may be stale or empty.
-func (n *Node) GetCatalog() *catalog.Catalog { return n.control.catalog.Load() }
+func (n *Node) GetCatalog() *catalog.Catalog { return n.router.Catalog.Get() }
 
 // IsCatalogFresh reports whether the local catalog is current, as it is while a
 // control leader with a majority reaches this process.

@@ -3,79 +3,37 @@ package guard
 import (
 	"fmt"
 	"io"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/net/transport"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-// controlHost is the control group's replication.StateMachine. It also streams
-// the catalog to its subscribers.
+// controlHost is the control group's replication.StateMachine.
 type controlHost struct {
 	replica
 	node       *Node
-	catalog    atomic.Pointer[catalog.Catalog]
 	leadership atomic.Pointer[controlLeadership]
 	appliedAt  time.Duration // monotonic; owned by the apply goroutine
-
-	mutex       sync.Mutex // orders changes of catalog with subscriptions
-	subscribers map[*transport.Conn]struct{}
-	history     routing.CatalogHistory
 }
 
 func newControlHost(node *Node) *controlHost {
-	host := &controlHost{
-		replica:     newReplica(),
-		node:        node,
-		appliedAt:   -time.Hour,
-		subscribers: map[*transport.Conn]struct{}{},
-	}
-	host.catalog.Store(new(catalog.Catalog))
-	return host
+	return &controlHost{replica: newReplica(), node: node, appliedAt: -time.Hour}
 }
 
 func (h *controlHost) Apply(index uint64, data []byte) {
-	next, err := h.catalog.Load().ApplyEncoded(data)
+	next, err := h.node.GetCatalog().ApplyEncoded(data)
 	if err != nil {
 		panic(fmt.Sprintf("control log entry %d cannot be read by this release: %v", index, err))
 	}
 	h.appliedAt = h.node.time.getMonotonic()
 	h.node.time.advanceTo(next.Time)
-	h.publish(next, protocol.FrameCatalogChange, data)
+	h.node.router.Catalog.Publish(next, protocol.FrameCatalogChange, data)
 	if leadership := h.leadership.Load(); leadership != nil {
 		leadership.applied <- next
 	}
-}
-
-func (h *controlHost) publish(next *catalog.Catalog, frame protocol.Frame, payload []byte) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.catalog.Store(next)
-	h.history.AddUpdate(frame, payload)
-	for conn := range h.subscribers {
-		conn.Send(frame, transport.Raw(payload))
-	}
-}
-
-func (h *controlHost) subscribe(conn *transport.Conn, version uint64) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.subscribers[conn] = struct{}{}
-	frame, payloads := h.history.ListUpdates(h.catalog.Load(), version)
-	for _, payload := range payloads {
-		conn.Send(frame, transport.Raw(payload))
-	}
-}
-
-func (h *controlHost) unsubscribe(conn *transport.Conn) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	delete(h.subscribers, conn)
 }
 
 func (h *controlHost) Lead(epoch uint64) { h.leadership.Store(startControlLeadership(h, epoch)) }
@@ -87,7 +45,7 @@ func (h *controlHost) StepDown() {
 }
 
 func (h *controlHost) Snapshot() func(io.Writer) error {
-	current := h.catalog.Load()
+	current := h.node.GetCatalog()
 	return func(writer io.Writer) error {
 		_, err := writer.Write(codec.Append(nil, current.Snapshot()))
 		return err
@@ -101,7 +59,7 @@ func (h *controlHost) Restore(reader io.Reader) error {
 	}
 	restored, err := new(catalog.Catalog).ApplyEncoded(data)
 	if err == nil {
-		h.publish(restored, protocol.FrameCatalogSnapshot, data)
+		h.node.router.Catalog.Publish(restored, protocol.FrameCatalogSnapshot, data)
 	}
 	return err
 }

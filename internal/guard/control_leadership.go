@@ -38,8 +38,14 @@ type controlResult struct {
 }
 
 func startControlLeadership(host *controlHost, epoch uint64) *controlLeadership {
-	l := &controlLeadership{host: host, epoch: epoch, sequencer: control.NewSequencer(host.catalog.Load(), host.appliedAt),
-		applied: make(chan *catalog.Catalog, 1), commands: make(chan controlCall), urgent: make(chan struct{}, 1)}
+	l := &controlLeadership{
+		host:      host,
+		epoch:     epoch,
+		sequencer: control.NewSequencer(host.node.GetCatalog(), host.appliedAt),
+		applied:   make(chan *catalog.Catalog, 1),
+		commands:  make(chan controlCall),
+		urgent:    make(chan struct{}, 1),
+	}
 	l.ctx, l.stop = context.WithCancel(host.node.ctx)
 	go l.run()
 	return l

@@ -185,7 +185,7 @@ func (n *Node) openGroup(number uint32, machine replication.StateMachine, into *
 		Logger:       n.config.Logger.With("group", name),
 		Faults:       &n.faults,
 		OnLeaderChange: func(leader protocol.MemberID, term uint64) {
-			n.router.recordLeaders(protocol.Leader{Group: number, Term: term, Member: leader})
+			n.router.RecordLeaders(protocol.Leader{Group: number, Term: term, Member: leader})
 		},
 	}
 	config.Tuning = routing.GetTuning(number, n.config.SegmentBytes)

@@ -19,25 +19,17 @@ import (
 )
 
 const (
-	// PingInterval is the time between two pings to each peer.
-	PingInterval = 100 * time.Millisecond
-	// MaxUnansweredPings ends a connection, so that a healed partition does not wait for TCP's backoff.
-	MaxUnansweredPings = 15
 	// maxInlineFlushBytes is the largest Raft message that costs less to write than to pass to another thread.
 	maxInlineFlushBytes = 48 << 10
 	// maxPeerBacklogBytes is the unsent output past which messages to a peer are dropped.
 	maxPeerBacklogBytes = 32 << 20
 )
 
-// link is an outgoing connection, which carries this process's messages to a peer.
-type link struct {
-	conn       atomic.Pointer[transport.Conn]
-	unanswered atomic.Int32
-}
+type link = routing.PeerLink[*transport.Conn]
 
-// getConn returns the connection if it can take more output, or nil.
-func (l *link) getConn() *transport.Conn {
-	if conn := l.conn.Load(); conn != nil && conn.GetBacklog() < maxPeerBacklogBytes {
+// getWritableConn returns the link's connection if that can take more output, or nil.
+func getWritableConn(l *link) *transport.Conn {
+	if conn, isConnected := l.GetConn(); isConnected && conn.GetBacklog() < maxPeerBacklogBytes {
 		return conn
 	}
 	return nil
@@ -95,6 +87,7 @@ func (s *peerSet) connect() {
 		} else if member.ID != s.node.self && !member.Removed {
 			ctx, cancel := context.WithCancel(s.node.ctx)
 			added := &peer{member: member, disconnect: cancel}
+			added.relay.MutesAnnouncements = true
 			next[member.ID] = added
 			for _, link := range []*link{&added.raft, &added.relay} {
 				s.node.goroutines.Go(func() {
@@ -129,21 +122,19 @@ func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 		time.Sleep(time.Second)
 		return
 	}
-	link.unanswered.Store(0)
-	link.conn.Store(conn)
-	conn.Send(protocol.FramePing, &protocol.Ping{Sent: node.time.getMonotonic()})
+	link.HandleConnect(node.time.getMonotonic(), conn)
 	var pong protocol.Pong
 	for {
 		frame, payload, err := conn.Read()
 		if err != nil || frame != protocol.FramePong || codec.Decode(payload, &pong) != nil {
 			break
 		}
-		link.unanswered.Store(0)
+		link.HandlePong()
 		to.catalogTime.Store(int64(pong.CatalogTime))
-		node.router.recordLeaders(pong.Leaders...)
+		node.router.RecordLeaders(pong.Leaders...)
 		node.time.observe(&pong, node.GetLeader(protocol.ControlGroup))
 	}
-	link.conn.Store(nil)
+	link.HandleClose()
 	if link == &to.raft && node.ctx.Err() == nil {
 		for _, number := range node.listGroups() {
 			if group := node.GetGroup(number); group != nil {
@@ -155,7 +146,7 @@ func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 
 // run pings every peer, for the clock, the leaders and dead connections.
 func (s *peerSet) run() {
-	ticker := time.NewTicker(PingInterval)
+	ticker := time.NewTicker(routing.PingInterval)
 	defer ticker.Stop()
 	for {
 		select {
@@ -164,17 +155,8 @@ func (s *peerSet) run() {
 		case <-ticker.C:
 		}
 		for _, peer := range *s.peers.Load() {
-			for _, link := range []*link{&peer.raft, &peer.relay} {
-				if conn := link.conn.Load(); conn != nil && link.unanswered.Add(1) > MaxUnansweredPings {
-					conn.Close()
-				} else if conn != nil {
-					conn.Enqueue(
-						protocol.FramePing,
-						&protocol.Ping{Sent: s.node.time.getMonotonic(), MutesAnnouncements: link == &peer.relay},
-					)
-					conn.Flush()
-				}
-			}
+			peer.raft.SendPing(s.node.time.getMonotonic())
+			peer.relay.SendPing(s.node.time.getMonotonic())
 		}
 	}
 }
@@ -184,7 +166,7 @@ func (s *peerSet) run() {
 func (s *peerSet) followMembers() {
 	node, lastFresh := s.node, time.Now()
 	for {
-		if !wait.Sleep(node.ctx, PingInterval) {
+		if !wait.Sleep(node.ctx, routing.PingInterval) {
 			return
 		}
 		current := node.GetCatalog()
@@ -219,7 +201,7 @@ func (s *peerSet) relay(to protocol.MemberID, frame protocol.Frame, message code
 	if peer == nil {
 		return false
 	}
-	conn := peer.relay.getConn()
+	conn := getWritableConn(&peer.relay)
 	if conn == nil {
 		return false
 	}
@@ -238,20 +220,10 @@ type groupNetwork struct {
 	group uint32
 }
 
-type raftFrame struct {
-	group   uint32
-	message []byte
-}
-
-func (f *raftFrame) Code(c *codec.Coder) {
-	codec.Uint(c, &f.group)
-	codec.Bytes(c, &f.message)
-}
-
 func (g groupNetwork) Send(to protocol.MemberID, message []byte) {
 	if peer := g.peers.get(to); peer != nil {
-		if conn := peer.raft.getConn(); conn != nil {
-			conn.Enqueue(protocol.FrameRaft, &raftFrame{g.group, message})
+		if conn := getWritableConn(&peer.raft); conn != nil {
+			conn.Enqueue(protocol.FrameRaft, &routing.RaftMessage{Group: g.group, Data: message})
 			if len(message) <= maxInlineFlushBytes {
 				conn.Flush()
 			} else {

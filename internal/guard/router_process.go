@@ -3,18 +3,39 @@ package guard
 import (
 	"slices"
 
+	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/net/transport"
 )
 
-// The methods in this file implement routing.Process.
+// The methods in this file implement routing.ServerProcess.
 
 // flushesPerGoroutine balances the wake-up of a thread against the delay of the last reply.
 const flushesPerGoroutine = 32
 
-func (r *router) GetLeader(group uint32) protocol.MemberID { return r.leaders.Load().GetLeader(group) }
+func (r *router) ReadClocks() (clusterTime, wall protocol.Time) {
+	return r.node.Now(), r.node.time.getWall()
+}
+
+func (r *router) IsMember(id protocol.MemberID, name string) bool {
+	peer := r.node.peers.get(id)
+	return peer != nil && peer.member.Name == name
+}
+
+func (r *router) DeliverRaftMessage(from protocol.MemberID, message *routing.RaftMessage) {
+	if group := r.node.GetGroup(message.Group); group != nil {
+		group.Receive(from, message.Data)
+	}
+}
+
+func (r *router) DiscardRequests(id protocol.ShardID) {
+	if host := r.node.getShard(id); host != nil {
+		host.inbox.discardRequests()
+	}
+}
 
 func (r *router) ListPeers() []protocol.MemberID { return r.node.peers.listIDs() }
 
@@ -28,9 +49,9 @@ func (r *router) RelayFrame(to protocol.MemberID, frame protocol.Frame, message 
 }
 
 func (r *router) SendReplies(replies []shard.Reply) {
-	clients := make([]*client, 0, len(replies))
+	clients := make([]*acceptedConn, 0, len(replies))
 	for _, reply := range replies {
-		if gateway := r.getClient(clientKey{incarnation: reply.Gateway}); gateway != nil {
+		if gateway, isConnected := r.GetReplyRoute(pki.RoleGateway, reply.Gateway); isConnected {
 			gateway.Enqueue(protocol.FrameShardReply, transport.Raw(reply.Payload))
 			clients = append(clients, gateway)
 		}
@@ -45,15 +66,9 @@ func (r *router) SendReplies(replies []shard.Reply) {
 }
 
 func (r *router) ForwardReply(incarnation protocol.Incarnation, payload []byte) {
-	if gateway := r.getClient(clientKey{incarnation: incarnation}); gateway != nil {
+	if gateway, isConnected := r.GetReplyRoute(pki.RoleGateway, incarnation); isConnected {
 		gateway.Enqueue(protocol.FrameShardReply, transport.Raw(payload))
 		gateway.pacer.scheduleFlush(gateway.Conn, r.node.peers.getRequestFlushInterval())
-	}
-}
-
-func (r *router) SendLeases(leases *protocol.Leases) {
-	if conn := r.getClient(clientKey{isWorker: true, incarnation: leases.Process}); conn != nil {
-		conn.Send(protocol.FrameLeases, leases)
 	}
 }
 

@@ -20,7 +20,7 @@ func TestNewTermDiscardsQueuedRequests(t *testing.T) {
 	node.router, node.control = newRouter(node), newControlHost(node)
 	node.shards.Store(&map[protocol.ShardID]*shardHost{0: host})
 	leader := protocol.Leader{Group: protocol.ShardID(0).Group(), Term: 1, Member: node.self}
-	node.router.recordLeaders(leader)
+	node.router.RecordLeaders(leader)
 	require.NoError(
 		t,
 		node.router.RouteFrame(
@@ -29,10 +29,10 @@ func TestNewTermDiscardsQueuedRequests(t *testing.T) {
 			codec.Append(nil, &protocol.ShardRequest{SessionHeader: protocol.SessionHeader{Epoch: 1}}),
 		),
 	)
-	node.router.recordLeaders(leader, protocol.Leader{Group: protocol.ControlGroup, Term: 5, Member: 2})
+	node.router.RecordLeaders(leader, protocol.Leader{Group: protocol.ControlGroup, Term: 5, Member: 2})
 	require.Len(t, host.inbox.requests, 1)
 	leader.Term++
-	node.router.recordLeaders(leader)
+	node.router.RecordLeaders(leader)
 	require.Empty(t, host.inbox.requests)
 }
 
@@ -76,7 +76,7 @@ func TestGatewayIsToldOnlyOfShardElectionsThatItHasNotMuted(t *testing.T) {
 		expectedCount int
 	}{{shardGroup, false, 1}, {shardGroup, true, 0}, {protocol.ControlGroup, false, 0}} {
 		countAnnouncements(testCase.isMuted)
-		node.router.recordLeaders(protocol.Leader{Group: testCase.group, Term: uint64(index + 1), Member: 2})
+		node.router.RecordLeaders(protocol.Leader{Group: testCase.group, Term: uint64(index + 1), Member: 2})
 		require.Equal(t, testCase.expectedCount, countAnnouncements(false), "%+v", testCase)
 	}
 }

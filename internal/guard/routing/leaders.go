@@ -44,8 +44,3 @@ func (l Leaders) Merge(reported ...protocol.Leader) (merged Leaders, changedGrou
 	}
 	return merged, changedGroups
 }
-
-// NeedsAnnouncement reports whether a peer, or else a gateway, is told of new leaders of changedGroups.
-func NeedsAnnouncement(isPeer bool, changedGroups []uint32) bool {
-	return isPeer || slices.ContainsFunc(changedGroups, func(group uint32) bool { return group != protocol.ControlGroup })
-}

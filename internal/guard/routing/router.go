@@ -1,5 +1,5 @@
-// Package routing is the deterministic part of a guard process outside its replicas: where each
-// message goes, what a catalog subscriber is sent, and when a shard's leadership moves.
+// Package routing is the deterministic part of a guard process outside its replicas: its connections,
+// where each message goes, what a catalog subscriber is sent, and when a shard's leadership moves.
 package routing
 
 import (

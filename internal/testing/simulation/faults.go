@@ -86,7 +86,11 @@ func (s *simulation) failGuardsInTurn() {
 }
 
 func (s *simulation) failGuards(duration time.Duration) {
-	switch kind := s.random.IntN(10); kind {
+	switch kind := s.random.IntN(11); kind {
+	case 10:
+		for _, target := range s.machines[roleGuard] {
+			s.pauseMachine(target, duration)
+		}
 	case 0:
 		for _, target := range s.machines[roleGuard] {
 			s.stopMachine(target, true, s.drawDuration(duration/2, duration))
@@ -127,12 +131,18 @@ func (s *simulation) failProcess(target *machine, duration time.Duration) {
 	switch kind := s.random.IntN(4); {
 	case kind <= 1:
 		s.stopMachine(target, kind == 1, duration)
-	case kind == 2 && target.current != nil:
-		s.logFault("pause", target, duration)
-		target.current.pausedUntil = max(target.current.pausedUntil, s.now+duration)
-		s.recordOutage(target, outage{until: s.now + duration, isSilent: true})
+	case kind == 2:
+		s.pauseMachine(target, duration)
 	default:
 		s.isolateMachine(target, duration, func(*machine) bool { return true })
+		s.recordOutage(target, outage{until: s.now + duration, isSilent: true})
+	}
+}
+
+func (s *simulation) pauseMachine(target *machine, duration time.Duration) {
+	if target.current != nil {
+		s.logFault("pause", target, duration)
+		target.current.pausedUntil = max(target.current.pausedUntil, s.now+duration)
 		s.recordOutage(target, outage{until: s.now + duration, isSilent: true})
 	}
 }
@@ -296,7 +306,7 @@ func (s *simulation) failNetwork(duration time.Duration) {
 		for index := 0; target.current != nil && index < len(target.current.sockets); index++ {
 			if lost := target.current.sockets[index]; s.drawPercent(50) {
 				lost.unsent = nil
-				lost.close()
+				lost.Close()
 			}
 		}
 	case 2:

@@ -76,19 +76,19 @@ func (g *gateway) ForgetGuard(target *lifecycle.Guard) {
 }
 
 // ReconnectGuard implements lifecycle.Output.
-func (g *gateway) ReconnectGuard(target *lifecycle.Guard) { target.Attachment.(*socket).close() }
+func (g *gateway) ReconnectGuard(target *lifecycle.Guard) { target.Attachment.(*socket).Close() }
 
 // SendToGuard implements lifecycle.Output.
 func (g *gateway) SendToGuard(target *lifecycle.Guard, frame protocol.Frame, message codec.Codable) {
-	target.Attachment.(*socket).send(frame, message)
+	target.Attachment.(*socket).Send(frame, message)
 }
 
 // DialWorker implements lifecycle.Output.
 func (g *gateway) DialWorker(link *lifecycle.Link) {
 	disconnect := func() { g.step(func(now time.Duration) { g.lifecycle.HandleWorkerDisconnect(now, link) }) }
-	g.dial(g.machinesByName[link.Address], func(connected *socket) {
+	g.dial(g.machinesByName[link.Address], dialTimeout, func(connected *socket) {
 		if connected == nil || link.Attachment != nil {
-			connected.close()
+			connected.Close()
 			disconnect()
 			return
 		}
@@ -112,7 +112,7 @@ func (g *gateway) DialWorker(link *lifecycle.Link) {
 // CloseWorker implements lifecycle.Output.
 func (g *gateway) CloseWorker(link *lifecycle.Link) {
 	if connected, ok := link.Attachment.(*socket); ok {
-		connected.close()
+		connected.Close()
 	} else {
 		link.Attachment = closedLink{}
 	}
@@ -120,7 +120,7 @@ func (g *gateway) CloseWorker(link *lifecycle.Link) {
 
 // SendToWorker implements lifecycle.Output.
 func (g *gateway) SendToWorker(link *lifecycle.Link, frame protocol.Frame, message codec.Codable) {
-	link.Attachment.(*socket).send(frame, message)
+	link.Attachment.(*socket).Send(frame, message)
 }
 
 // Admit implements lifecycle.Output.

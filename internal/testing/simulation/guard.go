@@ -7,70 +7,55 @@ import (
 	"github.com/floorguard/floorguard/internal/base/clock"
 	guardprocess "github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/routing"
+	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/storage/catalog"
-)
-
-// The timing of package guard, whose goroutines and sockets this file replaces.
-const (
-	pingInterval       = guardprocess.PingInterval
-	maxUnansweredPings = guardprocess.MaxUnansweredPings
-	superviseInterval  = guardprocess.SuperviseInterval
-	workerLinkTimeout  = guardprocess.WorkerLinkTimeout
 )
 
 // guard is a guard process.
 type guard struct {
 	*process
-	self     protocol.MemberID
 	clock    clock.GuardClock
 	control  *controlHost
 	shards   []*shardHost // nil where it hosts no replica
 	replicas []*replica   // by group
-	leaders  routing.Leaders
-	router   routing.Router
+	*routing.Server[*socket]
 
-	peers          []peer // by member ID - 1
-	clients        map[protocol.Incarnation]*socket
-	leaderWatchers []*socket
-	workerLinks    map[*machine]*workerLink
+	peers       []peer // by member ID - 1
+	workerLinks routing.WorkerLinks[*socket]
+	// lastAccepted has each process's last accepted connection, for ReplyOnLastAccepted.
+	lastAccepted map[protocol.Incarnation]*socket
 }
 
 type peer struct {
-	socket      *socket // nil while disconnected
-	unanswered  int
+	raft, relay routing.PeerLink[*socket]
 	batchPacer  pacer
 	catalogTime protocol.Time
 }
 
-type workerLink struct {
-	socket         *socket // nil while dialing
-	pending        []*protocol.Stop
-	lastReceivedAt time.Duration
-}
-
 func (s *simulation) bootGuard(p *process) {
 	g := &guard{
-		process:     p,
-		self:        uint64(p.index + 1),
-		shards:      make([]*shardHost, s.ShardCount),
-		replicas:    make([]*replica, s.ShardCount+1),
-		peers:       make([]peer, s.GuardCount),
-		clients:     map[protocol.Incarnation]*socket{},
-		workerLinks: map[*machine]*workerLink{},
+		process:      p,
+		shards:       make([]*shardHost, s.ShardCount),
+		replicas:     make([]*replica, s.ShardCount+1),
+		peers:        make([]peer, s.GuardCount),
+		lastAccepted: map[protocol.Incarnation]*socket{},
 	}
-	g.router = routing.Router{Self: g.self, Process: g}
-	s.guards[p.index], p.accept = g, g.acceptSocket
+	g.Server = routing.NewServer[*socket](uint64(p.index+1), g)
+	s.guards[p.index] = g
+	p.incarnation = protocol.Incarnation(g.Self)
+	p.accept = g.acceptSocket
 	p.onExit = func() { g.forEachReplica((*replica).crash) }
-	g.control = &controlHost{guard: g, catalog: new(catalog.Catalog), appliedAt: -time.Hour}
+	g.control = &controlHost{guard: g, appliedAt: -time.Hour}
 	g.control.replica = g.openReplica(protocol.ControlGroup, g.control)
 	for index, other := range s.machines[roleGuard] {
-		if other != p.machine {
-			g.connectPeer(&g.peers[index], other)
+		if to := &g.peers[index]; other != p.machine {
+			to.relay.MutesAnnouncements = true
+			g.connectPeer(to, &to.raft, other)
+			g.connectPeer(to, &to.relay, other)
 		}
 	}
-	p.repeat(pingInterval, g.pingPeers)
-	p.repeat(superviseInterval, g.superviseShards)
+	p.repeat(routing.PingInterval, g.pingPeers)
+	p.repeat(guardprocess.SuperviseInterval, g.superviseShards)
 }
 
 func (g *guard) readClusterTime() protocol.Time { return g.clock.Now(g.readMonotonic()) }
@@ -83,157 +68,77 @@ func (g *guard) forEachReplica(visit func(*replica)) {
 	}
 }
 
-func (g *guard) connectPeer(to *peer, other *machine) {
+func (g *guard) connectPeer(to *peer, link *routing.PeerLink[*socket], other *machine) {
 	g.maintainConnection(other, func(connected *socket) {
-		to.socket, to.unanswered = connected, 0
-		connected.onFrame = func(_ protocol.Frame, payload []byte) { g.handlePong(to, decode[protocol.Pong](payload)) }
-		connected.send(protocol.FramePing, &protocol.Ping{Sent: g.readMonotonic()})
+		connected.onFrame = func(_ protocol.Frame, payload []byte) {
+			pong := decode[protocol.Pong](payload)
+			link.HandlePong()
+			to.catalogTime = pong.CatalogTime
+			g.RecordLeaders(pong.Leaders...)
+			g.clock.ObservePong(g.readMonotonic(), g.readWallClock(), pong, g.GetLeader(protocol.ControlGroup))
+		}
+		link.HandleConnect(g.readMonotonic(), connected)
 	}, func() {
-		to.socket = nil
-		g.forEachReplica(func(r *replica) {
-			r.step(func(now time.Duration) { r.node.ReportDisconnect(now, uint64(other.index+1)) })
-		})
+		link.HandleClose()
+		if link == &to.raft {
+			g.forEachReplica(func(r *replica) {
+				r.step(func(now time.Duration) { r.node.ReportDisconnect(now, uint64(other.index+1)) })
+			})
+		}
 	})
 }
 
 func (g *guard) pingPeers() {
 	for index := range g.peers {
-		if to := &g.peers[index]; to.socket != nil {
-			to.unanswered++
-			if to.unanswered > maxUnansweredPings {
-				to.socket.close()
-			}
-			to.socket.send(protocol.FramePing, &protocol.Ping{Sent: g.readMonotonic()})
-		}
+		g.peers[index].raft.SendPing(g.readMonotonic())
+		g.peers[index].relay.SendPing(g.readMonotonic())
 	}
-}
-
-func (g *guard) handlePong(from *peer, pong *protocol.Pong) {
-	from.unanswered, from.catalogTime = 0, pong.CatalogTime
-	g.recordLeaders(pong.Leaders...)
-	g.clock.ObservePong(g.readMonotonic(), g.readWallClock(), pong, g.GetLeader(protocol.ControlGroup))
-}
-
-func (g *guard) recordLeaders(reported ...protocol.Leader) {
-	if leaders, changedGroups := g.leaders.Merge(reported...); len(changedGroups) > 0 {
-		for _, host := range g.shards {
-			if host != nil && slices.Contains(changedGroups, host.id.Group()) {
-				host.requests = nil
-			}
-		}
-		g.leaders = leaders
-		for _, watcher := range g.leaderWatchers {
-			if !watcher.mutesAnnouncements && routing.NeedsAnnouncement(watcher.peer.owner.role == roleGuard, changedGroups) {
-				g.sendPong(watcher, 0)
-			}
-		}
-	}
-}
-
-func (g *guard) sendPong(to *socket, sent time.Duration) {
-	to.send(
-		protocol.FramePong,
-		&protocol.Pong{Member: g.self, Sent: sent, Time: g.readClusterTime(), Wall: g.readWallClock(),
-			CatalogTime: g.control.catalog.Time, Leaders: g.leaders},
-	)
 }
 
 func (g *guard) acceptSocket(accepted *socket) {
-	via, remote := g.self, accepted.peer.owner
-	if remote.role == roleGuard {
-		via = uint64(remote.index + 1)
-	} else {
-		g.clients[remote.incarnation] = accepted
-	}
-	if remote.role != roleWorker {
-		g.leaderWatchers = append(g.leaderWatchers, accepted)
-		accepted.onClose = func() {
-			g.leaderWatchers, g.control.subscribers = removeSocket(
-				g.leaderWatchers,
-				accepted,
-			), removeSocket(
-				g.control.subscribers,
-				accepted,
-			)
+	remote := accepted.peer.owner
+	role := [...]pki.Role{roleGuard: pki.RoleGuard, roleGateway: pki.RoleGateway, roleWorker: pki.RoleWorker}[remote.role]
+	connection := g.AddConnection(accepted, pki.Identity{Role: role, Name: remote.name}, remote.incarnation)
+	g.lastAccepted[remote.incarnation] = accepted
+	accepted.onClose = func() { g.RemoveConnection(connection) }
+	accepted.onFrame = func(frame protocol.Frame, payload []byte) {
+		if frame == protocol.FrameSubscribe && g.drawPercent(20) { // A run is too short to exceed the history.
+			g.Catalog.DiscardHistory()
 		}
-	}
-	accepted.onFrame = func(frame protocol.Frame, payload []byte) { g.handleFrame(accepted, via, frame, payload) }
-}
-
-func removeSocket(sockets []*socket, removed *socket) []*socket {
-	return slices.DeleteFunc(sockets, func(other *socket) bool { return other == removed })
-}
-
-// handleFrame handles a frame that entered the cluster at the guard via.
-func (g *guard) handleFrame(from *socket, via protocol.MemberID, frame protocol.Frame, payload []byte) {
-	switch frame {
-	case protocol.FrameRaft:
-		if r := g.replicas[payload[0]]; r != nil {
-			r.step(func(now time.Duration) { mustSucceed(r.node.Receive(now, via, payload[1:])) })
-		}
-	case protocol.FramePing:
-		ping := decode[protocol.Ping](payload)
-		from.mutesAnnouncements = ping.MutesAnnouncements
-		g.sendPong(from, ping.Sent)
-	case protocol.FrameSubscribe:
-		g.control.addSubscriber(from, decode[protocol.Subscribe](payload).Version)
-	case protocol.FrameUnsubscribe:
-		g.control.subscribers = removeSocket(g.control.subscribers, from)
-	default:
-		mustSucceed(g.router.RouteFrame(via, frame, payload))
+		mustSucceed(g.HandleFrame(connection, frame, payload))
 	}
 }
 
 // SendStop implements routing.Process.
 func (g *guard) SendStop(stop *protocol.Stop) {
-	worker := g.control.catalog.GetWorker(stop.Worker)
+	worker := g.Catalog.Get().GetWorker(stop.Worker)
 	if worker == nil {
 		return
 	}
-	target := g.machinesByName[worker.Address]
-	link := g.workerLinks[target]
+	link := g.workerLinks.SendStop(g.readMonotonic(), worker.Address, stop)
 	if link == nil {
-		link = &workerLink{lastReceivedAt: g.now}
-		g.workerLinks[target] = link
-		g.dial(target, func(connected *socket) { g.serveWorkerLink(target, link, connected) })
-	}
-	if link.socket == nil {
-		link.pending = append(link.pending, stop)
-	} else {
-		link.socket.send(protocol.FrameStop, stop)
-	}
-}
-
-func (g *guard) serveWorkerLink(target *machine, link *workerLink, connected *socket) {
-	link.socket = connected
-	if connected == nil {
-		delete(g.workerLinks, target)
 		return
 	}
-	var closeIfIdle func()
-	closeIfIdle = func() {
-		if remaining := link.lastReceivedAt + workerLinkTimeout - g.now; remaining > 0 {
-			g.schedule(remaining, closeIfIdle)
-		} else {
-			connected.close()
+	g.dial(g.machinesByName[link.Address], routing.WorkerLinkTimeout, func(connected *socket) {
+		if connected == nil {
+			g.workerLinks.HandleDialFailure(g.readMonotonic(), link)
+			return
 		}
-	}
-	connected.onClose = func() { delete(g.workerLinks, target) }
-	connected.onFrame = func(_ protocol.Frame, payload []byte) {
-		link.lastReceivedAt = g.now
-		g.router.RouteStopReply(decode[protocol.StopReply](payload))
-	}
-	for _, stop := range link.pending {
-		connected.send(protocol.FrameStop, stop)
-	}
-	closeIfIdle()
+		connected.onClose = func() { g.workerLinks.HandleClose(link) }
+		connected.onFrame = func(_ protocol.Frame, payload []byte) {
+			g.RouteStopReply(decode[protocol.StopReply](payload))
+			g.workerLinks.HandleReply(g.readMonotonic(), link)
+		}
+		g.workerLinks.HandleConnect(link, connected)
+	})
 }
 
 // superviseShards opens the replicas that the catalog names, and applies their handover policy.
 func (g *guard) superviseShards() {
-	for _, placement := range g.control.catalog.Shards {
+	g.workerLinks.CloseExpired(g.readMonotonic())
+	for _, placement := range g.Catalog.Get().Shards {
 		host := g.shards[placement.ID]
-		if host == nil && slices.Contains(placement.Replicas, g.self) {
+		if host == nil && slices.Contains(placement.Replicas, g.Self) {
 			g.openShard(placement.ID)
 		}
 		if host == nil || host.leadership == nil {
@@ -242,14 +147,14 @@ func (g *guard) superviseShards() {
 		node, now := host.replica.node, g.readMonotonic()
 		successor, _ := host.handover.ChooseSuccessor(
 			&routing.LeadershipState{
-				Self:            g.self,
+				Self:            g.Self,
 				Shard:           host.id,
 				Epoch:           host.leadership.epoch,
 				Commit:          node.GetStatus().Commit,
 				Replicas:        node.ListReplicas(now),
 				Monotonic:       now,
 				Now:             g.readClusterTime(),
-				Catalog:         g.control.catalog,
+				Catalog:         g.Catalog.Get(),
 				OpenTicketCount: host.ledger.OpenTicketCount(),
 				GetLeader:       g.GetLeader,
 				GetCatalogTime:  func(id protocol.MemberID) protocol.Time { return g.peers[id-1].catalogTime },

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/control"
-	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -14,48 +13,26 @@ import (
 // controlHost is the control group's stateMachine.
 type controlHost struct {
 	*guard
-	replica     *replica
-	catalog     *catalog.Catalog
-	updates     routing.CatalogHistory
-	appliedAt   time.Duration
-	subscribers []*socket
-	leadership  *controlLeadership
+	replica    *replica
+	appliedAt  time.Duration
+	leadership *controlLeadership
 }
 
 func (h *controlHost) apply(data []byte) {
 	h.appliedAt = h.readMonotonic()
-	h.publishCatalog(h.catalog.Apply(decode[catalog.Change](data)), protocol.FrameCatalogChange, data)
-	h.clock.AdvanceTo(h.readMonotonic(), h.catalog.Time)
+	h.Catalog.Publish(h.Catalog.Get().Apply(decode[catalog.Change](data)), protocol.FrameCatalogChange, data)
+	h.clock.AdvanceTo(h.readMonotonic(), h.Catalog.Get().Time)
 	if h.leadership != nil {
 		h.leadership.finishStep()
 	}
 }
 
-func (h *controlHost) publishCatalog(next *catalog.Catalog, frame protocol.Frame, payload []byte) {
-	h.catalog = next
-	h.updates.AddUpdate(frame, payload)
-	for _, subscriber := range h.subscribers {
-		subscriber.sendPayload(frame, payload)
-	}
-}
-
-func (h *controlHost) addSubscriber(added *socket, version uint64) {
-	h.subscribers = append(removeSocket(h.subscribers, added), added)
-	if h.drawPercent(20) { // A run is too short to exceed the history, so it is discarded at random.
-		h.updates = routing.CatalogHistory{}
-	}
-	frame, payloads := h.updates.ListUpdates(h.catalog, version)
-	for _, payload := range payloads {
-		added.sendPayload(frame, payload)
-	}
-}
-
 func (h *controlHost) capture() snapshot {
-	return snapshot{data: codec.Append(nil, h.catalog.Snapshot())}
+	return snapshot{data: codec.Append(nil, h.Catalog.Get().Snapshot())}
 }
 
 func (h *controlHost) restore(from snapshot) {
-	h.publishCatalog(
+	h.Catalog.Publish(
 		new(catalog.Catalog).Apply(decode[catalog.Change](from.data)),
 		protocol.FrameCatalogSnapshot,
 		from.data,
@@ -63,7 +40,7 @@ func (h *controlHost) restore(from snapshot) {
 }
 
 func (h *controlHost) lead(epoch uint64) {
-	l := &controlLeadership{controlHost: h, epoch: epoch, sequencer: control.NewSequencer(h.catalog, h.appliedAt)}
+	l := &controlLeadership{controlHost: h, epoch: epoch, sequencer: control.NewSequencer(h.Catalog.Get(), h.appliedAt)}
 	h.leadership, l.timer = l, h.newTimer(l.startStep)
 	l.timer.reset(0)
 }
@@ -84,13 +61,13 @@ type controlLeadership struct {
 }
 
 func (l *controlLeadership) startStep() {
-	l.clock.SteerToMedian(l.readMonotonic(), l.readWallClock(), control.CountVoters(l.catalog), l.catalog.Time)
+	l.clock.SteerToMedian(l.readMonotonic(), l.readWallClock(), control.CountVoters(l.Catalog.Get()), l.Catalog.Get().Time)
 	if l.readClusterTime() == 0 {
 		l.timer.reset(control.UrgentStepInterval)
 		return
 	}
 	if l.Bug == KeepExpiredWorkerLease {
-		for _, worker := range l.catalog.Workers {
+		for _, worker := range l.Catalog.Get().Workers {
 			l.sequencer.HandleHeartbeats(&protocol.Heartbeats{Workers: []protocol.Heartbeat{{Incarnation: worker.Incarnation}}})
 		}
 	}
@@ -110,8 +87,8 @@ func (l *controlLeadership) startStep() {
 
 func (l *controlLeadership) finishStep() {
 	l.isInFlight = false
-	for _, answer := range l.sequencer.FinishStep(l.catalog) {
-		l.router.RouteLeases(answer.Via, answer.Leases)
+	for _, answer := range l.sequencer.FinishStep(l.Catalog.Get()) {
+		l.RouteLeases(answer.Via, answer.Leases)
 	}
 	l.scheduleStep()
 }

@@ -2,16 +2,36 @@ package simulation
 
 import (
 	"slices"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// The methods in this file implement routing.Process.
+// The methods in this file implement routing.ServerProcess.
 
-func (g *guard) GetLeader(group uint32) protocol.MemberID { return g.leaders.GetLeader(group) }
+func (g *guard) ReadClocks() (clusterTime, wall protocol.Time) {
+	return g.readClusterTime(), g.readWallClock()
+}
+
+func (g *guard) IsMember(id protocol.MemberID, name string) bool {
+	return g.machines[roleGuard][id-1].name == name
+}
+
+func (g *guard) DeliverRaftMessage(from protocol.MemberID, message *routing.RaftMessage) {
+	if r := g.replicas[message.Group]; r != nil {
+		r.step(func(now time.Duration) { mustSucceed(r.node.Receive(now, from, message.Data)) })
+	}
+}
+
+func (g *guard) DiscardRequests(id protocol.ShardID) {
+	if host := g.shards[id]; host != nil {
+		host.requests = nil
+	}
+}
 
 func (g *guard) ListPeers() (ids []protocol.MemberID) {
 	for index := range g.peers {
@@ -27,20 +47,25 @@ func (g *guard) GetShardRole(id protocol.ShardID) (isHosted, isLeading bool) {
 }
 
 func (g *guard) RelayFrame(to protocol.MemberID, frame protocol.Frame, message codec.Codable) bool {
-	if to == 0 || g.peers[to-1].socket == nil {
+	if to == 0 {
 		return false
 	}
-	if target, payload := &g.peers[to-1], g.encode(message); routing.IsBatched(frame) {
-		target.batchPacer.send(target.socket, routing.BatchFlushInterval, frame, payload)
+	target := &g.peers[to-1]
+	connected, isConnected := target.relay.GetConn()
+	if !isConnected {
+		return false
+	}
+	if routing.IsBatched(frame) {
+		target.batchPacer.send(connected, routing.BatchFlushInterval, frame, g.encode(message))
 	} else {
-		target.socket.pacer.send(target.socket, routing.GetRequestFlushInterval(len(g.peers)-1), frame, payload)
+		connected.pacer.send(connected, routing.GetRequestFlushInterval(len(g.peers)-1), frame, g.encode(message))
 	}
 	return true
 }
 
 func (g *guard) SendReplies(replies []shard.Reply) {
 	for _, reply := range replies {
-		if client := g.clients[reply.Gateway]; client != nil {
+		if client, isConnected := g.GetReplyRoute(pki.RoleGateway, reply.Gateway); isConnected {
 			client.pacer.flush(client)
 			client.sendPayload(protocol.FrameShardReply, reply.Payload)
 		}
@@ -48,7 +73,7 @@ func (g *guard) SendReplies(replies []shard.Reply) {
 }
 
 func (g *guard) ForwardReply(gateway protocol.Incarnation, payload []byte) {
-	if client := g.clients[gateway]; client != nil {
+	if client, isConnected := g.GetReplyRoute(pki.RoleGateway, gateway); isConnected {
 		client.pacer.send(
 			client,
 			routing.GetRequestFlushInterval(len(g.peers)-1),
@@ -59,9 +84,11 @@ func (g *guard) ForwardReply(gateway protocol.Incarnation, payload []byte) {
 }
 
 func (g *guard) SendLeases(leases *protocol.Leases) {
-	if client := g.clients[leases.Process]; client != nil {
-		client.send(protocol.FrameLeases, leases)
+	if last := g.lastAccepted[leases.Process]; g.Bug == ReplyOnLastAccepted && last != nil {
+		last.Send(protocol.FrameLeases, leases)
+		return
 	}
+	g.Server.SendLeases(leases)
 }
 
 func (g *guard) EnqueueRequest(id protocol.ShardID, via protocol.MemberID, payload []byte) (bool, error) {
@@ -78,7 +105,7 @@ func (g *guard) DeliverHeartbeats(via protocol.MemberID, heartbeats *protocol.He
 		return false
 	}
 	if leases := l.sequencer.AnswerHeartbeats(g.readMonotonic(), via, heartbeats); leases != nil {
-		g.router.RouteLeases(via, leases)
+		g.RouteLeases(via, leases)
 	}
 	l.scheduleStep()
 	return true

@@ -98,7 +98,7 @@ func (h *shardHost) lead(epoch uint64) {
 		SectionItems:   int(h.Seed % 4),
 	}
 	l := &shardLeadership{shardHost: h, epoch: epoch, leader: shard.NewLeader(config, h.ledger.Clone()), lastStep: h.now}
-	l.pipeline.SendOutput = h.router.RouteOutput
+	l.pipeline.SendOutput = h.RouteOutput
 	h.leadership, l.timer = l, h.newTimer(l.startStep)
 	l.timer.reset(0)
 }
@@ -139,7 +139,7 @@ func (l *shardLeadership) startStep() {
 	l.requests = nil
 	l.stopReplies = nil
 	batch.Now = l.readClusterTime()
-	batch.Prepare(l.control.catalog)
+	batch.Prepare(l.Catalog.Get())
 	l.lookUpArchived(batch)
 	if len(batch.Features) == 0 {
 		l.finishStep(stopReplies)
@@ -182,7 +182,7 @@ func (l *shardLeadership) drawProposals() {
 }
 
 func (l *shardLeadership) finishStep(stopReplies []*protocol.StopReply) {
-	now, current := l.readClusterTime(), l.control.catalog
+	now, current := l.readClusterTime(), l.Catalog.Get()
 	if l.Bug == KeepExpiredReservationLease {
 		renewed := *current
 		renewed.Time, current = now, &renewed
@@ -205,7 +205,7 @@ func (l *shardLeadership) finishStep(stopReplies []*protocol.StopReply) {
 		l.now-l.lastReport >= shard.ReportInterval {
 		l.lastReport = l.now
 		scheduler.TakeFeed(now)
-		l.router.RouteShardReport(
+		l.RouteShardReport(
 			&protocol.ShardReport{Shard: l.id, PlansVersion: l.ledger.PlansVersion, Demand: scheduler.GetDemand()},
 		)
 	}

@@ -132,7 +132,7 @@ func (m *machine) stop(losePower bool) {
 		if losePower {
 			socket.closed, socket.unsent = true, nil
 		}
-		socket.close()
+		socket.Close()
 	}
 	if p.onExit != nil {
 		p.onExit()

@@ -13,11 +13,15 @@ import (
 
 const (
 	retransmissionTimeout = 200 * time.Millisecond
-	dialTimeout           = time.Second
-	minRedialDelay        = 20 * time.Millisecond
-	maxRedialDelay        = 200 * time.Millisecond
+	// dialTimeout and redialTimeout are those of transport.Endpoint.Dial and Maintain.
+	dialTimeout    = 5 * time.Second
+	redialTimeout  = time.Second
+	minRedialDelay = 20 * time.Millisecond
+	maxRedialDelay = 200 * time.Millisecond
 	// frameClose ends a direction of a connection, after the frames before it.
 	frameClose protocol.Frame = 0
+	// frameHello is the first frame in each direction. It completes the receiver's side of the handshake.
+	frameHello protocol.Frame = 255
 )
 
 // Traffic counts what a node sent and received. A packet is the frames of one write.
@@ -65,8 +69,6 @@ type socket struct {
 	// onFrame may retain the payload. onClose is called once, whichever end closes.
 	onFrame func(frame protocol.Frame, payload []byte)
 	onClose func()
-	// mutesAnnouncements is from the last protocol.Ping that a guard received here.
-	mutesAnnouncements bool
 
 	pacer        pacer
 	unsent       []segment
@@ -80,9 +82,14 @@ func (s *simulation) encode(message codec.Codable) []byte {
 	return slices.Clone(s.buffer)
 }
 
-func (k *socket) send(frame protocol.Frame, message codec.Codable) {
+// Send implements routing.Conn and core.Sender.
+func (k *socket) Send(frame protocol.Frame, message codec.Codable) {
 	k.sendPayload(frame, k.owner.encode(message))
 }
+
+// Enqueue and Flush implement routing.Conn. The frames of one event share a packet in any case.
+func (k *socket) Enqueue(frame protocol.Frame, message codec.Codable) { k.Send(frame, message) }
+func (k *socket) Flush()                                              {}
 
 func (k *socket) sendPayload(frame protocol.Frame, payload []byte) {
 	if k.closed {
@@ -131,7 +138,7 @@ func (k *socket) deliverSegments() {
 			s.logFrame(k.owner.name, receiver.name, next.frame, next.payload)
 		}
 		if next.frame == frameClose {
-			k.peer.close()
+			k.peer.Close()
 		} else {
 			k.peer.onFrame(next.frame, next.payload)
 		}
@@ -148,7 +155,8 @@ func (k *socket) sendReset() {
 	}
 }
 
-func (k *socket) close() {
+// Close implements routing.Conn.
+func (k *socket) Close() {
 	if k == nil || k.closed {
 		return
 	}
@@ -190,26 +198,55 @@ func (p *process) newSocket() *socket {
 	return k
 }
 
-// dial calls done with a connection to the machine, or with nil.
-func (p *process) dial(to *machine, done func(*socket)) {
-	deadline := p.now + dialTimeout
+// dial calls done with a connection to the machine, or with nil. The two ends complete the handshake
+// independently, so they can see overlapping dials in different orders.
+func (p *process) dial(to *machine, timeout time.Duration, done func(*socket)) {
+	var local *socket
+	isDone := false
+	finish := func(connected *socket) {
+		if isDone {
+			return
+		}
+		isDone = true
+		if local != nil {
+			local.onClose = nil
+		}
+		if connected == nil {
+			local.Close()
+		}
+		done(connected)
+	}
 	var try func()
 	try = func() {
-		server := to.current
-		isSilent := p.isBlocked(p.machine, to) || p.isBlocked(to, p.machine) || server != nil && p.now < server.pausedUntil
-		switch {
-		case isSilent && p.now < deadline:
+		switch server := to.current; {
+		case isDone:
+		case p.isBlocked(p.machine, to) || p.isBlocked(to, p.machine):
 			p.schedule(retransmissionTimeout, try)
-		case isSilent || server == nil:
-			done(nil)
+		case server == nil:
+			finish(nil)
+		case p.now < server.pausedUntil: // The kernel has accepted the connection.
+			p.schedule(server.pausedUntil-p.now+p.drawDelay(to, p.machine), try)
 		default:
-			local, remote := p.newSocket(), server.newSocket()
-			local.peer, remote.peer = remote, local
-			server.accept(remote)
-			done(local)
+			local = p.newSocket()
+			local.onFrame = func(protocol.Frame, []byte) { finish(local) }
+			local.onClose = func() { finish(nil) }
+			server.exchangeHellos(local)
 		}
 	}
-	p.schedule(min(4*p.drawDelay(p.machine, to), dialTimeout), try)
+	p.schedule(3*p.drawDelay(p.machine, to), try)
+	p.schedule(timeout, func() { finish(nil) })
+}
+
+// exchangeHellos connects the dialing socket to a new one, which the process accepts when the hello arrives.
+func (p *process) exchangeHellos(dialing *socket) {
+	accepted := p.newSocket()
+	accepted.peer, dialing.peer = dialing, accepted
+	accepted.onFrame = func(protocol.Frame, []byte) { p.accept(accepted) }
+	accepted.sendPayload(frameHello, nil)
+	dialing.sendPayload(frameHello, nil)
+	if p.Mode == AllFaults && p.now < p.faultsEnd && p.drawPercent(5) { // The hello is lost several times.
+		dialing.unsent[0].at += p.drawDuration(0, min(dialTimeout, p.faultsEnd-p.now))
+	}
 }
 
 // maintainConnection dials again whenever the connection ends, as transport.Endpoint.Maintain does.
@@ -221,7 +258,7 @@ func (p *process) maintainConnection(to *machine, onConnect func(*socket), onDis
 		delay = min(2*delay, maxRedialDelay)
 	}
 	connect = func() {
-		p.dial(to, func(connected *socket) {
+		p.dial(to, redialTimeout, func(connected *socket) {
 			if connected == nil {
 				redial()
 				return

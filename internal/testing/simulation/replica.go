@@ -93,7 +93,7 @@ func (g *guard) openReplica(group uint32, state stateMachine) *replica {
 		installed: map[uint64]snapshot{}, sending: map[uint64]bool{}}
 	r.timer = g.newTimer(func() { r.step(r.node.Tick) })
 	r.step(func(now time.Duration) {
-		r.node = core.New(now, core.Config{Self: g.self, Incarnation: uint64(g.drawIncarnation()), Host: r,
+		r.node = core.New(now, core.Config{Self: g.Self, Incarnation: uint64(g.drawIncarnation()), Host: r,
 			Tuning: routing.GetTuning(group, g.SegmentBytes)}, contents)
 	})
 	g.replicas[group] = r
@@ -106,7 +106,7 @@ func (r *replica) step(call func(now time.Duration)) {
 	call(now)
 	r.timer.shorten(r.node.GetDeadline() - now)
 	status := r.node.GetStatus()
-	r.recordLeaders(protocol.Leader{Group: r.group, Term: status.Term, Member: status.Leader})
+	r.RecordLeaders(protocol.Leader{Group: r.group, Term: status.Term, Member: status.Leader})
 }
 
 func (r *replica) scheduleStep(delay time.Duration, call func(now time.Duration)) {
@@ -126,8 +126,8 @@ func (r *replica) crash() {
 
 // Send implements core.Host.
 func (r *replica) Send(to uint64, message []byte) {
-	if connected := r.peers[to-1].socket; connected != nil {
-		connected.sendPayload(protocol.FrameRaft, append(append(make([]byte, 0, 1+len(message)), byte(r.group)), message...))
+	if connected, isConnected := r.peers[to-1].raft.GetConn(); isConnected {
+		connected.Send(protocol.FrameRaft, &routing.RaftMessage{Group: r.group, Data: message})
 	}
 }
 
@@ -227,7 +227,7 @@ func (r *replica) SendSnapshot(to, term uint64) {
 		target.scheduleStep(max(target.stalledUntil-r.now, 0)+delay, func(now time.Duration) {
 			succeeded, target.installed[sent.info.Index] = true, sent
 			target.directory.saveSnapshot(sent)
-			target.node.InstallSnapshot(now, r.self, term, sent.info)
+			target.node.InstallSnapshot(now, r.Self, term, sent.info)
 		})
 	}
 	r.scheduleStep(delay+r.NetworkDelay, func(now time.Duration) {

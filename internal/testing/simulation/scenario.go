@@ -44,6 +44,8 @@ const (
 	KeepExpiredWorkerLease
 	// KeepExpiredReservationLease lets a shard decide without contact with the control group.
 	KeepExpiredReservationLease
+	// ReplyOnLastAccepted sends leases on the worker process's connection that the guard accepted last.
+	ReplyOnLastAccepted
 )
 
 // Scenario determines a run.
@@ -119,6 +121,9 @@ func DrawScenario(seed uint64) Scenario {
 		ResultCacheBytes: drawElement(s, 0, 4<<10, 64<<10),
 		MaxWorkerLinks:   drawElement(s, 2, 100, 100),
 		SegmentBytes:     drawElement[int64](s, 2<<10, 8<<10, 32<<10),
+	}
+	if !drawn.Mode.keepsMajority() && s.drawPercent(10) {
+		drawn.VoterCount = 1
 	}
 	drawn.GuardCount = drawn.VoterCount
 	if drawn.VoterCount == 3 && drawn.ShardCount > 1 {

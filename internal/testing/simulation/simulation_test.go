@@ -99,11 +99,12 @@ func TestInjectedBugsAreFound(t *testing.T) {
 		bug      simulation.Bug
 		expected simulation.Promise
 	}{
-		"acknowledge before sync":           {simulation.AcknowledgeBeforeSync, simulation.P6},
-		"no fence":                          {simulation.NoFence, simulation.P5},
-		"trust the label":                   {simulation.TrustLabel, simulation.P1},
-		"keep an expired worker lease":      {simulation.KeepExpiredWorkerLease, simulation.P3},
-		"keep an expired reservation lease": {simulation.KeepExpiredReservationLease, simulation.P3},
+		"acknowledge before sync":               {simulation.AcknowledgeBeforeSync, simulation.P6},
+		"no fence":                              {simulation.NoFence, simulation.P5},
+		"trust the label":                       {simulation.TrustLabel, simulation.P1},
+		"keep an expired worker lease":          {simulation.KeepExpiredWorkerLease, simulation.P3},
+		"keep an expired reservation lease":     {simulation.KeepExpiredReservationLease, simulation.P3},
+		"reply on the last accepted connection": {simulation.ReplyOnLastAccepted, simulation.Liveness},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -3,7 +3,6 @@ package simulation
 import (
 	"time"
 
-	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/guardlink"
@@ -31,7 +30,7 @@ type worker struct {
 
 func (s *simulation) bootWorker(p *process) {
 	w := &worker{process: p, running: map[*execution]bool{}, dispatched: map[[2]uint64]bool{}}
-	w.selector = guardlink.NewSelector(p.readMonotonic(), s.GuardCount, s.random.IntN(s.GuardCount), (*socket).close)
+	w.selector = guardlink.NewSelector(p.readMonotonic(), s.GuardCount, s.random.IntN(s.GuardCount), (*socket).Close)
 	w.epoch = origin.Add(s.drawDuration(-10*time.Minute, 10*time.Minute))
 	limits := core.DefaultLimits()
 	limits.ResultCacheBytes = s.ResultCacheBytes
@@ -75,12 +74,8 @@ func (w *worker) checkHealth() {
 	}
 }
 
-type socketSender struct{ *socket }
-
-func (s socketSender) Send(frame protocol.Frame, message codec.Codable) { s.send(frame, message) }
-
 func (w *worker) acceptSocket(accepted *socket) {
-	session := core.NewSession(socketSender{accepted})
+	session := core.NewSession(accepted)
 	accepted.onClose = session.Close
 	accepted.onFrame = func(frame protocol.Frame, payload []byte) {
 		w.step(func(now protocol.Time) {
@@ -99,7 +94,7 @@ func (w *worker) acceptSocket(accepted *socket) {
 				stop := decode[protocol.Stop](payload)
 				if w.Bug == NoFence && stop.Incarnation == w.hosted.Incarnation &&
 					!w.dispatched[[2]uint64{uint64(stop.Shard), uint64(stop.Assignment)}] {
-					accepted.send(
+					accepted.Send(
 						protocol.FrameStopReply,
 						&protocol.StopReply{
 							Shard:      stop.Shard,
@@ -200,9 +195,9 @@ func (w *worker) sendHeartbeatsTo(sockets []*socket, shouldPing bool) {
 	heartbeats := &protocol.Heartbeats{Process: w.incarnation, SentAt: w.host.EstimateLeaseClock(w.readClock()),
 		Workers: w.host.BuildHeartbeats(nil)}
 	for _, connected := range sockets {
-		connected.send(protocol.FrameHeartbeats, heartbeats)
+		connected.Send(protocol.FrameHeartbeats, heartbeats)
 		if shouldPing {
-			connected.send(protocol.FramePing, &protocol.Ping{})
+			connected.Send(protocol.FramePing, &protocol.Ping{})
 		}
 	}
 }
@@ -218,7 +213,7 @@ func (w *worker) tickSelector() {
 		w.sendHeartbeats()
 	}
 	if index, isDue := w.selector.BeginDial(w.readMonotonic()); isDue {
-		w.dial(w.machines[roleGuard][index], func(connected *socket) { w.serveGuard(index, connected) })
+		w.dial(w.machines[roleGuard][index], dialTimeout, func(connected *socket) { w.serveGuard(index, connected) })
 	}
 	w.scheduleSelector()
 }
