@@ -8,7 +8,11 @@ import (
 )
 
 // Tokens is an executor's count for a job so far.
-type Tokens struct{ Prompt, Completion uint32 }
+type Tokens struct {
+	Prompt, Completion uint32
+	// IsEstimated says that a count is a lower bound, and not the model server's own.
+	IsEstimated bool
+}
 
 // Completion is an executor's statement that a job has stopped.
 type Completion struct {
@@ -35,6 +39,7 @@ func (h *Host) Emit(now protocol.Time, job *Job, events []byte, tokens Tokens) {
 	if job.phase == phaseRunning {
 		job.outcome.PromptTokens = tokens.Prompt
 		job.outcome.CompletionTokens = tokens.Completion
+		job.outcome.Estimated = tokens.IsEstimated
 	}
 }
 
@@ -93,6 +98,7 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 	if job.phase != phaseAborted {
 		outcome.PromptTokens = completion.Tokens.Prompt
 		outcome.CompletionTokens = completion.Tokens.Completion
+		outcome.Estimated = completion.Tokens.IsEstimated
 		h.finishJob(now, job, body)
 	}
 	h.recycleJob(job)
@@ -123,6 +129,7 @@ func (h *Host) abortJob(now protocol.Time, job *Job, cause protocol.Code) {
 // finishJob caches and publishes the outcome of a started job.
 func (h *Host) finishJob(now protocol.Time, job *Job, body []byte) {
 	job.outcome.Execution = now.Sub(job.start)
+	job.outcome.Estimated = job.outcome.Estimated && job.outcome.Billed
 	h.Counters.Outcomes[job.outcome.Cause]++
 	cached := resultcache.Result{Assignment: job.Assignment.ID, Outcome: job.outcome, Output: body}
 	if len(job.buffer) > 0 {
