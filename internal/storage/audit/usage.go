@@ -23,7 +23,7 @@ type Totals struct {
 	PromptTokens     uint64 `json:"prompt_tokens"`
 	CompletionTokens uint64 `json:"completion_tokens"`
 	// EstimatedRequests is the part of BilledRequests whose token counts are lower bounds.
-	EstimatedRequests uint64 `json:"estimated_requests"`
+	EstimatedRequests uint64 `json:"estimated_requests,omitzero"`
 }
 
 // Period is the range of a query. A missing bound is nil.
