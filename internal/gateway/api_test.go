@@ -76,6 +76,9 @@ func testUnaryAndReplay(t *testing.T, c *cluster) {
 			first.Header.Get("x-ratelimit-limit-requests"),
 		},
 	)
+	date, err := http.ParseTime(first.Header.Get("Date"))
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now(), date, 10*time.Second)
 	require.Regexp(t, `^admission;dur=[\d.]+, queue;dur=[\d.]+, execution;dur=[\d.]+$`, first.Header.Get("Server-Timing"))
 
 	replay := c.send(t, 200, call{gateway: "gateway-2", id: `"` + id + `"`, body: formatChat(4, false)})

@@ -73,6 +73,7 @@ func (c *Conn) appendHeadLocked(status int, headers []byte) *[]byte {
 	output := c.getOutputLocked()
 	head := strconv.AppendInt(append(*output, "HTTP/1.1 "...), int64(status), 10)
 	head = append(append(append(head, ' '), http.StatusText(status)...), "\r\n"...)
+	head = append(head, *c.server.dateLine.Load()...)
 	c.failed = status >= http.StatusBadRequest
 	if c.server.draining.Load() || (c.unreadBytes != 0 && !c.canDiscardBody()) {
 		c.keepAlive = false

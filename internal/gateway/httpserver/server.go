@@ -22,7 +22,9 @@ const (
 	// MaxHeaderBytes limits the request line and headers together.
 	MaxHeaderBytes = 8 << 10
 
-	idleTimeout  = 2 * time.Minute
+	// idleTimeout exceeds the 10 to 11 minutes that docs/deployment.md asks of a load balancer. The side that sends
+	// requests must close first, or a request can cross the close and fail.
+	idleTimeout  = 15 * time.Minute
 	writeTimeout = 30 * time.Second
 	// softLimitIdleTimeout replaces idleTimeout above getSoftLimit connections, for accounts without a floor.
 	softLimitIdleTimeout = 10 * time.Second
@@ -65,6 +67,7 @@ type Server struct {
 	start time.Time
 	// elapsed is a coarse monotonic clock that the sweep advances.
 	elapsed       atomic.Int64
+	dateLine      atomic.Pointer[string]
 	draining      atomic.Bool
 	evictionCount atomic.Uint64
 	anonymous     Account
@@ -83,6 +86,7 @@ func (s *Server) Serve(listener net.Listener) {
 	s.connections, s.start = make(map[*Conn]struct{}), time.Now()
 	s.sources = sourceTable{all: make(map[sourceKey]*source), heavy: make(map[sourceKey]*source)}
 	s.mutex.Unlock()
+	s.refreshDate()
 	var stopped atomic.Bool
 	defer stopped.Store(true)
 	go func() {
@@ -144,6 +148,7 @@ func (s *Server) listConnections() []*Conn {
 func (s *Server) sweep(sinceStart time.Duration) {
 	now := min(sinceStart, time.Duration(s.elapsed.Load())+2*sweepInterval)
 	s.elapsed.Store(int64(now))
+	s.refreshDate()
 	timeouts := [...]time.Duration{
 		phaseIdle:     idleTimeout,
 		phaseAccepted: s.ReadTimeout,

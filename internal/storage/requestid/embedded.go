@@ -1,6 +1,7 @@
 package requestid
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/google/uuid"
@@ -9,29 +10,56 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// ParseEmbeddedWindow returns the creation time of a UUIDv7 or ULID, at least 1,
-// or 0 for any other request ID.
+// A time outside these windows is no creation time: the request ID is random and only has the shape of a ULID or a
+// UUIDv7. The bounds are constants because a request ID must parse alike on every replica and in every replay.
+const (
+	minEmbeddedWindow protocol.Window = 1_451_606_400 // 2016, the year of the ULID specification
+	maxEmbeddedWindow protocol.Window = 2_840_140_800 // 2060
+)
+
+// ParseEmbeddedWindow returns the creation time of a UUIDv7 or ULID, or 0 for any other request ID.
 func ParseEmbeddedWindow(requestID []byte) protocol.Window {
 	var milliseconds uint64
 	switch {
 	case len(requestID) == uuidTextBytes && requestID[14] == '7':
-		var id uuid.UUID
-		var err error
-		if !ParseCanonicalUUID(requestID, (*[16]byte)(&id)) { // The library also takes uppercase digits, but is slower.
-			id, err = uuid.ParseBytes(requestID)
-		}
-		if err != nil || id.Variant() != uuid.RFC4122 {
-			return 0
-		}
-		milliseconds = binary.BigEndian.Uint64(id[:]) >> 16
+		milliseconds = parseUUIDMilliseconds(requestID)
 	case len(requestID) == ulid.EncodedSize:
-		id, err := ulid.ParseStrict(string(requestID))
-		if err != nil {
-			return 0
-		}
-		milliseconds = id.Time()
-	default:
+		milliseconds = parseULIDMilliseconds(requestID)
+	}
+	if window := protocol.Window(milliseconds / 1000); window >= minEmbeddedWindow && window < maxEmbeddedWindow {
+		return window
+	}
+	return 0
+}
+
+// parseUUIDMilliseconds returns the time in a UUID of version 7, or 0.
+func parseUUIDMilliseconds(text []byte) uint64 {
+	var id uuid.UUID
+	var err error
+	if !ParseCanonicalUUID(text, (*[16]byte)(&id)) { // The library also takes uppercase digits, but is slower.
+		id, err = uuid.ParseBytes(text)
+	}
+	if err != nil || id.Variant() != uuid.RFC4122 {
 		return 0
 	}
-	return max(protocol.Window(milliseconds/1000), 1)
+	return binary.BigEndian.Uint64(id[:]) >> 16
+}
+
+// parseULIDMilliseconds returns the time in a ULID, or 0. A generator writes a ULID in one letter case, and with some
+// letter beyond F: always from May 2022 to 2039, and otherwise in all but one of 8 million.
+func parseULIDMilliseconds(text []byte) uint64 {
+	isHexadecimal := len(bytes.TrimLeft(text, "0123456789ABCDEFabcdef")) == 0
+	isMixedCase := containsInRange(text, 'A', 'Z') && containsInRange(text, 'a', 'z')
+	if isHexadecimal || isMixedCase {
+		return 0
+	}
+	id, err := ulid.ParseStrict(string(text))
+	if err != nil {
+		return 0
+	}
+	return id.Time()
+}
+
+func containsInRange(text []byte, low, high rune) bool {
+	return bytes.ContainsFunc(text, func(character rune) bool { return character >= low && character <= high })
 }
