@@ -10,6 +10,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -48,10 +50,14 @@ type releaseRecord struct {
 	Tickets    []string
 	Export     []string // the lines of 'audit export'
 	Usage      json.RawMessage
+
+	// The fields below are empty in the recordings that have no audit archive.
+	ArchiveUsage json.RawMessage     // of the archive alone
+	Flags        map[string][]string // by command, from its help
 }
 
 // TestReleasedDataOpens starts this build on the data of each release: log, sealed segments, snapshots,
-// request ID archives and learner checkpoints.
+// request ID archives, learner checkpoints, the audit archive and the cluster file.
 func TestReleasedDataOpens(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(releaseDirectory, "*.zip"))
 	require.NoError(t, err)
@@ -70,6 +76,11 @@ func TestReleasedDataOpens(t *testing.T) {
 
 			c := newReleaseCluster(t, data, func(arguments ...string) *exec.Cmd { return newCommand(t, arguments...) })
 			c.file.AdminToken = record.AdminToken
+			if record.Flags != nil {
+				c.useReleasedFiles()
+				requireContainsJSON(t, record.ArchiveUsage, c.runOffline("usage", "--json", "--archive", c.archiveDirectory))
+				requireFlags(t, record.Flags)
+			}
 			c.start()
 			c.waitForGateway(record.APIKeys[0])
 			for index, ticket := range record.Tickets {
@@ -77,7 +88,7 @@ func TestReleasedDataOpens(t *testing.T) {
 				require.Equal(t, http.StatusGone, response.StatusCode, "request %d", index)
 				require.Equal(t, ticket, response.Header.Get("Floorguard-Ticket"), "request %d", index)
 			}
-			requireContainsJSON(t, record.Usage, c.run("usage", "--json"))
+			requireContainsJSON(t, record.Usage, c.readHistory("usage", "--json"))
 			testsupport.WaitUntil(t, waitTimeout, pollInterval, "a new request completes", func() bool {
 				return c.sendCompletion(record.APIKeys, len(record.Tickets)).StatusCode == http.StatusOK
 			})
@@ -91,8 +102,12 @@ func TestReleasedDataOpens(t *testing.T) {
 			for _, line := range record.Export {
 				requireContainsJSON(t, []byte(line), exportByKey[getExportKey(t, line)])
 			}
-			c.run("audit", "verify")
-			c.run("audit", "replay")
+			if c.archiveDirectory != "" {
+				c.archiveAndPrune()
+			}
+			c.readHistory("audit", "verify")
+			c.readHistory("audit", "replay")
+			c.readHistory("report")
 			var logs string
 			for _, process := range c.processes {
 				logs += process.readOutput()
@@ -137,6 +152,12 @@ func TestRecordRelease(t *testing.T) {
 		record.Tickets = append(record.Tickets, response.Header.Get("Floorguard-Ticket"))
 	}
 	record.Export, record.Usage = c.exportTickets(), json.RawMessage(c.run("usage", "--json"))
+	c.archiveDirectory = filepath.Join(data, "archive")
+	c.archiveAndPrune()
+	record.ArchiveUsage = json.RawMessage(c.runOffline("usage", "--json", "--archive", c.archiveDirectory))
+	record.Flags = map[string][]string{}
+	c.listFlags(record.Flags)
+	require.NoError(t, os.Rename(c.getFilePath(), filepath.Join(data, clusterfile.FileName)))
 	for _, process := range c.processes {
 		require.NoError(t, process.terminate())
 	}
@@ -157,6 +178,7 @@ type releaseCluster struct {
 	*testing.T
 	newCommand               func(arguments ...string) *exec.Cmd
 	directory, dataDirectory string
+	archiveDirectory         string // empty without an audit archive
 	file                     *clusterfile.File
 	gatewayURL               string
 	processes                []*backgroundProcess
@@ -217,10 +239,72 @@ func (c *releaseCluster) start() {
 		"--data-dir", filepath.Join(c.dataDirectory, "guard"), "--segment-bytes", "65536", "--request-ids-in-memory", "64")
 }
 
+// useReleasedFiles selects the recording's audit archive and cluster file.
+func (c *releaseCluster) useReleasedFiles() {
+	c.archiveDirectory = filepath.Join(c.dataDirectory, "archive")
+	released, err := clusterfile.Read(c.dataDirectory)
+	require.NoError(c, err)
+	released.CAFile = c.file.CAFile
+	c.file = released
+}
+
+func (c *releaseCluster) archiveAndPrune() {
+	guardDirectory := filepath.Join(c.dataDirectory, "guard")
+	c.runOffline("audit", "archive", "--data-dir", guardDirectory, "--to", c.archiveDirectory)
+	c.runOffline("audit", "prune", "--data-dir", guardDirectory, "--archive", c.archiveDirectory)
+}
+
+var (
+	helpFlagPattern       = regexp.MustCompile(`(?m)^ +(?:-[a-z], )?(--[a-z0-9-]+)(?: \S+)?  `)
+	helpSubcommandPattern = regexp.MustCompile(`(?m)^  ([a-z]+)  +[A-Z]`)
+)
+
+// listFlags adds the flags of a command and of all its subcommands to flagsByCommand.
+func (c *releaseCluster) listFlags(flagsByCommand map[string][]string, command ...string) {
+	help, name := c.runOffline(append(command, "--help")...), strings.Join(command, " ")
+	for _, match := range helpFlagPattern.FindAllStringSubmatch(help, -1) {
+		flagsByCommand[name] = append(flagsByCommand[name], match[1])
+	}
+	for _, match := range helpSubcommandPattern.FindAllStringSubmatch(help, -1) {
+		if match[1] != "help" {
+			c.listFlags(flagsByCommand, append(slices.Clone(command), match[1])...)
+		}
+	}
+}
+
+// requireFlags requires that this build accepts each command and flag. A deprecated flag may be absent from the help.
+func requireFlags(t *testing.T, flagsByCommand map[string][]string) {
+	for name, flags := range flagsByCommand {
+		command := strings.Fields(name)
+		help, err := newCommand(t, append(command, "--help")...).CombinedOutput()
+		require.NoError(t, err, "%s", help)
+		require.Contains(t, string(help), strings.TrimSpace("floorguard "+name))
+		for _, flagName := range flags {
+			if !strings.Contains(string(help), flagName+" ") {
+				output, _ := newCommand(t, append(command, flagName+"=1", "--help")...).CombinedOutput()
+				assert.NotContains(t, string(output), "unknown flag", "%s %s", name, flagName)
+			}
+		}
+	}
+}
+
+// readHistory runs a command that reads the audit log.
+func (c *releaseCluster) readHistory(arguments ...string) string {
+	if c.archiveDirectory != "" {
+		arguments = append(arguments, "--archive", c.archiveDirectory)
+	}
+	return c.run(arguments...)
+}
+
 func (c *releaseCluster) run(arguments ...string) string {
 	c.Helper()
+	return c.runOffline(append(arguments, "--cluster", c.getFilePath())...)
+}
+
+func (c *releaseCluster) runOffline(arguments ...string) string {
+	c.Helper()
 	var errorOutput strings.Builder
-	command := c.newCommand(append(arguments, "--cluster", c.getFilePath())...)
+	command := c.newCommand(arguments...)
 	command.Stderr = &errorOutput
 	output, err := command.Output()
 	require.NoError(c, err, "%v: %s", arguments, &errorOutput)
@@ -257,7 +341,7 @@ func (c *releaseCluster) sendCompletion(apiKeys []string, index int) *http.Respo
 
 // exportTickets returns the admissions and outcomes in the audit log.
 func (c *releaseCluster) exportTickets() (lines []string) {
-	for line := range strings.Lines(c.run("audit", "export")) {
+	for line := range strings.Lines(c.readHistory("audit", "export")) {
 		if key := getExportKey(c.T, line); strings.HasPrefix(key, "admit ") || strings.HasPrefix(key, "outcome ") {
 			lines = append(lines, line)
 		}
@@ -274,12 +358,34 @@ func getExportKey(t *testing.T, line string) string {
 	return fmt.Sprint(event.Type, " ", event.ID)
 }
 
-// requireContainsJSON requires each field of the object expected in the object actual. A later build may add fields.
+// requireContainsJSON requires each field of the object expected, at any depth, in the object actual.
+// A later build may add fields.
 func requireContainsJSON(t *testing.T, expected []byte, actual string) {
 	t.Helper()
 	var expectedFields, actualFields map[string]any
 	require.NoError(t, json.Unmarshal(expected, &expectedFields))
 	require.NoError(t, json.Unmarshal([]byte(actual), &actualFields))
 	delete(expectedFields, "cursor") // It depends on how far the other groups' logs had been read.
-	require.Subset(t, actualFields, expectedFields)
+	removeAddedFields(expectedFields, actualFields)
+	require.Equal(t, expectedFields, actualFields)
+}
+
+// removeAddedFields deletes the fields of actual that expected lacks.
+func removeAddedFields(expected, actual any) {
+	switch actual := actual.(type) {
+	case map[string]any:
+		expectedFields, _ := expected.(map[string]any)
+		for name, value := range actual {
+			if expectedValue, found := expectedFields[name]; found {
+				removeAddedFields(expectedValue, value)
+			} else {
+				delete(actual, name)
+			}
+		}
+	case []any:
+		expectedElements, _ := expected.([]any)
+		for index := range min(len(expectedElements), len(actual)) {
+			removeAddedFields(expectedElements[index], actual[index])
+		}
+	}
 }
