@@ -1,0 +1,142 @@
+package conformance_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// TestEveryServer runs the same requests against each server.
+func TestEveryServer(t *testing.T) {
+	t.Parallel()
+	for name, startServer := range serverStarters {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startServer(t)
+			c := startCluster(t, pool{
+				urls: []string{s.url}, slots: serverSlots, capacityRPS: 50, floorRPS: 30, deadline: 300 * time.Millisecond,
+			})
+			c.assertLiveWorkersDuring(1, func() {
+				c.runSubtest("idle slots are lent", checkIdleSlotsAreLent)
+				c.runSubtest("completions are billed exactly", checkCompletionBills)
+				c.runSubtest("max_completion_tokens is obeyed", checkMaxCompletionTokens)
+				c.runSubtest("a stopped stream is billed", func(c *cluster) { checkStoppedStreamBills(c, s) })
+				if s.hasBatches {
+					c.runSubtest("all choices and prompts are billed", checkBatchBills)
+				}
+				c.runSubtest("tenant errors remove no capacity", checkTenantErrors)
+			})
+			c.runSubtest("a hang removes capacity", func(c *cluster) { checkHang(c, s) })
+		})
+	}
+}
+
+// prompts has a prompt field for each endpoint that generates.
+var prompts = map[string]string{chatPath: greeting, completionsPath: `"prompt":"hello there",`}
+
+func checkIdleSlotsAreLent(c *cluster) {
+	for range 10 {
+		result := c.requireCompletion(call{tenant: bestEffort, path: chatPath, fields: greeting + `"max_tokens":4`})
+		assert.Equal(c, "best_effort", result.header.Get("Floorguard-Class"))
+	}
+}
+
+func checkCompletionBills(c *cluster) {
+	for path, prompt := range prompts {
+		unary := c.requireCompletion(call{tenant: assured, path: path, fields: prompt + `"max_tokens":10`})
+		expected := bill{true, int(unary.body.Get("usage.prompt_tokens").Int()), 10}
+		stream := c.requireCompletion(call{tenant: assured, path: path, fields: prompt + `"max_tokens":10,"stream":true`})
+		assert.Positive(c, expected.promptTokens, path)
+		for _, result := range []reply{unary, stream} {
+			assert.Equal(c, 10, result.tokenCount, path)
+			assert.Equal(c, expected, c.getBill(assured, result), path)
+			assert.Equal(c, publicModel, result.body.Get("model").Str, path)
+			assert.NotEmpty(c, result.header.Get("Date"), path)
+		}
+	}
+}
+
+func checkMaxCompletionTokens(c *cluster) {
+	result := c.requireCompletion(call{tenant: assured, path: chatPath, fields: greeting + `"max_completion_tokens":5`})
+	assert.Equal(c, 5, result.tokenCount)
+}
+
+func checkStoppedStreamBills(c *cluster, s server) {
+	const maxTokens = 8000
+	text := strings.Repeat("some words ", 100)
+	longPrompts := map[string]string{
+		chatPath:        fmt.Sprintf(`"messages":[{"role":"user","content":%q}],`, text),
+		completionsPath: fmt.Sprintf(`"prompt":%q,`, text),
+	}
+	for path, prompt := range longPrompts {
+		unary := c.requireCompletion(call{tenant: assured, path: path, fields: prompt + `"max_tokens":1`})
+		promptTokens := int(unary.body.Get("usage.prompt_tokens").Int())
+		fields := fmt.Sprintf(`%s"max_tokens":%d,"stream":true`, prompt, maxTokens)
+		result := c.sendCall(call{tenant: assured, path: path, fields: fields, stopAfter: 20})
+		actual := c.getBill(assured, result)
+		assert.True(c, actual.isBilled, path)
+		assert.GreaterOrEqual(c, actual.completionTokens, max(result.tokenCount, 20), path)
+		assert.Less(c, actual.completionTokens, maxTokens, path)
+		if s.hasContinuousUsage {
+			assert.Equal(c, promptTokens, actual.promptTokens, path)
+		} else {
+			assert.LessOrEqual(c, actual.promptTokens, promptTokens, path)
+		}
+	}
+}
+
+func checkBatchBills(c *cluster) {
+	single := c.requireCompletion(call{tenant: assured, path: completionsPath, fields: `"prompt":"hello","max_tokens":1`})
+	promptTokens := int(single.body.Get("usage.prompt_tokens").Int())
+	cases := map[string]bill{
+		`"prompt":"hello","n":3`:                                   {true, promptTokens, 30},
+		`"prompt":[` + strings.Repeat(`"hello",`, 39) + `"hello"]`: {true, 40 * promptTokens, 400},
+	}
+	for fields, expected := range cases {
+		for _, isStream := range []bool{false, true} {
+			fields := fmt.Sprintf(`%s,"max_tokens":10,"stream":%t`, fields, isStream)
+			result := c.requireCompletion(call{tenant: assured, path: completionsPath, fields: fields})
+			assert.Equal(c, expected.completionTokens, result.tokenCount, fields)
+			assert.Equal(c, expected, c.getBill(assured, result), fields)
+		}
+	}
+	result := c.requireCompletion(call{tenant: assured, path: chatPath, fields: greeting + `"n":3,"max_tokens":10`})
+	assert.Equal(c, 30, c.getBill(assured, result).completionTokens)
+}
+
+func checkTenantErrors(c *cluster) {
+	image := `"messages":[{"role":"user","content":[{"type":"image_url","image_url":{"url":"data:image/png;base64,AAAA"}}]}],`
+	for range 20 {
+		invalid := c.sendCall(call{tenant: bestEffort, path: chatPath, fields: `"messages":"no list"`})
+		assert.Equal(c, http.StatusBadRequest, invalid.status, invalid.body.Raw)
+		assert.NotEmpty(c, invalid.body.Get("error.message").Str, invalid.body.Raw)
+		assert.False(c, c.sendCall(call{tenant: bestEffort, path: embeddingsPath, fields: `"input":"hello"`}).isDone)
+		c.sendCall(call{tenant: bestEffort, path: chatPath, fields: image + `"max_tokens":1`})
+		c.sendCall(call{tenant: bestEffort, path: chatPath, fields: greeting + `"tools":[{"type":"x"}],"max_tokens":1`})
+		c.requireCompletion(call{tenant: assured, path: chatPath, fields: greeting + `"max_tokens":2`})
+		time.Sleep(pollInterval)
+	}
+}
+
+// checkHang stops the server before a large request, whose size must not delay the detection.
+func checkHang(c *cluster, s server) {
+	s.setHung(true)
+	prompt := fmt.Sprintf(`"messages":[{"role":"user","content":%q}],`, strings.Repeat("word ", 60_000))
+	results := make(chan reply, 1)
+	go func() {
+		results <- c.sendCall(call{tenant: assured, path: chatPath, fields: prompt + `"max_tokens":128000`})
+	}()
+	c.waitForLiveWorkers(0)
+	result := <-results
+	require.False(c, result.isDone)
+	s.setHung(false)
+	c.waitForLiveWorkers(1)
+	require.Eventually(c, func() bool {
+		return c.sendCall(call{tenant: assured, path: chatPath, fields: greeting + `"max_tokens":2`}).isDone
+	}, waitTimeout, pollInterval)
+}

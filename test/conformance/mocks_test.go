@@ -1,0 +1,151 @@
+package conformance_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/testing/mockserver"
+	"github.com/floorguard/floorguard/internal/testing/testsupport"
+)
+
+// startMockCluster starts a cluster with one worker.
+func startMockCluster(t *testing.T, config mockserver.Config) (*cluster, *mockserver.Server) {
+	mock, url := startMock(t, config)
+	return startCluster(
+		t,
+		pool{urls: []string{url}, slots: serverSlots, capacityRPS: 200, floorRPS: 100, deadline: time.Second},
+	), mock
+}
+
+func newUserCall(user string, isStream bool) call {
+	fields := fmt.Sprintf(`%s"max_tokens":4,"user":%q,"stream":%t`, greeting, user, isStream)
+	return call{tenant: assured, path: chatPath, fields: fields}
+}
+
+func TestServerErrorsReachTheTenant(t *testing.T) {
+	t.Parallel()
+	for _, dialect := range []mockserver.Dialect{mockserver.VLLM, mockserver.SGLang} {
+		t.Run(string(dialect), func(t *testing.T) {
+			t.Parallel()
+			c, _ := startMockCluster(t, mockserver.Config{Dialect: dialect, TokenInterval: time.Millisecond})
+			for _, isStream := range []bool{false, true} {
+				invalid := c.sendCall(newUserCall(mockserver.UserInvalid, isStream))
+				assert.Equal(t, http.StatusBadRequest, invalid.status)
+				assert.Equal(t, mockserver.InvalidMessage, invalid.body.Get("error.message").Str)
+
+				aborted := c.sendCall(newUserCall(mockserver.UserAborted, isStream))
+				assert.False(t, aborted.isDone)
+				assert.Equal(t, "worker_error", aborted.body.Get("error.code").Str)
+				assert.False(t, c.getBill(assured, aborted).isBilled)
+
+				retried := newUserCall(mockserver.UserRateLimited, isStream)
+				retried.header = http.Header{"Idempotency-Key": {fmt.Sprint("retried-", isStream)}}
+				limited := c.sendCall(retried)
+				assert.Equal(t, mockserver.RetryAfterSeconds, limited.header.Get("Retry-After"))
+				assert.Equal(t, "true", limited.header.Get("x-should-retry"))
+				assert.Empty(t, c.sendCall(retried).header.Get("Idempotent-Replayed"), "the request ID is free")
+			}
+			for range 100 {
+				assert.False(t, c.sendCall(newUserCall(mockserver.UserInternalError, false)).isDone)
+				c.requireCompletion(newUserCall("", false))
+			}
+		})
+	}
+}
+
+func TestStrictServerGetsOnlyStandardFields(t *testing.T) {
+	t.Parallel()
+	c, mock := startMockCluster(t, mockserver.Config{TokenInterval: time.Millisecond, RejectUnknownFields: true})
+	const traceParent = "00-0123456789abcdef0123456789abcdef-0123456789abcdef-01"
+	for _, isStream := range []bool{false, true} {
+		request := newUserCall("", isStream)
+		request.fields += `,"priority":-5`
+		request.header = http.Header{"Traceparent": {traceParent}}
+		assert.Equal(t, bill{true, 2, 4}, c.getBill(assured, c.requireCompletion(request)))
+	}
+	assert.True(t, mock.HasReceivedTraceParent(traceParent))
+}
+
+func TestStoppedStreamWithAnImageIsBilledByTheServersCount(t *testing.T) {
+	t.Parallel()
+	c, _ := startMockCluster(t, mockserver.Config{TokenInterval: time.Millisecond})
+	url := "data:image/png;base64," + strings.Repeat("A", 600_000)
+	fields := fmt.Sprintf(`"messages":[{"role":"user","content":[{"type":"image_url","image_url":{"url":%q}}]}],`+
+		`"max_tokens":8000,"stream":true`, url)
+	result := c.sendCall(call{tenant: assured, path: chatPath, fields: fields, stopAfter: 3})
+	assert.Equal(t, mockserver.ImageTokens, c.getBill(assured, result).promptTokens)
+}
+
+func TestLargeResponses(t *testing.T) {
+	t.Parallel()
+	c, _ := startMockCluster(t, mockserver.Config{EmbeddingSize: 1536})
+	fields := `"input":[` + strings.Repeat(`"hello",`, 2047) + `"hello"]`
+	embeddings := c.requireCompletion(call{tenant: assured, path: embeddingsPath, fields: fields})
+	assert.EqualValues(t, 2048, embeddings.body.Get("data.#").Int())
+	stream := c.requireCompletion(
+		call{tenant: assured, path: chatPath, fields: greeting + `"max_tokens":90000,"stream":true`},
+	)
+	assert.Equal(t, 90_000, stream.tokenCount)
+	assert.Equal(t, bill{true, 2, 90_000}, c.getBill(assured, stream))
+}
+
+func TestKeepAliveCommentsReachTheClient(t *testing.T) {
+	t.Parallel()
+	c, _ := startMockCluster(t, mockserver.Config{TokenInterval: time.Millisecond})
+	result := c.requireCompletion(newUserCall(mockserver.UserKeepAlive, true))
+	assert.Less(t, result.firstByte, mockserver.KeepAliveDuration)
+}
+
+func TestColdLoadIsNoHang(t *testing.T) {
+	t.Parallel()
+	c, mock := startMockCluster(t, mockserver.Config{TokenInterval: time.Millisecond, HideMetrics: true})
+	mock.UnloadModel(7 * time.Second)
+	c.assertLiveWorkersDuring(1, func() { c.requireCompletion(newUserCall("", false)) })
+}
+
+// The server has no token counters, every slot is silent for 36 s, and /health takes a pass of 1.5 s.
+func TestFullServerWithLongUnaryRequestsIsNoHang(t *testing.T) {
+	t.Parallel()
+	c, mock := startMockCluster(
+		t,
+		mockserver.Config{Dialect: mockserver.SGLang, TokenInterval: time.Millisecond, HideMetrics: true},
+	)
+	mock.SetTokenInterval(1500 * time.Millisecond)
+	c.assertLiveWorkersDuring(1, func() {
+		var group sync.WaitGroup
+		for range serverSlots {
+			group.Go(func() {
+				result := c.sendCall(call{tenant: assured, path: chatPath, fields: greeting + `"max_tokens":24`})
+				assert.Equal(t, 24, result.tokenCount, result.body.Raw)
+			})
+		}
+		group.Wait()
+	})
+}
+
+// A best-effort request that fills every slot with its choices is preempted by an in-floor request.
+func TestChoicesOccupySlots(t *testing.T) {
+	t.Parallel()
+	mock, url := startMock(t, mockserver.Config{TokenInterval: time.Millisecond})
+	c := startCluster(
+		t,
+		pool{urls: []string{url}, slots: serverSlots, capacityRPS: 200, floorRPS: 1, deadline: time.Second},
+	)
+	results := make(chan reply, 1)
+	go func() {
+		fields := fmt.Sprintf(`%s"n":%d,"max_tokens":10000`, greeting, serverSlots)
+		results <- c.sendCall(call{tenant: bestEffort, path: chatPath, fields: fields})
+	}()
+	testsupport.WaitUntil(t, waitTimeout, pollInterval, "the choices run", func() bool {
+		return mock.CountRunningSequences() == serverSlots
+	})
+	require.Less(t, c.requireCompletion(newUserCall("", false)).latency, time.Second)
+	assert.Equal(t, "preempted", (<-results).body.Get("error.code").Str)
+}
