@@ -54,6 +54,9 @@ type renewal struct {
 	// series with a later send time. renewedUntil is renewalInterval after the last step with isAdvanced.
 	isReceived, isAdvanced bool
 	renewedUntil           time.Duration
+	// cancelDelay is the worker's latest measurement, if updatesCancelDelay is set.
+	cancelDelay        time.Duration
+	updatesCancelDelay bool
 }
 
 type pendingRegistration struct {
@@ -108,6 +111,7 @@ func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, sentAt time.Dura
 		isTimely := l.catalog.Elapsed-sentAt <= renewalInterval || l.catalog.Elapsed-latest.receivedAt <= 2*renewalInterval
 		latest.isAdvanced = latest.isAdvanced || isTimely && sentAt > latest.sentAt
 		latest.health = heartbeat.Health
+		latest.cancelDelay, latest.updatesCancelDelay = heartbeat.Registration.CancelDelay, heartbeat.UpdatesCancelDelay
 		latest.sentAt = max(sentAt, latest.sentAt)
 		latest.receivedAt = l.catalog.Elapsed
 		latest.isReceived = true
@@ -158,7 +162,8 @@ func (u *workerUpdates) put(worker catalog.Worker) {
 
 // putRenewed logs a change of silence alone in its short form.
 func (u *workerUpdates) putRenewed(previous *catalog.Worker, next catalog.Worker) {
-	if next.Health != previous.Health || max(next.Liveness, previous.Liveness) > catalog.Silent {
+	if next.Health != previous.Health || next.CancelDelay != previous.CancelDelay ||
+		max(next.Liveness, previous.Liveness) > catalog.Silent {
 		u.put(next)
 		return
 	}
@@ -212,6 +217,9 @@ func (l *Leader) renewWorker(worker catalog.Worker, change *catalog.Change) cata
 		latest.isReceived, latest.isAdvanced = false, false
 		l.workers.renewals[worker.ID] = latest
 		worker.Health, worker.Liveness = latest.health, catalog.Live
+		if latest.updatesCancelDelay {
+			worker.CancelDelay = latest.cancelDelay
+		}
 	}
 	// The grace period is logged as a later start of the silence, so that it survives elections.
 	graceStart := l.workers.graceUntil - expiredAfter

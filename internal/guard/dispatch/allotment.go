@@ -32,6 +32,8 @@ type layout struct {
 	// minRangeLength is the least subset.length.
 	minRangeLength int
 	addressCount   int
+	// maxWorkerSlots is the most declared slots of one worker.
+	maxWorkerSlots uint32
 	// isSplit is set if the slots are divided into reserved and lendable ones; see allotSlots.
 	isSplit bool
 }
@@ -77,6 +79,7 @@ func (p *pool) layOutWorkers(shardCount int) {
 	capacityRPS := 0.0
 	for position, w := range p.workers {
 		w.position = int32(position)
+		p.maxWorkerSlots = max(p.maxWorkerSlots, w.declaredSlots)
 		if position == 0 || w.addressHash != p.workers[position-1].addressHash {
 			p.addressCount++
 		}

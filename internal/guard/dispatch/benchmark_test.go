@@ -164,16 +164,12 @@ func reportRuns(b *testing.B, newRun func(seed uint64) *scenario) {
 	}
 }
 
-// BenchmarkReclaim compares the Reclaim policies in virtual time. Run it with -benchtime=1x.
-func BenchmarkReclaim(b *testing.B) {
+// BenchmarkLending runs the trace scenario in virtual time. Run it with -benchtime=1x.
+func BenchmarkLending(b *testing.B) {
 	for _, commitDelay := range []time.Duration{shortCommit, longCommit} {
-		for reclaim, name := range []string{ReclaimMixed: "mixed", ReclaimPreemption: "preemption", ReclaimHeadroom: "headroom"} {
-			b.Run(fmt.Sprintf("commit=%s/%s", commitDelay, name), func(b *testing.B) {
-				reportRuns(b, func(seed uint64) *scenario {
-					s := newTraceScenario(seed, fastCancel, commitDelay)
-					s.reclaim = Reclaim(reclaim)
-					return s
-				})
+		for _, cancelDelay := range []time.Duration{fastCancel, neverCancels} {
+			b.Run(fmt.Sprintf("commit=%s/cancel=%s", commitDelay, cancelDelay), func(b *testing.B) {
+				reportRuns(b, func(seed uint64) *scenario { return newTraceScenario(seed, cancelDelay, commitDelay) })
 			})
 		}
 	}

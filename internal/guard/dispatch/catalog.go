@@ -81,7 +81,7 @@ func (s *Scheduler) getWorker(id protocol.WorkerID, model protocol.ModelID) *wor
 	return *entry
 }
 
-// updateWorkers follows catalog.Workers and reports whether the set that counts as capacity changed.
+// updateWorkers follows catalog.Workers and reports whether the set that counts as capacity, or its preemptive part, changed.
 func (s *Scheduler) updateWorkers(now protocol.Time) (changed bool) {
 	s.workersVersion++
 	previous := s.workers
@@ -90,11 +90,13 @@ func (s *Scheduler) updateWorkers(now protocol.Time) (changed bool) {
 		entry := &s.catalog.Workers[index]
 		w := s.getWorker(entry.ID, entry.ModelID)
 		if w.catalogVersion == 0 {
-			w.declaredSlots, w.capacityRPS, w.cancelDelay = entry.Slots, entry.CapacityRPS, entry.CancelDelay.Seconds()
+			w.declaredSlots, w.capacityRPS = entry.Slots, entry.CapacityRPS
 			w.addressHash = xxh3.HashString(entry.Address)
 		}
 		s.workers[index], w.catalogVersion = w, s.workersVersion
 		changed = changed || w.countsAsCapacity != entry.CountsAsCapacity()
+		w.cancelDelay = entry.CancelDelay.Seconds()
+		changed = changed || w.position >= 0 && w.nonPreemptive != w.isCancelTooSlow()
 		w.countsAsCapacity = entry.CountsAsCapacity()
 		if entry.Liveness != catalog.Live {
 			w.setState(now, stateSilent)
@@ -158,9 +160,7 @@ func (s *Scheduler) updateContracts() {
 		p.updateLimits()
 		p.drained, p.isAllNonPreemptive = false, len(p.workers) > 0
 		for _, w := range p.workers {
-			// A quarter of the deadline leaves the rest of the slack for the commits.
-			w.nonPreemptive = p.minDeadline > 0 &&
-				(s.config.Reclaim == ReclaimHeadroom || w.cancelDelay < 0 || w.cancelDelay > p.minDeadline/4)
+			w.nonPreemptive = w.isCancelTooSlow()
 			p.isAllNonPreemptive = p.isAllNonPreemptive && w.nonPreemptive
 		}
 	}

@@ -134,7 +134,7 @@ func (s *scenario) run() *cluster {
 }
 
 func (c *cluster) newScheduler(shard protocol.ShardID) *Scheduler {
-	scheduler := New(Config{Shard: shard, Seed: c.seed, Reclaim: c.reclaim})
+	scheduler := New(Config{Shard: shard, Seed: c.seed})
 	scheduler.SetCatalog(c.now, c.catalog)
 	return scheduler
 }
@@ -265,6 +265,9 @@ func (c *cluster) submitRequest(t *tenantState) {
 				Size: protocol.RequestSize{BodyBytes: 4 * prompt, PromptTokens: prompt, MaxTokens: output}}},
 	}
 	r.outputTokens = output
+	if t.sequences > 1 {
+		r.Features.Size.Sequences, r.Features.Size.MaxTokens = t.sequences, output*t.sequences
+	}
 	if t.omitsMaxTokens {
 		r.Features.Size.MaxTokens = 0
 	} else if t.statedTokens != 0 {
@@ -326,7 +329,7 @@ func (c *cluster) dispatchRequest(r *request, placement Placement) {
 			c.session,
 			&protocol.Dispatch{Handle: uint64(r.Index), Worker: c.getIncarnation(r.worker),
 				Shard: r.tenant.shard, Ticket: protocol.DecisionID(r.Index), Size: r.Features.Size,
-				Body:       fmt.Appendf(nil, `{"max_tokens":%d}`, r.outputTokens),
+				Body:       fmt.Appendf(nil, `{"max_tokens":%d,"n":%d}`, r.outputTokens, r.Features.Size.GetSequences()),
 				Assignment: placement.ToAssignment(r.assignment, 0, time.Hour)},
 		)
 	})
@@ -408,6 +411,10 @@ func (c *cluster) recordOutcome(r *request, outcome *protocol.Outcome) {
 	}
 }
 
+func (c *cluster) getSlotCount(r *request) int {
+	return min(int(r.Features.Size.GetSequences()), c.slots)
+}
+
 // RecordStart implements executionlog.Recorder.
 func (c *cluster) RecordStart(start executionlog.Start) {
 	r := c.requests[start.Ticket]
@@ -415,7 +422,7 @@ func (c *cluster) RecordStart(start executionlog.Start) {
 		panic(fmt.Sprintf("ticket %d started twice", start.Ticket))
 	}
 	r.start, c.executions[string(start.Execution)] = start.Time, r
-	c.running[r.worker]++
+	c.running[r.worker] += c.getSlotCount(r)
 	c.maxRunning = max(c.maxRunning, c.running[r.worker])
 }
 
@@ -424,7 +431,7 @@ func (c *cluster) RecordEnd(end executionlog.End) {
 	r := c.executions[string(end.Execution)]
 	delete(c.executions, string(end.Execution))
 	r.healthyService = end.HealthyService
-	c.running[r.worker]--
+	c.running[r.worker] -= c.getSlotCount(r)
 	c.recordSlotTime(r, end.State == executionlog.Completed)
 }
 
@@ -434,6 +441,7 @@ func (c *cluster) recordSlotTime(r *request, isUseful bool) {
 	if r.start == 0 || overlap <= 0 {
 		return
 	}
+	overlap *= time.Duration(c.getSlotCount(r))
 	fraction := float64(overlap) / float64(c.runTime-c.measureFrom) / float64(c.workers*c.slots)
 	if isUseful {
 		c.useful += fraction

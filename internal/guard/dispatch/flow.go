@@ -20,7 +20,7 @@ const (
 type flow struct {
 	pool                 *pool
 	queues               *flowQueues          // nil until a lent job is queued
-	counts, queuedCounts [priorityCount]int32 // assigned and queued jobs
+	counts, queuedCounts [priorityCount]int32 // slots of assigned jobs, and queued jobs
 	// provisionalCount counts the jobs of unknown length that became conforming beyond the
 	// slot share, and demotedCount those of them that have since lost that priority.
 	provisionalCount, demotedCount int32
@@ -106,6 +106,7 @@ func (f *flow) accrueDebt(seconds float64) {
 // isProvisional reports whether a conforming job would take a slot beyond the share for an unknown time.
 func (f *flow) isProvisional(job *Job) bool {
 	nonProvisionalCount := f.counts[protocol.PriorityConforming] + f.demotedCount - f.provisionalCount
+	nonProvisionalCount += job.slotCount - 1
 	return job.Features.Size.MaxTokens == 0 && float64(nonProvisionalCount) >= shareTolerance*f.share
 }
 
@@ -125,7 +126,8 @@ func (f *flow) exceedsDeadline(job *Job) bool {
 // which nothing preempts. Slots beyond the share are only for a burst: for a
 // limited time, and for jobs that are expected to release them by the deadline.
 func (f *flow) isWithinShare(job *Job) bool {
-	excess := float64(f.counts[protocol.PriorityConforming]+f.demotedCount) - f.getSustainedSlots()
+	// excess is how far the job's last slot would lie beyond the share.
+	excess := float64(f.counts[protocol.PriorityConforming]+f.demotedCount+job.slotCount-1) - f.getSustainedSlots()
 	switch {
 	case job.length == lengthLong && f.isProvisional(job):
 		return false

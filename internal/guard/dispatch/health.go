@@ -224,7 +224,8 @@ func (w *worker) recordOutcome(now protocol.Time, job *Job, outcome *protocol.Ou
 	p, prompt := w.pool, job.Features.Size.PromptTokens
 	// Timer granularity dominates shorter executions.
 	const minSeconds = 0.002
-	ratio := max(outcome.Execution.Seconds(), minSeconds) / p.cost.predict(prompt, outcome.CompletionTokens)
+	output := job.getTokensPerSlot(outcome.CompletionTokens)
+	ratio := max(outcome.Execution.Seconds(), minSeconds) / p.cost.predict(prompt, output)
 	threshold := slowLogRatio
 	if w.state != stateNormal {
 		threshold = recoveredLogRatio
@@ -248,7 +249,7 @@ func (w *worker) recordOutcome(now protocol.Time, job *Job, outcome *protocol.Ou
 		return
 	}
 	w.quarantine(now, stateNormal)
-	p.cost.train(prompt, outcome.CompletionTokens, ratio)
+	p.cost.train(prompt, output, ratio)
 }
 
 // isTooSlowFor reports whether w says that it is slow, or lags its peers enough to endanger the deadline of a conforming job.

@@ -22,6 +22,8 @@ type Job struct {
 	subset   *subset // nil if the job may use any worker
 	priority protocol.Priority
 	length   lengthClass
+	// slotCount is the slots that the job occupies: one for each sequence, and at most all of one worker.
+	slotCount int32
 	// isLight is set for an assigned best-effort job whose tenant is below its fair share.
 	isLight bool
 	// isWatched is set while the job counts in health.watchedCount.
@@ -62,6 +64,19 @@ const maxQueueTimeAfterLoss = 3 * time.Second
 
 func (j *Job) limitQueueTime(now protocol.Time) {
 	j.failsAt = cmp.Or(j.failsAt, now.Add(maxQueueTimeAfterLoss))
+}
+
+// getTokensPerSlot divides a count of output tokens among the job's slots, which generate in parallel.
+func (j *Job) getTokensPerSlot(tokenCount uint32) uint32 {
+	if j.slotCount <= 1 || tokenCount == 0 {
+		return tokenCount
+	}
+	return max(tokenCount/uint32(j.slotCount), 1)
+}
+
+// getSlotCountOn returns the slots that the job would occupy on w.
+func (j *Job) getSlotCountOn(w *worker) int32 {
+	return min(j.slotCount, int32(max(w.declaredSlots, 1)))
 }
 
 // lengthClass says how soon a lent slot returns without preemption.
@@ -109,6 +124,8 @@ type Verdict struct {
 	Placement Placement // Worker is 0 while the job is queued
 	Override  protocol.Override
 	ShedFor   time.Duration // with a refusal; see protocol.Update
+	// OutsideShare is set for a conforming job beyond its contract's slot share, which P7 does not cover.
+	OutsideShare bool
 }
 
 func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

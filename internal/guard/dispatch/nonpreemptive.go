@@ -18,7 +18,7 @@ const (
 
 // canEverRun reports whether a best-effort job can get a slot. With every slot non-preemptive and reserved, only short jobs do.
 func (p *pool) canEverRun(job *Job) bool {
-	return job.length == lengthShort || p.getPinnedLimit() > 0 || !p.isAllNonPreemptive
+	return job.length == lengthShort || p.getPinnedLimit() >= job.slotCount || !p.isAllNonPreemptive
 }
 
 // scheduleReturn notes when a lent job, just assigned and waiting up to queueWait, will have no more time left than a short job needs.

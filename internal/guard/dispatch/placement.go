@@ -63,19 +63,20 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 
 	borrowed := job.priority == protocol.PriorityBorrowed
 	// An in-floor job may always use its own contract's share.
-	ownShare := borrowed && float64(f.counts[protocol.PriorityConforming]+f.counts[protocol.PriorityBorrowed]) < f.share
-	if job.length == lengthLong && s.config.Reclaim == ReclaimMixed && !ownShare {
+	heldSlots := f.counts[protocol.PriorityConforming] + f.counts[protocol.PriorityBorrowed]
+	ownShare := borrowed && float64(heldSlots+job.slotCount-1) < f.share
+	if job.length == lengthLong && !ownShare {
 		longCount := p.getLongCount()
 		if borrowed {
 			longCount = p.longCounts[protocol.PriorityBorrowed]
 		}
-		if longCount >= p.getLongLimit() {
+		if longCount > 0 && longCount+job.slotCount > p.getLongLimit() {
 			return tiers{}
 		}
 	}
 	allowed := ^setMask(0)
 	if job.length != lengthShort && !ownShare {
-		if p.totals.pinned >= p.getPinnedLimit() {
+		if p.totals.pinned+job.slotCount > p.getPinnedLimit() {
 			allowed &^= nonPreemptiveSets | setLendable
 		} else if p.isSplit {
 			allowed &^= nonPreemptiveSets
@@ -83,7 +84,7 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 	}
 	lendable := setLendable & allowed
 	free, queueable := anyFree&allowed, anyQueueable&allowed
-	if !ownShare && s.config.Reclaim != ReclaimPreemption && p.totals.free <= p.getFreeHeadroom() {
+	if !ownShare && p.totals.free <= p.getFreeHeadroom() {
 		// Refilling the workers' queues would keep slots from becoming free. That is worth its cost only for a long commit delay.
 		free = 0
 		if p.overlap < maxHeadroomOverlap && p.totals.free < p.getFreeHeadroom() {
@@ -197,7 +198,7 @@ func (s *Scheduler) checkProposedWorkers(job *Job, tier setMask) (*worker, proto
 			override = max(override, protocol.OverrideWorkerSlow)
 		case job.subset.getDistance(w) > 0 && !job.subset.sharesAddress(w):
 			override = protocol.OverrideOutsideSubset
-		case w.sets&tier == 0:
+		case w.sets&tier == 0 || w.getMissingSlots(job, tier) > 0:
 			override = max(override, protocol.OverrideWorkerFull)
 			if tier == 0 {
 				return nil, override
@@ -222,6 +223,9 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best
 	}
 	if job.priority == protocol.PriorityConforming && tier&(setClaimable|setBacklog) != 0 {
 		sampleCount = contendedSampleCount
+	}
+	if job.slotCount > 1 {
+		sampleCount = max(sampleCount, contendedSampleCount)
 	}
 	var bestScore float32
 	// More samples are drawn only while every one so far is outside the subset, late or too slow.
@@ -250,6 +254,7 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best
 		} else if proposed != nil {
 			score += matchWeight * float32(math.Abs(w.logRatio-proposed.logRatio))
 		}
+		score += outsidePenalty * float32(w.getMissingSlots(job, tier)) / float32(job.slotCount)
 		if distance := job.subset.getDistance(w); distance > 0 {
 			score += outsidePenalty + float32(min(distance/minRangeLength, outsidePenalty))
 		}
@@ -266,24 +271,39 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best
 	return best
 }
 
-// assignJob gives job a slot on w.
+// getMissingSlots returns how many slots a job of several sequences lacks on w, which has one for it in tier.
+func (w *worker) getMissingSlots(job *Job, tier setMask) int32 {
+	if job.slotCount == 1 {
+		return 0
+	}
+	heldSlots := w.assigned
+	if tier&anyFree == 0 && job.priority != protocol.PriorityBestEffort {
+		heldSlots = w.counts[protocol.PriorityConforming] + w.totals.pinned
+	}
+	return max(heldSlots+job.getSlotCountOn(w)-w.slots, 0)
+}
+
+// assignJob gives job its slots on w.
 func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement {
 	p := w.pool
+	job.slotCount = job.getSlotCountOn(w)
 	placement := getPlacement(now, job, w)
+	startsAtOnce := w.assigned+job.slotCount <= w.slots
 	var queueWait time.Duration
-	if w.assigned >= w.slots {
+	if !startsAtOnce {
 		queueWait = placement.MaxWait
 		if placement.Preempt && w.sets&setClaimable != 0 {
 			queueWait = placement.PreemptAfter + toDuration(w.cancelDelay)
 		}
 	}
 	job.startsBy = now.Add(placement.MaxWait)
-	job.isSlowIfRejected = placement.RejectEarly && w.assigned < w.slots
-	job.isPromisedSlot = job.priority == protocol.PriorityConforming && w.sets&setClaimable != 0
+	job.isSlowIfRejected = placement.RejectEarly && startsAtOnce
+	job.isPromisedSlot = job.priority == protocol.PriorityConforming && w.sets&setClaimable != 0 &&
+		w.getMissingSlots(job, setClaimable) == 0
 	if f := job.flow; job.priority == protocol.PriorityConforming && !w.nonPreemptive && f.isProvisional(job) {
 		placement.DemoteAfter = toDuration(max(f.deadline, provisionalFactor*p.nominal))
 		job.isProvisional = true
-		f.provisionalCount++
+		f.provisionalCount += job.slotCount
 		// The worker's timer starts one commit later.
 		s.provisional.push(&job.expiryNode, job, float64(now.Add(placement.DemoteAfter+toDuration(2*p.overhead))))
 	}
@@ -324,6 +344,10 @@ func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
 	deadline := job.flow.deadline
 	age := max(getSecondsBetween(job.Arrival, now), 0)
 	placement := Placement{Worker: w.id, Priority: job.priority, MaxWait: max(minWorkerWait, toDuration(4*p.overhead))}
+	if job.slotCount > 1 {
+		// Its slots become free one by one, and a rejection would give them to other jobs.
+		placement.MaxWait += toDuration(float64(job.slotCount) * p.meanExecution)
+	}
 	if job.Class != protocol.Assured {
 		return placement
 	}

@@ -200,9 +200,10 @@ func (p *pool) classifyNormalWorker(w *worker) (sets setMask, totals poolTotals)
 	return sets, totals
 }
 
-// countJob adds (delta 1) or removes (delta -1) an assigned job in every count.
-func (p *pool) countJob(now protocol.Time, job *Job, delta int32) {
+// countJob adds (sign 1) or removes (sign -1) an assigned job in every count. Each count is in slots.
+func (p *pool) countJob(now protocol.Time, job *Job, sign int32) {
 	w, priority := job.worker, job.priority
+	delta := sign * job.slotCount
 	w.assigned += delta
 	w.counts[priority] += delta
 	if job.length != lengthShort {
@@ -234,8 +235,7 @@ func (p *pool) updateLimits() {
 	if p.overlap < minOverlap {
 		p.overlap = 0
 	}
-	transitFactor := 1 + p.overhead/max(p.nominal, 1e-6)
-	p.reserve = int32(math.Ceil(p.shareSum * transitFactor * getReserveFactor(sumFloats(p.sharesByShard)*transitFactor)))
+	p.reserve = int32(math.Ceil(p.getTotalReserve() * p.shareSum / max(sumFloats(p.sharesByShard), 1e-9)))
 	p.shortSeconds = p.getSlack(p.minDeadline)
 	p.longSeconds = max(longJobFactor*p.nominal, minLongJobSeconds)
 }
@@ -274,16 +274,18 @@ func (p *pool) estimateJob(now protocol.Time, job *Job) {
 	if job.flow.counts == [priorityCount]int32{} {
 		job.flow.progressAt = now
 	}
+	job.slotCount = int32(min(job.Features.Size.GetSequences(), max(p.maxWorkerSlots, 1)))
 	job.expected = job.flow.meanExecution
 	job.bound = 0
 	job.length = lengthMedium
-	if size := job.Features.Size; size.MaxTokens != 0 && p.cost.isTrained() {
-		job.bound = p.cost.predict(size.PromptTokens, size.MaxTokens)
+	maxTokens := job.getTokensPerSlot(job.Features.Size.MaxTokens)
+	if maxTokens != 0 && p.cost.isTrained() {
+		job.bound = p.cost.predict(job.Features.Size.PromptTokens, maxTokens)
 		job.expected = job.bound * job.flow.outputFraction
 		if job.bound*p.cost.tailFactor <= p.shortSeconds {
 			job.length = lengthShort
 		}
-	} else if size.MaxTokens > untrainedLongTokens {
+	} else if maxTokens > untrainedLongTokens {
 		job.length = lengthLong
 	}
 	// Without a bound, jobs that never seem to end are the only evidence.
@@ -315,7 +317,7 @@ func (p *pool) recordCompletion(now protocol.Time, job *Job, outcome *protocol.O
 	}
 	f.meanExecution += (execution - f.meanExecution) * gain
 	f.meanPromptTokens += (float32(job.Features.Size.PromptTokens) - f.meanPromptTokens) * float32(gain)
-	f.meanOutputTokens += (float32(outcome.CompletionTokens) - f.meanOutputTokens) * float32(gain)
+	f.meanOutputTokens += (float32(job.getTokensPerSlot(outcome.CompletionTokens)) - f.meanOutputTokens) * float32(gain)
 	if limit := job.Features.Size.MaxTokens; limit != 0 {
 		f.outputFraction += (min(float64(outcome.CompletionTokens)/float64(limit), 1) - f.outputFraction) / 16
 	}

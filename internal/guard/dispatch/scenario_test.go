@@ -75,6 +75,8 @@ type tenantSpec struct {
 	omitsMaxTokens bool
 	// statedTokens, unless 0, is the MaxTokens that every request states, whatever it generates.
 	statedTokens uint32
+	// sequences, if above 1, is the n of every request.
+	sequences uint32
 	// cancelAfter, unless 0, is when the client cancels a request.
 	cancelAfter time.Duration
 }
@@ -89,7 +91,6 @@ type scenario struct {
 	cancelDelay          func(workerIndex int) time.Duration
 	commitDelay          time.Duration
 	simulator            simulator.Config
-	reclaim              Reclaim
 	tenants              []tenantSpec
 	newLearner           func(*cluster) learner
 	actions              []action

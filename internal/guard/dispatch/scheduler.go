@@ -34,28 +34,10 @@ const (
 	minLateAge = 100 * time.Millisecond
 )
 
-// Reclaim selects how lent slots are taken back from workers that can cancel in
-// time. Workers that cannot always use headroom. The measurements of each policy
-// are in journal/headroom-or-preemption.md.
-type Reclaim uint8
-
-// The policies.
-const (
-	// ReclaimMixed preempts, and keeps long jobs out of the slots that conforming jobs used recently.
-	ReclaimMixed Reclaim = iota
-	// ReclaimPreemption lends every slot. It gains a little useful work, and is off
-	// because it fails more long jobs. Use it where a preempted job costs nothing.
-	ReclaimPreemption
-	// ReclaimHeadroom never preempts. It wastes no work, and is off because idle
-	// floors stay idle. Use it where a started job must never fail.
-	ReclaimHeadroom
-)
-
 // Config configures a Scheduler.
 type Config struct {
-	Shard   protocol.ShardID
-	Seed    uint64
-	Reclaim Reclaim
+	Shard protocol.ShardID
+	Seed  uint64
 }
 
 // Scheduler is the state of one shard leadership. It is not safe for concurrent
@@ -119,12 +101,15 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) Verdict {
 	s.recordPreference(now, job)
 	// A job that arrives after its deadline would go first, and make others late too.
 	isLate := job.flow.deadline > 0 && getSecondsBetween(job.Arrival, now) > max(job.flow.deadline, minLateAge.Seconds())
-	if job.priority == protocol.PriorityConforming && (isLate || !job.flow.isWithinShare(job)) {
-		job.priority = protocol.PriorityBorrowed
+	verdict := Verdict{Admitted: true}
+	if job.priority == protocol.PriorityConforming {
+		verdict.OutsideShare = !job.flow.isWithinShare(job)
+		if isLate || verdict.OutsideShare {
+			job.priority = protocol.PriorityBorrowed
+		}
 	}
 
 	var w *worker
-	verdict := Verdict{Admitted: true}
 	if p.canSkipQueue(job) {
 		w, verdict.Override = s.findWorker(now, job)
 	} else {
@@ -192,6 +177,7 @@ func (s *Scheduler) decideBestEffort(now protocol.Time, job *Job, w *worker, ver
 func (s *Scheduler) Restore(now protocol.Time, job *Job, id protocol.WorkerID, priority protocol.Priority) {
 	p := s.prepareJob(now, job)
 	job.priority, job.worker = min(priority, protocol.PriorityBestEffort), s.getWorker(id, job.Features.Model)
+	job.slotCount = job.getSlotCountOn(job.worker)
 	p.countJob(now, job, 1)
 	job.assignedAtStart = uint32(job.worker.assigned)
 }
@@ -263,11 +249,11 @@ func (s *Scheduler) releaseSlot(now protocol.Time, job *Job, outcome *protocol.O
 	}
 	if job.isProvisional {
 		job.isProvisional = false
-		job.flow.provisionalCount--
+		job.flow.provisionalCount -= job.slotCount
 		if job.priority == protocol.PriorityConforming {
 			s.provisional.remove(&job.expiryNode)
 		} else {
-			job.flow.demotedCount--
+			job.flow.demotedCount -= job.slotCount
 		}
 	}
 	w.pool.countJob(now, job, -1)
@@ -332,7 +318,7 @@ func (s *Scheduler) demoteJobs(now protocol.Time) {
 		job.worker.pool.countJob(now, job, -1)
 		job.priority, job.length = protocol.PriorityBorrowed, lengthLong
 		job.worker.pool.countJob(now, job, 1)
-		job.flow.demotedCount++
+		job.flow.demotedCount += job.slotCount
 	}
 }
 

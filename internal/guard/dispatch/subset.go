@@ -143,7 +143,8 @@ func (s *subset) sharesAddress(w *worker) bool {
 // the mean load at most, and it probably has a free slot, given that jobs in transit hold none.
 func (p *pool) findPackingWorker(now protocol.Time, job *Job, tier setMask) *worker {
 	s := job.subset
-	if s == nil || s.last == nil || now.Sub(s.lastAt) >= packingInterval || job.length == lengthLong {
+	if s == nil || s.last == nil || now.Sub(s.lastAt) >= packingInterval || job.length == lengthLong ||
+		job.slotCount > 1 {
 		return nil
 	}
 	w := s.last

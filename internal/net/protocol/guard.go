@@ -134,15 +134,19 @@ type Heartbeat struct {
 	Health       WorkerHealth
 	Register     bool
 	Registration Registration
+	// UpdatesCancelDelay says that Registration.CancelDelay, which is then always sent, replaces the registered one.
+	UpdatesCancelDelay bool
 }
 
 // Code implements codec.Codable.
 func (h *Heartbeat) Code(c *codec.Coder) {
 	codec.Fixed64(c, &h.Incarnation)
 	codec.Uint(c, &h.Health)
-	codec.Flags(c, &h.Register)
+	codec.Flags(c, &h.Register, &h.UpdatesCancelDelay)
 	if h.Register {
 		h.Registration.Code(c)
+	} else if h.UpdatesCancelDelay {
+		codec.Duration(c, &h.Registration.CancelDelay)
 	}
 }
 

@@ -22,6 +22,9 @@ import (
 const (
 	defaultFloorRPS   = 200
 	defaultDeadlineMS = 300
+	// backendDeadlineMS suits a real model. It is over four times a model server's usual cancel
+	// delay of up to 1 s, so that the idle floor can be lent.
+	backendDeadlineMS = 10_000
 	// maxConcurrentIssues bounds the open files while certificates are written.
 	maxConcurrentIssues = 32
 )
@@ -90,11 +93,15 @@ func (c *Cluster) loadTenants() (*config.TenantsFile, error) {
 		return nil, nil
 	}
 	settings := c.state.Settings
+	deadlineMS := defaultDeadlineMS * max(1, settings.ServiceTimeMS/DefaultServiceTimeMS)
+	if settings.Backend != "" {
+		deadlineMS = backendDeadlineMS
+	}
 	return &config.TenantsFile{Tenants: []config.Tenant{
 		{Name: "acme", Contracts: []config.Contract{{
 			Model:      settings.Model,
 			FloorRPS:   uint32(min(defaultFloorRPS, max(1, settings.Workers*settings.getCapacityRPS()/2))),
-			DeadlineMS: uint32(defaultDeadlineMS * max(1, settings.ServiceTimeMS/DefaultServiceTimeMS)),
+			DeadlineMS: uint32(deadlineMS),
 		}}},
 		{Name: "hobby"},
 	}}, nil

@@ -34,6 +34,8 @@ type Job struct {
 	Stream     bool
 	Size       protocol.RequestSize
 	Trace      protocol.TraceContext
+	// SlotCount is one slot for each sequence. A job of more sequences than the worker has slots takes them all.
+	SlotCount int
 	// Execution is the executor's own state.
 	Execution any
 
@@ -58,6 +60,8 @@ func (j *Job) Prefetch() {
 	prefetch.Slice(j.attachments)
 }
 
+func (j *Job) getMaxTokensPerSlot() uint32 { return j.Size.MaxTokens / uint32(j.SlotCount) }
+
 type attachment struct {
 	session *Session
 	handle  uint64
@@ -77,6 +81,7 @@ func (h *Host) newJob(now protocol.Time, worker *Worker, dispatch *protocol.Disp
 	job.Endpoint = dispatch.Endpoint
 	job.Stream = dispatch.Stream
 	job.Size = dispatch.Size
+	job.SlotCount = worker.getSlotCount(dispatch.Size)
 	job.Trace = dispatch.Trace
 	job.arrival, job.timer.Owner = now, job
 	h.openJobs++
@@ -96,7 +101,8 @@ func (h *Host) recycleJob(job *Job) {
 // jobList is an intrusive doubly linked list, in order of insertion.
 type jobList struct {
 	first, last *Job
-	length      int
+	// length counts the jobs, and slotCount sums their SlotCount.
+	length, slotCount int
 }
 
 func (l *jobList) pushBack(job *Job) {
@@ -108,6 +114,7 @@ func (l *jobList) pushBack(job *Job) {
 	}
 	l.last = job
 	l.length++
+	l.slotCount += job.SlotCount
 }
 
 func (l *jobList) remove(job *Job) {
@@ -122,4 +129,5 @@ func (l *jobList) remove(job *Job) {
 		job.next.previous = job.previous
 	}
 	l.length--
+	l.slotCount -= job.SlotCount
 }

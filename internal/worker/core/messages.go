@@ -27,7 +27,7 @@ func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *pro
 	}
 	entry, mayStart := check.Claim(assignment.ID)
 	switch {
-	case mayStart && worker.available && isRunnable(dispatch) && (!assignment.RejectEarly || !worker.isSlow(now) && worker.expectsSlot(now, assignment)):
+	case mayStart && worker.available && isRunnable(dispatch) && (!assignment.RejectEarly || !worker.isSlow(now) && worker.expectsSlots(now, dispatch)):
 		entry.Job = h.newJob(now, worker, dispatch)
 		h.attachJob(target, entry.Job)
 		h.submitJob(now, entry.Job, dispatch.Body)
@@ -136,7 +136,9 @@ func (h *Host) stopAssignment(
 	switch job := entry.Job; {
 	case job == nil:
 	case job.phase == phaseQueued:
+		worker := job.Worker
 		h.rejectJob(now, job)
+		h.scheduleJobs(now, worker) // The free slots may have been kept for that job.
 	case stop.Reason == protocol.StopTimeout:
 		h.abortJob(now, job, protocol.CodeTimeout)
 	default:

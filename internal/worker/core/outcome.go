@@ -88,9 +88,9 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 			outcome.Cause = protocol.CodeWorkerError
 		default:
 			outcome.Billed, body = true, completion.Body
-			worker.durations.train(job.Size.MaxTokens, now.Sub(job.start))
+			worker.durations.train(job.getMaxTokensPerSlot(), now.Sub(job.start))
 			tokenCount, _ := worker.executor.CountTokens(now, job)
-			worker.tokenTimes.train(job.Size.PromptTokens, tokenCount, completion.FirstToken, now.Sub(job.start))
+			worker.tokenTimes.train(job.Size.PromptTokens, tokenCount/uint32(job.SlotCount), completion.FirstToken, now.Sub(job.start))
 		}
 	} else {
 		worker.cancelling.remove(job)
@@ -101,8 +101,9 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		outcome.Estimated = completion.Tokens.IsEstimated
 		h.finishJob(now, job, body)
 	}
+	worker.usedSlots -= job.SlotCount
 	h.recycleJob(job)
-	h.ReleaseSlot(now, worker)
+	h.scheduleJobs(now, worker)
 }
 
 // cancelJob asks the executor to stop a started job. The first cause is final.

@@ -70,7 +70,7 @@ func (w *Worker) isSlow(now protocol.Time) (isSlow bool) {
 	for priority := range w.running {
 		for job := w.running[priority].last; job != nil && job.start >= latestStart; job = job.previous {
 			tokenCount, isVisible := w.executor.CountTokens(now, job)
-			expected := times.predict(job.Size.PromptTokens, tokenCount+1)
+			expected := times.predict(job.Size.PromptTokens, tokenCount/uint32(job.SlotCount)+1)
 			isOverdue := float32(
 				now.Sub(job.start).Seconds(),
 			) > max(

@@ -36,6 +36,9 @@ func TestRandomHistories(t *testing.T) {
 					d.Assignment = protocol.Assignment{ID: d.Assignment.ID, Watermark: d.Assignment.ID - min(d.Assignment.ID, 9),
 						Priority: protocol.Priority(random.IntN(3)), Preempt: random.IntN(2) == 0, PreemptAfter: drawDuration(3),
 						MaxWait: drawDuration(10), Timeout: drawDuration(50)}
+					if seed%2 == 1 {
+						d.Size.Sequences = random.Uint32N(6)
+					}
 				})
 			case action < 52:
 				f.sendStop(id, protocol.StopReason(random.IntN(4)))
@@ -50,11 +53,15 @@ func TestRandomHistories(t *testing.T) {
 			default:
 				f.advanceTime(drawDuration(5))
 			}
-			require.LessOrEqual(t, len(f.jobs), slots, "seed %d", seed)
-			require.Equal(t, len(f.jobs), f.worker.GetUsedSlots(), "seed %d", seed)
+			usedSlots := 0
+			for _, job := range f.jobs {
+				usedSlots += min(int(job.Size.GetSequences()), slots)
+			}
+			require.LessOrEqual(t, usedSlots, slots, "seed %d", seed)
+			require.Equal(t, usedSlots, f.worker.GetUsedSlots(), "seed %d", seed)
 			require.True(
 				t,
-				len(f.jobs) == slots || f.worker.GetQueueLength() == 0,
+				usedSlots == slots || seed%2 == 1 && usedSlots > 0 || f.worker.GetQueueLength() == 0,
 				"seed %d: a slot is idle while jobs wait",
 				seed,
 			)

@@ -40,12 +40,13 @@ func (d *jobDurations) predictRemaining(now protocol.Time, job *Job) time.Durati
 		return age
 	}
 	const maxSeconds = 1e6 // keeps the duration from overflowing
-	return time.Duration(min(float32(job.Size.MaxTokens)*d.seconds/d.maxTokens, maxSeconds)*float32(time.Second)) - age
+	return time.Duration(min(float32(job.getMaxTokensPerSlot())*d.seconds/d.maxTokens, maxSeconds)*float32(time.Second)) - age
 }
 
-// expectsSlot reports whether a new conforming job will probably get a slot well within its MaxWait.
-func (w *Worker) expectsSlot(now protocol.Time, assignment *protocol.Assignment) bool {
-	missingCount := w.queued[protocol.PriorityConforming].length + 1 - (int(w.Slots) - w.usedSlots)
+// expectsSlots reports whether a new conforming job will probably get its slots well within its MaxWait.
+func (w *Worker) expectsSlots(now protocol.Time, dispatch *protocol.Dispatch) bool {
+	assignment := &dispatch.Assignment
+	missingCount := w.queued[protocol.PriorityConforming].slotCount + w.getSlotCount(dispatch.Size) - w.getFreeSlots()
 	if missingCount <= 0 || assignment.MaxWait == 0 {
 		return true
 	}
@@ -57,13 +58,13 @@ func (w *Worker) expectsSlot(now protocol.Time, assignment *protocol.Assignment)
 				remaining = min(remaining, job.arrival.Add(after).Sub(now)+w.CancelDelay)
 			}
 			if remaining <= limit {
-				missingCount--
+				missingCount -= job.SlotCount
 			}
 		}
 	}
 	for _, list := range [...]*jobList{&w.cancelling, &w.running[protocol.PriorityBestEffort], &w.running[protocol.PriorityBorrowed]} {
 		if assignment.Preempt {
-			missingCount -= list.length
+			missingCount -= list.slotCount
 		} else {
 			countEndingJobs(list)
 		}

@@ -14,11 +14,16 @@ type startCheck struct {
 // raiseWatermark forgets the assignments below watermark. Their tickets are
 // closed, so a job that is still open among them is rejected or aborted.
 func (h *Host) raiseWatermark(now protocol.Time, check *startCheck, watermark protocol.AssignmentID) {
+	var unblocked *Worker // Its free slots may have been kept for a rejected job.
 	check.RaiseWatermark(watermark, func(job *Job) {
 		if job.phase == phaseQueued {
+			unblocked = job.Worker
 			h.rejectJob(now, job)
 		} else {
 			h.abortJob(now, job, protocol.CodeWorkerLost)
 		}
 	})
+	if unblocked != nil {
+		h.scheduleJobs(now, unblocked)
+	}
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"time"
 	"unsafe"
 
 	"github.com/floorguard/floorguard/internal/base/prefetch"
@@ -17,11 +18,13 @@ type Worker struct {
 	executor   Executor
 	available  bool
 	registered bool
-	checks     []startCheck // one for each shard that has assigned to this incarnation
-	queued     [priorityCount]jobList
-	running    [priorityCount]jobList
-	cancelling jobList // phaseCancelling and phaseAborted
-	// usedSlots counts running and cancelling jobs and reserved slots. It never exceeds Slots.
+	// hasNewCancelDelay is set once CancelDelay has changed. Every later heartbeat then carries it.
+	hasNewCancelDelay bool
+	checks            []startCheck // one for each shard that has assigned to this incarnation
+	queued            [priorityCount]jobList
+	running           [priorityCount]jobList
+	cancelling        jobList // phaseCancelling and phaseAborted
+	// usedSlots counts the slots of running and cancelling jobs, and reserved slots. It never exceeds Slots.
 	usedSlots  int
 	tokenTimes tokenTimes
 	durations  jobDurations
@@ -46,7 +49,31 @@ func (w *Worker) Prefetch() {
 	}
 }
 
-func (w *Worker) hasFreeSlot() bool { return w.usedSlots < int(w.Slots) }
+func (w *Worker) getFreeSlots() int { return int(w.Slots) - w.usedSlots }
+
+// getSlotCount returns Job.SlotCount for a request of that size.
+func (w *Worker) getSlotCount(size protocol.RequestSize) int {
+	return int(min(size.GetSequences(), max(w.Slots, 1)))
+}
+
+// canStart reports whether a new job finds enough free slots, which no queued job of its priority or above awaits.
+func (w *Worker) canStart(job *Job) bool {
+	for priority := range job.Assignment.Priority + 1 {
+		if w.queued[priority].first != nil {
+			return false
+		}
+	}
+	return job.SlotCount <= w.getFreeSlots()
+}
+
+// SetCancelDelay replaces the worker's CancelDelay with a measurement. The next heartbeat reports it to the guards.
+func (h *Host) SetCancelDelay(worker *Worker, delay time.Duration) {
+	if delay != worker.CancelDelay {
+		worker.CancelDelay = delay
+		worker.hasNewCancelDelay = true
+		h.heartbeatDue = true
+	}
+}
 
 // getStartCheck returns a pointer that is valid until a call with another shard.
 func (w *Worker) getStartCheck(shard protocol.ShardID) *startCheck {
@@ -61,7 +88,7 @@ func (w *Worker) getStartCheck(shard protocol.ShardID) *startCheck {
 
 // ReserveSlot takes a free slot, if there is one, for an executor's own probe.
 func (h *Host) ReserveSlot(worker *Worker) bool {
-	if !worker.hasFreeSlot() {
+	if worker.getFreeSlots() == 0 {
 		return false
 	}
 	worker.usedSlots++
@@ -74,10 +101,10 @@ func (h *Host) ReleaseSlot(now protocol.Time, worker *Worker) {
 	h.scheduleJobs(now, worker)
 }
 
-// submitJob starts a new job or queues it. A free slot implies an empty queue.
+// submitJob starts a new job or queues it.
 func (h *Host) submitJob(now protocol.Time, job *Job, body []byte) {
 	worker, assignment := job.Worker, &job.Assignment
-	if worker.hasFreeSlot() {
+	if worker.canStart(job) {
 		h.startJob(now, job, body)
 		return
 	}
@@ -108,7 +135,7 @@ func (h *Host) startJob(now protocol.Time, job *Job, body []byte) {
 	job.phase, job.start, job.deadline = phaseRunning, now, job.arrival.Add(job.Assignment.Timeout)
 	job.outcome.WorkerQueue = now.Sub(job.arrival)
 	worker.running[job.Assignment.Priority].pushBack(job)
-	worker.usedSlots++
+	worker.usedSlots += job.SlotCount
 	h.Counters.Started++
 	h.timers.Schedule(&job.timer, job.deadline)
 	worker.executor.Start(now, job, body)
@@ -117,31 +144,38 @@ func (h *Host) startJob(now protocol.Time, job *Job, body []byte) {
 
 // scheduleJobs fills the free slots from the queue, then preempts for the jobs that remain.
 func (h *Host) scheduleJobs(now protocol.Time, worker *Worker) {
-	for priority := range worker.queued {
-		for queue := &worker.queued[priority]; queue.first != nil && worker.hasFreeSlot(); {
-			if job := queue.first; job.deadline <= now {
-				h.rejectJob(now, job)
-			} else {
-				h.dequeueJob(job)
-				h.startJob(now, job, job.buffer)
-			}
-		}
-	}
+	h.startQueuedJobs(now, worker)
 	if worker.CancelDelay >= 0 {
 		h.preemptJobs(now, worker)
 	}
 }
 
-// preemptJobs cancels running jobs until a slot is being freed for each queued
-// job that may preempt. Slots go to the queue in order, so the job at position N
-// needs N slots.
+// startQueuedJobs starts jobs strictly in order: the free slots stay idle until there are enough for the first job.
+func (h *Host) startQueuedJobs(now protocol.Time, worker *Worker) {
+	for priority := range worker.queued {
+		for queue := &worker.queued[priority]; queue.first != nil; {
+			switch job := queue.first; {
+			case job.SlotCount > worker.getFreeSlots():
+				return
+			case job.deadline <= now:
+				h.rejectJob(now, job)
+			default:
+				h.dequeueJob(job)
+				h.startJob(now, job, job.buffer)
+			}
+		}
+	}
+}
+
+// preemptJobs cancels running jobs until enough slots are free or being freed for each queued job
+// that may preempt. Slots go to the queue in order, so a job also needs the slots of those before it.
 func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
-	position := 0
+	requiredSlots := 0
 	for priority := range protocol.PriorityBestEffort {
 		for job := worker.queued[priority].first; job != nil; job = job.next {
-			position++
+			requiredSlots += job.SlotCount
 			due := job.Assignment.Preempt && job.arrival.Add(job.Assignment.PreemptAfter) <= now
-			for due && worker.cancelling.length < position {
+			for due && worker.getFreeSlots()+worker.cancelling.slotCount < requiredSlots {
 				preempted := worker.findJobToPreempt(now, priority)
 				if preempted == nil {
 					return

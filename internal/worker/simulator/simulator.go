@@ -35,7 +35,7 @@ type device struct {
 	speed        speedModel
 	modelJSON    []byte
 	fault        Fault
-	running      int
+	running      int // slots
 	lastProgress protocol.Time
 	hungAt       protocol.Time // the start of fault.Hang
 	// suspended holds the executions whose timers expired during a hang.
@@ -128,13 +128,13 @@ func (d *device) Start(now protocol.Time, job *core.Job, body []byte) {
 	if e.invalid == "" {
 		factor := d.speed.drawFactor(now, float64(d.running)/float64(max(d.worker.Slots-1, 1)))
 		prefill := factor * d.speed.prefillCost * float64(e.getTokens().Prompt)
-		total := prefill + factor*d.speed.decodeCost*float64(e.outputTokens*e.choices)
+		total := prefill + factor*d.speed.decodeCost*float64(e.outputTokens*e.choices)/float64(job.SlotCount)
 		slowdown := max(d.fault.Slowdown, 1)
 		e.healthyService = toDuration(total)
 		e.decodeStart, e.end = now.Add(toDuration(prefill*slowdown)), now.Add(toDuration(total*slowdown))
 	}
-	d.running++
-	if d.running == 1 {
+	d.running += job.SlotCount
+	if d.running == job.SlotCount {
 		d.lastProgress = now
 	}
 	if s.recorder != nil {
@@ -248,7 +248,7 @@ func (s *Simulator) completeExecution(now protocol.Time, e *execution) {
 	}
 	// Emit may have cancelled the job, which schedules its timer again.
 	s.timers.Cancel(&e.timer)
-	e.device.running--
+	e.device.running -= e.job.SlotCount
 	s.host.Complete(now, e.job, completion)
 	s.free = append(s.free, e)
 }

@@ -1,0 +1,87 @@
+package dispatch
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+// cancelDeadlineDivisor gives the part of the shortest deadline that a preemption may take.
+// The rest of the slack, which is a third of the deadline, is for the commits.
+const cancelDeadlineDivisor = 4
+
+// Lending describes how many of a model's idle slots best-effort requests of any length can use.
+type Lending struct {
+	Model protocol.ModelID
+	// ReservedSlots of the Slots stay idle for the floors, because no preemption would free them in time.
+	Slots, ReservedSlots uint32
+	// NonPreemptiveWorkers have a cancel delay above MaxCancelDelay. CancelDelay is the
+	// longest one, and negative if a worker cannot cancel.
+	NonPreemptiveWorkers        uint32
+	CancelDelay, MaxCancelDelay time.Duration
+}
+
+// GetLending returns the Lending of each model that has workers.
+func GetLending(current *catalog.Catalog) (lendings []Lending) {
+	s := New(Config{})
+	s.SetCatalog(current.Time, current)
+	for _, p := range s.pools {
+		if len(p.workers) > 0 {
+			lendings = append(lendings, p.getLending())
+		}
+	}
+	return lendings
+}
+
+func (p *pool) getLending() Lending {
+	lending := Lending{Model: p.model, Slots: uint32(p.slotCount), MaxCancelDelay: toDuration(p.getMaxCancelDelay())}
+	var preemptiveSlots uint32
+	for _, w := range p.workers {
+		if !w.nonPreemptive {
+			preemptiveSlots += w.declaredSlots
+			continue
+		}
+		lending.NonPreemptiveWorkers++
+		if delay := toDuration(w.cancelDelay); delay < 0 || lending.CancelDelay >= 0 && delay > lending.CancelDelay {
+			lending.CancelDelay = delay
+		}
+	}
+	reserve := uint32(min(math.Ceil(p.getTotalReserve()), float64(p.slotCount)))
+	lending.ReservedSlots = reserve - min(reserve, preemptiveSlots)
+	return lending
+}
+
+// Explain returns why idle slots are not lent, or "" if all of them are.
+func (l *Lending) Explain() string {
+	if l.ReservedSlots == 0 {
+		return ""
+	}
+	cause := fmt.Sprintf("need up to %s to cancel a request", l.CancelDelay.Round(time.Millisecond))
+	if l.CancelDelay < 0 {
+		cause = "cannot cancel a request in time, or at all"
+	}
+	return fmt.Sprintf(
+		"%d of %d slots are lent only to short requests: %d workers %s, and the shortest deadline_ms allows %s",
+		l.ReservedSlots, l.Slots, l.NonPreemptiveWorkers, cause, l.MaxCancelDelay.Round(time.Millisecond),
+	)
+}
+
+// getMaxCancelDelay returns the longest cancel delay of a preemptive worker, in seconds.
+func (p *pool) getMaxCancelDelay() float64 { return p.minDeadline / cancelDeadlineDivisor }
+
+// isCancelTooSlow reports whether a preemption on w would make a conforming job late.
+func (w *worker) isCancelTooSlow() bool {
+	return w.pool.minDeadline > 0 && (w.cancelDelay < 0 || w.cancelDelay > w.pool.getMaxCancelDelay())
+}
+
+// getTotalReserve returns pool.reserve summed over all shards.
+func (p *pool) getTotalReserve() float64 {
+	mean := sumFloats(p.sharesByShard) * p.getTransitFactor()
+	return mean * getReserveFactor(mean)
+}
+
+// getTransitFactor returns the count of assigned jobs for each running one.
+func (p *pool) getTransitFactor() float64 { return 1 + p.overhead/max(p.nominal, 1e-6) }

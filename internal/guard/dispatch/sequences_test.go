@@ -1,0 +1,65 @@
+package dispatch
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+func TestRequestsOfManySequencesDelayNoContract(t *testing.T) {
+	for _, sequences := range []uint32{4, 128} {
+		for name, other := range map[string]tenantSpec{
+			"best-effort": {rate: 1000, size: newFixedSize(time.Second)},
+			"assured":     {floorRPS: 400, rate: 400, size: drawInteractiveSize},
+		} {
+			t.Run(fmt.Sprintf("n=%d,%s", sequences, name), func(t *testing.T) {
+				runForEachSetup(t, func(t *testing.T, s *scenario) {
+					s.runTime = 5 * time.Second
+					s.addContracts(0.5, s.measureFrom)
+					other := other
+					other.sequences = sequences
+					index := s.addTenants(1, other)
+					c := s.run()
+					assertLatencyFloor(t, c, contractCount)
+					assert.Positive(t, c.tenantResults[index].usefulTime)
+				})
+			})
+		}
+	}
+}
+
+func TestFairSharesCountSequences(t *testing.T) {
+	t.Parallel()
+	s := newScenario(fastCancel, shortCommit)
+	s.runTime = 6 * time.Second
+	s.addTenants(1, tenantSpec{rate: 4000, size: drawInteractiveSize})
+	s.addTenants(1, tenantSpec{rate: 4000, size: drawInteractiveSize, sequences: 4})
+	c := s.run()
+	t.Log(&c.result)
+	assert.InDelta(t, 1, c.tenantResults[1].usefulTime.Seconds()/c.tenantResults[0].usefulTime.Seconds(), 0.25)
+	assert.Greater(t, c.useful, 0.85)
+}
+
+func TestConformingRequestsOfSeveralSequencesAreOnTimeUnderOverload(t *testing.T) {
+	t.Parallel()
+	s := newScenario(fastCancel, shortCommit)
+	s.runTime = 6 * time.Second
+	s.addTenants(1, tenantSpec{floorRPS: 1600, rate: 300, size: drawInteractiveSize, sequences: 4})
+	s.addTenants(2, tenantSpec{rate: 1000, size: newFixedSize(2 * time.Second)})
+	assertLatencyFloor(t, s.run(), 1)
+}
+
+func TestSequencesCountTowardTheSlotShare(t *testing.T) {
+	s := newTestScheduler(8) // The share is 8 slots.
+	for index := range 4 {
+		job := newJob(assuredTenant, testEpoch)
+		job.Features.Size = protocol.RequestSize{MaxTokens: 4 * 2 * untrainedLongTokens, Sequences: 4}
+		verdict := s.Submit(testEpoch, job)
+		assert.Equal(t, index >= 2, verdict.OutsideShare, "request %d", index)
+		assert.Equal(t, index >= 2, verdict.Placement.Priority == protocol.PriorityBorrowed, "request %d", index)
+	}
+}
