@@ -27,14 +27,17 @@ const (
 
 // request is what a decision tells about a request, and the later records of its ticket need.
 type request struct {
-	requestID          string // only for an export
-	arrival            protocol.Time
-	size               protocol.RequestSize
-	tenant             protocol.TenantID
-	worker             protocol.WorkerID
-	model              protocol.ModelID
-	class              protocol.Class
-	conforming, stream bool
+	requestID             string // only for an export
+	arrival, decisionTime protocol.Time
+	size                  protocol.RequestSize
+	tenant                protocol.TenantID
+	worker                protocol.WorkerID
+	model                 protocol.ModelID
+	class                 protocol.Class
+	conforming, stream    bool
+	outsideShare          bool
+	// borrowed is set once it had an assignment of borrowed priority.
+	borrowed bool
 }
 
 // event is a selected record, joined with its ticket's decision.
@@ -86,10 +89,10 @@ func (c *chunk) release() {
 // decoded in parallel; only the join of each ticket's records is sequential.
 func (s *scan) readChunks(ctx context.Context) iter.Seq2[*chunk, error] {
 	return func(yield func(*chunk, error) bool) {
-		joins := make([]*ticketJoin, len(s.log.shards)+1)
+		s.joins = make([]*ticketJoin, len(s.log.shards)+1)
 		for decoded, err := range mapOrdered(ctx, s.mergeEntries(ctx), getParallelism(), s.decodeChunk) {
 			if err == nil {
-				err = s.joinChunk(ctx, decoded, joins)
+				err = s.joinChunk(ctx, decoded, s.joins)
 			}
 			if !yield(decoded, err) || err != nil {
 				return
@@ -144,10 +147,10 @@ func (s *scan) appendEvents(events []event, decoder *record.Decoder, source *ent
 			}
 		case *record.Decision:
 			if s.selectsAttempt(&r.Attempt) {
-				s.setDecision(add(eventAdmit, r.ID), r, gateway)
+				s.setDecision(add(eventAdmit, r.ID), r, gateway, source.header.Time)
 			}
 		case *record.Assign:
-			if s.forExport {
+			if s.forExport || s.onEntry != nil && r.Priority == protocol.PriorityBorrowed {
 				added := add(eventAssign, r.Ticket)
 				added.worker, added.priority = r.Worker, r.Priority
 			}
@@ -199,10 +202,11 @@ func (s *scan) selectsAttempt(attempt *protocol.Attempt) bool {
 		(s.forExport || s.containsWindow(attempt.Arrival.Window()))
 }
 
-func (s *scan) setDecision(target *event, decision *record.Decision, gateway protocol.Incarnation) {
+func (s *scan) setDecision(target *event, decision *record.Decision, gateway protocol.Incarnation, now protocol.Time) {
 	attempt := &decision.Attempt
 	target.request = request{arrival: attempt.Arrival, size: attempt.Size, tenant: attempt.Tenant, model: attempt.Model,
-		class: decision.Class, conforming: decision.Conforming, stream: attempt.Stream}
+		class: decision.Class, conforming: decision.Conforming, stream: attempt.Stream,
+		outsideShare: decision.OutsideShare, decisionTime: now}
 	if decision.Cause != protocol.CodeNone {
 		target.kind, target.outcome.Cause = eventRefuse, decision.Cause
 	}

@@ -132,6 +132,9 @@ func (w *lineWriter) beginTicket(recordType string, e *event) {
 func (w *lineWriter) writeDecision(e *event) {
 	detail := e.detail.(*decisionDetail)
 	w.writeBool("conforming", e.conforming)
+	if e.outsideShare {
+		w.writeBool("outside_share", true)
+	}
 	w.writeName("proposal")
 	if detail.proposal.Present {
 		w.buffer = appendString(append(w.buffer, `{"class":`...), detail.proposal.Class.String())

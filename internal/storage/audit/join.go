@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -43,9 +44,26 @@ func (t *openTickets) take(id protocol.DecisionID, value *request) (found bool) 
 	return found
 }
 
+// all yields the requests in no particular order.
+func (t *openTickets) all() iter.Seq[*request] {
+	return func(yield func(*request) bool) {
+		for index := range t.recent {
+			if slot := &t.recent[index]; slot.id != 0 && !yield(&slot.request) {
+				return
+			}
+		}
+		for _, value := range t.older {
+			if !yield(&value) {
+				return
+			}
+		}
+	}
+}
+
 // ticketJoin holds one shard's open tickets.
 type ticketJoin struct {
-	open *openTickets
+	open     *openTickets
+	lastTime protocol.Time // of the latest entry
 	// Decisions above readAbove have been read. An export that meets an earlier ticket
 	// reads backwards, through unread and then segments, until it has that decision.
 	readAbove protocol.DecisionID
@@ -63,16 +81,21 @@ type earlierTicket struct {
 
 func (s *scan) joinChunk(ctx context.Context, target *chunk, joins []*ticketJoin) error {
 	for position := range target.entries {
-		if first := &target.entries[position]; first.group != protocol.ControlGroup && joins[first.group] == nil {
-			segments := s.log.shards[first.group-1]
-			joins[first.group] = &ticketJoin{
+		next := &target.entries[position]
+		if next.group == protocol.ControlGroup {
+			continue
+		}
+		if joins[next.group] == nil {
+			segments := s.log.shards[next.group-1]
+			joins[next.group] = &ticketJoin{
 				open:      &openTickets{older: map[protocol.DecisionID]request{}},
 				earlier:   map[protocol.DecisionID]earlierTicket{},
-				readAbove: first.header.LastDecision,
-				nextIndex: first.index,
-				segments:  segments[:findSegment(segments, first.index)+1],
+				readAbove: next.header.LastDecision,
+				nextIndex: next.index,
+				segments:  segments[:findSegment(segments, next.index)+1],
 			}
 		}
+		joins[next.group].lastTime = next.header.Time
 	}
 	for position := range target.events {
 		next := &target.events[position]
@@ -101,6 +124,7 @@ func (j *ticketJoin) joinEvent(next *event) {
 	}
 	if next.kind == eventAssign {
 		next.worker = assigned
+		next.borrowed = next.borrowed || next.priority == protocol.PriorityBorrowed
 	}
 	if next.kind != eventOutcome {
 		remaining := next.request

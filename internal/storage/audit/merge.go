@@ -43,8 +43,11 @@ type scan struct {
 	shards     []protocol.ShardID
 	// forExport includes the control group, and the details that only an export shows.
 	forExport bool
-	// onEntry, if set, makes visitWindows pass every entry to it, and visit gateways and counts.
+	// onEntry, if set, makes visitWindows pass every entry to it, and visit gateways, counts and
+	// assignments of borrowed priority.
 	onEntry func(*entry)
+	// joins holds the open tickets of each group, as of the latest chunk.
+	joins []*ticketJoin
 
 	readCount, totalCount int // of segments
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
@@ -32,10 +33,17 @@ type Counts struct {
 	Failed    uint64 `json:"failed"`
 	Cancelled uint64 `json:"cancelled"`
 	Open      uint64 `json:"open"`
-	// Conforming is the part of Assured that the deadline covers.
+	// Conforming is the part of Assured that fits the contract's token bucket.
 	Conforming       uint64 `json:"conforming"`
 	ConformingOnTime uint64 `json:"conforming_on_time"`
-	// Incomplete is set if a gateway's counts are missing, so Offered is a lower bound.
+	// ConformingMissed counts the conforming tickets that were late, failed by no error of the client, or are not
+	// streams and still open after their deadline.
+	ConformingMissed uint64 `json:"conforming_missed"`
+	// OutsideShare and OutsideShareMissed are the parts of Conforming and ConformingMissed that exceeded the
+	// contract's slot share, which the deadline does not cover.
+	OutsideShare       uint64 `json:"outside_share"`
+	OutsideShareMissed uint64 `json:"outside_share_missed"`
+	// Incomplete is set if a gateway's counts are missing, or have no model.
 	Incomplete bool `json:"incomplete"`
 }
 
@@ -53,6 +61,9 @@ func (c *Counts) add(other *Counts) {
 	c.Open += other.Open
 	c.Conforming += other.Conforming
 	c.ConformingOnTime += other.ConformingOnTime
+	c.ConformingMissed += other.ConformingMissed
+	c.OutsideShare += other.OutsideShare
+	c.OutsideShareMissed += other.OutsideShareMissed
 	c.Incomplete = c.Incomplete || other.Incomplete
 }
 
@@ -93,12 +104,7 @@ type windowKey struct {
 type windowState struct {
 	row      *ReportRow
 	contract catalog.Contract
-	// eligibleCount counts the offered requests within the contract's size limits.
-	eligibleCount, assuredCount uint64
-}
-
-func (w *windowState) getMissedCount() uint64 {
-	return max(min(w.eligibleCount, uint64(w.contract.FloorRPS)), w.assuredCount) - w.assuredCount
+	floor    protocol.FloorCounts
 }
 
 type reportBuilder struct {
@@ -108,7 +114,7 @@ type reportBuilder struct {
 	contracted map[contractKey]bool
 	windows    map[windowKey]*windowState
 	rows       map[windowKey]*ReportRow
-	coverage   map[uint32]*coverage // by group
+	coverage   map[uint32]*coverage.Tracker // by group
 	// releasedBelow is the window below which states were last released.
 	releasedBelow protocol.Window
 }
@@ -123,23 +129,24 @@ func (l *Log) ComputeReport(ctx context.Context, query Query) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.start -= maxSilentWindows.Start() // A gateway that fell silent before the range affects it.
+	s.start -= coverage.MaxSilentWindows.Start() // A gateway that fell silent before the range affects it.
 	b := &reportBuilder{
 		scan:       s,
 		interval:   protocol.Window(interval / time.Second),
 		contracted: l.control.listContracts(&s.filter),
 		windows:    map[windowKey]*windowState{},
 		rows:       map[windowKey]*ReportRow{},
-		coverage:   map[uint32]*coverage{},
+		coverage:   map[uint32]*coverage.Tracker{},
 	}
 	for _, shard := range s.shards {
-		b.coverage[shard.Group()] = newCoverage()
+		b.coverage[shard.Group()] = coverage.NewTracker()
 	}
-	s.onEntry = func(next *entry) { b.coverage[next.group].observeTime(next.header.Time, s.to) }
+	s.onEntry = func(next *entry) { b.coverage[next.group].ObserveTime(next.header.Time, s.to) }
 	openCount, err := s.visitWindows(ctx, b.visitEvent, b.finishChunk)
 	if err != nil {
 		return nil, err
 	}
+	b.addOpenTickets()
 	b.markIncomplete()
 	if b.isOverLimit() {
 		return nil, fmt.Errorf("the report has over %d rows: raise --interval or narrow the query", maxReportRows)
@@ -203,13 +210,16 @@ func (b *reportBuilder) getRow(key windowKey) (contract catalog.Contract, row *R
 }
 
 func (b *reportBuilder) visitEvent(next *event, source *entry) {
+	if next.kind == eventAssign {
+		return
+	}
 	if next.kind == eventGateway {
-		b.coverage[source.group].observeGateway(protocol.Incarnation(next.id), source.header.Time.Window())
+		b.coverage[source.group].ObserveGateway(protocol.Incarnation(next.id), source.header.Time.Window())
 		return
 	}
 	if next.kind == eventCounts {
 		counts := next.detail.(*protocol.Counts)
-		b.coverage[source.group].addCounts(protocol.Incarnation(next.id), counts)
+		b.coverage[source.group].AddCounts(protocol.Incarnation(next.id), counts)
 		b.addSheds(counts.Shed)
 		return
 	}
@@ -240,57 +250,95 @@ func (b *reportBuilder) addSheds(sheds []protocol.Shed) {
 		if !b.containsWindow(shed.Window) {
 			continue
 		}
-		if state := b.getWindow(shed.Tenant, shed.Model, shed.Window); state != nil {
-			// A gateway sheds as overloaded only what cannot be in-floor.
-			state.addOffered(uint64(shed.Count), shed.Cause != protocol.CodeOverloaded, false)
-			state.row.Shed += uint64(shed.Count)
+		if shed.Model != 0 {
+			b.addShed(&shed, shed.Model)
+			continue
+		}
+		for _, model := range b.log.control.catalog.Models {
+			b.addShed(&shed, model.ID)
 		}
 	}
 }
 
+func (b *reportBuilder) addShed(shed *protocol.Shed, model protocol.ModelID) {
+	if state := b.getWindow(shed.Tenant, model, shed.Window); state != nil {
+		state.addOffered(uint64(shed.Count), shed.MayBeInFloor(), false)
+		state.row.Shed += uint64(shed.Count)
+		state.row.Incomplete = state.row.Incomplete || shed.Model == 0
+	}
+}
+
 func (w *windowState) addOffered(count uint64, isEligible, isAssured bool) {
-	w.row.FloorMissed -= w.getMissedCount()
+	w.row.FloorMissed -= w.floor.GetMissedCount(w.contract.FloorRPS)
 	w.row.Offered += count
 	if isEligible || isAssured {
-		w.eligibleCount += count
+		w.floor.Eligible += count
 	}
 	if isAssured {
-		w.assuredCount += count
+		w.floor.Assured += count
 	}
-	w.row.FloorMissed += w.getMissedCount()
+	w.row.FloorMissed += w.floor.GetMissedCount(w.contract.FloorRPS)
 }
 
 func (w *windowState) addOutcome(next *event, now protocol.Time) {
-	outcome := &next.outcome
-	row := w.row
-	latency := now.Sub(next.arrival)
-	hasFirstToken := next.stream && outcome.FirstToken > 0
-	if hasFirstToken {
-		latency -= outcome.Execution - outcome.FirstToken
-	}
-	switch row.Open--; {
-	case outcome.Cause == protocol.CodeCancelled && !hasFirstToken:
-		row.Cancelled++
-	case outcome.Cause != protocol.CodeNone && outcome.Cause != protocol.CodeCancelled:
-		row.Failed++
-	case latency > w.contract.Deadline:
-		row.Late++
-	default:
-		row.OnTime++
+	timeliness := next.outcome.GetTimeliness(next.outcome.GetLatency(now.Sub(next.arrival)), w.contract.Deadline)
+	w.row.Open--
+	switch timeliness {
+	case protocol.OnTime:
+		w.row.OnTime++
 		if next.conforming {
-			row.ConformingOnTime++
+			w.row.ConformingOnTime++
+		}
+	case protocol.Late:
+		w.row.Late++
+	case protocol.Failed, protocol.Invalid:
+		w.row.Failed++
+	case protocol.Cancelled:
+		w.row.Cancelled++
+	}
+	if next.conforming {
+		w.addConforming(&next.request, timeliness.IsMiss())
+	}
+}
+
+// addConforming is called once for each conforming ticket: at its outcome, or at the end of the log.
+func (w *windowState) addConforming(ticket *request, isMiss bool) {
+	// The scheduler also gives borrowed priority to a ticket that is decided after its deadline.
+	isOutsideShare := ticket.outsideShare ||
+		ticket.borrowed && ticket.decisionTime.Sub(ticket.arrival) <= w.contract.Deadline
+	if isOutsideShare {
+		w.row.OutsideShare++
+	}
+	if isMiss {
+		w.row.ConformingMissed++
+		if isOutsideShare {
+			w.row.OutsideShareMissed++
+		}
+	}
+}
+
+// addOpenTickets counts the conforming tickets without an outcome. The log has a stream's first token only in its outcome.
+func (b *reportBuilder) addOpenTickets() {
+	for _, join := range b.joins {
+		if join == nil {
+			continue
+		}
+		for ticket := range join.open.all() {
+			if state := b.getWindow(ticket.tenant, ticket.model, ticket.arrival.Window()); state != nil && ticket.conforming {
+				state.addConforming(ticket, !ticket.stream && join.lastTime.Sub(ticket.arrival) > state.contract.Deadline)
+			}
 		}
 	}
 }
 
 // finishChunk releases old window states, and reports whether counts of the range are still expected.
 func (b *reportBuilder) finishChunk(now protocol.Time) bool {
-	if limit := now.Window() - 2*maxSilentWindows; limit > b.releasedBelow+maxSilentWindows {
+	if limit := now.Window() - 2*coverage.MaxSilentWindows; limit > b.releasedBelow+coverage.MaxSilentWindows {
 		maps.DeleteFunc(b.windows, func(key windowKey, _ *windowState) bool { return key.window < limit })
 		b.releasedBelow = limit
 	}
 	for _, shard := range b.coverage {
-		if shard.awaitsCounts((b.to - 1).Window()) {
+		if shard.AwaitsCounts((b.to - 1).Window()) {
 			return true
 		}
 	}
@@ -301,13 +349,15 @@ func (b *reportBuilder) markIncomplete() {
 	history := b.log.control
 	first := max(b.from+1e6-1, history.firstTime).Window()
 	last := min(b.to-1, history.lastTime).Window()
-	gaps := map[uint32][]windowRange{}
+	gaps := map[uint32][]coverage.Range{}
 	for group, shard := range b.coverage {
-		gaps[group] = shard.listGaps(windowRange{first, min(max(last, shard.lastWindow), (b.to - 1).Window())})
+		gaps[group] = shard.ListGaps(
+			coverage.Range{First: first, Last: min(max(last, shard.LastWindow), (b.to - 1).Window())},
+		)
 	}
 	for key := range b.contracted {
 		for _, gap := range gaps[history.catalog.GetTenant(key.tenant).Shard.Group()] {
-			for window := gap.first; window <= gap.last; window++ {
+			for window := gap.First; window <= gap.Last; window++ {
 				if _, row := b.getRow(windowKey{window, key.tenant, uint32(key.model)}); row != nil {
 					row.Incomplete = true
 				}

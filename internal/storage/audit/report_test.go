@@ -108,6 +108,7 @@ func TestReportCountsOneWindow(t *testing.T) {
 		Open:             1,
 		Conforming:       4,
 		ConformingOnTime: 2,
+		ConformingMissed: 2,
 	}
 	require.Equal(t, []audit.ContractReport{
 		{
@@ -209,4 +210,54 @@ func TestTablesEscapeControlCharacters(t *testing.T) {
 	require.Equal(t, "name,count\n'=1+1,1\n'\t@x,2\n\"a,\x1b[2J\",3\né-1,4\n", csv.String())
 	require.NoError(t, table.WriteText(&text))
 	require.NotContains(t, text.String(), "\x1b")
+}
+
+func computeTotals(t *testing.T, history *audittest.History) audit.Counts {
+	report, err := openHistory(t, history).ComputeReport(t.Context(), audit.Query{To: getTime(1).UTC()})
+	require.NoError(t, err)
+	require.Len(t, report.Contracts, 1)
+	return report.Contracts[0].Counts
+}
+
+func TestReportCountsShedsAgainstTheFloor(t *testing.T) {
+	for _, test := range []struct {
+		model    protocol.ModelID
+		cause    protocol.Code
+		expected audit.Counts
+	}{
+		{1, protocol.CodeOverloaded, audit.Counts{Offered: 7, Shed: 7}},
+		{1, protocol.CodeGuardUnavailable, audit.Counts{Offered: 7, Shed: 7, FloorMissed: 5}},
+		{0, protocol.CodeOverloaded, audit.Counts{Offered: 7, Shed: 7, FloorMissed: 5, Incomplete: true}},
+		{0, protocol.CodeGuardUnavailable, audit.Counts{Offered: 7, Shed: 7, FloorMissed: 5, Incomplete: true}},
+	} {
+		history := audittest.NewHistory(1, 2, 1, 5)
+		shed := protocol.Shed{Window: audittest.Start, Tenant: 1, Model: test.model, Cause: test.cause, Count: 7}
+		counts := protocol.Counts{From: audittest.Start, Through: audittest.Start, Shed: []protocol.Shed{shed}}
+		history.Shards[0].AppendEntry(getTime(1.5), gatewayRecord, &record.Counts{Counts: counts})
+		require.Equal(t, test.expected, computeTotals(t, history), "%+v", shed)
+	}
+}
+
+func TestReportSeparatesTicketsOutsideTheSlotShare(t *testing.T) {
+	history := audittest.NewHistory(1, 2, 1, 5)
+	shard, arrival := history.Shards[0], getTime(0.5)
+	admit := func(id protocol.DecisionID) *record.Decision {
+		return newDecision(id, 1, protocol.Assured, string(rune('a'+id)), arrival)
+	}
+	assignBorrowed := func(ticket protocol.DecisionID, assignment protocol.AssignmentID) *record.Assign {
+		return &record.Assign{Ticket: ticket, Assignment: assignment, Worker: 1, Priority: protocol.PriorityBorrowed}
+	}
+	neverAssigned := admit(3)
+	neverAssigned.OutsideShare = true
+	shard.AppendEntry(arrival, gatewayRecord, admit(1), newAssign(1), admit(2), assignBorrowed(2, 2), neverAssigned)
+	shard.AppendEntry(getTime(0.6), newCompletion(2))
+	// Ticket 4 has borrowed priority only because its decision is late.
+	shard.AppendEntry(getTime(4), gatewayRecord, admit(4), assignBorrowed(4, 3))
+	shard.AppendEntry(getTime(30), newCompletion(4),
+		&record.Outcome{Ticket: 1, Outcome: protocol.Outcome{Cause: protocol.CodeCancelled}},
+		&record.Outcome{Ticket: 3, Outcome: protocol.Outcome{Cause: protocol.CodeTimeout, NeverStarted: true}})
+	require.Equal(t, audit.Counts{
+		Offered: 4, Admitted: 4, Assured: 4, OnTime: 1, Late: 2, Failed: 1, Incomplete: true,
+		Conforming: 4, ConformingOnTime: 1, ConformingMissed: 3, OutsideShare: 2, OutsideShareMissed: 1,
+	}, computeTotals(t, history))
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // formatVersion is the version of both the encoding and the ledger's rules. Version 1 has no omissions, and
-// versions 1 and 2 never set Outcome.Estimated.
+// versions 1 and 2 never set Outcome.Estimated or Decision.OutsideShare.
 const firstFormatVersion, formatVersion = 1, 3
 
 // Header starts each log entry. An entry decodes without any earlier state.

@@ -17,7 +17,7 @@ const (
 	omitID            omissions = 1 << iota // the previous one plus 1
 	omitHandle                              // the previous one, or the gateway's DecidedBelow, plus 1
 	omitCause                               // CodeNone
-	omitClass                               // BestEffort, and neither Conforming nor Stream
+	omitClass                               // BestEffort, and none of Conforming, Stream and OutsideShare
 	impliesConforming                       // with omitClass: Assured and Conforming instead
 	omitOverride                            // OverrideNone
 	omitModel                               // the previous one
@@ -48,10 +48,11 @@ func (b *deltaBase) findOmissions(next Record) omissions {
 	case *Decision:
 		attempt := &next.Attempt
 		isConforming := next.Class == protocol.Assured && next.Conforming
+		hasUsualClass := isConforming || next.Class == protocol.BestEffort && !next.Conforming
 		return selectIf(next.ID == b.decision+1, omitID) |
 			selectIf(attempt.Handle == b.handle+1, omitHandle) |
 			selectIf(next.Cause == protocol.CodeNone, omitCause) |
-			selectIf(!attempt.Stream && (isConforming || next.Class == protocol.BestEffort && !next.Conforming), omitClass) |
+			selectIf(hasUsualClass && !attempt.Stream && !next.OutsideShare, omitClass) |
 			selectIf(isConforming, impliesConforming) |
 			selectIf(next.Override == protocol.OverrideNone, omitOverride) |
 			selectIf(attempt.Model == b.model, omitModel) |

@@ -53,8 +53,10 @@ type Decision struct {
 	Class   protocol.Class
 	// Conforming is set for an in-floor request that fits the contract's token bucket.
 	Conforming bool
-	Proposal   protocol.Proposal
-	Override   protocol.Override
+	// OutsideShare is set for a conforming request beyond its contract's slot share. No rule of the ledger reads it.
+	OutsideShare bool
+	Proposal     protocol.Proposal
+	Override     protocol.Override
 }
 
 func (*Decision) getKind() kind { return kindDecision }
@@ -77,7 +79,7 @@ func (r *Decision) code(c *codec.Coder, base *deltaBase) {
 	}
 	if omitted&omitClass == 0 {
 		codec.Uint(c, &r.Class)
-		codec.Flags(c, &r.Conforming, &attempt.Stream)
+		codec.Flags(c, &r.Conforming, &attempt.Stream, &r.OutsideShare)
 	} else if c.IsDecoding() && omitted&impliesConforming != 0 {
 		r.Class, r.Conforming = protocol.Assured, true
 	}

@@ -118,9 +118,10 @@ func TestOmittedFieldsRoundTrip(t *testing.T) {
 	var records []record.Record
 	for range 5000 {
 		decision := &record.Decision{
-			ID:         protocol.DecisionID(random.IntN(3)),
-			Class:      protocol.Class(random.IntN(2)),
-			Conforming: drawBool(),
+			ID:           protocol.DecisionID(random.IntN(3)),
+			Class:        protocol.Class(random.IntN(2)),
+			Conforming:   drawBool(),
+			OutsideShare: drawBool(),
 			Override: protocol.Override(
 				random.IntN(2),
 			),

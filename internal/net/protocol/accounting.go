@@ -1,0 +1,68 @@
+package protocol
+
+import (
+	"net/http"
+	"time"
+)
+
+// This file defines how a contract's requests are counted, so that the live counts and the audit report agree.
+
+// Timeliness is how a ticket ended, relative to its deadline.
+type Timeliness uint8
+
+// The kinds of ending.
+const (
+	// OnTime completed, or delivered a stream's first token, by the deadline.
+	OnTime Timeliness = iota
+	// Late completed after the deadline, or was cancelled after it had waited longer than that.
+	Late
+	// Failed ended with an error of the service.
+	Failed
+	// Invalid was rejected by the model server as the client's error.
+	Invalid
+	// Cancelled was cancelled before both its first token and its deadline.
+	Cancelled
+)
+
+// IsMiss reports whether the ticket counts against its contract's deadline.
+func (t Timeliness) IsMiss() bool { return t == Late || t == Failed }
+
+// GetLatency returns the time from a ticket's arrival to its outcome, which is elapsed, or to a stream's first token.
+func (o *Outcome) GetLatency(elapsed time.Duration) time.Duration {
+	if o.FirstToken > 0 {
+		return elapsed - (o.Execution - o.FirstToken)
+	}
+	return elapsed
+}
+
+// GetTimeliness classifies a ticket with the result of GetLatency.
+func (o *Outcome) GetTimeliness(latency, deadline time.Duration) Timeliness {
+	isClientError := o.BackendStatus/100 == 4 && o.BackendStatus != http.StatusTooManyRequests
+	switch {
+	case isClientError:
+		return Invalid
+	case o.Cause != CodeNone && o.Cause != CodeCancelled:
+		return Failed
+	case latency > deadline:
+		return Late
+	case o.Cause == CodeCancelled && o.FirstToken == 0:
+		return Cancelled
+	default:
+		return OnTime
+	}
+}
+
+// MayBeInFloor reports whether the requests count toward a floor. A gateway that knows the model refuses as
+// overloaded only what cannot be in-floor. Requests without a model count against each contract of their tenant.
+func (s *Shed) MayBeInFloor() bool { return s.Cause != CodeOverloaded || s.Model == 0 }
+
+// FloorCounts counts one contract's requests in one window.
+type FloorCounts struct {
+	// Eligible counts the offered requests that may be in-floor, and Assured those admitted as such.
+	Eligible, Assured uint64
+}
+
+// GetMissedCount returns how far Assured is below min(Eligible, floorRPS).
+func (c FloorCounts) GetMissedCount(floorRPS uint32) uint64 {
+	return max(min(c.Eligible, uint64(floorRPS)), c.Assured) - c.Assured
+}

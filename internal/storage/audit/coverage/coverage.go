@@ -1,0 +1,149 @@
+// Package coverage finds the windows for which a shard lacks the counts of a gateway.
+package coverage
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// MaxSilentWindows is how long a gateway whose counts stop is presumed to be alive
+// and shedding. The log cannot tell a dead gateway from a partitioned one.
+const MaxSilentWindows protocol.Window = 300
+
+// Range is an inclusive range, empty if Last is below First.
+type Range struct{ First, Last protocol.Window }
+
+// gatewayState is what one shard's log tells of a gateway incarnation.
+type gatewayState struct {
+	// counted are the windows of its complete Counts records, which have no gaps.
+	counted  Range
+	lastSeen protocol.Window
+	final    bool
+	nameTag  uint16
+}
+
+// Tracker follows the Gateway and Counts records of one shard.
+type Tracker struct {
+	gateways map[protocol.Incarnation]*gatewayState
+	// LastWindow is that of the latest entry.
+	LastWindow protocol.Window
+	// activeWindowsAfter counts the windows after the range in which the shard logged an
+	// entry, and so in which a gateway could have delivered its counts.
+	activeWindowsAfter protocol.Window
+}
+
+// NewTracker returns a Tracker without a gateway.
+func NewTracker() *Tracker { return &Tracker{gateways: map[protocol.Incarnation]*gatewayState{}} }
+
+// ObserveTime takes the time of each entry, for AwaitsCounts of a range that ends at rangeEnd.
+func (c *Tracker) ObserveTime(now, rangeEnd protocol.Time) {
+	if now.Window() > c.LastWindow && now >= rangeEnd {
+		c.activeWindowsAfter++
+	}
+	c.LastWindow = now.Window()
+}
+
+// ObserveGateway takes a Gateway record of an entry in window now.
+func (c *Tracker) ObserveGateway(id protocol.Incarnation, now protocol.Window) {
+	state := c.gateways[id]
+	if state == nil {
+		state = &gatewayState{counted: Range{now, now - 1}, nameTag: id.GetNameTag()}
+		c.gateways[id] = state
+	}
+	state.lastSeen = now
+}
+
+// AddCounts follows ObserveGateway.
+func (c *Tracker) AddCounts(id protocol.Incarnation, counts *protocol.Counts) {
+	state := c.gateways[id]
+	if state == nil {
+		return
+	}
+	if state.counted.Last < state.counted.First {
+		state.counted = Range{counts.From, counts.From - 1}
+	}
+	if !counts.Partial {
+		state.counted.Last, state.final = max(state.counted.Last, counts.Through), counts.Final
+	}
+}
+
+// AwaitsCounts reports whether reading on may complete the windows through last.
+func (c *Tracker) AwaitsCounts(last protocol.Window) bool {
+	if c.activeWindowsAfter >= MaxSilentWindows {
+		return false
+	}
+	for _, state := range c.gateways {
+		if !state.final && state.counted.Last < last && state.lastSeen+MaxSilentWindows >= last {
+			return true
+		}
+	}
+	return len(c.gateways) == 0
+}
+
+// ListGaps returns the parts of bounds, possibly overlapping, that no gateway counted, or that
+// follow the last counts of a gateway that did not stop in order. The second kind ends when a
+// gateway of the same name starts, or after MaxSilentWindows. Another gateway's start does not show
+// that the silent one has stopped shedding.
+func (c *Tracker) ListGaps(bounds Range) []Range {
+	byStart := slices.SortedFunc(
+		maps.Values(c.gateways),
+		func(a, b *gatewayState) int { return cmp.Compare(a.counted.First, b.counted.First) },
+	)
+	var gaps []Range
+	uncounted := bounds.First
+	for _, state := range byStart {
+		gaps = append(gaps, Range{uncounted, state.counted.First - 1})
+		uncounted = max(uncounted, state.counted.Last+1)
+	}
+	gaps = append(gaps, Range{uncounted, math.MaxInt64})
+
+	silent := slices.DeleteFunc(slices.Clone(byStart), func(state *gatewayState) bool { return state.final })
+	slices.SortFunc(silent, func(a, b *gatewayState) int {
+		return cmp.Or(cmp.Compare(a.lastSeen, b.lastSeen), cmp.Compare(a.counted.Last, b.counted.Last))
+	})
+	for _, state := range silent {
+		gap := Range{state.counted.Last + 1, state.lastSeen + MaxSilentWindows}
+		// A replacement starts after the gateway's last record, and outlives it.
+		if index := slices.IndexFunc(byStart, func(other *gatewayState) bool {
+			return other.nameTag == state.nameTag && other.counted.First >= state.lastSeen &&
+				other.counted.First > state.counted.First &&
+				other.lastSeen > state.lastSeen
+		}); index >= 0 && byStart[index].counted.First <= gap.Last {
+			gap.Last = byStart[index].counted.First
+			byStart = slices.Delete(byStart, index, index+1)
+		}
+		gaps = append(gaps, gap)
+	}
+	for index, gap := range gaps {
+		gaps[index] = Range{max(gap.First, bounds.First), min(gap.Last, bounds.Last)}
+	}
+	return slices.DeleteFunc(gaps, func(gap Range) bool { return gap.Last < gap.First })
+}
+
+// RestoreGateway takes a gateway from a snapshot of the ledger. A snapshot does not say whether it stopped in order.
+func (c *Tracker) RestoreGateway(id protocol.Incarnation, lastSeen, countedThrough protocol.Window) {
+	c.ObserveGateway(id, lastSeen)
+	if countedThrough != 0 {
+		c.gateways[id].counted = Range{min(lastSeen, countedThrough), countedThrough}
+	}
+}
+
+// GetFirstWindow returns the window in which the earliest gateway started, or math.MaxInt64 without one.
+func (c *Tracker) GetFirstWindow() protocol.Window {
+	first := protocol.Window(math.MaxInt64)
+	for _, state := range c.gateways {
+		first = min(first, state.counted.First)
+	}
+	return first
+}
+
+// Prune deletes the gateways that cause no gap from window first on.
+func (c *Tracker) Prune(first protocol.Window) {
+	maps.DeleteFunc(c.gateways, func(_ protocol.Incarnation, state *gatewayState) bool {
+		return state.lastSeen+MaxSilentWindows < first
+	})
+}
