@@ -2,6 +2,7 @@ package guard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/guard/shard"
@@ -33,7 +34,7 @@ func (r *router) DeliverRaftMessage(from protocol.MemberID, message *routing.Raf
 
 func (r *router) DiscardRequests(id protocol.ShardID) {
 	if host := r.node.getShard(id); host != nil {
-		host.inbox.discardRequests()
+		host.inbox.DiscardRequests()
 	}
 }
 
@@ -79,11 +80,11 @@ func (r *router) EnqueueRequest(id protocol.ShardID, via protocol.MemberID, payl
 	if host == nil { // The replica has closed since GetShardRole.
 		return false, nil
 	}
-	isAdded, err := host.inbox.addRequest(via, payload)
+	isAdded, err := host.inbox.AddRequest(time.Now(), via, payload)
 	if via == r.Self {
 		r.node.gatewayLoop.RequestRound() // The step starts when the round has read every gateway.
 	} else {
-		host.inbox.signalInput()
+		host.inbox.SignalInput()
 	}
 	return isAdded, err
 }
@@ -101,6 +102,6 @@ func (r *router) DeliverStopReply(reply *protocol.StopReply) bool {
 	if host == nil || host.leadership.Load() == nil {
 		return false
 	}
-	host.inbox.addStopReply(reply)
+	host.inbox.AddStopReply(reply)
 	return true
 }

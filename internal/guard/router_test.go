@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/guard/shardhost"
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 	"github.com/floorguard/floorguard/internal/net/pki"
@@ -16,24 +17,28 @@ import (
 )
 
 func TestNewTermDiscardsQueuedRequests(t *testing.T) {
-	node, host := &Node{self: 1, time: newClusterTime()}, new(shardHost)
+	node, host := &Node{
+		self: 1,
+		time: newClusterTime(),
+	}, &shardHost{
+		inbox: shardhost.NewInbox(shardhost.DefaultInboxLimits),
+	}
 	node.router, node.control = newRouter(node), newControlHost(node)
 	node.shards.Store(&map[protocol.ShardID]*shardHost{0: host})
 	leader := protocol.Leader{Group: protocol.ShardID(0).Group(), Term: 1, Member: node.self}
 	node.router.RecordLeaders(leader)
-	require.NoError(
-		t,
-		node.router.RouteFrame(
-			2,
-			protocol.FrameShardRequest,
-			codec.Append(nil, &protocol.ShardRequest{SessionHeader: protocol.SessionHeader{Epoch: 1}}),
-		),
-	)
-	node.router.RecordLeaders(leader, protocol.Leader{Group: protocol.ControlGroup, Term: 5, Member: 2})
-	require.Len(t, host.inbox.requests, 1)
+	// countRemainingRequests queues one request, records leaders, and empties the inbox.
+	countRemainingRequests := func(leaders ...protocol.Leader) int {
+		request := &protocol.ShardRequest{SessionHeader: protocol.SessionHeader{Epoch: 1}}
+		require.NoError(t, node.router.RouteFrame(2, protocol.FrameShardRequest, codec.Append(nil, request)))
+		node.router.RecordLeaders(leaders...)
+		var next shardhost.Step
+		host.inbox.Take(&next)
+		return len(next.Batch.Requests)
+	}
+	require.Equal(t, 1, countRemainingRequests(leader, protocol.Leader{Group: protocol.ControlGroup, Term: 5, Member: 2}))
 	leader.Term++
-	node.router.RecordLeaders(leader)
-	require.Empty(t, host.inbox.requests)
+	require.Zero(t, countRemainingRequests(leader))
 }
 
 func TestGatewayIsToldOnlyOfShardElectionsThatItHasNotMuted(t *testing.T) {

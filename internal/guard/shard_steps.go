@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/shard"
-	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/guard/shardhost"
 	"github.com/floorguard/floorguard/internal/storage/requestid/archive"
 )
 
@@ -21,19 +21,9 @@ const (
 // finishRound passes what a round has read from the gateways to the shard leaders.
 func (n *Node) finishRound() time.Duration {
 	for _, host := range *n.shards.Load() {
-		host.inbox.signalInput()
+		host.inbox.SignalInput()
 	}
 	return time.Hour
-}
-
-// step is the input of one shard.Leader step.
-type step struct {
-	batch       shard.Batch
-	stopReplies []*protocol.StopReply
-	oldestAt    time.Time // when the first request arrived, or earlier
-	backlog     int       // the items left in the inbox
-	timer       stageTimer
-	draft       *shard.Draft // once it is decided
 }
 
 // stepPreparer is the state of prepareSteps.
@@ -48,21 +38,23 @@ type stepPreparer struct {
 }
 
 // prepareSteps sends steps to prepared, which is unbuffered, and closes it when the leadership ends.
-func (l *shardLeadership) prepareSteps(prepared chan<- *step) {
+func (l *shardLeadership) prepareSteps(prepared chan<- *shardhost.Step) {
 	defer close(prepared)
 	p := stepPreparer{shardLeadership: l, timer: time.NewTimer(0)}
 	defer p.timer.Stop()
 	// When the receiver takes one step, the previous one is being encoded, and the one before that is finished.
-	for next, other, last := new(step), new(step), new(step); p.waitForStep(); next, other, last = other, last, next {
-		l.host.inbox.take(next)
-		next.timer = (stageTimer{})
-		if len(next.batch.Requests) > 0 {
-			next.timer = stageTimer{l.host.stageHistograms, next.oldestAt}
-			next.timer.endStage("inbox")
+	var steps [3]shardhost.Step
+	for index := 0; p.waitForStep(); index = (index + 1) % len(steps) {
+		next := &steps[index]
+		l.host.inbox.Take(next)
+		next.Timer = shardhost.StageTimer{}
+		if len(next.Batch.Requests) > 0 {
+			next.Timer = shardhost.NewStageTimer(l.host.stageHistograms, next.OldestAt)
+			next.Timer.EndStage("inbox")
 			p.notBefore = time.Now().Add(min(shard.MinStepInterval, l.host.node.config.CoalesceInterval*3/4))
 		}
-		next.batch.Now = l.host.node.Now()
-		next.batch.Prepare(l.host.node.GetCatalog())
+		next.Batch.Now = l.host.node.Now()
+		next.Batch.Prepare(l.host.node.GetCatalog())
 		if err := p.completeBatch(next); errors.Is(err, archive.ErrDamaged) {
 			signal(l.host.node.superviseNow)
 			return
@@ -72,27 +64,23 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *step) {
 			}
 			return
 		}
-		next.timer.endStage("prepare")
+		next.Timer.EndStage("prepare")
 		prepared <- next
-		if l.isIdle.Load() && len(next.batch.Features) == 0 {
-			p.timer.Reset(shard.IdleTickInterval)
-		} else {
-			p.timer.Reset(shard.TickInterval)
-		}
+		p.timer.Reset(l.GetTickInterval(next))
 	}
 }
 
 // waitForStep waits until a step is due, and reports whether the leadership continues.
 func (p *stepPreparer) waitForStep() bool {
-	for p.isPipelineFull() {
+	for p.IsPipelineFull() {
 		select {
-		case <-p.confirmed:
+		case <-p.Confirmed:
 		case <-p.ctx.Done():
 			return false
 		}
 	}
 	select {
-	case <-p.host.inbox.ready:
+	case <-p.host.inbox.Ready:
 	case <-p.timer.C:
 	case <-p.ctx.Done():
 	}
@@ -102,8 +90,8 @@ func (p *stepPreparer) waitForStep() bool {
 }
 
 // completeBatch asks the learner and the archive.
-func (p *stepPreparer) completeBatch(next *step) (err error) {
-	batch := &next.batch
+func (p *stepPreparer) completeBatch(next *shardhost.Step) (err error) {
+	batch := &next.Batch
 	lookUp := func() {
 		batch.ArchiveGeneration, err = p.host.archive.Lookup(batch.Keys, batch.EmbeddedWindows, batch.Archived)
 	}
@@ -115,7 +103,7 @@ func (p *stepPreparer) completeBatch(next *step) (err error) {
 	}
 	if len(batch.Features) > 0 {
 		// What the previous call delayed the oldest request counts against its budget.
-		waited := min(max(p.learnerEnd.Sub(next.oldestAt), 0), p.learnerDelay)
+		waited := min(max(p.learnerEnd.Sub(next.OldestAt), 0), p.learnerDelay)
 		start := time.Now()
 		p.host.learner.Propose(start.Add(p.host.node.config.LearnerBudget-waited), batch.Features, batch.Proposals)
 		p.learnerEnd = time.Now()

@@ -105,10 +105,8 @@ func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog) {
 		return
 	}
 	status := group.GetStatus()
-	leadership.isDiskLow.Store(n.IsDiskLow(status))
-	host.statsMutex.Lock()
-	openTicketCount := host.stats.OpenTickets
-	host.statsMutex.Unlock()
+	leadership.IsDiskLow.Store(n.IsDiskLow(status))
+	openTicketCount := host.state.GetOpenTicketCount()
 	successor, reason := host.handover.ChooseSuccessor(
 		&routing.LeadershipState{Self: n.self, Shard: host.id, Epoch: leadership.epoch,
 			Commit: status.Commit, Replicas: status.Replicas, Monotonic: n.time.getMonotonic(), Now: n.Now(), Catalog: current,

@@ -56,7 +56,9 @@ func (g *gateway) MaintainGuard(target *lifecycle.Guard) {
 			g.step(func(now time.Duration) {
 				switch frame {
 				case protocol.FrameShardReply:
-					g.lifecycle.HandleReply(now, decode[protocol.ShardReply](payload))
+					reply := decode[protocol.ShardReply](payload)
+					reply.FlushInterval = max(reply.FlushInterval, g.MinFlushInterval)
+					g.lifecycle.HandleReply(now, reply)
 				case protocol.FramePong:
 					g.lifecycle.HandlePong(now, target, decode[protocol.Pong](payload))
 				default:
@@ -80,6 +82,9 @@ func (g *gateway) ReconnectGuard(target *lifecycle.Guard) { target.Attachment.(*
 
 // SendToGuard implements lifecycle.Output.
 func (g *gateway) SendToGuard(target *lifecycle.Guard, frame protocol.Frame, message codec.Codable) {
+	if ping, isPing := message.(*protocol.Ping); isPing && ping.MutesAnnouncements {
+		g.result.MutedPings++
+	}
 	target.Attachment.(*socket).Send(frame, message)
 }
 

@@ -155,7 +155,7 @@ func (g *guard) superviseShards() {
 				Monotonic:       now,
 				Now:             g.readClusterTime(),
 				Catalog:         g.Catalog.Get(),
-				OpenTicketCount: host.ledger.OpenTicketCount(),
+				OpenTicketCount: host.state.GetOpenTicketCount(),
 				GetLeader:       g.GetLeader,
 				GetCatalogTime:  func(id protocol.MemberID) protocol.Time { return g.peers[id-1].catalogTime },
 			},

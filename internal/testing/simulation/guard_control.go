@@ -18,7 +18,7 @@ type controlHost struct {
 	leadership *controlLeadership
 }
 
-func (h *controlHost) apply(data []byte) {
+func (h *controlHost) apply(_ uint64, data []byte) {
 	h.appliedAt = h.readMonotonic()
 	h.Catalog.Publish(h.Catalog.Get().Apply(decode[catalog.Change](data)), protocol.FrameCatalogChange, data)
 	h.clock.AdvanceTo(h.readMonotonic(), h.Catalog.Get().Time)

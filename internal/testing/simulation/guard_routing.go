@@ -29,7 +29,7 @@ func (g *guard) DeliverRaftMessage(from protocol.MemberID, message *routing.Raft
 
 func (g *guard) DiscardRequests(id protocol.ShardID) {
 	if host := g.shards[id]; host != nil {
-		host.requests = nil
+		host.inbox.DiscardRequests()
 	}
 }
 
@@ -92,11 +92,11 @@ func (g *guard) SendLeases(leases *protocol.Leases) {
 }
 
 func (g *guard) EnqueueRequest(id protocol.ShardID, via protocol.MemberID, payload []byte) (bool, error) {
-	host, request := g.shards[id], new(shard.Request)
-	err := request.Decode(via, payload)
-	host.requests = append(host.requests, request)
+	host := g.shards[id]
+	isAdded, err := host.inbox.AddRequest(time.Time{}, via, payload)
+	host.inbox.SignalInput()
 	host.wakeLeadership()
-	return true, err
+	return isAdded, err
 }
 
 func (g *guard) DeliverHeartbeats(via protocol.MemberID, heartbeats *protocol.Heartbeats) bool {
@@ -125,7 +125,7 @@ func (g *guard) DeliverStopReply(reply *protocol.StopReply) bool {
 	if host == nil || host.leadership == nil {
 		return false
 	}
-	host.stopReplies = append(host.stopReplies, reply)
+	host.inbox.AddStopReply(reply)
 	host.wakeLeadership()
 	return true
 }

@@ -1,161 +1,126 @@
 package simulation
 
 import (
+	"log/slog"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/guard/shard"
-	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/guard/shardhost"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/storage/record"
-	"github.com/floorguard/floorguard/internal/storage/requestid"
-	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
 const learnerBudget = 2 * time.Millisecond
 
-// generation is one eviction of request IDs.
-type generation struct {
-	table        *requestid.Table
-	pruneThrough protocol.Window
-}
-
-// shardHost is a shard's stateMachine. Its request ID archive forgets each ID as early as it may.
+// shardHost is a shard's stateMachine.
 type shardHost struct {
 	*guard
-	replica     *replica
-	id          protocol.ShardID
-	ledger      *ledger.Ledger
-	decoder     record.Decoder
-	generations []generation
-	archive     requestid.Table
-	requests    []*shard.Request
-	stopReplies []*protocol.StopReply
-	leadership  *shardLeadership
-	handover    routing.HandoverPolicy
+	replica    *replica
+	id         protocol.ShardID
+	state      *shardhost.State
+	archive    archive
+	inbox      *shardhost.Inbox
+	leadership *shardLeadership
+	handover   routing.HandoverPolicy
 }
 
 func (g *guard) openShard(id protocol.ShardID) {
-	host := &shardHost{guard: g, id: id, ledger: ledger.New()}
-	host.ledger.OnEvict, g.shards[id] = host.archiveGeneration, host
+	host := &shardHost{guard: g, id: id, inbox: shardhost.NewInbox(g.InboxLimits)}
+	host.state = shardhost.NewState(id, &host.archive, slog.New(slog.DiscardHandler))
+	g.shards[id] = host
 	host.replica = g.openReplica(id.Group(), host)
 }
 
-func (h *shardHost) archiveGeneration(_ uint64, table *requestid.Table, pruneThrough protocol.Window) {
-	h.generations = append(h.generations, generation{table, pruneThrough})
-	for _, entry := range table.CopyEntries() {
-		h.archive.Put(&entry)
+func (h *shardHost) apply(index uint64, data []byte) {
+	if h.leadership == nil {
+		h.state.Apply(index, data, nil)
+		return
 	}
-}
-
-func (h *shardHost) lookUpArchived(batch *shard.Batch) {
-	batch.ArchiveGeneration = uint64(len(h.generations))
-	for index, key := range batch.Keys {
-		if entry := h.archive.Get(
-			key,
-		); entry != nil &&
-			max(entry.Window, entry.EmbeddedWindow) > h.generations[len(h.generations)-1].pruneThrough {
-			batch.Archived[index] = *entry
-		}
-	}
-}
-
-func (h *shardHost) apply(data []byte) {
-	header, err := h.decoder.Begin(data)
-	mustSucceed(err)
-	h.ledger.Begin(header)
-	for next := h.decoder.Next(); next != nil; next = h.decoder.Next() {
-		mustSucceed(h.ledger.Apply(next))
-	}
-	if h.leadership != nil {
-		h.leadership.confirmEntry()
-	}
+	h.state.Apply(index, data, h.leadership.Leadership)
+	h.wakeLeadership()
 }
 
 func (h *shardHost) capture() snapshot {
-	return snapshot{data: codec.Append(nil, h.ledger.Snapshot()), generations: slices.Clip(h.generations)}
+	return snapshot{data: h.state.GetLedger().Snapshot().Encode(), generations: slices.Clip(h.archive.generations)}
 }
 
 func (h *shardHost) restore(from snapshot) {
-	restored, err := ledger.Restore(from.data)
-	mustSucceed(err)
-	h.ledger = restored
-	restored.OnEvict = h.archiveGeneration
-	h.generations = nil
-	h.archive = requestid.Table{}
+	h.archive = archive{}
 	for _, archived := range from.generations {
-		h.archiveGeneration(0, archived.table, archived.pruneThrough)
+		h.archive.Add(0, archived.table, archived.pruneThrough)
 	}
+	mustSucceed(h.state.Restore(from.data))
 }
 
 func (h *shardHost) lead(epoch uint64) {
-	config := shard.Config{
-		Shard:          h.id,
-		Seed:           h.random.Uint64(),
-		GenerationSize: h.GenerationSize,
-		SectionItems:   int(h.Seed % 4),
+	config := shard.Config{Seed: h.random.Uint64(), GenerationSize: h.GenerationSize, SectionItems: int(h.Seed % 4)}
+	l := &shardLeadership{
+		Leadership: h.state.NewLeadership(h.readMonotonic(), config, &h.Router),
+		shardHost:  h,
+		epoch:      epoch,
 	}
-	l := &shardLeadership{shardHost: h, epoch: epoch, leader: shard.NewLeader(config, h.ledger.Clone()), lastStep: h.now}
-	l.pipeline.SendOutput = h.RouteOutput
-	h.leadership, l.timer = l, h.newTimer(l.startStep)
-	l.timer.reset(0)
+	l.timer = h.newTimer(l.startStep)
+	h.leadership = l
+	h.wakeLeadership()
 }
 
 func (h *shardHost) stepDown() { h.leadership = nil }
 
+// wakeLeadership schedules the next step for when it is due.
 func (h *shardHost) wakeLeadership() {
-	if h.leadership != nil {
-		h.leadership.timer.shorten(0)
+	switch l := h.leadership; {
+	case l == nil || l.isStepping || l.IsPipelineFull():
+	case len(h.inbox.Ready) > 0:
+		l.timer.shorten(l.notBefore - h.now)
+	default:
+		l.timer.shorten(max(l.nextTick, l.notBefore) - h.now)
 	}
 }
 
-// shardLeadership drives a shard.Leader for one epoch.
+// shardLeadership runs the stages of a shardhost.Leadership in virtual time.
 type shardLeadership struct {
+	*shardhost.Leadership
 	*shardHost
-	epoch                           uint64
-	leader                          *shard.Leader
-	batch                           shard.Batch
-	timer                           *timer
-	isStepping                      bool
-	lastStep, lastReport, notBefore time.Duration
-	pipeline                        shard.Pipeline
+	epoch               uint64
+	step                shardhost.Step
+	timer               *timer
+	isStepping          bool
+	notBefore, nextTick time.Duration
 }
 
 // startStep takes the input and reads the archive. Entries may commit while the learner is asked.
 func (l *shardLeadership) startStep() {
-	if l.leadership != l || l.isStepping || l.pipeline.IsFull() {
+	if l.leadership != l {
 		return
 	}
-	if l.now < l.notBefore {
-		l.timer.reset(l.notBefore - l.now)
-		return
-	} else if len(l.requests) > 0 {
+	if len(l.inbox.Ready) > 0 {
+		<-l.inbox.Ready
+	}
+	l.inbox.Take(&l.step)
+	batch := &l.step.Batch
+	if len(batch.Requests) > 0 {
 		l.notBefore = l.now + shard.MinStepInterval
 	}
-	batch, stopReplies := &l.batch, l.stopReplies
-	batch.Requests = l.requests
-	l.requests = nil
-	l.stopReplies = nil
 	batch.Now = l.readClusterTime()
 	batch.Prepare(l.Catalog.Get())
-	l.lookUpArchived(batch)
+	l.archive.lookUp(batch)
 	if len(batch.Features) == 0 {
-		l.finishStep(stopReplies)
+		l.finishStep()
 		return
 	}
 	l.isStepping = true
 	l.drawProposals()
-	l.schedule(l.drawDuration(0, learnerBudget), func() { l.finishStep(stopReplies) })
+	l.schedule(l.drawDuration(0, learnerBudget), l.finishStep)
 }
 
 // drawProposals is the learner. It changes its behavior every second.
 func (l *shardLeadership) drawProposals() {
 	behavior, position := (l.Seed+uint64(l.now/time.Second))%4, 0
-	for _, request := range l.batch.Requests {
+	for _, request := range l.step.Batch.Requests {
 		for index := range request.Attempts {
-			proposal := &l.batch.Proposals[position]
+			proposal := &l.step.Batch.Proposals[position]
 			switch position++; {
 			case !l.AdversarialLearner || behavior == 0:
 			case behavior == 1:
@@ -181,50 +146,23 @@ func (l *shardLeadership) drawProposals() {
 	}
 }
 
-func (l *shardLeadership) finishStep(stopReplies []*protocol.StopReply) {
+func (l *shardLeadership) finishStep() {
 	now, current := l.readClusterTime(), l.Catalog.Get()
 	if l.Bug == KeepExpiredReservationLease {
 		renewed := *current
 		renewed.Time, current = now, &renewed
 	}
-	l.leader.Begin(now, l.now-l.lastStep, current)
-	l.isStepping, l.lastStep = false, l.now
-	for _, reply := range stopReplies {
-		l.leader.HandleStopReply(reply)
+	l.isStepping = false
+	l.nextTick = l.now + l.GetTickInterval(&l.step)
+	scheduler := l.Decide(&l.step, l.readMonotonic(), now, current)
+	if scheduler != nil {
+		scheduler.TakeFeed(now)
 	}
-	l.leader.HandleBatch(&l.batch)
-	output := l.leader.End().Encode()
-	for _, err := range output.Voided {
+	if l.Leadership.GetLeader().IsCongested {
+		l.result.CongestedSteps++
+	}
+	for _, err := range l.Propose(&l.step, func(entry []byte) { l.replica.propose(l.epoch, entry) }) {
 		l.history.fail(P1, "the working ledger of shard %d voided a decision: %v", l.id, err)
 	}
-	l.pipeline.AddOutput(output)
-	for _, entry := range output.Entries {
-		l.replica.propose(l.epoch, entry)
-	}
-	if scheduler := l.leader.GetScheduler(); scheduler != nil && l.leadership == l &&
-		l.now-l.lastReport >= shard.ReportInterval {
-		l.lastReport = l.now
-		scheduler.TakeFeed(now)
-		l.RouteShardReport(
-			&protocol.ShardReport{Shard: l.id, PlansVersion: l.ledger.PlansVersion, Demand: scheduler.GetDemand()},
-		)
-	}
-	l.scheduleStep()
-}
-
-func (l *shardLeadership) scheduleStep() {
-	switch {
-	case len(l.requests)+len(l.stopReplies) > 0:
-		l.timer.shorten(0)
-	case l.leader.IsIdle():
-		l.timer.shorten(l.lastStep + shard.IdleTickInterval - l.now)
-	default:
-		l.timer.shorten(l.lastStep + shard.TickInterval - l.now)
-	}
-}
-
-func (l *shardLeadership) confirmEntry() {
-	if l.pipeline.ConfirmEntry() {
-		l.scheduleStep()
-	}
+	l.wakeLeadership()
 }

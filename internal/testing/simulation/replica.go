@@ -55,7 +55,7 @@ type directory struct {
 
 // stateMachine is replication.StateMachine without I/O.
 type stateMachine interface {
-	apply(data []byte)
+	apply(index uint64, data []byte)
 	lead(epoch uint64)
 	stepDown()
 	capture() snapshot
@@ -196,7 +196,7 @@ func (r *replica) applyEntry(event *core.Event) {
 	r.history.recordEntry(r.group, entry)
 	switch r.applied = entry.Index; entry.Kind {
 	case wal.KindApplication:
-		r.state.apply(entry.Data)
+		r.state.apply(entry.Index, entry.Data)
 	case wal.KindSeal:
 		captured := r.state.capture()
 		captured.info = wal.SnapshotInfo{

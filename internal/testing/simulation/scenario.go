@@ -7,6 +7,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/guard/shard"
+	"github.com/floorguard/floorguard/internal/guard/shardhost"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
@@ -78,6 +79,10 @@ type Scenario struct {
 	Routing                                          lifecycle.Routing
 	GenerationSize, ResultCacheBytes, MaxWorkerLinks int
 	SegmentBytes                                     int64
+	InboxLimits                                      shardhost.InboxLimits
+	// MinFlushInterval replaces a shorter protocol.ShardReply.FlushInterval, as if the leader had hundreds of
+	// idle gateways besides the simulated ones.
+	MinFlushInterval time.Duration
 }
 
 // DrawScenario returns the small scenario of a seed.
@@ -121,6 +126,13 @@ func DrawScenario(seed uint64) Scenario {
 		ResultCacheBytes: drawElement(s, 0, 4<<10, 64<<10),
 		MaxWorkerLinks:   drawElement(s, 2, 100, 100),
 		SegmentBytes:     drawElement[int64](s, 2<<10, 8<<10, 32<<10),
+	}
+	drawn.InboxLimits = shardhost.DefaultInboxLimits
+	if s.drawPercent(30) { // A few requests are then a backlog.
+		drawn.InboxLimits = shardhost.InboxLimits{StepItems: 1, CongestedItems: 1, MaxItems: drawElement(s, 50, 1000)}
+	}
+	if drawn.Routing == lifecycle.RouteRelay { // The leaders of 160 and 640 gateways ask for these intervals.
+		drawn.MinFlushInterval = drawElement(s, 0, 4*time.Millisecond, 16*time.Millisecond)
 	}
 	if !drawn.Mode.keepsMajority() && s.drawPercent(10) {
 		drawn.VoterCount = 1
@@ -189,6 +201,7 @@ func NewLargeScenario(requestsPerSecond int) Scenario {
 		GenerationSize:    shard.DefaultGenerationSize,
 		ResultCacheBytes:  16 << 10,
 		MaxWorkerLinks:    16_000,
+		InboxLimits:       shardhost.DefaultInboxLimits,
 	}
 	for index := range large.Floors {
 		large.Floors[index] = uint32(requestsPerSecond / 2 / len(large.Floors))

@@ -43,6 +43,9 @@ type Result struct {
 
 	Faults, Elections, SnapshotInstalls int
 	Requests, Executions                int
+	// CongestedSteps counts the steps with a congested leader, and MutedPings the pings of gateways in the
+	// relay mode for many gateways.
+	CongestedSteps, MutedPings int
 	// FloorAttempts counts the attempts to which P1 applied.
 	FloorAttempts int
 	// Refusals and Outcomes count the logged decisions and outcomes by cause.
@@ -320,10 +323,10 @@ func (s *simulation) findUnfinishedWork() string {
 		}
 		leader := s.findLeader(log.shard.Group())
 		if leader == nil || leader.shards[log.shard].leadership == nil ||
-			leader.shards[log.shard].leadership.leader.GetScheduler() == nil {
+			leader.shards[log.shard].leadership.Leadership.GetLeader().GetScheduler() == nil {
 			return fmt.Sprintf("shard %d has no leader%s", log.shard, s.describeReplicas(log.shard.Group()))
 		}
-		for _, state := range leader.shards[log.shard].leadership.leader.GetScheduler().GetWorkerStates() {
+		for _, state := range leader.shards[log.shard].leadership.Leadership.GetLeader().GetScheduler().GetWorkerStates() {
 			if state.Assigned > 0 {
 				return fmt.Sprintf("shard %d strands a slot: %+v", log.shard, state)
 			}

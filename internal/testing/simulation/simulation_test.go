@@ -59,6 +59,8 @@ func TestSeeds(t *testing.T) {
 	}
 	// A simulation that stops reaching these paths proves nothing about them.
 	assert.Positive(t, total.SnapshotInstalls)
+	assert.Positive(t, total.CongestedSteps)
+	assert.Positive(t, total.MutedPings)
 	assert.Greater(t, total.FloorAttempts, total.Requests/10)
 	for cause := protocol.CodeOverloaded; cause <= protocol.CodeRequestIDExpired; cause++ {
 		assert.Positive(t, total.Refusals[cause], "refusals with %s", cause)
@@ -73,6 +75,8 @@ func addResult(total, added *simulation.Result) {
 	total.Faults += added.Faults
 	total.Elections += added.Elections
 	total.SnapshotInstalls += added.SnapshotInstalls
+	total.CongestedSteps += added.CongestedSteps
+	total.MutedPings += added.MutedPings
 	total.Requests += added.Requests
 	total.Executions += added.Executions
 	total.FloorAttempts += added.FloorAttempts

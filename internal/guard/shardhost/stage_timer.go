@@ -1,4 +1,4 @@
-package guard
+package shardhost
 
 import (
 	"time"
@@ -6,13 +6,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 )
 
-// stageTimer measures how long one step spends in each stage, waits included. The zero value measures nothing.
-type stageTimer struct {
+// StageTimer measures how long one step spends in each stage, waits included. The zero value measures nothing.
+type StageTimer struct {
 	histograms *prometheus.HistogramVec
 	start      time.Time // of the current stage
 }
 
-func newStageHistograms(group string) *prometheus.HistogramVec {
+// NewStageHistograms returns the histograms of one group.
+func NewStageHistograms(group string) *prometheus.HistogramVec {
 	return prometheus.NewHistogramVec(
 		prometheus.HistogramOpts{Name: "floorguard_step_stage_seconds", ConstLabels: prometheus.Labels{"group": group},
 			Help:    "Time of a leader's batch of requests in each stage: inbox, prepare, decide, encode, commit.",
@@ -21,7 +22,13 @@ func newStageHistograms(group string) *prometheus.HistogramVec {
 	)
 }
 
-func (t *stageTimer) endStage(name string) {
+// NewStageTimer returns a timer whose first stage began at start.
+func NewStageTimer(histograms *prometheus.HistogramVec, start time.Time) StageTimer {
+	return StageTimer{histograms, start}
+}
+
+// EndStage records the current stage under name, and starts the next.
+func (t *StageTimer) EndStage(name string) {
 	if t.histograms != nil {
 		now := time.Now()
 		t.histograms.WithLabelValues(name).Observe(now.Sub(t.start).Seconds())

@@ -1,7 +1,8 @@
-package guard
+package shardhost
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,9 +11,9 @@ import (
 )
 
 func TestOverflowOfTheInboxMakesRoomForOtherSessions(t *testing.T) {
-	full := inbox{ready: make(chan struct{}, 1)}
+	full := NewInbox(DefaultInboxLimits)
 	add := func(gateway protocol.Incarnation) bool {
-		isAdded, err := full.addRequest(1, codec.Append(nil, &protocol.ShardRequest{
+		isAdded, err := full.AddRequest(time.Time{}, 1, codec.Append(nil, &protocol.ShardRequest{
 			SessionHeader: protocol.SessionHeader{
 				Gateway: gateway,
 			},
@@ -26,8 +27,8 @@ func TestOverflowOfTheInboxMakesRoomForOtherSessions(t *testing.T) {
 		isAdded = add(2)
 	}
 	require.True(t, add(1))
-	var next step
-	full.take(&next)
-	require.Len(t, next.batch.Requests, 2)
-	require.Zero(t, next.backlog)
+	var next Step
+	full.Take(&next)
+	require.Len(t, next.Batch.Requests, 2)
+	require.Zero(t, full.itemCount)
 }

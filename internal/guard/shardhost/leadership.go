@@ -1,0 +1,153 @@
+package shardhost
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/guard/dispatch"
+	"github.com/floorguard/floorguard/internal/guard/routing"
+	"github.com/floorguard/floorguard/internal/guard/shard"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+// Step is one shard.Leader step on its way through the stages: Inbox.Take, the lookups and proposals
+// that its Batch needs, Leadership.Decide, and Leadership.Propose. It can be reused after the last.
+type Step struct {
+	Batch shard.Batch
+	// OldestAt is when the first request arrived, or earlier.
+	OldestAt time.Time
+	Timer    StageTimer
+
+	stopReplies []*protocol.StopReply
+	isCongested bool
+	draft       *shard.Draft // once it is decided
+}
+
+// Leadership runs a shard.Leader for one epoch. Each stage may run on its own goroutine, so that
+// consecutive steps overlap.
+type Leadership struct {
+	// IsDiskLow makes the leader refuse best-effort requests.
+	IsDiskLow atomic.Bool
+	// Confirmed is signalled when a step has committed, which may end IsPipelineFull.
+	Confirmed chan struct{}
+
+	id                    protocol.ShardID
+	router                *routing.Router
+	committedPlansVersion atomic.Uint64
+	isIdle                atomic.Bool
+
+	// The fields below are owned by the caller of Decide. The times are monotonic.
+	leader               *shard.Leader
+	lastStep, nextReport time.Duration
+
+	mutex        sync.Mutex // protects the fields below, and orders replies
+	pipeline     shard.Pipeline
+	commitTimers []StageTimer // of the steps in pipeline that have entries
+}
+
+// NewLeadership starts a leadership on the committed state. It sets config.Shard and config.Spare.
+func (s *State) NewLeadership(monotonic time.Duration, config shard.Config, router *routing.Router) *Leadership {
+	config.Shard = s.id
+	config.Spare = s.spare
+	s.spare = shard.Spare{}
+	l := &Leadership{
+		Confirmed: make(chan struct{}, 1),
+		id:        s.id,
+		router:    router,
+		leader:    shard.NewLeader(config, s.ledger.Clone()),
+		lastStep:  monotonic,
+	}
+	l.pipeline.SendOutput = router.RouteOutput
+	l.committedPlansVersion.Store(s.ledger.PlansVersion)
+	return l
+}
+
+// GetLeader returns the leader, for the goroutine that calls Decide.
+func (l *Leadership) GetLeader() *shard.Leader { return l.leader }
+
+// IsPipelineFull reports whether the next step must wait for Confirmed.
+func (l *Leadership) IsPipelineFull() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.pipeline.IsFull()
+}
+
+// GetTickInterval returns the time from the step last to the next one, unless input arrives first.
+func (l *Leadership) GetTickInterval(last *Step) time.Duration {
+	if l.isIdle.Load() && len(last.Batch.Features) == 0 {
+		return shard.IdleTickInterval
+	}
+	return shard.TickInterval
+}
+
+// Decide runs the leader on a step's input, and returns the scheduler, or nil if there is none yet.
+func (l *Leadership) Decide(
+	next *Step,
+	monotonic time.Duration,
+	now protocol.Time,
+	current *catalog.Catalog,
+) *dispatch.Scheduler {
+	l.leader.IsCongested = next.isCongested
+	l.leader.ShedBestEffort = l.IsDiskLow.Load()
+	l.leader.Begin(now, monotonic-l.lastStep, current)
+	l.lastStep = monotonic
+	for _, reply := range next.stopReplies {
+		l.leader.HandleStopReply(reply)
+	}
+	l.leader.HandleBatch(&next.Batch)
+	next.draft = l.leader.End()
+	l.isIdle.Store(l.leader.IsIdle())
+	scheduler := l.leader.GetScheduler()
+	if scheduler != nil && monotonic >= l.nextReport {
+		l.nextReport = monotonic + shard.ReportInterval
+		l.router.RouteShardReport(
+			&protocol.ShardReport{Shard: l.id, PlansVersion: l.committedPlansVersion.Load(), Demand: scheduler.GetDemand()},
+		)
+	}
+	return scheduler
+}
+
+// Propose passes a decided step's entries to proposeEntry, and queues its messages for their commit.
+// It returns the errors of the decisions that the working ledger voided.
+func (l *Leadership) Propose(next *Step, proposeEntry func(entry []byte)) (voided []error) {
+	entries := next.draft.EncodeEntries()
+	next.Timer.EndStage("encode")
+	l.queueOutput(shard.Output{Entries: entries}, next.Timer)
+	for _, entry := range entries {
+		proposeEntry(entry)
+	}
+	// The replies are encoded during the commit.
+	output := next.draft.EncodeMessages()
+	l.queueOutput(output, StageTimer{})
+	return output.Voided
+}
+
+func (l *Leadership) queueOutput(output shard.Output, timer StageTimer) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(output.Entries) > 0 {
+		l.commitTimers = append(l.commitTimers, timer)
+	}
+	l.pipeline.AddOutput(output)
+}
+
+// confirmEntry takes the commit of this epoch's oldest entry.
+func (l *Leadership) confirmEntry() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isStepComplete := l.pipeline.ConfirmEntry()
+	if isStepComplete {
+		signal(l.Confirmed)
+		l.commitTimers[0].EndStage("commit")
+		l.commitTimers = l.commitTimers[1:]
+	}
+}
+
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

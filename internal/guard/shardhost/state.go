@@ -1,0 +1,136 @@
+// Package shardhost is the part of a shard's replica that does no I/O: its committed state, its input
+// queue, and the stages of a leader's step. The guard process drives it with goroutines, and the
+// simulation in virtual time.
+package shardhost
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/floorguard/floorguard/internal/guard/shard"
+	"github.com/floorguard/floorguard/internal/guard/stats"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/record"
+	"github.com/floorguard/floorguard/internal/storage/replication"
+	"github.com/floorguard/floorguard/internal/storage/requestid"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
+)
+
+// Archive is the methods of archive.Archive that a State needs.
+type Archive interface {
+	Add(generation uint64, table *requestid.Table, pruneThrough protocol.Window)
+	GetGeneration() uint64
+	TakeWrittenTable() *requestid.Table
+}
+
+// State is a replica's committed state. CloneStats and GetOpenTicketCount are safe for concurrent use.
+// The other methods belong to the goroutine that applies the log.
+type State struct {
+	id      protocol.ShardID
+	archive Archive
+	logger  *slog.Logger
+
+	ledger  *ledger.Ledger
+	decoder record.Decoder
+	spare   shard.Spare
+
+	statsMutex sync.Mutex
+	stats      stats.Shard
+}
+
+// NewState returns the state before the first entry.
+func NewState(id protocol.ShardID, archive Archive, logger *slog.Logger) *State {
+	s := &State{id: id, archive: archive, logger: logger}
+	s.setLedger(ledger.New())
+	return s
+}
+
+func (s *State) setLedger(next *ledger.Ledger) {
+	s.statsMutex.Lock()
+	defer s.statsMutex.Unlock()
+	s.ledger = next
+	next.OnEvict = s.archive.Add
+	s.stats.Accounts = nil
+	s.stats.OpenTickets = next.OpenTicketCount()
+	s.stats.LearnerFallback = next.LearnerFallback
+}
+
+// GetLedger returns the committed ledger, which the caller must not change.
+func (s *State) GetLedger() *ledger.Ledger { return s.ledger }
+
+// CloneStats returns a copy of the replica's counts.
+func (s *State) CloneStats() *stats.Shard {
+	s.statsMutex.Lock()
+	defer s.statsMutex.Unlock()
+	return s.stats.Clone()
+}
+
+// GetOpenTicketCount returns the count of open tickets.
+func (s *State) GetOpenTicketCount() int {
+	s.statsMutex.Lock()
+	defer s.statsMutex.Unlock()
+	return s.stats.OpenTickets
+}
+
+// Apply applies a committed entry. leadership is the one that proposed it, or nil on a follower.
+func (s *State) Apply(index uint64, data []byte, leadership *Leadership) {
+	header, err := s.decoder.Begin(data)
+	if err == nil {
+		s.applyRecords(index, header, leadership)
+	}
+	if written := s.archive.TakeWrittenTable(); written != nil {
+		s.ledger.RecycleTable(written)
+	}
+	if err := s.decoder.Err(); err != nil {
+		panic(fmt.Sprintf("shard %d, entry %d cannot be read by this release: %v", s.id, index, err))
+	}
+	if leadership != nil {
+		leadership.committedPlansVersion.Store(s.ledger.PlansVersion)
+	} else {
+		s.ledger.PrepareClone()
+		s.spare.Grow(len(s.ledger.GetTickets()))
+	}
+}
+
+func (s *State) applyRecords(index uint64, header record.Header, leadership *Leadership) {
+	s.statsMutex.Lock()
+	defer s.statsMutex.Unlock()
+	if leadership != nil {
+		// The entry is committed, and the working ledger has applied it. The mutex keeps status from lagging the replies.
+		leadership.confirmEntry()
+	}
+	s.ledger.Begin(header)
+	for records := s.decoder.NextBatch(); len(records) > 0; records = s.decoder.NextBatch() {
+		s.ledger.Prefetch(records)
+		for _, next := range records {
+			err := s.stats.Apply(s.ledger, next)
+			if err != nil && leadership != nil {
+				// The working ledger accepted this record, so the two have diverged.
+				panic(
+					fmt.Sprintf("shard %d, entry %d: the committed ledger voided its own leader's %T: %v", s.id, index, next, err),
+				)
+			} else if err != nil {
+				s.logger.Error("the ledger voided a committed record", "index", index, "error", err)
+			}
+		}
+	}
+}
+
+// Restore replaces the state with an encoded ledger snapshot.
+func (s *State) Restore(data []byte) error {
+	restored, err := ledger.Restore(data)
+	if err != nil {
+		return err
+	}
+	if archived := s.archive.GetGeneration(); archived < restored.Generation {
+		return fmt.Errorf(
+			"%w: the request ID archive has generation %d, but the snapshot needs %d",
+			replication.ErrBulkLost,
+			archived,
+			restored.Generation,
+		)
+	}
+	s.setLedger(restored)
+	return nil
+}
