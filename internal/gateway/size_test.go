@@ -1,7 +1,11 @@
 package gateway
 
 import (
+	"encoding/json"
+	"fmt"
+	"strings"
 	"testing"
+	"unicode/utf16"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,5 +24,106 @@ func TestMaxTokensCountsEveryGeneratedSequence(t *testing.T) {
 		summary, failure := summarizeBody([]byte(`{"model":"m","max_tokens":10,`+fields+`}`), protocol.EndpointCompletions)
 		require.Nil(t, failure, fields)
 		require.Equal(t, expected, summary.size.MaxTokens, fields)
+		require.Equal(t, expected/10, summary.size.GetSequences(), fields)
 	}
+}
+
+func TestPromptTokensCountContentAndNoEncoding(t *testing.T) {
+	media := strings.Repeat("QUJD", 25_000)
+	formatMessage := func(content string) string { return `"messages":[{"role":"user","content":` + content + `}]` }
+	formatText := func(unit string, count int) string { return formatMessage(`"` + strings.Repeat(unit, count) + `"`) }
+	for _, test := range []struct {
+		fields   string
+		expected uint32
+	}{
+		{`"prompt":[` + strings.Repeat("128000, ", 4999) + `1 ]`, 5000},
+		{`"prompt":[[1,2],[3]],"n":4`, 3},
+		{`"prompt":["one two","three"]`, 3},
+		{`"input":["one two","three"],"n":4`, 3},
+		{formatText(`\u6f22`, 6000), 3000},
+		{formatText(`漢`, 6000), 3000},
+		{formatText(`\u044f`, 6000), 1000},
+		{formatText(`\ud83d\ude00`, 6000), 1000},
+		{formatText(`\"`, 6000), 1000},
+		{formatText(`to be\n`, 500), 1000},
+		{formatMessage(`[{"type":"text","text":"what is this"},{"image_url":{"url":"data:;base64,` + media + `"}}]`), 4},
+		{formatMessage(`[{"input_audio":{"data":"` + media + `"}},{"file":{"file_data":"` + media + `"}}]`), 2},
+		{formatMessage(`"a b","images":["` + media + `"]`), 2},
+		{formatMessage(`null,"tool_calls":[{"id":"x y","function":{"arguments":"a b c"}}]`), 3},
+		{`"messages":[{"c\u006fntent":"a b c"}],"tools":[{"function":{"description":"d e"}}],"user":"f g"`, 5},
+	} {
+		endpoint := map[byte]protocol.Endpoint{
+			'm': protocol.EndpointChatCompletions, 'p': protocol.EndpointCompletions, 'i': protocol.EndpointEmbeddings,
+		}[test.fields[1]]
+		summary, failure := summarizeBody([]byte(`{"model":"m",`+test.fields+`}`), endpoint)
+		require.Nil(t, failure)
+		require.Equal(t, test.expected, summary.size.PromptTokens, "%.80s", test.fields)
+	}
+}
+
+// countDecodedTokens states the rule of docs/tenant-api.md on a value that encoding/json has decoded.
+func countDecodedTokens(value any) (count int) {
+	switch value := value.(type) {
+	case json.Number:
+		return 1
+	case string:
+		for _, character := range value {
+			count++
+			if character >= firstCJK && character <= lastCJK {
+				count += 2
+			}
+		}
+		return max(count/6, len(strings.FieldsFunc(value, func(character rune) bool { return character <= ' ' })))
+	case []any:
+		for _, element := range value {
+			count += countDecodedTokens(element)
+		}
+	case map[string]any:
+		for key, member := range value {
+			if isTextField(key) {
+				count += countDecodedTokens(member)
+			}
+		}
+		return max(count, 1)
+	}
+	return count
+}
+
+// escapeText writes every character of text as \uXXXX.
+func escapeText(text string) string {
+	var escaped strings.Builder
+	for _, unit := range utf16.Encode([]rune(text)) {
+		fmt.Fprintf(&escaped, `\u%04x`, unit)
+	}
+	return escaped.String()
+}
+
+func FuzzCountTokens(f *testing.F) {
+	f.Add(`[{"content":[{"text":"one two three \\\" \ud83d\ude00 漢字 \ud83d\n"},{"image_url":{"url":"x"}}]}, 1e3, null]`)
+	f.Add(` "  leading spaces and a long tail of plain words\\" `)
+	f.Fuzz(func(t *testing.T, text string) {
+		countTokens := func(value string) int {
+			summary, failure := summarizeBody([]byte(`{"model":"m","input":[`+value+`]}`), protocol.EndpointEmbeddings)
+			if failure != nil {
+				t.Skip()
+			}
+			return int(summary.size.PromptTokens)
+		}
+		require.Equal(t, countDecodedTokens(text), countTokens(`"`+escapeText(text)+`"`))
+		if !json.Valid([]byte(text)) {
+			return
+		}
+		var value any
+		decoder := json.NewDecoder(strings.NewReader(text))
+		decoder.UseNumber()
+		require.NoError(t, decoder.Decode(&value))
+		canonical, err := json.Marshal(value)
+		require.NoError(t, err)
+		require.Equal(t, countDecodedTokens(value), countTokens(string(canonical)))
+		if _, isString := value.(string); isString {
+			require.Equal(t, countDecodedTokens(value), countTokens(text))
+		} else { // A repeated key counts each time.
+			require.LessOrEqual(t, countDecodedTokens(value), countTokens(text))
+		}
+	})
 }

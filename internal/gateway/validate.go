@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -18,10 +20,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-const (
-	maxJSONDepth  = 64
-	bytesPerToken = 4
-)
+const maxJSONDepth = 64
 
 var byteOrderMark = []byte("\uFEFF")
 
@@ -68,92 +67,128 @@ type bodySummary struct {
 	size   protocol.RequestSize
 }
 
-// summarizeBody validates a request body. It refuses any spelling of an
-// interpreted field that two JSON parsers could read differently: a duplicate,
-// an escape sequence or another letter case.
+// bodyFields has the interpreted fields of a body.
+type bodyFields struct {
+	// values has the JSON text of each field, or "" if it is absent.
+	values       [len(fieldNames)]string
+	promptTokens int
+}
+
+// summarizeBody validates a request body and measures its size.
 func summarizeBody(body []byte, endpoint protocol.Endpoint) (summary bodySummary, failure *apiError) {
 	if exceedsDepth(body) {
 		return summary, newInvalidRequest("", "the body nests JSON deeper than %d levels", maxJSONDepth)
 	} else if !gjson.ValidBytes(body) || !utf8.Valid(body) {
 		return summary, newInvalidRequest("", "the body is not valid JSON in UTF-8")
 	}
-	root := gjson.Parse(unsafe.String(unsafe.SliceData(body), len(body))) // body is immutable from here on
-	if !root.IsObject() {
-		return summary, newInvalidRequest("", "the body must be a JSON object")
-	}
-	var fields [len(fieldNames)]gjson.Result
-	root.ForEach(func(key, value gjson.Result) bool {
-		for index, name := range &fieldNames {
-			if !strings.EqualFold(key.Str, name) {
-				continue
-			} else if key.Raw[1:len(key.Raw)-1] != name {
-				failure = newInvalidRequest(name, "the field %q must be written in lower case, without escape sequences", name)
-			} else if fields[index].Exists() {
-				failure = newInvalidRequest(name, "the field %q appears more than once", name)
-			}
-			fields[index] = value
-			break
-		}
-		return failure == nil
-	})
-	summary.model, summary.stream = fields[fieldModel].Str, fields[fieldStream].Type == gjson.True
-	switch required := requiredField[endpoint]; {
-	case failure != nil:
+	var fields bodyFields
+	required := requiredField[endpoint]
+	// body is immutable from here on.
+	if failure := fields.read(unsafe.String(unsafe.SliceData(body), len(body)), required); failure != nil {
 		return summary, failure
+	}
+	summary.model = gjson.Parse(fields.values[fieldModel]).Str
+	stream, prompt := fields.values[fieldStream], fields.values[required]
+	summary.stream = stream == "true"
+	switch isArray := strings.HasPrefix(prompt, "["); {
 	case summary.model == "":
 		return summary, newInvalidRequest("model", `the field "model" must be a non-empty string`)
-	case !fields[required].IsArray() && required == fieldMessages:
+	case !isArray && required == fieldMessages:
 		return summary, newInvalidRequest("messages", `the field "messages" must be an array`)
-	case !fields[required].IsArray() && fields[required].Type != gjson.String:
-		return summary, newInvalidRequest(
-			fieldNames[required],
-			"the field %q must be a string or an array",
-			fieldNames[required],
-		)
-	case fields[fieldStream].Type != gjson.Null && !fields[fieldStream].IsBool():
+	case !isArray && !strings.HasPrefix(prompt, `"`):
+		name := fieldNames[required]
+		return summary, newInvalidRequest(name, "the field %q must be a string or an array", name)
+	case !isNull(stream) && stream != "true" && stream != "false":
 		return summary, newInvalidRequest("stream", `the field "stream" must be a boolean`)
 	case summary.stream && endpoint == protocol.EndpointEmbeddings:
 		return summary, newInvalidRequest("stream", "embeddings cannot be streamed")
 	}
-	for index := fieldMaxTokens; index <= fieldChoiceCount; index++ {
-		if value := &fields[index]; value.Type != gjson.Null &&
-			(value.Type != gjson.Number || value.Num < 0 || value.Num > math.MaxInt32 || value.Num != math.Trunc(value.Num)) {
-			return summary, newInvalidRequest(
-				fieldNames[index],
-				"the field %q must be an integer from 0 to %d",
-				fieldNames[index],
-				math.MaxInt32,
-			)
+	summary.size, failure = fields.measureSize(endpoint)
+	summary.size.BodyBytes = uint32(len(body))
+	return summary, failure
+}
+
+func isNull(value string) bool { return value == "" || value == "null" }
+
+// read finds the fields in valid JSON, and counts the tokens of the field promptField and of the tools. It refuses any
+// spelling of a field that two JSON parsers could read differently: a duplicate, an escape sequence or another case.
+func (f *bodyFields) read(text string, promptField int) *apiError {
+	cursor := jsonCursor{text: text}
+	if cursor.peek() != '{' {
+		return newInvalidRequest("", "the body must be a JSON object")
+	}
+	for cursor.enter(); cursor.nextItem(); {
+		key, isEscaped := cursor.readKey()
+		index := findField(key)
+		cursor.peek()
+		start := cursor.offset
+		if index == promptField || key == "tools" {
+			f.promptTokens += cursor.countTokens()
+		} else {
+			cursor.skipValue()
 		}
+		if index < 0 {
+			continue
+		}
+		if name := fieldNames[index]; isEscaped || key != name {
+			return newInvalidRequest(name, "the field %q must be written in lower case, without escape sequences", name)
+		} else if f.values[index] != "" {
+			return newInvalidRequest(name, "the field %q appears more than once", name)
+		}
+		f.values[index] = text[start:cursor.offset]
+	}
+	return nil
+}
+
+// findField returns the index of the field with that name in any letter case, or -1.
+func findField(key string) int {
+	if index := slices.Index(fieldNames[:], key); index >= 0 {
+		return index
+	}
+	return slices.IndexFunc(fieldNames[:], func(name string) bool { return strings.EqualFold(key, name) })
+}
+
+// measureSize returns the size without BodyBytes.
+func (f *bodyFields) measureSize(endpoint protocol.Endpoint) (size protocol.RequestSize, failure *apiError) {
+	var counts [fieldChoiceCount + 1]float64
+	for index := fieldMaxTokens; index <= fieldChoiceCount; index++ {
+		if isNull(f.values[index]) {
+			continue
+		}
+		count, err := strconv.ParseFloat(f.values[index], 64)
+		if err != nil || count < 0 || count > math.MaxInt32 || count != math.Trunc(count) {
+			name := fieldNames[index]
+			return size, newInvalidRequest(name, "the field %q must be an integer from 0 to %d", name, math.MaxInt32)
+		}
+		counts[index] = count
 	}
 	sequences := 1.0
 	if endpoint != protocol.EndpointEmbeddings {
-		sequences = max(fields[fieldChoiceCount].Num, fields[fieldCandidateCount].Num, 1)
+		sequences = max(counts[fieldChoiceCount], counts[fieldCandidateCount], 1)
 	}
 	if endpoint == protocol.EndpointCompletions {
-		sequences *= float64(countPrompts(fields[fieldPrompt]))
+		sequences *= float64(countPrompts(f.values[fieldPrompt]))
 	}
-	maxTokens := max(fields[fieldMaxTokens].Num, fields[fieldMaxCompletionTokens].Num) * sequences
-	summary.size = protocol.RequestSize{
-		BodyBytes:    uint32(len(body)),
-		PromptTokens: uint32(len(body) / bytesPerToken),
-		MaxTokens:    uint32(min(maxTokens, math.MaxUint32)),
-	}
+	size.PromptTokens = uint32(f.promptTokens)
+	size.MaxTokens = uint32(min(max(counts[fieldMaxTokens], counts[fieldMaxCompletionTokens])*sequences, math.MaxUint32))
 	if sequences > 1 {
-		summary.size.Sequences = uint32(min(sequences, math.MaxUint32))
+		size.Sequences = uint32(min(sequences, math.MaxUint32))
 	}
-	return summary, nil
+	return size, nil
 }
 
 // countPrompts returns the count of prompts that are each completed. An array of token IDs is one prompt.
-func countPrompts(prompt gjson.Result) int {
+func countPrompts(prompt string) int {
+	cursor := jsonCursor{text: prompt}
+	if cursor.peek() != '[' {
+		return 1
+	}
 	count := 0
-	prompt.ForEach(func(_, element gjson.Result) bool {
-		if element.Type != gjson.Number {
+	for cursor.enter(); cursor.nextItem(); cursor.skipValue() {
+		if first := cursor.peek(); first == '"' || first == '[' || first == '{' {
 			count++
 		}
-		return true
-	})
+	}
 	return max(count, 1)
 }
 

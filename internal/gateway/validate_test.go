@@ -51,7 +51,7 @@ func TestBodySummary(t *testing.T) {
 		bodySummary{
 			"sim",
 			true,
-			protocol.RequestSize{BodyBytes: uint32(len(body)), PromptTokens: uint32(len(body) / 4), MaxTokens: 1000,
+			protocol.RequestSize{BodyBytes: uint32(len(body)), PromptTokens: 101 / 6, MaxTokens: 1000,
 				Sequences: 2},
 		},
 		summary,

@@ -1,0 +1,136 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"strconv"
+	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
+)
+
+// The gateway has no tokenizer. Its count of prompt tokens decides whether a contract covers a request, so it is below
+// that of real tokenizers on ordinary text, and depends on no encoding. journal/request-size.md has the measurements.
+const (
+	charactersPerToken = 6
+	// cjkCharacterWeight makes two Chinese, Japanese or Korean characters one token.
+	cjkCharacterWeight = charactersPerToken / 2
+	// firstCJK to lastCJK are kana, ideographs and Hangul, with their punctuation.
+	firstCJK, lastCJK = 0x3000, 0xD7FF
+)
+
+// isTextField reports whether an object's field can contain text that the model reads. No field for media is listed.
+func isTextField(key string) bool {
+	switch key {
+	case "content", "text", "refusal", "tool_calls", "function_call", "function", "arguments", "description":
+		return true
+	}
+	return false
+}
+
+// countTokens moves past the next value, a prompt or a part of one, and returns a lower estimate of its tokens.
+func (c *jsonCursor) countTokens() (tokenCount int) {
+	switch first := c.peek(); first {
+	case '"':
+		return countTextTokens(c.readString())
+	case '[':
+		for c.enter(); c.nextItem(); {
+			tokenCount += c.countTokens()
+		}
+		return tokenCount
+	case '{':
+		for c.enter(); c.nextItem(); {
+			if key, _ := c.readKey(); isTextField(key) {
+				tokenCount += c.countTokens()
+			} else {
+				c.skipValue()
+			}
+		}
+		return max(tokenCount, 1) // An image, a sound or a file takes a count that only the model knows.
+	case 't', 'f', 'n':
+		c.skipValue()
+		return 0
+	default: // a token ID
+		c.skipValue()
+		return 1
+	}
+}
+
+// countTextTokens returns the larger of the words and the weighted characters over charactersPerToken. text is a
+// JSON string without its quotes.
+func countTextTokens(text string) int {
+	var weight, wordCount int
+	followsSpace := true
+	for len(text) > 0 {
+		if block, isPlain := loadPlainBlock(text); isPlain {
+			letters := (block + (0x80-'!')*lowBits) & highBits // the high bit of each byte above the space
+			previous := letters << 8
+			if !followsSpace {
+				previous |= 0x80
+			}
+			wordCount += bits.OnesCount64(letters &^ previous)
+			weight += blockBytes
+			followsSpace = text[blockBytes-1] == ' '
+			text = text[blockBytes:]
+			continue
+		}
+		character, length := decodeCharacter(text)
+		if character >= firstCJK && character <= lastCJK {
+			weight += cjkCharacterWeight
+		} else {
+			weight++
+		}
+		if followsSpace && character > ' ' {
+			wordCount++
+		}
+		followsSpace = character <= ' '
+		text = text[length:]
+	}
+	return max(wordCount, weight/charactersPerToken)
+}
+
+// A block is 8 bytes of text in one integer.
+const (
+	blockBytes = 8
+	lowBits    = 0x0101010101010101
+	highBits   = 0x8080808080808080
+)
+
+// loadPlainBlock returns the first block of text, and whether it is whole, ASCII and without a backslash.
+func loadPlainBlock(text string) (block uint64, isPlain bool) {
+	if len(text) < blockBytes {
+		return 0, false
+	}
+	block = binary.LittleEndian.Uint64([]byte(text[:blockBytes]))
+	backslashesZeroed := block ^ '\\'*lowBits
+	return block, (block|(backslashesZeroed-lowBits))&highBits == 0
+}
+
+// decodeCharacter returns the first character of a JSON string and its encoded length. For an escaped surrogate pair
+// it returns the first surrogate.
+func decodeCharacter(text string) (character rune, length int) {
+	const escapeBytes = len(`\u0000`)
+	if text[0] != '\\' {
+		return utf8.DecodeRuneInString(text)
+	}
+	switch text[1] {
+	case 'b', 'f', 'n', 'r', 't':
+		return ' ', 2
+	case 'u':
+	default:
+		return rune(text[1]), 2
+	}
+	character = decodeEscape(text)
+	rest := text[escapeBytes:]
+	if utf16.IsSurrogate(character) && strings.HasPrefix(rest, `\u`) &&
+		utf16.DecodeRune(character, decodeEscape(rest)) != utf8.RuneError {
+		return character, 2 * escapeBytes
+	}
+	return character, escapeBytes
+}
+
+// decodeEscape returns the value of the \uXXXX that starts text.
+func decodeEscape(text string) rune {
+	value, _ := strconv.ParseUint(text[2:6], 16, 16)
+	return rune(value)
+}
