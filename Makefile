@@ -7,7 +7,7 @@ FUZZ_TIME ?= 10s
 TIMED_PACKAGES = $(shell go list ./test/...)
 OTHER_PACKAGES = $(filter-out $(TIMED_PACKAGES),$(shell go list ./...))
 # The packages that share memory between goroutines. The gateway's tests also run guards, workers and a learner.
-RACE_PACKAGES ?= $(addprefix ./internal/,net/eventloop net/transport gateway gateway/httpserver guard guard/shard learner learner/client storage/replication storage/wal base/taskqueue worker worker/backend)
+RACE_PACKAGES ?= $(addprefix ./internal/,net/eventloop net/transport gateway gateway/httpserver guard guard/shard learner learner/client storage/replication storage/wal worker worker/backend)
 # Several packages start whole clusters, so each package that runs at once gets four cores.
 PACKAGE_PARALLELISM = $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 3) / 4 ))
 

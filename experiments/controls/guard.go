@@ -59,9 +59,8 @@ func newContractClassifier(c *cluster) func(*request) {
 			Size:      r.Features.Size,
 			RequestID: binary.AppendUvarint(nil, uint64(r.Index)),
 		}
-		verdict := admitter.Decide(&attempt, admission.Prior{})
-		defer admitter.ClearUnlogged()
-		r.Class, r.Conforming = verdict.Class, verdict.Conforming
+		result := admitter.Decide(&attempt, admission.Prior{})
+		r.Class, r.Conforming = result.Class, result.Conforming
 		if r.Class == protocol.Assured {
 			apply(&record.Gateway{Incarnation: r.Gateway, DecidedBelow: attempt.Handle})
 			apply(&record.Decision{ID: state.LastDecision + 1, Attempt: attempt, Class: r.Class, Conforming: r.Conforming})
@@ -78,11 +77,11 @@ func (g *guard) submit(r *request) {
 		}
 	}
 	g.classify(r)
-	switch verdict := g.scheduler.Submit(c.now, &r.Job); {
-	case !verdict.Admitted:
+	switch result := g.scheduler.Submit(c.now, &r.Job); {
+	case !result.Admitted:
 		c.refuseRequest(r, history.CodeOverloaded)
-	case verdict.Placement.Worker != 0:
-		c.dispatchRequest(r, verdict.Placement)
+	case result.Placement.Worker != 0:
+		c.dispatchRequest(r, result.Placement)
 	}
 }
 

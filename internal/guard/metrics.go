@@ -117,6 +117,11 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 		"Decisions that the ledger refused before they were logged; any is a bug.",
 		n.voidedDecisions.Load(),
 	)
+	w.writeCounter(
+		"scheduler_faults_total",
+		"Panics, hangs and invalid results of a scheduler, which the fallback scheduler then replaced; any is a bug.",
+		n.schedulerFaults.Load(),
+	)
 }
 
 func (n *Node) collectShard(w metricWriter, group string, counts *stats.Shard) {

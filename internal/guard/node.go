@@ -73,6 +73,7 @@ type Node struct {
 	gatewayLoop *eventloop.Loop
 	// voidedDecisions counts the decisions that a working ledger refused.
 	voidedDecisions atomic.Uint64
+	schedulerFaults atomic.Uint64
 
 	// ctx outlasts the handover at shutdown. Its cause is the error that stopped the process.
 	ctx        context.Context

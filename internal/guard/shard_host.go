@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/floorguard/floorguard/internal/guard/routing"
+	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/guard/shardhost"
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
@@ -35,6 +36,7 @@ type shardHost struct {
 	// stepMutex is held by the running leadership, since the archive and the
 	// learner each serve one caller.
 	stepMutex sync.Mutex
+	watchdog  shard.Watchdog
 
 	archiveDirectory string
 	// stopScrub ends scrubArchive and waits for it.

@@ -3,16 +3,12 @@ package guard
 import (
 	"context"
 	"math/rand/v2"
-	"runtime"
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/guard/shardhost"
 	"github.com/floorguard/floorguard/internal/storage/replication"
 )
-
-// minHelperCores is the count of cores from which the scheduler gets one of its own. With fewer, the other stages need it more.
-const minHelperCores = 6
 
 // shardLeadership drives a shardhost.Leadership for one epoch. A step passes four goroutines, so consecutive
 // steps overlap: prepareSteps does the I/O that its decisions need, run decides, proposeSteps
@@ -28,7 +24,7 @@ type shardLeadership struct {
 
 func newShardLeadership(host *shardHost, epoch uint64) *shardLeadership {
 	node := host.node
-	config := shard.Config{Seed: rand.Uint64(), GenerationSize: node.config.GenerationSize}
+	config := shard.Config{Seed: rand.Uint64(), GenerationSize: node.config.GenerationSize, Watchdog: &host.watchdog}
 	l := &shardLeadership{
 		Leadership:       host.state.NewLeadership(node.time.getMonotonic(), config, &node.router.Router),
 		host:             host,
@@ -51,9 +47,6 @@ func (l *shardLeadership) run() {
 	go l.prepareSteps(prepared)
 	go l.proposeSteps(group, decided)
 	defer close(decided)
-	if runtime.GOMAXPROCS(0) >= minHelperCores {
-		go l.GetLeader().RunHelper(l.ctx)
-	}
 	for {
 		select {
 		case next := <-prepared:
@@ -84,7 +77,12 @@ func (l *shardLeadership) decideStep(next *shardhost.Step) {
 func (l *shardLeadership) proposeSteps(group *replication.Group, decided <-chan *shardhost.Step) {
 	proposeEntry := func(entry []byte) { group.Propose(l.epoch, entry) }
 	for next := range decided {
-		for _, err := range l.Propose(next, proposeEntry) {
+		voided, schedulerFault := l.Propose(next, proposeEntry)
+		if schedulerFault != nil {
+			l.host.node.schedulerFaults.Add(1)
+			l.host.logger.Error("the fallback scheduler takes over", "error", schedulerFault)
+		}
+		for _, err := range voided {
 			l.host.node.voidedDecisions.Add(1)
 			l.host.logger.Error("the ledger voided a decision", "error", err)
 		}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -47,16 +46,12 @@ type Batch struct {
 	attempts []keyedAttempt
 	reports  []*protocol.Report
 	offsets  []itemOffset
-	// attemptsByKey is an open-addressing index: a position in attempts plus 1, or 0.
-	attemptsByKey []int32
 }
 
 type keyedAttempt struct {
 	*protocol.Attempt
 	key    protocol.RequestKey
 	lookup int32 // its position in Archived, or noLookup
-	// isRepeated is set if an earlier attempt of the batch has the same key.
-	isRepeated bool
 }
 
 const noLookup = -1
@@ -111,26 +106,7 @@ func (b *Batch) Prepare(current *catalog.Catalog) {
 		}
 		b.offsets = append(b.offsets, itemOffset{attempt: len(b.attempts), report: len(b.reports), lookup: len(b.Keys)})
 	}
-	b.markRepeatedKeys()
 	b.Proposals, b.Archived = resizeZeroed(b.Proposals, len(b.Features)), resizeZeroed(b.Archived, len(b.Keys))
-}
-
-func (b *Batch) markRepeatedKeys() {
-	b.attemptsByKey = resizeZeroed(b.attemptsByKey, 4<<bits.Len(uint(len(b.attempts))))
-	mask := uint64(len(b.attemptsByKey) - 1)
-	for position := range b.attempts {
-		next := &b.attempts[position]
-		index := requestid.HashKey(&next.key) & mask
-		for b.attemptsByKey[index] != 0 && b.attempts[b.attemptsByKey[index]-1].key != next.key {
-			index = (index + 1) & mask
-		}
-		next.isRepeated, b.attemptsByKey[index] = b.attemptsByKey[index] != 0, int32(position+1)
-	}
-}
-
-// countItems returns the count of attempts and reports in Requests[start:end].
-func (b *Batch) countItems(start, end int) int {
-	return b.offsets[end].attempt - b.offsets[start].attempt + b.offsets[end].report - b.offsets[start].report
 }
 
 func newFeatures(tenant protocol.TenantID, model protocol.ModelID, size protocol.RequestSize, stream bool,

@@ -163,22 +163,15 @@ func (g *benchmarkGateway) scheduleReports(t testing.TB, random *rand.Rand, step
 func BenchmarkStages(b *testing.B) {
 	for _, attemptCount := range []int{6, 24} {
 		rate := attemptCount * benchmarkGateways * int(time.Second/benchmarkStep)
-		for _, hasHelper := range []bool{false, true} {
-			b.Run(
-				fmt.Sprintf("rate=%d/helper=%t", rate, hasHelper),
-				func(b *testing.B) { benchmarkStages(b, rate, attemptCount, hasHelper) },
-			)
-		}
+		b.Run(fmt.Sprintf("rate=%d", rate), func(b *testing.B) { benchmarkStages(b, rate, attemptCount) })
 	}
 }
 
-func benchmarkStages(b *testing.B, rate, attemptCount int, hasHelper bool) {
+func benchmarkStages(b *testing.B, rate, attemptCount int) {
 	random, now := rand.New(rand.NewPCG(1, 1)), protocol.Time(1_800_000_000e6)
 	current, committed := newBenchmarkCatalog(rate, now), ledger.New()
-	leader := shard.NewLeader(shard.Config{GenerationSize: shard.DefaultGenerationSize}, committed.Clone())
-	if hasHelper {
-		go leader.RunHelper(b.Context())
-	}
+	config := shard.Config{GenerationSize: shard.DefaultGenerationSize, Watchdog: new(shard.Watchdog)}
+	leader := shard.NewLeader(config, committed.Clone())
 	gateways, batch := newBenchmarkGateways(benchmarkGateways)
 	var (
 		decoder  record.Decoder
@@ -211,9 +204,7 @@ func benchmarkStages(b *testing.B, rate, attemptCount int, hasHelper bool) {
 			batch.Prepare(current)
 		})
 		timeStage("decide", func() {
-			leader.Begin(now, benchmarkStep, current)
-			leader.HandleBatch(batch)
-			draft = leader.End()
+			draft = leader.Step(shard.Input{Now: now, SinceLastStep: benchmarkStep, Catalog: current, Batch: batch})
 			leader.GetScheduler().TakeFeed(now)
 		})
 		timeStage("encode", func() { output = draft.Encode() })

@@ -18,22 +18,6 @@ const shedInterval = 100 * time.Millisecond
 
 var noEntry requestid.Entry
 
-// candidate is a new request with its verdict from admission.
-type candidate struct {
-	from     *session
-	attempt  *protocol.Attempt
-	key      *protocol.RequestKey
-	proposal *protocol.Proposal
-	contract *catalog.Contract // nil without one
-	job      *dispatch.Job     // nil if it is refused without asking the scheduler
-	gateway  protocol.Incarnation
-
-	floorRemaining             uint32
-	cause                      protocol.Code
-	class                      protocol.Class
-	isConforming, isAboveFloor bool
-}
-
 // findDecided returns an earlier session's decision on an attempt, or nil. gateway may be nil.
 func findDecided(gateway *ledger.Gateway, attempt *protocol.Attempt) *ledger.Decided {
 	if gateway == nil {
@@ -48,90 +32,30 @@ func (l *Leader) isDecidable(gateway *ledger.Gateway, attempt *protocol.Attempt)
 		len(attempt.RequestID) > 0 && len(attempt.RequestID) <= protocol.MaxRequestIDBytes
 }
 
-// tryAddCandidate adds batch.attempts[position] to the candidates if it is a new request, and otherwise changes nothing.
-// No candidate may have the same request ID.
-func (l *Leader) tryAddCandidate(from *session, gateway *ledger.Gateway, batch *Batch, position int) bool {
-	s, attempt := &l.section, batch.attempts[position].Attempt
-	if findDecided(gateway, attempt) != nil || !l.isDecidable(gateway, attempt) {
-		return false
+// handleAttempt answers batch.attempts[index].
+func (l *Leader) handleAttempt(from *session, batch *Batch, index int) {
+	keyed, archived := &batch.attempts[index], &noEntry
+	if keyed.lookup != noLookup {
+		archived = &batch.Archived[keyed.lookup]
 	}
-	verdict := l.admitter.Decide(attempt, l.findPrior(batch, position))
-	if verdict.Duplicate {
-		return false
-	}
-	added, standing := appendZero(&s.candidates), &verdict.Standing
-	added.from = from
-	added.gateway = from.reply.Gateway
-	added.attempt = attempt
-	added.proposal = &batch.Proposals[position]
-	added.key = &batch.attempts[position].key
-	added.cause = verdict.Cause
-	added.class = verdict.Class
-	added.isConforming = verdict.Conforming
-	added.contract, added.isAboveFloor = standing.Contract, standing.Entitlement == ledger.AboveFloor
-	if verdict.Class == protocol.Assured {
-		added.floorRemaining = standing.Contract.FloorRPS - standing.Counts.Offered - 1
-	}
-	if verdict.Cause == protocol.CodeNone && (verdict.Class == protocol.Assured || l.admitsBestEffort(attempt.Model)) {
-		added.job = l.scheduling.allocateJob()
-	}
-	if len(s.candidates)-s.submittedCount == jobsPerTask {
-		l.submitCandidates()
-	}
-	return true
-}
-
-func (l *Leader) findPrior(batch *Batch, position int) admission.Prior {
-	attempt, archived := &batch.attempts[position], &noEntry
-	if attempt.lookup != noLookup {
-		archived = &batch.Archived[attempt.lookup]
-	}
-	return l.admitter.FindPrior(attempt.key, archived)
-}
-
-// submitCandidates passes the candidates that are in no task yet to the scheduler.
-func (l *Leader) submitCandidates() {
-	s := &l.section
-	if start, end := s.submittedCount, len(s.candidates); start < end {
-		s.verdicts, s.submittedCount = s.verdicts[:end], end
-		s.submitTasks = append(s.submitTasks, l.scheduling.deferSubmit(s.candidates[start:], s.verdicts[start:]))
-	}
-}
-
-// decideCandidates logs and answers the submitted candidates, each as soon as the scheduler's verdict is there.
-func (l *Leader) decideCandidates() {
-	s := &l.section
-	for index, taskCount := range s.submitTasks {
-		l.scheduling.tasks.Wait(taskCount)
-		start, end := index*jobsPerTask, min((index+1)*jobsPerTask, len(s.candidates))
-		l.prefetchVerdicts(s.candidates[start:end], s.verdicts[start:end])
-		for position := start; position < end; position++ {
-			l.decide(&s.candidates[position], &s.verdicts[position])
-		}
-	}
-	l.admitter.ClearUnlogged()
-	s.candidates = s.candidates[:0]
-	s.submitTasks = s.submitTasks[:0]
-	s.submittedCount = 0
-}
-
-// handlePostponedAttempt answers any attempt. It requires that there is no candidate.
-func (l *Leader) handlePostponedAttempt(from *session, batch *Batch, position int) {
-	attempt := batch.attempts[position].Attempt
+	attempt, prior := keyed.Attempt, l.admitter.FindPrior(keyed.key, archived)
 	gateway := l.ledger.FindGateway(from.reply.Gateway)
-	prior := l.findPrior(batch, position)
-	switch decided := findDecided(gateway, attempt); {
-	case decided != nil:
+	if decided := findDecided(gateway, attempt); decided != nil {
 		l.repeatDecision(from, attempt, decided, prior)
-	case !l.isDecidable(gateway, attempt):
-		l.addUpdate(from, attempt.Handle).State = protocol.StateUndecided
-	case l.tryAddCandidate(from, gateway, batch, position):
-		l.submitCandidates()
-		l.decideCandidates()
+		return
+	}
+	if !l.isDecidable(gateway, attempt) {
+		l.sessions.addUpdate(from, attempt.Handle).State = protocol.StateUndecided
+		return
+	}
+	result := l.admitter.Decide(attempt, prior)
+	switch {
+	case !result.Duplicate:
+		l.decideNewRequest(from, attempt, &batch.Proposals[index], &result)
 	case prior.Open != nil:
-		l.holdTicket(from, attempt.Handle, l.getTicket(prior.Slot))
+		l.holdTicket(from, attempt.Handle, l.tickets.get(prior.Slot))
 	default:
-		update := l.addUpdate(from, attempt.Handle)
+		update := l.sessions.addUpdate(from, attempt.Handle)
 		describeClosed(update, prior.Closed)
 		update.Replayed = true
 	}
@@ -148,63 +72,69 @@ func (l *Leader) repeatDecision(
 		l.resumeHold(to, attempt.Handle, decided.ID, prior)
 		return
 	}
-	update := l.addUpdate(to, attempt.Handle)
-	update.State = protocol.StateRefused
-	update.Decision = decided.ID
-	update.Outcome.Cause = decided.Cause
-	update.Window, update.Model = attempt.Arrival.Window(), attempt.Model
+	describeRefusal(l.sessions.addUpdate(to, attempt.Handle), attempt, decided.ID, decided.Cause)
 }
 
-// decide logs the decision on a new request and answers it. scheduled is set only if the candidate has a job.
-func (l *Leader) decide(next *candidate, scheduled *dispatch.Verdict) {
-	from, attempt := next.from, next.attempt
-	decision := appendZero(&l.output.decisions)
-	decision.ID, decision.Attempt, decision.Proposal = l.ledger.LastDecision+1, *attempt, *next.proposal
-	decision.Cause = next.cause
-	decision.Class = next.class
-	decision.Conforming = next.isConforming
-	if next.job == nil {
-		*scheduled = (dispatch.Verdict{ShedFor: shedInterval})
-		if next.proposal.Admit {
-			scheduled.Override = protocol.OverrideNoCapacity
-		}
+// decideNewRequest logs the decision on a request that admission has classified, and answers it.
+// The scheduler decides on a best-effort request. It sees an assured one only after the ledger has its ticket.
+func (l *Leader) decideNewRequest(
+	from *session,
+	attempt *protocol.Attempt,
+	proposal *protocol.Proposal,
+	result *admission.Result,
+) {
+	decision := appendZero(&l.log.decisions)
+	decision.ID = l.ledger.LastDecision + 1
+	decision.Attempt = *attempt
+	decision.Proposal = *proposal
+	decision.Cause = result.Cause
+	decision.Class = result.Class
+	decision.Conforming = result.Conforming
+
+	var job *dispatch.Job
+	scheduled := dispatch.Verdict{ShedFor: shedInterval}
+	if proposal.Admit {
+		scheduled.Override = protocol.OverrideNoCapacity
 	}
-	switch {
-	case scheduled.Admitted || next.cause != protocol.CodeNone:
-	case next.class == protocol.Assured: // The scheduler has no say on an in-floor request.
-		l.scheduling.acquire().Enqueue(l.ledger.Time, next.job)
-	default:
-		decision.Cause = protocol.CodeOverloaded
-		if next.job != nil {
-			l.scheduling.freeJob(next.job)
+	if result.Cause == protocol.CodeNone && result.Class == protocol.BestEffort {
+		if l.admitsBestEffort(attempt.Model) {
+			job, scheduled = l.submitJob(from, decision, result.Standing.Contract)
+		}
+		if job == nil {
+			decision.Cause = protocol.CodeOverloaded
 		}
 	}
 	decision.Override = getOverride(decision, scheduled.Override)
-	slot := l.ledger.GetNextSlot()
-	l.output.selectGateway(from)
-	if err := l.tryLog(decision); err != nil {
-		l.output.voided = append(l.output.voided, err)
-		if decision.Cause == protocol.CodeNone {
-			l.scheduling.deferFinish(next.job, &protocol.Outcome{Cause: protocol.CodeGuardUnavailable, NeverStarted: true})
+
+	index := l.ledger.GetNextSlot()
+	l.log.selectGateway(from)
+	if err := l.log.tryAppend(decision); err != nil {
+		l.log.voided = append(l.log.voided, err)
+		if job != nil {
+			l.scheduler.deferFinish(job, &protocol.Outcome{Cause: protocol.CodeGuardUnavailable, NeverStarted: true})
 		}
-		l.addUpdate(from, attempt.Handle).State = protocol.StateUndecided
+		l.sessions.addUpdate(from, attempt.Handle).State = protocol.StateUndecided
 		return
 	}
 
-	update := l.addUpdate(from, attempt.Handle)
+	update := l.sessions.addUpdate(from, attempt.Handle)
+	isAboveFloor := result.Standing.Entitlement == ledger.AboveFloor
 	if decision.Cause != protocol.CodeNone {
-		update.State = protocol.StateRefused
-		update.Decision = decision.ID
-		update.Outcome.Cause = decision.Cause
-		update.Window = attempt.Arrival.Window()
-		update.Model = attempt.Model
+		describeRefusal(update, attempt, decision.ID, decision.Cause)
 		update.PlansVersion = l.ledger.PlansVersion
 		if decision.Cause == protocol.CodeOverloaded {
-			update.ShedFor, update.FloorFull = scheduled.ShedFor, next.isAboveFloor
+			update.ShedFor, update.FloorFull = scheduled.ShedFor, isAboveFloor
 		}
 		return
 	}
-	admitted := l.resetTicket(slot, next.job, attempt.Model)
+	if decision.Class == protocol.Assured {
+		decision.Override = getOverride(decision, protocol.OverrideFallback) // in case the scheduler fails
+		job, scheduled = l.submitJob(from, decision, result.Standing.Contract)
+		decision.Override = getOverride(decision, scheduled.Override) // The ledger does not read it.
+		update.FloorRemaining = result.Standing.Contract.FloorRPS - result.Standing.Counts.Offered - 1
+	}
+	admitted := l.tickets.reset(index, attempt.Model, l.elapsed)
+	admitted.job = job
 	if scheduled.Placement.Worker != 0 {
 		l.assignTicket(admitted, &scheduled.Placement)
 	} else {
@@ -213,8 +143,30 @@ func (l *Leader) decide(next *candidate, scheduled *dispatch.Verdict) {
 	admitted.holders = append(admitted.holders, holder{session: from, epoch: from.reply.Epoch, handle: attempt.Handle})
 	l.describeOpen(update, admitted)
 	// A catalog from within the window has its final floor, so this statement needs no PlansVersion.
-	update.FloorRemaining, update.FloorFull = next.floorRemaining, next.isAboveFloor &&
-		l.catalog.Time >= update.Window.Start()
+	update.FloorFull = isAboveFloor && l.catalog.Time >= update.Window.Start()
+}
+
+// submitJob offers a new request to the scheduler. The job is nil if the scheduler refuses it.
+func (l *Leader) submitJob(
+	from *session,
+	decision *record.Decision,
+	contract *catalog.Contract,
+) (job *dispatch.Job, result dispatch.Verdict) {
+	attempt := &decision.Attempt
+	job = l.scheduler.allocateJob()
+	job.Gateway = from.reply.Gateway
+	job.Features = newFeatures(attempt.Tenant, attempt.Model, attempt.Size, attempt.Stream, contract)
+	job.Class = decision.Class
+	job.Conforming = decision.Conforming
+	job.Arrival = attempt.Arrival
+	job.Proposal = decision.Proposal
+	l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { result = scheduler.Submit(now, job) })
+	checkSubmitResult(decision.Class, &result)
+	if !result.Admitted {
+		l.scheduler.freeJob(job)
+		return nil, result
+	}
+	return job, result
 }
 
 func (l *Leader) admitsBestEffort(id protocol.ModelID) bool {
@@ -245,71 +197,4 @@ func getOverride(decision *record.Decision, scheduling protocol.Override) protoc
 		return protocol.OverrideNone
 	}
 	return scheduling
-}
-
-func (l *Leader) handleQuery(from *session, query protocol.Query, prior admission.Prior) {
-	if query.Kind == protocol.QueryUsage {
-		l.replyUsage(from, query)
-		return
-	}
-	if query.Kind == protocol.QueryCancel && prior.Open != nil {
-		open := l.getTicket(prior.Slot)
-		l.cancelTicket(open, protocol.StopCancel)
-		l.reviewTicket(open)
-		prior = l.admitter.FindPrior(query.Key, &noEntry)
-	}
-	switch update := l.addUpdate(from, query.Handle); {
-	case prior.Open != nil:
-		l.describeOpen(update, l.getTicket(prior.Slot))
-	case prior.Closed != nil:
-		describeClosed(update, prior.Closed)
-	default:
-		update.State = protocol.StateNotFound
-	}
-}
-
-func (l *Leader) replyUsage(to *session, query protocol.Query) {
-	reply := protocol.UsageReply{Handle: query.Handle}
-	for _, model := range l.catalog.Models {
-		if account, found := l.ledger.FindAccount(query.Key.Tenant(), model.ID); found {
-			for class, usage := range l.ledger.GetAccounts()[account].Usage {
-				if usage.Requests > 0 {
-					reply.Rows = append(reply.Rows, protocol.UsageRow{Model: model.ID, Class: protocol.Class(class), Usage: usage})
-				}
-			}
-		}
-	}
-	to.reply.Usage, l.output.needsCommit = append(to.reply.Usage, reply), true
-}
-
-// describeTicket sets the fields that an open and a closed ticket have.
-func describeTicket(update *protocol.Update, open *ticket, state *ledger.Ticket) {
-	update.Decision, update.Window, update.Worker = state.ID, state.Arrival.Window(), state.Worker
-	update.Class = state.Class
-	update.Model = open.model
-	update.Stream = state.Stream
-}
-
-func (l *Leader) describeOpen(update *protocol.Update, open *ticket) {
-	state := l.getState(open)
-	describeTicket(update, open, state)
-	update.State = protocol.StateQueued
-	if state.Assignment != 0 {
-		update.State = protocol.StateAssigned
-		update.Assignment = open.placement.ToAssignment(
-			state.Assignment,
-			l.workers[state.Worker].watermark,
-			max(l.getTimeLeft(state), time.Millisecond),
-		)
-	}
-}
-
-func describeClosed(update *protocol.Update, closed *requestid.Entry) {
-	update.State = protocol.StateClosed
-	update.Decision = closed.Ticket
-	update.Window = closed.Window
-	update.Class = closed.Class
-	update.Model = closed.Model
-	update.Stream = closed.Stream
-	update.Worker, update.Outcome = closed.Worker, closed.GetOutcome()
 }

@@ -16,11 +16,12 @@ const maxReplyUpdates = 8192
 // changes, so another goroutine may encode it meanwhile. It is valid until the end of that next step,
 // and only while the step's requests are unchanged.
 type Draft struct {
-	entries []draftEntry
-	records []record.Record
-	replies []draftReply
-	stops   []Stop
-	voided  []error
+	entries        []draftEntry
+	records        []record.Record
+	replies        []draftReply
+	stops          []Stop
+	voided         []error
+	schedulerFault error
 
 	// The frequent records are stored here, which saves allocating each.
 	gateways  []record.Gateway
@@ -65,6 +66,7 @@ func (d *Draft) reset() {
 	d.replies = d.replies[:0]
 	d.stops = nil
 	d.voided = nil
+	d.schedulerFault = nil
 	d.gateways = d.gateways[:0]
 	d.decisions = d.decisions[:0]
 	d.assigns = d.assigns[:0]
@@ -111,7 +113,7 @@ func (d *Draft) EncodeEntries() [][]byte {
 
 // EncodeMessages returns all but Output.Entries.
 func (d *Draft) EncodeMessages() Output {
-	return Output{Replies: d.encodeReplies(), Stops: d.stops, Voided: d.voided}
+	return Output{Replies: d.encodeReplies(), Stops: d.stops, Voided: d.voided, SchedulerFault: d.schedulerFault}
 }
 
 func (d *Draft) encodeReplies() []Reply {

@@ -33,6 +33,7 @@ type fixture struct {
 	resetCount         int
 	lastReply          protocol.ShardReply
 	stops              []shard.Stop
+	faults             []error
 }
 
 func newFixture(t *testing.T, generationSize int) *fixture {
@@ -104,13 +105,16 @@ func (f *fixture) step(stopReply *protocol.StopReply, requests ...*shard.Request
 	batch := shard.Batch{Requests: requests, Now: f.now, ArchiveGeneration: f.committed.Generation}
 	batch.Prepare(f.catalog)
 	f.archive.FillMissing(batch.Keys, batch.Archived)
-	f.leader.Begin(f.now, f.now.Sub(f.lastStep), f.catalog)
+	input := shard.Input{Now: f.now, SinceLastStep: f.now.Sub(f.lastStep), Catalog: f.catalog, Batch: &batch}
 	f.lastStep = f.now
 	if stopReply != nil {
-		f.leader.HandleStopReply(stopReply)
+		input.StopReplies = append(input.StopReplies, stopReply)
 	}
-	f.leader.HandleBatch(&batch)
-	output := f.leader.End().Encode()
+	output := f.leader.Step(input).Encode()
+	if output.SchedulerFault != nil {
+		require.NotNil(f.t, f.config.NewScheduler, output.SchedulerFault)
+		f.faults = append(f.faults, output.SchedulerFault)
+	}
 	require.Empty(f.t, output.Voided)
 	var decoder record.Decoder
 	for _, entry := range output.Entries {

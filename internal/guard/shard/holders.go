@@ -34,8 +34,8 @@ func (l *Leader) addHolder(from *session, handle uint64, open *ticket) (isDuplic
 	state := l.getState(open)
 	isDuplicate = state.Gateway != from.reply.Gateway || state.Handle != handle
 	if isDuplicate && !state.Shared {
-		l.output.selectGateway(from)
-		l.log(&record.Attach{Ticket: state.ID})
+		l.log.selectGateway(from)
+		l.log.append(&record.Attach{Ticket: state.ID})
 	}
 	if index := open.findHolder(from, handle); index >= 0 {
 		open.holders[index].epoch = from.reply.Epoch
@@ -48,7 +48,7 @@ func (l *Leader) addHolder(from *session, handle uint64, open *ticket) (isDuplic
 // holdTicket makes an attempt a holder and tells it the ticket's state.
 func (l *Leader) holdTicket(from *session, handle uint64, open *ticket) {
 	isDuplicate := l.addHolder(from, handle, open)
-	update := l.addUpdate(from, handle)
+	update := l.sessions.addUpdate(from, handle)
 	l.describeOpen(update, open)
 	update.Replayed = isDuplicate
 	l.reviewTicket(open)
@@ -67,13 +67,13 @@ func (l *Leader) handleWatch(from *session, watch *protocol.Watch, archived *req
 func (l *Leader) resumeHold(from *session, handle uint64, id protocol.DecisionID, prior admission.Prior) {
 	switch {
 	case prior.Open != nil && prior.Open.ID == id:
-		l.holdTicket(from, handle, l.getTicket(prior.Slot))
+		l.holdTicket(from, handle, l.tickets.get(prior.Slot))
 	case prior.Closed != nil && prior.Closed.Ticket == id:
-		describeClosed(l.addUpdate(from, handle), prior.Closed)
+		describeClosed(l.sessions.addUpdate(from, handle), prior.Closed)
 	default:
 		// The outcome is no longer known: the request ID is past its retention, or a later
 		// ticket has it. Any cause stated here could contradict what other observers saw.
-		l.addUpdate(from, handle).State = protocol.StateUndecided
+		l.sessions.addUpdate(from, handle).State = protocol.StateUndecided
 	}
 }
 
@@ -108,7 +108,7 @@ func (l *Leader) reviewHolders(open *ticket) {
 		open.holders = slices.DeleteFunc(open.holders, func(h holder) bool {
 			isReleased := h.stopReason != protocol.StopNone && h.isReachable()
 			if isReleased {
-				update := l.addUpdate(h.session, h.handle)
+				update := l.sessions.addUpdate(h.session, h.handle)
 				update.State, update.Decision = protocol.StateReleased, l.getState(open).ID
 			}
 			return isReleased
@@ -128,6 +128,6 @@ func (l *Leader) reviewHolders(open *ticket) {
 
 func (l *Leader) cancelTicket(open *ticket, reason protocol.StopReason) {
 	if open.stopReason == protocol.StopNone {
-		open.stopReason, open.probe.nextAt = reason, 0
+		open.stopReason, open.stop.nextAt = reason, 0
 	}
 }

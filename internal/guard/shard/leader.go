@@ -7,10 +7,8 @@
 package shard
 
 import (
-	"context"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/base/taskqueue"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -48,14 +46,15 @@ type Config struct {
 	Shard          protocol.ShardID
 	Seed           uint64
 	GenerationSize int
-	// SectionItems is the count of attempts and reports that ends a section, or 0 for the default. Tests lower it.
-	SectionItems int
+	// NewScheduler returns a scheduler without state. The default is dispatch.New.
+	NewScheduler func() Scheduler
+	// Watchdog ends a step whose scheduler hangs. Without one, the leader uses no goroutine and no clock.
+	Watchdog *Watchdog
 	// Spare is memory that the leader takes over. It changes no decision.
 	Spare Spare
 }
 
-// Leader is the working state of one leadership. A step is Begin, any count of
-// Handle calls, then End.
+// Leader is the working state of one leadership.
 type Leader struct {
 	// ShedBestEffort makes the leader refuse all best-effort requests, to protect
 	// the floors from a nearly full disk.
@@ -63,128 +62,167 @@ type Leader struct {
 	// IsCongested does the same, and makes the gateways shed those requests and limit the others.
 	IsCongested bool
 
-	config     Config
-	ledger     *ledger.Ledger
-	admitter   *admission.Admitter
-	scheduling deferredScheduler
-	catalog    *catalog.Catalog
-	output     outputBuilder
-	section    section
+	config   Config
+	ledger   *ledger.Ledger
+	admitter *admission.Admitter
+	log      logWriter
+	reader   SchedulerReader
+	hasLease bool // in the current step
 
-	sessions     map[protocol.Incarnation]*session
-	sessionOrder []*session
-	ticketBlocks []*[ticketsPerBlock]ticket // by ledger slot
-	workers      []workerState              // by worker ID
+	fault      error // of the scheduler, until restartAfterFault
+	faultCount int
 
-	hasLease     bool
+	volatileState
+}
+
+// volatileState is what an election, or a fault of the scheduler, loses.
+type volatileState struct {
+	catalog   *catalog.Catalog // nil until the first step that has a lease
+	scheduler *isolatedScheduler
+	sessions  sessionTable
+	tickets   ticketTable
+	workers   workerTable
+
 	elapsed      time.Duration // the time base of all timers
-	sweepSlot    int
+	sweepIndex   int
 	lastEviction time.Duration
 	recoveryEnd  time.Duration
+	fallbackEnd  time.Duration
 }
 
 // NewLeader takes ownership of working, a clone of the committed ledger.
 func NewLeader(config Config, working *ledger.Ledger) *Leader {
+	if config.NewScheduler == nil {
+		config.NewScheduler = func() Scheduler {
+			return dispatch.New(dispatch.Config{Shard: config.Shard, Seed: config.Seed})
+		}
+	}
 	l := &Leader{
 		config:   config,
 		ledger:   working,
 		admitter: admission.New(working),
-		output:   outputBuilder{Draft: &config.Spare.draft, previous: &config.Spare.previous},
-		scheduling: deferredScheduler{
-			scheduler: dispatch.New(dispatch.Config{Shard: config.Shard, Seed: config.Seed}),
-			tasks:     taskqueue.New(),
-			freeJobs:  config.Spare.jobs,
-		},
-		sessions:     map[protocol.Incarnation]*session{},
-		ticketBlocks: config.Spare.ticketBlocks,
+		log:      logWriter{ledger: working, Draft: &config.Spare.draft, previous: &config.Spare.previous},
 	}
-	if count := working.OpenTicketCount(); count >= BusyTicketCount {
-		l.recoveryEnd = min(time.Duration(count)*recoveryTimePerTicket, maxRecoveryTime)
-	}
+	l.reader.leader = l
+	l.resetVolatileState(config.Spare)
 	return l
 }
 
-// GetScheduler returns the scheduler, for its feed and its reports between steps.
-// It is nil until the first step that has a lease.
-func (l *Leader) GetScheduler() *dispatch.Scheduler {
+func (l *Leader) resetVolatileState(spare Spare) {
+	l.volatileState = volatileState{
+		scheduler: &isolatedScheduler{freeJobs: spare.jobs},
+		sessions:  sessionTable{log: &l.log, byGateway: map[protocol.Incarnation]*session{}},
+		tickets:   ticketTable{blocks: spare.ticketBlocks},
+	}
+	if count := l.ledger.OpenTicketCount(); count >= BusyTicketCount {
+		l.recoveryEnd = min(time.Duration(count)*recoveryTimePerTicket, maxRecoveryTime)
+	}
+}
+
+// GetScheduler returns a reader of the scheduler. It is nil until the first step that has a lease.
+func (l *Leader) GetScheduler() *SchedulerReader {
 	if l.catalog == nil {
 		return nil
 	}
-	return l.scheduling.acquire()
+	return &l.reader
 }
-
-// RunHelper does the scheduler's part of large steps on the calling goroutine, until ctx ends.
-// It changes no result, and gains nothing without a core of its own.
-func (l *Leader) RunHelper(ctx context.Context) { l.scheduling.tasks.RunHelper(ctx) }
 
 // IsIdle reports whether no ticket is open.
 func (l *Leader) IsIdle() bool { return l.ledger.OpenTicketCount() == 0 }
 
-// Begin starts a step at cluster time now (0 if unknown), sinceLastStep after the
-// previous one, with the local replica's catalog. Without a lease on the
-// reservations, the step logs nothing and resets every session that sends a message.
-func (l *Leader) Begin(now protocol.Time, sinceLastStep time.Duration, current *catalog.Catalog) {
-	l.beginDraft()
-	header := record.Header{Time: max(now, l.ledger.Time), LeaseUntil: l.ledger.LeaseUntil}
-	isCurrent := current.PlansVersion >= l.ledger.PlansVersion
-	if isCurrent {
-		header.LeaseUntil = max(header.LeaseUntil, current.GetLeaseEnd(l.config.Shard))
-	}
-	l.hasLease = now != 0 && current.Version != 0 && header.Time <= header.LeaseUntil
-	if !l.hasLease {
-		return
-	}
-	step := min(sinceLastStep, maxElapsedStep)
-	l.elapsed += step
-	l.ledger.Begin(header)
-	l.scheduling.beginStep(l.ledger.Time)
-	l.beginEntry()
-	if current.PlansVersion > l.ledger.PlansVersion {
-		l.log(&record.Plans{Version: current.PlansVersion, Plans: selectPlans(current, l.config.Shard)})
-	}
-	if current != l.catalog {
-		l.setCatalog(current)
-	}
-	l.expireSessions()
-	l.sweepTickets(step)
+// Input is the input of one step.
+type Input struct {
+	Now           protocol.Time // cluster time, or 0 if it is unknown
+	SinceLastStep time.Duration
+	Catalog       *catalog.Catalog // of the local replica
+	StopReplies   []*protocol.StopReply
+	Batch         *Batch // prepared, and with its answers
 }
 
-// End finishes the step and returns what to log and send.
-func (l *Leader) End() *Draft {
-	if l.hasLease {
-		l.scheduling.deferTick()
-		l.assignPlacedJobs(l.scheduling.deferDrain(&l.section.placed))
-		for job, cause := l.scheduling.acquire().NextExpired(l.ledger.Time); job != nil; job, cause = l.scheduling.acquire().NextExpired(l.ledger.Time) {
-			l.failTicket(l.getTicket(job.Index), cause)
-		}
-		if fallback, reason := l.scheduling.acquire().GetLearnerMode(); fallback != l.ledger.LearnerFallback {
-			l.log(&record.LearnerMode{Fallback: fallback, Reason: reason})
-		}
-		if l.ledger.ClosedTickets().Len() > 0 && l.elapsed-l.lastEviction > evictionInterval {
-			l.evictRequestIDs()
-		}
+// Step returns what to log and send. Without a lease on the reservations,
+// it logs nothing and resets every session that sends a message.
+func (l *Leader) Step(input Input) *Draft {
+	l.log.beginDraft()
+	l.containFaults(func() { l.runStep(&input) })
+	if l.fault != nil {
+		l.restartAfterFault(input.Batch)
 	}
-	return l.takeDraft()
+	shedFor := max(l.recoveryEnd-l.elapsed, 0)
+	if l.IsCongested {
+		shedFor = max(shedFor, shedInterval)
+	}
+	l.sessions.flushReplies(l.IsCongested, shedFor)
+	return l.log.endDraft()
+}
+
+func (l *Leader) runStep(input *Input) {
+	current := input.Catalog
+	header := record.Header{Time: max(input.Now, l.ledger.Time), LeaseUntil: l.ledger.LeaseUntil}
+	if current.PlansVersion >= l.ledger.PlansVersion {
+		header.LeaseUntil = max(header.LeaseUntil, current.GetLeaseEnd(l.config.Shard))
+	}
+	l.hasLease = input.Now != 0 && current.Version != 0 && header.Time <= header.LeaseUntil
+	if !l.hasLease {
+		l.handleBatch(input.Batch)
+		return
+	}
+	elapsedStep := min(input.SinceLastStep, maxElapsedStep)
+	l.elapsed += elapsedStep
+	l.ledger.Begin(header)
+	l.log.beginEntry()
+	if current.PlansVersion > l.ledger.PlansVersion {
+		l.log.append(&record.Plans{Version: current.PlansVersion, Plans: selectPlans(current, l.config.Shard)})
+	}
+	l.setCatalog(current)
+
+	l.sessions.expireSessions(l.elapsed)
+	l.sweepTickets(elapsedStep)
+	for _, reply := range input.StopReplies {
+		l.handleStopReply(reply)
+	}
+	l.handleBatch(input.Batch)
+
+	var learnerMode record.LearnerMode
+	l.scheduler.call(func(scheduler Scheduler, now protocol.Time) {
+		scheduler.Tick(now)
+		learnerMode.Fallback, learnerMode.Reason = scheduler.GetLearnerMode()
+	})
+	l.assignQueuedTickets()
+	l.failExpiredTickets()
+	if learnerMode.Fallback != l.ledger.LearnerFallback {
+		reason := learnerMode.Reason[:min(len(learnerMode.Reason), maxReasonBytes)]
+		l.log.append(&record.LearnerMode{Fallback: learnerMode.Fallback, Reason: reason})
+	}
+	if l.ledger.ClosedTickets().Len() > 0 && l.elapsed-l.lastEviction > evictionInterval {
+		l.evictRequestIDs()
+	}
 }
 
 func (l *Leader) evictRequestIDs() {
 	l.lastEviction = l.elapsed
-	l.log(&record.Evict{PruneThrough: l.admitter.GetPruneWatermark()})
+	l.log.append(&record.Evict{PruneThrough: l.admitter.GetPruneWatermark()})
 }
 
+// setCatalog brings the volatile state and the scheduler up to date with the step's catalog.
 func (l *Leader) setCatalog(current *catalog.Catalog) {
 	previous := l.catalog
-	l.catalog, l.admitter.Retention = current, current.Settings.RequestIDRetention
-	l.scheduling.acquire().SetCatalog(l.ledger.Time, current)
+	l.catalog = current
+	l.admitter.Retention = current.Settings.RequestIDRetention
 	if previous == nil {
-		l.scheduling.acquire().SetFallback(l.ledger.LearnerFallback)
 		l.restoreTickets()
-	} else if !catalog.IsSameList(previous.Workers, current.Workers) {
-		for id := range l.workers {
-			if worker := &l.workers[id]; worker.watermark != 0 {
-				worker.isLost = current.IsWorkerLost(protocol.WorkerID(id))
-			}
-		}
+	}
+	if previous == nil || !catalog.IsSameList(previous.Workers, current.Workers) {
+		l.workers.setCatalog(current)
+	}
+	l.scheduler.now = l.ledger.Time
+	isNew := l.selectScheduler()
+	if isNew || current != previous {
+		l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.SetCatalog(now, current) })
+	}
+	if isNew {
+		learnerFallback := l.ledger.LearnerFallback
+		l.scheduler.call(func(scheduler Scheduler, _ protocol.Time) { scheduler.SetFallback(learnerFallback) })
+		l.restoreJobs()
 	}
 }
 

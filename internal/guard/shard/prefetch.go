@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/floorguard/floorguard/internal/base/prefetch"
-	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
@@ -14,11 +13,11 @@ func (l *Leader) prefetchRequests(later []*Request) {
 		prefetch.Value(later[3])
 	}
 	if len(later) > 2 {
-		prefetch.Value(l.sessions[later[2].Gateway])
+		prefetch.Value(l.sessions.byGateway[later[2].Gateway])
 		prefetch.Value(l.ledger.FindGateway(later[2].Gateway))
 	}
 	if len(later) > 1 {
-		if next := l.sessions[later[1].Gateway]; next != nil {
+		if next := l.sessions.byGateway[later[1].Gateway]; next != nil {
 			// These are the updates that appendZero does not prefetch.
 			updates := next.reply.Updates[len(next.reply.Updates):cap(next.reply.Updates)]
 			for index := range min(len(updates), appendPrefetchDistance+1) {
@@ -38,7 +37,7 @@ func (l *Leader) prefetchWatches(later []protocol.Watch) {
 	}
 	if len(later) > 4 {
 		if slot, found := l.ledger.PrefetchTicket(later[4].Ticket); found {
-			prefetch.Value(&l.getTicket(slot).supervision)
+			prefetch.Value(&l.tickets.get(slot).supervision)
 		}
 	}
 }
@@ -52,7 +51,7 @@ func (l *Leader) prefetchReports(later []*protocol.Report) {
 	}
 	if len(later) > 8 {
 		if slot, found := l.ledger.PrefetchTicket(later[8].Ticket); found {
-			prefetch.Value(l.getTicket(slot))
+			prefetch.Value(l.tickets.get(slot))
 		}
 	}
 	if len(later) > 4 {
@@ -72,28 +71,5 @@ func (l *Leader) prefetchAttempts(later []keyedAttempt) {
 		prefetch.Slice(attempt.RequestID)
 		l.ledger.PrefetchKeyChain(&attempt.key)
 		l.ledger.PrefetchAccount(attempt.Tenant, attempt.Model)
-	}
-}
-
-func (l *Leader) prefetchVerdicts(candidates []candidate, verdicts []dispatch.Verdict) {
-	for index := range verdicts {
-		prefetch.Value(&verdicts[index])
-		prefetch.Value(candidates[index].proposal)
-		prefetch.Value(candidates[index].attempt)
-		prefetch.Value(candidates[index].key)
-	}
-	for _, slot := range l.ledger.PrefetchNextSlots(len(candidates)) {
-		prefetch.Value(l.getTicket(slot))
-	}
-	for index := range verdicts {
-		l.ledger.PrefetchKey(candidates[index].key)
-		prefetch.Slice(candidates[index].attempt.RequestID)
-		l.prefetchWorker(verdicts[index].Placement.Worker)
-	}
-}
-
-func (l *Leader) prefetchWorker(id protocol.WorkerID) {
-	if int(id) < len(l.workers) {
-		prefetch.Value(&l.workers[id])
 	}
 }

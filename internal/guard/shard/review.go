@@ -16,12 +16,12 @@ const (
 	// takeoverGrace is the age until which a ticket that lost its gateway and never
 	// started stays open, so that a retry takes it over and uses no second unit of floor.
 	takeoverGrace = 3 * time.Second
-	// probeInterval is the time between two Stops for one assignment.
-	probeInterval = 300 * time.Millisecond
+	// stopInterval is the time between two Stops for one assignment.
+	stopInterval = 300 * time.Millisecond
 )
 
-// probeState tracks the Stops for one assignment.
-type probeState struct {
+// stopState tracks the Stops for one assignment.
+type stopState struct {
 	required   bool // a holder cannot reach the worker
 	nextAt     time.Duration
 	unanswered int
@@ -32,32 +32,24 @@ func (l *Leader) sweepTickets(step time.Duration) {
 	const prefetchDistance = 6
 	states := l.ledger.GetTickets()
 	for count := min(int(int64(len(states))*int64(step)/int64(sweepPeriod))+1, len(states)); count > 0; count-- {
-		if l.sweepSlot == len(states) {
-			l.finishSweep()
+		if l.sweepIndex == len(states) {
+			l.workers.raiseWatermarks()
+			l.sweepIndex = 0
 		}
-		slot := l.sweepSlot
-		l.sweepSlot++
-		if later := slot + 2*prefetchDistance; later < len(states) {
+		index := l.sweepIndex
+		l.sweepIndex++
+		if later := index + 2*prefetchDistance; later < len(states) {
 			prefetch.Value(&states[later])
-			prefetch.Value(&l.getTicket(int32(later)).supervision)
-			l.prefetchWorker(states[slot+prefetchDistance].Worker)
+			prefetch.Value(&l.tickets.get(int32(later)).supervision)
+			l.workers.prefetchState(states[index+prefetchDistance].Worker)
 		}
-		if state := &states[slot]; state.ID != 0 {
+		if state := &states[index]; state.ID != 0 {
 			if state.Assignment != 0 {
 				l.workers[state.Worker].recordOpen(state.Assignment)
 			}
-			l.reviewTicket(l.getTicket(int32(slot)))
+			l.reviewTicket(l.tickets.get(int32(index)))
 		}
 	}
-}
-
-// finishSweep raises the watermarks. Each open assignment was either made during the pass, or seen by it.
-func (l *Leader) finishSweep() {
-	for id := range l.workers {
-		worker := &l.workers[id]
-		worker.watermark, worker.lowestSeen = worker.lowestSeen, 0
-	}
-	l.sweepSlot = 0
 }
 
 // reviewTicket moves an open ticket toward an outcome, whatever has failed. It may close it.
@@ -78,8 +70,8 @@ func (l *Leader) reviewAssigned(open *ticket) {
 	case l.getTimeLeft(state) <= 0:
 		l.sendStop(open, protocol.StopTimeout)
 		l.failTicket(open, protocol.CodeTimeout)
-	case l.elapsed < open.probe.nextAt:
-	case open.stopReason != protocol.StopNone || open.probe.required || len(open.holders) == 0 && l.elapsed >= resumeGrace:
+	case l.elapsed < open.stop.nextAt:
+	case open.stopReason != protocol.StopNone || open.stop.required || len(open.holders) == 0 && l.elapsed >= resumeGrace:
 		l.sendStop(open, open.stopReason)
 	}
 }
@@ -92,13 +84,12 @@ func (l *Leader) reviewUnassigned(open *ticket) {
 	case l.getTimeLeft(state) <= 0:
 		l.failTicket(open, protocol.CodeTimeout)
 	case isHeld && !open.queued:
-		scheduler := l.scheduling.acquire()
 		open.markQueued()
 		open.job.Gateway = open.holders[0].session.reply.Gateway
-		scheduler.Enqueue(l.ledger.Time, open.job)
+		l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Enqueue(now, open.job) })
 	case !isHeld && open.queued:
 		open.queued = false
-		l.scheduling.acquire().Withdraw(l.ledger.Time, open.job)
+		l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Withdraw(now, open.job) })
 	case !isHeld && l.elapsed-open.heldAt >= resumeGrace && l.ledger.Time.Sub(state.Arrival) >= takeoverGrace:
 		l.failTicket(open, protocol.CodeGatewayLost)
 	}
@@ -110,17 +101,14 @@ func (l *Leader) sendStop(open *ticket, reason protocol.StopReason) {
 	if worker == nil {
 		return
 	}
-	l.output.stops = append(l.output.stops, Stop{Retries: open.probe.unanswered, Stop: protocol.Stop{Shard: l.config.Shard,
+	l.log.stops = append(l.log.stops, Stop{Retries: open.stop.unanswered, Stop: protocol.Stop{Shard: l.config.Shard,
 		Worker: worker.ID, Incarnation: worker.Incarnation, Ticket: state.ID, Assignment: state.Assignment, Reason: reason}})
-	open.probe.nextAt = l.elapsed + probeInterval
-	open.probe.unanswered++
+	open.stop.nextAt = l.elapsed + stopInterval
+	open.stop.unanswered++
 }
 
-// HandleStopReply takes a worker's statement about an assignment.
-func (l *Leader) HandleStopReply(reply *protocol.StopReply) {
-	if !l.hasLease {
-		return
-	}
+// handleStopReply takes a worker's statement about an assignment.
+func (l *Leader) handleStopReply(reply *protocol.StopReply) {
 	open := l.findTicket(reply.Ticket)
 	if open == nil || open.assignment == 0 || open.assignment != reply.Assignment {
 		return
@@ -131,7 +119,7 @@ func (l *Leader) HandleStopReply(reply *protocol.StopReply) {
 	case protocol.JobRejected:
 		l.unassignTicket(open, true)
 	case protocol.JobRunning:
-		open.probe.unanswered = max(open.probe.unanswered-1, 0) // The next probe takes the same route.
+		open.stop.unanswered = max(open.stop.unanswered-1, 0) // The next Stop takes the same route.
 	case protocol.JobExpired, protocol.JobWrongWorker: // Neither proves anything; the worker's lease decides.
 	}
 }

@@ -25,16 +25,24 @@ type session struct {
 	dirty          bool
 }
 
+// sessionTable has the gateways' sessions, and builds their replies.
+type sessionTable struct {
+	log       *logWriter
+	byGateway map[protocol.Incarnation]*session
+	ordered   []*session // by creation, since the order of a map is random
+	dirty     []*session // need a reply in this step
+}
+
 // acceptRequest returns the request's session if it is the next batch of it.
-func (l *Leader) acceptRequest(request *Request, isUsable bool) *session {
-	current := l.sessions[request.Gateway]
+func (t *sessionTable) acceptRequest(request *Request, isUsable bool, elapsed time.Duration) *session {
+	current := t.byGateway[request.Gateway]
 	if current != nil && request.Epoch < current.reply.Epoch {
 		return nil
 	}
 	if isUsable && request.Sequence == 0 && (current == nil || request.Epoch > current.reply.Epoch) {
 		if current == nil {
 			current = new(session)
-			l.sessions[request.Gateway], l.sessionOrder = current, append(l.sessionOrder, current)
+			t.byGateway[request.Gateway], t.ordered = current, append(t.ordered, current)
 		}
 		*current = session{reply: protocol.ShardReply{SessionHeader: request.SessionHeader}, dirty: current.dirty}
 	}
@@ -43,56 +51,68 @@ func (l *Leader) acceptRequest(request *Request, isUsable bool) *session {
 		if current != nil {
 			current.broken = true
 		}
-		l.output.addReply(request.Via, &protocol.ShardReply{SessionHeader: request.SessionHeader, Reset: true})
+		t.log.addReply(request.Via, &protocol.ShardReply{SessionHeader: request.SessionHeader, Reset: true})
 		return nil
 	}
 	current.reply.Received++
-	current.via, current.lastReceivedAt = request.Via, l.elapsed
-	l.markDirty(current)
+	current.via, current.lastReceivedAt = request.Via, elapsed
+	t.markDirty(current)
 	return current
 }
 
-func (l *Leader) markDirty(to *session) {
+func (t *sessionTable) markDirty(to *session) {
 	if !to.dirty {
-		to.dirty, l.output.dirtySessions = true, append(l.output.dirtySessions, to)
+		to.dirty, t.dirty = true, append(t.dirty, to)
 	}
 }
 
 // addUpdate returns a new, zeroed update in the session's next reply.
-func (l *Leader) addUpdate(to *session, handle uint64) *protocol.Update {
-	l.markDirty(to)
-	l.output.needsCommit = true
+func (t *sessionTable) addUpdate(to *session, handle uint64) *protocol.Update {
+	t.markDirty(to)
+	t.log.needsCommit = true
 	update := appendZero(&to.reply.Updates)
 	update.Handle = handle
 	return update
 }
 
-func (l *Leader) flushSession(to *session) {
-	reply := &to.reply
-	reply.FlushInterval = min(
-		time.Duration(len(l.sessions))*time.Second/maxBatchesPerSecond,
+// flushReplies adds the step's replies to the draft. The gateways shed best-effort requests for shedFor.
+func (t *sessionTable) flushReplies(isCongested bool, shedFor time.Duration) {
+	flushInterval := min(
+		time.Duration(len(t.byGateway))*time.Second/maxBatchesPerSecond,
 		protocol.SessionHeartbeatInterval/2,
 	)
-	reply.IsCongested, reply.ShedFor = l.IsCongested, max(l.recoveryEnd-l.elapsed, 0)
-	if l.IsCongested {
-		reply.ShedFor = max(reply.ShedFor, shedInterval)
+	for _, to := range t.dirty {
+		reply := &to.reply
+		reply.FlushInterval = flushInterval
+		reply.IsCongested, reply.ShedFor = isCongested, shedFor
+		if gateway := t.log.ledger.FindGateway(reply.Gateway); gateway != nil {
+			reply.CountedThrough = gateway.CountedThrough
+		}
+		spare := t.log.addReply(to.via, reply)
+		reply.Sequence += uint64(countReplyFrames(reply))
+		reply.Updates = spare
+		reply.Usage = nil
+		to.dirty = false
 	}
-	if gateway := l.ledger.FindGateway(reply.Gateway); gateway != nil {
-		reply.CountedThrough = gateway.CountedThrough
+	t.dirty = t.dirty[:0]
+}
+
+// resetAll tells the gateway of each session, and of each of requests, to open a new session.
+func (t *sessionTable) resetAll(requests []*Request) {
+	for _, to := range t.ordered {
+		t.log.addReply(to.via, &protocol.ShardReply{SessionHeader: to.reply.SessionHeader, Reset: true})
 	}
-	spare := l.output.addReply(to.via, reply)
-	reply.Sequence += uint64(countReplyFrames(reply))
-	reply.Updates = spare
-	reply.Usage = nil
-	to.dirty = false
+	for _, request := range requests {
+		t.log.addReply(request.Via, &protocol.ShardReply{SessionHeader: request.SessionHeader, Reset: true})
+	}
 }
 
 // expireSessions ends silent sessions. The ticket sweep then drops their holds.
-func (l *Leader) expireSessions() {
-	l.sessionOrder = slices.DeleteFunc(l.sessionOrder, func(current *session) bool {
-		current.expired = l.elapsed-current.lastReceivedAt > protocol.SessionTimeout
+func (t *sessionTable) expireSessions(elapsed time.Duration) {
+	t.ordered = slices.DeleteFunc(t.ordered, func(current *session) bool {
+		current.expired = elapsed-current.lastReceivedAt > protocol.SessionTimeout
 		if current.expired {
-			delete(l.sessions, current.reply.Gateway)
+			delete(t.byGateway, current.reply.Gateway)
 		}
 		return current.expired
 	})

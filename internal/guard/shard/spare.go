@@ -16,10 +16,10 @@ type Spare struct {
 	draft, previous Draft
 }
 
-// Grow adds some of the memory that a ledger with slotCount ticket slots and its backlog need. Each call takes little time.
-func (s *Spare) Grow(slotCount int) {
-	switch needed := slotCount + slotCount/2; {
-	case slotCount < BusyTicketCount:
+// Grow adds some of the memory that a ledger with ticketCount tickets and its backlog need. Each call takes little time.
+func (s *Spare) Grow(ticketCount int) {
+	switch needed := ticketCount + ticketCount/2; {
+	case ticketCount < BusyTicketCount:
 	case len(s.jobs) < needed:
 		s.jobs = appendJobBlock(s.jobs)
 		for _, job := range s.jobs[len(s.jobs)-jobsPerBlock:] {

@@ -23,9 +23,9 @@ func BenchmarkTakeover(b *testing.B) {
 	}
 	batch.Now = now
 	batch.Prepare(current)
-	previous.Begin(now, benchmarkStep, current)
-	previous.HandleBatch(batch)
-	previous.End()
+	input := shard.Input{Now: now, SinceLastStep: benchmarkStep, Catalog: current, Batch: batch}
+	previous.Step(input)
+	input.Batch = new(shard.Batch)
 	for b.Loop() {
 		b.StopTimer()
 		config := shard.Config{GenerationSize: shard.DefaultGenerationSize}
@@ -34,7 +34,7 @@ func BenchmarkTakeover(b *testing.B) {
 			config.Spare.Grow(len(committed.GetTickets()))
 		}
 		b.StartTimer()
-		shard.NewLeader(config, committed.Clone()).Begin(now, benchmarkStep, current)
+		shard.NewLeader(config, committed.Clone()).Step(input)
 	}
 	b.ReportMetric(float64(committed.OpenTicketCount()), "tickets")
 }

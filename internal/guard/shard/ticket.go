@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
@@ -11,159 +9,61 @@ import (
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
-// ticketsPerBlock keeps consecutive slots adjacent in memory, for the sweep.
-const ticketsPerBlock = 256
-
-// ticket is the leader's volatile state for a ledger slot.
-type ticket struct {
-	job       *dispatch.Job      // see deferredScheduler for when it may be used
-	placement dispatch.Placement // of the current assignment
-	supervision
-}
-
-// supervision is the part of a ticket that the sweep reads.
-type supervision struct {
-	slot        int32
-	model       protocol.ModelID
-	queued      bool // the scheduler has it in a queue
-	stopReason  protocol.StopReason
-	holders     []holder // in firstHolder while there is at most one
-	firstHolder [1]holder
-	// heldAt is the last time that the sweep saw a holder.
-	heldAt time.Duration
-	// assignment is the current assignment, or 0.
-	assignment protocol.AssignmentID
-	probe      probeState
-}
-
-// workerState is what the leader knows of a worker's assignments. It is meaningless while watermark is 0, which says that none is open.
-type workerState struct {
-	// watermark is at most the lowest open assignment. It lags by up to two passes of the sweep,
-	// which costs far less than an ordered list of each worker's tickets.
-	watermark protocol.AssignmentID
-	// lowestSeen is the lowest assignment that was made, or found open, during the current pass; 0 if none.
-	lowestSeen protocol.AssignmentID
-	isLost     bool
-}
-
-func (w *workerState) recordOpen(id protocol.AssignmentID) {
-	w.lowestSeen = min(w.lowestSeen-1, id-1) + 1 // 0 wraps to the highest value.
-}
-
-func (l *Leader) getTicket(slot int32) *ticket {
-	return &l.ticketBlocks[uint32(slot)/ticketsPerBlock][uint32(slot)%ticketsPerBlock]
-}
-
-func (l *Leader) getState(open *ticket) *ledger.Ticket { return &l.ledger.GetTickets()[open.slot] }
+func (l *Leader) getState(open *ticket) *ledger.Ticket { return &l.ledger.GetTickets()[open.index] }
 
 func (l *Leader) getTimeLeft(state *ledger.Ticket) time.Duration {
 	return l.catalog.Settings.RequestTimeout - l.ledger.Time.Sub(state.Arrival)
 }
 
 func (l *Leader) findTicket(id protocol.DecisionID) *ticket {
-	if slot, open := l.ledger.FindSlot(id); open {
-		return l.getTicket(slot)
+	if index, open := l.ledger.FindSlot(id); open {
+		return l.tickets.get(index)
 	}
 	return nil
 }
 
-func (l *Leader) growTickets(slotCount int) {
-	for slotCount > ticketsPerBlock*len(l.ticketBlocks) {
-		l.ticketBlocks = append(l.ticketBlocks, new([ticketsPerBlock]ticket))
-	}
-}
-
-func (l *Leader) resetTicket(slot int32, job *dispatch.Job, model protocol.ModelID) *ticket {
-	l.growTickets(int(slot) + 1)
-	reused := l.getTicket(slot)
-	*reused = ticket{}
-	reused.slot = slot
-	reused.job = job
-	reused.model = model
-	reused.holders = reused.firstHolder[:0]
-	reused.heldAt = l.elapsed
-	return reused
-}
-
-// markQueued lets the leader find the ticket when its job leaves the queue. The scheduler never reads Job.Index.
-func (t *ticket) markQueued() { t.queued, t.job.Index = true, t.slot }
-
-// restoreTickets rebuilds the volatile state after an election. An unassigned
-// ticket enters the queue only when a gateway holds it again.
-func (l *Leader) restoreTickets() {
-	var assigned []*ticket
-	l.growTickets(len(l.ledger.GetTickets()))
-	for slot, state := range l.ledger.GetTickets() {
-		if state.ID == 0 {
-			continue
+// assignQueuedTickets logs an assignment for each queued ticket that the scheduler can place now.
+func (l *Leader) assignQueuedTickets() {
+	for {
+		var job *dispatch.Job
+		var placement dispatch.Placement
+		l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { job, placement = scheduler.Next(now) })
+		if job == nil {
+			return
 		}
-		account := &l.ledger.GetAccounts()[state.Account]
-		restored := l.resetTicket(int32(slot), l.scheduling.allocateJob(), account.Model)
-		*restored.job = dispatch.Job{
-			Gateway:    state.Gateway,
-			Class:      state.Class,
-			Conforming: state.Conforming,
-			Arrival:    state.Arrival,
-			Features: newFeatures(
-				account.Tenant,
-				account.Model,
-				state.Size,
-				state.Stream,
-				l.ledger.GetContract(state.Account, state.Arrival.Window()),
-			),
-		}
-		restored.assignment = state.Assignment
-		if state.Assignment != 0 {
-			restored.placement = dispatch.Placement{
-				Worker:   state.Worker,
-				Priority: state.Priority,
-				Preempt:  state.Priority == protocol.PriorityConforming,
-			}
-			assigned = append(assigned, restored)
-		}
-	}
-	slices.SortFunc(assigned, func(a, b *ticket) int { return cmp.Compare(a.assignment, b.assignment) })
-	for _, restored := range assigned {
-		l.trackWorker(restored)
-		l.scheduling.acquire().Restore(l.ledger.Time, restored.job, restored.placement.Worker, restored.placement.Priority)
+		l.assignTicket(l.getQueuedTicket(job), &placement)
 	}
 }
 
-// trackWorker records an assignment, which must be higher than all earlier ones.
-func (l *Leader) trackWorker(open *ticket) {
-	id := open.placement.Worker
-	if missing := int(id) + 1 - len(l.workers); missing > 0 {
-		l.workers = append(l.workers, make([]workerState, missing)...)
-	}
-	worker := &l.workers[id]
-	worker.recordOpen(open.assignment)
-	if worker.watermark == 0 {
-		worker.watermark, worker.isLost = open.assignment, l.catalog.IsWorkerLost(id)
-	}
-}
-
-func (t *ticket) clearAssignment() { t.assignment, t.probe = 0, probeState{} }
-
-// assignPlacedJobs waits for the task from deferDrain, and logs its result. No ticket may have changed since that call.
-func (l *Leader) assignPlacedJobs(drainTask uint64) {
-	l.scheduling.tasks.Wait(drainTask)
-	for index := range l.section.placed {
-		placed := &l.section.placed[index]
-		l.assignTicket(l.getTicket(placed.job.Index), &placed.placement)
+// failExpiredTickets closes each queued ticket that the scheduler gives up.
+func (l *Leader) failExpiredTickets() {
+	for {
+		var job *dispatch.Job
+		var cause protocol.Code
+		l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { job, cause = scheduler.NextExpired(now) })
+		if job == nil {
+			return
+		}
+		open := l.getQueuedTicket(job)
+		l.checkExpiry(open, cause)
+		l.failTicket(open, cause)
 	}
 }
 
 func (l *Leader) assignTicket(open *ticket, placement *dispatch.Placement) {
-	open.queued, open.assignment, open.placement = false, l.ledger.LastAssignment+1, *placement
-	assign := appendZero(&l.output.assigns)
+	l.checkPlacement(open, placement)
+	open.queued = false
+	open.assignment = l.ledger.LastAssignment + 1
+	open.placement = *placement
+	assign := appendZero(&l.log.assigns)
 	*assign = record.Assign{
 		Ticket:     l.getState(open).ID,
 		Assignment: open.assignment,
 		Worker:     placement.Worker,
 		Priority:   placement.Priority,
 	}
-	l.log(assign)
-	l.trackWorker(open)
+	l.log.append(assign)
+	l.workers.addAssignment(placement.Worker, open.assignment)
 	l.notifyHolders(open)
 }
 
@@ -175,15 +75,15 @@ func (l *Leader) unassignTicket(open *ticket, fenced bool) {
 }
 
 func (l *Leader) undoAssignment(open *ticket, fenced bool) {
-	l.log(&record.Unassign{Ticket: l.getState(open).ID, Fenced: fenced})
-	l.scheduling.acquire().Unassign(l.ledger.Time, open.job, !fenced)
+	l.log.append(&record.Unassign{Ticket: l.getState(open).ID, Fenced: fenced})
+	l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Unassign(now, open.job, !fenced) })
 	open.clearAssignment()
 }
 
 func (l *Leader) notifyHolders(open *ticket) {
 	for _, holder := range open.holders {
 		if holder.isReachable() {
-			l.describeOpen(l.addUpdate(holder.session, holder.handle), open)
+			l.describeOpen(l.sessions.addUpdate(holder.session, holder.handle), open)
 		}
 	}
 }
@@ -196,15 +96,16 @@ func (l *Leader) failTicket(open *ticket, cause protocol.Code) {
 func (l *Leader) closeTicket(open *ticket, outcome *protocol.Outcome) {
 	for _, holder := range open.holders {
 		if holder.isReachable() {
-			update := l.addUpdate(holder.session, holder.handle)
+			update := l.sessions.addUpdate(holder.session, holder.handle)
 			describeTicket(update, open, l.getState(open))
 			update.State, update.Outcome = protocol.StateClosed, *outcome
 		}
 	}
-	logged := appendZero(&l.output.outcomes)
+	logged := appendZero(&l.log.outcomes)
 	logged.Ticket, logged.Outcome = l.getState(open).ID, *outcome
-	l.log(logged)
-	l.scheduling.deferFinish(open.job, &logged.Outcome)
+	l.log.append(logged)
+	l.scheduler.deferFinish(open.job, outcome)
+	open.queued = false
 	open.clearAssignment()
 	if l.ledger.ClosedTickets().Len() >= l.config.GenerationSize {
 		l.evictRequestIDs()
@@ -245,8 +146,9 @@ func (l *Leader) handleReport(from *session, report *protocol.Report) {
 	case report.Kind == protocol.ReportUndelivered && !state.Shared && state.Gateway == from.reply.Gateway && state.Handle == report.Handle:
 		l.unassignTicket(open, false)
 	default:
-		l.scheduling.acquire().SuspectWorker(l.ledger.Time, state.Worker)
-		open.probe.required = true
+		worker := state.Worker
+		l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.SuspectWorker(now, worker) })
+		open.stop.required = true
 		l.reviewTicket(open)
 	}
 }

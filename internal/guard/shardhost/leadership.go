@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -88,16 +87,17 @@ func (l *Leadership) Decide(
 	monotonic time.Duration,
 	now protocol.Time,
 	current *catalog.Catalog,
-) *dispatch.Scheduler {
+) *shard.SchedulerReader {
 	l.leader.IsCongested = next.isCongested
 	l.leader.ShedBestEffort = l.IsDiskLow.Load()
-	l.leader.Begin(now, monotonic-l.lastStep, current)
+	next.draft = l.leader.Step(shard.Input{
+		Now:           now,
+		SinceLastStep: monotonic - l.lastStep,
+		Catalog:       current,
+		StopReplies:   next.stopReplies,
+		Batch:         &next.Batch,
+	})
 	l.lastStep = monotonic
-	for _, reply := range next.stopReplies {
-		l.leader.HandleStopReply(reply)
-	}
-	l.leader.HandleBatch(&next.Batch)
-	next.draft = l.leader.End()
 	l.isIdle.Store(l.leader.IsIdle())
 	scheduler := l.leader.GetScheduler()
 	if scheduler != nil && monotonic >= l.nextReport {
@@ -110,8 +110,8 @@ func (l *Leadership) Decide(
 }
 
 // Propose passes a decided step's entries to proposeEntry, and queues its messages for their commit.
-// It returns the errors of the decisions that the working ledger voided.
-func (l *Leadership) Propose(next *Step, proposeEntry func(entry []byte)) (voided []error) {
+// It returns the fields of shard.Output that report a bug.
+func (l *Leadership) Propose(next *Step, proposeEntry func(entry []byte)) (voided []error, schedulerFault error) {
 	entries := next.draft.EncodeEntries()
 	next.Timer.EndStage("encode")
 	l.queueOutput(shard.Output{Entries: entries}, next.Timer)
@@ -121,7 +121,7 @@ func (l *Leadership) Propose(next *Step, proposeEntry func(entry []byte)) (voide
 	// The replies are encoded during the commit.
 	output := next.draft.EncodeMessages()
 	l.queueOutput(output, StageTimer{})
-	return output.Voided
+	return output.Voided, output.SchedulerFault
 }
 
 func (l *Leadership) queueOutput(output shard.Output, timer StageTimer) {

@@ -55,7 +55,7 @@ func (h *shardHost) restore(from snapshot) {
 }
 
 func (h *shardHost) lead(epoch uint64) {
-	config := shard.Config{Seed: h.random.Uint64(), GenerationSize: h.GenerationSize, SectionItems: int(h.Seed % 4)}
+	config := shard.Config{Seed: h.random.Uint64(), GenerationSize: h.GenerationSize}
 	l := &shardLeadership{
 		Leadership: h.state.NewLeadership(h.readMonotonic(), config, &h.Router),
 		shardHost:  h,
@@ -161,7 +161,11 @@ func (l *shardLeadership) finishStep() {
 	if l.Leadership.GetLeader().IsCongested {
 		l.result.CongestedSteps++
 	}
-	for _, err := range l.Propose(&l.step, func(entry []byte) { l.replica.propose(l.epoch, entry) }) {
+	voided, schedulerFault := l.Propose(&l.step, func(entry []byte) { l.replica.propose(l.epoch, entry) })
+	if schedulerFault != nil {
+		l.history.fail(P1, "the scheduler of shard %d failed: %v", l.id, schedulerFault)
+	}
+	for _, err := range voided {
 		l.history.fail(P1, "the working ledger of shard %d voided a decision: %v", l.id, err)
 	}
 	l.wakeLeadership()

@@ -15,8 +15,8 @@ import (
 // MaxRequestIDLead is how far ahead of cluster time a timestamped request ID may be.
 const MaxRequestIDLead = time.Hour
 
-// Verdict is the decision on one attempt.
-type Verdict struct {
+// Result is the decision on one attempt.
+type Result struct {
 	// Duplicate is set when the request ID has a ticket with the same body; nothing else is then set.
 	Duplicate  bool
 	Cause      protocol.Code // a refusal, unless CodeNone
@@ -33,9 +33,6 @@ type Admitter struct {
 	// buckets is indexed by account. A new leader starts with full buckets, which can only
 	// mark more requests as conforming.
 	buckets []bucket
-	// unlogged counts, by account and window, the verdicts that the ledger has yet to count. unloggedAccounts lists those with any.
-	unlogged         [][ledger.WindowCount]uint32
-	unloggedAccounts []uint32
 }
 
 // New returns an Admitter that owns the OnEvict hook of working.
@@ -45,53 +42,28 @@ func New(working *ledger.Ledger) *Admitter {
 	return admitter
 }
 
-// Decide classifies an attempt whose request ID has the given history. Attempts with different request IDs
-// may be decided before any of them is logged. The caller then logs all, in that order, and calls ClearUnlogged.
-func (a *Admitter) Decide(attempt *protocol.Attempt, prior Prior) Verdict {
+// Decide classifies an attempt whose request ID has the given history. The caller logs
+// the decision before the next call.
+func (a *Admitter) Decide(attempt *protocol.Attempt, prior Prior) Result {
 	if bodyHash, taken := prior.getBodyHash(); taken {
 		if bodyHash != attempt.BodyHash {
-			return Verdict{Cause: protocol.CodeRequestIDConflict}
+			return Result{Cause: protocol.CodeRequestIDConflict}
 		}
-		return Verdict{Duplicate: true}
+		return Result{Duplicate: true}
 	}
 	if embedded := requestid.ParseEmbeddedWindow(attempt.RequestID); embedded != 0 &&
 		(embedded <= a.GetPruneWatermark() || embedded > a.ledger.Time.Add(MaxRequestIDLead).Window()) {
-		return Verdict{Cause: protocol.CodeRequestIDExpired}
+		return Result{Cause: protocol.CodeRequestIDExpired}
 	}
-	verdict := Verdict{Standing: a.ledger.GetStanding(attempt)}
-	if verdict.Standing.Entitlement != ledger.NoFloor {
-		verdict.Standing.Advance(a.countUnlogged(&verdict.Standing))
-	}
-	switch verdict.Standing.Entitlement {
+	result := Result{Standing: a.ledger.GetStanding(attempt)}
+	switch result.Standing.Entitlement {
 	case ledger.Reserved:
-		verdict.Class, verdict.Conforming = protocol.Assured, a.takeToken(&verdict.Standing, attempt.Arrival)
+		result.Class, result.Conforming = protocol.Assured, a.takeToken(&result.Standing, attempt.Arrival)
 	case ledger.Shortfall:
-		verdict.Cause = protocol.CodeCapacityShortfall
+		result.Cause = protocol.CodeCapacityShortfall
 	case ledger.NoFloor, ledger.AboveFloor:
 	}
-	return verdict
-}
-
-// countUnlogged counts a request, and returns how many unlogged ones of its contract and window precede it.
-func (a *Admitter) countUnlogged(standing *ledger.Standing) uint32 {
-	for int(standing.Account) >= len(a.buckets) {
-		a.buckets = append(a.buckets, bucket{})
-		a.unlogged = append(a.unlogged, [ledger.WindowCount]uint32{})
-	}
-	count := &a.unlogged[standing.Account][uint64(standing.Counts.Window)%ledger.WindowCount]
-	*count++
-	if *count == 1 {
-		a.unloggedAccounts = append(a.unloggedAccounts, standing.Account)
-	}
-	return *count - 1
-}
-
-// ClearUnlogged says that the ledger has been given every verdict so far.
-func (a *Admitter) ClearUnlogged() {
-	for _, account := range a.unloggedAccounts {
-		clear(a.unlogged[account][:])
-	}
-	a.unloggedAccounts = a.unloggedAccounts[:0]
+	return result
 }
 
 // GetPruneWatermark returns the latest window that lies wholly outside the retention period.
@@ -101,6 +73,9 @@ func (a *Admitter) GetPruneWatermark() protocol.Window {
 
 // takeToken applies the contract's token bucket, with rate floor_rps and depth burst.
 func (a *Admitter) takeToken(standing *ledger.Standing, arrival protocol.Time) bool {
+	for int(standing.Account) >= len(a.buckets) {
+		a.buckets = append(a.buckets, bucket{})
+	}
 	interval := int64(time.Second) / int64(standing.Contract.FloorRPS)
 	return a.buckets[standing.Account].takeToken(
 		int64(arrival)*int64(time.Microsecond),

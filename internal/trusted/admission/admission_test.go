@@ -38,7 +38,7 @@ func newFixture(t *testing.T) fixture {
 
 func (f fixture) apply(next record.Record) { require.NoError(f.t, f.state.Apply(next)) }
 
-func (f fixture) decide(requestID string, bodyHash uint64, delay time.Duration) admission.Verdict {
+func (f fixture) decide(requestID string, bodyHash uint64, delay time.Duration) admission.Result {
 	attempt := protocol.Attempt{
 		Tenant:    1,
 		Model:     1,
@@ -46,20 +46,19 @@ func (f fixture) decide(requestID string, bodyHash uint64, delay time.Duration) 
 		BodyHash:  bodyHash,
 		Arrival:   now.Add(delay),
 	}
-	verdict := f.Decide(&attempt, f.FindPrior(protocol.NewRequestKey(1, attempt.RequestID), new(requestid.Entry)))
-	if !verdict.Duplicate {
-		f.apply(&record.Decision{ID: f.state.LastDecision + 1, Attempt: attempt, Cause: verdict.Cause, Class: verdict.Class})
-		f.ClearUnlogged()
+	result := f.Decide(&attempt, f.FindPrior(protocol.NewRequestKey(1, attempt.RequestID), new(requestid.Entry)))
+	if !result.Duplicate {
+		f.apply(&record.Decision{ID: f.state.LastDecision + 1, Attempt: attempt, Cause: result.Cause, Class: result.Class})
 	}
-	return verdict
+	return result
 }
 
 func TestBurstBeyondTheBucketIsAssuredButNotConforming(t *testing.T) {
 	f := newFixture(t)
 	for index := range 5 {
-		verdict := f.decide(strconv.Itoa(index), 0, 0)
-		require.Equal(t, protocol.Assured, verdict.Class)
-		require.Equal(t, index < 3, verdict.Conforming)
+		result := f.decide(strconv.Itoa(index), 0, 0)
+		require.Equal(t, protocol.Assured, result.Class)
+		require.Equal(t, index < 3, result.Conforming)
 	}
 	require.True(t, f.decide("refilled", 0, 10*time.Millisecond).Conforming)
 }
@@ -69,8 +68,8 @@ func TestFirstArrivalsOfABurstConformInAnyDecisionOrder(t *testing.T) {
 		f := newFixture(t)
 		earlierCounts := make([]int, 30) // by arrival index, of the requests decided so far
 		for _, index := range rand.New(rand.NewPCG(seed, 0)).Perm(len(earlierCounts)) {
-			verdict := f.decide(strconv.Itoa(index), 0, time.Duration(index)*time.Microsecond)
-			require.Equal(t, earlierCounts[index] < 3, verdict.Conforming, "seed %d, arrival %d", seed, index)
+			result := f.decide(strconv.Itoa(index), 0, time.Duration(index)*time.Microsecond)
+			require.Equal(t, earlierCounts[index] < 3, result.Conforming, "seed %d, arrival %d", seed, index)
 			for later := index; later < len(earlierCounts); later++ {
 				earlierCounts[later]++
 			}

@@ -24,7 +24,7 @@ type bucket struct {
 type grant struct{ arrival, fullAt int64 }
 
 // takeToken reports whether arrival fits the bucket, given only the arrivals up to it. interval is
-// the time of one token. A later arrival that has already taken the same token keeps its verdict.
+// the time of one token. A later arrival that has already taken the same token keeps its result.
 func (b *bucket) takeToken(arrival, interval, depth int64) bool {
 	fullAt := max(b.latestFullAt, arrival) + interval
 	if fullAt-arrival <= interval*depth {

@@ -43,21 +43,15 @@ func (l *Ledger) GetStanding(attempt *protocol.Attempt) (standing Standing) {
 	if counts := l.accounts[account].Windows[uint64(window)%WindowCount]; counts.Window == window {
 		standing.Counts = counts
 	}
-	standing.Advance(0)
-	return standing
-}
-
-// Advance moves a request that its contract covers behind requestCount further ones of the same window.
-func (s *Standing) Advance(requestCount uint32) {
-	s.Counts.Offered, s.Counts.Assured = s.Counts.Offered+requestCount, s.Counts.Assured+requestCount
 	switch {
-	case s.Counts.Offered >= s.Contract.FloorRPS:
-		s.Entitlement = AboveFloor
-	case s.Counts.Assured < s.Contract.ReservedRPS:
-		s.Entitlement = Reserved
+	case standing.Counts.Offered >= contract.FloorRPS:
+		standing.Entitlement = AboveFloor
+	case standing.Counts.Assured < contract.ReservedRPS:
+		standing.Entitlement = Reserved
 	default:
-		s.Entitlement = Shortfall
+		standing.Entitlement = Shortfall
 	}
+	return standing
 }
 
 // AcceptsArrival reports whether the counts of an arrival stamp's window are kept.

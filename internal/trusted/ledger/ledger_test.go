@@ -161,7 +161,7 @@ func TestRandomRecordsKeepThePromises(t *testing.T) {
 }
 
 func TestTrustedCoreImportsNoSchedulerLearnerOrIO(t *testing.T) {
-	for _, directory := range []string{".", "../admission", "../record", "../../guard/control"} {
+	for _, directory := range []string{".", "../admission", "../../storage/record", "../../guard/control"} {
 		pkg, err := build.ImportDir(directory, 0)
 		require.NoError(t, err)
 		for _, path := range pkg.Imports {

@@ -1,0 +1,86 @@
+package shard
+
+import (
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/record"
+	"github.com/floorguard/floorguard/internal/trusted/admission"
+)
+
+// handleBatch handles the requests of a prepared batch, in order.
+func (l *Leader) handleBatch(batch *Batch) {
+	// Advance also runs without lookups, since it releases the evicted generations.
+	isUsable := l.hasLease && (l.admitter.Advance(batch.ArchiveGeneration) || len(batch.Keys) == 0)
+	for index, request := range batch.Requests {
+		l.prefetchRequests(batch.Requests[index:])
+		from := l.sessions.acceptRequest(request, isUsable, l.elapsed)
+		if from != nil {
+			l.handleRequest(from, batch, index)
+		}
+	}
+}
+
+// handleRequest handles batch.Requests[index]. What frees slots comes first.
+func (l *Leader) handleRequest(from *session, batch *Batch, index int) {
+	request, offset := batch.Requests[index], batch.offsets[index]
+	archived := batch.Archived[offset.lookup:]
+	from.decidedBelow = request.DecidedBelow
+	for index := range request.Watches {
+		l.prefetchWatches(request.Watches[index:])
+		l.handleWatch(from, &request.Watches[index], &archived[index])
+	}
+	for index := range request.Reports {
+		l.prefetchReports(batch.reports[offset.report+index:])
+		l.handleReport(from, &request.Reports[index])
+	}
+	for _, release := range request.Releases {
+		l.handleRelease(from, release)
+	}
+	l.assignQueuedTickets()
+	for index := range request.Attempts {
+		l.prefetchAttempts(batch.attempts[offset.attempt+index:])
+		l.handleAttempt(from, batch, offset.attempt+index)
+	}
+	for index, query := range request.Queries {
+		l.handleQuery(from, query, l.admitter.FindPrior(query.Key, &archived[len(request.Watches)+index]))
+	}
+	for _, counts := range request.Counts {
+		l.log.selectGateway(from)
+		_ = l.log.tryAppend(&record.Counts{Counts: counts}) // The ledger refuses counts that it already has.
+	}
+	from.synchronized = request.Synchronized
+}
+
+func (l *Leader) handleQuery(from *session, query protocol.Query, prior admission.Prior) {
+	if query.Kind == protocol.QueryUsage {
+		l.replyUsage(from, query)
+		return
+	}
+	if query.Kind == protocol.QueryCancel && prior.Open != nil {
+		open := l.tickets.get(prior.Slot)
+		l.cancelTicket(open, protocol.StopCancel)
+		l.reviewTicket(open)
+		prior = l.admitter.FindPrior(query.Key, &noEntry)
+	}
+	switch update := l.sessions.addUpdate(from, query.Handle); {
+	case prior.Open != nil:
+		l.describeOpen(update, l.tickets.get(prior.Slot))
+	case prior.Closed != nil:
+		describeClosed(update, prior.Closed)
+	default:
+		update.State = protocol.StateNotFound
+	}
+}
+
+func (l *Leader) replyUsage(to *session, query protocol.Query) {
+	reply := protocol.UsageReply{Handle: query.Handle}
+	for _, model := range l.catalog.Models {
+		if account, found := l.ledger.FindAccount(query.Key.Tenant(), model.ID); found {
+			for class, usage := range l.ledger.GetAccounts()[account].Usage {
+				if usage.Requests > 0 {
+					reply.Rows = append(reply.Rows, protocol.UsageRow{Model: model.ID, Class: protocol.Class(class), Usage: usage})
+				}
+			}
+		}
+	}
+	to.reply.Usage, l.log.needsCommit = append(to.reply.Usage, reply), true
+}

@@ -1,0 +1,133 @@
+package shard
+
+import (
+	"github.com/floorguard/floorguard/internal/base/prefetch"
+	"github.com/floorguard/floorguard/internal/guard/dispatch"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+const (
+	// jobsPerBlock jobs are allocated together.
+	jobsPerBlock = 256
+	// maxFinishedJobs is the most jobs whose cache misses overlap in one call of the scheduler.
+	maxFinishedJobs = 32
+)
+
+// Scheduler is the part of dispatch.Scheduler that the leader uses. It is not trusted: see containment.go.
+type Scheduler interface {
+	SetCatalog(now protocol.Time, next *catalog.Catalog)
+	Submit(now protocol.Time, job *dispatch.Job) dispatch.Verdict
+	Restore(now protocol.Time, job *dispatch.Job, worker protocol.WorkerID, priority protocol.Priority)
+	Enqueue(now protocol.Time, job *dispatch.Job)
+	Withdraw(now protocol.Time, job *dispatch.Job)
+	Unassign(now protocol.Time, job *dispatch.Job, suspectWorker bool)
+	SuspectWorker(now protocol.Time, worker protocol.WorkerID)
+	Finish(now protocol.Time, job *dispatch.Job, outcome *protocol.Outcome)
+	Next(now protocol.Time) (*dispatch.Job, dispatch.Placement)
+	NextExpired(now protocol.Time) (*dispatch.Job, protocol.Code)
+	Tick(now protocol.Time)
+	SetFallback(fallback bool)
+	GetLearnerMode() (fallback bool, reason string)
+	TakeFeed(now protocol.Time) protocol.Feed
+	GetDemand() []protocol.Demand
+	GetWorkerStates() []dispatch.WorkerState
+}
+
+// isolatedScheduler is one Scheduler and all the memory that it may use, so that the leader can abandon it during a call.
+type isolatedScheduler struct {
+	scheduler Scheduler
+	state     callState
+	now       protocol.Time // of the current step
+	freeJobs  []*dispatch.Job
+	finished  []finishedJob // wait for the next call
+}
+
+type finishedJob struct {
+	job     *dispatch.Job
+	outcome protocol.Outcome
+}
+
+// call is the only way to the scheduler and to the jobs that it has. use must change nothing
+// but those and its caller's local variables, because it may outlive the step.
+func (s *isolatedScheduler) call(use func(scheduler Scheduler, now protocol.Time)) {
+	callNumber := s.state.enter()
+	if len(s.finished) > 0 {
+		s.finishJobs()
+	}
+	use(s.scheduler, s.now)
+	s.state.exit(callNumber)
+}
+
+// deferFinish ends a job before the next call, and then frees it.
+func (s *isolatedScheduler) deferFinish(job *dispatch.Job, outcome *protocol.Outcome) {
+	prefetch.Value(job)
+	s.finished = append(s.finished, finishedJob{job, *outcome})
+	if len(s.finished) == maxFinishedJobs {
+		s.call(func(Scheduler, protocol.Time) {})
+	}
+}
+
+func (s *isolatedScheduler) finishJobs() {
+	for index := range s.finished {
+		s.finished[index].job.PrefetchFinish()
+	}
+	for index := range s.finished {
+		next := &s.finished[index]
+		s.scheduler.Finish(s.now, next.job, &next.outcome)
+		s.freeJob(next.job)
+	}
+	s.finished = s.finished[:0]
+}
+
+// allocateJob returns a zeroed job.
+func (s *isolatedScheduler) allocateJob() *dispatch.Job {
+	if len(s.freeJobs) == 0 {
+		s.freeJobs = appendJobBlock(s.freeJobs)
+	}
+	last := len(s.freeJobs) - 1
+	job := s.freeJobs[last]
+	s.freeJobs = s.freeJobs[:last]
+	*job = dispatch.Job{}
+	return job
+}
+
+func (s *isolatedScheduler) freeJob(job *dispatch.Job) { s.freeJobs = append(s.freeJobs, job) }
+
+func appendJobBlock(jobs []*dispatch.Job) []*dispatch.Job {
+	block := new([jobsPerBlock]dispatch.Job)
+	for index := range block {
+		jobs = append(jobs, &block[index])
+	}
+	return jobs
+}
+
+// SchedulerReader reads a leader's scheduler between steps. A call in which the scheduler fails returns the zero value.
+type SchedulerReader struct{ leader *Leader }
+
+// TakeFeed returns the events for the learner since the previous call.
+func (r *SchedulerReader) TakeFeed(now protocol.Time) protocol.Feed {
+	return readScheduler(r.leader, func(scheduler Scheduler) protocol.Feed { return scheduler.TakeFeed(now) })
+}
+
+// GetDemand returns the demand to report to the control leader.
+func (r *SchedulerReader) GetDemand() []protocol.Demand {
+	return readScheduler(r.leader, Scheduler.GetDemand)
+}
+
+// GetWorkerStates returns the scheduler's state of each worker.
+func (r *SchedulerReader) GetWorkerStates() []dispatch.WorkerState {
+	return readScheduler(r.leader, Scheduler.GetWorkerStates)
+}
+
+func readScheduler[T any](l *Leader, read func(Scheduler) T) T {
+	var result, zero T
+	isolated := l.scheduler
+	l.containFaults(func() {
+		isolated.call(func(scheduler Scheduler, _ protocol.Time) { result = read(scheduler) })
+	})
+	if l.fault != nil {
+		return zero
+	}
+	return result
+}

@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/guard/dispatch"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// ticketsPerBlock keeps consecutive tickets adjacent in memory, for the sweep.
+const ticketsPerBlock = 256
+
+// ticket is the leader's volatile state for one of the ledger's tickets.
+type ticket struct {
+	job       *dispatch.Job
+	placement dispatch.Placement // of the current assignment
+	supervision
+}
+
+// supervision is the part of a ticket that the sweep reads.
+type supervision struct {
+	index       int32 // in the ledger's tickets
+	model       protocol.ModelID
+	queued      bool // the scheduler has it in a queue
+	stopReason  protocol.StopReason
+	holders     []holder // in firstHolder while there is at most one
+	firstHolder [1]holder
+	// heldAt is the last time that the sweep saw a holder.
+	heldAt time.Duration
+	// assignment is the current assignment, or 0.
+	assignment protocol.AssignmentID
+	stop       stopState
+}
+
+// markQueued lets the leader find the ticket when its job leaves the queue.
+func (t *ticket) markQueued() { t.queued, t.job.Index = true, t.index }
+
+func (t *ticket) clearAssignment() { t.assignment, t.stop = 0, stopState{} }
+
+// ticketTable has a ticket for each of the ledger's, at the same index. A ticket never moves.
+type ticketTable struct{ blocks []*[ticketsPerBlock]ticket }
+
+func (t *ticketTable) get(index int32) *ticket {
+	return &t.blocks[uint32(index)/ticketsPerBlock][uint32(index)%ticketsPerBlock]
+}
+
+func (t *ticketTable) grow(length int) {
+	for length > ticketsPerBlock*len(t.blocks) {
+		t.blocks = append(t.blocks, new([ticketsPerBlock]ticket))
+	}
+}
+
+// reset returns the ticket at index, without a job or a holder.
+func (t *ticketTable) reset(index int32, model protocol.ModelID, elapsed time.Duration) *ticket {
+	t.grow(int(index) + 1)
+	reused := t.get(index)
+	*reused = ticket{}
+	reused.index = index
+	reused.model = model
+	reused.holders = reused.firstHolder[:0]
+	reused.heldAt = elapsed
+	return reused
+}

@@ -1,0 +1,49 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/requestid"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
+)
+
+func describeRefusal(update *protocol.Update, attempt *protocol.Attempt, id protocol.DecisionID, cause protocol.Code) {
+	update.State = protocol.StateRefused
+	update.Decision = id
+	update.Outcome.Cause = cause
+	update.Window = attempt.Arrival.Window()
+	update.Model = attempt.Model
+}
+
+// describeTicket sets the fields that an open and a closed ticket have.
+func describeTicket(update *protocol.Update, open *ticket, state *ledger.Ticket) {
+	update.Decision, update.Window, update.Worker = state.ID, state.Arrival.Window(), state.Worker
+	update.Class = state.Class
+	update.Model = open.model
+	update.Stream = state.Stream
+}
+
+func (l *Leader) describeOpen(update *protocol.Update, open *ticket) {
+	state := l.getState(open)
+	describeTicket(update, open, state)
+	update.State = protocol.StateQueued
+	if state.Assignment != 0 {
+		update.State = protocol.StateAssigned
+		update.Assignment = open.placement.ToAssignment(
+			state.Assignment,
+			l.workers[state.Worker].watermark,
+			max(l.getTimeLeft(state), time.Millisecond),
+		)
+	}
+}
+
+func describeClosed(update *protocol.Update, closed *requestid.Entry) {
+	update.State = protocol.StateClosed
+	update.Decision = closed.Ticket
+	update.Window = closed.Window
+	update.Class = closed.Class
+	update.Model = closed.Model
+	update.Stream = closed.Stream
+	update.Worker, update.Outcome = closed.Worker, closed.GetOutcome()
+}

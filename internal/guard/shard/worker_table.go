@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"github.com/floorguard/floorguard/internal/base/prefetch"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+// workerState is what the leader knows of a worker and its assignments.
+type workerState struct {
+	// watermark is at most the lowest open assignment, or 0 if none is open. It lags by up to two passes of the sweep,
+	// which costs far less than an ordered list of each worker's tickets.
+	watermark protocol.AssignmentID
+	// lowestSeen is the lowest assignment that was made, or found open, during the current pass; 0 if none.
+	lowestSeen protocol.AssignmentID
+	model      protocol.ModelID // 0 unless the catalog lists the worker as not lost
+	isLost     bool             // meaningless while watermark is 0
+}
+
+func (w *workerState) recordOpen(id protocol.AssignmentID) {
+	w.lowestSeen = min(w.lowestSeen-1, id-1) + 1 // 0 wraps to the highest value.
+}
+
+// workerTable is indexed by worker ID.
+type workerTable []workerState
+
+func (t *workerTable) grow(id protocol.WorkerID) {
+	if missing := int(id) + 1 - len(*t); missing > 0 {
+		*t = append(*t, make([]workerState, missing)...)
+	}
+}
+
+func (t *workerTable) setCatalog(current *catalog.Catalog) {
+	for id := range *t {
+		state := &(*t)[id]
+		state.model = 0
+		state.isLost = state.watermark != 0 && current.IsWorkerLost(protocol.WorkerID(id))
+	}
+	for index := range current.Workers {
+		if worker := &current.Workers[index]; worker.Liveness != catalog.Lost {
+			t.grow(worker.ID)
+			(*t)[worker.ID].model = worker.ModelID
+		}
+	}
+}
+
+func (t *workerTable) servesModel(id protocol.WorkerID, model protocol.ModelID) bool {
+	return uint64(id) < uint64(len(*t)) && (*t)[id].model == model
+}
+
+// addAssignment records an assignment, which must be higher than all earlier ones.
+func (t *workerTable) addAssignment(id protocol.WorkerID, assignment protocol.AssignmentID) {
+	t.grow(id)
+	state := &(*t)[id]
+	state.recordOpen(assignment)
+	if state.watermark == 0 {
+		state.watermark = assignment
+	}
+}
+
+// raiseWatermarks ends a pass of the sweep. Each open assignment was either made during the pass, or seen by it.
+func (t *workerTable) raiseWatermarks() {
+	for id := range *t {
+		state := &(*t)[id]
+		state.watermark, state.lowestSeen = state.lowestSeen, 0
+	}
+}
+
+func (t *workerTable) prefetchState(id protocol.WorkerID) {
+	if int(id) < len(*t) {
+		prefetch.Value(&(*t)[id])
+	}
+}
