@@ -1,0 +1,73 @@
+// Command machines runs a bench scenario on separate machines. Start it on each with the same flags,
+// apart from --host. Each copy derives its own processes from those flags; the copies exchange only
+// credentials, the plan and records, as static files over plain HTTP. Use a private network.
+package main
+
+import (
+	"context"
+	"errors"
+	"log"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
+)
+
+// options are the flags.
+type options struct {
+	host, coordinator                                string
+	guardHosts, gatewayHosts, workerHosts, loadHosts []string
+	executable, benchExecutable, scenarioFile        string
+	runName, workDirectory, outputDirectory          string
+	shardCount                                       int
+	timeout                                          time.Duration
+}
+
+func main() {
+	var o options
+	pflag.StringVar(&o.host, "host", "", "this machine's name in the lists below")
+	pflag.StringVar(&o.coordinator, "coordinator", "", "the machine that creates the cluster and checks the records")
+	pflag.StringSliceVar(&o.guardHosts, "guards", nil, "machines for one guard and its learner each")
+	pflag.StringSliceVar(&o.gatewayHosts, "gateways", nil, "machines to which the gateways are assigned round-robin")
+	pflag.StringSliceVar(&o.workerHosts, "workers", nil, "machines to which the worker processes are assigned round-robin")
+	pflag.StringSliceVar(&o.loadHosts, "load", nil, "machines that offer load")
+	pflag.StringVar(&o.executable, "floorguard", "bin/floorguard", "the binary of the nodes")
+	pflag.StringVar(&o.benchExecutable, "bench", "", "the binary that offers load and checks (default: --floorguard)")
+	pflag.StringVar(&o.scenarioFile, "scenario", "", "the scenario file, whose cluster section sizes the cluster")
+	pflag.IntVar(&o.shardCount, "shards", 1, "the number of shards")
+	pflag.StringVar(&o.runName, "run", "run", "a name that differs between consecutive runs")
+	pflag.StringVar(&o.workDirectory, "work-dir", "/var/tmp/floorguard-machines", "parent of the run's temporary files")
+	pflag.StringVar(&o.outputDirectory, "output", "results", "parent of the run's report and logs")
+	pflag.DurationVar(&o.timeout, "timeout", 40*time.Minute, "time limit of the whole run")
+	pflag.Parse()
+	if err := runMachine(o); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runMachine(o options) error {
+	if o.host == "" || o.coordinator == "" ||
+		min(len(o.guardHosts), len(o.gatewayHosts), len(o.workerHosts), len(o.loadHosts)) == 0 {
+		return errors.New("--host, --coordinator, --guards, --gateways, --workers and --load are required")
+	}
+	s, err := scenario.Load(o.scenarioFile, "")
+	if err != nil {
+		return err
+	}
+	if o.benchExecutable == "" {
+		o.benchExecutable = o.executable
+	}
+	m := &machine{options: o, scenario: s}
+	m.workDirectory = filepath.Join(o.workDirectory, o.runName)
+	m.outputDirectory = filepath.Join(o.outputDirectory, o.runName)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, o.timeout)
+	defer cancel()
+	return m.run(ctx)
+}
