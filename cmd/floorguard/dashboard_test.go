@@ -31,8 +31,8 @@ func TestDashboardDataNeedsAnAdminToken(t *testing.T) {
 			{"/", "", http.StatusOK},
 			{"/v1/status", "", http.StatusUnauthorized},
 			{"/v1/activity?windows=1", c.file.APIKeys["acme"], http.StatusUnauthorized},
-			{"/v1/activity?windows=15", c.file.AdminToken, http.StatusBadRequest},
-			{"/v1/activity?windows=14", c.file.AdminToken, http.StatusOK},
+			{"/v1/activity?windows=121", c.file.AdminToken, http.StatusBadRequest},
+			{"/v1/activity?windows=120", c.file.AdminToken, http.StatusOK},
 		} {
 			status, body := sendRequest(t, client, http.MethodGet, baseURL+test.path, test.token, "")
 			require.Equal(t, test.expected, status, "%s%s: %s", baseURL, test.path, body)

@@ -160,7 +160,7 @@ func (c *testCluster) waitForStatus(condition func(admin.Status) bool) (status a
 	return status
 }
 
-func isHealthy(status admin.Status) bool { return len(status.Problems) == 0 }
+func isHealthy(status admin.Status) bool { return len(status.ClusterProblems) == 0 }
 
 func (c *testCluster) killNode(name string) {
 	c.Helper()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -30,7 +31,10 @@ the last known state, marked stale.`,
 		GroupID: groupOperator,
 	}
 	asJSON := command.Flags().Bool("json", false, "print JSON")
-	check := command.Flags().Bool("check", false, "exit with status 1 on a shortfall, lost redundancy or a stale answer")
+	check := command.Flags().Bool("check", false,
+		"exit with status 1 on a missed floor or deadline, a shortfall, lost redundancy, no gateway or a stale answer")
+	ignoreContracts := command.Flags().Bool("ignore-contracts", false,
+		"with --check, pass despite missed floors and deadlines, as between the steps of a restart")
 	all := command.Flags().
 		Bool("all", false, fmt.Sprintf("list healthy workers, gateways and contracts even if there are more than %d", maxListedRows))
 	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
@@ -43,8 +47,12 @@ the last known state, marked stale.`,
 		} else {
 			err = printStatus(command.OutOrStdout(), status, *all)
 		}
-		if err == nil && *check && len(status.Problems) > 0 {
-			return errors.New("check failed: " + strings.Join(status.Problems, "; "))
+		problems := status.Problems
+		if *ignoreContracts {
+			problems = status.ClusterProblems
+		}
+		if err == nil && *check && len(problems) > 0 {
+			return errors.New("check failed: " + strings.Join(problems, "; "))
 		}
 		return err
 	})
@@ -74,6 +82,11 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 		joinReason(status.Learner.Mode, status.Learner.Reason),
 	)
 
+	for _, model := range status.Models {
+		if model.Lending != "" {
+			fmt.Fprintf(output, "Model %q: %s\n", model.Name, model.Lending)
+		}
+	}
 	groups := []namedGroup{{"control", status.Control}}
 	for _, shard := range status.Shards {
 		groups = append(groups, namedGroup{fmt.Sprintf("shard-%d", shard.ID), shard.GroupStatus})
@@ -96,8 +109,9 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 	contracts := status.Contracts
 	if !listAll && len(contracts) > maxListedRows {
 		contracts = slices.DeleteFunc(slices.Clone(contracts), func(contract admin.ContractStatus) bool {
-			return contract.State == "reserved" && contract.LastWindow.FloorMissed == 0 &&
-				contract.LastWindow.DeadlineMissed == 0
+			minute := contract.LastMinute
+			return contract.State == "reserved" && contract.Problem == "" && minute != nil &&
+				minute.FloorMissed+minute.DeadlineMissed == 0
 		})
 	}
 	err := errors.Join(
@@ -124,23 +138,7 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 				}
 			},
 		),
-		printSection(
-			output,
-			"CONTRACT,FLOOR/S,RESERVED/S,DEADLINE,OFFERED/S,ASSURED/S,LATE/S,STATE",
-			contracts,
-			func(contract admin.ContractStatus) []any {
-				return []any{
-					contract.Tenant + "/" + contract.Model,
-					contract.FloorRPS,
-					contract.ReservedRPS,
-					time.Duration(contract.DeadlineMS) * time.Millisecond,
-					contract.LastWindow.Offered,
-					contract.LastWindow.Assured,
-					contract.LastWindow.DeadlineMissed,
-					joinReason(contract.State, contract.Reason),
-				}
-			},
-		),
+		printSection(output, contractColumns, contracts, listContractCells),
 		printSection(output, "WORKER,MODEL,ASSIGNED,SLOTS,CAPACITY/S,STATE", workers, func(worker admin.WorkerStatus) []any {
 			return []any{
 				worker.Name,
@@ -154,6 +152,12 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 		printSection(output, "GATEWAY,STATE", gateways, listNodeCells),
 		printSection(output, "LEARNER,STATE", status.Learners, listNodeCells),
 	)
+	isUncertain := func(contract admin.ContractStatus) bool {
+		return contract.LastMinute == nil || contract.LastMinute.Incomplete
+	}
+	if slices.ContainsFunc(status.Contracts, isUncertain) {
+		fmt.Fprintln(output, "\n? marks unknown or incomplete counts: a gateway or a shard's leader has not reported them.")
+	}
 	if omitted := len(status.Contracts) - len(contracts); omitted > 0 {
 		fmt.Fprintf(output, "\n%d reserved contracts without a miss are omitted; --all lists them.\n", omitted)
 	}
@@ -164,6 +168,26 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 		fmt.Fprintf(output, "\n%d live gateways are omitted; --all lists them.\n", omitted)
 	}
 	return err
+}
+
+const contractColumns = "CONTRACT,FLOOR/S,RESERVED/S,DEADLINE,OFFERED/S,ASSURED/S,FLOOR_MISSED/MIN,LATE/MIN,MAX_LATENCY,STATE"
+
+func listContractCells(contract admin.ContractStatus) []any {
+	counts := []any{"?", "?", "?", "?", "?"}
+	if minute := contract.LastMinute; minute != nil {
+		suffix, latency := "", "-"
+		if minute.Incomplete {
+			suffix = "?"
+		}
+		if minute.MaxLatencyMS > 0 {
+			latency = (time.Duration(math.Ceil(minute.MaxLatencyMS)) * time.Millisecond).String()
+		}
+		counts = []any{contract.LastWindow.Offered, contract.LastWindow.Assured,
+			fmt.Sprint(minute.FloorMissed, suffix), fmt.Sprint(minute.DeadlineMissed, suffix), latency}
+	}
+	terms := []any{contract.Tenant + "/" + contract.Model, contract.FloorRPS, contract.ReservedRPS,
+		time.Duration(contract.DeadlineMS) * time.Millisecond}
+	return slices.Concat(terms, counts, []any{joinReason(contract.State, contract.Reason)})
 }
 
 // printSection prints a table after an empty line, unless it has no rows.

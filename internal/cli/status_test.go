@@ -15,10 +15,12 @@ func TestStatusOfManyContractsListsOnlyTheUnhealthyOnes(t *testing.T) {
 	for index := range 4000 {
 		status.Contracts = append(
 			status.Contracts,
-			admin.ContractStatus{Tenant: fmt.Sprint("tenant-", index), Model: "sim", State: "reserved"},
+			admin.ContractStatus{Tenant: fmt.Sprint("tenant-", index), Model: "sim", State: "reserved",
+				LastWindow: new(admin.WindowCounts), LastMinute: new(admin.MinuteCounts)},
 		)
 	}
-	status.Contracts[7].State, status.Contracts[8].LastWindow.DeadlineMissed = "shortfall", 1
+	status.Contracts[7].State = "shortfall"
+	status.Contracts[8].LastMinute.DeadlineMissed = 1
 	var brief, full strings.Builder
 	require.NoError(t, printStatus(&brief, status, false))
 	require.Regexp(t, `STATE\ntenant-7/sim .*\ntenant-8/sim .*\n\n3998 reserved contracts`, brief.String())

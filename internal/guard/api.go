@@ -14,6 +14,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/replication"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
 // Errors of ExecuteControl. Any other error is the command's own refusal.
@@ -67,11 +68,17 @@ func (n *Node) ExecuteControl(
 }
 
 // GetShardStats returns the local replica's counts, or nil if the shard is not hosted here.
-func (n *Node) GetShardStats(shard protocol.ShardID) *stats.Shard {
+func (n *Node) GetShardStats(shard protocol.ShardID) (summary *stats.Summary) {
+	now := n.Now().Window()
+	n.ReadShardStats(shard, func(counts *stats.Collector, state *ledger.Ledger) { summary = counts.Summarize(state, now) })
+	return summary
+}
+
+// ReadShardStats calls read as shardhost.State.ReadStats does, if the shard is hosted here.
+func (n *Node) ReadShardStats(shard protocol.ShardID, read func(*stats.Collector, *ledger.Ledger)) {
 	if host := n.getShard(shard); host != nil {
-		return host.cloneStats()
+		host.state.ReadStats(read)
 	}
-	return nil
 }
 
 // GetWorkerStates returns the scheduler's view of the workers, or nil unless this process leads the shard.

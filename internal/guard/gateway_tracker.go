@@ -18,6 +18,12 @@ type GatewayContact struct {
 	Silence time.Duration
 }
 
+// gatewaySilenceTimeout is the time without a ping at any guard after which a gateway is down: 8 ping intervals.
+const gatewaySilenceTimeout = 2 * time.Second
+
+// IsLive reports whether a gateway has a recent ping on an open connection.
+func (c *GatewayContact) IsLive() bool { return c.IsConnected && c.Silence < gatewaySilenceTimeout }
+
 // gatewayTracker records the gateways' pings for the status. No decision reads it. The zero value is ready.
 type gatewayTracker struct {
 	mutex   sync.Mutex // protects records and their connectionCount

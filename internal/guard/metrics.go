@@ -11,19 +11,18 @@ import (
 
 // The metrics with a series for each contract.
 var (
-	floorMissedDesc = prometheus.NewDesc(
-		"floorguard_floor_missed_total",
-		"In-floor requests that were not admitted.",
-		[]string{"tenant", "model"},
-		nil,
-	)
-	deadlineMissedDesc = prometheus.NewDesc(
-		"floorguard_deadline_missed_total",
-		"Conforming requests that failed or were late.",
-		[]string{"tenant", "model"},
-		nil,
-	)
+	floorMissedDesc    = newContractDesc("floor_missed_total", "In-floor requests that were not admitted.")
+	conformingDesc     = newContractDesc("conforming_total", "Conforming requests that have ended.")
+	deadlineMissedDesc = newContractDesc("deadline_missed_total", "Conforming requests that failed or ended late.")
+	overdueDesc        = newContractDesc("overdue_requests", "Conforming requests that are open past their deadline.")
 )
+
+func newContractDesc(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc("floorguard_"+name, help, []string{"tenant", "model"}, nil)
+}
+
+// exportedBucketCount latency buckets reach 17 minutes, beyond the default request_timeout.
+const exportedBucketCount = 80
 
 // Describe implements prometheus.Collector. The metrics depend on the catalog, so none is declared.
 func (n *Node) Describe(chan<- *prometheus.Desc) {}
@@ -81,6 +80,13 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 			model.Name,
 		)
 	}
+	gatewayCount := 0
+	for _, gateway := range n.ListGateways() {
+		if gateway.IsLive() {
+			gatewayCount++
+		}
+	}
+	w.writeGauge("live_gateways", "Gateways with a recent ping at this guard.", float64(gatewayCount))
 	for _, number := range n.listGroups() {
 		group, name := n.GetGroup(number), protocol.GetGroupName(number)
 		if group == nil {
@@ -101,9 +107,10 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 		if number == protocol.ControlGroup {
 			w.writeGauge("disk_free_bytes", "Free space of the data directory.", float64(status.DiskFreeBytes))
 		} else if host := n.getShard(protocol.ShardID(number - 1)); host != nil {
-			counts := host.cloneStats()
-			n.collectShard(w, name, counts)
-			n.collectContracts(w, protocol.ShardID(number-1), counts)
+			if counts := n.GetShardStats(host.id); counts != nil {
+				n.collectShard(w, name, counts)
+				n.collectContracts(w, host.id, counts)
+			}
 			host.stageHistograms.Collect(metrics)
 			calls := host.learner.GetStatistics()
 			const help = "Requests for which the learner was due, by result."
@@ -124,7 +131,8 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 	)
 }
 
-func (n *Node) collectShard(w metricWriter, group string, counts *stats.Shard) {
+func (n *Node) collectShard(w metricWriter, group string, counts *stats.Summary) {
+	w.writeFlag("counts_incomplete", "Whether the last minute lacks some counts.", counts.IsIncomplete, "group", group)
 	w.writeFlag("learner_fallback", "Whether the baseline policy is in charge.", counts.LearnerFallback, "group", group)
 	w.writeGauge("open_tickets", "Tickets without an outcome.", float64(counts.OpenTickets), "group", group)
 	w.writeCounter(
@@ -140,7 +148,7 @@ func (n *Node) collectShard(w metricWriter, group string, counts *stats.Shard) {
 		buckets, total := map[float64]uint64{}, uint64(0)
 		for bucket, count := range counts.Latency[class].Buckets {
 			total += count
-			if bucket%2 == 1 && bucket < 72 {
+			if bucket%2 == 1 && bucket < exportedBucketCount {
 				buckets[stats.GetUpperBound(bucket).Seconds()] = total
 			}
 		}
@@ -181,23 +189,29 @@ func (n *Node) collectShard(w metricWriter, group string, counts *stats.Shard) {
 }
 
 // collectContracts also covers the contracts without a request, since a rate needs a sample before the first miss.
-func (n *Node) collectContracts(w metricWriter, shard protocol.ShardID, counts *stats.Shard) {
-	type accountKey struct {
+func (n *Node) collectContracts(w metricWriter, shard protocol.ShardID, counts *stats.Summary) {
+	type contractKey struct {
 		tenant protocol.TenantID
 		model  protocol.ModelID
 	}
-	accounts := make(map[accountKey]*stats.Account, len(counts.Accounts))
-	for index := range counts.Accounts {
-		account := &counts.Accounts[index]
-		accounts[accountKey{account.Tenant, account.Model}] = account
+	byKey := make(map[contractKey]*stats.Contract, len(counts.Contracts))
+	for index := range counts.Contracts {
+		contract := &counts.Contracts[index]
+		byKey[contractKey{contract.Tenant, contract.Model}] = contract
 	}
-	current, unused := n.GetCatalog(), new(stats.Account)
+	current, unused := n.GetCatalog(), new(stats.Contract)
 	for _, contract := range current.Plans.GetLatest().Contracts {
-		if tenant := current.GetTenant(contract.Tenant); tenant.Shard == shard {
-			account := cmp.Or(accounts[accountKey{contract.Tenant, contract.Model}], unused)
-			names := []string{tenant.Name, current.GetModel(contract.Model).Name}
-			w <- prometheus.MustNewConstMetric(floorMissedDesc, prometheus.CounterValue, float64(account.FloorMissed), names...)
-			w <- prometheus.MustNewConstMetric(deadlineMissedDesc, prometheus.CounterValue, float64(account.DeadlineMissed), names...)
+		tenant := current.GetTenant(contract.Tenant)
+		if tenant.Shard != shard {
+			continue
 		}
+		write := func(desc *prometheus.Desc, kind prometheus.ValueType, value uint64) {
+			w <- prometheus.MustNewConstMetric(desc, kind, float64(value), tenant.Name, current.GetModel(contract.Model).Name)
+		}
+		counted := cmp.Or(byKey[contractKey{contract.Tenant, contract.Model}], unused)
+		write(floorMissedDesc, prometheus.CounterValue, counted.Totals.FloorMissed)
+		write(conformingDesc, prometheus.CounterValue, counted.Totals.Conforming)
+		write(deadlineMissedDesc, prometheus.CounterValue, counted.Totals.DeadlineMissed)
+		write(overdueDesc, prometheus.GaugeValue, counted.Overdue)
 	}
 }

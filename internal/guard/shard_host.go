@@ -14,7 +14,6 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/guard/shardhost"
-	"github.com/floorguard/floorguard/internal/guard/stats"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/requestid/archive"
@@ -77,8 +76,6 @@ func (h *shardHost) close() {
 	defer h.stepMutex.Unlock()
 	h.learner.Close()
 }
-
-func (h *shardHost) cloneStats() *stats.Shard { return h.state.CloneStats() }
 
 func (h *shardHost) Apply(index uint64, data []byte) {
 	var proposer *shardhost.Leadership

@@ -117,7 +117,9 @@ func (c *localCluster) putFault(name, value string) {
 	require.Less(c.t, response.StatusCode, 300, "PUT /fault %s on %s", value, name)
 }
 
-func (c *localCluster) waitUntilHealthy() { c.waitForSuccess("status", "--check") }
+func (c *localCluster) waitUntilHealthy() {
+	c.waitForSuccess("status", "--check", "--ignore-contracts")
+}
 
 func (c *localCluster) waitForSuccess(arguments ...string) {
 	require.EventuallyWithT(c.t, func(t *assert.CollectT) {

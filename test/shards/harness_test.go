@@ -231,7 +231,7 @@ func (c *cluster) waitForStatus(condition func(*admin.Status) bool) (status *adm
 	return status
 }
 
-func isHealthy(status *admin.Status) bool { return len(status.Problems) == 0 }
+func isHealthy(status *admin.Status) bool { return len(status.ClusterProblems) == 0 }
 
 // hasBusyWorkers reports whether tickets are assigned to at least seven eighths of the slots.
 func hasBusyWorkers(status *admin.Status) bool {

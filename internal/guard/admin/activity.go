@@ -12,10 +12,11 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
-// Activity is the body of GET /v1/activity?windows=N: the shard leaders' live counts. They are volatile;
-// bills and reports come from the audit log.
+// Activity is the body of GET /v1/activity?windows=N: the shard leaders' live counts. Parameters tenant=NAME
+// limit it to the contracts of those tenants. The counts are volatile; bills and reports come from the audit log.
 type Activity struct {
 	// FirstWindow and LastWindow bound the complete windows that the contracts' counts cover.
 	FirstWindow protocol.Window `json:"first_window"`
@@ -35,21 +36,26 @@ type ShardActivity struct {
 	Totals    map[string]uint64 `json:"totals"`
 	Overrides map[string]uint64 `json:"overrides"`
 	// Latency holds the bucket counts of completed requests, by class.
-	Latency   map[string][]uint64 `json:"latency"`
-	Contracts []ContractActivity  `json:"contracts"`
+	Latency map[string][]uint64 `json:"latency"`
+	// MinuteLatency holds those of both classes in the last minute.
+	MinuteLatency []uint64 `json:"minute_latency"`
+	// Gaps holds the first and the last window of each range in which counts are missing.
+	Gaps      [][2]protocol.Window `json:"gaps"`
+	Contracts []ContractActivity   `json:"contracts"`
 }
 
 // ContractActivity is a contract's windows with at least one request.
 type ContractActivity struct {
 	Tenant string `json:"tenant"`
 	Model  string `json:"model"`
-	// Windows holds rows of window, offered, assured, best-effort, floor missed, deadline missed, and
-	// the mean and the maximum latency of completed assured requests in microseconds.
-	Windows [][8]uint64 `json:"windows"`
+	// Windows holds rows of: the window; offered, assured, best-effort and floor missed, of the requests that arrived
+	// in it; deadline missed, and mean and maximum latency in microseconds, of the assured ones that ended in it;
+	// and the floor and the reservation.
+	Windows [][10]uint64 `json:"windows"`
 }
 
-// maxActivityWindows leaves out the open window, and the oldest one, which the next window overwrites.
-const maxActivityWindows = stats.WindowCount - 2
+// maxActivityWindows leaves a margin to stats.WindowCount for the open window and the guards' clocks.
+const maxActivityWindows = 120
 
 // getActivity gathers the counts of every shard's leader.
 func (s *server) getActivity(ctx context.Context, r *request) (any, error) {
@@ -79,19 +85,33 @@ func (s *server) getActivity(ctx context.Context, r *request) (any, error) {
 	}
 	remoteLeaders := map[*catalog.Member][]int{}
 	for _, shard := range current.Shards {
-		if leader := current.GetMember(
-			s.node.GetLeader(shard.ID.Group()),
-		); leader != nil &&
-			leader.ID != s.node.GetMemberID() {
-			remoteLeaders[leader] = append(remoteLeaders[leader], int(shard.ID))
-		} else if counts := s.node.GetShardStats(
-			shard.ID,
-		); leader != nil &&
-			counts != nil {
-			entry := buildShardActivity(current, counts, activity.FirstWindow, last)
-			entry.ID, entry.Leader, entry.Time = int(shard.ID), leader.Name, s.node.Now().UTC()
-			activity.Shards = append(activity.Shards, entry)
+		leader := current.GetMember(s.node.GetLeader(shard.ID.Group()))
+		if leader == nil {
+			continue
 		}
+		if leader.ID != s.node.GetMemberID() {
+			remoteLeaders[leader] = append(remoteLeaders[leader], int(shard.ID))
+			continue
+		}
+		contracts := selectContracts(current, shard.ID, r.URL.Query()["tenant"])
+		s.node.ReadShardStats(shard.ID, func(counts *stats.Collector, state *ledger.Ledger) {
+			entry := buildShardActivity(&counts.Totals)
+			entry.ID = int(shard.ID)
+			entry.Leader = leader.Name
+			entry.Time = s.node.Now().UTC()
+			entry.MinuteLatency = counts.GetMinuteLatency(last + 1).Buckets[:]
+			for _, gap := range counts.ListGaps(activity.FirstWindow, last+1) {
+				entry.Gaps = append(entry.Gaps, [2]protocol.Window{gap.First, gap.Last})
+			}
+			for _, contract := range contracts {
+				entry.addContract(
+					current,
+					&contract,
+					counts.ListWindows(state, contract.Tenant, contract.Model, activity.FirstWindow, last),
+				)
+			}
+			activity.Shards = append(activity.Shards, entry)
+		})
 	}
 	if isForwarded {
 		return activity, nil
@@ -130,8 +150,18 @@ func sumCounts(counts []uint64) (total uint64) {
 	return total
 }
 
-func buildShardActivity(current *catalog.Catalog, counts *stats.Shard, first, last protocol.Window) ShardActivity {
+// selectContracts returns the shard's contracts in force, of tenantNames unless that is empty.
+func selectContracts(current *catalog.Catalog, shard protocol.ShardID, tenantNames []string) []catalog.Contract {
+	contracts := slices.Clone(current.Plans.At(current.Time.Window()).Contracts)
+	return slices.DeleteFunc(contracts, func(contract catalog.Contract) bool {
+		tenant := current.GetTenant(contract.Tenant)
+		return tenant.Shard != shard || tenant.Deleted || len(tenantNames) > 0 && !slices.Contains(tenantNames, tenant.Name)
+	})
+}
+
+func buildShardActivity(counts *stats.Totals) ShardActivity {
 	activity := ShardActivity{
+		Gaps:      [][2]protocol.Window{},
 		Overrides: map[string]uint64{},
 		Latency:   map[string][]uint64{},
 		Contracts: []ContractActivity{},
@@ -143,43 +173,31 @@ func buildShardActivity(current *catalog.Catalog, counts *stats.Shard, first, la
 	}
 	for class, count := range counts.Admitted {
 		name := protocol.Class(class).String()
-		activity.Totals[name], activity.Latency[name] = count, counts.Latency[class].Buckets[:]
+		activity.Totals[name] = count
+		activity.Latency[name] = slices.Clone(counts.Latency[class].Buckets[:])
 	}
 	for reason := protocol.OverrideNone + 1; reason < protocol.OverrideCount; reason++ {
 		activity.Overrides[reason.String()] = counts.Overrides[reason]
 	}
-	plan := current.Plans.At(last)
-	for index := range counts.Accounts {
-		account := &counts.Accounts[index]
-		if plan.FindContract(account.Tenant, account.Model) == nil {
-			continue
-		}
-		contract := ContractActivity{
-			Tenant: current.GetTenant(account.Tenant).Name,
-			Model:  current.GetModel(account.Model).Name,
-		}
-		for _, row := range account.Windows {
-			if row.Window >= first && row.Window <= last {
-				contract.Windows = append(
-					contract.Windows,
-					[8]uint64{
-						uint64(row.Window),
-						row.Offered,
-						row.Assured,
-						row.BestEffort,
-						row.FloorMissed,
-						row.DeadlineMissed,
-						uint64(row.LatencySum.Microseconds()) / max(row.Completed, 1),
-						uint64(row.LatencyMax.Microseconds()),
-					},
-				)
-			}
-		}
-		if len(contract.Windows) > 0 {
-			activity.Contracts = append(activity.Contracts, contract)
-		}
-	}
 	return activity
+}
+
+func (a *ShardActivity) addContract(current *catalog.Catalog, contract *catalog.Contract, windows []stats.Window) {
+	if len(windows) == 0 {
+		return
+	}
+	added := ContractActivity{
+		Tenant: current.GetTenant(contract.Tenant).Name,
+		Model:  current.GetModel(contract.Model).Name,
+	}
+	for _, row := range windows {
+		added.Windows = append(added.Windows, [10]uint64{
+			uint64(row.Window), row.Offered, row.Assured, row.BestEffort, row.FloorMissed,
+			row.DeadlineMissed, uint64(row.GetMeanLatency().Microseconds()), uint64(row.LatencyMax.Microseconds()),
+			uint64(row.FloorRPS), uint64(row.ReservedRPS),
+		})
+	}
+	a.Contracts = append(a.Contracts, added)
 }
 
 // GetActivity returns the live counts of the last windowCount complete windows.

@@ -11,9 +11,6 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// gatewaySilenceTimeout is the time without a ping at any guard after which a gateway is down: 8 ping intervals.
-const gatewaySilenceTimeout = 2 * time.Second
-
 // compareNames orders node-2 before node-10.
 func compareNames(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
 
@@ -22,7 +19,7 @@ func listGateways(controlReports []replicaReport) []NodeHealth {
 	contacts, isLive := map[string]guard.GatewayContact{}, map[string]bool{}
 	for _, report := range controlReports {
 		for _, contact := range report.Gateways {
-			isLive[contact.Name] = isLive[contact.Name] || contact.IsConnected && contact.Silence < gatewaySilenceTimeout
+			isLive[contact.Name] = isLive[contact.Name] || contact.IsLive()
 			if other, found := contacts[contact.Name]; found {
 				contact.IsConnected = contact.IsConnected || other.IsConnected
 				contact.Silence = min(contact.Silence, other.Silence)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
-	"github.com/floorguard/floorguard/internal/guard/stats"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -32,18 +31,14 @@ type replicaReport struct {
 	// Gateways is set in the control group's report.
 	Gateways []guard.GatewayContact
 
-	// The remaining fields describe a shard. Only its leader sets Learners, Workers and Accounts.
-	OpenTickets int
-	Learner     LearnerStatus
-	Learners    []learnerclient.LinkState
-	Workers     []dispatch.WorkerState
-	Accounts    []accountReport
-}
-
-type accountReport struct {
-	Tenant protocol.TenantID
-	Model  protocol.ModelID
-	Counts WindowCounts
+	// The remaining fields describe a shard. Only its leader sets those from Learners on.
+	OpenTickets             int
+	Learner                 LearnerStatus
+	Learners                []learnerclient.LinkState
+	Workers                 []dispatch.WorkerState
+	HasCounts, IsIncomplete bool
+	// Contracts omits those without a request and, in a summary, those without a miss.
+	Contracts []contractReport
 }
 
 // listGroupNumbers returns the control group and every shard's group.
@@ -88,7 +83,7 @@ func (s *server) buildLocalReports(ctx context.Context, isSummary bool) []replic
 		}
 		if shard := getShard(current, number); shard != nil {
 			s.addShardCounts(ctx, current, shard.ID, isSummary, &report)
-		} else if !isSummary {
+		} else {
 			report.Gateways = s.node.ListGateways()
 		}
 		reports = append(reports, report)
@@ -115,21 +110,19 @@ func (s *server) addShardCounts(
 		return
 	}
 	report.Learners = s.node.ListLearners(shard)
+	report.HasCounts = true
+	report.IsIncomplete = counts.IsIncomplete
+	for index := range counts.Contracts {
+		if contract := buildContractReport(&counts.Contracts[index]); !isSummary || len(contract.Misses) > 0 {
+			report.Contracts = append(report.Contracts, contract)
+		}
+	}
 	if isSummary {
 		return
 	}
 	report.Workers = slices.DeleteFunc(s.node.GetWorkerStates(ctx, shard), func(state dispatch.WorkerState) bool {
 		return state.Assigned == 0 && state.Reason == ""
 	})
-	window := s.node.Now().Window() - 1
-	for index := range counts.Accounts {
-		account := &counts.Accounts[index]
-		if last := account.Windows[uint64(window)%stats.WindowCount]; last.Window == window &&
-			current.Plans.At(window).FindContract(account.Tenant, account.Model) != nil {
-			report.Accounts = append(report.Accounts, accountReport{account.Tenant, account.Model,
-				WindowCounts{last.Offered, last.Assured, last.BestEffort, last.FloorMissed, last.DeadlineMissed}})
-		}
-	}
 }
 
 // gatherReports returns the replicas' reports by group. It asks every member, and stops waiting as soon

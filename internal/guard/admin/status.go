@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/replication"
@@ -46,7 +47,6 @@ func buildStatus(
 		ReportedBy: getMemberName(current, self),
 		Learner:    LearnerStatus{Mode: LearnerActive},
 		Shards:     []ShardStatus{},
-		Models:     []ModelStatus{},
 	}
 	status.Control, _ = buildGroupStatus(current, protocol.ControlGroup, reports[protocol.ControlGroup])
 	status.Stale = !isFresh || status.Control.Leader == ""
@@ -74,38 +74,54 @@ func buildStatus(
 	for _, member := range listMembers(current) {
 		status.Members = append(status.Members, convertMember(current, member))
 	}
-	for _, model := range current.Models {
-		status.Models = append(
-			status.Models,
-			ModelStatus{model.Name, model.LiveWorkers, model.LiveCapacityRPS, model.FloorSumRPS,
-				model.ReservedRPS, model.GetShortfallRPS(), model.LiveCapacityRPS - min(model.LiveCapacityRPS, model.FloorSumRPS)},
-		)
-	}
-	if !isSummary {
-		status.Tenants, status.Workers, status.Contracts = listTenantNames(
-			current,
-		), listWorkers(
-			current,
-			shardReports,
-		), listContracts(
-			current,
-			shardReports,
-		)
-	}
-	status.Gateways, status.Learners = listGateways(reports[protocol.ControlGroup]), listLearners(shardReports)
-	status.Problems = listProblems(status)
-	for _, member := range listMembers(current) {
-		if slices.ContainsFunc(
-			reports[protocol.ControlGroup],
-			func(report replicaReport) bool { return report.Member == member.ID && report.IsDiskLow },
-		) {
-			status.Problems = append(
-				status.Problems,
-				member.Name+" has less disk space than --min-disk-free-bytes; the shards that it leads refuse best-effort requests",
-			)
-		}
+	status.Models = listModels(current, isSummary)
+	status.Gateways = listGateways(reports[protocol.ControlGroup])
+	status.Learners = listLearners(shardReports)
+	status.Contracts = listContracts(current, shardReports)
+	status.ClusterProblems = append(listProblems(status), listDiskProblems(current, reports[protocol.ControlGroup])...)
+	status.Problems = append(slices.Clone(status.ClusterProblems), listContractProblems(status.Contracts)...)
+	if isSummary {
+		status.Gateways = []NodeHealth{}
+		status.Contracts = nil
+	} else {
+		status.Tenants = listTenantNames(current)
+		status.Workers = listWorkers(current, shardReports)
 	}
 	return status
+}
+
+func listModels(current *catalog.Catalog, isSummary bool) []ModelStatus {
+	lendings := map[protocol.ModelID]string{}
+	if !isSummary { // The cost grows with the count of workers.
+		for _, lending := range dispatch.GetLending(current) {
+			lendings[lending.Model] = lending.Explain()
+		}
+	}
+	models := []ModelStatus{}
+	for _, model := range current.Models {
+		models = append(models, ModelStatus{
+			Name:            model.Name,
+			LiveWorkers:     model.LiveWorkers,
+			LiveCapacityRPS: model.LiveCapacityRPS,
+			FloorSumRPS:     model.FloorSumRPS,
+			ReservedRPS:     model.ReservedRPS,
+			ShortfallRPS:    model.GetShortfallRPS(),
+			HeadroomRPS:     model.LiveCapacityRPS - min(model.LiveCapacityRPS, model.FloorSumRPS),
+			Lending:         lendings[model.ID],
+		})
+	}
+	return models
+}
+
+func listDiskProblems(current *catalog.Catalog, controlReports []replicaReport) (problems []string) {
+	for _, member := range listMembers(current) {
+		isDiskLow := func(report replicaReport) bool { return report.Member == member.ID && report.IsDiskLow }
+		if slices.ContainsFunc(controlReports, isDiskLow) {
+			problems = append(problems,
+				member.Name+" has less disk space than --min-disk-free-bytes; the shards that it leads refuse best-effort requests")
+		}
+	}
+	return problems
 }
 
 func getMemberName(current *catalog.Catalog, id protocol.MemberID) string {
@@ -205,56 +221,6 @@ func describeWorker(worker *catalog.Worker, avoidance string) (state, reason str
 	}
 }
 
-// listContracts returns the contracts in force, followed by the new ones of the newest plan.
-func listContracts(current *catalog.Catalog, shardReports []replicaReport) []ContractStatus {
-	counts := map[accountReport]WindowCounts{}
-	for _, report := range shardReports {
-		for _, account := range report.Accounts {
-			counts[accountReport{Tenant: account.Tenant, Model: account.Model}] = account.Counts
-		}
-	}
-	convert := func(contract catalog.Contract, state, reason string) ContractStatus {
-		tenant := current.GetTenant(contract.Tenant)
-		return ContractStatus{
-			tenant.Name,
-			current.GetModel(contract.Model).Name,
-			int(tenant.Shard),
-			contract.FloorRPS,
-			contract.ReservedRPS,
-			contract.Deadline.Milliseconds(),
-			state,
-			reason,
-			counts[accountReport{Tenant: contract.Tenant, Model: contract.Model}],
-		}
-	}
-	contracts := []ContractStatus{}
-	inForce := current.Plans.At(current.Time.Window())
-	latest := current.Plans.GetLatest()
-	for _, contract := range inForce.Contracts {
-		switch model := current.GetModel(contract.Model); {
-		case contract.ReservedRPS >= contract.FloorRPS:
-			contracts = append(contracts, convert(contract, "reserved", ""))
-		case model.GetShortfallRPS() > 0:
-			contracts = append(contracts, convert(contract, "shortfall",
-				fmt.Sprintf("live capacity of %d requests/s is below the floors of %d", model.LiveCapacityRPS, model.FloorSumRPS)))
-		default:
-			contracts = append(
-				contracts,
-				convert(contract, "scheduled", "the increase waits for other shards to release capacity"),
-			)
-		}
-	}
-	for _, contract := range latest.Contracts {
-		if inForce.FindContract(contract.Tenant, contract.Model) == nil {
-			contracts = append(
-				contracts,
-				convert(contract, "scheduled", "takes effect at "+latest.From.Start().UTC().Format(time.RFC3339)),
-			)
-		}
-	}
-	return contracts
-}
-
 func listProblems(status *Status) []string {
 	problems := []string{}
 	if status.Stale {
@@ -264,6 +230,15 @@ func listProblems(status *Status) []string {
 	problems = appendGroupProblems(problems, protocol.ControlGroup, status.Control)
 	for _, shard := range status.Shards {
 		problems = appendGroupProblems(problems, protocol.ShardID(shard.ID).Group(), shard.GroupStatus)
+		if shard.Leader != "" && !shard.LeaderReported {
+			problems = append(
+				problems,
+				fmt.Sprintf("the leader of shard-%d does not answer, so its counts are unknown", shard.ID),
+			)
+		}
+	}
+	if !slices.ContainsFunc(status.Gateways, func(gateway NodeHealth) bool { return gateway.State == NodeLive }) {
+		problems = append(problems, "no gateway is live, so no request is served")
 	}
 	for _, model := range status.Models {
 		if model.ShortfallRPS > 0 {

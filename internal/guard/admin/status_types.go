@@ -8,16 +8,18 @@ type Status struct {
 	Stale      bool      `json:"stale"`
 	Time       time.Time `json:"time"`
 	ReportedBy string    `json:"reported_by"`
-	// Problems describes each shortfall and each loss of redundancy. It is empty in a healthy cluster.
-	Problems  []string         `json:"problems"`
-	Control   GroupStatus      `json:"control"`
-	Shards    []ShardStatus    `json:"shards"`
-	Members   []Member         `json:"members"`
-	Models    []ModelStatus    `json:"models"`
-	Learner   LearnerStatus    `json:"learner"`
-	Workers   []WorkerStatus   `json:"workers"`
-	Contracts []ContractStatus `json:"contracts"`
-	// Gateways and Learners never add to Problems: the guards cannot distinguish a failed gateway
+	// Problems is ClusterProblems, followed by the contracts that miss their promise. It is empty in a healthy cluster.
+	Problems []string `json:"problems"`
+	// ClusterProblems describes each shortfall, each loss of redundancy, and the lack of a gateway.
+	ClusterProblems []string         `json:"cluster_problems"`
+	Control         GroupStatus      `json:"control"`
+	Shards          []ShardStatus    `json:"shards"`
+	Members         []Member         `json:"members"`
+	Models          []ModelStatus    `json:"models"`
+	Learner         LearnerStatus    `json:"learner"`
+	Workers         []WorkerStatus   `json:"workers"`
+	Contracts       []ContractStatus `json:"contracts"`
+	// One gateway or learner that is down is no problem: the guards cannot distinguish a failed gateway
 	// from a removed one, and no promise depends on a learner.
 	Gateways []NodeHealth `json:"gateways"`
 	Learners []NodeHealth `json:"learners"`
@@ -62,6 +64,8 @@ type ModelStatus struct {
 	ReservedRPS     uint64 `json:"reserved_rps"`
 	ShortfallRPS    uint64 `json:"shortfall_rps"`
 	HeadroomRPS     uint64 `json:"headroom_rps"`
+	// Lending says why idle slots are not lent to best-effort requests.
+	Lending string `json:"lending,omitempty"`
 }
 
 // The learner modes.
@@ -116,11 +120,29 @@ type ContractStatus struct {
 	// State is reserved, shortfall or scheduled.
 	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`
-	// LastWindow holds the counts of the last complete window.
-	LastWindow WindowCounts `json:"last_window"`
+	// Problem says how the contract misses its floor or its deadline now.
+	Problem string `json:"problem,omitempty"`
+	// LastWindow is the last complete window. It and LastMinute are null if the shard's leader did not answer.
+	LastWindow *WindowCounts `json:"last_window"`
+	LastMinute *MinuteCounts `json:"last_minute"`
 }
 
-// WindowCounts are a contract's requests that arrived in one window.
+// MinuteCounts are a contract's requests in the last 60 windows, the open one included.
+type MinuteCounts struct {
+	WindowCounts
+	// Overdue is the part of DeadlineMissed that is still open.
+	Overdue uint64 `json:"overdue,omitzero"`
+	// OpenStreams counts the running streams past their deadline. Whether they were late is known when they end.
+	OpenStreams uint64 `json:"open_streams,omitzero"`
+	// The latencies are of the assured tickets that ended, and are omitted without one. The maximum includes Overdue.
+	MeanLatencyMS float64 `json:"mean_latency_ms,omitzero"`
+	MaxLatencyMS  float64 `json:"max_latency_ms,omitzero"`
+	// Incomplete is set if some counts are missing, or are of requests whose model is unknown.
+	Incomplete bool `json:"incomplete"`
+}
+
+// WindowCounts are a contract's requests that arrived in some windows. DeadlineMissed counts
+// the conforming requests that ended in them, late or failed.
 type WindowCounts struct {
 	Offered        uint64 `json:"offered"`
 	Assured        uint64 `json:"assured"`

@@ -175,11 +175,12 @@ func benchmarkStages(b *testing.B, rate, attemptCount int) {
 	gateways, batch := newBenchmarkGateways(benchmarkGateways)
 	var (
 		decoder  record.Decoder
-		counts   stats.Shard
+		counts   stats.Collector
 		payloads [benchmarkGateways][]byte
 		draft    *shard.Draft
 		output   shard.Output
 	)
+	counts.Reset(committed)
 	totals := map[string]time.Duration{}
 	timeStage := func(name string, run func()) {
 		start := time.Now()

@@ -24,7 +24,7 @@ type Archive interface {
 	TakeWrittenTable() *requestid.Table
 }
 
-// State is a replica's committed state. CloneStats and GetOpenTicketCount are safe for concurrent use.
+// State is a replica's committed state. ReadStats and GetOpenTicketCount are safe for concurrent use.
 // The other methods belong to the goroutine that applies the log.
 type State struct {
 	id      protocol.ShardID
@@ -36,7 +36,7 @@ type State struct {
 	spare   shard.Spare
 
 	statsMutex sync.Mutex
-	stats      stats.Shard
+	stats      stats.Collector
 }
 
 // NewState returns the state before the first entry.
@@ -51,19 +51,18 @@ func (s *State) setLedger(next *ledger.Ledger) {
 	defer s.statsMutex.Unlock()
 	s.ledger = next
 	next.OnEvict = s.archive.Add
-	s.stats.Accounts = nil
-	s.stats.OpenTickets = next.OpenTicketCount()
-	s.stats.LearnerFallback = next.LearnerFallback
+	s.stats.Reset(next)
 }
 
 // GetLedger returns the committed ledger, which the caller must not change.
 func (s *State) GetLedger() *ledger.Ledger { return s.ledger }
 
-// CloneStats returns a copy of the replica's counts.
-func (s *State) CloneStats() *stats.Shard {
+// ReadStats calls read between two entries, and so delays the next. read may use only the ledger's
+// position, tickets, accounts and contracts, and must retain neither argument.
+func (s *State) ReadStats(read func(*stats.Collector, *ledger.Ledger)) {
 	s.statsMutex.Lock()
 	defer s.statsMutex.Unlock()
-	return s.stats.Clone()
+	read(&s.stats, s.ledger)
 }
 
 // GetOpenTicketCount returns the count of open tickets.

@@ -3,66 +3,56 @@
 package stats
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
-// WindowCount is the count of recent windows kept for each account.
-const WindowCount = 16
+// WindowCount is the count of recent windows kept for each contract.
+const WindowCount = 128
 
 const codeCount = int(protocol.CodeTimeout) + 1
 
-// Histogram counts latencies in buckets that grow by a quarter of a power of two.
-type Histogram struct {
-	Buckets [96]uint64
-	Sum     time.Duration
-}
-
-const histogramUnit = 250 * time.Microsecond
-
-func (h *Histogram) add(latency time.Duration) {
-	scaled := uint64(max(latency, 0)/histogramUnit) + 4
-	exponent := bits.Len64(scaled) - 3
-	h.Buckets[min(4*exponent+int(scaled>>exponent)-4, len(h.Buckets)-1)]++
-	h.Sum += latency
-}
-
-// GetUpperBound returns the latency below which a bucket's values lie.
-func GetUpperBound(bucket int) time.Duration {
-	return time.Duration((5+bucket%4)<<(bucket/4)-4) * histogramUnit
-}
-
-// Counts are one account's requests, by the window in which they arrived.
+// Counts are one contract's requests in some windows.
 type Counts struct {
-	Window protocol.Window
-	// Offered counts new requests, those shed by gateways included.
-	Offered, Assured, BestEffort uint64
-	// FloorMissed counts in-floor requests refused in a shortfall, and a contract's
-	// requests that gateways answered with guard_unavailable.
-	FloorMissed uint64
-	// DeadlineMissed counts conforming tickets that failed or finished late, whatever the cause.
-	DeadlineMissed uint64
-	// Completed, LatencySum and LatencyMax describe completed assured tickets.
-	Completed              uint64
+	// These count by the window of arrival. Offered includes the requests that gateways shed.
+	Offered, Assured, BestEffort, FloorMissed uint64
+	// The others count by the window of the outcome, so that a request of any length is in a recent one.
+	// Ended, LatencySum and LatencyMax describe the assured tickets, failed ones included.
+	Ended                  uint64
 	LatencySum, LatencyMax time.Duration
+	// Conforming is the conforming part of Ended, and DeadlineMissed the part of that which was late or failed.
+	Conforming, DeadlineMissed uint64
+	// HasUnknownModel is set if Offered includes shed requests that may have been for another model.
+	HasUnknownModel bool
 }
 
-// Account is the counts of one tenant and model.
-type Account struct {
-	Tenant                      protocol.TenantID
-	Model                       protocol.ModelID
-	FloorMissed, DeadlineMissed uint64 // since the process started
-	// Windows holds window w at index w % WindowCount.
-	Windows [WindowCount]Counts
+// Window is one contract's counts in one window.
+type Window struct {
+	Window protocol.Window
+	// FloorRPS is the contract's floor, and ReservedRPS the lowest reservation that a request met.
+	FloorRPS, ReservedRPS uint32
+	Counts
+	eligibleCount uint64
 }
 
-// Shard is the counts of one replica since its process started.
-type Shard struct {
+// ContractTotals are one contract's counts since the process started.
+type ContractTotals struct{ FloorMissed, Conforming, DeadlineMissed uint64 }
+
+// account is the counts of the ledger's account with the same index.
+type account struct {
+	totals ContractTotals
+	// windows holds window w at index w % WindowCount.
+	windows [WindowCount]Window
+}
+
+// Totals are the counts of one replica since its process started.
+type Totals struct {
 	Admitted  [2]uint64 // by class
 	Refused   [codeCount]uint64
 	Shed      [codeCount]uint64
@@ -71,24 +61,51 @@ type Shard struct {
 	// Proposed counts the decisions that had a proposal.
 	Proposed uint64
 	Voided   uint64
-	// Latency is by class, from arrival to the outcome, or to the first token of a stream.
-	Latency  [2]Histogram
-	Accounts []Account // in the ledger's order
+	// Latency is by class, from arrival to the completion, or to the first token of a stream.
+	Latency [2]Histogram
 
 	OpenTickets     int
 	LearnerFallback bool
 	LearnerReason   string
 }
 
-// Clone returns an independent copy.
-func (s *Shard) Clone() *Shard {
-	clone := *s
-	clone.Accounts = slices.Clone(s.Accounts)
-	return &clone
+// latencyWindow holds the latencies of the tickets that completed in one window.
+type latencyWindow struct {
+	window protocol.Window
+	Histogram
+}
+
+// Collector counts the records that one replica applies. It needs Reset before any other call.
+type Collector struct {
+	Totals
+	// accounts has nil for an account that had no request under a contract.
+	accounts  []*account
+	latencies [WindowCount]latencyWindow
+	// plans reach WindowCount windows back. The ledger's do not, and a gateway's counts may come that late.
+	plans catalog.Plans
+	// firstWindow is the first one whose records were all applied here, and not restored from a snapshot.
+	firstWindow protocol.Window
+	coverage    *coverage.Tracker
+	gateway     protocol.Incarnation // of the latest Gateway record
+	prunedAt    protocol.Window
+}
+
+// Reset starts counting for a new or restored ledger.
+func (c *Collector) Reset(state *ledger.Ledger) {
+	c.accounts = nil
+	c.plans = state.Plans
+	c.OpenTickets = state.OpenTicketCount()
+	c.LearnerFallback = state.LearnerFallback
+	c.LearnerReason = ""
+	c.firstWindow = state.Time.Add(protocol.MaxAttemptLead).Window() + 1
+	c.coverage = coverage.NewTracker()
+	for gateway := range state.GetGateways() {
+		c.coverage.RestoreGateway(gateway.Incarnation, gateway.LastSeen.Window(), gateway.CountedThrough)
+	}
 }
 
 // Apply applies a record to state and, unless it is void, counts it.
-func (s *Shard) Apply(state *ledger.Ledger, next record.Record) error {
+func (c *Collector) Apply(state *ledger.Ledger, next record.Record) error {
 	var closing ledger.Ticket
 	if outcome, isOutcome := next.(*record.Outcome); isOutcome {
 		if ticket := state.FindTicket(outcome.Ticket); ticket != nil {
@@ -96,110 +113,194 @@ func (s *Shard) Apply(state *ledger.Ledger, next record.Record) error {
 		}
 	}
 	if err := state.Apply(next); err != nil {
-		s.Voided++
+		c.Voided++
 		return err
 	}
 	switch next := next.(type) {
 	case *record.Decision:
-		s.countDecision(state, next)
+		c.countDecision(state, next)
 	case *record.Outcome:
-		s.countOutcome(state, &closing, &next.Outcome)
+		c.countOutcome(state, &closing, &next.Outcome)
+	case *record.Gateway:
+		c.gateway = next.Incarnation
+		c.coverage.ObserveGateway(next.Incarnation, state.Time.Window())
 	case *record.Counts:
-		for _, shed := range next.Shed {
-			s.countShed(state, shed)
-		}
+		c.addGatewayCounts(state, &next.Counts)
+	case *record.Plans:
+		c.extendPlans(state)
 	case *record.LearnerMode:
-		s.LearnerReason = next.Reason
+		c.LearnerReason = next.Reason
 	}
-	s.OpenTickets, s.LearnerFallback = state.OpenTicketCount(), state.LearnerFallback
+	c.OpenTickets = state.OpenTicketCount()
+	c.LearnerFallback = state.LearnerFallback
 	return nil
 }
 
-// getCounts returns an account's counts in a window, which are discarded if it is too old.
-func (s *Shard) getCounts(state *ledger.Ledger, index uint32, window protocol.Window) (*Account, *Counts) {
-	for _, account := range state.GetAccounts()[min(len(s.Accounts), len(state.GetAccounts())):] {
-		s.Accounts = append(s.Accounts, Account{Tenant: account.Tenant, Model: account.Model})
+func (c *Collector) extendPlans(state *ledger.Ledger) {
+	past := c.plans[max(c.plans.FindIndex(state.Time.Window()-WindowCount), 0):]
+	if len(state.Plans) > 0 {
+		past = past[:past.FindIndex(state.Plans[0].From-1)+1]
 	}
-	account := &s.Accounts[index]
-	counts := &account.Windows[uint64(window)%WindowCount]
-	if counts.Window > window {
-		return account, new(Counts)
-	} else if counts.Window < window {
-		*counts = Counts{Window: window}
-	}
-	return account, counts
+	c.plans = slices.Concat(past, state.Plans)
 }
 
-func (s *Shard) countDecision(state *ledger.Ledger, decision *record.Decision) {
+// findContract returns an account's contract in a window, or nil.
+func (c *Collector) findContract(state *ledger.Ledger, index uint32, window protocol.Window) *catalog.Contract {
+	if len(state.Plans) > 0 && window >= state.Plans[0].From {
+		return state.GetContract(index, window)
+	}
+	owner := &state.GetAccounts()[index]
+	return c.plans.At(window).FindContract(owner.Tenant, owner.Model)
+}
+
+// findTicketContract returns the contract of an assured ticket. The oldest retained plan stands for earlier ones.
+func (c *Collector) findTicketContract(state *ledger.Ledger, ticket *ledger.Ticket) *catalog.Contract {
+	if len(c.plans) == 0 {
+		return nil
+	}
+	return c.findContract(state, ticket.Account, max(ticket.Arrival.Window(), c.plans[0].From))
+}
+
+func (c *Collector) getOrCreateAccount(index uint32) *account {
+	if missingCount := int(index) + 1 - len(c.accounts); missingCount > 0 {
+		c.accounts = append(c.accounts, make([]*account, missingCount)...)
+	}
+	if c.accounts[index] == nil {
+		c.accounts[index] = new(account)
+	}
+	return c.accounts[index]
+}
+
+// getWindow returns the counts of a window, which are discarded if it is too old.
+func (a *account) getWindow(window protocol.Window, contract *catalog.Contract) *Window {
+	counts := &a.windows[uint64(window)%WindowCount]
+	if counts.Window > window {
+		counts = new(Window)
+	}
+	if counts.Window < window {
+		*counts = Window{Window: window, FloorRPS: contract.FloorRPS, ReservedRPS: contract.ReservedRPS}
+	}
+	return counts
+}
+
+// addOffered counts count requests, of which added has those that may be in-floor.
+func (a *account) addOffered(counts *Window, contract *catalog.Contract, count uint64, added protocol.FloorCounts) {
+	counts.FloorRPS = contract.FloorRPS
+	counts.ReservedRPS = min(counts.ReservedRPS, contract.ReservedRPS)
+	counts.Offered += count
+	counts.eligibleCount += added.Eligible
+	counts.Assured += added.Assured
+	floor := protocol.FloorCounts{Eligible: counts.eligibleCount, Assured: counts.Assured}
+	missedCount := floor.GetMissedCount(contract.FloorRPS)
+	// A delayed admission can lower a window's count, but the total is a counter and must not fall.
+	a.totals.FloorMissed += missedCount - min(missedCount, counts.FloorMissed)
+	counts.FloorMissed = missedCount
+}
+
+func (c *Collector) countDecision(state *ledger.Ledger, decision *record.Decision) {
 	if decision.Proposal.Present {
-		s.Proposed++
-		s.Overrides[min(decision.Override, protocol.OverrideCount-1)]++
+		c.Proposed++
+		c.Overrides[min(decision.Override, protocol.OverrideCount-1)]++
 	}
-	if decision.Cause == protocol.CodeNone {
-		s.Admitted[decision.Class]++
+	isAdmitted := decision.Cause == protocol.CodeNone
+	if isAdmitted {
+		c.Admitted[decision.Class]++
 	} else {
-		s.Refused[decision.Cause]++
+		c.Refused[decision.Cause]++
 	}
-	index, found := state.FindAccount(decision.Attempt.Tenant, decision.Attempt.Model)
+	attempt := &decision.Attempt
+	index, found := state.FindAccount(attempt.Tenant, attempt.Model)
 	if !found || decision.Cause == protocol.CodeRequestIDConflict || decision.Cause == protocol.CodeRequestIDExpired {
 		return
 	}
-	account, counts := s.getCounts(state, index, decision.Attempt.Arrival.Window())
-	switch counts.Offered++; {
-	case decision.Cause == protocol.CodeCapacityShortfall:
-		counts.FloorMissed++
-		account.FloorMissed++
-	case decision.Cause != protocol.CodeNone:
-	case decision.Class == protocol.Assured:
-		counts.Assured++
-	default:
+	contract := state.GetContract(index, attempt.Arrival.Window())
+	if contract == nil {
+		return
+	}
+	owner := c.getOrCreateAccount(index)
+	counts := owner.getWindow(attempt.Arrival.Window(), contract)
+	var added protocol.FloorCounts
+	if contract.Covers(attempt.Size) {
+		added.Eligible = 1
+	}
+	if isAdmitted && decision.Class == protocol.Assured {
+		added.Assured = 1
+	} else if isAdmitted {
 		counts.BestEffort++
 	}
+	owner.addOffered(counts, contract, 1, added)
 }
 
-func (s *Shard) countOutcome(state *ledger.Ledger, ticket *ledger.Ticket, outcome *protocol.Outcome) {
-	s.Outcomes[min(int(outcome.Cause), codeCount-1)]++
-	latency, completed := state.Time.Sub(ticket.Arrival), outcome.Cause == protocol.CodeNone
-	if ticket.Stream && outcome.FirstToken > 0 {
-		latency -= outcome.Execution - outcome.FirstToken
-	}
-	if completed {
-		s.Latency[ticket.Class].add(latency)
+func (c *Collector) countOutcome(state *ledger.Ledger, ticket *ledger.Ticket, outcome *protocol.Outcome) {
+	c.Outcomes[min(int(outcome.Cause), codeCount-1)]++
+	now := state.Time.Window()
+	latency := max(outcome.GetLatency(state.Time.Sub(ticket.Arrival)), 0)
+	if outcome.Cause == protocol.CodeNone {
+		c.Latency[ticket.Class].add(latency)
+		recent := &c.latencies[uint64(now)%WindowCount]
+		if recent.window != now {
+			*recent = latencyWindow{window: now}
+		}
+		recent.add(latency)
 	}
 	if ticket.Class != protocol.Assured {
 		return
 	}
-	account, counts := s.getCounts(state, ticket.Account, ticket.Arrival.Window())
-	if completed {
-		counts.Completed = counts.Completed + 1
-		counts.LatencySum = counts.LatencySum + latency
-		counts.LatencyMax = max(counts.LatencyMax, latency)
+	contract := c.findTicketContract(state, ticket)
+	if contract == nil {
+		return
 	}
-	contract := state.GetContract(
-		ticket.Account,
-		max(ticket.Arrival.Window(), state.Time.Add(-protocol.MaxAttemptAge).Window()),
-	)
-	isClientFault := outcome.Cause == protocol.CodeCancelled || outcome.BackendStatus != 0
-	if ticket.Conforming && contract != nil && !isClientFault && (!completed || latency > contract.Deadline) {
+	owner := c.getOrCreateAccount(ticket.Account)
+	counts := owner.getWindow(now, contract)
+	counts.Ended++
+	counts.LatencySum += latency
+	counts.LatencyMax = max(counts.LatencyMax, latency)
+	if !ticket.Conforming {
+		return
+	}
+	counts.Conforming++
+	owner.totals.Conforming++
+	if outcome.GetTimeliness(latency, contract.Deadline).IsMiss() {
 		counts.DeadlineMissed++
-		account.DeadlineMissed++
+		owner.totals.DeadlineMissed++
 	}
 }
 
-func (s *Shard) countShed(state *ledger.Ledger, shed protocol.Shed) {
-	s.Shed[min(int(shed.Cause), codeCount-1)] += uint64(shed.Count)
-	index, found := state.FindAccount(shed.Tenant, shed.Model)
+func (c *Collector) addGatewayCounts(state *ledger.Ledger, counts *protocol.Counts) {
+	c.coverage.AddCounts(c.gateway, counts)
+	if now := state.Time.Window(); now >= c.prunedAt+WindowCount {
+		c.coverage.Prune(now - WindowCount)
+		c.prunedAt = now
+	}
+	for _, shed := range counts.Shed {
+		c.Shed[min(int(shed.Cause), codeCount-1)] += uint64(shed.Count)
+		if shed.Model != 0 {
+			c.countShed(state, &shed, shed.Model)
+			continue
+		}
+		contracts := c.plans.At(shed.Window).Contracts
+		first, _ := slices.BinarySearchFunc(contracts, catalog.Contract{Tenant: shed.Tenant}, catalog.CompareContracts)
+		for index := first; index < len(contracts) && contracts[index].Tenant == shed.Tenant; index++ {
+			c.countShed(state, &shed, contracts[index].Model)
+		}
+	}
+}
+
+func (c *Collector) countShed(state *ledger.Ledger, shed *protocol.Shed, model protocol.ModelID) {
+	index, found := state.FindAccount(shed.Tenant, model)
 	if !found {
 		return
 	}
-	account, counts := s.getCounts(state, index, shed.Window)
-	counts.Offered += uint64(shed.Count)
-	if contract := state.GetContract(index, shed.Window); contract != nil && shed.Cause == protocol.CodeGuardUnavailable {
-		missed := min(
-			uint64(shed.Count),
-			uint64(contract.FloorRPS)-min(counts.Assured+counts.FloorMissed, uint64(contract.FloorRPS)),
-		)
-		counts.FloorMissed += missed
-		account.FloorMissed += missed
+	contract := c.findContract(state, index, shed.Window)
+	if contract == nil {
+		return
 	}
+	owner := c.getOrCreateAccount(index)
+	counts := owner.getWindow(shed.Window, contract)
+	var added protocol.FloorCounts
+	if shed.MayBeInFloor() {
+		added.Eligible = uint64(shed.Count)
+	}
+	owner.addOffered(counts, contract, uint64(shed.Count), added)
+	counts.HasUnknownModel = counts.HasUnknownModel || shed.Model == 0
 }

@@ -1,0 +1,130 @@
+package admin
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/guard/stats"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+// maxContractProblems is the count of contracts that Status.Problems describes one by one.
+const maxContractProblems = 10
+
+// contractReport is a shard leader's counts of one contract.
+type contractReport struct {
+	Tenant     protocol.TenantID
+	Model      protocol.ModelID
+	LastWindow WindowCounts
+	LastMinute MinuteCounts
+	Misses     []string `json:",omitempty"`
+}
+
+func convertCounts(counts *stats.Counts) WindowCounts {
+	return WindowCounts{counts.Offered, counts.Assured, counts.BestEffort, counts.FloorMissed, counts.DeadlineMissed}
+}
+
+func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
+
+func buildContractReport(contract *stats.Contract) contractReport {
+	minute := &contract.LastMinute
+	report := contractReport{
+		Tenant:     contract.Tenant,
+		Model:      contract.Model,
+		LastWindow: convertCounts(&contract.LastWindow),
+		LastMinute: MinuteCounts{
+			WindowCounts:  convertCounts(minute),
+			Overdue:       contract.Overdue,
+			OpenStreams:   contract.OpenStreams,
+			MeanLatencyMS: toMilliseconds(minute.GetMeanLatency()),
+			MaxLatencyMS:  toMilliseconds(max(minute.LatencyMax, contract.OverdueAge)),
+			Incomplete:    minute.HasUnknownModel,
+		},
+	}
+	report.LastMinute.DeadlineMissed += contract.Overdue
+	if missedCount := contract.Recent.FloorMissed; missedCount > 0 {
+		report.Misses = append(report.Misses,
+			fmt.Sprintf("%d in-floor requests were not admitted in the last %d s", missedCount, stats.HealthWindowCount))
+	}
+	if contract.IsMissingDeadlines() {
+		report.Misses = append(report.Misses, fmt.Sprintf(
+			"%d of %d conforming requests were late or failed in the last %d s, and %d more are open past their deadline",
+			contract.Recent.DeadlineMissed, contract.Recent.Conforming, stats.HealthWindowCount, contract.Overdue))
+	}
+	return report
+}
+
+// listContracts returns the contracts in force, followed by the new ones of the newest plan.
+// shardReports is indexed by shard.
+func listContracts(current *catalog.Catalog, shardReports []replicaReport) []ContractStatus {
+	type contractKey struct {
+		tenant protocol.TenantID
+		model  protocol.ModelID
+	}
+	reports := map[contractKey]contractReport{}
+	for _, shard := range shardReports {
+		for _, report := range shard.Contracts {
+			reports[contractKey{report.Tenant, report.Model}] = report
+		}
+	}
+	contracts := []ContractStatus{}
+	add := func(contract *catalog.Contract, state, reason string) {
+		tenant := current.GetTenant(contract.Tenant)
+		status := ContractStatus{
+			Tenant:      tenant.Name,
+			Model:       current.GetModel(contract.Model).Name,
+			Shard:       int(tenant.Shard),
+			FloorRPS:    contract.FloorRPS,
+			ReservedRPS: contract.ReservedRPS,
+			DeadlineMS:  contract.Deadline.Milliseconds(),
+			State:       state,
+			Reason:      reason,
+		}
+		if shard := &shardReports[tenant.Shard]; shard.HasCounts {
+			report := reports[contractKey{contract.Tenant, contract.Model}]
+			report.LastMinute.Incomplete = report.LastMinute.Incomplete || shard.IsIncomplete
+			status.LastWindow = &report.LastWindow
+			status.LastMinute = &report.LastMinute
+			status.Problem = strings.Join(report.Misses, "; ")
+		}
+		contracts = append(contracts, status)
+	}
+	inForce, latest := current.Plans.At(current.Time.Window()), current.Plans.GetLatest()
+	for _, contract := range inForce.Contracts {
+		switch model := current.GetModel(contract.Model); {
+		case current.GetTenant(contract.Tenant).Deleted: // Its keys are revoked, and its name may be in use again.
+		case contract.ReservedRPS >= contract.FloorRPS:
+			add(&contract, "reserved", "")
+		case model.GetShortfallRPS() > 0:
+			add(&contract, "shortfall",
+				fmt.Sprintf("live capacity of %d requests/s is below the floors of %d", model.LiveCapacityRPS, model.FloorSumRPS))
+		default:
+			add(&contract, "scheduled", "the increase waits for other shards to release capacity")
+		}
+	}
+	for _, contract := range latest.Contracts {
+		if inForce.FindContract(contract.Tenant, contract.Model) == nil {
+			add(&contract, "scheduled", "takes effect at "+latest.From.Start().UTC().Format(time.RFC3339))
+		}
+	}
+	return contracts
+}
+
+func listContractProblems(contracts []ContractStatus) (problems []string) {
+	omittedCount := 0
+	for _, contract := range contracts {
+		switch {
+		case contract.Problem == "":
+		case len(problems) < maxContractProblems:
+			problems = append(problems, fmt.Sprintf("contract %q: %s", contract.Tenant+"/"+contract.Model, contract.Problem))
+		default:
+			omittedCount++
+		}
+	}
+	if omittedCount > 0 {
+		problems = append(problems, fmt.Sprintf("%d more contracts miss their floor or deadline", omittedCount))
+	}
+	return problems
+}
