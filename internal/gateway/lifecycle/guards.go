@@ -101,6 +101,8 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 			guard.steadyAt = now + steadyDuration
 		}
 		guard.answeredPing, guard.silentSince = pong.Sent, 0
+		// In-floor attempts may have waited for this pong.
+		m.hasPendingItems = m.hasPendingItems || slices.ContainsFunc(m.sessions, (*session).hasSendableItems)
 		// A guard that has just synchronized can be behind by a slow round trip, so it may only advance the clock,
 		// unless no guard is steady: cluster time can move back when all of them restart.
 		if now >= guard.steadyAt || pong.Time > m.clock.Now(now) || !slices.ContainsFunc(m.guards, m.isSteady) {

@@ -19,7 +19,7 @@ func (h *harness) pause(duration time.Duration) {
 }
 
 func (h *harness) submitAged(tenant protocol.TenantID, age time.Duration) *Request {
-	request := newRequest(tenant)
+	request := newUnkeyedRequest(tenant)
 	request.InputAge = age
 	h.Submit(h.time, request)
 	return request

@@ -92,7 +92,7 @@ func TestBestEffortBacklogWaitsForTheNewLeadersReply(t *testing.T) {
 		h.paused[h.guards[0]], h.silentShards[0] = true, true
 		sent := h.submit(newRequest(bestEffortTenant))
 		h.runFor(minAcknowledgementTimeout)
-		unsent, inFloor := h.submit(newRequest(bestEffortTenant)), h.submit(newRequest(assuredTenant))
+		unsent, inFloor := h.submit(newUnkeyedRequest(bestEffortTenant)), h.submit(newRequest(assuredTenant))
 		h.takeItems()
 		h.currentLeader, h.silentShards[0] = protocol.Leader{Term: 2, Member: 2}, false
 		h.sendPong(h.guards[1], 0)
@@ -104,7 +104,7 @@ func TestBestEffortBacklogWaitsForTheNewLeadersReply(t *testing.T) {
 		h.headers[0].ShedFor = shedFor
 		h.sendReply(0)
 		h.runFor(5 * time.Millisecond)
-		later, laterInFloor := h.submit(newRequest(lightTenant)), h.submit(newRequest(assuredTenant))
+		later, laterInFloor := h.submit(newUnkeyedRequest(lightTenant)), h.submit(newRequest(assuredTenant))
 		expected, expectedShed := []*Request{sent, unsent, later, laterInFloor}, []*Request(nil)
 		if shedFor > 0 { // The previous leader may have admitted the attempt that it was sent.
 			expected, expectedShed = []*Request{sent, laterInFloor}, []*Request{unsent, later}

@@ -88,6 +88,7 @@ type Request struct {
 	previous, next *Request
 	phase          phase
 	lane           *lane // nil unless the request counts in one
+	lookup         lookupState
 	inWaiting      bool
 	abandoned      bool
 	// stop is the reason of the cancelling Release, or StopNone.

@@ -60,6 +60,8 @@ type session struct {
 	// lane has the undecided best-effort attempts.
 	lane         lane
 	delayControl delayControl
+	// lookupLane has the requests that are shed unless their request IDs are taken.
+	lookupLane lane
 	// oldestUndecided is the undecided attempt with the earliest arrival at this tick, or nil.
 	oldestUndecided *Request
 }
@@ -70,24 +72,33 @@ type pendingItems struct {
 	watches  []protocol.Watch
 	reports  []protocol.Report
 	releases []protocol.Release
-	// inFloor and bestEffort are the two lanes of attempts.
+	// inFloor has the attempts that may be in-floor, and bestEffort the other attempts and the key lookups.
 	inFloor, bestEffort []*Request
 	queries             []protocol.Query
 	counts              []protocol.Counts
 }
 
 func newSession(shard protocol.ShardID) *session {
-	return &session{shard: shard, lane: newLane(), counter: shedCounter{indexes: map[protocol.Shed]int{}}}
+	return &session{shard: shard, lane: newLane(), lookupLane: newLane(),
+		counter: shedCounter{indexes: map[protocol.Shed]int{}}}
 }
 
 // isStalled reports whether the leader has yet to answer in this epoch, or has become silent. Best-effort attempts
 // then stay in the gateway, so that the in-floor backlog of every gateway reaches the leader before them.
 func (s *session) isStalled() bool { return s.replyCount == 0 || s.probes.isActive() }
 
+// isRouteSilent reports whether the route answers neither batches nor pings. The gateway may then be able to send but
+// not to receive, and each in-floor attempt would use the floor for a ticket that no client sees. So these attempts wait
+// for a pong or for a new session. A new session follows a message from a guard, and sends them in its first batch.
+func (s *session) isRouteSilent() bool { return s.probes.isActive() && s.route.silentSince != 0 }
+
 func (s *session) hasSendableItems() bool {
 	p := &s.pending
-	return len(p.watches)+len(p.reports)+len(p.releases)+len(p.counts) > 0 ||
-		s.window.getRoom() > 0 && (len(p.inFloor)+len(p.queries) > 0 || len(p.bestEffort) > 0 && !s.isStalled())
+	if len(p.watches)+len(p.reports)+len(p.releases)+len(p.counts) > 0 {
+		return true
+	}
+	return s.window.getRoom() > 0 &&
+		(len(p.queries) > 0 || len(p.inFloor) > 0 && !s.isRouteSilent() || len(p.bestEffort) > 0 && !s.isStalled())
 }
 
 // enqueue adds an item to a list of s.pending. A closed session drops it, because openSession restates everything.
@@ -213,9 +224,11 @@ func (m *Machine) handleReset(s *session, sequence uint64) {
 func (m *Machine) shedUnsentAttempts(s *session, duration time.Duration) {
 	s.shedUntil = m.now + duration
 	s.pending.bestEffort = slices.DeleteFunc(s.pending.bestEffort, func(request *Request) bool {
-		if request.phase == phaseUndecided && !request.Attempt.Resent {
+		if request.phase == phaseUndecided && !request.Attempt.Resent && request.lookup == lookupNone {
 			request.Status.ShedFor = duration
-			m.finishRequest(request, VerdictShed)
+			if !s.startKeyLookup(request) {
+				m.finishRequest(request, VerdictShed)
+			}
 		}
 		return request.phase != phaseUndecided
 	})
@@ -305,22 +318,15 @@ func (m *Machine) sendBatch(s *session) {
 	batch.Reports = takeItems(&pending.reports, &room)
 	batch.Releases = takeItems(&pending.releases, &room)
 	batch.Attempts = batch.Attempts[:0]
+	batch.Queries = batch.Queries[:0]
 	requestRoom := min(room, s.window.getRoom())
-	for _, lane := range [...]*[]*Request{&pending.inFloor, &pending.bestEffort} {
-		if lane == &pending.bestEffort && s.isStalled() {
-			break
-		}
-		m.dropUnsendableAttempts(s, lane)
-		requests := takeItems(lane, &requestRoom)
-		for _, request := range requests {
-			if request.phase == phaseUndecided {
-				batch.Attempts = append(batch.Attempts, request.Attempt)
-				request.Attempt.Resent = true
-			}
-		}
-		clear(requests)
+	if !s.isRouteSilent() {
+		m.addRequestsToBatch(s, &pending.inFloor, &requestRoom)
 	}
-	batch.Queries = takeItems(&pending.queries, &requestRoom)
+	if !s.isStalled() {
+		m.addRequestsToBatch(s, &pending.bestEffort, &requestRoom)
+	}
+	batch.Queries = append(batch.Queries, takeItems(&pending.queries, &requestRoom)...)
 	room -= len(batch.Attempts) + len(batch.Queries)
 	count := 0
 	for ; count < len(pending.counts) && len(pending.counts[count].Shed) < room; count++ {
@@ -335,6 +341,23 @@ func (m *Machine) sendBatch(s *session) {
 	s.sentCount, s.lastSentAt = s.sentCount+1, m.now
 	s.window.addBatch(unacknowledgedBatch{m.uptime, len(batch.Attempts) + len(batch.Queries)})
 	m.statistics.Batches++
+}
+
+// addRequestsToBatch moves up to *room requests from list to the batch.
+func (m *Machine) addRequestsToBatch(s *session, list *[]*Request, room *int) {
+	m.dropUnsendableAttempts(s, list)
+	requests := takeItems(list, room)
+	for _, request := range requests {
+		switch {
+		case request.phase != phaseUndecided:
+		case request.lookup == lookupPending:
+			m.batch.Queries = append(m.batch.Queries, request.newKeyQuery())
+		default:
+			m.batch.Attempts = append(m.batch.Attempts, request.Attempt)
+			request.Attempt.Resent = true
+		}
+	}
+	clear(requests)
 }
 
 func (m *Machine) findLowestUndecided() uint64 {

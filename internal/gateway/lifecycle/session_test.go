@@ -242,7 +242,7 @@ func TestMembersAreDiscoveredAndForgotten(t *testing.T) {
 func TestShedsOnlyWhatCannotBeInFloor(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	isShed := func(bodyBytes uint32) bool {
-		request := newRequest(assuredTenant)
+		request := newUnkeyedRequest(assuredTenant)
 		request.Attempt.Size.BodyBytes = bodyBytes
 		return h.submit(request).Verdict == VerdictShed
 	}
@@ -268,7 +268,7 @@ func TestShedsOnlyWhatCannotBeInFloor(t *testing.T) {
 func TestFloodLeavesRoomAndIsCountedWithoutGaps(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	for range laneCapacity {
-		h.Submit(h.time, newRequest(bestEffortTenant))
+		h.Submit(h.time, newUnkeyedRequest(bestEffortTenant))
 	}
 	require.Len(t, h.finished, laneCapacity/2)
 	h.Submit(h.time, newRequest(lightTenant))

@@ -43,11 +43,13 @@ func (m *Machine) classifyAttempt(request *Request) (shed bool) {
 			return false
 		}
 	}
-	if until := max(hint.until, request.session.shedUntil); m.now < until {
-		request.Status.ShedFor = until - m.now
+	s := request.session
+	request.Status.ShedFor = max(hint.until, s.shedUntil, m.now) - m.now
+	if m.isBacklogged(request) {
 		return true
 	}
-	return request.OverBudget || m.isBacklogged(request) || !request.session.lane.enter(request)
+	isAttempted := request.Status.ShedFor == 0 && !request.OverBudget && s.lane.enter(request)
+	return !isAttempted && !s.startKeyLookup(request)
 }
 
 // isBacklogged reports whether a best-effort request waited in its socket behind so many others that it must be

@@ -169,6 +169,8 @@ func (m *Machine) handleUpdate(s *session, update *protocol.Update) {
 			enqueue(m, s, &s.pending.releases, protocol.Release{Handle: update.Handle, Ticket: update.Decision})
 		}
 	case request.session != s || (request.phase != phaseUndecided && request.phase != phaseHolding):
+	case request.lookup == lookupPending:
+		m.handleKeyLookup(request, update)
 	case update.State == protocol.StateUndecided || (update.State == protocol.StateNotFound && request.Kind == KindExecute):
 		m.finishRequest(request, VerdictUnavailable)
 	case request.Kind != KindExecute:
@@ -197,8 +199,7 @@ func (m *Machine) handleQueryAnswer(request *Request, update *protocol.Update) {
 func (m *Machine) handleDecision(request *Request, update *protocol.Update) {
 	request.leaveLane()
 	request.Status, request.DecidedAt = *update, m.now
-	// isBacklogged handles longer waits. They may be one flooding client's, and must not lower every tenant's limit.
-	request.session.delayControl.addSample(min(request.InputAge, m.targetDelay), m.now-request.ReceivedAt)
+	m.sampleDelay(request)
 	m.recordShedHint(request, update)
 	if update.State == protocol.StateRefused {
 		m.finishRequest(request, VerdictAnswered)

@@ -1,0 +1,108 @@
+package lifecycle
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+func newUnkeyedRequest(tenant protocol.TenantID) *Request {
+	request := newRequest(tenant)
+	request.Attempt.GeneratedID = true
+	return request
+}
+
+// startShedding lets the gateway shed all of the tenant's requests in this window.
+func (h *harness) startShedding(tenant protocol.TenantID) {
+	request := h.submit(newRequest(tenant))
+	h.update(request, protocol.Update{
+		State: protocol.StateRefused, Outcome: protocol.Outcome{Cause: protocol.CodeOverloaded},
+		ShedFor: time.Minute, FloorFull: true, Window: request.Attempt.Arrival.Window(), PlansVersion: 1,
+	})
+	h.takeItems()
+	h.finished = nil
+}
+
+func TestKeyedRequestIsShedOnlyIfItsIDIsFree(t *testing.T) {
+	neverStarted := protocol.Outcome{Cause: protocol.CodeWorkerLost, NeverStarted: true}
+	for _, test := range []struct {
+		answer  protocol.Update
+		isTaken bool
+	}{
+		{protocol.Update{State: protocol.StateNotFound}, false},
+		{protocol.Update{State: protocol.StateClosed, Outcome: neverStarted}, false},
+		{protocol.Update{State: protocol.StateClosed}, true},
+		{protocol.Update{State: protocol.StateQueued}, true},
+		{protocol.Update{State: protocol.StateAssigned}, true},
+	} {
+		for _, tenant := range []protocol.TenantID{assuredTenant, bestEffortTenant} {
+			h := newHarness(t, 1, RouteAuto)
+			h.startShedding(tenant)
+			request := h.submit(newRequest(tenant))
+			sent := h.takeItems()
+			require.Empty(t, sent.Attempts)
+			require.Equal(t, []protocol.Query{request.newKeyQuery()}, sent.Queries)
+
+			h.update(request, test.answer)
+			if !test.isTaken {
+				require.Empty(t, h.takeItems().Attempts)
+				require.Equal(t, VerdictShed, request.Verdict)
+				require.Zero(t, request.Status.Decision, "the answer must name no earlier ticket")
+				continue
+			}
+			require.Equal(t, []uint64{request.Attempt.Handle}, h.takeAttemptHandles())
+			h.update(request, protocol.Update{State: protocol.StateQueued, Replayed: true})
+			require.Equal(t, phaseHolding, request.phase)
+			require.Zero(t, h.sessions[0].lookupLane.count)
+		}
+	}
+}
+
+func TestKeyedFloodHasBoundedLookupsAndLeavesRoom(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	h.startShedding(bestEffortTenant)
+	h.startShedding(assuredTenant)
+	h.sessions[0].lane.limit = minLaneLimit // as under a standing delay
+	for range laneCapacity {
+		h.Submit(h.time, newRequest(bestEffortTenant))
+	}
+	h.submit(newRequest(assuredTenant))
+	sent := h.takeItems()
+	require.Empty(t, sent.Attempts)
+	require.Len(t, sent.Queries, minLookupLimit/2+1)
+	require.Len(t, h.finished, laneCapacity-minLookupLimit/2)
+}
+
+func TestGatewayThatCannotReceiveStopsUsingTheFloor(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	setPaused := func(isPaused bool) {
+		for _, guard := range h.guards {
+			h.paused[guard] = isPaused
+		}
+	}
+	setPaused(true)
+	h.takeItems()
+	const requestCount = 600
+	for range requestCount {
+		h.Submit(h.time, newRequest(assuredTenant))
+		h.runFor(time.Millisecond)
+	}
+	sentCount := len(h.takeAttemptHandles())
+	require.LessOrEqual(t, time.Duration(sentCount)*time.Millisecond, minAcknowledgementTimeout/2+busyTickInterval)
+
+	setPaused(false)
+	h.runFor(2 * minAcknowledgementTimeout)
+	require.Len(t, h.takeAttemptHandles(), requestCount-sentCount, "the attempts that waited follow the first pong")
+}
+
+func TestSlowLeaderDelaysNoInFloorAttempt(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	h.silentShards[0] = true
+	for range 100 {
+		request := h.submit(newRequest(assuredTenant))
+		require.Equal(t, []uint64{request.Attempt.Handle}, h.takeAttemptHandles())
+	}
+}
