@@ -48,7 +48,7 @@ func newContractClassifier(c *cluster) func(*request) {
 			panic(err)
 		}
 	}
-	apply(&record.Plans{Version: c.catalog.PlansVersion, Plans: c.catalog.Plans})
+	apply(record.NewPlans(c.catalog, 0))
 	return func(r *request) {
 		state.Begin(record.Header{Time: c.now, LeaseUntil: c.now.Add(time.Second)})
 		attempt := protocol.Attempt{

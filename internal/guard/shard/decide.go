@@ -53,7 +53,7 @@ func (l *Leader) handleAttempt(from *session, batch *Batch, index int) {
 	case !result.Duplicate:
 		l.decideNewRequest(from, attempt, &batch.Proposals[index], &result)
 	case prior.Open != nil:
-		l.holdTicket(from, attempt.Handle, l.tickets.get(prior.Slot))
+		l.holdTicket(from, attempt.Handle, l.tickets.get(prior.Index))
 	default:
 		update := l.sessions.addUpdate(from, attempt.Handle)
 		describeClosed(update, prior.Closed)
@@ -106,7 +106,7 @@ func (l *Leader) decideNewRequest(
 	}
 	decision.Override = getOverride(decision, scheduled.Override)
 
-	index := l.ledger.GetNextSlot()
+	index := l.ledger.GetNextTicketIndex()
 	l.log.selectGateway(from)
 	if err := l.log.tryAppend(decision); err != nil {
 		l.log.voided = append(l.log.voided, err)

@@ -67,7 +67,7 @@ func (l *Leader) handleWatch(from *session, watch *protocol.Watch, archived *req
 func (l *Leader) resumeHold(from *session, handle uint64, id protocol.DecisionID, prior admission.Prior) {
 	switch {
 	case prior.Open != nil && prior.Open.ID == id:
-		l.holdTicket(from, handle, l.tickets.get(prior.Slot))
+		l.holdTicket(from, handle, l.tickets.get(prior.Index))
 	case prior.Closed != nil && prior.Closed.Ticket == id:
 		describeClosed(l.sessions.addUpdate(from, handle), prior.Closed)
 	default:

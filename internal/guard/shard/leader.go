@@ -68,6 +68,8 @@ type Leader struct {
 	log      logWriter
 	reader   SchedulerReader
 	hasLease bool // in the current step
+	// voidedPlansVersion is that of the latest plans that were reported as void.
+	voidedPlansVersion uint64
 
 	fault      error // of the scheduler, until restartAfterFault
 	faultCount int
@@ -114,7 +116,7 @@ func (l *Leader) resetVolatileState(spare Spare) {
 		sessions:  sessionTable{log: &l.log, byGateway: map[protocol.Incarnation]*session{}},
 		tickets:   ticketTable{blocks: spare.ticketBlocks},
 	}
-	if count := l.ledger.OpenTicketCount(); count >= BusyTicketCount {
+	if count := l.ledger.GetOpenTicketCount(); count >= BusyTicketCount {
 		l.recoveryEnd = min(time.Duration(count)*recoveryTimePerTicket, maxRecoveryTime)
 	}
 }
@@ -128,7 +130,7 @@ func (l *Leader) GetScheduler() *SchedulerReader {
 }
 
 // IsIdle reports whether no ticket is open.
-func (l *Leader) IsIdle() bool { return l.ledger.OpenTicketCount() == 0 }
+func (l *Leader) IsIdle() bool { return l.ledger.GetOpenTicketCount() == 0 }
 
 // Input is the input of one step.
 type Input struct {
@@ -157,8 +159,13 @@ func (l *Leader) Step(input Input) *Draft {
 
 func (l *Leader) runStep(input *Input) {
 	current := input.Catalog
-	header := record.Header{Time: max(input.Now, l.ledger.Time), LeaseUntil: l.ledger.LeaseUntil}
-	if current.PlansVersion >= l.ledger.PlansVersion {
+	header := record.Header{
+		Time:              max(input.Now, l.ledger.Time),
+		LeaseUntil:        l.ledger.LeaseUntil,
+		ArchiveGeneration: input.Batch.ArchiveGeneration,
+	}
+	plans := l.selectPlans(current, header.Time)
+	if plans != nil || current.PlansVersion == l.ledger.PlansVersion {
 		header.LeaseUntil = max(header.LeaseUntil, current.GetLeaseEnd(l.config.Shard))
 	}
 	l.hasLease = input.Now != 0 && current.Version != 0 && header.Time <= header.LeaseUntil
@@ -169,9 +176,10 @@ func (l *Leader) runStep(input *Input) {
 	elapsedStep := min(input.SinceLastStep, maxElapsedStep)
 	l.elapsed += elapsedStep
 	l.ledger.Begin(header)
+	l.log.archiveGeneration = header.ArchiveGeneration
 	l.log.beginEntry()
-	if current.PlansVersion > l.ledger.PlansVersion {
-		l.log.append(&record.Plans{Version: current.PlansVersion, Plans: selectPlans(current, l.config.Shard)})
+	if plans != nil {
+		l.log.append(plans)
 	}
 	l.setCatalog(current)
 
@@ -193,7 +201,7 @@ func (l *Leader) runStep(input *Input) {
 		reason := learnerMode.Reason[:min(len(learnerMode.Reason), maxReasonBytes)]
 		l.log.append(&record.LearnerMode{Fallback: learnerMode.Fallback, Reason: reason})
 	}
-	if l.ledger.ClosedTickets().Len() > 0 && l.elapsed-l.lastEviction > evictionInterval {
+	if l.ledger.GetClosedTickets().Len() > 0 && l.elapsed-l.lastEviction > evictionInterval {
 		l.evictRequestIDs()
 	}
 }
@@ -226,16 +234,19 @@ func (l *Leader) setCatalog(current *catalog.Catalog) {
 	}
 }
 
-// selectPlans returns the plans with only the contracts of one shard's tenants.
-func selectPlans(current *catalog.Catalog, shard protocol.ShardID) catalog.Plans {
-	plans := make(catalog.Plans, len(current.Plans))
-	for index, plan := range current.Plans {
-		plans[index].From = plan.From
-		for _, contract := range plan.Contracts {
-			if current.GetTenant(contract.Tenant).Shard == shard {
-				plans[index].Contracts = append(plans[index].Contracts, contract)
-			}
+// selectPlans returns the catalog's plans if they are new and the ledger will accept them, and otherwise nil.
+func (l *Leader) selectPlans(current *catalog.Catalog, now protocol.Time) *record.Plans {
+	if current.PlansVersion <= l.ledger.PlansVersion {
+		return nil
+	}
+	plans := record.NewPlans(current, l.config.Shard)
+	if err := ledger.CheckPlans(plans, now); err != nil {
+		// A leader whose time lags may still check a plan that control no longer updates, which is no bug.
+		if now >= current.Time && plans.Version > l.voidedPlansVersion {
+			l.voidedPlansVersion = plans.Version
+			l.log.voided = append(l.log.voided, err)
 		}
+		return nil
 	}
 	return plans
 }

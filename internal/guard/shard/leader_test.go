@@ -204,7 +204,7 @@ func TestEvictedGenerationsAreReleasedWithoutLookups(t *testing.T) {
 	tables := map[weak.Pointer[requestid.Table]]bool{}
 	for index := range 10 {
 		attempt := f.newAttempt(string(rune('a' + index)))
-		attempt.GeneratedID, tables[weak.Make(f.working.ClosedTickets())] = true, true
+		attempt.GeneratedID, tables[weak.Make(f.working.GetClosedTickets())] = true, true
 		f.report(1, f.send(1, request{Attempts: attempts{attempt}})[0], protocol.ReportFinished)
 		f.run(time.Second / 2)
 	}

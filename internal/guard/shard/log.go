@@ -22,7 +22,8 @@ const (
 type logWriter struct {
 	ledger *ledger.Ledger
 	*Draft
-	previous *Draft // of the previous step, which may still be in use
+	previous          *Draft // of the previous step, which may still be in use
+	archiveGeneration uint64 // of the current step
 	// header starts the current entry. entryBytes is its estimated size, and 0 without records.
 	header     record.Header
 	entryBytes int
@@ -35,7 +36,8 @@ type logWriter struct {
 
 func (w *logWriter) beginEntry() {
 	w.header = record.Header{Time: w.ledger.Time, LeaseUntil: w.ledger.LeaseUntil,
-		LastDecision: w.ledger.LastDecision, LastAssignment: w.ledger.LastAssignment}
+		LastDecision: w.ledger.LastDecision, LastAssignment: w.ledger.LastAssignment,
+		ArchiveGeneration: w.archiveGeneration}
 	w.entryBytes, w.gatewayLogged = 0, false
 }
 

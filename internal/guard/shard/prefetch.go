@@ -33,11 +33,11 @@ func (l *Leader) prefetchRequests(later []*Request) {
 
 func (l *Leader) prefetchWatches(later []protocol.Watch) {
 	if len(later) > 8 {
-		l.ledger.PrefetchSlot(later[8].Ticket)
+		l.ledger.PrefetchTicketIndex(later[8].Ticket)
 	}
 	if len(later) > 4 {
-		if slot, found := l.ledger.PrefetchTicket(later[4].Ticket); found {
-			prefetch.Value(&l.tickets.get(slot).supervision)
+		if index, found := l.ledger.PrefetchTicket(later[4].Ticket); found {
+			prefetch.Value(&l.tickets.get(index).supervision)
 		}
 	}
 }
@@ -47,16 +47,16 @@ func (l *Leader) prefetchReports(later []*protocol.Report) {
 		prefetch.Value(later[16])
 	}
 	if len(later) > 12 {
-		l.ledger.PrefetchSlot(later[12].Ticket)
+		l.ledger.PrefetchTicketIndex(later[12].Ticket)
 	}
 	if len(later) > 8 {
-		if slot, found := l.ledger.PrefetchTicket(later[8].Ticket); found {
-			prefetch.Value(l.tickets.get(slot))
+		if index, found := l.ledger.PrefetchTicket(later[8].Ticket); found {
+			prefetch.Value(l.tickets.get(index))
 		}
 	}
 	if len(later) > 4 {
-		if slot, found := l.ledger.FindSlot(later[4].Ticket); found {
-			l.ledger.PrefetchOutcome(slot)
+		if index, found := l.ledger.FindTicketIndex(later[4].Ticket); found {
+			l.ledger.PrefetchOutcome(index)
 		}
 	}
 }
@@ -64,7 +64,7 @@ func (l *Leader) prefetchReports(later []*protocol.Report) {
 func (l *Leader) prefetchAttempts(later []keyedAttempt) {
 	if len(later) > 8 {
 		prefetch.Value(later[8].Attempt)
-		l.admitter.PrefetchKey(&later[8].key)
+		l.ledger.PrefetchKey(&later[8].key)
 	}
 	if len(later) > 4 {
 		attempt := &later[4]

@@ -24,7 +24,7 @@ func TestBusyShardAdmitsOnlyFloorsJustAfterAnElection(t *testing.T) {
 		for index := range openCount {
 			f.admit(1, strconv.Itoa(index))
 		}
-		require.Equal(t, openCount, f.committed.OpenTicketCount())
+		require.Equal(t, openCount, f.committed.GetOpenTicketCount())
 
 		f.now = f.now.Add(time.Second)
 		f.elect()

@@ -8,8 +8,7 @@ import (
 
 // handleBatch handles the requests of a prepared batch, in order.
 func (l *Leader) handleBatch(batch *Batch) {
-	// Advance also runs without lookups, since it releases the evicted generations.
-	isUsable := l.hasLease && (l.admitter.Advance(batch.ArchiveGeneration) || len(batch.Keys) == 0)
+	isUsable := l.hasLease && l.ledger.IsLookupComplete()
 	for index, request := range batch.Requests {
 		l.prefetchRequests(batch.Requests[index:])
 		from := l.sessions.acceptRequest(request, isUsable, l.elapsed)
@@ -56,14 +55,14 @@ func (l *Leader) handleQuery(from *session, query protocol.Query, prior admissio
 		return
 	}
 	if query.Kind == protocol.QueryCancel && prior.Open != nil {
-		open := l.tickets.get(prior.Slot)
+		open := l.tickets.get(prior.Index)
 		l.cancelTicket(open, protocol.StopCancel)
 		l.reviewTicket(open)
 		prior = l.admitter.FindPrior(query.Key, &noEntry)
 	}
 	switch update := l.sessions.addUpdate(from, query.Handle); {
 	case prior.Open != nil:
-		l.describeOpen(update, l.tickets.get(prior.Slot))
+		l.describeOpen(update, l.tickets.get(prior.Index))
 	case prior.Closed != nil:
 		describeClosed(update, prior.Closed)
 	default:

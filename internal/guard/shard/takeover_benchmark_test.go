@@ -29,12 +29,12 @@ func BenchmarkTakeover(b *testing.B) {
 	for b.Loop() {
 		b.StopTimer()
 		config := shard.Config{GenerationSize: shard.DefaultGenerationSize}
-		for range committed.OpenTicketCount() {
+		for range committed.GetOpenTicketCount() {
 			committed.PrepareClone()
 			config.Spare.Grow(len(committed.GetTickets()))
 		}
 		b.StartTimer()
 		shard.NewLeader(config, committed.Clone()).Step(input)
 	}
-	b.ReportMetric(float64(committed.OpenTicketCount()), "tickets")
+	b.ReportMetric(float64(committed.GetOpenTicketCount()), "tickets")
 }

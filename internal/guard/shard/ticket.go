@@ -16,7 +16,7 @@ func (l *Leader) getTimeLeft(state *ledger.Ticket) time.Duration {
 }
 
 func (l *Leader) findTicket(id protocol.DecisionID) *ticket {
-	if index, open := l.ledger.FindSlot(id); open {
+	if index, open := l.ledger.FindTicketIndex(id); open {
 		return l.tickets.get(index)
 	}
 	return nil
@@ -107,7 +107,7 @@ func (l *Leader) closeTicket(open *ticket, outcome *protocol.Outcome) {
 	l.scheduler.deferFinish(open.job, outcome)
 	open.queued = false
 	open.clearAssignment()
-	if l.ledger.ClosedTickets().Len() >= l.config.GenerationSize {
+	if l.ledger.GetClosedTickets().Len() >= l.config.GenerationSize {
 		l.evictRequestIDs()
 	}
 }

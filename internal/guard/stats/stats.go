@@ -94,7 +94,7 @@ type Collector struct {
 func (c *Collector) Reset(state *ledger.Ledger) {
 	c.accounts = nil
 	c.plans = state.Plans
-	c.OpenTickets = state.OpenTicketCount()
+	c.OpenTickets = state.GetOpenTicketCount()
 	c.LearnerFallback = state.LearnerFallback
 	c.LearnerReason = ""
 	c.firstWindow = state.Time.Add(protocol.MaxAttemptLead).Window() + 1
@@ -131,7 +131,7 @@ func (c *Collector) Apply(state *ledger.Ledger, next record.Record) error {
 	case *record.LearnerMode:
 		c.LearnerReason = next.Reason
 	}
-	c.OpenTickets = state.OpenTicketCount()
+	c.OpenTickets = state.GetOpenTicketCount()
 	c.LearnerFallback = state.LearnerFallback
 	return nil
 }

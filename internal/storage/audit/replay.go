@@ -157,7 +157,7 @@ func (s *shardReplayer) run(ctx context.Context) (err error) {
 		s.LastIndex = segments[len(segments)-1].LastIndex
 	}
 	hash := sha256.Sum256(codec.Append(nil, s.ledger.Snapshot()))
-	s.OpenTickets, s.StateHash = s.ledger.OpenTicketCount(), hex.EncodeToString(hash[:])
+	s.OpenTickets, s.StateHash = s.ledger.GetOpenTicketCount(), hex.EncodeToString(hash[:])
 	return nil
 }
 

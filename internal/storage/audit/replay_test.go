@@ -30,6 +30,7 @@ func TestReplayRebuildsTheLedgers(t *testing.T) {
 func changeReservations(history *audittest.History, now protocol.Time, first, second uint32) {
 	contracts := append([]catalog.Contract(nil), history.Catalog.Plans[0].Contracts...)
 	contracts[0].ReservedRPS, contracts[1].ReservedRPS = first, second
+	contracts[1].FloorRPS = max(contracts[1].FloorRPS, second)
 	history.AppendChange(
 		&catalog.Change{
 			Time:         now,

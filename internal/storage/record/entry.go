@@ -10,7 +10,11 @@ import (
 
 // formatVersion is the version of both the encoding and the ledger's rules. Version 1 has no omissions, and
 // versions 1 and 2 never set Outcome.Estimated or Decision.OutsideShare.
-const firstFormatVersion, formatVersion = 1, 3
+const (
+	firstFormatVersion  = 1
+	lastOldRulesVersion = 2
+	formatVersion       = 3
+)
 
 // Header starts each log entry. An entry decodes without any earlier state.
 type Header struct {
@@ -21,16 +25,21 @@ type Header struct {
 	// LastDecision and LastAssignment are the highest IDs before this entry.
 	LastDecision   protocol.DecisionID
 	LastAssignment protocol.AssignmentID
+	// ArchiveGeneration is the latest generation of request IDs that the lookups for the entry's decisions covered.
+	ArchiveGeneration uint64
+	// HasOldRules is set by the decoder for versions 1 and 2, which lack ArchiveGeneration and Plans.CapacityRPS.
+	HasOldRules bool
 }
 
 // deltaBase holds the values against which records code their fields.
 type deltaBase struct {
-	time       protocol.Time
-	decision   protocol.DecisionID
-	assignment protocol.AssignmentID
-	handle     uint64
-	model      protocol.ModelID
-	keyOffset  int64
+	time        protocol.Time
+	decision    protocol.DecisionID
+	assignment  protocol.AssignmentID
+	handle      uint64
+	model       protocol.ModelID
+	keyOffset   int64
+	hasOldRules bool
 
 	// The fields below belong to the current record.
 	omitted  omissions
@@ -49,6 +58,11 @@ func (b *deltaBase) codeHeader(c *codec.Coder, header *Header) {
 	codec.Uint(c, &header.LastDecision)
 	codec.Uint(c, &header.LastAssignment)
 	*b = deltaBase{time: header.Time, decision: header.LastDecision, assignment: header.LastAssignment}
+	b.hasOldRules = version <= lastOldRulesVersion
+	header.HasOldRules = b.hasOldRules
+	if !b.hasOldRules {
+		codec.Uint(c, &header.ArchiveGeneration)
+	}
 }
 
 // codeRequestID stores a UUID in canonical text form as 16 bytes. Version 1 has an empty ID before them.

@@ -187,15 +187,46 @@ func (r *Counts) code(c *codec.Coder, _ *deltaBase) { r.Code(c) }
 type Plans struct {
 	Version uint64
 	Plans   catalog.Plans
+	// CapacityRPS is the live capacity that backs the reservations, by model ID from 1.
+	CapacityRPS []uint64
+}
+
+// NewPlans returns a catalog's plans with only the contracts of one shard's tenants.
+func NewPlans(current *catalog.Catalog, shard protocol.ShardID) *Plans {
+	result := &Plans{Version: current.PlansVersion, Plans: make(catalog.Plans, len(current.Plans))}
+	for index, plan := range current.Plans {
+		result.Plans[index].From = plan.From
+		for _, contract := range plan.Contracts {
+			if current.GetTenant(contract.Tenant).Shard == shard {
+				result.Plans[index].Contracts = append(result.Plans[index].Contracts, contract)
+			}
+		}
+	}
+	for _, model := range current.Models {
+		result.CapacityRPS = append(result.CapacityRPS, model.LiveCapacityRPS)
+	}
+	return result
+}
+
+// GetCapacityRPS returns a model's live capacity, which is 0 if it is unknown.
+func (r *Plans) GetCapacityRPS(model protocol.ModelID) uint64 {
+	if model == 0 || int(model) > len(r.CapacityRPS) {
+		return 0
+	}
+	return r.CapacityRPS[model-1]
 }
 
 func (*Plans) getKind() kind { return kindPlans }
-func (r *Plans) code(c *codec.Coder, _ *deltaBase) {
+func (r *Plans) code(c *codec.Coder, base *deltaBase) {
 	codec.Uint(c, &r.Version)
 	if c.IsDecoding() {
 		r.Plans = nil // The ledger retains the previous record's slices.
+		r.CapacityRPS = nil
 	}
 	codec.Slice(c, (*[]catalog.Plan)(&r.Plans))
+	if !base.hasOldRules {
+		codec.SliceFunc(c, &r.CapacityRPS, codec.Uint[uint64])
+	}
 }
 
 // Evict moves the request IDs in memory to the archive, as the next generation.

@@ -79,7 +79,9 @@ func requireRecords(t *testing.T, entry []byte, records []record.Record) {
 	var decoder record.Decoder
 	header, err := decoder.Begin(entry)
 	require.NoError(t, err)
-	require.Equal(t, sampleHeader, header)
+	expectedHeader := sampleHeader
+	expectedHeader.HasOldRules = entry[0] < 3
+	require.Equal(t, expectedHeader, header)
 	for _, expected := range records {
 		require.Equal(t, expected, decoder.Next())
 	}
@@ -181,6 +183,6 @@ func FuzzApply(f *testing.F) {
 		for next := decoder.Next(); next != nil; next = decoder.Next() {
 			_ = state.Apply(next)
 		}
-		require.LessOrEqual(t, uint64(state.OpenTicketCount()), uint64(state.LastDecision))
+		require.LessOrEqual(t, uint64(state.GetOpenTicketCount()), uint64(state.LastDecision))
 	})
 }

@@ -27,7 +27,7 @@ type Result struct {
 
 // Admitter decides attempts against a leader's working ledger.
 type Admitter struct {
-	History
+	ledger *ledger.Ledger
 	// Retention is request_id_retention.
 	Retention time.Duration
 	// buckets is indexed by account. A new leader starts with full buckets, which can only
@@ -35,12 +35,8 @@ type Admitter struct {
 	buckets []bucket
 }
 
-// New returns an Admitter that owns the OnEvict hook of working.
-func New(working *ledger.Ledger) *Admitter {
-	admitter := &Admitter{History: History{ledger: working}}
-	working.OnEvict = admitter.retainEvicted
-	return admitter
-}
+// New returns an Admitter that reads working.
+func New(working *ledger.Ledger) *Admitter { return &Admitter{ledger: working} }
 
 // Decide classifies an attempt whose request ID has the given history. The caller logs
 // the decision before the next call.

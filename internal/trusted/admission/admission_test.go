@@ -29,7 +29,7 @@ func newFixture(t *testing.T) fixture {
 	f := fixture{t: t, state: ledger.New()}
 	f.state.Begin(record.Header{Time: now, LeaseUntil: now})
 	f.apply(&record.Gateway{Incarnation: 1})
-	f.apply(&record.Plans{Version: 1, Plans: catalog.Plans{{Contracts: []catalog.Contract{
+	f.apply(&record.Plans{Version: 1, CapacityRPS: []uint64{100}, Plans: catalog.Plans{{Contracts: []catalog.Contract{
 		{Tenant: 1, Model: 1, FloorRPS: 100, ReservedRPS: 100, Burst: 3}}}}})
 	f.Admitter = admission.New(f.state)
 	f.Retention = 24 * time.Hour
@@ -88,19 +88,16 @@ func TestPacedArrivalsOfADelayedGatewayConform(t *testing.T) {
 	}
 }
 
-func TestEvictedIDIsFoundUntilALookupCoversIt(t *testing.T) {
+func TestEvictedIDIsFoundBeforeALookupCoversIt(t *testing.T) {
 	f := newFixture(t)
 	f.decide("cancelled", 1, 0)
 	f.decide("freed", 1, 0)
 	f.apply(&record.Outcome{Ticket: 1, Outcome: protocol.Outcome{Cause: protocol.CodeCancelled, NeverStarted: true}})
 	f.apply(&record.Outcome{Ticket: 2, Outcome: protocol.Outcome{Cause: protocol.CodeTimeout, NeverStarted: true}})
 	f.apply(&record.Evict{})
-	require.True(t, f.Advance(0))
 	require.True(t, f.decide("cancelled", 1, 0).Duplicate)
 	require.Equal(t, protocol.CodeRequestIDConflict, f.decide("cancelled", 2, 0).Cause)
 	require.Equal(t, protocol.Assured, f.decide("freed", 2, 0).Class)
-	require.True(t, f.Advance(1))
-	require.False(t, f.Advance(0), "the generation has left memory")
 }
 
 func TestTimestampedIDOutsideRetentionIsRefused(t *testing.T) {

@@ -2,9 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"maps"
-	"slices"
-	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/record"
@@ -16,26 +13,13 @@ var (
 	ErrFloorDenied         = errors.New("decision refuses or demotes an in-floor request")
 	ErrReservationExceeded = errors.New("assured admission exceeds the reservation")
 	ErrLeaseExpired        = errors.New("decision is made after the reservation lease ended")
+	ErrCapacityExceeded    = errors.New("reservations exceed their floors or the live capacity")
+	ErrLookupIncomplete    = errors.New("decision rests on a lookup that missed an evicted generation of request IDs")
 	ErrRequestIDTaken      = errors.New("request ID is already admitted, or below the prune watermark")
 	ErrTicketNotOpen       = errors.New("ticket is unknown or already has an outcome")
 	ErrMayHaveStarted      = errors.New("record treats a ticket that may have started as never started")
 	ErrInvalidRecord       = errors.New("record is inconsistent or out of sequence")
 )
-
-// gatewayRetention is how long a silent gateway's resends are recognized.
-const gatewayRetention = time.Hour
-
-// Begin starts an entry.
-func (l *Ledger) Begin(header record.Header) {
-	if header.Time.Window()/60 > l.Time.Window()/60 {
-		maps.DeleteFunc(l.gateways, func(_ protocol.Incarnation, gateway *Gateway) bool {
-			return header.Time.Sub(gateway.LastSeen) > gatewayRetention
-		})
-	}
-	l.Time = max(l.Time, header.Time)
-	l.LeaseUntil = header.LeaseUntil
-	l.gateway = nil
-}
 
 // Apply applies a record of the current entry, or returns why it is void.
 func (l *Ledger) Apply(next record.Record) error {
@@ -59,11 +43,7 @@ func (l *Ledger) Apply(next record.Record) error {
 	case *record.Counts:
 		return l.applyCounts(next)
 	case *record.Plans:
-		if next.Version <= l.PlansVersion {
-			return ErrInvalidRecord
-		}
-		l.PlansVersion = next.Version
-		l.setPlans(next.Plans)
+		return l.applyPlans(next)
 	case *record.Evict:
 		l.applyEvict(next)
 	case *record.LearnerMode:
@@ -72,31 +52,10 @@ func (l *Ledger) Apply(next record.Record) error {
 	return nil
 }
 
-// FindTicket returns an open ticket, or nil.
-func (l *Ledger) FindTicket(id protocol.DecisionID) *Ticket {
-	if slot, found := l.FindSlot(id); found {
-		return &l.tickets[slot]
-	}
-	return nil
-}
-
 func (l *Ledger) applyGateway(next *record.Gateway) {
-	gateway := l.gateways[next.Incarnation]
-	if gateway == nil {
-		gateway = &Gateway{Incarnation: next.Incarnation}
-		l.gateways[next.Incarnation] = gateway
-	}
-	gateway.LastSeen, gateway.DecidedBelow = l.Time, max(gateway.DecidedBelow, next.DecidedBelow)
-	confirmedCount := 0
-	for confirmedCount < len(gateway.Decided) && gateway.Decided[confirmedCount].Handle < gateway.DecidedBelow {
-		confirmedCount++
-	}
-	if 2*confirmedCount >= len(gateway.Decided) { // Reuse the array, if that moves no more than it drops.
-		gateway.Decided = slices.Delete(gateway.Decided, 0, confirmedCount)
-	} else {
-		gateway.Decided = gateway.Decided[confirmedCount:]
-	}
-	l.gateway = gateway
+	l.gateway = l.EnsureGateway(next.Incarnation)
+	l.gateway.LastSeen = l.Time
+	l.gateway.ForgetDecided(next.DecidedBelow)
 }
 
 func (l *Ledger) applyDecision(decision *record.Decision) error {
@@ -107,6 +66,9 @@ func (l *Ledger) applyDecision(decision *record.Decision) error {
 	}
 	if l.Time > l.LeaseUntil {
 		return ErrLeaseExpired
+	}
+	if !l.IsLookupComplete() {
+		return ErrLookupIncomplete
 	}
 	// A refusal for the request ID is not a new request, so it uses no floor.
 	if decision.Cause != protocol.CodeRequestIDConflict && decision.Cause != protocol.CodeRequestIDExpired {
@@ -129,21 +91,17 @@ func (l *Ledger) applyNewRequest(decision *record.Decision) error {
 	if decision.Cause == protocol.CodeNone {
 		key := protocol.NewRequestKey(attempt.Tenant, attempt.RequestID)
 		embedded := requestid.ParseEmbeddedWindow(attempt.RequestID)
-		_, open := l.FindSlotByKey(key)
-		if closed := l.closed.Get(
-			key,
-		); open || closed != nil && closed.IsTaken() ||
-			embedded != 0 && embedded <= l.PruneThrough {
+		if l.isRequestIDTaken(key, embedded) {
 			return ErrRequestIDTaken
 		}
 		if standing.Contract == nil {
-			standing.Account = l.ensureAccount(attempt.Tenant, attempt.Model)
+			standing.Account = l.EnsureAccount(attempt.Tenant, attempt.Model)
 		}
-		l.insertTicket(
-			&Ticket{ID: decision.ID, Key: key, BodyHash: attempt.BodyHash, Arrival: attempt.Arrival, EmbeddedWindow: embedded,
-				Gateway: l.gateway.Incarnation, Handle: attempt.Handle, Account: standing.Account, Size: attempt.Size,
-				Class: decision.Class, Conforming: decision.Conforming, Stream: attempt.Stream},
-		)
+		l.InsertTicket(&Ticket{
+			ID: decision.ID, Key: key, BodyHash: attempt.BodyHash, Arrival: attempt.Arrival, EmbeddedWindow: embedded,
+			Gateway: l.gateway.Incarnation, Handle: attempt.Handle, Account: standing.Account, Size: attempt.Size,
+			Class: decision.Class, Conforming: decision.Conforming, Stream: attempt.Stream,
+		})
 	}
 	l.countRequest(&standing)
 	return nil
@@ -181,11 +139,11 @@ func (l *Ledger) applyUnassign(unassign *record.Unassign) error {
 }
 
 func (l *Ledger) applyOutcome(next *record.Outcome) error {
-	slot, open := l.FindSlot(next.Ticket)
+	index, open := l.FindTicketIndex(next.Ticket)
 	if !open {
 		return ErrTicketNotOpen
 	}
-	ticket, outcome := &l.tickets[slot], &next.Outcome
+	ticket, outcome := &l.GetTickets()[index], &next.Outcome
 	assigned, completed := ticket.Assignment != 0, outcome.Cause == protocol.CodeNone
 	billable := assigned && (completed || outcome.Cause == protocol.CodeCancelled)
 	switch {
@@ -194,35 +152,28 @@ func (l *Ledger) applyOutcome(next *record.Outcome) error {
 	case !assigned && !outcome.NeverStarted, completed && !outcome.Billed, outcome.Billed && !billable:
 		return ErrInvalidRecord
 	}
-	account := &l.accounts[ticket.Account]
+	account := &l.GetAccounts()[ticket.Account]
 	account.Usage[ticket.Class].Add(outcome)
-	l.closed.Put(
-		&requestid.Entry{
-			Key:              ticket.Key,
-			Ticket:           ticket.ID,
-			BodyHash:         ticket.BodyHash,
-			Window:           ticket.Arrival.Window(),
-			EmbeddedWindow:   ticket.EmbeddedWindow,
-			Worker:           ticket.Worker,
-			PromptTokens:     outcome.PromptTokens,
-			CompletionTokens: outcome.CompletionTokens,
-			BackendStatus:    outcome.BackendStatus,
-			Model:            account.Model,
-			Class:            ticket.Class,
-			Cause:            outcome.Cause,
-			NeverStarted:     outcome.NeverStarted,
-			Billed:           outcome.Billed,
-			Estimated:        outcome.Estimated,
-			Stream:           ticket.Stream,
-		},
-	)
-	l.removeTicket(slot)
+	l.GetClosedTickets().Put(&requestid.Entry{
+		Key:              ticket.Key,
+		Ticket:           ticket.ID,
+		BodyHash:         ticket.BodyHash,
+		Window:           ticket.Arrival.Window(),
+		EmbeddedWindow:   ticket.EmbeddedWindow,
+		Worker:           ticket.Worker,
+		PromptTokens:     outcome.PromptTokens,
+		CompletionTokens: outcome.CompletionTokens,
+		BackendStatus:    outcome.BackendStatus,
+		Model:            account.Model,
+		Class:            ticket.Class,
+		Cause:            outcome.Cause,
+		NeverStarted:     outcome.NeverStarted,
+		Billed:           outcome.Billed,
+		Estimated:        outcome.Estimated,
+		Stream:           ticket.Stream,
+	})
+	l.RemoveTicket(index)
 	return nil
-}
-
-// IsNextCounts reports whether counts is neither logged already nor out of order.
-func (g *Gateway) IsNextCounts(counts *protocol.Counts) bool {
-	return counts.From > g.CountedThrough && counts.Through >= counts.From && counts.Part == g.CountedParts
 }
 
 func (l *Ledger) applyCounts(next *record.Counts) error {
@@ -234,16 +185,4 @@ func (l *Ledger) applyCounts(next *record.Counts) error {
 		l.gateway.CountedThrough, l.gateway.CountedParts = next.Through, 0
 	}
 	return nil
-}
-
-func (l *Ledger) applyEvict(evict *record.Evict) {
-	evicted := l.closed
-	l.closed, l.spare = l.spare, nil
-	if l.closed == nil {
-		l.closed = requestid.NewTable(evicted.Len())
-	}
-	l.Generation, l.PruneThrough = l.Generation+1, max(l.PruneThrough, evict.PruneThrough)
-	if l.OnEvict != nil {
-		l.OnEvict(l.Generation, evicted, l.PruneThrough)
-	}
 }

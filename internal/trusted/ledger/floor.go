@@ -3,6 +3,8 @@ package ledger
 import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/ledgerstate"
+	"github.com/floorguard/floorguard/internal/storage/record"
 )
 
 // Entitlement is what a tenant's contract owes one new request.
@@ -23,9 +25,9 @@ const (
 // Standing is a new request's position against its contract.
 type Standing struct {
 	Entitlement Entitlement
-	Account     uint32            // unless Contract is nil
-	Contract    *catalog.Contract // nil without one
-	Counts      WindowCounts      // before this request
+	Account     uint32                   // unless Contract is nil
+	Contract    *catalog.Contract        // nil without one
+	Counts      ledgerstate.WindowCounts // before this request
 }
 
 // GetStanding places a new request against its contract's floor.
@@ -36,11 +38,11 @@ func (l *Ledger) GetStanding(attempt *protocol.Attempt) (standing Standing) {
 		return standing
 	}
 	contract := l.GetContract(account, window)
-	standing = Standing{Account: account, Contract: contract, Counts: WindowCounts{Window: window}}
+	standing = Standing{Account: account, Contract: contract, Counts: ledgerstate.WindowCounts{Window: window}}
 	if contract == nil || !contract.Covers(attempt.Size) {
 		return standing
 	}
-	if counts := l.accounts[account].Windows[uint64(window)%WindowCount]; counts.Window == window {
+	if counts := l.GetAccounts()[account].Windows[uint64(window)%ledgerstate.WindowCount]; counts.Window == window {
 		standing.Counts = counts
 	}
 	switch {
@@ -83,5 +85,35 @@ func (l *Ledger) countRequest(standing *Standing) {
 	if standing.Entitlement == Reserved {
 		counts.Assured++
 	}
-	l.accounts[standing.Account].Windows[uint64(counts.Window)%WindowCount] = counts
+	l.GetAccounts()[standing.Account].Windows[uint64(counts.Window)%ledgerstate.WindowCount] = counts
+}
+
+// CheckPlans returns why an entry at time now must not adopt plans: they reserve more than a floor or a model's
+// capacity. Plans whose windows accept no arrival any more are exempt.
+func CheckPlans(plans *record.Plans, now protocol.Time) error {
+	first := max(plans.Plans.FindIndex(now.Add(-protocol.MaxAttemptAge).Window()), 0)
+	for _, plan := range plans.Plans[first:] {
+		sums := map[protocol.ModelID]uint64{}
+		for _, contract := range plan.Contracts {
+			sums[contract.Model] += uint64(contract.ReservedRPS)
+			if contract.ReservedRPS > contract.FloorRPS || sums[contract.Model] > plans.GetCapacityRPS(contract.Model) {
+				return ErrCapacityExceeded
+			}
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) applyPlans(plans *record.Plans) error {
+	if plans.Version <= l.PlansVersion {
+		return ErrInvalidRecord
+	}
+	if !l.hasOldRules {
+		if err := CheckPlans(plans, l.Time); err != nil {
+			return err
+		}
+	}
+	l.PlansVersion = plans.Version
+	l.SetPlans(plans.Plans)
+	return nil
 }

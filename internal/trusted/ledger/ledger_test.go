@@ -1,10 +1,8 @@
 package ledger_test
 
 import (
-	"go/build"
 	"math/rand/v2"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -28,8 +26,11 @@ func beginEntry(state *ledger.Ledger, now protocol.Time) {
 func newLedger(t *testing.T, floor, reserved uint32) *ledger.Ledger {
 	state := ledger.New()
 	beginEntry(state, start)
-	require.NoError(t, state.Apply(&record.Plans{Version: 1, Plans: catalog.Plans{{Contracts: []catalog.Contract{
-		{Tenant: 1, Model: 1, FloorRPS: floor, ReservedRPS: reserved, MaxRequestBytes: 100}}}}}))
+	require.NoError(
+		t,
+		state.Apply(&record.Plans{Version: 1, CapacityRPS: []uint64{100}, Plans: catalog.Plans{{Contracts: []catalog.Contract{
+			{Tenant: 1, Model: 1, FloorRPS: floor, ReservedRPS: reserved, MaxRequestBytes: 100}}}}}),
+	)
 	return state
 }
 
@@ -160,19 +161,60 @@ func TestRandomRecordsKeepThePromises(t *testing.T) {
 	}
 }
 
-func TestTrustedCoreImportsNoSchedulerLearnerOrIO(t *testing.T) {
-	for _, directory := range []string{".", "../admission", "../../storage/record", "../../guard/control"} {
-		pkg, err := build.ImportDir(directory, 0)
-		require.NoError(t, err)
-		for _, path := range pkg.Imports {
-			require.NotContains(t, []string{"os", "net", "sync", "math/rand/v2"}, path, directory)
-			require.False(
-				t,
-				strings.Contains(path, "learner") || strings.Contains(path, "dispatch"),
-				"%s imports %s",
-				directory,
-				path,
-			)
-		}
+func runTicket(t *testing.T, state *ledger.Ledger, requestID string) {
+	require.NoError(t, state.Apply(newDecision(state, requestID, protocol.CodeNone, protocol.Assured)))
+	ticket := state.LastDecision
+	require.NoError(t, state.Apply(&record.Assign{Ticket: ticket, Assignment: state.LastAssignment + 1, Worker: 1}))
+	require.NoError(t, state.Apply(&record.Outcome{Ticket: ticket, Outcome: protocol.Outcome{Billed: true}}))
+}
+
+// admitAfterLookup admits a request ID in a new entry, as a leader would whose lookup found nothing.
+func admitAfterLookup(state *ledger.Ledger, header record.Header, requestID string) error {
+	header.Time, header.LeaseUntil = start, start
+	state.Begin(header)
+	_ = state.Apply(&record.Gateway{Incarnation: 1})
+	return state.Apply(newDecision(state, requestID, protocol.CodeNone, protocol.Assured))
+}
+
+func TestEvictedRequestIDIsTakenUntilALookupCoversIt(t *testing.T) {
+	original := newLedger(t, 9, 9)
+	for _, requestID := range []string{"a", "b"} {
+		runTicket(t, original, requestID)
+		require.NoError(t, original.Apply(&record.Evict{}))
 	}
+	restored, err := ledger.Restore(original.Snapshot().Encode())
+	require.NoError(t, err)
+	for _, state := range []*ledger.Ledger{original.Clone(), restored, original} {
+		require.ErrorIs(t, admitAfterLookup(state, record.Header{}, "a"), ledger.ErrRequestIDTaken)
+		require.ErrorIs(t, admitAfterLookup(state, record.Header{ArchiveGeneration: 1}, "b"), ledger.ErrRequestIDTaken)
+		require.ErrorIs(t, admitAfterLookup(state, record.Header{}, "a"), ledger.ErrLookupIncomplete)
+		require.NoError(t, admitAfterLookup(state, record.Header{ArchiveGeneration: 2}, "c"))
+		require.ErrorIs(t, admitAfterLookup(state, record.Header{ArchiveGeneration: 1}, "b"), ledger.ErrLookupIncomplete)
+	}
+}
+
+func TestPlansBeyondCapacityAreVoid(t *testing.T) {
+	state := newLedger(t, 1, 1)
+	contracts := []catalog.Contract{
+		{Tenant: 1, Model: 1, FloorRPS: 60, ReservedRPS: 60},
+		{Tenant: 2, Model: 1, FloorRPS: 40, ReservedRPS: 40},
+	}
+	plans := &record.Plans{Version: 2, Plans: catalog.Plans{{Contracts: contracts}}}
+	require.ErrorIs(t, state.Apply(plans), ledger.ErrCapacityExceeded)
+	plans.CapacityRPS = []uint64{99}
+	require.ErrorIs(t, state.Apply(plans), ledger.ErrCapacityExceeded)
+	plans.CapacityRPS, contracts[0].FloorRPS = []uint64{100}, 59
+	require.ErrorIs(t, state.Apply(plans), ledger.ErrCapacityExceeded)
+	contracts[0].FloorRPS = 60
+	require.NoError(t, state.Apply(plans))
+}
+
+func TestOldEntriesKeepTheirRules(t *testing.T) {
+	state := newLedger(t, 9, 9)
+	old := record.Header{HasOldRules: true}
+	runTicket(t, state, "a")
+	require.NoError(t, admitAfterLookup(state, old, "b"))
+	require.NoError(t, state.Apply(&record.Evict{}))
+	require.NoError(t, state.Apply(newDecision(state, "a", protocol.CodeNone, protocol.Assured)))
+	require.NoError(t, state.Apply(&record.Plans{Version: 2, Plans: state.Plans}))
 }

@@ -103,14 +103,7 @@ func (h *History) AppendChange(change *catalog.Change) {
 
 // GetPlans returns a shard's part of the current plans.
 func (h *History) GetPlans(shard protocol.ShardID) *record.Plans {
-	result := &record.Plans{Version: h.Catalog.PlansVersion, Plans: slices.Clone(h.Catalog.Plans)}
-	for index := range result.Plans {
-		plan := &result.Plans[index]
-		plan.Contracts = slices.DeleteFunc(slices.Clone(plan.Contracts), func(contract catalog.Contract) bool {
-			return h.Catalog.GetTenant(contract.Tenant).Shard != shard
-		})
-	}
-	return result
+	return record.NewPlans(h.Catalog, shard)
 }
 
 // AppendEntry appends an entry of records, void or not.
@@ -124,7 +117,8 @@ func (s *Shard) AppendEntry(now protocol.Time, records ...record.Record) {
 
 func (s *Shard) beginEntry(now protocol.Time) {
 	header := record.Header{Time: now, LeaseUntil: now.Add(catalog.ReservationLease - 100*time.Millisecond),
-		LastDecision: s.Ledger.LastDecision, LastAssignment: s.Ledger.LastAssignment}
+		LastDecision: s.Ledger.LastDecision, LastAssignment: s.Ledger.LastAssignment,
+		ArchiveGeneration: s.Ledger.Generation}
 	s.encoder.Begin(s.encoder.Bytes(), header)
 	s.Ledger.Begin(header)
 }
@@ -241,7 +235,7 @@ func (g *generator) appendEntry(step int, now protocol.Time) {
 		g.handles[gateway]++
 		g.appendRequest(step, now, g.handles[gateway])
 	}
-	if g.shard.Ledger.ClosedTickets().Len() >= g.GenerationEntries {
+	if g.shard.Ledger.GetClosedTickets().Len() >= g.GenerationEntries {
 		g.appendRecord(&record.Evict{PruneThrough: now.Add(-catalog.DefaultSettings.RequestIDRetention).Window()})
 	}
 	g.shard.endEntry()

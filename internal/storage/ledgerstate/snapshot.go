@@ -1,4 +1,4 @@
-package ledger
+package ledgerstate
 
 import (
 	"cmp"
@@ -10,7 +10,7 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/requestid"
 )
 
-// Version 1 has no Usage.EstimatedRequests.
+// Version 1 has no retained generations and no Usage.EstimatedRequests.
 const firstSnapshotVersion, snapshotVersion = 1, 2
 
 // Snapshot is an immutable copy of a ledger. Equal ledgers encode to equal bytes.
@@ -20,51 +20,95 @@ type Snapshot struct {
 	tickets  []Ticket
 	accounts []Account
 	gateways []Gateway
-	closed   [][]requestid.Entry
+	closed   tableChunks
+	retained []tableChunks
+}
+
+// tableChunks are the entries of a requestid.Table, which are encoded as one slice.
+type tableChunks [][]requestid.Entry
+
+func (t *tableChunks) countEntries() (count int) {
+	for _, chunk := range *t {
+		count += len(chunk)
+	}
+	return count
+}
+
+// Code implements codec.Codable.
+func (t *tableChunks) Code(c *codec.Coder) {
+	if c.IsDecoding() {
+		*t = make(tableChunks, 1)
+		codec.Slice(c, &(*t)[0])
+		return
+	}
+	count := uint64(t.countEntries())
+	codec.Uint(c, &count)
+	for _, chunk := range *t {
+		for index := range chunk {
+			chunk[index].Code(c)
+		}
+	}
+}
+
+func (t *tableChunks) buildTable() *requestid.Table {
+	table := requestid.NewTable(t.countEntries())
+	for _, chunk := range *t {
+		for index := range chunk {
+			table.Put(&chunk[index])
+		}
+	}
+	return table
 }
 
 // Snapshot captures the ledger between two entries, without copying its request IDs.
-func (l *Ledger) Snapshot() *Snapshot {
-	return &Snapshot{
-		Position: l.Position,
-		plans:    l.Plans,
-		tickets:  slices.Clone(l.tickets),
-		accounts: slices.Clone(l.accounts),
-		gateways: l.copyGateways(),
-		closed:   l.closed.GetChunks(),
+func (s *State) Snapshot() *Snapshot {
+	snapshot := &Snapshot{
+		Position: s.Position,
+		plans:    s.Plans,
+		tickets:  slices.Clone(s.tickets),
+		accounts: slices.Clone(s.accounts),
+		gateways: s.copyGateways(),
+		closed:   s.closed.GetChunks(),
 	}
+	for _, table := range s.retained {
+		snapshot.retained = append(snapshot.retained, table.GetChunks())
+	}
+	return snapshot
 }
 
-// Restore builds a ledger from an encoded Snapshot.
-func Restore(data []byte) (*Ledger, error) {
+// Restore builds a state from an encoded Snapshot.
+func Restore(data []byte) (State, error) {
 	var snapshot Snapshot
 	if err := codec.Decode(data, &snapshot); err != nil {
-		return nil, err
+		return State{}, err
 	}
-	l := New()
-	l.Position, l.closed = snapshot.Position, requestid.NewTable(len(snapshot.closed[0]))
+	if uint64(len(snapshot.retained)) > snapshot.Generation {
+		return State{}, codec.ErrMalformed
+	}
+	s := New()
+	s.Position, s.closed = snapshot.Position, snapshot.closed.buildTable()
 	for index := range snapshot.accounts {
-		l.insertAccount(&snapshot.accounts[index])
+		s.insertAccount(&snapshot.accounts[index])
 	}
 	for _, ticket := range snapshot.tickets {
-		if int(ticket.Account) >= len(l.accounts) || ticket.Class > protocol.Assured {
-			return nil, codec.ErrMalformed
+		if int(ticket.Account) >= len(s.accounts) || ticket.Class > protocol.Assured {
+			return State{}, codec.ErrMalformed
 		}
-		l.insertTicket(&ticket)
+		s.InsertTicket(&ticket)
 	}
 	for _, gateway := range snapshot.gateways {
-		l.gateways[gateway.Incarnation] = &gateway
+		s.gateways[gateway.Incarnation] = &gateway
 	}
-	for index := range snapshot.closed[0] {
-		l.closed.Put(&snapshot.closed[0][index])
+	for _, chunks := range snapshot.retained {
+		s.retained = append(s.retained, chunks.buildTable())
 	}
-	l.setPlans(snapshot.plans)
-	return l, nil
+	s.SetPlans(snapshot.plans)
+	return s, nil
 }
 
-func (l *Ledger) copyGateways() []Gateway {
-	gateways := make([]Gateway, 0, len(l.gateways))
-	for _, gateway := range l.gateways {
+func (s *State) copyGateways() []Gateway {
+	gateways := make([]Gateway, 0, len(s.gateways))
+	for _, gateway := range s.gateways {
 		gateways = append(gateways, *gateway)
 		gateways[len(gateways)-1].Decided = slices.Clone(gateway.Decided)
 	}
@@ -74,7 +118,7 @@ func (l *Ledger) copyGateways() []Gateway {
 
 // Code implements codec.Codable.
 func (s *Snapshot) Code(c *codec.Coder) {
-	// Slot numbers depend on where a replica restored from, so they are not stored.
+	// Indexes depend on where a replica restored from, so they are not stored.
 	s.tickets = slices.DeleteFunc(s.tickets, func(ticket Ticket) bool { return ticket.ID == 0 })
 	slices.SortFunc(s.tickets, func(a, b Ticket) int { return cmp.Compare(a.ID, b.ID) })
 	version := uint8(snapshotVersion)
@@ -94,32 +138,16 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	codec.SliceFunc(c, &s.tickets, codeTicket)
 	codec.SliceFunc(c, &s.accounts, func(c *codec.Coder, account *Account) { codeAccount(c, account, version) })
 	codec.SliceFunc(c, &s.gateways, codeGateway)
-	if c.IsDecoding() {
-		s.closed = make([][]requestid.Entry, 1)
-		codec.Slice(c, &s.closed[0])
-		return
-	}
-	// The chunks are encoded as one slice.
-	closedCount := uint64(s.countClosed())
-	codec.Uint(c, &closedCount)
-	for _, chunk := range s.closed {
-		for index := range chunk {
-			chunk[index].Code(c)
-		}
+	s.closed.Code(c)
+	if version > firstSnapshotVersion {
+		codec.Slice(c, &s.retained)
 	}
 }
 
 // Encode is codec.Append to a buffer that rarely needs to grow.
 func (s *Snapshot) Encode() []byte {
 	const typicalEntryBytes, typicalTicketBytes = 52, 96
-	return codec.Append(make([]byte, 0, typicalEntryBytes*s.countClosed()+typicalTicketBytes*len(s.tickets)), s)
-}
-
-func (s *Snapshot) countClosed() (count int) {
-	for _, chunk := range s.closed {
-		count += len(chunk)
-	}
-	return count
+	return codec.Append(make([]byte, 0, typicalEntryBytes*s.closed.countEntries()+typicalTicketBytes*len(s.tickets)), s)
 }
 
 func codeTicket(c *codec.Coder, ticket *Ticket) {

@@ -1,0 +1,329 @@
+// Package ledgerstate is the tables of one shard's ledger, with their indexes, prefetching and snapshots.
+// It decides nothing. Only the rules in package ledger change a State.
+package ledgerstate
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/requestid"
+)
+
+// WindowCount covers the arrival stamps that the ledger accepts at one time.
+const WindowCount = 8
+
+// Ticket is an admitted request that has no outcome yet.
+type Ticket struct {
+	ID             protocol.DecisionID // 0 in a free element
+	Key            protocol.RequestKey
+	BodyHash       uint64
+	Arrival        protocol.Time
+	EmbeddedWindow protocol.Window
+	// Gateway and Handle name the attempt that created the ticket.
+	Gateway    protocol.Incarnation
+	Handle     uint64
+	Assignment protocol.AssignmentID // 0 while no worker may start it
+	Worker     protocol.WorkerID
+	Account    uint32 // index in Accounts
+	Size       protocol.RequestSize
+	Class      protocol.Class
+	Priority   protocol.Priority
+	Conforming bool
+	Stream     bool
+	// Shared is set once another attempt has held the ticket.
+	Shared bool
+}
+
+// WindowCounts counts a contract's new requests, within its size limits, in one window.
+type WindowCounts struct {
+	Window           protocol.Window
+	Offered, Assured uint32
+}
+
+// Account holds the counts and bills of one tenant and model.
+type Account struct {
+	Tenant protocol.TenantID
+	Model  protocol.ModelID
+	// contracts has the contract, or nil, in each of the ledger's plans.
+	contracts []*catalog.Contract
+	Usage     [2]protocol.Usage // by class
+	Windows   [WindowCount]WindowCounts
+}
+
+// Decided is a decision that its gateway may not have received.
+type Decided struct {
+	Handle uint64
+	ID     protocol.DecisionID
+	Cause  protocol.Code
+}
+
+// Gateway is what makes a gateway's resent attempts and counts take effect once.
+type Gateway struct {
+	Incarnation   protocol.Incarnation
+	LastSeen      protocol.Time
+	DecidedBelow  uint64
+	HighestHandle uint64
+	Decided       []Decided
+	// Counts are logged for the windows up to CountedThrough, and for CountedParts parts of the next Counts.
+	CountedThrough protocol.Window
+	CountedParts   uint32
+}
+
+// FindDecided returns the decision on an attempt at or above DecidedBelow, or nil.
+func (g *Gateway) FindDecided(handle uint64) *Decided {
+	if handle <= g.HighestHandle {
+		for index := len(g.Decided) - 1; index >= 0; index-- {
+			if g.Decided[index].Handle == handle {
+				return &g.Decided[index]
+			}
+		}
+	}
+	return nil
+}
+
+// IsNextCounts reports whether counts is neither logged already nor out of order.
+func (g *Gateway) IsNextCounts(counts *protocol.Counts) bool {
+	return counts.From > g.CountedThrough && counts.Through >= counts.From && counts.Part == g.CountedParts
+}
+
+// ForgetDecided raises DecidedBelow, and drops the leading decisions below it.
+func (g *Gateway) ForgetDecided(below uint64) {
+	g.DecidedBelow = max(g.DecidedBelow, below)
+	count := 0
+	for count < len(g.Decided) && g.Decided[count].Handle < g.DecidedBelow {
+		count++
+	}
+	if 2*count >= len(g.Decided) { // Reuse the array, if that moves no more than it drops.
+		g.Decided = slices.Delete(g.Decided, 0, count)
+	} else {
+		g.Decided = g.Decided[count:]
+	}
+}
+
+// Position is the ledger's scalar state.
+type Position struct {
+	Time, LeaseUntil protocol.Time
+	LastDecision     protocol.DecisionID
+	LastAssignment   protocol.AssignmentID
+	PlansVersion     uint64
+	// Generation counts the evictions of request IDs from memory.
+	Generation   uint64
+	PruneThrough protocol.Window
+	// LearnerFallback is stored for the next leader's scheduler. No rule reads it.
+	LearnerFallback bool
+}
+
+// State is one shard's replicated state.
+type State struct {
+	Position
+	Plans catalog.Plans
+
+	tickets     []Ticket // by index
+	freeIndexes []int32
+	accounts    []Account
+	gateways    map[protocol.Incarnation]*Gateway
+	closed      *requestid.Table // the tickets closed since the last eviction
+	// retained are the latest evicted generations, oldest first, until a lookup in the archive has covered them.
+	retained []*requestid.Table
+	spare    *requestid.Table // for the next eviction, or nil
+
+	// A ticket's ID is its own hash, so tickets of about the same age share cache lines.
+	ticketsByID, ticketsByKey hashIndex
+	accountsByKey             hashIndex
+
+	cloneTickets    []Ticket
+	cloneBuffer     requestid.CloneBuffer
+	prefetchKeys    []protocol.RequestKey
+	prefetchIndexes []int32
+}
+
+// New returns an empty state.
+func New() State {
+	return State{gateways: map[protocol.Incarnation]*Gateway{}, closed: new(requestid.Table),
+		ticketsByID: newHashIndex(1), ticketsByKey: newHashIndex(1), accountsByKey: newHashIndex(1)}
+}
+
+// PrepareClone allocates what the next Clone would.
+func (s *State) PrepareClone() {
+	s.cloneBuffer.Reserve(s.closed)
+	if 2*len(s.cloneTickets) < 3*len(s.tickets) {
+		s.cloneTickets = make([]Ticket, 2*len(s.tickets)) // with room for the backlog of an election
+		clear(s.cloneTickets)
+	}
+}
+
+// Clone returns an independent copy between two entries.
+func (s *State) Clone() State {
+	clone := State{
+		Position:      s.Position,
+		Plans:         s.Plans,
+		tickets:       append(s.cloneTickets[:0], s.tickets...),
+		freeIndexes:   slices.Clone(s.freeIndexes),
+		accounts:      slices.Clone(s.accounts),
+		gateways:      map[protocol.Incarnation]*Gateway{},
+		closed:        s.closed.Clone(&s.cloneBuffer),
+		ticketsByID:   s.ticketsByID.clone(),
+		ticketsByKey:  s.ticketsByKey.clone(),
+		accountsByKey: s.accountsByKey.clone(),
+	}
+	s.cloneTickets = nil
+	for _, table := range s.retained {
+		clone.retained = append(clone.retained, table.Clone(new(requestid.CloneBuffer)))
+	}
+	for _, gateway := range s.copyGateways() {
+		clone.gateways[gateway.Incarnation] = &gateway
+	}
+	return clone
+}
+
+// GetTickets returns the tickets, free elements included. Like every pointer that
+// the ledger returns, the slice is valid until the next Apply.
+func (s *State) GetTickets() []Ticket { return s.tickets }
+
+// GetOpenTicketCount returns the count of tickets without an outcome.
+func (s *State) GetOpenTicketCount() int { return len(s.tickets) - len(s.freeIndexes) }
+
+// FindTicketIndex returns the index of an open ticket.
+func (s *State) FindTicketIndex(id protocol.DecisionID) (int32, bool) {
+	index := *s.ticketsByID.getHead(uint64(id))
+	for index != noIndex && s.tickets[index].ID != id {
+		index = s.ticketsByID.next[index]
+	}
+	return index, index != noIndex
+}
+
+// FindTicket returns an open ticket, or nis.
+func (s *State) FindTicket(id protocol.DecisionID) *Ticket {
+	if index, found := s.FindTicketIndex(id); found {
+		return &s.tickets[index]
+	}
+	return nil
+}
+
+// FindTicketIndexByKey returns the index of the open ticket with that request ID.
+func (s *State) FindTicketIndexByKey(key protocol.RequestKey) (int32, bool) {
+	index := *s.ticketsByKey.getHead(requestid.HashKey(&key))
+	for index != noIndex && s.tickets[index].Key != key {
+		index = s.ticketsByKey.next[index]
+	}
+	return index, index != noIndex
+}
+
+// FindGateway returns a recently seen gateway, or nil.
+func (s *State) FindGateway(incarnation protocol.Incarnation) *Gateway {
+	return s.gateways[incarnation]
+}
+
+// EnsureGateway returns a gateway, which it adds if it is unknown.
+func (s *State) EnsureGateway(incarnation protocol.Incarnation) *Gateway {
+	gateway := s.gateways[incarnation]
+	if gateway == nil {
+		gateway = &Gateway{Incarnation: incarnation}
+		s.gateways[incarnation] = gateway
+	}
+	return gateway
+}
+
+// RemoveGateways forgets the gateways that were last seen before a time.
+func (s *State) RemoveGateways(before protocol.Time) {
+	maps.DeleteFunc(s.gateways, func(_ protocol.Incarnation, gateway *Gateway) bool { return gateway.LastSeen < before })
+}
+
+// GetAccounts returns every account, in order of creation.
+func (s *State) GetAccounts() []Account { return s.accounts }
+
+// FindAccount returns the index of the account of a tenant and model.
+func (s *State) FindAccount(tenant protocol.TenantID, model protocol.ModelID) (uint32, bool) {
+	index := *s.accountsByKey.getHead(hashAccount(tenant, model))
+	for index != noIndex && (s.accounts[index].Tenant != tenant || s.accounts[index].Model != model) {
+		index = s.accountsByKey.next[index]
+	}
+	return uint32(index), index != noIndex
+}
+
+// GetContract returns an account's contract in a window, or nil.
+func (s *State) GetContract(account uint32, window protocol.Window) *catalog.Contract {
+	contracts := s.accounts[account].contracts
+	if contracts == nil {
+		return nil
+	}
+	if plan := s.Plans.FindIndex(window); plan >= 0 {
+		return contracts[plan]
+	}
+	return nil
+}
+
+// hashAccount keeps the tenants of one model, whose IDs are consecutive, adjacent in the index.
+func hashAccount(tenant protocol.TenantID, model protocol.ModelID) uint64 {
+	return uint64(tenant) + uint64(model)*0x9e3779b9
+}
+
+// EnsureAccount returns the index of an account, which it adds if it is unknown.
+func (s *State) EnsureAccount(tenant protocol.TenantID, model protocol.ModelID) uint32 {
+	index, found := s.FindAccount(tenant, model)
+	if !found {
+		index = uint32(len(s.accounts))
+		s.insertAccount(&Account{Tenant: tenant, Model: model})
+	}
+	return index
+}
+
+func (s *State) insertAccount(account *Account) {
+	s.accounts = append(s.accounts, *account)
+	s.accountsByKey.add(hashAccount(account.Tenant, account.Model), int32(len(s.accounts)-1),
+		func(index int32) uint64 { return hashAccount(s.accounts[index].Tenant, s.accounts[index].Model) })
+}
+
+// SetPlans replaces the plans.
+func (s *State) SetPlans(plans catalog.Plans) {
+	s.Plans = plans
+	for index := range s.accounts {
+		s.accounts[index].contracts = nil
+	}
+	for planIndex, plan := range plans {
+		for index := range plan.Contracts {
+			contract := &plan.Contracts[index]
+			accountIndex := s.EnsureAccount(contract.Tenant, contract.Model)
+			account := &s.accounts[accountIndex]
+			if account.contracts == nil {
+				account.contracts = make([]*catalog.Contract, len(plans))
+			}
+			account.contracts[planIndex] = contract
+		}
+	}
+}
+
+// GetNextTicketIndex returns the index that the next ticket will take.
+func (s *State) GetNextTicketIndex() int32 {
+	if last := len(s.freeIndexes) - 1; last >= 0 {
+		return s.freeIndexes[last]
+	}
+	return int32(len(s.tickets))
+}
+
+// InsertTicket adds an open ticket at GetNextTicketIndex.
+func (s *State) InsertTicket(ticket *Ticket) {
+	index := s.GetNextTicketIndex()
+	if int(index) < len(s.tickets) {
+		s.tickets[index], s.freeIndexes = *ticket, s.freeIndexes[:len(s.freeIndexes)-1]
+	} else {
+		s.tickets = append(s.tickets, *ticket)
+	}
+	s.ticketsByID.add(uint64(ticket.ID), index, func(index int32) uint64 { return uint64(s.tickets[index].ID) })
+	s.ticketsByKey.add(
+		requestid.HashKey(&ticket.Key),
+		index,
+		func(index int32) uint64 { return requestid.HashKey(&s.tickets[index].Key) },
+	)
+}
+
+// RemoveTicket frees the index of an open ticket.
+func (s *State) RemoveTicket(index int32) {
+	ticket := &s.tickets[index]
+	s.ticketsByID.remove(uint64(ticket.ID), index)
+	s.ticketsByKey.remove(requestid.HashKey(&ticket.Key), index)
+	ticket.ID = 0
+	s.freeIndexes = append(s.freeIndexes, index)
+}
