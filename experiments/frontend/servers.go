@@ -104,6 +104,8 @@ type loopHandler struct{ backend *backend }
 
 func (loopHandler) Reserve(int) bool { return true }
 
+func (loopHandler) IsUnthrottled() bool { return false }
+
 func (loopHandler) RefuseRequest(conn *httpserver.Conn, _ error) {
 	conn.WriteResponse(http.StatusBadRequest, nil, nil)
 	conn.Flush()

@@ -94,7 +94,7 @@ func newGatewayCommand() *cobra.Command {
 		&config.InFloorBytes,
 		"in-floor-bytes",
 		config.InFloorBytes,
-		"memory for each contracted tenant's requests that may be in-floor",
+		"memory for each contracted tenant's in-floor requests (default: 256 MiB and a part of half the machine's)",
 	)
 	flags.Int64Var(
 		&config.BestEffortBytes,

@@ -1,15 +1,16 @@
 package gateway
 
 import (
+	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/floorguard/floorguard/internal/gateway/allowance"
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-// requestOverheadBytes is charged for each open request, beside its body.
-const requestOverheadBytes = 2 << 10
+const requestOverheadBytes = allowance.RequestOverheadBytes
 
 // view is the immutable state that connection goroutines read without the mutex.
 type view struct {
@@ -21,36 +22,54 @@ type view struct {
 // account is one tenant's share of the gateway.
 type account struct {
 	httpserver.Account
-	// contractBytes is the largest max_request_bytes of the tenant's contracts, or 0 without any.
-	contractBytes                 atomic.Int64
-	inFloorBytes, bestEffortBytes atomic.Int64
-	bestEffortRequests            atomic.Int64
+	// contractBytes, inFloorLimit and floorRPS are the MaxRequestBytes, LimitBytes and FloorRPS of its allowance, or 0.
+	contractBytes, inFloorLimit, floorRPS atomic.Int64
+	inFloorBytes, bestEffortBytes         atomic.Int64
+	bestEffortRequests                    atomic.Int64
+
+	mutex sync.Mutex // protects the fields below
+	// largeBodyCount counts the large bodies of largeBodyWindow that may be in-floor.
+	largeBodyCount  int64
+	largeBodyWindow protocol.Window
 }
 
-func (v *view) withCatalog(next *catalog.Catalog) *view {
+func (v *view) withCatalog(next *catalog.Catalog, memory protocol.InFloorMemory) *view {
 	accounts := v.accounts
 	for len(accounts) < len(next.Tenants) {
 		accounts = append(accounts, new(account))
 	}
 	if next.PlansVersion != v.catalog.PlansVersion {
-		contractBytes, connections := make([]int64, len(accounts)), make([]int64, len(accounts))
-		for _, plan := range next.Plans {
-			for _, contract := range plan.Contracts {
-				index := contract.Tenant - 1
-				contractBytes[index] = max(contractBytes[index], int64(contract.MaxRequestBytes))
-				// A floor keeps about floor × deadline requests open.
-				connections[index] = max(
-					connections[index],
-					1+int64(contract.FloorRPS)*contract.Deadline.Milliseconds()/time.Second.Milliseconds(),
-				)
+		// A request may arrive under any retained plan, so each bound is the largest among them.
+		largest := make([]allowance.Allowance, len(accounts))
+		for index := range next.Plans {
+			for tenant, planned := range allowance.Compute(&next.Plans[index], memory) {
+				bounds := &largest[tenant-1]
+				bounds.MaxRequestBytes = max(bounds.MaxRequestBytes, planned.MaxRequestBytes)
+				bounds.LimitBytes = max(bounds.LimitBytes, planned.LimitBytes)
+				bounds.FloorRPS = max(bounds.FloorRPS, planned.FloorRPS)
+				bounds.Connections = max(bounds.Connections, planned.Connections)
 			}
 		}
 		for index, account := range accounts {
-			account.contractBytes.Store(contractBytes[index])
-			account.ReservedConnections.Store(connections[index])
+			account.inFloorLimit.Store(largest[index].LimitBytes)
+			account.floorRPS.Store(largest[index].FloorRPS)
+			account.contractBytes.Store(largest[index].MaxRequestBytes)
+			account.ReservedConnections.Store(largest[index].Connections)
 		}
 	}
 	return &view{catalog: next, accounts: accounts}
+}
+
+// countLargeBody counts a large body that may be in-floor, and reports whether the window's count is within the floors.
+func (a *account) countLargeBody(window protocol.Window) (isWithinFloors bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if window > a.largeBodyWindow {
+		a.largeBodyWindow = window
+		a.largeBodyCount = 0
+	}
+	a.largeBodyCount++
+	return a.largeBodyCount <= a.floorRPS.Load()
 }
 
 // charge is the memory and the connection that one request holds, in one of two lanes. The in-floor
@@ -61,6 +80,12 @@ type charge struct {
 	account   *account
 	inFloor   bool
 	byteCount int64
+}
+
+// IsUnthrottled implements httpserver.Reserver. A contract entitles its tenant to the bandwidth of one floor of bodies
+// in each window, so only those beyond it are throttled.
+func (c *charge) IsUnthrottled() bool {
+	return c.inFloor && c.account.countLargeBody(c.gateway.getClusterTime().Window())
 }
 
 // Reserve implements httpserver.Reserver.
@@ -82,7 +107,7 @@ func (c *charge) add(byteCount, requestCount int64) (withinLimit bool) {
 	config := &c.gateway.config
 	freeRequests := c.gateway.getRequestLimit() - c.gateway.requestCount.Add(requestCount)
 	if c.inFloor {
-		return c.account.inFloorBytes.Add(byteCount) <= config.InFloorBytes
+		return c.account.inFloorBytes.Add(byteCount) <= c.account.inFloorLimit.Load()
 	}
 	hasConnection := c.account.bestEffortRequests.Add(requestCount) <= freeRequests || requestCount == 0
 	return c.account.bestEffortBytes.Add(byteCount) <= config.BestEffortBytes-c.gateway.bestEffortBytes.Add(byteCount) &&

@@ -4,6 +4,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/gateway/allowance"
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/net/eventloop"
@@ -26,15 +28,14 @@ import (
 )
 
 const (
-	// maxBodyBytes caps every body limit, well below transport.MaxFrameBytes.
-	maxBodyBytes = 32 << 20
+	maxBodyBytes = allowance.MaxBodyBytes
 	// maxUnreadOutputBytes limits what one tenant's clients have not yet read; it holds the largest response.
 	maxUnreadOutputBytes = 2 * transport.MaxFrameBytes
 	// heapBallastBytes of untouched memory space out garbage collections. More of it
 	// costs more in page faults and cache misses than it saves.
 	heapBallastBytes = 16 << 20
-	// One tenant's large bodies, and its refused requests, are each paced to about
-	// a third of the processor, counting at most maxThrottleCores.
+	// One tenant's large bodies beyond its floors, and its refused requests, are each paced
+	// to about a third of the processor, counting at most maxThrottleCores.
 	tenantBytesPerCoreSecond  = 64 << 20
 	tenantErrorsPerCoreSecond = 20_000
 	maxThrottleCores          = 4
@@ -81,7 +82,8 @@ type Config struct {
 
 	// MaxRequestBytes limits a body, unless one of the tenant's contracts allows more.
 	MaxRequestBytes int
-	// InFloorBytes limits each contracted tenant's open requests that may be in-floor.
+	// InFloorBytes limits each contracted tenant's open requests that may be in-floor; 0 derives each
+	// tenant's limit from its contracts and the machine's memory.
 	InFloorBytes int64
 	// BestEffortBytes limits all other open requests together.
 	BestEffortBytes int64
@@ -93,7 +95,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{DecisionTimeout: time.Second, ReadTimeout: 30 * time.Second, DrainTimeout: 30 * time.Second,
 		FlushInterval: time.Millisecond, CoalesceInterval: time.Millisecond,
-		MaxRequestBytes: 8 << 20, InFloorBytes: 256 << 20, BestEffortBytes: 512 << 20}
+		MaxRequestBytes: 8 << 20, BestEffortBytes: 512 << 20}
 }
 
 func (c *Config) validate() error {
@@ -126,7 +128,7 @@ func (c *Config) validate() error {
 		return fmt.Errorf("invalid --coalesce-interval %s: expected 0 to %s", c.CoalesceInterval, eventloop.MaxInterval)
 	case c.MaxRequestBytes <= 0 || c.MaxRequestBytes > maxBodyBytes:
 		return fmt.Errorf("invalid --max-request-bytes %d: expected 1 to %d", c.MaxRequestBytes, maxBodyBytes)
-	case min(c.InFloorBytes, c.BestEffortBytes) < 2*int64(c.MaxRequestBytes+requestOverheadBytes):
+	case min(cmp.Or(c.InFloorBytes, defaultTenantBytes), c.BestEffortBytes) < 2*int64(c.MaxRequestBytes+requestOverheadBytes):
 		return fmt.Errorf(
 			"--in-floor-bytes and --best-effort-bytes must each be at least %d, for two requests of --max-request-bytes",
 			2*(c.MaxRequestBytes+requestOverheadBytes),
@@ -145,6 +147,7 @@ func (c *Config) validate() error {
 // gateway is one running gateway.
 type gateway struct {
 	config   Config
+	memory   protocol.InFloorMemory
 	start    time.Time
 	endpoint transport.Endpoint
 	server   httpserver.Server
@@ -216,9 +219,14 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 	if config.MaxConnections == 0 || config.MaxConnections > descriptors-workerLinks {
 		config.MaxConnections = descriptors - workerLinks
 	}
+	memory, err := configureMemory(config.InFloorBytes)
+	if err != nil {
+		return nil, err
+	}
 	// The start is in the past so that every monotonic reading is positive.
 	g := &gateway{
 		config: config,
+		memory: memory,
 		start:  time.Now().Add(-time.Second),
 		peers:  peers,
 		endpoint: transport.Endpoint{
@@ -249,7 +257,6 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 			MinVersion:     tls.VersionTLS12,
 		}
 	}
-	var err error
 	if g.loop, err = eventloop.New(config.CoalesceInterval); err != nil {
 		return nil, err
 	}

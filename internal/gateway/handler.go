@@ -6,15 +6,18 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/tidwall/gjson"
 	"github.com/valyala/fasthttp"
 	"github.com/zeebo/xxh3"
 
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 const (
@@ -162,12 +165,30 @@ func (x *exchange) readBody() *apiError {
 	body, err := x.conn.ReadBody(limit, &x.charge)
 	x.view = x.gateway.view.Load() // the read may have taken seconds
 	if errors.Is(err, httpserver.ErrOverLimit) {
+		x.Attempt.Model = x.guessModel(body)
 		return x.shed()
 	} else if err != nil {
 		return newReadError(err, limit)
 	}
 	x.Body = bytes.TrimPrefix(body, byteOrderMark)
 	return nil
+}
+
+// guessModel returns the model of a request of which only bodyStart was read: the one that bodyStart names, or else that
+// of the tenant's only contract. Otherwise it returns 0, which reports count against each of the tenant's contracts.
+func (x *exchange) guessModel(bodyStart []byte) protocol.ModelID {
+	current := x.view.catalog
+	if model := current.FindModel(gjson.GetBytes(bodyStart, "model").Str); model != nil {
+		return model.ID
+	} else if x.account.floorRPS.Load() == 0 {
+		return 0
+	}
+	contracts := current.Plans.At(x.gateway.getClusterTime().Window()).Contracts
+	isOwn := func(contract catalog.Contract) bool { return contract.Tenant == x.Attempt.Tenant }
+	if index := slices.IndexFunc(contracts, isOwn); index >= 0 && !slices.ContainsFunc(contracts[index+1:], isOwn) {
+		return contracts[index].Model
+	}
+	return 0
 }
 
 // shed returns the answer for a request whose lane is full, and counts it for the audit log.
@@ -180,7 +201,7 @@ func (x *exchange) shed() *apiError {
 		}
 	}
 	if g := x.gateway; x.Kind == lifecycle.KindExecute {
-		g.machine.CountShed(g.lock(), x.Attempt.Tenant, 0, cause)
+		g.machine.CountShed(g.lock(), x.Attempt.Tenant, x.Attempt.Model, cause)
 		g.mutex.Unlock()
 	}
 	return failure

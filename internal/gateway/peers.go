@@ -95,7 +95,7 @@ func (g *gateway) readGuardFrames(guard *lifecycle.Guard, conn *transport.Conn) 
 			var change catalog.Change
 			if err = codec.Decode(payload, &change); err == nil {
 				g.machine.HandleCatalog(now, guard, &change, frame == protocol.FrameCatalogSnapshot)
-				g.view.Store(g.view.Load().withCatalog(g.machine.GetCatalog()))
+				g.view.Store(g.view.Load().withCatalog(g.machine.GetCatalog(), g.memory))
 			}
 		default: // a frame of a later release
 		}

@@ -114,7 +114,7 @@ func TestGeneratedIDCarriesClusterTime(t *testing.T) {
 }
 
 func TestBudgetIsolatesTenantsAndLanes(t *testing.T) {
-	g := &gateway{config: Config{MaxConnections: 1000, InFloorBytes: 4 << 20, BestEffortBytes: 16 << 20}}
+	g := &gateway{config: Config{MaxConnections: 1000, BestEffortBytes: 16 << 20}}
 	var held []*charge
 	fill := func(owner *account, inFloor bool) (count int) {
 		for ; ; count++ {
@@ -126,6 +126,8 @@ func TestBudgetIsolatesTenantsAndLanes(t *testing.T) {
 		}
 	}
 	first, second := new(account), new(account)
+	first.inFloorLimit.Store(4 << 20)
+	second.inFloorLimit.Store(4 << 20)
 	require.Equal(
 		t,
 		[]int{4, 8, 4, 4},
@@ -158,7 +160,9 @@ func TestBestEffortLeavesConnectionsForOthers(t *testing.T) {
 	g.config.MaxConnections = 16
 	var charges []*charge
 	countAccepted := func(inFloor bool) (count int) {
-		for owner := new(account); count < 20; count++ {
+		owner := new(account)
+		owner.inFloorLimit.Store(defaultTenantBytes)
+		for ; count < 20; count++ {
 			charges = append(charges, &charge{gateway: g, account: owner, inFloor: inFloor})
 			if !charges[len(charges)-1].Reserve(1) {
 				break

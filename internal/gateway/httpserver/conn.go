@@ -322,16 +322,22 @@ func (c *Conn) classifyError(err error) error {
 type Reserver interface {
 	// Reserve reports whether byteCount more bytes may be allocated.
 	Reserve(byteCount int) bool
+	// IsUnthrottled reports whether the body is exempt from AccountBytesPerSecond. It is called once, for a large body.
+	IsUnthrottled() bool
 }
 
 // ReadBody reads a body of at most limit bytes. Call it from ServeRequest, before
-// leaving an exchange open.
+// leaving an exchange open. With ErrOverLimit it returns the start of the body, if some has
+// arrived, which is valid until ServeRequest returns.
 func (c *Conn) ReadBody(limit int, reserver Reserver) ([]byte, error) {
 	length := c.unreadBytes
 	if length > limit {
 		return nil, ErrBodyTooLarge
-	} else if !c.throttleBody(length) || !reserver.Reserve(max(length, 0)) {
-		return nil, ErrOverLimit
+	}
+	isThrottled := length >= minThrottledBytes && !reserver.IsUnthrottled()
+	if isThrottled && !c.throttleBody(length) || !reserver.Reserve(max(length, 0)) {
+		buffered, _ := c.reader.Peek(min(c.reader.Buffered(), max(length, 0)))
+		return buffered, ErrOverLimit
 	}
 	if c.expectsContinue && c.header.IsHTTP11() {
 		c.mutex.Lock()
@@ -350,7 +356,7 @@ func (c *Conn) ReadBody(limit int, reserver Reserver) ([]byte, error) {
 	}
 	if err != nil {
 		c.unreadBytes = chunkedLength // the position in the input is unknown
-		return nil, c.classifyError(err)
+		return buffer, c.classifyError(err)
 	}
 	c.unreadBytes = 0
 	c.setPhase(phaseServing)
@@ -360,11 +366,12 @@ func (c *Conn) ReadBody(limit int, reserver Reserver) ([]byte, error) {
 func (c *Conn) readChunkedBody(limit int, reserver Reserver) ([]byte, error) {
 	var body []byte
 	chunks := httputil.NewChunkedReader(c.reader)
+	isThrottled := sync.OnceValue(func() bool { return !reserver.IsUnthrottled() })
 	for reserved := 0; ; {
 		if len(body) == reserved {
 			step := min(max(reserved, minChunkedBytes), limit+1-reserved)
-			if !c.throttleBody(step) || !reserver.Reserve(step) {
-				return nil, ErrOverLimit
+			if step >= minThrottledBytes && isThrottled() && !c.throttleBody(step) || !reserver.Reserve(step) {
+				return body, ErrOverLimit
 			}
 			body, reserved = slices.Grow(body, step), reserved+step
 		}

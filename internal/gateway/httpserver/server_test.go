@@ -30,6 +30,8 @@ type echoHandler struct {
 
 func (*echoHandler) Reserve(int) bool { return true }
 
+func (*echoHandler) IsUnthrottled() bool { return false }
+
 func (h *echoHandler) HandleDisconnect() { h.disconnects <- struct{}{} }
 
 func (*echoHandler) HandleEviction() {}

@@ -1,0 +1,50 @@
+package allowance
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+func TestContractsOfATenantAreSummed(t *testing.T) {
+	plan := &catalog.Plan{Contracts: []catalog.Contract{
+		{Tenant: 1, Model: 1, FloorRPS: 100, Deadline: 500 * time.Millisecond, MaxRequestBytes: 2 << 10},
+		{Tenant: 1, Model: 2, FloorRPS: 10, Deadline: 3 * time.Second, MaxRequestBytes: 6 << 10},
+	}}
+	expected := Allowance{FloorRPS: 110, MaxRequestBytes: 6 << 10, Connections: 51 + 31, LimitBytes: 1100}
+	expected.DemandBytes = 100*2*(4<<10) + 10*4*(8<<10)
+	require.Equal(t, expected, Compute(plan, protocol.InFloorMemory{TenantBytes: 100, PoolBytes: 1000})[1])
+}
+
+func TestLimitsStayWithinThePoolAndCoverEveryDemandThatFits(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 1000 {
+		memory := protocol.InFloorMemory{TenantBytes: 1 << 20, PoolBytes: random.Int64N(1 << 30)}
+		plan := new(catalog.Plan)
+		for tenant := range 1 + random.IntN(8) {
+			plan.Contracts = append(plan.Contracts, catalog.Contract{
+				Tenant: protocol.TenantID(tenant + 1), FloorRPS: 1 + random.Uint32N(100), Deadline: time.Second,
+				MaxRequestBytes: 1 << random.IntN(23),
+			})
+		}
+		allowances := Compute(plan, memory)
+		var grantedSum, demandSum int64
+		for _, allowance := range allowances {
+			grantedSum += allowance.LimitBytes - memory.TenantBytes
+			demandSum += max(allowance.DemandBytes-memory.TenantBytes, 0)
+		}
+		require.LessOrEqual(t, grantedSum, memory.PoolBytes)
+		require.InDelta(t, memory.PoolBytes, grantedSum, float64(len(allowances)), "the whole pool is usable")
+		for _, allowance := range allowances {
+			isWithinEqualPart := allowance.DemandBytes <= memory.TenantBytes+memory.PoolBytes/int64(len(allowances))
+			if demandSum <= memory.PoolBytes || isWithinEqualPart {
+				require.True(t, allowance.Fits())
+			}
+		}
+	}
+}
