@@ -272,6 +272,7 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 			FlushInterval:       config.FlushInterval,
 			MaxWorkerLinks:      workerLinks,
 			MaxPredialedWorkers: maxPredialedWorkers,
+			Memory:              memory,
 		},
 		g,
 	)

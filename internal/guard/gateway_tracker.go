@@ -5,6 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // GatewayRetention is the time after its last ping for which a disconnected gateway is still reported.
@@ -16,6 +19,8 @@ type GatewayContact struct {
 	IsConnected bool
 	// Silence is the time since the last ping or new connection.
 	Silence time.Duration
+	// GatewayProfile is from the last ping.
+	protocol.GatewayProfile
 }
 
 // gatewaySilenceTimeout is the time without a ping at any guard after which a gateway is down: 8 ping intervals.
@@ -34,9 +39,18 @@ type gatewayRecord struct {
 	connectionCount int
 	createdAt       time.Time
 	lastPing        atomic.Int64 // nanoseconds since createdAt, so that it is monotonic
+	profile         atomic.Pointer[protocol.GatewayProfile]
 }
 
 func (r *gatewayRecord) recordPing(now time.Time) { r.lastPing.Store(int64(now.Sub(r.createdAt))) }
+
+// recordProfile takes an encoded protocol.Ping. The router ends a connection on which one is malformed.
+func (r *gatewayRecord) recordProfile(payload []byte) {
+	var ping protocol.Ping
+	if codec.Decode(payload, &ping) == nil {
+		r.profile.Store(&ping.Profile)
+	}
+}
 
 func (r *gatewayRecord) getSilence(now time.Time) time.Duration {
 	return max(0, now.Sub(r.createdAt)-time.Duration(r.lastPing.Load()))
@@ -53,6 +67,7 @@ func (t *gatewayTracker) addConnection(now time.Time, name string) *gatewayRecor
 	if record == nil {
 		t.deleteExpiredLocked(now)
 		record = &gatewayRecord{createdAt: now}
+		record.profile.Store(new(protocol.GatewayProfile))
 		t.records[name] = record
 	}
 	record.connectionCount++
@@ -79,10 +94,12 @@ func (t *gatewayTracker) listContacts(now time.Time) []GatewayContact {
 	t.deleteExpiredLocked(now)
 	contacts := make([]GatewayContact, 0, len(t.records))
 	for name, record := range t.records {
-		contacts = append(
-			contacts,
-			GatewayContact{Name: name, IsConnected: record.connectionCount > 0, Silence: record.getSilence(now)},
-		)
+		contacts = append(contacts, GatewayContact{
+			Name:           name,
+			IsConnected:    record.connectionCount > 0,
+			Silence:        record.getSilence(now),
+			GatewayProfile: *record.profile.Load(),
+		})
 	}
 	return contacts
 }

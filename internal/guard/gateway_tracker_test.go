@@ -16,7 +16,7 @@ func TestGatewayTrackerKeepsDisconnectedGatewaysForTheRetention(t *testing.T) {
 	current.recordPing(start.Add(time.Second))
 	require.Equal(
 		t,
-		[]GatewayContact{{"gateway-1", true, time.Hour - time.Second}},
+		[]GatewayContact{{Name: "gateway-1", IsConnected: true, Silence: time.Hour - time.Second}},
 		tracker.listContacts(start.Add(time.Hour)),
 	)
 
@@ -25,7 +25,7 @@ func TestGatewayTrackerKeepsDisconnectedGatewaysForTheRetention(t *testing.T) {
 	tracker.removeConnection(current)
 	require.Equal(
 		t,
-		[]GatewayContact{{"gateway-1", false, GatewayRetention}},
+		[]GatewayContact{{Name: "gateway-1", IsConnected: false, Silence: GatewayRetention}},
 		tracker.listContacts(lastPing.Add(GatewayRetention)),
 	)
 	require.Empty(t, tracker.listContacts(lastPing.Add(GatewayRetention+1)))

@@ -45,6 +45,7 @@ func (r *router) serveConn(conn *transport.Conn) {
 		_ = conn.Serve(func(frame protocol.Frame, payload []byte) error {
 			if frame == protocol.FramePing {
 				record.recordPing(time.Now())
+				record.recordProfile(payload)
 			}
 			return handle(frame, payload)
 		})

@@ -150,7 +150,12 @@ func (m *Machine) pingGuard(guard *Guard) {
 	}
 	guard.pingedAt = m.now
 	isMuted := !m.isInUse(guard) && slices.ContainsFunc(m.sessions, m.mustRelay)
-	m.output.SendToGuard(guard, protocol.FramePing, &protocol.Ping{Sent: m.now, MutesAnnouncements: isMuted})
+	profile := protocol.GatewayProfile{Memory: m.config.Memory}
+	for _, s := range m.sessions {
+		profile.RoundTrip = max(profile.RoundTrip, s.roundTrip)
+	}
+	ping := &protocol.Ping{Sent: m.now, MutesAnnouncements: isMuted, Profile: profile}
+	m.output.SendToGuard(guard, protocol.FramePing, ping)
 }
 
 func (m *Machine) pingAllGuards() {

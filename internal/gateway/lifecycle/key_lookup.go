@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/requestid"
 )
 
 // A request with an Idempotency-Key may be the retry of an admitted one, and only the leader knows. So where the gateway
@@ -34,9 +35,10 @@ func (s *session) startKeyLookup(request *Request) bool {
 
 func (r *Request) newKeyQuery() protocol.Query {
 	return protocol.Query{
-		Handle: r.Attempt.Handle,
-		Kind:   protocol.QueryLookup,
-		Key:    r.getKey(),
+		Handle:         r.Attempt.Handle,
+		Kind:           protocol.QueryLookup,
+		Key:            r.getKey(),
+		EmbeddedWindow: requestid.ParseEmbeddedWindow(r.Attempt.RequestID),
 	}
 }
 

@@ -53,6 +53,8 @@ type Config struct {
 	MaxWorkerLinks int
 	// MaxPredialedWorkers is the count of worker processes up to which all are dialed in advance.
 	MaxPredialedWorkers int
+	// Memory is only reported to the guards.
+	Memory protocol.InFloorMemory
 }
 
 // Output receives a Machine's effects, during the call that causes them. It must

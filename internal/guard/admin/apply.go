@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/cli/config"
+	"github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
@@ -21,7 +22,8 @@ func (s *server) applyTenants(ctx context.Context, r *request) (any, error) {
 	if err := r.decodeBody(&body); err != nil {
 		return nil, err
 	}
-	command, err := buildApplyCommand(body)
+	gateways := s.node.ListGateways()
+	command, err := buildApplyCommand(body, gateways)
 	if err != nil {
 		return nil, err
 	}
@@ -35,11 +37,12 @@ func (s *server) applyTenants(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ApplyResult{Changes: listChanges(before, after), Warnings: listWarnings(body, after),
+	warnings := append(listWarnings(body, after), listMemoryWarnings(after, gateways)...)
+	return ApplyResult{Changes: listChanges(before, after), Warnings: warnings,
 		EffectiveWindow: int64(after.Plans.GetLatest().From), Time: after.Time.UTC()}, nil
 }
 
-func buildApplyCommand(body ApplyRequest) (control.Command, error) {
+func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (control.Command, error) {
 	if body.Prune && body.Tenants == nil {
 		return nil, errors.New(`prune needs a "tenants" list; write "tenants: []" to delete every tenant`)
 	}
@@ -70,7 +73,14 @@ func buildApplyCommand(body ApplyRequest) (control.Command, error) {
 				return err
 			}
 		}
-		return control.ApplyTenants(specs, body.Prune)(current, change)
+		if err := control.ApplyTenants(specs, body.Prune)(current, change); err != nil {
+			return err
+		}
+		after := current.Apply(change)
+		if err := checkContractLimits(current, after); err != nil {
+			return err
+		}
+		return checkGatewayMemory(body.Tenants, current, after, gateways)
 	}, nil
 }
 

@@ -84,7 +84,7 @@ func (b *Batch) Prepare(current *catalog.Catalog) {
 			addLookup(watch.Key, 0)
 		}
 		for _, query := range request.Queries {
-			addLookup(query.Key, 0)
+			addLookup(query.Key, query.EmbeddedWindow)
 		}
 		for index := range request.Reports {
 			b.reports = append(b.reports, &request.Reports[index])

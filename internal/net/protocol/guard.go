@@ -51,12 +51,15 @@ type Ping struct {
 	// MutesAnnouncements asks for no unasked Pong on this connection until the next Ping. If every guard told
 	// every gateway of an election, those packets would delay the heartbeats of all other groups.
 	MutesAnnouncements bool
+	// Profile is zero unless the sender is a gateway.
+	Profile GatewayProfile
 }
 
 // Code implements codec.Codable.
 func (p *Ping) Code(c *codec.Coder) {
 	codec.Int(c, &p.Sent)
 	codec.Flags(c, &p.MutesAnnouncements)
+	p.Profile.Code(c)
 }
 
 // Pong answers a Ping.

@@ -51,7 +51,7 @@ func (h *SessionHeader) Code(c *codec.Coder) {
 	codec.Uint(c, &h.Sequence)
 }
 
-// ShardRequest is a gateway's batch. The leader handles its lists in field order.
+// ShardRequest is a gateway's batch.
 type ShardRequest struct {
 	SessionHeader
 	Synchronized bool
@@ -93,7 +93,7 @@ type Attempt struct {
 	Arrival   Time
 	Size      RequestSize
 	Stream    bool
-	// GeneratedID marks a request ID that the gateway drew, which cannot be in the archive.
+	// GeneratedID marks a request ID that the gateway drew, which no client knows yet.
 	GeneratedID bool
 	// Resent marks an attempt that an earlier session may have delivered.
 	Resent bool
@@ -115,7 +115,7 @@ func (a *Attempt) Code(c *codec.Coder) {
 // RequestSize is what the gateway knows of a request's cost before it runs.
 type RequestSize struct {
 	BodyBytes    uint32
-	PromptTokens uint32 // an estimate
+	PromptTokens uint32 // a lower estimate, over all prompts
 	// MaxTokens is the larger of max_tokens and max_completion_tokens, times GetSequences; 0 if neither is given.
 	MaxTokens uint32
 	// Sequences is n or best_of, times the count of prompts. It is 0 for the usual single sequence: use GetSequences.
@@ -229,6 +229,8 @@ type Query struct {
 	Handle uint64
 	Kind   QueryKind
 	Key    RequestKey
+	// EmbeddedWindow is the creation time in the request ID, or 0. It lets the archive skip its older runs.
+	EmbeddedWindow Window
 }
 
 // Code implements codec.Codable.
@@ -236,6 +238,7 @@ func (q *Query) Code(c *codec.Coder) {
 	codec.Uint(c, &q.Handle)
 	codec.Uint(c, &q.Kind)
 	codec.Array(c, q.Key[:])
+	codec.Int(c, &q.EmbeddedWindow)
 }
 
 // Counts lists the requests of a shard's tenants that a gateway answered alone
