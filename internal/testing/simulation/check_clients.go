@@ -16,6 +16,8 @@ const (
 	resolutionLimit = 5 * time.Second
 	// rejoinTime is how long after its outage a gateway or worker counts as impaired.
 	rejoinTime = 2500 * time.Millisecond
+	// isolationLimit is the time after which a gateway that receives nothing must have stopped using floors.
+	isolationLimit = 300 * time.Millisecond
 	// cutOffTime is how long, on the lease clock, a worker must have no route to a control leader to count as cut off.
 	cutOffTime = 800 * time.Millisecond
 	// commitTime is how long a failover may delay an outcome that is due.
@@ -93,6 +95,7 @@ func (c *checker) checkAnswer(answered *attempt) {
 		return
 	}
 	c.checkNotFound(answered)
+	c.checkRetry(answered)
 	if status.Decision == 0 {
 		return
 	}
@@ -121,13 +124,13 @@ func (c *checker) checkAnswer(answered *attempt) {
 	}
 	var expected []byte
 	if ran != nil {
-		expected = ran.formatOutput()
+		expected = ran.output
 	}
 	output := slices.Concat(answered.streamed, answered.Response)
 	isWhole := answered.isCompleted() && answered.HasOutput && !answered.Async && !answered.isDisconnected &&
 		!answered.isLost
 	if !bytes.HasPrefix(expected, output) || isWhole && len(output) < len(expected) {
-		c.fail(P4, "%v gets the output %q, expected %q", answered, output, expected)
+		c.fail(P4, "%v gets %d bytes, %.60q, expected %d, %.60q", answered, len(output), output, len(expected), expected)
 	}
 }
 
@@ -194,7 +197,7 @@ func (c *checker) checkTickets() {
 				c.checkResolutionTime(id, ticket, requests[key])
 			}
 			if ticket.class == protocol.Assured &&
-				(len(c.holders[id]) > 0 || slices.ContainsFunc(requests[key].attempts, c.isGatewayImpaired)) {
+				(len(c.holders[id]) > 0 || slices.ContainsFunc(requests[key].attempts, c.mayUseFloorUnseen)) {
 				c.assured[tenantWindow{ticket.tenant, ticket.window}]++
 			}
 		}
@@ -211,10 +214,10 @@ func (c *checker) checkBill(id ticketID, ticket *decision) {
 		ran == nil && outcome.Billed,
 		isCompleted && (!outcome.Billed || !ran.completed):
 		c.fail(P5, "ticket %v has the outcome %+v, but its execution is %+v", id, outcome, ran)
-	case outcome.Billed && !isCompleted && (outcome.Cause != protocol.CodeCancelled || ran.chunkCount == 0):
+	case outcome.Billed && !isCompleted && (outcome.Cause != protocol.CodeCancelled || ran.eventCount == 0):
 		c.fail(P5, "ticket %v is billed for the failure %+v", id, outcome)
-	case outcome.Billed && (outcome.PromptTokens != ran.number || outcome.CompletionTokens > ran.chunkCount),
-		isCompleted && outcome.CompletionTokens != ran.chunkCount: // An executor that cannot cancel runs on after the outcome.
+	case outcome.Billed && (outcome.PromptTokens != ran.number || outcome.CompletionTokens > ran.getTokens().Completion),
+		isCompleted && outcome.CompletionTokens != ran.getTokens().Completion: // An executor that cannot cancel runs on after the outcome.
 		c.fail(P5, "ticket %v is billed %+v, but its execution is %+v", id, outcome, ran)
 	}
 }
@@ -257,6 +260,32 @@ func (c *checker) findWorker(id protocol.WorkerID) *machine {
 func (c *checker) isGatewayImpaired(sent *attempt) bool {
 	return sent.submittedAt == 0 ||
 		c.findOutage(sent.gateway.machine, sent.submittedAt-rejoinTime, sent.submittedAt+decisionTimeout, nil) != nil
+}
+
+// mayUseFloorUnseen reports whether the attempt's ticket may use a floor although no client sees it. That
+// needs an impaired gateway, which has not yet had isolationLimit to find that it receives nothing.
+func (c *checker) mayUseFloorUnseen(sent *attempt) bool {
+	isIsolated := func(o *outage) bool {
+		return o.isInboundBlocked && o.from+isolationLimit < sent.submittedAt && sent.submittedAt+decisionTimeout < o.until
+	}
+	return c.isGatewayImpaired(sent) &&
+		c.findOutage(sent.gateway.machine, sent.submittedAt, sent.submittedAt, isIsolated) == nil
+}
+
+// checkRetry checks that a retry gets the ticket that a client already had, even while its tenant is refused.
+func (c *checker) checkRetry(retry *attempt) {
+	if retry.Kind != lifecycle.KindExecute || retry.Verdict != lifecycle.VerdictShed || retry.isDisconnected ||
+		c.scenario.Settings.RequestIDRetention < time.Hour {
+		return
+	}
+	for _, earlier := range retry.request.attempts {
+		if earlier.ticket.Decision == 0 || earlier.finishedAt >= retry.submittedAt {
+			continue
+		}
+		if outcome := c.getDecision(ticketID{earlier.Shard, earlier.ticket.Decision}).outcome; !outcome.FreesRequestID() {
+			c.fail(P5, "%v is shed, and does not reach the ticket of %v", retry, earlier)
+		}
+	}
 }
 
 // sumHealthyCapacity returns the capacity of the workers that no fault impaired in the interval.

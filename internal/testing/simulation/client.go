@@ -14,9 +14,12 @@ import (
 )
 
 const (
-	maxRequestBytes = 1000
-	maxServiceTime  = 3 * time.Second
-	maxRetryCount   = 3
+	maxRequestBytes = 256 << 10
+	// maxOutputBytes is several times the largest frame of output.
+	maxOutputBytes = 512 << 10
+	maxEventCount  = 40
+	maxServiceTime = 3 * time.Second
+	maxRetryCount  = 3
 )
 
 // body is the content of a request. Executors read it, so their record does not depend on the guard.
@@ -24,7 +27,10 @@ type body struct {
 	request     uint32 // index in history.requests
 	variant     uint32 // differs when a client reuses the request ID for another body
 	serviceTime time.Duration
-	fails       bool
+	// A stream has eventCount events of about eventBytes, and a unary response joins them.
+	eventCount, eventBytes, choiceCount uint32
+	fails, hasMetadata                  bool
+	image                               []byte
 }
 
 // Code implements codec.Codable.
@@ -32,15 +38,23 @@ func (b *body) Code(c *codec.Coder) {
 	codec.Uint(c, &b.request)
 	codec.Uint(c, &b.variant)
 	codec.Int(c, &b.serviceTime)
-	codec.Flags(c, &b.fails)
+	codec.Uint(c, &b.eventCount)
+	codec.Uint(c, &b.eventBytes)
+	codec.Uint(c, &b.choiceCount)
+	codec.Flags(c, &b.fails, &b.hasMetadata)
+	codec.Bytes(c, &b.image)
 }
 
 // newRequest returns a plain request. Tenants number their requests alike, so their IDs are equal.
 func (s *simulation) newRequest(tenant protocol.TenantID) *request {
 	s.requestCounts[tenant]++
 	number := s.requestCounts[tenant]
-	created := &request{tenant: tenant, id: strconv.AppendUint([]byte("id-"), number, 10),
-		body: body{request: uint32(len(s.history.requests)), serviceTime: s.drawDuration(s.ServiceTime/2, s.ServiceTime)}}
+	created := &request{tenant: tenant, id: strconv.AppendUint([]byte("id-"), number, 10), body: body{
+		request:     uint32(len(s.history.requests)),
+		serviceTime: s.drawDuration(s.ServiceTime/2, s.ServiceTime),
+		eventCount:  3,
+		choiceCount: 1,
+	}}
 	// Only an ID that carries its creation time is protected beyond the retention.
 	if s.Settings.RequestIDRetention < time.Hour || number%4 == 0 {
 		var id ulid.ULID
@@ -83,24 +97,57 @@ func (s *simulation) startClient(tenant protocol.TenantID) {
 	}
 	created.stream, created.oversize, created.body.fails = s.drawPercent(30), s.drawPercent(3), s.drawPercent(3)
 	created.generatedID, created.retryCount = s.drawPercent(25), s.random.IntN(maxRetryCount+1)
-	if s.drawPercent(4) {
-		created.body.serviceTime = s.drawDuration(0, maxServiceTime)
+	created.body.hasMetadata = s.drawPercent(50)
+	if s.drawPercent(6) {
+		s.enlargeRequest(created)
 	}
 	first := s.submitAttempt(created, lifecycle.KindExecute, 0)
-	if s.drawPercent(12) {
-		s.scheduleExternal(s.drawDuration(0, 2*s.ServiceTime), func() { s.disconnectClient(first) })
-	}
+	s.drawDisconnect(first)
 	for !created.generatedID && s.drawPercent(30) {
 		kind := [...]lifecycle.Kind{lifecycle.KindExecute, lifecycle.KindExecute, lifecycle.KindLookup, lifecycle.KindCancel}[s.random.IntN(4)]
-		delay := s.drawDuration(0, [...]time.Duration{time.Millisecond, 2 * s.ServiceTime, 5 * time.Second}[s.random.IntN(3)])
+		delay := s.drawDuration(
+			0,
+			[...]time.Duration{time.Millisecond, 2 * created.body.serviceTime, 5 * time.Second}[s.random.IntN(3)],
+		)
 		s.scheduleAttempt(delay, created, kind, uint32(s.random.IntN(5)/4))
+	}
+}
+
+// enlargeRequest gives a request some of a real one's duration, sizes and choices.
+func (s *simulation) enlargeRequest(enlarged *request) {
+	content := &enlarged.body
+	enlarged.stream = s.drawPercent(50)
+	content.eventCount = 1 + s.random.Uint32N(maxEventCount)
+	if s.drawPercent(70) {
+		content.serviceTime = s.drawDuration(0, maxServiceTime)
+	}
+	if s.drawPercent(50) {
+		content.eventBytes = s.random.Uint32N(maxOutputBytes / content.eventCount)
+	}
+	if s.drawPercent(30) {
+		content.choiceCount = 2 + s.random.Uint32N(2)
+	}
+	if s.drawPercent(20) {
+		content.image = make([]byte, s.random.IntN(maxRequestBytes*3/4))
+	}
+}
+
+// drawDisconnect makes some clients leave. Those of long streams do so most often.
+func (s *simulation) drawDisconnect(sent *attempt) {
+	percent, serviceTime := 12, sent.request.body.serviceTime
+	if sent.request.stream && serviceTime > s.ServiceTime {
+		percent = 50
+	}
+	if s.drawPercent(percent) {
+		limit := drawElement(s, serviceTime/maxEventCount, serviceTime, 2*s.ServiceTime)
+		s.scheduleExternal(s.drawDuration(0, limit), func() { s.disconnectClient(sent) })
 	}
 }
 
 func (s *simulation) scheduleAttempt(delay time.Duration, of *request, kind lifecycle.Kind, variant uint32) {
 	s.scheduleExternal(delay, func() {
 		if s.now < s.faultsEnd {
-			s.submitAttempt(of, kind, variant)
+			s.drawDisconnect(s.submitAttempt(of, kind, variant))
 		}
 	})
 }
@@ -110,6 +157,14 @@ func (s *simulation) submitAttempt(of *request, kind lifecycle.Kind, variant uin
 	target, content := s.gateways[s.random.IntN(s.GatewayCount)], of.body
 	content.variant = variant
 	data := codec.Append(nil, &content)
+	size := protocol.RequestSize{
+		BodyBytes:    uint32(len(data)),
+		PromptTokens: 25,
+		MaxTokens:    max(content.eventCount, 16) * content.choiceCount,
+	}
+	if content.choiceCount > 1 {
+		size.Sequences = content.choiceCount
+	}
 	sent := &attempt{request: of, variant: variant, gateway: target, Request: lifecycle.Request{
 		Kind: kind,
 		Body: data,
@@ -122,7 +177,7 @@ func (s *simulation) submitAttempt(of *request, kind lifecycle.Kind, variant uin
 			Model:       1,
 			RequestID:   of.id,
 			BodyHash:    xxh3.Hash(data),
-			Size:        protocol.RequestSize{BodyBytes: 100, PromptTokens: 25, MaxTokens: 16},
+			Size:        size,
 			Stream:      of.stream,
 			GeneratedID: of.generatedID && len(of.attempts) == 0,
 		},
@@ -148,8 +203,10 @@ func (s *simulation) submitAttempt(of *request, kind lifecycle.Kind, variant uin
 func (s *simulation) disconnectClient(sent *attempt) {
 	target := sent.gateway
 	target.schedule(0, func() {
-		if sent.submittedAt != 0 {
+		if sent.submittedAt != 0 && sent.finishedAt == 0 {
 			sent.isDisconnected = true
+			sent.leftAt = s.now
+			sent.receivedBeforeLeaving = len(sent.streamed)
 			target.step(func(now time.Duration) { target.lifecycle.Abandon(now, &sent.Request) })
 		}
 	})
@@ -162,6 +219,9 @@ func (s *simulation) finishAttempt(sent *attempt) {
 	}
 	sent.finishedAt = s.now
 	s.openAttemptCount--
+	if sent.HasOutput && len(sent.streamed)+len(sent.Response) > maxOutputBytes/2 {
+		s.result.LargeResponses++
+	}
 	if s.Log != nil {
 		s.logf("%v ends: lost %v, verdict %d, %+v", sent, sent.isLost, sent.Verdict, sent.Status)
 	}

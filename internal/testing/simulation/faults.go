@@ -287,7 +287,13 @@ func (s *simulation) failWorker(duration time.Duration) {
 }
 
 func (s *simulation) failGateway(duration time.Duration) {
-	s.failProcess(drawElement(s, s.machines[roleGateway]...), duration)
+	target := drawElement(s, s.machines[roleGateway]...)
+	if s.drawPercent(75) {
+		s.failProcess(target, duration)
+		return
+	}
+	s.blockPackets("inbound partition", target, duration, func(_, to *machine) bool { return to == target })
+	s.recordOutage(target, outage{until: s.now + duration, isSilent: true, isInboundBlocked: true})
 }
 
 func (s *simulation) failNetwork(duration time.Duration) {

@@ -13,7 +13,6 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/wal"
-	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
 // Promise names what a Violation breaks.
@@ -57,8 +56,10 @@ type attempt struct {
 	variant                 uint32
 	gateway                 *gateway
 	submittedAt, finishedAt time.Duration
-	isLost                  bool            // its gateway died
-	isDisconnected          bool            // its client left
+	isLost                  bool // its gateway died
+	isDisconnected          bool // its client left
+	leftAt                  time.Duration
+	receivedBeforeLeaving   int             // bytes of streamed
 	ticket                  protocol.Update // the admission, if there was one
 	streamed                []byte
 }
@@ -68,36 +69,20 @@ func (a *attempt) String() string {
 		a.Attempt.Handle, a.gateway.name, a.Kind, a.request.tenant, a.request.id, a.submittedAt)
 }
 
+// getReceived returns the streamed bytes that the gateway wrote while the client was connected.
+func (a *attempt) getReceived() []byte {
+	if a.isDisconnected {
+		return a.streamed[:a.receivedBeforeLeaving]
+	}
+	return a.streamed
+}
+
+func (a *attempt) hasReceivedContent() bool {
+	return a.request.stream && len(bytes.TrimPrefix(a.getReceived(), []byte(metadataEvent))) > 0
+}
+
 func (a *attempt) isCompleted() bool {
 	return a.Status.State == protocol.StateClosed && a.Status.Outcome.Cause == protocol.CodeNone
-}
-
-// execution is an executor's own record of one start.
-type execution struct {
-	number            uint32
-	body              body
-	shard             protocol.ShardID
-	ticket            protocol.DecisionID
-	worker            *machine
-	stream, completed bool
-	chunkCount        uint32
-	endedAt           time.Duration
-}
-
-// getTokens returns counts that no other execution has.
-func (e *execution) getTokens() core.Tokens {
-	return core.Tokens{Prompt: e.number, Completion: e.chunkCount}
-}
-
-func (e *execution) formatChunk(position uint32) []byte {
-	return fmt.Appendf(nil, "%d.%d;", e.number, position)
-}
-
-func (e *execution) formatOutput() (output []byte) {
-	for position := range uint32(streamChunkCount) {
-		output = append(output, e.formatChunk(position+1)...)
-	}
-	return output
 }
 
 // outage is an interval in which a fault impaired a gateway or worker.
@@ -105,6 +90,8 @@ type outage struct {
 	from, until time.Duration
 	// isSilent is set if it could not send to the guards or not receive from them, and isDeath if its process ended.
 	isSilent, isDeath bool
+	// isInboundBlocked is set if it could send, but received nothing.
+	isInboundBlocked bool
 }
 
 type committedCatalog struct {
@@ -202,7 +189,7 @@ func (h *history) exceedsSlotShare(tenant protocol.TenantID, executions []*execu
 	var count, total time.Duration
 	for _, ran := range slices.Backward(executions) {
 		if count < sampleCount && ran.completed && h.requests[ran.body.request].tenant == tenant {
-			count, total = count+1, total+ran.body.serviceTime
+			count, total = count+1, total+ran.body.serviceTime*time.Duration(ran.body.choiceCount)
 		}
 	}
 	return total*time.Duration(h.scenario.WorkerCapacityRPS) > count*time.Duration(h.scenario.WorkerSlots)*time.Second

@@ -46,6 +46,8 @@ type Result struct {
 	// CongestedSteps counts the steps with a congested leader, and MutedPings the pings of gateways in the
 	// relay mode for many gateways.
 	CongestedSteps, MutedPings int
+	// LargeResponses counts the whole responses of over half of maxOutputBytes that clients received.
+	LargeResponses int
 	// FloorAttempts counts the attempts to which P1 applied.
 	FloorAttempts int
 	// Refusals and Outcomes count the logged decisions and outcomes by cause.

@@ -61,6 +61,7 @@ func TestSeeds(t *testing.T) {
 	assert.Positive(t, total.SnapshotInstalls)
 	assert.Positive(t, total.CongestedSteps)
 	assert.Positive(t, total.MutedPings)
+	assert.Positive(t, total.LargeResponses)
 	assert.Greater(t, total.FloorAttempts, total.Requests/10)
 	for cause := protocol.CodeOverloaded; cause <= protocol.CodeRequestIDExpired; cause++ {
 		assert.Positive(t, total.Refusals[cause], "refusals with %s", cause)
@@ -77,6 +78,7 @@ func addResult(total, added *simulation.Result) {
 	total.SnapshotInstalls += added.SnapshotInstalls
 	total.CongestedSteps += added.CongestedSteps
 	total.MutedPings += added.MutedPings
+	total.LargeResponses += added.LargeResponses
 	total.Requests += added.Requests
 	total.Executions += added.Executions
 	total.FloorAttempts += added.FloorAttempts

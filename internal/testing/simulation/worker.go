@@ -8,10 +8,7 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/guardlink"
 )
 
-const (
-	modelName        = "model"
-	streamChunkCount = 3
-)
+const modelName = "model"
 
 // worker is a worker process with one worker, and its core.Executor.
 type worker struct {
@@ -109,81 +106,6 @@ func (w *worker) acceptSocket(accepted *socket) {
 			}
 		})
 	}
-}
-
-// Start implements core.Executor.
-func (w *worker) Start(_ protocol.Time, job *core.Job, data []byte) {
-	started := &execution{
-		number: uint32(len(w.history.executions) + 1),
-		body:   *decode[body](data),
-		shard:  job.Shard,
-		ticket: job.Ticket,
-		worker: w.machine,
-		stream: job.Stream,
-	}
-	w.history.executions, w.running[started], job.Execution = append(w.history.executions, started), true, started
-	w.logf("%s starts execution %d of ticket %d-%d", w.name, started.number, job.Shard, job.Ticket)
-	if len(w.running) > int(w.WorkerSlots) {
-		w.history.fail(P3, "%s runs %d requests in %d slots", w.name, len(w.running), w.WorkerSlots)
-	}
-	w.continueExecution(job, started)
-}
-
-func (w *worker) continueExecution(job *core.Job, running *execution) {
-	delay := running.body.serviceTime
-	if running.stream {
-		delay /= streamChunkCount
-	}
-	w.scheduleExecutor(delay, running, func(now protocol.Time) {
-		if running.stream {
-			running.chunkCount++
-			w.host.Emit(now, job, running.formatChunk(running.chunkCount), running.getTokens())
-		}
-		if running.stream && running.chunkCount < streamChunkCount {
-			w.continueExecution(job, running)
-			return
-		}
-		completion := core.Completion{Failed: running.body.fails}
-		running.completed = !running.body.fails
-		if !running.stream {
-			completion.Body = running.formatOutput()
-		}
-		w.endExecution(now, job, running, completion)
-	})
-}
-
-// Cancel implements core.Executor.
-func (w *worker) Cancel(_ protocol.Time, job *core.Job) {
-	if running := job.Execution.(*execution); w.CancelDelay >= 0 {
-		w.scheduleExecutor(
-			w.CancelDelay,
-			running,
-			func(now protocol.Time) { w.endExecution(now, job, running, core.Completion{}) },
-		)
-	}
-}
-
-// CountTokens implements core.Executor.
-func (w *worker) CountTokens(_ protocol.Time, job *core.Job) (count uint32, isVisible bool) {
-	running := job.Execution.(*execution)
-	return running.getTokens().Completion, running.stream
-}
-
-// scheduleExecutor makes a call after delay and after any hang, unless the execution has ended.
-func (w *worker) scheduleExecutor(delay time.Duration, running *execution, call func(now protocol.Time)) {
-	w.schedule(delay, func() {
-		if w.now < w.hungUntil {
-			w.scheduleExecutor(w.hungUntil-w.now, running, call)
-		} else if running.endedAt == 0 {
-			w.step(call)
-		}
-	})
-}
-
-func (w *worker) endExecution(now protocol.Time, job *core.Job, ended *execution, completion core.Completion) {
-	delete(w.running, ended)
-	ended.endedAt, completion.Tokens = w.now, ended.getTokens()
-	w.host.Complete(now, job, completion)
 }
 
 func (w *worker) sendHeartbeats() {
