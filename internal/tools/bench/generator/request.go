@@ -11,10 +11,17 @@ import (
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
-// bytesPerToken is the simulator's ratio of prompt text to tokens.
+// bytesPerToken is the ratio of a body's bytes to its prompt tokens. The JSON around the prompt counts too, as a
+// chat template does on a real server.
 const bytesPerToken = 4
 
-var fillerText = strings.Repeat("tok ", 1024)
+// A gateway counts a token for each word of a prompt.
+const fillerWord = "a "
+
+var (
+	fillerWords   = strings.Repeat(fillerWord, 2048)
+	fillerPadding = strings.Repeat(" ", 4096)
+)
 
 // encodeRequest returns an attempt's HTTP request in a buffer that the next call overwrites.
 func (g *generator) encodeRequest(e *exchange) []byte {
@@ -66,16 +73,22 @@ func (g *generator) appendBody(b []byte, call *call, changed bool) []byte {
 	if call.Has(workload.Probe) {
 		b = append(b, `,"priority":-100,"service_tier":"priority"`...)
 	}
+	outsideBytes := call.Group.PaddingBytes / 2 // The words of the padding need the other half.
 	if call.Group.PaddingBytes > 0 {
-		b = append(appendFiller(append(b, `,"metadata":{"padding":"`...), call.Group.PaddingBytes), `"}`...)
+		b = append(appendFiller(append(b, `,"metadata":{"padding":"`...), fillerPadding, outsideBytes), `"}`...)
 	}
-	b = appendFiller(append(b, `,"messages":[{"role":"user","content":"`...), call.PromptTokens*bytesPerToken)
-	return append(b, `"}]}`...)
+	const bodyEnd = `"}]}`
+	b = append(b, `,"messages":[{"role":"user","content":"`...)
+	contentBytes := call.PromptTokens*bytesPerToken + call.Group.PaddingBytes - outsideBytes
+	wordBytes := (len(b) + contentBytes + len(bodyEnd)) / bytesPerToken * len(fillerWord)
+	b = appendFiller(b, fillerWords, wordBytes)
+	b = appendFiller(b, fillerPadding, contentBytes-wordBytes)
+	return append(b, bodyEnd...)
 }
 
-func appendFiller(b []byte, count int) []byte {
-	for ; count > 0; count -= len(fillerText) {
-		b = append(b, fillerText[:min(count, len(fillerText))]...)
+func appendFiller(b []byte, filler string, byteCount int) []byte {
+	for ; byteCount > 0; byteCount -= len(filler) {
+		b = append(b, filler[:min(byteCount, len(filler))]...)
 	}
 	return b
 }
