@@ -14,7 +14,7 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/simulator"
 )
 
-// defaultBackendCancelDelay is how long a model server is assumed to continue after its request is closed.
+// defaultBackendCancelDelay is declared until the delay is measured, and if it cannot be.
 const defaultBackendCancelDelay = time.Second
 
 func init() { registerCommand(newWorkerCommand) }
@@ -54,8 +54,8 @@ func newWorkerCommand() *cobra.Command {
 	cancelDelay := flags.String(
 		"cancel-delay",
 		"",
-		"how long a cancelled request keeps its slot: a `duration`, or never if it runs to its end (default 0s; with --backend "+
-			defaultBackendCancelDelay.String()+")",
+		"how long a cancelled request keeps its slot: a `duration`, or never if it runs to its end "+
+			"(default: measured with --backend, else 0s)",
 	)
 	flags.DurationVar(
 		&config.Simulator.StallTimeout,
@@ -114,6 +114,7 @@ func newWorkerCommand() *cobra.Command {
 		config.Ops, config.EnableFaultInjection = node.Ops, node.EnableFaultInjection
 		config.Simulator.ServiceTime = time.Duration(*serviceTime * float64(time.Millisecond))
 		config.Backend.StallTimeout = config.Simulator.StallTimeout
+		config.Backend.MeasureCancelDelay = *cancelDelay == ""
 		if config.CancelDelay, err = parseCancelDelay(*cancelDelay, config.Backend.URL != ""); err != nil {
 			return err
 		}
@@ -154,20 +155,16 @@ func addBackendFlags(flags *pflag.FlagSet, config *backend.Config) {
 		config.HealthInterval,
 		"backend: time between health checks",
 	)
-	flags.DurationVar(
-		&config.ProbeTimeout,
-		"probe-timeout",
-		config.ProbeTimeout,
-		"backend: time limit of a health check or a one-token probe",
-	)
-	flags.DurationVar(
-		&config.PromptTokenTime,
-		"prompt-token-time",
-		config.PromptTokenTime,
-		"backend: time allowed for each prompt token before --stall-timeout starts",
-	)
+	flags.DurationVar(&config.ProbeTimeout, "probe-timeout", config.ProbeTimeout,
+		"backend: time without progress or an answer to a probe, after which capacity is withdrawn")
+	flags.DurationVar(&config.HangTimeout, "hang-timeout", config.HangTimeout,
+		"backend: time without progress or an answer to a probe, after which open requests fail")
+	flags.DurationVar(&config.LoadTimeout, "load-timeout", config.LoadTimeout,
+		"backend: time for which requests wait for a server that may be loading its model")
+	flags.DurationVar(&config.PromptTokenTime, "prompt-token-time", config.PromptTokenTime,
+		"backend: extends --probe-timeout and --hang-timeout for each prompt token, by at most 3 times --hang-timeout")
 	flags.DurationVar(&config.SaturatedStallTimeout, "saturated-stall-timeout", config.SaturatedStallTimeout,
-		"backend: silence on every slot after which capacity is withdrawn, if the server has no progress counters")
+		"backend: silence on every slot after which an overdue unary request fails, to free its slot for a probe")
 }
 
 func addSimulatorFlags(flags *pflag.FlagSet, config *simulator.Config) {

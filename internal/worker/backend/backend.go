@@ -1,13 +1,13 @@
-// Package backend is the executor that forwards jobs to an OpenAI-compatible
-// model server, and watches that server's health and progress.
+// Package backend is the executor that forwards jobs to an OpenAI-compatible model server.
+//
+// The agent first learns its server (profile.go, canceldelay.go). From then on a job's failure or
+// silence only prompts a probe, and the probe decides whether the worker is available (monitor.go).
 package backend
 
 import (
 	"bytes"
 	"context"
-	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -19,14 +19,6 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/executionlog"
 )
-
-// idleConnectionTimeout is well below a server's keep-alive timeout (5 s in vLLM). A
-// POST is never retried, so it must not be written to a connection that the server is closing.
-const idleConnectionTimeout = time.Second
-
-// connectTimeoutFactor times ProbeTimeout bounds the TCP and the TLS handshake each. net/http
-// continues both after their request has ended.
-const connectTimeoutFactor = 5
 
 // Driver serializes access to a core.Host.
 type Driver interface {
@@ -42,46 +34,55 @@ type Backend struct {
 	maxOutputBytes int
 	recorder       executionlog.Recorder
 	logger         *slog.Logger
-	transport      *http.Transport
+	client         *client
 	requests       sync.WaitGroup
+	// profile is replaced whole each time that the agent learns the server.
+	profile atomic.Pointer[profile]
+	// probeDue wakes runProbes.
+	probeDue chan struct{}
 
 	// The driver protects the fields below.
-	calls        map[*call]struct{} // the open requests
-	busySince    protocol.Time      // when calls last became non-empty
-	lastProgress protocol.Time      // when output last arrived
-	failures     int                // consecutive requests that the server failed
-	lastEndpoint protocol.Endpoint  // of the latest job; probes use it
+	calls map[*call]struct{} // the open requests
+	health
 }
 
-// call is the HTTP request of one job.
+// call is the HTTP request of one job. The driver protects the fields that are not atomic.
 type call struct {
-	job       *core.Job
-	id        []byte
-	close     context.CancelFunc
-	start     protocol.Time
-	cancelled protocol.Time // when the request was closed by Cancel, or 0
-	discarded bool          // Cancel was called
-	// firstToken is the time from start to the first event of a stream, or 0.
+	job   *core.Job
+	id    []byte
+	close context.CancelFunc
+	start protocol.Time
+	// closedAt is when the agent closed the request, or 0.
+	closedAt    protocol.Time
+	isCancelled bool
+	// firstToken is the time from start to the first generated content, or 0.
 	firstToken time.Duration
-	// outputEventCount counts the events with tokens. A stream's first event may hold only the role and precede the prefill.
-	outputEventCount uint32
-	// isStream says that the server answers with a stream. It is set before the request is sent.
-	isStream atomic.Bool
+	// contentEventCount counts the events with generated content.
+	contentEventCount uint32
+
+	// The fields below are set before the request is sent.
+	isStream atomic.Bool // the server answers with a stream
+	hasTools atomic.Bool // the server may buffer a stream's output, to parse a tool call
+	// ignoresClose says that the server would continue the request after its connection closed.
+	ignoresClose atomic.Bool
 }
 
-// New adds a worker to the driver's host. It is unavailable until Monitor finds
-// the server healthy. config must be valid, and recorder may be nil.
+// New adds a worker to the driver's host. It is unavailable until Monitor has learned
+// the server. config must be valid, and recorder may be nil.
 func New(config Config, driver Driver, registration protocol.Registration, maxOutputBytes int,
 	recorder executionlog.Recorder, logger *slog.Logger) *Backend {
-	// Using the transport directly follows no redirect, and a nil Proxy ignores the environment. HTTP/2
-	// is off because its transport resends requests.
-	connectTimeout := connectTimeoutFactor * config.ProbeTimeout
-	transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true,
-		DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout,
-		MaxIdleConnsPerHost: int(registration.Slots) + 1, IdleConnTimeout: idleConnectionTimeout}
-	transport.Protocols.SetHTTP1(true)
-	b := &Backend{config: config, driver: driver, maxOutputBytes: maxOutputBytes, recorder: recorder,
-		logger: logger.With("worker", registration.Name), transport: transport, calls: map[*call]struct{}{}}
+	b := &Backend{
+		config:         config,
+		driver:         driver,
+		maxOutputBytes: maxOutputBytes,
+		recorder:       recorder,
+		logger:         logger.With("worker", registration.Name),
+		client:         newClient(&config, registration.Name),
+		probeDue:       make(chan struct{}, 1),
+		calls:          map[*call]struct{}{},
+		health:         health{checkError: errStarting, probeError: errStarting, problem: errStarting},
+	}
+	b.profile.Store(new(profile))
 	driver.Update(func(now protocol.Time, host *core.Host) {
 		b.worker = host.AddWorker(registration, b)
 		host.SetAvailable(now, b.worker, false)
@@ -96,59 +97,56 @@ func (b *Backend) Start(now protocol.Time, job *core.Job, body []byte) {
 	if len(b.calls) == 0 {
 		b.busySince = now
 	}
-	job.Execution, b.calls[c], b.lastEndpoint = c, struct{}{}, job.Endpoint
+	job.Execution = c
+	b.calls[c] = struct{}{}
 	body = bytes.Clone(body)
 	b.requests.Go(func() { b.runCall(ctx, c, body) })
 }
 
-// Cancel implements core.Executor. It closes the request, unless the worker
-// declares that its jobs cannot be cancelled: the response is then read to its end.
+// Cancel implements core.Executor. It closes the request if that stops the server.
+// Otherwise the response is read to its end, so that the slot stays occupied.
 func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
 	c := job.Execution.(*call)
-	c.discarded = true
-	if b.worker.CancelDelay >= 0 {
-		c.cancelled = now
-		c.close()
+	c.isCancelled = true
+	if b.worker.CancelDelay >= 0 && !c.ignoresClose.Load() {
+		c.closeRequest(now)
 	}
 }
 
-// CountTokens implements core.Executor. An event with several tokens counts as one.
+func (c *call) closeRequest(now protocol.Time) {
+	c.closedAt = now
+	c.close()
+}
+
+// CountTokens implements core.Executor. It measures speed, so an event with several tokens counts as one.
 func (b *Backend) CountTokens(_ protocol.Time, job *core.Job) (count uint32, isVisible bool) {
 	c := job.Execution.(*call)
-	return c.outputEventCount, c.isStream.Load()
+	return c.contentEventCount, c.isStream.Load()
 }
 
 func (b *Backend) runCall(ctx context.Context, c *call, body []byte) {
 	defer c.close()
-	request, err := b.rewriteRequest(c.job, body)
+	request, err := b.rewriteRequest(b.profile.Load(), c.job, body)
 	c.isStream.Store(request.isStream)
+	c.hasTools.Store(request.hasTools)
+	c.ignoresClose.Store(request.ignoresClose)
 	if b.recorder != nil {
-		b.recorder.RecordStart(
-			executionlog.Start{Worker: b.worker.Name, Slots: b.worker.Slots, Execution: c.id, User: request.user,
-				Shard: c.job.Shard, Ticket: c.job.Ticket, Time: c.start},
-		)
+		b.recorder.RecordStart(executionlog.Start{Worker: b.worker.Name, Slots: b.worker.Slots, Execution: c.id,
+			User: request.user, Shard: c.job.Shard, Ticket: c.job.Ticket, Time: c.start})
 	}
-	completion := core.Completion{BackendStatus: http.StatusBadRequest}
+	var completion core.Completion
 	if err != nil {
-		completion.Body = normalizeError([]byte(err.Error()), http.StatusBadRequest)
-	} else if completion, err = b.forwardRequest(ctx, c, request); err != nil {
-		completion.Failed = true
-		if ctx.Err() == nil {
-			b.logger.Warn("backend request failed", "ticket", string(c.job.Ticket.AppendText(nil, c.job.Shard)), "error", err)
-		}
+		completion.BackendStatus = http.StatusBadRequest
+		completion.Body = b.normalizeError([]byte(err.Error()), http.StatusBadRequest)
+	} else {
+		completion = b.forwardRequest(ctx, c, &request)
 	}
 
 	// A closed connection does not prove that the server has stopped, so the slot stays occupied for CancelDelay.
 	var remaining time.Duration
 	b.driver.Update(func(now protocol.Time, host *core.Host) {
-		delete(b.calls, c)
-		if err != nil && c.cancelled != 0 {
-			remaining = c.cancelled.Add(b.worker.CancelDelay).Sub(now)
-		}
-		if err == nil && completion.BackendStatus == 0 {
-			b.lastProgress, b.failures = now, 0
-		} else if completion.Failed && !c.discarded {
-			b.failures++
+		if completion.Failed && c.closedAt != 0 {
+			remaining = c.closedAt.Add(b.worker.CancelDelay).Sub(now)
 		}
 		if remaining <= 0 {
 			b.completeCall(now, host, c, completion)
@@ -161,37 +159,23 @@ func (b *Backend) runCall(ctx context.Context, c *call, body []byte) {
 }
 
 func (b *Backend) completeCall(now protocol.Time, host *core.Host, c *call, completion core.Completion) {
+	hasSucceeded := !completion.Failed && completion.BackendStatus == 0
 	if b.recorder != nil {
 		state := executionlog.Completed
-		if c.discarded {
+		if c.isCancelled {
 			state = executionlog.Cancelled
-		} else if completion.Failed || completion.BackendStatus != 0 {
+		} else if !hasSucceeded {
 			state = executionlog.Failed
 		}
 		b.recorder.RecordEnd(executionlog.End{Worker: b.worker.Name, Execution: c.id, Time: now, State: state,
 			Tokens: completion.Tokens, FirstToken: c.firstToken, HealthyService: now.Sub(c.start)})
 	}
-	host.Complete(now, c.job, completion)
-}
-
-// sendRequest sends a POST with body, or a GET if body is nil.
-func (b *Backend) sendRequest(ctx context.Context, path string, body []byte, isStream bool) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, b.config.getRootURL()+path, nil)
-	if err != nil {
-		return nil, err
+	needsSlot := b.observeCallEnd(now, c, hasSucceeded)
+	delete(b.calls, c)
+	if needsSlot {
+		b.hasProbeSlot = true
+		host.CompleteAndReserveSlot(now, c.job, completion)
+	} else {
+		host.Complete(now, c.job, completion)
 	}
-	if body != nil {
-		// Without GetBody, net/http cannot resend the request.
-		request.Method = http.MethodPost
-		request.Body = io.NopCloser(bytes.NewReader(body))
-		request.ContentLength = int64(len(body))
-		request.Header.Set("Content-Type", "application/json")
-	}
-	// llama.cpp closes a connection after a stream without announcing it, and a POST that was written to it would fail.
-	request.Close = isStream
-	request.Header.Set("Floorguard-Worker", b.worker.Name)
-	if b.config.APIKey != "" {
-		request.Header.Set("Authorization", "Bearer "+b.config.APIKey)
-	}
-	return b.transport.RoundTrip(request)
 }

@@ -17,31 +17,44 @@ type Config struct {
 	// APIKey, unless empty, is sent as a bearer token.
 	APIKey string
 	// SendPriority sends each job's priority (0 to 2, lowest first) instead of 0. It lets a vLLM server
-	// with --scheduling-policy priority favour assured requests. It is off because other vLLM
-	// configurations may refuse a non-zero priority (journal/worker-hang-detection.md).
+	// with --scheduling-policy priority favour assured requests. It is off because SGLang orders the
+	// values the other way, which no response reveals (journal/worker-hang-detection.md).
 	SendPriority bool
-	// StreamUnary asks the server for a stream in place of a plain unary response, and rebuilds that response. The worker
-	// then sees a slowdown at the first overdue token. It is off because fields that a server puts only in unary responses
-	// are lost. Turn it on if contracts send mostly unary requests (journal/slot-shares-and-worker-health.md).
+	// StreamUnary asks any server for a stream in place of a plain unary response, and rebuilds that response.
+	// The worker then sees a slowdown at the first overdue token. It is off because fields that a server puts
+	// only in unary responses are lost. Turn it on if yours has none (journal/slot-shares-and-worker-health.md).
 	StreamUnary bool
+	// MeasureCancelDelay replaces the registration's CancelDelay by a measured one.
+	MeasureCancelDelay bool
 
 	// HealthInterval is the time between health checks.
 	HealthInterval time.Duration
-	// ProbeTimeout bounds a health check and a one-token probe.
-	ProbeTimeout time.Duration
-	// StallTimeout is how long all jobs may be silent before the server is checked for a hang.
+	// StallTimeout is how long all jobs may be silent before the server is probed.
 	StallTimeout time.Duration
-	// PromptTokenTime extends StallTimeout for each prompt token of a job that has no output yet.
+	// ProbeTimeout is how long a probe may wait, on a server without progress, before capacity is withdrawn.
+	ProbeTimeout time.Duration
+	// HangTimeout is how long it may wait before the jobs fail.
+	HangTimeout time.Duration
+	// LoadTimeout replaces HangTimeout while the server may be loading its model.
+	LoadTimeout time.Duration
+	// PromptTokenTime extends these timeouts for each prompt token of a job that has no output yet.
 	PromptTokenTime time.Duration
-	// SaturatedStallTimeout is the silence after which a worker withdraws its capacity, without
-	// failing its jobs, when no slot is free for a probe and the server has no progress counters.
+	// SaturatedStallTimeout is the least silence after which an overdue unary job fails to free a slot for a probe.
 	SaturatedStallTimeout time.Duration
 }
 
-// DefaultConfig returns the default timeouts.
+// DefaultConfig returns the defaults. ProbeTimeout covers two forward passes of 1.5 s.
 func DefaultConfig() Config {
-	return Config{HealthInterval: 250 * time.Millisecond, ProbeTimeout: 2 * time.Second, StallTimeout: 2 * time.Second,
-		PromptTokenTime: 5 * time.Millisecond, SaturatedStallTimeout: 30 * time.Second}
+	return Config{
+		MeasureCancelDelay:    true,
+		HealthInterval:        250 * time.Millisecond,
+		StallTimeout:          2 * time.Second,
+		ProbeTimeout:          4 * time.Second,
+		HangTimeout:           10 * time.Second,
+		LoadTimeout:           2 * time.Minute,
+		PromptTokenTime:       5 * time.Millisecond,
+		SaturatedStallTimeout: time.Minute,
+	}
 }
 
 // Validate checks the URL and the timeouts.
@@ -54,14 +67,11 @@ func (c *Config) Validate() error {
 		return errors.New("--backend must not contain credentials: use --backend-api-key")
 	case strings.ContainsFunc(c.APIKey, func(character rune) bool { return character < ' ' }):
 		return errors.New("--backend-api-key contains a control character")
-	case min(c.HealthInterval, c.ProbeTimeout, c.StallTimeout, c.SaturatedStallTimeout) <= 0:
-		return fmt.Errorf(
-			"--health-interval (%s), --probe-timeout (%s), --stall-timeout (%s) and --saturated-stall-timeout (%s) must be positive",
-			c.HealthInterval,
-			c.ProbeTimeout,
-			c.StallTimeout,
-			c.SaturatedStallTimeout,
-		)
+	case min(c.HealthInterval, c.StallTimeout, c.ProbeTimeout, c.HangTimeout, c.SaturatedStallTimeout) <= 0:
+		return errors.New("--health-interval, --stall-timeout, --probe-timeout, --hang-timeout and " +
+			"--saturated-stall-timeout must be positive")
+	case c.LoadTimeout < 0:
+		return fmt.Errorf("--load-timeout is %s, expected 0 or more", c.LoadTimeout)
 	case c.PromptTokenTime < 0:
 		return fmt.Errorf("--prompt-token-time is %s, expected 0 or more", c.PromptTokenTime)
 	}

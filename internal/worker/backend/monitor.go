@@ -1,278 +1,302 @@
 package backend
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"strings"
+	"sync"
 	"time"
-
-	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
-	"github.com/floorguard/floorguard/internal/worker/executionlog"
 )
 
 const (
-	// healthFailureLimit is the count of consecutive failed health checks that withdraws capacity.
-	healthFailureLimit = 2
-	// requestFailureLimit is the count of consecutive failed requests that causes a probe.
-	requestFailureLimit = 5
-	maxStatusBytes      = 8 << 20
+	// checkFailureLimit is the count of consecutive failed health checks that withdraws capacity.
+	checkFailureLimit = 2
+	// checkTimeout is above the 20 s for which SGLang's /health waits for a forward pass.
+	checkTimeout = 30 * time.Second
+	// maxPrefillFactor times HangTimeout bounds the time allowed for a prompt, whatever its size.
+	maxPrefillFactor = 3
+	// overdueFactor times the probe's latency bounds the time of a token in a full batch.
+	overdueFactor = 10
 )
 
-// vllmProgressMetrics are the counters that a running vLLM engine increments.
-var vllmProgressMetrics = [...]string{"vllm:generation_tokens_total", "vllm:prompt_tokens_total"}
+var (
+	errStarting = errors.New("the agent has not yet learned the model server")
+	errStalled  = errors.New("the model server answers no probe and makes no progress")
+	errHung     = errors.New("the model server is hung, so its jobs were failed")
+)
 
-// probeFields completes the body of a probe for each protocol.Endpoint.
-var probeFields = [...]string{
-	`"messages":[{"role":"user","content":"probe"}],"max_tokens":1`,
-	`"prompt":"probe","max_tokens":1`,
-	`"input":"probe"`,
-}
-
-// monitor is the state of Monitor.
-type monitor struct {
-	*Backend
-	available      bool
-	healthFailures int
-	// probeError is set from a failed probe or a hang until a probe succeeds.
+// health decides a worker's availability. Only answers to the agent's own requests make it unavailable:
+// what happens to a job can request a probe or show progress, and nothing else.
+type health struct {
+	// checkError is the result of the health checks. checkStart is when the open one began, or 0.
+	checkError error
+	checkStart protocol.Time
+	// probeError is set from a failed probe, a failed health check or a hang, until the server is learned again.
 	probeError error
-	// counters is the last value of the server's progress counters.
-	counters string
-	// verified is when a probe or a change of the counters last showed the server working.
-	verified protocol.Time
-}
+	// problem is why the worker is unavailable, or nil.
+	problem error
 
-// activity is a snapshot of the open calls.
-type activity struct {
-	now, lastProgress protocol.Time
-	// silence is how long all calls have been without progress, beyond their prefill allowance; 0 without calls.
-	silence time.Duration
-	// generating says that a stream has delivered a token, so its next one is overdue.
-	generating bool
-	failures   int
-	endpoint   protocol.Endpoint
+	isProbeRequested bool
+	// hasProbeSlot says that a slot is reserved for a probe. probeStart is when that began, or 0.
+	hasProbeSlot          bool
+	probeStart, nextProbe protocol.Time
+
+	// lastProgress is the latest generated content, successful response, change of counters or sign of a load.
+	lastProgress protocol.Time
+	// busySince is when calls last became non-empty.
+	busySince protocol.Time
 }
 
 // Monitor keeps the worker's availability up to date until ctx ends. It then closes every request.
 func (b *Backend) Monitor(ctx context.Context) {
-	m := &monitor{Backend: b}
-	ticker := time.NewTicker(b.config.HealthInterval)
-	defer ticker.Stop()
-	for first := true; ; first = false {
-		problem := m.checkServer(ctx)
-		if ctx.Err() != nil {
-			break
+	var loops sync.WaitGroup
+	loops.Go(func() { b.runHealthChecks(ctx) })
+	loops.Go(func() { b.runProgressChecks(ctx) })
+	loops.Go(func() { b.runProbes(ctx) })
+	for sleep(ctx, min(b.config.HealthInterval, b.config.StallTimeout/4)) {
+		b.driver.Update(b.checkTimeouts)
+	}
+	loops.Wait()
+	b.driver.Update(func(now protocol.Time, host *core.Host) { b.abortCalls(now, host, protocol.CodeWorkerLost) })
+	b.requests.Wait()
+	b.client.closeIdleConnections(0)
+}
+
+// GetProblem returns why the worker is unavailable, or nil. The caller has the driver's exclusive access.
+func (b *Backend) GetProblem() error { return b.problem }
+
+// observeCallEnd reports whether the call's slot must pass to a probe. On a
+// worker whose queue is never empty, no probe would find a free slot otherwise.
+func (b *Backend) observeCallEnd(now protocol.Time, c *call, hasSucceeded bool) (needsSlot bool) {
+	switch {
+	case hasSucceeded:
+		b.lastProgress = now
+		return false
+	case c.isCancelled && b.getSilence(now) < b.config.HangTimeout:
+		// A preempting job must not wait for a probe. But clients that leave early must not hide a hang.
+		if len(b.calls) == 1 && b.worker.GetQueueLength() == 0 && b.lastProgress < c.start {
+			b.requestProbe()
 		}
-		available := problem == nil
-		b.driver.Update(func(now protocol.Time, host *core.Host) { host.SetAvailable(now, b.worker, available) })
-		if available != m.available || first {
-			m.available = available
-			if available {
-				b.logger.Info("backend is healthy")
-			} else {
-				b.logger.Warn("backend is unavailable", "error", problem)
-			}
-		}
-		select {
-		case <-ctx.Done():
-		case <-ticker.C:
+		return false
+	default:
+		b.requestProbe()
+		return b.mayStartProbe(now)
+	}
+}
+
+func (b *Backend) requestProbe() {
+	b.isProbeRequested = true
+	b.wakeProbes()
+}
+
+// getSilence returns how long the worker has had jobs and no progress.
+func (b *Backend) getSilence(now protocol.Time) time.Duration {
+	if len(b.calls) == 0 {
+		return 0
+	}
+	return now.Sub(max(b.busySince, b.lastProgress))
+}
+
+func (b *Backend) getMaxPrefillTime() time.Duration { return maxPrefillFactor * b.config.HangTimeout }
+
+// getPrefillTime returns how long the prompt of a job may keep the server from any other work.
+func (b *Backend) getPrefillTime() (longest time.Duration) {
+	for c := range b.calls {
+		if c.contentEventCount == 0 {
+			longest = max(longest, b.config.PromptTokenTime*time.Duration(c.job.Size.PromptTokens))
 		}
 	}
-	b.abortCalls(protocol.CodeWorkerLost)
-	b.requests.Wait()
-	b.transport.CloseIdleConnections()
+	return min(longest, b.getMaxPrefillTime())
+}
+
+// getProbeWait returns how long the server has owed an answer without any progress, beyond the time
+// that it may need. Counters of every token answer in place of a probe, and need no slot.
+func (b *Backend) getProbeWait(now protocol.Time) (wait time.Duration) {
+	p := b.profile.Load()
+	if b.probeStart != 0 {
+		wait = now.Sub(max(b.probeStart, b.lastProgress))
+	}
+	if p.progress.countsEveryToken() {
+		wait = max(wait, b.getSilence(now)-b.config.StallTimeout)
+	}
+	if wait <= 0 {
+		return 0
+	}
+	return wait - b.getPrefillTime() - min(p.probeTime, b.config.HangTimeout)
+}
+
+func (b *Backend) checkTimeouts(now protocol.Time, host *core.Host) {
+	isCheckSlow := b.checkStart != 0 && now.Sub(max(b.checkStart, b.lastProgress)) >= b.config.StallTimeout/2
+	if b.probeStart == 0 && (isCheckSlow || b.getSilence(now) >= b.config.StallTimeout) {
+		b.requestProbe()
+	}
+	b.failHungCalls(now, host)
+	b.updateAvailability(now, host)
+}
+
+// mayBeLoading reports whether the server could be loading its model without showing it: it has been
+// silent since it was idle, has no page that would tell, and answers health checks.
+func (b *Backend) mayBeLoading(now protocol.Time) bool {
+	isCheckAnswered := b.checkStart == 0 || now.Sub(b.checkStart) < b.config.ProbeTimeout
+	return b.profile.Load().progress == progressNone && b.lastProgress <= b.busySince && isCheckAnswered &&
+		b.checkError == nil && now.Sub(b.busySince) < b.config.LoadTimeout
+}
+
+func (b *Backend) failHungCalls(now protocol.Time, host *core.Host) {
+	if len(b.calls) == 0 || b.mayBeLoading(now) {
+		return
+	}
+	if b.getProbeWait(now) >= max(b.config.HangTimeout, b.config.ProbeTimeout) {
+		b.probeError = errHung
+		b.abortCalls(now, host, protocol.CodeWorkerError)
+	}
+	if b.probeStart == 0 {
+		b.closeOverdueCall(now)
+	}
+}
+
+// closeOverdueCall frees a slot for a probe on a full server that shows no progress. Such a server looks
+// the same whether it is hung or not, so a job is given up only if it should have had output long ago.
+func (b *Backend) closeOverdueCall(now protocol.Time) {
+	silence := b.getSilence(now) - b.getPrefillTime()
+	if silence < min(b.config.HangTimeout, b.config.SaturatedStallTimeout) {
+		return
+	}
+	maxTokenTime := overdueFactor * b.profile.Load().probeTime
+	var overdue *call
+	for c := range b.calls {
+		if c.closedAt != 0 {
+			return
+		}
+		timeout := b.config.HangTimeout
+		if c.contentEventCount == 0 || c.hasTools.Load() {
+			if c.job.Size.MaxTokens == 0 && c.job.Endpoint != protocol.EndpointEmbeddings {
+				continue
+			}
+			seconds := maxTokenTime.Seconds()*float64(c.job.Size.MaxTokens) +
+				b.config.PromptTokenTime.Seconds()*float64(c.job.Size.PromptTokens)
+			if seconds > now.Sub(c.start).Seconds() {
+				continue
+			}
+			timeout = b.config.SaturatedStallTimeout
+		}
+		if min(silence, now.Sub(c.start)) >= timeout {
+			overdue = c
+		}
+	}
+	if overdue != nil {
+		b.logger.Warn("failing an overdue request, to probe the backend in its slot")
+		overdue.closeRequest(now)
+	}
+}
+
+func (b *Backend) updateAvailability(now protocol.Time, host *core.Host) {
+	timeout := b.config.ProbeTimeout
+	if b.mayBeLoading(now) {
+		// A small model loads within this time, and its capacity is then never withdrawn.
+		timeout += b.config.StallTimeout
+	}
+	var problem error
+	switch {
+	case b.checkError != nil:
+		problem = b.checkError
+	case b.probeError != nil:
+		problem = b.probeError
+	case b.getProbeWait(now) >= timeout:
+		problem = errStalled
+	}
+	if problem == nil && b.problem != nil {
+		b.logger.Info("backend is healthy")
+	} else if problem != nil && !errors.Is(problem, errStarting) && (b.problem == nil || errors.Is(b.problem, errStarting)) {
+		b.logger.Warn("backend is unavailable", "error", problem)
+	}
+	b.problem = problem
+	host.SetAvailable(now, b.worker, problem == nil)
 }
 
 // abortCalls makes the worker unavailable, fails its jobs and closes their requests.
-func (b *Backend) abortCalls(cause protocol.Code) {
-	b.driver.Update(func(now protocol.Time, host *core.Host) {
-		host.SetAvailable(now, b.worker, false)
-		host.AbortJobs(now, b.worker, cause)
-		for c := range b.calls {
-			c.close()
-		}
-	})
+func (b *Backend) abortCalls(now protocol.Time, host *core.Host, cause protocol.Code) {
+	host.SetAvailable(now, b.worker, false)
+	host.AbortJobs(now, b.worker, cause)
+	for c := range b.calls {
+		c.close()
+	}
 }
 
-func (m *monitor) getActivity() (state activity) {
-	m.driver.Update(func(now protocol.Time, _ *core.Host) {
-		state = activity{now: now, lastProgress: m.lastProgress, endpoint: m.lastEndpoint, failures: m.failures}
-		var promptTokens uint32
-		for c := range m.calls {
-			if c.outputEventCount > 0 {
-				state.generating = true
-			} else {
-				promptTokens = max(promptTokens, c.job.Size.PromptTokens)
+// runHealthChecks asks /health or, on a server without it, /v1/models. A slow answer only requests a probe.
+func (b *Backend) runHealthChecks(ctx context.Context) {
+	failureCount := checkFailureLimit
+	for isActive := true; isActive; isActive = sleep(ctx, b.config.HealthInterval) {
+		b.driver.Update(func(now protocol.Time, _ *core.Host) { b.checkStart = now })
+		err := b.checkHealth(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		failureCount++
+		if err == nil {
+			failureCount = 0
+		}
+		b.driver.Update(func(now protocol.Time, host *core.Host) {
+			b.checkStart = 0
+			if failureCount >= checkFailureLimit {
+				b.checkError = err
+				b.probeError = errStarting
+			} else if err == nil && b.checkError != nil {
+				b.checkError = nil
+				b.wakeProbes()
 			}
-		}
-		if len(m.calls) > 0 {
-			state.silence = now.Sub(
-				max(m.busySince, m.lastProgress, m.verified),
-			) - m.config.PromptTokenTime*time.Duration(
-				promptTokens,
-			)
-		}
-	})
-	return state
+			b.updateAvailability(now, host)
+		})
+	}
 }
 
-// checkServer returns why the worker is unavailable, or nil.
-func (m *monitor) checkServer(ctx context.Context) error {
-	before := m.getActivity()
-	healthError := m.checkHealth(ctx)
-	state := m.getActivity()
-	// A health check that times out while output arrives shows only a busy server.
-	if isTimeout(healthError) && state.lastProgress != before.lastProgress {
-		healthError = nil
-	}
-	m.healthFailures++
-	if healthError == nil {
-		m.healthFailures = 0
-	}
-	if err := m.checkProgress(ctx, state, healthError); err != nil {
-		return err
-	}
-	if healthError != nil && (!m.available || m.healthFailures >= healthFailureLimit || isTimeout(healthError)) {
-		return healthError
-	}
-	// One tenant's requests can fail by themselves, so failures count only once a probe fails too.
-	if m.probeError != nil || state.failures >= requestFailureLimit {
-		m.sendProbe(ctx, state.endpoint)
-	}
-	return m.probeError
-}
-
-func isTimeout(err error) bool { return errors.Is(err, context.DeadlineExceeded) }
-
-// checkProgress looks for a hang. Silence alone is never one, because a unary request is silent until it ends.
-func (m *monitor) checkProgress(ctx context.Context, state activity, healthError error) error {
-	// Counters are read late and rarely: llama.cpp notices a closed unary request only after a second without any result.
-	if state.silence < m.config.StallTimeout*3/4 {
-		return nil
-	}
-	var counters string
-	if healthError == nil {
-		counters = m.readCounters(ctx)
-		if counters != "" && counters != m.counters {
-			m.counters, m.verified = counters, state.now
+func (b *Backend) checkHealth(ctx context.Context) error {
+	for _, path := range []string{"/health", "/v1/models"} {
+		result, err := b.client.fetchReply(ctx, message{path: path}, checkTimeout)
+		switch {
+		case errors.Is(err, context.DeadlineExceeded), result.status == http.StatusOK:
 			return nil
+		case err != nil:
+			return err
+		case result.status != http.StatusNotFound:
+			return fmt.Errorf("%s answered with status %d", path, result.status)
 		}
 	}
-	if state.silence < m.config.StallTimeout {
-		return nil
-	}
-	var evidence error
-	switch {
-	case isTimeout(healthError):
-		// The health check ran during the silence, so it counts only once it began after StallTimeout.
-		if state.silence < m.config.StallTimeout+m.config.ProbeTimeout {
-			return nil
-		}
-		evidence = healthError
-	case m.sendProbe(ctx, state.endpoint):
-		evidence = m.probeError
-		if !isTimeout(evidence) {
-			return evidence
-		}
-	case counters == "" && !state.generating:
-		if state.silence >= m.config.SaturatedStallTimeout {
-			return fmt.Errorf("every slot has been silent for %s", state.silence.Round(time.Second))
-		}
-		return nil
-	case state.silence < m.config.StallTimeout+m.config.ProbeTimeout:
-		return nil
-	default:
-		evidence = errors.New("every slot is occupied and no tokens are generated")
-	}
-	// The checks took time, in which the server may have made progress.
-	var latest string
-	if counters != "" {
-		latest = m.readCounters(ctx)
-	}
-	if (latest != "" && latest != counters) || m.getActivity().lastProgress != state.lastProgress || ctx.Err() != nil {
-		m.probeError = nil
-		return nil
-	}
-	m.probeError = fmt.Errorf("the backend is hung, so its jobs were failed: %w", evidence)
-	m.abortCalls(protocol.CodeWorkerError)
-	return m.probeError
+	return nil
 }
 
-// fetchResponse is sendRequest within ProbeTimeout, with the whole body read.
-func (m *monitor) fetchResponse(ctx context.Context, path string, body []byte) (status int, content []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, m.config.ProbeTimeout)
-	defer cancel()
-	response, err := m.sendRequest(ctx, path, body, false)
-	if err != nil {
-		return 0, nil, fmt.Errorf("%s: %w", path, err)
-	}
-	defer func() { _ = response.Body.Close() }()
-	content, err = io.ReadAll(io.LimitReader(response.Body, maxStatusBytes))
-	return response.StatusCode, content, err
-}
-
-// checkHealth asks /health or, on a server without it, /v1/models.
-func (m *monitor) checkHealth(ctx context.Context) error {
-	status, _, err := m.fetchResponse(ctx, "/health", nil)
-	if status == http.StatusNotFound {
-		status, _, err = m.fetchResponse(ctx, "/v1/models", nil)
-	}
-	if err == nil && status != http.StatusOK {
-		return fmt.Errorf("the health check answered with status %d", status)
-	}
-	return err
-}
-
-// readCounters returns a text that changes while the server generates tokens,
-// from llama.cpp's /slots or vLLM's /metrics, or "" if the server has neither.
-func (m *monitor) readCounters(ctx context.Context) string {
-	if status, content, err := m.fetchResponse(ctx, "/slots", nil); err == nil && status == http.StatusOK &&
-		gjson.GetBytes(content, "0.is_processing").Exists() {
-		return string(content)
-	}
-	var counters strings.Builder
-	if status, content, err := m.fetchResponse(ctx, "/metrics", nil); err == nil && status == http.StatusOK {
-		for line := range strings.Lines(string(content)) {
-			for _, name := range vllmProgressMetrics {
-				if strings.HasPrefix(line, name) {
-					counters.WriteString(line)
-				}
-			}
+// runProgressChecks reads the server's own signs of progress, once its silence has lasted for half of StallTimeout.
+func (b *Backend) runProgressChecks(ctx context.Context) {
+	var previous string
+	var loadStart time.Time
+	for sleep(ctx, min(b.config.HealthInterval, b.config.StallTimeout/4)) {
+		var isSilent, isWaiting bool
+		b.driver.Update(func(now protocol.Time, _ *core.Host) {
+			isWaiting = len(b.calls) > 0 || b.probeStart != 0
+			isSilent = isWaiting && now.Sub(max(b.lastProgress, b.busySince)) >= b.config.StallTimeout/2
+		})
+		if !isWaiting {
+			loadStart = time.Time{}
+		}
+		if !isSilent {
+			previous = ""
+			continue
+		}
+		source := b.profile.Load().progress
+		counters := b.readCounters(ctx, source)
+		hasProgress := previous != "" && counters != "" && counters != previous
+		previous = counters
+		if source != progressOllama || !b.isOllamaLoading(ctx) {
+			loadStart = time.Time{}
+		} else if loadStart.IsZero() {
+			loadStart = time.Now()
+		}
+		if hasProgress || !loadStart.IsZero() && time.Since(loadStart) < maxLoadTime {
+			b.driver.Update(func(now protocol.Time, _ *core.Host) { b.lastProgress = now })
 		}
 	}
-	return counters.String()
-}
-
-// sendProbe runs a one-token request in a slot of its own and sets probeError. It returns false if no slot is free.
-func (m *monitor) sendProbe(ctx context.Context, endpoint protocol.Endpoint) (probed bool) {
-	m.driver.Update(func(_ protocol.Time, host *core.Host) { probed = host.ReserveSlot(m.worker) })
-	if !probed {
-		return false
-	}
-	model := executionlog.AppendJSONString(nil, cmp.Or(m.config.Model, m.worker.Model))
-	status, _, err := m.fetchResponse(
-		ctx,
-		protocol.EndpointPaths[endpoint],
-		fmt.Appendf(nil, `{"model":%s,%s}`, model, probeFields[endpoint]),
-	)
-	m.probeError = err
-	if err == nil && status >= http.StatusBadRequest && !isTenantError(status) {
-		m.probeError = fmt.Errorf("the probe answered with status %d", status)
-	}
-	m.driver.Update(func(now protocol.Time, host *core.Host) {
-		if m.probeError == nil {
-			m.verified, m.failures = now, 0
-		} else {
-			// The slot must not go to a queued job, which can still run on another worker.
-			host.SetAvailable(now, m.worker, false)
-		}
-		host.ReleaseSlot(now, m.worker)
-	})
-	return true
 }

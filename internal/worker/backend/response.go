@@ -1,217 +1,252 @@
 package backend
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
-	"math"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/executionlog"
 )
 
-const (
-	maxErrorBytes        = 64 << 10
-	maxErrorMessageBytes = 4096
-	// streamTrailerTimeout bounds the wait for the end of a response after [DONE], so that the server sees no disconnect.
-	streamTrailerTimeout = 20 * time.Millisecond
-)
+// streamTrailerTimeout bounds the wait for the end of a response after [DONE], so that the server sees no disconnect.
+const streamTrailerTimeout = 20 * time.Millisecond
 
-// isTenantError reports whether status concerns the tenant's request. The key that a 401 refuses is the worker's.
-func isTenantError(status int) bool { return status/100 == 4 && status != http.StatusUnauthorized }
-
-// forwardRequest runs the call's HTTP request. With an error, the completion still has the tokens so far.
-func (b *Backend) forwardRequest(
-	ctx context.Context,
-	c *call,
-	request rewrittenRequest,
-) (completion core.Completion, err error) {
-	response, err := b.sendRequest(ctx, protocol.EndpointPaths[c.job.Endpoint], request.body, request.isStream)
-	if err != nil {
-		return completion, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if status := response.StatusCode; status != http.StatusOK {
-		// A truncated error body is still the best description available.
-		body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-		if !isTenantError(status) {
-			return completion, fmt.Errorf("the backend answered with status %d", status)
-		}
-		return core.Completion{BackendStatus: uint16(status), Body: normalizeError(body, status)}, nil
-	}
-	completion.Tokens.Prompt = c.job.Size.PromptTokens
-	if request.isStream {
-		err = b.readStream(c, response.Body, request.includeUsage, &completion)
-		return completion, err
-	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, int64(b.maxOutputBytes)+1))
-	if err != nil {
-		return completion, err
-	}
-	if len(body) > b.maxOutputBytes {
-		return completion, fmt.Errorf("the response exceeds --max-output-bytes (%d)", b.maxOutputBytes)
-	}
-	document, err := parseResponse(body)
-	if err == nil {
-		completion.Body = body
-		readUsage(document, &completion.Tokens)
-	}
-	return completion, err
+// relay passes the server's response to one call on to its job.
+type relay struct {
+	backend *Backend
+	call    *call
+	request *rewrittenRequest
+	counter tokenCounter
+	// model is the JSON string that replaces the server's name of the model, or "".
+	model string
+	// assembler is set if the job is unary and the server answers with a stream.
+	assembler *unaryAssembler
+	// body is the response of a unary job.
+	body []byte
+	// firstToken is core.Completion.FirstToken.
+	firstToken time.Duration
+	// event is a reused buffer. usageEvent is the stream's last event without choices that had usage.
+	event, usageEvent []byte
 }
 
-// readStream relays a stream to the job or, if that is unary, rebuilds its response.
-func (b *Backend) readStream(c *call, stream io.Reader, includeUsage bool, completion *core.Completion) error {
-	var assembler *unaryAssembler
-	if !c.job.Stream {
-		assembler = newUnaryAssembler(c.job.Endpoint, b.maxOutputBytes)
+// forwardRequest runs the call's HTTP request. After a failure, the completion still has the tokens so far.
+func (b *Backend) forwardRequest(ctx context.Context, c *call, request *rewrittenRequest) (completion core.Completion) {
+	r := &relay{backend: b, call: c, request: request, counter: tokenCounter{request: request}}
+	if b.config.Model != "" {
+		r.model = string(executionlog.AppendJSONString(nil, b.worker.Model))
 	}
-	var previousCount uint32
-	err := relayStream(stream, b.maxOutputBytes, includeUsage, &completion.Tokens, func(event []byte) {
-		b.driver.Update(func(now protocol.Time, host *core.Host) {
-			elapsed := max(now.Sub(c.start), time.Microsecond)
-			b.lastProgress = now
-			if completion.Tokens.Completion > previousCount {
-				previousCount = completion.Tokens.Completion
-				completion.FirstToken = cmp.Or(completion.FirstToken, elapsed)
-				c.outputEventCount++
-			}
-			if assembler == nil {
-				c.firstToken = cmp.Or(c.firstToken, elapsed)
-				host.Emit(now, c.job, event, completion.Tokens)
-			}
-		})
-		if assembler != nil {
-			assembler.addEvent(event)
-		}
-	})
+	err := b.client.exchangeMessage(ctx, request.message, r.readResponse)
 	if err == nil {
-		defer time.AfterFunc(streamTrailerTimeout, c.close).Stop()
-		_, _ = io.Copy(io.Discard, stream)
+		completion = core.Completion{Body: r.body, FirstToken: r.firstToken}
+	} else {
+		completion = b.describeFailure(err)
 	}
-	if assembler != nil && err == nil {
-		completion.Body, err = assembler.encodeResponse()
+	if completion.BackendStatus != 0 {
+		return completion
+	}
+	if err != nil && ctx.Err() == nil {
+		b.logger.Warn("backend request failed", "ticket", string(c.job.Ticket.AppendText(nil, c.job.Shard)), "error", err)
+	}
+	completion.Tokens = r.counter.getTokens()
+	if !r.counter.hasPromptCount {
+		completion.Tokens.Prompt = min(estimatePromptTokens(request), c.job.Size.PromptTokens)
+	}
+	return completion
+}
+
+func (r *relay) readResponse(response *http.Response) error {
+	switch status := response.StatusCode; {
+	case status != http.StatusOK:
+		// A truncated error body is still the best description available.
+		body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+		return &serverError{status, body, isOverloadStatus(status), parseRetryAfter(response.Header)}
+	case r.request.isStream:
+		return r.readStream(response.Body)
+	default:
+		return r.readUnary(response)
+	}
+}
+
+func (r *relay) readUnary(response *http.Response) error {
+	maxBytes := int64(r.backend.maxOutputBytes)
+	if response.ContentLength > maxBytes {
+		return errOutputTooLarge
+	}
+	body := bytes.NewBuffer(make([]byte, 0, response.ContentLength+bytes.MinRead+1))
+	byteCount, err := body.ReadFrom(io.LimitReader(response.Body, maxBytes+1))
+	if err != nil {
+		return err
+	}
+	if byteCount > maxBytes {
+		return errOutputTooLarge
+	}
+	d, err := parseDocument(body.Bytes())
+	if err != nil {
+		return err
+	}
+	if _, err := r.counter.addDocument(&d); err != nil {
+		return err
+	}
+	r.body = body.Bytes()
+	if r.model != "" {
+		r.body = d.appendEdited(r.body[:0], edits{model: r.model})
+	}
+	return nil
+}
+
+func (r *relay) readStream(stream io.Reader) (err error) {
+	if !r.call.job.Stream {
+		r.assembler = newUnaryAssembler(r.call.job.Endpoint, r.backend.maxOutputBytes)
+	}
+	if err := scanEvents(stream, r.backend.maxOutputBytes, r.relayEvent, r.relayComment); err != nil {
+		return err
+	}
+	if len(r.usageEvent) > 0 && !r.request.hidesUsage {
+		r.emitEvent(r.usageEvent, false)
+	}
+	defer time.AfterFunc(streamTrailerTimeout, r.call.close).Stop()
+	_, _ = io.Copy(io.Discard, stream)
+	if r.assembler != nil {
+		r.body, err = r.assembler.encodeResponse()
 	}
 	return err
 }
 
-// parseResponse parses a response or stream event, which must be a JSON object that reports no error.
-func parseResponse(data []byte) (gjson.Result, error) {
-	// Unlike gjson.Valid, json.Valid limits the nesting depth.
-	document := gjson.ParseBytes(data)
-	if !json.Valid(data) || !document.IsObject() {
-		return document, errors.New("the backend's output is not a JSON object")
+// relayComment keeps the client's connection alive. A comment is no progress: a server's front end writes it.
+func (r *relay) relayComment() {
+	if r.assembler == nil {
+		r.emitEvent([]byte(": keep-alive\n\n"), false)
 	}
-	if document.Get("error").Type != gjson.Null || document.Get("object").Str == "error" {
-		return document, errors.New("the backend reported an error after status 200")
-	}
-	return document, nil
 }
 
-// readUsage overwrites tokens with the counts that document reports, and says whether it has any.
-func readUsage(document gjson.Result, tokens *core.Tokens) bool {
-	usage := document.Get("usage")
-	for name, count := range map[string]*uint32{"prompt_tokens": &tokens.Prompt, "completion_tokens": &tokens.Completion} {
-		if value := usage.Get(name); value.Type == gjson.Number {
-			*count = uint32(min(max(value.Num, 0), math.MaxUint32))
-		}
+func (r *relay) relayEvent(data []byte) error {
+	d, err := parseDocument(data)
+	if err != nil {
+		return err
 	}
-	return usage.IsObject()
-}
-
-// relayStream passes each event of a server-sent event stream to emit, as one
-// "data:" line, and returns nil only at [DONE]. Until the server reports usage,
-// tokens counts one completion token for each choice with output in an event.
-func relayStream(
-	stream io.Reader,
-	maxEventBytes int,
-	includeUsage bool,
-	tokens *core.Tokens,
-	emit func(event []byte),
-) error {
-	scanner := bufio.NewScanner(stream)
-	scanner.Buffer(nil, maxEventBytes)
-	var data, event []byte
-	for scanner.Scan() {
-		line := bytes.TrimPrefix(scanner.Bytes(), []byte("\uFEFF"))
-		field, value, _ := bytes.Cut(line, []byte{':'})
-		value = bytes.TrimSpace(value)
-		switch {
-		case string(field) == "error" || (string(field) == "event" && string(value) == "error"):
-			return errors.New("the backend reported an error in the stream")
-		case string(field) == "data" && string(value) == "[DONE]" && len(data) == 0:
+	if d.isPromptProgress {
+		r.backend.driver.Update(func(now protocol.Time, _ *core.Host) { r.backend.lastProgress = now })
+		if r.request.hidesPromptProgress {
 			return nil
-		case string(field) == "data":
-			data = append(data, value...)
-			if len(data) > maxEventBytes {
-				return bufio.ErrTooLong
-			}
-		case len(line) == 0 && len(data) > 0:
-			document, err := parseResponse(data)
-			if err != nil {
-				return err
-			}
-			choices := document.Get("choices").Array()
-			hasUsage := readUsage(document, tokens)
-			for _, choice := range choices {
-				if !hasUsage && hasOutput(choice) {
-					tokens.Completion++
-				}
-			}
-			if includeUsage || !hasUsage || len(choices) > 0 {
-				// In valid JSON a carriage return is only white space, but a client would end the line at it.
-				event = append(append(event[:0], "data: "...), bytes.ReplaceAll(data, []byte{'\r'}, nil)...)
-				event = append(event, "\n\n"...)
-				emit(event)
-			}
-			data = data[:0]
 		}
 	}
-	return cmp.Or(scanner.Err(), errors.New("the stream ended without [DONE]"))
+	summary, err := r.counter.addDocument(&d)
+	if err != nil {
+		return err
+	}
+	changes := edits{
+		model:       r.model,
+		dropUsage:   summary.choiceCount > 0 && r.request.hidesEventUsage,
+		dropTimings: summary.hasContent && r.request.hidesEventTimings && !d.usage.IsObject(),
+	}
+	if r.request.profile.isLlamaCpp && len(r.counter.sequences) > 1 && d.usage.IsObject() {
+		changes.usage = r.counter.formatUsage()
+	}
+	r.event = append(d.appendEdited(append(r.event[:0], dataPrefix...), changes), "\n\n"...)
+	if summary.choiceCount == 0 && d.usage.IsObject() {
+		// llama.cpp sends one for each choice, and clients expect one at the end.
+		r.event, r.usageEvent = r.usageEvent, r.event
+		return nil
+	}
+	r.emitEvent(r.event, summary.hasContent)
+	if r.assembler != nil {
+		return r.assembler.err
+	}
+	return nil
 }
 
-// hasOutput reports whether a streamed choice has text, reasoning or a tool call.
-func hasOutput(choice gjson.Result) bool {
-	found := choice.Get("text").Str != ""
-	choice.Get("delta").ForEach(func(key, value gjson.Result) bool {
-		found = found || (key.Str != "role" && (value.Str != "" || value.Get("0").IsObject()))
-		return !found
+func (r *relay) emitEvent(event []byte, hasContent bool) {
+	c := r.call
+	if r.assembler != nil {
+		r.assembler.addEvent(event)
+	}
+	r.backend.driver.Update(func(now protocol.Time, host *core.Host) {
+		if hasContent {
+			r.backend.lastProgress = now
+			r.firstToken = cmp.Or(r.firstToken, max(now.Sub(c.start), time.Microsecond))
+			c.contentEventCount++
+		}
+		switch {
+		case r.assembler != nil:
+		case hasContent:
+			c.firstToken = r.firstToken
+			host.Emit(now, c.job, event, r.counter.getTokens())
+		default:
+			host.EmitMetadata(now, c.job, event)
+		}
 	})
-	return found
 }
 
-// normalizeError converts a model server's 4xx body to OpenAI's error object with a string code.
-func normalizeError(body []byte, status int) []byte {
-	object := map[string]any{
-		"message": strings.TrimSpace(string(body)),
-		"type":    "invalid_request_error",
-		"param":   nil,
-		"code":    "invalid_request",
+// document is a unary response or one event. Its members are located in one pass and not decoded.
+type document struct {
+	object, choices, usage, timings gjson.Result
+	// isPromptProgress marks an event with which llama.cpp reports a batch of the prompt.
+	isPromptProgress bool
+}
+
+// parseDocument requires a JSON object that reports no error. The result does not refer to data.
+func parseDocument(data []byte) (d document, err error) {
+	d.object = gjson.ParseBytes(data)
+	// Unlike gjson.Valid, json.Valid limits the nesting depth.
+	if !json.Valid(data) || !d.object.IsObject() {
+		return d, errors.New("the server's output is not a JSON object")
 	}
-	if json.Valid(body) {
-		source := gjson.ParseBytes(body)
-		if nested := source.Get("error"); nested.IsObject() {
-			source = nested
-		} else if nested.Str != "" {
-			object["message"] = nested.Str
-		}
-		for name := range object {
-			if value := source.Get(name).Str; value != "" {
-				object[name] = value
-			}
+	isError := false
+	for key, value := range d.object.ForEach {
+		switch key.Str {
+		case "choices":
+			d.choices = value
+		case "usage":
+			d.usage = value
+		case "timings":
+			d.timings = value
+		case "prompt_progress":
+			d.isPromptProgress = true
+		case "error":
+			isError = isError || value.Type != gjson.Null
+		case "object":
+			isError = isError || value.Str == "error"
 		}
 	}
-	message := cmp.Or(object["message"].(string), http.StatusText(status))
-	object["message"] = message[:min(len(message), maxErrorMessageBytes)]
-	encoded, _ := encodeJSON(map[string]any{"error": object}) // Strings always encode.
-	return encoded
+	if isError {
+		return d, parseEmbeddedError(bytes.Clone(data))
+	}
+	return d, nil
+}
+
+// edits are changes to the members of a document. model and usage are JSON values, or "" for no change.
+type edits struct {
+	model, usage           string
+	dropUsage, dropTimings bool
+}
+
+func (d *document) appendEdited(output []byte, changes edits) []byte {
+	if changes == (edits{}) {
+		return append(output, d.object.Raw...)
+	}
+	output = append(output, '{')
+	separator := ""
+	for key, value := range d.object.ForEach {
+		switch {
+		case key.Str == "usage" && changes.dropUsage, key.Str == "timings" && changes.dropTimings:
+			continue
+		case key.Str == "usage":
+			value.Raw = cmp.Or(changes.usage, value.Raw)
+		case key.Str == "model":
+			value.Raw = cmp.Or(changes.model, value.Raw)
+		}
+		output = append(append(output, separator...), key.Raw...)
+		output = append(append(output, ':'), value.Raw...)
+		separator = ","
+	}
+	return append(output, '}')
 }

@@ -13,27 +13,15 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// plainFields are the request fields that leave a response plain text, which unaryAssembler can rebuild from a stream.
+// plainFields are the request fields that leave a response plain text, which any server also gives in a stream.
 var plainFields = []string{
-	"model",
-	"messages",
-	"prompt",
-	"max_tokens",
-	"max_completion_tokens",
-	"temperature",
-	"top_p",
-	"top_k",
-	"min_p",
-	"seed",
-	"stop",
-	"user",
-	"presence_penalty",
-	"frequency_penalty",
-	"repetition_penalty",
-	"logit_bias",
+	"model", "messages", "prompt", "max_tokens", "max_completion_tokens", "temperature", "top_p", "top_k", "min_p",
+	"seed", "stop", "user", "presence_penalty", "frequency_penalty", "repetition_penalty", "logit_bias",
 	"response_format",
-	"priority",
 }
+
+// llamaCppUnaryFields are the request fields with which a stream of llama.cpp lacks parts of its unary response.
+var llamaCppUnaryFields = []string{"logprobs", "top_logprobs", "n_probs", "verbose", "return_tokens"}
 
 func (o jsonObject) isPlain() bool {
 	for key := range o {
@@ -44,8 +32,8 @@ func (o jsonObject) isPlain() bool {
 	return true
 }
 
-// unaryAssembler rebuilds the unary response of a plain request from its stream. Texts are
-// concatenated; every other field has its last value that is not null.
+// unaryAssembler rebuilds the unary response of a request from its stream. Texts and the arguments
+// of tool calls are concatenated; every other field has its last value that is not null.
 type unaryAssembler struct {
 	endpoint protocol.Endpoint
 	maxBytes int
@@ -56,7 +44,12 @@ type unaryAssembler struct {
 	err       error
 }
 
-type assembledChoice struct{ fields, message map[string]any }
+type assembledChoice struct {
+	fields, message map[string]any
+	toolCalls       map[int64]*assembledToolCall
+}
+
+type assembledToolCall struct{ fields, function map[string]any }
 
 // text is a string that grows.
 type text struct{ bytes.Buffer }
@@ -73,12 +66,12 @@ func newUnaryAssembler(endpoint protocol.Endpoint, maxBytes int) *unaryAssembler
 	}
 }
 
-// addEvent takes one event of relayStream.
+// addEvent takes one event, as a client would receive it.
 func (a *unaryAssembler) addEvent(event []byte) {
 	if a.err != nil {
 		return
 	}
-	gjson.ParseBytes(bytes.TrimPrefix(event, []byte("data: "))).ForEach(func(key, value gjson.Result) bool {
+	gjson.ParseBytes(bytes.TrimPrefix(event, []byte(dataPrefix))).ForEach(func(key, value gjson.Result) bool {
 		if key.Str != "choices" {
 			a.setField(a.fields, key.Str, value)
 			return true
@@ -89,7 +82,7 @@ func (a *unaryAssembler) addEvent(event []byte) {
 		return true
 	})
 	if a.byteCount > a.maxBytes {
-		a.err = fmt.Errorf("the response exceeds --max-output-bytes (%d)", a.maxBytes)
+		a.err = errOutputTooLarge
 	}
 }
 
@@ -97,8 +90,9 @@ func (a *unaryAssembler) addChoice(source gjson.Result) {
 	index := source.Get("index").Int()
 	if a.choices[index] == nil {
 		a.choices[index] = &assembledChoice{
-			fields:  map[string]any{},
-			message: map[string]any{"role": "assistant", "content": new(text)},
+			fields:    map[string]any{},
+			message:   map[string]any{"role": "assistant", "content": new(text)},
+			toolCalls: map[int64]*assembledToolCall{},
 		}
 		a.byteCount += len(`{"index":0},`)
 	}
@@ -109,7 +103,11 @@ func (a *unaryAssembler) addChoice(source gjson.Result) {
 			a.appendText(choice.fields, key.Str, value)
 		case "delta":
 			value.ForEach(func(key, value gjson.Result) bool {
-				if key.Str != "role" {
+				if key.Str == "tool_calls" {
+					for _, toolCall := range value.Array() {
+						a.addToolCall(choice, toolCall)
+					}
+				} else if key.Str != "role" {
 					a.appendText(choice.message, key.Str, value)
 				}
 				return true
@@ -119,6 +117,28 @@ func (a *unaryAssembler) addChoice(source gjson.Result) {
 		}
 		return true
 	})
+}
+
+func (a *unaryAssembler) addToolCall(choice *assembledChoice, source gjson.Result) {
+	if !source.IsObject() {
+		return
+	}
+	index := source.Get("index").Int()
+	if choice.toolCalls[index] == nil {
+		function := map[string]any{"name": new(text), "arguments": new(text)}
+		choice.toolCalls[index] = &assembledToolCall{fields: map[string]any{"function": function}, function: function}
+		a.byteCount += len(`{"function":{"name":"","arguments":""}},`)
+	}
+	toolCall := choice.toolCalls[index]
+	for key, value := range source.ForEach {
+		if key.Str == "function" {
+			for name, part := range value.ForEach {
+				a.appendText(toolCall.function, name.Str, part)
+			}
+		} else if key.Str != "index" {
+			a.setField(toolCall.fields, key.Str, value)
+		}
+	}
 }
 
 func (a *unaryAssembler) setField(object map[string]any, name string, value gjson.Result) {
@@ -136,7 +156,7 @@ func (a *unaryAssembler) appendText(object map[string]any, name string, value gj
 		return
 	}
 	if value.Type != gjson.String {
-		a.err = fmt.Errorf("the streamed field %q is not text, so --backend-stream-unary cannot rebuild the response", name)
+		a.err = fmt.Errorf("the streamed field %q is not text, so the unary response cannot be rebuilt", name)
 		return
 	}
 	target, found := object[name].(*text)
@@ -159,6 +179,13 @@ func (a *unaryAssembler) encodeResponse() ([]byte, error) {
 	var choices []map[string]any
 	for _, index := range slices.Sorted(maps.Keys(a.choices)) {
 		choice := a.choices[index]
+		var toolCalls []map[string]any
+		for _, index := range slices.Sorted(maps.Keys(choice.toolCalls)) {
+			toolCalls = append(toolCalls, choice.toolCalls[index].fields)
+		}
+		if len(toolCalls) > 0 {
+			choice.message["tool_calls"] = toolCalls
+		}
 		if a.endpoint == protocol.EndpointChatCompletions {
 			a.fields["object"], choice.fields["message"] = "chat.completion", choice.message
 		}

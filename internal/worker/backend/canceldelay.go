@@ -1,0 +1,192 @@
+package backend
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+const (
+	// cancelNever is the CancelDelay of a server that runs a closed request to its end.
+	cancelNever = -time.Second
+	// The requests of a measurement outlast it, yet end soon on a server that cannot cancel them.
+	loadStreamTokens = 512
+	loadUnaryTokens  = 256
+	// trialCount is the count of streams that are closed, unless one takes longer than slowCancelDelay.
+	trialCount      = 3
+	slowCancelDelay = 250 * time.Millisecond
+	trialTimeout    = 15 * time.Second
+	// maxCancelDelay is above the polling period of known servers. A longer wait was for the end of the request.
+	maxCancelDelay = 5 * time.Second
+	// cancelDelayMargin covers the jitter of timers and sockets.
+	cancelDelayMargin = 10 * time.Millisecond
+)
+
+// updateCancelDelay measures the cancel delay if the worker has no job, and declares it to the guards.
+// The caller has reserved one slot. After a failed measurement the declared delay remains.
+func (b *Backend) updateCancelDelay(ctx context.Context, p *profile) {
+	var isIdle bool
+	b.driver.Update(func(protocol.Time, *core.Host) { isIdle = b.worker.GetUsedSlots() == 1 })
+	if !b.config.MeasureCancelDelay || !isIdle || p.endpoint == protocol.EndpointEmbeddings {
+		return
+	}
+	delay, err := b.measureCancelDelay(ctx, p)
+	if err != nil {
+		b.logger.Warn("cannot measure the cancel delay: set --cancel-delay", "error", err)
+		return
+	}
+	// The server may still run the closed requests.
+	sleep(ctx, delay)
+	b.driver.Update(func(_ protocol.Time, host *core.Host) { host.SetCancelDelay(b.worker, delay) })
+}
+
+// measureCancelDelay fills every slot, replaces requests one at a time, and returns the longest
+// extra wait of a replacement for its first token. A preempting job would wait as long.
+func (b *Backend) measureCancelDelay(ctx context.Context, p *profile) (time.Duration, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	slotCount := int(b.worker.Slots)
+	l := &load{backend: b, profile: p, started: make(chan *loadRequest)}
+	defer l.requests.Wait()
+	defer cancel()
+
+	start := time.Now()
+	l.startRequest(ctx, true)
+	if !l.waitForToken(ctx, trialTimeout) {
+		return 0, fmt.Errorf("a stream gave no token within %s", trialTimeout)
+	}
+	l.firstTokenTime = time.Since(start)
+	for range slotCount - 1 {
+		l.startRequest(ctx, true)
+	}
+	for len(l.running) < slotCount {
+		if !l.waitForToken(ctx, b.config.StallTimeout+4*l.firstTokenTime) {
+			b.logger.Warn("the backend runs fewer requests at once than --slots", "running", len(l.running))
+			break
+		}
+	}
+
+	if l.running[len(l.running)-1].hasEnded.Load() {
+		return 0, fmt.Errorf("a stream of %d tokens ended at once", loadStreamTokens)
+	}
+	var longest time.Duration
+	for trial := 0; trial < trialCount && longest < slowCancelDelay; trial++ {
+		delay := l.replaceRequest(ctx, l.popRequest())
+		if delay == cancelNever {
+			return cancelNever, ctx.Err()
+		}
+		longest = max(longest, delay)
+	}
+	if !p.isLlamaCpp {
+		// A server notices a closed stream at its next write, and a closed unary request only if it polls.
+		l.popRequest().close()
+		sleep(ctx, longest+cancelDelayMargin)
+		unary := l.startRequest(ctx, false)
+		sleep(ctx, l.firstTokenTime+cancelDelayMargin)
+		delay := l.replaceRequest(ctx, unary)
+		if delay == cancelNever {
+			return cancelNever, ctx.Err()
+		}
+		longest = max(longest, delay)
+	}
+	return (longest + cancelDelayMargin).Round(time.Millisecond), ctx.Err()
+}
+
+// load is the requests of one measurement.
+type load struct {
+	backend  *Backend
+	profile  *profile
+	requests sync.WaitGroup
+	// started receives each stream at its first token, or at its end if it has none.
+	started chan *loadRequest
+	running []*loadRequest
+	// firstTokenTime is the latency of the first stream, on an idle server.
+	firstTokenTime time.Duration
+	// endCount counts the requests that ended without being closed.
+	endCount atomic.Int32
+}
+
+type loadRequest struct {
+	close    context.CancelFunc
+	hasEnded atomic.Bool
+}
+
+func (l *load) startRequest(ctx context.Context, isStream bool) *loadRequest {
+	ctx, cancel := context.WithCancel(ctx)
+	request := &loadRequest{close: cancel}
+	probe := l.backend.buildProbe(l.profile, loadUnaryTokens, nil)
+	if isStream {
+		probe = l.backend.buildProbe(l.profile, loadStreamTokens, probeFields{"stream": true})
+	}
+	reportStart := sync.OnceFunc(func() {
+		if isStream {
+			select {
+			case l.started <- request:
+			case <-ctx.Done():
+			}
+		}
+	})
+	l.requests.Go(func() {
+		defer cancel()
+		// A request that fails has ended, which is all that the measurement needs to know.
+		_ = l.backend.client.exchangeMessage(ctx, probe, func(response *http.Response) error {
+			if !isStream {
+				_, err := io.Copy(io.Discard, response.Body)
+				return err
+			}
+			return scanEvents(response.Body, maxReplyBytes, func(data []byte) error {
+				d, err := parseDocument(data)
+				if _, estimate, _ := readChoice(d.choices.Get("0")); estimate > 0 {
+					reportStart()
+				}
+				return err
+			}, func() {})
+		})
+		if ctx.Err() == nil {
+			request.hasEnded.Store(true)
+			l.endCount.Add(1)
+			reportStart()
+		}
+	})
+	return request
+}
+
+// waitForToken waits until one more stream runs, and reports whether one does.
+func (l *load) waitForToken(ctx context.Context, timeout time.Duration) bool {
+	select {
+	case request := <-l.started:
+		l.running = append(l.running, request)
+		return true
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	return false
+}
+
+func (l *load) popRequest() *loadRequest {
+	request := l.running[len(l.running)-1]
+	l.running = l.running[:len(l.running)-1]
+	return request
+}
+
+// replaceRequest closes a request, starts a stream, and returns how long that waited for the slot.
+func (l *load) replaceRequest(ctx context.Context, closed *loadRequest) time.Duration {
+	start, endCount := time.Now(), l.endCount.Load()
+	closed.close()
+	l.startRequest(ctx, true)
+	if !l.waitForToken(ctx, trialTimeout) {
+		return cancelNever
+	}
+	delay := max(time.Since(start)-l.firstTokenTime, 0)
+	if delay > slowCancelDelay && l.endCount.Load() > endCount || delay > maxCancelDelay {
+		// The slot came from the end of a request, and not from the cancellation.
+		return cancelNever
+	}
+	return delay
+}

@@ -1,0 +1,138 @@
+package backend
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+const (
+	maxErrorBytes        = 64 << 10
+	maxErrorMessageBytes = 4096
+	// maxRetryAfter keeps a hint within the range that clients obey.
+	maxRetryAfter = time.Hour
+)
+
+var errOutputTooLarge = errors.New("the output exceeds --max-output-bytes")
+
+// serverError is an error that the server reported, by its status or within a response with status 200.
+type serverError struct {
+	status int
+	body   []byte
+	// isRefusal says that the status itself was 429 or 503, so the request did not start.
+	isRefusal  bool
+	retryAfter time.Duration
+}
+
+// Error omits the body, which may quote a tenant's prompt.
+func (e *serverError) Error() string { return fmt.Sprintf("the server reported status %d", e.status) }
+
+func isOverloadStatus(status int) bool {
+	return status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
+}
+
+// parseRetryAfter returns the hint of a response, or 0.
+func parseRetryAfter(header http.Header) time.Duration {
+	text := header.Get("Retry-After")
+	if date, err := http.ParseTime(text); err == nil {
+		return min(max(time.Until(date), 0), maxRetryAfter)
+	}
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil && seconds > 0 {
+		return time.Duration(min(seconds, maxRetryAfter.Seconds()) * float64(time.Second))
+	}
+	return 0
+}
+
+// parseEmbeddedError describes an error within a response with status 200. vLLM, SGLang and
+// llama.cpp give the status as the code, TGI as http_status_code, and others give only a type.
+func parseEmbeddedError(body []byte) *serverError {
+	embedded := &serverError{status: http.StatusInternalServerError, body: body}
+	if !json.Valid(body) {
+		return embedded
+	}
+	details := gjson.ParseBytes(body)
+	if nested := details.Get("error"); nested.IsObject() {
+		details = nested
+	}
+	status := max(details.Get("code").Int(), details.Get("http_status_code").Int())
+	switch errorType := cmp.Or(details.Get("error_type").Str, details.Get("type").Str); {
+	case status >= 400 && status < 600:
+		embedded.status = int(status)
+	case errorType == "validation", errorType == "invalid_request_error", errorType == "BadRequestError":
+		embedded.status = http.StatusBadRequest
+	}
+	return embedded
+}
+
+// describeFailure returns the completion of a request that ended with err.
+func (b *Backend) describeFailure(err error) core.Completion {
+	completion := core.Completion{Failed: true, IsOutputTooLarge: errors.Is(err, errOutputTooLarge)}
+	reported, _ := errors.AsType[*serverError](err)
+	if errors.Is(err, errNotSent) {
+		reported = &serverError{
+			status:    http.StatusServiceUnavailable,
+			body:      []byte(`{"message":"the model server is unreachable","type":"server_error"}`),
+			isRefusal: true,
+		}
+	}
+	switch {
+	case reported == nil:
+		return completion
+	case reported.status == http.StatusNotImplemented:
+		// The request is for an endpoint or a feature that the model lacks.
+		completion.BackendStatus = http.StatusBadRequest
+	case reported.isRefusal, reported.status/100 == 4 && reported.status != http.StatusUnauthorized:
+		// The key that a 401 refuses is the worker's, so that is no error of the tenant.
+		completion.BackendStatus = uint16(reported.status)
+	default:
+		return completion
+	}
+	completion.IsRefused = reported.isRefusal
+	completion.RetryAfter = reported.retryAfter
+	completion.Body = b.normalizeError(reported.body, int(completion.BackendStatus))
+	return completion
+}
+
+// normalizeError converts a model server's error body to OpenAI's error object with a string code.
+func (b *Backend) normalizeError(body []byte, status int) []byte {
+	object := map[string]any{
+		"message": strings.TrimSpace(string(body)),
+		"type":    "invalid_request_error",
+		"param":   nil,
+		"code":    "invalid_request",
+	}
+	if isOverloadStatus(status) {
+		object["type"], object["code"] = "server_error", "worker_error"
+	}
+	if json.Valid(body) {
+		source := gjson.ParseBytes(body)
+		if nested := source.Get("error"); nested.IsObject() {
+			source = nested
+		} else if nested.Str != "" {
+			object["message"] = nested.Str
+		}
+		for name := range object {
+			if value := source.Get(name).Str; value != "" {
+				object[name] = value
+			}
+		}
+	}
+	message := cmp.Or(object["message"].(string), http.StatusText(status))
+	if b.config.Model != "" {
+		for _, quote := range []string{"`", "'", `"`} {
+			message = strings.ReplaceAll(message, quote+b.config.Model+quote, quote+b.worker.Model+quote)
+		}
+	}
+	object["message"] = message[:min(len(message), maxErrorMessageBytes)]
+	encoded, _ := encodeJSON(map[string]any{"error": object}) // Strings always encode.
+	return encoded
+}

@@ -1,0 +1,191 @@
+package backend
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+const (
+	// maxLoadTime bounds the wait for a server that reports a load. It is Ollama's own limit.
+	maxLoadTime = 5 * time.Minute
+	// maxProbeInterval, or four health intervals if that is less, separates two probes. So the
+	// failing requests of a tenant cost the others at most one token in that time.
+	maxProbeInterval = time.Second
+)
+
+// runProbes sends the probes that are due, one at a time and each in a slot of its own. While
+// probeError is set, it learns the server instead, because that may have restarted with other settings.
+func (b *Backend) runProbes(ctx context.Context) {
+	ticker := time.NewTicker(b.config.HealthInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		case <-b.probeDue:
+		}
+		isStarted, mustLearn := b.beginProbe()
+		switch {
+		case !isStarted:
+		case mustLearn:
+			b.endProbe(b.learnServer(ctx), true)
+		default:
+			_, err := b.sendUnaryProbe(ctx, b.profile.Load())
+			if err != nil {
+				// One failure may be that of a connection which the server had just closed.
+				_, err = b.sendUnaryProbe(ctx, b.profile.Load())
+			}
+			b.endProbe(err, false)
+		}
+	}
+}
+
+// wakeProbes makes runProbes check at once whether a probe is due.
+func (b *Backend) wakeProbes() {
+	select {
+	case b.probeDue <- struct{}{}:
+	default:
+	}
+}
+
+func (b *Backend) mayStartProbe(now protocol.Time) bool {
+	return b.probeStart == 0 && now >= b.nextProbe && !b.hasProbeSlot
+}
+
+func (b *Backend) beginProbe() (isStarted, mustLearn bool) {
+	b.driver.Update(func(now protocol.Time, host *core.Host) {
+		mustLearn = b.probeError != nil
+		isDue := b.isProbeRequested || mustLearn && b.checkError == nil
+		isStarted = b.hasProbeSlot || isDue && b.mayStartProbe(now) && host.ReserveSlot(b.worker)
+		if isStarted {
+			b.hasProbeSlot = true
+			b.isProbeRequested = false
+			b.probeStart = now
+		}
+	})
+	return isStarted, mustLearn
+}
+
+func (b *Backend) endProbe(err error, hasLearned bool) {
+	b.driver.Update(func(now protocol.Time, host *core.Host) {
+		switch {
+		case err == nil && hasLearned:
+			b.probeError = nil
+		case err == nil:
+		case isOverloadStatus(getProbeStatus(err)) && b.isWorkingSince(b.probeStart):
+			// A full server refuses the probe because of the jobs that it runs.
+		default:
+			b.probeError = err
+		}
+		b.probeStart = 0
+		b.nextProbe = now.Add(min(maxProbeInterval, 4*b.config.HealthInterval))
+		// Availability goes first, so that a failed server's slot does not go to a queued job.
+		b.updateAvailability(now, host)
+		b.hasProbeSlot = false
+		host.ReleaseSlot(now, b.worker)
+	})
+}
+
+// isWorkingSince reports whether the server has made progress since start, or still runs a job from before.
+func (b *Backend) isWorkingSince(start protocol.Time) bool {
+	for c := range b.calls {
+		if c.start < start {
+			return true
+		}
+	}
+	return b.lastProgress > start
+}
+
+func (b *Backend) learnServer(ctx context.Context) error {
+	p, err := b.learnProfile(ctx)
+	if err != nil {
+		return err
+	}
+	b.profile.Store(p)
+	b.updateCancelDelay(ctx, p)
+	var cancelDelay string
+	b.driver.Update(func(protocol.Time, *core.Host) { cancelDelay = b.worker.CancelDelay.String() })
+	if cancelDelay[0] == '-' {
+		cancelDelay = "never"
+	}
+	b.logger.Info("learned the backend",
+		"probe_path", protocol.EndpointPaths[p.endpoint], "probe_time", p.probeTime.String(),
+		"limit_field", p.getLimitField(p.endpoint), "accepts_priority", p.acceptsPriority,
+		"counts_each_event", p.hasEventUsage || p.isLlamaCpp, "shows_progress", p.progress != progressNone,
+		"cancel_delay", cancelDelay)
+	return ctx.Err()
+}
+
+// sendUnaryProbe asks for one token, and requires a valid response.
+func (b *Backend) sendUnaryProbe(ctx context.Context, p *profile) (document, error) {
+	body, err := b.sendProbe(ctx, b.buildProbe(p, 1, nil))
+	if err != nil {
+		return document{}, err
+	}
+	return parseDocument(body)
+}
+
+// sendProbe returns the body of a response with status 200. It keeps its request open for minutes,
+// because closing it would abort a load. A server that recovers may never answer that request,
+// so after HangTimeout a second one is repeated beside it.
+func (b *Backend) sendProbe(ctx context.Context, probe message) ([]byte, error) {
+	type answer struct {
+		reply
+		err error
+	}
+	answers := make(chan answer, 2)
+	ctx, cancel := context.WithCancel(ctx)
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	defer cancel()
+	repeated := probe
+	repeated.header = probe.header.Clone()
+	requests.Go(func() {
+		result, err := b.client.fetchReply(ctx, probe, max(maxLoadTime, b.config.LoadTimeout))
+		answers <- answer{result, err}
+	})
+	requests.Go(func() {
+		for delay := b.config.HangTimeout; sleep(ctx, delay); delay = b.config.HealthInterval {
+			if !b.isStalled() {
+				continue
+			}
+			result, err := b.client.fetchReply(ctx, repeated, b.config.ProbeTimeout)
+			if !errors.Is(err, context.DeadlineExceeded) && !isOverloadStatus(result.status) {
+				answers <- answer{result, err}
+				return
+			}
+		}
+	})
+	first := <-answers
+	if first.err != nil {
+		return nil, first.err
+	}
+	if first.status != http.StatusOK {
+		return nil, &failedProbe{probe.path, first.reply}
+	}
+	b.driver.Update(func(now protocol.Time, _ *core.Host) { b.lastProgress = now })
+	return first.body, nil
+}
+
+// isStalled reports whether the server owes an answer to a probe and runs no job.
+func (b *Backend) isStalled() (isStalled bool) {
+	b.driver.Update(func(now protocol.Time, _ *core.Host) {
+		isStalled = len(b.calls) == 0 && b.getProbeWait(now) >= b.config.ProbeTimeout
+	})
+	return isStalled
+}
+
+// sleep returns false if ctx ends within duration.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

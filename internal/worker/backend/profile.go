@@ -1,0 +1,201 @@
+package backend
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+const (
+	maxTokensField           = "max_tokens"
+	maxCompletionTokensField = "max_completion_tokens"
+	// probePrompt keeps a real model generating until its token limit.
+	probePrompt = "Count from 1 to 1000."
+	// maxQuotedBytes bounds the part of a failed probe's response that is logged.
+	maxQuotedBytes = 300
+)
+
+// profile is what the agent has learned of its server. It is immutable once published.
+type profile struct {
+	// endpoint is one on which the server answers the probe.
+	endpoint protocol.Endpoint
+	// needsMaxCompletionTokens says that a chat request with max_tokens is refused or not limited.
+	needsMaxCompletionTokens bool
+	acceptsPriority          bool
+	acceptsStreamOptions     bool
+	// hasEventUsage says that continuous_usage_stats puts the usage of its choice into each event.
+	hasEventUsage bool
+	// isLlamaCpp says that responses have llama.cpp's timings. That server reports the usage of only one
+	// choice, and continues a closed unary request while others stream. So unary jobs run as streams.
+	isLlamaCpp bool
+	progress   progressSource
+	// contextTokens is the context length of a server that truncates prompts, or 0.
+	contextTokens int64
+	// probeTime is the shortest latency of a probe, and so more than the time of a token.
+	probeTime time.Duration
+}
+
+func (p *profile) getLimitField(endpoint protocol.Endpoint) string {
+	if p.needsMaxCompletionTokens && endpoint == protocol.EndpointChatCompletions {
+		return maxCompletionTokensField
+	}
+	return maxTokensField
+}
+
+// probeFields are the fields of one of the agent's own inference requests.
+type probeFields map[string]any
+
+// buildProbe returns the smallest valid request for maxTokens tokens, with extra fields.
+func (b *Backend) buildProbe(p *profile, maxTokens int, extra probeFields) message {
+	fields := probeFields{"model": b.getServerModel()}
+	switch p.endpoint {
+	case protocol.EndpointChatCompletions:
+		fields["messages"] = []probeFields{{"role": "user", "content": probePrompt}}
+	case protocol.EndpointCompletions:
+		fields["prompt"] = probePrompt
+	case protocol.EndpointEmbeddings:
+		fields["input"] = probePrompt
+	}
+	if p.endpoint != protocol.EndpointEmbeddings {
+		fields[p.getLimitField(p.endpoint)] = maxTokens
+	}
+	maps.Copy(fields, extra)
+	body, _ := encodeJSON(fields) // Strings, numbers and booleans always encode.
+	return message{
+		path:     protocol.EndpointPaths[p.endpoint],
+		body:     body,
+		header:   http.Header{"Floorguard-Probe": {"1"}},
+		isStream: fields["stream"] == true,
+	}
+}
+
+func (b *Backend) getServerModel() string { return cmp.Or(b.config.Model, b.worker.Model) }
+
+// failedProbe is a probe's response with a status other than 200.
+type failedProbe struct {
+	path string
+	reply
+}
+
+func (e *failedProbe) Error() string {
+	body := bytes.TrimSpace(e.body[:min(len(e.body), maxQuotedBytes)])
+	return fmt.Sprintf("a probe of %s got status %d: %s", e.path, e.status, body)
+}
+
+// getProbeStatus returns the status of a failedProbe, or 0 for any other error.
+func getProbeStatus(err error) int {
+	if failure, isFailure := errors.AsType[*failedProbe](err); isFailure {
+		return failure.status
+	}
+	return 0
+}
+
+// isInvalidProbe reports whether the server refused the fields of a probe.
+func isInvalidProbe(err error) bool {
+	status := getProbeStatus(err)
+	return status == http.StatusBadRequest || status == http.StatusUnprocessableEntity
+}
+
+// learnProfile finds out what the server accepts and reports, with a few one-token requests.
+func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
+	p, err := b.findValidProbe(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// This probe is also the first that cannot have waited for the model to load.
+	priority := protocol.PriorityConforming
+	if b.config.SendPriority {
+		priority = protocol.PriorityBestEffort
+	}
+	start := time.Now()
+	_, err = b.sendProbe(ctx, b.buildProbe(p, 1, probeFields{"priority": priority}))
+	if err != nil && !isInvalidProbe(err) {
+		return nil, err
+	}
+	p.acceptsPriority = err == nil
+	if p.acceptsPriority {
+		p.probeTime = min(p.probeTime, time.Since(start))
+	}
+	if p.endpoint != protocol.EndpointEmbeddings {
+		if err := b.learnStreamOptions(ctx, p); err != nil {
+			return nil, err
+		}
+	}
+	b.learnProgressSource(ctx, p)
+	return p, nil
+}
+
+// findValidProbe returns the first combination of endpoint and limit field that the server answers and obeys.
+func (b *Backend) findValidProbe(ctx context.Context) (*profile, error) {
+	var firstError error
+	var unlimited *profile
+	for _, p := range []*profile{
+		{endpoint: protocol.EndpointChatCompletions},
+		{endpoint: protocol.EndpointChatCompletions, needsMaxCompletionTokens: true},
+		{endpoint: protocol.EndpointCompletions},
+		{endpoint: protocol.EndpointEmbeddings},
+	} {
+		if unlimited != nil && p.endpoint != unlimited.endpoint {
+			break
+		}
+		start := time.Now()
+		d, err := b.sendUnaryProbe(ctx, p)
+		if status := getProbeStatus(err); err != nil && (status == 0 || isOverloadStatus(status)) {
+			return nil, err
+		}
+		firstError = cmp.Or(firstError, err)
+		if err != nil {
+			continue
+		}
+		p.probeTime = time.Since(start)
+		p.isLlamaCpp = d.timings.Get("predicted_n").Exists()
+		if readCount(d.usage, "completion_tokens") <= 1 {
+			return p, nil
+		}
+		unlimited = cmp.Or(unlimited, p)
+	}
+	if unlimited == nil {
+		return nil, firstError
+	}
+	b.logger.Warn("the backend obeys neither max_tokens nor max_completion_tokens")
+	return unlimited, nil
+}
+
+func (b *Backend) learnStreamOptions(ctx context.Context, p *profile) error {
+	for _, options := range []probeFields{
+		{"include_usage": true, "continuous_usage_stats": true},
+		{"include_usage": true},
+	} {
+		body, err := b.sendProbe(ctx, b.buildProbe(p, 2, probeFields{"stream": true, "stream_options": options}))
+		if isInvalidProbe(err) || getProbeStatus(err) == http.StatusNotImplemented {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		p.acceptsStreamOptions = true
+		p.hasEventUsage = options["continuous_usage_stats"] == true && hasUsageBeforeFinish(body)
+		break
+	}
+	return nil
+}
+
+// hasUsageBeforeFinish reports whether a stream has token counts in an event of an unfinished choice.
+func hasUsageBeforeFinish(stream []byte) (hasUsage bool) {
+	// A malformed stream shows nothing, and tenants' streams will report their own errors.
+	_ = scanEvents(bytes.NewReader(stream), maxReplyBytes, func(data []byte) error {
+		d, err := parseDocument(data)
+		choice := d.choices.Get("0")
+		isUnfinished := choice.IsObject() && choice.Get("finish_reason").Str == ""
+		hasUsage = hasUsage || isUnfinished && readCount(d.usage, "prompt_tokens") > 0
+		return err
+	}, func() {})
+	return hasUsage
+}

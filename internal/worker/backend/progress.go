@@ -1,0 +1,99 @@
+package backend
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+)
+
+// progressSource is where a server shows that it works, without a request for tokens.
+type progressSource uint8
+
+const (
+	progressNone progressSource = iota
+	// progressSlots is llama.cpp's /slots.
+	progressSlots
+	// progressVLLM and progressSGLang are /metrics.
+	progressVLLM
+	progressSGLang
+	// progressOllama is /api/ps, which shows only that the model is loading.
+	progressOllama
+)
+
+// progressMetrics are the prefixes of the series that only a running engine changes.
+// The use of the cache grows during a long prefill, before any token is counted.
+var progressMetrics = []string{
+	"vllm:generation_tokens_total", "vllm:prompt_tokens_total", "vllm:kv_cache_usage_perc", "vllm:gpu_cache_usage_perc",
+	"sglang:generation_tokens_total", "sglang:realtime_tokens_total", "sglang:num_used_tokens",
+}
+
+// countsEveryToken reports whether constant counters prove that the server generates nothing.
+// Some versions of SGLang count a request's tokens only at its end.
+func (s progressSource) countsEveryToken() bool { return s == progressSlots || s == progressVLLM }
+
+// fetchStatus returns the body of a status page, or "" if there is none.
+func (b *Backend) fetchStatus(ctx context.Context, path string) string {
+	// llama.cpp answers /slots only between two batches, which may take long.
+	result, err := b.client.fetchReply(ctx, message{path: path}, b.getMaxPrefillTime())
+	if err != nil || result.status != http.StatusOK {
+		return ""
+	}
+	return string(result.body)
+}
+
+func (b *Backend) learnProgressSource(ctx context.Context, p *profile) {
+	if b.readCounters(ctx, progressSlots) != "" {
+		p.progress = progressSlots
+	} else if metrics := b.readCounters(ctx, progressVLLM); strings.Contains(metrics, "vllm:generation_tokens_total") {
+		p.progress = progressVLLM
+	} else if metrics != "" {
+		p.progress = progressSGLang
+	} else if model, _ := b.findOllamaModel(ctx); model.Exists() {
+		p.progress = progressOllama
+		p.contextTokens = model.Get("context_length").Int()
+	}
+}
+
+// readCounters returns a text that changes while the server generates tokens, or "".
+func (b *Backend) readCounters(ctx context.Context, source progressSource) string {
+	var counters strings.Builder
+	switch source {
+	case progressSlots:
+		if slots := b.fetchStatus(ctx, "/slots"); gjson.Get(slots, "0.is_processing").Exists() {
+			return slots
+		}
+	case progressVLLM, progressSGLang:
+		for line := range strings.Lines(b.fetchStatus(ctx, "/metrics")) {
+			if slices.ContainsFunc(progressMetrics, func(name string) bool { return strings.HasPrefix(line, name) }) {
+				counters.WriteString(line)
+			}
+		}
+	case progressNone, progressOllama:
+	}
+	return counters.String()
+}
+
+// findOllamaModel returns the model's entry among those in memory. hasList is false if the server gave no list.
+func (b *Backend) findOllamaModel(ctx context.Context) (entry gjson.Result, hasList bool) {
+	models := gjson.Get(b.fetchStatus(ctx, "/api/ps"), "models")
+	for _, model := range models.Array() {
+		name := strings.TrimSuffix(model.Get("name").Str, ":latest")
+		if strings.EqualFold(name, strings.TrimSuffix(b.getServerModel(), ":latest")) {
+			return model, true
+		}
+	}
+	return gjson.Result{}, models.IsArray()
+}
+
+// isOllamaLoading reports whether the model is absent, or listed without a fixed expiry as it is until its first use.
+func (b *Backend) isOllamaLoading(ctx context.Context) bool {
+	first, hasList := b.findOllamaModel(ctx)
+	if !first.Exists() {
+		return hasList
+	}
+	second, hasList := b.findOllamaModel(ctx)
+	return hasList && first.Get("expires_at").Str != second.Get("expires_at").Str
+}

@@ -1,0 +1,216 @@
+package backend
+
+import (
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+// maxTokenBytes is more than the mean size of a token in any usual script, so that estimates are too low.
+const maxTokenBytes = 16
+
+// tokenCounter adds up the tokens of one response over all its choices and prompts. A count that the server
+// reports replaces the estimate from the content so far.
+type tokenCounter struct {
+	request *rewrittenRequest
+	// prompt and completion are the totals.
+	prompt, completion int64
+	hasPromptCount     bool
+	// sequences has each choice, and prompts the token count of each prompt, by index.
+	sequences map[int64]*sequenceCount
+	prompts   map[int64]int64
+	// estimatedCount is the count of sequences with isEstimated.
+	estimatedCount int
+	// latestIndex is the choice of the latest event that had one.
+	latestIndex int64
+}
+
+type sequenceCount struct {
+	tokens int64
+	// isEstimated says that the choice has content which no reported count covers.
+	isEstimated bool
+}
+
+// documentSummary is what a relay needs to know of a document's choices.
+type documentSummary struct {
+	choiceCount int
+	hasContent  bool
+}
+
+func (t *tokenCounter) getTokens() core.Tokens {
+	return core.Tokens{
+		Prompt:      uint32(min(t.prompt, math.MaxUint32)),
+		Completion:  uint32(min(t.completion, math.MaxUint32)),
+		IsEstimated: !t.hasPromptCount || t.estimatedCount > 0,
+	}
+}
+
+// formatUsage returns the totals as a usage object.
+func (t *tokenCounter) formatUsage() string {
+	return fmt.Sprintf(`{"completion_tokens":%d,"prompt_tokens":%d,"total_tokens":%d}`,
+		t.completion, t.prompt, t.prompt+t.completion)
+}
+
+// addDocument counts a unary response or an event. It fails if the server aborted a choice.
+func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err error) {
+	for _, choice := range d.choices.ForEach {
+		if !choice.IsObject() {
+			continue
+		}
+		index, estimate, finishReason := readChoice(choice)
+		if finishReason == "abort" || finishReason == "error" {
+			return summary, fmt.Errorf("the server ended a choice with the finish_reason %q", finishReason)
+		}
+		summary.choiceCount++
+		t.latestIndex = index
+		if sequence := t.getSequence(index); estimate > 0 {
+			summary.hasContent = true
+			t.setSequence(sequence, sequence.tokens+estimate, true)
+		}
+	}
+
+	prompt, completion := readCount(d.usage, "prompt_tokens"), readCount(d.usage, "completion_tokens")
+	p := t.request.profile
+	if p.isLlamaCpp && !d.usage.IsObject() {
+		prompt = readCount(d.timings, "cache_n") + readCount(d.timings, "prompt_n")
+		completion = readCount(d.timings, "predicted_n")
+	}
+	switch {
+	case prompt == 0 && completion == 0:
+		// Ollama puts zero usage into each event of a text completion.
+	case p.isLlamaCpp && !t.request.isStream && summary.choiceCount > 0:
+		t.addSequenceReport(d.choices.Get("0.index").Int(), prompt, completion)
+	case t.request.isStream && (p.isLlamaCpp || p.hasEventUsage && summary.choiceCount == 1):
+		t.addSequenceReport(t.latestIndex, prompt, completion)
+	default:
+		t.setTotals(prompt, completion)
+	}
+	return summary, nil
+}
+
+func readCount(object gjson.Result, name string) int64 {
+	return int64(min(max(object.Get(name).Num, 0), math.MaxUint32))
+}
+
+func (t *tokenCounter) getSequence(index int64) *sequenceCount {
+	if t.sequences == nil {
+		t.sequences = map[int64]*sequenceCount{}
+	}
+	if t.sequences[index] == nil {
+		t.sequences[index] = new(sequenceCount)
+	}
+	return t.sequences[index]
+}
+
+func (t *tokenCounter) setSequence(sequence *sequenceCount, tokens int64, isEstimated bool) {
+	t.completion = max(t.completion+tokens-sequence.tokens, 0)
+	if isEstimated && !sequence.isEstimated {
+		t.estimatedCount++
+	} else if !isEstimated && sequence.isEstimated {
+		t.estimatedCount--
+	}
+	*sequence = sequenceCount{tokens, isEstimated}
+}
+
+// addSequenceReport takes the counts of one choice. The choices of a prompt have consecutive indexes,
+// and their prompt counts once.
+func (t *tokenCounter) addSequenceReport(index, prompt, completion int64) {
+	t.setSequence(t.getSequence(index), completion, false)
+	if t.prompts == nil {
+		t.prompts = map[int64]int64{}
+	}
+	promptIndex := index / t.request.choicesPerPrompt
+	t.prompt = max(t.prompt+prompt-t.prompts[promptIndex], 0)
+	t.prompts[promptIndex] = prompt
+	t.hasPromptCount = true
+}
+
+// setTotals takes the counts of the whole response so far.
+func (t *tokenCounter) setTotals(prompt, completion int64) {
+	t.prompt, t.completion = prompt, completion
+	t.hasPromptCount = true
+	t.estimatedCount = 0
+	for _, sequence := range t.sequences {
+		sequence.isEstimated = false
+	}
+}
+
+// readChoice returns a lower bound of the tokens in a choice's text, reasoning and tool calls.
+func readChoice(choice gjson.Result) (index, estimate int64, finishReason string) {
+	for key, value := range choice.ForEach {
+		switch key.Str {
+		case "index":
+			index = value.Int()
+		case "finish_reason":
+			finishReason = value.Str
+		case "text":
+			estimate += estimateTextTokens(value.Str)
+		case "delta", "message":
+			estimate += estimateMessageTokens(value)
+		}
+	}
+	return index, estimate, finishReason
+}
+
+// estimateMessageTokens returns a lower bound of the tokens of a message or a delta. Media count as 0.
+func estimateMessageTokens(message gjson.Result) (count int64) {
+	var reasoningCount int64
+	for key, value := range message.ForEach {
+		switch {
+		case key.Str == "role":
+		case key.Str == "reasoning" || key.Str == "reasoning_content":
+			// vLLM may give the same text under both names.
+			reasoningCount = max(reasoningCount, estimateTextTokens(value.Str))
+		case key.Str == "function_call" && value.IsObject():
+			count += max(estimateTextTokens(value.Get("arguments").Str), 1)
+		case value.IsArray():
+			for _, part := range value.ForEach {
+				if function := part.Get("function"); function.IsObject() {
+					count += max(estimateTextTokens(function.Get("arguments").Str), 1)
+				} else {
+					count += estimateTextTokens(part.Get("text").Str)
+				}
+			}
+		default:
+			count += estimateTextTokens(value.Str)
+		}
+	}
+	return count + reasoningCount
+}
+
+// estimateTextTokens returns a lower bound of the tokens of decoded text: tokenizers do not merge words.
+func estimateTextTokens(text string) (count int64) {
+	for word := range strings.FieldsSeq(text) {
+		count += int64(max(len(word)/maxTokenBytes, 1))
+	}
+	return max(count, int64(min(len(text), 1)))
+}
+
+// estimatePromptTokens returns a lower bound of the tokens of a request's prompts.
+func estimatePromptTokens(request *rewrittenRequest) uint32 {
+	var count int64
+	for key, value := range gjson.ParseBytes(request.body).ForEach {
+		switch key.Str {
+		case "messages":
+			for _, message := range value.ForEach {
+				count += estimateMessageTokens(message)
+			}
+		case "prompt", "input":
+			for _, prompt := range value.Array() {
+				count += estimateTextTokens(prompt.Str)
+				if prompt.Type == gjson.Number || prompt.IsArray() {
+					count += int64(len(prompt.Array())) // token IDs
+				}
+			}
+		}
+	}
+	if limit := request.profile.contextTokens; limit > 0 {
+		// Ollama truncates a longer prompt, to no less than half of its context.
+		count = min(count, limit/2)
+	}
+	return uint32(min(count, math.MaxUint32))
+}
