@@ -29,7 +29,7 @@ func TestEveryServer(t *testing.T) {
 				if s.hasBatches {
 					c.runSubtest("all choices and prompts are billed", checkBatchBills)
 				}
-				c.runSubtest("tenant errors remove no capacity", checkTenantErrors)
+				c.runSubtest("tenant errors remove no capacity", func(c *cluster) { checkTenantErrors(c, s) })
 			})
 			c.runSubtest("a hang removes capacity", func(c *cluster) { checkHang(c, s) })
 		})
@@ -109,13 +109,17 @@ func checkBatchBills(c *cluster) {
 	assert.Equal(c, 30, c.getBill(assured, result).completionTokens)
 }
 
-func checkTenantErrors(c *cluster) {
+func checkTenantErrors(c *cluster, s server) {
 	image := `"messages":[{"role":"user","content":[{"type":"image_url","image_url":{"url":"data:image/png;base64,AAAA"}}]}],`
 	for range 20 {
 		invalid := c.sendCall(call{tenant: bestEffort, path: chatPath, fields: `"messages":"no list"`})
 		assert.Equal(c, http.StatusBadRequest, invalid.status, invalid.body.Raw)
 		assert.NotEmpty(c, invalid.body.Get("error.message").Str, invalid.body.Raw)
-		assert.False(c, c.sendCall(call{tenant: bestEffort, path: embeddingsPath, fields: `"input":"hello"`}).isDone)
+		embeddings := c.sendCall(call{tenant: bestEffort, path: embeddingsPath, fields: `"input":"hello"`})
+		assert.Equal(c, s.hasEmbeddings, embeddings.isDone)
+		if !s.hasEmbeddings {
+			assert.Equal(c, http.StatusBadRequest, embeddings.status, embeddings.body.Raw)
+		}
 		c.sendCall(call{tenant: bestEffort, path: chatPath, fields: image + `"max_tokens":1`})
 		c.sendCall(call{tenant: bestEffort, path: chatPath, fields: greeting + `"tools":[{"type":"x"}],"max_tokens":1`})
 		c.requireCompletion(call{tenant: assured, path: chatPath, fields: greeting + `"max_tokens":2`})

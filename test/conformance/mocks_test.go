@@ -48,7 +48,8 @@ func TestServerErrorsReachTheTenant(t *testing.T) {
 				retried := newUserCall(mockserver.UserRateLimited, isStream)
 				retried.header = http.Header{"Idempotency-Key": {fmt.Sprint("retried-", isStream)}}
 				limited := c.sendCall(retried)
-				assert.Equal(t, mockserver.RetryAfterSeconds, limited.header.Get("Retry-After"))
+				// The gateway adds jitter to the server's 7 s.
+				assert.Contains(t, []string{mockserver.RetryAfterSeconds, "8", "9"}, limited.header.Get("Retry-After"))
 				assert.Equal(t, "true", limited.header.Get("x-should-retry"))
 				assert.Empty(t, c.sendCall(retried).header.Get("Idempotent-Replayed"), "the request ID is free")
 			}

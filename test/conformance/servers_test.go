@@ -22,13 +22,14 @@ import (
 
 const serverSlots = 4
 
-// server is a running model server without embeddings.
+// server is a running model server.
 type server struct {
 	url string
 	// setHung stops or resumes the generation of tokens.
 	setHung func(isHung bool)
 	// hasBatches says that the server accepts n and a list of prompts.
-	hasBatches bool
+	hasBatches    bool
+	hasEmbeddings bool
 	// hasContinuousUsage says that the server can give exact counts before a stream ends.
 	hasContinuousUsage bool
 }
@@ -109,6 +110,7 @@ func startOllama(t *testing.T) server {
 	create.Env = environment
 	output, err := create.CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	started.hasEmbeddings = true
 	return started
 }
 

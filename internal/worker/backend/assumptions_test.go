@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,44 +19,28 @@ import (
 )
 
 func TestServerWideIdentifiersAreRemoved(t *testing.T) {
-	request, err := new(Backend).rewriteRequest(&core.Job{}, []byte(`{"request_id":"a","rid":"a","id_slot":0,"top_k":1}`))
+	request, err := new(
+		Backend,
+	).rewriteRequest(new(profile), &core.Job{}, []byte(`{"request_id":"a","rid":"a","id_slot":0,"top_k":1}`))
 	require.NoError(t, err)
-	require.Equal(t, `{"priority":0,"top_k":1}`, string(request.body))
+	require.Equal(t, `{"top_k":1}`, string(request.body))
 }
 
 func TestOutputLimitCannotBeOverridden(t *testing.T) {
 	for body, expected := range map[string]string{
-		`{"max_tokens":2,"n_predict":9,"n_cmpl":3}`: `{"max_tokens":2,"priority":0}`,
-		`{"n_predict":9}`: `{"n_predict":9,"priority":0}`,
+		`{"max_tokens":2,"n_predict":9,"n_cmpl":3}`:                  `{"max_tokens":2}`,
+		`{"max_tokens":2,"max_completion_tokens":-1,"Max_Tokens":9}`: `{"max_tokens":2}`,
+		`{"max_tokens":9,"max_completion_tokens":2}`:                 `{"max_tokens":2}`,
+		`{"n_predict":9}`: `{"n_predict":9}`,
 	} {
 		job := new(core.Job)
 		job.Size.MaxTokens = uint32(gjson.Get(body, "max_tokens").Uint())
-		request, err := new(Backend).rewriteRequest(job, []byte(body))
+		request, err := new(Backend).rewriteRequest(new(profile), job, []byte(body))
 		require.NoError(t, err)
 		require.Equal(t, expected, string(request.body))
 	}
 }
 
-// vLLM and llama.cpp serve /health without a key, so only inference requests show that the worker's key is wrong.
-func TestRefusedWorkerKeyIsAWorkerFailure(t *testing.T) {
-	var isAccepted atomic.Bool
-	f := startFixture(t, startMock(t, func(writer http.ResponseWriter, _ *http.Request) {
-		if !isAccepted.Load() {
-			writer.WriteHeader(http.StatusUnauthorized)
-		}
-		writeFlushed(writer, unaryBody)
-	}, nil), 1, 0)
-	for range requestFailureLimit {
-		result, _ := f.runChat(`{}`)
-		require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause)
-		require.Zero(t, result.Outcome.BackendStatus)
-	}
-	f.waitForHealth(protocol.WorkerUnhealthy)
-	isAccepted.Store(true)
-	f.waitForHealth(protocol.WorkerHealthy)
-}
-
-// net/http continues a dial after its request has ended.
 func TestUnansweredHandshakeIsClosed(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -65,10 +48,8 @@ func TestUnansweredHandshakeIsClosed(t *testing.T) {
 	config := DefaultConfig()
 	config.URL, config.ProbeTimeout = "https://"+listener.Addr().String(), 100*time.Millisecond
 	driver := &fixture{host: workertest.NewHost(core.DefaultLimits())}
-	m := &monitor{
-		Backend: New(config, driver, protocol.Registration{Name: "w", Slots: 1}, testMaxOutputBytes, nil, slog.Default()),
-	}
-	require.Error(t, m.checkHealth(t.Context()))
+	b := New(config, driver, protocol.Registration{Name: "w", Slots: 1}, testMaxOutputBytes, nil, slog.Default())
+	require.Error(t, b.checkHealth(t.Context()))
 
 	conn, err := listener.Accept()
 	require.NoError(t, err)

@@ -82,7 +82,7 @@ func TestUsageEventIsHiddenUnlessRequested(t *testing.T) {
 	}, nil), 1, 0)
 	for options, expected := range map[string]string{`null`: "", `{"include_usage":false}`: "", `{"include_usage":true}`: usageEvent} {
 		result, stream := f.runChat(`{"stream":true,"stream_options":` + options + `}`)
-		require.Equal(t, tokenEvent+tokenEvent+expected, stream)
+		require.Equal(t, ": keep-alive\n\n"+tokenEvent+tokenEvent+expected, stream)
 		require.True(t, result.Outcome.Billed)
 		require.EqualValues(t, 9, result.Outcome.CompletionTokens)
 	}
@@ -104,7 +104,8 @@ func TestFailuresAreExplicitAndNeverRetried(t *testing.T) {
 		"reset in body":           {status: 200, output: unaryBody, reset: true},
 		"not JSON":                {status: 200, output: "<html>"},
 		"oversized":               {status: 200, output: unaryBody + strings.Repeat(" ", testMaxOutputBytes)},
-		"status 503":              {status: 503, output: unaryBody},
+		"aborted":                 {status: 200, output: `{"choices":[{"text":"a","finish_reason":"abort"}]}`},
+		"status 500":              {status: 500, output: unaryBody},
 		"redirect":                {status: 307},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -192,18 +193,30 @@ func TestInvalidURLIsRefused(t *testing.T) {
 	}
 }
 
-func FuzzRelayStream(f *testing.F) {
+func FuzzScanEvents(f *testing.F) {
 	for _, seed := range []string{tokenEvent + usageEvent + doneEvent, "data: {\r}\n\n", "data: [DONE]", "data: {\ndata: [DONE]\n\n", "error: x\n"} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, input string) {
-		err := relayStream(strings.NewReader(input), 4096, true, new(core.Tokens), func(event []byte) {
-			data := strings.TrimSuffix(strings.TrimPrefix(string(event), "data: "), "\n\n")
-			require.True(t, json.Valid([]byte(data)))
-			require.False(t, strings.ContainsAny(data, "\r\n"))
-		})
+		request := &rewrittenRequest{message: message{isStream: true, body: []byte(input)}, choicesPerPrompt: 1}
+		request.profile = &profile{isLlamaCpp: len(input)%2 == 0, hasEventUsage: true}
+		counter := tokenCounter{request: request}
+		err := scanEvents(strings.NewReader(input), 4096, func(data []byte) error {
+			d, err := parseDocument(data)
+			if err != nil {
+				return err
+			}
+			edited := d.appendEdited(nil, edits{model: `"m"`, dropUsage: true})
+			require.True(t, json.Valid(edited))
+			require.NotContains(t, string(edited), "\r")
+			require.NotContains(t, string(edited), "\n")
+			_, err = counter.addDocument(&d)
+			require.GreaterOrEqual(t, min(counter.prompt, counter.completion, int64(counter.estimatedCount)), int64(0))
+			return err
+		}, func() {})
+		require.LessOrEqual(t, int(estimatePromptTokens(request)), len(input))
 		require.True(t, err != nil || strings.Contains(input, "[DONE]"))
-		require.Equal(t, gjson.String, gjson.GetBytes(normalizeError([]byte(input), 400), "error.code").Type)
+		require.Equal(t, gjson.String, gjson.GetBytes(new(Backend).normalizeError([]byte(input), 400), "error.code").Type)
 	})
 }
 
@@ -212,7 +225,8 @@ func FuzzRewriteRequest(f *testing.F) {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if request, err := new(Backend).rewriteRequest(&core.Job{Stream: true}, body); err == nil {
+		p := &profile{acceptsPriority: true, acceptsStreamOptions: true}
+		if request, err := new(Backend).rewriteRequest(p, &core.Job{Stream: true}, body); err == nil {
 			require.Equal(t, `[0,true,true]`, gjson.GetBytes(request.body, "[priority,stream,stream_options.include_usage]").Raw)
 		}
 	})

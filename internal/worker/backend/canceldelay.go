@@ -23,8 +23,6 @@ const (
 	trialCount      = 3
 	slowCancelDelay = 250 * time.Millisecond
 	trialTimeout    = 15 * time.Second
-	// maxCancelDelay is above the polling period of known servers. A longer wait was for the end of the request.
-	maxCancelDelay = 5 * time.Second
 	// cancelDelayMargin covers the jitter of timers and sockets.
 	cancelDelayMargin = 10 * time.Millisecond
 )
@@ -108,22 +106,23 @@ type load struct {
 	running []*loadRequest
 	// firstTokenTime is the latency of the first stream, on an idle server.
 	firstTokenTime time.Duration
-	// endCount counts the requests that ended without being closed.
-	endCount atomic.Int32
+	// tokenTime is a stream's mean time between tokens, as a time.Duration.
+	tokenTime atomic.Int64
 }
 
 type loadRequest struct {
-	close    context.CancelFunc
-	hasEnded atomic.Bool
+	close     context.CancelFunc
+	maxTokens int
+	hasEnded  atomic.Bool
 }
 
 func (l *load) startRequest(ctx context.Context, isStream bool) *loadRequest {
 	ctx, cancel := context.WithCancel(ctx)
-	request := &loadRequest{close: cancel}
-	probe := l.backend.buildProbe(l.profile, loadUnaryTokens, nil)
+	request := &loadRequest{close: cancel, maxTokens: loadUnaryTokens}
 	if isStream {
-		probe = l.backend.buildProbe(l.profile, loadStreamTokens, probeFields{"stream": true})
+		request.maxTokens = loadStreamTokens
 	}
+	probe := l.backend.buildProbe(l.profile, request.maxTokens, probeFields{"stream": isStream})
 	reportStart := sync.OnceFunc(func() {
 		if isStream {
 			select {
@@ -140,21 +139,33 @@ func (l *load) startRequest(ctx context.Context, isStream bool) *loadRequest {
 				_, err := io.Copy(io.Discard, response.Body)
 				return err
 			}
-			return scanEvents(response.Body, maxReplyBytes, func(data []byte) error {
-				d, err := parseDocument(data)
-				if _, estimate, _ := readChoice(d.choices.Get("0")); estimate > 0 {
-					reportStart()
-				}
-				return err
-			}, func() {})
+			return l.readStream(response.Body, reportStart)
 		})
 		if ctx.Err() == nil {
 			request.hasEnded.Store(true)
-			l.endCount.Add(1)
 			reportStart()
 		}
 	})
 	return request
+}
+
+func (l *load) readStream(stream io.Reader, reportStart func()) error {
+	var firstToken time.Time
+	var tokenCount int64
+	return scanEvents(stream, maxReplyBytes, func(data []byte) error {
+		d, err := parseDocument(data)
+		_, estimate, _ := readChoice(d.choices.Get("0"))
+		switch {
+		case estimate == 0:
+		case firstToken.IsZero():
+			firstToken = time.Now()
+			reportStart()
+		default:
+			tokenCount += estimate
+			l.tokenTime.Store(int64(time.Since(firstToken)) / tokenCount)
+		}
+		return err
+	}, func() {})
 }
 
 // waitForToken waits until one more stream runs, and reports whether one does.
@@ -177,14 +188,15 @@ func (l *load) popRequest() *loadRequest {
 
 // replaceRequest closes a request, starts a stream, and returns how long that waited for the slot.
 func (l *load) replaceRequest(ctx context.Context, closed *loadRequest) time.Duration {
-	start, endCount := time.Now(), l.endCount.Load()
+	start := time.Now()
 	closed.close()
 	l.startRequest(ctx, true)
 	if !l.waitForToken(ctx, trialTimeout) {
 		return cancelNever
 	}
 	delay := max(time.Since(start)-l.firstTokenTime, 0)
-	if delay > slowCancelDelay && l.endCount.Load() > endCount || delay > maxCancelDelay {
+	fullDuration := time.Duration(l.tokenTime.Load()) * time.Duration(closed.maxTokens)
+	if delay > max(slowCancelDelay, fullDuration/2) {
 		// The slot came from the end of a request, and not from the cancellation.
 		return cancelNever
 	}

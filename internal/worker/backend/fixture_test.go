@@ -57,12 +57,20 @@ func startFixture(t *testing.T, config Config, slots uint32, cancelDelay time.Du
 	return f
 }
 
-// startMock serves handler for POST requests, and a healthy /health unless routes replaces it.
+// probeRoute is the key in startMock's routes for the agent's own inference requests.
+const probeRoute = "probe"
+
+// startMock serves handler for tenants' requests. Unless routes replaces them, /health and probes succeed.
 func startMock(t *testing.T, handler http.HandlerFunc, routes map[string]http.HandlerFunc) Config {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		isProbe := request.Header.Get("Floorguard-Probe") != ""
 		switch route := routes[request.URL.Path]; {
 		case route != nil:
 			route(writer, request)
+		case isProbe && routes[probeRoute] != nil:
+			routes[probeRoute](writer, request)
+		case isProbe:
+			writeFlushed(writer, "{}")
 		case request.Method == http.MethodPost:
 			handler(writer, request)
 		case request.URL.Path != "/health":
@@ -71,7 +79,9 @@ func startMock(t *testing.T, handler http.HandlerFunc, routes map[string]http.Ha
 	}))
 	t.Cleanup(server.Close)
 	config := DefaultConfig()
-	config.URL, config.HealthInterval = server.URL, 10*time.Millisecond
+	config.URL = server.URL
+	config.HealthInterval = 10 * time.Millisecond
+	config.MeasureCancelDelay = false
 	return config
 }
 
@@ -89,12 +99,24 @@ func (f *fixture) waitForHealth(expected protocol.WorkerHealth) {
 	f.waitUntil("health", func() bool { return f.host.GetHealth(f.backend.worker) == expected })
 }
 
+// requireHealthyFor fails if the worker is unavailable at any time within duration.
+func (f *fixture) requireHealthyFor(duration time.Duration) {
+	f.t.Helper()
+	require.Never(f.t, func() bool {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return f.host.GetHealth(f.backend.worker) != protocol.WorkerHealthy
+	}, duration, 2*time.Millisecond)
+}
+
 func (f *fixture) submitRequest(endpoint protocol.Endpoint, body string) uint64 {
 	f.lastID++
 	dispatch := workertest.NewDispatch(f.backend.worker.Incarnation, f.lastID, body)
-	dispatch.Endpoint, dispatch.Stream, dispatch.Assignment.Priority = endpoint, gjson.Get(body, "stream").
-		Bool(),
-		protocol.PriorityBestEffort
+	dispatch.Endpoint = endpoint
+	dispatch.Stream = gjson.Get(body, "stream").Bool()
+	dispatch.Assignment.Priority = protocol.PriorityBestEffort
+	dispatch.Size.MaxTokens = uint32(gjson.Get(body, "max_tokens").Uint())
+	dispatch.Size.PromptTokens += uint32(len(body) / 4)
 	f.Update(func(now protocol.Time, host *core.Host) { host.HandleDispatch(now, f.replies.Session, dispatch) })
 	return f.lastID
 }

@@ -108,7 +108,7 @@ func TestLlamaServerResponses(t *testing.T) {
 }
 
 func countBusySlots(t *testing.T, f *fixture) int {
-	return strings.Count((&monitor{Backend: f.backend}).readCounters(t.Context()), `"is_processing":true`)
+	return strings.Count(f.backend.readCounters(t.Context(), progressSlots), `"is_processing":true`)
 }
 
 func TestLlamaServerCancellationAndPause(t *testing.T) {
@@ -116,6 +116,7 @@ func TestLlamaServerCancellationAndPause(t *testing.T) {
 	config, process := startLlamaServer(t)
 	config.StallTimeout = 500 * time.Millisecond
 	config.ProbeTimeout = time.Second
+	config.HangTimeout = time.Second
 	config.PromptTokenTime = 0
 	f := startFixture(t, config, 1, 100*time.Millisecond)
 
@@ -129,7 +130,7 @@ func TestLlamaServerCancellationAndPause(t *testing.T) {
 	require.Eventually(t, func() bool { return countBusySlots(t, f) == 0 }, 10*time.Second, 20*time.Millisecond)
 
 	// The only slot is silent for longer than both timeouts, while /slots shows progress.
-	id = f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000}`)
+	id = f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000,"verbose":true}`)
 	time.Sleep(2 * (config.StallTimeout + config.ProbeTimeout))
 	f.mutex.Lock()
 	_, ended := f.replies.Results[id]
@@ -149,19 +150,36 @@ func TestLlamaServerCancellationAndPause(t *testing.T) {
 func TestLlamaServerGivesTheSameUnaryResponseThroughAStream(t *testing.T) {
 	t.Parallel()
 	config, _ := startLlamaServer(t)
-	direct := startFixture(t, config, 1, time.Second)
-	config.StreamUnary = true
-	streamed := startFixture(t, config, 1, time.Second)
-	for endpoint, body := range map[protocol.Endpoint]string{
-		protocol.EndpointChatCompletions: llamaChat + `"max_tokens":8}`,
-		protocol.EndpointCompletions:     `{"prompt":"hello","max_tokens":8}`,
+	f := startFixture(t, config, 2, time.Second)
+	const tools = `"tools":[{"type":"function","function":{"name":"f","parameters":{"type":"object"}}}],`
+	for body, endpoint := range map[string]protocol.Endpoint{
+		llamaChat + `"max_tokens":8}`:                 protocol.EndpointChatCompletions,
+		llamaChat + `"max_tokens":8,"n":2}`:           protocol.EndpointChatCompletions,
+		llamaChat + tools + `"max_tokens":8}`:         protocol.EndpointChatCompletions,
+		`{"prompt":"hello","max_tokens":8}`:           protocol.EndpointCompletions,
+		`{"prompt":["hello","there"],"max_tokens":8}`: protocol.EndpointCompletions,
 	} {
-		expected, _ := direct.waitForResult(direct.submitRequest(endpoint, body))
-		actual, _ := streamed.waitForResult(streamed.submitRequest(endpoint, body))
-		const stableFields = "[object,model,choices,usage.prompt_tokens,usage.completion_tokens,usage.total_tokens]"
-		require.JSONEq(t, gjson.GetBytes(expected.Body, stableFields).Raw, gjson.GetBytes(actual.Body, stableFields).Raw)
-		require.EqualValues(t, 8, actual.Outcome.CompletionTokens)
+		request := message{path: protocol.EndpointPaths[endpoint], body: []byte(body)}
+		expected, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
+		require.NoError(t, err)
+		actual, _ := f.waitForResult(f.submitRequest(endpoint, body))
+		const stableFields = "[object,model,system_fingerprint,choices]"
+		require.JSONEq(t, gjson.GetBytes(expected.body, stableFields).Raw, gjson.GetBytes(actual.Body, stableFields).Raw)
+		require.ElementsMatch(t, gjson.GetBytes(expected.body, "@keys").Value(), gjson.GetBytes(actual.Body, "@keys").Value())
+		require.EqualValues(t, 8*gjson.GetBytes(actual.Body, "choices.#").Int(), actual.Outcome.CompletionTokens, body)
+		require.EqualValues(t, actual.Outcome.CompletionTokens, gjson.GetBytes(actual.Body, "usage.completion_tokens").Int())
+		require.False(t, actual.Outcome.Estimated)
 	}
-	invalid, _ := streamed.runChat(`{"model":"m"}`)
-	require.EqualValues(t, 400, invalid.Outcome.BackendStatus)
+}
+
+// llama.cpp continues a closed unary request for as long as another one streams.
+func TestLlamaServerStopsACancelledUnaryJobBesideAStream(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t)
+	f := startFixture(t, config, 2, time.Second)
+	f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000,"stream":true}`)
+	unary := f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000}`)
+	require.Eventually(t, func() bool { return countBusySlots(t, f) == 2 }, 10*time.Second, 20*time.Millisecond)
+	f.cancelRequest(unary)
+	require.Eventually(t, func() bool { return countBusySlots(t, f) == 1 }, 3*time.Second, 20*time.Millisecond)
 }

@@ -126,7 +126,10 @@ func (b *Backend) getProbeWait(now protocol.Time) (wait time.Duration) {
 	if wait <= 0 {
 		return 0
 	}
-	return wait - b.getPrefillTime() - min(p.probeTime, b.config.HangTimeout)
+	if !p.progress.hasIndependentHealth() || !b.isCheckOverdue(now) {
+		wait -= b.getPrefillTime()
+	}
+	return wait - min(p.probeTime, b.config.HangTimeout)
 }
 
 func (b *Backend) checkTimeouts(now protocol.Time, host *core.Host) {
@@ -141,9 +144,12 @@ func (b *Backend) checkTimeouts(now protocol.Time, host *core.Host) {
 // mayBeLoading reports whether the server could be loading its model without showing it: it has been
 // silent since it was idle, has no page that would tell, and answers health checks.
 func (b *Backend) mayBeLoading(now protocol.Time) bool {
-	isCheckAnswered := b.checkStart == 0 || now.Sub(b.checkStart) < b.config.ProbeTimeout
-	return b.profile.Load().progress == progressNone && b.lastProgress <= b.busySince && isCheckAnswered &&
+	return b.profile.Load().progress == progressNone && b.lastProgress <= b.busySince && !b.isCheckOverdue(now) &&
 		b.checkError == nil && now.Sub(b.busySince) < b.config.LoadTimeout
+}
+
+func (b *Backend) isCheckOverdue(now protocol.Time) bool {
+	return b.checkStart != 0 && now.Sub(b.checkStart) >= b.config.ProbeTimeout
 }
 
 func (b *Backend) failHungCalls(now protocol.Time, host *core.Host) {

@@ -34,6 +34,9 @@ var progressMetrics = []string{
 // Some versions of SGLang count a request's tokens only at its end.
 func (s progressSource) countsEveryToken() bool { return s == progressSlots || s == progressVLLM }
 
+// hasIndependentHealth reports whether the server is known to answer health checks during a prefill.
+func (s progressSource) hasIndependentHealth() bool { return s != progressNone && s != progressSGLang }
+
 // fetchStatus returns the body of a status page, or "" if there is none.
 func (b *Backend) fetchStatus(ctx context.Context, path string) string {
 	// llama.cpp answers /slots only between two batches, which may take long.

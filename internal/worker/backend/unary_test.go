@@ -59,14 +59,25 @@ func TestPlainUnaryRequestIsRebuiltFromItsStream(t *testing.T) {
 func TestUnaryRequestFailsIfItsStreamCannotBeRebuilt(t *testing.T) {
 	large := `{"choices":[{"delta":{"content":"` + strings.Repeat("a", testMaxOutputBytes/2) + `"}}]}`
 	for name, events := range map[string][]string{
-		"a tool call": {`{"choices":[{"delta":{"tool_calls":[{"index":0}]}}]}`},
-		"no choice":   nil,
-		"too large":   {large, large, large},
+		"audio":     {`{"choices":[{"delta":{"audio":{"data":"a"}}}]}`},
+		"no choice": nil,
+		"too large": {large, large, large},
 	} {
 		result, _ := startStreamingUnaryFixture(t, events...).runChat(`{}`)
 		require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause, name)
 		require.False(t, result.Outcome.Billed, name)
 	}
+}
+
+func TestToolCallsAreRebuiltFromTheirParts(t *testing.T) {
+	result, _ := startStreamingUnaryFixture(
+		t,
+		`{"choices":[{"delta":{"tool_calls":[{"index":0,"id":"a","type":"function","function":{"name":"f","arguments":"{"}}]}}]}`,
+		`{"choices":[{"delta":{"tool_calls":[{"index":1,"id":"b","function":{"name":"g"}}]}}]}`,
+		`{"choices":[{"delta":{"tool_calls":[{"index":0,"function":{"arguments":"}"}}]}}]}`,
+	).runChat(`{}`)
+	require.JSONEq(t, `[{"id":"a","type":"function","function":{"name":"f","arguments":"{}"}},
+		{"id":"b","function":{"name":"g","arguments":""}}]`, gjson.GetBytes(result.Body, "choices.0.message.tool_calls").Raw)
 }
 
 func FuzzUnaryAssembler(f *testing.F) {
@@ -77,7 +88,7 @@ func FuzzUnaryAssembler(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second string) {
 		assembler := newUnaryAssembler(protocol.EndpointChatCompletions, testMaxOutputBytes)
 		for _, event := range []string{first, second} {
-			if _, err := parseResponse([]byte(event)); err == nil {
+			if _, err := parseDocument([]byte(event)); err == nil {
 				assembler.addEvent([]byte("data: " + event + "\n\n"))
 			}
 		}

@@ -1,0 +1,185 @@
+package backend
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+func echoRequest(writer http.ResponseWriter, request *http.Request) {
+	writeFlushed(writer, `{"body":`+readBody(request)+`}`)
+}
+
+func TestRefusedFieldsAreLearnedAgainAfterARestart(t *testing.T) {
+	var refusedField atomic.Value
+	refusedField.Store("priority")
+	var isDown atomic.Bool
+	f := startFixture(t, startMock(t, echoRequest, map[string]http.HandlerFunc{
+		"/health": func(writer http.ResponseWriter, _ *http.Request) {
+			if isDown.Load() {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			}
+		},
+		probeRoute: func(writer http.ResponseWriter, request *http.Request) {
+			if gjson.Get(readBody(request), refusedField.Load().(string)).Exists() {
+				writer.WriteHeader(http.StatusBadRequest)
+			}
+			writeFlushed(writer, "{}")
+		},
+	}), 1, 0)
+	result, _ := f.runChat(`{"priority":-1,"max_completion_tokens":3}`)
+	require.JSONEq(t, `{"body":{"max_tokens":3}}`, string(result.Body))
+
+	isDown.Store(true)
+	f.waitForHealth(protocol.WorkerUnhealthy)
+	refusedField.Store("max_tokens")
+	isDown.Store(false)
+	f.waitForHealth(protocol.WorkerHealthy)
+	result, _ = f.runChat(`{"priority":-1,"max_tokens":3}`)
+	require.JSONEq(t, `{"body":{"priority":0,"max_completion_tokens":3}}`, string(result.Body))
+}
+
+func TestProbeUsesAnEndpointThatTheServerHas(t *testing.T) {
+	routes := map[string]http.HandlerFunc{"/v1/chat/completions": http.NotFound, "/v1/completions": http.NotFound}
+	f := startFixture(t, startMock(t, echoRequest, routes), 1, 0)
+	require.Equal(t, protocol.EndpointEmbeddings, f.backend.profile.Load().endpoint)
+	result, _ := f.runChat(`{}`)
+	require.EqualValues(t, http.StatusNotFound, result.Outcome.BackendStatus)
+	f.requireHealthyFor(200 * time.Millisecond)
+}
+
+// serveSlots returns a server with two slots. A closed request keeps its slot for the delay of its kind.
+func serveSlots(streamDelay, unaryDelay time.Duration) http.HandlerFunc {
+	const tokenTime = 4 * time.Millisecond
+	slots := make(chan struct{}, 2)
+	return func(writer http.ResponseWriter, request *http.Request) {
+		body := gjson.Parse(readBody(request))
+		slots <- struct{}{}
+		defer func() { <-slots }()
+		delay, output := unaryDelay, " "
+		if body.Get("stream").Bool() {
+			delay, output = streamDelay, tokenEvent
+		}
+		for range body.Get("max_tokens").Int() {
+			if request.Context().Err() != nil && delay != cancelNever {
+				time.Sleep(delay)
+				return
+			}
+			time.Sleep(tokenTime)
+			writeFlushed(writer, output)
+		}
+		writeFlushed(writer, "{}")
+	}
+}
+
+func TestCancelDelayIsMeasured(t *testing.T) {
+	const tolerance = 150 * time.Millisecond
+	for _, test := range []struct{ stream, unary, expected time.Duration }{
+		{0, 0, 0},
+		{400 * time.Millisecond, 0, 400 * time.Millisecond},
+		{0, 400 * time.Millisecond, 400 * time.Millisecond},
+		{cancelNever, cancelNever, cancelNever},
+		{0, cancelNever, cancelNever},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			config := startMock(t, nil, map[string]http.HandlerFunc{probeRoute: serveSlots(test.stream, test.unary)})
+			config.MeasureCancelDelay = true
+			f := startFixture(t, config, 2, time.Hour)
+			require.InDelta(t, test.expected, f.backend.worker.CancelDelay, float64(tolerance))
+		})
+	}
+}
+
+func TestTokensAreCountedOverAllChoices(t *testing.T) {
+	formatEvent := func(index int, text string, prompt, completion int) string {
+		return fmt.Sprintf(`data: {"choices":[{"index":%d,"text":%q}],"usage":{"prompt_tokens":%d,"completion_tokens":%d}}`+
+			"\n\n", index, text, prompt, completion)
+	}
+	image := `{"type":"image_url","image_url":{"url":"data:image/png;base64,` + strings.Repeat("A", 1000) + `"}}`
+	for name, test := range map[string]struct {
+		hasEventUsage      bool
+		fields, output     string
+		prompt, completion uint32
+		isEstimated        bool
+	}{
+		"usage of each choice": {
+			true, `"prompt":["a","b"],"n":2`,
+			formatEvent(0, "a", 5, 1) + formatEvent(1, "a", 5, 2) + formatEvent(2, "a", 7, 3) + formatEvent(0, "a", 5, 4),
+			12, 9, false,
+		},
+		"zero usage": {false, `"prompt":"a b c"`, formatEvent(0, "a", 0, 0) + formatEvent(0, "b c", 0, 0), 3, 3, true},
+		"token IDs":  {false, `"prompt":[100000,100001]`, tokenEvent, 2, 1, true},
+		"escapes":    {false, `"prompt":"\u4e2d\u4e2d\u4e2d\u4e2d\u4e2d\u4e2d"`, tokenEvent, 1, 1, true},
+		"media":      {false, `"messages":[{"role":"user","content":[{"text":"a b"},` + image + `]}]`, tokenEvent, 2, 1, true},
+		"events without content": {
+			false, `"prompt":"a"`, `data: {"choices":[{"delta":{"role":"assistant","content":""}}]}` + "\n\n:\n\n" + tokenEvent,
+			1, 1, true,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const lastEvent = `data: {"id":"last"}` + "\n\n"
+			serveProbe := func(writer http.ResponseWriter, request *http.Request) {
+				if gjson.Get(readBody(request), "stream").Bool() && test.hasEventUsage {
+					writeFlushed(writer, formatEvent(0, "a", 1, 1))
+				}
+				writeFlushed(writer, "{}")
+			}
+			f := startFixture(t, startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+				readBody(request)
+				writeFlushed(writer, test.output+lastEvent)
+				<-request.Context().Done()
+			}, map[string]http.HandlerFunc{probeRoute: serveProbe}), 1, 0)
+			id := f.submitRequest(protocol.EndpointCompletions, `{"stream":true,`+test.fields+`}`)
+			f.waitUntil("the last event", func() bool { return strings.HasSuffix(f.replies.Streams[id], lastEvent) })
+			f.cancelRequest(id)
+			result, stream := f.waitForResult(id)
+			require.Equal(t, []uint32{test.prompt, test.completion},
+				[]uint32{result.Outcome.PromptTokens, result.Outcome.CompletionTokens})
+			require.Equal(t, test.isEstimated, result.Outcome.Estimated)
+			if test.hasEventUsage {
+				require.NotContains(t, stream, "usage")
+			}
+		})
+	}
+}
+
+func TestErrorWithinAStreamKeepsItsStatusAndMessage(t *testing.T) {
+	f := startFixture(t, startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		writeFlushed(writer, gjson.Get(readBody(request), "reply").Str+"\n\n"+doneEvent)
+	}, nil), 1, 0)
+	for event, status := range map[string]uint16{
+		`data: {"error":{"message":"m","type":"BadRequestError","code":400}}`: 400,
+		`data: {"object":"error","message":"m","code":413}`:                   413,
+		`data: {"error":"m","error_type":"validation"}`:                       400,
+		`data: {"error":{"message":"m","http_status_code":422}}`:              422,
+		`error: {"message":"m","code":400}`:                                   400,
+		"event: error\n" + `data: {"message":"m","code":400}`:                 400,
+	} {
+		result, _ := f.runChat(fmt.Sprintf(`{"stream":true,"reply":%q}`, event))
+		require.Equal(t, status, result.Outcome.BackendStatus, event)
+		require.Equal(t, "m", gjson.GetBytes(result.Body, "error.message").Str, event)
+		require.False(t, result.Outcome.Billed || result.Outcome.NeverStarted, event)
+	}
+}
+
+func TestRefusalFreesTheRequestID(t *testing.T) {
+	f := startFixture(t, startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Retry-After", "7")
+		writer.WriteHeader(int(gjson.Get(readBody(request), "status").Int()))
+	}, nil), 1, 0)
+	for _, status := range []uint16{429, 503} {
+		result, _ := f.runChat(fmt.Sprintf(`{"status":%d}`, status))
+		require.Equal(t, status, result.Outcome.BackendStatus)
+		require.True(t, result.Outcome.FreesRequestID())
+		require.Equal(t, 7*time.Second, result.RetryAfter)
+	}
+}
