@@ -91,6 +91,16 @@ func (n *Node) GetWorkerStates(ctx context.Context, shard protocol.ShardID) []di
 	return nil
 }
 
+// GetFallbackReason returns why a shard that this process leads ignores the learner now, or "".
+func (n *Node) GetFallbackReason(shard protocol.ShardID) string {
+	if host := n.getShard(shard); host != nil {
+		if leadership := host.leadership.Load(); leadership != nil {
+			return leadership.GetLeader().GetFallbackReason()
+		}
+	}
+	return ""
+}
+
 // ListGateways returns the gateways that are connected to this process, or were within GatewayRetention.
 func (n *Node) ListGateways() []GatewayContact { return n.router.gateways.listContacts(time.Now()) }
 

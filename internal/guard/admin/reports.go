@@ -104,7 +104,7 @@ func (s *server) addShardCounts(
 	}
 	report.OpenTickets, report.Learner = counts.OpenTickets, LearnerStatus{Mode: LearnerActive}
 	if counts.LearnerFallback {
-		report.Learner = LearnerStatus{Mode: LearnerFallback, Reason: counts.LearnerReason}
+		report.Learner = LearnerStatus{Mode: LearnerFallback, Reason: s.node.GetFallbackReason(shard)}
 	}
 	if report.Leader != report.Member {
 		return

@@ -47,7 +47,7 @@ const (
 	windowEdge = 100 * time.Millisecond
 	// predictionFactor is how far an execution time may be from the predicted median.
 	predictionFactor = 4
-	// reasonProbation is the reason of a fallback that an earlier leader began.
+	// reasonProbation is the reason of a fallback while no rate is too high.
 	reasonProbation = "probation"
 )
 
@@ -60,10 +60,11 @@ type errorRate struct {
 // monitor is the Simplex switch between the learner and the baseline policy.
 // Proposals are scored in both modes.
 type monitor struct {
-	rates     [signalCount]errorRate
-	fallback  bool
-	reason    string
-	probation time.Duration
+	rates    [signalCount]errorRate
+	fallback bool
+	// isInherited is set for a fallback that an earlier leader began, until a rate is too high.
+	isInherited bool
+	probation   time.Duration
 	// goodSince is the start of the current run of good rates, or 0.
 	goodSince, restoredAt protocol.Time
 }
@@ -105,7 +106,7 @@ func (m *monitor) evaluate(now protocol.Time) {
 			*r = errorRate{rate: float64(r.errorCount) / float64(r.sampleCount), evaluatedAt: now}
 			hasEvidence = true
 			if r.rate > rule.limit {
-				m.enterFallback(now, rule.reason)
+				m.enterFallback(now)
 			}
 		} else if age >= signalExpiry && r.errorCount == 0 {
 			r.rate = 0
@@ -120,13 +121,12 @@ func (m *monitor) evaluate(now protocol.Time) {
 		m.goodSince = now
 	case now.Sub(m.goodSince) >= m.probation:
 		m.fallback = false
-		m.reason = ""
 		m.restoredAt = now
 	}
 }
 
-func (m *monitor) enterFallback(now protocol.Time, reason string) {
-	if m.fallback && m.reason != reasonProbation {
+func (m *monitor) enterFallback(now protocol.Time) {
+	if m.fallback && !m.isInherited {
 		return
 	}
 	if m.restoredAt != 0 && now.Sub(m.restoredAt) < recurrenceInterval {
@@ -134,18 +134,31 @@ func (m *monitor) enterFallback(now protocol.Time, reason string) {
 	} else {
 		m.probation = minProbation
 	}
-	m.fallback, m.reason = true, reason
+	m.fallback = true
+	m.isInherited = false
+}
+
+// findReason names the first rate above its limit, or else the first that prevents the learner's return.
+func (m *monitor) findReason() string {
+	for _, divisor := range [...]float64{1, 2} {
+		for signal, rule := range signalRules {
+			if m.rates[signal].rate > rule.limit/divisor {
+				return rule.reason
+			}
+		}
+	}
+	return reasonProbation
 }
 
 // SetFallback sets the mode that the log holds, after an election.
 func (s *Scheduler) SetFallback(fallback bool) {
-	s.monitor = monitor{fallback: fallback, probation: minProbation}
-	if fallback {
-		s.monitor.reason = reasonProbation
-	}
+	s.monitor = monitor{fallback: fallback, isInherited: fallback, probation: minProbation}
 }
 
-// GetLearnerMode reports whether the baseline policy is in charge, and why.
+// GetLearnerMode reports whether the baseline policy is in charge, and why that is so now.
 func (s *Scheduler) GetLearnerMode() (fallback bool, reason string) {
-	return s.monitor.fallback, s.monitor.reason
+	if !s.monitor.fallback {
+		return false, ""
+	}
+	return true, s.monitor.findReason()
 }

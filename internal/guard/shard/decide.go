@@ -131,6 +131,7 @@ func (l *Leader) decideNewRequest(
 		decision.Override = getOverride(decision, protocol.OverrideFallback) // in case the scheduler fails
 		job, scheduled = l.submitJob(from, decision, result.Standing.Contract)
 		decision.Override = getOverride(decision, scheduled.Override) // The ledger does not read it.
+		decision.OutsideShare = scheduled.OutsideShare                // Nor this.
 		update.FloorRemaining = result.Standing.Contract.FloorRPS - result.Standing.Counts.Offered - 1
 	}
 	admitted := l.tickets.reset(index, attempt.Model, l.elapsed)

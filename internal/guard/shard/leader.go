@@ -7,6 +7,7 @@
 package shard
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
@@ -73,6 +74,8 @@ type Leader struct {
 
 	fault      error // of the scheduler, until restartAfterFault
 	faultCount int
+
+	fallbackReason atomic.Pointer[string]
 
 	volatileState
 }
@@ -197,10 +200,7 @@ func (l *Leader) runStep(input *Input) {
 	})
 	l.assignQueuedTickets()
 	l.failExpiredTickets()
-	if learnerMode.Fallback != l.ledger.LearnerFallback {
-		reason := learnerMode.Reason[:min(len(learnerMode.Reason), maxReasonBytes)]
-		l.log.append(&record.LearnerMode{Fallback: learnerMode.Fallback, Reason: reason})
-	}
+	l.recordLearnerMode(learnerMode)
 	if l.ledger.GetClosedTickets().Len() > 0 && l.elapsed-l.lastEviction > evictionInterval {
 		l.evictRequestIDs()
 	}
@@ -249,4 +249,23 @@ func (l *Leader) selectPlans(current *catalog.Catalog, now protocol.Time) *recor
 		return nil
 	}
 	return plans
+}
+
+// recordLearnerMode logs a switch of the mode, and publishes the reason, which also changes between switches.
+func (l *Leader) recordLearnerMode(mode record.LearnerMode) {
+	reason := mode.Reason[:min(len(mode.Reason), maxReasonBytes)]
+	if mode.Fallback != l.ledger.LearnerFallback {
+		l.log.append(&record.LearnerMode{Fallback: mode.Fallback, Reason: reason})
+	}
+	if reason != l.GetFallbackReason() {
+		l.fallbackReason.Store(new(reason))
+	}
+}
+
+// GetFallbackReason returns why the baseline policy is in charge now, or "". It is safe for concurrent use.
+func (l *Leader) GetFallbackReason() string {
+	if reason := l.fallbackReason.Load(); reason != nil {
+		return *reason
+	}
+	return ""
 }

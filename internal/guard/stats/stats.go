@@ -66,7 +66,6 @@ type Totals struct {
 
 	OpenTickets     int
 	LearnerFallback bool
-	LearnerReason   string
 }
 
 // latencyWindow holds the latencies of the tickets that completed in one window.
@@ -96,7 +95,6 @@ func (c *Collector) Reset(state *ledger.Ledger) {
 	c.plans = state.Plans
 	c.OpenTickets = state.GetOpenTicketCount()
 	c.LearnerFallback = state.LearnerFallback
-	c.LearnerReason = ""
 	c.firstWindow = state.Time.Add(protocol.MaxAttemptLead).Window() + 1
 	c.coverage = coverage.NewTracker()
 	for gateway := range state.GetGateways() {
@@ -128,8 +126,6 @@ func (c *Collector) Apply(state *ledger.Ledger, next record.Record) error {
 		c.addGatewayCounts(state, &next.Counts)
 	case *record.Plans:
 		c.extendPlans(state)
-	case *record.LearnerMode:
-		c.LearnerReason = next.Reason
 	}
 	c.OpenTickets = state.GetOpenTicketCount()
 	c.LearnerFallback = state.LearnerFallback
