@@ -1,11 +1,13 @@
 // The admin API's types, as far as the page reads them, and its client.
 
 /** @typedef {{leader: string, replicas: {name: string, state: string, lag: number}[]}} Group */
-/** @typedef {{name: string, live_capacity_rps: number, floor_sum_rps: number, shortfall_rps: number, headroom_rps: number}} Model */
+/** @typedef {{name: string, live_capacity_rps: number, floor_sum_rps: number, shortfall_rps: number, headroom_rps: number, lending?: string}} Model */
 /** @typedef {{name: string, state: string, reason?: string, slots?: number, assigned?: number}} NodeHealth */
+/** @typedef {{offered: number, assured: number, best_effort: number, floor_missed: number, deadline_missed: number}} Counts */
+/** @typedef {Counts & {open_streams?: number, mean_latency_ms?: number, max_latency_ms?: number, incomplete: boolean}} MinuteCounts */
 /**
  * @typedef {{tenant: string, model: string, shard: number, floor_rps: number, reserved_rps: number, deadline_ms: number,
- *   state: string, reason?: string}} Contract
+ *   state: string, reason?: string, problem?: string, last_window: Counts | null, last_minute: MinuteCounts | null}} Contract
  */
 /**
  * @typedef {{stale: boolean, time: string, reported_by: string, problems: string[], control: Group,
@@ -14,7 +16,8 @@
  */
 /**
  * @typedef {{id: number, leader: string, time: string, totals: Record<string, number>, overrides: Record<string, number>,
- *   latency: Record<string, number[]>, contracts: {tenant: string, model: string, windows: number[][]}[]}} ShardActivity
+ *   latency: Record<string, number[]>, minute_latency: number[], gaps: [number, number][],
+ *   contracts: {tenant: string, model: string, windows: number[][]}[]}} ShardActivity
  */
 /** @typedef {{first_window: number, last_window: number, latency_bounds_ms: number[], shards: ShardActivity[]}} Activity */
 
@@ -42,7 +45,9 @@ export async function fetchStatus(token) {
   return /** @type {Status} */ (await fetchJson("v1/status", token));
 }
 
-/** @param {string} token @param {number} windowCount */
-export async function fetchActivity(token, windowCount) {
-  return /** @type {Activity} */ (await fetchJson(`v1/activity?windows=${windowCount}`, token));
+/** @param {string} token @param {number} windowCount @param {string[]} tenants are those whose windows are needed. */
+export async function fetchActivity(token, windowCount, tenants) {
+  // Without a tenant parameter, the answer has every contract.
+  const query = new URLSearchParams([["windows", String(windowCount)], ...["", ...tenants].map((name) => ["tenant", name])]);
+  return /** @type {Activity} */ (await fetchJson(`v1/activity?${query}`, token));
 }

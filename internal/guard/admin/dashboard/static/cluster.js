@@ -1,12 +1,10 @@
 // The panels about the whole cluster: summary tiles, traffic, latency, the learner, capacity and nodes.
 
 import { renderChart } from "./chart.js";
-import { RECENT_SECONDS } from "./contracts.js";
-import { createBadge, createHtml, createTable, formatNumber, getElement, getInput } from "./dom.js";
+import { createBadge, createHtml, createTable, formatCount, formatNumber, getElement, getInput } from "./dom.js";
 import { getLastValue, listPoints, sumValues } from "./history.js";
 
 /** @import {NodeHealth, Status} from "./api.js" */
-/** @import {Summary} from "./contracts.js" */
 /** @import {History, Sample} from "./history.js" */
 
 const OVERRIDE_COLORS = ["red", "violet", "amber", "teal", "pink", "olive", "green", "gray", "blue", "ink"];
@@ -33,11 +31,23 @@ function listSeries(samples, lines) {
   return lines.map(([label, color, name]) => ({ label, color, points: listPoints(samples, name) }));
 }
 
-/** @param {Status} status @param {History} history @param {Summary[]} summaries */
-export function renderTiles(status, history, summaries) {
+/** @param {Status} status @param {string} label @param {"floor_missed" | "deadline_missed"} field @param {string} alarmColor */
+function describeMisses(status, label, field, alarmColor) {
+  const minutes = status.contracts.map((contract) => contract.last_minute);
+  const count = sumValues(minutes.map((minute) => minute?.[field] ?? 0));
+  const isIncomplete = status.stale || minutes.some((minute) => !minute || minute.incomplete);
+  const streamCount = field === "deadline_missed" ? sumValues(minutes.map((minute) => minute?.open_streams ?? 0)) : 0;
+  const notes = [
+    "requests in the last 60 s",
+    ...(isIncomplete ? ["some counts are missing"] : []),
+    ...(streamCount ? [`${formatNumber(streamCount)} open streams count when they end`] : []),
+  ];
+  return [label, formatCount(count, isIncomplete), count ? alarmColor : isIncomplete ? "" : "green", notes.join("; ")];
+}
+
+/** @param {Status} status @param {History} history */
+export function renderTiles(status, history) {
   const getLatest = (/** @type {string} */ name) => getLastValue(listPoints(history.traffic, name));
-  const floorMissed = sumValues(summaries.map((summary) => summary.floorMissed));
-  const deadlineMissed = sumValues(summaries.map((summary) => summary.deadlineMissed));
   const shortfall = sumValues(status.models.map((model) => model.shortfall_rps));
   const headroom = sumValues(status.models.map((model) => model.headroom_rps));
   const isThin = status.models.some((model) => model.headroom_rps < 0.25 * model.floor_sum_rps);
@@ -49,18 +59,8 @@ export function renderTiles(status, history, summaries) {
       "",
       `${formatNumber(status.tenants.length)} tenants`,
     ],
-    [
-      "Floor missed",
-      formatNumber(floorMissed),
-      floorMissed ? "red" : "green",
-      `requests in the last ${RECENT_SECONDS} s`,
-    ],
-    [
-      "Late",
-      formatNumber(deadlineMissed),
-      deadlineMissed ? "amber" : "green",
-      `requests in the last ${RECENT_SECONDS} s`,
-    ],
+    describeMisses(status, "Floor missed", "floor_missed", "red"),
+    describeMisses(status, "Late", "deadline_missed", "amber"),
     shortfall
       ? ["Shortfall", `${formatNumber(shortfall)}/s`, "red", "floors beyond live capacity"]
       : [
@@ -69,7 +69,7 @@ export function renderTiles(status, history, summaries) {
           isThin ? "amber" : "",
           isThin ? "under 25% of a model's floors" : "no shortfall",
         ],
-    ["Latency p99", `${formatNumber(getLatest("p99"))} ms`, "", "all completed requests"],
+    ["Latency p99", `${formatNumber(history.minuteP99)} ms`, "", "completed in the last 60 s"],
     [
       "Learner",
       isActive ? "Active" : "Fallback",
@@ -135,6 +135,7 @@ export function renderClusterCharts(status, history) {
     ["Shortfall", "red", `${selector.value}/shortfall_rps`],
   ]);
   renderChart("capacity-chart", capacity, end);
+  getElement("lending").textContent = status.models.find(({ name }) => name === selector.value)?.lending ?? "";
 }
 
 /** @param {Status} status */

@@ -1,15 +1,14 @@
 // The table of contracts, and the charts of the selected one. Only one page of rows is in the document.
 
 import { createSparkline, renderChart } from "./chart.js";
-import { createBadge, createHtml, createTable, formatNumber, getElement, getInput } from "./dom.js";
-import { getContractKey, getLastValue } from "./history.js";
+import { createBadge, createHtml, createTable, formatCount, formatNumber, getElement, getInput } from "./dom.js";
+import { getContractKey } from "./history.js";
 
-/** @import {Contract, Status} from "./api.js" */
+/** @import {Contract, Counts} from "./api.js" */
 /** @import {History, Point} from "./history.js" */
 
 const PAGE_SIZE = 10;
-/** The time over which the table counts misses and ranks load. */
-export const RECENT_SECONDS = 60;
+const SPARKLINE_SECONDS = 60;
 const nameCollator = new Intl.Collator("en", { numeric: true });
 const HEADINGS = [
   "Tenant",
@@ -24,35 +23,26 @@ const HEADINGS = [
   "Late",
 ];
 
-/** Returns each contract's totals over RECENT_SECONDS. @param {Status} status @param {History} history */
-export function summarizeContracts(status, history) {
-  return status.contracts.map((contract) => {
-    const getTotal = history.getContractTotals(contract, RECENT_SECONDS);
-    return {
-      contract,
-      getPoints: history.getContractSeries(contract),
-      offered: getTotal("offered"),
-      floorMissed: getTotal("floorMissed"),
-      deadlineMissed: getTotal("deadlineMissed"),
-    };
-  });
+/** @typedef {ReturnType<History["getContractSeries"]>} GetPoints */
+
+/** @param {keyof Counts} field @returns {(a: Contract, b: Contract) => number} */
+function orderByCount(field) {
+  return (a, b) => (b.last_minute?.[field] ?? 0) - (a.last_minute?.[field] ?? 0);
 }
 
-/** @typedef {ReturnType<typeof summarizeContracts>[number]} Summary */
-
-/** @type {Record<string, (a: Summary, b: Summary) => number>} */
+/** @type {Record<string, (a: Contract, b: Contract) => number>} */
 const ORDERS = {
   problems: (a, b) =>
-    b.floorMissed - a.floorMissed ||
-    b.deadlineMissed - a.deadlineMissed ||
-    Number(b.contract.state === "shortfall") - Number(a.contract.state === "shortfall") ||
-    b.contract.floor_rps - a.contract.floor_rps,
-  offered: (a, b) => b.offered - a.offered,
-  name: (a, b) => nameCollator.compare(a.contract.tenant, b.contract.tenant),
+    orderByCount("floor_missed")(a, b) ||
+    orderByCount("deadline_missed")(a, b) ||
+    Number(b.state === "shortfall") - Number(a.state === "shortfall") ||
+    b.floor_rps - a.floor_rps,
+  offered: orderByCount("offered"),
+  name: (a, b) => nameCollator.compare(a.tenant, b.tenant),
 };
 
-/** @param {Summary} summary @param {number} [seconds] */
-function listTrafficSeries({ getPoints }, seconds) {
+/** @param {GetPoints} getPoints @param {number} [seconds] */
+function listTrafficSeries(getPoints, seconds) {
   const bestEffort = getPoints("bestEffort", seconds);
   const assured = getPoints("assured", seconds);
   /** @type {Point[]} */
@@ -65,12 +55,12 @@ function listTrafficSeries({ getPoints }, seconds) {
   ];
 }
 
-/** @param {Summary} summary @param {number} lastWindow */
-function listCells(summary, lastWindow) {
-  const { contract } = summary;
-  const series = listTrafficSeries(summary, RECENT_SECONDS);
-  const createMissCount = (/** @type {number} */ count) =>
-    createHtml("span", { class: count ? "alarm" : "muted" }, formatNumber(count));
+/** @param {Contract} contract @param {History} history */
+function listCells(contract, history) {
+  const { last_window: window, last_minute: minute } = contract;
+  const series = listTrafficSeries(history.getContractSeries(contract), SPARKLINE_SECONDS);
+  const createMissCount = (count = Number.NaN) =>
+    createHtml("span", { class: count ? "alarm" : "muted" }, formatCount(count, minute?.incomplete ?? false));
   return [
     createHtml(
       "button",
@@ -78,99 +68,130 @@ function listCells(summary, lastWindow) {
       contract.tenant,
     ),
     createHtml("span", { class: "name", title: contract.model }, contract.model),
-    createBadge(contract.state, { reserved: "green", shortfall: "red" }[contract.state] ?? "gray", contract.reason),
+    contract.problem
+      ? createBadge(contract.state === "shortfall" ? "shortfall" : "degraded", "red", contract.problem)
+      : createBadge(contract.state, { reserved: "green", shortfall: "red" }[contract.state] ?? "gray", contract.reason),
     createSparkline(
       series.filter(({ label }) => label !== "Assured"),
-      lastWindow - RECENT_SECONDS + 1,
-      lastWindow,
+      history.lastWindow - SPARKLINE_SECONDS + 1,
+      history.lastWindow,
     ),
-    ...series.slice(0, 2).map(({ points }) => formatNumber(getLastValue(points))),
+    formatNumber(window ? window.offered : Number.NaN),
+    formatNumber(window ? window.assured + window.best_effort : Number.NaN),
     formatNumber(contract.floor_rps),
-    formatNumber(getLastValue(summary.getPoints("meanLatency", 1))),
-    createMissCount(summary.floorMissed),
-    createMissCount(summary.deadlineMissed),
+    formatNumber(minute?.mean_latency_ms ?? Number.NaN),
+    createMissCount(minute?.floor_missed),
+    createMissCount(minute?.deadline_missed),
   ];
 }
 
-/** @param {Summary | undefined} summary @param {number} lastWindow */
-function renderDetails(summary, lastWindow) {
-  getElement("contract-title").textContent = summary
-    ? `${summary.contract.tenant} / ${summary.contract.model}`
-    : "No contract";
-  const traffic = summary ? listTrafficSeries(summary) : [];
-  if (summary?.getPoints("reserved").some(([, value], index) => value < (traffic[3]?.points[index]?.[1] ?? 0))) {
-    traffic.push({ label: "Reserved", color: "red", points: summary.getPoints("reserved"), isLimit: true });
+/** @param {Contract | undefined} contract @param {History} history */
+function renderDetails(contract, history) {
+  getElement("contract-title").textContent = contract ? `${contract.tenant} / ${contract.model}` : "No contract";
+  /** @type {GetPoints} */
+  const getPoints = contract ? history.getContractSeries(contract) : () => [];
+  const traffic = listTrafficSeries(getPoints);
+  const floors = getPoints("floor");
+  if (getPoints("reserved").some(([, value], index) => value < (floors[index]?.[1] ?? 0))) {
+    traffic.push({ label: "Reserved", color: "red", points: getPoints("reserved"), isLimit: true });
   }
-  renderChart("contract-traffic-chart", traffic, lastWindow);
-  /** @type {Point[] | undefined} */
-  const deadline = summary
-    ?.getPoints("floor")
-    .map(([time, floor]) => [time, Number.isNaN(floor) ? floor : summary.contract.deadline_ms]);
+  renderChart("contract-traffic-chart", traffic, history.lastWindow);
+  /** @returns {Point[]} only the windows in which a request ended, in ms. */
+  const listLatencies = (/** @type {"meanLatency" | "maxLatency"} */ field) =>
+    getPoints(field).flatMap(([time, microseconds]) => (microseconds > 0 ? [[time, microseconds / 1000]] : []));
+  /** @type {Point[]} */
+  const deadline = floors.map(([time, floor]) => [time, contract && floor ? contract.deadline_ms : Number.NaN]);
   const latency = [
-    { label: "Mean", color: "blue", points: summary?.getPoints("meanLatency") ?? [] },
-    { label: "Maximum", color: "violet", points: summary?.getPoints("maxLatency") ?? [] },
-    { label: "Deadline", color: "ink", points: deadline ?? [], isLimit: true },
+    { label: "Mean", color: "blue", points: listLatencies("meanLatency") },
+    { label: "Maximum", color: "violet", points: listLatencies("maxLatency") },
+    { label: "Deadline", color: "ink", points: deadline, isLimit: true },
   ];
-  renderChart("contract-latency-chart", latency, lastWindow);
+  renderChart("contract-latency-chart", latency, history.lastWindow);
+}
+
+/** @param {Event} event @returns {string | undefined} the key of the contract in the event's row. */
+function findRowKey({ target }) {
+  return target instanceof Element ? target.closest("tr")?.querySelector("button")?.value : undefined;
 }
 
 /** The table's filter, order, page and selection. */
 export class ContractView {
+  /** @type {Contract[]} */
+  contracts = [];
+  #history;
   #pageIndex = 0;
   #selectedKey = "";
-  /** @type {Summary[]} */
-  #summaries = [];
-  #lastWindow = 0;
 
-  constructor() {
+  /** @param {History} history */
+  constructor(history) {
+    this.#history = history;
     const showPage = (/** @type {number} */ index) => {
       this.#pageIndex = index;
-      this.render(this.#summaries, this.#lastWindow);
+      this.render();
     };
     for (const id of ["search", "order"]) getElement(id).addEventListener("input", () => showPage(0));
     getElement("previous").addEventListener("click", () => showPage(this.#pageIndex - 1));
     getElement("next").addEventListener("click", () => showPage(this.#pageIndex + 1));
-    // A poll may replace the row between pointerdown and click. The keyboard causes only a click.
-    for (const type of ["pointerdown", "click"]) {
-      getElement("contract-table").addEventListener(type, ({ target }) => {
-        const key = target instanceof Element && target.closest("tr")?.querySelector("button")?.value;
-        if (!key || key === this.#selectedKey) return;
-        this.#selectedKey = key;
-        showPage(this.#pageIndex);
-      });
-    }
+    // A poll may replace the row while it is pressed, which prevents a click. Scrolling ends without a pointerup.
+    const table = getElement("contract-table");
+    /** @type {string | undefined} */
+    let pressedKey;
+    table.addEventListener("pointerdown", (event) => {
+      pressedKey = findRowKey(event);
+    });
+    table.addEventListener("pointerup", () => {
+      this.#selectContract(pressedKey);
+      pressedKey = undefined;
+    });
+    table.addEventListener("click", (event) => {
+      const isKeyboard = event.detail === 0;
+      if (isKeyboard) this.#selectContract(findRowKey(event));
+    });
   }
 
-  /** @param {Summary[]} summaries @param {number} lastWindow */
-  render(summaries, lastWindow) {
-    this.#summaries = summaries;
-    this.#lastWindow = lastWindow;
+  /** @param {string | undefined} key */
+  #selectContract(key) {
+    if (!key || key === this.#selectedKey) return;
+    this.#selectedKey = key;
+    this.render();
+  }
+
+  #computePage() {
     const query = getInput("search").value.trim().toLowerCase();
-    const matches = summaries.filter(({ contract }) =>
-      `${contract.tenant} ${contract.model}`.toLowerCase().includes(query),
-    );
+    const matches = this.contracts.filter(({ tenant, model }) => `${tenant} ${model}`.toLowerCase().includes(query));
     matches.sort(ORDERS[getInput("order").value]);
     const lastPageIndex = Math.max(Math.ceil(matches.length / PAGE_SIZE) - 1, 0);
     this.#pageIndex = Math.min(this.#pageIndex, lastPageIndex);
     const first = this.#pageIndex * PAGE_SIZE;
     const page = matches.slice(first, first + PAGE_SIZE);
+    const selected = this.contracts.find((contract) => getContractKey(contract) === this.#selectedKey) ?? page[0];
+    return { page, selected, first, lastPageIndex, matchCount: matches.length };
+  }
+
+  /** Returns the tenants whose series render needs. */
+  listVisibleTenants() {
+    const { page, selected } = this.#computePage();
+    return [...page, ...(selected ? [selected] : [])].map((contract) => contract.tenant);
+  }
+
+  render() {
+    const { page, selected, first, lastPageIndex, matchCount } = this.#computePage();
     getElement("page").textContent = page.length
-      ? `${first + 1}–${first + page.length} of ${formatNumber(matches.length)}`
+      ? `${first + 1}–${first + page.length} of ${formatNumber(matchCount)}`
       : "No match";
     getInput("previous").disabled = this.#pageIndex === 0;
     getInput("next").disabled = this.#pageIndex === lastPageIndex;
 
-    const selected = summaries.find(({ contract }) => getContractKey(contract) === this.#selectedKey) ?? page[0];
     const focusedKey = document.querySelector("#contract-table button:focus")?.getAttribute("value");
     const table = createTable(
       HEADINGS,
-      page.map((summary) => listCells(summary, lastWindow)),
+      page.map((contract) => listCells(contract, this.#history)),
     );
     getElement("contract-table").replaceChildren(table);
     for (const [index, button] of table.querySelectorAll("button").entries()) {
       button.closest("tr")?.classList.toggle("selected", page[index] === selected);
       if (button.value === focusedKey) button.focus({ preventScroll: true });
     }
-    renderDetails(selected, lastWindow);
+    renderDetails(selected, this.#history);
   }
 }

@@ -51,6 +51,11 @@ export function formatNumber(value) {
   return Number.isNaN(value) ? "–" : integerFormat.format(value);
 }
 
+/** @param {number} count is NaN if it is unknown. @param {boolean} isIncomplete */
+export function formatCount(count, isIncomplete) {
+  return formatNumber(count) + (isIncomplete && !Number.isNaN(count) ? "?" : "");
+}
+
 /** @param {number} unixSeconds */
 export function formatTime(unixSeconds) {
   return new Date(unixSeconds * 1000).toISOString().slice(11, 19);

@@ -1,11 +1,11 @@
-// The time series that the page accumulates from its polls. NaN means unknown, and is drawn as a gap.
+// The time series of the page. NaN means unknown, and is drawn as a gap.
 
 /** @import {Activity, Contract, ShardActivity, Status} from "./api.js" */
 
 export const HISTORY_SECONDS = 120;
 
-/** A contract's series. The first seven follow the window in a row of the API. */
-export const FIELDS = /** @type {const} */ ([
+/** A contract's series, as they follow the window in a row of the API. */
+const FIELDS = /** @type {const} */ ([
   "offered",
   "assured",
   "bestEffort",
@@ -16,7 +16,6 @@ export const FIELDS = /** @type {const} */ ([
   "floor",
   "reserved",
 ]);
-const FIELD_INDEXES = new Map(FIELDS.map((field, index) => [field, index]));
 
 /** @typedef {[time: number, value: number]} Point */
 /** @typedef {{time: number, values: Map<string, number>}} Sample */
@@ -24,11 +23,6 @@ const FIELD_INDEXES = new Map(FIELDS.map((field, index) => [field, index]));
 /** @param {{tenant: string, model: string}} contract */
 export function getContractKey(contract) {
   return JSON.stringify([contract.tenant, contract.model]);
-}
-
-/** @param {number} window */
-function getOffset(window) {
-  return (window % HISTORY_SECONDS) * FIELDS.length;
 }
 
 /** @param {number[]} values */
@@ -52,7 +46,7 @@ function computeQuantile(counts, bounds, quantile) {
   return Number.NaN;
 }
 
-/** The last HISTORY_SECONDS of the cluster's and of each contract's series. */
+/** The last HISTORY_SECONDS. The cluster's series accumulate from the polls; a contract's are those of the latest. */
 export class History {
   /** The newest complete window. */
   lastWindow = 0;
@@ -60,13 +54,17 @@ export class History {
   traffic = [];
   /** @type {Sample[]} */
   capacity = [];
-  /** @type {Map<string, Float32Array>} Window w of a contract starts at getOffset(w). */
-  #contracts = new Map();
+  /** The 99th percentile of the last minute's latencies, in ms. */
+  minuteP99 = Number.NaN;
+  /** @type {ShardActivity[]} */
+  #shards = [];
+  /** @type {string[]} The tenants whose windows #shards has. */
+  #tenants = [];
   /** @type {Map<number, ShardActivity>} */
   #previousShards = new Map();
 
-  /** @param {Status} status @param {Activity | undefined} activity is undefined if no guard gave one. */
-  addPoll(status, activity) {
+  /** @param {Status} status @param {Activity | undefined} activity is undefined if no guard gave one. @param {string[]} tenants */
+  addPoll(status, activity, tenants) {
     const time = status.stale ? this.lastWindow + 1 : Date.parse(status.time) / 1000;
     const capacity = new Map();
     for (const model of status.stale ? [] : status.models) {
@@ -79,7 +77,12 @@ export class History {
     this.traffic.push({ time, values: rates });
     for (const shard of activity?.shards ?? []) this.#previousShards.set(shard.id, shard);
     for (const samples of [this.capacity, this.traffic]) samples.splice(0, samples.length - HISTORY_SECONDS);
-    if (activity) this.#addWindows(status, activity);
+    this.#shards = activity?.shards ?? [];
+    this.#tenants = tenants;
+    this.lastWindow = activity?.last_window ?? this.lastWindow;
+    const bounds = this.#shards.length === status.shards.length ? (activity?.latency_bounds_ms ?? []) : [];
+    const counts = bounds.map((_, index) => sumValues(this.#shards.map((shard) => shard.minute_latency[index] ?? 0)));
+    this.minuteP99 = computeQuantile(counts, bounds, 0.99);
   }
 
   /**
@@ -118,60 +121,19 @@ export class History {
     return values;
   }
 
-  /** @param {Status} status @param {Activity} activity */
-  #addWindows(status, activity) {
-    const { first_window: first, last_window: last } = activity;
-    const reportedShards = new Set(activity.shards.map((shard) => shard.id));
-    const reported = new Map(
-      activity.shards.flatMap((shard) => shard.contracts.map((c) => [getContractKey(c), c.windows])),
-    );
-    const firstNew = Math.max(this.lastWindow, last - HISTORY_SECONDS) + 1;
-    const contracts = new Map();
-    for (const contract of status.contracts) {
-      const key = getContractKey(contract);
-      const series = this.#contracts.get(key) ?? new Float32Array(HISTORY_SECONDS * FIELDS.length).fill(Number.NaN);
-      contracts.set(key, series);
-      for (let window = firstNew; window <= last; window++) {
-        series.fill(Number.NaN, getOffset(window), getOffset(window) + FIELDS.length);
-        if (window >= first)
-          series.set([contract.floor_rps, contract.reserved_rps], getOffset(window) + FIELDS.length - 2);
-      }
-      if (!reportedShards.has(contract.shard)) continue;
-      for (let window = first; window <= last; window++) series.fill(0, getOffset(window), getOffset(window) + 5);
-      for (const [window = 0, ...counts] of reported.get(key) ?? []) {
-        const latencies = counts.splice(5).map((microseconds) => microseconds / 1000 || Number.NaN);
-        if (window <= last) series.set([...counts, ...latencies], getOffset(window));
-      }
-    }
-    this.#contracts = contracts;
-    this.lastWindow = Math.max(this.lastWindow, last);
-  }
-
-  /** Returns a function that sums a field's known values over the last `seconds`. @param {Contract} contract @param {number} seconds */
-  getContractTotals(contract, seconds) {
-    const series = this.#contracts.get(getContractKey(contract));
-    return (/** @type {typeof FIELDS[number]} */ field) => {
-      const fieldIndex = FIELD_INDEXES.get(field) ?? 0;
-      let total = 0;
-      for (let window = this.lastWindow - seconds + 1; window <= this.lastWindow; window++) {
-        total += series?.[getOffset(window) + fieldIndex] || 0;
-      }
-      return total;
-    };
-  }
-
   /** @param {Contract} contract @returns {(field: typeof FIELDS[number], seconds?: number) => Point[]} */
   getContractSeries(contract) {
-    const series = this.#contracts.get(getContractKey(contract));
-    return (field, seconds = HISTORY_SECONDS) => {
-      const fieldIndex = FIELD_INDEXES.get(field) ?? 0;
-      /** @type {Point[]} */
-      const points = [];
-      for (let window = this.lastWindow - seconds + 1; window <= this.lastWindow; window++) {
-        points.push([window, series?.[getOffset(window) + fieldIndex] ?? Number.NaN]);
-      }
-      return points;
-    };
+    const shard = this.#tenants.includes(contract.tenant) ? this.#shards.find(({ id }) => id === contract.shard) : undefined;
+    const windows = shard?.contracts.find((other) => getContractKey(other) === getContractKey(contract))?.windows;
+    const rows = new Map(windows?.map(([window, ...row]) => [window, row]));
+    const emptyRow = [0, 0, 0, 0, 0, 0, 0, contract.floor_rps, Number.NaN];
+    const getRow = (/** @type {number} */ window) =>
+      rows.get(window) ?? (!shard || shard.gaps.some(([first, last]) => first <= window && window <= last) ? [] : emptyRow);
+    return (field, seconds = HISTORY_SECONDS) =>
+      Array.from({ length: seconds }, (_, index) => {
+        const window = this.lastWindow - seconds + 1 + index;
+        return [window, getRow(window)[FIELDS.indexOf(field)] ?? Number.NaN];
+      });
   }
 }
 

@@ -2,24 +2,19 @@
 
 import { AuthenticationError, fetchActivity, fetchStatus } from "./api.js";
 import { renderClusterCharts, renderGuards, renderNodes, renderTiles } from "./cluster.js";
-import { ContractView, summarizeContracts } from "./contracts.js";
+import { ContractView } from "./contracts.js";
 import { createBadge, createHtml, formatTime, getElement, getInput } from "./dom.js";
-import { History } from "./history.js";
+import { HISTORY_SECONDS, History } from "./history.js";
 
 /** @import {Status} from "./api.js" */
 
 const POLL_INTERVAL_MS = 1000;
-/** The most windows that a guard keeps. */
-const MAX_WINDOWS = 14;
-/** A window's counts change for this many seconds, as requests end and gateways report what they shed. */
-const SETTLING_WINDOWS = 4;
 const TOKEN_KEY = "floorguard-token";
 
 const series = new History();
-const contractView = new ContractView();
+const contractView = new ContractView(series);
 /** @type {Status | undefined} */
 let status;
-let lastActivityMs = Number.NEGATIVE_INFINITY;
 
 /** @param {string} health @param {string} color @param {string[]} problems */
 function renderHealth(health, color, problems) {
@@ -29,11 +24,10 @@ function renderHealth(health, color, problems) {
 
 function renderPanels() {
   if (!status) return;
-  const summaries = summarizeContracts(status, series);
   getElement("source").textContent = `${formatTime(Date.parse(status.time) / 1000)} UTC, from ${status.reported_by}`;
-  renderTiles(status, series, summaries);
+  renderTiles(status, series);
   renderClusterCharts(status, series);
-  contractView.render(summaries, series.lastWindow);
+  contractView.render();
   renderGuards(status);
   renderNodes("gateways", "Gateway", status.gateways);
   renderNodes("learners", "Learner", status.learners);
@@ -42,19 +36,15 @@ function renderPanels() {
 
 /** @param {string} token */
 async function refreshPage(token) {
-  const startMs = performance.now();
-  const windowCount = Math.min(SETTLING_WINDOWS + Math.floor((startMs - lastActivityMs) / 1000), MAX_WINDOWS);
+  const newStatus = await fetchStatus(token);
+  contractView.contracts = newStatus.contracts;
+  const tenants = contractView.listVisibleTenants();
   // Without a majority there is a stale status but no activity.
-  const [newStatus, activity] = await Promise.all([
-    fetchStatus(token),
-    fetchActivity(token, windowCount).catch(() => undefined),
-  ]);
+  const activity = await fetchActivity(token, HISTORY_SECONDS, tenants).catch(() => undefined);
   status = newStatus;
-  series.addPoll(status, activity);
+  series.addPoll(status, activity, tenants);
   const problems = [...status.problems];
-  if (activity?.shards.length === status.shards.length) {
-    lastActivityMs = startMs;
-  } else {
+  if (activity?.shards.length !== status.shards.length) {
     problems.push("The counts of at least one shard are missing, so the charts have a gap.");
   }
   getElement("content").hidden = false;
