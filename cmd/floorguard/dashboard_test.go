@@ -1,14 +1,20 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/cli/clusterfile"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/testing/testenv"
 )
@@ -90,5 +96,58 @@ func TestDashboardInChromium(t *testing.T) {
 		),
 		fmt.Sprint("GUARD_1_PID=", c.file.FindNode("guard-1").PID),
 		fmt.Sprint("GUARD_2_PID=", c.file.FindNode("guard-2").PID),
+	)
+}
+
+// startDelayingBackend returns the URL of a model server that takes as long as the prompt says, or else fails.
+func startDelayingBackend(t *testing.T) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		if r.Method == http.MethodGet {
+			fmt.Fprint(w, `{"data": [{"id": "sim"}]}`)
+			return
+		}
+		var body struct{ Prompt string }
+		decodeErr := json.NewDecoder(r.Body).Decode(&body)
+		delay, err := time.ParseDuration(body.Prompt)
+		if decodeErr != nil || err != nil {
+			http.Error(w, "the prompt is not a duration", http.StatusInternalServerError)
+			return
+		}
+		select {
+		case <-time.After(delay):
+		case <-r.Context().Done():
+		}
+		fmt.Fprint(w, `{"choices": [{"index": 0, "text": "a", "finish_reason": "stop"}],
+			"usage": {"prompt_tokens": 1, "completion_tokens": 1}}`)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestDashboardFiguresEqualTheReport(t *testing.T) {
+	t.Parallel() // It mostly waits for its longest request.
+	browser := testenv.RequireProgram(t, "chromium")
+	testenv.RequireNodeModules(t, repositoryRoot)
+	tenants := writeFile(t, `tenants:
+- {name: acme, contracts: [{model: sim, floor_rps: 20, deadline_ms: 6000}]}
+- {name: other, contracts: [{model: sim, floor_rps: 1, deadline_ms: 6000}]}`)
+	c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1", "--slots", "200", "--capacity-rps", "30",
+		"--backend", startDelayingBackend(t), "--model", "sim", "--tenants", tenants)
+	var guardPIDs []string
+	for _, guard := range c.file.ListNodes(pki.RoleGuard) {
+		guardPIDs = append(guardPIDs, strconv.Itoa(guard.PID))
+	}
+	gateway := c.file.FindNode("gateway-1")
+	runNodeTest(t, "dashboard_figures.test.js",
+		"CHROMIUM="+browser,
+		"LINK="+c.getDashboardLink(),
+		runMainVariable+"=1",
+		"FLOORGUARD="+newCommand(t).Path,
+		"CLUSTER_FILE="+filepath.Join(c.directory, clusterfile.FileName),
+		"API_KEY="+c.file.APIKeys["acme"],
+		"GATEWAY_URL="+gateway.URL,
+		"GATEWAY_PID="+strconv.Itoa(gateway.PID),
+		"GUARD_PIDS="+strings.Join(guardPIDs, ","),
 	)
 }

@@ -48,6 +48,9 @@ export async function fetchStatus(token) {
 /** @param {string} token @param {number} windowCount @param {string[]} tenants are those whose windows are needed. */
 export async function fetchActivity(token, windowCount, tenants) {
   // Without a tenant parameter, the answer has every contract.
-  const query = new URLSearchParams([["windows", String(windowCount)], ...["", ...tenants].map((name) => ["tenant", name])]);
+  const query = new URLSearchParams([
+    ["windows", String(windowCount)],
+    ...["", ...tenants].map((name) => ["tenant", name]),
+  ]);
   return /** @type {Activity} */ (await fetchJson(`v1/activity?${query}`, token));
 }

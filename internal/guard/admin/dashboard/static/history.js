@@ -123,12 +123,15 @@ export class History {
 
   /** @param {Contract} contract @returns {(field: typeof FIELDS[number], seconds?: number) => Point[]} */
   getContractSeries(contract) {
-    const shard = this.#tenants.includes(contract.tenant) ? this.#shards.find(({ id }) => id === contract.shard) : undefined;
+    const shard = this.#tenants.includes(contract.tenant)
+      ? this.#shards.find(({ id }) => id === contract.shard)
+      : undefined;
     const windows = shard?.contracts.find((other) => getContractKey(other) === getContractKey(contract))?.windows;
     const rows = new Map(windows?.map(([window, ...row]) => [window, row]));
     const emptyRow = [0, 0, 0, 0, 0, 0, 0, contract.floor_rps, Number.NaN];
     const getRow = (/** @type {number} */ window) =>
-      rows.get(window) ?? (!shard || shard.gaps.some(([first, last]) => first <= window && window <= last) ? [] : emptyRow);
+      rows.get(window) ??
+      (!shard || shard.gaps.some(([first, last]) => first <= window && window <= last) ? [] : emptyRow);
     return (field, seconds = HISTORY_SECONDS) =>
       Array.from({ length: seconds }, (_, index) => {
         const window = this.lastWindow - seconds + 1 + index;
