@@ -99,7 +99,7 @@ func TestDashboardInChromium(t *testing.T) {
 	)
 }
 
-// startDelayingBackend returns the URL of a model server that takes as long as the prompt says, or else fails.
+// startDelayingBackend returns the URL of a model server that takes as long as the prompt says, and fails for "fail".
 func startDelayingBackend(t *testing.T) string {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
@@ -108,12 +108,11 @@ func startDelayingBackend(t *testing.T) string {
 			return
 		}
 		var body struct{ Prompt string }
-		decodeErr := json.NewDecoder(r.Body).Decode(&body)
-		delay, err := time.ParseDuration(body.Prompt)
-		if decodeErr != nil || err != nil {
-			http.Error(w, "the prompt is not a duration", http.StatusInternalServerError)
+		if json.NewDecoder(r.Body).Decode(&body) != nil || body.Prompt == "fail" {
+			http.Error(w, "failed", http.StatusInternalServerError)
 			return
 		}
+		delay, _ := time.ParseDuration(body.Prompt) // The worker's own checks have another prompt, and get no delay.
 		select {
 		case <-time.After(delay):
 		case <-r.Context().Done():

@@ -24,12 +24,28 @@ groups:
           summary: "In-floor requests of {{ $labels.tenant }} were not admitted"
           runbook: docs/runbooks.md#floorguardfloormissed
       - alert: FloorguardDeadlinesMissed
-        expr: max by (tenant, model) (increase(floorguard_deadline_missed_total[5m])) > 10
+        expr: >
+          max by (tenant, model) (increase(floorguard_deadline_missed_total[5m]) + floorguard_overdue_requests)
+          > 0.001 * max by (tenant, model) (increase(floorguard_conforming_total[5m]) + floorguard_overdue_requests)
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "Conforming requests of {{ $labels.tenant }} keep failing or missing their deadline"
           runbook: docs/runbooks.md#floorguarddeadlinesmissed
+      - alert: FloorguardNoGateway
+        expr: max(floorguard_live_gateways) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway reaches a guard"
+          runbook: docs/runbooks.md#floorguardnogateway
+      - alert: FloorguardCountsIncomplete
+        expr: min by (group) (floorguard_counts_incomplete) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} lacks a gateway's counts, so missed floors may be hidden"
+          runbook: docs/runbooks.md#floorguardcountsincomplete
       - alert: FloorguardNoLeader
         expr: max by (group) (floorguard_is_leader) == 0 or max by (group) (floorguard_has_leader) == 0
         for: 10s

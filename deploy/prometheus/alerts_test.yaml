@@ -40,7 +40,16 @@ tests:
               runbook: docs/runbooks.md#floorguardfloormissed
   - interval: 1m
     input_series:
-      - {series: 'floorguard_deadline_missed_total{tenant="a",model="m"}', values: 0+1x9 10+20x20}
+      # Tenant a misses few requests, but half of them. Tenant b stays within 0.1%, and tenant c's never end.
+      - {series: 'floorguard_deadline_missed_total{tenant="a",model="m"}', values: 0x9 0+1x20}
+      - {series: 'floorguard_conforming_total{tenant="a",model="m"}', values: 0+2x30}
+      - {series: 'floorguard_overdue_requests{tenant="a",model="m"}', values: 0x30}
+      - {series: 'floorguard_deadline_missed_total{tenant="b",model="m"}', values: 0+20x30}
+      - {series: 'floorguard_conforming_total{tenant="b",model="m"}', values: 0+60000x30}
+      - {series: 'floorguard_overdue_requests{tenant="b",model="m"}', values: 0x30}
+      - {series: 'floorguard_deadline_missed_total{tenant="c",model="m"}', values: 0x30}
+      - {series: 'floorguard_conforming_total{tenant="c",model="m"}', values: 0x30}
+      - {series: 'floorguard_overdue_requests{tenant="c",model="m"}', values: 0x9 3x20}
     alert_rule_test:
       - {alertname: FloorguardDeadlinesMissed, eval_time: 9m}
       - alertname: FloorguardDeadlinesMissed
@@ -50,6 +59,36 @@ tests:
             exp_annotations:
               summary: Conforming requests of a keep failing or missing their deadline
               runbook: docs/runbooks.md#floorguarddeadlinesmissed
+          - exp_labels: {severity: warning, model: m, tenant: c}
+            exp_annotations:
+              summary: Conforming requests of c keep failing or missing their deadline
+              runbook: docs/runbooks.md#floorguarddeadlinesmissed
+  - interval: 1m
+    input_series:
+      - {series: 'floorguard_live_gateways{instance="a"}', values: 0x30}
+      - {series: 'floorguard_live_gateways{instance="b"}', values: 1x9 0x20}
+    alert_rule_test:
+      - {alertname: FloorguardNoGateway, eval_time: 9m}
+      - alertname: FloorguardNoGateway
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No gateway reaches a guard
+              runbook: docs/runbooks.md#floorguardnogateway
+  - interval: 1m
+    input_series:
+      - {series: 'floorguard_counts_incomplete{group="shard-0",instance="a"}', values: 1x30}
+      - {series: 'floorguard_counts_incomplete{group="shard-0",instance="b"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: FloorguardCountsIncomplete, eval_time: 9m}
+      - alertname: FloorguardCountsIncomplete
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, group: shard-0}
+            exp_annotations:
+              summary: shard-0 lacks a gateway's counts, so missed floors may be hidden
+              runbook: docs/runbooks.md#floorguardcountsincomplete
   - interval: 1m
     input_series:
       - {series: 'floorguard_has_leader{group="shard-0"}', values: 1x9 0x20}

@@ -57,6 +57,7 @@ func newShardHost(node *Node, id protocol.ShardID) (*shardHost, error) {
 			Logger: host.logger, Budget: config.LearnerBudget},
 	)
 	host.state = shardhost.NewState(id, host.archive, host.logger)
+	host.state.SetStartTime(node.Now())
 	ctx, cancel := context.WithCancel(node.ctx)
 	var scrub sync.WaitGroup
 	scrub.Go(func() { host.scrubArchive(ctx) })

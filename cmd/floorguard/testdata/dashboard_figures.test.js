@@ -61,7 +61,7 @@ await waitForText("#health", "Healthy");
 const longRequests = sendRequests(4, "30s");
 
 await test("late, failed and still open requests are counted", async () => {
-  const statuses = await Promise.all([sendRequests(3, "3s"), sendRequests(2, "8s"), sendRequests(1, "invalid")]);
+  const statuses = await Promise.all([sendRequests(3, "3s"), sendRequests(2, "8s"), sendRequests(1, "fail")]);
   assert.deepEqual(statuses, [[200, 200, 200], [200, 200], [502]]);
   const totals = await waitForReportedTotals();
   assert.deepEqual(

@@ -48,6 +48,7 @@ type Leadership struct {
 
 // NewLeadership starts a leadership on the committed state. It sets config.Shard and config.Spare.
 func (s *State) NewLeadership(monotonic time.Duration, config shard.Config, router *routing.Router) *Leadership {
+	s.stats.StartTime = 0 // A leader applies only new entries, whatever its clock showed at the start.
 	config.Shard = s.id
 	config.Spare = s.spare
 	s.spare = shard.Spare{}

@@ -77,6 +77,9 @@ type latencyWindow struct {
 // Collector counts the records that one replica applies. It needs Reset before any other call.
 type Collector struct {
 	Totals
+	// StartTime is when the process started. Earlier entries, which it applies again, are not in ContractTotals:
+	// the rise of a counter would raise an alert.
+	StartTime protocol.Time
 	// accounts has nil for an account that had no request under a contract.
 	accounts  []*account
 	latencies [WindowCount]latencyWindow
@@ -180,17 +183,24 @@ func (a *account) getWindow(window protocol.Window, contract *catalog.Contract) 
 }
 
 // addOffered counts count requests, of which added has those that may be in-floor.
-func (a *account) addOffered(counts *Window, contract *catalog.Contract, count uint64, added protocol.FloorCounts) {
-	counts.FloorRPS = contract.FloorRPS
-	counts.ReservedRPS = min(counts.ReservedRPS, contract.ReservedRPS)
-	counts.Offered += count
-	counts.eligibleCount += added.Eligible
-	counts.Assured += added.Assured
-	floor := protocol.FloorCounts{Eligible: counts.eligibleCount, Assured: counts.Assured}
-	missedCount := floor.GetMissedCount(contract.FloorRPS)
+func (w *Window) addOffered(contract *catalog.Contract, count uint64, added protocol.FloorCounts) (newlyMissed uint64) {
+	w.FloorRPS = contract.FloorRPS
+	w.ReservedRPS = min(w.ReservedRPS, contract.ReservedRPS)
+	w.Offered += count
+	w.eligibleCount += added.Eligible
+	w.Assured += added.Assured
+	previous := w.FloorMissed
+	w.FloorMissed = protocol.FloorCounts{Eligible: w.eligibleCount, Assured: w.Assured}.GetMissedCount(w.FloorRPS)
 	// A delayed admission can lower a window's count, but the total is a counter and must not fall.
-	a.totals.FloorMissed += missedCount - min(missedCount, counts.FloorMissed)
-	counts.FloorMissed = missedCount
+	return w.FloorMissed - min(w.FloorMissed, previous)
+}
+
+func (c *Collector) addTotals(state *ledger.Ledger, owner *account, added ContractTotals) {
+	if state.Time >= c.StartTime {
+		owner.totals.FloorMissed += added.FloorMissed
+		owner.totals.Conforming += added.Conforming
+		owner.totals.DeadlineMissed += added.DeadlineMissed
+	}
 }
 
 func (c *Collector) countDecision(state *ledger.Ledger, decision *record.Decision) {
@@ -224,7 +234,7 @@ func (c *Collector) countDecision(state *ledger.Ledger, decision *record.Decisio
 	} else if isAdmitted {
 		counts.BestEffort++
 	}
-	owner.addOffered(counts, contract, 1, added)
+	c.addTotals(state, owner, ContractTotals{FloorMissed: counts.addOffered(contract, 1, added)})
 }
 
 func (c *Collector) countOutcome(state *ledger.Ledger, ticket *ledger.Ticket, outcome *protocol.Outcome) {
@@ -254,12 +264,13 @@ func (c *Collector) countOutcome(state *ledger.Ledger, ticket *ledger.Ticket, ou
 	if !ticket.Conforming {
 		return
 	}
-	counts.Conforming++
-	owner.totals.Conforming++
+	added := ContractTotals{Conforming: 1}
 	if outcome.GetTimeliness(latency, contract.Deadline).IsMiss() {
-		counts.DeadlineMissed++
-		owner.totals.DeadlineMissed++
+		added.DeadlineMissed = 1
 	}
+	counts.Conforming++
+	counts.DeadlineMissed += added.DeadlineMissed
+	c.addTotals(state, owner, added)
 }
 
 func (c *Collector) addGatewayCounts(state *ledger.Ledger, counts *protocol.Counts) {
@@ -270,7 +281,7 @@ func (c *Collector) addGatewayCounts(state *ledger.Ledger, counts *protocol.Coun
 	}
 	for _, shed := range counts.Shed {
 		c.Shed[min(int(shed.Cause), codeCount-1)] += uint64(shed.Count)
-		if shed.Model != 0 {
+		if shed.Model != 0 || !shed.MayBeInFloor() {
 			c.countShed(state, &shed, shed.Model)
 			continue
 		}
@@ -297,6 +308,6 @@ func (c *Collector) countShed(state *ledger.Ledger, shed *protocol.Shed, model p
 	if shed.MayBeInFloor() {
 		added.Eligible = uint64(shed.Count)
 	}
-	owner.addOffered(counts, contract, uint64(shed.Count), added)
+	c.addTotals(state, owner, ContractTotals{FloorMissed: counts.addOffered(contract, uint64(shed.Count), added)})
 	counts.HasUnknownModel = counts.HasUnknownModel || shed.Model == 0
 }

@@ -52,9 +52,9 @@ func (o *Outcome) GetTimeliness(latency, deadline time.Duration) Timeliness {
 	}
 }
 
-// MayBeInFloor reports whether the requests count toward a floor. A gateway that knows the model refuses as
-// overloaded only what cannot be in-floor. Requests without a model count against each contract of their tenant.
-func (s *Shed) MayBeInFloor() bool { return s.Cause != CodeOverloaded || s.Model == 0 }
+// MayBeInFloor reports whether the requests count toward a floor: a gateway refuses as overloaded only what cannot
+// be in-floor. If they may, and have no model, they count against each contract of their tenant.
+func (s *Shed) MayBeInFloor() bool { return s.Cause != CodeOverloaded }
 
 // FloorCounts counts one contract's requests in one window.
 type FloorCounts struct {

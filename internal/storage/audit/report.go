@@ -250,7 +250,7 @@ func (b *reportBuilder) addSheds(sheds []protocol.Shed) {
 		if !b.containsWindow(shed.Window) {
 			continue
 		}
-		if shed.Model != 0 {
+		if shed.Model != 0 || !shed.MayBeInFloor() {
 			b.addShed(&shed, shed.Model)
 			continue
 		}

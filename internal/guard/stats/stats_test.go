@@ -1,0 +1,191 @@
+package stats_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/guard/stats"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/record"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
+)
+
+const (
+	start    protocol.Window = 1_800_000_000
+	floorRPS                 = 10
+	deadline                 = 5 * time.Second
+)
+
+// replica has one gateway and one contract.
+type replica struct {
+	*testing.T
+	counts       stats.Collector
+	state        *ledger.Ledger
+	now          protocol.Time
+	firstPending protocol.Window // the first window that the gateway has not counted
+}
+
+func newReplica(t *testing.T) *replica {
+	r := &replica{T: t, state: ledger.New(), now: start.Start(), firstPending: start}
+	r.counts.Reset(r.state)
+	r.setFloor(start, floorRPS)
+	return r
+}
+
+func (r *replica) apply(records ...record.Record) {
+	r.state.Begin(record.Header{Time: r.now, LeaseUntil: r.now})
+	require.NoError(r, r.counts.Apply(r.state, &record.Gateway{Incarnation: 1}))
+	for _, next := range records {
+		require.NoError(r, r.counts.Apply(r.state, next))
+	}
+}
+
+func (r *replica) setFloor(from protocol.Window, floor uint32) {
+	contract := catalog.Contract{
+		Tenant:      1,
+		Model:       1,
+		FloorRPS:    floor,
+		ReservedRPS: floor,
+		Burst:       floor,
+		Deadline:    deadline,
+	}
+	plans := catalog.Plans{{From: from, Contracts: []catalog.Contract{contract}}}
+	r.apply(&record.Plans{Version: r.state.PlansVersion + 1, Plans: plans, CapacityRPS: []uint64{100}})
+}
+
+// advance passes time, after which the gateway logs its counts.
+func (r *replica) advance(duration time.Duration, sheds ...protocol.Shed) {
+	r.now = r.now.Add(duration)
+	r.apply(&record.Counts{Counts: protocol.Counts{From: r.firstPending, Through: r.now.Window() - 1, Shed: sheds}})
+	r.firstPending = r.now.Window()
+}
+
+func (r *replica) startTicket(isStream bool) protocol.DecisionID {
+	id := r.state.LastDecision + 1
+	attempt := protocol.Attempt{Tenant: 1, Model: 1, Arrival: r.now, Stream: isStream, RequestID: fmt.Append(nil, id)}
+	r.apply(&record.Decision{ID: id, Attempt: attempt, Class: protocol.Assured, Conforming: true},
+		&record.Assign{Ticket: id, Assignment: r.state.LastAssignment + 1, Worker: 1})
+	return id
+}
+
+func (r *replica) endTicket(id protocol.DecisionID, outcome protocol.Outcome) {
+	outcome.Billed = outcome.Cause == protocol.CodeNone
+	r.apply(&record.Outcome{Ticket: id, Outcome: outcome})
+}
+
+func (r *replica) summarize() *stats.Summary { return r.counts.Summarize(r.state, r.now.Window()) }
+
+func (r *replica) getContract() *stats.Contract { return &r.summarize().Contracts[0] }
+
+func newShed(window protocol.Window, model protocol.ModelID, count uint32) protocol.Shed {
+	return protocol.Shed{Window: window, Tenant: 1, Model: model, Cause: protocol.CodeGuardUnavailable, Count: count}
+}
+
+func TestRequestOfAnyLengthIsLateWhileOpenAndAfterItEnds(t *testing.T) {
+	for _, length := range []time.Duration{8 * time.Second, 30 * time.Second, 9 * time.Minute} {
+		r := newReplica(t)
+		id := r.startTicket(false)
+		r.advance(deadline)
+		require.False(t, r.getContract().IsMissingDeadlines())
+		r.advance(length - deadline)
+		require.EqualValues(t, 1, r.getContract().Overdue)
+		require.True(t, r.getContract().IsMissingDeadlines())
+
+		r.endTicket(id, protocol.Outcome{})
+		contract := r.getContract()
+		require.Zero(t, contract.Overdue)
+		require.EqualValues(t, 1, contract.LastMinute.DeadlineMissed)
+		require.Equal(t, length, contract.LastMinute.GetMeanLatency())
+		require.True(t, contract.IsMissingDeadlines())
+
+		r.advance(stats.HealthWindowCount * time.Second)
+		require.False(t, r.getContract().IsMissingDeadlines())
+		require.EqualValues(t, 1, r.getContract().LastMinute.DeadlineMissed)
+		r.advance(time.Minute)
+		require.Zero(t, r.getContract().LastMinute)
+		require.Equal(t, stats.ContractTotals{Conforming: 1, DeadlineMissed: 1}, r.getContract().Totals)
+	}
+}
+
+func TestOutcomesThatMissTheDeadline(t *testing.T) {
+	const short, long = time.Second, 20 * time.Second
+	for _, test := range []struct {
+		length   time.Duration
+		outcome  protocol.Outcome
+		expected uint64
+	}{
+		{short, protocol.Outcome{}, 0},
+		{short, protocol.Outcome{Cause: protocol.CodeWorkerLost}, 1},
+		{short, protocol.Outcome{Cause: protocol.CodeWorkerError, BackendStatus: 400}, 0},
+		{short, protocol.Outcome{Cause: protocol.CodeWorkerError, BackendStatus: 429}, 1},
+		{short, protocol.Outcome{Cause: protocol.CodeCancelled}, 0},
+		{long, protocol.Outcome{Cause: protocol.CodeCancelled}, 1},
+		{long, protocol.Outcome{FirstToken: short, Execution: long}, 0},
+		{long, protocol.Outcome{FirstToken: deadline + short, Execution: long}, 1},
+	} {
+		r := newReplica(t)
+		id := r.startTicket(test.outcome.FirstToken > 0)
+		r.advance(test.length)
+		r.endTicket(id, test.outcome)
+		require.Equal(t, test.expected, r.getContract().LastMinute.DeadlineMissed, "%+v", test)
+	}
+}
+
+func TestRunningStreamIsNotYetLate(t *testing.T) {
+	r := newReplica(t)
+	r.startTicket(true)
+	r.advance(30 * time.Second)
+	require.EqualValues(t, 1, r.getContract().OpenStreams)
+	require.False(t, r.getContract().IsMissingDeadlines())
+}
+
+func TestOutageIsIncompleteAndThenCountedAgainstEachWindowsFloor(t *testing.T) {
+	const outageWindowCount = 21
+	r := newReplica(t)
+	r.startTicket(false)
+	r.advance(time.Second, newShed(start, 1, 100))
+	require.False(t, r.summarize().IsIncomplete)
+
+	r.now = r.now.Add(outageWindowCount * time.Second)
+	r.setFloor(r.now.Window(), 5*floorRPS) // The ledger drops the plan of the outage.
+	require.True(t, r.summarize().IsIncomplete)
+	var sheds []protocol.Shed
+	for index := range protocol.Window(outageWindowCount) {
+		sheds = append(sheds, newShed(start+1+index, 1, 100))
+	}
+	r.advance(0, sheds...)
+	require.False(t, r.summarize().IsIncomplete)
+	const expected = floorRPS - 1 + outageWindowCount*floorRPS
+	require.EqualValues(t, expected, r.getContract().LastMinute.FloorMissed)
+	require.EqualValues(t, expected, r.getContract().Totals.FloorMissed)
+}
+
+func TestShedWithoutModelMissesTheFloor(t *testing.T) {
+	r := newReplica(t)
+	r.advance(time.Second, newShed(start, 0, 7))
+	require.Equal(t, stats.Counts{Offered: 7, FloorMissed: 7, HasUnknownModel: true}, r.getContract().LastMinute)
+	require.EqualValues(t, 7, r.getContract().Totals.FloorMissed)
+}
+
+func TestMinuteBeforeASnapshotIsIncomplete(t *testing.T) {
+	r := newReplica(t)
+	r.advance(time.Second, newShed(start, 1, 7))
+	r.counts.Reset(r.state)
+	r.advance(59 * time.Second)
+	require.True(t, r.summarize().IsIncomplete)
+	r.advance(3 * time.Second)
+	require.False(t, r.summarize().IsIncomplete)
+}
+
+func TestEntriesBeforeTheProcessStartAreNotInTheTotals(t *testing.T) {
+	r := newReplica(t)
+	r.counts.StartTime = (start + 2).Start()
+	r.advance(time.Second, newShed(start, 1, 7))
+	r.advance(time.Second, newShed(start+1, 1, 2))
+	require.EqualValues(t, 9, r.getContract().LastMinute.FloorMissed)
+	require.EqualValues(t, 2, r.getContract().Totals.FloorMissed)
+}
