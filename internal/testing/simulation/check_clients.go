@@ -193,11 +193,12 @@ func (c *checker) checkTickets() {
 			}
 			latest[key] = ticket
 			c.checkBill(id, ticket)
+			c.checkIsolation(id, ticket, requests[key])
 			if c.scenario.Mode.keepsMajority() {
 				c.checkResolutionTime(id, ticket, requests[key])
 			}
 			if ticket.class == protocol.Assured &&
-				(len(c.holders[id]) > 0 || slices.ContainsFunc(requests[key].attempts, c.mayUseFloorUnseen)) {
+				(len(c.holders[id]) > 0 || slices.ContainsFunc(requests[key].attempts, c.isGatewayImpaired)) {
 				c.assured[tenantWindow{ticket.tenant, ticket.window}]++
 			}
 		}
@@ -262,14 +263,22 @@ func (c *checker) isGatewayImpaired(sent *attempt) bool {
 		c.findOutage(sent.gateway.machine, sent.submittedAt-rejoinTime, sent.submittedAt+decisionTimeout, nil) != nil
 }
 
-// mayUseFloorUnseen reports whether the attempt's ticket may use a floor although no client sees it. That
-// needs an impaired gateway, which has not yet had isolationLimit to find that it receives nothing.
-func (c *checker) mayUseFloorUnseen(sent *attempt) bool {
-	isIsolated := func(o *outage) bool {
-		return o.isInboundBlocked && o.from+isolationLimit < sent.submittedAt && sent.submittedAt+decisionTimeout < o.until
+// checkIsolation checks that no floor is used for a gateway that has received nothing for isolationLimit,
+// because no client would see the ticket.
+func (c *checker) checkIsolation(id ticketID, ticket *decision, sent *request) {
+	mayBeSeen := func(a *attempt) bool {
+		isIsolated := func(o *outage) bool {
+			return o.isInboundBlocked && o.from+isolationLimit < a.submittedAt && ticket.decidedAt < o.until
+		}
+		// A gateway that was paused meanwhile has not had that time.
+		isOtherFault := func(o *outage) bool { return !o.isInboundBlocked }
+		return a.Kind == lifecycle.KindExecute && a.submittedAt < ticket.decidedAt &&
+			(c.findOutage(a.gateway.machine, a.submittedAt, a.submittedAt, isIsolated) == nil ||
+				c.findOutage(a.gateway.machine, a.submittedAt-isolationLimit, a.submittedAt, isOtherFault) != nil)
 	}
-	return c.isGatewayImpaired(sent) &&
-		c.findOutage(sent.gateway.machine, sent.submittedAt, sent.submittedAt, isIsolated) == nil
+	if ticket.class == protocol.Assured && !slices.ContainsFunc(sent.attempts, mayBeSeen) {
+		c.fail(P1, "ticket %v uses a floor at %v, for a gateway that receives nothing", id, ticket.decidedAt)
+	}
 }
 
 // checkRetry checks that a retry gets the ticket that a client already had, even while its tenant is refused.
