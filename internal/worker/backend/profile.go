@@ -38,7 +38,7 @@ type profile struct {
 	progress   progressSource
 	// contextTokens is the context length of a server that truncates prompts, or 0.
 	contextTokens int64
-	// probeTime is the shortest latency of a probe, and so more than the time of a token.
+	// probeTime is the latency of a probe, and so more than the time of a token. It is 0 before the first.
 	probeTime time.Duration
 }
 
@@ -105,24 +105,23 @@ func isInvalidProbe(err error) bool {
 
 // learnProfile finds out what the server accepts and reports, with a few one-token requests.
 func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
+	// The first search may have waited for a load, or met a server that recovered halfway through.
+	if _, err := b.findValidProbe(ctx); err != nil {
+		return nil, err
+	}
 	p, err := b.findValidProbe(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// This probe is also the first that cannot have waited for the model to load.
 	priority := protocol.PriorityConforming
 	if b.config.SendPriority {
 		priority = protocol.PriorityBestEffort
 	}
-	start := time.Now()
 	_, err = b.sendProbe(ctx, b.buildProbe(p, 1, probeFields{"priority": priority}))
 	if err != nil && !isInvalidProbe(err) {
 		return nil, err
 	}
 	p.acceptsPriority = err == nil
-	if p.acceptsPriority {
-		p.probeTime = min(p.probeTime, time.Since(start))
-	}
 	if p.endpoint != protocol.EndpointEmbeddings {
 		if err := b.learnStreamOptions(ctx, p); err != nil {
 			return nil, err
@@ -136,13 +135,15 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 func (b *Backend) findValidProbe(ctx context.Context) (*profile, error) {
 	var firstError error
 	var unlimited *profile
+	previous := b.profile.Load()
 	for _, p := range []*profile{
 		{endpoint: protocol.EndpointChatCompletions},
 		{endpoint: protocol.EndpointChatCompletions, needsMaxCompletionTokens: true},
 		{endpoint: protocol.EndpointCompletions},
 		{endpoint: protocol.EndpointEmbeddings},
 	} {
-		if unlimited != nil && p.endpoint != unlimited.endpoint {
+		// A server that has lost an endpoint has failed, even if it answers on a later one.
+		if unlimited != nil && p.endpoint > unlimited.endpoint || previous.probeTime > 0 && p.endpoint > previous.endpoint {
 			break
 		}
 		start := time.Now()
@@ -154,7 +155,7 @@ func (b *Backend) findValidProbe(ctx context.Context) (*profile, error) {
 		if err != nil {
 			continue
 		}
-		p.probeTime = time.Since(start)
+		p.probeTime = max(time.Since(start), time.Millisecond)
 		p.isLlamaCpp = d.timings.Get("predicted_n").Exists()
 		if readCount(d.usage, "completion_tokens") <= 1 {
 			return p, nil
