@@ -82,6 +82,10 @@ func (p *pool) layOutWorkers(shardCount int) {
 		p.maxWorkerSlots = max(p.maxWorkerSlots, w.declaredSlots)
 		if position == 0 || w.addressHash != p.workers[position-1].addressHash {
 			p.addressCount++
+			w.sibling = w
+		} else {
+			w.sibling = p.workers[position-1]
+			w.sibling.sibling = w
 		}
 		p.slotCount, capacityRPS = p.slotCount+int64(w.declaredSlots), capacityRPS+float64(w.capacityRPS)
 	}
@@ -207,7 +211,7 @@ func (s *Scheduler) GetDemand() []protocol.Demand {
 		}
 		demand := p.getDemand(s.tickedAt)
 		if len(s.catalog.Shards) > 1 {
-			demand.Verdicts, demand.CanProbe = p.listVerdicts(), s.tickedAt.Sub(p.bestEffortAssignedAt) < minProbeInterval
+			demand.Verdicts, demand.CanProbe = p.listVerdicts(), s.tickedAt.Sub(p.bestEffortAssignedAt) < minTrialInterval
 		}
 		demands = append(demands, demand)
 	}

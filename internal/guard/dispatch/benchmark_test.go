@@ -14,31 +14,30 @@ import (
 
 // loadLoop keeps a fixed count of jobs open on a large cluster, in virtual time.
 type loadLoop struct {
-	scheduler    *Scheduler
-	random       *rand.Rand
-	now          protocol.Time
-	elapsed      time.Duration
-	step         time.Duration
-	jobs         []Job
-	cursor       int
-	workerCount  int
-	hasProposals bool
-	nextTick     protocol.Time
+	scheduler                  *Scheduler
+	random                     *rand.Rand
+	now                        protocol.Time
+	elapsed                    time.Duration
+	step                       time.Duration
+	jobs                       []Job
+	cursor                     int
+	workerCount, contractCount int
+	hasProposals               bool
+	nextTick                   protocol.Time
 }
 
 const (
-	loopTenantCount   = 4000
-	loopContractCount = 400
-	loopExecution     = 77 * time.Millisecond
+	loopTenantCount = 4000
+	loopExecution   = 77 * time.Millisecond
 )
 
-func newLoadLoop(workerCount int, load float64, hasProposals bool) *loadLoop {
+func newLoadLoop(workerCount, contractCount int, load float64, hasProposals bool) *loadLoop {
 	s := newScenario(fastCancel, shortCommit)
 	s.workers = workerCount
-	s.addTenants(loopContractCount, tenantSpec{floorRPS: uint32(s.getCapacityRPS() / 2 / loopContractCount)})
-	s.addTenants(loopTenantCount-loopContractCount, tenantSpec{})
+	s.addTenants(contractCount, tenantSpec{floorRPS: uint32(s.getCapacityRPS() / 2 / float64(contractCount))})
+	s.addTenants(loopTenantCount-contractCount, tenantSpec{})
 	l := &loadLoop{scheduler: New(Config{}), random: rand.New(rand.NewPCG(1, 0)), now: testEpoch, workerCount: workerCount,
-		hasProposals: hasProposals, jobs: make([]Job, int(load*float64(workerCount*testSlots)))}
+		contractCount: contractCount, hasProposals: hasProposals, jobs: make([]Job, int(load*float64(workerCount*testSlots)))}
 	l.step = (loopExecution + shortCommit) / time.Duration(len(l.jobs))
 	l.scheduler.SetCatalog(l.now, s.buildCatalog())
 	for range 10 * len(l.jobs) {
@@ -59,10 +58,10 @@ func (l *loadLoop) replaceJob() {
 		queued, _ = s.Next(l.now)
 	}
 	*job = Job{Gateway: protocol.Incarnation(draw >> 58), Arrival: l.now, Features: protocol.Features{Model: testModel,
-		Tenant: protocol.TenantID(1 + loopContractCount + uint32(draw>>8)%(loopTenantCount-loopContractCount)),
+		Tenant: protocol.TenantID(1 + l.contractCount + int(draw>>8)%(loopTenantCount-l.contractCount)),
 		Size:   protocol.RequestSize{PromptTokens: 64, MaxTokens: 16}}}
 	if draw&3 == 0 {
-		job.Features.Tenant = job.Features.Tenant%loopContractCount + 1
+		job.Features.Tenant = job.Features.Tenant%protocol.TenantID(l.contractCount) + 1
 		job.Class = protocol.Assured
 		job.Conforming = true
 	}
@@ -83,7 +82,7 @@ func (l *loadLoop) replaceJob() {
 }
 
 func TestJobsDoNotAllocate(t *testing.T) {
-	l := newLoadLoop(2000, 1.2, true)
+	l := newLoadLoop(2000, 400, 1.2, true)
 	const jobCount = 10000
 	allocations := testing.AllocsPerRun(5, func() {
 		for range jobCount {
@@ -95,11 +94,12 @@ func TestJobsDoNotAllocate(t *testing.T) {
 
 // BenchmarkSubmitAndFinish includes each job's part of Next, Tick and TakeFeed.
 func BenchmarkSubmitAndFinish(b *testing.B) {
-	for _, workerCount := range []int{2000, 20000} {
+	// With 400 contracts on 2,000 workers, every assured job needs spreading.
+	for _, size := range []struct{ workers, contracts int }{{2000, 40}, {2000, 400}, {20000, 400}} {
 		for _, load := range []float64{0.7, 1.2} {
 			for _, hasProposals := range []bool{false, true} {
-				b.Run(fmt.Sprintf("workers=%d/load=%v/proposals=%v", workerCount, load, hasProposals), func(b *testing.B) {
-					l := newLoadLoop(workerCount, load, hasProposals)
+				b.Run(fmt.Sprintf("%+v/load=%v/proposals=%v", size, load, hasProposals), func(b *testing.B) {
+					l := newLoadLoop(size.workers, size.contracts, load, hasProposals)
 					b.ReportAllocs()
 					for b.Loop() {
 						l.replaceJob()

@@ -101,7 +101,7 @@ func (s *Scheduler) updateWorkers(now protocol.Time) (changed bool) {
 		if entry.Liveness != catalog.Live {
 			w.setState(now, stateSilent)
 		} else if w.state == stateSilent {
-			w.setState(now, w.sharedState)
+			w.setState(now, w.getStateBySpeed())
 		}
 	}
 	for _, w := range previous {

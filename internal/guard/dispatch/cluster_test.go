@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -32,11 +33,11 @@ type event struct {
 
 type request struct {
 	Job
-	tenant       *tenantState
-	worker       protocol.WorkerID
-	assignment   protocol.AssignmentID
-	start        protocol.Time // on the worker, or 0
-	outputTokens uint32
+	tenant                     *tenantState
+	worker                     protocol.WorkerID
+	assignment                 protocol.AssignmentID
+	start                      protocol.Time // on the worker, or 0
+	promptTokens, outputTokens uint32
 	// healthyService is the simulator's time for the request without faults, or 0 if it has not ended.
 	healthyService time.Duration
 	closed         bool
@@ -264,7 +265,8 @@ func (c *cluster) submitRequest(t *tenantState) {
 			Conforming: conforming, Arrival: c.now, Features: protocol.Features{Tenant: t.id, Model: testModel,
 				Size: protocol.RequestSize{BodyBytes: 4 * prompt, PromptTokens: prompt, MaxTokens: output}}},
 	}
-	r.outputTokens = output
+	r.promptTokens, r.outputTokens = prompt, output
+	r.Features.Size.PromptTokens = cmp.Or(t.statedPromptTokens, prompt)
 	if t.sequences > 1 {
 		r.Features.Size.Sequences, r.Features.Size.MaxTokens = t.sequences, output*t.sequences
 	}
@@ -324,11 +326,13 @@ func (c *cluster) dispatchRequest(r *request, placement Placement) {
 			c.schedule(networkDelay, func() { c.reassignRequest(r, true) })
 			return
 		}
+		size := r.Features.Size
+		size.PromptTokens = r.promptTokens
 		c.host.HandleDispatch(
 			c.now,
 			c.session,
 			&protocol.Dispatch{Handle: uint64(r.Index), Worker: c.getIncarnation(r.worker),
-				Shard: r.tenant.shard, Ticket: protocol.DecisionID(r.Index), Size: r.Features.Size,
+				Shard: r.tenant.shard, Ticket: protocol.DecisionID(r.Index), Size: size,
 				Body:       fmt.Appendf(nil, `{"max_tokens":%d,"n":%d}`, r.outputTokens, r.Features.Size.GetSequences()),
 				Assignment: placement.ToAssignment(r.assignment, 0, time.Hour)},
 		)
@@ -341,6 +345,9 @@ func (c *cluster) Send(_ protocol.Frame, message codec.Codable) {
 		r := c.requests[result.Handle]
 		state := result.State
 		outcome := result.Outcome
+		if r.tenant.failsOnServer && outcome.Cause == protocol.CodeNone {
+			outcome = protocol.Outcome{Cause: protocol.CodeWorkerError}
+		}
 		c.schedule(2*networkDelay, func() {
 			if state == protocol.JobRejected {
 				c.rejections++

@@ -7,6 +7,10 @@ const (
 	// trainedSampleCount is the count of completions after which predictions are used.
 	trainedSampleCount = 16
 	maxCostBatch       = 64
+	// initialDeviation is the assumed spread of log(actual / predicted) before the first measurement.
+	initialDeviation = 0.2
+	// tailDeviations is the 99th percentile of a normal distribution.
+	tailDeviations = 2.33
 )
 
 // costModel is the guard's own estimate of execution time, independent of the
@@ -23,18 +27,13 @@ type costModel struct {
 	deviation float64
 	// tailFactor times a prediction exceeds about 99% of the execution times.
 	tailFactor float64
-	// gain is the smoothing factor that gives health.logRatio a standard deviation near 0.17.
-	gain float64
 }
 
 func newCostModel() costModel {
-	return costModel{coefficients: [costTermCount]float64{1, 1.0 / 32, 1}, deviation: 0.2}
+	return costModel{coefficients: [costTermCount]float64{1, 1.0 / 32, 1}, deviation: initialDeviation}
 }
 
 func (m *costModel) isTrained() bool { return m.sampleCount >= trainedSampleCount }
-
-// getOverdueFactor returns the multiple of its prediction that a healthy job almost never needs.
-func (m *costModel) getOverdueFactor() float64 { return max(2.25, 1.5*m.tailFactor) }
 
 // predict returns the execution time in seconds.
 func (m *costModel) predict(promptTokens, outputTokens uint32) float64 {
@@ -66,7 +65,44 @@ func (m *costModel) train(promptTokens, outputTokens uint32, ratio float64) {
 	m.batchSize = 0
 	m.termSums = [costTermCount]float64{}
 	m.weightedSums = [costTermCount]float64{}
-	sigma := 1.25 * m.deviation
-	m.tailFactor = math.Exp(2.33 * sigma)
-	m.gain = min(max(0.06/(sigma*sigma), 1.0/64), 0.6)
+	m.tailFactor = math.Exp(tailDeviations * 1.25 * m.deviation) // 1.25 converts it to a standard deviation
 }
+
+// addResidual adds a log(actual / predicted) within a worker. The clamp limits the effect of outliers.
+func (m *costModel) addResidual(residual float64) {
+	m.deviation += (min(math.Abs(residual), 3*m.deviation+0.01) - m.deviation) / 256
+}
+
+// noise is how far one flow's execution times are from their predictions. It is large for a tenant
+// whose requests cost more than their sizes say, such as images, which then say little about a worker.
+type noise struct {
+	// variance is the mean square of log(actual / predicted) within a worker, over the last sampleCount samples.
+	variance    float32
+	sampleCount int32
+	// tailFactor is exp(getTail), as of the last refresh.
+	tailFactor float32
+}
+
+func newNoise() noise {
+	n := noise{variance: initialDeviation * initialDeviation, sampleCount: 1}
+	n.refresh()
+	return n
+}
+
+func (n *noise) refresh() { n.tailFactor = float32(math.Exp(n.getTail())) }
+
+func (n *noise) addResidual(residual float64) {
+	square := float32(residual * residual)
+	if n.sampleCount < maxCostBatch {
+		n.sampleCount++
+	} else {
+		square = min(square, 9*n.variance+0.01) // A few slow workers must not pass for noise.
+	}
+	n.variance += (square - n.variance) / float32(n.sampleCount)
+}
+
+// getTail returns the residual that 99% of the flow's jobs stay below.
+func (n *noise) getTail() float64 { return tailDeviations * math.Sqrt(float64(n.variance)) }
+
+// getGain returns the smoothing factor that gives health.logRatio a standard deviation near 0.17.
+func (n *noise) getGain() float64 { return min(0.06/float64(n.variance), 0.6) }

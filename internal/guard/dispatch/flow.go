@@ -32,6 +32,7 @@ type flow struct {
 	progressAt protocol.Time
 	// meanExecution is in seconds; outputFraction is the mean of completion tokens / MaxTokens.
 	meanExecution, outputFraction float64
+	noise                         noise
 	// The mean size of the jobs in meanExecution.
 	meanPromptTokens, meanOutputTokens float32
 
@@ -47,14 +48,14 @@ type flow struct {
 	refusedAt protocol.Time
 	// shortStartAt is the last assignment of a short best-effort job that did not wait.
 	shortStartAt protocol.Time
-	exposure     *exposure // nil until a job is placed by risk
+	recentJobs   *recentJobs // nil until a job needs spreading
 }
 
 func (s *Scheduler) getFlow(features *protocol.Features) *flow {
 	p, tenant := s.getPool(features.Model), features.Tenant
 	entry := getEntry(&p.flowsByTenant, int(tenant))
 	if *entry == nil {
-		*entry = &flow{pool: p, weight: s.getWeight(tenant), outputFraction: 1}
+		*entry = &flow{pool: p, weight: s.getWeight(tenant), outputFraction: 1, noise: newNoise()}
 		p.flows = append(p.flows, *entry)
 	}
 	return *entry

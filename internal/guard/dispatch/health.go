@@ -8,22 +8,28 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// workerState is the guard's own verdict on a worker. Every state from stateHung
-// on is a quarantine: the worker gets only probes, unless no other worker is left.
+// The guard judges only a worker's speed, from the times of its jobs (this file and overdue.go). Tenants choose
+// those jobs, so the result may change the order in which workers are used, but never the capacity:
+//
+//   - A failed job says nothing. The worker's own probe decides whether its server is broken.
+//   - A job counts in proportion to how predictable its tenant's other jobs were.
+//   - A slow worker still takes the jobs for which the others have no slot.
+//   - Invariant: a worker is in stateSlow only while the workers in stateNormal cover the reserve of the floors.
+
+// workerState says which jobs a worker gets.
 type workerState uint8
 
 const (
 	stateNormal workerState = iota
 	// stateSlow workers get a job only when no normal worker has a free slot.
 	stateSlow
-	stateHung
+	// stateUnreachable workers get only trial jobs, unless no other worker is left. A gateway could not connect.
 	stateUnreachable
-	stateFailing
-	// stateSilent follows the catalog: the worker has missed heartbeats.
+	// stateSilent workers get no job, unless no other worker is left. It follows the catalog's missed heartbeats.
 	stateSilent
 )
 
-var workerStateNames = [...]string{"", "slow", "hung", "unreachable", "failing", "silent"}
+var workerStateNames = [...]string{"", "slow", "unreachable", "silent"}
 
 const (
 	// Thresholds on health.logRatio above pool.reference.
@@ -31,14 +37,12 @@ const (
 	recoveredLogRatio = 0.59 // 1.8 times
 	laggingLogRatio   = 0.26 // 1.3 times
 
-	// maxConsecutiveFailures quarantines a worker that fails jobs quickly, which makes it look idle.
-	maxConsecutiveFailures = 5
-
-	// The time between probes doubles from minProbeInterval to maxProbeInterval.
-	minProbeInterval = 500 * time.Millisecond
-	maxProbeInterval = 16 * time.Second
-	// assuredProbeFactor is how many intervals pass without a best-effort probe before an assured job is used.
-	assuredProbeFactor = 4
+	// A trial is a job that measures a worker outside stateNormal again. The time
+	// between trials doubles from minTrialInterval to maxTrialInterval.
+	minTrialInterval = 500 * time.Millisecond
+	maxTrialInterval = 16 * time.Second
+	// assuredTrialFactor is how many intervals pass without a best-effort trial before an assured job is used.
+	assuredTrialFactor = 4
 
 	referenceSampleCount = 64
 )
@@ -49,29 +53,20 @@ type health struct {
 	logRatio float64
 	// reportedSlowUntil is not 0 for one deadline after the worker has rejected a job because its tokens are overdue.
 	reportedSlowUntil protocol.Time
-	// dueJob is the job that should end first, at dueAt, among those assigned since the last completion.
-	dueJob *Job
-	dueAt  protocol.Time
-	// Each of watchedCount assigned jobs should end by lastDueAt.
-	watchedCount int32
-	lastDueAt    protocol.Time
-
-	lastCompletion protocol.Time
+	// isStalled is set from a far overdue job or slot until a job completes at the usual speed.
+	isStalled bool
 	// congested is set from a rejection until the next completion; no job then queues behind the running ones.
-	congested  bool
-	rejectedAt protocol.Time
+	congested bool
+	measured  bool
+	// isSuspect is set while catalog.Suspects lists the worker.
+	isSuspect bool
+	trialSets setMask
 
-	// sharedState is the worker's state in catalog.Suspects.
-	sharedState   workerState
-	measured      bool
-	failureCount  uint8
-	probeSets     setMask
-	probeAt       protocol.Time
-	probeInterval time.Duration
+	lastCompletion, rejectedAt protocol.Time
+	trialAt                    protocol.Time
+	trialInterval              time.Duration
 
-	lateness
-	// Set by pool.updateOdds: the relative odds that the worker has turned slow, and exp(logRatio).
-	odds, timeFactor float64
+	jobTimers
 }
 
 func (w *worker) setState(now protocol.Time, state workerState) {
@@ -79,23 +74,35 @@ func (w *worker) setState(now protocol.Time, state workerState) {
 		return
 	}
 	if w.state == stateNormal {
-		w.scheduleProbe(now, minProbeInterval)
+		w.scheduleTrial(now, minTrialInterval)
 	}
-	w.state, w.probeSets = state, 0
+	w.state, w.trialSets = state, 0
 	w.pool.refreshWorker(w)
 	w.pool.drained = false
 }
 
-// quarantine sets a state that the guard inferred, unless the catalog's takes precedence.
-func (w *worker) quarantine(now protocol.Time, state workerState) {
+func (w *worker) markUnreachable(now protocol.Time) {
 	if w.state != stateSilent {
-		w.setState(now, state)
+		w.setState(now, stateUnreachable)
 	}
 }
 
-func (w *worker) scheduleProbe(now protocol.Time, interval time.Duration) {
-	w.probeSets, w.probeInterval = 0, min(interval, maxProbeInterval)
-	w.probeAt = now.Add(w.probeInterval)
+// getStateBySpeed returns stateSlow or stateNormal.
+func (w *worker) getStateBySpeed() workerState {
+	p, threshold := w.pool, slowLogRatio
+	if w.state != stateNormal {
+		threshold = recoveredLogRatio
+	}
+	otherSlots := p.totals.declaredSlots - w.totals.declaredSlots
+	if (w.isStalled || w.logRatio-p.reference > threshold) && otherSlots >= p.minNormalSlots {
+		return stateSlow
+	}
+	return stateNormal
+}
+
+func (w *worker) scheduleTrial(now protocol.Time, interval time.Duration) {
+	w.trialSets, w.trialInterval = 0, min(interval, maxTrialInterval)
+	w.trialAt = now.Add(w.trialInterval)
 }
 
 // getSlowdown returns the factor by which the worker exceeds predictions, or 1 if that is negligible.
@@ -106,77 +113,32 @@ func (w *worker) getSlowdown() float64 {
 	return math.Exp(w.logRatio)
 }
 
-// watchJob notes by when a newly assigned job should have ended, if it first waits up to maxWait.
-func (w *worker) watchJob(now protocol.Time, job *Job, maxWait time.Duration) {
-	p := w.pool
-	if w.probeSets != 0 {
-		w.scheduleProbe(now, max(2*w.probeInterval, minProbeInterval))
-	}
-	var seconds float64
-	switch {
-	case job.bound > 0:
-		seconds = job.bound * p.cost.getOverdueFactor()
-		if maxWait == 0 && job.bound < p.minDeadline {
-			median := job.bound * w.getSlowdown()
-			w.startTimer(job, jobTimer{now, float32(median + p.overhead), float32(median*p.cost.tailFactor + 1.5*p.overhead)})
-		}
-	case job.expected > 0:
-		seconds = 8*job.expected + 1
-	default:
-		return
-	}
-	if w.nonPreemptive && p.allottedSlots < p.slotCount {
-		maxWait += toDuration(max(p.shortSeconds, 0)) // behind the short jobs of other shards
-	}
-	dueAt := now.Add(toDuration(seconds*w.getSlowdown()+3*p.overhead+0.01) + maxWait)
-	job.isWatched, w.lastDueAt = true, max(w.lastDueAt, dueAt)
-	w.watchedCount++
-	if w.dueJob == nil || dueAt < w.dueAt {
-		w.dueJob, w.dueAt = job, dueAt
-	}
-}
-
-func (w *worker) unwatchJob(job *Job) {
-	w.stopTimer(job)
-	if job.isWatched {
-		job.isWatched = false
-		w.watchedCount--
-	}
-	if w.dueJob == job {
-		w.dueJob = nil
-	}
-}
-
-// checkTimers quarantines a hung worker and makes probes due.
+// checkTimers updates the worker's state, and makes trials due.
 func (w *worker) checkTimers(now protocol.Time) {
 	p := w.pool
-	w.updateLateness(p.lastCompletion)
 	if now >= w.reportedSlowUntil {
 		w.reportedSlowUntil = 0
 	}
 	if w.congested && p.isSplit && now.Sub(w.rejectedAt) >= foreignRetryInterval {
 		w.congested = false // it may have no job of this shard to complete
 	}
-	// A later completion elsewhere shows that the delay is not in the log or the network.
-	// A full or late worker may have no dueJob, because it gets no new job or rejects it.
-	isOverdue := w.dueJob != nil && p.lastCompletion > w.dueAt ||
-		(w.assigned >= w.slots || w.isLate) && w.watchedCount > 0 && p.lastCompletion > w.lastDueAt
-	if w.state <= stateSlow && isOverdue {
-		w.setState(now, stateHung)
+	w.isStalled = w.isStalled || w.hasFarOverdueJob()
+	if w.state <= stateSlow {
+		w.setState(now, w.getStateBySpeed())
 	}
-	if w.state != stateNormal && w.state != stateSilent && now >= w.probeAt {
-		w.probeSets = setProbe
-		if now >= w.probeAt.Add(assuredProbeFactor*w.probeInterval) && (!p.isProbed || w.sharedState == stateNormal) {
-			w.probeSets |= setAssuredProbe
+	if w.state != stateNormal && w.state != stateSilent && now >= w.trialAt {
+		w.trialSets = setTrial
+		if now >= w.trialAt.Add(assuredTrialFactor*w.trialInterval) && !(p.isProbed && w.isSuspect) {
+			w.trialSets |= setAssuredTrial
 		}
 	}
 	p.refreshWorker(w)
 }
 
-// shouldWaitForSmallerProbe reports whether a conforming job would be late if w is still slow. A job that
+// shouldWaitForSmallerTrial reports whether a conforming job would be late if w is still slow. A job that
 // fits the deadline is awaited for as long again as a best-effort job was.
-func (w *worker) shouldWaitForSmallerProbe(now protocol.Time, job *Job) bool {
-	return job.priority == protocol.PriorityConforming && now < w.probeAt.Add(2*assuredProbeFactor*w.probeInterval) &&
+func (w *worker) shouldWaitForSmallerTrial(now protocol.Time, job *Job) bool {
+	return job.priority == protocol.PriorityConforming && now < w.trialAt.Add(2*assuredTrialFactor*w.trialInterval) &&
 		job.expected*w.getSlowdown()*w.pool.cost.tailFactor+2*w.pool.overhead > job.flow.deadline
 }
 
@@ -189,12 +151,9 @@ func (w *worker) recordRejection(now protocol.Time, job *Job) {
 		return
 	}
 	w.rejectedAt, w.foreignLimit = now, 0
-	if w.lastCompletion >= job.assignedAt {
-		return
-	}
-	w.congested = true
-	if job.isPromisedSlot && now >= job.startsBy {
-		w.quarantine(now, stateHung)
+	if w.lastCompletion < job.assignedAt {
+		w.congested = true
+		w.isStalled = w.isStalled || job.isPromisedSlot && now >= job.startsBy
 	}
 }
 
@@ -203,69 +162,64 @@ func (w *worker) hasJustRejected(now protocol.Time, job *Job) bool {
 	return getSecondsBetween(w.rejectedAt, now) < job.flow.deadline
 }
 
-// recordOutcome updates the worker's health with the end of a job that it started.
-func (w *worker) recordOutcome(now protocol.Time, job *Job, outcome *protocol.Outcome) {
-	if outcome.Cause == protocol.CodeWorkerError && outcome.BackendStatus == 0 {
-		w.failureCount = min(w.failureCount+1, maxConsecutiveFailures)
-		if w.failureCount == maxConsecutiveFailures {
-			w.quarantine(now, stateFailing)
-		}
-	}
-	if outcome.Cause != protocol.CodeNone {
-		return
-	}
-	w.failureCount = 0
-	w.dueJob = nil
+// recordCompletion updates the worker's speed and the pool's cost model.
+func (w *worker) recordCompletion(now protocol.Time, job *Job, outcome *protocol.Outcome) {
 	w.congested = false
 	w.lastCompletion = now
 	if w.nonPreemptive && job.priority != protocol.PriorityConforming {
 		w.adjustForeignLimit(outcome.WorkerQueue)
 	}
-	p, prompt := w.pool, job.Features.Size.PromptTokens
+	p := w.pool
+	prompt, output := job.Features.Size.PromptTokens, job.getTokensPerSlot(outcome.CompletionTokens)
 	// Timer granularity dominates shorter executions.
 	const minSeconds = 0.002
-	output := job.getTokensPerSlot(outcome.CompletionTokens)
 	ratio := max(outcome.Execution.Seconds(), minSeconds) / p.cost.predict(prompt, output)
-	threshold := slowLogRatio
-	if w.state != stateNormal {
-		threshold = recoveredLogRatio
-	}
 	if p.cost.isTrained() {
-		sample := math.Log(ratio)
-		residual := sample - w.logRatio
-		if residual < laggingLogRatio {
-			w.healthyAt = max(w.healthyAt, job.assignedAt)
-		}
-		w.logRatio += residual * p.cost.gain
-		w.measured = true
-		if w.state == stateNormal {
-			p.cost.deviation += (min(math.Abs(residual), 3*p.cost.deviation+0.01) - p.cost.deviation) / 256
-		} else if sample-p.reference < recoveredLogRatio {
-			w.scheduleProbe(now, 0)
-		}
+		w.recordSpeed(now, job, math.Log(ratio))
+	} else {
+		w.isStalled = false
 	}
-	if w.logRatio-p.reference > threshold {
-		w.quarantine(now, stateSlow)
-		return
+	if w.state != stateSilent {
+		w.setState(now, w.getStateBySpeed())
 	}
-	w.quarantine(now, stateNormal)
-	p.cost.train(prompt, output, ratio)
+	if w.state == stateNormal && w.logRatio-p.reference <= slowLogRatio {
+		p.cost.train(prompt, output, ratio)
+	}
 }
 
-// isTooSlowFor reports whether w says that it is slow, or lags its peers enough to endanger the deadline of a conforming job.
+// recordSpeed adds one sample of logRatio.
+func (w *worker) recordSpeed(now protocol.Time, job *Job, sample float64) {
+	p, noise := w.pool, &job.flow.noise
+	residual := sample - w.logRatio
+	if residual < noise.getTail() {
+		w.isStalled = false
+		w.healthyAt = max(w.healthyAt, job.assignedAt)
+	}
+	if w.state == stateNormal {
+		noise.addResidual(residual)
+		p.cost.addResidual(residual)
+	} else if sample-p.reference < recoveredLogRatio {
+		w.scheduleTrial(now, 0)
+	}
+	w.logRatio += residual * noise.getGain()
+	w.measured = true
+}
+
+// isTooSlowFor reports whether w makes no progress, says that it is slow, or
+// lags its peers enough to endanger the deadline of a conforming job.
 func (w *worker) isTooSlowFor(job *Job) bool {
-	return w.reportedSlowUntil != 0 || w.logRatio-w.pool.reference > laggingLogRatio &&
+	return w.isStalled || w.reportedSlowUntil != 0 || w.logRatio-w.pool.reference > laggingLogRatio &&
 		(job.expected == 0 || job.expected*w.getSlowdown()*w.pool.cost.tailFactor > job.flow.deadline/2)
 }
 
-// updateReference takes the lower tercile of a sample of workers, which stays
-// healthy until two thirds of the pool are slow. Until then it leaves out the suspects, which may be most of one shard's workers.
+// updateReference takes the lower tercile of a sample of workers, which stays healthy until two thirds
+// of the pool are slow. Until then it leaves out the suspects, which may be most of one shard's workers.
 func (p *pool) updateReference() {
 	includesSuspects := 3*p.suspectCount > 2*len(p.workers)
 	var buffer [referenceSampleCount]float64
 	sample := buffer[:0]
 	for index := 0; index < len(p.allotted); index += len(p.allotted)/referenceSampleCount + 1 {
-		if w := p.allotted[index]; w.measured && w.state <= stateSlow && (includesSuspects || w.sharedState == stateNormal) {
+		if w := p.allotted[index]; w.measured && w.state <= stateSlow && (includesSuspects || !w.isSuspect) {
 			sample = append(sample, w.logRatio)
 		}
 	}

@@ -26,15 +26,12 @@ type Job struct {
 	slotCount int32
 	// isLight is set for an assigned best-effort job whose tenant is below its fair share.
 	isLight bool
-	// isWatched is set while the job counts in health.watchedCount.
-	isWatched bool
 	// rejectionCount counts the assignments that workers have rejected, up to 255.
 	rejectionCount uint8
 	// isPromisedSlot is set for an assigned conforming job whose worker should free a slot by startsBy.
 	// isSlowIfRejected is set if it has Placement.RejectEarly and should find a free slot.
 	isPromisedSlot, isSlowIfRejected bool
-	// timerMask is the job's bit in lateness.usedMask, or 0.
-	timerMask uint8
+	timerIndex                       uint8
 	// isProvisional is set while the job counts in flow.provisionalCount. It is in
 	// Scheduler.provisional, by its expiryNode, until it is demoted.
 	isProvisional bool
@@ -48,6 +45,8 @@ type Job struct {
 	worker          *worker
 	assignedAt      protocol.Time // 0 if restored
 	assignedAtStart uint32
+	// dueAt is that of the job's jobTimer, at timerIndex, or 0. Another job may have replaced that timer.
+	dueAt protocol.Time
 	// startsBy is when the worker rejects the job if it still waits, or 0 if it was restored.
 	startsBy protocol.Time
 

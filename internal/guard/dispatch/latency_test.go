@@ -195,7 +195,7 @@ func TestSlowWorkersAreAvoidedBeforeTheirFirstSlowCompletion(t *testing.T) {
 	var lateCounts [2]int // of the slow workers, and of the others
 	s.actions = append(s.actions, action{s.measureFrom + 2*testServiceTime, func(c *cluster) {
 		for index, w := range c.schedulers[0].workers {
-			if w.isLate {
+			if w.hasOverdueJob() {
 				lateCounts[min(index/slowCount, 1)]++
 			}
 		}
@@ -214,7 +214,7 @@ func TestHungWorkersStopReceivingWork(t *testing.T) {
 		c := s.run()
 		assertLatencyFloor(t, c, contractCount)
 		for index, state := range c.schedulers[0].GetWorkerStates() {
-			assert.Equal(t, index < hungCount, state.Reason == "hung", "busy workers stay in service: %+v", state)
+			assert.Equal(t, index < hungCount, state.Reason == "slow", "busy workers stay in service: %+v", state)
 		}
 	})
 }
@@ -234,7 +234,7 @@ func TestWorkersReturnAfterTheirFaultEnds(t *testing.T) {
 					states := c.schedulers[0].GetWorkerStates()
 					assert.Equal(
 						t,
-						[]string{"hung", "slow", "unreachable"},
+						[]string{"slow", "slow", "unreachable"},
 						[]string{states[0].Reason, states[3].Reason, states[8].Reason},
 					)
 					clear(c.unreachable)

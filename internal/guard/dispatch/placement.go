@@ -19,8 +19,8 @@ const (
 	maxHeadroomOverlap = 0.13
 	// maxLeaderWaitSeconds bounds a conforming job's wait for a free slot in the leader's queue.
 	maxLeaderWaitSeconds = 0.02
-	// contendedSampleCount workers are compared for a conforming job that must wait for another assured job.
-	contendedSampleCount = 6
+	// maxSampleCount workers are compared when two may not include a good one.
+	maxSampleCount = 8
 	// provisionalFactor times the nominal execution time, and at least the deadline, is Placement.DemoteAfter.
 	provisionalFactor = 3
 	// maxEarlyRejections bounds the commits that a job costs when every worker is slow or full.
@@ -37,9 +37,9 @@ type tiers [8]setMask
 // getTiers returns where a job may run now.
 func (s *Scheduler) getTiers(job *Job) tiers {
 	p, f := job.flow.pool, job.flow
-	probe := setProbe
+	trial := setTrial
 	if job.Class == protocol.Assured {
-		probe = setAssuredProbe
+		trial = setAssuredTrial
 	}
 	var foreign setMask
 	if job.priority == protocol.PriorityConforming {
@@ -49,16 +49,16 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 	}
 	if p.totals.slots == 0 {
 		if p.totals.slowSlots == 0 {
-			return tiers{probe, foreign, setQuarantined}
+			return tiers{trial, foreign, setUnavailable}
 		}
-		return tiers{probe, foreign, setSlow}
+		return tiers{trial, foreign, setSlow}
 	}
 	if job.priority == protocol.PriorityConforming {
 		if job.failsAt != 0 {
 			// It has lost one assignment, and has no time for another wait behind conforming jobs.
-			return tiers{probe, anyFree, anyYielding, setClaimable, foreign, setBacklog, setLendable, setSlow}
+			return tiers{trial, anyFree, anyYielding, setClaimable, foreign, setBacklog, setLendable, setSlow}
 		}
-		return tiers{probe, anyFree, anyYielding, setClaimable, setLendable, setBacklog, foreign, setSlow}
+		return tiers{trial, anyFree, anyYielding, setClaimable, setLendable, setBacklog, foreign, setSlow}
 	}
 
 	borrowed := job.priority == protocol.PriorityBorrowed
@@ -99,9 +99,9 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 		queueable = 0
 	}
 	if borrowed && (ownShare || !p.isBestEffortStarved()) {
-		return tiers{probe, free, lendable, anyYielding & allowed, queueable, foreign, setSlow}
+		return tiers{trial, free, lendable, anyYielding & allowed, queueable, foreign, setSlow}
 	}
-	return tiers{probe, free, lendable, setSlow, queueable, foreign}
+	return tiers{trial, free, lendable, setSlow, queueable, foreign}
 }
 
 // findWorker returns the worker for a job, or nil, and the verdict on the
@@ -116,8 +116,8 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 		if tier == 0 {
 			continue
 		}
-		if tier == setProbe && job.subset != nil {
-			if w := p.findProbedWorker(job.subset); w != nil {
+		if tier == setTrial && job.subset != nil {
+			if w := p.findTrialWorker(job.subset); w != nil {
 				_, override := s.checkProposedWorkers(job, 0)
 				return w, override
 			}
@@ -131,8 +131,8 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 		if s.monitor.fallback {
 			proposed = nil
 		}
-		if tier&anyFree != 0 && p.isPlacedByRisk(job) {
-			if w := s.findSafestWorker(now, job, tier, proposed); w != nil {
+		if tier&anyFree != 0 && job.needsSpreading() {
+			if w := s.spreadJob(now, job, tier, proposed); w != nil {
 				if proposed != nil && w != proposed {
 					override = protocol.OverrideWorkerRisk
 				}
@@ -143,10 +143,10 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 			return proposed, override
 		}
 		w := s.chooseWorker(now, job, tier, override)
-		if tier == setAssuredProbe && w.shouldWaitForSmallerProbe(now, job) {
+		if tier == setAssuredTrial && w.shouldWaitForSmallerTrial(now, job) {
 			continue
 		}
-		if job.priority == protocol.PriorityConforming && tier != setAssuredProbe && w.isTooSlowFor(job) {
+		if job.priority == protocol.PriorityConforming && tier != setAssuredTrial && w.isTooSlowFor(job) {
 			// A slow worker is used only once no normal worker can have a slot in time.
 			if lagging == nil &&
 				(tier != setSlow || p.totals.slots == 0 || getSecondsBetween(job.Arrival, now) >= job.flow.deadline/3) {
@@ -194,7 +194,7 @@ func (s *Scheduler) checkProposedWorkers(job *Job, tier setMask) (*worker, proto
 		switch w := s.lookUpWorker(id); {
 		case w == nil || w.pool != job.flow.pool || w.position < 0:
 			override = max(override, protocol.OverrideUnknownWorker)
-		case w.state != stateNormal || job.priority == protocol.PriorityConforming && (w.isLate || w.isTooSlowFor(job)):
+		case w.state != stateNormal || job.priority == protocol.PriorityConforming && (w.hasOverdueJob() || w.isTooSlowFor(job)):
 			override = max(override, protocol.OverrideWorkerSlow)
 		case job.subset.getDistance(w) > 0 && !job.subset.sharesAddress(w):
 			override = protocol.OverrideOutsideSubset
@@ -222,14 +222,14 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best
 		sampleCount = preferenceSampleCount
 	}
 	if job.priority == protocol.PriorityConforming && tier&(setClaimable|setBacklog) != 0 {
-		sampleCount = contendedSampleCount
+		sampleCount = maxSampleCount
 	}
 	if job.slotCount > 1 {
-		sampleCount = max(sampleCount, contendedSampleCount)
+		sampleCount = maxSampleCount
 	}
 	var bestScore float32
 	// More samples are drawn only while every one so far is outside the subset, late or too slow.
-	for count := 0; count < sampleCount || count < 8 && bestScore >= outsidePenalty; count++ {
+	for count := 0; count < sampleCount || count < maxSampleCount && bestScore >= outsidePenalty; count++ {
 		w := p.workers[p.sets.findNext(tier, p.drawPosition(job.subset, count, s.random.Uint64()))]
 		load := w.assigned
 		if job.priority != protocol.PriorityBestEffort && tier&anyFree == 0 {
@@ -260,7 +260,7 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best
 		}
 		if job.priority == protocol.PriorityConforming && w.isTooSlowFor(job) {
 			score += tooSlowPenalty
-		} else if job.priority == protocol.PriorityConforming && (w.isLate || w.hasJustRejected(s.tickedAt, job)) {
+		} else if job.priority == protocol.PriorityConforming && (w.hasOverdueJob() || w.hasJustRejected(s.tickedAt, job)) {
 			score += latePenalty
 		}
 		if best == nil || score < bestScore {
@@ -307,9 +307,12 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 		// The worker's timer starts one commit later.
 		s.provisional.push(&job.expiryNode, job, float64(now.Add(placement.DemoteAfter+toDuration(2*p.overhead))))
 	}
-	w.watchJob(now, job, queueWait)
-	if p.isPlacedByRisk(job) {
-		job.flow.recordExposure(now, job, w)
+	if w.trialSets != 0 {
+		w.scheduleTrial(now, max(2*w.trialInterval, minTrialInterval))
+	}
+	w.startTimer(now, job, queueWait)
+	if job.needsSpreading() {
+		job.flow.recordRecentJob(now, w)
 	}
 	if w.hasIdleForeignSlot() {
 		queueWait = 0

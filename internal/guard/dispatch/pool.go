@@ -47,6 +47,8 @@ type worker struct {
 	isForeignUsable bool
 	health
 
+	// sibling is a neighbour in pool.workers with the same address, or else the worker itself.
+	sibling     *worker
 	id          protocol.WorkerID
 	totals      poolTotals // its contribution to pool.totals
 	cancelDelay float64    // seconds; negative if jobs cannot be cancelled
@@ -66,7 +68,10 @@ type poolTotals struct {
 	// Over the workers in stateNormal. A pinned job holds a lent slot that neither
 	// returns nor can be preempted in time.
 	slots, assigned, free, pinned int32
-	slowSlots                     int32
+	// declaredSlots includes the slots of other shards.
+	declaredSlots int32
+	// slowSlots is over the workers in stateSlow.
+	slowSlots int32
 	// unavailableConforming counts the conforming jobs on all other workers.
 	unavailableConforming int32
 }
@@ -106,7 +111,7 @@ type pool struct {
 	// overhead is the time for which a job is assigned but not on its worker: about one commit.
 	overhead, meanExecution float64
 	completionCount         int64
-	lastCompletion, oddsAt  protocol.Time
+	lastCompletion          protocol.Time
 	// reference is the health.logRatio of a healthy worker.
 	reference      float64
 	conformingPeak float64
@@ -119,7 +124,9 @@ type pool struct {
 	// Derived by updateLimits:
 	overlap float64 // overhead / meanExecution
 	// reserve is the count of slots that a step from idle to the full floors needs.
-	reserve                   int32
+	reserve int32
+	// minNormalSlots is the declared slots that the floors of all shards need, and that stay out of stateSlow.
+	minNormalSlots            int32
 	shortSeconds, longSeconds float64
 }
 
@@ -137,21 +144,23 @@ func (p *pool) refreshWorker(w *worker) {
 		if w.slots < int32(w.declaredSlots) {
 			sets |= w.classifyForeignSlots()
 		}
+		totals.declaredSlots = int32(w.declaredSlots)
 	default:
 		totals.unavailableConforming = w.counts[protocol.PriorityConforming]
 		if w.state == stateSlow {
 			totals.slowSlots = w.slots
 		}
 		if w.assigned < w.slots {
-			sets = w.probeSets | setQuarantined
+			sets = w.trialSets | setUnavailable
 			if w.state == stateSlow {
-				sets = w.probeSets | setSlow
+				sets = w.trialSets | setSlow
 			}
-		} else if w.assigned == 0 && w.sharedState != stateNormal {
-			sets = w.probeSets & setProbe // its owner may have no best-effort job
+		} else if w.assigned == 0 && w.isSuspect {
+			sets = w.trialSets & setTrial // its owner may have no best-effort job
 		}
 	}
 	p.totals.slots += totals.slots - w.totals.slots
+	p.totals.declaredSlots += totals.declaredSlots - w.totals.declaredSlots
 	p.totals.assigned += totals.assigned - w.totals.assigned
 	p.totals.free += totals.free - w.totals.free
 	p.totals.pinned += totals.pinned - w.totals.pinned
@@ -236,6 +245,7 @@ func (p *pool) updateLimits() {
 		p.overlap = 0
 	}
 	p.reserve = int32(math.Ceil(p.getTotalReserve() * p.shareSum / max(sumFloats(p.sharesByShard), 1e-9)))
+	p.minNormalSlots = int32(math.Ceil(sumFloats(p.sharesByShard) * getReserveFactor(sumFloats(p.sharesByShard))))
 	p.shortSeconds = p.getSlack(p.minDeadline)
 	p.longSeconds = max(longJobFactor*p.nominal, minLongJobSeconds)
 }
@@ -334,6 +344,7 @@ func (p *pool) refresh(now protocol.Time) {
 	var usageSum, weightedSum float64
 	for _, f := range p.flows {
 		f.chargeUsage(now)
+		f.noise.refresh()
 		f.usage *= usageDecay
 		if f.usage < minUsage {
 			f.usage = 0

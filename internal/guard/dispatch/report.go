@@ -68,7 +68,7 @@ func (s *Scheduler) TakeFeed(now protocol.Time) protocol.Feed {
 type WorkerState struct {
 	Worker   protocol.WorkerID
 	Assigned uint32
-	// Reason is empty, or why new jobs avoid the worker: slow, hung, unreachable, failing or silent.
+	// Reason is empty, or why new jobs avoid the worker: slow, unreachable or silent.
 	Reason string
 }
 

@@ -75,6 +75,10 @@ type tenantSpec struct {
 	omitsMaxTokens bool
 	// statedTokens, unless 0, is the MaxTokens that every request states, whatever it generates.
 	statedTokens uint32
+	// statedPromptTokens, unless 0, is the prompt size that the scheduler sees, as for a request with an image.
+	statedPromptTokens uint32
+	// failsOnServer turns each completion into a model server's error.
+	failsOnServer bool
 	// sequences, if above 1, is the n of every request.
 	sequences uint32
 	// cancelAfter, unless 0, is when the client cancels a request.

@@ -209,17 +209,17 @@ func (s *Scheduler) Unassign(now protocol.Time, job *Job, suspectWorker bool) {
 	}
 	job.limitQueueTime(now)
 	if suspectWorker {
-		job.worker.quarantine(now, stateUnreachable)
+		job.worker.markUnreachable(now)
 	} else {
 		job.worker.recordRejection(now, job)
 	}
 	s.releaseSlot(now, job, &protocol.Outcome{NeverStarted: true})
 }
 
-// SuspectWorker quarantines a worker that a gateway cannot reach, until it completes a job.
+// SuspectWorker avoids a worker that a gateway cannot reach, until it completes a job.
 func (s *Scheduler) SuspectWorker(now protocol.Time, id protocol.WorkerID) {
 	if w := s.lookUpWorker(id); w != nil {
-		w.quarantine(now, stateUnreachable)
+		w.markUnreachable(now)
 	}
 }
 
@@ -235,14 +235,14 @@ func (s *Scheduler) Finish(now protocol.Time, job *Job, outcome *protocol.Outcom
 		if job.Proposal.Present && job.Proposal.Median > 0 && w.state == stateNormal {
 			s.monitor.scorePrediction(job.Proposal.Median, outcome.Execution)
 		}
+		w.recordCompletion(now, job, outcome)
 	}
-	w.recordOutcome(now, job, outcome)
 	s.releaseSlot(now, job, outcome)
 }
 
 func (s *Scheduler) releaseSlot(now protocol.Time, job *Job, outcome *protocol.Outcome) {
 	w := job.worker
-	w.unwatchJob(job)
+	w.stopTimer(job)
 	if job.isReturning {
 		job.isReturning = false
 		s.returning.remove(&job.queueNode)

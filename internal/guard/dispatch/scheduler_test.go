@@ -149,21 +149,6 @@ func TestSilentWorkersAreTheLastResort(t *testing.T) {
 	assert.EqualValues(t, 1, s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.Worker)
 }
 
-func TestFailingWorkerIsQuarantined(t *testing.T) {
-	s := newTestScheduler(2)
-	for index := range 2 * maxConsecutiveFailures {
-		job := newJob(bestEffortTenant, testEpoch)
-		s.Restore(testEpoch, job, protocol.WorkerID(1+index%2), protocol.PriorityBestEffort)
-		s.Finish(testEpoch, job, &protocol.Outcome{Cause: protocol.CodeWorkerError, BackendStatus: uint16(400 * (index % 2))})
-	}
-	assert.Equal(
-		t,
-		[]WorkerState{{Worker: 1, Reason: "failing"}, {Worker: 2}},
-		s.GetWorkerStates(),
-		"a 400 is the request's fault",
-	)
-}
-
 func TestFeedAndDemand(t *testing.T) {
 	s := newTestScheduler(1)
 	first, second := newJob(bestEffortTenant, testEpoch), newJob(bestEffortTenant, testEpoch)

@@ -149,7 +149,7 @@ func (p *pool) findPackingWorker(now protocol.Time, job *Job, tier setMask) *wor
 	}
 	w := s.last
 	assigned, slots := float64(w.assigned), float64(w.slots)
-	if w.sets&tier&(anyFree|anyYielding|anyQueueable) == 0 || w.longCount > 0 || w.isLate || w.isTooSlowFor(job) ||
+	if w.sets&tier&(anyFree|anyYielding|anyQueueable) == 0 || w.longCount > 0 || w.hasOverdueJob() || w.isTooSlowFor(job) ||
 		assigned >= slots*(1+p.overlap*packingOverlapShare) || (assigned-packingExcess*min(p.overlap, 1))*float64(p.totals.slots) > float64(p.totals.assigned)*slots {
 		return nil
 	}
@@ -163,12 +163,12 @@ func (p *pool) isConnectionAvoidable(job *Job, w *worker, tier setMask) bool {
 		job.subset.getDistance(w) > 0
 }
 
-// findProbedWorker returns a worker of setProbe, which is not empty, or nil. A probe through a gateway
-// that does not use the worker costs a connection, so it waits until the probe is overdue.
-func (p *pool) findProbedWorker(s *subset) *worker {
+// findTrialWorker returns a worker of setTrial, which is not empty, or nil. A trial through a gateway
+// that does not use the worker costs a connection, so it waits until the trial is overdue.
+func (p *pool) findTrialWorker(s *subset) *worker {
 	for _, hash := range s.hashes {
-		if w := p.workers[p.sets.findNext(setProbe, scaleHash(hash, len(p.workers)))]; s.getDistance(w) == 0 ||
-			w.sets&setAssuredProbe != 0 {
+		if w := p.workers[p.sets.findNext(setTrial, scaleHash(hash, len(p.workers)))]; s.getDistance(w) == 0 ||
+			w.sets&setAssuredTrial != 0 {
 			return w
 		}
 	}

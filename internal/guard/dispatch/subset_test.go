@@ -155,15 +155,15 @@ func TestProbeLeavesSubsetOnlyWhenOverdue(t *testing.T) {
 	for _, step := range []struct {
 		elapsed  time.Duration
 		expected []*worker
-	}{{0, nil}, {minProbeInterval, []*worker{inside}}, {(assuredProbeFactor + 1) * minProbeInterval, []*worker{inside, outside}}} {
+	}{{0, nil}, {minTrialInterval, []*worker{inside}}, {(assuredTrialFactor + 1) * minTrialInterval, []*worker{inside, outside}}} {
 		now := testEpoch.Add(step.elapsed)
 		var probed []*worker
 		for _, w := range []*worker{inside, outside} {
-			w.quarantine(now, stateHung)
+			w.markUnreachable(now)
 			w.checkTimers(now)
 		}
 		for range 10 {
-			if w := scheduler.lookUpWorker(placeJob(scheduler, now, 1, 0).Placement.Worker); w.state == stateHung {
+			if w := scheduler.lookUpWorker(placeJob(scheduler, now, 1, 0).Placement.Worker); w.state == stateUnreachable {
 				probed = append(probed, w)
 			}
 		}

@@ -5,51 +5,50 @@ import (
 )
 
 // Workers pass between shards, and conforming jobs overflow to other shards' workers. So each shard reports
-// where its verdict on a worker differs from catalog.Suspects, and adopts every change of that list.
-
-// suspectedLogRatio is the health.logRatio, above pool.reference, of a worker that only another shard has found slow.
-const suspectedLogRatio = 1.4 // 4 times
-
-// statesByVerdict are the states that shards share. Unreachable workers cost a job only one commit.
-var statesByVerdict = [...]workerState{protocol.VerdictNormal: stateNormal, protocol.VerdictSlow: stateSlow,
-	protocol.VerdictHung: stateHung, protocol.VerdictFailing: stateFailing}
+// where its set of slow workers differs from catalog.Suspects, and adopts every change of that list.
 
 // updateSuspects follows catalog.Suspects.
 func (s *Scheduler) updateSuspects(now protocol.Time) {
-	states := map[protocol.WorkerID]workerState{}
+	isSuspect := map[protocol.WorkerID]bool{}
 	for _, suspects := range s.catalog.Suspects {
 		p := s.getPool(suspects.Model)
 		p.suspectCount, p.isProbed = len(suspects.Workers), suspects.IsProbed
 		for _, entry := range suspects.Workers {
-			states[entry.Worker] = statesByVerdict[entry.Verdict]
+			isSuspect[entry.Worker] = true
 		}
 	}
 	for _, w := range s.workers {
-		state := states[w.id]
-		if state == w.sharedState {
-			continue
+		if isSuspect[w.id] != w.isSuspect {
+			w.adoptSuspicion(now, isSuspect[w.id])
 		}
-		switch w.sharedState = state; {
-		case state == stateSlow && w.state != stateSlow:
-			w.logRatio = max(w.logRatio, w.pool.reference+suspectedLogRatio)
-		case state == stateNormal && w.state != stateNormal:
-			w.logRatio, w.failureCount = min(w.logRatio, w.pool.reference), 0
-			w.dueJob, w.lastDueAt = nil, max(w.lastDueAt, now.Add(minProbeInterval))
-		}
-		w.quarantine(now, state)
+	}
+}
+
+// adoptSuspicion replaces this shard's measurements of w if they disagree with another shard's.
+func (w *worker) adoptSuspicion(now protocol.Time, isSuspect bool) {
+	w.isSuspect = isSuspect
+	switch {
+	case isSuspect && w.state != stateSlow:
+		w.logRatio = max(w.logRatio, w.pool.reference+slowLogRatio)
+		w.isStalled = true
+	case !isSuspect && w.state == stateSlow:
+		w.logRatio = min(w.logRatio, w.pool.reference)
+		w.isStalled = false
+		w.jobTimers = jobTimers{healthyAt: w.healthyAt}
+	}
+	if w.state <= stateSlow {
+		w.setState(now, w.getStateBySpeed())
 	}
 }
 
 // listVerdicts returns the workers whose state differs from catalog.Suspects.
 func (p *pool) listVerdicts() (verdicts []protocol.WorkerVerdict) {
 	for _, w := range p.workers {
-		if w.state == w.sharedState {
-			continue
-		}
-		for verdict, state := range statesByVerdict {
-			if w.state == state {
-				verdicts = append(verdicts, protocol.WorkerVerdict{Worker: w.id, Verdict: protocol.Verdict(verdict)})
-			}
+		switch {
+		case w.state == stateSlow && !w.isSuspect:
+			verdicts = append(verdicts, protocol.WorkerVerdict{Worker: w.id, Verdict: protocol.VerdictSlow})
+		case w.state == stateNormal && w.isSuspect:
+			verdicts = append(verdicts, protocol.WorkerVerdict{Worker: w.id, Verdict: protocol.VerdictNormal})
 		}
 	}
 	return verdicts

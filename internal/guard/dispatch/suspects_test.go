@@ -11,8 +11,8 @@ import (
 
 func TestShardsShareTheirVerdictsOnWorkers(t *testing.T) {
 	const faultyCount = 6
-	for reason, fault := range map[string]simulator.Fault{"slow": {Slowdown: 5}, "hung": {Hang: true}} {
-		t.Run(reason, func(t *testing.T) {
+	for name, fault := range map[string]simulator.Fault{"slow": {Slowdown: 5}, "hung": {Hang: true}} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newScenario(fastCancel, shortCommit)
 			s.runTime = 12 * time.Second
@@ -29,7 +29,7 @@ func TestShardsShareTheirVerdictsOnWorkers(t *testing.T) {
 			}
 			s.actions = append(s.actions, action{4 * time.Second, func(c *cluster) {
 				c.failOverShard(3)
-				checkStates(c, reason)
+				checkStates(c, "slow")
 			}})
 			c := s.runOnShards(testShardCount)
 			assertLatencyFloor(t, c, contractCount)

@@ -29,11 +29,11 @@ const (
 	setLendable
 	// setSlow workers are slow and have room.
 	setSlow
-	// setQuarantined workers are quarantined and have a free slot.
-	setQuarantined
-	// setProbe and setAssuredProbe workers are due for a job that measures them again.
-	setProbe
-	setAssuredProbe
+	// setUnavailable workers are unreachable or silent, and have a free slot.
+	setUnavailable
+	// setTrial and setAssuredTrial workers are due for a job that measures them again.
+	setTrial
+	setAssuredTrial
 	setCount = iota
 
 	nonPreemptiveSets = setFreeNonPreemptive | setQueueableNonPreemptive | setYieldingNonPreemptive

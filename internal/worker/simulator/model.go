@@ -44,9 +44,8 @@ type Config struct {
 	ChunkInterval time.Duration
 	// StallTimeout is how long a worker's jobs make no progress before it is checked for a hang.
 	StallTimeout time.Duration
-	// HideUnaryTokens hides a unary job's tokens from the worker until its end, as a model server does without
-	// --backend-stream-unary. It is off because it delays the detection of a slowdown; turn it on to
-	// simulate such a server (journal/slot-shares-and-worker-health.md).
+	// HideUnaryTokens hides a unary job's tokens from the worker until its end, as a model server does by default.
+	// Turn it off to simulate --backend-stream-unary, which shows a slowdown sooner (journal/one-scheduler.md).
 	HideUnaryTokens bool
 	Seed            uint64
 }
@@ -56,7 +55,7 @@ func DefaultConfig() Config {
 	return Config{ServiceTime: 50 * time.Millisecond, PrefillShare: 0.1, NoiseSigma: 0.1,
 		TailProbability: 0.005, TailShape: 2, TailMax: 2.5, WorkerSpread: 0.05, PhaseSpread: 0.05,
 		Drift: 0.03, DriftPeriod: time.Minute, Contention: 0.05, ChunkInterval: 5 * time.Millisecond,
-		StallTimeout: 2 * time.Second, Seed: 1}
+		StallTimeout: 2 * time.Second, HideUnaryTokens: true, Seed: 1}
 }
 
 // Validate checks the range of each parameter.

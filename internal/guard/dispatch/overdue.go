@@ -1,0 +1,112 @@
+package dispatch
+
+import (
+	"math"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// A completion shows a slowdown only after several normal execution times, and never shows a hang. The
+// earlier sign is an open job that is overdue. It depends on the open jobs alone, and counts only
+// while no later job has completed at the usual speed.
+
+// stallFactor times a job's usual longest time is far overdue.
+const stallFactor = 1.75
+
+// timerCount is the most jobs of one worker that are timed at once.
+const timerCount = 8
+
+// jobTimers times the jobs of a worker that are due first.
+type jobTimers struct {
+	// first is the element of timers that is due first, or zero. It began at or after healthyAt.
+	first jobTimer
+	// healthyAt is the latest assignment of a job that then completed at the usual speed.
+	healthyAt protocol.Time
+	timers    [timerCount]jobTimer
+}
+
+// jobTimer times one assigned job. The zero value is unused.
+type jobTimer struct {
+	// dueAt is the end of tail.
+	dueAt protocol.Time
+	// median and tail are the seconds from the assignment in which half and 99% of such jobs end.
+	median, tail float32
+}
+
+// getRank orders timers by dueAt, with the unused ones last.
+func (t *jobTimer) getRank() uint64 { return uint64(t.dueAt - 1) }
+
+// getAge returns the seconds from the assignment to now.
+func (t *jobTimer) getAge(now protocol.Time) float32 {
+	return float32(getSecondsBetween(t.dueAt, now)) + t.tail
+}
+
+// findTimers returns the indexes of the timers with the lowest and the highest rank. It has no unpredictable branch.
+func (t *jobTimers) findTimers() (first, last uint8) {
+	lowest, highest := uint64(math.MaxUint64), uint64(0)
+	for index := range t.timers {
+		key := t.timers[index].getRank()*timerCount + uint64(index)
+		lowest = min(lowest, key)
+		highest = max(highest, key)
+	}
+	return uint8(lowest % timerCount), uint8(highest % timerCount)
+}
+
+// startTimer times a job with MaxTokens that first waits up to maxWait. It replaces
+// the timer that is due last, so long jobs never keep a short one from being timed.
+func (w *worker) startTimer(now protocol.Time, job *Job, maxWait time.Duration) {
+	if job.bound == 0 {
+		return
+	}
+	p := w.pool
+	wait, execution := maxWait.Seconds()+p.overhead, job.bound*w.getSlowdown()
+	if w.nonPreemptive && p.allottedSlots < p.slotCount {
+		wait += max(p.shortSeconds, 0) // behind the short jobs of other shards
+	}
+	const maxSeconds = 1e9 // keeps dueAt from overflowing
+	tail := min(wait+p.overhead/2+execution*float64(job.flow.noise.tailFactor), maxSeconds)
+	timer := jobTimer{dueAt: now + protocol.Time(tail*1e6), median: float32(wait + execution), tail: float32(tail)}
+	_, last := w.findTimers()
+	if timer.getRank() < w.timers[last].getRank() {
+		w.timers[last] = timer
+		job.timerIndex, job.dueAt = last, timer.dueAt
+	}
+	if timer.getRank() < w.first.getRank() {
+		w.first = timer
+	}
+}
+
+// stopTimer removes the job's timer, if it still has one, and those that healthyAt has made obsolete.
+func (t *jobTimers) stopTimer(job *Job) {
+	if t.timers[job.timerIndex].dueAt == job.dueAt {
+		t.timers[job.timerIndex] = jobTimer{}
+	}
+	job.dueAt = 0
+	for {
+		first, _ := t.findTimers()
+		t.first = t.timers[first]
+		const roundingSeconds = 1e-5
+		if t.first.dueAt == 0 || t.first.getAge(t.healthyAt) < roundingSeconds {
+			return
+		}
+		t.timers[first] = jobTimer{}
+	}
+}
+
+// getLateness returns how far the job that is due first has run past its median: 1 at its tail. Its
+// clock is the pool's last completion, which shows that the delay is not in the log or the network.
+func (w *worker) getLateness() float32 {
+	if w.first.dueAt == 0 {
+		return 0
+	}
+	return (w.first.getAge(w.pool.lastCompletion) - w.first.median) / max(w.first.tail-w.first.median, 1e-4)
+}
+
+// hasOverdueJob reports whether a job has run longer than 99% of its kind. That is
+// often no slowdown, so it only steers conforming jobs to other workers of the same tier.
+func (w *worker) hasOverdueJob() bool { return w.first.getRank() < uint64(w.pool.lastCompletion) }
+
+func (w *worker) hasFarOverdueJob() bool {
+	return w.hasOverdueJob() && w.first.getAge(w.pool.lastCompletion) > stallFactor*w.first.tail+initialOverhead
+}
