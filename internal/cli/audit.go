@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -107,42 +106,47 @@ shards, request IDs, outcomes and bills. The exit status is 1 if an invariant is
 }
 
 func newAuditArchiveCommand() *cobra.Command {
-	var dataDirectory, archiveDirectory string
-	var interval time.Duration
 	command := &cobra.Command{
 		Use:     "archive",
 		Short:   "Copy and verify a guard's sealed log segments",
 		Long:    "Copy the sealed segments that the archive lacks, and verify each copy. The guard may be running.",
 		Example: "  floorguard audit archive --data-dir /var/lib/floorguard --to /mnt/audit --every 1m",
 		Args:    rejectArguments,
-		RunE: func(command *cobra.Command, _ []string) error {
-			if dataDirectory == "" || archiveDirectory == "" || interval < 0 {
-				return errors.New("--data-dir and --to are required, and --every must not be negative")
-			}
-			for ctx := command.Context(); ; {
-				copiedCount, err := audit.Archive(ctx, dataDirectory, archiveDirectory)
-				if err != nil && (interval == 0 || ctx.Err() == nil) {
-					return err
-				}
-				if copiedCount > 0 || interval == 0 {
-					if _, err := fmt.Fprintf(
-						command.OutOrStdout(),
-						"archived %d segments\n",
-						copiedCount,
-					); err != nil ||
-						interval == 0 {
-						return err
-					}
-				}
-				if !wait.Sleep(ctx, interval) {
-					return nil
-				}
-			}
-		},
 	}
-	command.Flags().StringVar(&dataDirectory, "data-dir", "", "the guard's data `directory`")
-	command.Flags().StringVar(&archiveDirectory, "to", "", "the archive's `directory`")
-	command.Flags().DurationVar(&interval, "every", 0, "repeat at this interval until interrupted (default: once)")
+	flags := command.Flags()
+	dataDirectory := flags.String("data-dir", "", "the guard's data `directory`")
+	archiveDirectory := flags.String("to", "", "the archive's `directory`")
+	oldDirectory := flags.String(
+		"copy-from",
+		"",
+		"after a restore, the earlier archive `directory`, for the pruned segments",
+	)
+	interval := flags.Duration("every", 0, "repeat at this interval until interrupted (default: once)")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *dataDirectory == "" || *archiveDirectory == "" || *interval < 0 {
+			return errors.New("--data-dir and --to are required, and --every must not be negative")
+		}
+		ctx := command.Context()
+		if *oldDirectory != "" {
+			copiedCount, err := audit.ArchivePruned(ctx, *dataDirectory, *oldDirectory, *archiveDirectory)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "copied %d segments from %s\n", copiedCount, *oldDirectory)
+		}
+		for {
+			copiedCount, err := audit.Archive(ctx, *dataDirectory, *archiveDirectory)
+			if err != nil && (*interval == 0 || ctx.Err() == nil) {
+				return err
+			}
+			if copiedCount > 0 || *interval == 0 {
+				fmt.Fprintf(command.OutOrStdout(), "archived %d segments\n", copiedCount)
+			}
+			if *interval == 0 || !wait.Sleep(ctx, *interval) {
+				return nil
+			}
+		}
+	}
 	return command
 }
 

@@ -25,7 +25,7 @@ func newCertIssueCommand() *cobra.Command {
 		Use:   "issue --role ROLE --name NAME",
 		Short: "Issue or renew a node's credentials",
 		Long: `Write ca.pem, cert.pem and key.pem for one node. It needs the CA key that 'init' created, and
-contacts no node. A running node uses replaced files from its next connection on.`,
+contacts no node. A running node uses replaced files without a restart or a new connection.`,
 		Example: `  floorguard cert issue --cluster cluster/cluster.json --role guard --name guard-4
   floorguard cert issue --ca-dir cluster/authority --role worker --name gpu-17 --output-dir gpu-17 --validity 2160h`,
 		Args: rejectArguments,

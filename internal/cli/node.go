@@ -112,7 +112,13 @@ func (f *nodeFlags) wrapRun(
 			defer stopOps()
 			return run(ctx, node)
 		})
-		if err := group.Wait(); err != nil && (command.Context().Err() == nil || !errors.Is(err, context.Canceled)) {
+		err = group.Wait()
+		if errors.Is(err, transport.ErrNewEpoch) {
+			node.Logger.Warn("node restarting", "reason", err)
+			if command.Context().Err() == nil {
+				return restartProcess()
+			}
+		} else if err != nil && (command.Context().Err() == nil || !errors.Is(err, context.Canceled)) {
 			return err
 		}
 		node.Logger.Info("node stopped")

@@ -75,6 +75,9 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 	for _, problem := range status.Problems {
 		fmt.Fprintln(output, "  "+problem)
 	}
+	if status.Restore != nil && status.Restore.Acknowledged {
+		fmt.Fprintln(output, "Acknowledged: "+status.Restore.Describe())
+	}
 	fmt.Fprintf(
 		output,
 		"Tenants: %d\nLearner: %s\n",

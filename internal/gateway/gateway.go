@@ -202,11 +202,19 @@ func Run(ctx context.Context, config Config) error {
 		g.server.MaxConnections,
 	)
 
-	<-ctx.Done()
-	g.drain()
+	select {
+	case <-ctx.Done():
+		g.drain()
+	case <-g.endpoint.Lineage.GetEpochEnd():
+		g.reportRestore(ctx)
+		g.server.Drain()
+		_ = config.Listener.Close()
+		err = transport.ErrNewEpoch
+	}
+	g.stop()
 	closePeers()
 	g.goroutines.Wait()
-	return nil
+	return err
 }
 
 func newGateway(peers context.Context, config Config) (*gateway, error) {
@@ -233,6 +241,7 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 			Credentials: config.Credentials,
 			Incarnation: transport.NewIncarnation().WithNameTag(config.Name),
 			Logger:      config.Logger,
+			Lineage:     transport.NewFollowerTracker(),
 		},
 	}
 	cores := min(runtime.GOMAXPROCS(0), maxThrottleCores)
@@ -306,16 +315,19 @@ func (g *gateway) drain() {
 	g.server.Drain()
 	time.Sleep(g.config.DrainDelay)
 	_ = g.config.Listener.Close()
-	isClosed := func() bool { return g.server.GetConnectionCount() == 0 }
 	if !g.waitUntil(
 		g.config.DrainTimeout,
-		func() bool { return g.machine.GetStatistics().OpenRequests == 0 && isClosed() },
+		func() bool { return g.machine.GetStatistics().OpenRequests == 0 && g.server.GetConnectionCount() == 0 },
 	) {
 		g.config.Logger.Warn("drain timeout expired; open requests are answered guard_unavailable")
 	}
+}
+
+// stop answers the requests that are still open with guard_unavailable.
+func (g *gateway) stop() {
 	g.machine.Stop(g.lock())
 	g.unlock()
-	g.waitUntil(finalCountsTimeout, func() bool { return g.machine.IsStopped() && isClosed() })
+	g.waitUntil(finalCountsTimeout, func() bool { return g.machine.IsStopped() && g.server.GetConnectionCount() == 0 })
 	g.server.Close()
 }
 

@@ -53,8 +53,11 @@ func startControlLeadership(host *controlHost, epoch uint64) *controlLeadership 
 
 func (l *controlLeadership) run() {
 	node, group := l.host.node, l.host.waitForGroup(l.ctx)
-	var call controlCall
-	for group != nil && l.ctx.Err() == nil {
+	if group == nil {
+		return
+	}
+	call := newEpochCall(group)
+	for l.ctx.Err() == nil {
 		before := node.GetCatalog()
 		node.time.steer(before)
 		if node.Now() == 0 {

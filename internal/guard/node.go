@@ -69,6 +69,8 @@ type Node struct {
 	faults   wal.Faults
 	// superviseNow makes superviseReplicas run before its next tick.
 	superviseNow chan struct{}
+	// adopted is closed once the data directory has its cluster ID.
+	adopted chan struct{}
 	// gatewayLoop reads the gateways' connections.
 	gatewayLoop *eventloop.Loop
 	// voidedDecisions counts the decisions that a working ledger refused.
@@ -88,6 +90,14 @@ func Run(ctx context.Context, config Config, serve func(context.Context, *Node) 
 	if err != nil {
 		return err
 	}
+	err = runNode(ctx, config, identity, serve)
+	if superseded := new(supersededError); errors.As(err, &superseded) {
+		return setAsideReplica(&config, identity, superseded)
+	}
+	return err
+}
+
+func runNode(ctx context.Context, config Config, identity *identity, serve func(context.Context, *Node) error) error {
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
 		return err
@@ -97,11 +107,16 @@ func Run(ctx context.Context, config Config, serve func(context.Context, *Node) 
 		self:         identity.Self,
 		time:         newClusterTime(),
 		superviseNow: make(chan struct{}, 1),
+		adopted:      make(chan struct{}),
 		endpoint: &transport.Endpoint{
 			Credentials: config.Credentials,
 			Incarnation: protocol.Incarnation(identity.Self),
 			Logger:      config.Logger,
+			Lineage:     transport.NewGuardTracker(identity.Genesis),
 		},
+	}
+	if identity.ClusterID != "" {
+		n.startServing()
 	}
 	if n.gatewayLoop, err = eventloop.New(config.CoalesceInterval); err != nil {
 		return errors.Join(err, listener.Close())
@@ -127,7 +142,14 @@ func Run(ctx context.Context, config Config, serve func(context.Context, *Node) 
 	n.goroutines.Go(n.peers.run)
 	n.goroutines.Go(n.peers.followMembers)
 	n.goroutines.Go(n.superviseReplicas)
-	n.goroutines.Go(func() { n.stop(serve(n.ctx, n)) })
+	n.goroutines.Go(n.followEpochs)
+	n.goroutines.Go(func() {
+		select {
+		case <-n.adopted:
+			n.stop(serve(n.ctx, n))
+		case <-n.ctx.Done():
+		}
+	})
 	select {
 	case <-ctx.Done():
 		n.handOverAll()
@@ -135,6 +157,24 @@ func Run(ctx context.Context, config Config, serve func(context.Context, *Node) 
 	case <-n.ctx.Done():
 		return context.Cause(n.ctx)
 	}
+}
+
+// startServing admits gateways, workers and operators, who must not see the data of another cluster.
+func (n *Node) startServing() {
+	n.endpoint.Lineage.Adopt()
+	close(n.adopted)
+}
+
+// adoptIfConfirmed gives a directory without a cluster ID that of the certificate. It requires a fresh catalog,
+// which shows that a majority of the guards with this cluster's certificates have the directory's genesis.
+func (n *Node) adoptIfConfirmed(identity *identity) {
+	if identity.ClusterID != "" || !n.IsCatalogFresh() {
+		return
+	}
+	if err := identity.adoptClusterID(&n.config); err != nil {
+		n.config.Logger.Warn("saving the cluster ID failed; the next start adopts it again", "error", err)
+	}
+	n.startServing()
 }
 
 func (n *Node) close() {
@@ -226,14 +266,14 @@ func (n *Node) listGroups() []uint32 {
 
 func (n *Node) getShard(id protocol.ShardID) *shardHost { return (*n.shards.Load())[id] }
 
-// serveStream passes a peer's stream to the group whose number plus 1 is its label.
+// serveStream serves a gateway's restore report, or passes a peer's stream to the group whose number plus 1 is its label.
 func (n *Node) serveStream(peer pki.Identity, label uint32, stream net.Conn) {
-	if group, from := n.GetGroup(
-		label-1,
-	), n.peers.findID(
-		peer.Name,
-	); peer.Role == pki.RoleGuard && group != nil &&
-		from != 0 {
+	if peer.Role == pki.RoleGateway && label == transport.LabelRestoreReport {
+		n.serveRestoreReport(peer, stream)
+		return
+	}
+	group, from := n.GetGroup(label-1), n.peers.findID(peer.Name)
+	if peer.Role == pki.RoleGuard && group != nil && from != 0 {
 		group.ServeStream(from, stream)
 	}
 }

@@ -169,6 +169,7 @@ func (s *peerSet) followMembers() {
 		if !wait.Sleep(node.ctx, routing.PingInterval) {
 			return
 		}
+		node.adoptIfConfirmed(s.identity)
 		current := node.GetCatalog()
 		if node.IsCatalogFresh() {
 			lastFresh = time.Now()

@@ -39,7 +39,7 @@ func (l *shardLeadership) run() {
 	l.host.stepMutex.Lock()
 	defer l.host.stepMutex.Unlock()
 	group := l.host.waitForGroup(l.ctx)
-	if group == nil {
+	if group == nil || !l.host.node.waitForEpoch(l.ctx, group) {
 		return
 	}
 	// Both channels are unbuffered: a send returns when the receiver has finished with the previous value.

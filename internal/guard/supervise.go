@@ -61,8 +61,14 @@ func (n *Node) superviseOnce() error {
 		}
 	}
 	for _, number := range n.listGroups() {
-		if group := n.GetGroup(number); group != nil && group.GetStatus().Err != nil {
-			return fmt.Errorf("the replica of %s stopped: %w", protocol.GetGroupName(number), group.GetStatus().Err)
+		group := n.GetGroup(number)
+		if group == nil {
+			continue
+		}
+		if status := group.GetStatus(); status.Err != nil {
+			return fmt.Errorf("the replica of %s stopped: %w", protocol.GetGroupName(number), status.Err)
+		} else if status.IsSuperseded {
+			return &supersededError{number}
 		}
 	}
 	n.workers.closeIdle()

@@ -16,12 +16,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	learnerv1 "github.com/floorguard/floorguard/api/learner/v1"
 	"github.com/floorguard/floorguard/internal/learner/fault"
 	"github.com/floorguard/floorguard/internal/net/ops"
 	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/pki/grpcpki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
@@ -91,7 +91,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		return errors.Join(err, listener.Close())
 	}
 	grpcServer := grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(config.Credentials.ServerConfig(pki.RoleGuard))),
+		grpc.Creds(grpcpki.NewCredentials(config.Credentials.ServerConfig(pki.RoleGuard))),
 		grpc.MaxRecvMsgSize(learnerv1.MaxRequestBytes),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),

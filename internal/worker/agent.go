@@ -53,6 +53,7 @@ func newAgent(config *Config, loop *eventloop.Loop) *agent {
 			Incarnation: transport.NewIncarnation(),
 			Logger:      config.Logger,
 			Loop:        loop,
+			Lineage:     transport.NewFollowerTracker(),
 		},
 	}
 }

@@ -103,6 +103,8 @@ func Run(ctx context.Context, config Config) error {
 	select {
 	case <-ctx.Done():
 		a.drainJobs(serving)
+	case <-a.endpoint.Lineage.GetEpochEnd():
+		group.Go(func() error { return transport.ErrNewEpoch })
 	case <-serving.Done():
 	}
 	stopServing()

@@ -98,6 +98,7 @@ func Create(directory string, spec Spec) (*pki.Authority, *clusterfile.File, err
 	}
 	file := &clusterfile.File{ClusterID: strings.ToLower(rand.Text()), AdminToken: admin.GenerateSecret(admin.AdminTokens),
 		CAFile: filepath.Join(AuthorityDirectoryName, pki.AuthorityFileName)}
+	genesis.ClusterID = file.ClusterID
 	genesis.AdminTokens = []catalog.Key{
 		{
 			ID:      1,

@@ -78,6 +78,7 @@ func buildStatus(
 	status.Gateways = listGateways(reports[protocol.ControlGroup])
 	status.Learners = listLearners(shardReports)
 	status.Contracts = listContracts(current, shardReports)
+	status.Restore = newRestoreStatus(current.Restore)
 	status.ClusterProblems = append(listProblems(status), listDiskProblems(current, reports[protocol.ControlGroup])...)
 	status.Problems = append(slices.Clone(status.ClusterProblems), listContractProblems(status.Contracts)...)
 	if isSummary {
@@ -222,7 +223,7 @@ func describeWorker(worker *catalog.Worker, avoidance string) (state, reason str
 }
 
 func listProblems(status *Status) []string {
-	problems := []string{}
+	problems := appendRestoreProblem([]string{}, status.Restore)
 	if status.Stale {
 		problems = append(problems, fmt.Sprintf("%s has no contact with a majority of guards; this status is as of %s",
 			status.ReportedBy, status.Time.Format(time.RFC3339)))

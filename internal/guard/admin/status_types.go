@@ -23,6 +23,8 @@ type Status struct {
 	// from a removed one, and no promise depends on a learner.
 	Gateways []NodeHealth `json:"gateways"`
 	Learners []NodeHealth `json:"learners"`
+	// Restore is absent unless the last restore lost data.
+	Restore *RestoreStatus `json:"restore,omitempty"`
 	// Tenants names every tenant.
 	Tenants []string `json:"tenants"`
 }

@@ -178,6 +178,9 @@ func (l *Leader) runStep(input *Input) {
 	}
 	elapsedStep := min(input.SinceLastStep, maxElapsedStep)
 	l.elapsed += elapsedStep
+	// IDs count from the epoch's base, above those of any history that a restore has replaced.
+	header.LastDecision = protocol.DecisionID(current.Restore.Epoch.GetBase())
+	header.LastAssignment = protocol.AssignmentID(current.Restore.Epoch.GetBase())
 	l.ledger.Begin(header)
 	l.log.archiveGeneration = header.ArchiveGeneration
 	l.log.beginEntry()

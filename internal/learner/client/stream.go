@@ -8,13 +8,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 
 	learnerv1 "github.com/floorguard/floorguard/api/learner/v1"
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/learner/wire"
 	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/pki/grpcpki"
 )
 
 const (
@@ -52,7 +52,7 @@ func (l *link) run(ctx context.Context) {
 func (l *link) runStream(ctx context.Context) (connectedFor time.Duration, err error) {
 	connection, err := grpc.NewClient(
 		"passthrough:///"+l.address,
-		grpc.WithTransportCredentials(credentials.NewTLS(l.config.Credentials.GetClientConfig(pki.RoleLearner))),
+		grpc.WithTransportCredentials(grpcpki.NewCredentials(l.config.Credentials.GetClientConfig(pki.RoleLearner))),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepalivePeriod, Timeout: keepaliveTimeout}),

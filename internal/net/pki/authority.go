@@ -25,7 +25,9 @@ const (
 	// DefaultValidity is the default lifetime of a node certificate.
 	DefaultValidity = 2 * 365 * 24 * time.Hour
 
-	authorityValidity = 20 * 365 * 24 * time.Hour
+	// authorityNamePrefix precedes the cluster ID in the authority's common name.
+	authorityNamePrefix = "Floorguard cluster "
+	authorityValidity   = 20 * 365 * 24 * time.Hour
 	// clockSkewAllowance backdates certificates for peers whose clocks run behind the issuer's.
 	clockSkewAllowance = time.Hour
 )
@@ -39,7 +41,7 @@ type Authority struct {
 // NewAuthority generates a self-signed authority for the cluster with the given ID.
 func NewAuthority(clusterID string) (*Authority, error) {
 	certificate, key, err := createCertificate(&x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Floorguard cluster " + clusterID},
+		Subject:               pkix.Name{CommonName: authorityNamePrefix + clusterID},
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
 		BasicConstraintsValid: true,

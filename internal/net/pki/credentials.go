@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -54,6 +55,14 @@ func (c *Credentials) GetIdentity() Identity { return c.identity }
 
 // GetExpiry returns the time at which the current certificate expires.
 func (c *Credentials) GetExpiry() time.Time { return c.getKeyMaterial().certificate.Leaf.NotAfter }
+
+// GetClusterID returns the ID of the cluster that issued the certificate, or "" if 'init' did not create its authority.
+func (c *Credentials) GetClusterID() string {
+	if id, found := strings.CutPrefix(c.getKeyMaterial().certificate.Leaf.Issuer.CommonName, authorityNamePrefix); found {
+		return id
+	}
+	return ""
+}
 
 // ServerConfig returns a configuration that accepts only clients with one of the allowed roles.
 func (c *Credentials) ServerConfig(allowed ...Role) *tls.Config {

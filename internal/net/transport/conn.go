@@ -15,6 +15,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/eventloop"
@@ -37,10 +38,13 @@ const (
 type Conn struct {
 	Peer            pki.Identity
 	PeerIncarnation protocol.Incarnation
+	PeerLineage     Lineage
 
 	tls    *tls.Conn
 	socket *socket
 	reader *bufio.Reader
+	// initialExpiry is that of this node's certificate at the start of the handshake.
+	initialExpiry time.Time
 	// payload holds a frame that is larger than the buffered input; missingBytes of it are still to be read.
 	payload      []byte
 	frame        protocol.Frame
@@ -56,6 +60,18 @@ type Conn struct {
 
 // Read returns the next frame. The payload is valid until the next Read.
 func (c *Conn) Read() (protocol.Frame, []byte, error) {
+	for {
+		frame, payload, err := c.readFrame()
+		if frame != frameRenewal || err != nil {
+			return frame, payload, err
+		}
+		if err := c.socket.expiry.Load().handleRenewal(payload); err != nil {
+			return 0, nil, err
+		}
+	}
+}
+
+func (c *Conn) readFrame() (protocol.Frame, []byte, error) {
 	// Every step can resume after eventloop.ErrWouldBlock.
 	if c.missingBytes == 0 {
 		header, err := c.reader.Peek(headerBytes)

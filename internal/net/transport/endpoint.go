@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -23,6 +25,8 @@ const (
 	protocolVersion  = 5
 	handshakeTimeout = 5 * time.Second
 	readBufferBytes  = 4096
+	// warningBurst is the count of failed handshakes that are all logged. A refused peer redials 5 times a second.
+	warningBurst = 20
 )
 
 // Endpoint is one process's identity on the transport.
@@ -30,6 +34,8 @@ type Endpoint struct {
 	Credentials *pki.Credentials
 	Incarnation protocol.Incarnation
 	Logger      *slog.Logger
+	// Lineage, unless nil, refuses the peers of another cluster or epoch.
+	Lineage *LineageTracker
 	// Loop, unless nil, polls the connections instead of the runtime, which Conn.Serve requires.
 	Loop *eventloop.Loop
 }
@@ -63,6 +69,9 @@ func (e *Endpoint) dial(ctx context.Context, address string, role pki.Role, labe
 		return nil, err
 	}
 	conn, _, err := e.handshake(ctx, raw, tls.Client, e.Credentials.GetClientConfig(role), label)
+	if err == nil {
+		e.watchExpiry(conn)
+	}
 	return conn, err
 }
 
@@ -82,6 +91,7 @@ type Server struct {
 func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, server Server) {
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
+	warnings := &rate.Sometimes{First: warningBurst, Interval: time.Second}
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	for {
 		raw, err := listener.Accept()
@@ -92,11 +102,17 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, server Serv
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
-		handlers.Go(func() { e.serveConn(ctx, raw, server) })
+		handlers.Go(func() {
+			if err := e.serveConn(ctx, raw, server); err != nil {
+				warnings.Do(func() { e.Logger.Warn("handshake failed", "peer", raw.RemoteAddr().String(), "error", err) })
+			}
+		})
 	}
 }
 
-func (e *Endpoint) serveConn(ctx context.Context, raw net.Conn, server Server) {
+// serveConn returns an error only if the handshake fails.
+func (e *Endpoint) serveConn(ctx context.Context, raw net.Conn, server Server) error {
+	_, epochEnd := e.Lineage.getLineage() // It precedes the hello, so it ends no later than the epoch sent there.
 	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	conn, label, err := e.handshake(handshakeContext, raw, tls.Server, e.Credentials.ServerConfig(server.Roles...), 0)
 	cancel()
@@ -104,20 +120,24 @@ func (e *Endpoint) serveConn(ctx context.Context, raw net.Conn, server Server) {
 		err = conn.socket.moveToLoop(server.Loops[conn.Peer.Role])
 	}
 	if err != nil {
-		e.Logger.Warn("handshake failed", "peer", raw.RemoteAddr().String(), "error", err)
-		return
+		return err
 	}
 	defer conn.Close()
+	e.watchExpiry(conn)
 	defer context.AfterFunc(ctx, conn.Close)()
 	if label == 0 {
+		if conn.Peer.Role != pki.RoleGuard {
+			defer context.AfterFunc(epochEnd, conn.Close)()
+		}
 		conn.startFraming()
 		server.HandleConn(conn)
 	} else if server.HandleStream != nil {
 		server.HandleStream(conn.Peer, label, conn.tls)
 	}
+	return nil
 }
 
-// handshake runs TLS, then exchanges the version, the stream label and the incarnation.
+// handshake runs TLS, then exchanges hellos. It returns the peer's stream label.
 func (e *Endpoint) handshake(ctx context.Context, raw net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn,
 	config *tls.Config, label uint32) (*Conn, uint32, error) {
 	if e.Loop != nil {
@@ -131,9 +151,8 @@ func (e *Endpoint) handshake(ctx context.Context, raw net.Conn, wrap func(net.Co
 	config = config.Clone()
 	config.DynamicRecordSizingDisabled = true
 	socket, err := newSocket(raw)
-	conn := &Conn{socket: socket, tls: wrap(socket, config)}
-	hello := binary.LittleEndian.AppendUint32([]byte{protocolVersion}, label)
-	hello = binary.LittleEndian.AppendUint64(hello, uint64(e.Incarnation))
+	// A certificate that replaces this one during the handshake is presented again later, which is harmless.
+	conn := &Conn{socket: socket, tls: wrap(socket, config), initialExpiry: e.Credentials.GetExpiry()}
 	if err == nil {
 		err = conn.tls.Handshake()
 	}
@@ -141,26 +160,53 @@ func (e *Endpoint) handshake(ctx context.Context, raw net.Conn, wrap func(net.Co
 		conn.Peer = pki.GetPeerIdentity(conn.tls.ConnectionState())
 		socket.peerName = conn.Peer.Name
 		socket.waitWhilePartitioned()
-		_, err = conn.tls.Write(hello)
-	}
-	if err == nil {
-		_, err = io.ReadFull(conn.tls, hello)
+		label, err = e.exchangeHellos(conn, label)
 	}
 	if !stop() {
 		err = ctx.Err()
-	}
-	if err == nil && hello[0] != protocolVersion {
-		err = fmt.Errorf("peer speaks protocol version %d, expected %d", hello[0], protocolVersion)
 	}
 	if err != nil {
 		conn.Close()
 		return nil, 0, err
 	}
-	conn.PeerIncarnation = protocol.Incarnation(binary.LittleEndian.Uint64(hello[5:]))
-	return conn, binary.LittleEndian.Uint32(hello[1:]), nil
+	return conn, label, nil
+}
+
+// hello follows the protocol version byte on a new connection, in little-endian order.
+type hello struct {
+	Label       uint32
+	Incarnation protocol.Incarnation
+	Lineage     Lineage
+}
+
+func (e *Endpoint) exchangeHellos(conn *Conn, label uint32) (peerLabel uint32, err error) {
+	if err := e.Lineage.checkRole(conn.Peer.Role); err != nil {
+		return 0, err
+	}
+	lineage, _ := e.Lineage.getLineage()
+	encoded, err := binary.Append([]byte{protocolVersion}, binary.LittleEndian, hello{label, e.Incarnation, lineage})
+	if err == nil {
+		_, err = conn.tls.Write(encoded)
+	}
+	if err == nil {
+		_, err = io.ReadFull(conn.tls, encoded[:1])
+	}
+	if err != nil {
+		return 0, err
+	}
+	if encoded[0] != protocolVersion {
+		return 0, fmt.Errorf("peer speaks protocol version %d, expected %d", encoded[0], protocolVersion)
+	}
+	var received hello
+	if err := binary.Read(conn.tls, binary.LittleEndian, &received); err != nil {
+		return 0, err
+	}
+	conn.PeerIncarnation, conn.PeerLineage = received.Incarnation, received.Lineage
+	return received.Label, e.Lineage.checkPeer(conn.Peer, received.Lineage)
 }
 
 func (c *Conn) startFraming() {
 	c.socket.buffering = true
 	c.reader = bufio.NewReaderSize(c.tls, readBufferBytes)
+	c.socket.expiry.Load().enableRenewals()
 }

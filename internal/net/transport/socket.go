@@ -23,6 +23,7 @@ type socket struct {
 	peerName  string // empty until the TLS handshake has ended
 	writeOnce func(descriptor uintptr) bool
 	backlog   atomic.Int64
+	expiry    atomic.Pointer[expiryWatcher] // nil until the handshake has ended
 	// isRetryScheduled is set while a read that a partition held back waits for its timer.
 	isRetryScheduled atomic.Bool
 
@@ -41,6 +42,13 @@ func newSocket(conn net.Conn) (*socket, error) {
 		return true
 	}
 	return s, err
+}
+
+func (s *socket) Close() error {
+	if watcher := s.expiry.Load(); watcher != nil {
+		watcher.stop()
+	}
+	return s.Conn.Close()
 }
 
 // moveToLoop must not overlap any other call. After an error the socket is closed.

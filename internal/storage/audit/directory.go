@@ -13,7 +13,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/floorguard/floorguard/internal/base/atomicfile"
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/wal"
@@ -41,7 +40,7 @@ func (d Directories) findGroup(group uint32) ([]string, error) {
 }
 
 // ListSegments implements Source.
-func (d Directories) ListSegments(_ context.Context, group uint32) ([]Segment, error) {
+func (d Directories) ListSegments(ctx context.Context, group uint32) ([]Segment, error) {
 	paths, err := d.findGroup(group)
 	if len(paths) == 0 {
 		return nil, err
@@ -77,12 +76,12 @@ func (d Directories) ListSegments(_ context.Context, group uint32) ([]Segment, e
 	}
 	segments[len(segments)-1].UncommittedCount = reader.UncommittedCount
 	if group == protocol.ControlGroup {
-		return d.appendControlTails(segments)
+		return d.appendControlTails(ctx, segments)
 	}
 	return segments, nil
 }
 
-func (d Directories) appendControlTails(segments []Segment) ([]Segment, error) {
+func (d Directories) appendControlTails(ctx context.Context, segments []Segment) ([]Segment, error) {
 	for _, directory := range d {
 		path := filepath.Join(directory, controlTailName)
 		data, err := os.ReadFile(path)
@@ -95,7 +94,7 @@ func (d Directories) appendControlTails(segments []Segment) ([]Segment, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
-		if segments, err = appendSegments(segments, []Segment{newMemorySegment(tail)}); err != nil {
+		if segments, err = mergeSegments(ctx, segments, []Segment{newMemorySegment(tail)}); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
@@ -165,70 +164,6 @@ func (d Directories) ListGroups() ([]uint32, error) {
 	}
 	slices.Sort(groups)
 	return slices.Compact(groups), nil
-}
-
-// Archive copies and verifies the sealed segments of a guard's data directory that
-// archiveDirectory lacks, and returns their count.
-func Archive(ctx context.Context, dataDirectory, archiveDirectory string) (copiedCount int, err error) {
-	groups, err := Directories{dataDirectory}.ListGroups()
-	if err != nil {
-		return 0, err
-	}
-	// The control group comes first, so that no shard is added to another cluster's archive,
-	// and last, so that it names all that the copied shard segments refer to.
-	for _, group := range append(groups, protocol.ControlGroup) {
-		name := protocol.GetGroupName(group)
-		count, err := wal.Archive(ctx, filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name))
-		copiedCount += count
-		if err == nil && group == protocol.ControlGroup {
-			err = archiveControlTail(ctx, dataDirectory, archiveDirectory)
-		}
-		if err != nil {
-			return copiedCount, fmt.Errorf("%s: %w", name, err)
-		}
-	}
-	return copiedCount, nil
-}
-
-// archiveControlTail saves the first control segment, sealed or not, that the archive lacks.
-func archiveControlTail(ctx context.Context, dataDirectory, archiveDirectory string) error {
-	name := protocol.GetGroupName(protocol.ControlGroup)
-	archived, err := wal.OpenReader(filepath.Join(archiveDirectory, name))
-	if err != nil {
-		return err
-	}
-	segments, err := Directories{archiveDirectory, dataDirectory}.ListSegments(ctx, protocol.ControlGroup)
-	if err != nil || len(segments) <= len(archived.Segments) {
-		return err
-	}
-	tail := segments[len(archived.Segments)]
-	entries, err := tail.Read(ctx)
-	if err != nil {
-		return err
-	}
-	return atomicfile.Write(
-		filepath.Join(archiveDirectory, controlTailName),
-		EntryRange{tail.FirstIndex, tail.LastIndex, entries}.Encode(),
-		0o600,
-	)
-}
-
-// Prune deletes the shards' sealed segments of which archiveDirectory holds verified copies,
-// and returns their count. The control log, which is small and holds the names, stays whole.
-func Prune(ctx context.Context, dataDirectory, archiveDirectory string) (removedCount int, err error) {
-	groups, err := Directories{dataDirectory}.ListGroups()
-	if err != nil {
-		return 0, err
-	}
-	for _, group := range groups[1:] {
-		name := protocol.GetGroupName(group)
-		count, err := wal.Prune(ctx, filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name))
-		removedCount += count
-		if err != nil {
-			return removedCount, fmt.Errorf("%s: %w", name, err)
-		}
-	}
-	return removedCount, nil
 }
 
 // EntryRange is the application entries of a range of indexes, as a file or a response body.

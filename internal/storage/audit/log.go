@@ -4,12 +4,9 @@
 package audit
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sort"
 	"time"
 
@@ -76,40 +73,6 @@ func Open(ctx context.Context, sources ...Source) (*Log, error) {
 	return log, nil
 }
 
-func listSegments(ctx context.Context, sources []Source, group uint32) (merged []Segment, err error) {
-	for _, source := range sources {
-		segments, err := source.ListSegments(ctx, group)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", protocol.GetGroupName(group), err)
-		}
-		if group == protocol.ControlGroup {
-			if err := checkSameCluster(ctx, merged, segments); err != nil {
-				return nil, err
-			}
-		}
-		if merged, err = appendSegments(merged, segments); err != nil {
-			return nil, fmt.Errorf("%s: %w", protocol.GetGroupName(group), err)
-		}
-	}
-	return merged, nil
-}
-
-// checkSameCluster compares the first entries of two control logs, which hold the hash of a random token.
-func checkSameCluster(ctx context.Context, a, b []Segment) error {
-	if len(a) == 0 || len(b) == 0 {
-		return nil
-	}
-	first, firstError := a[0].ReadFirst(ctx)
-	second, secondError := b[0].ReadFirst(ctx)
-	if err := errors.Join(firstError, secondError); err != nil {
-		return err
-	}
-	if !slices.EqualFunc(first, second, func(x, y wal.Entry) bool { return bytes.Equal(x.Data, y.Data) }) {
-		return errors.New("the archive is of another cluster")
-	}
-	return nil
-}
-
 // CountUncommitted returns the count of shard entries that were left out because the disks
 // do not know them to be committed. After a crash, some of them may have been acknowledged.
 func (l *Log) CountUncommitted() (count uint64) {
@@ -119,30 +82,6 @@ func (l *Log) CountUncommitted() (count uint64) {
 		}
 	}
 	return count
-}
-
-// appendSegments returns earlier, extended in both directions by later.
-func appendSegments(earlier, later []Segment) ([]Segment, error) {
-	if len(earlier) == 0 || len(later) == 0 {
-		return append(earlier, later...), nil
-	}
-	if later[0].FirstIndex < earlier[0].FirstIndex {
-		earlier, later = later, earlier
-	}
-	for _, segment := range later {
-		last := &earlier[len(earlier)-1]
-		switch {
-		case segment.LastIndex <= last.LastIndex:
-			last.IsSealed = last.IsSealed && (segment.IsSealed || segment.LastIndex < last.LastIndex)
-		case segment.FirstIndex == last.FirstIndex: // last was unsealed
-			*last = segment
-		case segment.FirstIndex == last.LastIndex+1:
-			earlier = append(earlier, segment)
-		default:
-			return nil, fmt.Errorf("the history ends at index %d and continues at index %d", last.LastIndex, segment.FirstIndex)
-		}
-	}
-	return earlier, nil
 }
 
 // Query selects records. The zero value selects all.

@@ -161,13 +161,18 @@ func (s *shardReplayer) run(ctx context.Context) (err error) {
 	return nil
 }
 
+// isNextID reports whether a header's ID continues from the ledger's last one, or from the base of a later epoch.
+func isNextID(last, next uint64) bool {
+	return next == last || next > last && protocol.IsEpochBase(next)
+}
+
 func (s *shardReplayer) applyEntry(next wal.Entry) error {
 	header, err := s.decoder.Begin(next.Data)
 	if err != nil {
 		return err
 	}
-	if header.Time < s.ledger.Time || header.LastDecision != s.ledger.LastDecision ||
-		header.LastAssignment != s.ledger.LastAssignment {
+	if header.Time < s.ledger.Time || !isNextID(uint64(s.ledger.LastDecision), uint64(header.LastDecision)) ||
+		!isNextID(uint64(s.ledger.LastAssignment), uint64(header.LastAssignment)) {
 		s.reportViolation(s.Shard.Group(), "entry %d: header %+v does not follow %+v", next.Index, header, s.ledger.Position)
 	}
 	s.ledger.Begin(header)

@@ -13,8 +13,13 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// A change has the earliest format that holds its Silences and Suspects.
-const formatVersion, silencesFormatVersion, suspectsFormatVersion = 1, 2, 3
+// A change has the earliest format that holds its fields.
+const (
+	formatVersion         = 1
+	silencesFormatVersion = 2
+	suspectsFormatVersion = 3
+	latestFormatVersion   = 4 // adds Restore
+)
 
 // Change is one control log entry. Each list holds the new values of the
 // entities that changed. A snapshot is a Change that lists everything.
@@ -46,18 +51,22 @@ type Change struct {
 	// Silences, in ascending order, change workers that are not in Workers.
 	Silences []Silence
 	Suspects []Suspects
+	// Restore replaces the catalog's if its Epoch is not 0.
+	Restore Restore
 }
 
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
-	if len(h.Suspects) > 0 {
+	if h.Restore.Epoch != 0 {
+		version = latestFormatVersion
+	} else if len(h.Suspects) > 0 {
 		version = suspectsFormatVersion
 	} else if len(h.Silences) > 0 {
 		version = silencesFormatVersion
 	}
 	codec.Uint(c, &version)
-	if version < formatVersion || version > suspectsFormatVersion {
+	if version < formatVersion || version > latestFormatVersion {
 		c.Fail()
 	}
 	codec.Uint(c, &h.Version)
@@ -88,6 +97,11 @@ func (h *Change) Code(c *codec.Coder) {
 	} else if c.IsDecoding() {
 		h.Suspects = nil
 	}
+	if version >= latestFormatVersion {
+		h.Restore.Code(c)
+	} else if c.IsDecoding() {
+		h.Restore = Restore{}
+	}
 }
 
 // Catalog is the control state after some change. The zero value is empty.
@@ -110,6 +124,7 @@ type Catalog struct {
 	Plans        Plans
 	Holds        []Hold
 	Suspects     []Suspects
+	Restore      Restore
 
 	tenantsByName map[string]protocol.TenantID
 	modelsByName  map[string]protocol.ModelID
@@ -143,6 +158,9 @@ func (c *Catalog) Apply(change *Change) *Catalog {
 			_, removed := slices.BinarySearch(change.RemovedWorkers, worker.ID)
 			return removed
 		})
+	}
+	if change.Restore.Epoch != 0 {
+		next.Restore = change.Restore
 	}
 	if change.PlansVersion != 0 {
 		next.PlansVersion, next.Plans = change.PlansVersion, change.Plans
@@ -188,6 +206,7 @@ func (c *Catalog) Snapshot() *Change {
 		Plans:        c.Plans,
 		Holds:        c.Holds,
 		Suspects:     c.Suspects,
+		Restore:      c.Restore,
 	}
 }
 

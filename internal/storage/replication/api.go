@@ -127,7 +127,10 @@ type Status struct {
 	Applied uint64
 	// Recovering is true while an empty, damaged or old disk catches up. The state machine is
 	// then out of date and must not answer.
-	Recovering    bool
+	Recovering bool
+	// IsSuperseded is true if the log may be of a history that a restore has replaced. The replica
+	// then recovers only on an empty directory.
+	IsSuperseded  bool
 	Replicas      []Replica
 	DiskFreeBytes uint64
 	// Err is the error that stopped the replica, such as a failed StateMachine.Restore.

@@ -154,6 +154,7 @@ func (g *Group) startNode(contents wal.Contents) error {
 	}
 	g.node = core.New(g.getTime(), core.Config{
 		Self: g.config.Self, Incarnation: rand.Uint64() | 1, Host: (*host)(g), Logger: g.logger, Tuning: g.config.Tuning,
+		GetWallTime: time.Now,
 	}, contents)
 	status := g.node.GetStatus()
 	if slices.Equal(status.Membership.Voters, []MemberID{g.config.Self}) && status.Recovery != wal.CauseNone &&
@@ -250,6 +251,7 @@ func (g *Group) GetStatus() Status {
 	status := Status{
 		Leader: node.Leader, Term: node.Term, Commit: node.Commit, Applied: node.Applied,
 		Recovering: node.Recovery != wal.CauseNone, Replicas: g.node.ListReplicas(g.getTime()), DiskFreeBytes: freeBytes,
+		IsSuperseded: node.IsSuperseded,
 	}
 	if g.stopped {
 		status.Leader, status.Err = 0, context.Cause(g.ctx)

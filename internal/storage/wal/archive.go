@@ -5,10 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// ErrOtherHistory marks two logs of which neither is a prefix of the other. It wraps ErrCorrupt.
+var ErrOtherHistory = newCorruptionError("the archive is of another cluster, or of a history that a restore has " +
+	"replaced (continue in a new one: audit archive --to NEW --copy-from OLD)")
 
 // Archive copies the sealed segments that archiveDirectory lacks from a replication directory, in
 // log order. Each copy is read back and verified, and must continue the archive's hash chain. Any
@@ -18,22 +24,70 @@ func Archive(ctx context.Context, sourceDirectory, archiveDirectory string) (cop
 	if err != nil {
 		return 0, err
 	}
-	head, err := archive.readCheckpoint(headName)
-	if errors.Is(err, fs.ErrNotExist) {
-		head, err = archive.createArchive(ctx, source)
+	if _, err := compareChains(source, archive); err != nil {
+		return 0, err
 	}
+	start, err := source.readPruned()
 	if err != nil {
 		return 0, err
 	}
-	ranges, err := source.listSegments()
+	return archive.extendArchive(ctx, source, start, math.MaxUint64)
+}
+
+// ArchivePruned copies the segments that a replication directory has pruned from an old archive to a new one.
+// The old archive may continue with another history after them.
+func ArchivePruned(ctx context.Context, sourceDirectory, oldDirectory, archiveDirectory string) (int, error) {
+	source, archive, err := openArchive(sourceDirectory, archiveDirectory)
 	if err != nil {
+		return 0, err
+	}
+	pruned, err := source.readPruned()
+	if err != nil || pruned.Index == 0 {
+		return 0, err
+	}
+	if head, err := archive.readCheckpoint(headName); err == nil && head.Index >= pruned.Index {
+		if start, err := archive.readPruned(); err != nil || start.Index < pruned.Index {
+			return 0, err // An earlier call has finished.
+		}
+	}
+	old := directory{fileSystem: vfs.Default, path: oldDirectory}
+	reader, err := OpenReader(oldDirectory)
+	if err != nil || reader.Start.Index >= pruned.Index {
+		return 0, err
+	}
+	if archived, err := old.findCheckpoint(pruned.Index); err != nil {
+		return 0, err
+	} else if archived != pruned {
+		return 0, fmt.Errorf("%w; %s did not prune to %s", ErrOtherHistory, source.path, old.path)
+	}
+	if start, err := archive.readPruned(); err != nil {
+		return 0, err
+	} else if start.Index > reader.Start.Index {
+		return 0, fmt.Errorf("archive %s starts after index %d: --copy-from needs a new directory", archive.path, start.Index)
+	}
+	return archive.extendArchive(ctx, old, reader.Start, pruned.Index)
+}
+
+// extendArchive copies the segments of source up to lastIndex that d lacks. A new archive starts after start.
+// The caller has checked that both hash chains agree as far as both reach.
+func (d directory) extendArchive(
+	ctx context.Context,
+	source directory,
+	start Checkpoint,
+	lastIndex uint64,
+) (copiedCount int, err error) {
+	head, err := d.readCheckpoint(headName)
+	if errors.Is(err, fs.ErrNotExist) {
+		head, err = d.createArchive(ctx, source, start)
+	}
+	ranges, listError := source.listSegments()
+	if err := errors.Join(err, listError); err != nil {
 		return 0, err
 	}
 	for _, r := range ranges {
-		if r.lastIndex <= head.Index {
-			if _, err := archive.fileSystem.Stat(archive.getPath(r.formatName())); err == nil {
-				continue
-			}
+		_, statError := d.fileSystem.Stat(d.getPath(r.formatName()))
+		if r.lastIndex > lastIndex || r.lastIndex <= head.Index && statError == nil {
+			continue
 		}
 		data, header, _, err := source.readSegment(r)
 		if err != nil {
@@ -41,46 +95,79 @@ func Archive(ctx context.Context, sourceDirectory, archiveDirectory string) (cop
 		}
 		if header.Group != head.Group || (r.lastIndex > head.Index && header.Previous != head.Checkpoint) {
 			return copiedCount, newCorruptionError("%s does not continue archive %s, which ends at index %d of group %d",
-				source.getPath(r.formatName()), archive.path, head.Index, head.Group)
+				source.getPath(r.formatName()), d.path, head.Index, head.Group)
 		}
-		if err := archive.copySegment(ctx, r, data); err != nil {
+		if err := d.copySegment(ctx, r, data); err != nil {
 			return copiedCount, err
 		}
-		if _, _, _, err := archive.readSegment(r); err != nil {
+		if _, _, _, err := d.readSegment(r); err != nil {
 			return copiedCount, err
 		}
 		if r.lastIndex > head.Index {
 			head.Checkpoint = header.Last
-			if err := archive.writeCheckpoint(ctx, headName, head.Group, head.Checkpoint); err != nil {
+			if err := d.writeCheckpoint(ctx, headName, head.Group, head.Checkpoint); err != nil {
 				return copiedCount, err
 			}
 		}
 		copiedCount++
 	}
-	return copiedCount, compareHeads(source, archive, ranges, head)
+	return copiedCount, nil
 }
 
-// compareHeads detects a source of another history that had no segment to add to the archive.
-func compareHeads(source, archive directory, ranges []segmentRange, head checkpointFile) error {
-	if len(ranges) == 0 {
-		return nil
+// CheckArchive fails unless the sealed history of one directory is a prefix of the other's. It reports
+// whether the archive exists, and writes nothing.
+func CheckArchive(sourceDirectory, archiveDirectory string) (exists bool, err error) {
+	source, archive, err := openArchive(sourceDirectory, archiveDirectory)
+	if err != nil {
+		return false, err
 	}
-	last := ranges[len(ranges)-1]
-	original, sourceError := source.readSegmentHeader(last)
-	archived, archiveError := archive.readSegmentHeader(last)
-	if err := errors.Join(sourceError, archiveError); err != nil {
-		return err
+	return compareChains(source, archive)
+}
+
+// compareChains compares both hash chains at the earlier head, which covers every entry before it.
+func compareChains(source, archive directory) (exists bool, err error) {
+	archiveHead, err := archive.readCheckpoint(headName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
 	}
-	if original != archived {
-		return newCorruptionError(
-			"%s and archive %s, of group %d, differ at index %d",
-			source.path,
-			archive.path,
-			head.Group,
-			last.lastIndex,
-		)
+	sourceHead, sourceError := source.readCheckpoint(headName)
+	if err := errors.Join(err, sourceError); err != nil {
+		return true, err
 	}
-	return nil
+	shorter, longer := archiveHead, source
+	if sourceHead.Index < archiveHead.Index {
+		shorter, longer = sourceHead, archive
+	}
+	checkpoint, err := longer.findCheckpoint(shorter.Index)
+	if err == nil && (checkpoint != shorter.Checkpoint || sourceHead.Group != archiveHead.Group) {
+		err = fmt.Errorf("%w; %s and %s differ before index %d", ErrOtherHistory, source.path, archive.path, shorter.Index+1)
+	}
+	return true, err
+}
+
+// findCheckpoint returns the hash chain at the end of the segment that holds index.
+func (d directory) findCheckpoint(index uint64) (Checkpoint, error) {
+	ranges, err := d.listSegments()
+	if err != nil || index == 0 {
+		return Checkpoint{}, err
+	}
+	for _, r := range slices.Backward(ranges) {
+		if r.firstIndex-1 <= index && index <= r.lastIndex {
+			header, err := d.readSegmentHeader(r)
+			if errors.Is(err, fs.ErrNotExist) { // It was pruned meanwhile.
+				break
+			} else if header.Previous.Index == index {
+				return header.Previous, err
+			}
+			return header.Last, err
+		}
+	}
+	for _, name := range []string{prunedName, headName} {
+		if file, err := d.readCheckpoint(name); err == nil && file.Index == index {
+			return file.Checkpoint, nil
+		}
+	}
+	return Checkpoint{}, newCorruptionError("%s lacks index %d, so the other log does not continue it", d.path, index)
 }
 
 func openArchive(sourceDirectory, archiveDirectory string) (source, archive directory, err error) {
@@ -99,15 +186,13 @@ func openArchive(sourceDirectory, archiveDirectory string) (source, archive dire
 	return source, archive, nil
 }
 
-// createArchive starts an archive where the unpruned history of source starts.
-func (d directory) createArchive(ctx context.Context, source directory) (checkpointFile, error) {
+// createArchive starts an empty archive of the group of source.
+func (d directory) createArchive(ctx context.Context, source directory, start Checkpoint) (checkpointFile, error) {
 	head, err := source.readCheckpoint(headName)
 	if err != nil {
 		return head, err
 	}
-	if head.Checkpoint, err = source.readPruned(); err != nil {
-		return head, err
-	}
+	head.Checkpoint = start
 	if err := d.createDirectory(sealedDirectory); err != nil {
 		return head, err
 	}
@@ -129,6 +214,9 @@ func Prune(ctx context.Context, sourceDirectory, archiveDirectory string) (remov
 	head, err := archive.readCheckpoint(headName)
 	if err != nil {
 		return 0, fmt.Errorf("%s is not an archive: %w", archiveDirectory, err)
+	}
+	if _, err := compareChains(source, archive); err != nil {
+		return 0, err
 	}
 	ranges, listError := source.listSegments()
 	pruned, prunedError := source.readPruned()

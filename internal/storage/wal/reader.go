@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -21,11 +22,21 @@ type Reader struct {
 	Group uint32
 	// Segments are contiguous and in log order. The last may be the unsealed tail.
 	Segments []Segment
-	// Start is the chain before the first segment. Its Index is not zero if history was pruned.
+	// Start is the chain before the first segment. Its Index is not zero if history was pruned or deleted.
 	Start Checkpoint
+	// DeletedCount is the number of entries before Start whose segments were deleted from an archive.
+	DeletedCount uint64
 	// UncommittedCount is the number of further entries that this replica stores without knowing
 	// that they are committed. After a crash, some of them may be.
 	UncommittedCount uint64
+}
+
+// GetLastIndex returns the index of the last committed entry.
+func (r *Reader) GetLastIndex() uint64 {
+	if len(r.Segments) == 0 {
+		return r.Start.Index
+	}
+	return r.Segments[len(r.Segments)-1].LastIndex
 }
 
 // Segment is a range of committed entries. Its methods are safe for concurrent use.
@@ -40,7 +51,8 @@ type Segment struct {
 }
 
 // OpenReader merges the history of one group from a replication directory, its archives, or both.
-// It fails with ErrCorrupt if any range is missing. It writes nothing and takes no lock.
+// It fails with ErrCorrupt if any range is missing, except for the oldest segments of an archive.
+// It writes nothing and takes no lock.
 func OpenReader(directories ...string) (reader *Reader, err error) {
 	for range liveReadAttempts {
 		if reader, err = openReader(vfs.Default, directories); !isMissingOrCorrupt(err) {
@@ -52,6 +64,7 @@ func OpenReader(directories ...string) (reader *Reader, err error) {
 
 // source is the listing of one directory.
 type source struct {
+	directory
 	hot      *hotReplay
 	head     checkpointFile
 	pruned   Checkpoint
@@ -62,6 +75,7 @@ type source struct {
 // readSource reads in the opposite order to that in which a replica moves entries between files,
 // so that concurrent sealing and pruning hide nothing.
 func readSource(d directory) (result source, err error) {
+	result.directory = d
 	if _, err := d.fileSystem.Stat(d.getPath(sealedDirectory)); err != nil {
 		return result, fmt.Errorf("%s is not a replication directory or an archive: %w", d.path, err)
 	}
@@ -71,7 +85,7 @@ func readSource(d directory) (result source, err error) {
 		}
 		return result, err
 	}
-	if _, err := d.fileSystem.Stat(d.getPath(identityName)); err == nil && result.hot.frameNumber == 0 {
+	if !d.isArchive() && result.hot.frameNumber == 0 {
 		return result, newCorruptionError("%s has no frames", d.getPath(hotDirectory))
 	}
 	snapshots, err := d.listFiles(snapshotDirectory, snapshotSuffix)
@@ -96,7 +110,9 @@ func readSource(d directory) (result source, err error) {
 	}
 	for _, r := range ranges {
 		header, err := d.readSegmentHeader(r)
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) { // It was pruned or deleted meanwhile.
+			continue
+		} else if err != nil {
 			return result, err
 		}
 		result.segments = append(result.segments, Segment{
@@ -113,48 +129,121 @@ func readSource(d directory) (result source, err error) {
 	return result, err
 }
 
+func (d directory) isArchive() bool {
+	_, identityError := d.fileSystem.Stat(d.getPath(identityName))
+	_, hotError := d.fileSystem.Stat(d.getPath(hotDirectory))
+	return identityError != nil && hotError != nil
+}
+
+// getStart returns the chain before the oldest entry that the directory should have. An operator may delete
+// the oldest segments of an archive, but not those of a replica.
+func (s *source) getStart() Checkpoint {
+	switch {
+	case !s.isArchive():
+		return s.pruned
+	case len(s.segments) == 0:
+		return s.head.Checkpoint
+	default:
+		return s.segments[0].header.Previous
+	}
+}
+
+// readSources returns the archives first, so that their segments, which no prune removes, are preferred. It reads
+// them last, so that they have every segment that a replica has pruned.
+func readSources(fileSystem vfs.FS, paths []string) ([]source, error) {
+	var archives, replicas []directory
+	for _, path := range paths {
+		if d := (directory{fileSystem: fileSystem, path: path}); d.isArchive() {
+			archives = append(archives, d)
+		} else {
+			replicas = append(replicas, d)
+		}
+	}
+	listings := make([]source, len(paths))
+	for i, d := range slices.Backward(append(archives, replicas...)) {
+		var err error
+		if listings[i], err = readSource(d); err != nil {
+			return nil, err
+		}
+	}
+	return listings, nil
+}
+
 func openReader(fileSystem vfs.FS, paths []string) (*Reader, error) {
 	if len(paths) == 0 {
 		return nil, errors.New("no directory to read")
 	}
-	reader := &Reader{}
-	var segments []Segment
-	var anchors []Checkpoint
-	newest, hotPath := &hotReplay{}, ""
-	for i, path := range paths {
-		d := directory{fileSystem: fileSystem, path: path}
-		listing, err := readSource(d)
-		if err != nil {
-			return nil, err
-		}
-		if i == 0 || listing.pruned.Index < reader.Start.Index {
-			reader.Start = listing.pruned
-		}
-		if i > 0 && listing.head.Group != reader.Group {
-			return nil, fmt.Errorf("%s is of group %d, but %s is of group %d", path, listing.head.Group, paths[0], reader.Group)
-		}
-		reader.Group = listing.head.Group
-		segments, anchors = append(segments, listing.segments...), append(anchors, listing.anchors...)
-		if listing.hot.state.Commit > newest.state.Commit {
-			newest, hotPath = listing.hot, d.getPath(hotDirectory)
-		}
-	}
-	last, err := reader.chainSegments(segments, anchors)
+	listings, err := readSources(fileSystem, paths)
 	if err != nil {
 		return nil, err
 	}
+	last := &listings[len(listings)-1]
+	reader, oldestPruned := &Reader{Group: last.head.Group, Start: last.getStart()}, last.pruned.Index
+	var segments []Segment
+	var anchors []Checkpoint
+	newest, hotPath := &hotReplay{}, ""
+	for _, listing := range listings {
+		if listing.head.Group != reader.Group {
+			return nil, fmt.Errorf("%s is of group %d, but %s is of group %d",
+				listing.path, listing.head.Group, last.path, reader.Group)
+		}
+		isEmptyArchive := listing.isArchive() && len(listing.segments) == 0
+		if start := listing.getStart(); start.Index < reader.Start.Index && !isEmptyArchive {
+			reader.Start = start
+		}
+		oldestPruned = min(oldestPruned, listing.pruned.Index)
+		segments, anchors = append(segments, listing.segments...), append(anchors, listing.anchors...)
+		if listing.hot.state.Commit > newest.state.Commit {
+			newest, hotPath = listing.hot, listing.getPath(hotDirectory)
+		}
+	}
+	reader.DeletedCount = reader.Start.Index - min(oldestPruned, reader.Start.Index)
+	end, err := reader.chainSegments(segments, anchors)
+	if err != nil {
+		return nil, err
+	}
+	for _, listing := range listings {
+		if err := reader.checkUnsealedEntries(&listing); err != nil {
+			return nil, err
+		}
+	}
+	return reader, reader.appendTail(newest, hotPath, end)
+}
+
+// checkUnsealedEntries compares a replica's unsealed entries with another directory's sealed copy of them.
+func (r *Reader) checkUnsealedEntries(listing *source) error {
+	log := listing.hot.log
+	index := min(listing.hot.state.Commit, log.GetLastIndex(), r.GetLastIndex())
+	position := slices.IndexFunc(r.Segments, func(s Segment) bool { return s.FirstIndex <= index && index <= s.LastIndex })
+	if index <= max(listing.head.Index, log.Offset) || position < 0 || r.Segments[position].source.path == listing.path {
+		return nil
+	}
+	segment := r.Segments[position]
+	entries, err := segment.readAllKinds()
+	if err != nil {
+		return err
+	}
+	sealed, unsealed := entries[index-segment.FirstIndex], log.Entries[index-log.Offset-1]
+	if sealed.Term != unsealed.Term || !bytes.Equal(sealed.Data, unsealed.Data) {
+		return fmt.Errorf("%w; %s and %s differ at index %d", ErrOtherHistory, listing.path, segment.Path, index)
+	}
+	return nil
+}
+
+// appendTail adds the committed entries of newest that follow last, the end of the sealed segments.
+func (r *Reader) appendTail(newest *hotReplay, hotPath string, last Checkpoint) error {
 	log, commit := newest.log, newest.state.Commit
-	reader.UncommittedCount = log.GetLastIndex() - min(log.GetLastIndex(), max(commit, last.Index))
+	r.UncommittedCount = log.GetLastIndex() - min(log.GetLastIndex(), max(commit, last.Index))
 	if commit > last.Index {
 		if log.Offset > last.Index || commit > log.GetLastIndex() {
-			return nil, newCorruptionError("%s lacks committed entries between %d and %d", hotPath, last.Index+1, commit)
+			return newCorruptionError("%s lacks committed entries between %d and %d", hotPath, last.Index+1, commit)
 		}
-		reader.Segments = append(reader.Segments, Segment{
+		r.Segments = append(r.Segments, Segment{
 			FirstIndex: last.Index + 1, LastIndex: commit, Path: hotPath,
 			header: segmentHeader{Previous: last}, tail: log.Entries[last.Index-log.Offset : commit-log.Offset],
 		})
 	}
-	return reader, nil
+	return nil
 }
 
 // chainSegments keeps one copy of each segment, and checks that they form one chain from r.Start
@@ -176,12 +265,8 @@ func (r *Reader) chainSegments(segments []Segment, anchors []Checkpoint) (Checkp
 			)
 		}
 		if segment.header.Previous != last || segment.header.Group != r.Group {
-			return last, newCorruptionError(
-				"%s does not continue the hash chain of group %d after index %d",
-				segment.Path,
-				r.Group,
-				last.Index,
-			)
+			return last, fmt.Errorf("%w; %s does not continue the hash chain of group %d after index %d",
+				ErrOtherHistory, segment.Path, r.Group, last.Index)
 		}
 		r.Segments, last = append(r.Segments, segment), segment.header.Last
 		for _, anchor := range anchors {

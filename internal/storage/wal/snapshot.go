@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
 )
 
@@ -166,4 +167,29 @@ func (s *Store) Release(ctx context.Context, checkpoint Checkpoint) error {
 		}
 	}
 	return errors.Join(err, s.releaseHotFiles(checkpoint.Index))
+}
+
+// ReadOldestState returns the contents of a directory's snapshot or, without one, its first application
+// entry. It returns nil if the directory has neither. It writes nothing and takes no lock.
+func ReadOldestState(path string) (data []byte, err error) {
+	d := directory{fileSystem: vfs.Default, path: path}
+	names, err := d.listFiles(snapshotDirectory, snapshotSuffix)
+	if err != nil {
+		return nil, err
+	}
+	if len(names) > 0 {
+		err = d.readCheckedFile(names[0], magicSnapshot, &SnapshotInfo{}, func(body io.Reader) (err error) {
+			data, err = io.ReadAll(s2.NewReader(body))
+			return err
+		})
+		return data, err
+	}
+	replay, err := d.replayHotFiles()
+	if err != nil {
+		return nil, err
+	}
+	if position := slices.IndexFunc(replay.log.Entries, isApplicationEntry); position >= 0 && replay.log.Offset == 0 {
+		return replay.log.Entries[position].Data, nil
+	}
+	return nil, replay.damage
 }

@@ -43,6 +43,9 @@ func Verify(ctx context.Context, directories ...string) (Report, error) {
 				return err
 			}
 			entries, err := segment.Read()
+			if errors.Is(err, fs.ErrNotExist) && segment.isPruned() {
+				return nil
+			}
 			entryCount.Add(uint64(len(entries)))
 			return err
 		})
@@ -53,10 +56,20 @@ func Verify(ctx context.Context, directories ...string) (Report, error) {
 	if err := group.Wait(); err != nil {
 		return Report{}, err
 	}
+	if reader.DeletedCount > 0 {
+		return Report{}, newCorruptionError("the oldest entries, %d to %d, are missing; the later ones are intact",
+			reader.Start.Index-reader.DeletedCount+1, reader.Start.Index)
+	}
 	return Report{
 		FirstIndex: reader.Start.Index + 1, LastIndex: last.Index,
 		SegmentCount: len(reader.Segments), EntryCount: entryCount.Load(), Hash: last.Hash,
 	}, nil
+}
+
+// isPruned reports whether a prune has removed the segment since it was listed.
+func (s Segment) isPruned() bool {
+	pruned, err := s.source.readPruned()
+	return err == nil && s.LastIndex <= pruned.Index
 }
 
 // verifyUnlistedFiles checks the snapshots, and the segments whose paths are not in listed. A

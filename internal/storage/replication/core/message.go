@@ -18,7 +18,7 @@ const (
 	kindRaft   messageKind = iota // a message of the Raft library
 	kindResign                    // the sender asks to be replaced as the leader of term; with reject, it has not stepped down
 	kindStatus                    // the sender's term and last entry
-	kindAdmit                     // the receiver's recovery may proceed in term, up to index
+	kindAdmit                     // the receiver's recovery may proceed in term, up to index; with reject, its log is superseded
 	kindResume                    // all voters are restored, and the sender has the best log
 )
 

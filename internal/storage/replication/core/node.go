@@ -50,6 +50,8 @@ type Config struct {
 	Incarnation uint64
 	Host        Host
 	Logger      *slog.Logger // default: no output
+	// GetWallTime dates the cluster epoch of a resumed group. Without it, the group stays in its epoch.
+	GetWallTime func() time.Time
 	Tuning
 }
 
@@ -209,6 +211,7 @@ func (n *Node) Receive(now time.Duration, from uint64, data []byte) error {
 		return errors.New("invalid replication message")
 	}
 	p := n.getPeer(from)
+	n.compareClusterEpochs(p, m)
 	if !n.checkSequences(p, m) {
 		return nil
 	}
@@ -401,6 +404,7 @@ type Status struct {
 	WritePending                  bool
 	SealedIndex                   uint64 // the last delivered entry of kind wal.KindSeal
 	TransferTarget                uint64
+	IsSuperseded                  bool // the log may be of a history that a restore has replaced
 }
 
 // GetStatus returns the current status. It does not allocate.
@@ -408,6 +412,6 @@ func (n *Node) GetStatus() Status {
 	return Status{
 		Leader: n.leader, Term: n.term, Commit: n.commit, Applied: n.applied, Epoch: n.epoch, Recovery: n.recovery,
 		Membership: n.membership, DurableSequence: n.writes.durableSequence, SealedIndex: n.storage.sealedIndex,
-		TransferTarget: n.transferTarget, WritePending: n.writes.isPending(),
+		TransferTarget: n.transferTarget, WritePending: n.writes.isPending(), IsSuperseded: n.isSuperseded,
 	}
 }

@@ -41,6 +41,8 @@ type recoveryState struct {
 	recoveredSequence uint64
 	// minimumLog is the best log of a restored group. No shorter log may win an election.
 	minimumLog entryID
+	// isSuperseded keeps the replica waiting until it restarts on an empty disk.
+	isSuperseded bool
 	// nextAnnouncementAt is when announceSequence is due.
 	nextAnnouncementAt time.Duration
 }
@@ -159,7 +161,7 @@ func (n *Node) handleStatus(p *peer, m *message) {
 			p.fencedAttempt, p.fence = p.attempt, entryID{term: n.term, index: n.proposeEntry(wal.KindEmpty, nil)}
 		}
 		n.admitIfFenced(p)
-	case p.resumedAttempt == p.attempt && n.leader == 0:
+	case n.leader == 0 && (p.resumedAttempt == p.attempt || n.hasMissedResume(p)):
 		n.sendResume(p)
 	case p.ID == n.leader:
 		n.suspectLeader()
@@ -192,12 +194,17 @@ func (n *Node) admitIfFenced(p *peer) {
 		}
 	}
 	if holderCount > len(voters)-getQuorum(len(voters)) {
-		n.send(p.ID, message{kind: kindAdmit, attempt: p.attempt.baseSequence, term: n.term, index: p.fence.index})
+		n.send(p.ID, message{kind: kindAdmit, attempt: p.attempt.baseSequence, term: n.term, index: p.fence.index,
+			reject: n.isSupersededPeer(p)})
 	}
 }
 
 func (n *Node) handleAdmission(p *peer, m *message) {
 	if !n.isWaiting() || m.seenIncarnation != n.config.Incarnation || m.attempt != n.baseSequence {
+		return
+	}
+	n.isSuperseded = n.isSuperseded || n.isSupersededBy(m)
+	if n.isSuperseded {
 		return
 	}
 	if m.kind == kindAdmit {
@@ -248,7 +255,7 @@ func (n *Node) resumeRestoredGroup() {
 		return
 	}
 	var others []*peer
-	term := n.term
+	term, isDeclared := n.term, n.recovery == wal.CauseRestored
 	for _, id := range n.membership.Voters {
 		if id == n.config.Self {
 			continue
@@ -259,6 +266,7 @@ func (n *Node) resumeRestoredGroup() {
 			return
 		}
 		others, term = append(others, p), max(term, p.term)
+		isDeclared = isDeclared || p.recovery == wal.CauseRestored
 	}
 	n.config.Logger.Warn(
 		"all voters are moved or restored; the group resumes from this replica's log",
@@ -266,7 +274,7 @@ func (n *Node) resumeRestoredGroup() {
 		n.last.index,
 	)
 	n.recovery, n.minimumLog = wal.CauseNone, n.last
-	n.adoptTerm(term+1, n.config.Self)
+	n.adoptTerm(n.getResumeTerm(term, isDeclared), n.config.Self)
 	n.deadline = n.now
 	for _, p := range others {
 		p.resumedAttempt = p.attempt

@@ -39,13 +39,18 @@ func Quarantine(directory string) error {
 
 // Scrub checks every checksum of the durable generations, and marks the archive
 // damaged if one fails. Without it, a follower would not read its archive until it leads.
-func (a *Archive) Scrub(ctx context.Context) (err error) {
+func (a *Archive) Scrub(ctx context.Context) error { return a.verifyRuns(ctx, scrubBytesPerSecond) }
+
+// Verify is Scrub at the disk's full speed.
+func (a *Archive) Verify(ctx context.Context) error { return a.verifyRuns(ctx, rate.Inf) }
+
+func (a *Archive) verifyRuns(ctx context.Context, bytesPerSecond rate.Limit) (err error) {
 	checkpoint := a.getPath(temporaryPrefix + rand.Text())
 	defer func() { err = errors.Join(err, a.fileSystem.RemoveAll(checkpoint)) }()
 	if err := a.createCheckpoint(checkpoint); err != nil {
 		return err
 	}
-	return a.verifyCheckpoint(ctx, checkpoint, scrubBytesPerSecond)
+	return a.verifyCheckpoint(ctx, checkpoint, bytesPerSecond)
 }
 
 func (a *Archive) verifyCheckpoint(ctx context.Context, directory string, bytesPerSecond rate.Limit) error {

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
@@ -139,13 +138,7 @@ func (a *Archive) receiveFiles(reader *tar.Reader, directory string) error {
 		case !filepath.IsLocal(header.Name) || filepath.Base(header.Name) != header.Name:
 			return fmt.Errorf("invalid file name %q", header.Name)
 		}
-		file, err := a.fileSystem.Create(a.fileSystem.PathJoin(directory, header.Name), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeBytes})
-		_, err = io.Copy(file, reader)
-		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		if err := writeSyncedFile(a.fileSystem, a.fileSystem.PathJoin(directory, header.Name), reader); err != nil {
 			return err
 		}
 	}

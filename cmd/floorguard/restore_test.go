@@ -1,0 +1,316 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/floorguard/floorguard/internal/cli/clusterfile"
+	"github.com/floorguard/floorguard/internal/guard/admin"
+	"github.com/floorguard/floorguard/internal/net/pki"
+)
+
+// smallStorage makes a few hundred requests seal segments, take snapshots and evict request IDs.
+var smallStorage = []string{"--segment-bytes", "65536", "--request-ids-in-memory", "64"}
+
+type completion struct {
+	status int
+	ticket string
+}
+
+// sendCompletions sends count requests with the IDs PREFIX-0 and up, over all gateways. Each must be answered.
+func (c *testCluster) sendCompletions(apiKey, prefix string, count int) []completion {
+	c.Helper()
+	gateways, client := c.file.ListNodes(pki.RoleGateway), &http.Client{Timeout: 15 * time.Second}
+	completions := make([]completion, count)
+	var requests errgroup.Group
+	requests.SetLimit(4)
+	for index := range completions {
+		requests.Go(func() error {
+			request, err := http.NewRequest(http.MethodPost, gateways[index%len(gateways)].URL+"/v1/completions",
+				strings.NewReader(`{"model": "sim", "prompt": "Hello"}`))
+			if err != nil {
+				return err
+			}
+			request.Close = true
+			request.Header.Set("Authorization", "Bearer "+apiKey)
+			request.Header.Set("Idempotency-Key", fmt.Sprint(prefix, "-", index))
+			response, err := client.Do(request)
+			if err != nil {
+				return err
+			}
+			defer func() { _ = response.Body.Close() }()
+			completions[index] = completion{response.StatusCode, response.Header.Get("Floorguard-Ticket")}
+			_, err = io.Copy(io.Discard, response.Body)
+			return err
+		})
+	}
+	require.NoError(c, requests.Wait())
+	return completions
+}
+
+// completeRequests requires that count new requests complete, and returns their tickets.
+func (c *testCluster) completeRequests(apiKey, prefix string, count int) (tickets []string) {
+	c.Helper()
+	for index, result := range c.sendCompletions(apiKey, prefix, count) {
+		require.Equal(c, http.StatusOK, result.status, "request %s-%d", prefix, index)
+		tickets = append(tickets, result.ticket)
+	}
+	return tickets
+}
+
+func (c *testCluster) stopGuards(guards []clusterfile.Node) {
+	for _, guard := range guards {
+		c.stopNode(*c.file.FindNode(guard.Name))
+	}
+}
+
+func (c *testCluster) launchGuard(guard clusterfile.Node, extraArguments ...string) *backgroundProcess {
+	process := startProcess(c.T, slices.Concat(guard.Argv[1:], smallStorage, extraArguments)...)
+	c.file.FindNode(guard.Name).PID = process.command.Process.Pid
+	return process
+}
+
+func (c *testCluster) startGuards(guards []clusterfile.Node, extraArguments ...string) {
+	for _, guard := range guards {
+		c.launchGuard(guard, extraArguments...)
+	}
+}
+
+// waitUntilServing waits for every node, and for a worker registration that is newer than the last restore.
+func (c *testCluster) waitUntilServing() (status admin.Status) {
+	c.Helper()
+	const stablePollCount = 20 // A restored registration expires, and a gateway restarts, within that many polls.
+	for range stablePollCount {
+		status = c.waitForStatus(func(status admin.Status) bool {
+			return !slices.ContainsFunc(
+				status.Problems,
+				func(problem string) bool { return !strings.Contains(problem, "restored") },
+			) &&
+				!slices.ContainsFunc(c.file.Nodes, func(node clusterfile.Node) bool { return !isReady(node) })
+		})
+		time.Sleep(pollInterval)
+	}
+	return status
+}
+
+func startRestorableDev(t *testing.T, guardCount int) (*testCluster, []clusterfile.Node) {
+	c := startDev(t, t.TempDir(), "--guards", fmt.Sprint(guardCount), "--service-time-ms", "2")
+	guards := c.file.ListNodes(pki.RoleGuard)
+	c.stopGuards(guards)
+	c.startGuards(guards)
+	c.waitUntilServing()
+	return c, guards
+}
+
+func replaceDirectory(t *testing.T, target, source string) {
+	require.NoError(t, os.RemoveAll(target))
+	require.NoError(t, os.CopyFS(target, os.DirFS(source)))
+}
+
+func (c *testCluster) requireOffline(arguments ...string) string {
+	c.Helper()
+	output, err := runCommand(c.T, arguments...)
+	require.NoError(c, err, "%v", arguments)
+	return output
+}
+
+// TestRestoreStartsAnEpoch rolls all voters back while the gateways and workers keep running.
+func TestRestoreStartsAnEpoch(t *testing.T) {
+	for _, method := range []string{"restore command", "copies with --restored", "copies without a flag"} {
+		t.Run(method, func(t *testing.T) {
+			t.Parallel()
+			// The fourth guard has a non-voting control replica. It keeps running, with the lost history.
+			// Without the flag, it or a watermark would reveal the rollback, and the cluster would stay down.
+			guardCount, isDeclared := 4, method != "copies without a flag"
+			if !isDeclared {
+				guardCount = 3
+			}
+			c, allGuards := startRestorableDev(t, guardCount)
+			status := c.waitForStatus(isHealthy)
+			guards := slices.DeleteFunc(slices.Clone(allGuards), func(guard clusterfile.Node) bool {
+				return !slices.ContainsFunc(
+					status.Shards[0].Replicas,
+					func(r admin.ReplicaStatus) bool { return r.Name == guard.Name },
+				)
+			})
+			key, revoked := c.createKey("key", "create", "acme"), c.createKey("key", "create", "acme")
+			c.waitForKey(revoked.Secret, http.StatusOK)
+			savedTickets := c.completeRequests(key.Secret, "saved", 400)
+			backups, oldArchive, newArchive := t.TempDir(), t.TempDir(), t.TempDir()
+			for _, guard := range guards {
+				c.archiveAndPrune(guard.DataDirectory, oldArchive)
+			}
+			if method == "restore command" {
+				c.requireOffline("backup", "--data-dir", guards[0].DataDirectory, "--to", backups)
+			} else {
+				c.stopGuards(guards)
+				for _, guard := range guards {
+					replaceDirectory(t, filepath.Join(backups, guard.Name), guard.DataDirectory)
+				}
+				c.startGuards(guards)
+				c.waitUntilServing()
+			}
+			backedUpAt := time.Now()
+			lostTickets := c.completeRequests(key.Secret, "lost", 300)
+			c.requireSuccess("key", "revoke", fmt.Sprint(revoked.ID))
+			c.waitForKey(revoked.Secret, http.StatusUnauthorized)
+			c.requireOffline("audit", "archive", "--data-dir", guards[0].DataDirectory, "--to", oldArchive)
+			oldVerification := c.requireOffline("audit", "verify", "--archive", oldArchive)
+
+			c.stopGuards(guards)
+			for _, guard := range guards {
+				if !isDeclared {
+					require.NoError(t, os.RemoveAll(filepath.Join(c.directory, guard.Name, "watermark")))
+				}
+				if method == "restore command" {
+					require.NoError(t, os.RemoveAll(guard.DataDirectory))
+					c.requireOffline("restore", "--from", backups, "--name", guard.Name, "--data-dir", guard.DataDirectory)
+				} else {
+					replaceDirectory(t, guard.DataDirectory, filepath.Join(backups, guard.Name))
+				}
+			}
+			c.startGuards(guards, fmt.Sprint("--restored=", method == "copies with --restored"))
+			restore := c.waitUntilServing().Restore
+			require.NotNil(t, restore)
+			require.WithinRange(t, restore.LostAfter, status.Time, backedUpAt)
+
+			newTickets := c.completeRequests(key.Secret, "new", 300)
+			tickets := slices.Sorted(slices.Values(slices.Concat(savedTickets, lostTickets, newTickets)))
+			require.Len(t, slices.Compact(tickets), 1000)
+			for index, result := range c.sendCompletions(key.Secret, "saved", len(savedTickets)) {
+				require.Equal(t, savedTickets[index], result.ticket)
+			}
+			for _, result := range c.sendCompletions(revoked.Secret, "revoked", 4) {
+				require.Equal(t, http.StatusUnauthorized, result.status)
+			}
+			c.requireFailure("are lost", "status", "--check")
+			c.requireSuccess("restore", "acknowledge")
+			require.True(t, c.waitForStatus(isHealthy).Restore.Acknowledged)
+
+			dataDirectory := guards[0].DataDirectory
+			for _, arguments := range [][]string{
+				{"audit", "archive", "--data-dir", dataDirectory, "--to", oldArchive},
+				{"audit", "prune", "--data-dir", dataDirectory, "--archive", oldArchive},
+				{"usage", "--data-dir", dataDirectory, "--archive", oldArchive},
+				{"usage", "--cluster", c.directory, "--archive", oldArchive},
+			} {
+				_, err := runCommand(t, arguments...)
+				require.ErrorContains(t, err, "a restore has replaced", "%v", arguments)
+			}
+			require.Equal(t, oldVerification, c.requireOffline("audit", "verify", "--archive", oldArchive))
+			c.requireOffline("audit", "archive", "--data-dir", dataDirectory, "--to", newArchive, "--copy-from", oldArchive)
+			c.archiveAndPrune(dataDirectory, newArchive)
+			c.requireBilledCount(700, "--archive", newArchive)
+			c.requireSuccess("audit", "replay", "--archive", newArchive)
+			c.requireSuccess("audit", "verify", "--archive", newArchive)
+		})
+	}
+}
+
+// TestNoLossIsNoRestore restores a minority, and then moves every directory.
+func TestNoLossIsNoRestore(t *testing.T) {
+	c, guards := startRestorableDev(t, 3)
+	key, backup, archive := c.file.APIKeys["acme"], t.TempDir(), t.TempDir()
+	c.completeRequests(key, "first", 200)
+	c.requireOffline("backup", "--data-dir", guards[0].DataDirectory, "--to", backup)
+	c.completeRequests(key, "second", 200)
+	c.stopGuards(guards[:1])
+	replaceDirectory(t, guards[0].DataDirectory, backup)
+	c.startGuards(guards[:1], "--restored")
+	require.Less(t, c.waitUntilServing().Control.Term, uint64(1000), "the epoch is still 0")
+	c.archiveAndPrune(guards[0].DataDirectory, archive)
+
+	c.stopGuards(guards)
+	for _, guard := range guards {
+		moved := t.TempDir()
+		replaceDirectory(t, moved, guard.DataDirectory)
+		replaceDirectory(t, guard.DataDirectory, moved)
+	}
+	c.startGuards(guards)
+	require.Nil(t, c.waitUntilServing().Restore)
+	c.completeRequests(key, "third", 200)
+	c.archiveAndPrune(guards[0].DataDirectory, archive)
+	c.requireBilledCount(600, "--archive", archive)
+	c.requireSuccess("status", "--check")
+}
+
+// downgradeIdentity rewrites a directory's identity file in format 1, which has no cluster ID.
+func downgradeIdentity(t *testing.T, dataDirectory string) {
+	path := filepath.Join(dataDirectory, "identity.json")
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var fields map[string]any
+	require.NoError(t, json.Unmarshal(data, &fields))
+	fields["format_version"] = 1
+	delete(fields, "cluster_id")
+	delete(fields, "genesis")
+	data, err = json.Marshal(fields)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+}
+
+func TestDirectoryOfAnotherClusterNeverJoins(t *testing.T) {
+	earlier, earlierGuards := startRestorableDev(t, 3)
+	earlier.completeRequests(earlier.file.APIKeys["acme"], "earlier", 300) // Its log is the longer one.
+	earlier.stopGuards(earlierGuards)
+	require.NoError(t, earlier.dev.terminate())
+
+	c, guards := startRestorableDev(t, 3)
+	key := c.file.APIKeys["acme"]
+	tickets := c.completeRequests(key, "request", 50)
+	c.stopGuards(guards)
+	wrong := guards[0]
+	identityPath := filepath.Join(earlierGuards[0].DataDirectory, "identity.json")
+	identity, err := os.ReadFile(identityPath)
+	require.NoError(t, err)
+	for index, guard := range guards { // The earlier cluster had the same addresses.
+		identity = []byte(strings.ReplaceAll(string(identity), earlierGuards[index].Address, guard.Address))
+	}
+	require.NoError(t, os.WriteFile(identityPath, identity, 0o600))
+	require.NoError(t, os.RemoveAll(wrong.DataDirectory))
+	require.NoError(t, os.Rename(earlierGuards[0].DataDirectory, wrong.DataDirectory))
+	_, err = runCommand(t, wrong.Argv[1:]...)
+	require.ErrorContains(t, err, "belongs to cluster "+earlier.file.ClusterID)
+
+	// Without IDs, the wrong guard starts first and meets each of the others alone.
+	for _, guard := range guards {
+		downgradeIdentity(t, guard.DataDirectory)
+	}
+	process := c.launchGuard(wrong)
+	c.startGuards(guards[1:2])
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		require.Contains(collect, process.readOutput(), "have the data of different clusters")
+	}, waitTimeout, pollInterval)
+	c.startGuards(guards[2:])
+	c.waitForStatus(func(status admin.Status) bool { return !status.Stale && status.Shards[0].Leader != "" })
+	for _, gateway := range c.file.ListNodes(pki.RoleGateway) {
+		require.Eventually(t, func() bool { return isReady(gateway) }, waitTimeout, pollInterval)
+	}
+	for index, result := range c.sendCompletions(key, "request", len(tickets)) {
+		require.Equal(t, tickets[index], result.ticket)
+	}
+	c.requireBilledCount(50)
+	require.False(t, isReady(wrong))
+	for index, guard := range guards {
+		identity, err := os.ReadFile(filepath.Join(guard.DataDirectory, "identity.json"))
+		require.NoError(t, err)
+		require.Equal(t, index > 0, strings.Contains(string(identity), c.file.ClusterID), guard.Name)
+	}
+
+	c.stopGuards(guards[:1])
+	require.NoError(t, os.RemoveAll(wrong.DataDirectory))
+	c.startGuards(guards[:1])
+	c.waitForStatus(isHealthy)
+}

@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/floorguard/floorguard/internal/guard"
+	"github.com/floorguard/floorguard/internal/guard/admin"
+)
+
+func init() {
+	registerCommand(newBackupCommand)
+	registerCommand(newRestoreCommand)
+}
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup --data-dir DIR --to DIR",
+		Short: "Copy a guard's data directory",
+		Long: `Write a consistent, verified copy of a guard's logs and request IDs. The guard may be running.
+The backup of a guard that hosts every shard restores the whole cluster.`,
+		Example: "  floorguard backup --data-dir /var/lib/floorguard --to /mnt/backups/2027-01-31",
+		GroupID: groupRecords,
+		Args:    rejectArguments,
+	}
+	source := command.Flags().String("data-dir", "", "the guard's data `directory` (required)")
+	target := command.Flags().String("to", "", "new or empty `directory` for the backup (required)")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *source == "" || *target == "" {
+			return errors.New("--data-dir and --to are required")
+		}
+		startedAt := time.Now().UTC().Format(time.RFC3339)
+		groupNames, err := guard.CopyData(command.Context(), guard.CopyConfig{Sources: []string{*source}, Target: *target})
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Copied %s to %s, as this guard had them at %s.\n",
+			strings.Join(groupNames, ", "), *target, startedAt)
+		return nil
+	}
+	return command
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore --from DIR --name NAME --data-dir DIR",
+		Short: "Create a guard's data directory from backups",
+		Long: `Create a guard's data directory from the backup of any guard of its cluster. A guard that starts on it
+catches up from its peers. If every guard does, the cluster starts a new epoch, loses what followed
+the backup, and fails 'status --check' until 'restore acknowledge'.`,
+		Example: "  floorguard restore --from /mnt/backups/2027-01-31 --name guard-2 --data-dir /var/lib/floorguard",
+		GroupID: groupRecords,
+		Args:    rejectArguments,
+	}
+	var config guard.CopyConfig
+	flags := command.Flags()
+	flags.StringArrayVar(
+		&config.Sources,
+		"from",
+		nil,
+		"a backup `directory`; repeat it until all shards are covered (required)",
+	)
+	flags.StringVar(&config.Name, "name", "", "the guard that will use the directory (required)")
+	flags.StringVar(&config.Target, "data-dir", "", "new or empty data `directory` (required)")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if len(config.Sources) == 0 || config.Name == "" || config.Target == "" {
+			return errors.New("--from, --name and --data-dir are required")
+		}
+		groupNames, err := guard.CopyData(command.Context(), config)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Restored %s for %s. Start the guard, then run 'floorguard status'.\n",
+			strings.Join(groupNames, ", "), config.Name)
+		return nil
+	}
+	command.AddCommand(newAcknowledgeCommand())
+	return command
+}
+
+func newAcknowledgeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "acknowledge",
+		Short:   "Confirm that what a restore lost is known, so that 'status --check' passes",
+		Example: "  floorguard restore acknowledge --cluster cluster.json",
+		Args:    rejectArguments,
+	}
+	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
+		if err := client.AcknowledgeRestore(ctx); err != nil {
+			return err
+		}
+		fmt.Fprintln(command.OutOrStdout(), "No restore awaits an acknowledgement now.")
+		return nil
+	})
+	return command
+}

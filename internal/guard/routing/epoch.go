@@ -1,0 +1,12 @@
+package routing
+
+import "github.com/floorguard/floorguard/internal/net/protocol"
+
+// GetGroupEpoch returns the cluster epoch of a group's highest known term.
+func (s *Server[C]) GetGroupEpoch(group uint32) protocol.ClusterEpoch {
+	leaders := *s.leaders.Load()
+	if index, found := leaders.findIndex(group); found {
+		return protocol.GetTermEpoch(leaders[index].Term)
+	}
+	return 0
+}

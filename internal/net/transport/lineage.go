@@ -1,0 +1,127 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// ErrNewEpoch ends a node whose state is of a history that a restore has replaced. The process then starts again.
+var ErrNewEpoch = errors.New("the cluster has started a new epoch")
+
+// Lineage names the history that a node's state belongs to. Every handshake compares it.
+type Lineage struct {
+	// Genesis is a hash of the cluster's first state, or 0 while the node knows none.
+	Genesis uint64
+	Epoch   protocol.ClusterEpoch
+}
+
+// LineageTracker holds a node's Lineage. A guard sets its own. A gateway or a worker takes that of the first
+// guard that it meets, and keeps it for the life of the process. It is safe for concurrent use.
+type LineageTracker struct {
+	isGuard bool
+
+	mutex   sync.Mutex // protects the fields below
+	lineage Lineage
+	// isAdopted is set once a guard's data are known to be those of its certificate's cluster. Until
+	// then it accepts only guards with the same Genesis.
+	isAdopted bool
+	epochEnd  context.Context
+	endEpoch  context.CancelFunc
+}
+
+// NewFollowerTracker returns the tracker of a gateway or a worker.
+func NewFollowerTracker() *LineageTracker {
+	t := new(LineageTracker)
+	t.epochEnd, t.endEpoch = context.WithCancel(context.Background())
+	return t
+}
+
+// NewGuardTracker returns the tracker of a guard whose data began with genesis.
+func NewGuardTracker(genesis uint64) *LineageTracker {
+	t := NewFollowerTracker()
+	t.isGuard, t.lineage.Genesis = true, genesis
+	return t
+}
+
+// Adopt lets a guard serve gateways, workers and empty guards.
+func (t *LineageTracker) Adopt() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isAdopted = true
+}
+
+// RaiseEpoch sets a guard's epoch if it is later. That closes the connections of gateways and workers,
+// which learn the epoch from their next handshake.
+func (t *LineageTracker) RaiseEpoch(epoch protocol.ClusterEpoch) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if epoch > t.lineage.Epoch {
+		t.endEpoch()
+		t.lineage.Epoch = epoch
+		t.epochEnd, t.endEpoch = context.WithCancel(context.Background())
+	}
+}
+
+// GetEpochEnd returns a channel that is closed once a gateway or a worker has met a guard of a later epoch.
+func (t *LineageTracker) GetEpochEnd() <-chan struct{} {
+	_, epochEnd := t.getLineage()
+	return epochEnd.Done()
+}
+
+// getLineage also returns a context that ends with the lineage's epoch. A nil tracker knows no lineage.
+func (t *LineageTracker) getLineage() (Lineage, context.Context) {
+	if t == nil {
+		return Lineage{}, context.Background()
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.lineage, t.epochEnd
+}
+
+// checkRole precedes this node's hello, so that no gateway or worker takes a lineage that is not adopted.
+func (t *LineageTracker) checkRole(role pki.Role) error {
+	if t == nil || !t.isGuard || role == pki.RoleGuard {
+		return nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.isAdopted {
+		return fmt.Errorf("this guard serves no %s until a majority of guards has confirmed its data directory", role)
+	}
+	return nil
+}
+
+// checkPeer returns why this node must not exchange messages with a peer, or nil.
+func (t *LineageTracker) checkPeer(peer pki.Identity, other Lineage) error {
+	if t == nil {
+		return nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	own := t.lineage
+	switch {
+	case own.Genesis == 0:
+		if peer.Role == pki.RoleGuard {
+			t.lineage = other
+		}
+	case other.Genesis == 0:
+		if t.isGuard && !t.isAdopted {
+			return errors.New("this guard serves no empty guard until a majority has confirmed its data directory")
+		}
+	case other.Genesis != own.Genesis:
+		return fmt.Errorf("%s and this node have the data of different clusters (genesis %016x and %016x); "+
+			"the one that differs from the majority is on another cluster's --data-dir", peer.Name, other.Genesis, own.Genesis)
+	case t.isGuard || other.Epoch == own.Epoch: // The replication protocol compares the epochs of guards.
+	default:
+		if peer.Role == pki.RoleGuard && other.Epoch > own.Epoch {
+			t.endEpoch()
+		}
+		return fmt.Errorf("%s is in epoch %d, and this node in epoch %d", peer.Name, other.Epoch, own.Epoch)
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/floorguard/floorguard/internal/base/atomicfile"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+)
+
+const (
+	// The files of a data directory and of an archive that have a clusterIdentity.
+	dataIdentityName    = "identity.json"
+	archiveIdentityName = "archive.json"
+)
+
+type clusterIdentity struct {
+	ClusterID string `json:"cluster_id"`
+}
+
+// readClusterID returns "" for a directory that has not adopted an ID. The logs are compared in any case.
+func readClusterID(directory, name string) (string, error) {
+	data, err := os.ReadFile(filepath.Join(directory, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	var identity clusterIdentity
+	if err == nil {
+		err = json.Unmarshal(data, &identity)
+	}
+	if err != nil {
+		return "", fmt.Errorf("reading %s in %s: %w", name, directory, err)
+	}
+	return identity.ClusterID, nil
+}
+
+// checkArchive returns the groups of a data directory, unless the archive holds another cluster or history in
+// any of them. It precedes every write, so that no group of such an archive is extended or pruned.
+func checkArchive(ctx context.Context, dataDirectory, archiveDirectory string) ([]uint32, error) {
+	groups, err := Directories{dataDirectory}.ListGroups()
+	if err != nil {
+		return nil, err
+	}
+	dataID, dataError := readClusterID(dataDirectory, dataIdentityName)
+	archiveID, archiveError := readClusterID(archiveDirectory, archiveIdentityName)
+	if err := errors.Join(dataError, archiveError); err != nil {
+		return nil, err
+	}
+	if dataID != "" && archiveID != "" && dataID != archiveID {
+		return nil, fmt.Errorf("archive %s is of another cluster, %s; %s is of cluster %s",
+			archiveDirectory, archiveID, dataDirectory, dataID)
+	}
+	for _, group := range groups {
+		name := protocol.GetGroupName(group)
+		isArchived, err := wal.CheckArchive(filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name))
+		if err == nil && isArchived && group == protocol.ControlGroup {
+			_, err = Directories{archiveDirectory, dataDirectory}.ListSegments(ctx, group) // compares the unsealed entries
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return groups, nil
+}
+
+func archiveClusterID(dataDirectory, archiveDirectory string) error {
+	id, err := readClusterID(dataDirectory, dataIdentityName)
+	path := filepath.Join(archiveDirectory, archiveIdentityName)
+	if _, statError := os.Stat(path); err != nil || id == "" || statError == nil {
+		return err
+	}
+	data, err := json.Marshal(clusterIdentity{id})
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(path, data, 0o600)
+}
+
+// Archive copies and verifies the sealed segments of a guard's data directory that
+// archiveDirectory lacks, and returns their count.
+func Archive(ctx context.Context, dataDirectory, archiveDirectory string) (copiedCount int, err error) {
+	groups, err := checkArchive(ctx, dataDirectory, archiveDirectory)
+	if err != nil {
+		return 0, err
+	}
+	// The control group comes first, so that checkArchive knows the history of every shard segment,
+	// and last, so that it names all that the copied shard segments refer to.
+	for _, group := range append(groups, protocol.ControlGroup) {
+		name := protocol.GetGroupName(group)
+		count, err := wal.Archive(ctx, filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name))
+		copiedCount += count
+		if err == nil && group == protocol.ControlGroup {
+			err = archiveControlTail(ctx, dataDirectory, archiveDirectory)
+		}
+		if err != nil {
+			return copiedCount, fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return copiedCount, archiveClusterID(dataDirectory, archiveDirectory)
+}
+
+// ArchivePruned starts an archive with the segments that a restored data directory had pruned. It takes them
+// from oldDirectory, the archive of the history that the restore replaced.
+func ArchivePruned(
+	ctx context.Context,
+	dataDirectory, oldDirectory, archiveDirectory string,
+) (copiedCount int, err error) {
+	groups, err := checkArchive(ctx, dataDirectory, archiveDirectory)
+	if err != nil {
+		return 0, err
+	}
+	for _, group := range groups[1:] {
+		name := protocol.GetGroupName(group)
+		count, err := wal.ArchivePruned(ctx, filepath.Join(dataDirectory, name), filepath.Join(oldDirectory, name),
+			filepath.Join(archiveDirectory, name))
+		copiedCount += count
+		if err != nil {
+			return copiedCount, fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return copiedCount, nil
+}
+
+// archiveControlTail saves the first control segment, sealed or not, that the archive lacks.
+func archiveControlTail(ctx context.Context, dataDirectory, archiveDirectory string) error {
+	archived, err := wal.OpenReader(filepath.Join(archiveDirectory, protocol.GetGroupName(protocol.ControlGroup)))
+	if err != nil {
+		return err
+	}
+	segments, err := Directories{archiveDirectory, dataDirectory}.ListSegments(ctx, protocol.ControlGroup)
+	tail := findSegmentOf(segments, archived.GetLastIndex()+1)
+	if tail == nil {
+		return err
+	}
+	entries, err := tail.Read(ctx)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(
+		filepath.Join(archiveDirectory, controlTailName),
+		EntryRange{tail.FirstIndex, tail.LastIndex, entries}.Encode(),
+		0o600,
+	)
+}
+
+// Prune deletes the shards' sealed segments of which archiveDirectory holds verified copies,
+// and returns their count. The control log, which is small and holds the names, stays whole.
+func Prune(ctx context.Context, dataDirectory, archiveDirectory string) (removedCount int, err error) {
+	groups, err := checkArchive(ctx, dataDirectory, archiveDirectory)
+	if err != nil {
+		return 0, err
+	}
+	for _, group := range groups[1:] {
+		name := protocol.GetGroupName(group)
+		count, err := wal.Prune(ctx, filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name))
+		removedCount += count
+		if err != nil {
+			return removedCount, fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return removedCount, nil
+}

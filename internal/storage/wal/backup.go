@@ -1,0 +1,137 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Image is a consistent state of a replication directory, whose replica may be running.
+type Image struct {
+	source   directory
+	snapshot vfs.File // open, so that the replica may remove it; nil without a snapshot
+	contents Contents
+}
+
+// CaptureImage captures a directory. It calls captureBulk after the snapshot and before the log, so the data kept
+// outside snapshots are no older than the first and no newer than the second. It may call it several times.
+func CaptureImage(path string, captureBulk func() error) (image *Image, err error) {
+	for range liveReadAttempts {
+		image = &Image{source: directory{fileSystem: vfs.Default, path: path}}
+		if err = image.capture(captureBulk); err == nil {
+			return image, nil
+		}
+		if err = errors.Join(err, image.Close()); !isMissingOrCorrupt(err) {
+			break
+		}
+	}
+	return nil, err
+}
+
+func (i *Image) capture(captureBulk func() error) error {
+	names, err := i.source.listFiles(snapshotDirectory, snapshotSuffix)
+	if err != nil {
+		return err
+	}
+	var info SnapshotInfo
+	if len(names) > 0 {
+		name := names[len(names)-1]
+		if i.snapshot, err = vfs.Default.Open(i.source.getPath(name)); err != nil {
+			return err
+		}
+		if err := i.source.readHeader(name, magicSnapshot, &info); err != nil {
+			return err
+		}
+	}
+	if err := captureBulk(); err != nil {
+		return err
+	}
+	replay, err := i.source.replayHotFiles()
+	if err != nil {
+		return err
+	}
+	if replay.damage != nil {
+		return replay.damage
+	}
+	cause := replay.state.Recovery
+	if replay.frameNumber == 0 || cause != CauseNone && cause != CauseMoved && cause != CauseRestored {
+		return fmt.Errorf("the replica in %s is empty or still catching up", i.source.path)
+	}
+	i.contents, _, err = MergeContents(info, replay.log, replay.state)
+	return err
+}
+
+// GetLastIndex returns the index of the image's last entry.
+func (i *Image) GetLastIndex() uint64 {
+	return i.contents.Snapshot.Index + uint64(len(i.contents.Entries))
+}
+
+// Write creates a verified replication directory from the image, durably marked as restored.
+func (i *Image) Write(ctx context.Context, options Options) error {
+	info := i.contents.Snapshot
+	state := State{Term: i.contents.State.Term, Commit: i.contents.State.Commit, Recovery: CauseRestored}
+	if err := Create(ctx, options, Batch{ResetIndex: info.Index, Entries: i.contents.Entries, State: state}); err != nil {
+		return err
+	}
+	if i.snapshot == nil {
+		return nil
+	}
+	target, name := directory{fileSystem: vfs.Default, path: options.Directory}, formatSnapshotName(info.Index)
+	err := target.writeFile(ctx, name, func(writer io.Writer) error {
+		_, err := io.Copy(writer, i.snapshot)
+		return err
+	})
+	if err == nil {
+		err = target.readCheckedFile(name, magicSnapshot, &SnapshotInfo{}, nil)
+	}
+	if err == nil {
+		err = i.writeSegments(ctx, target, options.Group)
+	}
+	if err == nil {
+		_, err = OpenReader(options.Directory) // It finds a segment that the source lacks.
+	}
+	return err
+}
+
+// writeSegments copies the history up to the snapshot. Replaying the log seals the later segments again.
+func (i *Image) writeSegments(ctx context.Context, target directory, group uint32) error {
+	head := i.contents.Snapshot.Checkpoint
+	ranges, err := i.source.listSegments()
+	if err != nil {
+		return err
+	}
+	for _, r := range ranges {
+		if r.lastIndex > head.Index {
+			break
+		}
+		data, _, _, err := i.source.readSegment(r)
+		if errors.Is(err, fs.ErrNotExist) { // It was pruned meanwhile.
+			continue
+		} else if err != nil {
+			return err
+		}
+		if err := target.copySegment(ctx, r, data); err != nil {
+			return err
+		}
+	}
+	pruned, err := i.source.readPruned()
+	if pruned.Index > head.Index {
+		pruned = head
+	}
+	if err == nil && pruned.Index > 0 {
+		err = target.writeCheckpoint(ctx, prunedName, group, pruned)
+	}
+	return errors.Join(err, target.writeCheckpoint(ctx, headName, group, head))
+}
+
+// Close releases the image's files.
+func (i *Image) Close() error {
+	if i.snapshot == nil {
+		return nil
+	}
+	return i.snapshot.Close()
+}
