@@ -1,48 +1,58 @@
-# Telling a hung model server from a busy one
+# Telling a failed model server from a busy one
 
 ## Problem
 
-A model server can answer `/health` with 200 while it generates nothing, so health checks miss hangs. A unary request is silent
-until it ends, so silence alone condemns healthy servers. Under load a hang fills every slot within moments, which is exactly
-the state of a healthy server that runs long requests.
+A model server can answer `/health` with 200 while it generates nothing. A unary request is silent until it ends, a cold load is silent
+for minutes, and under load a hang fills every slot, which is also the state of a healthy server with long requests.
+
+The first design (last in commit 05e2e58) counted tenants' failures, copied the last job's endpoint for its probe, closed that probe after
+2 s, and withdrew a full, silent worker after 30 s. From outside: 20 embeddings requests to a chat-only llama.cpp withdrew four workers
+for good; each probe aborted Ollama's load, so the pool never returned; a server that answered 404 to everything stayed live, since any
+4xx passed the probe; and a 300 kB image suspended detection for minutes.
+
+## Design
+
+The agent learns one request that is valid on its server. Jobs can only request that probe or show progress. One quantity, the time for
+which the server has owed an answer without progress, withdraws capacity at 4 s and fails jobs at 10 s. The probe is never closed then,
+because closing it aborts a load.
+
+Measured once each through a gateway, with default flags and a tiny model on a shared CPU:
+
+| Case | Result |
+|---|---|
+| Ollama 0.24, runner paused for 25 s during a load | The request completes after 25.1 s; the worker stays live |
+| Ollama, runner paused after the load | Withdrawn at 6.3 s; the request fails at 12.1 s; live again within 4 s of the resume |
+| llama.cpp 9222, a prompt of 30,054 tokens that takes 22.7 s | The worker stays live |
+| Measured cancel delay, with a margin of 10 ms | llama.cpp 11 ms, Ollama 12 ms; 1 s was assumed before |
 
 ## Options
 
-Only the chosen combination was built. The others were rejected by reasoning, not by measurement.
+These were decided by reasoning unless a number is given.
 
-| Option | Why not alone |
-|---|---|
-| A fixed silence timeout | Kills long unary requests, or takes minutes to detect a hang |
-| A one-token probe beside the requests | With every slot busy it exceeds the declared slots, and llama.cpp queues it, so a busy server looks hung |
-| Stream every request upstream and reassemble unary responses | Gives progress on any server, but the agent would rebuild tool calls, log probabilities and every vendor field, and any mistake is a wrong answer |
-| The server's own counters | Exact, and need no slot, but only vLLM (`/metrics`) and llama.cpp (`/slots`) are known to have them |
+| Question | Rejected | Chosen |
+|---|---|---|
+| A full server without counters | Withdrawing after a fixed silence lets tenants remove capacity. A probe beyond the slots is queued, so it shows nothing | Fail one request that is far beyond its own token limit's time, and probe in its slot. With no such request the bound is `request_timeout` |
+| A load on a server that does not report it | It looks like a hang from idle, so one timeout must be wrong for one of them | Withdraw at 8 s, which is right for both, and fail requests only at 2 min |
+| Cancel delay | A busy-slot gauge exists only on some servers, and is ambiguous when agents share one | Fill the slots and time a replacement, which is what a preempting job waits for |
+| Unary requests | Streaming all of them loses unary-only fields on unknown servers | Stream them only on llama.cpp, where a test compares both responses |
+| Connections after an error | `http.Transport` pools a connection before the caller sees the status, and a resend could run a request twice | A small pool of `http.ClientConn`, which also proves when nothing was sent |
+| Counts for a stopped stream | `/tokenize` omits templates and media, and Ollama, the only server here without counts in each event, lacks it | Counts in each event, else a lower bound from words |
 
-Chosen: counters where they exist, a probe where a slot is free, and the silence of a stream that has begun. With none of the
-three, the agent withdraws capacity after 30 s but fails nothing, because it has no evidence. Only a timeout confirms a hang;
-a probe that is refused or gets a 5xx withdraws capacity and leaves running requests alone.
+llama.cpp needs streams for two reasons. Its unary response has the usage of the first choice only. And it stopped a closed stream within
+22 ms and a closed unary request within 1.3 s, but had not stopped the latter after 9.1 s while another request streamed.
 
 ## Mistakes
 
-- The first version started each request's prefill allowance at that request's start. Steady arrivals at a hung server with
-  many slots would then have postponed detection until the last slot filled. The allowance now counts from the last progress.
-- It also treated any first stream event as a token. A server may send the role before it has read the prompt.
-- A timed-out health check was counted during the silence it was meant to confirm, so a paused llama.cpp server lost its
-  requests after 2.25 s. It now withdraws capacity at that point and fails requests only after both timeouts.
-- We assumed that llama.cpp notices any closed request within about a second. Measured once each on build 9222 (CPU, shared
-  machine, two slots, busy slots read from `/slots`):
-
-  | Closed request | Slot idle after |
-  |---|---|
-  | Stream | 22 ms, the first poll |
-  | Unary, alone | 1.3 s, the first poll |
-  | Unary, while another request streams | Still busy after 9.1 s |
-
-  The likely cause is that the server checks the connection only after a second without any result. If so, our own `/slots`
-  polls can have the same effect, so the agent reads counters only after 1.5 s of silence. Holding the slot until `/slots`
-  shows it idle was not built: the answer is ambiguous when several agents share a server. The documentation recommends
-  `--cancel-delay never` for mixed traffic instead.
+- A prefill allowance from each request's own start let steady arrivals postpone detection. It counts from the last progress, and is capped.
+- A stream's first event may hold only the role, so it is no token.
+- We expected llama.cpp's `/slots` to change during a prefill. Build 9222 has no such field, so the agent asks for `return_progress`.
+- Absence from Ollama's `/api/ps` covers only the start of a load, so a moving `expires_at` also counts as one.
+- `never` was first recognised by another request ending during a trial. That raced: a mock that cannot cancel measured 1.1 s and 2.3 s.
+  The wait is now compared with the closed request's full duration.
+- Four agents with four slots each on one llama.cpp with four slots wait for each other's load: three of them measured `never`.
+  That errs on the safe side, and the manual says to divide the slots.
 
 ## Priority
 
-vLLM's description of its `priority` field says that a non-zero value is an error without priority scheduling. The agent therefore
-sends 0 unless `--backend-priority` is set. The gain of that flag is not measured, because vLLM was not run.
+vLLM runs the lowest `priority` first and SGLang by default the highest, and no response shows which. The agent therefore sends 0 unless
+`--backend-priority` is set. The gain of that flag is not measured, because neither server was run.

@@ -227,7 +227,7 @@ func addSimulatorFlags(flags *pflag.FlagSet, config *simulator.Config) {
 	flags.BoolVar(
 		&config.HideUnaryTokens,
 		"hide-unary-tokens",
-		false,
+		config.HideUnaryTokens,
 		"simulator: show a unary request's tokens only at its end, like a backend without --backend-stream-unary",
 	)
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "simulator: random seed, combined with each worker's name")
