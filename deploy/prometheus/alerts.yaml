@@ -94,6 +94,12 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days"
           runbook: docs/runbooks.md#floorguardcertificateexpiring
+      - alert: FloorguardContainedFault
+        expr: increase(floorguard_scheduler_faults_total[1h]) > 0 or increase(floorguard_corrected_changes_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} replaced a faulty scheduler or corrected wrong reservations"
+          runbook: docs/runbooks.md#floorguardcontainedfault
       - alert: FloorguardVoidedDecision
         expr: increase(floorguard_voided_decisions_total[1h]) > 0 or increase(floorguard_voided_records_total[1h]) > 0
         labels: {severity: warning}

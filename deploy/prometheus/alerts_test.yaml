@@ -177,7 +177,16 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'floorguard_voided_decisions_total{instance="g"}', values: 0x9 1x20}
+      - {series: 'floorguard_scheduler_faults_total{instance="g"}', values: 0x9 1x20}
     alert_rule_test:
+      - {alertname: FloorguardContainedFault, eval_time: 9m}
+      - alertname: FloorguardContainedFault
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: g}
+            exp_annotations:
+              summary: g replaced a faulty scheduler or corrected wrong reservations
+              runbook: docs/runbooks.md#floorguardcontainedfault
       - {alertname: FloorguardVoidedDecision, eval_time: 9m}
       - alertname: FloorguardVoidedDecision
         eval_time: 30m

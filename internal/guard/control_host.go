@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -24,13 +25,18 @@ func newControlHost(node *Node) *controlHost {
 }
 
 func (h *controlHost) Apply(index uint64, data []byte) {
-	next, err := h.node.GetCatalog().ApplyEncoded(data)
+	applied, err := control.ApplyEntry(h.node.GetCatalog(), data)
 	if err != nil {
 		panic(fmt.Sprintf("control log entry %d cannot be read by this release: %v", index, err))
 	}
+	if applied.Violation != nil {
+		h.node.correctedChanges.Add(1)
+		h.node.config.Logger.Error("corrected the reservations of a change", "index", index, "error", applied.Violation)
+	}
+	next := applied.Catalog
 	h.appliedAt = h.node.time.getMonotonic()
 	h.node.time.advanceTo(next.Time)
-	h.node.router.Catalog.Publish(next, protocol.FrameCatalogChange, data)
+	h.node.router.Catalog.Publish(next, protocol.FrameCatalogChange, applied.Change)
 	if leadership := h.leadership.Load(); leadership != nil {
 		leadership.applied <- next
 	}

@@ -129,6 +129,11 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 		"Panics, hangs and invalid results of a scheduler, which the fallback scheduler then replaced; any is a bug.",
 		n.schedulerFaults.Load(),
 	)
+	w.writeCounter(
+		"corrected_changes_total",
+		"Control changes whose reservations this replica found wrong and corrected; any is a bug.",
+		n.correctedChanges.Load(),
+	)
 }
 
 func (n *Node) collectShard(w metricWriter, group string, counts *stats.Summary) {

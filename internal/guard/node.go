@@ -76,6 +76,8 @@ type Node struct {
 	// voidedDecisions counts the decisions that a working ledger refused.
 	voidedDecisions atomic.Uint64
 	schedulerFaults atomic.Uint64
+	// correctedChanges counts the control changes whose reservations this replica corrected.
+	correctedChanges atomic.Uint64
 
 	// ctx outlasts the handover at shutdown. Its cause is the error that stopped the process.
 	ctx        context.Context

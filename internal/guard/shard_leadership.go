@@ -69,7 +69,7 @@ func (l *shardLeadership) decideStep(next *shardhost.Step) {
 	now := node.Now()
 	scheduler := l.Decide(next, node.time.getMonotonic(), now, node.GetCatalog())
 	if scheduler != nil {
-		l.host.learner.Publish(scheduler.TakeFeed(now))
+		l.host.learner.Publish(scheduler.GetFeed())
 	}
 	next.Timer.EndStage("decide")
 }

@@ -24,6 +24,9 @@ type cluster struct {
 	now      protocol.Time
 	alive    []bool
 	interval time.Duration
+	// plantFault, if set, changes each change before it is committed.
+	plantFault    func(*catalog.Catalog, *catalog.Change)
+	lastViolation error
 }
 
 func newCluster(t *testing.T, shardCount, workerCount int) *cluster {
@@ -53,9 +56,18 @@ func (c *cluster) step(command control.Command) error {
 		}
 	}
 	change, commandErr := c.leader.Step(c.now, c.interval, 0, command)
-	var err error
-	c.catalog, err = c.catalog.ApplyEncoded(codec.Append(nil, change))
+	if c.plantFault != nil {
+		c.plantFault(c.catalog, change)
+	}
+	applied, err := control.ApplyEntry(c.catalog, codec.Append(nil, change))
 	require.NoError(c.t, err)
+	if applied.Violation != nil {
+		require.NotNil(c.t, c.plantFault, applied.Violation)
+		c.lastViolation = applied.Violation
+	}
+	c.catalog, err = c.catalog.ApplyEncoded(applied.Change) // as a gateway does
+	require.NoError(c.t, err)
+	require.Equal(c.t, applied.Catalog.Plans, c.catalog.Plans)
 	c.leader.SetCatalog(c.catalog)
 	return commandErr
 }
@@ -143,9 +155,12 @@ func TestPruneRevokesKeysAndPlainApplyKeepsTenants(t *testing.T) {
 
 // TestIncreaseNeverOvercommitsLaggingShards lets shards adopt catalogs late. A
 // reservation may rise only if, with what the other shards still use, capacity covers it.
-func TestIncreaseNeverOvercommitsLaggingShards(t *testing.T) {
-	for seed := range uint64(60) {
+func TestIncreaseNeverOvercommitsLaggingShards(t *testing.T) { runLaggingShards(t, 60, nil) }
+
+func runLaggingShards(t *testing.T, seedCount uint64, plantFault func(*catalog.Catalog, *catalog.Change)) {
+	for seed := range seedCount {
 		random, c := rand.New(rand.NewPCG(seed, 0)), newCluster(t, 3, 6)
+		c.plantFault = plantFault
 		adopted := []*catalog.Catalog{c.catalog, c.catalog, c.catalog}
 		sumShard := func(view *catalog.Catalog, shard int, window protocol.Window) (sum uint64) {
 			for _, contract := range view.Plans.At(window).Contracts {

@@ -70,7 +70,7 @@ func (l *Leader) HandleShardReport(report protocol.ShardReport) {
 	}
 	if previous := l.reports[report.Shard]; report.PlansVersion >= previous.PlansVersion {
 		l.reports[report.Shard] = shardReport{report, l.catalog.Elapsed}
-		l.urgent = l.urgent || len(l.catalog.Holds) > 0 && report.PlansVersion > previous.PlansVersion ||
+		l.urgent = l.urgent || len(l.catalog.PendingDecreases) > 0 && report.PlansVersion > previous.PlansVersion ||
 			l.exceedsAllotment(&report) && !l.exceedsAllotment(&previous.ShardReport)
 	}
 }
@@ -95,7 +95,7 @@ func (l *Leader) Step(
 		LastWorkerID: current.LastWorkerID,
 	}
 	change := base
-	var leaseLimits []catalog.Hold
+	var leaseLimits []catalog.PendingDecrease
 	var err error
 	if command != nil {
 		change.Actor = actor

@@ -27,7 +27,7 @@ type Answer struct {
 	Leases *protocol.Leases
 }
 
-// Sequencer paces a Leader's steps, and holds answers until a commit confirms them.
+// Sequencer paces a Leader's steps, and delays answers until a commit confirms them.
 // Each time.Duration that it takes or returns is a reading of the monotonic clock.
 type Sequencer struct {
 	*Leader

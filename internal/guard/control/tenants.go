@@ -9,6 +9,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/trusted/reservation"
 )
 
 const (
@@ -65,7 +66,7 @@ func ApplyTenants(specs []TenantSpec, prune bool) Command {
 			catalog.Plan{From: from, Contracts: contracts},
 		)
 		plannedCount := 0
-		for _, plan := range change.Plans[max(change.Plans.FindIndex(getOldestWindow(change.Time)), 0):] {
+		for _, plan := range change.Plans[max(change.Plans.FindIndex(reservation.GetOldestWindow(change.Time)), 0):] {
 			plannedCount += len(plan.Contracts)
 		}
 		if plannedCount > maxPlannedContracts {
@@ -301,9 +302,4 @@ func SumFloors(contracts []catalog.Contract) map[protocol.ModelID]uint64 {
 		sums[contract.Model] += uint64(contract.FloorRPS)
 	}
 	return sums
-}
-
-// getOldestWindow returns a window before which no shard accepts an attempt any more.
-func getOldestWindow(now protocol.Time) protocol.Window {
-	return now.Add(-protocol.MaxAttemptAge - catalog.ReservationLease).Window()
 }

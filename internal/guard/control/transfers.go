@@ -7,6 +7,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/trusted/reservation"
 )
 
 // A floor that rises may need capacity that another shard gives up. If that donor never acknowledges,
@@ -28,13 +29,13 @@ const (
 // ErrDeferred means that a command changed nothing yet, and must be submitted again after RetryInterval.
 var ErrDeferred = errors.New("the contract change waits for the leases of other shards")
 
-// schedulePlan delays the plan that a command added to change until no shard can hold capacity that it
+// schedulePlan delays the plan that a command added to change until no shard can use capacity that it
 // needs. If the plan then begins too late to be committed now, it returns ErrDeferred and the lease limits to log.
-func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []catalog.Hold, err error) {
+func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []catalog.PendingDecrease, err error) {
 	if change.PlansVersion == 0 || len(current.Shards) == 1 {
 		return nil, nil
 	}
-	if isIncreasePending(current) { // Holds apply to all plans, so those of this change would delay that increase.
+	if isIncreasePending(current) { // This change's decreases would apply to all plans, and delay that increase.
 		return nil, ErrDeferred
 	}
 	next := current.Apply(change)
@@ -42,31 +43,29 @@ func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []ca
 	plan := *change.Plans.GetLatest()
 	isRaised := map[protocol.ModelID]bool{}
 	for _, contract := range plan.Contracts {
-		if before := previous.FindContract(
-			contract.Tenant,
-			contract.Model,
-		); before == nil ||
-			before.FloorRPS < contract.FloorRPS {
+		before := previous.FindContract(contract.Tenant, contract.Model)
+		if before == nil || before.FloorRPS < contract.FloorRPS {
 			isRaised[contract.Model] = true
 		}
 	}
-	var heldUntil protocol.Time
-	for _, hold := range current.Holds {
-		if isRaised[hold.Model] && !hold.IsLeaseLimit() {
-			heldUntil = max(heldUntil, hold.Until)
+	var usedUntil protocol.Time
+	for _, decrease := range current.PendingDecreases {
+		if isRaised[decrease.Model] && !decrease.IsLeaseLimit() {
+			usedUntil = max(usedUntil, decrease.Until)
 		}
 	}
-	before := sumByShard(next, previous.Contracts, getFloor)
-	after := sumByShard(next, plan.Contracts, getFloor)
-	for index := range before {
-		for shard, sum := range before[index] {
-			if model := protocol.ModelID(index + 1); isRaised[model] && after[index][shard] < sum {
-				limits = append(limits, catalog.Hold{Shard: protocol.ShardID(shard), Model: model})
-				heldUntil = max(heldUntil, current.GetLeaseEnd(protocol.ShardID(shard)))
+	before := reservation.SumByPartition(next, previous.Contracts, reservation.GetFloor)
+	after := reservation.SumByPartition(next, plan.Contracts, reservation.GetFloor)
+	for _, model := range next.Models {
+		for _, shard := range next.Shards {
+			partition := reservation.Partition{Model: model.ID, Shard: shard.ID}
+			if isRaised[model.ID] && after[partition] < before[partition] {
+				limits = append(limits, catalog.PendingDecrease{Shard: shard.ID, Model: model.ID})
+				usedUntil = max(usedUntil, current.GetLeaseEnd(shard.ID))
 			}
 		}
 	}
-	plan.From = max(plan.From, (heldUntil.Add(transferMargin)-1).Window()+1)
+	plan.From = max(plan.From, (usedUntil.Add(transferMargin)-1).Window()+1)
 	if plan.From.Start().Sub(change.Time) > maxPlanDelay {
 		for index := range limits {
 			limits[index].Until = plan.From.Start().Add(-transferMargin)
@@ -77,7 +76,7 @@ func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []ca
 	return nil, nil
 }
 
-// isIncreasePending reports whether the latest plan has a floor that capacity covers, but that waits for a hold.
+// isIncreasePending reports whether the latest plan has a floor that capacity covers, but that waits for a decrease.
 func isIncreasePending(current *catalog.Catalog) bool {
 	contracts := current.Plans.GetLatest().Contracts
 	floorSums := SumFloors(contracts)

@@ -206,7 +206,6 @@ func benchmarkStages(b *testing.B, rate, attemptCount int) {
 		})
 		timeStage("decide", func() {
 			draft = leader.Step(shard.Input{Now: now, SinceLastStep: benchmarkStep, Catalog: current, Batch: batch})
-			leader.GetScheduler().TakeFeed(now)
 		})
 		timeStage("encode", func() { output = draft.Encode() })
 		timeStage("apply", func() {

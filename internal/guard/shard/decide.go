@@ -98,7 +98,7 @@ func (l *Leader) decideNewRequest(
 	}
 	if result.Cause == protocol.CodeNone && result.Class == protocol.BestEffort {
 		if l.admitsBestEffort(attempt.Model) {
-			job, scheduled = l.submitJob(from, decision, result.Standing.Contract)
+			job, scheduled = l.submitJob(from, decision, result.FloorStatus.Contract)
 		}
 		if job == nil {
 			decision.Cause = protocol.CodeOverloaded
@@ -118,7 +118,7 @@ func (l *Leader) decideNewRequest(
 	}
 
 	update := l.sessions.addUpdate(from, attempt.Handle)
-	isAboveFloor := result.Standing.Entitlement == ledger.AboveFloor
+	isAboveFloor := result.FloorStatus.Entitlement == ledger.AboveFloor
 	if decision.Cause != protocol.CodeNone {
 		describeRefusal(update, attempt, decision.ID, decision.Cause)
 		update.PlansVersion = l.ledger.PlansVersion
@@ -129,10 +129,10 @@ func (l *Leader) decideNewRequest(
 	}
 	if decision.Class == protocol.Assured {
 		decision.Override = getOverride(decision, protocol.OverrideFallback) // in case the scheduler fails
-		job, scheduled = l.submitJob(from, decision, result.Standing.Contract)
+		job, scheduled = l.submitJob(from, decision, result.FloorStatus.Contract)
 		decision.Override = getOverride(decision, scheduled.Override) // The ledger does not read it.
 		decision.OutsideShare = scheduled.OutsideShare                // Nor this.
-		update.FloorRemaining = result.Standing.Contract.FloorRPS - result.Standing.Counts.Offered - 1
+		update.FloorRemaining = result.FloorStatus.Contract.FloorRPS - result.FloorStatus.Counts.Offered - 1
 	}
 	admitted := l.tickets.reset(index, attempt.Model, l.elapsed)
 	admitted.job = job

@@ -160,8 +160,9 @@ func (s *fallbackScheduler) GetLearnerMode() (bool, string) { return s.learnerFa
 
 // The fallbackScheduler measures nothing.
 
-func (*fallbackScheduler) SuspectWorker(protocol.Time, protocol.WorkerID) {}
-func (*fallbackScheduler) Tick(protocol.Time)                             {}
-func (*fallbackScheduler) TakeFeed(protocol.Time) protocol.Feed           { return protocol.Feed{} }
-func (*fallbackScheduler) GetDemand() []protocol.Demand                   { return nil }
-func (*fallbackScheduler) GetWorkerStates() []dispatch.WorkerState        { return nil }
+func (*fallbackScheduler) SuspectWorker(protocol.Time, protocol.WorkerID)        {}
+func (*fallbackScheduler) PrefetchSubmit(*protocol.Features, *protocol.Proposal) {}
+func (*fallbackScheduler) Tick(protocol.Time)                                    {}
+func (*fallbackScheduler) TakeFeed(protocol.Time) protocol.Feed                  { return protocol.Feed{} }
+func (*fallbackScheduler) GetDemand() []protocol.Demand                          { return nil }
+func (*fallbackScheduler) GetWorkerStates() []dispatch.WorkerState               { return nil }

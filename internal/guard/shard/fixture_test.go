@@ -33,6 +33,7 @@ type fixture struct {
 	resetCount         int
 	lastReply          protocol.ShardReply
 	stops              []shard.Stop
+	plantLookupFault   func(*shard.Batch)
 	faults             []error
 }
 
@@ -105,6 +106,9 @@ func (f *fixture) step(stopReply *protocol.StopReply, requests ...*shard.Request
 	batch := shard.Batch{Requests: requests, Now: f.now, ArchiveGeneration: f.committed.Generation}
 	batch.Prepare(f.catalog)
 	f.archive.FillMissing(batch.Keys, batch.Archived)
+	if f.plantLookupFault != nil {
+		f.plantLookupFault(&batch)
+	}
 	input := shard.Input{Now: f.now, SinceLastStep: f.now.Sub(f.lastStep), Catalog: f.catalog, Batch: &batch}
 	f.lastStep = f.now
 	if stopReply != nil {

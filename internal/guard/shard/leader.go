@@ -68,7 +68,8 @@ type Leader struct {
 	admitter *admission.Admitter
 	log      logWriter
 	reader   SchedulerReader
-	hasLease bool // in the current step
+	hasLease bool          // in the current step
+	feed     protocol.Feed // of the current step
 	// voidedPlansVersion is that of the latest plans that were reported as void.
 	voidedPlansVersion uint64
 
@@ -148,6 +149,7 @@ type Input struct {
 // it logs nothing and resets every session that sends a message.
 func (l *Leader) Step(input Input) *Draft {
 	l.log.beginDraft()
+	l.feed = protocol.Feed{}
 	l.containFaults(func() { l.runStep(&input) })
 	if l.fault != nil {
 		l.restartAfterFault(input.Batch)
@@ -195,14 +197,21 @@ func (l *Leader) runStep(input *Input) {
 		l.handleStopReply(reply)
 	}
 	l.handleBatch(input.Batch)
+	l.endStep()
+}
 
-	var learnerMode record.LearnerMode
-	l.scheduler.call(func(scheduler Scheduler, now protocol.Time) {
-		scheduler.Tick(now)
-		learnerMode.Fallback, learnerMode.Reason = scheduler.GetLearnerMode()
-	})
+// endStep runs the timers, and collects what the scheduler has to log or to tell the learner.
+func (l *Leader) endStep() {
+	l.scheduler.call(Scheduler.Tick)
 	l.assignQueuedTickets()
 	l.failExpiredTickets()
+	var feed protocol.Feed
+	var learnerMode record.LearnerMode
+	l.scheduler.call(func(scheduler Scheduler, now protocol.Time) {
+		feed = scheduler.TakeFeed(now)
+		learnerMode.Fallback, learnerMode.Reason = scheduler.GetLearnerMode()
+	})
+	l.feed = feed
 	l.recordLearnerMode(learnerMode)
 	if l.ledger.GetClosedTickets().Len() > 0 && l.elapsed-l.lastEviction > evictionInterval {
 		l.evictRequestIDs()

@@ -76,9 +76,9 @@ func TestNothingIsDecidedAfterTheReservationLease(t *testing.T) {
 // Control gives a donor's capacity away at its lease limit, although later catalogs are fresh.
 func TestNothingIsDecidedAfterALeaseLimit(t *testing.T) {
 	f := newFixture(t, shard.DefaultGenerationSize)
-	limit := catalog.Hold{Model: 1, Until: f.now.Add(catalog.ReservationLease)}
+	limit := catalog.PendingDecrease{Model: 1, Until: f.now.Add(catalog.ReservationLease)}
 	f.now = limit.Until
-	f.changeCatalog(catalog.Change{Holds: []catalog.Hold{limit}})
+	f.changeCatalog(catalog.Change{PendingDecreases: []catalog.PendingDecrease{limit}})
 	f.admit(1, "a")
 	f.now = f.now.Add(time.Microsecond)
 	assert.Empty(t, f.send(1, request{Attempts: attempts{f.newAttempt("b")}}))

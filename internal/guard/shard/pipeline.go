@@ -11,7 +11,7 @@ const (
 	maxStepsInFlight = 3
 )
 
-// Pipeline holds each step's messages until its own and all earlier entries are committed.
+// Pipeline delays each step's messages until its own and all earlier entries are committed.
 type Pipeline struct {
 	// SendOutput sends the messages of one step.
 	SendOutput func(Output)

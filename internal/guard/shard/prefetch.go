@@ -57,6 +57,7 @@ func (l *Leader) prefetchReports(later []*protocol.Report) {
 	if len(later) > 4 {
 		if index, found := l.ledger.FindTicketIndex(later[4].Ticket); found {
 			l.ledger.PrefetchOutcome(index)
+			prefetch.Value(l.tickets.get(index).job)
 		}
 	}
 }
@@ -72,4 +73,26 @@ func (l *Leader) prefetchAttempts(later []keyedAttempt) {
 		l.ledger.PrefetchKeyChain(&attempt.key)
 		l.ledger.PrefetchAccount(attempt.Tenant, attempt.Model)
 	}
+}
+
+// maxPrefetchedAttempts is the most attempts of one request whose memory is loaded together.
+const maxPrefetchedAttempts = 32
+
+// prefetchAdmissions loads what admitting batch.attempts[start:end] takes: tickets and the scheduler's state.
+func (l *Leader) prefetchAdmissions(batch *Batch, start, end int) {
+	end = min(end, start+maxPrefetchedAttempts)
+	if start == end {
+		return
+	}
+	for _, index := range l.ledger.PrefetchNextTickets(end - start) {
+		prefetch.Value(l.tickets.get(index))
+	}
+	features, proposals := batch.Features[start:end], batch.Proposals[start:end]
+	prefetch.Slice(features)
+	prefetch.Slice(proposals)
+	l.scheduler.call(func(scheduler Scheduler, _ protocol.Time) {
+		for index := range features {
+			scheduler.PrefetchSubmit(&features[index], &proposals[index])
+		}
+	})
 }

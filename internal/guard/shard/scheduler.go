@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -17,6 +16,7 @@ const (
 // Scheduler is the part of dispatch.Scheduler that the leader uses. It is not trusted: see containment.go.
 type Scheduler interface {
 	SetCatalog(now protocol.Time, next *catalog.Catalog)
+	PrefetchSubmit(features *protocol.Features, proposal *protocol.Proposal)
 	Submit(now protocol.Time, job *dispatch.Job) dispatch.Verdict
 	Restore(now protocol.Time, job *dispatch.Job, worker protocol.WorkerID, priority protocol.Priority)
 	Enqueue(now protocol.Time, job *dispatch.Job)
@@ -61,7 +61,6 @@ func (s *isolatedScheduler) call(use func(scheduler Scheduler, now protocol.Time
 
 // deferFinish ends a job before the next call, and then frees it.
 func (s *isolatedScheduler) deferFinish(job *dispatch.Job, outcome *protocol.Outcome) {
-	prefetch.Value(job)
 	s.finished = append(s.finished, finishedJob{job, *outcome})
 	if len(s.finished) == maxFinishedJobs {
 		s.call(func(Scheduler, protocol.Time) {})
@@ -105,10 +104,8 @@ func appendJobBlock(jobs []*dispatch.Job) []*dispatch.Job {
 // SchedulerReader reads a leader's scheduler between steps. A call in which the scheduler fails returns the zero value.
 type SchedulerReader struct{ leader *Leader }
 
-// TakeFeed returns the events for the learner since the previous call.
-func (r *SchedulerReader) TakeFeed(now protocol.Time) protocol.Feed {
-	return readScheduler(r.leader, func(scheduler Scheduler) protocol.Feed { return scheduler.TakeFeed(now) })
-}
+// GetFeed returns the last step's events for the learner. They are valid until the next step.
+func (r *SchedulerReader) GetFeed() protocol.Feed { return r.leader.feed }
 
 // GetDemand returns the demand to report to the control leader.
 func (r *SchedulerReader) GetDemand() []protocol.Demand {

@@ -18,7 +18,7 @@ const (
 	formatVersion         = 1
 	silencesFormatVersion = 2
 	suspectsFormatVersion = 3
-	latestFormatVersion   = 4 // adds Restore
+	latestFormatVersion   = 4 // adds Restore and ChecksReservations
 )
 
 // Change is one control log entry. Each list holds the new values of the
@@ -46,11 +46,13 @@ type Change struct {
 	// Plans replaces all plans if PlansVersion is not 0.
 	PlansVersion uint64
 	Plans        Plans
-	// Holds replaces all holds.
-	Holds []Hold
+	// PendingDecreases replaces the whole list.
+	PendingDecreases []PendingDecrease
 	// Silences, in ascending order, change workers that are not in Workers.
 	Silences []Silence
 	Suspects []Suspects
+	// ChecksReservations makes every replica check the reservations of this and all later changes.
+	ChecksReservations bool
 	// Restore replaces the catalog's if its Epoch is not 0.
 	Restore Restore
 }
@@ -58,7 +60,7 @@ type Change struct {
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
-	if h.Restore.Epoch != 0 {
+	if h.Restore.Epoch != 0 || h.ChecksReservations {
 		version = latestFormatVersion
 	} else if len(h.Suspects) > 0 {
 		version = suspectsFormatVersion
@@ -86,7 +88,7 @@ func (h *Change) Code(c *codec.Coder) {
 	codec.Slice(c, &h.Allotments)
 	codec.Uint(c, &h.PlansVersion)
 	codec.Slice(c, (*[]Plan)(&h.Plans))
-	codec.Slice(c, &h.Holds)
+	codec.Slice(c, &h.PendingDecreases)
 	if version >= silencesFormatVersion {
 		codec.Slice(c, &h.Silences)
 	} else if c.IsDecoding() {
@@ -99,8 +101,10 @@ func (h *Change) Code(c *codec.Coder) {
 	}
 	if version >= latestFormatVersion {
 		h.Restore.Code(c)
+		codec.Flags(c, &h.ChecksReservations)
 	} else if c.IsDecoding() {
 		h.Restore = Restore{}
+		h.ChecksReservations = false
 	}
 }
 
@@ -112,19 +116,21 @@ type Catalog struct {
 	Elapsed, RenewedAt time.Duration
 	LastWorkerID       protocol.WorkerID
 
-	Settings     Settings
-	Members      []Member
-	Shards       []Shard
-	Tenants      []Tenant
-	Models       []Model
-	Keys         []Key
-	Workers      []Worker
-	Allotments   []Allotment
-	PlansVersion uint64
-	Plans        Plans
-	Holds        []Hold
-	Suspects     []Suspects
-	Restore      Restore
+	Settings         Settings
+	Members          []Member
+	Shards           []Shard
+	Tenants          []Tenant
+	Models           []Model
+	Keys             []Key
+	Workers          []Worker
+	Allotments       []Allotment
+	PlansVersion     uint64
+	Plans            Plans
+	PendingDecreases []PendingDecrease
+	Suspects         []Suspects
+	Restore          Restore
+	// ChecksReservations never returns to false.
+	ChecksReservations bool
 
 	tenantsByName map[string]protocol.TenantID
 	modelsByName  map[string]protocol.ModelID
@@ -140,7 +146,8 @@ func (c *Catalog) Apply(change *Change) *Catalog {
 	next.LastWorkerID = change.LastWorkerID
 	next.Elapsed = change.Elapsed
 	next.RenewedAt = change.RenewedAt
-	next.Holds = change.Holds
+	next.PendingDecreases = change.PendingDecreases
+	next.ChecksReservations = c.ChecksReservations || change.ChecksReservations
 	for _, settings := range change.Settings {
 		next.Settings = settings
 	}
@@ -189,24 +196,26 @@ func (c *Catalog) ApplyEncoded(data []byte) (*Catalog, error) {
 // Snapshot returns the Change that turns an empty catalog into this one.
 func (c *Catalog) Snapshot() *Change {
 	return &Change{
-		Version:      c.Version,
-		Time:         c.Time,
-		Elapsed:      c.Elapsed,
-		RenewedAt:    c.RenewedAt,
-		LastWorkerID: c.LastWorkerID,
-		Settings:     []Settings{c.Settings},
-		Members:      c.Members,
-		Shards:       c.Shards,
-		Tenants:      c.Tenants,
-		Models:       c.Models,
-		Keys:         c.Keys,
-		Workers:      c.Workers,
-		Allotments:   c.Allotments,
-		PlansVersion: c.PlansVersion,
-		Plans:        c.Plans,
-		Holds:        c.Holds,
-		Suspects:     c.Suspects,
-		Restore:      c.Restore,
+		Version:          c.Version,
+		Time:             c.Time,
+		Elapsed:          c.Elapsed,
+		RenewedAt:        c.RenewedAt,
+		LastWorkerID:     c.LastWorkerID,
+		Settings:         []Settings{c.Settings},
+		Members:          c.Members,
+		Shards:           c.Shards,
+		Tenants:          c.Tenants,
+		Models:           c.Models,
+		Keys:             c.Keys,
+		Workers:          c.Workers,
+		Allotments:       c.Allotments,
+		PlansVersion:     c.PlansVersion,
+		Plans:            c.Plans,
+		PendingDecreases: c.PendingDecreases,
+		Suspects:         c.Suspects,
+
+		ChecksReservations: c.ChecksReservations,
+		Restore:            c.Restore,
 	}
 }
 

@@ -108,12 +108,12 @@ func (p Plans) At(window protocol.Window) *Plan {
 // GetLatest returns the last scheduled plan.
 func (p Plans) GetLatest() *Plan { return p.At(math.MaxInt64) }
 
-// Hold is capacity that a shard may still count against, because it has not
+// PendingDecrease is capacity that a shard may still count against, because it has not
 // acknowledged a decrease. It ends with that acknowledgement or with the lease.
 //
-// A Hold without a PlansVersion is a lease limit instead. It holds no capacity: a decrease is
+// One without a PlansVersion is a lease limit, and takes no capacity: the decrease is
 // about to be committed, and the shard's lease is not renewed past Until.
-type Hold struct {
+type PendingDecrease struct {
 	Shard        protocol.ShardID
 	Model        protocol.ModelID
 	ReservedRPS  uint64 // the shard's sum before the decrease
@@ -122,24 +122,24 @@ type Hold struct {
 }
 
 // Code implements codec.Codable.
-func (h *Hold) Code(c *codec.Coder) {
-	codec.Uint(c, &h.Shard)
-	codec.Uint(c, &h.Model)
-	codec.Uint(c, &h.ReservedRPS)
-	codec.Uint(c, &h.PlansVersion)
-	codec.Int(c, &h.Until)
+func (d *PendingDecrease) Code(c *codec.Coder) {
+	codec.Uint(c, &d.Shard)
+	codec.Uint(c, &d.Model)
+	codec.Uint(c, &d.ReservedRPS)
+	codec.Uint(c, &d.PlansVersion)
+	codec.Int(c, &d.Until)
 }
 
-// IsLeaseLimit reports whether the hold is a lease limit.
-func (h *Hold) IsLeaseLimit() bool { return h.PlansVersion == 0 }
+// IsLeaseLimit reports whether the decrease is not committed yet.
+func (d *PendingDecrease) IsLeaseLimit() bool { return d.PlansVersion == 0 }
 
 // GetLeaseEnd returns the time until which the shard may count against this catalog's
 // reservations. It is never earlier in a later catalog.
 func (c *Catalog) GetLeaseEnd(shard protocol.ShardID) protocol.Time {
 	end := c.Time.Add(ReservationLease)
-	for _, hold := range c.Holds {
-		if hold.Shard == shard && hold.IsLeaseLimit() {
-			end = min(end, hold.Until)
+	for _, decrease := range c.PendingDecreases {
+		if decrease.Shard == shard && decrease.IsLeaseLimit() {
+			end = min(end, decrease.Until)
 		}
 	}
 	return end

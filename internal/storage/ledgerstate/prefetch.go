@@ -58,6 +58,15 @@ func (s *State) PrefetchTicket(id protocol.DecisionID) (int32, bool) {
 	return index, index != noIndex
 }
 
+// PrefetchNextTickets loads, and returns, the free indexes that the next count tickets take.
+func (s *State) PrefetchNextTickets(count int) []int32 {
+	indexes := s.freeIndexes[max(len(s.freeIndexes)-count, 0):]
+	for _, index := range indexes {
+		s.prefetchChainedTicket(index)
+	}
+	return indexes
+}
+
 // PrefetchOutcome follows PrefetchTicket, and loads what closing the ticket changes.
 func (s *State) PrefetchOutcome(index int32) {
 	ticket := &s.tickets[index]

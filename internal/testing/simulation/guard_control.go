@@ -20,7 +20,14 @@ type controlHost struct {
 
 func (h *controlHost) apply(_ uint64, data []byte) {
 	h.appliedAt = h.readMonotonic()
-	h.Catalog.Publish(h.Catalog.Get().Apply(decode[catalog.Change](data)), protocol.FrameCatalogChange, data)
+	applied, err := control.ApplyEntry(h.Catalog.Get(), data)
+	if err != nil {
+		panic(err)
+	}
+	if applied.Violation != nil {
+		h.history.fail(P3, "%s corrected a change: %v", h.name, applied.Violation)
+	}
+	h.Catalog.Publish(applied.Catalog, protocol.FrameCatalogChange, applied.Change)
 	h.clock.AdvanceTo(h.readMonotonic(), h.Catalog.Get().Time)
 	if h.leadership != nil {
 		h.leadership.finishStep()

@@ -154,10 +154,7 @@ func (l *shardLeadership) finishStep() {
 	}
 	l.isStepping = false
 	l.nextTick = l.now + l.GetTickInterval(&l.step)
-	scheduler := l.Decide(&l.step, l.readMonotonic(), now, current)
-	if scheduler != nil {
-		scheduler.TakeFeed(now)
-	}
+	l.Decide(&l.step, l.readMonotonic(), now, current)
 	if l.Leadership.GetLeader().IsCongested {
 		l.result.CongestedSteps++
 	}

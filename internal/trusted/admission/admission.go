@@ -18,11 +18,11 @@ const MaxRequestIDLead = time.Hour
 // Result is the decision on one attempt.
 type Result struct {
 	// Duplicate is set when the request ID has a ticket with the same body; nothing else is then set.
-	Duplicate  bool
-	Cause      protocol.Code // a refusal, unless CodeNone
-	Class      protocol.Class
-	Conforming bool
-	Standing   ledger.Standing
+	Duplicate   bool
+	Cause       protocol.Code // a refusal, unless CodeNone
+	Class       protocol.Class
+	Conforming  bool
+	FloorStatus ledger.FloorStatus
 }
 
 // Admitter decides attempts against a leader's working ledger.
@@ -51,10 +51,10 @@ func (a *Admitter) Decide(attempt *protocol.Attempt, prior Prior) Result {
 		(embedded <= a.GetPruneWatermark() || embedded > a.ledger.Time.Add(MaxRequestIDLead).Window()) {
 		return Result{Cause: protocol.CodeRequestIDExpired}
 	}
-	result := Result{Standing: a.ledger.GetStanding(attempt)}
-	switch result.Standing.Entitlement {
+	result := Result{FloorStatus: a.ledger.GetFloorStatus(attempt)}
+	switch result.FloorStatus.Entitlement {
 	case ledger.Reserved:
-		result.Class, result.Conforming = protocol.Assured, a.takeToken(&result.Standing, attempt.Arrival)
+		result.Class, result.Conforming = protocol.Assured, a.takeToken(&result.FloorStatus, attempt.Arrival)
 	case ledger.Shortfall:
 		result.Cause = protocol.CodeCapacityShortfall
 	case ledger.NoFloor, ledger.AboveFloor:
@@ -68,14 +68,14 @@ func (a *Admitter) GetPruneWatermark() protocol.Window {
 }
 
 // takeToken applies the contract's token bucket, with rate floor_rps and depth burst.
-func (a *Admitter) takeToken(standing *ledger.Standing, arrival protocol.Time) bool {
-	for int(standing.Account) >= len(a.buckets) {
+func (a *Admitter) takeToken(status *ledger.FloorStatus, arrival protocol.Time) bool {
+	for int(status.Account) >= len(a.buckets) {
 		a.buckets = append(a.buckets, bucket{})
 	}
-	interval := int64(time.Second) / int64(standing.Contract.FloorRPS)
-	return a.buckets[standing.Account].takeToken(
+	interval := int64(time.Second) / int64(status.Contract.FloorRPS)
+	return a.buckets[status.Account].takeToken(
 		int64(arrival)*int64(time.Microsecond),
 		interval,
-		int64(standing.Contract.Burst),
+		int64(status.Contract.Burst),
 	)
 }

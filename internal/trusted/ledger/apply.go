@@ -84,8 +84,8 @@ func (l *Ledger) applyDecision(decision *record.Decision) error {
 
 func (l *Ledger) applyNewRequest(decision *record.Decision) error {
 	attempt := &decision.Attempt
-	standing := l.GetStanding(attempt)
-	if err := checkEntitlement(standing.Entitlement, decision.Cause, decision.Class); err != nil {
+	status := l.GetFloorStatus(attempt)
+	if err := checkEntitlement(status.Entitlement, decision.Cause, decision.Class); err != nil {
 		return err
 	}
 	if decision.Cause == protocol.CodeNone {
@@ -94,16 +94,16 @@ func (l *Ledger) applyNewRequest(decision *record.Decision) error {
 		if l.isRequestIDTaken(key, embedded) {
 			return ErrRequestIDTaken
 		}
-		if standing.Contract == nil {
-			standing.Account = l.EnsureAccount(attempt.Tenant, attempt.Model)
+		if status.Contract == nil {
+			status.Account = l.EnsureAccount(attempt.Tenant, attempt.Model)
 		}
 		l.InsertTicket(&Ticket{
 			ID: decision.ID, Key: key, BodyHash: attempt.BodyHash, Arrival: attempt.Arrival, EmbeddedWindow: embedded,
-			Gateway: l.gateway.Incarnation, Handle: attempt.Handle, Account: standing.Account, Size: attempt.Size,
+			Gateway: l.gateway.Incarnation, Handle: attempt.Handle, Account: status.Account, Size: attempt.Size,
 			Class: decision.Class, Conforming: decision.Conforming, Stream: attempt.Stream,
 		})
 	}
-	l.countRequest(&standing)
+	l.countRequest(&status)
 	return nil
 }
 

@@ -22,38 +22,38 @@ const (
 	Shortfall
 )
 
-// Standing is a new request's position against its contract.
-type Standing struct {
+// FloorStatus is the state of a new request's contract in its window.
+type FloorStatus struct {
 	Entitlement Entitlement
 	Account     uint32                   // unless Contract is nil
 	Contract    *catalog.Contract        // nil without one
 	Counts      ledgerstate.WindowCounts // before this request
 }
 
-// GetStanding places a new request against its contract's floor.
-func (l *Ledger) GetStanding(attempt *protocol.Attempt) (standing Standing) {
+// GetFloorStatus returns what a new request's contract owes it.
+func (l *Ledger) GetFloorStatus(attempt *protocol.Attempt) (status FloorStatus) {
 	window := attempt.Arrival.Window()
 	account, found := l.FindAccount(attempt.Tenant, attempt.Model)
 	if !found {
-		return standing
+		return status
 	}
 	contract := l.GetContract(account, window)
-	standing = Standing{Account: account, Contract: contract, Counts: ledgerstate.WindowCounts{Window: window}}
+	status = FloorStatus{Account: account, Contract: contract, Counts: ledgerstate.WindowCounts{Window: window}}
 	if contract == nil || !contract.Covers(attempt.Size) {
-		return standing
+		return status
 	}
 	if counts := l.GetAccounts()[account].Windows[uint64(window)%ledgerstate.WindowCount]; counts.Window == window {
-		standing.Counts = counts
+		status.Counts = counts
 	}
 	switch {
-	case standing.Counts.Offered >= contract.FloorRPS:
-		standing.Entitlement = AboveFloor
-	case standing.Counts.Assured < contract.ReservedRPS:
-		standing.Entitlement = Reserved
+	case status.Counts.Offered >= contract.FloorRPS:
+		status.Entitlement = AboveFloor
+	case status.Counts.Assured < contract.ReservedRPS:
+		status.Entitlement = Reserved
 	default:
-		standing.Entitlement = Shortfall
+		status.Entitlement = Shortfall
 	}
-	return standing
+	return status
 }
 
 // AcceptsArrival reports whether the counts of an arrival stamp's window are kept.
@@ -76,16 +76,16 @@ func checkEntitlement(entitlement Entitlement, cause protocol.Code, class protoc
 	return nil
 }
 
-func (l *Ledger) countRequest(standing *Standing) {
-	if standing.Entitlement == NoFloor {
+func (l *Ledger) countRequest(status *FloorStatus) {
+	if status.Entitlement == NoFloor {
 		return
 	}
-	counts := standing.Counts
+	counts := status.Counts
 	counts.Offered++
-	if standing.Entitlement == Reserved {
+	if status.Entitlement == Reserved {
 		counts.Assured++
 	}
-	l.GetAccounts()[standing.Account].Windows[uint64(counts.Window)%ledgerstate.WindowCount] = counts
+	l.GetAccounts()[status.Account].Windows[uint64(counts.Window)%ledgerstate.WindowCount] = counts
 }
 
 // CheckPlans returns why an entry at time now must not adopt plans: they reserve more than a floor or a model's

@@ -280,7 +280,7 @@ func (g *generator) appendRequest(step int, now protocol.Time, handle uint64) {
 			MaxTokens:    output,
 		},
 	}}
-	if g.shard.Ledger.GetStanding(&decision.Attempt).Entitlement == ledger.Reserved {
+	if g.shard.Ledger.GetFloorStatus(&decision.Attempt).Entitlement == ledger.Reserved {
 		decision.Class, decision.Conforming = protocol.Assured, true
 	} else if g.random.IntN(50) == 0 {
 		decision.Cause, decision.Override = protocol.CodeOverloaded, protocol.OverrideNoCapacity
