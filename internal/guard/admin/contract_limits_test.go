@@ -39,7 +39,11 @@ func TestApplyRefusesContractsThatCannotBeHonoured(t *testing.T) {
 	require.Empty(t, listMemoryWarnings(state, gateways))
 	require.ErrorContains(t, apply(10*time.Second, large), "deadline_ms 15000 exceeds request_timeout (10s)")
 	require.ErrorContains(t, apply(0, config.Contract{FloorRPS: 1, DeadlineMS: 3_600_000}), "exceeds request_timeout")
-	require.ErrorContains(t, apply(0, config.Contract{FloorRPS: 1, DeadlineMS: 1, MaxRequestBytes: 33 << 20}), "largest body")
+	require.ErrorContains(
+		t,
+		apply(0, config.Contract{FloorRPS: 1, DeadlineMS: 1, MaxRequestBytes: 33 << 20}),
+		"largest body",
+	)
 
 	large.FloorRPS = 400
 	require.ErrorContains(t, apply(0, large), "can take 12812 MiB on one gateway, and gateway-1 has 2304 MiB")

@@ -1,0 +1,87 @@
+package gateway_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/tools/devcluster"
+)
+
+// TestFloors shares one cluster, with one slot, in which acme has a floor of 5.
+func TestFloors(t *testing.T) {
+	c := startCluster(
+		t,
+		devcluster.Options{Guards: 1, Gateways: 2, Workers: 1, Slots: 1, CapacityRPS: 100, ServiceTimeMS: 2},
+	)
+	file := filepath.Join(t.TempDir(), "tenants.yaml")
+	const tenants = `tenants: [{name: acme, contracts: [{model: sim, floor_rps: 5, deadline_ms: 5000, max_request_tokens: 8000}]}]`
+	require.NoError(t, os.WriteFile(file, []byte(tenants), 0o600))
+	c.runCommand(t, "apply", "-f", file)
+	for _, gateway := range []string{"gateway-1", "gateway-2"} {
+		contracts := call{gateway: gateway, method: http.MethodGet, path: "/v1/contracts"}
+		waitUntil(t, func() bool { return c.sendOnce(t, contracts).getField("data.0.floor_rps") == "5" })
+	}
+	t.Run("size limit", func(t *testing.T) { testSizeLimit(t, c) })
+	t.Run("retry while shed", func(t *testing.T) { testRetryWhileShed(t, c) })
+	t.Run("refusal at the memory limit", func(t *testing.T) { testMemoryRefusalIsReported(t, c) })
+}
+
+func formatImageChat(imageBytes int) string {
+	return `{"max_tokens":1,"messages":[{"role":"user","content":[{"type":"image_url","image_url":{"url":"data:;base64,` +
+		strings.Repeat("A", imageBytes) + `"}}]}],"model":"sim"}`
+}
+
+func testSizeLimit(t *testing.T, c *cluster) {
+	for _, covered := range []call{
+		{body: formatImageChat(100_000)},
+		{body: `{"model":"sim","messages":[{"role":"user","content":"` + strings.Repeat(`\u6f22`, 6000) + `"}]}`},
+		{path: "/v1/completions", body: `{"model":"sim","prompt":[` + strings.Repeat("128000,", 4999) + `1]}`},
+		{id: "0123456789abcdef0123456789", body: formatChat(1, false)},
+	} {
+		require.Equal(t, "assured", c.send(t, 200, covered).Header.Get("Floorguard-Class"))
+	}
+	tooLarge := call{path: "/v1/completions", body: `{"model":"sim","prompt":[` + strings.Repeat("1,", 8000) + `1]}`}
+	require.NotEqual(t, "assured", c.sendOnce(t, tooLarge).Header.Get("Floorguard-Class"))
+}
+
+func testRetryWhileShed(t *testing.T, c *cluster) {
+	original := call{id: "original", body: formatChat(1, false)}
+	ticket := c.send(t, 200, original).Header.Get("Floorguard-Ticket")
+	for _, gateway := range []string{"gateway-1", "gateway-2"} {
+		original.gateway = gateway
+		for range 5 {
+			// New requests use up the floor and the slot, until the gateway sheds one alone.
+			for flood := (call{gateway: gateway, async: true, body: formatChat(100, false)}); ; {
+				if shed := c.sendOnce(t, flood); shed.StatusCode == 429 && shed.Header.Get("Floorguard-Refusal") == "" {
+					break
+				}
+			}
+			retry := c.sendOnce(t, original)
+			require.Equal(t, []any{200, ticket}, []any{retry.StatusCode, retry.Header.Get("Floorguard-Ticket")})
+		}
+	}
+}
+
+func testMemoryRefusalIsReported(t *testing.T, c *cluster) {
+	require.NoError(t, c.RestartNode("gateway-2", "--max-request-bytes", "1024", "--in-floor-bytes", "8192"))
+	waitUntil(t, func() bool {
+		response, err := c.open(t.Context(), t, call{gateway: "gateway-2", method: http.MethodGet, path: "/v1/usage"})
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+	time.Sleep(time.Second) // The earlier requests' window ends.
+	const refusedCount = 3
+	for range refusedCount {
+		refusal := c.sendOnce(t, call{gateway: "gateway-2", body: formatImageChat(10_000)})
+		require.Equal(t, "guard_unavailable", refusal.getField("error.code"))
+	}
+	waitUntil(t, func() bool {
+		return gjson.Get(c.runCommand(t, "report", "--json"), "contracts.0.floor_missed").Int() == refusedCount
+	})
+}
