@@ -82,6 +82,7 @@ func New(config Config, driver Driver, registration protocol.Registration, maxOu
 		calls:          map[*call]struct{}{},
 		health:         health{checkError: errStarting, probeError: errStarting, problem: errStarting},
 	}
+	b.serverSlots = int(registration.Slots)
 	b.profile.Store(new(profile))
 	driver.Update(func(now protocol.Time, host *core.Host) {
 		b.worker = host.AddWorker(registration, b)
@@ -170,8 +171,7 @@ func (b *Backend) completeCall(now protocol.Time, host *core.Host, c *call, comp
 		b.recorder.RecordEnd(executionlog.End{Worker: b.worker.Name, Execution: c.id, Time: now, State: state,
 			Tokens: completion.Tokens, FirstToken: c.firstToken, HealthyService: now.Sub(c.start)})
 	}
-	needsSlot := b.observeCallEnd(now, c, hasSucceeded)
-	delete(b.calls, c)
+	needsSlot := b.removeCall(now, c, hasSucceeded)
 	if needsSlot {
 		b.hasProbeSlot = true
 		host.CompleteAndReserveSlot(now, c.job, completion)

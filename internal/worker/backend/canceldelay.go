@@ -69,6 +69,7 @@ func (b *Backend) measureCancelDelay(ctx context.Context, p *profile) (time.Dura
 			break
 		}
 	}
+	b.driver.Update(func(protocol.Time, *core.Host) { b.serverSlots = len(l.running) })
 
 	if l.running[len(l.running)-1].hasEnded.Load() {
 		return 0, fmt.Errorf("a stream of %d tokens ended at once", loadStreamTokens)
@@ -133,20 +134,30 @@ func (l *load) startRequest(ctx context.Context, isStream bool) *loadRequest {
 	})
 	l.requests.Go(func() {
 		defer cancel()
-		// A request that fails has ended, which is all that the measurement needs to know.
-		_ = l.backend.client.exchangeMessage(ctx, probe, func(response *http.Response) error {
-			if !isStream {
-				_, err := io.Copy(io.Discard, response.Body)
-				return err
-			}
-			return l.readStream(response.Body, reportStart)
-		})
+		// A server that refuses requests while it is full is measured like one that queues them.
+		for l.sendRequest(ctx, probe, reportStart) && sleep(ctx, cancelDelayMargin) {
+			continue
+		}
 		if ctx.Err() == nil {
 			request.hasEnded.Store(true)
 			reportStart()
 		}
 	})
 	return request
+}
+
+// sendRequest returns at the end of the response, and reports whether the server refused the request as overloaded.
+func (l *load) sendRequest(ctx context.Context, probe message, reportStart func()) (isRefused bool) {
+	// A request that fails has ended, which is all that the measurement needs to know.
+	_ = l.backend.client.exchangeMessage(ctx, probe, func(response *http.Response) error {
+		isRefused = isOverloadStatus(response.StatusCode)
+		if probe.isStream {
+			return l.readStream(response.Body, reportStart)
+		}
+		_, err := io.Copy(io.Discard, response.Body)
+		return err
+	})
+	return isRefused
 }
 
 func (l *load) readStream(stream io.Reader, reportStart func()) error {

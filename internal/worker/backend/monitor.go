@@ -40,6 +40,8 @@ type health struct {
 	// problem is why the worker is unavailable, or nil.
 	problem error
 
+	// serverSlots is the count of requests that the server runs at once: --slots, unless fewer were measured.
+	serverSlots      int
 	isProbeRequested bool
 	// hasProbeSlot says that a slot is reserved for a probe. probeStart is when that began, or 0.
 	hasProbeSlot          bool
@@ -69,16 +71,18 @@ func (b *Backend) Monitor(ctx context.Context) {
 // GetProblem returns why the worker is unavailable, or nil. The caller has the driver's exclusive access.
 func (b *Backend) GetProblem() error { return b.problem }
 
-// observeCallEnd reports whether the call's slot must pass to a probe. On a
+// removeCall reports whether the ended call's slot must pass to a probe. On a
 // worker whose queue is never empty, no probe would find a free slot otherwise.
-func (b *Backend) observeCallEnd(now protocol.Time, c *call, hasSucceeded bool) (needsSlot bool) {
+func (b *Backend) removeCall(now protocol.Time, c *call, hasSucceeded bool) (needsSlot bool) {
+	silence := b.getSilence(now)
+	delete(b.calls, c)
 	switch {
 	case hasSucceeded:
 		b.lastProgress = now
 		return false
-	case c.isCancelled && b.getSilence(now) < b.config.HangTimeout:
+	case c.isCancelled && silence < b.config.HangTimeout:
 		// A preempting job must not wait for a probe. But clients that leave early must not hide a hang.
-		if len(b.calls) == 1 && b.worker.GetQueueLength() == 0 && b.lastProgress < c.start {
+		if len(b.calls) == 0 && b.worker.GetQueueLength() == 0 && b.lastProgress < c.start {
 			b.requestProbe()
 		}
 		return false

@@ -54,8 +54,9 @@ func (b *Backend) wakeProbes() {
 	}
 }
 
+// mayStartProbe is false on a full server, where a probe would wait for a job and so look like a hang.
 func (b *Backend) mayStartProbe(now protocol.Time) bool {
-	return b.probeStart == 0 && now >= b.nextProbe && !b.hasProbeSlot
+	return !b.hasProbeSlot && now >= b.nextProbe && len(b.calls) < b.serverSlots
 }
 
 func (b *Backend) beginProbe() (isStarted, mustLearn bool) {

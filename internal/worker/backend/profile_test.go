@@ -113,8 +113,13 @@ func TestTokensAreCountedOverAllChoices(t *testing.T) {
 	}{
 		"usage of each choice": {
 			true, `"prompt":["a","b"],"n":2`,
-			formatEvent(0, "a", 5, 1) + formatEvent(1, "a", 5, 2) + formatEvent(2, "a", 7, 3) + formatEvent(0, "a", 5, 4),
-			12, 9, false,
+			formatEvent(0, "a", 5, 1) + formatEvent(1, "a", 5, 1) + formatEvent(2, "a", 7, 3) + formatEvent(0, "a", 5, 4),
+			12, 8, false,
+		},
+		"running total of all choices": {
+			true, `"prompt":"a b c d e","n":2`,
+			formatEvent(0, "a", 5, 2) + formatEvent(1, "a", 5, 2) + formatEvent(0, "a", 5, 3) + formatEvent(1, "a", 5, 4),
+			5, 4, true,
 		},
 		"zero usage": {false, `"prompt":"a b c"`, formatEvent(0, "a", 0, 0) + formatEvent(0, "b c", 0, 0), 3, 3, true},
 		"token IDs":  {false, `"prompt":[100000,100001]`, tokenEvent, 2, 1, true},
@@ -182,4 +187,37 @@ func TestRefusalFreesTheRequestID(t *testing.T) {
 		require.True(t, result.Outcome.FreesRequestID())
 		require.Equal(t, 7*time.Second, result.RetryAfter)
 	}
+}
+
+// Ollama runs one request at a time by default, whatever --slots says.
+func TestServerWithFewerSlotsIsFullAndNotHung(t *testing.T) {
+	t.Parallel()
+	serveRequest := serveSlots(0, 0)
+	config := startMock(t, serveRequest, map[string]http.HandlerFunc{probeRoute: serveRequest})
+	config.MeasureCancelDelay = true
+	config.StallTimeout = 200 * time.Millisecond
+	config.ProbeTimeout = 200 * time.Millisecond
+	config.PromptTokenTime = 0
+	f := startFixture(t, config, 4, time.Hour)
+	for range 2 {
+		f.submitRequest(protocol.EndpointChatCompletions, `{"max_tokens":100000}`)
+	}
+	f.requireHealthyFor(detectionTime)
+}
+
+func TestCancelDelayIsMeasuredOnAServerThatRefusesWhenFull(t *testing.T) {
+	t.Parallel()
+	const delay = 400 * time.Millisecond
+	serveRequest := serveSlots(delay, 0)
+	var openCount atomic.Int32
+	config := startMock(t, nil, map[string]http.HandlerFunc{probeRoute: func(w http.ResponseWriter, r *http.Request) {
+		defer openCount.Add(-1)
+		if openCount.Add(1) > 2 {
+			w.WriteHeader(http.StatusTooManyRequests)
+			return
+		}
+		serveRequest(w, r)
+	}})
+	config.MeasureCancelDelay = true
+	require.Greater(t, startFixture(t, config, 2, 0).backend.worker.CancelDelay, delay/2)
 }

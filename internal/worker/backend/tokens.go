@@ -27,6 +27,12 @@ type tokenCounter struct {
 	estimatedCount int
 	// latestIndex is the choice of the latest event that had one.
 	latestIndex int64
+	// contentTokens is the estimate for all the content so far.
+	contentTokens int64
+	// isPerChoice says that an event's usage was below contentTokens, so it covers only its own choice.
+	isPerChoice bool
+	// runningTotal is the latest event's usage, while that may cover all choices.
+	runningTotal core.Tokens
 }
 
 type sequenceCount struct {
@@ -42,6 +48,9 @@ type documentSummary struct {
 }
 
 func (t *tokenCounter) getTokens() core.Tokens {
+	if t.runningTotal.IsEstimated {
+		return t.runningTotal
+	}
 	return core.Tokens{
 		Prompt:      uint32(min(t.prompt, math.MaxUint32)),
 		Completion:  uint32(min(t.completion, math.MaxUint32)),
@@ -69,6 +78,7 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 		t.latestIndex = index
 		if sequence := t.getSequence(index); estimate > 0 {
 			summary.hasContent = true
+			t.contentTokens += estimate
 			t.setSequence(sequence, sequence.tokens+estimate, true)
 		}
 	}
@@ -84,8 +94,14 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 		// Ollama puts zero usage into each event of a text completion.
 	case p.isLlamaCpp && !t.request.isStream && summary.choiceCount > 0:
 		t.addSequenceReport(d.choices.Get("0.index").Int(), prompt, completion)
-	case t.request.isStream && (p.isLlamaCpp || p.hasEventUsage && summary.choiceCount == 1):
+	case p.isLlamaCpp && t.request.isStream:
 		t.addSequenceReport(t.latestIndex, prompt, completion)
+	case p.hasEventUsage && t.request.isStream && summary.choiceCount == 1:
+		// vLLM and SGLang count each choice apart. Adding up another server's running totals would overcharge.
+		t.addSequenceReport(t.latestIndex, prompt, completion)
+		t.isPerChoice = t.isPerChoice || completion < t.contentTokens
+		isAmbiguous := !t.isPerChoice && t.completion > completion
+		t.runningTotal = core.Tokens{Prompt: uint32(prompt), Completion: uint32(completion), IsEstimated: isAmbiguous}
 	default:
 		t.setTotals(prompt, completion)
 	}
@@ -134,6 +150,7 @@ func (t *tokenCounter) setTotals(prompt, completion int64) {
 	t.prompt, t.completion = prompt, completion
 	t.hasPromptCount = true
 	t.estimatedCount = 0
+	t.runningTotal = core.Tokens{}
 	for _, sequence := range t.sequences {
 		sequence.isEstimated = false
 	}
