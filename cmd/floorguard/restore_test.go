@@ -126,6 +126,13 @@ func (c *testCluster) requireOffline(arguments ...string) string {
 	return output
 }
 
+func (c *testCluster) getLastCursor(arguments ...string) string {
+	lines := slices.Collect(strings.Lines(c.requireSuccess(append([]string{"audit", "export"}, arguments...)...)))
+	var last struct{ Cursor string }
+	require.NoError(c, json.Unmarshal([]byte(lines[len(lines)-1]), &last))
+	return last.Cursor
+}
+
 // TestRestoreStartsAnEpoch rolls all voters back while the gateways and workers keep running.
 func TestRestoreStartsAnEpoch(t *testing.T) {
 	for _, method := range []string{"restore command", "copies with --restored", "copies without a flag"} {
@@ -167,6 +174,7 @@ func TestRestoreStartsAnEpoch(t *testing.T) {
 			c.requireSuccess("key", "revoke", fmt.Sprint(revoked.ID))
 			c.waitForKey(revoked.Secret, http.StatusUnauthorized)
 			c.requireOffline("audit", "archive", "--data-dir", guards[0].DataDirectory, "--to", oldArchive)
+			oldCursor := c.getLastCursor("--archive", oldArchive)
 			oldVerification := c.requireOffline("audit", "verify", "--archive", oldArchive)
 
 			c.stopGuards(guards)
@@ -215,6 +223,9 @@ func TestRestoreStartsAnEpoch(t *testing.T) {
 			c.requireBilledCount(700, "--archive", newArchive)
 			c.requireSuccess("audit", "replay", "--archive", newArchive)
 			c.requireSuccess("audit", "verify", "--archive", newArchive)
+			c.requireFailure("precedes the restore", "audit", "export", "--archive", newArchive, "--after", oldCursor)
+			c.requireSuccess("audit", "export", "--archive", newArchive, "--after", c.getLastCursor("--archive", newArchive))
+			require.Contains(t, c.requireSuccess("audit", "export", "--archive", newArchive), `"type":"restore"`)
 		})
 	}
 }

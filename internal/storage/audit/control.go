@@ -91,7 +91,7 @@ func decodeChanges(entries []wal.Entry, applied uint64) ([]controlChange, error)
 		if err := codec.Decode(entry.Data, change); err != nil {
 			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
 		}
-		if position == len(entries)-1 || change.PlansVersion != 0 ||
+		if position == len(entries)-1 || change.PlansVersion != 0 || change.Restore.Epoch != 0 ||
 			len(change.Settings)+len(change.Members)+len(change.Shards)+len(change.Tenants)+
 				len(change.Models)+len(change.Keys)+len(change.Workers)+len(change.RemovedWorkers) > 0 {
 			changes, change = append(changes, controlChange{entry.Index, change}), new(catalog.Change)

@@ -43,6 +43,9 @@ func getActorField(change *catalog.Change) field {
 
 func describeEntities(before *catalog.Catalog, change *catalog.Change) (records []rareRecord) {
 	actor := getActorField(change)
+	if change.Restore.Epoch != 0 {
+		records = append(records, describeRestore(change.Restore, actor))
+	}
 	for _, tenant := range change.Tenants {
 		records = append(
 			records,
@@ -68,6 +71,28 @@ func describeEntities(before *catalog.Catalog, change *catalog.Change) (records 
 		}
 	}
 	return records
+}
+
+func describeRestore(restore catalog.Restore, actor field) rareRecord {
+	lostAfter := field{"lost_after", nil}
+	if restore.LostAfter != 0 {
+		lostAfter.value = formatTime(restore.LostAfter)
+	}
+	return rareRecord{
+		"restore",
+		0,
+		0,
+		[]field{
+			{"epoch", restore.Epoch},
+			lostAfter,
+			{
+				"lost_data",
+				restore.Loss != catalog.NoLossKnown,
+			},
+			{"acknowledged", restore.Loss == catalog.LossAcknowledged},
+			actor,
+		},
+	}
 }
 
 func getWorkerState(worker *catalog.Worker) string {

@@ -57,7 +57,12 @@ func (s *scan) formatChunk(target *chunk) (*chunk, error) {
 			}
 			if writer.entry == nil {
 				writer.entry, writer.time = source, appendTime(writer.time[:0], source.header.Time)
-				writer.cursorPrefix = appendCursorPrefix(writer.cursorPrefix[:0], target.indexes, source.group)
+				writer.cursorPrefix = appendCursorPrefix(
+					writer.cursorPrefix[:0],
+					s.log.control.catalog.Restore.Epoch,
+					target.indexes,
+					source.group,
+				)
 			}
 			if err := writer.writeEvent(next); err != nil {
 				return nil, source.wrapError(err)

@@ -19,7 +19,11 @@ func FuzzParseCursor(f *testing.F) {
 		if err != nil || text == "" {
 			return
 		}
-		formatted := strconv.AppendUint(appendCursorPrefix(nil, parsed.indexes, parsed.group), uint64(parsed.ordinal), 10)
+		formatted := strconv.AppendUint(
+			appendCursorPrefix(nil, parsed.epoch, parsed.indexes, parsed.group),
+			uint64(parsed.ordinal),
+			10,
+		)
 		reparsed, err := parseCursor(string(formatted))
 		require.NoError(t, err)
 		require.Equal(t, parsed, reparsed)

@@ -62,6 +62,9 @@ func (l *Log) newScan(ctx context.Context, query Query, lookback protocol.Time) 
 	if s.after, err = parseCursor(query.After); err != nil {
 		return nil, err
 	}
+	if err := s.after.checkEpoch(l.control); err != nil {
+		return nil, err
+	}
 	if len(s.after.indexes) > len(l.shards)+1 {
 		return nil, fmt.Errorf(
 			"--after %q names %d shards, but the log has %d",

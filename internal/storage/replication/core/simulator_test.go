@@ -175,7 +175,9 @@ func (m *machine) start() {
 		m.disk.applyBatch(wal.Batch{ResetIndex: contents.Snapshot.Index, State: contents.State})
 	}
 	m.process = process{incarnation: m.random.Uint64() | 1, applied: contents.Snapshot.Index}
-	m.node = core.New(m.now, core.Config{Self: m.id, Incarnation: m.incarnation, Host: m, Tuning: m.tuning}, contents)
+	config := core.Config{Self: m.id, Incarnation: m.incarnation, Host: m, Tuning: m.tuning,
+		GetWallTime: func() time.Time { return time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).Add(m.now) }}
+	m.node = core.New(m.now, config, contents)
 	m.finishStep()
 }
 

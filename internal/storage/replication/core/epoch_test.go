@@ -1,0 +1,71 @@
+package core_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/replication/core"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+)
+
+// The voters return to one backup twice, over a lossy network. The non-voter keeps running with the lost
+// entries. The simulator fails if a term is led twice, or if two members apply different entries.
+func TestRestoredGroupLeavesTheLostHistory(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			voterCount := []int{3, 1, 5}[seed%3]
+			s := newSimulator(t, seed, voterCount, 1, core.Tuning{SegmentBytes: 16 << 10})
+			s.waitForLeader()
+			s.runFor(100*time.Millisecond + s.drawDuration(300*time.Millisecond))
+			voters := s.machines[:voterCount]
+			var backups []disk
+			for _, m := range voters {
+				backups = append(backups, m.disk.clone())
+			}
+			backupIndex := s.lastIndex
+			var epoch protocol.ClusterEpoch
+			for range 2 {
+				s.runFor(time.Second + s.drawDuration(time.Second))
+				for _, m := range voters {
+					m.crash()
+				}
+				s.runFor(time.Second) // The non-voter applies what it has received.
+				maps.DeleteFunc(s.committed, func(index uint64, _ wal.Entry) bool { return index > backupIndex })
+				s.lastIndex, s.lossRate = backupIndex, []float64{0, 0.01, 0.1}[seed/3%3]
+				for index, m := range voters {
+					m.disk = backups[index].clone()
+					m.disk.state.Recovery = wal.CauseRestored
+					m.start()
+					s.runFor(s.drawDuration(50 * time.Millisecond))
+				}
+				s.runUntil("every member follows the new history", s.emptySupersededDisks)
+
+				next := protocol.GetTermEpoch(s.getLeader().node.GetStatus().Term)
+				require.Greater(t, next, epoch)
+				require.True(t, next.IsDeclared())
+				epoch, s.lossRate = next, 0
+			}
+		})
+	}
+}
+
+// emptySupersededDisks acts as the host of superseded replicas, and reports whether all have caught up.
+func (s *simulator) emptySupersededDisks() bool {
+	for _, m := range s.machines {
+		if m.node.GetStatus().IsSuperseded {
+			m.restartWithEmptyDisk()
+		}
+	}
+	leader := s.getLeader()
+	return leader != nil && !slices.ContainsFunc(s.machines, func(m *machine) bool {
+		status := m.node.GetStatus()
+		return status.Recovery != wal.CauseNone || status.Term != leader.node.GetStatus().Term || m.applied > s.lastIndex
+	})
+}
