@@ -176,7 +176,10 @@ func (h *history) checkCatalog(previous, current *catalog.Catalog) {
 			capacity,
 		)
 	}
-	isHeld := slices.ContainsFunc(current.PendingDecreases, func(decrease catalog.PendingDecrease) bool { return decrease.ReservedRPS > 0 })
+	isHeld := slices.ContainsFunc(
+		current.PendingDecreases,
+		func(decrease catalog.PendingDecrease) bool { return decrease.ReservedRPS > 0 },
+	)
 	if latest := current.Plans.GetLatest(); latest.From != previous.Plans.GetLatest().From &&
 		latest.From.Start().Sub(current.Time) > 2*time.Second {
 		h.fail(

@@ -105,7 +105,10 @@ func (s *simulation) failGuards(duration time.Duration) {
 }
 
 func (s *simulation) failGuard(target *machine, duration time.Duration) {
-	switch s.random.IntN(10) {
+	switch s.random.IntN(11) {
+	case 10:
+		s.logFault("scheduler panic", target, duration)
+		target.schedulerFaultUntil = s.now + duration
 	case 0:
 		s.logFault("disk stall", target, duration)
 		target.stalledUntil = max(target.stalledUntil, s.now+duration)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/guard/shardhost"
@@ -56,11 +57,11 @@ func (h *shardHost) restore(from snapshot) {
 
 func (h *shardHost) lead(epoch uint64) {
 	config := shard.Config{Seed: h.random.Uint64(), GenerationSize: h.GenerationSize}
-	l := &shardLeadership{
-		Leadership: h.state.NewLeadership(h.readMonotonic(), config, &h.Router),
-		shardHost:  h,
-		epoch:      epoch,
+	l := &shardLeadership{shardHost: h, epoch: epoch}
+	config.NewScheduler = func() shard.Scheduler {
+		return faultyScheduler{dispatch.New(dispatch.Config{Shard: h.id, Seed: config.Seed}), l}
 	}
+	l.Leadership = h.state.NewLeadership(h.readMonotonic(), config, &h.Router)
 	l.timer = h.newTimer(l.startStep)
 	h.leadership = l
 	h.wakeLeadership()
@@ -83,11 +84,12 @@ func (h *shardHost) wakeLeadership() {
 type shardLeadership struct {
 	*shardhost.Leadership
 	*shardHost
-	epoch               uint64
-	step                shardhost.Step
-	timer               *timer
-	isStepping          bool
-	notBefore, nextTick time.Duration
+	epoch                uint64
+	step                 shardhost.Step
+	timer                *timer
+	hasSchedulerPanicked bool // by injection, and not yet reported
+	isStepping           bool
+	notBefore, nextTick  time.Duration
 }
 
 // startStep takes the input and reads the archive. Entries may commit while the learner is asked.
@@ -159,7 +161,11 @@ func (l *shardLeadership) finishStep() {
 		l.result.CongestedSteps++
 	}
 	voided, schedulerFault := l.Propose(&l.step, func(entry []byte) { l.replica.propose(l.epoch, entry) })
-	if schedulerFault != nil {
+	if schedulerFault != nil && l.hasSchedulerPanicked {
+		l.logf("the scheduler of shard %d panicked on %s", l.id, l.name)
+		l.hasSchedulerPanicked = false
+		l.result.SchedulerPanics++
+	} else if schedulerFault != nil {
 		l.history.fail(P1, "the scheduler of shard %d failed: %v", l.id, schedulerFault)
 	}
 	for _, err := range voided {

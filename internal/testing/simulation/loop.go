@@ -90,6 +90,7 @@ type machine struct {
 	poweredOff              bool
 	wallOffset              time.Duration
 	stalledUntil, hungUntil time.Duration // of the disk and the executor
+	schedulerFaultUntil     time.Duration // until then, one call of a scheduler panics
 	delayedUntil            time.Duration // until then, its packets take up to extraDelay longer
 	extraDelay              time.Duration
 	traffic                 Traffic

@@ -41,8 +41,8 @@ type Result struct {
 	TraceHash uint64
 	Simulated time.Duration
 
-	Faults, Elections, SnapshotInstalls int
-	Requests, Executions                int
+	Faults, Elections, SnapshotInstalls, SchedulerPanics int
+	Requests, Executions                                 int
 	// CongestedSteps counts the steps with a congested leader, and MutedPings the pings of gateways in the
 	// relay mode for many gateways.
 	CongestedSteps, MutedPings int

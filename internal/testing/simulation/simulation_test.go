@@ -61,6 +61,7 @@ func TestSeeds(t *testing.T) {
 	assert.Positive(t, total.SnapshotInstalls)
 	assert.Positive(t, total.CongestedSteps)
 	assert.Positive(t, total.MutedPings)
+	assert.Positive(t, total.SchedulerPanics)
 	assert.Positive(t, total.LargeResponses)
 	assert.Greater(t, total.FloorAttempts, total.Requests/10)
 	for cause := protocol.CodeOverloaded; cause <= protocol.CodeRequestIDExpired; cause++ {
@@ -79,6 +80,7 @@ func addResult(total, added *simulation.Result) {
 	total.CongestedSteps += added.CongestedSteps
 	total.MutedPings += added.MutedPings
 	total.LargeResponses += added.LargeResponses
+	total.SchedulerPanics += added.SchedulerPanics
 	total.Requests += added.Requests
 	total.Executions += added.Executions
 	total.FloorAttempts += added.FloorAttempts

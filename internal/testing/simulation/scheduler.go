@@ -1,0 +1,39 @@
+package simulation
+
+import (
+	"github.com/floorguard/floorguard/internal/guard/dispatch"
+	"github.com/floorguard/floorguard/internal/guard/shard"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// faultyScheduler is a shard.Scheduler that panics in one of its next calls after a fault is injected.
+type faultyScheduler struct {
+	shard.Scheduler
+	leadership *shardLeadership
+}
+
+// injectPanic panics with the given probability, if a fault is due.
+func (f faultyScheduler) injectPanic(percent int) {
+	l := f.leadership
+	if l.now < l.schedulerFaultUntil && l.drawPercent(percent) {
+		l.schedulerFaultUntil = 0
+		l.hasSchedulerPanicked = true
+		panic("injected fault")
+	}
+}
+
+// Next is called in every step, and so is far more frequent than the other two.
+func (f faultyScheduler) Next(now protocol.Time) (*dispatch.Job, dispatch.Placement) {
+	f.injectPanic(2)
+	return f.Scheduler.Next(now)
+}
+
+func (f faultyScheduler) Submit(now protocol.Time, job *dispatch.Job) dispatch.Verdict {
+	f.injectPanic(30)
+	return f.Scheduler.Submit(now, job)
+}
+
+func (f faultyScheduler) Finish(now protocol.Time, job *dispatch.Job, outcome *protocol.Outcome) {
+	f.injectPanic(30)
+	f.Scheduler.Finish(now, job, outcome)
+}
