@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -93,9 +94,13 @@ func TestGatewayThatCannotReceiveStopsUsingTheFloor(t *testing.T) {
 	sentCount := len(h.takeAttemptHandles())
 	require.LessOrEqual(t, time.Duration(sentCount)*time.Millisecond, minAcknowledgementTimeout/2+busyTickInterval)
 
+	h.HandleGuardDisconnect(h.time, h.sessions[0].route)
+	h.runFor(busyTickInterval)
+	require.Empty(t, h.takeAttemptHandles(), "the next route is as silent")
+
 	setPaused(false)
 	h.runFor(2 * minAcknowledgementTimeout)
-	require.Len(t, h.takeAttemptHandles(), requestCount-sentCount, "the attempts that waited follow the first pong")
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(h.takeAttemptHandles()))), requestCount, "the attempts that waited follow the first pong")
 }
 
 func TestSlowLeaderDelaysNoInFloorAttempt(t *testing.T) {

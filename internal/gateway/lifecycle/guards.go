@@ -102,7 +102,7 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 		}
 		guard.answeredPing, guard.silentSince = pong.Sent, 0
 		// In-floor attempts may have waited for this pong.
-		m.hasPendingItems = m.hasPendingItems || slices.ContainsFunc(m.sessions, (*session).hasSendableItems)
+		m.hasPendingItems = m.hasPendingItems || slices.ContainsFunc(m.sessions, m.hasSendableItems)
 		// A guard that has just synchronized can be behind by a slow round trip, so it may only advance the clock,
 		// unless no guard is steady: cluster time can move back when all of them restart.
 		if now >= guard.steadyAt || pong.Time > m.clock.Now(now) || !slices.ContainsFunc(m.guards, m.isSteady) {
@@ -152,7 +152,8 @@ func (m *Machine) pingGuard(guard *Guard) {
 	isMuted := !m.isInUse(guard) && slices.ContainsFunc(m.sessions, m.mustRelay)
 	profile := protocol.GatewayProfile{Memory: m.config.Memory}
 	for _, s := range m.sessions {
-		profile.RoundTrip = max(profile.RoundTrip, s.roundTrip)
+		// The lower of the two shows neither one slow reply, nor a pause that has ended.
+		profile.RoundTrip = max(profile.RoundTrip, min(s.roundTrip, s.lastRoundTrip))
 	}
 	ping := &protocol.Ping{Sent: m.now, MutesAnnouncements: isMuted, Profile: profile}
 	m.output.SendToGuard(guard, protocol.FramePing, ping)

@@ -47,7 +47,7 @@ type session struct {
 	window sendWindow
 	// The times below are in uptime.
 	repliedAt                time.Duration
-	roundTrip                time.Duration
+	roundTrip, lastRoundTrip time.Duration // smoothed, and the latest sample
 	probes                   routeProbes
 	failureCount, resetCount int
 
@@ -89,16 +89,18 @@ func (s *session) isStalled() bool { return s.replyCount == 0 || s.probes.isActi
 
 // isRouteSilent reports whether the route answers neither batches nor pings. The gateway may then be able to send but
 // not to receive, and each in-floor attempt would use the floor for a ticket that no client sees. So these attempts wait
-// for a pong or for a new session. A new session follows a message from a guard, and sends them in its first batch.
-func (s *session) isRouteSilent() bool { return s.probes.isActive() && s.route.silentSince != 0 }
+// for a pong, or for a new session on a responsive guard, as after an election, which sends them in its first batch.
+func (m *Machine) isRouteSilent(s *session) bool {
+	return s.probes.isActive() && s.route.silentSince != 0 || s.replyCount == 0 && !m.isResponsive(s.route)
+}
 
-func (s *session) hasSendableItems() bool {
+func (m *Machine) hasSendableItems(s *session) bool {
 	p := &s.pending
 	if len(p.watches)+len(p.reports)+len(p.releases)+len(p.counts) > 0 {
 		return true
 	}
 	return s.window.getRoom() > 0 &&
-		(len(p.queries) > 0 || len(p.inFloor) > 0 && !s.isRouteSilent() || len(p.bestEffort) > 0 && !s.isStalled())
+		(len(p.queries) > 0 || len(p.inFloor) > 0 && !m.isRouteSilent(s) || len(p.bestEffort) > 0 && !s.isStalled())
 }
 
 // enqueue adds an item to a list of s.pending. A closed session drops it, because openSession restates everything.
@@ -180,7 +182,8 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	s.resetCount = 0
 	s.probes.end()
 	if acknowledged := len(s.window.batches) - int(s.sentCount-reply.Received); acknowledged > 0 {
-		s.roundTrip += (m.uptime - s.window.batches[acknowledged-1].sentAt - s.roundTrip) / 8
+		s.lastRoundTrip = m.uptime - s.window.batches[acknowledged-1].sentAt
+		s.roundTrip += (s.lastRoundTrip - s.roundTrip) / 8
 		s.window.acknowledgeBatches(acknowledged, reply.IsCongested)
 	}
 	s.counter.acknowledge(reply.CountedThrough)
@@ -193,7 +196,7 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	if reply.ShedFor > 0 {
 		m.shedUnsentAttempts(s, reply.ShedFor)
 	}
-	m.hasPendingItems = m.hasPendingItems || s.hasSendableItems()
+	m.hasPendingItems = m.hasPendingItems || m.hasSendableItems(s)
 	for _, usage := range reply.Usage {
 		if request := m.FindRequest(usage.Handle); request != nil && request.Kind == KindUsage {
 			request.Usage = usage.Rows
@@ -275,8 +278,8 @@ func (m *Machine) flushSessions() {
 	var previous *Guard
 	for _, s := range m.sessions {
 		// Heartbeats that are nearly due share this packet.
-		if s.open && (s.hasSendableItems() || s.needsBatch || m.needsHeartbeat(s, protocol.SessionHeartbeatInterval/2)) {
-			for m.sendBatch(s); s.hasSendableItems(); {
+		if s.open && (m.hasSendableItems(s) || s.needsBatch || m.needsHeartbeat(s, protocol.SessionHeartbeatInterval/2)) {
+			for m.sendBatch(s); m.hasSendableItems(s); {
 				m.sendBatch(s)
 			}
 			leaderInterval = max(leaderInterval, s.flushInterval, min(s.roundTrip/flushesPerRoundTrip, maxFlushInterval))
@@ -320,7 +323,7 @@ func (m *Machine) sendBatch(s *session) {
 	batch.Attempts = batch.Attempts[:0]
 	batch.Queries = batch.Queries[:0]
 	requestRoom := min(room, s.window.getRoom())
-	if !s.isRouteSilent() {
+	if !m.isRouteSilent(s) {
 		m.addRequestsToBatch(s, &pending.inFloor, &requestRoom)
 	}
 	if !s.isStalled() {
@@ -333,8 +336,8 @@ func (m *Machine) sendBatch(s *session) {
 		room -= 1 + len(pending.counts[count].Shed)
 	}
 	batch.Counts = takeItems(&pending.counts, &count)
-	s.synchronized = s.synchronized ||
-		!s.hasSendableItems() && (len(pending.bestEffort) == 0 || !s.isStalled()) && !s.hasDeferredHolds
+	isHoldingBack := len(pending.inFloor) > 0 && m.isRouteSilent(s) || len(pending.bestEffort) > 0 && s.isStalled()
+	s.synchronized = s.synchronized || !m.hasSendableItems(s) && !isHoldingBack && !s.hasDeferredHolds
 	s.needsBatch = false
 	batch.Synchronized = s.synchronized
 	m.output.SendToGuard(s.route, protocol.FrameShardRequest, batch)

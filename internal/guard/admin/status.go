@@ -78,6 +78,7 @@ func buildStatus(
 	status.Gateways = listGateways(reports[protocol.ControlGroup])
 	status.Learners = listLearners(shardReports)
 	status.Contracts = listContracts(current, shardReports)
+	addRoundTripProblems(status.Contracts, reports[protocol.ControlGroup])
 	status.Restore = newRestoreStatus(current.Restore)
 	status.ClusterProblems = append(listProblems(status), listDiskProblems(current, reports[protocol.ControlGroup])...)
 	status.Problems = append(slices.Clone(status.ClusterProblems), listContractProblems(status.Contracts)...)

@@ -63,6 +63,9 @@ func (s *Scheduler) pushJob(job *Job) {
 	f, p := job.flow, job.flow.pool
 	job.queued = true
 	timeoutStart := job.Arrival
+	if job.Class == protocol.Assured { // It may wait for its whole deadline, even beyond queue_timeout.
+		timeoutStart = timeoutStart.Add(max(toDuration(f.deadline)-s.catalog.Settings.QueueTimeout, 0))
+	}
 	if job.failsAt != 0 {
 		timeoutStart = min(timeoutStart, job.failsAt.Add(-s.catalog.Settings.QueueTimeout))
 	}
