@@ -76,7 +76,8 @@ func checkStoppedStreamBills(c *cluster, s server) {
 	for path, prompt := range longPrompts {
 		unary := c.requireCompletion(call{tenant: assured, path: path, fields: prompt + `"max_tokens":1`})
 		promptTokens := int(unary.body.Get("usage.prompt_tokens").Int())
-		fields := fmt.Sprintf(`%s"max_tokens":%d,"stream":true`, prompt, maxTokens)
+		// Ollama aborts a stream after 31 equal tokens, which the test model would generate without a penalty.
+		fields := fmt.Sprintf(`%s"max_tokens":%d,"stream":true,"frequency_penalty":0.1`, prompt, maxTokens)
 		result := c.sendCall(call{tenant: assured, path: path, fields: fields, stopAfter: 20})
 		actual := c.getBill(assured, result)
 		assert.True(c, actual.isBilled, path)
