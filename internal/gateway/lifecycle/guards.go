@@ -130,10 +130,10 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 			if leader.Member == guard.member {
 				guard.avoidUntil = 0
 			}
-			s.informed = append(s.informed[:0], guard)
+			s.leaderAnnouncers = append(s.leaderAnnouncers[:0], guard)
 			m.openSession(s, m.chooseRoute(s))
-		} else if leader.Term == s.term && !slices.Contains(s.informed, guard) {
-			s.informed = append(s.informed, guard)
+		} else if leader.Term == s.term && !slices.Contains(s.leaderAnnouncers, guard) {
+			s.leaderAnnouncers = append(s.leaderAnnouncers, guard)
 			if s.open && s.route == guard && s.replyCount == 0 && guard.member != s.leader {
 				// If the first batches went to the previous leader, the answer to this one is a Reset.
 				s.needsBatch = true

@@ -108,7 +108,8 @@ func (m *Machine) handleProbeReply(s *session, reply *protocol.ShardReply) {
 	probe := probes.sent[index]
 	probes.longestDelay = max(probes.longestDelay, m.uptime-probe.sentAt)
 	switch best := probes.alternative.route; {
-	case probe.sentAt <= probes.routeAliveAt || !slices.Contains(s.informed, probe.route): // or a deposed leader may have answered
+	case probe.sentAt <= probes.routeAliveAt || !slices.Contains(s.leaderAnnouncers, probe.route):
+		// The answer is old, or may be from a deposed leader.
 	case probe.route == s.route:
 		probes.routeAliveAt = probe.sentAt
 		if probes.alternative.sentAt <= probe.sentAt {

@@ -24,8 +24,8 @@ type session struct {
 	term   uint64
 	leader protocol.MemberID
 	termAt time.Duration // when the gateway learned of term
-	// informed has the guards that have named this leader. Another may still relay to the previous one.
-	informed []*Guard
+	// leaderAnnouncers has the guards that have named this leader. Another may still relay to the previous one.
+	leaderAnnouncers []*Guard
 
 	open     bool
 	reopenAt time.Duration
