@@ -100,7 +100,12 @@ func TestGatewayThatCannotReceiveStopsUsingTheFloor(t *testing.T) {
 
 	setPaused(false)
 	h.runFor(2 * minAcknowledgementTimeout)
-	require.Len(t, slices.Compact(slices.Sorted(slices.Values(h.takeAttemptHandles()))), requestCount, "the attempts that waited follow the first pong")
+	require.Len(
+		t,
+		slices.Compact(slices.Sorted(slices.Values(h.takeAttemptHandles()))),
+		requestCount,
+		"the attempts that waited follow the first pong",
+	)
 }
 
 func TestSlowLeaderDelaysNoInFloorAttempt(t *testing.T) {
