@@ -39,6 +39,26 @@ Each fault was planted in a build and switched on in all three guards of `floorg
 | `Submit` refuses everything | 900 of 900 | 109 ms |
 | Control reserves 0 for every contract | 900 of 900 | 111 ms |
 
+## Cost
+
+`BenchmarkStages` at 192,000 requests/s, without the second core, in ns a request (medians of 7 alternated runs). The later builds also have the other changes of this release.
+
+| Build | Prepare | Decide | Encode | Apply |
+|---|---|---|---|---|
+| `05e2e58`, with its packages moved | 254 | 1,533 | 406 | 679 |
+| One loop, no containment | 242 | 1,685 | 384 | 647 |
+| With the call counter | 243 | 1,731 | 387 | 662 |
+| With a goroutine for each step | 258 | 1,957 | 407 | 746 |
+
+Deciding is not flat here. The passes had overlapped the cache misses of 32 jobs, and a gateway's batch has only 6. The wrong guess was that the counter's
+atomic operations would cost most; the goroutine does, probably because the step then starts on a core with a cold cache. A running guard sleeps between steps, and has that cost anyway.
+`bin/decisions --rate 100000`, alternated three times with `05e2e58`, shows no difference beyond its noise:
+
+| | Deciding a step, ms | Leader's CPU µs a decision | Decisions per CPU-second |
+|---|---|---|---|
+| Before | 1.61, 0.94, 0.91 | 14.1, 15.1, 15.3 | 37,200, 36,500, 35,200 |
+| After | 1.59, 0.94, 1.00 | 15.5, 15.0, 15.0 | 35,500, 36,200, 36,500 |
+
 ## Wrong reservations
 
 Voiding a wrong control change was the first idea. It fails when the fault recurs: the same change renews the shards' leases, so every floor would end after 2 s.
