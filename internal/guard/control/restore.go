@@ -21,7 +21,7 @@ func StartEpoch(group uint32, epoch protocol.ClusterEpoch) Command {
 		next := catalog.Restore{Epoch: epoch, ResumedAt: change.Time}
 		if group == protocol.ControlGroup {
 			next.LostAfter = current.Time
-		} else if change.Time.Sub(previous.ResumedAt) <= maxResumeSpread {
+		} else if previous.Loss != catalog.LossAcknowledged && change.Time.Sub(previous.ResumedAt) <= maxResumeSpread {
 			next.LostAfter, next.ResumedAt = previous.LostAfter, previous.ResumedAt
 		}
 		if epoch.IsDeclared() {

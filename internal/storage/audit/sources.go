@@ -26,8 +26,20 @@ func listSegments(ctx context.Context, sources []Source, group uint32) (merged [
 		return nil, fmt.Errorf("%s: %w", protocol.GetGroupName(group), err)
 	}
 	for index, segment := range merged {
-		merged[index].Read = withRelisting(sources, group, segment, func(s Segment) readFunc { return s.Read })
-		merged[index].ReadFirst = withRelisting(sources, group, segment, func(s Segment) readFunc { return s.ReadFirst })
+		merged[index].Read = func(ctx context.Context) ([]wal.Entry, error) {
+			entries, err := segment.Read(ctx)
+			if err != nil {
+				return readAgain(ctx, sources, group, segment, err)
+			}
+			return entries, nil
+		}
+		merged[index].ReadFirst = func(ctx context.Context) ([]wal.Entry, error) {
+			entries, err := segment.ReadFirst(ctx)
+			if err != nil {
+				entries, err = readAgain(ctx, sources, group, segment, err)
+			}
+			return entries[:min(len(entries), 1)], err
+		}
 	}
 	return merged, nil
 }
@@ -47,29 +59,26 @@ func mergeSources(ctx context.Context, sources []Source, group uint32) (merged [
 	return merged, nil
 }
 
-type readFunc = func(context.Context) ([]wal.Entry, error)
-
-// withRelisting returns a read of segment that, if it fails, is repeated on a new listing of each source.
-func withRelisting(sources []Source, group uint32, segment Segment, selectRead func(Segment) readFunc) readFunc {
-	return func(ctx context.Context) ([]wal.Entry, error) {
-		entries, err := selectRead(segment)(ctx)
-		if err == nil {
-			return entries, nil
-		}
-		for _, source := range sources {
-			segments, _ := source.ListSegments(ctx, group) // The first error is the one to report.
-			if relisted := findSegmentOf(
-				segments,
-				segment.LastIndex,
-			); relisted != nil &&
-				relisted.FirstIndex == segment.FirstIndex {
-				if entries, err := selectRead(*relisted)(ctx); err == nil {
-					return truncateEntries(entries, segment.LastIndex), nil
-				}
-			}
-		}
-		return nil, err
+// readAgain reads the range of segment from a new listing of the sources. If that fails too, it returns cause.
+func readAgain(ctx context.Context, sources []Source, group uint32, segment Segment, cause error) ([]wal.Entry, error) {
+	segments, err := mergeSources(ctx, sources, group)
+	if err != nil {
+		return nil, cause
 	}
+	var entries []wal.Entry
+	for index := segment.FirstIndex; index <= segment.LastIndex; {
+		next := findSegmentOf(segments, index)
+		if next == nil {
+			return nil, cause
+		}
+		part, err := sliceSegment(*next, index, min(next.LastIndex, segment.LastIndex)).Read(ctx)
+		if err != nil {
+			return nil, cause
+		}
+		entries = append(entries, part...)
+		index = next.LastIndex + 1
+	}
+	return entries, nil
 }
 
 // findSegmentOf returns the segment that holds index, or nil.
@@ -81,11 +90,21 @@ func findSegmentOf(segments []Segment, index uint64) *Segment {
 	return &segments[position]
 }
 
-func truncateEntries(entries []wal.Entry, lastIndex uint64) []wal.Entry {
-	if end := slices.IndexFunc(entries, func(entry wal.Entry) bool { return entry.Index > lastIndex }); end >= 0 {
-		return entries[:end]
+// sliceSegment returns a part of segment. Listings can differ in their bounds, because the unsealed
+// entries of one replica may span segments that another has sealed.
+func sliceSegment(segment Segment, firstIndex, lastIndex uint64) Segment {
+	part := segment
+	part.FirstIndex, part.LastIndex = firstIndex, lastIndex
+	part.Read = func(ctx context.Context) ([]wal.Entry, error) {
+		entries, err := segment.Read(ctx)
+		isOutside := func(entry wal.Entry) bool { return entry.Index < firstIndex || entry.Index > lastIndex }
+		return slices.DeleteFunc(slices.Clone(entries), isOutside), err
 	}
-	return entries
+	part.ReadFirst = func(ctx context.Context) ([]wal.Entry, error) {
+		entries, err := part.Read(ctx)
+		return entries[:min(len(entries), 1)], err
+	}
+	return part
 }
 
 // mergeSegments returns the union of two listings of one history, and prefers the segments of the first.
@@ -112,14 +131,14 @@ func checkSameHistory(ctx context.Context, a, b []Segment) error {
 	if first == nil || second == nil {
 		return nil
 	}
-	firstEntries, firstError := first.Read(ctx)
-	secondEntries, secondError := second.Read(ctx)
+	firstIndex := max(first.FirstIndex, second.FirstIndex)
+	firstEntries, firstError := sliceSegment(*first, firstIndex, lastIndex).Read(ctx)
+	secondEntries, secondError := sliceSegment(*second, firstIndex, lastIndex).Read(ctx)
 	if err := errors.Join(firstError, secondError); err != nil {
 		return fmt.Errorf("%w: %w", errComparisonFailed, err)
 	}
 	isEqual := func(x, y wal.Entry) bool { return x.Index == y.Index && bytes.Equal(x.Data, y.Data) }
-	if first.FirstIndex != second.FirstIndex ||
-		!slices.EqualFunc(truncateEntries(firstEntries, lastIndex), truncateEntries(secondEntries, lastIndex), isEqual) {
+	if !slices.EqualFunc(firstEntries, secondEntries, isEqual) {
 		return fmt.Errorf("%w; the logs differ before index %d", wal.ErrOtherHistory, lastIndex+1)
 	}
 	return nil
@@ -142,6 +161,8 @@ func appendSegments(earlier, later []Segment) ([]Segment, error) {
 			*last = segment
 		case segment.FirstIndex == last.LastIndex+1:
 			earlier = append(earlier, segment)
+		case segment.FirstIndex <= last.LastIndex:
+			earlier = append(earlier, sliceSegment(segment, last.LastIndex+1, segment.LastIndex))
 		default:
 			return nil, fmt.Errorf("the history ends at index %d and continues at index %d", last.LastIndex, segment.FirstIndex)
 		}

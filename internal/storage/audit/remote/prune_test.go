@@ -2,6 +2,7 @@ package remote_test
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
+	"github.com/floorguard/floorguard/internal/storage/wal"
 )
 
 // readResults returns the usage, the report and the export of a query.
@@ -26,7 +28,7 @@ func readResults(t *testing.T, query audit.Query, sources ...audit.Source) []any
 	require.NoError(t, err)
 	var export bytes.Buffer
 	require.NoError(t, log.Export(t.Context(), query, &export))
-	return []any{usage.GetTable(), report, export.String()}
+	return []any{usage, report, export.String()}
 }
 
 func archiveAndPrune(t *testing.T, directory, archive string) {
@@ -65,6 +67,41 @@ func TestLaterPeriodsSurviveDeletingTheOldestSegments(t *testing.T) {
 	require.ErrorContains(t, err, "pruned before", "an earlier period must fail rather than omit")
 	_, err = audit.Archive(t.Context(), directory, archive)
 	require.NoError(t, err)
+}
+
+// unsealedSource is a replica that has committed the entries of its directories, but has yet to seal them.
+type unsealedSource struct{ audit.Directories }
+
+func (s unsealedSource) ListSegments(ctx context.Context, group uint32) ([]audit.Segment, error) {
+	segments, err := s.Directories.ListSegments(ctx, group)
+	if err != nil {
+		return nil, err
+	}
+	tail := segments[0]
+	tail.LastIndex, tail.IsSealed = segments[len(segments)-1].LastIndex, false
+	tail.Read = func(ctx context.Context) (all []wal.Entry, err error) {
+		for _, segment := range segments {
+			entries, err := segment.Read(ctx)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, entries...)
+		}
+		return all, nil
+	}
+	return []audit.Segment{tail}, nil
+}
+
+func TestSourcesWithDifferentSegmentBounds(t *testing.T) {
+	t.Parallel()
+	short, long := audit.Directories{writeHistory(t, 2*time.Second)}, audit.Directories{writeHistory(t, 4*time.Second)}
+	expected, err := exportAll(t, long)
+	require.NoError(t, err)
+	for _, sources := range [][]audit.Source{{unsealedSource{short}, long}, {short, unsealedSource{long}}} {
+		actual, err := exportAll(t, sources...)
+		require.NoError(t, err)
+		require.True(t, expected == actual)
+	}
 }
 
 // The prune happens before each request of the reader in turn.
