@@ -99,7 +99,8 @@ func TestDashboardInChromium(t *testing.T) {
 	)
 }
 
-// startDelayingBackend returns the URL of a model server that takes as long as the prompt says, and fails for "fail".
+// startDelayingBackend returns the URL of a model server that takes as long as the prompt says.
+// It fails for "fail", and gives no token counts for "no usage".
 func startDelayingBackend(t *testing.T) string {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
@@ -110,6 +111,10 @@ func startDelayingBackend(t *testing.T) string {
 		var body struct{ Prompt string }
 		if json.NewDecoder(r.Body).Decode(&body) != nil || body.Prompt == "fail" {
 			http.Error(w, "failed", http.StatusInternalServerError)
+			return
+		}
+		if body.Prompt == "no usage" {
+			fmt.Fprint(w, `{"choices": [{"index": 0, "text": "a", "finish_reason": "stop"}]}`)
 			return
 		}
 		delay, _ := time.ParseDuration(body.Prompt) // The worker's own checks have another prompt, and get no delay.

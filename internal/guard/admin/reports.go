@@ -82,7 +82,7 @@ func (s *server) buildLocalReports(ctx context.Context, isSummary bool) []replic
 			CatalogVersion: current.Version,
 		}
 		if shard := getShard(current, number); shard != nil {
-			s.addShardCounts(ctx, current, shard.ID, isSummary, &report)
+			s.addShardCounts(ctx, shard.ID, isSummary, &report)
 		} else {
 			report.Gateways = s.node.ListGateways()
 		}
@@ -93,7 +93,6 @@ func (s *server) buildLocalReports(ctx context.Context, isSummary bool) []replic
 
 func (s *server) addShardCounts(
 	ctx context.Context,
-	current *catalog.Catalog,
 	shard protocol.ShardID,
 	isSummary bool,
 	report *replicaReport,

@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// MinuteWindowCount and HealthWindowCount are the lengths of Contract.LastMinute and Contract.Recent,
-	// with the open window. The second is short, so that a contract is healthy soon after its misses stop.
-	MinuteWindowCount, HealthWindowCount = 60, 10
+	// MinuteWindowCount is the length of Contract.LastMinute, with the open window.
+	MinuteWindowCount = 60
+	// HealthWindowCount is that of Contract.Recent. It is short, so that a contract is healthy soon after its misses stop.
+	HealthWindowCount = 10
 	// countingLag is the age in windows by which a healthy gateway's counts of a window are logged.
 	countingLag = 3
 	// maxMissRatio is the part of conforming requests that P7 allows to miss the deadline.
