@@ -38,12 +38,20 @@ type monitor struct {
 	client     *admin.Client
 	shortfalls []history.ShortfallSample
 
-	mutex      sync.Mutex // protects cpuSeconds
+	mutex      sync.Mutex // protects the fields below
 	cpuSeconds []map[string]float64
+	// clusterCores has the cores that all nodes used in each sample interval.
+	clusterCores map[sampleInterval]float64
+}
+
+// sampleInterval is the time up to a sample of every node's CPU time.
+type sampleInterval struct {
+	phase int
+	end   time.Time
 }
 
 func newMonitor(run *history.Run, cluster *clusterfile.File, client *admin.Client) *monitor {
-	m := &monitor{run: run, cluster: cluster, client: client}
+	m := &monitor{run: run, cluster: cluster, client: client, clusterCores: map[sampleInterval]float64{}}
 	for range run.Phases {
 		m.cpuSeconds = append(m.cpuSeconds, make(map[string]float64))
 	}
@@ -131,6 +139,7 @@ func (m *monitor) sampleCPU(ctx context.Context) {
 
 func (m *monitor) sampleNodeCPU(ctx context.Context, node clusterfile.Node, delay time.Duration) {
 	var previousStart, previousSeconds float64
+	var previousAt time.Time
 	sample := func(at time.Time, phase int) {
 		if !wait.Sleep(ctx, time.Until(at)+delay) {
 			return
@@ -147,7 +156,9 @@ func (m *monitor) sampleNodeCPU(ctx context.Context, node clusterfile.Node, dela
 		}
 		if previousStart != 0 {
 			m.addCPU(phase, string(node.Role), seconds-previousSeconds)
+			m.addClusterCores(sampleInterval{phase, at}, (seconds-previousSeconds)/at.Sub(previousAt).Seconds())
 		}
+		previousAt = at
 		previousStart, previousSeconds = start, seconds
 	}
 	at := time.UnixMicro(m.run.Start)
@@ -164,6 +175,21 @@ func (m *monitor) addCPU(phase int, role string, seconds float64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.cpuSeconds[phase][role] += seconds
+}
+
+func (m *monitor) addClusterCores(interval sampleInterval, cores float64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.clusterCores[interval] += cores
+}
+
+// getPeakClusterCores returns history.Observations.PeakClusterCores, once sampleCPU has returned.
+func (m *monitor) getPeakClusterCores() []float64 {
+	peaks := make([]float64, len(m.run.Phases))
+	for interval, cores := range m.clusterCores {
+		peaks[interval.phase] = max(peaks[interval.phase], cores)
+	}
+	return peaks
 }
 
 func scrapeMetrics(ctx context.Context, opsURL string) (map[string]*dto.MetricFamily, error) {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -72,6 +73,10 @@ func (b *Bench) runPart(ctx context.Context, part int, processes injector.Proces
 		return err
 	}
 	observations.Shortfalls, observations.CPUSeconds = monitor.shortfalls, monitor.cpuSeconds
+	observations.PeakClusterCores = monitor.getPeakClusterCores()
+	if b.ownCluster != nil {
+		observations.SharedCores = runtime.NumCPU()
+	}
 	return history.WriteJSON(history.GetObservationsPath(b.Directory, part), observations)
 }
 

@@ -70,6 +70,7 @@ func checkInPartitions(ctx context.Context, directory string, partitionAttempts 
 	total.checkReplay()
 	total.checkDeadlines(report)
 	total.checkLearnerBudget()
+	total.checkCPUSaturation()
 	total.fillReport(report)
 	return report, nil
 }
@@ -93,6 +94,9 @@ func readEvidence(directory string) (*evidence, error) {
 		all.Faults = append(all.Faults, observations.Faults...)
 		all.Shortfalls = append(all.Shortfalls, observations.Shortfalls...)
 		all.Errors = append(all.Errors, observations.Errors...)
+		if part == 0 {
+			all.SharedCores, all.PeakClusterCores = observations.SharedCores, observations.PeakClusterCores
+		}
 		all.Skipped = append(all.Skipped, observations.Skipped...)
 		for _, fault := range observations.Accepted {
 			accepted[fault] = true

@@ -91,6 +91,7 @@ func TestHistoriesWithinThePromisesPass(t *testing.T) {
 				f.addCompletion(hobby, getTime(7), false)
 			}
 		},
+		"the cluster uses every core without lag": func(f *fixture, _ *records) { f.setCoreUse(3.5, 0.5) },
 		"a hung learner adds its budget": func(f *fixture, _ *records) {
 			f.addFault("learner-1", "learner", history.EffectStalled, 10, 20)
 			delayOutcome(f.addCompletion(acme, getTime(12), true), 2*millisecond)
@@ -222,6 +223,10 @@ func TestLaggingGeneratorVoidsLatencyButNotSafety(t *testing.T) {
 	r.attempts[0].Lag = 60_000
 	delayOutcome(r, history.Second)
 	assert.Equal(t, VerdictVoid, f.check(t).Verdict)
+	f.setCoreUse(1.5, 0.5)
+	assert.Equal(t, VerdictVoid, f.check(t).Verdict, "something else took the cores")
+	f.setCoreUse(1, 3)
+	assert.Equal(t, VerdictVoid, f.check(t).Verdict, "the generators took the cores")
 	r.executions = append(r.executions, r.executions[0])
 	assert.Equal(t, VerdictFail, f.check(t).Verdict)
 }

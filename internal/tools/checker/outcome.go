@@ -55,7 +55,7 @@ func (t *aggregate) checkOutcomes(r *request) {
 			attempt.State != history.StateUnknown {
 			continue
 		}
-		if attempt.Failure == history.FailureNone && attempt.Code == history.CodeGuardUnavailable {
+		if attempt.Failure == history.FailureNone && attempt.Code.IsInconclusive() {
 			t.checkDetachedStream(r, attempt)
 			continue
 		}

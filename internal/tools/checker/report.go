@@ -278,7 +278,8 @@ func (t *aggregate) fillPromises(report *Report) {
 			}
 		}
 		// A generator that sends late also reads late, so its latencies prove nothing.
-		if lagged && (promise.id == "P7" || promise.id == "P8") {
+		isSaturated := promise.id == "P7" && len(t.examples[ruleCPUSaturated]) > 0
+		if lagged && !isSaturated && (promise.id == "P7" || promise.id == "P8") {
 			result.Verdict = VerdictVoid
 		}
 		if result.Verdict == VerdictFail {

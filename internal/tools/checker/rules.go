@@ -29,6 +29,7 @@ const (
 	ruleUsageMismatch
 	ruleReplayFailed
 	ruleDeadlineMissed
+	ruleCPUSaturated
 	ruleBudgetExceeded
 	ruleForeignAccess
 	ruleIDCollision
@@ -62,6 +63,7 @@ var rules = [ruleCount]struct{ promise, name string }{
 	ruleUsageMismatch:       {"P6", "usage_mismatch"},
 	ruleReplayFailed:        {"P6", "replay_failed"},
 	ruleDeadlineMissed:      {"P7", "deadline_missed"},
+	ruleCPUSaturated:        {"P7", "cpu_saturated"},
 	ruleBudgetExceeded:      {"P8", "budget_exceeded"},
 	ruleForeignAccess:       {"P9", "foreign_access"},
 	ruleIDCollision:         {"P9", "id_collision"},

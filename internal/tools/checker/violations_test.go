@@ -225,6 +225,11 @@ var brokenHistories = []struct {
 		failTicket(r, history.CodePreempted)
 		r.events[1].Billed = true
 	}},
+	{"the cluster leaves the generators no core", []rule{ruleCPUSaturated}, func(f *fixture, r *records) {
+		r.attempts[0].Lag = 60_000
+		delayOutcome(r, 60*millisecond)
+		f.setCoreUse(3, 0.5)
+	}},
 	{"usage differs from the log", []rule{ruleUsageMismatch}, func(f *fixture, _ *records) { f.usageError = 1 }},
 	{"the log does not replay", []rule{ruleReplayFailed}, func(f *fixture, _ *records) { f.replay.ViolationCount = 1 }},
 	{
@@ -265,6 +270,13 @@ var brokenHistories = []struct {
 		[]rule{ruleClassGranted},
 		func(f *fixture, _ *records) { f.addCompletion(hobby, getTime(5), true) },
 	},
+}
+
+// setCoreUse sets the cores, of 4, that the cluster and the generators use in the first phase.
+func (f *fixture) setCoreUse(clusterCores, generatorCores float64) {
+	f.observations.SharedCores = 4
+	f.observations.PeakClusterCores = []float64{clusterCores, 0}
+	f.observations.CPUSeconds = []map[string]float64{{"generator": generatorCores * float64(f.run.Phases[0].Seconds)}}
 }
 
 // addUnseenTicket gives a request an earlier assured ticket in the same window, which failed with its gateway.

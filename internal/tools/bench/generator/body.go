@@ -28,7 +28,7 @@ func interpretResponse(r *response, attempt *history.Attempt) {
 	case attempt.Kind != history.KindSubmit && attempt.Code != history.CodeCancelled:
 	case r.status == 200 || attempt.Code == history.CodeResultExpired:
 		attempt.State = history.StateCompleted
-	case r.status >= 400 && attempt.Code != history.CodeGuardUnavailable && attempt.Code != history.CodeRequestIDConflict:
+	case r.status >= 400 && !attempt.Code.IsInconclusive() && attempt.Code != history.CodeRequestIDConflict:
 		attempt.State = history.StateFailed
 	}
 }
@@ -50,6 +50,10 @@ func interpretObject(object gjson.Result, attempt *history.Attempt) (isStatusObj
 		case "error":
 			if value.IsObject() {
 				attempt.Code = max(history.ParseCode(value.Get("code").Str), history.CodeOther)
+			}
+		case "response_error":
+			if value.Get("code").Str == history.CodeResultExpired.String() {
+				attempt.Code = history.CodeResultExpired
 			}
 		case "state":
 			attempt.State, isStatusObject = history.ParseState(value.Str), true
@@ -92,7 +96,7 @@ func interpretStream(events []byte, attempt *history.Attempt) {
 	interpretObject(gjson.Parse(data), attempt)
 	if attempt.Code == history.CodeResultExpired {
 		attempt.State = history.StateCompleted
-	} else if attempt.Code != history.CodeNone && attempt.Code != history.CodeGuardUnavailable {
+	} else if attempt.Code != history.CodeNone && !attempt.Code.IsInconclusive() {
 		attempt.State = history.StateFailed
 	}
 }

@@ -67,12 +67,13 @@ const (
 	CodeInvalidAPIKey
 	CodeModelNotFound
 	CodeRequestTooLarge
+	CodeResultUnavailable
 )
 
 var codeNames = []string{"", "other", "overloaded", "capacity_shortfall", "guard_unavailable", "cancelled",
 	"result_expired", "request_id_conflict", "request_not_found", "worker_lost", "worker_error", "gateway_lost",
 	"preempted", "timeout", "invalid_request", "request_id_expired", "invalid_api_key", "model_not_found",
-	"request_too_large"}
+	"request_too_large", "result_unavailable"}
 
 // ParseCode maps an API error code to a Code, and an undocumented one to CodeOther.
 func ParseCode(text string) Code {
@@ -85,7 +86,10 @@ func ParseCode(text string) Code {
 func (c Code) String() string { return getName(codeNames, c) }
 
 // IsClientError reports whether the code says that the request itself was unacceptable.
-func (c Code) IsClientError() bool { return c >= CodeInvalidRequest }
+func (c Code) IsClientError() bool { return CodeInvalidRequest <= c && c <= CodeRequestTooLarge }
+
+// IsInconclusive reports whether the code says nothing about the outcome of a ticket, and asks for a retry.
+func (c Code) IsInconclusive() bool { return c == CodeGuardUnavailable || c == CodeResultUnavailable }
 
 // Failure is the reason that an attempt got no complete HTTP response.
 type Failure uint8

@@ -166,6 +166,10 @@ type Observations struct {
 	Shortfalls []ShortfallSample `json:"shortfalls"`
 	// CPUSeconds holds, for each phase, the CPU time by role.
 	CPUSeconds []map[string]float64 `json:"cpu_seconds"`
+	// SharedCores is the count of cores that the whole cluster shares with the generators, or 0 if it runs elsewhere.
+	SharedCores int `json:"shared_cores"`
+	// PeakClusterCores holds, for each phase, the cores that all nodes together used in its busiest sample interval.
+	PeakClusterCores []float64 `json:"peak_cluster_cores"`
 	// Skipped names each fault that the first part left to another because the node runs on another machine.
 	// Accepted names each of those that this part injected.
 	Skipped  []string `json:"skipped"`
