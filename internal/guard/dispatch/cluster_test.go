@@ -282,6 +282,10 @@ func (c *cluster) submitRequest(t *tenantState) {
 		r.Proposal = c.learner.propose(&r.Job)
 	}
 	verdict := c.schedulers[t.shard].Submit(c.now, &r.Job)
+	for range t.duplicateCount {
+		c.learner.propose(&r.Job)
+		c.schedulers[t.shard].CountUnscheduled(r.Features, c.now)
+	}
 	c.overrides[verdict.Override]++
 	if !verdict.Admitted {
 		if class == protocol.Assured {

@@ -44,6 +44,9 @@ type flow struct {
 	latestArrival, reorderedAt protocol.Time
 	// meanWait is the time of conforming jobs in a worker's queue, in seconds.
 	meanWait float64
+	// attemptCount is the attempts of attemptWindow that the learner has counted toward the floor.
+	attemptWindow protocol.Window
+	attemptCount  uint32
 	// refusedAt is the last refusal of a best-effort job.
 	refusedAt protocol.Time
 	// shortStartAt is the last assignment of a short best-effort job that did not wait.

@@ -200,3 +200,17 @@ func TestMonitorDoesNotFollowAnAlternatingLearner(t *testing.T) {
 	assertLatencyFloor(t, c, contractCount)
 	assert.Len(t, c.modeSwitches, 3, "after one repeated fallback, the probation is longer than the good phases")
 }
+
+func TestDuplicatesDoNotCauseAFallback(t *testing.T) {
+	for _, text := range []string{"none", "mislabel=0.3"} {
+		s := newScenario(fastCancel, shortCommit)
+		s.runTime, s.newLearner = 5*time.Second, newRealLearner(text)
+		s.addContracts(0.5, 0)
+		for index := range s.tenants {
+			s.tenants[index].duplicateCount = 2
+		}
+		c := s.run()
+		assertLatencyFloor(t, c, contractCount)
+		assert.Equal(t, text != "none", len(c.modeSwitches) > 0, "fault %s: %v", text, c.modeSwitches)
+	}
+}

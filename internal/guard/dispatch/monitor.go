@@ -80,11 +80,15 @@ func (m *monitor) record(signal signal, isError bool) {
 func (m *monitor) scoreProposal(job *Job) {
 	proposal := &job.Proposal
 	m.record(signalAbsent, !proposal.Present)
+	if job.Class == protocol.Assured {
+		job.flow.countAttempt(job.Arrival)
+	}
 	switch {
 	case !proposal.Present:
 	case job.Class == protocol.Assured:
 		// For a tenant above its floor, a learner whose clock lags still counts in the previous window.
-		if job.flow.usage == 0 || job.Arrival.Sub(job.Arrival.Window().Start()) > windowEdge {
+		isEdge := job.flow.usage != 0 && job.Arrival.Sub(job.Arrival.Window().Start()) <= windowEdge
+		if !isEdge && job.flow.attemptCount <= job.Features.FloorRPS {
 			m.record(signalDemoted, !proposal.Admit || proposal.Class != protocol.Assured)
 		}
 	case job.Features.Deadline == 0: // the learner can only estimate when a floor is used up
@@ -148,6 +152,19 @@ func (m *monitor) findReason() string {
 		}
 	}
 	return reasonProbation
+}
+
+// CountUnscheduled notes an attempt of a contract that used no floor, such as a retry or a hedged duplicate.
+// The learner cannot tell it from a new request, so it is not wrong to find the floor used up that much sooner.
+func (s *Scheduler) CountUnscheduled(features protocol.Features, arrival protocol.Time) {
+	s.getFlow(&features).countAttempt(arrival)
+}
+
+func (f *flow) countAttempt(arrival protocol.Time) {
+	if window := arrival.Window(); window > f.attemptWindow {
+		f.attemptWindow, f.attemptCount = window, 0
+	}
+	f.attemptCount++
 }
 
 // SetFallback sets the mode that the log holds, after an election.

@@ -79,6 +79,8 @@ type tenantSpec struct {
 	statedPromptTokens uint32
 	// failsOnServer turns each completion into a model server's error.
 	failsOnServer bool
+	// duplicateCount hedged duplicates follow each request.
+	duplicateCount int
 	// sequences, if above 1, is the n of every request.
 	sequences uint32
 	// cancelAfter, unless 0, is when the client cancels a request.
