@@ -5,31 +5,25 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
-	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/testing/virtualcluster"
 	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
 	"github.com/floorguard/floorguard/internal/tools/bench/workload"
 	"github.com/floorguard/floorguard/internal/tools/checker"
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
-	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/simulator"
-	"github.com/floorguard/floorguard/internal/worker/timerheap"
 )
 
 const (
-	modelID   protocol.ModelID = 1
-	startTime protocol.Time    = 1_800_000_000e6
-
-	networkDelay = 200 * time.Microsecond
+	modelID   = virtualcluster.Model
+	startTime = virtualcluster.Epoch
 	// commitDelay is the longest commit. Every design pays two, so that only the decisions differ.
-	commitDelay  = 3 * time.Millisecond
-	tickInterval = 5 * time.Millisecond
+	commitDelay = 3 * time.Millisecond
 )
 
 // design decides requests. It ends each one with cluster.refuseRequest, or with
@@ -50,33 +44,20 @@ type request struct {
 	worker  protocol.WorkerID
 }
 
-type event struct {
-	timer timerheap.Timer[event]
-	run   func()
-}
-
-// cluster runs a scenario's load in virtual time on the product's worker state
-// machine and simulator. The network, the log and the gateways are delays.
+// cluster runs a scenario's load on a virtual cluster.
 type cluster struct {
+	*virtualcluster.Cluster
 	scenario *scenario.Scenario
 	catalog  *catalog.Catalog
 	design   design
 	learner  *learner // nil for the baseline policy alone
 	recorder *recorder
 
-	now       protocol.Time
-	random    *rand.Rand
-	events    timerheap.Heap[event]
-	host      *core.Host
-	session   *core.Session
-	simulator *simulator.Simulator
-
 	requests  []*request // by Job.Index; nil once ended
 	openCount int
 	// assignedCounts holds the dispatched, open requests by worker index.
 	assignedCounts []int
 	lastAssignment protocol.AssignmentID
-	lastCommit     protocol.Time
 	// goodput holds the work that completed in each phase, in reference requests of 64 prompt and 16 output tokens.
 	goodput      []float64
 	prefillShare float64
@@ -115,8 +96,6 @@ func simulate(
 	c := &cluster{
 		scenario: s,
 		catalog:  buildCatalog(s, cancelDelay),
-		now:      startTime,
-		random:   rand.New(rand.NewPCG(s.Seed, 0)),
 		assignedCounts: make(
 			[]int,
 			s.Cluster.Workers,
@@ -130,7 +109,8 @@ func simulate(
 	if c.recorder, err = newRecorder(directory, s); err != nil {
 		return nil, err
 	}
-	c.startWorkers(config)
+	c.Cluster = virtualcluster.New(virtualcluster.Config{Seed: s.Seed, CommitDelay: commitDelay,
+		Workers: c.catalog.Workers, Simulator: config, Recorder: c.recorder.executions, HandleResult: c.handleResult})
 	c.design = newDesign(c)
 	c.runSchedule(schedule)
 	if err := c.recorder.close(); err != nil {
@@ -144,7 +124,6 @@ func simulate(
 func parseWorkerArguments(s *scenario.Scenario) (config simulator.Config, cancelDelay time.Duration, err error) {
 	config = simulator.DefaultConfig()
 	config.ServiceTime = time.Duration(s.Cluster.ServiceTimeMs * float64(time.Millisecond))
-	config.Seed = s.Seed
 	flags := flag.NewFlagSet("cluster.arguments.worker", flag.ContinueOnError)
 	for name, value := range map[string]*float64{"worker-spread": &config.WorkerSpread, "phase-spread": &config.PhaseSpread,
 		"prefill-share": &config.PrefillShare, "drift": &config.Drift, "contention": &config.Contention} {
@@ -157,109 +136,50 @@ func parseWorkerArguments(s *scenario.Scenario) (config simulator.Config, cancel
 }
 
 func buildCatalog(s *scenario.Scenario, cancelDelay time.Duration) *catalog.Catalog {
-	change := &catalog.Change{
-		Version:      1,
-		Settings:     []catalog.Settings{catalog.DefaultSettings},
-		Shards:       []catalog.Shard{{}},
-		PlansVersion: 1,
-		Plans: catalog.Plans{
-			{},
-		},
-		Models:       []catalog.Model{{ID: modelID, Name: s.Model}},
-		LastWorkerID: protocol.WorkerID(s.Cluster.Workers),
-	}
-	for index := range s.Cluster.Workers {
-		name := fmt.Sprintf("%s-%d", workerNodeName, index+1)
-		change.Workers = append(change.Workers, catalog.Worker{
-			ID:      protocol.WorkerID(index + 1),
-			ModelID: modelID,
-			Registration: protocol.Registration{
-				Name:        name,
-				Model:       s.Model,
-				Address:     workerNodeName,
-				Slots:       uint32(s.Cluster.Slots),
-				CapacityRPS: uint32(s.Cluster.CapacityRPS),
-				CancelDelay: cancelDelay,
-			},
-		})
-	}
-	for index, tenant := range s.ListTenants() {
-		id, floor := protocol.TenantID(index+1), uint32(tenant.FloorRPS)
-		change.Tenants = append(change.Tenants, catalog.Tenant{ID: id, Name: tenant.Name, Weight: 1})
-		if floor == 0 {
-			continue
+	workers := make([]protocol.Registration, s.Cluster.Workers)
+	for index := range workers {
+		workers[index] = protocol.Registration{
+			Name:        fmt.Sprintf("%s-%d", workerNodeName, index+1),
+			Address:     workerNodeName,
+			Slots:       uint32(s.Cluster.Slots),
+			CapacityRPS: uint32(s.Cluster.CapacityRPS),
+			CancelDelay: cancelDelay,
 		}
-		contract := catalog.Contract{
-			Tenant:          id,
-			Model:           modelID,
-			FloorRPS:        floor,
-			ReservedRPS:     floor,
-			MaxRequestBytes: 1 << 20,
-			Deadline:        time.Duration(tenant.DeadlineMs) * time.Millisecond,
-			Burst:           catalog.GetDefaultBurst(floor),
-		}
-		if tenant.Burst > 0 {
-			contract.Burst = uint32(tenant.Burst)
-		}
-		change.Plans[0].Contracts = append(change.Plans[0].Contracts, contract)
 	}
-	return new(catalog.Catalog).Apply(change)
-}
-
-func (c *cluster) startWorkers(config simulator.Config) {
-	var incarnation protocol.Incarnation
-	limits := core.DefaultLimits()
-	limits.ResultCacheBytes = 0
-	c.host = core.NewHost(limits, func() protocol.Incarnation { incarnation++; return incarnation })
-	c.simulator, c.session = simulator.New(config, c.host, c.recorder.executions), core.NewSession(c)
-	for _, worker := range c.catalog.Workers {
-		c.simulator.AddWorker(worker.Registration)
+	var tenants []virtualcluster.Tenant
+	for _, tenant := range s.ListTenants() {
+		tenants = append(tenants, virtualcluster.Tenant{Name: tenant.Name, FloorRPS: uint32(tenant.FloorRPS),
+			Burst: uint32(tenant.Burst), Deadline: time.Duration(tenant.DeadlineMs) * time.Millisecond})
 	}
+	return virtualcluster.BuildCatalog(s.Model, 1, workers, tenants)
 }
 
 // runSchedule returns once every request has ended.
 func (c *cluster) runSchedule(schedule *workload.Schedule) {
-	next, hasNext := schedule.Next()
-	for nextTick := c.now; hasNext || c.openCount > 0; {
-		arrival := timerheap.Never
-		if hasNext {
-			arrival = startTime + protocol.Time(next.Offset)
-		}
-		c.now = max(
-			c.now,
-			min(arrival, nextTick, c.events.GetNextDeadline(), c.host.GetNextDeadline(), c.simulator.GetNextDeadline()),
-		)
-		c.simulator.Advance(c.now)
-		c.host.Advance(c.now)
-		if due := c.events.PopExpired(c.now); due != nil {
-			due.run()
-		} else if arrival <= c.now {
-			c.submitRequest(next)
-			next, hasNext = schedule.Next()
-		} else if nextTick <= c.now {
-			c.design.tick()
-			nextTick = c.now.Add(tickInterval)
+	isOffering := true
+	var scheduleArrival func()
+	scheduleArrival = func() {
+		var next workload.Request
+		next, isOffering = schedule.Next()
+		if isOffering {
+			c.Schedule((startTime + protocol.Time(next.Offset)).Sub(c.Now), func() {
+				c.submitRequest(next)
+				scheduleArrival()
+			})
 		}
 	}
-}
-
-func (c *cluster) scheduleEvent(delay time.Duration, run func()) {
-	added := &event{run: run}
-	added.timer.Owner = added
-	c.events.Schedule(&added.timer, c.now.Add(delay))
-}
-
-// drawCommitDelay returns the time until a record proposed now is known to its gateway. Records commit in order.
-func (c *cluster) drawCommitDelay() time.Duration {
-	c.lastCommit = max(c.lastCommit, c.now.Add(time.Duration(float64(commitDelay)*(0.7+0.3*c.random.Float64()))))
-	return c.lastCommit.Sub(c.now) + networkDelay
+	scheduleArrival()
+	c.RunTicks(c.design.tick)
+	for isOffering || c.openCount > 0 {
+		c.Step()
+	}
 }
 
 func (c *cluster) submitRequest(planned workload.Request) {
 	prompt := uint32(planned.PromptTokens)
 	r := &request{
 		planned: planned,
-		Job: dispatch.Job{Index: int32(len(c.requests)), Gateway: protocol.Incarnation(planned.Gateway) + 1, Arrival: c.now,
+		Job: dispatch.Job{Index: int32(len(c.requests)), Gateway: protocol.Incarnation(planned.Gateway) + 1, Arrival: c.Now,
 			Features: protocol.Features{Tenant: protocol.TenantID(planned.Tenant) + 1, Model: modelID,
 				Size: protocol.RequestSize{BodyBytes: 4 * prompt, PromptTokens: prompt, MaxTokens: uint32(planned.OutputTokens)}}},
 	}
@@ -277,7 +197,6 @@ func (c *cluster) dispatchRequest(r *request, placement dispatch.Placement) {
 	c.assignedCounts[r.worker-1]++
 	message := &protocol.Dispatch{
 		Handle: uint64(r.Index),
-		Worker: c.host.GetWorkers()[r.worker-1].Incarnation,
 		Ticket: protocol.DecisionID(r.Index + 1),
 		Size:   r.Features.Size,
 		Body: fmt.Appendf(
@@ -288,26 +207,17 @@ func (c *cluster) dispatchRequest(r *request, placement dispatch.Placement) {
 		),
 		Assignment: placement.ToAssignment(c.lastAssignment, 0, c.scenario.Limits.RequestTimeout),
 	}
-	c.scheduleEvent(c.drawCommitDelay(), func() { c.host.HandleDispatch(c.now, c.session, message) })
+	c.Schedule(c.DrawCommitDelay(), func() { c.Dispatch(placement.Worker, message) })
 }
 
-// Send implements core.Sender: it carries a worker's result to the design.
-func (c *cluster) Send(_ protocol.Frame, message codec.Codable) {
-	sent, isResult := message.(*protocol.Result)
-	if !isResult {
-		return
+func (c *cluster) handleResult(handle uint64, state protocol.JobState, outcome *protocol.Outcome) {
+	r := c.requests[handle]
+	c.assignedCounts[r.worker-1]--
+	if state == protocol.JobRejected {
+		c.design.requeue(r)
+	} else {
+		c.closeTicket(r, outcome)
 	}
-	r := c.requests[sent.Handle]
-	state := sent.State
-	outcome := sent.Outcome
-	c.scheduleEvent(2*networkDelay, func() {
-		c.assignedCounts[r.worker-1]--
-		if state == protocol.JobRejected {
-			c.design.requeue(r)
-		} else {
-			c.closeTicket(r, &outcome)
-		}
-	})
 }
 
 func (c *cluster) closeTicket(r *request, outcome *protocol.Outcome) {
@@ -318,7 +228,7 @@ func (c *cluster) closeTicket(r *request, outcome *protocol.Outcome) {
 	}
 	if outcome.Cause != protocol.CodeNone {
 		attempt.Status, attempt.State, attempt.Code = 503, history.StateFailed, history.ParseCode(outcome.Cause.String())
-	} else if now := int64(c.now); now < c.recorder.run.GetEnd() {
+	} else if now := int64(c.Now); now < c.recorder.run.GetEnd() {
 		c.goodput[c.recorder.run.FindPhase(now)] += c.prefillShare*float64(
 			outcome.PromptTokens,
 		)/64 + (1-c.prefillShare)*float64(
@@ -342,7 +252,7 @@ func (c *cluster) answerRequest(r *request, attempt history.Attempt) {
 	attempt.Gateway = r.planned.Gateway
 	attempt.Decision = uint64(r.Index) + 1
 	attempt.Scheduled, attempt.Window = int64(r.Arrival), uint32(r.Arrival.Window())
-	attempt.Latency = history.ClampDuration((c.now.Sub(r.Arrival) + c.drawCommitDelay()).Microseconds())
+	attempt.Latency = history.ClampDuration((c.Now.Sub(r.Arrival) + c.DrawCommitDelay()).Microseconds())
 	c.recorder.attempts.Write(&attempt)
 	c.requests[r.Index] = nil
 	c.openCount--

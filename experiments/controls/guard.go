@@ -21,7 +21,7 @@ type guard struct {
 
 func newGuard(c *cluster, classify func(*request)) *guard {
 	g := &guard{cluster: c, scheduler: dispatch.New(dispatch.Config{Seed: c.scenario.Seed}), classify: classify}
-	g.scheduler.SetCatalog(c.now, c.catalog)
+	g.scheduler.SetCatalog(c.Now, c.catalog)
 	return g
 }
 
@@ -50,7 +50,7 @@ func newContractClassifier(c *cluster) func(*request) {
 	}
 	apply(record.NewPlans(c.catalog, 0))
 	return func(r *request) {
-		state.Begin(record.Header{Time: c.now, LeaseUntil: c.now.Add(time.Second)})
+		state.Begin(record.Header{Time: c.Now, LeaseUntil: c.Now.Add(time.Second)})
 		attempt := protocol.Attempt{
 			Handle:    uint64(r.Index) + 1,
 			Tenant:    r.Features.Tenant,
@@ -77,7 +77,7 @@ func (g *guard) submit(r *request) {
 		}
 	}
 	g.classify(r)
-	switch result := g.scheduler.Submit(c.now, &r.Job); {
+	switch result := g.scheduler.Submit(c.Now, &r.Job); {
 	case !result.Admitted:
 		c.refuseRequest(r, history.CodeOverloaded)
 	case result.Placement.Worker != 0:
@@ -86,30 +86,30 @@ func (g *guard) submit(r *request) {
 }
 
 func (g *guard) requeue(r *request) {
-	g.scheduler.Unassign(g.cluster.now, &r.Job, false)
-	g.scheduler.Enqueue(g.cluster.now, &r.Job)
+	g.scheduler.Unassign(g.cluster.Now, &r.Job, false)
+	g.scheduler.Enqueue(g.cluster.Now, &r.Job)
 	g.drainQueue()
 }
 
 func (g *guard) finish(r *request, outcome *protocol.Outcome) {
-	g.scheduler.Finish(g.cluster.now, &r.Job, outcome)
+	g.scheduler.Finish(g.cluster.Now, &r.Job, outcome)
 	g.drainQueue()
 }
 
 func (g *guard) tick() {
 	c := g.cluster
-	g.scheduler.Tick(c.now)
+	g.scheduler.Tick(c.Now)
 	g.drainQueue()
-	for job, cause := g.scheduler.NextExpired(c.now); job != nil; job, cause = g.scheduler.NextExpired(c.now) {
+	for job, cause := g.scheduler.NextExpired(c.Now); job != nil; job, cause = g.scheduler.NextExpired(c.Now) {
 		c.closeTicket(c.requests[job.Index], &protocol.Outcome{Cause: cause, NeverStarted: true})
 	}
 }
 
 func (g *guard) drainQueue() {
 	c := g.cluster
-	for job, placement := g.scheduler.Next(c.now); job != nil; job, placement = g.scheduler.Next(c.now) {
+	for job, placement := g.scheduler.Next(c.Now); job != nil; job, placement = g.scheduler.Next(c.Now) {
 		c.dispatchRequest(c.requests[job.Index], placement)
 	}
 }
 
-func (g *guard) takeFeed() protocol.Feed { return g.scheduler.TakeFeed(g.cluster.now) }
+func (g *guard) takeFeed() protocol.Feed { return g.scheduler.TakeFeed(g.cluster.Now) }

@@ -52,7 +52,7 @@ func newLearner(c *cluster, advice string) (l *learner, err error) {
 // propose returns the proposal for a request, and the time that the answer takes.
 func (l *learner) propose(r *request) (protocol.Proposal, time.Duration) {
 	c, current := l.cluster, fault.Fault{Kind: fault.None}
-	elapsed := c.now.Sub(l.faultStart)
+	elapsed := c.Now.Sub(l.faultStart)
 	if elapsed >= 0 {
 		current = l.fault.GetPhase(elapsed)
 	}
@@ -65,16 +65,16 @@ func (l *learner) propose(r *request) (protocol.Proposal, time.Duration) {
 		l.outputTokens[end.Worker-1] += float64(end.Outcome.CompletionTokens)
 	}
 	features, proposals := []protocol.Features{r.Features}, []protocol.Proposal{{}}
-	l.advisor.ApplyLoad(c.now, current, &feed)
-	l.advisor.Model.Propose(c.now, features, proposals)
+	l.advisor.ApplyLoad(c.Now, current, &feed)
+	l.advisor.Model.Propose(c.Now, features, proposals)
 	l.advisor.Corrupt(current, features, proposals)
-	l.advisor.Train(c.now)
+	l.advisor.Train(c.Now)
 	switch {
 	case l.isAdversary && elapsed >= 0:
 		l.chooseWorstWorkers(r, &proposals[0])
 	case current.Kind == fault.Delay:
 		return proposals[0], current.Duration
-	case current.Kind == fault.Garbage && c.random.Float64() < malformedShare:
+	case current.Kind == fault.Garbage && c.Random.Float64() < malformedShare:
 		return protocol.Proposal{}, 0
 	}
 	return proposals[0], 0

@@ -24,10 +24,10 @@ func newStaleGateways(c *cluster) design {
 	counts := make([]staleCount, len(c.catalog.Tenants))
 	return newGuard(c, func(r *request) {
 		count := &counts[r.planned.Tenant]
-		if count.window != c.now.Window() {
-			*count = staleCount{window: c.now.Window(), unsharedCounts: map[protocol.Incarnation]uint32{}}
+		if count.window != c.Now.Window() {
+			*count = staleCount{window: c.Now.Window(), unsharedCounts: map[protocol.Incarnation]uint32{}}
 		}
-		for ; len(count.unshared) > 0 && c.now.Sub(count.unshared[0].Arrival) >= staleness; count.unshared = count.unshared[1:] {
+		for ; len(count.unshared) > 0 && c.Now.Sub(count.unshared[0].Arrival) >= staleness; count.unshared = count.unshared[1:] {
 			count.sharedCount++
 			count.unsharedCounts[count.unshared[0].Gateway]--
 		}

@@ -36,7 +36,7 @@ func (g *noGuard) submit(r *request) {
 		r.Proposal = protocol.Proposal{}
 		fallthrough
 	default:
-		g.cluster.scheduleEvent(min(delay, decisionTimeout), func() { g.followProposal(r) })
+		g.cluster.Schedule(min(delay, decisionTimeout), func() { g.followProposal(r) })
 	}
 }
 
@@ -86,8 +86,8 @@ func (*noGuard) tick() {}
 func (g *noGuard) takeFeed() (feed protocol.Feed) {
 	c := g.cluster
 	feed, g.feed = g.feed, (protocol.Feed{})
-	if c.now >= g.workersDueAt {
-		g.workersDueAt = c.now.Add(feedWorkersInterval)
+	if c.Now >= g.workersDueAt {
+		g.workersDueAt = c.Now.Add(feedWorkersInterval)
 		for index, w := range c.catalog.Workers {
 			feed.Workers = append(feed.Workers, protocol.WorkerLoad{Worker: w.ID, Model: modelID, Slots: w.Slots,
 				CapacityRPS: w.CapacityRPS, Assigned: uint32(c.assignedCounts[index])})

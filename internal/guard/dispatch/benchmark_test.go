@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/virtualcluster"
 )
 
 // loadLoop keeps a fixed count of jobs open on a large cluster, in virtual time.
@@ -73,7 +74,7 @@ func (l *loadLoop) replaceJob() {
 	}
 	s.Submit(l.now, job)
 	if l.now >= l.nextTick {
-		l.nextTick = l.now.Add(tickInterval)
+		l.nextTick = l.now.Add(virtualcluster.TickInterval)
 		s.Tick(l.now)
 	}
 	if l.cursor%256 == 0 {

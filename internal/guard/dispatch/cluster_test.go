@@ -6,29 +6,18 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
-	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/testing/virtualcluster"
 	"github.com/floorguard/floorguard/internal/worker/executionlog"
-	"github.com/floorguard/floorguard/internal/worker/simulator"
 )
 
-const (
-	networkDelay = 200 * time.Microsecond
-	tickInterval = 5 * time.Millisecond
-	// drainTime follows the last arrival, so that requests can end.
-	drainTime = 2 * time.Second
-)
+// drainTime follows the last arrival, so that requests can end.
+const drainTime = 2 * time.Second
 
 // learner proposes for shard 0.
 type learner interface {
 	propose(job *Job) protocol.Proposal
-}
-
-type event struct {
-	node heapNode[event]
-	run  func()
 }
 
 type request struct {
@@ -56,44 +45,30 @@ type tenantState struct {
 	shedUntil  []protocol.Time // by gateway
 }
 
-// cluster runs a scenario in virtual time: real schedulers, the worker's real
-// state machine and simulator, and models of admission, the log and the gateways.
+// cluster runs a scenario on a virtual cluster, with real schedulers and models of admission and the gateways.
 type cluster struct {
 	*scenario
+	*virtualcluster.Cluster
 	result
-	now        protocol.Time
-	random     *rand.Rand
-	events     minHeap[event]
 	catalog    *catalog.Catalog
 	schedulers []*Scheduler
 	learner    learner
-	host       *core.Host
-	devices    *simulator.Simulator
-	session    *core.Session
 	requests   []*request // by Job.Index, which is also the ticket and the handle
 	executions map[string]*request
 	running    map[protocol.WorkerID]int
 	// unreachable workers receive no dispatch.
 	unreachable    map[protocol.WorkerID]bool
 	lastAssignment protocol.AssignmentID
-	lastCommit     protocol.Time
 }
 
 func (s *scenario) run() *cluster {
 	if s.shards < *shardsFlag && s.shards == 1 {
 		return s.runOnShards(*shardsFlag)
 	}
-	c := &cluster{scenario: s, now: testEpoch, random: rand.New(rand.NewPCG(s.seed, 0)), catalog: s.buildCatalog(),
+	c := &cluster{scenario: s, catalog: s.buildCatalog(),
 		executions: map[string]*request{}, running: map[protocol.WorkerID]int{}, unreachable: map[protocol.WorkerID]bool{}}
-	var incarnation protocol.Incarnation
-	limits := core.DefaultLimits()
-	limits.ResultCacheBytes = 0
-	c.host = core.NewHost(limits, func() protocol.Incarnation { incarnation++; return incarnation })
-	s.simulator.Seed = s.seed
-	c.devices, c.session = simulator.New(s.simulator, c.host, c), core.NewSession(c)
-	for _, entry := range c.catalog.Workers {
-		c.devices.AddWorker(entry.Registration)
-	}
+	c.Cluster = virtualcluster.New(virtualcluster.Config{Seed: s.seed, CommitDelay: s.commitDelay,
+		Workers: c.catalog.Workers, Simulator: s.simulator, Recorder: c, HandleResult: c.handleResult})
 	for shard := range s.shards {
 		c.schedulers = append(c.schedulers, c.newScheduler(protocol.ShardID(shard)))
 	}
@@ -111,18 +86,11 @@ func (s *scenario) run() *cluster {
 		)
 	}
 	for _, a := range s.actions {
-		c.schedule(a.at, func() { a.apply(c) })
+		c.Schedule(a.at, func() { a.apply(c) })
 	}
-	c.runTick()
-	for end := testEpoch.Add(s.runTime + drainTime); c.now < end; {
-		next := protocol.Time(c.events[0].key)
-		c.now = max(c.now, min(next, c.host.GetNextDeadline(), c.devices.GetNextDeadline()))
-		c.devices.Advance(c.now)
-		c.host.Advance(c.now)
-		if e := c.events.getMin(); protocol.Time(c.events[0].key) <= c.now {
-			c.events.remove(&e.node)
-			e.run()
-		}
+	c.RunTicks(c.tickSchedulers)
+	for end := testEpoch.Add(s.runTime + drainTime); c.Now < end; {
+		c.Step()
 	}
 	for _, r := range c.requests {
 		if !r.closed {
@@ -136,7 +104,7 @@ func (s *scenario) run() *cluster {
 
 func (c *cluster) newScheduler(shard protocol.ShardID) *Scheduler {
 	scheduler := New(Config{Shard: shard, Seed: c.seed})
-	scheduler.SetCatalog(c.now, c.catalog)
+	scheduler.SetCatalog(c.Now, c.catalog)
 	return scheduler
 }
 
@@ -164,37 +132,24 @@ func (c *cluster) failOverShard(shard protocol.ShardID) {
 			Arrival:    r.Arrival,
 		}
 		if r.worker != 0 {
-			scheduler.Restore(c.now, &r.Job, r.worker, priority)
+			scheduler.Restore(c.Now, &r.Job, r.worker, priority)
 		} else {
-			scheduler.Enqueue(c.now, &r.Job)
+			scheduler.Enqueue(c.Now, &r.Job)
 		}
 	}
 }
 
-func (c *cluster) getElapsed() time.Duration { return c.now.Sub(testEpoch) }
+func (c *cluster) getElapsed() time.Duration { return c.Now.Sub(testEpoch) }
 
-func (c *cluster) schedule(delay time.Duration, run func()) {
-	e := &event{run: run}
-	c.events.push(&e.node, e, float64(c.now.Add(delay)))
-}
-
-// drawCommitDelay returns the time until a record proposed now is committed and known to its gateway.
-func (c *cluster) drawCommitDelay() time.Duration {
-	delay := time.Duration(float64(c.commitDelay) * (0.7 + 0.3*c.random.Float64()))
-	c.lastCommit = max(c.lastCommit, c.now.Add(delay))
-	return c.lastCommit.Sub(c.now) + networkDelay
-}
-
-func (c *cluster) runTick() {
+func (c *cluster) tickSchedulers() {
 	for _, scheduler := range c.schedulers {
-		scheduler.Tick(c.now)
+		scheduler.Tick(c.Now)
 		c.drainQueue(scheduler)
 		c.maxQueued = max(c.maxQueued, len(scheduler.expiry))
 	}
 	if fallback, reason := c.schedulers[0].GetLearnerMode(); c.learner != nil && fallback != (len(c.modeSwitches)%2 == 1) {
 		c.modeSwitches = append(c.modeSwitches, modeSwitch{c.getElapsed(), reason})
 	}
-	c.schedule(tickInterval, c.runTick)
 }
 
 func (c *cluster) startTenant(t *tenantState) {
@@ -204,7 +159,7 @@ func (c *cluster) startTenant(t *tenantState) {
 	}
 	for at := t.start; t.burstSize > 0 && at < stop; at += time.Second {
 		for index := range t.burstSize {
-			c.schedule(at+time.Millisecond*time.Duration(index)/time.Duration(t.burstSize), func() { c.submitRequest(t) })
+			c.Schedule(at+time.Millisecond*time.Duration(index)/time.Duration(t.burstSize), func() { c.submitRequest(t) })
 		}
 	}
 	var arrive func()
@@ -215,10 +170,10 @@ func (c *cluster) startTenant(t *tenantState) {
 		if t.modulate == nil || t.random.Float64() < t.modulate(c.getElapsed()) {
 			c.submitRequest(t)
 		}
-		c.schedule(toDuration(t.random.ExpFloat64()/t.rate), arrive)
+		c.Schedule(toDuration(t.random.ExpFloat64()/t.rate), arrive)
 	}
 	if t.rate > 0 {
-		c.schedule(t.start+toDuration(t.random.ExpFloat64()/t.rate), arrive)
+		c.Schedule(t.start+toDuration(t.random.ExpFloat64()/t.rate), arrive)
 	}
 }
 
@@ -251,18 +206,18 @@ func (c *cluster) count(arrival protocol.Time, counter *int) {
 }
 
 func (c *cluster) submitRequest(t *tenantState) {
-	c.count(c.now, &t.offered)
+	c.count(c.Now, &t.offered)
 	gateway := t.random.IntN(c.gateways)
 	prompt, output := t.size(t.random)
-	class, conforming := t.classify(c.now)
-	if class == protocol.BestEffort && c.now < t.shedUntil[gateway] {
-		c.count(c.now, &t.shed)
+	class, conforming := t.classify(c.Now)
+	if class == protocol.BestEffort && c.Now < t.shedUntil[gateway] {
+		c.count(c.Now, &t.shed)
 		return
 	}
 	r := &request{
 		tenant: t,
 		Job: Job{Index: int32(len(c.requests)), Gateway: protocol.Incarnation(gateway + 1), Class: class,
-			Conforming: conforming, Arrival: c.now, Features: protocol.Features{Tenant: t.id, Model: testModel,
+			Conforming: conforming, Arrival: c.Now, Features: protocol.Features{Tenant: t.id, Model: testModel,
 				Size: protocol.RequestSize{BodyBytes: 4 * prompt, PromptTokens: prompt, MaxTokens: output}}},
 	}
 	r.promptTokens, r.outputTokens = prompt, output
@@ -281,19 +236,19 @@ func (c *cluster) submitRequest(t *tenantState) {
 	if c.learner != nil && t.shard == 0 {
 		r.Proposal = c.learner.propose(&r.Job)
 	}
-	verdict := c.schedulers[t.shard].Submit(c.now, &r.Job)
+	verdict := c.schedulers[t.shard].Submit(c.Now, &r.Job)
 	for range t.duplicateCount {
 		c.learner.propose(&r.Job)
-		c.schedulers[t.shard].CountUnscheduled(r.Features, c.now)
+		c.schedulers[t.shard].CountUnscheduled(r.Features, c.Now)
 	}
 	c.overrides[verdict.Override]++
 	if !verdict.Admitted {
 		if class == protocol.Assured {
 			panic("the scheduler refused an assured job")
 		}
-		c.count(c.now, &t.refused)
+		c.count(c.Now, &t.refused)
 		if verdict.ShedFor > 0 {
-			c.schedule(c.drawCommitDelay(), func() { t.shedUntil[gateway] = c.now.Add(verdict.ShedFor) })
+			c.Schedule(c.DrawCommitDelay(), func() { t.shedUntil[gateway] = c.Now.Add(verdict.ShedFor) })
 		}
 		return
 	}
@@ -302,12 +257,8 @@ func (c *cluster) submitRequest(t *tenantState) {
 		c.dispatchRequest(r, verdict.Placement)
 	}
 	if t.cancelAfter > 0 {
-		c.schedule(t.cancelAfter, func() { c.cancelRequest(r) })
+		c.Schedule(t.cancelAfter, func() { c.cancelRequest(r) })
 	}
-}
-
-func (c *cluster) getIncarnation(id protocol.WorkerID) protocol.Incarnation {
-	return c.host.GetWorkers()[id-1].Incarnation
 }
 
 func (c *cluster) cancelRequest(r *request) {
@@ -316,7 +267,7 @@ func (c *cluster) cancelRequest(r *request) {
 	case r.worker == 0:
 		c.closeRequest(r, &protocol.Outcome{Cause: protocol.CodeCancelled, NeverStarted: true})
 	default:
-		c.host.HandleStop(c.now, c.session, &protocol.Stop{Shard: r.tenant.shard, Incarnation: c.getIncarnation(r.worker),
+		c.Stop(r.worker, &protocol.Stop{Shard: r.tenant.shard,
 			Ticket: protocol.DecisionID(r.Index), Assignment: r.assignment, Reason: protocol.StopCancel})
 	}
 }
@@ -325,71 +276,62 @@ func (c *cluster) dispatchRequest(r *request, placement Placement) {
 	c.lastAssignment++
 	r.worker, r.assignment = placement.Worker, c.lastAssignment
 	c.workersByGateway[r.Gateway-1][r.worker] = true
-	c.schedule(c.drawCommitDelay(), func() {
+	c.Schedule(c.DrawCommitDelay(), func() {
 		if c.unreachable[r.worker] {
-			c.schedule(networkDelay, func() { c.reassignRequest(r, true) })
+			c.Schedule(virtualcluster.NetworkDelay, func() { c.reassignRequest(r, true) })
 			return
 		}
 		size := r.Features.Size
 		size.PromptTokens = r.promptTokens
-		c.host.HandleDispatch(
-			c.now,
-			c.session,
-			&protocol.Dispatch{Handle: uint64(r.Index), Worker: c.getIncarnation(r.worker),
-				Shard: r.tenant.shard, Ticket: protocol.DecisionID(r.Index), Size: size,
+		c.Dispatch(
+			r.worker,
+			&protocol.Dispatch{Handle: uint64(r.Index), Shard: r.tenant.shard, Ticket: protocol.DecisionID(r.Index), Size: size,
 				Body:       fmt.Appendf(nil, `{"max_tokens":%d,"n":%d}`, r.outputTokens, r.Features.Size.GetSequences()),
 				Assignment: placement.ToAssignment(r.assignment, 0, time.Hour)},
 		)
 	})
 }
 
-// Send implements core.Sender: it carries a worker's result to the scheduler.
-func (c *cluster) Send(_ protocol.Frame, message codec.Codable) {
-	if result, isResult := message.(*protocol.Result); isResult {
-		r := c.requests[result.Handle]
-		state := result.State
-		outcome := result.Outcome
-		if r.tenant.failsOnServer && outcome.Cause == protocol.CodeNone {
-			outcome = protocol.Outcome{Cause: protocol.CodeWorkerError}
-		}
-		c.schedule(2*networkDelay, func() {
-			if state == protocol.JobRejected {
-				c.rejections++
-				c.reassignRequest(r, false)
-			} else {
-				c.closeRequest(r, &outcome)
-				c.drainQueue(c.schedulers[r.tenant.shard])
-			}
-		})
+func (c *cluster) handleResult(handle uint64, state protocol.JobState, outcome *protocol.Outcome) {
+	r := c.requests[handle]
+	if state == protocol.JobRejected {
+		c.rejections++
+		c.reassignRequest(r, false)
+		return
 	}
+	if r.tenant.failsOnServer && outcome.Cause == protocol.CodeNone {
+		outcome = &protocol.Outcome{Cause: protocol.CodeWorkerError}
+	}
+	c.closeRequest(r, outcome)
+	c.drainQueue(c.schedulers[r.tenant.shard])
 }
 
 func (c *cluster) reassignRequest(r *request, suspectWorker bool) {
 	scheduler := c.schedulers[r.tenant.shard]
-	scheduler.Unassign(c.now, &r.Job, suspectWorker)
+	scheduler.Unassign(c.Now, &r.Job, suspectWorker)
 	r.worker = 0
-	scheduler.Enqueue(c.now, &r.Job)
+	scheduler.Enqueue(c.Now, &r.Job)
 	c.drainQueue(scheduler)
 }
 
 func (c *cluster) drainQueue(scheduler *Scheduler) {
-	for job, cause := scheduler.NextExpired(c.now); job != nil; job, cause = scheduler.NextExpired(c.now) {
+	for job, cause := scheduler.NextExpired(c.Now); job != nil; job, cause = scheduler.NextExpired(c.Now) {
 		c.closeRequest(c.requests[job.Index], &protocol.Outcome{Cause: cause, NeverStarted: true})
 	}
-	for job, placement := scheduler.Next(c.now); job != nil; job, placement = scheduler.Next(c.now) {
+	for job, placement := scheduler.Next(c.Now); job != nil; job, placement = scheduler.Next(c.Now) {
 		c.dispatchRequest(c.requests[job.Index], placement)
 	}
 }
 
 func (c *cluster) closeRequest(r *request, outcome *protocol.Outcome) {
-	c.schedulers[r.tenant.shard].Finish(c.now, &r.Job, outcome)
+	c.schedulers[r.tenant.shard].Finish(c.Now, &r.Job, outcome)
 	r.closed = true
 	c.recordOutcome(r, outcome)
 }
 
 // recordOutcome counts a request; outcome is nil if it is still open at the end.
 func (c *cluster) recordOutcome(r *request, outcome *protocol.Outcome) {
-	t, latency := r.tenant, c.now.Sub(r.Arrival)+c.drawCommitDelay()
+	t, latency := r.tenant, c.Now.Sub(r.Arrival)+c.DrawCommitDelay()
 	completed := outcome != nil && outcome.Cause == protocol.CodeNone
 	switch {
 	case outcome == nil:
@@ -448,7 +390,7 @@ func (c *cluster) RecordEnd(end executionlog.End) {
 
 // recordSlotTime adds the part of an execution that lies in the measured interval.
 func (c *cluster) recordSlotTime(r *request, isUseful bool) {
-	overlap := min(c.now, testEpoch.Add(c.runTime)).Sub(max(r.start, testEpoch.Add(c.measureFrom)))
+	overlap := min(c.Now, testEpoch.Add(c.runTime)).Sub(max(r.start, testEpoch.Add(c.measureFrom)))
 	if r.start == 0 || overlap <= 0 {
 		return
 	}

@@ -42,14 +42,14 @@ func (s *scenario) setLearnerFault(at time.Duration, text string) {
 
 func (l *realLearner) propose(job *Job) protocol.Proposal {
 	c := l.cluster
-	feed := c.schedulers[0].TakeFeed(c.now)
-	l.advisor.ApplyLoad(c.now, l.fault, &feed)
+	feed := c.schedulers[0].TakeFeed(c.Now)
+	l.advisor.ApplyLoad(c.Now, l.fault, &feed)
 	features, proposals := []protocol.Features{job.Features}, []protocol.Proposal{{}}
 	if l.fault.Kind != fault.Hang {
-		l.advisor.Model.Propose(c.now, features, proposals)
+		l.advisor.Model.Propose(c.Now, features, proposals)
 		l.advisor.Corrupt(l.fault, features, proposals)
 	}
-	l.advisor.Train(c.now)
+	l.advisor.Train(c.Now)
 	return proposals[0]
 }
 
@@ -64,7 +64,7 @@ type adversary struct {
 func (a *adversary) propose(job *Job) protocol.Proposal {
 	c, s := a.cluster, a.cluster.schedulers[0]
 	trial := *job
-	p := s.prepareJob(c.now, &trial)
+	p := s.prepareJob(c.Now, &trial)
 	if trial.priority == protocol.PriorityConforming && !trial.flow.isWithinShare(&trial) {
 		trial.priority = protocol.PriorityBorrowed
 	}

@@ -10,15 +10,16 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/testing/virtualcluster"
 	"github.com/floorguard/floorguard/internal/tools/quantile"
 	"github.com/floorguard/floorguard/internal/worker/simulator"
 )
 
 const (
-	testModel    protocol.ModelID = 1
-	testEpoch    protocol.Time    = 1_800_000_000e6
-	testDeadline                  = 300 * time.Millisecond
-	neverCancels time.Duration    = -1
+	testModel                  = virtualcluster.Model
+	testEpoch                  = virtualcluster.Epoch
+	testDeadline               = 300 * time.Millisecond
+	neverCancels time.Duration = -1
 	// Each worker declares 80 ms for a request; the simulator needs about 72 ms for 16 tokens.
 	testSlots       = 8
 	testCapacityRPS = 100
@@ -154,7 +155,7 @@ func getWorkerName(index int) string { return fmt.Sprintf("worker-%d", index+1) 
 func (s *scenario) setWorkerFault(at time.Duration, count int, fault simulator.Fault) {
 	s.actions = append(s.actions, action{at, func(c *cluster) {
 		for index := range count {
-			if err := c.devices.SetFault(c.now, getWorkerName(index), fault); err != nil {
+			if err := c.Simulator.SetFault(c.Now, getWorkerName(index), fault); err != nil {
 				panic(err)
 			}
 		}
@@ -162,52 +163,22 @@ func (s *scenario) setWorkerFault(at time.Duration, count int, fault simulator.F
 }
 
 func (s *scenario) buildCatalog() *catalog.Catalog {
-	change := &catalog.Change{
-		Version:      1,
-		Settings:     []catalog.Settings{catalog.DefaultSettings},
-		PlansVersion: 1,
-		Plans: catalog.Plans{
-			{},
-		},
-		Models:       []catalog.Model{{ID: testModel, Name: "sim"}},
-		LastWorkerID: protocol.WorkerID(s.workers),
-	}
-	for shard := range s.shards {
-		change.Shards = append(change.Shards, catalog.Shard{ID: protocol.ShardID(shard)})
-	}
-	for index := range s.workers {
-		name := getWorkerName(index)
-		change.Workers = append(change.Workers, catalog.Worker{
-			ID:      protocol.WorkerID(index + 1),
-			ModelID: testModel,
-			Registration: protocol.Registration{
-				Name:        name,
-				Model:       "sim",
-				Address:     getWorkerName(index / s.workersPerAddress),
-				Slots:       uint32(s.slots),
-				CapacityRPS: uint32(s.slots * testCapacityRPS / testSlots),
-				CancelDelay: s.cancelDelay(index),
-			},
-		})
-	}
-	for index, spec := range s.tenants {
-		id := protocol.TenantID(index + 1)
-		change.Tenants = append(
-			change.Tenants,
-			catalog.Tenant{ID: id, Name: fmt.Sprint(id), Shard: spec.shard, Weight: max(spec.weight, 1)},
-		)
-		if spec.floorRPS > 0 {
-			change.Plans[0].Contracts = append(change.Plans[0].Contracts, catalog.Contract{
-				Tenant:      id,
-				Model:       testModel,
-				FloorRPS:    spec.floorRPS,
-				ReservedRPS: spec.floorRPS,
-				Deadline:    testDeadline,
-				Burst:       catalog.GetDefaultBurst(spec.floorRPS),
-			})
+	workers := make([]protocol.Registration, s.workers)
+	for index := range workers {
+		workers[index] = protocol.Registration{
+			Name:        getWorkerName(index),
+			Address:     getWorkerName(index / s.workersPerAddress),
+			Slots:       uint32(s.slots),
+			CapacityRPS: uint32(s.slots * testCapacityRPS / testSlots),
+			CancelDelay: s.cancelDelay(index),
 		}
 	}
-	return new(catalog.Catalog).Apply(change)
+	tenants := make([]virtualcluster.Tenant, len(s.tenants))
+	for index, spec := range s.tenants {
+		tenants[index] = virtualcluster.Tenant{Name: fmt.Sprint(index + 1), Shard: spec.shard, Weight: spec.weight,
+			FloorRPS: spec.floorRPS, Deadline: testDeadline}
+	}
+	return virtualcluster.BuildCatalog("sim", s.shards, workers, tenants)
 }
 
 // tenantResult counts the requests that arrived after scenario.measureFrom.

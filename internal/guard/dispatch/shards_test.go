@@ -50,10 +50,10 @@ func (s *scenario) runWithControl() *cluster {
 			if next := control.AllotSlots(uint64(s.workers*s.slots), weights, demands); next != nil {
 				weights, change.Allotments = next, []catalog.Allotment{{Model: testModel, Weights: next}}
 			}
-			c.schedule(50*time.Millisecond+s.commitDelay, func() {
+			c.Schedule(50*time.Millisecond+s.commitDelay, func() {
 				c.catalog = c.catalog.Apply(&change)
 				for _, scheduler := range c.schedulers {
-					scheduler.SetCatalog(c.now, c.catalog)
+					scheduler.SetCatalog(c.Now, c.catalog)
 				}
 			})
 		}})

@@ -113,3 +113,19 @@ func BenchmarkSlowdownOnset(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkSlowdownOnLargePool slows a quarter of 2,000 workers. Run it with -benchtime=1x.
+func BenchmarkSlowdownOnLargePool(b *testing.B) {
+	const onset, smallCount = time.Second, 40
+	s := newScenario(fastCancel, 5*time.Millisecond)
+	s.workers, s.gateways = 2000, 64
+	s.simulator.ServiceTime = 65 * time.Millisecond
+	s.measureFrom, s.runTime = onset-testDeadline, onset+3*testDeadline
+	s.addTenants(smallCount, tenantSpec{floorRPS: 250, rate: 250, size: drawInteractiveSize})
+	s.addTenants(4, tenantSpec{floorRPS: 22_500, rate: 22_500, size: drawInteractiveSize})
+	s.addTenants(10, tenantSpec{rate: 3750, size: drawInteractiveSize})
+	s.setWorkerFault(onset, s.workers/4, simulator.Fault{Slowdown: 5})
+	c := s.run()
+	b.ReportMetric(float64(c.sumTenants(0, smallCount).late)/10, "small-late/1000rps")
+	b.ReportMetric(float64(c.sumTenants(smallCount, smallCount+4).late)/90, "large-late/1000rps")
+}

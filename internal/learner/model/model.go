@@ -161,7 +161,8 @@ func (m *Model) proposeBatch(
 		}
 		t := p.getTenant(request.Tenant)
 		p.advanceWindow(now, &t.usage)
-		cost := p.predictCost(float64(request.Size.PromptTokens), t.output.predictTokens(request.Size.MaxTokens))
+		outputTokens := t.output.predictTokens(request.Size.MaxTokens / request.Size.GetSequences())
+		cost := p.predictCost(float64(request.Size.PromptTokens), outputTokens)
 		choices := p.chooseWorkers(m.random, cost, candidateCount)
 		*proposal = protocol.Proposal{Present: true, Class: t.predictClass(request)}
 		for rank, choice := range &choices {

@@ -134,20 +134,22 @@ func (p *predictor) learnCompletion(w *worker, t *tenant, end *protocol.JobEnd) 
 	size := &end.Features.Size
 	seconds := clamp(end.Outcome.Execution.Seconds(), minSeconds, maxSeconds)
 	promptTokens := float64(size.PromptTokens)
+	// Sequences are generated in parallel.
+	maxTokens, outputTokens := size.MaxTokens/size.GetSequences(), end.Outcome.CompletionTokens/size.GetSequences()
 	utilization := float64(end.AssignedAtStart) / float64(w.slots)
 	p.SampleCount++
 	// Averages weigh all samples equally at first, and later the last few hundred.
 	weight := max(1/float64(p.SampleCount+1), 1.0/512)
 
 	// The quantiles are calibrated on what Propose knew, which excludes the output length.
-	expected := p.predictCost(promptTokens, t.output.predictTokens(size.MaxTokens))
+	expected := p.predictCost(promptTokens, t.output.predictTokens(maxTokens))
 	p.calibrateQuantiles(math.Log(seconds/expected.seconds)-w.predictSlowdown(expected.shares[1], utilization), weight)
-	t.output.learnTokens(size.MaxTokens, end.Outcome.CompletionTokens)
+	t.output.learnTokens(maxTokens, outputTokens)
 	p.MeanSeconds += weight * (seconds - p.MeanSeconds)
 	trackQuantile(&p.LogTailSeconds, math.Log(seconds), 0.95, 8*weight)
 
 	// The pool absorbs first what all workers have in common; the worker gets the remainder.
-	actual := p.predictCost(promptTokens, float64(end.Outcome.CompletionTokens))
+	actual := p.predictCost(promptTokens, float64(outputTokens))
 	gradient := getGradient(actual.shares[1], utilization)
 	residual := math.Log(seconds/actual.seconds) - w.speed.Mean.dot(&gradient)
 	before := p.Costs.Mean.dot(&actual.shares)
