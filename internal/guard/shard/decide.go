@@ -41,14 +41,19 @@ func (l *Leader) handleAttempt(from *session, batch *Batch, index int) {
 	attempt, prior := keyed.Attempt, l.admitter.FindPrior(keyed.key, archived)
 	gateway := l.ledger.FindGateway(from.reply.Gateway)
 	if decided := findDecided(gateway, attempt); decided != nil {
+		l.countUnscheduled(batch, index)
 		l.repeatDecision(from, attempt, decided, prior)
 		return
 	}
 	if !l.isDecidable(gateway, attempt) {
+		l.countUnscheduled(batch, index)
 		l.sessions.addUpdate(from, attempt.Handle).State = protocol.StateUndecided
 		return
 	}
 	result := l.admitter.Decide(attempt, prior)
+	if result.Duplicate || result.Class != protocol.Assured && result.FloorStatus.Entitlement != ledger.AboveFloor {
+		l.countUnscheduled(batch, index)
+	}
 	switch {
 	case !result.Duplicate:
 		l.decideNewRequest(from, attempt, &batch.Proposals[index], &result)
@@ -59,6 +64,15 @@ func (l *Leader) handleAttempt(from *session, batch *Batch, index int) {
 		describeClosed(update, prior.Closed)
 		update.Replayed = true
 	}
+}
+
+// countUnscheduled tells the scheduler of a contract's attempt that the learner saw, but that uses no floor.
+func (l *Leader) countUnscheduled(batch *Batch, index int) {
+	if batch.Features[index].FloorRPS == 0 || !batch.Proposals[index].Present {
+		return
+	}
+	features, arrival := batch.Features[index], batch.attempts[index].Arrival
+	l.scheduler.call(func(scheduler Scheduler, _ protocol.Time) { scheduler.CountUnscheduled(features, arrival) })
 }
 
 // repeatDecision answers an attempt that was decided in an earlier session.

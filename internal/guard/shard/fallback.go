@@ -162,6 +162,7 @@ func (s *fallbackScheduler) GetLearnerMode() (bool, string) { return s.learnerFa
 
 func (*fallbackScheduler) SuspectWorker(protocol.Time, protocol.WorkerID)        {}
 func (*fallbackScheduler) PrefetchSubmit(*protocol.Features, *protocol.Proposal) {}
+func (*fallbackScheduler) CountUnscheduled(protocol.Features, protocol.Time)     {}
 func (*fallbackScheduler) Tick(protocol.Time)                                    {}
 func (*fallbackScheduler) TakeFeed(protocol.Time) protocol.Feed                  { return protocol.Feed{} }
 func (*fallbackScheduler) GetDemand() []protocol.Demand                          { return nil }

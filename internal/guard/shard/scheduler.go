@@ -27,6 +27,7 @@ type Scheduler interface {
 	Next(now protocol.Time) (*dispatch.Job, dispatch.Placement)
 	NextExpired(now protocol.Time) (*dispatch.Job, protocol.Code)
 	Tick(now protocol.Time)
+	CountUnscheduled(features protocol.Features, arrival protocol.Time)
 	SetFallback(fallback bool)
 	GetLearnerMode() (fallback bool, reason string)
 	TakeFeed(now protocol.Time) protocol.Feed
