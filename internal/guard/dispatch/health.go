@@ -128,7 +128,7 @@ func (w *worker) checkTimers(now protocol.Time) {
 	}
 	if w.state != stateNormal && w.state != stateSilent && now >= w.trialAt {
 		w.trialSets = setTrial
-		if now >= w.trialAt.Add(assuredTrialFactor*w.trialInterval) && !(p.isProbed && w.isSuspect) {
+		if now >= w.trialAt.Add(assuredTrialFactor*w.trialInterval) && (!p.isProbed || !w.isSuspect) {
 			w.trialSets |= setAssuredTrial
 		}
 	}
@@ -155,11 +155,6 @@ func (w *worker) recordRejection(now protocol.Time, job *Job) {
 		w.congested = true
 		w.isStalled = w.isStalled || job.isPromisedSlot && now >= job.startsBy
 	}
-}
-
-// hasJustRejected reports whether w has rejected any job within this job's deadline, and so is fuller than it seems.
-func (w *worker) hasJustRejected(now protocol.Time, job *Job) bool {
-	return getSecondsBetween(w.rejectedAt, now) < job.flow.deadline
 }
 
 // recordCompletion updates the worker's speed and the pool's cost model.

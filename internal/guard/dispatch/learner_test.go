@@ -70,7 +70,7 @@ func (a *adversary) propose(job *Job) protocol.Proposal {
 	}
 	proposal := protocol.Proposal{Present: true, Admit: true, Class: job.Class, Median: toDuration(trial.expected)}
 	var tier setMask
-	for _, candidate := range s.getTiers(&trial) {
+	for _, candidate := range getTiers(&trial) {
 		tier = candidate & p.sets.nonEmpty
 		if tier != 0 {
 			break

@@ -27,7 +27,7 @@ const (
 	maxEarlyRejections = 3
 	// The penalties exceed every other score of a worker.
 	outsidePenalty = 1 << 7
-	latePenalty    = 1 << 9
+	overduePenalty = 1 << 9
 	tooSlowPenalty = 1 << 10
 )
 
@@ -35,7 +35,7 @@ const (
 type tiers [8]setMask
 
 // getTiers returns where a job may run now.
-func (s *Scheduler) getTiers(job *Job) tiers {
+func getTiers(job *Job) tiers {
 	p, f := job.flow.pool, job.flow
 	trial := setTrial
 	if job.Class == protocol.Assured {
@@ -54,10 +54,6 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 		return tiers{trial, foreign, setSlow}
 	}
 	if job.priority == protocol.PriorityConforming {
-		if job.failsAt != 0 {
-			// It has lost one assignment, and has no time for another wait behind conforming jobs.
-			return tiers{trial, anyFree, anyYielding, setClaimable, foreign, setBacklog, setLendable, setSlow}
-		}
 		return tiers{trial, anyFree, anyYielding, setClaimable, setLendable, setBacklog, foreign, setSlow}
 	}
 
@@ -109,7 +105,7 @@ func (s *Scheduler) getTiers(job *Job) tiers {
 // worker, so it can never do worse than an unlucky choice of the baseline policy.
 func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.Override) {
 	p := job.flow.pool
-	candidates := s.getTiers(job)
+	candidates := getTiers(job)
 	var lagging *worker // the best choice so far, if it is too slow for the job
 	for index, tier := range &candidates {
 		tier &= p.sets.nonEmpty
@@ -142,7 +138,7 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 		if proposed != nil {
 			return proposed, override
 		}
-		w := s.chooseWorker(now, job, tier, override)
+		w := s.chooseWorker(now, job, tier)
 		if tier == setAssuredTrial && w.shouldWaitForSmallerTrial(now, job) {
 			continue
 		}
@@ -213,55 +209,23 @@ func (s *Scheduler) checkProposedWorkers(job *Job, tier setMask) (*worker, proto
 // sampleWorker is the baseline policy: the less loaded of two random workers of
 // tier, which is not empty. Each search starts in the gateway's subset and
 // continues past its end, so a busy gateway extends its subset contiguously.
-// If proposed is not nil, it prefers a worker of the same measured speed. A large job follows the learner's preferences.
-func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best *worker) {
+// A large job follows the learner's preferences.
+func (s *Scheduler) sampleWorker(job *Job, tier setMask) (best *worker) {
 	p := job.flow.pool
 	sampleCount := 2
 	weight := s.getPreferenceWeight(job, tier)
 	if weight > 0 {
 		sampleCount = preferenceSampleCount
-	}
-	if job.priority == protocol.PriorityConforming && tier&(setClaimable|setBacklog) != 0 {
-		sampleCount = maxSampleCount
-	}
-	if job.slotCount > 1 {
+	} else if job.slotCount > 1 || job.priority == protocol.PriorityConforming && tier&(setClaimable|setBacklog) != 0 {
 		sampleCount = maxSampleCount
 	}
 	var bestScore float32
-	// More samples are drawn only while every one so far is outside the subset, late or too slow.
+	// More samples are drawn only while every one so far has a penalty.
 	for count := 0; count < sampleCount || count < maxSampleCount && bestScore >= outsidePenalty; count++ {
 		w := p.workers[p.sets.findNext(tier, p.drawPosition(job.subset, count, s.random.Uint64()))]
-		load := w.assigned
-		if job.priority != protocol.PriorityBestEffort && tier&anyFree == 0 {
-			// Best-effort jobs yield, but those of light tenants should not have to.
-			load += w.totals.pinned - w.counts[protocol.PriorityBestEffort] + 4*w.lightCount
-		}
-		if job.priority == protocol.PriorityConforming && (tier&anyFree == 0 || job.Features.Size.MaxTokens == 0) {
-			load += w.unboundedCount
-		}
-		if tier&anyFree == 0 || job.length == lengthLong {
-			load += 2 * w.longCount // long jobs make the wait for a slot long
-		}
-		score := float32(load) / float32(max(w.slots, 1))
-		if tier == setForeign {
-			score = float32(w.counts[protocol.PriorityConforming]) / float32(w.declaredSlots)
-		}
-		if tier == setForeignIdle {
-			score = float32(w.assigned-w.slots) / (w.foreignLimit + 1)
-		}
+		score := w.getLoad(job, tier) + w.getPenalty(job, tier)
 		if weight > 0 {
 			score += maxPreferenceScore / (1 + weight*w.preference/maxPreferenceScore)
-		} else if proposed != nil {
-			score += matchWeight * float32(math.Abs(w.logRatio-proposed.logRatio))
-		}
-		score += outsidePenalty * float32(w.getMissingSlots(job, tier)) / float32(job.slotCount)
-		if distance := job.subset.getDistance(w); distance > 0 {
-			score += outsidePenalty + float32(min(distance/minRangeLength, outsidePenalty))
-		}
-		if job.priority == protocol.PriorityConforming && w.isTooSlowFor(job) {
-			score += tooSlowPenalty
-		} else if job.priority == protocol.PriorityConforming && (w.hasOverdueJob() || w.hasJustRejected(s.tickedAt, job)) {
-			score += latePenalty
 		}
 		if best == nil || score < bestScore {
 			best, bestScore = w, score
@@ -269,6 +233,43 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask, proposed *worker) (best
 	}
 	s.prefetchSamples(job, tier)
 	return best
+}
+
+// getLoad returns the fraction of w's slots in tier that are taken by jobs which do not yield to this one.
+func (w *worker) getLoad(job *Job, tier setMask) float32 {
+	load := w.assigned
+	switch {
+	case tier == setForeign:
+		return float32(w.counts[protocol.PriorityConforming]) / float32(w.declaredSlots)
+	case tier == setForeignIdle:
+		return float32(w.assigned-w.slots) / (w.foreignLimit + 1)
+	case job.priority != protocol.PriorityBestEffort && tier&anyFree == 0:
+		// Best-effort jobs yield, but those of light tenants should not have to.
+		const lightWeight = 4
+		load += w.totals.pinned - w.counts[protocol.PriorityBestEffort] + lightWeight*w.lightCount
+	}
+	if job.priority == protocol.PriorityConforming && (tier&anyFree == 0 || job.Features.Size.MaxTokens == 0) {
+		load += w.unboundedCount
+	}
+	return float32(load) / float32(max(w.slots, 1))
+}
+
+// getPenalty returns 0 if nothing but its load speaks against w.
+func (w *worker) getPenalty(job *Job, tier setMask) (penalty float32) {
+	if missingSlots := w.getMissingSlots(job, tier); missingSlots > 0 {
+		penalty += outsidePenalty * (1 + float32(missingSlots)/float32(job.slotCount))
+	}
+	if distance := job.subset.getDistance(w); distance > 0 {
+		penalty += outsidePenalty + float32(min(distance/minRangeLength, outsidePenalty))
+	}
+	switch {
+	case job.priority != protocol.PriorityConforming:
+	case w.isTooSlowFor(job):
+		penalty += tooSlowPenalty
+	case w.hasOverdueJob():
+		penalty += overduePenalty
+	}
+	return penalty
 }
 
 // getMissingSlots returns how many slots a job of several sequences lacks on w, which has one for it in tier.
@@ -330,8 +331,6 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 			p.conformingPeak,
 			float64(p.counts[protocol.PriorityConforming]-p.totals.unavailableConforming),
 		)
-	} else if job.Conforming && job.length != lengthLong {
-		w.demotedAt = now
 	} else if job.Class != protocol.Assured {
 		p.bestEffortAssignedAt = now
 	}
@@ -379,15 +378,6 @@ func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
 		after = max(after, 0)
 	} else if w.longCount == w.slots || w.sets&setYielding != 0 && getSecondsBetween(w.lastCompletion, now) > p.longSeconds {
 		after = 0 // no job here is about to end
-	} else if w.sets&setYielding == 0 {
-		// The preempted job may be a conforming job of a burst, which needs only a little longer.
-		extension := min(max(deadline/2-getSecondsBetween(w.demotedAt, now), 0), deadline/8)
-		if job.Conforming && job.bound > 0 && !job.Features.Stream {
-			// The extension must leave this job its own time.
-			latest := deadline*(1-marginFraction) - 2*p.overhead - w.cancelDelay - age - job.bound*w.getSlowdown()*p.cost.tailFactor
-			extension = min(extension, max(latest-after, 0))
-		}
-		after = max(after, 0) + extension
 	}
 	if isUnbounded {
 		after = min(after, deadline/16)

@@ -54,8 +54,6 @@ type worker struct {
 	cancelDelay float64    // seconds; negative if jobs cannot be cancelled
 	// preference is the decayed count of the learner's proposals of this worker for large jobs.
 	preference float32
-	// demotedAt is when it last got a conforming job at PriorityBorrowed that may end by its deadline.
-	demotedAt protocol.Time
 
 	declaredSlots, capacityRPS uint32
 	addressHash                uint64

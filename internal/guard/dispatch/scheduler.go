@@ -8,7 +8,7 @@
 //
 // The learner's proposals are checked one by one (placement.go) and scored as a
 // whole (monitor.go). The baseline policy keeps the latency floor without them,
-// from the guard's own measurements (costmodel.go, health.go).
+// from the guard's own measurements (costmodel.go, health.go, overdue.go).
 //
 // The Scheduler is a deterministic state machine. An error here costs latency,
 // never a count: floors belong to admission, and workers enforce their own slots.

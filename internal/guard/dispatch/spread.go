@@ -16,6 +16,8 @@ const (
 	maxSpreadShare = 64
 	// spreadSlowdown is the slowdown against which jobs are protected.
 	spreadSlowdown = 7
+	// spreadSampleCount workers are compared for one job.
+	spreadSampleCount = 16
 	// proposalTolerance is by how much a proposed worker's getSpreadScore may exceed the best one.
 	proposalTolerance = 0.25
 )
@@ -61,33 +63,38 @@ func (j *Job) needsSpreading() bool {
 }
 
 // getSpreadScore adds four terms, each of which is usually between 0 and 2. Lower is better.
-func (w *worker) getSpreadScore(now protocol.Time, f *flow) float64 {
+// It may return any value from limit on for a score that reaches limit.
+func (w *worker) getSpreadScore(now protocol.Time, f *flow, limit float64) float64 {
 	p := w.pool
 	// The workers of one address tend to turn slow together.
 	healthyAt := max(w.healthyAt, w.sibling.healthyAt)
 	lateness := max(float64(max(w.getLateness(), w.sibling.getLateness()))+0.5, 0)
 	unverifiedTime := min(getSecondsBetween(healthyAt, now)/p.meanExecution, 2)
+	score := lateness + unverifiedTime + float64(w.assigned)/float64(2*w.slots)
+	if score >= limit {
+		return score
+	}
 	unverifiedJobs := float64(f.countRecentJobs(w.addressHash, healthyAt)) / max(f.share/float64(p.addressCount), 1)
-	return lateness + unverifiedTime + unverifiedJobs + float64(w.assigned)/float64(2*w.slots)
+	return score + unverifiedJobs
 }
 
-// spreadJob returns the best of maxSampleCount evenly spaced workers of tier, whose workers have
+// spreadJob returns the best of spreadSampleCount evenly spaced workers of tier, whose workers have
 // free slots, or proposed if that is nearly as good. Both proposed and the result may be nil.
 func (s *Scheduler) spreadJob(now protocol.Time, job *Job, tier setMask, proposed *worker) *worker {
 	p := job.flow.pool
-	var samples [maxSampleCount]*worker
+	var samples [spreadSampleCount]*worker
 	random := s.random.Uint64()
 	for index := range samples {
 		samples[index] = p.workers[p.sets.findNext(tier, p.drawPosition(job.subset, index, random))]
-		prefetch.Value(samples[index])
-		random += math.MaxUint64 / maxSampleCount
+		prefetch.Value(&samples[index].first)
+		random += math.MaxUint64 / spreadSampleCount
 	}
 	best, bestScore := proposed, math.Inf(1)
 	if proposed != nil {
-		bestScore = proposed.getSpreadScore(now, job.flow) - proposalTolerance
+		bestScore = proposed.getSpreadScore(now, job.flow, bestScore) - proposalTolerance
 	}
 	for _, w := range &samples {
-		score := w.getSpreadScore(now, job.flow)
+		score := w.getSpreadScore(now, job.flow, bestScore)
 		if score < bestScore && !w.isTooSlowFor(job) && w.getMissingSlots(job, tier) == 0 && job.subset.getDistance(w) == 0 {
 			best, bestScore = w, score
 		}

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"math"
 	"math/bits"
 	"time"
 
@@ -23,13 +22,8 @@ const (
 	// A worker takes such a job if packingOverlapShare of the jobs that are usually in transit would leave it a free slot, and
 	// it has at most packingExcess jobs more than the mean. A short commit delay lowers that excess in proportion.
 	packingOverlapShare, packingExcess = 0.7, 3
-	// maxPackingDifference is the largest difference in logRatio between a proposed worker and one that replaces it to share a packet.
-	maxPackingDifference = 0.15
 	// minTransitOverlap is the pool.overlap from which a job on a full worker rarely waits.
 	minTransitOverlap = 0.5
-	// A proposed worker outside the subset is replaced by one of similar speed. matchWeight is the score for
-	// each unit of difference in logRatio. Large jobs follow the learner's preferences instead.
-	matchWeight = 4
 )
 
 // subset is the workers that one gateway prefers, so that it has few connections and its requests share
@@ -109,21 +103,12 @@ func (s *subset) getDistance(w *worker) int {
 	return max(nearest+1-s.length, 0)
 }
 
-// chooseWorker returns a worker of tier, which is not empty, for a job that no proposed worker can take, because of override.
-func (s *Scheduler) chooseWorker(now protocol.Time, job *Job, tier setMask, override protocol.Override) *worker {
-	var proposed *worker
-	if override == protocol.OverrideOutsideSubset && !s.monitor.fallback && tier&anyFree != 0 {
-		proposed = s.lookUpWorker(job.Proposal.Workers[0])
-	}
-	if w := job.flow.pool.findPackingWorker(
-		now,
-		job,
-		tier,
-	); w != nil && s.getPreferenceWeight(job, tier) == 0 &&
-		(proposed == nil || math.Abs(w.logRatio-proposed.logRatio) < maxPackingDifference) {
+// chooseWorker returns a worker of tier, which is not empty, for a job that no proposed worker can take.
+func (s *Scheduler) chooseWorker(now protocol.Time, job *Job, tier setMask) *worker {
+	if w := job.flow.pool.findPackingWorker(now, job, tier); w != nil && s.getPreferenceWeight(job, tier) == 0 {
 		return w
 	}
-	return s.sampleWorker(job, tier, proposed)
+	return s.sampleWorker(job, tier)
 }
 
 // sharesAddress reports whether w has the address of either end of a range, to which the gateway is connected anyway.
@@ -148,9 +133,13 @@ func (p *pool) findPackingWorker(now protocol.Time, job *Job, tier setMask) *wor
 		return nil
 	}
 	w := s.last
+	if w.sets&tier&(anyFree|anyYielding|anyQueueable) == 0 || w.longCount > 0 || w.hasOverdueJob() || w.isTooSlowFor(job) {
+		return nil
+	}
 	assigned, slots := float64(w.assigned), float64(w.slots)
-	if w.sets&tier&(anyFree|anyYielding|anyQueueable) == 0 || w.longCount > 0 || w.hasOverdueJob() || w.isTooSlowFor(job) ||
-		assigned >= slots*(1+p.overlap*packingOverlapShare) || (assigned-packingExcess*min(p.overlap, 1))*float64(p.totals.slots) > float64(p.totals.assigned)*slots {
+	isFull := assigned >= slots*(1+p.overlap*packingOverlapShare)
+	isAboveMean := (assigned-packingExcess*min(p.overlap, 1))*float64(p.totals.slots) > float64(p.totals.assigned)*slots
+	if isFull || isAboveMean {
 		return nil
 	}
 	return w
@@ -180,7 +169,7 @@ func (s *Scheduler) sampleSubset(job *Job, candidates []setMask) *worker {
 	for _, tier := range candidates {
 		tier &= job.flow.pool.sets.nonEmpty & (anyYielding | anyQueueable)
 		if tier != 0 {
-			if w := s.sampleWorker(job, tier, nil); job.subset.getDistance(w) == 0 {
+			if w := s.sampleWorker(job, tier); job.subset.getDistance(w) == 0 {
 				return w
 			}
 			break
