@@ -162,6 +162,9 @@ func TestRecordRelease(t *testing.T) {
 		require.NoError(t, process.terminate())
 	}
 
+	// Each run has a new certificate authority, whose cluster ID the data must adopt.
+	removeIdentityFields(t, filepath.Join(data, "guard"), "cluster_id")
+	require.NoError(t, os.RemoveAll(filepath.Join(c.archiveDirectory, "archive.json")))
 	encoded, err := json.Marshal(record)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(data, "record.json"), encoded, 0o600))

@@ -257,16 +257,15 @@ func TestNoLossIsNoRestore(t *testing.T) {
 	c.requireSuccess("status", "--check")
 }
 
-// downgradeIdentity rewrites a directory's identity file in format 1, which has no cluster ID.
-func downgradeIdentity(t *testing.T, dataDirectory string) {
+func removeIdentityFields(t *testing.T, dataDirectory string, names ...string) {
 	path := filepath.Join(dataDirectory, "identity.json")
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
 	var fields map[string]any
 	require.NoError(t, json.Unmarshal(data, &fields))
-	fields["format_version"] = 1
-	delete(fields, "cluster_id")
-	delete(fields, "genesis")
+	for _, name := range names {
+		delete(fields, name)
+	}
 	data, err = json.Marshal(fields)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, data, 0o600))
@@ -295,9 +294,9 @@ func TestDirectoryOfAnotherClusterNeverJoins(t *testing.T) {
 	_, err = runCommand(t, wrong.Argv[1:]...)
 	require.ErrorContains(t, err, "belongs to cluster "+earlier.file.ClusterID)
 
-	// Without IDs, the wrong guard starts first and meets each of the others alone.
+	// Without IDs, as in identity format 1, the wrong guard starts first and meets each of the others alone.
 	for _, guard := range guards {
-		downgradeIdentity(t, guard.DataDirectory)
+		removeIdentityFields(t, guard.DataDirectory, "cluster_id", "genesis")
 	}
 	process := c.launchGuard(wrong)
 	c.startGuards(guards[1:2])

@@ -47,7 +47,7 @@ func newShardHost(node *Node, id protocol.ShardID) (*shardHost, error) {
 	host := &shardHost{replica: newReplica(), node: node, id: id, logger: config.Logger.With("group", name)}
 	host.inbox = shardhost.NewInbox(shardhost.DefaultInboxLimits)
 	host.stageHistograms = shardhost.NewStageHistograms(name)
-	host.archiveDirectory = filepath.Join(config.DataDirectory, name+"-ids")
+	host.archiveDirectory = filepath.Join(config.DataDirectory, name+requestIDSuffix)
 	var err error
 	if host.archive, err = openArchive(host.archiveDirectory, host.logger); err != nil {
 		return nil, fmt.Errorf("opening the request ID archive of %s: %w", name, err)

@@ -7,9 +7,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"time"
+
+	"github.com/floorguard/floorguard/internal/net/pki"
 )
 
 const (
@@ -38,10 +39,8 @@ func newCaller(tlsConfig *tls.Config, forwarded bool) caller {
 	return caller{forwarded: forwarded, httpClient: &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-			TLSClientConfig:     tlsConfig,
-			TLSHandshakeTimeout: connectTimeout,
-			IdleConnTimeout:     idleTimeout,
+			DialTLSContext:  pki.NewTLSDialer(tlsConfig, connectTimeout),
+			IdleConnTimeout: idleTimeout,
 		},
 	}}
 }

@@ -5,9 +5,10 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"time"
 
 	"google.golang.org/grpc/credentials"
+
+	"github.com/floorguard/floorguard/internal/net/pki"
 )
 
 type expiringCredentials struct {
@@ -39,16 +40,5 @@ func closeAtExpiry(conn net.Conn, info credentials.AuthInfo, err error) (net.Con
 	if err != nil {
 		return nil, nil, err
 	}
-	expiry := info.(credentials.TLSInfo).State.PeerCertificates[0].NotAfter
-	return &expiringConn{conn, time.AfterFunc(time.Until(expiry), func() { _ = conn.Close() })}, info, nil
-}
-
-type expiringConn struct {
-	net.Conn
-	timer *time.Timer
-}
-
-func (c *expiringConn) Close() error {
-	c.timer.Stop()
-	return c.Conn.Close()
+	return pki.CloseAtExpiry(conn, info.(credentials.TLSInfo).State), info, nil
 }

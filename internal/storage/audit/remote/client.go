@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -54,9 +53,7 @@ func NewConfig(file *clusterfile.File) (Config, error) {
 	}
 	config := Config{Token: file.AdminToken, Client: &http.Client{
 		Transport: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-			TLSHandshakeTimeout: connectTimeout,
-			TLSClientConfig:     tlsConfig,
+			DialTLSContext:      pki.NewTLSDialer(tlsConfig, connectTimeout),
 			MaxIdleConnsPerHost: 16,
 			IdleConnTimeout:     10 * time.Second,
 		},
