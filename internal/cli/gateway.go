@@ -70,7 +70,7 @@ func newGatewayCommand() *cobra.Command {
 		&config.DrainTimeout,
 		"drain-timeout",
 		config.DrainTimeout,
-		"time to wait for open requests after --drain-delay",
+		"time after --drain-delay at which open requests are cut; 0 waits until they end",
 	)
 	flags.DurationVar(
 		&config.FlushInterval,

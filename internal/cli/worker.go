@@ -85,13 +85,13 @@ func newWorkerCommand() *cobra.Command {
 		&config.Limits.ResultRetention,
 		"result-retention",
 		config.Limits.ResultRetention,
-		"how long results stay cached for retries and lookups",
+		"how long results are kept for retries and lookups",
 	)
 	flags.IntVar(
 		&config.Limits.ResultCacheBytes,
 		"result-cache-bytes",
 		config.Limits.ResultCacheBytes,
-		"size limit of the process's result cache",
+		"size limit of the fetched results that are kept for duplicates",
 	)
 	flags.IntVar(
 		&config.Limits.MaxOutputBytes,
@@ -99,6 +99,10 @@ func newWorkerCommand() *cobra.Command {
 		config.Limits.MaxOutputBytes,
 		"size limit of one response or stream",
 	)
+	flags.IntVar(&config.Limits.MaxUnfetchedBytes, "max-unfetched-bytes", config.Limits.MaxUnfetchedBytes,
+		"size limit of the results that no client has received; near it, the tenants with the most are refused")
+	flags.StringVar(&config.DataDirectory, "data-dir", "",
+		"`directory` that keeps unfetched results across a restart; without it, a shutdown waits for their clients")
 	serviceTime := flags.Float64(
 		"service-time-ms",
 		config.Simulator.ServiceTime.Seconds()*1000,

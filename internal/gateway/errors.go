@@ -44,6 +44,13 @@ var (
 		"",
 		"the request completed and was billed once, but its response is no longer cached",
 	}
+	errResultUnavailable = &apiError{
+		http.StatusServiceUnavailable,
+		"result_unavailable",
+		"",
+		"the request completed and was billed once, but this gateway cannot reach the worker that has its response; " +
+			"retry on any gateway, with X-Request-Id as the Idempotency-Key",
+	}
 	errPathNotFound = &apiError{
 		http.StatusNotFound,
 		"path_not_found",
@@ -114,6 +121,17 @@ var (
 			protocol.CodePreempted,
 			http.StatusServiceUnavailable,
 			"the request was preempted by an assured request",
+		),
+		protocol.CodeOutputTooLarge: newCauseError(
+			protocol.CodeOutputTooLarge,
+			http.StatusRequestEntityTooLarge,
+			"the output exceeds the worker's --max-output-bytes; ask for fewer tokens, choices or inputs",
+		),
+		protocol.CodeResultStorageFull: newCauseError(
+			protocol.CodeResultStorageFull,
+			http.StatusTooManyRequests,
+			"this tenant's unfetched results fill its share of the worker's --max-unfetched-bytes; "+
+				"fetch them with GET /v1/requests/{request_id}, or retry when they expire",
 		),
 		protocol.CodeTimeout: newCauseError(
 			protocol.CodeTimeout,

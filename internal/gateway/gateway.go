@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"runtime"
 	"sync"
@@ -73,7 +74,7 @@ type Config struct {
 	ReadTimeout time.Duration
 	// DrainDelay is how long a stopping gateway keeps accepting while /readyz fails.
 	DrainDelay time.Duration
-	// DrainTimeout is how long a stopping gateway then waits for open requests.
+	// DrainTimeout is how long a stopping gateway then waits for open requests; 0 is until they end.
 	DrainTimeout  time.Duration
 	Routing       lifecycle.Routing
 	FlushInterval time.Duration
@@ -93,7 +94,7 @@ type Config struct {
 
 // DefaultConfig returns the default limits and timeouts.
 func DefaultConfig() Config {
-	return Config{DecisionTimeout: time.Second, ReadTimeout: 30 * time.Second, DrainTimeout: 30 * time.Second,
+	return Config{DecisionTimeout: time.Second, ReadTimeout: 30 * time.Second,
 		FlushInterval: time.Millisecond, CoalesceInterval: time.Millisecond,
 		MaxRequestBytes: 8 << 20, BestEffortBytes: 512 << 20}
 }
@@ -316,7 +317,7 @@ func (g *gateway) drain() {
 	time.Sleep(g.config.DrainDelay)
 	_ = g.config.Listener.Close()
 	if !g.waitUntil(
-		g.config.DrainTimeout,
+		cmp.Or(g.config.DrainTimeout, math.MaxInt64),
 		func() bool { return g.machine.GetStatistics().OpenRequests == 0 && g.server.GetConnectionCount() == 0 },
 	) {
 		g.config.Logger.Warn("drain timeout expired; open requests are answered guard_unavailable")
@@ -333,11 +334,11 @@ func (g *gateway) stop() {
 
 // waitUntil polls condition under the mutex and reports whether it held within timeout.
 func (g *gateway) waitUntil(timeout time.Duration, condition func() bool) bool {
-	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
+	for start := time.Now(); ; time.Sleep(pollInterval) {
 		g.mutex.Lock()
 		satisfied := condition()
 		g.mutex.Unlock()
-		if satisfied || time.Now().After(deadline) {
+		if satisfied || time.Since(start) > timeout {
 			return satisfied
 		}
 	}

@@ -34,6 +34,7 @@ const (
 type exchange struct {
 	lifecycle.Request
 	charge
+	streamTail
 	// conn is nil once the response is complete or the client has left.
 	conn *httpserver.Conn
 	view *view
@@ -245,6 +246,7 @@ func (x *exchange) serveLookup(requestID []byte, query string) *apiError {
 	}
 	kind := lifecycle.KindLookup
 	x.Attempt.RequestID = requestID
+	x.Async = x.conn.GetHeader().IsHead() // HEAD must not count as fetching the result.
 	if x.conn.GetHeader().IsDelete() {
 		kind, x.Wait = lifecycle.KindCancel, cancelWait
 	}

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
@@ -127,31 +129,15 @@ func (g *gateway) DialWorker(link *lifecycle.Link) {
 			slot.current = &peer{conn: conn}
 			g.machine.HandleWorkerConnect(now, link)
 			g.unlock()
-			err = g.readWorkerFrames(link, conn)
+			err = g.readFrames(conn, func(now time.Duration, frame protocol.Frame, payload []byte) error {
+				return g.machine.HandleWorkerFrame(now, link, frame, payload)
+			})
 		}
 		g.config.Logger.Debug("worker connection ended", "address", link.Address, "error", err)
-		g.machine.HandleWorkerDisconnect(g.lock(), link)
+		now := g.lock()
+		link.IsRefused = errors.Is(err, syscall.ECONNREFUSED)
+		g.machine.HandleWorkerDisconnect(now, link)
 		g.unlock()
-	})
-}
-
-func (g *gateway) readWorkerFrames(link *lifecycle.Link, conn *transport.Conn) error {
-	var chunk protocol.Chunk
-	var result protocol.Result
-	return g.readFrames(conn, func(now time.Duration, frame protocol.Frame, payload []byte) (err error) {
-		switch frame {
-		case protocol.FrameChunk:
-			if err = codec.Decode(payload, &chunk); err == nil {
-				g.machine.HandleChunk(now, link, &chunk)
-			}
-		case protocol.FrameResult:
-			if err = codec.Decode(payload, &result); err == nil {
-				g.machine.HandleResult(now, link, &result)
-			}
-		default:
-			g.machine.HandleWorkerPong(now, link)
-		}
-		return err
 	})
 }
 

@@ -58,6 +58,8 @@ type statusObject struct {
 	Error     json.RawMessage `json:"error"`
 	Billed    bool            `json:"billed"`
 	Usage     *tokenUsage     `json:"usage"`
+	// ResponseError says why a completed request has no response.
+	ResponseError json.RawMessage `json:"response_error,omitempty"`
 }
 
 // encodeJSON encodes one of this file's types, which cannot fail.
@@ -139,7 +141,7 @@ func (x *exchange) renderUsage() []byte {
 	}{state.GetTenant(x.Attempt.Tenant).Name, totals, rows})
 }
 
-func (x *exchange) renderStatus() []byte {
+func (x *exchange) newStatusObject() statusObject {
 	outcome := &x.Status.Outcome
 	status := statusObject{
 		RequestID: string(x.Attempt.RequestID),
@@ -166,9 +168,22 @@ func (x *exchange) renderStatus() []byte {
 			outcome.Estimated,
 		}
 	}
-	encoded := encodeJSON(status)
-	if len(x.Response) > 0 { // spliced in, so that a large response is not parsed under the mutex
-		encoded = append(append(append(encoded[:len(encoded)-1], `,"response":`...), x.Response...), '}')
+	return status
+}
+
+func (x *exchange) renderStatus() []byte {
+	status := x.newStatusObject()
+	if len(x.Response) > 0 {
+		return append(append(openResponseField(encodeJSON(status)), x.Response...), '}')
 	}
-	return encoded
+	if failure := x.findOutputFailure(); failure != nil && status.State == "completed" && !x.Status.Stream && !x.Async {
+		status.ResponseError = failure.appendObject(nil)
+	}
+	return encodeJSON(status)
+}
+
+// openResponseField replaces the end of an encoded status object with the name of its last field.
+// The response is spliced in after it, so that it is neither parsed nor held whole.
+func openResponseField(status []byte) []byte {
+	return append(status[:len(status)-1], `,"response":`...)
 }

@@ -124,7 +124,7 @@ func (x *exchange) writeSuccess(scratch *responseScratch, body []byte) {
 // shouldRetry reports whether an SDK may repeat the request without running it twice.
 func (x *exchange) shouldRetry(failure *apiError) bool {
 	if x.hasTicket() && x.Kind == lifecycle.KindExecute {
-		if x.Status.State != protocol.StateClosed { // the outcome is unknown, so only the same ID is safe
+		if x.Status.State != protocol.StateClosed || failure == errResultUnavailable { // Only the same ID is safe.
 			return !x.Attempt.GeneratedID
 		}
 		return x.Status.Outcome.FreesRequestID()
@@ -143,11 +143,22 @@ func (x *exchange) chooseRetryDelay(failure *apiError) time.Duration {
 	return max(delay, x.RetryAfter) + rand.N(retryJitter)
 }
 
+// hasWorkerError reports whether the ticket failed with a cause for which its worker sends an error object.
+func (x *exchange) hasWorkerError() bool {
+	outcome := &x.Status.Outcome
+	return outcome.BackendStatus != 0 || outcome.Cause == protocol.CodeOutputTooLarge ||
+		outcome.Cause == protocol.CodeResultStorageFull
+}
+
 func (x *exchange) writeError(scratch *responseScratch, failure *apiError) {
 	scratch.body = failure.appendBody(scratch.body[:0])
 	body := scratch.body
-	if x.Status.Outcome.BackendStatus != 0 && gjson.GetBytes(x.Response, "error").IsObject() {
+	if x.hasWorkerError() && gjson.GetBytes(x.Response, "error").IsObject() {
 		body = x.Response
+	}
+	if x.StreamedBytes > 0 && !x.Attempt.Stream {
+		x.endBody(failure.code)
+		return
 	}
 	if x.StreamedBytes > 0 {
 		x.endStream(failure.code, append(append([]byte("data: "), gjson.GetBytes(body, "@ugly").Raw...), "\n\n"...))
@@ -173,20 +184,6 @@ func (x *exchange) writeError(scratch *responseScratch, failure *apiError) {
 	x.writeResponse(failure.status, failure.code, *headers, body)
 }
 
-func (x *exchange) startStream(scratch *responseScratch) {
-	x.startHeaders(&scratch.headers, "text/event-stream")
-	scratch.headers.add("Cache-Control", "no-cache")
-	scratch.headers.add("X-Accel-Buffering", "no")
-	x.conn.StartStream(scratch.headers)
-}
-
-func (x *exchange) endStream(code string, lastEvent []byte) {
-	x.gateway.metrics.countResponse(code)
-	x.conn.WriteChunk(lastEvent)
-	x.conn.EndStream()
-	x.conn = nil
-}
-
 // Admit implements lifecycle.Output.
 func (g *gateway) Admit(request *lifecycle.Request) {
 	x := request.Attachment.(*exchange)
@@ -209,17 +206,6 @@ func (g *gateway) Admit(request *lifecycle.Request) {
 	x.writeResponse(http.StatusAccepted, successLabel, *headers, x.renderStatus())
 }
 
-// Deliver implements lifecycle.Output. The head of a stream waits for the first
-// chunk, so that an earlier failure keeps its status code.
-func (g *gateway) Deliver(request *lifecycle.Request, data []byte) {
-	x := request.Attachment.(*exchange)
-	if x.StreamedBytes == 0 {
-		x.startStream(&g.scratch)
-	}
-	x.conn.WriteChunk(data)
-	g.markClientDirty(x.conn)
-}
-
 // Finish implements lifecycle.Output.
 func (g *gateway) Finish(request *lifecycle.Request) {
 	x := request.Attachment.(*exchange)
@@ -231,6 +217,8 @@ func (g *gateway) Finish(request *lifecycle.Request) {
 	switch failure := x.findFailure(); {
 	case failure != nil:
 		x.writeError(&g.scratch, failure)
+	case x.StreamedBytes > 0 && !x.Attempt.Stream:
+		x.endBody(successLabel)
 	case x.Kind == lifecycle.KindUsage:
 		x.writeSuccess(&g.scratch, x.renderUsage())
 	case x.Kind != lifecycle.KindExecute:
@@ -258,12 +246,22 @@ func (x *exchange) findFailure() *apiError {
 		return nil
 	case x.Kind != lifecycle.KindExecute && (x.Status.State == protocol.StateNotFound || !x.hasTicket()):
 		return errRequestNotFound
-	case x.Kind != lifecycle.KindExecute:
+	case x.Kind != lifecycle.KindExecute && x.StreamedBytes == 0:
 		return nil
 	case x.Status.Outcome.Cause != protocol.CodeNone:
 		return x.gateway.newOutcomeError(&x.Status)
-	case !x.HasOutput:
+	}
+	return x.findOutputFailure()
+}
+
+// findOutputFailure returns why a completed request has no output, or nil.
+func (x *exchange) findOutputFailure() *apiError {
+	switch {
+	case x.HasOutput:
+		return nil
+	case x.IsOutputUnavailable:
+		return errResultUnavailable
+	default:
 		return errResultExpired
 	}
-	return nil
 }

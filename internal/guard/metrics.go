@@ -161,7 +161,7 @@ func (n *Node) collectShard(w metricWriter, group string, counts *stats.Summary)
 			[]string{"group", group, "class", name}), total, counts.Latency[class].Sum.Seconds(), buckets)
 	}
 	w.writeCounter("completed_total", "Tickets completed.", counts.Outcomes[protocol.CodeNone], "group", group)
-	for cause := protocol.CodeOverloaded; cause <= protocol.CodeTimeout; cause++ {
+	for cause := protocol.CodeOverloaded; cause < protocol.CodeCount; cause++ {
 		switch labels := []string{"group", group, "code", cause.String()}; {
 		case cause < protocol.CodeGuardUnavailable:
 			w.writeCounter("refused_total", "Refusals logged.", counts.Refused[cause], labels...)

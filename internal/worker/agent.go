@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"fmt"
 	"sync"
 	"time"
 
@@ -17,7 +16,7 @@ import (
 const (
 	// minTimerInterval bounds the wake-ups of a process; the jobs that end within it share their writes.
 	minTimerInterval = time.Millisecond
-	// maxTimerInterval is the period of hang checks and cache eviction.
+	// maxTimerInterval is the period of hang checks, cache eviction and StorageFull messages.
 	maxTimerInterval = 100 * time.Millisecond
 )
 
@@ -35,10 +34,11 @@ type agent struct {
 	mutex     sync.Mutex // protects the fields below
 	host      *core.Host
 	simulator *simulator.Simulator // nil with a backend
-	// nextCheck is the time of the next hang check.
+	// nextCheck is the time of the next hang check and StorageFull.
 	nextCheck  protocol.Time
 	unflushed  []*peer
 	lastLeases time.Time
+	gateways   map[*peer]struct{}
 }
 
 func newAgent(config *Config, loop *eventloop.Loop) *agent {
@@ -47,6 +47,7 @@ func newAgent(config *Config, loop *eventloop.Loop) *agent {
 		epoch:        time.Now(),
 		heartbeatDue: make(chan struct{}, 1),
 		loop:         loop,
+		gateways:     map[*peer]struct{}{},
 		host:         core.NewHost(config.Limits, transport.NewIncarnation),
 		endpoint: &transport.Endpoint{
 			Credentials: config.Credentials,
@@ -89,7 +90,9 @@ func (a *agent) finishRound() time.Duration {
 		}
 	}
 	for _, target := range a.unflushed {
-		a.flushing, target.unflushed = append(a.flushing, target.conn), false
+		a.flushing = append(a.flushing, target.conn)
+		target.unflushed = false
+		target.unflushedBytes = 0
 	}
 	a.unflushed = a.unflushed[:0]
 	a.mutex.Unlock()
@@ -107,9 +110,12 @@ func (a *agent) runTimersLocked(now protocol.Time) protocol.Time {
 	// Completions go first, so that a job that has ended is neither timed out nor preempted.
 	if a.simulator != nil {
 		a.simulator.Advance(now)
-		if now >= a.nextCheck {
+	}
+	if now >= a.nextCheck {
+		a.nextCheck = now.Add(maxTimerInterval)
+		a.announceFullTenantsLocked()
+		if a.simulator != nil {
 			a.simulator.CheckProgress(now)
-			a.nextCheck = now.Add(maxTimerInterval)
 		}
 	}
 	a.host.Advance(now)
@@ -120,30 +126,54 @@ func (a *agent) runTimersLocked(now protocol.Time) protocol.Time {
 	return deadline
 }
 
+// announceFullTenantsLocked makes the gateways refuse the requests that this process would have to fail.
+func (a *agent) announceFullTenantsLocked() {
+	if tenants := a.host.ListFullTenants(); len(tenants) > 0 {
+		for gateway := range a.gateways {
+			gateway.Send(protocol.FrameStorageFull, &protocol.StorageFull{Model: a.config.Model, Tenants: tenants})
+		}
+	}
+}
+
 // peer is one connection. It implements core.Sender.
 type peer struct {
-	agent     *agent
-	conn      *transport.Conn
-	session   *core.Session
-	unflushed bool // protected by agent.mutex
-	decoder   codec.Coder
-	dispatch  protocol.Dispatch
+	agent   *agent
+	conn    *transport.Conn
+	session *core.Session
+	// unflushedBytes is the output since the last flush, without headers. The agent's mutex protects it and unflushed.
+	unflushedBytes int
+	unflushed      bool
 }
 
 // Send implements core.Sender. The caller holds the agent's mutex.
 func (p *peer) Send(frame protocol.Frame, message codec.Codable) {
 	p.conn.Enqueue(frame, message)
+	switch message := message.(type) {
+	case *protocol.Chunk:
+		p.unflushedBytes += len(message.Data)
+	case *protocol.Result:
+		p.unflushedBytes += len(message.Body)
+	}
 	if !p.unflushed {
 		p.unflushed = true
 		p.agent.unflushed = append(p.agent.unflushed, p)
 	}
 }
 
+func (p *peer) getBacklog() int { return p.conn.GetBacklog() + p.unflushedBytes }
+
 // serveConn handles frames until the connection ends or violates the protocol.
 func (a *agent) serveConn(conn *transport.Conn) {
 	p := &peer{agent: a, conn: conn}
 	p.session = core.NewSession(p)
-	defer a.Update(func(protocol.Time, *core.Host) { p.session.Close() })
+	p.session.GetBacklog = p.getBacklog
+	if conn.Peer.Role == pki.RoleGateway {
+		a.Update(func(protocol.Time, *core.Host) { a.gateways[p] = struct{}{} })
+	}
+	defer a.Update(func(protocol.Time, *core.Host) {
+		p.session.Close()
+		delete(a.gateways, p)
+	})
 	_ = conn.Serve(func(frame protocol.Frame, payload []byte) error {
 		err := p.handleFrame(frame, payload)
 		if err != nil {
@@ -157,32 +187,16 @@ func (p *peer) handleFrame(frame protocol.Frame, payload []byte) error {
 	host, role := p.agent.host, p.conn.Peer.Role
 	now := p.agent.lock()
 	defer p.agent.unlock()
-	switch {
-	case role == pki.RoleGateway && frame == protocol.FrameDispatch:
-		// codec.Decode would allocate a decoder for each request.
-		p.decoder = codec.NewDecoder(payload)
-		p.dispatch.Code(&p.decoder)
-		if p.decoder.Err() != nil || p.decoder.GetRemaining() > 0 {
-			return codec.ErrMalformed
-		}
-		host.HandleDispatch(now, p.session, &p.dispatch)
-		p.decoder, p.dispatch.Body = codec.Coder{}, nil // An idle connection must not retain a large body.
-	case role == pki.RoleGateway && frame == protocol.FrameDetach:
-		var detach protocol.Detach
-		if err := codec.Decode(payload, &detach); err != nil {
-			return err
-		}
-		host.HandleDetach(p.session, detach.Handle)
-	case role == pki.RoleGateway && frame == protocol.FramePing:
-		p.Send(protocol.FramePong, transport.Raw(nil))
-	case role == pki.RoleGuard && frame == protocol.FrameStop:
-		var stop protocol.Stop
-		if err := codec.Decode(payload, &stop); err != nil {
-			return err
-		}
-		host.HandleStop(now, p.session, &stop)
-	default:
-		return fmt.Errorf("a peer with role %q may not send this frame type to a worker", role)
+	if role == pki.RoleGateway {
+		return host.HandleGatewayFrame(now, p.session, frame, payload)
 	}
+	if role != pki.RoleGuard || frame != protocol.FrameStop {
+		return core.ErrUnexpectedFrame
+	}
+	var stop protocol.Stop
+	if err := codec.Decode(payload, &stop); err != nil {
+		return err
+	}
+	host.HandleStop(now, p.session, &stop)
 	return nil
 }

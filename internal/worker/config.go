@@ -36,7 +36,9 @@ type Config struct {
 	// ExecutionLog, unless empty, is the file that receives the execution record, which the checker needs.
 	// It is off because the file grows with every request; set it for a checked run (journal/switches.md).
 	ExecutionLog string
-	// ShutdownTimeout bounds how long a graceful shutdown waits for open jobs.
+	// DataDirectory keeps unfetched results across a graceful restart. If it is empty, a shutdown waits for their clients.
+	DataDirectory string
+	// ShutdownTimeout bounds how long a graceful shutdown waits for open jobs and unfetched results.
 	ShutdownTimeout time.Duration
 	// CoalesceInterval is the time between the event loop's rounds under load; 0 disables pacing.
 	CoalesceInterval time.Duration

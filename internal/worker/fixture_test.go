@@ -156,6 +156,7 @@ type runningWorker struct {
 
 func (g *fakeGuards) startWorker(configure func(*Config)) *runningWorker {
 	w := &runningWorker{config: newTestConfig(g.addresses, g.authority.Issue(pki.RoleWorker, "w"))}
+	w.config.DataDirectory = g.t.TempDir()
 	configure(&w.config)
 	var ctx context.Context
 	ctx, w.terminate = context.WithCancel(context.Background())

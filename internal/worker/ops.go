@@ -81,6 +81,7 @@ func (a *agent) Collect(metrics chan<- prometheus.Metric) {
 	a.mutex.Lock()
 	counters := a.host.Counters
 	cacheBytes := a.host.GetCacheBytes()
+	unfetchedBytes := a.host.GetUnfetchedBytes()
 	workers := a.host.GetWorkers()
 	for _, worker := range workers {
 		usedSlots += worker.GetUsedSlots()
@@ -106,12 +107,14 @@ func (a *agent) Collect(metrics chan<- prometheus.Metric) {
 	addGauge("slots_used", "Slots that running or stopping jobs occupy.", usedSlots)
 	addGauge("queued_jobs", "Jobs that wait for a slot.", queued)
 	addGauge("result_cache_bytes", "Size of the result cache.", cacheBytes)
+	addGauge("unfetched_result_bytes", "Size of the results that wait for a client.", unfetchedBytes)
 	addCounter("jobs_started_total", "Jobs given to the executor.", counters.Started)
 	addCounter("jobs_rejected_total", "Dispatched jobs that ended without starting.", counters.Rejected)
-	addCounter("results_replayed_total", "Results sent from the cache.", counters.Replayed)
+	addCounter("results_replayed_total", "Finished results that a gateway asked for.", counters.Replayed)
 	addCounter("registrations_lost_total", "Registrations that the guard had dropped.", counters.LostRegistrations)
 	for _, cause := range []protocol.Code{protocol.CodeNone, protocol.CodeCancelled, protocol.CodeWorkerLost,
-		protocol.CodeWorkerError, protocol.CodePreempted, protocol.CodeTimeout} {
+		protocol.CodeWorkerError, protocol.CodePreempted, protocol.CodeTimeout, protocol.CodeOutputTooLarge,
+		protocol.CodeResultStorageFull} {
 		outcome := cause.String()
 		if cause == protocol.CodeNone {
 			outcome = "completed"

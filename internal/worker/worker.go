@@ -7,27 +7,15 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 	"github.com/floorguard/floorguard/internal/net/pki"
-	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/net/transport"
 	"github.com/floorguard/floorguard/internal/worker/backend"
-	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/executionlog"
 	"github.com/floorguard/floorguard/internal/worker/simulator"
-)
-
-const (
-	shutdownPollInterval = 20 * time.Millisecond
-	// withdrawalTimeout bounds the wait for the guard to commit WorkerStopping; the lease has expired by then.
-	withdrawalTimeout = 2 * time.Second
-	// shutdownIdleTime covers assignments that were committed before the withdrawal
-	// but not yet dispatched, and results that are still in a socket buffer.
-	shutdownIdleTime = 500 * time.Millisecond
 )
 
 // Run serves until ctx ends, then withdraws the workers' capacity and finishes their tickets.
@@ -64,6 +52,9 @@ func Run(ctx context.Context, config Config) error {
 	start := func(run func(context.Context)) { group.Go(func() error { run(serving); return nil }) }
 
 	a := newAgent(&config, loop)
+	if err := a.loadResults(); err != nil {
+		return err
+	}
 	if config.Backend.URL == "" {
 		a.simulator = simulator.New(config.Simulator, a.host, recorder)
 	}
@@ -102,36 +93,11 @@ func Run(ctx context.Context, config Config) error {
 
 	select {
 	case <-ctx.Done():
-		a.drainJobs(serving)
+		a.shutDown(serving)
 	case <-a.endpoint.Lineage.GetEpochEnd():
 		group.Go(func() error { return transport.ErrNewEpoch })
 	case <-serving.Done():
 	}
 	stopServing()
 	return group.Wait()
-}
-
-// drainJobs reports WorkerStopping and returns once no ticket is open and no more can be expected.
-func (a *agent) drainJobs(ctx context.Context) {
-	a.config.Logger.Info("withdrawing capacity and finishing open jobs", "timeout", a.config.ShutdownTimeout.String())
-	a.Update(func(_ protocol.Time, host *core.Host) { host.BeginShutdown() })
-	begin := time.Now()
-	idleSince, started := begin, uint64(0)
-	for ctx.Err() == nil && time.Since(idleSince) < shutdownIdleTime {
-		time.Sleep(shutdownPollInterval)
-		a.Update(func(now protocol.Time, host *core.Host) {
-			busy := host.GetOpenJobCount() > 0 || host.Counters.Started != started
-			started = host.Counters.Started
-			for _, worker := range host.GetWorkers() {
-				busy = busy || (worker.Lease.Health != protocol.WorkerStopping && time.Since(begin) < withdrawalTimeout)
-				if time.Since(begin) >= a.config.ShutdownTimeout {
-					host.SetAvailable(now, worker, false)
-					host.AbortJobs(now, worker, protocol.CodeWorkerLost)
-				}
-			}
-			if busy && time.Since(begin) < a.config.ShutdownTimeout {
-				idleSince = time.Now()
-			}
-		})
-	}
 }

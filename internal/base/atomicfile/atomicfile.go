@@ -1,9 +1,10 @@
-// Package atomicfile replaces small files so that a reader, or a restart after power loss,
+// Package atomicfile replaces files so that a reader, or a restart after power loss,
 // sees either the old content or the new content.
 package atomicfile
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,12 +14,20 @@ import (
 
 // Write durably replaces the file at path with data and sets its permissions to mode.
 func Write(path string, data []byte, mode fs.FileMode) error {
+	return WriteFunc(path, mode, func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// WriteFunc is Write for content that write produces.
+func WriteFunc(path string, mode fs.FileMode, write func(io.Writer) error) error {
 	directory := filepath.Dir(path)
 	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
+	err = write(file)
 	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}

@@ -13,23 +13,20 @@ const (
 	redialDelay = 50 * time.Millisecond
 	// silentRedialDelay replaces redialDelay for a worker that has missed heartbeats.
 	silentRedialDelay = 400 * time.Millisecond
-	// fetchTimeout is how long a fetch may make no progress before the output counts as expired.
-	fetchTimeout = 2 * time.Second
 	// bulkBytes is the body size from which a best-effort dispatch uses a second
 	// connection, so that it does not delay assured dispatches.
 	bulkBytes = 64 << 10
 )
 
-// call is a request's exchange with the worker about one assignment, or a fetch.
+// call is a request's exchange with the worker about one assignment, or a fetch of a closed ticket's output.
 type call struct {
 	assignment protocol.AssignmentID // 0 for a fetch
-	worker     protocol.WorkerID
 	// incarnation is the worker's, from the catalog.
 	incarnation protocol.Incarnation
 	// link is the connection that carries the call or will; linkIndex is its index in link.calls.
 	link      *Link
 	linkIndex int
-	// handle is that of the Dispatch on link, or 0 while the link is not connected.
+	// handle names the call in the messages on link, or 0 while the link is not connected.
 	handle uint64
 	// written is set once any Dispatch of this assignment may have reached the worker.
 	written, rewritten bool
@@ -39,6 +36,10 @@ type call struct {
 	outputExpired bool
 	hasReport     bool
 	report        protocol.Report
+	reading       reading
+	// heardAt is the uptime at which a fetch last heard its worker. isWrongWorker says that another process answered.
+	heardAt       time.Duration
+	isWrongWorker bool
 }
 
 func (c *call) isPending() bool { return c.retryAt != 0 }
@@ -50,7 +51,10 @@ func (m *Machine) resetCall(request *Request, assignment protocol.AssignmentID) 
 
 // endCall stops the replies to the call and any retry.
 func (m *Machine) endCall(request *Request) {
-	if call := &request.call; call.handle != 0 {
+	if call := &request.call; call.handle != 0 && call.assignment != 0 {
+		if request.HasDeliveredContent { // The worker asks only attached gateways.
+			m.links.flushAcks(call.link)
+		}
 		m.output.SendToWorker(call.link, protocol.FrameDetach, &protocol.Detach{Handle: call.handle})
 	}
 	m.unlinkCall(request)
@@ -68,6 +72,7 @@ func (m *Machine) unlinkCall(request *Request) {
 	call.link = nil
 	call.handle = 0
 	call.retryAt = 0
+	call.reading = reading{}
 }
 
 func (m *Machine) retryCall(request *Request, delay time.Duration) {
@@ -75,78 +80,95 @@ func (m *Machine) retryCall(request *Request, delay time.Duration) {
 	m.addWaiting(request)
 }
 
+// tickCall repeats a call that has failed, or continues its transfer.
+func (m *Machine) tickCall(request *Request) {
+	if !request.call.isPending() {
+		m.readOutput(request)
+	} else if m.now >= request.call.retryAt {
+		m.startCall(request)
+	}
+}
+
 // startCall dispatches the request's assignment or, once the ticket has closed, fetches its output.
 func (m *Machine) startCall(request *Request) {
-	call := &request.call
-	call.worker, call.retryAt = request.Status.Worker, 0
-	worker := m.catalog.GetWorker(call.worker)
-	if worker == nil && call.worker > m.catalog.LastWorkerID {
-		m.retryCall(request, 0)
-		return
+	call, id, isFetch := &request.call, request.Status.Worker, request.phase == phaseFetching
+	call.retryAt = 0
+	worker := m.catalog.GetWorker(id)
+	if isFetch {
+		worker = m.catalog.FindWorkerOrSuccessor(id)
 	}
 	var link *Link
-	if !m.catalog.IsWorkerLost(call.worker) {
-		link = m.acquireLink(
-			linkName{worker.Address, len(request.Body) >= bulkBytes && request.Status.Class == protocol.BestEffort},
-		)
-	} else if request.phase == phaseFetching {
+	switch {
+	case worker == nil && id > m.catalog.LastWorkerID:
+		m.retryCall(request, 0)
+		return
+	case worker == nil && isFetch:
 		m.finishRequest(request, VerdictAnswered)
 		return
+	case isFetch || !m.catalog.IsWorkerLost(id):
+		isBulk := !isFetch && len(request.Body) >= bulkBytes && request.Status.Class == protocol.BestEffort
+		link = m.links.acquire(linkName{worker.Address, isBulk}, m.now, m.uptime)
 	}
 	if link == nil {
-		m.handleCallFailure(request)
+		m.handleCallFailure(request, false)
 		return
 	}
 	if len(link.calls) == 0 && link.connected {
-		link.silentSince = m.uptime
-		link.pinged = false
-		link.suspected = false
+		link.resetSilence(m.uptime)
 	}
 	call.incarnation = worker.Incarnation
 	call.link = link
 	call.linkIndex = len(link.calls)
 	link.calls = append(link.calls, request)
 	if link.connected {
-		m.writeDispatch(request)
+		m.writeCall(request)
 	}
 }
 
-func (m *Machine) writeDispatch(request *Request) {
+// writeCall sends the call's first message on its connected link.
+func (m *Machine) writeCall(request *Request) {
 	call := &request.call
 	m.lastCall++
 	call.handle = m.lastCall
 	m.calls.addRequest(call.handle, request)
-	m.dispatch = protocol.Dispatch{
-		Handle:   call.handle,
-		Worker:   call.incarnation,
-		Shard:    request.Shard,
-		Ticket:   request.Status.Decision,
-		Endpoint: request.Endpoint,
-		Stream:   request.Attempt.Stream,
-		Size:     request.Attempt.Size,
-	}
+	request.lastLink = call.link
 	if request.phase == phaseFetching {
-		call.assignment = 0
-	} else {
-		m.dispatch.Assignment = request.Status.Assignment
-		m.dispatch.Trace = request.Trace
-		m.dispatch.Body = request.Body
-		call.written, call.rewritten = true, call.written
+		m.readOutput(request)
+		return
 	}
+	if request.HasDeliveredContent { // The previous link may have lost the Ack.
+		request.acknowledgeContent()
+	}
+	m.dispatch = protocol.Dispatch{
+		Handle:     call.handle,
+		Worker:     call.incarnation,
+		Shard:      request.Shard,
+		Ticket:     request.Status.Decision,
+		Tenant:     request.Attempt.Tenant,
+		Assignment: request.Status.Assignment,
+		Endpoint:   request.Endpoint,
+		Stream:     request.Attempt.Stream,
+		Size:       request.Attempt.Size,
+		Trace:      request.Trace,
+		Body:       request.Body,
+		Acks:       call.link.acks.take(),
+	}
+	call.rewritten = call.written
+	call.written = true
 	m.output.SendToWorker(call.link, protocol.FrameDispatch, &m.dispatch)
 }
 
 // handleCallFailure handles a call that has lost its link or could not get one.
 // A dispatch that was never written is given up, which may prove that the
 // assignment never started. Any other is repeated until the ticket moves on.
-func (m *Machine) handleCallFailure(request *Request) {
+func (m *Machine) handleCallFailure(request *Request, isRefused bool) {
 	delay := redialDelay
-	if worker := m.catalog.GetWorker(request.call.worker); worker != nil && worker.Liveness != catalog.Live {
+	if worker := m.catalog.GetWorker(request.Status.Worker); worker != nil && worker.Liveness != catalog.Live {
 		delay = silentRedialDelay
 	}
 	switch {
 	case request.phase == phaseFetching:
-		m.retryCall(request, delay)
+		m.handleFetchFailure(request, isRefused, delay)
 	case request.call.written:
 		m.reportAssignment(request, protocol.ReportUnreachable, protocol.Outcome{})
 		m.retryCall(request, delay)
@@ -182,25 +204,7 @@ func (m *Machine) findCall(now time.Duration, link *Link, handle uint64) *Reques
 	return nil
 }
 
-// HandleChunk takes a part of a stream.
-func (m *Machine) HandleChunk(now time.Duration, link *Link, chunk *protocol.Chunk) {
-	request := m.findCall(now, link, chunk.Handle)
-	if request == nil || request.abandoned || !request.Attempt.Stream {
-		return
-	}
-	if request.phase == phaseFetching {
-		request.deadline = m.uptime + fetchTimeout
-	}
-	if chunk.Offset > request.StreamedBytes {
-		request.call.outputExpired = true
-	} else if skipped := request.StreamedBytes - chunk.Offset; skipped < uint64(len(chunk.Data)) {
-		m.output.Deliver(request, chunk.Data[skipped:])
-		request.StreamedBytes = chunk.Offset + uint64(len(chunk.Data))
-		request.HasDeliveredContent = chunk.HasContent
-	}
-}
-
-// HandleResult takes the end of a call.
+// HandleResult takes the end of a Dispatch. Output that it leaves out is fetched once the outcome is committed.
 func (m *Machine) HandleResult(now time.Duration, link *Link, result *protocol.Result) {
 	request := m.findCall(now, link, result.Handle)
 	if request == nil {
@@ -209,18 +213,13 @@ func (m *Machine) HandleResult(now time.Duration, link *Link, result *protocol.R
 	call := &request.call
 	m.unlinkCall(request)
 	if result.State == protocol.JobFinished {
-		call.outputExpired = call.outputExpired || result.BodyExpired
-		request.HasOutput = !call.outputExpired
+		request.HasOutput = !result.BodyExpired && result.OutputBytes <= request.StreamedBytes
 		request.RetryAfter = result.RetryAfter
 		if !request.Async && !request.abandoned {
 			request.Response = slices.Clone(result.Body)
 		}
 	}
 	switch {
-	case request.phase == phaseFetching && (result.State == protocol.JobFinished || call.assignment == 0):
-		m.finishRequest(request, VerdictAnswered)
-	case request.phase == phaseFetching: // another assignment produced the outcome
-		m.startCall(request)
 	case result.State == protocol.JobFinished:
 		m.reportAssignment(request, protocol.ReportFinished, result.Outcome)
 	case result.State == protocol.JobRejected:

@@ -55,6 +55,11 @@ type harness struct {
 	detaches    int
 	stream      []byte
 	finished    []*Request
+	// reads are the unanswered Reads. acks are those of Dispatches, and of ackMessageCount other messages.
+	reads           []protocol.Read
+	acks            []protocol.Ack
+	ackMessageCount int
+	isClientFull    bool
 }
 
 func newHarness(t *testing.T, shardCount int, routing Routing) *harness {
@@ -326,14 +331,27 @@ func (h *harness) SendToWorker(link *Link, frame protocol.Frame, message codec.C
 	switch frame {
 	case protocol.FrameDispatch:
 		h.dispatches = append(h.dispatches, *message.(*protocol.Dispatch))
+		h.acks = append(h.acks, h.getLastDispatch().Acks...)
 	case protocol.FramePing:
 		h.workerPings++
+	case protocol.FrameRead:
+		h.reads = append(h.reads, *message.(*protocol.Read))
+	case protocol.FrameAcks:
+		h.ackMessageCount++
+		h.acks = append(h.acks, message.(*protocol.Acks).Acks...)
 	default:
 		h.detaches++
 	}
 }
 
 func (h *harness) Admit(*Request) {}
+
+func (h *harness) GetOutputRoom(*Request) int {
+	if h.isClientFull {
+		return 0
+	}
+	return 4 * protocol.OutputBlockBytes
+}
 
 func (h *harness) Deliver(_ *Request, data []byte) { h.stream = append(h.stream, data...) }
 

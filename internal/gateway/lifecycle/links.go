@@ -1,9 +1,9 @@
 package lifecycle
 
 import (
-	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
@@ -19,74 +19,15 @@ const (
 // predialInterval is the time between two searches for worker processes without a link.
 const predialInterval = 500 * time.Millisecond
 
-type linkName struct {
-	address string
-	bulk    bool
-}
-
-// Link is one connection to a worker process, shared by the workers that it
-// hosts. It is never reused after it closes.
-type Link struct {
-	Address string
-	// Attachment is for the Output's own use.
-	Attachment any
-
-	name              linkName
-	connected, closed bool
-	calls             []*Request
-	usedAt            time.Duration
-	silentSince       time.Duration // in uptime
-	pinged, suspected bool
-}
-
-// acquireLink returns the link with that name, dialing if there is none. It
-// returns nil if MaxWorkerLinks are open and none is idle.
-func (m *Machine) acquireLink(name linkName) *Link {
-	if link := m.linksByName[name]; link != nil {
-		return link
-	}
-	if len(m.linksByName) >= m.config.MaxWorkerLinks {
-		var oldest *Link
-		for _, link := range m.links {
-			if !link.closed && len(link.calls) == 0 && (oldest == nil || link.usedAt < oldest.usedAt) {
-				oldest = link
-			}
-		}
-		if oldest == nil {
-			return nil
-		}
-		m.closeLink(oldest)
-	}
-	link := &Link{Address: name.address, name: name, usedAt: m.now, silentSince: m.uptime}
-	m.links, m.linksByName[name] = append(m.links, link), link
-	m.statistics.WorkerDials++
-	m.output.DialWorker(link)
-	return link
-}
-
-func (m *Machine) closeLink(link *Link) {
-	if !link.closed {
-		link.connected, link.closed = false, true
-		delete(m.linksByName, link.name)
-		m.output.CloseWorker(link)
-		m.failCalls(link)
-	}
-}
-
-func (m *Machine) failCalls(link *Link) {
-	for len(link.calls) > 0 {
-		request := link.calls[len(link.calls)-1]
-		m.unlinkCall(request)
-		m.handleCallFailure(request)
-	}
-}
+// storageFullShedTime is how long a StorageFull holds. A worker repeats it several times within that time.
+const storageFullShedTime = 500 * time.Millisecond
 
 // HandleWorkerConnect reports that the link's dial succeeded.
 func (m *Machine) HandleWorkerConnect(now time.Duration, link *Link) {
 	m.HandleWorkerPong(now, link)
 	link.connected = !link.closed
 	for _, request := range link.calls {
-		m.writeDispatch(request)
+		m.writeCall(request)
 	}
 }
 
@@ -96,39 +37,81 @@ func (m *Machine) HandleWorkerDisconnect(now time.Duration, link *Link) {
 	m.closeLink(link)
 }
 
+// HandleWorkerFrame decodes and handles a frame from a worker. After an error, close the connection.
+func (m *Machine) HandleWorkerFrame(now time.Duration, link *Link, frame protocol.Frame, payload []byte) (err error) {
+	switch frame {
+	case protocol.FrameChunk:
+		err = codec.Decode(payload, &m.chunk)
+		if err == nil {
+			m.HandleChunk(now, link, &m.chunk)
+		}
+	case protocol.FrameResult:
+		err = codec.Decode(payload, &m.result)
+		if err == nil {
+			m.HandleResult(now, link, &m.result)
+		}
+	case protocol.FrameAckRequest:
+		var request protocol.AckRequest
+		err = codec.Decode(payload, &request)
+		if err == nil {
+			m.HandleAckRequest(now, link, &request)
+		}
+	case protocol.FrameStorageFull:
+		var full protocol.StorageFull
+		err = codec.Decode(payload, &full)
+		if err == nil {
+			m.HandleStorageFull(now, link, &full)
+		}
+	default:
+		m.HandleWorkerPong(now, link)
+	}
+	return err
+}
+
 // HandleWorkerPong reports that the worker process answered.
 func (m *Machine) HandleWorkerPong(now time.Duration, link *Link) {
 	m.setTime(now)
-	link.silentSince = m.uptime
-	link.pinged = false
-	link.suspected = false
+	link.heardAt = m.uptime
+	link.resetSilence(m.uptime)
 }
 
-// predialWorkers connects to every worker process of a small fleet before a request needs it. When load
-// begins, each would otherwise run the TLS handshakes of all gateways at once.
-func (m *Machine) predialWorkers() {
-	var addresses []string
-	for index := range m.catalog.Workers {
-		if worker := &m.catalog.Workers[index]; worker.CountsAsCapacity() && !slices.Contains(addresses, worker.Address) {
-			addresses = append(addresses, worker.Address)
-			if len(addresses) > m.config.MaxPredialedWorkers {
-				return
-			}
-		}
+// HandleStorageFull sheds the best-effort requests for whose results the worker has no room.
+func (m *Machine) HandleStorageFull(now time.Duration, link *Link, full *protocol.StorageFull) {
+	m.HandleWorkerPong(now, link)
+	model := m.catalog.FindModel(full.Model)
+	if model == nil {
+		return
 	}
-	for _, address := range addresses {
-		if len(m.linksByName) < m.config.MaxWorkerLinks {
-			m.acquireLink(linkName{address: address})
-		}
+	for _, tenant := range full.Tenants {
+		key := poolKey{tenant, model.ID}
+		hint := m.shedHints[key]
+		hint.until = max(hint.until, now+storageFullShedTime)
+		m.shedHints[key] = hint
+	}
+}
+
+func (m *Machine) closeLink(link *Link) {
+	m.links.close(link)
+	m.failCalls(link)
+}
+
+func (m *Machine) failCalls(link *Link) {
+	for len(link.calls) > 0 {
+		request := link.calls[len(link.calls)-1]
+		m.unlinkCall(request)
+		m.handleCallFailure(request, link.IsRefused)
 	}
 }
 
 func (m *Machine) tickLinks() {
 	if m.now >= m.nextPredial {
 		m.nextPredial = m.now + predialInterval
-		m.predialWorkers()
+		m.links.predial(m.catalog.Workers, m.config.MaxPredialedWorkers, m.now, m.uptime)
 	}
-	for _, link := range m.links {
+	for _, link := range m.links.all {
+		if link.acks.isDue || m.now-link.usedAt > maxAckIdleTime {
+			m.links.flushAcks(link)
+		}
 		switch silence := m.uptime - link.silentSince; {
 		case link.connected && len(link.calls) == 0:
 			if m.now-link.usedAt > linkIdleTimeout {
@@ -149,5 +132,5 @@ func (m *Machine) tickLinks() {
 			}
 		}
 	}
-	m.links = slices.DeleteFunc(m.links, func(link *Link) bool { return link.closed })
+	m.links.removeClosed()
 }

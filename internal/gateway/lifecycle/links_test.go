@@ -8,7 +8,7 @@ import (
 
 func TestOnlyASmallFleetIsDialedInAdvance(t *testing.T) {
 	h := newHarness(t, 1, RouteDirect)
-	h.config.MaxWorkerLinks, h.config.MaxPredialedWorkers = 10, 1
+	h.links.maxCount, h.config.MaxPredialedWorkers = 10, 1
 	h.runFor(predialInterval + 2*linkTickInterval)
 	require.Empty(t, h.dialed)
 

@@ -76,7 +76,10 @@ type Output interface {
 
 	// Admit says that the request holds a ticket.
 	Admit(*Request)
-	// Deliver passes the next part of a stream; Request.StreamedBytes does not yet count it.
+	// GetOutputRoom returns how many more bytes the request's client may be given now.
+	GetOutputRoom(*Request) int
+	// Deliver passes the next part of a stream, or of a completed response that is longer than
+	// protocol.OutputBlockBytes. Request.StreamedBytes does not yet count it.
 	Deliver(*Request, []byte)
 	// Finish is the last call for a request, made exactly once.
 	Finish(*Request)
@@ -128,20 +131,21 @@ type Machine struct {
 	delayedCount       int
 	delayedIntervalEnd time.Duration
 
-	lastCall    uint64
-	calls       handleTable
-	links       []*Link
-	linksByName map[linkName]*Link
+	lastCall uint64
+	calls    handleTable
+	links    linkPool
 
 	batch    protocol.ShardRequest
 	dispatch protocol.Dispatch
+	chunk    protocol.Chunk
+	result   protocol.Result
 }
 
 // New returns a Machine, which at once asks output to connect to config.Guards.
 func New(config Config, output Output) *Machine {
 	m := &Machine{config: config, output: output, catalog: &catalog.Catalog{},
 		requests: newHandleTable(), queryLane: newLane(), targetDelay: maxTargetDelay, shedHints: map[poolKey]shedHint{},
-		calls: newHandleTable(), linksByName: map[linkName]*Link{}}
+		calls: newHandleTable(), links: newLinkPool(output, config.MaxWorkerLinks)}
 	for _, address := range config.Guards {
 		m.addGuard(&Guard{Address: address, configured: true})
 	}
@@ -159,7 +163,9 @@ func (m *Machine) FindRequest(handle uint64) *Request { return m.requests.getReq
 
 // GetStatistics returns the counters and gauges.
 func (m *Machine) GetStatistics() Statistics {
-	m.statistics.OpenRequests, m.statistics.WorkerLinks = m.requests.count, len(m.links)
+	m.statistics.OpenRequests = m.requests.count
+	m.statistics.WorkerLinks = len(m.links.all)
+	m.statistics.WorkerDials = m.links.dialCount
 	m.statistics.BestEffortLimit = laneCapacity
 	for _, s := range m.sessions {
 		m.statistics.BestEffortLimit = min(m.statistics.BestEffortLimit, s.lane.limit)

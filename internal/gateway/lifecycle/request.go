@@ -72,10 +72,14 @@ type Request struct {
 	Status protocol.Update
 	// FloorRPS is the floor of the request's contract, or 0.
 	FloorRPS uint32
-	// HasOutput says that the worker returned all output: Response, or the delivered stream.
-	HasOutput     bool
-	Response      []byte
-	StreamedBytes uint64
+	// HasOutput says that the worker returned all output: Response, or what was passed to Output.Deliver.
+	HasOutput bool
+	// IsOutputUnavailable, without HasOutput, says that the worker could not be reached and may still have the output.
+	IsOutputUnavailable bool
+	Response            []byte
+	// StreamedBytes counts the bytes that were passed to Output.Deliver. OutputBytes is the length
+	// of such an output, or of a running stream so far.
+	StreamedBytes, OutputBytes uint64
 	// HasDeliveredContent says that the streamed bytes include generated content.
 	HasDeliveredContent bool
 	// RetryAfter is the model server's hint with its refusal, or 0.
@@ -93,11 +97,14 @@ type Request struct {
 	abandoned      bool
 	// stop is the reason of the cancelling Release, or StopNone.
 	stop protocol.StopReason
-	// deadline ends phaseParked, phaseUndecided, phasePolling and phaseFetching.
+	// deadline ends phaseParked, phaseUndecided and phasePolling.
 	deadline time.Duration
 	// minExpiryUptime must also have passed to end phaseParked or phaseUndecided.
 	minExpiryUptime time.Duration
 	call            call
+	// lastLink is the latest link that carried a call. hasRead says that any call has sent a Read.
+	lastLink *Link
+	hasRead  bool
 }
 
 func (r *Request) getKey() protocol.RequestKey {

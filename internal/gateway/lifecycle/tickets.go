@@ -90,9 +90,7 @@ func (m *Machine) restateRequest(request *Request) {
 		if request.call.hasReport {
 			enqueue(m, s, &s.pending.reports, request.call.report)
 		}
-		if request.stop != protocol.StopNone {
-			m.sendRelease(request, request.stop)
-		}
+		m.reportAbsence(request)
 	case request.phase != phaseUndecided:
 	case request.Kind != KindExecute:
 		kinds := [...]protocol.QueryKind{
@@ -113,18 +111,24 @@ func (m *Machine) restateRequest(request *Request) {
 	}
 }
 
-func (m *Machine) sendRelease(request *Request, reason protocol.StopReason) {
-	s := request.session
-	enqueue(
-		m,
-		s,
-		&s.pending.releases,
-		protocol.Release{Handle: request.Attempt.Handle, Ticket: request.Status.Decision, Reason: reason},
-	)
+func (m *Machine) sendRelease(request *Request, release protocol.Release) {
+	release.Handle = request.Attempt.Handle
+	release.Ticket = request.Status.Decision
+	enqueue(m, request.session, &request.session.pending.releases, release)
+}
+
+// reportAbsence tells the leader if the client of a held ticket has left. A stream that keeps
+// running says so too, because it must not keep the client's retry from cancelling.
+func (m *Machine) reportAbsence(request *Request) {
+	if request.stop != protocol.StopNone {
+		m.sendRelease(request, protocol.Release{Reason: request.stop})
+	} else if request.abandoned && request.Attempt.Stream {
+		m.sendRelease(request, protocol.Release{KeepsHold: true})
+	}
 }
 
 // Abandon reports that the client has left. A request without an Idempotency-Key
-// is cancelled, and so is a stream that has delivered output.
+// is cancelled, and so is a stream that has delivered generated content.
 func (m *Machine) Abandon(now time.Duration, request *Request) {
 	m.detachClient(now, request, request.HasDeliveredContent)
 }
@@ -138,22 +142,24 @@ func (m *Machine) detachClient(now time.Duration, request *Request, hasLeftStrea
 	if request.phase == phaseFinished || request.abandoned {
 		return
 	}
-	request.abandoned, request.Wait = true, 0
+	request.abandoned = true
+	request.Wait = 0
 	switch {
 	case request.Kind == KindLookup || request.phase == phaseFetching:
 		m.finishRequest(request, VerdictUnavailable)
 		return
 	case request.Kind != KindExecute:
 	case hasLeftStream:
-		request.stop = protocol.StopCancel
+		request.stop = protocol.StopCancelBilled
 	case request.Attempt.GeneratedID:
 		request.stop = protocol.StopCancelUnbilled
 	}
-	if request.phase == phaseHolding && request.stop != protocol.StopNone {
-		m.sendRelease(request, request.stop)
-		if !request.call.written {
-			m.endCall(request)
-		}
+	if request.phase != phaseHolding {
+		return
+	}
+	m.reportAbsence(request)
+	if request.stop != protocol.StopNone && !request.call.written {
+		m.endCall(request)
 	}
 }
 
@@ -207,8 +213,8 @@ func (m *Machine) handleDecision(request *Request, update *protocol.Update) {
 	}
 	request.phase = phaseHolding
 	m.output.Admit(request)
-	if request.stop != protocol.StopNone && isOpen(update.State) {
-		m.sendRelease(request, request.stop)
+	if isOpen(update.State) {
+		m.reportAbsence(request)
 	}
 	m.handleTicketState(request, update)
 }
@@ -235,31 +241,6 @@ func (m *Machine) handleTicketState(request *Request, update *protocol.Update) {
 	}
 }
 
-// needsOutput reports whether the answer about a closed ticket includes output that a worker may have.
-func (r *Request) needsOutput() bool {
-	outcome := &r.Status.Outcome
-	if r.HasOutput || r.abandoned || r.Async || r.Status.Worker == 0 {
-		return false
-	} else if r.Kind != KindExecute {
-		return outcome.Cause == protocol.CodeNone && !r.Status.Stream
-	}
-	return outcome.Cause == protocol.CodeNone || outcome.BackendStatus != 0
-}
-
-// collectOutput finishes a request whose ticket has closed, after fetching the output if it is missing.
-func (m *Machine) collectOutput(request *Request) {
-	if !request.needsOutput() || request.call.outputExpired {
-		m.finishRequest(request, VerdictAnswered)
-		return
-	}
-	request.phase, request.deadline = phaseFetching, m.uptime+fetchTimeout
-	m.addWaiting(request)
-	if call := &request.call; call.link == nil || !call.link.connected || call.worker != request.Status.Worker {
-		m.resetCall(request, 0)
-		m.startCall(request)
-	}
-}
-
 func (m *Machine) finishRequest(request *Request, verdict Verdict) {
 	if request.Kind == KindExecute && request.phase <= phaseUndecided &&
 		(verdict == VerdictShed || verdict == VerdictUnavailable) {
@@ -278,13 +259,19 @@ func (m *Machine) finishRequest(request *Request, verdict Verdict) {
 	m.endCall(request)
 	request.session.removeRequest(request)
 	m.requests.removeRequest(request.Attempt.Handle)
-	request.phase, request.Verdict = phaseFinished, verdict
+	request.phase = phaseFinished
+	request.Verdict = verdict
+	m.acknowledgeOutput(request)
 	m.output.Finish(request)
 }
 
 func (m *Machine) releaseAndFail(request *Request) {
 	if request.phase == phaseHolding {
-		m.sendRelease(request, request.stop)
+		// A client without an Idempotency-Key cannot resume, and the interruption is not its own.
+		if request.stop == protocol.StopNone && request.Attempt.GeneratedID && !request.Async {
+			request.stop = protocol.StopCancelUnbilled
+		}
+		m.sendRelease(request, protocol.Release{Reason: request.stop})
 	}
 	m.finishRequest(request, VerdictUnavailable)
 }
@@ -311,7 +298,8 @@ func (m *Machine) tickRequests() {
 		m.tickWaiting(request)
 	}
 	m.waiting = slices.DeleteFunc(m.waiting, func(request *Request) bool {
-		request.inWaiting = request.phase != phaseFinished && (request.phase != phaseHolding || request.call.isPending())
+		request.inWaiting = request.phase != phaseFinished &&
+			(request.phase != phaseHolding || request.call.isPending() || request.isBehind())
 		return !request.inWaiting
 	})
 	if m.now < m.nextExpiry {
@@ -345,9 +333,9 @@ func (m *Machine) tickWaiting(request *Request) {
 		request.phase = phaseUndecided
 		m.setDecisionDeadline(request, 0)
 		m.restateRequest(request)
-	case request.phase == phaseFetching && m.uptime >= request.deadline:
-		m.finishRequest(request, VerdictAnswered)
-	case request.call.isPending() && m.now >= request.call.retryAt:
-		m.startCall(request)
+	case request.phase == phaseFetching:
+		m.tickFetch(request)
+	case request.phase == phaseHolding:
+		m.tickCall(request)
 	}
 }

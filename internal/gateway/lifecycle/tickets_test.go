@@ -126,43 +126,12 @@ func TestDispatchWaitsForCatalogWithNewWorker(t *testing.T) {
 	require.Len(t, h.dispatches, 1)
 }
 
-func TestStreamResumesWithoutRepeatingBytes(t *testing.T) {
-	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
-	request.Attempt.Stream = true
-	link := h.startRunning(request)
-	h.HandleChunk(h.time, link, &protocol.Chunk{Handle: h.getLastDispatch().Handle, HasContent: true, Data: []byte("abc")})
-	h.HandleWorkerDisconnect(h.time, link)
-	h.update(request, completedOnWorker1)
-	link = h.connectWorker()
-	require.Zero(t, h.getLastDispatch().Assignment.ID, "a closed ticket is fetched")
-	h.HandleChunk(h.time, link, &protocol.Chunk{Handle: h.getLastDispatch().Handle, Data: []byte("abcdef")})
-	h.sendResult(link, protocol.Result{})
-	require.Equal(t, "abcdef", string(h.stream))
-	require.True(t, request.HasOutput)
-	require.Len(t, h.finished, 1)
-}
-
-func TestReplayWithoutCachedOutput(t *testing.T) {
-	for name, fail := range map[string]func(*harness){
-		"expired":     func(h *harness) { h.sendResult(h.connectWorker(), protocol.Result{State: protocol.JobExpired}) },
-		"evicted":     func(h *harness) { h.sendResult(h.connectWorker(), protocol.Result{BodyExpired: true}) },
-		"unreachable": func(h *harness) { h.runFor(fetchTimeout + time.Second) },
-	} {
-		h := newHarness(t, 1, RouteAuto)
-		request := h.submit(newRequest(assuredTenant))
-		h.update(request, completedOnWorker1)
-		fail(h)
-		require.Len(t, h.finished, 1, name)
-		require.False(t, request.HasOutput, name)
-		require.Empty(t, h.takeReportKinds(), name)
-	}
-}
-
 func TestAbandonCancelsByRequestIDAndOutput(t *testing.T) {
 	for _, test := range []struct {
 		generatedID, streamed bool
 		expected              protocol.StopReason
-	}{{false, false, protocol.StopNone}, {true, false, protocol.StopCancelUnbilled}, {false, true, protocol.StopCancel}, {true, true, protocol.StopCancel}} {
+	}{{false, false, protocol.StopNone}, {true, false, protocol.StopCancelUnbilled},
+		{false, true, protocol.StopCancelBilled}, {true, true, protocol.StopCancelBilled}} {
 		h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
 		request.Attempt.GeneratedID, request.Attempt.Stream = test.generatedID, true
 		if link := h.startRunning(request); test.streamed {
@@ -170,11 +139,9 @@ func TestAbandonCancelsByRequestIDAndOutput(t *testing.T) {
 		}
 		h.Abandon(h.time, request)
 		h.runFor(5 * time.Millisecond)
-		if releases := h.takeItems().Releases; test.expected == protocol.StopNone {
-			require.Empty(t, releases)
-		} else {
-			require.Equal(t, []protocol.Release{{Handle: request.Attempt.Handle, Ticket: 50, Reason: test.expected}}, releases)
-		}
+		expected := protocol.Release{Handle: request.Attempt.Handle, Ticket: 50, Reason: test.expected,
+			KeepsHold: test.expected == protocol.StopNone}
+		require.Equal(t, []protocol.Release{expected}, h.takeItems().Releases)
 		require.Empty(t, h.finished, "the hold lasts until the leader ends it")
 	}
 }
@@ -194,7 +161,8 @@ func TestEvictedStreamIsNotBilledAsAbandoned(t *testing.T) {
 				releases,
 			)
 		} else {
-			require.Empty(t, releases, "the ticket keeps running for the retry")
+			require.Equal(t, []protocol.Release{{Handle: request.Attempt.Handle, Ticket: 50, KeepsHold: true}}, releases,
+				"the ticket keeps running for the retry")
 		}
 	}
 }

@@ -270,7 +270,7 @@ func (l *Leader) registerWorkers(updates *workerUpdates) {
 		worker := catalog.Worker{ID: change.LastWorkerID, Incarnation: heartbeat.Incarnation, Registration: registration,
 			ModelID: model, Health: heartbeat.Health}
 		if previous := tracker.byName[registration.Name]; previous != nil {
-			worker.Drained = previous.Drained
+			worker.Succeed(previous)
 			change.RemovedWorkers = append(change.RemovedWorkers, previous.ID)
 		}
 		tracker.renewals[worker.ID] = renewal{

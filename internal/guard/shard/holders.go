@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/record"
@@ -16,6 +17,9 @@ type holder struct {
 	handle  uint64
 	// stopReason is set once its client has left and the ticket should be cancelled.
 	stopReason protocol.StopReason
+	// isAbsent says that its client has left, at leftAt.
+	isAbsent bool
+	leftAt   time.Duration
 }
 
 func (h holder) isReachable() bool { return !h.session.expired && h.epoch == h.session.reply.Epoch }
@@ -86,15 +90,18 @@ func (l *Leader) handleRelease(from *session, release protocol.Release) {
 	if index < 0 {
 		return
 	}
-	if release.Reason == protocol.StopNone {
+	if release.Reason == protocol.StopNone && !release.KeepsHold {
 		open.holders = slices.Delete(open.holders, index, index+1)
 	} else {
-		open.holders[index].stopReason = release.Reason
+		absent := &open.holders[index]
+		absent.stopReason = release.Reason
+		absent.isAbsent = true
+		absent.leftAt = l.elapsed
 	}
 	l.reviewTicket(open)
 }
 
-// reviewHolders drops ended holds, and cancels the ticket if all its clients have left.
+// reviewHolders drops ended holds, and cancels the ticket if all its clients have left and one of them cancels.
 func (l *Leader) reviewHolders(open *ticket) {
 	if len(open.holders) > 0 && !slices.ContainsFunc(open.holders, func(h holder) bool { return !h.session.expired }) {
 		open.heldAt = l.elapsed - protocol.SessionTimeout // Their silence counts toward resumeGrace.
@@ -104,26 +111,37 @@ func (l *Leader) reviewHolders(open *ticket) {
 		return
 	}
 	open.heldAt = l.elapsed
-	if slices.ContainsFunc(open.holders, func(h holder) bool { return h.stopReason == protocol.StopNone }) {
-		open.holders = slices.DeleteFunc(open.holders, func(h holder) bool {
-			isReleased := h.stopReason != protocol.StopNone && h.isReachable()
-			if isReleased {
-				update := l.sessions.addUpdate(h.session, h.handle)
-				update.State, update.Decision = protocol.StateReleased, l.getState(open).ID
-			}
-			return isReleased
-		})
+	if slices.ContainsFunc(open.holders, func(h holder) bool { return !h.isAbsent }) {
+		l.releaseCancellingHolders(open)
 		return
 	}
 	// A duplicate may not have restated its hold to a new leader yet.
 	if l.getState(open).Shared && l.elapsed < resumeGrace {
 		return
 	}
-	reason := protocol.StopCancelUnbilled
-	if slices.ContainsFunc(open.holders, func(h holder) bool { return h.stopReason == protocol.StopCancel }) {
-		reason = protocol.StopCancel
+	reason := protocol.StopNone
+	for _, absent := range open.holders {
+		if absent.stopReason != protocol.StopNone && reason != protocol.StopCancelBilled {
+			reason = absent.stopReason
+		}
 	}
-	l.cancelTicket(open, reason)
+	if reason != protocol.StopNone {
+		l.cancelTicket(open, reason)
+	}
+}
+
+// releaseCancellingHolders ends the holds that would cancel a ticket which another client still waits for. That
+// client may have left earlier, and its gateway says so or expires within SessionTimeout, so they last that long.
+func (l *Leader) releaseCancellingHolders(open *ticket) {
+	open.holders = slices.DeleteFunc(open.holders, func(h holder) bool {
+		isReleased := h.stopReason != protocol.StopNone && h.isReachable() && l.elapsed-h.leftAt > protocol.SessionTimeout
+		if isReleased {
+			update := l.sessions.addUpdate(h.session, h.handle)
+			update.State = protocol.StateReleased
+			update.Decision = l.getState(open).ID
+		}
+		return isReleased
+	})
 }
 
 func (l *Leader) cancelTicket(open *ticket, reason protocol.StopReason) {

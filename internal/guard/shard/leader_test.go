@@ -155,24 +155,47 @@ func TestTicketOfLostWorkerFailsForGood(t *testing.T) {
 	assert.Equal(t, protocol.Outcome{Cause: protocol.CodeWorkerLost}, retried.Outcome)
 }
 
+func (f *fixture) release(gateway protocol.Incarnation, held protocol.Update, release protocol.Release) {
+	release.Handle, release.Ticket = held.Handle, held.Decision
+	f.send(gateway, request{Releases: []protocol.Release{release}})
+}
+
 func TestClientThatLeavesCancelsOnlyAsTheLastHolder(t *testing.T) {
 	f := newFixture(t, shard.DefaultGenerationSize)
 	f.run(time.Second)
 	first, second := f.admit(1, "a"), f.admit(2, "a")
-	released := f.send(
-		1,
-		request{Releases: []protocol.Release{{Handle: first.Handle, Ticket: first.Decision, Reason: protocol.StopCancel}}},
-	)
-	assert.Equal(t, protocol.StateReleased, released[0].State)
+	f.release(1, first, protocol.Release{Reason: protocol.StopCancelBilled})
+	var updates []protocol.Update
+	for range 12 {
+		f.run(100 * time.Millisecond)
+		updates = append(updates, f.send(1, request{})...)
+		f.send(2, request{})
+	}
 	assert.Empty(t, f.stops)
-	f.send(
-		2,
-		request{
-			Releases: []protocol.Release{{Handle: second.Handle, Ticket: first.Decision, Reason: protocol.StopCancelUnbilled}},
-		},
-	)
+	f.release(2, second, protocol.Release{Reason: protocol.StopCancelUnbilled})
 	require.Len(t, f.stops, 1)
-	assert.Equal(t, protocol.StopCancelUnbilled, f.stops[0].Reason)
+	assert.Equal(t, protocol.StopCancelUnbilled, f.stops[0].Reason, "the first hold has ended: %v", updates)
+}
+
+func TestAttemptThatLeftEarlierDoesNotKeepAStreamRunning(t *testing.T) {
+	for _, isReordered := range []bool{false, true} {
+		f := newFixture(t, shard.DefaultGenerationSize)
+		f.run(time.Second)
+		timedOut, retry := f.admit(1, "a"), f.admit(2, "a")
+		steps := []func(){
+			func() { f.release(1, timedOut, protocol.Release{KeepsHold: true}) },
+			func() { f.release(2, retry, protocol.Release{Reason: protocol.StopCancelBilled}) },
+		}
+		if isReordered {
+			steps[0], steps[1] = steps[1], steps[0]
+		}
+		steps[0]()
+		f.run(200 * time.Millisecond)
+		assert.Empty(t, f.stops)
+		steps[1]()
+		require.Len(t, f.stops, 1)
+		assert.Equal(t, protocol.StopCancelBilled, f.stops[0].Reason)
+	}
 }
 
 // A retry with the generated ID ran and left memory while the first attempt was delayed.

@@ -115,16 +115,20 @@ func (l *Leader) closeTicket(open *ticket, outcome *protocol.Outcome) {
 // finishTicket closes a ticket with a worker's outcome, which it first makes
 // consistent with the billing rule.
 func (l *Leader) finishTicket(open *ticket, outcome protocol.Outcome) {
-	// A model server that refused the request did not start it, and the worker has fenced the assignment.
-	outcome.NeverStarted = outcome.NeverStarted && outcome.Cause == protocol.CodeWorkerError
-	if outcome.NeverStarted {
+	// A job that was refused did not start, and the worker has fenced its assignment.
+	outcome.NeverStarted = outcome.NeverStarted &&
+		(outcome.Cause == protocol.CodeWorkerError || outcome.Cause == protocol.CodeResultStorageFull)
+	if outcome.NeverStarted && outcome.Cause == protocol.CodeWorkerError {
 		l.undoAssignment(open, true)
+	} else if outcome.NeverStarted { // One tenant's results say nothing about the worker, so the scheduler is not told.
+		l.log.append(&record.Unassign{Ticket: l.getState(open).ID, Fenced: true})
 	}
 	switch outcome.Cause {
 	case protocol.CodeNone:
 		outcome.Billed = true
 	case protocol.CodeCancelled:
-	case protocol.CodePreempted, protocol.CodeTimeout, protocol.CodeWorkerLost:
+	case protocol.CodePreempted, protocol.CodeTimeout, protocol.CodeWorkerLost, protocol.CodeOutputTooLarge,
+		protocol.CodeResultStorageFull:
 		outcome.Billed = false
 	default:
 		outcome.Cause, outcome.Billed = protocol.CodeWorkerError, false

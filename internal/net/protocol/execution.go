@@ -81,23 +81,23 @@ var EndpointPaths = [...]string{"/v1/chat/completions", "/v1/completions", "/v1/
 // TraceContext holds a request's valid W3C traceparent and tracestate headers. State is empty without Parent.
 type TraceContext struct{ Parent, State string }
 
-// Dispatch (gateway to worker) starts an assignment or attaches to it; sending
-// it again is safe. The worker answers on the same connection with every Chunk
-// from the first, for a stream, and then one Result.
-//
-// With Assignment.ID 0 it is a fetch: it has no Body, starts nothing, and
-// replays the ticket's cached result.
+// Dispatch (gateway to worker) starts an assignment or attaches to it; sending it again is safe. The
+// worker answers on the same connection with a Chunk for each addition to a stream, and with one Result
+// as soon as the job ends. The gateway reads whatever output these leave out (output.go).
 type Dispatch struct {
 	Handle     uint64      // chosen by the gateway, unique among its calls
 	Worker     Incarnation // of the hosted worker
 	Shard      ShardID
 	Ticket     DecisionID
+	Tenant     TenantID
 	Assignment Assignment
 	Endpoint   Endpoint
 	Stream     bool
 	Size       RequestSize
 	Trace      TraceContext
 	Body       []byte
+	// Acks are about earlier requests. They are here to save a message.
+	Acks []Ack
 }
 
 // Code implements codec.Codable.
@@ -106,6 +106,7 @@ func (d *Dispatch) Code(c *codec.Coder) {
 	codec.Fixed64(c, &d.Worker)
 	codec.Uint(c, &d.Shard)
 	codec.Uint(c, &d.Ticket)
+	codec.Uint(c, &d.Tenant)
 	d.Assignment.Code(c)
 	codec.Uint(c, &d.Endpoint)
 	hasTrace := d.Trace.Parent != ""
@@ -118,6 +119,7 @@ func (d *Dispatch) Code(c *codec.Coder) {
 		d.Trace = TraceContext{}
 	}
 	codec.Bytes(c, &d.Body)
+	codec.Slice(c, &d.Acks)
 }
 
 // Detach (gateway to worker) stops the replies to a Dispatch. The job continues.
@@ -126,33 +128,12 @@ type Detach struct{ Handle uint64 }
 // Code implements codec.Codable.
 func (d *Detach) Code(c *codec.Coder) { codec.Uint(c, &d.Handle) }
 
-// Chunk (worker to gateway) is a part of a stream: whole server-sent events,
-// ready for the client, never the final [DONE], which the gateway writes once
-// the outcome is committed.
-type Chunk struct {
-	Handle uint64
-	// Offset is the position of Data in the stream, so that a gateway that
-	// attaches again can skip what it has already delivered.
-	Offset uint64
-	// HasContent says that the stream up to the end of Data has generated content.
-	HasContent bool
-	Data       []byte
-}
-
-// Code implements codec.Codable.
-func (k *Chunk) Code(c *codec.Coder) {
-	codec.Uint(c, &k.Handle)
-	codec.Uint(c, &k.Offset)
-	codec.Flags(c, &k.HasContent)
-	codec.Bytes(c, &k.Data)
-}
-
 // JobState is a worker's statement about an assignment.
 type JobState uint8
 
 // The statements.
 const (
-	// JobFinished comes with the Outcome. With Outcome.NeverStarted, the model server refused the job as overloaded.
+	// JobFinished comes with the Outcome. With Outcome.NeverStarted, the job was refused, and its ticket fails.
 	JobFinished JobState = iota
 	// JobRejected proves that the assignment never started and never will.
 	JobRejected
@@ -169,12 +150,13 @@ type Result struct {
 	Handle  uint64
 	State   JobState
 	Outcome Outcome
-	// BodyExpired says that the job finished but its output is no longer cached.
+	// BodyExpired says that the job finished but the worker no longer has its output.
 	BodyExpired bool
 	// RetryAfter is the model server's hint with a refusal (Outcome.NeverStarted), or 0.
 	RetryAfter time.Duration
-	// Body is the JSON response of a unary completion, or the error object of a
-	// failure with Outcome.BackendStatus.
+	// OutputBytes is the length of a completion's output, unless that is Body.
+	OutputBytes uint64
+	// Body is the JSON response of a small unary completion, or the error object of a failure.
 	Body []byte
 }
 
@@ -185,6 +167,7 @@ func (r *Result) Code(c *codec.Coder) {
 	r.Outcome.Code(c)
 	codec.Flags(c, &r.BodyExpired)
 	codec.Duration(c, &r.RetryAfter)
+	codec.Uint(c, &r.OutputBytes)
 	codec.Bytes(c, &r.Body)
 }
 
@@ -195,12 +178,14 @@ type StopReason uint8
 const (
 	// StopNone leaves a started job running.
 	StopNone StopReason = iota
-	// StopCancel ends it with CodeCancelled, billed if it has sent a Chunk.
+	// StopCancel ends it with CodeCancelled, billed if a gateway acknowledges that it has delivered generated content.
 	StopCancel
 	// StopCancelUnbilled ends it with CodeCancelled, unbilled: the client received no output.
 	StopCancelUnbilled
 	// StopTimeout ends it with CodeTimeout.
 	StopTimeout
+	// StopCancelBilled ends it with CodeCancelled, billed: the client left after it received generated content.
+	StopCancelBilled
 )
 
 // Stop (guard to worker) fences an assignment: one that has not started, whether

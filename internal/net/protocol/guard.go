@@ -29,6 +29,10 @@ const (
 	FrameStopReply                        // StopReply
 	FrameShardReport                      // ShardReport: shard leader to control leader
 	FrameRaft                             // a group number as a varint, then a replication message
+	FrameRead                             // Read
+	FrameAcks                             // Acks
+	FrameAckRequest                       // AckRequest
+	FrameStorageFull                      // StorageFull
 )
 
 // Subscribe asks a guard for the catalog. An empty payload is version 0.

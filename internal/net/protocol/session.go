@@ -195,13 +195,16 @@ func (r *Report) Code(c *codec.Coder) {
 // Release ends a hold. A gateway also sends it for any Update about an open
 // ticket whose Handle it has forgotten, such as one past decision_timeout.
 //
-// With a Reason other than StopNone, the ticket is cancelled unless it has other
-// holders. A hold that cancels lasts until its Update says StateClosed or
+// With a Reason other than StopNone, the ticket is cancelled unless another holder
+// has a client. A hold that cancels lasts until its Update says StateClosed or
 // StateReleased, so that the gateway can restate it after a failover.
 type Release struct {
 	Handle uint64
 	Ticket DecisionID
-	Reason StopReason // StopNone, StopCancel or StopCancelUnbilled
+	Reason StopReason // any but StopTimeout
+	// KeepsHold, with StopNone, says only that the client has left. The attempt still
+	// dispatches the ticket, but no longer keeps another holder from cancelling it.
+	KeepsHold bool
 }
 
 // Code implements codec.Codable.
@@ -209,6 +212,7 @@ func (r *Release) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Handle)
 	codec.Uint(c, &r.Ticket)
 	codec.Uint(c, &r.Reason)
+	codec.Flags(c, &r.KeepsHold)
 }
 
 // QueryKind selects what a Query does.

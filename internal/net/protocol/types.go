@@ -119,10 +119,16 @@ const (
 	CodeGatewayLost
 	CodePreempted
 	CodeTimeout
+	CodeOutputTooLarge
+	CodeResultStorageFull
+
+	// CodeCount is one more than the highest cause.
+	CodeCount
 )
 
 var codeNames = [...]string{"", "overloaded", "capacity_shortfall", "request_id_conflict", "request_id_expired",
-	"guard_unavailable", "cancelled", "worker_lost", "worker_error", "gateway_lost", "preempted", "timeout"}
+	"guard_unavailable", "cancelled", "worker_lost", "worker_error", "gateway_lost", "preempted", "timeout",
+	"output_too_large", "result_storage_full"}
 
 // String returns the public error code.
 func (c Code) String() string { return getName(codeNames[:], uint8(c)) }

@@ -187,7 +187,22 @@ type Worker struct {
 	Drained  bool
 	// MissedSince is the Elapsed at which the worker's silence began, or 0 while its heartbeats arrive.
 	MissedSince time.Duration
+	// PreviousIDs are the latest earlier registrations of this name, newest first and then zeros.
+	// A worker keeps its unfetched results across them.
+	PreviousIDs [maxPreviousIDs]protocol.WorkerID
 }
+
+// maxPreviousIDs is the count of restarts or lost leases within a result's retention after which it is still found.
+const maxPreviousIDs = 8
+
+// Succeed makes w the next registration of previous.
+func (w *Worker) Succeed(previous *Worker) {
+	w.Drained = previous.Drained
+	w.PreviousIDs[0] = previous.ID
+	copy(w.PreviousIDs[1:], previous.PreviousIDs[:])
+}
+
+func (w Worker) hasPreviousIDs() bool { return w.PreviousIDs[0] != 0 }
 
 // CountsAsCapacity reports whether the worker's declared capacity backs reservations.
 func (w *Worker) CountsAsCapacity() bool {
@@ -202,6 +217,12 @@ func (w *Worker) Code(c *codec.Coder) {
 	codec.Uint(c, &w.ModelID)
 	codec.Uint(c, &w.Health)
 	codec.Uint(c, &w.Liveness)
-	codec.Flags(c, &w.Drained)
+	hasPreviousIDs := w.hasPreviousIDs()
+	codec.Flags(c, &w.Drained, &hasPreviousIDs)
 	codec.Duration(c, &w.MissedSince)
+	if hasPreviousIDs {
+		for index := range w.PreviousIDs {
+			codec.Uint(c, &w.PreviousIDs[index])
+		}
+	}
 }

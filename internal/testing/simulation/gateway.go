@@ -100,13 +100,8 @@ func (g *gateway) DialWorker(link *lifecycle.Link) {
 		link.Attachment, connected.onClose = connected, disconnect
 		connected.onFrame = func(frame protocol.Frame, payload []byte) {
 			g.step(func(now time.Duration) {
-				switch frame {
-				case protocol.FrameChunk:
-					g.lifecycle.HandleChunk(now, link, decode[protocol.Chunk](payload))
-				case protocol.FrameResult:
-					g.lifecycle.HandleResult(now, link, decode[protocol.Result](payload))
-				default:
-					g.lifecycle.HandleWorkerPong(now, link)
+				if err := g.lifecycle.HandleWorkerFrame(now, link, frame, payload); err != nil {
+					panic(err)
 				}
 			})
 		}
@@ -134,6 +129,9 @@ func (g *gateway) Admit(request *lifecycle.Request) {
 	admitted.ticket = request.Status
 	g.checkDurability(admitted)
 }
+
+// GetOutputRoom implements lifecycle.Output.
+func (g *gateway) GetOutputRoom(*lifecycle.Request) int { return 4 * protocol.OutputBlockBytes }
 
 // Deliver implements lifecycle.Output.
 func (g *gateway) Deliver(request *lifecycle.Request, data []byte) {

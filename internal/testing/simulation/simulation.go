@@ -51,7 +51,7 @@ type Result struct {
 	// FloorAttempts counts the attempts to which P1 applied.
 	FloorAttempts int
 	// Refusals and Outcomes count the logged decisions and outcomes by cause.
-	Refusals, Outcomes [protocol.CodeTimeout + 1]int
+	Refusals, Outcomes [protocol.CodeCount]int
 	// Traffic has, for guards, gateways and workers, each node's counts during Scenario.Duration.
 	Traffic [3][]Traffic
 }

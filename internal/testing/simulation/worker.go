@@ -83,10 +83,10 @@ func (w *worker) acceptSocket(accepted *socket) {
 					w.dispatched[[2]uint64{uint64(dispatch.Shard), uint64(dispatch.Assignment.ID)}] = true
 				}
 				w.host.HandleDispatch(now, session, dispatch)
-			case protocol.FrameDetach:
-				w.host.HandleDetach(session, decode[protocol.Detach](payload).Handle)
-			case protocol.FramePing:
-				accepted.sendPayload(protocol.FramePong, nil)
+			default:
+				if err := w.host.HandleGatewayFrame(now, session, frame, payload); err != nil {
+					panic(err)
+				}
 			case protocol.FrameStop:
 				stop := decode[protocol.Stop](payload)
 				if w.Bug == NoFence && stop.Incarnation == w.hosted.Incarnation &&

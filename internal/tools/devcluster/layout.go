@@ -121,6 +121,7 @@ func (l layout) buildNode(role pki.Role, index int) clusterfile.Node {
 		node.URL = "http://" + node.Address
 		argv = append(argv, "--guards", l.joinAddresses(pki.RoleGuard))
 	case pki.RoleWorker:
+		argv = append(argv, "--data-dir", l.getPath(name, provision.DataDirectoryName))
 		argv = append(argv, l.configureWorker(&node, index)...)
 	case pki.RoleLearner:
 		node.DataDirectory = l.getPath(name, provision.DataDirectoryName)

@@ -125,7 +125,11 @@ func TestFailuresAreExplicitAndNeverRetried(t *testing.T) {
 			body, err := json.Marshal(map[string]bool{"stream": test.stream})
 			require.NoError(t, err)
 			result, _ := f.runChat(string(body))
-			require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause)
+			expected := protocol.CodeWorkerError
+			if len(test.output) > testMaxOutputBytes {
+				expected = protocol.CodeOutputTooLarge
+			}
+			require.Equal(t, expected, result.Outcome.Cause)
 			require.False(t, result.Outcome.Billed || result.Outcome.NeverStarted)
 			require.Zero(t, result.Outcome.BackendStatus)
 			require.EqualValues(t, 1, requestCount.Load())

@@ -123,6 +123,7 @@ func (f *fixture) submitRequest(endpoint protocol.Endpoint, body string) uint64 
 
 func (f *fixture) cancelRequest(id uint64) {
 	f.Update(func(now protocol.Time, host *core.Host) {
+		f.replies.AcknowledgeContent(now, host)
 		host.HandleStop(now, f.replies.Session, &protocol.Stop{Incarnation: f.backend.worker.Incarnation,
 			Assignment: protocol.AssignmentID(id), Reason: protocol.StopCancel})
 	})

@@ -64,7 +64,11 @@ func TestUnaryRequestFailsIfItsStreamCannotBeRebuilt(t *testing.T) {
 		"too large": {large, large, large},
 	} {
 		result, _ := startStreamingUnaryFixture(t, events...).runChat(`{}`)
-		require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause, name)
+		expected := protocol.CodeWorkerError
+		if name == "too large" {
+			expected = protocol.CodeOutputTooLarge
+		}
+		require.Equal(t, expected, result.Outcome.Cause, name)
 		require.False(t, result.Outcome.Billed, name)
 	}
 }

@@ -117,8 +117,7 @@ func TestStartCheckOutlivesResultCache(t *testing.T) {
 	f.sendDispatch(1, withHandle(10))
 	f.completeJob(1)
 	f.sendDispatch(1, withHandle(11))
-	f.sendDispatch(1, withHandle(12), func(d *protocol.Dispatch) { d.Assignment = protocol.Assignment{} })
-	for _, handle := range []uint64{1, 10, 11, 12} {
+	for _, handle := range []uint64{1, 10, 11} {
 		require.Equal(t, "response", string(f.Results[handle].Body))
 	}
 	f.advanceTime(10 * time.Minute)
@@ -154,39 +153,6 @@ func TestStopFencesUnknownAndQueuedAssignments(t *testing.T) {
 	)
 	require.Equal(t, []uint64{1}, f.started)
 	require.Empty(t, f.cancelled)
-}
-
-func TestCancellationIsBilledOnlyAfterOutput(t *testing.T) {
-	for name, test := range map[string]struct {
-		reason                 protocol.StopReason
-		output, detach, billed bool
-	}{
-		"after output":     {protocol.StopCancel, true, false, true},
-		"before output":    {protocol.StopCancel, false, false, false},
-		"output not sent":  {protocol.StopCancel, true, true, false},
-		"stated as unseen": {protocol.StopCancelUnbilled, true, false, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(core.DefaultLimits(), 1, time.Second)
-			f.sendDispatch(1)
-			if test.detach {
-				f.host.HandleDetach(f.Session, 1)
-			}
-			if test.output {
-				f.host.Emit(f.now, f.jobs[1], []byte("a"), core.Tokens{})
-			}
-			require.Equal(t, protocol.JobRunning, f.sendStop(1, test.reason))
-			f.host.Emit(f.now, f.jobs[1], []byte("late"), core.Tokens{})
-			require.NotContains(t, f.Streams[1], "late")
-			require.Empty(t, f.Results, "the outcome waits for the executor")
-			f.completeJob(1)
-			require.Equal(
-				t,
-				protocol.Outcome{Cause: protocol.CodeCancelled, Billed: test.billed, PromptTokens: 3, CompletionTokens: 5},
-				f.StopReplies[1].Outcome,
-			)
-		})
-	}
 }
 
 func TestPreemptionOrderAndSlotAccounting(t *testing.T) {
@@ -285,8 +251,8 @@ func TestByteLimits(t *testing.T) {
 	require.Equal(t, []uint64{1}, f.cancelled)
 	for _, id := range []uint64{1, 2} {
 		f.completeJob(id)
-		require.Equal(t, protocol.CodeWorkerError, f.Results[id].Outcome.Cause)
-		require.Empty(t, f.Results[id].Body)
+		require.Equal(t, protocol.CodeOutputTooLarge, f.Results[id].Outcome.Cause)
+		require.Contains(t, string(f.Results[id].Body), "--max-output-bytes of 4")
 	}
 }
 

@@ -11,19 +11,20 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/worker/resultcache"
 	"github.com/floorguard/floorguard/internal/worker/timerheap"
 )
 
-// MaxOutputBytesLimit bounds Limits.MaxOutputBytes, so that a result fits one transport frame.
-const MaxOutputBytesLimit = 32 << 20
+// MaxOutputBytesLimit bounds Limits.MaxOutputBytes.
+const MaxOutputBytesLimit = 1 << 30
 
 // Limits bounds the memory of a Host.
 type Limits struct {
-	// ResultRetention and ResultCacheBytes bound the result cache.
-	ResultRetention  time.Duration
+	// ResultRetention is how long a result is kept after its job has ended.
+	ResultRetention time.Duration
+	// MaxUnfetchedBytes bounds the results that no client has received. Near it, new jobs are refused.
+	MaxUnfetchedBytes int
+	// ResultCacheBytes bounds the other results, which only duplicates need.
 	ResultCacheBytes int
 	// MaxOutputBytes bounds one job's response or stream; a job that exceeds it fails.
 	MaxOutputBytes int
@@ -34,21 +35,20 @@ type Limits struct {
 // DefaultLimits returns the limits of a worker process without flags.
 func DefaultLimits() Limits {
 	return Limits{
-		ResultRetention:  10 * time.Minute,
-		ResultCacheBytes: 128 << 20,
-		MaxOutputBytes:   16 << 20,
-		MaxQueuedBytes:   256 << 20,
+		ResultRetention:   10 * time.Minute,
+		MaxUnfetchedBytes: 2 << 30,
+		ResultCacheBytes:  128 << 20,
+		MaxOutputBytes:    256 << 20, // 2,048 embeddings of 3,072 floats are about 135 MB of JSON.
+		MaxQueuedBytes:    256 << 20,
 	}
 }
 
 // Validate checks the ranges of the limits.
 func (l Limits) Validate() error {
-	if l.ResultRetention < 0 || l.ResultCacheBytes < 0 {
+	if l.ResultRetention < 0 || l.ResultCacheBytes < 0 || l.MaxUnfetchedBytes < 0 {
 		return fmt.Errorf(
-			"--result-retention (%s) and --result-cache-bytes (%d) must not be negative",
-			l.ResultRetention,
-			l.ResultCacheBytes,
-		)
+			"--result-retention (%s), --result-cache-bytes (%d) and --max-unfetched-bytes (%d) must not be negative",
+			l.ResultRetention, l.ResultCacheBytes, l.MaxUnfetchedBytes)
 	}
 	if l.MaxOutputBytes < 1 || l.MaxOutputBytes > MaxOutputBytesLimit {
 		return fmt.Errorf("--max-output-bytes is %d, expected 1 to %d", l.MaxOutputBytes, MaxOutputBytesLimit)
@@ -71,7 +71,7 @@ type Executor interface {
 type Counters struct {
 	Started, Rejected, Replayed, LostRegistrations uint64
 	// Outcomes counts the ends of started jobs by cause.
-	Outcomes [protocol.CodeTimeout + 1]uint64
+	Outcomes [protocol.CodeCount]uint64
 }
 
 // Host is the state of all the workers of one process.
@@ -84,11 +84,12 @@ type Host struct {
 	byIncarnation  map[protocol.Incarnation]*Worker
 	attached       map[attachment]*Job
 	timers         timerheap.Heap[Job]
-	cache          *resultcache.Cache
+	store          outputStore
 	freeJobs       []*Job
 	queuedBytes    [priorityCount]int
 	openJobs       int // without an outcome
 	stopping       bool
+	isClosed       bool // no job may start
 	heartbeatDue   bool
 	// answeredElapsed is the lease clock in the latest answer, which arrived at answeredAt; 0 before the first.
 	answeredElapsed time.Duration
@@ -103,7 +104,7 @@ type Host struct {
 // NewHost returns a Host without workers. newIncarnation draws non-zero, unique values.
 func NewHost(limits Limits, newIncarnation func() protocol.Incarnation) *Host {
 	return &Host{limits: limits, newIncarnation: newIncarnation, byIncarnation: map[protocol.Incarnation]*Worker{},
-		attached: map[attachment]*Job{}, cache: resultcache.New(limits.ResultRetention, limits.ResultCacheBytes)}
+		attached: map[attachment]*Job{}, store: newOutputStore(limits)}
 }
 
 // AddWorker hosts one more worker, which is available and not yet registered.
@@ -119,9 +120,6 @@ func (h *Host) GetWorkers() []*Worker { return h.workers }
 
 // GetOpenJobCount returns the count of jobs that have no outcome yet.
 func (h *Host) GetOpenJobCount() int { return h.openJobs }
-
-// GetCacheBytes returns the size of the result cache.
-func (h *Host) GetCacheBytes() int { return h.cache.GetUsedBytes() }
 
 // GetNextDeadline returns when Advance next has work, or timerheap.Never.
 func (h *Host) GetNextDeadline() protocol.Time { return h.timers.GetNextDeadline() }
@@ -140,29 +138,5 @@ func (h *Host) Advance(now protocol.Time) {
 		}
 		h.scheduleJobs(now, worker)
 	}
-	h.cache.Evict(now)
-}
-
-// Sender writes frames to one connection. The message is valid only during the call.
-type Sender interface {
-	Send(frame protocol.Frame, message codec.Codable)
-}
-
-// Session is the state of one connection from a gateway or a guard.
-type Session struct {
-	sender Sender // nil once closed
-}
-
-// NewSession returns the state of a new connection.
-func NewSession(sender Sender) *Session { return &Session{sender: sender} }
-
-// Close stops all replies on the session. Its jobs continue.
-func (s *Session) Close() { s.sender = nil }
-
-func (s *Session) isClosed() bool { return s.sender == nil }
-
-func (s *Session) send(frame protocol.Frame, message codec.Codable) {
-	if !s.isClosed() {
-		s.sender.Send(frame, message)
-	}
+	h.store.removeExpired(now)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/resultcache"
 	"github.com/floorguard/floorguard/internal/worker/timerheap"
 )
 
@@ -17,10 +18,11 @@ const (
 type phase uint8
 
 const (
-	phaseQueued     phase = iota
-	phaseRunning          // holds a slot
-	phaseCancelling       // holds a slot; the outcome follows when the executor stops
-	phaseAborted          // holds a slot; the outcome is already sent
+	phaseQueued       phase = iota
+	phaseRunning            // holds a slot
+	phaseCancelling         // holds a slot; the outcome follows when the executor stops
+	phaseAborted            // holds a slot; the outcome is already sent
+	phaseAwaitingAcks       // cancelled and stopped; the outcome follows when its bill is known
 )
 
 // Job is one assignment, from its first Dispatch until it is rejected or its
@@ -29,6 +31,7 @@ type Job struct {
 	Worker     *Worker
 	Shard      protocol.ShardID
 	Ticket     protocol.DecisionID
+	Tenant     protocol.TenantID
 	Assignment protocol.Assignment
 	Endpoint   protocol.Endpoint
 	Stream     bool
@@ -44,11 +47,15 @@ type Job struct {
 	timer          timerheap.Timer[Job]
 	arrival, start protocol.Time
 	deadline       protocol.Time // of the queue wait, then of the execution
-	chunkSent      bool
-	hasContent     bool // the stream has generated content
 	retryAfter     time.Duration
-	outcome        protocol.Outcome
-	// buffer holds the request body while queued, then the stream so far.
+	stream         *output // nil before the first event
+	// stopReason is that of a client's cancellation. hasDeliveredContent is a gateway's statement,
+	// and pendingAckCount counts the gateways that were asked for it and have not answered.
+	stopReason          protocol.StopReason
+	hasDeliveredContent bool
+	pendingAckCount     int
+	outcome             protocol.Outcome
+	// buffer holds the request body while queued.
 	buffer      []byte
 	attachments []attachment
 	stopWaiters []*Session
@@ -61,6 +68,14 @@ func (j *Job) Prefetch() {
 }
 
 func (j *Job) getMaxTokensPerSlot() uint32 { return j.Size.MaxTokens / uint32(j.SlotCount) }
+
+func (j *Job) getKey() resultcache.Key { return resultcache.Key{Shard: j.Shard, Ticket: j.Ticket} }
+
+func (j *Job) setTokens(tokens Tokens) {
+	j.outcome.PromptTokens = tokens.Prompt
+	j.outcome.CompletionTokens = tokens.Completion
+	j.outcome.Estimated = tokens.IsEstimated
+}
 
 type attachment struct {
 	session *Session
@@ -77,6 +92,7 @@ func (h *Host) newJob(now protocol.Time, worker *Worker, dispatch *protocol.Disp
 	job.Worker = worker
 	job.Shard = dispatch.Shard
 	job.Ticket = dispatch.Ticket
+	job.Tenant = dispatch.Tenant
 	job.Assignment = dispatch.Assignment
 	job.Endpoint = dispatch.Endpoint
 	job.Stream = dispatch.Stream

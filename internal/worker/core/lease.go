@@ -78,3 +78,6 @@ func (h *Host) renewIncarnation(worker *Worker) {
 	worker.checks = nil
 	h.byIncarnation[worker.Incarnation], h.heartbeatDue = worker, true
 }
+
+// RejectNewJobs ends a shutdown's last phase in which jobs start, so that no result appears after it is saved.
+func (h *Host) RejectNewJobs() { h.isClosed = true }

@@ -10,6 +10,7 @@ import (
 
 // HandleDispatch starts an assignment, attaches to it, or replays its result. It does not retain dispatch.
 func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *protocol.Dispatch) {
+	h.applyAcks(now, dispatch.Acks)
 	h.HandleDetach(session, dispatch.Handle)
 	target, assignment := attachment{session, dispatch.Handle}, &dispatch.Assignment
 	worker := h.byIncarnation[dispatch.Worker]
@@ -27,7 +28,11 @@ func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *pro
 	}
 	entry, mayStart := check.Claim(assignment.ID)
 	switch {
-	case mayStart && worker.available && isRunnable(dispatch) && (!assignment.RejectEarly || !worker.isSlow(now) && worker.expectsSlots(now, dispatch)):
+	case mayStart && isRunnable(dispatch) && !h.store.hasRoom(dispatch.Tenant, assignment.Priority):
+		refused := h.newJob(now, worker, dispatch)
+		h.attachJob(target, refused)
+		h.refuseJob(refused)
+	case mayStart && isRunnable(dispatch) && h.acceptsJob(now, worker, dispatch):
 		entry.Job = h.newJob(now, worker, dispatch)
 		h.attachJob(target, entry.Job)
 		h.submitJob(now, entry.Job, dispatch.Body)
@@ -49,6 +54,13 @@ func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *pro
 	}
 }
 
+func (h *Host) acceptsJob(now protocol.Time, worker *Worker, dispatch *protocol.Dispatch) bool {
+	if !worker.available || h.isClosed {
+		return false
+	}
+	return !dispatch.Assignment.RejectEarly || !worker.isSlow(now) && worker.expectsSlots(now, dispatch)
+}
+
 func isRunnable(dispatch *protocol.Dispatch) bool {
 	return dispatch.Assignment.Timeout > 0 && int(dispatch.Assignment.Priority) < priorityCount &&
 		int(dispatch.Endpoint) < len(protocol.EndpointPaths)
@@ -63,38 +75,41 @@ func (h *Host) attachJob(target attachment, job *Job) {
 	})
 	job.attachments = append(job.attachments, target)
 	h.attached[target] = job
-	if job.phase != phaseQueued {
-		job.chunkSent = h.sendChunk(target, 0, job.buffer, job.hasContent) || job.chunkSent
+	if job.phase == phaseRunning && job.stream != nil {
+		h.pushEvents(target, job.stream, 0, job.stream.readBlock(0))
 	}
 }
 
-// getCachedResult returns the ticket's result if that assignment produced it; assignment 0 matches any.
-func (h *Host) getCachedResult(now protocol.Time, shard protocol.ShardID, ticket protocol.DecisionID,
-	assignment protocol.AssignmentID) (resultcache.Result, bool) {
-	cached, found := h.cache.Get(now, resultcache.Key{Shard: shard, Ticket: ticket})
-	return cached, found && (assignment == 0 || assignment == cached.Assignment)
+// findFinished returns the ticket's result if that assignment produced it, or nil.
+func (h *Host) findFinished(now protocol.Time, shard protocol.ShardID, ticket protocol.DecisionID,
+	assignment protocol.AssignmentID) *output {
+	found := h.store.find(now, resultcache.Key{Shard: shard, Ticket: ticket})
+	if found == nil || found.job != nil || found.Assignment != assignment {
+		return nil
+	}
+	return found
 }
 
-// replayResult sends the cached result of dispatch, or missing if there is none.
+// replayResult sends the stored result of dispatch, or missing if there is none.
 func (h *Host) replayResult(
 	now protocol.Time,
 	target attachment,
 	dispatch *protocol.Dispatch,
 	missing protocol.Result,
 ) {
-	cached, found := h.getCachedResult(now, dispatch.Shard, dispatch.Ticket, dispatch.Assignment.ID)
-	if !found {
+	finished := h.findFinished(now, dispatch.Shard, dispatch.Ticket, dispatch.Assignment.ID)
+	if finished == nil {
 		h.sendResult(target, missing)
 		return
 	}
 	h.Counters.Replayed++
-	result := protocol.Result{State: protocol.JobFinished, Outcome: cached.Outcome}
-	if cached.Stream {
-		h.sendChunk(target, 0, cached.Output, true)
-	} else {
-		result.Body = cached.Output
+	result := protocol.Result{State: protocol.JobFinished, Outcome: finished.Outcome}
+	if finished.Stream {
+		h.pushEvents(target, finished, 0, finished.readBlock(0))
+	} else if finished.Outcome.Cause != protocol.CodeNone {
+		result.Body = finished.Output
 	}
-	h.sendResult(target, result)
+	h.sendOutcome(target, result, finished)
 }
 
 // HandleDetach stops the replies to the session's Dispatch with that handle. The job continues.
@@ -127,8 +142,8 @@ func (h *Host) stopAssignment(
 	stop *protocol.Stop,
 ) (protocol.JobState, protocol.Outcome) {
 	if check.IsExpired(stop.Assignment) {
-		if cached, found := h.getCachedResult(now, stop.Shard, stop.Ticket, stop.Assignment); found {
-			return protocol.JobFinished, cached.Outcome
+		if finished := h.findFinished(now, stop.Shard, stop.Ticket, stop.Assignment); finished != nil {
+			return protocol.JobFinished, finished.Outcome
 		}
 		return protocol.JobExpired, protocol.Outcome{}
 	}
@@ -142,9 +157,8 @@ func (h *Host) stopAssignment(
 	case stop.Reason == protocol.StopTimeout:
 		h.abortJob(now, job, protocol.CodeTimeout)
 	default:
-		if job.phase == phaseRunning && (stop.Reason == protocol.StopCancel || stop.Reason == protocol.StopCancelUnbilled) {
-			job.outcome.Billed = stop.Reason == protocol.StopCancel && job.chunkSent
-			h.cancelJob(now, job, protocol.CodeCancelled)
+		if job.phase == phaseRunning && stop.Reason != protocol.StopNone {
+			h.cancelForClient(now, job, stop.Reason)
 		}
 		if !slices.Contains(job.stopWaiters, session) {
 			job.stopWaiters = append(slices.DeleteFunc(job.stopWaiters, (*Session).isClosed), session)

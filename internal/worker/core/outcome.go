@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -29,43 +30,8 @@ type Completion struct {
 	// IsOutputTooLarge says that the executor stopped at Limits.MaxOutputBytes; it implies Failed.
 	IsOutputTooLarge bool
 	// Body is the response of a unary job or, with BackendStatus, {"error": {...}}.
+	// The Host retains one that is longer than protocol.OutputBlockBytes, and copies any other.
 	Body []byte
-}
-
-// Emit appends whole server-sent events with generated content to a started job's stream.
-// Output after a cancellation is dropped.
-func (h *Host) Emit(now protocol.Time, job *Job, events []byte, tokens Tokens) {
-	h.appendEvents(now, job, events, true)
-	if job.phase == phaseRunning {
-		job.outcome.PromptTokens = tokens.Prompt
-		job.outcome.CompletionTokens = tokens.Completion
-		job.outcome.Estimated = tokens.IsEstimated
-	}
-}
-
-// EmitMetadata is Emit for events without generated content, such as a comment, a role or
-// the usage. They are no first token, and make no cancellation billable.
-func (h *Host) EmitMetadata(now protocol.Time, job *Job, events []byte) {
-	h.appendEvents(now, job, events, false)
-}
-
-func (h *Host) appendEvents(now protocol.Time, job *Job, events []byte, isContent bool) {
-	if job.phase != phaseRunning || len(events) == 0 {
-		return
-	}
-	offset := len(job.buffer)
-	if offset+len(events) > h.limits.MaxOutputBytes {
-		h.cancelJob(now, job, protocol.CodeWorkerError)
-		return
-	}
-	if isContent && !job.hasContent {
-		job.hasContent = true
-		job.outcome.FirstToken = now.Sub(job.start)
-	}
-	job.buffer = append(job.buffer, events...)
-	for _, target := range job.attachments {
-		job.chunkSent = h.sendChunk(target, offset, events, job.hasContent) || job.chunkSent
-	}
 }
 
 // Complete frees the slot of a job whose executor has stopped, and publishes the
@@ -77,17 +43,17 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		worker.running[job.Assignment.Priority].remove(job)
 		switch {
 		case completion.IsOutputTooLarge || len(completion.Body) > h.limits.MaxOutputBytes:
-			outcome.Cause = protocol.CodeWorkerError
+			outcome.Cause = protocol.CodeOutputTooLarge
 		case completion.BackendStatus != 0:
 			outcome.Cause = protocol.CodeWorkerError
 			outcome.BackendStatus = completion.BackendStatus
-			outcome.NeverStarted = completion.IsRefused && len(job.buffer) == 0
+			outcome.NeverStarted = completion.IsRefused && job.stream == nil
 			job.retryAfter = completion.RetryAfter
 			body = completion.Body
 		case completion.Failed:
 			outcome.Cause = protocol.CodeWorkerError
 		default:
-			outcome.Billed, body = true, completion.Body
+			body = completion.Body
 			worker.durations.train(job.getMaxTokensPerSlot(), now.Sub(job.start))
 			tokenCount, _ := worker.executor.CountTokens(now, job)
 			worker.tokenTimes.train(job.Size.PromptTokens, tokenCount/uint32(job.SlotCount), completion.FirstToken, now.Sub(job.start))
@@ -95,14 +61,19 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 	} else {
 		worker.cancelling.remove(job)
 	}
-	if job.phase != phaseAborted {
-		outcome.PromptTokens = completion.Tokens.Prompt
-		outcome.CompletionTokens = completion.Tokens.Completion
-		outcome.Estimated = completion.Tokens.IsEstimated
-		h.finishJob(now, job, body)
-	}
 	worker.usedSlots -= job.SlotCount
-	h.recycleJob(job)
+	job.setTokens(completion.Tokens)
+	switch {
+	case job.phase == phaseAborted:
+		h.recycleJob(job)
+	case job.awaitsAcks():
+		job.phase = phaseAwaitingAcks
+		job.deadline = now.Add(ackTimeout)
+		h.timers.Schedule(&job.timer, job.deadline)
+	default:
+		h.finishJob(now, job, body)
+		h.recycleJob(job)
+	}
 	h.scheduleJobs(now, worker)
 }
 
@@ -121,23 +92,74 @@ func (h *Host) cancelJob(now protocol.Time, job *Job, cause protocol.Code) {
 // abortJob is cancelJob with an immediate outcome, for causes that cannot wait for the executor.
 func (h *Host) abortJob(now protocol.Time, job *Job, cause protocol.Code) {
 	h.cancelJob(now, job, cause)
-	if job.phase == phaseCancelling {
+	switch job.phase {
+	case phaseCancelling:
 		job.phase = phaseAborted
 		h.finishJob(now, job, nil)
+	case phaseAwaitingAcks:
+		h.finishAwaitingJob(now, job)
+	default:
 	}
 }
 
-// finishJob caches and publishes the outcome of a started job.
+// finishJob stores and publishes the outcome of a started job. body is a unary response or an error object.
 func (h *Host) finishJob(now protocol.Time, job *Job, body []byte) {
-	job.outcome.Execution = now.Sub(job.start)
-	job.outcome.Estimated = job.outcome.Estimated && job.outcome.Billed
-	h.Counters.Outcomes[job.outcome.Cause]++
-	cached := resultcache.Result{Assignment: job.Assignment.ID, Outcome: job.outcome, Output: body}
-	if len(job.buffer) > 0 {
-		cached.Stream, cached.Output = true, job.buffer
+	outcome := &job.outcome
+	outcome.Execution = now.Sub(job.start)
+	outcome.Billed = job.isBilled()
+	outcome.Estimated = outcome.Estimated && outcome.Billed
+	h.Counters.Outcomes[outcome.Cause]++
+	if outcome.Cause == protocol.CodeNone {
+		h.publishState(job, protocol.JobFinished, nil, h.retainOutput(now, job, body))
+		return
 	}
-	h.cache.Put(now, resultcache.Key{Shard: job.Shard, Ticket: job.Ticket}, &cached)
-	h.publishState(job, protocol.JobFinished, body)
+	if stored := h.store.outputs[job.getKey()]; stored != nil {
+		h.store.remove(stored)
+	}
+	job.stream = nil
+	if outcome.Cause == protocol.CodeOutputTooLarge {
+		body = newErrorBody(outcome.Cause, "invalid_request_error", fmt.Sprintf(
+			"the output exceeds the worker's --max-output-bytes of %d; ask for fewer tokens, choices or inputs",
+			h.limits.MaxOutputBytes))
+	}
+	h.store.cache.Put(now, job.getKey(), &resultcache.Result{Assignment: job.Assignment.ID, Outcome: *outcome,
+		Output: body[:min(len(body), protocol.OutputBlockBytes)], Expiry: now.Add(h.limits.ResultRetention)})
+	h.publishState(job, protocol.JobFinished, body, nil)
+}
+
+// retainOutput keeps a completion's stream or, if it has none, its body.
+func (h *Host) retainOutput(now protocol.Time, job *Job, body []byte) *output {
+	finished := job.stream
+	if finished == nil {
+		finished = h.store.add(job.getKey(), job.Tenant)
+		finished.setBody(body)
+	}
+	finished.Assignment = job.Assignment.ID
+	finished.Outcome = job.outcome
+	finished.Expiry = now.Add(h.limits.ResultRetention)
+	deadline := finished.Expiry
+	if finished.Stream || len(body) > maxPushBytes { // A gateway may have to read it, even with a short retention.
+		deadline = max(deadline, now.Add(readTimeout))
+	}
+	h.store.retain(finished, deadline)
+	return finished
+}
+
+// refuseJob fails a new job whose tenant has no room for another result. Unlike a rejection, this ends the ticket.
+func (h *Host) refuseJob(job *Job) {
+	job.outcome = protocol.Outcome{Cause: protocol.CodeResultStorageFull, NeverStarted: true}
+	h.Counters.Outcomes[job.outcome.Cause]++
+	body := newErrorBody(job.outcome.Cause, "rate_limit_error", fmt.Sprintf(
+		"this tenant's %d bytes of unfetched results fill its share of the worker's --max-unfetched-bytes of %d; "+
+			"fetch them with GET /v1/requests/{request_id}, or retry when they expire",
+		h.store.tenantBytes[job.Tenant], h.limits.MaxUnfetchedBytes))
+	h.publishState(job, protocol.JobFinished, body, nil)
+	h.recycleJob(job)
+}
+
+// newErrorBody requires ASCII arguments, for which Go's quoting is JSON's.
+func newErrorBody(cause protocol.Code, errorType, message string) []byte {
+	return fmt.Appendf(nil, `{"error":{"message":%q,"type":%q,"param":null,"code":%q}}`, message, errorType, cause)
 }
 
 // rejectJob ends a queued job, which then never starts.
@@ -145,12 +167,13 @@ func (h *Host) rejectJob(now protocol.Time, job *Job) {
 	h.dequeueJob(job)
 	job.outcome = protocol.Outcome{NeverStarted: true, WorkerQueue: now.Sub(job.arrival)}
 	h.Counters.Rejected++
-	h.publishState(job, protocol.JobRejected, nil)
+	h.publishState(job, protocol.JobRejected, nil, nil)
 	h.recycleJob(job)
 }
 
 // publishState records a job's final state in the start check and sends it to every waiting session.
-func (h *Host) publishState(job *Job, state protocol.JobState, body []byte) {
+// A failure may have an errorBody, and a completion has an output.
+func (h *Host) publishState(job *Job, state protocol.JobState, errorBody []byte, finished *output) {
 	h.timers.Cancel(&job.timer)
 	h.openJobs--
 	entry, _ := job.Worker.getStartCheck(job.Shard).Claim(job.Assignment.ID)
@@ -159,22 +182,13 @@ func (h *Host) publishState(job *Job, state protocol.JobState, body []byte) {
 	entry.Outcome = job.outcome
 	for _, target := range job.attachments {
 		delete(h.attached, target)
-		h.sendResult(target, protocol.Result{State: state, Outcome: job.outcome, RetryAfter: job.retryAfter, Body: body})
+		result := protocol.Result{State: state, Outcome: job.outcome, RetryAfter: job.retryAfter, Body: errorBody}
+		h.sendOutcome(target, result, finished)
 	}
 	for _, session := range job.stopWaiters {
 		h.sendStopReply(session, protocol.StopReply{Shard: job.Shard, Ticket: job.Ticket, Assignment: job.Assignment.ID,
 			State: state, Outcome: job.outcome})
 	}
-}
-
-// sendChunk reports whether it sent generated content.
-func (h *Host) sendChunk(target attachment, offset int, events []byte, hasContent bool) bool {
-	if len(events) == 0 || target.session.isClosed() {
-		return false
-	}
-	h.chunk = protocol.Chunk{Handle: target.handle, Offset: uint64(offset), HasContent: hasContent, Data: events}
-	target.session.send(protocol.FrameChunk, &h.chunk)
-	return hasContent
 }
 
 func (h *Host) sendResult(target attachment, result protocol.Result) {

@@ -1,5 +1,5 @@
-// Package resultcache keeps the results of finished jobs for a limited time and
-// within a byte limit. Results are appended to large segments and evicted a
+// Package resultcache keeps the results that a client has fetched, for duplicates: for a limited
+// time and within a byte limit. Results are appended to large segments and evicted a
 // segment at a time, oldest first. Each segment has its own index, so that Put touches only
 // memory that is in the processor's cache. Neither the contents nor the indexes hold pointers,
 // so the garbage collector's work does not grow with the count of results.
@@ -8,7 +8,6 @@ package resultcache
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -33,9 +32,12 @@ type Key struct {
 type Result struct {
 	Assignment protocol.AssignmentID
 	Outcome    protocol.Outcome
-	// Stream says that Output is server-sent events instead of a response body.
+	// Stream says that the output is server-sent events instead of a response body.
 	Stream bool
+	// The output is Blocks, which the cache retains, and then Output, which it copies.
+	Blocks [][]byte
 	Output []byte
+	Expiry protocol.Time
 }
 
 type location struct {
@@ -48,12 +50,14 @@ type segment struct {
 	index map[Key]location
 	// minTicket and maxTicket bound the keys of index. Tickets end roughly in order, so Get skips most segments.
 	minTicket, maxTicket protocol.DecisionID
-	expiry               protocol.Time // of the newest result
+	expiry               protocol.Time // the latest of its results
+	// blocks are those of the segment's only result, or nil. blockBytes is their size.
+	blocks     [][]byte
+	blockBytes int
 }
 
 // Cache is a deterministic result cache. It is not safe for concurrent use.
 type Cache struct {
-	retention    time.Duration
 	maxBytes     int
 	segmentBytes int
 	usedBytes    int
@@ -62,9 +66,9 @@ type Cache struct {
 	coder        codec.Coder
 }
 
-// New returns a cache that keeps results for retention and uses at most maxBytes.
-func New(retention time.Duration, maxBytes int) *Cache {
-	return &Cache{retention: retention, maxBytes: maxBytes, segmentBytes: min(maxSegmentBytes, maxBytes/minSegmentCount)}
+// New returns a cache that uses at most maxBytes.
+func New(maxBytes int) *Cache {
+	return &Cache{maxBytes: maxBytes, segmentBytes: min(maxSegmentBytes, maxBytes/minSegmentCount)}
 }
 
 func (c *Cache) codeResult(result *Result) {
@@ -77,20 +81,30 @@ func (c *Cache) codeResult(result *Result) {
 // Put copies result into the cache, unless it would occupy more than half of the byte limit.
 func (c *Cache) Put(now protocol.Time, key Key, result *Result) {
 	size := maxHeaderBytes + len(result.Output)
-	if c.retention <= 0 || size+indexEntryBytes > c.maxBytes/2 {
+	blockBytes := 0
+	for _, block := range result.Blocks {
+		blockBytes += len(block)
+	}
+	if result.Expiry <= now || size+blockBytes+indexEntryBytes > c.maxBytes/2 {
 		return
 	}
-	if count := len(c.segments); count == 0 || cap(c.segments[count-1].data)-len(c.segments[count-1].data) < size {
+	if blockBytes > 0 {
+		c.segments = append(c.segments, segment{data: make([]byte, 0, size), index: map[Key]location{},
+			minTicket: math.MaxUint64, blocks: result.Blocks, blockBytes: blockBytes})
+		c.usedBytes += size + blockBytes
+	} else if count := len(c.segments); count == 0 || c.segments[count-1].blocks != nil ||
+		cap(c.segments[count-1].data)-len(c.segments[count-1].data) < size {
 		c.addSegment(size)
 	}
 	last := &c.segments[len(c.segments)-1]
 	offset := len(last.data)
 	c.coder = codec.NewEncoder(last.data)
 	c.codeResult(result)
-	last.data, last.expiry = c.coder.GetBuffer(), now.Add(c.retention)
+	last.data = c.coder.GetBuffer()
+	last.expiry = max(last.expiry, result.Expiry)
 	last.minTicket, last.maxTicket = min(last.minTicket, key.Ticket), max(last.maxTicket, key.Ticket)
 	previousCount := len(last.index)
-	last.index[key] = location{last.expiry, uint32(offset), uint32(len(last.data) - offset)}
+	last.index[key] = location{result.Expiry, uint32(offset), uint32(len(last.data) - offset)}
 	c.usedBytes += (len(last.index) - previousCount) * indexEntryBytes
 	c.Evict(now)
 }
@@ -116,6 +130,8 @@ func (c *Cache) Get(now protocol.Time, key Key) (result Result, found bool) {
 		if entry, found := candidate.index[key]; found && entry.expiry > now {
 			c.coder = codec.NewDecoder(candidate.data[entry.offset:][:entry.length])
 			c.codeResult(&result)
+			result.Blocks = candidate.blocks
+			result.Expiry = entry.expiry
 			return result, true
 		}
 	}
@@ -127,7 +143,7 @@ func (c *Cache) Evict(now protocol.Time) {
 	count := 0
 	for ; count < len(c.segments) && (c.usedBytes > c.maxBytes || c.segments[count].expiry <= now); count++ {
 		oldest := &c.segments[count]
-		c.usedBytes -= cap(oldest.data) + len(oldest.index)*indexEntryBytes
+		c.usedBytes -= cap(oldest.data) + oldest.blockBytes + len(oldest.index)*indexEntryBytes
 		if cap(oldest.data) == c.segmentBytes {
 			clear(oldest.index)
 			c.spare = segment{data: oldest.data[:0], index: oldest.index}

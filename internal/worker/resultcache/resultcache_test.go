@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,12 +11,13 @@ import (
 )
 
 func TestResultExpiresAfterRetention(t *testing.T) {
-	cache, key := New(time.Minute, 1<<20), Key{Ticket: 7, Shard: 1}
+	cache, key := New(1<<20), Key{Ticket: 7, Shard: 1}
 	expected := Result{
 		Assignment: 9,
 		Outcome:    protocol.Outcome{Billed: true, CompletionTokens: 3},
 		Stream:     true,
 		Output:     []byte("data"),
+		Expiry:     60e6,
 	}
 	cache.Put(0, key, &expected)
 	actual, found := cache.Get(59e6, key)
@@ -33,9 +33,9 @@ func TestResultExpiresAfterRetention(t *testing.T) {
 }
 
 func TestOversizedResultEvictsNothing(t *testing.T) {
-	cache := New(time.Minute, 1<<20)
-	cache.Put(0, Key{Ticket: 1}, &Result{})
-	cache.Put(0, Key{Ticket: 2}, &Result{Output: make([]byte, 600<<10)})
+	cache := New(1 << 20)
+	cache.Put(0, Key{Ticket: 1}, &Result{Expiry: 1})
+	cache.Put(0, Key{Ticket: 2}, &Result{Output: make([]byte, 600<<10), Expiry: 1})
 	_, found := cache.Get(0, Key{Ticket: 1})
 	require.True(t, found)
 	_, found = cache.Get(0, Key{Ticket: 2})
@@ -45,11 +45,11 @@ func TestOversizedResultEvictsNothing(t *testing.T) {
 func TestEvictionKeepsByteLimitAndContent(t *testing.T) {
 	const maxBytes = 256 << 10
 	random := rand.New(rand.NewPCG(3, 4))
-	cache, outputs := New(time.Hour, maxBytes), map[Key][]byte{}
+	cache, outputs := New(maxBytes), map[Key][]byte{}
 	for step := range 20000 {
 		key := Key{Ticket: protocol.DecisionID(random.IntN(500))}
 		outputs[key] = bytes.Repeat([]byte{byte(step)}, random.IntN(1<<random.IntN(17)))
-		cache.Put(0, key, &Result{Output: outputs[key]})
+		cache.Put(0, key, &Result{Output: outputs[key], Expiry: 1})
 		require.LessOrEqual(t, cache.GetUsedBytes(), maxBytes)
 		_, found := cache.Get(0, key)
 		require.True(t, found, "the newest result")

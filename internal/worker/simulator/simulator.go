@@ -237,6 +237,9 @@ func (s *Simulator) completeExecution(now protocol.Time, e *execution) {
 		e.generated = e.outputTokens
 		s.output = e.appendBody(s.output[:0])
 		completion.Body = s.output
+		if len(s.output) > protocol.OutputBlockBytes { // The host retains it.
+			s.output = nil
+		}
 	}
 	completion.Tokens = e.getTokens()
 	if e.hasVisibleTokens() {

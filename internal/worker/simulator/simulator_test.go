@@ -145,6 +145,7 @@ func TestCancelDelayHoldsSlot(t *testing.T) {
 		f := newFixture(exactConfig, cancelDelay)
 		f.submitRequest(protocol.EndpointChatCompletions, `{"stream":true}`)
 		f.advanceTime(45 * time.Millisecond)
+		f.AcknowledgeContent(f.now, f.host)
 		f.host.HandleStop(
 			f.now,
 			f.Session,

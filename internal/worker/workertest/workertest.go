@@ -30,6 +30,10 @@ type Replies struct {
 	Results     map[uint64]protocol.Result
 	Streams     map[uint64]string
 	StopReplies []protocol.StopReply
+	// LastChunk is valid until the host's next call.
+	LastChunk protocol.Chunk
+	// contentAcks is what a gateway that delivers every Chunk would acknowledge.
+	contentAcks []protocol.Ack
 }
 
 // NewReplies returns a collector with a new session.
@@ -47,10 +51,23 @@ func (r *Replies) Send(_ protocol.Frame, message codec.Codable) {
 		result.Body = bytes.Clone(result.Body)
 		r.Results[result.Handle] = result
 	case *protocol.Chunk:
-		r.Streams[message.Handle] = r.Streams[message.Handle][:message.Offset] + string(message.Data)
+		r.LastChunk = *message
+		if len(message.Data) > 0 {
+			r.Streams[message.Handle] = r.Streams[message.Handle][:message.Offset] + string(message.Data)
+		}
+		if message.HasContent {
+			r.contentAcks = append(r.contentAcks,
+				protocol.Ack{Ticket: protocol.DecisionID(message.Handle), HasDeliveredContent: true})
+		}
 	case *protocol.StopReply:
 		r.StopReplies = append(r.StopReplies, *message)
 	}
+}
+
+// AcknowledgeContent tells host that the content so far has reached clients. It takes each handle for the ticket.
+func (r *Replies) AcknowledgeContent(now protocol.Time, host *core.Host) {
+	host.HandleAcks(now, &protocol.Acks{Acks: r.contentAcks})
+	r.contentAcks = nil
 }
 
 // Records is an executionlog.Recorder that keeps the ends of executions.

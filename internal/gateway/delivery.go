@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"bytes"
+
+	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+const (
+	// outputWindowBytes is the unsent output of one client. Its kernel buffer adds to that.
+	outputWindowBytes = 16 * protocol.OutputBlockBytes
+	// From narrowWindowAtBytes of a tenant's unsent output, each of its clients gets one block at a time, so
+	// that slow ones leave room for the rest. From pauseOutputAtBytes none gets any, so that none is disconnected.
+	narrowWindowAtBytes = maxUnreadOutputBytes / 4
+	pauseOutputAtBytes  = maxUnreadOutputBytes * 3 / 4
+	// maxPartialEventBytes is the most of an incomplete event that waits for its end.
+	maxPartialEventBytes = 2 * protocol.OutputBlockBytes
+)
+
+var eventEnd = []byte("\n\n")
+
+// streamTail is the end of a stream that is not a whole event, because a block ends there. It waits for the
+// rest, so that an error event can follow at any time.
+type streamTail struct {
+	partialEvent []byte
+	// isMidEvent says that a part of an event above maxPartialEventBytes was written.
+	isMidEvent bool
+}
+
+// GetOutputRoom implements lifecycle.Output.
+func (g *gateway) GetOutputRoom(request *lifecycle.Request) int {
+	x := request.Attachment.(*exchange)
+	switch tenantBytes := x.account.GetUnsentBytes(); {
+	case x.conn == nil || tenantBytes >= pauseOutputAtBytes:
+		return 0
+	case tenantBytes >= narrowWindowAtBytes:
+		return protocol.OutputBlockBytes - x.conn.GetUnsentBytes()
+	default:
+		return outputWindowBytes - x.conn.GetUnsentBytes()
+	}
+}
+
+// Deliver implements lifecycle.Output. The head of a response waits for the first
+// part, so that an earlier failure keeps its status code.
+func (g *gateway) Deliver(request *lifecycle.Request, data []byte) {
+	x := request.Attachment.(*exchange)
+	if x.Attempt.Stream {
+		x.writeEvents(data)
+	} else {
+		x.writeBodyPart(data)
+	}
+	g.markClientDirty(x.conn)
+}
+
+func (x *exchange) writeEvents(data []byte) {
+	if x.StreamedBytes == 0 {
+		x.startStream(&x.gateway.scratch)
+	}
+	if len(x.partialEvent) > 0 {
+		data = append(x.partialEvent, data...)
+	}
+	end := 0
+	if index := bytes.LastIndex(data, eventEnd); index >= 0 {
+		end = index + len(eventEnd)
+	}
+	isTooLarge := len(data)-end > maxPartialEventBytes
+	if isTooLarge {
+		end = len(data) - 1 // The last byte may begin eventEnd.
+	}
+	if end > 0 {
+		x.conn.WriteChunk(data[:end])
+		x.isMidEvent = isTooLarge
+	}
+	x.partialEvent = append([]byte(nil), data[end:]...)
+}
+
+func (x *exchange) startStream(scratch *responseScratch) {
+	x.startHeaders(&scratch.headers, "text/event-stream")
+	scratch.headers.add("Cache-Control", "no-cache")
+	scratch.headers.add("X-Accel-Buffering", "no")
+	x.conn.StartStream(scratch.headers)
+}
+
+func (x *exchange) endStream(code string, lastEvent []byte) {
+	x.gateway.metrics.countResponse(code)
+	if x.isMidEvent {
+		x.conn.WriteChunk(eventEnd)
+	}
+	x.conn.WriteChunk(lastEvent)
+	x.conn.EndStream()
+	x.conn = nil
+}
+
+// writeBodyPart writes a part of a large response, which a lookup wraps in the status object.
+func (x *exchange) writeBodyPart(data []byte) {
+	if x.StreamedBytes == 0 {
+		prefix, suffix := x.getBodyWrapper()
+		headers := &x.gateway.scratch.headers
+		x.startHeaders(headers, "application/json")
+		x.conn.StartResponse(*headers, int64(len(prefix)+len(suffix))+int64(x.OutputBytes))
+		x.conn.WriteBody(prefix)
+	}
+	x.conn.WriteBody(data)
+}
+
+func (x *exchange) getBodyWrapper() (prefix, suffix []byte) {
+	if x.Kind == lifecycle.KindExecute {
+		return nil, nil
+	}
+	return openResponseField(encodeJSON(x.newStatusObject())), []byte("}")
+}
+
+// endBody ends the response that writeBodyPart began; code is the label of the response metric.
+func (x *exchange) endBody(code string) {
+	x.gateway.metrics.countResponse(code)
+	if code == successLabel {
+		_, suffix := x.getBodyWrapper()
+		x.conn.WriteBody(suffix)
+	}
+	x.conn.EndResponse(code == successLabel)
+	x.conn = nil
+}

@@ -1,0 +1,51 @@
+package httpserver
+
+import (
+	"net/http"
+	"strconv"
+)
+
+// StartResponse buffers the head of a response with status 200, whose body of byteCount bytes follows in parts.
+func (c *Conn) StartResponse(headers []byte, byteCount int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	output := c.appendHeadLocked(http.StatusOK, headers)
+	*output = strconv.AppendInt(append(*output, "Content-Length: "...), byteCount, 10)
+	*output = append(*output, "\r\n\r\n"...)
+}
+
+// WriteBody buffers a part of the body that StartResponse announced.
+func (c *Conn) WriteBody(data []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	output := c.getOutputLocked()
+	*output = append(*output, data...)
+}
+
+// EndResponse ends the exchange of StartResponse. Unless the body isComplete, the connection
+// closes, which is how HTTP/1.1 tells the client.
+func (c *Conn) EndResponse(isComplete bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.keepAlive = c.keepAlive && isComplete
+	c.getOutputLocked() // Flush closes only a connection that has a buffer.
+	c.endLocked()
+}
+
+// GetUnsentBytes returns the size of the connection's output that the kernel has not accepted.
+func (c *Conn) GetUnsentBytes() (byteCount int) {
+	c.mutex.Lock()
+	if c.output != nil {
+		byteCount = len(*c.output)
+	}
+	c.mutex.Unlock()
+	if c.socket.hasBacklog() {
+		c.socket.mutex.Lock()
+		byteCount += len(c.socket.backlog)
+		c.socket.mutex.Unlock()
+	}
+	return byteCount
+}
+
+// GetUnsentBytes returns the size of the flushed output of the account's connections that the kernel has not accepted.
+func (a *Account) GetUnsentBytes() int64 { return a.outputBytes.Load() }

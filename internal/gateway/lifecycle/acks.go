@@ -1,0 +1,84 @@
+package lifecycle
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// Acks wait for a link's next Dispatch, up to this count, this much of the worker's memory, and this idle time.
+const (
+	maxWaitingAcks     = 256
+	maxWaitingAckBytes = 4 * protocol.OutputBlockBytes
+	maxAckIdleTime     = time.Minute
+)
+
+// ackQueue holds the Acks of one link.
+type ackQueue struct {
+	acks        []protocol.Ack
+	outputBytes uint64
+	// isDue says that the Acks are sent alone if no Dispatch takes them before the next link tick.
+	isDue bool
+}
+
+func (q *ackQueue) add(ack protocol.Ack, outputBytes uint64) {
+	q.acks = append(q.acks, ack)
+	q.outputBytes += outputBytes
+	q.isDue = q.isDue || ack.HasDeliveredContent || len(q.acks) >= maxWaitingAcks || q.outputBytes >= maxWaitingAckBytes
+}
+
+// take empties the queue. The result is valid until the next add.
+func (q *ackQueue) take() []protocol.Ack {
+	acks := q.acks
+	*q = ackQueue{acks: acks[:0]}
+	return acks
+}
+
+// HandleAckRequest answers a worker that needs the waiting Acks now.
+func (m *Machine) HandleAckRequest(now time.Duration, link *Link, request *protocol.AckRequest) {
+	m.HandleWorkerPong(now, link)
+	if request.Ticket == 0 {
+		m.links.flushAcks(link)
+	} else if link.connected {
+		m.output.SendToWorker(link, protocol.FrameAcks, &protocol.Acks{Answered: *request, Acks: link.acks.take()})
+	}
+}
+
+// acknowledgeContent tells the worker that a cancellation of the request's running stream is billable.
+func (r *Request) acknowledgeContent() {
+	r.call.link.acks.add(protocol.Ack{Shard: r.Shard, Ticket: r.Status.Decision, HasDeliveredContent: true}, 0)
+}
+
+// acknowledgeOutput tells the worker of a finished request what it may release.
+func (m *Machine) acknowledgeOutput(request *Request) {
+	link := request.lastLink
+	if link != nil && link.closed {
+		link = m.links.byName[link.name]
+	}
+	ack := protocol.Ack{
+		Shard:     request.Shard,
+		Ticket:    request.Status.Decision,
+		IsFetched: request.releasesOutput(),
+		HasRead:   request.hasRead,
+	}
+	if link != nil && (ack.IsFetched || ack.HasRead) {
+		link.acks.add(ack, request.OutputBytes+uint64(len(request.Response)))
+	}
+}
+
+// releasesOutput reports whether the worker retains an output for the finished request that no client needs any more.
+func (r *Request) releasesOutput() bool {
+	report := &r.call.report
+	switch {
+	case r.Status.State != protocol.StateClosed:
+		return false
+	case r.Status.Outcome.Cause != protocol.CodeNone: // The ticket may have failed although its job completed.
+		return r.call.hasReport && report.Kind == protocol.ReportFinished && report.Outcome.Cause == protocol.CodeNone
+	case r.Async:
+		return false
+	case r.abandoned:
+		return r.Attempt.GeneratedID
+	default:
+		return r.HasOutput && r.Verdict == VerdictAnswered
+	}
+}

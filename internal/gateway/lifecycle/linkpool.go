@@ -1,0 +1,129 @@
+package lifecycle
+
+import (
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+type linkName struct {
+	address string
+	bulk    bool
+}
+
+// Link is one connection to a worker process, shared by the workers that it
+// hosts. It is never reused after it closes.
+type Link struct {
+	Address string
+	// IsRefused is set by the Output before HandleWorkerDisconnect, if no process listens at Address.
+	IsRefused bool
+	// Attachment is for the Output's own use.
+	Attachment any
+
+	name              linkName
+	connected, closed bool
+	calls             []*Request
+	usedAt            time.Duration
+	// heardAt is the uptime of the last frame. silentSince is that, or the later start of a wait for one.
+	heardAt, silentSince time.Duration
+	pinged, suspected    bool
+	acks                 ackQueue
+	reads                readQueue
+}
+
+func (l *Link) resetSilence(uptime time.Duration) {
+	l.silentSince = uptime
+	l.pinged = false
+	l.suspected = false
+}
+
+// linkPool holds at most one open link for each name, and maxCount in all.
+type linkPool struct {
+	output   Output
+	maxCount int
+	// all also has the links that have closed since the last removeClosed.
+	all       []*Link
+	byName    map[linkName]*Link
+	dialCount uint64
+}
+
+func newLinkPool(output Output, maxCount int) linkPool {
+	return linkPool{output: output, maxCount: maxCount, byName: map[linkName]*Link{}}
+}
+
+// acquire returns the link with that name, dialing if there is none. It returns nil if the pool is full and no link is idle.
+func (p *linkPool) acquire(name linkName, now, uptime time.Duration) *Link {
+	if link := p.byName[name]; link != nil {
+		return link
+	}
+	if len(p.byName) >= p.maxCount && !p.closeIdlest() {
+		return nil
+	}
+	link := &Link{Address: name.address, name: name, usedAt: now, silentSince: uptime}
+	p.all = append(p.all, link)
+	p.byName[name] = link
+	p.dialCount++
+	p.output.DialWorker(link)
+	return link
+}
+
+func (p *linkPool) closeIdlest() (hasClosed bool) {
+	var idlest *Link
+	for _, link := range p.all {
+		if !link.closed && len(link.calls) == 0 && (idlest == nil || link.usedAt < idlest.usedAt) {
+			idlest = link
+		}
+	}
+	if idlest != nil {
+		p.close(idlest)
+	}
+	return idlest != nil
+}
+
+// close leaves the link's calls to the caller.
+func (p *linkPool) close(link *Link) {
+	if !link.closed {
+		link.connected = false
+		link.closed = true
+		delete(p.byName, link.name)
+		p.output.CloseWorker(link)
+	}
+}
+
+func (p *linkPool) removeClosed() {
+	p.all = slices.DeleteFunc(p.all, func(link *Link) bool { return link.closed })
+}
+
+// predial connects to every worker process before a request needs it, if there are at most maxCount. When
+// load begins, each would otherwise run the TLS handshakes of all gateways at once.
+func (p *linkPool) predial(workers []catalog.Worker, maxCount int, now, uptime time.Duration) {
+	var addresses []string
+	for index := range workers {
+		if worker := &workers[index]; worker.CountsAsCapacity() && !slices.Contains(addresses, worker.Address) {
+			addresses = append(addresses, worker.Address)
+			if len(addresses) > maxCount {
+				return
+			}
+		}
+	}
+	for _, address := range addresses {
+		if len(p.byName) < p.maxCount {
+			p.acquire(linkName{address: address}, now, uptime)
+		}
+	}
+}
+
+// flushAcks sends the link's waiting Acks in a message of their own.
+func (p *linkPool) flushAcks(link *Link) {
+	if link.connected && len(link.acks.acks) > 0 {
+		p.output.SendToWorker(link, protocol.FrameAcks, &protocol.Acks{Acks: link.acks.take()})
+	}
+}
+
+func (p *linkPool) flushAllAcks() {
+	for _, link := range p.all {
+		p.flushAcks(link)
+	}
+}

@@ -1,0 +1,251 @@
+package lifecycle
+
+import (
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+// The time for which a fetch waits for a worker that does not answer. The client is then told to ask again.
+const (
+	// lookupFetchTimeout also applies to any request whose worker has failed.
+	lookupFetchTimeout = 2 * time.Second
+	// repeatableFetchTimeout is for a client that can repeat its request, perhaps on a gateway that reaches the worker.
+	repeatableFetchTimeout = 5 * time.Second
+	// maxFetchTimeout is for a client that has no Idempotency-Key, or has received a part of the output.
+	maxFetchTimeout = time.Minute
+)
+
+// reading is the state of a call's Reads on its present link.
+type reading struct {
+	// nextOffset is that of the next Read, while pendingCount are unanswered.
+	nextOffset   uint64
+	pendingCount int
+	// hasGap says that an answer was dropped, so the pending ones will be too.
+	hasGap bool
+	// hasLength says that a Read was answered, so a fetch knows the length of the output.
+	hasLength bool
+	isQueued  bool // in link.reads
+}
+
+// isBehind reports whether the client still needs output that the worker has.
+func (r *Request) isBehind() bool {
+	if r.abandoned || r.call.outputExpired {
+		return false
+	}
+	return r.phase == phaseFetching || r.Attempt.Stream && r.StreamedBytes < r.OutputBytes
+}
+
+func (r *Request) getReadOffset() uint64 {
+	if r.call.reading.pendingCount == 0 {
+		return r.StreamedBytes
+	}
+	return max(r.call.reading.nextOffset, r.StreamedBytes)
+}
+
+// canRead reports whether the request has a range to ask for, and its client has room for that.
+func (m *Machine) canRead(request *Request) bool {
+	reading := &request.call.reading
+	if request.call.handle == 0 || !request.isBehind() {
+		return false
+	}
+	if reading.pendingCount > 0 && (reading.hasGap || request.getReadOffset() >= request.OutputBytes ||
+		request.phase == phaseFetching && !reading.hasLength) {
+		return false
+	}
+	return m.output.GetOutputRoom(request) > reading.pendingCount*protocol.OutputBlockBytes
+}
+
+// readOutput continues the transfer of a request that is behind. Each tick does too, for clients that have made room.
+func (m *Machine) readOutput(request *Request) {
+	if request.isBehind() {
+		m.addWaiting(request)
+	}
+	if m.queueRead(request) {
+		m.sendReads(request.call.link)
+	}
+}
+
+func (m *Machine) queueRead(request *Request) (isQueued bool) {
+	call := &request.call
+	if call.reading.isQueued || !m.canRead(request) {
+		return false
+	}
+	call.reading.isQueued = true
+	call.link.reads.push(request.Attempt.Tenant, call.handle)
+	return true
+}
+
+// sendReads sends Reads up to the link's limit.
+func (m *Machine) sendReads(link *Link) {
+	for handle := link.reads.pop(); handle != 0; handle = link.reads.pop() {
+		request := m.calls.getRequest(handle)
+		if request == nil {
+			continue
+		}
+		request.call.reading.isQueued = false
+		if m.canRead(request) {
+			m.sendRead(request)
+			m.queueRead(request)
+		}
+	}
+}
+
+func (m *Machine) sendRead(request *Request) {
+	call, offset := &request.call, request.getReadOffset()
+	m.output.SendToWorker(call.link, protocol.FrameRead, &protocol.Read{
+		Handle:  call.handle,
+		Worker:  call.incarnation,
+		Shard:   request.Shard,
+		Ticket:  request.Status.Decision,
+		Tenant:  request.Attempt.Tenant,
+		Offset:  offset,
+		IsFirst: !request.hasRead,
+	})
+	call.link.reads.recordRead(m.now)
+	request.hasRead = true
+	call.reading.nextOffset = offset - offset%protocol.OutputBlockBytes + protocol.OutputBlockBytes
+	call.reading.pendingCount++
+	call.reading.hasGap = false
+}
+
+// HandleChunk takes a range of an output.
+func (m *Machine) HandleChunk(now time.Duration, link *Link, chunk *protocol.Chunk) {
+	request := m.findCall(now, link, chunk.Handle)
+	if chunk.Kind == protocol.ChunkPushed {
+		if request != nil && request.Attempt.Stream {
+			m.deliverChunk(request, chunk)
+			m.readOutput(request)
+		}
+		return
+	}
+	link.reads.recordAnswer(now)
+	if request != nil {
+		m.handleReadAnswer(request, chunk)
+	}
+	m.sendReads(link)
+}
+
+func (m *Machine) handleReadAnswer(request *Request, chunk *protocol.Chunk) {
+	call := &request.call
+	call.reading.pendingCount--
+	call.isWrongWorker = chunk.Kind == protocol.ChunkWrongWorker
+	switch {
+	case call.isWrongWorker && request.phase == phaseFetching: // The catalog does not show the restart yet.
+		m.unlinkCall(request)
+		m.retryCall(request, silentRedialDelay)
+		return
+	case chunk.Kind != protocol.ChunkRead:
+		call.outputExpired = true
+	case !request.isStreamed() && chunk.Offset == 0 && chunk.RemainingBytes == 0:
+		request.Response = slices.Clone(chunk.Data)
+		request.HasOutput = true
+	case request.phase == phaseFetching && request.Status.Outcome.Cause != protocol.CodeNone:
+		call.outputExpired = true // An error object is one block.
+	default:
+		m.deliverChunk(request, chunk)
+		call.reading.hasLength = true
+		call.reading.hasGap = call.reading.hasGap || request.StreamedBytes < chunk.Offset+uint64(len(chunk.Data))
+		request.HasOutput = request.phase == phaseFetching && request.StreamedBytes == request.OutputBytes
+	}
+	if request.phase == phaseFetching && (request.HasOutput || call.outputExpired) {
+		m.finishRequest(request, VerdictAnswered)
+	} else {
+		m.queueRead(request)
+	}
+}
+
+// isStreamed reports whether the output is server-sent events, and not a response or an error object.
+func (r *Request) isStreamed() bool {
+	return r.Attempt.Stream && r.Status.Outcome.Cause == protocol.CodeNone
+}
+
+// deliverChunk passes on the part of chunk that continues the client's output, if the client has room.
+func (m *Machine) deliverChunk(request *Request, chunk *protocol.Chunk) {
+	end := chunk.Offset + uint64(len(chunk.Data))
+	request.OutputBytes = max(request.OutputBytes, end+chunk.RemainingBytes)
+	if request.abandoned || chunk.Offset > request.StreamedBytes || end <= request.StreamedBytes ||
+		m.output.GetOutputRoom(request) <= 0 {
+		return
+	}
+	m.output.Deliver(request, chunk.Data[request.StreamedBytes-chunk.Offset:])
+	request.StreamedBytes = end
+	if chunk.HasContent && !request.HasDeliveredContent {
+		request.HasDeliveredContent = true
+		request.acknowledgeContent()
+	}
+}
+
+// needsOutput reports whether the answer about a closed ticket includes output that a worker may have.
+func (r *Request) needsOutput() bool {
+	outcome := &r.Status.Outcome
+	if r.HasOutput || r.abandoned || r.Async || r.Status.Worker == 0 {
+		return false
+	} else if r.Kind != KindExecute {
+		return outcome.Cause == protocol.CodeNone && !r.Status.Stream
+	}
+	return outcome.Cause == protocol.CodeNone || outcome.BackendStatus != 0 && r.StreamedBytes == 0
+}
+
+// collectOutput finishes a request whose ticket has closed, after fetching the output if it is missing.
+func (m *Machine) collectOutput(request *Request) {
+	if !request.needsOutput() {
+		m.finishRequest(request, VerdictAnswered)
+		return
+	}
+	request.phase = phaseFetching
+	m.resetCall(request, 0)
+	request.call.heardAt = m.uptime
+	m.addWaiting(request)
+	m.startCall(request)
+}
+
+// isRepeatable reports whether the client loses nothing if it is told to ask again.
+func (r *Request) isRepeatable() bool { return !r.Attempt.GeneratedID && r.StreamedBytes == 0 }
+
+// hasFailed reports whether a worker was lost without a graceful shutdown, which would have saved its results.
+func hasFailed(worker *catalog.Worker) bool {
+	return worker != nil && worker.Liveness == catalog.Lost && worker.Health != protocol.WorkerStopping
+}
+
+// handleFetchFailure handles a fetch whose link failed. The output counts as expired only if the guards have lost
+// the worker and its machine says that no process listens: in any other case the worker may still have it.
+func (m *Machine) handleFetchFailure(request *Request, isRefused bool, retryDelay time.Duration) {
+	worker := m.catalog.FindWorkerOrSuccessor(request.Status.Worker)
+	switch {
+	case isRefused && hasFailed(worker):
+		m.finishRequest(request, VerdictAnswered)
+	case worker != nil && worker.Liveness == catalog.Lost && request.isRepeatable():
+		m.failFetch(request)
+	default:
+		m.retryCall(request, retryDelay)
+	}
+}
+
+func (m *Machine) failFetch(request *Request) {
+	request.IsOutputUnavailable = true
+	m.finishRequest(request, VerdictAnswered)
+}
+
+// tickFetch ends a fetch whose worker has been silent for too long. Waiting for the client or for a busy link is no silence.
+func (m *Machine) tickFetch(request *Request) {
+	call := &request.call
+	if call.handle != 0 && !call.isWrongWorker {
+		call.heardAt = max(call.heardAt, call.link.heardAt)
+	}
+	timeout := maxFetchTimeout
+	if request.isRepeatable() {
+		timeout = repeatableFetchTimeout
+	}
+	if request.isRepeatable() && request.Kind != KindExecute ||
+		hasFailed(m.catalog.FindWorkerOrSuccessor(request.Status.Worker)) {
+		timeout = lookupFetchTimeout
+	}
+	if m.uptime-call.heardAt >= timeout {
+		m.failFetch(request)
+	} else {
+		m.tickCall(request)
+	}
+}

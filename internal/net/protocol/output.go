@@ -1,0 +1,132 @@
+package protocol
+
+import "github.com/floorguard/floorguard/internal/net/codec"
+
+// A job's output stays on its worker until a gateway acknowledges that a client has it. The worker sends a
+// small response with its Result, and a stream's events as they are generated. It may leave out any of them,
+// and a gateway may drop any of them: the gateway then reads the missing range, a block at a time and
+// only as fast as the link and the client take it. Neither side queues output for the other, and a
+// transfer resumes at any offset, on any connection.
+
+// OutputBlockBytes divides an output into blocks. No Chunk is larger.
+const OutputBlockBytes = 64 << 10
+
+// Read (gateway to worker) asks for a ticket's output from Offset to the end of that block.
+// The worker answers each Read at once, with one Chunk.
+type Read struct {
+	Handle uint64
+	Worker Incarnation // of the hosted worker that should have the output
+	Shard  ShardID
+	Ticket DecisionID
+	Tenant TenantID
+	Offset uint64
+	// IsFirst marks a client request's first Read. An Ack with HasRead follows its last.
+	IsFirst bool
+}
+
+// Code implements codec.Codable.
+func (r *Read) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Handle)
+	codec.Fixed64(c, &r.Worker)
+	codec.Uint(c, &r.Shard)
+	codec.Uint(c, &r.Ticket)
+	codec.Uint(c, &r.Tenant)
+	codec.Uint(c, &r.Offset)
+	codec.Flags(c, &r.IsFirst)
+}
+
+// ChunkKind says why a Chunk was sent.
+type ChunkKind uint8
+
+// The kinds. All but ChunkPushed answer a Read.
+const (
+	// ChunkPushed announces new events of a stream. Data is empty if they are too large, or the link is congested.
+	ChunkPushed ChunkKind = iota
+	// ChunkRead has the requested range.
+	ChunkRead
+	// ChunkExpired says that the worker does not have the output, and never will.
+	ChunkExpired
+	// ChunkWrongWorker says that this process has neither the output nor that incarnation.
+	ChunkWrongWorker
+)
+
+// Chunk (worker to gateway) is a range of an output. A stream consists of server-sent
+// events without the final [DONE], which the gateway writes once the outcome is committed.
+type Chunk struct {
+	Handle uint64
+	Kind   ChunkKind
+	Offset uint64
+	// RemainingBytes is the length of the output so far that follows Data.
+	RemainingBytes uint64
+	// HasContent says that the stream up to the end of Data has a whole event with generated content.
+	HasContent bool
+	Data       []byte
+}
+
+// Code implements codec.Codable.
+func (k *Chunk) Code(c *codec.Coder) {
+	codec.Uint(c, &k.Handle)
+	codec.Uint(c, &k.Kind)
+	codec.Uint(c, &k.Offset)
+	codec.Uint(c, &k.RemainingBytes)
+	codec.Flags(c, &k.HasContent)
+	codec.Bytes(c, &k.Data)
+}
+
+// Ack tells a worker what became of a ticket's output. A lost Ack costs memory or a bill, never a result.
+type Ack struct {
+	Shard  ShardID
+	Ticket DecisionID
+	// HasDeliveredContent says that generated content of a running stream was written to a client.
+	HasDeliveredContent bool
+	// IsFetched says that the whole output was written to a client, or that no client can ask for it.
+	IsFetched bool
+	// HasRead ends the reading that a Read with IsFirst began.
+	HasRead bool
+}
+
+// Code implements codec.Codable.
+func (a *Ack) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Shard)
+	codec.Uint(c, &a.Ticket)
+	codec.Flags(c, &a.HasDeliveredContent, &a.IsFetched, &a.HasRead)
+}
+
+// Acks (gateway to worker) carries the Acks that cannot wait for a Dispatch.
+type Acks struct {
+	// Answered is the AckRequest that caused this message, or zero.
+	Answered AckRequest
+	Acks     []Ack
+}
+
+// Code implements codec.Codable.
+func (a *Acks) Code(c *codec.Coder) {
+	a.Answered.Code(c)
+	codec.Slice(c, &a.Acks)
+}
+
+// AckRequest (worker to gateway) asks for all Acks that wait. The answer covers every Chunk that was sent
+// before it. It names the ticket whose cancellation waits for the answer, if any.
+type AckRequest struct {
+	Shard  ShardID
+	Ticket DecisionID
+}
+
+// Code implements codec.Codable.
+func (r *AckRequest) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Shard)
+	codec.Uint(c, &r.Ticket)
+}
+
+// StorageFull (worker to gateway) lists the tenants whose unfetched results leave no room for another
+// best-effort job. The worker repeats it for as long as there are any.
+type StorageFull struct {
+	Model   string
+	Tenants []TenantID
+}
+
+// Code implements codec.Codable.
+func (s *StorageFull) Code(c *codec.Coder) {
+	codec.String(c, &s.Model)
+	codec.SliceFunc(c, &s.Tenants, codec.Uint[TenantID])
+}

@@ -1,0 +1,152 @@
+package core
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/resultcache"
+)
+
+// ackTimeout bounds how long a cancellation's outcome waits for a gateway to say whether it delivered
+// content. Without an answer the request is not billed.
+const ackTimeout = 500 * time.Millisecond
+
+// Emit appends whole server-sent events with generated content to a started job's stream.
+// Output after a cancellation is dropped.
+func (h *Host) Emit(now protocol.Time, job *Job, events []byte, tokens Tokens) {
+	h.appendEvents(now, job, events, true)
+	if job.phase == phaseRunning {
+		job.setTokens(tokens)
+	}
+}
+
+// EmitMetadata is Emit for events without generated content, such as a comment, a role or
+// the usage. They are no first token, and make no cancellation billable.
+func (h *Host) EmitMetadata(now protocol.Time, job *Job, events []byte) {
+	h.appendEvents(now, job, events, false)
+}
+
+func (h *Host) appendEvents(now protocol.Time, job *Job, events []byte, isContent bool) {
+	if job.phase != phaseRunning || len(events) == 0 {
+		return
+	}
+	if job.stream == nil {
+		job.stream = h.store.add(job.getKey(), job.Tenant)
+		job.stream.Stream = true
+		job.stream.job = job
+	}
+	stream := job.stream
+	offset := stream.getLength()
+	if offset+len(events) > h.limits.MaxOutputBytes {
+		h.cancelJob(now, job, protocol.CodeOutputTooLarge)
+		return
+	}
+	stream.appendData(events)
+	if isContent && stream.contentEnd == 0 {
+		stream.contentEnd = stream.getLength()
+		job.outcome.FirstToken = now.Sub(job.start)
+	}
+	for _, target := range job.attachments {
+		h.pushEvents(target, stream, uint64(offset), events)
+	}
+}
+
+// pushEvents sends the stream's range at offset, or only the stream's length if the gateway must read the range.
+func (h *Host) pushEvents(target attachment, stream *output, offset uint64, events []byte) {
+	if !target.session.canPush(len(events)) {
+		events = nil
+	}
+	h.sendChunk(target, stream.newChunk(protocol.ChunkPushed, offset, events))
+}
+
+// HandleRead answers with one Chunk.
+func (h *Host) HandleRead(now protocol.Time, session *Session, read *protocol.Read) {
+	chunk := protocol.Chunk{Kind: protocol.ChunkExpired}
+	switch found := h.store.findForRead(now, read); {
+	case found == nil && h.byIncarnation[read.Worker] == nil:
+		chunk.Kind = protocol.ChunkWrongWorker
+	case found == nil:
+	case found.job != nil && found.job.phase != phaseRunning: // A cancellation's bill depends on no later Chunk.
+	case found.job == nil && found.Outcome.Cause != protocol.CodeNone && found.Outcome.BackendStatus == 0:
+	default:
+		chunk = found.newChunk(protocol.ChunkRead, read.Offset, found.readBlock(read.Offset))
+		if read.IsFirst && found.job == nil {
+			h.Counters.Replayed++
+		}
+	}
+	h.sendChunk(attachment{session, read.Handle}, chunk)
+}
+
+// HandleAcks applies a gateway's statements about outputs.
+func (h *Host) HandleAcks(now protocol.Time, acks *protocol.Acks) {
+	h.applyAcks(now, acks.Acks)
+	answered := h.store.outputs[resultcache.Key{Shard: acks.Answered.Shard, Ticket: acks.Answered.Ticket}]
+	if answered == nil || answered.job == nil {
+		return
+	}
+	job := answered.job
+	job.pendingAckCount--
+	if job.phase == phaseAwaitingAcks && !job.awaitsAcks() {
+		h.finishAwaitingJob(now, job)
+	}
+}
+
+func (h *Host) applyAcks(now protocol.Time, acks []protocol.Ack) {
+	for index := range acks {
+		ack := &acks[index]
+		stored := h.store.outputs[resultcache.Key{Shard: ack.Shard, Ticket: ack.Ticket}]
+		if stored == nil {
+			continue
+		}
+		if ack.HasDeliveredContent && stored.job != nil {
+			stored.job.hasDeliveredContent = true
+		}
+		h.store.acknowledge(now, stored, ack)
+	}
+}
+
+// cancelForClient cancels a running job. Only gateways know what reached a client, so for StopCancel it asks
+// those that may have written content without saying so yet.
+func (h *Host) cancelForClient(now protocol.Time, job *Job, reason protocol.StopReason) {
+	job.stopReason = reason
+	if reason == protocol.StopCancel && job.stream != nil && job.stream.contentEnd > 0 && !job.hasDeliveredContent {
+		for _, target := range job.attachments {
+			if !target.session.isClosed() {
+				job.pendingAckCount++
+				target.session.send(protocol.FrameAckRequest, &protocol.AckRequest{Shard: job.Shard, Ticket: job.Ticket})
+			}
+		}
+	}
+	h.cancelJob(now, job, protocol.CodeCancelled)
+}
+
+func (j *Job) awaitsAcks() bool { return j.pendingAckCount > 0 && !j.hasDeliveredContent }
+
+func (j *Job) isBilled() bool {
+	return j.outcome.Cause == protocol.CodeNone || j.stopReason == protocol.StopCancelBilled ||
+		j.stopReason == protocol.StopCancel && j.hasDeliveredContent
+}
+
+func (h *Host) finishAwaitingJob(now protocol.Time, job *Job) {
+	h.finishJob(now, job, nil)
+	h.recycleJob(job)
+}
+
+// sendOutcome ends the replies to a Dispatch with a finished job's outcome, and its response if that is small.
+func (h *Host) sendOutcome(target attachment, result protocol.Result, finished *output) {
+	switch {
+	case finished == nil || result.Outcome.Cause != protocol.CodeNone:
+	case !finished.Stream && target.session.canPush(finished.getLength()):
+		result.Body = finished.Output
+	default:
+		result.OutputBytes = uint64(finished.getLength())
+	}
+	h.sendResult(target, result)
+}
+
+func (h *Host) sendChunk(target attachment, chunk protocol.Chunk) {
+	h.chunk = chunk
+	h.chunk.Handle = target.handle
+	target.session.send(protocol.FrameChunk, &h.chunk)
+	h.chunk.Data = nil
+}

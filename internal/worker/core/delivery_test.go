@@ -1,0 +1,163 @@
+package core_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+func withTenant(tenant protocol.TenantID) option {
+	return func(d *protocol.Dispatch) { d.Tenant = tenant }
+}
+
+func (f *fixture) runJob(id uint64, body []byte, options ...option) protocol.Result {
+	f.sendDispatch(id, options...)
+	if job := f.jobs[id]; job != nil {
+		f.host.Complete(f.now, job, core.Completion{Body: body})
+	}
+	return f.Results[id]
+}
+
+// readOutput returns a ticket's whole output, or "" if the worker has none.
+func (f *fixture) readOutput(id uint64) string {
+	const handle = 1 << 40
+	f.Streams[handle] = ""
+	for isFirst := true; isFirst || f.LastChunk.RemainingBytes > 0; isFirst = false {
+		f.host.HandleRead(f.now, f.Session, &protocol.Read{Handle: handle, Worker: f.worker.Incarnation,
+			Ticket: protocol.DecisionID(id), Offset: uint64(len(f.Streams[handle])), IsFirst: isFirst})
+	}
+	return f.Streams[handle]
+}
+
+func (f *fixture) acknowledgeFetch(id uint64) {
+	f.host.HandleAcks(f.now,
+		&protocol.Acks{Acks: []protocol.Ack{{Ticket: protocol.DecisionID(id), IsFetched: true, HasRead: true}}})
+}
+
+func TestCancellationIsBilledOnlyAfterDeliveredContent(t *testing.T) {
+	delivered := []protocol.Ack{{Ticket: 1, HasDeliveredContent: true}}
+	answered := protocol.AckRequest{Ticket: 1}
+	for name, test := range map[string]struct {
+		reason        protocol.StopReason
+		before, after *protocol.Acks // the cancellation
+		isBilled      bool
+	}{
+		"acknowledged before":  {protocol.StopCancel, &protocol.Acks{Acks: delivered}, nil, true},
+		"acknowledged after":   {protocol.StopCancel, nil, &protocol.Acks{Answered: answered, Acks: delivered}, true},
+		"sent, not delivered":  {protocol.StopCancel, nil, &protocol.Acks{Answered: answered}, false},
+		"gateway is silent":    {protocol.StopCancel, nil, nil, false},
+		"stated by the holder": {protocol.StopCancelBilled, nil, nil, true},
+		"evicted":              {protocol.StopCancelUnbilled, &protocol.Acks{Acks: delivered}, nil, false},
+	} {
+		f := newFixture(core.DefaultLimits(), 1, time.Second)
+		f.sendDispatch(1)
+		f.host.Emit(f.now, f.jobs[1], []byte("a"), core.Tokens{})
+		if test.before != nil {
+			f.host.HandleAcks(f.now, test.before)
+		}
+		require.Equal(t, protocol.JobRunning, f.sendStop(1, test.reason))
+		f.host.Emit(f.now, f.jobs[1], []byte("late"), core.Tokens{})
+		require.Equal(t, "a", f.Streams[1])
+		require.Empty(t, f.readOutput(1), "no content follows a cancellation")
+		require.Empty(t, f.Results, "the outcome waits for the executor")
+		f.completeJob(1)
+		require.Zero(t, f.worker.GetUsedSlots(), "the slot does not wait for the gateway")
+		if test.after != nil {
+			f.host.HandleAcks(f.now, test.after)
+		} else {
+			f.advanceTime(time.Second)
+		}
+		outcome := f.StopReplies[1].Outcome
+		outcome.Execution = 0
+		require.Equal(t,
+			protocol.Outcome{Cause: protocol.CodeCancelled, Billed: test.isBilled, PromptTokens: 3, CompletionTokens: 5},
+			outcome, name)
+	}
+}
+
+func TestMetadataIsNoContent(t *testing.T) {
+	f := newFixture(core.DefaultLimits(), 1, 0)
+	f.sendDispatch(1)
+	f.host.EmitMetadata(f.now, f.jobs[1], []byte(": keep-alive\n\n"))
+	require.False(t, f.LastChunk.HasContent)
+	f.advanceTime(time.Second)
+	f.host.Emit(f.now, f.jobs[1], []byte("a"), core.Tokens{})
+	require.True(t, f.LastChunk.HasContent)
+	f.completeJob(1)
+	require.Equal(t, time.Second, f.Results[1].Outcome.FirstToken)
+}
+
+func TestCongestedLinkIsPushedOnlyLengths(t *testing.T) {
+	f, event := newFixture(core.DefaultLimits(), 1, 0), bytes.Repeat([]byte("event."), 1000)
+	f.Session.GetBacklog = func() int { return 1 << 30 }
+	f.sendDispatch(1)
+	for range 100 {
+		f.host.Emit(f.now, f.jobs[1], event, core.Tokens{})
+	}
+	require.Empty(t, f.Streams[1])
+	require.EqualValues(t, 100*len(event), f.LastChunk.Offset+f.LastChunk.RemainingBytes)
+	require.Equal(t, string(bytes.Repeat(event, 100)), f.readOutput(1))
+}
+
+func TestUnfetchedResultsCostOnlyTheirTenant(t *testing.T) {
+	limits := core.DefaultLimits()
+	limits.MaxUnfetchedBytes, limits.ResultCacheBytes = 16<<20, 1<<20
+	f, large := newFixture(limits, 1, 0), bytes.Repeat([]byte("x"), 1<<20)
+	bestEffort := withPriority(protocol.PriorityBestEffort)
+	f.runJob(1, []byte("async"), withTenant(1))
+	id := uint64(2)
+	countAccepted := func(options ...option) (count int) {
+		for ; f.runJob(id, large, options...).Outcome.Cause == protocol.CodeNone; id++ {
+			count++
+		}
+		require.Equal(t, protocol.Outcome{Cause: protocol.CodeResultStorageFull, NeverStarted: true}, f.Results[id].Outcome)
+		require.NotContains(t, f.started, id)
+		id++
+		return count
+	}
+	require.Equal(t, 4, countAccepted(withTenant(2), bestEffort))
+	require.Equal(t, []protocol.TenantID{2}, f.host.ListFullTenants())
+	require.Equal(t, 4, countAccepted(withTenant(2)), "best-effort jobs are refused first")
+	for ; id < 200; id++ {
+		require.True(t, f.runJob(id, large, withTenant(3), bestEffort).Outcome.Billed)
+		f.acknowledgeFetch(id)
+	}
+	require.Equal(t, "async", f.readOutput(1))
+	require.Equal(t, string(large), f.readOutput(2))
+	f.advanceTime(limits.ResultRetention)
+	require.Zero(t, f.host.GetUnfetchedBytes())
+	require.Empty(t, f.readOutput(1))
+}
+
+func TestResultStaysUntilItsLastReaderEnds(t *testing.T) {
+	limits := core.DefaultLimits()
+	limits.ResultCacheBytes = 0
+	f, large := newFixture(limits, 1, 0), bytes.Repeat([]byte("abc"), 100_000)
+	require.EqualValues(t, len(large), f.runJob(1, large).OutputBytes)
+	require.Equal(t, string(large), f.readOutput(1))
+	require.Equal(t, string(large), f.readOutput(1))
+	f.acknowledgeFetch(1)
+	require.True(t, f.host.HasActiveReader(f.now))
+	f.acknowledgeFetch(1)
+	require.Zero(t, f.host.GetUnfetchedBytes())
+}
+
+func TestUnfetchedResultsMoveToAnotherHost(t *testing.T) {
+	f, large := newFixture(core.DefaultLimits(), 1, 0), bytes.Repeat([]byte("abc"), 100_000)
+	f.runJob(1, large)
+	f.runJob(2, []byte("fetched"))
+	f.acknowledgeFetch(2)
+	restarted := newFixture(core.DefaultLimits(), 1, 0)
+	for _, saved := range f.host.ListUnfetchedResults() {
+		restarted.host.RestoreResult(&saved)
+	}
+	require.Equal(t, string(large), restarted.readOutput(1))
+	require.Empty(t, restarted.readOutput(2))
+	restarted.acknowledgeFetch(1)
+	require.Equal(t, string(large), restarted.readOutput(1), "from the cache")
+}

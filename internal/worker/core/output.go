@@ -1,0 +1,73 @@
+package core
+
+import (
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/resultcache"
+	"github.com/floorguard/floorguard/internal/worker/timerheap"
+)
+
+// output is a running stream, or a completion's response or stream that a client may still need.
+type output struct {
+	key    resultcache.Key
+	tenant protocol.TenantID
+	// Result.Blocks have protocol.OutputBlockBytes each, and Result.Output is the rest, in a buffer
+	// that is reused. Blocks never change, so the cache shares them.
+	resultcache.Result
+	// contentEnd is the end of a stream's first events with generated content, or 0.
+	contentEnd int
+	// job is the stream's job until that ends.
+	job *Job
+
+	timer timerheap.Timer[output]
+	// readerCount counts the client requests that are between their first Read and their Ack.
+	readerCount int
+	lastReadAt  protocol.Time
+	// isFetched says that the output is in the cache, or was too large for it, and is kept only for its readers.
+	isFetched bool
+}
+
+func (o *output) getLength() int { return len(o.Blocks)*protocol.OutputBlockBytes + len(o.Output) }
+
+// appendData copies data. Growth never moves more than one block.
+func (o *output) appendData(data []byte) {
+	for len(o.Output)+len(data) > protocol.OutputBlockBytes {
+		count := protocol.OutputBlockBytes - len(o.Output)
+		o.Blocks = append(o.Blocks, append(o.Output, data[:count]...))
+		o.Output = make([]byte, 0, protocol.OutputBlockBytes)
+		data = data[count:]
+	}
+	o.Output = append(o.Output, data...)
+}
+
+// setBody retains the whole blocks of body, and copies the rest.
+func (o *output) setBody(body []byte) {
+	for len(body) > protocol.OutputBlockBytes {
+		o.Blocks = append(o.Blocks, body[:protocol.OutputBlockBytes])
+		body = body[protocol.OutputBlockBytes:]
+	}
+	o.Output = append(o.Output[:0], body...)
+}
+
+// readBlock returns the data from offset to the end of its block, which is empty at or past the end of the output.
+func (o *output) readBlock(offset uint64) []byte {
+	if offset >= uint64(o.getLength()) {
+		return nil
+	}
+	block := o.Output
+	if index := int(offset / protocol.OutputBlockBytes); index < len(o.Blocks) {
+		block = o.Blocks[index]
+	}
+	return block[offset%protocol.OutputBlockBytes:]
+}
+
+// newChunk describes data, which is the output's range at offset.
+func (o *output) newChunk(kind protocol.ChunkKind, offset uint64, data []byte) protocol.Chunk {
+	end := offset + uint64(len(data))
+	return protocol.Chunk{
+		Kind:           kind,
+		Offset:         offset,
+		RemainingBytes: max(uint64(o.getLength()), end) - end,
+		HasContent:     o.contentEnd > 0 && end >= uint64(o.contentEnd),
+		Data:           data,
+	}
+}

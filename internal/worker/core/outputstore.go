@@ -1,0 +1,236 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/resultcache"
+	"github.com/floorguard/floorguard/internal/worker/timerheap"
+)
+
+const (
+	// outputOverheadBytes is charged for each finished output, beside its data.
+	outputOverheadBytes = 512
+	// readTimeout is the least time for which a Read keeps an output. It is twice the time after
+	// which a gateway disconnects a client that reads nothing.
+	readTimeout = time.Minute
+	// A tenant below these fractions of Limits.MaxUnfetchedBytes has room, whatever the other tenants use.
+	assuredMinimumDivisor    = 32
+	bestEffortMinimumDivisor = 1024
+	// bestEffortLimitDivisor sets the fraction of Limits.MaxUnfetchedBytes that best-effort jobs may fill.
+	bestEffortLimitDivisor = 2
+	maxFreeOutputs         = 4096
+)
+
+// outputStore keeps each completion's output until it is fetched or expires, and then moves it to the cache.
+// Only the cache evicts: the store bounds its memory by refusing the jobs of tenants that use too much of it.
+type outputStore struct {
+	maxBytes int
+	outputs  map[resultcache.Key]*output
+	expiries timerheap.Heap[output]
+	cache    *resultcache.Cache
+	// usedBytes is the sum of tenantBytes, which count the outputs whose jobs have ended.
+	usedBytes   int
+	tenantBytes map[protocol.TenantID]int
+	free        []*output
+	// cached holds the last result of find that came from the cache.
+	cached output
+}
+
+func newOutputStore(limits Limits) outputStore {
+	return outputStore{
+		maxBytes:    limits.MaxUnfetchedBytes,
+		outputs:     map[resultcache.Key]*output{},
+		cache:       resultcache.New(limits.ResultCacheBytes),
+		tenantBytes: map[protocol.TenantID]int{},
+	}
+}
+
+// hasRoom reports whether the tenant may start another job. Above its minimum, a tenant may use no more than
+// remains free, so it never takes the room of the others.
+func (s *outputStore) hasRoom(tenant protocol.TenantID, priority protocol.Priority) bool {
+	limit, minimum := s.maxBytes, s.maxBytes/assuredMinimumDivisor
+	if priority == protocol.PriorityBestEffort {
+		limit, minimum = s.maxBytes/bestEffortLimitDivisor, s.maxBytes/bestEffortMinimumDivisor
+	}
+	allowedBytes := max(minimum, limit-s.usedBytes)
+	return s.usedBytes <= allowedBytes || s.tenantBytes[tenant] <= allowedBytes
+}
+
+// add returns a new, empty output.
+func (s *outputStore) add(key resultcache.Key, tenant protocol.TenantID) *output {
+	var added *output
+	if last := len(s.free) - 1; last >= 0 {
+		added, s.free = s.free[last], s.free[:last]
+	} else {
+		added = new(output)
+	}
+	added.key = key
+	added.tenant = tenant
+	added.timer.Owner = added
+	s.outputs[key] = added
+	return added
+}
+
+// retain charges a finished output to its tenant, and keeps it until deadline or until it is fetched.
+func (s *outputStore) retain(finished *output, deadline protocol.Time) {
+	finished.job = nil
+	s.charge(finished.tenant, finished.getLength()+outputOverheadBytes)
+	s.expiries.Schedule(&finished.timer, deadline)
+}
+
+func (s *outputStore) charge(tenant protocol.TenantID, byteCount int) {
+	s.usedBytes += byteCount
+	s.tenantBytes[tenant] += byteCount
+}
+
+func (s *outputStore) remove(removed *output) {
+	if removed.job == nil {
+		s.charge(removed.tenant, -removed.getLength()-outputOverheadBytes)
+		s.expiries.Cancel(&removed.timer)
+	}
+	if s.outputs[removed.key] == removed {
+		delete(s.outputs, removed.key)
+	}
+	buffer := removed.Output[:0]
+	*removed = output{}
+	if cap(buffer) <= retainedBufferBytes && len(s.free) < maxFreeOutputs {
+		removed.Output = buffer
+		s.free = append(s.free, removed)
+	}
+}
+
+// find returns the ticket's output from the store or the cache, or nil. It is valid until the next call.
+func (s *outputStore) find(now protocol.Time, key resultcache.Key) *output {
+	if stored := s.outputs[key]; stored != nil {
+		return stored
+	}
+	result, found := s.cache.Get(now, key)
+	if !found {
+		return nil
+	}
+	s.cached = output{key: key, Result: result}
+	return &s.cached
+}
+
+// findForRead is find, and keeps the output for the reader's later Reads.
+func (s *outputStore) findForRead(now protocol.Time, read *protocol.Read) *output {
+	found := s.find(now, resultcache.Key{Shard: read.Shard, Ticket: read.Ticket})
+	if found == &s.cached && len(found.Blocks) > 0 {
+		found = s.addCopy(found.key, read.Tenant, &found.Result)
+		found.isFetched = true
+		s.retain(found, now)
+	}
+	if found == nil || found == &s.cached {
+		return found
+	}
+	if read.IsFirst {
+		found.readerCount++
+	}
+	found.lastReadAt = now
+	if found.job == nil {
+		s.expiries.Schedule(&found.timer, found.getReadDeadline())
+	}
+	return found
+}
+
+func (o *output) getReadDeadline() protocol.Time {
+	if o.isFetched {
+		return o.lastReadAt.Add(readTimeout)
+	}
+	return max(o.Expiry, o.lastReadAt.Add(readTimeout))
+}
+
+func (s *outputStore) addCopy(key resultcache.Key, tenant protocol.TenantID, result *resultcache.Result) *output {
+	added := s.add(key, tenant)
+	buffer := added.Output
+	added.Result = *result
+	added.Output = append(buffer, result.Output...)
+	return added
+}
+
+// acknowledge applies an Ack to a stored output.
+func (s *outputStore) acknowledge(now protocol.Time, stored *output, ack *protocol.Ack) {
+	if ack.HasRead && stored.readerCount > 0 {
+		stored.readerCount--
+	}
+	if stored.job != nil {
+		return
+	}
+	if ack.IsFetched && !stored.isFetched {
+		stored.isFetched = true
+		s.cache.Put(now, stored.key, &stored.Result)
+	}
+	switch {
+	case !stored.isFetched:
+	case stored.readerCount == 0:
+		s.remove(stored)
+	default:
+		s.expiries.Schedule(&stored.timer, stored.getReadDeadline())
+	}
+}
+
+func (s *outputStore) removeExpired(now protocol.Time) {
+	for expired := s.expiries.PopExpired(now); expired != nil; expired = s.expiries.PopExpired(now) {
+		s.remove(expired)
+	}
+	s.cached = output{}
+	s.cache.Evict(now)
+}
+
+// UnfetchedResult is a completion that no client has received yet.
+type UnfetchedResult struct {
+	Key    resultcache.Key
+	Tenant protocol.TenantID
+	Result resultcache.Result
+}
+
+// ListUnfetchedResults returns copies that stay valid, in the order of their keys.
+func (h *Host) ListUnfetchedResults() []UnfetchedResult {
+	var results []UnfetchedResult
+	for key, stored := range h.store.outputs {
+		if stored.job == nil && !stored.isFetched {
+			result := stored.Result
+			result.Output = slices.Clone(result.Output)
+			results = append(results, UnfetchedResult{Key: key, Tenant: stored.tenant, Result: result})
+		}
+	}
+	slices.SortFunc(results, func(a, b UnfetchedResult) int {
+		return cmp.Or(cmp.Compare(a.Key.Shard, b.Key.Shard), cmp.Compare(a.Key.Ticket, b.Key.Ticket))
+	})
+	return results
+}
+
+// RestoreResult adds a result that an earlier process listed. It keeps its expiry.
+func (h *Host) RestoreResult(saved *UnfetchedResult) {
+	h.store.retain(h.store.addCopy(saved.Key, saved.Tenant, &saved.Result), saved.Result.Expiry)
+}
+
+// ListFullTenants returns the tenants that have no room for a best-effort job, in ascending order.
+func (h *Host) ListFullTenants() (tenants []protocol.TenantID) {
+	for tenant := range h.store.tenantBytes {
+		if !h.store.hasRoom(tenant, protocol.PriorityBestEffort) {
+			tenants = append(tenants, tenant)
+		}
+	}
+	slices.Sort(tenants)
+	return tenants
+}
+
+// HasActiveReader reports whether a gateway is in the middle of an output.
+func (h *Host) HasActiveReader(now protocol.Time) bool {
+	for _, stored := range h.store.outputs {
+		if stored.readerCount > 0 && now < stored.lastReadAt.Add(readTimeout) {
+			return true
+		}
+	}
+	return false
+}
+
+// GetUnfetchedBytes returns the size of the results that wait for a client.
+func (h *Host) GetUnfetchedBytes() int { return h.store.usedBytes }
+
+// GetCacheBytes returns the size of the result cache.
+func (h *Host) GetCacheBytes() int { return h.store.cache.GetUsedBytes() }

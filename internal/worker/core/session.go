@@ -1,0 +1,96 @@
+package core
+
+import (
+	"errors"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+const (
+	// maxPushBytes is the most output that one message carries without a Read.
+	maxPushBytes = protocol.OutputBlockBytes / 2
+	// maxPushBacklogBytes is the unsent output of a connection from which a gateway must read all output.
+	maxPushBacklogBytes = 4 << 20
+)
+
+// ErrUnexpectedFrame says that the sender's role may not send that frame type to a worker.
+var ErrUnexpectedFrame = errors.New("the peer's role may not send this frame type to a worker")
+
+// Sender writes frames to one connection. The message is valid only during the call.
+type Sender interface {
+	Send(frame protocol.Frame, message codec.Codable)
+}
+
+// Session is the state of one connection from a gateway or a guard.
+type Session struct {
+	// GetBacklog, unless nil, returns the count of bytes that were sent and have not left the process.
+	GetBacklog func() int
+
+	sender Sender // nil once closed
+	// Incoming messages are decoded here, because codec.Decode would allocate for each.
+	decoder  codec.Coder
+	dispatch protocol.Dispatch
+}
+
+// NewSession returns the state of a new connection.
+func NewSession(sender Sender) *Session { return &Session{sender: sender} }
+
+// Close stops all replies on the session. Its jobs continue.
+func (s *Session) Close() { s.sender = nil }
+
+func (s *Session) isClosed() bool { return s.sender == nil }
+
+func (s *Session) send(frame protocol.Frame, message codec.Codable) {
+	if !s.isClosed() {
+		s.sender.Send(frame, message)
+	}
+}
+
+// canPush reports whether byteCount bytes of output may be sent without a Read.
+func (s *Session) canPush(byteCount int) bool {
+	return byteCount <= maxPushBytes && (s.GetBacklog == nil || s.GetBacklog() < maxPushBacklogBytes)
+}
+
+type emptyPayload struct{}
+
+func (emptyPayload) Code(*codec.Coder) {}
+
+// HandleGatewayFrame decodes and handles a frame from a gateway. After an error, close the connection.
+func (h *Host) HandleGatewayFrame(now protocol.Time, session *Session, frame protocol.Frame, payload []byte) error {
+	switch frame {
+	case protocol.FrameDispatch:
+		session.decoder = codec.NewDecoder(payload)
+		session.dispatch.Code(&session.decoder)
+		if session.decoder.Err() != nil || session.decoder.GetRemaining() > 0 {
+			return codec.ErrMalformed
+		}
+		h.HandleDispatch(now, session, &session.dispatch)
+		// An idle connection must not retain a large body.
+		session.decoder = codec.Coder{}
+		session.dispatch.Body = nil
+	case protocol.FrameDetach:
+		var detach protocol.Detach
+		if err := codec.Decode(payload, &detach); err != nil {
+			return err
+		}
+		h.HandleDetach(session, detach.Handle)
+	case protocol.FrameRead:
+		var read protocol.Read
+		if err := codec.Decode(payload, &read); err != nil {
+			return err
+		}
+		h.HandleRead(now, session, &read)
+	case protocol.FrameAcks:
+		var acks protocol.Acks
+		if err := codec.Decode(payload, &acks); err != nil {
+			return err
+		}
+		h.HandleAcks(now, &acks)
+	case protocol.FramePing:
+		session.send(protocol.FramePong, emptyPayload{})
+	default:
+		return ErrUnexpectedFrame
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package worker
+
+import (
+	"bufio"
+	"compress/gzip"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/floorguard/floorguard/internal/base/atomicfile"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+// resultFileName is in Config.DataDirectory, from a graceful shutdown until the next start. It holds one gob value for
+// each core.UnfetchedResult. gob tolerates the fields of another release, and gzip's framing adds a checksum.
+const resultFileName = "unfetched-results"
+
+func writeResults(destination io.Writer, results []core.UnfetchedResult) error {
+	buffered := bufio.NewWriter(destination)
+	framed, err := gzip.NewWriterLevel(buffered, gzip.NoCompression)
+	if err != nil {
+		return err
+	}
+	encoder := gob.NewEncoder(framed)
+	for index := range results {
+		if err := encoder.Encode(&results[index]); err != nil {
+			return err
+		}
+	}
+	return errors.Join(framed.Close(), buffered.Flush())
+}
+
+// readResults returns all results or none, since the checksum follows the last.
+func readResults(source io.Reader) (results []core.UnfetchedResult, err error) {
+	framed, err := gzip.NewReader(source)
+	if err != nil {
+		return nil, err
+	}
+	decoder := gob.NewDecoder(framed)
+	for {
+		var result core.UnfetchedResult
+		if err := decoder.Decode(&result); errors.Is(err, io.EOF) {
+			return results, nil
+		} else if err != nil {
+			return nil, err
+		}
+		results = append(results, result)
+	}
+}
+
+// saveResults writes the unfetched results to the data directory, if there are any.
+func (a *agent) saveResults() error {
+	var results []core.UnfetchedResult
+	a.Update(func(_ protocol.Time, host *core.Host) { results = host.ListUnfetchedResults() })
+	if len(results) == 0 {
+		return nil
+	}
+	path := filepath.Join(a.config.DataDirectory, resultFileName)
+	a.config.Logger.Info("saving unfetched results", "path", path, "count", len(results))
+	return atomicfile.WriteFunc(path, 0o600, func(file io.Writer) error { return writeResults(file, results) })
+}
+
+// loadResults takes over the results that the previous process saved. It removes the
+// file, so that no response stays on disk past its retention.
+func (a *agent) loadResults() error {
+	if a.config.DataDirectory == "" {
+		return nil
+	}
+	if err := os.MkdirAll(a.config.DataDirectory, 0o700); err != nil {
+		return fmt.Errorf("--data-dir: %w", err)
+	}
+	path := filepath.Join(a.config.DataDirectory, resultFileName)
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("--data-dir: %w", err)
+	}
+	defer func() { _ = file.Close() }()
+	results, err := readResults(file)
+	if err != nil {
+		a.config.Logger.Error("the saved results are damaged, and are dropped", "path", path, "error", err)
+	}
+	a.Update(func(_ protocol.Time, host *core.Host) {
+		for index := range results {
+			host.RestoreResult(&results[index])
+		}
+	})
+	return os.Remove(path)
+}

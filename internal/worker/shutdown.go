@@ -1,0 +1,82 @@
+package worker
+
+import (
+	"context"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/base/wait"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+const (
+	shutdownPollInterval = 20 * time.Millisecond
+	// withdrawalTimeout bounds the wait for the guard to commit WorkerStopping; the lease has expired by then.
+	withdrawalTimeout = 2 * time.Second
+	// shutdownIdleTime covers assignments that were committed before the withdrawal
+	// but not yet dispatched, and results that are still in a socket buffer.
+	shutdownIdleTime = 500 * time.Millisecond
+)
+
+// shutDown withdraws the capacity, finishes the jobs, and returns once no result would be lost.
+func (a *agent) shutDown(ctx context.Context) {
+	logger, deadline := a.config.Logger, time.Now().Add(a.config.ShutdownTimeout)
+	logger.Info("withdrawing capacity and finishing open jobs", "timeout", a.config.ShutdownTimeout.String())
+	a.drainJobs(ctx, deadline)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if a.config.DataDirectory != "" {
+		a.waitForGateways(ctx, func(now protocol.Time, host *core.Host) bool { return !host.HasActiveReader(now) })
+		err := a.saveResults()
+		if err == nil {
+			return
+		}
+		logger.Error("cannot save the unfetched results", "error", err)
+	}
+	logger.Info("waiting until every result is fetched or expired; with --data-dir they are saved instead")
+	a.waitForGateways(ctx, func(_ protocol.Time, host *core.Host) bool { return host.GetUnfetchedBytes() == 0 })
+}
+
+// drainJobs reports WorkerStopping and returns once no ticket is open and no more can be expected.
+// It fails the jobs that are open at deadline.
+func (a *agent) drainJobs(ctx context.Context, deadline time.Time) {
+	a.Update(func(_ protocol.Time, host *core.Host) { host.BeginShutdown() })
+	begin := time.Now()
+	idleSince, startedCount := begin, uint64(0)
+	for isDrained := false; ctx.Err() == nil && !isDrained; {
+		wait.Sleep(ctx, shutdownPollInterval)
+		a.Update(func(now protocol.Time, host *core.Host) {
+			isBusy := host.GetOpenJobCount() > 0 || host.Counters.Started != startedCount
+			isOverdue := !time.Now().Before(deadline)
+			startedCount = host.Counters.Started
+			for _, worker := range host.GetWorkers() {
+				isBusy = isBusy || (worker.Lease.Health != protocol.WorkerStopping && time.Since(begin) < withdrawalTimeout)
+				if isOverdue {
+					host.RejectNewJobs()
+					host.AbortJobs(now, worker, protocol.CodeWorkerLost)
+				}
+			}
+			if isBusy && !isOverdue {
+				idleSince = time.Now()
+			}
+			isDrained = time.Since(idleSince) >= shutdownIdleTime
+			if isDrained {
+				host.RejectNewJobs()
+			}
+		})
+	}
+}
+
+// waitForGateways asks the gateways for their Acks until isDone or the end of ctx. They would
+// otherwise keep them for a next Dispatch, which a stopping worker does not get.
+func (a *agent) waitForGateways(ctx context.Context, isDone func(protocol.Time, *core.Host) bool) {
+	for done := false; !done && ctx.Err() == nil; {
+		a.Update(func(protocol.Time, *core.Host) {
+			for gateway := range a.gateways {
+				gateway.Send(protocol.FrameAckRequest, &protocol.AckRequest{})
+			}
+		})
+		wait.Sleep(ctx, maxTimerInterval)
+		a.Update(func(now protocol.Time, host *core.Host) { done = isDone(now, host) })
+	}
+}
