@@ -16,7 +16,7 @@ import (
 // WindowCount is the count of recent windows kept for each contract.
 const WindowCount = 128
 
-const codeCount = int(protocol.CodeTimeout) + 1
+const codeCount = int(protocol.CodeCount)
 
 // Counts are one contract's requests in some windows.
 type Counts struct {

@@ -122,6 +122,8 @@ func TestOutcomesThatMissTheDeadline(t *testing.T) {
 		{short, protocol.Outcome{Cause: protocol.CodeWorkerLost}, 1},
 		{short, protocol.Outcome{Cause: protocol.CodeWorkerError, BackendStatus: 400}, 0},
 		{short, protocol.Outcome{Cause: protocol.CodeWorkerError, BackendStatus: 429}, 1},
+		{short, protocol.Outcome{Cause: protocol.CodeOutputTooLarge}, 0},
+		{short, protocol.Outcome{Cause: protocol.CodeResultStorageFull}, 0},
 		{short, protocol.Outcome{Cause: protocol.CodeCancelled}, 0},
 		{long, protocol.Outcome{Cause: protocol.CodeCancelled}, 1},
 		{long, protocol.Outcome{FirstToken: short, Execution: long}, 0},

@@ -18,7 +18,7 @@ const (
 	Late
 	// Failed ended with an error of the service.
 	Failed
-	// Invalid was rejected by the model server as the client's error.
+	// Invalid failed by the client's doing: the model server rejected it, or its output exceeded the tenant's limits.
 	Invalid
 	// Cancelled was cancelled before both its first token and its deadline.
 	Cancelled
@@ -39,7 +39,7 @@ func (o *Outcome) GetLatency(elapsed time.Duration) time.Duration {
 func (o *Outcome) GetTimeliness(latency, deadline time.Duration) Timeliness {
 	isClientError := o.BackendStatus/100 == 4 && o.BackendStatus != http.StatusTooManyRequests
 	switch {
-	case isClientError:
+	case isClientError, o.Cause == CodeOutputTooLarge, o.Cause == CodeResultStorageFull:
 		return Invalid
 	case o.Cause != CodeNone && o.Cause != CodeCancelled:
 		return Failed
