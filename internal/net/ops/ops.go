@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/procfs"
 )
 
 const (
@@ -40,6 +41,7 @@ func New() *Server {
 	server := &Server{Registry: prometheus.NewRegistry(), Mux: http.NewServeMux()}
 	server.Registry.MustRegister(
 		collectors.NewGoCollector(),
+		hostCPUCollector{procfs.DefaultMountPoint},
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 	)
 	server.SetReadiness(func() error { return errors.New("node is starting") })
