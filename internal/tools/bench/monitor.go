@@ -40,6 +40,7 @@ type monitor struct {
 
 	mutex      sync.Mutex // protects the fields below
 	cpuSeconds []map[string]float64
+	metrics    []history.PhaseMetrics
 	// clusterCores has the cores that all nodes used in each sample interval.
 	clusterCores map[sampleInterval]float64
 }
@@ -54,6 +55,10 @@ func newMonitor(run *history.Run, cluster *clusterfile.File, client *admin.Clien
 	m := &monitor{run: run, cluster: cluster, client: client, clusterCores: map[sampleInterval]float64{}}
 	for range run.Phases {
 		m.cpuSeconds = append(m.cpuSeconds, make(map[string]float64))
+		m.metrics = append(
+			m.metrics,
+			history.PhaseMetrics{Roles: map[string]history.Metrics{}, Gateways: map[string]history.Metrics{}},
+		)
 	}
 	return m
 }
@@ -128,18 +133,19 @@ func (m *monitor) sampleShortfall(ctx context.Context) {
 	}
 }
 
-// sampleCPU reads every node's CPU time at each phase boundary and every cpuInterval between.
-func (m *monitor) sampleCPU(ctx context.Context) {
+// sampleNodes reads every node's metrics at each phase boundary and every cpuInterval between.
+func (m *monitor) sampleNodes(ctx context.Context) {
 	var group sync.WaitGroup
 	for index, node := range m.cluster.Nodes {
-		group.Go(func() { m.sampleNodeCPU(ctx, node, time.Duration(index)*scrapeSpacing) })
+		group.Go(func() { m.sampleNode(ctx, node, time.Duration(index)*scrapeSpacing) })
 	}
 	group.Wait()
 }
 
-func (m *monitor) sampleNodeCPU(ctx context.Context, node clusterfile.Node, delay time.Duration) {
+func (m *monitor) sampleNode(ctx context.Context, node clusterfile.Node, delay time.Duration) {
 	var previousStart, previousSeconds float64
 	var previousAt time.Time
+	var previousMetrics history.Metrics
 	sample := func(at time.Time, phase int) {
 		if !wait.Sleep(ctx, time.Until(at)+delay) {
 			return
@@ -151,14 +157,18 @@ func (m *monitor) sampleNodeCPU(ctx context.Context, node clusterfile.Node, dela
 			return
 		}
 		start, seconds := started[0].GetGauge().GetValue(), cpu[0].GetCounter().GetValue()
-		if start != previousStart {
+		metrics := parseNodeMetrics(families)
+		if start != previousStart { // A restart resets the counters of the process, but not those of its machine.
 			previousSeconds = 0
+			previousMetrics.Hops = nil
 		}
 		if previousStart != 0 {
+			m.addMetrics(phase, node, subtractMetrics(metrics, previousMetrics))
 			m.addCPU(phase, string(node.Role), seconds-previousSeconds)
 			m.addClusterCores(sampleInterval{phase, at}, (seconds-previousSeconds)/at.Sub(previousAt).Seconds())
 		}
 		previousAt = at
+		previousMetrics = metrics
 		previousStart, previousSeconds = start, seconds
 	}
 	at := time.UnixMicro(m.run.Start)
@@ -183,7 +193,7 @@ func (m *monitor) addClusterCores(interval sampleInterval, cores float64) {
 	m.clusterCores[interval] += cores
 }
 
-// getPeakClusterCores returns history.Observations.PeakClusterCores, once sampleCPU has returned.
+// getPeakClusterCores returns history.Observations.PeakClusterCores, once sampleNodes has returned.
 func (m *monitor) getPeakClusterCores() []float64 {
 	peaks := make([]float64, len(m.run.Phases))
 	for interval, cores := range m.clusterCores {

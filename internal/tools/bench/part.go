@@ -57,7 +57,7 @@ func (b *Bench) runPart(ctx context.Context, part int, processes injector.Proces
 	}
 	if part == 0 {
 		group.Go(func() error { monitor.sampleShortfall(ctx); return nil })
-		group.Go(func() error { monitor.sampleCPU(ctx); return nil })
+		group.Go(func() error { monitor.sampleNodes(ctx); return nil })
 	}
 	start := time.UnixMicro(run.Start)
 	observations := injector.Run(ctx, injector.Config{
@@ -73,6 +73,7 @@ func (b *Bench) runPart(ctx context.Context, part int, processes injector.Proces
 		return err
 	}
 	observations.Shortfalls, observations.CPUSeconds = monitor.shortfalls, monitor.cpuSeconds
+	observations.Metrics = monitor.metrics
 	observations.PeakClusterCores = monitor.getPeakClusterCores()
 	if b.ownCluster != nil {
 		observations.SharedCores = runtime.NumCPU()

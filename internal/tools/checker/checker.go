@@ -95,6 +95,7 @@ func readEvidence(directory string) (*evidence, error) {
 		all.Shortfalls = append(all.Shortfalls, observations.Shortfalls...)
 		all.Errors = append(all.Errors, observations.Errors...)
 		if part == 0 {
+			all.Metrics = observations.Metrics
 			all.SharedCores, all.PeakClusterCores = observations.SharedCores, observations.PeakClusterCores
 		}
 		all.Skipped = append(all.Skipped, observations.Skipped...)

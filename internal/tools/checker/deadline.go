@@ -39,10 +39,19 @@ type deadlineSample struct {
 	arrival int64
 	// added is the client's latency minus the execution time; work is the slot time on a healthy worker.
 	added, work uint32
-	exclusion   exclusion
-	onTime      bool
+	// gateway received the submission that was admitted.
+	gateway   uint16
+	exclusion exclusion
+	onTime    bool
 	// conforming is by the checker's own token bucket, loggedConforming by the guard's.
 	conforming, loggedConforming bool
+}
+
+func (s *deadlineSample) getCounts() OnTime {
+	if s.onTime {
+		return OnTime{Covered: 1}
+	}
+	return OnTime{Covered: 1, Late: 1}
 }
 
 // sampleDeadlines records each assured ticket of a request for P7 and P8.
@@ -56,6 +65,7 @@ func (t *aggregate) sampleDeadlines(r *request) {
 		sample := deadlineSample{
 			arrival:          ticket.origin.GetSendTime(),
 			added:            noLatency,
+			gateway:          ticket.origin.Gateway,
 			loggedConforming: ticket.admit != nil && ticket.admit.Conforming,
 		}
 		stream := ticket.origin.Has(history.FlagStream)
@@ -211,6 +221,10 @@ func (t *aggregate) checkDeadlines(report *Report) {
 	})
 	t.addedLatencies = make([][]uint32, (t.run.GetEnd()-t.run.Start)/history.Second)
 	var exclusions [exclusionCount]ExcludedCount
+	byGateway := make([][]gatewayAggregate, len(t.run.Gateways))
+	for index := range byGateway {
+		byGateway[index] = make([]gatewayAggregate, len(t.run.Phases))
+	}
 	for index, tenant := range t.run.Tenants {
 		byPhase := make([]OnTime, len(t.run.Phases))
 		total := &report.Tenants[index].OnTime
@@ -224,10 +238,8 @@ func (t *aggregate) checkDeadlines(report *Report) {
 					*stall = max(*stall, convertToMs(sample.added))
 				}
 			}
-			counts := OnTime{Covered: 1}
-			if !sample.onTime {
-				counts.Late = 1
-			}
+			byGateway[sample.gateway][phase].addSample(sample)
+			counts := sample.getCounts()
 			exclusions[sample.exclusion].Requests++
 			exclusions[sample.exclusion].Late += counts.Late
 			if sample.exclusion == covered {
@@ -255,6 +267,7 @@ func (t *aggregate) checkDeadlines(report *Report) {
 	for reason := covered + 1; reason < exclusionCount; reason++ {
 		report.Exclusions.Deadline[exclusionNames[reason]] = exclusions[reason]
 	}
+	t.fillAttribution(report, byGateway)
 	runInParallel(len(t.addedLatencies), func(second int) { slices.Sort(t.addedLatencies[second]) })
 }
 

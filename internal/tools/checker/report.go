@@ -36,7 +36,9 @@ type Report struct {
 	// Answers counts attempts by status and error code.
 	Answers map[string]int64 `json:"answers"`
 	Tenants []TenantResult   `json:"tenants"`
-	Faults  []history.Fault  `json:"faults"`
+	// Gateways starts with the worst one.
+	Gateways []GatewayResult `json:"gateways"`
+	Faults   []history.Fault `json:"faults"`
 }
 
 // PromiseResult is the verdict on one promise.
@@ -108,6 +110,10 @@ type PhaseResult struct {
 	LongestStallMs      float64     `json:"longest_stall_ms"`
 	PopulationLatencyMs Percentiles `json:"population_latency_ms"`
 	SendLagMs           Percentiles `json:"send_lag_ms"`
+	// WorstGateway has the most late requests or, among equals, the highest 99th percentile of added latency.
+	WorstGateway GatewayResult `json:"worst_gateway"`
+	// Roles has the nodes' own figures, by role.
+	Roles map[string]NodeFigures `json:"roles"`
 	// CPUMicroseconds is CPU time per offered request, by role.
 	CPUMicroseconds map[string]float64 `json:"cpu_us_per_request"`
 }

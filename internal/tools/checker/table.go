@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -14,8 +15,10 @@ import (
 // WriteText writes the report for a terminal: a column for each phase, then each promise's verdict.
 func (r *Report) WriteText(output io.Writer) error {
 	var text bytes.Buffer
-	if err := writeTable(&text, r.getPhaseRows()); err != nil {
-		return err
+	for _, rows := range [][][]string{r.getPhaseRows(), r.getHopRows(), r.getGatewayRows()} {
+		if err := writeTable(&text, rows); err != nil {
+			return err
+		}
 	}
 	var rows [][]string
 	for _, promise := range r.Promises {
@@ -70,6 +73,9 @@ func (r *Report) WriteText(output io.Writer) error {
 }
 
 func writeTable(text *bytes.Buffer, rows [][]string) error {
+	if len(rows) == 0 {
+		return nil
+	}
 	table := tabwriter.NewWriter(text, 0, 0, 3, ' ', 0)
 	for _, row := range append(rows, nil) {
 		if _, err := fmt.Fprintln(table, strings.Join(row, "\t")); err != nil {
@@ -79,13 +85,17 @@ func writeTable(text *bytes.Buffer, rows [][]string) error {
 	return table.Flush()
 }
 
+func (r *Report) buildPhaseRow(label string, getCell func(*PhaseResult) any) []string {
+	row := []string{label}
+	for index := range r.Phases {
+		row = append(row, fmt.Sprint(getCell(&r.Phases[index])))
+	}
+	return row
+}
+
 func (r *Report) getPhaseRows() (rows [][]string) {
 	addRow := func(label string, getCell func(*PhaseResult) any) {
-		row := []string{label}
-		for index := range r.Phases {
-			row = append(row, fmt.Sprint(getCell(&r.Phases[index])))
-		}
-		rows = append(rows, row)
+		rows = append(rows, r.buildPhaseRow(label, getCell))
 	}
 	addRate := func(label string, getCount func(*PhaseResult) int64) {
 		addRow(label, func(p *PhaseResult) any { return getCount(p) / int64(p.Seconds) })
@@ -112,6 +122,16 @@ func (r *Report) getPhaseRows() (rows [][]string) {
 		func(p *PhaseResult) any { return fmt.Sprintf("%.1f at %d s", p.WorstSecondP99Ms, p.WorstSecond) },
 	)
 	addRow("  longest stall", func(p *PhaseResult) any { return fmt.Sprintf("%.1f", p.LongestStallMs) })
+	addRow("Worst gateway", func(p *PhaseResult) any { return cmp.Or(p.WorstGateway.Name, "-") })
+	addRow(
+		"  late, of all late",
+		func(p *PhaseResult) any { return fmt.Sprint(p.WorstGateway.OnTime.Late, " of ", p.OnTime.Late) },
+	)
+	addRow("  added ms", func(p *PhaseResult) any { return p.WorstGateway.AddedLatencyMs.format() })
+	addRow("  steal mean/peak", func(p *PhaseResult) any { return p.WorstGateway.Steal.format() })
+	for _, role := range []string{"gateway", "guard", "worker"} {
+		addRow("Steal mean/peak, "+role, func(p *PhaseResult) any { return p.Roles[role].Steal.format() })
+	}
 	addRow("Population ms", func(p *PhaseResult) any { return p.PopulationLatencyMs.format() })
 	addRow("Send lag ms", func(p *PhaseResult) any { return p.SendLagMs.format() })
 	for _, role := range slices.Sorted(maps.Keys(r.Phases[0].CPUMicroseconds)) {

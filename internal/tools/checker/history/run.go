@@ -166,6 +166,8 @@ type Observations struct {
 	Shortfalls []ShortfallSample `json:"shortfalls"`
 	// CPUSeconds holds, for each phase, the CPU time by role.
 	CPUSeconds []map[string]float64 `json:"cpu_seconds"`
+	// Metrics holds the nodes' own figures for each phase. Only the first part has them.
+	Metrics []PhaseMetrics `json:"metrics,omitempty"`
 	// SharedCores is the count of cores that the whole cluster shares with the generators, or 0 if it runs elsewhere.
 	SharedCores int `json:"shared_cores"`
 	// PeakClusterCores holds, for each phase, the cores that all nodes together used in its busiest sample interval.
