@@ -16,10 +16,25 @@ const (
 	restoreReportRetryDelay = 100 * time.Millisecond
 )
 
+// leaveEpoch answers the open requests with guard_unavailable and stops serving. Unlike stop, it sends no
+// final counts, which no guard would accept.
+func (g *gateway) leaveEpoch(ctx context.Context) {
+	g.reportRestore(ctx)
+	g.server.Drain()
+	_ = g.config.Listener.Close()
+	g.machine.Stop(g.lock())
+	g.unlock()
+	g.waitUntil(finalCountsTimeout, func() bool { return g.server.GetConnectionCount() == 0 })
+	g.server.Close()
+}
+
 // reportRestore gives the control leader the revocations that this gateway has seen, which a restore may have
 // lost. It returns once they are committed, or ctx ends.
 func (g *gateway) reportRestore(ctx context.Context) {
 	current := g.view.Load().catalog
+	if current.Version == 0 { // It knows no revocation, and perhaps not the leader's address.
+		return
+	}
 	report, addresses := current.NewRestoreReport(), slices.Clone(g.config.Guards)
 	for _, member := range current.Members {
 		addresses = append(addresses, member.Address)

@@ -206,13 +206,11 @@ func Run(ctx context.Context, config Config) error {
 	select {
 	case <-ctx.Done():
 		g.drain()
+		g.stop()
 	case <-g.endpoint.Lineage.GetEpochEnd():
-		g.reportRestore(ctx)
-		g.server.Drain()
-		_ = config.Listener.Close()
+		g.leaveEpoch(ctx)
 		err = transport.ErrNewEpoch
 	}
-	g.stop()
 	closePeers()
 	g.goroutines.Wait()
 	return err
