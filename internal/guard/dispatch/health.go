@@ -126,6 +126,9 @@ func (w *worker) checkTimers(now protocol.Time) {
 	if w.state <= stateSlow {
 		w.setState(now, w.getStateBySpeed())
 	}
+	if w.state == stateNormal && w.assigned == 0 {
+		w.isStalled = false // The floors need it, so it gets no trial that could clear this.
+	}
 	if w.state != stateNormal && w.state != stateSilent && now >= w.trialAt {
 		w.trialSets = setTrial
 		if now >= w.trialAt.Add(assuredTrialFactor*w.trialInterval) && (!p.isProbed || !w.isSuspect) {
