@@ -17,6 +17,8 @@ const (
 	// minQueueLength and minLightQueueLength are the smallest limits of one tenant's queue.
 	minQueueLength      = 2
 	minLightQueueLength = 16
+	// The learner cannot keep the queue below the jobs that end during one commit, over minQueueDivisor.
+	minQueueDivisor = 4
 	// maxQueuedBestEffort bounds the best-effort queue of a pool.
 	maxQueuedBestEffort = 1 << 16
 	// minShedFor and maxShedFor bound Verdict.ShedFor.
@@ -154,6 +156,12 @@ func (p *pool) canSkipQueue(job *Job) bool {
 		ahead += p.queuedCounts[protocol.PriorityBestEffort]
 	}
 	return ahead == 0 || p.drained || ahead < p.totals.free
+}
+
+// isQueueTooShort reports whether so few best-effort jobs wait that a slot may find none when it becomes free.
+func (p *pool) isQueueTooShort() bool {
+	minLength := float64(p.totals.slots) * min(p.overlap, 1) / minQueueDivisor
+	return float64(p.queuedCounts[protocol.PriorityBestEffort]+1) <= minLength
 }
 
 func (p *pool) isBestEffortStarved() bool {

@@ -150,7 +150,7 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) Verdict {
 
 // decideBestEffort admits or refuses a best-effort job, for which w is the
 // available worker or nil. The learner may refuse a job that would have to wait,
-// unless its tenant is below its fair share.
+// unless slots would then idle, or its tenant is below its fair share.
 func (s *Scheduler) decideBestEffort(now protocol.Time, job *Job, w *worker, verdict *Verdict) {
 	p := job.flow.pool
 	hasRoom, shedFor := true, time.Duration(0)
@@ -164,7 +164,7 @@ func (s *Scheduler) decideBestEffort(now protocol.Time, job *Job, w *worker, ver
 			verdict.Override = protocol.OverrideNoCapacity
 		}
 	case !job.Proposal.Present || s.monitor.fallback || job.Proposal.Admit:
-	case w != nil:
+	case w != nil || p.isQueueTooShort():
 		verdict.Override = protocol.OverrideIdleSlots
 	case p.isLight(job.flow):
 		verdict.Override = protocol.OverrideFairShare
