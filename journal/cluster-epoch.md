@@ -29,7 +29,7 @@ Revoking every key at a restore would be safe, but turns one outage into one for
 and `status --check` fails until an operator acknowledges the loss. Gateways cannot revoke admin tokens, since no node certificate has that power.
 
 Three guards, two workers with a mock model server, six open streams of 900 kB and about 130 requests/s: the streams ended with `guard_unavailable` 0.2 s after the
-guards started, requests completed again after 0.8 s, none took over 0.5 s, and 6,703 tickets over two restores were distinct.
+guards started, requests completed again after 0.6 s, none took over 0.5 s, and 6,673 tickets over two restores were distinct.
 
 ## Certificates
 
