@@ -8,3 +8,4 @@ backend: http://127.0.0.1:8000
 model: llama
 slots: 16
 capacity-rps: 20
+data-dir: /var/lib/floorguard/worker
