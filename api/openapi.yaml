@@ -256,7 +256,8 @@ components:
           description: >-
             invalid_request, request_id_expired, invalid_api_key, model_not_found, request_not_found, path_not_found,
             cancelled, result_expired, request_too_large, request_id_conflict, overloaded, capacity_shortfall,
-            guard_unavailable, worker_lost, worker_error, gateway_lost, preempted, timeout, or a model server's own.
+            guard_unavailable, worker_lost, worker_error, gateway_lost, preempted, timeout, result_unavailable,
+            output_too_large, result_storage_full, or a model server's own.
     Status:
       type: object
       additionalProperties: false
@@ -278,7 +279,8 @@ components:
             completion_tokens: {type: integer}
             total_tokens: {type: integer}
             estimated: {type: boolean, description: Present if the token counts are lower bounds.}
-        response: {type: object, description: Present for a completed unary request while the worker caches it}
+        response: {type: object, description: Present for a completed unary request while the worker has it}
+        response_error: {type: object, description: 'In place of a missing response: result_expired, or result_unavailable (ask again)'}
     Model:
       type: object
       required: [id, object, created, owned_by]

@@ -44,13 +44,19 @@ func readResults(source io.Reader) (results []core.UnfetchedResult, err error) {
 	decoder := gob.NewDecoder(framed)
 	for {
 		var result core.UnfetchedResult
-		if err := decoder.Decode(&result); errors.Is(err, io.EOF) {
-			return results, nil
+		err := decoder.Decode(&result)
+		if errors.Is(err, io.EOF) {
+			break
 		} else if err != nil {
 			return nil, err
 		}
 		results = append(results, result)
 	}
+	// gob also reports io.EOF for some damaged values, before the checksum.
+	if _, err := io.Copy(io.Discard, framed); err != nil {
+		return nil, err
+	}
+	return results, nil
 }
 
 // saveResults writes the unfetched results to the data directory, if there are any.

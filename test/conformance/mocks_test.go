@@ -86,7 +86,7 @@ func TestStoppedStreamWithAnImageIsBilledByTheServersCount(t *testing.T) {
 
 func TestLargeResponses(t *testing.T) {
 	t.Parallel()
-	c, _ := startMockCluster(t, mockserver.Config{EmbeddingSize: 1536})
+	c, _ := startMockCluster(t, mockserver.Config{EmbeddingSize: 3072})
 	fields := `"input":[` + strings.Repeat(`"hello",`, 2047) + `"hello"]`
 	embeddings := c.requireCompletion(call{tenant: assured, path: embeddingsPath, fields: fields})
 	assert.EqualValues(t, 2048, embeddings.body.Get("data.#").Int())

@@ -67,8 +67,18 @@ func newEmbeddings(tenant, key string, inputCount int) call {
 }
 
 func newStream(gateway, key string, tokenCount int) call {
-	body := fmt.Sprintf(`{"model":"sim","stream":true,"max_tokens":%d,"messages":[{"role":"user","content":"a"}]}`, tokenCount)
-	return call{gateway: gateway, tenant: assured, method: http.MethodPost, path: "/v1/chat/completions", body: body, key: key}
+	body := fmt.Sprintf(
+		`{"model":"sim","stream":true,"max_tokens":%d,"messages":[{"role":"user","content":"a"}]}`,
+		tokenCount,
+	)
+	return call{
+		gateway: gateway,
+		tenant:  assured,
+		method:  http.MethodPost,
+		path:    "/v1/chat/completions",
+		body:    body,
+		key:     key,
+	}
 }
 
 func newLookup(gateway, tenant, key string) call {
@@ -100,7 +110,9 @@ type reply struct {
 
 func (r reply) get(path string) gjson.Result { return gjson.GetBytes(r.body, path) }
 
-func (r reply) String() string { return fmt.Sprintf("%d %s", r.status, r.body[max(len(r.body)-400, 0):]) }
+func (r reply) String() string {
+	return fmt.Sprintf("%d %s", r.status, r.body[max(len(r.body)-400, 0):])
+}
 
 func (r reply) isWholeStream() bool { return bytes.HasSuffix(r.body, []byte("\n\ndata: [DONE]\n\n")) }
 

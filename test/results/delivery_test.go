@@ -67,7 +67,7 @@ func TestLookupFloodDelaysNoOtherTenant(t *testing.T) {
 		if assert.NoError(t, err) {
 			byteCount, err := io.Copy(io.Discard, response.Body)
 			assert.NoError(t, err)
-			assert.True(t, byteCount > 4_000_000 || response.StatusCode == http.StatusTooManyRequests, response.Status)
+			assert.Greater(t, byteCount, int64(4_000_000), response.Status)
 		}
 	})
 	close(isFloodOver)
@@ -170,7 +170,12 @@ func TestGatewayCutOffFromWorkerAnswersNoFinalError(t *testing.T) {
 	assert.EqualValues(t, 100, c.send(request, nil).get("data.#").Int())
 
 	require.NoError(t, c.KillNode(worker))
-	require.Eventually(t, func() bool { return c.send(request, nil).status == http.StatusGone }, waitTimeout, time.Millisecond)
+	require.Eventually(
+		t,
+		func() bool { return c.send(request, nil).status == http.StatusGone },
+		waitTimeout,
+		time.Millisecond,
+	)
 }
 
 // The stream outlasts the 30 s after which earlier releases cut it.

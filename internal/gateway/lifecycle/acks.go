@@ -77,7 +77,7 @@ func (r *Request) releasesOutput() bool {
 	case r.Async:
 		return false
 	case r.abandoned:
-		return r.Attempt.GeneratedID
+		return r.Attempt.GeneratedID && !r.isEvicted
 	default:
 		return r.HasOutput && r.Verdict == VerdictAnswered
 	}

@@ -95,6 +95,8 @@ type Request struct {
 	lookup         lookupState
 	inWaiting      bool
 	abandoned      bool
+	// isEvicted, with abandoned, says that the gateway ended the connection, and not the client.
+	isEvicted bool
 	// stop is the reason of the cancelling Release, or StopNone.
 	stop protocol.StopReason
 	// deadline ends phaseParked, phaseUndecided and phasePolling.

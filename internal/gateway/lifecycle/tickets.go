@@ -135,7 +135,10 @@ func (m *Machine) Abandon(now time.Duration, request *Request) {
 
 // Evict reports that the gateway has told the client to retry. A request with an Idempotency-Key
 // keeps running for that retry, and one without is cancelled. The client is billed for no cancellation.
-func (m *Machine) Evict(now time.Duration, request *Request) { m.detachClient(now, request, false) }
+func (m *Machine) Evict(now time.Duration, request *Request) {
+	request.isEvicted = !request.abandoned
+	m.detachClient(now, request, false)
+}
 
 func (m *Machine) detachClient(now time.Duration, request *Request, hasLeftStream bool) {
 	m.setTime(now)

@@ -135,7 +135,11 @@ func TestAbandonCancelsByRequestIDAndOutput(t *testing.T) {
 		h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
 		request.Attempt.GeneratedID, request.Attempt.Stream = test.generatedID, true
 		if link := h.startRunning(request); test.streamed {
-			h.HandleChunk(h.time, link, &protocol.Chunk{Handle: h.getLastDispatch().Handle, HasContent: true, Data: []byte("abc")})
+			h.HandleChunk(
+				h.time,
+				link,
+				&protocol.Chunk{Handle: h.getLastDispatch().Handle, HasContent: true, Data: []byte("abc")},
+			)
 		}
 		h.Abandon(h.time, request)
 		h.runFor(5 * time.Millisecond)
@@ -151,7 +155,11 @@ func TestEvictedStreamIsNotBilledAsAbandoned(t *testing.T) {
 		h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
 		request.Attempt.GeneratedID, request.Attempt.Stream = generatedID, true
 		link := h.startRunning(request)
-		h.HandleChunk(h.time, link, &protocol.Chunk{Handle: h.getLastDispatch().Handle, HasContent: true, Data: []byte("abc")})
+		h.HandleChunk(
+			h.time,
+			link,
+			&protocol.Chunk{Handle: h.getLastDispatch().Handle, HasContent: true, Data: []byte("abc")},
+		)
 		h.Evict(h.time, request)
 		h.runFor(5 * time.Millisecond)
 		if releases := h.takeItems().Releases; generatedID {

@@ -159,6 +159,21 @@ func TestResultThatNoClientReceivedIsNotAcknowledged(t *testing.T) {
 	}
 }
 
+func TestResultWithoutAKeyIsReleasedOnlyIfItsClientLeft(t *testing.T) {
+	for isEvicted, detach := range map[bool]func(*Machine, time.Duration, *Request){
+		false: (*Machine).Abandon,
+		true:  (*Machine).Evict,
+	} {
+		h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+		request.Attempt.GeneratedID = true
+		h.startFetch(request)
+		link := h.connectWorker()
+		detach(h.Machine, h.time, request)
+		h.HandleAckRequest(h.time, link, &protocol.AckRequest{})
+		require.Equal(t, []protocol.Ack{{Ticket: 50, IsFetched: !isEvicted, HasRead: true}}, h.acks)
+	}
+}
+
 func TestOnlyContentWrittenToAClientIsAcknowledged(t *testing.T) {
 	for name, test := range map[string]struct{ hasContent, hasLeft, isClientFull, expected bool }{
 		"content":      {hasContent: true, expected: true},
@@ -222,7 +237,9 @@ func TestOutputIsExpiredOnlyWithProof(t *testing.T) {
 func TestFetchFollowsARestartedWorker(t *testing.T) {
 	h, successor := newHarness(t, 1, RouteAuto), newWorker(3, "worker-c")
 	successor.Succeed(h.state.GetWorker(1))
-	h.publish(catalog.Change{LastWorkerID: 3, Workers: []catalog.Worker{successor}, RemovedWorkers: []protocol.WorkerID{1}})
+	h.publish(
+		catalog.Change{LastWorkerID: 3, Workers: []catalog.Worker{successor}, RemovedWorkers: []protocol.WorkerID{1}},
+	)
 	request := h.startFetch(newRequest(assuredTenant))
 	link := h.connectWorker()
 	require.Equal(t, "worker-c", link.Address)

@@ -56,7 +56,12 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 			body = completion.Body
 			worker.durations.train(job.getMaxTokensPerSlot(), now.Sub(job.start))
 			tokenCount, _ := worker.executor.CountTokens(now, job)
-			worker.tokenTimes.train(job.Size.PromptTokens, tokenCount/uint32(job.SlotCount), completion.FirstToken, now.Sub(job.start))
+			worker.tokenTimes.train(
+				job.Size.PromptTokens,
+				tokenCount/uint32(job.SlotCount),
+				completion.FirstToken,
+				now.Sub(job.start),
+			)
 		}
 	} else {
 		worker.cancelling.remove(job)

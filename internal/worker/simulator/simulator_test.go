@@ -258,6 +258,7 @@ func BenchmarkRequest(b *testing.B) {
 		), protocol.AssignmentID(
 			id-min(id, 2048),
 		)
+		dispatch.Acks = append(dispatch.Acks[:0], protocol.Ack{Ticket: protocol.DecisionID(id - 2048), IsFetched: true})
 		host.HandleDispatch(now, session, dispatch)
 		simulator.Advance(now)
 	}
