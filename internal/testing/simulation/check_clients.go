@@ -194,6 +194,7 @@ func (c *checker) checkTickets() {
 			latest[key] = ticket
 			c.checkBill(id, ticket)
 			c.checkIsolation(id, ticket, requests[key])
+			c.checkDelivery(id, ticket, requests[key])
 			if c.scenario.Mode.keepsMajority() {
 				c.checkResolutionTime(id, ticket, requests[key])
 			}

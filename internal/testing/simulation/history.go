@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -26,6 +27,7 @@ const (
 	P4       Promise = "P4"
 	P5       Promise = "P5"
 	P6       Promise = "P6"
+	Billing  Promise = "billing"
 	Liveness Promise = "liveness"
 	Panic    Promise = "panic"
 )
@@ -80,6 +82,17 @@ func (a *attempt) getReceived() []byte {
 func (a *attempt) hasReceivedContent() bool {
 	return a.request.stream && len(bytes.TrimPrefix(a.getReceived(), []byte(metadataEvent))) > 0
 }
+
+// needsResult reports whether the client waited for the output until the attempt ended.
+func (a *attempt) needsResult() bool {
+	isAsked := a.Kind == lifecycle.KindExecute && !a.Async || a.Kind == lifecycle.KindLookup && !a.request.stream
+	return isAsked && !a.isDisconnected && !a.isLost
+}
+
+func (a *attempt) hasReceivedResult() bool { return a.isCompleted() && a.HasOutput && a.needsResult() }
+
+// getDepartureTime returns when the client left, or else when the attempt ended.
+func (a *attempt) getDepartureTime() time.Duration { return cmp.Or(a.leftAt, a.finishedAt) }
 
 func (a *attempt) isCompleted() bool {
 	return a.Status.State == protocol.StateClosed && a.Status.Outcome.Cause == protocol.CodeNone

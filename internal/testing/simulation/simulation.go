@@ -291,6 +291,7 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 			s.history.fail(Liveness, "after healing, %v ends with verdict %d and %+v", probe, probe.Verdict, probe.Status)
 		}
 	}
+	s.fetchUndeliveredResults()
 	for range min(len(oldRequests), 20) {
 		if replayed := drawElement(s, oldRequests...); replayed.body.serviceTime <= s.ServiceTime {
 			s.submitAttempt(replayed, drawElement(s, lifecycle.KindExecute, lifecycle.KindLookup), 0)
