@@ -100,9 +100,13 @@ func (t *aggregate) checkBill(r *request, ticket *ticket) {
 		bill.CompletionTokens += int64(outcome.CompletionTokens)
 	}
 	completed := outcome.State == history.StateCompleted
-	// A cancelled request is billed if output was delivered, which only the gateway knows exactly.
-	if outcome.Billed != completed && outcome.Code != history.CodeCancelled {
+	switch {
+	case outcome.Code == history.CodeCancelled:
+		t.checkCancellationBill(r, ticket)
+	case outcome.Billed != completed:
 		t.reportRequest(ruleWrongBill, r, "outcome %s %s has billed %t", outcome.State, outcome.Code, outcome.Billed)
+	case completed:
+		t.checkResultDelivery(r, ticket)
 	}
 	if !outcome.Billed {
 		return

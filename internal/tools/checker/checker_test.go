@@ -91,6 +91,17 @@ func TestHistoriesWithinThePromisesPass(t *testing.T) {
 				f.addCompletion(hobby, getTime(7), false)
 			}
 		},
+		"content is in flight as its client leaves": func(f *fixture, _ *records) {
+			addAbandonedStream(f, 60*millisecond).events[1].Billed = true
+		},
+		"a client leaves before any content": func(f *fixture, _ *records) { addAbandonedStream(f, history.Second) },
+		"a crash loses a result": func(f *fixture, _ *records) {
+			f.addFault("worker-1", "worker", history.EffectCrash, 5.024, 6)
+			addExpiredResult(f)
+		},
+		"a result expires after its delivery": func(_ *fixture, r *records) {
+			addFollowUp(r, history.KindSubmit).Code = history.CodeResultExpired
+		},
 		"the cluster uses every core without lag": func(f *fixture, _ *records) { f.setCoreUse(3.5, 0.5) },
 		"a hung learner adds its budget": func(f *fixture, _ *records) {
 			f.addFault("learner-1", "learner", history.EffectStalled, 10, 20)

@@ -26,6 +26,8 @@ const (
 	ruleAuditMismatch
 	ruleUnloggedRun
 	ruleWrongBill
+	ruleUndeliveredBill
+	ruleLostResult
 	ruleUsageMismatch
 	ruleReplayFailed
 	ruleDeadlineMissed
@@ -60,6 +62,8 @@ var rules = [ruleCount]struct{ promise, name string }{
 	ruleAuditMismatch:       {"P6", "audit_mismatch"},
 	ruleUnloggedRun:         {"P6", "unlogged_run"},
 	ruleWrongBill:           {"P6", "wrong_bill"},
+	ruleUndeliveredBill:     {"P6", "undelivered_bill"},
+	ruleLostResult:          {"P6", "lost_result"},
 	ruleUsageMismatch:       {"P6", "usage_mismatch"},
 	ruleReplayFailed:        {"P6", "replay_failed"},
 	ruleDeadlineMissed:      {"P7", "deadline_missed"},

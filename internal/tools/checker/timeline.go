@@ -17,6 +17,8 @@ const (
 	reportBound = 2 * history.Second
 	// resolutionBound is the time within which a ticket resolves after its gateway or worker died.
 	resolutionBound = 5 * history.Second
+	// resultRetention is the default time for which a worker keeps a result that no client has fetched.
+	resultRetention = 600 * history.Second
 	// recoveryAllowance is the time that a returning worker has to count again, and a returning
 	// majority to elect leaders.
 	recoveryAllowance = 2 * history.Second

@@ -225,6 +225,25 @@ var brokenHistories = []struct {
 		failTicket(r, history.CodePreempted)
 		r.events[1].Billed = true
 	}},
+	{
+		"a stream is billed after its client left before any content",
+		[]rule{ruleUndeliveredBill},
+		func(f *fixture, _ *records) {
+			addAbandonedStream(f, 62*millisecond).events[1].Billed = true
+		},
+	},
+	{"a unary request is cancelled and billed", []rule{ruleUndeliveredBill}, func(f *fixture, _ *records) {
+		r := addAbandonedStream(f, 0)
+		r.attempts[0].Flags &^= history.FlagStream
+		r.events[1].Billed = true
+	}},
+	{"delivered content is not billed", []rule{ruleWrongBill}, func(f *fixture, _ *records) {
+		addAbandonedStream(f, 0).attempts[0].FirstToken = 1
+	}},
+	{"a result expires while its worker is only paused", []rule{ruleLostResult}, func(f *fixture, _ *records) {
+		f.addFault("worker-1", "worker", history.EffectUnreachable, 5.01, 6)
+		addExpiredResult(f)
+	}},
 	{"the cluster leaves the generators no core", []rule{ruleCPUSaturated}, func(f *fixture, r *records) {
 		r.attempts[0].Lag = 60_000
 		delayOutcome(r, 60*millisecond)
@@ -270,6 +289,30 @@ var brokenHistories = []struct {
 		[]rule{ruleClassGranted},
 		func(f *fixture, _ *records) { f.addCompletion(hobby, getTime(5), true) },
 	},
+}
+
+// addAbandonedStream adds an unbilled, cancelled stream whose client left delay before the first token existed.
+func addAbandonedStream(f *fixture, delay int64) *records {
+	r := f.addCompletion(hobby, getTime(5), false)
+	failTicket(r, history.CodeCancelled)
+	addFollowUp(r, history.KindCancel)
+	stream := &r.attempts[0]
+	stream.Flags |= history.FlagStream
+	stream.Status = 200
+	stream.State = history.StateUnknown
+	stream.Code = history.CodeNone
+	stream.Failure = history.FailureDisconnect
+	r.executions[0].FirstToken = uint32(stream.GetEndTime() + delay - r.executions[0].Start)
+	return r
+}
+
+// addExpiredResult adds a billed completion whose client gets result_expired.
+func addExpiredResult(f *fixture) *records {
+	r := f.addCompletion(hobby, getTime(5), false)
+	r.attempts[0].Status = 410
+	r.attempts[0].Code = history.CodeResultExpired
+	r.attempts[0].Completion = 0
+	return r
 }
 
 // setCoreUse sets the cores, of 4, that the cluster and the generators use in the first phase.

@@ -1,0 +1,79 @@
+package checker
+
+import (
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/tools/checker/history"
+)
+
+// checkCancellationBill checks that a cancelled ticket is billed exactly if a gateway wrote content to a client.
+func (t *aggregate) checkCancellationBill(r *request, ticket *ticket) {
+	hasReceived, mayHaveBeenWritten, isImpaired := false, false, false
+	for index := range r.attempts {
+		attempt := &r.attempts[index]
+		if attempt.Kind != history.KindSubmit || attempt.Decision != ticket.id && !isUndecided(attempt) {
+			continue
+		}
+		hasReceived = hasReceived || attempt.FirstToken != 0
+		mayHaveBeenWritten = mayHaveBeenWritten || t.mayHaveLostContent(r, attempt)
+		isImpaired = isImpaired || t.timeline.gateways[attempt.Gateway].overlaps(r.start, ticket.outcome.Time)
+	}
+	for _, execution := range r.executions {
+		isImpaired = isImpaired || t.timeline.workers[execution.Node].overlaps(r.start, ticket.outcome.Time)
+	}
+	switch {
+	case ticket.outcome.Billed && !hasReceived && !mayHaveBeenWritten:
+		t.reportRequest(ruleUndeliveredBill, r, "it was cancelled and billed, but no client received content")
+	case !ticket.outcome.Billed && hasReceived && !isImpaired:
+		t.reportRequest(ruleWrongBill, r, "it was cancelled after a client received content, but not billed")
+	}
+}
+
+// mayHaveLostContent reports whether content can have been in flight on a stream when its connection ended.
+func (t *aggregate) mayHaveLostContent(r *request, attempt *history.Attempt) bool {
+	if !attempt.Has(history.FlagStream) || attempt.Failure == history.FailureNone {
+		return false
+	}
+	if len(r.executions) == 0 || t.isOnFailingGateway(attempt) {
+		return true
+	}
+	return r.executions[0].Start+int64(r.executions[0].FirstToken) <= t.getLastWriteTime(attempt)
+}
+
+// getLastWriteTime returns the time by which a healthy gateway has seen the end of an attempt's connection.
+// It may be as late as a generator may be.
+func (t *aggregate) getLastWriteTime(attempt *history.Attempt) int64 {
+	return attempt.GetEndTime() + (t.run.Limits.MaxLag + t.run.Limits.ClockTolerance).Microseconds()
+}
+
+// checkResultDelivery checks that only a crash or the client's own absence leaves a billed result undelivered.
+func (t *aggregate) checkResultDelivery(r *request, ticket *ticket) {
+	var expired *history.Attempt
+	for index := range r.attempts {
+		attempt := &r.attempts[index]
+		if attempt.Decision != ticket.id && !isUndecided(attempt) {
+			continue
+		}
+		// A worker may discard a result that a gateway has written whole, whether or not the client read it.
+		isReceived := attempt.State == history.StateCompleted && attempt.Code == history.CodeNone && attempt.Completion != 0
+		mayHaveBeenWritten := attempt.Failure != history.FailureNone &&
+			(len(r.executions) == 0 || t.isOnFailingGateway(attempt) || r.executions[0].End <= t.getLastWriteTime(attempt))
+		if isReceived || mayHaveBeenWritten {
+			return
+		}
+		if attempt.Code == history.CodeResultExpired {
+			expired = attempt
+		}
+	}
+	if expired == nil || expired.GetEndTime()-ticket.outcome.Time > resultRetention {
+		return
+	}
+	workers := t.timeline.workers
+	if len(r.executions) > 0 {
+		workers = workers[r.executions[0].Node:][:1]
+	}
+	hasCrashed := func(o outages) bool { return o.findCrash(r.start) <= expired.GetEndTime() }
+	if !slices.ContainsFunc(workers, hasCrashed) {
+		t.reportRequest(ruleLostResult, r, "it was billed, and its client got result_expired although no worker crashed")
+	}
+}
