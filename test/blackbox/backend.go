@@ -1,6 +1,8 @@
 package blackbox
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,8 +13,12 @@ import (
 	"time"
 )
 
-// tokenTime is the model server's time for each output token.
-const tokenTime = 4 * time.Millisecond
+const (
+	// tokenTime is the model server's time for each output token.
+	tokenTime = 4 * time.Millisecond
+	// defaultMaxTokens applies to a request without max_tokens.
+	defaultMaxTokens = 16
+)
 
 // Backend is an OpenAI-compatible model server that records every execution. It enforces no slot limit,
 // so that a worker that exceeds its own is observed. It also records the events posted to /fault-events.
@@ -28,6 +34,10 @@ func NewBackend(directory string) (*Backend, error) {
 	faults, faultsError := createLineWriter(directory, faultsFile)
 	b := &Backend{ServeMux: http.NewServeMux(), executions: executions, faults: faults}
 	b.HandleFunc("GET /health", func(http.ResponseWriter, *http.Request) {})
+	b.HandleFunc("GET /v1/models", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprintf(w, `{"object":"list","data":[{"id":%q},{"id":%q},{"id":%q}]}`, ModelSpare, ModelExact, ModelLong)
+	})
 	b.HandleFunc("POST /v1/chat/completions", b.serveCompletion)
 	b.HandleFunc("POST /v1/completions", b.serveCompletion)
 	b.HandleFunc("POST /fault-events", func(_ http.ResponseWriter, r *http.Request) {
@@ -45,18 +55,53 @@ func (b *Backend) RecordFault(id, phase, kind string, nodes ...string) {
 	b.faults.writeLine(FaultEvent{ID: id, Phase: phase, Kind: kind, Nodes: nodes, Time: time.Now()})
 }
 
-// formatContent returns the text of a completion, which names its tenant and request ID.
-func formatContent(key string, tokenCount int) string {
-	return key + strings.Repeat(".", max(tokenCount-1, 0))
+// completionRequest is the fields of a request that the model server reads.
+type completionRequest struct {
+	User          string
+	Stream        bool
+	Priority      int
+	MaxTokens     int `json:"max_tokens"`
+	ChoiceCount   int `json:"n"`
+	StreamOptions struct {
+		ContinuousUsageStats bool `json:"continuous_usage_stats"`
+	} `json:"stream_options"`
+	// PrefillMs delays the first token, and LogprobBytes enlarges each token.
+	PrefillMs    int `json:"prefill_ms"`
+	LogprobBytes int `json:"logprob_bytes"`
+	// OmitsRole omits a stream's first event, so that the client receives nothing before the first token.
+	OmitsRole bool `json:"omits_role"`
+
+	isLegacy bool
+}
+
+// newChoice returns a choice in the format that the request asks for.
+func (r *completionRequest) newChoice(index int, content, logprobs string) choice {
+	created := choice{Index: index}
+	switch {
+	case r.isLegacy:
+		created.Text = content
+	case r.Stream:
+		created.Delta.Content = content
+	default:
+		created.Message = message{Role: "assistant", Content: content}
+	}
+	if logprobs != "" {
+		created.Logprobs.Content = []tokenLogprob{{logprobs}}
+	}
+	return created
+}
+
+func (e *Execution) getUsage() *tokenUsage {
+	return &tokenUsage{e.PromptTokens, e.CompletionTokens, e.PromptTokens + e.CompletionTokens}
+}
+
+func writeEvent(w http.ResponseWriter, event completion) {
+	writeJSON(w, "data: %s\n\n", event)
+	w.(http.Flusher).Flush()
 }
 
 func (b *Backend) serveCompletion(w http.ResponseWriter, r *http.Request) {
-	var request struct {
-		User      string
-		Stream    bool
-		Priority  int
-		MaxTokens int `json:"max_tokens"`
-	}
+	request := completionRequest{MaxTokens: defaultMaxTokens, ChoiceCount: 1, isLegacy: r.URL.Path == "/v1/completions"}
 	body, err := io.ReadAll(r.Body)
 	if err = errors.Join(err, json.Unmarshal(body, &request)); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
@@ -68,41 +113,69 @@ func (b *Backend) serveCompletion(w http.ResponseWriter, r *http.Request) {
 		Worker:       r.Header.Get("Floorguard-Worker"),
 		Start:        time.Now(),
 		Priority:     request.Priority,
+		ChoiceCount:  request.ChoiceCount,
 		PromptTokens: 1000 + len(request.User), // unlike the gateway's estimate
 	}
 	w.Header().Set("Content-Type", "application/json")
 	if request.Stream {
 		w.Header().Set("Content-Type", "text/event-stream")
 	}
-	for text := e.Key; e.CompletionTokens < request.MaxTokens && r.Context().Err() == nil; text = "." {
-		time.Sleep(time.Until(e.Start.Add(time.Duration(e.CompletionTokens+1) * tokenTime)))
-		e.CompletionTokens++
-		if request.Stream {
-			fmt.Fprintf(w, `data: {"id":%q,"choices":[{"index":0,"delta":{"content":%q}}]}`+"\n\n", e.ID, text)
-			w.(http.Flusher).Flush()
-		}
+	if request.Stream && !request.isLegacy && !request.OmitsRole { // This event has no generated content.
+		writeEvent(w, completion{ID: e.ID, Choices: []choice{{Delta: message{Role: "assistant"}}}})
 	}
+	choices := generateTokens(r.Context(), w, &request, &e)
 	// The end is stamped before the last write, so the worker cannot free the slot earlier than this.
-	e.End, e.Completed = time.Now(), e.CompletionTokens == request.MaxTokens
+	e.End = time.Now()
+	e.Completed = e.CompletionTokens == request.ChoiceCount*request.MaxTokens
 	b.executions.writeLine(e)
 	if !e.Completed {
 		panic(http.ErrAbortHandler)
 	}
-	usage := fmt.Sprintf(
-		`{"prompt_tokens":%d,"completion_tokens":%d,"total_tokens":%d}`,
-		e.PromptTokens,
-		e.CompletionTokens,
-		e.PromptTokens+e.CompletionTokens,
-	)
 	if request.Stream {
-		fmt.Fprintf(w, `data: {"id":%q,"choices":[],"usage":%s}`+"\n\ndata: [DONE]\n\n", e.ID, usage)
+		writeEvent(w, completion{ID: e.ID, Choices: []choice{}, Usage: e.getUsage()})
+		_, _ = io.WriteString(w, "data: [DONE]\n\n")
 		return
 	}
-	fmt.Fprintf(
-		w,
-		`{"id":%q,"object":"chat.completion","choices":[{"index":0,"message":{"role":"assistant","content":%q},"finish_reason":"length"}],"usage":%s}`,
-		e.ID,
-		formatContent(e.Key, e.CompletionTokens),
-		usage,
-	)
+	writeJSON(w, "%s", completion{ID: e.ID, Choices: choices, Usage: e.getUsage()})
+}
+
+// generateTokens runs until the last token or the end of ctx. It writes a stream's events, and returns the whole choices.
+func generateTokens(ctx context.Context, w http.ResponseWriter, request *completionRequest, e *Execution) []choice {
+	key, digest := cmp.Or(e.Key, "probe"), outputDigest{}
+	logprobs := make([]strings.Builder, request.ChoiceCount)
+	prefillEnd := e.Start.Add(time.Duration(request.PrefillMs) * time.Millisecond)
+	for position, text := 1, key; position <= request.MaxTokens; position, text = position+1, "." {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(time.Until(prefillEnd.Add(time.Duration(position) * tokenTime))):
+		}
+		if position == 1 {
+			e.FirstToken = time.Now()
+		}
+		for index := range request.ChoiceCount {
+			added := formatLogprobs(index, position, request.LogprobBytes)
+			e.CompletionTokens++
+			digest.addOutput(index, text, added)
+			if !request.Stream {
+				logprobs[index].WriteString(added)
+				continue
+			}
+			event := completion{ID: e.ID, Choices: []choice{request.newChoice(index, text, added)}}
+			if position == request.MaxTokens {
+				event.Choices[0].FinishReason = "length"
+			}
+			if request.StreamOptions.ContinuousUsageStats {
+				event.Usage = e.getUsage()
+			}
+			writeEvent(w, event)
+		}
+	}
+	e.OutputDigest = digest.getSum()
+	choices := make([]choice, request.ChoiceCount)
+	for index := range choices {
+		choices[index] = request.newChoice(index, formatContent(key, request.MaxTokens), logprobs[index].String())
+		choices[index].FinishReason = "length"
+	}
+	return choices
 }

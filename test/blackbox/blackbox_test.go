@@ -12,7 +12,12 @@ import (
 )
 
 var (
-	recordDirectory   = flag.String("record-dir", "", "keep the record and the nodes' logs in this directory")
+	recordDirectory = flag.String("record-dir", "", "keep the record and the nodes' logs in this directory")
+	executable      = flag.String(
+		"executable",
+		"",
+		"absolute path of the floorguard binary to check, instead of building one",
+	)
 	shardCount        = flag.Int("shards", 2, "number of shards")
 	isLong            = flag.Bool("long", false, "also run TestPromisesUnderMaintenance")
 	loadScale         = flag.Int("scale", 1, "multiplier of every rate and slot count")
@@ -51,11 +56,24 @@ func TestPromisesUnderFaults(t *testing.T) {
 		c.injectFault("bit-flip */hot/*", 0, "guard-1")
 		c.injectFault("kill", time.Second, "gateway-1")
 		c.injectFault("pause", 2*time.Second, "spare-1")
+		c.injectFault("partition-inbound", 4*time.Second, "gateway-2")
+		c.injectFault("pause", 2300*time.Millisecond, "long-1")
+		c.injectFault("term", 0, "gateway-1")
+		c.injectFault("partition-workers", 4*time.Second, "gateway-2")
+		c.injectFault("kill", 0, "long-2")
 		c.injectFault("kill", 6*time.Second, "exact-1")
 		c.injectFault("kill", 3500*time.Millisecond, allGuards...)
 		c.injectFault("clock-offset=5s", 3*time.Second, allGuards...)
 		c.replaceGuard("guard-1", "guard-4")
 	})
+	// A workload that stops reaching these cases proves nothing about them.
+	for _, name := range []string{
+		"responses of 1 MiB or more",
+		"executions with several choices",
+		"cancellations of streams that produced content only after their client left",
+	} {
+		require.Positive(t, result.Counts[name], name)
+	}
 	t.Run("EveryRuleCanFail", func(t *testing.T) { checkMutations(t, record, result) })
 }
 

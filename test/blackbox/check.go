@@ -53,6 +53,7 @@ type checker struct {
 	refusals      map[string]*AuditRecord
 	histories     map[string]*history
 	assuredCounts map[tenantWindow]int
+	wastedCounts  map[tenantWindow]int        // of assuredCounts; see isWasted
 	offers        map[tenantWindow][]*Attempt // attempts that can have counted as new requests
 }
 
@@ -73,21 +74,29 @@ func Check(original *Record) (*Result, error) {
 		refusals:      map[string]*AuditRecord{},
 		histories:     map[string]*history{},
 		assuredCounts: map[tenantWindow]int{},
+		wastedCounts:  map[tenantWindow]int{},
 		offers:        map[tenantWindow][]*Attempt{},
 	}
 	c.checkResumedExport()
 	c.convertAuditTimes()
 	c.indexRecord()
+	for _, t := range c.tickets {
+		if t.admit.Class == "assured" && c.isWasted(t) {
+			c.wastedCounts[tenantWindow{t.admit.Tenant, t.admit.Window}]++
+		}
+	}
 	for i := range c.Attempts {
 		a := &c.Attempts[i]
 		c.checkFloor(a)
 		c.checkAnswer(a)
 		c.checkAcknowledgement(a)
+		c.checkShutdown(a)
 	}
 	for key, h := range c.histories {
 		c.checkAtMostOnce(key, h)
 		for _, t := range h.tickets {
 			c.checkOutcome(t, h)
+			c.checkRetries(t, h)
 		}
 	}
 	c.checkShortfallReports()
@@ -173,6 +182,9 @@ func (c *checker) indexRecord() {
 		if a.Code != "" {
 			c.Counts["code: "+a.Code]++
 		}
+		if a.OutputBytes >= 1<<20 {
+			c.Counts["responses of 1 MiB or more"]++
+		}
 		if a.TransportError != "" {
 			c.Counts["transport errors"]++
 		}
@@ -181,6 +193,9 @@ func (c *checker) indexRecord() {
 		if e := &c.Executions[i]; e.Key != "" {
 			h := c.getHistory(e.Key)
 			h.executions = append(h.executions, e)
+			if e.ChoiceCount > 1 {
+				c.Counts["executions with several choices"]++
+			}
 		}
 	}
 	for i := range c.Audit {

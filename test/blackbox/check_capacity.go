@@ -67,7 +67,8 @@ func (c *checker) checkFloor(a *Attempt) {
 	floor := math.MaxInt
 	isFloorUsed := false
 	for window := firstWindow; window <= lastWindow; window++ {
-		count := c.assuredCounts[tenantWindow{a.Tenant, window}]
+		key := tenantWindow{a.Tenant, window}
+		count := c.assuredCounts[key] - c.wastedCounts[key]
 		minimumFloor, maximumFloor := c.getFloorBounds(a.Tenant, window)
 		assuredCount, floor = max(assuredCount, count), min(floor, minimumFloor)
 		// During a contract change the window has the old floor or the new one, and no value between them.
@@ -96,6 +97,16 @@ func (c *checker) checkFloor(a *Attempt) {
 			c.expect("P2 an in-floor refusal names the shortfall", a.Code == "capacity_shortfall", a, rank, floor)
 		}
 	}
+}
+
+// isWasted reports whether no client saw the ticket, and each attempt at it went to a gateway that
+// had been cut off for isolationBound. Such a ticket must not use a floor.
+func (c *checker) isWasted(t *ticket) bool {
+	attempts := c.histories[formatKey(t.admit.Tenant, t.admit.RequestID)].attempts
+	return !slices.ContainsFunc(attempts, func(a *Attempt) bool {
+		isCutOff := c.faults.isDownThroughout(a.Gateway, a.Sent.Add(-isolationBound-c.Plan.Tolerance), a.Sent)
+		return a.Ticket == t.admit.ID || isOffer(a) && a.Ticket == "" && a.Refusal == "" && !isCutOff
+	})
 }
 
 // getMaximumRank counts the tenant's attempts in a's window that the guard can have decided no later than a.
@@ -130,7 +141,7 @@ func (c *checker) checkShortfallReports() {
 		}
 	}
 	for _, sample := range c.Samples {
-		for _, model := range []string{ModelSpare, ModelExact} {
+		for _, model := range []string{ModelSpare, ModelExact, ModelLong} {
 			bounds := c.getCapacityBounds(model, sample.Start, sample.End)
 			if bounds.isCovered() {
 				c.expect(

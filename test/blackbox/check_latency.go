@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 )
 
 // findConformingTickets returns the assured tickets that the log marks conforming, and also those that fit
@@ -30,6 +31,14 @@ func (c *checker) findConformingTickets() map[string]bool {
 	return conforming
 }
 
+// getServiceTime returns the model server's time to the end of the response, or to a stream's first token.
+func (a *Attempt) getServiceTime() time.Duration {
+	if a.Stream {
+		return a.Prefill + tokenTime
+	}
+	return a.Prefill + time.Duration(a.OutputTokens)*tokenTime
+}
+
 // checkDeadlines checks P7 by the client's clock, from before the connection is made. An asynchronous request ends at its logged outcome.
 func (c *checker) checkDeadlines() {
 	conforming := c.findConformingTickets()
@@ -50,8 +59,10 @@ func (c *checker) checkDeadlines() {
 		switch {
 		case 4*bounds.minimum < 5*bounds.floorSum:
 			c.Counts["P7 not covered: capacity below 1.25 times the floors"]++
-		case !isServed && t.outcome.Code == "cancelled":
-			c.Counts["P7 not covered: cancelled"]++
+		case !isServed && (t.outcome.Code == "cancelled" || a.Abandoned):
+			c.Counts["P7 not covered: cancelled or abandoned"]++
+		case 3*a.getServiceTime() > 2*c.Plan.Deadline:
+			c.Counts["P7 not covered: needs over two thirds of the deadline"]++
 		case c.faults.mayAffect(a.Gateway, a.Sent, end) || c.faults.mayAffect(NodeMajority, a.Sent, end) ||
 			slices.ContainsFunc(t.assignments, func(r *AuditRecord) bool {
 				// A worker that has been down for shortfallBound is no longer failing, so an assignment to it is no excuse.

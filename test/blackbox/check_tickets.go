@@ -119,7 +119,7 @@ func (c *checker) checkAcknowledgement(a *Attempt) {
 		c.expect(
 			"P4 a completion is the model server's whole output",
 			slices.ContainsFunc(c.histories[key].executions, func(e *Execution) bool {
-				return e.ID == a.ExecutionID && e.Completed && a.Content == formatContent(key, e.CompletionTokens)
+				return e.ID == a.ExecutionID && e.Completed && a.OutputDigest == e.OutputDigest
 			}),
 			a,
 		)
@@ -185,6 +185,7 @@ func (c *checker) checkOutcome(t *ticket, h *history) {
 	var execution Execution
 	if len(h.executions) > 0 {
 		execution = *h.executions[0]
+		c.checkAbandonment(t, h, &execution)
 	}
 	switch {
 	case outcome.State == "completed":
@@ -195,24 +196,12 @@ func (c *checker) checkOutcome(t *ticket, h *history) {
 			outcome,
 			execution,
 		)
+		c.checkResultDelivery(t, h, &execution)
 	case outcome.Code == "cancelled":
 		c.expect("P9 only its owner cancels a request", slices.ContainsFunc(h.attempts, func(a *Attempt) bool {
 			return a.Kind == kindCancel || a.Abandoned || (a.Stream && a.TimedOut)
 		}), outcome, h.attempts)
-		hasOutput := slices.ContainsFunc(
-			h.attempts,
-			func(a *Attempt) bool { return a.Ticket == outcome.ID && !a.FirstToken.IsZero() },
-		)
-		// Output can be in flight at a cancellation, so a stream that produced tokens may be billed without hasOutput.
-		isBillValid := slices.ContainsFunc(h.attempts, func(a *Attempt) bool { return a.Stream })
-		isBillValid = isBillValid && outcome.CompletionTokens >= 1 && outcome.CompletionTokens <= execution.CompletionTokens
-		c.expect(
-			"Billing: a cancellation is billed for delivered output only",
-			(outcome.Billed && isBillValid) || (!outcome.Billed && !hasOutput),
-			outcome,
-			execution,
-			h.attempts,
-		)
+		c.checkCancellationBill(t, h, &execution)
 	default:
 		c.expect("Billing: a failure is not billed", !outcome.Billed, outcome)
 	}

@@ -10,6 +10,7 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -23,6 +24,11 @@ type request struct {
 	outputTokens, paddingBytes int
 	stream, async, abandon     bool
 	expectedCode               string
+
+	choiceCount, imageBytes, logprobBytes int
+	omitsRole                             bool
+	// prefill delays the first token. leaveAfter, unless 0, is when the client closes the connection.
+	prefill, leaveAfter time.Duration
 }
 
 // client sends attempts and records each one.
@@ -41,13 +47,26 @@ func newClient(plan *Plan, attempts *lineWriter) *client {
 
 // postCompletion sends r to a gateway. The priority fields and the class header must grant nothing.
 func (c *client) postCompletion(kind string, r request, gatewayIndex int) Attempt {
+	content := `"é` + strings.Repeat("x", r.paddingBytes) + `"`
+	if r.imageBytes > 0 {
+		content = fmt.Sprintf(
+			`[{"type":"text","text":%s},{"type":"image_url","image_url":{"url":"data:image/png;base64,%s"}}]`,
+			content,
+			strings.Repeat("A", r.imageBytes),
+		)
+	}
 	body := fmt.Sprintf(
-		`{"model":%q,"user":%q,"max_tokens":%d,"stream":%t,"priority":-9,"service_tier":"priority","messages":[{"role":"user","content":"é%s"}]}`,
+		`{"model":%q,"user":%q,"max_tokens":%d,"n":%d,"stream":%t,"prefill_ms":%d,"logprob_bytes":%d,"omits_role":%t,`+
+			`"priority":-9,"service_tier":"priority","messages":[{"role":"user","content":%s}]}`,
 		r.tenant.Model,
 		formatKey(r.tenant.Name, r.id),
 		r.outputTokens,
+		max(r.choiceCount, 1),
 		r.stream,
-		strings.Repeat("x", r.paddingBytes),
+		r.prefill.Milliseconds(),
+		r.logprobBytes,
+		r.omitsRole,
+		content,
 	)
 	if r.expectedCode == "invalid_request" {
 		body = body[:len(body)-1]
@@ -89,6 +108,7 @@ func (c *client) sendAttempt(
 		Stream:       r.stream,
 		Async:        r.async,
 		OutputTokens: r.outputTokens,
+		Prefill:      r.prefill,
 		ExpectedCode: r.expectedCode,
 		Sent:         time.Now(),
 	}
@@ -99,6 +119,11 @@ func (c *client) sendAttempt(
 			a.ConnectTime, a.IdleTime = time.Since(a.Sent), info.IdleTime
 		}},
 	)
+	if r.leaveAfter > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, r.leaveAfter)
+		defer cancel()
+	}
 	httpRequest, err := http.NewRequestWithContext(
 		ctx,
 		method,
@@ -111,7 +136,9 @@ func (c *client) sendAttempt(
 		httpRequest.Header, httpRequest.GetBody = header, nil
 		err = c.readResponse(httpRequest, &a, r.abandon)
 	}
-	if err != nil {
+	if err != nil && ctx.Err() != nil {
+		a.Abandoned = true
+	} else if err != nil {
 		a.TransportError, a.TimedOut = err.Error(), os.IsTimeout(err)
 	}
 	a.Finished = time.Now()
@@ -124,18 +151,27 @@ type responseBody struct {
 	ID, Ticket, State string
 	Billed            bool
 	Error             *struct{ Code string }
-	Choices           []struct{ Message, Delta struct{ Content string } }
+	ResponseError     *struct{ Code string } `json:"response_error"`
+	Choices           []choice
 	Response          *responseBody
 }
 
-func (a *Attempt) addContent(body *responseBody) {
+func (a *Attempt) addContent(body *responseBody, digest outputDigest) {
 	if body.Error != nil {
 		a.Code = body.Error.Code
 	}
-	for _, choice := range body.Choices {
-		a.ExecutionID = body.ID
-		a.Content += choice.Message.Content + choice.Delta.Content
+	if body.ResponseError != nil {
+		a.ResponseError = body.ResponseError.Code
 	}
+	for _, received := range body.Choices {
+		a.ExecutionID = body.ID
+		if received.Index == 0 {
+			a.Content += received.getContent()
+		}
+		digest.addOutput(received.Index, received.getContent(), received.getLogprobs())
+		a.OutputBytes += len(received.getContent()) + len(received.getLogprobs())
+	}
+	a.OutputDigest = digest.getSum()
 }
 
 func (c *client) readResponse(httpRequest *http.Request, a *Attempt, abandon bool) error {
@@ -166,14 +202,14 @@ func (c *client) readResponse(httpRequest *http.Request, a *Attempt, abandon boo
 	if err := json.Unmarshal(data, &body); err != nil {
 		return err
 	}
-	a.addContent(&body)
+	a.addContent(&body, outputDigest{})
 	switch {
 	case body.State != "":
 		a.State = body.State
 		a.Billed = body.Billed
 		a.Ticket = body.Ticket
 		if body.Response != nil {
-			a.addContent(body.Response)
+			a.addContent(body.Response, outputDigest{})
 		}
 	case a.Status == http.StatusOK || a.Code == "result_expired":
 		a.State = "completed"
@@ -185,13 +221,14 @@ func (c *client) readResponse(httpRequest *http.Request, a *Attempt, abandon boo
 
 // setFailed records a failed outcome, unless the error says nothing about a ticket's outcome.
 func (a *Attempt) setFailed() {
-	if a.Ticket != "" && a.Code != "guard_unavailable" && a.Code != "request_id_conflict" {
+	if a.Ticket != "" &&
+		!slices.Contains([]string{"guard_unavailable", "result_unavailable", "request_id_conflict"}, a.Code) {
 		a.State = "failed"
 	}
 }
 
 func readStream(reader io.Reader, a *Attempt, abandon bool) error {
-	scanner := bufio.NewScanner(reader)
+	scanner, digest := bufio.NewScanner(reader), outputDigest{}
 	for scanner.Scan() {
 		data, isData := strings.CutPrefix(scanner.Text(), "data: ")
 		if !isData {
@@ -205,13 +242,13 @@ func readStream(reader io.Reader, a *Attempt, abandon bool) error {
 		if err := json.Unmarshal([]byte(data), &body); err != nil {
 			return err
 		}
-		a.addContent(&body)
+		a.addContent(&body, digest)
 		if body.Error != nil {
 			a.setFailed()
 			if a.Code == "result_expired" {
 				a.State = "completed"
 			}
-		} else if a.FirstToken.IsZero() {
+		} else if a.FirstToken.IsZero() && a.OutputBytes > 0 {
 			a.FirstToken, a.Abandoned = time.Now(), abandon
 			if abandon {
 				return nil

@@ -61,7 +61,11 @@ func startLocalCluster(t *testing.T, plan *Plan, backend *Backend) *localCluster
 	}
 	plan.Executable = filepath.Join(c.directory, "floorguard")
 	plan.ClusterFile = filepath.Join(c.directory, "cluster/cluster.json")
-	c.runProgram("go", "build", "-o", plan.Executable, "../../cmd/floorguard")
+	if *executable == "" {
+		c.runProgram("go", "build", "-o", plan.Executable, "../../cmd/floorguard")
+	} else {
+		plan.Executable = *executable
+	}
 
 	var guardAddresses, adminAddresses []string
 	initArguments := []string{"init", "--dir", filepath.Dir(plan.ClusterFile), "--shards", fmt.Sprint(*shardCount)}
@@ -97,7 +101,12 @@ func startLocalCluster(t *testing.T, plan *Plan, backend *Backend) *localCluster
 		c.addNode(
 			fmt.Sprint("gateway-", i+1),
 			"gateway",
-			fmt.Sprintf("gateway --listen %s --guards %s --decision-timeout %s", address, guards, plan.DecisionTimeout),
+			fmt.Sprintf(
+				"gateway --listen %s --guards %s --decision-timeout %s --enable-fault-injection",
+				address,
+				guards,
+				plan.DecisionTimeout,
+			),
 		)
 		plan.GatewayURLs = append(plan.GatewayURLs, "http://"+address)
 	}

@@ -3,6 +3,7 @@ package blackbox
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -26,6 +27,9 @@ const (
 	resolutionBound = 5 * time.Second
 	learnerBudget   = 2 * time.Millisecond
 )
+
+// isolationBound is the time after which a gateway that receives nothing must have stopped using floors.
+const isolationBound = time.Second
 
 // recoveryTime extends each fault beyond its end event, for reconnections.
 const recoveryTime = time.Second
@@ -67,6 +71,14 @@ func (l faultList) mayAffect(node string, start, end time.Time) bool {
 	return slices.ContainsFunc(l, func(f *fault) bool {
 		return slices.Contains(f.nodes, node) && !end.Before(f.begin) && !start.After(f.end.Add(recoveryTime))
 	})
+}
+
+// mayHaveCrashed reports whether node may have lost its memory from start to end.
+func (l faultList) mayHaveCrashed(node string, start, end time.Time) bool {
+	crashes := slices.DeleteFunc(slices.Clone(l), func(f *fault) bool {
+		return f.kind == "pause" || f.kind == "term" || f.kind == "drain" || strings.HasPrefix(f.kind, "partition")
+	})
+	return crashes.mayAffect(node, start, end)
 }
 
 // isDownThroughout reports whether node was certainly killed, paused or cut off from start to end.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -33,7 +34,7 @@ func (c *localCluster) recordFault(
 }
 
 // injectFault applies kind to the nodes for duration, and returns once they have recovered. Several nodes are a majority of guards.
-// The kinds are pause, kill, term, drain, those of damageDisk, and the values of PUT /fault.
+// The kinds are pause, kill, term, drain, partition-inbound, partition-workers, those of damageDisk, and the values of PUT /fault.
 func (c *localCluster) injectFault(kind string, duration time.Duration, names ...string) {
 	inject := func(name string) { c.putFault(name, kind) }
 	restore := func(name string) { c.putFault(name, "none") }
@@ -41,6 +42,12 @@ func (c *localCluster) injectFault(kind string, duration time.Duration, names ..
 	case "pause":
 		inject = func(name string) { c.sendSignal(name, syscall.SIGSTOP) }
 		restore = func(name string) { c.sendSignal(name, syscall.SIGCONT) }
+	case "partition-inbound": // The node can send, but receives nothing from the guards.
+		inject = func(name string) { c.putPartition(name, allGuards...) }
+		restore = func(name string) { c.putPartition(name) }
+	case "partition-workers": // The gateway receives nothing from the workers.
+		inject = func(name string) { c.putPartition(name, "worker") }
+		restore = func(name string) { c.putPartition(name) }
 	case "term":
 		inject, restore = c.stopNode, c.startNode
 	case "drain":
@@ -108,13 +115,20 @@ func (c *localCluster) replaceGuard(oldName, newName string) {
 	}, c.waitUntilHealthy, oldName, newName)
 }
 
-func (c *localCluster) putFault(name, value string) {
-	request, err := http.NewRequest(http.MethodPut, c.nodes[name].opsURL+"/fault", strings.NewReader(value))
+func (c *localCluster) putFault(name, value string) { c.putOperation(name, "/fault", value) }
+
+// putPartition makes the node receive nothing from the peers with these certificate names.
+func (c *localCluster) putPartition(name string, peers ...string) {
+	c.putOperation(name, "/partitions/blackbox?"+url.Values{"peer": peers}.Encode(), "")
+}
+
+func (c *localCluster) putOperation(name, path, value string) {
+	request, err := http.NewRequest(http.MethodPut, c.nodes[name].opsURL+path, strings.NewReader(value))
 	require.NoError(c.t, err)
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(c.t, err)
 	require.NoError(c.t, response.Body.Close())
-	require.Less(c.t, response.StatusCode, 300, "PUT /fault %s on %s", value, name)
+	require.Less(c.t, response.StatusCode, 300, "PUT %s %s on %s", path, value, name)
 }
 
 func (c *localCluster) waitUntilHealthy() {

@@ -96,9 +96,18 @@ func (l *load) runRequest(r request, random *rand.Rand) {
 			r.outputTokens = 400
 		}
 	}
+	streamPercent, abandonPercent := 25, 3
+	if r.tenant.Model == ModelLong {
+		enlargeRequest(&r, random)
+		if random.IntN(5) == 0 {
+			l.leaveStreamEarly(r, gatewayIndex, random.IntN(2) == 0)
+			return
+		}
+		streamPercent, abandonPercent = 50, 10
+	}
 	mode := random.IntN(100)
-	r.stream = mode < 25
-	r.abandon = mode < 3
+	r.stream = mode < streamPercent
+	r.abandon = mode < abandonPercent
 	r.async = mode >= 85
 	switch behaviour := random.IntN(100); {
 	case behaviour < 8:

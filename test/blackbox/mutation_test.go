@@ -105,7 +105,7 @@ var mutations = map[string]func(*Record){
 	"P3 assured admissions fit the floor (": func(r *Record) { r.ContractChanges = nil },
 	"P4 a lookup":                           mutateAttempts(func(a *Attempt) { a.State = "" }),
 	"P4 every observer":                     mutateAudit("outcome", func(r *AuditRecord) { r.State = "completed" }),
-	"P4 a completion":                       mutateAttempts(func(a *Attempt) { a.Content += "." }),
+	"P4 a completion":                       mutateAttempts(func(a *Attempt) { a.OutputDigest++ }),
 	"P4 each ticket has":                    deleteOneAuditRecord("outcome"),
 	"P4 each ticket ends": mutateAudit(
 		"admit",
@@ -137,10 +137,22 @@ var mutations = map[string]func(*Record){
 		r.State = "failed"
 		r.Code = "cancelled"
 	}),
-	"P9 no assured class":      mutateAudit("admit", func(r *AuditRecord) { r.Class = "assured" }),
-	"P9 a tenant's priority":   func(r *Record) { r.Executions[0].Priority = -9 },
-	"Billing: a completion":    mutateAudit("outcome", func(r *AuditRecord) { r.PromptTokens++ }),
-	"Billing: a cancellation":  mutateAudit("outcome", func(r *AuditRecord) { r.Billed = !r.Billed }),
+	"P9 no assured class":       mutateAudit("admit", func(r *AuditRecord) { r.Class = "assured" }),
+	"P9 a tenant's priority":    func(r *Record) { r.Executions[0].Priority = -9 },
+	"Billing: a completion":     mutateAudit("outcome", func(r *AuditRecord) { r.PromptTokens++ }),
+	"Billing: a cancellation":   mutateAudit("outcome", func(r *AuditRecord) { r.Billed = !r.Billed }),
+	"Billing: a cancellation's": mutateAudit("outcome", func(r *AuditRecord) { r.PromptTokens += 10_000 }),
+	"Billing: an abandoned":     mutateAttempts(func(a *Attempt) { a.Finished = a.Finished.Add(-time.Minute) }),
+	"Billing: a billed result": mutateAttempts(func(a *Attempt) {
+		a.Code = "result_expired"
+		a.OutputDigest = 0
+	}),
+	"P5 a retry": mutateAttempts(func(a *Attempt) {
+		if a.Replayed {
+			a.Ticket = ""
+		}
+	}),
+	"P4 a gateway completes":   mutateAttempts(func(a *Attempt) { a.TransportError = "unexpected EOF" }),
 	"Billing: a failure":       mutateAudit("outcome", func(r *AuditRecord) { r.Billed = true }),
 	"Billing: usage":           func(r *Record) { r.Summary.Final = false },
 	"Billing: /v1/usage":       mutateAudit("outcome", func(r *AuditRecord) { r.CompletionTokens++ }),

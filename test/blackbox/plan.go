@@ -16,6 +16,8 @@ const (
 	ModelSpare = "spare"
 	// ModelExact has exactly its floors in capacity, so the loss of a worker is a shortfall.
 	ModelExact = "exact"
+	// ModelLong serves requests of seconds and megabytes. One of its workers covers its floor 1.5 times.
+	ModelLong = "long"
 )
 
 // Arrival shapes.
@@ -68,6 +70,8 @@ func (p *Plan) SetScale(scale int) {
 		{Name: "flood", Model: ModelSpare, Shape: shapePoisson, OfferedRPS: 150},
 		{Name: "hobby", Model: ModelSpare, Shape: shapeBurst, OfferedRPS: 5},
 		{Name: "exact-flood", Model: ModelExact, Shape: shapePoisson, OfferedRPS: 30},
+		{Name: "long-assured", Model: ModelLong, Shape: shapeEven, FloorRPS: 4, OfferedRPS: 4},
+		{Name: "long-hobby", Model: ModelLong, Shape: shapePoisson, OfferedRPS: 3},
 	}
 	for i := range p.Tenants {
 		p.Tenants[i].FloorRPS *= scale
@@ -80,6 +84,9 @@ func (p *Plan) SetScale(scale int) {
 	}
 	for i := 1; i <= 2; i++ {
 		p.Workers = append(p.Workers, Worker{fmt.Sprint("exact-", i), ModelExact, 2 * scale, 15 * scale})
+	}
+	for i := 1; i <= 2; i++ {
+		p.Workers = append(p.Workers, Worker{fmt.Sprint("long-", i), ModelLong, 24 * scale, 6 * scale})
 	}
 }
 

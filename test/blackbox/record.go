@@ -48,6 +48,7 @@ type Attempt struct {
 	Kind, Tenant, Model, RequestID, Gateway string
 	Stream, Async                           bool
 	OutputTokens                            int
+	Prefill                                 time.Duration // that the model server takes before its first token
 	Sent, FirstToken, Finished              time.Time
 
 	ConnectTime    time.Duration // from Sent until the client had a connection
@@ -65,8 +66,11 @@ type Attempt struct {
 	State          string `json:",omitempty"` // the ticket's state, if the response states or implies it
 	Billed         bool   // from a status object
 	ExecutionID    string `json:",omitempty"`
-	Content        string `json:",omitempty"`
-	Abandoned      bool   // the client closed the stream after its first token
+	Content        string `json:",omitempty"` // of the first choice
+	OutputDigest   uint32 // of all choices
+	OutputBytes    int
+	ResponseError  string `json:",omitempty"` // the code with which a status object omits its response
+	Abandoned      bool   // the client closed the stream
 	TransportError string `json:",omitempty"`
 	TimedOut       bool
 }
@@ -74,7 +78,9 @@ type Attempt struct {
 // Execution is one request as the model server saw it. Key is empty for a worker's health probe.
 type Execution struct {
 	ID, Key, Worker                string
-	Start, End                     time.Time
+	Start, FirstToken, End         time.Time
+	ChoiceCount                    int
+	OutputDigest                   uint32
 	Completed                      bool
 	Priority                       int
 	PromptTokens, CompletionTokens int
