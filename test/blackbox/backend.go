@@ -165,8 +165,8 @@ func generateTokens(ctx context.Context, w http.ResponseWriter, request *complet
 			if position == request.MaxTokens {
 				event.Choices[0].FinishReason = "length"
 			}
-			if request.StreamOptions.ContinuousUsageStats {
-				event.Usage = e.getUsage()
+			if request.StreamOptions.ContinuousUsageStats { // As in vLLM, an event counts only its own choice.
+				event.Usage = &tokenUsage{e.PromptTokens, position, e.PromptTokens + position}
 			}
 			writeEvent(w, event)
 		}
