@@ -337,3 +337,28 @@ Since eb3d038 a leader that cannot receive is replaced, but the time still grows
 | 50 ms of every 51 | 40 ms | 1,123 ms | 1,837 ms | Over 10 s |
 
 With random pauses of up to 30, 60 and 150 ms on all three replicas, 60 simulated minutes had 27 elections with the fix and 30 without it.
+
+## The figures of the runs on 15 machines
+
+[test/blackbox](../test/blackbox/README.md) has its own client, model server and checker, written from the documentation alone. At `eb3d038` it ran once with each
+shard count, at `--scale 8` (2,600 requests/s) for 7 minutes, on 15 virtual machines with 1 to 8 vCPUs whose traffic crosses tunnels. **One rule was violated, once:**
+with 6 shards, a best-effort request was refused only after 14.4 s, because the gateway deferred unused connections past their first TCP keepalive probe. `32fa5d0` fixes that,
+and `77ba0f4` changes the worker's connections. **Since those two commits, only the check's short test on one machine has run.**
+
+Besides the learner's, the faults were kills, pauses, SIGTERM and partitions of guards, gateways and workers; wiped, old, full, flipped and truncated disks; clock steps on one
+and on all guards; a drain; a guard's replacement; and power loss on a worker, on all guards and on all of the cluster's machines.
+
+| Measured over | 1 shard | 6 shards |
+|---|---|---|
+| New requests | 1,104,297 | 1,091,545 |
+| Faults; short learner trials | 47; 288 | 47; 288 |
+| P1: contract requests | 428,805 | 421,368 |
+| P2: contract requests in or around a shortfall | 8,472 | 8,491 |
+| P3: tenant-seconds; executions | 2,803; 603,853 | 2,765; 540,165 |
+| P4 and billing: tickets | 609,423 | 544,866 |
+| P4: admissions and refusals within `decision_timeout` (violations) | 1,210,564 (0) | 1,220,071 (**1**) |
+| P5: request IDs | 609,379 | 544,779 |
+| P6: acknowledgements of tickets; of refusals | 1,401,965; 593,570 | 1,255,076; 641,640 |
+| P7: covered requests (late) | 206,427 (34) | 205,716 (4) |
+| P8: admissions in learner faults and placebos | 156,832 | 148,969 |
+| P9: cross-tenant queries; uses of a revoked key | 33,006; 8,468 | 29,991; 8,390 |
