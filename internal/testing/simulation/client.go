@@ -183,6 +183,10 @@ func (s *simulation) submitAttempt(of *request, kind lifecycle.Kind, variant uin
 		},
 	}}
 	sent.Attachment = sent
+	if s.AdversarialClients && content.eventBytes > 0 && s.drawPercent(40) {
+		sent.bufferBytes = 1 + s.random.IntN(maxOutputBytes/4)
+		sent.stalledUntil = s.now + s.drawDuration(0, maxServiceTime)
+	}
 	if of.oversize {
 		sent.Attempt.Size.BodyBytes = maxRequestBytes + 1
 	}

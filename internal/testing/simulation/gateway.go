@@ -131,7 +131,13 @@ func (g *gateway) Admit(request *lifecycle.Request) {
 }
 
 // GetOutputRoom implements lifecycle.Output.
-func (g *gateway) GetOutputRoom(*lifecycle.Request) int { return 4 * protocol.OutputBlockBytes }
+func (g *gateway) GetOutputRoom(request *lifecycle.Request) int {
+	receiver := request.Attachment.(*attempt)
+	if g.now < receiver.stalledUntil {
+		return receiver.bufferBytes - len(receiver.streamed)
+	}
+	return 4 * protocol.OutputBlockBytes
+}
 
 // Deliver implements lifecycle.Output.
 func (g *gateway) Deliver(request *lifecycle.Request, data []byte) {

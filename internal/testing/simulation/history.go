@@ -63,7 +63,10 @@ type attempt struct {
 	leftAt                  time.Duration
 	receivedBeforeLeaving   int             // bytes of streamed
 	ticket                  protocol.Update // the admission, if there was one
-	streamed                []byte
+	// The client reads only bufferBytes until stalledUntil.
+	bufferBytes  int
+	stalledUntil time.Duration
+	streamed     []byte
 }
 
 func (a *attempt) String() string {
