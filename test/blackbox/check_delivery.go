@@ -9,9 +9,9 @@ import (
 // It allows for an election.
 const cancellationBound = time.Second
 
-// isAttached reports whether the attempt asked for the ticket's output, as far as its client can tell.
+// isAttached reports whether the attempt can have been answered with the ticket's output.
 func (a *Attempt) isAttached(t *ticket) bool {
-	return a.Kind != kindCancel && (a.Ticket == t.admit.ID || a.Status == 0)
+	return a.Ticket == t.admit.ID || a.Status == 0
 }
 
 // mayHaveMissed reports whether a gateway can have written output that existed from producedAt to a
@@ -67,7 +67,7 @@ func (c *checker) checkAbandonment(t *ticket, h *history, e *Execution) {
 	var lastLeft time.Time
 	hasReceived := false
 	for _, a := range h.attempts {
-		if !a.isAttached(t) || a.Kind == kindLookup || a.Sent.After(e.End) {
+		if !a.isAttached(t) || !a.Stream || a.Sent.After(e.End) {
 			continue
 		} else if !a.Abandoned {
 			return

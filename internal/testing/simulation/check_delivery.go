@@ -14,7 +14,9 @@ func (c *checker) checkDelivery(id ticketID, ticket *decision, sent *request) {
 	if ran == nil {
 		return
 	}
-	hasContent := slices.ContainsFunc(sent.attempts, (*attempt).hasReceivedContent)
+	hasContent := slices.ContainsFunc(sent.attempts, func(a *attempt) bool {
+		return a.submittedAt < ticket.closedAt && a.hasReceivedContent()
+	})
 	switch outcome := &ticket.outcome; {
 	case outcome.Cause == protocol.CodeNone:
 		c.checkResultDelivery(id, ticket, sent)

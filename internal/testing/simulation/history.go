@@ -88,7 +88,7 @@ func (a *attempt) hasReceivedContent() bool {
 
 // needsResult reports whether the client waited for the output until the attempt ended.
 func (a *attempt) needsResult() bool {
-	isAsked := a.Kind == lifecycle.KindExecute && !a.Async || a.Kind == lifecycle.KindLookup && !a.request.stream
+	isAsked := a.Kind == lifecycle.KindExecute && !a.Async || a.Kind != lifecycle.KindExecute && !a.request.stream
 	return isAsked && !a.isDisconnected && !a.isLost
 }
 
