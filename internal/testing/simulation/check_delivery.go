@@ -55,7 +55,10 @@ func (c *checker) checkAbandonment(id ticketID, ticket *decision, sent *request)
 // checkResultDelivery checks that only a crash or the client's own absence leaves a billed result undelivered.
 // The run's last attempts ask for every result that no client has received.
 func (c *checker) checkResultDelivery(id ticketID, ticket *decision, sent *request) {
-	if slices.ContainsFunc(sent.attempts, (*attempt).hasReceivedResult) || c.executions[id].worker.dead {
+	// A client that sent no Idempotency-Key and left is absent for good.
+	first := sent.attempts[0]
+	isAbsent := first.Attempt.GeneratedID && first.isDisconnected
+	if isAbsent || c.executions[id].worker.dead || slices.ContainsFunc(sent.attempts, (*attempt).hasReceivedResult) {
 		return
 	}
 	for _, asked := range sent.attempts {
