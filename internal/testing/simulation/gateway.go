@@ -99,11 +99,7 @@ func (g *gateway) DialWorker(link *lifecycle.Link) {
 		}
 		link.Attachment, connected.onClose = connected, disconnect
 		connected.onFrame = func(frame protocol.Frame, payload []byte) {
-			g.step(func(now time.Duration) {
-				if err := g.lifecycle.HandleWorkerFrame(now, link, frame, payload); err != nil {
-					panic(err)
-				}
-			})
+			g.step(func(now time.Duration) { mustSucceed(g.lifecycle.HandleWorkerFrame(now, link, frame, payload)) })
 		}
 		g.step(func(now time.Duration) { g.lifecycle.HandleWorkerConnect(now, link) })
 	})

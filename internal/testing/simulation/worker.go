@@ -83,10 +83,6 @@ func (w *worker) acceptSocket(accepted *socket) {
 					w.dispatched[[2]uint64{uint64(dispatch.Shard), uint64(dispatch.Assignment.ID)}] = true
 				}
 				w.host.HandleDispatch(now, session, dispatch)
-			default:
-				if err := w.host.HandleGatewayFrame(now, session, frame, payload); err != nil {
-					panic(err)
-				}
 			case protocol.FrameStop:
 				stop := decode[protocol.Stop](payload)
 				if w.Bug == NoFence && stop.Incarnation == w.hosted.Incarnation &&
@@ -103,6 +99,8 @@ func (w *worker) acceptSocket(accepted *socket) {
 				} else {
 					w.host.HandleStop(now, session, stop)
 				}
+			default:
+				mustSucceed(w.host.HandleGatewayFrame(now, session, frame, payload))
 			}
 		})
 	}
