@@ -188,3 +188,14 @@ func TestStoppingGatewayFinishesALongStream(t *testing.T) {
 	t.Logf("the stream took %s", time.Since(start))
 	require.Eventually(t, func() bool { return !c.IsNodeRunning(first) }, 10*time.Second, 20*time.Millisecond)
 }
+
+// The first copy mixes pushed events with blocks that were read after the stall. The replay is read only.
+func TestStalledStreamEqualsItsReplay(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	request := newStream(first, "stalled", 65_000)
+	stalled := c.send(request, func() { time.Sleep(2500 * time.Millisecond) })
+	require.True(t, stalled.isWholeStream(), stalled)
+	require.Greater(t, len(stalled.body), 10_000_000)
+	request.gateway = second
+	require.True(t, slices.Equal(stalled.body, c.send(request, nil).body))
+}
