@@ -275,6 +275,7 @@ func (x *exchange) submitQuery(kind lifecycle.Kind) *apiError {
 func (x *exchange) submit() {
 	x.Attachment, x.view = x, nil
 	x.InputAge, x.HasLeft = x.conn.MeasureInputAge()
+	x.sampleTiming()
 	now := x.gateway.lock() // An eviction calls the listener from another goroutine, and must find the request submitted.
 	x.conn.SetDisconnectListener(x)
 	x.gateway.machine.Submit(now, &x.Request)

@@ -22,6 +22,7 @@ type metrics struct {
 	successes        prometheus.Counter
 	disconnects      prometheus.Counter
 	admissionSeconds prometheus.Histogram
+	hopSeconds       *prometheus.HistogramVec
 }
 
 func (m *metrics) countResponse(code string) {
@@ -116,8 +117,9 @@ func registerMetrics(g *gateway) *metrics {
 		[]string{"code"},
 	)
 	return &metrics{
-		responses: responses,
-		successes: responses.WithLabelValues(successLabel),
+		responses:  responses,
+		hopSeconds: newHopHistograms(factory),
+		successes:  responses.WithLabelValues(successLabel),
 		disconnects: factory.NewCounter(
 			prometheus.CounterOpts{
 				Name: metricPrefix + "disconnects_total",

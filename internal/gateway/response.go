@@ -210,6 +210,7 @@ func (g *gateway) Admit(request *lifecycle.Request) {
 func (g *gateway) Finish(request *lifecycle.Request) {
 	x := request.Attachment.(*exchange)
 	x.release()
+	g.metrics.observeHops(request)
 	if x.conn == nil {
 		return
 	}

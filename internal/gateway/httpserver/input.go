@@ -88,5 +88,8 @@ func (c *Conn) MeasureInputAge() (age time.Duration, hasLeft bool) {
 	return c.socket.MeasureInputAge()
 }
 
+// EstimateInputWait returns how long ago the connection's last input arrived: see eventloop.Socket.EstimateInputWait.
+func (c *Conn) EstimateInputWait() time.Duration { return c.socket.EstimateInputWait() }
+
 // GetHeader returns the current request's header. It is valid until ServeRequest returns.
 func (c *Conn) GetHeader() *fasthttp.RequestHeader { return &c.header }

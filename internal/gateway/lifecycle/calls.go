@@ -221,6 +221,7 @@ func (m *Machine) HandleResult(now time.Duration, link *Link, result *protocol.R
 	}
 	switch {
 	case result.State == protocol.JobFinished:
+		request.Timing.recordResult(m.now, request.session)
 		m.reportAssignment(request, protocol.ReportFinished, result.Outcome)
 	case result.State == protocol.JobRejected:
 		m.reportAssignment(request, protocol.ReportRejected, protocol.Outcome{})

@@ -63,6 +63,8 @@ type Request struct {
 	HasLeft  bool
 	// Wait is how long a lookup or cancellation waits for the ticket to close.
 	Wait time.Duration
+	// Timing is nil unless the caller samples the request for GetHops.
+	Timing *Timing
 	// Attachment is for the Output's own use.
 	Attachment any
 

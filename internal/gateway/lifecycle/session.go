@@ -64,6 +64,8 @@ type session struct {
 	lookupLane lane
 	// oldestUndecided is the undecided attempt with the earliest arrival at this tick, or nil.
 	oldestUndecided *Request
+	// timedReports has the sampled requests whose reports wait for the next batch.
+	timedReports []*Timing
 }
 
 // pendingItems wait for the next batch. Requests are held by pointer, so that
@@ -319,6 +321,7 @@ func (m *Machine) sendBatch(s *session) {
 	batch.DecidedBelow = m.findLowestUndecided()
 	batch.Watches = takeItems(&pending.watches, &room)
 	batch.Reports = takeItems(&pending.reports, &room)
+	s.recordReportsSent(m.now)
 	batch.Releases = takeItems(&pending.releases, &room)
 	batch.Attempts = batch.Attempts[:0]
 	batch.Queries = batch.Queries[:0]
@@ -358,6 +361,7 @@ func (m *Machine) addRequestsToBatch(s *session, list *[]*Request, room *int) {
 		default:
 			m.batch.Attempts = append(m.batch.Attempts, request.Attempt)
 			request.Attempt.Resent = true
+			request.Timing.recordAttemptSent(m.now)
 		}
 	}
 	clear(requests)

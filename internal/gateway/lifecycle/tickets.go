@@ -230,6 +230,7 @@ func (m *Machine) handleTicketState(request *Request, update *protocol.Update) {
 	status.Outcome = update.Outcome
 	switch {
 	case update.State == protocol.StateClosed:
+		request.Timing.recordOutcome(m.now)
 		m.collectOutput(request)
 	case !isOpen(update.State):
 		m.finishRequest(request, VerdictAnswered)

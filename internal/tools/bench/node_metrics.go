@@ -8,11 +8,12 @@ import (
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
 	"github.com/floorguard/floorguard/internal/net/ops"
 	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
 // hopLabels names, for each histogram of a part of the request path, the label that has the part's name.
-var hopLabels = map[string]string{"floorguard_hop_seconds": "hop", "floorguard_step_stage_seconds": "stage"}
+var hopLabels = map[string]string{"floorguard_gateway_hop_seconds": "hop", "floorguard_step_stage_seconds": "stage"}
 
 // parseNodeMetrics returns a node's counters since its start.
 func parseNodeMetrics(families map[string]*dto.MetricFamily) history.Metrics {
@@ -25,6 +26,9 @@ func parseNodeMetrics(families map[string]*dto.MetricFamily) history.Metrics {
 	}
 	for family, label := range hopLabels {
 		for _, metric := range families[family].GetMetric() {
+			if getLabel(metric, "class") == protocol.BestEffort.String() { // The report's added latency is of assured requests.
+				continue
+			}
 			name := getLabel(metric, label)
 			totals.Hops[name] = convertHistogram(metric.GetHistogram()).AddScaled(totals.Hops[name], 1)
 		}
