@@ -27,7 +27,7 @@ type benchFlags struct {
 func (f *benchFlags) addScenarioFlags(command *cobra.Command) {
 	command.Flags().
 		StringVar(&f.scenarioFile, "scenario", "", "scenario `file`, or quickstart for the built-in one (required)")
-	command.Flags().StringVar(&f.traceFile, "trace", "", "CSV `file` for the scenario's groups that use a trace")
+	command.Flags().StringVar(&f.traceFile, "trace", "", "CSV or JSON Lines `file`, plain or gzip, for the scenario's groups that use a trace")
 }
 
 func (f *benchFlags) addJSONFlag(command *cobra.Command) {

@@ -110,7 +110,7 @@ type Distribution struct {
 	Max    int     `yaml:"max"`
 }
 
-// Trace takes token counts, and with ProcessTrace the gaps, from a CSV file.
+// Trace takes token counts, and with ProcessTrace the gaps, from a file of requests.
 type Trace struct {
 	File        string  `yaml:"file"`
 	PromptScale float64 `yaml:"prompt_scale"`

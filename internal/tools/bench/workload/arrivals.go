@@ -3,6 +3,7 @@ package workload
 import (
 	"math"
 	"math/rand/v2"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
@@ -15,7 +16,7 @@ type arrivals struct {
 	phases []scenario.Phase
 	random *rand.Rand
 	trace  []traceRow
-	// row indexes trace at the latest arrival.
+	// row is the position of the latest arrival in the endlessly repeated trace.
 	row int
 	// phase is the index of the current phase, and rate the tenant's rate in it.
 	phase int
@@ -30,7 +31,7 @@ func newArrivals(tenant scenario.Tenant, phases []scenario.Phase, trace []traceR
 	if len(trace) > 0 {
 		a.row = random.IntN(len(trace))
 	}
-	if tenant.Group.Arrivals.Process == scenario.ProcessUniform {
+	if process := tenant.Group.Arrivals.Process; process == scenario.ProcessUniform || process == scenario.ProcessTrace {
 		// The first request falls within the first gap, at another offset for each tenant.
 		a.spent = -0.25 - random.Float64()/2
 	}
@@ -40,10 +41,11 @@ func newArrivals(tenant scenario.Tenant, phases []scenario.Phase, trace []traceR
 // advance returns the next arrival in microseconds from the run's start, or false after the last phase.
 func (a *arrivals) advance() (int64, bool) {
 	a.spent += a.drawGap()
+	a.row++
 	for a.phase < len(a.phases) {
 		seconds := a.phases[a.phase].Duration.Seconds()
 		if a.spent < a.rate*seconds {
-			return a.packIntoBurst(int64((a.phaseStart + a.spent/a.rate) * float64(history.Second))), true
+			return a.packIntoBurst(int64((a.phaseStart + a.getPhaseOffset(seconds)) * float64(history.Second))), true
 		}
 		a.spent -= a.rate * seconds
 		a.phaseStart += seconds
@@ -55,6 +57,25 @@ func (a *arrivals) advance() (int64, bool) {
 	return 0, false
 }
 
+// getPhaseOffset returns the seconds from the start of the current phase, of that length, to the latest arrival.
+//
+// With ProcessTrace, the rate selects the phase's rows and their own times are scaled to its length. Scaling the
+// whole trace instead would offer the rate of whichever busy or quiet part of it the phase happens to cover.
+func (a *arrivals) getPhaseOffset(seconds float64) float64 {
+	if a.tenant.Group.Arrivals.Process != scenario.ProcessTrace {
+		return a.spent / a.rate
+	}
+	firstPosition := float64(a.row) - a.spent
+	start, end := getTraceTime(a.trace, firstPosition), getTraceTime(a.trace, firstPosition+a.rate*seconds)
+	if end <= start { // These rows are closer than the precision of float64.
+		return a.spent / a.rate
+	}
+	offset := (getTraceTime(a.trace, float64(a.row)) - start) / (end - start) * seconds
+	return min(max(offset, 0), seconds-time.Microsecond.Seconds())
+}
+
+func (a *arrivals) getTraceRow() traceRow { return a.trace[a.row%len(a.trace)] }
+
 func (a *arrivals) packIntoBurst(at int64) int64 {
 	shape := a.tenant.Group.Arrivals
 	if shape.BurstWidth == 0 {
@@ -65,15 +86,9 @@ func (a *arrivals) packIntoBurst(at int64) int64 {
 }
 
 func (a *arrivals) drawGap() float64 {
-	traceGap := 0.0
-	if len(a.trace) > 0 {
-		traceGap, a.row = a.trace[a.row].gap, (a.row+1)%len(a.trace)
-	}
 	switch shape := &a.tenant.Group.Arrivals; shape.Process {
-	case scenario.ProcessUniform:
+	case scenario.ProcessUniform, scenario.ProcessTrace:
 		return 1
-	case scenario.ProcessTrace:
-		return traceGap
 	case scenario.ProcessGamma:
 		return drawGamma(a.random, 1/(shape.CV*shape.CV)) * shape.CV * shape.CV
 	}

@@ -1,95 +1,27 @@
 package workload
 
 import (
-	"encoding/csv"
+	"bufio"
+	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"os"
 	"slices"
-	"strconv"
-	"strings"
-	"time"
 )
 
-const maxTraceRows = 50_000_000
+const (
+	maxTraceRows  = 50_000_000
+	gzipMagic     = "\x1f\x8b"
+	byteOrderMark = "\uFEFF"
+)
 
-// traceRow is one request of a trace. The gaps of a trace have a mean of 1.
+// traceRow is one request of a trace.
 type traceRow struct {
-	gap                        float64
+	// start is the time since the first row, in units of the mean gap.
+	start                      float64
 	promptTokens, outputTokens uint32
-}
-
-// traceFormat names the CSV columns of the time, the prompt tokens and the output tokens.
-type traceFormat struct {
-	columns [3]string
-	// parseTime returns seconds. timeDescription says what it accepts.
-	parseTime       func(string) (float64, error)
-	timeDescription string
-}
-
-var traceFormats = []traceFormat{
-	{[3]string{"TIMESTAMP", "ContextTokens", "GeneratedTokens"}, func(text string) (float64, error) {
-		parsed, err := time.Parse(
-			time.DateTime,
-			strings.TrimSuffix(strings.TrimSuffix(strings.Replace(text, "T", " ", 1), "+00:00"), "Z"),
-		)
-		return float64(parsed.UnixMicro()) / 1e6, err
-	}, "a UTC time such as 2023-11-16 18:15:46.680"},
-	{[3]string{"timestamp_ms", "input_length", "output_length"}, func(text string) (float64, error) {
-		milliseconds, err := parseWholeNumber(text, 1<<53)
-		return milliseconds / 1e3, err
-	}, "a whole number of milliseconds"},
-}
-
-// parseWholeNumber also accepts the spellings of spreadsheets and data frames, such as 44.0 and 3.74E+03.
-// It refuses 3.000, where the point may separate thousands.
-func parseWholeNumber(text string, limit float64) (float64, error) {
-	value, err := strconv.ParseFloat(text, 64)
-	if err == nil && (value < 0 || value > limit || value != math.Trunc(value) || strings.HasSuffix(text, ".000")) {
-		err = strconv.ErrRange
-	}
-	return value, err
-}
-
-// findTraceFormat returns the format whose columns are in header, in any order and case, and their indexes.
-func findTraceFormat(header []string) (format traceFormat, indexes [3]int, err error) {
-	for _, format = range traceFormats {
-		for column, name := range format.columns {
-			indexes[column] = slices.IndexFunc(
-				header,
-				func(cell string) bool { return strings.EqualFold(strings.Trim(cell, "\uFEFF \t"), name) },
-			)
-		}
-		if !slices.Contains(indexes[:], -1) {
-			return format, indexes, nil
-		}
-	}
-	return format, indexes, fmt.Errorf(
-		"header is %.100q, expected TIMESTAMP,ContextTokens,GeneratedTokens (Azure) or timestamp_ms,input_length,output_length (Mooncake)",
-		strings.Join(header, ","),
-	)
-}
-
-// parseRow returns the row's time in seconds, and its token counts.
-func (f *traceFormat) parseRow(record []string, indexes [3]int) (float64, traceRow, error) {
-	seconds, err := f.parseTime(strings.TrimSpace(record[indexes[0]]))
-	if err != nil {
-		return 0, traceRow{}, fmt.Errorf("%s must be %s, got %.100q", f.columns[0], f.timeDescription, record[indexes[0]])
-	}
-	var counts [3]float64
-	for column := 1; column < len(counts); column++ {
-		if counts[column], err = parseWholeNumber(strings.TrimSpace(record[indexes[column]]), math.MaxUint32); err != nil {
-			return 0, traceRow{}, fmt.Errorf(
-				"%s must be a whole number from 0 to %d, got %.100q",
-				f.columns[column],
-				uint32(math.MaxUint32),
-				record[indexes[column]],
-			)
-		}
-	}
-	return seconds, traceRow{promptTokens: uint32(counts[1]), outputTokens: uint32(counts[2])}, nil
 }
 
 func loadTrace(path string) ([]traceRow, error) {
@@ -104,64 +36,79 @@ func loadTrace(path string) ([]traceRow, error) {
 	return rows, nil
 }
 
+// parseTrace reads CSV or JSON Lines, either of which may be compressed with gzip.
 func parseTrace(source io.Reader) ([]traceRow, error) {
-	reader := csv.NewReader(source)
-	reader.Comment, reader.ReuseRecord = '#', true
-	header, err := reader.Read()
-	if err != nil {
-		return nil, fmt.Errorf("read the header: %w", err)
+	reader := bufio.NewReader(source)
+	if hasPrefix(reader, gzipMagic) {
+		decompressor, err := gzip.NewReader(reader)
+		if err != nil {
+			return nil, fmt.Errorf("read the gzip header: %w", err)
+		}
+		reader = bufio.NewReader(decompressor)
 	}
-	format, indexes, err := findTraceFormat(header)
-	if err != nil {
-		return nil, err
+	if hasPrefix(reader, byteOrderMark) {
+		_, _ = reader.Discard(len(byteOrderMark)) // These bytes are buffered.
+	}
+	readRows := readCSVTrace
+	if hasPrefix(reader, "{") {
+		readRows = readJSONLinesTrace
 	}
 	var rows []traceRow
 	var times []float64
-	for {
-		record, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			return rows, fillGaps(rows, times)
-		} else if len(record) > 0 && strings.TrimSpace(strings.Join(record, "")) == "" && (err == nil || errors.Is(err, csv.ErrFieldCount)) {
-			continue
-		} else if err != nil {
-			return nil, err
+	err := readRows(reader, func(seconds float64, row traceRow) error {
+		if len(times) > 0 && seconds < times[len(times)-1] {
+			return errors.New("timestamp is earlier than the previous row's")
+		} else if len(rows) == maxTraceRows {
+			return fmt.Errorf("more than the limit of %d rows", maxTraceRows)
 		}
-		seconds, row, err := format.parseRow(record, indexes)
-		if err == nil && len(times) > 0 && seconds < times[len(times)-1] {
-			err = errors.New("timestamp is earlier than the previous row's")
-		}
-		if len(rows) == maxTraceRows {
-			err = fmt.Errorf("more than the limit of %d rows", maxTraceRows)
-		}
-		if err != nil {
-			line, _ := reader.FieldPos(0)
-			return nil, fmt.Errorf("line %d: %w", line, err)
-		}
-		rows, times = append(rows, row), append(times, seconds)
+		rows = append(rows, row)
+		times = append(times, seconds)
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
+	return rows, fillStarts(rows, times)
 }
 
-// fillGaps spreads the rows that share a timestamp evenly up to the next one, because some traces
+func hasPrefix(reader *bufio.Reader, prefix string) bool {
+	data, _ := reader.Peek(len(prefix)) // A persistent error recurs at the next read.
+	return string(data) == prefix
+}
+
+// fillStarts spreads the rows that share a timestamp evenly up to the next one, because some traces
 // are stamped in steps of seconds. The rows of the last timestamp get the mean gap.
-func fillGaps(rows []traceRow, times []float64) error {
+func fillStarts(rows []traceRow, times []float64) error {
+	if len(times) == 0 || times[0] == times[len(times)-1] {
+		return fmt.Errorf("%d rows with fewer than two different timestamps", len(rows))
+	}
+	duration := times[len(times)-1] - times[0]
+	lastStep := slices.Index(times, times[len(times)-1])
 	first := 0
 	for index, time := range times {
 		if time > times[first] {
 			for row := first; row < index; row++ {
-				rows[row].gap = (time - times[first]) / float64(index-first)
+				spread := (time - times[first]) * float64(row-first) / float64(index-first)
+				rows[row].start = (times[first] - times[0] + spread) / duration * float64(lastStep)
 			}
 			first = index
 		}
 	}
-	if first == 0 {
-		return fmt.Errorf("%d rows with fewer than two different timestamps", len(rows))
-	}
-	mean := (times[first] - times[0]) / float64(first)
-	for index := range rows {
-		rows[index].gap /= mean
-		if index >= first {
-			rows[index].gap = 1
-		}
+	for row := lastStep; row < len(rows); row++ {
+		rows[row].start = float64(row)
 	}
 	return nil
+}
+
+// getTraceTime returns the time of a position, in rows, of the endlessly repeated trace. It is linear between two rows.
+func getTraceTime(rows []traceRow, position float64) float64 {
+	length := float64(len(rows))
+	repetitions := math.Floor(position / length)
+	remainder := position - repetitions*length
+	index := min(int(remainder), len(rows)-1)
+	end := length
+	if index+1 < len(rows) {
+		end = rows[index+1].start
+	}
+	return repetitions*length + rows[index].start + (end-rows[index].start)*(remainder-float64(index))
 }

@@ -88,16 +88,16 @@ func NewSchedule(s *scenario.Scenario, generator, generatorCount, gatewayCount i
 		random:     rand.New(rand.NewPCG(s.Seed, math.MaxUint64-uint64(generator))),
 		nextNumber: uint64(generator), generatorCount: generatorCount, gatewayCount: gatewayCount,
 	}
-	traces := make(map[*scenario.Group][]traceRow)
+	traces := map[string][]traceRow{} // by file
 	weights := make(map[*scenario.Group][]float64)
 	for index := range s.Groups {
 		group := &s.Groups[index]
-		if group.Trace != nil {
+		if group.Trace != nil && traces[group.Trace.File] == nil {
 			rows, err := loadTrace(group.Trace.File)
 			if err != nil {
 				return nil, err
 			}
-			traces[group] = rows
+			traces[group.Trace.File] = rows
 		}
 		cumulative := scenario.GetZipfWeights(min(cmp.Or(group.Gateways, gatewayCount), gatewayCount), group.GatewayZipf)
 		for rank := 1; rank < len(cumulative); rank++ {
@@ -112,7 +112,11 @@ func NewSchedule(s *scenario.Scenario, generator, generatorCount, gatewayCount i
 			firstGateway:      random.IntN(gatewayCount),
 			cumulativeWeights: weights[tenant.Group],
 		}
-		stream.arrivals = newArrivals(tenant, s.Phases, traces[tenant.Group], random)
+		var trace []traceRow
+		if tenant.Group.Trace != nil {
+			trace = traces[tenant.Group.Trace.File]
+		}
+		stream.arrivals = newArrivals(tenant, s.Phases, trace, random)
 		rank := generator
 		stream.stride = generatorCount
 		if tenant.Group.Generator != 0 {
@@ -156,7 +160,7 @@ func (s *Schedule) Next() (Request, bool) {
 			s.drawOneOf(Probe, group.Shares.Probe),
 	}
 	if group.Trace != nil {
-		row := stream.trace[stream.row]
+		row := stream.getTraceRow()
 		request.PromptTokens = limitTokens(float64(row.promptTokens)*group.Trace.PromptScale, group.PromptTokens)
 		request.OutputTokens = limitTokens(float64(row.outputTokens)*group.Trace.OutputScale, group.OutputTokens)
 	} else {

@@ -1,6 +1,9 @@
 package workload
 
 import (
+	"compress/gzip"
+	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"os"
@@ -120,13 +123,11 @@ func TestBurstsGatewaysSizesAndShares(t *testing.T) {
 func TestTraceGivesSizesAndGaps(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "trace.csv")
 	require.NoError(t, os.WriteFile(path, []byte("\uFEFF"+strings.ReplaceAll(azureTrace, "\n", "\r\n")), 0o600))
-	requests := listRequests(
-		t,
-		makeScenario(scenario.Group{RateRPS: 10, Arrivals: scenario.Arrivals{Process: scenario.ProcessTrace},
-			Trace: &scenario.Trace{File: path, PromptScale: 1, OutputScale: 0.5}}),
-		1,
-	)
-	require.InDelta(t, 100, len(requests), 1)
+	s := makeScenario(scenario.Group{RateRPS: 10, Arrivals: scenario.Arrivals{Process: scenario.ProcessTrace},
+		Trace: &scenario.Trace{File: path, PromptScale: 1, OutputScale: 0.5}})
+	s.Phases[0].Duration = 9 * time.Second // whole repetitions of the trace, so that its mean gap is the phase's
+	requests := listRequests(t, s, 1)
+	require.Len(t, requests, 90)
 	expectedGaps := map[int]int64{5: 50_000, 10: 150_000, 15: 100_000}
 	expectedPrompts := map[int]int{5: 100, 10: 200, 15: 250}
 	for index, request := range requests[:len(requests)-1] {
@@ -139,7 +140,7 @@ func TestTraceRowsWithOneTimestampAreSpread(t *testing.T) {
 	rows, err := parseTrace(strings.NewReader(mooncakeTrace))
 	require.NoError(t, err)
 	for index, expected := range []float64{2.0 / 3, 2.0 / 3, 2.0 / 3, 2, 1} {
-		assert.InDelta(t, expected, rows[index].gap, 1e-9)
+		assert.InDelta(t, expected, getTraceTime(rows, float64(index+1))-rows[index].start, 1e-9)
 	}
 }
 
@@ -165,28 +166,92 @@ func TestTraceSpellingsOfSpreadsheetsChangeNothing(t *testing.T) {
 
 func TestBadTracesNameTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
-		"a,b,c\n":                    "expected TIMESTAMP",
-		mooncakeTrace + "7000,x,1":   "line 7",
-		mooncakeTrace + "5000,1,1":   "line 7: timestamp is earlier",
-		mooncakeTrace[:46] + "0,1,1": "fewer than two different timestamps",
+		`{"timestamp": 0, "input_length": 1}`: "line 1: output_length must be a whole number",
+		mooncakeJSONTrace + "\n{":             "line 5: expected one JSON object",
+		burstGPTTrace + "NaN,,,,1,1,,":        "line 5: Timestamp must be a number",
+		"a,b,c\n":                             "expected TIMESTAMP",
+		mooncakeTrace + "7000,x,1":            "line 7",
+		mooncakeTrace + "5000,1,1":            "line 7: timestamp is earlier",
+		mooncakeTrace[:46] + "0,1,1":          "fewer than two different timestamps",
 	} {
 		_, err := parseTrace(strings.NewReader(text))
 		assert.ErrorContains(t, err, expected)
 	}
 }
 
+const (
+	burstGPTTrace = "Timestamp,Session ID,Elapsed time,Model,Request tokens,Response tokens,Total tokens,Log Type\n" +
+		"5,,3,ChatGPT,472,18,490,Conversation log\n5.5,,0,GPT-4,9,0,9,API log\n7,,1,GPT-4,3,4,7,API log\n"
+	mooncakeJSONTrace = `{"timestamp": 0, "input_length": 472, "output_length": 18, "hash_ids": [0, 1]}
+{"timestamp": 500, "input_length": 9, "output_length": 0, "hash_ids": []}
+
+{"hash_ids": [2], "output_length": 4, "input_length": 3, "timestamp": 2000}`
+)
+
+func compressText(t testing.TB, text string) string {
+	var compressed strings.Builder
+	writer := gzip.NewWriter(&compressed)
+	_, err := writer.Write([]byte(text))
+	require.NoError(t, errors.Join(err, writer.Close()))
+	return compressed.String()
+}
+
+func TestPublishedTraceFormatsGiveTheSameRows(t *testing.T) {
+	for _, text := range []string{burstGPTTrace, mooncakeJSONTrace, byteOrderMark + mooncakeJSONTrace} {
+		compressed := compressText(t, text)
+		for _, file := range []string{text, compressed} {
+			rows, err := parseTrace(strings.NewReader(file))
+			require.NoError(t, err)
+			require.Equal(t, []traceRow{{0, 472, 18}, {0.5, 9, 0}, {2, 3, 4}}, rows)
+		}
+		for length := range len(compressed) {
+			_, err := parseTrace(strings.NewReader(compressed[:length]))
+			require.Error(t, err, "gzip file truncated to %d bytes", length)
+		}
+	}
+}
+
+func TestEachPhaseOffersTheConfiguredRateFromABurstyTrace(t *testing.T) {
+	// Bursts of 1,000 requests in a second, an hour apart.
+	var text strings.Builder
+	text.WriteString("timestamp_ms,input_length,output_length\n")
+	for row := range 10_000 {
+		fmt.Fprintf(&text, "%d,1,1\n", row/1000*3_600_000+row%1000)
+	}
+	path := filepath.Join(t.TempDir(), "trace.csv")
+	require.NoError(t, os.WriteFile(path, []byte(text.String()), 0o600))
+	s := makeScenario(scenario.Group{RateRPS: 170, Arrivals: scenario.Arrivals{Process: scenario.ProcessTrace},
+		Trace: &scenario.Trace{File: path, PromptScale: 1, OutputScale: 1}})
+	s.Phases = nil
+	for _, load := range []float64{1, 0, 3, 0.5} {
+		s.Phases = append(
+			s.Phases,
+			scenario.Phase{Duration: 2 * time.Second, Load: map[string]float64{scenario.AllGroups: load}},
+		)
+	}
+	for s.Seed = range 20 {
+		counts := make([]int, len(s.Phases))
+		for _, request := range listRequests(t, s, 3) {
+			counts[request.Offset/2_000_000]++
+		}
+		require.Equal(t, []int{340, 0, 1020, 170}, counts, "seed %d", s.Seed)
+	}
+}
+
 func FuzzParseTrace(f *testing.F) {
-	f.Add(azureTrace)
-	f.Add(mooncakeTrace)
+	for _, text := range []string{azureTrace, mooncakeTrace, burstGPTTrace, mooncakeJSONTrace} {
+		f.Add(text)
+		f.Add(compressText(f, text))
+	}
 	f.Fuzz(func(t *testing.T, text string) {
 		rows, err := parseTrace(strings.NewReader(text))
 		if err != nil {
 			return
 		}
-		var sum float64
-		for _, row := range rows {
-			sum += row.gap
+		require.Zero(t, rows[0].start)
+		for index := range rows {
+			require.GreaterOrEqual(t, getTraceTime(rows, float64(index+1)), rows[index].start)
 		}
-		require.InEpsilon(t, len(rows), sum, 1e-6)
+		require.EqualValues(t, len(rows), getTraceTime(rows, float64(len(rows))))
 	})
 }
