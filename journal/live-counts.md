@@ -47,4 +47,6 @@ The rejected options were reasoned about, not built.
   over every contract's limit, so oversized uploads would have raised the alert.
 - A counter of missed floors cannot simply follow the windows: a delayed admission lowers a window's count. Reporting the
   highest total so far would hide later misses, so the counter adds only the increases, and may be too high.
+- A stream's first token was derived from the time of its outcome, less the rest of its execution. A guard pause of 3 s then made
+  a stream late whose client had the token at once. The gateway now reports when it passed the token on.
 - A restarted guard applies its log again, and its counters rose from 0, which raised the alert. They now skip those entries.

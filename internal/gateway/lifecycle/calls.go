@@ -182,6 +182,7 @@ func (m *Machine) reportAssignment(request *Request, kind protocol.ReportKind, o
 	if request.phase != phaseHolding || (call.hasReport && call.report.Kind == kind) {
 		return
 	}
+	outcome.FirstContentTime = request.firstContentTime
 	call.hasReport = true
 	call.report = protocol.Report{
 		Handle:     request.Attempt.Handle,

@@ -84,6 +84,8 @@ type Request struct {
 	StreamedBytes, OutputBytes uint64
 	// HasDeliveredContent says that the streamed bytes include generated content.
 	HasDeliveredContent bool
+	// firstContentTime is the cluster time at which that became so for a stream.
+	firstContentTime protocol.Time
 	// RetryAfter is the model server's hint with its refusal, or 0.
 	RetryAfter time.Duration
 	Usage      []protocol.UsageRow

@@ -174,6 +174,9 @@ func (m *Machine) deliverChunk(request *Request, chunk *protocol.Chunk) {
 	request.StreamedBytes = end
 	if chunk.HasContent && !request.HasDeliveredContent {
 		request.HasDeliveredContent = true
+		if request.Attempt.Stream {
+			request.firstContentTime = m.clock.Now(m.now)
+		}
 		request.acknowledgeContent()
 	}
 }

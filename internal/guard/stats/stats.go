@@ -240,7 +240,7 @@ func (c *Collector) countDecision(state *ledger.Ledger, decision *record.Decisio
 func (c *Collector) countOutcome(state *ledger.Ledger, ticket *ledger.Ticket, outcome *protocol.Outcome) {
 	c.Outcomes[min(int(outcome.Cause), codeCount-1)]++
 	now := state.Time.Window()
-	latency := max(outcome.GetLatency(state.Time.Sub(ticket.Arrival)), 0)
+	latency := outcome.GetLatency(ticket.Arrival, state.Time)
 	if outcome.Cause == protocol.CodeNone {
 		c.Latency[ticket.Class].add(latency)
 		recent := &c.latencies[uint64(now)%WindowCount]

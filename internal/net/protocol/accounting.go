@@ -27,12 +27,18 @@ const (
 // IsMiss reports whether the ticket counts against its contract's deadline.
 func (t Timeliness) IsMiss() bool { return t == Late || t == Failed }
 
-// GetLatency returns the time from a ticket's arrival to its outcome, which is elapsed, or to a stream's first token.
-func (o *Outcome) GetLatency(elapsed time.Duration) time.Duration {
+// GetLatency returns the time from a ticket's arrival to its outcome at end, or to a stream's first token.
+// For a stream both sources are upper bounds: the outcome may be logged long after the worker finished,
+// and the reporting gateway may be that of a retry.
+func (o *Outcome) GetLatency(arrival, end Time) time.Duration {
+	latency := end.Sub(arrival)
 	if o.FirstToken > 0 {
-		return elapsed - (o.Execution - o.FirstToken)
+		latency -= o.Execution - o.FirstToken
 	}
-	return elapsed
+	if o.FirstContentTime != 0 {
+		latency = min(latency, o.FirstContentTime.Sub(arrival))
+	}
+	return max(latency, 0)
 }
 
 // GetTimeliness classifies a ticket with the result of GetLatency.

@@ -174,6 +174,8 @@ type Outcome struct {
 	CompletionTokens uint32
 	// Durations on the worker: in its queue, from start to first token (streams only), from start to end.
 	WorkerQueue, FirstToken, Execution time.Duration
+	// FirstContentTime is when the reporting gateway passed a stream's first token to its client, or 0.
+	FirstContentTime Time
 }
 
 // FreesRequestID reports whether a retry with the same request ID is a new request.
@@ -182,13 +184,19 @@ func (o *Outcome) FreesRequestID() bool { return o.NeverStarted && o.Cause != Co
 // Code implements codec.Codable.
 func (o *Outcome) Code(c *codec.Coder) {
 	codec.Uint(c, &o.Cause)
-	codec.Flags(c, &o.NeverStarted, &o.Billed, &o.Estimated)
+	hasFirstContent := o.FirstContentTime != 0
+	codec.Flags(c, &o.NeverStarted, &o.Billed, &o.Estimated, &hasFirstContent)
 	codec.Uint(c, &o.BackendStatus)
 	codec.Uint(c, &o.PromptTokens)
 	codec.Uint(c, &o.CompletionTokens)
 	codec.Duration(c, &o.WorkerQueue)
 	codec.Duration(c, &o.FirstToken)
 	codec.Duration(c, &o.Execution)
+	if hasFirstContent {
+		codec.Int(c, &o.FirstContentTime)
+	} else if c.IsDecoding() {
+		o.FirstContentTime = 0
+	}
 }
 
 // Usage is a sum of billed requests.

@@ -183,6 +183,7 @@ func (w *lineWriter) writeOutcome(e *event) {
 	w.writeDuration("execution_ms", outcome.Execution)
 	if outcome.FirstToken > 0 {
 		w.writeDuration("first_token_ms", outcome.FirstToken)
+		w.writeDuration("first_token_latency_ms", outcome.GetLatency(e.arrival, w.entry.header.Time))
 	}
 	if outcome.Billed && outcome.Estimated {
 		w.writeBool("estimated", true)

@@ -281,7 +281,7 @@ func (w *windowState) addOffered(count uint64, isEligible, isAssured bool) {
 }
 
 func (w *windowState) addOutcome(next *event, now protocol.Time) {
-	timeliness := next.outcome.GetTimeliness(next.outcome.GetLatency(now.Sub(next.arrival)), w.contract.Deadline)
+	timeliness := next.outcome.GetTimeliness(next.outcome.GetLatency(next.arrival, now), w.contract.Deadline)
 	w.row.Open--
 	switch timeliness {
 	case protocol.OnTime:

@@ -29,7 +29,7 @@ const (
 const (
 	// omitNumbers says that an Assign is the next assignment, and of the latest Decision.
 	omitNumbers omissions = 1
-	// omitStatus says that an Outcome is an exactly billed completion without BackendStatus and FirstToken.
+	// omitStatus says that an Outcome is an exactly billed completion without BackendStatus or a first token.
 	omitStatus omissions = 1
 )
 
@@ -65,7 +65,7 @@ func (b *deltaBase) findOmissions(next Record) omissions {
 		outcome := &next.Outcome
 		return selectIf(
 			outcome.Cause == protocol.CodeNone && outcome.Billed && !outcome.NeverStarted && outcome.BackendStatus == 0 &&
-				outcome.FirstToken == 0 && !outcome.Estimated,
+				outcome.FirstToken == 0 && outcome.FirstContentTime == 0 && !outcome.Estimated,
 			omitStatus,
 		)
 	}

@@ -156,8 +156,9 @@ func TestOmittedFieldsRoundTrip(t *testing.T) {
 			&record.Outcome{
 				Ticket: 1,
 				Outcome: protocol.Outcome{Cause: protocol.Code(random.IntN(2)), NeverStarted: drawBool(), Billed: drawBool(),
-					Estimated:     drawBool(),
-					BackendStatus: uint16(random.IntN(2)), PromptTokens: random.Uint32(), CompletionTokens: random.Uint32(),
+					FirstContentTime: protocol.Time(random.IntN(2)),
+					Estimated:        drawBool(),
+					BackendStatus:    uint16(random.IntN(2)), PromptTokens: random.Uint32(), CompletionTokens: random.Uint32(),
 					WorkerQueue: time.Millisecond, FirstToken: time.Duration(random.IntN(2)) * time.Second, Execution: time.Minute},
 			},
 		)

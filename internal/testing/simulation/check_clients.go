@@ -138,6 +138,7 @@ func withoutDurations(outcome protocol.Outcome) protocol.Outcome {
 	outcome.WorkerQueue = 0
 	outcome.FirstToken = 0
 	outcome.Execution = 0
+	outcome.FirstContentTime = 0
 	return outcome
 }
 
