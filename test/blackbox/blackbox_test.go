@@ -60,6 +60,7 @@ func TestPromisesUnderFaults(t *testing.T) {
 		c.injectFault("pause", 2300*time.Millisecond, "long-1")
 		c.injectFault("term", 0, "gateway-1")
 		c.injectFault("partition-workers", 4*time.Second, "gateway-2")
+		c.injectFault("term", 0, "long-1")
 		c.injectFault("kill", 0, "long-2")
 		c.injectFault("kill", 6*time.Second, "exact-1")
 		c.injectFault("kill", 3500*time.Millisecond, allGuards...)

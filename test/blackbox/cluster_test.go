@@ -115,7 +115,8 @@ func startLocalCluster(t *testing.T, plan *Plan, backend *Backend) *localCluster
 			worker.Name,
 			"worker",
 			fmt.Sprintf(
-				"worker --guards %s --backend %s --model %s --slots %d --capacity-rps %d --cancel-delay 500ms --health-interval 1s",
+				"worker --data-dir %s --guards %s --backend %s --model %s --slots %d --capacity-rps %d --cancel-delay 500ms --health-interval 1s",
+				c.getDataDirectory(worker.Name),
 				guards,
 				server.URL,
 				worker.Model,

@@ -65,7 +65,8 @@ func (c *localCluster) injectFault(kind string, duration time.Duration, names ..
 		recordedNames = []string{NodeClocks}
 	case len(names) > 1:
 		recordedNames = append([]string{NodeMajority}, names...)
-	case strings.HasPrefix(names[0], ModelSpare) && (kind == "term" || kind == "drain"):
+	case (strings.HasPrefix(names[0], ModelSpare) || strings.HasPrefix(names[0], ModelLong)) &&
+		(kind == "term" || kind == "drain"):
 		recordedNames = []string{WithdrawnPrefix + names[0]}
 	}
 	c.recordFault(kind, duration, func() { applyToEach(names, inject) }, func() {

@@ -2,13 +2,16 @@ package blackbox
 
 import (
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 func mutateAttempts(mutate func(*Attempt)) func(*Record) {
@@ -167,27 +170,47 @@ func delayAdmissionsFromFirstFault(r *Record) {
 	})(r)
 }
 
+// maxParallelMutations bounds the copies of a record in memory.
+const maxParallelMutations = 4
+
+// listViolatedRules returns the rules with the prefix that a mutated copy of the record violates.
+func listViolatedRules(record Record, mutate func(*Record), prefix string) ([]string, error) {
+	record.Plan.Tenants = slices.Clone(record.Plan.Tenants)
+	record.Plan.Workers = slices.Clone(record.Plan.Workers)
+	record.Attempts = slices.Clone(record.Attempts)
+	record.Executions = slices.Clone(record.Executions)
+	record.Samples = slices.Clone(record.Samples)
+	record.Audit = slices.Clone(record.Audit)
+	mutate(&record)
+	result, err := Check(&record)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(
+		result.GetViolatedRules(),
+		func(name string) bool { return !strings.HasPrefix(name, prefix) },
+	), nil
+}
+
 // checkMutations requires that every rule that was applied to record fails on a mutation of it.
 func checkMutations(t *testing.T, record *Record, result *Result) {
 	violatedRules := map[string]bool{}
+	var mutex sync.Mutex // protects violatedRules
+	var group errgroup.Group
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxParallelMutations))
 	for prefix, mutate := range mutations {
-		mutated := *record
-		mutated.Plan.Tenants, mutated.Plan.Workers = slices.Clone(record.Plan.Tenants), slices.Clone(record.Plan.Workers)
-		mutated.Attempts = slices.Clone(record.Attempts)
-		mutated.Executions = slices.Clone(record.Executions)
-		mutated.Samples, mutated.Audit = slices.Clone(record.Samples), slices.Clone(record.Audit)
-		mutate(&mutated)
-		mutatedResult, err := Check(&mutated)
-		require.NoError(t, err)
-		names := slices.DeleteFunc(
-			mutatedResult.GetViolatedRules(),
-			func(name string) bool { return !strings.HasPrefix(name, prefix) },
-		)
-		assert.NotEmpty(t, names, "the mutation for %q violated no rule with that prefix", prefix)
-		for _, name := range names {
-			violatedRules[name] = true
-		}
+		group.Go(func() error {
+			names, err := listViolatedRules(*record, mutate, prefix)
+			assert.NotEmpty(t, names, "the mutation for %q violated no rule with that prefix", prefix)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, name := range names {
+				violatedRules[name] = true
+			}
+			return err
+		})
 	}
+	require.NoError(t, group.Wait())
 	for name := range result.Rules {
 		assert.True(t, violatedRules[name], "no mutation violates %q", name)
 	}
