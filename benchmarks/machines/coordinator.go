@@ -61,12 +61,17 @@ func (m *machine) coordinateRun(ctx context.Context) error {
 		log.Print(err)
 	}
 	err = errors.Join(m.writeUsageTable(), m.publishDirectory(ctx, checked))
-	for _, host := range hosts {
+	m.waitForOtherMachines(ctx, loadEnded)
+	return err
+}
+
+// waitForOtherMachines waits until they have exited, and so no longer serve the archive name.
+func (m *machine) waitForOtherMachines(ctx context.Context, name string) {
+	for _, host := range m.listHosts() {
 		if host != m.host {
-			wait.Until(ctx, exitTimeout, pollInterval, func() bool { return !isServed(ctx, m.getURL(host, loadEnded)) })
+			wait.Until(ctx, exitTimeout, pollInterval, func() bool { return !isServed(ctx, m.getURL(host, name)) })
 		}
 	}
-	return err
 }
 
 func isServed(ctx context.Context, url string) bool {

@@ -23,7 +23,8 @@ const (
 	clusterDirectory = "cluster"
 	runDirectory     = "run"
 	recordsDirectory = "records"
-	// loadEnded, drained and checked are empty, and mark the progress of the run.
+	// connected, loadEnded, drained and checked are empty, and mark the progress of the run.
+	connected = "connected"
 	loadEnded = "load-ended"
 	drained   = "drained"
 	checked   = "checked"

@@ -48,6 +48,9 @@ func (m *machine) run(ctx context.Context) error {
 	files := http.StripPrefix("/"+m.runName+"/", http.FileServer(http.Dir(m.getPath(publicDirectory))))
 	go func() { _ = http.Serve(listener, files) }() // It serves until the process ends.
 
+	if m.isBareChain {
+		return m.runChain(ctx)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	if m.host == m.coordinator {
 		group.Go(func() error { return m.coordinateRun(ctx) })

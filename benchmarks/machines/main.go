@@ -25,7 +25,8 @@ type options struct {
 	executable, benchExecutable, scenarioFile        string
 	runName, workDirectory, outputDirectory          string
 	shardCount                                       int
-	timeout                                          time.Duration
+	timeout, flushInterval                           time.Duration
+	isBareChain                                      bool
 }
 
 func main() {
@@ -44,6 +45,13 @@ func main() {
 	pflag.StringVar(&o.workDirectory, "work-dir", "/var/tmp/floorguard-machines", "parent of the run's temporary files")
 	pflag.StringVar(&o.outputDirectory, "output", "results", "parent of the run's report and logs")
 	pflag.DurationVar(&o.timeout, "timeout", 40*time.Minute, "time limit of the whole run")
+	pflag.BoolVar(&o.isBareChain, "bare-chain", false, "make only the round trips of each request, without Floorguard")
+	pflag.DurationVar(
+		&o.flushInterval,
+		"flush-interval",
+		time.Millisecond,
+		"with --bare-chain, the least time between a gateway's writes to a leader",
+	)
 	pflag.Parse()
 	if err := runMachine(o); err != nil {
 		log.Fatal(err)
