@@ -72,7 +72,10 @@ func (t *aggregate) checkResultDelivery(r *request, ticket *ticket) {
 	if len(r.executions) > 0 {
 		workers = workers[r.executions[0].Node:][:1]
 	}
-	hasCrashed := func(o outages) bool { return o.findCrash(r.start) <= expired.GetEndTime() }
+	hasCrashed := func(all outages) bool {
+		abrupt := slices.DeleteFunc(slices.Clone(all), func(o outage) bool { return o.isGraceful })
+		return abrupt.findCrash(r.start) <= expired.GetEndTime()
+	}
 	if !slices.ContainsFunc(workers, hasCrashed) {
 		t.reportRequest(ruleLostResult, r, "it was billed, and its client got result_expired although no worker crashed")
 	}

@@ -32,6 +32,8 @@ const (
 type outage struct {
 	start, reverted, end int64
 	effect               history.Effect
+	// isGraceful marks a crash that SIGTERM began.
+	isGraceful bool
 }
 
 // outages are the faults of one node by start time, or the periods without a majority.
@@ -82,7 +84,13 @@ func newTimeline(run *history.Run, faults []history.Fault) *timeline {
 		if fault.Effect == history.EffectNone {
 			continue
 		}
-		span := outage{fault.Start, cmp.Or(fault.Reverted, fault.End, never), cmp.Or(fault.End, never), fault.Effect}
+		span := outage{
+			start:      fault.Start,
+			reverted:   cmp.Or(fault.Reverted, fault.End, never),
+			end:        cmp.Or(fault.End, never),
+			effect:     fault.Effect,
+			isGraceful: fault.Action == "stop",
+		}
 		byNode[fault.Node] = append(byNode[fault.Node], span)
 		if fault.Role == "learner" {
 			t.learners = append(t.learners, span)

@@ -244,6 +244,11 @@ var brokenHistories = []struct {
 		f.addFault("worker-1", "worker", history.EffectUnreachable, 5.01, 6)
 		addExpiredResult(f)
 	}},
+	{"a graceful restart loses a result", []rule{ruleLostResult}, func(f *fixture, _ *records) {
+		f.addFault("worker-1", "worker", history.EffectCrash, 5.024, 6)
+		f.observations.Faults[0].Action = "stop"
+		addExpiredResult(f)
+	}},
 	{"the cluster leaves the generators no core", []rule{ruleCPUSaturated}, func(f *fixture, r *records) {
 		r.attempts[0].Lag = 60_000
 		delayOutcome(r, 60*millisecond)
