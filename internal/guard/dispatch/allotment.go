@@ -34,6 +34,8 @@ type layout struct {
 	addressCount   int
 	// maxWorkerSlots is the most declared slots of one worker.
 	maxWorkerSlots uint32
+	// maxLendable is the largest worker.lendable.
+	maxLendable int32
 	// isSplit is set if the slots are divided into reserved and lendable ones; see allotSlots.
 	isSplit bool
 }
@@ -173,6 +175,7 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 	}
 	p.allotted = p.allotted[:0]
 	p.allottedSlots = 0
+	p.maxLendable = 0
 	p.drained = false
 	for _, w := range p.slotOrder {
 		w.slots = 0
@@ -195,6 +198,7 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 		if !w.nonPreemptive || !p.isSplit {
 			w.isForeignUsable = w.slots < int32(w.declaredSlots)
 		}
+		p.maxLendable = max(p.maxLendable, w.lendable)
 		p.refreshWorker(w)
 		if w.slots > 0 {
 			p.allotted, p.allottedSlots = append(p.allotted, w), p.allottedSlots+int64(w.slots)

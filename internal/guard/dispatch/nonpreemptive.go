@@ -16,9 +16,19 @@ const (
 	foreignWaitDivisor = 4
 )
 
-// canEverRun reports whether a best-effort job can get a slot. With every slot non-preemptive and reserved, only short jobs do.
+// canEverRun reports whether a best-effort job can get its slots. Only short jobs get reserved, non-preemptive ones.
 func (p *pool) canEverRun(job *Job) bool {
-	return job.length == lengthShort || p.getPinnedLimit() >= job.slotCount || !p.isAllNonPreemptive
+	if job.length == lengthShort || !p.isAllNonPreemptive {
+		return true
+	}
+	return job.slotCount <= p.getPinnedLimit() && (!p.isSplit || job.slotCount <= max(p.maxLendable, 1))
+}
+
+// wouldPinForeignSlots reports whether a lent job of several sequences needs more than w's
+// lendable slots. It would take the others from shards that count on them, and do not know.
+func (w *worker) wouldPinForeignSlots(job *Job) bool {
+	return job.priority != protocol.PriorityConforming && job.length != lengthShort &&
+		w.getMissingSlots(job, setLendable) > 0
 }
 
 // scheduleReturn notes when a lent job, just assigned and waiting up to queueWait, will have no more time left than a short job needs.

@@ -3,7 +3,6 @@ package dispatch
 import (
 	"cmp"
 	"math"
-	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
@@ -13,18 +12,12 @@ const (
 	anyQueueable = setQueueable | setQueueableNonPreemptive
 	anyYielding  = setYielding | setYieldingNonPreemptive
 
-	// minWorkerWait is the usual Placement.MaxWait. A rejection costs a commit, so it must be rare.
-	minWorkerWait = 250 * time.Millisecond
 	// maxHeadroomOverlap is the most idle time, as a fraction of a slot, that is spent on starting conforming jobs at once.
 	maxHeadroomOverlap = 0.13
 	// maxLeaderWaitSeconds bounds a conforming job's wait for a free slot in the leader's queue.
 	maxLeaderWaitSeconds = 0.02
 	// maxSampleCount workers are compared when two may not include a good one.
 	maxSampleCount = 8
-	// provisionalFactor times the nominal execution time, and at least the deadline, is Placement.DemoteAfter.
-	provisionalFactor = 3
-	// maxEarlyRejections bounds the commits that a job costs when every worker is slow or full.
-	maxEarlyRejections = 3
 	// The penalties exceed every other score of a worker.
 	outsidePenalty = 1 << 7
 	overduePenalty = 1 << 9
@@ -139,6 +132,9 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 			return proposed, override
 		}
 		w := s.chooseWorker(now, job, tier)
+		if tier == setLendable && w.wouldPinForeignSlots(job) {
+			continue
+		}
 		if tier == setAssuredTrial && w.shouldWaitForSmallerTrial(now, job) {
 			continue
 		}
@@ -277,124 +273,12 @@ func (w *worker) getMissingSlots(job *Job, tier setMask) int32 {
 	if job.slotCount == 1 {
 		return 0
 	}
+	if tier == setLendable && job.priority != protocol.PriorityConforming && job.length != lengthShort {
+		return max(w.totals.pinned+job.getSlotCountOn(w)-w.lendable, 0)
+	}
 	heldSlots := w.assigned
 	if tier&anyFree == 0 && job.priority != protocol.PriorityBestEffort {
 		heldSlots = w.counts[protocol.PriorityConforming] + w.totals.pinned
 	}
 	return max(heldSlots+job.getSlotCountOn(w)-w.slots, 0)
-}
-
-// assignJob gives job its slots on w.
-func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement {
-	p := w.pool
-	job.slotCount = job.getSlotCountOn(w)
-	placement := getPlacement(now, job, w)
-	startsAtOnce := w.assigned+job.slotCount <= w.slots
-	var queueWait time.Duration
-	if !startsAtOnce {
-		queueWait = placement.MaxWait
-		if placement.Preempt && w.sets&setClaimable != 0 {
-			queueWait = placement.PreemptAfter + toDuration(w.cancelDelay)
-		}
-	}
-	job.startsBy = now.Add(placement.MaxWait)
-	job.isSlowIfRejected = placement.RejectEarly && startsAtOnce
-	job.isPromisedSlot = job.priority == protocol.PriorityConforming && w.sets&setClaimable != 0 &&
-		w.getMissingSlots(job, setClaimable) == 0
-	if f := job.flow; job.priority == protocol.PriorityConforming && !w.nonPreemptive && f.isProvisional(job) {
-		placement.DemoteAfter = toDuration(max(f.deadline, provisionalFactor*p.nominal))
-		job.isProvisional = true
-		f.provisionalCount += job.slotCount
-		// The worker's timer starts one commit later.
-		s.provisional.push(&job.expiryNode, job, float64(now.Add(placement.DemoteAfter+toDuration(2*p.overhead))))
-	}
-	if w.trialSets != 0 {
-		w.scheduleTrial(now, max(2*w.trialInterval, minTrialInterval))
-	}
-	w.startTimer(now, job, queueWait)
-	if job.needsSpreading() {
-		job.flow.recordRecentJob(now, w)
-	}
-	if w.hasIdleForeignSlot() {
-		queueWait = 0
-	}
-	job.worker, job.assignedAt = w, now
-	if job.subset != nil {
-		job.subset.last, job.subset.lastAt = w, now
-	}
-	job.isLight = job.priority == protocol.PriorityBestEffort && p.isLight(job.flow)
-	p.countJob(now, job, 1)
-	job.assignedAtStart = uint32(w.assigned)
-	s.scheduleReturn(now, job, queueWait)
-	if job.priority == protocol.PriorityConforming {
-		p.conformingPeak = max(
-			p.conformingPeak,
-			float64(p.counts[protocol.PriorityConforming]-p.totals.unavailableConforming),
-		)
-	} else if job.Class != protocol.Assured {
-		p.bestEffortAssignedAt = now
-	}
-	s.feed.addStart(w)
-	return placement
-}
-
-// getPlacement sets the job's timers in the worker's queue. Preemption is always
-// allowed, even with a free slot, because another shard may hold that slot. It
-// comes as late as the deadline permits: usually some job ends first.
-func getPlacement(now protocol.Time, job *Job, w *worker) Placement {
-	p := w.pool
-	deadline := job.flow.deadline
-	age := max(getSecondsBetween(job.Arrival, now), 0)
-	placement := Placement{Worker: w.id, Priority: job.priority, MaxWait: max(minWorkerWait, toDuration(4*p.overhead))}
-	if job.slotCount > 1 {
-		// Its slots become free one by one, and a rejection would give them to other jobs.
-		placement.MaxWait += toDuration(float64(job.slotCount) * p.meanExecution)
-	}
-	if job.Class != protocol.Assured {
-		return placement
-	}
-	if job.priority == protocol.PriorityConforming && w.state != stateSlow {
-		// A slot should be free long before, so an early rejection may save the deadline.
-		placement.MaxWait = toDuration(max(deadline/3, 4*p.overhead))
-		placement.RejectEarly = job.rejectionCount < maxEarlyRejections && len(p.workers) > 1 && age+2*p.overhead < deadline/3
-	}
-	isUnbounded := w.isWaitUnbounded(job)
-	if isUnbounded {
-		placement.MaxWait = toDuration(max(deadline/8, p.overhead))
-	}
-	if w.nonPreemptive || w.cancelDelay < 0 {
-		return placement
-	}
-	const marginFraction = 0.05
-	after := deadline
-	if job.Conforming && (job.Features.Stream || !job.flow.exceedsDeadline(job)) {
-		after = p.getSlack(deadline) - marginFraction*deadline - w.cancelDelay - age
-		if job.bound > 0 {
-			after += max(deadline*2/3-job.bound*w.getSlowdown()*1.25*p.cost.tailFactor, 0)
-		}
-	}
-	if w.sets&(setForeign|setClaimable) == setForeign {
-		// This shard does not know the jobs there.
-		after = max(after, 0)
-	} else if w.longCount == w.slots || w.sets&setYielding != 0 && getSecondsBetween(w.lastCompletion, now) > p.longSeconds {
-		after = 0 // no job here is about to end
-	}
-	if isUnbounded {
-		after = min(after, deadline/16)
-	}
-	placement.Preempt, placement.PreemptAfter = true, toDuration(max(after, 0))
-	placement.MaxWait += placement.PreemptAfter + toDuration(w.cancelDelay)
-	return placement
-}
-
-// isWaitUnbounded reports whether a conforming job may find no job to preempt on w, and so should leave it
-// in time for another worker. It waits behind conforming jobs, which may be far longer than expected, or
-// for a slot that other shards' jobs may hold. Once it has lost an assignment, the latter is its best chance.
-func (w *worker) isWaitUnbounded(job *Job) bool {
-	if job.priority != protocol.PriorityConforming || w.sets&setClaimable != 0 {
-		return false
-	}
-	// With a long commit delay, an early preemption of another shard's job wastes more than the second assignment saves.
-	isForeign := w.sets&setForeign != 0 && !w.nonPreemptive && w.pool.overlap < maxHeadroomOverlap
-	return w.sets&setBacklog != 0 || job.failsAt == 0 && (w.sets&setLendable != 0 || isForeign)
 }

@@ -32,6 +32,15 @@ func TestRequestsOfManySequencesDelayNoContract(t *testing.T) {
 	}
 }
 
+func TestWholeWorkerRequestsPinNoReserveOfAnotherShard(t *testing.T) {
+	runForEachSetup(t, func(t *testing.T, s *scenario) {
+		s.runTime = 5 * time.Second
+		s.addContracts(0.5, s.measureFrom)
+		s.addTenants(2, tenantSpec{rate: 200, size: newFixedSize(30 * time.Second), sequences: testSlots})
+		assertLatencyFloor(t, s.runOnShards(testShardCount), contractCount)
+	})
+}
+
 func TestFairSharesCountSequences(t *testing.T) {
 	t.Parallel()
 	s := newScenario(fastCancel, shortCommit)

@@ -1,0 +1,144 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+const (
+	// minWorkerWait is the usual Placement.MaxWait. A rejection costs a commit, so it must be rare.
+	minWorkerWait = 250 * time.Millisecond
+	// provisionalFactor times the nominal execution time, and at least the deadline, is Placement.DemoteAfter.
+	provisionalFactor = 3
+	// maxEarlyRejections bounds the commits that a job costs when every worker is slow or full.
+	maxEarlyRejections = 3
+)
+
+// assignJob gives job its slots on w.
+func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement {
+	p := w.pool
+	job.slotCount = job.getSlotCountOn(w)
+	placement := s.getPlacement(now, job, w)
+	startsAtOnce := w.assigned+job.slotCount <= w.slots
+	var queueWait time.Duration
+	if !startsAtOnce {
+		queueWait = placement.MaxWait
+		if placement.Preempt && w.sets&setClaimable != 0 {
+			queueWait = placement.PreemptAfter + toDuration(w.cancelDelay)
+		}
+	}
+	job.startsBy = now.Add(placement.MaxWait)
+	job.isSlowIfRejected = placement.RejectEarly && startsAtOnce
+	job.isPromisedSlot = job.priority == protocol.PriorityConforming && w.sets&setClaimable != 0 &&
+		w.getMissingSlots(job, setClaimable) == 0
+	if f := job.flow; job.priority == protocol.PriorityConforming && !w.nonPreemptive && f.isProvisional(job) {
+		placement.DemoteAfter = toDuration(max(f.deadline, provisionalFactor*p.nominal))
+		job.isProvisional = true
+		f.provisionalCount += job.slotCount
+		// The worker's timer starts one commit later.
+		s.provisional.push(&job.expiryNode, job, float64(now.Add(placement.DemoteAfter+toDuration(2*p.overhead))))
+	}
+	if w.trialSets != 0 {
+		w.scheduleTrial(now, max(2*w.trialInterval, minTrialInterval))
+	}
+	w.startTimer(now, job, queueWait)
+	if job.needsSpreading() {
+		job.flow.recordRecentJob(now, w)
+	}
+	if w.hasIdleForeignSlot() {
+		queueWait = 0
+	}
+	job.worker, job.assignedAt = w, now
+	if job.subset != nil {
+		job.subset.last, job.subset.lastAt = w, now
+	}
+	job.isLight = job.priority == protocol.PriorityBestEffort && p.isLight(job.flow)
+	p.countJob(now, job, 1)
+	job.assignedAtStart = uint32(w.assigned)
+	s.scheduleReturn(now, job, queueWait)
+	if job.priority == protocol.PriorityConforming {
+		p.conformingPeak = max(
+			p.conformingPeak,
+			float64(p.counts[protocol.PriorityConforming]-p.totals.unavailableConforming),
+		)
+	} else if job.Class != protocol.Assured {
+		p.bestEffortAssignedAt = now
+	}
+	s.feed.addStart(w)
+	return placement
+}
+
+// getPlacement sets the job's timers in the worker's queue. Preemption is always
+// allowed, even with a free slot, because another shard may hold that slot.
+func (s *Scheduler) getPlacement(now protocol.Time, job *Job, w *worker) Placement {
+	p := w.pool
+	deadline := job.flow.deadline
+	age := max(getSecondsBetween(job.Arrival, now), 0)
+	placement := Placement{Worker: w.id, Priority: job.priority, MaxWait: max(minWorkerWait, toDuration(4*p.overhead))}
+	if job.slotCount > 1 {
+		// Its slots become free one by one, and a rejection would give them to other jobs.
+		queueTimeLeft := s.catalog.Settings.QueueTimeout - toDuration(age)
+		placement.MaxWait = max(placement.MaxWait, min(toDuration(float64(job.slotCount)*p.meanExecution), queueTimeLeft))
+	}
+	if job.Class != protocol.Assured {
+		return placement
+	}
+	if job.priority == protocol.PriorityConforming && w.state != stateSlow {
+		// A slot should be free long before, so an early rejection may save the deadline.
+		placement.MaxWait = toDuration(max(deadline/3, 4*p.overhead))
+		placement.RejectEarly = job.rejectionCount < maxEarlyRejections && len(p.workers) > 1 && p.getSlack(deadline) > age
+	}
+	isUnbounded := w.isWaitUnbounded(job)
+	if isUnbounded {
+		placement.MaxWait = toDuration(max(deadline/8, p.overhead))
+	}
+	if w.nonPreemptive || w.cancelDelay < 0 {
+		return placement
+	}
+	delay := w.getPreemptionDelay(now, job, age)
+	if isUnbounded {
+		delay = min(delay, deadline/16)
+	}
+	placement.Preempt = true
+	placement.PreemptAfter = toDuration(delay)
+	placement.MaxWait += placement.PreemptAfter + toDuration(w.cancelDelay)
+	return placement
+}
+
+// getPreemptionDelay returns the seconds for which an assured job of that age waits on w before
+// it preempts. That is as long as its deadline permits, because some job usually ends first.
+func (w *worker) getPreemptionDelay(now protocol.Time, job *Job, age float64) float64 {
+	const (
+		marginFraction  = 0.05 // of the deadline, for timers and the network
+		predictionError = 1.25
+	)
+	p, deadline := w.pool, job.flow.deadline
+	// This shard does not know the jobs in other shards' slots.
+	isForeign := w.sets&(setForeign|setClaimable) == setForeign
+	completesNothing := w.sets&setYielding != 0 && getSecondsBetween(w.lastCompletion, now) > p.longSeconds
+	if !isForeign && (w.longCount == w.slots || completesNothing) {
+		return 0 // No job here is about to end.
+	}
+	if !job.Conforming || !job.Features.Stream && job.flow.exceedsDeadline(job) {
+		return deadline
+	}
+	delay := p.getSlack(deadline) - marginFraction*deadline - w.cancelDelay - age
+	if job.bound > 0 {
+		// The slack assumes that the job needs two thirds of the deadline.
+		delay += max(deadline*2/3-job.bound*w.getSlowdown()*predictionError*p.cost.tailFactor, 0)
+	}
+	return max(delay, 0)
+}
+
+// isWaitUnbounded reports whether a conforming job may find no job to preempt on w, and so should leave it
+// in time for another worker. It waits behind conforming jobs, which may be far longer than expected, or
+// for a slot that other shards' jobs may hold. Once it has lost an assignment, the latter is its best chance.
+func (w *worker) isWaitUnbounded(job *Job) bool {
+	if job.priority != protocol.PriorityConforming || w.sets&setClaimable != 0 {
+		return false
+	}
+	// With a long commit delay, an early preemption of another shard's job wastes more than the second assignment saves.
+	isForeign := w.sets&setForeign != 0 && !w.nonPreemptive && w.pool.overlap < maxHeadroomOverlap
+	return w.sets&setBacklog != 0 || job.failsAt == 0 && (w.sets&setLendable != 0 || isForeign)
+}
