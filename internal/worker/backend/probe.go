@@ -134,7 +134,7 @@ func (b *Backend) sendUnaryProbe(ctx context.Context, p *profile) (document, err
 
 // sendProbe returns the body of a response with status 200. It keeps its request open for minutes,
 // because closing it would abort a load. A server that recovers may never answer that request,
-// so after HangTimeout a second one is repeated beside it.
+// so after HangTimeout a second one is repeated beside it, while no job runs.
 func (b *Backend) sendProbe(ctx context.Context, probe message) ([]byte, error) {
 	type answer struct {
 		reply
@@ -153,7 +153,7 @@ func (b *Backend) sendProbe(ctx context.Context, probe message) ([]byte, error) 
 	})
 	requests.Go(func() {
 		for delay := b.config.HangTimeout; sleep(ctx, delay); delay = b.config.HealthInterval {
-			if !b.isStalled() {
+			if b.hasCalls() {
 				continue
 			}
 			result, err := b.client.fetchReply(ctx, repeated, b.config.ProbeTimeout)
@@ -174,12 +174,9 @@ func (b *Backend) sendProbe(ctx context.Context, probe message) ([]byte, error) 
 	return first.body, nil
 }
 
-// isStalled reports whether the server owes an answer to a probe and runs no job.
-func (b *Backend) isStalled() (isStalled bool) {
-	b.driver.Update(func(now protocol.Time, _ *core.Host) {
-		isStalled = len(b.calls) == 0 && b.getProbeWait(now) >= b.config.ProbeTimeout
-	})
-	return isStalled
+func (b *Backend) hasCalls() (hasCalls bool) {
+	b.driver.Update(func(protocol.Time, *core.Host) { hasCalls = len(b.calls) > 0 })
+	return hasCalls
 }
 
 // sleep returns false if ctx ends within duration.
