@@ -98,7 +98,12 @@ func (m *machine) buildNodes() (nodes []placedNode) {
 		worker.ExecutionLog = m.getPath(worker.Name + ".jsonl")
 		worker.addArguments("--guards", guards, "--advertise", worker.Address, "--model", m.scenario.Model,
 			"--slots", fmt.Sprint(sizes.Slots), "--capacity-rps", fmt.Sprint(sizes.CapacityRPS),
-			"--service-time-ms", fmt.Sprint(sizes.ServiceTimeMs), "--execution-log", worker.ExecutionLog)
+			"--execution-log", worker.ExecutionLog)
+		if m.backendURL != "" {
+			worker.addArguments("--backend", m.backendURL)
+		} else {
+			worker.addArguments("--service-time-ms", fmt.Sprint(sizes.ServiceTimeMs))
+		}
 		worker.Workers = []string{worker.Name}
 		if count := min(perProcess, sizes.Workers-index*perProcess); count > 1 {
 			worker.addArguments("--count", fmt.Sprint(count))

@@ -26,6 +26,7 @@ type options struct {
 	runName, workDirectory, outputDirectory          string
 	shardCount                                       int
 	timeout, flushInterval                           time.Duration
+	backendURL                                       string
 	isBareChain                                      bool
 }
 
@@ -45,6 +46,12 @@ func main() {
 	pflag.StringVar(&o.workDirectory, "work-dir", "/var/tmp/floorguard-machines", "parent of the run's temporary files")
 	pflag.StringVar(&o.outputDirectory, "output", "results", "parent of the run's report and logs")
 	pflag.DurationVar(&o.timeout, "timeout", 40*time.Minute, "time limit of the whole run")
+	pflag.StringVar(
+		&o.backendURL,
+		"backend",
+		"",
+		"URL of the model server to which workers forward, as seen from their machines",
+	)
 	pflag.BoolVar(&o.isBareChain, "bare-chain", false, "make only the round trips of each request, without Floorguard")
 	pflag.DurationVar(
 		&o.flushInterval,
@@ -66,6 +73,9 @@ func runMachine(o options) error {
 	s, err := scenario.Load(o.scenarioFile, "")
 	if err != nil {
 		return err
+	}
+	if s.Cluster.RequiresBackend && o.backendURL == "" {
+		return scenario.ErrBackendRequired
 	}
 	if o.benchExecutable == "" {
 		o.benchExecutable = o.executable

@@ -20,6 +20,7 @@ func init() { registerCommand(newBenchCommand) }
 // benchFlags holds the flags of bench and its steps. Each command adds the ones that it takes.
 type benchFlags struct {
 	scenarioFile, traceFile, clusterFile, outputDirectory string
+	backendURL                                            string
 	generatorNice                                         int
 	json                                                  bool
 }
@@ -27,7 +28,8 @@ type benchFlags struct {
 func (f *benchFlags) addScenarioFlags(command *cobra.Command) {
 	command.Flags().
 		StringVar(&f.scenarioFile, "scenario", "", "scenario `file`, or quickstart for the built-in one (required)")
-	command.Flags().StringVar(&f.traceFile, "trace", "", "CSV or JSON Lines `file`, plain or gzip, for the scenario's groups that use a trace")
+	command.Flags().
+		StringVar(&f.traceFile, "trace", "", "CSV or JSON Lines `file`, plain or gzip, for the scenario's groups that use a trace")
 }
 
 func (f *benchFlags) addJSONFlag(command *cobra.Command) {
@@ -50,7 +52,12 @@ func (f *benchFlags) newBench(command *cobra.Command, requireCluster bool) (b *b
 	if f.outputDirectory == "" {
 		return nil, errors.New("--output is required")
 	}
-	b = &bench.Bench{Directory: f.outputDirectory, GeneratorNice: f.generatorNice, Progress: command.ErrOrStderr()}
+	b = &bench.Bench{
+		Directory:     f.outputDirectory,
+		Backend:       f.backendURL,
+		GeneratorNice: f.generatorNice,
+		Progress:      command.ErrOrStderr(),
+	}
 	if f.clusterFile != "" {
 		b.Cluster, err = clusterfile.Read(f.clusterFile)
 	} else if requireCluster {
@@ -94,6 +101,8 @@ The steps prepare, run, drain and check do the same from several machines.`,
 	flags.addScenarioFlags(command)
 	flags.addJSONFlag(command)
 	flags.addNiceFlag(command)
+	command.Flags().
+		StringVar(&flags.backendURL, "backend", "", "`URL` of an OpenAI-compatible server to which workers forward, instead of simulating")
 	command.PersistentFlags().StringVar(&flags.clusterFile, "cluster", "", "cluster.json `file` of a running cluster")
 	command.PersistentFlags().StringVar(&flags.outputDirectory, "output", "",
 		"`directory` for the run's files (default for a whole run: a temporary one, deleted if the run passes)")

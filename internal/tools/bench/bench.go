@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
+	"github.com/floorguard/floorguard/internal/tools/affinity"
 	"github.com/floorguard/floorguard/internal/tools/bench/injector"
 	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
 	"github.com/floorguard/floorguard/internal/tools/bench/workload"
@@ -32,6 +33,8 @@ type Bench struct {
 	Directory string
 	// Cluster is the cluster to drive. If it is nil, Run starts the scenario's own.
 	Cluster *clusterfile.File
+	// Backend is the URL of a model server to which the workers of the scenario's own cluster forward, instead of simulating.
+	Backend string
 	// GeneratorNice is the generators' nice value. A negative one keeps them on schedule on a saturated
 	// machine; it is 0 by default because it needs privileges (journal/load-generator.md).
 	GeneratorNice int
@@ -39,7 +42,11 @@ type Bench struct {
 	Progress io.Writer
 
 	// ownCluster is the cluster that Run started, or nil.
-	ownCluster    *devcluster.Cluster
+	ownCluster *devcluster.Cluster
+	// balancer is nil unless ownCluster oversubscribes the machine.
+	balancer *affinity.Balancer
+	// tuning describes how ownCluster differs from a deployment with default flags.
+	tuning        []string
 	progressMutex sync.Mutex
 }
 
@@ -58,6 +65,13 @@ func (b *Bench) Run(ctx context.Context, s *scenario.Scenario) (*checker.Report,
 }
 
 func (b *Bench) runAndCollect(ctx context.Context, s *scenario.Scenario) (err error) {
+	if b.Cluster != nil && b.Backend != "" {
+		return errors.New("--backend and --cluster exclude each other: a running cluster's workers have their own backends")
+	} else if b.Cluster == nil && s.Cluster.RequiresBackend && b.Backend == "" {
+		return scenario.ErrBackendRequired
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	if err := b.createDirectory(s); err != nil {
 		return err
 	}
@@ -86,13 +100,18 @@ func (b *Bench) runAndCollect(ctx context.Context, s *scenario.Scenario) (err er
 func (b *Bench) startCluster(ctx context.Context, s *scenario.Scenario) (*devcluster.Cluster, error) {
 	directory, shape := filepath.Join(b.Directory, "cluster"), s.Cluster
 	b.printProgress("starting a cluster in %s", directory)
-	return devcluster.Start(ctx, devcluster.Options{
+	options := devcluster.Options{
 		Directory: directory, TenantsFile: filepath.Join(b.Directory, tenantsFileName), Model: s.Model,
 		Guards: shape.Guards, Shards: shape.Shards, Gateways: shape.Gateways, Learners: shape.Learners,
 		Workers: shape.Workers, WorkersPerProcess: shape.WorkersPerProcess,
-		Slots: shape.Slots, CapacityRPS: shape.CapacityRPS, ServiceTimeMS: shape.ServiceTimeMs,
+		Slots: shape.Slots, CapacityRPS: shape.CapacityRPS, ServiceTimeMS: shape.ServiceTimeMs, Backend: b.Backend,
 		ExtraArguments: shape.Arguments, ExtraEnvironment: shape.Environment, ExecutionLogs: true, Warnings: b.Progress,
-	})
+	}
+	if err := b.tuneOversubscribedCluster(ctx, &options); err != nil {
+		return nil, err
+	}
+	b.recordArguments(options.ExtraArguments)
+	return devcluster.Start(ctx, options)
 }
 
 // Check verifies the directory's files.

@@ -73,6 +73,10 @@ func (b *Bench) runPart(ctx context.Context, part int, processes injector.Proces
 		return err
 	}
 	observations.Shortfalls, observations.CPUSeconds = monitor.shortfalls, monitor.cpuSeconds
+	observations.Tuning = slices.Clone(b.tuning)
+	if b.GeneratorNice != 0 {
+		observations.Tuning = append(observations.Tuning, fmt.Sprintf("generators at nice %d", b.GeneratorNice))
+	}
 	observations.Metrics = monitor.metrics
 	observations.PeakClusterCores = monitor.getPeakClusterCores()
 	if b.ownCluster != nil {
@@ -112,9 +116,7 @@ func (b *Bench) runGeneratorProcess(ctx context.Context, index int, report func(
 	if err := command.Start(); err != nil {
 		return err
 	}
-	if b.ownCluster != nil {
-		b.ownCluster.PinClient(command.Process.Pid)
-	}
+	b.balancer.Pin(command.Process.Pid, clientWeight)
 	if b.GeneratorNice != 0 {
 		// The process group covers every thread; on Linux a process ID names only one.
 		if err := syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, b.GeneratorNice); err != nil {

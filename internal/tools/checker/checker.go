@@ -94,6 +94,7 @@ func readEvidence(directory string) (*evidence, error) {
 		all.Faults = append(all.Faults, observations.Faults...)
 		all.Shortfalls = append(all.Shortfalls, observations.Shortfalls...)
 		all.Errors = append(all.Errors, observations.Errors...)
+		all.Tuning = append(all.Tuning, observations.Tuning...)
 		if part == 0 {
 			all.Metrics = observations.Metrics
 			all.SharedCores, all.PeakClusterCores = observations.SharedCores, observations.PeakClusterCores

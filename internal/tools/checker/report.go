@@ -36,6 +36,8 @@ type Report struct {
 	// Answers counts attempts by status and error code.
 	Answers map[string]int64 `json:"answers"`
 	Tenants []TenantResult   `json:"tenants"`
+	// Tuning describes the pinning, nice values and extra arguments that bench applied.
+	Tuning []string `json:"tuning"`
 	// Gateways starts with the worst one.
 	Gateways []GatewayResult `json:"gateways"`
 	Faults   []history.Fault `json:"faults"`
@@ -178,6 +180,7 @@ func (t *aggregate) fillReport(report *Report) {
 		report.Answers[strings.Join(strings.Fields(fmt.Sprintf("%03d %s %s", answer.status, answer.code, answer.failure)), " ")] += count
 	}
 	report.Faults = t.observations.Faults
+	report.Tuning = append([]string{}, slices.Compact(t.observations.Tuning)...)
 	report.Exclusions.AttemptsOnFailingGateway = t.sumCounter(countLostOnFailingGateway)
 	report.VoidReasons = append(report.VoidReasons, t.getVoidReasons()...)
 	if len(report.VoidReasons) > 0 {

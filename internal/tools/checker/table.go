@@ -52,6 +52,11 @@ func (r *Report) WriteText(output io.Writer) error {
 		strings.Join(excluded, ", "),
 		strings.Join(answers, ", "),
 	)
+	fmt.Fprintf(
+		&text,
+		"Tuning by bench: %s\n",
+		cmp.Or(strings.Join(r.Tuning, "; "), "no pinning, nice value or extra argument"),
+	)
 	for _, promise := range r.Promises {
 		for _, violation := range promise.Violations {
 			fmt.Fprintf(

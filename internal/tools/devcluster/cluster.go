@@ -19,7 +19,6 @@ import (
 
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
 	"github.com/floorguard/floorguard/internal/net/pki"
-	"github.com/floorguard/floorguard/internal/tools/affinity"
 	"github.com/floorguard/floorguard/internal/tools/pidfile"
 )
 
@@ -35,9 +34,6 @@ const (
 type Cluster struct {
 	layout
 	lock io.Closer
-	// balancer is nil unless the machine is oversubscribed.
-	balancer     *affinity.Balancer
-	stopBalancer context.CancelFunc
 
 	warningMutex sync.Mutex // serializes writes to options.Warnings
 
@@ -63,10 +59,9 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, fmt.Errorf("cannot use directory %s: %w", options.Directory, err)
 	}
 	cluster := &Cluster{
-		layout:       layout{options: options},
-		lock:         lock,
-		processes:    map[string]*process{},
-		stopBalancer: func() {},
+		layout:    layout{options: options},
+		lock:      lock,
+		processes: map[string]*process{},
 	}
 	ctx, cancel := context.WithTimeoutCause(
 		ctx,
@@ -177,7 +172,6 @@ func (c *Cluster) stopNodes(timeout time.Duration) error {
 		return nil
 	}
 	c.stopped = true
-	c.stopBalancer()
 	var failures []error
 	for _, roles := range [][]pki.Role{{pki.RoleGateway}, {pki.RoleWorker, pki.RoleLearner}, {pki.RoleGuard}} {
 		var group errgroup.Group
@@ -216,7 +210,9 @@ func (c *Cluster) startNodeLocked(node *clusterfile.Node, extraArguments []strin
 		return err
 	}
 	c.processes[node.Name], node.PID = child, child.command.Process.Pid
-	c.configureScheduling(node)
+	if c.options.HandleNodeStart != nil {
+		c.options.HandleNodeStart(*node)
+	}
 	return nil
 }
 

@@ -97,9 +97,6 @@ func (l layout) buildNode(role pki.Role, index int) clusterfile.Node {
 	if procs := chooseMaxProcs(role, l.state.Settings, runtime.GOMAXPROCS(0)); procs > 0 {
 		argv = append(argv, "--gomaxprocs", strconv.Itoa(procs))
 	}
-	if interval := chooseCoalesceInterval(role, l.state.Settings); interval != "" {
-		argv = append(argv, "--coalesce-interval", interval)
-	}
 	switch role {
 	case pki.RoleGuard:
 		adminAddress := l.state.Addresses[name+"/admin"]

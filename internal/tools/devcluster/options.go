@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"github.com/floorguard/floorguard/internal/cli/clusterfile"
 )
 
 // Defaults for a new cluster.
@@ -59,6 +61,8 @@ type Options struct {
 	// ExtraArguments and ExtraEnvironment (NAME=VALUE) are keyed by role or by node name. A node's
 	// entries follow its role's, which follow the generated ones, so later flags override earlier.
 	ExtraArguments, ExtraEnvironment map[string][]string
+	// HandleNodeStart, unless nil, gets each node whose process has just started. It must not call the Cluster.
+	HandleNodeStart func(clusterfile.Node)
 	// StartTimeout limits the wait until requests can be served. The default is one minute.
 	StartTimeout time.Duration
 	// Warnings receives one line for each warning and for each node that exits unexpectedly.
@@ -133,6 +137,12 @@ func mergeSettings(options Options, saved settings) (settings, error) {
 		)
 	}
 	return merged, nil
+}
+
+// CountProcesses returns the count of processes of a new cluster with these options.
+func CountProcesses(options Options) (int, error) {
+	merged, err := mergeSettings(options, settings{})
+	return merged.countProcesses(), err
 }
 
 func (s settings) getWorkersPerProcess() int {

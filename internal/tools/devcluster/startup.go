@@ -54,7 +54,6 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	if err := c.prepareFiles(); err != nil {
 		return err
 	}
-	c.startBalancer()
 	if err := c.startProcesses(); err != nil {
 		return err
 	}

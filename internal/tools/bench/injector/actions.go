@@ -89,6 +89,13 @@ var actions = map[scenario.Action]action{
 		inject:    pauseNode,
 		revert:    resumeNode,
 	},
+	scenario.ActionStarve: { // starveNode acts while the fault is open. Like steal, it excuses nothing.
+		aspect:    aspectPause,
+		local:     true,
+		getEffect: useEffect(history.EffectNone),
+		inject:    doNothing,
+		revert:    resumeNode,
+	},
 	scenario.ActionResume: {aspect: aspectPause, local: true},
 	scenario.ActionSet:    {aspect: aspectSetting, getEffect: getSettingEffect, inject: putFault, revert: clearFault},
 

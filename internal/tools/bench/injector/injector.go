@@ -160,6 +160,9 @@ func (i *injector) runFault(ctx context.Context, fault scenario.Fault, number in
 				label,
 				operation{i.Processes, i.Cluster, fault, number, node, peers},
 			); opened != nil {
+				if fault.Action == scenario.ActionStarve {
+					i.starveNode(ctx, opened, end)
+				}
 				wait.Sleep(ctx, time.Until(end))
 				i.nodeLocks[node.Name].Lock()
 				defer i.nodeLocks[node.Name].Unlock()

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"strconv"
 	"strings"
 	"time"
 )
@@ -29,6 +30,8 @@ const (
 	ActionPartition Action = "partition"
 	// ActionPause sends SIGSTOP, and is reverted by SIGCONT.
 	ActionPause Action = "pause"
+	// ActionStarve stops the node for the share of the time in Value, in random intervals of milliseconds.
+	ActionStarve Action = "starve"
 	// ActionSet sends Value to PUT /fault, and is reverted by sending "none".
 	ActionSet Action = "set"
 	// ActionExternal does nothing. It tells the checker of a fault that another tool injects, and
@@ -51,6 +54,7 @@ var Actions = []Action{
 	ActionRollback,
 	ActionPartition,
 	ActionPause,
+	ActionStarve,
 	ActionSet,
 	ActionExternal,
 	ActionRestart,
@@ -117,6 +121,12 @@ type Fault struct {
 	Serial bool `yaml:"serial"`
 	// Duration is the time until the fault is reverted. With 0 it lasts until the load ends.
 	Duration time.Duration `yaml:"duration"`
+}
+
+// GetStarvedShare returns the Value of a starvation, or 0 if it is no number.
+func (f *Fault) GetStarvedShare() float64 {
+	share, _ := strconv.ParseFloat(f.Value, 64)
+	return share
 }
 
 // GetClockOffset returns the size of the clock offset that the fault sets, or 0.

@@ -4,6 +4,7 @@ package scenario
 
 import (
 	"cmp"
+	"errors"
 	"path/filepath"
 	"strings"
 	"time"
@@ -37,10 +38,17 @@ type Cluster struct {
 	CapacityRPS       int           `yaml:"capacity_rps"`
 	ServiceTimeMs     float64       `yaml:"service_time_ms"`
 	QueueTimeout      time.Duration `yaml:"queue_timeout"`
+	// RequiresBackend says that the workers must forward to a model server, whose URL the command line gives.
+	RequiresBackend bool `yaml:"requires_backend"`
 	// Arguments and Environment are keyed by role or by node name.
 	Arguments   map[string][]string `yaml:"arguments"`
 	Environment map[string][]string `yaml:"environment"`
 }
+
+// ErrBackendRequired is the error of a run that lacks the backend of Cluster.RequiresBackend.
+var ErrBackendRequired = errors.New(
+	"the scenario has requires_backend: pass --backend URL, an OpenAI-compatible server",
+)
 
 // Client configures the generator processes.
 type Client struct {

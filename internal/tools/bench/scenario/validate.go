@@ -138,7 +138,11 @@ func (g *Group) validate(v validator) {
 	g.PromptTokens.validate(v.enter("prompt_tokens"))
 	g.OutputTokens.validate(v.enter("output_tokens"))
 	if trace := v.enter("trace"); g.Trace != nil {
-		trace.require(g.Trace.File != "", "file", "is not set: pass --trace FILE, a CSV file in the Azure or Mooncake format")
+		trace.require(
+			g.Trace.File != "",
+			"file",
+			"is not set: pass --trace FILE, a trace in the Azure, BurstGPT or Mooncake format",
+		)
 		requireRange(trace, "prompt_scale", g.Trace.PromptScale, 1e-6, 1000)
 		requireRange(trace, "output_scale", g.Trace.OutputScale, 1e-6, 1000)
 	}
@@ -175,6 +179,9 @@ func (f *Fault) validate(v validator, phaseDuration time.Duration) {
 	switch f.Action {
 	case ActionSet:
 		v.require(f.Value != "", "value", "must name a fault, such as mislabel=0.3")
+	case ActionStarve:
+		share := f.GetStarvedShare()
+		v.require(share > 0 && share < 1, "value", "must be a share between 0 and 1, such as 0.5, got %q", f.Value)
 	case ActionExternal:
 		requireOneOf(
 			v,

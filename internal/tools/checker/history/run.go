@@ -168,6 +168,8 @@ type Observations struct {
 	CPUSeconds []map[string]float64 `json:"cpu_seconds"`
 	// Metrics holds the nodes' own figures for each phase. Only the first part has them.
 	Metrics []PhaseMetrics `json:"metrics,omitempty"`
+	// Tuning describes the pinning, nice values and extra arguments that this part applied.
+	Tuning []string `json:"tuning,omitempty"`
 	// SharedCores is the count of cores that the whole cluster shares with the generators, or 0 if it runs elsewhere.
 	SharedCores int `json:"shared_cores"`
 	// PeakClusterCores holds, for each phase, the cores that all nodes together used in its busiest sample interval.

@@ -1,0 +1,83 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/floorguard/floorguard/internal/cli/clusterfile"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/tools/affinity"
+	"github.com/floorguard/floorguard/internal/tools/devcluster"
+)
+
+// A machine is oversubscribed with more than oversubscriptionThreshold processes, and more than cores. Gateways and
+// workers then batch longer, and each is pinned to a core. Every request waits for the few threads of the
+// guards and the learner, so those get a higher priority, cores without pinned processes and, with
+// minShortStepCores, shorter steps. journal/core-assignment.md has the measurements.
+const (
+	oversubscriptionThreshold = 48
+	oversubscribedNiceValue   = 10
+	guardCoreFraction         = 0.19
+	minShortStepCores         = 24
+)
+
+// The usual ratios between the loads of pinned processes.
+const (
+	gatewayWeight = 1
+	workerWeight  = 2
+	clientWeight  = 4
+)
+
+// tuneOversubscribedCluster changes options if the cluster oversubscribes this machine, and records each change
+// for the report, since a deployed cluster has none of them. Processes are balanced over the cores until ctx ends.
+func (b *Bench) tuneOversubscribedCluster(ctx context.Context, options *devcluster.Options) error {
+	processCount, err := devcluster.CountProcesses(*options)
+	coreCount := runtime.GOMAXPROCS(0)
+	if err != nil || processCount <= max(oversubscriptionThreshold, coreCount) {
+		return err
+	}
+	intervals := map[pki.Role]string{pki.RoleGateway: "2ms", pki.RoleWorker: "2ms"}
+	if coreCount >= minShortStepCores {
+		intervals[pki.RoleGuard] = "1ms"
+	}
+	arguments := make(map[string][]string)
+	maps.Copy(arguments, options.ExtraArguments)
+	for role, interval := range intervals { // The scenario's own arguments follow, and so override these.
+		arguments[string(role)] = slices.Concat([]string{"--coalesce-interval", interval}, arguments[string(role)])
+	}
+	options.ExtraArguments = arguments
+	options.HandleNodeStart = b.configureScheduling
+	b.tuning = append(b.tuning, fmt.Sprintf("gateways and workers at nice %d", oversubscribedNiceValue))
+	b.balancer = affinity.Start(ctx, guardCoreFraction)
+	if b.balancer != nil {
+		b.tuning = append(b.tuning, "generators and one-thread gateways and workers pinned to cores")
+	}
+	return nil
+}
+
+// configureScheduling sets the priority and the core of a node that has just started.
+func (b *Bench) configureScheduling(node clusterfile.Node) {
+	weight := map[pki.Role]int{pki.RoleGateway: gatewayWeight, pki.RoleWorker: workerWeight}[node.Role]
+	if weight == 0 {
+		return
+	}
+	// The process group covers every thread; on Linux a process ID names only one.
+	if err := syscall.Setpriority(syscall.PRIO_PGRP, node.PID, oversubscribedNiceValue); err != nil {
+		b.printProgress("warning: cannot set the nice value of %s to %d: %v", node.Name, oversubscribedNiceValue, err)
+	}
+	if index := slices.Index(node.Argv[:len(node.Argv)-1], "--gomaxprocs"); index >= 0 && node.Argv[index+1] == "1" {
+		b.balancer.Pin(node.PID, weight)
+	}
+}
+
+// recordArguments adds the nodes' extra arguments to what the report states.
+func (b *Bench) recordArguments(arguments map[string][]string) {
+	for _, name := range slices.Sorted(maps.Keys(arguments)) {
+		b.tuning = append(b.tuning, name+" "+strings.Join(arguments[name], " "))
+	}
+}
