@@ -126,7 +126,10 @@ func (c *checker) checkAnswer(answered *attempt) {
 	if ran != nil {
 		expected = ran.output
 	}
-	output := slices.Concat(answered.streamed, answered.Response)
+	output := answered.streamed
+	if logged.outcome.Cause == protocol.CodeNone { // A failure's Response is an error object.
+		output = slices.Concat(output, answered.Response)
+	}
 	isWhole := answered.isCompleted() && answered.HasOutput && !answered.Async && !answered.isDisconnected &&
 		!answered.isLost
 	if !bytes.HasPrefix(expected, output) || isWhole && len(output) < len(expected) {

@@ -14,8 +14,9 @@ func (c *checker) checkDelivery(id ticketID, ticket *decision, sent *request) {
 	if ran == nil {
 		return
 	}
-	hasContent := slices.ContainsFunc(sent.attempts, func(a *attempt) bool {
-		return a.submittedAt < ticket.closedAt && a.hasReceivedContent()
+	// A client cannot parse a part of an event.
+	hasContent := ran.stream && ran.eventCount > 0 && slices.ContainsFunc(sent.attempts, func(a *attempt) bool {
+		return a.submittedAt < ticket.closedAt && len(a.getReceived()) >= ran.firstEventEnd
 	})
 	switch outcome := &ticket.outcome; {
 	case outcome.Cause == protocol.CodeNone:

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"time"
 
@@ -21,9 +22,10 @@ type execution struct {
 	worker            *process
 	stream, completed bool
 	// output is all that it has produced. eventCount counts the parts of it with content.
-	output             []byte
-	eventCount         uint32
-	startedAt, endedAt time.Duration
+	output        []byte
+	eventCount    uint32
+	firstEventEnd int // in output
+	endedAt       time.Duration
 }
 
 // getTokens returns counts that no other execution has.
@@ -37,19 +39,19 @@ func (e *execution) appendEvent() []byte {
 	unit := fmt.Appendf(nil, "%d.%d;", e.number, e.eventCount)
 	event := bytes.Repeat(unit, 1+int(e.body.eventBytes)/len(unit))
 	e.output = append(e.output, event...)
+	e.firstEventEnd = cmp.Or(e.firstEventEnd, len(e.output))
 	return event
 }
 
 // Start implements core.Executor.
 func (w *worker) Start(_ protocol.Time, job *core.Job, data []byte) {
 	started := &execution{
-		number:    uint32(len(w.history.executions) + 1),
-		body:      *decode[body](data),
-		shard:     job.Shard,
-		ticket:    job.Ticket,
-		worker:    w.process,
-		stream:    job.Stream,
-		startedAt: w.now,
+		number: uint32(len(w.history.executions) + 1),
+		body:   *decode[body](data),
+		shard:  job.Shard,
+		ticket: job.Ticket,
+		worker: w.process,
+		stream: job.Stream,
 	}
 	w.history.executions = append(w.history.executions, started)
 	w.running[started] = true

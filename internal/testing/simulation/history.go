@@ -82,10 +82,6 @@ func (a *attempt) getReceived() []byte {
 	return a.streamed
 }
 
-func (a *attempt) hasReceivedContent() bool {
-	return a.request.stream && len(bytes.TrimPrefix(a.getReceived(), []byte(metadataEvent))) > 0
-}
-
 // needsResult reports whether the client waited for the output until the attempt ended.
 func (a *attempt) needsResult() bool {
 	isAsked := a.Kind == lifecycle.KindExecute && !a.Async || a.Kind != lifecycle.KindExecute && !a.request.stream
@@ -196,6 +192,17 @@ func (h *history) findOutage(of *machine, from, until time.Duration, accept func
 		}
 	}
 	return nil
+}
+
+// sumResultBytes bounds the storage that the tenant's results take on all workers.
+func (h *history) sumResultBytes(tenant protocol.TenantID) (sum int) {
+	const overheadBytes = 512
+	for _, ran := range h.executions {
+		if ran.completed && h.requests[ran.body.request].tenant == tenant {
+			sum += len(ran.output) + overheadBytes
+		}
+	}
+	return sum
 }
 
 // exceedsSlotShare reports whether the tenant's last completed executions took longer, on average, than

@@ -80,6 +80,8 @@ type Scenario struct {
 	GenerationSize, ResultCacheBytes, MaxWorkerLinks int
 	SegmentBytes                                     int64
 	InboxLimits                                      shardhost.InboxLimits
+	// HasSmallOutputLimits lets one large result exceed the size limit, or fill a worker's storage.
+	HasSmallOutputLimits bool
 	// MinFlushInterval replaces a shorter protocol.ShardReply.FlushInterval, as if the leader had hundreds of
 	// idle gateways besides the simulated ones.
 	MinFlushInterval time.Duration
@@ -127,6 +129,7 @@ func DrawScenario(seed uint64) Scenario {
 		MaxWorkerLinks:   drawElement(s, 2, 100, 100),
 		SegmentBytes:     drawElement[int64](s, 2<<10, 8<<10, 32<<10),
 	}
+	drawn.HasSmallOutputLimits = s.drawPercent(25)
 	drawn.InboxLimits = shardhost.DefaultInboxLimits
 	if s.drawPercent(30) { // A few requests are then a backlog.
 		drawn.InboxLimits = shardhost.InboxLimits{StepItems: 1, CongestedItems: 1, MaxItems: drawElement(s, 50, 1000)}

@@ -29,6 +29,9 @@ const (
 	startupTimeout = 5 * time.Second
 	// healingTimeout covers a failover, the longest queue_timeout and the longest execution.
 	healingTimeout = 10 * time.Second
+	// smallUnfetchedBytes is a worker's storage with HasSmallOutputLimits. An assured request may be refused
+	// only if its tenant's results exceed that over assuredStorageDivisor.
+	smallUnfetchedBytes, assuredStorageDivisor = maxOutputBytes / 2, 32
 	// maxWallOffset bounds the error of a wall clock that has no fault.
 	maxWallOffset = 20 * time.Millisecond
 )
@@ -287,7 +290,9 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 	for _, probe := range probes {
 		isReclaimed := isHeadroomThin && probe.Status.Outcome.Cause == protocol.CodePreempted &&
 			s.history.exceedsSlotShare(probe.request.tenant, oldExecutions)
-		if !probe.isCompleted() && !isReclaimed || probe.ticket.Class != protocol.Assured {
+		isStorageFull := s.HasSmallOutputLimits && probe.Status.Outcome.Cause == protocol.CodeResultStorageFull &&
+			s.history.sumResultBytes(probe.request.tenant) > smallUnfetchedBytes/assuredStorageDivisor
+		if !probe.isCompleted() && !isReclaimed && !isStorageFull || probe.ticket.Class != protocol.Assured {
 			s.history.fail(Liveness, "after healing, %v ends with verdict %d and %+v", probe, probe.Verdict, probe.Status)
 		}
 	}

@@ -67,7 +67,7 @@ func TestSeeds(t *testing.T) {
 	for cause := protocol.CodeOverloaded; cause <= protocol.CodeRequestIDExpired; cause++ {
 		assert.Positive(t, total.Refusals[cause], "refusals with %s", cause)
 	}
-	for cause := protocol.CodeCancelled; cause <= protocol.CodeTimeout; cause++ {
+	for cause := protocol.CodeCancelled; cause < protocol.CodeCount; cause++ {
 		assert.Positive(t, total.Outcomes[cause], "outcomes with %s", cause)
 	}
 }

@@ -31,6 +31,10 @@ func (s *simulation) bootWorker(p *process) {
 	w.epoch = origin.Add(s.drawDuration(-10*time.Minute, 10*time.Minute))
 	limits := core.DefaultLimits()
 	limits.ResultCacheBytes = s.ResultCacheBytes
+	if s.HasSmallOutputLimits {
+		limits.MaxOutputBytes = maxOutputBytes * 3 / 4
+		limits.MaxUnfetchedBytes = smallUnfetchedBytes
+	}
 	w.host = core.NewHost(limits, s.drawIncarnation)
 	w.hosted = w.host.AddWorker(
 		protocol.Registration{Name: p.name, Model: modelName, Address: p.name, Slots: s.WorkerSlots,
