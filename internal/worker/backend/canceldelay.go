@@ -19,6 +19,8 @@ const (
 	// The requests of a measurement outlast it, yet end soon on a server that cannot cancel them.
 	loadStreamTokens = 512
 	loadUnaryTokens  = 256
+	// shortStreamTokens is the length of the streams that are read to their end.
+	shortStreamTokens = 64
 	// trialCount is the count of streams that are closed, unless one takes longer than slowCancelDelay.
 	trialCount      = 3
 	slowCancelDelay = 250 * time.Millisecond
@@ -53,6 +55,9 @@ func (b *Backend) measureCancelDelay(ctx context.Context, p *profile) (time.Dura
 	l := &load{backend: b, profile: p, started: make(chan *loadRequest)}
 	defer l.requests.Wait()
 	defer cancel()
+	if p.progress == progressOllama {
+		return l.measureWithoutClosingStreams(ctx)
+	}
 
 	start := time.Now()
 	l.startRequest(ctx, true)
@@ -97,6 +102,40 @@ func (b *Backend) measureCancelDelay(ctx context.Context, p *profile) (time.Dura
 	return (longest + cancelDelayMargin).Round(time.Millisecond), ctx.Err()
 }
 
+// measureWithoutClosingStreams is for Ollama, which can lose a slot for good when a fast stream is closed.
+// It counts the streams that run at once, then closes unary requests in every slot and times a probe.
+func (l *load) measureWithoutClosingStreams(ctx context.Context) (time.Duration, error) {
+	b, slotCount := l.backend, int(l.backend.worker.Slots)
+	for range slotCount {
+		l.startRequest(ctx, true)
+	}
+	serverSlots := 1
+	for range slotCount {
+		if !l.waitForToken(ctx, trialTimeout) {
+			return 0, fmt.Errorf("a stream gave no token within %s", trialTimeout)
+		}
+		openCount := 0
+		for _, request := range l.running {
+			if !request.hasEnded.Load() {
+				openCount++
+			}
+		}
+		serverSlots = max(serverSlots, openCount)
+	}
+	l.requests.Wait()
+	b.driver.Update(func(protocol.Time, *core.Host) { b.serverSlots = serverSlots })
+
+	unaryContext, closeUnary := context.WithCancel(ctx)
+	for range slotCount {
+		l.startRequest(unaryContext, false)
+	}
+	sleep(ctx, 2*l.profile.probeTime+cancelDelayMargin)
+	closeUnary()
+	start := time.Now()
+	_, err := b.sendUnaryProbe(ctx, l.profile)
+	return (max(time.Since(start)-l.profile.probeTime, 0) + cancelDelayMargin).Round(time.Millisecond), err
+}
+
 // load is the requests of one measurement.
 type load struct {
 	backend  *Backend
@@ -120,7 +159,9 @@ type loadRequest struct {
 func (l *load) startRequest(ctx context.Context, isStream bool) *loadRequest {
 	ctx, cancel := context.WithCancel(ctx)
 	request := &loadRequest{close: cancel, maxTokens: loadUnaryTokens}
-	if isStream {
+	if isStream && l.profile.progress == progressOllama {
+		request.maxTokens = shortStreamTokens
+	} else if isStream {
 		request.maxTokens = loadStreamTokens
 	}
 	probe := l.backend.buildProbe(l.profile, request.maxTokens, probeFields{"stream": isStream})

@@ -68,9 +68,6 @@ func (b *Backend) Monitor(ctx context.Context) {
 	b.client.closeIdleConnections(0)
 }
 
-// GetProblem returns why the worker is unavailable, or nil. The caller has the driver's exclusive access.
-func (b *Backend) GetProblem() error { return b.problem }
-
 // removeCall reports whether the ended call's slot must pass to a probe. On a
 // worker whose queue is never empty, no probe would find a free slot otherwise.
 func (b *Backend) removeCall(now protocol.Time, c *call, hasSucceeded bool) (needsSlot bool) {
@@ -126,6 +123,10 @@ func (b *Backend) getProbeWait(now protocol.Time) (wait time.Duration) {
 	}
 	if p.progress.countsEveryToken() {
 		wait = max(wait, b.getSilence(now)-b.config.StallTimeout)
+	}
+	if p.progress == progressOllama && b.checkStart != 0 {
+		// A full Ollama has neither counters nor a slot for a probe, but it always answers a health check.
+		wait = max(wait, now.Sub(max(b.checkStart, b.lastProgress)))
 	}
 	if wait <= 0 {
 		return 0

@@ -56,7 +56,14 @@ func (b *Backend) wakeProbes() {
 
 // mayStartProbe is false on a full server, where a probe would wait for a job and so look like a hang.
 func (b *Backend) mayStartProbe(now protocol.Time) bool {
-	return !b.hasProbeSlot && now >= b.nextProbe && len(b.calls) < b.serverSlots
+	if b.hasProbeSlot || now < b.nextProbe {
+		return false
+	}
+	usedSlots := 0
+	for c := range b.calls {
+		usedSlots += int(c.job.SlotCount)
+	}
+	return usedSlots < b.serverSlots
 }
 
 func (b *Backend) beginProbe() (isStarted, mustLearn bool) {
