@@ -51,6 +51,11 @@ llama.cpp needs streams for two reasons. Its unary response has the usage of the
   The wait is now compared with the closed request's full duration.
 - Four agents with four slots each on one llama.cpp with four slots wait for each other's load: three of them measured `never`.
   That errs on the safe side, and the manual says to divide the slots.
+- The first measurement closed streams on Ollama too, and a few repetitions left it answering nothing. A plain client does the same: with
+  two slots and 1,300 tokens/s it stopped after 5 and after 7 closed streams, and after 11 half-closed ones. The likely cause is a producer
+  that blocks on its channel while it holds the semaphore. With only unary requests closed, 60 of 60 measurements gave 10 to 14 ms.
+  Tenants' streams are still closed, since reading them to the end would forbid preemption. The risk at a real model's speed is not measured.
+- The second probe was first sent only while nothing progressed. With moving counters and a lost first probe, the worker never returned.
 
 ## Priority
 
