@@ -28,6 +28,7 @@ import (
 const (
 	setupTimeout            = time.Minute
 	maxUnansweredHeartbeats = 2
+	redialDelay             = 20 * time.Millisecond
 )
 
 // cluster follows the catalog, the clock and the leaders for all emulated nodes of this process.
@@ -160,7 +161,7 @@ func (c *cluster) startWorkers(ctx context.Context, o *options) {
 					renewLeases(ctx, conn, &protocol.Heartbeats{Process: endpoint.Incarnation, Workers: workers})
 					conn.Close()
 				}
-				time.Sleep(reopenDelay)
+				time.Sleep(redialDelay)
 			}
 		}(guardIndex)
 	}
@@ -219,13 +220,21 @@ func (c *cluster) prepareTenants(ctx context.Context, o *options, w *workload) e
 		if _, err := client.Apply(ctx, admin.ApplyRequest{TenantsFile: config.TenantsFile{Tenants: w.tenants}}); err != nil {
 			return err
 		}
+		var specs []admin.KeySpec
+		for _, tenant := range w.tenants {
+			specs = append(specs, admin.KeySpec{Tenant: tenant.Name, Label: modelName})
+		}
+		if _, err := client.CreateKeys(ctx, admin.APIKeys, specs...); err != nil {
+			return err
+		}
 	}
 	return waitUntil(ctx, setupTimeout, "the contracts", func() bool {
 		current := c.catalog.Load()
 		plan := current.Plans.At(c.getTime().Add(-100 * time.Millisecond).Window())
+		keys := getKeyIDs(current)
 		for index, specified := range w.tenants {
 			tenant := current.FindTenant(specified.Name)
-			if tenant == nil {
+			if tenant == nil || keys[tenant.ID] == 0 {
 				return false
 			}
 			if contract := plan.FindContract(tenant.ID, current.FindModel(modelName).ID); index < len(w.floors) &&
@@ -235,6 +244,17 @@ func (c *cluster) prepareTenants(ctx context.Context, o *options, w *workload) e
 		}
 		return true
 	})
+}
+
+// getKeyIDs returns a valid key of each tenant that has one.
+func getKeyIDs(current *catalog.Catalog) map[protocol.TenantID]protocol.KeyID {
+	ids := map[protocol.TenantID]protocol.KeyID{}
+	for _, key := range current.Keys {
+		if !key.Revoked {
+			ids[key.Tenant] = key.ID
+		}
+	}
+	return ids
 }
 
 func waitUntil(ctx context.Context, timeout time.Duration, subject string, isDone func() bool) error {

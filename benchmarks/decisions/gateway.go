@@ -2,210 +2,183 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
 	"math/rand/v2"
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/net/transport"
 )
 
-const (
-	// A gateway drops arrivals while it has minOpenLimit requests plus two seconds of its rate, which voids the run.
-	minOpenLimit = 10_000
-	// replayPoolSize is the count of completed requests that a gateway can repeat.
-	replayPoolSize = 1024
-	// wheelSize is the count of one-millisecond buckets of running requests.
-	wheelSize = 1024
-)
+// replayPoolSize is the count of completed requests that a gateway can repeat.
+const replayPoolSize = 1024
 
-type phase uint8
-
-const (
-	phaseUndecided phase = iota
-	phaseQueued
-	phaseRunning
-	phaseReported
-	phaseQuery
-	phaseDone
-)
-
-type request struct {
-	id                     [36]byte
-	tenantIndex, sizeIndex uint16
-	phase                  phase
-	isReplay               bool
-	arrival, finishAt      protocol.Time
-	ticket                 protocol.DecisionID
-	assignment             protocol.AssignmentID
-	// decisionLatency is the time from the scheduled arrival to the first update.
-	decisionLatency time.Duration
+// identity is what a repeated request shares with the first.
+type identity struct {
+	id          [36]byte
+	body        [2]byte // the index in workload.sizes
+	tenantIndex uint16
+	ticket      protocol.DecisionID // 0 until it is decided
 }
 
-// gateway is one emulated gateway: a Poisson source with a real session on each shard.
+// request is the Attachment of its lifecycle.Request.
+type request struct {
+	lifecycle.Request
+	identity
+	isReplay bool
+	arrival  protocol.Time // as scheduled
+}
+
+// gateway is a Poisson source in front of the product's gateway state machine, without HTTP.
 type gateway struct {
 	*run
+	ctx      context.Context
 	endpoint *transport.Endpoint
 
-	mutex    sync.Mutex // protects the fields below
-	sessions []session  // by shard
-	conns    map[protocol.MemberID]*transport.Conn
-	// requests holds handle h at index h-firstHandle.
-	requests                  []request
-	firstHandle, decidedBelow uint64
-	nextArrival               protocol.Time
-	wheel                     [wheelSize][]uint64 // handles, by the millisecond of finishAt
-	wheelTime                 int64               // the next millisecond to process
-	replayPool                []request
-	result                    result
+	mutex       sync.Mutex // protects the fields below
+	now         time.Duration
+	machine     *lifecycle.Machine
+	reply       protocol.ShardReply
+	unflushed   []*transport.Conn
+	nextArrival protocol.Time
+	replayPool  []identity
+	result      result
+
+	dialed, pinged []*lifecycle.Link
+	wheel          [wheelSize][]job // by the millisecond of finishAt
+	wheelTime      int64            // the next millisecond to process
 }
 
 func newGateway(ctx context.Context, r *run) *gateway {
-	g := &gateway{run: r, endpoint: r.cluster.newEndpoint(pki.RoleGateway), firstHandle: 1, decidedBelow: 1,
-		conns: map[protocol.MemberID]*transport.Conn{}, wheelTime: int64(r.cluster.getTime() / 1000), result: newResult(r)}
-	current := r.cluster.catalog.Load()
-	g.sessions = make([]session, len(current.Shards))
-	for index := range g.sessions {
-		g.sessions[index].batch.SessionHeader = protocol.SessionHeader{
-			Shard:   protocol.ShardID(index),
-			Gateway: g.endpoint.Incarnation,
-		}
+	g := &gateway{run: r, ctx: ctx, endpoint: r.cluster.newEndpoint(pki.RoleGateway), result: newResult(r)}
+	config := lifecycle.Config{
+		Incarnation:     g.endpoint.Incarnation,
+		DecisionTimeout: protocol.MaxAttemptAge,
+		MaxWorkerLinks:  r.options.workerCount,
 	}
-	for _, member := range current.Members {
-		go g.endpoint.Maintain(
-			ctx,
-			member.Address,
-			pki.RoleGuard,
-			func(conn *transport.Conn) { g.readReplies(member.ID, conn) },
-		)
+	for _, member := range r.cluster.catalog.Load().Members {
+		config.Guards = append(config.Guards, member.Address)
 	}
+	g.wheelTime = g.lock().Milliseconds()
+	defer g.mutex.Unlock()
+	g.machine = lifecycle.New(config, g)
 	return g
 }
 
-func (g *gateway) getNextHandle() uint64 { return g.firstHandle + uint64(len(g.requests)) }
-
-func (g *gateway) findRequest(handle uint64) *request {
-	if index := handle - g.firstHandle; index < uint64(len(g.requests)) {
-		return &g.requests[index]
-	}
-	return nil
+// lock takes the mutex and returns the time for the machine.
+func (g *gateway) lock() time.Duration {
+	g.mutex.Lock()
+	g.now = time.Since(g.cluster.origin)
+	return g.now
 }
 
-func (g *gateway) getSession(r *request) *session { return &g.sessions[g.tenants[r.tenantIndex].Shard] }
-
 // tick sends the outcomes and the arrivals that are due.
-func (g *gateway) tick(leaders []protocol.Leader) {
-	g.mutex.Lock()
+func (g *gateway) tick() {
+	now := g.cluster.clock.Now(g.lock())
 	defer g.mutex.Unlock()
-	now := g.cluster.getTime()
-	for g.decidedBelow < g.getNextHandle() && g.findRequest(g.decidedBelow).phase != phaseUndecided {
-		g.decidedBelow++
-	}
-	for len(g.requests) > 0 && g.requests[0].phase == phaseDone {
-		g.requests, g.firstHandle = g.requests[1:], g.firstHandle+1
-	}
-	for index := range g.sessions {
-		g.reviewSession(&g.sessions[index], leaders[index], now)
-	}
-	for ; g.wheelTime < int64(now/1000); g.wheelTime++ {
-		bucket := &g.wheel[g.wheelTime%wheelSize]
-		for _, handle := range *bucket {
-			if running := g.findRequest(handle); running != nil && running.phase == phaseRunning {
-				running.phase = phaseReported
-				g.addReport(handle, running)
-			}
-		}
-		*bucket = (*bucket)[:0]
-	}
+	g.runWorkers()
 	if g.nextArrival != 0 && g.nextArrival <= min(now, g.endTime) && g.nextArrival >= g.measureTime {
 		g.result.SendLag.Add(now.Sub(g.nextArrival))
 	}
 	for g.nextArrival != 0 && g.nextArrival <= min(now, g.endTime) {
-		g.addArrival()
+		g.submitArrival()
 	}
-	g.flushSessions(now)
+	g.machine.Advance(g.now)
+	for _, conn := range g.unflushed {
+		conn.Flush()
+	}
+	g.unflushed = g.unflushed[:0]
 }
 
-func (g *gateway) addArrival() {
-	arrival, bits := g.nextArrival, rand.Uint64()
-	ramp := min(0.2+1.6*float64(arrival-g.startTime)/float64(g.measureTime-g.startTime+1), 1)
+func (g *gateway) submitArrival() {
+	next := &request{arrival: g.nextArrival}
+	ramp := min(0.2+1.6*float64(next.arrival-g.startTime)/float64(g.measureTime-g.startTime+1), 1)
 	g.nextArrival += protocol.Time(rand.ExpFloat64()*1e6*float64(g.options.gatewayCount)/(ramp*g.options.rate) + 0.5)
-	if float64(len(g.requests)) >= minOpenLimit+2*g.options.rate/float64(g.options.gatewayCount) {
-		g.result.Counts["dropped by the generator"]++
-		return
-	}
-	next := request{
-		tenantIndex: g.workload.tenantTable[uint32(bits)%uint32(len(g.workload.tenantTable))],
-		sizeIndex:   uint16(bits >> 54),
-	}
 	if len(g.replayPool) > 0 && rand.Float64() < replayShare {
-		next = g.replayPool[rand.N(len(g.replayPool))]
-		next.isReplay, next.phase = true, phaseUndecided
+		next.identity = g.replayPool[rand.N(len(g.replayPool))]
+		next.isReplay = true
 	} else {
-		next.id = drawUUID(g.options.uuidVersion, arrival)
-		if counts := g.result.getWindowCounts(arrival.Window(), next.tenantIndex); counts != nil {
-			counts.Offered++
-		}
+		next.id = drawUUID(g.options.uuidVersion, next.arrival)
+		next.tenantIndex = g.workload.tenantTable[rand.N(len(g.workload.tenantTable))]
+		binary.LittleEndian.PutUint16(next.body[:], uint16(rand.N(len(g.workload.sizes))))
 	}
-	next.arrival = arrival
-	g.requests = append(g.requests, next)
-	g.addAttempt(g.getNextHandle()-1, &g.requests[len(g.requests)-1], false)
+	next.Body = next.body[:]
+	next.Async = true // No output is fetched.
+	next.Attempt = protocol.Attempt{
+		Model:     g.model,
+		RequestID: next.id[:],
+		BodyHash:  xxh3.Hash(next.id[:]),
+		Size:      g.workload.sizes[binary.LittleEndian.Uint16(next.Body)],
+	}
+	g.submitRequest(next)
+	if counts := g.result.getWindowCounts(
+		next.Attempt.Arrival.Window(),
+		next.tenantIndex,
+	); counts != nil &&
+		!next.isReplay {
+		counts.Offered++
+	}
 }
 
-func (g *gateway) handleUpdate(update *protocol.Update, now protocol.Time) {
-	r := g.findRequest(update.Handle)
-	if r == nil || r.phase == phaseDone {
-		return
+func (g *gateway) submitRequest(next *request) {
+	next.Attachment = next
+	next.Attempt.Tenant = g.tenants[next.tenantIndex].ID
+	next.Attempt.Key = g.keys[next.Attempt.Tenant]
+	g.machine.Submit(g.now, &next.Request)
+}
+
+// Admit implements lifecycle.Output.
+func (g *gateway) Admit(admitted *lifecycle.Request) {
+	if r := admitted.Attachment.(*request); !r.isReplay {
+		g.countDecision(r)
 	}
-	if r.isReplay {
-		r.phase = phaseDone
-		if update.State != protocol.StateClosed || update.Decision != r.ticket {
+}
+
+// Finish implements lifecycle.Output.
+func (g *gateway) Finish(finished *lifecycle.Request) {
+	r := finished.Attachment.(*request)
+	switch {
+	case r.Verdict == lifecycle.VerdictShed:
+		g.result.Counts["shed by a gateway"]++
+	case r.Verdict != lifecycle.VerdictAnswered:
+		g.result.Violations["a request was not answered"]++
+	case r.Kind == lifecycle.KindUsage:
+		for _, row := range r.Usage {
+			if row.Model == g.model {
+				addUsage(&g.result.UsageAfter[r.tenantIndex], row.Usage)
+			}
+		}
+	case r.isReplay:
+		if r.Status.State != protocol.StateClosed || r.Status.Decision != r.ticket {
 			g.result.Violations["a repeated request ID did not return its first ticket"]++
 		}
 		g.result.Counts["replayed"]++
-		return
-	}
-	if r.phase == phaseUndecided {
-		g.countDecision(r, update, now)
-	} else if update.Decision != r.ticket {
-		g.result.Violations["a request changed its ticket"]++
-	}
-	switch update.State {
-	case protocol.StateQueued:
-		r.phase = phaseQueued
-	case protocol.StateAssigned:
-		if r.assignment != update.Assignment.ID {
-			r.phase, r.assignment = phaseRunning, update.Assignment.ID
-			r.finishAt = now.Add(g.workload.serviceTimes[r.sizeIndex])
-			bucket := &g.wheel[min(max(int64(r.finishAt/1000), g.wheelTime), g.wheelTime+wheelSize-1)%wheelSize]
-			*bucket = append(*bucket, update.Handle)
-		}
-	case protocol.StateClosed:
-		g.countOutcome(r, update, now)
-		r.phase = phaseDone
+	case r.Status.State == protocol.StateRefused:
+		g.countDecision(r)
 	default:
-		r.phase = phaseDone
+		g.countOutcome(r)
 	}
 }
 
-func (g *gateway) countDecision(r *request, update *protocol.Update, now protocol.Time) {
-	if update.State == protocol.StateUndecided {
-		g.result.Violations["an attempt was not decided"]++
-		return
-	}
-	r.ticket, r.decisionLatency = update.Decision, now.Sub(r.arrival)
-	g.result.Decisions[g.tenants[r.tenantIndex].Shard].add(uint64(update.Decision))
-	if update.Replayed || update.Window != r.arrival.Window() {
+func (g *gateway) countDecision(r *request) {
+	status := &r.Status
+	r.ticket = status.Decision
+	g.result.Decisions[r.Shard].add(uint64(status.Decision))
+	if status.Replayed || status.Window != r.Attempt.Arrival.Window() {
 		g.result.Violations["a new request was a duplicate or had the wrong window"]++
 	}
 	if r.arrival >= g.measureTime {
-		g.result.DecisionLatency.Add(r.decisionLatency)
+		g.result.DecisionLatency.Add(g.cluster.clock.Now(g.now).Sub(r.arrival))
 	}
-	if update.State == protocol.StateRefused {
-		g.result.Counts["refused: "+update.Outcome.Cause.String()]++
-	} else if update.Class == protocol.Assured {
-		if counts := g.result.getWindowCounts(update.Window, r.tenantIndex); counts != nil {
+	if status.State == protocol.StateRefused {
+		g.result.Counts["refused: "+status.Outcome.Cause.String()]++
+	} else if status.Class == protocol.Assured {
+		if counts := g.result.getWindowCounts(status.Window, r.tenantIndex); counts != nil {
 			counts.Assured++
 		} else {
 			g.result.Violations["a tenant without a contract was assured"]++
@@ -213,43 +186,58 @@ func (g *gateway) countDecision(r *request, update *protocol.Update, now protoco
 	}
 }
 
-func (g *gateway) countOutcome(r *request, update *protocol.Update, now protocol.Time) {
-	if update.Outcome.Cause != protocol.CodeNone {
-		g.result.Counts["failed: "+update.Outcome.Cause.String()]++
+func (g *gateway) countOutcome(r *request) {
+	outcome := &r.Status.Outcome
+	if outcome.Cause != protocol.CodeNone {
+		g.result.Counts["failed: "+outcome.Cause.String()]++
 		return
 	}
-	if r.phase != phaseReported {
-		g.result.Violations["a ticket completed without a report"]++
+	if !r.HasOutput {
+		g.result.Violations["a ticket completed without a worker's result"]++
 	}
-	g.result.Completed[r.tenantIndex].Add(&update.Outcome)
-	if update.Class == protocol.Assured && r.arrival >= g.measureTime {
-		added := now.Sub(r.arrival) - g.workload.serviceTimes[r.sizeIndex]
+	g.result.Completed[r.tenantIndex].Add(outcome)
+	if r.Status.Class == protocol.Assured && r.arrival >= g.measureTime {
+		added := g.cluster.clock.Now(g.now).Sub(r.arrival) - g.workload.getServiceTime(r.body[:])
 		g.result.AddedLatency.Add(added)
 		g.result.getWindowLatency(r.arrival.Window()).Add(added)
 	}
 	// The pool turns over slowly, so most of its request IDs are in the archive.
 	if len(g.replayPool) < replayPoolSize {
-		g.replayPool = append(g.replayPool, *r)
-	} else if update.Handle%replayPoolSize == 0 {
-		g.replayPool[rand.N(replayPoolSize)] = *r
+		g.replayPool = append(g.replayPool, r.identity)
+	} else if r.Attempt.Handle%replayPoolSize == 0 {
+		g.replayPool[rand.N(replayPoolSize)] = r.identity
 	}
+}
+
+func (g *gateway) isReady() bool {
+	now := g.lock()
+	defer g.mutex.Unlock()
+	liveCount, shardCount := g.machine.CountLiveSessions()
+	return shardCount > 0 && liveCount == shardCount && g.machine.GetClusterTime(now) != 0
 }
 
 func (g *gateway) isIdle() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return len(g.requests) == 0 && (g.nextArrival == 0 || g.nextArrival > g.endTime)
+	return g.machine.GetStatistics().OpenRequests == 0 && (g.nextArrival == 0 || g.nextArrival > g.endTime)
 }
 
 // queryUsage returns each tenant's billed totals for the model.
 func (g *gateway) queryUsage(ctx context.Context) ([]protocol.Usage, error) {
-	g.mutex.Lock()
+	// A gateway limits its unanswered queries.
+	const queriesPerRound = 128
 	g.result.UsageAfter = make([]protocol.Usage, len(g.tenants))
-	for index := range g.tenants {
-		g.requests = append(g.requests, request{tenantIndex: uint16(index), phase: phaseQuery})
-		g.addQuery(g.getNextHandle()-1, &g.requests[len(g.requests)-1])
+	for first := 0; first < len(g.tenants); first += queriesPerRound {
+		g.lock()
+		for index := first; index < min(first+queriesPerRound, len(g.tenants)); index++ {
+			query := &request{identity: identity{tenantIndex: uint16(index)}}
+			query.Kind = lifecycle.KindUsage
+			g.submitRequest(query)
+		}
+		g.mutex.Unlock()
+		if err := waitUntil(ctx, setupTimeout, "the usage totals", g.isIdle); err != nil {
+			return nil, err
+		}
 	}
-	g.mutex.Unlock()
-	err := waitUntil(ctx, setupTimeout, "the usage totals", g.isIdle)
-	return g.result.UsageAfter, err
+	return g.result.UsageAfter, nil
 }

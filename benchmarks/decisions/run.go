@@ -20,7 +20,7 @@ import (
 	"github.com/floorguard/floorguard/internal/tools/devcluster"
 )
 
-const drainTimeout = 30 * time.Second
+const drainTimeout = time.Minute
 
 // run is what one part's gateways share. Its times are set before the first arrival.
 type run struct {
@@ -28,6 +28,7 @@ type run struct {
 	cluster                         *cluster
 	workload                        *workload
 	tenants                         []catalog.Tenant // by index in workload.tenants
+	keys                            map[protocol.TenantID]protocol.KeyID
 	model                           protocol.ModelID
 	startTime, measureTime, endTime protocol.Time
 	gateways                        []*gateway
@@ -129,6 +130,7 @@ func newRun(ctx context.Context, o *options, file *clusterfile.File, credentials
 	for _, tenant := range r.workload.tenants {
 		r.tenants = append(r.tenants, *current.FindTenant(tenant.Name))
 	}
+	r.keys = getKeyIDs(current)
 	for index := o.part; index < o.gatewayCount; index += o.partCount {
 		r.gateways = append(r.gateways, newGateway(ctx, r))
 	}
@@ -136,18 +138,16 @@ func newRun(ctx context.Context, o *options, file *clusterfile.File, credentials
 	for gateways := range slices.Chunk(r.gateways, (len(r.gateways)+driverCount-1)/driverCount) {
 		go r.driveGateways(ctx, gateways)
 	}
-	return r, nil
+	return r, waitUntil(ctx, setupTimeout, "the gateways' sessions", func() bool {
+		return !slices.ContainsFunc(r.gateways, func(g *gateway) bool { return !g.isReady() })
+	})
 }
 
 func (r *run) driveGateways(ctx context.Context, gateways []*gateway) {
-	leaders := make([]protocol.Leader, len(gateways[0].sessions))
 	time.Sleep(rand.N(r.options.flushInterval))
 	for ticks := time.Tick(r.options.flushInterval); ctx.Err() == nil; <-ticks {
-		for index := range leaders {
-			leaders[index] = r.cluster.getLeader(protocol.ShardID(index).Group())
-		}
 		for _, g := range gateways {
-			g.tick(leaders)
+			g.tick()
 		}
 	}
 }

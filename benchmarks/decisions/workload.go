@@ -66,6 +66,11 @@ func newWorkload(o *options) *workload {
 	return w
 }
 
+// getServiceTime returns that of a request, whose body is its index in sizes.
+func (w *workload) getServiceTime(body []byte) time.Duration {
+	return w.serviceTimes[binary.LittleEndian.Uint16(body)]
+}
+
 // drawUUID returns a UUID of version 4, or of version 7 with the time now, in its text form.
 func drawUUID(version int, now protocol.Time) (text [36]byte) {
 	var id [16]byte
