@@ -117,7 +117,7 @@ func (w *worker) getPreemptionDelay(now protocol.Time, job *Job, age float64) fl
 	// This shard does not know the jobs in other shards' slots.
 	isForeign := w.sets&(setForeign|setClaimable) == setForeign
 	completesNothing := w.sets&setYielding != 0 && getSecondsBetween(w.lastCompletion, now) > p.longSeconds
-	if !isForeign && (w.longCount == w.slots || completesNothing) {
+	if !isForeign && (w.longCount >= w.slots || completesNothing) {
 		return 0 // No job here is about to end.
 	}
 	if !job.Conforming || !job.Features.Stream && job.flow.exceedsDeadline(job) {

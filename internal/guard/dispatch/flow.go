@@ -24,7 +24,9 @@ type flow struct {
 	// provisionalCount counts the jobs of unknown length that became conforming beyond the
 	// slot share, and demotedCount those of them that have since lost that priority.
 	provisionalCount, demotedCount int32
-	weight                         float64
+	// restoredCount is the slots of jobs that an earlier leader assigned. They may have ended long ago.
+	restoredCount int32
+	weight        float64
 	// usage is the recent mean count of best-effort slots held, up to chargedAt.
 	usage     float64
 	chargedAt protocol.Time
@@ -151,4 +153,19 @@ func (f *flow) isWithinShare(job *Job) bool {
 	default:
 		return excess < f.burst
 	}
+}
+
+// isExcessItsOwn reports whether the tenant is the reason why a job is not within the share. Conforming jobs of
+// nominal size always fit it. They seem not to only if an outage or a slow commit has delayed them or their outcomes.
+// In doubt the answer is false, so that P7 covers the job.
+func (f *flow) isExcessItsOwn(now protocol.Time, job *Job) bool {
+	p := f.pool
+	ownSlots := f.counts[protocol.PriorityConforming] + f.counts[protocol.PriorityBorrowed] - f.restoredCount
+	if float64(ownSlots+job.slotCount) <= f.share || getSecondsBetween(job.Arrival, now) > f.deadline/3 {
+		return false
+	}
+	maxTokens := job.getTokensPerSlot(job.Features.Size.MaxTokens)
+	isLongBySize := job.length == lengthLong && maxTokens > untrainedLongTokens
+	completesNothing := getSecondsBetween(f.progressAt, p.lastCompletion) > p.longSeconds
+	return isLongBySize || completesNothing || float64(job.slotCount)*max(job.expected, f.meanExecution) > p.nominal
 }

@@ -81,3 +81,32 @@ func TestDemotedConformingJobGoesBeforeTheRestOfItsBurst(t *testing.T) {
 	}
 	assert.Same(t, last, drainJobs(s, testEpoch)[0])
 }
+
+func TestOnlyTheTenantsOwnUseIsOutsideItsShare(t *testing.T) {
+	const jobCount = 100 // The share is 8 slots, for jobs of up to 80 ms.
+	for name, test := range map[string]struct {
+		execution, delay time.Duration
+		restoredCount    int
+		submitCount      int
+		isOutside        bool
+	}{
+		"outcomes are delayed":             {40 * time.Millisecond, 0, 0, jobCount, false},
+		"outcomes of an outage are open":   {200 * time.Millisecond, 0, jobCount, 4, false},
+		"requests waited for an election":  {200 * time.Millisecond, 250 * time.Millisecond, 0, jobCount, false},
+		"requests are too long for floors": {200 * time.Millisecond, 0, 0, jobCount, true},
+	} {
+		s := newTestScheduler(32)
+		first := newJob(assuredTenant, testEpoch)
+		s.Submit(testEpoch, first)
+		s.Finish(testEpoch, first, &protocol.Outcome{CompletionTokens: 16, Execution: test.execution})
+		for index := range test.restoredCount {
+			s.Restore(testEpoch, newJob(assuredTenant, testEpoch), protocol.WorkerID(1+index%32), protocol.PriorityConforming)
+		}
+		var last Verdict
+		for range test.submitCount {
+			last = s.Submit(testEpoch, newJob(assuredTenant, testEpoch.Add(-test.delay)))
+		}
+		assert.Equal(t, protocol.PriorityBorrowed, last.Placement.Priority, name)
+		assert.Equal(t, test.isOutside, last.OutsideShare, name)
+	}
+}

@@ -123,7 +123,7 @@ type Verdict struct {
 	Placement Placement // Worker is 0 while the job is queued
 	Override  protocol.Override
 	ShedFor   time.Duration // with a refusal; see protocol.Update
-	// OutsideShare is set for a conforming job beyond its contract's slot share, which P7 does not cover.
+	// OutsideShare is set for a conforming job that its tenant's own use puts beyond the slot share. P7 does not cover it.
 	OutsideShare bool
 }
 

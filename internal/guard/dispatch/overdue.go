@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"math"
+	"math/bits"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -23,7 +24,9 @@ type jobTimers struct {
 	first jobTimer
 	// healthyAt is the latest assignment of a job that then completed at the usual speed.
 	healthyAt protocol.Time
-	timers    [timerCount]jobTimer
+	// usedMask marks the elements of timers that are not zero.
+	usedMask uint8
+	timers   [timerCount]jobTimer
 }
 
 // jobTimer times one assigned job. The zero value is unused.
@@ -67,11 +70,16 @@ func (w *worker) startTimer(now protocol.Time, job *Job, maxWait time.Duration) 
 	const maxSeconds = 1e9 // keeps dueAt from overflowing
 	tail := min(wait+p.overhead/2+execution*float64(job.flow.noise.tailFactor), maxSeconds)
 	timer := jobTimer{dueAt: now + protocol.Time(tail*1e6), median: float32(wait + execution), tail: float32(tail)}
-	_, last := w.findTimers()
-	if timer.getRank() < w.timers[last].getRank() {
-		w.timers[last] = timer
-		job.timerIndex, job.dueAt = last, timer.dueAt
+	index := uint8(bits.TrailingZeros8(^w.usedMask))
+	if index == timerCount {
+		_, index = w.findTimers()
+		if w.timers[index].dueAt <= timer.dueAt {
+			return
+		}
 	}
+	w.timers[index] = timer
+	w.usedMask |= 1 << index
+	job.timerIndex, job.dueAt = index, timer.dueAt
 	if timer.getRank() < w.first.getRank() {
 		w.first = timer
 	}
@@ -79,19 +87,32 @@ func (w *worker) startTimer(now protocol.Time, job *Job, maxWait time.Duration) 
 
 // stopTimer removes the job's timer, if it still has one, and those that healthyAt has made obsolete.
 func (t *jobTimers) stopTimer(job *Job) {
-	if t.timers[job.timerIndex].dueAt == job.dueAt {
-		t.timers[job.timerIndex] = jobTimer{}
+	if job.dueAt != 0 && t.timers[job.timerIndex].dueAt == job.dueAt {
+		t.clearTimer(job.timerIndex)
 	}
+	isFirst := t.first.dueAt == job.dueAt
 	job.dueAt = 0
+	if !isFirst && !t.isFirstObsolete() {
+		return
+	}
 	for {
-		first, _ := t.findTimers()
-		t.first = t.timers[first]
-		const roundingSeconds = 1e-5
-		if t.first.dueAt == 0 || t.first.getAge(t.healthyAt) < roundingSeconds {
+		index, _ := t.findTimers()
+		t.first = t.timers[index]
+		if !t.isFirstObsolete() {
 			return
 		}
-		t.timers[first] = jobTimer{}
+		t.clearTimer(index)
 	}
+}
+
+func (t *jobTimers) clearTimer(index uint8) {
+	t.timers[index] = jobTimer{}
+	t.usedMask &^= 1 << index
+}
+
+func (t *jobTimers) isFirstObsolete() bool {
+	const roundingSeconds = 1e-5
+	return t.first.dueAt != 0 && t.first.getAge(t.healthyAt) > roundingSeconds
 }
 
 // getLateness returns how far the job that is due first has run past its median: 1 at its tail. Its

@@ -120,7 +120,7 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 		if s.monitor.fallback {
 			proposed = nil
 		}
-		if tier&anyFree != 0 && job.needsSpreading() {
+		if tier&anyFree != 0 && job.needsSpreading() && !p.isSaturated() {
 			if w := s.spreadJob(now, job, tier, proposed); w != nil {
 				if proposed != nil && w != proposed {
 					override = protocol.OverrideWorkerRisk

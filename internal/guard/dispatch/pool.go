@@ -227,6 +227,9 @@ func (p *pool) countJob(now protocol.Time, job *Job, sign int32) {
 	if priority == protocol.PriorityConforming && job.Features.Size.MaxTokens == 0 {
 		w.unboundedCount += delta
 	}
+	if job.assignedAt == 0 {
+		job.flow.restoredCount += delta
+	}
 	job.flow.chargeUsage(now)
 	job.flow.counts[priority] += delta
 	p.refreshWorker(w)
@@ -258,6 +261,9 @@ func (p *pool) getSlack(deadline float64) float64 { return deadline/3 - 2*p.over
 
 // getPinnedLimit returns how many slots may be lent with no timely way to take them back.
 func (p *pool) getPinnedLimit() int32 { return p.totals.slots - p.reserve }
+
+// isSaturated reports whether too few slots are free for a choice among them.
+func (p *pool) isSaturated() bool { return p.totals.free < p.totals.slots/8 }
 
 func (p *pool) getLongCount() int32 {
 	return p.longCounts[protocol.PriorityBorrowed] + p.longCounts[protocol.PriorityBestEffort]

@@ -103,8 +103,9 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) Verdict {
 	isLate := job.flow.deadline > 0 && getSecondsBetween(job.Arrival, now) > max(job.flow.deadline, minLateAge.Seconds())
 	verdict := Verdict{Admitted: true}
 	if job.priority == protocol.PriorityConforming {
-		verdict.OutsideShare = !job.flow.isWithinShare(job)
-		if isLate || verdict.OutsideShare {
+		isWithinShare := job.flow.isWithinShare(job)
+		verdict.OutsideShare = !isWithinShare && job.flow.isExcessItsOwn(now, job)
+		if isLate || !isWithinShare {
 			job.priority = protocol.PriorityBorrowed
 		}
 	}

@@ -148,7 +148,7 @@ func (p *pool) findPackingWorker(now protocol.Time, job *Job, tier setMask) *wor
 // isConnectionAvoidable reports whether w, the choice from tier, is outside the job's subset, and a fuller worker inside is better:
 // w is slow, the pool is saturated, or so many jobs are in transit that a full worker has free slots.
 func (p *pool) isConnectionAvoidable(job *Job, w *worker, tier setMask) bool {
-	return (tier == setSlow || tier&anyFree != 0 && (p.totals.free < p.totals.slots/8 || p.overlap > minTransitOverlap)) &&
+	return (tier == setSlow || tier&anyFree != 0 && (p.isSaturated() || p.overlap > minTransitOverlap)) &&
 		job.subset.getDistance(w) > 0
 }
 
