@@ -302,8 +302,13 @@ func (p *pool) estimateJob(now protocol.Time, job *Job) {
 	} else if maxTokens > untrainedLongTokens {
 		job.length = lengthLong
 	}
-	// Without a bound, jobs that never seem to end are the only evidence.
-	if job.expected > p.longSeconds || job.bound == 0 && getSecondsBetween(job.flow.progressAt, now) > p.longSeconds {
+	// A job of several sequences frees its slots together, so a free slot is as rare as behind one job of their summed time.
+	slotSeconds := job.expected
+	if job.length != lengthShort {
+		slotSeconds *= float64(job.slotCount)
+	}
+	// Without a bound, the only sign of long jobs is that none ends.
+	if slotSeconds > p.longSeconds || job.bound == 0 && getSecondsBetween(job.flow.progressAt, now) > p.longSeconds {
 		job.length = lengthLong
 	}
 }
