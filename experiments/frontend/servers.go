@@ -106,12 +106,12 @@ func (loopHandler) Reserve(int) bool { return true }
 
 func (loopHandler) IsUnthrottled() bool { return false }
 
-func (loopHandler) RefuseRequest(conn *httpserver.Conn, _ error) {
+func (loopHandler) RefuseRequest(conn httpserver.Exchange, _ error) {
 	conn.WriteResponse(http.StatusBadRequest, nil, nil)
 	conn.Flush()
 }
 
-func (h loopHandler) ServeRequest(conn *httpserver.Conn) {
+func (h loopHandler) ServeRequest(conn httpserver.Exchange) {
 	if _, err := conn.ReadBody(1<<20, h); err != nil {
 		h.RefuseRequest(conn, err)
 		return

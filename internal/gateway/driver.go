@@ -12,6 +12,8 @@ import (
 type flushList struct {
 	peers   []*peer
 	clients []*httpserver.Conn
+	// round counts the lists before this one. A listed client has a greater FlushRound.
+	round uint64
 }
 
 // lock takes the mutex and returns the time for the state machine.
@@ -32,6 +34,7 @@ func (g *gateway) finishRound() time.Duration {
 	next := g.machine.Advance(g.lock())
 	g.dirty, g.flushing = g.flushing, g.dirty
 	list := &g.flushing
+	g.dirty.round = list.round + 1
 	for _, peer := range list.peers {
 		peer.isDirty = false
 	}
@@ -52,8 +55,9 @@ func (l *flushList) flushConnection(index int) {
 	}
 }
 
-func (g *gateway) markClientDirty(conn *httpserver.Conn) {
-	if clients := g.dirty.clients; len(clients) == 0 || clients[len(clients)-1] != conn {
-		g.dirty.clients = append(clients, conn)
+func (g *gateway) markClientDirty(client httpserver.Exchange) {
+	if conn := client.GetConn(); conn.FlushRound <= g.dirty.round {
+		conn.FlushRound = g.dirty.round + 1
+		g.dirty.clients = append(g.dirty.clients, conn)
 	}
 }

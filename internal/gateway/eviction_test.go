@@ -20,7 +20,7 @@ type lookupHandler struct {
 	started, submitted chan struct{}
 }
 
-func (h lookupHandler) ServeRequest(conn *httpserver.Conn) {
+func (h lookupHandler) ServeRequest(conn httpserver.Exchange) {
 	close(h.started)
 	_ = (&exchange{conn: conn, charge: charge{gateway: h.gateway, account: new(account)}}).submitQuery(
 		lifecycle.KindLookup,

@@ -36,7 +36,7 @@ type exchange struct {
 	charge
 	streamTail
 	// conn is nil once the response is complete or the client has left.
-	conn *httpserver.Conn
+	conn httpserver.Exchange
 	view *view
 	// allow lists the methods of the path, for status 405.
 	allow    string
@@ -44,12 +44,12 @@ type exchange struct {
 }
 
 // RefuseRequest implements httpserver.Handler.
-func (g *gateway) RefuseRequest(conn *httpserver.Conn, err error) {
+func (g *gateway) RefuseRequest(conn httpserver.Exchange, err error) {
 	(&exchange{conn: conn, charge: charge{gateway: g}}).refuse(newReadError(err, 0))
 }
 
 // ServeRequest implements httpserver.Handler.
-func (g *gateway) ServeRequest(conn *httpserver.Conn) {
+func (g *gateway) ServeRequest(conn httpserver.Exchange) {
 	x := &exchange{conn: conn, charge: charge{gateway: g}, view: g.view.Load()}
 	if failure := x.route(); failure != nil {
 		if x.account == nil {

@@ -29,12 +29,14 @@ func (g *gateway) prefetchUpdates(updates []protocol.Update) {
 	})
 	visitRequests(func(request *lifecycle.Request, _ *protocol.Update) {
 		x := request.Attachment.(*exchange)
-		prefetch.Value(x.conn)
+		if x.conn != nil {
+			x.conn.Prefetch()
+		}
 		prefetch.Value(x.account)
 	})
 	visitRequests(func(request *lifecycle.Request, update *protocol.Update) {
 		if conn := request.Attachment.(*exchange).conn; conn != nil {
-			conn.PrefetchSocket()
+			conn.GetConn().PrefetchSocket()
 		}
 		if update.State == protocol.StateAssigned {
 			prefetch.Value(g.machine.GetCatalog().GetWorker(update.Worker))

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/net/http2"
 )
 
 // Errors from reading a request. Any other error means that it is malformed or truncated.
@@ -53,8 +54,12 @@ type DisconnectListener interface {
 	HandleEviction()
 }
 
-// Conn is a client connection with at most one open exchange.
+// Conn is a client connection. Over HTTP/1.1 it is also the Exchange of its current request.
 type Conn struct {
+	// FlushRound is for the handler, which may use it to flush a connection once for many exchanges.
+	FlushRound uint64
+
+	http2  atomic.Pointer[http2Conn] // nil for HTTP/1.1
 	server *Server
 	source *source
 	socket socket
@@ -129,6 +134,11 @@ func (c *Conn) getPhase() (current phase, since time.Duration) {
 }
 
 func (c *Conn) close() {
+	if h := c.http2.Load(); h != nil {
+		c.mutex.Lock()
+		h.sendLastGoAwayLocked(http2.ErrCodeNo)
+		c.mutex.Unlock()
+	}
 	_ = c.socket.Close()
 	c.mutex.Lock()
 	wasRemoved := c.isRemoved
@@ -192,6 +202,10 @@ func (c *Conn) serveOnGoroutine() {
 	if !c.hasParsedHeader {
 		if !c.waitForRequest() {
 			c.finish()
+			return
+		}
+		if c.readPreface() {
+			c.startHTTP2()
 			return
 		}
 		c.headerError = c.readHeader()

@@ -7,6 +7,6 @@ import (
 
 // refreshDate formats the Date header line. The sweep calls it, so that a response reads no clock.
 func (s *Server) refreshDate() {
-	line := "Date: " + time.Now().UTC().Format(http.TimeFormat) + "\r\n"
+	line := []byte("Date: " + time.Now().UTC().Format(http.TimeFormat) + "\r\n")
 	s.dateLine.Store(&line)
 }

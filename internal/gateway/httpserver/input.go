@@ -43,7 +43,7 @@ func (c *Conn) serveOnLoop() (needsGoroutine bool) {
 		c.acquireInput()
 	}
 	_, err := c.reader.Peek(1)
-	if err == nil && c.isReadyForRequest() && c.hasWholeHeader() {
+	if err == nil && c.isReadyForRequest() && c.hasWholeHeader() && !c.mayStartHTTP2() {
 		c.isPipelined, c.headerError = false, c.readHeader()
 		if c.unreadBytes == chunkedLength || c.unreadBytes > c.reader.Buffered() {
 			c.hasParsedHeader = true

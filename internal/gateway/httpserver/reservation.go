@@ -22,7 +22,16 @@ type Account struct {
 // failed and was of the same account: a proxy sends many accounts' requests on one connection.
 func (c *Conn) SetAccount(account *Account) {
 	account = cmp.Or(account, &c.server.anonymous)
+	c.chargeConnection(account)
+	if c.failedAccount == account {
+		c.throttle(&account.errors, 1, c.server.AccountErrorsPerSecond)
+	}
+	c.failedAccount = nil
+}
+
+func (c *Conn) chargeConnection(account *Account) {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if previous := c.socket.account.Load(); previous != account && !c.isRemoved {
 		previous.connectionCount.Add(-1)
 		account.connectionCount.Add(1)
@@ -30,11 +39,6 @@ func (c *Conn) SetAccount(account *Account) {
 		c.isInFloor = false
 		c.updateReservationLocked()
 	}
-	c.mutex.Unlock()
-	if c.failedAccount == account {
-		c.throttle(&account.errors, 1, c.server.AccountErrorsPerSecond)
-	}
-	c.failedAccount = nil
 }
 
 // SetInFloor records the class of the current request: a connection that carried an in-floor one will probably carry more.

@@ -59,7 +59,11 @@ func (c *Conn) PrefetchSocket() { prefetch.Value(c.socket.Socket) }
 func (c *Conn) Flush() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.flushLocked()
+	if h := c.http2.Load(); h != nil {
+		h.flushStreamsLocked()
+	} else {
+		c.flushLocked()
+	}
 }
 
 func (c *Conn) getOutputLocked() *[]byte {

@@ -1,4 +1,4 @@
-// Package httpserver is the gateway's HTTP/1.1 front end, on fasthttp's header parser.
+// Package httpserver is the gateway's front end: HTTP/1.1 on fasthttp's header parser, and HTTP/2 on x/net's framer.
 //
 // The event loop parses a request that arrives whole, passes it to the handler and
 // detects a disconnect. A connection has a goroutine only for what may wait: a TLS
@@ -37,9 +37,9 @@ const (
 // Handler serves requests. Both methods may run on the event loop, and may block only in ReadBody.
 type Handler interface {
 	// ServeRequest starts an exchange, which any goroutine ends with WriteResponse or EndStream.
-	ServeRequest(*Conn)
+	ServeRequest(Exchange)
 	// RefuseRequest answers a request whose header could not be read.
-	RefuseRequest(*Conn, error)
+	RefuseRequest(Exchange, error)
 }
 
 // Server accepts connections. Set the exported fields before Serve.
@@ -47,7 +47,7 @@ type Server struct {
 	Handler Handler
 	Loop    *eventloop.Loop
 	Logger  *slog.Logger
-	// TLS is nil for plaintext.
+	// TLS is nil for plaintext. Serve sets its NextProtos.
 	TLS *tls.Config
 	// MaxConnections limits the open connections. Near the limit, new ones close after
 	// a response. At the limit, the account with the most connections loses some.
@@ -67,10 +67,12 @@ type Server struct {
 	start time.Time
 	// elapsed is a coarse monotonic clock that the sweep advances.
 	elapsed       atomic.Int64
-	dateLine      atomic.Pointer[string]
+	dateLine      atomic.Pointer[[]byte]
 	draining      atomic.Bool
 	evictionCount atomic.Uint64
 	anonymous     Account
+	// shared is the account of the HTTP/2 connections that have carried the requests of several.
+	shared Account
 
 	connectionCount atomic.Int64
 
@@ -86,6 +88,9 @@ func (s *Server) Serve(listener net.Listener) {
 	s.connections, s.start = make(map[*Conn]struct{}), time.Now()
 	s.sources = sourceTable{all: make(map[sourceKey]*source), heavy: make(map[sourceKey]*source)}
 	s.mutex.Unlock()
+	if s.TLS != nil {
+		s.TLS.NextProtos = []string{"h2", "http/1.1", "http/1.0"}
+	}
 	s.refreshDate()
 	var stopped atomic.Bool
 	defer stopped.Store(true)
@@ -133,6 +138,8 @@ func (s *Server) GetHeavySourceCount() int {
 // GetEvictionCount returns the count of connections closed at MaxConnections.
 func (s *Server) GetEvictionCount() uint64 { return s.evictionCount.Load() }
 
+func (s *Server) getElapsed() time.Duration { return time.Duration(s.elapsed.Load()) }
+
 func (s *Server) listConnections() []*Conn {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -162,6 +169,9 @@ func (s *Server) sweep(sinceStart time.Duration) {
 	s.sources.releaseLightSources(s.getHeavyThreshold())
 	s.mutex.Unlock()
 	for _, conn := range s.listConnections() {
+		if h := conn.http2.Load(); h != nil {
+			h.sweepStreams(now)
+		}
 		phase, since := conn.getPhase()
 		switch {
 		case phase == phaseServing:

@@ -36,7 +36,7 @@ func (h *echoHandler) HandleDisconnect() { h.disconnects <- struct{}{} }
 
 func (*echoHandler) HandleEviction() {}
 
-func (*echoHandler) RefuseRequest(conn *Conn, err error) {
+func (*echoHandler) RefuseRequest(conn Exchange, err error) {
 	status := http.StatusBadRequest
 	for cause, code := range map[error]int{ErrTimeout: 408, ErrBodyTooLarge: 413, ErrHeaderTooLarge: 431} {
 		if errors.Is(err, cause) {
@@ -47,7 +47,7 @@ func (*echoHandler) RefuseRequest(conn *Conn, err error) {
 	conn.Flush()
 }
 
-func (h *echoHandler) ServeRequest(conn *Conn) {
+func (h *echoHandler) ServeRequest(conn Exchange) {
 	conn.SetAccount(&h.accounts[len(conn.GetHeader().Peek("Account"))])
 	path := string(conn.GetHeader().RequestURI())
 	body, err := []byte(nil), errors.New("refused")

@@ -21,6 +21,8 @@ type socket struct {
 	account     atomic.Pointer[Account]
 	draining    atomic.Bool
 	outputLimit int64
+	// afterDrain, if not nil, is called when the backlog has been written.
+	afterDrain func()
 
 	mutex      sync.Mutex // protects the fields below
 	drained    sync.Cond
@@ -70,6 +72,9 @@ func (s *socket) drain() {
 	s.draining.Store(false)
 	s.drained.Broadcast()
 	s.applyCloseLocked()
+	if s.afterDrain != nil {
+		go s.afterDrain()
+	}
 }
 
 func (s *socket) hasBacklog() bool { return s.draining.Load() }

@@ -1,0 +1,369 @@
+package httpserver
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"github.com/floorguard/floorguard/internal/base/prefetch"
+)
+
+// inFloorRetention is how long a connection counts as in-floor after such a request, whatever its other streams carry.
+const inFloorRetention = 2 * time.Second
+
+var headerPool = sync.Pool{New: func() any { return new(fasthttp.RequestHeader) }}
+
+// stream is an Exchange on an HTTP/2 connection.
+type stream struct {
+	conn *http2Conn
+	id   uint32
+	// fields are the request's header until the handler starts, and header is that while it runs.
+	fields          []hpack.HeaderField
+	header          *fasthttp.RequestHeader
+	hasLargeHeader  bool
+	expectsContinue bool
+	omitBody        bool
+	// declaredBytes is the Content-Length, or chunkedLength.
+	declaredBytes int
+
+	// Conn.mutex protects the fields below.
+	account  *Account
+	listener DisconnectListener
+	isClosed bool
+	// The deadlines are values of Server.elapsed. They apply while ReadBody waits, and while output is unsent.
+	readDeadline, writeDeadline time.Duration
+
+	body          []byte
+	receiveWindow int
+	isInputEnded  bool
+	hasTimedOut   bool
+	// inputChanged wakes ReadBody. It is nil until that has to wait.
+	inputChanged *sync.Cond
+
+	sendWindow int64
+	// unsent is the output that waits for a window or for the socket. It is charged to account.
+	unsent []byte
+	// sentBytes counts the part of unsent that has left since writeDeadline was set.
+	sentBytes               int
+	isOutputEnded, isQueued bool
+}
+
+// newStream checks what RFC 9113 requires of a request beyond the framer's checks.
+func (h *http2Conn) newStream(frame *http2.MetaHeadersFrame) (*stream, error) {
+	s := &stream{
+		conn:          h,
+		id:            frame.StreamID,
+		fields:        frame.Fields,
+		declaredBytes: chunkedLength,
+		account:       &h.server.anonymous,
+		receiveWindow: initialWindowBytes,
+		sendWindow:    h.streamSendWindow,
+	}
+	headerBytes, requiredCount, isValid := 0, 0, true
+	for _, field := range frame.Fields {
+		headerBytes += len(field.Name) + len(": \r\n") + len(field.Value)
+		switch field.Name {
+		case ":method", ":scheme", ":path":
+			requiredCount++
+			isValid = isValid && field.Value != ""
+			s.omitBody = s.omitBody || field.Name == ":method" && field.Value == http.MethodHead
+		case "content-length":
+			length, err := strconv.ParseUint(field.Value, 10, strconv.IntSize-1)
+			isValid = isValid && err == nil && (s.declaredBytes == chunkedLength || s.declaredBytes == int(length))
+			s.declaredBytes = int(length)
+		case "expect":
+			s.expectsContinue = strings.EqualFold(field.Value, "100-continue")
+		case "te":
+			isValid = isValid && field.Value == "trailers"
+		case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade", ":status", ":protocol":
+			isValid = false
+		}
+	}
+	s.hasLargeHeader = frame.Truncated || headerBytes > MaxHeaderBytes
+	if !isValid || requiredCount != 3 && !frame.Truncated {
+		return nil, http2.StreamError{Code: http2.ErrCodeProtocol}
+	}
+	return s, nil
+}
+
+// receiveLocked adds data, from a frame of frameBytes with its padding, to the body.
+func (s *stream) receiveLocked(data []byte, frameBytes int, isLast bool) error {
+	byteCount := len(s.body) + len(data)
+	switch {
+	case s.isInputEnded:
+		return http2.StreamError{Code: http2.ErrCodeStreamClosed}
+	case frameBytes > s.receiveWindow:
+		return http2.StreamError{Code: http2.ErrCodeFlowControl}
+	case s.declaredBytes != chunkedLength && (byteCount > s.declaredBytes || isLast && byteCount < s.declaredBytes):
+		return http2.StreamError{Code: http2.ErrCodeProtocol}
+	}
+	s.body = append(s.body, data...)
+	s.receiveWindow -= frameBytes
+	s.isInputEnded = isLast
+	if isLast || s.declaredBytes == chunkedLength || frameBytes > len(data) {
+		s.wakeReaderLocked()
+	}
+	return nil
+}
+
+func (s *stream) wakeReaderLocked() {
+	if s.inputChanged != nil {
+		s.inputChanged.Signal()
+	}
+}
+
+// start passes the request to the handler: on the event loop if ReadBody will not wait.
+func (s *stream) start() {
+	s.conn.mutex.Lock()
+	isClosed, isSmall := s.isClosed, len(s.body) < minThrottledBytes
+	isWhole, length := s.isInputEnded, s.declaredBytes
+	if isWhole {
+		length = len(s.body)
+	}
+	s.conn.mutex.Unlock()
+	switch {
+	case isClosed:
+	case isWhole && isSmall:
+		s.serve(length)
+	default:
+		go s.serve(length)
+	}
+}
+
+func (s *stream) serve(contentLength int) {
+	handler := s.conn.server.Handler
+	if s.hasLargeHeader {
+		s.fields = nil
+		handler.RefuseRequest(s, ErrHeaderTooLarge)
+		return
+	}
+	header := headerPool.Get().(*fasthttp.RequestHeader)
+	for _, field := range s.fields {
+		switch {
+		case field.Name == ":method":
+			header.SetMethod(field.Value)
+		case field.Name == ":path":
+			header.SetRequestURI(field.Value)
+		case !field.IsPseudo():
+			header.Add(field.Name, field.Value)
+		}
+	}
+	header.SetContentLength(contentLength)
+	s.fields = nil
+	s.header = header
+	handler.ServeRequest(s)
+	s.header = nil
+	header.Reset()
+	headerPool.Put(header)
+}
+
+func (s *stream) GetConn() *Conn { return s.conn.Conn }
+
+func (s *stream) Prefetch() { prefetch.Value(s) }
+
+func (s *stream) GetHeader() *fasthttp.RequestHeader { return s.header }
+
+// SetAccount charges the stream to account. The connection belongs to that account until it has carried a second one.
+func (s *stream) SetAccount(account *Account) {
+	if account == nil {
+		return
+	}
+	h := s.conn
+	h.mutex.Lock()
+	s.account = account
+	h.mutex.Unlock()
+	switch owner := h.socket.account.Load(); owner {
+	case account, &h.server.shared:
+	case &h.server.anonymous:
+		h.chargeConnection(account)
+	default:
+		h.chargeConnection(&h.server.shared)
+	}
+}
+
+func (s *stream) SetInFloor(isInFloor bool) {
+	h := s.conn
+	now := h.server.getElapsed()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if isInFloor {
+		h.lastInFloor = now
+	}
+	if isInFloor != h.isInFloor && (isInFloor || now-h.lastInFloor > inFloorRetention) {
+		h.isInFloor = isInFloor
+		h.updateReservationLocked()
+	}
+}
+
+func (s *stream) SetDisconnectListener(listener DisconnectListener) {
+	s.conn.mutex.Lock()
+	defer s.conn.mutex.Unlock()
+	if s.isClosed {
+		go listener.HandleDisconnect()
+	} else {
+		s.listener = listener
+	}
+}
+
+func (s *stream) MeasureInputAge() (age time.Duration, hasLeft bool) {
+	if s.conn.socket.HasRecentInput() {
+		return 0, false
+	}
+	return s.conn.socket.MeasureInputAge()
+}
+
+func (s *stream) EstimateInputWait() time.Duration { return s.conn.EstimateInputWait() }
+
+// ReadBody is Conn.ReadBody. Flow control keeps a body that is refused or throttled at its client, beyond the initial window.
+func (s *stream) ReadBody(limit int, reserver Reserver) ([]byte, error) {
+	length := s.header.ContentLength()
+	var err error
+	switch {
+	case length > limit:
+		err = ErrBodyTooLarge
+	case length == chunkedLength:
+		err = s.readUnsizedBody(limit, reserver)
+	default:
+		err = s.readSizedBody(length, reserver)
+	}
+	s.conn.mutex.Lock()
+	defer s.conn.mutex.Unlock()
+	body := s.body
+	if s.isInputEnded {
+		s.body = nil
+	}
+	return body, err
+}
+
+func (s *stream) readSizedBody(length int, reserver Reserver) error {
+	// The initial window may arrive during the throttling, so its memory comes first.
+	initialBytes := min(length, initialWindowBytes)
+	if !reserver.Reserve(initialBytes) ||
+		length >= minThrottledBytes && !reserver.IsUnthrottled() && !s.throttleBody(length) ||
+		length > initialBytes && !reserver.Reserve(length-initialBytes) {
+		return ErrOverLimit
+	}
+	s.conn.mutex.Lock()
+	defer s.conn.mutex.Unlock()
+	s.body = slices.Grow(s.body, length-len(s.body))
+	for !s.isInputEnded {
+		// The last byte of the window lets a client that waits for one end the stream.
+		if err := s.waitForInputLocked(min(length-len(s.body), maxWindowBytes-1) + 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readUnsizedBody reserves memory for what has arrived before it grants a window, which at most doubles the body.
+func (s *stream) readUnsizedBody(limit int, reserver Reserver) error {
+	isThrottled := sync.OnceValue(func() bool { return !reserver.IsUnthrottled() })
+	for reservedBytes := 0; ; {
+		s.conn.mutex.Lock()
+		byteCount, isWhole := len(s.body), s.isInputEnded
+		s.conn.mutex.Unlock()
+		if byteCount > limit {
+			return ErrBodyTooLarge
+		}
+		step := byteCount - reservedBytes
+		if !reserver.Reserve(step) || byteCount >= minThrottledBytes && isThrottled() && !s.throttleBody(step) {
+			return ErrOverLimit
+		} else if isWhole {
+			return nil
+		}
+		reservedBytes = byteCount
+		var err error
+		s.conn.mutex.Lock()
+		if len(s.body) == byteCount && !s.isInputEnded {
+			err = s.waitForInputLocked(max(byteCount, initialWindowBytes/2))
+		}
+		s.conn.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// waitForInputLocked raises the stream's window to windowBytes, and waits for a change of the input.
+func (s *stream) waitForInputLocked(windowBytes int) error {
+	h := s.conn
+	if s.hasTimedOut {
+		return ErrTimeout
+	} else if s.isClosed {
+		return io.ErrUnexpectedEOF
+	}
+	if s.inputChanged == nil {
+		s.inputChanged = sync.NewCond(&h.mutex)
+		s.readDeadline = h.server.getElapsed() + h.server.ReadTimeout + sweepInterval
+		if s.expectsContinue {
+			s.writeHeadLocked(http.StatusContinue, nil, chunkedLength, false)
+		}
+	}
+	if windowBytes > s.receiveWindow {
+		_ = h.framer.WriteWindowUpdate(s.id, uint32(windowBytes-s.receiveWindow))
+		s.receiveWindow = windowBytes
+	}
+	h.flushUnlessReadingLocked()
+	s.inputChanged.Wait()
+	return nil
+}
+
+// throttleBody is Conn.throttleBody. A refusal needs no delay, because the rest of the body is never sent.
+func (s *stream) throttleBody(byteCount int) bool {
+	server := s.conn.server
+	if server.AccountBytesPerSecond == 0 {
+		return true
+	}
+	cost := time.Duration(byteCount) * time.Second / time.Duration(server.AccountBytesPerSecond)
+	delay, isReserved := s.account.bodies.reserve(time.Since(server.start), cost)
+	if isReserved && delay > 0 {
+		s.conn.mutex.Lock()
+		s.readDeadline += delay // The wait does not count against ReadTimeout.
+		s.conn.mutex.Unlock()
+		time.Sleep(delay)
+	}
+	return isReserved
+}
+
+func (s *stream) checkTimeoutsLocked(now time.Duration) {
+	if s.inputChanged != nil && !s.isInputEnded && now > s.readDeadline {
+		s.hasTimedOut = true
+		s.wakeReaderLocked()
+	}
+	if len(s.unsent) > 0 && now > s.writeDeadline {
+		s.resetLocked(http2.ErrCodeCancel)
+	}
+}
+
+// resetLocked ends the stream with an error that the client sees.
+func (s *stream) resetLocked(code http2.ErrCode) {
+	if !s.isClosed {
+		_ = s.conn.framer.WriteRSTStream(s.id, code)
+		s.abortLocked()
+	}
+}
+
+// abortLocked closes the stream, and tells the listener of an exchange that is still open. Later output is dropped.
+func (s *stream) abortLocked() {
+	if s.listener != nil {
+		go s.listener.HandleDisconnect() // The caller may hold the listener's own mutex.
+	}
+	s.account.outputBytes.Add(-int64(len(s.unsent)))
+	s.unsent = nil
+	s.closeLocked()
+}
+
+func (s *stream) closeLocked() {
+	s.isClosed = true
+	s.listener = nil
+	s.wakeReaderLocked()
+	s.conn.removeStreamLocked(s)
+}
