@@ -6,6 +6,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/gateway/allowance"
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
+	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
@@ -125,6 +126,13 @@ func (c *charge) demote() {
 		c.inFloor = false
 		c.add(c.byteCount, 1)
 	}
+}
+
+// ReleaseBody implements lifecycle.Output. The request keeps only its overhead.
+func (g *gateway) ReleaseBody(request *lifecycle.Request) {
+	c := &request.Attachment.(*exchange).charge
+	c.add(requestOverheadBytes-c.byteCount, 0)
+	c.byteCount = requestOverheadBytes
 }
 
 func (c *charge) release() {

@@ -17,6 +17,8 @@ const (
 	RequestOverheadBytes = 2 << 10
 	// MaxBodyBytes caps every body limit, well below transport.MaxFrameBytes.
 	MaxBodyBytes = 32 << 20
+	// unstartedFloorCount floors of large bodies can wait for their workers: one on each side of a window's boundary.
+	unstartedFloorCount = 2
 	// maxDemandBytes exceeds any machine's memory, and keeps sums of demands from overflowing.
 	maxDemandBytes = 1 << 50
 )
@@ -27,7 +29,7 @@ type Allowance struct {
 	FloorRPS, MaxRequestBytes int64
 	// Connections is the count of requests that the floors keep open at a steady rate.
 	Connections int64
-	// DemandBytes is the most that the in-floor requests occupy if each ends within its deadline.
+	// DemandBytes is the most that the in-floor requests occupy if each starts within a second and ends within its deadline.
 	DemandBytes int64
 	// LimitBytes is what they may occupy.
 	LimitBytes int64
@@ -64,7 +66,9 @@ func sumContracts(contracts []catalog.Contract) map[protocol.TenantID]Allowance 
 		floor, seconds := float64(contract.FloorRPS), contract.Deadline.Seconds()
 		// A whole floor may arrive at either end of a window, so one deadline overlaps this many floors.
 		windowCount := math.Ceil(seconds) + 1
-		demand := floor * windowCount * (float64(contract.MaxRequestBytes) + RequestOverheadBytes)
+		keptBytes := min(contract.MaxRequestBytes, protocol.LargeBodyBytes)
+		demand := floor * windowCount * float64(keptBytes+RequestOverheadBytes)
+		demand += floor * unstartedFloorCount * float64(contract.MaxRequestBytes-keptBytes)
 
 		sum := allowances[contract.Tenant]
 		sum.FloorRPS += int64(contract.FloorRPS)

@@ -48,3 +48,10 @@ func TestLimitsStayWithinThePoolAndCoverEveryDemandThatFits(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeBodiesCountOnlyUntilTheirStart(t *testing.T) {
+	plan := &catalog.Plan{Contracts: []catalog.Contract{
+		{Tenant: 1, Model: 1, FloorRPS: 100, Deadline: time.Minute, MaxRequestBytes: 1 << 20},
+	}}
+	require.Less(t, Compute(plan, protocol.InFloorMemory{})[1].DemandBytes, int64(320<<20))
+}

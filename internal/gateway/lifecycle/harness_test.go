@@ -346,6 +346,8 @@ func (h *harness) SendToWorker(link *Link, frame protocol.Frame, message codec.C
 
 func (h *harness) Admit(*Request) {}
 
+func (h *harness) ReleaseBody(*Request) {}
+
 func (h *harness) GetOutputRoom(*Request) int {
 	if h.isClientFull {
 		return 0

@@ -76,6 +76,8 @@ type Output interface {
 
 	// Admit says that the request holds a ticket.
 	Admit(*Request)
+	// ReleaseBody says that a worker has started the request, and that its Body is now nil.
+	ReleaseBody(*Request)
 	// GetOutputRoom returns how many more bytes the request's client may be given now.
 	GetOutputRoom(*Request) int
 	// Deliver passes the next part of a stream, or of a completed response that is longer than

@@ -115,6 +115,11 @@ func (m *Machine) sendRead(request *Request) {
 func (m *Machine) HandleChunk(now time.Duration, link *Link, chunk *protocol.Chunk) {
 	request := m.findCall(now, link, chunk.Handle)
 	if chunk.Kind == protocol.ChunkPushed {
+		if request != nil && request.Body != nil {
+			// A started job is never assigned again, and a Dispatch that only attaches to it needs no body.
+			request.Body = nil
+			m.output.ReleaseBody(request)
+		}
 		if request != nil && request.Attempt.Stream {
 			m.deliverChunk(request, chunk)
 			m.readOutput(request)

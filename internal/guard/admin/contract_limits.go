@@ -49,7 +49,7 @@ type memoryShortage struct {
 
 func (s memoryShortage) String() string {
 	return fmt.Sprintf(
-		"tenant %q: requests of max_request_bytes, at floor_rps, that last deadline_ms can take %d MiB on one gateway, "+
+		"tenant %q: requests of max_request_bytes, at floor_rps, can take %d MiB on one gateway, "+
 			"and %s has %d MiB for them", s.tenant.Name, s.DemandBytes/bytesPerMiB, s.gateway, s.LimitBytes/bytesPerMiB)
 }
 
@@ -91,7 +91,7 @@ func checkGatewayMemory(specs []config.Tenant, before, after *catalog.Catalog, g
 	}
 	for _, shortage := range listMemoryShortages(after, gateways) {
 		if statesSize[shortage.tenant.Name] && shortage.DemandBytes > previousDemands[shortage.tenant.ID] {
-			return fmt.Errorf("%s; lower one of the three, or give the gateways more memory or --in-floor-bytes", shortage)
+			return fmt.Errorf("%s; lower either, or give the gateways more memory or --in-floor-bytes", shortage)
 		}
 	}
 	return nil

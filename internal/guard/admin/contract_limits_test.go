@@ -46,7 +46,9 @@ func TestApplyRefusesContractsThatCannotBeHonoured(t *testing.T) {
 	)
 
 	large.FloorRPS = 400
-	require.ErrorContains(t, apply(0, large), "can take 12812 MiB on one gateway, and gateway-1 has 2304 MiB")
+	require.NoError(t, apply(0, large), "a body counts only until its start")
+	large.FloorRPS = 800
+	require.ErrorContains(t, apply(0, large), "can take 3400 MiB on one gateway, and gateway-1 has 2304 MiB")
 	require.NoError(t, apply(0, config.Contract{FloorRPS: 5000, DeadlineMS: 300}), "the default size")
 	require.Len(t, listMemoryWarnings(state, gateways), 1)
 }

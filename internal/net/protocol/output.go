@@ -35,12 +35,17 @@ func (r *Read) Code(c *codec.Coder) {
 	codec.Flags(c, &r.IsFirst)
 }
 
+// LargeBodyBytes is the request size from which a worker announces the start of a job with an empty ChunkPushed, so
+// that the gateway can release the body. A smaller body costs less to keep than that message.
+const LargeBodyBytes = 16 << 10
+
 // ChunkKind says why a Chunk was sent.
 type ChunkKind uint8
 
 // The kinds. All but ChunkPushed answer a Read.
 const (
 	// ChunkPushed announces new events of a stream. Data is empty if they are too large, or the link is congested.
+	// It proves that the job has started, and so that no later Dispatch of the ticket needs a Body.
 	ChunkPushed ChunkKind = iota
 	// ChunkRead has the requested range.
 	ChunkRead

@@ -126,6 +126,9 @@ func (g *gateway) Admit(request *lifecycle.Request) {
 	g.checkDurability(admitted)
 }
 
+// ReleaseBody implements lifecycle.Output.
+func (g *gateway) ReleaseBody(*lifecycle.Request) {}
+
 // GetOutputRoom implements lifecycle.Output.
 func (g *gateway) GetOutputRoom(request *lifecycle.Request) int {
 	receiver := request.Attachment.(*attempt)

@@ -77,6 +77,15 @@ func (h *Host) attachJob(target attachment, job *Job) {
 	h.attached[target] = job
 	if job.phase == phaseRunning && job.stream != nil {
 		h.pushEvents(target, job.stream, 0, job.stream.readBlock(0))
+	} else if job.phase == phaseRunning {
+		h.announceStart(target, job)
+	}
+}
+
+// announceStart lets the gateway of a started job release a large body.
+func (h *Host) announceStart(target attachment, job *Job) {
+	if job.Size.BodyBytes >= protocol.LargeBodyBytes {
+		h.sendChunk(target, protocol.Chunk{Kind: protocol.ChunkPushed})
 	}
 }
 

@@ -138,6 +138,9 @@ func (h *Host) startJob(now protocol.Time, job *Job, body []byte) {
 	worker.usedSlots += job.SlotCount
 	h.Counters.Started++
 	h.timers.Schedule(&job.timer, job.deadline)
+	for _, target := range job.attachments {
+		h.announceStart(target, job)
+	}
 	worker.executor.Start(now, job, body)
 	job.buffer = job.buffer[:0]
 }
