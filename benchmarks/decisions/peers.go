@@ -139,6 +139,8 @@ func (g *gateway) finishJobIfDue(running job) (isFinished bool) {
 	return true
 }
 
+func (*gateway) ReleaseBody(*lifecycle.Request) {}
+
 func (g *gateway) GetOutputRoom(*lifecycle.Request) int { return math.MaxInt }
 
 func (g *gateway) Deliver(*lifecycle.Request, []byte) {}
