@@ -20,7 +20,7 @@ func init() { registerCommand(newBenchCommand) }
 // benchFlags holds the flags of bench and its steps. Each command adds the ones that it takes.
 type benchFlags struct {
 	scenarioFile, traceFile, clusterFile, outputDirectory string
-	backendURL                                            string
+	backendURL, protocol                                  string
 	generatorNice                                         int
 	json                                                  bool
 }
@@ -30,6 +30,7 @@ func (f *benchFlags) addScenarioFlags(command *cobra.Command) {
 		StringVar(&f.scenarioFile, "scenario", "", "scenario `file`, or quickstart for the built-in one (required)")
 	command.Flags().
 		StringVar(&f.traceFile, "trace", "", "CSV or JSON Lines `file`, plain or gzip, for the scenario's groups that use a trace")
+	command.Flags().StringVar(&f.protocol, "protocol", "", "http1 or http2, instead of the scenario's client.protocol")
 }
 
 func (f *benchFlags) addJSONFlag(command *cobra.Command) {
@@ -45,7 +46,15 @@ func (f *benchFlags) loadScenario() (*scenario.Scenario, error) {
 	if f.scenarioFile == "" {
 		return nil, errors.New("--scenario is required, such as --scenario scenarios/quickstart.yaml")
 	}
-	return scenario.Load(f.scenarioFile, f.traceFile)
+	protocol := scenario.Protocol(f.protocol)
+	if protocol != "" && protocol != scenario.ProtocolHTTP1 && protocol != scenario.ProtocolHTTP2 {
+		return nil, fmt.Errorf("invalid --protocol %q: expected http1 or http2", protocol)
+	}
+	s, err := scenario.Load(f.scenarioFile, f.traceFile)
+	if err == nil && protocol != "" {
+		s.Client.Protocol = protocol
+	}
+	return s, err
 }
 
 func (f *benchFlags) newBench(command *cobra.Command, requireCluster bool) (b *bench.Bench, err error) {

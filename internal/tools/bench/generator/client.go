@@ -32,6 +32,8 @@ type exchange struct {
 	attempt history.Attempt
 	// connection is set while the attempt is in flight.
 	connection *connection
+	// stream is its part of that connection, over HTTP/2.
+	stream *stream
 }
 
 // startRequest sends a scheduled request, and its duplicate or probe.

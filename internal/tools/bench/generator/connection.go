@@ -11,6 +11,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/eventloop"
+	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
@@ -23,6 +24,8 @@ type pool struct {
 	family  int
 	address unix.Sockaddr
 	idle    []*connection
+	// sessions are the HTTP/2 connections, busy or not.
+	sessions []*connection
 	// isLoopback says that address is in 127.0.0.0/8.
 	isLoopback bool
 }
@@ -55,10 +58,11 @@ func newPool(gatewayURL string) (*pool, error) {
 	}, nil
 }
 
-// connection is a non-blocking socket with at most one exchange in flight.
+// connection is a non-blocking socket with a session, or else with at most one exchange in flight.
 type connection struct {
 	descriptor int
 	pool       *pool
+	session    *session
 	exchange   *exchange
 	// response is nil until the first byte of one has arrived.
 	response *response
@@ -98,14 +102,23 @@ func (g *generator) connect(p *pool) (*connection, history.Failure) {
 	for len(g.connections) <= descriptor {
 		g.connections = append(g.connections, nil)
 	}
-	g.connections[descriptor] = &connection{descriptor: descriptor, pool: p}
-	return g.connections[descriptor], history.FailureNone
+	c := &connection{descriptor: descriptor, pool: p}
+	g.connections[descriptor] = c
+	if g.config.Scenario.Client.Protocol == scenario.ProtocolHTTP2 {
+		g.startSession(c)
+	}
+	return c, history.FailureNone
 }
 
 // send writes an exchange's request to an idle connection, or else to a new one: an open-loop client never waits.
 func (g *generator) send(e *exchange) {
 	now, p := g.getTime(), g.pools[e.attempt.Gateway]
 	e.attempt.Lag = history.ClampDuration(now - e.attempt.Scheduled)
+	deadline := now + g.config.Scenario.Client.Timeout.Microseconds()
+	if g.config.Scenario.Client.Protocol == scenario.ProtocolHTTP2 {
+		g.sendStream(e, p, deadline)
+		return
+	}
 	if last := len(p.idle) - 1; last >= 0 {
 		e.connection, p.idle = p.idle[last], p.idle[:last]
 	} else if e.connection, e.attempt.Failure = g.connect(p); e.connection == nil {
@@ -115,7 +128,7 @@ func (g *generator) send(e *exchange) {
 	c := e.connection
 	prefetch.Value(c)
 	c.unsent = g.encodeRequest(e)
-	c.exchange, c.wroteRequest, c.deadline = e, false, now+g.config.Scenario.Client.Timeout.Microseconds()
+	c.exchange, c.wroteRequest, c.deadline = e, false, deadline
 	g.writeRequest(c)
 	if len(c.unsent) > 0 {
 		c.unsent = slices.Clone(c.unsent)
@@ -142,6 +155,8 @@ func isTransient(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.
 func (g *generator) handleEvent(descriptor int, readable, writable bool) {
 	switch c := g.connections[descriptor]; {
 	case c == nil:
+	case c.session != nil && !readable:
+		g.markDirty(c)
 	case readable:
 		g.readResponse(c)
 	case writable && len(c.unsent) > 0:
@@ -155,25 +170,30 @@ func (g *generator) readResponse(c *connection) {
 	if err != nil && isTransient(err) {
 		return
 	}
+	if count > 0 && c.session != nil {
+		g.readFrames(c, g.input[:count])
+		g.hasUnreadInput = g.hasUnreadInput || count == len(g.input)
+		return
+	}
 	if count <= 0 || c.exchange == nil {
 		g.closeConnection(c, history.FailureReset)
 		return
 	}
 	prefetch.Value(c.exchange.call)
-	g.acquireResponse(c)
+	if c.response == nil {
+		c.response = g.acquireResponse()
+	}
 	if c.response.feed(g.input[:count]) != nil {
 		g.closeConnection(c, history.FailureMalformed)
 		return
 	}
-	if attempt := &c.exchange.attempt; c.response.isEvents && attempt.FirstToken == 0 && containsToken(c.response.body) {
-		attempt.FirstToken = max(history.ClampDuration(g.getTime()-attempt.Scheduled), 1)
-	}
+	g.recordFirstToken(c.exchange, c.response)
 	switch {
 	case c.response.state != stateDone:
 	case c.response.closing || len(c.unsent) > 0:
 		g.closeConnection(c, history.FailureNone)
 	default:
-		g.endExchange(c, history.FailureNone)
+		g.endRequest(c, history.FailureNone)
 		g.releaseConnection(c)
 	}
 }
@@ -183,53 +203,78 @@ func (g *generator) releaseConnection(c *connection) {
 	c.pool.idle = append(c.pool.idle, c)
 }
 
-func (g *generator) endExchange(c *connection, failure history.Failure) {
-	e := c.exchange
-	if failure == history.FailureReset && !c.wroteRequest {
-		failure = history.FailureConnect
+func (g *generator) recordFirstToken(e *exchange, r *response) {
+	if attempt := &e.attempt; r.isEvents && attempt.FirstToken == 0 && containsToken(r.body) {
+		attempt.FirstToken = max(history.ClampDuration(g.getTime()-attempt.Scheduled), 1)
 	}
+}
+
+// endRequest ends the exchange of an HTTP/1.1 connection.
+func (g *generator) endRequest(c *connection, failure history.Failure) {
+	g.endExchange(c.exchange, c.response, failure)
+	c.exchange = nil
+	c.response = nil
+	c.unsent = nil
+}
+
+// endExchange records the exchange with what has arrived of its response r, which may be nil, and frees r.
+func (g *generator) endExchange(e *exchange, r *response, failure history.Failure) {
 	e.attempt.Failure = failure
 	e.connection = nil
-	c.exchange = nil
-	c.unsent = nil
-	g.acquireResponse(c)
-	interpretResponse(c.response, &e.attempt)
-	g.finishAttempt(e, c.response.retryAfterMs)
-	c.response.reset()
-	g.freeResponses, c.response = append(g.freeResponses, c.response), nil
-}
-
-// acquireResponse gives the connection a parser if it has none: the last one used, whose buffers are in the processor's cache.
-func (g *generator) acquireResponse(c *connection) {
-	if c.response != nil {
-		return
-	} else if last := len(g.freeResponses) - 1; last >= 0 {
-		c.response, g.freeResponses = g.freeResponses[last], g.freeResponses[:last]
-	} else {
-		c.response = new(response)
+	e.stream = nil
+	if r == nil {
+		r = g.acquireResponse()
 	}
+	interpretResponse(r, &e.attempt)
+	g.finishAttempt(e, r.retryAfterMs)
+	r.reset()
+	g.freeResponses = append(g.freeResponses, r)
 }
 
-// closeConnection closes a connection, and ends its exchange, if any, with the failure.
+// acquireResponse returns the last parser that was used, whose buffers are in the processor's cache.
+func (g *generator) acquireResponse() *response {
+	last := len(g.freeResponses) - 1
+	if last < 0 {
+		return new(response)
+	}
+	r := g.freeResponses[last]
+	g.freeResponses = g.freeResponses[:last]
+	return r
+}
+
+// closeConnection closes a connection, and ends its exchanges with the failure.
 func (g *generator) closeConnection(c *connection, failure history.Failure) {
 	g.poller.forget(c.descriptor)
 	_ = unix.Close(c.descriptor) // The descriptor is released whatever the result.
 	g.connections[c.descriptor] = nil
-	if c.exchange != nil {
-		g.endExchange(c, failure)
-	} else if index := slices.Index(c.pool.idle, c); index >= 0 {
-		c.pool.idle = slices.Delete(c.pool.idle, index, index+1)
+	if failure == history.FailureReset && !c.wroteRequest {
+		failure = history.FailureConnect
+	}
+	isClosed := func(other *connection) bool { return other == c }
+	switch {
+	case c.session != nil:
+		c.pool.sessions = slices.DeleteFunc(c.pool.sessions, isClosed)
+		for _, open := range c.session.streams {
+			g.endStream(c.session, open, failure)
+		}
+	case c.exchange != nil:
+		g.endRequest(c, failure)
+	default:
+		c.pool.idle = slices.DeleteFunc(c.pool.idle, isClosed)
 	}
 }
 
-// closeExpired closes the connections whose deadline is at or before the time.
+// closeExpired ends the exchanges and the idle connections whose deadline is at or before now.
 func (g *generator) closeExpired(now int64) {
 	for _, c := range g.connections {
-		if c != nil && c.deadline <= now {
-			if c.exchange != nil { // After an ordinary close, the kernel could still deliver the request once the run has ended.
-				_ = unix.SetsockoptLinger(c.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
-			}
-			g.closeConnection(c, history.FailureTimeout)
+		isSilent := c != nil && c.session != nil && g.expireStreams(c, now)
+		if !isSilent && (c == nil || c.deadline > now) {
+			continue
 		}
+		if c.exchange != nil || c.session != nil {
+			// After an ordinary close, the kernel could still deliver a request once the run has ended.
+			_ = unix.SetsockoptLinger(c.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+		}
+		g.closeConnection(c, history.FailureTimeout)
 	}
 }

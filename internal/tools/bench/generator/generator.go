@@ -2,7 +2,7 @@
 //
 // It is open-loop: a request is sent at its scheduled time however many are unanswered, and its
 // latency counts from that time. One goroutine drives all connections through non-blocking sockets,
-// at the cost of one write and one read a request. It wakes once a tick rather than once a
+// at the cost of one write and one read a request over HTTP/1.1. It wakes once a tick rather than once a
 // response, so a latency reads up to one tick too high.
 package generator
 
@@ -82,10 +82,13 @@ type generator struct {
 	pools    []*pool
 	// connections is indexed by descriptor.
 	connections   []*connection
-	freeResponses []*response
-	timers        eventqueue.Queue[int64, timer]
-	random        *rand.Rand
-	progress      Progress
+	dirtySessions []*connection
+	// hasUnreadInput says that a read of this iteration filled its buffer.
+	hasUnreadInput bool
+	freeResponses  []*response
+	timers         eventqueue.Queue[int64, timer]
+	random         *rand.Rand
+	progress       Progress
 	// reportedCPU is the process's CPU time at the last progress report.
 	reportedCPU time.Duration
 	// created anchors the monotonic clock to the wall clock; tickTime is the start of the current iteration.
@@ -158,7 +161,10 @@ func (g *generator) openConnections(ctx context.Context) error {
 	g.tickTime = g.getTime()
 	for range g.config.Scenario.Client.Connections {
 		for _, p := range g.pools {
-			if c, _ := g.connect(p); c != nil {
+			if len(p.sessions) > 0 {
+				continue
+			}
+			if c, _ := g.connect(p); c != nil && c.session == nil {
 				g.releaseConnection(c)
 			}
 		}
@@ -179,6 +185,7 @@ func (g *generator) runLoop(ctx context.Context) error {
 	var nextSweep int64
 	for more || g.progress.Open > 0 || g.tickTime < g.config.Run.GetEnd() {
 		g.tickTime = g.getTime()
+		g.hasUnreadInput = false
 		busy, err := g.poller.poll(handleEvent)
 		if err != nil {
 			return fmt.Errorf("poll connections: %w", err)
@@ -190,7 +197,8 @@ func (g *generator) runLoop(ctx context.Context) error {
 			// A generator that lags must still give its last tickets the whole drain time.
 			g.drainDeadline = max(g.drainDeadline, g.tickTime+g.config.Scenario.Client.Drain.Microseconds())
 		}
-		busy = g.runDueTimers() || busy || sendCount == maxSendsPerPoll
+		busy = g.runDueTimers() || busy || sendCount == maxSendsPerPoll || g.hasUnreadInput
+		g.flushSessions()
 		if g.tickTime >= start+int64(g.progress.Second+1)*history.Second {
 			g.reportProgress()
 		}
@@ -224,6 +232,8 @@ func (g *generator) runDueTimers() bool {
 		switch _, due := g.timers.Pop(); {
 		case !due.disconnect:
 			g.send(due.exchange)
+		case due.exchange.stream != nil:
+			g.cancelStream(due.exchange.connection, due.exchange.stream, history.FailureDisconnect)
 		case due.exchange.connection != nil:
 			g.closeConnection(due.exchange.connection, history.FailureDisconnect)
 		}

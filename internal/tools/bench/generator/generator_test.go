@@ -74,7 +74,11 @@ func (m *mockGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 }
 
 func startGateway(t *testing.T, handler http.Handler) string {
-	server := httptest.NewServer(handler)
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetHTTP1(getProtocol(t) == scenario.ProtocolHTTP1)
+	server.Config.Protocols.SetUnencryptedHTTP2(getProtocol(t) == scenario.ProtocolHTTP2)
+	server.Start()
 	t.Cleanup(server.Close)
 	return server.URL
 }
@@ -103,7 +107,7 @@ func runLoad(
 	directory := t.TempDir()
 	require.NoError(t, Run(t.Context(), Config{
 		Scenario: &scenario.Scenario{Groups: []scenario.Group{group}, Phases: []scenario.Phase{{Duration: time.Second}},
-			Client: scenario.Client{Connections: 1, Timeout: timeout, Drain: time.Minute}},
+			Client: scenario.Client{Protocol: getProtocol(t), Connections: 1, Timeout: timeout, Drain: time.Minute}},
 		Run:            run,
 		GatewayURLs:    gatewayURLs,
 		APIKeys:        []string{"first", "second"},
@@ -119,7 +123,24 @@ func runLoad(
 	return requests
 }
 
-func TestEveryBehaviorFollowsItsTicketToTheOutcome(t *testing.T) {
+// getProtocol returns the protocol of a subtest of TestLoad.
+func getProtocol(t *testing.T) scenario.Protocol {
+	return scenario.Protocol(strings.Split(t.Name(), "/")[1])
+}
+
+func TestLoad(t *testing.T) {
+	for _, protocol := range []scenario.Protocol{scenario.ProtocolHTTP1, scenario.ProtocolHTTP2} {
+		t.Run(string(protocol), func(t *testing.T) {
+			t.Parallel()
+			t.Run("EveryBehaviorFollowsItsTicketToTheOutcome", testEveryBehaviorFollowsItsTicketToTheOutcome)
+			t.Run("LargeBodiesAreRetriedOnAnotherGateway", testLargeBodiesAreRetriedOnAnotherGateway)
+			t.Run("UnansweredRequestsDoNotHoldBackLaterOnes", testUnansweredRequestsDoNotHoldBackLaterOnes)
+			t.Run("SilentGatewayCausesTimeouts", testSilentGatewayCausesTimeouts)
+		})
+	}
+}
+
+func testEveryBehaviorFollowsItsTicketToTheOutcome(t *testing.T) {
 	t.Parallel()
 	mock := &mockGateway{tickets: make(map[string]mockTicket)}
 	requests := runLoad(t, scenario.Group{RateRPS: 400, Retries: 1, IDs: "uuidv7", Shares: scenario.Shares{
@@ -165,7 +186,7 @@ func TestEveryBehaviorFollowsItsTicketToTheOutcome(t *testing.T) {
 	assert.Len(t, mock.tickets, submittedCount)
 }
 
-func TestLargeBodiesAreRetriedOnAnotherGateway(t *testing.T) {
+func testLargeBodiesAreRetriedOnAnotherGateway(t *testing.T) {
 	t.Parallel()
 	resetting := startGateway(
 		t,
@@ -186,7 +207,7 @@ func TestLargeBodiesAreRetriedOnAnotherGateway(t *testing.T) {
 	assert.Positive(t, retryCount)
 }
 
-func TestUnansweredRequestsDoNotHoldBackLaterOnes(t *testing.T) {
+func testUnansweredRequestsDoNotHoldBackLaterOnes(t *testing.T) {
 	t.Parallel()
 	const requestCount = 50
 	var arrived sync.WaitGroup
@@ -207,7 +228,7 @@ func TestUnansweredRequestsDoNotHoldBackLaterOnes(t *testing.T) {
 	}
 }
 
-func TestSilentGatewayCausesTimeouts(t *testing.T) {
+func testSilentGatewayCausesTimeouts(t *testing.T) {
 	t.Parallel()
 	requests := runLoad(
 		t,

@@ -50,11 +50,21 @@ var ErrBackendRequired = errors.New(
 	"the scenario has requires_backend: pass --backend URL, an OpenAI-compatible server",
 )
 
+// Protocol is the version of HTTP that the generators speak.
+type Protocol string
+
+// The protocols. HTTP/2 is in plaintext, with prior knowledge.
+const (
+	ProtocolHTTP1 Protocol = "http1"
+	ProtocolHTTP2 Protocol = "http2"
+)
+
 // Client configures the generator processes.
 type Client struct {
+	Protocol Protocol `yaml:"protocol"`
 	// Generators is the number of processes on each machine.
 	Generators int `yaml:"generators"`
-	// Connections is the number that each generator opens to each gateway before the run.
+	// Connections is the number that each generator opens to each gateway before the run; at most 1 over HTTP/2.
 	Connections int `yaml:"connections"`
 	// Timeout limits one attempt.
 	Timeout time.Duration `yaml:"timeout"`
@@ -172,10 +182,16 @@ func decodeFile(path string, s *Scenario) (*config.Document, error) {
 // A non-empty traceFile replaces every group's trace file.
 func Load(path, traceFile string) (*Scenario, error) {
 	s := &Scenario{
-		Name:   strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)),
-		Seed:   1,
-		Model:  "sim",
-		Client: Client{Generators: 1, Connections: 8, Timeout: 30 * time.Second, Drain: 30 * time.Second},
+		Name:  strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)),
+		Seed:  1,
+		Model: "sim",
+		Client: Client{
+			Protocol:    ProtocolHTTP1,
+			Generators:  1,
+			Connections: 8,
+			Timeout:     30 * time.Second,
+			Drain:       30 * time.Second,
+		},
 		Limits: history.Limits{RequestTimeout: 10 * time.Minute, LearnerBudget: 2 * time.Millisecond,
 			ClockTolerance: 100 * time.Millisecond, MaxLag: 50 * time.Millisecond},
 	}

@@ -50,6 +50,7 @@ func requireOneOf[T ~string](v validator, field string, value T, allowed ...T) {
 func (s *Scenario) validate(document *config.Document) (err error) {
 	v := validator{document: document, err: &err}
 	client, limits := v.enter("client"), v.enter("limits")
+	requireOneOf(client, "protocol", s.Client.Protocol, ProtocolHTTP1, ProtocolHTTP2)
 	requireRange(client, "generators", s.Client.Generators, 1, maxGenerators)
 	requireRange(client, "connections", s.Client.Connections, 0, 10_000)
 	requireRange(client, "timeout", s.Client.Timeout, time.Millisecond, maxTimeout)
