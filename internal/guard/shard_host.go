@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -56,7 +57,14 @@ func newShardHost(node *Node, id protocol.ShardID) (*shardHost, error) {
 		learnerclient.Config{Addresses: config.Learners, Credentials: config.Credentials, Shard: id,
 			Logger: host.logger, Budget: config.LearnerBudget},
 	)
-	host.state = shardhost.NewState(id, host.archive, host.logger)
+	stateConfig := shardhost.Config{
+		NewLeaderConfig: func() shard.Config {
+			return shard.Config{Seed: rand.Uint64(), GenerationSize: config.GenerationSize, Watchdog: &host.watchdog}
+		},
+		GetCatalog:     node.GetCatalog,
+		StandbyTickets: shardhost.DefaultStandbyTickets,
+	}
+	host.state = shardhost.NewState(id, stateConfig, host.archive, host.logger)
 	host.state.SetStartTime(node.Now())
 	ctx, cancel := context.WithCancel(node.ctx)
 	var scrub sync.WaitGroup

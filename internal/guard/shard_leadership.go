@@ -2,10 +2,8 @@ package guard
 
 import (
 	"context"
-	"math/rand/v2"
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
-	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/guard/shardhost"
 	"github.com/floorguard/floorguard/internal/storage/replication"
 )
@@ -24,9 +22,8 @@ type shardLeadership struct {
 
 func newShardLeadership(host *shardHost, epoch uint64) *shardLeadership {
 	node := host.node
-	config := shard.Config{Seed: rand.Uint64(), GenerationSize: node.config.GenerationSize, Watchdog: &host.watchdog}
 	l := &shardLeadership{
-		Leadership:       host.state.NewLeadership(node.time.getMonotonic(), config, &node.router.Router),
+		Leadership:       host.state.NewLeadership(node.time.getMonotonic(), &node.router.Router),
 		host:             host,
 		epoch:            epoch,
 		workerStateCalls: make(chan chan []dispatch.WorkerState),

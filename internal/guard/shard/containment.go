@@ -139,7 +139,7 @@ func (l *Leader) restartAfterFault(batch *Batch) {
 	l.log.schedulerFault = l.fault
 	l.fault = nil
 	l.sessions.resetAll(batch.Requests)
-	l.resetVolatileState(Spare{})
+	l.resetVolatileState()
 	l.fallbackEnd = minFallbackTime << min(l.faultCount, maxFallbackDoublings)
 	l.faultCount++
 }

@@ -26,6 +26,7 @@ type fixture struct {
 	catalog            *catalog.Catalog
 	committed, working *ledger.Ledger
 	leader             *shard.Leader
+	standby            *shard.Standby // unless nil, it follows the log and wins the next election
 	archive            requestid.Table
 	sessions           map[protocol.Incarnation]*protocol.SessionHeader // the next header of each gateway
 	lastHandle         uint64
@@ -34,6 +35,7 @@ type fixture struct {
 	lastReply          protocol.ShardReply
 	stops              []shard.Stop
 	plantLookupFault   func(*shard.Batch)
+	isRestating        bool // the gateways have not yet restated all their holds
 	faults             []error
 }
 
@@ -92,13 +94,12 @@ func (f *fixture) changeCatalog(change catalog.Change) {
 }
 
 func (f *fixture) elect() {
-	f.config.Spare = shard.Spare{}
-	for range 100 {
-		f.committed.PrepareClone()
-		f.config.Spare.Grow(len(f.committed.GetTickets()))
-	}
 	f.working, f.lastStep, f.sessions = f.committed.Clone(), f.now, map[protocol.Incarnation]*protocol.SessionHeader{}
 	f.leader = shard.NewLeader(f.config, f.working)
+	if f.standby != nil {
+		f.leader = f.standby.Promote()
+		f.standby = nil
+	}
 }
 
 // step runs one step of the leader, commits its entries, and returns the updates in its replies.
@@ -124,6 +125,9 @@ func (f *fixture) step(stopReply *protocol.StopReply, requests ...*shard.Request
 	for _, entry := range output.Entries {
 		header, err := decoder.Begin(entry)
 		require.NoError(f.t, err)
+		if f.standby != nil {
+			require.NoError(f.t, f.standby.Apply(entry, f.catalog))
+		}
 		f.committed.Begin(header)
 		for next := decoder.Next(); next != nil; next = decoder.Next() {
 			require.NoError(f.t, f.committed.Apply(next))
@@ -160,7 +164,7 @@ func (f *fixture) send(gateway protocol.Incarnation, batch protocol.ShardRequest
 		f.lastEpoch++
 		f.sessions[gateway] = &protocol.SessionHeader{Gateway: gateway, Epoch: f.lastEpoch}
 	}
-	batch.SessionHeader, batch.Synchronized = *f.sessions[gateway], true
+	batch.SessionHeader, batch.Synchronized = *f.sessions[gateway], !f.isRestating
 	f.sessions[gateway].Sequence++
 	return f.step(nil, &shard.Request{ShardRequest: batch})
 }

@@ -37,6 +37,7 @@ func (t *ticket) findHolder(from *session, handle uint64) int {
 func (l *Leader) addHolder(from *session, handle uint64, open *ticket) (isDuplicate bool) {
 	state := l.getState(open)
 	isDuplicate = state.Gateway != from.reply.Gateway || state.Handle != handle
+	open.hasImpliedHolder = open.hasImpliedHolder && isDuplicate
 	if isDuplicate && !state.Shared {
 		l.log.selectGateway(from)
 		l.log.append(&record.Attach{Ticket: state.ID})
@@ -101,8 +102,22 @@ func (l *Leader) handleRelease(from *session, release protocol.Release) {
 	l.reviewTicket(open)
 }
 
+// reviewImpliedHolder ends the hold that the log implies, if its gateway is gone or has restated its holds without it.
+func (l *Leader) reviewImpliedHolder(open *ticket) {
+	creator := l.sessions.byGateway[l.getState(open).Gateway]
+	if creator == nil {
+		open.hasImpliedHolder = l.elapsed < resumeGrace
+		return
+	}
+	open.hasImpliedHolder = !creator.synchronized
+	open.heldAt = max(open.heldAt, creator.lastReceivedAt)
+}
+
 // reviewHolders drops ended holds, and cancels the ticket if all its clients have left and one of them cancels.
 func (l *Leader) reviewHolders(open *ticket) {
+	if open.hasImpliedHolder {
+		l.reviewImpliedHolder(open)
+	}
 	if len(open.holders) > 0 && !slices.ContainsFunc(open.holders, func(h holder) bool { return !h.session.expired }) {
 		open.heldAt = l.elapsed - protocol.SessionTimeout // Their silence counts toward resumeGrace.
 	}
@@ -111,8 +126,12 @@ func (l *Leader) reviewHolders(open *ticket) {
 		return
 	}
 	open.heldAt = l.elapsed
-	if slices.ContainsFunc(open.holders, func(h holder) bool { return !h.isAbsent }) {
+	if slices.ContainsFunc(open.holders, func(h holder) bool { return !h.isAbsent && h.isReachable() }) {
 		l.releaseCancellingHolders(open)
+		return
+	}
+	// Until its gateway has restated its holds, it is unknown whether such a holder still has a client.
+	if open.hasImpliedHolder || slices.ContainsFunc(open.holders, func(h holder) bool { return !h.isAbsent }) {
 		return
 	}
 	// A duplicate may not have restated its hold to a new leader yet.

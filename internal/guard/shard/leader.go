@@ -34,12 +34,6 @@ const (
 	maxElapsedStep = 100 * time.Millisecond
 	// evictionInterval lets a quiet shard advance its prune watermark.
 	evictionInterval = 10 * time.Minute
-
-	// A leader that inherits at least BusyTicketCount open tickets is about to get a large backlog.
-	// It admits no best-effort request for recoveryTimePerTicket each, up to maxRecoveryTime, so that
-	// its own time and the workers' slots go to the in-floor part of that backlog.
-	recoveryTimePerTicket = 10 * time.Microsecond
-	maxRecoveryTime       = 400 * time.Millisecond
 )
 
 // Config configures a Leader.
@@ -51,8 +45,6 @@ type Config struct {
 	NewScheduler func() Scheduler
 	// Watchdog ends a step whose scheduler hangs. Without one, the leader uses no goroutine and no clock.
 	Watchdog *Watchdog
-	// Spare is memory that the leader takes over. It changes no decision.
-	Spare Spare
 }
 
 // Leader is the working state of one leadership.
@@ -92,7 +84,6 @@ type volatileState struct {
 	elapsed      time.Duration // the time base of all timers
 	sweepIndex   int
 	lastEviction time.Duration
-	recoveryEnd  time.Duration
 	fallbackEnd  time.Duration
 }
 
@@ -107,21 +98,17 @@ func NewLeader(config Config, working *ledger.Ledger) *Leader {
 		config:   config,
 		ledger:   working,
 		admitter: admission.New(working),
-		log:      logWriter{ledger: working, Draft: &config.Spare.draft, previous: &config.Spare.previous},
+		log:      logWriter{ledger: working, Draft: new(Draft), previous: new(Draft)},
 	}
 	l.reader.leader = l
-	l.resetVolatileState(config.Spare)
+	l.resetVolatileState()
 	return l
 }
 
-func (l *Leader) resetVolatileState(spare Spare) {
+func (l *Leader) resetVolatileState() {
 	l.volatileState = volatileState{
-		scheduler: &isolatedScheduler{freeJobs: spare.jobs},
+		scheduler: new(isolatedScheduler),
 		sessions:  sessionTable{log: &l.log, byGateway: map[protocol.Incarnation]*session{}},
-		tickets:   ticketTable{blocks: spare.ticketBlocks},
-	}
-	if count := l.ledger.GetOpenTicketCount(); count >= BusyTicketCount {
-		l.recoveryEnd = min(time.Duration(count)*recoveryTimePerTicket, maxRecoveryTime)
 	}
 }
 
@@ -154,9 +141,9 @@ func (l *Leader) Step(input Input) *Draft {
 	if l.fault != nil {
 		l.restartAfterFault(input.Batch)
 	}
-	shedFor := max(l.recoveryEnd-l.elapsed, 0)
+	var shedFor time.Duration
 	if l.IsCongested {
-		shedFor = max(shedFor, shedInterval)
+		shedFor = shedInterval
 	}
 	l.sessions.flushReplies(l.IsCongested, shedFor)
 	return l.log.endDraft()
@@ -240,8 +227,7 @@ func (l *Leader) setCatalog(current *catalog.Catalog) {
 		l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.SetCatalog(now, current) })
 	}
 	if isNew {
-		learnerFallback := l.ledger.LearnerFallback
-		l.scheduler.call(func(scheduler Scheduler, _ protocol.Time) { scheduler.SetFallback(learnerFallback) })
+		l.restoreLearnerMode()
 		l.restoreJobs()
 	}
 }

@@ -1,42 +1,132 @@
 package shard_test
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-func TestBusyShardAdmitsOnlyFloorsJustAfterAnElection(t *testing.T) {
-	for openCount, isShedExpected := range map[int]bool{100: false, 2000: true} {
-		f := newFixture(t, shard.DefaultGenerationSize)
-		worker, model := *f.catalog.GetWorker(1), *f.catalog.GetModel(1)
-		worker.Slots = 10_000
-		worker.CapacityRPS = 100_000
-		model.LiveSlots = 10_008
-		model.LiveCapacityRPS = 100_010
-		f.changeCatalog(catalog.Change{Workers: []catalog.Worker{worker}, Models: []catalog.Model{model}})
-		for index := range openCount {
-			f.admit(1, strconv.Itoa(index))
-		}
-		require.Equal(t, openCount, f.committed.GetOpenTicketCount())
-
-		f.now = f.now.Add(time.Second)
-		f.elect()
-		for index := range floorRPS {
-			require.Equal(t, protocol.StateAssigned, f.admit(1, "in-floor-"+strconv.Itoa(index)).State)
-		}
-		require.Equal(t, isShedExpected, f.admit(1, "early").State == protocol.StateRefused)
-		require.Equal(t, isShedExpected, f.lastReply.ShedFor > 0)
-		f.run(shard.IdleTickInterval)
-		require.Equal(t, protocol.StateAssigned, f.admit(1, "late").State)
-		require.Zero(t, f.lastReply.ShedFor)
+func TestBusyShardAdmitsBestEffortInItsFirstStep(t *testing.T) {
+	const openCount = 2000
+	f := newFixture(t, shard.DefaultGenerationSize)
+	worker, model := *f.catalog.GetWorker(1), *f.catalog.GetModel(1)
+	worker.Slots = 10_000
+	worker.CapacityRPS = 100_000
+	model.LiveSlots = 10_008
+	model.LiveCapacityRPS = 100_010
+	f.changeCatalog(catalog.Change{Workers: []catalog.Worker{worker}, Models: []catalog.Model{model}})
+	for index := range openCount {
+		f.admit(1, strconv.Itoa(index))
 	}
+	require.Equal(t, openCount, f.committed.GetOpenTicketCount())
+
+	f.elect()
+	admitted := f.admit(1, "above the floor")
+	require.Equal(t, protocol.StateAssigned, admitted.State)
+	require.Equal(t, protocol.BestEffort, admitted.Class)
+}
+
+// runWithHeartbeats lets time pass while the gateways send empty batches, and returns the updates to them.
+func (f *fixture) runWithHeartbeats(
+	duration time.Duration,
+	gateways ...protocol.Incarnation,
+) (updates []protocol.Update) {
+	for range duration / protocol.SessionHeartbeatInterval {
+		f.run(protocol.SessionHeartbeatInterval)
+		for _, gateway := range gateways {
+			updates = append(updates, f.send(gateway, request{})...)
+		}
+	}
+	return updates
+}
+
+func TestRunningTicketIsHeldByItsCreatorUntilThatHasRestatedItsHolds(t *testing.T) {
+	for _, hasStandby := range []bool{false, true} {
+		f := newFixture(t, shard.DefaultGenerationSize)
+		if hasStandby {
+			f.standby = shard.NewStandby(f.config, f.committed.Clone())
+		}
+		live, dead := f.admit(1, "a"), f.admit(2, "b")
+		f.elect()
+		f.isRestating = true
+		f.runWithHeartbeats(5*time.Second, 1)
+		require.NotEmpty(t, f.stops)
+		for _, stop := range f.stops {
+			require.Equal(t, dead.Decision, stop.Ticket)
+		}
+
+		f.isRestating = false
+		f.runWithHeartbeats(300*time.Millisecond, 1)
+		require.True(t, slices.ContainsFunc(f.stops, func(stop shard.Stop) bool { return stop.Ticket == live.Decision }))
+	}
+}
+
+func TestRetryDoesNotCancelATicketWhoseCreatorHasNotRestatedIt(t *testing.T) {
+	f := newFixture(t, shard.DefaultGenerationSize)
+	f.admit(1, "a")
+	f.elect()
+	f.isRestating = true
+	f.release(2, f.admit(2, "a"), protocol.Release{Reason: protocol.StopCancelBilled})
+	require.Empty(t, f.runWithHeartbeats(3*time.Second, 1, 2), "the cancelling hold must last")
+	require.Empty(t, f.stops)
+
+	f.isRestating = false // The creator's client has left.
+	f.runWithHeartbeats(300*time.Millisecond, 1, 2)
+	require.NotEmpty(t, f.stops)
+	require.Equal(t, protocol.StopCancelBilled, f.stops[0].Reason)
+}
+
+func TestPromotedStandbyKnowsTheSlotsInUseAndRestoresNoJob(t *testing.T) {
+	f := newFixture(t, 2)
+	var restoreCount int
+	config := f.config
+	config.NewScheduler = func() shard.Scheduler {
+		return countingScheduler{dispatch.New(dispatch.Config{}), &restoreCount}
+	}
+	f.admit(1, "before the standby")
+	f.standby = shard.NewStandby(config, f.committed.Clone())
+	for index, kind := range []protocol.ReportKind{protocol.ReportFinished, protocol.ReportRejected, protocol.ReportFinished} {
+		f.report(1, f.admit(1, strconv.Itoa(index)), kind)
+	}
+	f.admit(1, "running")
+	getAssignedCounts := func() (counts []int) {
+		for _, worker := range f.leader.GetScheduler().GetWorkerStates() {
+			counts = append(counts, int(worker.Assigned))
+		}
+		return counts
+	}
+	expected := getAssignedCounts()
+	require.Equal(t, 3, expected[0]+expected[1])
+
+	restoreCount = 0
+	f.elect()
+	f.step(nil)
+	require.Zero(t, restoreCount)
+	require.Equal(t, expected, getAssignedCounts())
+	require.Equal(t, protocol.StateClosed, f.admit(2, "0").State)
+}
+
+type countingScheduler struct {
+	shard.Scheduler
+	restoreCount *int
+}
+
+func (s countingScheduler) Restore(
+	now protocol.Time,
+	job *dispatch.Job,
+	worker protocol.WorkerID,
+	priority protocol.Priority,
+) {
+	*s.restoreCount++
+	s.Scheduler.Restore(now, job, worker, priority)
 }
 
 func TestWatchIsAnsweredOnlyIfTheAssignmentDiffers(t *testing.T) {

@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// sweepPeriod is the time in which the sweep reviews every open ticket.
-	sweepPeriod = 100 * time.Millisecond
+	// sweepPeriod is the time in which the sweep reviews every open ticket, up to maxSweptTickets of them.
+	// With more tickets the period grows, so that the sweep takes a bounded share of the leader's time.
+	sweepPeriod     = 100 * time.Millisecond
+	maxSweptTickets = 200_000
 	// resumeGrace is how long a ticket may lack a holder, as it does after an
 	// election, before it counts as having lost its gateway.
 	resumeGrace = 600 * time.Millisecond
@@ -31,7 +33,8 @@ type stopState struct {
 func (l *Leader) sweepTickets(step time.Duration) {
 	const prefetchDistance = 6
 	states := l.ledger.GetTickets()
-	for count := min(int(int64(len(states))*int64(step)/int64(sweepPeriod))+1, len(states)); count > 0; count-- {
+	dueCount := int(int64(min(len(states), maxSweptTickets))*int64(step)/int64(sweepPeriod)) + 1
+	for count := min(dueCount, len(states)); count > 0; count-- {
 		if l.sweepIndex == len(states) {
 			l.workers.raiseWatermarks()
 			l.sweepIndex = 0
@@ -64,6 +67,7 @@ func (l *Leader) reviewTicket(open *ticket) {
 
 func (l *Leader) reviewAssigned(open *ticket) {
 	state := l.getState(open)
+	isOrphan := len(open.holders) == 0 && !open.hasImpliedHolder && l.elapsed >= resumeGrace
 	switch {
 	case l.workers[state.Worker].isLost:
 		l.failTicket(open, protocol.CodeWorkerLost)
@@ -71,7 +75,7 @@ func (l *Leader) reviewAssigned(open *ticket) {
 		l.sendStop(open, protocol.StopTimeout)
 		l.failTicket(open, protocol.CodeTimeout)
 	case l.elapsed < open.stop.nextAt:
-	case open.stopReason != protocol.StopNone || open.stop.required || len(open.holders) == 0 && l.elapsed >= resumeGrace:
+	case open.stopReason != protocol.StopNone || open.stop.required || isOrphan:
 		l.sendStop(open, open.stopReason)
 	}
 }

@@ -19,12 +19,14 @@ type ticket struct {
 
 // supervision is the part of a ticket that the sweep reads.
 type supervision struct {
-	index       int32 // in the ledger's tickets
-	model       protocol.ModelID
-	queued      bool // the scheduler has it in a queue
-	stopReason  protocol.StopReason
-	holders     []holder // in firstHolder while there is at most one
-	firstHolder [1]holder
+	index  int32 // in the ledger's tickets
+	model  protocol.ModelID
+	queued bool // the scheduler has it in a queue
+	// hasImpliedHolder says that the attempt that created the ticket counts as a holder, but has not said so to this leader.
+	hasImpliedHolder bool
+	stopReason       protocol.StopReason
+	holders          []holder // in firstHolder while there is at most one
+	firstHolder      [1]holder
 	// heldAt is the last time that the sweep saw a holder.
 	heldAt time.Duration
 	// assignment is the current assignment, or 0.

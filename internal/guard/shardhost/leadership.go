@@ -46,17 +46,14 @@ type Leadership struct {
 	commitTimers []StageTimer // of the steps in pipeline that have entries
 }
 
-// NewLeadership starts a leadership on the committed state. It sets config.Shard and config.Spare.
-func (s *State) NewLeadership(monotonic time.Duration, config shard.Config, router *routing.Router) *Leadership {
+// NewLeadership starts a leadership on the committed state.
+func (s *State) NewLeadership(monotonic time.Duration, router *routing.Router) *Leadership {
 	s.stats.StartTime = 0 // A leader applies only new entries, whatever its clock showed at the start.
-	config.Shard = s.id
-	config.Spare = s.spare
-	s.spare = shard.Spare{}
 	l := &Leadership{
 		Confirmed: make(chan struct{}, 1),
 		id:        s.id,
 		router:    router,
-		leader:    shard.NewLeader(config, s.ledger.Clone()),
+		leader:    s.takeLeader(),
 		lastStep:  monotonic,
 	}
 	l.pipeline.SendOutput = router.RouteOutput

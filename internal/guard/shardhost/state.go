@@ -11,6 +11,7 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/replication"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
@@ -24,24 +25,37 @@ type Archive interface {
 	TakeWrittenTable() *requestid.Table
 }
 
+// Config says how a replica leads.
+type Config struct {
+	// NewLeaderConfig is called for each leader and standby. It need not set Shard.
+	NewLeaderConfig func() shard.Config
+	// GetCatalog returns the catalog of the local replica.
+	GetCatalog func() *catalog.Catalog
+	// StandbyTickets is the count of open tickets from which a follower keeps a shard.Standby.
+	StandbyTickets int
+}
+
 // State is a replica's committed state. ReadStats and GetOpenTicketCount are safe for concurrent use.
 // The other methods belong to the goroutine that applies the log.
 type State struct {
 	id      protocol.ShardID
+	config  Config
 	archive Archive
 	logger  *slog.Logger
 
 	ledger  *ledger.Ledger
 	decoder record.Decoder
-	spare   shard.Spare
+	// standby is nil unless the replica follows and has many open tickets.
+	standby          *shard.Standby
+	hasStandbyFailed bool // since the last leadership
 
 	statsMutex sync.Mutex
 	stats      stats.Collector
 }
 
 // NewState returns the state before the first entry.
-func NewState(id protocol.ShardID, archive Archive, logger *slog.Logger) *State {
-	s := &State{id: id, archive: archive, logger: logger}
+func NewState(id protocol.ShardID, config Config, archive Archive, logger *slog.Logger) *State {
+	s := &State{id: id, config: config, archive: archive, logger: logger}
 	s.setLedger(ledger.New())
 	return s
 }
@@ -50,6 +64,7 @@ func (s *State) setLedger(next *ledger.Ledger) {
 	s.statsMutex.Lock()
 	defer s.statsMutex.Unlock()
 	s.ledger = next
+	s.standby = nil
 	next.OnEvict = s.archive.Add
 	s.stats.Reset(next)
 }
@@ -78,6 +93,9 @@ func (s *State) GetOpenTicketCount() int {
 // Apply applies a committed entry. leadership is the one that proposed it, or nil on a follower.
 func (s *State) Apply(index uint64, data []byte, leadership *Leadership) {
 	header, err := s.decoder.Begin(data)
+	if err == nil && leadership == nil {
+		s.updateStandby(data)
+	}
 	if err == nil {
 		s.applyRecords(index, header, leadership)
 	}
@@ -89,9 +107,6 @@ func (s *State) Apply(index uint64, data []byte, leadership *Leadership) {
 	}
 	if leadership != nil {
 		leadership.committedPlansVersion.Store(s.ledger.PlansVersion)
-	} else {
-		s.ledger.PrepareClone()
-		s.spare.Grow(len(s.ledger.GetTickets()))
 	}
 }
 

@@ -48,7 +48,7 @@ func (c *duplicateCheck) addGeneration(number uint64, table *requestid.Table, pr
 // finish checks the tickets that were never evicted, and waits for the result.
 func (c *duplicateCheck) finish(final *ledger.Ledger) error {
 	if final.Generation > 0 {
-		remaining := final.GetClosedTickets().Clone(new(requestid.CloneBuffer))
+		remaining := final.GetClosedTickets().Clone()
 		for _, ticket := range final.GetTickets() {
 			if ticket.ID != 0 {
 				remaining.Put(

@@ -133,8 +133,6 @@ type State struct {
 	ticketsByID, ticketsByKey hashIndex
 	accountsByKey             hashIndex
 
-	cloneTickets    []Ticket
-	cloneBuffer     requestid.CloneBuffer
 	prefetchKeys    []protocol.RequestKey
 	prefetchIndexes []int32
 }
@@ -145,32 +143,22 @@ func New() State {
 		ticketsByID: newHashIndex(1), ticketsByKey: newHashIndex(1), accountsByKey: newHashIndex(1)}
 }
 
-// PrepareClone allocates what the next Clone would.
-func (s *State) PrepareClone() {
-	s.cloneBuffer.Reserve(s.closed)
-	if 2*len(s.cloneTickets) < 3*len(s.tickets) {
-		s.cloneTickets = make([]Ticket, 2*len(s.tickets)) // with room for the backlog of an election
-		clear(s.cloneTickets)
-	}
-}
-
 // Clone returns an independent copy between two entries.
 func (s *State) Clone() State {
 	clone := State{
 		Position:      s.Position,
 		Plans:         s.Plans,
-		tickets:       append(s.cloneTickets[:0], s.tickets...),
+		tickets:       slices.Clone(s.tickets),
 		freeIndexes:   slices.Clone(s.freeIndexes),
 		accounts:      slices.Clone(s.accounts),
 		gateways:      map[protocol.Incarnation]*Gateway{},
-		closed:        s.closed.Clone(&s.cloneBuffer),
+		closed:        s.closed.Clone(),
 		ticketsByID:   s.ticketsByID.clone(),
 		ticketsByKey:  s.ticketsByKey.clone(),
 		accountsByKey: s.accountsByKey.clone(),
 	}
-	s.cloneTickets = nil
 	for _, table := range s.retained {
-		clone.retained = append(clone.retained, table.Clone(new(requestid.CloneBuffer)))
+		clone.retained = append(clone.retained, table.Clone())
 	}
 	for _, gateway := range s.copyGateways() {
 		clone.gateways[gateway.Incarnation] = &gateway
@@ -194,7 +182,7 @@ func (s *State) FindTicketIndex(id protocol.DecisionID) (int32, bool) {
 	return index, index != noIndex
 }
 
-// FindTicket returns an open ticket, or nis.
+// FindTicket returns an open ticket, or nil.
 func (s *State) FindTicket(id protocol.DecisionID) *Ticket {
 	if index, found := s.FindTicketIndex(id); found {
 		return &s.tickets[index]

@@ -39,10 +39,8 @@ func TestCloneIsIndependentOfItsSource(t *testing.T) {
 	}
 	source := requestid.NewTable(0)
 	putRange(source, 0, 100, 1)
-	var buffer requestid.CloneBuffer
-	buffer.Reserve(requestid.NewTable(1000)) // larger than the source needs
-	clone := source.Clone(&buffer)
-	source.Clone(&buffer).Clear()
+	clone := source.Clone()
+	source.Clone().Clear()
 	putRange(clone, 50, 1000, 2)
 	require.Nil(t, source.Get(getKey(100)))
 	require.EqualValues(t, 1, source.Get(getKey(50)).Ticket)

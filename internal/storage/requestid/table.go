@@ -203,26 +203,14 @@ func (t *Table) Prefetch(hash uint64) {
 	}
 }
 
-// CloneBuffer is memory for the index of a Table's next clone. The zero value is empty.
-type CloneBuffer struct{ slots []uint64 }
-
-// Reserve makes room for table's index, and takes the page faults of that now.
-func (b *CloneBuffer) Reserve(table *Table) {
-	if len(b.slots) < len(table.slots) {
-		b.slots = make([]uint64, len(table.slots))
-		clear(b.slots)
-	}
-}
-
-// Clone returns an independent copy, and empties buffer. It copies little besides the index, because a failover waits for it.
-func (t *Table) Clone(buffer *CloneBuffer) *Table {
+// Clone returns an independent copy. It copies little besides the index.
+func (t *Table) Clone() *Table {
 	clone := &Table{
 		chunks:      t.GetChunks(),
 		length:      t.length,
 		sharedCount: len(t.chunks),
-		slots:       append(buffer.slots[:0], t.slots...),
+		slots:       slices.Clone(t.slots),
 	}
-	buffer.slots = nil
 	if last := len(clone.chunks) - 1; last >= 0 {
 		clone.chunks[last] = slices.Clip(clone.chunks[last]) // The clone's next append copies it.
 	}

@@ -23,7 +23,7 @@ func TestTableAndCloneDivergeAtEveryChunkPosition(t *testing.T) {
 	for _, length := range []int{1, chunkEntries - 1, chunkEntries, chunkEntries + 1, maxSmallCapacity} {
 		original := new(Table)
 		shared := appendEntries(original, 1, length)
-		clone := original.Clone(new(CloneBuffer))
+		clone := original.Clone()
 		inOriginal := appendEntries(original, 2, chunkEntries+2)
 		inClone := appendEntries(clone, 3, chunkEntries+2)
 		require.Equal(t, inOriginal, original.CopyEntries()[length:])

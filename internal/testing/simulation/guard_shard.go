@@ -18,18 +18,22 @@ const learnerBudget = 2 * time.Millisecond
 // shardHost is a shard's stateMachine.
 type shardHost struct {
 	*guard
-	replica    *replica
-	id         protocol.ShardID
-	state      *shardhost.State
-	archive    archive
-	inbox      *shardhost.Inbox
-	leadership *shardLeadership
-	handover   routing.HandoverPolicy
+	replica              *replica
+	id                   protocol.ShardID
+	state                *shardhost.State
+	archive              archive
+	inbox                *shardhost.Inbox
+	leadership           *shardLeadership
+	handover             routing.HandoverPolicy
+	hasSchedulerPanicked bool // by injection, and not yet reported
 }
 
 func (g *guard) openShard(id protocol.ShardID) {
 	host := &shardHost{guard: g, id: id, inbox: shardhost.NewInbox(g.InboxLimits)}
-	host.state = shardhost.NewState(id, &host.archive, slog.New(slog.DiscardHandler))
+	config := shardhost.Config{NewLeaderConfig: host.newLeaderConfig, GetCatalog: g.Catalog.Get}
+	// Followers keep a standby always, at times or never.
+	config.StandbyTickets = []int{0, 8, shardhost.DefaultStandbyTickets}[g.Seed%3]
+	host.state = shardhost.NewState(id, config, &host.archive, slog.New(slog.DiscardHandler))
 	g.shards[id] = host
 	host.replica = g.openReplica(id.Group(), host)
 }
@@ -55,13 +59,17 @@ func (h *shardHost) restore(from snapshot) {
 	mustSucceed(h.state.Restore(from.data))
 }
 
-func (h *shardHost) lead(epoch uint64) {
+func (h *shardHost) newLeaderConfig() shard.Config {
 	config := shard.Config{Seed: h.random.Uint64(), GenerationSize: h.GenerationSize}
-	l := &shardLeadership{shardHost: h, epoch: epoch}
 	config.NewScheduler = func() shard.Scheduler {
-		return faultyScheduler{dispatch.New(dispatch.Config{Shard: h.id, Seed: config.Seed}), l}
+		return faultyScheduler{dispatch.New(dispatch.Config{Shard: h.id, Seed: config.Seed}), h}
 	}
-	l.Leadership = h.state.NewLeadership(h.readMonotonic(), config, &h.Router)
+	return config
+}
+
+func (h *shardHost) lead(epoch uint64) {
+	l := &shardLeadership{shardHost: h, epoch: epoch}
+	l.Leadership = h.state.NewLeadership(h.readMonotonic(), &h.Router)
 	l.timer = h.newTimer(l.startStep)
 	h.leadership = l
 	h.wakeLeadership()
@@ -84,12 +92,11 @@ func (h *shardHost) wakeLeadership() {
 type shardLeadership struct {
 	*shardhost.Leadership
 	*shardHost
-	epoch                uint64
-	step                 shardhost.Step
-	timer                *timer
-	hasSchedulerPanicked bool // by injection, and not yet reported
-	isStepping           bool
-	notBefore, nextTick  time.Duration
+	epoch               uint64
+	step                shardhost.Step
+	timer               *timer
+	isStepping          bool
+	notBefore, nextTick time.Duration
 }
 
 // startStep takes the input and reads the archive. Entries may commit while the learner is asked.

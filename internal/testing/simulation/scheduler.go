@@ -9,15 +9,15 @@ import (
 // faultyScheduler is a shard.Scheduler that panics in one of its next calls after a fault is injected.
 type faultyScheduler struct {
 	shard.Scheduler
-	leadership *shardLeadership
+	host *shardHost
 }
 
 // injectPanic panics with the given probability, if a fault is due.
 func (f faultyScheduler) injectPanic(percent int) {
-	l := f.leadership
-	if l.now < l.schedulerFaultUntil && l.drawPercent(percent) {
-		l.schedulerFaultUntil = 0
-		l.hasSchedulerPanicked = true
+	h := f.host
+	if h.leadership != nil && h.now < h.schedulerFaultUntil && h.drawPercent(percent) {
+		h.schedulerFaultUntil = 0
+		h.hasSchedulerPanicked = true
 		panic("injected fault")
 	}
 }
