@@ -77,3 +77,19 @@ The worker keeps free slots idle for the first queued job, because single jobs w
 
 The learner is asked before the guard knows that an attempt is a duplicate, so it found floors used up early: with two duplicates of each request, it was in
 fallback after 0.6 s. Sending it the floor's true state would change the learner's API. The monitor instead scores a label only while all attempts fit the floor.
+
+With four shards on workers that cannot cancel, whole-worker requests pinned other shards' reserved slots, and a contract fell to 98.8% on time. Such a
+request now needs its own shard's lendable slots. Beside whole-worker requests of an assured tenant, about 1 seed in 20 has one late request: a job that
+waited as long as its prediction allowed, and then ran 1.85 times as long. A margin of 2 instead of 1.25 on the prediction doubled the preemptions and left light
+tenants at 92 to 94%. No margin while long jobs exceed their limit changed nothing there. Counting all slots toward a job's length raised useful work from 57% to 62%, but not that rate.
+
+## Outside the slot share
+
+The log first copied the scheduler's demotion. After an outage or a pause of the workers, ordinary requests were then marked (7 on a real cluster, after a pause
+of 400 ms), because stalled jobs filled the share. Asking whether the tenant's mean execution time exceeds the nominal one still marked them: the pause raises that mean too.
+A mean that one job moves by at most 1/128 marks none, and still marks the tenant of long requests in `other-contracts.yaml`.
+
+## CPU
+
+`BenchmarkSubmitAndFinish` on a shared machine, with noise of about 20%: no difference with 40 contracts on 2,000 workers. With 400 small ones, all of whose jobs
+are spread, about 10% more. Spreading cost a quarter more under overload until it was skipped in a saturated pool.

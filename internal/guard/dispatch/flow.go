@@ -34,7 +34,9 @@ type flow struct {
 	progressAt protocol.Time
 	// meanExecution is in seconds; outputFraction is the mean of completion tokens / MaxTokens.
 	meanExecution, outputFraction float64
-	noise                         noise
+	// usualSlotSeconds is the slot time of one job, in a mean that a stall barely moves.
+	usualSlotSeconds float64
+	noise            noise
 	// The mean size of the jobs in meanExecution.
 	meanPromptTokens, meanOutputTokens float32
 
@@ -155,6 +157,14 @@ func (f *flow) isWithinShare(job *Job) bool {
 	}
 }
 
+// recordSlotSeconds adds a completion to usualSlotSeconds. Each one changes it by at most 1/128.
+func (f *flow) recordSlotSeconds(seconds float64) {
+	if f.usualSlotSeconds == 0 {
+		f.usualSlotSeconds = seconds
+	}
+	f.usualSlotSeconds += (min(seconds, 3*f.usualSlotSeconds) - f.usualSlotSeconds) / 256
+}
+
 // isExcessItsOwn reports whether the tenant is the reason why a job is not within the share. Conforming jobs of
 // nominal size always fit it. They seem not to only if an outage or a slow commit has delayed them or their outcomes.
 // In doubt the answer is false, so that P7 covers the job.
@@ -167,5 +177,7 @@ func (f *flow) isExcessItsOwn(now protocol.Time, job *Job) bool {
 	maxTokens := job.getTokensPerSlot(job.Features.Size.MaxTokens)
 	isLongBySize := job.length == lengthLong && maxTokens > untrainedLongTokens
 	completesNothing := getSecondsBetween(f.progressAt, p.lastCompletion) > p.longSeconds
-	return isLongBySize || completesNothing || float64(job.slotCount)*max(job.expected, f.meanExecution) > p.nominal
+	// A stall of the workers raises every prediction for a moment, but by less than twice.
+	isLarge := job.bound > 0 && float64(job.slotCount)*job.expected > 2*p.nominal
+	return isLongBySize || completesNothing || isLarge || f.usualSlotSeconds > shareTolerance*p.nominal
 }

@@ -99,6 +99,11 @@ func TestOnlyTheTenantsOwnUseIsOutsideItsShare(t *testing.T) {
 		first := newJob(assuredTenant, testEpoch)
 		s.Submit(testEpoch, first)
 		s.Finish(testEpoch, first, &protocol.Outcome{CompletionTokens: 16, Execution: test.execution})
+		for range testSlots { // The workers were paused.
+			stalled := newJob(assuredTenant, testEpoch)
+			s.Submit(testEpoch, stalled)
+			s.Finish(testEpoch, stalled, &protocol.Outcome{CompletionTokens: 16, Execution: test.execution + testDeadline})
+		}
 		for index := range test.restoredCount {
 			s.Restore(testEpoch, newJob(assuredTenant, testEpoch), protocol.WorkerID(1+index%32), protocol.PriorityConforming)
 		}

@@ -327,6 +327,9 @@ func (p *pool) recordCompletion(now protocol.Time, job *Job, outcome *protocol.O
 	}
 	f := job.flow
 	f.progressAt = now
+	if job.assignedAt != 0 {
+		f.recordSlotSeconds(float64(job.slotCount) * execution)
+	}
 	if job.priority == protocol.PriorityConforming {
 		f.meanWait += (outcome.WorkerQueue.Seconds() - f.meanWait) / 16
 	}
