@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// tokenTime is the model server's time for each output token.
-	tokenTime = 4 * time.Millisecond
+	// tokenTime is the model server's time for each output token, and longTokenTime that of ModelLong.
+	tokenTime, longTokenTime = 4 * time.Millisecond, 20 * time.Millisecond
 	// defaultMaxTokens applies to a request without max_tokens.
 	defaultMaxTokens = 16
 )
@@ -55,9 +55,16 @@ func (b *Backend) RecordFault(id, phase, kind string, nodes ...string) {
 	b.faults.writeLine(FaultEvent{ID: id, Phase: phase, Kind: kind, Nodes: nodes, Time: time.Now()})
 }
 
+func getTokenTime(model string) time.Duration {
+	if model == ModelLong {
+		return longTokenTime
+	}
+	return tokenTime
+}
+
 // completionRequest is the fields of a request that the model server reads.
 type completionRequest struct {
-	User          string
+	Model, User   string
 	Stream        bool
 	Priority      int
 	MaxTokens     int `json:"max_tokens"`
@@ -148,7 +155,7 @@ func generateTokens(ctx context.Context, w http.ResponseWriter, request *complet
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-time.After(time.Until(prefillEnd.Add(time.Duration(position) * tokenTime))):
+		case <-time.After(time.Until(prefillEnd.Add(time.Duration(position) * getTokenTime(request.Model)))):
 		}
 		if position == 1 {
 			e.FirstToken = time.Now()

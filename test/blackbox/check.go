@@ -233,9 +233,14 @@ func (c *checker) indexRecord() {
 	}
 }
 
+// isSubmission reports whether the attempt sent the request with its original body.
+func isSubmission(a *Attempt) bool {
+	return a.Kind == kindNew || a.Kind == kindRetry || a.Kind == kindDuplicate
+}
+
 // isOffer reports whether the attempt can have counted as a new request.
 func isOffer(a *Attempt) bool {
-	return (a.Kind == kindNew || a.Kind == kindRetry || a.Kind == kindDuplicate) && !a.Replayed
+	return isSubmission(a) && !a.Replayed
 }
 
 // isExempt reports whether the attempt's gateway, or the majority of guards, may have been faulty during it.

@@ -34,9 +34,9 @@ func (c *checker) findConformingTickets() map[string]bool {
 // getServiceTime returns the model server's time to the end of the response, or to a stream's first token.
 func (a *Attempt) getServiceTime() time.Duration {
 	if a.Stream {
-		return a.Prefill + tokenTime
+		return a.Prefill + getTokenTime(a.Model)
 	}
-	return a.Prefill + time.Duration(a.OutputTokens)*tokenTime
+	return a.Prefill + time.Duration(a.OutputTokens)*getTokenTime(a.Model)
 }
 
 // checkDeadlines checks P7 by the client's clock, from before the connection is made. An asynchronous request ends at its logged outcome.

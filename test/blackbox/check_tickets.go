@@ -223,7 +223,13 @@ func (c *checker) checkResolution(t *ticket, h *history) {
 			return slices.Contains(f.nodes, a.Gateway) && a.Sent.Before(f.effective) &&
 				(a.Kind == kindNew || a.Kind == kindRetry)
 		})
-		if !isWorkerLost && !isGatewayLost {
+		// A retry that has the ticket on another gateway when the bound ends has taken it over. That gateway's faults then count.
+		isTakenOver := slices.ContainsFunc(h.attempts, func(a *Attempt) bool {
+			boundEnd := start.Add(resolutionBound)
+			return isSubmission(a) && a.Ticket == t.admit.ID && !slices.Contains(f.nodes, a.Gateway) &&
+				a.Sent.Before(boundEnd) && a.Finished.After(boundEnd)
+		})
+		if !isWorkerLost && (!isGatewayLost || isTakenOver) {
 			continue
 		}
 		for _, e := range h.executions {

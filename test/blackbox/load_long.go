@@ -10,9 +10,9 @@ const (
 	// imageBytes is the size of an image in a prompt, within the default max_request_bytes.
 	imageBytes = 600 << 10
 	// logprobBytes for each token make a response of up to 3.6 MB.
-	logprobBytes = 2 << 10
+	logprobBytes = 10 << 10
 	// maxLongTokens take 2.4 s, so that a stream that is not cancelled overruns cancellationBound.
-	maxLongTokens = 600
+	maxLongTokens = 120
 	// earlyDeparture is when a client leaves a stream whose first token takes longPrefill. The difference
 	// exceeds every Plan.Tolerance in use, so no content can have been in flight.
 	earlyDeparture = 100 * time.Millisecond
