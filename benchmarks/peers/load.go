@@ -17,11 +17,13 @@ import (
 
 const tenantCount = 400
 
-// closedLoop is a load in which each connection starts an exchange when its previous one ends.
+// closedLoop is a load in which each client starts an exchange when its previous one ends.
 type closedLoop struct {
 	name            string
 	addresses       []string
 	connectionCount int
+	// streamCount clients share each connection and its exchange function; 0 is 1.
+	streamCount int
 	// operationsPerExchange is the count of requests that one exchange stands for.
 	operationsPerExchange int
 	// newClient returns the function that makes one exchange on conn.
@@ -42,26 +44,39 @@ func (l *closedLoop) run(ctx context.Context, o *options) (operationCount int, e
 	start := time.Now().Add(o.warmUp)
 	end := start.Add(o.duration)
 	group, ctx := errgroup.WithContext(ctx)
-	for index := range l.connectionCount {
+	streamCount := max(l.streamCount, 1)
+	runClient := func(exchange func() error) (err error) {
+		for sent := time.Now(); err == nil && ctx.Err() == nil && sent.Before(end); sent = time.Now() {
+			err = exchange()
+			mutex.Lock()
+			operationCount += l.operationsPerExchange
+			if time.Now().After(start) && time.Now().Before(end) {
+				latency.Add(time.Since(sent))
+			}
+			mutex.Unlock()
+		}
+		return err
+	}
+	for index := range l.connectionCount / streamCount {
 		group.Go(func() error {
-			time.Sleep(rand.N(o.warmUp/2 + 1))
+			time.Sleep(rand.N(o.warmUp/4 + 1))
 			conn, err := net.Dial("tcp", l.addresses[index%len(l.addresses)])
 			if err != nil {
 				return err
 			}
 			defer func() { _ = conn.Close() }()
-			exchange := l.newClient(conn)
-			err = conn.SetDeadline(end.Add(startTimeout))
-			for sent := time.Now(); err == nil && ctx.Err() == nil && sent.Before(end); sent = time.Now() {
-				err = exchange()
-				mutex.Lock()
-				operationCount += l.operationsPerExchange
-				if time.Now().After(start) && time.Now().Before(end) {
-					latency.Add(time.Since(sent))
-				}
-				mutex.Unlock()
+			if err := conn.SetDeadline(end.Add(startTimeout)); err != nil {
+				return err
 			}
-			return err
+			exchange := l.newClient(conn)
+			var clients errgroup.Group
+			for range streamCount {
+				clients.Go(func() error {
+					time.Sleep(rand.N(o.warmUp/4 + 1))
+					return runClient(exchange)
+				})
+			}
+			return clients.Wait()
 		})
 	}
 	cpuTimes := map[string]time.Duration{}

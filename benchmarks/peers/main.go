@@ -17,7 +17,7 @@ type options struct {
 	directory, executable                      string
 	warmUp, duration, electionTimeout          time.Duration
 	connectionCount, pipelineDepth, trialCount int
-	proxyCount                                 int
+	proxyCount, threadCount, streamCount       int
 }
 
 var benchmarks = map[string]func(context.Context, *options) error{
@@ -29,9 +29,16 @@ func main() {
 	flag.StringVar(&o.executable, "floorguard", "bin/floorguard", "floorguard: the `binary`")
 	flag.DurationVar(&o.warmUp, "warm-up", 4*time.Second, "load before the measurement")
 	flag.DurationVar(&o.duration, "duration", 10*time.Second, "length of the measurement")
-	flag.IntVar(&o.connectionCount, "connections", 0, "client connections (default: 64 for redis, otherwise 8000)")
+	flag.IntVar(&o.connectionCount, "connections", 0, "concurrent requests (default: 64 for redis, otherwise 8000)")
 	flag.IntVar(&o.pipelineDepth, "pipeline", 64, "redis: script calls before each WAITAOF")
 	flag.IntVar(&o.proxyCount, "proxies", 4, "nginx, floorguard: worker or gateway processes")
+	flag.IntVar(&o.threadCount, "threads", 1, "floorguard: GOMAXPROCS of each gateway")
+	flag.IntVar(
+		&o.streamCount,
+		"streams",
+		0,
+		"nginx, floorguard: concurrent requests on each HTTP/2 connection (default: HTTP/1.1)",
+	)
 	flag.IntVar(&o.trialCount, "trials", 20, "etcd: trials of each fault")
 	flag.DurationVar(
 		&o.electionTimeout,

@@ -6,12 +6,16 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math"
 	"net"
+	"net/http"
+	"net/url"
 	"os"
 	"os/user"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/google/uuid"
@@ -29,7 +33,8 @@ const (
 	defaultConnections = 8000
 )
 
-// nginxConfig takes the user, the group, the count of workers, the backend's address and the port. Its limit refuses nothing.
+// nginxConfig takes the user, the group, the count of workers, the backend's address, and the port with its options.
+// Its limit refuses nothing.
 const nginxConfig = `user %s %s; daemon off; worker_processes %d; worker_rlimit_nofile 16384; pid nginx.pid; error_log stderr;
 events { worker_connections 16384; }
 http {
@@ -46,38 +51,88 @@ http {
   }
 }`
 
+var requestBody = `{"model":"sim","max_tokens":16,"messages":[{"role":"user","content":"` +
+	strings.Repeat("word ", 45) + `"}]}`
+
 // newProxyLoad sends chat completions of 300 bytes, each with a request ID, and fails on any status but 200.
 func newProxyLoad(name string, o *options, apiKeys []string) *closedLoop {
-	body := `{"model":"sim","max_tokens":16,"messages":[{"role":"user","content":"` + strings.Repeat("word ", 45) + `"}]}`
+	newClient := newHTTP1Client
+	if o.streamCount > 0 {
+		newClient = newHTTP2Client
+	}
 	return &closedLoop{
 		name:                  name,
 		connectionCount:       cmp.Or(o.connectionCount, defaultConnections),
+		streamCount:           o.streamCount,
 		operationsPerExchange: 1,
 		pidsByRole:            map[string][]int{},
-		newClient: func(conn net.Conn) func() error {
-			reader, tenants := bufio.NewReader(conn), newTenantSource()
-			var request []byte
-			var response fasthttp.Response
-			return func() error {
-				request = fmt.Appendf(
-					request[:0],
-					"POST /v1/chat/completions HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n"+
-						"Idempotency-Key: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
-					apiKeys[tenants.Uint64()],
-					uuid.NewString(),
-					len(body),
-					body,
-				)
-				_, err := conn.Write(request)
-				if err == nil {
-					err = response.Read(reader)
-				}
-				if err == nil && response.StatusCode() != fasthttp.StatusOK {
-					err = fmt.Errorf("status %d: %s", response.StatusCode(), response.Body())
-				}
-				return err
-			}
-		},
+		newClient:             func(conn net.Conn) func() error { return newClient(conn, apiKeys) },
+	}
+}
+
+func newHTTP1Client(conn net.Conn, apiKeys []string) func() error {
+	reader, tenants := bufio.NewReader(conn), newTenantSource()
+	var request []byte
+	var response fasthttp.Response
+	return func() error {
+		request = fmt.Appendf(
+			request[:0],
+			"POST /v1/chat/completions HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n"+
+				"Idempotency-Key: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
+			apiKeys[tenants.Uint64()],
+			uuid.NewString(),
+			len(requestBody),
+			requestBody,
+		)
+		_, err := conn.Write(request)
+		if err == nil {
+			err = response.Read(reader)
+		}
+		if err == nil && response.StatusCode() != fasthttp.StatusOK {
+			err = fmt.Errorf("status %d: %s", response.StatusCode(), response.Body())
+		}
+		return err
+	}
+}
+
+// newHTTP2Client uses Go's client, which writes each header and each body separately. Its result is safe for concurrent use.
+func newHTTP2Client(conn net.Conn, apiKeys []string) func() error {
+	transport := &http.Transport{
+		Protocols:   new(http.Protocols),
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return conn, nil },
+	}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	client, startErr := transport.NewClientConn(context.Background(), "http", conn.RemoteAddr().String())
+	target := &url.URL{Scheme: "http", Host: "localhost", Path: "/v1/chat/completions"}
+	tenants := newTenantSource()
+	var tenantsMutex sync.Mutex
+	return func() error {
+		if startErr != nil {
+			return startErr
+		}
+		tenantsMutex.Lock()
+		apiKey := apiKeys[tenants.Uint64()]
+		tenantsMutex.Unlock()
+		response, err := client.RoundTrip(&http.Request{
+			Method: http.MethodPost,
+			URL:    target,
+			Header: http.Header{
+				"Authorization":   {"Bearer " + apiKey},
+				"Idempotency-Key": {uuid.NewString()},
+				"Content-Type":    {"application/json"},
+			},
+			Body:          io.NopCloser(strings.NewReader(requestBody)),
+			ContentLength: int64(len(requestBody)),
+		})
+		if err != nil {
+			return err
+		}
+		defer func() { _ = response.Body.Close() }()
+		body, err := io.ReadAll(response.Body)
+		if err == nil && response.StatusCode != http.StatusOK {
+			err = fmt.Errorf("status %d: %s", response.StatusCode, body)
+		}
+		return err
 	}
 }
 
@@ -107,10 +162,14 @@ func measureNginx(ctx context.Context, o *options) error {
 	if err != nil {
 		return err
 	}
+	listen := ports[0]
+	if o.streamCount > 0 {
+		listen += " http2"
+	}
 	path := filepath.Join(o.directory, "nginx.conf")
 	if err := os.WriteFile(
 		path,
-		fmt.Appendf(nil, nginxConfig, account.Username, group.Name, o.proxyCount, listener.Addr(), ports[0]),
+		fmt.Appendf(nil, nginxConfig, account.Username, group.Name, o.proxyCount, listener.Addr(), listen),
 		0o600,
 	); err != nil {
 		return err
@@ -151,7 +210,7 @@ func listChildren(parent int) (pids []int, err error) {
 	return pids, err
 }
 
-// measureFloorguard runs the product in nginx's shape: single-threaded gateways, and simulated workers
+// measureFloorguard runs the product in nginx's shape: as many gateways as it has workers, and simulated workers
 // with a constant service time and enough slots that nothing is refused.
 func measureFloorguard(ctx context.Context, o *options) error {
 	const workerCount = 256
@@ -186,7 +245,7 @@ func measureFloorguard(ctx context.Context, o *options) error {
 			ServiceTimeMS:     float64(backendDelay.Milliseconds()),
 			Warnings:          os.Stderr,
 			ExtraArguments: map[string][]string{
-				"gateway": {"--gomaxprocs=1"},
+				"gateway": {fmt.Sprint("--gomaxprocs=", o.threadCount)},
 				"worker": {"--gomaxprocs=1", "--prefill-share=0", "--noise-sigma=0",
 					"--tail-probability=0", "--worker-spread=0", "--phase-spread=0", "--drift=0", "--contention=0"},
 			},
