@@ -38,7 +38,7 @@ Onsets of `slow-workers.yaml` with hidden tokens; each row has 900 to 2,400 seed
 | Short jobs go to the least recently tested workers | 7.8 to 8.0 | 3.6 to 4.4% |
 
 About 70 settings stayed at or above 3.4%. Of 7.6 late jobs, 7.3 start before any job on their worker could be overdue, so only tokens can do much better:
-with them, 0 of 1,000 runs fail. Six of six runs on a real cluster passed with hidden tokens. The neighbour helps only where workers share a process.
+with them, 0 of 1,000 runs fail. All 12 runs on a real cluster passed with hidden tokens. The neighbour helps only where workers share a process.
 
 On 2,000 workers, a quarter of which turn slow, contracts of 250 requests/s lose 7.0 requests for each 1,000/s, against 14.0 before. Large ones lose 13.4, as before.
 

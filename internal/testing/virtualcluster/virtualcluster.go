@@ -61,6 +61,7 @@ func New(config Config) *Cluster {
 	c := &Cluster{Now: Epoch, Random: rand.New(rand.NewPCG(config.Seed, 0)), config: config}
 	limits := core.DefaultLimits()
 	limits.ResultCacheBytes = 0
+	limits.ResultRetention = 0 // No gateway acknowledges results, so retained ones would fill MaxUnfetchedBytes.
 	var incarnation protocol.Incarnation
 	c.host = core.NewHost(limits, func() protocol.Incarnation {
 		incarnation++
