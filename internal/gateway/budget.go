@@ -77,10 +77,12 @@ func (a *account) countLargeBody(window protocol.Window) (isWithinFloors bool) {
 // lane belongs to the tenant alone. The best-effort pool is shared, and a tenant may hold no more
 // of its bytes or its requests than remain free, so a flood leaves room for others.
 type charge struct {
-	gateway   *gateway
-	account   *account
-	inFloor   bool
-	byteCount int64
+	gateway *gateway
+	account *account
+	inFloor bool
+	// isMultiplexed says that the request is an HTTP/2 stream, which holds no connection of its own.
+	isMultiplexed bool
+	byteCount     int64
 }
 
 // IsUnthrottled implements httpserver.Reserver. A contract entitles its tenant to the bandwidth of one floor of bodies
@@ -106,6 +108,9 @@ func (c *charge) Reserve(byteCount int) bool {
 // add changes the counters of the charge's lane.
 func (c *charge) add(byteCount, requestCount int64) (withinLimit bool) {
 	config := &c.gateway.config
+	if c.isMultiplexed {
+		requestCount = 0
+	}
 	freeRequests := c.gateway.getRequestLimit() - c.gateway.requestCount.Add(requestCount)
 	if c.inFloor {
 		return c.account.inFloorBytes.Add(byteCount) <= c.account.inFloorLimit.Load()
@@ -146,5 +151,5 @@ func (c *charge) release() {
 func (c *charge) hasBestEffortRoom() bool {
 	g := c.gateway
 	return c.account.bestEffortBytes.Load()+2*c.byteCount <= g.config.BestEffortBytes-g.bestEffortBytes.Load() &&
-		c.account.bestEffortRequests.Load() < g.getRequestLimit()-g.requestCount.Load()
+		(c.isMultiplexed || c.account.bestEffortRequests.Load() < g.getRequestLimit()-g.requestCount.Load())
 }

@@ -61,7 +61,8 @@ var (
 	errOverloaded = newCauseError(
 		protocol.CodeOverloaded,
 		http.StatusTooManyRequests,
-		"no spare capacity for a request that is best-effort or above the contract's floor; retry later",
+		"no spare capacity for a request that is best-effort or above the contract's floor; retry later. "+
+			"An earlier request with the same Idempotency-Key is not affected, and may have run",
 	)
 	errUnavailable = newCauseError(
 		protocol.CodeGuardUnavailable,

@@ -188,6 +188,7 @@ func Run(ctx context.Context, config Config) error {
 	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	touchHeap(heapBallastBytes + heapBallastBytes/2)
 	config.Ops.SetReadiness(g.checkReadiness)
+	config.Ops.SetWeight(g.getWeight)
 	if config.EnableFaultInjection {
 		config.Ops.HandleFault(g.setFault)
 	}
@@ -306,6 +307,12 @@ func (g *gateway) checkReadiness() error {
 	}
 	g.wasReady.Store(true)
 	return nil
+}
+
+func (g *gateway) getWeight() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.machine.GetWeight()
 }
 
 func (g *gateway) drain() {

@@ -51,6 +51,7 @@ func (g *gateway) RefuseRequest(conn httpserver.Exchange, err error) {
 // ServeRequest implements httpserver.Handler.
 func (g *gateway) ServeRequest(conn httpserver.Exchange) {
 	x := &exchange{conn: conn, charge: charge{gateway: g}, view: g.view.Load()}
+	x.isMultiplexed = conn.GetConn().IsMultiplexed()
 	if failure := x.route(); failure != nil {
 		if x.account == nil {
 			conn.SetAccount(nil)

@@ -94,11 +94,15 @@ func registerMetrics(g *gateway) *metrics {
 	)
 	addGauge(
 		"best_effort_limit",
-		"Limit on undecided best-effort attempts, for the most congested shard; 8192 without congestion.",
+		"Credit for unacknowledged attempts, for the most congested shard; 8192 while none waits for it.",
 		func() float64 {
 			return float64(getStatistics().BestEffortLimit)
 		},
 	)
+	addGauge("delay_seconds", "Recent mean of the wait for this process plus the round trip to a leader.", func() float64 {
+		return getStatistics().Delay.Seconds()
+	})
+	addGauge("weight", "Weight for load balancers, from 1 to 100.", func() float64 { return float64(g.getWeight()) })
 	addGauge("catalog_age_seconds", "Age of the catalog; from 1 s the gateway answers guard_unavailable.", func() float64 {
 		return g.getClusterTime().Sub(g.view.Load().catalog.Time).Seconds()
 	})

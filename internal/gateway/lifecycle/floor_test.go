@@ -57,7 +57,7 @@ func TestKeyedRequestIsShedOnlyIfItsIDIsFree(t *testing.T) {
 			require.Equal(t, []uint64{request.Attempt.Handle}, h.takeAttemptHandles())
 			h.update(request, protocol.Update{State: protocol.StateQueued, Replayed: true})
 			require.Equal(t, phaseHolding, request.phase)
-			require.Zero(t, h.sessions[0].lookupLane.count)
+			require.Zero(t, h.sessions[0].lookupQuota.count)
 		}
 	}
 }
@@ -66,15 +66,37 @@ func TestKeyedFloodHasBoundedLookupsAndLeavesRoom(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	h.startShedding(bestEffortTenant)
 	h.startShedding(assuredTenant)
-	h.sessions[0].lane.limit = minLaneLimit // as under a standing delay
-	for range laneCapacity {
+	for range maxQuota {
 		h.Submit(h.time, newRequest(bestEffortTenant))
 	}
 	h.submit(newRequest(assuredTenant))
 	sent := h.takeItems()
 	require.Empty(t, sent.Attempts)
-	require.Len(t, sent.Queries, minLookupLimit/2+1)
-	require.Len(t, h.finished, laneCapacity-minLookupLimit/2)
+	require.Len(t, sent.Queries, maxKeyLookups/2+1)
+	require.Len(t, h.finished, maxQuota-maxKeyLookups/2)
+}
+
+func TestRetryThatWaitedInItsSocketIsLookedUp(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	retry := newRequest(bestEffortTenant)
+	retry.InputAge = h.config.DecisionTimeout
+	h.submit(retry)
+	require.Equal(t, []protocol.Query{retry.newKeyQuery()}, h.takeItems().Queries)
+}
+
+func TestRetryOfAnUnheldTicketPassesItsTenantsFlood(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	h.startShedding(bestEffortTenant)
+	for range maxKeyLookups {
+		h.Submit(h.time, newRequest(bestEffortTenant))
+	}
+	h.headers[0].UnheldKeys = []protocol.RequestKey{newRequest(bestEffortTenant).getKey()}
+	h.sendReply(0)
+	h.headers[0].UnheldKeys = nil
+	h.runFor(5 * time.Millisecond)
+	retry, duplicate := h.submit(newRequest(bestEffortTenant)), h.submit(newRequest(bestEffortTenant))
+	require.Equal(t, []uint64{retry.Attempt.Handle}, h.takeAttemptHandles())
+	require.Equal(t, VerdictShed, duplicate.Verdict)
 }
 
 func TestGatewayThatCannotReceiveStopsUsingTheFloor(t *testing.T) {

@@ -125,7 +125,7 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 			s.termAt = m.now
 			s.failureCount = 0
 			s.directUntil = 0
-			s.window = sendWindow{}
+			s.credit.limitsInFloor = false
 			m.preferDirectRoute(s)
 			if leader.Member == guard.member {
 				guard.avoidUntil = 0

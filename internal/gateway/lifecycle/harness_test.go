@@ -13,6 +13,7 @@ import (
 
 const (
 	clusterEpoch     = protocol.Time(1_800_000_000 * 1e6)
+	testCredit       = 64
 	assuredTenant    = protocol.TenantID(1)
 	bestEffortTenant = protocol.TenantID(2)
 	lightTenant      = protocol.TenantID(3)
@@ -312,6 +313,7 @@ func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.
 			h.headers[batch.Shard] = &protocol.ShardReply{
 				SessionHeader: protocol.SessionHeader{Shard: batch.Shard, Gateway: batch.Gateway, Epoch: batch.Epoch},
 				FlushInterval: h.flushInterval,
+				Credit:        testCredit,
 			}
 		}
 		h.headers[batch.Shard].Received = batch.Sequence + 1

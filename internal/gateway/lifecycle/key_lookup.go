@@ -1,6 +1,9 @@
 package lifecycle
 
 import (
+	"maps"
+	"time"
+
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
 )
@@ -9,10 +12,9 @@ import (
 // would shed it, it first sends a Query under the request's Handle. That costs the leader a lookup, but no log record,
 // learner call or scheduling. The request is shed if its ID is free, and otherwise follows as an Attempt.
 
-// minLookupLimit is the least limit of a shard's lookup lane. Above it, the lane has the limit of the best-effort
-// attempts, so that a flood of lookups cannot build a queue. It lets a tenant look up 2,500 keys a second through one
-// gateway at a round trip of 50 ms.
-const minLookupLimit = 256
+// maxKeyLookups limits a shard's unanswered lookups. Beyond it, a flood's keyed requests are refused at once, like
+// its others, with an answer that says nothing about the key.
+const maxKeyLookups = 64
 
 type lookupState uint8
 
@@ -22,11 +24,9 @@ const (
 	lookupFound               // the request ID is taken, and the request is sent as an Attempt
 )
 
-// startKeyLookup moves a request that would be shed to the lookup lane, and reports whether it did.
+// startKeyLookup makes a request that would be shed a lookup, and reports whether it did.
 func (s *session) startKeyLookup(request *Request) bool {
-	request.leaveLane()
-	s.lookupLane.limit = max(s.lane.limit, minLookupLimit)
-	if request.Attempt.GeneratedID || !s.lookupLane.enter(request) {
+	if request.Attempt.GeneratedID || !s.lookupQuota.addRequest(request, maxKeyLookups) {
 		return false
 	}
 	request.lookup = lookupPending
@@ -42,10 +42,9 @@ func (r *Request) newKeyQuery() protocol.Query {
 	}
 }
 
-// handleKeyLookup takes the answer to newKeyQuery. The request stays in the lookup lane until its decision, so that the
-// lane also bounds a flood of duplicates.
+// handleKeyLookup takes the answer to newKeyQuery. The request stays in the lookup quota until its decision, so that the
+// quota also bounds a flood of duplicates.
 func (m *Machine) handleKeyLookup(request *Request, update *protocol.Update) {
-	m.sampleDelay(request)
 	if isOpen(update.State) || update.State == protocol.StateClosed && !update.Outcome.FreesRequestID() {
 		request.lookup = lookupFound
 		m.restateRequest(request)
@@ -54,8 +53,24 @@ func (m *Machine) handleKeyLookup(request *Request, update *protocol.Update) {
 	m.finishRequest(request, VerdictShed)
 }
 
-// sampleDelay tells the delay control of a request that the leader has answered.
-func (m *Machine) sampleDelay(request *Request) {
-	// isBacklogged handles longer waits. They may be one flooding client's, and must not lower every tenant's limit.
-	request.session.delayControl.addSample(min(request.InputAge, m.targetDelay), m.now-request.ReceivedAt)
+// recordUnheldKeys takes ShardReply.UnheldKeys. Each stays valid for a few of its repetitions.
+func (m *Machine) recordUnheldKeys(keys []protocol.RequestKey) {
+	for _, key := range keys {
+		m.unheldKeys[key] = m.now + protocol.SessionTimeout
+	}
+}
+
+func (m *Machine) expireUnheldKeys() {
+	maps.DeleteFunc(m.unheldKeys, func(_ protocol.RequestKey, expiry time.Duration) bool { return expiry <= m.now })
+}
+
+// takeUnheldKey reports whether the request retries a ticket that fails without it. One retry for each announcement does.
+func (m *Machine) takeUnheldKey(request *Request) bool {
+	if len(m.unheldKeys) == 0 {
+		return false
+	}
+	key := request.getKey()
+	_, isUnheld := m.unheldKeys[key]
+	delete(m.unheldKeys, key)
+	return isUnheld
 }

@@ -91,8 +91,10 @@ type Output interface {
 type Statistics struct {
 	Sessions, RouteTimeouts, Batches, Subscriptions, WorkerDials uint64
 	OpenRequests, WorkerLinks                                    int
-	// BestEffortLimit is the lowest limit on undecided best-effort attempts among the shards.
+	// BestEffortLimit is the lowest credit among the shards that have best-effort attempts waiting for it, or maxQuota.
 	BestEffortLimit int
+	// Delay is ShardRequest.Delay.
+	Delay time.Duration
 }
 
 // Machine is one gateway incarnation's state.
@@ -124,14 +126,14 @@ type Machine struct {
 	// undecided lists unanswered attempts in Handle order; each tick drops the answered ones.
 	undecided []*Request
 	// waiting lists the requests that have a timer; each tick drops the others.
-	waiting   []*Request
-	queryLane lane
+	waiting    []*Request
+	queryQuota quota
 	// targetDelay is the queueing delay in admission above which best-effort attempts are shed.
 	targetDelay time.Duration
 	shedHints   map[poolKey]shedHint
-	// delayedCount counts the best-effort requests that waited for targetDelay in their sockets, until delayedIntervalEnd.
-	delayedCount       int
-	delayedIntervalEnd time.Duration
+	// unheldKeys has the expiry of each key from ShardReply.UnheldKeys.
+	unheldKeys map[protocol.RequestKey]time.Duration
+	delay      delayMeter
 
 	lastCall uint64
 	calls    handleTable
@@ -146,7 +148,7 @@ type Machine struct {
 // New returns a Machine, which at once asks output to connect to config.Guards.
 func New(config Config, output Output) *Machine {
 	m := &Machine{config: config, output: output, catalog: &catalog.Catalog{},
-		requests: newHandleTable(), queryLane: newLane(), targetDelay: maxTargetDelay, shedHints: map[poolKey]shedHint{},
+		requests: newHandleTable(), queryQuota: newQuota(), unheldKeys: map[protocol.RequestKey]time.Duration{}, targetDelay: maxTargetDelay, shedHints: map[poolKey]shedHint{},
 		calls: newHandleTable(), links: newLinkPool(output, config.MaxWorkerLinks)}
 	for _, address := range config.Guards {
 		m.addGuard(&Guard{Address: address, configured: true})
@@ -168,9 +170,12 @@ func (m *Machine) GetStatistics() Statistics {
 	m.statistics.OpenRequests = m.requests.count
 	m.statistics.WorkerLinks = len(m.links.all)
 	m.statistics.WorkerDials = m.links.dialCount
-	m.statistics.BestEffortLimit = laneCapacity
+	m.statistics.BestEffortLimit = maxQuota
+	m.statistics.Delay = m.delay.mean
 	for _, s := range m.sessions {
-		m.statistics.BestEffortLimit = min(m.statistics.BestEffortLimit, s.lane.limit)
+		if s.credit.getBestEffortRoom(0) < len(s.pending.bestEffort) {
+			m.statistics.BestEffortLimit = min(m.statistics.BestEffortLimit, s.credit.getLimit())
+		}
 	}
 	return m.statistics
 }
@@ -207,6 +212,7 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 }
 
 func (m *Machine) runTick() {
+	m.measureDelay()
 	m.tickGuards()
 	m.tickFollower()
 	m.tickRequests()

@@ -25,134 +25,147 @@ func (h *harness) submitAged(tenant protocol.TenantID, age time.Duration) *Reque
 	return request
 }
 
-// runWithBottleneck offers one in-floor and offeredCount best-effort requests each millisecond to a leader that
-// decides decidedCount, in order, after latency. It returns the mean in-floor delay and the count of shed requests.
-func (h *harness) runWithBottleneck(
-	queue *[]*Request,
-	duration, latency time.Duration,
-	offeredCount, decidedCount int,
-) (meanDelay time.Duration, shedCount int) {
-	var inFloorCount time.Duration
-	for end := h.time + duration; h.time < end; h.runFor(time.Millisecond) {
-		for index := range 1 + offeredCount {
-			request := h.submitAged(min(assuredTenant+protocol.TenantID(index), bestEffortTenant), 0)
-			if request.phase != phaseFinished {
-				*queue = append(*queue, request)
-			} else {
-				require.Equal(h.t, []any{bestEffortTenant, VerdictShed}, []any{request.Attempt.Tenant, request.Verdict})
+// bottleneck is a leader that decides the batches in order.
+type bottleneck struct {
+	*harness
+	queue  []sentBatch
+	sentAt []time.Duration
+	budget int
+}
+
+func newBottleneck(t *testing.T) *bottleneck {
+	h := newHarness(t, 1, RouteAuto)
+	h.targetDelay = getTargetDelay(&catalog.Plan{Contracts: []catalog.Contract{{Deadline: 300 * time.Millisecond}}})
+	h.probeDelays[h.guards[0]] = time.Millisecond // Only runLoad acknowledges batches.
+	h.batches = nil
+	return &bottleneck{harness: h}
+}
+
+// runLoad offers one in-floor and offeredCount best-effort requests each millisecond, of which the leader decides
+// decidedCount, after latency. It returns the mean in-floor delay and the count of shed requests.
+func (b *bottleneck) runLoad(duration, latency time.Duration, offeredCount, decidedCount int) (time.Duration, int) {
+	var delaySum, inFloorCount time.Duration
+	var shedCount int
+	for end := b.time + duration; b.time < end; b.runFor(time.Millisecond) {
+		b.submitAged(assuredTenant, 0)
+		for range offeredCount {
+			b.submitAged(bestEffortTenant, 0)
+		}
+		for _, batch := range b.batches {
+			b.queue = append(b.queue, batch)
+			b.sentAt = append(b.sentAt, b.time)
+		}
+		b.budget += decidedCount
+		for len(b.queue) > 0 && b.time-b.sentAt[0] >= latency && decidedCount > 0 && len(b.queue[0].Attempts) <= b.budget {
+			b.decideOldestBatch()
+		}
+		if len(b.queue) == 0 || b.time-b.sentAt[0] < latency {
+			b.budget = min(b.budget, decidedCount)
+		}
+		for _, request := range b.finished {
+			switch {
+			case request.Attempt.Tenant == assuredTenant:
+				require.Equal(b.t, VerdictAnswered, request.Verdict)
+				delaySum += request.DecidedAt - request.ReceivedAt
+				inFloorCount++
+			case request.Verdict != VerdictAnswered:
+				require.Equal(b.t, VerdictShed, request.Verdict)
 				shedCount++
 			}
 		}
-		var updates []protocol.Update
-		for ; len(updates) < decidedCount && len(*queue) > 0 && h.time-(*queue)[0].ReceivedAt >= latency; *queue = (*queue)[1:] {
-			request := (*queue)[0]
-			updates = append(updates, protocol.Update{Handle: request.Attempt.Handle, Decision: 1, State: protocol.StateClosed})
-			if request.Attempt.Tenant == assuredTenant {
-				meanDelay, inFloorCount = meanDelay+h.time-request.ReceivedAt, inFloorCount+1
-			}
-		}
-		h.sendReply(0, updates...)
-		h.batches, h.finished = nil, nil
+		b.batches = nil
+		b.finished = nil
 	}
-	return meanDelay / max(inFloorCount, 1), shedCount
+	return delaySum / max(inFloorCount, 1), shedCount
+}
+
+func (b *bottleneck) decideOldestBatch() {
+	var updates []protocol.Update
+	for _, attempt := range b.queue[0].Attempts {
+		updates = append(updates, protocol.Update{Handle: attempt.Handle, Decision: 1, State: protocol.StateClosed})
+	}
+	b.budget -= len(updates)
+	b.headers[0].Received = b.queue[0].Sequence + 1
+	b.sendReply(0, updates...)
+	b.queue = b.queue[1:]
+	b.sentAt = b.sentAt[1:]
 }
 
 func TestBottleneckShedsBestEffortUntilItEnds(t *testing.T) {
-	h := newHarness(t, 1, RouteAuto)
+	b := newBottleneck(t)
 	const latency = 5 * time.Millisecond
-	var queue []*Request
-	h.runWithBottleneck(&queue, 2*time.Second, latency, 12, 5)
-	delay, shedCount := h.runWithBottleneck(&queue, 3*time.Second, latency, 12, 5)
-	require.Less(t, delay, latency+2*h.targetDelay)
-	require.InDelta(t, 8*3000, shedCount, 1200, "only the excess is shed")
+	b.runLoad(2*time.Second, latency, 12, 5)
+	delay, shedCount := b.runLoad(40*time.Second, latency, 12, 5)
+	require.Less(t, delay, latency+2*b.targetDelay)
+	require.InDelta(t, 8*40_000, shedCount, 1200, "only the excess is shed")
 
-	h.runWithBottleneck(&queue, time.Second, latency, 12, 50)
-	_, shedCount = h.runWithBottleneck(&queue, time.Second, latency, 12, 50)
+	b.runLoad(time.Second, latency, 12, 50)
+	_, shedCount = b.runLoad(time.Second, latency, 12, 50)
 	require.Zero(t, shedCount)
 }
 
 func TestLatencyWithoutQueueingShedsNothing(t *testing.T) {
-	h := newHarness(t, 1, RouteAuto)
-	var queue []*Request
-	h.runWithBottleneck(&queue, time.Second, 80*time.Millisecond, 0, 50)
-	_, shedCount := h.runWithBottleneck(&queue, 3*time.Second, 80*time.Millisecond, 12, 50)
+	b := newBottleneck(t)
+	b.runLoad(time.Second, 80*time.Millisecond, 0, 50)
+	_, shedCount := b.runLoad(3*time.Second, 80*time.Millisecond, 1, 50)
 	require.Zero(t, shedCount, "a slow commit")
 
-	_, shedCount = h.runWithBottleneck(&queue, 60*time.Millisecond, 0, 12, 0)
-	_, laterCount := h.runWithBottleneck(&queue, time.Second, 80*time.Millisecond, 12, 50)
-	require.Zero(t, shedCount+laterCount, "an election")
+	_, shedCount = b.runLoad(time.Second, 10*time.Millisecond, 12, 50)
+	_, electionCount := b.runLoad(90*time.Millisecond, 0, 12, 0)
+	_, laterCount := b.runLoad(time.Second, 10*time.Millisecond, 12, 50)
+	require.Zero(t, shedCount+electionCount+laterCount, "an election")
 }
 
-func TestBaselineFollowsASlowerCommitButNotAQueue(t *testing.T) {
-	h := newHarness(t, 1, RouteAuto)
-	const latency = 5 * time.Millisecond
-	var queue []*Request
-	h.runWithBottleneck(&queue, time.Second, latency, 0, 3)
-	h.runWithBottleneck(&queue, 4*baselinePeriod, latency, 4, 3)
-	control := &h.sessions[0].delayControl
-	require.Less(t, min(control.periodFastest, control.previousFastest), latency+2*time.Millisecond)
-
-	h.runWithBottleneck(&queue, 3*baselinePeriod, 80*time.Millisecond, 2, 50)
-	_, shedCount := h.runWithBottleneck(&queue, time.Second, 80*time.Millisecond, 2, 50)
-	require.Zero(t, shedCount)
+func TestBurstOnAnIdleGatewayIsNotShed(t *testing.T) {
+	b := newBottleneck(t)
+	_, shedCount := b.runLoad(30*time.Millisecond, 5*time.Millisecond, 100, 200)
+	_, laterCount := b.runLoad(100*time.Millisecond, 5*time.Millisecond, 0, 200)
+	require.Zero(t, shedCount+laterCount)
+	require.Zero(t, b.sessions[0].attemptQuota.count)
 }
 
 func TestJitterShedsNothing(t *testing.T) {
-	h := newHarness(t, 1, RouteAuto)
-	h.targetDelay = getTargetDelay(&catalog.Plan{Contracts: []catalog.Contract{{Deadline: 300 * time.Millisecond}}})
-	var queue []*Request
-	h.runWithBottleneck(&queue, time.Second, 15*time.Millisecond, 0, 50)
+	b := newBottleneck(t)
+	b.runLoad(time.Second, 15*time.Millisecond, 0, 50)
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 20 {
-		_, shedCount := h.runWithBottleneck(
-			&queue,
-			300*time.Millisecond,
-			time.Duration(30+random.IntN(20))*time.Millisecond,
-			3,
-			20,
-		)
-		_, stalledCount := h.runWithBottleneck(&queue, time.Duration(random.IntN(100))*time.Millisecond, 0, 3, 0)
+		_, shedCount := b.runLoad(300*time.Millisecond, time.Duration(30+random.IntN(20))*time.Millisecond, 3, 20)
+		_, stalledCount := b.runLoad(time.Duration(random.IntN(100))*time.Millisecond, 0, 3, 0)
 		require.Zero(t, shedCount+stalledCount)
 	}
 }
 
 func TestSocketBacklogShedsBestEffortAtOnce(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
-	for range 2 {
-		for range maxDelayedRequests {
-			h.submitAged(bestEffortTenant, 2*h.targetDelay)
-		}
-		h.submitAged(assuredTenant, 2*h.targetDelay)
-		h.submitAged(bestEffortTenant, h.targetDelay)
-		require.Empty(t, h.finished)
-		require.Equal(t, VerdictShed, h.submitAged(bestEffortTenant, 2*h.targetDelay).Verdict)
-		h.runFor(controlInterval)
-		h.finished = nil
+	for range backloggedQuota / 2 {
+		h.submitAged(bestEffortTenant, 2*h.targetDelay)
 	}
+	h.submitAged(assuredTenant, 2*h.targetDelay)
+	h.submitAged(lightTenant, 2*h.targetDelay)
+	h.submitAged(bestEffortTenant, h.targetDelay)
+	require.Empty(t, h.finished)
+	require.Equal(t, VerdictShed, h.submitAged(bestEffortTenant, 2*h.targetDelay).Verdict)
 }
 
-func TestOneClientsBacklogDoesNotLowerTheLimit(t *testing.T) {
+func TestDelayShowsStallsWithoutTrafficAndRecovers(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
-	for range 100 {
-		for _, request := range []*Request{h.submitAged(bestEffortTenant, 800*time.Millisecond),
-			h.submitAged(assuredTenant, 0), h.submitAged(assuredTenant, 0), h.submitAged(assuredTenant, 0)} {
-			h.update(request, protocol.Update{State: protocol.StateClosed})
-		}
-		h.runFor(10 * time.Millisecond)
+	for range 20 {
+		h.pause(80 * time.Millisecond)
 	}
-	require.Equal(t, laneCapacity, h.GetStatistics().BestEffortLimit)
+	require.Greater(t, h.getLastBatch().Delay, 30*time.Millisecond)
+	h.runFor(2 * time.Second)
+	require.Less(t, h.getLastBatch().Delay, 5*time.Millisecond)
 }
 
 func TestStallStopsBestEffortUntilItIsAnOutage(t *testing.T) {
-	h := newHarness(t, 1, RouteAuto)
-	var queue []*Request
-	h.runWithBottleneck(&queue, 300*time.Millisecond, 0, 3, 0)
+	h := newBottleneck(t)
+	h.runLoad(300*time.Millisecond, 0, 3, 0)
 	require.Equal(t, VerdictShed, h.submitAged(bestEffortTenant, 0).Verdict)
 	for _, guard := range h.guards {
 		h.unacknowledging[guard] = true
 	}
 	h.runFor(1100 * time.Millisecond)
-	require.Equal(t, laneCapacity, h.GetStatistics().BestEffortLimit)
+	require.NotEqual(t, VerdictShed, h.submitAged(bestEffortTenant, 0).Verdict)
 }
 
 func TestBacklogOfAPauseKeepsItsWindows(t *testing.T) {
@@ -209,12 +222,12 @@ func TestStallOfTheGatewayDoesNotExpireAnAttempt(t *testing.T) {
 	require.Equal(t, VerdictUnavailable, request.Verdict)
 }
 
-func TestAdmissionAboveTheFloorMovesTheContractToTheLane(t *testing.T) {
+func TestAdmissionAboveTheFloorMovesTheContractToTheQuota(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	first := h.submit(newRequest(assuredTenant))
-	require.Nil(t, first.lane)
+	require.Nil(t, first.quota)
 	h.update(first, protocol.Update{State: protocol.StateQueued, FloorFull: true, Window: first.Attempt.Arrival.Window()})
-	require.NotNil(t, h.submit(newRequest(assuredTenant)).lane)
+	require.NotNil(t, h.submit(newRequest(assuredTenant)).quota)
 	h.runFor(time.Second)
-	require.Nil(t, h.submit(newRequest(assuredTenant)).lane, "the next window")
+	require.Nil(t, h.submit(newRequest(assuredTenant)).quota, "the next window")
 }

@@ -87,35 +87,25 @@ func TestOnlyGuardsInUseAnnounceElectionsToOneOfManyGateways(t *testing.T) {
 }
 
 func TestBestEffortBacklogWaitsForTheNewLeadersReply(t *testing.T) {
-	for _, shedFor := range []time.Duration{0, 200 * time.Millisecond} {
-		h := newHarness(t, 1, RouteDirect)
-		h.paused[h.guards[0]], h.silentShards[0] = true, true
-		sent := h.submit(newRequest(bestEffortTenant))
-		h.runFor(minAcknowledgementTimeout)
-		unsent, inFloor := h.submit(newUnkeyedRequest(bestEffortTenant)), h.submit(newRequest(assuredTenant))
-		h.takeItems()
-		h.currentLeader, h.silentShards[0] = protocol.Leader{Term: 2, Member: 2}, false
-		h.sendPong(h.guards[1], 0)
-		h.runFor(time.Millisecond)
-		require.Equal(t, []uint64{inFloor.Attempt.Handle}, h.takeAttemptHandles())
+	h := newHarness(t, 1, RouteDirect)
+	h.paused[h.guards[0]], h.silentShards[0] = true, true
+	sent := h.submit(newRequest(bestEffortTenant))
+	h.runFor(minAcknowledgementTimeout)
+	unsent, inFloor := h.submit(newUnkeyedRequest(bestEffortTenant)), h.submit(newRequest(assuredTenant))
+	h.takeItems()
+	h.currentLeader, h.silentShards[0] = protocol.Leader{Term: 2, Member: 2}, false
+	h.sendPong(h.guards[1], 0)
+	h.runFor(time.Millisecond)
+	require.Equal(t, []uint64{inFloor.Attempt.Handle}, h.takeAttemptHandles())
 
-		h.inbox = nil
-		h.headers[0].Sequence = 0
-		h.headers[0].ShedFor = shedFor
-		h.sendReply(0)
-		h.runFor(5 * time.Millisecond)
-		later, laterInFloor := h.submit(newUnkeyedRequest(lightTenant)), h.submit(newRequest(assuredTenant))
-		expected, expectedShed := []*Request{sent, unsent, later, laterInFloor}, []*Request(nil)
-		if shedFor > 0 { // The previous leader may have admitted the attempt that it was sent.
-			expected, expectedShed = []*Request{sent, laterInFloor}, []*Request{unsent, later}
-		}
-		handles := h.takeAttemptHandles()
-		require.Len(t, handles, len(expected))
-		for index, request := range expected {
-			assert.Equal(t, request.Attempt.Handle, handles[index])
-		}
-		assert.Equal(t, expectedShed, h.finished)
-	}
+	h.inbox = nil
+	h.headers[0].Sequence = 0
+	h.sendReply(0)
+	h.runFor(5 * time.Millisecond)
+	later, laterInFloor := h.submit(newUnkeyedRequest(lightTenant)), h.submit(newRequest(assuredTenant))
+	expected := []uint64{sent.Attempt.Handle, unsent.Attempt.Handle, later.Attempt.Handle, laterInFloor.Attempt.Handle}
+	require.Equal(t, expected, h.takeAttemptHandles())
+	require.Empty(t, h.finished)
 }
 
 func (h *harness) takeAttemptHandles() (handles []uint64) {
@@ -182,7 +172,10 @@ func TestLeaderWithTooLittleCapacityDecidesOnlyAttemptsThatStillWait(t *testing.
 			}
 			credit, backlog = credit-len(updates), backlog-len(updates)
 			h.headers[0].Received = queue[0].Sequence + 1
-			h.headers[0].IsCongested = backlog > congestedBacklog
+			h.headers[0].Credit = testCredit
+			if backlog > congestedBacklog {
+				h.headers[0].Credit = 0
+			}
 			h.sendReply(0, updates...)
 		}
 	}
@@ -196,7 +189,7 @@ func TestLeaderWithTooLittleCapacityDecidesOnlyAttemptsThatStillWait(t *testing.
 	for range 2000 {
 		runLeader(capacity / 2)
 	}
-	assert.Less(t, h.GetStatistics().OpenRequests, 2*minSendWindow, "the backlog must drain when the load falls")
+	assert.Less(t, h.GetStatistics().OpenRequests, 32, "the backlog must drain when the load falls")
 }
 
 func TestGatewayMovesToItsBestRelaySoonAfterThatBecomesSteady(t *testing.T) {

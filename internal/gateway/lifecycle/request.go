@@ -95,7 +95,7 @@ type Request struct {
 	session        *session
 	previous, next *Request
 	phase          phase
-	lane           *lane // nil unless the request counts in one
+	quota          *quota // nil unless the request counts in one
 	lookup         lookupState
 	inWaiting      bool
 	abandoned      bool

@@ -44,7 +44,7 @@ func (m *Machine) preferDirectRoute(s *session) {
 // checkRoute starts probing halfway to the acknowledgement timeout, and moves the session when the
 // probes show that its route has failed.
 func (m *Machine) checkRoute(s *session) {
-	silence, probes := m.uptime-max(s.window.batches[0].sentAt, s.repliedAt), &s.probes
+	silence, probes := m.uptime-max(s.credit.batches[0].sentAt, s.repliedAt), &s.probes
 	timeout := max(roundTripMultiple*s.roundTrip, minAcknowledgementTimeout) << min(s.failureCount, maxTimeoutDoublings)
 	timeout = min(timeout, maxAcknowledgementTimeout)
 	switch {

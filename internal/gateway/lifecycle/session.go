@@ -1,7 +1,6 @@
 package lifecycle
 
 import (
-	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -44,7 +43,7 @@ type session struct {
 	lastSentAt    time.Duration
 	flushInterval time.Duration // asked by the leader
 
-	window sendWindow
+	credit sendCredit
 	// The times below are in uptime.
 	repliedAt                time.Duration
 	roundTrip, lastRoundTrip time.Duration // smoothed, and the latest sample
@@ -55,13 +54,11 @@ type session struct {
 	first, last *Request
 	pending     pendingItems
 	counter     shedCounter
-	// shedUntil ends the time in which the leader admits no best-effort request.
-	shedUntil time.Duration
-	// lane has the undecided best-effort attempts.
-	lane         lane
-	delayControl delayControl
-	// lookupLane has the requests that are shed unless their request IDs are taken.
-	lookupLane lane
+	// attemptQuota has the undecided best-effort attempts, and lookupQuota the
+	// requests that are shed unless their request IDs are taken.
+	attemptQuota, lookupQuota quota
+	// weight is the last ShardReply.Weight.
+	weight int
 	// oldestUndecided is the undecided attempt with the earliest arrival at this tick, or nil.
 	oldestUndecided *Request
 	// timedReports has the sampled requests whose reports wait for the next batch.
@@ -81,7 +78,7 @@ type pendingItems struct {
 }
 
 func newSession(shard protocol.ShardID) *session {
-	return &session{shard: shard, lane: newLane(), lookupLane: newLane(),
+	return &session{shard: shard, attemptQuota: newQuota(), lookupQuota: newQuota(),
 		counter: shedCounter{indexes: map[protocol.Shed]int{}}}
 }
 
@@ -101,8 +98,10 @@ func (m *Machine) hasSendableItems(s *session) bool {
 	if len(p.watches)+len(p.reports)+len(p.releases)+len(p.counts) > 0 {
 		return true
 	}
-	return s.window.getRoom() > 0 &&
-		(len(p.queries) > 0 || len(p.inFloor) > 0 && !m.isRouteSilent(s) || len(p.bestEffort) > 0 && !s.isStalled())
+	if s.credit.getInFloorRoom() > 0 && (len(p.queries) > 0 || len(p.inFloor) > 0 && !m.isRouteSilent(s)) {
+		return true
+	}
+	return len(p.bestEffort) > 0 && !s.isStalled() && s.credit.getBestEffortRoom(0) > 0
 }
 
 // enqueue adds an item to a list of s.pending. A closed session drops it, because openSession restates everything.
@@ -115,7 +114,7 @@ func enqueue[T any](m *Machine, s *session, list *[]T, item T) {
 // openSession starts a new epoch on route and restates what the gateway holds. A nil route closes the session.
 func (m *Machine) openSession(s *session, route *Guard) {
 	s.pending = pendingItems{}
-	s.window.clearBatches()
+	s.credit.clearBatches()
 	s.probes.end()
 	s.open = route != nil
 	if !s.open {
@@ -183,20 +182,20 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	s.failureCount = 0
 	s.resetCount = 0
 	s.probes.end()
-	if acknowledged := len(s.window.batches) - int(s.sentCount-reply.Received); acknowledged > 0 {
-		s.lastRoundTrip = m.uptime - s.window.batches[acknowledged-1].sentAt
+	acknowledged := len(s.credit.batches) - int(s.sentCount-reply.Received)
+	if acknowledged > 0 {
+		s.lastRoundTrip = m.uptime - s.credit.batches[acknowledged-1].sentAt
 		s.roundTrip += (s.lastRoundTrip - s.roundTrip) / 8
-		s.window.acknowledgeBatches(acknowledged, reply.IsCongested)
 	}
+	m.updateCredit(s, int(reply.Credit), acknowledged)
+	s.weight = int(reply.Weight)
+	m.recordUnheldKeys(reply.UnheldKeys)
 	s.counter.acknowledge(reply.CountedThrough)
 	if s.hasDeferredHolds {
 		m.restateDeferredHolds(s)
 	}
 	for index := range reply.Updates {
 		m.handleUpdate(s, &reply.Updates[index])
-	}
-	if reply.ShedFor > 0 {
-		m.shedUnsentAttempts(s, reply.ShedFor)
 	}
 	m.hasPendingItems = m.hasPendingItems || m.hasSendableItems(s)
 	for _, usage := range reply.Usage {
@@ -225,23 +224,8 @@ func (m *Machine) handleReset(s *session, sequence uint64) {
 	}
 }
 
-// shedUnsentAttempts refuses the best-effort attempts that no leader has seen, and those that arrive within duration.
-func (m *Machine) shedUnsentAttempts(s *session, duration time.Duration) {
-	s.shedUntil = m.now + duration
-	s.pending.bestEffort = slices.DeleteFunc(s.pending.bestEffort, func(request *Request) bool {
-		if request.phase == phaseUndecided && !request.Attempt.Resent && request.lookup == lookupNone {
-			request.Status.ShedFor = duration
-			if !s.startKeyLookup(request) {
-				m.finishRequest(request, VerdictShed)
-			}
-		}
-		return request.phase != phaseUndecided
-	})
-}
-
 func (m *Machine) tickSession(s *session) {
 	m.closeWindows(s)
-	m.controlLane(s)
 	if !s.open {
 		if m.now >= s.reopenAt {
 			m.openSession(s, m.chooseRoute(s))
@@ -251,10 +235,10 @@ func (m *Machine) tickSession(s *session) {
 	// The bodies of attempts that time out while they are held back must not be retained.
 	m.dropUnsendableAttempts(s, &s.pending.inFloor)
 	m.dropUnsendableAttempts(s, &s.pending.bestEffort)
-	for queries := &s.pending.queries; s.window.isFull && len(*queries) > 0 && m.FindRequest((*queries)[0].Handle) == nil; {
+	for queries := &s.pending.queries; len(*queries) > 0 && m.FindRequest((*queries)[0].Handle) == nil; {
 		*queries = (*queries)[1:]
 	}
-	if len(s.window.batches) > 0 {
+	if len(s.credit.batches) > 0 {
 		m.checkRoute(s)
 	}
 	if preferred := m.findPreferredRoute(s); preferred != nil && preferred != s.route && !s.isStalled() {
@@ -325,15 +309,18 @@ func (m *Machine) sendBatch(s *session) {
 	batch.Releases = takeItems(&pending.releases, &room)
 	batch.Attempts = batch.Attempts[:0]
 	batch.Queries = batch.Queries[:0]
-	requestRoom := min(room, s.window.getRoom())
+	requestRoom := min(room, s.credit.getInFloorRoom())
 	if !m.isRouteSilent(s) {
 		m.addRequestsToBatch(s, &pending.inFloor, &requestRoom)
 	}
+	batch.Queries = append(batch.Queries, takeItems(&pending.queries, &requestRoom)...)
+	inFloorCount := len(batch.Attempts) + len(batch.Queries)
 	if !s.isStalled() {
+		requestRoom = min(room-inFloorCount, s.credit.getBestEffortRoom(inFloorCount))
 		m.addRequestsToBatch(s, &pending.bestEffort, &requestRoom)
 	}
-	batch.Queries = append(batch.Queries, takeItems(&pending.queries, &requestRoom)...)
-	room -= len(batch.Attempts) + len(batch.Queries)
+	requestCount := len(batch.Attempts) + len(batch.Queries)
+	room -= requestCount
 	count := 0
 	for ; count < len(pending.counts) && len(pending.counts[count].Shed) < room; count++ {
 		room -= 1 + len(pending.counts[count].Shed)
@@ -342,10 +329,11 @@ func (m *Machine) sendBatch(s *session) {
 	isHoldingBack := len(pending.inFloor) > 0 && m.isRouteSilent(s) || len(pending.bestEffort) > 0 && s.isStalled()
 	s.synchronized = s.synchronized || !m.hasSendableItems(s) && !isHoldingBack && !s.hasDeferredHolds
 	s.needsBatch = false
+	batch.Delay = m.delay.mean
 	batch.Synchronized = s.synchronized
 	m.output.SendToGuard(s.route, protocol.FrameShardRequest, batch)
 	s.sentCount, s.lastSentAt = s.sentCount+1, m.now
-	s.window.addBatch(unacknowledgedBatch{m.uptime, len(batch.Attempts) + len(batch.Queries)})
+	s.credit.addBatch(unacknowledgedBatch{m.uptime, requestCount, requestCount - inFloorCount})
 	m.statistics.Batches++
 }
 

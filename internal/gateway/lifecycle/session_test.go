@@ -267,14 +267,14 @@ func TestShedsOnlyWhatCannotBeInFloor(t *testing.T) {
 
 func TestFloodLeavesRoomAndIsCountedWithoutGaps(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
-	for range laneCapacity {
+	for range maxQuota {
 		h.Submit(h.time, newUnkeyedRequest(bestEffortTenant))
 	}
-	require.Len(t, h.finished, laneCapacity/2)
+	require.Len(t, h.finished, maxQuota/2)
 	h.Submit(h.time, newRequest(lightTenant))
 	h.batches = nil
 	h.submit(newRequest(assuredTenant))
-	require.Len(t, h.finished, laneCapacity/2)
+	require.Len(t, h.finished, maxQuota/2)
 	require.Equal(t, assuredTenant, h.batches[0].Attempts[0].Tenant, "the in-floor lane goes first")
 	for model := range protocol.ModelID(2 * protocol.MaxBatchItems) {
 		h.CountShed(h.time, lightTenant, 2+model, protocol.CodeOverloaded)
@@ -294,6 +294,6 @@ func TestFloodLeavesRoomAndIsCountedWithoutGaps(t *testing.T) {
 			total += int(shed.Count)
 		}
 	}
-	require.Equal(t, laneCapacity+2+2*protocol.MaxBatchItems, total)
-	require.Zero(t, h.sessions[0].lane.count)
+	require.Equal(t, maxQuota+2+2*protocol.MaxBatchItems, total)
+	require.Zero(t, h.sessions[0].attemptQuota.count)
 }

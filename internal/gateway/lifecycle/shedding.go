@@ -1,22 +1,65 @@
 package lifecycle
 
 import (
-	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 const (
-	// countingDelay is the uptime for which an ended window stays open, for its requests that are still in sockets.
-	countingDelay = 250 * time.Millisecond
-	// maxUnacknowledgedCounts limits the Counts that wait for a leader. Older ones
-	// are dropped, which reports show as incomplete windows.
-	maxUnacknowledgedCounts = 3600
-	// maxDelayedRequests best-effort requests in a controlInterval may have waited for the target delay in
-	// their sockets, so that a short stall of a lightly loaded gateway refuses nothing.
-	maxDelayedRequests = 16
+	// maxQuota is the limit on unanswered best-effort attempts while none waits long, and on GET and DELETE lookups.
+	maxQuota = 8192
+	// backloggedQuota is the limit for a request that has waited in its socket, so that
+	// a short stall of a lightly loaded gateway refuses nothing.
+	backloggedQuota = 16
+	// quotaPerCredit times the credit is the limit while attempts wait for credit. They then wait for 3 to 7 round trips.
+	quotaPerCredit = 8
+
+	// The target delay is the shortest deadline over deadlineDivisor: P7 leaves a third of
+	// a deadline for two commits and the wait for a slot.
+	deadlineDivisor = 8
+	minTargetDelay  = 25 * time.Millisecond
+	maxTargetDelay  = 200 * time.Millisecond
 )
+
+// getTargetDelay returns the wait before admission that the contracts tolerate.
+func getTargetDelay(plan *catalog.Plan) time.Duration {
+	target := maxTargetDelay
+	for index := range plan.Contracts {
+		target = min(target, plan.Contracts[index].Deadline/deadlineDivisor)
+	}
+	return max(target, minTargetDelay)
+}
+
+// quota counts unanswered requests that cannot be in-floor. A tenant may have no more
+// of them than remain free under the limit, so a flood leaves room for the others.
+type quota struct {
+	count         int
+	countByTenant map[protocol.TenantID]int
+}
+
+func newQuota() quota { return quota{countByTenant: map[protocol.TenantID]int{}} }
+
+// addRequest counts the request, and reports false instead if it does not fit under limit.
+func (q *quota) addRequest(request *Request, limit int) bool {
+	tenant := request.Attempt.Tenant
+	if q.count >= limit || q.countByTenant[tenant] >= limit-q.count {
+		return false
+	}
+	q.countByTenant[tenant]++
+	q.count++
+	request.quota = q
+	return true
+}
+
+func (r *Request) releaseQuota() {
+	if r.quota != nil {
+		r.quota.countByTenant[r.Attempt.Tenant]--
+		r.quota.count--
+		r.quota = nil
+	}
+}
 
 type poolKey struct {
 	tenant protocol.TenantID
@@ -31,8 +74,8 @@ type shedHint struct {
 	plansVersion uint64
 }
 
-// classifyAttempt selects the request's lane and reports whether the gateway sheds it.
-func (m *Machine) classifyAttempt(request *Request) (shed bool) {
+// classifyAttempt reports whether the gateway sheds the request. Unless it may be in-floor, it otherwise enters a quota.
+func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
 	attempt := &request.Attempt
 	window := attempt.Arrival.Window()
 	hint := m.shedHints[poolKey{attempt.Tenant, attempt.Model}]
@@ -43,26 +86,33 @@ func (m *Machine) classifyAttempt(request *Request) (shed bool) {
 			return false
 		}
 	}
-	s := request.session
-	request.Status.ShedFor = max(hint.until, s.shedUntil, m.now) - m.now
-	if m.isBacklogged(request) {
-		return true
-	}
-	isAttempted := request.Status.ShedFor == 0 && !request.OverBudget && s.lane.enter(request)
-	return !isAttempted && !s.startKeyLookup(request)
-}
-
-// isBacklogged reports whether a best-effort request waited in its socket behind so many others that it must be
-// shed. The lane's limit cannot see that queue: a gateway that reads too slowly has few undecided attempts.
-func (m *Machine) isBacklogged(request *Request) bool {
-	if request.InputAge <= m.targetDelay {
+	if m.takeUnheldKey(request) {
 		return false
 	}
-	if m.now >= m.delayedIntervalEnd {
-		m.delayedCount, m.delayedIntervalEnd = 0, m.now+controlInterval
+	request.Status.ShedFor = max(hint.until-m.now, 0)
+	s := request.session
+	if request.Status.ShedFor == 0 && !request.OverBudget && s.attemptQuota.addRequest(request, m.getAttemptLimit(request)) {
+		return false
 	}
-	m.delayedCount++
-	return m.delayedCount > maxDelayedRequests || request.InputAge >= m.config.DecisionTimeout
+	return !s.startKeyLookup(request)
+}
+
+// getAttemptLimit returns the limit on the shard's undecided best-effort attempts under which request must fit.
+// It is the only test for overload: has the request waited for the target delay, or would it?
+func (m *Machine) getAttemptLimit(request *Request) int {
+	s := request.session
+	switch {
+	case request.InputAge >= m.config.DecisionTimeout:
+		return 0
+	case request.InputAge > m.targetDelay:
+		return backloggedQuota
+	case m.uptime-s.repliedAt >= m.config.DecisionTimeout: // In an outage the answer is guard_unavailable.
+		return maxQuota
+	case len(s.pending.bestEffort) > 0 && m.now-s.pending.bestEffort[0].ReceivedAt > m.targetDelay:
+		return min(quotaPerCredit*s.credit.getLimit(), maxQuota)
+	default:
+		return maxQuota
+	}
 }
 
 func (m *Machine) recordShedHint(request *Request, update *protocol.Update) {
@@ -84,133 +134,4 @@ func (m *Machine) recordShedHint(request *Request, update *protocol.Update) {
 		}
 	}
 	m.shedHints[key] = hint
-}
-
-// controlLane adjusts the limit on the shard's best-effort attempts.
-func (m *Machine) controlLane(s *session) {
-	if m.uptime-s.repliedAt >= m.config.DecisionTimeout {
-		// This is an outage and not an overload, so the answer must be guard_unavailable.
-		s.lane.limit = laneCapacity
-		return
-	}
-	var longestWait time.Duration
-	if s.oldestUndecided != nil {
-		longestWait = m.now - s.oldestUndecided.ReceivedAt
-	}
-	s.delayControl.adjustLimit(m.now, m.targetDelay, longestWait, &s.lane)
-}
-
-// shedCounter counts the requests of one shard that the gateway answered alone.
-type shedCounter struct {
-	// next is the first window that no Counts covers; 0 until the clock is synchronized.
-	next protocol.Window
-	// closable is the last window that may be counted. ended becomes that one countingDelay after the uptime endedAt.
-	ended, closable protocol.Window
-	endedAt         time.Duration
-	open            []protocol.Shed
-	// indexes maps an element of open, with a Count of 0, to its index.
-	indexes        map[protocol.Shed]int
-	unacknowledged []protocol.Counts
-	final          bool
-}
-
-// CountShed records a request that the caller refused without submitting it. model is 0 if unknown.
-func (m *Machine) CountShed(now time.Duration, tenant protocol.TenantID, model protocol.ModelID, cause protocol.Code) {
-	m.setTime(now)
-	if s := m.findSession(tenant); s != nil {
-		s.counter.add(protocol.Shed{Window: m.clock.Now(now).Window(), Tenant: tenant, Model: model, Cause: cause})
-	}
-}
-
-func (c *shedCounter) add(key protocol.Shed) {
-	key.Window = max(key.Window, c.next)
-	index, found := c.indexes[key]
-	if !found {
-		index, c.indexes[key], c.open = len(c.open), len(c.open), append(c.open, key)
-	}
-	c.open[index].Count++
-}
-
-// backdateArrival returns the stamp of a request that reached its socket age before now. A window that
-// was already counted takes no further request, and the others stay open while such requests come.
-func (c *shedCounter) backdateArrival(now protocol.Time, age time.Duration) protocol.Time {
-	arrival := now.Add(-age)
-	c.ended = min(c.ended, arrival.Window()-1)
-	c.closable = min(c.closable, c.ended)
-	return max(arrival, min(c.next.Start(), now))
-}
-
-func (c *shedCounter) acknowledge(through protocol.Window) {
-	for len(c.unacknowledged) > 0 && c.unacknowledged[0].Through <= through {
-		c.unacknowledged = c.unacknowledged[1:]
-	}
-}
-
-// closeWindows sends the Counts of the windows in which no attempt is still undecided.
-func (m *Machine) closeWindows(s *session) {
-	c, current := &s.counter, m.clock.Now(m.now).Window()
-	if c.next == 0 {
-		c.next = current
-	}
-	if m.uptime-c.endedAt >= countingDelay {
-		c.closable = c.ended
-		if c.ended != current-1 {
-			c.ended, c.endedAt = current-1, m.uptime
-		}
-	}
-	through := min(c.closable, current-1)
-	if m.stopping {
-		through = max(current, c.next)
-	} else if s.oldestUndecided != nil {
-		through = min(through, s.oldestUndecided.Attempt.Arrival.Window()-1)
-	}
-	if c.next == 0 || through < c.next || c.final {
-		return
-	}
-	var closed []protocol.Shed
-	open := c.open
-	c.open = nil
-	clear(c.indexes)
-	for _, shed := range open {
-		if shed.Window <= through {
-			shed.Window = max(shed.Window, c.next) // for one counted before the clock was synchronized
-			closed = append(closed, shed)
-			continue
-		}
-		c.open = append(c.open, shed)
-		shed.Count = 0
-		c.indexes[shed] = len(c.open) - 1
-	}
-	for part := uint32(0); part == 0 || len(closed) > 0; part++ {
-		room := protocol.MaxBatchItems - 1
-		counts := protocol.Counts{From: c.next, Through: through, Part: part, Shed: slices.Clip(takeItems(&closed, &room))}
-		counts.Partial = len(closed) > 0
-		counts.Final = m.stopping && !counts.Partial
-		c.unacknowledged = append(c.unacknowledged, counts)
-		enqueue(m, s, &s.pending.counts, counts)
-	}
-	if len(c.unacknowledged) > maxUnacknowledgedCounts {
-		c.acknowledge(c.unacknowledged[0].Through)
-	}
-	c.next, c.final = through+1, m.stopping
-}
-
-// Stop ends every open request with VerdictUnavailable and sends the final Counts.
-func (m *Machine) Stop(now time.Duration) {
-	m.setTime(now)
-	m.stopping, m.nextTick = true, now
-	for _, s := range m.sessions {
-		for s.first != nil {
-			m.releaseAndFail(s.first)
-		}
-	}
-	m.links.flushAllAcks()
-}
-
-// IsStopped reports whether every shard has acknowledged the final Counts.
-func (m *Machine) IsStopped() bool {
-	return !slices.ContainsFunc(
-		m.sessions,
-		func(s *session) bool { return !s.counter.final || len(s.counter.unacknowledged) > 0 },
-	)
 }

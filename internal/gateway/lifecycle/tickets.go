@@ -40,6 +40,7 @@ func (m *Machine) Submit(now time.Duration, request *Request) {
 	if request.InputAge > 0 {
 		request.Attempt.Arrival = s.counter.backdateArrival(request.Attempt.Arrival, min(request.InputAge, maxInputAge))
 	}
+	m.delay.addRequest(request.InputAge)
 	m.lastHandle++
 	request.Attempt.Handle, request.Shard = m.lastHandle, s.shard
 	m.setDecisionDeadline(request, request.InputAge)
@@ -72,7 +73,7 @@ func (m *Machine) setDecisionDeadline(request *Request, inputAge time.Duration) 
 func (m *Machine) startRequest(request *Request) {
 	if key := m.catalog.GetKey(request.Attempt.Key); key == nil || key.Revoked {
 		m.finishRequest(request, VerdictRevoked)
-	} else if (request.Kind == KindExecute && m.classifyAttempt(request)) || (request.Kind != KindExecute && !m.queryLane.enter(request)) {
+	} else if (request.Kind == KindExecute && m.classifyAttempt(request)) || (request.Kind != KindExecute && !m.queryQuota.addRequest(request, maxQuota)) {
 		m.finishRequest(request, VerdictShed)
 	} else {
 		request.phase = phaseUndecided
@@ -104,7 +105,7 @@ func (m *Machine) restateRequest(request *Request) {
 			&s.pending.queries,
 			protocol.Query{Handle: request.Attempt.Handle, Kind: kinds[request.Kind], Key: request.getKey()},
 		)
-	case request.lane != nil:
+	case request.quota != nil:
 		enqueue(m, s, &s.pending.bestEffort, request)
 	default:
 		enqueue(m, s, &s.pending.inFloor, request)
@@ -206,9 +207,8 @@ func (m *Machine) handleQueryAnswer(request *Request, update *protocol.Update) {
 }
 
 func (m *Machine) handleDecision(request *Request, update *protocol.Update) {
-	request.leaveLane()
+	request.releaseQuota()
 	request.Status, request.DecidedAt = *update, m.now
-	m.sampleDelay(request)
 	m.recordShedHint(request, update)
 	if update.State == protocol.StateRefused {
 		m.finishRequest(request, VerdictAnswered)
@@ -259,7 +259,7 @@ func (m *Machine) finishRequest(request *Request, verdict Verdict) {
 		}
 		request.session.counter.add(shed)
 	}
-	request.leaveLane()
+	request.releaseQuota()
 	m.endCall(request)
 	request.session.removeRequest(request)
 	m.requests.removeRequest(request.Attempt.Handle)
@@ -310,6 +310,7 @@ func (m *Machine) tickRequests() {
 		return
 	}
 	m.nextExpiry = m.now + expiryInterval
+	m.expireUnheldKeys()
 	for _, s := range m.sessions {
 		for request := s.first; request != nil && m.now-request.ReceivedAt > m.catalog.Settings.RequestTimeout+holdGrace; {
 			expired := request

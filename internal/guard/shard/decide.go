@@ -189,8 +189,7 @@ func (l *Leader) admitsBestEffort(id protocol.ModelID) bool {
 	// After an election the lease may come from the log, while this replica's catalog predates a shortfall.
 	isCurrent := l.catalog.PlansVersion >= l.ledger.PlansVersion &&
 		l.ledger.Time.Sub(l.catalog.Time) <= catalog.ReservationLease
-	return isCurrent && !l.ShedBestEffort && !l.IsCongested && model != nil &&
-		model.GetShortfallRPS() == 0
+	return isCurrent && !l.ShedBestEffort && model != nil && model.GetShortfallRPS() == 0
 }
 
 // getOverride returns the first reason why the decision differs from its proposal.

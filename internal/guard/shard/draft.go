@@ -130,7 +130,9 @@ func (d *Draft) encodeReplies() []Reply {
 				replies,
 				Reply{Gateway: reply.Gateway, Via: reply.via, Payload: slices.Clip(coder.GetBuffer()[start:])},
 			)
-			reply.Sequence, reply.Usage = reply.Sequence+1, nil
+			reply.Sequence++
+			reply.Usage = nil
+			reply.UnheldKeys = nil
 		}
 		reply.Updates = updates
 	}

@@ -52,7 +52,7 @@ type Leader struct {
 	// ShedBestEffort makes the leader refuse all best-effort requests, to protect
 	// the floors from a nearly full disk.
 	ShedBestEffort bool
-	// IsCongested does the same, and makes the gateways shed those requests and limit the others.
+	// IsCongested withdraws the credit of the gateways.
 	IsCongested bool
 
 	config   Config
@@ -141,11 +141,7 @@ func (l *Leader) Step(input Input) *Draft {
 	if l.fault != nil {
 		l.restartAfterFault(input.Batch)
 	}
-	var shedFor time.Duration
-	if l.IsCongested {
-		shedFor = shedInterval
-	}
-	l.sessions.flushReplies(l.IsCongested, shedFor)
+	l.sessions.flushReplies(l.IsCongested, l.elapsed)
 	return l.log.endDraft()
 }
 

@@ -154,14 +154,3 @@ func TestWatchIsAnsweredOnlyIfTheAssignmentDiffers(t *testing.T) {
 		require.Equal(t, protocol.StateClosed, updates[0].State)
 	}
 }
-
-func TestCongestedLeaderAdmitsOnlyFloorsAndTellsTheGateway(t *testing.T) {
-	f := newFixture(t, shard.DefaultGenerationSize)
-	f.leader.IsCongested = true
-	for index := range floorRPS {
-		require.NotEqual(t, protocol.StateRefused, f.admit(1, strconv.Itoa(index)).State)
-	}
-	require.Equal(t, protocol.StateRefused, f.admit(1, "above").State)
-	require.True(t, f.lastReply.IsCongested)
-	require.Positive(t, f.lastReply.ShedFor)
-}

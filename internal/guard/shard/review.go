@@ -82,6 +82,7 @@ func (l *Leader) reviewAssigned(open *ticket) {
 
 func (l *Leader) reviewUnassigned(open *ticket) {
 	state, isHeld := l.getState(open), len(open.holders) > 0
+	l.announceIfUnheld(open)
 	switch {
 	case open.stopReason != protocol.StopNone:
 		l.failTicket(open, protocol.CodeCancelled)

@@ -18,19 +18,21 @@ type session struct {
 	reply          protocol.ShardReply // the next reply, being built
 	via            protocol.MemberID
 	lastReceivedAt time.Duration
-	decidedBelow   uint64 // from its latest batch
-	synchronized   bool   // the gateway has restated all its holds in this epoch
-	broken         bool   // this epoch had a gap
+	decidedBelow   uint64        // from its latest batch
+	delay          time.Duration // from its latest batch
+	synchronized   bool          // the gateway has restated all its holds in this epoch
+	broken         bool          // this epoch had a gap
 	expired        bool
 	dirty          bool
 }
 
 // sessionTable has the gateways' sessions, and builds their replies.
 type sessionTable struct {
-	log       *logWriter
-	byGateway map[protocol.Incarnation]*session
-	ordered   []*session // by creation, since the order of a map is random
-	dirty     []*session // need a reply in this step
+	log              *logWriter
+	byGateway        map[protocol.Incarnation]*session
+	ordered          []*session // by creation, since the order of a map is random
+	dirty            []*session // need a reply in this step
+	nextWeightUpdate time.Duration
 }
 
 // acceptRequest returns the request's session if it is the next batch of it.
@@ -55,6 +57,7 @@ func (t *sessionTable) acceptRequest(request *Request, isUsable bool, elapsed ti
 		return nil
 	}
 	current.reply.Received++
+	current.delay = request.Delay
 	current.via, current.lastReceivedAt = request.Via, elapsed
 	t.markDirty(current)
 	return current
@@ -75,8 +78,10 @@ func (t *sessionTable) addUpdate(to *session, handle uint64) *protocol.Update {
 	return update
 }
 
-// flushReplies adds the step's replies to the draft. The gateways shed best-effort requests for shedFor.
-func (t *sessionTable) flushReplies(isCongested bool, shedFor time.Duration) {
+// flushReplies adds the step's replies to the draft.
+func (t *sessionTable) flushReplies(isCongested bool, elapsed time.Duration) {
+	t.updateWeights(elapsed)
+	credit := t.getCredit(isCongested)
 	flushInterval := min(
 		time.Duration(len(t.byGateway))*time.Second/maxBatchesPerSecond,
 		protocol.SessionHeartbeatInterval/2,
@@ -84,7 +89,7 @@ func (t *sessionTable) flushReplies(isCongested bool, shedFor time.Duration) {
 	for _, to := range t.dirty {
 		reply := &to.reply
 		reply.FlushInterval = flushInterval
-		reply.IsCongested, reply.ShedFor = isCongested, shedFor
+		reply.Credit = credit
 		if gateway := t.log.ledger.FindGateway(reply.Gateway); gateway != nil {
 			reply.CountedThrough = gateway.CountedThrough
 		}
@@ -92,6 +97,7 @@ func (t *sessionTable) flushReplies(isCongested bool, shedFor time.Duration) {
 		reply.Sequence += uint64(countReplyFrames(reply))
 		reply.Updates = spare
 		reply.Usage = nil
+		reply.UnheldKeys = nil
 		to.dirty = false
 	}
 	t.dirty = t.dirty[:0]

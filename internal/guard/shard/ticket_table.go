@@ -14,6 +14,8 @@ const ticketsPerBlock = 256
 type ticket struct {
 	job       *dispatch.Job
 	placement dispatch.Placement // of the current assignment
+	// announceAt is the earliest time at which its key is among ShardReply.UnheldKeys again.
+	announceAt time.Duration
 	supervision
 }
 

@@ -1,4 +1,4 @@
-// Package ops serves a node's operations endpoints: /healthz, /readyz, /metrics and, when enabled,
+// Package ops serves a node's operations endpoints: /healthz, /readyz, /agent-check, /metrics and, when enabled,
 // /debug/pprof and /fault. They are unauthenticated and separate from tenant traffic.
 package ops
 
@@ -34,6 +34,7 @@ type Server struct {
 	Mux *http.ServeMux
 
 	checkReadiness atomic.Pointer[func() error]
+	getWeight      atomic.Pointer[func() int]
 }
 
 // New returns a server that is healthy, and not ready until SetReadiness is called.
@@ -48,9 +49,9 @@ func New() *Server {
 	server.Mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
 		writeResult(writer, nil, 0)
 	})
-	server.Mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		writeResult(writer, (*server.checkReadiness.Load())(), http.StatusServiceUnavailable)
-	})
+	server.SetWeight(func() int { return maxWeight })
+	server.Mux.HandleFunc("GET /readyz", server.serveReadiness)
+	server.Mux.HandleFunc("GET /agent-check", server.serveAgentCheck)
 	server.Mux.Handle("GET /metrics", promhttp.HandlerFor(server.Registry, promhttp.HandlerOpts{}))
 	return server
 }

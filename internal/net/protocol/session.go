@@ -33,6 +33,10 @@ const (
 	MaxAttemptLead = time.Second
 	// MaxBatchItems bounds the items of a ShardRequest, over all its lists.
 	MaxBatchItems = 512
+	// MinCredit is the least ShardReply.Credit other than 0.
+	MinCredit = 8
+	// MaxWeight is the ShardReply.Weight of a gateway that is not slower than its peers.
+	MaxWeight = 100
 )
 
 // SessionHeader starts every ShardRequest and ShardReply. Relays decode only this.
@@ -57,12 +61,14 @@ type ShardRequest struct {
 	Synchronized bool
 	// DecidedBelow promises that no attempt with a lower Handle will be sent again.
 	DecidedBelow uint64
-	Watches      []Watch
-	Reports      []Report
-	Releases     []Release
-	Attempts     []Attempt
-	Queries      []Query
-	Counts       []Counts
+	// Delay is the gateway's recent mean of the wait for its processor plus the round trip to a leader.
+	Delay    time.Duration
+	Watches  []Watch
+	Reports  []Report
+	Releases []Release
+	Attempts []Attempt
+	Queries  []Query
+	Counts   []Counts
 }
 
 // Code implements codec.Codable.
@@ -70,6 +76,7 @@ func (r *ShardRequest) Code(c *codec.Coder) {
 	r.SessionHeader.Code(c)
 	codec.Flags(c, &r.Synchronized)
 	codec.Uint(c, &r.DecidedBelow)
+	codec.Duration(c, &r.Delay)
 	codec.Slice(c, &r.Watches)
 	codec.Slice(c, &r.Reports)
 	codec.Slice(c, &r.Releases)
@@ -313,27 +320,33 @@ type ShardReply struct {
 	// Reset says that the leader has no session with this Epoch, or found a gap
 	// in it. Sequence is then that of the refused batch, and all other fields are meaningless.
 	Reset bool
-	// IsCongested says that the leader has a backlog of batches. The gateway then limits its unacknowledged attempts and queries.
-	IsCongested bool
 	// Received is the count of batches of this session that the leader has handled.
 	Received       uint64
 	CountedThrough Window
 	// FlushInterval is the least average time between batches that the leader asks of each gateway.
 	FlushInterval time.Duration
-	// ShedFor lets the gateway shed, for that long, all of the shard's requests that cannot be in-floor.
-	ShedFor time.Duration
-	Updates []Update
-	Usage   []UsageReply
+	// Credit is the gateway's part of the leader's queue: the count of best-effort attempts that may be unacknowledged,
+	// beyond those that recent acknowledgements allow. 0 says that the leader has a backlog, and limits in-floor attempts too.
+	Credit uint32
+	// Weight, from 1 to MaxWeight, is the gateway's weight for load balancers. At least half of the gateways have MaxWeight.
+	Weight uint8
+	// UnheldKeys are those of queued tickets whose gateways are silent or gone. Such a ticket fails unless
+	// a retry takes it over, so a gateway does not shed that retry. Each is repeated for as long as that holds.
+	UnheldKeys []RequestKey
+	Updates    []Update
+	Usage      []UsageReply
 }
 
 // Code implements codec.Codable.
 func (r *ShardReply) Code(c *codec.Coder) {
 	r.SessionHeader.Code(c)
-	codec.Flags(c, &r.Reset, &r.IsCongested)
+	codec.Flags(c, &r.Reset)
 	codec.Uint(c, &r.Received)
 	codec.Int(c, &r.CountedThrough)
 	codec.Duration(c, &r.FlushInterval)
-	codec.Duration(c, &r.ShedFor)
+	codec.Uint(c, &r.Credit)
+	codec.Uint(c, &r.Weight)
+	codec.SliceFunc(c, &r.UnheldKeys, func(c *codec.Coder, key *RequestKey) { codec.Array(c, key[:]) })
 	codec.Slice(c, &r.Updates)
 	codec.Slice(c, &r.Usage)
 }

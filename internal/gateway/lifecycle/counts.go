@@ -1,0 +1,131 @@
+package lifecycle
+
+import (
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+const (
+	// countingDelay is the uptime for which an ended window stays open, for its requests that are still in sockets.
+	countingDelay = 250 * time.Millisecond
+	// maxUnacknowledgedCounts limits the Counts that wait for a leader. Older ones
+	// are dropped, which reports show as incomplete windows.
+	maxUnacknowledgedCounts = 3600
+)
+
+// shedCounter counts the requests of one shard that the gateway answered alone.
+type shedCounter struct {
+	// next is the first window that no Counts covers; 0 until the clock is synchronized.
+	next protocol.Window
+	// closable is the last window that may be counted. ended becomes that one countingDelay after the uptime endedAt.
+	ended, closable protocol.Window
+	endedAt         time.Duration
+	open            []protocol.Shed
+	// indexes maps an element of open, with a Count of 0, to its index.
+	indexes        map[protocol.Shed]int
+	unacknowledged []protocol.Counts
+	final          bool
+}
+
+// CountShed records a request that the caller refused without submitting it. model is 0 if unknown.
+func (m *Machine) CountShed(now time.Duration, tenant protocol.TenantID, model protocol.ModelID, cause protocol.Code) {
+	m.setTime(now)
+	if s := m.findSession(tenant); s != nil {
+		s.counter.add(protocol.Shed{Window: m.clock.Now(now).Window(), Tenant: tenant, Model: model, Cause: cause})
+	}
+}
+
+func (c *shedCounter) add(key protocol.Shed) {
+	key.Window = max(key.Window, c.next)
+	index, found := c.indexes[key]
+	if !found {
+		index, c.indexes[key], c.open = len(c.open), len(c.open), append(c.open, key)
+	}
+	c.open[index].Count++
+}
+
+// backdateArrival returns the stamp of a request that reached its socket age before now. A window that
+// was already counted takes no further request, and the others stay open while such requests come.
+func (c *shedCounter) backdateArrival(now protocol.Time, age time.Duration) protocol.Time {
+	arrival := now.Add(-age)
+	c.ended = min(c.ended, arrival.Window()-1)
+	c.closable = min(c.closable, c.ended)
+	return max(arrival, min(c.next.Start(), now))
+}
+
+func (c *shedCounter) acknowledge(through protocol.Window) {
+	for len(c.unacknowledged) > 0 && c.unacknowledged[0].Through <= through {
+		c.unacknowledged = c.unacknowledged[1:]
+	}
+}
+
+// closeWindows sends the Counts of the windows in which no attempt is still undecided.
+func (m *Machine) closeWindows(s *session) {
+	c, current := &s.counter, m.clock.Now(m.now).Window()
+	if c.next == 0 {
+		c.next = current
+	}
+	if m.uptime-c.endedAt >= countingDelay {
+		c.closable = c.ended
+		if c.ended != current-1 {
+			c.ended, c.endedAt = current-1, m.uptime
+		}
+	}
+	through := min(c.closable, current-1)
+	if m.stopping {
+		through = max(current, c.next)
+	} else if s.oldestUndecided != nil {
+		through = min(through, s.oldestUndecided.Attempt.Arrival.Window()-1)
+	}
+	if c.next == 0 || through < c.next || c.final {
+		return
+	}
+	var closed []protocol.Shed
+	open := c.open
+	c.open = nil
+	clear(c.indexes)
+	for _, shed := range open {
+		if shed.Window <= through {
+			shed.Window = max(shed.Window, c.next) // for one counted before the clock was synchronized
+			closed = append(closed, shed)
+			continue
+		}
+		c.open = append(c.open, shed)
+		shed.Count = 0
+		c.indexes[shed] = len(c.open) - 1
+	}
+	for part := uint32(0); part == 0 || len(closed) > 0; part++ {
+		room := protocol.MaxBatchItems - 1
+		counts := protocol.Counts{From: c.next, Through: through, Part: part, Shed: slices.Clip(takeItems(&closed, &room))}
+		counts.Partial = len(closed) > 0
+		counts.Final = m.stopping && !counts.Partial
+		c.unacknowledged = append(c.unacknowledged, counts)
+		enqueue(m, s, &s.pending.counts, counts)
+	}
+	if len(c.unacknowledged) > maxUnacknowledgedCounts {
+		c.acknowledge(c.unacknowledged[0].Through)
+	}
+	c.next, c.final = through+1, m.stopping
+}
+
+// Stop ends every open request with VerdictUnavailable and sends the final Counts.
+func (m *Machine) Stop(now time.Duration) {
+	m.setTime(now)
+	m.stopping, m.nextTick = true, now
+	for _, s := range m.sessions {
+		for s.first != nil {
+			m.releaseAndFail(s.first)
+		}
+	}
+	m.links.flushAllAcks()
+}
+
+// IsStopped reports whether every shard has acknowledged the final Counts.
+func (m *Machine) IsStopped() bool {
+	return !slices.ContainsFunc(
+		m.sessions,
+		func(s *session) bool { return !s.counter.final || len(s.counter.unacknowledged) > 0 },
+	)
+}

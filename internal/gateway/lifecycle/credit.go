@@ -1,0 +1,105 @@
+package lifecycle
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// A session may have as many unacknowledged attempts and queries as the leader's ShardReply.Credit, plus those that were
+// acknowledged in the last horizon. By Little's law, that lets the rate grow while a round trip is shorter than the
+// horizon, and makes it fall while it is longer, whether the queue is in the gateway, the network, the leader or the log.
+// The excess waits in the gateway, where it delays no in-floor request and no outcome, and expires at no cost.
+// The horizon is the target delay plus the leader's flush interval. journal/overload.md has the measurements.
+
+// sendCredit has a session's unacknowledged batches, and limits the requests in them.
+type sendCredit struct {
+	batches []unacknowledgedBatch
+	// requestCount and bestEffortCount are the sums over batches.
+	requestCount, bestEffortCount int
+	// granted is the last ShardReply.Credit.
+	granted int
+	// earned is the count of acknowledged requests, decayed over the horizon until the uptime earnedAt.
+	earned   float64
+	earnedAt time.Duration
+	// limitsInFloor holds from a reply without credit until no in-floor attempt waits.
+	limitsInFloor bool
+}
+
+type unacknowledgedBatch struct {
+	sentAt time.Duration // in uptime
+	// requestCount includes bestEffortCount.
+	requestCount, bestEffortCount int
+}
+
+// clearBatches keeps the credit, so that a new leader starts at the previous rate.
+func (c *sendCredit) clearBatches() {
+	c.batches = c.batches[:0]
+	c.requestCount = 0
+	c.bestEffortCount = 0
+}
+
+func (c *sendCredit) addBatch(batch unacknowledgedBatch) {
+	c.batches = append(c.batches, batch)
+	c.requestCount += batch.requestCount
+	c.bestEffortCount += batch.bestEffortCount
+}
+
+func (c *sendCredit) getLimit() int { return max(c.granted, protocol.MinCredit) + int(c.earned) }
+
+// getInFloorRoom returns how many more in-floor attempts and queries may be sent.
+func (c *sendCredit) getInFloorRoom() int {
+	if !c.limitsInFloor {
+		return math.MaxInt
+	}
+	return max(c.getLimit()-c.requestCount, 0)
+}
+
+// getBestEffortRoom returns how many best-effort requests may follow inFloorCount others in the next batch.
+// The granted part is theirs alone, so a slow commit does not stop them all.
+func (c *sendCredit) getBestEffortRoom(inFloorCount int) int {
+	return max(c.getLimit()-c.requestCount-inFloorCount, c.granted-c.bestEffortCount, 0)
+}
+
+// acknowledgeBatches removes the oldest count batches, at least one, and adds their requests to the credit.
+func (c *sendCredit) acknowledgeBatches(count int, uptime, horizon time.Duration) {
+	elapsed := uptime - max(c.earnedAt, c.batches[0].sentAt)
+	c.earned *= float64(horizon) / float64(horizon+elapsed)
+	c.earnedAt = uptime
+	for _, batch := range c.batches[:count] {
+		c.earned += float64(batch.requestCount)
+		c.requestCount -= batch.requestCount
+		c.bestEffortCount -= batch.bestEffortCount
+	}
+	c.batches = slices.Delete(c.batches, 0, count)
+}
+
+// updateCredit takes a reply that acknowledges batchCount more batches.
+func (m *Machine) updateCredit(s *session, granted, batchCount int) {
+	credit := &s.credit
+	credit.granted = granted
+	credit.limitsInFloor = granted == 0 || credit.limitsInFloor && len(s.pending.inFloor) > 0
+	horizon := m.targetDelay + s.flushInterval
+	if credit.limitsInFloor && granted > 0 { // The leader has room again, so the rate must grow at any round trip.
+		horizon += s.lastRoundTrip
+	}
+	if batchCount > 0 {
+		credit.acknowledgeBatches(batchCount, m.uptime, horizon)
+	}
+}
+
+// dropUnsendableAttempts removes the attempts at the front of list that have ended and, while the credit
+// limits in-floor attempts, those that would time out before their answers.
+func (m *Machine) dropUnsendableAttempts(s *session, list *[]*Request) {
+	margin := min(2*s.roundTrip, m.config.DecisionTimeout/4)
+	for len(*list) > 0 {
+		request := (*list)[0]
+		if request.phase == phaseUndecided && (!s.credit.limitsInFloor || request.deadline-m.now > margin) {
+			return
+		}
+		(*list)[0] = nil
+		*list = (*list)[1:]
+	}
+}

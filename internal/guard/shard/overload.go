@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+const (
+	// totalCredit is divided among the gateways. It is about 10 ms of a leader's work.
+	totalCredit = 4096
+	// maxCredit bounds the queue that one gateway adds to a slow link.
+	maxCredit = 64
+	// A gateway has the full weight up to fullWeightMultiple times the median delay, and always up to fullWeightDelay.
+	fullWeightMultiple = 1.5
+	fullWeightDelay    = 10 * time.Millisecond
+	// maxUnheldKeys keeps those of one reply to 64 KiB.
+	maxUnheldKeys = 4096
+)
+
+// getCredit returns ShardReply.Credit.
+func (t *sessionTable) getCredit(isCongested bool) uint32 {
+	if isCongested || len(t.ordered) == 0 {
+		return 0
+	}
+	return uint32(min(max(totalCredit/len(t.ordered), protocol.MinCredit), maxCredit))
+}
+
+// updateWeights sets each ShardReply.Weight from one sample of all delays. So an overload that slows every
+// gateway alike lowers no weight. The weight falls with the square of the delay, as the share of late requests rises.
+func (t *sessionTable) updateWeights(elapsed time.Duration) {
+	if elapsed < t.nextWeightUpdate || len(t.ordered) == 0 {
+		return
+	}
+	t.nextWeightUpdate = elapsed + protocol.SessionHeartbeatInterval
+	delays := make([]time.Duration, len(t.ordered))
+	for index, current := range t.ordered {
+		delays[index] = current.delay
+	}
+	slices.Sort(delays)
+	reference := max(fullWeightMultiple*float64(delays[(len(delays)-1)/2]), float64(fullWeightDelay))
+	for _, current := range t.ordered {
+		ratio := reference / max(float64(current.delay), reference)
+		current.reply.Weight = max(uint8(protocol.MaxWeight*ratio*ratio), 1)
+	}
+}
+
+// announceIfUnheld adds the key of an unassigned ticket to every gateway's next reply, if no holder was heard lately.
+func (l *Leader) announceIfUnheld(open *ticket) {
+	isHeard := func(h holder) bool { return l.elapsed-h.session.lastReceivedAt < stopInterval }
+	if l.elapsed < stopInterval || slices.ContainsFunc(open.holders, isHeard) || l.elapsed < open.announceAt {
+		return
+	}
+	open.announceAt = l.elapsed + stopInterval
+	for _, to := range l.sessions.ordered {
+		if len(to.reply.UnheldKeys) < maxUnheldKeys {
+			to.reply.UnheldKeys = append(to.reply.UnheldKeys, l.getState(open).Key)
+		}
+	}
+}
