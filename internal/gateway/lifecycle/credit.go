@@ -66,13 +66,13 @@ func (c *sendCredit) getBestEffortRoom(inFloorCount int) int {
 // acknowledgeBatches removes the oldest count batches, at least one, and adds their requests to the credit.
 func (c *sendCredit) acknowledgeBatches(count int, uptime, horizon time.Duration) {
 	elapsed := uptime - max(c.earnedAt, c.batches[0].sentAt)
-	c.earned *= float64(horizon) / float64(horizon+elapsed)
-	c.earnedAt = uptime
 	for _, batch := range c.batches[:count] {
 		c.earned += float64(batch.requestCount)
 		c.requestCount -= batch.requestCount
 		c.bestEffortCount -= batch.bestEffortCount
 	}
+	c.earned *= float64(horizon) / float64(horizon+elapsed)
+	c.earnedAt = uptime
 	c.batches = slices.Delete(c.batches, 0, count)
 }
 

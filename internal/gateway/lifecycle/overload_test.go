@@ -104,16 +104,20 @@ func TestBottleneckShedsBestEffortUntilItEnds(t *testing.T) {
 	require.Zero(t, shedCount)
 }
 
-func TestLatencyWithoutQueueingShedsNothing(t *testing.T) {
+func TestSlowCommitLeavesBestEffortItsGrantedCredit(t *testing.T) {
 	b := newBottleneck(t)
-	b.runLoad(time.Second, 80*time.Millisecond, 0, 50)
-	_, shedCount := b.runLoad(3*time.Second, 80*time.Millisecond, 1, 50)
-	require.Zero(t, shedCount, "a slow commit")
+	const latency, duration = 80 * time.Millisecond, 10 * time.Second
+	b.runLoad(time.Second, latency, 1, 50)
+	_, shedCount := b.runLoad(duration, latency, 1, 50)
+	require.Greater(t, 10_000-shedCount, testCredit*int(duration/(latency+maxFlushInterval+2*time.Millisecond)))
+}
 
-	_, shedCount = b.runLoad(time.Second, 10*time.Millisecond, 12, 50)
+func TestElectionShedsNothing(t *testing.T) {
+	b := newBottleneck(t)
+	_, shedCount := b.runLoad(time.Second, 10*time.Millisecond, 12, 50)
 	_, electionCount := b.runLoad(90*time.Millisecond, 0, 12, 0)
 	_, laterCount := b.runLoad(time.Second, 10*time.Millisecond, 12, 50)
-	require.Zero(t, shedCount+electionCount+laterCount, "an election")
+	require.Zero(t, shedCount+electionCount+laterCount)
 }
 
 func TestBurstOnAnIdleGatewayIsNotShed(t *testing.T) {
