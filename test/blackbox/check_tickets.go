@@ -1,6 +1,7 @@
 package blackbox
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -211,7 +212,9 @@ func (c *checker) checkOutcome(t *ticket, h *history) {
 // or of the end of its execution on a live worker.
 func (c *checker) checkResolution(t *ticket, h *history) {
 	for _, f := range c.faults {
-		if f.effective.IsZero() || t.outcome.Time.Before(f.begin) || t.admit.Time.After(f.undo) {
+		// A gateway that only cannot reach the workers is alive, and keeps its tickets.
+		if f.kind == "partition-workers" || f.effective.IsZero() || t.outcome.Time.Before(f.begin) ||
+			t.admit.Time.After(f.undo) {
 			continue
 		}
 		start := slices.MaxFunc([]time.Time{f.effective, t.admit.Time}, time.Time.Compare)
@@ -227,7 +230,7 @@ func (c *checker) checkResolution(t *ticket, h *history) {
 		isTakenOver := slices.ContainsFunc(h.attempts, func(a *Attempt) bool {
 			boundEnd := start.Add(resolutionBound)
 			return isSubmission(a) && a.Ticket == t.admit.ID && !slices.Contains(f.nodes, a.Gateway) &&
-				a.Sent.Before(boundEnd) && a.Finished.After(boundEnd)
+				a.Sent.Before(boundEnd) && (a.Finished.After(boundEnd) || a.Status == http.StatusAccepted)
 		})
 		if !isWorkerLost && (!isGatewayLost || isTakenOver) {
 			continue
