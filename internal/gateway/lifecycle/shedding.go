@@ -13,8 +13,8 @@ const (
 	// backloggedQuota is the limit for a request that has waited in its socket, so that
 	// a short stall of a lightly loaded gateway refuses nothing.
 	backloggedQuota = 16
-	// quotaPerCredit times the credit is the limit while attempts wait for credit. They then wait for 3 to 7 round trips.
-	quotaPerCredit = 8
+	// quotaPerCredit times the credit is the limit while attempts wait for credit. They then wait for 4 to 9 round trips.
+	quotaPerCredit = 10
 
 	// The target delay is the shortest deadline over deadlineDivisor: P7 leaves a third of
 	// a deadline for two commits and the wait for a slot.
