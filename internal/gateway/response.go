@@ -146,7 +146,7 @@ func (x *exchange) chooseRetryDelay(failure *apiError) time.Duration {
 // hasWorkerError reports whether the ticket failed with a cause for which its worker sends an error object.
 func (x *exchange) hasWorkerError() bool {
 	outcome := &x.Status.Outcome
-	return outcome.BackendStatus != 0 || outcome.Cause == protocol.CodeOutputTooLarge ||
+	return outcome.Cause == protocol.CodeWorkerError || outcome.Cause == protocol.CodeOutputTooLarge ||
 		outcome.Cause == protocol.CodeResultStorageFull
 }
 

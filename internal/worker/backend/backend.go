@@ -55,6 +55,8 @@ type call struct {
 	// closedAt is when the agent closed the request, or 0.
 	closedAt    protocol.Time
 	isCancelled bool
+	// isPromptTooLong says that failLongPrompts closed the request.
+	isPromptTooLong bool
 	// firstToken is the time from start to the first generated content, or 0.
 	firstToken time.Duration
 	// contentEventCount counts the events with generated content.
@@ -160,6 +162,9 @@ func (b *Backend) runCall(ctx context.Context, c *call, body []byte) {
 }
 
 func (b *Backend) completeCall(now protocol.Time, host *core.Host, c *call, completion core.Completion) {
+	if c.isPromptTooLong && completion.Failed {
+		completion.Body = b.normalizeError([]byte(errPromptTooLong.Error()), http.StatusBadGateway)
+	}
 	hasSucceeded := !completion.Failed && completion.BackendStatus == 0
 	if b.recorder != nil {
 		state := executionlog.Completed

@@ -35,7 +35,8 @@ type Config struct {
 	ProbeTimeout time.Duration
 	// HangTimeout is how long it may wait before the jobs fail.
 	HangTimeout time.Duration
-	// LoadTimeout replaces HangTimeout while the server may be loading its model.
+	// LoadTimeout replaces HangTimeout while the server may be loading its model. It also
+	// bounds the time of a prompt on a server that shows no progress during one.
 	LoadTimeout time.Duration
 	// PromptTokenTime extends these timeouts for each prompt token of a job that has no output yet.
 	PromptTokenTime time.Duration

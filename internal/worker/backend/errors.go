@@ -93,6 +93,9 @@ func (b *Backend) describeFailure(err error) core.Completion {
 	case reported.isRefusal, reported.status/100 == 4 && reported.status != http.StatusUnauthorized:
 		// The key that a 401 refuses is the worker's, so that is no error of the tenant.
 		completion.BackendStatus = uint16(reported.status)
+	case reported.status/100 == 5:
+		completion.Body = b.normalizeError(reported.body, http.StatusBadGateway)
+		return completion
 	default:
 		return completion
 	}
@@ -110,7 +113,7 @@ func (b *Backend) normalizeError(body []byte, status int) []byte {
 		"param":   nil,
 		"code":    "invalid_request",
 	}
-	if isOverloadStatus(status) {
+	if isOverloadStatus(status) || status == http.StatusBadGateway {
 		object["type"], object["code"] = "server_error", "worker_error"
 	}
 	if json.Valid(body) {
@@ -125,6 +128,9 @@ func (b *Backend) normalizeError(body []byte, status int) []byte {
 				object[name] = value
 			}
 		}
+	}
+	if status == http.StatusBadGateway {
+		object["code"] = "worker_error"
 	}
 	message := cmp.Or(object["message"].(string), http.StatusText(status))
 	if b.config.Model != "" {

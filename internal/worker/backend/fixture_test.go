@@ -25,6 +25,8 @@ type fixture struct {
 	backend *Backend
 	epoch   time.Time
 	lastID  uint64
+	// priority is that of the next requests.
+	priority protocol.Priority
 
 	mutex   sync.Mutex
 	host    *core.Host
@@ -42,10 +44,11 @@ func (f *fixture) Update(change func(protocol.Time, *core.Host)) {
 func startFixture(t *testing.T, config Config, slots uint32, cancelDelay time.Duration) *fixture {
 	require.NoError(t, config.Validate())
 	f := &fixture{
-		t:       t,
-		epoch:   time.Now(),
-		host:    workertest.NewHost(core.DefaultLimits()),
-		replies: workertest.NewReplies(),
+		t:        t,
+		priority: protocol.PriorityBestEffort,
+		epoch:    time.Now(),
+		host:     workertest.NewHost(core.DefaultLimits()),
+		replies:  workertest.NewReplies(),
 	}
 	f.backend = New(config, f, protocol.Registration{Name: "w", Model: "m", Slots: slots, CancelDelay: cancelDelay},
 		testMaxOutputBytes, &f.records, slog.New(slog.NewTextHandler(t.Output(), nil)))
@@ -114,7 +117,7 @@ func (f *fixture) submitRequest(endpoint protocol.Endpoint, body string) uint64 
 	dispatch := workertest.NewDispatch(f.backend.worker.Incarnation, f.lastID, body)
 	dispatch.Endpoint = endpoint
 	dispatch.Stream = gjson.Get(body, "stream").Bool()
-	dispatch.Assignment.Priority = protocol.PriorityBestEffort
+	dispatch.Assignment.Priority = f.priority
 	dispatch.Size.MaxTokens = uint32(gjson.Get(body, "max_tokens").Uint())
 	dispatch.Size.PromptTokens += uint32(len(body) / 4)
 	f.Update(func(now protocol.Time, host *core.Host) { host.HandleDispatch(now, f.replies.Session, dispatch) })

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -130,6 +131,7 @@ func TestLlamaServerCancellationAndPause(t *testing.T) {
 	require.Eventually(t, func() bool { return countBusySlots(t, f) == 0 }, 10*time.Second, 20*time.Millisecond)
 
 	// The only slot is silent for longer than both timeouts, while /slots shows progress.
+	f.priority = protocol.PriorityConforming
 	id = f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000,"verbose":true}`)
 	time.Sleep(2 * (config.StallTimeout + config.ProbeTimeout))
 	f.mutex.Lock()
@@ -152,17 +154,25 @@ func TestLlamaServerGivesTheSameUnaryResponseThroughAStream(t *testing.T) {
 	config, _ := startLlamaServer(t)
 	f := startFixture(t, config, 2, time.Second)
 	const tools = `"tools":[{"type":"function","function":{"name":"f","parameters":{"type":"object"}}}],`
+	const probabilities = `"max_tokens":8,"logprobs":true,"top_logprobs":2,`
+	// The last digits of a probability depend on the batch.
+	logprob := regexp.MustCompile(`"logprob":[^,}]+`)
 	for body, endpoint := range map[string]protocol.Endpoint{
-		llamaChat + `"max_tokens":8}`:                 protocol.EndpointChatCompletions,
-		llamaChat + `"max_tokens":8,"n":2}`:           protocol.EndpointChatCompletions,
-		llamaChat + tools + `"max_tokens":8}`:         protocol.EndpointChatCompletions,
-		`{"prompt":"hello","max_tokens":8}`:           protocol.EndpointCompletions,
-		`{"prompt":["hello","there"],"max_tokens":8}`: protocol.EndpointCompletions,
+		llamaChat + `"max_tokens":8}`:                                        protocol.EndpointChatCompletions,
+		llamaChat + `"max_tokens":8,"n":2}`:                                  protocol.EndpointChatCompletions,
+		llamaChat + tools + `"max_tokens":8}`:                                protocol.EndpointChatCompletions,
+		llamaChat + probabilities + `"n":2}`:                                 protocol.EndpointChatCompletions,
+		llamaChat + tools + probabilities + `"n":1}`:                         protocol.EndpointChatCompletions,
+		`{"prompt":"hello","max_tokens":8,"n_probs":2,"cache_prompt":false}`: protocol.EndpointCompletions,
+		`{"prompt":"hello","max_tokens":8}`:                                  protocol.EndpointCompletions,
+		`{"prompt":["hello","there"],"max_tokens":8}`:                        protocol.EndpointCompletions,
 	} {
 		request := message{path: protocol.EndpointPaths[endpoint], body: []byte(body)}
 		expected, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
 		require.NoError(t, err)
 		actual, _ := f.waitForResult(f.submitRequest(endpoint, body))
+		expected.body = logprob.ReplaceAll(expected.body, []byte(`"logprob":0`))
+		actual.Body = logprob.ReplaceAll(actual.Body, []byte(`"logprob":0`))
 		const stableFields = "[object,model,system_fingerprint,choices]"
 		require.JSONEq(t, gjson.GetBytes(expected.body, stableFields).Raw, gjson.GetBytes(actual.Body, stableFields).Raw)
 		require.ElementsMatch(t, gjson.GetBytes(expected.body, "@keys").Value(), gjson.GetBytes(actual.Body, "@keys").Value())
@@ -178,8 +188,10 @@ func TestLlamaServerStopsACancelledUnaryJobBesideAStream(t *testing.T) {
 	config, _ := startLlamaServer(t)
 	f := startFixture(t, config, 2, time.Second)
 	f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000,"stream":true}`)
-	unary := f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000}`)
-	require.Eventually(t, func() bool { return countBusySlots(t, f) == 2 }, 10*time.Second, 20*time.Millisecond)
-	f.cancelRequest(unary)
-	require.Eventually(t, func() bool { return countBusySlots(t, f) == 1 }, 3*time.Second, 20*time.Millisecond)
+	for _, fields := range []string{`"n":1`, `"logprobs":true`, `"n_probs":1`, `"verbose":true`} {
+		unary := f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000,`+fields+`}`)
+		require.Eventually(t, func() bool { return countBusySlots(t, f) == 2 }, 10*time.Second, 20*time.Millisecond)
+		f.cancelRequest(unary)
+		require.Eventually(t, func() bool { return countBusySlots(t, f) == 1 }, 3*time.Second, 20*time.Millisecond)
+	}
 }

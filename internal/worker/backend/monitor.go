@@ -17,8 +17,6 @@ const (
 	checkFailureLimit = 2
 	// checkTimeout is above the 20 s for which SGLang's /health waits for a forward pass.
 	checkTimeout = 30 * time.Second
-	// maxPrefillFactor times HangTimeout bounds the time allowed for a prompt, whatever its size.
-	maxPrefillFactor = 3
 	// overdueFactor times the probe's latency bounds the time of a token in a full batch.
 	overdueFactor = 10
 )
@@ -51,6 +49,13 @@ type health struct {
 	lastProgress protocol.Time
 	// busySince is when calls last became non-empty.
 	busySince protocol.Time
+
+	// closedPrefillTime is the longest prefill time of the calls that were cancelled, at closedPrefillAt or before,
+	// without output. A server may finish such a prompt first: Ollama always does.
+	closedPrefillTime time.Duration
+	closedPrefillAt   protocol.Time
+	// promptsFailedAt is when failLongPrompts last closed a request.
+	promptsFailedAt protocol.Time
 }
 
 // Monitor keeps the worker's availability up to date until ctx ends. It then closes every request.
@@ -73,6 +78,10 @@ func (b *Backend) Monitor(ctx context.Context) {
 func (b *Backend) removeCall(now protocol.Time, c *call, hasSucceeded bool) (needsSlot bool) {
 	silence := b.getSilence(now)
 	delete(b.calls, c)
+	if c.isCancelled && !hasSucceeded && !c.isPromptTooLong {
+		b.closedPrefillTime = max(b.getClosedPrefillTime(), b.getPrefillTimeOf(c))
+		b.closedPrefillAt = now
+	}
 	switch {
 	case hasSucceeded:
 		b.lastProgress = now
@@ -102,18 +111,6 @@ func (b *Backend) getSilence(now protocol.Time) time.Duration {
 	return now.Sub(max(b.busySince, b.lastProgress))
 }
 
-func (b *Backend) getMaxPrefillTime() time.Duration { return maxPrefillFactor * b.config.HangTimeout }
-
-// getPrefillTime returns how long the prompt of a job may keep the server from any other work.
-func (b *Backend) getPrefillTime() (longest time.Duration) {
-	for c := range b.calls {
-		if c.contentEventCount == 0 {
-			longest = max(longest, b.config.PromptTokenTime*time.Duration(c.job.Size.PromptTokens))
-		}
-	}
-	return min(longest, b.getMaxPrefillTime())
-}
-
 // getProbeWait returns how long the server has owed an answer without any progress, beyond the time
 // that it may need. Counters of every token answer in place of a probe, and need no slot.
 func (b *Backend) getProbeWait(now protocol.Time) (wait time.Duration) {
@@ -131,8 +128,11 @@ func (b *Backend) getProbeWait(now protocol.Time) (wait time.Duration) {
 	if wait <= 0 {
 		return 0
 	}
-	if !p.progress.hasIndependentHealth() || !b.isCheckOverdue(now) {
-		wait -= b.getPrefillTime()
+	if b.promptsFailedAt > b.lastProgress {
+		// The prompts have had their time, so only the wait since they were closed counts.
+		wait = min(wait, now.Sub(b.promptsFailedAt))
+	} else {
+		wait -= b.getPrefillTime(now)
 	}
 	return wait - min(p.probeTime, b.config.HangTimeout)
 }
@@ -142,6 +142,7 @@ func (b *Backend) checkTimeouts(now protocol.Time, host *core.Host) {
 	if b.probeStart == 0 && (isCheckSlow || b.getSilence(now) >= b.config.StallTimeout) {
 		b.requestProbe()
 	}
+	b.failLongPrompts(now)
 	b.failHungCalls(now, host)
 	b.updateAvailability(now, host)
 }
@@ -173,7 +174,7 @@ func (b *Backend) failHungCalls(now protocol.Time, host *core.Host) {
 // closeOverdueCall frees a slot for a probe on a full server that shows no progress. Such a server looks
 // the same whether it is hung or not, so a job is given up only if it should have had output long ago.
 func (b *Backend) closeOverdueCall(now protocol.Time) {
-	silence := b.getSilence(now) - b.getPrefillTime()
+	silence := b.getSilence(now) - b.getPrefillTime(now)
 	if silence < min(b.config.HangTimeout, b.config.SaturatedStallTimeout) {
 		return
 	}
@@ -189,7 +190,7 @@ func (b *Backend) closeOverdueCall(now protocol.Time) {
 				continue
 			}
 			seconds := maxTokenTime.Seconds()*float64(c.job.Size.MaxTokens) +
-				b.config.PromptTokenTime.Seconds()*float64(c.job.Size.PromptTokens)
+				b.getPromptTime(c).Seconds()
 			if seconds > now.Sub(c.start).Seconds() {
 				continue
 			}
@@ -211,6 +212,7 @@ func (b *Backend) updateAvailability(now protocol.Time, host *core.Host) {
 		// A small model loads within this time, and its capacity is then never withdrawn.
 		timeout += b.config.StallTimeout
 	}
+	b.failLongPrompts(now)
 	var problem error
 	switch {
 	case b.checkError != nil:
@@ -228,6 +230,9 @@ func (b *Backend) updateAvailability(now protocol.Time, host *core.Host) {
 	b.problem = problem
 	host.SetAvailable(now, b.worker, problem == nil)
 }
+
+// GetProblem returns why the worker is unavailable, or nil. The caller must have exclusive access to the host.
+func (b *Backend) GetProblem() error { return b.problem }
 
 // abortCalls makes the worker unavailable, fails its jobs and closes their requests.
 func (b *Backend) abortCalls(now protocol.Time, host *core.Host, cause protocol.Code) {

@@ -34,13 +34,16 @@ var progressMetrics = []string{
 // Some versions of SGLang count a request's tokens only at its end.
 func (s progressSource) countsEveryToken() bool { return s == progressSlots || s == progressVLLM }
 
+// showsPrefill reports whether the server shows progress after each batch of a prompt.
+func (s progressSource) showsPrefill() bool { return s != progressNone && s != progressOllama }
+
 // hasIndependentHealth reports whether the server is known to answer health checks during a prefill.
 func (s progressSource) hasIndependentHealth() bool { return s != progressNone && s != progressSGLang }
 
 // fetchStatus returns the body of a status page, or "" if there is none.
 func (b *Backend) fetchStatus(ctx context.Context, path string) string {
 	// llama.cpp answers /slots only between two batches, which may take long.
-	result, err := b.client.fetchReply(ctx, message{path: path}, b.getMaxPrefillTime())
+	result, err := b.client.fetchReply(ctx, message{path: path}, b.getMaxBatchTime())
 	if err != nil || result.status != http.StatusOK {
 		return ""
 	}

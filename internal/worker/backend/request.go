@@ -16,6 +16,9 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/executionlog"
 )
 
+// llamaCppTopLogprobs is llama.cpp's default of top_logprobs.
+const llamaCppTopLogprobs = "20"
+
 // rewrittenRequest is a tenant's request as the model server receives it.
 type rewrittenRequest struct {
 	message
@@ -94,7 +97,7 @@ func (b *Backend) rewriteRequest(p *profile, job *core.Job, body []byte) (reques
 	}
 	if job.Endpoint != protocol.EndpointEmbeddings {
 		fields.moveTokenLimit(p.getLimitField(job.Endpoint))
-		request.isStream = job.Stream || p.isLlamaCpp && !fields.hasValue(llamaCppUnaryFields...) ||
+		request.isStream = job.Stream || p.isLlamaCpp && fields.prepareLlamaCppStream(job) ||
 			b.config.StreamUnary && fields.isPlain()
 		request.ignoresClose = p.isLlamaCpp && !request.isStream
 	}
@@ -114,6 +117,25 @@ func (b *Backend) rewriteRequest(p *profile, job *core.Job, body []byte) (reques
 	}
 	request.body, err = encodeJSON(fields)
 	return request, err
+}
+
+// prepareLlamaCppStream reports whether a unary job runs as a stream on llama.cpp, where only a stream can be stopped.
+// A stream lacks the verbose output and the logprobs of a tool call's syntax, so a job that asks for
+// those stays unary if nothing may preempt it.
+func (o jsonObject) prepareLlamaCppStream(job *core.Job) bool {
+	hasToolLogprobs := o.hasValue("tools") && o.hasValue("logprobs", "n_probs")
+	if job.Assignment.Priority == protocol.PriorityConforming && (hasToolLogprobs || o.hasValue("verbose")) {
+		return false
+	}
+	if hasToolLogprobs && o.hasValue("logprobs") {
+		// The server refuses logprobs in a stream with tools, and accepts its own name for them.
+		o["n_probs"] = json.RawMessage(llamaCppTopLogprobs)
+		if o.hasValue("top_logprobs") {
+			o["n_probs"] = o["top_logprobs"]
+		}
+		o.deleteFields("logprobs", "top_logprobs")
+	}
+	return true
 }
 
 func buildTraceHeader(trace protocol.TraceContext) http.Header {

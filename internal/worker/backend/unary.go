@@ -20,9 +20,6 @@ var plainFields = []string{
 	"response_format",
 }
 
-// llamaCppUnaryFields are the request fields with which a stream of llama.cpp lacks parts of its unary response.
-var llamaCppUnaryFields = []string{"logprobs", "top_logprobs", "n_probs", "verbose", "return_tokens"}
-
 func (o jsonObject) isPlain() bool {
 	for key := range o {
 		if !slices.Contains(plainFields, key) {
@@ -32,7 +29,7 @@ func (o jsonObject) isPlain() bool {
 	return true
 }
 
-// unaryAssembler rebuilds the unary response of a request from its stream. Texts and the arguments
+// unaryAssembler rebuilds the unary response of a request from its stream. Texts, logprobs and the arguments
 // of tool calls are concatenated; every other field has its last value that is not null.
 type unaryAssembler struct {
 	endpoint protocol.Endpoint
@@ -47,6 +44,7 @@ type unaryAssembler struct {
 type assembledChoice struct {
 	fields, message map[string]any
 	toolCalls       map[int64]*assembledToolCall
+	logprobs        []json.RawMessage
 }
 
 type assembledToolCall struct{ fields, function map[string]any }
@@ -101,6 +99,8 @@ func (a *unaryAssembler) addChoice(source gjson.Result) {
 		switch key.Str {
 		case "text":
 			a.appendText(choice.fields, key.Str, value)
+		case "logprobs":
+			a.addLogprobs(choice, value)
 		case "delta":
 			value.ForEach(func(key, value gjson.Result) bool {
 				if key.Str == "tool_calls" {
@@ -117,6 +117,18 @@ func (a *unaryAssembler) addChoice(source gjson.Result) {
 		}
 		return true
 	})
+}
+
+// addLogprobs appends the entries of an event's tokens to those of the choice.
+func (a *unaryAssembler) addLogprobs(choice *assembledChoice, source gjson.Result) {
+	if !source.IsObject() {
+		a.setField(choice.fields, "logprobs", source)
+		return
+	}
+	for _, entry := range source.Get("content").Array() {
+		choice.logprobs = append(choice.logprobs, json.RawMessage(entry.Raw))
+		a.byteCount += len(entry.Raw)
+	}
 }
 
 func (a *unaryAssembler) addToolCall(choice *assembledChoice, source gjson.Result) {
@@ -185,6 +197,9 @@ func (a *unaryAssembler) encodeResponse() ([]byte, error) {
 		}
 		if len(toolCalls) > 0 {
 			choice.message["tool_calls"] = toolCalls
+		}
+		if len(choice.logprobs) > 0 {
+			choice.fields["logprobs"] = map[string]any{"content": choice.logprobs}
 		}
 		if a.endpoint == protocol.EndpointChatCompletions {
 			a.fields["object"], choice.fields["message"] = "chat.completion", choice.message

@@ -1,0 +1,85 @@
+package backend
+
+import (
+	"errors"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// maxBatchFactor times HangTimeout bounds the time allowed for one batch of a prompt.
+const maxBatchFactor = 3
+
+var errPromptTooLong = errors.New("the model server made no progress while it read this prompt, and served no other request; " +
+	"shorten the prompt, or ask the operator to raise the worker's --prompt-token-time or --load-timeout")
+
+func (b *Backend) getMaxBatchTime() time.Duration { return maxBatchFactor * b.config.HangTimeout }
+
+// getPromptTime returns how long the server may need to read the call's prompt.
+func (b *Backend) getPromptTime(c *call) time.Duration {
+	p := b.profile.Load()
+	tokenCount, tokenTime := int64(c.job.Size.PromptTokens), b.config.PromptTokenTime
+	if p.contextTokens > 0 {
+		tokenCount = min(tokenCount, p.contextTokens*int64(c.job.SlotCount))
+	}
+	if !p.progress.showsPrefill() {
+		// No server reads a token of a prompt more slowly than it generates one.
+		tokenTime = max(tokenTime, min(p.probeTime, time.Second))
+	}
+	return tokenTime * time.Duration(tokenCount)
+}
+
+// getPrefillTimeOf is getPromptTime for a call without output, and otherwise 0.
+func (b *Backend) getPrefillTimeOf(c *call) time.Duration {
+	if c.contentEventCount > 0 {
+		return 0
+	}
+	return b.getPromptTime(c)
+}
+
+func (b *Backend) getClosedPrefillTime() time.Duration {
+	if b.closedPrefillAt <= b.lastProgress {
+		return 0
+	}
+	return b.closedPrefillTime
+}
+
+// getPrefillTime returns how long the prompts may keep the server from showing any progress.
+func (b *Backend) getPrefillTime(now protocol.Time) time.Duration {
+	longest := b.getClosedPrefillTime()
+	for c := range b.calls {
+		longest = max(longest, b.getPrefillTimeOf(c))
+	}
+	return min(longest, b.getMaxPrefillTime(now))
+}
+
+// getMaxPrefillTime bounds getPrefillTime, so that no size of a request hides a hang.
+func (b *Backend) getMaxPrefillTime(now protocol.Time) time.Duration {
+	switch progress := b.profile.Load().progress; {
+	case b.isCheckOverdue(now) && progress.hasIndependentHealth():
+		return 0
+	case b.isCheckOverdue(now), progress.showsPrefill():
+		return b.getMaxBatchTime()
+	default:
+		return max(b.getMaxBatchTime(), b.config.LoadTimeout)
+	}
+}
+
+// failLongPrompts closes the requests whose prompts could explain a stall that is about to withdraw the capacity.
+// A healthy server then answers its probe. It acts once for each stall, so a hang is found ProbeTimeout later.
+func (b *Backend) failLongPrompts(now protocol.Time) {
+	if b.problem != nil || b.promptsFailedAt > b.lastProgress || b.getProbeWait(now) < b.config.ProbeTimeout {
+		return
+	}
+	if b.mayBeLoading(now) || b.getMaxPrefillTime(now) == 0 {
+		return
+	}
+	for c := range b.calls {
+		if c.closedAt == 0 && b.getPrefillTimeOf(c) >= b.config.ProbeTimeout {
+			b.logger.Warn("failing a request whose prompt may block the backend", "prompt_tokens", c.job.Size.PromptTokens)
+			b.promptsFailedAt = now
+			c.isPromptTooLong = true
+			c.closeRequest(now)
+		}
+	}
+}

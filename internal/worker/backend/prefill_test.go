@@ -1,0 +1,73 @@
+package backend
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+var longPrompt = `{"max_tokens":2,"prompt":"` + strings.Repeat("word ", 10_000) + `"}`
+
+// startBlockingServer answers health checks, but no probe while it reads a tenant's prompt, which takes prefillTime.
+func startBlockingServer(t *testing.T, prefillTime time.Duration, abortsPrefill bool) Config {
+	var engine sync.Mutex
+	config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		readBody(request)
+		engine.Lock()
+		defer engine.Unlock()
+		var aborted <-chan struct{}
+		if abortsPrefill {
+			aborted = request.Context().Done()
+		}
+		select {
+		case <-time.After(prefillTime):
+			writeFlushed(writer, unaryBody)
+		case <-aborted:
+		}
+	}, map[string]http.HandlerFunc{probeRoute: func(writer http.ResponseWriter, _ *http.Request) {
+		engine.Lock()
+		defer engine.Unlock()
+		writeFlushed(writer, "{}")
+	}})
+	config.StallTimeout = 100 * time.Millisecond
+	config.ProbeTimeout = 500 * time.Millisecond
+	config.HangTimeout = 500 * time.Millisecond
+	config.LoadTimeout = 4 * time.Second
+	return config
+}
+
+func TestLongPrefillWithoutProgressCompletes(t *testing.T) {
+	t.Parallel()
+	const prefillTime = 3 * time.Second
+	f := startFixture(t, startBlockingServer(t, prefillTime, true), 2, 0)
+	id := f.submitRequest(protocol.EndpointChatCompletions, longPrompt)
+	f.requireHealthyFor(prefillTime)
+	result, _ := f.waitForResult(id)
+	require.True(t, result.Outcome.Billed)
+}
+
+func TestCancelledPrefillThatContinuesIsNotAHang(t *testing.T) {
+	t.Parallel()
+	const prefillTime = 3 * time.Second
+	f := startFixture(t, startBlockingServer(t, prefillTime, false), 2, 0)
+	id := f.submitRequest(protocol.EndpointChatCompletions, longPrompt)
+	f.requireHealthyFor(100 * time.Millisecond)
+	f.cancelRequest(id)
+	f.requireHealthyFor(prefillTime)
+}
+
+func TestEndlessPrefillFailsOnlyItsOwnRequest(t *testing.T) {
+	t.Parallel()
+	config := startBlockingServer(t, time.Hour, true)
+	f := startFixture(t, config, 2, 0)
+	id := f.submitRequest(protocol.EndpointChatCompletions, longPrompt)
+	f.requireHealthyFor(config.LoadTimeout + detectionTime)
+	result, _ := f.waitForResult(id)
+	require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause)
+}
