@@ -1,11 +1,21 @@
 # These workers simulate. For a real model, add its server under initContainers with restartPolicy: Always,
 # so that it stops after the agent, and pass --backend=http://127.0.0.1:PORT.
+apiVersion: v1
+kind: Service
+metadata: {name: worker}
+spec:
+  clusterIP: None
+  selector: {app: floorguard, role: worker}
+  ports: [{name: node, port: 7200}]
+---
+# A replaced pod keeps its name and its volume, so it serves the results that its predecessor saved.
 apiVersion: apps/v1
-kind: Deployment
+kind: StatefulSet
 metadata: {name: worker}
 spec:
   replicas: 4
-  strategy: {rollingUpdate: {maxUnavailable: 0, maxSurge: 1}}
+  serviceName: worker
+  podManagementPolicy: Parallel
   selector: {matchLabels: {app: floorguard, role: worker}}
   template:
     metadata:
@@ -30,6 +40,7 @@ spec:
             - --model=sim
             - --slots=16
             - --capacity-rps=100
+            - --data-dir=/data
             - --ops-listen=:9100
           ports: [{name: ops, containerPort: 9100}]
           resources: {requests: {cpu: 250m, memory: 1Gi}}
@@ -41,8 +52,13 @@ spec:
           readinessProbe: {httpGet: {path: /readyz, port: ops}, periodSeconds: 1, failureThreshold: 2}
           volumeMounts:
             - {name: credentials, mountPath: /credentials, readOnly: true}
+            - {name: data, mountPath: /data}
       volumes:
         - {name: credentials, secret: {secretName: worker-credentials}}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      # Above --max-unfetched-bytes.
+      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 4Gi}}}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
