@@ -1,0 +1,188 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/floorguard/floorguard/benchmarks/internal/measure"
+)
+
+const (
+	tokenInterval = 20 * time.Millisecond
+	unaryDelay    = 100 * time.Millisecond
+	// streamTokens makes a stream last 5 s. A token's cost includes its share of the request's.
+	streamTokens = 250
+	unaryTokens  = 16
+)
+
+// workload is a closed loop of equal requests.
+type workload struct {
+	name            string
+	connectionCount int
+	isStream        bool
+	// isBatched writes the tokens of all streams together, as one engine's forward pass does.
+	// Otherwise each stream has its own phase.
+	isBatched bool
+	// promptBytes is the size of the prompt. embeddingsBytes, unless 0, is that of a response of embeddings.
+	promptBytes, embeddingsBytes int
+}
+
+var workloads = []workload{
+	{name: "unary", connectionCount: 1000, promptBytes: 225},
+	{name: "unary-light", connectionCount: 16, promptBytes: 225},
+	{name: "stream", connectionCount: 2000, isStream: true, promptBytes: 225},
+	{name: "stream-light", connectionCount: 32, isStream: true, isBatched: true, promptBytes: 225},
+	{name: "large-request", connectionCount: 8, promptBytes: 1_000_000},
+	{name: "large-response", connectionCount: 2, promptBytes: 225, embeddingsBytes: 10_000_000},
+}
+
+func (w *workload) buildRequest() (path, body string) {
+	prompt := strings.Repeat("word ", w.promptBytes/len("word "))
+	if w.embeddingsBytes > 0 {
+		return "/v1/embeddings", fmt.Sprintf(`{"model":%q,"input":%q}`, model, prompt)
+	}
+	tokenCount := unaryTokens
+	if w.isStream {
+		tokenCount = streamTokens
+	}
+	return "/v1/chat/completions", fmt.Sprintf(`{"model":%q,"max_tokens":%d,"stream":%t,"messages":[{"role":"user","content":%q}]}`,
+		model, tokenCount, w.isStream, prompt)
+}
+
+// load is the clients of one measurement.
+type load struct {
+	workload *workload
+	system   *system
+	client   *http.Client
+	// unitCount counts the tokens of streams, or else the responses.
+	unitCount atomic.Int64
+
+	mutex sync.Mutex
+	// latencies are those of unary responses, or the ages of tokens when they are read.
+	latencies measure.Histogram
+}
+
+// runLoad describes the cost of one token or request. Any failed or incomplete response is an error.
+func runLoad(ctx context.Context, o *options, w *workload, s *system) (string, error) {
+	l := &load{workload: w, system: s, client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: w.connectionCount}}}
+	defer l.client.CloseIdleConnections()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	clients, ctx := errgroup.WithContext(ctx)
+	path, body := w.buildRequest()
+	for range w.connectionCount {
+		clients.Go(func() (err error) {
+			time.Sleep(rand.N(o.warmUp/2 + 1))
+			for buffer := make([]byte, 32<<10); err == nil; {
+				err = l.sendRequest(ctx, path, body, buffer)
+			}
+			return err
+		})
+	}
+	time.Sleep(o.warmUp)
+	before, beforeErr := l.takeSample()
+	time.Sleep(o.duration)
+	after, afterErr := l.takeSample()
+	if ctx.Err() != nil {
+		return "", clients.Wait()
+	}
+	cancel()
+	_ = clients.Wait() // It reports the cancellation.
+	if beforeErr != nil || afterErr != nil {
+		return "", fmt.Errorf("read the CPU time: %v, %v", beforeErr, afterErr)
+	}
+	count := float64(after.unitCount - before.unitCount)
+	front := float64((after.frontCPU - before.frontCPU).Microseconds()) / count
+	back := float64((after.backCPU - before.backCPU).Microseconds()) / count
+	return fmt.Sprintf("%6.0f/s, %.1f µs = %.1f + %.1f, latency p50 %s p99 %s", count/o.duration.Seconds(), front+back, front, back,
+		after.latencies.GetQuantile(0.5), after.latencies.GetQuantile(0.99)), nil
+}
+
+type sample struct {
+	unitCount         int64
+	frontCPU, backCPU time.Duration
+	// latencies are those since the previous sample.
+	latencies measure.Histogram
+}
+
+func (l *load) takeSample() (s sample, err error) {
+	l.mutex.Lock()
+	s.latencies = l.latencies
+	l.latencies = measure.Histogram{}
+	l.mutex.Unlock()
+	s.unitCount = l.unitCount.Load()
+	s.frontCPU, err = measure.ReadCPUTime(l.system.frontPID)
+	if err == nil {
+		s.backCPU, err = measure.ReadCPUTime(l.system.backPID)
+	}
+	return s, err
+}
+
+func (l *load) addLatency(start time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.latencies.Add(time.Since(start))
+}
+
+func (l *load) sendRequest(ctx context.Context, path, body string, buffer []byte) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.system.url+path, strings.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+l.system.apiKey)
+	request.Header.Set("Idempotency-Key", uuid.NewString())
+	request.Header.Set("Content-Type", "application/json")
+	start := time.Now()
+	response, err := l.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusOK {
+		text, _ := io.ReadAll(response.Body) // A part still describes the failure.
+		return fmt.Errorf("status %d: %s", response.StatusCode, text)
+	}
+	if l.workload.isStream {
+		return l.readStream(response.Body, buffer)
+	}
+	byteCount, err := io.Copy(io.Discard, response.Body)
+	if err == nil && byteCount < int64(l.workload.embeddingsBytes) {
+		err = fmt.Errorf("the response has %d bytes, expected %d", byteCount, l.workload.embeddingsBytes)
+	}
+	l.unitCount.Add(1)
+	l.addLatency(start)
+	return err
+}
+
+func (l *load) readStream(stream io.Reader, buffer []byte) error {
+	var tokenCount, pendingBytes int
+	for {
+		count, err := stream.Read(buffer[pendingBytes:])
+		rest := buffer[:pendingBytes+count]
+		for end := bytes.IndexByte(rest, '\n'); end >= 0; end = bytes.IndexByte(rest, '\n') {
+			if sentAt, isToken := parseTokenTime(rest[:end]); isToken {
+				tokenCount++
+				l.unitCount.Add(1)
+				l.addLatency(sentAt)
+			}
+			rest = rest[end+1:]
+		}
+		pendingBytes = copy(buffer, rest)
+		if err == io.EOF && tokenCount == streamTokens {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("a stream ended after %d of %d tokens: %w", tokenCount, streamTokens, err)
+		}
+	}
+}
