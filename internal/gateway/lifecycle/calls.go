@@ -191,6 +191,7 @@ func (m *Machine) reportAssignment(request *Request, kind protocol.ReportKind, o
 		Kind:       kind,
 		Outcome:    outcome,
 	}
+	m.ensureWatched(request)
 	enqueue(m, s, &s.pending.reports, call.report)
 }
 

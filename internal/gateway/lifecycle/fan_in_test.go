@@ -41,34 +41,35 @@ func TestSubscriptionResumesWithoutSnapshot(t *testing.T) {
 	assert.Len(t, h.catalog.Workers, 2)
 }
 
-func TestProbeOfSilentRoutePingsFewGuards(t *testing.T) {
+func TestSilentRouteIsTestedWithFewGuards(t *testing.T) {
 	h := newHarness(t, 1, RouteDirect)
 	for range 20 {
 		h.addGuard(&Guard{configured: true})
 	}
 	h.runFor(10 * time.Millisecond)
-	h.setTime(h.time + time.Microsecond)
 	session := h.sessions[0]
-	h.probeRoutes(session)
-	pinged := slices.DeleteFunc(slices.Clone(h.guards), func(guard *Guard) bool { return guard.pingedAt != h.now })
-	assert.Len(t, pinged, probedGuardCount+1)
-	assert.Contains(t, pinged, session.route)
+	for _, expected := range []int{2, 3, 5, 5} {
+		h.setTime(h.now + time.Microsecond)
+		h.testRoutes(session)
+		pinged := slices.DeleteFunc(slices.Clone(h.guards), func(guard *Guard) bool { return guard.pingedAt != h.now })
+		assert.Len(t, pinged, expected)
+		assert.Contains(t, pinged, session.route)
+	}
 }
 
-func TestPreferredRelaysSpreadEvenlyOverGuardsThatLeadNoShard(t *testing.T) {
+func TestRelaysSpreadEvenlyOverGuardsThatLeadNoShard(t *testing.T) {
 	const gatewayCount, guardCount, shardCount = 3200, 24, 8
-	m := &Machine{now: time.Minute}
+	table := routeTable{routing: RouteAuto}
 	for index := range protocol.MemberID(guardCount) {
-		m.guards = append(m.guards, &Guard{member: index + 1, answeredPing: 1})
+		table.guards = append(table.guards, &Guard{member: index + 1, answeredPing: 1})
 	}
 	for shard := range protocol.MemberID(shardCount) {
-		m.sessions = append(m.sessions, &session{leader: 3*shard + 1, flushInterval: highFanInFlushInterval})
+		table.leaders = append(table.leaders, protocol.Leader{Member: 3*shard + 1})
 	}
 	random, counts := rand.New(rand.NewPCG(1, 0)), map[protocol.MemberID]int{}
 	for range gatewayCount {
-		m.config.Incarnation, m.preferredRelay = protocol.Incarnation(random.Uint64()), nil
-		m.updatePreferredRelay()
-		counts[m.preferredRelay.member]++
+		table.incarnation = protocol.Incarnation(random.Uint64())
+		counts[table.chooseRoute(0, time.Minute, 0).member]++
 	}
 	require.Len(t, counts, guardCount-shardCount)
 	for member, count := range counts {
@@ -77,15 +78,17 @@ func TestPreferredRelaysSpreadEvenlyOverGuardsThatLeadNoShard(t *testing.T) {
 	}
 }
 
-func TestGatewayReturnsToItsPreferredRelayAfterThatGuardRestarts(t *testing.T) {
+func TestGatewayReturnsToAFailingRelayLessAndLessOften(t *testing.T) {
 	h := newHarness(t, 8, RouteAuto)
-	preferredRelay := h.getLastBatch().guard
-	h.HandleGuardDisconnect(h.time, preferredRelay)
-	h.HandleGuardConnect(h.time, preferredRelay)
-	h.runFor(2 * steadyDuration)
-	require.NotSame(t, preferredRelay, h.getLastBatch().guard)
-	h.runFor(demotionDuration)
-	require.Same(t, preferredRelay, h.getLastBatch().guard)
+	best := h.getLastBatch().guard
+	for delay := minReturnDelay; delay <= maxReturnDelay; delay *= 2 {
+		h.HandleGuardDisconnect(h.time, best)
+		h.HandleGuardConnect(h.time, best)
+		h.runFor(delay - pingInterval)
+		require.NotSame(t, best, h.getLastBatch().guard)
+		h.runFor(2 * pingInterval)
+		require.Same(t, best, h.getLastBatch().guard)
+	}
 }
 
 func TestUnusedGuardsOfLargeClusterArePingedLessOften(t *testing.T) {
@@ -93,7 +96,7 @@ func TestUnusedGuardsOfLargeClusterArePingedLessOften(t *testing.T) {
 	for range 20 {
 		h.addGuard(&Guard{configured: true})
 	}
-	h.runFor(2 * steadyDuration)
+	h.runFor(2 * settleTime)
 	pingTimes := map[*Guard][]time.Duration{}
 	for range 400 {
 		h.runFor(10 * time.Millisecond)

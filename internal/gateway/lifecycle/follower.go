@@ -43,7 +43,7 @@ func (m *Machine) subscribe() {
 		m.output.SendToGuard(previous, protocol.FrameUnsubscribe, emptyPayload{})
 	}
 	m.follower = follower{
-		source:    m.chooseGuard(previous),
+		source:    m.routes.findNextGuard(previous, m.uptime),
 		copy:      m.catalog,
 		deadline:  m.uptime + snapshotTimeout,
 		moveCount: m.follower.moveCount + 1,
@@ -72,7 +72,7 @@ func (m *Machine) HandleCatalog(now time.Duration, guard *Guard, change *catalog
 	}
 	if isSnapshot {
 		f.copy, f.deadline = &catalog.Catalog{}, m.uptime+catalogSilenceTimeout
-		if f.moveCount > len(m.guards) {
+		if f.moveCount > len(m.routes.guards) {
 			f.deadline = m.uptime + outageSilenceTimeout
 		}
 	}
@@ -92,6 +92,7 @@ func (m *Machine) HandleCatalog(now time.Duration, guard *Guard, change *catalog
 	if len(m.sessions) < len(m.catalog.Shards) {
 		for shard := len(m.sessions); shard < len(m.catalog.Shards); shard++ {
 			m.sessions = append(m.sessions, newSession(protocol.ShardID(shard)))
+			m.routes.leaders = append(m.routes.leaders, protocol.Leader{})
 		}
 		m.pingAllGuards() // for the new shards' leaders
 	}

@@ -19,18 +19,13 @@ const (
 	// guardReconnectTimeout is the silence after which a connection is replaced,
 	// because TCP's retransmission backoff would outlast a partition.
 	guardReconnectTimeout = 2 * time.Second
-	// avoidDuration is how long a guard on which a session timed out is the last choice.
-	avoidDuration = 2 * time.Second
 	// discoveryDelay lets the configured guards name their member IDs before the
 	// catalog's addresses, which may be aliases of them, are dialed.
 	discoveryDelay = 500 * time.Millisecond
-	// steadyDuration is how long a guard must be healthy before it relays by choice.
-	// It answers gateways sooner than its peers have redialed it.
-	steadyDuration = 4 * time.Second
-	// directDuration is how long a relaying gateway sends straight to a shard's leader
-	// after a disturbance, while relays may have old leaders and broken links.
-	directDuration  = 3 * time.Second
-	maxDirectShards = 4
+	// settleTime is how long after it has started or returned a guard's clock may be behind, and its peers not connected.
+	settleTime = 4 * time.Second
+	// announcerCount best routes announce elections, as do the guards in use. All guards would send too many packets at once.
+	announcerCount = 3
 )
 
 // Guard is one guard process as the gateway knows it.
@@ -46,11 +41,21 @@ type Guard struct {
 	pingedAt, answeredPing time.Duration
 	// silentSince is the uptime of the oldest unanswered Ping, or 0.
 	silentSince time.Duration
-	avoidUntil  time.Duration
-	// steadyAt is the time from which the guard may be the preferred relay.
-	steadyAt time.Duration
-	// demotedUntil ends the time in which it ranks below the other guards, after it has failed as a relay.
-	demotedUntil time.Duration
+	// settledAt is settleTime after it last started, returned or had a stale catalog.
+	settledAt time.Duration
+	// terms has the term of each shard in its last pong.
+	terms []uint64
+}
+
+func (g *Guard) isResponsive(uptime time.Duration) bool {
+	return g.answeredPing != 0 && (g.silentSince == 0 || uptime-g.silentSince < pongTimeout)
+}
+
+func (g *Guard) getTerm(shard protocol.ShardID) uint64 {
+	if int(shard) >= len(g.terms) {
+		return 0
+	}
+	return g.terms[shard]
 }
 
 // emptyPayload is the payload of a frame that has none.
@@ -59,7 +64,7 @@ type emptyPayload struct{}
 func (emptyPayload) Code(*codec.Coder) {}
 
 func (m *Machine) addGuard(guard *Guard) {
-	m.guards = append(m.guards, guard)
+	m.routes.guards = append(m.routes.guards, guard)
 	m.output.MaintainGuard(guard)
 }
 
@@ -78,16 +83,12 @@ func (m *Machine) HandleGuardDisconnect(now time.Duration, guard *Guard) {
 
 func (m *Machine) markDisconnected(guard *Guard) {
 	guard.connected, guard.answeredPing = false, 0
-	if guard == m.preferredRelay {
-		m.demoteRelay(guard)
-	}
 	if m.follower.source == guard {
 		m.subscribe()
 	}
 	for _, s := range m.sessions {
 		if s.open && s.route == guard {
-			m.preferDirectRoute(s)
-			m.openSession(s, m.chooseRoute(s))
+			m.replaceRoute(s)
 		}
 	}
 }
@@ -97,50 +98,43 @@ func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pon
 	m.setTime(now)
 	guard.member = pong.Member
 	if pong.Sent != 0 && guard.connected {
-		if !m.isResponsive(guard) || pong.Time == 0 || pong.Time.Sub(pong.CatalogTime) > catalogSilenceTimeout {
-			guard.steadyAt = now + steadyDuration
+		if !guard.isResponsive(m.uptime) || pong.Time == 0 || pong.Time.Sub(pong.CatalogTime) > catalogSilenceTimeout {
+			guard.settledAt = now + settleTime
 		}
 		guard.answeredPing, guard.silentSince = pong.Sent, 0
 		// In-floor attempts may have waited for this pong.
 		m.hasPendingItems = m.hasPendingItems || slices.ContainsFunc(m.sessions, m.hasSendableItems)
 		// A guard that has just synchronized can be behind by a slow round trip, so it may only advance the clock,
-		// unless no guard is steady: cluster time can move back when all of them restart.
-		if now >= guard.steadyAt || pong.Time > m.clock.Now(now) || !slices.ContainsFunc(m.guards, m.isSteady) {
+		// unless no guard has settled: cluster time can move back when all of them restart.
+		if now >= guard.settledAt || pong.Time > m.clock.Now(now) || !slices.ContainsFunc(m.routes.guards, m.isSettled) {
 			m.clock.Observe(pong.Sent, now, pong.Time)
 		}
 	}
 	if m.follower.source == nil {
 		m.subscribe()
 	}
+	for len(guard.terms) < len(m.sessions) {
+		guard.terms = append(guard.terms, 0)
+	}
 	for _, leader := range pong.Leaders {
-		if leader.Group == protocol.ControlGroup || int(leader.Group) > len(m.sessions) || leader.Member == 0 {
-			continue
+		if leader.Group != protocol.ControlGroup && int(leader.Group) <= len(m.sessions) && leader.Member != 0 {
+			m.handleLeader(m.sessions[leader.Group-1], guard, leader)
 		}
-		if s := m.sessions[leader.Group-1]; leader.Term > s.term {
-			if s.leader != leader.Member {
-				m.avoidDeposedLeader(s)
-			}
-			s.term = leader.Term
-			s.leader = leader.Member
-			s.termAt = m.now
-			s.failureCount = 0
-			s.directUntil = 0
-			s.credit.limitsInFloor = false
-			m.preferDirectRoute(s)
-			if leader.Member == guard.member {
-				guard.avoidUntil = 0
-			}
-			s.leaderAnnouncers = append(s.leaderAnnouncers[:0], guard)
-			m.openSession(s, m.chooseRoute(s))
-		} else if leader.Term == s.term && !slices.Contains(s.leaderAnnouncers, guard) {
-			s.leaderAnnouncers = append(s.leaderAnnouncers, guard)
-			if s.open && s.route == guard && s.replyCount == 0 && guard.member != s.leader {
-				// If the first batches went to the previous leader, the answer to this one is a Reset.
-				s.needsBatch = true
-				m.hasPendingItems = true
-				m.nextFlush = min(m.nextFlush, m.now)
-			}
-		}
+	}
+}
+
+// handleLeader takes a guard's view of a shard's leader.
+func (m *Machine) handleLeader(s *session, guard *Guard, leader protocol.Leader) {
+	isNewToGuard := leader.Term > guard.terms[s.shard]
+	guard.terms[s.shard] = leader.Term
+	switch {
+	case leader.Term > m.routes.leaders[s.shard].Term:
+		m.handleElection(s, leader)
+	case isNewToGuard && s.open && s.route == guard && s.replyCount == 0 && guard.member != leader.Member:
+		// If the first batches went to the previous leader, the answer to this one is a Reset.
+		s.needsBatch = true
+		m.hasPendingItems = true
+		m.nextFlush = min(m.nextFlush, m.now)
 	}
 }
 
@@ -149,7 +143,7 @@ func (m *Machine) pingGuard(guard *Guard) {
 		guard.silentSince = m.uptime
 	}
 	guard.pingedAt = m.now
-	isMuted := !m.isInUse(guard) && slices.ContainsFunc(m.sessions, m.mustRelay)
+	isMuted := !m.isInUse(guard) && len(m.sessions) > 0 && m.routes.countBetterGuards(0, guard) >= announcerCount
 	profile := protocol.GatewayProfile{Memory: m.config.Memory}
 	for _, s := range m.sessions {
 		// The lower of the two shows neither one slow reply, nor a pause that has ended.
@@ -160,7 +154,7 @@ func (m *Machine) pingGuard(guard *Guard) {
 }
 
 func (m *Machine) pingAllGuards() {
-	for _, guard := range m.guards {
+	for _, guard := range m.routes.guards {
 		if guard.connected && guard.pingedAt != m.now {
 			m.pingGuard(guard)
 		}
@@ -169,18 +163,18 @@ func (m *Machine) pingAllGuards() {
 
 func (m *Machine) tickGuards() {
 	interval := pingInterval
-	unusedInterval := pingInterval * time.Duration(min(max(len(m.guards)/guardsPerPingFactor, 1), maxPingFactor))
+	unusedInterval := pingInterval * time.Duration(min(max(len(m.routes.guards)/guardsPerPingFactor, 1), maxPingFactor))
 	if m.clock.Now(m.now) == 0 {
 		interval, unusedInterval = idleTickInterval, idleTickInterval
 	}
-	for _, guard := range m.guards {
+	for _, guard := range m.routes.guards {
 		switch {
 		case !guard.connected:
 		case guard.silentSince != 0 && m.uptime-guard.silentSince > guardReconnectTimeout:
 			m.output.ReconnectGuard(guard)
 			m.markDisconnected(guard)
 		case m.now-guard.pingedAt >= unusedInterval,
-			m.now-guard.pingedAt >= interval && (!m.isSteady(guard) || m.isInUse(guard)):
+			m.now-guard.pingedAt >= interval && (!m.isSettled(guard) || m.isInUse(guard)):
 			m.pingGuard(guard)
 		}
 	}
@@ -195,12 +189,12 @@ func (m *Machine) reconcileMembers() {
 	if m.uptime < discoveryDelay {
 		return
 	}
-	for _, guard := range slices.Clone(m.guards) {
+	for _, guard := range slices.Clone(m.routes.guards) {
 		if member := m.catalog.GetMember(
 			guard.member,
 		); !guard.configured &&
 			(member == nil || member.Removed || member.Address != guard.Address) {
-			m.guards = slices.DeleteFunc(m.guards, func(other *Guard) bool { return other == guard })
+			m.routes.guards = slices.DeleteFunc(m.routes.guards, func(other *Guard) bool { return other == guard })
 			m.output.ForgetGuard(guard)
 			m.markDisconnected(guard)
 		}
@@ -213,65 +207,11 @@ func (m *Machine) reconcileMembers() {
 }
 
 func (m *Machine) hasGuard(member *catalog.Member) bool {
-	return slices.ContainsFunc(m.guards, func(guard *Guard) bool {
+	return slices.ContainsFunc(m.routes.guards, func(guard *Guard) bool {
 		return guard.Address == member.Address || (guard.member == member.ID && guard.connected)
 	})
 }
 
-func (m *Machine) isResponsive(guard *Guard) bool {
-	return guard.answeredPing != 0 && (guard.silentSince == 0 || m.uptime-guard.silentSince < pongTimeout)
-}
-
-func (m *Machine) isPreferred(guard *Guard) bool {
-	return guard != nil && m.isResponsive(guard) && m.now >= guard.avoidUntil
-}
-
-// findGuard returns the first accepted guard after previous, in a cycle that
-// ends with previous. Without one it starts from a position that differs between gateways.
-func (m *Machine) findGuard(previous *Guard, accept func(*Guard) bool) *Guard {
-	start := slices.Index(m.guards, previous) + 1
-	if start == 0 {
-		start = int(m.config.Incarnation >> 33)
-	}
-	for offset := range m.guards {
-		if guard := m.guards[(start+offset)%len(m.guards)]; accept(guard) {
-			return guard
-		}
-	}
-	return nil
-}
-
-// chooseGuard returns the best guard after previous, or nil if none has answered.
-func (m *Machine) chooseGuard(previous *Guard) *Guard {
-	for _, accept := range []func(*Guard) bool{m.isPreferred, m.isResponsive, func(guard *Guard) bool { return guard.answeredPing != 0 }} {
-		if guard := m.findGuard(previous, accept); guard != nil {
-			return guard
-		}
-	}
-	return nil
-}
-
-// findPreferredRoute returns the healthy guard that the routing names for the session, or nil.
-func (m *Machine) findPreferredRoute(s *session) *Guard {
-	if m.isRelaying() && m.now >= s.directUntil {
-		m.updatePreferredRelay()
-		if m.isPreferred(m.preferredRelay) {
-			return m.preferredRelay
-		} else if m.preferredRelay != nil {
-			return nil
-		}
-	}
-	if m.mustRelay(s) {
-		return nil
-	}
-	return m.findGuard(nil, func(guard *Guard) bool { return guard.member == s.leader && m.isPreferred(guard) })
-}
-
-func (m *Machine) isSteady(guard *Guard) bool { return m.isPreferred(guard) && m.now >= guard.steadyAt }
-
-func (m *Machine) chooseRoute(s *session) *Guard {
-	if guard := m.findPreferredRoute(s); guard != nil {
-		return guard
-	}
-	return m.chooseGuard(s.route)
+func (m *Machine) isSettled(guard *Guard) bool {
+	return guard.isResponsive(m.uptime) && m.now >= guard.settledAt
 }

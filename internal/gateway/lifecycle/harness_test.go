@@ -12,7 +12,9 @@ import (
 )
 
 const (
-	clusterEpoch     = protocol.Time(1_800_000_000 * 1e6)
+	clusterEpoch = protocol.Time(1_800_000_000 * 1e6)
+	// testIncarnation ranks the members 2, 1 and 3 in that order.
+	testIncarnation  = 13
 	testCredit       = 64
 	assuredTenant    = protocol.TenantID(1)
 	bestEffortTenant = protocol.TenantID(2)
@@ -37,17 +39,17 @@ type harness struct {
 	currentLeader protocol.Leader
 	// paused guards answer nothing. Batches through a guard in unacknowledging are lost.
 	paused, unacknowledging map[*Guard]bool
-	// Batches and probes for a shard in silentShards are lost on every route.
+	// Batches and echo requests for a shard in silentShards are lost on every route.
 	silentShards  map[protocol.ShardID]bool
 	flushInterval time.Duration // asked in new sessions
 	subscribed    map[*Guard]bool
 	catalogFrozen bool
 	headers       map[protocol.ShardID]*protocol.ShardReply
 
-	// The leader answers every probe through a guard in probeDelays, but that much later, and commits nothing.
-	probeDelays map[*Guard]time.Duration
+	// The leader answers every echo request through a guard in echoDelays, but that much later, and commits nothing.
+	echoDelays map[*Guard]time.Duration
 
-	probeCounts map[*Guard]int
+	echoCounts  map[*Guard]int
 	lastPings   map[*Guard]protocol.Ping
 	batches     []sentBatch
 	dialed      []*Link
@@ -73,8 +75,8 @@ func newHarness(t *testing.T, shardCount int, routing Routing) *harness {
 		silentShards:    map[protocol.ShardID]bool{},
 		subscribed:      map[*Guard]bool{},
 		headers:         map[protocol.ShardID]*protocol.ShardReply{},
-		probeDelays:     map[*Guard]time.Duration{},
-		probeCounts:     map[*Guard]int{},
+		echoDelays:      map[*Guard]time.Duration{},
+		echoCounts:      map[*Guard]int{},
 		lastPings:       map[*Guard]protocol.Ping{},
 	}
 	change := &catalog.Change{
@@ -97,11 +99,11 @@ func newHarness(t *testing.T, shardCount int, routing Routing) *harness {
 		change.Shards = append(change.Shards, catalog.Shard{ID: protocol.ShardID(shard)})
 	}
 	h.state = new(catalog.Catalog).Apply(change)
-	h.Machine = New(Config{Incarnation: 7, Guards: []string{"a", "b", "c"}, DecisionTimeout: time.Second,
+	h.Machine = New(Config{Incarnation: testIncarnation, Guards: []string{"a", "b", "c"}, DecisionTimeout: time.Second,
 		Routing: routing, FlushInterval: time.Millisecond, MaxWorkerLinks: 1}, h)
 	h.runFor(200 * time.Millisecond)
 	if routing == RouteRelay || shardCount > maxDirectShards {
-		h.runFor(steadyDuration + pingInterval)
+		h.runFor(settleTime + pingInterval)
 	}
 	live, total := h.CountLiveSessions()
 	require.Equal(t, []int{shardCount, shardCount}, []int{live, total})
@@ -269,13 +271,13 @@ func (h *harness) ReconnectGuard(guard *Guard) {
 }
 
 func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.Codable) {
-	if request, isRequest := message.(*protocol.ShardRequest); isRequest && request.Epoch == protocol.ProbeEpoch {
-		h.probeCounts[guard]++
-		// A leader answers a probe even when it commits nothing.
+	if request, isRequest := message.(*protocol.ShardRequest); isRequest && request.Epoch == protocol.EchoEpoch {
+		h.echoCounts[guard]++
+		// A leader answers an echo request even when it commits nothing.
 		if !h.paused[guard] && !h.silentShards[request.Shard] &&
 			(!h.unacknowledging[guard] || guard.member == h.currentLeader.Member) {
 			h.deliverAfter(
-				h.probeDelays[guard],
+				h.echoDelays[guard],
 				func() { h.HandleReply(h.time, &protocol.ShardReply{SessionHeader: request.SessionHeader}) },
 			)
 		}
@@ -301,7 +303,7 @@ func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.
 		h.subscribed[guard], h.inbox = true, append(h.inbox, func() { h.HandleCatalog(h.time, guard, snapshot, true) })
 	case frame == protocol.FrameUnsubscribe:
 		h.subscribed[guard] = false
-	case !h.unacknowledging[guard] && !h.silentShards[batch.Shard] && h.probeDelays[guard] == 0:
+	case !h.unacknowledging[guard] && !h.silentShards[batch.Shard] && h.echoDelays[guard] == 0:
 		if header := h.headers[batch.Shard]; header == nil || header.Epoch != batch.Epoch {
 			if batch.Sequence > 0 {
 				h.inbox = append(

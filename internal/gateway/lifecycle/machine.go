@@ -36,7 +36,7 @@ const (
 	RouteAuto Routing = iota
 	// RouteDirect sends each shard's batches straight to its leader.
 	RouteDirect
-	// RouteRelay sends all batches to one preferred guard, which relays them.
+	// RouteRelay sends all batches to one guard, which relays them.
 	RouteRelay
 )
 
@@ -113,13 +113,10 @@ type Machine struct {
 	hasPendingItems                 bool
 	stopping                        bool
 
-	guards         []*Guard
-	preferredRelay *Guard
-	// nextRelayReview is the time at which a steady preferred relay may be replaced by a better one.
-	nextRelayReview time.Duration
-	follower        follower
-	catalog         *catalog.Catalog
-	sessions        []*session // by shard
+	routes   routeTable
+	follower follower
+	catalog  *catalog.Catalog
+	sessions []*session // by shard
 
 	lastHandle uint64
 	requests   handleTable
@@ -147,9 +144,19 @@ type Machine struct {
 
 // New returns a Machine, which at once asks output to connect to config.Guards.
 func New(config Config, output Output) *Machine {
-	m := &Machine{config: config, output: output, catalog: &catalog.Catalog{},
-		requests: newHandleTable(), queryQuota: newQuota(), unheldKeys: map[protocol.RequestKey]time.Duration{}, targetDelay: maxTargetDelay, shedHints: map[poolKey]shedHint{},
-		calls: newHandleTable(), links: newLinkPool(output, config.MaxWorkerLinks)}
+	m := &Machine{
+		config:      config,
+		output:      output,
+		catalog:     &catalog.Catalog{},
+		requests:    newHandleTable(),
+		queryQuota:  newQuota(),
+		unheldKeys:  map[protocol.RequestKey]time.Duration{},
+		targetDelay: maxTargetDelay,
+		shedHints:   map[poolKey]shedHint{},
+		calls:       newHandleTable(),
+		links:       newLinkPool(output, config.MaxWorkerLinks),
+	}
+	m.routes = routeTable{incarnation: config.Incarnation, routing: config.Routing}
 	for _, address := range config.Guards {
 		m.addGuard(&Guard{Address: address, configured: true})
 	}

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ func TestCongestedLeaderCausesNoRestatement(t *testing.T) {
 		h := newRelayHarness(t, highFanIn)
 		sessionCount := h.GetStatistics().Sessions
 		for index, delay := range delays {
-			h.probeDelays[h.guards[index]] = delay
+			h.echoDelays[h.guards[index]] = delay
 		}
 		h.submit(newRequest(assuredTenant))
 		h.runFor(3 * time.Second)
@@ -35,7 +36,7 @@ func TestControlElectionMovesNoSession(t *testing.T) {
 		h.catalogFrozen = true
 		h.runFor(800 * time.Millisecond)
 		h.catalogFrozen = false
-		h.runFor(2 * steadyDuration)
+		h.runFor(2 * settleTime)
 		assert.Equal(t, sessionCount, h.GetStatistics().Sessions, "flush interval %s", flushInterval)
 	}
 }
@@ -62,28 +63,32 @@ func TestNewLeaderThatKnowsFewGatewaysKeepsTheFlushInterval(t *testing.T) {
 	assert.Equal(t, time.Millisecond, h.sessions[0].flushInterval)
 }
 
-func TestSilentLeaderWithManyGatewaysIsFirstProbedThroughTwoRelays(t *testing.T) {
+func TestSilentLeaderWithManyGatewaysIsFirstTestedThroughTwoRelays(t *testing.T) {
 	h := newRelayHarness(t, highFanIn)
 	for range 20 {
 		h.addGuard(&Guard{configured: true})
 	}
 	h.runFor(time.Second)
-	clear(h.probeCounts)
+	clear(h.echoCounts)
 	h.silentShards[0] = true
 	h.submit(newRequest(assuredTenant))
-	h.runFor(probeFlushMultiple * highFanIn)
-	assert.Len(t, h.probeCounts, 2)
-	assert.NotContains(t, h.probeCounts, h.guards[2])
+	h.runFor(retryFlushMultiple * highFanIn)
+	assert.Len(t, h.echoCounts, 2)
+	assert.NotContains(t, h.echoCounts, h.guards[2])
 }
 
-func TestOnlyGuardsInUseAnnounceElectionsToOneOfManyGateways(t *testing.T) {
-	for _, flushInterval := range []time.Duration{0, highFanIn} {
-		h := newRelayHarness(t, flushInterval)
-		for _, guard := range h.guards {
-			isInUse := guard == h.preferredRelay || guard == h.follower.source
-			assert.Equal(t, flushInterval == highFanIn && !isInUse, h.lastPings[guard].MutesAnnouncements, guard.Address)
-		}
+func TestOnlyFewOfManyGuardsAnnounceElections(t *testing.T) {
+	h := newRelayHarness(t, highFanIn)
+	for range 20 {
+		h.addGuard(&Guard{configured: true})
 	}
+	h.runFor(2 * settleTime)
+	announcers := slices.DeleteFunc(slices.Clone(h.guards), func(guard *Guard) bool {
+		return h.lastPings[guard].MutesAnnouncements
+	})
+	assert.Contains(t, announcers, h.getLastBatch().guard)
+	assert.Contains(t, announcers, h.follower.source)
+	assert.LessOrEqual(t, len(announcers), announcerCount+1)
 }
 
 func TestBestEffortBacklogWaitsForTheNewLeadersReply(t *testing.T) {
@@ -192,13 +197,13 @@ func TestLeaderWithTooLittleCapacityDecidesOnlyAttemptsThatStillWait(t *testing.
 	assert.Less(t, h.GetStatistics().OpenRequests, 32, "the backlog must drain when the load falls")
 }
 
-func TestGatewayMovesToItsBestRelaySoonAfterThatBecomesSteady(t *testing.T) {
+func TestGatewayMovesToItsBestRelaySoonAfterThatStarts(t *testing.T) {
 	h := newRelayHarness(t, highFanIn)
 	for range 20 {
 		h.addGuard(&Guard{configured: true})
 	}
-	h.runFor(2 * steadyDuration)
+	h.runFor(2 * settleTime)
 	for _, guard := range h.guards {
-		require.LessOrEqual(t, h.getRelayRank(guard), h.getRelayRank(h.getLastBatch().guard))
+		require.LessOrEqual(t, h.routes.getRank(0, guard), h.routes.getRank(0, h.getLastBatch().guard))
 	}
 }

@@ -99,6 +99,8 @@ type Request struct {
 	lookup         lookupState
 	inWaiting      bool
 	abandoned      bool
+	// statedEpoch is the last epoch of the session that has stated the attempt or its hold.
+	statedEpoch uint64
 	// isEvicted, with abandoned, says that the gateway ended the connection, and not the client.
 	isEvicted bool
 	// stop is the reason of the cancelling Release, or StopNone.

@@ -16,7 +16,7 @@ const highFanIn = 16 * time.Millisecond
 func newRelayHarness(t *testing.T, flushInterval time.Duration) *harness {
 	h := newHarness(t, 8, RouteAuto)
 	h.currentLeader, h.flushInterval = protocol.Leader{Term: 2, Member: 3}, flushInterval
-	h.runFor(2 * steadyDuration)
+	h.runFor(2 * settleTime)
 	require.Same(t, h.guards[1], h.getLastBatch().guard)
 	h.batches = nil
 	return h

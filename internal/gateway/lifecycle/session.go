@@ -20,24 +20,16 @@ const (
 // session is the gateway's side of the exchange with one shard's leader.
 type session struct {
 	shard  protocol.ShardID
-	term   uint64
-	leader protocol.MemberID
-	termAt time.Duration // when the gateway learned of term
-	// leaderAnnouncers has the guards that have named this leader. Another may still relay to the previous one.
-	leaderAnnouncers []*Guard
+	termAt time.Duration // when the gateway learned of the leader's term
 
 	open     bool
 	reopenAt time.Duration
 	route    *Guard
-	// directUntil is the time until which the session avoids the preferred relay.
-	directUntil time.Duration
-	epoch       uint64
+	epoch    uint64
 	// sentCount and replyCount are the next sequence numbers in each direction.
 	sentCount, replyCount uint64
 	synchronized          bool
-	// hasDeferredHolds says that the holds of best-effort tickets are not yet restated. They wait for the first
-	// reply, so that they follow the assured requests of all gateways in the leader's queue.
-	hasDeferredHolds bool
+	restatement           restatement
 	// needsBatch makes the next flush send a batch, even an empty one.
 	needsBatch    bool
 	lastSentAt    time.Duration
@@ -47,7 +39,7 @@ type session struct {
 	// The times below are in uptime.
 	repliedAt                time.Duration
 	roundTrip, lastRoundTrip time.Duration // smoothed, and the latest sample
-	probes                   routeProbes
+	search                   routeSearch
 	failureCount, resetCount int
 
 	// first and last delimit the shard's requests, in Handle order.
@@ -84,13 +76,13 @@ func newSession(shard protocol.ShardID) *session {
 
 // isStalled reports whether the leader has yet to answer in this epoch, or has become silent. Best-effort attempts
 // then stay in the gateway, so that the in-floor backlog of every gateway reaches the leader before them.
-func (s *session) isStalled() bool { return s.replyCount == 0 || s.probes.isActive() }
+func (s *session) isStalled() bool { return s.replyCount == 0 || s.search.isSilent() }
 
 // isRouteSilent reports whether the route answers neither batches nor pings. The gateway may then be able to send but
 // not to receive, and each in-floor attempt would use the floor for a ticket that no client sees. So these attempts wait
 // for a pong, or for a new session on a responsive guard, as after an election, which sends them in its first batch.
 func (m *Machine) isRouteSilent(s *session) bool {
-	return s.probes.isActive() && s.route.silentSince != 0 || s.replyCount == 0 && !m.isResponsive(s.route)
+	return s.search.isSilent() && s.route.silentSince != 0 || s.replyCount == 0 && !s.route.isResponsive(m.uptime)
 }
 
 func (m *Machine) hasSendableItems(s *session) bool {
@@ -104,7 +96,7 @@ func (m *Machine) hasSendableItems(s *session) bool {
 	return len(p.bestEffort) > 0 && !s.isStalled() && s.credit.getBestEffortRoom(0) > 0
 }
 
-// enqueue adds an item to a list of s.pending. A closed session drops it, because openSession restates everything.
+// enqueue adds an item to a list of s.pending. A closed session drops it, because openSession restates it.
 func enqueue[T any](m *Machine, s *session, list *[]T, item T) {
 	if s.open {
 		*list, m.hasPendingItems = append(*list, item), true
@@ -115,7 +107,7 @@ func enqueue[T any](m *Machine, s *session, list *[]T, item T) {
 func (m *Machine) openSession(s *session, route *Guard) {
 	s.pending = pendingItems{}
 	s.credit.clearBatches()
-	s.probes.end()
+	s.search.restart(m.uptime)
 	s.open = route != nil
 	if !s.open {
 		s.reopenAt = m.now + resetRetryDelay
@@ -128,29 +120,8 @@ func (m *Machine) openSession(s *session, route *Guard) {
 	s.needsBatch = true
 	s.epoch++
 	m.statistics.Sessions++
-	s.hasDeferredHolds = false
-	for request := s.first; request != nil; request = request.next {
-		if request.isBestEffortHold() {
-			s.hasDeferredHolds = true
-		} else {
-			m.restateRequest(request)
-		}
-	}
-	s.pending.counts = append(s.pending.counts, s.counter.unacknowledged...)
+	m.startRestatement(s)
 	m.hasPendingItems, m.nextFlush = true, min(m.nextFlush, m.now)
-}
-
-func (r *Request) isBestEffortHold() bool {
-	return r.phase == phaseHolding && r.Status.Class == protocol.BestEffort
-}
-
-func (m *Machine) restateDeferredHolds(s *session) {
-	for request := s.first; request != nil; request = request.next {
-		if request.isBestEffortHold() {
-			m.restateRequest(request)
-		}
-	}
-	s.hasDeferredHolds, m.nextFlush = false, min(m.nextFlush, m.now)
 }
 
 // HandleReply takes a shard leader's batch, from any guard.
@@ -161,8 +132,8 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	}
 	s := m.sessions[reply.Shard]
 	switch {
-	case reply.Epoch == protocol.ProbeEpoch:
-		m.handleProbeReply(s, reply)
+	case reply.Epoch == protocol.EchoEpoch:
+		m.handleEchoReply(s, reply)
 		return
 	case !s.open || reply.Epoch != s.epoch:
 		return
@@ -181,7 +152,7 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	s.repliedAt = m.uptime
 	s.failureCount = 0
 	s.resetCount = 0
-	s.probes.end()
+	s.search.endSilence()
 	acknowledged := len(s.credit.batches) - int(s.sentCount-reply.Received)
 	if acknowledged > 0 {
 		s.lastRoundTrip = m.uptime - s.credit.batches[acknowledged-1].sentAt
@@ -191,8 +162,8 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	s.weight = int(reply.Weight)
 	m.recordUnheldKeys(reply.UnheldKeys)
 	s.counter.acknowledge(reply.CountedThrough)
-	if s.hasDeferredHolds {
-		m.restateDeferredHolds(s)
+	if !s.restatement.isComplete() {
+		m.continueRestatement(s)
 	}
 	for index := range reply.Updates {
 		m.handleUpdate(s, &reply.Updates[index])
@@ -208,11 +179,7 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 
 // handleReset ends a session whose batch with that sequence was not accepted.
 func (m *Machine) handleReset(s *session, sequence uint64) {
-	m.preferDirectRoute(s)
 	s.resetCount++
-	if s.resetCount%resetsPerRoute == 0 {
-		s.route.avoidUntil = m.now + avoidDuration
-	}
 	if s.resetCount == 1 && s.replyCount == 0 &&
 		sequence > 0 { // The leader did not refuse the first batch, but missed it.
 		m.openSession(s, s.route)
@@ -220,7 +187,7 @@ func (m *Machine) handleReset(s *session, sequence uint64) {
 	}
 	m.openSession(s, nil)
 	if s.resetCount > 1 { // A leader that cannot decide must not get every gateway's open requests at each retry.
-		s.reopenAt = max(s.reopenAt, m.now+probeFlushMultiple*s.flushInterval)
+		s.reopenAt = max(s.reopenAt, m.now+retryFlushMultiple*s.flushInterval)
 	}
 }
 
@@ -228,21 +195,22 @@ func (m *Machine) tickSession(s *session) {
 	m.closeWindows(s)
 	if !s.open {
 		if m.now >= s.reopenAt {
-			m.openSession(s, m.chooseRoute(s))
+			m.reopenSession(s)
 		}
 		return
 	}
-	// The bodies of attempts that time out while they are held back must not be retained.
+	// The bodies of attempts that time out while they wait must not be retained.
 	m.dropUnsendableAttempts(s, &s.pending.inFloor)
 	m.dropUnsendableAttempts(s, &s.pending.bestEffort)
 	for queries := &s.pending.queries; len(*queries) > 0 && m.FindRequest((*queries)[0].Handle) == nil; {
 		*queries = (*queries)[1:]
 	}
 	if len(s.credit.batches) > 0 {
-		m.checkRoute(s)
+		m.checkSilentRoute(s, s.credit.batches[0].sentAt)
 	}
-	if preferred := m.findPreferredRoute(s); preferred != nil && preferred != s.route && !s.isStalled() {
-		m.openSession(s, preferred)
+	m.testBetterRoute(s)
+	if !s.restatement.isComplete() && !s.isStalled() {
+		m.continueRestatement(s)
 	}
 	if m.needsHeartbeat(s, protocol.SessionHeartbeatInterval-idleTickInterval) {
 		m.hasPendingItems = true
@@ -326,8 +294,8 @@ func (m *Machine) sendBatch(s *session) {
 		room -= 1 + len(pending.counts[count].Shed)
 	}
 	batch.Counts = takeItems(&pending.counts, &count)
-	isHoldingBack := len(pending.inFloor) > 0 && m.isRouteSilent(s) || len(pending.bestEffort) > 0 && s.isStalled()
-	s.synchronized = s.synchronized || !m.hasSendableItems(s) && !isHoldingBack && !s.hasDeferredHolds
+	hasWaitingAttempts := len(pending.inFloor) > 0 && m.isRouteSilent(s) || len(pending.bestEffort) > 0 && s.isStalled()
+	s.synchronized = s.synchronized || !m.hasSendableItems(s) && !hasWaitingAttempts && s.restatement.isComplete()
 	s.needsBatch = false
 	batch.Delay = m.delay.mean
 	batch.Synchronized = s.synchronized

@@ -49,14 +49,14 @@ func TestSilentRouteIsLeftWithin100Milliseconds(t *testing.T) {
 
 		h.paused[route] = false
 		h.runFor(time.Second)
-		require.Equal(t, routing == RouteDirect, h.getLastBatch().guard == route, "only direct routing returns")
+		require.Same(t, route, h.getLastBatch().guard)
 	}
 }
 
 func TestRelayThatCannotReachTheLeaderIsLeft(t *testing.T) {
 	h := newHarness(t, 1, RouteRelay)
 	h.currentLeader = protocol.Leader{Term: 2, Member: 3}
-	h.runFor(directDuration + 2*pingInterval)
+	h.runFor(minReturnDelay + 2*pingInterval)
 	relay := h.getLastBatch().guard
 	h.unacknowledging[relay] = true
 	h.submit(newRequest(assuredTenant))
@@ -67,15 +67,14 @@ func TestRelayThatCannotReachTheLeaderIsLeft(t *testing.T) {
 func TestSessionReopensWhenItsRelayLearnsTheNewLeader(t *testing.T) {
 	h := newHarness(t, 1, RouteRelay)
 	h.currentLeader = protocol.Leader{Term: 2, Member: 3}
-	h.runFor(directDuration + 2*pingInterval)
+	h.runFor(minReturnDelay + 2*pingInterval)
 	relay := h.getLastBatch().guard
 	require.Same(t, h.guards[1], relay)
 	h.HandleGuardDisconnect(h.time, h.guards[0]) // the next leader is reachable only through a relay
-	relay = h.guards[2]
-	h.unacknowledging[relay] = true // it relays to the previous leader
+	h.unacknowledging[relay] = true              // it relays to the previous leader
 	request := h.submit(newRequest(assuredTenant))
 	h.currentLeader = protocol.Leader{Term: 3, Member: 1}
-	h.sendPong(h.guards[1], 0)
+	h.sendPong(h.guards[2], 0)
 	h.runFor(5 * time.Millisecond)
 	require.Same(t, relay, h.getLastBatch().guard)
 	h.takeItems()
@@ -91,30 +90,35 @@ func TestPausedLeaderDoesNotBecomeTheRelay(t *testing.T) {
 	h := newHarness(t, 1, RouteRelay)
 	for term, member := range []protocol.MemberID{3, 1} {
 		h.currentLeader = protocol.Leader{Term: uint64(term + 2), Member: member}
-		h.runFor(directDuration + 2*pingInterval)
+		h.runFor(minReturnDelay + 2*pingInterval)
 	}
 	require.Same(t, h.guards[1], h.getLastBatch().guard)
-	h.paused[h.guards[0]], h.unacknowledging[h.guards[1]], h.unacknowledging[h.guards[2]] = true, true, true
+	h.paused[h.guards[0]], h.silentShards[0] = true, true
+	h.batches = nil
 	h.submit(newRequest(assuredTenant))
 	h.runFor(80 * time.Millisecond)
 	h.currentLeader = protocol.Leader{Term: 4, Member: 3}
+	h.silentShards[0] = false
 	h.sendPong(h.guards[2], 0)
-	h.runFor(5 * time.Millisecond)
-	require.Same(t, h.guards[2], h.getLastBatch().guard)
+	h.runFor(2 * minReturnDelay)
+	for _, batch := range h.batches {
+		require.NotSame(t, h.guards[0], batch.guard)
+	}
 }
 
 func TestReturningGuardDoesNotRelayBeforeItsPeersReachIt(t *testing.T) {
 	h := newHarness(t, 1, RouteRelay)
 	h.currentLeader = protocol.Leader{Term: 2, Member: 3}
-	h.runFor(2 * steadyDuration)
+	h.runFor(2 * settleTime)
 	preferredRelay, returning := h.getLastBatch().guard, h.guards[0]
 	require.Same(t, h.guards[1], preferredRelay)
+	h.unacknowledging[returning] = true
 	h.HandleGuardDisconnect(h.time, returning)
 	h.HandleGuardConnect(h.time, returning)
 	h.runFor(10 * time.Millisecond)
 	h.batches = nil
 	h.HandleGuardDisconnect(h.time, preferredRelay)
-	h.runFor(steadyDuration - time.Second/2)
+	h.runFor(settleTime - time.Second/2)
 	require.NotEmpty(t, h.batches)
 	for _, batch := range h.batches {
 		require.NotSame(t, returning, batch.guard)
@@ -123,7 +127,7 @@ func TestReturningGuardDoesNotRelayBeforeItsPeersReachIt(t *testing.T) {
 
 func TestRestartedGuardDoesNotSetTheClockBack(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
-	h.runFor(steadyDuration)
+	h.runFor(settleTime)
 	guard, expected := h.guards[2], h.clock.Now(h.time)
 	h.HandleGuardDisconnect(h.time, guard)
 	h.HandleGuardConnect(h.time, guard)
@@ -133,7 +137,7 @@ func TestRestartedGuardDoesNotSetTheClockBack(t *testing.T) {
 
 func TestClockFollowsGuardsThatAllRestarted(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
-	h.runFor(steadyDuration)
+	h.runFor(settleTime)
 	expected := h.clock.Now(h.time).Add(-2 * time.Second)
 	for _, guard := range h.guards {
 		h.HandleGuardDisconnect(h.time, guard)
@@ -176,13 +180,11 @@ func TestManyShardsShareOneGuard(t *testing.T) {
 	h := newHarness(t, 8, RouteAuto)
 	h.currentLeader = protocol.Leader{Term: 2, Member: 3}
 	h.runFor(time.Second)
-	require.Same(t, h.guards[2], h.getLastBatch().guard, "a new leader is first reached directly")
-	h.runFor(directDuration)
 	h.batches = nil
 	h.runFor(time.Second)
 	require.NotEmpty(t, h.batches)
 	for _, batch := range h.batches {
-		require.Same(t, h.guards[1], batch.guard, "expected the guard after the deposed leader")
+		require.Same(t, h.guards[1], batch.guard)
 	}
 }
 
@@ -233,10 +235,10 @@ func TestMembersAreDiscoveredAndForgotten(t *testing.T) {
 		},
 	)
 	h.runFor(time.Second)
-	require.Len(t, h.Machine.guards, 4)
+	require.Len(t, h.routes.guards, 4)
 	h.publish(catalog.Change{Members: []catalog.Member{{ID: 4, Address: "d", Removed: true}}})
 	h.runFor(time.Second)
-	require.Len(t, h.Machine.guards, 3)
+	require.Len(t, h.routes.guards, 3)
 }
 
 func TestShedsOnlyWhatCannotBeInFloor(t *testing.T) {

@@ -91,7 +91,8 @@ func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
 	}
 	request.Status.ShedFor = max(hint.until-m.now, 0)
 	s := request.session
-	if request.Status.ShedFor == 0 && !request.OverBudget && s.attemptQuota.addRequest(request, m.getAttemptLimit(request)) {
+	if request.Status.ShedFor == 0 && !request.OverBudget &&
+		s.attemptQuota.addRequest(request, m.getAttemptLimit(request)) {
 		return false
 	}
 	return !s.startKeyLookup(request)

@@ -84,10 +84,12 @@ func (m *Machine) startRequest(request *Request) {
 // restateRequest enqueues what the leader must know of the request in its present phase.
 func (m *Machine) restateRequest(request *Request) {
 	s := request.session
+	if request.phase == phaseUndecided {
+		request.statedEpoch = s.epoch
+	}
 	switch {
 	case request.phase == phaseHolding:
-		enqueue(m, s, &s.pending.watches, protocol.Watch{Handle: request.Attempt.Handle, Ticket: request.Status.Decision,
-			Assignment: request.call.assignment, Key: request.getKey()})
+		m.ensureWatched(request)
 		if request.call.hasReport {
 			enqueue(m, s, &s.pending.reports, request.call.report)
 		}
@@ -113,6 +115,7 @@ func (m *Machine) restateRequest(request *Request) {
 }
 
 func (m *Machine) sendRelease(request *Request, release protocol.Release) {
+	m.ensureWatched(request)
 	release.Handle = request.Attempt.Handle
 	release.Ticket = request.Status.Decision
 	enqueue(m, request.session, &request.session.pending.releases, release)

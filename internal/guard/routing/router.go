@@ -131,7 +131,7 @@ func (r *Router) routeShardRequest(via protocol.MemberID, payload []byte) error 
 		header.Shard,
 	); isHosted && leader == r.Self ||
 		isLeading && leader == 0 {
-		if header.Epoch == protocol.ProbeEpoch {
+		if header.Epoch == protocol.EchoEpoch {
 			r.routeReplies(
 				[]shard.Reply{
 					{Gateway: header.Gateway, Via: via, Payload: codec.Append(nil, &protocol.ShardReply{SessionHeader: header})},

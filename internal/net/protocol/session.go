@@ -18,6 +18,8 @@ import (
 // a Watch for each ticket that it holds, and its unanswered Reports, cancelling
 // Releases, Queries and Counts; the batch that completes this, and each later one,
 // has Synchronized set. The leader then drops every hold that was not restated.
+// Until then, the attempt that created an assigned ticket counts as its holder,
+// so its Watch may come seconds later. That holder gets no Update before its Watch.
 // Attempts and Queries that wait for a congested leader may follow that batch.
 //
 // The leader acknowledges every batch. Every reply follows the commit of a log
@@ -174,7 +176,7 @@ const (
 	// worker incarnation and never will. It is a proof only from a sole holder.
 	ReportUndelivered
 	// ReportUnreachable says that the dispatch may have arrived, but the worker
-	// does not answer. The leader probes the worker; the gateway keeps redialing.
+	// does not answer. The leader asks the worker; the gateway keeps redialing.
 	ReportUnreachable
 )
 

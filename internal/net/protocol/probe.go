@@ -1,5 +1,0 @@
-package protocol
-
-// ProbeEpoch marks an empty ShardRequest that only tests its route. The process that leads the shard
-// returns the header at once, without a step or a commit. Any other answer is a Reset.
-const ProbeEpoch = 0
