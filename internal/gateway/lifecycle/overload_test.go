@@ -36,7 +36,7 @@ type bottleneck struct {
 func newBottleneck(t *testing.T) *bottleneck {
 	h := newHarness(t, 1, RouteAuto)
 	h.targetDelay = getTargetDelay(&catalog.Plan{Contracts: []catalog.Contract{{Deadline: 300 * time.Millisecond}}})
-	h.probeDelays[h.guards[0]] = time.Millisecond // Only runLoad acknowledges batches.
+	h.echoDelays[h.guards[0]] = time.Millisecond // Only runLoad acknowledges batches.
 	h.batches = nil
 	return &bottleneck{harness: h}
 }
