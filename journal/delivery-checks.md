@@ -35,8 +35,10 @@ clients that leave 700 ms before the first token, and the test fails if it sees 
 - The witness first put the total of all choices in each event's usage. vLLM counts only the event's choice, and the agent added them up: 186 tokens billed for 63.
 - The bound of 5 s after a gateway's death blamed tickets that a retry had taken over, and those of a gateway that had only lost its workers. Both were best-effort tickets in a long queue.
 - Long requests first had a token every 4 ms. Tokens of 20 ms keep the durations and sizes with a fifth of the events, but saved little of the test's CPU time.
-- Pinned to 2 cores of a machine that other work kept at a load of 15 to 35, most runs broke a time limit (`decision_timeout` by up to 0.4 s beyond the tolerance, or P7) in the
-  seconds after all guards restarted, with both cores fully busy. Unpinned runs passed. No limit was changed, and 2 idle cores were not tried.
+- Pinned to 2 cores of a machine that other work kept at a load of 15 to 35, 6 of 8 runs broke a time limit (`decision_timeout` by up to 0.4 s beyond the tolerance, or P7) in the
+  seconds after all guards restarted, with both cores fully busy. Unpinned runs passed. The earlier workload broke no time limit in 3 such runs, one of them with 05e2e58.
+  Late requests waited up to 3.6 s for their first assignment; whether the scheduler adds to the lack of CPU time is not known. No limit was changed, and 2 idle cores were not tried.
+- Once, SIGTERM to a worker took about a minute, just after a gateway had been cut off from it. A reader whose acknowledgement was lost would explain that; it was not traced.
 
 ## Lag that the cluster causes
 
