@@ -67,6 +67,7 @@ type Node struct {
 	control  *controlHost
 	shards   atomic.Pointer[map[protocol.ShardID]*shardHost] // replaced, never changed
 	faults   wal.Faults
+	speed    speedMonitor
 	// superviseNow makes superviseReplicas run before its next tick.
 	superviseNow chan struct{}
 	// adopted is closed once the data directory has its cluster ID.
@@ -144,6 +145,7 @@ func runNode(ctx context.Context, config Config, identity *identity, serve func(
 	n.goroutines.Go(n.peers.run)
 	n.goroutines.Go(n.peers.followMembers)
 	n.goroutines.Go(n.superviseReplicas)
+	n.goroutines.Go(n.measureSpeed)
 	n.goroutines.Go(n.followEpochs)
 	n.goroutines.Go(func() {
 		select {

@@ -40,7 +40,8 @@ type peer struct {
 	member                   catalog.Member
 	raft, relay              link
 	requestPacer, batchPacer flushPacer
-	catalogTime              atomic.Int64 // from its last pong
+	catalogTime              atomic.Int64  // from its last pong
+	workRate                 atomic.Uint64 // likewise
 	disconnect               context.CancelFunc
 }
 
@@ -74,6 +75,14 @@ func (s *peerSet) findID(name string) protocol.MemberID {
 func (s *peerSet) getCatalogTime(id protocol.MemberID) protocol.Time {
 	if peer := s.get(id); peer != nil {
 		return protocol.Time(peer.catalogTime.Load())
+	}
+	return 0
+}
+
+// getWorkRate returns a peer's speed, from its last pong, or 0.
+func (s *peerSet) getWorkRate(id protocol.MemberID) uint64 {
+	if peer := s.get(id); peer != nil {
+		return peer.workRate.Load()
 	}
 	return 0
 }
@@ -131,6 +140,7 @@ func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 		}
 		link.HandlePong()
 		to.catalogTime.Store(int64(pong.CatalogTime))
+		to.workRate.Store(pong.WorkRate)
 		node.router.RecordLeaders(pong.Leaders...)
 		node.time.observe(&pong, node.GetLeader(protocol.ControlGroup))
 	}

@@ -2,6 +2,7 @@ package guard
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/guard/shardhost"
@@ -18,6 +19,7 @@ type shardLeadership struct {
 	ctx              context.Context
 	stop             context.CancelFunc
 	workerStateCalls chan chan []dispatch.WorkerState
+	decideTime       atomic.Int64 // the total time in Decide
 }
 
 func newShardLeadership(host *shardHost, epoch uint64) *shardLeadership {
@@ -64,7 +66,9 @@ func (l *shardLeadership) run() {
 func (l *shardLeadership) decideStep(next *shardhost.Step) {
 	node := l.host.node
 	now := node.Now()
-	scheduler := l.Decide(next, node.time.getMonotonic(), now, node.GetCatalog())
+	start := node.time.getMonotonic()
+	scheduler := l.Decide(next, start, now, node.GetCatalog())
+	l.decideTime.Add(int64(node.time.getMonotonic() - start))
 	if scheduler != nil {
 		l.host.learner.Publish(scheduler.GetFeed())
 	}

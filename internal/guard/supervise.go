@@ -40,6 +40,9 @@ func (n *Node) superviseReplicas() {
 }
 
 func (n *Node) superviseOnce() error {
+	n.speed.useMeter(func(meter *routing.SpeedMeter) {
+		n.router.WorkRate.Store(meter.GetReportedRate(n.time.getMonotonic()))
+	})
 	isFresh, current := n.IsCatalogFresh(), n.GetCatalog()
 	for _, shard := range current.Shards {
 		var err error
@@ -112,12 +115,26 @@ func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog) {
 	}
 	status := group.GetStatus()
 	leadership.IsDiskLow.Store(n.IsDiskLow(status))
-	openTicketCount := host.state.GetOpenTicketCount()
-	successor, reason := host.handover.ChooseSuccessor(
-		&routing.LeadershipState{Self: n.self, Shard: host.id, Epoch: leadership.epoch,
-			Commit: status.Commit, Replicas: status.Replicas, Monotonic: n.time.getMonotonic(), Now: n.Now(), Catalog: current,
-			GetCatalogTime: n.peers.getCatalogTime, OpenTicketCount: openTicketCount, GetLeader: n.GetLeader},
-	)
+	state := routing.LeadershipState{
+		Self:            n.self,
+		Shard:           host.id,
+		Epoch:           leadership.epoch,
+		Commit:          status.Commit,
+		Replicas:        status.Replicas,
+		OpenTicketCount: host.state.GetOpenTicketCount(),
+		GetLeader:       n.GetLeader,
+		Monotonic:       n.time.getMonotonic(),
+		Now:             n.Now(),
+		Catalog:         current,
+		GetCatalogTime:  n.peers.getCatalogTime,
+		DecideTime:      time.Duration(leadership.decideTime.Load()),
+		GetWorkRate:     n.peers.getWorkRate,
+	}
+	n.speed.useMeter(func(meter *routing.SpeedMeter) { state.Speed = meter.GetSpeed() })
+	successor, reason := host.handover.ChooseSuccessor(&state)
+	if reason == routing.ReasonSlowLeader {
+		n.speed.useMeter(func(meter *routing.SpeedMeter) { meter.LimitReportedRate(state.Monotonic) })
+	}
 	if successor != 0 {
 		n.goroutines.Go(func() { n.handOver(host.id.Group(), successor, reason) })
 	}

@@ -1,10 +1,10 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/replication/core"
@@ -13,8 +13,8 @@ import (
 const (
 	// catalogFreshness is the age up to which a catalog shows contact with a control leader.
 	catalogFreshness = 600 * time.Millisecond
-	// staleHandoverInterval is the least time from a handover to one that a stale catalog causes.
-	staleHandoverInterval = time.Second
+	// minHandoverInterval is the least time from a handover to one that a stale catalog or slowness causes.
+	minHandoverInterval = time.Second
 	// fresherVoterDuration is how long a peer's catalog must have been fresher. After an election of the
 	// control leader, one guard always receives the next change before another.
 	fresherVoterDuration = 250 * time.Millisecond
@@ -24,6 +24,21 @@ const (
 	// to it. A transfer stops proposals until it ends, and a new leader first counts every replica
 	// as live, even the one whose pause caused the election.
 	stableReplicaDuration = 3 * time.Second
+
+	// A leader is slow if it has less than half of its time to spare, and a voter is over slowRatio times as
+	// fast. It hands over once that has held for slowDuration, which is several measurements of the speeds.
+	maxLeaderLoad = 0.5
+	slowRatio     = 2
+	slowDuration  = 3 * speedPeriod
+	// returnRatio is the most by which a preferred leader may be slower. It is below slowRatio, so that no leadership alternates.
+	returnRatio = 1.5
+)
+
+// The reasons for a handover.
+const (
+	ReasonStaleCatalog = "no contact with the control leader"
+	ReasonSlowLeader   = "a peer is faster"
+	ReasonPreferred    = "preferred leader"
 )
 
 // IsCatalogFresh reports whether a catalog of catalogTime is current at cluster time now, which is 0 if unknown.
@@ -44,6 +59,11 @@ type LeadershipState struct {
 	Catalog         *catalog.Catalog
 	// GetCatalogTime returns the time of a peer's catalog, from its last pong.
 	GetCatalogTime func(peer protocol.MemberID) protocol.Time
+	// Speed is this process's, and DecideTime is the time that the leadership has spent in its steps.
+	Speed      Speed
+	DecideTime time.Duration
+	// GetWorkRate returns a peer's Speed.WorkRate, from its last pong, or 0.
+	GetWorkRate func(peer protocol.MemberID) uint64
 }
 
 // HandoverPolicy decides when another replica would lead a shard better. The zero value is ready.
@@ -52,6 +72,7 @@ type HandoverPolicy struct {
 	epoch        uint64
 	preferred    replicaWatch  // during epoch
 	fresherSince time.Duration // 0 while no voter has a fresher catalog
+	slowness     slownessWatch // during epoch
 }
 
 // ChooseSuccessor returns the member to which the leadership must move now, and why, or 0.
@@ -60,7 +81,9 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 		p.epoch = state.Epoch
 		p.preferred = replicaWatch{}
 		p.fresherSince = 0
+		p.slowness = slownessWatch{sampledAt: state.Monotonic, decideTime: state.DecideTime}
 	}
+	fasterVoter := p.slowness.observe(state)
 	fresherVoter := findFresherVoter(state)
 	if fresherVoter == 0 {
 		p.fresherSince = 0
@@ -73,11 +96,13 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 		return p.lastHandover == 0 || state.Monotonic-p.lastHandover > interval
 	}
 	switch isFresh := IsCatalogFresh(state.Now, state.Catalog.Time); {
-	case !isFresh && isDue(staleHandoverInterval) && state.Monotonic-p.fresherSince >= fresherVoterDuration:
+	case !isFresh && isDue(minHandoverInterval) && state.Monotonic-p.fresherSince >= fresherVoterDuration:
 		// Its reservation lease would end, although a peer can still renew one.
-		successor, reason = fresherVoter, "no contact with the control leader"
-	case isFresh && len(state.Catalog.Shards) > 1 && isDue(rebalanceInterval) && isPreferredReady && shouldReturnLeadership(state):
-		successor, reason = preferred, "preferred leader"
+		successor, reason = fresherVoter, ReasonStaleCatalog
+	case isFresh && isDue(minHandoverInterval) && fasterVoter != 0:
+		successor, reason = fasterVoter, ReasonSlowLeader
+	case isFresh && isDue(rebalanceInterval) && isPreferredReady && shouldReturnLeadership(state, preferred):
+		successor, reason = preferred, ReasonPreferred
 	}
 	if successor == 0 || successor == state.Self {
 		return 0, ""
@@ -86,12 +111,65 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 	return successor, reason
 }
 
-// shouldReturnLeadership reports whether a return to the preferred leader costs little, or relieves this guard.
-func shouldReturnLeadership(state *LeadershipState) bool {
-	return state.OpenTicketCount < shard.BusyTicketCount ||
-		slices.ContainsFunc(state.Catalog.Shards, func(other catalog.Shard) bool {
-			return other.ID != state.Shard && state.GetLeader(other.ID.Group()) == state.Self
-		})
+// shouldReturnLeadership reports whether the preferred leader is fast enough, and would relieve a guard that leads more shards.
+func shouldReturnLeadership(state *LeadershipState, preferred protocol.MemberID) bool {
+	countShards := func(member protocol.MemberID) (count int) {
+		for _, shard := range state.Catalog.Shards {
+			if state.GetLeader(shard.ID.Group()) == member {
+				count++
+			}
+		}
+		return count
+	}
+	rate := state.GetWorkRate(preferred)
+	isSlower := rate != 0 && returnRatio*float64(rate) < float64(state.Speed.WorkRate)
+	return !isSlower && countShards(state.Self) > max(countShards(preferred), 1)
+}
+
+// slownessWatch follows a leader's load and speed during one leadership.
+type slownessWatch struct {
+	// decideShare is the share of the speedPeriod before sampledAt that steps took. decideTime is their total until then.
+	decideShare           float64
+	sampledAt, decideTime time.Duration
+	slowSince             time.Duration // 0 while the leader is not slow
+}
+
+// observe returns the fastest voter once the leader has been slow for slowDuration, and otherwise 0.
+func (w *slownessWatch) observe(state *LeadershipState) protocol.MemberID {
+	if elapsed := state.Monotonic - w.sampledAt; elapsed >= speedPeriod {
+		w.decideShare = (state.DecideTime - w.decideTime).Seconds() / elapsed.Seconds()
+		w.sampledAt = state.Monotonic
+		w.decideTime = state.DecideTime
+	}
+	isLoaded := state.OpenTicketCount > 0 && w.decideShare+state.Speed.LostShare > maxLeaderLoad
+	var fastest protocol.MemberID
+	if isLoaded && state.Speed.WorkRate != 0 {
+		fastest = findFastestVoter(state, slowRatio*state.Speed.WorkRate)
+	}
+	if fastest == 0 {
+		w.slowSince = 0
+		return 0
+	}
+	w.slowSince = cmp.Or(w.slowSince, state.Monotonic)
+	if state.Monotonic-w.slowSince < slowDuration {
+		return 0
+	}
+	return fastest
+}
+
+// findFastestVoter returns the peer with a fresh catalog and the highest work rate above minRate, or 0.
+func findFastestVoter(state *LeadershipState, minRate uint64) (fastest protocol.MemberID) {
+	for _, replica := range state.Replicas {
+		if replica.ID == state.Self || replica.State != core.StateVoter {
+			continue
+		}
+		rate := state.GetWorkRate(replica.ID)
+		if rate > minRate && IsCatalogFresh(state.Now, state.GetCatalogTime(replica.ID)) {
+			fastest = replica.ID
+			minRate = rate
+		}
+	}
+	return fastest
 }
 
 func findFresherVoter(state *LeadershipState) protocol.MemberID {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/replication/core"
@@ -31,27 +30,94 @@ func TestLeadershipReturnsOnlyToStableAndCurrentReplica(t *testing.T) {
 	assert.True(t, observe(18, core.Replica{State: core.StateVoter, Match: 17}))
 }
 
-func TestBusyShardReturnsOnlyFromAGuardThatLeadsAnother(t *testing.T) {
-	for _, test := range []struct {
-		openTicketCount       int
-		otherLeader, expected protocol.MemberID
-	}{{0, 3, 1}, {shard.BusyTicketCount, 3, 0}, {shard.BusyTicketCount, 2, 1}} {
-		var policy HandoverPolicy
-		state := &LeadershipState{
-			Self:            2,
-			Epoch:           1,
-			Monotonic:       time.Second,
-			Now:             1,
-			OpenTicketCount: test.openTicketCount,
-			Replicas:        []core.Replica{{ID: 1, State: core.StateVoter}},
-			Catalog:         &catalog.Catalog{Shards: []catalog.Shard{{Replicas: []protocol.MemberID{1, 2, 3}}, {ID: 1}}},
-			GetLeader:       func(uint32) protocol.MemberID { return test.otherLeader },
-			GetCatalogTime:  func(protocol.MemberID) protocol.Time { return 0 },
+// newLeadershipState returns that of member 2, which leads shard 0. Member 1 is preferred. rates is by member from 1.
+func newLeadershipState(otherLeader protocol.MemberID, rates []uint64) *LeadershipState {
+	return &LeadershipState{
+		Self:            2,
+		Epoch:           1,
+		Monotonic:       time.Second,
+		Now:             1,
+		OpenTicketCount: 1,
+		Replicas: []core.Replica{
+			{ID: 1, State: core.StateVoter},
+			{ID: 2, State: core.StateVoter},
+			{ID: 3, State: core.StateVoter},
+		},
+		Catalog:        &catalog.Catalog{Shards: []catalog.Shard{{Replicas: []protocol.MemberID{1, 2, 3}}, {ID: 1}}},
+		Speed:          Speed{WorkRate: rates[1]},
+		GetLeader:      func(group uint32) protocol.MemberID { return []protocol.MemberID{2, otherLeader}[group-1] },
+		GetCatalogTime: func(protocol.MemberID) protocol.Time { return 1 },
+		GetWorkRate:    func(member protocol.MemberID) uint64 { return rates[member-1] },
+	}
+}
+
+// runPolicy returns the first successor within duration, in which steps take decideShare of the time.
+func runPolicy(
+	policy *HandoverPolicy,
+	state *LeadershipState,
+	duration time.Duration,
+	decideShare float64,
+) protocol.MemberID {
+	const interval = 50 * time.Millisecond
+	for range duration / interval {
+		state.Monotonic += interval
+		state.DecideTime += time.Duration(decideShare * float64(interval))
+		if successor, _ := policy.ChooseSuccessor(state); successor != 0 {
+			return successor
 		}
-		policy.ChooseSuccessor(state)
-		state.Monotonic += stableReplicaDuration
-		successor, _ := policy.ChooseSuccessor(state)
-		assert.Equal(t, test.expected, successor, "%+v", test)
+	}
+	return 0
+}
+
+func TestLeadershipMovesOnlyWithACause(t *testing.T) {
+	for name, test := range map[string]struct {
+		otherLeader, expected  protocol.MemberID
+		rates                  []uint64
+		decideShare, lostShare float64
+	}{
+		"leads one shard":                {otherLeader: 3, rates: []uint64{100, 100, 100}},
+		"leads two shards":               {otherLeader: 2, rates: []uint64{100, 100, 100}, expected: 1},
+		"leads two, speeds unknown":      {otherLeader: 2, rates: []uint64{0, 0, 0}, expected: 1},
+		"leads two, preferred is slow":   {otherLeader: 2, rates: []uint64{50, 100, 100}},
+		"slower, but has time to spare":  {otherLeader: 3, rates: []uint64{100, 30, 100}, decideShare: 0.3},
+		"busy, but as fast as its peers": {otherLeader: 3, rates: []uint64{100, 70, 100}, decideShare: 0.9},
+		"busy and slower":                {otherLeader: 3, rates: []uint64{90, 30, 100}, decideShare: 0.6, expected: 3},
+		"starved":                        {otherLeader: 3, rates: []uint64{100, 30, 90}, lostShare: 0.7, expected: 1},
+		"all starved":                    {otherLeader: 3, rates: []uint64{30, 30, 30}, lostShare: 0.7},
+	} {
+		state := newLeadershipState(test.otherLeader, test.rates)
+		state.Speed.LostShare = test.lostShare
+		assert.Equal(t, test.expected, runPolicy(new(HandoverPolicy), state, time.Minute, test.decideShare), name)
+	}
+}
+
+func TestOnePauseCausesNoHandover(t *testing.T) {
+	var policy HandoverPolicy
+	state := newLeadershipState(3, []uint64{100, 100, 100})
+	for range 20 {
+		state.Speed = Speed{LostShare: 0.8, WorkRate: 20}
+		assert.Zero(t, runPolicy(&policy, state, 2*speedPeriod, 0))
+		state.Speed = Speed{WorkRate: 100}
+		assert.Zero(t, runPolicy(&policy, state, speedPeriod, 0))
+	}
+}
+
+func TestGuardThatWasSlowAsLeaderReportsThatSpeedLongerEachTime(t *testing.T) {
+	var meter SpeedMeter
+	measure := func(slept time.Duration) {
+		for range 3 * speedPeriod / slept {
+			meter.AddSample(slept, 10*time.Microsecond)
+		}
+	}
+	now := time.Second
+	for limitTime := minSpeedLimitTime; limitTime <= maxSpeedLimitTime; limitTime *= 2 {
+		measure(26 * time.Millisecond)
+		assert.InDelta(t, 0.75, meter.GetSpeed().LostShare, 0.01)
+		meter.LimitReportedRate(now)
+		measure(SpeedSampleInterval + time.Millisecond)
+		now += limitTime
+		assert.InDelta(t, 25_000, meter.GetReportedRate(now-1), 10)
+		assert.InDelta(t, 100_000, meter.GetReportedRate(now), 10)
 	}
 }
 

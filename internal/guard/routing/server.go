@@ -72,6 +72,9 @@ type Server[C Conn] struct {
 	// Catalog is the local control replica's state, with its subscribers.
 	Catalog CatalogFeed[C]
 
+	// WorkRate is the protocol.Pong.WorkRate of this process.
+	WorkRate atomic.Uint64
+
 	process ServerProcess
 	leaders atomic.Pointer[Leaders]
 
@@ -216,6 +219,7 @@ func (s *Server[C]) newPong(sent time.Duration) *protocol.Pong {
 		Time:        clusterTime,
 		Wall:        wall,
 		CatalogTime: s.Catalog.Get().Time,
+		WorkRate:    s.WorkRate.Load(),
 		Leaders:     *s.leaders.Load(),
 	}
 }

@@ -26,9 +26,6 @@ const (
 	// DefaultGenerationSize is the count of closed tickets that triggers an eviction.
 	DefaultGenerationSize = 250_000
 
-	// BusyTicketCount is the count of open tickets from which a change of leader is expensive.
-	BusyTicketCount = 1024
-
 	// maxElapsedStep caps the advance of the leader's timers in one step, so that
 	// its own pause is not taken for a gateway's silence.
 	maxElapsedStep = 100 * time.Millisecond

@@ -76,6 +76,8 @@ type Pong struct {
 	Wall Time
 	// CatalogTime is the Time of the guard's catalog.
 	CatalogTime Time
+	// WorkRate says how fast the guard would lead, relative to its peers. It is 0 if unknown.
+	WorkRate uint64
 	// Leaders has one element for each group of which this guard knows a term.
 	Leaders []Leader
 }
@@ -87,6 +89,7 @@ func (p *Pong) Code(c *codec.Coder) {
 	codec.Int(c, &p.Time)
 	codec.Int(c, &p.Wall)
 	codec.Int(c, &p.CatalogTime)
+	codec.Uint(c, &p.WorkRate)
 	codec.Slice(c, &p.Leaders)
 }
 
