@@ -16,6 +16,12 @@ Two of six gateways lost all input from the guards, under 390 requests/s and a f
 A slow leader answers pings, so it delays nothing. What was sent in the first 45 ms still uses the floor: no design without a round trip can know of the cut sooner
 than one round trip, and a shorter wait would ping on every slow commit.
 
+The gateway's own statement that it never saw those decisions cannot close this. Take a floor of N, N attempts from gateway A, and then one from gateway B. If A was cut off
+just before the replies, P1 wants B's attempt admitted. If it was not, P3 forbids that. The leader's inputs are the same in both cases until A's statement arrives,
+and A cannot make it before it has missed a reply. So the leader would have to delay every above-floor decision until all in-floor ones are confirmed, and still decide
+blindly when A is silent in both directions. A refund would help only the requests that come later in the same window, and needs a record that takes an admission back,
+which the audit log, the reports and the checkers would all have to subtract. The unit is not spent twice: a retry with the same ID within 3 s takes the ticket over.
+
 ## A retry while the tenant is shed
 
 Under a floor of 5 and 300 requests/s, 35 of 40 retries of an admitted key got 429, because the gateway shed without knowing the key.

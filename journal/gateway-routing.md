@@ -70,3 +70,18 @@ The timeouts above blamed a route by pings, which say nothing of the path from a
 Each of the three has a deterministic test that fails on the old code. Their separate gains on real machines were not measured.
 
 They were not enough: see [election-recovery.md](election-recovery.md).
+
+## One rule
+
+A guard had become responsive, preferred, steady, avoided, demoted or informed, and a session direct, relayed, direct for 3 s, or relayed regardless (last in `13150d8`).
+All of that avoided one cost, the restatement of every open request, which is [gone](standby.md).
+
+| Option | Result |
+|---|---|
+| Both ends keep their messages until they are acknowledged, so that an epoch survives a move | Not built. It resends the unacknowledged items, which are nearly the requests in transition that a new epoch restates. It would copy every batch, and reorder across routes |
+| On silence, move to the next guard with a backoff | Not built. All gateways see a slow leader at once, and each move resends their undecided attempts: the collapse in [election-recovery.md](election-recovery.md) |
+| **Order the guards, and move only to one through which an echo has just returned** | Chosen. It covers a silent route and the return to a better one |
+
+Two things remain. `--routing` only says whether a shard's leader comes first in the order. And when a connection ends there is no time for an echo,
+so a guard that returned in the last 4 s is the last choice: without that, `TestReturningGuardDoesNotRelayBeforeItsPeersReachIt` would fail.
+The first round of echoes uses two routes at every size, where it used up to six below 160 gateways. The rule has not run with 640 real gateways.
