@@ -6,14 +6,19 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// delaySmoothingTime is the time constant of delayMeter.mean. It spans several stalls of a starved machine.
-const delaySmoothingTime = 500 * time.Millisecond
+// The time constants of delayMeter.mean and delayMeter.peak. A starved machine stalls at random, so its mean is often
+// low for a moment.
+const (
+	delayMeanTime = 500 * time.Millisecond
+	delayPeakTime = 2 * time.Second
+)
 
 // delayMeter estimates the delay of a request that arrives at a random time. It needs no
 // request, so it also shows when a gateway that gets no traffic has recovered.
 type delayMeter struct {
-	mean     time.Duration
-	lastTick time.Duration
+	// peak rises with mean at once, and falls to it slowly.
+	mean, peak time.Duration
+	lastTick   time.Duration
 	// inputAgeSum and requestCount cover the requests since lastTick.
 	inputAgeSum  time.Duration
 	requestCount int
@@ -35,13 +40,17 @@ func (m *Machine) measureDelay() {
 	for _, s := range m.sessions {
 		roundTrip = min(roundTrip, s.lastRoundTrip)
 	}
-	mean := meter.mean
 	if len(m.sessions) > 0 {
 		elapsed := m.now - meter.lastTick
-		sample := min(wait+roundTrip, m.config.DecisionTimeout)
-		mean += time.Duration(float64(sample-mean) * float64(elapsed) / float64(elapsed+delaySmoothingTime))
+		meter.mean = smoothDelay(meter.mean, min(wait+roundTrip, m.config.DecisionTimeout), elapsed, delayMeanTime)
+		meter.peak = max(smoothDelay(meter.peak, meter.mean, elapsed, delayPeakTime), meter.mean)
 	}
-	*meter = delayMeter{mean: mean, lastTick: m.now}
+	*meter = delayMeter{mean: meter.mean, peak: meter.peak, lastTick: m.now}
+}
+
+// smoothDelay returns the moving average after a sample that held for elapsed.
+func smoothDelay(average, sample, elapsed, timeConstant time.Duration) time.Duration {
+	return average + time.Duration(float64(sample-average)*float64(elapsed)/float64(elapsed+timeConstant))
 }
 
 // GetWeight returns ShardReply.Weight of the first shard that answers, or protocol.MaxWeight.

@@ -178,7 +178,7 @@ func (m *Machine) GetStatistics() Statistics {
 	m.statistics.WorkerLinks = len(m.links.all)
 	m.statistics.WorkerDials = m.links.dialCount
 	m.statistics.BestEffortLimit = maxQuota
-	m.statistics.Delay = m.delay.mean
+	m.statistics.Delay = m.delay.peak
 	for _, s := range m.sessions {
 		if s.credit.getBestEffortRoom(0) < len(s.pending.bestEffort) {
 			m.statistics.BestEffortLimit = min(m.statistics.BestEffortLimit, s.credit.getLimit())

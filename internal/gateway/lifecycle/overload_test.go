@@ -157,7 +157,7 @@ func TestDelayShowsStallsWithoutTrafficAndRecovers(t *testing.T) {
 		h.pause(80 * time.Millisecond)
 	}
 	require.Greater(t, h.getLastBatch().Delay, 30*time.Millisecond)
-	h.runFor(2 * time.Second)
+	h.runFor(7 * time.Second)
 	require.Less(t, h.getLastBatch().Delay, 5*time.Millisecond)
 }
 

@@ -297,7 +297,7 @@ func (m *Machine) sendBatch(s *session) {
 	hasWaitingAttempts := len(pending.inFloor) > 0 && m.isRouteSilent(s) || len(pending.bestEffort) > 0 && s.isStalled()
 	s.synchronized = s.synchronized || !m.hasSendableItems(s) && !hasWaitingAttempts && s.restatement.isComplete()
 	s.needsBatch = false
-	batch.Delay = m.delay.mean
+	batch.Delay = m.delay.peak
 	batch.Synchronized = s.synchronized
 	m.output.SendToGuard(s.route, protocol.FrameShardRequest, batch)
 	s.sentCount, s.lastSentAt = s.sentCount+1, m.now

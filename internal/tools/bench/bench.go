@@ -45,6 +45,8 @@ type Bench struct {
 	ownCluster *devcluster.Cluster
 	// balancer is nil unless ownCluster oversubscribes the machine.
 	balancer *affinity.Balancer
+	// haproxyURL replaces the URLs of the gateways, unless it is empty.
+	haproxyURL string
 	// tuning describes how ownCluster differs from a deployment with default flags.
 	tuning        []string
 	progressMutex sync.Mutex
@@ -87,6 +89,13 @@ func (b *Bench) runAndCollect(ctx context.Context, s *scenario.Scenario) (err er
 		processes = cluster
 	} else if b.Cluster.APIKeys, err = b.createTenants(ctx, s); err != nil {
 		return err
+	}
+	if s.Client.Balancer != scenario.BalancerNone {
+		stop, err := b.startHAProxy(ctx, s.Client.Balancer)
+		if err != nil {
+			return err
+		}
+		defer stop()
 	}
 	if err := b.writePlan(ctx, s, Parts{Load: 1}, localStartDelay); err != nil {
 		return err

@@ -170,6 +170,13 @@ func (b *Bench) writePlan(ctx context.Context, s *scenario.Scenario, parts Parts
 	if len(run.Gateways) == 0 {
 		return errors.New("the cluster file lists no gateway")
 	}
+	if s.Client.Balancer != scenario.BalancerNone {
+		if b.haproxyURL == "" {
+			return errors.New("client.balancer needs a whole run from one machine")
+		}
+		run.Gateways = []string{haproxyName}
+		p.GatewayURLs = []string{b.haproxyURL}
+	}
 	for _, tenant := range run.Tenants {
 		p.APIKeys = append(p.APIKeys, b.Cluster.APIKeys[tenant.Name])
 	}

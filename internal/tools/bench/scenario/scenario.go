@@ -59,9 +59,21 @@ const (
 	ProtocolHTTP2 Protocol = "http2"
 )
 
+// Balancer is what the generators send their requests through.
+type Balancer string
+
+// The balancers.
+const (
+	BalancerNone Balancer = "none"
+	// BalancerHAProxy runs deploy/haproxy/floorguard.cfg, and BalancerHAProxyUnweighted that without its agent check.
+	BalancerHAProxy           Balancer = "haproxy"
+	BalancerHAProxyUnweighted Balancer = "haproxy-unweighted"
+)
+
 // Client configures the generator processes.
 type Client struct {
 	Protocol Protocol `yaml:"protocol"`
+	Balancer Balancer `yaml:"balancer"`
 	// Generators is the number of processes on each machine.
 	Generators int `yaml:"generators"`
 	// Connections is the number that each generator opens to each gateway before the run; at most 1 over HTTP/2.
@@ -186,7 +198,7 @@ func Load(path, traceFile string) (*Scenario, error) {
 		Seed:  1,
 		Model: "sim",
 		Client: Client{
-			Protocol:    ProtocolHTTP1,
+			Balancer: BalancerNone, Protocol: ProtocolHTTP1,
 			Generators:  1,
 			Connections: 8,
 			Timeout:     30 * time.Second,

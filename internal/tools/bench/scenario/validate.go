@@ -51,6 +51,7 @@ func (s *Scenario) validate(document *config.Document) (err error) {
 	v := validator{document: document, err: &err}
 	client, limits := v.enter("client"), v.enter("limits")
 	requireOneOf(client, "protocol", s.Client.Protocol, ProtocolHTTP1, ProtocolHTTP2)
+	requireOneOf(client, "balancer", s.Client.Balancer, BalancerNone, BalancerHAProxy, BalancerHAProxyUnweighted)
 	requireRange(client, "generators", s.Client.Generators, 1, maxGenerators)
 	requireRange(client, "connections", s.Client.Connections, 0, 10_000)
 	requireRange(client, "timeout", s.Client.Timeout, time.Millisecond, maxTimeout)
