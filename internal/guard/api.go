@@ -101,6 +101,17 @@ func (n *Node) GetFallbackReason(shard protocol.ShardID) string {
 	return ""
 }
 
+// ListWorkerProblems returns the reasons of the unhealthy workers, or nil unless this process leads the control group.
+func (n *Node) ListWorkerProblems() map[protocol.WorkerID]string {
+	leadership := n.control.leadership.Load()
+	if leadership == nil {
+		return nil
+	}
+	leadership.mutex.Lock()
+	defer leadership.mutex.Unlock()
+	return leadership.sequencer.ListWorkerProblems()
+}
+
 // ListGateways returns the gateways that are connected to this process, or were within GatewayRetention.
 func (n *Node) ListGateways() []GatewayContact { return n.router.gateways.listContacts(time.Now()) }
 

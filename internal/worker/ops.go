@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -46,7 +47,7 @@ func (a *agent) checkReadinessLocked() error {
 		case health == protocol.WorkerStopping:
 			reason = "shutting down"
 		case health == protocol.WorkerUnhealthy:
-			reason = "the executor fails health checks or makes no progress"
+			reason = cmp.Or(worker.Problem, "the executor makes no progress")
 		case lease.State != protocol.LeaseGranted || lease.Health != health:
 			return fmt.Errorf("worker %s: %w", worker.Name, errLeasePending)
 		default:

@@ -30,6 +30,8 @@ type replicaReport struct {
 	CatalogVersion uint64
 	// Gateways is set in the control group's report.
 	Gateways []guard.GatewayContact
+	// WorkerProblems is set by the control group's leader.
+	WorkerProblems map[protocol.WorkerID]string
 
 	// The remaining fields describe a shard. Only its leader sets those from Learners on.
 	OpenTickets             int
@@ -85,6 +87,7 @@ func (s *server) buildLocalReports(ctx context.Context, isSummary bool) []replic
 			s.addShardCounts(ctx, shard.ID, isSummary, &report)
 		} else {
 			report.Gateways = s.node.ListGateways()
+			report.WorkerProblems = s.node.ListWorkerProblems()
 		}
 		reports = append(reports, report)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -87,7 +88,7 @@ func buildStatus(
 		status.Contracts = nil
 	} else {
 		status.Tenants = listTenantNames(current)
-		status.Workers = listWorkers(current, shardReports)
+		status.Workers = listWorkers(current, reports[protocol.ControlGroup], shardReports)
 	}
 	return status
 }
@@ -181,7 +182,11 @@ func buildGroupStatus(current *catalog.Catalog, group uint32, reports []replicaR
 	return status, best
 }
 
-func listWorkers(current *catalog.Catalog, shardReports []replicaReport) []WorkerStatus {
+func listWorkers(current *catalog.Catalog, controlReports, shardReports []replicaReport) []WorkerStatus {
+	problems := map[protocol.WorkerID]string{}
+	for _, report := range controlReports {
+		maps.Copy(problems, report.WorkerProblems)
+	}
 	assigned, avoidance := map[protocol.WorkerID]uint32{}, map[protocol.WorkerID]string{}
 	for _, report := range shardReports {
 		for _, state := range report.Workers {
@@ -193,7 +198,7 @@ func listWorkers(current *catalog.Catalog, shardReports []replicaReport) []Worke
 	for _, worker := range current.Workers {
 		status := WorkerStatus{Name: worker.Name, Model: worker.Model, Address: worker.Address, Slots: worker.Slots,
 			CapacityRPS: worker.CapacityRPS, Assigned: assigned[worker.ID]}
-		status.State, status.Reason = describeWorker(&worker, avoidance[worker.ID])
+		status.State, status.Reason = describeWorker(&worker, problems[worker.ID], avoidance[worker.ID])
 		workers = append(workers, status)
 	}
 	slices.SortStableFunc(workers, func(a, b WorkerStatus) int {
@@ -202,7 +207,7 @@ func listWorkers(current *catalog.Catalog, shardReports []replicaReport) []Worke
 	return workers
 }
 
-func describeWorker(worker *catalog.Worker, avoidance string) (state, reason string) {
+func describeWorker(worker *catalog.Worker, problem, avoidance string) (state, reason string) {
 	switch {
 	case worker.Liveness == catalog.Lost:
 		return "lost", "no heartbeats; its tickets have failed"
@@ -213,7 +218,7 @@ func describeWorker(worker *catalog.Worker, avoidance string) (state, reason str
 	case worker.Health == protocol.WorkerStopping:
 		return "stopping", "finishing its tickets before it exits"
 	case worker.Health == protocol.WorkerUnhealthy:
-		return "unhealthy", "its backend fails health checks or makes no progress"
+		return "unhealthy", cmp.Or(problem, "its backend fails health checks or makes no progress")
 	case worker.Liveness == catalog.Silent:
 		return "avoided", "silent"
 	case avoidance != "":

@@ -49,6 +49,7 @@ type workerTracker struct {
 // renewal describes a worker's latest heartbeat. Its times are in Elapsed.
 type renewal struct {
 	health             protocol.WorkerHealth
+	problem            string
 	sentAt, receivedAt time.Duration
 	// isReceived and isAdvanced are set until the next step by a heartbeat, and by one that continues a
 	// series with a later send time. renewedUntil is renewalInterval after the last step with isAdvanced.
@@ -99,6 +100,17 @@ func (l *Leader) HandleHeartbeats(heartbeats *protocol.Heartbeats) *protocol.Lea
 	return leases
 }
 
+// ListWorkerProblems returns the reason that each unhealthy worker gave in its latest heartbeat.
+func (l *Leader) ListWorkerProblems() map[protocol.WorkerID]string {
+	problems := map[protocol.WorkerID]string{}
+	for id, latest := range l.workers.renewals {
+		if latest.problem != "" {
+			problems[id] = latest.problem
+		}
+	}
+	return problems
+}
+
 func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, sentAt time.Duration) protocol.Lease {
 	tracker := &l.workers
 	lease := protocol.Lease{Incarnation: heartbeat.Incarnation, State: protocol.LeasePending}
@@ -111,6 +123,7 @@ func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, sentAt time.Dura
 		isTimely := l.catalog.Elapsed-sentAt <= renewalInterval || l.catalog.Elapsed-latest.receivedAt <= 2*renewalInterval
 		latest.isAdvanced = latest.isAdvanced || isTimely && sentAt > latest.sentAt
 		latest.health = heartbeat.Health
+		latest.problem = heartbeat.Problem[:min(len(heartbeat.Problem), protocol.MaxProblemBytes)]
 		latest.cancelDelay, latest.updatesCancelDelay = heartbeat.Registration.CancelDelay, heartbeat.UpdatesCancelDelay
 		latest.sentAt = max(sentAt, latest.sentAt)
 		latest.receivedAt = l.catalog.Elapsed

@@ -146,12 +146,20 @@ type Heartbeat struct {
 	Registration Registration
 	// UpdatesCancelDelay says that Registration.CancelDelay, which is then always sent, replaces the registered one.
 	UpdatesCancelDelay bool
+	// Problem is the reason for WorkerUnhealthy, of at most MaxProblemBytes, or "".
+	Problem string
 }
+
+// MaxProblemBytes limits Heartbeat.Problem.
+const MaxProblemBytes = 400
 
 // Code implements codec.Codable.
 func (h *Heartbeat) Code(c *codec.Coder) {
 	codec.Fixed64(c, &h.Incarnation)
 	codec.Uint(c, &h.Health)
+	if h.Health == WorkerUnhealthy {
+		codec.String(c, &h.Problem)
+	}
 	codec.Flags(c, &h.Register, &h.UpdatesCancelDelay)
 	if h.Register {
 		h.Registration.Code(c)

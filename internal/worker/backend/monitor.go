@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
@@ -228,11 +230,20 @@ func (b *Backend) updateAvailability(now protocol.Time, host *core.Host) {
 		b.logger.Warn("backend is unavailable", "error", problem)
 	}
 	b.problem = problem
+	b.worker.Problem = describeProblem(problem)
 	host.SetAvailable(now, b.worker, problem == nil)
 }
 
-// GetProblem returns why the worker is unavailable, or nil. The caller must have exclusive access to the host.
-func (b *Backend) GetProblem() error { return b.problem }
+// describeProblem returns one printable line, because a problem may quote the server.
+func describeProblem(problem error) string {
+	if problem == nil {
+		return ""
+	}
+	text := problem.Error()
+	words := strings.FieldsFunc(strings.ToValidUTF8(text[:min(len(text), protocol.MaxProblemBytes)], ""),
+		func(character rune) bool { return !unicode.IsPrint(character) })
+	return strings.Join(words, " ")
+}
 
 // abortCalls makes the worker unavailable, fails its jobs and closes their requests.
 func (b *Backend) abortCalls(now protocol.Time, host *core.Host, cause protocol.Code) {

@@ -29,7 +29,8 @@ func (h *Host) BuildHeartbeats(heartbeats []protocol.Heartbeat) []protocol.Heart
 	h.heartbeatDue = false
 	for _, worker := range h.workers {
 		heartbeats = append(heartbeats, protocol.Heartbeat{Incarnation: worker.Incarnation, Health: h.GetHealth(worker),
-			Register: !worker.registered, Registration: worker.Registration, UpdatesCancelDelay: worker.hasNewCancelDelay})
+			Register: !worker.registered, Registration: worker.Registration, UpdatesCancelDelay: worker.hasNewCancelDelay,
+			Problem: worker.Problem})
 	}
 	return heartbeats
 }

@@ -29,7 +29,7 @@ type Completion struct {
 	RetryAfter time.Duration
 	// IsOutputTooLarge says that the executor stopped at Limits.MaxOutputBytes; it implies Failed.
 	IsOutputTooLarge bool
-	// Body is the response of a unary job or, with BackendStatus, {"error": {...}}.
+	// Body is the response of a unary job or, after a failure, {"error": {...}} or nil.
 	// The Host retains one that is longer than protocol.OutputBlockBytes, and copies any other.
 	Body []byte
 }
@@ -52,6 +52,7 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 			body = completion.Body
 		case completion.Failed:
 			outcome.Cause = protocol.CodeWorkerError
+			body = completion.Body
 		default:
 			body = completion.Body
 			worker.durations.train(job.getMaxTokensPerSlot(), now.Sub(job.start))

@@ -14,6 +14,8 @@ type Worker struct {
 	Incarnation protocol.Incarnation
 	// Lease is the latest answer for Incarnation; LeasePending before the first.
 	Lease protocol.Lease
+	// Problem is the executor's reason while the worker is unavailable, or "".
+	Problem string
 
 	executor   Executor
 	available  bool
