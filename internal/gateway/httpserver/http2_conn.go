@@ -104,6 +104,7 @@ func (c *Conn) startHTTP2() {
 		controlCredits:   controlCreditsPerSweep,
 	}
 	c.releaseInput()
+	c.socket.startArrivalClock()
 	h.framer = http2.NewFramer(frameBuffers{h}, frameBuffers{h})
 	h.framer.SetReuseFrames()
 	h.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)

@@ -22,6 +22,8 @@ func (h *http2Conn) serveFrames() (isDone bool) {
 		h.frames = frameReaderPool.Get().(*bufio.Reader)
 		h.frames.Reset(h.frameSource)
 	}
+	clock := h.socket.arrivals
+	clock.mayBeLate = clock.mayBeLate || !h.socket.HasRecentInput()
 	var err error
 	for frameCount := 0; frameCount < maxFramesPerRound && err == nil; frameCount++ {
 		err = h.readFrame()
@@ -44,6 +46,7 @@ func (h *http2Conn) serveFrames() (isDone bool) {
 	h.mutex.Unlock()
 
 	if err == nil {
+		clock.mayBeLate = true
 		h.socket.Reschedule()
 	} else if isDone || h.frames.Buffered() == 0 {
 		h.frames.Reset(nil)

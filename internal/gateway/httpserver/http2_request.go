@@ -45,6 +45,8 @@ type stream struct {
 	receiveWindow int
 	isInputEnded  bool
 	hasTimedOut   bool
+	// arrival is when the last frame reached the socket.
+	arrival time.Time
 	// inputChanged wakes ReadBody. It is nil until that has to wait.
 	inputChanged *sync.Cond
 
@@ -108,6 +110,7 @@ func (s *stream) receiveLocked(data []byte, frameBytes int, isLast bool) error {
 	s.body = append(s.body, data...)
 	s.receiveWindow -= frameBytes
 	s.isInputEnded = isLast
+	s.arrival = s.conn.socket.arrivals.lastArrival
 	if isLast || s.declaredBytes == chunkedLength || frameBytes > len(data) {
 		s.wakeReaderLocked()
 	}
@@ -211,13 +214,6 @@ func (s *stream) SetDisconnectListener(listener DisconnectListener) {
 	} else {
 		s.listener = listener
 	}
-}
-
-func (s *stream) MeasureInputAge() (age time.Duration, hasLeft bool) {
-	if s.conn.socket.HasRecentInput() {
-		return 0, false
-	}
-	return s.conn.socket.MeasureInputAge()
 }
 
 func (s *stream) EstimateInputWait() time.Duration { return s.conn.EstimateInputWait() }

@@ -89,7 +89,12 @@ func startServer(t *testing.T, readTimeout time.Duration) *fixture {
 	return startServerWithLimit(t, readTimeout, 8)
 }
 
-func startServerWithLimit(t *testing.T, readTimeout time.Duration, maxConnections int) *fixture {
+func startServerWithLimit(
+	t *testing.T,
+	readTimeout time.Duration,
+	maxConnections int,
+	options ...func(*Server),
+) *fixture {
 	var config net.ListenConfig
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(t.Context(), "tcp", "127.0.0.1:0")
@@ -111,6 +116,9 @@ func startServerWithLimit(t *testing.T, readTimeout time.Duration, maxConnection
 		ReadTimeout:            readTimeout,
 		MaxAccountOutputBytes:  1 << 20,
 		AccountErrorsPerSecond: 100,
+	}
+	for _, apply := range options {
+		apply(server)
 	}
 	go server.Serve(listener)
 	t.Cleanup(func() {

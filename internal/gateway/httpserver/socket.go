@@ -23,6 +23,7 @@ type socket struct {
 	outputLimit int64
 	// afterDrain, if not nil, is called when the backlog has been written.
 	afterDrain func()
+	arrivals   *arrivalClock // nil for HTTP/1.1
 
 	mutex      sync.Mutex // protects the fields below
 	drained    sync.Cond
