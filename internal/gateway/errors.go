@@ -186,7 +186,7 @@ func newReadError(err error, bodyLimit int) *apiError {
 		}
 	}
 	// The parser's own message is not used because it quotes the input, which may hold a key.
-	return newInvalidRequest("", "the request is truncated or is not valid HTTP/1.1")
+	return newInvalidRequest("", "the request is truncated or is not valid HTTP")
 }
 
 func (e *apiError) getType() string {

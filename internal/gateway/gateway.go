@@ -262,7 +262,6 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 		}
 		g.server.TLS = &tls.Config{
 			GetCertificate: certificate.getCurrent,
-			NextProtos:     []string{"http/1.1", "http/1.0"},
 			MinVersion:     tls.VersionTLS12,
 		}
 	}

@@ -3,7 +3,6 @@ package httpserver
 import (
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -41,7 +40,10 @@ type stream struct {
 	// The deadlines are values of Server.elapsed. They apply while ReadBody waits, and while output is unsent.
 	readDeadline, writeDeadline time.Duration
 
+	// body is kept only while the handler runs. receivedBytes counts it regardless.
 	body          []byte
+	receivedBytes int
+	isServed      bool
 	receiveWindow int
 	isInputEnded  bool
 	hasTimedOut   bool
@@ -98,7 +100,7 @@ func (h *http2Conn) newStream(frame *http2.MetaHeadersFrame) (*stream, error) {
 
 // receiveLocked adds data, from a frame of frameBytes with its padding, to the body.
 func (s *stream) receiveLocked(data []byte, frameBytes int, isLast bool) error {
-	byteCount := len(s.body) + len(data)
+	byteCount := s.receivedBytes + len(data)
 	switch {
 	case s.isInputEnded:
 		return http2.StreamError{Code: http2.ErrCodeStreamClosed}
@@ -107,7 +109,10 @@ func (s *stream) receiveLocked(data []byte, frameBytes int, isLast bool) error {
 	case s.declaredBytes != chunkedLength && (byteCount > s.declaredBytes || isLast && byteCount < s.declaredBytes):
 		return http2.StreamError{Code: http2.ErrCodeProtocol}
 	}
-	s.body = append(s.body, data...)
+	if !s.isServed {
+		s.body = append(s.body, data...)
+	}
+	s.receivedBytes = byteCount
 	s.receiveWindow -= frameBytes
 	s.isInputEnded = isLast
 	s.arrival = s.conn.socket.arrivals.lastArrival
@@ -142,6 +147,7 @@ func (s *stream) start() {
 }
 
 func (s *stream) serve(contentLength int) {
+	defer s.dropBody()
 	handler := s.conn.server.Handler
 	if s.hasLargeHeader {
 		s.fields = nil
@@ -166,6 +172,15 @@ func (s *stream) serve(contentLength int) {
 	s.header = nil
 	header.Reset()
 	headerPool.Put(header)
+}
+
+// dropBody frees what the handler has not taken. Nobody is charged for it, and a client that grants
+// no window can keep a refused stream open.
+func (s *stream) dropBody() {
+	s.conn.mutex.Lock()
+	defer s.conn.mutex.Unlock()
+	s.body = nil
+	s.isServed = true
 }
 
 func (s *stream) GetConn() *Conn { return s.conn.Conn }
@@ -232,11 +247,7 @@ func (s *stream) ReadBody(limit int, reserver Reserver) ([]byte, error) {
 	}
 	s.conn.mutex.Lock()
 	defer s.conn.mutex.Unlock()
-	body := s.body
-	if s.isInputEnded {
-		s.body = nil
-	}
-	return body, err
+	return s.body, err
 }
 
 func (s *stream) readSizedBody(length int, reserver Reserver) error {
@@ -247,9 +258,15 @@ func (s *stream) readSizedBody(length int, reserver Reserver) error {
 		length > initialBytes && !reserver.Reserve(length-initialBytes) {
 		return ErrOverLimit
 	}
+	var buffer []byte
+	if length > initialBytes {
+		buffer = make([]byte, 0, length) // This takes milliseconds, for which the event loop must not wait.
+	}
 	s.conn.mutex.Lock()
 	defer s.conn.mutex.Unlock()
-	s.body = slices.Grow(s.body, length-len(s.body))
+	if buffer != nil {
+		s.body = append(buffer, s.body...)
+	}
 	for !s.isInputEnded {
 		// The last byte of the window lets a client that waits for one end the stream.
 		if err := s.waitForInputLocked(min(length-len(s.body), maxWindowBytes-1) + 1); err != nil {

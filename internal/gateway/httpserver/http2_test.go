@@ -23,7 +23,7 @@ import (
 )
 
 // largeEchoHandler is echoHandler with bodies of up to 4 MiB. /age answers with the input's age in milliseconds,
-// /full has no memory for a body, /truncate fails in the middle of its response, and /bytes/N sends N bytes.
+// /unread refuses at once, /full has no memory for a body, /truncate fails in the middle of its response, and /bytes/N sends N bytes.
 type largeEchoHandler struct {
 	*echoHandler
 	requestCount atomic.Int64
@@ -38,6 +38,10 @@ func (h *largeEchoHandler) ServeRequest(exchange Exchange) {
 	h.requestCount.Add(1)
 	exchange.SetAccount(&h.accounts[len(exchange.GetHeader().Peek("Account"))])
 	path := string(exchange.GetHeader().RequestURI())
+	if path == "/unread" {
+		exchange.WriteResponse(http.StatusUnauthorized, nil, []byte("refused"))
+		return
+	}
 	var reserver Reserver = h
 	if path == "/full" {
 		reserver = fullReserver{}
@@ -261,6 +265,22 @@ func TestHTTP2StalledReaderDelaysNoOtherStream(t *testing.T) {
 	f.listConnections()[0].http2.Load().sweepStreams(f.getElapsed() + writeTimeout + time.Second)
 	require.Equal(t, "CANCEL", c.readResult(stalled))
 	require.Zero(t, account.GetUnsentBytes())
+}
+
+func TestHTTP2RefusedStreamKeepsNoBody(t *testing.T) {
+	f, handler := startHTTP2Server(t, time.Minute)
+	c := f.connectHTTP2()
+	require.NoError(t, c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
+	id := c.sendHeader("/unread", false)
+	require.NoError(t, c.WriteData(id, false, make([]byte, maxFrameBytes)))
+	require.Eventually(t, func() bool { return handler.accounts[0].GetUnsentBytes() > 0 }, time.Minute, time.Millisecond)
+	require.NoError(t, c.WriteData(id, false, make([]byte, maxFrameBytes)))
+	h := f.listConnections()[0].http2.Load()
+	require.Eventually(t, func() bool {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		return h.streams[id].receivedBytes == 2*maxFrameBytes && h.streams[id].body == nil
+	}, 10*time.Second, time.Millisecond)
 }
 
 func TestHTTP2ResetAndCloseAreDisconnects(t *testing.T) {
