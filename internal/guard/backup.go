@@ -36,7 +36,7 @@ type groupImage struct {
 	requestIDs *archive.Image // empty for the control group
 }
 
-// CopyData writes a data directory that has each group of the sources, from the source with the longest log.
+// CopyData writes a data directory that has each group of the sources, from the source with the latest log.
 // Its replicas start as restored. The identity file comes last, so an interrupted copy is no data directory.
 func CopyData(ctx context.Context, config CopyConfig) (groupNames []string, err error) {
 	if entries, err := os.ReadDir(config.Target); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -62,7 +62,7 @@ func CopyData(ctx context.Context, config CopyConfig) (groupNames []string, err 
 		if group == protocol.ControlGroup {
 			time.Sleep(controlCaptureDelay)
 		}
-		if images[index], err = captureLongestLog(config.Sources, protocol.GetGroupName(group)); err != nil {
+		if images[index], err = captureLatestLog(config.Sources, protocol.GetGroupName(group)); err != nil {
 			return nil, err
 		}
 	}
@@ -107,7 +107,7 @@ func buildCopyIdentity(config CopyConfig) (*identity, error) {
 	return result, nil
 }
 
-func captureLongestLog(sources []string, groupName string) (longest *groupImage, err error) {
+func captureLatestLog(sources []string, groupName string) (latest *groupImage, err error) {
 	for _, source := range sources {
 		path := filepath.Join(source, groupName)
 		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
@@ -123,16 +123,16 @@ func captureLongestLog(sources []string, groupName string) (longest *groupImage,
 			return err
 		})
 		if err != nil {
-			return nil, errors.Join(err, image.requestIDs.Close(), longest.close())
+			return nil, errors.Join(err, image.requestIDs.Close(), latest.close())
 		}
-		if longest == nil || image.log.GetLastIndex() > longest.log.GetLastIndex() {
-			longest, image = image, longest
+		if latest == nil || image.log.IsAheadOf(latest.log) {
+			latest, image = image, latest
 		}
 		if err := image.close(); err != nil {
-			return nil, errors.Join(err, longest.close())
+			return nil, errors.Join(err, latest.close())
 		}
 	}
-	return longest, nil
+	return latest, nil
 }
 
 func (i *groupImage) write(ctx context.Context, options wal.Options) error {

@@ -70,6 +70,21 @@ func (i *Image) GetLastIndex() uint64 {
 	return i.contents.Snapshot.Index + uint64(len(i.contents.Entries))
 }
 
+func (i *Image) getLastTerm() uint64 {
+	if entries := i.contents.Entries; len(entries) > 0 {
+		return entries[len(entries)-1].Term
+	}
+	return i.contents.Snapshot.Term
+}
+
+// IsAheadOf compares two logs as a Raft election does. The longer one may be a deposed leader's.
+func (i *Image) IsAheadOf(other *Image) bool {
+	if i.getLastTerm() != other.getLastTerm() {
+		return i.getLastTerm() > other.getLastTerm()
+	}
+	return i.GetLastIndex() > other.GetLastIndex()
+}
+
 // Write creates a verified replication directory from the image, durably marked as restored.
 func (i *Image) Write(ctx context.Context, options Options) error {
 	info := i.contents.Snapshot
