@@ -261,3 +261,17 @@ func TestShardAdoptsNoPlansBeyondCapacity(t *testing.T) {
 	require.Equal(t, []error{ledger.ErrCapacityExceeded}, output.Voided)
 	require.EqualValues(t, 1, f.working.PlansVersion)
 }
+
+func TestFallbackCountsASlotForEachSequence(t *testing.T) {
+	f := newFaultyFixture(t, faultyScheduler{method: "SetCatalog", fail: func() { panic("planted") }})
+	batch := []protocol.Attempt{f.newAttempt("a"), f.newAttempt("b"), f.newAttempt("c")}
+	batch[0].Size.Sequences = 100 // It takes all 8 slots of its worker.
+	updates := f.sendUntilAccepted(protocol.ShardRequest{Attempts: batch})
+	require.NotZero(t, updates[0].Worker)
+	require.NotEqual(t, updates[0].Worker, updates[1].Worker)
+	require.Equal(t, updates[1].Worker, updates[2].Worker)
+
+	f.report(1, updates[0], protocol.ReportFinished)
+	f.runWithHeartbeats(time.Second, 1) // The next window has a new floor.
+	require.Equal(t, updates[0].Worker, f.admit(1, "d").Worker)
+}

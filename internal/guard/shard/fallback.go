@@ -19,7 +19,7 @@ type fallbackScheduler struct {
 	pools           []*fallbackPool // by model ID
 	queued          map[*dispatch.Job]*list.Element
 	assigned        map[*dispatch.Job]protocol.WorkerID // only assured jobs, which preempt the others
-	usedSlots       map[protocol.WorkerID]uint32
+	usedSlots       map[protocol.WorkerID]uint64        // in sequences, which may exceed the slots
 	learnerFallback bool
 }
 
@@ -33,7 +33,7 @@ func newFallbackScheduler() *fallbackScheduler {
 	return &fallbackScheduler{
 		queued:    map[*dispatch.Job]*list.Element{},
 		assigned:  map[*dispatch.Job]protocol.WorkerID{},
-		usedSlots: map[protocol.WorkerID]uint32{},
+		usedSlots: map[protocol.WorkerID]uint64{},
 	}
 }
 
@@ -57,12 +57,15 @@ func (s *fallbackScheduler) SetCatalog(_ protocol.Time, next *catalog.Catalog) {
 	}
 }
 
-// placeJob returns the zero Placement if no slot is free.
+func getSequenceCount(job *dispatch.Job) uint64 { return uint64(job.Features.Size.GetSequences()) }
+
+// placeJob returns the zero Placement if no worker has enough free slots.
 func (s *fallbackScheduler) placeJob(pool *fallbackPool, job *dispatch.Job) dispatch.Placement {
 	for range pool.workers {
 		pool.cursor = (pool.cursor + 1) % len(pool.workers)
 		worker := pool.workers[pool.cursor]
-		if s.usedSlots[worker.ID] >= worker.Slots {
+		// A job of more sequences than the worker has slots takes them all.
+		if used := s.usedSlots[worker.ID]; used > 0 && used+getSequenceCount(job) > uint64(worker.Slots) {
 			continue
 		}
 		placement := dispatch.Placement{Worker: worker.ID, Priority: protocol.PriorityBorrowed, Preempt: true}
@@ -94,7 +97,7 @@ func (s *fallbackScheduler) Submit(now protocol.Time, job *dispatch.Job) dispatc
 func (s *fallbackScheduler) Restore(_ protocol.Time, job *dispatch.Job, id protocol.WorkerID, _ protocol.Priority) {
 	if job.Class == protocol.Assured {
 		s.assigned[job] = id
-		s.usedSlots[id]++
+		s.usedSlots[id] += getSequenceCount(job)
 	}
 }
 
@@ -111,7 +114,7 @@ func (s *fallbackScheduler) Withdraw(_ protocol.Time, job *dispatch.Job) {
 
 func (s *fallbackScheduler) Unassign(_ protocol.Time, job *dispatch.Job, _ bool) {
 	if id, isAssigned := s.assigned[job]; isAssigned {
-		s.usedSlots[id]--
+		s.usedSlots[id] -= getSequenceCount(job)
 		delete(s.assigned, job)
 	}
 }
