@@ -35,7 +35,8 @@ type fixture struct {
 	lastReply          protocol.ShardReply
 	stops              []shard.Stop
 	plantLookupFault   func(*shard.Batch)
-	isRestating        bool // the gateways have not yet restated all their holds
+	afterEntry         func() // unless nil, it is called after each commit
+	isRestating        bool   // the gateways have not yet restated all their holds
 	faults             []error
 }
 
@@ -131,6 +132,9 @@ func (f *fixture) step(stopReply *protocol.StopReply, requests ...*shard.Request
 		f.committed.Begin(header)
 		for next := decoder.Next(); next != nil; next = decoder.Next() {
 			require.NoError(f.t, f.committed.Apply(next))
+		}
+		if f.afterEntry != nil {
+			f.afterEntry()
 		}
 	}
 	for _, encoded := range output.Replies {

@@ -48,7 +48,7 @@ func (w *logWriter) endEntry() {
 // tryAppend applies a record to the working ledger and, unless it is void, logs it.
 // The fields that the ledger reads must not change afterwards.
 func (w *logWriter) tryAppend(next record.Record) error {
-	if w.entryBytes > maxEntryBytes {
+	if w.entryBytes > maxEntryBytes && !w.closesUnassigned(next) {
 		w.endEntry()
 		w.beginEntry()
 	}
@@ -72,6 +72,14 @@ func (w *logWriter) tryAppend(next record.Record) error {
 	w.records = append(w.records, next)
 	w.entryBytes += typicalRecordBytes
 	return nil
+}
+
+// closesUnassigned reports whether next is the Outcome of the ticket that the last record unassigned. The two must
+// commit together: after a model server's refusal, the gateway no longer has the body for another assignment.
+func (w *logWriter) closesUnassigned(next record.Record) bool {
+	outcome, isOutcome := next.(*record.Outcome)
+	unassign, isUnassign := w.records[len(w.records)-1].(*record.Unassign)
+	return isOutcome && isUnassign && outcome.Ticket == unassign.Ticket
 }
 
 // selectGateway must precede each record that belongs to a record.Gateway.

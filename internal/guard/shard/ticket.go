@@ -75,8 +75,9 @@ func (l *Leader) unassignTicket(open *ticket, fenced bool) {
 }
 
 func (l *Leader) undoAssignment(open *ticket, fenced bool) {
-	l.log.append(&record.Unassign{Ticket: l.getState(open).ID, Fenced: fenced})
+	// The scheduler goes first, so that its fault cannot separate this record from an Outcome that follows.
 	l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Unassign(now, open.job, !fenced) })
+	l.log.append(&record.Unassign{Ticket: l.getState(open).ID, Fenced: fenced})
 	open.clearAssignment()
 }
 
