@@ -125,6 +125,10 @@ func TestTokensAreCountedOverAllChoices(t *testing.T) {
 		"token IDs":  {false, `"prompt":[100000,100001]`, tokenEvent, 2, 1, true},
 		"escapes":    {false, `"prompt":"\u4e2d\u4e2d\u4e2d\u4e2d\u4e2d\u4e2d"`, tokenEvent, 1, 1, true},
 		"media":      {false, `"messages":[{"role":"user","content":[{"text":"a b"},` + image + `]}]`, tokenEvent, 2, 1, true},
+		"echoed prompt": {
+			false, `"prompt":"a b c d","echo":true,"n":2`,
+			formatEvent(0, "a b c d", 0, 0) + formatEvent(1, "a b c d", 0, 0) + formatEvent(0, " e", 0, 0), 4, 1, true,
+		},
 		"events without content": {
 			false, `"prompt":"a"`, `data: {"choices":[{"delta":{"role":"assistant","content":""}}]}` + "\n\n:\n\n" + tokenEvent,
 			1, 1, true,

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
@@ -17,6 +18,8 @@ const maxTokenBytes = 16
 // reports replaces the estimate from the content so far.
 type tokenCounter struct {
 	request *rewrittenRequest
+	// maxEchoTokens is the result of estimateEchoTokens, from the first choice on.
+	maxEchoTokens int64
 	// prompt and completion are the totals.
 	prompt, completion int64
 	hasPromptCount     bool
@@ -39,6 +42,8 @@ type sequenceCount struct {
 	tokens int64
 	// isEstimated says that the choice has content which no reported count covers.
 	isEstimated bool
+	// echoTokens is the part of the choice's content so far that counts as its echoed prompt.
+	echoTokens int64
 }
 
 // documentSummary is what a relay needs to know of a document's choices.
@@ -78,6 +83,7 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 		t.latestIndex = index
 		if sequence := t.getSequence(index); estimate > 0 {
 			summary.hasContent = true
+			estimate = t.excludeEcho(sequence, estimate)
 			t.contentTokens += estimate
 			t.setSequence(sequence, sequence.tokens+estimate, true)
 		}
@@ -108,6 +114,13 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 	return summary, nil
 }
 
+// excludeEcho returns the part of a choice's next estimate that is generated, and not an echo of the prompt.
+func (t *tokenCounter) excludeEcho(sequence *sequenceCount, estimate int64) int64 {
+	echoed := min(estimate, t.maxEchoTokens-sequence.echoTokens)
+	sequence.echoTokens += echoed
+	return estimate - echoed
+}
+
 func readCount(object gjson.Result, name string) int64 {
 	return int64(min(max(object.Get(name).Num, 0), math.MaxUint32))
 }
@@ -115,6 +128,7 @@ func readCount(object gjson.Result, name string) int64 {
 func (t *tokenCounter) getSequence(index int64) *sequenceCount {
 	if t.sequences == nil {
 		t.sequences = map[int64]*sequenceCount{}
+		t.maxEchoTokens = estimateEchoTokens(t.request)
 	}
 	if t.sequences[index] == nil {
 		t.sequences[index] = new(sequenceCount)
@@ -129,7 +143,8 @@ func (t *tokenCounter) setSequence(sequence *sequenceCount, tokens int64, isEsti
 	} else if !isEstimated && sequence.isEstimated {
 		t.estimatedCount--
 	}
-	*sequence = sequenceCount{tokens, isEstimated}
+	sequence.tokens = tokens
+	sequence.isEstimated = isEstimated
 }
 
 // addSequenceReport takes the counts of one choice. The choices of a prompt have consecutive indexes,
@@ -205,6 +220,15 @@ func estimateTextTokens(text string) (count int64) {
 		count += int64(max(len(word)/maxTokenBytes, 1))
 	}
 	return max(count, int64(min(len(text), 1)))
+}
+
+// estimateEchoTokens returns the estimate for all prompts if each choice begins with its prompt, and otherwise 0.
+func estimateEchoTokens(request *rewrittenRequest) int64 {
+	if request.path != protocol.EndpointPaths[protocol.EndpointCompletions] ||
+		!gjson.GetBytes(request.body, "echo").Bool() {
+		return 0
+	}
+	return int64(estimatePromptTokens(request))
 }
 
 // estimatePromptTokens returns a lower bound of the tokens of a request's prompts.
