@@ -179,7 +179,16 @@ func TestLlamaServerGivesTheSameUnaryResponseThroughAStream(t *testing.T) {
 		require.EqualValues(t, 8*gjson.GetBytes(actual.Body, "choices.#").Int(), actual.Outcome.CompletionTokens, body)
 		require.EqualValues(t, actual.Outcome.CompletionTokens, gjson.GetBytes(actual.Body, "usage.completion_tokens").Int())
 		require.False(t, actual.Outcome.Estimated)
+		if !gjson.Get(body, "prompt").IsArray() { // The server's own unary usage covers only one prompt.
+			promptTokens := gjson.GetBytes(expected.body, "usage.prompt_tokens").Int()
+			require.EqualValues(t, promptTokens, actual.Outcome.PromptTokens, body)
+			require.Equal(t, promptTokens, gjson.GetBytes(actual.Body, "usage.prompt_tokens").Int(), body)
+			require.Equal(t, promptTokens+int64(actual.Outcome.CompletionTokens),
+				gjson.GetBytes(actual.Body, "usage.total_tokens").Int(), body)
+		}
 	}
+	invalid, _ := f.runChat(`{"model":"m"}`)
+	require.EqualValues(t, 400, invalid.Outcome.BackendStatus)
 }
 
 // llama.cpp continues a closed unary request for as long as another one streams.

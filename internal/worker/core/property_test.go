@@ -16,8 +16,9 @@ import (
 // TestRandomHistories reorders and repeats messages, and checks that an assignment
 // starts at most once, never after a rejection, and has one outcome for every observer.
 func TestRandomHistories(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(400) {
 		random := rand.New(rand.NewPCG(seed, 0))
+		hasSequences := seed >= 200
 		slots := 1 + random.IntN(4)
 		limits := core.DefaultLimits()
 		limits.ResultRetention = 20 * time.Millisecond
@@ -36,7 +37,7 @@ func TestRandomHistories(t *testing.T) {
 					d.Assignment = protocol.Assignment{ID: d.Assignment.ID, Watermark: d.Assignment.ID - min(d.Assignment.ID, 9),
 						Priority: protocol.Priority(random.IntN(3)), Preempt: random.IntN(2) == 0, PreemptAfter: drawDuration(3),
 						MaxWait: drawDuration(10), Timeout: drawDuration(50)}
-					if seed%2 == 1 {
+					if hasSequences {
 						d.Size.Sequences = random.Uint32N(6)
 					}
 				})
@@ -61,7 +62,7 @@ func TestRandomHistories(t *testing.T) {
 			require.Equal(t, usedSlots, f.worker.GetUsedSlots(), "seed %d", seed)
 			require.True(
 				t,
-				usedSlots == slots || seed%2 == 1 && usedSlots > 0 || f.worker.GetQueueLength() == 0,
+				usedSlots == slots || hasSequences && usedSlots > 0 || f.worker.GetQueueLength() == 0,
 				"seed %d: a slot is idle while jobs wait",
 				seed,
 			)
