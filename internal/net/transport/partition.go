@@ -69,7 +69,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		}
 		return 0, eventloop.ErrWouldBlock
 	}
-	count, err := s.Conn.Read(buffer)
+	count, err := s.readBlocking(buffer)
 	if partitions.blocked.Load() != nil {
 		s.waitWhilePartitioned()
 		if closedErr := s.raw.Control(func(uintptr) {}); closedErr != nil {

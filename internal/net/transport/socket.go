@@ -2,7 +2,9 @@ package transport
 
 import (
 	"errors"
+	"io"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,6 +29,12 @@ type socket struct {
 	// isRetryScheduled is set while a read that a partition held back waits for its timer.
 	isRetryScheduled atomic.Bool
 
+	// The fields below belong to the goroutine in Read.
+	readOnce   func(descriptor uintptr) (isDone bool)
+	readBuffer []byte
+	readCount  int
+	readErr    error
+
 	mutex    sync.Mutex // protects the fields below
 	pending  []byte
 	written  int
@@ -41,7 +49,31 @@ func newSocket(conn net.Conn) (*socket, error) {
 		s.written, _ = eventloop.WriteDescriptor(int(descriptor), s.pending)
 		return true
 	}
+	s.readOnce = func(descriptor uintptr) bool {
+		s.readCount, s.readErr = eventloop.ReadDescriptor(int(descriptor), s.readBuffer)
+		return s.readErr != syscall.EAGAIN && s.readErr != syscall.EINTR
+	}
 	return s, err
+}
+
+// readBlocking is net.Conn.Read with a raw system call. An ordinary one wakes the runtime's
+// monitor thread, which was a third of an idle guard's CPU time.
+func (s *socket) readBlocking(buffer []byte) (int, error) {
+	if _, isPolled := s.Conn.(*eventloop.Socket); isPolled || len(buffer) == 0 {
+		return s.Conn.Read(buffer)
+	}
+	s.readBuffer = buffer
+	err := s.raw.Read(s.readOnce)
+	s.readBuffer = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case s.readErr != nil:
+		return 0, os.NewSyscallError("read", s.readErr)
+	case s.readCount == 0:
+		return 0, io.EOF
+	}
+	return s.readCount, nil
 }
 
 func (s *socket) Close() error {
