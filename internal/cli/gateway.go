@@ -82,7 +82,7 @@ func newGatewayCommand() *cobra.Command {
 		&config.CoalesceInterval,
 		"coalesce-interval",
 		config.CoalesceInterval,
-		"handle input in rounds this far apart under load, to save CPU; 0 disables",
+		"longest time between rounds of input under load, reached when no core is idle; 0 disables",
 	)
 	flags.IntVar(
 		&config.MaxRequestBytes,

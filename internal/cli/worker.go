@@ -73,7 +73,7 @@ func newWorkerCommand() *cobra.Command {
 		&config.CoalesceInterval,
 		"coalesce-interval",
 		config.CoalesceInterval,
-		"handle input in rounds this far apart under load, to save CPU; 0 disables",
+		"longest time between rounds of input under load, reached when no core is idle; 0 disables",
 	)
 	flags.StringVar(
 		&config.ExecutionLog,

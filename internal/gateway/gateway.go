@@ -78,7 +78,7 @@ type Config struct {
 	DrainTimeout  time.Duration
 	Routing       lifecycle.Routing
 	FlushInterval time.Duration
-	// CoalesceInterval is the time between the event loop's rounds under load; 0 disables pacing.
+	// CoalesceInterval is the longest time between the event loop's rounds under load; 0 disables pacing.
 	CoalesceInterval time.Duration
 
 	// MaxRequestBytes limits a body, unless one of the tenant's contracts allows more.
@@ -95,7 +95,7 @@ type Config struct {
 // DefaultConfig returns the default limits and timeouts.
 func DefaultConfig() Config {
 	return Config{DecisionTimeout: time.Second, ReadTimeout: 30 * time.Second,
-		FlushInterval: time.Millisecond, CoalesceInterval: time.Millisecond,
+		FlushInterval: time.Millisecond, CoalesceInterval: eventloop.DefaultMaxInterval,
 		MaxRequestBytes: 8 << 20, BestEffortBytes: 512 << 20}
 }
 
@@ -265,7 +265,7 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 			MinVersion:     tls.VersionTLS12,
 		}
 	}
-	if g.loop, err = eventloop.New(config.CoalesceInterval); err != nil {
+	if g.loop, err = eventloop.NewAdaptive(config.CoalesceInterval); err != nil {
 		return nil, err
 	}
 	g.endpoint.Loop, g.server.Loop = g.loop, g.loop

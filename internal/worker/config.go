@@ -40,7 +40,7 @@ type Config struct {
 	DataDirectory string
 	// ShutdownTimeout bounds how long a graceful shutdown waits for open jobs and unfetched results.
 	ShutdownTimeout time.Duration
-	// CoalesceInterval is the time between the event loop's rounds under load; 0 disables pacing.
+	// CoalesceInterval is the longest time between the event loop's rounds under load; 0 disables pacing.
 	CoalesceInterval time.Duration
 
 	Credentials          *pki.Credentials
@@ -51,8 +51,14 @@ type Config struct {
 
 // DefaultConfig returns the defaults of the fields that have one.
 func DefaultConfig() Config {
-	return Config{Listen: "127.0.0.1:0", Limits: core.DefaultLimits(), Backend: backend.DefaultConfig(),
-		Simulator: simulator.DefaultConfig(), ShutdownTimeout: 10 * time.Minute, CoalesceInterval: time.Millisecond}
+	return Config{
+		Listen:           "127.0.0.1:0",
+		Limits:           core.DefaultLimits(),
+		Backend:          backend.DefaultConfig(),
+		Simulator:        simulator.DefaultConfig(),
+		ShutdownTimeout:  10 * time.Minute,
+		CoalesceInterval: eventloop.DefaultMaxInterval,
+	}
 }
 
 func (c *Config) listWorkerNames() []string {

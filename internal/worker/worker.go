@@ -45,7 +45,7 @@ func Run(ctx context.Context, config Config) error {
 		recorder = writer
 		group.Go(func() error { return writer.Run(serving) })
 	}
-	loop, err := eventloop.New(config.CoalesceInterval)
+	loop, err := eventloop.NewAdaptive(config.CoalesceInterval)
 	if err != nil {
 		return err
 	}

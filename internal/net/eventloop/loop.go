@@ -2,8 +2,8 @@
 //
 // A wake-up costs several times the work of one packet. A round therefore takes
 // the ready sockets from one poll, runs their handlers, and then lets the owner
-// write once to each peer. Under load, rounds start one interval apart, or up to three on
-// a saturated machine, which delays each event by at most that; otherwise a round starts at once.
+// write once to each peer. If several events arrive in one interval, rounds
+// start that far apart, which delays each event by at most that; otherwise a round starts at once.
 // journal/event-loop.md has the measurements.
 package eventloop
 
@@ -20,6 +20,9 @@ import (
 
 // MaxInterval is the longest interval between rounds that a node's configuration may set.
 const MaxInterval = 5 * time.Millisecond
+
+// DefaultMaxInterval is the usual argument of NewAdaptive. It gives 1 ms with half of the cores idle, and about 2 ms with a quarter.
+const DefaultMaxInterval = 4 * time.Millisecond
 
 const (
 	// itemsPerGoroutine is the work that repays the wake-up of another thread.
@@ -58,7 +61,18 @@ func New(interval time.Duration) (*Loop, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the event loop: %w", err)
 	}
-	return &Loop{pacer: pacer{interval: interval}, poller: poller, start: time.Now()}, nil
+	return &Loop{pacer: pacer{maxInterval: interval, interval: interval}, poller: poller, start: time.Now()}, nil
+}
+
+// NewAdaptive is New with an interval that grows from a quarter of maxInterval to all of it with
+// the utilization of the process's cores.
+func NewAdaptive(maxInterval time.Duration) (*Loop, error) {
+	loop, err := New(time.Duration(float64(maxInterval) * minIntervalShare))
+	if err == nil {
+		loop.pacer.maxInterval = maxInterval
+		loop.pacer.measureUtilization = new(utilizationMeter).measureUtilization
+	}
+	return loop, err
 }
 
 // RequestRound makes Run call finishRound soon. It is cheap during a round.
@@ -82,7 +96,8 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 	for {
 		roundStart := time.Now()
 		l.queueEvents(events, drainedAt)
-		if len(events) < maxEventsPerPoll {
+		isDrained := len(events) < maxEventsPerPoll-1 // The poller's timer may have taken one entry.
+		if isDrained {
 			drainedAt = roundStart.Sub(l.start)
 		}
 		ready, hasBacklog = l.waiting.take(ready[:0])
@@ -95,7 +110,7 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 		}
 
 		switch isPaced := l.pacer.countRound(roundStart, len(events)); {
-		case hasBacklog || len(events) == maxEventsPerPoll || l.hasRescheduled():
+		case hasBacklog || !isDrained || l.hasRescheduled():
 			runtime.Gosched()
 			events = l.poller.poll(events[:0], false)
 		case isPaced:

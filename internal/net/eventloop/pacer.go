@@ -3,26 +3,26 @@ package eventloop
 import "time"
 
 const (
-	// rateInterval is the time over which the event rate is measured.
-	rateInterval = 100 * time.Millisecond
+	// rateInterval is the time over which the event rate and the utilization are measured.
+	// The kernel counts CPU time in ticks of 10 ms.
+	rateInterval = 200 * time.Millisecond
 	// Pacing starts and stops at these average counts of events in one interval.
 	pacingStartEvents, pacingStopEvents = 2.0, 1.5
-	// A sleep that ends more than normalLateness late shows that the machine lacks cores. The interval then
-	// grows by latenessFactor times the excess, up to maxIntervalFactor times, which lowers the cost of each event.
-	normalLateness    = 100 * time.Microsecond
-	latenessFactor    = 4
-	maxIntervalFactor = 3
+	// minIntervalShare of maxInterval is the interval with idle cores. With a shorter one, the additional packets
+	// and wake-ups delay a request as much as the interval did (journal/request-path.md).
+	minIntervalShare = 0.25
 )
 
 // pacer decides when the next round starts.
 type pacer struct {
-	interval time.Duration
-	isPaced  bool
+	maxInterval, interval time.Duration
+	// measureUtilization is nil if interval is always maxInterval.
+	measureUtilization func() float64
+	utilization        float64
+	isPaced            bool
 	// eventCount counts from rateStart.
 	rateStart  time.Time
 	eventCount int
-	// lateness is the moving average by which the sleeps end late.
-	lateness time.Duration
 	// notBefore is the earliest start of the next round. It limits the mean rate of rounds that urgent input starts.
 	notBefore time.Time
 	// followsUrgentInput says that such input ended the last sleep.
@@ -33,16 +33,27 @@ type pacer struct {
 func (p *pacer) countRound(roundStart time.Time, eventCount int) bool {
 	p.eventCount += max(eventCount, 1)
 	if elapsed := roundStart.Sub(p.rateStart); elapsed >= rateInterval {
-		average := float64(p.eventCount) * float64(p.interval) / float64(elapsed)
+		eventRate := float64(p.eventCount) / float64(elapsed)
+		if p.measureUtilization != nil && eventRate*float64(p.maxInterval) >= pacingStopEvents {
+			p.adaptInterval()
+		}
+		average := eventRate * float64(p.interval)
 		p.isPaced = average >= pacingStartEvents || p.isPaced && average >= pacingStopEvents
 		p.rateStart, p.eventCount = roundStart, 0
 	}
 	return p.isPaced
 }
 
+// adaptInterval trades latency for CPU time only as far as cores are scarce. A longer interval lowers the
+// utilization, so each measurement counts half, which damps that feedback.
+func (p *pacer) adaptInterval() {
+	p.utilization += (p.measureUtilization() - p.utilization) / 2
+	p.interval = time.Duration(float64(p.maxInterval) * max(p.utilization*p.utilization, minIntervalShare))
+}
+
 // planRound returns the start of the next round if no urgent input arrives, and sets notBefore.
 func (p *pacer) planRound(roundStart time.Time) time.Time {
-	interval := min(p.interval+latenessFactor*max(p.lateness-normalLateness, 0), maxIntervalFactor*p.interval)
+	interval := p.interval
 	if earliest := roundStart.Add(-interval / 2); p.notBefore.Before(earliest) {
 		p.notBefore = earliest
 	}
@@ -53,23 +64,12 @@ func (p *pacer) planRound(roundStart time.Time) time.Time {
 	return roundStart.Add(interval)
 }
 
-// recordSleep takes the time by which a sleep ended late, which is negative if urgent input ended it.
-func (p *pacer) recordSleep(lateness time.Duration) {
-	p.followsUrgentInput = lateness < 0
-	if p.followsUrgentInput {
-		p.lateness -= p.lateness / 256 // The delay of this wake-up is unknown.
-	} else {
-		p.lateness += (min(lateness, maxIntervalFactor*p.interval) - p.lateness) / 32
-	}
-}
-
 // sleepAfterRound pauses between two paced rounds.
 func (p *pacer) sleepAfterRound(roundStart time.Time, poller *poller) {
 	// A round that overran still sleeps, because the runtime polls its own descriptors only when a processor is idle.
-	start := time.Now()
-	duration := max(p.planRound(roundStart).Sub(start), time.Nanosecond)
-	poller.sleep(duration)
-	p.recordSleep(time.Since(start) - duration)
+	end := p.planRound(roundStart)
+	poller.sleep(max(time.Until(end), time.Nanosecond))
+	p.followsUrgentInput = time.Until(end) > 0
 	for remaining := time.Until(p.notBefore); remaining > 0; remaining = time.Until(p.notBefore) {
 		poller.sleep(remaining)
 	}

@@ -12,7 +12,7 @@ func TestUrgentInputCannotRaiseTheMeanRate(t *testing.T) {
 	now := start
 	for range 1000 {
 		p.planRound(now)
-		p.recordSleep(-time.Microsecond)
+		p.followsUrgentInput = true
 		now = p.notBefore
 	}
 	require.InDelta(t, 800*time.Millisecond, now.Sub(start), float64(time.Millisecond))
@@ -24,17 +24,51 @@ func TestRoundsFollowPeriodicUrgentInput(t *testing.T) {
 		arrival := now.Add(1500*time.Microsecond + time.Duration(round%2)*time.Millisecond)
 		timeout := p.planRound(now)
 		require.WithinRange(t, arrival, p.notBefore, timeout)
-		p.recordSleep(arrival.Sub(timeout))
 		now = arrival
 	}
 }
 
-func TestLateSleepsLengthenTheIntervalUntilTheyEnd(t *testing.T) {
-	p, now := pacer{interval: time.Millisecond}, time.Unix(1, 0)
-	for _, test := range []struct{ lateness, expected time.Duration }{{time.Second, maxIntervalFactor * p.interval}, {0, p.interval}} {
-		for range 200 {
-			p.recordSleep(test.lateness)
+func TestIntervalFollowsUtilization(t *testing.T) {
+	var utilization float64
+	p := pacer{maxInterval: DefaultMaxInterval, measureUtilization: func() float64 { return utilization }}
+	now := time.Unix(1, 0)
+	for _, test := range []struct {
+		utilization float64
+		expected    time.Duration
+	}{{0.1, time.Millisecond}, {1, 4 * time.Millisecond}, {0.75, 2250 * time.Microsecond}, {0.5, time.Millisecond}} {
+		utilization = test.utilization
+		for range 10 {
+			now = now.Add(rateInterval)
+			p.countRound(now, 1000)
 		}
-		require.Equal(t, test.expected, p.planRound(now).Sub(now))
+		require.True(t, p.isPaced)
+		require.InEpsilon(t, test.expected, p.interval, 0.01)
 	}
+}
+
+func TestRareEventsAreNeitherPacedNorMeasured(t *testing.T) {
+	p := pacer{maxInterval: DefaultMaxInterval, interval: DefaultMaxInterval, rateStart: time.Unix(1, 0)}
+	p.measureUtilization = func() float64 { t.Error("an idle loop read /proc/stat"); return 1 }
+	for round := range 300 {
+		require.False(t, p.countRound(time.Unix(1, 0).Add(time.Duration(round)*10*time.Millisecond), 1))
+	}
+}
+
+func TestUtilizationLeavesOutSteal(t *testing.T) {
+	const stat = "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 10 5 8 6 4 3 4 500 0 0\ncpu7 0 0 0 9 0 0 0 0 0 0\nintr 1 2\ncpu9 1 1 1 1\n"
+	byCore := map[int]cpuTimes{}
+	parseCPUTimes([]byte(stat), func(core int, times cpuTimes) { byCore[core] = times })
+	require.Equal(t, map[int]cpuTimes{0: {busy: 30, idle: 10}, 7: {idle: 9}}, byCore)
+	require.InDelta(t, 0.75, byCore[0].getUtilizationSince(cpuTimes{}), 0)
+	require.Zero(t, byCore[0].getUtilizationSince(byCore[0]))
+}
+
+func FuzzParseCPUTimes(f *testing.F) {
+	f.Add([]byte("cpu  1 2\ncpu0 10 5 8 6 4 3 4 500 0 0\ncpu1 7"))
+	f.Fuzz(func(t *testing.T, stat []byte) {
+		parseCPUTimes(stat, func(core int, times cpuTimes) {
+			require.GreaterOrEqual(t, core, 0)
+			require.InDelta(t, 0.5, times.getUtilizationSince(cpuTimes{busy: 3, idle: 3}), 0.5)
+		})
+	})
 }

@@ -14,6 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// timerTolerance is how much later than its timeout a poll may end.
+const timerTolerance = 50 * time.Microsecond
+
 // poller is an edge-triggered epoll instance. It waits through the runtime's own
 // poller, so other goroutines can use the thread meanwhile.
 //
@@ -27,6 +30,11 @@ type poller struct {
 	// attached is a duplicate of descriptor in the runtime's poller, or nil; raw belongs to it.
 	attached atomic.Pointer[os.File]
 	raw      syscall.RawConn
+
+	// timer is a timerfd in the epoll instance, which expires at timerEnd. A deadline of the runtime would
+	// wake a second thread whenever it is set, and would round the timeout up to a millisecond.
+	timer    int
+	timerEnd time.Time
 
 	sleeper *sleeper
 
@@ -60,6 +68,14 @@ func newPoller() (*poller, error) {
 		p.readEvents()
 		return p.eventCount > 0
 	}
+	p.timer, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
+	if err == nil {
+		_, err = p.watch(p.timer)
+	}
+	if err != nil {
+		p.close()
+		return nil, err
+	}
 	return p, nil
 }
 
@@ -86,7 +102,13 @@ func (p *poller) setTimeout(timeout time.Duration) {
 		p.raw, _ = file.SyscallConn() // It fails only for a nil file.
 		p.attached.Store(file)
 	}
-	_ = p.attached.Load().SetReadDeadline(time.Now().Add(timeout))
+	_ = p.attached.Load().SetReadDeadline(time.Time{})
+	// A timer that is running and ends earlier stays, because an extra round costs less than a system call in each.
+	now := time.Now()
+	if end := now.Add(timeout); !p.timerEnd.After(now) || p.timerEnd.Sub(end) > timerTolerance {
+		p.timerEnd = end
+		startTimer(p.timer, max(timeout, time.Nanosecond))
+	}
 }
 
 func (p *poller) detach() {
@@ -109,6 +131,10 @@ func (p *poller) poll(events []event, mayWait bool) []event {
 	}
 	const ended = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 	for _, ready := range p.buffer[:p.eventCount] {
+		if int(ready.Fd) == p.timer {
+			p.timerEnd = time.Time{}
+			continue
+		}
 		events = append(events, event{descriptor: int(ready.Fd), readable: ready.Events&(unix.EPOLLIN|ended) != 0,
 			writable: ready.Events&(unix.EPOLLOUT|ended) != 0, hangup: ready.Events&ended != 0})
 	}
@@ -135,7 +161,7 @@ func (p *poller) close() {
 	defer p.closeMutex.Unlock()
 	p.isClosed = true
 	p.detach()
-	_, _ = p.sleeper.close(), unix.Close(p.descriptor)
+	_, _, _ = p.sleeper.close(), unix.Close(p.timer), unix.Close(p.descriptor)
 }
 
 // sleep lets other goroutines run for duration. Only the input of an urgent socket ends it early.

@@ -42,20 +42,26 @@ func newSleeper() (*sleeper, error) {
 		if s.duration == 0 {
 			return true
 		}
-		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(s.duration))}
+		isStarted := startTimer(s.timer, s.duration)
 		s.duration = 0
-		_, _, errno := unix.RawSyscall6(
-			unix.SYS_TIMERFD_SETTIME,
-			uintptr(s.timer),
-			0,
-			uintptr(unsafe.Pointer(&setting)),
-			0,
-			0,
-			0,
-		)
-		return errno != 0
+		return !isStarted
 	}
 	return s, nil
+}
+
+// startTimer makes a timerfd expire once, after duration, which must be positive.
+func startTimer(timer int, duration time.Duration) (isStarted bool) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))}
+	_, _, errno := unix.RawSyscall6(
+		unix.SYS_TIMERFD_SETTIME,
+		uintptr(timer),
+		0,
+		uintptr(unsafe.Pointer(&setting)),
+		0,
+		0,
+		0,
+	)
+	return errno == 0
 }
 
 func (s *sleeper) watch(descriptor int) error {

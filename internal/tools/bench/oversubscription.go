@@ -15,15 +15,14 @@ import (
 	"github.com/floorguard/floorguard/internal/tools/devcluster"
 )
 
-// A machine is oversubscribed with more than oversubscriptionThreshold processes, and more than cores. Gateways and
-// workers then batch longer, and each is pinned to a core. Every request waits for the few threads of the
-// guards and the learner, so those get a higher priority, cores without pinned processes and, with
-// minShortStepCores, shorter steps. journal/core-assignment.md has the measurements.
+// A machine is oversubscribed with more than oversubscriptionThreshold processes, and more than cores. Each gateway and
+// worker process is then pinned to a core. Every request waits for the few threads of the
+// guards and the learner, so those get a higher priority, and cores without pinned processes.
+// journal/core-assignment.md has the measurements.
 const (
 	oversubscriptionThreshold = 48
 	oversubscribedNiceValue   = 10
 	guardCoreFraction         = 0.19
-	minShortStepCores         = 24
 )
 
 // The usual ratios between the loads of pinned processes.
@@ -41,16 +40,6 @@ func (b *Bench) tuneOversubscribedCluster(ctx context.Context, options *devclust
 	if err != nil || processCount <= max(oversubscriptionThreshold, coreCount) {
 		return err
 	}
-	intervals := map[pki.Role]string{pki.RoleGateway: "2ms", pki.RoleWorker: "2ms"}
-	if coreCount >= minShortStepCores {
-		intervals[pki.RoleGuard] = "1ms"
-	}
-	arguments := make(map[string][]string)
-	maps.Copy(arguments, options.ExtraArguments)
-	for role, interval := range intervals { // The scenario's own arguments follow, and so override these.
-		arguments[string(role)] = slices.Concat([]string{"--coalesce-interval", interval}, arguments[string(role)])
-	}
-	options.ExtraArguments = arguments
 	options.HandleNodeStart = b.configureScheduling
 	b.tuning = append(b.tuning, fmt.Sprintf("gateways and workers at nice %d", oversubscribedNiceValue))
 	b.balancer = affinity.Start(ctx, guardCoreFraction)

@@ -23,6 +23,6 @@ func TestOnlyAnOversubscribedClusterIsTunedAndTheReportSaysSo(t *testing.T) {
 	require.Subset(
 		t,
 		b.tuning,
-		[]string{"gateways and workers at nice 10", "gateway --coalesce-interval 2ms --routing=relay"},
+		[]string{"gateways and workers at nice 10", "gateway --routing=relay"},
 	)
 }
