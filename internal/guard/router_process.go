@@ -103,5 +103,6 @@ func (r *router) DeliverStopReply(reply *protocol.StopReply) bool {
 		return false
 	}
 	host.inbox.AddStopReply(reply)
+	r.node.gatewayLoop.RequestRound()
 	return true
 }

@@ -28,8 +28,8 @@ type agent struct {
 	epoch        time.Time
 	heartbeatDue chan struct{}
 	loop         *eventloop.Loop
-	// flushing holds the connections that the current round writes to.
-	flushing []*transport.Conn
+	// flushing and flushingGuards hold the connections to gateways and to guards that the current round writes to.
+	flushing, flushingGuards []*transport.Conn
 
 	mutex     sync.Mutex // protects the fields below
 	host      *core.Host
@@ -90,7 +90,11 @@ func (a *agent) finishRound() time.Duration {
 		}
 	}
 	for _, target := range a.unflushed {
-		a.flushing = append(a.flushing, target.conn)
+		if target.conn.Peer.Role == pki.RoleGuard {
+			a.flushingGuards = append(a.flushingGuards, target.conn)
+		} else {
+			a.flushing = append(a.flushing, target.conn)
+		}
 		target.unflushed = false
 		target.unflushedBytes = 0
 	}
@@ -98,8 +102,13 @@ func (a *agent) finishRound() time.Duration {
 	a.mutex.Unlock()
 
 	eventloop.RunBatch(len(a.flushing), a.flushConnection)
+	// An outcome follows its response, so that a crash between the two writes bills no response that is lost.
+	for _, conn := range a.flushingGuards {
+		conn.Flush()
+	}
 	clear(a.flushing)
-	a.flushing = a.flushing[:0]
+	clear(a.flushingGuards)
+	a.flushing, a.flushingGuards = a.flushing[:0], a.flushingGuards[:0]
 	return max(deadline.Sub(now), minTimerInterval)
 }
 

@@ -34,6 +34,8 @@ type heartbeatSender struct {
 	answeredIndex int // in Config.Guards; -1 before the first answer
 	dialCount     int // since the last answer
 	lastError     error
+	// outcomeConn is the connection of core.Host.GuardSession, or nil.
+	outcomeConn *transport.Conn
 }
 
 func (a *agent) runHeartbeats(ctx context.Context) {
@@ -148,7 +150,12 @@ func (s *heartbeatSender) serveGuard(ctx context.Context, index int) {
 		}
 		return err
 	})
-	postEvent(func() { s.selector.HandleClose(s.agent.getMonotonic(), index, conn) })
+	postEvent(func() {
+		s.selector.HandleClose(s.agent.getMonotonic(), index, conn)
+		if conn == s.outcomeConn {
+			s.setOutcomeConn(nil)
+		}
+	})
 }
 
 func (s *heartbeatSender) handleAnswer(index int, conn *transport.Conn) {
@@ -161,6 +168,21 @@ func (s *heartbeatSender) handleAnswer(index int, conn *transport.Conn) {
 	s.answeredIndex = index
 	s.dialCount = 0
 	s.lastError = nil
+	s.setOutcomeConn(conn)
+}
+
+// setOutcomeConn makes conn carry the outcomes that gateways ask for. With nil, only the gateways report them.
+func (s *heartbeatSender) setOutcomeConn(conn *transport.Conn) {
+	if conn == s.outcomeConn {
+		return
+	}
+	s.outcomeConn = conn
+	s.agent.Update(func(_ protocol.Time, host *core.Host) {
+		host.GuardSession = nil
+		if conn != nil {
+			host.GuardSession = core.NewSession(&peer{agent: s.agent, conn: conn})
+		}
+	})
 }
 
 func (a *agent) handleLeases(payload []byte) error {

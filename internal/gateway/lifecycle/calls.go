@@ -30,6 +30,8 @@ type call struct {
 	handle uint64
 	// written is set once any Dispatch of this assignment may have reached the worker.
 	written, rewritten bool
+	// isWorkerReporting is the protocol.Dispatch.ReportsOutcome of the call on link.
+	isWorkerReporting bool
 	// retryAt, unless 0, is when startCall runs again.
 	retryAt time.Duration
 	// outputExpired says that the worker cannot supply the whole output.
@@ -71,6 +73,7 @@ func (m *Machine) unlinkCall(request *Request) {
 	}
 	call.link = nil
 	call.handle = 0
+	call.isWorkerReporting = false
 	call.retryAt = 0
 	call.reading = reading{}
 }
@@ -109,11 +112,11 @@ func (m *Machine) startCall(request *Request) {
 		isBulk := !isFetch && len(request.Body) >= bulkBytes && request.Status.Class == protocol.BestEffort
 		link = m.links.acquire(linkName{worker.Address, isBulk}, m.now, m.uptime)
 	}
-	if link == nil {
+	if link == nil || link.suspected && !isFetch && !call.written {
 		m.handleCallFailure(request, false)
 		return
 	}
-	if len(link.calls) == 0 && link.connected {
+	if len(link.calls) == 0 && link.connected && !link.suspected {
 		link.resetSilence(m.uptime)
 	}
 	call.incarnation = worker.Incarnation
@@ -153,8 +156,11 @@ func (m *Machine) writeCall(request *Request) {
 		Body:       request.Body,
 		Acks:       call.link.acks.take(),
 	}
+	call.isWorkerReporting = request.needsWorkerReport()
+	m.dispatch.ReportsOutcome = call.isWorkerReporting
 	call.rewritten = call.written
 	call.written = true
+	call.link.hasNewDispatch = true
 	m.output.SendToWorker(call.link, protocol.FrameDispatch, &m.dispatch)
 }
 
@@ -222,6 +228,10 @@ func (m *Machine) HandleResult(now time.Duration, link *Link, result *protocol.R
 		}
 	}
 	switch {
+	case request.phase == phaseFetching: // The outcome arrived first.
+		request.Timing.recordResult(m.now, request.session)
+		request.Timing.recordOutcome(m.now)
+		m.collectOutput(request)
 	case result.State == protocol.JobFinished:
 		request.Timing.recordResult(m.now, request.session)
 		m.reportAssignment(request, protocol.ReportFinished, result.Outcome)

@@ -28,14 +28,20 @@ type Link struct {
 	usedAt            time.Duration
 	// heardAt is the uptime of the last frame. silentSince is that, or the later start of a wait for one.
 	heardAt, silentSince time.Duration
-	pinged, suspected    bool
-	acks                 ackQueue
-	reads                readQueue
+	// pingedAt is the uptime of an unanswered Ping, or 0. roundTrip is that of the last one, or of the dial.
+	pingedAt, roundTrip time.Duration
+	// hasNewDispatch says that a Dispatch was written since silentSince.
+	hasNewDispatch bool
+	// suspected says that the Ping is overdue. The link then takes no new assignment.
+	suspected bool
+	acks      ackQueue
+	reads     readQueue
 }
 
 func (l *Link) resetSilence(uptime time.Duration) {
 	l.silentSince = uptime
-	l.pinged = false
+	l.pingedAt = 0
+	l.hasNewDispatch = false
 	l.suspected = false
 }
 

@@ -7,14 +7,8 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// The silence on a link with open calls after which it is pinged, its calls are
-// reported, and it is closed.
-const (
-	linkPingTimeout    = 500 * time.Millisecond
-	linkSuspectTimeout = 750 * time.Millisecond
-	linkCloseTimeout   = 2 * time.Second
-	linkIdleTimeout    = 5 * time.Minute
-)
+// linkIdleTimeout closes a link without calls.
+const linkIdleTimeout = 5 * time.Minute
 
 // predialInterval is the time between two searches for worker processes without a link.
 const predialInterval = 500 * time.Millisecond
@@ -24,6 +18,8 @@ const storageFullShedTime = 500 * time.Millisecond
 
 // HandleWorkerConnect reports that the link's dial succeeded.
 func (m *Machine) HandleWorkerConnect(now time.Duration, link *Link) {
+	m.setTime(now)
+	link.roundTrip = (m.uptime - link.silentSince) / dialRoundTrips
 	m.HandleWorkerPong(now, link)
 	link.connected = !link.closed
 	for _, request := range link.calls {
@@ -71,6 +67,9 @@ func (m *Machine) HandleWorkerFrame(now time.Duration, link *Link, frame protoco
 // HandleWorkerPong reports that the worker process answered.
 func (m *Machine) HandleWorkerPong(now time.Duration, link *Link) {
 	m.setTime(now)
+	if link.pingedAt != 0 {
+		link.roundTrip = m.uptime - link.pingedAt
+	}
 	link.heardAt = m.uptime
 	link.resetSilence(m.uptime)
 }
@@ -108,28 +107,15 @@ func (m *Machine) tickLinks() {
 		m.nextPredial = m.now + predialInterval
 		m.links.predial(m.catalog.Workers, m.config.MaxPredialedWorkers, m.now, m.uptime)
 	}
+	ownDelay := m.getOwnDelay()
 	for _, link := range m.links.all {
 		if link.acks.isDue || m.now-link.usedAt > maxAckIdleTime {
 			m.links.flushAcks(link)
 		}
-		switch silence := m.uptime - link.silentSince; {
-		case link.connected && len(link.calls) == 0:
-			if m.now-link.usedAt > linkIdleTimeout {
-				m.closeLink(link)
-			}
-		case silence < linkPingTimeout:
-		case silence >= linkCloseTimeout:
+		if !link.connected || len(link.calls) > 0 || link.suspected {
+			m.checkSilence(link, ownDelay)
+		} else if m.now-link.usedAt > linkIdleTimeout {
 			m.closeLink(link)
-		case !link.connected: // the dial continues, for later calls
-			m.failCalls(link)
-		case !link.pinged:
-			link.pinged = true
-			m.output.SendToWorker(link, protocol.FramePing, &protocol.Ping{Sent: m.now})
-		case silence >= linkSuspectTimeout && !link.suspected:
-			link.suspected = true
-			for _, request := range link.calls {
-				m.reportAssignment(request, protocol.ReportUnreachable, protocol.Outcome{})
-			}
 		}
 	}
 	m.links.removeClosed()

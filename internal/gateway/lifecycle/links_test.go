@@ -2,8 +2,11 @@ package lifecycle
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 func TestOnlyASmallFleetIsDialedInAdvance(t *testing.T) {
@@ -23,4 +26,59 @@ func TestOnlyASmallFleetIsDialedInAdvance(t *testing.T) {
 	h.runFor(predialInterval + 2*linkTickInterval)
 	require.Len(t, h.dialed, 3)
 	require.Equal(t, "worker-b", h.dialed[2].Address)
+}
+
+func TestSilentLinkIsLeftWithinADeadline(t *testing.T) {
+	h := newHarness(t, 1, RouteDirect)
+	link := h.startRunning(newRequest(assuredTenant))
+	h.runFor(2*minLinkTimeout + 2*linkTickInterval)
+	require.Equal(t, []protocol.ReportKind{protocol.ReportUnreachable}, h.takeReportKinds())
+
+	// A later assignment is never written, which lets the leader move it without the worker's answer.
+	h.assign(h.submit(newRequest(assuredTenant)), 1, 2)
+	require.Len(t, h.dispatches, 1)
+	require.Equal(t, []protocol.ReportKind{protocol.ReportUndelivered}, h.takeReportKinds())
+
+	h.HandleWorkerPong(h.time, link)
+	h.assign(h.submit(newRequest(assuredTenant)), 1, 3)
+	require.Len(t, h.dispatches, 2)
+}
+
+func TestSuspectedLinkWithoutCallsIsClosed(t *testing.T) {
+	h := newHarness(t, 1, RouteDirect)
+	request := newRequest(assuredTenant)
+	link := h.startRunning(request)
+	h.runFor(2*minLinkTimeout + 2*linkTickInterval)
+	h.update(request, protocol.Update{State: protocol.StateQueued})
+	h.runFor(linkCloseTimeout)
+	require.True(t, link.closed)
+}
+
+func TestExplainedSilenceIsNotReportedEarly(t *testing.T) {
+	for name, start := range map[string]func(*harness, *Request){
+		"large body": func(h *harness, request *Request) {
+			request.Body = make([]byte, bulkBytes)
+			h.startRunning(request)
+		},
+		"distant worker": func(h *harness, request *Request) {
+			h.assign(h.submit(request), 1, 1)
+			h.runFor(dialRoundTrips * 100 * time.Millisecond)
+			h.connectWorker()
+		},
+		"dispatch has arrived": func(h *harness, request *Request) { h.HandleWorkerPong(h.time, h.startRunning(request)) },
+		"gateway hears nobody": func(h *harness, request *Request) {
+			h.startRunning(request)
+			h.silentShards[0] = true
+			h.submit(newRequest(assuredTenant))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, request := newHarness(t, 1, RouteDirect), newRequest(assuredTenant)
+			start(h, request)
+			h.runFor(maxLinkPingTimeout)
+			require.False(t, request.call.hasReport)
+			h.runFor(maxLinkPongTimeout + 2*linkTickInterval)
+			require.Equal(t, protocol.ReportUnreachable, request.call.report.Kind)
+		})
+	}
 }

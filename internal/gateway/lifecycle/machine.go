@@ -22,7 +22,7 @@ const (
 	// maxUptimeStep caps what one gap between calls adds to Machine.uptime.
 	maxUptimeStep = idleTickInterval + 5*time.Millisecond
 	// linkTickInterval is the time between scans of the links, which may number thousands.
-	linkTickInterval = 50 * time.Millisecond
+	linkTickInterval = 25 * time.Millisecond
 	// expiryInterval is the time between scans for holds past request_timeout.
 	expiryInterval = time.Second
 )

@@ -232,6 +232,8 @@ func (m *Machine) handleTicketState(request *Request, update *protocol.Update) {
 	status.Assignment = update.Assignment
 	status.Outcome = update.Outcome
 	switch {
+	case update.State == protocol.StateClosed && request.isResultInTransit():
+		m.awaitResult(request)
 	case update.State == protocol.StateClosed:
 		request.Timing.recordOutcome(m.now)
 		m.collectOutput(request)

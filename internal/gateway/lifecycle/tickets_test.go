@@ -93,7 +93,7 @@ func TestUndeliveredIsReportedOnlyForAnUnwrittenDispatch(t *testing.T) {
 	t.Run("worker is silent", func(t *testing.T) {
 		h := newHarness(t, 1, RouteAuto)
 		link := h.startRunning(newRequest(assuredTenant))
-		h.runFor(550 * time.Millisecond)
+		h.runFor(minLinkTimeout + linkTickInterval)
 		require.Equal(t, 1, h.workerPings)
 		h.HandleWorkerPong(h.time, link)
 		h.runFor(550 * time.Millisecond)

@@ -76,6 +76,9 @@ func (t *Timing) recordResult(now time.Duration, s *session) {
 func (t *Timing) recordOutcome(now time.Duration) {
 	if t != nil {
 		t.closedAt = now
+		if t.resultAt != 0 && t.reportSentAt == 0 { // The worker's own report was faster.
+			t.reportSentAt = t.resultAt
+		}
 	}
 }
 

@@ -85,7 +85,7 @@ func TestStalledClientIsSentNothingAndKeepsItsFetch(t *testing.T) {
 	h.startFetch(newRequest(assuredTenant))
 	link := h.connectWorker()
 	for range 30 {
-		h.runFor(linkPingTimeout)
+		h.runFor(maxLinkPingTimeout)
 		h.HandleWorkerPong(h.time, link)
 	}
 	require.Empty(t, h.reads)

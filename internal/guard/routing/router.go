@@ -14,7 +14,7 @@ import (
 const (
 	// A guard's relayed requests and replies take at most about relayPacketsPerSecond packets, over all its peers.
 	relayPacketsPerSecond                            = 5000
-	minRequestFlushInterval, maxRequestFlushInterval = 2 * time.Millisecond, 8 * time.Millisecond
+	minRequestFlushInterval, maxRequestFlushInterval = 500 * time.Microsecond, 8 * time.Millisecond
 	// BatchFlushInterval replaces GetRequestFlushInterval for the frames for which IsBatched is true.
 	BatchFlushInterval = 10 * time.Millisecond
 )
@@ -30,7 +30,7 @@ func GetRequestFlushInterval(peerCount int) time.Duration {
 
 // IsBatched reports whether a relayed frame is off the path of requests.
 func IsBatched(frame protocol.Frame) bool {
-	return frame == protocol.FrameHeartbeats || frame == protocol.FrameLeases || frame == protocol.FrameStopReply
+	return frame == protocol.FrameHeartbeats || frame == protocol.FrameLeases
 }
 
 // Process is the connections and replicas of a guard process. No method retains a payload.
@@ -92,6 +92,9 @@ func (r *Router) RouteFrame(via protocol.MemberID, frame protocol.Frame, payload
 	case protocol.FrameStop:
 		return HandleMessage(payload, r.Process.SendStop)
 	case protocol.FrameStopReply:
+		if via == r.Self {
+			return HandleMessage(payload, r.RouteStopReply)
+		}
 		return HandleMessage(payload, func(reply *protocol.StopReply) { r.Process.DeliverStopReply(reply) })
 	default:
 		return nil

@@ -15,7 +15,7 @@ import (
 // allowedFrames is what each role may send to a guard.
 var allowedFrames = map[pki.Role][]protocol.Frame{
 	pki.RoleGateway: {protocol.FrameShardRequest, protocol.FramePing, protocol.FrameSubscribe, protocol.FrameUnsubscribe},
-	pki.RoleWorker:  {protocol.FrameHeartbeats, protocol.FramePing},
+	pki.RoleWorker:  {protocol.FrameHeartbeats, protocol.FramePing, protocol.FrameStopReply},
 	pki.RoleGuard: {
 		protocol.FrameRaft,
 		protocol.FrameShardRequest,

@@ -173,7 +173,8 @@ func (l *Leader) runStep(input *Input) {
 
 	l.sessions.expireSessions(l.elapsed)
 	l.sweepTickets(elapsedStep)
-	for _, reply := range input.StopReplies {
+	for index, reply := range input.StopReplies {
+		prefetchOutcomes(l, input.StopReplies[index:], getStopReplyTicket)
 		l.handleStopReply(reply)
 	}
 	l.handleBatch(input.Batch)

@@ -42,20 +42,24 @@ func (l *Leader) prefetchWatches(later []protocol.Watch) {
 	}
 }
 
-func (l *Leader) prefetchReports(later []*protocol.Report) {
+func getReportTicket(report *protocol.Report) protocol.DecisionID { return report.Ticket }
+
+func getStopReplyTicket(reply *protocol.StopReply) protocol.DecisionID { return reply.Ticket }
+
+func prefetchOutcomes[T any](l *Leader, later []*T, getTicket func(*T) protocol.DecisionID) {
 	if len(later) > 16 {
 		prefetch.Value(later[16])
 	}
 	if len(later) > 12 {
-		l.ledger.PrefetchTicketIndex(later[12].Ticket)
+		l.ledger.PrefetchTicketIndex(getTicket(later[12]))
 	}
 	if len(later) > 8 {
-		if index, found := l.ledger.PrefetchTicket(later[8].Ticket); found {
+		if index, found := l.ledger.PrefetchTicket(getTicket(later[8])); found {
 			prefetch.Value(l.tickets.get(index))
 		}
 	}
 	if len(later) > 4 {
-		if index, found := l.ledger.FindTicketIndex(later[4].Ticket); found {
+		if index, found := l.ledger.FindTicketIndex(getTicket(later[4])); found {
 			l.ledger.PrefetchOutcome(index)
 			prefetch.Value(l.tickets.get(index).job)
 		}

@@ -29,7 +29,7 @@ func (l *Leader) handleRequest(from *session, batch *Batch, index int) {
 		l.handleWatch(from, &request.Watches[index], &archived[index])
 	}
 	for index := range request.Reports {
-		l.prefetchReports(batch.reports[offset.report+index:])
+		prefetchOutcomes(l, batch.reports[offset.report+index:], getReportTicket)
 		l.handleReport(from, &request.Reports[index])
 	}
 	for _, release := range request.Releases {

@@ -81,23 +81,22 @@ func (i *Inbox) DiscardRequests() {
 	i.requests, i.itemCount = nil, 0
 }
 
-// SignalInput starts a step, if there are requests.
+// SignalInput starts a step, if there is input.
 func (i *Inbox) SignalInput() {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if len(i.requests) > 0 {
+	if len(i.requests)+len(i.stopReplies) > 0 {
 		signal(i.Ready)
 	}
 }
 
-// AddStopReply queues a reply and starts a step.
+// AddStopReply queues a reply. SignalInput must follow.
 func (i *Inbox) AddStopReply(reply *protocol.StopReply) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if len(i.stopReplies) < i.limits.MaxItems {
 		i.stopReplies = append(i.stopReplies, reply)
 	}
-	signal(i.Ready)
 }
 
 // Take moves one step's input to next, whose previous requests must no longer be in use.

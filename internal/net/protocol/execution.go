@@ -93,9 +93,12 @@ type Dispatch struct {
 	Assignment Assignment
 	Endpoint   Endpoint
 	Stream     bool
-	Size       RequestSize
-	Trace      TraceContext
-	Body       []byte
+	// ReportsOutcome asks the worker to send a StopReply to its guard too, if the job completes and its Result
+	// has the response. The outcome then commits while the Result travels, and either may reach the gateway first.
+	ReportsOutcome bool
+	Size           RequestSize
+	Trace          TraceContext
+	Body           []byte
 	// Acks are about earlier requests. They are here to save a message.
 	Acks []Ack
 }
@@ -110,7 +113,7 @@ func (d *Dispatch) Code(c *codec.Coder) {
 	d.Assignment.Code(c)
 	codec.Uint(c, &d.Endpoint)
 	hasTrace := d.Trace.Parent != ""
-	codec.Flags(c, &d.Stream, &hasTrace)
+	codec.Flags(c, &d.Stream, &hasTrace, &d.ReportsOutcome)
 	d.Size.Code(c)
 	if hasTrace {
 		codec.String(c, &d.Trace.Parent)
@@ -212,6 +215,7 @@ func (s *Stop) Code(c *codec.Coder) {
 }
 
 // StopReply (worker to guard) answers a Stop on the connection that carried it.
+// For Dispatch.ReportsOutcome it is sent unasked, on the connection of the heartbeats.
 type StopReply struct {
 	Shard      ShardID
 	Ticket     DecisionID

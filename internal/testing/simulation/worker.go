@@ -147,12 +147,15 @@ func (w *worker) serveGuard(index int, connected *socket) {
 		w.selector.HandleDialFailure(index)
 		return
 	}
+	session := core.NewSession(connected)
 	connected.onFrame = func(frame protocol.Frame, payload []byte) {
 		if frame == protocol.FramePong {
 			w.selector.HandlePong(w.readMonotonic(), index, connected)
 			return
 		}
-		w.selector.HandleAnswer(index, connected)
+		if w.selector.HandleAnswer(index, connected) {
+			w.host.GuardSession = session
+		}
 		w.step(func(now protocol.Time) {
 			leases := decode[protocol.Leases](payload)
 			w.host.ObserveLeaseClock(now, leases.Elapsed)
@@ -160,6 +163,7 @@ func (w *worker) serveGuard(index int, connected *socket) {
 		})
 	}
 	connected.onClose = func() {
+		session.Close()
 		w.selector.HandleClose(w.readMonotonic(), index, connected)
 		w.scheduleSelector()
 	}

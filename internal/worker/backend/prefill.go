@@ -10,8 +10,10 @@ import (
 // maxBatchFactor times HangTimeout bounds the time allowed for one batch of a prompt.
 const maxBatchFactor = 3
 
-var errPromptTooLong = errors.New("the model server made no progress while it read this prompt, and served no other request; " +
-	"shorten the prompt, or ask the operator to raise the worker's --prompt-token-time or --load-timeout")
+var errPromptTooLong = errors.New(
+	"the model server made no progress while it read this prompt, and served no other request; " +
+		"shorten the prompt, or ask the operator to raise the worker's --prompt-token-time or --load-timeout",
+)
 
 func (b *Backend) getMaxBatchTime() time.Duration { return maxBatchFactor * b.config.HangTimeout }
 

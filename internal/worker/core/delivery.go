@@ -133,15 +133,17 @@ func (h *Host) finishAwaitingJob(now protocol.Time, job *Job) {
 }
 
 // sendOutcome ends the replies to a Dispatch with a finished job's outcome, and its response if that is small.
-func (h *Host) sendOutcome(target attachment, result protocol.Result, finished *output) {
+func (h *Host) sendOutcome(target attachment, result protocol.Result, finished *output) (hasPushedResponse bool) {
 	switch {
 	case finished == nil || result.Outcome.Cause != protocol.CodeNone:
 	case !finished.Stream && target.session.canPush(finished.getLength()):
 		result.Body = finished.Output
+		hasPushedResponse = !target.session.isClosed()
 	default:
 		result.OutputBytes = uint64(finished.getLength())
 	}
 	h.sendResult(target, result)
+	return hasPushedResponse
 }
 
 func (h *Host) sendChunk(target attachment, chunk protocol.Chunk) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/workertest"
 )
 
 func withTenant(tenant protocol.TenantID) option {
@@ -160,4 +161,21 @@ func TestUnfetchedResultsMoveToAnotherHost(t *testing.T) {
 	require.Empty(t, restarted.readOutput(2))
 	restarted.acknowledgeFetch(1)
 	require.Equal(t, string(large), restarted.readOutput(1), "from the cache")
+}
+
+func TestOutcomeGoesToTheGuardOnlyOnRequestAndAfterItsResponse(t *testing.T) {
+	f, guard := newFixture(core.DefaultLimits(), 8, 0), workertest.NewReplies()
+	f.host.GuardSession = guard.Session
+	withReport := func(d *protocol.Dispatch) { d.ReportsOutcome = true }
+	f.sendDispatch(1)
+	for id := uint64(2); id <= 5; id++ {
+		f.sendDispatch(id, withReport)
+	}
+	f.completeJob(1)
+	f.completeJob(2)
+	f.host.Complete(f.now, f.jobs[3], core.Completion{Failed: true})
+	f.host.Complete(f.now, f.jobs[4], core.Completion{Body: make([]byte, protocol.OutputBlockBytes)})
+	f.Session.Close()
+	f.completeJob(5)
+	require.Equal(t, []protocol.StopReply{{Ticket: 2, Assignment: 2, Outcome: f.Results[2].Outcome}}, guard.StopReplies)
 }

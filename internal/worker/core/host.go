@@ -77,6 +77,8 @@ type Counters struct {
 // Host is the state of all the workers of one process.
 type Host struct {
 	Counters Counters
+	// GuardSession, unless nil, is the connection to a guard for protocol.Dispatch.ReportsOutcome.
+	GuardSession *Session
 
 	limits         Limits
 	newIncarnation func() protocol.Incarnation

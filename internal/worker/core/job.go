@@ -43,6 +43,7 @@ type Job struct {
 	Execution any
 
 	phase          phase
+	reportsOutcome bool
 	previous, next *Job // in the worker's list for this phase and priority
 	timer          timerheap.Timer[Job]
 	arrival, start protocol.Time
@@ -96,6 +97,7 @@ func (h *Host) newJob(now protocol.Time, worker *Worker, dispatch *protocol.Disp
 	job.Assignment = dispatch.Assignment
 	job.Endpoint = dispatch.Endpoint
 	job.Stream = dispatch.Stream
+	job.reportsOutcome = dispatch.ReportsOutcome
 	job.Size = dispatch.Size
 	job.SlotCount = worker.getSlotCount(dispatch.Size)
 	job.Trace = dispatch.Trace

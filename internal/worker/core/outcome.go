@@ -186,14 +186,19 @@ func (h *Host) publishState(job *Job, state protocol.JobState, errorBody []byte,
 	entry.Job = nil
 	entry.State = state
 	entry.Outcome = job.outcome
+	hasPushedResponse := false
 	for _, target := range job.attachments {
 		delete(h.attached, target)
 		result := protocol.Result{State: state, Outcome: job.outcome, RetryAfter: job.retryAfter, Body: errorBody}
-		h.sendOutcome(target, result, finished)
+		hasPushedResponse = h.sendOutcome(target, result, finished) || hasPushedResponse
 	}
+	reply := protocol.StopReply{Shard: job.Shard, Ticket: job.Ticket, Assignment: job.Assignment.ID,
+		State: state, Outcome: job.outcome}
 	for _, session := range job.stopWaiters {
-		h.sendStopReply(session, protocol.StopReply{Shard: job.Shard, Ticket: job.Ticket, Assignment: job.Assignment.ID,
-			State: state, Outcome: job.outcome})
+		h.sendStopReply(session, reply)
+	}
+	if job.reportsOutcome && hasPushedResponse && h.GuardSession != nil {
+		h.sendStopReply(h.GuardSession, reply)
 	}
 }
 
