@@ -25,8 +25,18 @@ extended with the new history. A worker received prompts 34 s after its certific
 
 The cost is 15-digit ticket numbers after a restore or a move. A move must start an epoch too, because nothing on the disks tells it from a rollback.
 
-Revoking every key at a restore would be safe, but turns one outage into one for each tenant. Instead, gateways report the revocations that they saw,
-and `status --check` fails until an operator acknowledges the loss. Gateways cannot revoke admin tokens, since no node certificate has that power.
+## Lost revocations
+
+| Option | Result |
+|---|---|
+| Revoke every key | Rejected on paper: it turns one outage into one for each tenant |
+| Gateways repeat the revocations that they saw, and `status --check` fails until an acknowledgement | The first design. Revoked admin tokens worked again and could acknowledge the loss themselves; so did API keys if no gateway survived |
+| Also suspend everything in the backup (chosen) | A surviving gateway's report ends it for API keys at once. Admin tokens wait for the operator, who proves access with a guard's private key |
+
+A gateway's report may revoke a suspended admin token but never enable one, so a gateway cannot grant admin access or lock the operator out.
+A gateway that was itself cut off knows no later revocation; the operator's comparison covers that. Moves suspend nothing, or each migration would be an outage.
+
+## Measurement
 
 Three guards, two workers with a mock model server, six open streams of 900 kB and about 130 requests/s: the streams ended with `guard_unavailable` 0.2 s after the
 guards started, requests completed again after 0.6 s, none took over 0.5 s, and 6,673 tickets over two restores were distinct.

@@ -104,6 +104,8 @@ type testCluster struct {
 	directory string
 	file      *clusterfile.File
 	dev       *backgroundProcess
+	// token, if set, replaces the admin token of the cluster file.
+	token string
 }
 
 func startDev(t *testing.T, directory string, arguments ...string) *testCluster {
@@ -125,6 +127,9 @@ func startDev(t *testing.T, directory string, arguments ...string) *testCluster 
 }
 
 func (c *testCluster) runCommand(arguments ...string) (string, error) {
+	if c.token != "" {
+		arguments = append(arguments, "--token", c.token)
+	}
 	return runCommand(c.T, append(arguments, "--cluster", filepath.Join(c.directory, clusterfile.FileName))...)
 }
 

@@ -153,6 +153,7 @@ func TestRestoreStartsAnEpoch(t *testing.T) {
 				)
 			})
 			key, revoked := c.createKey("key", "create", "acme"), c.createKey("key", "create", "acme")
+			revokedToken := c.createKey("token", "create")
 			c.waitForKey(revoked.Secret, http.StatusOK)
 			savedTickets := c.completeRequests(key.Secret, "saved", 400)
 			backups, oldArchive, newArchive := t.TempDir(), t.TempDir(), t.TempDir()
@@ -171,6 +172,7 @@ func TestRestoreStartsAnEpoch(t *testing.T) {
 			}
 			backedUpAt := time.Now()
 			lostTickets := c.completeRequests(key.Secret, "lost", 300)
+			c.requireSuccess("token", "revoke", fmt.Sprint(revokedToken.ID))
 			c.requireSuccess("key", "revoke", fmt.Sprint(revoked.ID))
 			c.waitForKey(revoked.Secret, http.StatusUnauthorized)
 			c.requireOffline("audit", "archive", "--data-dir", guards[0].DataDirectory, "--to", oldArchive)
@@ -190,6 +192,7 @@ func TestRestoreStartsAnEpoch(t *testing.T) {
 				}
 			}
 			c.startGuards(guards, fmt.Sprint("--restored=", method == "copies with --restored"))
+			c.recoverToken(guards[0])
 			restore := c.waitUntilServing().Restore
 			require.NotNil(t, restore)
 			require.WithinRange(t, restore.LostAfter, status.Time, backedUpAt)
@@ -206,6 +209,9 @@ func TestRestoreStartsAnEpoch(t *testing.T) {
 			c.requireFailure("are lost", "status", "--check")
 			c.requireSuccess("restore", "acknowledge")
 			require.True(t, c.waitForStatus(isHealthy).Restore.Acknowledged)
+			c.token = revokedToken.Secret
+			c.requireFailure("revoked", "token", "list")
+			c.token = ""
 
 			dataDirectory := guards[0].DataDirectory
 			for _, arguments := range [][]string{
@@ -228,6 +234,62 @@ func TestRestoreStartsAnEpoch(t *testing.T) {
 			require.Contains(t, c.requireSuccess("audit", "export", "--archive", newArchive), `"type":"restore"`)
 		})
 	}
+}
+
+// TestRestoreWithoutGatewaySuspendsKeys restores a backup whose later revocations no running node has seen.
+func TestRestoreWithoutGatewaySuspendsKeys(t *testing.T) {
+	c, guards := startRestorableDev(t, 1)
+	gateways, backup := c.file.ListNodes(pki.RoleGateway), t.TempDir()
+	c.requireSuccess("cert", "issue", "--role", "guard", "--name", "guard-9")
+	key, token := c.createKey("key", "create", "acme"), c.createKey("token", "create")
+	c.requireFailure("no restore has suspended", "token", "recover", "--credentials", c.getCredentialsDirectory(guards[0]))
+	c.requireOffline("backup", "--data-dir", guards[0].DataDirectory, "--to", backup)
+	c.requireSuccess("key", "revoke", fmt.Sprint(key.ID))
+	c.requireSuccess("token", "revoke", fmt.Sprint(token.ID))
+	for _, gateway := range gateways {
+		c.stopNode(gateway)
+	}
+	c.stopGuards(guards)
+	require.NoError(t, os.RemoveAll(guards[0].DataDirectory))
+	c.requireOffline("restore", "--from", backup, "--name", guards[0].Name, "--data-dir", guards[0].DataDirectory)
+	c.startGuards(guards)
+	recoveredToken := c.recoverToken(guards[0])
+	for _, gateway := range gateways {
+		c.file.FindNode(gateway.Name).PID = startProcess(t, gateway.Argv[1:]...).command.Process.Pid
+	}
+	require.True(t, c.waitUntilServing().Restore.APIKeysSuspended)
+	require.Equal(t, http.StatusServiceUnavailable, c.sendCompletions(key.Secret, "suspended", 1)[0].status)
+	require.Contains(t, c.requireSuccess("key", "list"), "suspended")
+	c.token = token.Secret
+	c.requireFailure("token recover", "restore", "acknowledge")
+	c.requireFailure(`expected "guard"`, "token", "recover", "--credentials", c.getCredentialsDirectory(gateways[0]))
+
+	c.token = recoveredToken
+	c.requireFailure(
+		"is not a member",
+		"token",
+		"recover",
+		"--credentials",
+		c.getCredentialsDirectory(clusterfile.Node{Name: "guard-9"}),
+	)
+	c.requireSuccess("key", "revoke", fmt.Sprint(key.ID))
+	c.requireSuccess("restore", "acknowledge")
+	c.waitForKey(key.Secret, http.StatusUnauthorized)
+	c.waitForKey(c.file.APIKeys["acme"], http.StatusOK)
+}
+
+func (c *testCluster) getCredentialsDirectory(node clusterfile.Node) string {
+	return filepath.Join(c.directory, node.Name, "credentials")
+}
+
+// recoverToken waits until a restore has suspended the admin tokens, and makes later commands use a new one.
+func (c *testCluster) recoverToken(guard clusterfile.Node) string {
+	require.EventuallyWithT(c, func(collect *assert.CollectT) {
+		output, err := c.runCommand("token", "recover", "--credentials", c.getCredentialsDirectory(guard))
+		require.NoError(collect, err)
+		c.token = strings.TrimSpace(output)
+	}, waitTimeout, pollInterval)
+	return c.token
 }
 
 // TestNoLossIsNoRestore restores a minority, and then moves every directory.

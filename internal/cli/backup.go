@@ -52,7 +52,7 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Create a guard's data directory from backups",
 		Long: `Create a guard's data directory from the backup of any guard of its cluster. A guard that starts on it
 catches up from its peers. If every guard does, the cluster starts a new epoch, loses what followed
-the backup, and fails 'status --check' until 'restore acknowledge'.`,
+the backup, and suspends its API keys and admin tokens until 'restore acknowledge'.`,
 		Example: "  floorguard restore --from /mnt/backups/2027-01-31 --name guard-2 --data-dir /var/lib/floorguard",
 		GroupID: groupRecords,
 		Args:    rejectArguments,
@@ -75,8 +75,12 @@ the backup, and fails 'status --check' until 'restore acknowledge'.`,
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Restored %s for %s. Start the guard, then run 'floorguard status'.\n",
-			strings.Join(groupNames, ", "), config.Name)
+		fmt.Fprintf(
+			command.OutOrStdout(),
+			"Restored %s for %s. Start the guard, then run 'floorguard token recover' if all guards were restored.\n",
+			strings.Join(groupNames, ", "),
+			config.Name,
+		)
 		return nil
 	}
 	command.AddCommand(newAcknowledgeCommand())
@@ -86,7 +90,7 @@ the backup, and fails 'status --check' until 'restore acknowledge'.`,
 func newAcknowledgeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "acknowledge",
-		Short:   "Confirm that what a restore lost is known, so that 'status --check' passes",
+		Short:   "Confirm that the revocations that a restore lost are repeated, and end the suspension of keys",
 		Example: "  floorguard restore acknowledge --cluster cluster.json",
 		Args:    rejectArguments,
 	}

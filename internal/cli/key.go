@@ -18,7 +18,9 @@ func init() {
 		return keyCommands{admin.APIKeys, "key", "API key"}.newCommand("tenants' API keys")
 	})
 	registerCommand(func() *cobra.Command {
-		return keyCommands{admin.AdminTokens, "token", "admin token"}.newCommand("admin tokens")
+		command := keyCommands{admin.AdminTokens, "token", "admin token"}.newCommand("admin tokens")
+		command.AddCommand(newTokenRecoverCommand())
+		return command
 	})
 }
 
@@ -111,6 +113,8 @@ func listKeyCells(key admin.Key) []any {
 	}
 	if key.Revoked {
 		state = "revoked"
+	} else if key.Suspended {
+		state = "suspended"
 	}
 	return []any{key.ID, scope, key.Label, key.Created.Format(time.RFC3339), state}
 }

@@ -3,17 +3,9 @@ package gateway
 import (
 	"context"
 	"slices"
-	"sync"
-	"time"
 
-	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/transport"
-)
-
-const (
-	restoreReportTimeout    = 5 * time.Second
-	restoreReportRetryDelay = 100 * time.Millisecond
 )
 
 // leaveEpoch answers the open requests with guard_unavailable and stops serving. Unlike stop, it sends no
@@ -42,20 +34,9 @@ func (g *gateway) reportRestore(ctx context.Context) {
 	slices.Sort(addresses)
 	// This endpoint has no lineage, because the gateway's own refuses the guards of the new epoch.
 	endpoint := &transport.Endpoint{Credentials: g.config.Credentials, Logger: g.config.Logger}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	var calls sync.WaitGroup
-	for _, address := range slices.Compact(addresses) {
-		calls.Go(func() {
-			for ctx.Err() == nil {
-				callContext, cancel := context.WithTimeout(ctx, restoreReportTimeout)
-				if endpoint.Call(callContext, address, pki.RoleGuard, transport.LabelRestoreReport, report) == nil {
-					stop()
-				}
-				cancel()
-				wait.Sleep(ctx, restoreReportRetryDelay)
-			}
-		})
-	}
-	calls.Wait()
+	_ = endpoint.CallAny(ctx, slices.Compact(addresses), pki.RoleGuard, transport.LabelRestoreReport, report)
 }
+
+// errKeySuspended is no 401, since the key is most likely valid and its client should retry.
+var errKeySuspended = &apiError{errUnavailable.status, errUnavailable.code, "",
+	"the API key is suspended until an operator acknowledges a restore from a backup; retry later"}

@@ -118,6 +118,9 @@ func (x *exchange) serveMethod(isAllowed bool, allow string, serve func(*exchang
 	}
 	scheme, secret, _ := bytes.Cut(x.conn.GetHeader().Peek(fasthttp.HeaderAuthorization), []byte(" "))
 	key := x.view.catalog.Authenticate(bytes.TrimSpace(secret))
+	if key == nil && x.view.catalog.FindSuspendedKey(bytes.TrimSpace(secret)) != nil {
+		return errKeySuspended
+	}
 	if key == nil || key.Tenant == 0 || x.view.catalog.GetTenant(key.Tenant).Deleted ||
 		!bytes.EqualFold(scheme, []byte("Bearer")) {
 		return x.requireFreshCatalog(errInvalidKey)

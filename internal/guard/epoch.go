@@ -16,6 +16,7 @@ import (
 	"github.com/floorguard/floorguard/internal/base/atomicfile"
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/net/transport"
@@ -33,7 +34,7 @@ import (
 const (
 	// supersededDirectoryName holds the replicas whose history a restore has replaced.
 	supersededDirectoryName = "superseded"
-	restoreReportTimeout    = 5 * time.Second
+	controlCallTimeout      = 5 * time.Second
 )
 
 // newEpochCall returns the first call of a control leadership.
@@ -67,23 +68,45 @@ func (n *Node) followEpochs() {
 	}
 }
 
-// serveRestoreReport commits a gateway's report if this process leads the control group.
+// serveRestoreReport commits a gateway's report.
 func (n *Node) serveRestoreReport(peer pki.Identity, stream net.Conn) {
-	ctx, cancel := context.WithTimeout(n.ctx, restoreReportTimeout)
-	defer cancel()
 	report := new(catalog.RestoreReport)
-	err := transport.ServeCall(ctx, stream, report, func() error {
-		_, _, err := n.ExecuteControl(ctx, 0, control.ApplyRestoreReport(report))
+	if n.serveControlCall(peer, stream, report, func() control.Command { return control.ApplyRestoreReport(report) }) {
+		n.config.Logger.Info("a gateway has left its epoch", "gateway", peer.Name, "catalog_time", report.CatalogTime.UTC())
+	}
+}
+
+// serveTokenRecovery creates the admin token of an operator who has a current member's private key.
+func (n *Node) serveTokenRecovery(peer pki.Identity, stream net.Conn) {
+	hash := new(catalog.SecretHash)
+	n.serveControlCall(peer, stream, hash, func() control.Command {
+		return func(current *catalog.Catalog, change *catalog.Change) error {
+			if current.FindMember(peer.Name) == nil {
+				return fmt.Errorf("guard %q is not a member", peer.Name)
+			}
+			return control.RecoverToken(*hash)(current, change)
+		}
+	})
+}
+
+// serveControlCall decodes a Call into message, and executes its command if this process leads the control group.
+// It also confirms a refused command, which the caller must not repeat.
+func (n *Node) serveControlCall(
+	peer pki.Identity,
+	stream net.Conn,
+	message codec.Codable,
+	newCommand func() control.Command,
+) (isConfirmed bool) {
+	ctx, cancel := context.WithTimeout(n.ctx, controlCallTimeout)
+	defer cancel()
+	return transport.ServeCall(ctx, stream, message, func() error {
+		_, _, err := n.ExecuteControl(ctx, 0, newCommand())
 		if err != nil && ctx.Err() == nil && !errors.Is(err, ErrNotLeader) && !errors.Is(err, ErrOutcomeUnknown) {
-			// The command is refused, so the gateway must not repeat it.
-			n.config.Logger.Error("revoking a gateway's keys again failed", "gateway", peer.Name, "error", err)
+			n.config.Logger.Error("a peer's control command was refused", "peer", peer.Name, "error", err)
 			return nil
 		}
 		return err
-	})
-	if err == nil {
-		n.config.Logger.Info("a gateway has left its epoch", "gateway", peer.Name, "catalog_time", report.CatalogTime.UTC())
-	}
+	}) == nil
 }
 
 // supersededError names a group whose local log is of a history that a restore has replaced.

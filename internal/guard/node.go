@@ -270,10 +270,14 @@ func (n *Node) listGroups() []uint32 {
 
 func (n *Node) getShard(id protocol.ShardID) *shardHost { return (*n.shards.Load())[id] }
 
-// serveStream serves a gateway's restore report, or passes a peer's stream to the group whose number plus 1 is its label.
+// serveStream serves a restore's Calls, or passes a peer's stream to the group whose number plus 1 is its label.
 func (n *Node) serveStream(peer pki.Identity, label uint32, stream net.Conn) {
 	if peer.Role == pki.RoleGateway && label == transport.LabelRestoreReport {
 		n.serveRestoreReport(peer, stream)
+		return
+	}
+	if peer.Role == pki.RoleGuard && label == transport.LabelTokenRecovery {
+		n.serveTokenRecovery(peer, stream)
 		return
 	}
 	group, from := n.GetGroup(label-1), n.peers.findID(peer.Name)

@@ -75,6 +75,8 @@ type Key struct {
 	KeySpec
 	Created time.Time `json:"created"`
 	Revoked bool      `json:"revoked"`
+	// Suspended is set from a restore until its acknowledgement.
+	Suspended bool `json:"suspended,omitzero"`
 	// Secret is set only by Client.CreateKeys.
 	Secret string `json:"secret,omitempty"`
 }

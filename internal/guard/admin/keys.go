@@ -26,10 +26,11 @@ func (h keyHandlers) hasKind(key *catalog.Key) bool {
 
 func convertKey(current *catalog.Catalog, key catalog.Key) Key {
 	converted := Key{
-		ID:      uint32(key.ID),
-		KeySpec: KeySpec{Label: key.Label, ReadOnly: key.ReadOnly},
-		Created: key.Created.UTC(),
-		Revoked: key.Revoked,
+		ID:        uint32(key.ID),
+		KeySpec:   KeySpec{Label: key.Label, ReadOnly: key.ReadOnly},
+		Created:   key.Created.UTC(),
+		Revoked:   key.Revoked,
+		Suspended: current.Restore.Suspension.Covers(&key),
 	}
 	if tenant := current.GetTenant(key.Tenant); tenant != nil {
 		converted.Tenant = tenant.Name

@@ -12,6 +12,9 @@ import (
 
 const acknowledgeRestorePath = "/v1/restore/acknowledge"
 
+var errTokensSuspended = &Error{http.StatusUnauthorized, "the admin token is not valid: a restore has suspended all " +
+	"earlier ones, because it may have lost their revocation; create one with 'floorguard token recover'"}
+
 // RestoreStatus describes the last restore that lost data.
 type RestoreStatus struct {
 	Epoch uint64 `json:"epoch"`
@@ -19,6 +22,8 @@ type RestoreStatus struct {
 	LostAfter    time.Time `json:"lost_after,omitzero"`
 	ResumedAt    time.Time `json:"resumed_at"`
 	Acknowledged bool      `json:"acknowledged"`
+	// APIKeysSuspended is set while the API keys from before the restore are refused.
+	APIKeysSuspended bool `json:"api_keys_suspended,omitzero"`
 }
 
 // newRestoreStatus returns nil if the last restore is not known to have lost data.
@@ -27,7 +32,7 @@ func newRestoreStatus(restore catalog.Restore) *RestoreStatus {
 		return nil
 	}
 	status := &RestoreStatus{Epoch: uint64(restore.Epoch), ResumedAt: restore.ResumedAt.UTC(),
-		Acknowledged: restore.Loss == catalog.LossAcknowledged}
+		Acknowledged: restore.Loss == catalog.LossAcknowledged, APIKeysSuspended: restore.Suspension.APIKeys}
 	if restore.LostAfter != 0 {
 		status.LostAfter = restore.LostAfter.UTC()
 	}
@@ -52,7 +57,11 @@ func appendRestoreProblem(problems []string, restore *RestoreStatus) []string {
 	if restore == nil || restore.Acknowledged {
 		return problems
 	}
-	return append(problems, restore.Describe()+": repeat later revocations, then run 'floorguard restore acknowledge'")
+	description := restore.Describe()
+	if restore.APIKeysSuspended {
+		description += "; the earlier API keys are suspended"
+	}
+	return append(problems, description+": repeat later revocations, then run 'floorguard restore acknowledge'")
 }
 
 func (s *server) acknowledgeRestore(ctx context.Context, r *request) (any, error) {
@@ -60,7 +69,7 @@ func (s *server) acknowledgeRestore(ctx context.Context, r *request) (any, error
 	return nil, err
 }
 
-// AcknowledgeRestore ends the problem that status reports after a restore.
+// AcknowledgeRestore ends the suspension of keys and the problem that status reports after a restore.
 func (c *Client) AcknowledgeRestore(ctx context.Context) error {
 	return c.sendWithRetries(ctx, apiCall{method: http.MethodPost, path: acknowledgeRestorePath})
 }

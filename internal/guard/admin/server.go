@@ -134,6 +134,9 @@ func (s *server) requireToken(next func(http.ResponseWriter, *request)) http.Han
 				nil,
 				newRetryError("this guard does not know the admin token and has no contact with a majority"),
 			)
+		case key == nil && s.node.GetCatalog().Restore.Suspension.AdminTokens:
+			writer.Header().Set("WWW-Authenticate", "Bearer")
+			writeResponse(writer, nil, errTokensSuspended)
 		case key == nil || key.Tenant != 0:
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			writeResponse(writer, nil, errInvalidToken)

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"cmp"
+	"errors"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -21,31 +23,47 @@ func StartEpoch(group uint32, epoch protocol.ClusterEpoch) Command {
 		next := catalog.Restore{Epoch: epoch, ResumedAt: change.Time}
 		if group == protocol.ControlGroup {
 			next.LostAfter = current.Time
+			next.Suspension.LastKeyID = protocol.KeyID(len(current.Keys))
 		} else if previous.Loss != catalog.LossAcknowledged && change.Time.Sub(previous.ResumedAt) <= maxResumeSpread {
 			next.LostAfter, next.ResumedAt = previous.LostAfter, previous.ResumedAt
+			next.Suspension = previous.Suspension
 		}
 		if epoch.IsDeclared() {
 			next.Loss = catalog.LossUnacknowledged
 		}
 		if previous.Loss == catalog.LossUnacknowledged { // The notice covers both restores.
 			next.Loss, next.LostAfter = previous.Loss, previous.LostAfter
+			next.Suspension = previous.Suspension
+		}
+		if group == protocol.ControlGroup && epoch.IsDeclared() {
+			next.LostAfter = cmp.Or(next.LostAfter, current.Time) // The earlier restore may have been a shard's.
+			next.Suspension = catalog.Suspension{LastKeyID: protocol.KeyID(len(current.Keys)), APIKeys: true, AdminTokens: true}
 		}
 		change.Restore = next
 		return nil
 	}
 }
 
-// ApplyRestoreReport revokes again the API keys whose revocation a restore has lost. It accepts only a
-// report of the lost period, and none after the acknowledgement, so a gateway has no such power otherwise.
+// ApplyRestoreReport repeats the revocations that a restore has lost, and then ends the suspension of the API keys.
+// It accepts only a report of the lost period, and none after the acknowledgement, so a gateway has no such power
+// otherwise. No report ends the suspension of the admin tokens: a gateway must not be able to grant admin access.
 func ApplyRestoreReport(report *catalog.RestoreReport) Command {
 	return func(current *catalog.Catalog, change *catalog.Change) error {
 		restore := current.Restore
 		if restore.LostAfter == 0 || restore.Loss == catalog.LossAcknowledged ||
-			report.CatalogTime <= restore.LostAfter || report.CatalogTime >= restore.ResumedAt {
+			report.CatalogTime < restore.LostAfter || report.CatalogTime >= restore.ResumedAt {
 			return nil
 		}
 		if restore.Loss == catalog.NoLossKnown {
+			if report.CatalogTime == restore.LostAfter {
+				return nil
+			}
 			restore.Loss = catalog.LossUnacknowledged
+			restore.Suspension.APIKeys = true
+			restore.Suspension.AdminTokens = true
+		}
+		restore.Suspension.APIKeys = restore.Suspension.APIKeys && report.IsIncomplete
+		if restore != current.Restore {
 			change.Restore = restore
 		}
 		isRevoked := make(map[catalog.SecretHash]bool, len(report.RevokedKeys))
@@ -53,7 +71,7 @@ func ApplyRestoreReport(report *catalog.RestoreReport) Command {
 			isRevoked[hash] = true
 		}
 		for _, key := range current.Keys {
-			if key.Tenant != 0 && !key.Revoked && isRevoked[key.Hash] {
+			if key.ID <= restore.Suspension.LastKeyID && !key.Revoked && isRevoked[key.Hash] {
 				key.Revoked = true
 				change.Keys = append(change.Keys, key)
 			}
@@ -62,11 +80,22 @@ func ApplyRestoreReport(report *catalog.RestoreReport) Command {
 	}
 }
 
-// AcknowledgeRestore records that an operator knows what the last restore lost.
+// RecoverToken creates an admin token, but only while a restore has suspended the earlier ones.
+func RecoverToken(hash catalog.SecretHash) Command {
+	return func(current *catalog.Catalog, change *catalog.Change) error {
+		if !current.Restore.Suspension.AdminTokens {
+			return errors.New("no restore has suspended the admin tokens")
+		}
+		return CreateKeys([]catalog.Key{{Hash: hash, Label: "recovered"}})(current, change)
+	}
+}
+
+// AcknowledgeRestore records that an operator has repeated the revocations that the last restore lost.
 func AcknowledgeRestore(current *catalog.Catalog, change *catalog.Change) error {
 	if current.Restore.Loss == catalog.LossUnacknowledged {
 		change.Restore = current.Restore
 		change.Restore.Loss = catalog.LossAcknowledged
+		change.Restore.Suspension = catalog.Suspension{}
 	}
 	return nil
 }

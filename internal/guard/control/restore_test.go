@@ -10,7 +10,7 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-func TestGatewayRevokesOnlyAPIKeysOfALostPeriod(t *testing.T) {
+func TestGatewayRevokesOnlyKeysOfALostPeriod(t *testing.T) {
 	const backupTime, resumeTime, movedEpoch = 100, 200, 2
 	token, key := catalog.Key{
 		ID:   1,
@@ -39,7 +39,7 @@ func TestGatewayRevokesOnlyAPIKeysOfALostPeriod(t *testing.T) {
 	}
 	reported := report(resumed, 150)
 	require.Equal(t, catalog.LossUnacknowledged, reported.Restore.Loss)
-	require.Equal(t, []bool{false, true}, []bool{reported.Keys[0].Revoked, reported.Keys[1].Revoked})
+	require.Equal(t, []bool{true, true}, []bool{reported.Keys[0].Revoked, reported.Keys[1].Revoked})
 
 	acknowledged := execute(
 		execute(backup, control.StartEpoch(protocol.ControlGroup, movedEpoch+1)),
@@ -52,4 +52,36 @@ func TestGatewayRevokesOnlyAPIKeysOfALostPeriod(t *testing.T) {
 		catalog.Restore{Epoch: movedEpoch + 3, ResumedAt: resumeTime, Loss: catalog.LossUnacknowledged},
 		shardRestore,
 	)
+}
+
+func TestRestoreSuspendsKeysUntilTheirRevocationsAreKnown(t *testing.T) {
+	const backupTime, resumeTime, declaredEpoch = 100, 200, 3
+	hash := func(secret string) catalog.SecretHash { return catalog.HashSecret([]byte(secret)) }
+	current := new(catalog.Catalog).Apply(&catalog.Change{
+		Time: backupTime,
+		Keys: []catalog.Key{{ID: 1, Hash: hash("token")}, {ID: 2, Tenant: 1, Hash: hash("key")}},
+	})
+	execute := func(command control.Command) (validSecrets []string) {
+		var err error
+		current, err = control.Preview(current, resumeTime, command)
+		require.NoError(t, err)
+		for _, secret := range []string{"token", "key", "recovered"} {
+			if current.Authenticate([]byte(secret)) != nil {
+				validSecrets = append(validSecrets, secret)
+			}
+		}
+		return validSecrets
+	}
+	_, err := control.Preview(current, resumeTime, control.RecoverToken(hash("recovered")))
+	require.ErrorContains(t, err, "no restore")
+
+	require.Empty(t, execute(control.StartEpoch(protocol.ControlGroup, declaredEpoch)))
+	require.Empty(t, execute(control.StartEpoch(protocol.ShardID(0).Group(), declaredEpoch+2)))
+	require.Empty(t, execute(control.ApplyRestoreReport(&catalog.RestoreReport{CatalogTime: backupTime - 1})))
+	require.True(t, current.NewRestoreReport().IsIncomplete)
+	require.Empty(t, execute(control.ApplyRestoreReport(&catalog.RestoreReport{CatalogTime: 150, IsIncomplete: true})))
+	require.Equal(t, []string{"recovered"}, execute(control.RecoverToken(hash("recovered"))))
+	report := &catalog.RestoreReport{CatalogTime: 150, RevokedKeys: []catalog.SecretHash{hash("recovered")}}
+	require.Equal(t, []string{"key", "recovered"}, execute(control.ApplyRestoreReport(report)))
+	require.Equal(t, []string{"token", "key", "recovered"}, execute(control.AcknowledgeRestore))
 }

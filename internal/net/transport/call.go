@@ -3,17 +3,71 @@ package transport
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net"
+	"slices"
+	"sync"
+	"time"
 
+	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/pki"
 )
 
-// LabelRestoreReport is the stream label of a gateway's Call with a catalog.RestoreReport.
-const LabelRestoreReport uint32 = math.MaxUint32
+// The stream labels of Calls.
+const (
+	// LabelRestoreReport is a gateway's catalog.RestoreReport.
+	LabelRestoreReport uint32 = math.MaxUint32 - iota
+	// LabelTokenRecovery is the catalog.SecretHash of a new admin token, sent with a guard's certificate.
+	LabelTokenRecovery
+)
+
+const (
+	callTimeout    = 5 * time.Second
+	callRetryDelay = 100 * time.Millisecond
+)
+
+// CallAny repeats a Call at every address until one peer has handled it. If ctx ends first, it returns each address's last error.
+func (e *Endpoint) CallAny(
+	ctx context.Context,
+	addresses []string,
+	role pki.Role,
+	label uint32,
+	message codec.Codable,
+) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	errs := make([]error, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() {
+			for {
+				callContext, cancel := context.WithTimeout(ctx, callTimeout)
+				err := e.Call(callContext, address, role, label, message)
+				cancel()
+				if err == nil {
+					errs[index] = nil
+					stop()
+					return
+				}
+				if errs[index] == nil || ctx.Err() == nil {
+					errs[index] = fmt.Errorf("%s: %w", address, err)
+				}
+				if !wait.Sleep(ctx, callRetryDelay) {
+					return
+				}
+			}
+		})
+	}
+	calls.Wait()
+	if slices.Contains(errs, nil) {
+		return nil
+	}
+	return errors.Join(errs...)
+}
 
 // Call sends one message on a stream of its own, and returns nil once the peer's ServeCall has handled it.
 func (e *Endpoint) Call(ctx context.Context, address string, role pki.Role, label uint32, message codec.Codable) error {

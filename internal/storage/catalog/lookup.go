@@ -83,10 +83,22 @@ func (c *Catalog) FindMember(name string) *Member {
 	return nil
 }
 
-// Authenticate returns the unrevoked key or admin token with that secret, or nil.
+// Authenticate returns the key or admin token with that secret, or nil if it is unknown, revoked or suspended.
 // The caller checks Key.Tenant: 0 is an administrator, and no tenant.
 func (c *Catalog) Authenticate(secret []byte) *Key {
-	if key := c.GetKey(c.keysByHash[HashSecret(secret)]); key != nil && !key.Revoked {
+	key := c.GetKey(c.keysByHash[HashSecret(secret)])
+	if key == nil || key.Revoked || c.Restore.Suspension.Covers(key) {
+		return nil
+	}
+	return key
+}
+
+// FindSuspendedKey returns the suspended key or admin token with that secret, or nil.
+func (c *Catalog) FindSuspendedKey(secret []byte) *Key {
+	if c.Restore.Loss != LossUnacknowledged {
+		return nil
+	}
+	if key := c.GetKey(c.keysByHash[HashSecret(secret)]); key != nil && c.Restore.Suspension.Covers(key) {
 		return key
 	}
 	return nil

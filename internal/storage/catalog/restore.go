@@ -23,6 +23,26 @@ type Restore struct {
 	LostAfter protocol.Time
 	ResumedAt protocol.Time
 	Loss      LossState
+	// Suspension lasts until the loss is acknowledged.
+	Suspension Suspension
+}
+
+// Suspension disables the keys and admin tokens whose revocation a restore may have lost.
+type Suspension struct {
+	// LastKeyID is the last key or admin token of the history that survived.
+	LastKeyID            protocol.KeyID
+	APIKeys, AdminTokens bool
+}
+
+// Covers reports whether key is suspended.
+func (s Suspension) Covers(key *Key) bool {
+	if key.ID > s.LastKeyID || key.Revoked {
+		return false
+	}
+	if key.Tenant == 0 {
+		return s.AdminTokens
+	}
+	return s.APIKeys
 }
 
 // Code implements codec.Codable.
@@ -31,19 +51,23 @@ func (r *Restore) Code(c *codec.Coder) {
 	codec.Int(c, &r.LostAfter)
 	codec.Int(c, &r.ResumedAt)
 	codec.Uint(c, &r.Loss)
+	codec.Uint(c, &r.Suspension.LastKeyID)
+	codec.Flags(c, &r.Suspension.APIKeys, &r.Suspension.AdminTokens)
 }
 
 // RestoreReport is what a gateway knew when its epoch ended.
 type RestoreReport struct {
 	CatalogTime protocol.Time
 	RevokedKeys []SecretHash
+	// IsIncomplete says that the gateway's own catalog may lack revocations, after an earlier restore.
+	IsIncomplete bool
 }
 
 // NewRestoreReport returns the report of a gateway that has this catalog.
 func (c *Catalog) NewRestoreReport() *RestoreReport {
-	report := &RestoreReport{CatalogTime: c.Time}
+	report := &RestoreReport{CatalogTime: c.Time, IsIncomplete: c.Restore.Suspension.APIKeys}
 	for _, key := range c.Keys {
-		if key.Revoked && key.Tenant != 0 {
+		if key.Revoked {
 			report.RevokedKeys = append(report.RevokedKeys, key.Hash)
 		}
 	}
@@ -53,5 +77,9 @@ func (c *Catalog) NewRestoreReport() *RestoreReport {
 // Code implements codec.Codable.
 func (r *RestoreReport) Code(c *codec.Coder) {
 	codec.Int(c, &r.CatalogTime)
-	codec.SliceFunc(c, &r.RevokedKeys, func(c *codec.Coder, hash *SecretHash) { codec.Array(c, hash[:]) })
+	codec.Slice(c, &r.RevokedKeys)
+	codec.Flags(c, &r.IsIncomplete)
 }
+
+// Code implements codec.Codable.
+func (h *SecretHash) Code(c *codec.Coder) { codec.Array(c, h[:]) }
