@@ -58,7 +58,13 @@ func writeUnary(writer http.ResponseWriter, body []byte) {
 	_, _ = writer.Write(body)
 }
 
-func writeStream(writer http.ResponseWriter, request *http.Request, tokenCount int, isBatched bool, options gjson.Result) {
+func writeStream(
+	writer http.ResponseWriter,
+	request *http.Request,
+	tokenCount int,
+	isBatched bool,
+	options gjson.Result,
+) {
 	writer.Header().Set("Content-Type", "text/event-stream")
 	next := time.Now().Truncate(tokenInterval)
 	if !isBatched {
@@ -73,8 +79,12 @@ func writeStream(writer http.ResponseWriter, request *http.Request, tokenCount i
 		if count == tokenCount {
 			finishReason = `"length"`
 		}
-		event = fmt.Appendf(event[:0], eventHead+`{"index":0,"delta":{`+tokenPrefix+`%d"},"logprobs":null,"finish_reason":%s}]`,
-			time.Now().UnixMicro(), finishReason)
+		event = fmt.Appendf(
+			event[:0],
+			eventHead+`{"index":0,"delta":{`+tokenPrefix+`%d"},"logprobs":null,"finish_reason":%s}]`,
+			time.Now().UnixMicro(),
+			finishReason,
+		)
 		if hasEventUsage {
 			event = fmt.Appendf(event, ","+usage, 50+count, count)
 		}

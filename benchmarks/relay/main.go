@@ -38,7 +38,12 @@ func main() {
 	for _, w := range workloads {
 		names = append(names, w.name)
 	}
-	pflag.StringSliceVar(&o.systems, "systems", []string{nginxName, "bin/floorguard"}, "nginx, and paths of floorguard binaries")
+	pflag.StringSliceVar(
+		&o.systems,
+		"systems",
+		[]string{nginxName, "bin/floorguard"},
+		"nginx, and paths of floorguard binaries",
+	)
 	pflag.StringSliceVar(&o.workloads, "workloads", names, "the workloads to run")
 	pflag.IntVar(&o.roundCount, "rounds", 3, "how often the systems alternate")
 	pflag.DurationVar(&o.warmUp, "warm-up", 2*time.Second, "the time before each measurement")

@@ -72,7 +72,11 @@ func startNginxHop(directory, upstream string) (command *exec.Cmd, address strin
 	}
 	address = listener.Addr().String()
 	path := filepath.Join(directory, "nginx.conf")
-	err = errors.Join(listener.Close(), os.Mkdir(directory, 0o700), os.WriteFile(path, fmt.Appendf(nil, nginxConfig, upstream, address), 0o600))
+	err = errors.Join(
+		listener.Close(),
+		os.Mkdir(directory, 0o700),
+		os.WriteFile(path, fmt.Appendf(nil, nginxConfig, upstream, address), 0o600),
+	)
 	if err != nil {
 		return nil, "", err
 	}
@@ -98,8 +102,20 @@ func startFloorguard(ctx context.Context, directory, executable, backendURL stri
 		return s, err
 	}
 	cluster, err := devcluster.Start(ctx, devcluster.Options{
-		Directory: filepath.Join(directory, "cluster"), Executable: executable, TenantsFile: path, Guards: 1, Gateways: 1, Workers: 1,
-		Model: model, Backend: backendURL, Slots: 2 * w.connectionCount, CapacityRPS: 20 * w.connectionCount, Warnings: os.Stderr,
+		Directory: filepath.Join(
+			directory,
+			"cluster",
+		),
+		Executable:  executable,
+		TenantsFile: path,
+		Guards:      1,
+		Gateways:    1,
+		Workers:     1,
+		Model:       model,
+		Backend:     backendURL,
+		Slots:       2 * w.connectionCount,
+		CapacityRPS: 20 * w.connectionCount,
+		Warnings:    os.Stderr,
 	})
 	if err != nil {
 		return s, err

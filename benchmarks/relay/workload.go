@@ -56,8 +56,13 @@ func (w *workload) buildRequest() (path, body string) {
 	if w.isStream {
 		tokenCount = streamTokens
 	}
-	return "/v1/chat/completions", fmt.Sprintf(`{"model":%q,"max_tokens":%d,"stream":%t,"messages":[{"role":"user","content":%q}]}`,
-		model, tokenCount, w.isStream, prompt)
+	return "/v1/chat/completions", fmt.Sprintf(
+		`{"model":%q,"max_tokens":%d,"stream":%t,"messages":[{"role":"user","content":%q}]}`,
+		model,
+		tokenCount,
+		w.isStream,
+		prompt,
+	)
 }
 
 // load is the clients of one measurement.
@@ -75,7 +80,11 @@ type load struct {
 
 // runLoad describes the cost of one token or request. Any failed or incomplete response is an error.
 func runLoad(ctx context.Context, o *options, w *workload, s *system) (string, error) {
-	l := &load{workload: w, system: s, client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: w.connectionCount}}}
+	l := &load{
+		workload: w,
+		system:   s,
+		client:   &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: w.connectionCount}},
+	}
 	defer l.client.CloseIdleConnections()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -105,8 +114,15 @@ func runLoad(ctx context.Context, o *options, w *workload, s *system) (string, e
 	count := float64(after.unitCount - before.unitCount)
 	front := float64((after.frontCPU - before.frontCPU).Microseconds()) / count
 	back := float64((after.backCPU - before.backCPU).Microseconds()) / count
-	return fmt.Sprintf("%6.0f/s, %.1f µs = %.1f + %.1f, latency p50 %s p99 %s", count/o.duration.Seconds(), front+back, front, back,
-		after.latencies.GetQuantile(0.5), after.latencies.GetQuantile(0.99)), nil
+	return fmt.Sprintf(
+		"%6.0f/s, %.1f µs = %.1f + %.1f, latency p50 %s p99 %s",
+		count/o.duration.Seconds(),
+		front+back,
+		front,
+		back,
+		after.latencies.GetQuantile(0.5),
+		after.latencies.GetQuantile(0.99),
+	), nil
 }
 
 type sample struct {

@@ -67,7 +67,7 @@ func Run(ctx context.Context, config Config) error {
 		} else {
 			backends = append(
 				backends,
-				backend.New(config.Backend, a, registration, config.Limits.MaxOutputBytes, recorder, config.Logger),
+				backend.New(config.Backend, a, loop, registration, config.Limits.MaxOutputBytes, recorder, config.Logger),
 			)
 		}
 	}

@@ -1,14 +1,19 @@
 package conformance_test
 
 import (
+	"bufio"
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 )
 
 // TestEveryServer runs the same requests against each server.
@@ -26,6 +31,7 @@ func TestEveryServer(t *testing.T) {
 				c.runSubtest("completions are billed exactly", checkCompletionBills)
 				c.runSubtest("max_completion_tokens is obeyed", checkMaxCompletionTokens)
 				c.runSubtest("a stopped stream is billed", func(c *cluster) { checkStoppedStreamBills(c, s) })
+				c.runSubtest("stopped streams lose no slot", checkStoppedStreamsLoseNoSlot)
 				if s.hasBatches {
 					c.runSubtest("all choices and prompts are billed", checkBatchBills)
 				}
@@ -88,6 +94,62 @@ func checkStoppedStreamBills(c *cluster, s server) {
 		} else {
 			assert.LessOrEqual(c, actual.promptTokens, promptTokens, path)
 		}
+	}
+}
+
+// checkStoppedStreamsLoseNoSlot stops many streams, and then requires tokens in every slot at the same time.
+func checkStoppedStreamsLoseNoSlot(c *cluster) {
+	const stoppedCountPerSlot = 25
+	fields := greeting + `"max_tokens":16000,"stream":true,"frequency_penalty":0.1`
+	var clients sync.WaitGroup
+	for range serverSlots {
+		clients.Go(func() {
+			for index := range stoppedCountPerSlot {
+				c.sendCall(call{tenant: assured, path: chatPath, fields: fields, stopAfter: 1 + index})
+			}
+		})
+	}
+	clients.Wait()
+
+	ctx, cancel := context.WithTimeout(c.Context(), 10*time.Second)
+	defer cancel()
+	var tokenCounts [serverSlots]atomic.Int64
+	for slot := range serverSlots {
+		clients.Go(func() {
+			// A refused request is repeated, because the slot of a stopped stream is free only after the cancel delay.
+			for ; ctx.Err() == nil && tokenCounts[slot].Load() == 0; time.Sleep(pollInterval) {
+				c.countTokens(ctx, fields, &tokenCounts[slot])
+			}
+		})
+	}
+	assert.Eventually(c, func() bool {
+		var before [serverSlots]int64
+		for slot := range before {
+			before[slot] = tokenCounts[slot].Load()
+		}
+		time.Sleep(pollInterval)
+		for slot := range before {
+			if tokenCounts[slot].Load() == before[slot] {
+				return false
+			}
+		}
+		return true
+	}, 10*time.Second, time.Millisecond, "every slot generates tokens")
+	cancel()
+	clients.Wait()
+	time.Sleep(time.Second) // for the slots to be free again
+}
+
+// countTokens adds the tokens of one stream to count as they arrive, until ctx ends.
+func (c *cluster) countTokens(ctx context.Context, fields string, count *atomic.Int64) {
+	body := fmt.Sprintf(`{"model":%q,"temperature":0,%s}`, publicModel, fields)
+	response, err := c.sendHTTP(ctx, assured, http.MethodPost, chatPath, body, nil)
+	if err != nil {
+		return
+	}
+	defer func() { _ = response.Body.Close() }()
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		count.Add(int64(len(gjson.Get(strings.TrimPrefix(lines.Text(), "data: "), "choices.0.delta.content").Str)))
 	}
 }
 

@@ -2,6 +2,7 @@ package conformance_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/testing/mockserver"
 	"github.com/floorguard/floorguard/internal/testing/testsupport"
 )
@@ -53,12 +55,35 @@ func TestServerErrorsReachTheTenant(t *testing.T) {
 				assert.Equal(t, "true", limited.header.Get("x-should-retry"))
 				assert.Empty(t, c.sendCall(retried).header.Get("Idempotent-Replayed"), "the request ID is free")
 			}
+			failed := c.sendCall(newUserCall(mockserver.UserInternalError, false))
+			assert.Equal(t, http.StatusBadGateway, failed.status)
+			assert.Equal(t, "worker_error", failed.body.Get("error.code").Str)
+			assert.Equal(t, mockserver.InternalErrorMessage, failed.body.Get("error.message").Str)
 			for range 100 {
 				assert.False(t, c.sendCall(newUserCall(mockserver.UserInternalError, false)).isDone)
 				c.requireCompletion(newUserCall("", false))
 			}
 		})
 	}
+}
+
+func TestOperatorSeesWhyAProbeFailed(t *testing.T) {
+	t.Parallel()
+	const expected = "a probe of /v1/chat/completions got status 404"
+	c, mock := startMockCluster(t, mockserver.Config{TokenInterval: time.Millisecond})
+	mock.SetFault(mockserver.FaultModelNotFound)
+	c.sendCall(newUserCall("", false))
+	c.waitForLiveWorkers(0)
+	status, err := c.admin.GetStatus(t.Context())
+	require.NoError(t, err)
+	assert.Contains(t, status.Workers[0].Reason, expected)
+
+	response, err := c.client.Get(c.GetFile().ListNodes(pki.RoleWorker)[0].OpsURL + "/readyz")
+	require.NoError(t, err)
+	defer func() { _ = response.Body.Close() }()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	assert.Contains(t, string(body), expected)
 }
 
 func TestStrictServerGetsOnlyStandardFields(t *testing.T) {

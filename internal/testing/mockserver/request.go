@@ -108,7 +108,7 @@ func (s *Server) serveInference(writer http.ResponseWriter, request *http.Reques
 		writer.Header().Set("Retry-After", RetryAfterSeconds)
 		s.writeError(writer, http.StatusTooManyRequests, "the request queue is full")
 	case fault == FaultInternalError || parsed.user == UserInternalError:
-		s.writeError(writer, http.StatusInternalServerError, "unhandled exception")
+		s.writeError(writer, http.StatusInternalServerError, InternalErrorMessage)
 		_ = http.NewResponseController(writer).Flush() // The client may have left.
 		panic(http.ErrAbortHandler)
 	case unknownField != "":

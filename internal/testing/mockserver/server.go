@@ -53,9 +53,10 @@ const (
 
 // The fixed values of responses.
 const (
-	InvalidMessage    = "the prompt exceeds the context length"
-	RetryAfterSeconds = "7"
-	KeepAliveDuration = 3 * time.Second
+	InvalidMessage       = "the prompt exceeds the context length"
+	InternalErrorMessage = "unhandled exception"
+	RetryAfterSeconds    = "7"
+	KeepAliveDuration    = 3 * time.Second
 	// ImageTokens is the prompt size of an image of any encoded size. Text has one token for each word.
 	ImageTokens = 900
 )

@@ -48,7 +48,15 @@ func TestUnansweredHandshakeIsClosed(t *testing.T) {
 	config := DefaultConfig()
 	config.URL, config.ProbeTimeout = "https://"+listener.Addr().String(), 100*time.Millisecond
 	driver := &fixture{host: workertest.NewHost(core.DefaultLimits())}
-	b := New(config, driver, protocol.Registration{Name: "w", Slots: 1}, testMaxOutputBytes, nil, slog.Default())
+	b := New(
+		config,
+		driver,
+		startLoop(t),
+		protocol.Registration{Name: "w", Slots: 1},
+		testMaxOutputBytes,
+		nil,
+		slog.Default(),
+	)
 	require.Error(t, b.checkHealth(t.Context()))
 
 	conn, err := listener.Accept()

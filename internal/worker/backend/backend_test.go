@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -205,7 +206,7 @@ func FuzzScanEvents(f *testing.F) {
 		request := &rewrittenRequest{message: message{isStream: true, body: []byte(input)}, choicesPerPrompt: 1}
 		request.profile = &profile{isLlamaCpp: len(input)%2 == 0, hasEventUsage: true}
 		counter := tokenCounter{request: request}
-		err := scanEvents(strings.NewReader(input), 4096, func(data []byte) error {
+		scanner := eventScanner{maxEventBytes: 4096, handler: eventFunc(func(data []byte) error {
 			d, err := parseDocument(data)
 			if err != nil {
 				return err
@@ -217,7 +218,16 @@ func FuzzScanEvents(f *testing.F) {
 			_, err = counter.addDocument(&d)
 			require.GreaterOrEqual(t, min(counter.prompt, counter.completion, int64(counter.estimatedCount)), int64(0))
 			return err
-		}, func() {})
+		})}
+		var err error
+		for part := range slices.Chunk([]byte(input), 1+len(input)%7) {
+			if err == nil {
+				err = scanner.scanInput(part)
+			}
+		}
+		if err == nil {
+			err = scanner.scanEnd()
+		}
 		require.LessOrEqual(t, int(estimatePromptTokens(request)), len(input))
 		require.True(t, err != nil || strings.Contains(input, "[DONE]"))
 		require.Equal(t, gjson.String, gjson.GetBytes(new(Backend).normalizeError([]byte(input), 400), "error.code").Type)
@@ -231,6 +241,7 @@ func FuzzRewriteRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		p := &profile{acceptsPriority: true, acceptsStreamOptions: true}
 		if request, err := new(Backend).rewriteRequest(p, &core.Job{Stream: true}, body); err == nil {
+			require.True(t, json.Valid(request.body))
 			require.Equal(t, `[0,true,true]`, gjson.GetBytes(request.body, "[priority,stream,stream_options.include_usage]").Raw)
 		}
 	})

@@ -3,8 +3,6 @@ package backend
 import (
 	"context"
 	"fmt"
-	"io"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,8 +17,6 @@ const (
 	// The requests of a measurement outlast it, yet end soon on a server that cannot cancel them.
 	loadStreamTokens = 512
 	loadUnaryTokens  = 256
-	// shortStreamTokens is the length of the streams that are read to their end.
-	shortStreamTokens = 64
 	// trialCount is the count of streams that are closed, unless one takes longer than slowCancelDelay.
 	trialCount      = 3
 	slowCancelDelay = 250 * time.Millisecond
@@ -52,12 +48,9 @@ func (b *Backend) updateCancelDelay(ctx context.Context, p *profile) {
 func (b *Backend) measureCancelDelay(ctx context.Context, p *profile) (time.Duration, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	slotCount := int(b.worker.Slots)
-	l := &load{backend: b, profile: p, started: make(chan *loadRequest)}
+	l := &load{backend: b, profile: p, started: make(chan *loadRequest), ended: ctx.Done()}
 	defer l.requests.Wait()
 	defer cancel()
-	if p.progress == progressOllama {
-		return l.measureWithoutClosingStreams(ctx)
-	}
 
 	start := time.Now()
 	l.startRequest(ctx, true)
@@ -102,40 +95,6 @@ func (b *Backend) measureCancelDelay(ctx context.Context, p *profile) (time.Dura
 	return (longest + cancelDelayMargin).Round(time.Millisecond), ctx.Err()
 }
 
-// measureWithoutClosingStreams is for Ollama, which can lose a slot for good when a fast stream is closed.
-// It counts the streams that run at once, then closes unary requests in every slot and times a probe.
-func (l *load) measureWithoutClosingStreams(ctx context.Context) (time.Duration, error) {
-	b, slotCount := l.backend, int(l.backend.worker.Slots)
-	for range slotCount {
-		l.startRequest(ctx, true)
-	}
-	serverSlots := 1
-	for range slotCount {
-		if !l.waitForToken(ctx, trialTimeout) {
-			return 0, fmt.Errorf("a stream gave no token within %s", trialTimeout)
-		}
-		openCount := 0
-		for _, request := range l.running {
-			if !request.hasEnded.Load() {
-				openCount++
-			}
-		}
-		serverSlots = max(serverSlots, openCount)
-	}
-	l.requests.Wait()
-	b.driver.Update(func(protocol.Time, *core.Host) { b.serverSlots = serverSlots })
-
-	unaryContext, closeUnary := context.WithCancel(ctx)
-	for range slotCount {
-		l.startRequest(unaryContext, false)
-	}
-	sleep(ctx, 2*l.profile.probeTime+cancelDelayMargin)
-	closeUnary()
-	start := time.Now()
-	_, err := b.sendUnaryProbe(ctx, l.profile)
-	return (max(time.Since(start)-l.profile.probeTime, 0) + cancelDelayMargin).Round(time.Millisecond), err
-}
-
 // load is the requests of one measurement.
 type load struct {
 	backend  *Backend
@@ -144,6 +103,8 @@ type load struct {
 	// started receives each stream at its first token, or at its end if it has none.
 	started chan *loadRequest
 	running []*loadRequest
+	// ended is closed after the measurement.
+	ended <-chan struct{}
 	// firstTokenTime is the latency of the first stream, on an idle server.
 	firstTokenTime time.Duration
 	// tokenTime is a stream's mean time between tokens, as a time.Duration.
@@ -159,19 +120,21 @@ type loadRequest struct {
 func (l *load) startRequest(ctx context.Context, isStream bool) *loadRequest {
 	ctx, cancel := context.WithCancel(ctx)
 	request := &loadRequest{close: cancel, maxTokens: loadUnaryTokens}
-	if isStream && l.profile.progress == progressOllama {
-		request.maxTokens = shortStreamTokens
-	} else if isStream {
+	if isStream {
 		request.maxTokens = loadStreamTokens
 	}
 	probe := l.backend.buildProbe(l.profile, request.maxTokens, probeFields{"stream": isStream})
 	reportStart := sync.OnceFunc(func() {
-		if isStream {
+		if !isStream {
+			return
+		}
+		// The event loop calls this, and must not wait for the measurement.
+		l.requests.Go(func() {
 			select {
 			case l.started <- request:
-			case <-ctx.Done():
+			case <-l.ended:
 			}
-		}
+		})
 	})
 	l.requests.Go(func() {
 		defer cancel()
@@ -189,22 +152,19 @@ func (l *load) startRequest(ctx context.Context, isStream bool) *loadRequest {
 
 // sendRequest returns at the end of the response, and reports whether the server refused the request as overloaded.
 func (l *load) sendRequest(ctx context.Context, probe message, reportStart func()) (isRefused bool) {
+	handleBody := func([]byte) error { return nil }
+	if probe.isStream {
+		handleBody = l.newScanner(reportStart).scanInput
+	}
 	// A request that fails has ended, which is all that the measurement needs to know.
-	_ = l.backend.client.exchangeMessage(ctx, probe, func(response *http.Response) error {
-		isRefused = isOverloadStatus(response.StatusCode)
-		if probe.isStream {
-			return l.readStream(response.Body, reportStart)
-		}
-		_, err := io.Copy(io.Discard, response.Body)
-		return err
-	})
-	return isRefused
+	status, _ := l.backend.client.exchangeMessage(ctx, probe, handleBody)
+	return isOverloadStatus(status)
 }
 
-func (l *load) readStream(stream io.Reader, reportStart func()) error {
+func (l *load) newScanner(reportStart func()) *eventScanner {
 	var firstToken time.Time
 	var tokenCount int64
-	return scanEvents(stream, maxReplyBytes, func(data []byte) error {
+	return &eventScanner{maxEventBytes: maxReplyBytes, handler: eventFunc(func(data []byte) error {
 		d, err := parseDocument(data)
 		_, estimate, _ := readChoice(d.choices.Get("0"))
 		switch {
@@ -217,7 +177,7 @@ func (l *load) readStream(stream io.Reader, reportStart func()) error {
 			l.tokenTime.Store(int64(time.Since(firstToken)) / tokenCount)
 		}
 		return err
-	}, func() {})
+	})}
 }
 
 // waitForToken waits until one more stream runs, and reports whether one does.

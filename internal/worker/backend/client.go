@@ -1,158 +1,89 @@
 package backend
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"net"
-	"net/http"
 	"net/url"
-	"slices"
-	"sync"
 	"time"
+
+	"github.com/floorguard/floorguard/internal/net/eventloop"
+	"github.com/floorguard/floorguard/internal/worker/backend/httpclient"
 )
 
 const (
-	// idleConnectionTimeout is well below a server's keep-alive timeout (5 s in vLLM). A request is
-	// never resent, so it must not be written to a connection that the server is closing.
-	idleConnectionTimeout = time.Second
-	// connectTimeoutFactor times ProbeTimeout bounds the TCP and the TLS handshake each.
+	// connectTimeoutFactor times ProbeTimeout bounds the TCP and TLS handshakes.
 	connectTimeoutFactor = 2
+	// maxReplyBytes bounds the response to one of the agent's own requests; /metrics is the largest.
+	maxReplyBytes = 8 << 20
 )
 
-// errNotSent marks an error before which no byte of the request was written.
-var errNotSent = errors.New("cannot connect")
+// ollamaStreamEnd is written just before a stream of Ollama is closed.
+//
+// When Ollama's HTTP server reads the end of the connection, its handler returns. The goroutine that generates may by then
+// be sending the next token on an unbuffered channel, where it blocks for good and keeps its slot. After an empty
+// line, which HTTP allows between requests, the server reads no further. It learns of the close from a failed write
+// instead, which cancels that goroutine while the handler still receives.
+var ollamaStreamEnd = []byte("\r\n")
 
-// client sends each request at most once. It pools connections itself, because http.Transport reuses
-// one after an error response, and uvicorn closes such a connection without announcing it.
-type client struct {
-	transport                *http.Transport
-	rootURL, scheme, address string
-	workerName, apiKey       string
-
-	mutex sync.Mutex
-	idle  []idleConnection // oldest first
-}
-
-type idleConnection struct {
-	*http.ClientConn
-	since time.Time
-}
+// client is the HTTP client, with blocking calls for the agent's own requests.
+type client struct{ *httpclient.Client }
 
 // message is a POST request, or a GET request if body is nil.
 type message struct {
-	path   string
-	body   []byte
-	header http.Header // may be nil
+	path         string
+	header, body []byte
 	// isStream closes the connection afterwards, which llama.cpp does without announcing it.
 	isStream bool
+	// lastBytes are written if the request is closed before its end.
+	lastBytes []byte
 }
 
-// newClient requires a valid config. The client follows no redirect and ignores proxy variables.
-func newClient(config *Config, workerName string) *client {
-	connectTimeout := connectTimeoutFactor * config.ProbeTimeout
-	transport := &http.Transport{
-		Protocols:           new(http.Protocols),
-		DisableCompression:  true,
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSHandshakeTimeout: connectTimeout,
+// newClient requires a valid config.
+func newClient(config *Config, workerName string, loop *eventloop.Loop) client {
+	root, _ := url.Parse(config.getRootURL())
+	header := httpclient.AppendHeader(nil, "Floorguard-Worker", workerName)
+	header = httpclient.AppendHeader(header, "User-Agent", "floorguard")
+	if config.APIKey != "" {
+		header = httpclient.AppendHeader(header, "Authorization", "Bearer "+config.APIKey)
 	}
-	transport.Protocols.SetHTTP1(true)
-	root, _ := url.Parse(config.URL)
-	return &client{
-		transport:  transport,
-		rootURL:    config.getRootURL(),
-		scheme:     root.Scheme,
-		address:    net.JoinHostPort(root.Hostname(), cmp.Or(root.Port(), defaultPorts[root.Scheme])),
-		workerName: workerName,
-		apiKey:     config.APIKey,
-	}
+	return client{httpclient.New(httpclient.Config{
+		Root: root, Header: header, ConnectTimeout: connectTimeoutFactor * config.ProbeTimeout,
+	}, loop)}
 }
 
-var defaultPorts = map[string]string{"http": "80", "https": "443"}
+func (c client) sendMessage(x *httpclient.Exchange, m *message, handler httpclient.Handler) {
+	c.Send(x, httpclient.Request{Path: m.path, Header: m.header, Body: m.body, ClosesConnection: m.isStream}, handler)
+}
 
-// exchangeMessage sends m, and returns the error of the transport or of readResponse.
-func (c *client) exchangeMessage(ctx context.Context, m message, readResponse func(*http.Response) error) error {
-	method, body := http.MethodGet, io.Reader(nil)
-	if m.body != nil {
-		method, body = http.MethodPost, bytes.NewReader(m.body)
-	}
-	request, err := http.NewRequestWithContext(ctx, method, c.rootURL+m.path, body)
-	if err != nil {
-		return err
-	}
-	if m.header != nil {
-		request.Header = m.header
-	}
-	if m.body != nil {
-		request.Header.Set("Content-Type", "application/json")
-	}
-	request.Header.Set("Floorguard-Worker", c.workerName)
-	if c.apiKey != "" {
-		request.Header.Set("Authorization", "Bearer "+c.apiKey)
-	}
-	request.Close = m.isStream
+// waitingHandler is the httpclient.Handler of a blocking call.
+type waitingHandler struct {
+	status     int
+	handleBody func([]byte) error
+	ended      chan error
+}
 
-	connection, err := c.acquireConnection(ctx)
-	if err != nil {
-		return fmt.Errorf("%w: %w", errNotSent, err)
-	}
-	response, err := connection.RoundTrip(request)
-	if err != nil {
-		_ = connection.Close()
-		return err
-	}
-	err = readResponse(response)
-	_ = response.Body.Close()
-	if err != nil || response.StatusCode != http.StatusOK || response.Close || m.isStream {
-		_ = connection.Close()
-		return err
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.idle = append(c.idle, idleConnection{connection, time.Now()})
+func (h *waitingHandler) HandleHead(head httpclient.Head) error {
+	h.status = head.Status
 	return nil
 }
 
-func (c *client) acquireConnection(ctx context.Context) (*http.ClientConn, error) {
-	c.closeIdleConnections(idleConnectionTimeout)
-	for connection := c.popIdleConnection(); connection != nil; connection = c.popIdleConnection() {
-		// Reserve fails if the server has closed the connection.
-		if connection.Reserve() == nil {
-			return connection, nil
-		}
-		_ = connection.Close()
-	}
-	return c.transport.NewClientConn(ctx, c.scheme, c.address)
-}
+func (h *waitingHandler) HandleBody(data []byte) error { return h.handleBody(data) }
+func (h *waitingHandler) HandleEnd(err error)          { h.ended <- err }
 
-func (c *client) popIdleConnection() *http.ClientConn {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.idle) == 0 {
-		return nil
+// exchangeMessage sends m and waits for the end of its response or of ctx. handleBody must not block.
+func (c client) exchangeMessage(ctx context.Context, m message, handleBody func([]byte) error) (status int, err error) {
+	var x httpclient.Exchange
+	handler := &waitingHandler{handleBody: handleBody, ended: make(chan error, 1)}
+	c.sendMessage(&x, &m, handler)
+	select {
+	case err = <-handler.ended:
+	case <-ctx.Done():
+		c.Close(&x, m.lastBytes)
+		<-handler.ended
+		err = ctx.Err()
 	}
-	connection := c.idle[len(c.idle)-1].ClientConn
-	c.idle = c.idle[:len(c.idle)-1]
-	return connection
+	return handler.status, err
 }
-
-func (c *client) closeIdleConnections(minIdleTime time.Duration) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	closedCount := 0
-	for closedCount < len(c.idle) && time.Since(c.idle[closedCount].since) >= minIdleTime {
-		_ = c.idle[closedCount].Close()
-		closedCount++
-	}
-	c.idle = slices.Delete(c.idle, 0, closedCount)
-}
-
-// maxReplyBytes bounds the response to one of the agent's own requests; /metrics is the largest.
-const maxReplyBytes = 8 << 20
 
 // reply is the response to one of the agent's own requests.
 type reply struct {
@@ -160,16 +91,20 @@ type reply struct {
 	body   []byte
 }
 
-func (c *client) fetchReply(ctx context.Context, m message, timeout time.Duration) (result reply, err error) {
+func (c client) fetchReply(ctx context.Context, m message, timeout time.Duration) (result reply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err = c.exchangeMessage(ctx, m, func(response *http.Response) (err error) {
-		result.status = response.StatusCode
-		result.body, err = io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
-		return err
+	result.status, err = c.exchangeMessage(ctx, m, func(data []byte) error {
+		result.body = appendLimited(result.body, data, maxReplyBytes)
+		return nil
 	})
 	if err != nil {
 		return reply{}, fmt.Errorf("%s: %w", m.path, err)
 	}
 	return result, nil
+}
+
+// appendLimited drops the part of data that would make buffer longer than maxBytes.
+func appendLimited(buffer, data []byte, maxBytes int) []byte {
+	return append(buffer, data[:min(len(data), maxBytes-len(buffer))]...)
 }

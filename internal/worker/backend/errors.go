@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/floorguard/floorguard/internal/worker/backend/httpclient"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
@@ -41,8 +43,7 @@ func isOverloadStatus(status int) bool {
 }
 
 // parseRetryAfter returns the hint of a response, or 0.
-func parseRetryAfter(header http.Header) time.Duration {
-	text := header.Get("Retry-After")
+func parseRetryAfter(text string) time.Duration {
 	if date, err := http.ParseTime(text); err == nil {
 		return min(max(time.Until(date), 0), maxRetryAfter)
 	}
@@ -55,7 +56,7 @@ func parseRetryAfter(header http.Header) time.Duration {
 // parseEmbeddedError describes an error within a response with status 200. vLLM, SGLang and
 // llama.cpp give the status as the code, TGI as http_status_code, and others give only a type.
 func parseEmbeddedError(body []byte) *serverError {
-	embedded := &serverError{status: http.StatusInternalServerError, body: body}
+	embedded := &serverError{status: http.StatusInternalServerError, body: bytes.Clone(body)}
 	if !json.Valid(body) {
 		return embedded
 	}
@@ -77,7 +78,7 @@ func parseEmbeddedError(body []byte) *serverError {
 func (b *Backend) describeFailure(err error) core.Completion {
 	completion := core.Completion{Failed: true, IsOutputTooLarge: errors.Is(err, errOutputTooLarge)}
 	reported, _ := errors.AsType[*serverError](err)
-	if errors.Is(err, errNotSent) {
+	if errors.Is(err, httpclient.ErrNotSent) {
 		reported = &serverError{
 			status:    http.StatusServiceUnavailable,
 			body:      []byte(`{"message":"the model server is unreachable","type":"server_error"}`),

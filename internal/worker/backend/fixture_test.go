@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/floorguard/floorguard/internal/net/eventloop"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/workertest"
@@ -40,6 +41,13 @@ func (f *fixture) Update(change func(protocol.Time, *core.Host)) {
 	change(protocol.Time(1).Add(time.Since(f.epoch)), f.host)
 }
 
+func startLoop(t *testing.T) *eventloop.Loop {
+	loop, err := eventloop.New(0)
+	require.NoError(t, err)
+	go loop.Run(t.Context(), func() time.Duration { return time.Hour })
+	return loop
+}
+
 // startFixture returns once the worker is healthy.
 func startFixture(t *testing.T, config Config, slots uint32, cancelDelay time.Duration) *fixture {
 	require.NoError(t, config.Validate())
@@ -50,8 +58,15 @@ func startFixture(t *testing.T, config Config, slots uint32, cancelDelay time.Du
 		host:     workertest.NewHost(core.DefaultLimits()),
 		replies:  workertest.NewReplies(),
 	}
-	f.backend = New(config, f, protocol.Registration{Name: "w", Model: "m", Slots: slots, CancelDelay: cancelDelay},
-		testMaxOutputBytes, &f.records, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	f.backend = New(
+		config,
+		f,
+		startLoop(t),
+		protocol.Registration{Name: "w", Model: "m", Slots: slots, CancelDelay: cancelDelay},
+		testMaxOutputBytes,
+		&f.records,
+		slog.New(slog.NewTextHandler(t.Output(), nil)),
+	)
 	ctx, cancel := context.WithCancel(context.Background())
 	var monitor sync.WaitGroup
 	monitor.Go(func() { f.backend.Monitor(ctx) })

@@ -11,6 +11,7 @@ import (
 	"unicode"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/backend/httpclient"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
@@ -68,11 +69,12 @@ func (b *Backend) Monitor(ctx context.Context) {
 	loops.Go(func() { b.runProbes(ctx) })
 	for sleep(ctx, min(b.config.HealthInterval, b.config.StallTimeout/4)) {
 		b.driver.Update(b.checkTimeouts)
+		b.client.CloseIdleConnections(httpclient.IdleTimeout)
 	}
 	loops.Wait()
 	b.driver.Update(func(now protocol.Time, host *core.Host) { b.abortCalls(now, host, protocol.CodeWorkerLost) })
 	b.requests.Wait()
-	b.client.closeIdleConnections(0)
+	b.client.CloseIdleConnections(0)
 }
 
 // removeCall reports whether the ended call's slot must pass to a probe. On a
@@ -187,7 +189,7 @@ func (b *Backend) closeOverdueCall(now protocol.Time) {
 			return
 		}
 		timeout := b.config.HangTimeout
-		if c.contentEventCount == 0 || c.hasTools.Load() {
+		if c.contentEventCount == 0 || c.getRequest().hasTools {
 			if c.job.Size.MaxTokens == 0 && c.job.Endpoint != protocol.EndpointEmbeddings {
 				continue
 			}
@@ -204,7 +206,7 @@ func (b *Backend) closeOverdueCall(now protocol.Time) {
 	}
 	if overdue != nil {
 		b.logger.Warn("failing an overdue request, to probe the backend in its slot")
-		overdue.closeRequest(now)
+		b.closeCall(now, overdue)
 	}
 }
 
@@ -250,7 +252,7 @@ func (b *Backend) abortCalls(now protocol.Time, host *core.Host, cause protocol.
 	host.SetAvailable(now, b.worker, false)
 	host.AbortJobs(now, b.worker, cause)
 	for c := range b.calls {
-		c.close()
+		b.client.Close(&c.exchange, c.getRequest().lastBytes)
 	}
 }
 

@@ -81,7 +81,7 @@ func (b *Backend) failLongPrompts(now protocol.Time) {
 			b.logger.Warn("failing a request whose prompt may block the backend", "prompt_tokens", c.job.Size.PromptTokens)
 			b.promptsFailedAt = now
 			c.isPromptTooLong = true
-			c.closeRequest(now)
+			b.closeCall(now, c)
 		}
 	}
 }

@@ -152,8 +152,6 @@ func (b *Backend) sendProbe(ctx context.Context, probe message) ([]byte, error) 
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	defer cancel()
-	repeated := probe
-	repeated.header = probe.header.Clone()
 	requests.Go(func() {
 		result, err := b.client.fetchReply(ctx, probe, max(maxLoadTime, b.config.LoadTimeout))
 		answers <- answer{result, err}
@@ -163,7 +161,7 @@ func (b *Backend) sendProbe(ctx context.Context, probe message) ([]byte, error) 
 			if b.hasCalls() {
 				continue
 			}
-			result, err := b.client.fetchReply(ctx, repeated, b.config.ProbeTimeout)
+			result, err := b.client.fetchReply(ctx, probe, b.config.ProbeTimeout)
 			if !errors.Is(err, context.DeadlineExceeded) && !isOverloadStatus(result.status) {
 				answers <- answer{result, err}
 				return

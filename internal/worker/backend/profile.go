@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/backend/httpclient"
 )
 
 const (
@@ -49,6 +50,16 @@ func (p *profile) getLimitField(endpoint protocol.Endpoint) string {
 	return maxTokensField
 }
 
+// getStreamEnd returns what must be written before a stream is closed, or nil.
+func (p *profile) getStreamEnd() []byte {
+	if p.progress == progressOllama {
+		return ollamaStreamEnd
+	}
+	return nil
+}
+
+var probeHeader = httpclient.AppendHeader(nil, "Floorguard-Probe", "1")
+
 // probeFields are the fields of one of the agent's own inference requests.
 type probeFields map[string]any
 
@@ -68,12 +79,16 @@ func (b *Backend) buildProbe(p *profile, maxTokens int, extra probeFields) messa
 	}
 	maps.Copy(fields, extra)
 	body, _ := encodeJSON(fields) // Strings, numbers and booleans always encode.
-	return message{
+	probe := message{
 		path:     protocol.EndpointPaths[p.endpoint],
 		body:     body,
-		header:   http.Header{"Floorguard-Probe": {"1"}},
+		header:   probeHeader,
 		isStream: fields["stream"] == true,
 	}
+	if probe.isStream {
+		probe.lastBytes = p.getStreamEnd()
+	}
+	return probe
 }
 
 func (b *Backend) getServerModel() string { return cmp.Or(b.config.Model, b.worker.Model) }
@@ -190,13 +205,14 @@ func (b *Backend) learnStreamOptions(ctx context.Context, p *profile) error {
 
 // hasUsageBeforeFinish reports whether a stream has token counts in an event of an unfinished choice.
 func hasUsageBeforeFinish(stream []byte) (hasUsage bool) {
-	// A malformed stream shows nothing, and tenants' streams will report their own errors.
-	_ = scanEvents(bytes.NewReader(stream), maxReplyBytes, func(data []byte) error {
+	scanner := eventScanner{maxEventBytes: maxReplyBytes, handler: eventFunc(func(data []byte) error {
 		d, err := parseDocument(data)
 		choice := d.choices.Get("0")
 		isUnfinished := choice.IsObject() && choice.Get("finish_reason").Str == ""
 		hasUsage = hasUsage || isUnfinished && readCount(d.usage, "prompt_tokens") > 0
 		return err
-	}, func() {})
+	})}
+	// A malformed stream shows nothing, and tenants' streams will report their own errors.
+	_ = scanner.scanInput(stream)
 	return hasUsage
 }

@@ -1,50 +1,107 @@
 package backend
 
 import (
-	"bytes"
 	"cmp"
-	"context"
-	"encoding/json"
 	"errors"
-	"io"
+	"net"
 	"net/http"
 	"time"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/backend/httpclient"
 	"github.com/floorguard/floorguard/internal/worker/core"
-	"github.com/floorguard/floorguard/internal/worker/executionlog"
 )
 
 // streamTrailerTimeout bounds the wait for the end of a response after [DONE], so that the server sees no disconnect.
 const streamTrailerTimeout = 20 * time.Millisecond
 
-// relay passes the server's response to one call on to its job.
+// relay passes the server's response to one call on to its job. It implements httpclient.Handler.
 type relay struct {
 	backend *Backend
 	call    *call
 	request *rewrittenRequest
+	head    httpclient.Head
 	counter tokenCounter
-	// model is the JSON string that replaces the server's name of the model, or "".
-	model string
+	scanner eventScanner
 	// assembler is set if the job is unary and the server answers with a stream.
 	assembler *unaryAssembler
-	// body is the response of a unary job.
+	// body is a unary response, or the start of an error response.
 	body []byte
 	// firstToken is core.Completion.FirstToken.
 	firstToken time.Duration
 	// event is a reused buffer. usageEvent is the stream's last event without choices that had usage.
 	event, usageEvent []byte
+	// trailerTimer is set from [DONE] on.
+	trailerTimer *time.Timer
 }
 
-// forwardRequest runs the call's HTTP request. After a failure, the completion still has the tokens so far.
-func (b *Backend) forwardRequest(ctx context.Context, c *call, request *rewrittenRequest) (completion core.Completion) {
-	r := &relay{backend: b, call: c, request: request, counter: tokenCounter{request: request}}
-	if b.config.Model != "" {
-		r.model = string(executionlog.AppendJSONString(nil, b.worker.Model))
+func (r *relay) HandleHead(head httpclient.Head) error {
+	r.head = head
+	maxBytes := r.backend.maxOutputBytes
+	switch {
+	case head.Status != http.StatusOK:
+	case r.request.isStream:
+		r.scanner = eventScanner{handler: r, maxEventBytes: maxBytes}
+		if !r.call.job.Stream {
+			r.assembler = newUnaryAssembler(r.call.job.Endpoint, maxBytes)
+		}
+	case head.ContentLength > maxBytes:
+		return errOutputTooLarge
+	case head.ContentLength > 0:
+		r.body = make([]byte, 0, head.ContentLength)
 	}
-	err := b.client.exchangeMessage(ctx, request.message, r.readResponse)
+	return nil
+}
+
+func (r *relay) HandleBody(data []byte) error {
+	switch {
+	case r.head.Status != http.StatusOK:
+		r.body = appendLimited(r.body, data, maxErrorBytes)
+		if len(r.body) == maxErrorBytes {
+			return errOutputTooLarge
+		}
+	case r.request.isStream:
+		err := r.scanner.scanInput(data)
+		if r.scanner.isDone && r.trailerTimer == nil {
+			r.trailerTimer = time.AfterFunc(streamTrailerTimeout, func() { r.backend.client.Close(&r.call.exchange, nil) })
+		}
+		return err
+	case len(r.body)+len(data) > r.backend.maxOutputBytes:
+		return errOutputTooLarge
+	default:
+		r.body = append(r.body, data...)
+	}
+	return nil
+}
+
+func (r *relay) HandleEnd(err error) {
+	byteCount := len(r.body)
+	if r.assembler != nil {
+		byteCount = r.assembler.byteCount
+	}
+	if !r.counter.hasPromptCount {
+		byteCount += len(r.request.body)
+	}
+	if byteCount > maxInlineBytes {
+		go func() { r.backend.endCall(r.call, r.buildCompletion(err)) }()
+	} else {
+		r.backend.endCall(r.call, r.buildCompletion(err))
+	}
+}
+
+// buildCompletion takes the error that ended the exchange. After a failure, the completion still has the tokens so far.
+func (r *relay) buildCompletion(err error) (completion core.Completion) {
+	b, job := r.backend, r.call.job
+	switch status := r.head.Status; {
+	case status == 0:
+	case status != http.StatusOK:
+		// A truncated error body is still the best description available.
+		err = &serverError{status, r.body, isOverloadStatus(status), parseRetryAfter(r.head.RetryAfter)}
+	case r.request.isStream && (err == nil || r.scanner.isDone):
+		err = r.finishStream()
+	case err == nil:
+		err = r.finishUnary()
+	}
 	if err == nil {
 		completion = core.Completion{Body: r.body, FirstToken: r.firstToken}
 	} else {
@@ -53,82 +110,54 @@ func (b *Backend) forwardRequest(ctx context.Context, c *call, request *rewritte
 	if completion.BackendStatus != 0 {
 		return completion
 	}
-	if err != nil && ctx.Err() == nil {
-		b.logger.Warn("backend request failed", "ticket", string(c.job.Ticket.AppendText(nil, c.job.Shard)), "error", err)
+	if err != nil && !errors.Is(err, net.ErrClosed) {
+		b.logger.Warn("backend request failed", "ticket", string(job.Ticket.AppendText(nil, job.Shard)), "error", err)
 	}
 	completion.Tokens = r.counter.getTokens()
 	if !r.counter.hasPromptCount {
-		completion.Tokens.Prompt = min(estimatePromptTokens(request), c.job.Size.PromptTokens)
+		completion.Tokens.Prompt = min(estimatePromptTokens(r.request), job.Size.PromptTokens)
 	}
 	return completion
 }
 
-func (r *relay) readResponse(response *http.Response) error {
-	switch status := response.StatusCode; {
-	case status != http.StatusOK:
-		// A truncated error body is still the best description available.
-		body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-		return &serverError{status, body, isOverloadStatus(status), parseRetryAfter(response.Header)}
-	case r.request.isStream:
-		return r.readStream(response.Body)
-	default:
-		return r.readUnary(response)
-	}
-}
-
-func (r *relay) readUnary(response *http.Response) error {
-	maxBytes := int64(r.backend.maxOutputBytes)
-	if response.ContentLength > maxBytes {
-		return errOutputTooLarge
-	}
-	body := bytes.NewBuffer(make([]byte, 0, response.ContentLength+bytes.MinRead+1))
-	byteCount, err := body.ReadFrom(io.LimitReader(response.Body, maxBytes+1))
-	if err != nil {
-		return err
-	}
-	if byteCount > maxBytes {
-		return errOutputTooLarge
-	}
-	d, err := parseDocument(body.Bytes())
+func (r *relay) finishUnary() error {
+	d, err := parseDocument(r.body)
 	if err != nil {
 		return err
 	}
 	if _, err := r.counter.addDocument(&d); err != nil {
 		return err
 	}
-	r.body = body.Bytes()
-	if r.model != "" {
-		r.body = d.appendEdited(r.body[:0], edits{model: r.model})
+	if model := r.backend.publicModelJSON; model != "" {
+		r.body = d.appendEdited(make([]byte, 0, len(r.body)+len(model)), edits{model: model})
 	}
 	return nil
 }
 
-func (r *relay) readStream(stream io.Reader) (err error) {
-	if !r.call.job.Stream {
-		r.assembler = newUnaryAssembler(r.call.job.Endpoint, r.backend.maxOutputBytes)
+func (r *relay) finishStream() (err error) {
+	if r.trailerTimer != nil {
+		r.trailerTimer.Stop()
 	}
-	if err := scanEvents(stream, r.backend.maxOutputBytes, r.relayEvent, r.relayComment); err != nil {
+	if err := r.scanner.scanEnd(); err != nil {
 		return err
 	}
 	if len(r.usageEvent) > 0 && !r.request.hidesUsage {
 		r.emitEvent(r.usageEvent, false)
 	}
-	defer time.AfterFunc(streamTrailerTimeout, r.call.close).Stop()
-	_, _ = io.Copy(io.Discard, stream)
 	if r.assembler != nil {
 		r.body, err = r.assembler.encodeResponse()
 	}
 	return err
 }
 
-// relayComment keeps the client's connection alive. A comment is no progress: a server's front end writes it.
-func (r *relay) relayComment() {
+// handleComment keeps the client's connection alive. A comment is no progress: a server's front end writes it.
+func (r *relay) handleComment() {
 	if r.assembler == nil {
 		r.emitEvent([]byte(": keep-alive\n\n"), false)
 	}
 }
 
-func (r *relay) relayEvent(data []byte) error {
+func (r *relay) handleEvent(data []byte) error {
 	d, err := parseDocument(data)
 	if err != nil {
 		return err
@@ -144,7 +173,7 @@ func (r *relay) relayEvent(data []byte) error {
 		return err
 	}
 	changes := edits{
-		model:       r.model,
+		model:       r.backend.publicModelJSON,
 		dropUsage:   summary.choiceCount > 0 && r.request.hidesEventUsage,
 		dropTimings: summary.hasContent && r.request.hidesEventTimings && !d.usage.IsObject(),
 	}
@@ -174,6 +203,7 @@ func (r *relay) emitEvent(event []byte, hasContent bool) {
 			r.backend.lastProgress = now
 			r.firstToken = cmp.Or(r.firstToken, max(now.Sub(c.start), time.Microsecond))
 			c.contentEventCount++
+			c.lastContent = now
 		}
 		switch {
 		case r.assembler != nil:
@@ -184,69 +214,4 @@ func (r *relay) emitEvent(event []byte, hasContent bool) {
 			host.EmitMetadata(now, c.job, event)
 		}
 	})
-}
-
-// document is a unary response or one event. Its members are located in one pass and not decoded.
-type document struct {
-	object, choices, usage, timings gjson.Result
-	// isPromptProgress marks an event with which llama.cpp reports a batch of the prompt.
-	isPromptProgress bool
-}
-
-// parseDocument requires a JSON object that reports no error. The result does not refer to data.
-func parseDocument(data []byte) (d document, err error) {
-	d.object = gjson.ParseBytes(data)
-	// Unlike gjson.Valid, json.Valid limits the nesting depth.
-	if !json.Valid(data) || !d.object.IsObject() {
-		return d, errors.New("the server's output is not a JSON object")
-	}
-	isError := false
-	for key, value := range d.object.ForEach {
-		switch key.Str {
-		case "choices":
-			d.choices = value
-		case "usage":
-			d.usage = value
-		case "timings":
-			d.timings = value
-		case "prompt_progress":
-			d.isPromptProgress = true
-		case "error":
-			isError = isError || value.Type != gjson.Null
-		case "object":
-			isError = isError || value.Str == "error"
-		}
-	}
-	if isError {
-		return d, parseEmbeddedError(bytes.Clone(data))
-	}
-	return d, nil
-}
-
-// edits are changes to the members of a document. model and usage are JSON values, or "" for no change.
-type edits struct {
-	model, usage           string
-	dropUsage, dropTimings bool
-}
-
-func (d *document) appendEdited(output []byte, changes edits) []byte {
-	if changes == (edits{}) {
-		return append(output, d.object.Raw...)
-	}
-	output = append(output, '{')
-	separator := ""
-	for key, value := range d.object.ForEach {
-		switch {
-		case key.Str == "usage" && changes.dropUsage, key.Str == "timings" && changes.dropTimings:
-			continue
-		case key.Str == "usage":
-			value.Raw = cmp.Or(changes.usage, value.Raw)
-		case key.Str == "model":
-			value.Raw = cmp.Or(changes.model, value.Raw)
-		}
-		output = append(append(output, separator...), key.Raw...)
-		output = append(append(output, ':'), value.Raw...)
-		separator = ","
-	}
-	return append(output, '}')
 }

@@ -21,8 +21,8 @@ var plainFields = []string{
 }
 
 func (o jsonObject) isPlain() bool {
-	for key := range o {
-		if !slices.Contains(plainFields, key) {
+	for _, member := range o {
+		if !slices.Contains(plainFields, member.name) {
 			return false
 		}
 	}

@@ -1,0 +1,156 @@
+package backend
+
+import (
+	"bytes"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/backend/httpclient"
+	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/executionlog"
+)
+
+const (
+	// maxInlineBytes is the largest body that is parsed on the event loop, where that takes about as long as a wake-up.
+	maxInlineBytes = 32 << 10
+	// bufferingSilence is the silence after which a stream with tools counts as buffered by the server.
+	bufferingSilence = 250 * time.Millisecond
+)
+
+// call is the HTTP request of one job.
+type call struct {
+	job *core.Job
+	// id is set only with a recorder.
+	id    []byte
+	start protocol.Time
+	// request is complete, and immutable, once isRewritten is set.
+	request     rewrittenRequest
+	isRewritten atomic.Bool
+	exchange    httpclient.Exchange
+	relay       relay
+
+	// The driver protects the fields below.
+
+	// closedAt is when the agent closed the request, or 0.
+	closedAt    protocol.Time
+	isCancelled bool
+	// isPromptTooLong says that failLongPrompts closed the request.
+	isPromptTooLong bool
+	// firstToken is the time from start to the first generated content, or 0.
+	firstToken time.Duration
+	// contentEventCount counts the events with generated content, and lastContent is the time of the latest.
+	contentEventCount uint32
+	lastContent       protocol.Time
+}
+
+// getRequest returns an empty request while a large one is being rewritten.
+func (c *call) getRequest() *rewrittenRequest {
+	if !c.isRewritten.Load() {
+		return new(rewrittenRequest)
+	}
+	return &c.request
+}
+
+// Start implements core.Executor.
+func (b *Backend) Start(now protocol.Time, job *core.Job, body []byte) {
+	c := &call{job: job, start: now}
+	if len(b.calls) == 0 {
+		b.busySince = now
+	}
+	job.Execution = c
+	b.calls[c] = struct{}{}
+	b.requests.Add(1)
+	if len(body) > maxInlineBytes {
+		go b.sendCall(c, bytes.Clone(body))
+	} else {
+		b.sendCall(c, body)
+	}
+}
+
+// sendCall neither blocks nor uses the driver.
+func (b *Backend) sendCall(c *call, body []byte) {
+	var err error
+	c.request, err = b.rewriteRequest(b.profile.Load(), c.job, body)
+	c.isRewritten.Store(true)
+	if b.recorder != nil {
+		c.id = []byte(uuid.NewString())
+		b.recorder.RecordStart(executionlog.Start{Worker: b.worker.Name, Slots: b.worker.Slots, Execution: c.id,
+			User: c.request.user, Shard: c.job.Shard, Ticket: c.job.Ticket, Time: c.start})
+	}
+	if err != nil {
+		errorBody := b.normalizeError([]byte(err.Error()), http.StatusBadRequest)
+		go b.endCall(c, core.Completion{BackendStatus: http.StatusBadRequest, Body: errorBody})
+		return
+	}
+	c.relay = relay{backend: b, call: c, request: &c.request, counter: tokenCounter{request: &c.request}}
+	b.client.sendMessage(&c.exchange, &c.request.message, &c.relay)
+}
+
+// Cancel implements core.Executor. It closes the request if that stops the server.
+// Otherwise the response is read to its end, so that the slot stays occupied.
+func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
+	c := job.Execution.(*call)
+	c.isCancelled = true
+	if b.worker.CancelDelay >= 0 && !c.getRequest().ignoresClose {
+		b.closeCall(now, c)
+	}
+}
+
+func (b *Backend) closeCall(now protocol.Time, c *call) {
+	c.closedAt = now
+	request := c.getRequest()
+	if request.hasTools && now.Sub(max(c.start, c.lastContent)) >= bufferingSilence {
+		// The server writes nothing, so only the end of the connection stops it.
+		b.client.Close(&c.exchange, nil)
+	} else {
+		b.client.Close(&c.exchange, request.lastBytes)
+	}
+}
+
+// CountTokens implements core.Executor. It measures speed, so an event with several tokens counts as one.
+func (b *Backend) CountTokens(_ protocol.Time, job *core.Job) (count uint32, isVisible bool) {
+	c := job.Execution.(*call)
+	return c.contentEventCount, c.getRequest().isStream
+}
+
+// endCall completes the job. A closed connection does not prove that the server has stopped,
+// so the slot of a closed request stays occupied for CancelDelay.
+func (b *Backend) endCall(c *call, completion core.Completion) {
+	b.driver.Update(func(now protocol.Time, host *core.Host) {
+		remaining := c.closedAt.Add(b.worker.CancelDelay).Sub(now)
+		if completion.Failed && c.closedAt != 0 && remaining > 0 {
+			time.AfterFunc(remaining, func() { b.endCall(c, completion) })
+		} else {
+			b.completeCall(now, host, c, completion)
+		}
+	})
+}
+
+func (b *Backend) completeCall(now protocol.Time, host *core.Host, c *call, completion core.Completion) {
+	defer b.requests.Done()
+	if c.isPromptTooLong && completion.Failed {
+		completion.Body = b.normalizeError([]byte(errPromptTooLong.Error()), http.StatusBadGateway)
+	}
+	hasSucceeded := !completion.Failed && completion.BackendStatus == 0
+	if b.recorder != nil {
+		state := executionlog.Completed
+		if c.isCancelled {
+			state = executionlog.Cancelled
+		} else if !hasSucceeded {
+			state = executionlog.Failed
+		}
+		b.recorder.RecordEnd(executionlog.End{Worker: b.worker.Name, Execution: c.id, Time: now, State: state,
+			Tokens: completion.Tokens, FirstToken: c.firstToken, HealthyService: now.Sub(c.start)})
+	}
+	needsSlot := b.removeCall(now, c, hasSucceeded)
+	if needsSlot {
+		b.hasProbeSlot = true
+		host.CompleteAndReserveSlot(now, c.job, completion)
+	} else {
+		host.Complete(now, c.job, completion)
+	}
+}
