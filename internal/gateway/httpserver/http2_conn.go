@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -52,6 +53,8 @@ type http2Conn struct {
 	framer      *http2.Framer
 	// newStreams have a header, and have not been passed to the handler.
 	newStreams []*stream
+	// backlogCount is the counter that includes this connection, or nil.
+	backlogCount *atomic.Int64
 
 	// Conn.mutex protects the fields below.
 	streams      map[uint32]*stream
@@ -137,6 +140,7 @@ func (b frameBuffers) Write(frame []byte) (int, error) {
 
 // finishConnection closes a connection whose input has ended or is invalid.
 func (h *http2Conn) finishConnection() {
+	h.takeFrameShare()
 	h.mutex.Lock()
 	for _, s := range h.streams {
 		s.abortLocked()

@@ -10,8 +10,13 @@ import (
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 )
 
-// maxFramesPerRound keeps one connection's share of a round below a millisecond.
-const maxFramesPerRound = 256
+const (
+	// maxFramesPerRound keeps a connection's turn below a millisecond. The connections that have more
+	// to read share it, so that a flood on many of them does not lengthen the round for everyone.
+	maxFramesPerRound = 256
+	// minFramesPerTurn repays a turn's read and write.
+	minFramesPerTurn = 8
+)
 
 var frameReaderPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxHeaderBlockBytes) }}
 
@@ -25,7 +30,7 @@ func (h *http2Conn) serveFrames() (isDone bool) {
 	clock := h.socket.arrivals
 	clock.mayBeLate = clock.mayBeLate || !h.socket.HasRecentInput()
 	var err error
-	for frameCount := 0; frameCount < maxFramesPerRound && err == nil; frameCount++ {
+	for remaining := h.takeFrameShare(); remaining > 0 && err == nil; remaining-- {
 		err = h.readFrame()
 	}
 	isDone = err != nil && err != eventloop.ErrWouldBlock
@@ -39,6 +44,9 @@ func (h *http2Conn) serveFrames() (isDone bool) {
 
 	h.mutex.Lock()
 	h.isReading = false
+	if err == nil {
+		h.joinBacklogLocked()
+	}
 	if code, isInvalid := err.(http2.ConnectionError); isInvalid { //nolint:errorlint // It is never wrapped.
 		h.sendLastGoAwayLocked(http2.ErrCode(code))
 	}
@@ -54,6 +62,31 @@ func (h *http2Conn) serveFrames() (isDone bool) {
 		h.frames = nil
 	}
 	return isDone
+}
+
+// joinBacklogLocked counts a connection whose turn has left input unread. Reserved connections share only among themselves.
+func (h *http2Conn) joinBacklogLocked() {
+	h.backlogCount = &h.server.otherBacklogCount
+	if h.isReserved {
+		h.backlogCount = &h.server.reservedBacklogCount
+	}
+	h.backlogCount.Add(1)
+}
+
+// takeFrameShare reverses joinBacklogLocked, and returns the count of frames for this turn. An unreserved connection
+// whose last response was an error gets the least: a flood of refusals may stay below maxFramesPerRound on each.
+func (h *http2Conn) takeFrameShare() int {
+	connectionCount := 1
+	if h.backlogCount != nil {
+		connectionCount = int(h.backlogCount.Add(-1)) + 1
+		h.backlogCount = nil
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.failed && !h.isReserved {
+		return minFramesPerTurn
+	}
+	return max(maxFramesPerRound/connectionCount, minFramesPerTurn)
 }
 
 // bufferFrame buffers the next frame whole, with the CONTINUATION frames of a header block, because the framer cannot resume.

@@ -58,6 +58,8 @@ type stream struct {
 	// sentBytes counts the part of unsent that has left since writeDeadline was set.
 	sentBytes               int
 	isOutputEnded, isQueued bool
+	// isAnswered says that the whole response was sent before the input ended.
+	isAnswered bool
 }
 
 // newStream checks what RFC 9113 requires of a request beyond the framer's checks.
@@ -102,6 +104,9 @@ func (h *http2Conn) newStream(frame *http2.MetaHeadersFrame) (*stream, error) {
 func (s *stream) receiveLocked(data []byte, frameBytes int, isLast bool) error {
 	byteCount := s.receivedBytes + len(data)
 	switch {
+	case s.isAnswered && isLast:
+		s.closeLocked()
+		return nil
 	case s.isInputEnded:
 		return http2.StreamError{Code: http2.ErrCodeStreamClosed}
 	case frameBytes > s.receiveWindow:
@@ -347,7 +352,9 @@ func (s *stream) throttleBody(byteCount int) bool {
 }
 
 func (s *stream) checkTimeoutsLocked(now time.Duration) {
-	if s.inputChanged != nil && !s.isInputEnded && now > s.readDeadline {
+	if s.isAnswered && now > s.readDeadline {
+		s.resetLocked(http2.ErrCodeNo)
+	} else if s.inputChanged != nil && !s.isInputEnded && now > s.readDeadline {
 		s.hasTimedOut = true
 		s.wakeReaderLocked()
 	}

@@ -134,6 +134,7 @@ func (s *stream) writeHeadLocked(status int, headers []byte, byteCount int64, is
 		return
 	}
 	h := s.conn
+	h.failed = status >= http.StatusBadRequest
 	output := h.getOutputLocked()
 	start := len(*output)
 	frame := append(*output, make([]byte, frameHeaderBytes)...)
@@ -249,10 +250,13 @@ func (s *stream) addSendWindowLocked(byteCount int64) error {
 	return nil
 }
 
-// finishLocked closes a stream whose last frame is buffered, and stops the rest of a body that was not read.
+// finishLocked closes a stream whose last frame is buffered. If its client is still sending, a sweep resets
+// it instead: curl drops a response that arrives together with a reset.
 func (s *stream) finishLocked() {
-	if !s.isInputEnded {
-		_ = s.conn.framer.WriteRSTStream(s.id, http2.ErrCodeNo)
+	if s.isInputEnded {
+		s.closeLocked()
+	} else {
+		s.isAnswered = true
+		s.readDeadline = s.conn.server.getElapsed() + sweepInterval
 	}
-	s.closeLocked()
 }

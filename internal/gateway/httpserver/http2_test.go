@@ -283,6 +283,44 @@ func TestHTTP2RefusedStreamKeepsNoBody(t *testing.T) {
 	}, 10*time.Second, time.Millisecond)
 }
 
+func TestHTTP2UnreadBodyIsResetAfterItsResponse(t *testing.T) {
+	f, _ := startHTTP2Server(t, time.Minute)
+	c := f.connectHTTP2()
+	start := time.Now()
+	id := c.sendHeader("/unread", false)
+	require.Equal(t, "401 refused", c.readResult(id))
+	require.Equal(t, "NO_ERROR", c.readResult(id))
+	require.Greater(t, time.Since(start), sweepInterval/2)
+}
+
+func TestHTTP2BackloggedConnectionsShareARound(t *testing.T) {
+	f, handler := startHTTP2Server(t, time.Minute)
+	var clients []*frameClient
+	for range 7 {
+		clients = append(clients, f.connectHTTP2())
+	}
+	f.blockRounds.Lock()
+	f.Loop.RequestRound()
+	time.Sleep(20 * time.Millisecond)
+	for _, c := range clients {
+		for range MaxStreams {
+			c.sendHeader("/hold", true)
+		}
+	}
+	var roundCounts []int64
+	f.onRound = func() { roundCounts = append(roundCounts, handler.requestCount.Load()) }
+	f.blockRounds.Unlock()
+	require.Eventually(
+		t,
+		func() bool { return handler.requestCount.Load() == 7*(MaxStreams+1) },
+		time.Minute,
+		time.Millisecond,
+	)
+	f.blockRounds.Lock()
+	defer f.blockRounds.Unlock()
+	require.LessOrEqual(t, roundCounts[4]-roundCounts[3], int64(maxFramesPerRound))
+}
+
 func TestHTTP2ResetAndCloseAreDisconnects(t *testing.T) {
 	f, handler := startHTTP2Server(t, time.Minute)
 	c := f.connectHTTP2()

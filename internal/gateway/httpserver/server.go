@@ -75,6 +75,8 @@ type Server struct {
 	shared Account
 
 	connectionCount atomic.Int64
+	// These count the HTTP/2 connections that have more input than their last turn could read.
+	reservedBacklogCount, otherBacklogCount atomic.Int64
 
 	mutex       sync.Mutex // protects the fields below
 	connections map[*Conn]struct{}

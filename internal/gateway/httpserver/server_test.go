@@ -83,6 +83,8 @@ type fixture struct {
 	blockRounds *sync.Mutex
 	// source is the address from which connect dials, or nil.
 	source net.IP
+	// onRound, if not nil, ends each round. blockRounds protects it.
+	onRound func()
 }
 
 func startServer(t *testing.T, readTimeout time.Duration) *fixture {
@@ -103,9 +105,13 @@ func startServerWithLimit(
 	loop, err := eventloop.New(time.Millisecond)
 	require.NoError(t, err)
 	blockRounds := new(sync.Mutex)
+	f := &fixture{t: t, handler: handler, address: listener.Addr().String(), blockRounds: blockRounds}
 	go loop.Run(t.Context(), func() time.Duration {
 		blockRounds.Lock()
 		defer blockRounds.Unlock()
+		if f.onRound != nil {
+			f.onRound()
+		}
 		return time.Hour
 	})
 	server := &Server{
@@ -125,7 +131,8 @@ func startServerWithLimit(
 		require.NoError(t, listener.Close())
 		server.Close()
 	})
-	return &fixture{server, t, handler, listener.Addr().String(), blockRounds, nil}
+	f.Server = server
+	return f
 }
 
 type client struct {
