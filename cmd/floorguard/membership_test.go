@@ -117,7 +117,7 @@ func TestGuardIsReplacedUnderLoadWhileLeadersDie(t *testing.T) {
 
 func TestInitCreatesAClusterThatStartsFromCopiedDirectories(t *testing.T) {
 	c := &testCluster{T: t, directory: filepath.Join(t.TempDir(), "cluster")}
-	addresses := testsupport.FindFreeAddresses(t, 7)
+	addresses := testsupport.FindFreeAddresses(t, 8)
 	arguments := []string{"init", "--dir", c.directory, "--shards", "2"}
 	for index := range 3 {
 		arguments = append(
@@ -165,6 +165,8 @@ func TestInitCreatesAClusterThatStartsFromCopiedDirectories(t *testing.T) {
 	_, err = runCommand(t, append(worker, filepath.Join(c.directory, "learner", "credentials"))...)
 	require.ErrorContains(t, err, `has role "learner", expected "worker"`)
 	startProcess(t, append(worker, filepath.Join(c.directory, "worker", "credentials"))...)
+	startProcess(t, "gateway", "--listen", addresses[7], "--guards", addresses[0],
+		"--credentials", filepath.Join(c.directory, "gateway", "credentials"))
 	status := c.waitForStatus(func(status admin.Status) bool { return isHealthy(status) && len(status.Workers) == 1 })
 	require.Len(t, status.Shards, 2)
 	require.Equal(t, "w1", status.Workers[0].Name)
