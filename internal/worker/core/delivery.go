@@ -62,7 +62,7 @@ func (h *Host) pushEvents(target attachment, stream *output, offset uint64, even
 // HandleRead answers with one Chunk.
 func (h *Host) HandleRead(now protocol.Time, session *Session, read *protocol.Read) {
 	chunk := protocol.Chunk{Kind: protocol.ChunkExpired}
-	switch found := h.store.findForRead(now, read); {
+	switch found := h.store.findForRead(now, session, read); {
 	case found == nil && h.byIncarnation[read.Worker] == nil:
 		chunk.Kind = protocol.ChunkWrongWorker
 	case found == nil:
@@ -78,8 +78,8 @@ func (h *Host) HandleRead(now protocol.Time, session *Session, read *protocol.Re
 }
 
 // HandleAcks applies a gateway's statements about outputs.
-func (h *Host) HandleAcks(now protocol.Time, acks *protocol.Acks) {
-	h.applyAcks(now, acks.Acks)
+func (h *Host) HandleAcks(now protocol.Time, session *Session, acks *protocol.Acks) {
+	h.applyAcks(now, session, acks.Acks)
 	answered := h.store.outputs[resultcache.Key{Shard: acks.Answered.Shard, Ticket: acks.Answered.Ticket}]
 	if answered == nil || answered.job == nil {
 		return
@@ -91,7 +91,7 @@ func (h *Host) HandleAcks(now protocol.Time, acks *protocol.Acks) {
 	}
 }
 
-func (h *Host) applyAcks(now protocol.Time, acks []protocol.Ack) {
+func (h *Host) applyAcks(now protocol.Time, session *Session, acks []protocol.Ack) {
 	for index := range acks {
 		ack := &acks[index]
 		stored := h.store.outputs[resultcache.Key{Shard: ack.Shard, Ticket: ack.Ticket}]
@@ -101,7 +101,7 @@ func (h *Host) applyAcks(now protocol.Time, acks []protocol.Ack) {
 		if ack.HasDeliveredContent && stored.job != nil {
 			stored.job.hasDeliveredContent = true
 		}
-		h.store.acknowledge(now, stored, ack)
+		h.store.acknowledge(now, session, stored, ack)
 	}
 }
 

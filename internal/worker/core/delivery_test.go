@@ -36,7 +36,7 @@ func (f *fixture) readOutput(id uint64) string {
 }
 
 func (f *fixture) acknowledgeFetch(id uint64) {
-	f.host.HandleAcks(f.now,
+	f.host.HandleAcks(f.now, f.Session,
 		&protocol.Acks{Acks: []protocol.Ack{{Ticket: protocol.DecisionID(id), IsFetched: true, HasRead: true}}})
 }
 
@@ -59,7 +59,7 @@ func TestCancellationIsBilledOnlyAfterDeliveredContent(t *testing.T) {
 		f.sendDispatch(1)
 		f.host.Emit(f.now, f.jobs[1], []byte("a"), core.Tokens{})
 		if test.before != nil {
-			f.host.HandleAcks(f.now, test.before)
+			f.host.HandleAcks(f.now, f.Session, test.before)
 		}
 		require.Equal(t, protocol.JobRunning, f.sendStop(1, test.reason))
 		f.host.Emit(f.now, f.jobs[1], []byte("late"), core.Tokens{})
@@ -69,7 +69,7 @@ func TestCancellationIsBilledOnlyAfterDeliveredContent(t *testing.T) {
 		f.completeJob(1)
 		require.Zero(t, f.worker.GetUsedSlots(), "the slot does not wait for the gateway")
 		if test.after != nil {
-			f.host.HandleAcks(f.now, test.after)
+			f.host.HandleAcks(f.now, f.Session, test.after)
 		} else {
 			f.advanceTime(time.Second)
 		}
@@ -146,6 +146,26 @@ func TestResultStaysUntilItsLastReaderEnds(t *testing.T) {
 	require.True(t, f.host.HasActiveReader(f.now))
 	f.acknowledgeFetch(1)
 	require.Zero(t, f.host.GetUnfetchedBytes())
+}
+
+func TestReaderOfAClosedSessionSoonStopsDelayingAShutdown(t *testing.T) {
+	f := newFixture(core.DefaultLimits(), 1, 0)
+	readOnce := func(session *core.Session, isFirst bool) {
+		f.host.HandleRead(f.now, session, &protocol.Read{Worker: f.worker.Incarnation, Ticket: 1, IsFirst: isFirst})
+	}
+	f.runJob(1, bytes.Repeat([]byte("abc"), 100_000))
+	lost, resumed := workertest.NewReplies().Session, workertest.NewReplies().Session
+	readOnce(lost, true)
+	f.readOutput(1) // A retry on another gateway.
+	f.acknowledgeFetch(1)
+	lost.Close()
+	require.True(t, f.host.HasActiveReader(f.now), "its gateway may connect again")
+	require.False(t, f.host.HasActiveReader(f.now.Add(5*time.Second)))
+
+	readOnce(resumed, false)
+	require.True(t, f.host.HasActiveReader(f.now.Add(30*time.Second)), "a slow client")
+	f.host.HandleAcks(f.now, resumed, &protocol.Acks{Acks: []protocol.Ack{{Ticket: 1, HasRead: true}}})
+	require.False(t, f.host.HasActiveReader(f.now))
 }
 
 func TestUnfetchedResultsMoveToAnotherHost(t *testing.T) {

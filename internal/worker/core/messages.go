@@ -10,7 +10,7 @@ import (
 
 // HandleDispatch starts an assignment, attaches to it, or replays its result. It does not retain dispatch.
 func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *protocol.Dispatch) {
-	h.applyAcks(now, dispatch.Acks)
+	h.applyAcks(now, session, dispatch.Acks)
 	h.HandleDetach(session, dispatch.Handle)
 	target, assignment := attachment{session, dispatch.Handle}, &dispatch.Assignment
 	worker := h.byIncarnation[dispatch.Worker]

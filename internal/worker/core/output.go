@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/resultcache"
 	"github.com/floorguard/floorguard/internal/worker/timerheap"
@@ -8,8 +10,7 @@ import (
 
 // output is a running stream, or a completion's response or stream that a client may still need.
 type output struct {
-	key    resultcache.Key
-	tenant protocol.TenantID
+	key resultcache.Key
 	// Result.Blocks have protocol.OutputBlockBytes each, and Result.Output is the rest, in a buffer
 	// that is reused. Blocks never change, so the cache shares them.
 	resultcache.Result
@@ -19,11 +20,34 @@ type output struct {
 	job *Job
 
 	timer timerheap.Timer[output]
-	// readerCount counts the client requests that are between their first Read and their Ack.
-	readerCount int
-	lastReadAt  protocol.Time
+	// readers has the latest session of each client request that is between its first Read and its Ack.
+	readers    []*Session
+	lastReadAt protocol.Time
 	// isFetched says that the output is in the cache, or was too large for it, and is kept only for its readers.
 	isFetched bool
+}
+
+// recordReader notes a Read. One that is not its request's first may continue the Reads of a closed session.
+func (o *output) recordReader(session *Session, isFirst bool) {
+	if isFirst {
+		o.readers = append(o.readers, session)
+	} else if index := o.findReader(session); index >= 0 {
+		o.readers[index] = session
+	}
+}
+
+func (o *output) removeReader(session *Session) {
+	if index := o.findReader(session); index >= 0 {
+		o.readers = slices.Delete(o.readers, index, index+1)
+	}
+}
+
+// findReader returns the index of a reader on session, or else of one whose session is closed, or -1.
+func (o *output) findReader(session *Session) int {
+	if index := slices.Index(o.readers, session); index >= 0 {
+		return index
+	}
+	return slices.IndexFunc(o.readers, (*Session).isClosed)
 }
 
 func (o *output) getLength() int { return len(o.Blocks)*protocol.OutputBlockBytes + len(o.Output) }

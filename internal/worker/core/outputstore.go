@@ -16,6 +16,8 @@ const (
 	// readTimeout is the least time for which a Read keeps an output. It is twice the time after
 	// which a gateway disconnects a client that reads nothing.
 	readTimeout = time.Minute
+	// resumeTimeout is the time after its last Read in which a gateway whose connection has closed may continue on another.
+	resumeTimeout = 3 * time.Second
 	// A tenant below these fractions of Limits.MaxUnfetchedBytes has room, whatever the other tenants use.
 	assuredMinimumDivisor    = 32
 	bestEffortMinimumDivisor = 1024
@@ -68,7 +70,7 @@ func (s *outputStore) add(key resultcache.Key, tenant protocol.TenantID) *output
 		added = new(output)
 	}
 	added.key = key
-	added.tenant = tenant
+	added.Tenant = tenant
 	added.timer.Owner = added
 	s.outputs[key] = added
 	return added
@@ -77,7 +79,7 @@ func (s *outputStore) add(key resultcache.Key, tenant protocol.TenantID) *output
 // retain charges a finished output to its tenant, and keeps it until deadline or until it is fetched.
 func (s *outputStore) retain(finished *output, deadline protocol.Time) {
 	finished.job = nil
-	s.charge(finished.tenant, finished.getLength()+outputOverheadBytes)
+	s.charge(finished.Tenant, finished.getLength()+outputOverheadBytes)
 	s.expiries.Schedule(&finished.timer, deadline)
 }
 
@@ -88,7 +90,7 @@ func (s *outputStore) charge(tenant protocol.TenantID, byteCount int) {
 
 func (s *outputStore) remove(removed *output) {
 	if removed.job == nil {
-		s.charge(removed.tenant, -removed.getLength()-outputOverheadBytes)
+		s.charge(removed.Tenant, -removed.getLength()-outputOverheadBytes)
 		s.expiries.Cancel(&removed.timer)
 	}
 	if s.outputs[removed.key] == removed {
@@ -116,7 +118,7 @@ func (s *outputStore) find(now protocol.Time, key resultcache.Key) *output {
 }
 
 // findForRead is find, and keeps the output for the reader's later Reads.
-func (s *outputStore) findForRead(now protocol.Time, read *protocol.Read) *output {
+func (s *outputStore) findForRead(now protocol.Time, session *Session, read *protocol.Read) *output {
 	found := s.find(now, resultcache.Key{Shard: read.Shard, Ticket: read.Ticket})
 	if found == &s.cached && len(found.Blocks) > 0 {
 		found = s.addCopy(found.key, read.Tenant, &found.Result)
@@ -126,9 +128,7 @@ func (s *outputStore) findForRead(now protocol.Time, read *protocol.Read) *outpu
 	if found == nil || found == &s.cached {
 		return found
 	}
-	if read.IsFirst {
-		found.readerCount++
-	}
+	found.recordReader(session, read.IsFirst)
 	found.lastReadAt = now
 	if found.job == nil {
 		s.expiries.Schedule(&found.timer, found.getReadDeadline())
@@ -147,14 +147,15 @@ func (s *outputStore) addCopy(key resultcache.Key, tenant protocol.TenantID, res
 	added := s.add(key, tenant)
 	buffer := added.Output
 	added.Result = *result
+	added.Tenant = tenant
 	added.Output = append(buffer, result.Output...)
 	return added
 }
 
 // acknowledge applies an Ack to a stored output.
-func (s *outputStore) acknowledge(now protocol.Time, stored *output, ack *protocol.Ack) {
-	if ack.HasRead && stored.readerCount > 0 {
-		stored.readerCount--
+func (s *outputStore) acknowledge(now protocol.Time, session *Session, stored *output, ack *protocol.Ack) {
+	if ack.HasRead {
+		stored.removeReader(session)
 	}
 	if stored.job != nil {
 		return
@@ -165,7 +166,7 @@ func (s *outputStore) acknowledge(now protocol.Time, stored *output, ack *protoc
 	}
 	switch {
 	case !stored.isFetched:
-	case stored.readerCount == 0:
+	case len(stored.readers) == 0:
 		s.remove(stored)
 	default:
 		s.expiries.Schedule(&stored.timer, stored.getReadDeadline())
@@ -194,7 +195,7 @@ func (h *Host) ListUnfetchedResults() []UnfetchedResult {
 		if stored.job == nil && !stored.isFetched {
 			result := stored.Result
 			result.Output = slices.Clone(result.Output)
-			results = append(results, UnfetchedResult{Key: key, Tenant: stored.tenant, Result: result})
+			results = append(results, UnfetchedResult{Key: key, Tenant: stored.Tenant, Result: result})
 		}
 	}
 	slices.SortFunc(results, func(a, b UnfetchedResult) int {
@@ -222,8 +223,15 @@ func (h *Host) ListFullTenants() (tenants []protocol.TenantID) {
 // HasActiveReader reports whether a gateway is in the middle of an output.
 func (h *Host) HasActiveReader(now protocol.Time) bool {
 	for _, stored := range h.store.outputs {
-		if stored.readerCount > 0 && now < stored.lastReadAt.Add(readTimeout) {
-			return true
+		for _, reader := range stored.readers {
+			// The Ack of a reader whose connection has closed may be lost, or its gateway dead.
+			timeout := readTimeout
+			if reader.isClosed() {
+				timeout = resumeTimeout
+			}
+			if now < stored.lastReadAt.Add(timeout) {
+				return true
+			}
 		}
 	}
 	return false

@@ -86,7 +86,7 @@ func (h *Host) HandleGatewayFrame(now protocol.Time, session *Session, frame pro
 		if err := codec.Decode(payload, &acks); err != nil {
 			return err
 		}
-		h.HandleAcks(now, &acks)
+		h.HandleAcks(now, session, &acks)
 	case protocol.FramePing:
 		session.send(protocol.FramePong, emptyPayload{})
 	default:

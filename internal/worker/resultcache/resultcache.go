@@ -1,6 +1,8 @@
 // Package resultcache keeps the results that a client has fetched, for duplicates: for a limited
 // time and within a byte limit. Results are appended to large segments and evicted a
-// segment at a time, oldest first. Each segment has its own index, so that Put touches only
+// segment at a time: the oldest of the tenant that uses the most bytes, so that one tenant's large results
+// evict no other's. Small results share their segments, and count as one tenant's.
+// Each segment has its own index, so that Put touches only
 // memory that is in the processor's cache. Neither the contents nor the indexes hold pointers,
 // so the garbage collector's work does not grow with the count of results.
 package resultcache
@@ -38,6 +40,8 @@ type Result struct {
 	Blocks [][]byte
 	Output []byte
 	Expiry protocol.Time
+	// Tenant is charged for a result with Blocks. Get does not return it.
+	Tenant protocol.TenantID
 }
 
 type location struct {
@@ -54,6 +58,11 @@ type segment struct {
 	// blocks are those of the segment's only result, or nil. blockBytes is their size.
 	blocks     [][]byte
 	blockBytes int
+	owner      protocol.TenantID // 0 for a segment of small results
+}
+
+func (s *segment) getChargedBytes() int {
+	return cap(s.data) + s.blockBytes + len(s.index)*indexEntryBytes
 }
 
 // Cache is a deterministic result cache. It is not safe for concurrent use.
@@ -61,14 +70,20 @@ type Cache struct {
 	maxBytes     int
 	segmentBytes int
 	usedBytes    int
-	segments     []segment
-	spare        segment // the buffers of the last evicted segment
-	coder        codec.Coder
+	// tenantBytes is the part of usedBytes in segments that have an owner.
+	tenantBytes map[protocol.TenantID]int
+	segments    []segment
+	spare       segment // the buffers of the last evicted segment
+	coder       codec.Coder
 }
 
 // New returns a cache that uses at most maxBytes.
 func New(maxBytes int) *Cache {
-	return &Cache{maxBytes: maxBytes, segmentBytes: min(maxSegmentBytes, maxBytes/minSegmentCount)}
+	return &Cache{
+		maxBytes:     maxBytes,
+		segmentBytes: min(maxSegmentBytes, maxBytes/minSegmentCount),
+		tenantBytes:  map[protocol.TenantID]int{},
+	}
 }
 
 func (c *Cache) codeResult(result *Result) {
@@ -90,7 +105,7 @@ func (c *Cache) Put(now protocol.Time, key Key, result *Result) {
 	}
 	if blockBytes > 0 {
 		c.segments = append(c.segments, segment{data: make([]byte, 0, size), index: map[Key]location{},
-			minTicket: math.MaxUint64, blocks: result.Blocks, blockBytes: blockBytes})
+			minTicket: math.MaxUint64, blocks: result.Blocks, blockBytes: blockBytes, owner: result.Tenant})
 		c.usedBytes += size + blockBytes
 	} else if count := len(c.segments); count == 0 || c.segments[count-1].blocks != nil ||
 		cap(c.segments[count-1].data)-len(c.segments[count-1].data) < size {
@@ -106,6 +121,9 @@ func (c *Cache) Put(now protocol.Time, key Key, result *Result) {
 	previousCount := len(last.index)
 	last.index[key] = location{result.Expiry, uint32(offset), uint32(len(last.data) - offset)}
 	c.usedBytes += (len(last.index) - previousCount) * indexEntryBytes
+	if last.owner != 0 {
+		c.tenantBytes[last.owner] += last.getChargedBytes()
+	}
 	c.Evict(now)
 }
 
@@ -141,15 +159,48 @@ func (c *Cache) Get(now protocol.Time, key Key) (result Result, found bool) {
 // Evict frees the segments that have expired or exceed the byte limit.
 func (c *Cache) Evict(now protocol.Time) {
 	count := 0
-	for ; count < len(c.segments) && (c.usedBytes > c.maxBytes || c.segments[count].expiry <= now); count++ {
-		oldest := &c.segments[count]
-		c.usedBytes -= cap(oldest.data) + oldest.blockBytes + len(oldest.index)*indexEntryBytes
-		if cap(oldest.data) == c.segmentBytes {
-			clear(oldest.index)
-			c.spare = segment{data: oldest.data[:0], index: oldest.index}
-		}
+	for ; count < len(c.segments) && c.segments[count].expiry <= now; count++ {
+		c.releaseSegment(&c.segments[count])
 	}
 	c.segments = slices.Delete(c.segments, 0, count)
+	for c.usedBytes > c.maxBytes {
+		owner := c.findLargestOwner()
+		oldest := 0
+		for c.segments[oldest].owner != owner {
+			oldest++
+		}
+		c.releaseSegment(&c.segments[oldest])
+		c.segments = slices.Delete(c.segments, oldest, oldest+1)
+	}
+}
+
+// findLargestOwner returns the segment owner with the most bytes, and the lowest ID among equals.
+func (c *Cache) findLargestOwner() protocol.TenantID {
+	largest, largestBytes, sharedBytes := protocol.TenantID(0), 0, c.usedBytes
+	for tenant, byteCount := range c.tenantBytes {
+		sharedBytes -= byteCount
+		if byteCount > largestBytes || byteCount == largestBytes && tenant < largest {
+			largest, largestBytes = tenant, byteCount
+		}
+	}
+	if sharedBytes >= largestBytes {
+		return 0
+	}
+	return largest
+}
+
+func (c *Cache) releaseSegment(released *segment) {
+	c.usedBytes -= released.getChargedBytes()
+	if released.owner != 0 {
+		c.tenantBytes[released.owner] -= released.getChargedBytes()
+		if c.tenantBytes[released.owner] == 0 {
+			delete(c.tenantBytes, released.owner)
+		}
+	}
+	if cap(released.data) == c.segmentBytes {
+		clear(released.index)
+		c.spare = segment{data: released.data[:0], index: released.index}
+	}
 }
 
 // GetUsedBytes returns the memory charged against the byte limit.

@@ -59,3 +59,21 @@ func TestEvictionKeepsByteLimitAndContent(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeResultsOfOneTenantEvictOnlyItsOwn(t *testing.T) {
+	const maxBytes = 1 << 20
+	cache, blocks := New(maxBytes), [][]byte{make([]byte, 100<<10)}
+	cache.Put(0, Key{Ticket: 1}, &Result{Tenant: 1, Blocks: blocks, Expiry: 1})
+	cache.Put(0, Key{Ticket: 2}, &Result{Tenant: 1, Output: []byte("small"), Expiry: 1})
+	for ticket := protocol.DecisionID(3); ticket <= 100; ticket++ {
+		cache.Put(0, Key{Ticket: ticket}, &Result{Tenant: 2, Blocks: blocks, Expiry: 1})
+		require.LessOrEqual(t, cache.GetUsedBytes(), maxBytes)
+	}
+	for ticket, isExpected := range map[protocol.DecisionID]bool{1: true, 2: true, 3: false, 100: true} {
+		_, found := cache.Get(0, Key{Ticket: ticket})
+		require.Equal(t, isExpected, found, "ticket %d", ticket)
+	}
+	cache.Evict(1)
+	require.Zero(t, cache.GetUsedBytes())
+	require.Empty(t, cache.tenantBytes)
+}

@@ -66,7 +66,7 @@ func (r *Replies) Send(_ protocol.Frame, message codec.Codable) {
 
 // AcknowledgeContent tells host that the content so far has reached clients. It takes each handle for the ticket.
 func (r *Replies) AcknowledgeContent(now protocol.Time, host *core.Host) {
-	host.HandleAcks(now, &protocol.Acks{Acks: r.contentAcks})
+	host.HandleAcks(now, r.Session, &protocol.Acks{Acks: r.contentAcks})
 	r.contentAcks = nil
 }
 
