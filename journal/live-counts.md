@@ -28,6 +28,9 @@ The last commit with that design is 05e2e58.
 | | Read it from the leader | Chosen |
 | Slot share | Borrowed priority in the `assign` record | Works for old logs, but misses tickets that time out in the queue, and includes those decided late |
 | | That, without the late ones, plus a flag in the decision | Chosen |
+| Running stream without a first token | Count it when it ends | The first design. 20 streams were 10 s past their deadline, and `status --check` passed |
+| | Report every first token to the shard | Rejected: a message and a record for each stream |
+| | The gateway lists only the late ones, in its counts of each second | Chosen. A replica that starts from a later snapshot counts them when they end |
 | Recreated tenant | Same name in `usage`, with an ID column | Rejected: a script that bills by name would charge the new tenant |
 | | `NAME#ID` for the deleted one | Chosen |
 

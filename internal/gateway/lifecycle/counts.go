@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	// maxUnacknowledgedCounts limits the Counts that wait for a leader. Older ones
 	// are dropped, which reports show as incomplete windows.
 	maxUnacknowledgedCounts = 3600
+	// maxLateStreams keeps one Counts to a few kilobytes. The other late streams are in the next.
+	maxLateStreams = 1024
 )
 
 // shedCounter counts the requests of one shard that the gateway answered alone.
@@ -101,6 +104,9 @@ func (m *Machine) closeWindows(s *session) {
 		counts := protocol.Counts{From: c.next, Through: through, Part: part, Shed: slices.Clip(takeItems(&closed, &room))}
 		counts.Partial = len(closed) > 0
 		counts.Final = m.stopping && !counts.Partial
+		if part == 0 {
+			counts.LateStreams = m.takeLateStreams(s)
+		}
 		c.unacknowledged = append(c.unacknowledged, counts)
 		enqueue(m, s, &s.pending.counts, counts)
 	}
@@ -108,6 +114,25 @@ func (m *Machine) closeWindows(s *session) {
 		c.acknowledge(c.unacknowledged[0].Through)
 	}
 	c.next, c.final = through+1, m.stopping
+}
+
+// takeLateStreams returns the session's open assured streams that have missed their deadline since the last call.
+func (m *Machine) takeLateStreams(s *session) (tickets []protocol.DecisionID) {
+	now := m.clock.Now(m.now)
+	plan := m.catalog.Plans.At(now.Window())
+	for request := s.first; request != nil && len(tickets) < maxLateStreams; request = request.next {
+		// The gateway of an absent client receives no token, whenever the worker produces it.
+		if !request.Attempt.Stream || request.phase != phaseHolding || request.Status.Class != protocol.Assured ||
+			request.isReportedLate || request.abandoned || request.Async {
+			continue
+		}
+		contract := plan.FindContract(request.Attempt.Tenant, request.Attempt.Model)
+		if contract != nil && cmp.Or(request.firstContentTime, now).Sub(request.Attempt.Arrival) > contract.Deadline {
+			request.isReportedLate = true
+			tickets = append(tickets, request.Status.Decision)
+		}
+	}
+	return tickets
 }
 
 // Stop ends every open request with VerdictUnavailable and sends the final Counts.

@@ -37,7 +37,6 @@ func buildContractReport(contract *stats.Contract) contractReport {
 		LastMinute: MinuteCounts{
 			WindowCounts:  convertCounts(minute),
 			Overdue:       contract.Overdue,
-			OpenStreams:   contract.OpenStreams,
 			MeanLatencyMS: toMilliseconds(minute.GetMeanLatency()),
 			MaxLatencyMS:  toMilliseconds(max(minute.LatencyMax, contract.OverdueAge)),
 			Incomplete:    minute.HasUnknownModel,

@@ -134,8 +134,6 @@ type MinuteCounts struct {
 	WindowCounts
 	// Overdue is the part of DeadlineMissed that is still open.
 	Overdue uint64 `json:"overdue,omitzero"`
-	// OpenStreams counts the running streams past their deadline. Whether they were late is known when they end.
-	OpenStreams uint64 `json:"open_streams,omitzero"`
 	// The latencies are of the assured tickets that ended, and are omitted without one. The maximum includes Overdue.
 	MeanLatencyMS float64 `json:"mean_latency_ms,omitzero"`
 	MaxLatencyMS  float64 `json:"max_latency_ms,omitzero"`

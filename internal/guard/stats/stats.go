@@ -90,11 +90,14 @@ type Collector struct {
 	coverage    *coverage.Tracker
 	gateway     protocol.Incarnation // of the latest Gateway record
 	prunedAt    protocol.Window
+	// lateStreams are the open tickets that a gateway has listed in protocol.Counts.LateStreams.
+	lateStreams map[protocol.DecisionID]bool
 }
 
 // Reset starts counting for a new or restored ledger.
 func (c *Collector) Reset(state *ledger.Ledger) {
 	c.accounts = nil
+	c.lateStreams = map[protocol.DecisionID]bool{}
 	c.plans = state.Plans
 	c.OpenTickets = state.GetOpenTicketCount()
 	c.LearnerFallback = state.LearnerFallback
@@ -239,6 +242,9 @@ func (c *Collector) countDecision(state *ledger.Ledger, decision *record.Decisio
 
 func (c *Collector) countOutcome(state *ledger.Ledger, ticket *ledger.Ticket, outcome *protocol.Outcome) {
 	c.Outcomes[min(int(outcome.Cause), codeCount-1)]++
+	if ticket.Stream {
+		delete(c.lateStreams, ticket.ID)
+	}
 	now := state.Time.Window()
 	latency := outcome.GetLatency(ticket.Arrival, state.Time)
 	if outcome.Cause == protocol.CodeNone {
@@ -278,6 +284,11 @@ func (c *Collector) addGatewayCounts(state *ledger.Ledger, counts *protocol.Coun
 	if now := state.Time.Window(); now >= c.prunedAt+WindowCount {
 		c.coverage.Prune(now - WindowCount)
 		c.prunedAt = now
+	}
+	for _, id := range counts.LateStreams {
+		if ticket := state.FindTicket(id); ticket != nil && ticket.Stream {
+			c.lateStreams[id] = true
+		}
 	}
 	for _, shed := range counts.Shed {
 		c.Shed[min(int(shed.Cause), codeCount-1)] += uint64(shed.Count)

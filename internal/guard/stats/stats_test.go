@@ -137,12 +137,22 @@ func TestOutcomesThatMissTheDeadline(t *testing.T) {
 	}
 }
 
-func TestRunningStreamIsNotYetLate(t *testing.T) {
+func TestRunningStreamIsLateOnceItsGatewaySaysSo(t *testing.T) {
 	r := newReplica(t)
 	r.startTicket(true)
+	late := r.startTicket(true)
 	r.advance(30 * time.Second)
-	require.EqualValues(t, 1, r.getContract().OpenStreams)
 	require.False(t, r.getContract().IsMissingDeadlines())
+
+	r.apply(&record.Counts{Counts: protocol.Counts{
+		From: r.firstPending, Through: r.firstPending, LateStreams: []protocol.DecisionID{late, late + 1},
+	}})
+	require.EqualValues(t, 1, r.getContract().Overdue)
+	require.True(t, r.getContract().IsMissingDeadlines())
+
+	r.endTicket(late, protocol.Outcome{FirstToken: 20 * time.Second, Execution: 30 * time.Second})
+	require.Zero(t, r.getContract().Overdue)
+	require.EqualValues(t, 1, r.getContract().LastMinute.DeadlineMissed)
 }
 
 func TestOutageIsIncompleteAndThenCountedAgainstEachWindowsFloor(t *testing.T) {

@@ -38,8 +38,6 @@ type Contract struct {
 	// Overdue counts the open conforming tickets that have missed their deadline, and OverdueAge is the oldest's age.
 	Overdue    uint64
 	OverdueAge time.Duration
-	// OpenStreams counts the running conforming streams past their deadline. Only the outcome has the first token's time.
-	OpenStreams uint64
 }
 
 // IsMissingDeadlines reports whether more of the recent and overdue tickets missed their deadline than P7 allows.
@@ -124,11 +122,10 @@ func (c *Collector) countOpenTickets(state *ledger.Ledger, contracts []Contract)
 		if contract == nil || age <= contract.Deadline {
 			continue
 		}
-		target := &contracts[ticket.Account]
-		if ticket.Stream && ticket.Assignment != 0 {
-			target.OpenStreams++
+		if ticket.Stream && ticket.Assignment != 0 && !c.lateStreams[ticket.ID] {
 			continue
 		}
+		target := &contracts[ticket.Account]
 		target.Overdue++
 		target.OverdueAge = max(target.OverdueAge, age)
 	}

@@ -266,6 +266,9 @@ type Counts struct {
 	// Final marks the last Counts of a gateway that shuts down in order.
 	Final bool
 	Shed  []Shed
+	// LateStreams are open assured streams whose client had no first token by the deadline. The
+	// outcome says so too, but may follow minutes later. They are of any window, and each is listed once.
+	LateStreams []DecisionID
 }
 
 // Code implements codec.Codable.
@@ -273,8 +276,14 @@ func (n *Counts) Code(c *codec.Coder) {
 	codec.Int(c, &n.From)
 	codec.Delta(c, &n.Through, n.From)
 	codec.Uint(c, &n.Part)
-	codec.Flags(c, &n.Partial, &n.Final)
+	hasLateStreams := len(n.LateStreams) > 0
+	codec.Flags(c, &n.Partial, &n.Final, &hasLateStreams)
 	codec.Slice(c, &n.Shed)
+	if hasLateStreams {
+		codec.SliceFunc(c, &n.LateStreams, codec.Uint[DecisionID])
+	} else if c.IsDecoding() {
+		n.LateStreams = nil
+	}
 }
 
 // Shed counts the requests of one tenant and model that a gateway answered alone.

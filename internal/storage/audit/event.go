@@ -21,8 +21,9 @@ const (
 	eventAttach
 	eventOutcome
 	eventGateway // id is the gateway's incarnation
-	eventCounts  // id is the gateway's incarnation, and detail is *protocol.Counts
-	eventRare    // detail is *rareRecord
+	eventLateStream
+	eventCounts // id is the gateway's incarnation, and detail is *protocol.Counts
+	eventRare   // detail is *rareRecord
 )
 
 // request is what a decision tells about a request, and the later records of its ticket need.
@@ -38,6 +39,8 @@ type request struct {
 	outsideShare          bool
 	// borrowed is set once it had an assignment of borrowed priority.
 	borrowed bool
+	// isLateStream is set once a gateway has said that the open stream had no first token by its deadline.
+	isLateStream bool
 }
 
 // event is a selected record, joined with its ticket's decision.
@@ -168,7 +171,11 @@ func (s *scan) appendEvents(events []event, decoder *record.Decoder, source *ent
 			if s.onEntry != nil {
 				counts := r.Counts
 				counts.Shed = slices.Clone(r.Shed)
+				counts.LateStreams = nil
 				add(eventCounts, protocol.DecisionID(gateway)).detail = &counts
+				for _, ticket := range r.LateStreams {
+					add(eventLateStream, ticket)
+				}
 			}
 			if !s.forExport {
 				continue

@@ -110,6 +110,12 @@ func (s *scan) joinChunk(ctx context.Context, target *chunk, joins []*ticketJoin
 				}
 			}
 			join.joinEvent(next)
+		case eventLateStream:
+			if join.open.take(next.id, &next.request) {
+				next.isLateStream = true
+				join.open.put(next.id, &next.request)
+			}
+			next.kind = eventDropped
 		default:
 		}
 	}

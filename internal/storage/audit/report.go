@@ -317,7 +317,7 @@ func (w *windowState) addConforming(ticket *request, isMiss bool) {
 	}
 }
 
-// addOpenTickets counts the conforming tickets without an outcome. The log has a stream's first token only in its outcome.
+// addOpenTickets counts the conforming tickets without an outcome.
 func (b *reportBuilder) addOpenTickets() {
 	for _, join := range b.joins {
 		if join == nil {
@@ -325,7 +325,8 @@ func (b *reportBuilder) addOpenTickets() {
 		}
 		for ticket := range join.open.all() {
 			if state := b.getWindow(ticket.tenant, ticket.model, ticket.arrival.Window()); state != nil && ticket.conforming {
-				state.addConforming(ticket, !ticket.stream && join.lastTime.Sub(ticket.arrival) > state.contract.Deadline)
+				mayHaveToken := ticket.stream && !ticket.isLateStream
+				state.addConforming(ticket, !mayHaveToken && join.lastTime.Sub(ticket.arrival) > state.contract.Deadline)
 			}
 		}
 	}

@@ -261,3 +261,19 @@ func TestReportSeparatesTicketsOutsideTheSlotShare(t *testing.T) {
 		Conforming: 4, ConformingOnTime: 1, ConformingMissed: 3, OutsideShare: 2, OutsideShareMissed: 1,
 	}, computeTotals(t, history))
 }
+
+func TestReportCountsAnOpenStreamWithoutAFirstToken(t *testing.T) {
+	history := audittest.NewHistory(1, 2, 1, 5)
+	shard, arrival := history.Shards[0], getTime(0.5)
+	for id := protocol.DecisionID(1); id <= 3; id++ {
+		decision := newDecision(id, 1, protocol.Assured, string(rune('a'+id)), arrival)
+		decision.Attempt.Stream = true
+		shard.AppendEntry(arrival, gatewayRecord, decision, newAssign(id))
+	}
+	counts := protocol.Counts{From: audittest.Start, Through: audittest.Start, LateStreams: []protocol.DecisionID{2, 3}}
+	shard.AppendEntry(getTime(5), gatewayRecord, &record.Counts{Counts: counts})
+	shard.AppendEntry(getTime(6), newCompletion(3))
+	totals := computeTotals(t, history)
+	require.EqualValues(t, 2, totals.Open)
+	require.EqualValues(t, 2, totals.ConformingMissed)
+}

@@ -9,7 +9,7 @@ import (
 )
 
 // formatVersion is the version of both the encoding and the ledger's rules. Version 1 has no omissions, and
-// versions 1 and 2 never set Outcome.Estimated, Outcome.FirstContentTime or Decision.OutsideShare.
+// versions 1 and 2 never set Outcome.Estimated, Outcome.FirstContentTime, Decision.OutsideShare or Counts.LateStreams.
 const (
 	firstFormatVersion  = 1
 	lastOldRulesVersion = 2

@@ -4,7 +4,7 @@
 /** @typedef {{name: string, live_capacity_rps: number, floor_sum_rps: number, shortfall_rps: number, headroom_rps: number, lending?: string}} Model */
 /** @typedef {{name: string, state: string, reason?: string, slots?: number, assigned?: number}} NodeHealth */
 /** @typedef {{offered: number, assured: number, best_effort: number, floor_missed: number, deadline_missed: number}} Counts */
-/** @typedef {Counts & {open_streams?: number, mean_latency_ms?: number, max_latency_ms?: number, incomplete: boolean}} MinuteCounts */
+/** @typedef {Counts & {mean_latency_ms?: number, max_latency_ms?: number, incomplete: boolean}} MinuteCounts */
 /**
  * @typedef {{tenant: string, model: string, shard: number, floor_rps: number, reserved_rps: number, deadline_ms: number,
  *   state: string, reason?: string, problem?: string, last_window: Counts | null, last_minute: MinuteCounts | null}} Contract

@@ -36,12 +36,7 @@ function describeMisses(status, label, field, alarmColor) {
   const minutes = status.contracts.map((contract) => contract.last_minute);
   const count = sumValues(minutes.map((minute) => minute?.[field] ?? 0));
   const isIncomplete = status.stale || minutes.some((minute) => !minute || minute.incomplete);
-  const streamCount = field === "deadline_missed" ? sumValues(minutes.map((minute) => minute?.open_streams ?? 0)) : 0;
-  const notes = [
-    "requests in the last 60 s",
-    ...(isIncomplete ? ["some counts are missing"] : []),
-    ...(streamCount ? [`${formatNumber(streamCount)} open streams count when they end`] : []),
-  ];
+  const notes = ["requests in the last 60 s", ...(isIncomplete ? ["some counts are missing"] : [])];
   return [label, formatCount(count, isIncomplete), count ? alarmColor : isIncomplete ? "" : "green", notes.join("; ")];
 }
 
