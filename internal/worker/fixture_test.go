@@ -29,6 +29,7 @@ type fakeGuards struct {
 	t         testing.TB
 	authority *pkitest.Authority
 	addresses []string
+	lineage   *transport.LineageTracker
 
 	mutex   sync.Mutex
 	workers map[protocol.Incarnation]protocol.Heartbeat
@@ -48,6 +49,8 @@ func newEndpoint(authority *pkitest.Authority, role pki.Role) *transport.Endpoin
 func startFakeGuards(t testing.TB, count int) *fakeGuards {
 	g := &fakeGuards{t: t, authority: pkitest.NewAuthority(t), workers: map[protocol.Incarnation]protocol.Heartbeat{},
 		silent: map[int]bool{}, connectionCount: map[int]int{}}
+	g.lineage = transport.NewGuardTracker(1)
+	g.lineage.Adopt()
 	ctx, cancel := context.WithCancel(context.Background())
 	var servers sync.WaitGroup
 	t.Cleanup(func() { cancel(); servers.Wait() })
@@ -56,6 +59,7 @@ func startFakeGuards(t testing.TB, count int) *fakeGuards {
 		require.NoError(t, err)
 		g.addresses = append(g.addresses, listener.Addr().String())
 		endpoint := newEndpoint(g.authority, pki.RoleGuard)
+		endpoint.Lineage = g.lineage
 		servers.Go(func() {
 			endpoint.Serve(
 				ctx,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/net/transport"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
@@ -35,6 +36,16 @@ func (a *agent) shutDown(ctx context.Context) {
 	}
 	logger.Info("waiting until every result is fetched or expired; with --data-dir they are saved instead")
 	a.waitForGateways(ctx, func(_ protocol.Time, host *core.Host) bool { return host.GetUnfetchedBytes() == 0 })
+}
+
+// leaveEpoch saves the unfetched results for the restart. Their bills may have survived, and no new ticket has their IDs.
+func (a *agent) leaveEpoch() error {
+	if a.config.DataDirectory != "" {
+		if err := a.saveResults(); err != nil {
+			a.config.Logger.Error("cannot save the unfetched results", "error", err)
+		}
+	}
+	return transport.ErrNewEpoch
 }
 
 // drainJobs reports WorkerStopping and returns once no ticket is open and no more can be expected.

@@ -95,7 +95,7 @@ func Run(ctx context.Context, config Config) error {
 	case <-ctx.Done():
 		a.shutDown(serving)
 	case <-a.endpoint.Lineage.GetEpochEnd():
-		group.Go(func() error { return transport.ErrNewEpoch })
+		group.Go(a.leaveEpoch)
 	case <-serving.Done():
 	}
 	stopServing()

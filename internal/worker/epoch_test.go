@@ -1,0 +1,40 @@
+package worker
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/net/transport"
+	"github.com/floorguard/floorguard/internal/worker/workertest"
+)
+
+// Moving the guards' data directories starts an epoch too, and loses no bill.
+func TestUnfetchedResultOutlivesTheRestartForANewEpoch(t *testing.T) {
+	t.Parallel()
+	guards := startFakeGuards(t, 1)
+	config := newTestConfig(guards.addresses, guards.authority.Issue(pki.RoleWorker, "w"))
+	config.DataDirectory = t.TempDir()
+	exited := make(chan error, 1)
+	go func() { exited <- Run(t.Context(), config) }()
+	hosted := guards.waitForWorker("w", protocol.WorkerHealthy)
+	gateway := guards.dialWorker(pki.RoleGateway, hosted.Registration.Address)
+	gateway.Send(protocol.FrameDispatch, workertest.NewDispatch(hosted.Incarnation, 1, `{}`))
+	expected := readResult(t, gateway).Body
+	require.NotEmpty(t, expected)
+
+	guards.lineage.RaiseEpoch(2)
+	require.ErrorIs(t, <-exited, transport.ErrNewEpoch)
+	guards.startWorker(func(restarted *Config) {
+		restarted.Name = "restarted"
+		restarted.DataDirectory = config.DataDirectory
+	})
+	hosted = guards.waitForWorker("restarted", protocol.WorkerHealthy)
+	gateway = guards.dialWorker(pki.RoleGateway, hosted.Registration.Address)
+	gateway.Send(protocol.FrameRead, &protocol.Read{Handle: 1, Worker: hosted.Incarnation, Ticket: 1})
+	var chunk protocol.Chunk
+	readFrame(t, gateway, protocol.FrameChunk, &chunk)
+	require.Equal(t, string(expected), string(chunk.Data))
+}
