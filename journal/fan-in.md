@@ -91,10 +91,10 @@ All measured, and all failed the checker or were not checked. The first four las
 | `6f87051` | 180,000/s, three shards | P1 (110) and P7: the busiest gateway's machine exceeded its packet rate, and TCP retransmitted for 20 s |
 | `6f6ab7d` | The same, with the busiest gateways on fast machines | P7 for 21 contracts |
 | `80d955d` | The same for 10 minutes | P7 for one contract, at 99.745%; about five elections without a fault |
-| `6117d3b` | [The same](../docs/performance.md#the-peak-on-separate-machines-t1), with 21 load machines instead of 24 and 19 for workers instead of 20 | P7 for 12 contracts, the largest at 98.57%; no election without a fault |
+| `6117d3b` | [The same](earlier-measurements.md#the-peak-on-separate-machines-t1), with 21 load machines instead of 24 and 19 for workers instead of 20 | P7 for 12 contracts, the largest at 98.57%; no election without a fault |
 | `6f87051` | 776,000/s, 276 gateways, 6 shards, a leader kill | P7 only |
 | `6f6ab7d` | 1.8M/s, 640 gateways | About 1.65M/s, until 37 concurrent `status` calls, each hedged to all 36 guards, overloaded them. Not checked. Hedging now backs off, and a guard computes two at a time |
-| `577e990` | 1.8M/s, 12 shards, [twice](../docs/scaling.md#the-whole-path) | P1 and P7, and in the first run P4 and P6 reports. There, 71 ms of silence caused an election, and leaders then received 25,000 to 33,000 packets/s |
+| `577e990` | 1.8M/s, 12 shards, [twice](earlier-measurements.md#the-whole-path) | P1 and P7, and in the first run P4 and P6 reports. There, 71 ms of silence caused an election, and leaders then received 25,000 to 33,000 packets/s |
 
 The 17,000 packets/s above was not the network's fixed limit: fast machines later carried 38,000 in and 47,000 out.
 

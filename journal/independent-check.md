@@ -293,7 +293,7 @@ The P8 row of the known defects stays. The rules pass, but they judge medians, a
 ## Run at commit eb3d038
 
 Two fixes followed 9841f01, so someone who wrote neither the product nor the check repeated it, with the same machine sizes, faults and seed.
-[Verification](../docs/verification.md#black-box-check) has the figures. One rule failed once, with 6 shards, and the run was not repeated.
+[Earlier measurements](earlier-measurements.md#the-black-box-check) has the figures. One rule failed once, with 6 shards, and the run was not repeated.
 
 - With 1 shard, 34 requests were late, all in two seconds in which the witness's pings to every machine stalled for 117 to 264 ms. The lowest contract had 99.95% on time in learner faults.
 - With 6 shards, 2 were late at a guard's partition, and 2 during a 220 ms stall of the pings.

@@ -80,7 +80,7 @@ A native protocol on the guards' own transport would save five wake-ups and the 
 A step's feed was sent just before the next batch, which then waited for the learner to decode it and train on it. A large feed now follows the batch, and both sides yield to gRPC's writer after a send. On 11 cores at 180,000 requests/s
 that changed 91% in time to 93%, one run each, which is within the noise: the same binary had 39% while the host was busy.
 
-Up to four learners now share a batch. [performance.md](../docs/performance.md#the-learners-gain) has the figures from a quiet machine. Three runs of `learnerhop` on 11 busy cores answered 36 to 57%, 39 to 96% and 66 to 96% in time at 800,000 requests/s
+Up to four learners now share a batch. [Earlier measurements](earlier-measurements.md#the-learners-gain) has the figures from a quiet machine. Three runs of `learnerhop` on 11 busy cores answered 36 to 57%, 39 to 96% and 66 to 96% in time at 800,000 requests/s
 with 1, 2 and 4 learners. Two limits remain:
 
 - A round trip takes about 0.9 ms with 230 rows or with 470, because it is mostly wake-ups. Parts of 128 rows were therefore no faster than parts of 256, and cost more CPU.
