@@ -7,11 +7,15 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"log"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"strings"
@@ -28,7 +32,8 @@ import (
 var (
 	serve       = flag.String("serve", "", "run this front end on descriptor 3 (used by the parent process)")
 	names       = flag.String("front-ends", "nethttp,fasthttp,loop,epoll", "front ends to measure")
-	connections = flag.Int("connections", 8000, "closed-loop client connections")
+	connections = flag.Int("connections", 8000, "closed-loop clients")
+	streams     = flag.Int("streams", 0, "clients on each HTTP/2 connection, for nethttp and loop (default: HTTP/1.1)")
 	delay       = flag.Duration("delay", 100*time.Millisecond, "backend delay")
 	duration    = flag.Duration("duration", 3*time.Second, "measured time, after a warm-up of the same length")
 	maxProcs    = flag.Int("gomaxprocs", 4, "GOMAXPROCS of the server")
@@ -78,9 +83,18 @@ func measureFrontEnd(name string) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	var clients errgroup.Group
 	var completed atomic.Int64
+	var transport *http.Transport
 	for index := range *connections {
+		if *streams > 0 && index%*streams == 0 {
+			transport = &http.Transport{Protocols: new(http.Protocols), MaxConnsPerHost: 1}
+			transport.Protocols.SetUnencryptedHTTP2(true)
+		}
+		transport := transport
 		clients.Go(func() error {
 			time.Sleep(*duration / 2 * time.Duration(index) / time.Duration(*connections))
+			if transport != nil {
+				return sendStreams(ctx, transport, listener.Addr().String(), &completed)
+			}
 			return sendRequests(ctx, listener.Addr().String(), &completed)
 		})
 	}
@@ -98,6 +112,29 @@ func measureFrontEnd(name string) error {
 	}
 	fmt.Printf("%-9s %7.0f requests/s %6.1f CPU µs/request %5d MiB RSS\n", name,
 		count/duration.Seconds(), (after.CPUTime()-before.CPUTime())*1e6/count, after.ResidentMemory()>>20)
+	return nil
+}
+
+func sendStreams(ctx context.Context, transport *http.Transport, address string, completed *atomic.Int64) error {
+	client := http.Client{Transport: transport}
+	for ctx.Err() == nil {
+		response, err := client.Post(
+			"http://"+address+"/v1/chat/completions",
+			"application/json",
+			bytes.NewReader(responseBody),
+		)
+		if err != nil {
+			return err
+		}
+		byteCount, err := io.Copy(io.Discard, response.Body)
+		if err := errors.Join(err, response.Body.Close()); err != nil {
+			return err
+		}
+		if response.StatusCode != http.StatusOK || byteCount != int64(len(responseBody)) {
+			return fmt.Errorf("unexpected response: status %d with %d bytes", response.StatusCode, byteCount)
+		}
+		completed.Add(1)
+	}
 	return nil
 }
 

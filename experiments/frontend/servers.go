@@ -44,6 +44,8 @@ type backend struct {
 	coalescer *coalesce.Coalescer
 	mutex     sync.Mutex
 	waiting   []waiter
+	// answered are the exchanges to flush after a batch. Only run uses it.
+	answered []httpserver.Exchange
 }
 
 type waiter struct {
@@ -72,11 +74,18 @@ func (b *backend) run() {
 			b.coalescer.RecordEvent()
 			waiter.complete()
 		}
+		for _, exchange := range b.answered {
+			exchange.Flush()
+		}
+		b.answered = b.answered[:0]
 	}
 }
 
 func serveNetHTTP(listener net.Listener, backend *backend) error {
-	return http.Serve(listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := http.Server{Protocols: new(http.Protocols)}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body)
 		done := make(chan struct{})
 		backend.submit(func() { close(done) })
@@ -86,7 +95,8 @@ func serveNetHTTP(listener net.Listener, backend *backend) error {
 			_, _ = writer.Write(responseBody)
 		case <-request.Context().Done():
 		}
-	}))
+	})
+	return server.Serve(listener)
 }
 
 // serveFastHTTP does less than the others: it cannot detect a disconnect.
@@ -118,7 +128,7 @@ func (h loopHandler) ServeRequest(conn httpserver.Exchange) {
 	}
 	h.backend.submit(func() {
 		conn.WriteResponse(http.StatusOK, []byte("Content-Type: application/json\r\n"), responseBody)
-		conn.Flush()
+		h.backend.answered = append(h.backend.answered, conn)
 	})
 }
 
