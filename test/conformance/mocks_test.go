@@ -51,7 +51,7 @@ func TestServerErrorsReachTheTenant(t *testing.T) {
 				retried.header = http.Header{"Idempotency-Key": {fmt.Sprint("retried-", isStream)}}
 				limited := c.sendCall(retried)
 				// The gateway adds jitter to the server's 7 s.
-				assert.Contains(t, []string{mockserver.RetryAfterSeconds, "8", "9"}, limited.header.Get("Retry-After"))
+				assert.Contains(t, []string{mockserver.RetryAfterSeconds, "8"}, limited.header.Get("Retry-After"))
 				assert.Equal(t, "true", limited.header.Get("x-should-retry"))
 				assert.Empty(t, c.sendCall(retried).header.Get("Idempotent-Replayed"), "the request ID is free")
 			}

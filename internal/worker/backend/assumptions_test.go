@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/mockserver"
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/workertest"
 )
@@ -95,4 +97,24 @@ func TestConnectionOfAStreamIsNotReused(t *testing.T) {
 		result, _ := f.runChat(`{"stream":true}`)
 		require.Equal(t, protocol.CodeNone, result.Outcome.Cause)
 	}
+}
+
+func TestConnectionOfAStreamIsReusedOnVLLM(t *testing.T) {
+	mock := mockserver.New(
+		mockserver.Config{Dialect: mockserver.VLLM, Model: "m", Slots: 1, TokenInterval: time.Millisecond},
+	)
+	var streamedAddresses sync.Map
+	var reuseCount atomic.Int32
+	config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		if _, isReused := streamedAddresses.LoadOrStore(request.RemoteAddr, true); isReused {
+			reuseCount.Add(1)
+		}
+		mock.ServeHTTP(writer, request)
+	}, map[string]http.HandlerFunc{probeRoute: mock.ServeHTTP})
+	f := startFixture(t, config, 1, 0)
+	for range 20 {
+		result, _ := f.runChat(llamaChat + `"max_tokens":2,"stream":true}`)
+		require.EqualValues(t, 2, result.Outcome.CompletionTokens)
+	}
+	require.Positive(t, reuseCount.Load())
 }

@@ -86,7 +86,7 @@ func (b *Backend) sendCall(c *call, body []byte) {
 		go b.endCall(c, core.Completion{BackendStatus: http.StatusBadRequest, Body: errorBody})
 		return
 	}
-	c.relay = relay{backend: b, call: c, request: &c.request, counter: tokenCounter{request: &c.request}}
+	c.relay = relay{backend: b, call: c, request: &c.request, counter: newTokenCounter(&c.request)}
 	b.client.sendMessage(&c.exchange, &c.request.message, &c.relay)
 }
 

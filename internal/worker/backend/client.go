@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/url"
@@ -32,8 +33,9 @@ type client struct{ *httpclient.Client }
 type message struct {
 	path         string
 	header, body []byte
-	// isStream closes the connection afterwards, which llama.cpp does without announcing it.
-	isStream bool
+	isStream     bool
+	// closesConnection keeps the connection from being used again.
+	closesConnection bool
 	// lastBytes are written if the request is closed before its end.
 	lastBytes []byte
 }
@@ -52,7 +54,8 @@ func newClient(config *Config, workerName string, loop *eventloop.Loop) client {
 }
 
 func (c client) sendMessage(x *httpclient.Exchange, m *message, handler httpclient.Handler) {
-	c.Send(x, httpclient.Request{Path: m.path, Header: m.header, Body: m.body, ClosesConnection: m.isStream}, handler)
+	request := httpclient.Request{Path: m.path, Header: m.header, Body: m.body, ClosesConnection: m.closesConnection}
+	c.Send(x, request, handler)
 }
 
 // waitingHandler is the httpclient.Handler of a blocking call.
@@ -79,8 +82,7 @@ func (c client) exchangeMessage(ctx context.Context, m message, handleBody func(
 	case err = <-handler.ended:
 	case <-ctx.Done():
 		c.Close(&x, m.lastBytes)
-		<-handler.ended
-		err = ctx.Err()
+		err = cmp.Or(ctx.Err(), <-handler.ended)
 	}
 	return handler.status, err
 }

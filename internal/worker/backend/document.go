@@ -9,20 +9,35 @@ import (
 
 // document is a unary response or one event. Its members are located in one pass and not decoded.
 type document struct {
-	object, choices, usage, timings gjson.Result
+	object                  string
+	members                 []documentMember
+	choices, usage, timings gjson.Result
 	// isPromptProgress marks an event with which llama.cpp reports a batch of the prompt.
 	isPromptProgress bool
 }
 
-// parseDocument requires a JSON object that reports no error. The result refers to data.
+// documentMember has a decoded name, and the JSON of its key and value.
+type documentMember struct{ name, key, value string }
+
+// parseDocument is document.parse into a new document.
 func parseDocument(data []byte) (d document, err error) {
-	var isObject bool
-	d.object, isObject = parseObject(data)
+	err = d.parse(data)
+	return d, err
+}
+
+// parse requires a JSON object that reports no error. The document then refers to data.
+func (d *document) parse(data []byte) error {
+	object, isObject := parseObject(data)
 	if !isObject {
-		return d, errors.New("the server's output is not a JSON object")
+		return errors.New("the server's output is not a JSON object")
+	}
+	*d = document{object: object.Raw, members: d.members[:0]}
+	if d.members == nil {
+		d.members = make([]documentMember, 0, usualMemberCount)
 	}
 	isError := false
-	for key, value := range d.object.ForEach {
+	for key, value := range object.ForEach {
+		d.members = append(d.members, documentMember{key.Str, key.Raw, value.Raw})
 		switch key.Str {
 		case "choices":
 			d.choices = value
@@ -39,9 +54,9 @@ func parseDocument(data []byte) (d document, err error) {
 		}
 	}
 	if isError {
-		return d, parseEmbeddedError(data)
+		return parseEmbeddedError(data)
 	}
-	return d, nil
+	return nil
 }
 
 // edits are changes to the members of a document. model and usage are JSON values, or "" for no change.
@@ -52,21 +67,21 @@ type edits struct {
 
 func (d *document) appendEdited(output []byte, changes edits) []byte {
 	if changes == (edits{}) {
-		return append(output, d.object.Raw...)
+		return append(output, d.object...)
 	}
 	output = append(output, '{')
 	separator := ""
-	for key, value := range d.object.ForEach {
+	for _, member := range d.members {
 		switch {
-		case key.Str == "usage" && changes.dropUsage, key.Str == "timings" && changes.dropTimings:
+		case member.name == "usage" && changes.dropUsage, member.name == "timings" && changes.dropTimings:
 			continue
-		case key.Str == "usage":
-			value.Raw = cmp.Or(changes.usage, value.Raw)
-		case key.Str == "model":
-			value.Raw = cmp.Or(changes.model, value.Raw)
+		case member.name == "usage":
+			member.value = cmp.Or(changes.usage, member.value)
+		case member.name == "model":
+			member.value = cmp.Or(changes.model, member.value)
 		}
-		output = append(append(output, separator...), key.Raw...)
-		output = append(append(output, ':'), value.Raw...)
+		output = append(append(output, separator...), member.key...)
+		output = append(append(output, ':'), member.value...)
 		separator = ","
 	}
 	return append(output, '}')

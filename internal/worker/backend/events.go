@@ -35,6 +35,13 @@ func (s *eventScanner) scanInput(input []byte) error {
 		if len(s.line)+len(line) > s.maxEventBytes {
 			return errOutputTooLarge
 		}
+		if data, isEvent := s.cutWholeEvent(line, rest); isEvent {
+			if err := s.handler.handleEvent(data); err != nil {
+				return err
+			}
+			input = rest[1:]
+			continue
+		}
 		if len(s.line) > 0 || !isWhole {
 			s.line = append(s.line, line...)
 			line = s.line
@@ -49,6 +56,13 @@ func (s *eventScanner) scanInput(input []byte) error {
 		input = rest
 	}
 	return nil
+}
+
+// cutWholeEvent returns the data of the usual event, which needs no copy: one line with an object, and then an empty line.
+func (s *eventScanner) cutWholeEvent(line, rest []byte) (data []byte, isEvent bool) {
+	data, isData := bytes.CutPrefix(line, []byte(dataPrefix))
+	isPlain := isData && bytes.HasPrefix(data, []byte{'{'}) && bytes.IndexByte(data, '\r') < 0
+	return data, isPlain && bytes.HasPrefix(rest, []byte{'\n'}) && len(s.line)+len(s.data) == 0 && !s.isErrorEvent
 }
 
 // scanEnd takes the end of the stream. It returns nil only if that had [DONE].

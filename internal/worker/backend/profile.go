@@ -50,12 +50,13 @@ func (p *profile) getLimitField(endpoint protocol.Endpoint) string {
 	return maxTokensField
 }
 
-// getStreamEnd returns what must be written before a stream is closed, or nil.
-func (p *profile) getStreamEnd() []byte {
+// prepareStream sets how the connection of a stream ends.
+func (p *profile) prepareStream(stream *message) {
+	// llama.cpp closes it without announcing that. Only vLLM and SGLang are known to keep it open.
+	stream.closesConnection = !p.hasEventUsage
 	if p.progress == progressOllama {
-		return ollamaStreamEnd
+		stream.lastBytes = ollamaStreamEnd
 	}
-	return nil
 }
 
 var probeHeader = httpclient.AppendHeader(nil, "Floorguard-Probe", "1")
@@ -86,7 +87,7 @@ func (b *Backend) buildProbe(p *profile, maxTokens int, extra probeFields) messa
 		isStream: fields["stream"] == true,
 	}
 	if probe.isStream {
-		probe.lastBytes = p.getStreamEnd()
+		p.prepareStream(&probe)
 	}
 	return probe
 }

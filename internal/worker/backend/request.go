@@ -78,7 +78,7 @@ func (b *Backend) rewriteRequest(p *profile, job *core.Job, body []byte) (reques
 		}
 		request.addStreamFields(&fields, options)
 		request.hidesUsage = request.hidesUsage && job.Stream
-		request.lastBytes = p.getStreamEnd()
+		p.prepareStream(&request.message)
 	}
 	request.body = fields.encodeObject()
 	return request, nil

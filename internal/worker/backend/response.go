@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -29,8 +30,8 @@ type relay struct {
 	body []byte
 	// firstToken is core.Completion.FirstToken.
 	firstToken time.Duration
-	// event is a reused buffer. usageEvent is the stream's last event without choices that had usage.
-	event, usageEvent []byte
+	// usageEvent is the stream's last event without choices that had usage.
+	usageEvent []byte
 	// trailerTimer is set from [DONE] on.
 	trailerTimer *time.Timer
 }
@@ -157,9 +158,19 @@ func (r *relay) handleComment() {
 	}
 }
 
+// eventScratch is the memory for handling one event. It is pooled, so that it stays in the processor's cache.
+type eventScratch struct {
+	document document
+	edited   []byte
+}
+
+var eventScratches = sync.Pool{New: func() any { return new(eventScratch) }}
+
 func (r *relay) handleEvent(data []byte) error {
-	d, err := parseDocument(data)
-	if err != nil {
+	scratch := eventScratches.Get().(*eventScratch)
+	defer eventScratches.Put(scratch)
+	d := &scratch.document
+	if err := d.parse(data); err != nil {
 		return err
 	}
 	if d.isPromptProgress {
@@ -168,7 +179,7 @@ func (r *relay) handleEvent(data []byte) error {
 			return nil
 		}
 	}
-	summary, err := r.counter.addDocument(&d)
+	summary, err := r.counter.addDocument(d)
 	if err != nil {
 		return err
 	}
@@ -177,16 +188,16 @@ func (r *relay) handleEvent(data []byte) error {
 		dropUsage:   summary.choiceCount > 0 && r.request.hidesEventUsage,
 		dropTimings: summary.hasContent && r.request.hidesEventTimings && !d.usage.IsObject(),
 	}
-	if r.request.profile.isLlamaCpp && len(r.counter.sequences) > 1 && d.usage.IsObject() {
+	if r.request.profile.isLlamaCpp && len(r.counter.sequences.others) > 0 && d.usage.IsObject() {
 		changes.usage = r.counter.formatUsage()
 	}
-	r.event = append(d.appendEdited(append(r.event[:0], dataPrefix...), changes), "\n\n"...)
+	scratch.edited = append(d.appendEdited(append(scratch.edited[:0], dataPrefix...), changes), "\n\n"...)
 	if summary.choiceCount == 0 && d.usage.IsObject() {
 		// llama.cpp sends one for each choice, and clients expect one at the end.
-		r.event, r.usageEvent = r.usageEvent, r.event
+		r.usageEvent = append(r.usageEvent[:0], scratch.edited...)
 		return nil
 	}
-	r.emitEvent(r.event, summary.hasContent)
+	r.emitEvent(scratch.edited, summary.hasContent)
 	if r.assembler != nil {
 		return r.assembler.err
 	}

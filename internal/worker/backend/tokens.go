@@ -18,14 +18,14 @@ const maxTokenBytes = 16
 // reports replaces the estimate from the content so far.
 type tokenCounter struct {
 	request *rewrittenRequest
-	// maxEchoTokens is the result of estimateEchoTokens, from the first choice on.
+	// maxEchoTokens is the result of estimateEchoTokens.
 	maxEchoTokens int64
 	// prompt and completion are the totals.
 	prompt, completion int64
 	hasPromptCount     bool
-	// sequences has each choice, and prompts the token count of each prompt, by index.
-	sequences map[int64]*sequenceCount
-	prompts   map[int64]int64
+	// sequences has each choice, and prompts the token count of each prompt.
+	sequences indexedValues[sequenceCount]
+	prompts   indexedValues[int64]
 	// estimatedCount is the count of sequences with isEstimated.
 	estimatedCount int
 	// latestIndex is the choice of the latest event that had one.
@@ -36,6 +36,25 @@ type tokenCounter struct {
 	isPerChoice bool
 	// runningTotal is the latest event's usage, while that may cover all choices.
 	runningTotal core.Tokens
+}
+
+// indexedValues maps indexes to values. Most responses use only index 0, which needs no allocation.
+type indexedValues[T any] struct {
+	first  T
+	others map[int64]*T
+}
+
+func (v *indexedValues[T]) getValue(index int64) *T {
+	if index == 0 {
+		return &v.first
+	}
+	if v.others == nil {
+		v.others = map[int64]*T{}
+	}
+	if v.others[index] == nil {
+		v.others[index] = new(T)
+	}
+	return v.others[index]
 }
 
 type sequenceCount struct {
@@ -50,6 +69,10 @@ type sequenceCount struct {
 type documentSummary struct {
 	choiceCount int
 	hasContent  bool
+}
+
+func newTokenCounter(request *rewrittenRequest) tokenCounter {
+	return tokenCounter{request: request, maxEchoTokens: estimateEchoTokens(request)}
 }
 
 func (t *tokenCounter) getTokens() core.Tokens {
@@ -81,7 +104,7 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 		}
 		summary.choiceCount++
 		t.latestIndex = index
-		if sequence := t.getSequence(index); estimate > 0 {
+		if sequence := t.sequences.getValue(index); estimate > 0 {
 			summary.hasContent = true
 			estimate = t.excludeEcho(sequence, estimate)
 			t.contentTokens += estimate
@@ -125,17 +148,6 @@ func readCount(object gjson.Result, name string) int64 {
 	return int64(min(max(object.Get(name).Num, 0), math.MaxUint32))
 }
 
-func (t *tokenCounter) getSequence(index int64) *sequenceCount {
-	if t.sequences == nil {
-		t.sequences = map[int64]*sequenceCount{}
-		t.maxEchoTokens = estimateEchoTokens(t.request)
-	}
-	if t.sequences[index] == nil {
-		t.sequences[index] = new(sequenceCount)
-	}
-	return t.sequences[index]
-}
-
 func (t *tokenCounter) setSequence(sequence *sequenceCount, tokens int64, isEstimated bool) {
 	t.completion = max(t.completion+tokens-sequence.tokens, 0)
 	if isEstimated && !sequence.isEstimated {
@@ -150,13 +162,10 @@ func (t *tokenCounter) setSequence(sequence *sequenceCount, tokens int64, isEsti
 // addSequenceReport takes the counts of one choice. The choices of a prompt have consecutive indexes,
 // and their prompt counts once.
 func (t *tokenCounter) addSequenceReport(index, prompt, completion int64) {
-	t.setSequence(t.getSequence(index), completion, false)
-	if t.prompts == nil {
-		t.prompts = map[int64]int64{}
-	}
-	promptIndex := index / t.request.choicesPerPrompt
-	t.prompt = max(t.prompt+prompt-t.prompts[promptIndex], 0)
-	t.prompts[promptIndex] = prompt
+	t.setSequence(t.sequences.getValue(index), completion, false)
+	previous := t.prompts.getValue(index / t.request.choicesPerPrompt)
+	t.prompt = max(t.prompt+prompt-*previous, 0)
+	*previous = prompt
 	t.hasPromptCount = true
 }
 
@@ -166,7 +175,8 @@ func (t *tokenCounter) setTotals(prompt, completion int64) {
 	t.hasPromptCount = true
 	t.estimatedCount = 0
 	t.runningTotal = core.Tokens{}
-	for _, sequence := range t.sequences {
+	t.sequences.first.isEstimated = false
+	for _, sequence := range t.sequences.others {
 		sequence.isEstimated = false
 	}
 }
