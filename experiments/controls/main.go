@@ -1,7 +1,7 @@
 // Command controls runs the designs that should fail beside the product's guard, in virtual
 // time, and runs the product's checker on each: no guard, a guard that trusts the learner's
-// label, and gateways that admit from stale counts. It prints the tables of docs/learner.md and
-// writes the chart. Run it from the repository's root.
+// label, and gateways that admit from stale counts. It prints a table of the runs and
+// writes the chart. Run it in the experiments directory.
 package main
 
 import (

@@ -11,5 +11,5 @@
 //	damaged/               corrupt files, kept for inspection
 //
 // Store is the single writer. OpenReader, Verify, Archive and Prune work with or without a
-// running Store. docs/storage.md specifies the formats and the recovery rules.
+// running Store. README.md specifies the formats, and docs/storage.md the recovery rules.
 package wal

@@ -1,5 +1,5 @@
 // Package scenario reads scenario files: a cluster's shape, groups of tenants with their traffic,
-// and phases with a timeline of faults. docs/bench.md is the reference for every field.
+// and phases with a timeline of faults. scenarios/README.md is the reference for every field.
 package scenario
 
 import (
