@@ -12,7 +12,14 @@ import (
 // acknowledged in the last horizon. By Little's law, that lets the rate grow while a round trip is shorter than the
 // horizon, and makes it fall while it is longer, whether the queue is in the gateway, the network, the leader or the log.
 // The excess waits in the gateway, where it delays no in-floor request and no outcome, and expires at no cost.
-// The horizon is the target delay plus the leader's flush interval. journal/overload.md has the measurements.
+// The horizon is the target delay, or more if even a round trip without a queue needs it. journal/overload.md has the measurements.
+
+const (
+	// horizonPerBaseline lets the rate double in each round trip with distant guards or a slow disk.
+	horizonPerBaseline = 2
+	// baselineRiseDivisor limits the rise of sendCredit.baseline to 5 ms a second, so that it cannot follow a queue.
+	baselineRiseDivisor = 200
+)
 
 // sendCredit has a session's unacknowledged batches, and limits the requests in them.
 type sendCredit struct {
@@ -24,6 +31,8 @@ type sendCredit struct {
 	// earned is the count of acknowledged requests, decayed over the horizon until the uptime earnedAt.
 	earned   float64
 	earnedAt time.Duration
+	// baseline is the shortest round trip of a batch with requests. It rises only while nothing waits for credit.
+	baseline time.Duration
 	// limitsInFloor holds from a reply without credit until no in-floor attempt waits.
 	limitsInFloor bool
 }
@@ -76,18 +85,40 @@ func (c *sendCredit) acknowledgeBatches(count int, uptime, horizon time.Duration
 	c.batches = slices.Delete(c.batches, 0, count)
 }
 
+// updateBaseline takes the round trip of the newest batch that a reply acknowledges.
+func (c *sendCredit) updateBaseline(batch unacknowledgedBatch, uptime time.Duration, isLimiting bool) {
+	roundTrip := uptime - batch.sentAt
+	switch {
+	case batch.requestCount == 0: // It may have needed no commit.
+	case c.baseline == 0 || roundTrip < c.baseline:
+		c.baseline = roundTrip
+	case !isLimiting:
+		c.baseline = min(c.baseline+(uptime-c.earnedAt)/baselineRiseDivisor, roundTrip)
+	}
+}
+
 // updateCredit takes a reply that acknowledges batchCount more batches.
 func (m *Machine) updateCredit(s *session, granted, batchCount int) {
 	credit := &s.credit
 	credit.granted = granted
 	credit.limitsInFloor = granted == 0 || credit.limitsInFloor && len(s.pending.inFloor) > 0
-	horizon := m.targetDelay + s.flushInterval
+	if batchCount == 0 {
+		return
+	}
+	credit.updateBaseline(credit.batches[batchCount-1], m.uptime, s.isWaitingForCredit())
+	horizon := m.getHorizon(s)
 	if credit.limitsInFloor && granted > 0 { // The leader has room again, so the rate must grow at any round trip.
 		horizon += s.lastRoundTrip
 	}
-	if batchCount > 0 {
-		credit.acknowledgeBatches(batchCount, m.uptime, horizon)
-	}
+	credit.acknowledgeBatches(batchCount, m.uptime, horizon)
+}
+
+func (m *Machine) getHorizon(s *session) time.Duration {
+	return max(m.targetDelay, horizonPerBaseline*s.credit.baseline) + s.flushInterval
+}
+
+func (s *session) isWaitingForCredit() bool {
+	return s.credit.limitsInFloor || s.credit.getBestEffortRoom(0) < len(s.pending.bestEffort)
 }
 
 // dropUnsendableAttempts removes the attempts at the front of list that have ended and, while the credit

@@ -180,7 +180,7 @@ func (m *Machine) GetStatistics() Statistics {
 	m.statistics.BestEffortLimit = maxQuota
 	m.statistics.Delay = m.delay.peak
 	for _, s := range m.sessions {
-		if s.credit.getBestEffortRoom(0) < len(s.pending.bestEffort) {
+		if s.isWaitingForCredit() {
 			m.statistics.BestEffortLimit = min(m.statistics.BestEffortLimit, s.credit.getLimit())
 		}
 	}

@@ -104,12 +104,25 @@ func TestBottleneckShedsBestEffortUntilItEnds(t *testing.T) {
 	require.Zero(t, shedCount)
 }
 
-func TestSlowCommitLeavesBestEffortItsGrantedCredit(t *testing.T) {
+func TestLatencyWithoutQueueingShedsNothing(t *testing.T) {
+	for _, latency := range []time.Duration{20, 40, 60, 80} {
+		b := newBottleneck(t)
+		b.runLoad(time.Second, latency*time.Millisecond, 0, 50)
+		_, shedCount := b.runLoad(3*time.Second, latency*time.Millisecond, 12, 50)
+		require.Zero(t, shedCount, "%d ms", latency)
+	}
+}
+
+func TestBaselineFollowsASlowerCommitButNotAQueue(t *testing.T) {
 	b := newBottleneck(t)
-	const latency, duration = 80 * time.Millisecond, 10 * time.Second
-	b.runLoad(time.Second, latency, 1, 50)
-	_, shedCount := b.runLoad(duration, latency, 1, 50)
-	require.Greater(t, 10_000-shedCount, testCredit*int(duration/(latency+maxFlushInterval+2*time.Millisecond)))
+	const latency = 5 * time.Millisecond
+	b.runLoad(time.Second, latency, 0, 3)
+	b.runLoad(40*time.Second, latency, 4, 3)
+	require.Less(t, b.sessions[0].credit.baseline, latency+2*time.Millisecond)
+
+	b.runLoad(20*time.Second, 80*time.Millisecond, 0, 50) // It rises only while no attempt waits for credit.
+	_, shedCount := b.runLoad(time.Second, 80*time.Millisecond, 2, 50)
+	require.Zero(t, shedCount)
 }
 
 func TestElectionShedsNothing(t *testing.T) {

@@ -99,7 +99,7 @@ func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
 }
 
 // getAttemptLimit returns the limit on the shard's undecided best-effort attempts under which request must fit.
-// It is the only test for overload: has the request waited for the target delay, or would it?
+// It is the only test for overload: has the request waited too long in its socket, or would it for credit?
 func (m *Machine) getAttemptLimit(request *Request) int {
 	s := request.session
 	switch {
@@ -109,7 +109,7 @@ func (m *Machine) getAttemptLimit(request *Request) int {
 		return backloggedQuota
 	case m.uptime-s.repliedAt >= m.config.DecisionTimeout: // In an outage the answer is guard_unavailable.
 		return maxQuota
-	case len(s.pending.bestEffort) > 0 && m.now-s.pending.bestEffort[0].ReceivedAt > m.targetDelay:
+	case len(s.pending.bestEffort) > 0 && m.now-s.pending.bestEffort[0].ReceivedAt > m.getHorizon(s):
 		return min(quotaPerCredit*s.credit.getLimit(), maxQuota)
 	default:
 		return maxQuota
