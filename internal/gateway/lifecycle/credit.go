@@ -117,6 +117,12 @@ func (m *Machine) getHorizon(s *session) time.Duration {
 	return max(m.targetDelay, horizonPerBaseline*s.credit.baseline) + s.flushInterval
 }
 
+// isCreditFalling reports whether the last round trip, or one that has not ended, exceeds the horizon.
+func (m *Machine) isCreditFalling(s *session) bool {
+	horizon := m.getHorizon(s)
+	return s.lastRoundTrip > horizon || len(s.credit.batches) > 0 && m.uptime-s.credit.batches[0].sentAt > horizon
+}
+
 func (s *session) isWaitingForCredit() bool {
 	return s.credit.limitsInFloor || s.credit.getBestEffortRoom(0) < len(s.pending.bestEffort)
 }

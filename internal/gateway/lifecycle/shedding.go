@@ -8,12 +8,12 @@ import (
 )
 
 const (
-	// maxQuota is the limit on unanswered best-effort attempts while none waits long, and on GET and DELETE lookups.
+	// maxQuota is the limit on unanswered best-effort attempts without congestion, and on GET and DELETE lookups.
 	maxQuota = 8192
 	// backloggedQuota is the limit for a request that has waited in its socket, so that
 	// a short stall of a lightly loaded gateway refuses nothing.
 	backloggedQuota = 16
-	// quotaPerCredit times the credit is the limit while attempts wait for credit. They then wait for 4 to 9 round trips.
+	// quotaPerCredit times the credit is the limit while the credit falls. Attempts then wait for 4 to 9 round trips.
 	quotaPerCredit = 10
 
 	// The target delay is the shortest deadline over deadlineDivisor: P7 leaves a third of
@@ -109,7 +109,7 @@ func (m *Machine) getAttemptLimit(request *Request) int {
 		return backloggedQuota
 	case m.uptime-s.repliedAt >= m.config.DecisionTimeout: // In an outage the answer is guard_unavailable.
 		return maxQuota
-	case len(s.pending.bestEffort) > 0 && m.now-s.pending.bestEffort[0].ReceivedAt > m.getHorizon(s):
+	case m.isCreditFalling(s):
 		return min(quotaPerCredit*s.credit.getLimit(), maxQuota)
 	default:
 		return maxQuota
