@@ -10,13 +10,13 @@ the changed or deleted tests, checkers and scenarios from `18359af` to `8b6b832`
 | `TestRefusedWorkerKeyIsAWorkerFailure`, deleted | No test said that a server's 401 is hidden from the tenant | `TestRefusedWorkerKeyIsNoTenantError` |
 | `TestLlamaServerGivesTheSameUnaryResponseThroughAStream` | The prompt and total token counts, and the 400 for an invalid request | Compared again |
 | The worker's `TestRandomHistories` | Half of its 200 seeds got several sequences, and a looser rule for idle slots | The 200 seeds as they were, and 200 more with sequences |
+| `TestLatencyWithoutQueueingShedsNothing`, replaced by one with a twelfth of the load | The product had regressed: under an idle leader the old workload shed 8% at 40 ms, 49% at 50 ms and 86% at 80 ms | The credit's horizon includes the distance, and the test is back, at four latencies |
 
 ## Weaker
 
 | Test | Difference | Judgement |
 |---|---|---|
-| `TestLatencyWithoutQueueingShedsNothing`, now `TestSlowCommitLeavesBestEffortItsGrantedCredit` | It required no shedding of 12,000 best-effort requests/s under an idle leader 80 ms away. That workload now sheds 0% at 20 ms, 8% at 40 ms, 49% at 50 ms and 86% at 80 ms | The product changed: a credit's horizon has no term for the distance. No promise covers it, but it is a cost of that design |
-| `TestBaselineFollowsASlowerCommitButNotAQueue`, deleted | The same, after the commit becomes slower | As above. A lasting queue is still covered, for 40 s |
+| `TestBaselineFollowsASlowerCommitButNotAQueue`, deleted and then restored | It now pauses best-effort traffic while the commit slows to 80 ms. With the old, steady 2,000 requests/s, a fifth are still shed a minute later | A cost of the credit design: its baseline rises only while nothing waits. No promise covers it |
 | The black-box rule that a cancellation after output is billed | It is waived if the gateway or worker was faulty | Accepted: a lost acknowledgement errs in the tenant's favour. The opposite rule became strict |
 | The black-box 5 s bound after a gateway's death | It is waived for a ticket that a retry holds on another gateway | Accepted: that ticket has a gateway. The waiver followed a failure, as did the long model's slower tokens, which keep its durations and sizes |
 | Conformance: `Retry-After` | A range in place of the server's value | Accepted: the gateway adds up to 400 ms of jitter |
