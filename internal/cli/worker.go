@@ -164,9 +164,9 @@ func addBackendFlags(flags *pflag.FlagSet, config *backend.Config) {
 	flags.DurationVar(&config.HangTimeout, "hang-timeout", config.HangTimeout,
 		"backend: time without progress or an answer to a probe, after which open requests fail")
 	flags.DurationVar(&config.LoadTimeout, "load-timeout", config.LoadTimeout,
-		"backend: time for which requests wait for a server that may be loading its model")
+		"backend: time for which requests wait for a server that may be loading its model, or reading a prompt")
 	flags.DurationVar(&config.PromptTokenTime, "prompt-token-time", config.PromptTokenTime,
-		"backend: extends --probe-timeout and --hang-timeout for each prompt token, by at most 3 times --hang-timeout")
+		"backend: extends --probe-timeout and --hang-timeout for each token of a prompt that has no output yet")
 	flags.DurationVar(&config.SaturatedStallTimeout, "saturated-stall-timeout", config.SaturatedStallTimeout,
 		"backend: silence on every slot after which an overdue unary request fails, to free its slot for a probe")
 }

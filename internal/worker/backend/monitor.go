@@ -25,7 +25,7 @@ const (
 )
 
 var (
-	errStarting = errors.New("the agent has not yet learned the model server")
+	errStarting = errors.New("the agent is learning the model server")
 	errStalled  = errors.New("the model server answers no probe and makes no progress")
 	errHung     = errors.New("the model server is hung, so its jobs were failed")
 )
@@ -146,6 +146,7 @@ func (b *Backend) checkTimeouts(now protocol.Time, host *core.Host) {
 	if b.probeStart == 0 && (isCheckSlow || b.getSilence(now) >= b.config.StallTimeout) {
 		b.requestProbe()
 	}
+	b.preemptLongPrompts(now, host)
 	b.failLongPrompts(now)
 	b.failHungCalls(now, host)
 	b.updateAvailability(now, host)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
 // maxBatchFactor times HangTimeout bounds the time allowed for one batch of a prompt.
@@ -82,6 +83,19 @@ func (b *Backend) failLongPrompts(now protocol.Time) {
 			b.promptsFailedAt = now
 			c.isPromptTooLong = true
 			b.closeCall(now, c)
+		}
+	}
+}
+
+// preemptLongPrompts is for llama.cpp, which fills each batch with the prompts in slot order, and notices a closed
+// request only between batches. So a job waits for the whole of other slots' prompts, and a prompt's cancel delay is long.
+func (b *Backend) preemptLongPrompts(now protocol.Time, host *core.Host) {
+	if !b.profile.Load().isLlamaCpp {
+		return
+	}
+	for c := range b.calls {
+		if c.contentEventCount == 0 && c.getRequest().isStream {
+			host.PreemptPrompt(now, c.job)
 		}
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/workertest"
 )
 
 var longPrompt = `{"max_tokens":2,"prompt":"` + strings.Repeat("word ", 10_000) + `"}`
@@ -70,4 +72,25 @@ func TestEndlessPrefillFailsOnlyItsOwnRequest(t *testing.T) {
 	f.requireHealthyFor(config.LoadTimeout + detectionTime)
 	result, _ := f.waitForResult(id)
 	require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause)
+}
+
+func TestLlamaServerPreemptsAPromptThatDelaysAConformingJob(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t)
+	f := startFixture(t, config, 2, 10*time.Millisecond)
+	long := f.submitRequest(
+		protocol.EndpointCompletions,
+		`{"max_tokens":1,"prompt":"`+strings.Repeat("word ", 10_000)+`"}`,
+	)
+	require.Eventually(t, func() bool { return countBusySlots(t, f) == 1 }, 30*time.Second, 20*time.Millisecond)
+
+	f.lastID++
+	dispatch := workertest.NewDispatch(f.backend.worker.Incarnation, f.lastID, llamaChat+`"max_tokens":50}`)
+	dispatch.Assignment.Preempt = true
+	dispatch.Assignment.MaxWait = time.Second
+	f.Update(func(now protocol.Time, host *core.Host) { host.HandleDispatch(now, f.replies.Session, dispatch) })
+	result, _ := f.waitForResult(f.lastID)
+	require.True(t, result.Outcome.Billed)
+	result, _ = f.waitForResult(long)
+	require.Equal(t, protocol.CodePreempted, result.Outcome.Cause)
 }

@@ -9,3 +9,26 @@ func (h *Host) CompleteAndReserveSlot(now protocol.Time, job *Job, completion Co
 	job.Worker.usedSlots++
 	h.Complete(now, job, completion)
 }
+
+// sharedWaitDivisor sets the part of its MaxWait for which a conforming job may wait beside another's prompt.
+// The rest is for the batches that a server still runs after the cancellation.
+const sharedWaitDivisor = 8
+
+// PreemptPrompt is for a running job whose prompt takes the executor's time from all slots. It preempts the job
+// if that has delayed a conforming job with a shorter prompt, whose deadline is still open.
+func (h *Host) PreemptPrompt(now protocol.Time, reading *Job) {
+	worker := reading.Worker
+	if worker.CancelDelay < 0 || reading.Assignment.Priority == protocol.PriorityConforming {
+		return
+	}
+	for _, list := range []*jobList{&worker.queued[protocol.PriorityConforming], &worker.running[protocol.PriorityConforming]} {
+		for job := list.first; job != nil; job = job.next {
+			isProtected := job.Assignment.Preempt && job.outcome.FirstToken == 0 &&
+				job.Size.PromptTokens < reading.Size.PromptTokens
+			if isProtected && now.Sub(max(job.arrival, reading.start)) >= job.Assignment.MaxWait/sharedWaitDivisor {
+				h.cancelJob(now, reading, protocol.CodePreempted)
+				return
+			}
+		}
+	}
+}
