@@ -1,5 +1,5 @@
 # Six times the capacity in attempts, then 1 MB bodies, from client addresses that carry no contract. It needs 32 cores:
-# 18 for the cluster and 14 for the generators, as in docs/performance.md.
+# 18 for the cluster and 14 for the generators.
 cluster:
   gateways: 12
   workers: 600
