@@ -87,6 +87,15 @@ func (w *worker) markUnreachable(now protocol.Time) {
 	}
 }
 
+// ClearSuspicion undoes the effect of a failure that turns out to be the gateway's. It needs a recent
+// completion as proof that other gateways reach the worker: otherwise the next job must try another one.
+func (s *Scheduler) ClearSuspicion(now protocol.Time, id protocol.WorkerID) {
+	const maxCompletionAge = 5 * time.Second
+	if w := s.lookUpWorker(id); w != nil && w.state == stateUnreachable && now.Sub(w.lastCompletion) <= maxCompletionAge {
+		w.setState(now, w.getStateBySpeed())
+	}
+}
+
 // getStateBySpeed returns stateSlow or stateNormal.
 func (w *worker) getStateBySpeed() workerState {
 	p, threshold := w.pool, slowLogRatio

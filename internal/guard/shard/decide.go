@@ -106,12 +106,13 @@ func (l *Leader) decideNewRequest(
 	decision.Conforming = result.Conforming
 
 	var job *dispatch.Job
+	isCutOff := from.isCutOff(attempt.Model, l.elapsed)
 	scheduled := dispatch.Verdict{ShedFor: shedInterval}
 	if proposal.Admit {
 		scheduled.Override = protocol.OverrideNoCapacity
 	}
 	if result.Cause == protocol.CodeNone && result.Class == protocol.BestEffort {
-		if l.admitsBestEffort(attempt.Model) {
+		if l.admitsBestEffort(attempt.Model) && !isCutOff {
 			job, scheduled = l.submitJob(from, decision, result.FloorStatus.Contract)
 		}
 		if job == nil {
@@ -143,16 +144,21 @@ func (l *Leader) decideNewRequest(
 	}
 	if decision.Class == protocol.Assured {
 		decision.Override = getOverride(decision, protocol.OverrideFallback) // in case the scheduler fails
-		job, scheduled = l.submitJob(from, decision, result.FloorStatus.Contract)
+		if !isCutOff {
+			job, scheduled = l.submitJob(from, decision, result.FloorStatus.Contract)
+		}
 		decision.Override = getOverride(decision, scheduled.Override) // The ledger does not read it.
 		decision.OutsideShare = scheduled.OutsideShare                // Nor this.
 		update.FloorRemaining = result.FloorStatus.Contract.FloorRPS - result.FloorStatus.Counts.Offered - 1
 	}
 	admitted := l.tickets.reset(index, attempt.Model, l.elapsed)
 	admitted.job = job
-	if scheduled.Placement.Worker != 0 {
+	switch {
+	case isCutOff:
+		l.restoreJob(admitted) // The sweep enqueues it.
+	case scheduled.Placement.Worker != 0:
 		l.assignTicket(admitted, &scheduled.Placement)
-	} else {
+	default:
 		admitted.markQueued()
 	}
 	admitted.holders = append(admitted.holders, holder{session: from, epoch: from.reply.Epoch, handle: attempt.Handle})

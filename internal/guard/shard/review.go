@@ -89,9 +89,7 @@ func (l *Leader) reviewUnassigned(open *ticket) {
 	case l.getTimeLeft(state) <= 0:
 		l.failTicket(open, protocol.CodeTimeout)
 	case isHeld && !open.queued:
-		open.markQueued()
-		open.job.Gateway = open.holders[0].session.reply.Gateway
-		l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Enqueue(now, open.job) })
+		l.enqueueOrWithhold(open)
 	case !isHeld && open.queued:
 		open.queued = false
 		l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Withdraw(now, open.job) })

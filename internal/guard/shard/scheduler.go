@@ -23,6 +23,7 @@ type Scheduler interface {
 	Withdraw(now protocol.Time, job *dispatch.Job)
 	Unassign(now protocol.Time, job *dispatch.Job, suspectWorker bool)
 	SuspectWorker(now protocol.Time, worker protocol.WorkerID)
+	ClearSuspicion(now protocol.Time, worker protocol.WorkerID)
 	Finish(now protocol.Time, job *dispatch.Job, outcome *protocol.Outcome)
 	Next(now protocol.Time) (*dispatch.Job, dispatch.Placement)
 	NextExpired(now protocol.Time) (*dispatch.Job, protocol.Code)

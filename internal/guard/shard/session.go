@@ -24,6 +24,7 @@ type session struct {
 	broken         bool          // this epoch had a gap
 	expired        bool
 	dirty          bool
+	failures       map[protocol.ModelID]*deliveryFailures
 }
 
 // sessionTable has the gateways' sessions, and builds their replies.

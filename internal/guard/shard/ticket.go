@@ -142,18 +142,29 @@ func (l *Leader) handleReport(from *session, report *protocol.Report) {
 	if open == nil || open.assignment == 0 || open.assignment != report.Assignment {
 		return
 	}
-	state := l.getState(open)
-	switch {
-	case report.Kind == protocol.ReportFinished:
+	switch report.Kind {
+	case protocol.ReportFinished:
+		from.recordDelivery(open.model)
 		l.finishTicket(open, report.Outcome)
-	case report.Kind == protocol.ReportRejected:
+	case protocol.ReportRejected:
+		from.recordDelivery(open.model)
 		l.unassignTicket(open, true)
-	case report.Kind == protocol.ReportUndelivered && !state.Shared && state.Gateway == from.reply.Gateway && state.Handle == report.Handle:
-		l.unassignTicket(open, false)
 	default:
+		l.handleFailureReport(from, report, open)
+	}
+}
+
+// handleFailureReport handles an assignment whose worker the gateway could not reach.
+func (l *Leader) handleFailureReport(from *session, report *protocol.Report, open *ticket) {
+	state, clearedWorkers := l.getState(open), l.recordFailure(from, open)
+	isOnlyHolder := !state.Shared && state.Gateway == from.reply.Gateway && state.Handle == report.Handle
+	if report.Kind == protocol.ReportUndelivered && isOnlyHolder {
+		l.unassignTicket(open, false)
+	} else {
 		worker := state.Worker
 		l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.SuspectWorker(now, worker) })
 		open.stop.required = true
 		l.reviewTicket(open)
 	}
+	l.clearSuspicions(clearedWorkers)
 }

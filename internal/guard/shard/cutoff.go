@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// A gateway that reaches the leader but no worker returns every assignment. Its tickets are then the oldest, so they
+// would take every slot again and again, and make every worker look unreachable. The leader therefore withholds
+// them from the scheduler, except for one trial at a time.
+const (
+	// cutOffFailureCount failures of one ticket, with no delivery by its gateway in between, mark that gateway as cut
+	// off. The scheduler avoids each worker after one failure, so failed workers rarely explain that many.
+	cutOffFailureCount = 3
+	// cutOffTimeout ends the state without a further failure. A gateway reports one within 750 ms.
+	cutOffTimeout = time.Second
+	// cutOffTrialDelay is the time from a failure to the next trial.
+	cutOffTrialDelay = 50 * time.Millisecond
+	// maxWithheldTime lets a withheld ticket fail, as never started, within the 5 s of P4.
+	maxWithheldTime = 3 * time.Second
+)
+
+// deliveryFailures are a gateway's failures to reach one model's workers, since it last reached one.
+type deliveryFailures struct {
+	isCutOff           bool
+	trialAt, expiresAt time.Duration
+	// countsByTicket and workers are kept until isCutOff is set.
+	countsByTicket map[protocol.DecisionID]int
+	workers        []protocol.WorkerID
+}
+
+// findFailures returns the session's unexpired failures for model, or nil.
+func (s *session) findFailures(model protocol.ModelID, elapsed time.Duration) *deliveryFailures {
+	if len(s.failures) == 0 {
+		return nil
+	}
+	failures := s.failures[model]
+	if failures != nil && elapsed >= failures.expiresAt {
+		delete(s.failures, model)
+		return nil
+	}
+	return failures
+}
+
+func (s *session) isCutOff(model protocol.ModelID, elapsed time.Duration) bool {
+	failures := s.findFailures(model, elapsed)
+	return failures != nil && failures.isCutOff
+}
+
+// recordDelivery notes that the gateway has received a worker's answer.
+func (s *session) recordDelivery(model protocol.ModelID) {
+	if len(s.failures) > 0 {
+		delete(s.failures, model)
+	}
+}
+
+// recordFailure notes that the gateway could not reach the worker of an assigned ticket.
+// It returns the workers whose failures are now attributed to the gateway.
+func (l *Leader) recordFailure(from *session, open *ticket) []protocol.WorkerID {
+	failures, state := from.findFailures(open.model, l.elapsed), l.getState(open)
+	if failures == nil {
+		failures = &deliveryFailures{countsByTicket: map[protocol.DecisionID]int{}}
+		if from.failures == nil {
+			from.failures = map[protocol.ModelID]*deliveryFailures{}
+		}
+		from.failures[open.model] = failures
+	}
+	failures.trialAt = l.elapsed + cutOffTrialDelay
+	failures.expiresAt = l.elapsed + cutOffTimeout
+	if failures.isCutOff {
+		return []protocol.WorkerID{state.Worker}
+	}
+	failures.workers = append(failures.workers, state.Worker)
+	failures.countsByTicket[state.ID]++
+	if failures.countsByTicket[state.ID] < cutOffFailureCount {
+		return nil
+	}
+	failures.isCutOff = true
+	return failures.workers
+}
+
+func (l *Leader) clearSuspicions(workers []protocol.WorkerID) {
+	for _, worker := range workers {
+		l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.ClearSuspicion(now, worker) })
+	}
+}
+
+// enqueueOrWithhold gives the scheduler a ticket that has a holder, unless each holder's gateway is cut off.
+func (l *Leader) enqueueOrWithhold(open *ticket) {
+	index := slices.IndexFunc(open.holders, func(h holder) bool { return !h.session.isCutOff(open.model, l.elapsed) })
+	if index < 0 {
+		open.withheldAt = cmp.Or(open.withheldAt, l.elapsed)
+		failures := open.holders[0].session.findFailures(open.model, l.elapsed)
+		if l.elapsed-open.withheldAt >= maxWithheldTime {
+			l.failTicket(open, protocol.CodeTimeout)
+			return
+		} else if l.elapsed < failures.trialAt {
+			return
+		}
+		// The next trial follows this one's failure. Without one, the state expires.
+		failures.expiresAt = l.elapsed + cutOffTimeout
+		failures.trialAt = failures.expiresAt
+	}
+	open.markQueued()
+	open.job.Gateway = open.holders[max(index, 0)].session.reply.Gateway
+	l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Enqueue(now, open.job) })
+}

@@ -1,0 +1,91 @@
+package shard_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+const cutOffGateway, healthyGateway protocol.Incarnation = 1, 2
+
+// cutOffRun has a gateway that returns every assignment after one step, or completes it once isHealed is set.
+type cutOffRun struct {
+	*fixture
+	isHealed        bool
+	reports         []protocol.Report
+	assignmentCount int
+	outcomes        []protocol.Outcome
+}
+
+func (r *cutOffRun) exchange(attempts ...protocol.Attempt) {
+	r.now = r.now.Add(10 * time.Millisecond)
+	r.changeCatalog(catalog.Change{})
+	updates := r.send(cutOffGateway, protocol.ShardRequest{Attempts: attempts, Reports: r.reports})
+	updates = append(updates, r.send(healthyGateway, protocol.ShardRequest{})...)
+	r.reports = nil
+	for _, update := range updates {
+		switch update.State {
+		case protocol.StateAssigned:
+			report := protocol.Report{Handle: update.Handle, Ticket: update.Decision, Assignment: update.Assignment.ID}
+			report.Kind = protocol.ReportUndelivered
+			if r.isHealed {
+				report.Kind = protocol.ReportFinished
+			}
+			r.reports = append(r.reports, report)
+			r.assignmentCount++
+		case protocol.StateClosed:
+			r.outcomes = append(r.outcomes, update.Outcome)
+		default:
+		}
+	}
+}
+
+// offerRequests sends the cut-off gateway's floor of requests, less one, in each second.
+func (r *cutOffRun) offerRequests(secondCount int) (requestCount int) {
+	for step := range 100 * secondCount {
+		if step%100 >= floorRPS-1 {
+			r.exchange()
+			continue
+		}
+		requestCount++
+		r.exchange(r.newAttempt(fmt.Sprint("request-", r.lastHandle)))
+	}
+	return requestCount
+}
+
+func TestGatewayThatReachesNoWorkerGetsOneTrialAtATime(t *testing.T) {
+	r := &cutOffRun{fixture: newFixture(t, 1000)}
+	requestCount := r.offerRequests(2)
+	require.Less(t, r.assignmentCount, 50)
+	healthy := r.admit(healthyGateway, "healthy")
+	require.Equal(t, protocol.StateAssigned, healthy.State)
+
+	requestCount += r.offerRequests(2)
+	require.NotEmpty(t, r.outcomes, "a withheld ticket ends")
+	for _, outcome := range r.outcomes {
+		require.Equal(t, protocol.Outcome{Cause: protocol.CodeTimeout, NeverStarted: true}, outcome)
+	}
+	r.isHealed = true
+	for range 40 {
+		r.exchange()
+	}
+	require.Len(t, r.outcomes, requestCount)
+	require.Equal(t, protocol.CodeNone, r.outcomes[requestCount-1].Cause)
+}
+
+func TestFailuresOfManyTicketsOnOneWorkerCutNoGatewayOff(t *testing.T) {
+	f := newFixture(t, 1000)
+	var tickets []protocol.Update
+	for index := range floorRPS - 1 {
+		tickets = append(tickets, f.admit(cutOffGateway, fmt.Sprint("request-", index)))
+	}
+	for _, ticket := range tickets {
+		f.report(cutOffGateway, ticket, protocol.ReportUndelivered)
+	}
+	require.Equal(t, protocol.StateAssigned, f.admit(cutOffGateway, "next").State)
+}
