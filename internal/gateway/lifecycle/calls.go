@@ -151,6 +151,7 @@ func (m *Machine) writeCall(request *Request) {
 		Assignment: request.Status.Assignment,
 		Endpoint:   request.Endpoint,
 		Stream:     request.Attempt.Stream,
+		IsKeyless:  request.Attempt.GeneratedID && !request.Async,
 		Size:       request.Attempt.Size,
 		Trace:      request.Trace,
 		Body:       request.Body,

@@ -75,7 +75,9 @@ func (l *Leader) reviewAssigned(open *ticket) {
 		l.sendStop(open, protocol.StopTimeout)
 		l.failTicket(open, protocol.CodeTimeout)
 	case l.elapsed < open.stop.nextAt:
-	case open.stopReason != protocol.StopNone || open.stop.required || isOrphan:
+	case open.stopReason == protocol.StopNone && isOrphan:
+		l.sendStop(open, protocol.StopOrphan)
+	case open.stopReason != protocol.StopNone || open.stop.required:
 		l.sendStop(open, open.stopReason)
 	}
 }

@@ -96,9 +96,11 @@ type Dispatch struct {
 	// ReportsOutcome asks the worker to send a StopReply to its guard too, if the job completes and its Result
 	// has the response. The outcome then commits while the Result travels, and either may reach the gateway first.
 	ReportsOutcome bool
-	Size           RequestSize
-	Trace          TraceContext
-	Body           []byte
+	// IsKeyless says that the client has no Idempotency-Key and waits for the output, so it is gone with this gateway.
+	IsKeyless bool
+	Size      RequestSize
+	Trace     TraceContext
+	Body      []byte
 	// Acks are about earlier requests. They are here to save a message.
 	Acks []Ack
 }
@@ -113,7 +115,7 @@ func (d *Dispatch) Code(c *codec.Coder) {
 	d.Assignment.Code(c)
 	codec.Uint(c, &d.Endpoint)
 	hasTrace := d.Trace.Parent != ""
-	codec.Flags(c, &d.Stream, &hasTrace, &d.ReportsOutcome)
+	codec.Flags(c, &d.Stream, &hasTrace, &d.ReportsOutcome, &d.IsKeyless)
 	d.Size.Code(c)
 	if hasTrace {
 		codec.String(c, &d.Trace.Parent)
@@ -189,6 +191,9 @@ const (
 	StopTimeout
 	// StopCancelBilled ends it with CodeCancelled, billed: the client left after it received generated content.
 	StopCancelBilled
+	// StopOrphan says that the ticket has no holder. It is StopCancelUnbilled for a job with Dispatch.IsKeyless
+	// whose gateway has left the worker too, and otherwise StopNone.
+	StopOrphan
 )
 
 // Stop (guard to worker) fences an assignment: one that has not started, whether

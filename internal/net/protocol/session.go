@@ -210,7 +210,7 @@ func (r *Report) Code(c *codec.Coder) {
 type Release struct {
 	Handle uint64
 	Ticket DecisionID
-	Reason StopReason // any but StopTimeout
+	Reason StopReason // any but StopTimeout and StopOrphan
 	// KeepsHold, with StopNone, says only that the client has left. The attempt still
 	// dispatches the ticket, but no longer keeps another holder from cancelling it.
 	KeepsHold bool

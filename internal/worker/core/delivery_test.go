@@ -168,6 +168,19 @@ func TestReaderOfAClosedSessionSoonStopsDelayingAShutdown(t *testing.T) {
 	require.False(t, f.host.HasActiveReader(f.now))
 }
 
+func TestOrphanIsCancelledOnlyIfKeylessAndWithoutAGateway(t *testing.T) {
+	for _, test := range []struct{ isKeyless, isClosed bool }{{true, true}, {true, false}, {false, true}} {
+		f, guard := newFixture(core.DefaultLimits(), 1, 0), workertest.NewReplies()
+		f.sendDispatch(1, func(d *protocol.Dispatch) { d.IsKeyless = test.isKeyless })
+		if test.isClosed {
+			f.Session.Close()
+		}
+		f.host.HandleStop(f.now, guard.Session,
+			&protocol.Stop{Incarnation: f.worker.Incarnation, Ticket: 1, Assignment: 1, Reason: protocol.StopOrphan})
+		require.Equal(t, test.isKeyless && test.isClosed, len(f.cancelled) > 0, "%+v", test)
+	}
+}
+
 func TestUnfetchedResultsMoveToAnotherHost(t *testing.T) {
 	f, large := newFixture(core.DefaultLimits(), 1, 0), bytes.Repeat([]byte("abc"), 100_000)
 	f.runJob(1, large)

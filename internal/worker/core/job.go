@@ -44,6 +44,7 @@ type Job struct {
 
 	phase          phase
 	reportsOutcome bool
+	isKeyless      bool
 	previous, next *Job // in the worker's list for this phase and priority
 	timer          timerheap.Timer[Job]
 	arrival, start protocol.Time
@@ -98,6 +99,7 @@ func (h *Host) newJob(now protocol.Time, worker *Worker, dispatch *protocol.Disp
 	job.Endpoint = dispatch.Endpoint
 	job.Stream = dispatch.Stream
 	job.reportsOutcome = dispatch.ReportsOutcome
+	job.isKeyless = dispatch.IsKeyless
 	job.Size = dispatch.Size
 	job.SlotCount = worker.getSlotCount(dispatch.Size)
 	job.Trace = dispatch.Trace

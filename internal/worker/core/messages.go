@@ -166,8 +166,8 @@ func (h *Host) stopAssignment(
 	case stop.Reason == protocol.StopTimeout:
 		h.abortJob(now, job, protocol.CodeTimeout)
 	default:
-		if job.phase == phaseRunning && stop.Reason != protocol.StopNone {
-			h.cancelForClient(now, job, stop.Reason)
+		if reason := job.resolveStopReason(stop.Reason); job.phase == phaseRunning && reason != protocol.StopNone {
+			h.cancelForClient(now, job, reason)
 		}
 		if !slices.Contains(job.stopWaiters, session) {
 			job.stopWaiters = append(slices.DeleteFunc(job.stopWaiters, (*Session).isClosed), session)
@@ -178,4 +178,16 @@ func (h *Host) stopAssignment(
 		return protocol.JobRejected, protocol.Outcome{NeverStarted: true}
 	}
 	return entry.State, entry.Outcome
+}
+
+// resolveStopReason replaces StopOrphan. A gateway that is cut off only from the guards still serves its client.
+func (j *Job) resolveStopReason(reason protocol.StopReason) protocol.StopReason {
+	switch {
+	case reason != protocol.StopOrphan:
+		return reason
+	case j.isKeyless && !slices.ContainsFunc(j.attachments, func(a attachment) bool { return !a.session.isClosed() }):
+		return protocol.StopCancelUnbilled
+	default:
+		return protocol.StopNone
+	}
 }
