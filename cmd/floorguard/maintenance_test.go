@@ -233,3 +233,22 @@ func TestAlertRulesNameExportedMetrics(t *testing.T) {
 		assert.True(t, strings.Contains(metrics, "# TYPE "+name+" "), "no node exports %s", name)
 	}
 }
+
+func TestNewKeyWorksAtOnce(t *testing.T) {
+	c := startDev(t, t.TempDir())
+	client, err := admin.NewClientFromFile(c.file)
+	require.NoError(t, err)
+	defer client.Close()
+	const keyCount = 10
+	refusedCount := 0
+	for index := range keyCount {
+		keys, err := client.CreateKeys(t.Context(), admin.APIKeys, admin.KeySpec{Tenant: "acme"})
+		require.NoError(t, err)
+		gateway := c.file.ListNodes(pki.RoleGateway)[index%2]
+		status, _ := sendRequest(t, http.DefaultClient, http.MethodGet, gateway.URL+"/v1/models", keys[0].Secret, "")
+		if status != http.StatusOK {
+			refusedCount++
+		}
+	}
+	require.LessOrEqual(t, refusedCount, 1, "only a stalled gateway may lag, for up to 1 s")
+}

@@ -7,12 +7,18 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
+	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/cli/config"
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
+
+// keyPropagationDelay passes between the commit of an API key and the answer, so that a script can use the key at once.
+// A healthy gateway has a change within 50 ms: one Raft heartbeat to its guard, and one flush of its connection.
+const keyPropagationDelay = 100 * time.Millisecond
 
 // keyHandlers serves one kind of key, so that a request for API keys never touches an admin token.
 type keyHandlers struct {
@@ -75,6 +81,9 @@ func (h keyHandlers) createKeys(ctx context.Context, r *request) (any, error) {
 		if keys[index].KeySpec != creations[index].KeySpec {
 			return nil, fmt.Errorf("sha256 %s already belongs to key %d", creations[index].SHA256, keys[index].ID)
 		}
+	}
+	if h.kind == APIKeys {
+		wait.Sleep(ctx, keyPropagationDelay)
 	}
 	return keys, nil
 }
