@@ -19,6 +19,9 @@ const (
 	horizonPerBaseline = 2
 	// baselineRiseDivisor limits the rise of sendCredit.baseline to 5 ms a second, so that it cannot follow a queue.
 	baselineRiseDivisor = 200
+	// Every trialWindowCount windows, a session whose credit falls tries a horizon of trialGain round trips.
+	trialWindowCount = 4
+	trialGain        = 1.25
 )
 
 // sendCredit has a session's unacknowledged batches, and limits the requests in them.
@@ -33,6 +36,9 @@ type sendCredit struct {
 	earnedAt time.Duration
 	// baseline is the shortest round trip of a batch with requests. It rises only while nothing waits for credit.
 	baseline time.Duration
+	// trialHorizon is 0, or the horizon of a trial that no round trip has exceeded. trialPeriod numbers the last trial.
+	trialHorizon time.Duration
+	trialPeriod  protocol.Window
 	// limitsInFloor holds from a reply without credit until no in-floor attempt waits.
 	limitsInFloor bool
 }
@@ -106,6 +112,7 @@ func (m *Machine) updateCredit(s *session, granted, batchCount int) {
 		return
 	}
 	credit.updateBaseline(credit.batches[batchCount-1], m.uptime, s.isWaitingForCredit())
+	m.updateTrial(s)
 	horizon := m.getHorizon(s)
 	if credit.limitsInFloor && granted > 0 { // The leader has room again, so the rate must grow at any round trip.
 		horizon += s.lastRoundTrip
@@ -113,8 +120,23 @@ func (m *Machine) updateCredit(s *session, granted, batchCount int) {
 	credit.acknowledgeBatches(batchCount, m.uptime, horizon)
 }
 
+// updateTrial tells a commit that has become slower from a queue. Under a longer horizon, a queue grows past that and
+// ends the trial. All gateways try at the same cluster time, or each would start from the queue of the previous one.
+func (m *Machine) updateTrial(s *session) {
+	credit := &s.credit
+	credit.trialHorizon = min(credit.trialHorizon, horizonPerBaseline*s.roundTrip)
+	if s.roundTrip > credit.trialHorizon {
+		credit.trialHorizon = 0
+	}
+	period := m.clock.Now(m.now).Window() / trialWindowCount
+	if period != credit.trialPeriod && s.roundTrip > m.getHorizon(s) && !credit.limitsInFloor {
+		credit.trialHorizon = time.Duration(trialGain * float64(s.roundTrip))
+	}
+	credit.trialPeriod = period
+}
+
 func (m *Machine) getHorizon(s *session) time.Duration {
-	return max(m.targetDelay, horizonPerBaseline*s.credit.baseline) + s.flushInterval
+	return max(max(m.targetDelay, horizonPerBaseline*s.credit.baseline)+s.flushInterval, s.credit.trialHorizon)
 }
 
 // isCreditFalling reports whether the last round trip, or one that has not ended, exceeds the horizon.
@@ -127,13 +149,14 @@ func (s *session) isWaitingForCredit() bool {
 	return s.credit.limitsInFloor || s.credit.getBestEffortRoom(0) < len(s.pending.bestEffort)
 }
 
-// dropUnsendableAttempts removes the attempts at the front of list that have ended and, while the credit
-// limits in-floor attempts, those that would time out before their answers.
+// dropUnsendableAttempts removes the attempts at the front of list that have ended and, while the list
+// waits for credit, those that would time out before their answers.
 func (m *Machine) dropUnsendableAttempts(s *session, list *[]*Request) {
 	margin := min(2*s.roundTrip, m.config.DecisionTimeout/4)
+	isLimited := s.credit.limitsInFloor || list == &s.pending.bestEffort && s.isWaitingForCredit()
 	for len(*list) > 0 {
 		request := (*list)[0]
-		if request.phase == phaseUndecided && (!s.credit.limitsInFloor || request.deadline-m.now > margin) {
+		if request.phase == phaseUndecided && (!isLimited || request.deadline-m.now > margin) {
 			return
 		}
 		(*list)[0] = nil

@@ -120,9 +120,19 @@ func TestBaselineFollowsASlowerCommitButNotAQueue(t *testing.T) {
 	b.runLoad(40*time.Second, latency, 4, 3)
 	require.Less(t, b.sessions[0].credit.baseline, latency+2*time.Millisecond)
 
-	b.runLoad(20*time.Second, 80*time.Millisecond, 0, 50) // It rises only while no attempt waits for credit.
-	_, shedCount := b.runLoad(time.Second, 80*time.Millisecond, 2, 50)
+	b.runLoad(10*time.Second, 80*time.Millisecond, 2, 50)
+	_, shedCount := b.runLoad(20*time.Second, 80*time.Millisecond, 2, 50)
 	require.Zero(t, shedCount)
+}
+
+func TestCommitThatSlowsUnderLoadIsAcceptedWithinTwoTrials(t *testing.T) {
+	for _, latency := range []time.Duration{40, 50, 80, 150} {
+		b := newBottleneck(t)
+		b.runLoad(time.Second, 5*time.Millisecond, 12, 50)
+		b.runLoad(2*trialWindowCount*time.Second, latency*time.Millisecond, 12, 50)
+		_, shedCount := b.runLoad(5*time.Second, latency*time.Millisecond, 12, 50)
+		require.Zero(t, shedCount, "%d ms", latency)
+	}
 }
 
 func TestElectionShedsNothing(t *testing.T) {

@@ -116,6 +116,17 @@ func (m *Machine) getAttemptLimit(request *Request) int {
 	}
 }
 
+// getExpiryVerdict returns the answer to a request without a decision. One that only waited for the credit of a leader
+// that answers is shed, because guard_unavailable would report an outage. With a key it may be a retry, and is not.
+func (m *Machine) getExpiryVerdict(request *Request) Verdict {
+	s := request.session
+	isUnsent := request.quota == &s.attemptQuota && !request.Attempt.Resent
+	if isUnsent && request.Attempt.GeneratedID && m.uptime-s.repliedAt < m.config.DecisionTimeout/2 {
+		return VerdictShed
+	}
+	return VerdictUnavailable
+}
+
 func (m *Machine) recordShedHint(request *Request, update *protocol.Update) {
 	isOverloaded := update.State == protocol.StateRefused && update.Outcome.Cause == protocol.CodeOverloaded
 	if !isOverloaded && !update.FloorFull {

@@ -329,7 +329,7 @@ func (m *Machine) tickRequests() {
 
 func (m *Machine) tickUndecided(request *Request) {
 	if request.phase <= phaseUndecided && m.now >= request.deadline && m.uptime >= request.minExpiryUptime {
-		m.finishRequest(request, VerdictUnavailable)
+		m.finishRequest(request, m.getExpiryVerdict(request))
 	} else if request.phase == phaseParked && m.isFresh() {
 		m.startRequest(request)
 	}
