@@ -46,8 +46,19 @@ func (m *machine) runChain(ctx context.Context) error {
 	return err
 }
 
+func (m *machine) waitForAllToReach(ctx context.Context, marker string) error {
+	if err := m.publishDirectory(ctx, marker); err != nil {
+		return err
+	}
+	return m.downloadFromAll(ctx, marker, marker)
+}
+
 func (m *machine) runChainPart(ctx context.Context) error {
 	eventloop.ReserveDescriptors()
+	// Until a machine has started this run, the nodes of its previous run may accept connections on the same ports.
+	if err := m.waitForAllToReach(ctx, started); err != nil {
+		return err
+	}
 	addresses := make(map[pki.Role][]string)
 	for _, node := range m.buildNodes() {
 		addresses[node.Role] = append(addresses[node.Role], node.Address)
@@ -65,10 +76,7 @@ func (m *machine) runChainPart(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := m.publishDirectory(ctx, connected); err != nil {
-		return err
-	}
-	if err := m.downloadFromAll(ctx, connected, connected); err != nil {
+	if err := m.waitForAllToReach(ctx, connected); err != nil {
 		return err
 	}
 

@@ -23,7 +23,8 @@ const (
 	clusterDirectory = "cluster"
 	runDirectory     = "run"
 	recordsDirectory = "records"
-	// connected, loadEnded, drained and checked are empty, and mark the progress of the run.
+	// started, connected, loadEnded, drained and checked are empty, and mark the progress of the run.
+	started   = "started"
 	connected = "connected"
 	loadEnded = "load-ended"
 	drained   = "drained"
