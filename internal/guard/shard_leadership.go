@@ -67,6 +67,7 @@ func (l *shardLeadership) decideStep(next *shardhost.Step) {
 	node := l.host.node
 	now := node.Now()
 	start := node.time.getMonotonic()
+	l.host.inbox.TakeStopReplies(next)
 	scheduler := l.Decide(next, start, now, node.GetCatalog())
 	l.decideTime.Add(int64(node.time.getMonotonic() - start))
 	if scheduler != nil {

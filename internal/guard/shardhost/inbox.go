@@ -99,11 +99,23 @@ func (i *Inbox) AddStopReply(reply *protocol.StopReply) {
 	}
 }
 
+// TakeStopReplies adds to next the replies that have arrived since Take. They need no preparation, and so
+// need not wait for the next step.
+func (i *Inbox) TakeStopReplies(next *Step) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	next.stopReplies = append(next.stopReplies, i.stopReplies...)
+	clear(i.stopReplies)
+	i.stopReplies = i.stopReplies[:0]
+}
+
 // Take moves one step's input to next, whose previous requests must no longer be in use.
 func (i *Inbox) Take(next *Step) {
 	for _, handled := range next.Batch.Requests {
 		requestPool.Put(handled)
 	}
+	next.stopReplies = next.stopReplies[:0]
+	i.TakeStopReplies(next)
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	count := 0
@@ -111,7 +123,6 @@ func (i *Inbox) Take(next *Step) {
 		i.itemCount -= countItems(i.requests[count])
 	}
 	next.Batch.Requests = append(next.Batch.Requests[:0], i.requests[:count]...)
-	next.stopReplies = i.stopReplies
 	next.isCongested = i.itemCount > i.limits.CongestedItems
 	if count > 0 {
 		next.OldestAt = i.requests[0].ReceivedAt
@@ -122,5 +133,4 @@ func (i *Inbox) Take(next *Step) {
 	if remaining > 0 {
 		signal(i.Ready)
 	}
-	i.stopReplies = nil
 }

@@ -32,3 +32,15 @@ func TestOverflowOfTheInboxMakesRoomForOtherSessions(t *testing.T) {
 	require.Len(t, next.Batch.Requests, 2)
 	require.Zero(t, full.itemCount)
 }
+
+func TestStopReplyJoinsAStepThatIsBeingPrepared(t *testing.T) {
+	inbox, first, second := NewInbox(DefaultInboxLimits), &protocol.StopReply{Ticket: 1}, &protocol.StopReply{Ticket: 2}
+	var next Step
+	inbox.AddStopReply(first)
+	inbox.Take(&next)
+	inbox.AddStopReply(second)
+	inbox.TakeStopReplies(&next)
+	require.Equal(t, []*protocol.StopReply{first, second}, next.stopReplies)
+	inbox.Take(&next)
+	require.Empty(t, next.stopReplies)
+}
