@@ -56,6 +56,10 @@ type http2Conn struct {
 	// backlogCount is the counter that includes this connection, or nil.
 	backlogCount *atomic.Int64
 
+	// The sweep owns these fields. unacknowledgedBytes last changed at the Server.elapsed outputProgressAt.
+	unacknowledgedBytes int
+	outputProgressAt    time.Duration
+
 	// Conn.mutex protects the fields below.
 	streams      map[uint32]*stream
 	lastStreamID uint32
@@ -182,6 +186,20 @@ func (h *http2Conn) sweepStreams(now time.Duration) {
 		_ = h.framer.WriteGoAway(maxStreamID, http2.ErrCodeNo, nil) // Requests that cross it are still served.
 	}
 	h.flushLocked()
+}
+
+// isDeliveringOutput reports whether the kernel still has output for a client that reads within writeTimeout. Such
+// a connection must stay open: the client sends frames as it reads, and a closed socket would answer them with RST.
+func (c *Conn) isDeliveringOutput(now time.Duration) bool {
+	h := c.http2.Load()
+	if h == nil {
+		return false
+	}
+	if byteCount := c.socket.getUnacknowledgedBytes(); byteCount != h.unacknowledgedBytes {
+		h.unacknowledgedBytes = byteCount
+		h.outputProgressAt = now
+	}
+	return h.unacknowledgedBytes > 0 && now-h.outputProgressAt <= writeTimeout
 }
 
 // HandleDisconnect implements DisconnectListener. finishConnection has told the streams' listeners.

@@ -469,3 +469,20 @@ func FuzzHTTP2Connection(f *testing.F) {
 		}, 10*time.Second, time.Millisecond)
 	})
 }
+
+func TestHTTP2DrainDeliversTheResponseInTheKernelBuffer(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports the unacknowledged output of a socket")
+	}
+	const byteCount = 1 << 20
+	f, _ := startHTTP2Server(t, time.Minute)
+	c := f.connectHTTP2()
+	require.NoError(t, c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 2 * byteCount}))
+	id := c.sendHeader(fmt.Sprint("/bytes/", byteCount), true)
+	f.Drain()
+	time.Sleep(6 * sweepInterval)
+	// A closed socket would answer this frame with RST, and discard its unsent output.
+	require.NoError(t, c.WriteWindowUpdate(0, 1))
+	require.Len(t, c.readResult(id), len("200 ")+byteCount+len("."))
+	require.Equal(t, "GOAWAY NO_ERROR", c.readResult(id))
+}

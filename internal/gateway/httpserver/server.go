@@ -180,10 +180,12 @@ func (s *Server) sweep(sinceStart time.Duration) {
 		case conn.socket.hasBacklog(): // writeTimeout applies, and the phase starts afterwards
 			conn.phase.CompareAndSwap(encodePhase(phase, since), encodePhase(phase, now))
 		case phase == phaseIdle && now-since > softLimitIdleTimeout && s.isAboveSoftLimit() &&
-			conn.socket.account.Load().ReservedConnections.Load() == 0 && !conn.hasUnansweredRequest():
+			conn.socket.account.Load().ReservedConnections.Load() == 0 && !conn.hasUnansweredRequest() &&
+			!conn.isDeliveringOutput(now):
 			conn.close()
 			s.evictionCount.Add(1)
 		case now-since <= timeouts[phase]+sweepInterval:
+		case phase == phaseIdle && conn.isDeliveringOutput(now):
 		case phase == phaseReading:
 			_ = conn.socket.SetReadDeadline(time.Unix(1, 0)) // the reader answers 408
 		default:

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package httpserver
+
+// getUnacknowledgedBytes returns 0: only Linux reports that size.
+func (*socket) getUnacknowledgedBytes() int { return 0 }
