@@ -39,7 +39,6 @@ func (h *http2Conn) serveFrames() (isDone bool) {
 			s.start()
 		}
 	}
-	h.socket.SetWeight(len(h.newStreams))
 	clear(h.newStreams)
 	h.newStreams = h.newStreams[:0]
 
