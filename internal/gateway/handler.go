@@ -232,7 +232,10 @@ func (x *exchange) serveInference() *apiError {
 	case summary.stream && x.Async:
 		return newInvalidRequest("stream", "a stream cannot be combined with Prefer: respond-async")
 	case summary.stream && !header.IsHTTP11():
-		return newInvalidRequest("stream", "a stream needs HTTP/1.1 or HTTP/2: over HTTP/1.0 a truncated stream looks complete")
+		return newInvalidRequest(
+			"stream",
+			"a stream needs HTTP/1.1 or later: over HTTP/1.0 a truncated stream looks complete",
+		)
 	case model == nil:
 		return x.newModelNotFound(summary.model)
 	}

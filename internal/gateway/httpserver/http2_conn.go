@@ -144,8 +144,8 @@ func (b frameBuffers) Write(frame []byte) (int, error) {
 
 // finishConnection closes a connection whose input has ended or is invalid.
 func (h *http2Conn) finishConnection() {
-	h.takeFrameShare()
 	h.mutex.Lock()
+	h.setBackloggedLocked(false)
 	for _, s := range h.streams {
 		s.abortLocked()
 	}

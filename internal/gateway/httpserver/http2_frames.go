@@ -30,7 +30,7 @@ func (h *http2Conn) serveFrames() (isDone bool) {
 	clock := h.socket.arrivals
 	clock.mayBeLate = clock.mayBeLate || !h.socket.HasRecentInput()
 	var err error
-	for remaining := h.takeFrameShare(); remaining > 0 && err == nil; remaining-- {
+	for remaining := h.getFrameShare(); remaining > 0 && err == nil; remaining-- {
 		err = h.readFrame()
 	}
 	isDone = err != nil && err != eventloop.ErrWouldBlock
@@ -44,9 +44,7 @@ func (h *http2Conn) serveFrames() (isDone bool) {
 
 	h.mutex.Lock()
 	h.isReading = false
-	if err == nil {
-		h.joinBacklogLocked()
-	}
+	h.setBackloggedLocked(err == nil)
 	if code, isInvalid := err.(http2.ConnectionError); isInvalid { //nolint:errorlint // It is never wrapped.
 		h.sendLastGoAwayLocked(http2.ErrCode(code))
 	}
@@ -64,22 +62,29 @@ func (h *http2Conn) serveFrames() (isDone bool) {
 	return isDone
 }
 
-// joinBacklogLocked counts a connection whose turn has left input unread. Reserved connections share only among themselves.
-func (h *http2Conn) joinBacklogLocked() {
-	h.backlogCount = &h.server.otherBacklogCount
-	if h.isReserved {
-		h.backlogCount = &h.server.reservedBacklogCount
+// setBackloggedLocked records whether the turn has left input unread. Reserved connections share only among themselves.
+// A connection stays counted during its turn, because turns may run concurrently.
+func (h *http2Conn) setBackloggedLocked(isBacklogged bool) {
+	previous := h.backlogCount
+	h.backlogCount = nil
+	if isBacklogged {
+		h.backlogCount = &h.server.otherBacklogCount
+		if h.isReserved {
+			h.backlogCount = &h.server.reservedBacklogCount
+		}
+		h.backlogCount.Add(1)
 	}
-	h.backlogCount.Add(1)
+	if previous != nil {
+		previous.Add(-1)
+	}
 }
 
-// takeFrameShare reverses joinBacklogLocked, and returns the count of frames for this turn. An unreserved connection
+// getFrameShare returns the count of frames for this turn. An unreserved connection
 // whose last response was an error gets the least: a flood of refusals may stay below maxFramesPerRound on each.
-func (h *http2Conn) takeFrameShare() int {
+func (h *http2Conn) getFrameShare() int {
 	connectionCount := 1
 	if h.backlogCount != nil {
-		connectionCount = int(h.backlogCount.Add(-1)) + 1
-		h.backlogCount = nil
+		connectionCount = int(h.backlogCount.Load())
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
