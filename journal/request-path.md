@@ -91,3 +91,6 @@ packets fell only from 47,000 in and 62,000 out to 44,000 and 59,000, or 57,000 
 A link was pinged after 500 ms and reported after 750 ms, and calls that were written to it afterwards waited until it closed at 2 s. Now both waits are six round trips
 after a small dispatch, and at least 70 ms, and a suspected link takes no new assignment. The round trip is the longer of the link's and the leader's, so a gateway
 whose own interface is slow does not report every worker. A result that is already behind a silent path cannot move.
+
+With half of 8 workers cut off from the gateways' packets for 3 s at 400 requests/s, 34 requests were late with `05e2e58`, and 5 now; the p99.9 fell from 858 to 430 ms. The first version left 9 late,
+at up to 870 ms: it took any frame as proof that a dispatch had arrived, and the results of earlier jobs still came.

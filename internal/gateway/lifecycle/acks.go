@@ -36,7 +36,7 @@ func (q *ackQueue) take() []protocol.Ack {
 
 // HandleAckRequest answers a worker that needs the waiting Acks now.
 func (m *Machine) HandleAckRequest(now time.Duration, link *Link, request *protocol.AckRequest) {
-	m.HandleWorkerPong(now, link)
+	m.recordFrame(now, link)
 	if request.Ticket == 0 {
 		m.links.flushAcks(link)
 	} else if link.connected {

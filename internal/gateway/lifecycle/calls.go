@@ -161,7 +161,7 @@ func (m *Machine) writeCall(request *Request) {
 	m.dispatch.ReportsOutcome = call.isWorkerReporting
 	call.rewritten = call.written
 	call.written = true
-	call.link.hasNewDispatch = true
+	call.link.dispatchedCall = call.handle
 	m.output.SendToWorker(call.link, protocol.FrameDispatch, &m.dispatch)
 }
 
@@ -204,7 +204,8 @@ func (m *Machine) reportAssignment(request *Request, kind protocol.ReportKind, o
 
 // findCall notes that link is alive and returns the request of a reply on it, or nil.
 func (m *Machine) findCall(now time.Duration, link *Link, handle uint64) *Request {
-	m.HandleWorkerPong(now, link)
+	m.recordFrame(now, link)
+	link.confirmedCall = max(link.confirmedCall, handle)
 	request := m.calls.getRequest(handle)
 	prefetch.Value(request)
 	if request != nil && request.call.link == link {

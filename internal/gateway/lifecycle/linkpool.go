@@ -30,8 +30,9 @@ type Link struct {
 	heardAt, silentSince time.Duration
 	// pingedAt is the uptime of an unanswered Ping, or 0. roundTrip is that of the last one, or of the dial.
 	pingedAt, roundTrip time.Duration
-	// hasNewDispatch says that a Dispatch was written since silentSince.
-	hasNewDispatch bool
+	// These are call handles, which ascend: of the last Dispatch, of the last one before a Ping, and of
+	// the last one that is known to have arrived. A reply about an earlier call says nothing of a later one.
+	dispatchedCall, pingedCall, confirmedCall uint64
 	// suspected says that the Ping is overdue. The link then takes no new assignment.
 	suspected bool
 	acks      ackQueue
@@ -41,7 +42,6 @@ type Link struct {
 func (l *Link) resetSilence(uptime time.Duration) {
 	l.silentSince = uptime
 	l.pingedAt = 0
-	l.hasNewDispatch = false
 	l.suspected = false
 }
 

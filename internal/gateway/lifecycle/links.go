@@ -20,7 +20,7 @@ const storageFullShedTime = 500 * time.Millisecond
 func (m *Machine) HandleWorkerConnect(now time.Duration, link *Link) {
 	m.setTime(now)
 	link.roundTrip = (m.uptime - link.silentSince) / dialRoundTrips
-	m.HandleWorkerPong(now, link)
+	m.recordFrame(now, link)
 	link.connected = !link.closed
 	for _, request := range link.calls {
 		m.writeCall(request)
@@ -66,6 +66,11 @@ func (m *Machine) HandleWorkerFrame(now time.Duration, link *Link, frame protoco
 
 // HandleWorkerPong reports that the worker process answered.
 func (m *Machine) HandleWorkerPong(now time.Duration, link *Link) {
+	m.recordFrame(now, link)
+	link.confirmedCall = max(link.confirmedCall, link.pingedCall)
+}
+
+func (m *Machine) recordFrame(now time.Duration, link *Link) {
 	m.setTime(now)
 	if link.pingedAt != 0 {
 		link.roundTrip = m.uptime - link.pingedAt
@@ -76,7 +81,7 @@ func (m *Machine) HandleWorkerPong(now time.Duration, link *Link) {
 
 // HandleStorageFull sheds the best-effort requests for whose results the worker has no room.
 func (m *Machine) HandleStorageFull(now time.Duration, link *Link, full *protocol.StorageFull) {
-	m.HandleWorkerPong(now, link)
+	m.recordFrame(now, link)
 	model := m.catalog.FindModel(full.Model)
 	if model == nil {
 		return

@@ -44,6 +44,15 @@ func TestSilentLinkIsLeftWithinADeadline(t *testing.T) {
 	require.Len(t, h.dispatches, 2)
 }
 
+func TestEarlierResultDoesNotConfirmALaterDispatch(t *testing.T) {
+	h, later := newHarness(t, 1, RouteDirect), newRequest(assuredTenant)
+	link := h.startRunning(newRequest(assuredTenant))
+	h.assign(h.submit(later), 1, 2)
+	h.HandleResult(h.time, link, &protocol.Result{Handle: h.dispatches[0].Handle})
+	h.runFor(2*minLinkTimeout + 2*linkTickInterval)
+	require.Equal(t, protocol.ReportUnreachable, later.call.report.Kind)
+}
+
 func TestSuspectedLinkWithoutCallsIsClosed(t *testing.T) {
 	h := newHarness(t, 1, RouteDirect)
 	request := newRequest(assuredTenant)
@@ -65,7 +74,11 @@ func TestExplainedSilenceIsNotReportedEarly(t *testing.T) {
 			h.runFor(dialRoundTrips * 100 * time.Millisecond)
 			h.connectWorker()
 		},
-		"dispatch has arrived": func(h *harness, request *Request) { h.HandleWorkerPong(h.time, h.startRunning(request)) },
+		"dispatch has arrived": func(h *harness, request *Request) {
+			link := h.startRunning(request)
+			h.runFor(minLinkTimeout + linkTickInterval)
+			h.HandleWorkerPong(h.time, link)
+		},
 		"gateway hears nobody": func(h *harness, request *Request) {
 			h.startRunning(request)
 			h.silentShards[0] = true

@@ -37,7 +37,8 @@ func (m *Machine) getOwnDelay() (delay time.Duration) {
 
 // getTimeout returns the time to wait for a frame, at most limit. A pong may wait behind a large body.
 func (l *Link) getTimeout(ownDelay, limit time.Duration) time.Duration {
-	if !l.hasNewDispatch || slices.ContainsFunc(l.calls, func(r *Request) bool { return len(r.Body) >= bulkBytes }) {
+	if l.confirmedCall >= l.dispatchedCall ||
+		slices.ContainsFunc(l.calls, func(r *Request) bool { return len(r.Body) >= bulkBytes }) {
 		return limit
 	}
 	return min(max(linkTimeoutRoundTrips*max(ownDelay, l.roundTrip), minLinkTimeout), limit)
@@ -55,6 +56,7 @@ func (m *Machine) checkSilence(link *Link, ownDelay time.Duration) {
 	case link.pingedAt == 0:
 		if silence >= link.getTimeout(ownDelay, maxLinkPingTimeout) {
 			link.pingedAt = m.uptime
+			link.pingedCall = link.dispatchedCall
 			m.output.SendToWorker(link, protocol.FramePing, &protocol.Ping{Sent: m.now})
 		}
 	case !link.suspected && m.uptime-link.pingedAt >= link.getTimeout(ownDelay, maxLinkPongTimeout):
