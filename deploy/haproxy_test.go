@@ -1,6 +1,7 @@
 package deploy_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -23,15 +24,18 @@ import (
 )
 
 // startGatewayStub serves a real operations server with the given weight, and an HTTP/2 API that answers with name.
-// It returns the rest of a server line.
+// On /endless, output follows until the client leaves. It returns the rest of a server line.
 func startGatewayStub(t *testing.T, name string, weight *atomic.Int64) string {
 	operations := ops.New()
 	operations.SetReadiness(func() error { return nil })
 	operations.SetWeight(func() int { return int(weight.Load()) })
 	operationsServer := httptest.NewServer(operations.Mux)
 	t.Cleanup(operationsServer.Close)
-	api := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		_, _ = io.WriteString(writer, name)
+	api := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, err := io.WriteString(writer, name)
+		for err == nil && request.URL.Path == "/endless" {
+			_, err = writer.Write(make([]byte, 64<<10))
+		}
 	}))
 	api.Config.Protocols = new(http.Protocols)
 	api.Config.Protocols.SetUnencryptedHTTP2(true)
@@ -44,21 +48,22 @@ func startGatewayStub(t *testing.T, name string, weight *atomic.Int64) string {
 	)
 }
 
-func TestHAProxyFollowsTheWeights(t *testing.T) {
+// startHAProxy runs the shipped configuration in front of two stubs, and returns its URL.
+func startHAProxy(t *testing.T, firstWeight, secondWeight *atomic.Int64) string {
 	haproxy := testenv.RequireProgram(t, "haproxy")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	listenerFile, err := listener.(*net.TCPListener).File()
 	require.NoError(t, err)
 	require.NoError(t, listener.Close())
-	var firstWeight, secondWeight atomic.Int64
 	config := strings.NewReplacer(
 		"bind :8000", "bind fd@3",
-		"gateway-1.internal:8080 port 9100 agent-port 9100", startGatewayStub(t, "first", &firstWeight),
-		"gateway-2.internal:8080 port 9100 agent-port 9100", startGatewayStub(t, "second", &secondWeight),
+		"gateway-1.internal:8080 port 9100 agent-port 9100", startGatewayStub(t, "first", firstWeight),
+		"gateway-2.internal:8080 port 9100 agent-port 9100", startGatewayStub(t, "second", secondWeight),
 	).Replace(deploy.HAProxyConfig)
 	path := filepath.Join(t.TempDir(), "haproxy.cfg")
-	require.NoError(t, os.WriteFile(path, []byte(config), 0o600))
+	// Each thread has its own connections to the gateways.
+	require.NoError(t, os.WriteFile(path, []byte("global\n    nbthread 1\n"+config), 0o600))
 	firstWeight.Store(100)
 	secondWeight.Store(100)
 	command := exec.CommandContext(t.Context(), haproxy, "-db", "-f", path)
@@ -66,11 +71,38 @@ func TestHAProxyFollowsTheWeights(t *testing.T) {
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The context has killed it.
 	require.NoError(t, listenerFile.Close())
+	return "http://" + listener.Addr().String()
+}
 
+func TestHAProxyLetsNoSlowReaderBlockAnotherClient(t *testing.T) {
+	url := startHAProxy(t, new(atomic.Int64), new(atomic.Int64))
+	const slowReaderCount = 8 // Each gateway gets one, except once in 128 runs.
+	for range slowReaderCount {
+		client := &http.Client{Transport: new(http.Transport), Timeout: time.Minute}
+		response, err := client.Get(url + "/endless")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = response.Body.Close() })
+	}
+	for _, transport := range []*http.Transport{{DisableKeepAlives: true}, {}} {
+		t.Cleanup(transport.CloseIdleConnections)
+		client := &http.Client{Transport: transport, Timeout: 5 * time.Second}
+		for range 50 {
+			response, err := client.Get(url)
+			require.NoError(t, err)
+			_, err = io.ReadAll(response.Body)
+			require.NoError(t, errors.Join(err, response.Body.Close()))
+			time.Sleep(10 * time.Millisecond) // The slow readers' buffers fill meanwhile.
+		}
+	}
+}
+
+func TestHAProxyFollowsTheWeights(t *testing.T) {
+	var firstWeight, secondWeight atomic.Int64
+	url := startHAProxy(t, &firstWeight, &secondWeight)
 	const requestCount = 100
 	countFirst := func() (count int) {
 		for range requestCount {
-			response, err := http.Get("http://" + listener.Addr().String())
+			response, err := http.Get(url)
 			require.NoError(t, err)
 			name, err := io.ReadAll(response.Body)
 			require.NoError(t, err)

@@ -65,3 +65,8 @@ Two floors of bodies can still wait for their starts, so `apply` counts those.
 | With it | 30, 21, 24 | 0 |
 
 Through HAProxy, one gateway thread kept P1 and P7 at 51,000 attempts/s, for 14 µs each, with an added p99 of 29 ms.
+
+Those figures are with `http-reuse always`, which a review removed. HAProxy 2.6 stops reading an HTTP/2 connection while one stream's buffer is
+full, so a client that did not read its response blocked every other client on that connection (`TestHAProxyLetsNoSlowReaderBlockAnotherClient`).
+`tune.h2.initial-window-size` of 15,000 or 7,000 did not help. `http-reuse safe` and HTTP/1.1 to the gateways both did. The first is shipped: it needs one
+connection for each busy client connection, and not for each request. The figures above were not measured again.
