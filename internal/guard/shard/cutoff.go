@@ -57,6 +57,17 @@ func (s *session) recordDelivery(model protocol.ModelID) {
 	}
 }
 
+// recordWorkerReport counts a worker's outcome as its holders' delivery, unless a Stop asked for it. The gateways
+// do not report an outcome that is already committed.
+func (t *ticket) recordWorkerReport() {
+	if t.stop != (stopState{}) {
+		return
+	}
+	for _, holder := range t.holders {
+		holder.session.recordDelivery(t.model)
+	}
+}
+
 // recordFailure notes that the gateway could not reach the worker of an assigned ticket.
 // It returns the workers whose failures are now attributed to the gateway.
 func (l *Leader) recordFailure(from *session, open *ticket) []protocol.WorkerID {

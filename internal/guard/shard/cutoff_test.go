@@ -89,3 +89,22 @@ func TestFailuresOfManyTicketsOnOneWorkerCutNoGatewayOff(t *testing.T) {
 	}
 	require.Equal(t, protocol.StateAssigned, f.admit(cutOffGateway, "next").State)
 }
+
+// A gateway reports no outcome that its worker's own report has already committed.
+func TestWorkersOwnReportCountsAsTheGatewaysDelivery(t *testing.T) {
+	f := newFixture(t, 1000)
+	completed, returned := f.admit(cutOffGateway, "completed"), f.admit(cutOffGateway, "returned")
+	returnAssignment := func() {
+		updates := f.send(cutOffGateway, protocol.ShardRequest{Reports: []protocol.Report{{Handle: returned.Handle,
+			Ticket: returned.Decision, Assignment: returned.Assignment.ID, Kind: protocol.ReportUndelivered}}})
+		returned = updates[len(updates)-1]
+		require.Equal(t, protocol.StateAssigned, returned.State)
+	}
+	returnAssignment()
+	returnAssignment()
+	f.step(&protocol.StopReply{
+		Ticket: completed.Decision, Assignment: completed.Assignment.ID, State: protocol.JobFinished,
+	})
+	returnAssignment()
+	require.Equal(t, protocol.StateAssigned, f.admit(cutOffGateway, "next").State)
+}

@@ -120,6 +120,7 @@ func (l *Leader) handleStopReply(reply *protocol.StopReply) {
 	}
 	switch reply.State {
 	case protocol.JobFinished:
+		open.recordWorkerReport()
 		l.finishTicket(open, reply.Outcome)
 	case protocol.JobRejected:
 		l.unassignTicket(open, true)
