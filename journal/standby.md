@@ -20,7 +20,7 @@ Four parts grew with them. The first two rows are from `BenchmarkTakeover`, on 4
 | Touch the memory in advance (`Spare` and `PrepareClone`, last in `1fa7667`) | Removed. It saved page faults, but no copy and no restoration |
 | Copy pages of the ledger on write | Not built. The indexes are accessed at random, so the first steps would copy nearly all pages |
 | Restore the scheduler over many steps | Not built. Until it ends, the scheduler takes busy slots for free ones |
-| **A follower applies each entry to a second ledger and to a scheduler** | Chosen, from 4,096 open tickets. Below that a restoration takes a few milliseconds |
+| **A follower applies each entry to a second ledger and to a scheduler** | Chosen, from 16,384 open tickets, below which a restoration takes under 10 ms. At 180,000 requests/s it raised a follower's CPU time from 3.7 to 6.0 µs a request, which is why it does not start at 4,096, as it first did |
 
 The standby's scheduler gets the real outcomes and ticks. I first meant to give it neutral ones, to match a restored scheduler, but it would then
 see no progress and class every job as long. So a new leader also starts with a trained cost model.
@@ -39,6 +39,21 @@ It takes about 5 s for a million tickets over 64 gateways. Nearly every lost upd
 A duplicate that cancels must wait for an implied holder, and keep its own hold meanwhile. Releasing it after 1 s, as for a stated holder, would bill a cancelled stream in full.
 
 What still grows: a gateway walks its own open requests once in each epoch, 16,000 at a million over 64 gateways.
+
+## Result
+
+`bin/decisions --rate 180000 --duration 12s --fault pause-leader`, on one 32-core machine, in three alternated pairs. `aadce6c` also has the first version of the overload credit.
+A cell has the longest stall in ms in the seconds of the fault, and in brackets the best-effort requests refused in the run.
+
+| Service time, and open tickets | `1fa7667` | `aadce6c` |
+|---|---|---|
+| 2 ms, about 2,000 | 851 (91,730), 75 (15,466), 96 (20,397) | 112 (0), 102 (1,220), 966 (2,696) |
+| 200 ms, about 40,000 | 155 (38,183), 147 (39,240), 172 (37,304) | 983 (770), 118 (0), 7,471 (175,605) |
+| 4.5 s, about 900,000 | 3,211 (1,068,029), 4,718 (630,874), 2,424 (826,583) | 1,540 (86,039), 270 (0), did not start |
+
+Only the second pair had a quiet host. The virtual CPUs waited 30 and 34 s for it in the first pair, 0.6 and 1.4 s in the second, and 20 and 949 s in the third, whose
+candidate missed floors. In the quiet pair, the other seconds' longest stalls were 22 to 57 ms in the first two rows. In the last row they were 116 to 167 ms for `aadce6c`,
+which was not analysed, and 1 to 4 s for `1fa7667`, which timed out on 17,000 to 23,000 requests in every run. In the first pair `aadce6c` timed out on one.
 
 ## A slow leader
 

@@ -7,10 +7,11 @@ import (
 )
 
 const (
-	// DefaultStandbyTickets is the count of open tickets whose restoration would delay a new leader by about 2 ms.
-	DefaultStandbyTickets = 4096
+	// DefaultStandbyTickets is the count of open tickets whose restoration would delay a new leader by about 10 ms.
+	// Below it, a standby does not justify its cost: about 2 µs a request on each follower.
+	DefaultStandbyTickets = 16_384
 	// A standby is kept until the open tickets fall to StandbyTickets over standbyHysteresis.
-	standbyHysteresis = 4
+	standbyHysteresis = 2
 	// maxStandbyLag is the most by which a replica that starts a standby may lag. A standby would slow its catch-up.
 	maxStandbyLag = time.Second
 )
