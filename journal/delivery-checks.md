@@ -37,8 +37,9 @@ clients that leave 700 ms before the first token, and the test fails if it sees 
 - Long requests first had a token every 4 ms. Tokens of 20 ms keep the durations and sizes with a fifth of the events, but saved little of the test's CPU time.
 - Pinned to 2 cores of a machine that other work kept at a load of 15 to 35, 6 of 8 runs broke a time limit (`decision_timeout` by up to 0.4 s beyond the tolerance, or P7) in the
   seconds after all guards restarted, with both cores fully busy. Unpinned runs passed. The earlier workload broke no time limit in 3 such runs, one of them with 05e2e58.
-  Late requests waited up to 3.6 s for their first assignment; whether the scheduler adds to the lack of CPU time is not known. No limit was changed, and 2 idle cores were not tried.
-- Once, SIGTERM to a worker took about a minute, just after a gateway had been cut off from it. A reader whose acknowledgement was lost would explain that; it was not traced.
+  Late requests waited up to 3.6 s for their first assignment; [one cause](cut-off-gateway.md) was the partition of a gateway from the workers. No limit was changed, and 2 idle cores were not tried.
+- Once, SIGTERM to a worker took about a minute, just after a gateway had been cut off from it. A worker counted the readers of each result, and an acknowledgement lost with its connection
+  left the count above 0 for the whole read timeout. Readers now belong to a connection, and end 3 s after their last read once it has closed.
 
 ## Lag that the cluster causes
 
