@@ -25,11 +25,11 @@ type options struct {
 	warmUp, duration   time.Duration
 }
 
-// system is a running chain of two processes in front of the backend.
+// system is a running chain of two hops in front of the backend.
 type system struct {
-	url, apiKey       string
-	frontPID, backPID int
-	stop              func() error
+	url, apiKey         string
+	frontPIDs, backPIDs []int
+	stop                func() error
 }
 
 func main() {
@@ -90,7 +90,7 @@ func measureSystem(ctx context.Context, o *options, w *workload, name string) (r
 	defer backend.Close()
 	var s system
 	if name == nginxName {
-		s, err = startNginx(ctx, directory, backend.URL)
+		s, err = startNginx(ctx, directory, backend.URL, max(w.nginxProcessCount, 1))
 	} else {
 		s, err = startFloorguard(ctx, directory, name, backend.URL, w)
 	}

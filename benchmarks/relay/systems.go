@@ -30,7 +30,7 @@ http {
   client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
   upstream backend { server %s; keepalive 4096; keepalive_requests 1000000; }
   server {
-    listen %s backlog=4096;
+    listen %s reuseport backlog=4096;
     location / {
       proxy_pass http://backend; proxy_http_version 1.1; proxy_set_header Connection "";
       proxy_buffering off; proxy_buffer_size 64k; proxy_buffers 4 64k;
@@ -38,51 +38,56 @@ http {
   }
 }`
 
-func startNginx(ctx context.Context, directory, backendURL string) (s system, err error) {
-	var hops []*exec.Cmd
+func startNginx(ctx context.Context, directory, backendURL string, processCount int) (s system, err error) {
+	var processes []*exec.Cmd
 	s.stop = func() (err error) {
-		for _, hop := range hops {
-			err = errors.Join(err, hop.Process.Kill())
-			_ = hop.Wait() // It reports the signal.
+		for _, process := range processes {
+			err = errors.Join(err, process.Process.Kill())
+			_ = process.Wait() // It reports the signal.
 		}
 		return err
 	}
-	address := strings.TrimPrefix(backendURL, "http://")
-	for _, name := range []string{"back", "front"} {
-		var hop *exec.Cmd
-		hop, address, err = startNginxHop(filepath.Join(directory, name), address)
-		if err == nil {
-			hops = append(hops, hop)
-			err = waitForListener(ctx, address)
+	upstream := strings.TrimPrefix(backendURL, "http://")
+	for _, pids := range []*[]int{&s.backPIDs, &s.frontPIDs} {
+		address, err := findFreeAddress()
+		for len(*pids) < processCount && err == nil {
+			var process *exec.Cmd
+			process, err = startNginxProcess(filepath.Join(directory, fmt.Sprint(len(processes))), upstream, address)
+			if err == nil {
+				processes = append(processes, process)
+				*pids = append(*pids, process.Process.Pid)
+				err = waitForListener(ctx, address)
+			}
 		}
 		if err != nil {
 			return s, errors.Join(err, s.stop())
 		}
+		upstream = address
 	}
-	s.url = "http://" + address
-	s.backPID = hops[0].Process.Pid
-	s.frontPID = hops[1].Process.Pid
+	s.url = "http://" + upstream
 	return s, nil
 }
 
-func startNginxHop(directory, upstream string) (command *exec.Cmd, address string, err error) {
+func findFreeAddress() (string, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		return nil, "", err
+		return "", err
 	}
-	address = listener.Addr().String()
+	return listener.Addr().String(), listener.Close()
+}
+
+func startNginxProcess(directory, upstream, address string) (*exec.Cmd, error) {
 	path := filepath.Join(directory, "nginx.conf")
-	err = errors.Join(
-		listener.Close(),
+	err := errors.Join(
 		os.Mkdir(directory, 0o700),
 		os.WriteFile(path, fmt.Appendf(nil, nginxConfig, upstream, address), 0o600),
 	)
 	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
-	command = exec.Command("nginx", "-p", directory, "-e", "stderr", "-c", path)
+	command := exec.Command("nginx", "-p", directory, "-e", "stderr", "-c", path)
 	command.Stderr = os.Stderr
-	return command, address, command.Start()
+	return command, command.Start()
 }
 
 func waitForListener(ctx context.Context, address string) error {
@@ -123,10 +128,10 @@ func startFloorguard(ctx context.Context, directory, executable, backendURL stri
 	file := cluster.GetFile()
 	gateway := file.ListNodes(pki.RoleGateway)[0]
 	return system{
-		url:      gateway.URL,
-		apiKey:   file.APIKeys[tenant],
-		frontPID: gateway.PID,
-		backPID:  file.ListNodes(pki.RoleWorker)[0].PID,
-		stop:     cluster.Stop,
+		url:       gateway.URL,
+		apiKey:    file.APIKeys[tenant],
+		frontPIDs: []int{gateway.PID},
+		backPIDs:  []int{file.ListNodes(pki.RoleWorker)[0].PID},
+		stop:      cluster.Stop,
 	}, nil
 }

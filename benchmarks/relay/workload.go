@@ -36,12 +36,14 @@ type workload struct {
 	isBatched bool
 	// promptBytes is the size of the prompt. embeddingsBytes, unless 0, is that of a response of embeddings.
 	promptBytes, embeddingsBytes int
+	// nginxProcessCount is set if one process for each hop cannot carry the load. It is the least count that can.
+	nginxProcessCount int
 }
 
 var workloads = []workload{
 	{name: "unary", connectionCount: 1000, promptBytes: 225},
 	{name: "unary-light", connectionCount: 16, promptBytes: 225},
-	{name: "stream", connectionCount: 2000, isStream: true, promptBytes: 225},
+	{name: "stream", connectionCount: 2000, nginxProcessCount: 2, isStream: true, promptBytes: 225},
 	{name: "stream-light", connectionCount: 32, isStream: true, isBatched: true, promptBytes: 225},
 	{name: "large-request", connectionCount: 8, promptBytes: 1_000_000},
 	{name: "large-response", connectionCount: 2, promptBytes: 225, embeddingsBytes: 10_000_000},
@@ -138,9 +140,9 @@ func (l *load) takeSample() (s sample, err error) {
 	l.latencies = measure.Histogram{}
 	l.mutex.Unlock()
 	s.unitCount = l.unitCount.Load()
-	s.frontCPU, err = measure.ReadCPUTime(l.system.frontPID)
+	s.frontCPU, err = measure.ReadCPUTime(l.system.frontPIDs...)
 	if err == nil {
-		s.backCPU, err = measure.ReadCPUTime(l.system.backPID)
+		s.backCPU, err = measure.ReadCPUTime(l.system.backPIDs...)
 	}
 	return s, err
 }
