@@ -180,7 +180,9 @@ func TestDelayShowsStallsWithoutTrafficAndRecovers(t *testing.T) {
 		h.pause(80 * time.Millisecond)
 	}
 	require.Greater(t, h.getLastBatch().Delay, 30*time.Millisecond)
-	h.runFor(7 * time.Second)
+	h.runFor(2 * time.Second)
+	require.Less(t, h.delay.mean, 5*time.Millisecond)
+	h.runFor(2 * delayPeakTime) // The published value decays more slowly, so that a weight does not oscillate.
 	require.Less(t, h.getLastBatch().Delay, 5*time.Millisecond)
 }
 

@@ -100,6 +100,9 @@ func TestPausedLeaderDoesNotBecomeTheRelay(t *testing.T) {
 	h.currentLeader = protocol.Leader{Term: 4, Member: 3}
 	h.silentShards[0] = false
 	h.sendPong(h.guards[2], 0)
+	epoch := h.getLastBatch().Epoch
+	h.runFor(5 * time.Millisecond)
+	require.Greater(t, h.getLastBatch().Epoch, epoch, "the session reopens at once")
 	h.runFor(2 * minReturnDelay)
 	for _, batch := range h.batches {
 		require.NotSame(t, h.guards[0], batch.guard)

@@ -203,35 +203,43 @@ func FuzzScanEvents(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, input string) {
-		request := &rewrittenRequest{message: message{isStream: true, body: []byte(input)}, choicesPerPrompt: 1}
-		request.profile = &profile{isLlamaCpp: len(input)%2 == 0, hasEventUsage: true}
-		counter := tokenCounter{request: request}
-		scanner := eventScanner{maxEventBytes: 4096, handler: eventFunc(func(data []byte) error {
-			d, err := parseDocument(data)
-			if err != nil {
-				return err
-			}
-			edited := d.appendEdited(nil, edits{model: `"m"`, dropUsage: true})
-			require.True(t, json.Valid(edited))
-			require.NotContains(t, string(edited), "\r")
-			require.NotContains(t, string(edited), "\n")
-			_, err = counter.addDocument(&d)
-			require.GreaterOrEqual(t, min(counter.prompt, counter.completion, int64(counter.estimatedCount)), int64(0))
-			return err
-		})}
-		var err error
-		for part := range slices.Chunk([]byte(input), 1+len(input)%7) {
-			if err == nil {
-				err = scanner.scanInput(part)
-			}
-		}
-		if err == nil {
-			err = scanner.scanEnd()
-		}
-		require.LessOrEqual(t, int(estimatePromptTokens(request)), len(input))
-		require.True(t, err != nil || strings.Contains(input, "[DONE]"))
+		// Only an event that arrives whole takes the path without a copy.
+		expected, wholeErr := scanFuzzedEvents(t, input, 1+len(input))
+		actual, splitErr := scanFuzzedEvents(t, input, 1+len(input)%7)
+		require.Equal(t, expected, actual)
+		require.Equal(t, wholeErr == nil, splitErr == nil)
+		require.True(t, wholeErr != nil || strings.Contains(input, "[DONE]"))
 		require.Equal(t, gjson.String, gjson.GetBytes(new(Backend).normalizeError([]byte(input), 400), "error.code").Type)
 	})
+}
+
+// scanFuzzedEvents returns the edited events of input, which it scans in parts of partBytes.
+func scanFuzzedEvents(t *testing.T, input string, partBytes int) (events []string, err error) {
+	request := &rewrittenRequest{message: message{isStream: true, body: []byte(input)}, choicesPerPrompt: 1}
+	request.profile = &profile{isLlamaCpp: len(input)%2 == 0, hasEventUsage: true}
+	require.LessOrEqual(t, int(estimatePromptTokens(request)), len(input))
+	counter := tokenCounter{request: request}
+	scanner := eventScanner{maxEventBytes: 4096, handler: eventFunc(func(data []byte) error {
+		d, err := parseDocument(data)
+		if err != nil {
+			return err
+		}
+		edited := d.appendEdited(nil, edits{model: `"m"`, dropUsage: true})
+		require.True(t, json.Valid(edited))
+		require.NotContains(t, string(edited), "\r")
+		require.NotContains(t, string(edited), "\n")
+		events = append(events, string(edited))
+		_, err = counter.addDocument(&d)
+		require.GreaterOrEqual(t, min(counter.prompt, counter.completion, int64(counter.estimatedCount)), int64(0))
+		return err
+	})}
+	for part := range slices.Chunk([]byte(input), partBytes) {
+		if err := scanner.scanInput(part); err != nil {
+			return events, err
+		}
+	}
+	err = scanner.scanEnd()
+	return events, err
 }
 
 func FuzzRewriteRequest(f *testing.F) {
