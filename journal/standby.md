@@ -55,10 +55,27 @@ Only the second pair had a quiet host. The virtual CPUs waited 30 and 34 s for i
 candidate missed floors. In the quiet pair, the other seconds' longest stalls were 22 to 57 ms in the first two rows. In the last row they were 116 to 167 ms for `aadce6c`,
 which was not analysed, and 1 to 4 s for `1fa7667`, which timed out on 17,000 to 23,000 requests in every run. In the first pair `aadce6c` timed out on one.
 
+On separate machines, at the load of `corvane-slice.yaml` (about 5,000 open tickets, so no standby), with one fault in each phase. The new build had all other changes of
+that hour too, and the guards' hosts withheld up to 42% of their CPU. The runs were in the order new, old, new. A cell is the longest stall in ms.
+
+| Phase | `05e2e58` | New, first run | New, second run |
+|---|---|---|---|
+| No fault | 174 | 1,133 | 373 |
+| Paused | 159 | 381 | 225 |
+| Partitioned | 201 | 308 | 222 |
+| Disk stalled | 105 | 172 | 124 |
+| Killed | 160 | 185 | 250 |
+| Starved of 70%, before the sliding average | Not run | 1,054 | 439 |
+| Requests refused or preempted | 18,810 | 30,249 | 11,169 |
+| P7 | Passed | Failed | Passed |
+
+This shows no gain in stalls at that size. Both stalls of a second followed a pause after which the same guard won the election again, since it had the longest log. Why they
+were that long is not known. Some of the best-effort backlog is now admitted and then preempted (3,819 and 1,263 requests), where the old build refused it.
+
 ## A slow leader
 
 Each guard times a 5 ms sleep and a fixed hash, and sends the resulting speed in its pongs. A leader hands over when its steps and its lost time exceed half of
-its time, and a voter is twice as fast, for 300 ms.
+its time, and a voter is twice as fast, over the last 300 ms.
 
 | Option | Fault |
 |---|---|
@@ -67,6 +84,7 @@ its time, and a voter is twice as fast, for 300 ms.
 | Compare speeds alone | A leader's own load slows it, so it would look fast again as a follower. It now reports its speed as a leader for 30 s, doubling to 32 minutes |
 
 At 20,000 requests/s, with a leader that ran for 5 ms in every 25, the added p99 was 106 to 112 ms for as long as the fault lasted. With the handover it returned to 14 ms.
-Averages over 250 ms took 1.1 s to hand over, so they are now over 100 ms.
+Three consecutive averages of 250 ms took 1.1 s to hand over. Three of 100 ms had not done so after 0.6 s of random pauses on separate machines, when an election did.
+So it is now one sliding average, in which one pause counts for at most a third. In two runs of `scenarios/faults/slow-leader.yaml` with it, all requests were on time, and the stalls were 87 to 161 ms against 39 and 46 before the faults.
 
 Leadership also returned to a preferred guard whenever few tickets were open. It now returns only from a guard that leads more shards.

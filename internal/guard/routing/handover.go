@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -13,8 +12,8 @@ import (
 const (
 	// catalogFreshness is the age up to which a catalog shows contact with a control leader.
 	catalogFreshness = 600 * time.Millisecond
-	// minHandoverInterval is the least time from a handover to one that a stale catalog or slowness causes.
-	minHandoverInterval = time.Second
+	// staleHandoverInterval is the least time from a handover to one that a stale catalog causes.
+	staleHandoverInterval = time.Second
 	// fresherVoterDuration is how long a peer's catalog must have been fresher. After an election of the
 	// control leader, one guard always receives the next change before another.
 	fresherVoterDuration = 250 * time.Millisecond
@@ -25,11 +24,9 @@ const (
 	// as live, even the one whose pause caused the election.
 	stableReplicaDuration = 3 * time.Second
 
-	// A leader is slow if it has less than half of its time to spare, and a voter is over slowRatio times as
-	// fast. It hands over once that has held for slowDuration, which is several measurements of the speeds.
+	// A leader is slow if it has less than half of its time to spare, and a voter is over slowRatio times as fast.
 	maxLeaderLoad = 0.5
 	slowRatio     = 2
-	slowDuration  = 3 * speedPeriod
 	// returnRatio is the most by which a preferred leader may be slower. It is below slowRatio, so that no leadership alternates.
 	returnRatio = 1.5
 )
@@ -96,10 +93,10 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 		return p.lastHandover == 0 || state.Monotonic-p.lastHandover > interval
 	}
 	switch isFresh := IsCatalogFresh(state.Now, state.Catalog.Time); {
-	case !isFresh && isDue(minHandoverInterval) && state.Monotonic-p.fresherSince >= fresherVoterDuration:
+	case !isFresh && isDue(staleHandoverInterval) && state.Monotonic-p.fresherSince >= fresherVoterDuration:
 		// Its reservation lease would end, although a peer can still renew one.
 		successor, reason = fresherVoter, ReasonStaleCatalog
-	case isFresh && isDue(minHandoverInterval) && fasterVoter != 0:
+	case isFresh && isDue(speedPeriod) && fasterVoter != 0:
 		successor, reason = fasterVoter, ReasonSlowLeader
 	case isFresh && isDue(rebalanceInterval) && isPreferredReady && shouldReturnLeadership(state, preferred):
 		successor, reason = preferred, ReasonPreferred
@@ -131,10 +128,9 @@ type slownessWatch struct {
 	// decideShare is the share of the speedPeriod before sampledAt that steps took. decideTime is their total until then.
 	decideShare           float64
 	sampledAt, decideTime time.Duration
-	slowSince             time.Duration // 0 while the leader is not slow
 }
 
-// observe returns the fastest voter once the leader has been slow for slowDuration, and otherwise 0.
+// observe returns the fastest voter if the leader is slow, and otherwise 0.
 func (w *slownessWatch) observe(state *LeadershipState) protocol.MemberID {
 	if elapsed := state.Monotonic - w.sampledAt; elapsed >= speedPeriod {
 		w.decideShare = (state.DecideTime - w.decideTime).Seconds() / elapsed.Seconds()
@@ -142,19 +138,10 @@ func (w *slownessWatch) observe(state *LeadershipState) protocol.MemberID {
 		w.decideTime = state.DecideTime
 	}
 	isLoaded := state.OpenTicketCount > 0 && w.decideShare+state.Speed.LostShare > maxLeaderLoad
-	var fastest protocol.MemberID
-	if isLoaded && state.Speed.WorkRate != 0 {
-		fastest = findFastestVoter(state, slowRatio*state.Speed.WorkRate)
-	}
-	if fastest == 0 {
-		w.slowSince = 0
+	if !isLoaded || state.Speed.WorkRate == 0 {
 		return 0
 	}
-	w.slowSince = cmp.Or(w.slowSince, state.Monotonic)
-	if state.Monotonic-w.slowSince < slowDuration {
-		return 0
-	}
-	return fastest
+	return findFastestVoter(state, slowRatio*state.Speed.WorkRate)
 }
 
 // findFastestVoter returns the peer with a fresh catalog and the highest work rate above minRate, or 0.

@@ -91,15 +91,26 @@ func TestLeadershipMovesOnlyWithACause(t *testing.T) {
 	}
 }
 
-func TestOnePauseCausesNoHandover(t *testing.T) {
+func TestRepeatedPausesCauseAHandoverAndOneDoesNot(t *testing.T) {
 	var policy HandoverPolicy
-	state := newLeadershipState(3, []uint64{100, 100, 100})
-	for range 20 {
-		state.Speed = Speed{LostShare: 0.8, WorkRate: 20}
-		assert.Zero(t, runPolicy(&policy, state, 2*speedPeriod, 0))
-		state.Speed = Speed{WorkRate: 100}
-		assert.Zero(t, runPolicy(&policy, state, speedPeriod, 0))
+	var meter SpeedMeter
+	state := newLeadershipState(3, []uint64{100_000, 100_000, 100_000})
+	runAndPause := func(running, paused time.Duration) protocol.MemberID {
+		for range running / SpeedSampleInterval {
+			meter.AddSample(SpeedSampleInterval, 10*time.Microsecond)
+		}
+		meter.AddSample(paused, 10*time.Microsecond)
+		state.Speed = meter.GetSpeed()
+		state.Monotonic += running + paused
+		successor, _ := policy.ChooseSuccessor(state)
+		return successor
 	}
+	for _, paused := range []time.Duration{20 * time.Millisecond, time.Minute, 100 * time.Millisecond} {
+		assert.Zero(t, runAndPause(time.Second, paused))
+	}
+	assert.Zero(t, runAndPause(time.Second, 60*time.Millisecond))
+	assert.Zero(t, runAndPause(20*time.Millisecond, 60*time.Millisecond))
+	assert.EqualValues(t, 1, runAndPause(20*time.Millisecond, 60*time.Millisecond))
 }
 
 func TestGuardThatWasSlowAsLeaderReportsThatSpeedLongerEachTime(t *testing.T) {

@@ -1,7 +1,9 @@
 package routing
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -12,8 +14,8 @@ const (
 	timerSlack = 1500 * time.Microsecond
 	// maxLateness limits what one pause counts. A longer one causes an election.
 	maxLateness = 100 * time.Millisecond
-	// speedPeriod is the time over which a measurement averages.
-	speedPeriod = 100 * time.Millisecond
+	// speedPeriod is the time over which a measurement averages. One pause is at most a third of it.
+	speedPeriod = 3 * maxLateness
 
 	// A guard that has handed over for its slowness reports no higher speed than it had then, for a time that doubles
 	// within these limits. Its own load may have slowed it, and it would otherwise look fast as soon as it follows.
@@ -29,11 +31,13 @@ type Speed struct {
 	WorkRate uint64
 }
 
+type speedSample struct{ elapsed, lost, workTime time.Duration }
+
 // SpeedMeter derives a Speed from samples. The zero value is ready.
 type SpeedMeter struct {
-	// These cover the current speedPeriod.
-	elapsed, lost, leastWorkTime time.Duration
-	speed                        Speed
+	// samples are the fewest latest ones that cover speedPeriod. elapsed and lost are their sums.
+	samples       []speedSample
+	elapsed, lost time.Duration
 
 	limit                 uint64
 	limitTime, limitUntil time.Duration
@@ -41,30 +45,34 @@ type SpeedMeter struct {
 
 // AddSample takes how long a sleep of SpeedSampleInterval took, and then the fixed work.
 func (m *SpeedMeter) AddSample(slept, workTime time.Duration) {
-	slept = min(slept, SpeedSampleInterval+maxLateness)
-	if m.elapsed == 0 || workTime < m.leastWorkTime {
-		m.leastWorkTime = max(workTime, 1)
+	sample := speedSample{elapsed: min(slept, SpeedSampleInterval+maxLateness), workTime: max(workTime, 1)}
+	sample.lost = max(sample.elapsed-SpeedSampleInterval-timerSlack, 0)
+	m.samples = append(m.samples, sample)
+	m.elapsed += sample.elapsed
+	m.lost += sample.lost
+	for m.elapsed-m.samples[0].elapsed >= speedPeriod {
+		m.elapsed -= m.samples[0].elapsed
+		m.lost -= m.samples[0].lost
+		m.samples = m.samples[1:]
 	}
-	m.elapsed += slept
-	m.lost += max(slept-SpeedSampleInterval-timerSlack, 0)
-	if m.elapsed < speedPeriod {
-		return
-	}
-	lostShare := m.lost.Seconds() / m.elapsed.Seconds()
-	m.speed = Speed{LostShare: lostShare, WorkRate: uint64(math.Ceil((1 - lostShare) / m.leastWorkTime.Seconds()))}
-	m.elapsed = 0
-	m.lost = 0
 }
 
-// GetSpeed returns the last measurement.
-func (m *SpeedMeter) GetSpeed() Speed { return m.speed }
+// GetSpeed returns the speed over the last speedPeriod of samples.
+func (m *SpeedMeter) GetSpeed() Speed {
+	if m.elapsed < speedPeriod {
+		return Speed{}
+	}
+	fastest := slices.MinFunc(m.samples, func(a, b speedSample) int { return cmp.Compare(a.workTime, b.workTime) })
+	lostShare := m.lost.Seconds() / m.elapsed.Seconds()
+	return Speed{LostShare: lostShare, WorkRate: uint64(math.Ceil((1 - lostShare) / fastest.workTime.Seconds()))}
+}
 
 // GetReportedRate returns the WorkRate to tell the peers at the monotonic time now.
 func (m *SpeedMeter) GetReportedRate(now time.Duration) uint64 {
 	if now < m.limitUntil {
-		return min(m.speed.WorkRate, m.limit)
+		return min(m.GetSpeed().WorkRate, m.limit)
 	}
-	return m.speed.WorkRate
+	return m.GetSpeed().WorkRate
 }
 
 // LimitReportedRate takes a handover for this guard's slowness.
@@ -77,5 +85,5 @@ func (m *SpeedMeter) LimitReportedRate(now time.Duration) {
 	}
 	m.limitTime = min(max(2*m.limitTime, minSpeedLimitTime), maxSpeedLimitTime)
 	m.limitUntil = now + m.limitTime
-	m.limit = m.speed.WorkRate
+	m.limit = m.GetSpeed().WorkRate
 }
