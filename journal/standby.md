@@ -88,3 +88,6 @@ Three consecutive averages of 250 ms took 1.1 s to hand over. Three of 100 ms ha
 So it is now one sliding average, in which one pause counts for at most a third. In two runs of `scenarios/faults/slow-leader.yaml` with it, all requests were on time, and the stalls were 87 to 161 ms against 39 and 46 before the faults.
 
 Leadership also returned to a preferred guard whenever few tickets were open. It now returns only from a guard that leads more shards.
+
+Single pauses that grow gradually are not handled. Ten of 45 to 300 ms, 2 s apart, raised the failure timeout so that only one caused an election, and each was too short for a handover.
+At 11,200 requests/s the last one stalled requests for 414 ms, and for 599 ms on `05e2e58`; both failed P7.
