@@ -61,3 +61,27 @@ llama.cpp needs streams for two reasons. Its unary response has the usage of the
 
 vLLM runs the lowest `priority` first and SGLang by default the highest, and no response shows which. The agent therefore sends 0 unless
 `--backend-priority` is set. The gain of that flag is not measured, because neither server was run.
+
+## Closing a stream of Ollama
+
+In Ollama 0.24 the producer sends each token on an unbuffered channel while it holds the slot's semaphore. The handler stops receiving as soon as
+Go's HTTP server reads the end of the connection. A producer that had already checked its context then blocks for good.
+
+| Option | Result |
+|---|---|
+| Read every stream to its end | Safe, but nothing can be preempted, so no reserved slot is lent. It remains the advice behind a proxy |
+| Time the close between two tokens | Not built: it only narrows the race |
+| Write an empty line, then close | Chosen. The server's background read ends at that byte, so it learns of the close from a failed write, which cancels the producer while the handler still receives |
+
+With a plain close, 100 stopped streams took a worker of four slots out of service. With the empty line, all four slots generated afterwards.
+A stream with tools that has been silent for 250 ms gets a plain close, since Ollama may be buffering it and would attempt no write.
+
+## Long prompts
+
+A silent prefill and a hang look the same, so a larger allowance alone only moves the limit. Past the allowance the agent now fails the long prompt
+first, and withdraws capacity only if the probe still gets no answer. A cancelled prompt keeps its allowance, because Ollama finishes it regardless.
+A server that never aborts a prefill and needs over `--load-timeout` for one is still withdrawn until it ends.
+
+On llama.cpp, eight best-effort prompts of 25,000 tokens made 6 of 40 in-floor requests late (deadline 3 s). We first blamed the order of prompts in
+a batch, and preempted them only beside a running conforming job: still 6 of 40. The late jobs were queued, behind a preemption that assumed 11 ms
+and took several batches. Preempting after an eighth of `MaxWait`, for queued jobs too, gave 0 of 160, at most 2.5 s.
