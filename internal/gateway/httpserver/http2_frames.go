@@ -39,6 +39,7 @@ func (h *http2Conn) serveFrames() (isDone bool) {
 			s.start()
 		}
 	}
+	h.socket.SetWeight(len(h.newStreams))
 	clear(h.newStreams)
 	h.newStreams = h.newStreams[:0]
 

@@ -101,7 +101,7 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 			drainedAt = roundStart.Sub(l.start)
 		}
 		ready, hasBacklog = l.waiting.take(ready[:0])
-		RunBatch(len(ready), handleInput)
+		runWeightedBatch(len(ready), sumWeights(ready), handleInput)
 		clear(ready)
 		l.roundRequested.Store(false)
 		delay := finishRound()
@@ -161,8 +161,18 @@ func (l *Loop) setSocket(descriptor int, socket *Socket) {
 }
 
 // RunBatch calls run for each index below count and waits. A large batch is shared with other threads.
-func RunBatch(count int, run func(index int)) {
-	if count < 2*itemsPerGoroutine || runtime.GOMAXPROCS(0) == 1 {
+func RunBatch(count int, run func(index int)) { runWeightedBatch(count, count, run) }
+
+func sumWeights(sockets []*Socket) (weight int) {
+	for _, socket := range sockets {
+		weight += max(socket.weight, 1)
+	}
+	return weight
+}
+
+// runWeightedBatch is RunBatch for calls that together handle weight requests.
+func runWeightedBatch(count, weight int, run func(index int)) {
+	if weight < 2*itemsPerGoroutine || count == 1 || runtime.GOMAXPROCS(0) == 1 {
 		for index := range count {
 			run(index)
 		}
@@ -177,7 +187,7 @@ func RunBatch(count int, run func(index int)) {
 			unfinished.Done()
 		}
 	}
-	for range min(count/itemsPerGoroutine, runtime.GOMAXPROCS(0)) - 1 {
+	for range min(weight/itemsPerGoroutine, count, runtime.GOMAXPROCS(0)) - 1 {
 		go runItems()
 	}
 	runItems()

@@ -36,6 +36,7 @@ type Socket struct {
 	// inputNotBefore is a time, since Loop.start, before the input of the last event arrived.
 	inputNotBefore atomic.Int64
 	isQueued       bool // in Loop.waiting
+	weight         int  // see SetWeight
 
 	handlerMutex sync.Mutex // held during a handler call; protects the fields below
 	handler      func() bool
@@ -111,6 +112,10 @@ func (s *Socket) stopServing() {
 
 // IsServing reports whether the caller, which must be the socket's reader, is a Serve handler.
 func (s *Socket) IsServing() bool { return s.isServing }
+
+// SetWeight tells the loop how many requests the next handler call will probably serve, so that a few
+// busy sockets are shared among threads. Only the handler may call it.
+func (s *Socket) SetWeight(requestCount int) { s.weight = requestCount }
 
 // SetUrgent lets the socket's input start a round early, for a peer that paces its own output.
 // The rounds then follow that peer's, and on average are at least four fifths of the interval apart.
