@@ -57,3 +57,9 @@ The other promises held in all four.
 
 The target of 0.5 is missed, and the guards are the larger gap. They use about two cores from 9,000 requests/s on. Of that, 36% is the runtime's monitor thread and scheduler, 15% the log's append and sync, and
 about 6% the deciding step. The cost is for each step, so longer steps lower it, for 4 ms of latency in the last row; `--gomaxprocs 2` saved a tenth. Fewer hand-offs between goroutines in a commit would be next.
+
+Alternated with 0.2.0 in three more rounds (4 gateways, HTTP/1.1), this version costs **more**: gateways 36 to 45 µs against 31 to 39, and guards 43 to 58 against 27 to 41, for 0 to 4 ms less at the median.
+Shorter steps explain about 13 µs, by the last row above; the rest was not attributed.
+
+One gateway saturated at 1.2 cores over HTTP/2, because the loop shared a round among threads by its count of sockets. Weighing each socket by its last turn's requests raised the median rate
+from 45,800 to 49,800 requests/s (9 to 16% in each round), and lowered the median latency by 16 to 25 ms, for 3 to 6 µs more a request. It was kept, because deadlines rank above CPU time.
