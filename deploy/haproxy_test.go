@@ -24,17 +24,26 @@ import (
 )
 
 // startGatewayStub serves a real operations server with the given weight, and an HTTP/2 API that answers with name.
-// On /endless, output follows until the client leaves. It returns the rest of a server line.
-func startGatewayStub(t *testing.T, name string, weight *atomic.Int64) string {
+// On /endless, output follows until the client leaves. /pending never answers, and counts in pendingCount until then.
+// It returns the rest of a server line.
+func startGatewayStub(t *testing.T, name string, weight, pendingCount *atomic.Int64) string {
 	operations := ops.New()
 	operations.SetReadiness(func() error { return nil })
 	operations.SetWeight(func() int { return int(weight.Load()) })
 	operationsServer := httptest.NewServer(operations.Mux)
 	t.Cleanup(operationsServer.Close)
 	api := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		_, err := io.WriteString(writer, name)
-		for err == nil && request.URL.Path == "/endless" {
-			_, err = writer.Write(make([]byte, 64<<10))
+		switch request.URL.Path {
+		case "/endless":
+			for err := error(nil); err == nil; {
+				_, err = writer.Write(make([]byte, 64<<10))
+			}
+		case "/pending":
+			pendingCount.Add(1)
+			<-request.Context().Done()
+			pendingCount.Add(-1)
+		default:
+			_, _ = io.WriteString(writer, name)
 		}
 	}))
 	api.Config.Protocols = new(http.Protocols)
@@ -49,7 +58,7 @@ func startGatewayStub(t *testing.T, name string, weight *atomic.Int64) string {
 }
 
 // startHAProxy runs the shipped configuration in front of two stubs, and returns its URL.
-func startHAProxy(t *testing.T, firstWeight, secondWeight *atomic.Int64) string {
+func startHAProxy(t *testing.T, firstWeight, secondWeight, pendingCount *atomic.Int64) string {
 	haproxy := testenv.RequireProgram(t, "haproxy")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -58,8 +67,8 @@ func startHAProxy(t *testing.T, firstWeight, secondWeight *atomic.Int64) string 
 	require.NoError(t, listener.Close())
 	config := strings.NewReplacer(
 		"bind :8000", "bind fd@3",
-		"gateway-1.internal:8080 port 9100 agent-port 9100", startGatewayStub(t, "first", firstWeight),
-		"gateway-2.internal:8080 port 9100 agent-port 9100", startGatewayStub(t, "second", secondWeight),
+		"gateway-1.internal:8080 port 9100 agent-port 9100", startGatewayStub(t, "first", firstWeight, pendingCount),
+		"gateway-2.internal:8080 port 9100 agent-port 9100", startGatewayStub(t, "second", secondWeight, pendingCount),
 	).Replace(deploy.HAProxyConfig)
 	path := filepath.Join(t.TempDir(), "haproxy.cfg")
 	// Each thread has its own connections to the gateways.
@@ -75,7 +84,7 @@ func startHAProxy(t *testing.T, firstWeight, secondWeight *atomic.Int64) string 
 }
 
 func TestHAProxyLetsNoSlowReaderBlockAnotherClient(t *testing.T) {
-	url := startHAProxy(t, new(atomic.Int64), new(atomic.Int64))
+	url := startHAProxy(t, new(atomic.Int64), new(atomic.Int64), new(atomic.Int64))
 	const slowReaderCount = 8 // Each gateway gets one, except once in 128 runs.
 	for range slowReaderCount {
 		client := &http.Client{Transport: new(http.Transport), Timeout: time.Minute}
@@ -96,9 +105,25 @@ func TestHAProxyLetsNoSlowReaderBlockAnotherClient(t *testing.T) {
 	}
 }
 
+func TestHAProxyPassesOnAClientsDisconnect(t *testing.T) {
+	var pendingCount atomic.Int64
+	url := startHAProxy(t, new(atomic.Int64), new(atomic.Int64), &pendingCount)
+	conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
+	require.NoError(t, err)
+	_, err = io.WriteString(conn, "POST /pending HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\n{}")
+	require.NoError(t, err)
+	testsupport.WaitUntil(t, time.Minute, 10*time.Millisecond, "the request arrives", func() bool {
+		return pendingCount.Load() == 1
+	})
+	require.NoError(t, conn.Close())
+	testsupport.WaitUntil(t, 5*time.Second, 10*time.Millisecond, "the request is cancelled", func() bool {
+		return pendingCount.Load() == 0
+	})
+}
+
 func TestHAProxyFollowsTheWeights(t *testing.T) {
 	var firstWeight, secondWeight atomic.Int64
-	url := startHAProxy(t, &firstWeight, &secondWeight)
+	url := startHAProxy(t, &firstWeight, &secondWeight, new(atomic.Int64))
 	const requestCount = 100
 	countFirst := func() (count int) {
 		for range requestCount {
