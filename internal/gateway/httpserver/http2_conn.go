@@ -66,6 +66,9 @@ type http2Conn struct {
 	// sendQueue has the streams that have unsent data and a window for it, in the order of their turns.
 	sendQueue                    []*stream
 	sendWindow, streamSendWindow int64
+	// writeDeadline is that of the streams in sendQueue. sentBytes counts their data since it was set.
+	writeDeadline time.Duration
+	sentBytes     int
 	// ungrantedBytes were received since the last update of the connection's window.
 	ungrantedBytes uint32
 	controlCredits int

@@ -358,6 +358,9 @@ func (s *stream) checkTimeoutsLocked(now time.Duration) {
 		s.hasTimedOut = true
 		s.wakeReaderLocked()
 	}
+	if s.isQueued { // It waits for its turn, so the progress of the whole connection counts.
+		s.writeDeadline = max(s.writeDeadline, s.conn.writeDeadline)
+	}
 	if len(s.unsent) > 0 && now > s.writeDeadline {
 		s.resetLocked(http2.ErrCodeCancel)
 	}

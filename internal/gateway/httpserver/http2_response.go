@@ -226,7 +226,16 @@ func (s *stream) sendUnsentLocked() {
 	if s.sentBytes >= drainStepBytes {
 		s.restartWriteTimeoutLocked()
 	}
+	s.conn.recordProgressLocked(byteCount)
 	s.enqueueLocked()
+}
+
+func (h *http2Conn) recordProgressLocked(byteCount int) {
+	h.sentBytes += byteCount
+	if h.sentBytes >= drainStepBytes {
+		h.sentBytes = 0
+		h.writeDeadline = h.server.getElapsed() + writeTimeout
+	}
 }
 
 func (s *stream) restartWriteTimeoutLocked() {

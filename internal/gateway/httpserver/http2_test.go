@@ -486,3 +486,38 @@ func TestHTTP2DrainDeliversTheResponseInTheKernelBuffer(t *testing.T) {
 	require.Len(t, c.readResult(id), len("200 ")+byteCount+len("."))
 	require.Equal(t, "GOAWAY NO_ERROR", c.readResult(id))
 }
+
+func TestHTTP2StreamThatWaitsForItsTurnOnASlowLinkDoesNotTimeOut(t *testing.T) {
+	const streamCount, byteCount = 8, 30_000
+	f, _ := startHTTP2Server(t, time.Minute)
+	conn := f.connect(http2.ClientPreface)
+	c := &frameClient{Framer: http2.NewFramer(conn, conn.reader), t: t, conn: conn}
+	require.NoError(t, c.WriteSettings())
+	for range streamCount {
+		c.sendHeader(fmt.Sprint("/bytes/", byteCount), true)
+	}
+	readData := func(expectedBytes int) {
+		for expectedBytes > 0 {
+			frame, err := c.ReadFrame()
+			require.NoError(t, err)
+			require.NotEqual(t, http2.FrameRSTStream, frame.Header().Type)
+			if data, isData := frame.(*http2.DataFrame); isData {
+				expectedBytes -= len(data.Data())
+			}
+		}
+	}
+	const firstBytes = initialWindowBytes + drainStepBytes
+	require.NoError(t, c.WriteWindowUpdate(0, drainStepBytes))
+	readData(firstBytes)
+
+	// The connection has made progress, but no stream has sent drainStepBytes within writeTimeout.
+	h := f.listConnections()[0].http2.Load()
+	h.mutex.Lock()
+	for _, s := range h.streams {
+		s.writeDeadline = 0
+	}
+	h.mutex.Unlock()
+	time.Sleep(3 * sweepInterval)
+	require.NoError(t, c.WriteWindowUpdate(0, streamCount*byteCount))
+	readData(streamCount*(byteCount+len(".")) - firstBytes)
+}
