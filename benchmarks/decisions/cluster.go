@@ -230,7 +230,7 @@ func (c *cluster) prepareTenants(ctx context.Context, o *options, w *workload) e
 	}
 	return waitUntil(ctx, setupTimeout, "the contracts", func() bool {
 		current := c.catalog.Load()
-		plan := current.Plans.At(c.getTime().Add(-100 * time.Millisecond).Window())
+		plan := current.Plans.FindPlan(c.getTime().Add(-100 * time.Millisecond).Window())
 		keys := getKeyIDs(current)
 		for index, specified := range w.tenants {
 			tenant := current.FindTenant(specified.Name)

@@ -143,9 +143,9 @@ func (g *gateway) Admit(admitted *lifecycle.Request) {
 func (g *gateway) Finish(finished *lifecycle.Request) {
 	r := finished.Attachment.(*request)
 	switch {
-	case r.Verdict == lifecycle.VerdictShed:
+	case r.EndReason == lifecycle.EndShed:
 		g.result.Counts["shed by a gateway"]++
-	case r.Verdict != lifecycle.VerdictAnswered:
+	case r.EndReason != lifecycle.EndAnswered:
 		g.result.Violations["a request was not answered"]++
 	case r.Kind == lifecycle.KindUsage:
 		for _, row := range r.Usage {

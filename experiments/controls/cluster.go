@@ -122,7 +122,7 @@ func simulate(
 
 // parseWorkerArguments reads the simulator's flags from the scenario. The scenario's seed replaces --seed.
 func parseWorkerArguments(s *scenario.Scenario) (config simulator.Config, cancelDelay time.Duration, err error) {
-	config = simulator.DefaultConfig()
+	config = simulator.NewDefaultConfig()
 	config.ServiceTime = time.Duration(s.Cluster.ServiceTimeMs * float64(time.Millisecond))
 	flags := flag.NewFlagSet("cluster.arguments.worker", flag.ContinueOnError)
 	for name, value := range map[string]*float64{"worker-spread": &config.WorkerSpread, "phase-spread": &config.PhaseSpread,

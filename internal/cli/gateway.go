@@ -27,7 +27,7 @@ func newGatewayCommand() *cobra.Command {
     --listen :8443 --tls-cert api.pem --tls-key api-key.pem --ops-listen :9100 --drain-delay 10s`}
 	node := addNodeFlags(command, pki.RoleGateway)
 	flags := command.Flags()
-	config := gateway.DefaultConfig()
+	config := gateway.NewDefaultConfig()
 	address := flags.String("listen", "127.0.0.1:8080", "`address` of the tenant API")
 	routing := flags.String(
 		"routing",

@@ -27,7 +27,7 @@ func newWorkerCommand() *cobra.Command {
 			"    --listen 10.0.1.1:7200 --backend http://127.0.0.1:8000 --model llama --slots 16 --capacity-rps 20",
 	}
 	node := addNodeFlags(command, pki.RoleWorker)
-	config := worker.DefaultConfig()
+	config := worker.NewDefaultConfig()
 	flags := command.Flags()
 	flags.StringVar(&config.Listen, "listen", config.Listen, "`address` for connections from gateways and guards")
 	flags.StringVar(

@@ -8,12 +8,12 @@ import (
 )
 
 const (
-	// outputWindowBytes is the unsent output of one client. Its kernel buffer adds to that.
-	outputWindowBytes = 16 * protocol.OutputBlockBytes
-	// From narrowWindowAtBytes of a tenant's unsent output, each of its clients gets one block at a time, so
+	// maxClientUnsentBytes is the unsent output of one client. Its kernel buffer adds to that.
+	maxClientUnsentBytes = 16 * protocol.OutputBlockBytes
+	// From singleBlockThresholdBytes of a tenant's unsent output, each of its clients gets one block at a time, so
 	// that slow ones leave room for the rest. From pauseOutputAtBytes none gets any, so that none is disconnected.
-	narrowWindowAtBytes = maxUnreadOutputBytes / 4
-	pauseOutputAtBytes  = maxUnreadOutputBytes * 3 / 4
+	singleBlockThresholdBytes = maxUnreadOutputBytes / 4
+	pauseOutputAtBytes        = maxUnreadOutputBytes * 3 / 4
 	// maxPartialEventBytes is the most of an incomplete event that waits for its end.
 	maxPartialEventBytes = 2 * protocol.OutputBlockBytes
 )
@@ -34,10 +34,10 @@ func (g *gateway) GetOutputRoom(request *lifecycle.Request) int {
 	switch tenantBytes := x.account.GetUnsentBytes(); {
 	case x.conn == nil || tenantBytes >= pauseOutputAtBytes:
 		return 0
-	case tenantBytes >= narrowWindowAtBytes:
+	case tenantBytes >= singleBlockThresholdBytes:
 		return protocol.OutputBlockBytes - x.conn.GetUnsentBytes()
 	default:
-		return outputWindowBytes - x.conn.GetUnsentBytes()
+		return maxClientUnsentBytes - x.conn.GetUnsentBytes()
 	}
 }
 

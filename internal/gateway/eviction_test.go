@@ -30,7 +30,7 @@ func (h lookupHandler) ServeRequest(conn httpserver.Exchange) {
 
 // An eviction that found the exchange before Submit would abandon a request that the state machine does not have.
 func TestEvictionDoesNotReachAnUnsubmittedRequest(t *testing.T) {
-	config := DefaultConfig()
+	config := NewDefaultConfig()
 	config.Logger = slog.Default()
 	config.Ops = ops.New()
 	config.MaxConnections = 1

@@ -50,7 +50,7 @@ const (
 	pollInterval            = 10 * time.Millisecond
 )
 
-// Config configures a gateway. Start from DefaultConfig.
+// Config configures a gateway. Start from NewDefaultConfig.
 type Config struct {
 	// Name tells a restart of this gateway from the start of another one, in reports.
 	Name string
@@ -92,8 +92,8 @@ type Config struct {
 	MaxConnections int
 }
 
-// DefaultConfig returns the default limits and timeouts.
-func DefaultConfig() Config {
+// NewDefaultConfig returns the default limits and timeouts.
+func NewDefaultConfig() Config {
 	return Config{DecisionTimeout: time.Second, ReadTimeout: 30 * time.Second,
 		FlushInterval: time.Millisecond, CoalesceInterval: eventloop.DefaultMaxInterval,
 		MaxRequestBytes: 8 << 20, BestEffortBytes: 512 << 20}

@@ -130,12 +130,12 @@ func (x *exchange) serveMethod(isAllowed bool, allow string, serve func(*exchang
 	return serve(x)
 }
 
-// requireFreshCatalog returns verdict, which was drawn from the catalog, unless the catalog is too old to justify it.
-func (x *exchange) requireFreshCatalog(verdict *apiError) *apiError {
+// requireFreshCatalog returns failure, which was drawn from the catalog, unless the catalog is too old to justify it.
+func (x *exchange) requireFreshCatalog(failure *apiError) *apiError {
 	if !lifecycle.IsCatalogFresh(x.view.catalog, x.gateway.getClusterTime()) {
 		return errUnavailable
 	}
-	return verdict
+	return failure
 }
 
 func (x *exchange) newModelNotFound(name string) *apiError {
@@ -188,7 +188,7 @@ func (x *exchange) guessModel(bodyStart []byte) protocol.ModelID {
 	} else if x.account.floorRPS.Load() == 0 {
 		return 0
 	}
-	contracts := current.Plans.At(x.gateway.getClusterTime().Window()).Contracts
+	contracts := current.Plans.FindPlan(x.gateway.getClusterTime().Window()).Contracts
 	isOwn := func(contract catalog.Contract) bool { return contract.Tenant == x.Attempt.Tenant }
 	if index := slices.IndexFunc(contracts, isOwn); index >= 0 && !slices.ContainsFunc(contracts[index+1:], isOwn) {
 		return contracts[index].Model

@@ -23,21 +23,21 @@ type peer struct {
 	isDirty bool // protected by gateway.mutex
 }
 
-// peerSlot is the Attachment of a lifecycle.Guard or lifecycle.Link.
-type peerSlot struct {
+// peerAttachment is the Attachment of a lifecycle.Guard or lifecycle.Link.
+type peerAttachment struct {
 	cancel  context.CancelFunc
 	current *peer // protected by gateway.mutex
 }
 
-func (g *gateway) attachSlot(attachment *any) (context.Context, *peerSlot) {
+func (g *gateway) attachPeer(attachment *any) (context.Context, *peerAttachment) {
 	ctx, cancel := context.WithCancel(g.peers)
-	slot := &peerSlot{cancel: cancel}
-	*attachment = slot
-	return ctx, slot
+	attached := &peerAttachment{cancel: cancel}
+	*attachment = attached
+	return ctx, attached
 }
 
 func (g *gateway) sendFrame(attachment any, frame protocol.Frame, message codec.Codable) {
-	target := attachment.(*peerSlot).current
+	target := attachment.(*peerAttachment).current
 	target.conn.Enqueue(frame, message)
 	if dispatch, ok := message.(*protocol.Dispatch); ok && len(dispatch.Body) > inlineDispatchBytes {
 		target.conn.FlushSoon()
@@ -61,12 +61,12 @@ func (g *gateway) readFrames(conn *transport.Conn, handle func(time.Duration, pr
 
 // MaintainGuard implements lifecycle.Output.
 func (g *gateway) MaintainGuard(guard *lifecycle.Guard) {
-	ctx, slot := g.attachSlot(&guard.Attachment)
+	ctx, attached := g.attachPeer(&guard.Attachment)
 	g.goroutines.Go(func() {
 		g.endpoint.Maintain(ctx, guard.Address, pki.RoleGuard, func(conn *transport.Conn) {
 			conn.SetUrgent() // Every request waits for two replies.
 			now := g.lock()
-			slot.current = &peer{conn: conn}
+			attached.current = &peer{conn: conn}
 			g.machine.HandleGuardConnect(now, guard)
 			g.unlock()
 			err := g.readGuardFrames(guard, conn)
@@ -106,11 +106,11 @@ func (g *gateway) readGuardFrames(guard *lifecycle.Guard, conn *transport.Conn) 
 }
 
 // ForgetGuard implements lifecycle.Output.
-func (g *gateway) ForgetGuard(guard *lifecycle.Guard) { guard.Attachment.(*peerSlot).cancel() }
+func (g *gateway) ForgetGuard(guard *lifecycle.Guard) { guard.Attachment.(*peerAttachment).cancel() }
 
 // ReconnectGuard implements lifecycle.Output.
 func (g *gateway) ReconnectGuard(guard *lifecycle.Guard) {
-	go guard.Attachment.(*peerSlot).current.conn.Close()
+	go guard.Attachment.(*peerAttachment).current.conn.Close()
 }
 
 // SendToGuard implements lifecycle.Output.
@@ -120,13 +120,13 @@ func (g *gateway) SendToGuard(guard *lifecycle.Guard, frame protocol.Frame, mess
 
 // DialWorker implements lifecycle.Output.
 func (g *gateway) DialWorker(link *lifecycle.Link) {
-	ctx, slot := g.attachSlot(&link.Attachment)
+	ctx, attached := g.attachPeer(&link.Attachment)
 	g.goroutines.Go(func() {
 		conn, err := g.endpoint.Dial(ctx, link.Address, pki.RoleWorker)
 		if err == nil {
 			context.AfterFunc(ctx, conn.Close)
 			now := g.lock()
-			slot.current = &peer{conn: conn}
+			attached.current = &peer{conn: conn}
 			g.machine.HandleWorkerConnect(now, link)
 			g.unlock()
 			err = g.readFrames(conn, func(now time.Duration, frame protocol.Frame, payload []byte) error {
@@ -142,7 +142,7 @@ func (g *gateway) DialWorker(link *lifecycle.Link) {
 }
 
 // CloseWorker implements lifecycle.Output.
-func (g *gateway) CloseWorker(link *lifecycle.Link) { link.Attachment.(*peerSlot).cancel() }
+func (g *gateway) CloseWorker(link *lifecycle.Link) { link.Attachment.(*peerAttachment).cancel() }
 
 // SendToWorker implements lifecycle.Output.
 func (g *gateway) SendToWorker(link *lifecycle.Link, frame protocol.Frame, message codec.Codable) {

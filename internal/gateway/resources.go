@@ -104,7 +104,7 @@ func (x *exchange) serveModel(name string) *apiError {
 
 func (x *exchange) serveContracts() *apiError {
 	state, list := x.view.catalog, listObject[contractObject]{"list", []contractObject{}}
-	for _, contract := range state.Plans.At(x.gateway.getClusterTime().Window()).Contracts {
+	for _, contract := range state.Plans.FindPlan(x.gateway.getClusterTime().Window()).Contracts {
 		if contract.Tenant == x.Attempt.Tenant {
 			list.Data = append(
 				list.Data,

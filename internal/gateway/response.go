@@ -237,11 +237,11 @@ func (g *gateway) Finish(request *lifecycle.Request) {
 // findFailure returns the error that answers a finished request, or nil.
 func (x *exchange) findFailure() *apiError {
 	switch {
-	case x.Verdict == lifecycle.VerdictShed:
+	case x.EndReason == lifecycle.EndShed:
 		return errOverloaded
-	case x.Verdict == lifecycle.VerdictRevoked:
+	case x.EndReason == lifecycle.EndRevoked:
 		return errInvalidKey
-	case x.Verdict != lifecycle.VerdictAnswered:
+	case x.EndReason != lifecycle.EndAnswered:
 		return errUnavailable
 	case x.Kind == lifecycle.KindUsage:
 		return nil

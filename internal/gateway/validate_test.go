@@ -156,7 +156,7 @@ func BenchmarkSummarizeBody(b *testing.B) {
 }
 
 func TestBestEffortLeavesConnectionsForOthers(t *testing.T) {
-	g := &gateway{config: DefaultConfig()}
+	g := &gateway{config: NewDefaultConfig()}
 	g.config.MaxConnections = 16
 	var charges []*charge
 	countAccepted := func(inFloor bool) (count int) {

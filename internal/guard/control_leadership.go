@@ -116,11 +116,11 @@ func (l *controlLeadership) update(change func()) {
 	defer l.mutex.Unlock()
 	change()
 	if l.sequencer.IsStepUrgent() {
-		signal(l.urgent)
+		notifyChannel(l.urgent)
 	}
 }
 
-func signal(channel chan struct{}) {
+func notifyChannel(channel chan struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:

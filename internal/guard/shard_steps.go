@@ -56,7 +56,7 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *shardhost.Step) {
 		next.Batch.Now = l.host.node.Now()
 		next.Batch.Prepare(l.host.node.GetCatalog())
 		if err := p.completeBatch(next); errors.Is(err, archive.ErrDamaged) {
-			signal(l.host.node.superviseNow)
+			notifyChannel(l.host.node.superviseNow)
 			return
 		} else if err != nil {
 			if !errors.Is(err, archive.ErrClosed) {

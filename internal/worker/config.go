@@ -21,7 +21,7 @@ const (
 	maxHostedWorkers = 10_000
 )
 
-// Config configures a worker process. Start from DefaultConfig.
+// Config configures a worker process. Start from NewDefaultConfig.
 type Config struct {
 	// Registration is declared for each hosted worker. An empty Address means the listener's.
 	protocol.Registration
@@ -49,13 +49,13 @@ type Config struct {
 	EnableFaultInjection bool
 }
 
-// DefaultConfig returns the defaults of the fields that have one.
-func DefaultConfig() Config {
+// NewDefaultConfig returns the defaults of the fields that have one.
+func NewDefaultConfig() Config {
 	return Config{
 		Listen:           "127.0.0.1:0",
-		Limits:           core.DefaultLimits(),
-		Backend:          backend.DefaultConfig(),
-		Simulator:        simulator.DefaultConfig(),
+		Limits:           core.NewDefaultLimits(),
+		Backend:          backend.NewDefaultConfig(),
+		Simulator:        simulator.NewDefaultConfig(),
 		ShutdownTimeout:  10 * time.Minute,
 		CoalesceInterval: eventloop.DefaultMaxInterval,
 	}

@@ -142,7 +142,7 @@ func (g *fakeGuards) dialWorker(role pki.Role, address string) *transport.Conn {
 }
 
 func newTestConfig(guards []string, credentials *pki.Credentials) Config {
-	config := DefaultConfig()
+	config := NewDefaultConfig()
 	config.Registration = protocol.Registration{Name: "w", Model: "sim", Slots: 2, CapacityRPS: 10}
 	config.Guards = guards
 	config.Credentials = credentials

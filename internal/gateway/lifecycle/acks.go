@@ -79,6 +79,6 @@ func (r *Request) releasesOutput() bool {
 	case r.abandoned:
 		return r.Attempt.GeneratedID && !r.isEvicted
 	default:
-		return r.HasOutput && r.Verdict == VerdictAnswered
+		return r.HasOutput && r.EndReason == EndAnswered
 	}
 }

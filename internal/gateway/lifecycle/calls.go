@@ -106,7 +106,7 @@ func (m *Machine) startCall(request *Request) {
 		m.retryCall(request, 0)
 		return
 	case worker == nil && isFetch:
-		m.finishRequest(request, VerdictAnswered)
+		m.finishRequest(request, EndAnswered)
 		return
 	case isFetch || !m.catalog.IsWorkerLost(id):
 		isBulk := !isFetch && len(request.Body) >= bulkBytes && request.Status.Class == protocol.BestEffort

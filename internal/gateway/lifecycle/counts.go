@@ -119,7 +119,7 @@ func (m *Machine) closeWindows(s *session) {
 // takeLateStreams returns the session's open assured streams that have missed their deadline since the last call.
 func (m *Machine) takeLateStreams(s *session) (tickets []protocol.DecisionID) {
 	now := m.clock.Now(m.now)
-	plan := m.catalog.Plans.At(now.Window())
+	plan := m.catalog.Plans.FindPlan(now.Window())
 	for request := s.first; request != nil && len(tickets) < maxLateStreams; request = request.next {
 		// The gateway of an absent client receives no token, whenever the worker produces it.
 		if !request.Attempt.Stream || request.phase != phaseHolding || request.Status.Class != protocol.Assured ||
@@ -135,7 +135,7 @@ func (m *Machine) takeLateStreams(s *session) (tickets []protocol.DecisionID) {
 	return tickets
 }
 
-// Stop ends every open request with VerdictUnavailable and sends the final Counts.
+// Stop ends every open request with EndUnavailable and sends the final Counts.
 func (m *Machine) Stop(now time.Duration) {
 	m.setTime(now)
 	m.stopping, m.nextTick = true, now

@@ -50,7 +50,7 @@ func TestKeyedRequestIsShedOnlyIfItsIDIsFree(t *testing.T) {
 			h.update(request, test.answer)
 			if !test.isTaken {
 				require.Empty(t, h.takeItems().Attempts)
-				require.Equal(t, VerdictShed, request.Verdict)
+				require.Equal(t, EndShed, request.EndReason)
 				require.Zero(t, request.Status.Decision, "the answer must name no earlier ticket")
 				continue
 			}
@@ -96,7 +96,7 @@ func TestRetryOfAnUnheldTicketPassesItsTenantsFlood(t *testing.T) {
 	h.runFor(5 * time.Millisecond)
 	retry, duplicate := h.submit(newRequest(bestEffortTenant)), h.submit(newRequest(bestEffortTenant))
 	require.Equal(t, []uint64{retry.Attempt.Handle}, h.takeAttemptHandles())
-	require.Equal(t, VerdictShed, duplicate.Verdict)
+	require.Equal(t, EndShed, duplicate.EndReason)
 }
 
 func TestGatewayThatCannotReceiveStopsUsingTheFloor(t *testing.T) {

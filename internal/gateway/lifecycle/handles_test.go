@@ -22,5 +22,5 @@ func TestHandleTableMatchesMap(t *testing.T) {
 		require.Len(t, expected, table.count)
 	}
 	require.NotEmpty(t, table.overflow)
-	require.Greater(t, len(table.slots), minHandleSlots)
+	require.Greater(t, len(table.entries), minHandleEntries)
 }

@@ -50,7 +50,7 @@ func (m *Machine) handleKeyLookup(request *Request, update *protocol.Update) {
 		m.restateRequest(request)
 		return
 	}
-	m.finishRequest(request, VerdictShed)
+	m.finishRequest(request, EndShed)
 }
 
 // recordUnheldKeys takes ShardReply.UnheldKeys. Each stays valid for a few of its repetitions.

@@ -65,11 +65,11 @@ func (b *bottleneck) runLoad(duration, latency time.Duration, offeredCount, deci
 		for _, request := range b.finished {
 			switch {
 			case request.Attempt.Tenant == assuredTenant:
-				require.Equal(b.t, VerdictAnswered, request.Verdict)
+				require.Equal(b.t, EndAnswered, request.EndReason)
 				delaySum += request.DecidedAt - request.ReceivedAt
 				inFloorCount++
-			case request.Verdict != VerdictAnswered:
-				require.Equal(b.t, VerdictShed, request.Verdict)
+			case request.EndReason != EndAnswered:
+				require.Equal(b.t, EndShed, request.EndReason)
 				shedCount++
 			}
 		}
@@ -171,7 +171,7 @@ func TestSocketBacklogShedsBestEffortAtOnce(t *testing.T) {
 	h.submitAged(lightTenant, 2*h.targetDelay)
 	h.submitAged(bestEffortTenant, h.targetDelay)
 	require.Empty(t, h.finished)
-	require.Equal(t, VerdictShed, h.submitAged(bestEffortTenant, 2*h.targetDelay).Verdict)
+	require.Equal(t, EndShed, h.submitAged(bestEffortTenant, 2*h.targetDelay).EndReason)
 }
 
 func TestDelayShowsStallsWithoutTrafficAndRecovers(t *testing.T) {
@@ -189,12 +189,12 @@ func TestDelayShowsStallsWithoutTrafficAndRecovers(t *testing.T) {
 func TestStallStopsBestEffortUntilItIsAnOutage(t *testing.T) {
 	h := newBottleneck(t)
 	h.runLoad(300*time.Millisecond, 0, 3, 0)
-	require.Equal(t, VerdictShed, h.submitAged(bestEffortTenant, 0).Verdict)
+	require.Equal(t, EndShed, h.submitAged(bestEffortTenant, 0).EndReason)
 	for _, guard := range h.guards {
 		h.unacknowledging[guard] = true
 	}
 	h.runFor(1100 * time.Millisecond)
-	require.NotEqual(t, VerdictShed, h.submitAged(bestEffortTenant, 0).Verdict)
+	require.NotEqual(t, EndShed, h.submitAged(bestEffortTenant, 0).EndReason)
 }
 
 func TestBacklogOfAPauseKeepsItsWindows(t *testing.T) {
@@ -204,11 +204,11 @@ func TestBacklogOfAPauseKeepsItsWindows(t *testing.T) {
 	require.Equal(t, now.Add(-2*time.Second), h.submitAged(assuredTenant, 2*time.Second).Attempt.Arrival)
 	require.Equal(t, now.Add(-maxInputAge), h.submitAged(assuredTenant, 7*time.Second).Attempt.Arrival)
 	require.Empty(t, h.finished)
-	require.Equal(t, VerdictShed, h.submitAged(bestEffortTenant, 2*time.Second).Verdict)
+	require.Equal(t, EndShed, h.submitAged(bestEffortTenant, 2*time.Second).EndReason)
 
 	abandoned := newRequest(assuredTenant)
 	abandoned.InputAge, abandoned.HasLeft = 2*time.Second, true
-	require.Equal(t, VerdictUnavailable, h.submit(abandoned).Verdict)
+	require.Equal(t, EndUnavailable, h.submit(abandoned).EndReason)
 	require.Len(t, h.takeItems().Attempts, 2)
 
 	for range 10 {
@@ -237,7 +237,7 @@ func TestUnavailableLeavesWithinTheTimeoutOfArrival(t *testing.T) {
 		h.runFor(900*time.Millisecond - age)
 		require.Empty(t, h.finished)
 		h.runFor(70 * time.Millisecond)
-		require.Equal(t, VerdictUnavailable, request.Verdict)
+		require.Equal(t, EndUnavailable, request.EndReason)
 	}
 }
 
@@ -248,7 +248,7 @@ func TestStallOfTheGatewayDoesNotExpireAnAttempt(t *testing.T) {
 	require.Empty(t, h.finished)
 	require.NotEmpty(t, h.takeItems().Attempts)
 	h.runFor(250 * time.Millisecond)
-	require.Equal(t, VerdictUnavailable, request.Verdict)
+	require.Equal(t, EndUnavailable, request.EndReason)
 }
 
 func TestAdmissionAboveTheFloorMovesTheContractToTheQuota(t *testing.T) {

@@ -17,19 +17,19 @@ const (
 	KindUsage
 )
 
-// Verdict says how a request ended.
-type Verdict uint8
+// EndReason says how a request ended.
+type EndReason uint8
 
-// The verdicts.
+// The end reasons.
 const (
-	// VerdictAnswered means that Status, or Usage, is the guard's committed answer.
-	VerdictAnswered Verdict = iota
-	// VerdictUnavailable is guard_unavailable. It says nothing about the request ID.
-	VerdictUnavailable
-	// VerdictShed is overloaded, decided by the gateway alone.
-	VerdictShed
-	// VerdictRevoked means that the key was revoked while the request waited for a fresh catalog.
-	VerdictRevoked
+	// EndAnswered means that Status, or Usage, is the guard's committed answer.
+	EndAnswered EndReason = iota
+	// EndUnavailable is guard_unavailable. It says nothing about the request ID.
+	EndUnavailable
+	// EndShed is overloaded, decided by the gateway alone.
+	EndShed
+	// EndRevoked means that the key was revoked while the request waited for a fresh catalog.
+	EndRevoked
 )
 
 type phase uint8
@@ -68,8 +68,8 @@ type Request struct {
 	// Attachment is for the Output's own use.
 	Attachment any
 
-	Verdict Verdict
-	Shard   protocol.ShardID
+	EndReason EndReason
+	Shard     protocol.ShardID
 	// Status is the latest committed state. Its Decision is 0 until there is one.
 	Status protocol.Update
 	// FloorRPS is the floor of the request's contract, or 0.

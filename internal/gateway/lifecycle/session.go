@@ -172,7 +172,7 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	for _, usage := range reply.Usage {
 		if request := m.FindRequest(usage.Handle); request != nil && request.Kind == KindUsage {
 			request.Usage = usage.Rows
-			m.finishRequest(request, VerdictAnswered)
+			m.finishRequest(request, EndAnswered)
 		}
 	}
 }

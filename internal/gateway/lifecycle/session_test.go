@@ -206,13 +206,13 @@ func TestStaleCatalogNeverShedsOrAdmits(t *testing.T) {
 	h.takeItems()
 	unavailable := h.submit(newRequest(bestEffortTenant))
 	h.runFor(1100 * time.Millisecond)
-	require.Equal(t, VerdictUnavailable, unavailable.Verdict)
+	require.Equal(t, EndUnavailable, unavailable.EndReason)
 
 	revoked, parked := h.submit(newRequest(lightTenant)), h.submit(newRequest(assuredTenant))
 	require.Empty(t, h.takeItems().Attempts)
 	h.publish(catalog.Change{Keys: []catalog.Key{{ID: 3, Tenant: lightTenant, Revoked: true}}})
 	h.runFor(10 * time.Millisecond)
-	require.Equal(t, VerdictRevoked, revoked.Verdict)
+	require.Equal(t, EndRevoked, revoked.EndReason)
 	attempts := h.takeItems().Attempts
 	require.Len(t, attempts, 1)
 	require.Equal(t, parked.Attempt.Arrival, attempts[0].Arrival)
@@ -249,7 +249,7 @@ func TestShedsOnlyWhatCannotBeInFloor(t *testing.T) {
 	isShed := func(bodyBytes uint32) bool {
 		request := newUnkeyedRequest(assuredTenant)
 		request.Attempt.Size.BodyBytes = bodyBytes
-		return h.submit(request).Verdict == VerdictShed
+		return h.submit(request).EndReason == EndShed
 	}
 	refuse := func(floorFull bool, plansVersion uint64) {
 		request := h.submit(newRequest(assuredTenant))

@@ -79,7 +79,7 @@ func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
 	attempt := &request.Attempt
 	window := attempt.Arrival.Window()
 	hint := m.shedHints[poolKey{attempt.Tenant, attempt.Model}]
-	if contract := m.catalog.Plans.At(window).FindContract(attempt.Tenant, attempt.Model); contract != nil {
+	if contract := m.catalog.Plans.FindPlan(window).FindContract(attempt.Tenant, attempt.Model); contract != nil {
 		request.FloorRPS = contract.FloorRPS
 		isFull := hint.floorFull && hint.window == window && hint.plansVersion == m.catalog.PlansVersion
 		if contract.Covers(attempt.Size) && !isFull {
@@ -116,15 +116,15 @@ func (m *Machine) getAttemptLimit(request *Request) int {
 	}
 }
 
-// getExpiryVerdict returns the answer to a request without a decision. One that only waited for the credit of a leader
+// getExpiryReason returns the answer to a request without a decision. One that only waited for the credit of a leader
 // that answers is shed, because guard_unavailable would report an outage. With a key it may be a retry, and is not.
-func (m *Machine) getExpiryVerdict(request *Request) Verdict {
+func (m *Machine) getExpiryReason(request *Request) EndReason {
 	s := request.session
 	isUnsent := request.quota == &s.attemptQuota && !request.Attempt.Resent
 	if isUnsent && request.Attempt.GeneratedID && m.uptime-s.repliedAt < m.config.DecisionTimeout/2 {
-		return VerdictShed
+		return EndShed
 	}
-	return VerdictUnavailable
+	return EndUnavailable
 }
 
 func (m *Machine) recordShedHint(request *Request, update *protocol.Update) {

@@ -33,7 +33,7 @@ func (m *Machine) Submit(now time.Duration, request *Request) {
 	request.ReceivedAt, request.Attempt.Arrival = now, m.clock.Now(now)
 	s := m.findSession(request.Attempt.Tenant)
 	if s == nil || request.Attempt.Arrival == 0 || m.stopping {
-		request.Verdict, request.phase = VerdictUnavailable, phaseFinished
+		request.EndReason, request.phase = EndUnavailable, phaseFinished
 		m.output.Finish(request)
 		return
 	}
@@ -47,7 +47,7 @@ func (m *Machine) Submit(now time.Duration, request *Request) {
 	m.requests.addRequest(m.lastHandle, request)
 	s.appendRequest(request)
 	if request.HasLeft && request.Kind == KindExecute && request.InputAge >= m.config.DecisionTimeout {
-		m.finishRequest(request, VerdictUnavailable)
+		m.finishRequest(request, EndUnavailable)
 	} else if m.isFresh() {
 		m.startRequest(request)
 	}
@@ -72,9 +72,9 @@ func (m *Machine) setDecisionDeadline(request *Request, inputAge time.Duration) 
 // startRequest sends or sheds a request, under a fresh catalog.
 func (m *Machine) startRequest(request *Request) {
 	if key := m.catalog.GetKey(request.Attempt.Key); key == nil || key.Revoked {
-		m.finishRequest(request, VerdictRevoked)
+		m.finishRequest(request, EndRevoked)
 	} else if (request.Kind == KindExecute && m.classifyAttempt(request)) || (request.Kind != KindExecute && !m.queryQuota.addRequest(request, maxQuota)) {
-		m.finishRequest(request, VerdictShed)
+		m.finishRequest(request, EndShed)
 	} else {
 		request.phase = phaseUndecided
 		m.restateRequest(request)
@@ -153,7 +153,7 @@ func (m *Machine) detachClient(now time.Duration, request *Request, hasLeftStrea
 	request.Wait = 0
 	switch {
 	case request.Kind == KindLookup || request.phase == phaseFetching:
-		m.finishRequest(request, VerdictUnavailable)
+		m.finishRequest(request, EndUnavailable)
 		return
 	case request.Kind != KindExecute:
 	case hasLeftStream:
@@ -185,7 +185,7 @@ func (m *Machine) handleUpdate(s *session, update *protocol.Update) {
 	case request.lookup == lookupPending:
 		m.handleKeyLookup(request, update)
 	case update.State == protocol.StateUndecided || (update.State == protocol.StateNotFound && request.Kind == KindExecute):
-		m.finishRequest(request, VerdictUnavailable)
+		m.finishRequest(request, EndUnavailable)
 	case request.Kind != KindExecute:
 		m.handleQueryAnswer(request, update)
 	case request.phase == phaseUndecided:
@@ -205,7 +205,7 @@ func (m *Machine) handleQueryAnswer(request *Request, update *protocol.Update) {
 		request.phase = phasePolling
 		request.deadline = m.now + min(max(age/10, minPollInterval), maxPollInterval, request.Wait-age)
 	default:
-		m.finishRequest(request, VerdictAnswered)
+		m.finishRequest(request, EndAnswered)
 	}
 }
 
@@ -214,7 +214,7 @@ func (m *Machine) handleDecision(request *Request, update *protocol.Update) {
 	request.Status, request.DecidedAt = *update, m.now
 	m.recordShedHint(request, update)
 	if update.State == protocol.StateRefused {
-		m.finishRequest(request, VerdictAnswered)
+		m.finishRequest(request, EndAnswered)
 		return
 	}
 	request.phase = phaseHolding
@@ -238,7 +238,7 @@ func (m *Machine) handleTicketState(request *Request, update *protocol.Update) {
 		request.Timing.recordOutcome(m.now)
 		m.collectOutput(request)
 	case !isOpen(update.State):
-		m.finishRequest(request, VerdictAnswered)
+		m.finishRequest(request, EndAnswered)
 	case update.State == protocol.StateQueued:
 		m.resetCall(request, 0)
 	case update.Assignment.ID != request.call.assignment:
@@ -250,16 +250,16 @@ func (m *Machine) handleTicketState(request *Request, update *protocol.Update) {
 	}
 }
 
-func (m *Machine) finishRequest(request *Request, verdict Verdict) {
+func (m *Machine) finishRequest(request *Request, reason EndReason) {
 	if request.Kind == KindExecute && request.phase <= phaseUndecided &&
-		(verdict == VerdictShed || verdict == VerdictUnavailable) {
+		(reason == EndShed || reason == EndUnavailable) {
 		shed := protocol.Shed{
 			Window: request.Attempt.Arrival.Window(),
 			Tenant: request.Attempt.Tenant,
 			Model:  request.Attempt.Model,
 			Cause:  protocol.CodeOverloaded,
 		}
-		if verdict == VerdictUnavailable {
+		if reason == EndUnavailable {
 			shed.Cause = protocol.CodeGuardUnavailable
 		}
 		request.session.counter.add(shed)
@@ -269,7 +269,7 @@ func (m *Machine) finishRequest(request *Request, verdict Verdict) {
 	request.session.removeRequest(request)
 	m.requests.removeRequest(request.Attempt.Handle)
 	request.phase = phaseFinished
-	request.Verdict = verdict
+	request.EndReason = reason
 	m.acknowledgeOutput(request)
 	m.output.Finish(request)
 }
@@ -282,7 +282,7 @@ func (m *Machine) releaseAndFail(request *Request) {
 		}
 		m.sendRelease(request, protocol.Release{Reason: request.stop})
 	}
-	m.finishRequest(request, VerdictUnavailable)
+	m.finishRequest(request, EndUnavailable)
 }
 
 func (m *Machine) addWaiting(request *Request) {
@@ -329,7 +329,7 @@ func (m *Machine) tickRequests() {
 
 func (m *Machine) tickUndecided(request *Request) {
 	if request.phase <= phaseUndecided && m.now >= request.deadline && m.uptime >= request.minExpiryUptime {
-		m.finishRequest(request, m.getExpiryVerdict(request))
+		m.finishRequest(request, m.getExpiryReason(request))
 	} else if request.phase == phaseParked && m.isFresh() {
 		m.startRequest(request)
 	}

@@ -34,7 +34,7 @@ func TestTimedOutAttemptIsReleasedAndNeverDispatched(t *testing.T) {
 	request := h.submit(newRequest(assuredTenant))
 	require.Equal(t, request.Attempt.Handle, h.getLastBatch().DecidedBelow)
 	h.runFor(1200 * time.Millisecond)
-	require.Equal(t, VerdictUnavailable, request.Verdict)
+	require.Equal(t, EndUnavailable, request.EndReason)
 	require.Greater(t, h.getLastBatch().DecidedBelow, request.Attempt.Handle)
 	h.assign(request, 1, 1)
 	items := h.takeItems()
@@ -204,6 +204,6 @@ func TestHoldEndsAfterRequestTimeout(t *testing.T) {
 	request := h.submit(newRequest(assuredTenant))
 	h.update(request, protocol.Update{State: protocol.StateQueued})
 	h.runFor(holdGrace + 2*time.Second)
-	require.Equal(t, VerdictUnavailable, request.Verdict)
+	require.Equal(t, EndUnavailable, request.EndReason)
 	require.Len(t, h.takeItems().Releases, 1)
 }

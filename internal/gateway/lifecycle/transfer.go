@@ -156,7 +156,7 @@ func (m *Machine) handleReadAnswer(request *Request, chunk *protocol.Chunk) {
 		request.HasOutput = request.phase == phaseFetching && request.StreamedBytes == request.OutputBytes
 	}
 	if request.phase == phaseFetching && (request.HasOutput || call.outputExpired) {
-		m.finishRequest(request, VerdictAnswered)
+		m.finishRequest(request, EndAnswered)
 	} else {
 		m.queueRead(request)
 	}
@@ -200,7 +200,7 @@ func (r *Request) needsOutput() bool {
 // collectOutput finishes a request whose ticket has closed, after fetching the output if it is missing.
 func (m *Machine) collectOutput(request *Request) {
 	if !request.needsOutput() {
-		m.finishRequest(request, VerdictAnswered)
+		m.finishRequest(request, EndAnswered)
 		return
 	}
 	request.phase = phaseFetching
@@ -224,7 +224,7 @@ func (m *Machine) handleFetchFailure(request *Request, isRefused bool, retryDela
 	worker := m.catalog.FindWorkerOrSuccessor(request.Status.Worker)
 	switch {
 	case isRefused && hasFailed(worker):
-		m.finishRequest(request, VerdictAnswered)
+		m.finishRequest(request, EndAnswered)
 	case worker != nil && worker.Liveness == catalog.Lost && request.isRepeatable():
 		m.failFetch(request)
 	default:
@@ -234,7 +234,7 @@ func (m *Machine) handleFetchFailure(request *Request, isRefused bool, retryDela
 
 func (m *Machine) failFetch(request *Request) {
 	request.IsOutputUnavailable = true
-	m.finishRequest(request, VerdictAnswered)
+	m.finishRequest(request, EndAnswered)
 }
 
 // tickFetch ends a fetch whose worker has been silent for too long. Waiting for the client or for a busy link is no silence.

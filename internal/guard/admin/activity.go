@@ -152,7 +152,7 @@ func sumCounts(counts []uint64) (total uint64) {
 
 // selectContracts returns the shard's contracts in force, of tenantNames unless that is empty.
 func selectContracts(current *catalog.Catalog, shard protocol.ShardID, tenantNames []string) []catalog.Contract {
-	contracts := slices.Clone(current.Plans.At(current.Time.Window()).Contracts)
+	contracts := slices.Clone(current.Plans.FindPlan(current.Time.Window()).Contracts)
 	return slices.DeleteFunc(contracts, func(contract catalog.Contract) bool {
 		tenant := current.GetTenant(contract.Tenant)
 		return tenant.Shard != shard || tenant.Deleted || len(tenantNames) > 0 && !slices.Contains(tenantNames, tenant.Name)

@@ -90,7 +90,7 @@ func listContracts(current *catalog.Catalog, shardReports []replicaReport) []Con
 		}
 		contracts = append(contracts, status)
 	}
-	inForce, latest := current.Plans.At(current.Time.Window()), current.Plans.GetLatest()
+	inForce, latest := current.Plans.FindPlan(current.Time.Window()), current.Plans.GetLatest()
 	for _, contract := range inForce.Contracts {
 		switch model := current.GetModel(contract.Model); {
 		case current.GetTenant(contract.Tenant).Deleted: // Its keys are revoked, and its name may be in use again.

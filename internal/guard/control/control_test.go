@@ -96,7 +96,7 @@ func (c *cluster) setFloors(floors ...uint32) error {
 }
 
 func (c *cluster) getReservations() (reservations []uint32) {
-	for _, contract := range c.catalog.Plans.At(c.now.Window()).Contracts {
+	for _, contract := range c.catalog.Plans.FindPlan(c.now.Window()).Contracts {
 		reservations = append(reservations, contract.ReservedRPS)
 	}
 	return reservations
@@ -163,7 +163,7 @@ func runLaggingShards(t *testing.T, seedCount uint64, plantFault func(*catalog.C
 		c.plantFault = plantFault
 		adopted := []*catalog.Catalog{c.catalog, c.catalog, c.catalog}
 		sumShard := func(view *catalog.Catalog, shard int, window protocol.Window) (sum uint64) {
-			for _, contract := range view.Plans.At(window).Contracts {
+			for _, contract := range view.Plans.FindPlan(window).Contracts {
 				if int(view.GetTenant(contract.Tenant).Shard) == shard {
 					sum += uint64(contract.ReservedRPS)
 				}
@@ -259,7 +259,7 @@ func TestWorkerThatReceivesNoAnswersExpires(t *testing.T) {
 	for electionStep := range 20 {
 		c := newCluster(t, 1, 2)
 		c.alive[0] = false
-		host := core.NewHost(core.DefaultLimits(), func() protocol.Incarnation { return 1 })
+		host := core.NewHost(core.NewDefaultLimits(), func() protocol.Incarnation { return 1 })
 		host.ObserveLeaseClock(c.now, c.catalog.Elapsed)
 		for step := range 20 {
 			if step == electionStep {

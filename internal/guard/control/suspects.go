@@ -8,37 +8,37 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-// MergeVerdicts applies the verdicts in demands, which are nil for a shard that is down, to
+// MergeSuspects applies the health changes in demands, which are nil for a shard that is down, to
 // the model's suspects in current. It returns the new entry, or nothing if it is unchanged.
-func MergeVerdicts(current *catalog.Catalog, model protocol.ModelID, demands []*protocol.Demand) []catalog.Suspects {
+func MergeSuspects(current *catalog.Catalog, model protocol.ModelID, demands []*protocol.Demand) []catalog.Suspects {
 	var previous catalog.Suspects
 	if index := slices.IndexFunc(current.Suspects, func(s catalog.Suspects) bool { return s.Model == model }); index >= 0 {
 		previous = current.Suspects[index]
 	}
-	verdicts, isProbed := map[protocol.WorkerID]protocol.Verdict{}, false
-	addVerdicts := func(entries []protocol.WorkerVerdict) {
+	healthByWorker, hasTrials := map[protocol.WorkerID]protocol.HealthState{}, false
+	applyChanges := func(entries []protocol.WorkerHealthState) {
 		for _, entry := range entries {
-			verdicts[entry.Worker] = entry.Verdict
+			healthByWorker[entry.Worker] = entry.State
 		}
 	}
-	addVerdicts(previous.Workers)
+	applyChanges(previous.Workers)
 	for _, demand := range demands {
 		if demand != nil {
-			addVerdicts(demand.Verdicts)
-			isProbed = isProbed || demand.CanProbe
+			applyChanges(demand.HealthChanges)
+			hasTrials = hasTrials || demand.CanRunTrials
 		}
 	}
 	next := catalog.Suspects{Model: model}
-	for _, id := range slices.Sorted(maps.Keys(verdicts)) {
+	for _, id := range slices.Sorted(maps.Keys(healthByWorker)) {
 		if worker := current.GetWorker(
 			id,
-		); verdicts[id] != protocol.VerdictNormal && worker != nil &&
+		); healthByWorker[id] != protocol.HealthNormal && worker != nil &&
 			worker.CountsAsCapacity() {
-			next.Workers = append(next.Workers, protocol.WorkerVerdict{Worker: id, Verdict: verdicts[id]})
-			next.IsProbed = isProbed
+			next.Workers = append(next.Workers, protocol.WorkerHealthState{Worker: id, State: healthByWorker[id]})
+			next.HasTrials = hasTrials
 		}
 	}
-	if next.IsProbed == previous.IsProbed && slices.Equal(next.Workers, previous.Workers) {
+	if next.HasTrials == previous.HasTrials && slices.Equal(next.Workers, previous.Workers) {
 		return nil
 	}
 	return []catalog.Suspects{next}

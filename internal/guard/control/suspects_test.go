@@ -31,19 +31,25 @@ func TestSuspectIsListedUntilAnyShardFindsItNormal(t *testing.T) {
 		require.NoError(t, err)
 		return restored.Suspects
 	}
-	slow := protocol.WorkerVerdict{Worker: 3, Verdict: protocol.VerdictSlow}
-	unknown := protocol.WorkerVerdict{Worker: 99, Verdict: protocol.VerdictHung}
-	assert.Empty(t, reportDemands(protocol.Demand{CanProbe: true}, protocol.Demand{}))
-	assert.Equal(t, []catalog.Suspects{{Model: 1, Workers: []protocol.WorkerVerdict{slow}, IsProbed: true}},
-		reportDemands(protocol.Demand{Verdicts: []protocol.WorkerVerdict{slow, unknown}}, protocol.Demand{CanProbe: true}))
+	slow := protocol.WorkerHealthState{Worker: 3, State: protocol.HealthSlow}
+	unknown := protocol.WorkerHealthState{Worker: 99, State: protocol.HealthHung}
+	assert.Empty(t, reportDemands(protocol.Demand{CanRunTrials: true}, protocol.Demand{}))
+	assert.Equal(
+		t,
+		[]catalog.Suspects{{Model: 1, Workers: []protocol.WorkerHealthState{slow}, HasTrials: true}},
+		reportDemands(
+			protocol.Demand{HealthChanges: []protocol.WorkerHealthState{slow, unknown}},
+			protocol.Demand{CanRunTrials: true},
+		),
+	)
 	c.elect()
 	assert.Equal(
 		t,
-		[]catalog.Suspects{{Model: 1, Workers: []protocol.WorkerVerdict{slow}}},
+		[]catalog.Suspects{{Model: 1, Workers: []protocol.WorkerHealthState{slow}}},
 		reportDemands(protocol.Demand{}, protocol.Demand{}),
 	)
 	assert.Empty(
 		t,
-		reportDemands(protocol.Demand{}, protocol.Demand{Verdicts: []protocol.WorkerVerdict{{Worker: 3}}})[0].Workers,
+		reportDemands(protocol.Demand{}, protocol.Demand{HealthChanges: []protocol.WorkerHealthState{{Worker: 3}}})[0].Workers,
 	)
 }

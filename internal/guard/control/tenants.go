@@ -37,7 +37,7 @@ type ContractSpec struct {
 	Model            string
 	FloorRPS         uint32
 	Deadline         time.Duration
-	Burst            uint32 // 0 means catalog.DefaultBurst
+	Burst            uint32 // 0 means catalog.GetDefaultBurst(FloorRPS)
 	MaxRequestBytes  uint32 // 0 means catalog.DefaultMaxRequestBytes
 	MaxRequestTokens uint32
 }

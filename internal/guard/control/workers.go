@@ -82,8 +82,8 @@ func (t *workerTracker) rebuildIndex(current *catalog.Catalog) {
 }
 
 func (t *workerTracker) isNameInUse(registration *protocol.Registration) bool {
-	holder := t.byName[registration.Name]
-	return holder != nil && holder.Liveness < catalog.Expired && holder.Address != registration.Address
+	owner := t.byName[registration.Name]
+	return owner != nil && owner.Liveness < catalog.Expired && owner.Address != registration.Address
 }
 
 // HandleHeartbeats notes the renewals and returns the answer. The caller sends it

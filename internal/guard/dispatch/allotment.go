@@ -180,7 +180,7 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 	for _, w := range p.slotOrder {
 		w.slots = 0
 		w.lendable = 0
-		w.isForeignUsable = false
+		w.hasUsableOtherShardSlots = false
 	}
 	var slots slotRange
 	for stripe := range p.stripeCount {
@@ -190,13 +190,14 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 			w.slots += slots.countCommon(ownReserved) + slots.countCommon(own)
 			if w.nonPreemptive && p.isSplit {
 				w.lendable += slots.countCommon(own)
-				w.isForeignUsable = w.isForeignUsable || slots.countCommon(reserved) > slots.countCommon(ownReserved)
+				w.hasUsableOtherShardSlots = w.hasUsableOtherShardSlots ||
+					slots.countCommon(reserved) > slots.countCommon(ownReserved)
 			}
 		}
 	}
 	for _, w := range p.slotOrder {
 		if !w.nonPreemptive || !p.isSplit {
-			w.isForeignUsable = w.slots < int32(w.declaredSlots)
+			w.hasUsableOtherShardSlots = w.slots < int32(w.declaredSlots)
 		}
 		p.maxLendable = max(p.maxLendable, w.lendable)
 		p.refreshWorker(w)
@@ -215,7 +216,9 @@ func (s *Scheduler) GetDemand() []protocol.Demand {
 		}
 		demand := p.getDemand(s.tickedAt)
 		if len(s.catalog.Shards) > 1 {
-			demand.Verdicts, demand.CanProbe = p.listVerdicts(), s.tickedAt.Sub(p.bestEffortAssignedAt) < minTrialInterval
+			demand.HealthChanges, demand.CanRunTrials = p.listHealthChanges(), s.tickedAt.Sub(
+				p.bestEffortAssignedAt,
+			) < minTrialInterval
 		}
 		demands = append(demands, demand)
 	}
@@ -250,12 +253,12 @@ func (p *pool) listClaims(now protocol.Time) (claims []protocol.Claim) {
 	const classesBelowOneSlot = 4
 	var slots, weights [65]float64
 	for _, f := range p.flows {
-		held := float64(f.counts[protocol.PriorityBestEffort])
+		assigned := float64(f.counts[protocol.PriorityBestEffort])
 		queued := float64(f.queuedCounts[protocol.PriorityBestEffort])
-		demand := max(f.usage, held/2) / (1 + p.overlap)
+		demand := max(f.usage, assigned/2) / (1 + p.overlap)
 		if queued > 0 || f.refusedAt != 0 && now.Sub(f.refusedAt) < backlogMemory {
 			// Gateways shed the rest of its demand unseen, so it may double with each allotment.
-			demand = 2*max(f.usage, held) + queued + 1
+			demand = 2*max(f.usage, assigned) + queued + 1
 		}
 		if demand > 0 {
 			class := bits.Len64(uint64(demand / f.weight * (1 << classesBelowOneSlot)))

@@ -46,7 +46,7 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 	if job.needsSpreading() {
 		job.flow.recordRecentJob(now, w)
 	}
-	if w.hasIdleForeignSlot() {
+	if w.hasIdleOtherShardSlot() {
 		queueWait = 0
 	}
 	job.worker, job.assignedAt = w, now
@@ -115,9 +115,9 @@ func (w *worker) getPreemptionDelay(now protocol.Time, job *Job, age float64) fl
 	)
 	p, deadline := w.pool, job.flow.deadline
 	// This shard does not know the jobs in other shards' slots.
-	isForeign := w.sets&(setForeign|setClaimable) == setForeign
+	usesOtherShardSlot := w.sets&(setOtherShard|setClaimable) == setOtherShard
 	completesNothing := w.sets&setYielding != 0 && getSecondsBetween(w.lastCompletion, now) > p.longSeconds
-	if !isForeign && (w.longCount >= w.slots || completesNothing) {
+	if !usesOtherShardSlot && (w.longCount >= w.slots || completesNothing) {
 		return 0 // No job here is about to end.
 	}
 	if !job.Conforming || !job.Features.Stream && job.flow.exceedsDeadline(job) {
@@ -139,6 +139,6 @@ func (w *worker) isWaitUnbounded(job *Job) bool {
 		return false
 	}
 	// With a long commit delay, an early preemption of another shard's job wastes more than the second assignment saves.
-	isForeign := w.sets&setForeign != 0 && !w.nonPreemptive && w.pool.overlap < maxHeadroomOverlap
-	return w.sets&setBacklog != 0 || job.failsAt == 0 && (w.sets&setLendable != 0 || isForeign)
+	usesOtherShardSlot := w.sets&setOtherShard != 0 && !w.nonPreemptive && w.pool.overlap < maxHeadroomOverlap
+	return w.sets&setBacklog != 0 || job.failsAt == 0 && (w.sets&setLendable != 0 || usesOtherShardSlot)
 }

@@ -236,25 +236,25 @@ func (c *cluster) submitRequest(t *tenantState) {
 	if c.learner != nil && t.shard == 0 {
 		r.Proposal = c.learner.propose(&r.Job)
 	}
-	verdict := c.schedulers[t.shard].Submit(c.Now, &r.Job)
+	submitted := c.schedulers[t.shard].Submit(c.Now, &r.Job)
 	for range t.duplicateCount {
 		c.learner.propose(&r.Job)
 		c.schedulers[t.shard].CountUnscheduled(r.Features, c.Now)
 	}
-	c.overrides[verdict.Override]++
-	if !verdict.Admitted {
+	c.overrides[submitted.Override]++
+	if !submitted.Admitted {
 		if class == protocol.Assured {
 			panic("the scheduler refused an assured job")
 		}
 		c.count(c.Now, &t.refused)
-		if verdict.ShedFor > 0 {
-			c.Schedule(c.DrawCommitDelay(), func() { t.shedUntil[gateway] = c.Now.Add(verdict.ShedFor) })
+		if submitted.ShedFor > 0 {
+			c.Schedule(c.DrawCommitDelay(), func() { t.shedUntil[gateway] = c.Now.Add(submitted.ShedFor) })
 		}
 		return
 	}
 	c.requests = append(c.requests, r)
-	if verdict.Placement.Worker != 0 {
-		c.dispatchRequest(r, verdict.Placement)
+	if submitted.Placement.Worker != 0 {
+		c.dispatchRequest(r, submitted.Placement)
 	}
 	if t.cancelAfter > 0 {
 		c.Schedule(t.cancelAfter, func() { c.cancelRequest(r) })

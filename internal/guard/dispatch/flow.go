@@ -12,7 +12,7 @@ const (
 	usageDecay   = 0.9
 	// minUsage is the flow.usage below which it decays to 0.
 	minUsage = 1e-3
-	// shareTolerance lets a contract's mean concurrency exceed its slot share without accruing debt.
+	// shareTolerance lets a contract's mean concurrency exceed its slot share without adding to excessSlotSeconds.
 	shareTolerance = 1.1
 )
 
@@ -42,8 +42,8 @@ type flow struct {
 
 	// The contract, or zeros. share and burst are in slots.
 	share, burst, deadline float64
-	// debt is the slot-seconds that conforming jobs have used beyond the slot share.
-	debt float64
+	// excessSlotSeconds is the slot-seconds that conforming jobs have used beyond the slot share.
+	excessSlotSeconds float64
 	// latestArrival is the latest Job.Arrival of the conforming jobs, and reorderedAt is when one with an earlier Arrival last followed it.
 	latestArrival, reorderedAt protocol.Time
 	// meanWait is the time of conforming jobs in a worker's queue, in seconds.
@@ -103,12 +103,12 @@ func (f *flow) getSustainedSlots() float64 {
 	return f.share * factor
 }
 
-// getDebtLimit returns the slot-seconds of one full burst.
-func (f *flow) getDebtLimit() float64 { return f.burst * max(f.pool.nominal, f.deadline*2/3) }
+// getExcessLimit returns the slot-seconds of one full burst.
+func (f *flow) getExcessLimit() float64 { return f.burst * max(f.pool.nominal, f.deadline*2/3) }
 
-func (f *flow) accrueDebt(seconds float64) {
+func (f *flow) accumulateExcess(seconds float64) {
 	excess := float64(f.counts[protocol.PriorityConforming]) - f.getSustainedSlots()
-	f.debt = min(max(f.debt+excess*seconds, 0), 1.25*f.getDebtLimit())
+	f.excessSlotSeconds = min(max(f.excessSlotSeconds+excess*seconds, 0), 1.25*f.getExcessLimit())
 }
 
 // isProvisional reports whether a conforming job would take a slot beyond the share for an unknown time.
@@ -143,8 +143,8 @@ func (f *flow) isWithinShare(job *Job) bool {
 		return true
 	case f.exceedsDeadline(job) || job.bound == 0 && job.length == lengthLong:
 		return false
-	case f.debt >= f.getDebtLimit() && (job.bound == 0 || f.meanExecution > shareTolerance*f.pool.nominal):
-		// With shorter jobs the floor fits the share, and the debt comes from waits that the tenant did not cause.
+	case f.excessSlotSeconds >= f.getExcessLimit() && (job.bound == 0 || f.meanExecution > shareTolerance*f.pool.nominal):
+		// With shorter jobs the floor fits the share, and the excess comes from waits that the tenant did not cause.
 		return false
 	case job.Features.Size.MaxTokens == 0:
 		// Jobs of unknown length may never release the slots, so they get only the fluctuation of Poisson arrivals.

@@ -107,7 +107,7 @@ func TestOnlyTheTenantsOwnUseIsOutsideItsShare(t *testing.T) {
 		for index := range test.restoredCount {
 			s.Restore(testEpoch, newJob(assuredTenant, testEpoch), protocol.WorkerID(1+index%32), protocol.PriorityConforming)
 		}
-		var last Verdict
+		var last SubmitResult
 		for range test.submitCount {
 			last = s.Submit(testEpoch, newJob(assuredTenant, testEpoch.Add(-test.delay)))
 		}

@@ -128,7 +128,7 @@ func (w *worker) checkTimers(now protocol.Time) {
 	if now >= w.reportedSlowUntil {
 		w.reportedSlowUntil = 0
 	}
-	if w.congested && p.isSplit && now.Sub(w.rejectedAt) >= foreignRetryInterval {
+	if w.congested && p.isSplit && now.Sub(w.rejectedAt) >= otherShardRetryInterval {
 		w.congested = false // it may have no job of this shard to complete
 	}
 	w.isStalled = w.isStalled || w.hasFarOverdueJob()
@@ -140,7 +140,7 @@ func (w *worker) checkTimers(now protocol.Time) {
 	}
 	if w.state != stateNormal && w.state != stateSilent && now >= w.trialAt {
 		w.trialSets = setTrial
-		if now >= w.trialAt.Add(assuredTrialFactor*w.trialInterval) && (!p.isProbed || !w.isSuspect) {
+		if now >= w.trialAt.Add(assuredTrialFactor*w.trialInterval) && (!p.hasTrials || !w.isSuspect) {
 			w.trialSets |= setAssuredTrial
 		}
 	}
@@ -162,7 +162,7 @@ func (w *worker) recordRejection(now protocol.Time, job *Job) {
 		w.reportedSlowUntil = now.Add(toDuration(job.flow.deadline))
 		return
 	}
-	w.rejectedAt, w.foreignLimit = now, 0
+	w.rejectedAt, w.otherShardLimit = now, 0
 	if w.lastCompletion < job.assignedAt {
 		w.congested = true
 		w.isStalled = w.isStalled || job.isPromisedSlot && now >= job.startsBy
@@ -174,7 +174,7 @@ func (w *worker) recordCompletion(now protocol.Time, job *Job, outcome *protocol
 	w.congested = false
 	w.lastCompletion = now
 	if w.nonPreemptive && job.priority != protocol.PriorityConforming {
-		w.adjustForeignLimit(outcome.WorkerQueue)
+		w.adjustOtherShardLimit(outcome.WorkerQueue)
 	}
 	p := w.pool
 	prompt, output := job.Features.Size.PromptTokens, job.getTokensPerSlot(outcome.CompletionTokens)

@@ -117,8 +117,8 @@ func (p *Placement) ToAssignment(id, watermark protocol.AssignmentID, timeout ti
 	}
 }
 
-// Verdict answers Submit.
-type Verdict struct {
+// SubmitResult answers Submit.
+type SubmitResult struct {
 	Admitted  bool      // always true for an assured job
 	Placement Placement // Worker is 0 while the job is queued
 	Override  protocol.Override

@@ -182,7 +182,7 @@ func TestMonitorSwitchesToTheBaselineAndBack(t *testing.T) {
 			require.Contains(t, []int{2, 4}, len(c.modeSwitches))
 			assert.Contains(t, c.modeSwitches[0].reason, test.expectedReason)
 			assert.InDelta(t, faultStart+signalInterval, c.modeSwitches[0].at, float64(signalInterval+refreshInterval))
-			assert.GreaterOrEqual(t, c.modeSwitches[len(c.modeSwitches)-1].at, faultEnd+minProbation-signalInterval)
+			assert.GreaterOrEqual(t, c.modeSwitches[len(c.modeSwitches)-1].at, faultEnd+minRecoveryDelay-signalInterval)
 			assert.Positive(t, c.overrides[test.expectedOverride])
 		})
 	}

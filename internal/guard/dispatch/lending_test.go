@@ -31,7 +31,7 @@ func TestLendingFollowsTheCancelDelay(t *testing.T) {
 		lendings := GetLending(s.catalog)
 		require.Len(t, lendings, 1)
 		assert.Equal(t, step.expected, lendings[0].Explain())
-		verdict := s.Submit(testEpoch, newJob(bestEffortTenant, testEpoch))
-		assert.Equal(t, step.expected == "", verdict.Placement.Worker != 0, "cancel delay %s", step.cancelDelay)
+		submitted := s.Submit(testEpoch, newJob(bestEffortTenant, testEpoch))
+		assert.Equal(t, step.expected == "", submitted.Placement.Worker != 0, "cancel delay %s", step.cancelDelay)
 	}
 }

@@ -39,16 +39,16 @@ const (
 	signalInterval   = 500 * time.Millisecond
 	// signalExpiry discards a bad rate that has had too few samples since to be evaluated again.
 	signalExpiry = 10 * time.Second
-	// The probation before the learner returns doubles with each repeated fallback within recurrenceInterval.
-	minProbation       = 2 * time.Second
-	maxProbation       = 16 * time.Second
+	// The delay before the learner returns doubles with each repeated fallback within recurrenceInterval.
+	minRecoveryDelay   = 2 * time.Second
+	maxRecoveryDelay   = 16 * time.Second
 	recurrenceInterval = 10 * time.Second
 	// windowEdge is how far the learner's clock may lag the arrival times.
 	windowEdge = 100 * time.Millisecond
 	// predictionFactor is how far an execution time may be from the predicted median.
 	predictionFactor = 4
-	// reasonProbation is the reason of a fallback while no rate is too high.
-	reasonProbation = "probation"
+	// reasonRecoveryDelay is the reason of a fallback while no rate is too high.
+	reasonRecoveryDelay = "probation"
 )
 
 type errorRate struct {
@@ -63,8 +63,8 @@ type monitor struct {
 	rates    [signalCount]errorRate
 	fallback bool
 	// isInherited is set for a fallback that an earlier leader began, until a rate is too high.
-	isInherited bool
-	probation   time.Duration
+	isInherited   bool
+	recoveryDelay time.Duration
 	// goodSince is the start of the current run of good rates, or 0.
 	goodSince, restoredAt protocol.Time
 }
@@ -103,12 +103,12 @@ func (m *monitor) scorePrediction(median, execution time.Duration) {
 }
 
 func (m *monitor) evaluate(now protocol.Time) {
-	isGood, hasEvidence := true, false
+	isGood, hasSamples := true, false
 	for signal := range m.rates {
 		r, rule := &m.rates[signal], &signalRules[signal]
 		if age := now.Sub(r.evaluatedAt); r.sampleCount >= minSignalSamples && age >= signalInterval {
 			*r = errorRate{rate: float64(r.errorCount) / float64(r.sampleCount), evaluatedAt: now}
-			hasEvidence = true
+			hasSamples = true
 			if r.rate > rule.limit {
 				m.enterFallback(now)
 			}
@@ -120,10 +120,10 @@ func (m *monitor) evaluate(now protocol.Time) {
 	switch {
 	case !isGood:
 		m.goodSince = 0
-	case !m.fallback || !hasEvidence:
+	case !m.fallback || !hasSamples:
 	case m.goodSince == 0:
 		m.goodSince = now
-	case now.Sub(m.goodSince) >= m.probation:
+	case now.Sub(m.goodSince) >= m.recoveryDelay:
 		m.fallback = false
 		m.restoredAt = now
 	}
@@ -134,9 +134,9 @@ func (m *monitor) enterFallback(now protocol.Time) {
 		return
 	}
 	if m.restoredAt != 0 && now.Sub(m.restoredAt) < recurrenceInterval {
-		m.probation = min(2*m.probation, maxProbation)
+		m.recoveryDelay = min(2*m.recoveryDelay, maxRecoveryDelay)
 	} else {
-		m.probation = minProbation
+		m.recoveryDelay = minRecoveryDelay
 	}
 	m.fallback = true
 	m.isInherited = false
@@ -151,7 +151,7 @@ func (m *monitor) findReason() string {
 			}
 		}
 	}
-	return reasonProbation
+	return reasonRecoveryDelay
 }
 
 // CountUnscheduled notes an attempt of a contract that used no floor, such as a retry or a hedged duplicate.
@@ -169,7 +169,7 @@ func (f *flow) countAttempt(arrival protocol.Time) {
 
 // SetFallback sets the mode that the log holds, after an election.
 func (s *Scheduler) SetFallback(fallback bool) {
-	s.monitor = monitor{fallback: fallback, isInherited: fallback, probation: minProbation}
+	s.monitor = monitor{fallback: fallback, isInherited: fallback, recoveryDelay: minRecoveryDelay}
 }
 
 // GetLearnerMode reports whether the baseline policy is in charge, and why that is so now.

@@ -10,10 +10,10 @@ import (
 // of them on that one condition: a slot must be free by the time that a conforming job needs it.
 
 const (
-	// foreignRetryInterval is how long other shards' slots on a worker are left alone after it has rejected a job.
-	foreignRetryInterval = time.Second
-	// Other shards' slots count as idle while jobs wait there for less than the mean execution time over foreignWaitDivisor.
-	foreignWaitDivisor = 4
+	// otherShardRetryInterval is how long other shards' slots on a worker are left alone after it has rejected a job.
+	otherShardRetryInterval = time.Second
+	// Other shards' slots count as idle while jobs wait there for less than the mean execution time over otherShardWaitDivisor.
+	otherShardWaitDivisor = 4
 )
 
 // canEverRun reports whether a best-effort job can get its slots. Only short jobs get reserved, non-preemptive ones.
@@ -24,9 +24,9 @@ func (p *pool) canEverRun(job *Job) bool {
 	return job.slotCount <= p.getPinnedLimit() && (!p.isSplit || job.slotCount <= max(p.maxLendable, 1))
 }
 
-// wouldPinForeignSlots reports whether a lent job of several sequences needs more than w's
+// wouldPinOtherShardSlots reports whether a lent job of several sequences needs more than w's
 // lendable slots. It would take the others from shards that count on them, and do not know.
-func (w *worker) wouldPinForeignSlots(job *Job) bool {
+func (w *worker) wouldPinOtherShardSlots(job *Job) bool {
 	return job.priority != protocol.PriorityConforming && job.length != lengthShort &&
 		w.getMissingSlots(job, setLendable) > 0
 }
@@ -52,32 +52,32 @@ func (s *Scheduler) unpinJobs(now protocol.Time) {
 	}
 }
 
-// classifyForeignSlots returns the sets of a normal worker on which other shards have slots.
+// classifyOtherShardSlots returns the sets of a normal worker on which other shards have slots.
 // This shard does not know their jobs. On a non-preemptive worker it infers their load from its own jobs' waits.
-func (w *worker) classifyForeignSlots() (sets setMask) {
+func (w *worker) classifyOtherShardSlots() (sets setMask) {
 	if w.nonPreemptive && w.congested {
 		return 0
 	}
-	if w.isForeignUsable && w.counts[protocol.PriorityConforming] < int32(w.declaredSlots) {
-		sets = setForeign
+	if w.hasUsableOtherShardSlots && w.counts[protocol.PriorityConforming] < int32(w.declaredSlots) {
+		sets = setOtherShard
 	}
-	if w.hasIdleForeignSlot() {
-		sets |= setForeignIdle
+	if w.hasIdleOtherShardSlot() {
+		sets |= setOtherShardIdle
 	}
 	return sets
 }
 
-// hasIdleForeignSlot reports whether one more job beyond this shard's slots would probably start at once.
-func (w *worker) hasIdleForeignSlot() bool {
-	return w.nonPreemptive && w.slots < int32(w.declaredSlots) && float32(w.assigned-w.slots) <= w.foreignLimit
+// hasIdleOtherShardSlot reports whether one more job beyond this shard's slots would probably start at once.
+func (w *worker) hasIdleOtherShardSlot() bool {
+	return w.nonPreemptive && w.slots < int32(w.declaredSlots) && float32(w.assigned-w.slots) <= w.otherShardLimit
 }
 
-// adjustForeignLimit follows a completed job's wait on the worker: the limit grows while jobs start at once.
-func (w *worker) adjustForeignLimit(workerQueue time.Duration) {
+// adjustOtherShardLimit follows a completed job's wait on the worker: the limit grows while jobs start at once.
+func (w *worker) adjustOtherShardLimit(workerQueue time.Duration) {
 	const increase, decrease = 0.25, 0.5
-	if workerQueue.Seconds() > w.pool.meanExecution/foreignWaitDivisor {
-		w.foreignLimit = max(w.foreignLimit-decrease, 0)
+	if workerQueue.Seconds() > w.pool.meanExecution/otherShardWaitDivisor {
+		w.otherShardLimit = max(w.otherShardLimit-decrease, 0)
 	} else {
-		w.foreignLimit = min(w.foreignLimit+increase, float32(int32(w.declaredSlots)-w.slots)*float32(1+w.pool.overlap))
+		w.otherShardLimit = min(w.otherShardLimit+increase, float32(int32(w.declaredSlots)-w.slots)*float32(1+w.pool.overlap))
 	}
 }

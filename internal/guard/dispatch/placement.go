@@ -34,26 +34,26 @@ func getTiers(job *Job) tiers {
 	if job.Class == protocol.Assured {
 		trial = setAssuredTrial
 	}
-	var foreign setMask
+	var otherShard setMask
 	if job.priority == protocol.PriorityConforming {
-		foreign = setForeign
+		otherShard = setOtherShard
 	} else if job.length == lengthShort {
-		foreign = setForeignIdle
+		otherShard = setOtherShardIdle
 	}
 	if p.totals.slots == 0 {
 		if p.totals.slowSlots == 0 {
-			return tiers{trial, foreign, setUnavailable}
+			return tiers{trial, otherShard, setUnavailable}
 		}
-		return tiers{trial, foreign, setSlow}
+		return tiers{trial, otherShard, setSlow}
 	}
 	if job.priority == protocol.PriorityConforming {
-		return tiers{trial, anyFree, anyYielding, setClaimable, setLendable, setBacklog, foreign, setSlow}
+		return tiers{trial, anyFree, anyYielding, setClaimable, setLendable, setBacklog, otherShard, setSlow}
 	}
 
 	borrowed := job.priority == protocol.PriorityBorrowed
 	// An in-floor job may always use its own contract's share.
-	heldSlots := f.counts[protocol.PriorityConforming] + f.counts[protocol.PriorityBorrowed]
-	ownShare := borrowed && float64(heldSlots+job.slotCount-1) < f.share
+	usedSlots := f.counts[protocol.PriorityConforming] + f.counts[protocol.PriorityBorrowed]
+	ownShare := borrowed && float64(usedSlots+job.slotCount-1) < f.share
 	if job.length == lengthLong && !ownShare {
 		longCount := p.getLongCount()
 		if borrowed {
@@ -88,12 +88,12 @@ func getTiers(job *Job) tiers {
 		queueable = 0
 	}
 	if borrowed && (ownShare || !p.isBestEffortStarved()) {
-		return tiers{trial, free, lendable, anyYielding & allowed, queueable, foreign, setSlow}
+		return tiers{trial, free, lendable, anyYielding & allowed, queueable, otherShard, setSlow}
 	}
-	return tiers{trial, free, lendable, setSlow, queueable, foreign}
+	return tiers{trial, free, lendable, setSlow, queueable, otherShard}
 }
 
-// findWorker returns the worker for a job, or nil, and the verdict on the
+// findWorker returns the worker for a job, or nil, and the override of the
 // proposed workers. A proposal is followed only within the best tier that has a
 // worker, so it can never do worse than an unlucky choice of the baseline policy.
 func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.Override) {
@@ -132,7 +132,7 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 			return proposed, override
 		}
 		w := s.chooseWorker(now, job, tier)
-		if tier == setLendable && w.wouldPinForeignSlots(job) {
+		if tier == setLendable && w.wouldPinOtherShardSlots(job) {
 			continue
 		}
 		if tier == setAssuredTrial && w.shouldWaitForSmallerTrial(now, job) {
@@ -235,10 +235,10 @@ func (s *Scheduler) sampleWorker(job *Job, tier setMask) (best *worker) {
 func (w *worker) getLoad(job *Job, tier setMask) float32 {
 	load := w.assigned
 	switch {
-	case tier == setForeign:
+	case tier == setOtherShard:
 		return float32(w.counts[protocol.PriorityConforming]) / float32(w.declaredSlots)
-	case tier == setForeignIdle:
-		return float32(w.assigned-w.slots) / (w.foreignLimit + 1)
+	case tier == setOtherShardIdle:
+		return float32(w.assigned-w.slots) / (w.otherShardLimit + 1)
 	case job.priority != protocol.PriorityBestEffort && tier&anyFree == 0:
 		// Best-effort jobs yield, but those of light tenants should not have to.
 		const lightWeight = 4
@@ -276,9 +276,9 @@ func (w *worker) getMissingSlots(job *Job, tier setMask) int32 {
 	if tier == setLendable && job.priority != protocol.PriorityConforming && job.length != lengthShort {
 		return max(w.totals.pinned+job.getSlotCountOn(w)-w.lendable, 0)
 	}
-	heldSlots := w.assigned
+	usedSlots := w.assigned
 	if tier&anyFree == 0 && job.priority != protocol.PriorityBestEffort {
-		heldSlots = w.counts[protocol.PriorityConforming] + w.totals.pinned
+		usedSlots = w.counts[protocol.PriorityConforming] + w.totals.pinned
 	}
-	return max(heldSlots+job.getSlotCountOn(w)-w.slots, 0)
+	return max(usedSlots+job.getSlotCountOn(w)-w.slots, 0)
 }

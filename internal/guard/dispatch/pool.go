@@ -39,12 +39,12 @@ type worker struct {
 	longCount, lightCount int32
 	// unboundedCount is the conforming jobs without MaxTokens, which may hold their slots for any time.
 	unboundedCount int32
-	// foreignLimit is how many jobs beyond slots, less 1, may use other shards' idle slots.
-	foreignLimit float32
+	// otherShardLimit is how many jobs beyond slots, less 1, may use other shards' idle slots.
+	otherShardLimit float32
 	// lendable is the part of slots, on a non-preemptive worker of a split pool, that jobs may pin. An earlier owner's jobs may still do so.
 	lendable int32
-	// isForeignUsable is set if another shard has slots here that return in time for a conforming job.
-	isForeignUsable bool
+	// hasUsableOtherShardSlots is set if another shard has slots here that return in time for a conforming job.
+	hasUsableOtherShardSlots bool
 	health
 
 	// sibling is a neighbour in pool.workers with the same address, or else the worker itself.
@@ -84,9 +84,9 @@ type pool struct {
 	subsets            map[protocol.Incarnation]*subset
 	shortfall          bool
 	isAllNonPreemptive bool
-	// suspectCount and isProbed follow catalog.Suspects.
+	// suspectCount and hasTrials follow catalog.Suspects.
 	suspectCount int
-	isProbed     bool
+	hasTrials    bool
 	// bestEffortAssignedAt is the last assignment of a best-effort job.
 	bestEffortAssignedAt protocol.Time
 
@@ -140,7 +140,7 @@ func (p *pool) refreshWorker(w *worker) {
 			sets, totals = p.classifyNormalWorker(w)
 		}
 		if w.slots < int32(w.declaredSlots) {
-			sets |= w.classifyForeignSlots()
+			sets |= w.classifyOtherShardSlots()
 		}
 		totals.declaredSlots = int32(w.declaredSlots)
 	default:
@@ -177,7 +177,7 @@ func (p *pool) classifyNormalWorker(w *worker) (sets setMask, totals poolTotals)
 	}
 	totals = poolTotals{slots: w.slots, assigned: w.assigned, free: max(w.slots-w.assigned, 0), pinned: pinned}
 	isLendable := pinned < w.lendable && !w.congested &&
-		(w.assigned < w.slots || w.hasIdleForeignSlot() || pinned == 0 && float64(w.assigned) < float64(w.slots)*(1+p.overlap))
+		(w.assigned < w.slots || w.hasIdleOtherShardSlot() || pinned == 0 && float64(w.assigned) < float64(w.slots)*(1+p.overlap))
 	pinned, pinnedBestEffort = max(pinned, w.lendable), max(pinnedBestEffort, w.lendable)
 	claimable := conforming+pinned < w.slots
 	if w.assigned < w.slots {

@@ -21,7 +21,7 @@ const (
 	minQueueDivisor = 4
 	// maxQueuedBestEffort bounds the best-effort queue of a pool.
 	maxQueuedBestEffort = 1 << 16
-	// minShedFor and maxShedFor bound Verdict.ShedFor.
+	// minShedFor and maxShedFor bound SubmitResult.ShedFor.
 	minShedFor = 5 * time.Millisecond
 	maxShedFor = 100 * time.Millisecond
 	// bestEffortDivisor gives best-effort jobs 1/16 of the slots ahead of borrowed
@@ -234,11 +234,11 @@ func (p *pool) checkQueueRoom(now protocol.Time, job *Job) (hasRoom bool, shedFo
 		return p.canEverRun(job), 0
 	}
 	// By Little's law, best-effort jobs leave the queue at this rate.
-	holdSeconds := p.meanExecution + p.overhead
+	slotSeconds := p.meanExecution + p.overhead
 	if job.length == lengthLong {
-		holdSeconds = max(job.expected, p.longSeconds)
+		slotSeconds = max(job.expected, p.longSeconds)
 	}
-	rate := float64(p.counts[protocol.PriorityBestEffort]) / holdSeconds
+	rate := float64(p.counts[protocol.PriorityBestEffort]) / slotSeconds
 	limit := max(rate*targetQueueSeconds*f.weight/p.backlogWeight, minQueueLength)
 	wait := now.Sub(jobs.getMin().Arrival)
 	if p.isLight(f) && job.length != lengthLong {

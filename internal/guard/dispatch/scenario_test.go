@@ -111,7 +111,7 @@ type action struct {
 
 // newScenario returns 32 workers with 3,200 requests/s of capacity, and no tenants.
 func newScenario(cancelDelay, commitDelay time.Duration) *scenario {
-	config := simulator.DefaultConfig()
+	config := simulator.NewDefaultConfig()
 	config.ServiceTime = testServiceTime
 	return &scenario{
 		seed:              *seedFlag,

@@ -93,18 +93,18 @@ func (s *Scheduler) prepareJob(now protocol.Time, job *Job) *pool {
 }
 
 // Submit decides a new request: it is placed, queued or, if it is best-effort,
-// refused and forgotten. Verdict.Override covers the proposal's workers and its
+// refused and forgotten. SubmitResult.Override covers the proposal's workers and its
 // admission of a best-effort job; the caller checks the class and the floor.
-func (s *Scheduler) Submit(now protocol.Time, job *Job) Verdict {
+func (s *Scheduler) Submit(now protocol.Time, job *Job) SubmitResult {
 	p := s.prepareJob(now, job)
 	s.monitor.scoreProposal(job)
 	s.recordPreference(now, job)
 	// A job that arrives after its deadline would go first, and make others late too.
 	isLate := job.flow.deadline > 0 && getSecondsBetween(job.Arrival, now) > max(job.flow.deadline, minLateAge.Seconds())
-	verdict := Verdict{Admitted: true}
+	result := SubmitResult{Admitted: true}
 	if job.priority == protocol.PriorityConforming {
 		isWithinShare := job.flow.isWithinShare(job)
-		verdict.OutsideShare = !isWithinShare && job.flow.isExcessItsOwn(now, job)
+		result.OutsideShare = !isWithinShare && job.flow.isExcessItsOwn(now, job)
 		if isLate || !isWithinShare {
 			job.priority = protocol.PriorityBorrowed
 		}
@@ -112,47 +112,47 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) Verdict {
 
 	var w *worker
 	if p.canSkipQueue(job) {
-		w, verdict.Override = s.findWorker(now, job)
+		w, result.Override = s.findWorker(now, job)
 	} else {
-		_, verdict.Override = s.checkProposedWorkers(job, 0)
+		_, result.Override = s.checkProposedWorkers(job, 0)
 	}
 	// With few free slots, even a good proposal is often out of date.
 	hasIdleSlots := w != nil && p.totals.free > p.totals.slots/4
-	if job.Proposal.Present && verdict.Override != protocol.OverrideOutsideSubset &&
-		(hasIdleSlots || verdict.Override == protocol.OverrideUnknownWorker) {
+	if job.Proposal.Present && result.Override != protocol.OverrideOutsideSubset &&
+		(hasIdleSlots || result.Override == protocol.OverrideUnknownWorker) {
 		s.monitor.record(
 			signalPlacement,
-			verdict.Override != protocol.OverrideNone && verdict.Override != protocol.OverrideWorkerRisk,
+			result.Override != protocol.OverrideNone && result.Override != protocol.OverrideWorkerRisk,
 		)
 	}
 	if job.Class != protocol.Assured {
 		if job.Proposal.Present {
 			s.monitor.record(signalIdleRefusal, !job.Proposal.Admit && w != nil && p.totals.free > p.totals.slots/16)
 		}
-		s.decideBestEffort(now, job, w, &verdict)
+		s.decideBestEffort(now, job, w, &result)
 	}
 	if job.Proposal.Present && s.monitor.fallback {
-		verdict.Override = protocol.OverrideFallback
+		result.Override = protocol.OverrideFallback
 	}
 
 	switch {
-	case !verdict.Admitted:
+	case !result.Admitted:
 		job.flow.refusedAt, job.flow = now, nil
 	case w != nil:
-		verdict.Placement = s.assignJob(now, job, w)
+		result.Placement = s.assignJob(now, job, w)
 		if job.length == lengthShort && job.priority == protocol.PriorityBestEffort {
 			job.flow.shortStartAt = now
 		}
 	default:
 		s.pushJob(job)
 	}
-	return verdict
+	return result
 }
 
 // decideBestEffort admits or refuses a best-effort job, for which w is the
 // available worker or nil. The learner may refuse a job that would have to wait,
 // unless slots would then idle, or its tenant is below its fair share.
-func (s *Scheduler) decideBestEffort(now protocol.Time, job *Job, w *worker, verdict *Verdict) {
+func (s *Scheduler) decideBestEffort(now protocol.Time, job *Job, w *worker, result *SubmitResult) {
 	p := job.flow.pool
 	hasRoom, shedFor := true, time.Duration(0)
 	if w == nil {
@@ -160,17 +160,17 @@ func (s *Scheduler) decideBestEffort(now protocol.Time, job *Job, w *worker, ver
 	}
 	switch {
 	case !hasRoom:
-		*verdict = (Verdict{ShedFor: shedFor})
+		*result = (SubmitResult{ShedFor: shedFor})
 		if job.Proposal.Present && job.Proposal.Admit {
-			verdict.Override = protocol.OverrideNoCapacity
+			result.Override = protocol.OverrideNoCapacity
 		}
 	case !job.Proposal.Present || s.monitor.fallback || job.Proposal.Admit:
 	case w != nil || p.isQueueTooShort():
-		verdict.Override = protocol.OverrideIdleSlots
+		result.Override = protocol.OverrideIdleSlots
 	case p.isLight(job.flow):
-		verdict.Override = protocol.OverrideFairShare
+		result.Override = protocol.OverrideFairShare
 	default:
-		*verdict = Verdict{ShedFor: max(shedFor, minShedFor)}
+		*result = SubmitResult{ShedFor: max(shedFor, minShedFor)}
 	}
 }
 
@@ -333,8 +333,8 @@ func (s *Scheduler) Tick(now protocol.Time) {
 	for _, p := range s.pools {
 		p.drained = false
 		for _, f := range p.contracts {
-			if f.debt > 0 || f.counts[protocol.PriorityConforming] > 0 {
-				f.accrueDebt(elapsed)
+			if f.excessSlotSeconds > 0 || f.counts[protocol.PriorityConforming] > 0 {
+				f.accumulateExcess(elapsed)
 			}
 		}
 	}

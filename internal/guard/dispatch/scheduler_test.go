@@ -71,7 +71,7 @@ func TestQueueOrder(t *testing.T) {
 func TestQueuedJobsFailAtQueueTimeoutOrInShortfall(t *testing.T) {
 	s := newTestScheduler(0)
 	assured, bestEffort := newJob(assuredTenant, testEpoch), newJob(bestEffortTenant, testEpoch)
-	assert.Equal(t, Verdict{Admitted: true}, s.Submit(testEpoch, assured))
+	assert.Equal(t, SubmitResult{Admitted: true}, s.Submit(testEpoch, assured))
 	assert.False(t, s.Submit(testEpoch, bestEffort).Admitted, "no worker serves the model")
 	s.Enqueue(testEpoch, bestEffort)
 	timeout := testEpoch.Add(catalog.DefaultSettings.QueueTimeout)
@@ -112,17 +112,17 @@ func TestProposalChecks(t *testing.T) {
 			setLiveness(s, expired, catalog.Expired)
 			job := newJob(bestEffortTenant, testEpoch)
 			job.Proposal = protocol.Proposal{Present: true, Admit: test.admit, Workers: test.workers}
-			verdict := s.Submit(testEpoch, job)
-			assert.True(t, verdict.Admitted)
-			assert.Equal(t, test.expected, verdict.Override)
-			assert.EqualValues(t, healthy, verdict.Placement.Worker)
+			submitted := s.Submit(testEpoch, job)
+			assert.True(t, submitted.Admitted)
+			assert.Equal(t, test.expected, submitted.Override)
+			assert.EqualValues(t, healthy, submitted.Placement.Worker)
 		})
 	}
 }
 
 func TestLearnerMayRefuseOnlyTenantsAboveTheirFairShare(t *testing.T) {
 	s := newTestScheduler(1)
-	submit := func(tenant protocol.TenantID, admit bool) Verdict {
+	submit := func(tenant protocol.TenantID, admit bool) SubmitResult {
 		job := newJob(tenant, testEpoch)
 		job.Proposal = protocol.Proposal{Present: true, Admit: admit}
 		return s.Submit(testEpoch, job)
@@ -130,13 +130,13 @@ func TestLearnerMayRefuseOnlyTenantsAboveTheirFairShare(t *testing.T) {
 	for range testSlots + 3 { // the slots, the worker's queue and one queued job
 		submit(bestEffortTenant, true)
 	}
-	assert.Equal(t, Verdict{ShedFor: minShedFor}, submit(bestEffortTenant, false))
-	assert.Equal(t, Verdict{Admitted: true, Override: protocol.OverrideFairShare}, submit(bestEffortTenant+1, false))
-	verdict := submit(bestEffortTenant, true)
-	for verdict.Admitted {
-		verdict = submit(bestEffortTenant, true)
+	assert.Equal(t, SubmitResult{ShedFor: minShedFor}, submit(bestEffortTenant, false))
+	assert.Equal(t, SubmitResult{Admitted: true, Override: protocol.OverrideFairShare}, submit(bestEffortTenant+1, false))
+	submitted := submit(bestEffortTenant, true)
+	for submitted.Admitted {
+		submitted = submit(bestEffortTenant, true)
 	}
-	assert.Equal(t, protocol.OverrideNoCapacity, verdict.Override)
+	assert.Equal(t, protocol.OverrideNoCapacity, submitted.Override)
 }
 
 func TestSilentWorkersAreTheLastResort(t *testing.T) {
@@ -307,11 +307,11 @@ func TestRandomOperationsKeepCountsConsistent(t *testing.T) {
 				job.Proposal = protocol.Proposal{Present: true, Admit: operation > 1, Workers: [3]protocol.WorkerID{id}}
 				if operation == 0 {
 					s.Restore(now, job, id, protocol.Priority(random.IntN(3)))
-				} else if verdict := s.Submit(now, job); !verdict.Admitted {
+				} else if submitted := s.Submit(now, job); !submitted.Admitted {
 					require.Equal(t, protocol.BestEffort, job.Class)
 					*job = Job{}
-				} else if verdict.Placement.Worker != 0 {
-					require.True(t, s.catalog.GetWorker(verdict.Placement.Worker).CountsAsCapacity())
+				} else if submitted.Placement.Worker != 0 {
+					require.True(t, s.catalog.GetWorker(submitted.Placement.Worker).CountsAsCapacity())
 				}
 			case operation < 5:
 				s.Finish(now, job, &protocol.Outcome{Cause: protocol.Code(random.IntN(2)) * protocol.CodeWorkerError,

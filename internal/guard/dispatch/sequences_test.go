@@ -67,8 +67,8 @@ func TestSequencesCountTowardTheSlotShare(t *testing.T) {
 	for index := range 4 {
 		job := newJob(assuredTenant, testEpoch)
 		job.Features.Size = protocol.RequestSize{MaxTokens: 4 * 2 * untrainedLongTokens, Sequences: 4}
-		verdict := s.Submit(testEpoch, job)
-		assert.Equal(t, index >= 2, verdict.OutsideShare, "request %d", index)
-		assert.Equal(t, index >= 2, verdict.Placement.Priority == protocol.PriorityBorrowed, "request %d", index)
+		submitted := s.Submit(testEpoch, job)
+		assert.Equal(t, index >= 2, submitted.OutsideShare, "request %d", index)
+		assert.Equal(t, index >= 2, submitted.Placement.Priority == protocol.PriorityBorrowed, "request %d", index)
 	}
 }

@@ -46,7 +46,7 @@ func (s *scenario) runWithControl() *cluster {
 			for _, scheduler := range c.schedulers {
 				demands = append(demands, &append(scheduler.GetDemand(), protocol.Demand{})[0])
 			}
-			change := catalog.Change{Suspects: control.MergeVerdicts(c.catalog, testModel, demands)}
+			change := catalog.Change{Suspects: control.MergeSuspects(c.catalog, testModel, demands)}
 			if next := control.AllotSlots(uint64(s.workers*s.slots), weights, demands); next != nil {
 				weights, change.Allotments = next, []catalog.Allotment{{Model: testModel, Weights: next}}
 			}

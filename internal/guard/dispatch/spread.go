@@ -8,7 +8,7 @@ import (
 )
 
 // The conforming jobs that start on a worker between its slowdown and the first overdue job are late, because a
-// started job never moves. A large contract loses a steady, small part of its jobs that way. A small one may lose
+// started job never moves. A large contract loses a constant, small part of its jobs that way. A small one may lose
 // only a few jobs in all, so it compares more workers, and spreads its jobs over their addresses. The same rule
 // applies in a pool of any size. The constants are measured in journal/one-scheduler.md.
 const (

@@ -104,7 +104,7 @@ func placeJob(
 	now protocol.Time,
 	gateway protocol.Incarnation,
 	proposed protocol.WorkerID,
-) Verdict {
+) SubmitResult {
 	job := &Job{
 		Gateway:  gateway,
 		Class:    protocol.BestEffort,
@@ -112,9 +112,9 @@ func placeJob(
 		Features: protocol.Features{Tenant: 1, Model: testModel},
 		Proposal: protocol.Proposal{Present: proposed != 0, Admit: true, Workers: [3]protocol.WorkerID{proposed}},
 	}
-	verdict := scheduler.Submit(now, job)
+	submitted := scheduler.Submit(now, job)
 	scheduler.Finish(now, job, &protocol.Outcome{Cause: protocol.CodeCancelled})
-	return verdict
+	return submitted
 }
 
 func newLargeScheduler(workerCount int) *Scheduler {
@@ -131,9 +131,9 @@ func TestProposalsKeepToSubset(t *testing.T) {
 	scheduler := newLargeScheduler(workerCount)
 	used, overrides := map[protocol.WorkerID]bool{}, map[protocol.Override]int{}
 	for id := range protocol.WorkerID(workerCount) {
-		verdict := placeJob(scheduler, testEpoch, 1, id+1)
-		used[verdict.Placement.Worker] = true
-		overrides[verdict.Override]++
+		submitted := placeJob(scheduler, testEpoch, 1, id+1)
+		used[submitted.Placement.Worker] = true
+		overrides[submitted.Override]++
 	}
 	assert.Len(t, used, subsetSize)
 	assert.Equal(
@@ -225,9 +225,9 @@ func TestProposalOnAnAddressOfTheSubsetIsFollowed(t *testing.T) {
 	for id := range protocol.WorkerID(s.workers) {
 		job := &Job{Gateway: 1, Arrival: testEpoch, Features: protocol.Features{Tenant: 1, Model: testModel},
 			Proposal: protocol.Proposal{Present: true, Admit: true, Workers: [3]protocol.WorkerID{id + 1}}}
-		verdict := scheduler.Submit(testEpoch, job)
-		addresses[int(verdict.Placement.Worker-1)/s.workersPerAddress] = true
-		if verdict.Override == protocol.OverrideNone {
+		submitted := scheduler.Submit(testEpoch, job)
+		addresses[int(submitted.Placement.Worker-1)/s.workersPerAddress] = true
+		if submitted.Override == protocol.OverrideNone {
 			followedCount++
 		}
 		scheduler.Finish(testEpoch, job, &protocol.Outcome{Cause: protocol.CodeCancelled})

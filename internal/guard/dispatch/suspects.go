@@ -12,7 +12,7 @@ func (s *Scheduler) updateSuspects(now protocol.Time) {
 	isSuspect := map[protocol.WorkerID]bool{}
 	for _, suspects := range s.catalog.Suspects {
 		p := s.getPool(suspects.Model)
-		p.suspectCount, p.isProbed = len(suspects.Workers), suspects.IsProbed
+		p.suspectCount, p.hasTrials = len(suspects.Workers), suspects.HasTrials
 		for _, entry := range suspects.Workers {
 			isSuspect[entry.Worker] = true
 		}
@@ -41,15 +41,15 @@ func (w *worker) adoptSuspicion(now protocol.Time, isSuspect bool) {
 	}
 }
 
-// listVerdicts returns the workers whose state differs from catalog.Suspects.
-func (p *pool) listVerdicts() (verdicts []protocol.WorkerVerdict) {
+// listHealthChanges returns the workers whose state differs from catalog.Suspects.
+func (p *pool) listHealthChanges() (changes []protocol.WorkerHealthState) {
 	for _, w := range p.workers {
 		switch {
 		case w.state == stateSlow && !w.isSuspect:
-			verdicts = append(verdicts, protocol.WorkerVerdict{Worker: w.id, Verdict: protocol.VerdictSlow})
+			changes = append(changes, protocol.WorkerHealthState{Worker: w.id, State: protocol.HealthSlow})
 		case w.state == stateNormal && w.isSuspect:
-			verdicts = append(verdicts, protocol.WorkerVerdict{Worker: w.id, Verdict: protocol.VerdictNormal})
+			changes = append(changes, protocol.WorkerHealthState{Worker: w.id, State: protocol.HealthNormal})
 		}
 	}
-	return verdicts
+	return changes
 }

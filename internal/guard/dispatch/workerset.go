@@ -21,10 +21,10 @@ const (
 	setClaimable
 	// setBacklog workers can queue a conforming job behind other conforming jobs.
 	setBacklog
-	// setForeign workers have slots of another shard, which a conforming job can preempt or wait for.
-	setForeign
-	// setForeignIdle workers are non-preemptive, and have slots of another shard that seem idle.
-	setForeignIdle
+	// setOtherShard workers have slots of another shard, which a conforming job can preempt or wait for.
+	setOtherShard
+	// setOtherShardIdle workers are non-preemptive, and have slots of another shard that seem idle.
+	setOtherShardIdle
 	// setLendable workers have room in their worker.lendable slots.
 	setLendable
 	// setSlow workers are slow and have room.

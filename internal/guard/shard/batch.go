@@ -100,7 +100,7 @@ func (b *Batch) Prepare(current *catalog.Catalog) {
 				keyed.lookup = int32(len(b.Keys))
 				addLookup(keyed.key, requestid.ParseEmbeddedWindow(attempt.RequestID))
 			}
-			contract := current.Plans.At(attempt.Arrival.Window()).FindContract(attempt.Tenant, attempt.Model)
+			contract := current.Plans.FindPlan(attempt.Arrival.Window()).FindContract(attempt.Tenant, attempt.Model)
 			b.Features = append(b.Features, newFeatures(attempt.Tenant, attempt.Model, attempt.Size, attempt.Stream, contract))
 			b.attempts = append(b.attempts, keyed)
 		}

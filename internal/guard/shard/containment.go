@@ -161,7 +161,7 @@ func (l *Leader) selectScheduler() bool {
 	return true
 }
 
-func checkSubmitResult(class protocol.Class, result *dispatch.Verdict) {
+func checkSubmitResult(class protocol.Class, result *dispatch.SubmitResult) {
 	if class == protocol.Assured && !result.Admitted || result.Override >= protocol.OverrideCount ||
 		result.ShedFor < 0 || result.ShedFor > maxShedFor {
 		rejectResult("%+v for a request of class %v", *result, class)

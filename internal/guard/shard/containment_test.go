@@ -21,7 +21,7 @@ type faultyScheduler struct {
 	*dispatch.Scheduler
 	method  string
 	fail    func()
-	corrupt func(*dispatch.Verdict)
+	corrupt func(*dispatch.SubmitResult)
 	lastJob *dispatch.Job
 }
 
@@ -36,7 +36,7 @@ func (s *faultyScheduler) SetCatalog(now protocol.Time, next *catalog.Catalog) {
 	s.Scheduler.SetCatalog(now, next)
 }
 
-func (s *faultyScheduler) Submit(now protocol.Time, job *dispatch.Job) dispatch.Verdict {
+func (s *faultyScheduler) Submit(now protocol.Time, job *dispatch.Job) dispatch.SubmitResult {
 	s.enter("Submit")
 	s.lastJob = job
 	result := s.Scheduler.Submit(now, job)
@@ -174,14 +174,14 @@ func TestHungSchedulerCostsNoFloor(t *testing.T) {
 }
 
 func TestInvalidResultsCostNoFloor(t *testing.T) {
-	for name, corrupt := range map[string]func(*dispatch.Verdict){
-		"refuses":         func(result *dispatch.Verdict) { *result = dispatch.Verdict{} },
-		"unknown worker":  func(result *dispatch.Verdict) { result.Placement.Worker = 1 << 20 },
-		"demotes":         func(result *dispatch.Verdict) { result.Placement.Priority = protocol.PriorityBestEffort },
-		"promotes":        func(result *dispatch.Verdict) { result.Placement.Priority = protocol.PriorityConforming },
-		"unknown reason":  func(result *dispatch.Verdict) { result.Override = protocol.OverrideCount },
-		"sheds for a day": func(result *dispatch.Verdict) { result.ShedFor = 24 * time.Hour },
-		"expires at once": func(result *dispatch.Verdict) { result.Placement.Worker = 0 },
+	for name, corrupt := range map[string]func(*dispatch.SubmitResult){
+		"refuses":         func(result *dispatch.SubmitResult) { *result = dispatch.SubmitResult{} },
+		"unknown worker":  func(result *dispatch.SubmitResult) { result.Placement.Worker = 1 << 20 },
+		"demotes":         func(result *dispatch.SubmitResult) { result.Placement.Priority = protocol.PriorityBestEffort },
+		"promotes":        func(result *dispatch.SubmitResult) { result.Placement.Priority = protocol.PriorityConforming },
+		"unknown reason":  func(result *dispatch.SubmitResult) { result.Override = protocol.OverrideCount },
+		"sheds for a day": func(result *dispatch.SubmitResult) { result.ShedFor = 24 * time.Hour },
+		"expires at once": func(result *dispatch.SubmitResult) { result.Placement.Worker = 0 },
 		"assigns again":   nil,
 		"invents a job":   nil,
 	} {

@@ -107,7 +107,7 @@ func (l *Leader) decideNewRequest(
 
 	var job *dispatch.Job
 	isCutOff := from.isCutOff(attempt.Model, l.elapsed)
-	scheduled := dispatch.Verdict{ShedFor: shedInterval}
+	scheduled := dispatch.SubmitResult{ShedFor: shedInterval}
 	if proposal.Admit {
 		scheduled.Override = protocol.OverrideNoCapacity
 	}
@@ -172,7 +172,7 @@ func (l *Leader) submitJob(
 	from *session,
 	decision *record.Decision,
 	contract *catalog.Contract,
-) (job *dispatch.Job, result dispatch.Verdict) {
+) (job *dispatch.Job, result dispatch.SubmitResult) {
 	attempt := &decision.Attempt
 	job = l.scheduler.allocateJob()
 	job.Gateway = from.reply.Gateway

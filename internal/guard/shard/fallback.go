@@ -80,11 +80,11 @@ func (s *fallbackScheduler) placeJob(pool *fallbackPool, job *dispatch.Job) disp
 	return dispatch.Placement{}
 }
 
-func (s *fallbackScheduler) Submit(now protocol.Time, job *dispatch.Job) dispatch.Verdict {
+func (s *fallbackScheduler) Submit(now protocol.Time, job *dispatch.Job) dispatch.SubmitResult {
 	if job.Class == protocol.BestEffort {
-		return dispatch.Verdict{ShedFor: shedInterval, Override: protocol.OverrideFallback}
+		return dispatch.SubmitResult{ShedFor: shedInterval, Override: protocol.OverrideFallback}
 	}
-	result := dispatch.Verdict{Admitted: true, Override: protocol.OverrideFallback}
+	result := dispatch.SubmitResult{Admitted: true, Override: protocol.OverrideFallback}
 	if pool := s.getPool(job.Features.Model); pool.queue.Len() == 0 {
 		result.Placement = s.placeJob(pool, job)
 	}

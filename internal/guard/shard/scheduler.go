@@ -17,7 +17,7 @@ const (
 type Scheduler interface {
 	SetCatalog(now protocol.Time, next *catalog.Catalog)
 	PrefetchSubmit(features *protocol.Features, proposal *protocol.Proposal)
-	Submit(now protocol.Time, job *dispatch.Job) dispatch.Verdict
+	Submit(now protocol.Time, job *dispatch.Job) dispatch.SubmitResult
 	Restore(now protocol.Time, job *dispatch.Job, worker protocol.WorkerID, priority protocol.Priority)
 	Enqueue(now protocol.Time, job *dispatch.Job)
 	Withdraw(now protocol.Time, job *dispatch.Job)

@@ -86,7 +86,7 @@ func (i *Inbox) SignalInput() {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if len(i.requests)+len(i.stopReplies) > 0 {
-		signal(i.Ready)
+		notifyChannel(i.Ready)
 	}
 }
 
@@ -131,6 +131,6 @@ func (i *Inbox) Take(next *Step) {
 	clear(i.requests[remaining:])
 	i.requests = i.requests[:remaining]
 	if remaining > 0 {
-		signal(i.Ready)
+		notifyChannel(i.Ready)
 	}
 }

@@ -137,13 +137,13 @@ func (l *Leadership) confirmEntry() {
 	defer l.mutex.Unlock()
 	isStepComplete := l.pipeline.ConfirmEntry()
 	if isStepComplete {
-		signal(l.Confirmed)
+		notifyChannel(l.Confirmed)
 		l.commitTimers[0].EndStage("commit")
 		l.commitTimers = l.commitTimers[1:]
 	}
 }
 
-func signal(channel chan struct{}) {
+func notifyChannel(channel chan struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:

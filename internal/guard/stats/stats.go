@@ -152,7 +152,7 @@ func (c *Collector) findContract(state *ledger.Ledger, index uint32, window prot
 		return state.GetContract(index, window)
 	}
 	owner := &state.GetAccounts()[index]
-	return c.plans.At(window).FindContract(owner.Tenant, owner.Model)
+	return c.plans.FindPlan(window).FindContract(owner.Tenant, owner.Model)
 }
 
 // findTicketContract returns the contract of an assured ticket. The oldest retained plan stands for earlier ones.
@@ -296,7 +296,7 @@ func (c *Collector) addGatewayCounts(state *ledger.Ledger, counts *protocol.Coun
 			c.countShed(state, &shed, shed.Model)
 			continue
 		}
-		contracts := c.plans.At(shed.Window).Contracts
+		contracts := c.plans.FindPlan(shed.Window).Contracts
 		first, _ := slices.BinarySearchFunc(contracts, catalog.Contract{Tenant: shed.Tenant}, catalog.CompareContracts)
 		for index := first; index < len(contracts) && contracts[index].Tenant == shed.Tenant; index++ {
 			c.countShed(state, &shed, contracts[index].Model)

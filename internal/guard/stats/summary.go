@@ -113,8 +113,8 @@ func (a *account) sumWindows(now protocol.Window, target *Contract) {
 
 func (c *Collector) countOpenTickets(state *ledger.Ledger, contracts []Contract) {
 	tickets := state.GetTickets()
-	for slot := range tickets {
-		ticket := &tickets[slot]
+	for ticketIndex := range tickets {
+		ticket := &tickets[ticketIndex]
 		if ticket.ID == 0 || !ticket.Conforming {
 			continue
 		}

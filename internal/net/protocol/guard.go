@@ -267,10 +267,10 @@ type Demand struct {
 	Borrowed uint32
 	// BestEffort groups the tenants by their demand for each unit of weight.
 	BestEffort []Claim
-	// Verdicts are those of the shard's that differ from the catalog's suspects.
-	Verdicts []WorkerVerdict
-	// CanProbe is set if the shard assigns best-effort jobs, with which it measures the suspects again.
-	CanProbe bool
+	// HealthChanges lists the workers whose health at this shard differs from the catalog's suspects.
+	HealthChanges []WorkerHealthState
+	// CanRunTrials is set if the shard assigns best-effort jobs, with which it measures the suspects again.
+	CanRunTrials bool
 }
 
 // Code implements codec.Codable.
@@ -280,32 +280,32 @@ func (d *Demand) Code(c *codec.Coder) {
 	codec.Uint(c, &d.Reserve)
 	codec.Uint(c, &d.Borrowed)
 	codec.Slice(c, &d.BestEffort)
-	codec.Slice(c, &d.Verdicts)
-	codec.Flags(c, &d.CanProbe)
+	codec.Slice(c, &d.HealthChanges)
+	codec.Flags(c, &d.CanRunTrials)
 }
 
-// Verdict is what a shard's measurements say of a worker whose heartbeats are normal.
-type Verdict uint8
+// HealthState is what a shard's measurements say of a worker whose heartbeats are normal.
+type HealthState uint8
 
-// The verdicts; see docs/scheduling.md.
+// The health states; see docs/scheduling.md.
 const (
-	VerdictNormal Verdict = iota
-	VerdictSlow
-	VerdictHung
-	VerdictFailing
+	HealthNormal HealthState = iota
+	HealthSlow
+	HealthHung
+	HealthFailing
 )
 
-// WorkerVerdict is the verdict on one worker.
-type WorkerVerdict struct {
-	Worker  WorkerID
-	Verdict Verdict
+// WorkerHealthState is the health of one worker.
+type WorkerHealthState struct {
+	Worker WorkerID
+	State  HealthState
 }
 
 // Code implements codec.Codable.
-func (v *WorkerVerdict) Code(c *codec.Coder) {
+func (v *WorkerHealthState) Code(c *codec.Coder) {
 	codec.Uint(c, &v.Worker)
-	codec.Uint(c, &v.Verdict)
-	if v.Verdict > VerdictFailing {
+	codec.Uint(c, &v.State)
+	if v.State > HealthFailing {
 		c.Fail()
 	}
 }

@@ -109,7 +109,7 @@ func (h *controlHistory) findContract(
 ) (result catalog.Contract, found bool) {
 	end := sort.Search(len(h.planChanges), func(index int) bool { return h.planChanges[index].Time.Window() > window })
 	for _, change := range slices.Backward(h.planChanges[:end]) {
-		contract := change.Plans.At(window).FindContract(tenant, model)
+		contract := change.Plans.FindPlan(window).FindContract(tenant, model)
 		if contract == nil {
 			break
 		}

@@ -125,7 +125,7 @@ func describeContracts(before catalog.Plans, change *catalog.Change) (records []
 	described := map[contractKey]catalog.Contract{}
 	for _, plan := range change.Plans[max(change.Plans.FindIndex(change.Time.Window()), 0):] {
 		window := max(plan.From, change.Time.Window())
-		oldPlan := before.At(window)
+		oldPlan := before.FindPlan(window)
 		contracts := slices.Clone(plan.Contracts)
 		for _, old := range oldPlan.Contracts {
 			if plan.FindContract(old.Tenant, old.Model) == nil {

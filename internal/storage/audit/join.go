@@ -19,22 +19,22 @@ type openTickets struct {
 }
 
 type openTicket struct {
-	id protocol.DecisionID // 0 in a free slot
+	id protocol.DecisionID // 0 in a free bucket
 	request
 }
 
 func (t *openTickets) put(id protocol.DecisionID, value *request) {
-	slot := &t.recent[uint16(id)]
-	if slot.id != 0 && slot.id != id {
-		t.older[slot.id] = slot.request
+	bucket := &t.recent[uint16(id)]
+	if bucket.id != 0 && bucket.id != id {
+		t.older[bucket.id] = bucket.request
 	}
-	slot.id, slot.request = id, *value
+	bucket.id, bucket.request = id, *value
 }
 
 // take removes a ticket and copies its request, and reports whether it was open.
 func (t *openTickets) take(id protocol.DecisionID, value *request) (found bool) {
-	if slot := &t.recent[uint16(id)]; slot.id == id {
-		slot.id, *value = 0, slot.request
+	if bucket := &t.recent[uint16(id)]; bucket.id == id {
+		bucket.id, *value = 0, bucket.request
 		return true
 	}
 	*value, found = t.older[id]
@@ -48,7 +48,7 @@ func (t *openTickets) take(id protocol.DecisionID, value *request) (found bool) 
 func (t *openTickets) all() iter.Seq[*request] {
 	return func(yield func(*request) bool) {
 		for index := range t.recent {
-			if slot := &t.recent[index]; slot.id != 0 && !yield(&slot.request) {
+			if bucket := &t.recent[index]; bucket.id != 0 && !yield(&bucket.request) {
 				return
 			}
 		}

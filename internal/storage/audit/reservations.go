@@ -114,7 +114,10 @@ func (r *replayer) checkShardPlans(shard protocol.ShardID, logged *record.Plans)
 		return fmt.Errorf("the control log has no plans version %d", logged.Version)
 	}
 	for _, plan := range slices.Concat(logged.Plans, version.plans) {
-		if !slices.Equal(logged.Plans.At(plan.From).Contracts, r.selectContracts(version.plans.At(plan.From), shard)) {
+		if !slices.Equal(
+			logged.Plans.FindPlan(plan.From).Contracts,
+			r.selectContracts(version.plans.FindPlan(plan.From), shard),
+		) {
 			return fmt.Errorf(
 				"the contracts from window %d differ from plans version %d of the control log",
 				plan.From,
@@ -149,7 +152,7 @@ func (r *replayer) checkConcurrentPlans(uses []planUse) {
 		for _, use := range active {
 			contracts = append(
 				contracts,
-				r.selectContracts(r.versions[use.version].plans.At(started.first.Window()), use.shard)...)
+				r.selectContracts(r.versions[use.version].plans.FindPlan(started.first.Window()), use.shard)...)
 			for number := min(use.version, started.version); number <= max(use.version, started.version); number++ {
 				if version := r.versions[number]; version != nil {
 					capacity.raiseTo(version.capacity)

@@ -126,16 +126,16 @@ func (a *Allotment) Code(c *codec.Coder) {
 // found normal since. It is a scheduling hint, and does not change the model's capacity.
 type Suspects struct {
 	Model   protocol.ModelID
-	Workers []protocol.WorkerVerdict // in ID order
-	// IsProbed is set while some shard measures them with best-effort jobs, so that no assured job has to.
-	IsProbed bool
+	Workers []protocol.WorkerHealthState // in ID order
+	// HasTrials is set while some shard measures them with best-effort jobs, so that no assured job has to.
+	HasTrials bool
 }
 
 // Code implements codec.Codable.
 func (s *Suspects) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Model)
 	codec.Slice(c, &s.Workers)
-	codec.Flags(c, &s.IsProbed)
+	codec.Flags(c, &s.HasTrials)
 }
 
 // SecretHash is the SHA-256 of an API key or admin token.

@@ -97,8 +97,8 @@ func (p Plans) FindIndex(window protocol.Window) int {
 
 var emptyPlan Plan
 
-// At returns the plan in force in window; it is empty before the first.
-func (p Plans) At(window protocol.Window) *Plan {
+// FindPlan returns the plan in force in window; it is empty before the first.
+func (p Plans) FindPlan(window protocol.Window) *Plan {
 	if index := p.FindIndex(window); index >= 0 {
 		return &p[index]
 	}
@@ -106,7 +106,7 @@ func (p Plans) At(window protocol.Window) *Plan {
 }
 
 // GetLatest returns the last scheduled plan.
-func (p Plans) GetLatest() *Plan { return p.At(math.MaxInt64) }
+func (p Plans) GetLatest() *Plan { return p.FindPlan(math.MaxInt64) }
 
 // PendingDecrease is capacity that a shard may still count against, because it has not
 // acknowledged a decrease. It ends with that acknowledgement or with the lease.

@@ -24,7 +24,7 @@ const MaxEntryBytes = core.MaxEntryBytes
 
 // StateMachine is the replicated application. Calls are sequential, on the group's apply
 // goroutine, except for the writer that Snapshot returns and the Bulk methods. They can begin
-// before Open returns. Every method may call Group.Propose and Group.Status.
+// before Open returns. Every method may call Group.Propose and Group.GetStatus.
 type StateMachine interface {
 	// Apply receives the committed application entries in order. data is immutable and may be retained.
 	Apply(index uint64, data []byte)

@@ -79,9 +79,9 @@ type Table struct {
 	// new memory costs page faults, which stall the shard.
 	sharedCount int
 	spareChunks [][]Entry
-	// slots is an open-addressing index: the hash's high 32 bits, then the
+	// buckets is an open-addressing index: the hash's high 32 bits, then the
 	// entry's position plus 1. A miss therefore reads no entry.
-	slots []uint64
+	buckets []uint64
 }
 
 const (
@@ -133,11 +133,11 @@ func (t *Table) getEntry(position uint32) *Entry {
 
 // Get returns the latest entry with that key, or nil.
 func (t *Table) Get(key protocol.RequestKey) *Entry {
-	if len(t.slots) == 0 {
+	if len(t.buckets) == 0 {
 		return nil
 	}
-	if slot, _ := t.findSlot(key); *slot != 0 {
-		return t.getEntry(uint32(*slot) - 1)
+	if bucket, _ := t.findBucket(key); *bucket != 0 {
+		return t.getEntry(uint32(*bucket) - 1)
 	}
 	return nil
 }
@@ -160,7 +160,7 @@ func (t *Table) FillMissing(keys []protocol.RequestKey, entries []Entry) {
 
 // Put appends an entry.
 func (t *Table) Put(entry *Entry) {
-	if t.length == len(t.slots)/2 {
+	if t.length == len(t.buckets)/2 {
 		if t.length < maxSmallCapacity {
 			t.resize(4 * t.length)
 		} else {
@@ -193,13 +193,13 @@ func (t *Table) Clear() {
 	t.chunks = nil
 	t.length = 0
 	t.sharedCount = 0
-	clear(t.slots)
+	clear(t.buckets)
 }
 
 // Prefetch starts to load the index entry of the key with that HashKey.
 func (t *Table) Prefetch(hash uint64) {
-	if len(t.slots) > 0 {
-		prefetch.Value(&t.slots[hash&uint64(len(t.slots)-1)])
+	if len(t.buckets) > 0 {
+		prefetch.Value(&t.buckets[hash&uint64(len(t.buckets)-1)])
 	}
 }
 
@@ -209,7 +209,7 @@ func (t *Table) Clone() *Table {
 		chunks:      t.GetChunks(),
 		length:      t.length,
 		sharedCount: len(t.chunks),
-		slots:       slices.Clone(t.slots),
+		buckets:     slices.Clone(t.buckets),
 	}
 	if last := len(clone.chunks) - 1; last >= 0 {
 		clone.chunks[last] = slices.Clip(clone.chunks[last]) // The clone's next append copies it.
@@ -218,16 +218,16 @@ func (t *Table) Clone() *Table {
 }
 
 func (t *Table) indexEntry(position uint32) {
-	slot, tag := t.findSlot(t.getEntry(position).Key)
-	*slot = tag<<32 | uint64(position+1)
+	bucket, tag := t.findBucket(t.getEntry(position).Key)
+	*bucket = tag<<32 | uint64(position+1)
 }
 
-func (t *Table) findSlot(key protocol.RequestKey) (slot *uint64, tag uint64) {
-	hash, mask := HashKey(&key), uint64(len(t.slots)-1)
+func (t *Table) findBucket(key protocol.RequestKey) (bucket *uint64, tag uint64) {
+	hash, mask := HashKey(&key), uint64(len(t.buckets)-1)
 	for index := hash; ; index++ {
-		slot = &t.slots[index&mask]
-		if *slot == 0 || *slot>>32 == hash>>32 && t.getEntry(uint32(*slot)-1).Key == key {
-			return slot, hash >> 32
+		bucket = &t.buckets[index&mask]
+		if *bucket == 0 || *bucket>>32 == hash>>32 && t.getEntry(uint32(*bucket)-1).Key == key {
+			return bucket, hash >> 32
 		}
 	}
 }
@@ -237,8 +237,8 @@ func (t *Table) resize(capacity int) {
 	for size < 2*capacity {
 		size *= 2
 	}
-	t.slots = make([]uint64, size)
-	clear(t.slots) // A new page that is read before it is written faults twice, and interrupts every other thread.
+	t.buckets = make([]uint64, size)
+	clear(t.buckets) // A new page that is read before it is written faults twice, and interrupts every other thread.
 	for position := range uint32(t.length) {
 		t.indexEntry(position)
 	}

@@ -60,7 +60,7 @@ func (s *Store) saveIdentity(ctx context.Context) error {
 }
 
 // readWatermark returns the sequence that this directory is known to have reached. A missing,
-// torn or foreign watermark is no evidence, and yields zero.
+// torn or mismatched watermark says nothing, and yields zero.
 func (s *Store) readWatermark() (sequence uint64, err error) {
 	if s.options.WatermarkFile == "" {
 		return 0, nil

@@ -240,7 +240,7 @@ func (s *Store) resumeHotFiles(ctx context.Context, replay *hotReplay, batch Bat
 }
 
 // Maintain prepares the next hot file and updates the watermark. Call it several times a second,
-// and when Rotated delivers a value.
+// and when GetRotationSignal delivers a value.
 func (s *Store) Maintain(ctx context.Context) error {
 	return errors.Join(s.prepareSpareFile(ctx), s.UpdateWatermark(ctx))
 }

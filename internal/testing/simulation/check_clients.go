@@ -288,7 +288,7 @@ func (c *checker) checkIsolation(id ticketID, ticket *decision, sent *request) {
 
 // checkRetry checks that a retry gets the ticket that a client already had, even while its tenant is refused.
 func (c *checker) checkRetry(retry *attempt) {
-	if retry.Kind != lifecycle.KindExecute || retry.Verdict != lifecycle.VerdictShed || retry.isDisconnected ||
+	if retry.Kind != lifecycle.KindExecute || retry.EndReason != lifecycle.EndShed || retry.isDisconnected ||
 		c.scenario.Settings.RequestIDRetention < time.Hour {
 		return
 	}
@@ -328,7 +328,7 @@ func (c *checker) checkFloor(sent *attempt) bool {
 	if index < 0 {
 		index = len(c.catalogs) - 1
 	}
-	plan := c.catalogs[index].Plans.At(window)
+	plan := c.catalogs[index].Plans.FindPlan(window)
 	if sent.submittedAt < c.healedAt {
 		if !c.scenario.Mode.keepsMajority() || c.isGatewayImpaired(sent) {
 			return false
@@ -347,8 +347,8 @@ func (c *checker) checkFloor(sent *attempt) bool {
 		return contract != nil
 	}
 	if count := c.assured[tenantWindow{sent.request.tenant, window}]; count < contract.FloorRPS {
-		c.fail(P1, "%v ends with verdict %d and %+v, but window %d has %d assured tickets for a floor of %d",
-			sent, sent.Verdict, sent.Status, window, count, contract.FloorRPS)
+		c.fail(P1, "%v ends with reason %d and %+v, but window %d has %d assured tickets for a floor of %d",
+			sent, sent.EndReason, sent.Status, window, count, contract.FloorRPS)
 	}
 	return true
 }

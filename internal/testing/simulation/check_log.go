@@ -111,7 +111,7 @@ func (a *audit) readDecision(index uint64, logged *record.Decision) {
 		a.fail(P3, "decision %d-%d uses reservations whose lease ended %v before", a.shard, logged.ID, age-reservationLease)
 	}
 	counts := a.counts[key]
-	contract := source.Plans.At(key.window).FindContract(sent.Tenant, sent.Model)
+	contract := source.Plans.FindPlan(key.window).FindContract(sent.Tenant, sent.Model)
 	isCovered := contract != nil && sent.Size.BodyBytes <= maxRequestBytes
 	isInFloor := isCovered && counts.offered < contract.FloorRPS
 	isReserved := isInFloor && counts.assured < contract.ReservedRPS
@@ -207,18 +207,18 @@ func (h *history) checkCatalog(previous, current *catalog.Catalog) {
 					floorSum,
 				)
 			}
-			if contract.ReservedRPS < contract.FloorRPS && plan.From == current.Plans.At(current.Time.Window()).From &&
+			if contract.ReservedRPS < contract.FloorRPS && plan.From == current.Plans.FindPlan(current.Time.Window()).From &&
 				h.isCovered(floorSum, current.Time) {
 				h.fail(P1, "catalog %d has not reserved %+v, which began in window %d", current.Version, contract, plan.From)
 			}
-			before := previous.Plans.At(plan.From).FindContract(contract.Tenant, contract.Model)
+			before := previous.Plans.FindPlan(plan.From).FindContract(contract.Tenant, contract.Model)
 			isIncrease = isIncrease || contract.ReservedRPS > 0 && (before == nil || contract.ReservedRPS > before.ReservedRPS)
 		}
 		var total uint64
 		for _, shard := range h.audits {
 			usable := shard.sumReservations(current, &plan)
 			if isIncrease && shard.header.LeaseUntil >= current.Time {
-				usable = max(usable, shard.sumReservations(current, h.findLastCatalog(shard.version).Plans.At(plan.From)))
+				usable = max(usable, shard.sumReservations(current, h.findLastCatalog(shard.version).Plans.FindPlan(plan.From)))
 			}
 			total += usable
 		}

@@ -227,7 +227,7 @@ func (s *simulation) finishAttempt(sent *attempt) {
 		s.result.LargeResponses++
 	}
 	if s.Log != nil {
-		s.logf("%v ends: lost %v, verdict %d, %+v", sent, sent.isLost, sent.Verdict, sent.Status)
+		s.logf("%v ends: lost %v, reason %d, %+v", sent, sent.isLost, sent.EndReason, sent.Status)
 	}
 	of := sent.request
 	if sent.Kind == lifecycle.KindExecute && !sent.isCompleted() && of.retryCount > 0 &&

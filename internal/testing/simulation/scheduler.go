@@ -28,7 +28,7 @@ func (f faultyScheduler) Next(now protocol.Time) (*dispatch.Job, dispatch.Placem
 	return f.Scheduler.Next(now)
 }
 
-func (f faultyScheduler) Submit(now protocol.Time, job *dispatch.Job) dispatch.Verdict {
+func (f faultyScheduler) Submit(now protocol.Time, job *dispatch.Job) dispatch.SubmitResult {
 	f.injectPanic(30)
 	return f.Scheduler.Submit(now, job)
 }

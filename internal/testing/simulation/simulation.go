@@ -271,29 +271,36 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 	window, margin := clusterTime.Window()+1, 100*time.Millisecond
 	s.runFor(window.Start().Sub(clusterTime) + margin)
 	healedAt, s.AdversarialClients = s.now, false
-	plan := s.history.getCatalog().Plans.At(window)
+	plan := s.history.getCatalog().Plans.FindPlan(window)
 	oldExecutions := s.history.executions
-	var probes []*attempt
+	var recoveryRequests []*attempt
 	for _, contract := range plan.Contracts {
 		for position := range contract.FloorRPS {
 			s.scheduleExternal((time.Second-2*margin)*time.Duration(position)/time.Duration(contract.FloorRPS), func() {
-				probe := s.newRequest(contract.Tenant)
-				probe.body.serviceTime = min(probe.body.serviceTime, 10*time.Millisecond)
-				probes = append(probes, s.submitAttempt(probe, lifecycle.KindExecute, 0))
+				recoveryRequest := s.newRequest(contract.Tenant)
+				recoveryRequest.body.serviceTime = min(recoveryRequest.body.serviceTime, 10*time.Millisecond)
+				recoveryRequests = append(recoveryRequests, s.submitAttempt(recoveryRequest, lifecycle.KindExecute, 0))
 			})
 		}
 	}
 	s.runFor(time.Second - margin)
 	s.waitUntil(healingTimeout, s.findUnfinishedWork)
-	// P7 covers the probes if capacity is at least 1.25 times the floors, because they are all within their slot shares.
+	// P7 covers these requests if capacity is at least 1.25 times the floors, because they are all within their slot shares.
 	isHeadroomThin := 4*uint64(s.WorkerCount)*uint64(s.WorkerCapacityRPS) < 5*sumFloors(plan)
-	for _, probe := range probes {
-		isReclaimed := isHeadroomThin && probe.Status.Outcome.Cause == protocol.CodePreempted &&
-			s.history.exceedsSlotShare(probe.request.tenant, oldExecutions)
-		isStorageFull := s.HasSmallOutputLimits && probe.Status.Outcome.Cause == protocol.CodeResultStorageFull &&
-			s.history.sumResultBytes(probe.request.tenant) > smallUnfetchedBytes/assuredStorageDivisor
-		if !probe.isCompleted() && !isReclaimed && !isStorageFull || probe.ticket.Class != protocol.Assured {
-			s.history.fail(Liveness, "after healing, %v ends with verdict %d and %+v", probe, probe.Verdict, probe.Status)
+	for _, recoveryRequest := range recoveryRequests {
+		isReclaimed := isHeadroomThin && recoveryRequest.Status.Outcome.Cause == protocol.CodePreempted &&
+			s.history.exceedsSlotShare(recoveryRequest.request.tenant, oldExecutions)
+		isStorageFull := s.HasSmallOutputLimits && recoveryRequest.Status.Outcome.Cause == protocol.CodeResultStorageFull &&
+			s.history.sumResultBytes(recoveryRequest.request.tenant) > smallUnfetchedBytes/assuredStorageDivisor
+		if !recoveryRequest.isCompleted() && !isReclaimed && !isStorageFull ||
+			recoveryRequest.ticket.Class != protocol.Assured {
+			s.history.fail(
+				Liveness,
+				"after healing, %v ends with reason %d and %+v",
+				recoveryRequest,
+				recoveryRequest.EndReason,
+				recoveryRequest.Status,
+			)
 		}
 	}
 	s.fetchUndeliveredResults()

@@ -29,7 +29,7 @@ func (s *simulation) bootWorker(p *process) {
 	w := &worker{process: p, running: map[*execution]bool{}, dispatched: map[[2]uint64]bool{}}
 	w.selector = guardlink.NewSelector(p.readMonotonic(), s.GuardCount, s.random.IntN(s.GuardCount), (*socket).Close)
 	w.epoch = origin.Add(s.drawDuration(-10*time.Minute, 10*time.Minute))
-	limits := core.DefaultLimits()
+	limits := core.NewDefaultLimits()
 	limits.ResultCacheBytes = s.ResultCacheBytes
 	if s.HasSmallOutputLimits {
 		limits.MaxOutputBytes = maxOutputBytes * 3 / 4

@@ -59,7 +59,7 @@ type event struct {
 // New returns a cluster at Epoch. The IDs of config.Workers must count from 1.
 func New(config Config) *Cluster {
 	c := &Cluster{Now: Epoch, Random: rand.New(rand.NewPCG(config.Seed, 0)), config: config}
-	limits := core.DefaultLimits()
+	limits := core.NewDefaultLimits()
 	limits.ResultCacheBytes = 0
 	limits.ResultRetention = 0 // No gateway acknowledges results, so retained ones would fill MaxUnfetchedBytes.
 	var incarnation protocol.Incarnation

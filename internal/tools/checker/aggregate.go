@@ -26,7 +26,7 @@ const (
 	countClientErrors
 	countTickets
 	countDecisions
-	countProbes
+	countCrossTenantAttempts
 	// countLostOnFailingGateway counts the attempts of contracts that P1 leaves out.
 	countLostOnFailingGateway
 	counterCount
@@ -73,7 +73,7 @@ type answer struct {
 
 // aggregate accumulates findings. Only merge is safe for concurrent use.
 type aggregate struct {
-	*evidence
+	*runData
 	mutex    sync.Mutex
 	phases   []phaseAggregate
 	tenants  []tenantAggregate
@@ -86,14 +86,14 @@ type aggregate struct {
 	addedLatencies [][]uint32
 }
 
-func newAggregate(e *evidence) *aggregate {
+func newAggregate(e *runData) *aggregate {
 	return &aggregate{
-		evidence: e,
-		phases:   make([]phaseAggregate, len(e.run.Phases)),
-		tenants:  make([]tenantAggregate, len(e.run.Tenants)),
-		windows:  make(map[windowKey]*windowAggregate),
-		answers:  make(map[answer]int64),
-		checked:  make(map[string]int64),
+		runData: e,
+		phases:  make([]phaseAggregate, len(e.run.Phases)),
+		tenants: make([]tenantAggregate, len(e.run.Tenants)),
+		windows: make(map[windowKey]*windowAggregate),
+		answers: make(map[answer]int64),
+		checked: make(map[string]int64),
 	}
 }
 

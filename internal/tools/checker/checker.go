@@ -26,8 +26,8 @@ import (
 // maxParallelPartitions bounds memory: each partition in progress holds about 150 MB.
 const maxParallelPartitions = 12
 
-// evidence is everything about a run that is not a per-request record. It is read-only after ingest.
-type evidence struct {
+// runData is everything about a run that is not a per-request record. It is read-only after ingest.
+type runData struct {
 	run          *history.Run
 	observations history.Observations
 	timeline     *timeline
@@ -47,7 +47,7 @@ func Check(ctx context.Context, directory string) (*Report, error) {
 }
 
 func checkInPartitions(ctx context.Context, directory string, partitionAttempts int64) (report *Report, err error) {
-	e, err := readEvidence(directory)
+	e, err := readRunData(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -75,12 +75,12 @@ func checkInPartitions(ctx context.Context, directory string, partitionAttempts 
 	return report, nil
 }
 
-func readEvidence(directory string) (*evidence, error) {
+func readRunData(directory string) (*runData, error) {
 	run, err := history.ReadRun(directory)
 	if err != nil {
 		return nil, err
 	}
-	e := &evidence{run: run}
+	e := &runData{run: run}
 	all := &e.observations
 	for range run.Phases {
 		all.CPUSeconds = append(all.CPUSeconds, make(map[string]float64))
@@ -148,7 +148,7 @@ func checkPartitions(ctx context.Context, partitions *partitions, total *aggrega
 				if err != nil {
 					return err
 				}
-				part := newAggregate(total.evidence)
+				part := newAggregate(total.runData)
 				part.checkRecords(records)
 				total.merge(part)
 			}

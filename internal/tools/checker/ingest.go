@@ -20,7 +20,7 @@ import (
 const auditChunkBytes = 1 << 20
 
 // ingest copies every per-request record into the partitions, and checks each worker's slots.
-func ingest(ctx context.Context, directory string, e *evidence, partitions *partitions, total *aggregate) error {
+func ingest(ctx context.Context, directory string, e *runData, partitions *partitions, total *aggregate) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	ingestFile := func(path string, read func(io.Reader) error) {
@@ -153,7 +153,7 @@ func (t *aggregate) ingestExecutions(source io.Reader, node int, partitions *par
 			end = t.timeline.workers[node].findCrash(execution.Start)
 		}
 		// An earlier run's unfinished execution may have ended in a crash that this run knows nothing of.
-		if execution.Foreign && execution.Start < t.run.Start {
+		if execution.IsOfAnotherRun && execution.Start < t.run.Start {
 			return
 		}
 		usage := workers[execution.Worker]
@@ -162,7 +162,7 @@ func (t *aggregate) ingestExecutions(source io.Reader, node int, partitions *par
 			workers[execution.Worker] = usage
 		}
 		usage.edges = append(usage.edges, execution.Start<<1|1, end<<1)
-		if !execution.Foreign && int(execution.Tenant) < len(t.run.Tenants) {
+		if !execution.IsOfAnotherRun && int(execution.Tenant) < len(t.run.Tenants) {
 			execution.Node = uint16(node)
 			writer.add(execution.Request, execution.Execution)
 		}

@@ -176,13 +176,13 @@ func (t *aggregate) checkAtMostOnce(r *request) {
 func (t *aggregate) checkIsolation(r, previous *request) {
 	for index := range r.attempts {
 		attempt := &r.attempts[index]
-		if attempt.Kind != history.KindForeignLookup && attempt.Kind != history.KindForeignCancel {
+		if attempt.Kind != history.KindCrossTenantLookup && attempt.Kind != history.KindCrossTenantCancel {
 			continue
 		}
-		t.getPhase(r.start).counts[countProbes]++
+		t.getPhase(r.start).counts[countCrossTenantAttempts]++
 		if attempt.Has(history.FlagTicket) || attempt.Status/100 == 2 || attempt.Status == 409 || attempt.Status == 410 {
 			t.reportViolation(
-				ruleForeignAccess,
+				ruleCrossTenantAccess,
 				r.start,
 				1,
 				"tenant %s named another tenant's request ID and got status %d, expected 404",
@@ -200,7 +200,7 @@ func (t *aggregate) checkIsolation(r, previous *request) {
 		return
 	}
 	if previous.attempts[0].Kind == history.KindSubmit && r.attempts[0].Kind == history.KindSubmit {
-		t.getPhase(r.start).counts[countProbes]++
+		t.getPhase(r.start).counts[countCrossTenantAttempts]++
 	}
 	for _, pair := range [][2]*request{{r, previous}, {previous, r}} {
 		own, other := pair[0], pair[1]
@@ -218,8 +218,8 @@ func (t *aggregate) checkIsolation(r, previous *request) {
 		}
 		for index := range own.tickets {
 			if _, code, _ := own.tickets[index].getOutcome(); code == history.CodeCancelled && !own.mayBeCancelledByClient() &&
-				other.attempts[0].Kind == history.KindForeignCancel {
-				t.reportRequest(ruleForeignAccess, own, "tenant %s cancelled it", t.run.Tenants[other.key.Tenant].Name)
+				other.attempts[0].Kind == history.KindCrossTenantCancel {
+				t.reportRequest(ruleCrossTenantAccess, own, "tenant %s cancelled it", t.run.Tenants[other.key.Tenant].Name)
 			}
 		}
 	}

@@ -248,7 +248,7 @@ func (t *aggregate) getVoidReasons() []string {
 
 func (t *aggregate) fillPromises(report *Report) {
 	t.checked["P4"], t.checked["P5"] = t.sumCounter(countTickets), t.sumCounter(countOffered)
-	t.checked["P6"], t.checked["P9"] = t.sumCounter(countDecisions), t.sumCounter(countProbes)
+	t.checked["P6"], t.checked["P9"] = t.sumCounter(countDecisions), t.sumCounter(countCrossTenantAttempts)
 	lagged := slices.ContainsFunc(t.phases, phaseAggregate.hasLagged)
 	sources := []struct {
 		name, promises string

@@ -33,7 +33,7 @@ const (
 	ruleDeadlineMissed
 	ruleCPUSaturated
 	ruleBudgetExceeded
-	ruleForeignAccess
+	ruleCrossTenantAccess
 	ruleIDCollision
 	ruleClassGranted
 	ruleCount
@@ -69,7 +69,7 @@ var rules = [ruleCount]struct{ promise, name string }{
 	ruleDeadlineMissed:      {"P7", "deadline_missed"},
 	ruleCPUSaturated:        {"P7", "cpu_saturated"},
 	ruleBudgetExceeded:      {"P8", "budget_exceeded"},
-	ruleForeignAccess:       {"P9", "foreign_access"},
+	ruleCrossTenantAccess:   {"P9", "foreign_access"},
 	ruleIDCollision:         {"P9", "id_collision"},
 	ruleClassGranted:        {"P9", "class_granted"},
 }

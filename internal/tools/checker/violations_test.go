@@ -276,14 +276,14 @@ var brokenHistories = []struct {
 	}},
 	{
 		"another tenant looks a request up",
-		[]rule{ruleForeignAccess},
-		func(_ *fixture, r *records) { addFollowUp(r, history.KindForeignLookup).Tenant = hobby },
+		[]rule{ruleCrossTenantAccess},
+		func(_ *fixture, r *records) { addFollowUp(r, history.KindCrossTenantLookup).Tenant = hobby },
 	},
-	{"another tenant cancels a request", []rule{ruleForeignAccess}, func(f *fixture, _ *records) {
+	{"another tenant cancels a request", []rule{ruleCrossTenantAccess}, func(f *fixture, _ *records) {
 		r := f.addCompletion(hobby, getTime(5), false)
 		failTicket(r, history.CodeCancelled)
 		r.attempts = append(r.attempts, history.Attempt{Key: history.Key{Request: r.attempts[0].Request, Tenant: acme},
-			Scheduled: getTime(5), Kind: history.KindForeignCancel, Status: 404, Code: history.CodeRequestNotFound})
+			Scheduled: getTime(5), Kind: history.KindCrossTenantCancel, Status: 404, Code: history.CodeRequestNotFound})
 	}},
 	{"two tenants' IDs collide", []rule{ruleWrongConflict, ruleIDCollision}, func(_ *fixture, r *records) {
 		r.attempts = append(r.attempts, history.Attempt{Key: history.Key{Request: r.attempts[0].Request, Tenant: hobby},

@@ -180,7 +180,7 @@ func (c *Cluster) startProcesses() error {
 	for index := range c.file.Nodes {
 		node := &c.file.Nodes[index]
 		var err error
-		if node.PID, err = pidfile.FindHolder(c.getPath(node.Name, pidFileName)); err != nil {
+		if node.PID, err = pidfile.FindOwner(c.getPath(node.Name, pidFileName)); err != nil {
 			return err
 		}
 		if node.PID != 0 {

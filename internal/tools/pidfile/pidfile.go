@@ -22,12 +22,12 @@ func Acquire(path string, timeout time.Duration) (io.Closer, error) {
 		return nil, err
 	}
 	for deadline := time.Now().Add(timeout); ; time.Sleep(retryInterval) {
-		holder, err := lockFile(file, syscall.LOCK_EX)
-		if err == nil && holder == nil {
+		owner, err := lockFile(file, syscall.LOCK_EX)
+		if err == nil && owner == nil {
 			break
 		}
 		if err == nil && time.Now().After(deadline) {
-			err = fmt.Errorf("%s is locked by running process %d", path, *holder)
+			err = fmt.Errorf("%s is locked by running process %d", path, *owner)
 		}
 		if err != nil {
 			return nil, errors.Join(err, file.Close())
@@ -42,8 +42,8 @@ func Acquire(path string, timeout time.Duration) (io.Closer, error) {
 	return file, nil
 }
 
-// FindHolder returns the ID of the running process that holds the file at path, or 0.
-func FindHolder(path string) (int, error) {
+// FindOwner returns the ID of the running process that holds the file at path, or 0.
+func FindOwner(path string) (int, error) {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
@@ -51,16 +51,16 @@ func FindHolder(path string) (int, error) {
 		return 0, err
 	}
 	defer func() { _ = file.Close() }()
-	holder, err := lockFile(file, syscall.LOCK_SH)
-	if holder == nil {
+	owner, err := lockFile(file, syscall.LOCK_SH)
+	if owner == nil {
 		return 0, err
 	}
-	return *holder, nil
+	return *owner, nil
 }
 
 // lockFile takes the lock without blocking. If another process holds it, lockFile returns the
 // recorded process ID, which is 0 until the holder has written it.
-func lockFile(file *os.File, mode int) (holder *int, err error) {
+func lockFile(file *os.File, mode int) (owner *int, err error) {
 	if err := syscall.Flock(int(file.Fd()), mode|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
 		return nil, err
 	}

@@ -14,9 +14,9 @@ func TestOnlyALockedFileHasAHolder(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "node.pid")
 	requireHolder := func(expected int) {
 		t.Helper()
-		holder, err := pidfile.FindHolder(path)
+		owner, err := pidfile.FindOwner(path)
 		require.NoError(t, err)
-		require.Equal(t, expected, holder)
+		require.Equal(t, expected, owner)
 	}
 	requireHolder(0)
 	lock, err := pidfile.Acquire(path, 0)

@@ -89,7 +89,7 @@ func checkShares(published, next *catalog.Catalog, plan *catalog.Plan, capacity 
 		}
 		lowest := minimums[index]
 		if slices.ContainsFunc(next.PendingDecreases, isPending) {
-			lowest = min(lowest, findReservation(published.Plans.At(plan.From), &contract))
+			lowest = min(lowest, findReservation(published.Plans.FindPlan(plan.From), &contract))
 		}
 		if contract.ReservedRPS < lowest || contract.ReservedRPS > min(minimums[index]+1, contract.FloorRPS) {
 			return fmt.Errorf("%w: %+v, whose share is %d", ErrWrongShare, contract, minimums[index])
@@ -100,7 +100,7 @@ func checkShares(published, next *catalog.Catalog, plan *catalog.Plan, capacity 
 
 // checkTransfers checks that no shard gets capacity that another one may still count against.
 func checkTransfers(published, next *catalog.Catalog, plan *catalog.Plan, capacity modelRates) error {
-	before := SumByPartition(next, published.Plans.At(plan.From).Contracts, getReservation)
+	before := SumByPartition(next, published.Plans.FindPlan(plan.From).Contracts, getReservation)
 	after := SumByPartition(next, plan.Contracts, getReservation)
 	usable, isRaised := modelRates{}, map[protocol.ModelID]bool{}
 	for _, model := range next.Models {
@@ -151,7 +151,7 @@ func correct(published, next *catalog.Catalog, change *catalog.Change) {
 	raised := published.Apply(&candidate)
 	for _, plan := range plans {
 		if checkTransfers(published, raised, &plan, capacity) != nil {
-			revokeIncreases(published.Plans.At(plan.From), plan.Contracts)
+			revokeIncreases(published.Plans.FindPlan(plan.From), plan.Contracts)
 		}
 	}
 	setPlans(published, next, change, plans)

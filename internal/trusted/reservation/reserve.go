@@ -92,7 +92,7 @@ func reservePlan(published, next *catalog.Catalog, models []catalog.Model, plan 
 		apportion(byModel[index], model.LiveCapacityRPS)
 	}
 	usable := SumByPartition(next, contracts, getReservation)
-	for partition, sum := range SumByPartition(next, published.Plans.At(plan.From).Contracts, getReservation) {
+	for partition, sum := range SumByPartition(next, published.Plans.FindPlan(plan.From).Contracts, getReservation) {
 		usable[partition] = max(usable[partition], sum)
 	}
 	for _, decrease := range next.PendingDecreases {
@@ -141,7 +141,7 @@ func setPlans(published, next *catalog.Catalog, change *catalog.Change, plans ca
 	var added []catalog.PendingDecrease
 	for _, plan := range plans {
 		after := SumByPartition(next, plan.Contracts, getReservation)
-		for partition, sum := range SumByPartition(next, published.Plans.At(plan.From).Contracts, getReservation) {
+		for partition, sum := range SumByPartition(next, published.Plans.FindPlan(plan.From).Contracts, getReservation) {
 			if after[partition] < sum {
 				added = append(added, catalog.PendingDecrease{Shard: partition.Shard, Model: partition.Model, ReservedRPS: sum,
 					PlansVersion: change.PlansVersion, Until: published.GetLeaseEnd(partition.Shard)})
@@ -156,7 +156,7 @@ func setPlans(published, next *catalog.Catalog, change *catalog.Change, plans ca
 
 // setModels adds the sums of the current plan to models, and puts the changed ones into change.
 func setModels(published *catalog.Catalog, change *catalog.Change, models []catalog.Model, plans catalog.Plans) {
-	for _, contract := range plans.At(change.Time.Window()).Contracts {
+	for _, contract := range plans.FindPlan(change.Time.Window()).Contracts {
 		models[contract.Model-1].FloorSumRPS += uint64(contract.FloorRPS)
 		models[contract.Model-1].ReservedRPS += uint64(contract.ReservedRPS)
 	}

@@ -47,9 +47,9 @@ func TestUnansweredHandshakeIsClosed(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer func() { _ = listener.Close() }()
-	config := DefaultConfig()
+	config := NewDefaultConfig()
 	config.URL, config.ProbeTimeout = "https://"+listener.Addr().String(), 100*time.Millisecond
-	driver := &fixture{host: workertest.NewHost(core.DefaultLimits())}
+	driver := &fixture{host: workertest.NewHost(core.NewDefaultLimits())}
 	b := New(
 		config,
 		driver,

@@ -192,7 +192,7 @@ func TestUncancellableRequestIsReadToItsEnd(t *testing.T) {
 }
 
 func TestInvalidURLIsRefused(t *testing.T) {
-	config := DefaultConfig()
+	config := NewDefaultConfig()
 	for _, config.URL = range []string{"127.0.0.1:8000", "ftp://host", "http://", "http://host?x", "http://user:secret@host"} {
 		require.ErrorContains(t, config.Validate(), "--backend", config.URL)
 	}

@@ -44,8 +44,8 @@ type Config struct {
 	SaturatedStallTimeout time.Duration
 }
 
-// DefaultConfig returns the defaults. ProbeTimeout covers two forward passes of 1.5 s.
-func DefaultConfig() Config {
+// NewDefaultConfig returns the defaults. ProbeTimeout covers two forward passes of 1.5 s.
+func NewDefaultConfig() Config {
 	return Config{
 		MeasureCancelDelay:    true,
 		HealthInterval:        250 * time.Millisecond,

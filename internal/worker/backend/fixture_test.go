@@ -55,7 +55,7 @@ func startFixture(t *testing.T, config Config, slots uint32, cancelDelay time.Du
 		t:        t,
 		priority: protocol.PriorityBestEffort,
 		epoch:    time.Now(),
-		host:     workertest.NewHost(core.DefaultLimits()),
+		host:     workertest.NewHost(core.NewDefaultLimits()),
 		replies:  workertest.NewReplies(),
 	}
 	f.backend = New(
@@ -96,7 +96,7 @@ func startMock(t *testing.T, handler http.HandlerFunc, routes map[string]http.Ha
 		}
 	}))
 	t.Cleanup(server.Close)
-	config := DefaultConfig()
+	config := NewDefaultConfig()
 	config.URL = server.URL
 	config.HealthInterval = 10 * time.Millisecond
 	config.MeasureCancelDelay = false

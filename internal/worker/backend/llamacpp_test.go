@@ -62,7 +62,7 @@ func startLlamaServer(t *testing.T, arguments ...string) (Config, *os.Process) {
 			t.Logf("llama-server:\n%s", output[max(0, len(output)-3000):])
 		}
 	})
-	config := DefaultConfig()
+	config := NewDefaultConfig()
 	config.URL = "http://" + address
 	return config, command.Process
 }

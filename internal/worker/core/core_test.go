@@ -91,7 +91,7 @@ func (f *fixture) advanceTime(duration time.Duration) {
 }
 
 func TestQueueRunsByPriorityWithinSlots(t *testing.T) {
-	f := newFixture(core.DefaultLimits(), 1, 0)
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
 	for index, priority := range []protocol.Priority{2, 2, 1, 0, 0} {
 		f.sendDispatch(uint64(index+1), withPriority(priority))
 	}
@@ -112,7 +112,7 @@ func TestQueueRunsByPriorityWithinSlots(t *testing.T) {
 }
 
 func TestStartCheckOutlivesResultCache(t *testing.T) {
-	f := newFixture(core.DefaultLimits(), 4, 0)
+	f := newFixture(core.NewDefaultLimits(), 4, 0)
 	f.sendDispatch(1)
 	f.sendDispatch(1, withHandle(10))
 	f.completeJob(1)
@@ -134,7 +134,7 @@ func TestStartCheckOutlivesResultCache(t *testing.T) {
 }
 
 func TestStopFencesUnknownAndQueuedAssignments(t *testing.T) {
-	f := newFixture(core.DefaultLimits(), 1, 0)
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
 	f.sendDispatch(1)
 	f.sendDispatch(2)
 	require.Equal(t, protocol.JobRunning, f.sendStop(1, protocol.StopNone))
@@ -156,7 +156,7 @@ func TestStopFencesUnknownAndQueuedAssignments(t *testing.T) {
 }
 
 func TestPreemptionOrderAndSlotAccounting(t *testing.T) {
-	f := newFixture(core.DefaultLimits(), 4, time.Second)
+	f := newFixture(core.NewDefaultLimits(), 4, time.Second)
 	for index, priority := range []protocol.Priority{2, 2, 1, 0} {
 		f.sendDispatch(uint64(index+1), withPriority(priority))
 	}
@@ -179,7 +179,7 @@ func TestPreemptionOrderAndSlotAccounting(t *testing.T) {
 }
 
 func TestConformingJobIsPreemptibleOnlyPastItsDemoteAfter(t *testing.T) {
-	f := newFixture(core.DefaultLimits(), 2, time.Second)
+	f := newFixture(core.NewDefaultLimits(), 2, time.Second)
 	f.sendDispatch(
 		1,
 		withPriority(protocol.PriorityConforming),
@@ -194,7 +194,7 @@ func TestConformingJobIsPreemptibleOnlyPastItsDemoteAfter(t *testing.T) {
 }
 
 func TestWorkerThatCannotCancelDoesNotPreempt(t *testing.T) {
-	f := newFixture(core.DefaultLimits(), 1, -time.Second)
+	f := newFixture(core.NewDefaultLimits(), 1, -time.Second)
 	f.sendDispatch(1, withPriority(protocol.PriorityBestEffort))
 	f.sendDispatch(2, withPreemption(0))
 	f.completeJob(1)
@@ -203,7 +203,7 @@ func TestWorkerThatCannotCancelDoesNotPreempt(t *testing.T) {
 }
 
 func TestTimeoutsRejectQueuedJobsAndAbortRunningOnes(t *testing.T) {
-	f := newFixture(core.DefaultLimits(), 1, -time.Second)
+	f := newFixture(core.NewDefaultLimits(), 1, -time.Second)
 	f.sendDispatch(1, func(d *protocol.Dispatch) { d.Assignment.Timeout = 3 * time.Second })
 	f.sendDispatch(2, func(d *protocol.Dispatch) { d.Assignment.MaxWait = time.Second })
 	f.sendDispatch(3, func(d *protocol.Dispatch) { d.Assignment.Timeout = 2 * time.Second })
@@ -224,7 +224,7 @@ func TestTimeoutsRejectQueuedJobsAndAbortRunningOnes(t *testing.T) {
 }
 
 func TestStreamIsReplayedToEachAttachment(t *testing.T) {
-	f := newFixture(core.DefaultLimits(), 1, 0)
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
 	f.sendDispatch(1)
 	f.advanceTime(time.Millisecond)
 	f.host.Emit(f.now, f.jobs[1], []byte("a"), core.Tokens{})
@@ -257,7 +257,7 @@ func TestByteLimits(t *testing.T) {
 }
 
 func TestInvalidDispatchIsRejected(t *testing.T) {
-	f := newFixture(core.DefaultLimits(), 4, 0)
+	f := newFixture(core.NewDefaultLimits(), 4, 0)
 	f.sendDispatch(1, withPriority(3))
 	f.sendDispatch(2, func(d *protocol.Dispatch) { d.Endpoint = 3 })
 	f.sendDispatch(3, func(d *protocol.Dispatch) { d.Assignment.Timeout = 0 })
@@ -266,7 +266,7 @@ func TestInvalidDispatchIsRejected(t *testing.T) {
 }
 
 func TestUnavailableWorkerRejectsButFinishesRunningJobs(t *testing.T) {
-	f := newFixture(core.DefaultLimits(), 1, 0)
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
 	f.host.BuildHeartbeats(nil)
 	f.sendDispatch(1)
 	f.sendDispatch(2)
@@ -281,7 +281,7 @@ func TestUnavailableWorkerRejectsButFinishesRunningJobs(t *testing.T) {
 }
 
 func TestLostRegistrationAbortsJobsAndRenewsIncarnation(t *testing.T) {
-	f := newFixture(core.DefaultLimits(), 1, 0)
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
 	old := f.worker.Incarnation
 	unknown := []protocol.Lease{{Incarnation: old, State: protocol.LeaseUnknown}}
 	f.host.HandleLeases(f.now, unknown)

@@ -55,7 +55,7 @@ func TestCancellationIsBilledOnlyAfterDeliveredContent(t *testing.T) {
 		"stated by the holder": {protocol.StopCancelBilled, nil, nil, true},
 		"evicted":              {protocol.StopCancelUnbilled, &protocol.Acks{Acks: delivered}, nil, false},
 	} {
-		f := newFixture(core.DefaultLimits(), 1, time.Second)
+		f := newFixture(core.NewDefaultLimits(), 1, time.Second)
 		f.sendDispatch(1)
 		f.host.Emit(f.now, f.jobs[1], []byte("a"), core.Tokens{})
 		if test.before != nil {
@@ -82,7 +82,7 @@ func TestCancellationIsBilledOnlyAfterDeliveredContent(t *testing.T) {
 }
 
 func TestMetadataIsNoContent(t *testing.T) {
-	f := newFixture(core.DefaultLimits(), 1, 0)
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
 	f.sendDispatch(1)
 	f.host.EmitMetadata(f.now, f.jobs[1], []byte(": keep-alive\n\n"))
 	require.False(t, f.LastChunk.HasContent)
@@ -94,7 +94,7 @@ func TestMetadataIsNoContent(t *testing.T) {
 }
 
 func TestCongestedLinkIsPushedOnlyLengths(t *testing.T) {
-	f, event := newFixture(core.DefaultLimits(), 1, 0), bytes.Repeat([]byte("event."), 1000)
+	f, event := newFixture(core.NewDefaultLimits(), 1, 0), bytes.Repeat([]byte("event."), 1000)
 	f.Session.GetBacklog = func() int { return 1 << 30 }
 	f.sendDispatch(1)
 	for range 100 {
@@ -106,7 +106,7 @@ func TestCongestedLinkIsPushedOnlyLengths(t *testing.T) {
 }
 
 func TestUnfetchedResultsCostOnlyTheirTenant(t *testing.T) {
-	limits := core.DefaultLimits()
+	limits := core.NewDefaultLimits()
 	limits.MaxUnfetchedBytes, limits.ResultCacheBytes = 16<<20, 1<<20
 	f, large := newFixture(limits, 1, 0), bytes.Repeat([]byte("x"), 1<<20)
 	bestEffort := withPriority(protocol.PriorityBestEffort)
@@ -136,7 +136,7 @@ func TestUnfetchedResultsCostOnlyTheirTenant(t *testing.T) {
 }
 
 func TestResultStaysUntilItsLastReaderEnds(t *testing.T) {
-	limits := core.DefaultLimits()
+	limits := core.NewDefaultLimits()
 	limits.ResultCacheBytes = 0
 	f, large := newFixture(limits, 1, 0), bytes.Repeat([]byte("abc"), 100_000)
 	require.EqualValues(t, len(large), f.runJob(1, large).OutputBytes)
@@ -149,7 +149,7 @@ func TestResultStaysUntilItsLastReaderEnds(t *testing.T) {
 }
 
 func TestReaderOfAClosedSessionSoonStopsDelayingAShutdown(t *testing.T) {
-	f := newFixture(core.DefaultLimits(), 1, 0)
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
 	readOnce := func(session *core.Session, isFirst bool) {
 		f.host.HandleRead(f.now, session, &protocol.Read{Worker: f.worker.Incarnation, Ticket: 1, IsFirst: isFirst})
 	}
@@ -170,7 +170,7 @@ func TestReaderOfAClosedSessionSoonStopsDelayingAShutdown(t *testing.T) {
 
 func TestOrphanIsCancelledOnlyIfKeylessAndWithoutAGateway(t *testing.T) {
 	for _, test := range []struct{ isKeyless, isClosed bool }{{true, true}, {true, false}, {false, true}} {
-		f, guard := newFixture(core.DefaultLimits(), 1, 0), workertest.NewReplies()
+		f, guard := newFixture(core.NewDefaultLimits(), 1, 0), workertest.NewReplies()
 		f.sendDispatch(1, func(d *protocol.Dispatch) { d.IsKeyless = test.isKeyless })
 		if test.isClosed {
 			f.Session.Close()
@@ -182,11 +182,11 @@ func TestOrphanIsCancelledOnlyIfKeylessAndWithoutAGateway(t *testing.T) {
 }
 
 func TestUnfetchedResultsMoveToAnotherHost(t *testing.T) {
-	f, large := newFixture(core.DefaultLimits(), 1, 0), bytes.Repeat([]byte("abc"), 100_000)
+	f, large := newFixture(core.NewDefaultLimits(), 1, 0), bytes.Repeat([]byte("abc"), 100_000)
 	f.runJob(1, large)
 	f.runJob(2, []byte("fetched"))
 	f.acknowledgeFetch(2)
-	restarted := newFixture(core.DefaultLimits(), 1, 0)
+	restarted := newFixture(core.NewDefaultLimits(), 1, 0)
 	for _, saved := range f.host.ListUnfetchedResults() {
 		restarted.host.RestoreResult(&saved)
 	}
@@ -197,7 +197,7 @@ func TestUnfetchedResultsMoveToAnotherHost(t *testing.T) {
 }
 
 func TestOutcomeGoesToTheGuardOnlyOnRequestAndAfterItsResponse(t *testing.T) {
-	f, guard := newFixture(core.DefaultLimits(), 8, 0), workertest.NewReplies()
+	f, guard := newFixture(core.NewDefaultLimits(), 8, 0), workertest.NewReplies()
 	f.host.GuardSession = guard.Session
 	withReport := func(d *protocol.Dispatch) { d.ReportsOutcome = true }
 	f.sendDispatch(1)

@@ -32,8 +32,8 @@ type Limits struct {
 	MaxQueuedBytes int
 }
 
-// DefaultLimits returns the limits of a worker process without flags.
-func DefaultLimits() Limits {
+// NewDefaultLimits returns the limits of a worker process without flags.
+func NewDefaultLimits() Limits {
 	return Limits{
 		ResultRetention:   10 * time.Minute,
 		MaxUnfetchedBytes: 2 << 30,

@@ -10,9 +10,9 @@ import (
 // first overdue token of any shard's job, and then rejects the assignments that allow it. A wrong rejection
 // costs one commit. The constants are measured in journal/slot-shares-and-worker-health.md.
 const (
-	// minTokenSampleCount completions precede the first verdict, and the means cover about sampleWindow.
+	// minTokenSampleCount completions precede the first stall check, and the means cover about maxSampleCount.
 	minTokenSampleCount = 8
-	sampleWindow        = 64
+	maxSampleCount      = 64
 	// A token is overdue at 1 + max(minExcess, excessFactor × tokenTimes.excess) times its usual time.
 	minExcess    = 0.5
 	excessFactor = 10
@@ -43,7 +43,7 @@ func (t *tokenTimes) train(promptTokens, tokenCount uint32, firstToken, executio
 		return
 	}
 	first, total := float32(firstToken.Seconds()), float32(execution.Seconds())
-	t.sampleCount = min(t.sampleCount+1, sampleWindow)
+	t.sampleCount = min(t.sampleCount+1, maxSampleCount)
 	gain := 1 / float32(t.sampleCount)
 	if t.sampleCount > 1 {
 		ratio := max(first/t.predict(promptTokens, 1), total/t.predict(promptTokens, tokenCount))

@@ -14,7 +14,7 @@ func withRejectEarly(d *protocol.Dispatch) { d.Assignment.RejectEarly = true }
 
 // newTrainedFixture has completed jobs 1 to 20, each with a first token after 10 ms and ten more 4 ms apart.
 func newTrainedFixture() *fixture {
-	f := newFixture(core.DefaultLimits(), 8, 0)
+	f := newFixture(core.NewDefaultLimits(), 8, 0)
 	f.tokenCounts = map[uint64]uint32{}
 	for id := uint64(1); id <= 20; id++ {
 		f.sendDispatch(id)

@@ -20,7 +20,7 @@ func TestRandomHistories(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		hasSequences := seed >= 200
 		slots := 1 + random.IntN(4)
-		limits := core.DefaultLimits()
+		limits := core.NewDefaultLimits()
 		limits.ResultRetention = 20 * time.Millisecond
 		f := newFixture(limits, uint32(slots), time.Duration(random.IntN(3)-1))
 		drawDuration := func(milliseconds int) time.Duration {

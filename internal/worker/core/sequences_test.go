@@ -14,7 +14,7 @@ func withSequences(count uint32) option {
 }
 
 func TestJobTakesOneSlotForEachSequence(t *testing.T) {
-	f := newFixture(core.DefaultLimits(), 4, 0)
+	f := newFixture(core.NewDefaultLimits(), 4, 0)
 	f.sendDispatch(1, withSequences(3))
 	f.sendDispatch(2, withSequences(100))
 	f.sendDispatch(3)
@@ -30,7 +30,7 @@ func TestJobTakesOneSlotForEachSequence(t *testing.T) {
 }
 
 func TestJobPreemptsOnlyForItsMissingSlots(t *testing.T) {
-	f := newFixture(core.DefaultLimits(), 6, 0)
+	f := newFixture(core.NewDefaultLimits(), 6, 0)
 	for index, count := range []uint32{1, 1, 2, 1} {
 		f.sendDispatch(uint64(index+1), withPriority(protocol.PriorityBestEffort), withSequences(count))
 	}

@@ -21,11 +21,11 @@ type jobDurations struct {
 }
 
 func (d *jobDurations) train(maxTokens uint32, execution time.Duration) {
-	d.sampleCount = min(d.sampleCount+1, sampleWindow)
+	d.sampleCount = min(d.sampleCount+1, maxSampleCount)
 	d.mean += (execution - d.mean) / time.Duration(d.sampleCount)
 	if maxTokens != 0 {
-		d.seconds += (float32(execution.Seconds()) - d.seconds) / sampleWindow
-		d.maxTokens += (float32(maxTokens) - d.maxTokens) / sampleWindow
+		d.seconds += (float32(execution.Seconds()) - d.seconds) / maxSampleCount
+		d.maxTokens += (float32(maxTokens) - d.maxTokens) / maxSampleCount
 	}
 }
 

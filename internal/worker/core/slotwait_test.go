@@ -29,7 +29,7 @@ func TestJobThatExpectsNoSlotInTimeIsRejectedOnArrival(t *testing.T) {
 		"it is long, and can be preempted": {[]option{withMaxTokens(100), bestEffort}, []option{withPreemption(time.Millisecond)}, 0, false},
 		"it is long, and not preempted":    {[]option{withMaxTokens(100), bestEffort}, nil, 0, true},
 	} {
-		f := newFixture(core.DefaultLimits(), 1, 0)
+		f := newFixture(core.NewDefaultLimits(), 1, 0)
 		f.sendDispatch(1, withMaxTokens(10))
 		f.now = f.now.Add(50 * time.Millisecond)
 		f.host.Complete(f.now, f.jobs[1], core.Completion{})

@@ -50,8 +50,8 @@ type Config struct {
 	Seed            uint64
 }
 
-// DefaultConfig returns a mildly irregular simulator.
-func DefaultConfig() Config {
+// NewDefaultConfig returns a mildly irregular simulator.
+func NewDefaultConfig() Config {
 	return Config{ServiceTime: 50 * time.Millisecond, PrefillShare: 0.1, NoiseSigma: 0.1,
 		TailProbability: 0.005, TailShape: 2, TailMax: 2.5, WorkerSpread: 0.05, PhaseSpread: 0.05,
 		Drift: 0.03, DriftPeriod: time.Minute, Contention: 0.05, ChunkInterval: 5 * time.Millisecond,

@@ -40,7 +40,7 @@ type fixture struct {
 
 func newFixture(config Config, cancelDelay time.Duration) *fixture {
 	f := &fixture{Replies: workertest.NewReplies()}
-	f.Simulator = New(config, workertest.NewHost(core.DefaultLimits()), &f.Records)
+	f.Simulator = New(config, workertest.NewHost(core.NewDefaultLimits()), &f.Records)
 	f.worker = f.AddWorker(protocol.Registration{Name: "w", Model: `s"im`, Slots: 2, CancelDelay: cancelDelay})
 	return f
 }
@@ -196,7 +196,7 @@ func TestParseFault(t *testing.T) {
 }
 
 func TestDefaultDistribution(t *testing.T) {
-	config := DefaultConfig()
+	config := NewDefaultConfig()
 	require.NoError(t, config.Validate())
 	var durations, skews []float64
 	for index := range 200 {
@@ -237,8 +237,8 @@ func (discardSender) Send(protocol.Frame, codec.Codable) {}
 
 // BenchmarkRequest measures the state machine, the simulator and the result cache for 64 workers with 8 busy slots each.
 func BenchmarkRequest(b *testing.B) {
-	host, session := workertest.NewHost(core.DefaultLimits()), core.NewSession(discardSender{})
-	simulator := New(DefaultConfig(), host, nil)
+	host, session := workertest.NewHost(core.NewDefaultLimits()), core.NewSession(discardSender{})
+	simulator := New(NewDefaultConfig(), host, nil)
 	for index := range 64 {
 		simulator.AddWorker(protocol.Registration{Name: fmt.Sprint("w-", index), Model: "sim", Slots: 16})
 	}

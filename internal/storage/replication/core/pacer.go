@@ -18,8 +18,8 @@ const catchUpBytes = maxAppendBytes
 // than the proposals, and adds at most catchUpBytes to that link's queue.
 type appendPacer struct {
 	queue []*pb.Message // consecutive appends
-	// debt is the bytes sent in this round trip, less those proposed.
-	debt int
+	// excessBytes is the bytes sent in this round trip, less those proposed.
+	excessBytes int
 	// The round trip ends when the follower acknowledges roundTripIndex. It is zero until an entry is sent.
 	roundTripIndex uint64
 	roundTripStart time.Duration
@@ -50,7 +50,7 @@ func (n *Node) queueAppend(m *pb.Message) {
 
 func (n *Node) sendAppends(p *peer) {
 	pacer := &p.pacer
-	for len(pacer.queue) > 0 && pacer.debt < catchUpBytes && !n.isResigning {
+	for len(pacer.queue) > 0 && pacer.excessBytes < catchUpBytes && !n.isResigning {
 		m := pacer.queue[0]
 		pacer.queue[0] = nil
 		if len(pacer.queue) == 1 {
@@ -61,7 +61,7 @@ func (n *Node) sendAppends(p *peer) {
 		if len(m.GetEntries()) > 0 && (pacer.roundTripIndex == 0 || getEndIndex(m) < pacer.roundTripIndex) {
 			pacer.roundTripIndex, pacer.roundTripStart = getEndIndex(m), n.now
 		}
-		pacer.debt += countBytes(m.GetEntries())
+		pacer.excessBytes += countBytes(m.GetEntries())
 		n.sendRaftMessage(m)
 	}
 }
@@ -70,7 +70,7 @@ func (n *Node) sendAppends(p *peer) {
 // beyond one proposal.
 func (n *Node) creditProposal(byteCount int) {
 	for _, p := range n.peers {
-		p.pacer.debt = max(p.pacer.debt, 0) - byteCount
+		p.pacer.excessBytes = max(p.pacer.excessBytes, 0) - byteCount
 		n.sendAppends(p)
 	}
 }
@@ -79,7 +79,7 @@ func (n *Node) creditProposal(byteCount int) {
 func (n *Node) creditResponse(p *peer, m *message) {
 	isAcknowledged := pb.MessageType(m.raftType) == pb.MsgAppResp && !m.reject && m.index >= p.pacer.roundTripIndex
 	if isAcknowledged || n.now-p.pacer.roundTripStart > n.config.MaxSilence/2 {
-		p.pacer.debt, p.pacer.roundTripIndex, p.pacer.roundTripStart = 0, 0, n.now
+		p.pacer.excessBytes, p.pacer.roundTripIndex, p.pacer.roundTripStart = 0, 0, n.now
 		n.sendAppends(p)
 	}
 }

@@ -75,7 +75,7 @@ func (n *Node) beginRecovery(cause wal.RecoveryCause, seenSequence uint64) {
 	n.fenceIndex = 0
 	n.recoveredSequence = 0
 	n.baseSequence = max(n.writes.sequence, seenSequence) + recoverySequenceGap
-	n.writes.sequence, n.writes.held, n.writes.acknowledgement = n.baseSequence, nil, heldMessage{}
+	n.writes.sequence, n.writes.deferred, n.writes.acknowledgement = n.baseSequence, nil, deferredMessage{}
 	n.config.Logger.Warn("replica neither votes nor answers until it has caught up", "cause", n.recovery.String())
 	n.restartRaft()
 	n.writeBatch(wal.Batch{})
@@ -187,13 +187,13 @@ func (n *Node) admitIfFenced(p *peer) {
 	if !n.isLeader() || !p.waiting || !n.isLive(p) || p.fencedAttempt != p.attempt || p.fence.term != n.term {
 		return
 	}
-	voters, holderCount := n.membership.Voters, 0
+	voters, fencedCount := n.membership.Voters, 0
 	for _, id := range voters {
 		if id != p.ID && n.getMatch(id) >= p.fence.index {
-			holderCount++
+			fencedCount++
 		}
 	}
-	if holderCount > len(voters)-getQuorum(len(voters)) {
+	if fencedCount > len(voters)-getQuorum(len(voters)) {
 		n.send(p.ID, message{kind: kindAdmit, attempt: p.attempt.baseSequence, term: n.term, index: p.fence.index,
 			reject: n.isSupersededPeer(p)})
 	}

@@ -14,8 +14,8 @@ import (
 const (
 	// commitFlushDelay is how long a new commit index waits for entries to share a write with.
 	commitFlushDelay = 20 * time.Millisecond
-	// maxHeldMessages bounds the messages to peers that wait for a stalled disk.
-	maxHeldMessages = 2 * maxInflightMessages
+	// maxDeferredMessages bounds the messages to peers that wait for a stalled disk.
+	maxDeferredMessages = 2 * maxInflightMessages
 )
 
 // storage is the log in memory. It includes entries that are not yet durable.
@@ -47,15 +47,15 @@ func convertToRaftSnapshot(info wal.SnapshotInfo) *pb.Snapshot {
 	}
 }
 
-// heldMessage waits until the batch with sequence is durable.
-type heldMessage struct {
+// deferredMessage waits until the batch with sequence is durable.
+type deferredMessage struct {
 	sequence uint64
 	message  *pb.Message
 }
 
 type writeState struct {
 	sequence, durableSequence uint64
-	held                      []heldMessage
+	deferred                  []deferredMessage
 	flushAt                   time.Duration // when to write a commit index that no batch has carried
 
 	// One write at a time is timed, for the average latency.
@@ -64,7 +64,7 @@ type writeState struct {
 	latency       time.Duration
 
 	// The last acknowledgement, to suppress repeats of it.
-	acknowledgement heldMessage
+	acknowledgement deferredMessage
 	acknowledgedAt  time.Duration
 }
 
@@ -127,7 +127,7 @@ func (n *Node) isRepeatedAcknowledgement(m *pb.Message) bool {
 	if recent && m.GetTo() == last.GetTo() && m.GetTerm() == last.GetTerm() && m.GetIndex() == last.GetIndex() {
 		return true
 	}
-	w.acknowledgement, w.acknowledgedAt = heldMessage{sequence: w.sequence, message: m}, n.now
+	w.acknowledgement, w.acknowledgedAt = deferredMessage{sequence: w.sequence, message: m}, n.now
 	return false
 }
 
@@ -154,8 +154,8 @@ func (n *Node) writeBatch(batch wal.Batch) {
 func (n *Node) releaseWhenDurable(m *pb.Message) {
 	if !n.writes.isPending() {
 		n.releaseMessage(m)
-	} else if len(n.writes.held) < maxHeldMessages || m.GetTo() == n.config.Self {
-		n.writes.held = append(n.writes.held, heldMessage{sequence: n.writes.sequence, message: m})
+	} else if len(n.writes.deferred) < maxDeferredMessages || m.GetTo() == n.config.Self {
+		n.writes.deferred = append(n.writes.deferred, deferredMessage{sequence: n.writes.sequence, message: m})
 	}
 }
 
@@ -178,13 +178,13 @@ func (n *Node) CompleteWrite(now time.Duration, sequence uint64) {
 	w.durableSequence = sequence
 	n.completeRecoveryIfCaughtUp()
 	count := 0
-	for ; count < len(w.held) && w.held[count].sequence <= sequence; count++ {
-		if count+1 == len(w.held) || w.held[count+1].sequence > sequence ||
-			!isSuperseded(w.held[count].message, w.held[count+1].message) {
-			n.releaseMessage(w.held[count].message)
+	for ; count < len(w.deferred) && w.deferred[count].sequence <= sequence; count++ {
+		if count+1 == len(w.deferred) || w.deferred[count+1].sequence > sequence ||
+			!isSuperseded(w.deferred[count].message, w.deferred[count+1].message) {
+			n.releaseMessage(w.deferred[count].message)
 		}
 	}
-	w.held = slices.Delete(w.held, 0, count)
+	w.deferred = slices.Delete(w.deferred, 0, count)
 	if n.isWaiting() {
 		n.deadline = now
 	}

@@ -74,7 +74,7 @@ type Archive struct {
 }
 
 // Open opens or creates the archive in directory. Damaged content is not an error
-// of Open: Generation is then 0, and other calls return ErrDamaged until Import.
+// of Open: GetGeneration then returns 0, and other calls return ErrDamaged until Import.
 func Open(directory string, logger *slog.Logger) (*Archive, error) {
 	archive, err := openInEnvironment(directory, environment{vfs.Default, mapFile, dropCache, logger})
 	if err != nil {

@@ -139,8 +139,8 @@ func mapFile(file vfs.File, length int) ([]byte, func() error, error) {
 
 func (r *run) close() error { return errors.Join(r.unmap(), r.file.Close()) }
 
-// probe is one key of a Lookup that no later run or generation has.
-type probe struct {
+// pendingKey is one key of a Lookup that no later run or generation has.
+type pendingKey struct {
 	keyHash
 	index int
 	// line is the offset of its line in the run being searched, and firstWord that line's start.
@@ -152,7 +152,7 @@ type lookupBatch struct {
 	keys     []protocol.RequestKey
 	embedded []protocol.Window
 	entries  []requestid.Entry
-	probes   []probe
+	pending  []pendingKey
 	bucket   []byte
 }
 
@@ -160,16 +160,16 @@ type lookupBatch struct {
 func (r *run) lookup(batch *lookupBatch) error {
 	const skipped = ^uint64(0)
 	// No branch of this loop depends on a load from r.lines, so the cache misses overlap.
-	for position := range batch.probes {
-		next := &batch.probes[position]
+	for position := range batch.pending {
+		next := &batch.pending[position]
 		next.line = skipped
 		if batch.embedded[next.index] <= r.lastEmbedded {
 			next.line = next.getBucket(r.bucketCount) * lineBytes
 			next.firstWord = binary.LittleEndian.Uint64(r.lines[next.line:])
 		}
 	}
-	for position := range batch.probes {
-		next := &batch.probes[position]
+	for position := range batch.pending {
+		next := &batch.pending[position]
 		if next.line == skipped {
 			continue
 		}

@@ -32,8 +32,8 @@ const (
 	// mergeReserveBytes is the free disk space that a merge leaves for the log.
 	mergeReserveBytes  = 1 << 30
 	diskFullRetryDelay = 500 * time.Millisecond
-	// probeBatchSize keeps the lines that a lookup has loaded in the CPU's cache.
-	probeBatchSize = 256
+	// lookupBatchSize keeps the lines that a lookup has loaded in the CPU's cache.
+	lookupBatchSize = 256
 )
 
 // environment is what a store needs from its archive.
@@ -162,10 +162,10 @@ func (s *store) lookup(batch *lookupBatch) (err error) {
 			err = fmt.Errorf("cannot read a mapped filter: %w", fault)
 		}
 	}()
-	for first := 0; first < len(batch.keys) && len(s.runs) > 0; first += probeBatchSize {
-		batch.probes = batch.probes[:0]
-		for index := first; index < min(first+probeBatchSize, len(batch.keys)); index++ {
-			batch.probes = append(batch.probes, probe{keyHash: hashKey(batch.keys[index][:], s.seed), index: index})
+	for first := 0; first < len(batch.keys) && len(s.runs) > 0; first += lookupBatchSize {
+		batch.pending = batch.pending[:0]
+		for index := first; index < min(first+lookupBatchSize, len(batch.keys)); index++ {
+			batch.pending = append(batch.pending, pendingKey{keyHash: hashKey(batch.keys[index][:], s.seed), index: index})
 		}
 		for _, searched := range slices.Backward(s.runs) {
 			if err := searched.lookup(batch); err != nil {

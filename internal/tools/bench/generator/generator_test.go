@@ -156,12 +156,12 @@ func testEveryBehaviorFollowsItsTicketToTheOutcome(t *testing.T) {
 	}}, time.Minute, startGateway(t, mock), startGateway(t, mock))
 
 	expectedStatuses := map[history.Kind][]uint16{
-		history.KindSubmit:        {200, 202},
-		history.KindLookup:        {200},
-		history.KindCancel:        {200},
-		history.KindConflict:      {422},
-		history.KindForeignLookup: {404},
-		history.KindForeignCancel: {404},
+		history.KindSubmit:            {200, 202},
+		history.KindLookup:            {200},
+		history.KindCancel:            {200},
+		history.KindConflict:          {422},
+		history.KindCrossTenantLookup: {404},
+		history.KindCrossTenantCancel: {404},
 	}
 	kinds := make(map[history.Kind]bool)
 	numbers := make(map[uint64]bool)
@@ -176,7 +176,7 @@ func testEveryBehaviorFollowsItsTicketToTheOutcome(t *testing.T) {
 				require.Equal(t, attempt.Has(history.FlagStream), attempt.FirstToken > 0)
 			}
 		}
-		if attempts[0].Kind < history.KindForeignLookup {
+		if attempts[0].Kind < history.KindCrossTenantLookup {
 			submittedCount++
 			require.True(t, completed)
 		}

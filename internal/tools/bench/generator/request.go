@@ -30,7 +30,7 @@ func (g *generator) encodeRequest(e *exchange) []byte {
 	switch kind {
 	case history.KindSubmit, history.KindConflict:
 		b = append(b, "POST /v1/chat/completions"...)
-	case history.KindLookup, history.KindForeignLookup:
+	case history.KindLookup, history.KindCrossTenantLookup:
 		b = appendUUID(append(b, "GET /v1/requests/"...), call.id)
 	default:
 		b = appendUUID(append(b, "DELETE /v1/requests/"...), call.id)

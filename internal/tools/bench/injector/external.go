@@ -30,7 +30,7 @@ func (p ExternalProcesses) findProcessID(name string) (int, error) {
 	if index < 0 || index+1 == len(argv) {
 		return 0, nil
 	}
-	return pidfile.FindHolder(argv[index+1])
+	return pidfile.FindOwner(argv[index+1])
 }
 
 // IsNodeRunning reports whether the node runs on this machine.

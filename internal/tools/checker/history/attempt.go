@@ -14,9 +14,9 @@ const (
 	KindCancel
 	// KindConflict sends another body under the ID of a completed request.
 	KindConflict
-	// KindForeignLookup and KindForeignCancel name a request ID that only another tenant used.
-	KindForeignLookup
-	KindForeignCancel
+	// KindCrossTenantLookup and KindCrossTenantCancel name a request ID that only another tenant used.
+	KindCrossTenantLookup
+	KindCrossTenantCancel
 	kindEndOfFile Kind = 0xff
 )
 

@@ -33,8 +33,8 @@ type HostedExecution struct {
 	Execution
 	Worker string
 	Slots  int
-	// Foreign marks a request that is not this run's. It has no Key but occupies a slot.
-	Foreign bool
+	// IsOfAnotherRun marks a request that is not this run's. It has no Key but occupies a slot.
+	IsOfAnotherRun bool
 }
 
 // ReadExecutions pairs the start and end records of an execution log and calls visit for each
@@ -66,7 +66,7 @@ func ReadExecutions(source io.Reader, run RunID, visit func(*HostedExecution)) (
 			execution = &HostedExecution{Worker: record.worker, Slots: record.slots, Execution: Execution{Start: record.time}}
 			var own bool
 			execution.Key, own = run.ParseUser(record.user)
-			execution.Foreign = !own
+			execution.IsOfAnotherRun = !own
 			open[key] = execution
 		case record.event == "end" && execution != nil:
 			delete(open, key)

@@ -92,10 +92,10 @@ func TestReadExecutionsRecoversFromATornRecord(t *testing.T) {
 	assert.Equal(t, 1, tornCount)
 	assert.Equal(t, []HostedExecution{
 		{
-			Worker:    "w",
-			Slots:     2,
-			Foreign:   true,
-			Execution: Execution{Start: 30, End: 40, State: StateCompleted, PromptTokens: 3},
+			Worker:         "w",
+			Slots:          2,
+			IsOfAnotherRun: true,
+			Execution:      Execution{Start: 30, End: 40, State: StateCompleted, PromptTokens: 3},
 		},
 		{Worker: "w", Slots: 2, Execution: Execution{Key: Key{5, 1}, Start: 10}},
 	}, actual)
