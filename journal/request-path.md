@@ -52,8 +52,8 @@ rounds keep a floor of 1 ms. They already cost nothing when idle: below two even
 | That with workers' reports | 30 / 59 | 32 / 69 |
 
 Chosen: 4 ms times the square of the utilization of the process's cores, and at least 1 ms. That gives each setup its best interval without a flag. It replaces the lateness
-of the loop's sleeps, which cannot tell a crowded machine from a slow hypervisor. Steps are 1 ms everywhere, for the p99 on one machine. That costs the guards
-5 µs a request on the slice, and about 13 µs in the comparison with nginx and Redis. `--coalesce-interval 2ms` on the guards takes that back.
+of the loop's sleeps, which cannot tell a crowded machine from a slow hypervisor. Steps stay at 2 ms. Steps of 1 ms gained nothing on the slice, and cost the guards
+5 µs a request there and about 13 µs in the comparison with nginx and Redis. On one machine they may lower the p99 by 20 ms.
 
 ## Workers' reports
 
@@ -67,10 +67,24 @@ needs no recovery. If the commit reaches the gateway first, it waits for the res
 | Slice, second run, where a report also joins a step that is being prepared | 13.6 to 11.0 | 14.1 to 16.9 | 46 / 107 to 49 / 108 | 44 to 57 |
 
 On one machine a process hosts 250 workers, so reports share packets, and they gain. On the slice each is a packet, a third of them at the leader, and the leader's slower
-interface takes the gain back.
+interface takes the gain back. A process therefore reports only with at least 256 open jobs. That rule was not timed.
 
 The worker writes the result before the report. If its machine then fails while the result awaits a retransmission, the request is billed and its response is lost, as for any
 result that no gateway has fetched.
+
+## Open: one machine is slower than `05e2e58`
+
+Three alternated runs of 16 s, with 1 ms steps and workers' reports. The columns are the peak phase.
+
+| | Added | Steal, s | Gateway, worker and guards, CPU µs |
+|---|---|---|---|
+| `05e2e58` | 21 / 42; 24 / 58; 25 / 48 | 2; 3; 2 | 49 to 52, 14, 25 |
+| `97aba56` | 38 / 140 (failed P7); 30 / 91; 35 / 117 | 23; 4; 12 | 57, 17, 28 to 29 |
+| With rounds fixed at 2 ms | 29 / 119 | 3 | 60, 18, 30 |
+| Without workers' reports | 37 / 92 | 5 | 57, 17, 26 |
+
+The cause is not isolated. Deciding, with its wait, takes 3.1 to 3.9 ms a step and is the longest stage since it lost its second core. The released rounds also grew
+past 2 ms with late sleeps, which may explain part of the gateways' CPU time.
 
 ## Worker affinity
 

@@ -13,7 +13,7 @@ import (
 
 const (
 	// DefaultCoalesceInterval is the default of Config.CoalesceInterval.
-	DefaultCoalesceInterval = time.Millisecond
+	DefaultCoalesceInterval = 2 * time.Millisecond
 	// concurrentLookupKeys is the batch size from which the archive lookup overlaps the learner call.
 	concurrentLookupKeys = 128
 )
