@@ -93,7 +93,8 @@ func main() {
 		&o.fault,
 		"fault",
 		"",
-		"kill-leader, pause-leader, slow-leader, kill-follower or wipe-follower, from second 4 to 8 of the measurement; it voids the CPU figures",
+		"kill-leader, pause-leader, slow-leader, kill-follower or wipe-follower, from second 4 to 8 of the measurement; "+
+			"it voids the CPU figures",
 	)
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -134,7 +135,8 @@ func (o *options) validate() error {
 		return fmt.Errorf("--uuid must be 4 or 7, got %d", o.uuidVersion)
 	case o.rate < 1 || o.duration <= 0 || o.flushInterval <= 0 || o.serviceTime <= 0 || o.serviceTime > 10*time.Second:
 		return errors.New("--rate, --duration, --flush and --service-time must be positive, and --service-time at most 10s")
-	case o.fault != "" && (!slices.Contains(faultNames, o.fault) || o.clusterPath != "" || o.duration < 2*faultOffset+faultDuration):
+	case o.fault != "" &&
+		(!slices.Contains(faultNames, o.fault) || o.clusterPath != "" || o.duration < 2*faultOffset+faultDuration):
 		return fmt.Errorf(
 			"--fault must be one of %v, and needs a local cluster and a --duration of at least %s",
 			faultNames,

@@ -15,7 +15,8 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-// The methods in this file are the part of lifecycle.Output for guards, which are real, and workers, which are emulated.
+// The methods in this file are the part of lifecycle.Output for guards, which are real, and
+// workers, which are emulated.
 
 // wheelSize is the count of one-millisecond buckets of running jobs. A longer job stays for several turns.
 const wheelSize = 1024

@@ -185,7 +185,8 @@ func (m *machine) writeChainReport() error {
 			latencies[sample.Phase][sample.Gateway] = append(latencies[sample.Phase][sample.Gateway], sample.AddedMicroseconds)
 		}
 	}
-	report := "phase              requests/s with a contract   added ms p50      p99    p99.9   longest stall   worst gateway's p99\n"
+	report := "phase              requests/s with a contract   added ms p50      p99    p99.9   longest stall   " +
+		"worst gateway's p99\n"
 	for index, phase := range m.scenario.Phases {
 		report += formatChainRow(phase.Name, phase.Duration, latencies[index])
 	}

@@ -45,7 +45,8 @@ func (s server) kill() {
 	}
 }
 
-// allocatePorts returns free loopback ports below the ephemeral range, where no client takes that of a server that is down.
+// allocatePorts returns free loopback ports below the ephemeral range, where no client takes that
+// of a server that is down.
 func allocatePorts(count int) (ports []string, err error) {
 	for port := 10_000 + rand.IntN(20_000); port < 32_768 && len(ports) < count; port++ {
 		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil && listener.Close() == nil {

@@ -35,11 +35,13 @@ const (
 
 // nginxConfig takes the user, the group, the count of workers, the backend's address, and the port with its options.
 // Its limit refuses nothing.
-const nginxConfig = `user %s %s; daemon off; worker_processes %d; worker_rlimit_nofile 16384; pid nginx.pid; error_log stderr;
+const nginxConfig = `user %s %s; daemon off; worker_processes %d; worker_rlimit_nofile 16384;
+pid nginx.pid; error_log stderr;
 events { worker_connections 16384; }
 http {
   access_log off; keepalive_requests 1000000;
-  client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
+  client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi;
+  uwsgi_temp_path uwsgi; scgi_temp_path scgi;
   limit_req_zone $http_authorization zone=tenants:10m rate=1000000r/s;
   upstream backend { server %s; keepalive 4096; keepalive_requests 1000000; }
   server {
@@ -95,7 +97,8 @@ func newHTTP1Client(conn net.Conn, apiKeys []string) func() error {
 	}
 }
 
-// newHTTP2Client uses Go's client, which writes each header and each body separately. Its result is safe for concurrent use.
+// newHTTP2Client uses Go's client, which writes each header and each body separately.
+// Its result is safe for concurrent use.
 func newHTTP2Client(conn net.Conn, apiKeys []string) func() error {
 	transport := &http.Transport{
 		Protocols:   new(http.Protocols),

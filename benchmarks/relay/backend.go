@@ -23,7 +23,8 @@ const (
 	identity  = `"id":"chatcmpl-5f1c0e4ab7d94c1e9b1d6a3c8e27f0aa","created":1799417980,"model":"` + model + `"`
 	usage     = `"usage":{"prompt_tokens":50,"total_tokens":%d,"completion_tokens":%d}`
 	eventHead = `data: {` + identity + `,"object":"chat.completion.chunk","choices":[`
-	unaryBody = `{` + identity + `,"object":"chat.completion","choices":[{"index":0,"message":{"role":"assistant","content":"%s",` +
+	unaryBody = `{` + identity + `,"object":"chat.completion",` +
+		`"choices":[{"index":0,"message":{"role":"assistant","content":"%s",` +
 		`"tool_calls":[]},"logprobs":null,"finish_reason":"length"}],` + usage + `,"prompt_logprobs":null}`
 )
 

@@ -1,4 +1,5 @@
-// Command relay measures the CPU time of a gateway and a worker with --backend, and of two nginx hops, on the same requests.
+// Command relay measures the CPU time of a gateway and a worker with --backend, and of two nginx
+// hops, on the same requests.
 package main
 
 import (

@@ -27,7 +27,8 @@ const nginxConfig = `daemon off; master_process off; worker_rlimit_nofile 16384;
 events { worker_connections 16384; }
 http {
   access_log off; keepalive_requests 1000000; client_max_body_size 8m; client_body_buffer_size 8m;
-  client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
+  client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi;
+  uwsgi_temp_path uwsgi; scgi_temp_path scgi;
   upstream backend { server %s; keepalive 4096; keepalive_requests 1000000; }
   server {
     listen %s reuseport backlog=4096;
@@ -100,7 +101,8 @@ func waitForListener(ctx context.Context, address string) error {
 	})
 }
 
-// startFloorguard runs one guard, one gateway and one worker with default flags, and enough slots that nothing is refused.
+// startFloorguard runs one guard, one gateway and one worker with default flags, and enough slots
+// that nothing is refused.
 func startFloorguard(ctx context.Context, directory, executable, backendURL string, w *workload) (s system, err error) {
 	path := filepath.Join(directory, "tenants.yaml")
 	if err := os.WriteFile(path, fmt.Appendf(nil, "tenants: [{name: %s}]", tenant), 0o600); err != nil {

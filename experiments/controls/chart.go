@@ -44,7 +44,9 @@ func (c *comparison) writeChart(path string) error {
 	for index, entry := range []struct {
 		name      string
 		thumbnail plot.Thumbnailer
-	}{{"guarded", &plotter.Scatter{GlyphStyle: guardedStyle}}, {"unguarded (absent if nothing was measured)", &plotter.Scatter{GlyphStyle: unguardedStyle}},
+	}{{
+		"guarded", &plotter.Scatter{GlyphStyle: guardedStyle},
+	}, {"unguarded (absent if nothing was measured)", &plotter.Scatter{GlyphStyle: unguardedStyle}},
 		{"baseline only", &plotter.Line{LineStyle: baselineStyle}}} {
 		single := legend
 		single.Add(entry.name, entry.thumbnail)
@@ -93,7 +95,9 @@ func (c *comparison) buildPanel(m metric, hasLabels bool) (*plot.Plot, error) {
 		for value := 10; float64(value) < 10*panel.X.Max; value *= 10 {
 			decades = append(decades, plot.Tick{Value: float64(value), Label: strconv.Itoa(value)})
 		}
-		panel.Title.Text, panel.X.Scale, panel.X.Tick.Marker = "Population "+m.name, plot.LogScale{}, decades
+		panel.Title.Text = "Population " + m.name
+		panel.X.Scale = plot.LogScale{}
+		panel.X.Tick.Marker = decades
 		panel.X.Min = math.Pow(10, math.Floor(math.Log10(panel.X.Min)))
 		panel.X.Max = max(panel.X.Max, math.Pow(10, math.Round(math.Log10(panel.X.Max))))
 	} else {

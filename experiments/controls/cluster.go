@@ -125,8 +125,11 @@ func parseWorkerArguments(s *scenario.Scenario) (config simulator.Config, cancel
 	config = simulator.NewDefaultConfig()
 	config.ServiceTime = time.Duration(s.Cluster.ServiceTimeMs * float64(time.Millisecond))
 	flags := flag.NewFlagSet("cluster.arguments.worker", flag.ContinueOnError)
-	for name, value := range map[string]*float64{"worker-spread": &config.WorkerSpread, "phase-spread": &config.PhaseSpread,
-		"prefill-share": &config.PrefillShare, "drift": &config.Drift, "contention": &config.Contention} {
+	floatFlags := map[string]*float64{
+		"worker-spread": &config.WorkerSpread, "phase-spread": &config.PhaseSpread,
+		"prefill-share": &config.PrefillShare, "drift": &config.Drift, "contention": &config.Contention,
+	}
+	for name, value := range floatFlags {
 		flags.Float64Var(value, name, *value, "")
 	}
 	flags.DurationVar(&cancelDelay, "cancel-delay", 0, "")
@@ -227,7 +230,9 @@ func (c *cluster) closeTicket(r *request, outcome *protocol.Outcome) {
 		attempt.Flags |= history.FlagAssured
 	}
 	if outcome.Cause != protocol.CodeNone {
-		attempt.Status, attempt.State, attempt.Code = 503, history.StateFailed, history.ParseCode(outcome.Cause.String())
+		attempt.Status = 503
+		attempt.State = history.StateFailed
+		attempt.Code = history.ParseCode(outcome.Cause.String())
 	} else if now := int64(c.Now); now < c.recorder.run.GetEnd() {
 		c.goodput[c.recorder.run.FindPhase(now)] += c.prefillShare*float64(
 			outcome.PromptTokens,

@@ -172,12 +172,15 @@ func (c *comparison) formatTargets() string {
 		return 100 * (healthy.guarded.goodput[phase]/healthy.unguarded.goodput[phase] - 1)
 	}
 	return fmt.Sprintf(
-		"T7: useful work %.1f%% with a healthy learner, at least %.1f%% with any; each light tenant completes at least %.1f%%.\n"+
-			"T8: population p99 %+.1f%% against the baseline policy; goodput %+.1f%% against no guard, and %+.1f%% under overload.\n",
+		"T7: useful work %.1f%% with a healthy learner, at least %.1f%% with any; "+
+			"each light tenant completes at least %.1f%%.\n"+
+			"T8: population p99 %+.1f%% against the baseline policy; "+
+			"goodput %+.1f%% against no guard, and %+.1f%% under overload.\n",
 		100*healthy.guarded.Phases[overloadPhase].UsefulWork,
 		100*usefulWork,
 		100*lightShare,
-		100*(healthy.guarded.Phases[normalPhase].PopulationLatencyMs.P99/c.baseline.Phases[normalPhase].PopulationLatencyMs.P99-1),
+		100*(healthy.guarded.Phases[normalPhase].PopulationLatencyMs.P99/
+			c.baseline.Phases[normalPhase].PopulationLatencyMs.P99-1),
 		getGoodputChange(normalPhase),
 		getGoodputChange(overloadPhase),
 	)

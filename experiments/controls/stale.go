@@ -19,7 +19,8 @@ type staleCount struct {
 	unsharedCounts map[protocol.Incarnation]uint32
 }
 
-// newStaleGateways is the control in which each gateway admits by itself while its view of the count is below the floor.
+// newStaleGateways is the control in which each gateway admits by itself while its view of the
+// count is below the floor.
 func newStaleGateways(c *cluster) design {
 	counts := make([]staleCount, len(c.catalog.Tenants))
 	return newGuard(c, func(r *request) {
@@ -27,7 +28,8 @@ func newStaleGateways(c *cluster) design {
 		if count.window != c.Now.Window() {
 			*count = staleCount{window: c.Now.Window(), unsharedCounts: map[protocol.Incarnation]uint32{}}
 		}
-		for ; len(count.unshared) > 0 && c.Now.Sub(count.unshared[0].Arrival) >= staleness; count.unshared = count.unshared[1:] {
+		for ; len(count.unshared) > 0 &&
+			c.Now.Sub(count.unshared[0].Arrival) >= staleness; count.unshared = count.unshared[1:] {
 			count.sharedCount++
 			count.unsharedCounts[count.unshared[0].Gateway]--
 		}

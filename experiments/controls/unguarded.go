@@ -29,7 +29,8 @@ func newNoGuard(c *cluster) design {
 
 func (g *noGuard) submit(r *request) {
 	var delay time.Duration
-	switch r.Proposal, delay = g.cluster.learner.propose(r); {
+	r.Proposal, delay = g.cluster.learner.propose(r)
+	switch {
 	case delay == 0:
 		g.followProposal(r)
 	case delay >= decisionTimeout:
@@ -42,7 +43,8 @@ func (g *noGuard) submit(r *request) {
 
 func (g *noGuard) followProposal(r *request) {
 	c, worker := g.cluster, r.Proposal.Workers[0]
-	switch r.Class = r.Proposal.Class; {
+	r.Class = r.Proposal.Class
+	switch {
 	case !r.Proposal.Present:
 		c.refuseRequest(r, history.CodeGuardUnavailable)
 	case !r.Proposal.Admit:

@@ -75,7 +75,11 @@ func measureFrontEnd(name string) error {
 	if err := server.Start(); err != nil {
 		return err
 	}
-	defer func() { _, _, _ = server.Process.Kill(), server.Wait(), file.Close() }()
+	defer func() {
+		_ = server.Process.Kill()
+		_ = server.Wait()
+		_ = file.Close()
+	}()
 	process, err := procfs.NewProc(server.Process.Pid)
 	if err != nil {
 		return err

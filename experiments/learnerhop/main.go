@@ -85,7 +85,8 @@ func compareDesigns() (err error) {
 		}
 	}
 	fmt.Println(
-		"| Rate | Streams | Learners | Rows per batch | Caller CPU | CPU of the learners | Wait p50 | p99 | p99.9 | Answered |\n|---|---|---|---|---|---|---|---|---|---|",
+		"| Rate | Streams | Learners | Rows per batch | Caller CPU | CPU of the learners | Wait p50 | p99 | p99.9 | " +
+			"Answered |\n|---|---|---|---|---|---|---|---|---|---|",
 	)
 	for range *repeatCount {
 		for _, rate := range *rates {
@@ -134,7 +135,8 @@ func measureDesign(directory string, rate, streamCount, learnerCount int) error 
 	return nil
 }
 
-// runWithLearners starts learners until there are learnerCount addresses, calls run, and returns the CPU time of those that it started.
+// runWithLearners starts learners until there are learnerCount addresses, calls run, and returns
+// the CPU time of those that it started.
 func runWithLearners(
 	directory string,
 	learnerCount int,

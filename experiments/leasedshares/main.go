@@ -174,7 +174,8 @@ func simulate(chosen design, w *workload) *result {
 func main() {
 	const seconds = 20
 	fmt.Println(
-		"| Requests/s | Crash | Design | Missed tenant-seconds (requests) | Latency p50 / p99 / p99.9 / max, ms | Packets/s | Lease messages/s | Model CPU, ns a request |",
+		"| Requests/s | Crash | Design | Missed tenant-seconds (requests) | Latency p50 / p99 / p99.9 / max, " +
+			"ms | Packets/s | Lease messages/s | Model CPU, ns a request |",
 	)
 	for _, rate := range []int{22_500, 180_000} {
 		for _, hasCrash := range []bool{false, true} {

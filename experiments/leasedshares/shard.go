@@ -55,7 +55,9 @@ func (s *shard) leaseWindow(window int) {
 		next := s.getState(windowKey{tenant, window})
 		for gateway, demand := range previous.demand {
 			if count := floor * leasedPercent / 100 * demand / max(previous.offered, 1); count > 0 {
-				next.free, next.leased[gateway], next.leasedSum = next.free-count, count, next.leasedSum+count
+				next.free -= count
+				next.leased[gateway] = count
+				next.leasedSum += count
 				s.send(message{kind: kindGrant, gateway: gateway, windowKey: windowKey{tenant, window}, tokenCount: count})
 			}
 		}
@@ -65,7 +67,9 @@ func (s *shard) leaseWindow(window int) {
 // reclaimTokens frees up to count of a gateway's tokens; after a fence it has none.
 func (f *floorState) reclaimTokens(gateway, count int) {
 	count = min(count, f.leased[gateway])
-	f.free, f.leased[gateway], f.leasedSum = f.free+count, f.leased[gateway]-count, f.leasedSum-count
+	f.free += count
+	f.leased[gateway] -= count
+	f.leasedSum -= count
 }
 
 func (s *shard) handleMessage(now int, m message) {
@@ -110,7 +114,8 @@ func (s *shard) serveWaiting(now int, state *floorState) {
 	for gateway := 0; isRecallOver && s.design == designFenced && state.leasedSum > 0; gateway++ {
 		state.reclaimTokens(gateway, state.leased[gateway])
 	}
-	for ; len(state.waiting) > 0 && (state.free > 0 || state.leasedSum == 0 || isRecallOver); state.waiting = state.waiting[1:] {
+	for ; len(state.waiting) > 0 &&
+		(state.free > 0 || state.leasedSum == 0 || isRecallOver); state.waiting = state.waiting[1:] {
 		if state.free > 0 {
 			s.admit(state, state.waiting[0])
 		} else {

@@ -320,7 +320,9 @@ func (s *store) writeTable(path string, target *partition, generations []generat
 		}
 		encoder := codec.NewEncoder(value[:0])
 		entry.CodeValue(&encoder)
-		previous, key, value = entry, append(key[:4], entry.Key[:]...), encoder.GetBuffer()
+		previous = entry
+		key = append(key[:4], entry.Key[:]...)
+		value = encoder.GetBuffer()
 		err = writer.Set(key, value)
 	}
 	return errors.Join(err, writer.Close())

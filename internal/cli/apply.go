@@ -29,7 +29,8 @@ capacity is refused. Nothing is deleted without --prune.
       contracts:
         - {model: sim, floor_rps: 200, deadline_ms: 300}
     - name: hobby`,
-		Example: "  floorguard apply -f tenants.yaml --dry-run\n  floorguard apply -f tenants.yaml --cluster cluster.json --prune",
+		Example: "  floorguard apply -f tenants.yaml --dry-run\n" +
+			"  floorguard apply -f tenants.yaml --cluster cluster.json --prune",
 		GroupID: groupOperator,
 	}
 	var request admin.ApplyRequest

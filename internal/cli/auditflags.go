@@ -27,7 +27,8 @@ type historyFlags struct {
 func addHistoryFlags(command *cobra.Command) *historyFlags {
 	flags := &historyFlags{command: command, cluster: addClusterFlags(command)}
 	command.Flags().
-		StringArrayVar(&flags.dataDirectories, "data-dir", nil, "read a guard's data `directory` instead of a cluster (repeatable)")
+		StringArrayVar(&flags.dataDirectories, "data-dir", nil,
+			"read a guard's data `directory` instead of a cluster (repeatable)")
 	command.Flags().StringArrayVar(&flags.archives, "archive", nil, "also read an archive `directory` (repeatable)")
 	command.Flags().BoolVar(&flags.quiet, "quiet", false, "print no progress")
 	return flags
@@ -87,7 +88,9 @@ func (v timeValue) String() string {
 }
 
 func (v timeValue) Set(text string) error {
-	for _, layout := range []string{time.RFC3339Nano, "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateTime, time.DateOnly, "2006-01"} {
+	for _, layout := range []string{
+		time.RFC3339Nano, "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateTime, time.DateOnly, "2006-01",
+	} {
 		if parsed, err := time.Parse(layout, text); err == nil {
 			*v.Time = parsed.UTC()
 			return nil

@@ -29,7 +29,8 @@ func (f *benchFlags) addScenarioFlags(command *cobra.Command) {
 	command.Flags().
 		StringVar(&f.scenarioFile, "scenario", "", "scenario `file`, or quickstart for the built-in one (required)")
 	command.Flags().
-		StringVar(&f.traceFile, "trace", "", "CSV or JSON Lines `file`, plain or gzip, for the scenario's groups that use a trace")
+		StringVar(&f.traceFile, "trace", "", "CSV or JSON Lines `file`, plain or gzip, "+
+			"for the scenario's groups that use a trace")
 	command.Flags().StringVar(&f.protocol, "protocol", "", "http1 or http2, instead of the scenario's client.protocol")
 }
 
@@ -39,7 +40,8 @@ func (f *benchFlags) addJSONFlag(command *cobra.Command) {
 
 func (f *benchFlags) addNiceFlag(command *cobra.Command) {
 	command.Flags().
-		IntVar(&f.generatorNice, "generator-nice", 0, "nice value of the generators; -10 keeps them on schedule on a saturated machine, and needs privileges")
+		IntVar(&f.generatorNice, "generator-nice", 0, "nice value of the generators; "+
+			"-10 keeps them on schedule on a saturated machine, and needs privileges")
 }
 
 func (f *benchFlags) loadScenario() (*scenario.Scenario, error) {
@@ -111,7 +113,8 @@ The steps prepare, run, drain and check do the same from several machines.`,
 	flags.addJSONFlag(command)
 	flags.addNiceFlag(command)
 	command.Flags().
-		StringVar(&flags.backendURL, "backend", "", "`URL` of an OpenAI-compatible server to which workers forward, instead of simulating")
+		StringVar(&flags.backendURL, "backend", "", "`URL` of an OpenAI-compatible server to which workers forward, "+
+			"instead of simulating")
 	command.PersistentFlags().StringVar(&flags.clusterFile, "cluster", "", "cluster.json `file` of a running cluster")
 	command.PersistentFlags().StringVar(&flags.outputDirectory, "output", "",
 		"`directory` for the run's files (default for a whole run: a temporary one, deleted if the run passes)")
@@ -155,10 +158,11 @@ func (f *benchFlags) newPrepareCommand() *cobra.Command {
 	var parts bench.Parts
 	var startDelay time.Duration
 	command := &cobra.Command{
-		Use:     "prepare",
-		Short:   "Create a scenario's tenants and keys, and plan a run from several machines",
-		Example: "  floorguard bench prepare --scenario corvane.yaml --cluster cluster.json --output run --parts 4 --start-in 1m",
-		Args:    rejectArguments,
+		Use:   "prepare",
+		Short: "Create a scenario's tenants and keys, and plan a run from several machines",
+		Example: "  floorguard bench prepare --scenario corvane.yaml --cluster cluster.json --output run " +
+			"--parts 4 --start-in 1m",
+		Args: rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			s, err := f.loadScenario()
 			if err != nil {
@@ -174,7 +178,8 @@ func (f *benchFlags) newPrepareCommand() *cobra.Command {
 	f.addScenarioFlags(command)
 	command.Flags().IntVar(&parts.Load, "parts", 1, "number of machines that offer load")
 	command.Flags().
-		IntVar(&parts.FaultsOnly, "fault-parts", 0, "number of further machines that only inject the faults on their own nodes")
+		IntVar(&parts.FaultsOnly, "fault-parts", 0, "number of further machines that only inject the "+
+			"faults on their own nodes")
 	command.Flags().DurationVar(&startDelay, "start-in", time.Minute, "time until the load starts")
 	return command
 }

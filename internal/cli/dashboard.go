@@ -23,7 +23,8 @@ func newDashboardCommand() *cobra.Command {
 
 Every guard also serves the dashboard on its admin address, to a browser that trusts the
 cluster's CA. This command needs no such setup, and moves to another guard when one fails.`,
-		Example: "  floorguard dashboard\n  FLOORGUARD_TOKEN=$READ_ONLY_TOKEN floorguard dashboard --cluster cluster/cluster.json --port 7080",
+		Example: "  floorguard dashboard\n" +
+			"  FLOORGUARD_TOKEN=$READ_ONLY_TOKEN floorguard dashboard --cluster cluster/cluster.json --port 7080",
 		GroupID: groupOperator,
 		Args:    rejectArguments,
 	}

@@ -153,7 +153,9 @@ func printDevSummary(output io.Writer, cluster *devcluster.Cluster, dashboardLin
 		model, _ := json.Marshal(cluster.GetModel()) // A string always encodes.
 		fmt.Fprintf(
 			output,
-			"Send a request as %s:\n\ncurl -i %s/v1/chat/completions -H 'Authorization: Bearer %s' -H 'Content-Type: application/json' -H \"Idempotency-Key: demo-$$-$(date +%%s)\" -d %s\n\n",
+			"Send a request as %s:\n\n"+
+				"curl -i %s/v1/chat/completions -H 'Authorization: Bearer %s' "+
+				"-H 'Content-Type: application/json' -H \"Idempotency-Key: demo-$$-$(date +%%s)\" -d %s\n\n",
 			tenants[0],
 			gateways[0].URL,
 			file.APIKeys[tenants[0]],

@@ -136,14 +136,16 @@ func printInitSummary(output io.Writer, directory string, spec provision.Spec) {
 	peers := quoteForShell(strings.Join(addresses, ","))
 	fmt.Fprintf(
 		output,
-		"Created the cluster. Keep %s (the admin token) and %s (the CA key) private.\n\nStart the nodes, each with its own directory:\n\n",
+		"Created the cluster. Keep %s (the admin token) and %s (the CA key) private.\n\n"+
+			"Start the nodes, each with its own directory:\n\n",
 		formatPath(clusterfile.FileName),
 		formatPath(provision.AuthorityDirectoryName),
 	)
 	for _, member := range spec.Guards {
 		fmt.Fprintf(
 			output,
-			"floorguard guard --credentials %s --data-dir %s --listen %s --admin-listen %s --peers %s --learners LEARNER_HOST:7300\n",
+			"floorguard guard --credentials %s --data-dir %s --listen %s --admin-listen %s --peers %s --learners "+
+				"LEARNER_HOST:7300\n",
 			formatPath(member.Name, provision.CredentialsDirectoryName),
 			formatPath(member.Name, provision.DataDirectoryName),
 			quoteForShell(member.Address),
@@ -152,13 +154,15 @@ func printInitSummary(output io.Writer, directory string, spec provision.Spec) {
 		)
 	}
 	fmt.Fprintf(output, `floorguard learner --credentials %s --listen LEARNER_HOST:7300
-floorguard worker --credentials %s --name worker-1 --listen WORKER_HOST:7200 --guards %s --backend URL --model MODEL --slots N --capacity-rps N
+floorguard worker --credentials %s --name worker-1 --listen WORKER_HOST:7200 --guards %s `+
+		`--backend URL --model MODEL --slots N --capacity-rps N
 floorguard gateway --credentials %s --name gateway-1 --guards %[3]s --listen :443 --tls-cert FILE --tls-key FILE
 
 Then add tenants and keys:
 
 floorguard apply --cluster %[5]s -f tenants.yaml
 floorguard key create --cluster %[5]s TENANT
-`, formatPath("learner", provision.CredentialsDirectoryName), formatPath("worker", provision.CredentialsDirectoryName), peers,
+`, formatPath("learner", provision.CredentialsDirectoryName),
+		formatPath("worker", provision.CredentialsDirectoryName), peers,
 		formatPath("gateway", provision.CredentialsDirectoryName), formatPath(clusterfile.FileName))
 }

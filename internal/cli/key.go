@@ -44,7 +44,8 @@ func (k keyCommands) newCreateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "create",
 		Short: "Create an " + k.noun,
-		Long:  "Create an " + k.noun + " and print it on standard output. It is shown once: the cluster stores only its hash.",
+		Long: "Create an " + k.noun + " and print it on standard output. It is shown once: " +
+			"the cluster stores only its hash.",
 	}
 	var spec admin.KeySpec
 	if k.kind == admin.APIKeys {

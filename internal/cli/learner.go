@@ -24,7 +24,8 @@ It trains online on the outcomes that they send. The cluster keeps its promises 
 --fault makes it misbehave, for tests: mislabel=0.3, promote=0.3, refuse-all, admit-all, hotspot,
 slowest, miscalibrate=0.1, stale=5s, delay=500ms, hang or garbage. Append ",period=2s" to alternate
 2 s of the fault with 2 s of good behaviour.`,
-		Example: "  floorguard learner --credentials learner/credentials --listen :7300 --data-dir /var/lib/floorguard/learner",
+		Example: "  floorguard learner --credentials learner/credentials --listen :7300 --data-dir " +
+			"/var/lib/floorguard/learner",
 	}
 	var config learner.Config
 	flags := command.Flags()

@@ -85,7 +85,8 @@ The admin port defaults to PORT+1. For a guard that is already a member, NAME al
 		Args: cobra.ExactArgs(1),
 	}
 	groups := command.Flags().
-		StringSlice("groups", nil, "`groups` in which it votes: control, shard-N, or none (default: those in which all other guards vote)")
+		StringSlice("groups", nil, "`groups` in which it votes: control, shard-N, or none (default: "+
+			"those in which all other guards vote)")
 	setAdminRun(
 		command,
 		memberAddTimeout,

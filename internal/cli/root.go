@@ -29,7 +29,8 @@ func registerCommand(constructor func() *cobra.Command) {
 	commandConstructors = append(commandConstructors, constructor)
 }
 
-// rejectArguments is cobra.NoArgs, except that a command without subcommands does not call its argument an unknown command.
+// rejectArguments is cobra.NoArgs, except that a command without subcommands does not call its
+// argument an unknown command.
 func rejectArguments(command *cobra.Command, arguments []string) error {
 	if len(arguments) == 0 || command.HasSubCommands() {
 		return cobra.NoArgs(command, arguments)

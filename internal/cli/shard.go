@@ -23,7 +23,8 @@ tenants stay on theirs, and a shard cannot be removed.`,
 		Example: "  floorguard shard add\n  floorguard shard add --replicas guard-4,guard-5,guard-6",
 	}
 	replicas := command.Flags().
-		StringSlice("replicas", nil, "`guards` that host it, the preferred leader first (default: the least loaded, over all zones)")
+		StringSlice("replicas", nil, "`guards` that host it, the preferred leader first (default: "+
+			"the least loaded, over all zones)")
 	setAdminRun(command, time.Minute, func(ctx context.Context, client *admin.Client, _ []string) error {
 		status, err := client.GetStatus(ctx)
 		if err != nil {

@@ -36,7 +36,8 @@ the last known state, marked stale.`,
 	ignoreContracts := command.Flags().Bool("ignore-contracts", false,
 		"with --check, pass despite missed floors and deadlines, as between the steps of a restart")
 	all := command.Flags().
-		Bool("all", false, fmt.Sprintf("list healthy workers, gateways and contracts even if there are more than %d", maxListedRows))
+		Bool("all", false, fmt.Sprintf("list healthy workers, "+
+			"gateways and contracts even if there are more than %d", maxListedRows))
 	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
 		status, err := client.GetStatus(ctx)
 		if err != nil {
@@ -173,7 +174,8 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 	return err
 }
 
-const contractColumns = "CONTRACT,FLOOR/S,RESERVED/S,DEADLINE,OFFERED/S,ASSURED/S,FLOOR_MISSED/MIN,LATE/MIN,MAX_LATENCY,STATE"
+const contractColumns = "CONTRACT,FLOOR/S,RESERVED/S,DEADLINE,OFFERED/S,ASSURED/S,FLOOR_MISSED/MIN," +
+	"LATE/MIN,MAX_LATENCY,STATE"
 
 func listContractCells(contract admin.ContractStatus) []any {
 	counts := []any{"?", "?", "?", "?", "?"}

@@ -10,7 +10,8 @@ func newUsageCommand() *cobra.Command {
 		Short: "Print each tenant's bill, by model and class",
 		Long: `Print the billed requests and tokens of the tickets whose windows start in the range.
 The result is final when none of those tickets is open.`,
-		Example: "  floorguard usage --cluster cluster.json --from 2027-01 --to 2027-02 --csv\n  floorguard usage --data-dir /var/lib/floorguard --tenant acme --json",
+		Example: "  floorguard usage --cluster cluster.json --from 2027-01 --to 2027-02 --csv\n" +
+			"  floorguard usage --data-dir /var/lib/floorguard --tenant acme --json",
 		GroupID: groupRecords,
 		Args:    rejectArguments,
 	}

@@ -72,12 +72,14 @@ var (
 	errLaneFull = newCauseError(
 		protocol.CodeGuardUnavailable,
 		http.StatusServiceUnavailable,
-		"this tenant's requests exceed its memory or read bandwidth on this gateway; retry with the same Idempotency-Key, on any gateway",
+		"this tenant's requests exceed its memory or read bandwidth on this gateway; "+
+			"retry with the same Idempotency-Key, on any gateway",
 	)
 	errEvicted = newCauseError(
 		protocol.CodeGuardUnavailable,
 		http.StatusServiceUnavailable,
-		"this gateway is at its connection limit, and this tenant has the most connections; retry with the same Idempotency-Key, on any gateway",
+		"this gateway is at its connection limit, and this tenant has the most connections; "+
+			"retry with the same Idempotency-Key, on any gateway",
 	)
 
 	errorsByCause = map[protocol.Code]*apiError{

@@ -108,7 +108,8 @@ func (c *Config) validate() error {
 		return errors.New("--tls-cert and --tls-key must be given together")
 	case c.TLSCertificateFile == "" && !c.AllowPlaintext && isTCP && !address.IP.IsLoopback():
 		return fmt.Errorf(
-			"--listen %s is not a loopback address and would carry API keys in plaintext: give --tls-cert and --tls-key, or --allow-plaintext",
+			"--listen %s is not a loopback address and would carry API keys in plaintext: "+
+				"give --tls-cert and --tls-key, or --allow-plaintext",
 			address,
 		)
 	case c.DecisionTimeout <= 0 || c.DecisionTimeout > protocol.MaxAttemptAge:
@@ -129,7 +130,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("invalid --coalesce-interval %s: expected 0 to %s", c.CoalesceInterval, eventloop.MaxInterval)
 	case c.MaxRequestBytes <= 0 || c.MaxRequestBytes > maxBodyBytes:
 		return fmt.Errorf("invalid --max-request-bytes %d: expected 1 to %d", c.MaxRequestBytes, maxBodyBytes)
-	case min(cmp.Or(c.InFloorBytes, defaultTenantBytes), c.BestEffortBytes) < 2*int64(c.MaxRequestBytes+requestOverheadBytes):
+	case min(cmp.Or(c.InFloorBytes, defaultTenantBytes), c.BestEffortBytes) <
+		2*int64(c.MaxRequestBytes+requestOverheadBytes):
 		return fmt.Errorf(
 			"--in-floor-bytes and --best-effort-bytes must each be at least %d, for two requests of --max-request-bytes",
 			2*(c.MaxRequestBytes+requestOverheadBytes),

@@ -125,7 +125,9 @@ func (x *exchange) serveMethod(isAllowed bool, allow string, serve func(*exchang
 		!bytes.EqualFold(scheme, []byte("Bearer")) {
 		return x.requireFreshCatalog(errInvalidKey)
 	}
-	x.Attempt.Tenant, x.Attempt.Key, x.account = key.Tenant, key.ID, x.view.accounts[key.Tenant-1]
+	x.Attempt.Tenant = key.Tenant
+	x.Attempt.Key = key.ID
+	x.account = x.view.accounts[key.Tenant-1]
 	x.conn.SetAccount(&x.account.Account)
 	return serve(x)
 }
@@ -179,8 +181,9 @@ func (x *exchange) readBody() *apiError {
 	return nil
 }
 
-// guessModel returns the model of a request of which only bodyStart was read: the one that bodyStart names, or else that
-// of the tenant's only contract. Otherwise it returns 0, which reports count against each of the tenant's contracts.
+// guessModel returns the model of a request of which only bodyStart was read: the one that bodyStart names, or else
+// that of the tenant's only contract. Otherwise it returns 0, which reports count against each of the tenant's
+// contracts.
 func (x *exchange) guessModel(bodyStart []byte) protocol.ModelID {
 	current := x.view.catalog
 	if model := current.FindModel(gjson.GetBytes(bodyStart, "model").Str); model != nil {
@@ -239,7 +242,9 @@ func (x *exchange) serveInference() *apiError {
 	case model == nil:
 		return x.newModelNotFound(summary.model)
 	}
-	x.Attempt.Model, x.Attempt.Stream, x.Attempt.Size = model.ID, summary.stream, summary.size
+	x.Attempt.Model = model.ID
+	x.Attempt.Stream = summary.stream
+	x.Attempt.Size = summary.size
 	x.Attempt.BodyHash = xxh3.Hash(x.Body) + uint64(x.Endpoint)
 	x.Trace = readTraceContext(header)
 	x.OverBudget = x.inFloor && !x.hasBestEffortRoom()

@@ -7,7 +7,8 @@ import (
 )
 
 // prefetchUpdates starts to load what the handling of a shard's reply reads. The requests were last used
-// milliseconds ago, so each pointer is a cache miss. A pass follows one pointer of every request, and its misses overlap.
+// milliseconds ago, so each pointer is a cache miss.
+// A pass follows one pointer of every request, and its misses overlap.
 func (g *gateway) prefetchUpdates(updates []protocol.Update) {
 	visitRequests := func(visit func(*lifecycle.Request, *protocol.Update)) {
 		for index := range updates {

@@ -18,7 +18,8 @@ var (
 	traceStatePattern  = regexp.MustCompile(`^[\t -~]*$`)
 )
 
-// readTraceContext returns the request's trace headers. It drops a malformed or oversized one, as W3C Trace Context asks.
+// readTraceContext returns the request's trace headers.
+// It drops a malformed or oversized one, as W3C Trace Context asks.
 func readTraceContext(header *fasthttp.RequestHeader) (trace protocol.TraceContext) {
 	parent := header.Peek("Traceparent")
 	if len(parent) == 0 || len(parent) > maxTraceHeaderBytes || !traceParentPattern.Match(parent) {

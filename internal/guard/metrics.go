@@ -114,7 +114,9 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 			host.stageHistograms.Collect(metrics)
 			calls := host.learner.GetStatistics()
 			const help = "Requests for which the learner was due, by result."
-			for result, count := range map[string]uint64{"proposed": calls.Proposed, "timed_out": calls.TimedOut, "malformed": calls.Malformed, "skipped": calls.Skipped} {
+			for result, count := range map[string]uint64{
+				"proposed": calls.Proposed, "timed_out": calls.TimedOut, "malformed": calls.Malformed, "skipped": calls.Skipped,
+			} {
 				w.writeCounter("learner_requests_total", help, count, "group", name, "result", result)
 			}
 		}
@@ -157,8 +159,9 @@ func (n *Node) collectShard(w metricWriter, group string, counts *stats.Summary)
 				buckets[stats.GetUpperBound(bucket).Seconds()] = total
 			}
 		}
-		w <- prometheus.MustNewConstHistogram(newDesc("request_latency_seconds", "Time from arrival to completion, or to a stream's first token.",
-			[]string{"group", group, "class", name}), total, counts.Latency[class].Sum.Seconds(), buckets)
+		description := newDesc("request_latency_seconds", "Time from arrival to completion, or to a stream's first token.",
+			[]string{"group", group, "class", name})
+		w <- prometheus.MustNewConstHistogram(description, total, counts.Latency[class].Sum.Seconds(), buckets)
 	}
 	w.writeCounter("completed_total", "Tickets completed.", counts.Outcomes[protocol.CodeNone], "group", group)
 	for cause := protocol.CodeOverloaded; cause < protocol.CodeCount; cause++ {

@@ -43,7 +43,8 @@ type Config struct {
 	Learners      []string
 	LearnerBudget time.Duration
 	// CoalesceInterval paces the reads from gateways under load, and so the steps; 0 disables pacing. Whatever its size,
-	// a step costs a learner call, a sync on every replica and a packet to each gateway in it (journal/guard-throughput.md).
+	// a step costs a learner call, a sync on every replica and a packet to each gateway in it
+	// (journal/guard-throughput.md).
 	CoalesceInterval time.Duration
 	// MinDiskFreeBytes is the free space below which best-effort traffic is shed.
 	MinDiskFreeBytes uint64
@@ -125,7 +126,10 @@ func runNode(ctx context.Context, config Config, identity *identity, serve func(
 		return errors.Join(err, listener.Close())
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.WithoutCancel(ctx))
-	n.router, n.peers, n.workers, n.control = newRouter(n), newPeerSet(n, identity), newWorkerLinks(n), newControlHost(n)
+	n.router = newRouter(n)
+	n.peers = newPeerSet(n, identity)
+	n.workers = newWorkerLinks(n)
+	n.control = newControlHost(n)
 	n.shards.Store(&map[protocol.ShardID]*shardHost{})
 	defer n.close()
 

@@ -105,7 +105,9 @@ func (c modelCollector) Collect(values chan<- prometheus.Metric) {
 		collected.mutex.Unlock()
 		label := strconv.Itoa(int(id))
 		values <- prometheus.MustNewConstMetric(workersMetric, prometheus.GaugeValue, float64(statistics.WorkerCount), label)
-		values <- prometheus.MustNewConstMetric(samplesMetric, prometheus.CounterValue, float64(statistics.SampleCount), label)
+		values <- prometheus.MustNewConstMetric(
+			samplesMetric, prometheus.CounterValue, float64(statistics.SampleCount), label,
+		)
 		values <- prometheus.MustNewConstMetric(logErrorsMetric, prometheus.GaugeValue, statistics.LogError, label)
 	}
 }

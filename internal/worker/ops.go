@@ -97,7 +97,9 @@ func (a *agent) Collect(metrics chan<- prometheus.Metric) {
 	a.mutex.Unlock()
 
 	addMetric := func(kind prometheus.ValueType, name, help string, value uint64, labels prometheus.Labels) {
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("floorguard_worker_"+name, help, nil, labels), kind, float64(value))
+		metrics <- prometheus.MustNewConstMetric(
+			prometheus.NewDesc("floorguard_worker_"+name, help, nil, labels), kind, float64(value),
+		)
 	}
 	addGauge := func(name, help string, value int) { addMetric(prometheus.GaugeValue, name, help, uint64(value), nil) }
 	addCounter := func(name, help string, value uint64) { addMetric(prometheus.CounterValue, name, help, value, nil) }

@@ -38,7 +38,8 @@ func (a *agent) shutDown(ctx context.Context) {
 	a.waitForGateways(ctx, func(_ protocol.Time, host *core.Host) bool { return host.GetUnfetchedBytes() == 0 })
 }
 
-// leaveEpoch saves the unfetched results for the restart. Their bills may have survived, and no new ticket has their IDs.
+// leaveEpoch saves the unfetched results for the restart.
+// Their bills may have survived, and no new ticket has their IDs.
 func (a *agent) leaveEpoch() error {
 	if a.config.DataDirectory != "" {
 		if err := a.saveResults(); err != nil {

@@ -250,7 +250,8 @@ func (c *checker) checkSlots() {
 	}
 }
 
-// checkWithdrawals checks that a worker gets no ticket from the end of its drain or orderly shutdown until it is restored.
+// checkWithdrawals checks that a worker gets no ticket from the end of its drain or orderly
+// shutdown until it is restored.
 func (c *checker) checkWithdrawals() {
 	for _, f := range c.faults {
 		if worker, isWithdrawn := strings.CutPrefix(f.nodes[0], WithdrawnPrefix); isWithdrawn {

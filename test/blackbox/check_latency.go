@@ -39,7 +39,8 @@ func (a *Attempt) getServiceTime() time.Duration {
 	return a.Prefill + time.Duration(a.OutputTokens)*getTokenTime(a.Model)
 }
 
-// checkDeadlines checks P7 by the client's clock, from before the connection is made. An asynchronous request ends at its logged outcome.
+// checkDeadlines checks P7 by the client's clock, from before the connection is made.
+// An asynchronous request ends at its logged outcome.
 func (c *checker) checkDeadlines() {
 	conforming := c.findConformingTickets()
 	coveredCounts, lateAttempts := map[string]int{}, map[string][]*Attempt{}
@@ -66,7 +67,8 @@ func (c *checker) checkDeadlines() {
 		case c.faults.mayAffect(a.Gateway, a.Sent, end) || c.faults.mayAffect(NodeMajority, a.Sent, end) ||
 			slices.ContainsFunc(t.assignments, func(r *AuditRecord) bool {
 				// A worker that has been down for shortfallBound is no longer failing, so an assignment to it is no excuse.
-				return c.faults.mayAffect(r.Worker, a.Sent, end) && !c.faults.isDownThroughout(r.Worker, r.Time.Add(-shortfallBound), r.Time)
+				return c.faults.mayAffect(r.Worker, a.Sent, end) &&
+					!c.faults.isDownThroughout(r.Worker, r.Time.Add(-shortfallBound), r.Time)
 			}):
 			c.Counts["P7 not covered: on a faulty machine, or no majority"]++
 		default:

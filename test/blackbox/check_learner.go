@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// onsetTime is the start of a learner fault that is measured separately: the guard waits then, before its circuit breaker opens.
+	// onsetTime is the start of a learner fault that is measured separately: the guard waits then,
+	// before its circuit breaker opens.
 	onsetTime = 20 * time.Millisecond
 	// minimumTrialCount is the smallest sample whose median has a 95% confidence interval.
 	minimumTrialCount = 6
@@ -27,13 +28,15 @@ func (e estimate) String() string {
 	return fmt.Sprintf("%+.2f [%+.2f, %+.2f]", e.Median, e.Low, e.High)
 }
 
-// learnerTrials has, for each fault of one kind, the median admission time minus that of the healthy period before the fault.
+// learnerTrials has, for each fault of one kind, the median admission time minus that of the
+// healthy period before the fault.
 type learnerTrials struct {
 	whole, onset   []float64
 	admissionCount int
 }
 
-// measureLearnerTrials returns the trials by kind. Each fault has its own control period, so a drift of the admission time cancels out.
+// measureLearnerTrials returns the trials by kind.
+// Each fault has its own control period, so a drift of the admission time cancels out.
 func (c *checker) measureLearnerTrials() map[string]*learnerTrials {
 	var admissions []*Attempt
 	for i := range c.Attempts {
@@ -79,8 +82,10 @@ func (c *checker) measureLearnerTrials() map[string]*learnerTrials {
 	return trialsByKind
 }
 
-// checkLearnerBudget checks P8 for each kind of learner fault. The estimated delay against a healthy learner must fit the budget.
-// A healthy learner takes part of the budget itself, so the delay against a killed one must not be significantly over it either.
+// checkLearnerBudget checks P8 for each kind of learner fault.
+// The estimated delay against a healthy learner must fit the budget.
+// A healthy learner takes part of the budget itself, so the delay against a killed one must not be
+// significantly over it either.
 func (c *checker) checkLearnerBudget() {
 	trialsByKind := c.measureLearnerTrials()
 	limitMs := (learnerBudget + c.Plan.LearnerTolerance).Seconds() * 1000

@@ -61,7 +61,8 @@ func (c *checker) checkAnswer(a *Attempt) {
 	}
 }
 
-// checkDecisionTime checks that a request is not kept waiting for a decision. The client's clock runs from before the connection is made.
+// checkDecisionTime checks that a request is not kept waiting for a decision.
+// The client's clock runs from before the connection is made.
 func (c *checker) checkDecisionTime(a *Attempt) {
 	bound, elapsed := c.Plan.DecisionTimeout+c.Plan.Tolerance, a.Finished.Sub(a.Sent)
 	if a.Code == "guard_unavailable" && a.Ticket == "" {
@@ -226,7 +227,8 @@ func (c *checker) checkResolution(t *ticket, h *history) {
 			return slices.Contains(f.nodes, a.Gateway) && a.Sent.Before(f.effective) &&
 				(a.Kind == kindNew || a.Kind == kindRetry)
 		})
-		// A retry that has the ticket on another gateway when the bound ends has taken it over. That gateway's faults then count.
+		// A retry that has the ticket on another gateway when the bound ends has taken it over.
+		// That gateway's faults then count.
 		isTakenOver := slices.ContainsFunc(h.attempts, func(a *Attempt) bool {
 			boundEnd := start.Add(resolutionBound)
 			return isSubmission(a) && a.Ticket == t.admit.ID && !slices.Contains(f.nodes, a.Gateway) &&

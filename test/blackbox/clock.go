@@ -8,7 +8,8 @@ import (
 	"time"
 )
 
-// NodeClocks is listed among the nodes of a fault of kind clock-offset=DURATION that steps the wall clocks of a majority of guards.
+// NodeClocks is listed among the nodes of a fault of kind clock-offset=DURATION that steps the wall
+// clocks of a majority of guards.
 const NodeClocks = "clocks"
 
 // The documented rates at which cluster time follows the wall clocks.
@@ -26,7 +27,8 @@ type clockSample struct {
 	offset time.Duration
 }
 
-// clusterClock converts between the witness's time and cluster time. Without a step of a majority's clocks they are equal.
+// clusterClock converts between the witness's time and cluster time.
+// Without a step of a majority's clocks they are equal.
 type clusterClock []clockSample
 
 // getOffsetBounds returns how far the documentation lets the clock faults move cluster time at instant.
@@ -54,8 +56,8 @@ func (l faultList) getOffsetBounds(instant time.Time) (minimum, maximum time.Dur
 	return minimum, maximum
 }
 
-// measureClusterClock takes the offset in each interval from the request that reached a gateway soonest. It is limited to the
-// documented bounds, so a cluster time that leaves them still violates the rules on windows.
+// measureClusterClock takes the offset in each interval from the request that reached a gateway soonest. It is limited
+// to the documented bounds, so a cluster time that leaves them still violates the rules on windows.
 func (c *checker) measureClusterClock() (clock clusterClock) {
 	arrivalTimes, offsets := map[string]time.Time{}, map[time.Time]time.Duration{}
 	for i := range c.Audit {

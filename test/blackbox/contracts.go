@@ -65,8 +65,9 @@ func (l *load) changeContracts(changes *lineWriter, directory string) {
 	}
 }
 
-// getFloorBounds returns the lowest and highest floor that the tenant may have in window. A change can apply to a window that
-// starts after the command did, and must apply to the one that holds the instant contractChangeBound after it succeeded.
+// getFloorBounds returns the lowest and highest floor that the tenant may have in window. A change can apply to a
+// window that starts after the command did, and must apply to the one that holds the instant contractChangeBound after
+// it succeeded.
 func (c *checker) getFloorBounds(tenant string, window int64) (minimum, maximum int) {
 	minimum, maximum = c.tenants[tenant].FloorRPS, c.tenants[tenant].FloorRPS
 	for _, change := range c.ContractChanges {

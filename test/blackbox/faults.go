@@ -42,7 +42,8 @@ type fault struct {
 
 type faultList []*fault
 
-// parseFaults joins events by ID. It rejects a fault without both begin and end, which would exempt an unknown interval.
+// parseFaults joins events by ID.
+// It rejects a fault without both begin and end, which would exempt an unknown interval.
 func parseFaults(events []FaultEvent) (faultList, error) {
 	var faults faultList
 	byID := map[string]*fault{}
@@ -52,7 +53,9 @@ func parseFaults(events []FaultEvent) (faultList, error) {
 			f = &fault{kind: event.Kind, nodes: event.Nodes}
 			byID[event.ID], faults = f, append(faults, f)
 		}
-		field := map[string]*time.Time{PhaseBegin: &f.begin, PhaseEffective: &f.effective, PhaseUndo: &f.undo, PhaseEnd: &f.end}[event.Phase]
+		field := map[string]*time.Time{
+			PhaseBegin: &f.begin, PhaseEffective: &f.effective, PhaseUndo: &f.undo, PhaseEnd: &f.end,
+		}[event.Phase]
 		if field == nil {
 			return nil, fmt.Errorf("fault %q has unknown phase %q", event.ID, event.Phase)
 		}

@@ -7,9 +7,10 @@ import (
 	"time"
 )
 
-// ReserveMemory keeps the client's own stalls out of the record. It maps byteCount of heap, because on a virtual machine the first write
-// to a page is slow, and leaves garbage collection to RunLoad until the heap is four times that. Paced by the live heap, the collector
-// would run just as an outage multiplies the goroutines, and stall them for up to 200 ms. See journal/independent-check.md.
+// ReserveMemory keeps the client's own stalls out of the record. It maps byteCount of heap, because on a virtual
+// machine the first write to a page is slow, and leaves garbage collection to RunLoad until the heap is four times
+// that. Paced by the live heap, the collector would run just as an outage multiplies the goroutines, and stall them for
+// up to 200 ms. See journal/independent-check.md.
 func ReserveMemory(byteCount int64) {
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(4 * byteCount)

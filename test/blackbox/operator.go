@@ -27,7 +27,8 @@ const (
 // sendPeriodicRequests starts the life cycle of a new key, and sends an oversized request, every keyInterval.
 // The oversized request's tenant offers more than its floor, so a floor that it used would violate P1.
 func (l *load) sendPeriodicRequests() {
-	for count := 0; l.waitFor(keyInterval - 70*time.Millisecond); count++ { // The difference moves them through the window.
+	// The difference moves them through the window.
+	for count := 0; l.waitFor(keyInterval - 70*time.Millisecond); count++ {
 		l.group.Go(func() { l.useAndRevokeKey(l.plan.Tenants[0], count) })
 		oversized := request{
 			tenant:       l.plan.Tenants[1],
@@ -39,8 +40,8 @@ func (l *load) sendPeriodicRequests() {
 	}
 }
 
-// useAndRevokeKey creates a key, uses it on every gateway and revokes it. It then tries the key on every gateway at keyChangeBound,
-// and again at doubling intervals, across the later faults.
+// useAndRevokeKey creates a key, uses it on every gateway and revokes it. It then tries the key on every gateway at
+// keyChangeBound, and again at doubling intervals, across the later faults.
 func (l *load) useAndRevokeKey(tenant Tenant, keyIndex int) {
 	var key struct {
 		ID     int
@@ -106,7 +107,8 @@ func (p *Plan) continueExport(ctx context.Context, directory string) error {
 	return errors.Join(exportError, err, file.Close(), os.WriteFile(filepath.Join(directory, cursorFile), lastLine, 0o600))
 }
 
-// checkResumedExport compares the export that was continued through the faults with the final one, for the records about requests.
+// checkResumedExport compares the export that was continued through the faults with the final one,
+// for the records about requests.
 func (c *checker) checkResumedExport() {
 	type recordKey struct {
 		recordType, id, tenant, worker string

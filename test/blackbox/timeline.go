@@ -6,7 +6,8 @@ import (
 	"time"
 )
 
-// describeTimeline returns the milliseconds that a late attempt spent in each phase until end, and the longest phase's name.
+// describeTimeline returns the milliseconds that a late attempt spent in each phase until end, and
+// the longest phase's name.
 // The logged times are cluster time and the others the client's, so a clock error moves time between adjacent phases.
 func (c *checker) describeTimeline(a *Attempt, end time.Time) (description, longestPhase string) {
 	type phase struct {

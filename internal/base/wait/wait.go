@@ -15,7 +15,8 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// Until calls condition at once and then every interval. It reports whether condition held before timeout or the end of ctx.
+// Until calls condition at once and then every interval.
+// It reports whether condition held before timeout or the end of ctx.
 func Until(ctx context.Context, timeout, interval time.Duration, condition func() bool) bool {
 	for deadline := time.Now().Add(timeout); !condition(); {
 		if time.Now().After(deadline) || !Sleep(ctx, interval) {

@@ -47,7 +47,8 @@ func (s Spec) buildGenesis() (guard.Genesis, error) {
 	if len(s.Guards) == 5 {
 		replicaCount = 5
 	}
-	switch replicaCount = cmp.Or(s.Replicas, replicaCount); {
+	replicaCount = cmp.Or(s.Replicas, replicaCount)
+	switch {
 	case len(s.Guards) == 0:
 		return genesis, errors.New("a cluster needs at least one guard")
 	case s.Shards < 1 || s.Shards > control.MaxShards:

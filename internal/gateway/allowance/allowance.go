@@ -29,7 +29,8 @@ type Allowance struct {
 	FloorRPS, MaxRequestBytes int64
 	// Connections is the count of requests that the floors keep open at a steady rate.
 	Connections int64
-	// DemandBytes is the most that the in-floor requests occupy if each starts within a second and ends within its deadline.
+	// DemandBytes is the most that the in-floor requests occupy if each starts within a second and
+	// ends within its deadline.
 	DemandBytes int64
 	// LimitBytes is what they may occupy.
 	LimitBytes int64

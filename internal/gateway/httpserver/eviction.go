@@ -42,7 +42,9 @@ func (s *Server) evictConnections(isForHeavySource bool) {
 	getExcess := func(account *Account) int64 {
 		return int64(len(byAccount[account])) - account.ReservedConnections.Load()
 	}
-	for _, account := range slices.SortedFunc(maps.Keys(byAccount), func(a, b *Account) int { return cmp.Compare(getExcess(b), getExcess(a)) }) {
+	for _, account := range slices.SortedFunc(maps.Keys(byAccount), func(a, b *Account) int {
+		return cmp.Compare(getExcess(b), getExcess(a))
+	}) {
 		// One account's flood must not close another's connections.
 		if isForHeavySource && getExcess(account) <= 0 || s.evictCandidates(byAccount[account]) ||
 			len(byAccount[account]) > s.MaxConnections/16+1 {

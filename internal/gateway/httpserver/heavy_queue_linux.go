@@ -14,7 +14,8 @@ const (
 	networkHeaderOffset = 1<<32 - 0x100000
 	// deferAcceptSeconds is how long the kernel keeps a heavy source's connection until its first byte. After the
 	// queue has overflowed, clients retransmit that byte only seconds later, and would hold a connection meanwhile.
-	// If a keepalive probe arrives in that time, Linux drops the data after it until the time ends. Go's first probe is at 15 s.
+	// If a keepalive probe arrives in that time, Linux drops the data after it until the time ends.
+	// Go's first probe is at 15 s.
 	deferAcceptSeconds = 7
 )
 

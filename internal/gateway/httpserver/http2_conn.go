@@ -20,12 +20,14 @@ const (
 	// maxHeaderBlockBytes is the size of a header block that ends the connection. It exceeds what proxies
 	// forward, so that one client's header above MaxHeaderBytes fails only its own stream.
 	maxHeaderBlockBytes = 64 << 10
-	// connectionWindowBytes is granted again as data arrives, whatever becomes of the data, so no stream can block another.
+	// connectionWindowBytes is granted again as data arrives, whatever becomes of the data, so no
+	// stream can block another.
 	connectionWindowBytes = 1 << 30
 
 	// A frame that carries no part of a request costs one credit, and a connection without credit is closed.
 	// Each sweep restores controlCreditsPerSweep. Each request and each DATA frame that is sent earns
-	// controlCreditsPerUse, for its RST_STREAM, WINDOW_UPDATE, PRIORITY and PING, so a proxy's clients cannot exhaust them.
+	// controlCreditsPerUse, for its RST_STREAM, WINDOW_UPDATE, PRIORITY and PING, so a proxy's clients
+	// cannot exhaust them.
 	controlCreditsPerSweep = 1000
 	controlCreditsPerUse   = 4
 	// maxControlCredits outlast a sweep: enough for the frames of every stream to be answered late.
@@ -118,7 +120,8 @@ func (c *Conn) startHTTP2() {
 	h.framer = http2.NewFramer(frameBuffers{h}, frameBuffers{h})
 	h.framer.SetReuseFrames()
 	h.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
-	h.framer.MaxHeaderListSize = 4 * maxHeaderBlockBytes // Huffman coding and the 32 bytes that each field counts add to a block.
+	// Huffman coding and the 32 bytes that each field counts add to a block.
+	h.framer.MaxHeaderListSize = 4 * maxHeaderBlockBytes
 
 	c.mutex.Lock()
 	// An account's streams are reset at the limit. The connection, which others may share, closes only at twice that.
@@ -175,7 +178,8 @@ func (h *http2Conn) sendLastGoAwayLocked(code http2.ErrCode) {
 	h.flushLocked()
 }
 
-// sweepStreams enforces the timeouts of the streams, and asks the client to leave a server that drains or is nearly full.
+// sweepStreams enforces the timeouts of the streams, and asks the client to leave a server that
+// drains or is nearly full.
 func (h *http2Conn) sweepStreams(now time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

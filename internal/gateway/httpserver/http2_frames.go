@@ -95,7 +95,8 @@ func (h *http2Conn) getFrameShare() int {
 	return max(maxFramesPerRound/connectionCount, minFramesPerTurn)
 }
 
-// bufferFrame buffers the next frame whole, with the CONTINUATION frames of a header block, because the framer cannot resume.
+// bufferFrame buffers the next frame whole, with the CONTINUATION frames of a header block, because
+// the framer cannot resume.
 func (h *http2Conn) bufferFrame() error {
 	for start, frameCount := 0, 1; ; frameCount++ {
 		buffered, err := h.frames.Peek(start + frameHeaderBytes)

@@ -73,7 +73,9 @@ func (h *http2Conn) newStream(frame *http2.MetaHeadersFrame) (*stream, error) {
 		receiveWindow: initialWindowBytes,
 		sendWindow:    h.streamSendWindow,
 	}
-	headerBytes, requiredCount, isValid := 0, 0, true
+	headerBytes := 0
+	requiredCount := 0
+	isValid := true
 	for _, field := range frame.Fields {
 		headerBytes += len(field.Name) + len(": \r\n") + len(field.Value)
 		switch field.Name {
@@ -238,7 +240,8 @@ func (s *stream) SetDisconnectListener(listener DisconnectListener) {
 
 func (s *stream) EstimateInputWait() time.Duration { return s.conn.EstimateInputWait() }
 
-// ReadBody is Conn.ReadBody. Flow control keeps a body that is refused or throttled at its client, beyond the initial window.
+// ReadBody is Conn.ReadBody.
+// Flow control keeps a body that is refused or throttled at its client, beyond the initial window.
 func (s *stream) ReadBody(limit int, reserver Reserver) ([]byte, error) {
 	length := s.header.ContentLength()
 	var err error

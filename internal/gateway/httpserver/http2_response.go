@@ -190,7 +190,8 @@ func (s *stream) writeDataLocked(data []byte, isLast bool) {
 	s.enqueueLocked()
 }
 
-// writeFrameLocked buffers one DATA frame from the start of data, which is all of the stream's output, and returns the rest.
+// writeFrameLocked buffers one DATA frame from the start of data, which is all of the stream's
+// output, and returns the rest.
 func (s *stream) writeFrameLocked(data []byte) []byte {
 	h := s.conn
 	length := int(max(min(int64(len(data)), maxFrameBytes, s.sendWindow, h.sendWindow), 0))

@@ -41,7 +41,8 @@ func (c *Conn) chargeConnection(account *Account) {
 	}
 }
 
-// SetInFloor records the class of the current request: a connection that carried an in-floor one will probably carry more.
+// SetInFloor records the class of the current request: a connection that carried an in-floor one
+// will probably carry more.
 func (c *Conn) SetInFloor(isInFloor bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

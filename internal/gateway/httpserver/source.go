@@ -22,7 +22,8 @@ func getSourceKey(address net.Addr) sourceKey {
 	return sourceKey(binary.BigEndian.Uint32(ip) ^ binary.BigEndian.Uint32(ip[4:]))
 }
 
-// source groups the connections of one client address, which is all that is known of a connection before its first request.
+// source groups the connections of one client address, which is all that is known of a connection
+// before its first request.
 type source struct {
 	key             sourceKey
 	connectionCount int

@@ -68,7 +68,9 @@ func (m *Machine) unlinkCall(request *Request) {
 		last := len(link.calls) - 1
 		link.calls[call.linkIndex] = link.calls[last]
 		link.calls[last].call.linkIndex = call.linkIndex
-		link.calls[last], link.calls, link.usedAt = nil, link.calls[:last], m.now
+		link.calls[last] = nil
+		link.calls = link.calls[:last]
+		link.usedAt = m.now
 		m.calls.removeRequest(call.handle)
 	}
 	call.link = nil
@@ -94,7 +96,9 @@ func (m *Machine) tickCall(request *Request) {
 
 // startCall dispatches the request's assignment or, once the ticket has closed, fetches its output.
 func (m *Machine) startCall(request *Request) {
-	call, id, isFetch := &request.call, request.Status.Worker, request.phase == phaseFetching
+	call := &request.call
+	id := request.Status.Worker
+	isFetch := request.phase == phaseFetching
 	call.retryAt = 0
 	worker := m.catalog.GetWorker(id)
 	if isFetch {

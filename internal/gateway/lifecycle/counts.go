@@ -44,7 +44,9 @@ func (c *shedCounter) add(key protocol.Shed) {
 	key.Window = max(key.Window, c.next)
 	index, found := c.indexes[key]
 	if !found {
-		index, c.indexes[key], c.open = len(c.open), len(c.open), append(c.open, key)
+		index = len(c.open)
+		c.indexes[key] = index
+		c.open = append(c.open, key)
 	}
 	c.open[index].Count++
 }

@@ -8,11 +8,13 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// A session may have as many unacknowledged attempts and queries as the leader's ShardReply.Credit, plus those that were
-// acknowledged in the last horizon. By Little's law, that lets the rate grow while a round trip is shorter than the
-// horizon, and makes it fall while it is longer, whether the queue is in the gateway, the network, the leader or the log.
+// A session may have as many unacknowledged attempts and queries as the leader's ShardReply.Credit, plus those that
+// were acknowledged in the last horizon. By Little's law, that lets the rate grow while a round trip is shorter than
+// the horizon, and makes it fall while it is longer, whether the queue is in the gateway, the network, the leader or
+// the log.
 // The excess waits in the gateway, where it delays no in-floor request and no outcome, and expires at no cost.
-// The horizon is the target delay, or more if even a round trip without a queue needs it. journal/credit-and-weights.md has the measurements.
+// The horizon is the target delay, or more if even a round trip without a queue needs it.
+// journal/credit-and-weights.md has the measurements.
 
 const (
 	// horizonPerBaseline lets the rate double in each round trip with distant guards or a slow disk.

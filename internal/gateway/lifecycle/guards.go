@@ -24,7 +24,8 @@ const (
 	discoveryDelay = 500 * time.Millisecond
 	// settleTime is how long after it has started or returned a guard's clock may be behind, and its peers not connected.
 	settleTime = 4 * time.Second
-	// announcerCount best routes announce elections, as do the guards in use. All guards would send too many packets at once.
+	// announcerCount best routes announce elections, as do the guards in use.
+	// All guards would send too many packets at once.
 	announcerCount = 3
 )
 

@@ -8,9 +8,9 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/requestid"
 )
 
-// A request with an Idempotency-Key may be the retry of an admitted one, and only the leader knows. So where the gateway
-// would shed it, it first sends a Query under the request's Handle. That costs the leader a lookup, but no log record,
-// learner call or scheduling. The request is shed if its ID is free, and otherwise follows as an Attempt.
+// A request with an Idempotency-Key may be the retry of an admitted one, and only the leader knows. So where the
+// gateway would shed it, it first sends a Query under the request's Handle. That costs the leader a lookup, but no log
+// record, learner call or scheduling. The request is shed if its ID is free, and otherwise follows as an Attempt.
 
 // maxKeyLookups limits a shard's unanswered lookups. Beyond it, a flood's keyed requests are refused at once, like
 // its others, with an answer that says nothing about the key.
@@ -42,8 +42,8 @@ func (r *Request) newKeyQuery() protocol.Query {
 	}
 }
 
-// handleKeyLookup takes the answer to newKeyQuery. The request stays in the lookup quota until its decision, so that the
-// quota also bounds a flood of duplicates.
+// handleKeyLookup takes the answer to newKeyQuery. The request stays in the lookup quota until its decision, so that
+// the quota also bounds a flood of duplicates.
 func (m *Machine) handleKeyLookup(request *Request, update *protocol.Update) {
 	if isOpen(update.State) || update.State == protocol.StateClosed && !update.Outcome.FreesRequestID() {
 		request.lookup = lookupFound
@@ -64,7 +64,8 @@ func (m *Machine) expireUnheldKeys() {
 	maps.DeleteFunc(m.unheldKeys, func(_ protocol.RequestKey, expiry time.Duration) bool { return expiry <= m.now })
 }
 
-// takeUnheldKey reports whether the request retries a ticket that fails without it. One retry for each announcement does.
+// takeUnheldKey reports whether the request retries a ticket that fails without it.
+// One retry for each announcement does.
 func (m *Machine) takeUnheldKey(request *Request) bool {
 	if len(m.unheldKeys) == 0 {
 		return false

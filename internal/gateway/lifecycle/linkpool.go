@@ -59,7 +59,8 @@ func newLinkPool(output Output, maxCount int) linkPool {
 	return linkPool{output: output, maxCount: maxCount, byName: map[linkName]*Link{}}
 }
 
-// acquire returns the link with that name, dialing if there is none. It returns nil if the pool is full and no link is idle.
+// acquire returns the link with that name, dialing if there is none.
+// It returns nil if the pool is full and no link is idle.
 func (p *linkPool) acquire(name linkName, now, uptime time.Duration) *Link {
 	if link := p.byName[name]; link != nil {
 		return link

@@ -7,7 +7,8 @@ import (
 )
 
 // A new epoch restates at once only the requests in transition. A leader takes the holder of a running ticket from the
-// log until the session is synchronized, so such a hold is restated when it has something to report, or in the background.
+// log until the session is synchronized, so such a hold is restated when it has something to
+// report, or in the background.
 
 const (
 	// A session restates backgroundWatchCount running tickets in each tick, or in backgroundFlushMultiple flush

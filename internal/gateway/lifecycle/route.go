@@ -8,9 +8,9 @@ import (
 )
 
 // A session leaves a connected route only for one through which an echo has just returned from the leader: a better
-// route at any time, and any other if its own is silent and returns no echo. So a leader that is slow, or silent on every
-// route, moves no session, and is left to the election. No timeout is needed for a lost message: on a route that works,
-// the next batch or reply shows the gap.
+// route at any time, and any other if its own is silent and returns no echo. So a leader that is slow, or silent on
+// every route, moves no session, and is left to the election. No timeout is needed for a lost message: on a route that
+// works, the next batch or reply shows the gap.
 
 const (
 	// The acknowledgement timeout is roundTripMultiple round trips, within these limits.
@@ -118,8 +118,9 @@ func (s *session) getEchoGrace(timeout time.Duration) time.Duration {
 	return max(timeout/3, retryFlushMultiple*s.flushInterval, min(2*rounds.longestDelay, maxAcknowledgementTimeout))
 }
 
-// testRoutes sends an echo request through the session's route and through the next others in order: one in the first round,
-// and then more. Every gateway does so at once when a leader is slow, so the count must not grow with the guards.
+// testRoutes sends an echo request through the session's route and through the next others in order: one in the first
+// round, and then more. Every gateway does so at once when a leader is slow, so the count must not grow with the
+// guards.
 func (m *Machine) testRoutes(s *session) {
 	rounds := &s.search.silence
 	if rounds.count == 0 {

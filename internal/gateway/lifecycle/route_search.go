@@ -5,7 +5,8 @@ import "time"
 const (
 	// maxRememberedEchoes bounds the echo requests whose replies still count.
 	maxRememberedEchoes = 64
-	// A session that has left a route tries a better one after a delay, which doubles within these limits while routes fail.
+	// A session that has left a route tries a better one after a delay, which doubles within these
+	// limits while routes fail.
 	minReturnDelay = 2 * time.Second
 	maxReturnDelay = 32 * time.Second
 )
@@ -37,7 +38,8 @@ type silenceRounds struct {
 	routeAliveAt time.Duration
 	// longestDelay is the longest time that an echo took to return.
 	longestDelay time.Duration
-	// alternative is a later echo that returned through another route, at alternativeAt. Its route is nil if there is none.
+	// alternative is a later echo that returned through another route, at alternativeAt.
+	// Its route is nil if there is none.
 	alternative   sentEcho
 	alternativeAt time.Duration
 }

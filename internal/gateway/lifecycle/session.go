@@ -79,8 +79,9 @@ func newSession(shard protocol.ShardID) *session {
 func (s *session) isStalled() bool { return s.replyCount == 0 || s.search.isSilent() }
 
 // isRouteSilent reports whether the route answers neither batches nor pings. The gateway may then be able to send but
-// not to receive, and each in-floor attempt would use the floor for a ticket that no client sees. So these attempts wait
-// for a pong, or for a new session on a responsive guard, as after an election, which sends them in its first batch.
+// not to receive, and each in-floor attempt would use the floor for a ticket that no client sees. So these attempts
+// wait for a pong, or for a new session on a responsive guard, as after an election, which sends them in its first
+// batch.
 func (m *Machine) isRouteSilent(s *session) bool {
 	return s.search.isSilent() && s.route.silentSince != 0 || s.replyCount == 0 && !s.route.isResponsive(m.uptime)
 }

@@ -74,7 +74,8 @@ type shedHint struct {
 	plansVersion uint64
 }
 
-// classifyAttempt reports whether the gateway sheds the request. Unless it may be in-floor, it otherwise enters a quota.
+// classifyAttempt reports whether the gateway sheds the request.
+// Unless it may be in-floor, it otherwise enters a quota.
 func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
 	attempt := &request.Attempt
 	window := attempt.Arrival.Window()

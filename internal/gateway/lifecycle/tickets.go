@@ -73,7 +73,8 @@ func (m *Machine) setDecisionDeadline(request *Request, inputAge time.Duration) 
 func (m *Machine) startRequest(request *Request) {
 	if key := m.catalog.GetKey(request.Attempt.Key); key == nil || key.Revoked {
 		m.finishRequest(request, EndRevoked)
-	} else if (request.Kind == KindExecute && m.classifyAttempt(request)) || (request.Kind != KindExecute && !m.queryQuota.addRequest(request, maxQuota)) {
+	} else if (request.Kind == KindExecute && m.classifyAttempt(request)) ||
+		(request.Kind != KindExecute && !m.queryQuota.addRequest(request, maxQuota)) {
 		m.finishRequest(request, EndShed)
 	} else {
 		request.phase = phaseUndecided
@@ -184,7 +185,8 @@ func (m *Machine) handleUpdate(s *session, update *protocol.Update) {
 	case request.session != s || (request.phase != phaseUndecided && request.phase != phaseHolding):
 	case request.lookup == lookupPending:
 		m.handleKeyLookup(request, update)
-	case update.State == protocol.StateUndecided || (update.State == protocol.StateNotFound && request.Kind == KindExecute):
+	case update.State == protocol.StateUndecided ||
+		(update.State == protocol.StateNotFound && request.Kind == KindExecute):
 		m.finishRequest(request, EndUnavailable)
 	case request.Kind != KindExecute:
 		m.handleQueryAnswer(request, update)

@@ -237,7 +237,8 @@ func (m *Machine) failFetch(request *Request) {
 	m.finishRequest(request, EndAnswered)
 }
 
-// tickFetch ends a fetch whose worker has been silent for too long. Waiting for the client or for a busy link is no silence.
+// tickFetch ends a fetch whose worker has been silent for too long.
+// Waiting for the client or for a busy link is no silence.
 func (m *Machine) tickFetch(request *Request) {
 	call := &request.call
 	if call.handle != 0 && !call.isWrongWorker {

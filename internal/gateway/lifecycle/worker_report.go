@@ -10,7 +10,8 @@ import (
 // enough time to justify its packet. See journal/request-path.md.
 const minWorkerReportRoundTrip = 4 * time.Millisecond
 
-// maxWorkerReportFlushInterval is the flush interval from which a leader has too many gateways to answer each in every step.
+// maxWorkerReportFlushInterval is the flush interval from which a leader has too many gateways to
+// answer each in every step.
 const maxWorkerReportFlushInterval = 4 * time.Millisecond
 
 // needsWorkerReport reports whether the worker should send the outcome to the guard, which takes this gateway's

@@ -136,7 +136,11 @@ func (c *Client) getStatus(ctx context.Context, query string) (*Status, error) {
 		if started < len(c.urls) {
 			go func(index int) {
 				status := new(Status)
-				answers <- answer{index, status, c.sendAttempt(ctx, index, apiCall{method: http.MethodGet, path: "/v1/status" + query, result: status})}
+				answers <- answer{
+					index,
+					status,
+					c.sendAttempt(ctx, index, apiCall{method: http.MethodGet, path: "/v1/status" + query, result: status}),
+				}
 			}((first + started) % len(c.urls))
 			started++
 			hedge = time.After(hedgeDelay << max(started-received-2, 0))
@@ -144,7 +148,8 @@ func (c *Client) getStatus(ctx context.Context, query string) (*Status, error) {
 		select {
 		case <-hedge:
 		case next := <-answers:
-			switch received++; {
+			received++
+			switch {
 			case isPermanent(next.err):
 				return nil, next.err
 			case next.err != nil:

@@ -28,7 +28,8 @@ func checkContractLimits(before, after *catalog.Catalog) error {
 		case contract.MaxRequestBytes > max(allowance.MaxBodyBytes, previous.MaxRequestBytes):
 			err = fmt.Errorf("max_request_bytes %d exceeds %d, the largest body that a gateway reads",
 				contract.MaxRequestBytes, allowance.MaxBodyBytes)
-		case contract.Deadline > timeout && (contract.Deadline > previous.Deadline || timeout < before.Settings.RequestTimeout):
+		case contract.Deadline > timeout &&
+			(contract.Deadline > previous.Deadline || timeout < before.Settings.RequestTimeout):
 			err = fmt.Errorf("deadline_ms %d exceeds request_timeout (%s), at which every request fails",
 				contract.Deadline.Milliseconds(), timeout)
 		default:

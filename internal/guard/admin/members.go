@@ -279,7 +279,9 @@ func (s *server) changeLocalReplica(ctx context.Context, change replicaChange) e
 	switch member := current.GetMember(change.Member); {
 	case group == nil:
 		err = guard.ErrNotLeader
-	case member == nil || !change.Remove && (member.Removed || change.Group != protocol.ControlGroup && !isVoter(current, *member, change.Group)):
+	case member == nil ||
+		!change.Remove &&
+			(member.Removed || change.Group != protocol.ControlGroup && !isVoter(current, *member, change.Group)):
 		err = newRetryError("the catalog does not assign this group to the member")
 	case !change.Remove:
 		err = group.AddMember(ctx, change.Member, change.Voter)

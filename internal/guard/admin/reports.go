@@ -148,7 +148,9 @@ func (s *server) gatherReports(
 			var reports []replicaReport
 			if member.ID == s.node.GetMemberID() {
 				reports = s.buildLocalReports(ctx, isSummary)
-			} else if s.peers.send(ctx, "https://"+member.AdminAddress, token, apiCall{method: http.MethodGet, path: path, result: &reports}) != nil {
+			} else if s.peers.send(ctx, "https://"+member.AdminAddress, token, apiCall{
+				method: http.MethodGet, path: path, result: &reports,
+			}) != nil {
 				reports = nil // The status shows an unreachable member as down.
 			}
 			answers <- reports

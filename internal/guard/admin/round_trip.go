@@ -14,7 +14,8 @@ const (
 	layerDeadlineDivisor = 3
 )
 
-// addRoundTripProblems marks the contracts whose deadlines are too short for the live gateway with the longest round trip.
+// addRoundTripProblems marks the contracts whose deadlines are too short for the live gateway with
+// the longest round trip.
 func addRoundTripProblems(contracts []ContractStatus, controlReports []replicaReport) {
 	var slowest guard.GatewayContact
 	for _, report := range controlReports {

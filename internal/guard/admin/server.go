@@ -38,7 +38,8 @@ const (
 	bodyReadTimeout  = 30 * time.Second
 	// replicationDelay is how long a guard waits for a committed change to reach its own replica.
 	replicationDelay = 200 * time.Millisecond
-	// maxConcurrentStatuses bounds the full statuses in progress: each takes megabytes from the shard leaders of a large cluster.
+	// maxConcurrentStatuses bounds the full statuses in progress: each takes megabytes from the shard
+	// leaders of a large cluster.
 	maxConcurrentStatuses = 2
 	catalogPollInterval   = 5 * time.Millisecond
 )
@@ -210,8 +211,11 @@ func getStatusCode(err error) int {
 	if errors.As(err, &failure) {
 		return failure.StatusCode
 	}
-	for _, transient := range []error{guard.ErrNotLeader, guard.ErrOutcomeUnknown, replication.ErrClosed, core.ErrRetryable,
-		context.DeadlineExceeded, context.Canceled} {
+	transientErrors := []error{
+		guard.ErrNotLeader, guard.ErrOutcomeUnknown, replication.ErrClosed, core.ErrRetryable,
+		context.DeadlineExceeded, context.Canceled,
+	}
+	for _, transient := range transientErrors {
 		if errors.Is(err, transient) {
 			return http.StatusServiceUnavailable
 		}

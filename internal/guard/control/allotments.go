@@ -18,6 +18,8 @@ const (
 	bestEffortDivisor = 16
 	// toleranceDivisor is the part of its slots that a shard may lack before any boundary moves.
 	toleranceDivisor = 50
+	// urgentDemandFactor is the ratio of required to allotted slots above which exceedsAllotment holds.
+	urgentDemandFactor = 1.25
 )
 
 // updateAllotments follows the shards' reports.
@@ -32,10 +34,8 @@ func (l *Leader) updateAllotments(change *catalog.Change) {
 		for shard := range demands {
 			if report, found := l.reports[protocol.ShardID(shard)]; found && change.Elapsed-report.receivedAt <= reportTimeout {
 				demands[shard] = new(protocol.Demand)
-				if index := slices.IndexFunc(
-					report.Demand,
-					func(demand protocol.Demand) bool { return demand.Model == model.ID },
-				); index >= 0 {
+				isOfModel := func(demand protocol.Demand) bool { return demand.Model == model.ID }
+				if index := slices.IndexFunc(report.Demand, isOfModel); index >= 0 {
 					demands[shard] = &report.Demand[index]
 				}
 			}
@@ -61,7 +61,7 @@ func (l *Leader) exceedsAllotment(report *protocol.ShardReport) bool {
 	return slices.ContainsFunc(report.Demand, func(demand protocol.Demand) bool {
 		weights := l.findWeights(demand.Model)
 		return int(report.Shard) < len(weights) &&
-			float64(demand.Required) > 1.25*float64(weights[report.Shard])/weightsPerSlot+1
+			float64(demand.Required) > urgentDemandFactor*float64(weights[report.Shard])/weightsPerSlot+1
 	})
 }
 

@@ -139,8 +139,8 @@ func putTenants(
 	return ids, nil
 }
 
-// minBalancedFloorRPS is the sum of floors below which they weigh less in the placement of best-effort tenants. Far below
-// one shard's capacity, it is better that every shard has best-effort tenants to fill its idle slots.
+// minBalancedFloorRPS is the sum of floors below which they weigh less in the placement of best-effort tenants. Far
+// below one shard's capacity, it is better that every shard has best-effort tenants to fill its idle slots.
 const minBalancedFloorRPS = 100_000
 
 // placeTenants chooses a shard for each new tenant, largest floor first: the

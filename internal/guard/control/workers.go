@@ -17,7 +17,8 @@ import (
 const (
 	// renewalInterval is how long a heartbeat keeps a worker's silence out of the log.
 	renewalInterval = 300 * time.Millisecond
-	// firstRenewalDelay is how long after the last renewal a new leader logs the workers whose heartbeats it has not received.
+	// firstRenewalDelay is how long after the last renewal a new leader logs the workers whose
+	// heartbeats it has not received.
 	firstRenewalDelay = 300 * time.Millisecond
 	silentAfter       = 500 * time.Millisecond
 	expiredAfter      = 1300 * time.Millisecond
@@ -142,10 +143,9 @@ func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, sentAt time.Dura
 	case tracker.isNameInUse(&heartbeat.Registration):
 		lease.State = protocol.LeaseNameInUse
 	case !tracker.isPending[heartbeat.Incarnation] && len(tracker.pending) < maxPendingRegistrations:
-		tracker.pending, tracker.isPending[heartbeat.Incarnation], l.urgent = append(
-			tracker.pending,
-			pendingRegistration{*heartbeat, sentAt},
-		), true, true
+		tracker.pending = append(tracker.pending, pendingRegistration{*heartbeat, sentAt})
+		tracker.isPending[heartbeat.Incarnation] = true
+		l.urgent = true
 	}
 	return lease
 }

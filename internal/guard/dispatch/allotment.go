@@ -15,7 +15,8 @@ const (
 	conformingMeanGain = 0.25
 	// backlogMemory is how long after a refusal a tenant counts as backlogged.
 	backlogMemory = 300 * time.Millisecond
-	// With several shards, layout.stripeCount is maxStripedPartCount divided by the count of workers, from 1 to maxStripeCount.
+	// With several shards, layout.stripeCount is maxStripedPartCount divided by the count of workers,
+	// from 1 to maxStripeCount.
 	maxStripedPartCount, maxStripeCount = 1024, 8
 )
 
@@ -25,9 +26,10 @@ type layout struct {
 	// computes alike. allotted is the part of it with this shard's allottedSlots.
 	slotOrder, allotted      []*worker
 	slotCount, allottedSlots int64
-	// stripeCount is how many times the numbering passes through slotOrder, taking an equal part of each worker's slots. With one stripe,
-	// shards own whole workers. With several, each has a part of every worker, so that no shard can fill one with long jobs, and a
-	// contract spreads over all machines. A large pool has one, which keeps each shard's packets and cache lines on few workers.
+	// stripeCount is how many times the numbering passes through slotOrder, taking an equal part of each worker's slots.
+	// With one stripe, shards own whole workers. With several, each has a part of every worker, so that no shard can fill
+	// one with long jobs, and a contract spreads over all machines. A large pool has one, which keeps each shard's packets
+	// and cache lines on few workers.
 	stripeCount int64
 	// minRangeLength is the least subset.length.
 	minRangeLength int

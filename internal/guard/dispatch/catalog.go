@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"github.com/zeebo/xxh3"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -81,7 +82,8 @@ func (s *Scheduler) getWorker(id protocol.WorkerID, model protocol.ModelID) *wor
 	return *entry
 }
 
-// updateWorkers follows catalog.Workers and reports whether the set that counts as capacity, or its preemptive part, changed.
+// updateWorkers follows catalog.Workers and reports whether the set that counts as capacity, or its
+// preemptive part, changed.
 func (s *Scheduler) updateWorkers(now protocol.Time) (changed bool) {
 	s.workersVersion++
 	previous := s.workers
@@ -169,7 +171,8 @@ func (s *Scheduler) updateContracts() {
 // addContract adds a contract whose tenant is on shard, and returns its pool.
 func (s *Scheduler) addContract(contract *catalog.Contract, shard protocol.ShardID) *pool {
 	// The deadlines of every shard count, because workers pass between shards.
-	p, deadline := s.getPool(contract.Model), max(contract.Deadline.Seconds(), 1e-3)
+	p := s.getPool(contract.Model)
+	deadline := max(contract.Deadline, time.Millisecond).Seconds()
 	if p.minDeadline == 0 || deadline < p.minDeadline {
 		p.minDeadline = deadline
 	}

@@ -11,6 +11,21 @@ const (
 	initialDeviation = 0.2
 	// tailDeviations is the 99th percentile of a normal distribution.
 	tailDeviations = 2.33
+	// standardDeviationRatio is a normal distribution's standard deviation over its mean absolute deviation.
+	standardDeviationRatio = 1.25
+	// maxCostRatio bounds actual / predicted of one completion, and its inverse.
+	maxCostRatio = 8
+	// costStep is the part of a batch's error that one update corrects.
+	costStep = 0.5
+	// deviationSampleCount is the count of residuals that costModel.deviation averages.
+	deviationSampleCount = 256
+	// A sample counts as at most outlierFactor times its mean, plus a margin that lets a mean of 0 grow.
+	outlierFactor  = 3
+	residualMargin = 0.01
+	// A moving average with a small gain g has g/2 of its samples' variance, so this yields 0.03, or 0.17 squared.
+	gainTimesVariance = 0.06
+	// maxHealthGain keeps one sample from deciding a worker's health.
+	maxHealthGain = 0.6
 )
 
 // costModel is the guard's own estimate of execution time, independent of the
@@ -44,7 +59,7 @@ func (m *costModel) predict(promptTokens, outputTokens uint32) float64 {
 func (m *costModel) train(promptTokens, outputTokens uint32, ratio float64) {
 	m.sampleCount++
 	if m.sampleCount > 1 {
-		ratio = min(max(ratio, 1.0/8), 8)
+		ratio = min(max(ratio, 1.0/maxCostRatio), maxCostRatio)
 	}
 	for index, term := range [costTermCount]float64{1, float64(promptTokens) + 1, float64(outputTokens) + 1} {
 		m.termSums[index] += term
@@ -54,23 +69,24 @@ func (m *costModel) train(promptTokens, outputTokens uint32, ratio float64) {
 	if m.batchSize < min(m.sampleCount/4, maxCostBatch) {
 		return
 	}
-	step := 0.5
+	step := costStep
 	if m.sampleCount == 1 {
 		step = 1
 	}
 	for index := range m.coefficients {
 		factor := 1 + step*(m.weightedSums[index]/m.termSums[index]-1)
-		m.coefficients[index] = max(m.coefficients[index]*factor, 1e-9)
+		m.coefficients[index] = max(m.coefficients[index]*factor, minDivisor)
 	}
 	m.batchSize = 0
 	m.termSums = [costTermCount]float64{}
 	m.weightedSums = [costTermCount]float64{}
-	m.tailFactor = math.Exp(tailDeviations * 1.25 * m.deviation) // 1.25 converts it to a standard deviation
+	m.tailFactor = math.Exp(tailDeviations * standardDeviationRatio * m.deviation)
 }
 
 // addResidual adds a log(actual / predicted) within a worker. The clamp limits the effect of outliers.
 func (m *costModel) addResidual(residual float64) {
-	m.deviation += (min(math.Abs(residual), 3*m.deviation+0.01) - m.deviation) / 256
+	clamped := min(math.Abs(residual), outlierFactor*m.deviation+residualMargin)
+	m.deviation += (clamped - m.deviation) / deviationSampleCount
 }
 
 // noise is how far one flow's execution times are from their predictions. It is large for a tenant
@@ -96,7 +112,8 @@ func (n *noise) addResidual(residual float64) {
 	if n.sampleCount < maxCostBatch {
 		n.sampleCount++
 	} else {
-		square = min(square, 9*n.variance+0.01) // A few slow workers must not pass for noise.
+		// A few slow workers must not pass for noise.
+		square = min(square, outlierFactor*outlierFactor*n.variance+residualMargin)
 	}
 	n.variance += (square - n.variance) / float32(n.sampleCount)
 }
@@ -105,4 +122,4 @@ func (n *noise) addResidual(residual float64) {
 func (n *noise) getTail() float64 { return tailDeviations * math.Sqrt(float64(n.variance)) }
 
 // getGain returns the smoothing factor that gives health.logRatio a standard deviation near 0.17.
-func (n *noise) getGain() float64 { return min(0.06/float64(n.variance), 0.6) }
+func (n *noise) getGain() float64 { return min(gainTimesVariance/float64(n.variance), maxHealthGain) }

@@ -14,6 +14,9 @@ const (
 	minUsage = 1e-3
 	// shareTolerance lets a contract's mean concurrency exceed its slot share without adding to excessSlotSeconds.
 	shareTolerance = 1.1
+	// maxExcessFactor bounds excessSlotSeconds relative to its limit, and so the time that a flow
+	// needs to return below it.
+	maxExcessFactor = 1.25
 )
 
 // flow is one tenant's traffic for one model.
@@ -44,7 +47,8 @@ type flow struct {
 	share, burst, deadline float64
 	// excessSlotSeconds is the slot-seconds that conforming jobs have used beyond the slot share.
 	excessSlotSeconds float64
-	// latestArrival is the latest Job.Arrival of the conforming jobs, and reorderedAt is when one with an earlier Arrival last followed it.
+	// latestArrival is the latest Job.Arrival of the conforming jobs, and reorderedAt is when one with
+	// an earlier Arrival last followed it.
 	latestArrival, reorderedAt protocol.Time
 	// meanWait is the time of conforming jobs in a worker's queue, in seconds.
 	meanWait float64
@@ -96,7 +100,7 @@ func (f *flow) getLoad(priority protocol.Priority) float64 {
 // those in transit, in a worker's queue, or stuck on a failed worker.
 func (f *flow) getSustainedSlots() float64 {
 	p := f.pool
-	factor := shareTolerance + float64(p.totals.unavailableConforming)/max(p.shareSum, 1e-9)
+	factor := shareTolerance + float64(p.totals.unavailableConforming)/max(p.shareSum, minDivisor)
 	if f.meanExecution > 0 {
 		factor += (p.overhead + f.meanWait) / max(p.nominal, f.meanExecution)
 	}
@@ -108,7 +112,7 @@ func (f *flow) getExcessLimit() float64 { return f.burst * max(f.pool.nominal, f
 
 func (f *flow) accumulateExcess(seconds float64) {
 	excess := float64(f.counts[protocol.PriorityConforming]) - f.getSustainedSlots()
-	f.excessSlotSeconds = min(max(f.excessSlotSeconds+excess*seconds, 0), 1.25*f.getExcessLimit())
+	f.excessSlotSeconds = min(max(f.excessSlotSeconds+excess*seconds, 0), maxExcessFactor*f.getExcessLimit())
 }
 
 // isProvisional reports whether a conforming job would take a slot beyond the share for an unknown time.
@@ -124,10 +128,8 @@ func (f *flow) exceedsDeadline(job *Job) bool {
 	if job.expected <= f.deadline || job.bound == 0 || f.meanExecution == 0 {
 		return job.expected > f.deadline
 	}
-	return f.meanExecution*job.expected/f.pool.cost.predict(
-		uint32(f.meanPromptTokens),
-		uint32(f.meanOutputTokens),
-	) > f.deadline
+	meanPrediction := f.pool.cost.predict(uint32(f.meanPromptTokens), uint32(f.meanOutputTokens))
+	return f.meanExecution*job.expected/meanPrediction > f.deadline
 }
 
 // isWithinShare reports whether a conforming job may run at PriorityConforming,

@@ -84,4 +84,4 @@ func (p *pool) getTotalReserve() float64 {
 }
 
 // getTransitFactor returns the count of assigned jobs for each running one.
-func (p *pool) getTransitFactor() float64 { return 1 + p.overhead/max(p.nominal, 1e-6) }
+func (p *pool) getTransitFactor() float64 { return 1 + p.overhead/max(p.nominal, minDivisorSeconds) }

@@ -12,7 +12,8 @@ import (
 const (
 	// otherShardRetryInterval is how long other shards' slots on a worker are left alone after it has rejected a job.
 	otherShardRetryInterval = time.Second
-	// Other shards' slots count as idle while jobs wait there for less than the mean execution time over otherShardWaitDivisor.
+	// Other shards' slots count as idle while jobs wait there for less than the mean execution time
+	// over otherShardWaitDivisor.
 	otherShardWaitDivisor = 4
 )
 
@@ -31,7 +32,8 @@ func (w *worker) wouldPinOtherShardSlots(job *Job) bool {
 		w.getMissingSlots(job, setLendable) > 0
 }
 
-// scheduleReturn notes when a lent job, just assigned and waiting up to queueWait, will have no more time left than a short job needs.
+// scheduleReturn notes when a lent job, just assigned and waiting up to queueWait, will have no
+// more time left than a short job needs.
 func (s *Scheduler) scheduleReturn(now protocol.Time, job *Job, queueWait time.Duration) {
 	w, p := job.worker, job.worker.pool
 	if w.nonPreemptive && job.priority != protocol.PriorityConforming && job.length == lengthMedium && job.bound > 0 {

@@ -121,7 +121,8 @@ func (w *worker) getLateness() float32 {
 	if w.first.dueAt == 0 {
 		return 0
 	}
-	return (w.first.getAge(w.pool.lastCompletion) - w.first.median) / max(w.first.tail-w.first.median, 1e-4)
+	const minSpreadSeconds = 1e-4 // keeps the quotient finite
+	return (w.first.getAge(w.pool.lastCompletion) - w.first.median) / max(w.first.tail-w.first.median, minSpreadSeconds)
 }
 
 // hasOverdueJob reports whether a job has run longer than 99% of its kind. That is

@@ -12,7 +12,8 @@ const (
 	anyQueueable = setQueueable | setQueueableNonPreemptive
 	anyYielding  = setYielding | setYieldingNonPreemptive
 
-	// maxHeadroomOverlap is the most idle time, as a fraction of a slot, that is spent on starting conforming jobs at once.
+	// maxHeadroomOverlap is the most idle time, as a fraction of a slot, that is spent on starting
+	// conforming jobs at once.
 	maxHeadroomOverlap = 0.13
 	// maxLeaderWaitSeconds bounds a conforming job's wait for a free slot in the leader's queue.
 	maxLeaderWaitSeconds = 0.02
@@ -22,6 +23,8 @@ const (
 	outsidePenalty = 1 << 7
 	overduePenalty = 1 << 9
 	tooSlowPenalty = 1 << 10
+	// queueDepthFactor is the depth of the workers' queues for lent jobs, relative to what covers the mean commit delay.
+	queueDepthFactor = 1.5
 )
 
 // tiers lists the worker sets that a job may use, best first; unused elements are 0.
@@ -74,7 +77,8 @@ func getTiers(job *Job) tiers {
 	lendable := setLendable & allowed
 	free, queueable := anyFree&allowed, anyQueueable&allowed
 	if !ownShare && p.totals.free <= p.getFreeHeadroom() {
-		// Refilling the workers' queues would keep slots from becoming free. That is worth its cost only for a long commit delay.
+		// Refilling the workers' queues would keep slots from becoming free.
+		// That is worth its cost only for a long commit delay.
 		free = 0
 		if p.overlap < maxHeadroomOverlap && p.totals.free < p.getFreeHeadroom() {
 			queueable = 0
@@ -84,7 +88,7 @@ func getTiers(job *Job) tiers {
 	waiting := p.totals.assigned + p.totals.free - p.totals.slots
 	// A conforming job in the leader's queue needs a slot to become free.
 	isAwaited := p.queuedCounts[protocol.PriorityConforming] > 0 && p.overlap < maxHeadroomOverlap
-	if job.length == lengthLong || isAwaited || float64(waiting) >= float64(p.totals.slots)*1.5*p.overlap {
+	if job.length == lengthLong || isAwaited || float64(waiting) >= float64(p.totals.slots)*queueDepthFactor*p.overlap {
 		queueable = 0
 	}
 	if borrowed && (ownShare || !p.isBestEffortStarved()) {
@@ -186,7 +190,8 @@ func (s *Scheduler) checkProposedWorkers(job *Job, tier setMask) (*worker, proto
 		switch w := s.lookUpWorker(id); {
 		case w == nil || w.pool != job.flow.pool || w.position < 0:
 			override = max(override, protocol.OverrideUnknownWorker)
-		case w.state != stateNormal || job.priority == protocol.PriorityConforming && (w.hasOverdueJob() || w.isTooSlowFor(job)):
+		case w.state != stateNormal ||
+			job.priority == protocol.PriorityConforming && (w.hasOverdueJob() || w.isTooSlowFor(job)):
 			override = max(override, protocol.OverrideWorkerSlow)
 		case job.subset.getDistance(w) > 0 && !job.subset.sharesAddress(w):
 			override = protocol.OverrideOutsideSubset

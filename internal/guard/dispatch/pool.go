@@ -20,6 +20,17 @@ const (
 	untrainedLongTokens = 512
 	// peakDecay is applied to pool.conformingPeak at each refreshInterval: a time constant of 5 s.
 	peakDecay = 0.98
+	// minDivisor and minDivisorSeconds keep a quotient finite.
+	minDivisor        = 1e-9
+	minDivisorSeconds = 1e-6
+	// overheadMargin lets a pool.overhead of 0 grow, in seconds; see outlierFactor.
+	overheadMargin = 0.002
+	// The means of a pool and of a flow cover about this many completions.
+	poolSampleCount = 128
+	flowSampleCount = 16
+	// The reserve exceeds the mean concurrency by reserveDeviations standard deviations, and at least by minReserveMargin.
+	reserveDeviations = 3
+	minReserveMargin  = 0.25
 )
 
 // worker is this shard's view of one registration. The fields that the choice of
@@ -41,7 +52,8 @@ type worker struct {
 	unboundedCount int32
 	// otherShardLimit is how many jobs beyond slots, less 1, may use other shards' idle slots.
 	otherShardLimit float32
-	// lendable is the part of slots, on a non-preemptive worker of a split pool, that jobs may pin. An earlier owner's jobs may still do so.
+	// lendable is the part of slots, on a non-preemptive worker of a split pool, that jobs may pin.
+	// An earlier owner's jobs may still do so.
 	lendable int32
 	// hasUsableOtherShardSlots is set if another shard has slots here that return in time for a conforming job.
 	hasUsableOtherShardSlots bool
@@ -177,14 +189,16 @@ func (p *pool) classifyNormalWorker(w *worker) (sets setMask, totals poolTotals)
 	}
 	totals = poolTotals{slots: w.slots, assigned: w.assigned, free: max(w.slots-w.assigned, 0), pinned: pinned}
 	isLendable := pinned < w.lendable && !w.congested &&
-		(w.assigned < w.slots || w.hasIdleOtherShardSlot() || pinned == 0 && float64(w.assigned) < float64(w.slots)*(1+p.overlap))
+		(w.assigned < w.slots || w.hasIdleOtherShardSlot() ||
+			pinned == 0 && float64(w.assigned) < float64(w.slots)*(1+p.overlap))
 	pinned, pinnedBestEffort = max(pinned, w.lendable), max(pinnedBestEffort, w.lendable)
 	claimable := conforming+pinned < w.slots
 	if w.assigned < w.slots {
 		if w.lendable == 0 || claimable {
 			sets |= setFree
 		}
-	} else if p.overlap > 0 && !w.congested && float64(w.assigned) < float64(w.slots)*(1+2*p.overlap)+1 && (claimable || !w.nonPreemptive) {
+	} else if p.overlap > 0 && !w.congested && float64(w.assigned) < float64(w.slots)*(1+2*p.overlap)+1 &&
+		(claimable || !w.nonPreemptive) {
 		// On a non-preemptive worker, a queued job may overtake a conforming job in transit,
 		// which must then find another slot there.
 		sets |= setQueueable
@@ -241,11 +255,11 @@ func (p *pool) updateLimits() {
 	if p.completionCount == 0 {
 		p.meanExecution = p.nominal
 	}
-	p.overlap = min(p.overhead/max(p.meanExecution, 1e-6), maxOverlap)
+	p.overlap = min(p.overhead/max(p.meanExecution, minDivisorSeconds), maxOverlap)
 	if p.overlap < minOverlap {
 		p.overlap = 0
 	}
-	p.reserve = int32(math.Ceil(p.getTotalReserve() * p.shareSum / max(sumFloats(p.sharesByShard), 1e-9)))
+	p.reserve = int32(math.Ceil(p.getTotalReserve() * p.shareSum / max(sumFloats(p.sharesByShard), minDivisor)))
 	p.minNormalSlots = int32(math.Ceil(sumFloats(p.sharesByShard) * getReserveFactor(sumFloats(p.sharesByShard))))
 	p.shortSeconds = p.getSlack(p.minDeadline)
 	p.longSeconds = max(longJobFactor*p.nominal, minLongJobSeconds)
@@ -253,7 +267,9 @@ func (p *pool) updateLimits() {
 
 // getReserveFactor returns the slots to reserve for each slot of mean concurrency. mean is over all shards, because a
 // conforming job may use the reserve of any. Concurrency under Poisson arrivals has a variance equal to its mean.
-func getReserveFactor(mean float64) float64 { return 1 + max(0.25, 3/math.Sqrt(max(mean, 1e-9))) }
+func getReserveFactor(mean float64) float64 {
+	return 1 + max(minReserveMargin, reserveDeviations/math.Sqrt(max(mean, minDivisor)))
+}
 
 // getSlack returns how long a job may wait for a slot if it needs two thirds of
 // deadline to run. Its admission and its outcome each take one commit.
@@ -302,7 +318,8 @@ func (p *pool) estimateJob(now protocol.Time, job *Job) {
 	} else if maxTokens > untrainedLongTokens {
 		job.length = lengthLong
 	}
-	// A job of several sequences frees its slots together, so a free slot is as rare as behind one job of their summed time.
+	// A job of several sequences frees its slots together, so a free slot is as rare as behind one job
+	// of their summed time.
 	slotSeconds := job.expected
 	if job.length != lengthShort {
 		slotSeconds *= float64(job.slotCount)
@@ -318,12 +335,12 @@ func (p *pool) recordCompletion(now protocol.Time, job *Job, outcome *protocol.O
 	execution := outcome.Execution.Seconds()
 	p.completionCount++
 	p.lastCompletion = now
-	gain := 1 / float64(min(p.completionCount, 128))
+	gain := 1 / float64(min(p.completionCount, poolSampleCount))
 	p.meanExecution += (execution - p.meanExecution) * gain
 	if job.assignedAt != 0 {
 		// The clamp keeps a stalled gateway or a slow reader from inflating the mean.
 		overhead := getSecondsBetween(job.assignedAt, now) - execution - outcome.WorkerQueue.Seconds()
-		p.overhead += (min(max(overhead, 0), 3*p.overhead+0.002) - p.overhead) * gain
+		p.overhead += (min(max(overhead, 0), outlierFactor*p.overhead+overheadMargin) - p.overhead) * gain
 	}
 	f := job.flow
 	f.progressAt = now
@@ -331,9 +348,9 @@ func (p *pool) recordCompletion(now protocol.Time, job *Job, outcome *protocol.O
 		f.recordSlotSeconds(float64(job.slotCount) * execution)
 	}
 	if job.priority == protocol.PriorityConforming {
-		f.meanWait += (outcome.WorkerQueue.Seconds() - f.meanWait) / 16
+		f.meanWait += (outcome.WorkerQueue.Seconds() - f.meanWait) / flowSampleCount
 	}
-	gain = 1.0 / 16
+	gain = 1.0 / flowSampleCount
 	if f.meanExecution == 0 {
 		gain = 1
 	}
@@ -341,14 +358,15 @@ func (p *pool) recordCompletion(now protocol.Time, job *Job, outcome *protocol.O
 	f.meanPromptTokens += (float32(job.Features.Size.PromptTokens) - f.meanPromptTokens) * float32(gain)
 	f.meanOutputTokens += (float32(job.getTokensPerSlot(outcome.CompletionTokens)) - f.meanOutputTokens) * float32(gain)
 	if limit := job.Features.Size.MaxTokens; limit != 0 {
-		f.outputFraction += (min(float64(outcome.CompletionTokens)/float64(limit), 1) - f.outputFraction) / 16
+		f.outputFraction += (min(float64(outcome.CompletionTokens)/float64(limit), 1) - f.outputFraction) / flowSampleCount
 	}
 }
 
 // refresh decays the pool's measurements by one refreshInterval.
 func (p *pool) refresh(now protocol.Time) {
 	p.conformingPeak *= peakDecay
-	p.conformingMean += (float64(p.counts[protocol.PriorityConforming]-p.totals.unavailableConforming) - p.conformingMean) * conformingMeanGain
+	conforming := p.counts[protocol.PriorityConforming] - p.totals.unavailableConforming
+	p.conformingMean += (float64(conforming) - p.conformingMean) * conformingMeanGain
 	p.updateLimits()
 	p.updateReference()
 	p.resizeSubsets()

@@ -6,9 +6,9 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// The largest few percent of the jobs form the latency tail, so losing the learner's advice on a seventh of them loses a
-// quarter of its gain. When a large job's own proposal is late or outside its gateway's subset, it goes to a worker that
-// the learner has recently proposed for other large jobs. The measurements are in journal/learner-models.md.
+// The largest few percent of the jobs form the latency tail, so losing the learner's advice on a seventh of them loses
+// a quarter of its gain. When a large job's own proposal is late or outside its gateway's subset, it goes to a worker
+// that the learner has recently proposed for other large jobs. The measurements are in journal/learner-models.md.
 const (
 	// largeJobFactor times the mean execution time makes a job large.
 	largeJobFactor = 1.5
@@ -47,7 +47,8 @@ func (s *Scheduler) recordPreference(now protocol.Time, job *Job) {
 	}
 }
 
-// getPreferenceWeight returns the weight of one unit of worker.preference for job, or 0 if the preferences do not apply.
+// getPreferenceWeight returns the weight of one unit of worker.preference for job, or 0 if the
+// preferences do not apply.
 func (s *Scheduler) getPreferenceWeight(job *Job, tier setMask) float32 {
 	p := job.flow.pool
 	if tier&anyFree == 0 || s.monitor.fallback || p.preferenceSum == 0 ||

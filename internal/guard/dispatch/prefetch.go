@@ -30,7 +30,8 @@ func (j *Job) PrefetchFinish() {
 	}
 }
 
-// prefetchSamples loads the workers that the next sampleWorker draws, if its job has the same subset and tier as this one.
+// prefetchSamples loads the workers that the next sampleWorker draws, if its job has the same
+// subset and tier as this one.
 func (s *Scheduler) prefetchSamples(job *Job, tier setMask) {
 	p, random := job.flow.pool, s.random
 	for index := range 2 {

@@ -42,7 +42,9 @@ func (b *feedBuffer) addEnd(job *Job, outcome *protocol.Outcome) {
 // TakeFeed returns the events since the previous call. The caller owns the result.
 func (s *Scheduler) TakeFeed(now protocol.Time) protocol.Feed {
 	feed := s.feed.Feed
-	s.feed.Feed, s.feed.startCount, s.feed.endCount = protocol.Feed{}, len(feed.Starts), len(feed.Ends)
+	s.feed.Feed = protocol.Feed{}
+	s.feed.startCount = len(feed.Starts)
+	s.feed.endCount = len(feed.Ends)
 	if now < s.feed.workersDueAt {
 		return feed
 	}

@@ -298,7 +298,8 @@ func (s *Scheduler) NextExpired(now protocol.Time) (*Job, protocol.Code) {
 			if len(lane) == 0 {
 				continue
 			}
-			switch job = lane.getMin().jobs.getMin(); {
+			job = lane.getMin().jobs.getMin()
+			switch {
 			case p.shortfall:
 				s.Withdraw(now, job)
 				return job, protocol.CodeCapacityShortfall

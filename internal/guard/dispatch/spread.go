@@ -20,6 +20,10 @@ const (
 	spreadSampleCount = 16
 	// proposalTolerance is by how much a proposed worker's getSpreadScore may exceed the best one.
 	proposalTolerance = 0.25
+	// latenessOffset makes a job count against its worker before it reaches its median time.
+	latenessOffset = 0.5
+	// maxUnverifiedTime bounds the score for the time since a worker was last seen healthy, in mean execution times.
+	maxUnverifiedTime = 2
 )
 
 // recentJobs is a ring of a contract's latest jobs that needed spreading.
@@ -68,8 +72,8 @@ func (w *worker) getSpreadScore(now protocol.Time, f *flow, limit float64) float
 	p := w.pool
 	// The workers of one address tend to turn slow together.
 	healthyAt := max(w.healthyAt, w.sibling.healthyAt)
-	lateness := max(float64(max(w.getLateness(), w.sibling.getLateness()))+0.5, 0)
-	unverifiedTime := min(getSecondsBetween(healthyAt, now)/p.meanExecution, 2)
+	lateness := max(float64(max(w.getLateness(), w.sibling.getLateness()))+latenessOffset, 0)
+	unverifiedTime := min(getSecondsBetween(healthyAt, now)/p.meanExecution, maxUnverifiedTime)
 	score := lateness + unverifiedTime + float64(w.assigned)/float64(2*w.slots)
 	if score >= limit {
 		return score

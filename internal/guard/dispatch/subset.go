@@ -19,8 +19,8 @@ const (
 	subsetDecayDivisor = 50
 	// packingInterval is the longest time between two assignments that probably share a packet to a worker.
 	packingInterval = time.Millisecond
-	// A worker takes such a job if packingOverlapShare of the jobs that are usually in transit would leave it a free slot, and
-	// it has at most packingExcess jobs more than the mean. A short commit delay lowers that excess in proportion.
+	// A worker takes such a job if packingOverlapShare of the jobs that are usually in transit would leave it a free slot,
+	// and it has at most packingExcess jobs more than the mean. A short commit delay lowers that excess in proportion.
 	packingOverlapShare, packingExcess = 0.7, 3
 	// minTransitOverlap is the pool.overlap from which a job on a full worker rarely waits.
 	minTransitOverlap = 0.5
@@ -78,7 +78,8 @@ func (p *pool) resizeSubsets() {
 	}
 }
 
-// drawPosition returns a random position among all of the pool's workers or, with a subset, in its range number index modulo 2.
+// drawPosition returns a random position among all of the pool's workers or, with a subset, in its
+// range number index modulo 2.
 func (p *pool) drawPosition(s *subset, index int, random uint64) int {
 	if s == nil {
 		return scaleHash(random, len(p.workers))
@@ -145,7 +146,8 @@ func (p *pool) findPackingWorker(now protocol.Time, job *Job, tier setMask) *wor
 	return w
 }
 
-// isConnectionAvoidable reports whether w, the choice from tier, is outside the job's subset, and a fuller worker inside is better:
+// isConnectionAvoidable reports whether w, the choice from tier, is outside the job's subset, and a
+// fuller worker inside is better:
 // w is slow, the pool is saturated, or so many jobs are in transit that a full worker has free slots.
 func (p *pool) isConnectionAvoidable(job *Job, w *worker, tier setMask) bool {
 	return (tier == setSlow || tier&anyFree != 0 && (p.isSaturated() || p.overlap > minTransitOverlap)) &&

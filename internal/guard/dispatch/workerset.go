@@ -61,8 +61,11 @@ func (s *workerSets) update(position int32, previous, current setMask) {
 		if current&(1<<set) != 0 {
 			s.sizes[set]++
 			s.nonEmpty |= 1 << set
-		} else if s.sizes[set]--; s.sizes[set] == 0 {
-			s.nonEmpty &^= 1 << set
+		} else {
+			s.sizes[set]--
+			if s.sizes[set] == 0 {
+				s.nonEmpty &^= 1 << set
+			}
 		}
 	}
 }

@@ -27,7 +27,8 @@ const (
 	// A leader is slow if it has less than half of its time to spare, and a voter is over slowRatio times as fast.
 	maxLeaderLoad = 0.5
 	slowRatio     = 2
-	// returnRatio is the most by which a preferred leader may be slower. It is below slowRatio, so that no leadership alternates.
+	// returnRatio is the most by which a preferred leader may be slower.
+	// It is below slowRatio, so that no leadership alternates.
 	returnRatio = 1.5
 )
 
@@ -108,7 +109,8 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 	return successor, reason
 }
 
-// shouldReturnLeadership reports whether the preferred leader is fast enough, and would relieve a guard that leads more shards.
+// shouldReturnLeadership reports whether the preferred leader is fast enough, and would relieve a
+// guard that leads more shards.
 func shouldReturnLeadership(state *LeadershipState, preferred protocol.MemberID) bool {
 	countShards := func(member protocol.MemberID) (count int) {
 		for _, shard := range state.Catalog.Shards {

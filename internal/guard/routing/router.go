@@ -20,7 +20,8 @@ const (
 )
 
 // GetRequestFlushInterval returns the least time between two packets of relayed requests or replies on one
-// connection of a guard with peerCount peers. Their rate then grows neither as gateways × shards nor as guards × shards.
+// connection of a guard with peerCount peers.
+// Their rate then grows neither as gateways × shards nor as guards × shards.
 func GetRequestFlushInterval(peerCount int) time.Duration {
 	return min(
 		max(time.Duration(peerCount)*time.Second/relayPacketsPerSecond, minRequestFlushInterval),

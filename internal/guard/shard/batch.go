@@ -56,7 +56,8 @@ type keyedAttempt struct {
 
 const noLookup = -1
 
-// itemOffset has the positions of a request's first items. Its lookups are for its watches, then its queries, then its attempts.
+// itemOffset has the positions of a request's first items.
+// Its lookups are for its watches, then its queries, then its attempts.
 type itemOffset struct{ attempt, report, lookup int }
 
 // maxPrivateIDAge is the age up to which no client can have learned a generated request ID.

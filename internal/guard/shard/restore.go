@@ -8,7 +8,8 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// restoreTickets rebuilds the tickets from the ledger. An unassigned one enters the queue only when a gateway holds it again.
+// restoreTickets rebuilds the tickets from the ledger.
+// An unassigned one enters the queue only when a gateway holds it again.
 func (l *Leader) restoreTickets() {
 	l.tickets.grow(len(l.ledger.GetTickets()))
 	for index, state := range l.ledger.GetTickets() {
@@ -77,7 +78,9 @@ func (l *Leader) restoreJob(open *ticket) {
 
 // restorePlacement tells the scheduler where an assigned ticket runs.
 func (l *Leader) restorePlacement(open *ticket) {
-	job, worker, priority := open.job, open.placement.Worker, open.placement.Priority
+	job := open.job
+	worker := open.placement.Worker
+	priority := open.placement.Priority
 	l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Restore(now, job, worker, priority) })
 }
 

@@ -36,7 +36,8 @@ type Scheduler interface {
 	GetWorkerStates() []dispatch.WorkerState
 }
 
-// isolatedScheduler is one Scheduler and all the memory that it may use, so that the leader can abandon it during a call.
+// isolatedScheduler is one Scheduler and all the memory that it may use, so that the leader can
+// abandon it during a call.
 type isolatedScheduler struct {
 	scheduler Scheduler
 	state     callState

@@ -26,7 +26,8 @@ type supervision struct {
 	index  int32 // in the ledger's tickets
 	model  protocol.ModelID
 	queued bool // the scheduler has it in a queue
-	// hasImpliedHolder says that the attempt that created the ticket counts as a holder, but has not said so to this leader.
+	// hasImpliedHolder says that the attempt that created the ticket counts as a holder, but has not
+	// said so to this leader.
 	hasImpliedHolder bool
 	stopReason       protocol.StopReason
 	holders          []holder // in firstHolder while there is at most one

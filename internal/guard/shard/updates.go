@@ -18,7 +18,9 @@ func describeRefusal(update *protocol.Update, attempt *protocol.Attempt, id prot
 
 // describeTicket sets the fields that an open and a closed ticket have.
 func describeTicket(update *protocol.Update, open *ticket, state *ledger.Ticket) {
-	update.Decision, update.Window, update.Worker = state.ID, state.Arrival.Window(), state.Worker
+	update.Decision = state.ID
+	update.Window = state.Arrival.Window()
+	update.Worker = state.Worker
 	update.Class = state.Class
 	update.Model = open.model
 	update.Stream = state.Stream

@@ -53,7 +53,10 @@ func (b *breaker) shouldProbe(now time.Time) bool {
 func (b *breaker) recordProbe(now time.Time, succeeded bool) {
 	if !succeeded {
 		b.passedProbes = 0
-	} else if b.passedProbes++; b.isOpen && b.passedProbes >= requiredProbes {
-		b.isOpen, b.changedAt = false, now
+	} else {
+		b.passedProbes++
+		if b.isOpen && b.passedProbes >= requiredProbes {
+			b.isOpen, b.changedAt = false, now
+		}
 	}
 }

@@ -30,7 +30,10 @@ func (l *rowLimit) recordBatch(rowCount int, succeeded, hadSpareTime bool) {
 		if hadSpareTime {
 			l.rowCount.Store(int64(min(max(l.get(), rowCount+rowCount/3), learnerv1.MaxBatchRows)))
 		}
-	} else if l.failureCount++; l.failureCount >= shrinkingFailureCount {
-		l.rowCount.Store(int64(max(min(l.get()*2/3, rowCount), minRowLimit)))
+	} else {
+		l.failureCount++
+		if l.failureCount >= shrinkingFailureCount {
+			l.rowCount.Store(int64(max(min(l.get()*2/3, rowCount), minRowLimit)))
+		}
 	}
 }

@@ -76,13 +76,9 @@ func DecodeFeed(feed *protocol.Feed, message *learnerv1.Feed) error {
 	); err != nil {
 		return err
 	}
-	feed.Starts, feed.Ends, feed.Workers = resize(
-		feed.Starts,
-		len(message.GetStartedWorkers()),
-	), resize(
-		feed.Ends,
-		endCount,
-	), nil
+	feed.Starts = resize(feed.Starts, len(message.GetStartedWorkers()))
+	feed.Ends = resize(feed.Ends, endCount)
+	feed.Workers = nil
 	for index, worker := range message.GetStartedWorkers() {
 		feed.Starts[index] = protocol.JobStart{Worker: protocol.WorkerID(worker)}
 	}
@@ -106,7 +102,9 @@ func encodeWorkers(rows []protocol.WorkerLoad) *learnerv1.Workers {
 	allocateColumns(len(rows), &table.Worker, &table.Model, &table.Slots, &table.CapacityRps, &table.Assigned)
 	for index, row := range rows {
 		table.Worker[index], table.Model[index] = uint32(row.Worker), uint32(row.Model)
-		table.Slots[index], table.CapacityRps[index], table.Assigned[index] = row.Slots, row.CapacityRPS, row.Assigned
+		table.Slots[index] = row.Slots
+		table.CapacityRps[index] = row.CapacityRPS
+		table.Assigned[index] = row.Assigned
 	}
 	return table
 }

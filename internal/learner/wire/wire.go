@@ -124,10 +124,12 @@ func newFeatures(rowCount int) *learnerv1.Features {
 
 func setFeatures(table *learnerv1.Features, index int, row *protocol.Features) {
 	table.Tenant[index], table.Model[index] = uint32(row.Tenant), uint32(row.Model)
-	table.BodyBytes[index], table.PromptTokens[index], table.MaxTokens[index] = row.Size.BodyBytes, row.Size.PromptTokens, row.Size.MaxTokens
-	table.Stream[index], table.DeadlineUs[index], table.FloorRps[index] = row.Stream, encodeDuration(
-		row.Deadline,
-	), row.FloorRPS
+	table.BodyBytes[index] = row.Size.BodyBytes
+	table.PromptTokens[index] = row.Size.PromptTokens
+	table.MaxTokens[index] = row.Size.MaxTokens
+	table.Stream[index] = row.Stream
+	table.DeadlineUs[index] = encodeDuration(row.Deadline)
+	table.FloorRps[index] = row.FloorRPS
 }
 
 func getFeatures(table *learnerv1.Features, index int) protocol.Features {

@@ -21,7 +21,8 @@ import (
 // MaxInterval is the longest interval between rounds that a node's configuration may set.
 const MaxInterval = 5 * time.Millisecond
 
-// DefaultMaxInterval is the usual argument of NewAdaptive. It gives 1 ms with half of the cores idle, and about 2 ms with a quarter.
+// DefaultMaxInterval is the usual argument of NewAdaptive.
+// It gives 1 ms with half of the cores idle, and about 2 ms with a quarter.
 const DefaultMaxInterval = 4 * time.Millisecond
 
 const (

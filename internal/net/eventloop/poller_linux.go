@@ -161,7 +161,9 @@ func (p *poller) close() {
 	defer p.closeMutex.Unlock()
 	p.isClosed = true
 	p.detach()
-	_, _, _ = p.sleeper.close(), unix.Close(p.timer), unix.Close(p.descriptor)
+	_ = p.sleeper.close()
+	_ = unix.Close(p.timer)
+	_ = unix.Close(p.descriptor)
 }
 
 // sleep lets other goroutines run for duration. Only the input of an urgent socket ends it early.

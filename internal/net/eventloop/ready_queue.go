@@ -14,7 +14,8 @@ const (
 	// PriorityPeer input is always handled in the next round, so work that was accepted finishes
 	// however much new work waits. It is a new socket's priority.
 	PriorityPeer Priority = iota
-	// PriorityPreferred, PriorityNormal and PriorityLow each get socketsPerRound, so a backlog in one does not delay the others.
+	// PriorityPreferred, PriorityNormal and PriorityLow each get socketsPerRound, so a backlog in one
+	// does not delay the others.
 	PriorityPreferred
 	PriorityNormal
 	PriorityLow

@@ -78,7 +78,8 @@ func (l *Loop) Adopt(conn net.Conn) (*Socket, error) {
 
 // ServeThen makes the loop call handle whenever input may have arrived, from its next round on. Once handle
 // reports done or the socket is closed, next runs on a new goroutine; until then the socket needs none.
-// handle must not block, and must Read until ErrWouldBlock unless done. The handlers of different sockets may run concurrently.
+// handle must not block, and must Read until ErrWouldBlock unless done.
+// The handlers of different sockets may run concurrently.
 func (s *Socket) ServeThen(handle func() (done bool), next func()) {
 	s.handlerMutex.Lock()
 	s.handler, s.isServing = handle, true
@@ -150,11 +151,14 @@ func (s *Socket) handleInput() {
 	defer s.handlerMutex.Unlock()
 	if s.handler == nil {
 		s.reader.notify()
-	} else if s.readBudget = readBudgetBytes; s.handler() {
-		s.handler = nil
-		s.stopServing()
-	} else if s.readBudget <= 0 {
-		s.Reschedule()
+	} else {
+		s.readBudget = readBudgetBytes
+		if s.handler() {
+			s.handler = nil
+			s.stopServing()
+		} else if s.readBudget <= 0 {
+			s.Reschedule()
+		}
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// Client serves Call. It ignores proxy variables. It keeps no connections, because a call to thousands of nodes overflows a pool of
-// idle ones. Compression would cost a node more than a scrape of its metrics.
+// Client serves Call. It ignores proxy variables. It keeps no connections, because a call to thousands of nodes
+// overflows a pool of idle ones. Compression would cost a node more than a scrape of its metrics.
 var Client = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}
 
 // Request is one HTTP request to a node.

@@ -11,28 +11,30 @@ type Frame uint8
 
 // The frame types, with their payloads.
 const (
-	FramePing            Frame = iota + 1 // Ping: to a guard; from a gateway to a worker, which answers with an empty FramePong
-	FramePong                             // Pong: from a guard, also unasked when a leader changes
-	FrameSubscribe                        // Subscribe: gateway to guard; answered by the missing changes or a snapshot, then each later change
-	FrameUnsubscribe                      // empty
-	FrameCatalogSnapshot                  // catalog.Change, to apply to an empty catalog
-	FrameCatalogChange                    // catalog.Change
-	FrameShardRequest                     // ShardRequest: gateway to any guard, which relays it to the leader
-	FrameShardReply                       // ShardReply
-	FrameHeartbeats                       // Heartbeats: worker to any guard, which relays it to the control leader
-	FrameLeases                           // Leases
-	FrameDispatch                         // Dispatch
-	FrameDetach                           // Detach
-	FrameChunk                            // Chunk
-	FrameResult                           // Result
-	FrameStop                             // Stop
-	FrameStopReply                        // StopReply
-	FrameShardReport                      // ShardReport: shard leader to control leader
-	FrameRaft                             // a group number as a varint, then a replication message
-	FrameRead                             // Read
-	FrameAcks                             // Acks
-	FrameAckRequest                       // AckRequest
-	FrameStorageFull                      // StorageFull
+	// FramePing carries a Ping: to a guard; from a gateway to a worker, which answers with an empty FramePong
+	FramePing Frame = iota + 1
+	FramePong       // Pong: from a guard, also unasked when a leader changes
+	// FrameSubscribe goes from a gateway to a guard, which sends the missing changes or a snapshot, then each later one.
+	FrameSubscribe
+	FrameUnsubscribe     // empty
+	FrameCatalogSnapshot // catalog.Change, to apply to an empty catalog
+	FrameCatalogChange   // catalog.Change
+	FrameShardRequest    // ShardRequest: gateway to any guard, which relays it to the leader
+	FrameShardReply      // ShardReply
+	FrameHeartbeats      // Heartbeats: worker to any guard, which relays it to the control leader
+	FrameLeases          // Leases
+	FrameDispatch        // Dispatch
+	FrameDetach          // Detach
+	FrameChunk           // Chunk
+	FrameResult          // Result
+	FrameStop            // Stop
+	FrameStopReply       // StopReply
+	FrameShardReport     // ShardReport: shard leader to control leader
+	FrameRaft            // a group number as a varint, then a replication message
+	FrameRead            // Read
+	FrameAcks            // Acks
+	FrameAckRequest      // AckRequest
+	FrameStorageFull     // StorageFull
 )
 
 // Subscribe asks a guard for the catalog. An empty payload is version 0.

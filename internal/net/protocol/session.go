@@ -337,9 +337,11 @@ type ShardReply struct {
 	// FlushInterval is the least average time between batches that the leader asks of each gateway.
 	FlushInterval time.Duration
 	// Credit is the gateway's part of the leader's queue: the count of best-effort attempts that may be unacknowledged,
-	// beyond those that recent acknowledgements allow. 0 says that the leader has a backlog, and limits in-floor attempts too.
+	// beyond those that recent acknowledgements allow.
+	// 0 says that the leader has a backlog, and limits in-floor attempts too.
 	Credit uint32
-	// Weight, from 1 to MaxWeight, is the gateway's weight for load balancers. At least half of the gateways have MaxWeight.
+	// Weight, from 1 to MaxWeight, is the gateway's weight for load balancers.
+	// At least half of the gateways have MaxWeight.
 	Weight uint8
 	// UnheldKeys are those of queued tickets whose gateways are silent or gone. Such a ticket fails unless
 	// a retry takes it over, so a gateway does not shed that retry. Each is repeated for as long as that holds.

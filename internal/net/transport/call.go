@@ -30,7 +30,8 @@ const (
 	callRetryDelay = 100 * time.Millisecond
 )
 
-// CallAny repeats a Call at every address until one peer has handled it. If ctx ends first, it returns each address's last error.
+// CallAny repeats a Call at every address until one peer has handled it.
+// If ctx ends first, it returns each address's last error.
 func (e *Endpoint) CallAny(
 	ctx context.Context,
 	addresses []string,

@@ -50,13 +50,14 @@ func (h *controlHistory) extend(ctx context.Context, segments []Segment) error {
 	}
 	applied := h.getLastIndex()
 	unread := slices.DeleteFunc(slices.Clone(segments), func(segment Segment) bool { return segment.LastIndex <= applied })
-	for changes, err := range mapOrdered(ctx, iterateSlice(unread), getParallelism(), func(segment Segment) ([]controlChange, error) {
+	readChanges := func(segment Segment) ([]controlChange, error) {
 		entries, err := segment.Read(ctx)
 		if err != nil {
 			return nil, err
 		}
 		return decodeChanges(entries, applied)
-	}) {
+	}
+	for changes, err := range mapOrdered(ctx, iterateSlice(unread), getParallelism(), readChanges) {
 		if err != nil {
 			return fmt.Errorf("control: %w", err)
 		}

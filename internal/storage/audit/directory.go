@@ -138,7 +138,9 @@ func (d Directories) Verify(ctx context.Context, group uint32) ([]Verification, 
 	if err != nil {
 		result.Error = err.Error()
 	} else {
-		result.FirstIndex, result.LastIndex, result.Hash = report.FirstIndex, report.LastIndex, report.Hash.String()
+		result.FirstIndex = report.FirstIndex
+		result.LastIndex = report.LastIndex
+		result.Hash = report.Hash.String()
 		result.SegmentCount, result.EntryCount = report.SegmentCount, report.EntryCount
 	}
 	return []Verification{result}, ctx.Err()

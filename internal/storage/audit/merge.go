@@ -115,10 +115,11 @@ func (s *scan) mergeStreams(streams []*stream, yield func(*chunk) bool) error {
 	var next *stream // A partly exported entry must come first, or a later cursor would skip its rest.
 	for _, candidate := range streams {
 		first := s.after.getFirstIndex(candidate.group)
-		for skip := true; skip; skip = !candidate.ended && (candidate.head.index < first || candidate.head.header.Time < s.start) {
+		for skip := true; skip; {
 			if err := candidate.advance(); err != nil {
 				return err
 			}
+			skip = !candidate.ended && (candidate.head.index < first || candidate.head.header.Time < s.start)
 		}
 		if candidate.ended {
 			indexes[candidate.group] = max(indexes[candidate.group], candidate.lastIndex)

@@ -62,7 +62,8 @@ func (g *Group) runWriter(ctx context.Context) {
 
 func (g *Group) runMaintenance() {
 	maintain := func() error { return g.store.Maintain(g.ctx) }
-	for ticks := time.Tick(maintenanceInterval); g.retryDiskOperation(g.ctx, "prepare log file and update watermark", maintain); {
+	ticks := time.Tick(maintenanceInterval)
+	for g.retryDiskOperation(g.ctx, "prepare log file and update watermark", maintain) {
 		select {
 		case <-ticks:
 		case <-g.store.GetRotationSignal():

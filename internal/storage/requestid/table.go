@@ -109,7 +109,8 @@ func NewTable(capacity int) *Table {
 // Len returns the count of entries.
 func (t *Table) Len() int { return t.length }
 
-// GetChunks returns all entries in insertion order, without copying them. Later calls of Put and Clear leave the result unchanged.
+// GetChunks returns all entries in insertion order, without copying them.
+// Later calls of Put and Clear leave the result unchanged.
 func (t *Table) GetChunks() [][]Entry {
 	t.sharedCount = len(t.chunks)
 	return slices.Clone(t.chunks)

@@ -40,7 +40,8 @@ func (t *UUIDText) Format(id *[16]byte) {
 	order.PutUint32(t[19:], uint32(third))
 	order.PutUint32(t[24:], uint32(third>>32))
 	order.PutUint64(t[28:], formatDigits(order.Uint32(id[12:])))
-	t[8], t[13], t[18], t[23] = '-', '-', '-', '-'
+	t[8], t[13] = '-', '-'
+	t[18], t[23] = '-', '-'
 }
 
 // ParseCanonicalUUID reports whether text is what Format makes of some UUID, and then sets id to it.
@@ -50,8 +51,11 @@ func ParseCanonicalUUID(text []byte, id *[16]byte) bool {
 	}
 	order := binary.LittleEndian
 	var differences uint64
-	for index, word := range [...]uint64{order.Uint64(text), uint64(order.Uint32(text[9:])) | uint64(order.Uint32(text[14:]))<<32,
-		uint64(order.Uint32(text[19:])) | uint64(order.Uint32(text[24:]))<<32, order.Uint64(text[28:])} {
+	words := [...]uint64{
+		order.Uint64(text), uint64(order.Uint32(text[9:])) | uint64(order.Uint32(text[14:]))<<32,
+		uint64(order.Uint32(text[19:])) | uint64(order.Uint32(text[24:]))<<32, order.Uint64(text[28:]),
+	}
+	for index, word := range words {
 		data := parseDigits(word)
 		order.PutUint32(id[4*index:], data)
 		differences |= formatDigits(data) ^ word

@@ -23,7 +23,9 @@ const (
 
 // String returns the name of the cause.
 func (c RecoveryCause) String() string {
-	return [...]string{"none", "moved", "restored", "empty", "damaged", "rolled back", "unknown"}[min(c, CauseRolledBack+1)]
+	return [...]string{
+		"none", "moved", "restored", "empty", "damaged", "rolled back", "unknown",
+	}[min(c, CauseRolledBack+1)]
 }
 
 // Combine returns the cause of a replica that has both c and other. CauseRestored prevails,

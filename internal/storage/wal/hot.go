@@ -16,7 +16,8 @@ const (
 	maxHotBytes = 32 << 20
 )
 
-// recycledNames are for released hot files of full size, which save zeroing the next ones. A snapshot releases two or three.
+// recycledNames are for released hot files of full size, which save zeroing the next ones.
+// A snapshot releases two or three.
 var recycledNames = []string{
 	filepath.Join(hotDirectory, "recycled"),
 	filepath.Join(hotDirectory, "recycled-2"),

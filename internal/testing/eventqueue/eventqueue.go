@@ -49,6 +49,8 @@ func (q *Queue[Time, T]) Pop() (Time, T) {
 		}
 		events[index], index = events[child], child
 	}
-	events[index], events[last], q.events = moved, event[T]{}, events[:last]
+	events[index] = moved
+	events[last] = event[T]{}
+	q.events = events[:last]
 	return Time(first.at), first.value
 }

@@ -119,7 +119,8 @@ func (s *Server) serveStream(ctx context.Context, writer http.ResponseWriter, re
 		writeData(s.buildError(http.StatusBadRequest, InvalidMessage, true))
 		return
 	}
-	for waited := time.Duration(0); request.user == UserKeepAlive && waited < KeepAliveDuration; waited += keepAliveInterval {
+	sendsKeepAlives := request.user == UserKeepAlive
+	for waited := time.Duration(0); sendsKeepAlives && waited < KeepAliveDuration; waited += keepAliveInterval {
 		writeEvent(": keep-alive")
 		sleep(ctx, keepAliveInterval)
 	}

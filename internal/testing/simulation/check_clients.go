@@ -192,7 +192,8 @@ func (c *checker) checkTickets() {
 			}
 			key := requestKey{ticket.tenant, ticket.requestID}
 			if earlier := latest[key]; earlier != nil &&
-				(earlier.closedIndex > ticket.decidedIndex || !earlier.outcome.NeverStarted || earlier.outcome.Cause == protocol.CodeCancelled) {
+				(earlier.closedIndex > ticket.decidedIndex || !earlier.outcome.NeverStarted ||
+					earlier.outcome.Cause == protocol.CodeCancelled) {
 				c.fail(P5, "ticket %v reuses the request ID of %+v", id, earlier)
 			}
 			latest[key] = ticket
@@ -223,7 +224,8 @@ func (c *checker) checkBill(id ticketID, ticket *decision) {
 	case outcome.Billed && !isCompleted && (outcome.Cause != protocol.CodeCancelled || ran.eventCount == 0):
 		c.fail(P5, "ticket %v is billed for the failure %+v", id, outcome)
 	case outcome.Billed && (outcome.PromptTokens != ran.number || outcome.CompletionTokens > ran.getTokens().Completion),
-		isCompleted && outcome.CompletionTokens != ran.getTokens().Completion: // An executor that cannot cancel runs on after the outcome.
+		// An executor that cannot cancel runs on after the outcome.
+		isCompleted && outcome.CompletionTokens != ran.getTokens().Completion:
 		c.fail(P5, "ticket %v is billed %+v, but its execution is %+v", id, outcome, ran)
 	}
 }
@@ -257,7 +259,9 @@ func (c *checker) checkResolutionTime(id ticketID, ticket *decision, sent *reque
 }
 
 func (c *checker) findWorker(id protocol.WorkerID) *machine {
-	listed := c.catalogs[slices.IndexFunc(c.catalogs, func(committed committedCatalog) bool { return committed.LastWorkerID >= id })].GetWorker(
+	listed := c.catalogs[slices.IndexFunc(c.catalogs, func(committed committedCatalog) bool {
+		return committed.LastWorkerID >= id
+	})].GetWorker(
 		id,
 	)
 	return c.workers[slices.IndexFunc(c.workers, func(other *machine) bool { return other.name == listed.Name })]

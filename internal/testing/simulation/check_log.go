@@ -78,7 +78,9 @@ func (a *audit) readEntry(entry wal.Entry) {
 			if closed.closedIndex != 0 || closed.cause != protocol.CodeNone {
 				a.fail(P4, "ticket %d-%d has a second outcome", a.shard, next.Ticket)
 			}
-			closed.outcome, closed.closedIndex, closed.closedAt = next.Outcome, entry.Index, *a.now
+			closed.outcome = next.Outcome
+			closed.closedIndex = entry.Index
+			closed.closedAt = *a.now
 			a.openCount--
 		}
 		if err := a.replayed.Apply(next); err != nil {
@@ -90,7 +92,9 @@ func (a *audit) readEntry(entry wal.Entry) {
 
 // findLastCatalog returns the last committed catalog that has a version of the plans.
 func (h *history) findLastCatalog(plansVersion uint64) *catalog.Catalog {
-	return h.catalogs[sort.Search(len(h.catalogs), func(index int) bool { return h.catalogs[index].PlansVersion > plansVersion })-1].Catalog
+	return h.catalogs[sort.Search(len(h.catalogs), func(index int) bool {
+		return h.catalogs[index].PlansVersion > plansVersion
+	})-1].Catalog
 }
 
 func (a *audit) readDecision(index uint64, logged *record.Decision) {

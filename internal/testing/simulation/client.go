@@ -95,7 +95,9 @@ func (s *simulation) startClient(tenant protocol.TenantID) {
 		s.submitAttempt(created, lifecycle.KindExecute, 0)
 		return
 	}
-	created.stream, created.oversize, created.body.fails = s.drawPercent(30), s.drawPercent(3), s.drawPercent(3)
+	created.stream = s.drawPercent(30)
+	created.oversize = s.drawPercent(3)
+	created.body.fails = s.drawPercent(3)
 	created.generatedID, created.retryCount = s.drawPercent(25), s.random.IntN(maxRetryCount+1)
 	created.body.hasMetadata = s.drawPercent(50)
 	if s.drawPercent(6) {
@@ -104,7 +106,9 @@ func (s *simulation) startClient(tenant protocol.TenantID) {
 	first := s.submitAttempt(created, lifecycle.KindExecute, 0)
 	s.drawDisconnect(first)
 	for !created.generatedID && s.drawPercent(30) {
-		kind := [...]lifecycle.Kind{lifecycle.KindExecute, lifecycle.KindExecute, lifecycle.KindLookup, lifecycle.KindCancel}[s.random.IntN(4)]
+		kind := [...]lifecycle.Kind{
+			lifecycle.KindExecute, lifecycle.KindExecute, lifecycle.KindLookup, lifecycle.KindCancel,
+		}[s.random.IntN(4)]
 		delay := s.drawDuration(
 			0,
 			[...]time.Duration{time.Millisecond, 2 * created.body.serviceTime, 5 * time.Second}[s.random.IntN(3)],

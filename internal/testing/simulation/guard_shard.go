@@ -130,7 +130,8 @@ func (l *shardLeadership) drawProposals() {
 	for _, request := range l.step.Batch.Requests {
 		for index := range request.Attempts {
 			proposal := &l.step.Batch.Proposals[position]
-			switch position++; {
+			position++
+			switch {
 			case !l.AdversarialLearner || behavior == 0:
 			case behavior == 1:
 				*proposal = protocol.Proposal{Present: true}

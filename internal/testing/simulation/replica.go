@@ -194,7 +194,8 @@ func (r *replica) applyEvents() {
 func (r *replica) applyEntry(event *core.Event) {
 	entry := event.Entry
 	r.history.recordEntry(r.group, entry)
-	switch r.applied = entry.Index; entry.Kind {
+	r.applied = entry.Index
+	switch entry.Kind {
 	case wal.KindApplication:
 		r.state.apply(entry.Index, entry.Data)
 	case wal.KindSeal:

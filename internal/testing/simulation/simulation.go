@@ -285,7 +285,8 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 	}
 	s.runFor(time.Second - margin)
 	s.waitUntil(healingTimeout, s.findUnfinishedWork)
-	// P7 covers these requests if capacity is at least 1.25 times the floors, because they are all within their slot shares.
+	// P7 covers these requests if capacity is at least 1.25 times the floors, because they are all
+	// within their slot shares.
 	isHeadroomThin := 4*uint64(s.WorkerCount)*uint64(s.WorkerCapacityRPS) < 5*sumFloors(plan)
 	for _, recoveryRequest := range recoveryRequests {
 		isReclaimed := isHeadroomThin && recoveryRequest.Status.Outcome.Cause == protocol.CodePreempted &&

@@ -55,8 +55,11 @@ func BuildGGUF() []byte {
 
 	var metadata, tensors, weights, file ggufSection
 	metadata.addEntry("general.architecture", ggufString, "llama")
-	for name, value := range map[string]uint32{"context_length": 65536, "embedding_length": width, "feed_forward_length": hiddenWidth,
-		"block_count": layerCount, "attention.head_count": 2} {
+	dimensions := map[string]uint32{
+		"context_length": 65536, "embedding_length": width, "feed_forward_length": hiddenWidth,
+		"block_count": layerCount, "attention.head_count": 2,
+	}
+	for name, value := range dimensions {
 		metadata.addEntry("llama."+name, ggufUint32, value)
 	}
 	metadata.addEntry("llama.attention.layer_norm_rms_epsilon", ggufFloat32, float32(1e-5))

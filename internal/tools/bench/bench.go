@@ -33,7 +33,8 @@ type Bench struct {
 	Directory string
 	// Cluster is the cluster to drive. If it is nil, Run starts the scenario's own.
 	Cluster *clusterfile.File
-	// Backend is the URL of a model server to which the workers of the scenario's own cluster forward, instead of simulating.
+	// Backend is the URL of a model server to which the workers of the scenario's own cluster forward,
+	// instead of simulating.
 	Backend string
 	// GeneratorNice is the generators' nice value. A negative one keeps them on schedule on a saturated
 	// machine; it is 0 by default because it needs privileges (journal/load-generator.md).

@@ -41,7 +41,8 @@ func (b *Bench) Collect(ctx context.Context) error {
 	// Tickets that no client saw may still be open. One that outlasts the drain time is for the checker to report.
 	var log *audit.Log
 	var usage *audit.Usage
-	for deadline := time.Now().Add(plan.Scenario.Client.Drain); usage == nil || !usage.Final && time.Now().Before(deadline); {
+	deadline := time.Now().Add(plan.Scenario.Client.Drain)
+	for usage == nil || !usage.Final && time.Now().Before(deadline) {
 		wait.Sleep(ctx, flushDelay)
 		if log, err = remote.Open(ctx, remoteConfig); err != nil {
 			return fmt.Errorf("open the audit log: %w", err)

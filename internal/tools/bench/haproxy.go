@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	// haproxyName is the only gateway that the clients and the checker know of. So no fault of a gateway excuses a request.
+	// haproxyName is the only gateway that the clients and the checker know of.
+	// So no fault of a gateway excuses a request.
 	haproxyName = "haproxy"
 	// haproxyGlobalSection keeps HAProxy from starting a thread for each of the cores that it shares with the cluster.
 	haproxyGlobalSection = "global\n    nbthread 4\n"

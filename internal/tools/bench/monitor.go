@@ -96,7 +96,11 @@ func (m *monitor) getGroup(ctx context.Context, shard int) (injector.Group, erro
 
 // sampleShortfall reads the shortfall from status and from the control leader's metrics until the load ends.
 func (m *monitor) sampleShortfall(ctx context.Context) {
-	for at := time.UnixMicro(m.run.Start).Add(shortfallInterval / 2); at.UnixMicro() < m.run.GetEnd() && wait.Sleep(ctx, time.Until(at)); at = at.Add(shortfallInterval) {
+	first := time.UnixMicro(m.run.Start).Add(shortfallInterval / 2)
+	for at := first; at.UnixMicro() < m.run.GetEnd(); at = at.Add(shortfallInterval) {
+		if !wait.Sleep(ctx, time.Until(at)) {
+			break
+		}
 		start := time.Now()
 		addSample := func(source string, shortfall int) {
 			m.shortfalls = append(

@@ -278,14 +278,16 @@ func describeRun(s *scenario.Scenario, cluster *clusterfile.File, status *admin.
 		return nil, errors.New("the cluster has no majority")
 	case capacity == 0 || model.LiveCapacityRPS != capacity:
 		return nil, fmt.Errorf(
-			"model %q has a live capacity of %d requests/s, but the cluster file's workers declare %d: list every worker, and start them all",
+			"model %q has a live capacity of %d requests/s, but the cluster file's workers declare %d: "+
+				"list every worker, and start them all",
 			s.Model,
 			model.LiveCapacityRPS,
 			capacity,
 		)
 	case model.FloorSumRPS != floorSum:
 		return nil, fmt.Errorf(
-			"the floors of model %q sum to %d, but the scenario's sum to %d: remove the other contracts, or add them to the scenario",
+			"the floors of model %q sum to %d, but the scenario's sum to %d: "+
+				"remove the other contracts, or add them to the scenario",
 			s.Model,
 			model.FloorSumRPS,
 			floorSum,

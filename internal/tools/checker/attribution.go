@@ -14,7 +14,8 @@ type NodeFigures struct {
 	Hops  map[string]HopTime `json:"hops,omitempty"`
 }
 
-// Steal is the share of a machine's CPU time that its hypervisor withheld: on average, and in the worst sample interval.
+// Steal is the share of a machine's CPU time that its hypervisor withheld: on average, and in the
+// worst sample interval.
 type Steal struct {
 	Mean float64 `json:"mean"`
 	Peak float64 `json:"peak"`
@@ -74,7 +75,8 @@ func compareGateways(a, b GatewayResult) int {
 	return cmp.Or(cmp.Compare(b.OnTime.Late, a.OnTime.Late), cmp.Compare(b.AddedLatencyMs.P99, a.AddedLatencyMs.P99))
 }
 
-// fillAttribution reports each gateway, and each phase's roles and worst gateway. byGateway is indexed by gateway and phase.
+// fillAttribution reports each gateway, and each phase's roles and worst gateway.
+// byGateway is indexed by gateway and phase.
 func (t *aggregate) fillAttribution(report *Report, byGateway [][]gatewayAggregate) {
 	metrics := make([]history.PhaseMetrics, len(t.run.Phases))
 	copy(metrics, t.observations.Metrics)

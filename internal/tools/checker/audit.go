@@ -26,7 +26,8 @@ func (t *aggregate) checkAudit(r *request) {
 		})
 		if found < 0 {
 			t.reportRequest(ruleLostDecision, r, "the client's refusal is not in the audit log")
-		} else if event := r.events[found]; attempt.Failure == history.FailureNone && (event.Code != attempt.Code || event.Window != attempt.Window) {
+		} else if event := r.events[found]; attempt.Failure == history.FailureNone &&
+			(event.Code != attempt.Code || event.Window != attempt.Window) {
 			t.reportRequest(
 				ruleAuditMismatch,
 				r,
@@ -51,7 +52,8 @@ func (t *aggregate) checkAudit(r *request) {
 			t.reportRequest(ruleLostDecision, r, "its admission is not in the audit log")
 		case ticket.result != nil && ticket.outcome == nil:
 			t.reportRequest(ruleLostDecision, r, "the outcome that the client saw is not in the audit log")
-		case ticket.admit.Window != ticket.window || ticket.seen != nil && ticket.admit.Assured != ticket.seen.Has(history.FlagAssured):
+		case ticket.admit.Window != ticket.window ||
+			ticket.seen != nil && ticket.admit.Assured != ticket.seen.Has(history.FlagAssured):
 			t.reportRequest(
 				ruleAuditMismatch,
 				r,

@@ -174,7 +174,9 @@ func markConforming(tenant history.Tenant, samples []deadlineSample, tolerance i
 			onlyGuard = onlyGuard[1:]
 		}
 		if len(onlyGuard) > 0 && onlyGuard[0].arrival <= sample.arrival+tolerance {
-			sample.conforming, onlyGuard[0].conforming, onlyGuard = false, true, onlyGuard[1:]
+			sample.conforming = false
+			onlyGuard[0].conforming = true
+			onlyGuard = onlyGuard[1:]
 		}
 	}
 }

@@ -8,7 +8,9 @@ import (
 
 // checkCancellationBill checks that a cancelled ticket is billed exactly if a gateway wrote content to a client.
 func (t *aggregate) checkCancellationBill(r *request, ticket *ticket) {
-	hasReceived, mayHaveBeenWritten, isImpaired := false, false, false
+	hasReceived := false
+	mayHaveBeenWritten := false
+	isImpaired := false
 	for index := range r.attempts {
 		attempt := &r.attempts[index]
 		if attempt.Kind != history.KindSubmit || attempt.Decision != ticket.id && !isUndecided(attempt) {

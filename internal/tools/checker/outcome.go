@@ -165,7 +165,8 @@ func (t *aggregate) checkAtMostOnce(r *request) {
 		switch {
 		case attempt.Kind == history.KindSubmit && conflict:
 			t.reportRequest(ruleWrongConflict, r, "an unchanged body got request_id_conflict")
-		case attempt.Kind == history.KindConflict && !conflict && (attempt.Has(history.FlagTicket) || attempt.Status/100 == 2):
+		case attempt.Kind == history.KindConflict && !conflict &&
+			(attempt.Has(history.FlagTicket) || attempt.Status/100 == 2):
 			t.reportRequest(ruleWrongConflict, r, "a changed body got status %d, expected 422", attempt.Status)
 		}
 	}

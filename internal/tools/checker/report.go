@@ -177,7 +177,9 @@ func (t *aggregate) fillReport(report *Report) {
 		report.Tenants[index].Completed = t.tenants[index].completed
 	}
 	for answer, count := range t.answers {
-		report.Answers[strings.Join(strings.Fields(fmt.Sprintf("%03d %s %s", answer.status, answer.code, answer.failure)), " ")] += count
+		report.Answers[strings.Join(
+			strings.Fields(fmt.Sprintf("%03d %s %s", answer.status, answer.code, answer.failure)), " ",
+		)] += count
 	}
 	report.Faults = t.observations.Faults
 	report.Tuning = append([]string{}, slices.Compact(t.observations.Tuning)...)

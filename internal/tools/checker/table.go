@@ -33,7 +33,8 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	fmt.Fprintf(
 		&text,
-		"Left out of P1: %d tenant-seconds without a majority, %d in a possible shortfall, %d attempts on a failing gateway\n",
+		"Left out of P1: %d tenant-seconds without a majority, %d in a possible shortfall, "+
+			"%d attempts on a failing gateway\n",
 		r.Exclusions.WindowsWithoutMajority,
 		r.Exclusions.WindowsInShortfall,
 		r.Exclusions.AttemptsOnFailingGateway,

@@ -110,7 +110,9 @@ func (c *Cluster) createMissingKeys(ctx context.Context, client *admin.Client, t
 	}
 	var newest string
 	for _, key := range created {
-		c.state.APIKeys[key.Tenant], secrets[key.Tenant], newest = savedKey{key.ID, key.Secret}, key.Secret, key.Secret
+		c.state.APIKeys[key.Tenant] = savedKey{key.ID, key.Secret}
+		secrets[key.Tenant] = key.Secret
+		newest = key.Secret
 	}
 	c.file.APIKeys = secrets
 	return newest, c.state.save(c.options.Directory)

@@ -14,7 +14,8 @@ const maxReordering = int64(time.Second)
 type bucket struct {
 	before []grant // ascending; the first stands for all older ones
 	after  []int64 // arrivals, descending
-	// unordered are granted arrivals that are not yet in the gap buffer: while tokens are plenty, their order does not matter.
+	// unordered are granted arrivals that are not yet in the gap buffer: while tokens are plenty,
+	// their order does not matter.
 	unordered []int64
 	// latestFullAt charges every grant in decision order, so it is at least each grant.fullAt.
 	latestFullAt int64

@@ -20,8 +20,8 @@ const (
 
 // ollamaStreamEnd is written just before a stream of Ollama is closed.
 //
-// When Ollama's HTTP server reads the end of the connection, its handler returns. The goroutine that generates may by then
-// be sending the next token on an unbuffered channel, where it blocks for good and keeps its slot. After an empty
+// When Ollama's HTTP server reads the end of the connection, its handler returns. The goroutine that generates may by
+// then be sending the next token on an unbuffered channel, where it blocks for good and keeps its slot. After an empty
 // line, which HTTP allows between requests, the server reads no further. It learns of the close from a failed write
 // instead, which cancels that goroutine while the handler still receives.
 var ollamaStreamEnd = []byte("\r\n")

@@ -62,7 +62,8 @@ func NewDefaultConfig() Config {
 func (c *Config) Validate() error {
 	parsed, err := url.Parse(c.URL)
 	switch {
-	case err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "" || strings.ContainsAny(c.URL, "?#"):
+	case err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "" ||
+		strings.ContainsAny(c.URL, "?#"):
 		return errors.New("--backend must be an http:// or https:// URL without a query, such as http://127.0.0.1:8000")
 	case parsed.User != nil:
 		return errors.New("--backend must not contain credentials: use --backend-api-key")

@@ -58,7 +58,8 @@ func (s *eventScanner) scanInput(input []byte) error {
 	return nil
 }
 
-// cutWholeEvent returns the data of the usual event, which needs no copy: one line with an object, and then an empty line.
+// cutWholeEvent returns the data of the usual event, which needs no copy: one line with an object,
+// and then an empty line.
 func (s *eventScanner) cutWholeEvent(line, rest []byte) (data []byte, isEvent bool) {
 	data, isData := bytes.CutPrefix(line, []byte(dataPrefix))
 	isPlain := isData && bytes.HasPrefix(data, []byte{'{'}) && bytes.IndexByte(data, '\r') < 0

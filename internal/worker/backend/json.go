@@ -20,7 +20,8 @@ const (
 	usualMemberCount = 10
 )
 
-// parseObject returns the JSON object in data, if that is one. The result refers to data, which must not change during its use.
+// parseObject returns the JSON object in data, if that is one.
+// The result refers to data, which must not change during its use.
 func parseObject(data []byte) (object gjson.Result, isObject bool) {
 	// gjson validates several times as fast as encoding/json, but does not limit the nesting depth.
 	isValid := gjson.ValidBytes

@@ -229,7 +229,8 @@ func (b *Backend) updateAvailability(now protocol.Time, host *core.Host) {
 	}
 	if problem == nil && b.problem != nil {
 		b.logger.Info("backend is healthy")
-	} else if problem != nil && !errors.Is(problem, errStarting) && (b.problem == nil || errors.Is(b.problem, errStarting)) {
+	} else if problem != nil && !errors.Is(problem, errStarting) &&
+		(b.problem == nil || errors.Is(b.problem, errStarting)) {
 		b.logger.Warn("backend is unavailable", "error", problem)
 	}
 	b.problem = problem

@@ -88,7 +88,8 @@ func (b *Backend) failLongPrompts(now protocol.Time) {
 }
 
 // preemptLongPrompts is for llama.cpp, which fills each batch with the prompts in slot order, and notices a closed
-// request only between batches. So a job waits for the whole of other slots' prompts, and a prompt's cancel delay is long.
+// request only between batches.
+// So a job waits for the whole of other slots' prompts, and a prompt's cancel delay is long.
 func (b *Backend) preemptLongPrompts(now protocol.Time, host *core.Host) {
 	if !b.profile.Load().isLlamaCpp {
 		return

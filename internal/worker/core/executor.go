@@ -21,7 +21,9 @@ func (h *Host) PreemptPrompt(now protocol.Time, reading *Job) {
 	if worker.CancelDelay < 0 || reading.Assignment.Priority == protocol.PriorityConforming {
 		return
 	}
-	for _, list := range []*jobList{&worker.queued[protocol.PriorityConforming], &worker.running[protocol.PriorityConforming]} {
+	for _, list := range []*jobList{
+		&worker.queued[protocol.PriorityConforming], &worker.running[protocol.PriorityConforming],
+	} {
 		for job := list.first; job != nil; job = job.next {
 			isProtected := job.Assignment.Preempt && job.outcome.FirstToken == 0 &&
 				job.Size.PromptTokens < reading.Size.PromptTokens

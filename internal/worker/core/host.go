@@ -63,7 +63,8 @@ type Executor interface {
 	Start(now protocol.Time, job *Job, body []byte)
 	// Cancel asks a started job to stop. It is called at most once for a job.
 	Cancel(now protocol.Time, job *Job)
-	// CountTokens returns the output tokens that a running job has generated. isVisible is false if they show only at its end.
+	// CountTokens returns the output tokens that a running job has generated.
+	// isVisible is false if they show only at its end.
 	CountTokens(now protocol.Time, job *Job) (count uint32, isVisible bool)
 }
 

@@ -16,7 +16,8 @@ const (
 	// readTimeout is the least time for which a Read keeps an output. It is twice the time after
 	// which a gateway disconnects a client that reads nothing.
 	readTimeout = time.Minute
-	// resumeTimeout is the time after its last Read in which a gateway whose connection has closed may continue on another.
+	// resumeTimeout is the time after its last Read in which a gateway whose connection has closed may
+	// continue on another.
 	resumeTimeout = 3 * time.Second
 	// A tenant below these fractions of Limits.MaxUnfetchedBytes has room, whatever the other tenants use.
 	assuredMinimumDivisor    = 32

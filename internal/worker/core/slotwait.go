@@ -64,7 +64,9 @@ func (w *Worker) expectsSlots(now protocol.Time, dispatch *protocol.Dispatch) bo
 			}
 		}
 	}
-	for _, list := range [...]*jobList{&w.cancelling, &w.running[protocol.PriorityBestEffort], &w.running[protocol.PriorityBorrowed]} {
+	for _, list := range [...]*jobList{
+		&w.cancelling, &w.running[protocol.PriorityBestEffort], &w.running[protocol.PriorityBorrowed],
+	} {
 		if assignment.Preempt {
 			missingCount -= list.slotCount
 		} else {

@@ -134,7 +134,9 @@ func (h *Host) dequeueJob(job *Job) {
 
 func (h *Host) startJob(now protocol.Time, job *Job, body []byte) {
 	worker := job.Worker
-	job.phase, job.start, job.deadline = phaseRunning, now, job.arrival.Add(job.Assignment.Timeout)
+	job.phase = phaseRunning
+	job.start = now
+	job.deadline = job.arrival.Add(job.Assignment.Timeout)
 	job.outcome.WorkerQueue = now.Sub(job.arrival)
 	worker.running[job.Assignment.Priority].pushBack(job)
 	worker.usedSlots += job.SlotCount
@@ -200,7 +202,8 @@ func (w *Worker) findJobToPreempt(now protocol.Time, above protocol.Priority) *J
 		}
 	}
 	var preempted *Job
-	for job := w.running[protocol.PriorityConforming].first; job != nil && above == protocol.PriorityConforming; job = job.next {
+	conforming := &w.running[protocol.PriorityConforming]
+	for job := conforming.first; job != nil && above == protocol.PriorityConforming; job = job.next {
 		if after := job.Assignment.DemoteAfter; after != 0 && job.arrival.Add(after) <= now {
 			preempted = job
 		}

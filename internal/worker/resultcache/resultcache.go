@@ -176,7 +176,9 @@ func (c *Cache) Evict(now protocol.Time) {
 
 // findLargestOwner returns the segment owner with the most bytes, and the lowest ID among equals.
 func (c *Cache) findLargestOwner() protocol.TenantID {
-	largest, largestBytes, sharedBytes := protocol.TenantID(0), 0, c.usedBytes
+	largest := protocol.TenantID(0)
+	largestBytes := 0
+	sharedBytes := c.usedBytes
 	for tenant, byteCount := range c.tenantBytes {
 		sharedBytes -= byteCount
 		if byteCount > largestBytes || byteCount == largestBytes && tenant < largest {

@@ -229,10 +229,9 @@ func (s *Simulator) completeExecution(now protocol.Time, e *execution) {
 	case e.cancelled:
 		state = executionlog.Cancelled
 	case e.invalid != "":
-		state, completion.BackendStatus, completion.Body = executionlog.Failed, http.StatusBadRequest, appendError(
-			nil,
-			e.invalid,
-		)
+		state = executionlog.Failed
+		completion.BackendStatus = http.StatusBadRequest
+		completion.Body = appendError(nil, e.invalid)
 	case !e.isStreaming():
 		e.generated = e.outputTokens
 		s.output = e.appendBody(s.output[:0])

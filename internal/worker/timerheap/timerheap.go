@@ -44,7 +44,9 @@ func (h *Heap[T]) Cancel(timer *Timer[T]) {
 	}
 	index, last := timer.position-1, len(h.entries)-1
 	moved := h.entries[last]
-	h.entries[last], h.entries, timer.position = entry[T]{}, h.entries[:last], 0
+	h.entries[last] = entry[T]{}
+	h.entries = h.entries[:last]
+	timer.position = 0
 	if index < last {
 		h.insertEntry(index, moved)
 	}

@@ -13,7 +13,8 @@ var files embed.FS
 
 // contentSecurityPolicy forbids other origins, inline code, and assigning strings to HTML sinks, so
 // that a tenant's name cannot become markup.
-const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
+	"connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 
 // Register adds the page at / and its files under /static/ to mux.

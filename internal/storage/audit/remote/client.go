@@ -141,9 +141,9 @@ func (p probe) getRank() int {
 	}
 }
 
-// probeGuards asks the configured guards. Those may have been replaced, or be only some of the members, so it also asks the
-// members that they name, and keeps the better set of answers. It omits the guards that do not host the group. With isQuick
-// it returns soon after the leader's answer.
+// probeGuards asks the configured guards. Those may have been replaced, or be only some of the members, so it also asks
+// the members that they name, and keeps the better set of answers. It omits the guards that do not host the group. With
+// isQuick it returns soon after the leader's answer.
 func (s *Source) probeGuards(ctx context.Context, group uint32, isQuick bool) []probe {
 	probes := s.probeURLs(ctx, s.config.URLs, group, isQuick)
 	var members []string
@@ -246,7 +246,8 @@ func (s *Source) listSegmentsOnce(ctx context.Context, group uint32) ([]audit.Se
 		cancel()
 		failures = append(failures, err)
 		if err == nil && len(ranges) > 0 && (best == nil || ranges[0].First < best[0].First) {
-			best, urls[0], urls[len(urls)-1] = ranges, result.url, urls[0]
+			best = ranges
+			urls[0], urls[len(urls)-1] = result.url, urls[0]
 		}
 	}
 	if best == nil {

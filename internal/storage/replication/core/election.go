@@ -40,7 +40,9 @@ func (n *Node) addJitter(duration time.Duration) time.Duration {
 // observeLeader restarts the failure timeout after a message from the leader.
 func (n *Node) observeLeader() {
 	n.detector.observeGap(n.now, n.now-n.leaderContactAt, &n.config.Tuning)
-	n.leaderContactAt, n.deadline, n.extended = n.now, n.now+n.getFailureTimeout(), false
+	n.leaderContactAt = n.now
+	n.deadline = n.now + n.getFailureTimeout()
+	n.extended = false
 }
 
 // observeFormerLeader learns from a false suspicion: the leader was only late.

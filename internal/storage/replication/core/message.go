@@ -15,11 +15,12 @@ const transferContext = "CampaignTransfer"
 type messageKind uint8
 
 const (
-	kindRaft   messageKind = iota // a message of the Raft library
-	kindResign                    // the sender asks to be replaced as the leader of term; with reject, it has not stepped down
-	kindStatus                    // the sender's term and last entry
-	kindAdmit                     // the receiver's recovery may proceed in term, up to index; with reject, its log is superseded
-	kindResume                    // all voters are restored, and the sender has the best log
+	kindRaft messageKind = iota // a message of the Raft library
+	// the sender asks to be replaced as the leader of term; with reject, it has not stepped down
+	kindResign
+	kindStatus // the sender's term and last entry
+	kindAdmit  // the receiver's recovery may proceed in term, up to index; with reject, its log is superseded
+	kindResume // all voters are restored, and the sender has the best log
 )
 
 // message is the unit of the wire protocol.
@@ -38,8 +39,9 @@ type message struct {
 	term, logTerm, index, commit, rejectHint uint64
 	reject, transfer                         bool
 	entries                                  []wal.Entry
-	membershipEntry                          entryID   // a committed entry at or after the sender's last membership change, in pre-votes
-	replicas                                 []Replica // in heartbeats
+	// a committed entry at or after the sender's last membership change, in pre-votes
+	membershipEntry entryID
+	replicas        []Replica // in heartbeats
 }
 
 func (m *message) Code(c *codec.Coder) {
@@ -47,7 +49,9 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Uint(c, &m.kind)
 	codec.Fixed64(c, &m.incarnation)
 	codec.Fixed64(c, &m.seenIncarnation)
-	for _, field := range []*uint64{&m.sequence, &m.seenSequence, &m.attempt, &m.term, &m.logTerm, &m.index, &m.commit, &m.rejectHint} {
+	for _, field := range []*uint64{
+		&m.sequence, &m.seenSequence, &m.attempt, &m.term, &m.logTerm, &m.index, &m.commit, &m.rejectHint,
+	} {
 		codec.Uint(c, field)
 	}
 	codec.Uint(c, &m.membershipEntry.term)

@@ -179,7 +179,9 @@ func (n *Node) send(to uint64, m message) {
 	p := n.getPeer(to)
 	m.incarnation, m.sequence = n.config.Incarnation, n.writes.durableSequence
 	m.seenIncarnation, m.seenSequence = p.Incarnation, p.Sequence
-	m.recovery, m.waiting, m.applyLagging = n.recovery, n.isWaiting(), n.isApplyLagging()
+	m.recovery = n.recovery
+	m.waiting = n.isWaiting()
+	m.applyLagging = n.isApplyLagging()
 	n.outgoing = m
 	n.buffer = codec.Append(n.buffer[:0], &n.outgoing)
 	n.config.Host.Send(to, n.buffer)
@@ -343,7 +345,9 @@ func (n *Node) updateRole() {
 	previousRole := n.role
 	previousLeader := n.leader
 	previousTerm := n.term
-	n.role, n.leader, n.term = status.RaftState, status.Lead, status.GetTerm()
+	n.role = status.RaftState
+	n.leader = status.Lead
+	n.term = status.GetTerm()
 	newTerm := n.term != previousTerm
 	if previousRole == raft.StateLeader && (!n.isLeader() || newTerm) {
 		n.endLeadership(newTerm)

@@ -79,7 +79,9 @@ func (n *Node) creditProposal(byteCount int) {
 func (n *Node) creditResponse(p *peer, m *message) {
 	isAcknowledged := pb.MessageType(m.raftType) == pb.MsgAppResp && !m.reject && m.index >= p.pacer.roundTripIndex
 	if isAcknowledged || n.now-p.pacer.roundTripStart > n.config.MaxSilence/2 {
-		p.pacer.excessBytes, p.pacer.roundTripIndex, p.pacer.roundTripStart = 0, 0, n.now
+		p.pacer.excessBytes = 0
+		p.pacer.roundTripIndex = 0
+		p.pacer.roundTripStart = n.now
 		n.sendAppends(p)
 	}
 }

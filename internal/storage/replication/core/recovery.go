@@ -75,7 +75,9 @@ func (n *Node) beginRecovery(cause wal.RecoveryCause, seenSequence uint64) {
 	n.fenceIndex = 0
 	n.recoveredSequence = 0
 	n.baseSequence = max(n.writes.sequence, seenSequence) + recoverySequenceGap
-	n.writes.sequence, n.writes.deferred, n.writes.acknowledgement = n.baseSequence, nil, deferredMessage{}
+	n.writes.sequence = n.baseSequence
+	n.writes.deferred = nil
+	n.writes.acknowledgement = deferredMessage{}
 	n.config.Logger.Warn("replica neither votes nor answers until it has caught up", "cause", n.recovery.String())
 	n.restartRaft()
 	n.writeBatch(wal.Batch{})
@@ -153,7 +155,10 @@ func (n *Node) handleStatus(p *peer, m *message) {
 	if !m.waiting {
 		return
 	}
-	p.attempt, p.term, p.last, p.reportedAt = attemptID{m.incarnation, m.attempt}, m.term, m.getLastEntry(), n.now
+	p.attempt = attemptID{m.incarnation, m.attempt}
+	p.term = m.term
+	p.last = m.getLastEntry()
+	p.reportedAt = n.now
 	switch {
 	case n.isLeader() && n.membership.Contains(p.ID):
 		if p.fencedAttempt != p.attempt || p.fence.term != n.term {

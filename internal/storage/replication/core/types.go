@@ -27,7 +27,8 @@ var ErrNotLeader = errors.New("replica is not the leader")
 type Tuning struct {
 	// HeartbeatInterval is the time between the leader's heartbeats. Default 10 ms.
 	HeartbeatInterval time.Duration
-	// MinSilence and MaxSilence bound the failure timeout, which grows with jitter and load. Defaults: 4 and 40 heartbeats.
+	// MinSilence and MaxSilence bound the failure timeout, which grows with jitter and load.
+	// Defaults: 4 and 40 heartbeats.
 	MinSilence, MaxSilence time.Duration
 	// DiskStallTimeout is how long the leader's disk may lag a quorum before it transfers
 	// leadership. Commits do not wait for that disk meanwhile. Default 250 ms.

@@ -328,7 +328,9 @@ func (a *Archive) Lookup(
 		return 0, err
 	}
 	// An ingest that finishes meanwhile may add entries above latest. They are committed too.
-	a.batch.keys, a.batch.embedded, a.batch.entries = keys, embedded, entries
+	a.batch.keys = keys
+	a.batch.embedded = embedded
+	a.batch.entries = entries
 	if err := a.store.lookup(&a.batch); err != nil {
 		a.markDamaged(err)
 		return 0, a.Err()

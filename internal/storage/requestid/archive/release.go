@@ -22,7 +22,10 @@ func (s *store) releaseRuns(ctx context.Context, runs []*run) {
 	defer ticker.Stop()
 	pieceBytes := releaseBytes * (1 + sumRuns(runs).fileBytes/(releaseBytes*uint64(maxReleaseDuration/releaseInterval)))
 	for _, removed := range runs {
-		for offset := uint64(0); offset+pieceBytes <= removed.fileBytes && ctx.Err() == nil && s.hasSpaceFor(runInfo{}); offset += pieceBytes {
+		for offset := uint64(0); offset+pieceBytes <= removed.fileBytes; offset += pieceBytes {
+			if ctx.Err() != nil || !s.hasSpaceFor(runInfo{}) {
+				break
+			}
 			s.dropCache(removed.file, int64(offset), int64(pieceBytes))
 			select {
 			case <-ticker.C:

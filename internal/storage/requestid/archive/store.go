@@ -292,7 +292,8 @@ func (s *store) startMergesLocked(ctx context.Context) {
 		level, merged := inputs[0].level, sumRuns(inputs)
 		if slices.ContainsFunc(inputs, func(input *run) bool { return input.level != level }) ||
 			slices.ContainsFunc(s.runs, func(other *run) bool { return other.level == level && other.merging }) ||
-			merged.lastWindow-merged.startWindow > retention/spansPerRetention || merged.fileBytes > maxRunBytes || !s.hasSpaceFor(merged) {
+			merged.lastWindow-merged.startWindow > retention/spansPerRetention || merged.fileBytes > maxRunBytes ||
+			!s.hasSpaceFor(merged) {
 			continue
 		}
 		for _, input := range inputs {

@@ -206,7 +206,8 @@ func (r *runReader) advance() error {
 		}
 	}
 	length := getRecordLength(r.records)
-	r.record, r.records, r.hash = r.records[:length], r.records[length:], hashKey(r.records[:keyBytes], r.seed)
+	r.hash = hashKey(r.records[:keyBytes], r.seed)
+	r.record, r.records = r.records[:length], r.records[length:]
 	return nil
 }
 

@@ -54,7 +54,9 @@ func (g *generator) startRequest(request workload.Request, scheduled int64) {
 		probe := &call{Request: request, id: c.id, retriesLeft: c.retriesLeft}
 		probe.Tenant = uint16((int(request.Tenant) + 1 + g.random.IntN(tenantCount-1)) % tenantCount)
 		probe.Behavior = workload.Probe
-		kind := [...]history.Kind{history.KindSubmit, history.KindCrossTenantLookup, history.KindCrossTenantCancel}[g.random.IntN(3)]
+		kind := [...]history.Kind{
+			history.KindSubmit, history.KindCrossTenantLookup, history.KindCrossTenantCancel,
+		}[g.random.IntN(3)]
 		at := scheduled
 		if kind != history.KindSubmit {
 			at += g.random.Int64N(followUpDelay)

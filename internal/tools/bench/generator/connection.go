@@ -121,14 +121,19 @@ func (g *generator) send(e *exchange) {
 	}
 	if last := len(p.idle) - 1; last >= 0 {
 		e.connection, p.idle = p.idle[last], p.idle[:last]
-	} else if e.connection, e.attempt.Failure = g.connect(p); e.connection == nil {
-		g.finishAttempt(e, 0)
-		return
+	} else {
+		e.connection, e.attempt.Failure = g.connect(p)
+		if e.connection == nil {
+			g.finishAttempt(e, 0)
+			return
+		}
 	}
 	c := e.connection
 	prefetch.Value(c)
 	c.unsent = g.encodeRequest(e)
-	c.exchange, c.wroteRequest, c.deadline = e, false, deadline
+	c.exchange = e
+	c.wroteRequest = false
+	c.deadline = deadline
 	g.writeRequest(c)
 	if len(c.unsent) > 0 {
 		c.unsent = slices.Clone(c.unsent)

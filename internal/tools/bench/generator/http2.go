@@ -114,9 +114,12 @@ func (g *generator) sendStream(e *exchange, p *pool, deadline int64) {
 		return !c.session.isDraining && uint32(len(c.session.streams)) < c.session.streamLimit
 	}); index >= 0 {
 		e.connection = p.sessions[index]
-	} else if e.connection, e.attempt.Failure = g.connect(p); e.connection == nil {
-		g.finishAttempt(e, 0)
-		return
+	} else {
+		e.connection, e.attempt.Failure = g.connect(p)
+		if e.connection == nil {
+			g.finishAttempt(e, 0)
+			return
+		}
 	}
 	s := e.connection.session
 	next := &stream{id: s.nextStreamID, exchange: e, sendWindow: s.streamSendWindow, deadline: deadline}

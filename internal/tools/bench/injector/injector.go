@@ -176,7 +176,8 @@ func (i *injector) runFault(ctx context.Context, fault scenario.Fault, number in
 	group.Wait()
 }
 
-// acceptFault reports whether the node runs on this machine, and records what the checker needs to find a fault that no part injected.
+// acceptFault reports whether the node runs on this machine, and records what the checker needs to
+// find a fault that no part injected.
 func (i *injector) acceptFault(node, description string) bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()

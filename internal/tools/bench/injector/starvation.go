@@ -13,7 +13,8 @@ import (
 // at a share of one half, one stop in a hundred exceeds 115 ms.
 const starvationCycle = 50 * time.Millisecond
 
-// starveNode stops and resumes a node, as a hypervisor does that withholds CPU time, until end or until the fault is replaced.
+// starveNode stops and resumes a node, as a hypervisor does that withholds CPU time, until end or
+// until the fault is replaced.
 func (i *injector) starveNode(ctx context.Context, opened *openFault, end time.Time) {
 	random := rand.New(rand.NewPCG(i.Scenario.Seed, uint64(opened.number)))
 	drawDuration := func(share float64) time.Duration {
@@ -27,7 +28,8 @@ func (i *injector) starveNode(ctx context.Context, opened *openFault, end time.T
 	}
 }
 
-// stopBriefly reports whether the starvation continues. The node's lock keeps its resumption from ending another fault's pause.
+// stopBriefly reports whether the starvation continues.
+// The node's lock keeps its resumption from ending another fault's pause.
 func (i *injector) stopBriefly(ctx context.Context, opened *openFault, duration time.Duration) bool {
 	i.nodeLocks[opened.node.Name].Lock()
 	defer i.nodeLocks[opened.node.Name].Unlock()

@@ -88,7 +88,8 @@ func findTraceFormat(header []string) (format traceFormat, indexes [3]int, err e
 	}
 	return format, indexes, fmt.Errorf(
 		"header is %.100q, expected TIMESTAMP,ContextTokens,GeneratedTokens (Azure), "+
-			"Timestamp,Request tokens,Response tokens (BurstGPT), timestamp_ms,input_length,output_length, or JSON Lines (Mooncake)",
+			"Timestamp,Request tokens,Response tokens (BurstGPT), timestamp_ms,input_length,output_length, "+
+			"or JSON Lines (Mooncake)",
 		strings.Join(header, ","),
 	)
 }

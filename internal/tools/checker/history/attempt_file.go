@@ -135,7 +135,8 @@ func ReadAttempts(source io.Reader, run *Run, visit func(Attempt)) error {
 		switch {
 		case attempt.Kind == kindEndOfFile && attempt.Request == count:
 			return nil
-		case attempt.Kind > KindCrossTenantCancel || int(attempt.Tenant) >= len(run.Tenants) || int(attempt.Gateway) >= len(run.Gateways):
+		case attempt.Kind > KindCrossTenantCancel || int(attempt.Tenant) >= len(run.Tenants) ||
+			int(attempt.Gateway) >= len(run.Gateways):
 			return fmt.Errorf(
 				"attempt %d is corrupt: kind %d, tenant %d, gateway %d",
 				count,

@@ -64,7 +64,8 @@ type Request struct {
 	ClosesConnection bool
 }
 
-// Handler receives one response. Its methods are called one at a time, mostly on the event loop, so they must not block.
+// Handler receives one response.
+// Its methods are called one at a time, mostly on the event loop, so they must not block.
 // An error from HandleHead or HandleBody closes the connection, and is passed to HandleEnd.
 type Handler interface {
 	HandleHead(Head) error

@@ -47,7 +47,8 @@ func (c *connection) closeLocked() {
 	_ = c.socket.Close()
 }
 
-// writeRequest leaves an error for the reader to find, because a server may answer before it has read the whole request.
+// writeRequest leaves an error for the reader to find, because a server may answer before it has
+// read the whole request.
 func (c *connection) writeRequest(request *Request) {
 	buffer := buffers.Get().(*[bufferBytes]byte)
 	defer buffers.Put(buffer)
@@ -96,7 +97,8 @@ func (c *connection) handleInput() (hasEnded bool) {
 // handleClose runs after the last handleInput.
 func (c *connection) handleClose() { c.endExchange(false, net.ErrClosed) }
 
-// endExchange makes the connection idle or closes it, and then tells the handler, which may send its next request on it.
+// endExchange makes the connection idle or closes it, and then tells the handler, which may send
+// its next request on it.
 func (c *connection) endExchange(isReusable bool, err error) (isIdle bool) {
 	c.parser = responseParser{}
 	c.client.mutex.Lock()

@@ -80,7 +80,8 @@ func (p *responseParser) parseEnd() error {
 	return io.ErrUnexpectedEOF
 }
 
-// takeUntil returns the input up to and with delimiter, joined to pending. Without one, it keeps the input and returns nil.
+// takeUntil returns the input up to and with delimiter, joined to pending.
+// Without one, it keeps the input and returns nil.
 func (p *responseParser) takeUntil(input []byte, delimiter string) (taken, rest []byte) {
 	searchStart := max(len(p.pending)-len(delimiter), 0)
 	isJoined := len(p.pending) > 0
