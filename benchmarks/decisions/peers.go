@@ -43,7 +43,7 @@ func (g *gateway) MaintainGuard(guard *lifecycle.Guard) {
 	go g.endpoint.Maintain(ctx, guard.Address, pki.RoleGuard, func(conn *transport.Conn) {
 		now := g.lock()
 		attachment.conn = conn
-		g.machine.HandleGuardConnect(now, guard)
+		g.machine.Guards.HandleGuardConnect(now, guard)
 		g.mutex.Unlock()
 		for {
 			frame, payload, err := conn.Read()
@@ -53,7 +53,7 @@ func (g *gateway) MaintainGuard(guard *lifecycle.Guard) {
 			}
 			g.mutex.Unlock()
 		}
-		g.machine.HandleGuardDisconnect(now, guard)
+		g.machine.Guards.HandleGuardDisconnect(now, guard)
 		g.mutex.Unlock()
 	})
 }
@@ -67,10 +67,10 @@ func (g *gateway) handleGuardFrame(guard *lifecycle.Guard, frame protocol.Frame,
 		}
 		return err
 	case protocol.FramePong:
-		return routing.HandleMessage(payload, func(pong *protocol.Pong) { g.machine.HandlePong(g.now, guard, pong) })
+		return routing.HandleMessage(payload, func(pong *protocol.Pong) { g.machine.Guards.HandlePong(g.now, guard, pong) })
 	case protocol.FrameCatalogSnapshot, protocol.FrameCatalogChange:
 		return routing.HandleMessage(payload, func(change *catalog.Change) {
-			g.machine.HandleCatalog(g.now, guard, change, frame == protocol.FrameCatalogSnapshot)
+			g.machine.Guards.HandleCatalog(g.now, guard, change, frame == protocol.FrameCatalogSnapshot)
 		})
 	default:
 		return nil
@@ -110,11 +110,11 @@ func (g *gateway) SendToWorker(link *lifecycle.Link, _ protocol.Frame, message c
 // runWorkers passes the workers' answers that are due to the machine.
 func (g *gateway) runWorkers() {
 	for _, link := range g.dialed {
-		g.machine.HandleWorkerConnect(g.now, link)
+		g.machine.Workers.HandleWorkerConnect(g.now, link)
 	}
 	g.dialed = nil
 	for _, link := range g.pinged {
-		g.machine.HandleWorkerPong(g.now, link)
+		g.machine.Workers.HandleWorkerPong(g.now, link)
 	}
 	g.pinged = nil
 	for ; g.wheelTime < g.now.Milliseconds(); g.wheelTime++ {
@@ -127,7 +127,7 @@ func (g *gateway) finishJobIfDue(running job) (isFinished bool) {
 	if running.finishAt > g.now {
 		return false
 	}
-	g.machine.HandleResult(g.now, running.link, &protocol.Result{
+	g.machine.Workers.HandleResult(g.now, running.link, &protocol.Result{
 		Handle: running.handle,
 		State:  protocol.JobFinished,
 		Outcome: protocol.Outcome{

@@ -297,7 +297,8 @@ func (x *exchange) submit() {
 // HandleEviction implements httpserver.DisconnectListener.
 func (x *exchange) HandleEviction() {
 	g := x.gateway
-	if now := g.lock(); x.conn != nil {
+	now := g.lock()
+	if x.conn != nil {
 		x.writeError(&g.scratch, errEvicted)
 		g.machine.Evict(now, &x.Request)
 	}
@@ -307,7 +308,8 @@ func (x *exchange) HandleEviction() {
 // HandleDisconnect implements httpserver.DisconnectListener.
 func (x *exchange) HandleDisconnect() {
 	g := x.gateway
-	if now := g.lock(); x.conn != nil {
+	now := g.lock()
+	if x.conn != nil {
 		x.conn = nil
 		g.metrics.disconnects.Inc()
 		g.machine.Abandon(now, &x.Request)

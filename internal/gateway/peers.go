@@ -67,10 +67,10 @@ func (g *gateway) MaintainGuard(guard *lifecycle.Guard) {
 			conn.SetUrgent() // Every request waits for two replies.
 			now := g.lock()
 			attached.current = &peer{conn: conn}
-			g.machine.HandleGuardConnect(now, guard)
+			g.machine.Guards.HandleGuardConnect(now, guard)
 			g.unlock()
 			err := g.readGuardFrames(guard, conn)
-			g.machine.HandleGuardDisconnect(g.lock(), guard)
+			g.machine.Guards.HandleGuardDisconnect(g.lock(), guard)
 			g.unlock()
 			if ctx.Err() == nil {
 				g.config.Logger.Warn("guard connection ended", "guard", conn.Peer.Name, "error", err)
@@ -91,12 +91,12 @@ func (g *gateway) readGuardFrames(guard *lifecycle.Guard, conn *transport.Conn) 
 			}
 		case protocol.FramePong:
 			if err = codec.Decode(payload, &pong); err == nil {
-				g.machine.HandlePong(now, guard, &pong)
+				g.machine.Guards.HandlePong(now, guard, &pong)
 			}
 		case protocol.FrameCatalogSnapshot, protocol.FrameCatalogChange:
 			var change catalog.Change
 			if err = codec.Decode(payload, &change); err == nil {
-				g.machine.HandleCatalog(now, guard, &change, frame == protocol.FrameCatalogSnapshot)
+				g.machine.Guards.HandleCatalog(now, guard, &change, frame == protocol.FrameCatalogSnapshot)
 				g.view.Store(g.view.Load().withCatalog(g.machine.GetCatalog(), g.memory))
 			}
 		default: // a frame of a later release
@@ -127,16 +127,16 @@ func (g *gateway) DialWorker(link *lifecycle.Link) {
 			context.AfterFunc(ctx, conn.Close)
 			now := g.lock()
 			attached.current = &peer{conn: conn}
-			g.machine.HandleWorkerConnect(now, link)
+			g.machine.Workers.HandleWorkerConnect(now, link)
 			g.unlock()
 			err = g.readFrames(conn, func(now time.Duration, frame protocol.Frame, payload []byte) error {
-				return g.machine.HandleWorkerFrame(now, link, frame, payload)
+				return g.machine.Workers.HandleWorkerFrame(now, link, frame, payload)
 			})
 		}
 		g.config.Logger.Debug("worker connection ended", "address", link.Address, "error", err)
 		now := g.lock()
 		link.IsRefused = errors.Is(err, syscall.ECONNREFUSED)
-		g.machine.HandleWorkerDisconnect(now, link)
+		g.machine.Workers.HandleWorkerDisconnect(now, link)
 		g.unlock()
 	})
 }

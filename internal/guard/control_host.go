@@ -45,7 +45,8 @@ func (h *controlHost) Apply(index uint64, data []byte) {
 func (h *controlHost) Lead(epoch uint64) { h.leadership.Store(startControlLeadership(h, epoch)) }
 
 func (h *controlHost) StepDown() {
-	if leadership := h.leadership.Swap(nil); leadership != nil {
+	leadership := h.leadership.Swap(nil)
+	if leadership != nil {
 		leadership.stop()
 	}
 }

@@ -100,7 +100,8 @@ func (h *shardHost) Lead(epoch uint64) {
 }
 
 func (h *shardHost) StepDown() {
-	if leadership := h.leadership.Swap(nil); leadership != nil {
+	leadership := h.leadership.Swap(nil)
+	if leadership != nil {
 		leadership.stop()
 	}
 }

@@ -143,7 +143,8 @@ func (s *server) setFault(text string) error {
 	if err != nil {
 		return err
 	}
-	if previous := s.fault.Swap(&faultSetting{parsed, time.Now()}); previous != nil || parsed.Kind != fault.None {
+	previous := s.fault.Swap(&faultSetting{parsed, time.Now()})
+	if previous != nil || parsed.Kind != fault.None {
 		s.config.Logger.Warn("learner fault set", "fault", text)
 	}
 	return nil

@@ -35,12 +35,12 @@ func (q *ackQueue) take() []protocol.Ack {
 }
 
 // HandleAckRequest answers a worker that needs the waiting Acks now.
-func (m *Machine) HandleAckRequest(now time.Duration, link *Link, request *protocol.AckRequest) {
-	m.recordFrame(now, link)
+func (w *WorkerClient) HandleAckRequest(now time.Duration, link *Link, request *protocol.AckRequest) {
+	w.recordFrame(now, link)
 	if request.Ticket == 0 {
-		m.links.flushAcks(link)
+		w.links.flushAcks(link)
 	} else if link.connected {
-		m.output.SendToWorker(link, protocol.FrameAcks, &protocol.Acks{Answered: *request, Acks: link.acks.take()})
+		w.output.SendToWorker(link, protocol.FrameAcks, &protocol.Acks{Answered: *request, Acks: link.acks.take()})
 	}
 }
 
@@ -50,10 +50,10 @@ func (r *Request) acknowledgeContent() {
 }
 
 // acknowledgeOutput tells the worker of a finished request what it may release.
-func (m *Machine) acknowledgeOutput(request *Request) {
+func (w *WorkerClient) acknowledgeOutput(request *Request) {
 	link := request.lastLink
 	if link != nil && link.closed {
-		link = m.links.byName[link.name]
+		link = w.links.byName[link.name]
 	}
 	ack := protocol.Ack{
 		Shard:     request.Shard,

@@ -18,6 +18,31 @@ const (
 	bulkBytes = 64 << 10
 )
 
+// WorkerClient dispatches assignments (this file), reads their output (transfer.go, acks.go), and keeps the links to
+// the workers (links.go, silence.go). It sends nothing to a guard.
+type WorkerClient struct {
+	*environment
+	machine ticketOwner
+
+	lastCall    uint64
+	calls       handleTable
+	links       linkPool
+	nextPredial time.Duration
+
+	// The messages are reused, so that they are not allocated for each request.
+	dispatch protocol.Dispatch
+	chunk    protocol.Chunk
+	result   protocol.Result
+}
+
+// ticketOwner is the part of Machine that a WorkerClient calls.
+type ticketOwner interface {
+	addWaiting(request *Request)
+	finishRequest(request *Request, reason EndReason)
+	reportAssignment(request *Request, kind protocol.ReportKind, outcome protocol.Outcome)
+	shedUntil(key poolKey, until time.Duration)
+}
+
 // call is a request's exchange with the worker about one assignment, or a fetch of a closed ticket's output.
 type call struct {
 	assignment protocol.AssignmentID // 0 for a fetch
@@ -46,23 +71,23 @@ type call struct {
 
 func (c *call) isPending() bool { return c.retryAt != 0 }
 
-func (m *Machine) resetCall(request *Request, assignment protocol.AssignmentID) {
-	m.endCall(request)
+func (w *WorkerClient) resetCall(request *Request, assignment protocol.AssignmentID) {
+	w.endCall(request)
 	request.call = call{assignment: assignment}
 }
 
 // endCall stops the replies to the call and any retry.
-func (m *Machine) endCall(request *Request) {
+func (w *WorkerClient) endCall(request *Request) {
 	if call := &request.call; call.handle != 0 && call.assignment != 0 {
 		if request.HasDeliveredContent { // The worker asks only attached gateways.
-			m.links.flushAcks(call.link)
+			w.links.flushAcks(call.link)
 		}
-		m.output.SendToWorker(call.link, protocol.FrameDetach, &protocol.Detach{Handle: call.handle})
+		w.output.SendToWorker(call.link, protocol.FrameDetach, &protocol.Detach{Handle: call.handle})
 	}
-	m.unlinkCall(request)
+	w.unlinkCall(request)
 }
 
-func (m *Machine) unlinkCall(request *Request) {
+func (w *WorkerClient) unlinkCall(request *Request) {
 	call := &request.call
 	if link := call.link; link != nil {
 		last := len(link.calls) - 1
@@ -70,8 +95,8 @@ func (m *Machine) unlinkCall(request *Request) {
 		link.calls[last].call.linkIndex = call.linkIndex
 		link.calls[last] = nil
 		link.calls = link.calls[:last]
-		link.usedAt = m.now
-		m.calls.removeRequest(call.handle)
+		link.usedAt = w.now
+		w.calls.removeRequest(call.handle)
 	}
 	call.link = nil
 	call.handle = 0
@@ -80,73 +105,73 @@ func (m *Machine) unlinkCall(request *Request) {
 	call.reading = reading{}
 }
 
-func (m *Machine) retryCall(request *Request, delay time.Duration) {
-	request.call.retryAt = m.now + delay
-	m.addWaiting(request)
+func (w *WorkerClient) retryCall(request *Request, delay time.Duration) {
+	request.call.retryAt = w.now + delay
+	w.machine.addWaiting(request)
 }
 
 // tickCall repeats a call that has failed, or continues its transfer.
-func (m *Machine) tickCall(request *Request) {
+func (w *WorkerClient) tickCall(request *Request) {
 	if !request.call.isPending() {
-		m.readOutput(request)
-	} else if m.now >= request.call.retryAt {
-		m.startCall(request)
+		w.readOutput(request)
+	} else if w.now >= request.call.retryAt {
+		w.startCall(request)
 	}
 }
 
 // startCall dispatches the request's assignment or, once the ticket has closed, fetches its output.
-func (m *Machine) startCall(request *Request) {
+func (w *WorkerClient) startCall(request *Request) {
 	call := &request.call
 	id := request.Status.Worker
 	isFetch := request.phase == phaseFetching
 	call.retryAt = 0
-	worker := m.catalog.GetWorker(id)
+	worker := w.catalog.GetWorker(id)
 	if isFetch {
-		worker = m.catalog.FindWorkerOrSuccessor(id)
+		worker = w.catalog.FindWorkerOrSuccessor(id)
 	}
 	var link *Link
 	switch {
-	case worker == nil && id > m.catalog.LastWorkerID:
-		m.retryCall(request, 0)
+	case worker == nil && id > w.catalog.LastWorkerID:
+		w.retryCall(request, 0)
 		return
 	case worker == nil && isFetch:
-		m.finishRequest(request, EndAnswered)
+		w.machine.finishRequest(request, EndAnswered)
 		return
-	case isFetch || !m.catalog.IsWorkerLost(id):
+	case isFetch || !w.catalog.IsWorkerLost(id):
 		isBulk := !isFetch && len(request.Body) >= bulkBytes && request.Status.Class == protocol.BestEffort
-		link = m.links.acquire(linkName{worker.Address, isBulk}, m.now, m.uptime)
+		link = w.links.acquire(linkName{worker.Address, isBulk}, w.now, w.uptime)
 	}
 	if link == nil || link.suspected && !isFetch && !call.written {
-		m.handleCallFailure(request, false)
+		w.handleCallFailure(request, false)
 		return
 	}
 	if len(link.calls) == 0 && link.connected && !link.suspected {
-		link.resetSilence(m.uptime)
+		link.resetSilence(w.uptime)
 	}
 	call.incarnation = worker.Incarnation
 	call.link = link
 	call.linkIndex = len(link.calls)
 	link.calls = append(link.calls, request)
 	if link.connected {
-		m.writeCall(request)
+		w.writeCall(request)
 	}
 }
 
 // writeCall sends the call's first message on its connected link.
-func (m *Machine) writeCall(request *Request) {
+func (w *WorkerClient) writeCall(request *Request) {
 	call := &request.call
-	m.lastCall++
-	call.handle = m.lastCall
-	m.calls.addRequest(call.handle, request)
+	w.lastCall++
+	call.handle = w.lastCall
+	w.calls.addRequest(call.handle, request)
 	request.lastLink = call.link
 	if request.phase == phaseFetching {
-		m.readOutput(request)
+		w.readOutput(request)
 		return
 	}
 	if request.HasDeliveredContent { // The previous link may have lost the Ack.
 		request.acknowledgeContent()
 	}
-	m.dispatch = protocol.Dispatch{
+	w.dispatch = protocol.Dispatch{
 		Handle:     call.handle,
 		Worker:     call.incarnation,
 		Shard:      request.Shard,
@@ -162,55 +187,37 @@ func (m *Machine) writeCall(request *Request) {
 		Acks:       call.link.acks.take(),
 	}
 	call.isWorkerReporting = request.needsWorkerReport()
-	m.dispatch.ReportsOutcome = call.isWorkerReporting
+	w.dispatch.ReportsOutcome = call.isWorkerReporting
 	call.rewritten = call.written
 	call.written = true
 	call.link.dispatchedCall = call.handle
-	m.output.SendToWorker(call.link, protocol.FrameDispatch, &m.dispatch)
+	w.output.SendToWorker(call.link, protocol.FrameDispatch, &w.dispatch)
 }
 
 // handleCallFailure handles a call that has lost its link or could not get one.
 // A dispatch that was never written is given up, which may prove that the
 // assignment never started. Any other is repeated until the ticket moves on.
-func (m *Machine) handleCallFailure(request *Request, isRefused bool) {
+func (w *WorkerClient) handleCallFailure(request *Request, isRefused bool) {
 	delay := redialDelay
-	if worker := m.catalog.GetWorker(request.Status.Worker); worker != nil && worker.Liveness != catalog.Live {
+	if worker := w.catalog.GetWorker(request.Status.Worker); worker != nil && worker.Liveness != catalog.Live {
 		delay = silentRedialDelay
 	}
 	switch {
 	case request.phase == phaseFetching:
-		m.handleFetchFailure(request, isRefused, delay)
+		w.handleFetchFailure(request, isRefused, delay)
 	case request.call.written:
-		m.reportAssignment(request, protocol.ReportUnreachable, protocol.Outcome{})
-		m.retryCall(request, delay)
+		w.machine.reportAssignment(request, protocol.ReportUnreachable, protocol.Outcome{})
+		w.retryCall(request, delay)
 	default:
-		m.reportAssignment(request, protocol.ReportUndelivered, protocol.Outcome{})
+		w.machine.reportAssignment(request, protocol.ReportUndelivered, protocol.Outcome{})
 	}
-}
-
-func (m *Machine) reportAssignment(request *Request, kind protocol.ReportKind, outcome protocol.Outcome) {
-	call, s := &request.call, request.session
-	if request.phase != phaseHolding || (call.hasReport && call.report.Kind == kind) {
-		return
-	}
-	outcome.FirstContentTime = request.firstContentTime
-	call.hasReport = true
-	call.report = protocol.Report{
-		Handle:     request.Attempt.Handle,
-		Ticket:     request.Status.Decision,
-		Assignment: call.assignment,
-		Kind:       kind,
-		Outcome:    outcome,
-	}
-	m.ensureWatched(request)
-	enqueue(m, s, &s.pending.reports, call.report)
 }
 
 // findCall notes that link is alive and returns the request of a reply on it, or nil.
-func (m *Machine) findCall(now time.Duration, link *Link, handle uint64) *Request {
-	m.recordFrame(now, link)
+func (w *WorkerClient) findCall(now time.Duration, link *Link, handle uint64) *Request {
+	w.recordFrame(now, link)
 	link.confirmedCall = max(link.confirmedCall, handle)
-	request := m.calls.getRequest(handle)
+	request := w.calls.getRequest(handle)
 	prefetch.Value(request)
 	if request != nil && request.call.link == link {
 		return request
@@ -219,13 +226,13 @@ func (m *Machine) findCall(now time.Duration, link *Link, handle uint64) *Reques
 }
 
 // HandleResult takes the end of a Dispatch. Output that it leaves out is fetched once the outcome is committed.
-func (m *Machine) HandleResult(now time.Duration, link *Link, result *protocol.Result) {
-	request := m.findCall(now, link, result.Handle)
+func (w *WorkerClient) HandleResult(now time.Duration, link *Link, result *protocol.Result) {
+	request := w.findCall(now, link, result.Handle)
 	if request == nil {
 		return
 	}
 	call := &request.call
-	m.unlinkCall(request)
+	w.unlinkCall(request)
 	if result.State == protocol.JobFinished {
 		request.HasOutput = !result.BodyExpired && result.OutputBytes <= request.StreamedBytes
 		request.RetryAfter = result.RetryAfter
@@ -235,17 +242,17 @@ func (m *Machine) HandleResult(now time.Duration, link *Link, result *protocol.R
 	}
 	switch {
 	case request.phase == phaseFetching: // The outcome arrived first.
-		request.Timing.recordResult(m.now, request.session)
-		request.Timing.recordOutcome(m.now)
-		m.collectOutput(request)
+		request.Timing.recordResult(w.now, request.session)
+		request.Timing.recordOutcome(w.now)
+		w.collectOutput(request)
 	case result.State == protocol.JobFinished:
-		request.Timing.recordResult(m.now, request.session)
-		m.reportAssignment(request, protocol.ReportFinished, result.Outcome)
+		request.Timing.recordResult(w.now, request.session)
+		w.machine.reportAssignment(request, protocol.ReportFinished, result.Outcome)
 	case result.State == protocol.JobRejected:
-		m.reportAssignment(request, protocol.ReportRejected, protocol.Outcome{})
+		w.machine.reportAssignment(request, protocol.ReportRejected, protocol.Outcome{})
 	case result.State == protocol.JobWrongWorker && !call.rewritten:
-		m.reportAssignment(request, protocol.ReportUndelivered, protocol.Outcome{})
+		w.machine.reportAssignment(request, protocol.ReportUndelivered, protocol.Outcome{})
 	case result.State == protocol.JobWrongWorker:
-		m.reportAssignment(request, protocol.ReportUnreachable, protocol.Outcome{})
+		w.machine.reportAssignment(request, protocol.ReportUnreachable, protocol.Outcome{})
 	}
 }

@@ -146,7 +146,7 @@ func (m *Machine) Stop(now time.Duration) {
 			m.releaseAndFail(s.first)
 		}
 	}
-	m.links.flushAllAcks()
+	m.Workers.links.flushAllAcks()
 }
 
 // IsStopped reports whether every shard has acknowledged the final Counts.

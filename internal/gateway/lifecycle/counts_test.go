@@ -30,7 +30,7 @@ func TestCountsListAStreamWithoutATimelyFirstTokenOnce(t *testing.T) {
 		request.Attempt.Stream = true
 		link := h.startRunning(request)
 		h.runFor(test.delay)
-		h.HandleChunk(h.time, link, &protocol.Chunk{
+		h.Workers.HandleChunk(h.time, link, &protocol.Chunk{
 			Handle: h.getLastDispatch().Handle, Kind: protocol.ChunkPushed, HasContent: test.hasContent, Data: []byte("event"),
 		})
 		h.runFor(3 * time.Second)

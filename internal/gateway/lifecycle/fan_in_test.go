@@ -30,13 +30,13 @@ func TestGatewayFlushesNoFasterThanLeaderAsks(t *testing.T) {
 
 func TestSubscriptionResumesWithoutSnapshot(t *testing.T) {
 	h := newHarness(t, 1, RouteDirect)
-	h.subscribe()
-	source, version := h.follower.source, h.catalog.Version
+	h.Guards.subscribe()
+	source, version := h.Guards.follower.source, h.catalog.Version
 	for _, ignored := range []uint64{version - 1, version, version + 2} {
-		h.HandleCatalog(h.time, source, &catalog.Change{Version: ignored, LastWorkerID: 99}, false)
+		h.Guards.HandleCatalog(h.time, source, &catalog.Change{Version: ignored, LastWorkerID: 99}, false)
 		require.Equal(t, version, h.catalog.Version, "change %d", ignored)
 	}
-	h.HandleCatalog(h.time, source, &catalog.Change{Version: version + 1}, false)
+	h.Guards.HandleCatalog(h.time, source, &catalog.Change{Version: version + 1}, false)
 	assert.Equal(t, version+1, h.catalog.Version)
 	assert.Len(t, h.catalog.Workers, 2)
 }
@@ -44,13 +44,13 @@ func TestSubscriptionResumesWithoutSnapshot(t *testing.T) {
 func TestSilentRouteIsTestedWithFewGuards(t *testing.T) {
 	h := newHarness(t, 1, RouteDirect)
 	for range 20 {
-		h.addGuard(&Guard{configured: true})
+		h.Guards.addGuard(&Guard{configured: true})
 	}
 	h.runFor(10 * time.Millisecond)
 	session := h.sessions[0]
 	for _, expected := range []int{2, 3, 5, 5} {
 		h.setTime(h.now + time.Microsecond)
-		h.testRoutes(session)
+		h.Guards.testRoutes(session)
 		pinged := slices.DeleteFunc(slices.Clone(h.guards), func(guard *Guard) bool { return guard.pingedAt != h.now })
 		assert.Len(t, pinged, expected)
 		assert.Contains(t, pinged, session.route)
@@ -82,8 +82,8 @@ func TestGatewayReturnsToAFailingRelayLessAndLessOften(t *testing.T) {
 	h := newHarness(t, 8, RouteAuto)
 	best := h.getLastBatch().guard
 	for delay := minReturnDelay; delay <= maxReturnDelay; delay *= 2 {
-		h.HandleGuardDisconnect(h.time, best)
-		h.HandleGuardConnect(h.time, best)
+		h.Guards.HandleGuardDisconnect(h.time, best)
+		h.Guards.HandleGuardConnect(h.time, best)
 		h.runFor(delay - pingInterval)
 		require.NotSame(t, best, h.getLastBatch().guard)
 		h.runFor(2 * pingInterval)
@@ -94,7 +94,7 @@ func TestGatewayReturnsToAFailingRelayLessAndLessOften(t *testing.T) {
 func TestUnusedGuardsOfLargeClusterArePingedLessOften(t *testing.T) {
 	h := newHarness(t, 1, RouteDirect)
 	for range 20 {
-		h.addGuard(&Guard{configured: true})
+		h.Guards.addGuard(&Guard{configured: true})
 	}
 	h.runFor(2 * settleTime)
 	pingTimes := map[*Guard][]time.Duration{}

@@ -116,7 +116,7 @@ func TestGatewayThatCannotReceiveStopsUsingTheFloor(t *testing.T) {
 	sentCount := len(h.takeAttemptHandles())
 	require.LessOrEqual(t, time.Duration(sentCount)*time.Millisecond, minAcknowledgementTimeout/2+busyTickInterval)
 
-	h.HandleGuardDisconnect(h.time, h.sessions[0].route)
+	h.Guards.HandleGuardDisconnect(h.time, h.sessions[0].route)
 	h.runFor(busyTickInterval)
 	require.Empty(t, h.takeAttemptHandles(), "the next route is as silent")
 

@@ -22,7 +22,7 @@ const (
 // follower is the subscription to one guard's catalog.
 type follower struct {
 	source *Guard
-	// copy is the source's catalog, which after a snapshot may be older than Machine.catalog.
+	// copy is the source's catalog, which after a snapshot may be older than environment.catalog.
 	copy     *catalog.Catalog
 	deadline time.Duration // in uptime
 	// moveCount counts the subscriptions since the last timely change.
@@ -34,68 +34,62 @@ func IsCatalogFresh(state *catalog.Catalog, now protocol.Time) bool {
 	return now != 0 && now.Sub(state.Time) < MaxCatalogAge
 }
 
-func (m *Machine) isFresh() bool { return IsCatalogFresh(m.catalog, m.clock.Now(m.now)) }
-
 // subscribe moves the subscription to the next guard.
-func (m *Machine) subscribe() {
-	previous := m.follower.source
+func (g *GuardClient) subscribe() {
+	previous := g.follower.source
 	if previous != nil && previous.connected {
-		m.output.SendToGuard(previous, protocol.FrameUnsubscribe, emptyPayload{})
+		g.output.SendToGuard(previous, protocol.FrameUnsubscribe, emptyPayload{})
 	}
-	m.follower = follower{
-		source:    m.routes.findNextGuard(previous, m.uptime),
-		copy:      m.catalog,
-		deadline:  m.uptime + snapshotTimeout,
-		moveCount: m.follower.moveCount + 1,
+	g.follower = follower{
+		source:    g.routes.findNextGuard(previous, g.uptime),
+		copy:      g.catalog,
+		deadline:  g.uptime + snapshotTimeout,
+		moveCount: g.follower.moveCount + 1,
 	}
-	if m.isFresh() {
-		m.follower.deadline = m.uptime + catalogSilenceTimeout
+	if g.isFresh() {
+		g.follower.deadline = g.uptime + catalogSilenceTimeout
 	}
-	if m.follower.source != nil {
-		m.statistics.Subscriptions++
-		m.output.SendToGuard(m.follower.source, protocol.FrameSubscribe, &protocol.Subscribe{Version: m.catalog.Version})
+	if g.follower.source != nil {
+		g.statistics.Subscriptions++
+		g.output.SendToGuard(g.follower.source, protocol.FrameSubscribe, &protocol.Subscribe{Version: g.catalog.Version})
 	}
 }
 
-func (m *Machine) tickFollower() {
-	if m.uptime > m.follower.deadline {
-		m.subscribe()
+func (g *GuardClient) tickFollower() {
+	if g.uptime > g.follower.deadline {
+		g.subscribe()
 	}
 }
 
 // HandleCatalog takes a snapshot or a change, whose lists it may retain.
-func (m *Machine) HandleCatalog(now time.Duration, guard *Guard, change *catalog.Change, isSnapshot bool) {
-	m.setTime(now)
-	f := &m.follower
+func (g *GuardClient) HandleCatalog(now time.Duration, guard *Guard, change *catalog.Change, isSnapshot bool) {
+	g.setTime(now)
+	f := &g.follower
 	if guard != f.source || (!isSnapshot && change.Version != f.copy.Version+1) {
 		return
 	}
 	if isSnapshot {
-		f.copy, f.deadline = &catalog.Catalog{}, m.uptime+catalogSilenceTimeout
-		if f.moveCount > len(m.routes.guards) {
-			f.deadline = m.uptime + outageSilenceTimeout
+		f.copy, f.deadline = &catalog.Catalog{}, g.uptime+catalogSilenceTimeout
+		if f.moveCount > len(g.routes.guards) {
+			f.deadline = g.uptime + outageSilenceTimeout
 		}
 	}
 	f.copy = f.copy.Apply(change)
-	if f.copy.Version <= m.catalog.Version {
+	if f.copy.Version <= g.catalog.Version {
 		return
 	}
-	if f.copy.PlansVersion != m.catalog.PlansVersion {
-		m.targetDelay = getTargetDelay(f.copy.Plans.GetLatest())
-	}
-	m.catalog = f.copy
-	m.clock.AdvanceTo(now, m.catalog.Time)
+	g.machine.adoptCatalog(f.copy)
+	g.clock.AdvanceTo(now, g.catalog.Time)
 	// A guard that delivers changes, but late, is left before the catalog stops being fresh.
-	if clusterTime := m.clock.Now(now); clusterTime.Sub(m.catalog.Time) < catalogSilenceTimeout {
-		f.deadline, f.moveCount = m.uptime+catalogSilenceTimeout, 0
+	if clusterTime := g.clock.Now(now); clusterTime.Sub(g.catalog.Time) < catalogSilenceTimeout {
+		f.deadline, f.moveCount = g.uptime+catalogSilenceTimeout, 0
 	}
-	if len(m.sessions) < len(m.catalog.Shards) {
-		for shard := len(m.sessions); shard < len(m.catalog.Shards); shard++ {
-			m.sessions = append(m.sessions, newSession(protocol.ShardID(shard)))
-			m.routes.leaders = append(m.routes.leaders, protocol.Leader{})
+	if len(g.sessions) < len(g.catalog.Shards) {
+		for shard := len(g.sessions); shard < len(g.catalog.Shards); shard++ {
+			g.sessions = append(g.sessions, newSession(protocol.ShardID(shard)))
+			g.routes.leaders = append(g.routes.leaders, protocol.Leader{})
 		}
-		m.pingAllGuards() // for the new shards' leaders
+		g.pingAllGuards() // for the new shards' leaders
 	}
-	m.reconcileMembers()
-	m.nextTick = min(m.nextTick, now) // requests may be waiting for this catalog
+	g.reconcileMembers()
 }

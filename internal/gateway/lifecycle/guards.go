@@ -29,6 +29,23 @@ const (
 	announcerCount = 3
 )
 
+// GuardClient keeps the connections to the guards (this file), follows one guard's catalog (follower.go), and
+// chooses each session's route (route.go). It reads no request.
+type GuardClient struct {
+	*environment
+	machine  sessionOwner
+	routes   routeTable
+	follower follower
+}
+
+// sessionOwner is the part of Machine that a GuardClient calls.
+type sessionOwner interface {
+	openSession(s *session, route *Guard)
+	scheduleBatch(s *session)
+	scheduleSendableItems()
+	adoptCatalog(next *catalog.Catalog)
+}
+
 // Guard is one guard process as the gateway knows it.
 type Guard struct {
 	Address string
@@ -64,155 +81,151 @@ type emptyPayload struct{}
 
 func (emptyPayload) Code(*codec.Coder) {}
 
-func (m *Machine) addGuard(guard *Guard) {
-	m.routes.guards = append(m.routes.guards, guard)
-	m.output.MaintainGuard(guard)
+func (g *GuardClient) addGuard(guard *Guard) {
+	g.routes.guards = append(g.routes.guards, guard)
+	g.output.MaintainGuard(guard)
 }
 
 // HandleGuardConnect reports a new connection to the guard.
-func (m *Machine) HandleGuardConnect(now time.Duration, guard *Guard) {
-	m.setTime(now)
+func (g *GuardClient) HandleGuardConnect(now time.Duration, guard *Guard) {
+	g.setTime(now)
 	guard.connected, guard.silentSince = true, 0
-	m.pingGuard(guard)
+	g.pingGuard(guard)
 }
 
 // HandleGuardDisconnect reports the end of the guard's connection.
-func (m *Machine) HandleGuardDisconnect(now time.Duration, guard *Guard) {
-	m.setTime(now)
-	m.markDisconnected(guard)
+func (g *GuardClient) HandleGuardDisconnect(now time.Duration, guard *Guard) {
+	g.setTime(now)
+	g.markDisconnected(guard)
 }
 
-func (m *Machine) markDisconnected(guard *Guard) {
+func (g *GuardClient) markDisconnected(guard *Guard) {
 	guard.connected, guard.answeredPing = false, 0
-	if m.follower.source == guard {
-		m.subscribe()
+	if g.follower.source == guard {
+		g.subscribe()
 	}
-	for _, s := range m.sessions {
+	for _, s := range g.sessions {
 		if s.open && s.route == guard {
-			m.replaceRoute(s)
+			g.replaceRoute(s)
 		}
 	}
 }
 
 // HandlePong takes a guard's clock reading and its view of the leaders.
-func (m *Machine) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pong) {
-	m.setTime(now)
+func (g *GuardClient) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pong) {
+	g.setTime(now)
 	guard.member = pong.Member
 	if pong.Sent != 0 && guard.connected {
-		if !guard.isResponsive(m.uptime) || pong.Time == 0 || pong.Time.Sub(pong.CatalogTime) > catalogSilenceTimeout {
+		if !guard.isResponsive(g.uptime) || pong.Time == 0 || pong.Time.Sub(pong.CatalogTime) > catalogSilenceTimeout {
 			guard.settledAt = now + settleTime
 		}
 		guard.answeredPing, guard.silentSince = pong.Sent, 0
 		// In-floor attempts may have waited for this pong.
-		m.hasPendingItems = m.hasPendingItems || slices.ContainsFunc(m.sessions, m.hasSendableItems)
+		g.machine.scheduleSendableItems()
 		// A guard that has just synchronized can be behind by a slow round trip, so it may only advance the clock,
 		// unless no guard has settled: cluster time can move back when all of them restart.
-		if now >= guard.settledAt || pong.Time > m.clock.Now(now) || !slices.ContainsFunc(m.routes.guards, m.isSettled) {
-			m.clock.Observe(pong.Sent, now, pong.Time)
+		if now >= guard.settledAt || pong.Time > g.clock.Now(now) || !slices.ContainsFunc(g.routes.guards, g.isSettled) {
+			g.clock.Observe(pong.Sent, now, pong.Time)
 		}
 	}
-	if m.follower.source == nil {
-		m.subscribe()
+	if g.follower.source == nil {
+		g.subscribe()
 	}
-	for len(guard.terms) < len(m.sessions) {
+	for len(guard.terms) < len(g.sessions) {
 		guard.terms = append(guard.terms, 0)
 	}
 	for _, leader := range pong.Leaders {
-		if leader.Group != protocol.ControlGroup && int(leader.Group) <= len(m.sessions) && leader.Member != 0 {
-			m.handleLeader(m.sessions[leader.Group-1], guard, leader)
+		if leader.Group != protocol.ControlGroup && int(leader.Group) <= len(g.sessions) && leader.Member != 0 {
+			g.handleLeader(g.sessions[leader.Group-1], guard, leader)
 		}
 	}
 }
 
 // handleLeader takes a guard's view of a shard's leader.
-func (m *Machine) handleLeader(s *session, guard *Guard, leader protocol.Leader) {
+func (g *GuardClient) handleLeader(s *session, guard *Guard, leader protocol.Leader) {
 	isNewToGuard := leader.Term > guard.terms[s.shard]
 	guard.terms[s.shard] = leader.Term
 	switch {
-	case leader.Term > m.routes.leaders[s.shard].Term:
-		m.handleElection(s, leader)
+	case leader.Term > g.routes.leaders[s.shard].Term:
+		g.handleElection(s, leader)
 	case isNewToGuard && s.open && s.route == guard && s.replyCount == 0 && guard.member != leader.Member:
 		// If the first batches went to the previous leader, the answer to this one is a Reset.
-		s.needsBatch = true
-		m.hasPendingItems = true
-		m.nextFlush = min(m.nextFlush, m.now)
+		g.machine.scheduleBatch(s)
 	}
 }
 
-func (m *Machine) pingGuard(guard *Guard) {
+func (g *GuardClient) pingGuard(guard *Guard) {
 	if guard.silentSince == 0 {
-		guard.silentSince = m.uptime
+		guard.silentSince = g.uptime
 	}
-	guard.pingedAt = m.now
-	isMuted := !m.isInUse(guard) && len(m.sessions) > 0 && m.routes.countBetterGuards(0, guard) >= announcerCount
-	profile := protocol.GatewayProfile{Memory: m.config.Memory}
-	for _, s := range m.sessions {
+	guard.pingedAt = g.now
+	isMuted := !g.isInUse(guard) && len(g.sessions) > 0 && g.routes.countBetterGuards(0, guard) >= announcerCount
+	profile := protocol.GatewayProfile{Memory: g.config.Memory}
+	for _, s := range g.sessions {
 		// The lower of the two shows neither one slow reply, nor a pause that has ended.
 		profile.RoundTrip = max(profile.RoundTrip, min(s.roundTrip, s.lastRoundTrip))
 	}
-	ping := &protocol.Ping{Sent: m.now, MutesAnnouncements: isMuted, Profile: profile}
-	m.output.SendToGuard(guard, protocol.FramePing, ping)
+	ping := &protocol.Ping{Sent: g.now, MutesAnnouncements: isMuted, Profile: profile}
+	g.output.SendToGuard(guard, protocol.FramePing, ping)
 }
 
-func (m *Machine) pingAllGuards() {
-	for _, guard := range m.routes.guards {
-		if guard.connected && guard.pingedAt != m.now {
-			m.pingGuard(guard)
+func (g *GuardClient) pingAllGuards() {
+	for _, guard := range g.routes.guards {
+		if guard.connected && guard.pingedAt != g.now {
+			g.pingGuard(guard)
 		}
 	}
 }
 
-func (m *Machine) tickGuards() {
+func (g *GuardClient) tickGuards() {
 	interval := pingInterval
-	unusedInterval := pingInterval * time.Duration(min(max(len(m.routes.guards)/guardsPerPingFactor, 1), maxPingFactor))
-	if m.clock.Now(m.now) == 0 {
+	unusedInterval := pingInterval * time.Duration(min(max(len(g.routes.guards)/guardsPerPingFactor, 1), maxPingFactor))
+	if g.clock.Now(g.now) == 0 {
 		interval, unusedInterval = idleTickInterval, idleTickInterval
 	}
-	for _, guard := range m.routes.guards {
+	for _, guard := range g.routes.guards {
 		switch {
 		case !guard.connected:
-		case guard.silentSince != 0 && m.uptime-guard.silentSince > guardReconnectTimeout:
-			m.output.ReconnectGuard(guard)
-			m.markDisconnected(guard)
-		case m.now-guard.pingedAt >= unusedInterval,
-			m.now-guard.pingedAt >= interval && (!m.isSettled(guard) || m.isInUse(guard)):
-			m.pingGuard(guard)
+		case guard.silentSince != 0 && g.uptime-guard.silentSince > guardReconnectTimeout:
+			g.output.ReconnectGuard(guard)
+			g.markDisconnected(guard)
+		case g.now-guard.pingedAt >= unusedInterval,
+			g.now-guard.pingedAt >= interval && (!g.isSettled(guard) || g.isInUse(guard)):
+			g.pingGuard(guard)
 		}
 	}
 }
 
-func (m *Machine) isInUse(guard *Guard) bool {
-	return guard == m.follower.source || slices.ContainsFunc(m.sessions, func(s *session) bool { return s.route == guard })
+func (g *GuardClient) isInUse(guard *Guard) bool {
+	return guard == g.follower.source || slices.ContainsFunc(g.sessions, func(s *session) bool { return s.route == guard })
 }
 
 // reconcileMembers connects to the catalog's members and forgets discovered guards that left it.
-func (m *Machine) reconcileMembers() {
-	if m.uptime < discoveryDelay {
+func (g *GuardClient) reconcileMembers() {
+	if g.uptime < discoveryDelay {
 		return
 	}
-	for _, guard := range slices.Clone(m.routes.guards) {
-		if member := m.catalog.GetMember(
-			guard.member,
-		); !guard.configured &&
-			(member == nil || member.Removed || member.Address != guard.Address) {
-			m.routes.guards = slices.DeleteFunc(m.routes.guards, func(other *Guard) bool { return other == guard })
-			m.output.ForgetGuard(guard)
-			m.markDisconnected(guard)
+	for _, guard := range slices.Clone(g.routes.guards) {
+		member := g.catalog.GetMember(guard.member)
+		if !guard.configured && (member == nil || member.Removed || member.Address != guard.Address) {
+			g.routes.guards = slices.DeleteFunc(g.routes.guards, func(other *Guard) bool { return other == guard })
+			g.output.ForgetGuard(guard)
+			g.markDisconnected(guard)
 		}
 	}
-	for _, member := range m.catalog.Members {
-		if !member.Removed && !m.hasGuard(&member) {
-			m.addGuard(&Guard{Address: member.Address, member: member.ID})
+	for _, member := range g.catalog.Members {
+		if !member.Removed && !g.hasGuard(&member) {
+			g.addGuard(&Guard{Address: member.Address, member: member.ID})
 		}
 	}
 }
 
-func (m *Machine) hasGuard(member *catalog.Member) bool {
-	return slices.ContainsFunc(m.routes.guards, func(guard *Guard) bool {
+func (g *GuardClient) hasGuard(member *catalog.Member) bool {
+	return slices.ContainsFunc(g.routes.guards, func(guard *Guard) bool {
 		return guard.Address == member.Address || (guard.member == member.ID && guard.connected)
 	})
 }
 
-func (m *Machine) isSettled(guard *Guard) bool {
-	return guard.isResponsive(m.uptime) && m.now >= guard.settledAt
+func (g *GuardClient) isSettled(guard *Guard) bool {
+	return guard.isResponsive(g.uptime) && g.now >= guard.settledAt
 }

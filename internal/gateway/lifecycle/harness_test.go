@@ -149,7 +149,7 @@ func (h *harness) publish(change catalog.Change) {
 	h.state = h.state.Apply(&change)
 	for _, guard := range h.guards {
 		if h.subscribed[guard] && !h.paused[guard] {
-			h.inbox = append(h.inbox, func() { h.HandleCatalog(h.time, guard, &change, false) })
+			h.inbox = append(h.inbox, func() { h.Guards.HandleCatalog(h.time, guard, &change, false) })
 		}
 	}
 }
@@ -167,7 +167,7 @@ func (h *harness) sendPong(guard *Guard, sent time.Duration) {
 			protocol.Leader{Group: shard.ID.Group(), Term: h.currentLeader.Term, Member: h.currentLeader.Member},
 		)
 	}
-	h.inbox = append(h.inbox, func() { h.HandlePong(h.time, guard, pong) })
+	h.inbox = append(h.inbox, func() { h.Guards.HandlePong(h.time, guard, pong) })
 }
 
 // sendReply sends the next reply of the shard's newest session.
@@ -217,13 +217,13 @@ func (h *harness) startRunning(request *Request) *Link {
 
 func (h *harness) connectWorker() *Link {
 	link := h.dialed[len(h.dialed)-1]
-	h.HandleWorkerConnect(h.time, link)
+	h.Workers.HandleWorkerConnect(h.time, link)
 	return link
 }
 
 func (h *harness) sendResult(link *Link, result protocol.Result) {
 	result.Handle = h.getLastDispatch().Handle
-	h.HandleResult(h.time, link, &result)
+	h.Workers.HandleResult(h.time, link, &result)
 	h.runFor(5 * time.Millisecond)
 }
 
@@ -265,7 +265,7 @@ func (h *harness) ReconnectGuard(guard *Guard) {
 		if h.paused[guard] {
 			h.ReconnectGuard(guard)
 		} else {
-			h.HandleGuardConnect(h.time, guard)
+			h.Guards.HandleGuardConnect(h.time, guard)
 		}
 	})
 }
@@ -300,7 +300,7 @@ func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.
 		h.sendPong(guard, h.lastPings[guard].Sent)
 	case frame == protocol.FrameSubscribe:
 		snapshot := h.state.Snapshot()
-		h.subscribed[guard], h.inbox = true, append(h.inbox, func() { h.HandleCatalog(h.time, guard, snapshot, true) })
+		h.subscribed[guard], h.inbox = true, append(h.inbox, func() { h.Guards.HandleCatalog(h.time, guard, snapshot, true) })
 	case frame == protocol.FrameUnsubscribe:
 		h.subscribed[guard] = false
 	case !h.unacknowledging[guard] && !h.silentShards[batch.Shard] && h.echoDelays[guard] == 0:

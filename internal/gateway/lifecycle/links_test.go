@@ -11,15 +11,15 @@ import (
 
 func TestOnlyASmallFleetIsDialedInAdvance(t *testing.T) {
 	h := newHarness(t, 1, RouteDirect)
-	h.links.maxCount, h.config.MaxPredialedWorkers = 10, 1
+	h.Workers.links.maxCount, h.config.MaxPredialedWorkers = 10, 1
 	h.runFor(predialInterval + 2*linkTickInterval)
 	require.Empty(t, h.dialed)
 
 	h.config.MaxPredialedWorkers = 2
 	h.runFor(predialInterval + 2*linkTickInterval)
 	require.Len(t, h.dialed, 2)
-	h.HandleWorkerConnect(h.time, h.dialed[0])
-	h.HandleWorkerDisconnect(h.time, h.dialed[1])
+	h.Workers.HandleWorkerConnect(h.time, h.dialed[0])
+	h.Workers.HandleWorkerDisconnect(h.time, h.dialed[1])
 	h.assign(h.submit(newRequest(assuredTenant)), 1, 1)
 	require.Len(t, h.dispatches, 1)
 
@@ -39,7 +39,7 @@ func TestSilentLinkIsLeftWithinADeadline(t *testing.T) {
 	require.Len(t, h.dispatches, 1)
 	require.Equal(t, []protocol.ReportKind{protocol.ReportUndelivered}, h.takeReportKinds())
 
-	h.HandleWorkerPong(h.time, link)
+	h.Workers.HandleWorkerPong(h.time, link)
 	h.assign(h.submit(newRequest(assuredTenant)), 1, 3)
 	require.Len(t, h.dispatches, 2)
 }
@@ -48,7 +48,7 @@ func TestEarlierResultDoesNotConfirmALaterDispatch(t *testing.T) {
 	h, later := newHarness(t, 1, RouteDirect), newRequest(assuredTenant)
 	link := h.startRunning(newRequest(assuredTenant))
 	h.assign(h.submit(later), 1, 2)
-	h.HandleResult(h.time, link, &protocol.Result{Handle: h.dispatches[0].Handle})
+	h.Workers.HandleResult(h.time, link, &protocol.Result{Handle: h.dispatches[0].Handle})
 	h.runFor(2*minLinkTimeout + 2*linkTickInterval)
 	require.Equal(t, protocol.ReportUnreachable, later.call.report.Kind)
 }
@@ -77,7 +77,7 @@ func TestExplainedSilenceIsNotReportedEarly(t *testing.T) {
 		"dispatch has arrived": func(h *harness, request *Request) {
 			link := h.startRunning(request)
 			h.runFor(minLinkTimeout + linkTickInterval)
-			h.HandleWorkerPong(h.time, link)
+			h.Workers.HandleWorkerPong(h.time, link)
 		},
 		"gateway hears nobody": func(h *harness, request *Request) {
 			h.startRunning(request)

@@ -10,7 +10,6 @@ package lifecycle
 import (
 	"time"
 
-	"github.com/floorguard/floorguard/internal/base/clock"
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -97,26 +96,16 @@ type Statistics struct {
 	Delay time.Duration
 }
 
-// Machine is one gateway incarnation's state.
+// Machine is one gateway incarnation's state. It runs the sessions with the shard leaders, and takes each request
+// from its attempt to its outcome. Guards and Workers take the input from the connections to those nodes.
 type Machine struct {
-	config     Config
-	output     Output
-	clock      clock.Clock
-	statistics Statistics
+	environment
+	Guards  GuardClient
+	Workers WorkerClient
 
-	now time.Duration
-	// uptime is the time during which this process ran. Failure detection uses it,
-	// so that a pause or a busy processor here is not blamed on a peer.
-	uptime                          time.Duration
-	nextTick, nextFlush, nextExpiry time.Duration
-	nextLinkTick, nextPredial       time.Duration
-	hasPendingItems                 bool
-	stopping                        bool
-
-	routes   routeTable
-	follower follower
-	catalog  *catalog.Catalog
-	sessions []*session // by shard
+	nextTick, nextFlush, nextExpiry, nextLinkTick time.Duration
+	hasPendingItems                               bool
+	stopping                                      bool
 
 	lastHandle uint64
 	requests   handleTable
@@ -132,33 +121,32 @@ type Machine struct {
 	unheldKeys map[protocol.RequestKey]time.Duration
 	delay      delayMeter
 
-	lastCall uint64
-	calls    handleTable
-	links    linkPool
-
-	batch    protocol.ShardRequest
-	dispatch protocol.Dispatch
-	chunk    protocol.Chunk
-	result   protocol.Result
+	batch protocol.ShardRequest
 }
 
 // New returns a Machine, which at once asks output to connect to config.Guards.
 func New(config Config, output Output) *Machine {
 	m := &Machine{
-		config:      config,
-		output:      output,
-		catalog:     &catalog.Catalog{},
+		environment: environment{config: config, output: output, catalog: &catalog.Catalog{}},
 		requests:    newHandleTable(),
 		queryQuota:  newQuota(),
 		unheldKeys:  map[protocol.RequestKey]time.Duration{},
 		targetDelay: maxTargetDelay,
 		shedHints:   map[poolKey]shedHint{},
+	}
+	m.Guards = GuardClient{
+		environment: &m.environment,
+		machine:     m,
+		routes:      routeTable{incarnation: config.Incarnation, routing: config.Routing},
+	}
+	m.Workers = WorkerClient{
+		environment: &m.environment,
+		machine:     m,
 		calls:       newHandleTable(),
 		links:       newLinkPool(output, config.MaxWorkerLinks),
 	}
-	m.routes = routeTable{incarnation: config.Incarnation, routing: config.Routing}
 	for _, address := range config.Guards {
-		m.addGuard(&Guard{Address: address, configured: true})
+		m.Guards.addGuard(&Guard{Address: address, configured: true})
 	}
 	return m
 }
@@ -175,8 +163,8 @@ func (m *Machine) FindRequest(handle uint64) *Request { return m.requests.getReq
 // GetStatistics returns the counters and gauges.
 func (m *Machine) GetStatistics() Statistics {
 	m.statistics.OpenRequests = m.requests.count
-	m.statistics.WorkerLinks = len(m.links.all)
-	m.statistics.WorkerDials = m.links.dialCount
+	m.statistics.WorkerLinks = len(m.Workers.links.all)
+	m.statistics.WorkerDials = m.Workers.links.dialCount
 	m.statistics.BestEffortLimit = maxQuota
 	m.statistics.Delay = m.delay.peak
 	for _, s := range m.sessions {
@@ -198,11 +186,6 @@ func (m *Machine) CountLiveSessions() (live, total int) {
 	return live, len(m.sessions)
 }
 
-func (m *Machine) setTime(now time.Duration) {
-	m.uptime += min(now-m.now, maxUptimeStep)
-	m.now = now
-}
-
 // Advance runs the timers and sends the batches that are due. It returns the time of the next call.
 func (m *Machine) Advance(now time.Duration) time.Duration {
 	m.setTime(now)
@@ -220,12 +203,12 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 
 func (m *Machine) runTick() {
 	m.measureDelay()
-	m.tickGuards()
-	m.tickFollower()
+	m.Guards.tickGuards()
+	m.Guards.tickFollower()
 	m.tickRequests()
 	if m.now >= m.nextLinkTick {
 		m.nextLinkTick = m.now + linkTickInterval
-		m.tickLinks()
+		m.Workers.tickLinks()
 	}
 	interval := idleTickInterval
 	for _, s := range m.sessions {
@@ -235,4 +218,12 @@ func (m *Machine) runTick() {
 		}
 	}
 	m.nextTick = m.now + interval
+}
+
+func (m *Machine) adoptCatalog(next *catalog.Catalog) {
+	if next.PlansVersion != m.catalog.PlansVersion {
+		m.targetDelay = getTargetDelay(next.Plans.GetLatest())
+	}
+	m.catalog = next
+	m.nextTick = min(m.nextTick, m.now) // requests may be waiting for this catalog
 }

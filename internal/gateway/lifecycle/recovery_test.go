@@ -66,7 +66,7 @@ func TestNewLeaderThatKnowsFewGatewaysKeepsTheFlushInterval(t *testing.T) {
 func TestSilentLeaderWithManyGatewaysIsFirstTestedThroughTwoRelays(t *testing.T) {
 	h := newRelayHarness(t, highFanIn)
 	for range 20 {
-		h.addGuard(&Guard{configured: true})
+		h.Guards.addGuard(&Guard{configured: true})
 	}
 	h.runFor(time.Second)
 	clear(h.echoCounts)
@@ -80,14 +80,14 @@ func TestSilentLeaderWithManyGatewaysIsFirstTestedThroughTwoRelays(t *testing.T)
 func TestOnlyFewOfManyGuardsAnnounceElections(t *testing.T) {
 	h := newRelayHarness(t, highFanIn)
 	for range 20 {
-		h.addGuard(&Guard{configured: true})
+		h.Guards.addGuard(&Guard{configured: true})
 	}
 	h.runFor(2 * settleTime)
 	announcers := slices.DeleteFunc(slices.Clone(h.guards), func(guard *Guard) bool {
 		return h.lastPings[guard].MutesAnnouncements
 	})
 	assert.Contains(t, announcers, h.getLastBatch().guard)
-	assert.Contains(t, announcers, h.follower.source)
+	assert.Contains(t, announcers, h.Guards.follower.source)
 	assert.LessOrEqual(t, len(announcers), announcerCount+1)
 }
 
@@ -200,10 +200,10 @@ func TestLeaderWithTooLittleCapacityDecidesOnlyAttemptsThatStillWait(t *testing.
 func TestGatewayMovesToItsBestRelaySoonAfterThatStarts(t *testing.T) {
 	h := newRelayHarness(t, highFanIn)
 	for range 20 {
-		h.addGuard(&Guard{configured: true})
+		h.Guards.addGuard(&Guard{configured: true})
 	}
 	h.runFor(2 * settleTime)
 	for _, guard := range h.guards {
-		require.LessOrEqual(t, h.routes.getRank(0, guard), h.routes.getRank(0, h.getLastBatch().guard))
+		require.LessOrEqual(t, h.Guards.routes.getRank(0, guard), h.Guards.routes.getRank(0, h.getLastBatch().guard))
 	}
 }

@@ -36,7 +36,7 @@ func TestNewEpochRestatesRunningTicketsInTheBackground(t *testing.T) {
 			h.currentLeader = protocol.Leader{Term: 2, Member: 3}
 			h.sendPong(h.guards[1], 0)
 		},
-		"new route": func(h *harness) { h.HandleGuardDisconnect(h.time, h.guards[0]) },
+		"new route": func(h *harness) { h.Guards.HandleGuardDisconnect(h.time, h.guards[0]) },
 	} {
 		h := newHarness(t, 1, RouteAuto)
 		link := h.startManyRunning(runningCount)
@@ -51,7 +51,7 @@ func TestNewEpochRestatesRunningTicketsInTheBackground(t *testing.T) {
 		h.sendResult(link, protocol.Result{})
 		watchCounts, reportCount := map[uint64]int{}, 0
 		for isSynchronized := false; !isSynchronized; h.batches = nil {
-			h.HandleWorkerPong(h.time, link)
+			h.Workers.HandleWorkerPong(h.time, link)
 			h.runFor(time.Millisecond)
 			for _, batch := range h.batches {
 				require.LessOrEqual(t, len(batch.Watches), backgroundWatchCount+1, name)

@@ -27,84 +27,84 @@ const (
 )
 
 // handleElection opens the session with a new leader. A relay that works is kept.
-func (m *Machine) handleElection(s *session, elected protocol.Leader) {
-	deposed := m.routes.leaders[s.shard].Member
+func (g *GuardClient) handleElection(s *session, elected protocol.Leader) {
+	deposed := g.routes.leaders[s.shard].Member
 	if deposed == elected.Member {
 		deposed = 0
 	}
-	m.routes.leaders[s.shard] = elected
+	g.routes.leaders[s.shard] = elected
 	route := s.route
-	if m.routes.isDirect() || route == nil || route.member == deposed || !route.isResponsive(m.uptime) {
-		route = m.routes.chooseRoute(s.shard, m.uptime, deposed)
+	if g.routes.isDirect() || route == nil || route.member == deposed || !route.isResponsive(g.uptime) {
+		route = g.routes.chooseRoute(s.shard, g.uptime, deposed)
 	}
-	s.termAt = m.now
+	s.termAt = g.now
 	s.failureCount = 0
 	s.credit.limitsInFloor = false
-	s.search.returnAt = max(s.search.returnAt, m.uptime+minReturnDelay)
-	m.openSession(s, route)
+	s.search.returnAt = max(s.search.returnAt, g.uptime+minReturnDelay)
+	g.machine.openSession(s, route)
 }
 
 // replaceRoute opens the session on the best guard other than its own, which has failed.
-func (m *Machine) replaceRoute(s *session) {
-	s.search.delayReturn(m.uptime)
-	route := m.routes.chooseRoute(s.shard, m.uptime, s.route.member)
+func (g *GuardClient) replaceRoute(s *session) {
+	s.search.delayReturn(g.uptime)
+	route := g.routes.chooseRoute(s.shard, g.uptime, s.route.member)
 	// No echo has tested the route, and a guard that has just returned answers gateways before its peers reach it.
-	for _, settled := range m.routes.listRoutes(s.shard, m.uptime) {
-		if settled != s.route && m.isSettled(settled) {
+	for _, settled := range g.routes.listRoutes(s.shard, g.uptime) {
+		if settled != s.route && g.isSettled(settled) {
 			route = settled
 			break
 		}
 	}
-	m.openSession(s, route)
+	g.machine.openSession(s, route)
 }
 
 // reopenSession opens a closed session, on its last route if that is responsive and has not refused too many epochs.
-func (m *Machine) reopenSession(s *session) {
+func (g *GuardClient) reopenSession(s *session) {
 	switch {
 	case s.route == nil:
-		m.openSession(s, m.routes.chooseRoute(s.shard, m.uptime, 0))
+		g.machine.openSession(s, g.routes.chooseRoute(s.shard, g.uptime, 0))
 	case s.resetCount > 0 && s.resetCount%resetsPerRoute == 0:
-		s.search.delayReturn(m.uptime)
-		m.openSession(s, m.routes.findNextGuard(s.route, m.uptime))
-	case s.route.isResponsive(m.uptime):
-		m.openSession(s, s.route)
+		s.search.delayReturn(g.uptime)
+		g.machine.openSession(s, g.routes.findNextGuard(s.route, g.uptime))
+	case s.route.isResponsive(g.uptime):
+		g.machine.openSession(s, s.route)
 	default:
-		m.replaceRoute(s)
+		g.replaceRoute(s)
 	}
 }
 
 // testBetterRoute sends an echo request through the best route, unless the session uses that.
-func (m *Machine) testBetterRoute(s *session) {
-	if m.uptime < s.search.returnAt || s.isStalled() {
+func (g *GuardClient) testBetterRoute(s *session) {
+	if g.uptime < s.search.returnAt || s.isStalled() {
 		return
 	}
-	s.search.returnAt = m.uptime + pingInterval
-	if best := m.routes.chooseRoute(s.shard, m.uptime, 0); best != nil && m.isBetterRoute(s, best) {
-		m.sendEchoRequest(s, best)
+	s.search.returnAt = g.uptime + pingInterval
+	if best := g.routes.chooseRoute(s.shard, g.uptime, 0); best != nil && g.isBetterRoute(s, best) {
+		g.sendEchoRequest(s, best)
 	}
 }
 
-func (m *Machine) isBetterRoute(s *session, route *Guard) bool {
-	return m.routes.getRank(s.shard, route) > m.routes.getRank(s.shard, s.route)
+func (g *GuardClient) isBetterRoute(s *session, route *Guard) bool {
+	return g.routes.getRank(s.shard, route) > g.routes.getRank(s.shard, s.route)
 }
 
 // checkSilentRoute starts testing routes halfway to the acknowledgement timeout, and moves the session
 // when the echoes show that its route has failed. sentAt is that of the oldest unacknowledged batch.
-func (m *Machine) checkSilentRoute(s *session, sentAt time.Duration) {
-	silence, rounds := m.uptime-max(sentAt, s.repliedAt), &s.search.silence
+func (g *GuardClient) checkSilentRoute(s *session, sentAt time.Duration) {
+	silence, rounds := g.uptime-max(sentAt, s.repliedAt), &s.search.silence
 	timeout := max(roundTripMultiple*s.roundTrip, minAcknowledgementTimeout) << min(s.failureCount, maxDoublings)
 	timeout = min(timeout, maxAcknowledgementTimeout)
 	roundInterval := max(timeout/2*time.Duration(min(rounds.count, 2)), retryFlushMultiple*s.flushInterval)
 	switch {
 	case silence < timeout/2:
 	case silence >= maxSessionSilence:
-		m.replaceRoute(s)
+		g.replaceRoute(s)
 	case rounds.alternative.route != nil && rounds.alternative.route.connected:
-		if silence >= timeout && m.uptime-rounds.alternativeAt >= s.getEchoGrace(timeout) {
-			m.leaveSilentRoute(s)
+		if silence >= timeout && g.uptime-rounds.alternativeAt >= s.getEchoGrace(timeout) {
+			g.leaveSilentRoute(s)
 		}
-	case rounds.count == 0 || m.uptime-rounds.lastAt >= roundInterval:
-		m.testRoutes(s)
+	case rounds.count == 0 || g.uptime-rounds.lastAt >= roundInterval:
+		g.testRoutes(s)
 	}
 }
 
@@ -121,59 +121,59 @@ func (s *session) getEchoGrace(timeout time.Duration) time.Duration {
 // testRoutes sends an echo request through the session's route and through the next others in order: one in the first
 // round, and then more. Every gateway does so at once when a leader is slow, so the count must not grow with the
 // guards.
-func (m *Machine) testRoutes(s *session) {
+func (g *GuardClient) testRoutes(s *session) {
 	rounds := &s.search.silence
 	if rounds.count == 0 {
-		s.search.restart(m.uptime)
-		rounds.pingedAt = m.now
+		s.search.restart(g.uptime)
+		rounds.pingedAt = g.now
 	}
 	others := slices.DeleteFunc(
-		m.routes.listRoutes(s.shard, m.uptime),
+		g.routes.listRoutes(s.shard, g.uptime),
 		func(guard *Guard) bool { return guard == s.route },
 	)
 	count := min(1<<min(rounds.count, maxDoublings), len(others))
 	first := max(rounds.count-maxDoublings, 0) * count
-	m.sendEchoRequest(s, s.route)
+	g.sendEchoRequest(s, s.route)
 	for index := first; index < first+count; index++ {
-		m.sendEchoRequest(s, others[index%len(others)])
+		g.sendEchoRequest(s, others[index%len(others)])
 	}
 	rounds.count++
-	rounds.lastAt = m.uptime
+	rounds.lastAt = g.uptime
 	rounds.alternative = sentEcho{}
 }
 
 // sendEchoRequest pings the guard first, so that the pong tells to which leader it relays.
-func (m *Machine) sendEchoRequest(s *session, route *Guard) {
-	if route.pingedAt != m.now {
-		m.pingGuard(route)
+func (g *GuardClient) sendEchoRequest(s *session, route *Guard) {
+	if route.pingedAt != g.now {
+		g.pingGuard(route)
 	}
-	m.output.SendToGuard(route, protocol.FrameShardRequest, &protocol.ShardRequest{SessionHeader: protocol.SessionHeader{
+	g.output.SendToGuard(route, protocol.FrameShardRequest, &protocol.ShardRequest{SessionHeader: protocol.SessionHeader{
 		Shard:    s.shard,
-		Gateway:  m.config.Incarnation,
+		Gateway:  g.config.Incarnation,
 		Epoch:    protocol.EchoEpoch,
-		Sequence: s.search.addEcho(route, m.uptime),
+		Sequence: s.search.addEcho(route, g.uptime),
 	}})
 }
 
-func (m *Machine) handleEchoReply(s *session, reply *protocol.ShardReply) {
+func (g *GuardClient) handleEchoReply(s *session, reply *protocol.ShardReply) {
 	echo, isCurrent := s.search.findEcho(reply.Sequence)
 	switch {
 	case reply.Reset || !isCurrent || !s.open || !echo.route.connected:
-	case echo.route.getTerm(s.shard) < m.routes.leaders[s.shard].Term: // It may be from a deposed leader.
+	case echo.route.getTerm(s.shard) < g.routes.leaders[s.shard].Term: // It may be from a deposed leader.
 	case s.search.isSilent():
-		s.search.silence.recordReply(echo, s.route, m.uptime)
-	case s.search.returnAt-m.uptime <= pingInterval && m.isBetterRoute(s, echo.route):
-		m.openSession(s, echo.route)
+		s.search.silence.recordReply(echo, s.route, g.uptime)
+	case s.search.returnAt-g.uptime <= pingInterval && g.isBetterRoute(s, echo.route):
+		g.machine.openSession(s, echo.route)
 	}
 }
 
-func (m *Machine) leaveSilentRoute(s *session) {
+func (g *GuardClient) leaveSilentRoute(s *session) {
 	rounds := &s.search.silence
-	if m.follower.source == s.route && s.route.answeredPing < rounds.pingedAt {
-		m.subscribe()
+	if g.follower.source == s.route && s.route.answeredPing < rounds.pingedAt {
+		g.subscribe()
 	}
 	s.failureCount++
-	m.statistics.RouteTimeouts++
-	s.search.delayReturn(m.uptime)
-	m.openSession(s, rounds.alternative.route)
+	g.statistics.RouteTimeouts++
+	s.search.delayReturn(g.uptime)
+	g.machine.openSession(s, rounds.alternative.route)
 }

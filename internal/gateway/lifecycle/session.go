@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -134,7 +135,7 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	s := m.sessions[reply.Shard]
 	switch {
 	case reply.Epoch == protocol.EchoEpoch:
-		m.handleEchoReply(s, reply)
+		m.Guards.handleEchoReply(s, reply)
 		return
 	case !s.open || reply.Epoch != s.epoch:
 		return
@@ -196,7 +197,7 @@ func (m *Machine) tickSession(s *session) {
 	m.closeWindows(s)
 	if !s.open {
 		if m.now >= s.reopenAt {
-			m.reopenSession(s)
+			m.Guards.reopenSession(s)
 		}
 		return
 	}
@@ -207,9 +208,9 @@ func (m *Machine) tickSession(s *session) {
 		*queries = (*queries)[1:]
 	}
 	if len(s.credit.batches) > 0 {
-		m.checkSilentRoute(s, s.credit.batches[0].sentAt)
+		m.Guards.checkSilentRoute(s, s.credit.batches[0].sentAt)
 	}
-	m.testBetterRoute(s)
+	m.Guards.testBetterRoute(s)
 	if !s.restatement.isComplete() && !s.isStalled() {
 		m.continueRestatement(s)
 	}
@@ -331,4 +332,16 @@ func (m *Machine) findLowestUndecided() uint64 {
 		}
 	}
 	return m.lastHandle + 1
+}
+
+// scheduleSendableItems schedules a flush if any session has items that it may send now.
+func (m *Machine) scheduleSendableItems() {
+	m.hasPendingItems = m.hasPendingItems || slices.ContainsFunc(m.sessions, m.hasSendableItems)
+}
+
+// scheduleBatch makes the next Advance send a batch in the session, even an empty one.
+func (m *Machine) scheduleBatch(s *session) {
+	s.needsBatch = true
+	m.hasPendingItems = true
+	m.nextFlush = min(m.nextFlush, m.now)
 }

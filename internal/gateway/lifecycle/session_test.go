@@ -70,8 +70,8 @@ func TestSessionReopensWhenItsRelayLearnsTheNewLeader(t *testing.T) {
 	h.runFor(minReturnDelay + 2*pingInterval)
 	relay := h.getLastBatch().guard
 	require.Same(t, h.guards[1], relay)
-	h.HandleGuardDisconnect(h.time, h.guards[0]) // the next leader is reachable only through a relay
-	h.unacknowledging[relay] = true              // it relays to the previous leader
+	h.Guards.HandleGuardDisconnect(h.time, h.guards[0]) // the next leader is reachable only through a relay
+	h.unacknowledging[relay] = true                     // it relays to the previous leader
 	request := h.submit(newRequest(assuredTenant))
 	h.currentLeader = protocol.Leader{Term: 3, Member: 1}
 	h.sendPong(h.guards[2], 0)
@@ -116,11 +116,11 @@ func TestReturningGuardDoesNotRelayBeforeItsPeersReachIt(t *testing.T) {
 	preferredRelay, returning := h.getLastBatch().guard, h.guards[0]
 	require.Same(t, h.guards[1], preferredRelay)
 	h.unacknowledging[returning] = true
-	h.HandleGuardDisconnect(h.time, returning)
-	h.HandleGuardConnect(h.time, returning)
+	h.Guards.HandleGuardDisconnect(h.time, returning)
+	h.Guards.HandleGuardConnect(h.time, returning)
 	h.runFor(10 * time.Millisecond)
 	h.batches = nil
-	h.HandleGuardDisconnect(h.time, preferredRelay)
+	h.Guards.HandleGuardDisconnect(h.time, preferredRelay)
 	h.runFor(settleTime - time.Second/2)
 	require.NotEmpty(t, h.batches)
 	for _, batch := range h.batches {
@@ -132,9 +132,9 @@ func TestRestartedGuardDoesNotSetTheClockBack(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	h.runFor(settleTime)
 	guard, expected := h.guards[2], h.clock.Now(h.time)
-	h.HandleGuardDisconnect(h.time, guard)
-	h.HandleGuardConnect(h.time, guard)
-	h.HandlePong(h.time, guard, &protocol.Pong{Member: 3, Sent: h.time, Time: expected.Add(-time.Second)})
+	h.Guards.HandleGuardDisconnect(h.time, guard)
+	h.Guards.HandleGuardConnect(h.time, guard)
+	h.Guards.HandlePong(h.time, guard, &protocol.Pong{Member: 3, Sent: h.time, Time: expected.Add(-time.Second)})
 	require.Equal(t, expected, h.clock.Now(h.time))
 }
 
@@ -143,10 +143,10 @@ func TestClockFollowsGuardsThatAllRestarted(t *testing.T) {
 	h.runFor(settleTime)
 	expected := h.clock.Now(h.time).Add(-2 * time.Second)
 	for _, guard := range h.guards {
-		h.HandleGuardDisconnect(h.time, guard)
+		h.Guards.HandleGuardDisconnect(h.time, guard)
 	}
-	h.HandleGuardConnect(h.time, h.guards[0])
-	h.HandlePong(h.time, h.guards[0], &protocol.Pong{Member: 1, Sent: h.time, Time: expected})
+	h.Guards.HandleGuardConnect(h.time, h.guards[0])
+	h.Guards.HandlePong(h.time, h.guards[0], &protocol.Pong{Member: 1, Sent: h.time, Time: expected})
 	require.Equal(t, expected, h.clock.Now(h.time))
 }
 
@@ -221,7 +221,7 @@ func TestStaleCatalogNeverShedsOrAdmits(t *testing.T) {
 func TestCatalogVersionNeverDecreases(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	version := h.GetCatalog().Version
-	h.HandleCatalog(h.time, h.follower.source, &catalog.Change{Version: version - 1}, true)
+	h.Guards.HandleCatalog(h.time, h.Guards.follower.source, &catalog.Change{Version: version - 1}, true)
 	require.Equal(t, version, h.GetCatalog().Version)
 }
 
@@ -238,10 +238,10 @@ func TestMembersAreDiscoveredAndForgotten(t *testing.T) {
 		},
 	)
 	h.runFor(time.Second)
-	require.Len(t, h.routes.guards, 4)
+	require.Len(t, h.Guards.routes.guards, 4)
 	h.publish(catalog.Change{Members: []catalog.Member{{ID: 4, Address: "d", Removed: true}}})
 	h.runFor(time.Second)
-	require.Len(t, h.routes.guards, 3)
+	require.Len(t, h.Guards.routes.guards, 3)
 }
 
 func TestShedsOnlyWhatCannotBeInFloor(t *testing.T) {

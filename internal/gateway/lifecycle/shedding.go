@@ -148,3 +148,10 @@ func (m *Machine) recordShedHint(request *Request, update *protocol.Update) {
 	}
 	m.shedHints[key] = hint
 }
+
+// shedUntil sheds the pool's best-effort requests at least until the given time.
+func (m *Machine) shedUntil(key poolKey, until time.Duration) {
+	hint := m.shedHints[key]
+	hint.until = max(hint.until, until)
+	m.shedHints[key] = hint
+}

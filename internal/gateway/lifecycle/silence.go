@@ -25,11 +25,11 @@ const (
 
 // getOwnDelay returns the longest present delay of a leader's answers. A gateway whose own
 // network interface is slow sees it rise, and so does not blame every worker.
-func (m *Machine) getOwnDelay() (delay time.Duration) {
-	for _, s := range m.sessions {
+func (w *WorkerClient) getOwnDelay() (delay time.Duration) {
+	for _, s := range w.sessions {
 		delay = max(delay, s.roundTrip, s.lastRoundTrip)
 		if len(s.credit.batches) > 0 {
-			delay = max(delay, m.uptime-s.credit.batches[0].sentAt)
+			delay = max(delay, w.uptime-s.credit.batches[0].sentAt)
 		}
 	}
 	return delay
@@ -44,25 +44,25 @@ func (l *Link) getTimeout(ownDelay, limit time.Duration) time.Duration {
 	return min(max(linkTimeoutRoundTrips*max(ownDelay, l.roundTrip), minLinkTimeout), limit)
 }
 
-func (m *Machine) checkSilence(link *Link, ownDelay time.Duration) {
-	switch silence := m.uptime - link.silentSince; {
+func (w *WorkerClient) checkSilence(link *Link, ownDelay time.Duration) {
+	switch silence := w.uptime - link.silentSince; {
 	case silence < minLinkTimeout:
 	case silence >= linkCloseTimeout:
-		m.closeLink(link)
+		w.closeLink(link)
 	case !link.connected:
 		if silence >= maxLinkPingTimeout { // The dial continues, for later calls.
-			m.failCalls(link)
+			w.failCalls(link)
 		}
 	case link.pingedAt == 0:
 		if silence >= link.getTimeout(ownDelay, maxLinkPingTimeout) {
-			link.pingedAt = m.uptime
+			link.pingedAt = w.uptime
 			link.pingedCall = link.dispatchedCall
-			m.output.SendToWorker(link, protocol.FramePing, &protocol.Ping{Sent: m.now})
+			w.output.SendToWorker(link, protocol.FramePing, &protocol.Ping{Sent: w.now})
 		}
-	case !link.suspected && m.uptime-link.pingedAt >= link.getTimeout(ownDelay, maxLinkPongTimeout):
+	case !link.suspected && w.uptime-link.pingedAt >= link.getTimeout(ownDelay, maxLinkPongTimeout):
 		link.suspected = true
 		for _, request := range link.calls {
-			m.reportAssignment(request, protocol.ReportUnreachable, protocol.Outcome{})
+			w.machine.reportAssignment(request, protocol.ReportUnreachable, protocol.Outcome{})
 		}
 	}
 }

@@ -167,7 +167,7 @@ func (m *Machine) detachClient(now time.Duration, request *Request, hasLeftStrea
 	}
 	m.reportAbsence(request)
 	if request.stop != protocol.StopNone && !request.call.written {
-		m.endCall(request)
+		m.Workers.endCall(request)
 	}
 }
 
@@ -202,7 +202,7 @@ func (m *Machine) handleQueryAnswer(request *Request, update *protocol.Update) {
 	age := m.now - request.ReceivedAt
 	switch {
 	case update.State == protocol.StateClosed:
-		m.collectOutput(request)
+		m.Workers.collectOutput(request)
 	case isOpen(update.State) && age < request.Wait:
 		request.phase = phasePolling
 		request.deadline = m.now + min(max(age/10, minPollInterval), maxPollInterval, request.Wait-age)
@@ -235,19 +235,19 @@ func (m *Machine) handleTicketState(request *Request, update *protocol.Update) {
 	status.Outcome = update.Outcome
 	switch {
 	case update.State == protocol.StateClosed && request.isResultInTransit():
-		m.awaitResult(request)
+		m.Workers.awaitResult(request)
 	case update.State == protocol.StateClosed:
 		request.Timing.recordOutcome(m.now)
-		m.collectOutput(request)
+		m.Workers.collectOutput(request)
 	case !isOpen(update.State):
 		m.finishRequest(request, EndAnswered)
 	case update.State == protocol.StateQueued:
-		m.resetCall(request, 0)
+		m.Workers.resetCall(request, 0)
 	case update.Assignment.ID != request.call.assignment:
-		m.resetCall(request, update.Assignment.ID)
+		m.Workers.resetCall(request, update.Assignment.ID)
 		request.AssignedAt = m.now
 		if request.stop == protocol.StopNone {
-			m.startCall(request)
+			m.Workers.startCall(request)
 		}
 	}
 }
@@ -267,12 +267,12 @@ func (m *Machine) finishRequest(request *Request, reason EndReason) {
 		request.session.counter.add(shed)
 	}
 	request.releaseQuota()
-	m.endCall(request)
+	m.Workers.endCall(request)
 	request.session.removeRequest(request)
 	m.requests.removeRequest(request.Attempt.Handle)
 	request.phase = phaseFinished
 	request.EndReason = reason
-	m.acknowledgeOutput(request)
+	m.Workers.acknowledgeOutput(request)
 	m.output.Finish(request)
 }
 
@@ -346,8 +346,26 @@ func (m *Machine) tickWaiting(request *Request) {
 		m.setDecisionDeadline(request, 0)
 		m.restateRequest(request)
 	case request.phase == phaseFetching:
-		m.tickFetch(request)
+		m.Workers.tickFetch(request)
 	case request.phase == phaseHolding:
-		m.tickCall(request)
+		m.Workers.tickCall(request)
 	}
+}
+
+func (m *Machine) reportAssignment(request *Request, kind protocol.ReportKind, outcome protocol.Outcome) {
+	call, s := &request.call, request.session
+	if request.phase != phaseHolding || (call.hasReport && call.report.Kind == kind) {
+		return
+	}
+	outcome.FirstContentTime = request.firstContentTime
+	call.hasReport = true
+	call.report = protocol.Report{
+		Handle:     request.Attempt.Handle,
+		Ticket:     request.Status.Decision,
+		Assignment: call.assignment,
+		Kind:       kind,
+		Outcome:    outcome,
+	}
+	m.ensureWatched(request)
+	enqueue(m, s, &s.pending.reports, call.report)
 }

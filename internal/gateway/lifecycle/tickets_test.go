@@ -61,7 +61,7 @@ func TestUndeliveredIsReportedOnlyForAnUnwrittenDispatch(t *testing.T) {
 	t.Run("dial fails", func(t *testing.T) {
 		h := newHarness(t, 1, RouteAuto)
 		h.assign(h.submit(newRequest(assuredTenant)), 1, 1)
-		h.HandleWorkerDisconnect(h.time, h.dialed[0])
+		h.Workers.HandleWorkerDisconnect(h.time, h.dialed[0])
 		h.runFor(time.Second)
 		require.Equal(t, undelivered, h.takeReportKinds())
 		require.Len(t, h.dialed, 1)
@@ -83,9 +83,9 @@ func TestUndeliveredIsReportedOnlyForAnUnwrittenDispatch(t *testing.T) {
 	})
 	t.Run("repeated dispatch reaches another incarnation", func(t *testing.T) {
 		h := newHarness(t, 1, RouteAuto)
-		h.HandleWorkerDisconnect(h.time, h.startRunning(newRequest(assuredTenant)))
+		h.Workers.HandleWorkerDisconnect(h.time, h.startRunning(newRequest(assuredTenant)))
 		h.runFor(100 * time.Millisecond)
-		h.HandleWorkerDisconnect(h.time, h.dialed[1])
+		h.Workers.HandleWorkerDisconnect(h.time, h.dialed[1])
 		h.runFor(100 * time.Millisecond)
 		h.sendResult(h.connectWorker(), protocol.Result{State: protocol.JobWrongWorker})
 		require.Equal(t, unreachable, h.takeReportKinds())
@@ -95,7 +95,7 @@ func TestUndeliveredIsReportedOnlyForAnUnwrittenDispatch(t *testing.T) {
 		link := h.startRunning(newRequest(assuredTenant))
 		h.runFor(minLinkTimeout + linkTickInterval)
 		require.Equal(t, 1, h.workerPings)
-		h.HandleWorkerPong(h.time, link)
+		h.Workers.HandleWorkerPong(h.time, link)
 		h.runFor(550 * time.Millisecond)
 		require.Empty(t, h.takeReportKinds())
 		h.runFor(3 * time.Second)
@@ -135,7 +135,7 @@ func TestAbandonCancelsByRequestIDAndOutput(t *testing.T) {
 		h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
 		request.Attempt.GeneratedID, request.Attempt.Stream = test.generatedID, true
 		if link := h.startRunning(request); test.streamed {
-			h.HandleChunk(
+			h.Workers.HandleChunk(
 				h.time,
 				link,
 				&protocol.Chunk{Handle: h.getLastDispatch().Handle, HasContent: true, Data: []byte("abc")},
@@ -155,7 +155,7 @@ func TestEvictedStreamIsNotBilledAsAbandoned(t *testing.T) {
 		h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
 		request.Attempt.GeneratedID, request.Attempt.Stream = generatedID, true
 		link := h.startRunning(request)
-		h.HandleChunk(
+		h.Workers.HandleChunk(
 			h.time,
 			link,
 			&protocol.Chunk{Handle: h.getLastDispatch().Handle, HasContent: true, Data: []byte("abc")},

@@ -46,7 +46,7 @@ func (r *Request) getReadOffset() uint64 {
 }
 
 // canRead reports whether the request has a range to ask for, and its client has room for that.
-func (m *Machine) canRead(request *Request) bool {
+func (w *WorkerClient) canRead(request *Request) bool {
 	reading := &request.call.reading
 	if request.call.handle == 0 || !request.isBehind() {
 		return false
@@ -55,22 +55,22 @@ func (m *Machine) canRead(request *Request) bool {
 		request.phase == phaseFetching && !reading.hasLength) {
 		return false
 	}
-	return m.output.GetOutputRoom(request) > reading.pendingCount*protocol.OutputBlockBytes
+	return w.output.GetOutputRoom(request) > reading.pendingCount*protocol.OutputBlockBytes
 }
 
 // readOutput continues the transfer of a request that is behind. Each tick does too, for clients that have made room.
-func (m *Machine) readOutput(request *Request) {
+func (w *WorkerClient) readOutput(request *Request) {
 	if request.isBehind() {
-		m.addWaiting(request)
+		w.machine.addWaiting(request)
 	}
-	if m.queueRead(request) {
-		m.sendReads(request.call.link)
+	if w.queueRead(request) {
+		w.sendReads(request.call.link)
 	}
 }
 
-func (m *Machine) queueRead(request *Request) (isQueued bool) {
+func (w *WorkerClient) queueRead(request *Request) (isQueued bool) {
 	call := &request.call
-	if call.reading.isQueued || !m.canRead(request) {
+	if call.reading.isQueued || !w.canRead(request) {
 		return false
 	}
 	call.reading.isQueued = true
@@ -79,23 +79,23 @@ func (m *Machine) queueRead(request *Request) (isQueued bool) {
 }
 
 // sendReads sends Reads up to the link's limit.
-func (m *Machine) sendReads(link *Link) {
+func (w *WorkerClient) sendReads(link *Link) {
 	for handle := link.reads.pop(); handle != 0; handle = link.reads.pop() {
-		request := m.calls.getRequest(handle)
+		request := w.calls.getRequest(handle)
 		if request == nil {
 			continue
 		}
 		request.call.reading.isQueued = false
-		if m.canRead(request) {
-			m.sendRead(request)
-			m.queueRead(request)
+		if w.canRead(request) {
+			w.sendRead(request)
+			w.queueRead(request)
 		}
 	}
 }
 
-func (m *Machine) sendRead(request *Request) {
+func (w *WorkerClient) sendRead(request *Request) {
 	call, offset := &request.call, request.getReadOffset()
-	m.output.SendToWorker(call.link, protocol.FrameRead, &protocol.Read{
+	w.output.SendToWorker(call.link, protocol.FrameRead, &protocol.Read{
 		Handle:  call.handle,
 		Worker:  call.incarnation,
 		Shard:   request.Shard,
@@ -104,7 +104,7 @@ func (m *Machine) sendRead(request *Request) {
 		Offset:  offset,
 		IsFirst: !request.hasRead,
 	})
-	call.link.reads.recordRead(m.now)
+	call.link.reads.recordRead(w.now)
 	request.hasRead = true
 	call.reading.nextOffset = offset - offset%protocol.OutputBlockBytes + protocol.OutputBlockBytes
 	call.reading.pendingCount++
@@ -112,35 +112,35 @@ func (m *Machine) sendRead(request *Request) {
 }
 
 // HandleChunk takes a range of an output.
-func (m *Machine) HandleChunk(now time.Duration, link *Link, chunk *protocol.Chunk) {
-	request := m.findCall(now, link, chunk.Handle)
+func (w *WorkerClient) HandleChunk(now time.Duration, link *Link, chunk *protocol.Chunk) {
+	request := w.findCall(now, link, chunk.Handle)
 	if chunk.Kind == protocol.ChunkPushed {
 		if request != nil && request.Body != nil {
 			// A started job is never assigned again, and a Dispatch that only attaches to it needs no body.
 			request.Body = nil
-			m.output.ReleaseBody(request)
+			w.output.ReleaseBody(request)
 		}
 		if request != nil && request.Attempt.Stream {
-			m.deliverChunk(request, chunk)
-			m.readOutput(request)
+			w.deliverChunk(request, chunk)
+			w.readOutput(request)
 		}
 		return
 	}
 	link.reads.recordAnswer(now)
 	if request != nil {
-		m.handleReadAnswer(request, chunk)
+		w.handleReadAnswer(request, chunk)
 	}
-	m.sendReads(link)
+	w.sendReads(link)
 }
 
-func (m *Machine) handleReadAnswer(request *Request, chunk *protocol.Chunk) {
+func (w *WorkerClient) handleReadAnswer(request *Request, chunk *protocol.Chunk) {
 	call := &request.call
 	call.reading.pendingCount--
 	call.isWrongWorker = chunk.Kind == protocol.ChunkWrongWorker
 	switch {
 	case call.isWrongWorker && request.phase == phaseFetching: // The catalog does not show the restart yet.
-		m.unlinkCall(request)
-		m.retryCall(request, silentRedialDelay)
+		w.unlinkCall(request)
+		w.retryCall(request, silentRedialDelay)
 		return
 	case chunk.Kind != protocol.ChunkRead:
 		call.outputExpired = true
@@ -150,15 +150,15 @@ func (m *Machine) handleReadAnswer(request *Request, chunk *protocol.Chunk) {
 	case request.phase == phaseFetching && request.Status.Outcome.Cause != protocol.CodeNone:
 		call.outputExpired = true // An error object is one block.
 	default:
-		m.deliverChunk(request, chunk)
+		w.deliverChunk(request, chunk)
 		call.reading.hasLength = true
 		call.reading.hasGap = call.reading.hasGap || request.StreamedBytes < chunk.Offset+uint64(len(chunk.Data))
 		request.HasOutput = request.phase == phaseFetching && request.StreamedBytes == request.OutputBytes
 	}
 	if request.phase == phaseFetching && (request.HasOutput || call.outputExpired) {
-		m.finishRequest(request, EndAnswered)
+		w.machine.finishRequest(request, EndAnswered)
 	} else {
-		m.queueRead(request)
+		w.queueRead(request)
 	}
 }
 
@@ -168,19 +168,19 @@ func (r *Request) isStreamed() bool {
 }
 
 // deliverChunk passes on the part of chunk that continues the client's output, if the client has room.
-func (m *Machine) deliverChunk(request *Request, chunk *protocol.Chunk) {
+func (w *WorkerClient) deliverChunk(request *Request, chunk *protocol.Chunk) {
 	end := chunk.Offset + uint64(len(chunk.Data))
 	request.OutputBytes = max(request.OutputBytes, end+chunk.RemainingBytes)
 	if request.abandoned || chunk.Offset > request.StreamedBytes || end <= request.StreamedBytes ||
-		m.output.GetOutputRoom(request) <= 0 {
+		w.output.GetOutputRoom(request) <= 0 {
 		return
 	}
-	m.output.Deliver(request, chunk.Data[request.StreamedBytes-chunk.Offset:])
+	w.output.Deliver(request, chunk.Data[request.StreamedBytes-chunk.Offset:])
 	request.StreamedBytes = end
 	if chunk.HasContent && !request.HasDeliveredContent {
 		request.HasDeliveredContent = true
 		if request.Attempt.Stream {
-			request.firstContentTime = m.clock.Now(m.now)
+			request.firstContentTime = w.clock.Now(w.now)
 		}
 		request.acknowledgeContent()
 	}
@@ -198,16 +198,16 @@ func (r *Request) needsOutput() bool {
 }
 
 // collectOutput finishes a request whose ticket has closed, after fetching the output if it is missing.
-func (m *Machine) collectOutput(request *Request) {
+func (w *WorkerClient) collectOutput(request *Request) {
 	if !request.needsOutput() {
-		m.finishRequest(request, EndAnswered)
+		w.machine.finishRequest(request, EndAnswered)
 		return
 	}
 	request.phase = phaseFetching
-	m.resetCall(request, 0)
-	request.call.heardAt = m.uptime
-	m.addWaiting(request)
-	m.startCall(request)
+	w.resetCall(request, 0)
+	request.call.heardAt = w.uptime
+	w.machine.addWaiting(request)
+	w.startCall(request)
 }
 
 // isRepeatable reports whether the client loses nothing if it is told to ask again.
@@ -220,26 +220,26 @@ func hasFailed(worker *catalog.Worker) bool {
 
 // handleFetchFailure handles a fetch whose link failed. The output counts as expired only if the guards have lost
 // the worker and its machine says that no process listens: in any other case the worker may still have it.
-func (m *Machine) handleFetchFailure(request *Request, isRefused bool, retryDelay time.Duration) {
-	worker := m.catalog.FindWorkerOrSuccessor(request.Status.Worker)
+func (w *WorkerClient) handleFetchFailure(request *Request, isRefused bool, retryDelay time.Duration) {
+	worker := w.catalog.FindWorkerOrSuccessor(request.Status.Worker)
 	switch {
 	case isRefused && hasFailed(worker):
-		m.finishRequest(request, EndAnswered)
+		w.machine.finishRequest(request, EndAnswered)
 	case worker != nil && worker.Liveness == catalog.Lost && request.isRepeatable():
-		m.failFetch(request)
+		w.failFetch(request)
 	default:
-		m.retryCall(request, retryDelay)
+		w.retryCall(request, retryDelay)
 	}
 }
 
-func (m *Machine) failFetch(request *Request) {
+func (w *WorkerClient) failFetch(request *Request) {
 	request.IsOutputUnavailable = true
-	m.finishRequest(request, EndAnswered)
+	w.machine.finishRequest(request, EndAnswered)
 }
 
 // tickFetch ends a fetch whose worker has been silent for too long.
 // Waiting for the client or for a busy link is no silence.
-func (m *Machine) tickFetch(request *Request) {
+func (w *WorkerClient) tickFetch(request *Request) {
 	call := &request.call
 	if call.handle != 0 && !call.isWrongWorker {
 		call.heardAt = max(call.heardAt, call.link.heardAt)
@@ -249,12 +249,12 @@ func (m *Machine) tickFetch(request *Request) {
 		timeout = repeatableFetchTimeout
 	}
 	if request.isRepeatable() && request.Kind != KindExecute ||
-		hasFailed(m.catalog.FindWorkerOrSuccessor(request.Status.Worker)) {
+		hasFailed(w.catalog.FindWorkerOrSuccessor(request.Status.Worker)) {
 		timeout = lookupFetchTimeout
 	}
-	if m.uptime-call.heardAt >= timeout {
-		m.failFetch(request)
+	if w.uptime-call.heardAt >= timeout {
+		w.failFetch(request)
 	} else {
-		m.tickCall(request)
+		w.tickCall(request)
 	}
 }

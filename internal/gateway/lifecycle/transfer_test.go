@@ -24,13 +24,13 @@ func (h *harness) answerRead(link *Link, output []byte) protocol.Read {
 	read := h.reads[0]
 	h.reads = h.reads[1:]
 	end := min(read.Offset-read.Offset%blockBytes+blockBytes, uint64(len(output)))
-	h.HandleChunk(h.time, link, &protocol.Chunk{Handle: read.Handle, Kind: protocol.ChunkRead, Offset: read.Offset,
+	h.Workers.HandleChunk(h.time, link, &protocol.Chunk{Handle: read.Handle, Kind: protocol.ChunkRead, Offset: read.Offset,
 		RemainingBytes: uint64(len(output)) - end, Data: output[read.Offset:end]})
 	return read
 }
 
 func (h *harness) pushChunk(link *Link, offset int, data []byte, hasContent bool) {
-	h.HandleChunk(h.time, link,
+	h.Workers.HandleChunk(h.time, link,
 		&protocol.Chunk{Handle: h.getLastDispatch().Handle, Offset: uint64(offset), Data: data, HasContent: hasContent})
 }
 
@@ -57,7 +57,7 @@ func TestTransferSurvivesStallsAndBrokenLinks(t *testing.T) {
 				h.runFor(100 * time.Millisecond)
 				link = h.connectWorker()
 			case action < 2:
-				h.HandleWorkerDisconnect(h.time, link)
+				h.Workers.HandleWorkerDisconnect(h.time, link)
 				h.reads = nil
 			case action < 12:
 				h.isClientFull = action < 5
@@ -86,7 +86,7 @@ func TestStalledClientIsSentNothingAndKeepsItsFetch(t *testing.T) {
 	link := h.connectWorker()
 	for range 30 {
 		h.runFor(maxLinkPingTimeout)
-		h.HandleWorkerPong(h.time, link)
+		h.Workers.HandleWorkerPong(h.time, link)
 	}
 	require.Empty(t, h.reads)
 	require.Empty(t, h.finished)
@@ -153,7 +153,7 @@ func TestResultThatNoClientReceivedIsNotAcknowledged(t *testing.T) {
 			h.Abandon(h.time, request)
 		}
 		h.update(request, completedOnWorker1)
-		h.HandleAckRequest(h.time, link, &protocol.AckRequest{})
+		h.Workers.HandleAckRequest(h.time, link, &protocol.AckRequest{})
 		require.Len(t, h.finished, 1)
 		require.Empty(t, h.acks)
 	}
@@ -169,7 +169,7 @@ func TestResultWithoutAKeyIsReleasedOnlyIfItsClientLeft(t *testing.T) {
 		h.startFetch(request)
 		link := h.connectWorker()
 		detach(h.Machine, h.time, request)
-		h.HandleAckRequest(h.time, link, &protocol.AckRequest{})
+		h.Workers.HandleAckRequest(h.time, link, &protocol.AckRequest{})
 		require.Equal(t, []protocol.Ack{{Ticket: 50, IsFetched: !isEvicted, HasRead: true}}, h.acks)
 	}
 }
@@ -189,7 +189,7 @@ func TestOnlyContentWrittenToAClientIsAcknowledged(t *testing.T) {
 			h.Abandon(h.time, request)
 		}
 		h.pushChunk(link, 0, []byte("event"), test.hasContent)
-		h.HandleAckRequest(h.time, link, &protocol.AckRequest{Ticket: 50})
+		h.Workers.HandleAckRequest(h.time, link, &protocol.AckRequest{Ticket: 50})
 		require.Equal(t, 1, h.ackMessageCount, name)
 		require.Equal(t, test.expected, len(h.acks) == 1 && h.acks[0].HasDeliveredContent, name)
 	}
@@ -199,7 +199,7 @@ func TestOutputIsExpiredOnlyWithProof(t *testing.T) {
 	answer := func(kind protocol.ChunkKind) func(*harness) {
 		return func(h *harness) {
 			link := h.connectWorker()
-			h.HandleChunk(h.time, link, &protocol.Chunk{Handle: h.reads[0].Handle, Kind: kind})
+			h.Workers.HandleChunk(h.time, link, &protocol.Chunk{Handle: h.reads[0].Handle, Kind: kind})
 		}
 	}
 	refuse := func(liveness catalog.Liveness, health protocol.WorkerHealth) func(*harness) {
@@ -209,7 +209,7 @@ func TestOutputIsExpiredOnlyWithProof(t *testing.T) {
 			h.publish(catalog.Change{Workers: []catalog.Worker{worker}})
 			h.runFor(5 * time.Millisecond)
 			h.dialed[0].IsRefused = true
-			h.HandleWorkerDisconnect(h.time, h.dialed[0])
+			h.Workers.HandleWorkerDisconnect(h.time, h.dialed[0])
 		}
 	}
 	for name, test := range map[string]struct {

@@ -29,8 +29,8 @@ func (r *Request) isResultInTransit() bool {
 }
 
 // awaitResult leaves the request on its link. HandleResult or the failure of that link continues it.
-func (m *Machine) awaitResult(request *Request) {
+func (w *WorkerClient) awaitResult(request *Request) {
 	request.phase = phaseFetching
 	request.call.assignment = 0
-	request.call.heardAt = m.uptime
+	request.call.heardAt = w.uptime
 }

@@ -47,11 +47,11 @@ func TestResultThatIsLostAfterTheOutcomeIsFetched(t *testing.T) {
 	request := newRequest(assuredTenant)
 	h, link := startWithSlowLeader(t, request)
 	h.update(request, protocol.Update{State: protocol.StateClosed, Worker: 1})
-	h.HandleWorkerDisconnect(h.time, link)
+	h.Workers.HandleWorkerDisconnect(h.time, link)
 	h.runFor(2 * redialDelay)
 	link = h.connectWorker()
 	require.Len(t, h.dispatches, 1)
-	h.HandleChunk(
+	h.Workers.HandleChunk(
 		h.time,
 		link,
 		&protocol.Chunk{Handle: h.reads[0].Handle, Kind: protocol.ChunkRead, Data: []byte("response")},

@@ -61,7 +61,8 @@ func (l *Leader) handleQuery(from *session, query protocol.Query, prior admissio
 		l.reviewTicket(open)
 		prior = l.admitter.FindPrior(query.Key, &noEntry)
 	}
-	switch update := l.sessions.addUpdate(from, query.Handle); {
+	update := l.sessions.addUpdate(from, query.Handle)
+	switch {
 	case prior.Open != nil:
 		l.describeOpen(update, l.tickets.get(prior.Index))
 	case prior.Closed != nil:

@@ -99,7 +99,8 @@ func (s *State) Apply(index uint64, data []byte, leadership *Leadership) {
 	if err == nil {
 		s.applyRecords(index, header, leadership)
 	}
-	if written := s.archive.TakeWrittenTable(); written != nil {
+	written := s.archive.TakeWrittenTable()
+	if written != nil {
 		s.ledger.RecycleTable(written)
 	}
 	if err := s.decoder.Err(); err != nil {

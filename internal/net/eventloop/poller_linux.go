@@ -112,7 +112,8 @@ func (p *poller) setTimeout(timeout time.Duration) {
 }
 
 func (p *poller) detach() {
-	if file := p.attached.Swap(nil); file != nil {
+	file := p.attached.Swap(nil)
+	if file != nil {
 		_ = file.Close()
 	}
 }

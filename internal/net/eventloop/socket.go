@@ -101,7 +101,8 @@ func (s *Socket) Serve(handle func() (done bool)) {
 
 // stopServing starts ServeThen's next, after any running handler call.
 func (s *Socket) stopServing() {
-	if next := s.next.Swap(nil); next != nil {
+	next := s.next.Swap(nil)
+	if next != nil {
 		go func() {
 			s.handlerMutex.Lock()
 			s.handler, s.isServing = nil, false

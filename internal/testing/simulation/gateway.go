@@ -60,15 +60,20 @@ func (g *gateway) MaintainGuard(target *lifecycle.Guard) {
 					reply.FlushInterval = max(reply.FlushInterval, g.MinFlushInterval)
 					g.lifecycle.HandleReply(now, reply)
 				case protocol.FramePong:
-					g.lifecycle.HandlePong(now, target, decode[protocol.Pong](payload))
+					g.lifecycle.Guards.HandlePong(now, target, decode[protocol.Pong](payload))
 				default:
-					g.lifecycle.HandleCatalog(now, target, decode[catalog.Change](payload), frame == protocol.FrameCatalogSnapshot)
+					g.lifecycle.Guards.HandleCatalog(
+						now,
+						target,
+						decode[catalog.Change](payload),
+						frame == protocol.FrameCatalogSnapshot,
+					)
 				}
 			})
 		}
-		g.step(func(now time.Duration) { g.lifecycle.HandleGuardConnect(now, target) })
+		g.step(func(now time.Duration) { g.lifecycle.Guards.HandleGuardConnect(now, target) })
 	}, func() {
-		g.step(func(now time.Duration) { g.lifecycle.HandleGuardDisconnect(now, target) })
+		g.step(func(now time.Duration) { g.lifecycle.Guards.HandleGuardDisconnect(now, target) })
 	})
 }
 
@@ -90,7 +95,7 @@ func (g *gateway) SendToGuard(target *lifecycle.Guard, frame protocol.Frame, mes
 
 // DialWorker implements lifecycle.Output.
 func (g *gateway) DialWorker(link *lifecycle.Link) {
-	disconnect := func() { g.step(func(now time.Duration) { g.lifecycle.HandleWorkerDisconnect(now, link) }) }
+	disconnect := func() { g.step(func(now time.Duration) { g.lifecycle.Workers.HandleWorkerDisconnect(now, link) }) }
 	g.dial(g.machinesByName[link.Address], dialTimeout, func(connected *socket) {
 		if connected == nil || link.Attachment != nil {
 			connected.Close()
@@ -99,9 +104,9 @@ func (g *gateway) DialWorker(link *lifecycle.Link) {
 		}
 		link.Attachment, connected.onClose = connected, disconnect
 		connected.onFrame = func(frame protocol.Frame, payload []byte) {
-			g.step(func(now time.Duration) { mustSucceed(g.lifecycle.HandleWorkerFrame(now, link, frame, payload)) })
+			g.step(func(now time.Duration) { mustSucceed(g.lifecycle.Workers.HandleWorkerFrame(now, link, frame, payload)) })
 		}
-		g.step(func(now time.Duration) { g.lifecycle.HandleWorkerConnect(now, link) })
+		g.step(func(now time.Duration) { g.lifecycle.Workers.HandleWorkerConnect(now, link) })
 	})
 }
 

@@ -94,7 +94,8 @@ func (c *Cluster) Step() {
 	c.Now = max(c.Now, min(c.events.GetNextDeadline(), c.host.GetNextDeadline(), c.Simulator.GetNextDeadline()))
 	c.Simulator.Advance(c.Now)
 	c.host.Advance(c.Now)
-	if due := c.events.PopExpired(c.Now); due != nil {
+	due := c.events.PopExpired(c.Now)
+	if due != nil {
 		due.run()
 	}
 }

@@ -1,0 +1,31 @@
+package lifecycle
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/base/clock"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+// environment is the state that a Machine shares with its GuardClient and WorkerClient.
+type environment struct {
+	config     Config
+	output     Output
+	clock      clock.Clock
+	statistics Statistics
+
+	now time.Duration
+	// uptime is the time during which this process ran. Failure detection uses it,
+	// so that a pause or a busy processor here is not blamed on a peer.
+	uptime time.Duration
+
+	catalog  *catalog.Catalog
+	sessions []*session // by shard
+}
+
+func (e *environment) setTime(now time.Duration) {
+	e.uptime += min(now-e.now, maxUptimeStep)
+	e.now = now
+}
+
+func (e *environment) isFresh() bool { return IsCatalogFresh(e.catalog, e.clock.Now(e.now)) }
