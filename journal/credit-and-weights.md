@@ -69,4 +69,11 @@ Through HAProxy, one gateway thread kept P1 and P7 at 51,000 attempts/s, for 14 
 Those figures are with `http-reuse always`, which a review removed. HAProxy 2.6 stops reading an HTTP/2 connection while one stream's buffer is
 full, so a client that did not read its response blocked every other client on that connection (`TestHAProxyLetsNoSlowReaderBlockAnotherClient`).
 `tune.h2.initial-window-size` of 15,000 or 7,000 did not help. `http-reuse safe` and HTTP/1.1 to the gateways both did. The first is shipped: it needs one
-connection for each busy client connection, and not for each request. The figures above were not measured again.
+connection for each busy client connection, and not for each request. The second withstands a flood, but did not pass the tests in `deploy/`.
+
+| To the gateways | Flood of HTTP/1.1 clients | Starved gateway: added p99 without; with the agent check |
+|---|---|---|
+| HTTP/2, `safe` | `scenarios/balancer/flood.yaml` missed 60 floors, with a wait of 1 ms in the gateways' sockets: HAProxy was the bottleneck | 59, 96, 140; 37, 23, 18 ms |
+| HTTP/1.1, `always` | P1 and P7 held at 26,000 attempts/s on one gateway thread, and with 1 MB bodies | 49, 88, 139; 31, 18, 13 ms |
+
+On one virtual machine with 30% steal, `flood-large.yaml` had 96.6% on time before the credit and 56% after it and other changes, one run each. The cause is not known.
