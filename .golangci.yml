@@ -7,8 +7,17 @@ run:
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused
   enable:
+    - lll
     - revive
+  exclusions:
+    rules:
+      # Tests keep long literals, such as a response body, on one line.
+      - path: _test\.go$|^test/
+        linters: [lll]
   settings:
+    lll:
+      line-length: 120
+      tab-width: 1
     errcheck:
       # Terminal output and log lines have no useful error path.
       exclude-functions:

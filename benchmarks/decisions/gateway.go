@@ -116,10 +116,8 @@ func (g *gateway) submitArrival() {
 		Size:      g.workload.sizes[binary.LittleEndian.Uint16(next.Body)],
 	}
 	g.submitRequest(next)
-	if counts := g.result.getWindowCounts(
-		next.Attempt.Arrival.Window(),
-		next.tenantIndex,
-	); counts != nil &&
+	counts := g.result.getWindowCounts(next.Attempt.Arrival.Window(), next.tenantIndex)
+	if counts != nil &&
 		!next.isReplay {
 		counts.Offered++
 	}

@@ -115,9 +115,8 @@ func newGatewayCommand() *cobra.Command {
 			return fmt.Errorf("invalid --routing %q: expected auto, direct or relay", *routing)
 		}
 		var listenConfig net.ListenConfig
-		listenConfig.SetMultipathTCP(
-			false,
-		) // It adds CPU time to every handshake, and TCP_INFO then describes only one subflow.
+		// Multipath TCP adds CPU time to every handshake, and TCP_INFO then describes only one subflow.
+		listenConfig.SetMultipathTCP(false)
 		if config.Listener, err = listenConfig.Listen(ctx, "tcp", *address); err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}

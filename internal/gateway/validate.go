@@ -260,13 +260,8 @@ func appendGeneratedID(requestID []byte, now protocol.Time) []byte {
 func prefersAsync(headers [][]byte) bool {
 	for _, header := range headers {
 		for preference := range bytes.SplitSeq(header, []byte(",")) {
-			if name, _, _ := bytes.Cut(
-				preference,
-				[]byte(";"),
-			); bytes.EqualFold(
-				bytes.TrimSpace(name),
-				[]byte("respond-async"),
-			) {
+			name, _, _ := bytes.Cut(preference, []byte(";"))
+			if bytes.EqualFold(bytes.TrimSpace(name), []byte("respond-async")) {
 				return true
 			}
 		}

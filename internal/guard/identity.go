@@ -134,8 +134,9 @@ func readIdentity(dataDirectory string) (*identity, error) {
 		return nil, err
 	}
 	stored := new(identity)
-	if isValid := json.Unmarshal(data, stored) == nil && stored.Self != 0 &&
-		stored.Self <= uint64(len(stored.Members)); !isValid {
+	isValid := json.Unmarshal(data, stored) == nil && stored.Self != 0 &&
+		stored.Self <= uint64(len(stored.Members))
+	if !isValid {
 		return nil, nil
 	}
 	if stored.FormatVersion < 1 || stored.FormatVersion > identityVersion {

@@ -33,7 +33,7 @@ func TestNewTermDiscardsQueuedRequests(t *testing.T) {
 		require.NoError(t, node.router.RouteFrame(2, protocol.FrameShardRequest, codec.Append(nil, request)))
 		node.router.RecordLeaders(leaders...)
 		var next shardhost.Step
-		host.inbox.Take(&next)
+		host.inbox.TakeInput(&next)
 		return len(next.Batch.Requests)
 	}
 	require.Equal(t, 1, countRemainingRequests(leader, protocol.Leader{Group: protocol.ControlGroup, Term: 5, Member: 2}))

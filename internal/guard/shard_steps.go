@@ -46,7 +46,7 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *shardhost.Step) {
 	var steps [3]shardhost.Step
 	for index := 0; p.waitForStep(); index = (index + 1) % len(steps) {
 		next := &steps[index]
-		l.host.inbox.Take(next)
+		l.host.inbox.TakeInput(next)
 		next.Timer = shardhost.StageTimer{}
 		if len(next.Batch.Requests) > 0 {
 			next.Timer = shardhost.NewStageTimer(l.host.stageHistograms, next.OldestAt)

@@ -408,10 +408,8 @@ func (c *Conn) skipTrailer() error {
 		if err != nil || string(line) == "\r\n" {
 			return err
 		}
-		if name, value, _ := bytes.Cut(
-			line,
-			[]byte(":"),
-		); bytes.ContainsAny(name, " \t") ||
+		name, value, _ := bytes.Cut(line, []byte(":"))
+		if bytes.ContainsAny(name, " \t") ||
 			!bytes.HasSuffix(value, []byte("\r\n")) {
 			return errAmbiguousFraming
 		}

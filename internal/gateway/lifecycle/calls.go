@@ -64,9 +64,10 @@ type call struct {
 	hasReport     bool
 	report        protocol.Report
 	reading       reading
-	// heardAt is the uptime at which a fetch last heard its worker. isWrongWorker says that another process answered.
-	heardAt       time.Duration
-	isWrongWorker bool
+	// lastReceivedAt is the uptime at which a fetch last received a frame.
+	// isWrongWorker says that another process answered.
+	lastReceivedAt time.Duration
+	isWrongWorker  bool
 }
 
 func (c *call) isPending() bool { return c.retryAt != 0 }

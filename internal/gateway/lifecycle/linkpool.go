@@ -26,8 +26,8 @@ type Link struct {
 	connected, closed bool
 	calls             []*Request
 	usedAt            time.Duration
-	// heardAt is the uptime of the last frame. silentSince is that, or the later start of a wait for one.
-	heardAt, silentSince time.Duration
+	// lastReceivedAt is the uptime of the last frame. silentSince is that, or the later start of a wait for one.
+	lastReceivedAt, silentSince time.Duration
 	// pingedAt is the uptime of an unanswered Ping, or 0. roundTrip is that of the last one, or of the dial.
 	pingedAt, roundTrip time.Duration
 	// These are call handles, which ascend: of the last Dispatch, of the last one before a Ping, and of

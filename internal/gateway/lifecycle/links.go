@@ -80,7 +80,7 @@ func (w *WorkerClient) recordFrame(now time.Duration, link *Link) {
 	if link.pingedAt != 0 {
 		link.roundTrip = w.uptime - link.pingedAt
 	}
-	link.heardAt = w.uptime
+	link.lastReceivedAt = w.uptime
 	link.resetSilence(w.uptime)
 }
 

@@ -205,7 +205,7 @@ func (w *WorkerClient) collectOutput(request *Request) {
 	}
 	request.phase = phaseFetching
 	w.resetCall(request, 0)
-	request.call.heardAt = w.uptime
+	request.call.lastReceivedAt = w.uptime
 	w.machine.addWaiting(request)
 	w.startCall(request)
 }
@@ -242,7 +242,7 @@ func (w *WorkerClient) failFetch(request *Request) {
 func (w *WorkerClient) tickFetch(request *Request) {
 	call := &request.call
 	if call.handle != 0 && !call.isWrongWorker {
-		call.heardAt = max(call.heardAt, call.link.heardAt)
+		call.lastReceivedAt = max(call.lastReceivedAt, call.link.lastReceivedAt)
 	}
 	timeout := maxFetchTimeout
 	if request.isRepeatable() {
@@ -252,7 +252,7 @@ func (w *WorkerClient) tickFetch(request *Request) {
 		hasFailed(w.catalog.FindWorkerOrSuccessor(request.Status.Worker)) {
 		timeout = lookupFetchTimeout
 	}
-	if w.uptime-call.heardAt >= timeout {
+	if w.uptime-call.lastReceivedAt >= timeout {
 		w.failFetch(request)
 	} else {
 		w.tickCall(request)

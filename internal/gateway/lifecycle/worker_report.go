@@ -32,5 +32,5 @@ func (r *Request) isResultInTransit() bool {
 func (w *WorkerClient) awaitResult(request *Request) {
 	request.phase = phaseFetching
 	request.call.assignment = 0
-	request.call.heardAt = w.uptime
+	request.call.lastReceivedAt = w.uptime
 }

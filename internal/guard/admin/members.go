@@ -36,11 +36,8 @@ func (m Member) Validate() error {
 	}
 	for _, address := range []string{m.Address, m.AdminAddress} {
 		host, portText, err := net.SplitHostPort(address)
-		if port, portErr := strconv.ParseUint(
-			portText,
-			10,
-			16,
-		); err != nil || portErr != nil || port == 0 || host == "" ||
+		port, portErr := strconv.ParseUint(portText, 10, 16)
+		if err != nil || portErr != nil || port == 0 || host == "" ||
 			net.ParseIP(host).IsUnspecified() {
 			return fmt.Errorf(
 				"guard %q: invalid address %q: expected the HOST:PORT at which other nodes reach it",

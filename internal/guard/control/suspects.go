@@ -30,9 +30,8 @@ func MergeSuspects(current *catalog.Catalog, model protocol.ModelID, demands []*
 	}
 	next := catalog.Suspects{Model: model}
 	for _, id := range slices.Sorted(maps.Keys(healthByWorker)) {
-		if worker := current.GetWorker(
-			id,
-		); healthByWorker[id] != protocol.HealthNormal && worker != nil &&
+		worker := current.GetWorker(id)
+		if healthByWorker[id] != protocol.HealthNormal && worker != nil &&
 			worker.CountsAsCapacity() {
 			next.Workers = append(next.Workers, protocol.WorkerHealthState{Worker: id, State: healthByWorker[id]})
 			next.HasTrials = hasTrials

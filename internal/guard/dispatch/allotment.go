@@ -218,9 +218,8 @@ func (s *Scheduler) GetDemand() []protocol.Demand {
 		}
 		demand := p.getDemand(s.tickedAt)
 		if len(s.catalog.Shards) > 1 {
-			demand.HealthChanges, demand.CanRunTrials = p.listHealthChanges(), s.tickedAt.Sub(
-				p.bestEffortAssignedAt,
-			) < minTrialInterval
+			demand.HealthChanges = p.listHealthChanges()
+			demand.CanRunTrials = s.tickedAt.Sub(p.bestEffortAssignedAt) < minTrialInterval
 		}
 		demands = append(demands, demand)
 	}
@@ -236,10 +235,8 @@ func (p *pool) getDemand(now protocol.Time) protocol.Demand {
 	}
 	// Fluctuations go to other shards' workers. A larger step is reported at once.
 	deviation := math.Sqrt(p.conformingMean)
-	required := max(
-		p.conformingMean,
-		float64(getCount(protocol.PriorityConforming)-p.totals.unavailableConforming)-3*deviation,
-	) + deviation/2
+	current := float64(getCount(protocol.PriorityConforming) - p.totals.unavailableConforming)
+	required := max(p.conformingMean, current-reserveDeviations*deviation) + deviation/2
 	required /= 1 + p.overlap // A job in transit holds no slot.
 	if p.isSplit {
 		required = float64(p.reserve) // no job could be preempted, so the slots must be allotted before a step in load

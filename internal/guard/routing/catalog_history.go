@@ -37,11 +37,8 @@ func (h *CatalogHistory) AddUpdate(frame protocol.Frame, payload []byte) {
 
 // ListUpdates returns the frames that bring a subscriber from version to current.
 func (h *CatalogHistory) ListUpdates(current *catalog.Catalog, version uint64) (protocol.Frame, [][]byte) {
-	if missingCount := current.Version - min(
-		version,
-		current.Version,
-	); version != 0 &&
-		missingCount <= uint64(len(h.changes)) {
+	missingCount := current.Version - min(version, current.Version)
+	if version != 0 && missingCount <= uint64(len(h.changes)) {
 		return protocol.FrameCatalogChange, h.changes[len(h.changes)-int(missingCount):]
 	}
 	if h.snapshot == nil {

@@ -131,10 +131,8 @@ func (r *Router) routeShardRequest(via protocol.MemberID, payload []byte) error 
 		return err
 	}
 	leader := r.Process.GetLeader(header.Shard.Group())
-	if isHosted, isLeading := r.Process.GetShardRole(
-		header.Shard,
-	); isHosted && leader == r.Self ||
-		isLeading && leader == 0 {
+	isHosted, isLeading := r.Process.GetShardRole(header.Shard)
+	if isHosted && leader == r.Self || isLeading && leader == 0 {
 		if header.Epoch == protocol.EchoEpoch {
 			r.routeReplies(
 				[]shard.Reply{

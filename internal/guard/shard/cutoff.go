@@ -9,7 +9,7 @@ import (
 )
 
 // A gateway that reaches the leader but no worker returns every assignment. Its tickets are then the oldest, so they
-// would take every slot again and again, and make every worker look unreachable. The leader therefore withholds
+// would take every slot again and again, and make every worker look unreachable. The leader therefore defers
 // them from the scheduler, except for one trial at a time.
 const (
 	// cutOffFailureCount failures of one ticket, with no delivery by its gateway in between, mark that gateway as cut
@@ -19,8 +19,8 @@ const (
 	cutOffTimeout = time.Second
 	// cutOffTrialDelay is the time from a failure to the next trial.
 	cutOffTrialDelay = 50 * time.Millisecond
-	// maxWithheldTime lets a withheld ticket fail, as never started, within the 5 s of P4.
-	maxWithheldTime = 3 * time.Second
+	// maxDeferralTime lets a deferred ticket fail, as never started, within the 5 s of P4.
+	maxDeferralTime = 3 * time.Second
 )
 
 // deliveryFailures are a gateway's failures to reach one model's workers, since it last reached one.
@@ -99,13 +99,13 @@ func (l *Leader) clearSuspicions(workers []protocol.WorkerID) {
 	}
 }
 
-// enqueueOrWithhold gives the scheduler a ticket that has a holder, unless each holder's gateway is cut off.
-func (l *Leader) enqueueOrWithhold(open *ticket) {
+// enqueueOrDefer gives the scheduler a ticket that has a holder, unless each holder's gateway is cut off.
+func (l *Leader) enqueueOrDefer(open *ticket) {
 	index := slices.IndexFunc(open.holders, func(h holder) bool { return !h.session.isCutOff(open.model, l.elapsed) })
 	if index < 0 {
-		open.withheldAt = cmp.Or(open.withheldAt, l.elapsed)
+		open.deferredAt = cmp.Or(open.deferredAt, l.elapsed)
 		failures := open.holders[0].session.findFailures(open.model, l.elapsed)
-		if l.elapsed-open.withheldAt >= maxWithheldTime {
+		if l.elapsed-open.deferredAt >= maxDeferralTime {
 			l.failTicket(open, protocol.CodeTimeout)
 			return
 		} else if l.elapsed < failures.trialAt {

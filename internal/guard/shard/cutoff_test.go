@@ -66,7 +66,7 @@ func TestGatewayThatReachesNoWorkerGetsOneTrialAtATime(t *testing.T) {
 	require.Equal(t, protocol.StateAssigned, healthy.State)
 
 	requestCount += r.offerRequests(2)
-	require.NotEmpty(t, r.outcomes, "a withheld ticket ends")
+	require.NotEmpty(t, r.outcomes, "a deferred ticket ends")
 	for _, outcome := range r.outcomes {
 		require.Equal(t, protocol.Outcome{Cause: protocol.CodeTimeout, NeverStarted: true}, outcome)
 	}

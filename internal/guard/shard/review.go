@@ -91,7 +91,7 @@ func (l *Leader) reviewUnassigned(open *ticket) {
 	case l.getTimeLeft(state) <= 0:
 		l.failTicket(open, protocol.CodeTimeout)
 	case isHeld && !open.queued:
-		l.enqueueOrWithhold(open)
+		l.enqueueOrDefer(open)
 	case !isHeld && open.queued:
 		open.queued = false
 		l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Withdraw(now, open.job) })

@@ -16,8 +16,8 @@ type ticket struct {
 	placement dispatch.Placement // of the current assignment
 	// announceAt is the earliest time at which its key is among ShardReply.UnheldKeys again.
 	announceAt time.Duration
-	// withheldAt, unless 0, is when it was first kept from the scheduler because its gateway is cut off.
-	withheldAt time.Duration
+	// deferredAt, unless 0, is when it was first kept from the scheduler because its gateway is cut off.
+	deferredAt time.Duration
 	supervision
 }
 

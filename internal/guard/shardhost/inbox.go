@@ -99,7 +99,7 @@ func (i *Inbox) AddStopReply(reply *protocol.StopReply) {
 	}
 }
 
-// TakeStopReplies adds to next the replies that have arrived since Take. They need no preparation, and so
+// TakeStopReplies adds to next the replies that have arrived since TakeInput. They need no preparation, and so
 // need not wait for the next step.
 func (i *Inbox) TakeStopReplies(next *Step) {
 	i.mutex.Lock()
@@ -109,8 +109,8 @@ func (i *Inbox) TakeStopReplies(next *Step) {
 	i.stopReplies = i.stopReplies[:0]
 }
 
-// Take moves one step's input to next, whose previous requests must no longer be in use.
-func (i *Inbox) Take(next *Step) {
+// TakeInput moves one step's input to next, whose previous requests must no longer be in use.
+func (i *Inbox) TakeInput(next *Step) {
 	for _, handled := range next.Batch.Requests {
 		requestPool.Put(handled)
 	}

@@ -28,7 +28,7 @@ func TestOverflowOfTheInboxMakesRoomForOtherSessions(t *testing.T) {
 	}
 	require.True(t, add(1))
 	var next Step
-	full.Take(&next)
+	full.TakeInput(&next)
 	require.Len(t, next.Batch.Requests, 2)
 	require.Zero(t, full.itemCount)
 }
@@ -37,10 +37,10 @@ func TestStopReplyJoinsAStepThatIsBeingPrepared(t *testing.T) {
 	inbox, first, second := NewInbox(DefaultInboxLimits), &protocol.StopReply{Ticket: 1}, &protocol.StopReply{Ticket: 2}
 	var next Step
 	inbox.AddStopReply(first)
-	inbox.Take(&next)
+	inbox.TakeInput(&next)
 	inbox.AddStopReply(second)
 	inbox.TakeStopReplies(&next)
 	require.Equal(t, []*protocol.StopReply{first, second}, next.stopReplies)
-	inbox.Take(&next)
+	inbox.TakeInput(&next)
 	require.Empty(t, next.stopReplies)
 }

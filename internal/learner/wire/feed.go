@@ -51,7 +51,7 @@ func mergeFeeds(feeds []protocol.Feed) *learnerv1.Feed {
 func DecodeFeed(feed *protocol.Feed, message *learnerv1.Feed) error {
 	ends, workers := message.GetEnds(), message.GetWorkers()
 	endCount, workerCount := len(ends.GetWorker()), len(workers.GetWorker())
-	if err := errors.Join(
+	err := errors.Join(
 		checkFeatures(ends.GetFeatures(), endCount),
 		checkColumns(
 			"ends",
@@ -73,7 +73,8 @@ func DecodeFeed(feed *protocol.Feed, message *learnerv1.Feed) error {
 			len(workers.GetCapacityRps()),
 			len(workers.GetAssigned()),
 		),
-	); err != nil {
+	)
+	if err != nil {
 		return err
 	}
 	feed.Starts = resize(feed.Starts, len(message.GetStartedWorkers()))

@@ -65,14 +65,8 @@ func EncodeProposals(sequence uint64, rows []protocol.Proposal) *learnerv1.Advis
 // CheckProposals returns an error unless table has rowCount valid rows. Whether
 // the proposed workers exist is for the scheduler to check.
 func CheckProposals(table *learnerv1.AdviseResponse, rowCount int) error {
-	if err := checkColumns(
-		"response",
-		rowCount,
-		len(table.Admit),
-		len(table.Assured),
-		len(table.MedianUs),
-		len(table.P99Us),
-	); err != nil {
+	err := checkColumns("response", rowCount, len(table.Admit), len(table.Assured), len(table.MedianUs), len(table.P99Us))
+	if err != nil {
 		return err
 	}
 	for _, column := range getWorkerColumns(table) {

@@ -22,11 +22,10 @@ func ReserveDescriptors() {
 		return
 	}
 	// A failure only leaves the table to grow on demand.
-	if highest, err := unix.FcntlInt(
-		uintptr(unix.Stderr),
-		unix.F_DUPFD_CLOEXEC,
-		int(min(limit.Cur, maxReservedDescriptors))-1,
-	); err == nil {
+	highest, err := unix.FcntlInt(
+		uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, maxReservedDescriptors))-1,
+	)
+	if err == nil {
 		_ = unix.Close(highest)
 	}
 }

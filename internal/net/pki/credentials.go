@@ -120,9 +120,8 @@ func verifyChain(chain []*x509.Certificate, authorities *x509.CertPool, usage x5
 	if len(chain) == 0 {
 		return errors.New("peer sent no certificate")
 	}
-	if _, err := chain[0].Verify(
-		x509.VerifyOptions{Roots: authorities, KeyUsages: []x509.ExtKeyUsage{usage}},
-	); err != nil {
+	_, err := chain[0].Verify(x509.VerifyOptions{Roots: authorities, KeyUsages: []x509.ExtKeyUsage{usage}})
+	if err != nil {
 		return fmt.Errorf("certificate %q is not valid for this cluster: %w", chain[0].Subject.CommonName, err)
 	}
 	if identity := getCertificateIdentity(chain[0]); !slices.Contains(allowed, identity.Role) {

@@ -132,10 +132,8 @@ func (r *Report) GetTotalsTable() Table {
 func (t Table) WriteCSV(output io.Writer) error {
 	writer := csv.NewWriter(output)
 	err := t.writeRows(writer.Write, t.Columns, func(text string) string {
-		if trimmed := strings.TrimLeftFunc(
-			text,
-			unicode.IsSpace,
-		); text != "" &&
+		trimmed := strings.TrimLeftFunc(text, unicode.IsSpace)
+		if text != "" &&
 			(trimmed != text || strings.ContainsRune("=+-@＝＋－＠", []rune(text)[0])) {
 			return "'" + text
 		}

@@ -77,9 +77,8 @@ func (c *checker) checkExecutions() {
 			c.fail(P5, "request ID %s of tenant %d runs on %s (ticket %d) and on %s (ticket %d)",
 				sent.id, sent.tenant, first.worker.name, first.ticket, started.worker.name, started.ticket)
 		}
-		if admitted := c.getDecision(
-			id,
-		); admitted.cause != protocol.CodeNone || admitted.tenant != sent.tenant ||
+		admitted := c.getDecision(id)
+		if admitted.cause != protocol.CodeNone || admitted.tenant != sent.tenant ||
 			admitted.requestID != string(sent.id) {
 			c.fail(P5, "execution %d of request ID %s runs under %+v", started.number, sent.id, admitted)
 		}
@@ -391,10 +390,8 @@ func (c *checker) checkCapacity() {
 		if model == nil {
 			continue
 		}
-		if healthy := c.sumHealthyCapacity(
-			committed.at,
-			committed.at,
-		); c.scenario.Mode != AllFaults && model.GetShortfallRPS() > 0 &&
+		healthy := c.sumHealthyCapacity(committed.at, committed.at)
+		if c.scenario.Mode != AllFaults && model.GetShortfallRPS() > 0 &&
 			healthy >= model.FloorSumRPS &&
 			model.GetShortfallRPS() > c.sumCutOffCapacity(index) {
 			c.fail(

@@ -198,9 +198,8 @@ func (h *history) checkCatalog(previous, current *catalog.Catalog) {
 		floorSum, isIncrease := sumFloors(&plan), false
 		for _, contract := range plan.Contracts {
 			share := uint64(contract.FloorRPS) * min(capacity, floorSum) / floorSum
-			if reserved := uint64(
-				contract.ReservedRPS,
-			); reserved > min(share+1, uint64(contract.FloorRPS)) ||
+			reserved := uint64(contract.ReservedRPS)
+			if reserved > min(share+1, uint64(contract.FloorRPS)) ||
 				reserved < share && !isHeld {
 				h.fail(
 					P2,

@@ -107,7 +107,7 @@ func (l *shardLeadership) startStep() {
 	if len(l.inbox.Ready) > 0 {
 		<-l.inbox.Ready
 	}
-	l.inbox.Take(&l.step)
+	l.inbox.TakeInput(&l.step)
 	batch := &l.step.Batch
 	if len(batch.Requests) > 0 {
 		l.notBefore = l.now + shard.MinStepInterval

@@ -319,8 +319,9 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 }
 
 func (s *simulation) findMissingCapacity() string {
-	if model := s.history.getCatalog().
-		GetModel(1); model == nil || model.LiveWorkers != uint64(s.WorkerCount) ||
+	model := s.history.getCatalog().
+		GetModel(1)
+	if model == nil || model.LiveWorkers != uint64(s.WorkerCount) ||
 		model.ReservedRPS != model.FloorSumRPS {
 		return fmt.Sprintf("capacity or reservations are missing: %+v", model)
 	}

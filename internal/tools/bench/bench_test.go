@@ -61,7 +61,7 @@ func requireWholeReport(t *testing.T, output []byte) {
 	assert.GreaterOrEqual(t, report.Phases[0].Offered, int64(80))
 	assert.Len(t, report.Faults, 1)
 	for _, promise := range report.Promises {
-		assert.Empty(t, promise.MissingEvidence, promise.ID)
+		assert.Empty(t, promise.MissingSources, promise.ID)
 	}
 }
 

@@ -249,7 +249,7 @@ func TestMissingAuditExportMakesItsPromisesPartial(t *testing.T) {
 	report := f.check(t)
 	assert.Equal(t, VerdictPass, report.Promises[0].Verdict)
 	assert.Equal(t, VerdictPartial, report.Promises[5].Verdict)
-	assert.Equal(t, []string{"audit export", "usage", "replay"}, report.Promises[5].MissingEvidence)
+	assert.Equal(t, []string{"audit export", "usage", "replay"}, report.Promises[5].MissingSources)
 }
 
 func TestTruncatedAttemptsAreAnError(t *testing.T) {

@@ -50,9 +50,9 @@ type PromiseResult struct {
 	Verdict Verdict `json:"verdict"`
 	Checked int64   `json:"checked"`
 	Unit    string  `json:"unit"`
-	// MissingEvidence names the absent sources.
-	MissingEvidence []string    `json:"missing_evidence,omitempty"`
-	Violations      []Violation `json:"violations,omitempty"`
+	// MissingSources names the absent sources.
+	MissingSources []string    `json:"missing_evidence,omitempty"`
+	Violations     []Violation `json:"violations,omitempty"`
 }
 
 // Violation counts the violations of one rule.
@@ -177,9 +177,8 @@ func (t *aggregate) fillReport(report *Report) {
 		report.Tenants[index].Completed = t.tenants[index].completed
 	}
 	for answer, count := range t.answers {
-		report.Answers[strings.Join(
-			strings.Fields(fmt.Sprintf("%03d %s %s", answer.status, answer.code, answer.failure)), " ",
-		)] += count
+		label := fmt.Sprintf("%03d %s %s", answer.status, answer.code, answer.failure)
+		report.Answers[strings.Join(strings.Fields(label), " ")] += count
 	}
 	report.Faults = t.observations.Faults
 	report.Tuning = append([]string{}, slices.Compact(t.observations.Tuning)...)
@@ -275,7 +274,7 @@ func (t *aggregate) fillPromises(report *Report) {
 		for _, source := range sources {
 			if !source.present && strings.Contains(source.promises, promise.id) {
 				result.Verdict = VerdictPartial
-				result.MissingEvidence = append(result.MissingEvidence, source.name)
+				result.MissingSources = append(result.MissingSources, source.name)
 			}
 		}
 		for rule, description := range rules {

@@ -23,8 +23,8 @@ func (r *Report) WriteText(output io.Writer) error {
 	var rows [][]string
 	for _, promise := range r.Promises {
 		checked := fmt.Sprintf("%d %s", promise.Checked, promise.Unit)
-		if len(promise.MissingEvidence) > 0 {
-			checked += ", without " + strings.Join(promise.MissingEvidence, " and ")
+		if len(promise.MissingSources) > 0 {
+			checked += ", without " + strings.Join(promise.MissingSources, " and ")
 		}
 		rows = append(rows, []string{promise.ID + " " + promise.Name, strings.ToUpper(string(promise.Verdict)), checked})
 	}

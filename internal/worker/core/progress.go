@@ -71,12 +71,8 @@ func (w *Worker) isSlow(now protocol.Time) (isSlow bool) {
 		for job := w.running[priority].last; job != nil && job.start >= latestStart; job = job.previous {
 			tokenCount, isVisible := w.executor.CountTokens(now, job)
 			expected := times.predict(job.Size.PromptTokens, tokenCount/uint32(job.SlotCount)+1)
-			isOverdue := float32(
-				now.Sub(job.start).Seconds(),
-			) > max(
-				expected*times.getOverdueFactor(),
-				expected+minOverdueSeconds,
-			)
+			elapsed := float32(now.Sub(job.start).Seconds())
+			isOverdue := elapsed > max(expected*times.getOverdueFactor(), expected+minOverdueSeconds)
 			if isVisible && (isOverdue || tokenCount > 0) {
 				latestStart, isSlow = job.start, isOverdue
 				break

@@ -40,9 +40,8 @@ func (d *jobDurations) predictRemaining(now protocol.Time, job *Job) time.Durati
 		return age
 	}
 	const maxSeconds = 1e6 // keeps the duration from overflowing
-	return time.Duration(
-		min(float32(job.getMaxTokensPerSlot())*d.seconds/d.maxTokens, maxSeconds)*float32(time.Second),
-	) - age
+	seconds := min(float32(job.getMaxTokensPerSlot())*d.seconds/d.maxTokens, maxSeconds)
+	return time.Duration(seconds*float32(time.Second)) - age
 }
 
 // expectsSlots reports whether a new conforming job will probably get its slots well within its MaxWait.

@@ -157,12 +157,8 @@ func (s *Source) probeGuards(ctx context.Context, group uint32, isQuick bool) []
 	hasNewMember := slices.ContainsFunc(members, func(url string) bool { return !slices.Contains(s.config.URLs, url) })
 	if hasNewMember && (!hasLeader(probes) || !isQuick && countAnswers(probes) < len(members)) {
 		// The members' addresses may be unreachable from here, as behind a forwarded port.
-		if discovered := s.probeURLs(
-			ctx,
-			members,
-			group,
-			isQuick,
-		); hasLeader(discovered) ||
+		discovered := s.probeURLs(ctx, members, group, isQuick)
+		if hasLeader(discovered) ||
 			!hasLeader(probes) && countAnswers(discovered) >= countAnswers(probes) {
 			probes = discovered
 		}

@@ -96,13 +96,8 @@ func openStore(env environment, directory string, onDamage func(error)) (*store,
 		if err != nil {
 			return nil, errors.Join(err, s.close())
 		}
-		s.runs, names = append(
-			s.runs,
-			opened,
-		), slices.DeleteFunc(
-			names,
-			func(name string) bool { return name == info.getName() },
-		)
+		s.runs = append(s.runs, opened)
+		names = slices.DeleteFunc(names, func(name string) bool { return name == info.getName() })
 		s.lastNumber.Store(max(s.lastNumber.Load(), info.number))
 	}
 	for _, name := range names { // left by a crash

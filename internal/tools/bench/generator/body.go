@@ -104,10 +104,8 @@ func interpretStream(events []byte, attempt *history.Attempt) {
 // containsToken reports whether an event stream has delivered generated text.
 func containsToken(events []byte) bool {
 	for line := range bytes.Lines(events) {
-		if data, found := bytes.CutPrefix(
-			line,
-			[]byte("data:"),
-		); found &&
+		data, found := bytes.CutPrefix(line, []byte("data:"))
+		if found &&
 			gjson.Get(viewString(data), "choices.0.delta.content").Str != "" {
 			return true
 		}

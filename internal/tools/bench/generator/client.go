@@ -13,7 +13,7 @@ const (
 	reconnectDelay = 10_000
 	// lookupDelay precedes another lookup after one that failed.
 	lookupDelay = 100_000
-	// followUpDelay is the range of the random delay before a disconnect, a probe or a replay.
+	// followUpDelay is the range of the random delay before a disconnect, a cross-tenant attempt or a replay.
 	followUpDelay = 50_000
 )
 
@@ -36,7 +36,7 @@ type exchange struct {
 	stream *stream
 }
 
-// startRequest sends a scheduled request, and its duplicate or probe.
+// startRequest sends a scheduled request, and its duplicate or cross-tenant attempt.
 func (g *generator) startRequest(request workload.Request, scheduled int64) {
 	c := &call{Request: request, retriesLeft: request.Group.Retries}
 	var createdMs int64
@@ -50,10 +50,10 @@ func (g *generator) startRequest(request workload.Request, scheduled int64) {
 		duplicate.Behavior &^= workload.Lookup | workload.Replay | workload.Conflict
 		g.scheduleAttempt(&duplicate, history.KindSubmit, g.chooseOtherGateway(request.Gateway), scheduled)
 	}
-	if tenantCount := len(g.config.APIKeys); request.Has(workload.Probe) && tenantCount > 1 {
-		probe := &call{Request: request, id: c.id, retriesLeft: c.retriesLeft}
-		probe.Tenant = uint16((int(request.Tenant) + 1 + g.random.IntN(tenantCount-1)) % tenantCount)
-		probe.Behavior = workload.Probe
+	if tenantCount := len(g.config.APIKeys); request.Has(workload.CrossTenant) && tenantCount > 1 {
+		crossTenant := &call{Request: request, id: c.id, retriesLeft: c.retriesLeft}
+		crossTenant.Tenant = uint16((int(request.Tenant) + 1 + g.random.IntN(tenantCount-1)) % tenantCount)
+		crossTenant.Behavior = workload.CrossTenant
 		kind := [...]history.Kind{
 			history.KindSubmit, history.KindCrossTenantLookup, history.KindCrossTenantCancel,
 		}[g.random.IntN(3)]
@@ -61,7 +61,7 @@ func (g *generator) startRequest(request workload.Request, scheduled int64) {
 		if kind != history.KindSubmit {
 			at += g.random.Int64N(followUpDelay)
 		}
-		g.scheduleAttempt(probe, kind, request.Gateway, at)
+		g.scheduleAttempt(crossTenant, kind, request.Gateway, at)
 	}
 	first := g.newExchange(c, history.KindSubmit, request.Gateway, scheduled)
 	if request.Has(workload.Disconnect) {

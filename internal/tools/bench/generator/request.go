@@ -51,7 +51,7 @@ func (g *generator) encodeRequest(e *exchange) []byte {
 	if call.Has(workload.Async | workload.Cancel) {
 		b = append(b, "\r\nPrefer: respond-async"...)
 	}
-	if call.Has(workload.Probe) {
+	if call.Has(workload.CrossTenant) {
 		b = append(b, "\r\nFloorguard-Class: assured"...)
 	}
 	g.body = g.appendBody(g.body[:0], call, kind == history.KindConflict)
@@ -70,7 +70,7 @@ func (g *generator) appendBody(b []byte, call *call, changed bool) []byte {
 	if call.Has(workload.Stream) {
 		b = append(b, `,"stream":true,"stream_options":{"include_usage":true}`...)
 	}
-	if call.Has(workload.Probe) {
+	if call.Has(workload.CrossTenant) {
 		b = append(b, `,"priority":-100,"service_tier":"priority"`...)
 	}
 	outsideBytes := call.Group.PaddingBytes / 2 // The words of the padding need the other half.

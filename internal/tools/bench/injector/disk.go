@@ -55,13 +55,8 @@ func damageFiles(_ context.Context, o operation) error {
 	damagedCount := 0
 	for _, name := range names {
 		// A running node may have removed the file.
-		if damageErr := damageFile(
-			filepath.Join(o.node.DataDirectory, name),
-			o.fault.Value,
-		); !errors.Is(
-			damageErr,
-			fs.ErrNotExist,
-		) {
+		damageErr := damageFile(filepath.Join(o.node.DataDirectory, name), o.fault.Value)
+		if !errors.Is(damageErr, fs.ErrNotExist) {
 			err, damagedCount = errors.Join(err, damageErr), damagedCount+1
 		}
 	}

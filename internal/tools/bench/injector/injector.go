@@ -155,11 +155,8 @@ func (i *injector) runFault(ctx context.Context, fault scenario.Fault, number in
 			if action.local && !i.acceptFault(node.Name, fmt.Sprintf("fault %d, %s on %s", number, label, node.Name)) {
 				return
 			}
-			if opened := i.applyAction(
-				ctx,
-				label,
-				operation{i.Processes, i.Cluster, fault, number, node, peers},
-			); opened != nil {
+			opened := i.applyAction(ctx, label, operation{i.Processes, i.Cluster, fault, number, node, peers})
+			if opened != nil {
 				if fault.Action == scenario.ActionStarve {
 					i.starveNode(ctx, opened, end)
 				}

@@ -32,8 +32,8 @@ const (
 	Lookup
 	Replay
 	Conflict
-	// Probe makes the request claim a class, and makes another tenant use its ID.
-	Probe
+	// CrossTenant makes the request claim a class, and makes another tenant use its ID.
+	CrossTenant
 )
 
 // Request is one logical request.
@@ -157,7 +157,7 @@ func (s *Schedule) Next() (Request, bool) {
 		Behavior: s.drawOneOf(Stream, group.Shares.Stream, group.Shares.Async, group.Shares.Cancel) |
 			s.drawOneOf(Duplicate, group.Shares.Duplicate, group.Shares.Disconnect) |
 			s.drawOneOf(Lookup, group.Shares.Lookup, group.Shares.Replay, group.Shares.Conflict) |
-			s.drawOneOf(Probe, group.Shares.Probe),
+			s.drawOneOf(CrossTenant, group.Shares.Probe),
 	}
 	if group.Trace != nil {
 		row := stream.getTraceRow()

@@ -73,11 +73,8 @@ func ReadExecutions(source io.Reader, run RunID, visit func(*HostedExecution)) (
 			execution.End, execution.State = max(record.time, execution.Start), ParseState(record.state)
 			execution.PromptTokens = record.promptTokens
 			execution.CompletionTokens = record.completionTokens
-			execution.FirstToken, execution.HealthyService = ClampDuration(
-				record.firstToken,
-			), ClampDuration(
-				record.healthyService,
-			)
+			execution.FirstToken = ClampDuration(record.firstToken)
+			execution.HealthyService = ClampDuration(record.healthyService)
 			visit(execution)
 		case record.event == "end":
 			return tornCount, fmt.Errorf(
