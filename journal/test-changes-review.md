@@ -1,7 +1,8 @@
 # Review of changed tests
 
 A fault test may be replaced only by one as strict, and someone who did not change it must check that. This review covers
-the changed or deleted tests, checkers and scenarios from `18359af` to `8b6b832`. No existing scenario file changed.
+the changed or deleted tests, checkers and scenarios from `18359af` to `8b6b832`, and its last section those up to `ead93e1`.
+No existing scenario changed, apart from comments.
 
 ## Weakened without need, and restored
 
@@ -48,3 +49,24 @@ the changed or deleted tests, checkers and scenarios from `18359af` to `8b6b832`
 | Trace tests | An exact count in place of 100 ± 1 |
 | The generator's bodies | The same bytes and the same prompt tokens as before, so the load is unchanged |
 | The import test, `TestEvictedIDIsFoundUntilALookupCoversIt`, the generator's four tests | Moved: to `internal/trusted` with a list of allowed imports, to the ledger, and under `TestLoad` for both protocols |
+
+## From `8b6b832` to `ead93e1`
+
+The checkers, the black-box check and the existing tests in `test/faults` changed only in names and layout. A comparison of their tokens showed that.
+
+| Test | Difference | Judgement |
+|---|---|---|
+| `TestDelayShowsStallsWithoutTrafficAndRecovers` | 7 s to recover, in place of 2 s | Restored for the mean delay. The published value now decays over 2 s by design, and has 6 s |
+| `TestPausedLeaderDoesNotBecomeTheRelay` | It lost the check that the session reopens within 5 ms of the election | Restored. The new check of every batch stays |
+| `FuzzScanEvents` | Parts of at most 7 bytes never reached the scanner's path for whole events | Restored: each input is scanned whole and split, and the events must be equal |
+| `TestReturningGuardDoesNotRelayBeforeItsPeersReachIt` | The guard now loses its batches, and the test fails without that | Accepted: that is the case in its name. A route that returns an echo may now be used at once |
+| `TestOnlyFewOfManyGuardsAnnounceElections` | Up to four guards announce, in place of two | Accepted: a new bound, checked with 23 guards in place of 3 |
+| `TestManyShardsShareOneGuard`, `TestSilentRouteIsLeftWithin100Milliseconds`, `TestSilentRouteIsTestedWithFewGuards`, `TestGatewayReturnsToAFailingRelayLessAndLessOften`, the harness's incarnation | One rule replaces the three routing modes | Accepted: the limits of 100 ms and 5 ms are unchanged |
+| `TestBusyShardReturnsOnlyFromAGuardThatLeadsAnother` | An idle shard no longer returns to its preferred guard | A changed requirement: `TestLeadershipMovesOnlyWithACause` has nine cases in place of three |
+| `TestOnePauseCausesNoHandover` | Repeated pauses now cause a handover | A changed requirement. Its replacement uses the real meter, and single pauses of up to a minute |
+| `TestLateSleepsLengthenTheIntervalUntilTheyEnd` | Deleted with its mechanism | `TestIntervalFollowsUtilization` |
+| `TestInitCreatesAClusterThatStartsFromCopiedDirectories` | It starts a gateway | Accepted: a cluster without one is no longer healthy |
+| `TestLlamaServerCancellationAndPause` | Its silent request is conforming | Accepted: only such a request still runs unary, which the test needs |
+| `TestLlamaServerGivesTheSameUnaryResponseThroughAStream` | It ignores the values of `logprob` | Accepted: only the three new cases have any |
+| `TestSlowCommitLeavesBestEffortItsGrantedCredit` | Replaced by three tests that allow no shedding | Stricter. `TestBaselineFollowsASlowerCommitButNotAQueue` has its steady load again, so its row under "Weaker" no longer applies |
+| The silent worker's ping, `Retry-After`, revocations after a restore, late streams, HTTP/2 bodies | 95 ms for 550 ms, two values for three, tokens too, a late case, sizes up to 4 MiB | Stricter |
