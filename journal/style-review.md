@@ -65,7 +65,49 @@ A fourth read most changes to the request path, replication and the clocks from 
 The helper's own test had not found that race: it needs a job that becomes the head of a queue in the step in which the scheduler refreshes.
 At the loads that a race build can serve, the helper's real threshold is rarely reached, so it was lowered for these runs.
 
-## Open
+## Following one request, before 0.3.0
+
+A fifth reviewer started from the README, and followed a request with `docs/architecture.md` alone. Every file and metric that the page named
+existed, and the eleven steps matched the code's order. It could name the enforcing file for P1 to P6 and P9, but for P7 and P8 only a package. The page misled it here:
+
+| The page said | The code |
+|---|---|
+| `gateway/handler.go` stamps the arrival | It only measures the wait in the socket. `Submit` in `lifecycle/tickets.go` stamps |
+| Nothing about the gateway's own refusals, in the steps | `budget.go` and `lifecycle/shedding.go` can end a request before any guard sees it |
+| Step 6 is in `trusted/ledger/apply.go` | Its order, scheduler before or after the ledger, is in `guard/shard/decide.go` |
+| `worker/core/messages.go` starts an assignment at most once | It asks `trusted/startcheck` |
+| The ledger bills | It checks the bill. `worker/core/delivery.go` decides whether a cancellation is billed |
+| 21,900 lines must be right for P1 to P6 | About 25,700. The gateway's lifecycle and the worker's core had 5,600 lines, not 3,900. The guard's hosts, which do the archive lookup, and the gateway's handler and budget were not counted |
+
+The page is corrected. The rules have 1,026 lines, but what they rest on has grown since the 18,500 lines of `05e2e58`.
+
+Counted by one script over the syntax trees, without tests. The request path is the gateway, guard, worker, rules, replication, event loop and protocol.
+
+| | `05e2e58` | Before this review | After |
+|---|---|---|---|
+| Assignments in `if` or `switch` headers, errors and declarations aside | 269 | 13 | 0 |
+| Assignments of three or more values | 201 | 45 | 1, in `test/blackbox` |
+| Lines over 120 columns | 1,263 | 230 | Only in `test/`; `lll` enforces it |
+| Float literals outside constants, request path | 43 | 36 | 16: units, rounding, histogram buckets and one named table |
+| Named numeric constants, request path | 453 | 593 | 615 |
+| Methods of `lifecycle.Machine` | 101 | 126 | 66, with 36 in `WorkerClient` and 26 in `GuardClient` |
+| Methods of `core.Node`, `shard.Leader`, `dispatch.Scheduler` | 89, 73, 51 | 94, 73, 53 | The same |
+
+`Machine` could be split because each part called the rest in only four ways. Embedding the parts would have changed no caller, but would have kept one method set.
+The split adds no heap allocation according to the compiler's escape analysis; it was not timed. The same dependency listing shows no such boundary in `core.Node` or
+`shard.Leader`: their largest files call into five to seven others, and share their fields. They were left whole, as was `Scheduler`.
+
+| Older entries say | The code now says |
+|---|---|
+| `Verdict` | `lifecycle.EndReason`, `dispatch.SubmitResult`, `protocol.HealthState`. Only the checker has verdicts |
+| Probe | Only a health request. Otherwise a trial job, an echo, a pending key or a cross-tenant attempt |
+| Hold, withheld | A hold is an attempt's attachment to a ticket. Messages and tickets that wait are deferred |
+| Slot, window | A worker's slot and a second, apart from HTTP/2's flow control windows. Tables have entries or buckets |
+| Debt, probation, foreign, evidence | `excessSlotSeconds`, `recoveryDelay`, `otherShard`, `runData`. Stored values such as `probation` and `foreign_access` are unchanged |
+
+The duplicate detector reported 129 pairs in the changes since `18359af`. Outside tests, the identical ones are imports, field lists and eight lines that open an admin client. Of those alike only in shape, one was read. None was merged.
+
+## Open after the earlier reviews
 
 | Finding | Why it stays |
 |---|---|
