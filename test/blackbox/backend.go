@@ -20,6 +20,12 @@ const (
 	defaultMaxTokens = 16
 )
 
+// Values of completionRequest.Failure.
+const (
+	failureStatus = "status-500" // before any output
+	failureAbort  = "abort"      // the finish_reason of an otherwise normal response, as in vLLM
+)
+
 // Backend is an OpenAI-compatible model server that records every execution. It enforces no slot limit,
 // so that a worker that exceeds its own is observed. It also records the events posted to /fault-events.
 type Backend struct {
@@ -77,8 +83,17 @@ type completionRequest struct {
 	LogprobBytes int `json:"logprob_bytes"`
 	// OmitsRole omits a stream's first event, so that the client receives nothing before the first token.
 	OmitsRole bool `json:"omits_role"`
+	// Failure, unless empty, makes this request fail on a server that stays healthy.
+	Failure string
 
 	isLegacy bool
+}
+
+func (r *completionRequest) getFinishReason() string {
+	if r.Failure == failureAbort {
+		return "abort"
+	}
+	return "length"
 }
 
 // newChoice returns a choice in the format that the request asks for.
@@ -121,7 +136,14 @@ func (b *Backend) serveCompletion(w http.ResponseWriter, r *http.Request) {
 		Start:        time.Now(),
 		Priority:     request.Priority,
 		ChoiceCount:  request.ChoiceCount,
+		Failure:      request.Failure,
 		PromptTokens: 1000 + len(request.User), // unlike the gateway's estimate
+	}
+	if request.Failure == failureStatus {
+		e.End = e.Start
+		b.executions.writeLine(e)
+		http.Error(w, `{"error":{"message":"requested failure"}}`, http.StatusInternalServerError)
+		return
 	}
 	w.Header().Set("Content-Type", "application/json")
 	if request.Stream {
@@ -133,10 +155,14 @@ func (b *Backend) serveCompletion(w http.ResponseWriter, r *http.Request) {
 	choices := generateTokens(r.Context(), w, &request, &e)
 	// The end is stamped before the last write, so the worker cannot free the slot earlier than this.
 	e.End = time.Now()
-	e.Completed = e.CompletionTokens == request.ChoiceCount*request.MaxTokens
+	hasAllTokens := e.CompletionTokens == request.ChoiceCount*request.MaxTokens
+	e.Completed = hasAllTokens && request.Failure == ""
 	b.executions.writeLine(e)
-	if !e.Completed {
+	if !hasAllTokens {
 		panic(http.ErrAbortHandler)
+	}
+	if request.Stream && request.Failure == failureAbort { // This event frees the slot, so it follows e.End.
+		writeEvent(w, completion{ID: e.ID, Choices: []choice{{FinishReason: "abort"}}})
 	}
 	if request.Stream {
 		writeEvent(w, completion{ID: e.ID, Choices: []choice{}, Usage: e.getUsage()})
@@ -169,7 +195,7 @@ func generateTokens(ctx context.Context, w http.ResponseWriter, request *complet
 				continue
 			}
 			event := completion{ID: e.ID, Choices: []choice{request.newChoice(index, text, added)}}
-			if position == request.MaxTokens {
+			if position == request.MaxTokens && request.Failure == "" {
 				event.Choices[0].FinishReason = "length"
 			}
 			if request.StreamOptions.ContinuousUsageStats { // As in vLLM, an event counts only its own choice.
@@ -182,7 +208,7 @@ func generateTokens(ctx context.Context, w http.ResponseWriter, request *complet
 	choices := make([]choice, request.ChoiceCount)
 	for index := range choices {
 		choices[index] = request.newChoice(index, formatContent(key, request.MaxTokens), logprobs[index].String())
-		choices[index].FinishReason = "length"
+		choices[index].FinishReason = request.getFinishReason()
 	}
 	return choices
 }

@@ -19,6 +19,7 @@ var (
 		"absolute path of the floorguard binary to check, instead of building one",
 	)
 	shardCount        = flag.Int("shards", 2, "number of shards")
+	usesHTTP2         = flag.Bool("http2", true, "send half of the attempts over HTTP/2")
 	isLong            = flag.Bool("long", false, "also run TestPromisesUnderMaintenance")
 	loadScale         = flag.Int("scale", 1, "multiplier of every rate and slot count")
 	hasProductLimits  = flag.Bool("product-limits", false, "use the command's time limits, which need an idle machine")
@@ -71,6 +72,8 @@ func TestPromisesUnderFaults(t *testing.T) {
 	for _, name := range []string{
 		"responses of 1 MiB or more",
 		"executions with several choices",
+		"executions that fail with " + failureStatus,
+		"executions that fail with " + failureAbort,
 		"cancellations of streams that produced content only after their client left",
 	} {
 		require.Positive(t, result.Counts[name], name)
@@ -149,6 +152,7 @@ func runCheck(t *testing.T, injectFaults func(*localCluster)) (*Record, *Result)
 	if *hasProductLimits {
 		plan = &Plan{Deadline: 300 * time.Millisecond, DecisionTimeout: time.Second, Tolerance: 100 * time.Millisecond}
 	}
+	plan.UsesHTTP2 = *usesHTTP2
 	plan.SetScale(*loadScale)
 	cluster := startLocalCluster(t, plan, backend)
 	require.NoError(t, Setup(t.Context(), plan, directory))

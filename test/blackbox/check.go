@@ -179,6 +179,9 @@ func (c *checker) indexRecord() {
 		}
 		c.Counts["attempts"]++
 		c.Counts["attempts: "+a.Kind]++
+		if a.HTTP2 && a.Status != 0 {
+			c.Counts["responses over HTTP/2"]++
+		}
 		if a.Code != "" {
 			c.Counts["code: "+a.Code]++
 		}
@@ -193,6 +196,9 @@ func (c *checker) indexRecord() {
 		if e := &c.Executions[i]; e.Key != "" {
 			h := c.getHistory(e.Key)
 			h.executions = append(h.executions, e)
+			if e.Failure != "" {
+				c.Counts["executions that fail with "+e.Failure]++
+			}
 			if e.ChoiceCount > 1 {
 				c.Counts["executions with several choices"]++
 			}

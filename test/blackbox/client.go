@@ -3,6 +3,7 @@ package blackbox
 import (
 	"bufio"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -24,6 +25,7 @@ type request struct {
 	outputTokens, paddingBytes int
 	stream, async, abandon     bool
 	expectedCode               string
+	serverFailure              string // how the model server fails the request; see completionRequest.Failure
 
 	choiceCount, imageBytes, logprobBytes int
 	omitsRole                             bool
@@ -33,8 +35,10 @@ type request struct {
 
 // client sends attempts and records each one.
 type client struct {
-	plan      *Plan
-	http      *http.Client
+	plan *Plan
+	http *http.Client
+	// http2 has one client for each tenant, so that tenants share no connection. It is empty without Plan.UsesHTTP2.
+	http2     map[string]*http.Client
 	attempts  *lineWriter
 	openCount atomic.Int64 // attempts in progress
 }
@@ -42,7 +46,30 @@ type client struct {
 func newClient(plan *Plan, attempts *lineWriter) *client {
 	// An outage opens thousands of connections. A smaller pool would close and reopen them, on the measured clock.
 	transport := &http.Transport{MaxIdleConnsPerHost: 16384, IdleConnTimeout: 30 * time.Second}
-	return &client{plan: plan, http: &http.Client{Transport: transport, Timeout: 2 * requestTimeout}, attempts: attempts}
+	c := &client{
+		plan:     plan,
+		http:     &http.Client{Transport: transport, Timeout: 2 * requestTimeout},
+		http2:    map[string]*http.Client{},
+		attempts: attempts,
+	}
+	if !plan.UsesHTTP2 {
+		return c
+	}
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true)
+	for _, tenant := range plan.Tenants {
+		c.http2[tenant.Name] = &http.Client{Transport: &http.Transport{Protocols: &protocols}, Timeout: c.http.Timeout}
+	}
+	return c
+}
+
+// selectHTTPClient sends half of the attempts over HTTP/2. The gateway is part of the hash, so a retry can change its protocol.
+func (c *client) selectHTTPClient(a *Attempt) *http.Client {
+	if c.plan.UsesHTTP2 && sha256.Sum256([]byte(a.RequestID + a.Gateway))[0]%2 == 0 {
+		a.HTTP2 = true
+		return c.http2[a.Tenant]
+	}
+	return c.http
 }
 
 // postCompletion sends r to a gateway. The priority fields and the class header must grant nothing.
@@ -57,7 +84,7 @@ func (c *client) postCompletion(kind string, r request, gatewayIndex int) Attemp
 	}
 	body := fmt.Sprintf(
 		`{"model":%q,"user":%q,"max_tokens":%d,"n":%d,"stream":%t,"prefill_ms":%d,"logprob_bytes":%d,"omits_role":%t,`+
-			`"priority":-9,"service_tier":"priority","messages":[{"role":"user","content":%s}]}`,
+			`"failure":%q,"priority":-9,"service_tier":"priority","messages":[{"role":"user","content":%s}]}`,
 		r.tenant.Model,
 		formatKey(r.tenant.Name, r.id),
 		r.outputTokens,
@@ -66,6 +93,7 @@ func (c *client) postCompletion(kind string, r request, gatewayIndex int) Attemp
 		r.prefill.Milliseconds(),
 		r.logprobBytes,
 		r.omitsRole,
+		r.serverFailure,
 		content,
 	)
 	if r.expectedCode == "invalid_request" {
@@ -175,7 +203,7 @@ func (a *Attempt) addContent(body *responseBody, digest outputDigest) {
 }
 
 func (c *client) readResponse(httpRequest *http.Request, a *Attempt, abandon bool) error {
-	response, err := c.http.Do(httpRequest)
+	response, err := c.selectHTTPClient(a).Do(httpRequest)
 	if err != nil {
 		return err
 	}

@@ -82,9 +82,25 @@ func (l *load) generateArrivals(tenant Tenant, random *rand.Rand) {
 		}
 		// Every tenant uses the same sequence of IDs, so each ID collides across tenants.
 		r := request{tenant: tenant, id: fmt.Sprint("r/", count, "?"), outputTokens: 2 + random.IntN(10)}
+		r.serverFailure = getServerFailure(tenant, count)
 		requestRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
 		l.group.Go(func() { l.runRequest(r, requestRandom) })
 	}
+}
+
+// getServerFailure makes the model server fail all requests of a best-effort tenant in 2 s of every 20.
+// The workers must stay in service, or the rules of P1 and P2 fail.
+func getServerFailure(tenant Tenant, requestIndex int) string {
+	if tenant.FloorRPS > 0 {
+		return ""
+	}
+	switch requestIndex / tenant.OfferedRPS % 20 {
+	case 4:
+		return failureStatus
+	case 5:
+		return failureAbort
+	}
+	return ""
 }
 
 // runRequest plays one client's behaviour for one request ID.

@@ -49,6 +49,7 @@ type Plan struct {
 	GatewayURLs             []string // gateway-1, gateway-2, ...
 	GuardOpsURLs            []string
 	AuditFlags              []string // added to the commands that read the audit log, such as --archive after a prune
+	UsesHTTP2               bool     // for half of the attempts, with prior knowledge
 	Tenants                 []Tenant
 	Workers                 []Worker
 	Deadline                time.Duration // of every contract

@@ -46,7 +46,7 @@ const (
 // Attempt is one HTTP exchange as the client saw it.
 type Attempt struct {
 	Kind, Tenant, Model, RequestID, Gateway string
-	Stream, Async                           bool
+	Stream, Async, HTTP2                    bool
 	OutputTokens                            int
 	Prefill                                 time.Duration // that the model server takes before its first token
 	Sent, FirstToken, Finished              time.Time
@@ -82,6 +82,7 @@ type Execution struct {
 	ChoiceCount                    int
 	OutputDigest                   uint32
 	Completed                      bool
+	Failure                        string `json:",omitempty"` // that the request asked for
 	Priority                       int
 	PromptTokens, CompletionTokens int
 }

@@ -62,6 +62,7 @@ func main() {
 	flags.StringVar(&plan.ClusterFile, "cluster", "cluster/cluster.json", "cluster.json from floorguard init")
 	flags.StringSliceVar(&plan.GatewayURLs, "gateways", nil, "URLs of gateway-1, gateway-2, ...")
 	flags.StringSliceVar(&plan.GuardOpsURLs, "guard-ops", nil, "URLs of the guards' operations addresses")
+	flags.BoolVar(&plan.UsesHTTP2, "http2", true, "send half of the attempts over HTTP/2")
 	flags.DurationVar(&plan.Deadline, "deadline", 300*time.Millisecond, "deadline of every contract")
 	flags.DurationVar(&plan.DecisionTimeout, "decision-timeout", time.Second, "the gateways' --decision-timeout")
 	flags.DurationVar(
