@@ -81,14 +81,19 @@ func (a *agent) drainJobs(ctx context.Context, deadline time.Time) {
 
 // waitForGateways asks the gateways for their Acks until isDone or the end of ctx. They would
 // otherwise keep them for a next Dispatch, which a stopping worker does not get.
+// No transfer begins once isDone holds, because the process would exit in the middle of it.
 func (a *agent) waitForGateways(ctx context.Context, isDone func(protocol.Time, *core.Host) bool) {
 	for done := false; !done && ctx.Err() == nil; {
-		a.Update(func(protocol.Time, *core.Host) {
+		a.Update(func(_ protocol.Time, host *core.Host) {
+			host.RefusesTransfers = false // An earlier call has set it if saving the results failed.
 			for gateway := range a.gateways {
 				gateway.Send(protocol.FrameAckRequest, &protocol.AckRequest{})
 			}
 		})
 		wait.Sleep(ctx, maxTimerInterval)
-		a.Update(func(now protocol.Time, host *core.Host) { done = isDone(now, host) })
+		a.Update(func(now protocol.Time, host *core.Host) {
+			done = isDone(now, host)
+			host.RefusesTransfers = done
+		})
 	}
 }

@@ -51,7 +51,7 @@ const (
 	ChunkRead
 	// ChunkExpired says that the worker does not have the output, and never will.
 	ChunkExpired
-	// ChunkWrongWorker says that this process has neither the output nor that incarnation.
+	// ChunkWrongWorker says that this process has neither the output nor that incarnation, or is about to exit.
 	ChunkWrongWorker
 )
 

@@ -68,6 +68,8 @@ func (h *Host) HandleRead(now protocol.Time, session *Session, read *protocol.Re
 	case found == nil:
 	case found.job != nil && found.job.phase != phaseRunning: // A cancellation's bill depends on no later Chunk.
 	case found.job == nil && found.Outcome.Cause != protocol.CodeNone && found.Outcome.BackendStatus == 0:
+	case h.RefusesTransfers && found.getLength() > protocol.OutputBlockBytes:
+		chunk.Kind = protocol.ChunkWrongWorker
 	default:
 		chunk = found.newChunk(protocol.ChunkRead, read.Offset, found.readBlock(read.Offset))
 		if read.IsFirst && found.job == nil {

@@ -212,3 +212,16 @@ func TestOutcomeGoesToTheGuardOnlyOnRequestAndAfterItsResponse(t *testing.T) {
 	f.completeJob(5)
 	require.Equal(t, []protocol.StopReply{{Ticket: 2, Assignment: 2, Outcome: f.Results[2].Outcome}}, guard.StopReplies)
 }
+
+func TestExitingProcessBeginsNoTransfer(t *testing.T) {
+	f, large := newFixture(core.NewDefaultLimits(), 1, 0), bytes.Repeat([]byte("abc"), 100_000)
+	f.runJob(1, large)
+	f.runJob(2, []byte("small"))
+	f.acknowledgeFetch(1)
+	f.host.RefusesTransfers = true
+	require.Empty(t, f.readOutput(1))
+	require.Equal(t, protocol.ChunkWrongWorker, f.LastChunk.Kind)
+	require.Equal(t, "small", f.readOutput(2))
+	f.host.RefusesTransfers = false
+	require.Equal(t, string(large), f.readOutput(1))
+}

@@ -80,6 +80,9 @@ type Host struct {
 	Counters Counters
 	// GuardSession, unless nil, is the connection to a guard for protocol.Dispatch.ReportsOutcome.
 	GuardSession *Session
+	// RefusesTransfers says that the process is about to exit. A Read of an output of several blocks
+	// then gets protocol.ChunkWrongWorker, so that its gateway asks the next process.
+	RefusesTransfers bool
 
 	limits         Limits
 	newIncarnation func() protocol.Incarnation
