@@ -55,6 +55,19 @@ Chosen: 4 ms times the square of the utilization of the process's cores, and at 
 of the loop's sleeps, which cannot tell a crowded machine from a slow hypervisor. Steps stay at 2 ms. Steps of 1 ms gained nothing on the slice, and cost the guards
 5 µs a request there and about 13 µs in the comparison with nginx and Redis. On one machine they may lower the p99 by 20 ms.
 
+**That choice was reversed.** With everything else of the day in place, four variants ran in turn on one machine, 8 s of peak each. The first round had much steal.
+
+| One machine | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| `05e2e58` | 35 / 301 | 26 / 55 | 22 / 43 |
+| The square of the utilization, steps of 2 ms | 53 / 217 | 27 / 62 | 27 / 60 |
+| The same, steps of 1 ms | 42 / 193 | 25 / 60 | 27 / 98 |
+| Rounds of 2 ms plus the lateness of sleeps, steps of 1 ms | 42 / 195 | 23 / 42 | 25 / 54 |
+| That without workers' reports | 35 / 89 | 31 / 99 | 31 / 62 |
+
+So the lateness of sleeps is back, on a base of 1 to 2 ms by utilization: about what the release used in each setup, without a flag. Steps stay at 2 ms. This table does not
+separate the lateness from the 2 ms base. Workers' reports stay where they share packets, for 6 to 8 ms at the median.
+
 ## Workers' reports
 
 A worker sends the outcome of an assured unary request to the guard of its heartbeats, which relays it in batches if it does not lead. The gateway still reports, so that message

@@ -82,7 +82,7 @@ func newGatewayCommand() *cobra.Command {
 		&config.CoalesceInterval,
 		"coalesce-interval",
 		config.CoalesceInterval,
-		"longest time between rounds of input under load, reached when no core is idle; 0 disables",
+		"time between rounds of input under load, halved while most cores are idle; 0 disables",
 	)
 	flags.IntVar(
 		&config.MaxRequestBytes,

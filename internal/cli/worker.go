@@ -73,7 +73,7 @@ func newWorkerCommand() *cobra.Command {
 		&config.CoalesceInterval,
 		"coalesce-interval",
 		config.CoalesceInterval,
-		"longest time between rounds of input under load, reached when no core is idle; 0 disables",
+		"time between rounds of input under load, halved while most cores are idle; 0 disables",
 	)
 	flags.StringVar(
 		&config.ExecutionLog,

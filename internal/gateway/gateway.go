@@ -78,7 +78,7 @@ type Config struct {
 	DrainTimeout  time.Duration
 	Routing       lifecycle.Routing
 	FlushInterval time.Duration
-	// CoalesceInterval is the longest time between the event loop's rounds under load; 0 disables pacing.
+	// CoalesceInterval is the time between the event loop's rounds under load; 0 disables pacing.
 	CoalesceInterval time.Duration
 
 	// MaxRequestBytes limits a body, unless one of the tenant's contracts allows more.

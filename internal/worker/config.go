@@ -40,7 +40,7 @@ type Config struct {
 	DataDirectory string
 	// ShutdownTimeout bounds how long a graceful shutdown waits for open jobs and unfetched results.
 	ShutdownTimeout time.Duration
-	// CoalesceInterval is the longest time between the event loop's rounds under load; 0 disables pacing.
+	// CoalesceInterval is the time between the event loop's rounds under load; 0 disables pacing.
 	CoalesceInterval time.Duration
 
 	Credentials          *pki.Credentials

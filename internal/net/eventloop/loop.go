@@ -22,8 +22,8 @@ import (
 const MaxInterval = 5 * time.Millisecond
 
 // DefaultMaxInterval is the usual argument of NewAdaptive.
-// It gives 1 ms with half of the cores idle, and about 2 ms with a quarter.
-const DefaultMaxInterval = 4 * time.Millisecond
+// It gives 1 ms up to a utilization of 25%, and 2 ms from 50%.
+const DefaultMaxInterval = 2 * time.Millisecond
 
 const (
 	// itemsPerGoroutine is the work that repays the wake-up of another thread.

@@ -10,7 +10,17 @@ const (
 	pacingStartEvents, pacingStopEvents = 2.0, 1.5
 	// minIntervalShare of maxInterval is the interval with idle cores. With a shorter one, the additional packets
 	// and wake-ups delay a request as much as the interval did (journal/request-path.md).
-	minIntervalShare = 0.25
+	minIntervalShare = 0.5
+	// From fullIntervalUtilization of the cores, the interval is maxInterval.
+	fullIntervalUtilization = 0.5
+	// A sleep that ends more than normalLateness late shows that this thread waits for a core, which the mean
+	// utilization hides. The interval then grows by latenessFactor times the excess, up to maxIntervalFactor times.
+	normalLateness    = 100 * time.Microsecond
+	latenessFactor    = 4
+	maxIntervalFactor = 3
+	// The moving average of the lateness spans latenessSleeps sleeps. A sleep that urgent input ends has an unknown
+	// lateness, and lowers the average by one part in urgentDecaySleeps.
+	latenessSleeps, urgentDecaySleeps = 32, 256
 )
 
 // pacer decides when the next round starts.
@@ -20,6 +30,8 @@ type pacer struct {
 	measureUtilization func() float64
 	utilization        float64
 	isPaced            bool
+	// lateness is the moving average by which the sleeps end late.
+	lateness time.Duration
 	// eventCount counts from rateStart.
 	rateStart  time.Time
 	eventCount int
@@ -48,12 +60,13 @@ func (p *pacer) countRound(roundStart time.Time, eventCount int) bool {
 // utilization, so each measurement counts half, which damps that feedback.
 func (p *pacer) adaptInterval() {
 	p.utilization += (p.measureUtilization() - p.utilization) / 2
-	p.interval = time.Duration(float64(p.maxInterval) * max(p.utilization*p.utilization, minIntervalShare))
+	share := min(max(p.utilization/fullIntervalUtilization, minIntervalShare), 1)
+	p.interval = time.Duration(float64(p.maxInterval) * share)
 }
 
 // planRound returns the start of the next round if no urgent input arrives, and sets notBefore.
 func (p *pacer) planRound(roundStart time.Time) time.Time {
-	interval := p.interval
+	interval := min(p.interval+latenessFactor*max(p.lateness-normalLateness, 0), maxIntervalFactor*p.interval)
 	if earliest := roundStart.Add(-interval / 2); p.notBefore.Before(earliest) {
 		p.notBefore = earliest
 	}
@@ -64,12 +77,23 @@ func (p *pacer) planRound(roundStart time.Time) time.Time {
 	return roundStart.Add(interval)
 }
 
+// recordSleep takes the time by which a sleep ended late, which is negative if urgent input ended it.
+func (p *pacer) recordSleep(lateness time.Duration) {
+	p.followsUrgentInput = lateness < 0
+	if p.followsUrgentInput {
+		p.lateness -= p.lateness / urgentDecaySleeps
+	} else {
+		p.lateness += (min(lateness, maxIntervalFactor*p.interval) - p.lateness) / latenessSleeps
+	}
+}
+
 // sleepAfterRound pauses between two paced rounds.
 func (p *pacer) sleepAfterRound(roundStart time.Time, poller *poller) {
 	// A round that overran still sleeps, because the runtime polls its own descriptors only when a processor is idle.
-	end := p.planRound(roundStart)
-	poller.sleep(max(time.Until(end), time.Nanosecond))
-	p.followsUrgentInput = time.Until(end) > 0
+	start := time.Now()
+	duration := max(p.planRound(roundStart).Sub(start), time.Nanosecond)
+	poller.sleep(duration)
+	p.recordSleep(time.Since(start) - duration)
 	for remaining := time.Until(p.notBefore); remaining > 0; remaining = time.Until(p.notBefore) {
 		poller.sleep(remaining)
 	}

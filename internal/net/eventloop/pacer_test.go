@@ -35,7 +35,7 @@ func TestIntervalFollowsUtilization(t *testing.T) {
 	for _, test := range []struct {
 		utilization float64
 		expected    time.Duration
-	}{{0.1, time.Millisecond}, {1, 4 * time.Millisecond}, {0.75, 2250 * time.Microsecond}, {0.5, time.Millisecond}} {
+	}{{0.1, time.Millisecond}, {1, 2 * time.Millisecond}, {0.375, 1500 * time.Microsecond}, {0.2, time.Millisecond}} {
 		utilization = test.utilization
 		for range 10 {
 			now = now.Add(rateInterval)
@@ -43,6 +43,16 @@ func TestIntervalFollowsUtilization(t *testing.T) {
 		}
 		require.True(t, p.isPaced)
 		require.InEpsilon(t, test.expected, p.interval, 0.01)
+	}
+}
+
+func TestLateSleepsLengthenTheIntervalUntilTheyEnd(t *testing.T) {
+	p, now := pacer{interval: time.Millisecond}, time.Unix(1, 0)
+	for _, test := range []struct{ lateness, expected time.Duration }{{time.Second, maxIntervalFactor * p.interval}, {0, p.interval}} {
+		for range 200 {
+			p.recordSleep(test.lateness)
+		}
+		require.Equal(t, test.expected, p.planRound(now).Sub(now))
 	}
 }
 
