@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
@@ -54,32 +55,7 @@ func (w metricWriter) writeCounter(name, help string, value uint64, labels ...st
 // same records, so a query takes the maximum over guards, then the sum over groups.
 func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 	w := metricWriter(metrics)
-	for _, model := range n.GetCatalog().Models {
-		w.writeGauge("live_workers", "Workers that count as capacity.", float64(model.LiveWorkers), "model", model.Name)
-		w.writeGauge(
-			"live_capacity_rps",
-			"Declared capacity of the live workers.",
-			float64(model.LiveCapacityRPS),
-			"model",
-			model.Name,
-		)
-		w.writeGauge("floor_sum_rps", "Sum of the contracts' floors.", float64(model.FloorSumRPS), "model", model.Name)
-		w.writeGauge("reserved_rps", "Sum of the reservations.", float64(model.ReservedRPS), "model", model.Name)
-		w.writeGauge(
-			"shortfall_rps",
-			"Floors that live capacity does not cover.",
-			float64(model.GetShortfallRPS()),
-			"model",
-			model.Name,
-		)
-		w.writeGauge(
-			"headroom_rps",
-			"Live capacity beyond the floors.",
-			float64(model.LiveCapacityRPS+model.GetShortfallRPS()-model.FloorSumRPS),
-			"model",
-			model.Name,
-		)
-	}
+	n.collectModels(w)
 	gatewayCount := 0
 	for _, gateway := range n.ListGateways() {
 		if gateway.IsLive() {
@@ -136,6 +112,41 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 		"Control changes whose reservations this replica found wrong and corrected; any is a bug.",
 		n.correctedChanges.Load(),
 	)
+}
+
+// collectModels writes nothing while the control replica replays its log or has no leader.
+// The alerts take the maximum over guards, so one stale value would report a shortfall that has ended.
+func (n *Node) collectModels(w metricWriter) {
+	current := n.GetCatalog()
+	if !routing.IsCatalogFresh(n.Now(), current.Time) {
+		return
+	}
+	for _, model := range current.Models {
+		w.writeGauge("live_workers", "Workers that count as capacity.", float64(model.LiveWorkers), "model", model.Name)
+		w.writeGauge(
+			"live_capacity_rps",
+			"Declared capacity of the live workers.",
+			float64(model.LiveCapacityRPS),
+			"model",
+			model.Name,
+		)
+		w.writeGauge("floor_sum_rps", "Sum of the contracts' floors.", float64(model.FloorSumRPS), "model", model.Name)
+		w.writeGauge("reserved_rps", "Sum of the reservations.", float64(model.ReservedRPS), "model", model.Name)
+		w.writeGauge(
+			"shortfall_rps",
+			"Floors that live capacity does not cover.",
+			float64(model.GetShortfallRPS()),
+			"model",
+			model.Name,
+		)
+		w.writeGauge(
+			"headroom_rps",
+			"Live capacity beyond the floors.",
+			float64(model.LiveCapacityRPS+model.GetShortfallRPS()-model.FloorSumRPS),
+			"model",
+			model.Name,
+		)
+	}
 }
 
 func (n *Node) collectShard(w metricWriter, group string, counts *stats.Summary) {

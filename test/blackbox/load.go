@@ -239,6 +239,7 @@ func (l *load) readStatusShortfall() map[string]int {
 var shortfallMetric = regexp.MustCompile(`(?m)^floorguard_shortfall_rps\{.*model="(\w+)".*\} (\d+)$`)
 
 // readMetricsShortfall returns the maximum over the guards that answer, as the documented alert does.
+// It returns nil if none has a current catalog, as readStatusShortfall does for a stale status.
 func (l *load) readMetricsShortfall() map[string]int {
 	var shortfall map[string]int
 	metricsClient := http.Client{Timeout: 300 * time.Millisecond}
@@ -251,10 +252,10 @@ func (l *load) readMetricsShortfall() map[string]int {
 		if errors.Join(err, response.Body.Close()) != nil {
 			continue
 		}
-		if shortfall == nil {
-			shortfall = map[string]int{}
-		}
 		for _, match := range shortfallMetric.FindAllStringSubmatch(string(text), -1) {
+			if shortfall == nil {
+				shortfall = map[string]int{}
+			}
 			value, _ := strconv.Atoi(match[2]) // The pattern matched digits.
 			shortfall[match[1]] = max(shortfall[match[1]], value)
 		}

@@ -122,7 +122,8 @@ func (m *monitor) sampleShortfall(ctx context.Context) {
 		if leader == nil {
 			continue
 		}
-		if families, err := scrapeMetrics(ctx, leader.OpsURL); err == nil {
+		// A guard whose catalog has become stale since the status omits the metric.
+		if families, err := scrapeMetrics(ctx, leader.OpsURL); err == nil && families["floorguard_shortfall_rps"] != nil {
 			shortfall := 0.0
 			for _, metric := range families["floorguard_shortfall_rps"].GetMetric() {
 				if !slices.ContainsFunc(
