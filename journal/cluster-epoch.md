@@ -52,4 +52,6 @@ comparison for each frame. The learner's gRPC connection is only closed, because
 - That a non-voter needs no care. It keeps the lost committed entries, Raft never truncates those, and its records would mark the resumed voters rolled back.
 - That all listings of one history have the same segment bounds. A replica's unsealed entries can span a seal. The first comparison of histories
   therefore refused 7 of 200 reads beside a running archiver. No unit test had shown it.
+- That a 50 ms poll may raise the handshake's epoch. In 2 of 5 restores a gateway received the new epoch's catalog first, so its report was
+  ignored. The epoch now rises before the catalog is published, and a connection of an earlier epoch is sent no catalog while it closes.
 - That the archive needs the epoch. Comparing the hash chains and the control entries is stricter, and lets an archive continue after a move that lost nothing.

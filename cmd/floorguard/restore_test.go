@@ -367,8 +367,9 @@ func TestDirectoryOfAnotherClusterNeverJoins(t *testing.T) {
 	}, waitTimeout, pollInterval)
 	c.startGuards(guards[2:])
 	c.waitForStatus(func(status admin.Status) bool { return !status.Stale && status.Shards[0].Leader != "" })
-	for _, gateway := range c.file.ListNodes(pki.RoleGateway) {
-		require.Eventually(t, func() bool { return isReady(gateway) }, waitTimeout, pollInterval)
+	// Each guard adopts the cluster ID on its own timer, before it is ready. One is enough to serve the gateways.
+	for _, node := range slices.Concat(guards[1:], c.file.ListNodes(pki.RoleGateway)) {
+		require.Eventually(t, func() bool { return isReady(node) }, waitTimeout, pollInterval, node.Name)
 	}
 	for index, result := range c.sendCompletions(key, "request", len(tickets)) {
 		require.Equal(t, tickets[index], result.ticket)

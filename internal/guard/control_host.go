@@ -36,10 +36,17 @@ func (h *controlHost) Apply(index uint64, data []byte) {
 	next := applied.Catalog
 	h.appliedAt = h.node.time.getMonotonic()
 	h.node.time.advanceTo(next.Time)
-	h.node.router.Catalog.Publish(next, protocol.FrameCatalogChange, applied.Change)
+	h.publishCatalog(next, protocol.FrameCatalogChange, applied.Change)
 	if leadership := h.leadership.Load(); leadership != nil {
 		leadership.applied <- next
 	}
+}
+
+// publishCatalog raises the handshake's epoch before it publishes next. A gateway of an earlier epoch must never
+// receive next: its restore report would then describe the new history instead of the lost one.
+func (h *controlHost) publishCatalog(next *catalog.Catalog, frame protocol.Frame, payload []byte) {
+	h.node.endpoint.Lineage.RaiseEpoch(next.Restore.Epoch)
+	h.node.router.Catalog.Publish(next, frame, payload)
 }
 
 func (h *controlHost) Lead(epoch uint64) { h.leadership.Store(startControlLeadership(h, epoch)) }
@@ -66,7 +73,7 @@ func (h *controlHost) Restore(reader io.Reader) error {
 	}
 	restored, err := new(catalog.Catalog).ApplyEncoded(data)
 	if err == nil {
-		h.node.router.Catalog.Publish(restored, protocol.FrameCatalogSnapshot, data)
+		h.publishCatalog(restored, protocol.FrameCatalogSnapshot, data)
 	}
 	return err
 }

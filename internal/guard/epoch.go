@@ -53,8 +53,7 @@ func (n *Node) waitForEpoch(ctx context.Context, group *replication.Group) bool 
 	return true
 }
 
-// followEpochs logs the epochs of the shards while this process leads the control group, and passes
-// the catalog's epoch to the handshake.
+// followEpochs logs the epochs of the shards while this process leads the control group.
 func (n *Node) followEpochs() {
 	for wait.Sleep(n.ctx, SuperviseInterval) {
 		for _, shard := range n.GetCatalog().Shards {
@@ -64,7 +63,6 @@ func (n *Node) followEpochs() {
 				_, _, _ = n.ExecuteControl(n.ctx, 0, control.StartEpoch(group, epoch))
 			}
 		}
-		n.endpoint.Lineage.RaiseEpoch(n.GetCatalog().Restore.Epoch)
 	}
 }
 

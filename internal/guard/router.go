@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/routing"
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/net/transport"
@@ -20,6 +21,13 @@ type router struct {
 type acceptedConn struct {
 	*transport.Conn
 	pacer flushPacer // of relayed replies
+}
+
+// Send drops the frame if the connection's epoch has ended, so that no subscriber receives a later epoch's catalog.
+func (c *acceptedConn) Send(frame protocol.Frame, message codec.Codable) {
+	if !c.HasEpochEnded() {
+		c.Conn.Send(frame, message)
+	}
 }
 
 func newRouter(node *Node) *router {

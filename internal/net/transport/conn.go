@@ -8,6 +8,7 @@ package transport
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
@@ -45,6 +46,8 @@ type Conn struct {
 	reader *bufio.Reader
 	// initialExpiry is that of this node's certificate at the start of the handshake.
 	initialExpiry time.Time
+	// epochEnd ends with the epoch in which a gateway or a worker was accepted. It is nil on other connections.
+	epochEnd context.Context
 	// payload holds a frame that is larger than the buffered input; missingBytes of it are still to be read.
 	payload      []byte
 	frame        protocol.Frame
@@ -57,6 +60,9 @@ type Conn struct {
 	encoder   codec.Coder
 	scheduled bool
 }
+
+// HasEpochEnded reports whether RaiseEpoch has made the connection obsolete. It is then closed asynchronously.
+func (c *Conn) HasEpochEnded() bool { return c.epochEnd != nil && c.epochEnd.Err() != nil }
 
 // Read returns the next frame. The payload is valid until the next Read.
 func (c *Conn) Read() (protocol.Frame, []byte, error) {

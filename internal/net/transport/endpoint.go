@@ -127,6 +127,7 @@ func (e *Endpoint) serveConn(ctx context.Context, raw net.Conn, server Server) e
 	defer context.AfterFunc(ctx, conn.Close)()
 	if label == 0 {
 		if conn.Peer.Role != pki.RoleGuard {
+			conn.epochEnd = epochEnd
 			defer context.AfterFunc(epochEnd, conn.Close)()
 		}
 		conn.startFraming()
