@@ -362,3 +362,51 @@ and on all guards; a drain; a guard's replacement; and power loss on a worker, o
 | P7: covered requests (late) | 206,427 (34) | 205,716 (4) |
 | P8: admissions in learner faults and placebos | 156,832 | 148,969 |
 | P9: cross-tenant queries; uses of a revoked key | 33,006; 8,468 | 29,991; 8,390 |
+
+## Version 0.3.0
+
+Someone who wrote none of the code compared the promises with the check again. Half of the attempts now use HTTP/2, and the model server fails every best-effort request
+for 2 s of every 20, with status 500 or an aborted generation. No rule changed. A deleted tenant's name, a restore and requests without a key are still unchecked.
+
+### On one machine
+
+There were five runs of the short test and one of [faults.txt](../test/blackbox/machines/faults.txt), on 4 shared cores, at 82291e1 and shortly after it. One passed.
+
+| Violation | Evidence | Outcome |
+|---|---|---|
+| P4: a cut response, once | A duplicate of a delivered 983 kB result arrived while its worker was saving results after SIGTERM. It got status 200 and then an EOF | Fixed in 474c329 |
+| P2: a false shortfall in the metrics, in two runs | A restarted guard exported a shortfall that had ended, while it replayed its log | Fixed in e0a9b75 |
+| P3: one request over the slots, for under 0.4 ms, in 11 of 40,124 executions | Only with the measured cancel delay. The measurement itself caused 9, because it replaces a closed stream at once. In 2, the starved model server saw a preemption late | The check sets `--cancel-delay`, as it did before |
+| P3: the same, once in that run and probably once in another | The new model server code announced an abort before it stamped the execution's end | The check was wrong, and now stamps first |
+| P4: answers after up to 3.6 s, with a limit of 3.5 s. P7: 1 of 956 requests ran as `borrowed` and was preempted | During and just after an outage of all guards, in one run. The machine's load was up to 28, and the client's own arrivals stalled for 0.3 s | Not established |
+
+### On separate machines, at ead93e1
+
+Two clusters of 16 virtual machines ran at once, at `--scale 4` (1,350 requests/s) for 265 s. Guards, gateways and `long` workers had 2 vCPUs, the witness 8, and the others 1.
+CPU steal was up to 55% of a machine's busy and stolen time, and over 30% on both witnesses.
+
+After the 18 faults and 80 learner trials of `faults.txt` came 7 partitions: each guard (two of them one-way); a gateway with a worker and the learner; a gateway, one-way;
+a worker, one-way; and all guards apart. Then a worker, all guards, and all machines lost power.
+The schedule named `shard-1`, so the cluster with one shard missed 4 faults of a leader. It now names `shard-0`.
+
+| Measured over | 1 shard | 6 shards |
+|---|---|---|
+| New requests; responses over HTTP/2 | 359,975; 366,782 | 359,977; 356,380 |
+| Faults; short learner trials | 24; 80 | 28; 80 |
+| P1: contract requests | 137,179 | 137,430 |
+| P2: contract requests in or around a shortfall | 3,840 | 3,769 |
+| P3: tenant-seconds; executions | 2,067; 209,625 | 2,065; 185,461 |
+| P4 and billing: tickets; those that lost a gateway or worker | 210,493; 1,432 | 187,424; 1,322 |
+| P4: `guard_unavailable`; other decisions | 14,295; 388,164 | 14,900; 397,597 |
+| P5: request IDs | 210,475 | 187,277 |
+| P6: acknowledgements of tickets; of refusals | 484,174; 190,912 | 430,876; 223,318 |
+| P7: covered requests of `spare` (late) | 68,309 (0) | 68,860 (0) |
+| P7: covered requests of `long` (late) | 1,472 (3) | 1,469 (1) |
+| P8: admissions in learner faults and placebos | 25,576 | 27,201 |
+| P9: cross-tenant queries; uses of a revoked key; failing executions | 11,617; 4,818; 5,978 | 10,342; 4,806; 4,056 |
+
+**P7 failed in both clusters, for the contract of `long`:** 3 of 1,057 requests were late with 1 shard, and 1 of the 430 in learner faults with 6. No other rule failed.
+All four had 600 kB bodies, and a first token after 303 to 353 ms. Two spent that time in transfers. The other two lost 83 and 142 ms to repeated assignments.
+
+Healthy workers rejected 29% of that contract's requests, and 17% three times, whatever their size. The next assignment often named the same worker.
+By a reading of the code, a worker judged its speed by its newest stream, so one request with an 800 ms prefill made it reject the others.
