@@ -119,6 +119,17 @@ What it costs:
 - When every worker slows 1.7 times at once, the rejections are useless: late jobs rose by 0 to 32% in four setups.
 - With stripes, every shard probes a slow worker, and a small contract's jobs were used as often as a large one's: 6 of 20 seeds failed. A probe now waits for a job that fits the deadline at the measured speed.
 
+**Long prefills.** One request with an 800 ms prefill made a healthy worker reject 29% of a contract's requests in the black-box check.
+The table has the late requests in 24 onsets of a real slowdown; the test allows fewer than 120.
+
+| While an earlier stream is on time | 1 shard | 4 shards |
+|---|---|---|
+| Overdue jobs of two tenants are needed, and a job is rejected as slow at most once | 153 | 165 |
+| One tenant's job also counts, up to 4 times the usual time to its first token | 107 | 97 |
+| **The same, and a job is rejected as slow at most once** | 114 | 106 |
+
+The first row fails because an onset looks like a long prefill. The last costs a few late requests, but bounds the resent bodies.
+
 ## Two demotions that the black-box check found
 
 - A new leader's first tick measured the time since 0. Any contract with more restored jobs than its share got its full debt at once, and lost its burst allowance until the cost model was trained.

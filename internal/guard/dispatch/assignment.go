@@ -87,7 +87,8 @@ func (s *Scheduler) getPlacement(now protocol.Time, job *Job, w *worker) Placeme
 	if job.priority == protocol.PriorityConforming && w.state != stateSlow {
 		// A slot should be free long before, so an early rejection may save the deadline.
 		placement.MaxWait = toDuration(max(deadline/3, 4*p.overhead))
-		placement.RejectEarly = job.rejectionCount < maxEarlyRejections && len(p.workers) > 1 && p.getSlack(deadline) > age
+		placement.RejectEarly = job.rejectionCount < maxEarlyRejections && !job.wasRejectedAsSlow &&
+			len(p.workers) > 1 && p.getSlack(deadline) > age
 	}
 	isUnbounded := w.isWaitUnbounded(job)
 	if isUnbounded {

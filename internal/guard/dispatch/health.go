@@ -159,6 +159,7 @@ func (w *worker) shouldWaitForSmallerTrial(now protocol.Time, job *Job) bool {
 func (w *worker) recordRejection(now protocol.Time, job *Job) {
 	job.rejectionCount = min(job.rejectionCount, math.MaxUint8-1) + 1
 	if job.isSlowIfRejected && now < job.startsBy {
+		job.wasRejectedAsSlow = true
 		w.reportedSlowUntil = now.Add(toDuration(job.flow.deadline))
 		return
 	}

@@ -414,3 +414,14 @@ func TestLagOfAGatewaysClockDoesNotMakeAJobLate(t *testing.T) {
 	job.flow.deadline = 0.04
 	assert.Equal(t, protocol.PriorityConforming, s.Submit(testEpoch, job).Placement.Priority)
 }
+
+func TestJobIsRejectedAsSlowAtMostOnce(t *testing.T) {
+	s := newTestScheduler(4)
+	job := newJob(assuredTenant, testEpoch)
+	require.True(t, s.Submit(testEpoch, job).Placement.RejectEarly)
+	s.Unassign(testEpoch, job, false)
+	s.Enqueue(testEpoch, job)
+	next, placement := s.Next(testEpoch)
+	require.Same(t, job, next)
+	assert.False(t, placement.RejectEarly)
+}

@@ -18,6 +18,8 @@ const (
 	excessFactor = 10
 	// minOverdueSeconds keeps the jitter of timers and sockets from counting as a slowdown.
 	minOverdueSeconds = 0.003
+	// onsetFactor times a job's usual time to the first token is the age up to which it alone can show a slowdown.
+	onsetFactor = 4
 )
 
 // tokenTimes is the usual speed of one worker. Times are in seconds.
@@ -61,23 +63,54 @@ func (t *tokenTimes) train(promptTokens, tokenCount uint32, firstToken, executio
 }
 
 // isSlow reports whether a running job's next token is overdue, and no later job has shown the usual speed.
-func (w *Worker) isSlow(now protocol.Time) (isSlow bool) {
-	times := &w.tokenTimes
-	if times.sampleCount < minTokenSampleCount {
+// A request can delay its own tokens, for example by a long prefill. While an earlier job has the
+// usual speed, one tenant's overdue jobs therefore count only up to the age that onsetFactor sets.
+func (w *Worker) isSlow(now protocol.Time) bool {
+	if w.tokenTimes.sampleCount < minTokenSampleCount {
 		return false
 	}
-	var latestStart protocol.Time // of the jobs that show the speed
+	var onTimeStart protocol.Time // of the latest job that shows the usual speed, or 0
+	hasOverdueJob := false
 	for priority := range w.running {
-		for job := w.running[priority].last; job != nil && job.start >= latestStart; job = job.previous {
-			tokenCount, isVisible := w.executor.CountTokens(now, job)
-			expected := times.predict(job.Size.PromptTokens, tokenCount/uint32(job.SlotCount)+1)
-			elapsed := float32(now.Sub(job.start).Seconds())
-			isOverdue := elapsed > max(expected*times.getOverdueFactor(), expected+minOverdueSeconds)
-			if isVisible && (isOverdue || tokenCount > 0) {
-				latestStart, isSlow = job.start, isOverdue
+		for job := w.running[priority].last; job != nil && job.start >= onTimeStart; job = job.previous {
+			isOnTime, isOverdue := w.checkProgress(now, job)
+			hasOverdueJob = hasOverdueJob || isOverdue
+			if isOnTime {
+				onTimeStart = job.start
 				break
 			}
 		}
 	}
-	return isSlow
+	return hasOverdueJob && (onTimeStart == 0 || w.hasSlowdownSince(now, onTimeStart))
+}
+
+// hasSlowdownSince reports whether the overdue jobs that started at or after minStart
+// include a recent one, or belong to two tenants.
+func (w *Worker) hasSlowdownSince(now, minStart protocol.Time) bool {
+	var overdueJob *Job
+	for priority := range w.running {
+		for job := w.running[priority].last; job != nil && job.start >= minStart; job = job.previous {
+			if _, isOverdue := w.checkProgress(now, job); !isOverdue {
+				continue
+			}
+			isRecent := float32(now.Sub(job.start).Seconds()) < onsetFactor*w.tokenTimes.predict(job.Size.PromptTokens, 1)
+			if isRecent || overdueJob != nil && overdueJob.Tenant != job.Tenant {
+				return true
+			}
+			overdueJob = job
+		}
+	}
+	return false
+}
+
+// checkProgress returns false twice if the job's tokens are hidden, or its first token is not yet overdue.
+func (w *Worker) checkProgress(now protocol.Time, job *Job) (isOnTime, isOverdue bool) {
+	tokenCount, isVisible := w.executor.CountTokens(now, job)
+	if !isVisible {
+		return false, false
+	}
+	expected := w.tokenTimes.predict(job.Size.PromptTokens, tokenCount/uint32(job.SlotCount)+1)
+	elapsed := float32(now.Sub(job.start).Seconds())
+	isOverdue = elapsed > max(expected*w.tokenTimes.getOverdueFactor(), expected+minOverdueSeconds)
+	return tokenCount > 0 && !isOverdue, isOverdue
 }

@@ -61,3 +61,28 @@ func TestWorkerWithOverdueTokensRejectsOnlyWhatAllowsIt(t *testing.T) {
 		assert.Equal(t, test.isRejected, f.jobs[30] == nil, "%s: a rejection is fenced", name)
 	}
 }
+
+func TestLongPrefillsOfOneTenantDoNotMarkTheWorkerSlow(t *testing.T) {
+	for name, test := range map[string]struct {
+		overdueTenants []protocol.TenantID
+		tokenCount     uint32 // of each overdue job
+		isRejected     bool
+	}{
+		"one job in prefill":        {[]protocol.TenantID{7}, 0, false},
+		"one job after its prefill": {[]protocol.TenantID{7}, 3, false},
+		"two jobs of one tenant":    {[]protocol.TenantID{7, 7}, 0, false},
+		"jobs of two tenants":       {[]protocol.TenantID{7, 8}, 0, true},
+	} {
+		f := newTrainedFixture()
+		f.sendDispatch(21)
+		f.now = f.now.Add(200 * time.Millisecond)
+		for index, tenant := range test.overdueTenants {
+			id := uint64(22 + index)
+			f.sendDispatch(id, func(d *protocol.Dispatch) { d.Tenant = tenant })
+			f.tokenCounts[id] = test.tokenCount
+		}
+		f.now, f.tokenCounts[21] = f.now.Add(800*time.Millisecond), 240 // the usual speed
+		f.sendDispatch(30, withRejectEarly)
+		assert.Equal(t, test.isRejected, f.Results[30].State == protocol.JobRejected, name)
+	}
+}
