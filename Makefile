@@ -4,22 +4,24 @@ RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 VERSION ?= $(shell git describe --tags --always --dirty)
 
 FUZZ_TIME ?= 10s
-TIMED_PACKAGES = $(shell go list ./test/...)
+CORE_COUNT = $$(nproc 2>/dev/null || sysctl -n hw.ncpu)
+TIMED_PACKAGES = $(shell go list ./cmd/... ./test/...)
 OTHER_PACKAGES = $(filter-out $(TIMED_PACKAGES),$(shell go list ./...))
 # The packages that share memory between goroutines. The gateway's tests also run guards, workers and a learner.
 RACE_PACKAGES ?= $(addprefix ./internal/,net/eventloop net/transport gateway gateway/httpserver guard guard/shard learner learner/client storage/replication storage/wal worker worker/backend)
 # Several packages start whole clusters, so each package that runs at once gets four cores.
-PACKAGE_PARALLELISM = $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 3) / 4 ))
+PACKAGE_PARALLELISM = $$(( ($(CORE_COUNT) + 3) / 4 ))
+# The timed packages check time limits of real processes, so each gets at least ten cores, or the whole machine.
+TIMED_PARALLELISM = $$(( $(CORE_COUNT) < 20 ? 1 : $(CORE_COUNT) / 10 ))
 
 .PHONY: build test test-experiments race fuzz lint release clean
 
 build:
 	go build -o bin/floorguard ./cmd/floorguard
 
-# The packages under test/ check time limits of real processes, so they run alone.
 test:
 	@go test -p $(PACKAGE_PARALLELISM) -timeout 10m $(OTHER_PACKAGES)
-	go test -p 1 -timeout 10m $(TIMED_PACKAGES)
+	go test -p $(TIMED_PARALLELISM) -timeout 20m $(TIMED_PACKAGES)
 
 # experiments/ is a module of its own, so that the product does not depend on its libraries.
 test-experiments:
