@@ -70,3 +70,12 @@ The checkers, the black-box check and the existing tests in `test/faults` change
 | `TestLlamaServerGivesTheSameUnaryResponseThroughAStream` | It ignores the values of `logprob` | Accepted: only the three new cases have any |
 | `TestSlowCommitLeavesBestEffortItsGrantedCredit` | Replaced by three tests that allow no shedding | Stricter. `TestBaselineFollowsASlowerCommitButNotAQueue` has its steady load again, so its row under "Weaker" no longer applies |
 | The silent worker's ping, `Retry-After`, revocations after a restore, late streams, HTTP/2 bodies | 95 ms for 550 ms, two values for three, tokens too, a late case, sizes up to 4 MiB | Stricter |
+
+## After `ead93e1`
+
+Read by a model that wrote neither change.
+
+| Change | Verdict |
+|---|---|
+| `TestDirectoryOfAnotherClusterNeverJoins` also waits for the guards whose identity files it reads | As strict: no assertion or timeout changed |
+| `bench` and the black-box check take no sample from a guard that omits the shortfall gauge | Weaker in one case: a guard that always omitted the gauge would go unnoticed by `bench`. `TestModelGaugesRequireACurrentCatalog` covers that case |
