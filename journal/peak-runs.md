@@ -1,6 +1,22 @@
 # Runs at the peak, against 05e2e58
 
-All figures are measured, with `benchmarks/machines` on virtual machines whose network is a user-space tunnel. `a / b` is the added p50 / p99 in ms.
+All figures are measured. Separate machines ran `benchmarks/machines`, on virtual machines whose network is a user-space tunnel. `a / b` is the added p50 / p99 in ms.
+
+## One machine
+
+Full-length `corvane.yaml` on an idle 32-vCPU guest, alternated, in this order. No run missed a floor. Each build used its own generator and checker.
+
+| Build | Verdict | Seconds that vCPUs waited | p99 at the peak | p99 in the leader kill | Longest stall | CPU µs: gateway, guard, worker |
+|---|---|---|---|---|---|---|
+| `05e2e58` | P7 failed | 4 | 158 | 78 | 389 | 49, 27, 16 |
+| `749c22e` | Pass | 1 | 42 | 118 | 327 | 53, 25, 16 |
+| `05e2e58` | Pass | 4 | 42 | 67 | 235 | 50, 26, 13 |
+| `749c22e` | Pass | 18 | 54 | 108 | 360 | 54, 25, 16 |
+| `05e2e58` | Pass | 43 | 44 | 78 | 270 | 51, 26, 14 |
+| `749c22e` | Pass | 128 | 62 | 143 | 395 | 55, 24, 16 |
+
+The leader kill is slower in every pair, as on the slice. The cause is not isolated. Two candidates: best-effort traffic is no longer refused during a recovery, so its backlog
+competes with the floors, and one core now decides that backlog. `flood-large.yaml` passed three of three with `749c22e`, and two of three with `05e2e58` (one void).
 
 ## The slice
 
