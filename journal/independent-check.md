@@ -410,3 +410,36 @@ All four had 600 kB bodies, and a first token after 303 to 353 ms. Two spent tha
 
 Healthy workers rejected 29% of that contract's requests, and 17% three times, whatever their size. The next assignment often named the same worker.
 By a reading of the code, a worker judged its speed by its newest stream, so one request with an 800 ms prefill made it reject the others.
+6bb9577 changed that.
+
+### On separate machines, at 369abe1
+
+The machine sizes, the load, the seed and the faults were the same, and both clusters had all 28 faults. **Three rules failed with 1 shard, and one with 6.** The run was not repeated.
+CPU steal was 61% on the witness of the cluster with 1 shard, 19% on the other, and up to 47% on the nodes.
+
+| Measured over | 1 shard | 6 shards |
+|---|---|---|
+| New requests; responses over HTTP/2 | 360,040; 352,401 | 359,977; 359,248 |
+| Faults; short learner trials | 28; 80 | 28; 80 |
+| P1: contract requests | 136,733 | 136,152 |
+| P2: contract requests in or around a shortfall | 3,962 | 3,870 |
+| P3: tenant-seconds; executions | 2,054; 180,446 | 2,060; 191,181 |
+| P4 and billing: tickets; those that lost a gateway or worker | 181,159; 1,470 | 192,848; 1,839 |
+| P4: `guard_unavailable`; other decisions | 14,150; 394,229 | 14,389; 393,552 |
+| P5: request IDs | 181,140 | 192,733 |
+| P6: acknowledgements of tickets; of refusals | 416,234; 173,889 | 443,452; 216,098 |
+| P7: covered requests of `spare` (late) | 66,904 (88) | 67,443 (2) |
+| P7: covered requests of `long` (late) | 1,412 (17) | 1,432 (3) |
+| P8: admissions in learner faults and placebos | 28,120 | 31,226 |
+| P9: cross-tenant queries; uses of a revoked key; failing executions | 9,834; 4,796; 4,184 | 10,637; 4,822; 4,499 |
+
+| Violation | Evidence |
+|---|---|
+| 1 shard, P7: all 5 contracts | 88 of the 105 late requests were sent in one second, while a gateway, a worker and the learner were cut off. Their longest phase was nearly always between the client and a healthy gateway |
+| 1 shard, P4: 1,012 `guard_unavailable` and 519 refusals took over 1.1 s, up to 1.71 s | All came at the partition of all guards. By `Server-Timing` those refusals took at most 953 ms. The client's own arrivals stalled for 0.28 s then |
+| 6 shards, P7: 3 of 983 requests of `long` | 600 kB bodies, of which the upload took 112 to 183 ms. Their first tokens came after 311 to 338 ms. One also lost 107 ms to a second assignment |
+
+The starved witness is the likely cause of the first two, but no capture proves it. In both runs, 23 of the 24 late requests of `long` had 600 kB bodies: on these machines such a body leaves too little of a 300 ms deadline.
+Workers still returned 12% and 17% of that contract's requests, but only 6 of 8,482 more than once. The short test on one machine passed both times that it ran at this commit.
+
+Since e0a9b75 a scrape without the shortfall gauge gives no sample, so a gauge that never appeared would have passed. The short test now requires samples of the shortfall from both sources.

@@ -78,6 +78,10 @@ func TestPromisesUnderFaults(t *testing.T) {
 	} {
 		require.Positive(t, result.Counts[name], name)
 	}
+	// A source that reports nothing gives no sample, so its rules would never apply.
+	for _, source := range []string{"status", "metrics"} {
+		require.Contains(t, result.Rules, "P2 shortfall in "+source+" within 2 s")
+	}
 	t.Run("EveryRuleCanFail", func(t *testing.T) { checkMutations(t, record, result) })
 }
 
