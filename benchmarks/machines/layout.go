@@ -84,9 +84,12 @@ func (m *machine) buildNodes() (nodes []placedNode) {
 		nodes = append(nodes, learner, guard)
 	}
 	sizes := m.scenario.Cluster
+	gatewayCounts := make(map[string]int) // by host, which gatewayHosts may repeat
 	for index := range sizes.Gateways {
-		port := gatewayPort + 2*(index/len(m.gatewayHosts))
-		gateway := m.buildNode(pki.RoleGateway, index, m.gatewayHosts[index%len(m.gatewayHosts)], port, port+1)
+		host := m.gatewayHosts[index%len(m.gatewayHosts)]
+		port := gatewayPort + 2*gatewayCounts[host]
+		gatewayCounts[host]++
+		gateway := m.buildNode(pki.RoleGateway, index, host, port, port+1)
 		gateway.URL = "http://" + gateway.Address
 		gateway.addArguments("--guards", guards, "--allow-plaintext")
 		nodes = append(nodes, gateway)
