@@ -56,9 +56,9 @@ type renewal struct {
 	// series with a later send time. renewedUntil is renewalInterval after the last step with isAdvanced.
 	isReceived, isAdvanced bool
 	renewedUntil           time.Duration
-	// cancelDelay is the worker's latest measurement, if updatesCancelDelay is set.
-	cancelDelay        time.Duration
-	updatesCancelDelay bool
+	// cancelDelay and prefillTokenTime are the worker's latest measurements, if updatesCancelDelay is set.
+	cancelDelay, prefillTokenTime time.Duration
+	updatesCancelDelay            bool
 }
 
 type pendingRegistration struct {
@@ -126,6 +126,7 @@ func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, sentAt time.Dura
 		latest.health = heartbeat.Health
 		latest.problem = heartbeat.Problem[:min(len(heartbeat.Problem), protocol.MaxProblemBytes)]
 		latest.cancelDelay, latest.updatesCancelDelay = heartbeat.Registration.CancelDelay, heartbeat.UpdatesCancelDelay
+		latest.prefillTokenTime = heartbeat.Registration.PrefillTokenTime
 		latest.sentAt = max(sentAt, latest.sentAt)
 		latest.receivedAt = l.catalog.Elapsed
 		latest.isReceived = true
@@ -175,7 +176,7 @@ func (u *workerUpdates) put(worker catalog.Worker) {
 
 // putRenewed logs a change of silence alone in its short form.
 func (u *workerUpdates) putRenewed(previous *catalog.Worker, next catalog.Worker) {
-	if next.Health != previous.Health || next.CancelDelay != previous.CancelDelay ||
+	if next.Health != previous.Health || next.Registration != previous.Registration ||
 		max(next.Liveness, previous.Liveness) > catalog.Silent {
 		u.put(next)
 		return
@@ -232,6 +233,7 @@ func (l *Leader) renewWorker(worker catalog.Worker, change *catalog.Change) cata
 		worker.Health, worker.Liveness = latest.health, catalog.Live
 		if latest.updatesCancelDelay {
 			worker.CancelDelay = latest.cancelDelay
+			worker.PrefillTokenTime = latest.prefillTokenTime
 		}
 	}
 	// The grace period is logged as a later start of the silence, so that it survives elections.

@@ -39,6 +39,8 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 		// The worker's timer starts one commit later.
 		s.provisional.push(&job.expiryNode, job, float64(now.Add(placement.DemoteAfter+toDuration(2*p.overhead))))
 	}
+	placement.OutputLimit = s.scheduleOutputLimit(now.Add(queueWait), job, w)
+	placement.IsExclusive = job.isExclusive
 	if w.trialSets != 0 {
 		w.scheduleTrial(now, max(2*w.trialInterval, minTrialInterval))
 	}

@@ -99,6 +99,8 @@ func (s *Scheduler) updateWorkers(now protocol.Time) (changed bool) {
 		changed = changed || w.countsAsCapacity != entry.CountsAsCapacity()
 		w.cancelDelay = entry.CancelDelay.Seconds()
 		changed = changed || w.position >= 0 && w.nonPreemptive != w.isCancelTooSlow()
+		changed = changed || w.prefillTokenTime != entry.PrefillTokenTime.Seconds()
+		w.prefillTokenTime = entry.PrefillTokenTime.Seconds()
 		w.countsAsCapacity = entry.CountsAsCapacity()
 		if entry.Liveness != catalog.Live {
 			w.setState(now, stateSilent)
@@ -160,6 +162,7 @@ func (s *Scheduler) updateContracts() {
 	}
 	for _, p := range s.pools {
 		p.updateLimits()
+		p.updatePromptLimit()
 		p.drained, p.isAllNonPreemptive = false, len(p.workers) > 0
 		for _, w := range p.workers {
 			w.nonPreemptive = w.isCancelTooSlow()
@@ -182,6 +185,7 @@ func (s *Scheduler) addContract(contract *catalog.Contract, shard protocol.Shard
 	f := s.getFlow(&protocol.Features{Tenant: contract.Tenant, Model: contract.Model})
 	if f.deadline == 0 {
 		p.contracts, f.deadline = append(p.contracts, f), deadline
+		f.maxRequestTokens = contract.MaxRequestTokens
 	}
 	share := max(f.share, float64(contract.FloorRPS)*p.nominal)
 	p.shareSum += share - f.share

@@ -45,6 +45,7 @@ type flow struct {
 
 	// The contract, or zeros. share and burst are in slots.
 	share, burst, deadline float64
+	maxRequestTokens       uint32
 	// excessSlotSeconds is the slot-seconds that conforming jobs have used beyond the slot share.
 	excessSlotSeconds float64
 	// latestArrival is the latest Job.Arrival of the conforming jobs, and reorderedAt is when one with

@@ -40,6 +40,10 @@ type Job struct {
 	isProvisional bool
 	// isReturning is set while the job is in Scheduler.returning, by its queueNode.
 	isReturning bool
+	// hasOutputLimit is set while the job is in Scheduler.outputLimits, by its queueNode.
+	hasOutputLimit bool
+	// isExclusive is protocol.Assignment.IsExclusive.
+	isExclusive bool
 	// expected and bound are the guard's own estimate and upper estimate of the
 	// execution time in seconds, or 0 if unknown.
 	expected, bound float64
@@ -73,7 +77,7 @@ func (j *Job) getTokensPerSlot(tokenCount uint32) uint32 {
 	if j.slotCount <= 1 || tokenCount == 0 {
 		return tokenCount
 	}
-	return max(tokenCount/uint32(j.slotCount), 1)
+	return max(tokenCount/min(uint32(j.slotCount), j.Features.Size.GetSequences()), 1)
 }
 
 // getSlotCountOn returns the slots that the job would occupy on w.
@@ -103,6 +107,8 @@ type Placement struct {
 	PreemptAfter, MaxWait time.Duration
 	DemoteAfter           time.Duration
 	RejectEarly           bool
+	IsExclusive           bool
+	OutputLimit           protocol.OutputLimit
 }
 
 // ToAssignment returns the placement as a worker receives it.
@@ -116,6 +122,8 @@ func (p *Placement) ToAssignment(id, watermark protocol.AssignmentID, timeout ti
 		MaxWait:      p.MaxWait,
 		DemoteAfter:  p.DemoteAfter,
 		RejectEarly:  p.RejectEarly,
+		IsExclusive:  p.IsExclusive,
+		OutputLimit:  p.OutputLimit,
 		Timeout:      timeout,
 	}
 }

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -22,6 +23,8 @@ type Lending struct {
 	// longest one, and negative if a worker cannot cancel.
 	NonPreemptiveWorkers        uint32
 	CancelDelay, MaxCancelDelay time.Duration
+	// MaxPromptTokens, unless 0, is the longest best-effort prompt that is served: no worker is beyond the reserve.
+	MaxPromptTokens uint32
 }
 
 // GetLending returns the Lending of each model that has workers.
@@ -51,14 +54,27 @@ func (p *pool) getLending() Lending {
 	}
 	reserve := uint32(min(math.Ceil(p.getTotalReserve()), float64(p.slotCount)))
 	lending.ReservedSlots = reserve - min(reserve, preemptiveSlots)
+	if lending.Slots-reserve < p.maxWorkerSlots {
+		lending.MaxPromptTokens = p.maxSharedPromptTokens
+	}
 	return lending
 }
 
 // Explain returns why idle slots are not lent, or "" if all of them are.
 func (l *Lending) Explain() string {
-	if l.ReservedSlots == 0 {
-		return ""
+	var reasons []string
+	if l.ReservedSlots > 0 {
+		reasons = append(reasons, l.explainReservedSlots())
 	}
+	if l.MaxPromptTokens > 0 {
+		reasons = append(reasons, fmt.Sprintf("best-effort prompts of over %d tokens are refused: the workers cannot "+
+			"cancel a prompt, the shortest deadline_ms allows %s, and the floors leave no whole worker free",
+			l.MaxPromptTokens, l.MaxCancelDelay.Round(time.Millisecond)))
+	}
+	return strings.Join(reasons, "; ")
+}
+
+func (l *Lending) explainReservedSlots() string {
 	cause := fmt.Sprintf("need up to %s to cancel a request", l.CancelDelay.Round(time.Millisecond))
 	if l.CancelDelay < 0 {
 		cause = "cannot cancel a request in time, or at all"

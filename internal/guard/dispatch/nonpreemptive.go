@@ -19,6 +19,9 @@ const (
 
 // canEverRun reports whether a best-effort job can get its slots. Only short jobs get reserved, non-preemptive ones.
 func (p *pool) canEverRun(job *Job) bool {
+	if job.isExclusive {
+		return job.slotCount <= p.getPinnedLimit()
+	}
 	if job.length == lengthShort || !p.isAllNonPreemptive {
 		return true
 	}

@@ -33,6 +33,9 @@ type tiers [8]setMask
 // getTiers returns where a job may run now.
 func getTiers(job *Job) tiers {
 	p, f := job.flow.pool, job.flow
+	if job.isExclusive && p.totals.pinned+job.slotCount > p.getPinnedLimit() {
+		return tiers{}
+	}
 	trial := setTrial
 	if job.Class == protocol.Assured {
 		trial = setAssuredTrial

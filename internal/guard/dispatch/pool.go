@@ -64,6 +64,9 @@ type worker struct {
 	id          protocol.WorkerID
 	totals      poolTotals // its contribution to pool.totals
 	cancelDelay float64    // seconds; negative if jobs cannot be cancelled
+	// prefillTokenTime is the registration's, in seconds. exclusiveSlots is the slots of the jobs with isExclusive.
+	prefillTokenTime float64
+	exclusiveSlots   int32
 	// preference is the decayed count of the learner's proposals of this worker for large jobs.
 	preference float32
 
@@ -115,6 +118,8 @@ type pool struct {
 	minDeadline   float64 // 0 without contracts
 	shareSum      float64 // of this shard's contracts
 	sharesByShard []float64
+	// maxSharedPromptTokens, unless 0, is the longest best-effort prompt that may share a worker.
+	maxSharedPromptTokens uint32
 
 	// Measured, in seconds:
 	cost costModel
@@ -182,7 +187,7 @@ func (p *pool) refreshWorker(w *worker) {
 
 func (p *pool) classifyNormalWorker(w *worker) (sets setMask, totals poolTotals) {
 	conforming, borrowed := w.counts[protocol.PriorityConforming], w.counts[protocol.PriorityBorrowed]
-	var pinned, pinnedBestEffort int32
+	pinned, pinnedBestEffort := w.exclusiveSlots, w.exclusiveSlots
 	if w.nonPreemptive {
 		pinnedBestEffort = w.lasting[protocol.PriorityBestEffort]
 		pinned = pinnedBestEffort + w.lasting[protocol.PriorityBorrowed]
@@ -198,7 +203,7 @@ func (p *pool) classifyNormalWorker(w *worker) (sets setMask, totals poolTotals)
 			sets |= setFree
 		}
 	} else if p.overlap > 0 && !w.congested && float64(w.assigned) < float64(w.slots)*(1+2*p.overlap)+1 &&
-		(claimable || !w.nonPreemptive) {
+		(claimable || !w.nonPreemptive && pinned == 0) {
 		// On a non-preemptive worker, a queued job may overtake a conforming job in transit,
 		// which must then find another slot there.
 		sets |= setQueueable
@@ -234,6 +239,9 @@ func (p *pool) countJob(now protocol.Time, job *Job, sign int32) {
 	if job.length == lengthLong {
 		p.longCounts[priority] += delta
 		w.longCount += delta
+	}
+	if job.isExclusive {
+		w.exclusiveSlots += delta
 	}
 	if job.isLight {
 		w.lightCount += delta
@@ -328,6 +336,7 @@ func (p *pool) estimateJob(now protocol.Time, job *Job) {
 	if slotSeconds > p.longSeconds || job.bound == 0 && getSecondsBetween(job.flow.progressAt, now) > p.longSeconds {
 		job.length = lengthLong
 	}
+	p.classifyPrompt(job)
 }
 
 // recordCompletion updates the pool's and the flow's measurements.

@@ -59,8 +59,10 @@ type Scheduler struct {
 	expiry      minHeap[Job] // every queued job, by when its queue_timeout began
 	provisional minHeap[Job] // the assigned jobs with a Placement.DemoteAfter, by that time
 	returning   minHeap[Job] // the jobs that pin a slot, by when they are about to end
-	monitor     monitor
-	feed        feedBuffer
+	// outputLimits has the assigned jobs with a Placement.OutputLimit, by when they should have exceeded it.
+	outputLimits minHeap[Job]
+	monitor      monitor
+	feed         feedBuffer
 
 	tickedAt, refreshedAt protocol.Time
 	workerCursor          int
@@ -248,6 +250,10 @@ func (s *Scheduler) releaseSlot(now protocol.Time, job *Job, outcome *protocol.O
 		job.isReturning = false
 		s.returning.remove(&job.queueNode)
 	}
+	if job.hasOutputLimit {
+		job.hasOutputLimit = false
+		s.outputLimits.remove(&job.queueNode)
+	}
 	if job.isProvisional {
 		job.isProvisional = false
 		job.flow.provisionalCount -= job.slotCount
@@ -330,6 +336,7 @@ func (s *Scheduler) Tick(now protocol.Time) {
 	elapsed := min(now.Sub(cmp.Or(s.tickedAt, now)), refreshInterval).Seconds()
 	s.tickedAt = now
 	s.demoteJobs(now)
+	s.demoteJobsOverOutputLimit(now)
 	s.unpinJobs(now)
 	for _, p := range s.pools {
 		p.drained = false

@@ -44,6 +44,9 @@ type Assignment struct {
 	// RejectEarly makes the worker reject the job on arrival if the tokens of its running jobs are
 	// overdue, or if it expects no slot within MaxWait. Only a job of PriorityConforming has it.
 	RejectEarly bool
+	// IsExclusive gives the job all the worker's slots, because its prompt would delay any other job.
+	IsExclusive bool
+	OutputLimit OutputLimit
 	// Timeout is the time left until request_timeout; the worker then ends the job with CodeTimeout.
 	Timeout time.Duration
 }
@@ -54,7 +57,14 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.Delta(c, &a.Watermark, a.ID)
 	codec.Uint(c, &a.Priority)
 	isProvisional := a.DemoteAfter != 0
-	codec.Flags(c, &a.Preempt, &isProvisional, &a.RejectEarly)
+	hasOutputLimit := a.OutputLimit.Tokens != 0
+	codec.Flags(c, &a.Preempt, &isProvisional, &a.RejectEarly, &a.IsExclusive, &hasOutputLimit)
+	if hasOutputLimit {
+		codec.Uint(c, &a.OutputLimit.Tokens)
+		codec.Uint(c, &a.OutputLimit.Milliseconds)
+	} else if c.IsDecoding() {
+		a.OutputLimit = OutputLimit{}
+	}
 	if isProvisional {
 		codec.Duration(c, &a.DemoteAfter)
 	} else if c.IsDecoding() {
@@ -63,6 +73,14 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.Duration(c, &a.PreemptAfter)
 	codec.Duration(c, &a.MaxWait)
 	codec.Duration(c, &a.Timeout)
+}
+
+// OutputLimit is what a contract's max_request_tokens leaves for the output of an in-floor job without MaxTokens,
+// or zero. A job that has produced more continues, but can be preempted like a best-effort job.
+type OutputLimit struct {
+	Tokens uint32
+	// Milliseconds, unless 0, is the execution time after which a job with hidden tokens counts as over the limit.
+	Milliseconds uint32
 }
 
 // Endpoint is the tenant API path of a request.

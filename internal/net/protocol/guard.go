@@ -146,7 +146,8 @@ type Heartbeat struct {
 	Health       WorkerHealth
 	Register     bool
 	Registration Registration
-	// UpdatesCancelDelay says that Registration.CancelDelay, which is then always sent, replaces the registered one.
+	// UpdatesCancelDelay says that the Registration's CancelDelay and PrefillTokenTime, which are then always sent,
+	// replace the registered ones.
 	UpdatesCancelDelay bool
 	// Problem is the reason for WorkerUnhealthy, of at most MaxProblemBytes, or "".
 	Problem string
@@ -168,6 +169,9 @@ func (h *Heartbeat) Code(c *codec.Coder) {
 	} else if h.UpdatesCancelDelay {
 		codec.Duration(c, &h.Registration.CancelDelay)
 	}
+	if h.Register || h.UpdatesCancelDelay {
+		codec.Duration(c, &h.Registration.PrefillTokenTime)
+	}
 }
 
 // Limits on a Registration.
@@ -183,9 +187,12 @@ type Registration struct {
 	Slots, CapacityRPS   uint32
 	// CancelDelay is how long a cancelled job keeps its slot; negative if jobs cannot be cancelled.
 	CancelDelay time.Duration
+	// PrefillTokenTime, unless 0, says that the worker reads a cancelled prompt to its end, which delays all
+	// its slots. It is the time for each of RequestSize.PromptTokens.
+	PrefillTokenTime time.Duration
 }
 
-// Code implements codec.Codable.
+// Code codes all fields except PrefillTokenTime, which the earlier formats of the catalog lack.
 func (r *Registration) Code(c *codec.Coder) {
 	codec.String(c, &r.Name)
 	codec.String(c, &r.Model)

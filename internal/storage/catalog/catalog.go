@@ -18,7 +18,7 @@ const (
 	formatVersion         = 1
 	silencesFormatVersion = 2
 	suspectsFormatVersion = 3
-	latestFormatVersion   = 4 // adds Restore, ChecksReservations and Worker.PreviousIDs
+	latestFormatVersion   = 4 // adds Restore, ChecksReservations, Worker.PreviousIDs and PrefillTokenTime
 )
 
 // Change is one control log entry. Each list holds the new values of the
@@ -60,7 +60,7 @@ type Change struct {
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
-	if h.Restore.Epoch != 0 || h.ChecksReservations || slices.ContainsFunc(h.Workers, Worker.hasPreviousIDs) {
+	if h.Restore.Epoch != 0 || h.ChecksReservations || slices.ContainsFunc(h.Workers, Worker.needsLatestFormat) {
 		version = latestFormatVersion
 	} else if len(h.Suspects) > 0 {
 		version = suspectsFormatVersion

@@ -202,7 +202,7 @@ func (w *Worker) Succeed(previous *Worker) {
 	copy(w.PreviousIDs[1:], previous.PreviousIDs[:])
 }
 
-func (w Worker) hasPreviousIDs() bool { return w.PreviousIDs[0] != 0 }
+func (w Worker) needsLatestFormat() bool { return w.PreviousIDs[0] != 0 || w.PrefillTokenTime != 0 }
 
 // CountsAsCapacity reports whether the worker's declared capacity backs reservations.
 func (w *Worker) CountsAsCapacity() bool {
@@ -217,9 +217,13 @@ func (w *Worker) Code(c *codec.Coder) {
 	codec.Uint(c, &w.ModelID)
 	codec.Uint(c, &w.Health)
 	codec.Uint(c, &w.Liveness)
-	hasPreviousIDs := w.hasPreviousIDs()
-	codec.Flags(c, &w.Drained, &hasPreviousIDs)
+	hasPreviousIDs := w.PreviousIDs[0] != 0
+	hasPrefillTokenTime := w.PrefillTokenTime != 0
+	codec.Flags(c, &w.Drained, &hasPreviousIDs, &hasPrefillTokenTime)
 	codec.Duration(c, &w.MissedSince)
+	if hasPrefillTokenTime {
+		codec.Duration(c, &w.PrefillTokenTime)
+	}
 	if hasPreviousIDs {
 		for index := range w.PreviousIDs {
 			codec.Uint(c, &w.PreviousIDs[index])

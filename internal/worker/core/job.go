@@ -37,7 +37,7 @@ type Job struct {
 	Stream     bool
 	Size       protocol.RequestSize
 	Trace      protocol.TraceContext
-	// SlotCount is one slot for each sequence. A job of more sequences than the worker has slots takes them all.
+	// SlotCount is one slot for each sequence. An exclusive job, or one of more sequences than slots, takes them all.
 	SlotCount int
 	// Execution is the executor's own state.
 	Execution any
@@ -69,7 +69,10 @@ func (j *Job) Prefetch() {
 	prefetch.Slice(j.attachments)
 }
 
-func (j *Job) getMaxTokensPerSlot() uint32 { return j.Size.MaxTokens / uint32(j.SlotCount) }
+// getParallelism returns the count of the job's sequences that generate at once.
+func (j *Job) getParallelism() uint32 { return min(j.Size.GetSequences(), uint32(j.SlotCount)) }
+
+func (j *Job) getMaxTokensPerSlot() uint32 { return j.Size.MaxTokens / j.getParallelism() }
 
 func (j *Job) getKey() resultcache.Key { return resultcache.Key{Shard: j.Shard, Ticket: j.Ticket} }
 
@@ -101,7 +104,7 @@ func (h *Host) newJob(now protocol.Time, worker *Worker, dispatch *protocol.Disp
 	job.reportsOutcome = dispatch.ReportsOutcome
 	job.isKeyless = dispatch.IsKeyless
 	job.Size = dispatch.Size
-	job.SlotCount = worker.getSlotCount(dispatch.Size)
+	job.SlotCount = worker.getSlotCount(dispatch)
 	job.Trace = dispatch.Trace
 	job.arrival, job.timer.Owner = now, job
 	h.openJobs++

@@ -59,7 +59,7 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 			tokenCount, _ := worker.executor.CountTokens(now, job)
 			worker.tokenTimes.train(
 				job.Size.PromptTokens,
-				tokenCount/uint32(job.SlotCount),
+				tokenCount/job.getParallelism(),
 				completion.FirstToken,
 				now.Sub(job.start),
 			)

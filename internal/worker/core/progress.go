@@ -109,7 +109,7 @@ func (w *Worker) checkProgress(now protocol.Time, job *Job) (isOnTime, isOverdue
 	if !isVisible {
 		return false, false
 	}
-	expected := w.tokenTimes.predict(job.Size.PromptTokens, tokenCount/uint32(job.SlotCount)+1)
+	expected := w.tokenTimes.predict(job.Size.PromptTokens, tokenCount/job.getParallelism()+1)
 	elapsed := float32(now.Sub(job.start).Seconds())
 	isOverdue = elapsed > max(expected*w.tokenTimes.getOverdueFactor(), expected+minOverdueSeconds)
 	return tokenCount > 0 && !isOverdue, isOverdue

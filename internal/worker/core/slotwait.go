@@ -47,7 +47,7 @@ func (d *jobDurations) predictRemaining(now protocol.Time, job *Job) time.Durati
 // expectsSlots reports whether a new conforming job will probably get its slots well within its MaxWait.
 func (w *Worker) expectsSlots(now protocol.Time, dispatch *protocol.Dispatch) bool {
 	assignment := &dispatch.Assignment
-	missingCount := w.queued[protocol.PriorityConforming].slotCount + w.getSlotCount(dispatch.Size) - w.getFreeSlots()
+	missingCount := w.queued[protocol.PriorityConforming].slotCount + w.getSlotCount(dispatch) - w.getFreeSlots()
 	if missingCount <= 0 || assignment.MaxWait == 0 {
 		return true
 	}
@@ -58,7 +58,7 @@ func (w *Worker) expectsSlots(now protocol.Time, dispatch *protocol.Dispatch) bo
 			if after := job.Assignment.DemoteAfter; after != 0 && assignment.Preempt {
 				remaining = min(remaining, job.arrival.Add(after).Sub(now)+w.CancelDelay)
 			}
-			if remaining <= limit {
+			if remaining <= limit || assignment.Preempt && w.isOverOutputLimit(now, job) {
 				missingCount -= job.SlotCount
 			}
 		}
@@ -66,6 +66,10 @@ func (w *Worker) expectsSlots(now protocol.Time, dispatch *protocol.Dispatch) bo
 	for _, list := range [...]*jobList{
 		&w.cancelling, &w.running[protocol.PriorityBestEffort], &w.running[protocol.PriorityBorrowed],
 	} {
+		// An exclusive job is alone in its list, and may be in a prompt that cannot be cancelled.
+		if list.first != nil && list.first.Assignment.IsExclusive {
+			return false
+		}
 		if assignment.Preempt {
 			missingCount -= list.slotCount
 		} else {

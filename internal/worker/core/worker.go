@@ -53,9 +53,12 @@ func (w *Worker) Prefetch() {
 
 func (w *Worker) getFreeSlots() int { return int(w.Slots) - w.usedSlots }
 
-// getSlotCount returns Job.SlotCount for a request of that size.
-func (w *Worker) getSlotCount(size protocol.RequestSize) int {
-	return int(min(size.GetSequences(), max(w.Slots, 1)))
+// getSlotCount returns Job.SlotCount for the job of dispatch.
+func (w *Worker) getSlotCount(dispatch *protocol.Dispatch) int {
+	if dispatch.Assignment.IsExclusive {
+		return int(max(w.Slots, 1))
+	}
+	return int(min(dispatch.Size.GetSequences(), max(w.Slots, 1)))
 }
 
 // canStart reports whether a new job finds enough free slots, which no queued job of its priority or above awaits.
@@ -72,6 +75,15 @@ func (w *Worker) canStart(job *Job) bool {
 func (h *Host) SetCancelDelay(worker *Worker, delay time.Duration) {
 	if delay != worker.CancelDelay {
 		worker.CancelDelay = delay
+		worker.hasNewCancelDelay = true
+		h.heartbeatDue = true
+	}
+}
+
+// SetPrefillTokenTime is SetCancelDelay for PrefillTokenTime.
+func (h *Host) SetPrefillTokenTime(worker *Worker, tokenTime time.Duration) {
+	if tokenTime != worker.PrefillTokenTime {
+		worker.PrefillTokenTime = tokenTime
 		worker.hasNewCancelDelay = true
 		h.heartbeatDue = true
 	}
@@ -194,21 +206,42 @@ func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
 }
 
 // findJobToPreempt returns the most recently started job of the lowest priority below the given one, or nil.
-// A conforming job past its DemoteAfter ranks just below PriorityConforming.
+// A job over its OutputLimit ranks just above PriorityBestEffort, and a conforming job past its DemoteAfter
+// just below PriorityConforming. above is not PriorityBestEffort.
 func (w *Worker) findJobToPreempt(now protocol.Time, above protocol.Priority) *Job {
-	for priority := protocol.PriorityBestEffort; priority > above; priority-- {
-		if job := w.running[priority].last; job != nil {
+	if job := w.running[protocol.PriorityBestEffort].last; job != nil {
+		return job
+	}
+	for _, priority := range [...]protocol.Priority{protocol.PriorityBorrowed, protocol.PriorityConforming} {
+		for job := w.running[priority].last; job != nil; job = job.previous {
+			if w.isOverOutputLimit(now, job) {
+				return job
+			}
+		}
+	}
+	if above != protocol.PriorityConforming {
+		return nil
+	}
+	if job := w.running[protocol.PriorityBorrowed].last; job != nil {
+		return job
+	}
+	for job := w.running[protocol.PriorityConforming].last; job != nil; job = job.previous {
+		if after := job.Assignment.DemoteAfter; after != 0 && job.arrival.Add(after) <= now {
 			return job
 		}
 	}
-	var preempted *Job
-	conforming := &w.running[protocol.PriorityConforming]
-	for job := conforming.first; job != nil && above == protocol.PriorityConforming; job = job.next {
-		if after := job.Assignment.DemoteAfter; after != 0 && job.arrival.Add(after) <= now {
-			preempted = job
-		}
+	return nil
+}
+
+func (w *Worker) isOverOutputLimit(now protocol.Time, job *Job) bool {
+	limit := job.Assignment.OutputLimit
+	if limit.Tokens == 0 || job.Endpoint == protocol.EndpointEmbeddings {
+		return false
 	}
-	return preempted
+	if tokenCount, isVisible := w.executor.CountTokens(now, job); isVisible {
+		return tokenCount > limit.Tokens
+	}
+	return limit.Milliseconds != 0 && now.Sub(job.start).Milliseconds() >= int64(limit.Milliseconds)
 }
 
 // SetAvailable records whether the worker's executor can take work. An

@@ -1,0 +1,52 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+// newPrefillScheduler has workers that read 75 prompt tokens in the longest allowed cancel delay.
+func newPrefillScheduler(workerCount int) *Scheduler {
+	s := newTestScheduler(workerCount)
+	var change catalog.Change
+	for _, entry := range s.catalog.Workers {
+		entry.PrefillTokenTime = time.Millisecond
+		change.Workers = append(change.Workers, entry)
+	}
+	applyChange(s, testEpoch, change)
+	return s
+}
+
+func newLongPromptJob() *Job {
+	job := newJob(bestEffortTenant, testEpoch)
+	job.Features.Size.PromptTokens = 76
+	return job
+}
+
+func TestUncancellablePromptIsRefusedWithoutASpareWorker(t *testing.T) {
+	s := newPrefillScheduler(3)
+	assert.False(t, s.Submit(testEpoch, newLongPromptJob()).Admitted)
+	assert.NotZero(t, s.Submit(testEpoch, newJob(bestEffortTenant, testEpoch)).Placement.Worker)
+	assert.Contains(t, GetLending(s.catalog)[0].Explain(), "best-effort prompts of over 75 tokens are refused")
+}
+
+func TestUncancellablePromptPinsAWorkerBeyondTheReserve(t *testing.T) {
+	s := newPrefillScheduler(4)
+	assert.Empty(t, GetLending(s.catalog)[0].Explain())
+	pinned := s.Submit(testEpoch, newLongPromptJob()).Placement
+	require.True(t, pinned.IsExclusive)
+	assert.Zero(t, s.Submit(testEpoch, newLongPromptJob()).Placement.Worker, "the other workers are the reserve")
+	for range 3 * testSlots {
+		s.Submit(testEpoch, newJob(bestEffortTenant, testEpoch))
+	}
+	for range 3 * testSlots {
+		worker := s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.Worker
+		assert.NotZero(t, worker)
+		assert.NotEqual(t, pinned.Worker, worker)
+	}
+}
