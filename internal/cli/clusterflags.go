@@ -91,6 +91,16 @@ func (f *clusterFlags) loadFile() (*clusterfile.File, error) {
 	return file, nil
 }
 
+// newClient returns an admin client, which the caller closes, and the result of loadFile.
+func (f *clusterFlags) newClient() (*admin.Client, *clusterfile.File, error) {
+	file, err := f.loadFile()
+	if err != nil {
+		return nil, nil, err
+	}
+	client, err := admin.NewClientFromFile(file)
+	return client, file, err
+}
+
 // setAdminRun adds the cluster flags and --timeout to command, and makes it call run with a client.
 func setAdminRun(
 	command *cobra.Command,
@@ -103,11 +113,7 @@ func setAdminRun(
 		command.Args = rejectArguments
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		file, err := cluster.loadFile()
-		if err != nil {
-			return err
-		}
-		client, err := admin.NewClientFromFile(file)
+		client, _, err := cluster.newClient()
 		if err != nil {
 			return err
 		}

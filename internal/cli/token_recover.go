@@ -54,11 +54,7 @@ func registerToken(ctx context.Context, cluster *clusterFlags, credentialsDirect
 	if role := credentials.GetIdentity().Role; role != pki.RoleGuard {
 		return fmt.Errorf("--credentials has role %q, expected %q", role, pki.RoleGuard)
 	}
-	file, err := cluster.loadFile()
-	if err != nil {
-		return err
-	}
-	client, err := admin.NewClientFromFile(file)
+	client, file, err := cluster.newClient()
 	if err != nil {
 		return err
 	}
