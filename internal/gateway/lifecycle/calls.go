@@ -28,6 +28,8 @@ type WorkerClient struct {
 	calls       handleTable
 	links       linkPool
 	nextPredial time.Duration
+	// abruptCloses has the lease clock at the last unannounced end of a connection to each address (worker_crash.go).
+	abruptCloses map[string]time.Duration
 
 	// The messages are reused, so that they are not allocated for each request.
 	dispatch protocol.Dispatch

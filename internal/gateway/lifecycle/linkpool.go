@@ -35,8 +35,10 @@ type Link struct {
 	dispatchedCall, pingedCall, confirmedCall uint64
 	// suspected says that the Ping is overdue. The link then takes no new assignment.
 	suspected bool
-	acks      ackQueue
-	reads     readQueue
+	// isWorkerStopping says that the worker has asked for all Acks, as it does before a graceful exit.
+	isWorkerStopping bool
+	acks             ackQueue
+	reads            readQueue
 }
 
 func (l *Link) resetSilence(uptime time.Duration) {

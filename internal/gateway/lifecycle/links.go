@@ -30,6 +30,7 @@ func (w *WorkerClient) HandleWorkerConnect(now time.Duration, link *Link) {
 // HandleWorkerDisconnect reports that the link's dial failed or its connection ended.
 func (w *WorkerClient) HandleWorkerDisconnect(now time.Duration, link *Link) {
 	w.setTime(now)
+	w.recordDisconnect(link)
 	w.closeLink(link)
 }
 

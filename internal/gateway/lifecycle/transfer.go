@@ -213,17 +213,12 @@ func (w *WorkerClient) collectOutput(request *Request) {
 // isRepeatable reports whether the client loses nothing if it is told to ask again.
 func (r *Request) isRepeatable() bool { return !r.Attempt.GeneratedID && r.StreamedBytes == 0 }
 
-// hasFailed reports whether a worker was lost without a graceful shutdown, which would have saved its results.
-func hasFailed(worker *catalog.Worker) bool {
-	return worker != nil && worker.Liveness == catalog.Lost && worker.Health != protocol.WorkerStopping
-}
-
-// handleFetchFailure handles a fetch whose link failed. The output counts as expired only if the guards have lost
-// the worker and its machine says that no process listens: in any other case the worker may still have it.
+// handleFetchFailure handles a fetch whose link failed. The output counts as expired only if the worker has crashed
+// and its machine says that no process listens: in any other case the worker may still have it, or have saved it.
 func (w *WorkerClient) handleFetchFailure(request *Request, isRefused bool, retryDelay time.Duration) {
 	worker := w.catalog.FindWorkerOrSuccessor(request.Status.Worker)
 	switch {
-	case isRefused && hasFailed(worker):
+	case isRefused && w.hasCrashed(worker):
 		w.machine.finishRequest(request, EndAnswered)
 	case worker != nil && worker.Liveness == catalog.Lost && request.isRepeatable():
 		w.failFetch(request)
@@ -249,7 +244,7 @@ func (w *WorkerClient) tickFetch(request *Request) {
 		timeout = repeatableFetchTimeout
 	}
 	if request.isRepeatable() && request.Kind != KindExecute ||
-		hasFailed(w.catalog.FindWorkerOrSuccessor(request.Status.Worker)) {
+		isLostWithoutShutdown(w.catalog.FindWorkerOrSuccessor(request.Status.Worker)) {
 		timeout = lookupFetchTimeout
 	}
 	if w.uptime-call.lastReceivedAt >= timeout {

@@ -206,22 +206,39 @@ func TestOutputIsExpiredOnlyWithProof(t *testing.T) {
 		return func(h *harness) {
 			worker := newWorker(1, "worker-a")
 			worker.Liveness, worker.Health = liveness, health
+			worker.MissedSince = h.state.Elapsed
 			h.publish(catalog.Change{Workers: []catalog.Worker{worker}})
-			h.runFor(5 * time.Millisecond)
-			h.dialed[0].IsRefused = true
-			h.Workers.HandleWorkerDisconnect(h.time, h.dialed[0])
+			h.runFor(2 * redialDelay)
+			link := h.dialed[len(h.dialed)-1]
+			link.IsRefused = true
+			h.Workers.HandleWorkerDisconnect(h.time, link)
+		}
+	}
+	// The connection ends, and the heartbeats end heartbeatDuration later.
+	exit := func(isAnnounced bool, heartbeatDuration time.Duration) func(*harness) {
+		return func(h *harness) {
+			link := h.connectWorker()
+			if isAnnounced {
+				h.Workers.HandleAckRequest(h.time, link, &protocol.AckRequest{})
+			}
+			h.Workers.HandleWorkerDisconnect(h.time, link)
+			h.publish(catalog.Change{Elapsed: heartbeatDuration})
+			refuse(catalog.Lost, protocol.WorkerHealthy)(h)
 		}
 	}
 	for name, test := range map[string]struct {
 		fail          func(*harness)
 		isUnavailable bool
 	}{
-		"the worker has none": {answer(protocol.ChunkExpired), false},
-		"the worker crashed":  {refuse(catalog.Lost, protocol.WorkerHealthy), false},
-		"the worker restarts": {refuse(catalog.Lost, protocol.WorkerStopping), true},
-		"a proxy refuses":     {refuse(catalog.Live, protocol.WorkerHealthy), true},
-		"another process":     {answer(protocol.ChunkWrongWorker), true},
-		"the link is cut off": {func(*harness) {}, true},
+		"the worker has none":                {answer(protocol.ChunkExpired), false},
+		"the worker crashed":                 {exit(false, 0), false},
+		"only gateways know of the shutdown": {exit(true, 0), true},
+		"the worker outlived its connection": {exit(false, 2*time.Second), true},
+		"the gateway was not connected":      {refuse(catalog.Lost, protocol.WorkerHealthy), true},
+		"the worker restarts":                {refuse(catalog.Lost, protocol.WorkerStopping), true},
+		"a proxy refuses":                    {refuse(catalog.Live, protocol.WorkerHealthy), true},
+		"another process":                    {answer(protocol.ChunkWrongWorker), true},
+		"the link is cut off":                {func(*harness) {}, true},
 	} {
 		h := newHarness(t, 1, RouteAuto)
 		request := h.startFetch(newRequest(assuredTenant))
