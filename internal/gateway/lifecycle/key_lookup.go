@@ -39,6 +39,7 @@ func (r *Request) newKeyQuery() protocol.Query {
 		Kind:           protocol.QueryLookup,
 		Key:            r.getKey(),
 		EmbeddedWindow: requestid.ParseEmbeddedWindow(r.Attempt.RequestID),
+		OwnerSequence:  r.Attempt.Redirect.Sequence,
 	}
 }
 
@@ -47,6 +48,7 @@ func (r *Request) newKeyQuery() protocol.Query {
 func (m *Machine) handleKeyLookup(request *Request, update *protocol.Update) {
 	if isOpen(update.State) || update.State == protocol.StateClosed && !update.Outcome.FreesRequestID() {
 		request.lookup = lookupFound
+		request.Attempt.Redirect = protocol.Redirect{} // That of a query has no window counts.
 		m.restateRequest(request)
 		return
 	}

@@ -94,13 +94,17 @@ type Request struct {
 	// The monotonic times of Submit, the decision and the last assignment; 0 if not reached.
 	ReceivedAt, DecidedAt, AssignedAt time.Duration
 
-	session        *session
-	previous, next *Request
-	phase          phase
-	quota          *quota // nil unless the request counts in one
-	lookup         lookupState
-	inWaiting      bool
-	abandoned      bool
+	// countingSession is that of the tenant's shard, and counts the request if the gateway answers it alone.
+	// session differs from it while the request passes another owner of a moved tenant.
+	countingSession *session
+	redirected      *redirectedQuery
+	session         *session
+	previous, next  *Request
+	phase           phase
+	quota           *quota // nil unless the request counts in one
+	lookup          lookupState
+	inWaiting       bool
+	abandoned       bool
 	// statedEpoch is the last epoch of the session that has stated the attempt or its hold.
 	statedEpoch uint64
 	// isEvicted, with abandoned, says that the gateway ended the connection, and not the client.

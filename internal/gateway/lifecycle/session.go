@@ -43,7 +43,7 @@ type session struct {
 	search                   routeSearch
 	failureCount, resetCount int
 
-	// first and last delimit the shard's requests, in Handle order.
+	// first and last delimit the shard's requests, in the order in which they came to it.
 	first, last *Request
 	pending     pendingItems
 	counter     shedCounter
@@ -171,11 +171,8 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 		m.handleUpdate(s, &reply.Updates[index])
 	}
 	m.hasPendingItems = m.hasPendingItems || m.hasSendableItems(s)
-	for _, usage := range reply.Usage {
-		if request := m.FindRequest(usage.Handle); request != nil && request.Kind == KindUsage {
-			request.Usage = usage.Rows
-			m.finishRequest(request, EndAnswered)
-		}
+	for index := range reply.Usage {
+		m.handleUsage(s, &reply.Usage[index])
 	}
 }
 

@@ -42,6 +42,8 @@ func (m *Machine) Submit(now time.Duration, request *Request) {
 	}
 	m.delay.addRequest(request.InputAge)
 	m.lastHandle++
+	request.countingSession = s
+	s = m.findFirstSession(request)
 	request.Attempt.Handle, request.Shard = m.lastHandle, s.shard
 	m.setDecisionDeadline(request, request.InputAge)
 	m.requests.addRequest(m.lastHandle, request)
@@ -102,12 +104,9 @@ func (m *Machine) restateRequest(request *Request) {
 			KindCancel: protocol.QueryCancel,
 			KindUsage:  protocol.QueryUsage,
 		}
-		enqueue(
-			m,
-			s,
-			&s.pending.queries,
-			protocol.Query{Handle: request.Attempt.Handle, Kind: kinds[request.Kind], Key: request.getKey()},
-		)
+		query := request.newKeyQuery()
+		query.Kind = kinds[request.Kind]
+		enqueue(m, s, &s.pending.queries, query)
 	case request.quota != nil:
 		enqueue(m, s, &s.pending.bestEffort, request)
 	default:
@@ -183,13 +182,15 @@ func (m *Machine) handleUpdate(s *session, update *protocol.Update) {
 			enqueue(m, s, &s.pending.releases, protocol.Release{Handle: update.Handle, Ticket: update.Decision})
 		}
 	case request.session != s || (request.phase != phaseUndecided && request.phase != phaseHolding):
+	case update.IsRedirected:
+		m.followRedirect(request, update)
 	case request.lookup == lookupPending:
 		m.handleKeyLookup(request, update)
 	case update.State == protocol.StateUndecided ||
 		(update.State == protocol.StateNotFound && request.Kind == KindExecute):
 		m.finishRequest(request, EndUnavailable)
 	case request.Kind != KindExecute:
-		m.handleQueryAnswer(request, update)
+		m.handleQueryAnswer(request, request.selectQueryAnswer(update))
 	case request.phase == phaseUndecided:
 		m.handleDecision(request, update)
 	default:
@@ -264,7 +265,7 @@ func (m *Machine) finishRequest(request *Request, reason EndReason) {
 		if reason == EndUnavailable {
 			shed.Cause = protocol.CodeGuardUnavailable
 		}
-		request.session.counter.add(shed)
+		request.countingSession.counter.add(shed)
 	}
 	request.releaseQuota()
 	m.Workers.endCall(request)
@@ -299,7 +300,7 @@ func (m *Machine) tickRequests() {
 	}
 	for _, request := range m.undecided {
 		m.tickUndecided(request)
-		if s := request.session; request.phase <= phaseUndecided &&
+		if s := request.countingSession; request.phase <= phaseUndecided &&
 			(s.oldestUndecided == nil || request.Attempt.Arrival < s.oldestUndecided.Attempt.Arrival) {
 			s.oldestUndecided = request
 		}

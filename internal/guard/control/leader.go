@@ -112,6 +112,7 @@ func (l *Leader) Step(
 	l.urgent = false
 	l.confirmCreatedShards(&change)
 	l.updateWorkers(&change)
+	l.updateOwnerships(&change)
 	l.updateReservations(&change, leaseLimits)
 	l.updateAllotments(&change)
 	return &change, err

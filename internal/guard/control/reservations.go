@@ -14,7 +14,7 @@ func (l *Leader) updateReservations(change *catalog.Change, leaseLimits []catalo
 		if decrease.IsLeaseLimit() {
 			return decrease.Until.Sub(change.Time) < minLimitedLease || slices.Contains(leaseLimits, decrease)
 		}
-		return l.reports[decrease.Shard].PlansVersion >= decrease.PlansVersion || change.Time > decrease.Until
+		return l.getAcknowledgedVersion(decrease.Shard) >= decrease.PlansVersion || change.Time > decrease.Until
 	})
 	change.PendingDecreases = slices.Concat(decreases, leaseLimits)
 	change.ChecksReservations = !l.catalog.ChecksReservations

@@ -27,7 +27,7 @@ const (
 )
 
 // ErrDeferred means that a command changed nothing yet, and must be submitted again after RetryInterval.
-var ErrDeferred = errors.New("the contract change waits for the leases of other shards")
+var ErrDeferred = errors.New("the change waits for other shards")
 
 // schedulePlan delays the plan that a command added to change until no shard can use capacity that it
 // needs. If the plan then begins too late to be committed now, it returns ErrDeferred and the lease limits to log.
@@ -41,6 +41,9 @@ func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []ca
 	next := current.Apply(change)
 	previous := current.Plans.GetLatest()
 	plan := *change.Plans.GetLatest()
+	if lowersMovingFloor(current, &plan) {
+		return nil, ErrDeferred
+	}
 	isRaised := map[protocol.ModelID]bool{}
 	for _, contract := range plan.Contracts {
 		before := previous.FindContract(contract.Tenant, contract.Model)

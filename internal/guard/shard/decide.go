@@ -55,6 +55,8 @@ func (l *Leader) handleAttempt(from *session, batch *Batch, index int) {
 		l.countUnscheduled(batch, index)
 	}
 	switch {
+	case result.IsRedirected:
+		l.redirectAttempt(from, attempt, result.NextOwner)
 	case !result.Duplicate:
 		l.decideNewRequest(from, attempt, &batch.Proposals[index], &result)
 	case prior.Open != nil:

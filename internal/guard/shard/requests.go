@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/trusted/admission"
 )
@@ -70,10 +71,12 @@ func (l *Leader) handleQuery(from *session, query protocol.Query, prior admissio
 	default:
 		update.State = protocol.StateNotFound
 	}
+	l.redirectQuery(update, &query, prior)
 }
 
 func (l *Leader) replyUsage(to *session, query protocol.Query) {
-	reply := protocol.UsageReply{Handle: query.Handle}
+	owners := l.ledger.Ownerships.GetOwners(query.Key.Tenant())
+	reply := protocol.UsageReply{Handle: query.Handle, Shards: catalog.ListShards(owners)}
 	for _, model := range l.catalog.Models {
 		if account, found := l.ledger.FindAccount(query.Key.Tenant(), model.ID); found {
 			for class, usage := range l.ledger.GetAccounts()[account].Usage {

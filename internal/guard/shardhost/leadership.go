@@ -100,9 +100,10 @@ func (l *Leadership) Decide(
 	scheduler := l.leader.GetScheduler()
 	if scheduler != nil && monotonic >= l.nextReport {
 		l.nextReport = monotonic + shard.ReportInterval
-		l.router.RouteShardReport(
-			&protocol.ShardReport{Shard: l.id, PlansVersion: l.committedPlansVersion.Load(), Demand: scheduler.GetDemand()},
-		)
+		plansVersion := l.committedPlansVersion.Load()
+		l.router.RouteShardReport(&protocol.ShardReport{
+			Shard: l.id, PlansVersion: plansVersion, Demand: scheduler.GetDemand(), Seal: l.leader.GetSeal(plansVersion),
+		})
 	}
 	return scheduler
 }

@@ -255,6 +255,7 @@ type ShardReport struct {
 	Demand       []Demand
 	// CreatedBy, if not 0, says only that this member has created the new shard on its disk.
 	CreatedBy MemberID
+	Seal      Seal
 }
 
 // Code implements codec.Codable.
@@ -263,6 +264,7 @@ func (r *ShardReport) Code(c *codec.Coder) {
 	codec.Uint(c, &r.PlansVersion)
 	codec.Slice(c, &r.Demand)
 	codec.Uint(c, &r.CreatedBy)
+	r.Seal.Code(c)
 }
 
 // Demand is the count of one model's slots that a shard could fill, by priority.

@@ -106,6 +106,8 @@ type Attempt struct {
 	GeneratedID bool
 	// Resent marks an attempt that an earlier session may have delivered.
 	Resent bool
+	// Redirect is that of the last Update about the attempt.
+	Redirect Redirect
 }
 
 // Code implements codec.Codable.
@@ -118,7 +120,9 @@ func (a *Attempt) Code(c *codec.Coder) {
 	codec.Fixed64(c, &a.BodyHash)
 	codec.Fixed64(c, &a.Arrival)
 	a.Size.Code(c)
-	codec.Flags(c, &a.Stream, &a.GeneratedID, &a.Resent)
+	hasRedirect := !a.Redirect.IsZero()
+	codec.Flags(c, &a.Stream, &a.GeneratedID, &a.Resent, &hasRedirect)
+	a.Redirect.CodeIf(c, hasRedirect)
 }
 
 // RequestSize is what the gateway knows of a request's cost before it runs.
@@ -244,6 +248,8 @@ type Query struct {
 	Key    RequestKey
 	// EmbeddedWindow is the creation time in the request ID, or 0. It lets the archive skip its older runs.
 	EmbeddedWindow Window
+	// OwnerSequence is the Redirect.Sequence of the last Update about the query.
+	OwnerSequence uint32
 }
 
 // Code implements codec.Codable.
@@ -252,6 +258,7 @@ func (q *Query) Code(c *codec.Coder) {
 	codec.Uint(c, &q.Kind)
 	codec.Array(c, q.Key[:])
 	codec.Int(c, &q.EmbeddedWindow)
+	codec.Uint(c, &q.OwnerSequence)
 }
 
 // Counts lists the requests of a shard's tenants that a gateway answered alone
@@ -392,6 +399,12 @@ type Update struct {
 	Worker     WorkerID
 	Assignment Assignment // with StateAssigned
 	Outcome    Outcome    // with StateRefused (Cause only) and StateClosed
+
+	// IsRedirected says that the request ID is free here, and that the attempt or query continues on NextShard
+	// with Redirect. State is then StateNotFound or, for a query, StateClosed.
+	IsRedirected bool
+	NextShard    ShardID
+	Redirect     Redirect
 }
 
 // Code implements codec.Codable.
@@ -402,7 +415,11 @@ func (u *Update) Code(c *codec.Coder) {
 	codec.Int(c, &u.Window)
 	codec.Uint(c, &u.Class)
 	codec.Uint(c, &u.Model)
-	codec.Flags(c, &u.Replayed, &u.Stream, &u.FloorFull)
+	codec.Flags(c, &u.Replayed, &u.Stream, &u.FloorFull, &u.IsRedirected)
+	if u.IsRedirected {
+		codec.Uint(c, &u.NextShard)
+		u.Redirect.code(c)
+	}
 	codec.Uint(c, &u.FloorRemaining)
 	switch u.State {
 	case StateRefused:
@@ -419,16 +436,19 @@ func (u *Update) Code(c *codec.Coder) {
 	}
 }
 
-// UsageReply is one tenant's billed totals since the cluster was created.
+// UsageReply is one tenant's billed totals on one shard since the cluster was created.
 type UsageReply struct {
 	Handle uint64
 	Rows   []UsageRow
+	// Shards lists the shards that have owned the tenant, if it has moved. Its bill is the sum over them.
+	Shards []ShardID
 }
 
 // Code implements codec.Codable.
 func (r *UsageReply) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Handle)
 	codec.Slice(c, &r.Rows)
+	codec.SliceFunc(c, &r.Shards, codec.Uint[ShardID])
 }
 
 // UsageRow is the usage of one model and class.

@@ -18,7 +18,7 @@ const (
 	formatVersion         = 1
 	silencesFormatVersion = 2
 	suspectsFormatVersion = 3
-	latestFormatVersion   = 4 // adds Restore, ChecksReservations, Worker.PreviousIDs and PrefillTokenTime
+	latestFormatVersion   = 4 // adds Restore, Ownerships, ChecksReservations, Worker.PreviousIDs and PrefillTokenTime
 )
 
 // Change is one control log entry. Each list holds the new values of the
@@ -55,12 +55,15 @@ type Change struct {
 	ChecksReservations bool
 	// Restore replaces the catalog's if its Epoch is not 0.
 	Restore Restore
+	// Ownerships change only together with PlansVersion.
+	Ownerships Ownerships
 }
 
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
-	if h.Restore.Epoch != 0 || h.ChecksReservations || slices.ContainsFunc(h.Workers, Worker.needsLatestFormat) {
+	if h.Restore.Epoch != 0 || h.ChecksReservations || len(h.Ownerships) > 0 ||
+		slices.ContainsFunc(h.Workers, Worker.needsLatestFormat) {
 		version = latestFormatVersion
 	} else if len(h.Suspects) > 0 {
 		version = suspectsFormatVersion
@@ -99,9 +102,16 @@ func (h *Change) Code(c *codec.Coder) {
 	} else if c.IsDecoding() {
 		h.Suspects = nil
 	}
+	if c.IsDecoding() {
+		h.Ownerships = nil
+	}
 	if version >= latestFormatVersion {
 		h.Restore.Code(c)
-		codec.Flags(c, &h.ChecksReservations)
+		hasOwnerships := len(h.Ownerships) > 0
+		codec.Flags(c, &h.ChecksReservations, &hasOwnerships)
+		if hasOwnerships {
+			codec.Slice(c, (*[]Ownership)(&h.Ownerships))
+		}
 	} else if c.IsDecoding() {
 		h.Restore = Restore{}
 		h.ChecksReservations = false
@@ -129,6 +139,7 @@ type Catalog struct {
 	PendingDecreases []PendingDecrease
 	Suspects         []Suspects
 	Restore          Restore
+	Ownerships       Ownerships
 	// ChecksReservations never returns to false.
 	ChecksReservations bool
 
@@ -160,6 +171,7 @@ func (c *Catalog) Apply(change *Change) *Catalog {
 	next.Workers = applySilences(next.Workers, change.Silences)
 	next.Allotments = merge(c.Allotments, change.Allotments, func(a *Allotment) uint64 { return uint64(a.Model) })
 	next.Suspects = merge(c.Suspects, change.Suspects, func(s *Suspects) uint64 { return uint64(s.Model) })
+	next.Ownerships = merge(c.Ownerships, change.Ownerships, func(o *Ownership) uint64 { return uint64(o.Tenant) })
 	if len(change.RemovedWorkers) > 0 {
 		next.Workers = slices.DeleteFunc(slices.Clone(next.Workers), func(worker Worker) bool {
 			_, removed := slices.BinarySearch(change.RemovedWorkers, worker.ID)
@@ -216,6 +228,7 @@ func (c *Catalog) Snapshot() *Change {
 
 		ChecksReservations: c.ChecksReservations,
 		Restore:            c.Restore,
+		Ownerships:         c.Ownerships,
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/requestid"
 )
 
-// Version 1 has no retained generations and no Usage.EstimatedRequests.
+// Version 1 has no retained generations, no Usage.EstimatedRequests and nothing about moves of tenants.
 const firstSnapshotVersion, snapshotVersion = 1, 2
 
 // Snapshot is an immutable copy of a ledger. Equal ledgers encode to equal bytes.
@@ -22,6 +22,8 @@ type Snapshot struct {
 	gateways []Gateway
 	closed   tableChunks
 	retained []tableChunks
+
+	ownerships []catalog.Ownership
 }
 
 // tableChunks are the entries of a requestid.Table, which are encoded as one slice.
@@ -69,6 +71,8 @@ func (s *State) Snapshot() *Snapshot {
 		accounts: slices.Clone(s.accounts),
 		gateways: s.copyGateways(),
 		closed:   s.closed.GetChunks(),
+
+		ownerships: s.Ownerships,
 	}
 	for _, table := range s.retained {
 		snapshot.retained = append(snapshot.retained, table.GetChunks())
@@ -103,6 +107,7 @@ func Restore(data []byte) (State, error) {
 		s.retained = append(s.retained, chunks.buildTable())
 	}
 	s.SetPlans(snapshot.plans)
+	s.Ownerships = snapshot.ownerships
 	return s, nil
 }
 
@@ -141,6 +146,11 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	s.closed.Code(c)
 	if version > firstSnapshotVersion {
 		codec.Slice(c, &s.retained)
+		codec.Int(c, &s.OldRulesTime)
+		codec.Uint(c, &s.Shard)
+		codec.Slice(c, &s.ownerships)
+	} else {
+		s.OldRulesTime = s.Time
 	}
 }
 
@@ -182,6 +192,9 @@ func codeAccount(c *codec.Coder, account *Account, version uint8) {
 		} else {
 			account.Usage[class].Code(c)
 		}
+	}
+	if version > firstSnapshotVersion {
+		codec.Int(c, &account.LastEmbeddedWindow)
 	}
 }
 

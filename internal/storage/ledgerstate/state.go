@@ -50,6 +50,8 @@ type Account struct {
 	contracts []*catalog.Contract
 	Usage     [2]protocol.Usage // by class
 	Windows   [WindowCount]WindowCounts
+	// LastEmbeddedWindow is the latest creation time in a request ID that was admitted before that time.
+	LastEmbeddedWindow protocol.Window
 }
 
 // Decided is a decision that its gateway may not have received.
@@ -113,12 +115,17 @@ type Position struct {
 	PruneThrough protocol.Window
 	// LearnerFallback is stored for the next leader's scheduler. No rule reads it.
 	LearnerFallback bool
+	// OldRulesTime is the time of the last entry whose format did not maintain Account.LastEmbeddedWindow.
+	OldRulesTime protocol.Time
+	// Shard is set only with State.Ownerships.
+	Shard protocol.ShardID
 }
 
 // State is one shard's replicated state.
 type State struct {
 	Position
-	Plans catalog.Plans
+	Plans      catalog.Plans
+	Ownerships catalog.Ownerships
 
 	tickets     []Ticket // by index
 	freeIndexes []int32
@@ -148,6 +155,7 @@ func (s *State) Clone() State {
 	clone := State{
 		Position:      s.Position,
 		Plans:         s.Plans,
+		Ownerships:    s.Ownerships,
 		tickets:       slices.Clone(s.tickets),
 		freeIndexes:   slices.Clone(s.freeIndexes),
 		accounts:      slices.Clone(s.accounts),

@@ -24,6 +24,7 @@ const (
 	omitKey                                 // the previous one's distance from its tenant ID
 	omitProposal                            // not Present
 	omitIDLength                            // the request ID is a canonical UUID
+	includesRedirect                        // the inverse of an omission: the attempt has a protocol.Redirect
 )
 
 const (
@@ -31,6 +32,8 @@ const (
 	omitNumbers omissions = 1
 	// omitStatus says that an Outcome is an exactly billed completion without BackendStatus or a first token.
 	omitStatus omissions = 1
+	// includesOwnerships says that a Plans record has Shard and Ownerships.
+	includesOwnerships omissions = 1
 )
 
 func selectIf(condition bool, selected omissions) omissions {
@@ -58,9 +61,12 @@ func (b *deltaBase) findOmissions(next Record) omissions {
 			selectIf(attempt.Model == b.model, omitModel) |
 			selectIf(getKeyOffset(attempt) == b.keyOffset, omitKey) |
 			selectIf(!next.Proposal.Present, omitProposal) |
+			selectIf(!attempt.Redirect.IsZero(), includesRedirect) |
 			selectIf(requestid.ParseCanonicalUUID(attempt.RequestID, &b.uuid), omitIDLength)
 	case *Assign:
 		return selectIf(next.Ticket == b.decision && next.Assignment == b.assignment+1, omitNumbers)
+	case *Plans:
+		return selectIf(len(next.Ownerships) > 0, includesOwnerships)
 	case *Outcome:
 		outcome := &next.Outcome
 		return selectIf(

@@ -106,6 +106,7 @@ func (r *Decision) code(c *codec.Coder, base *deltaBase) {
 	}
 	codec.Delta(c, &attempt.Arrival, base.time)
 	base.codeRequestID(c, &attempt.RequestID)
+	attempt.Redirect.CodeIf(c, omitted&includesRedirect != 0)
 	if r.Cause == protocol.CodeNone {
 		codec.Fixed64(c, &attempt.BodyHash)
 	}
@@ -189,18 +190,24 @@ type Plans struct {
 	Plans   catalog.Plans
 	// CapacityRPS is the live capacity that backs the reservations, by model ID from 1.
 	CapacityRPS []uint64
+	// Ownerships are those of all moved tenants, on any shard. With them, Shard is the shard of this log.
+	Ownerships catalog.Ownerships
+	Shard      protocol.ShardID
 }
 
-// NewPlans returns a catalog's plans with only the contracts of one shard's tenants.
+// NewPlans returns a catalog's plans with only the contracts of the tenants of which shard is an active owner.
 func NewPlans(current *catalog.Catalog, shard protocol.ShardID) *Plans {
 	result := &Plans{Version: current.PlansVersion, Plans: make(catalog.Plans, len(current.Plans))}
 	for index, plan := range current.Plans {
 		result.Plans[index].From = plan.From
 		for _, contract := range plan.Contracts {
-			if current.GetTenant(contract.Tenant).Shard == shard {
+			if current.HasOwner(current.GetTenant(contract.Tenant), shard, catalog.OwnerActive) {
 				result.Plans[index].Contracts = append(result.Plans[index].Contracts, contract)
 			}
 		}
+	}
+	if len(current.Ownerships) > 0 {
+		result.Ownerships, result.Shard = current.Ownerships, shard
 	}
 	for _, model := range current.Models {
 		result.CapacityRPS = append(result.CapacityRPS, model.LiveCapacityRPS)
@@ -218,14 +225,17 @@ func (r *Plans) GetCapacityRPS(model protocol.ModelID) uint64 {
 
 func (*Plans) getKind() kind { return kindPlans }
 func (r *Plans) code(c *codec.Coder, base *deltaBase) {
-	codec.Uint(c, &r.Version)
 	if c.IsDecoding() {
-		r.Plans = nil // The ledger retains the previous record's slices.
-		r.CapacityRPS = nil
+		*r = Plans{} // The ledger retains the previous record's slices.
 	}
+	codec.Uint(c, &r.Version)
 	codec.Slice(c, (*[]catalog.Plan)(&r.Plans))
 	if !base.hasOldRules {
 		codec.SliceFunc(c, &r.CapacityRPS, codec.Uint[uint64])
+	}
+	if base.omitted&includesOwnerships != 0 {
+		codec.Uint(c, &r.Shard)
+		codec.Slice(c, (*[]catalog.Ownership)(&r.Ownerships))
 	}
 }
 

@@ -3,12 +3,16 @@ package requestid
 import (
 	"bytes"
 	"encoding/binary"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/oklog/ulid/v2"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
+
+// MaxLead is how far ahead of cluster time a timestamped request ID may be.
+const MaxLead = time.Hour
 
 // A time outside these windows is no creation time: the request ID is random and only has the shape of a ULID or a
 // UUIDv7. The bounds are constants because a request ID must parse alike on every replica and in every replay.

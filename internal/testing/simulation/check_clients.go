@@ -159,7 +159,7 @@ func (c *checker) checkNotFound(answered *attempt) {
 // checkUsage checks a tenant's bill, which is read after the last ticket has closed.
 func (c *checker) checkUsage(answered *attempt) {
 	var expected, actual [2]protocol.Usage
-	for _, logged := range c.audits[answered.Shard].decisions {
+	for _, logged := range c.listDecisions() {
 		if usage := &expected[logged.class]; logged.tenant == answered.request.tenant && logged.outcome.Billed {
 			usage.Requests++
 			usage.PromptTokens += uint64(logged.outcome.PromptTokens)
@@ -183,29 +183,27 @@ func (c *checker) checkTickets() {
 	for _, sent := range c.requests {
 		requests[requestKey{sent.tenant, string(sent.id)}] = sent
 	}
-	for _, log := range c.audits {
-		for index := range log.decisions {
-			ticket, id := &log.decisions[index], ticketID{log.shard, protocol.DecisionID(index + 1)}
-			if ticket.cause != protocol.CodeNone {
-				continue
-			}
-			key := requestKey{ticket.tenant, ticket.requestID}
-			if earlier := latest[key]; earlier != nil &&
-				(earlier.closedIndex > ticket.decidedIndex || !earlier.outcome.NeverStarted ||
-					earlier.outcome.Cause == protocol.CodeCancelled) {
-				c.fail(P5, "ticket %v reuses the request ID of %+v", id, earlier)
-			}
-			latest[key] = ticket
-			c.checkBill(id, ticket)
-			c.checkIsolation(id, ticket, requests[key])
-			c.checkDelivery(id, ticket, requests[key])
-			if c.scenario.Mode.keepsMajority() {
-				c.checkResolutionTime(id, ticket, requests[key])
-			}
-			if ticket.class == protocol.Assured &&
-				(len(c.holders[id]) > 0 || slices.ContainsFunc(requests[key].attempts, c.isGatewayImpaired)) {
-				c.assured[tenantWindow{ticket.tenant, ticket.window}]++
-			}
+	for _, ticket := range c.listDecisions() {
+		id := ticket.id
+		if ticket.cause != protocol.CodeNone {
+			continue
+		}
+		key := requestKey{ticket.tenant, ticket.requestID}
+		if earlier := latest[key]; earlier != nil &&
+			(!earlier.isClosedBefore(ticket) || !earlier.outcome.NeverStarted ||
+				earlier.outcome.Cause == protocol.CodeCancelled) {
+			c.fail(P5, "ticket %v reuses the request ID of %+v", id, earlier)
+		}
+		latest[key] = ticket
+		c.checkBill(id, ticket)
+		c.checkIsolation(id, ticket, requests[key])
+		c.checkDelivery(id, ticket, requests[key])
+		if c.scenario.Mode.keepsMajority() {
+			c.checkResolutionTime(id, ticket, requests[key])
+		}
+		if ticket.class == protocol.Assured &&
+			(len(c.holders[id]) > 0 || slices.ContainsFunc(requests[key].attempts, c.isGatewayImpaired)) {
+			c.assured[tenantWindow{ticket.tenant, ticket.window}]++
 		}
 	}
 }

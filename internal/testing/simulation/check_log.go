@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -17,6 +18,7 @@ const reservationLease = 2 * time.Second
 
 // decision is an admission or refusal as the log has it.
 type decision struct {
+	id        ticketID
 	tenant    protocol.TenantID
 	requestID string
 	bodyHash  uint64
@@ -47,12 +49,11 @@ type audit struct {
 	header    record.Header
 	version   uint64 // of the plans in use
 	decisions []decision
-	counts    map[tenantWindow]windowCounts
 	openCount int
 }
 
 func newAudit(h *history, shard protocol.ShardID) *audit {
-	return &audit{history: h, shard: shard, replayed: ledger.New(), counts: map[tenantWindow]windowCounts{}}
+	return &audit{history: h, shard: shard, replayed: ledger.New()}
 }
 
 func (a *audit) readEntry(entry wal.Entry) {
@@ -90,6 +91,25 @@ func (a *audit) readEntry(entry wal.Entry) {
 	mustSucceed(a.decoder.Err())
 }
 
+// listDecisions returns the decisions of all shards, in the order of their commits.
+func (h *history) listDecisions() (decisions []*decision) {
+	for _, log := range h.audits {
+		for index := range log.decisions {
+			decisions = append(decisions, &log.decisions[index])
+		}
+	}
+	slices.SortStableFunc(decisions, func(a, b *decision) int { return cmp.Compare(a.decidedAt, b.decidedAt) })
+	return decisions
+}
+
+// isClosedBefore reports whether the ticket's outcome was committed before a later decision.
+func (d *decision) isClosedBefore(later *decision) bool {
+	if d.id.shard == later.id.shard {
+		return d.closedIndex <= later.decidedIndex
+	}
+	return d.closedAt < later.decidedAt
+}
+
 // findLastCatalog returns the last committed catalog that has a version of the plans.
 func (h *history) findLastCatalog(plansVersion uint64) *catalog.Catalog {
 	return h.catalogs[sort.Search(len(h.catalogs), func(index int) bool {
@@ -102,7 +122,8 @@ func (a *audit) readDecision(index uint64, logged *record.Decision) {
 	key, source := tenantWindow{sent.Tenant, sent.Arrival.Window()}, a.findLastCatalog(a.version)
 	a.decisions = append(
 		a.decisions,
-		decision{tenant: sent.Tenant, requestID: string(sent.RequestID), bodyHash: sent.BodyHash,
+		decision{id: ticketID{a.shard, logged.ID},
+			tenant: sent.Tenant, requestID: string(sent.RequestID), bodyHash: sent.BodyHash,
 			window: key.window, cause: logged.Cause, class: logged.Class, decidedIndex: index, decidedAt: *a.now},
 	)
 	if logged.Cause == protocol.CodeNone {
@@ -110,6 +131,9 @@ func (a *audit) readDecision(index uint64, logged *record.Decision) {
 	}
 	if logged.Cause == protocol.CodeRequestIDConflict || logged.Cause == protocol.CodeRequestIDExpired {
 		return
+	}
+	if owner := a.findDecidingOwner(sent.Tenant); owner.Shard != a.shard {
+		a.fail(P3, "decision %d-%d is of tenant %d, whose owner is %+v", a.shard, logged.ID, sent.Tenant, owner)
 	}
 	if age := a.header.Time.Sub(source.Time); age > reservationLease {
 		a.fail(P3, "decision %d-%d uses reservations whose lease ended %v before", a.shard, logged.ID, age-reservationLease)
@@ -219,9 +243,9 @@ func (h *history) checkCatalog(previous, current *catalog.Catalog) {
 		}
 		var total uint64
 		for _, shard := range h.audits {
-			usable := shard.sumReservations(current, &plan)
+			usable := shard.sumReservations(&plan)
 			if isIncrease && shard.header.LeaseUntil >= current.Time {
-				usable = max(usable, shard.sumReservations(current, h.findLastCatalog(shard.version).Plans.FindPlan(plan.From)))
+				usable = max(usable, shard.sumReservations(h.findLastCatalog(shard.version).Plans.FindPlan(plan.From)))
 			}
 			total += usable
 		}
@@ -245,9 +269,9 @@ func sumFloors(plan *catalog.Plan) (sum uint64) {
 	return sum
 }
 
-func (a *audit) sumReservations(current *catalog.Catalog, plan *catalog.Plan) (sum uint64) {
+func (a *audit) sumReservations(plan *catalog.Plan) (sum uint64) {
 	for _, contract := range plan.Contracts {
-		if current.GetTenant(contract.Tenant).Shard == a.shard {
+		if a.findDecidingOwner(contract.Tenant).Shard == a.shard {
 			sum += uint64(contract.ReservedRPS)
 		}
 	}

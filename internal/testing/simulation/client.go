@@ -58,7 +58,7 @@ func (s *simulation) newRequest(tenant protocol.TenantID) *request {
 	// Only an ID that carries its creation time is protected beyond the retention.
 	if s.Settings.RequestIDRetention < time.Hour || number%4 == 0 {
 		var id ulid.ULID
-		mustSucceed(id.SetTime(uint64(s.history.getCatalog().Time / 1000)))
+		mustSucceed(id.SetTime(uint64(s.drawRequestIDTime() / 1000)))
 		binary.BigEndian.PutUint64(id[8:], number)
 		created.id = []byte(id.String())
 	}

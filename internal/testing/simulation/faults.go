@@ -43,6 +43,9 @@ func (s *simulation) startFaults() {
 		)
 	}
 	s.repeatFault(drawElement(s, time.Second, 5*time.Second), func(time.Duration) { s.changeContracts() })
+	if s.MoveInterval != 0 {
+		s.repeatFault(s.MoveInterval, func(time.Duration) { s.moveTenant() })
+	}
 	s.repeatFault(time.Second, func(time.Duration) { s.backUpDisk(drawElement(s, s.machines[roleGuard]...)) })
 }
 

@@ -58,6 +58,7 @@ func (g *gateway) MaintainGuard(target *lifecycle.Guard) {
 				case protocol.FrameShardReply:
 					reply := decode[protocol.ShardReply](payload)
 					reply.FlushInterval = max(reply.FlushInterval, g.MinFlushInterval)
+					g.observeRedirects(reply)
 					g.lifecycle.HandleReply(now, reply)
 				case protocol.FramePong:
 					g.lifecycle.Guards.HandlePong(now, target, decode[protocol.Pong](payload))

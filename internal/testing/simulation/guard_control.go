@@ -88,6 +88,9 @@ func (l *controlLeadership) startStep() {
 	} else if err != nil { // A contract change during a shortfall is refused.
 		l.logf("%s refuses a command: %v", l.name, err)
 	}
+	if l.Bug == SealWithoutRequestIDs {
+		clearEmbeddedWindows(change)
+	}
 	l.isInFlight, l.history.cutOffWorkers[change.Elapsed] = true, l.listCutOffWorkers(l.machine)
 	l.replica.propose(l.epoch, codec.Append(nil, change))
 }

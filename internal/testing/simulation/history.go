@@ -126,7 +126,8 @@ type history struct {
 	entries        [][]wal.Entry // by group, from index 1
 	snapshotHashes map[[2]uint64]uint64
 	catalogs       []committedCatalog
-	audits         []*audit // by shard
+	audits         []*audit                      // by shard
+	counts         map[tenantWindow]windowCounts // over all shards
 }
 
 func newHistory(scenario *Scenario, now *time.Duration) *history {
@@ -135,6 +136,7 @@ func newHistory(scenario *Scenario, now *time.Duration) *history {
 		now:            now,
 		outages:        map[*machine][]outage{},
 		entries:        make([][]wal.Entry, scenario.ShardCount+1),
+		counts:         map[tenantWindow]windowCounts{},
 		snapshotHashes: map[[2]uint64]uint64{},
 		cutOffWorkers:  map[time.Duration][]*machine{},
 		catalogs:       []committedCatalog{{Catalog: new(catalog.Catalog)}},

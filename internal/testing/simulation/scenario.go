@@ -47,6 +47,10 @@ const (
 	KeepExpiredReservationLease
 	// ReplyOnLastAccepted sends leases on the worker process's connection that the guard accepted last.
 	ReplyOnLastAccepted
+	// DropRedirectCounts makes a gateway forward a redirect without its window counts.
+	DropRedirectCounts
+	// SealWithoutRequestIDs makes the source of a move state that it has no timestamped request ID.
+	SealWithoutRequestIDs
 )
 
 // Scenario determines a run.
@@ -64,6 +68,8 @@ type Scenario struct {
 	Duration time.Duration
 	// GuardFaultInterval is the mean time between guard faults that may overlap. Zero draws one.
 	GuardFaultInterval time.Duration
+	// MoveInterval is the mean time between commands to move a tenant. Zero moves none.
+	MoveInterval time.Duration
 
 	// Floors has one element for each tenant with a contract. The other tenants offer BestEffortRPS.
 	Floors                     []uint32
@@ -88,18 +94,14 @@ type Scenario struct {
 }
 
 // DrawScenario returns the small scenario of a seed.
-func DrawScenario(seed uint64) Scenario {
+func DrawScenario(seed uint64) Scenario { return drawScenario(seed, 1) }
+
+func drawScenario(seed uint64, minShardCount int) Scenario {
 	s := &simulation{random: rand.New(rand.NewPCG(seed, 1))}
 	drawn := Scenario{
-		Seed: seed,
-		Mode: [...]Mode{AllFaults, GuardFailure, AllFaults, MinorityFailures, GuardOutages}[seed%5],
-		ShardCount: drawElement(
-			s,
-			1,
-			1,
-			2,
-			3,
-		),
+		Seed:         seed,
+		Mode:         [...]Mode{AllFaults, GuardFailure, AllFaults, MinorityFailures, GuardOutages}[seed%5],
+		ShardCount:   max(drawElement(s, 1, 1, 2, 3), minShardCount),
 		VoterCount:   drawElement(s, 3, 3, 3, 3, 3, 5),
 		GatewayCount: 2 + s.random.IntN(2),
 		WorkerCount:  1 + s.random.IntN(5),

@@ -51,6 +51,8 @@ type Result struct {
 	CongestedSteps, MutedPings int
 	// LargeResponses counts the whole responses of over half of maxOutputBytes that clients received.
 	LargeResponses int
+	// Moves counts the moves of tenants, and Redirects the requests that one shard sent on to another.
+	Moves, Redirects int
 	// FloorAttempts counts the attempts to which P1 applied.
 	FloorAttempts int
 	// Refusals and Outcomes count the logged decisions and outcomes by cause.
@@ -114,6 +116,7 @@ func Run(scenario Scenario) (result Result) {
 func (s *simulation) summarizeRun() Result {
 	result := s.result
 	result.TraceHash, result.Simulated = s.traceHash, s.now
+	result.Moves = s.history.countMoves()
 	result.Requests, result.Executions = len(s.history.requests), len(s.history.executions)
 	for _, log := range s.history.audits {
 		for _, logged := range log.decisions {
@@ -368,6 +371,9 @@ func (s *simulation) findUnfinishedWork() string {
 	}
 	if s.findLeader(protocol.ControlGroup) == nil {
 		return "the control group has no leader"
+	}
+	if moving := s.history.getCatalog().Ownerships.FindMoving(); moving != nil {
+		return fmt.Sprintf("a move has not ended: %+v", *moving)
 	}
 	return s.findRecoveringDisk() + s.findMissingCapacity()
 }

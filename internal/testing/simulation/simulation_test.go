@@ -19,25 +19,23 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 0, "the first seed of TestSeeds")
-	seedCount = flag.Uint64("seeds", 300, "the count of seeds of TestSeeds")
+	firstSeed = flag.Uint64("first-seed", 0, "the first seed of TestSeeds and TestMoves")
+	seedCount = flag.Uint64("seeds", 300, "the count of seeds of TestSeeds and TestMoves")
 	trace     = flag.Bool("trace", false, "print the faults and messages of TestSeeds; use it with -seeds 1")
 	isStress  = flag.Bool("stress", false, "make TestSeeds run a minute of five guard faults a second, without load")
 	largeRate = flag.Int("large-rate", 0, "the requests per second of TestLargeCluster, which 0 skips")
 )
 
-func TestSeeds(t *testing.T) {
+// runSeeds runs the scenarios of the selected seeds, and returns the sums of their results.
+func runSeeds(t *testing.T, drawScenario func(seed uint64) simulation.Scenario) (total simulation.Result) {
+	t.Helper()
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // The live heap is a few megabytes for each core.
 	var mutex sync.Mutex
-	var total simulation.Result
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		group.Go(func() error {
-			scenario := simulation.DrawScenario(seed)
-			if *isStress {
-				scenario = simulation.DrawStressScenario(seed)
-			}
+			scenario := drawScenario(seed)
 			if *trace {
 				t.Logf("%+v", scenario)
 				scenario.Log = os.Stdout
@@ -54,6 +52,15 @@ func TestSeeds(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	t.Logf("%d seeds: %+v", *seedCount, total)
+	return total
+}
+
+func TestSeeds(t *testing.T) {
+	drawScenario := simulation.DrawScenario
+	if *isStress {
+		drawScenario = simulation.DrawStressScenario
+	}
+	total := runSeeds(t, drawScenario)
 	if *seedCount < 100 || *isStress {
 		return
 	}
@@ -72,7 +79,17 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+func TestMoves(t *testing.T) {
+	total := runSeeds(t, simulation.DrawMoveScenario)
+	if *seedCount >= 100 {
+		assert.Greater(t, total.Moves, int(*seedCount))
+		assert.Greater(t, total.Redirects, total.Requests/10)
+	}
+}
+
 func addResult(total, added *simulation.Result) {
+	total.Moves += added.Moves
+	total.Redirects += added.Redirects
 	total.Simulated += added.Simulated
 	total.Faults += added.Faults
 	total.Elections += added.Elections
@@ -113,15 +130,21 @@ func TestInjectedBugsAreFound(t *testing.T) {
 		"keep an expired worker lease":          {simulation.KeepExpiredWorkerLease, simulation.P3},
 		"keep an expired reservation lease":     {simulation.KeepExpiredReservationLease, simulation.P3},
 		"reply on the last accepted connection": {simulation.ReplyOnLastAccepted, simulation.Liveness},
+		"drop the counts of a redirect":         {simulation.DropRedirectCounts, simulation.P3},
+		"seal without request IDs":              {simulation.SealWithoutRequestIDs, simulation.P5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			drawScenario := simulation.DrawScenario
+			if injected.bug == simulation.DropRedirectCounts || injected.bug == simulation.SealWithoutRequestIDs {
+				drawScenario = simulation.DrawMoveScenario
+			}
 			for seed := range uint64(maxSeedCount) {
-				scenario := simulation.DrawScenario(seed)
+				scenario := drawScenario(seed)
 				scenario.Bug = injected.bug
 				if violation := simulation.Run(scenario).Violation; violation != nil && violation.Promise == injected.expected {
 					t.Logf("seed %d: %v", seed, violation)
-					require.Nil(t, simulation.Run(simulation.DrawScenario(seed)).Violation, "seed %d without the bug", seed)
+					require.Nil(t, simulation.Run(drawScenario(seed)).Violation, "seed %d without the bug", seed)
 					return
 				}
 			}

@@ -8,21 +8,22 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
-// MaxRequestIDLead is how far ahead of cluster time a timestamped request ID may be.
-const MaxRequestIDLead = time.Hour
-
 // Result is the decision on one attempt.
 type Result struct {
 	// Duplicate is set when the request ID has a ticket with the same body; nothing else is then set.
-	Duplicate   bool
-	Cause       protocol.Code // a refusal, unless CodeNone
-	Class       protocol.Class
-	Conforming  bool
-	FloorStatus ledger.FloorStatus
+	Duplicate bool
+	// IsRedirected is set when this shard must not decide the request. Only NextOwner, which may be nil, is then set.
+	IsRedirected bool
+	NextOwner    *catalog.Owner
+	Cause        protocol.Code // a refusal, unless CodeNone
+	Class        protocol.Class
+	Conforming   bool
+	FloorStatus  ledger.FloorStatus
 }
 
 // Admitter decides attempts against a leader's working ledger.
@@ -47,9 +48,13 @@ func (a *Admitter) Decide(attempt *protocol.Attempt, prior Prior) Result {
 		}
 		return Result{Duplicate: true}
 	}
-	if embedded := requestid.ParseEmbeddedWindow(attempt.RequestID); embedded != 0 &&
-		(embedded <= a.GetPruneWatermark() || embedded > a.ledger.Time.Add(MaxRequestIDLead).Window()) {
+	embedded := requestid.ParseEmbeddedWindow(attempt.RequestID)
+	if embedded != 0 &&
+		(embedded <= a.GetPruneWatermark() || embedded > a.ledger.Time.Add(requestid.MaxLead).Window()) {
 		return Result{Cause: protocol.CodeRequestIDExpired}
+	}
+	if route := a.ledger.FindAttemptRoute(attempt, embedded); !route.IsLocal {
+		return Result{IsRedirected: true, NextOwner: route.Next}
 	}
 	result := Result{FloorStatus: a.ledger.GetFloorStatus(attempt)}
 	switch result.FloorStatus.Entitlement {

@@ -16,6 +16,7 @@ var (
 	ErrCapacityExceeded    = errors.New("reservations exceed their floors or the live capacity")
 	ErrLookupIncomplete    = errors.New("decision rests on a lookup that missed an evicted generation of request IDs")
 	ErrRequestIDTaken      = errors.New("request ID is already admitted, or below the prune watermark")
+	ErrNotOwner            = errors.New("new request must be decided by, or first pass, another owner of its tenant")
 	ErrTicketNotOpen       = errors.New("ticket is unknown or already has an outcome")
 	ErrMayHaveStarted      = errors.New("record treats a ticket that may have started as never started")
 	ErrInvalidRecord       = errors.New("record is inconsistent or out of sequence")
@@ -84,19 +85,23 @@ func (l *Ledger) applyDecision(decision *record.Decision) error {
 
 func (l *Ledger) applyNewRequest(decision *record.Decision) error {
 	attempt := &decision.Attempt
+	embedded := requestid.ParseEmbeddedWindow(attempt.RequestID)
+	if !l.FindAttemptRoute(attempt, embedded).IsLocal {
+		return ErrNotOwner
+	}
 	status := l.GetFloorStatus(attempt)
 	if err := checkEntitlement(status.Entitlement, decision.Cause, decision.Class); err != nil {
 		return err
 	}
 	if decision.Cause == protocol.CodeNone {
 		key := protocol.NewRequestKey(attempt.Tenant, attempt.RequestID)
-		embedded := requestid.ParseEmbeddedWindow(attempt.RequestID)
 		if l.isRequestIDTaken(key, embedded) {
 			return ErrRequestIDTaken
 		}
 		if status.Contract == nil {
 			status.Account = l.EnsureAccount(attempt.Tenant, attempt.Model)
 		}
+		l.recordEmbeddedWindow(status.Account, embedded)
 		l.InsertTicket(&Ticket{
 			ID: decision.ID, Key: key, BodyHash: attempt.BodyHash, Arrival: attempt.Arrival, EmbeddedWindow: embedded,
 			Gateway: l.gateway.Incarnation, Handle: attempt.Handle, Account: status.Account, Size: attempt.Size,

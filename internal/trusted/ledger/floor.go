@@ -42,9 +42,7 @@ func (l *Ledger) GetFloorStatus(attempt *protocol.Attempt) (status FloorStatus) 
 	if contract == nil || !contract.Covers(attempt.Size) {
 		return status
 	}
-	if counts := l.GetAccounts()[account].Windows[uint64(window)%ledgerstate.WindowCount]; counts.Window == window {
-		status.Counts = counts
-	}
+	status.Counts = l.getWindowCounts(account, attempt)
 	switch {
 	case status.Counts.Offered >= contract.FloorRPS:
 		status.Entitlement = AboveFloor
@@ -54,6 +52,17 @@ func (l *Ledger) GetFloorStatus(attempt *protocol.Attempt) (status FloorStatus) 
 		status.Entitlement = Shortfall
 	}
 	return status
+}
+
+// getWindowCounts returns the counts of an attempt's window over all owners of its tenant. An owner's counts
+// include those of the earlier ones from its first decision in the window, so the higher ones are the later ones.
+func (l *Ledger) getWindowCounts(account uint32, attempt *protocol.Attempt) ledgerstate.WindowCounts {
+	window, inherited := attempt.Arrival.Window(), &attempt.Redirect
+	counts := l.GetAccounts()[account].Windows[uint64(window)%ledgerstate.WindowCount]
+	if counts.Window != window || counts.Offered < inherited.Offered {
+		return ledgerstate.WindowCounts{Window: window, Offered: inherited.Offered, Assured: inherited.Assured}
+	}
+	return counts
 }
 
 // AcceptsArrival reports whether the counts of an arrival stamp's window are kept.
@@ -115,5 +124,6 @@ func (l *Ledger) applyPlans(plans *record.Plans) error {
 	}
 	l.PlansVersion = plans.Version
 	l.SetPlans(plans.Plans)
+	l.Ownerships, l.Shard = plans.Ownerships, plans.Shard
 	return nil
 }

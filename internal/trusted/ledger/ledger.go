@@ -72,6 +72,7 @@ func (l *Ledger) Begin(header record.Header) {
 	l.archiveGeneration = header.ArchiveGeneration
 	if l.hasOldRules {
 		l.archiveGeneration = math.MaxUint64
+		l.OldRulesTime = l.Time
 	}
 	l.releaseCovered()
 }

@@ -103,8 +103,9 @@ func checkTransfers(published, next *catalog.Catalog, plan *catalog.Plan, capaci
 	before := SumByPartition(next, published.Plans.FindPlan(plan.From).Contracts, getReservation)
 	after := SumByPartition(next, plan.Contracts, getReservation)
 	usable, isRaised := modelRates{}, map[protocol.ModelID]bool{}
+	shards := append(slices.Clip(next.Shards), catalog.Shard{ID: catalog.MovingShard})
 	for _, model := range next.Models {
-		for _, shard := range next.Shards {
+		for _, shard := range shards {
 			partition := Partition{model.ID, shard.ID}
 			mayUse, isPending := max(before[partition], after[partition]), false
 			for _, decrease := range next.PendingDecreases {

@@ -20,7 +20,8 @@ func getUsablePlans(current *catalog.Catalog) catalog.Plans {
 	return current.Plans[max(current.Plans.FindIndex(GetOldestWindow(current.Time)), 0):]
 }
 
-// Partition names the contracts of one model on one shard.
+// Partition names the contracts of one model on one shard. Those of the tenant that is moving, which either of two
+// shards may use, are on catalog.MovingShard. A move starts and ends only while no decrease is pending.
 type Partition struct {
 	Model protocol.ModelID
 	Shard protocol.ShardID
@@ -33,8 +34,13 @@ func SumByPartition(
 	getRate func(catalog.Contract) uint32,
 ) map[Partition]uint64 {
 	sums := map[Partition]uint64{}
+	moving := current.Ownerships.FindMoving()
 	for _, contract := range contracts {
-		sums[Partition{contract.Model, current.GetTenant(contract.Tenant).Shard}] += uint64(getRate(contract))
+		shard := current.GetTenant(contract.Tenant).Shard
+		if moving != nil && moving.Tenant == contract.Tenant {
+			shard = catalog.MovingShard
+		}
+		sums[Partition{contract.Model, shard}] += uint64(getRate(contract))
 	}
 	return sums
 }
@@ -51,7 +57,7 @@ func Reserve(published *catalog.Catalog, change *catalog.Change) {
 	next := published.Apply(change)
 	models := sumCapacity(next)
 	plans := slices.Clone(getUsablePlans(next))
-	isChanged := change.PlansVersion != 0
+	isChanged := change.PlansVersion != 0 || len(change.Ownerships) > 0
 	for index := range plans {
 		contracts := reservePlan(published, next, models, &plans[index])
 		isChanged = isChanged || !slices.Equal(contracts, plans[index].Contracts)

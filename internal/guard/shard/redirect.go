@@ -1,0 +1,49 @@
+package shard
+
+import (
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/trusted/admission"
+)
+
+// redirectAttempt answers an attempt that another owner of its tenant must see. It logs nothing. The reply
+// follows a commit like any other, so the seal and the counts that it states are committed.
+func (l *Leader) redirectAttempt(to *session, attempt *protocol.Attempt, next *catalog.Owner) {
+	update := l.sessions.addUpdate(to, attempt.Handle)
+	if next == nil {
+		update.State = protocol.StateUndecided
+		return
+	}
+	update.State = protocol.StateNotFound
+	update.IsRedirected = true
+	update.NextShard = next.Shard
+	update.Redirect = l.ledger.NewRedirect(attempt, next)
+}
+
+// redirectQuery adds a redirect to the answer to a query, if another owner may have a later ticket for its request ID.
+func (l *Leader) redirectQuery(update *protocol.Update, query *protocol.Query, prior admission.Prior) {
+	if prior.Open != nil || prior.Closed != nil && prior.Closed.IsTaken() {
+		return
+	}
+	switch route := l.ledger.FindRoute(query.Key.Tenant(), query.OwnerSequence, catalog.NoWindow, query.EmbeddedWindow); {
+	case route.IsLocal:
+	case route.Next == nil:
+		update.State = protocol.StateUndecided
+	default:
+		update.IsRedirected = true
+		update.NextShard = route.Next.Shard
+		update.Redirect.Sequence = route.Next.Sequence
+	}
+}
+
+// GetSeal returns the statement for the control leader, if the shard is the source of a move and has committed its seal.
+func (l *Leader) GetSeal(committedPlansVersion uint64) protocol.Seal {
+	moving := l.ledger.Ownerships.FindMoving()
+	if moving == nil || committedPlansVersion < moving.PlansVersion {
+		return protocol.Seal{}
+	}
+	if source, _ := moving.GetMove(); source.Shard != l.config.Shard || source.State != catalog.OwnerSealing {
+		return protocol.Seal{}
+	}
+	return l.ledger.GetSeal(moving)
+}
