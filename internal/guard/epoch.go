@@ -55,7 +55,7 @@ func (n *Node) waitForEpoch(ctx context.Context, group *replication.Group) bool 
 
 // followEpochs logs the epochs of the shards while this process leads the control group.
 func (n *Node) followEpochs() {
-	for wait.Sleep(n.ctx, SuperviseInterval) {
+	for wait.SleepAligned(n.ctx, SuperviseInterval) {
 		for _, shard := range n.GetCatalog().Shards {
 			group := shard.ID.Group()
 			if epoch := n.router.GetGroupEpoch(group); epoch > n.GetCatalog().Restore.Epoch {

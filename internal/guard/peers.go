@@ -25,10 +25,10 @@ const (
 	maxPeerBacklogBytes = 32 << 20
 )
 
-type link = routing.PeerLink[*transport.Conn]
+type link = routing.PeerLink[*relayConn]
 
 // getWritableConn returns the link's connection if that can take more output, or nil.
-func getWritableConn(l *link) *transport.Conn {
+func getWritableConn(l *link) *relayConn {
 	if conn, isConnected := l.GetConn(); isConnected && conn.GetBacklog() < maxPeerBacklogBytes {
 		return conn
 	}
@@ -37,12 +37,12 @@ func getWritableConn(l *link) *transport.Conn {
 
 // peer is another guard. Raft has its own link, so relayed traffic cannot delay a heartbeat.
 type peer struct {
-	member                   catalog.Member
-	raft, relay              link
-	requestPacer, batchPacer flushPacer
-	catalogTime              atomic.Int64  // from its last pong
-	workRate                 atomic.Uint64 // likewise
-	disconnect               context.CancelFunc
+	member      catalog.Member
+	raft, relay link
+	batchPacer  flushPacer
+	catalogTime atomic.Int64  // from its last pong
+	workRate    atomic.Uint64 // likewise
+	disconnect  context.CancelFunc
 }
 
 // peerSet keeps links to the current members.
@@ -131,7 +131,7 @@ func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 		time.Sleep(time.Second)
 		return
 	}
-	link.HandleConnect(node.time.getMonotonic(), conn)
+	link.HandleConnect(node.time.getMonotonic(), &relayConn{Conn: conn})
 	var pong protocol.Pong
 	for {
 		frame, payload, err := conn.Read()
@@ -156,14 +156,7 @@ func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 
 // run pings every peer, for the clock, the leaders and dead connections.
 func (s *peerSet) run() {
-	ticker := time.NewTicker(routing.PingInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-s.node.ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for wait.SleepAligned(s.node.ctx, routing.PingInterval) {
 		for _, peer := range *s.peers.Load() {
 			peer.raft.SendPing(s.node.time.getMonotonic())
 			peer.relay.SendPing(s.node.time.getMonotonic())
@@ -176,7 +169,7 @@ func (s *peerSet) run() {
 func (s *peerSet) followMembers() {
 	node, lastFresh := s.node, time.Now()
 	for {
-		if !wait.Sleep(node.ctx, routing.PingInterval) {
+		if !wait.SleepAligned(node.ctx, routing.PingInterval) {
 			return
 		}
 		node.adoptIfConfirmed(s.identity)
@@ -202,11 +195,7 @@ func (s *peerSet) followMembers() {
 	}
 }
 
-func (s *peerSet) getRequestFlushInterval() time.Duration {
-	return routing.GetRequestFlushInterval(len(*s.peers.Load()))
-}
-
-// relay sends a frame to a peer: at once if the link is idle, and otherwise within its flush interval.
+// relay sends a frame to a peer. An idle guard does so at once, and a busy one merges the frames of a round.
 func (s *peerSet) relay(to protocol.MemberID, frame protocol.Frame, message codec.Codable) bool {
 	peer := s.get(to)
 	if peer == nil {
@@ -218,9 +207,10 @@ func (s *peerSet) relay(to protocol.MemberID, frame protocol.Frame, message code
 	}
 	conn.Enqueue(frame, message)
 	if routing.IsBatched(frame) {
-		peer.batchPacer.scheduleFlush(conn, routing.BatchFlushInterval)
+		peer.batchPacer.scheduleFlush(conn.Conn, routing.BatchFlushInterval)
 	} else {
-		peer.requestPacer.scheduleFlush(conn, s.getRequestFlushInterval())
+		s.node.router.unflushedPeers.add(conn)
+		s.node.gatewayLoop.RequestRound()
 	}
 	return true
 }

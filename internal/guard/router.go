@@ -15,13 +15,12 @@ type router struct {
 	*routing.Server[*acceptedConn]
 	node     *Node
 	gateways gatewayTracker
+
+	unflushedPeers, unflushedGateways relayQueue
 }
 
 // acceptedConn is the connection of a gateway, a worker process or a peer.
-type acceptedConn struct {
-	*transport.Conn
-	pacer flushPacer // of relayed replies
-}
+type acceptedConn struct{ relayConn }
 
 // Send drops the frame if the connection's epoch has ended, so that no subscriber receives a later epoch's catalog.
 func (c *acceptedConn) Send(frame protocol.Frame, message codec.Codable) {
@@ -37,7 +36,7 @@ func newRouter(node *Node) *router {
 }
 
 func (r *router) serveConn(conn *transport.Conn) {
-	connection := r.AddConnection(&acceptedConn{Conn: conn}, conn.Peer, conn.PeerIncarnation)
+	connection := r.AddConnection(&acceptedConn{relayConn{Conn: conn}}, conn.Peer, conn.PeerIncarnation)
 	defer r.RemoveConnection(connection)
 	handle := func(frame protocol.Frame, payload []byte) error {
 		err := r.HandleFrame(connection, frame, payload)

@@ -49,6 +49,13 @@ func (r *router) RelayFrame(to protocol.MemberID, frame protocol.Frame, message 
 	return r.node.peers.relay(to, frame, message)
 }
 
+func (r *router) FlushRelays() {
+	conns := r.unflushedPeers.take()
+	if len(conns) > 0 {
+		go flushRelayConns(conns)
+	}
+}
+
 func (r *router) SendReplies(replies []shard.Reply) {
 	clients := make([]*acceptedConn, 0, len(replies))
 	for _, reply := range replies {
@@ -69,7 +76,8 @@ func (r *router) SendReplies(replies []shard.Reply) {
 func (r *router) ForwardReply(incarnation protocol.Incarnation, payload []byte) {
 	if gateway, isConnected := r.GetReplyRoute(pki.RoleGateway, incarnation); isConnected {
 		gateway.Enqueue(protocol.FrameShardReply, transport.Raw(payload))
-		gateway.pacer.scheduleFlush(gateway.Conn, r.node.peers.getRequestFlushInterval())
+		r.unflushedGateways.add(&gateway.relayConn)
+		r.node.gatewayLoop.RequestRound()
 	}
 }
 

@@ -18,11 +18,13 @@ const (
 	concurrentLookupKeys = 128
 )
 
-// finishRound passes what a round has read from the gateways to the shard leaders.
+// finishRound passes what a round has read from the gateways to the shard leaders, and sends the relayed frames.
 func (n *Node) finishRound() time.Duration {
 	for _, host := range *n.shards.Load() {
 		host.inbox.SignalInput()
 	}
+	flushRelayConns(n.router.unflushedPeers.take())
+	flushRelayConns(n.router.unflushedGateways.take())
 	return time.Hour
 }
 

@@ -27,7 +27,7 @@ func (m *speedMonitor) useMeter(use func(*routing.SpeedMeter)) {
 // measureSpeed samples this process's speed while any of its shards has open tickets.
 func (n *Node) measureSpeed() {
 	input := make([]byte, speedWorkBytes)
-	for wait.Sleep(n.ctx, SuperviseInterval) {
+	for wait.SleepAligned(n.ctx, SuperviseInterval) {
 		for n.hasOpenTickets() && n.ctx.Err() == nil {
 			for range SuperviseInterval / routing.SpeedSampleInterval {
 				start := time.Now()

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -24,8 +25,6 @@ func (n *Node) shouldHost(shard *catalog.Shard) bool {
 
 // superviseReplicas keeps the local replicas and leaderships as the catalog says.
 func (n *Node) superviseReplicas() {
-	ticker := time.NewTicker(SuperviseInterval)
-	defer ticker.Stop()
 	for {
 		if err := n.superviseOnce(); err != nil {
 			n.stop(err)
@@ -33,7 +32,7 @@ func (n *Node) superviseReplicas() {
 		select {
 		case <-n.ctx.Done():
 			return
-		case <-ticker.C:
+		case <-time.After(wait.GetAlignedDelay(SuperviseInterval)):
 		case <-n.superviseNow:
 		}
 	}

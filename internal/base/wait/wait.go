@@ -15,6 +15,19 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+var processStart = time.Now()
+
+// SleepAligned is Sleep until the next multiple of period since the process started. Periodic tasks that
+// use it share their wake-ups.
+func SleepAligned(ctx context.Context, period time.Duration) bool {
+	return Sleep(ctx, GetAlignedDelay(period))
+}
+
+// GetAlignedDelay returns the duration of SleepAligned.
+func GetAlignedDelay(period time.Duration) time.Duration {
+	return period - time.Since(processStart)%period
+}
+
 // Until calls condition at once and then every interval.
 // It reports whether condition held before timeout or the end of ctx.
 func Until(ctx context.Context, timeout, interval time.Duration, condition func() bool) bool {

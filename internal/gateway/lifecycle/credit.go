@@ -138,7 +138,7 @@ func (m *Machine) updateTrial(s *session) {
 }
 
 func (m *Machine) getHorizon(s *session) time.Duration {
-	return max(max(m.targetDelay, horizonPerBaseline*s.credit.baseline)+s.flushInterval, s.credit.trialHorizon)
+	return max(max(m.targetDelay, horizonPerBaseline*s.credit.baseline)+s.retryInterval, s.credit.trialHorizon)
 }
 
 // isCreditFalling reports whether the last round trip, or one that has not ended, exceeds the horizon.

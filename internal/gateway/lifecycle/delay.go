@@ -19,6 +19,8 @@ type delayMeter struct {
 	// peak rises with mean at once, and falls to it slowly.
 	mean, peak time.Duration
 	lastTick   time.Duration
+	// stalledAt is the time of the last tick that was over lightTickInterval late.
+	stalledAt time.Duration
 	// inputAgeSum and requestCount cover the requests since lastTick.
 	inputAgeSum  time.Duration
 	requestCount int
@@ -33,6 +35,9 @@ func (d *delayMeter) addRequest(inputAge time.Duration) {
 func (m *Machine) measureDelay() {
 	meter := &m.delay
 	wait := m.now - m.nextTick
+	if wait > lightTickInterval {
+		meter.stalledAt = m.now
+	}
 	if meter.requestCount > 0 {
 		wait = max(wait, meter.inputAgeSum/time.Duration(meter.requestCount))
 	}
@@ -45,7 +50,7 @@ func (m *Machine) measureDelay() {
 		meter.mean = smoothDelay(meter.mean, min(wait+roundTrip, m.config.DecisionTimeout), elapsed, delayMeanTime)
 		meter.peak = max(smoothDelay(meter.peak, meter.mean, elapsed, delayPeakTime), meter.mean)
 	}
-	*meter = delayMeter{mean: meter.mean, peak: meter.peak, lastTick: m.now}
+	*meter = delayMeter{mean: meter.mean, peak: meter.peak, lastTick: m.now, stalledAt: meter.stalledAt}
 }
 
 // smoothDelay returns the moving average after a sample that held for elapsed.

@@ -17,14 +17,15 @@ type environment struct {
 	now time.Duration
 	// uptime is the time during which this process ran. Failure detection uses it,
 	// so that a pause or a busy processor here is not blamed on a peer.
-	uptime time.Duration
+	uptime   time.Duration
+	nextTick time.Duration
 
 	catalog  *catalog.Catalog
 	sessions []*session // by shard
 }
 
 func (e *environment) setTime(now time.Duration) {
-	e.uptime += min(now-e.now, maxUptimeStep)
+	e.uptime += min(now-e.now, max(e.nextTick-e.now, lightTickInterval)+maxTickLateness)
 	e.now = now
 }
 

@@ -59,17 +59,17 @@ func TestSilentRouteIsTestedWithFewGuards(t *testing.T) {
 
 func TestRelaysSpreadEvenlyOverGuardsThatLeadNoShard(t *testing.T) {
 	const gatewayCount, guardCount, shardCount = 3200, 24, 8
-	table := routeTable{routing: RouteAuto}
+	table := routeTable{routing: RouteAuto, leaders: make([]protocol.Leader, shardCount)}
 	for index := range protocol.MemberID(guardCount) {
 		table.guards = append(table.guards, &Guard{member: index + 1, answeredPing: 1})
 	}
 	for shard := range protocol.MemberID(shardCount) {
-		table.leaders = append(table.leaders, protocol.Leader{Member: 3*shard + 1})
+		table.setLeader(protocol.ShardID(shard), protocol.Leader{Member: 3*shard + 1})
 	}
 	random, counts := rand.New(rand.NewPCG(1, 0)), map[protocol.MemberID]int{}
 	for range gatewayCount {
 		table.incarnation = protocol.Incarnation(random.Uint64())
-		counts[table.chooseRoute(0, time.Minute, 0).member]++
+		counts[table.chooseRoute(&session{needsRelay: true}, time.Minute, 0).member]++
 	}
 	require.Len(t, counts, guardCount-shardCount)
 	for member, count := range counts {
@@ -106,4 +106,51 @@ func TestUnusedGuardsOfLargeClusterArePingedLessOften(t *testing.T) {
 	}
 	assert.InDelta(t, 16, len(slices.Compact(pingTimes[h.sessions[0].route])), 1)
 	assert.InDelta(t, 4, len(slices.Compact(pingTimes[h.guards[20]])), 1)
+}
+
+func TestRelaysIncludeLeadersIfFewGuardsLeadNoShard(t *testing.T) {
+	const gatewayCount, guardCount, shardCount = 1800, 9, 8
+	table := routeTable{routing: RouteAuto, leaders: make([]protocol.Leader, shardCount)}
+	for index := range protocol.MemberID(guardCount) {
+		table.guards = append(table.guards, &Guard{member: index + 1, answeredPing: 1})
+	}
+	for shard := range protocol.ShardID(shardCount) {
+		table.setLeader(shard, protocol.Leader{Member: protocol.MemberID(shard) + 1})
+	}
+	random, counts := rand.New(rand.NewPCG(1, 0)), map[protocol.MemberID]int{}
+	for range gatewayCount {
+		table.incarnation = protocol.Incarnation(random.Uint64())
+		counts[table.chooseRoute(&session{needsRelay: true}, time.Minute, 0).member]++
+	}
+	for _, count := range counts {
+		assert.InEpsilon(t, gatewayCount/guardCount, count, 0.25)
+	}
+}
+
+func TestEachSessionTakesTheRouteThatItsLeaderAsksFor(t *testing.T) {
+	h := newRelayHarness(t, highFanIn)
+	relay, leader := h.guards[1], h.guards[2]
+	h.needsRelay = false
+	h.headers[3].NeedsRelay = false
+	h.runFor(time.Second)
+	for _, s := range h.sessions {
+		assert.Equal(t, s.shard == 3, s.route == leader, "shard %d", s.shard)
+	}
+	h.needsRelay = true
+	h.headers[3].NeedsRelay = true
+	h.runFor(time.Second)
+	assert.Same(t, relay, h.sessions[3].route)
+}
+
+func TestIdleGatewayHasNoTimerBetweenCatalogs(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	h.runFor(settleTime)
+	h.batches = nil
+	for range 100 {
+		h.runFor(100 * time.Millisecond)
+		require.Greater(t, h.Advance(h.time)-h.time, 100*time.Millisecond)
+	}
+	assert.LessOrEqual(t, len(h.batches), 45)
+	h.Submit(h.time, newRequest(assuredTenant))
+	assert.LessOrEqual(t, h.Advance(h.time)-h.time, lightTickInterval)
 }

@@ -159,7 +159,7 @@ func (g *GuardClient) pingGuard(guard *Guard) {
 		guard.silentSince = g.uptime
 	}
 	guard.pingedAt = g.now
-	isMuted := !g.isInUse(guard) && len(g.sessions) > 0 && g.routes.countBetterGuards(0, guard) >= announcerCount
+	isMuted := !g.isInUse(guard) && len(g.sessions) > 0 && g.routes.countBetterGuards(g.sessions[0], guard) >= announcerCount
 	profile := protocol.GatewayProfile{Memory: g.config.Memory}
 	for _, s := range g.sessions {
 		// The lower of the two shows neither one slow reply, nor a pause that has ended.
@@ -181,7 +181,7 @@ func (g *GuardClient) tickGuards() {
 	interval := pingInterval
 	unusedInterval := pingInterval * time.Duration(min(max(len(g.routes.guards)/guardsPerPingFactor, 1), maxPingFactor))
 	if g.clock.Now(g.now) == 0 {
-		interval, unusedInterval = idleTickInterval, idleTickInterval
+		interval, unusedInterval = lightTickInterval, lightTickInterval
 	}
 	for _, guard := range g.routes.guards {
 		switch {

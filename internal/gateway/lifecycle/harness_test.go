@@ -42,6 +42,7 @@ type harness struct {
 	// Batches and echo requests for a shard in silentShards are lost on every route.
 	silentShards  map[protocol.ShardID]bool
 	flushInterval time.Duration // asked in new sessions
+	needsRelay    bool          // likewise
 	subscribed    map[*Guard]bool
 	catalogFrozen bool
 	headers       map[protocol.ShardID]*protocol.ShardReply
@@ -101,8 +102,9 @@ func newHarness(t *testing.T, shardCount int, routing Routing) *harness {
 	h.state = new(catalog.Catalog).Apply(change)
 	h.Machine = New(Config{Incarnation: testIncarnation, Guards: []string{"a", "b", "c"}, DecisionTimeout: time.Second,
 		Routing: routing, FlushInterval: time.Millisecond, MaxWorkerLinks: 1}, h)
+	h.needsRelay = shardCount >= 8 // as the leaders of a cluster with hundreds of gateways ask
 	h.runFor(200 * time.Millisecond)
-	if routing == RouteRelay || shardCount > maxDirectShards {
+	if routing == RouteRelay || h.needsRelay {
 		h.runFor(settleTime + pingInterval)
 	}
 	live, total := h.CountLiveSessions()
@@ -314,7 +316,7 @@ func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.
 			}
 			h.headers[batch.Shard] = &protocol.ShardReply{
 				SessionHeader: protocol.SessionHeader{Shard: batch.Shard, Gateway: batch.Gateway, Epoch: batch.Epoch},
-				FlushInterval: h.flushInterval,
+				FanIn:         protocol.FanIn{NeedsRelay: h.needsRelay, FlushInterval: h.flushInterval, RetryInterval: h.flushInterval},
 				Credit:        testCredit,
 			}
 		}

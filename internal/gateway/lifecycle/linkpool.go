@@ -55,6 +55,9 @@ type linkPool struct {
 	all       []*Link
 	byName    map[linkName]*Link
 	dialCount uint64
+	// predialAddresses is listAddresses of predialWorkers.
+	predialWorkers   []catalog.Worker
+	predialAddresses []string
 }
 
 func newLinkPool(output Output, maxCount int) linkPool {
@@ -108,20 +111,28 @@ func (p *linkPool) removeClosed() {
 // predial connects to every worker process before a request needs it, if there are at most maxCount. When
 // load begins, each would otherwise run the TLS handshakes of all gateways at once.
 func (p *linkPool) predial(workers []catalog.Worker, maxCount int, now, uptime time.Duration) {
-	var addresses []string
-	for index := range workers {
-		if worker := &workers[index]; worker.CountsAsCapacity() && !slices.Contains(addresses, worker.Address) {
-			addresses = append(addresses, worker.Address)
-			if len(addresses) > maxCount {
-				return
-			}
-		}
+	if !catalog.IsSameList(p.predialWorkers, workers) {
+		p.predialWorkers = workers
+		p.predialAddresses = listAddresses(workers, maxCount)
 	}
-	for _, address := range addresses {
+	for _, address := range p.predialAddresses {
 		if len(p.byName) < p.maxCount {
 			p.acquire(linkName{address: address}, now, uptime)
 		}
 	}
+}
+
+// listAddresses returns the addresses of the live workers, or nil if there are more than maxCount.
+func listAddresses(workers []catalog.Worker, maxCount int) (addresses []string) {
+	for index := range workers {
+		if worker := &workers[index]; worker.CountsAsCapacity() && !slices.Contains(addresses, worker.Address) {
+			addresses = append(addresses, worker.Address)
+			if len(addresses) > maxCount {
+				return nil
+			}
+		}
+	}
+	return addresses
 }
 
 // flushAcks sends the link's waiting Acks in a message of their own.

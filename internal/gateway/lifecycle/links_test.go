@@ -16,6 +16,7 @@ func TestOnlyASmallFleetIsDialedInAdvance(t *testing.T) {
 	require.Empty(t, h.dialed)
 
 	h.config.MaxPredialedWorkers = 2
+	h.Workers.links.predialWorkers = nil
 	h.runFor(predialInterval + 2*linkTickInterval)
 	require.Len(t, h.dialed, 2)
 	h.Workers.HandleWorkerConnect(h.time, h.dialed[0])

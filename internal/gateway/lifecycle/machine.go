@@ -15,23 +15,12 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-const (
-	busyTickInterval = 10 * time.Millisecond
-	idleTickInterval = 25 * time.Millisecond
-	// maxUptimeStep caps what one gap between calls adds to Machine.uptime.
-	maxUptimeStep = idleTickInterval + 5*time.Millisecond
-	// linkTickInterval is the time between scans of the links, which may number thousands.
-	linkTickInterval = 25 * time.Millisecond
-	// expiryInterval is the time between scans for holds past request_timeout.
-	expiryInterval = time.Second
-)
-
 // Routing selects the guard through which a session runs.
 type Routing uint8
 
 // The routings.
 const (
-	// RouteAuto is RouteDirect up to maxDirectShards shards, and RouteRelay above.
+	// RouteAuto follows the protocol.FanIn.NeedsRelay of each session's leader.
 	RouteAuto Routing = iota
 	// RouteDirect sends each shard's batches straight to its leader.
 	RouteDirect
@@ -103,9 +92,9 @@ type Machine struct {
 	Guards  GuardClient
 	Workers WorkerClient
 
-	nextTick, nextFlush, nextExpiry, nextLinkTick time.Duration
-	hasPendingItems                               bool
-	stopping                                      bool
+	nextFlush, nextExpiry, nextLinkTick time.Duration
+	hasPendingItems                     bool
+	stopping                            bool
 
 	lastHandle uint64
 	requests   handleTable
@@ -185,40 +174,6 @@ func (m *Machine) CountLiveSessions() (live, total int) {
 		}
 	}
 	return live, len(m.sessions)
-}
-
-// Advance runs the timers and sends the batches that are due. It returns the time of the next call.
-func (m *Machine) Advance(now time.Duration) time.Duration {
-	m.setTime(now)
-	if now >= m.nextTick {
-		m.runTick()
-	}
-	if m.hasPendingItems && now >= m.nextFlush {
-		m.flushSessions()
-	}
-	if m.hasPendingItems {
-		return min(m.nextTick, m.nextFlush)
-	}
-	return m.nextTick
-}
-
-func (m *Machine) runTick() {
-	m.measureDelay()
-	m.Guards.tickGuards()
-	m.Guards.tickFollower()
-	m.tickRequests()
-	if m.now >= m.nextLinkTick {
-		m.nextLinkTick = m.now + linkTickInterval
-		m.Workers.tickLinks()
-	}
-	interval := idleTickInterval
-	for _, s := range m.sessions {
-		m.tickSession(s)
-		if m.requests.count > 0 || !s.open {
-			interval = busyTickInterval
-		}
-	}
-	m.nextTick = m.now + interval
 }
 
 func (m *Machine) adoptCatalog(next *catalog.Catalog) {

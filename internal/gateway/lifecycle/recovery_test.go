@@ -72,7 +72,7 @@ func TestSilentLeaderWithManyGatewaysIsFirstTestedThroughTwoRelays(t *testing.T)
 	clear(h.echoCounts)
 	h.silentShards[0] = true
 	h.submit(newRequest(assuredTenant))
-	h.runFor(retryFlushMultiple * highFanIn)
+	h.runFor(retryMultiple * highFanIn)
 	assert.Len(t, h.echoCounts, 2)
 	assert.NotContains(t, h.echoCounts, h.guards[2])
 }
@@ -204,6 +204,6 @@ func TestGatewayMovesToItsBestRelaySoonAfterThatStarts(t *testing.T) {
 	}
 	h.runFor(2 * settleTime)
 	for _, guard := range h.guards {
-		require.LessOrEqual(t, h.Guards.routes.getRank(0, guard), h.Guards.routes.getRank(0, h.getLastBatch().guard))
+		require.LessOrEqual(t, h.Guards.routes.getRank(h.sessions[0], guard), h.Guards.routes.getRank(h.sessions[0], h.getLastBatch().guard))
 	}
 }

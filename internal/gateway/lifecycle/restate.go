@@ -11,10 +11,10 @@ import (
 // report, or in the background.
 
 const (
-	// A session restates backgroundWatchCount running tickets in each tick, or in backgroundFlushMultiple flush
+	// A session restates backgroundWatchCount running tickets in each tick, or in backgroundRetryMultiple retry
 	// intervals if that is longer. Whatever its gateways, a leader so gets about 200,000 a second at most.
 	backgroundWatchCount    = 32
-	backgroundFlushMultiple = 6
+	backgroundRetryMultiple = 6
 )
 
 // restatement has the handles of the requests that the session's epoch has yet to restate.
@@ -62,7 +62,7 @@ func (m *Machine) continueRestatement(s *session) {
 	if m.now < r.nextAt {
 		return
 	}
-	r.nextAt = m.now + max(busyTickInterval, backgroundFlushMultiple*s.flushInterval)
+	r.nextAt = m.now + max(busyTickInterval, backgroundRetryMultiple*s.retryInterval)
 	for count := 0; count < backgroundWatchCount && len(r.running) > 0; r.running = r.running[1:] {
 		if request := m.FindRequest(r.running[0]); request != nil && request.needsWatch() {
 			m.ensureWatched(request)

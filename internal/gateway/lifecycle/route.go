@@ -19,9 +19,9 @@ const (
 	roundTripMultiple         = 3
 	// maxDoublings bounds the growth of that timeout after each move, and of the routes tested in each round.
 	maxDoublings = 2
-	// retryFlushMultiple is the least count of flush intervals between two rounds of echo requests, or two
+	// retryMultiple is the least count of retry intervals between two rounds of echo requests, or two
 	// refused epochs, so that the leader's packet budget bounds them too.
-	retryFlushMultiple = 8
+	retryMultiple = 8
 	// maxSessionSilence ends a session on any route. The leader decides none of its first attempts after that.
 	maxSessionSilence = protocol.MaxAttemptAge
 )
@@ -32,10 +32,10 @@ func (g *GuardClient) handleElection(s *session, elected protocol.Leader) {
 	if deposed == elected.Member {
 		deposed = 0
 	}
-	g.routes.leaders[s.shard] = elected
+	g.routes.setLeader(s.shard, elected)
 	route := s.route
-	if g.routes.isDirect() || route == nil || route.member == deposed || !route.isResponsive(g.uptime) {
-		route = g.routes.chooseRoute(s.shard, g.uptime, deposed)
+	if g.routes.isDirect(s) || route == nil || route.member == deposed || !route.isResponsive(g.uptime) {
+		route = g.routes.chooseRoute(s, g.uptime, deposed)
 	}
 	s.termAt = g.now
 	s.failureCount = 0
@@ -47,9 +47,9 @@ func (g *GuardClient) handleElection(s *session, elected protocol.Leader) {
 // replaceRoute opens the session on the best guard other than its own, which has failed.
 func (g *GuardClient) replaceRoute(s *session) {
 	s.search.delayReturn(g.uptime)
-	route := g.routes.chooseRoute(s.shard, g.uptime, s.route.member)
+	route := g.routes.chooseRoute(s, g.uptime, s.route.member)
 	// No echo has tested the route, and a guard that has just returned answers gateways before its peers reach it.
-	for _, settled := range g.routes.listRoutes(s.shard, g.uptime) {
+	for _, settled := range g.routes.listRoutes(s, g.uptime) {
 		if settled != s.route && g.isSettled(settled) {
 			route = settled
 			break
@@ -62,7 +62,7 @@ func (g *GuardClient) replaceRoute(s *session) {
 func (g *GuardClient) reopenSession(s *session) {
 	switch {
 	case s.route == nil:
-		g.machine.openSession(s, g.routes.chooseRoute(s.shard, g.uptime, 0))
+		g.machine.openSession(s, g.routes.chooseRoute(s, g.uptime, 0))
 	case s.resetCount > 0 && s.resetCount%resetsPerRoute == 0:
 		s.search.delayReturn(g.uptime)
 		g.machine.openSession(s, g.routes.findNextGuard(s.route, g.uptime))
@@ -79,13 +79,16 @@ func (g *GuardClient) testBetterRoute(s *session) {
 		return
 	}
 	s.search.returnAt = g.uptime + pingInterval
-	if best := g.routes.chooseRoute(s.shard, g.uptime, 0); best != nil && g.isBetterRoute(s, best) {
+	if g.routes.countBetterGuards(s, s.route) == 0 {
+		return
+	}
+	if best := g.routes.chooseRoute(s, g.uptime, 0); best != nil && g.isBetterRoute(s, best) {
 		g.sendEchoRequest(s, best)
 	}
 }
 
 func (g *GuardClient) isBetterRoute(s *session, route *Guard) bool {
-	return g.routes.getRank(s.shard, route) > g.routes.getRank(s.shard, s.route)
+	return g.routes.getRank(s, route) > g.routes.getRank(s, s.route)
 }
 
 // checkSilentRoute starts testing routes halfway to the acknowledgement timeout, and moves the session
@@ -94,7 +97,7 @@ func (g *GuardClient) checkSilentRoute(s *session, sentAt time.Duration) {
 	silence, rounds := g.uptime-max(sentAt, s.repliedAt), &s.search.silence
 	timeout := max(roundTripMultiple*s.roundTrip, minAcknowledgementTimeout) << min(s.failureCount, maxDoublings)
 	timeout = min(timeout, maxAcknowledgementTimeout)
-	roundInterval := max(timeout/2*time.Duration(min(rounds.count, 2)), retryFlushMultiple*s.flushInterval)
+	roundInterval := max(timeout/2*time.Duration(min(rounds.count, 2)), retryMultiple*s.retryInterval)
 	switch {
 	case silence < timeout/2:
 	case silence >= maxSessionSilence:
@@ -115,7 +118,7 @@ func (s *session) getEchoGrace(timeout time.Duration) time.Duration {
 	if s.route.answeredPing < rounds.pingedAt {
 		return timeout / 3
 	}
-	return max(timeout/3, retryFlushMultiple*s.flushInterval, min(2*rounds.longestDelay, maxAcknowledgementTimeout))
+	return max(timeout/3, retryMultiple*s.retryInterval, min(2*rounds.longestDelay, maxAcknowledgementTimeout))
 }
 
 // testRoutes sends an echo request through the session's route and through the next others in order: one in the first
@@ -128,7 +131,7 @@ func (g *GuardClient) testRoutes(s *session) {
 		rounds.pingedAt = g.now
 	}
 	others := slices.DeleteFunc(
-		g.routes.listRoutes(s.shard, g.uptime),
+		g.routes.listRoutes(s, g.uptime),
 		func(guard *Guard) bool { return guard == s.route },
 	)
 	count := min(1<<min(rounds.count, maxDoublings), len(others))

@@ -9,42 +9,52 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// maxDirectShards is the count of shards up to which RouteAuto sends a packet to each leader.
-const maxDirectShards = 4
-
 // routeTable orders the guards as routes to each shard's leader.
 type routeTable struct {
 	incarnation protocol.Incarnation
 	routing     Routing
 	guards      []*Guard
 	// leaders has the leader of each shard's highest known term.
-	leaders []protocol.Leader
+	leaders           []protocol.Leader
+	leadingGuardCount int
 }
 
-func (t *routeTable) isDirect() bool {
-	return t.routing == RouteDirect || t.routing == RouteAuto && len(t.leaders) <= maxDirectShards
+func (t *routeTable) setLeader(shard protocol.ShardID, elected protocol.Leader) {
+	t.leaders[shard] = elected
+	members := map[protocol.MemberID]bool{}
+	for _, leader := range t.leaders {
+		members[leader.Member] = true
+	}
+	delete(members, 0)
+	t.leadingGuardCount = len(members)
 }
 
-// getRank is highest for the shard's leader under direct routing. The guards that lead no shard follow, which spares
-// the leaders packets. A rendezvous hash orders the rest: it spreads the gateways, and is the same for all shards.
-func (t *routeTable) getRank(shard protocol.ShardID, guard *Guard) uint64 {
-	if t.isDirect() && guard.member == t.leaders[shard].Member {
+func (t *routeTable) isDirect(s *session) bool {
+	return t.routing == RouteDirect || t.routing == RouteAuto && !s.needsRelay
+}
+
+// getRank is highest for the shard's leader if the session is direct. The guards that lead no shard follow, which
+// spares the leaders packets, unless they are fewer than the leaders and would get more packets than those.
+// A rendezvous hash orders the rest: it spreads the gateways, and is the same for all shards.
+func (t *routeTable) getRank(s *session, guard *Guard) uint64 {
+	if t.isDirect(s) && guard.member == t.leaders[s.shard].Member {
 		return math.MaxUint64
 	}
 	const multiplier = 0x9e3779b97f4a7c15
 	hash := (uint64(t.incarnation) ^ guard.member*multiplier) * multiplier
 	hash = (hash ^ hash>>32) * multiplier >> 2
-	if slices.ContainsFunc(t.leaders, func(leader protocol.Leader) bool { return leader.Member == guard.member }) {
+	isGuard := func(leader protocol.Leader) bool { return leader.Member == guard.member }
+	if len(t.guards) >= 2*t.leadingGuardCount && slices.ContainsFunc(t.leaders, isGuard) {
 		return hash
 	}
 	return hash | 1<<62
 }
 
 // countBetterGuards counts the connected guards of a higher rank.
-func (t *routeTable) countBetterGuards(shard protocol.ShardID, guard *Guard) (count int) {
-	rank := t.getRank(shard, guard)
+func (t *routeTable) countBetterGuards(s *session, guard *Guard) (count int) {
+	rank := t.getRank(s, guard)
 	for _, other := range t.guards {
-		if other.connected && t.getRank(shard, other) > rank {
+		if other.connected && t.getRank(s, other) > rank {
 			count++
 		}
 	}
@@ -52,12 +62,12 @@ func (t *routeTable) countBetterGuards(shard protocol.ShardID, guard *Guard) (co
 }
 
 // listRoutes returns the guards that have answered on their connections, best first. Unresponsive ones come last.
-func (t *routeTable) listRoutes(shard protocol.ShardID, uptime time.Duration) []*Guard {
+func (t *routeTable) listRoutes(s *session, uptime time.Duration) []*Guard {
 	routes := slices.DeleteFunc(slices.Clone(t.guards), func(guard *Guard) bool { return guard.answeredPing == 0 })
 	slices.SortStableFunc(routes, func(a, b *Guard) int {
 		switch isResponsive := a.isResponsive(uptime); {
 		case isResponsive == b.isResponsive(uptime):
-			return cmp.Compare(t.getRank(shard, b), t.getRank(shard, a))
+			return cmp.Compare(t.getRank(s, b), t.getRank(s, a))
 		case isResponsive:
 			return -1
 		default:
@@ -68,8 +78,8 @@ func (t *routeTable) listRoutes(shard protocol.ShardID, uptime time.Duration) []
 }
 
 // chooseRoute returns the best route, which is the member excluded only if there is no other. It may be nil.
-func (t *routeTable) chooseRoute(shard protocol.ShardID, uptime time.Duration, excluded protocol.MemberID) *Guard {
-	routes := t.listRoutes(shard, uptime)
+func (t *routeTable) chooseRoute(s *session, uptime time.Duration, excluded protocol.MemberID) *Guard {
+	routes := t.listRoutes(s, uptime)
 	if len(routes) == 0 {
 		return nil
 	}

@@ -11,11 +11,6 @@ const (
 	resetRetryDelay = 20 * time.Millisecond
 	// resetsPerRoute is the count of consecutive Resets after which another guard is tried.
 	resetsPerRoute = 10
-	// A slow round trip lengthens the flush interval to a flushesPerRoundTrip-th of it, up to maxFlushInterval.
-	flushesPerRoundTrip = 4
-	maxFlushInterval    = 8 * time.Millisecond
-	// flushBurst is the count of flush intervals that an idle gateway saves up.
-	flushBurst = 2
 )
 
 // session is the gateway's side of the exchange with one shard's leader.
@@ -32,9 +27,11 @@ type session struct {
 	synchronized          bool
 	restatement           restatement
 	// needsBatch makes the next flush send a batch, even an empty one.
-	needsBatch    bool
-	lastSentAt    time.Duration
-	flushInterval time.Duration // asked by the leader
+	needsBatch bool
+	lastSentAt time.Duration
+	// These are from the leader's protocol.FanIn.
+	flushInterval, retryInterval time.Duration
+	needsRelay                   bool
 
 	credit sendCredit
 	// The times below are in uptime.
@@ -113,6 +110,7 @@ func (m *Machine) openSession(s *session, route *Guard) {
 	s.open = route != nil
 	if !s.open {
 		s.reopenAt = m.now + resetRetryDelay
+		m.nextTick = min(m.nextTick, s.reopenAt)
 		return
 	}
 	s.route = route
@@ -147,10 +145,7 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 		return
 	}
 	s.replyCount++
-	// A new leader has not yet counted all its gateways.
-	if reply.FlushInterval > s.flushInterval || now-s.termAt >= protocol.SessionTimeout {
-		s.flushInterval = reply.FlushInterval
-	}
+	m.applyFanIn(s, reply.FanIn)
 	s.repliedAt = m.uptime
 	s.failureCount = 0
 	s.resetCount = 0
@@ -186,7 +181,7 @@ func (m *Machine) handleReset(s *session, sequence uint64) {
 	}
 	m.openSession(s, nil)
 	if s.resetCount > 1 { // A leader that cannot decide must not get every gateway's open requests at each retry.
-		s.reopenAt = max(s.reopenAt, m.now+retryFlushMultiple*s.flushInterval)
+		s.reopenAt = max(s.reopenAt, m.now+retryMultiple*s.retryInterval)
 	}
 }
 
@@ -211,39 +206,9 @@ func (m *Machine) tickSession(s *session) {
 	if !s.restatement.isComplete() && !s.isStalled() {
 		m.continueRestatement(s)
 	}
-	if m.needsHeartbeat(s, protocol.SessionHeartbeatInterval-idleTickInterval) {
+	if m.needsHeartbeat(s, 0) {
 		m.hasPendingItems = true
 	}
-}
-
-func (m *Machine) needsHeartbeat(s *session, interval time.Duration) bool {
-	return s.open && m.now-s.lastSentAt >= interval
-}
-
-// flushSessions sends every session's pending items together. The next flush
-// waits one interval for each guard that was written to, so the packet rate does
-// not grow with the shards. It also waits as long as any leader asks, so a leader's
-// batch rate does not grow with the gateways, and longer when the round trip
-// grows, so an overloaded leader gets fewer, larger batches.
-func (m *Machine) flushSessions() {
-	var leaderInterval time.Duration
-	var packetCount int
-	var previous *Guard
-	for _, s := range m.sessions {
-		// Heartbeats that are nearly due share this packet.
-		if s.open && (m.hasSendableItems(s) || s.needsBatch || m.needsHeartbeat(s, protocol.SessionHeartbeatInterval/2)) {
-			for m.sendBatch(s); m.hasSendableItems(s); {
-				m.sendBatch(s)
-			}
-			leaderInterval = max(leaderInterval, s.flushInterval, min(s.roundTrip/flushesPerRoundTrip, maxFlushInterval))
-			if s.route != previous {
-				packetCount, previous = packetCount+1, s.route
-			}
-		}
-	}
-	interval := max(time.Duration(packetCount)*m.config.FlushInterval, leaderInterval)
-	m.nextFlush = max(m.nextFlush, m.now-flushBurst*max(interval, m.config.FlushInterval)) + interval
-	m.hasPendingItems = false
 }
 
 // takeItems removes up to *room items from the front of list. They are valid until the next append.

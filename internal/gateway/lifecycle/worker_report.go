@@ -10,17 +10,13 @@ import (
 // enough time to justify its packet. See journal/request-path.md.
 const minWorkerReportRoundTrip = 4 * time.Millisecond
 
-// maxWorkerReportFlushInterval is the flush interval from which a leader has too many gateways to
-// answer each in every step.
-const maxWorkerReportFlushInterval = 4 * time.Millisecond
-
 // needsWorkerReport reports whether the worker should send the outcome to the guard, which takes this gateway's
 // network interface and rounds out of the outcome's path. The gateway reports too, so that message may be lost.
-// A stream's outcome needs the gateway's FirstContentTime.
+// A stream's outcome needs the gateway's FirstContentTime. A leader that asks for a relay has no packets to spare.
 func (r *Request) needsWorkerReport() bool {
 	s := r.session
 	return r.Status.Class != protocol.BestEffort && !r.Attempt.Stream && !r.Async &&
-		s.roundTrip >= minWorkerReportRoundTrip && s.flushInterval < maxWorkerReportFlushInterval
+		s.roundTrip >= minWorkerReportRoundTrip && !s.needsRelay
 }
 
 // isResultInTransit reports whether the closed ticket's output is on its way, so that a Read would be redundant.

@@ -11,23 +11,9 @@ import (
 	"github.com/floorguard/floorguard/internal/net/transport"
 )
 
-const (
-	// A guard's relayed requests and replies take at most about relayPacketsPerSecond packets, over all its peers.
-	relayPacketsPerSecond                            = 5000
-	minRequestFlushInterval, maxRequestFlushInterval = 500 * time.Microsecond, 8 * time.Millisecond
-	// BatchFlushInterval replaces GetRequestFlushInterval for the frames for which IsBatched is true.
-	BatchFlushInterval = 10 * time.Millisecond
-)
-
-// GetRequestFlushInterval returns the least time between two packets of relayed requests or replies on one
-// connection of a guard with peerCount peers.
-// Their rate then grows neither as gateways × shards nor as guards × shards.
-func GetRequestFlushInterval(peerCount int) time.Duration {
-	return min(
-		max(time.Duration(peerCount)*time.Second/relayPacketsPerSecond, minRequestFlushInterval),
-		maxRequestFlushInterval,
-	)
-}
+// BatchFlushInterval is the least time between two packets to a peer with frames for which IsBatched is true.
+// Other relayed frames leave with a leader's step, or else with the round of the process's event loop.
+const BatchFlushInterval = 10 * time.Millisecond
 
 // IsBatched reports whether a relayed frame is off the path of requests.
 func IsBatched(frame protocol.Frame) bool {
@@ -45,9 +31,11 @@ type Process interface {
 
 	// RelayFrame reports whether a connection to the peer took the frame.
 	RelayFrame(to protocol.MemberID, frame protocol.Frame, message codec.Codable) bool
+	// FlushRelays sends the frames of RelayFrame without waiting for the end of the round.
+	FlushRelays()
 	// SendReplies sends a local leader's replies to gateways that are connected here.
 	SendReplies(replies []shard.Reply)
-	// ForwardReply sends a relayed reply to a gateway that is connected here, within GetRequestFlushInterval.
+	// ForwardReply sends a relayed reply to a gateway that is connected here.
 	ForwardReply(gateway protocol.Incarnation, payload []byte)
 	// SendLeases sends an answer to a worker process that is connected here.
 	SendLeases(leases *protocol.Leases)
@@ -156,6 +144,7 @@ func (r *Router) routeShardRequest(via protocol.MemberID, payload []byte) error 
 // RouteOutput sends the messages of a shard leader's step. It overwrites output.Replies.
 func (r *Router) RouteOutput(output shard.Output) {
 	r.routeReplies(output.Replies)
+	r.Process.FlushRelays()
 	for index := range output.Stops {
 		r.routeStop(&output.Stops[index])
 	}

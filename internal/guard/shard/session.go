@@ -7,12 +7,6 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-const (
-	// maxBatchesPerSecond is the leader's budget over all gateways, kept by the
-	// flush interval that it asks of them. See journal/fan-in.md.
-	maxBatchesPerSecond = 40_000
-)
-
 // session is the leader's side of a gateway's session; see protocol.SessionHeader.
 type session struct {
 	reply          protocol.ShardReply // the next reply, being built
@@ -24,6 +18,7 @@ type session struct {
 	broken         bool          // this epoch had a gap
 	expired        bool
 	dirty          bool
+	load           sessionLoad
 	failures       map[protocol.ModelID]*deliveryFailures
 }
 
@@ -34,6 +29,7 @@ type sessionTable struct {
 	ordered          []*session // by creation, since the order of a map is random
 	dirty            []*session // need a reply in this step
 	nextWeightUpdate time.Duration
+	nextRouteReview  time.Duration
 }
 
 // acceptRequest returns the request's session if it is the next batch of it.
@@ -47,7 +43,7 @@ func (t *sessionTable) acceptRequest(request *Request, isUsable bool, elapsed ti
 			current = new(session)
 			t.byGateway[request.Gateway], t.ordered = current, append(t.ordered, current)
 		}
-		*current = session{reply: protocol.ShardReply{SessionHeader: request.SessionHeader}, dirty: current.dirty}
+		*current = session{reply: protocol.ShardReply{SessionHeader: request.SessionHeader}, dirty: current.dirty, load: current.load}
 	}
 	if !isUsable || current == nil || current.broken || request.Epoch != current.reply.Epoch ||
 		request.Sequence != current.reply.Received {
@@ -58,6 +54,7 @@ func (t *sessionTable) acceptRequest(request *Request, isUsable bool, elapsed ti
 		return nil
 	}
 	current.reply.Received++
+	current.load.itemCount += len(request.Attempts) + len(request.Reports)
 	current.delay = request.Delay
 	current.via, current.lastReceivedAt = request.Via, elapsed
 	t.markDirty(current)
@@ -83,13 +80,10 @@ func (t *sessionTable) addUpdate(to *session, handle uint64) *protocol.Update {
 func (t *sessionTable) flushReplies(isCongested bool, elapsed time.Duration) {
 	t.updateWeights(elapsed)
 	credit := t.getCredit(isCongested)
-	flushInterval := min(
-		time.Duration(len(t.byGateway))*time.Second/maxBatchesPerSecond,
-		protocol.SessionHeartbeatInterval/2,
-	)
+	t.reviewRoutes(elapsed)
 	for _, to := range t.dirty {
 		reply := &to.reply
-		reply.FlushInterval = flushInterval
+		reply.FanIn = t.getFanIn(to)
 		reply.Credit = credit
 		if gateway := t.log.ledger.FindGateway(reply.Gateway); gateway != nil {
 			reply.CountedThrough = gateway.CountedThrough

@@ -60,6 +60,10 @@ type link struct {
 	feedRowCount int
 	// expectsBatch is set by a batch, and cleared at each flushInterval.
 	expectsBatch bool
+	// hasNewFeed is set by a feed, and cleared by suspendIfIdle.
+	hasNewFeed bool
+	// isSuspended says that the sender has no timer, and must be woken for a feed.
+	isSuspended bool
 }
 
 func newLink(config *Config, address string) *link {
@@ -104,6 +108,15 @@ func (l *link) submitBatch(rows []protocol.Features) *batch {
 	l.expectsBatch = true
 	l.probeRows = append(l.probeRows[:0], rows[:min(len(rows), minRowLimit)]...)
 	return l.addBatchLocked(now, features, false)
+}
+
+// suspendIfIdle reports whether the sender needs no timer until its next wake-up.
+func (l *link) suspendIfIdle() bool {
+	l.mutex.Lock()
+	defer l.unlock()
+	l.isSuspended = !l.expectsBatch && !l.hasNewFeed && !l.breaker.isOpen && len(l.open) == 0
+	l.hasNewFeed = false
+	return l.isSuspended
 }
 
 // submitProbe replays the start of the last batch if the breaker is open and the learner has no backlog.
@@ -216,7 +229,8 @@ func (l *link) queueFeed(feed protocol.Feed) {
 		l.feeds, l.feedRowCount = nil, 0
 	}
 	l.feeds, l.feedRowCount = append(l.feeds, feed), l.feedRowCount+rowCount
-	if l.feedRowCount >= flushFeedRows && !l.expectsBatch {
+	l.hasNewFeed = true
+	if l.isSuspended || l.feedRowCount >= flushFeedRows && !l.expectsBatch {
 		l.wakeSender()
 	}
 }

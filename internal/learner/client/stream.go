@@ -87,14 +87,17 @@ func (l *link) runStream(ctx context.Context) (connectedFor time.Duration, err e
 // sendRequests is the only goroutine that flow control can block. A failed Send
 // aborts the stream, and Recv then returns the cause.
 func (l *link) sendRequests(ctx context.Context, stream adviseStream) {
-	ticker := time.NewTicker(flushInterval)
-	defer ticker.Stop()
+	var tick <-chan time.Time // nil while the link is idle, as on every follower
 	for {
+		if tick == nil && !l.suspendIfIdle() {
+			tick = time.After(flushInterval)
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-l.wakeUp:
-		case <-ticker.C:
+		case <-tick:
+			tick = nil
 			l.submitProbe(time.Now())
 		}
 		for _, unsent := range l.takeUnsent() {

@@ -63,22 +63,3 @@ func TestRareEventsAreNeitherPacedNorMeasured(t *testing.T) {
 		require.False(t, p.countRound(time.Unix(1, 0).Add(time.Duration(round)*10*time.Millisecond), 1))
 	}
 }
-
-func TestUtilizationLeavesOutSteal(t *testing.T) {
-	const stat = "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 10 5 8 6 4 3 4 500 0 0\ncpu7 0 0 0 9 0 0 0 0 0 0\nintr 1 2\ncpu9 1 1 1 1\n"
-	byCore := map[int]cpuTimes{}
-	parseCPUTimes([]byte(stat), func(core int, times cpuTimes) { byCore[core] = times })
-	require.Equal(t, map[int]cpuTimes{0: {busy: 30, idle: 10}, 7: {idle: 9}}, byCore)
-	require.InDelta(t, 0.75, byCore[0].getUtilizationSince(cpuTimes{}), 0)
-	require.Zero(t, byCore[0].getUtilizationSince(byCore[0]))
-}
-
-func FuzzParseCPUTimes(f *testing.F) {
-	f.Add([]byte("cpu  1 2\ncpu0 10 5 8 6 4 3 4 500 0 0\ncpu1 7"))
-	f.Fuzz(func(t *testing.T, stat []byte) {
-		parseCPUTimes(stat, func(core int, times cpuTimes) {
-			require.GreaterOrEqual(t, core, 0)
-			require.InDelta(t, 0.5, times.getUtilizationSince(cpuTimes{busy: 3, idle: 3}), 0.5)
-		})
-	})
-}

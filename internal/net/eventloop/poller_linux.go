@@ -14,8 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// timerTolerance is how much later than its timeout a poll may end.
-const timerTolerance = 50 * time.Microsecond
+// A running timer stays if it expires within these limits of a poll's timeout, which saves a system call in most
+// rounds. One that expires much earlier would cost a wake-up.
+const maxTimerLateness, maxTimerLead = 50 * time.Microsecond, 5 * time.Millisecond
 
 // poller is an edge-triggered epoll instance. It waits through the runtime's own
 // poller, so other goroutines can use the thread meanwhile.
@@ -103,9 +104,9 @@ func (p *poller) setTimeout(timeout time.Duration) {
 		p.attached.Store(file)
 	}
 	_ = p.attached.Load().SetReadDeadline(time.Time{})
-	// A timer that is running and ends earlier stays, because an extra round costs less than a system call in each.
 	now := time.Now()
-	if end := now.Add(timeout); !p.timerEnd.After(now) || p.timerEnd.Sub(end) > timerTolerance {
+	end := now.Add(timeout)
+	if !p.timerEnd.After(now) || p.timerEnd.Sub(end) > maxTimerLateness || end.Sub(p.timerEnd) > maxTimerLead {
 		p.timerEnd = end
 		startTimer(p.timer, max(timeout, time.Nanosecond))
 	}

@@ -25,7 +25,7 @@ import (
 // The leader acknowledges every batch. Every reply follows the commit of a log
 // entry that was proposed after the batch arrived, so replies are linearizable.
 const (
-	// SessionHeartbeatInterval is the longest that a gateway waits between batches.
+	// SessionHeartbeatInterval is the longest that a session with requests waits between batches.
 	SessionHeartbeatInterval = 100 * time.Millisecond
 	// SessionTimeout is the silence after which the leader drops a session's holds.
 	SessionTimeout = time.Second
@@ -341,8 +341,7 @@ type ShardReply struct {
 	// Received is the count of batches of this session that the leader has handled.
 	Received       uint64
 	CountedThrough Window
-	// FlushInterval is the least average time between batches that the leader asks of each gateway.
-	FlushInterval time.Duration
+	FanIn
 	// Credit is the gateway's part of the leader's queue: the count of best-effort attempts that may be unacknowledged,
 	// beyond those that recent acknowledgements allow.
 	// 0 says that the leader has a backlog, and limits in-floor attempts too.
@@ -363,7 +362,7 @@ func (r *ShardReply) Code(c *codec.Coder) {
 	codec.Flags(c, &r.Reset)
 	codec.Uint(c, &r.Received)
 	codec.Int(c, &r.CountedThrough)
-	codec.Duration(c, &r.FlushInterval)
+	r.FanIn.Code(c)
 	codec.Uint(c, &r.Credit)
 	codec.Uint(c, &r.Weight)
 	codec.SliceFunc(c, &r.UnheldKeys, func(c *codec.Coder, key *RequestKey) { codec.Array(c, key[:]) })

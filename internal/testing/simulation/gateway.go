@@ -57,7 +57,7 @@ func (g *gateway) MaintainGuard(target *lifecycle.Guard) {
 				switch frame {
 				case protocol.FrameShardReply:
 					reply := decode[protocol.ShardReply](payload)
-					reply.FlushInterval = max(reply.FlushInterval, g.MinFlushInterval)
+					g.overrideFanIn(now, reply)
 					g.observeRedirects(reply)
 					g.lifecycle.HandleReply(now, reply)
 				case protocol.FramePong:
@@ -76,6 +76,15 @@ func (g *gateway) MaintainGuard(target *lifecycle.Guard) {
 	}, func() {
 		g.step(func(now time.Duration) { g.lifecycle.Guards.HandleGuardDisconnect(now, target) })
 	})
+}
+
+// overrideFanIn makes a small scenario's reply that of a leader with hundreds of gateways.
+func (g *gateway) overrideFanIn(now time.Duration, reply *protocol.ShardReply) {
+	reply.FlushInterval = max(reply.FlushInterval, g.MinFlushInterval)
+	reply.RetryInterval = max(reply.RetryInterval, g.MinFlushInterval)
+	if g.RelayTogglePeriod > 0 {
+		reply.NeedsRelay = (int(now/g.RelayTogglePeriod)+g.index+int(reply.Shard))%2 == 0
+	}
 }
 
 // ForgetGuard implements lifecycle.Output.

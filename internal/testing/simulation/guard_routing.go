@@ -13,6 +13,9 @@ import (
 
 // The methods in this file implement routing.ServerProcess.
 
+// roundInterval is the time between two rounds of a busy guard's event loop.
+const roundInterval = 2 * time.Millisecond
+
 func (g *guard) ReadClocks() (clusterTime, wall protocol.Time) {
 	return g.readClusterTime(), g.readWallClock()
 }
@@ -58,9 +61,17 @@ func (g *guard) RelayFrame(to protocol.MemberID, frame protocol.Frame, message c
 	if routing.IsBatched(frame) {
 		target.batchPacer.send(connected, routing.BatchFlushInterval, frame, g.encode(message))
 	} else {
-		connected.pacer.send(connected, routing.GetRequestFlushInterval(len(g.peers)-1), frame, g.encode(message))
+		connected.pacer.send(connected, roundInterval, frame, g.encode(message))
 	}
 	return true
+}
+
+func (g *guard) FlushRelays() {
+	for index := range g.peers {
+		if connected, isConnected := g.peers[index].relay.GetConn(); isConnected {
+			connected.pacer.flush(connected)
+		}
+	}
 }
 
 func (g *guard) SendReplies(replies []shard.Reply) {
@@ -76,7 +87,7 @@ func (g *guard) ForwardReply(gateway protocol.Incarnation, payload []byte) {
 	if client, isConnected := g.GetReplyRoute(pki.RoleGateway, gateway); isConnected {
 		client.pacer.send(
 			client,
-			routing.GetRequestFlushInterval(len(g.peers)-1),
+			roundInterval,
 			protocol.FrameShardReply,
 			slices.Clone(payload),
 		)

@@ -91,6 +91,8 @@ type Scenario struct {
 	// MinFlushInterval replaces a shorter protocol.ShardReply.FlushInterval, as if the leader had hundreds of
 	// idle gateways besides the simulated ones.
 	MinFlushInterval time.Duration
+	// RelayTogglePeriod, unless 0, is the time after which each session's protocol.FanIn.NeedsRelay is inverted.
+	RelayTogglePeriod time.Duration
 }
 
 // DrawScenario returns the small scenario of a seed.
@@ -119,7 +121,7 @@ func drawScenario(seed uint64, minShardCount int) Scenario {
 		CancelDelay:        drawElement(s, 0, 20*time.Millisecond, time.Second, -time.Second),
 		Settings: catalog.Settings{RequestTimeout: drawElement(s, 2*time.Second, 10*time.Minute, 10*time.Minute),
 			QueueTimeout: drawElement(s, time.Second, 3*time.Second), RequestIDRetention: 24 * time.Hour},
-		Routing: drawElement(s, lifecycle.RouteDirect, lifecycle.RouteDirect, lifecycle.RouteRelay),
+		Routing: drawElement(s, lifecycle.RouteDirect, lifecycle.RouteAuto, lifecycle.RouteRelay),
 		GenerationSize: drawElement(
 			s,
 			1,
@@ -136,8 +138,11 @@ func drawScenario(seed uint64, minShardCount int) Scenario {
 	if s.drawPercent(30) { // A few requests are then a backlog.
 		drawn.InboxLimits = shardhost.InboxLimits{StepItems: 1, CongestedItems: 1, MaxItems: drawElement(s, 50, 1000)}
 	}
-	if drawn.Routing == lifecycle.RouteRelay { // The leaders of 160 and 640 gateways ask for these intervals.
+	if drawn.Routing == lifecycle.RouteRelay { // The leaders of 640 and 2,560 gateways ask for these intervals.
 		drawn.MinFlushInterval = drawElement(s, 0, 4*time.Millisecond, 16*time.Millisecond)
+	}
+	if drawn.Routing == lifecycle.RouteAuto {
+		drawn.RelayTogglePeriod = time.Second
 	}
 	if !drawn.Mode.keepsMajority() && s.drawPercent(10) {
 		drawn.VoterCount = 1

@@ -1,0 +1,72 @@
+package lifecycle
+
+import (
+	"slices"
+	"time"
+)
+
+// A wake-up costs more than a request, so ticks are only as frequent as the timeouts that can expire need.
+const (
+	busyTickInterval = 10 * time.Millisecond
+	// lightTickInterval precedes the first tick of a request, and applies while the gateway is degraded.
+	lightTickInterval = 25 * time.Millisecond
+	// idleTickInterval applies without requests. Each catalog also causes a tick, and they are
+	// 100 ms apart, so this timer expires only if one is late.
+	idleTickInterval = 120 * time.Millisecond
+	// maxTickLateness is how long after a tick was due the process still counts as running.
+	maxTickLateness = 5 * time.Millisecond
+	// linkTickInterval is the time between scans of the links, which may number thousands.
+	linkTickInterval = 25 * time.Millisecond
+	// expiryInterval is the time between scans for holds past request_timeout.
+	expiryInterval = time.Second
+)
+
+// Advance runs the timers and sends the batches that are due. It returns the time of the next call.
+func (m *Machine) Advance(now time.Duration) time.Duration {
+	m.setTime(now)
+	if now >= m.nextTick {
+		m.runTick()
+	}
+	if m.requests.count > 0 {
+		m.nextTick = min(m.nextTick, now+lightTickInterval)
+	}
+	if m.hasPendingItems && now >= m.nextFlush {
+		m.flushSessions()
+	}
+	if m.hasPendingItems {
+		return min(m.nextTick, m.nextFlush)
+	}
+	return m.nextTick
+}
+
+func (m *Machine) runTick() {
+	m.measureDelay()
+	m.Guards.tickGuards()
+	m.Guards.tickFollower()
+	m.tickRequests()
+	if m.now >= m.nextLinkTick {
+		m.nextLinkTick = m.now + linkTickInterval
+		m.Workers.tickLinks()
+	}
+	for _, s := range m.sessions {
+		m.tickSession(s)
+	}
+	m.nextTick = m.now + m.getTickInterval()
+}
+
+func (m *Machine) getTickInterval() time.Duration {
+	switch {
+	case m.requests.count > 0 || slices.ContainsFunc(m.sessions, m.isRecovering):
+		return busyTickInterval
+	// Frequent ticks measure the stalls of a starved gateway, which may get no traffic.
+	case !m.isFresh() || m.now-m.delay.stalledAt < delayPeakTime:
+		return lightTickInterval
+	default:
+		return idleTickInterval
+	}
+}
+
+// isRecovering reports whether the session is closed, or its route may soon count as silent.
+func (m *Machine) isRecovering(s *session) bool {
+	return !s.open || len(s.credit.batches) > 0 && m.uptime-s.credit.batches[0].sentAt >= busyTickInterval
+}
