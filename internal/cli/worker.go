@@ -151,7 +151,7 @@ func addBackendFlags(flags *pflag.FlagSet, config *backend.Config) {
 		&config.StreamUnary,
 		"backend-stream-unary",
 		false,
-		"backend: run plain unary requests as streams, to see a slowdown at the first overdue token",
+		"backend: run plain unary requests as streams even if that loses response fields, to see a slowdown sooner",
 	)
 	flags.DurationVar(
 		&config.HealthInterval,
@@ -232,7 +232,7 @@ func addSimulatorFlags(flags *pflag.FlagSet, config *simulator.Config) {
 		&config.HideUnaryTokens,
 		"hide-unary-tokens",
 		config.HideUnaryTokens,
-		"simulator: show a unary request's tokens only at its end, like a backend without --backend-stream-unary",
+		"simulator: show a unary request's tokens only at its end, like a backend that cannot run it as a stream",
 	)
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "simulator: random seed, combined with each worker's name")
 }

@@ -115,7 +115,7 @@ func startLocalCluster(t *testing.T, plan *Plan, backend *Backend) *localCluster
 			worker.Name,
 			"worker",
 			fmt.Sprintf(
-				"worker --data-dir %s --guards %s --backend %s --model %s --slots %d --capacity-rps %d --cancel-delay 500ms --health-interval 1s",
+				"worker --data-dir %s --guards %s --backend %s --model %s --slots %d --capacity-rps %d",
 				c.getDataDirectory(worker.Name),
 				guards,
 				server.URL,

@@ -49,6 +49,9 @@ type pool struct {
 	slots, capacityRPS int
 	floorRPS           int
 	deadline           time.Duration
+	// otherTenants are further elements of the tenants file, each after a comma.
+	otherTenants string
+	workerFlags  []string
 }
 
 type cluster struct {
@@ -60,12 +63,15 @@ type cluster struct {
 
 func startCluster(t *testing.T, p pool) *cluster {
 	tenantsFile := filepath.Join(t.TempDir(), "tenants.yaml")
-	tenants := fmt.Sprintf("tenants: [{name: %s}, {name: %s, contracts: [{model: %s, floor_rps: %d, deadline_ms: %d}]}]",
-		bestEffort, assured, publicModel, p.floorRPS, p.deadline.Milliseconds())
+	tenants := fmt.Sprintf("tenants: [{name: %s}, "+
+		"{name: %s, contracts: [{model: %s, floor_rps: %d, deadline_ms: %d}]}%s]",
+		bestEffort, assured, publicModel, p.floorRPS, p.deadline.Milliseconds(), p.otherTenants)
 	require.NoError(t, os.WriteFile(tenantsFile, []byte(tenants), 0o600))
 	arguments := map[string][]string{}
 	for index, url := range p.urls {
-		arguments[fmt.Sprint("worker-", index+1)] = []string{"--backend", url, "--backend-model", serverModel}
+		arguments[fmt.Sprint("worker-", index+1)] = append(
+			[]string{"--backend", url, "--backend-model", serverModel},
+			p.workerFlags...)
 	}
 	nodes, err := devcluster.Start(t.Context(), devcluster.Options{
 		Directory: t.TempDir(), TenantsFile: tenantsFile, Guards: 1, Gateways: 1, Workers: len(p.urls),

@@ -41,6 +41,9 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 	}
 	placement.OutputLimit = s.scheduleOutputLimit(now.Add(queueWait), job, w)
 	placement.IsExclusive = job.isExclusive
+	if job.priority == protocol.PriorityConforming && p.maxSharedPromptTokens != 0 {
+		placement.MaxPromptDelay = toDuration(job.flow.deadline / cancelDeadlineDivisor)
+	}
 	if w.trialSets != 0 {
 		w.scheduleTrial(now, max(2*w.trialInterval, minTrialInterval))
 	}

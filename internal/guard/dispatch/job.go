@@ -108,23 +108,25 @@ type Placement struct {
 	DemoteAfter           time.Duration
 	RejectEarly           bool
 	IsExclusive           bool
+	MaxPromptDelay        time.Duration
 	OutputLimit           protocol.OutputLimit
 }
 
 // ToAssignment returns the placement as a worker receives it.
 func (p *Placement) ToAssignment(id, watermark protocol.AssignmentID, timeout time.Duration) protocol.Assignment {
 	return protocol.Assignment{
-		ID:           id,
-		Watermark:    watermark,
-		Priority:     p.Priority,
-		Preempt:      p.Preempt,
-		PreemptAfter: p.PreemptAfter,
-		MaxWait:      p.MaxWait,
-		DemoteAfter:  p.DemoteAfter,
-		RejectEarly:  p.RejectEarly,
-		IsExclusive:  p.IsExclusive,
-		OutputLimit:  p.OutputLimit,
-		Timeout:      timeout,
+		ID:             id,
+		Watermark:      watermark,
+		Priority:       p.Priority,
+		Preempt:        p.Preempt,
+		PreemptAfter:   p.PreemptAfter,
+		MaxWait:        p.MaxWait,
+		DemoteAfter:    p.DemoteAfter,
+		RejectEarly:    p.RejectEarly,
+		IsExclusive:    p.IsExclusive,
+		MaxPromptDelay: p.MaxPromptDelay,
+		OutputLimit:    p.OutputLimit,
+		Timeout:        timeout,
 	}
 }
 

@@ -46,7 +46,10 @@ type Assignment struct {
 	RejectEarly bool
 	// IsExclusive gives the job all the worker's slots, because its prompt would delay any other job.
 	IsExclusive bool
-	OutputLimit OutputLimit
+	// MaxPromptDelay, unless 0, is how long best-effort prompts may delay this conforming job in all.
+	// It is for a worker with a PrefillTokenTime.
+	MaxPromptDelay time.Duration
+	OutputLimit    OutputLimit
 	// Timeout is the time left until request_timeout; the worker then ends the job with CodeTimeout.
 	Timeout time.Duration
 }
@@ -57,8 +60,14 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.Delta(c, &a.Watermark, a.ID)
 	codec.Uint(c, &a.Priority)
 	isProvisional := a.DemoteAfter != 0
+	hasMaxPromptDelay := a.MaxPromptDelay != 0
 	hasOutputLimit := a.OutputLimit.Tokens != 0
-	codec.Flags(c, &a.Preempt, &isProvisional, &a.RejectEarly, &a.IsExclusive, &hasOutputLimit)
+	codec.Flags(c, &a.Preempt, &isProvisional, &a.RejectEarly, &a.IsExclusive, &hasOutputLimit, &hasMaxPromptDelay)
+	if hasMaxPromptDelay {
+		codec.Duration(c, &a.MaxPromptDelay)
+	} else if c.IsDecoding() {
+		a.MaxPromptDelay = 0
+	}
 	if hasOutputLimit {
 		codec.Uint(c, &a.OutputLimit.Tokens)
 		codec.Uint(c, &a.OutputLimit.Milliseconds)

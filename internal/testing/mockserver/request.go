@@ -36,14 +36,19 @@ func (i *inference) sumPromptTokens() (total int) {
 	return total
 }
 
-func parseInference(path string, body gjson.Result) *inference {
+func (s *Server) parseInference(path string, body gjson.Result) *inference {
 	parsed := &inference{
 		body:        body,
 		isChat:      path == "/v1/chat/completions",
 		user:        body.Get("user").Str,
 		choiceCount: max(1, int(body.Get("n").Int())),
 		maxTokens: int(
-			cmp.Or(body.Get("max_completion_tokens").Int(), body.Get("max_tokens").Int(), defaultMaxTokens),
+			cmp.Or(
+				body.Get("max_completion_tokens").Int(),
+				body.Get("max_tokens").Int(),
+				int64(s.config.DefaultMaxTokens),
+				defaultMaxTokens,
+			),
 		),
 	}
 	prompt := body.Get("prompt")
@@ -97,7 +102,7 @@ func (s *Server) serveInference(writer http.ResponseWriter, request *http.Reques
 	if value := request.Header.Get("traceparent"); value != "" {
 		s.traceParents.Store(value, true)
 	}
-	parsed := parseInference(request.URL.Path, gjson.ParseBytes(data))
+	parsed := s.parseInference(request.URL.Path, gjson.ParseBytes(data))
 	isStream := parsed.body.Get("stream").Bool()
 	isEmbedding := request.URL.Path == "/v1/embeddings"
 	unknownField := s.findUnknownField(parsed.body)
@@ -117,6 +122,8 @@ func (s *Server) serveInference(writer http.ResponseWriter, request *http.Reques
 		s.writeError(writer, http.StatusNotImplemented, "the model does not support embeddings")
 	case len(parsed.promptTokens) == 0:
 		s.writeError(writer, http.StatusBadRequest, "the request has no prompt")
+	case parsed.body.Get("temperature").Num < 0:
+		s.writeError(writer, http.StatusBadRequest, "temperature must not be negative")
 	case parsed.user == UserInvalid && !isStream:
 		s.writeError(writer, http.StatusBadRequest, InvalidMessage)
 	case isEmbedding:

@@ -17,6 +17,9 @@ func (s *Server) generateTokens(ctx context.Context, request *inference, emit fu
 	sequenceCount := request.countSequences()
 	s.engine.runSequences(ctx, sequenceCount, func() {
 		total := 0
+		if request.user == UserLongPrefill {
+			sleep(ctx, LongPrefillDuration)
+		}
 		for total < request.maxTokens {
 			added := min(s.config.TokensPerEvent, request.maxTokens-total)
 			if !s.engine.runPasses(ctx, added) {
@@ -88,7 +91,25 @@ func (s *Server) serveUnary(ctx context.Context, writer http.ResponseWriter, req
 	}
 	response := s.buildResponse(request, "chat.completion", choices...)
 	response["usage"] = request.buildTotalUsage()
+	s.addUnaryFields(response, choices)
 	writeJSON(writer, http.StatusOK, response)
+}
+
+// addUnaryFields adds fields that no stream has: vLLM writes its unset ones, and SGLang the version of the weights.
+func (s *Server) addUnaryFields(response object, choices []object) {
+	if s.config.Dialect == SGLang {
+		response["metadata"] = object{"weight_version": "default"}
+		return
+	}
+	response["kv_transfer_params"] = nil
+	response["usage"].(object)["prompt_tokens_details"] = nil
+	for _, choice := range choices {
+		choice["stop_reason"] = nil
+		if message, isChat := choice["message"].(object); isChat {
+			message["refusal"] = nil
+			message["tool_calls"] = []object{}
+		}
+	}
 }
 
 // serveStream puts continuous usage in each event. It counts that event's choice alone.

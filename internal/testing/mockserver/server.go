@@ -49,6 +49,8 @@ const (
 	UserAborted = "aborted"
 	// UserKeepAlive waits KeepAliveDuration for its first token, while a stream carries comments.
 	UserKeepAlive = "keep-alive"
+	// UserLongPrefill holds its slot for LongPrefillDuration before its first token, as an image at a URL would.
+	UserLongPrefill = "long-prefill"
 )
 
 // The fixed values of responses.
@@ -57,6 +59,7 @@ const (
 	InternalErrorMessage = "unhandled exception"
 	RetryAfterSeconds    = "7"
 	KeepAliveDuration    = 3 * time.Second
+	LongPrefillDuration  = 400 * time.Millisecond
 	// ImageTokens is the prompt size of an image of any encoded size. Text has one token for each word.
 	ImageTokens = 900
 )
@@ -71,6 +74,8 @@ type Config struct {
 	TokenInterval time.Duration
 	// TokensPerEvent is the number of tokens in one event of a stream, as with speculative decoding. 0 means 1.
 	TokensPerEvent int
+	// DefaultMaxTokens is the output of a request without a limit. 0 means 16.
+	DefaultMaxTokens int
 	// EmbeddingSize is the length of an embedding. With 0, /v1/embeddings answers 501.
 	EmbeddingSize int
 	// HideMetrics removes /metrics, which SGLang serves only on request.

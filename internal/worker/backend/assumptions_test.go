@@ -23,7 +23,7 @@ import (
 func TestServerWideIdentifiersAreRemoved(t *testing.T) {
 	request, err := new(
 		Backend,
-	).rewriteRequest(new(profile), &core.Job{}, []byte(`{"request_id":"a","rid":"a","id_slot":0,"top_k":1}`))
+	).rewriteRequest(new(profile), &call{job: &core.Job{}}, []byte(`{"request_id":"a","rid":"a","id_slot":0,"top_k":1}`))
 	require.NoError(t, err)
 	require.Equal(t, `{"top_k":1}`, string(request.body))
 }
@@ -37,7 +37,7 @@ func TestOutputLimitCannotBeOverridden(t *testing.T) {
 	} {
 		job := new(core.Job)
 		job.Size.MaxTokens = uint32(gjson.Get(body, "max_tokens").Uint())
-		request, err := new(Backend).rewriteRequest(new(profile), job, []byte(body))
+		request, err := new(Backend).rewriteRequest(new(profile), &call{job: job}, []byte(body))
 		require.NoError(t, err)
 		require.Equal(t, expected, string(request.body))
 	}

@@ -248,7 +248,7 @@ func FuzzRewriteRequest(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		p := &profile{acceptsPriority: true, acceptsStreamOptions: true}
-		if request, err := new(Backend).rewriteRequest(p, &core.Job{Stream: true}, body); err == nil {
+		if request, err := new(Backend).rewriteRequest(p, &call{job: &core.Job{Stream: true}}, body); err == nil {
 			require.True(t, json.Valid(request.body))
 			require.Equal(t, `[0,true,true]`, gjson.GetBytes(request.body, "[priority,stream,stream_options.include_usage]").Raw)
 		}

@@ -14,12 +14,8 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/executionlog"
 )
 
-const (
-	// maxInlineBytes is the largest body that is parsed on the event loop, where that takes about as long as a wake-up.
-	maxInlineBytes = 32 << 10
-	// bufferingSilence is the silence after which a stream with tools counts as buffered by the server.
-	bufferingSilence = 250 * time.Millisecond
-)
+// maxInlineBytes is the largest body that is parsed on the event loop, where that takes about as long as a wake-up.
+const maxInlineBytes = 32 << 10
 
 // call is the HTTP request of one job.
 type call struct {
@@ -27,6 +23,8 @@ type call struct {
 	// id is set only with a recorder.
 	id    []byte
 	start protocol.Time
+	// needsProgress says that the worker has a use for the times of a unary job's tokens.
+	needsProgress bool
 	// request is complete, and immutable, once isRewritten is set.
 	request     rewrittenRequest
 	isRewritten atomic.Bool
@@ -38,6 +36,8 @@ type call struct {
 	// closedAt is when the agent closed the request, or 0.
 	closedAt    protocol.Time
 	isCancelled bool
+	// closesAtFirstToken is set if the call was cancelled in a prompt that the server reads to its end.
+	closesAtFirstToken bool
 	// isPromptTooLong says that failLongPrompts closed the request.
 	isPromptTooLong bool
 	// firstToken is the time from start to the first generated content, or 0.
@@ -58,6 +58,8 @@ func (c *call) getRequest() *rewrittenRequest {
 // Start implements core.Executor.
 func (b *Backend) Start(now protocol.Time, job *core.Job, body []byte) {
 	c := &call{job: job, start: now}
+	c.needsProgress = job.Assignment.RejectEarly || job.Assignment.OutputLimit.Tokens != 0 ||
+		b.worker.PrefillTokenTime != 0
 	if len(b.calls) == 0 {
 		b.busySince = now
 	}
@@ -74,7 +76,7 @@ func (b *Backend) Start(now protocol.Time, job *core.Job, body []byte) {
 // sendCall neither blocks nor uses the driver.
 func (b *Backend) sendCall(c *call, body []byte) {
 	var err error
-	c.request, err = b.rewriteRequest(b.profile.Load(), c.job, body)
+	c.request, err = b.rewriteRequest(b.profile.Load(), c, body)
 	c.isRewritten.Store(true)
 	if b.recorder != nil {
 		c.id = []byte(uuid.NewString())
@@ -90,39 +92,17 @@ func (b *Backend) sendCall(c *call, body []byte) {
 	b.client.sendMessage(&c.exchange, &c.request.message, &c.relay)
 }
 
-// Cancel implements core.Executor. It closes the request if that stops the server.
-// Otherwise the response is read to its end, so that the slot stays occupied.
-func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
-	c := job.Execution.(*call)
-	c.isCancelled = true
-	if b.worker.CancelDelay >= 0 && !c.getRequest().ignoresClose {
-		b.closeCall(now, c)
-	}
-}
-
-func (b *Backend) closeCall(now protocol.Time, c *call) {
-	c.closedAt = now
-	request := c.getRequest()
-	if request.hasTools && now.Sub(max(c.start, c.lastContent)) >= bufferingSilence {
-		// The server writes nothing, so only the end of the connection stops it.
-		b.client.Close(&c.exchange, nil)
-	} else {
-		b.client.Close(&c.exchange, request.lastBytes)
-	}
-}
-
 // CountTokens implements core.Executor. It measures speed, so an event with several tokens counts as one.
 func (b *Backend) CountTokens(_ protocol.Time, job *core.Job) (count uint32, isVisible bool) {
 	c := job.Execution.(*call)
 	return c.contentEventCount, c.getRequest().isStream
 }
 
-// endCall completes the job. A closed connection does not prove that the server has stopped,
-// so the slot of a closed request stays occupied for CancelDelay.
+// endCall completes the job once its slot is free.
 func (b *Backend) endCall(c *call, completion core.Completion) {
 	b.driver.Update(func(now protocol.Time, host *core.Host) {
-		remaining := c.closedAt.Add(b.worker.CancelDelay).Sub(now)
-		if completion.Failed && c.closedAt != 0 && remaining > 0 {
+		remaining := b.getReleaseTime(c).Sub(now)
+		if (completion.Failed || completion.BackendStatus != 0) && remaining > 0 {
 			time.AfterFunc(remaining, func() { b.endCall(c, completion) })
 		} else {
 			b.completeCall(now, host, c, completion)

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ const (
 	// The requests of a measurement outlast it, yet end soon on a server that cannot cancel them.
 	loadStreamTokens = 512
 	loadUnaryTokens  = 256
+	halfCloseTokens  = 128
 	// trialCount is the count of streams that are closed, unless one takes longer than slowCancelDelay.
 	trialCount      = 3
 	slowCancelDelay = 250 * time.Millisecond
@@ -33,22 +35,61 @@ func (b *Backend) updateCancelDelay(ctx context.Context, p *profile) {
 	if !b.config.MeasureCancelDelay || !isIdle || p.endpoint == protocol.EndpointEmbeddings {
 		return
 	}
-	delay, err := b.measureCancelDelay(ctx, p)
+	l := &load{backend: b, profile: p, started: make(chan *loadRequest)}
+	if b.checkHalfClose(ctx, p) {
+		l.halfCloseTimeout = b.config.StallTimeout
+	}
+	delay, err := l.measureCancelDelay(ctx)
 	if err != nil {
 		b.logger.Warn("cannot measure the cancel delay: set --cancel-delay", "error", err)
 		return
 	}
 	// The server may still run the closed requests.
 	sleep(ctx, delay)
-	b.driver.Update(func(_ protocol.Time, host *core.Host) { host.SetCancelDelay(b.worker, delay) })
+	var prefillTokenTime time.Duration
+	if delay != cancelNever && !p.progress.showsPrefill() && !p.isLlamaCpp {
+		prefillTokenTime = b.measureUncancellablePrefill(ctx, p, delay)
+	}
+	b.driver.Update(func(_ protocol.Time, host *core.Host) {
+		b.stopsOnHalfClose = l.halfCloseTimeout > 0
+		host.SetCancelDelay(b.worker, delay)
+		host.SetPrefillTokenTime(b.worker, prefillTokenTime)
+	})
+}
+
+// checkHalfClose reports whether the server ends a stream early once the client has ended its sending side.
+// Unlike a full close, that leaves the connection able to show when the server has noticed.
+func (b *Backend) checkHalfClose(ctx context.Context, p *profile) bool {
+	if p.progress == progressOllama {
+		return false // It could lose the slot; see ollamaStreamEnd.
+	}
+	probe := b.buildProbe(p, halfCloseTokens, probeFields{"stream": true})
+	probe.halfCloseTimeout = trialTimeout
+	start := time.Now()
+	ctx, halfClose := context.WithTimeout(ctx, trialTimeout)
+	defer halfClose()
+	var hasToken, hasFinished bool
+	scanner := eventScanner{maxEventBytes: maxReplyBytes, handler: eventFunc(func(data []byte) error {
+		d, err := parseDocument(data)
+		_, estimate, finishReason := readChoice(d.choices.Get("0"))
+		hasFinished = hasFinished || finishReason != "" && finishReason != "abort"
+		if estimate > 0 {
+			hasToken = true
+			halfClose()
+		}
+		return err
+	})}
+	_, err := b.client.exchangeMessage(ctx, probe, scanner.scanInput)
+	return errors.Is(err, context.Canceled) && hasToken && !hasFinished && time.Since(start) < trialTimeout
 }
 
 // measureCancelDelay fills every slot, replaces requests one at a time, and returns the longest
 // extra wait of a replacement for its first token. A preempting job would wait as long.
-func (b *Backend) measureCancelDelay(ctx context.Context, p *profile) (time.Duration, error) {
+func (l *load) measureCancelDelay(ctx context.Context) (time.Duration, error) {
+	b := l.backend
 	ctx, cancel := context.WithCancel(ctx)
 	slotCount := int(b.worker.Slots)
-	l := &load{backend: b, profile: p, started: make(chan *loadRequest), ended: ctx.Done()}
+	l.ended = ctx.Done()
 	defer l.requests.Wait()
 	defer cancel()
 
@@ -80,7 +121,7 @@ func (b *Backend) measureCancelDelay(ctx context.Context, p *profile) (time.Dura
 		}
 		longest = max(longest, delay)
 	}
-	if !p.isLlamaCpp {
+	if !l.profile.isLlamaCpp {
 		// A server notices a closed stream at its next write, and a closed unary request only if it polls.
 		l.popRequest().close()
 		sleep(ctx, longest+cancelDelayMargin)
@@ -100,6 +141,8 @@ type load struct {
 	backend  *Backend
 	profile  *profile
 	requests sync.WaitGroup
+	// halfCloseTimeout is that of each message.
+	halfCloseTimeout time.Duration
 	// started receives each stream at its first token, or at its end if it has none.
 	started chan *loadRequest
 	running []*loadRequest
@@ -112,18 +155,24 @@ type load struct {
 }
 
 type loadRequest struct {
-	close     context.CancelFunc
+	// close returns once the exchange has ended.
+	close     func()
 	maxTokens int
 	hasEnded  atomic.Bool
 }
 
 func (l *load) startRequest(ctx context.Context, isStream bool) *loadRequest {
 	ctx, cancel := context.WithCancel(ctx)
-	request := &loadRequest{close: cancel, maxTokens: loadUnaryTokens}
+	ended := make(chan struct{})
+	request := &loadRequest{maxTokens: loadUnaryTokens, close: func() {
+		cancel()
+		<-ended
+	}}
 	if isStream {
 		request.maxTokens = loadStreamTokens
 	}
 	probe := l.backend.buildProbe(l.profile, request.maxTokens, probeFields{"stream": isStream})
+	probe.halfCloseTimeout = l.halfCloseTimeout
 	reportStart := sync.OnceFunc(func() {
 		if !isStream {
 			return
@@ -137,6 +186,7 @@ func (l *load) startRequest(ctx context.Context, isStream bool) *loadRequest {
 		})
 	})
 	l.requests.Go(func() {
+		defer close(ended)
 		defer cancel()
 		// A server that refuses requests while it is full is measured like one that queues them.
 		for l.sendRequest(ctx, probe, reportStart) && sleep(ctx, cancelDelayMargin) {

@@ -38,6 +38,8 @@ type message struct {
 	closesConnection bool
 	// lastBytes are written if the request is closed before its end.
 	lastBytes []byte
+	// halfCloseTimeout, unless 0, makes a cancelled exchangeMessage half-close, and wait that long for the server.
+	halfCloseTimeout time.Duration
 }
 
 // newClient requires a valid config.
@@ -81,10 +83,20 @@ func (c client) exchangeMessage(ctx context.Context, m message, handleBody func(
 	select {
 	case err = <-handler.ended:
 	case <-ctx.Done():
-		c.Close(&x, m.lastBytes)
+		if m.halfCloseTimeout > 0 {
+			c.halfClose(&x, m.halfCloseTimeout)
+		} else {
+			c.Close(&x, m.lastBytes)
+		}
 		err = cmp.Or(ctx.Err(), <-handler.ended)
 	}
 	return handler.status, err
+}
+
+// halfClose ends the sending side of an exchange, and closes it if the server has not ended it within timeout.
+func (c client) halfClose(x *httpclient.Exchange, timeout time.Duration) {
+	c.CloseWrite(x)
+	time.AfterFunc(timeout, func() { c.Close(x, nil) })
 }
 
 // reply is the response to one of the agent's own requests.

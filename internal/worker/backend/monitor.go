@@ -254,7 +254,11 @@ func (b *Backend) abortCalls(now protocol.Time, host *core.Host, cause protocol.
 	host.SetAvailable(now, b.worker, false)
 	host.AbortJobs(now, b.worker, cause)
 	for c := range b.calls {
-		b.client.Close(&c.exchange, c.getRequest().lastBytes)
+		if c.contentEventCount > 0 {
+			b.client.Close(&c.exchange, c.getRequest().lastBytes)
+		} else {
+			b.client.Close(&c.exchange, nil) // After lastBytes, a server that resumes would read the whole prompt.
+		}
 	}
 }
 

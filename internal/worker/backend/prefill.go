@@ -18,18 +18,24 @@ var errPromptTooLong = errors.New(
 
 func (b *Backend) getMaxBatchTime() time.Duration { return maxBatchFactor * b.config.HangTimeout }
 
+// countPromptTokens returns the size of the call's prompts after the server's truncation.
+func (b *Backend) countPromptTokens(c *call) int64 {
+	tokenCount := int64(c.job.Size.PromptTokens)
+	if limit := b.profile.Load().contextTokens; limit > 0 {
+		return min(tokenCount, limit*int64(c.job.Size.GetSequences()))
+	}
+	return tokenCount
+}
+
 // getPromptTime returns how long the server may need to read the call's prompt.
 func (b *Backend) getPromptTime(c *call) time.Duration {
 	p := b.profile.Load()
-	tokenCount, tokenTime := int64(c.job.Size.PromptTokens), b.config.PromptTokenTime
-	if p.contextTokens > 0 {
-		tokenCount = min(tokenCount, p.contextTokens*int64(c.job.SlotCount))
-	}
+	tokenTime := b.config.PromptTokenTime
 	if !p.progress.showsPrefill() {
 		// No server reads a token of a prompt more slowly than it generates one.
 		tokenTime = max(tokenTime, min(p.probeTime, time.Second))
 	}
-	return tokenTime * time.Duration(tokenCount)
+	return tokenTime * time.Duration(b.countPromptTokens(c))
 }
 
 // getPrefillTimeOf is getPromptTime for a call without output, and otherwise 0.

@@ -118,7 +118,13 @@ func (b *Backend) learnServer(ctx context.Context) error {
 	b.profile.Store(p)
 	b.updateCancelDelay(ctx, p)
 	var cancelDelay string
-	b.driver.Update(func(protocol.Time, *core.Host) { cancelDelay = b.worker.CancelDelay.String() })
+	var prefillTokenTime time.Duration
+	var stopsOnHalfClose bool
+	b.driver.Update(func(protocol.Time, *core.Host) {
+		cancelDelay = b.worker.CancelDelay.String()
+		prefillTokenTime = b.worker.PrefillTokenTime
+		stopsOnHalfClose = b.stopsOnHalfClose
+	})
 	if cancelDelay[0] == '-' {
 		cancelDelay = "never"
 	}
@@ -126,7 +132,8 @@ func (b *Backend) learnServer(ctx context.Context) error {
 		"probe_path", protocol.EndpointPaths[p.endpoint], "probe_time", p.probeTime.String(),
 		"limit_field", p.getLimitField(p.endpoint), "accepts_priority", p.acceptsPriority,
 		"counts_each_event", p.hasEventUsage || p.isLlamaCpp, "shows_progress", p.progress != progressNone,
-		"cancel_delay", cancelDelay)
+		"rebuilds_unary", p.isLlamaCpp || p.unaryDefaults[p.endpoint] != nil, "cancel_delay", cancelDelay,
+		"stops_on_half_close", stopsOnHalfClose, "uncancellable_prompt_token_time", prefillTokenTime.String())
 	return ctx.Err()
 }
 

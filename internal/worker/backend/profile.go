@@ -37,6 +37,8 @@ type profile struct {
 	// choice, and continues a closed unary request while others stream. So unary jobs run as streams.
 	isLlamaCpp bool
 	progress   progressSource
+	// unaryDefaults has the endpoints whose unary responses can be rebuilt from streams without a loss.
+	unaryDefaults map[protocol.Endpoint]fieldDefaults
 	// contextTokens is the context length of a server that truncates prompts, or 0.
 	contextTokens int64
 	// probeTime is the latency of a probe, and so more than the time of a token. It is 0 before the first.
@@ -64,17 +66,21 @@ var probeHeader = httpclient.AppendHeader(nil, "Floorguard-Probe", "1")
 // probeFields are the fields of one of the agent's own inference requests.
 type probeFields map[string]any
 
+func (f probeFields) setPrompt(endpoint protocol.Endpoint, prompt string) {
+	switch endpoint {
+	case protocol.EndpointChatCompletions:
+		f["messages"] = []probeFields{{"role": "user", "content": prompt}}
+	case protocol.EndpointCompletions:
+		f["prompt"] = prompt
+	case protocol.EndpointEmbeddings:
+		f["input"] = prompt
+	}
+}
+
 // buildProbe returns the smallest valid request for maxTokens tokens, with extra fields.
 func (b *Backend) buildProbe(p *profile, maxTokens int, extra probeFields) message {
 	fields := probeFields{"model": b.getServerModel()}
-	switch p.endpoint {
-	case protocol.EndpointChatCompletions:
-		fields["messages"] = []probeFields{{"role": "user", "content": probePrompt}}
-	case protocol.EndpointCompletions:
-		fields["prompt"] = probePrompt
-	case protocol.EndpointEmbeddings:
-		fields["input"] = probePrompt
-	}
+	fields.setPrompt(p.endpoint, probePrompt)
 	if p.endpoint != protocol.EndpointEmbeddings {
 		fields[p.getLimitField(p.endpoint)] = maxTokens
 	}
@@ -144,6 +150,9 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 		}
 	}
 	b.learnProgressSource(ctx, p)
+	if p.acceptsStreamOptions && !p.isLlamaCpp {
+		b.learnUnaryDefaults(ctx, p)
+	}
 	return p, nil
 }
 

@@ -33,7 +33,8 @@ type rewrittenRequest struct {
 
 // rewriteRequest sets the fields that the worker controls and keeps the values of all others.
 // It removes duplicate and escaped spellings of a key. The result does not refer to body.
-func (b *Backend) rewriteRequest(p *profile, job *core.Job, body []byte) (request rewrittenRequest, err error) {
+func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewrittenRequest, err error) {
+	job := c.job
 	object, isObject := parseObject(bytes.TrimPrefix(body, []byte(byteOrderMark)))
 	if !isObject {
 		return request, errors.New("the request body must be a JSON object")
@@ -60,8 +61,9 @@ func (b *Backend) rewriteRequest(p *profile, job *core.Job, body []byte) (reques
 	}
 	if job.Endpoint != protocol.EndpointEmbeddings {
 		fields.moveTokenLimit(p.getLimitField(job.Endpoint))
+		prefersStream := b.config.StreamUnary || c.needsProgress && p.unaryDefaults[job.Endpoint] != nil
 		request.isStream = job.Stream || p.isLlamaCpp && fields.prepareLlamaCppStream(job) ||
-			b.config.StreamUnary && fields.isPlain()
+			prefersStream && fields.isPlain()
 		request.ignoresClose = p.isLlamaCpp && !request.isStream
 	}
 	if p.acceptsPriority && b.config.SendPriority {

@@ -146,7 +146,7 @@ func (r *relay) finishStream() (err error) {
 		r.emitEvent(r.usageEvent, false)
 	}
 	if r.assembler != nil {
-		r.body, err = r.assembler.encodeResponse()
+		r.body, err = r.assembler.encodeResponse(r.request.profile.unaryDefaults[r.call.job.Endpoint])
 	}
 	return err
 }
@@ -215,6 +215,12 @@ func (r *relay) emitEvent(event []byte, hasContent bool) {
 			r.firstToken = cmp.Or(r.firstToken, max(now.Sub(c.start), time.Microsecond))
 			c.contentEventCount++
 			c.lastContent = now
+			if c.contentEventCount == 1 {
+				host.HandleFirstToken(now, c.job)
+			}
+			if c.closesAtFirstToken && c.closedAt == 0 {
+				r.backend.stopCall(now, c)
+			}
 		}
 		switch {
 		case r.assembler != nil:

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -22,7 +23,9 @@ var plainFields = []string{
 
 func (o jsonObject) isPlain() bool {
 	for _, member := range o {
-		if !slices.Contains(plainFields, member.name) {
+		isSingleChoice := member == jsonMember{"n", "1"}
+		isPromptList := member.name == "prompt" && strings.HasPrefix(member.value, "[")
+		if isPromptList || !isSingleChoice && !slices.Contains(plainFields, member.name) {
 			return false
 		}
 	}
@@ -180,8 +183,8 @@ func (a *unaryAssembler) appendText(object map[string]any, name string, value gj
 	a.byteCount += len(value.Str)
 }
 
-// encodeResponse returns the response, after the last event.
-func (a *unaryAssembler) encodeResponse() ([]byte, error) {
+// encodeResponse returns the response, after the last event. defaults may be nil.
+func (a *unaryAssembler) encodeResponse(defaults fieldDefaults) ([]byte, error) {
 	if a.err != nil {
 		return nil, a.err
 	}
@@ -207,5 +210,6 @@ func (a *unaryAssembler) encodeResponse() ([]byte, error) {
 		choices = append(choices, choice.fields)
 	}
 	a.fields["choices"] = choices
+	defaults.addTo(a.fields)
 	return encodeJSON(a.fields)
 }

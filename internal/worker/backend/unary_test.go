@@ -96,7 +96,9 @@ func FuzzUnaryAssembler(f *testing.F) {
 				assembler.addEvent([]byte("data: " + event + "\n\n"))
 			}
 		}
-		if body, err := assembler.encodeResponse(); err == nil {
+		if body, err := assembler.encodeResponse(
+			fieldDefaults{"id": fieldDefaults{"a": nil}, "choices": fieldDefaults{"text": fieldDefaults{}}},
+		); err == nil {
 			require.True(t, json.Valid(body))
 		}
 	})

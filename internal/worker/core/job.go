@@ -51,6 +51,9 @@ type Job struct {
 	deadline       protocol.Time // of the queue wait, then of the execution
 	retryAfter     time.Duration
 	stream         *output // nil before the first event
+	// promptDelay is the time of the best-effort prompts since the job's start. hasToken follows HandleFirstToken.
+	promptDelay time.Duration
+	hasToken    bool
 	// stopReason is that of a client's cancellation. hasDeliveredContent is a gateway's statement,
 	// and pendingAckCount counts the gateways that were asked for it and have not answered.
 	stopReason          protocol.StopReason

@@ -58,7 +58,7 @@ func (h *Host) acceptsJob(now protocol.Time, worker *Worker, dispatch *protocol.
 	if !worker.available || h.isClosed {
 		return false
 	}
-	return !dispatch.Assignment.RejectEarly || !worker.isSlow(now) && worker.expectsSlots(now, dispatch)
+	return !dispatch.Assignment.RejectEarly || !worker.detectSlowdown(now) && worker.expectsSlots(now, dispatch)
 }
 
 func isRunnable(dispatch *protocol.Dispatch) bool {

@@ -68,6 +68,9 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		worker.cancelling.remove(job)
 	}
 	worker.usedSlots -= job.SlotCount
+	if job == worker.promptJob {
+		worker.promptJob = nil
+	}
 	job.setTokens(completion.Tokens)
 	switch {
 	case job.phase == phaseAborted:

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"maps"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -18,8 +19,13 @@ const (
 	excessFactor = 10
 	// minOverdueSeconds keeps the jitter of timers and sockets from counting as a slowdown.
 	minOverdueSeconds = 0.003
-	// onsetFactor times a job's usual time to the first token is the age up to which it alone can show a slowdown.
+	// onsetFactor times the usual time to a first token is the age up to which a job is recent, and an alarm's duration.
 	onsetFactor = 4
+	// A tenant may raise alarmBurst alarms, and one more for each startsPerAlarm jobs that the worker starts.
+	alarmBurst     = 2
+	startsPerAlarm = 256
+	// maxBytesPerToken is far above any text's. A larger body has media, whose time the size does not predict.
+	maxBytesPerToken = 64
 )
 
 // tokenTimes is the usual speed of one worker. Times are in seconds.
@@ -62,10 +68,18 @@ func (t *tokenTimes) train(promptTokens, tokenCount uint32, firstToken, executio
 	t.interval += ((total-first)/float32(tokenCount-1) - t.interval) * gain
 }
 
-// isSlow reports whether a running job's next token is overdue, and no later job has shown the usual speed.
-// A request can delay its own tokens, for example by a long prefill. While an earlier job has the
-// usual speed, one tenant's overdue jobs therefore count only up to the age that onsetFactor sets.
-func (w *Worker) isSlow(now protocol.Time) bool {
+// tenantAlarms limits how often one tenant's overdue jobs make a worker count as slow. A request can delay its own
+// tokens in ways that its size does not show, and that looks like the onset of a slowdown. But a slowdown is rare.
+type tenantAlarms struct {
+	// activeUntil is the end of the latest alarm.
+	activeUntil protocol.Time
+	// refilledAt is the Worker.startCount at which the tenant may again raise alarmBurst alarms.
+	refilledAt int64
+}
+
+// detectSlowdown reports whether a job's next token is overdue, no later job has shown
+// the usual speed, and that job's tenant may raise an alarm.
+func (w *Worker) detectSlowdown(now protocol.Time) bool {
 	if w.tokenTimes.sampleCount < minTokenSampleCount {
 		return false
 	}
@@ -81,21 +95,24 @@ func (w *Worker) isSlow(now protocol.Time) bool {
 			}
 		}
 	}
-	return hasOverdueJob && (onTimeStart == 0 || w.hasSlowdownSince(now, onTimeStart))
+	return hasOverdueJob && w.detectSlowdownSince(now, onTimeStart)
 }
 
-// hasSlowdownSince reports whether the overdue jobs that started at or after minStart
-// include a recent one, or belong to two tenants.
-func (w *Worker) hasSlowdownSince(now, minStart protocol.Time) bool {
+// detectSlowdownSince takes the start of the latest job with the usual speed, or 0. Beside such a job, a later
+// overdue one counts only while it is recent, or if another tenant has one too.
+func (w *Worker) detectSlowdownSince(now, onTimeStart protocol.Time) bool {
 	var overdueJob *Job
 	for priority := range w.running {
-		for job := w.running[priority].last; job != nil && job.start >= minStart; job = job.previous {
+		for job := w.running[priority].last; job != nil && job.start >= onTimeStart; job = job.previous {
 			if _, isOverdue := w.checkProgress(now, job); !isOverdue {
 				continue
 			}
 			isRecent := float32(now.Sub(job.start).Seconds()) < onsetFactor*w.tokenTimes.predict(job.Size.PromptTokens, 1)
-			if isRecent || overdueJob != nil && overdueJob.Tenant != job.Tenant {
-				return true
+			if onTimeStart == 0 || isRecent || overdueJob != nil && overdueJob.Tenant != job.Tenant {
+				isActive := w.raiseAlarm(now, job.Tenant)
+				if isActive {
+					return true
+				}
 			}
 			overdueJob = job
 		}
@@ -103,7 +120,30 @@ func (w *Worker) hasSlowdownSince(now, minStart protocol.Time) bool {
 	return false
 }
 
+// raiseAlarm starts an alarm if the tenant has none and is within its limit. It reports whether one is active.
+func (w *Worker) raiseAlarm(now protocol.Time, tenant protocol.TenantID) (isActive bool) {
+	alarms := w.alarms[tenant]
+	if now < alarms.activeUntil {
+		return true
+	}
+	refilledAt := max(alarms.refilledAt, w.startCount) + startsPerAlarm
+	if refilledAt > w.startCount+alarmBurst*startsPerAlarm {
+		return false
+	}
+	if w.alarms == nil {
+		w.alarms = map[protocol.TenantID]tenantAlarms{}
+	}
+	maps.DeleteFunc(
+		w.alarms,
+		func(_ protocol.TenantID, other tenantAlarms) bool { return other.refilledAt <= w.startCount },
+	)
+	duration := time.Duration(onsetFactor * w.tokenTimes.firstToken * float32(time.Second))
+	w.alarms[tenant] = tenantAlarms{activeUntil: now.Add(duration), refilledAt: refilledAt}
+	return true
+}
+
 // checkProgress returns false twice if the job's tokens are hidden, or its first token is not yet overdue.
+// A job with media is never overdue.
 func (w *Worker) checkProgress(now protocol.Time, job *Job) (isOnTime, isOverdue bool) {
 	tokenCount, isVisible := w.executor.CountTokens(now, job)
 	if !isVisible {
@@ -112,5 +152,7 @@ func (w *Worker) checkProgress(now protocol.Time, job *Job) (isOnTime, isOverdue
 	expected := w.tokenTimes.predict(job.Size.PromptTokens, tokenCount/job.getParallelism()+1)
 	elapsed := float32(now.Sub(job.start).Seconds())
 	isOverdue = elapsed > max(expected*w.tokenTimes.getOverdueFactor(), expected+minOverdueSeconds)
-	return tokenCount > 0 && !isOverdue, isOverdue
+	hasMedia := job.Size.BodyBytes >= protocol.LargeBodyBytes &&
+		job.Size.BodyBytes/maxBytesPerToken > job.Size.PromptTokens
+	return tokenCount > 0 && !isOverdue, isOverdue && !hasMedia
 }

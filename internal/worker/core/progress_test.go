@@ -86,3 +86,33 @@ func TestLongPrefillsOfOneTenantDoNotMarkTheWorkerSlow(t *testing.T) {
 		assert.Equal(t, test.isRejected, f.Results[30].State == protocol.JobRejected, name)
 	}
 }
+
+func TestOneTenantRaisesFewAlarms(t *testing.T) {
+	for name, test := range map[string]struct {
+		bodyBytes     uint32
+		expectedCount int
+	}{"hidden cause": {100, 2}, "media": {600_000, 0}} {
+		f := newTrainedFixture()
+		sendBesideOverdueJob := func(id uint64, tenant protocol.TenantID, bodyBytes uint32) (isRejected bool) {
+			f.sendDispatch(id, func(d *protocol.Dispatch) { d.Tenant, d.Size.BodyBytes = tenant, bodyBytes })
+			f.tokenCounts[id] = 0
+			f.now = f.now.Add(800 * time.Millisecond)
+			f.sendDispatch(id+1, withRejectEarly)
+			for runningID := range f.jobs {
+				if runningID >= id {
+					f.completeJob(runningID)
+				}
+			}
+			return f.Results[id+1].State == protocol.JobRejected
+		}
+		rejectedCount := 0
+		for id := uint64(30); id < 230; id += 2 {
+			isRejected := sendBesideOverdueJob(id, 7, test.bodyBytes)
+			if isRejected {
+				rejectedCount++
+			}
+		}
+		assert.Equal(t, test.expectedCount, rejectedCount, name)
+		assert.True(t, sendBesideOverdueJob(300, 8, 100), "%s: another tenant's job still shows a slowdown", name)
+	}
+}

@@ -30,6 +30,10 @@ type Worker struct {
 	usedSlots  int
 	tokenTimes tokenTimes
 	durations  jobDurations
+	startCount int64
+	alarms     map[protocol.TenantID]tenantAlarms
+	// promptJob is the best-effort job whose uncancellable prompt may still be in progress, or nil.
+	promptJob *Job
 }
 
 // GetUsedSlots returns the count of occupied slots.
@@ -62,13 +66,13 @@ func (w *Worker) getSlotCount(dispatch *protocol.Dispatch) int {
 }
 
 // canStart reports whether a new job finds enough free slots, which no queued job of its priority or above awaits.
-func (w *Worker) canStart(job *Job) bool {
+func (w *Worker) canStart(now protocol.Time, job *Job) bool {
 	for priority := range job.Assignment.Priority + 1 {
 		if w.queued[priority].first != nil {
 			return false
 		}
 	}
-	return job.SlotCount <= w.getFreeSlots()
+	return job.SlotCount <= w.getFreeSlots() && w.mayReadPrompt(now, job)
 }
 
 // SetCancelDelay replaces the worker's CancelDelay with a measurement. The next heartbeat reports it to the guards.
@@ -118,7 +122,7 @@ func (h *Host) ReleaseSlot(now protocol.Time, worker *Worker) {
 // submitJob starts a new job or queues it.
 func (h *Host) submitJob(now protocol.Time, job *Job, body []byte) {
 	worker, assignment := job.Worker, &job.Assignment
-	if worker.canStart(job) {
+	if worker.canStart(now, job) {
 		h.startJob(now, job, body)
 		return
 	}
@@ -152,6 +156,8 @@ func (h *Host) startJob(now protocol.Time, job *Job, body []byte) {
 	job.outcome.WorkerQueue = now.Sub(job.arrival)
 	worker.running[job.Assignment.Priority].pushBack(job)
 	worker.usedSlots += job.SlotCount
+	worker.startCount++
+	worker.recordPromptDelays(now, job)
 	h.Counters.Started++
 	h.timers.Schedule(&job.timer, job.deadline)
 	for _, target := range job.attachments {
@@ -178,6 +184,9 @@ func (h *Host) startQueuedJobs(now protocol.Time, worker *Worker) {
 				return
 			case job.deadline <= now:
 				h.rejectJob(now, job)
+			case !worker.mayReadPrompt(now, job):
+				h.scheduleAfterPrompt(now, job)
+				return
 			default:
 				h.dequeueJob(job)
 				h.startJob(now, job, job.buffer)

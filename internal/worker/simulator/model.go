@@ -44,8 +44,8 @@ type Config struct {
 	ChunkInterval time.Duration
 	// StallTimeout is how long a worker's jobs make no progress before it is checked for a hang.
 	StallTimeout time.Duration
-	// HideUnaryTokens hides a unary job's tokens from the worker until its end, as a model server does by default.
-	// Turn it off to simulate --backend-stream-unary, which shows a slowdown sooner (journal/one-scheduler.md).
+	// HideUnaryTokens hides a unary job's tokens from the worker until its end, the worst case of a model server.
+	// Turn it off to simulate jobs that run as streams, which shows a slowdown sooner (journal/one-scheduler.md).
 	HideUnaryTokens bool
 	Seed            uint64
 }

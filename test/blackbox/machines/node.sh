@@ -45,7 +45,7 @@ start_process() {
 		local -A slots=([spare]=4 [exact]=2 [long]=24) capacity_rps=([spare]=50 [exact]=15 [long]=6)
 		credentials=worker
 		flags=(worker --data-dir "$data_dir" --listen "$listen_host:7200" --advertise "$host:7200" --guards "$guards"
-			--backend "$witness_url" --cancel-delay 250ms --model "$role"
+			--backend "$witness_url" --model "$role"
 			--slots $((slots[$role] * scale)) --capacity-rps $((capacity_rps[$role] * scale)))
 		;;
 	esac

@@ -220,10 +220,7 @@ func (c *Client) dial(ctx context.Context) (*connection, error) {
 func (c *Client) Close(x *Exchange, lastBytes []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	x.isClosed = true
-	if x.cancelDial != nil {
-		x.cancelDial()
-	}
+	x.markClosedLocked()
 	if x.connection == nil {
 		return
 	}
@@ -231,6 +228,27 @@ func (c *Client) Close(x *Exchange, lastBytes []byte) {
 		_, _ = x.connection.stream.Write(lastBytes) // A failed connection is closed all the same.
 	}
 	x.connection.closeLocked()
+}
+
+// CloseWrite is Close for only the sending side of the connection. The handler gets the rest of the response,
+// and net.ErrClosed once the server has ended that or closed its own side.
+func (c *Client) CloseWrite(x *Exchange) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	x.markClosedLocked()
+	if x.connection == nil {
+		return
+	}
+	if err := x.connection.socket.CloseWrite(); err != nil {
+		x.connection.closeLocked()
+	}
+}
+
+func (x *Exchange) markClosedLocked() {
+	x.isClosed = true
+	if x.cancelDial != nil {
+		x.cancelDial()
+	}
 }
 
 // CloseIdleConnections closes the connections that have been idle for minIdleTime.

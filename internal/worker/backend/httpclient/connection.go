@@ -106,6 +106,10 @@ func (c *connection) endExchange(isReusable bool, err error) (isIdle bool) {
 	if x != nil {
 		x.connection = nil
 	}
+	if x != nil && x.isClosed && !c.isClosed { // CloseWrite
+		isReusable = false
+		err = net.ErrClosed
+	}
 	isIdle = isReusable && !c.isClosed
 	if isIdle {
 		c.idleSince = time.Now()

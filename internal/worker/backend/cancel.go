@@ -1,0 +1,63 @@
+package backend
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+// bufferingSilence is the silence after which a stream with tools counts as buffered by the server.
+const bufferingSilence = 250 * time.Millisecond
+
+// Cancel implements core.Executor. The request stays open, and its slot occupied,
+// for as long as its connection can show that the server still runs it.
+func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
+	c := job.Execution.(*call)
+	c.isCancelled = true
+	request := c.getRequest()
+	mayFinishPrompt := b.worker.PrefillTokenTime != 0 && c.contentEventCount == 0 && c.isRewritten.Load()
+	switch {
+	case b.worker.CancelDelay < 0, request.ignoresClose:
+	case mayFinishPrompt && job.Endpoint == protocol.EndpointEmbeddings:
+	case mayFinishPrompt && request.isStream && !request.hasTools:
+		c.closesAtFirstToken = true
+	default:
+		b.stopCall(now, c)
+	}
+}
+
+func (b *Backend) stopCall(now protocol.Time, c *call) {
+	if b.stopsOnHalfClose {
+		c.closedAt = now
+		b.client.halfClose(&c.exchange, b.config.StallTimeout)
+	} else {
+		b.closeCall(now, c)
+	}
+}
+
+func (b *Backend) closeCall(now protocol.Time, c *call) {
+	c.closedAt = now
+	request := c.getRequest()
+	if request.hasTools && now.Sub(max(c.start, c.lastContent)) >= bufferingSilence {
+		// The server writes nothing, so only the end of the connection stops it.
+		b.client.Close(&c.exchange, nil)
+	} else {
+		b.client.Close(&c.exchange, request.lastBytes)
+	}
+}
+
+// getReleaseTime returns the earliest time at which the slot of a closed request is free, or 0 for any other request.
+// Even a server that has closed its side may need CancelDelay: uvicorn does so before it tells the engine.
+func (b *Backend) getReleaseTime(c *call) protocol.Time {
+	if c.closedAt == 0 {
+		return 0
+	}
+	stoppedAt := c.closedAt
+	if c.contentEventCount == 0 && !c.isPromptTooLong {
+		// Nothing shows the end of this prompt.
+		prefillTime := min(b.worker.PrefillTokenTime*time.Duration(b.countPromptTokens(c)), b.getMaxBatchTime())
+		stoppedAt = max(stoppedAt, c.start.Add(prefillTime))
+	}
+	return stoppedAt.Add(b.worker.CancelDelay)
+}

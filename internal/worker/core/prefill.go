@@ -1,0 +1,76 @@
+package core
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// On a worker with a PrefillTokenTime, a prompt delays every slot and cannot be preempted. The guard bounds the length
+// of a best-effort prompt. The worker bounds their sum: it reads one at a time, and none that would delay a running
+// conforming job by more than its MaxPromptDelay.
+
+// deadlineFactor times a job's MaxPromptDelay is its deadline, after which no delay matters.
+const deadlineFactor = 4
+
+// HandleFirstToken lets the next prompt start, after a running job's first token.
+func (h *Host) HandleFirstToken(now protocol.Time, job *Job) {
+	job.hasToken = true
+	if job == job.Worker.promptJob {
+		job.Worker.promptJob = nil
+	}
+	if job.Worker.PrefillTokenTime != 0 {
+		h.scheduleJobs(now, job.Worker)
+	}
+}
+
+// getLentPromptTime returns how long the job's prompt delays others, or 0 if this file's rules do not apply to it.
+func (w *Worker) getLentPromptTime(job *Job) time.Duration {
+	if job.Assignment.Priority != protocol.PriorityBestEffort {
+		return 0
+	}
+	return w.PrefillTokenTime * time.Duration(job.Size.PromptTokens)
+}
+
+// getRemainingPromptTime returns the rest of the best-effort prompt that is being read, or 0.
+func (w *Worker) getRemainingPromptTime(now protocol.Time) time.Duration {
+	if w.promptJob == nil {
+		return 0
+	}
+	return max(w.getLentPromptTime(w.promptJob)-now.Sub(w.promptJob.start), 0)
+}
+
+func (w *Worker) mayReadPrompt(now protocol.Time, job *Job) bool {
+	promptTime := w.getLentPromptTime(job)
+	if promptTime == 0 {
+		return true
+	}
+	for other := w.running[protocol.PriorityConforming].first; other != nil; other = other.next {
+		limit := other.Assignment.MaxPromptDelay
+		hasOpenDeadline := now.Sub(other.arrival) < deadlineFactor*limit && (!other.Stream || !other.hasToken)
+		if hasOpenDeadline && other.promptDelay+promptTime > limit {
+			return false
+		}
+	}
+	return w.getRemainingPromptTime(now) == 0
+}
+
+// recordPromptDelays is called as job starts.
+func (w *Worker) recordPromptDelays(now protocol.Time, job *Job) {
+	job.promptDelay = w.getRemainingPromptTime(now)
+	promptTime := w.getLentPromptTime(job)
+	if promptTime == 0 {
+		return
+	}
+	w.promptJob = job
+	for other := w.running[protocol.PriorityConforming].first; other != nil; other = other.next {
+		other.promptDelay += promptTime
+	}
+}
+
+// scheduleAfterPrompt wakes a queued job at the expected end of a prompt, because its first token may be hidden.
+func (h *Host) scheduleAfterPrompt(now protocol.Time, job *Job) {
+	if remaining := job.Worker.getRemainingPromptTime(now); remaining > 0 {
+		h.timers.Schedule(&job.timer, min(job.deadline, now.Add(max(remaining, time.Millisecond))))
+	}
+}

@@ -1,0 +1,33 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+func TestUncancellablePromptsDelayAConformingJobOnlyUpToItsLimit(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 8, 0)
+	f.host.SetPrefillTokenTime(f.worker, time.Millisecond)
+	sendPrompt := func(id uint64) {
+		f.sendDispatch(id, withPriority(protocol.PriorityBestEffort), func(d *protocol.Dispatch) { d.Size.PromptTokens = 80 })
+	}
+	sendPrompt(1)
+	f.sendDispatch(2, func(d *protocol.Dispatch) { d.Assignment.MaxPromptDelay = 250 * time.Millisecond })
+	for id := range uint64(3) {
+		sendPrompt(3 + id)
+	}
+	assert.Equal(t, []uint64{1, 2}, f.started, "one prompt is read at a time")
+	f.host.HandleFirstToken(f.now, f.jobs[1])
+	assert.Equal(t, []uint64{1, 2, 3}, f.started)
+	f.advanceTime(80 * time.Millisecond)
+	assert.Equal(t, []uint64{1, 2, 3, 4}, f.started, "a hidden first token is due")
+	f.advanceTime(80 * time.Millisecond)
+	assert.Len(t, f.started, 4, "a fourth prompt would exceed MaxPromptDelay")
+	f.completeJob(2)
+	assert.Len(t, f.started, 5)
+}

@@ -1,0 +1,210 @@
+package conformance_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/testing/mockserver"
+	"github.com/floorguard/floorguard/internal/testing/testsupport"
+)
+
+var rejectedJobsPattern = regexp.MustCompile(`(?m)^\w+jobs_rejected_total\S* (\d+)$`)
+
+// countRejectedJobs returns how many requests the workers have returned unstarted.
+func (c *cluster) countRejectedJobs() (total int) {
+	for _, node := range c.GetFile().ListNodes(pki.RoleWorker) {
+		response, err := c.client.Get(node.OpsURL + "/metrics")
+		require.NoError(c, err)
+		metrics, err := io.ReadAll(response.Body)
+		require.NoError(c, err)
+		require.NoError(c, response.Body.Close())
+		count, err := strconv.Atoi(rejectedJobsPattern.FindStringSubmatch(string(metrics))[1])
+		require.NoError(c, err)
+		total += count
+	}
+	return total
+}
+
+// Every fourth request has a large body or a long prefill that its size does not show.
+func TestLongPrefillsDoNotMakeWorkersReturnRequests(t *testing.T) {
+	t.Parallel()
+	const slots, rateRPS = 24, 20
+	var urls []string
+	for range 2 {
+		_, url := startMock(t, mockserver.Config{Slots: slots, TokenInterval: 20 * time.Millisecond})
+		urls = append(urls, url)
+	}
+	c := startCluster(t, pool{urls: urls, slots: slots, capacityRPS: 30, floorRPS: 2 * rateRPS, deadline: 2 * time.Second})
+	image := `"messages":[{"role":"user","content":[{"type":"image_url","image_url":{"url":"data:image/png;base64,` +
+		strings.Repeat("A", 600_000) + `"}}]}],`
+	requestCount := 0
+	drawCall := func() call {
+		requestCount++
+		prompt, user := greeting, ""
+		if requestCount > 3*rateRPS && requestCount%4 == 0 {
+			prompt, user = []string{greeting, image}[requestCount/4%2], mockserver.UserLongPrefill
+		}
+		fields := fmt.Sprintf(`%s"max_tokens":10,"stream":true,"user":%q`, prompt, user)
+		return call{tenant: assured, path: chatPath, fields: fields}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 13*time.Second)
+	defer cancel()
+	offerLoad(ctx, rateRPS, drawCall, func(request call) { assert.True(t, c.sendCall(request).isDone) })
+	rejectedCount := c.countRejectedJobs()
+	t.Logf("%d of %d requests were returned", rejectedCount, requestCount)
+	assert.LessOrEqual(t, rejectedCount, 8, "two alarms on each worker, each for at most two requests")
+}
+
+// newPromptCall has a prompt that no cache knows.
+func newPromptCall(tenant string, wordCount int) call {
+	text := uuid.NewString() + strings.Repeat(" words", wordCount)
+	fields := fmt.Sprintf(`"messages":[{"role":"user","content":%q}],"max_tokens":4`, text)
+	return call{tenant: tenant, path: chatPath, fields: fields}
+}
+
+// ollamaPromptWords take Ollama several seconds.
+const ollamaPromptWords = 900
+
+// Ollama reads a cancelled prompt to its end, and delays every slot meanwhile.
+func TestOllamaGetsLongBestEffortPromptsOnlyOnASpareWorker(t *testing.T) {
+	const deadline = time.Second
+	for workerCount, hasSpareWorker := range map[int]bool{1: false, 2: true} {
+		t.Run(fmt.Sprint("workers=", workerCount), func(t *testing.T) {
+			var urls []string
+			for range workerCount {
+				urls = append(urls, startOllama(t).url)
+			}
+			c := startCluster(t, pool{urls: urls, slots: serverSlots, capacityRPS: 100, floorRPS: 10, deadline: deadline})
+			var completedCount atomic.Int64
+			var load sync.WaitGroup
+			for range serverSlots {
+				load.Go(func() {
+					if c.sendCall(newPromptCall(bestEffort, ollamaPromptWords)).isDone {
+						completedCount.Add(1)
+					}
+				})
+			}
+			time.Sleep(200 * time.Millisecond)
+			c.assertFloorIsServed("beside long prompts", 8, deadline)
+			load.Wait()
+			assert.Equal(t, hasSpareWorker, completedCount.Load() > 0)
+		})
+	}
+}
+
+func TestOllamaKeepsDeadlinesBesideManyShorterPrompts(t *testing.T) {
+	const deadline = time.Second
+	c := startCluster(t, pool{
+		urls: []string{startOllama(t).url}, slots: serverSlots, capacityRPS: 100, floorRPS: 10, deadline: deadline,
+	})
+	wordCount := ollamaPromptWords
+	for !c.sendCall(newPromptCall(bestEffort, wordCount)).isDone {
+		wordCount = wordCount * 9 / 10
+		require.Positive(t, wordCount)
+	}
+	ctx, stopLoad := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer stopLoad()
+	var completedCount atomic.Int64
+	for range 2 * serverSlots {
+		load.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				if c.sendCall(newPromptCall(bestEffort, wordCount)).isDone {
+					completedCount.Add(1)
+				}
+			}
+		})
+	}
+	for range 8 {
+		time.Sleep(200 * time.Millisecond)
+		fields := greeting + `"max_tokens":100,"frequency_penalty":0.1`
+		result := c.requireCompletion(call{tenant: assured, path: chatPath, fields: fields})
+		assert.Less(t, result.latency, deadline)
+	}
+	assert.Greater(t, completedCount.Load(), int64(1))
+}
+
+func TestCancelledPromptKeepsItsSlotWhileOllamaReadsIt(t *testing.T) {
+	s := startOllama(t)
+	c := startCluster(
+		t,
+		pool{urls: []string{s.url}, slots: serverSlots, capacityRPS: 20, floorRPS: 10, deadline: time.Minute},
+	)
+	request := newPromptCall(assured, ollamaPromptWords)
+	request.header = http.Header{"Prefer": {"respond-async"}}
+	accepted := c.sendCall(request)
+	require.Equal(t, http.StatusAccepted, accepted.status)
+	time.Sleep(200 * time.Millisecond)
+	start := time.Now()
+	response, err := c.sendHTTP(t.Context(), assured, http.MethodDelete, accepted.header.Get("Location"), "", nil)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	assert.False(t, c.getBill(assured, accepted).isBilled)
+	slotTime := time.Since(start)
+
+	next := c.requireCompletion(call{tenant: assured, path: chatPath, fields: greeting + `"max_tokens":25`})
+	t.Logf("the slot was free after %s, and the next request took %s", slotTime, next.latency)
+	assert.Less(t, next.latency, slotTime/2, "the server is idle once the slot is free")
+}
+
+// Four small contracts fill the worker with requests that omit max_tokens and would run for 10 s.
+func TestRequestOverMaxRequestTokensLosesItsProtection(t *testing.T) {
+	t.Parallel()
+	const outputTokens, deadline = 2000, time.Second
+	// The agent sees the tokens of vLLM's unary requests, and not those of SGLang's.
+	for _, dialect := range []mockserver.Dialect{mockserver.VLLM, mockserver.SGLang} {
+		t.Run(string(dialect), func(t *testing.T) {
+			t.Parallel()
+			mock, url := startMock(t, mockserver.Config{
+				Dialect: dialect, TokenInterval: 5 * time.Millisecond, DefaultMaxTokens: outputTokens,
+			})
+			p := pool{urls: []string{url}, slots: serverSlots, capacityRPS: 40, floorRPS: 25, deadline: deadline}
+			for index := range serverSlots {
+				p.otherTenants += fmt.Sprintf(", {name: small-%d, contracts: [{model: %s, floor_rps: 1, "+
+					"deadline_ms: 1000, max_request_tokens: 30}]}", index, publicModel)
+			}
+			c := startCluster(t, p)
+			for range 20 {
+				c.requireCompletion(newUserCall("", false))
+			}
+			results := make(chan reply, serverSlots)
+			for index := range serverSlots {
+				go func() {
+					results <- c.sendCall(call{tenant: fmt.Sprint("small-", index), path: chatPath, fields: greeting + `"n":1`})
+				}()
+			}
+			testsupport.WaitUntil(t, waitTimeout, pollInterval, "the worker is full", func() bool {
+				return mock.CountRunningSequences() == serverSlots
+			})
+			time.Sleep(2 * deadline)
+			assert.Less(t, c.requireCompletion(newUserCall("", false)).latency, deadline)
+
+			preemptedCount := 0
+			for range serverSlots {
+				result := <-results
+				assert.Equal(t, "assured", result.header.Get("Floorguard-Class"))
+				if result.body.Get("error.code").Str == "preempted" {
+					preemptedCount++
+				} else {
+					assert.Equal(t, outputTokens, result.tokenCount, "no output is truncated")
+				}
+			}
+			assert.Equal(t, 1, preemptedCount)
+		})
+	}
+}
