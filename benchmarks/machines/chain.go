@@ -36,18 +36,16 @@ func (m *machine) runChain(ctx context.Context) error {
 		}
 	}
 	if m.host != m.coordinator {
-		return m.downloadDirectory(ctx, m.coordinator, checked, checked)
+		return m.waitForRelease(ctx)
 	}
-	if err := m.downloadFromAll(ctx, recordsDirectory, runDirectory); err != nil {
+	if err := m.collectRecords(ctx, false); err != nil {
 		return err
 	}
-	err := errors.Join(m.writeChainReport(), m.writeUsageTable(), m.publishDirectory(ctx, checked))
-	m.waitForOtherMachines(ctx, connected)
-	return err
+	return errors.Join(m.writeChainReport(), m.writeUsageTable())
 }
 
 func (m *machine) waitForAllToReach(ctx context.Context, marker string) error {
-	if err := m.publishDirectory(ctx, marker); err != nil {
+	if err := m.publishDirectory(marker); err != nil {
 		return err
 	}
 	return m.downloadFromAll(ctx, marker, marker)
@@ -110,7 +108,7 @@ func (m *machine) runChainPart(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return m.publishChainRecords(ctx, client.samples, usage)
+	return m.publishChainRecords(client.samples, usage)
 }
 
 // startChainNodes returns when this machine's nodes have all their connections. Shard N's leader is guard N.
@@ -150,7 +148,7 @@ func (m *machine) startChainNodes(ctx context.Context, addresses map[pki.Role][]
 
 func getSamplesFileName(host string) string { return "samples-" + host + ".gob" }
 
-func (m *machine) publishChainRecords(ctx context.Context, samples []chainSample, usage string) error {
+func (m *machine) publishChainRecords(samples []chainSample, usage string) error {
 	if err := os.Mkdir(m.getPath(recordsDirectory), 0o700); err != nil {
 		return err
 	}
@@ -163,7 +161,7 @@ func (m *machine) publishChainRecords(ctx context.Context, samples []chainSample
 	if err != nil {
 		return err
 	}
-	return m.publishDirectory(ctx, recordsDirectory)
+	return m.publishDirectory(recordsDirectory)
 }
 
 func (m *machine) writeChainReport() error {

@@ -7,22 +7,17 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/floorguard/floorguard/internal/base/wait"
 )
 
-const (
-	// startDelay lets every machine download the plan and open its connections.
-	startDelay = 8 * time.Second
-	// exitTimeout bounds the wait for the other machines to see the end of the run.
-	exitTimeout = 20 * time.Second
-)
+// exitTimeout bounds the wait for another machine to see that it is released.
+const exitTimeout = 20 * time.Second
 
-// coordinateRun creates the cluster, plans the run, and writes check.txt and machines.txt.
-// A verdict of "fail" is no error: the report has it.
+// coordinateRun creates the cluster, plans the run, collects its records and writes machines.txt.
 func (m *machine) coordinateRun(ctx context.Context) error {
 	arguments := []string{"init", "--dir", m.getPath(clusterDirectory), "--shards", fmt.Sprint(m.shardCount)}
 	for index, host := range m.guardHosts {
@@ -31,52 +26,82 @@ func (m *machine) coordinateRun(ctx context.Context) error {
 	if err := m.runCommand(ctx, "init", m.executable, arguments...); err != nil {
 		return err
 	}
-	if err := m.publishDirectory(ctx, clusterDirectory); err != nil {
+	// A guard on this machine will change clusterDirectory, so a copy is published.
+	if err := m.runCommand(ctx, "copy", "cp", "-a", m.getPath(clusterDirectory), m.getPath(initialDirectory)); err != nil {
 		return err
 	}
-	for _, node := range m.buildNodes() {
-		if !wait.Until(ctx, m.timeout, pollInterval, func() bool { return isServed(ctx, node.OpsURL+"/readyz") }) {
-			return fmt.Errorf("%s on %s is not ready", node.Name, node.host)
-		}
+	if err := errors.Join(m.publishDirectory(initialDirectory), m.downloadFromAll(ctx, started, started)); err != nil {
+		return err
 	}
+	log.Print("every node is ready")
+	err := m.runBench(ctx, "prepare", planDirectory, "--scenario", m.scenarioFile, "--start-in", m.startDelay.String(),
+		"--parts", fmt.Sprint(len(m.loadHosts)), "--fault-parts", fmt.Sprint(len(m.listHosts())-len(m.loadHosts)))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(m.publishDirectory(planDirectory), m.downloadFromAll(ctx, loadEnded, loadEnded)); err != nil {
+		return err
+	}
+	log.Print("the load has ended")
+	drainErr := m.runBench(ctx, "drain", runDirectory)
+	if drainErr != nil {
+		log.Print(drainErr) // The checker reports the open tickets.
+	}
+	if err := errors.Join(m.publishDirectory(drained), m.collectRecords(ctx, drainErr == nil)); err != nil {
+		return err
+	}
+	log.Printf("the records are in %s", m.getPath(runDirectory))
+	return m.writeUsageTable()
+}
+
+// collectRecords downloads every machine's records, and lets it exit. Guards serve each other's audit reads, so
+// they stay to the end. Unless isDrained, all do: an exit would resolve tickets that the checker must find open.
+func (m *machine) collectRecords(ctx context.Context, isDrained bool) error {
 	hosts := m.listHosts()
-	err := m.runBench(ctx, "prepare", "--scenario", m.scenarioFile, "--start-in", startDelay.String(),
-		"--parts", fmt.Sprint(len(m.loadHosts)), "--fault-parts", fmt.Sprint(len(hosts)-len(m.loadHosts)))
-	if err = errors.Join(err, m.publishDirectory(ctx, runDirectory)); err != nil {
+	var downloads sync.WaitGroup
+	downloads.Add(len(hosts))
+	var group errgroup.Group
+	for _, host := range hosts {
+		group.Go(func() error {
+			err := m.downloadDirectory(ctx, host, recordsDirectory, runDirectory)
+			downloads.Done()
+			if !isDrained || slices.Contains(m.guardHosts, host) {
+				downloads.Wait()
+			}
+			return errors.Join(err, m.releaseHost(host))
+		})
+	}
+	return group.Wait()
+}
+
+func (m *machine) releaseHost(host string) error {
+	marker := getReleasedMarker(host)
+	if err := m.publishDirectory(marker); err != nil || host == m.host {
 		return err
 	}
-	if err := m.downloadFromAll(ctx, loadEnded, loadEnded); err != nil {
-		return err
+	select {
+	case <-m.getPublication(marker).downloaded:
+		log.Printf("released %s", host)
+	case <-time.After(exitTimeout):
+		log.Printf("%s has not asked for its release within %s", host, exitTimeout)
 	}
-	if err := m.runBench(ctx, "drain"); err != nil {
-		log.Print(err) // The checker reports the open tickets.
-	}
-	if err := errors.Join(
-		m.publishDirectory(ctx, drained),
-		m.downloadFromAll(ctx, recordsDirectory, runDirectory),
+	return nil
+}
+
+// checkRecords writes check.txt. A verdict of "fail" is no error: the report has it.
+func (m *machine) checkRecords(ctx context.Context) {
+	if err := m.runCommand(
+		ctx,
+		"check",
+		m.benchExecutable,
+		"bench",
+		"check",
+		"--output",
+		m.getPath(runDirectory),
 	); err != nil {
-		return err
-	}
-	if err := m.runBench(ctx, "check"); err != nil {
 		log.Print(err)
 	}
-	err = errors.Join(m.writeUsageTable(), m.publishDirectory(ctx, checked))
-	m.waitForOtherMachines(ctx, loadEnded)
-	return err
-}
-
-// waitForOtherMachines waits until they have exited, and so no longer serve the archive name.
-func (m *machine) waitForOtherMachines(ctx context.Context, name string) {
-	for _, host := range m.listHosts() {
-		if host != m.host {
-			wait.Until(ctx, exitTimeout, pollInterval, func() bool { return !isServed(ctx, m.getURL(host, name)) })
-		}
-	}
-}
-
-func isServed(ctx context.Context, url string) bool {
-	body := openURL(ctx, url)
-	return body != nil && body.Close() == nil
+	log.Print("the check has ended")
 }
 
 func (m *machine) downloadFromAll(ctx context.Context, name, target string) error {

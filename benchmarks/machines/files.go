@@ -1,37 +1,56 @@
 package main
 
 import (
+	"archive/tar"
 	"context"
-	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"time"
-
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/floorguard/floorguard/internal/base/wait"
 )
 
-const pollInterval = 250 * time.Millisecond
+const pollInterval = 100 * time.Millisecond
 
 // The subdirectories of the work directory. Each is also the name of an archive that a machine publishes.
 const (
-	clusterDirectory = "cluster"
-	runDirectory     = "run"
+	initialDirectory = "initial"
+	planDirectory    = "plan"
 	recordsDirectory = "records"
-	// started, connected, loadEnded, drained and checked are empty, and mark the progress of the run.
+	// These are empty, and mark the progress of the run.
 	started   = "started"
 	connected = "connected"
 	loadEnded = "load-ended"
 	drained   = "drained"
-	checked   = "checked"
 
-	publicDirectory = "public"
+	// These are not published. clusterDirectory starts as initialDirectory.
+	clusterDirectory = "cluster"
+	// runDirectory holds the plan and this machine's records. The coordinator adds those of the others.
+	runDirectory = "run"
 )
+
+// getReleasedMarker returns the marker with which the coordinator lets host exit.
+func getReleasedMarker(host string) string { return "released-" + host }
+
+// publication is the state of one archive of this machine.
+type publication struct {
+	// published is closed once the directory is complete, and downloaded once a machine has received it.
+	published, downloaded chan struct{}
+	markDownloaded        func()
+}
+
+func (m *machine) getPublication(name string) *publication {
+	created := &publication{published: make(chan struct{}), downloaded: make(chan struct{})}
+	created.markDownloaded = sync.OnceFunc(func() { close(created.downloaded) })
+	stored, _ := m.publications.LoadOrStore(name, created)
+	return stored.(*publication)
+}
 
 func (m *machine) getPath(elements ...string) string {
 	return filepath.Join(append([]string{m.workDirectory}, elements...)...)
@@ -41,17 +60,38 @@ func (m *machine) getURL(host, name string) string {
 	return fmt.Sprintf("http://%s/%s/%s", joinHostPort(host, filePort), m.runName, name)
 }
 
-// publishDirectory makes a subdirectory available to downloadDirectory, atomically.
-func (m *machine) publishDirectory(ctx context.Context, name string) error {
+// publishDirectory makes a subdirectory available to downloadDirectory. It must not change afterwards.
+func (m *machine) publishDirectory(name string) error {
 	if err := os.MkdirAll(m.getPath(name), 0o700); err != nil {
 		return err
 	}
-	archive := m.getPath(name + ".tar")
-	if output, err := exec.CommandContext(ctx, "tar", "-C", m.getPath(name), "-cf", archive, ".").
-		CombinedOutput(); err != nil {
-		return fmt.Errorf("archive %s: %w: %s", name, err, output)
+	close(m.getPublication(name).published)
+	return nil
+}
+
+// serveDirectory waits until the directory is published, and streams it as an archive.
+func (m *machine) serveDirectory(writer http.ResponseWriter, request *http.Request) {
+	if request.PathValue("run") != m.runName {
+		http.NotFound(writer, request)
+		return
 	}
-	return os.Rename(archive, m.getPath(publicDirectory, name))
+	name := request.PathValue("name")
+	publication := m.getPublication(name)
+	select {
+	case <-publication.published:
+	case <-request.Context().Done():
+		panic(http.ErrAbortHandler)
+	}
+	archive := tar.NewWriter(writer)
+	err := archive.AddFS(os.DirFS(m.getPath(name)))
+	if err == nil {
+		err = archive.Close()
+	}
+	if err != nil {
+		log.Printf("serve %s: %v", name, err)
+		panic(http.ErrAbortHandler)
+	}
+	publication.markDownloaded()
 }
 
 // downloadDirectory waits until host has published name, and extracts it into the subdirectory target.
@@ -92,24 +132,7 @@ func openURL(ctx context.Context, url string) io.ReadCloser {
 	return response.Body
 }
 
-// compressFile writes source to target.zst.
-func compressFile(source, target string) error {
-	input, err := os.Open(source)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = input.Close() }()
-	if err := os.MkdirAll(filepath.Dir(target), 0o700); err != nil {
-		return err
-	}
-	output, err := os.Create(target + ".zst")
-	if err != nil {
-		return err
-	}
-	encoder, err := zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest))
-	if err == nil {
-		_, err = encoder.ReadFrom(input)
-		err = errors.Join(err, encoder.Close())
-	}
-	return errors.Join(err, output.Close())
+func isServed(ctx context.Context, url string) bool {
+	body := openURL(ctx, url)
+	return body != nil && body.Close() == nil
 }

@@ -4,19 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
 	"github.com/floorguard/floorguard/internal/tools/bench/injector"
 	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
+	"github.com/floorguard/floorguard/internal/tools/checker"
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
@@ -24,6 +28,8 @@ import (
 type machine struct {
 	options
 	scenario *scenario.Scenario
+	// publications maps the name of an archive to its *publication.
+	publications sync.Map
 }
 
 func (m *machine) run(ctx context.Context) error {
@@ -37,16 +43,16 @@ func (m *machine) run(ctx context.Context) error {
 	if err := os.Mkdir(m.workDirectory, 0o700); err != nil {
 		return err
 	}
-	defer func() { _ = os.RemoveAll(m.workDirectory) }()
-	if err := os.Mkdir(m.getPath(publicDirectory), 0o700); err != nil {
-		return err
-	}
+	defer m.removeTemporaryFiles()
 	listener, err := net.Listen("tcp", joinHostPort("0.0.0.0", filePort))
 	if err != nil {
 		return err
 	}
-	files := http.StripPrefix("/"+m.runName+"/", http.FileServer(http.Dir(m.getPath(publicDirectory))))
-	go func() { _ = http.Serve(listener, files) }() // It serves until the process ends.
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /{run}/{name}", m.serveDirectory)
+	server := &http.Server{Handler: mux}
+	go func() { _ = server.Serve(listener) }() // It returns ErrServerClosed.
+	defer stopServer(server)
 
 	if m.isBareChain {
 		return m.runChain(ctx)
@@ -59,9 +65,30 @@ func (m *machine) run(ctx context.Context) error {
 	return group.Wait()
 }
 
+// stopServer frees the port for the next run, after the responses in progress.
+func stopServer(server *http.Server) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_ = server.Shutdown(ctx) // Close ends the requests that still wait.
+	_ = server.Close()
+}
+
+// removeTemporaryFiles removes all but the records that the coordinator has collected for the check.
+func (m *machine) removeTemporaryFiles() {
+	entries, _ := os.ReadDir(m.workDirectory) // What is left only takes space.
+	for _, entry := range entries {
+		if entry.Name() != runDirectory || !m.isChecking() {
+			_ = os.RemoveAll(m.getPath(entry.Name()))
+		}
+	}
+	_ = os.Remove(m.workDirectory)
+}
+
+func (m *machine) isChecking() bool { return m.host == m.coordinator && !m.isBareChain }
+
 // runNodes runs this machine's processes and its part of the load and the faults.
 func (m *machine) runNodes(ctx context.Context) (err error) {
-	if err := m.downloadDirectory(ctx, m.coordinator, clusterDirectory, clusterDirectory); err != nil {
+	if err := m.downloadDirectory(ctx, m.coordinator, initialDirectory, clusterDirectory); err != nil {
 		return err
 	}
 	cluster, err := clusterfile.Read(m.getPath(clusterDirectory))
@@ -92,17 +119,29 @@ func (m *machine) runNodes(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if part := slices.Index(m.listHosts(), m.host); part >= 0 {
-		if err := m.runPart(ctx, part, localNodes); err != nil {
-			return err
+	for _, node := range localNodes {
+		if !wait.Until(ctx, m.timeout, pollInterval, func() bool { return isServed(ctx, node.OpsURL+"/readyz") }) {
+			return fmt.Errorf("%s is not ready; see %s", node.Name, node.LogFile)
 		}
 	}
-	return m.downloadDirectory(ctx, m.coordinator, checked, checked)
+	err = errors.Join(m.publishDirectory(started), m.downloadDirectory(ctx, m.coordinator, planDirectory, runDirectory))
+	part := slices.Index(m.listHosts(), m.host)
+	if err != nil || part < 0 {
+		return err
+	}
+	// After an error the nodes stay up, and the records are published, so that the other machines can finish.
+	return errors.Join(m.runPart(ctx, part), m.publishDirectory(loadEnded),
+		m.packRecords(ctx, part), m.publishDirectory(recordsDirectory), m.waitForRelease(ctx))
 }
 
-// runPart offers this machine's load, injects its faults, and publishes its records.
-func (m *machine) runPart(ctx context.Context, part int, localNodes []clusterfile.Node) error {
-	if err := m.downloadDirectory(ctx, m.coordinator, runDirectory, runDirectory); err != nil {
+func (m *machine) waitForRelease(ctx context.Context) error {
+	marker := getReleasedMarker(m.host)
+	return m.downloadDirectory(ctx, m.coordinator, marker, marker)
+}
+
+// runPart offers this machine's load, injects its faults, and adds its usage to recordsDirectory.
+func (m *machine) runPart(ctx context.Context, part int) error {
+	if err := os.Mkdir(m.getPath(recordsDirectory), 0o700); err != nil {
 		return err
 	}
 	run, err := history.ReadRun(m.getPath(runDirectory))
@@ -115,34 +154,55 @@ func (m *machine) runPart(ctx context.Context, part int, localNodes []clusterfil
 		usage, err = measureUsage(ctx, m.host, time.UnixMicro(run.Start), time.UnixMicro(run.GetEnd()))
 		return err
 	})
-	group.Go(func() error { return m.runBench(ctx, "run", "--part", fmt.Sprint(part)) })
-	err = errors.Join(group.Wait(), m.publishDirectory(ctx, loadEnded))
-	if err = errors.Join(err, m.downloadDirectory(ctx, m.coordinator, drained, drained)); err != nil {
+	group.Go(func() error { return m.runBench(ctx, "run", runDirectory, "--part", fmt.Sprint(part)) })
+	err = group.Wait()
+	return errors.Join(err, os.WriteFile(m.getPath(recordsDirectory, getUsageFileName(m.host)), []byte(usage), 0o600))
+}
+
+// packRecords waits until the cluster has drained, and adds what the checker needs to recordsDirectory.
+func (m *machine) packRecords(ctx context.Context, part int) error {
+	if err := m.downloadDirectory(ctx, m.coordinator, drained, drained); err != nil {
 		return err
 	}
-
-	records := m.getPath(recordsDirectory)
-	observations := history.GetObservationsPath(m.getPath(runDirectory), part)
-	attemptFiles, err := filepath.Glob(m.getPath(runDirectory, "attempts-*.bin"))
-	err = errors.Join(err, os.Mkdir(records, 0o700), os.Link(observations, history.GetObservationsPath(records, part)),
-		os.WriteFile(filepath.Join(records, getUsageFileName(m.host)), []byte(usage), 0o600))
+	arguments := []string{"--part", fmt.Sprint(part)}
+	if index := slices.Index(m.guardHosts, m.host); index >= 0 {
+		arguments = append(arguments, "--guard", getGuardName(index))
+	}
+	start := time.Now()
+	if err := m.runBench(ctx, "pack", runDirectory, arguments...); err != nil {
+		return err
+	}
+	log.Printf("packed the records in %.1f s", time.Since(start).Seconds())
+	directory := m.getPath(runDirectory)
+	paths := append(checker.GetPackPaths(directory, part), history.GetObservationsPath(directory, part))
+	if replay := filepath.Join(
+		directory,
+		history.ReplayFile,
+	); slices.Contains(m.guardHosts, m.host) &&
+		fileExists(replay) {
+		paths = append(paths, replay)
+	}
+	attemptFiles, err := filepath.Glob(filepath.Join(directory, "attempts-*.bin"))
 	for _, path := range attemptFiles {
-		err = errors.Join(err, compressFile(path, filepath.Join(records, filepath.Base(path))), os.Remove(path))
+		err = errors.Join(err, os.Remove(path))
 	}
-	for _, node := range localNodes {
-		if node.ExecutionLog != "" {
-			err = errors.Join(err, compressFile(node.ExecutionLog, history.GetExecutionsPath(records, node.Name)))
-		}
+	for _, path := range paths {
+		err = errors.Join(err, os.Link(path, m.getPath(recordsDirectory, filepath.Base(path))))
 	}
-	return errors.Join(err, m.publishDirectory(ctx, recordsDirectory))
+	return err
+}
+
+func fileExists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 func getUsageFileName(host string) string { return "machine-" + host + ".txt" }
 
-// runBench runs a bench subcommand, with its output in SUBCOMMAND.txt.
-func (m *machine) runBench(ctx context.Context, subcommand string, arguments ...string) error {
+// runBench runs a bench subcommand on a subdirectory, with its output in SUBCOMMAND.txt.
+func (m *machine) runBench(ctx context.Context, subcommand, directory string, arguments ...string) error {
 	arguments = append([]string{
-		"bench", subcommand, "--cluster", m.getPath(clusterfile.FileName), "--output", m.getPath(runDirectory),
+		"bench", subcommand, "--cluster", m.getPath(clusterfile.FileName), "--output", m.getPath(directory),
 	}, arguments...)
 	return m.runCommand(ctx, subcommand, m.benchExecutable, arguments...)
 }

@@ -1,6 +1,6 @@
 // Command machines runs a bench scenario on separate machines. Start it on each with the same flags,
 // apart from --host. Each copy derives its own processes from those flags; the copies exchange only
-// credentials, the plan and records, as static files over plain HTTP. Use a private network.
+// credentials, the plan and records, as archives over plain HTTP. Use a private network.
 package main
 
 import (
@@ -25,9 +25,9 @@ type options struct {
 	executable, benchExecutable, scenarioFile        string
 	runName, workDirectory, outputDirectory          string
 	shardCount                                       int
-	timeout, flushInterval                           time.Duration
+	timeout, startDelay, flushInterval               time.Duration
 	backendURL                                       string
-	isBareChain                                      bool
+	isBareChain, skipsCheck                          bool
 }
 
 func main() {
@@ -45,7 +45,9 @@ func main() {
 	pflag.StringVar(&o.runName, "run", "run", "a name that differs between consecutive runs")
 	pflag.StringVar(&o.workDirectory, "work-dir", "/var/tmp/floorguard-machines", "parent of the run's temporary files")
 	pflag.StringVar(&o.outputDirectory, "output", "results", "parent of the run's report and logs")
-	pflag.DurationVar(&o.timeout, "timeout", 40*time.Minute, "time limit of the whole run")
+	pflag.DurationVar(&o.timeout, "timeout", 40*time.Minute, "time limit of the run, until its records are collected")
+	pflag.DurationVar(&o.startDelay, "start-in", 3*time.Second, "time for every machine to get the plan and to connect")
+	pflag.BoolVar(&o.skipsCheck, "skip-check", false, "exit once the records are in WORK-DIR/RUN/run on the coordinator")
 	pflag.StringVar(
 		&o.backendURL,
 		"backend",
@@ -85,7 +87,13 @@ func runMachine(o options) error {
 	m.outputDirectory = filepath.Join(o.outputDirectory, o.runName)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	ctx, cancel := context.WithTimeout(ctx, o.timeout)
+	runContext, cancel := context.WithTimeout(ctx, o.timeout)
 	defer cancel()
-	return m.run(ctx)
+	if err := m.run(runContext); err != nil {
+		return err
+	}
+	if m.isChecking() && !o.skipsCheck {
+		m.checkRecords(ctx)
+	}
+	return nil
 }

@@ -102,7 +102,7 @@ workers' own records. The exit status is non-zero if a promise is broken or the 
 
 Without --cluster, bench starts the scenario's cluster on loopback. With it, bench creates the
 scenario's tenants and keys on that cluster and injects faults into it: use a test cluster.
-The steps prepare, run, drain and check do the same from several machines.`,
+The steps prepare, run, drain, pack and check do the same from several machines.`,
 		Example: `  floorguard bench --scenario quickstart
   floorguard bench --scenario scenarios/trace.yaml --trace requests.csv --json`,
 		GroupID: groupOperator,
@@ -122,6 +122,7 @@ The steps prepare, run, drain and check do the same from several machines.`,
 		flags.newPrepareCommand(),
 		flags.newRunCommand(),
 		flags.newDrainCommand(),
+		flags.newPackCommand(),
 		flags.newCheckCommand(),
 		flags.newGenerateCommand(),
 	)
@@ -220,6 +221,28 @@ func (f *benchFlags) newDrainCommand() *cobra.Command {
 		},
 	}
 	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "time after which an open ticket is an error")
+	return command
+}
+
+func (f *benchFlags) newPackCommand() *cobra.Command {
+	var part int
+	var guards []string
+	command := &cobra.Command{
+		Use:     "pack",
+		Short:   "Parse and compress one machine's records of a drained run, for check",
+		Example: "  floorguard bench pack --cluster cluster.json --output run --part 4 --guard guard-1",
+		Args:    rejectArguments,
+		RunE: func(command *cobra.Command, _ []string) error {
+			b, err := f.newBench(command, true)
+			if err != nil {
+				return err
+			}
+			return b.Pack(command.Context(), part, guards)
+		},
+	}
+	command.Flags().IntVar(&part, "part", 0, "this machine's part, from 0")
+	command.Flags().StringSliceVar(&guards, "guard", nil,
+		"`name` of a guard whose share of the audit log this machine reads; name each guard on one machine, best its own")
 	return command
 }
 

@@ -2,7 +2,8 @@
 //
 // A run has four steps, which share only the files of one directory. Prepare creates tenants and keys
 // and fixes a start time. RunPart, on each machine, offers that machine's load and injects its faults.
-// Collect fetches the cluster's records. Package checker verifies them. Run does all four on one machine.
+// Collect fetches the cluster's records, or Pack does on each machine. Package checker verifies them.
+// Run does all four on one machine.
 package bench
 
 import (

@@ -16,7 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/floorguard/floorguard/internal/cli/clitest"
+	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/tools/checker"
+	"github.com/floorguard/floorguard/internal/tools/checker/history"
 	"github.com/floorguard/floorguard/internal/tools/devcluster"
 )
 
@@ -82,11 +84,12 @@ func TestRunInPartsOnAnExistingCluster(t *testing.T) {
 	tenants := writeScenario(t, "tenants: [{name: other}]")
 	cluster, err := devcluster.Start(
 		t.Context(),
-		devcluster.Options{Directory: t.TempDir(), TenantsFile: tenants, Workers: 2, ExecutionLogs: true},
+		devcluster.Options{Directory: t.TempDir(), TenantsFile: tenants, Shards: 2, Workers: 2, ExecutionLogs: true},
 	)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, cluster.Stop()) })
-	shared := []string{"--cluster", cluster.GetFilePath(), "--output", t.TempDir()}
+	directory := t.TempDir()
+	shared := []string{"--cluster", cluster.GetFilePath(), "--output", directory}
 
 	_, err = runCommand(
 		t,
@@ -116,4 +119,20 @@ func TestRunInPartsOnAnExistingCluster(t *testing.T) {
 	output, err := runCommand(t, append(shared, "check", "--json")...)
 	require.NoError(t, err)
 	requireWholeReport(t, output)
+
+	// Packs alone give the same report. Only the first part finds the execution logs, as on separate machines.
+	for _, name := range []string{history.AuditFile, history.UsageFile, history.ReplayFile, history.ExecutionDirectory} {
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
+	}
+	for part, guard := range cluster.GetFile().ListNodes(pki.RoleGuard) {
+		_, err = runCommand(t, append(shared, "pack", "--part", strconv.Itoa(part), "--guard", guard.Name)...)
+		require.NoError(t, err)
+		require.NoError(t, os.RemoveAll(history.GetAttemptsPath(directory, part)))
+		for _, worker := range cluster.GetFile().ListNodes(pki.RoleWorker) {
+			require.NoError(t, os.RemoveAll(worker.ExecutionLog))
+		}
+	}
+	fromPacks, err := runCommand(t, "check", "--output", directory, "--json")
+	require.NoError(t, err)
+	require.JSONEq(t, string(output), string(fromPacks))
 }

@@ -34,10 +34,7 @@ func (b *Bench) Collect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	query := audit.Query{
-		From:  time.UnixMicro(run.Start).Add(-run.Limits.ClockTolerance).Truncate(time.Second),
-		Model: run.Model,
-	}
+	query := makeAuditQuery(run)
 	// Tickets that no client saw may still be open. One that outlasts the drain time is for the checker to report.
 	var log *audit.Log
 	var usage *audit.Usage
@@ -53,13 +50,7 @@ func (b *Bench) Collect(ctx context.Context) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return exportAudit(ctx, log, query, filepath.Join(b.Directory, history.AuditFile)) })
-	group.Go(func() error {
-		replay, err := log.Replay(ctx)
-		if err != nil {
-			return fmt.Errorf("replay the audit log: %w", err)
-		}
-		return history.WriteJSON(filepath.Join(b.Directory, history.ReplayFile), replay)
-	})
+	group.Go(func() error { return b.writeReplay(ctx, log) })
 	return errors.Join(
 		group.Wait(),
 		history.WriteJSON(filepath.Join(b.Directory, history.UsageFile), usage),

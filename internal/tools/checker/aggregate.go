@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -9,6 +10,12 @@ import (
 )
 
 const maxExamples = 3
+
+// example describes one violation.
+type example struct {
+	Time int64  `json:"time_us"`
+	Text string `json:"text"`
+}
 
 // counter is a per-phase count.
 type counter int
@@ -35,7 +42,7 @@ const (
 type phaseAggregate struct {
 	counts     [counterCount]int64
 	violations [ruleCount]int64
-	// latencies holds the client's latency of every completed request; lags holds a sample of send lags.
+	// latencies holds the client's latency of every completed request; lags holds every send lag.
 	latencies, lags []uint32
 }
 
@@ -79,7 +86,7 @@ type aggregate struct {
 	tenants  []tenantAggregate
 	windows  map[windowKey]*windowAggregate
 	answers  map[answer]int64
-	examples [ruleCount][]string
+	examples [ruleCount][]example
 	// checked counts, by promise, the units that the whole-run checks covered.
 	checked map[string]int64
 	// addedLatencies holds the sorted added latencies of assured requests, by second since the start.
@@ -116,13 +123,29 @@ func (t *aggregate) sumCounter(counter counter) (sum int64) {
 	return sum
 }
 
-// reportViolation counts violations of a rule in the phase of a time, and keeps the first descriptions.
+// reportViolation counts violations of a rule in the phase of a time, and keeps the earliest descriptions.
 func (t *aggregate) reportViolation(rule rule, at int64, count int, format string, arguments ...any) {
 	t.getPhase(at).violations[rule] += int64(count)
-	if len(t.examples[rule]) < maxExamples {
+	if examples := t.examples[rule]; len(examples) < maxExamples || at <= examples[maxExamples-1].Time {
 		offset := float64(at-t.run.Start) / float64(history.Second)
-		t.examples[rule] = append(t.examples[rule], fmt.Sprintf("at %.3f s: ", offset)+fmt.Sprintf(format, arguments...))
+		t.addExamples(rule, example{at, fmt.Sprintf("at %.3f s: ", offset) + fmt.Sprintf(format, arguments...)})
 	}
+}
+
+// addExamples keeps the same examples in whichever order they arrive.
+func (t *aggregate) addExamples(rule rule, examples ...example) {
+	merged := slices.Concat(t.examples[rule], examples)
+	slices.SortFunc(merged, func(a, b example) int {
+		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Text, b.Text))
+	})
+	t.examples[rule] = merged[:min(len(merged), maxExamples)]
+}
+
+func (t *aggregate) listExamples(rule rule) (texts []string) {
+	for _, example := range t.examples[rule] {
+		texts = append(texts, example.Text)
+	}
+	return texts
 }
 
 func (t *aggregate) merge(part *aggregate) {
@@ -139,9 +162,7 @@ func (t *aggregate) merge(part *aggregate) {
 		target, source := &t.tenants[index], &part.tenants[index]
 		target.offered += source.offered
 		target.completed += source.completed
-		target.bill.BilledRequests += source.bill.BilledRequests
-		target.bill.PromptTokens += source.bill.PromptTokens
-		target.bill.CompletionTokens += source.bill.CompletionTokens
+		target.bill.Add(source.bill)
 		target.samples = append(target.samples, source.samples...)
 	}
 	for key, source := range part.windows {
@@ -157,9 +178,8 @@ func (t *aggregate) merge(part *aggregate) {
 	for answer, count := range part.answers {
 		t.answers[answer] += count
 	}
-	for rule, examples := range part.examples {
-		merged := slices.Concat(t.examples[rule], examples)
-		t.examples[rule] = merged[:min(len(merged), maxExamples)]
+	for index, examples := range part.examples {
+		t.addExamples(rule(index), examples...)
 	}
 }
 

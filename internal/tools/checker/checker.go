@@ -2,7 +2,8 @@
 // It imports nothing of the product: its sources are the clients' attempts, the workers'
 // execution logs, the injected faults, and the audit export and usage as a customer gets them.
 //
-// The check has three steps. Ingest splits all records into partitions on disk by request number.
+// The check has three steps. Packing splits all records into partitions on disk by request number,
+// and can be done on the machines that hold the records.
 // Each partition is then sorted and checked request by request, which decides P4, P5, P6 and P9 and
 // fills an aggregate of windows and latencies. The merged aggregate decides P1, P2, P3, P7 and P8.
 package checker
@@ -14,53 +15,49 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
-// maxParallelPartitions bounds memory: each partition in progress holds about 150 MB.
-const maxParallelPartitions = 12
-
-// runData is everything about a run that is not a per-request record. It is read-only after ingest.
+// runData is everything about a run that is not a per-request record. It is read-only after packing.
 type runData struct {
-	run          *history.Run
-	observations history.Observations
-	timeline     *timeline
+	directory string
+	// partitionBits is maxPartitionBits, except in tests.
+	partitionBits int
+	run           *history.Run
+	observations  history.Observations
+	timeline      *timeline
 	// usage and replay are nil if the run has no such file.
 	replay        *history.Replay
 	usage         *history.Usage
 	capacities    []history.Capacity
-	auditPaths    []string
 	hasAudit      bool
 	hasExecutions bool
 }
 
-// Check verifies the run in directory. It needs temporary space there of about 90 bytes a
-// request. An error means that the files are unusable, not that a promise is broken.
+// Check verifies the run in directory. For records that are in no pack, it needs temporary space there
+// of about 70 bytes a request. An error means that the files are unusable, not that a promise is broken.
 func Check(ctx context.Context, directory string) (*Report, error) {
-	return checkInPartitions(ctx, directory, defaultPartitionAttempts)
+	return checkInPartitions(ctx, directory, maxPartitionBits)
 }
 
-func checkInPartitions(ctx context.Context, directory string, partitionAttempts int64) (report *Report, err error) {
+func checkInPartitions(ctx context.Context, directory string, partitionBits int) (report *Report, err error) {
 	e, err := readRunData(directory)
 	if err != nil {
 		return nil, err
 	}
-	partitions, err := createPartitions(directory, e.run, partitionAttempts)
-	if err != nil {
+	e.partitionBits = partitionBits
+	packs := newPackSet(e)
+	defer func() { err = errors.Join(err, packs.close()) }()
+	if err := packs.openPacks(ctx); err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, partitions.remove()) }()
 	total := newAggregate(e)
-	if err := ingest(ctx, directory, e, partitions, total); err != nil {
+	if err := packs.applySummaries(total); err != nil {
 		return nil, err
 	}
-	if err := checkPartitions(ctx, partitions, total); err != nil {
+	if err := checkPartitions(ctx, packs.partitions, total); err != nil {
 		return nil, err
 	}
 	report = newReport(e.run)
@@ -80,7 +77,7 @@ func readRunData(directory string) (*runData, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &runData{run: run}
+	e := &runData{directory: directory, run: run}
 	all := &e.observations
 	for range run.Phases {
 		all.CPUSeconds = append(all.CPUSeconds, make(map[string]float64))
@@ -121,38 +118,10 @@ func readRunData(directory string) (*runData, error) {
 			return nil, err
 		}
 	}
-	if e.auditPaths, err = history.ListAuditPaths(directory); err != nil {
-		return nil, err
-	}
-	e.hasAudit = len(e.auditPaths) > 0
-	e.hasExecutions = fileExists(filepath.Join(directory, history.ExecutionDirectory))
 	return e, nil
 }
 
 func fileExists(path string) bool {
 	_, err := os.Stat(path)
 	return !errors.Is(err, fs.ErrNotExist)
-}
-
-func checkPartitions(ctx context.Context, partitions *partitions, total *aggregate) error {
-	group, ctx := errgroup.WithContext(ctx)
-	var next atomic.Int64
-	for range min(runtime.GOMAXPROCS(0), maxParallelPartitions) {
-		group.Go(func() error {
-			for {
-				index := int(next.Add(1) - 1)
-				if index >= partitions.count || ctx.Err() != nil {
-					return ctx.Err()
-				}
-				records, err := partitions.load(index)
-				if err != nil {
-					return err
-				}
-				part := newAggregate(total.runData)
-				part.checkRecords(records)
-				total.merge(part)
-			}
-		})
-	}
-	return group.Wait()
 }

@@ -275,7 +275,7 @@ func TestCompressedRecordsGiveTheSameReport(t *testing.T) {
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(path+".zst", blockEncoder.EncodeAll(content, nil), 0o600))
+		require.NoError(t, os.WriteFile(path+".zst", columnEncoder.EncodeAll(content, nil), 0o600))
 		require.NoError(t, os.Remove(path))
 	}
 	actual, err := Check(t.Context(), directory)
@@ -295,7 +295,7 @@ func TestAuditExportMayBeSplitButNotIncomplete(t *testing.T) {
 	directory := f.write(t)
 	compressed, err := os.ReadFile(filepath.Join(directory, history.AuditFile))
 	require.NoError(t, err)
-	export, err := blockDecoder.DecodeAll(compressed, nil)
+	export, err := columnDecoder.DecodeAll(compressed, nil)
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(filepath.Join(directory, history.AuditFile)))
 	middle := bytes.LastIndexByte(export[:len(export)/2], '\n') + 1
@@ -305,7 +305,7 @@ func TestAuditExportMayBeSplitButNotIncomplete(t *testing.T) {
 			t,
 			os.WriteFile(
 				filepath.Join(directory, fmt.Sprintf("audit-%d.jsonl.zst", index)),
-				blockEncoder.EncodeAll(part, nil),
+				columnEncoder.EncodeAll(part, nil),
 				0o600,
 			),
 		)

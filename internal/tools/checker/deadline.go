@@ -47,6 +47,14 @@ type deadlineSample struct {
 	conforming, loggedConforming bool
 }
 
+// compareSamples orders by arrival. It breaks ties, so that the order in which partitions end changes no report.
+func compareSamples(a, b deadlineSample) int {
+	if a.arrival != b.arrival {
+		return cmp.Compare(a.arrival, b.arrival)
+	}
+	return cmp.Or(cmp.Compare(a.work, b.work), cmp.Compare(a.gateway, b.gateway), cmp.Compare(a.added, b.added))
+}
+
 func (s *deadlineSample) getCounts() OnTime {
 	if s.onTime {
 		return OnTime{Covered: 1}
@@ -184,7 +192,7 @@ func markConforming(tenant history.Tenant, samples []deadlineSample, tolerance i
 // classifySamples sorts a contract's samples and applies the exclusions that depend on their order.
 // A contract is within its slot share while its work fits a bucket that fills at the share and holds one second of it.
 func (t *aggregate) classifySamples(tenant history.Tenant, samples []deadlineSample) {
-	slices.SortFunc(samples, func(a, b deadlineSample) int { return cmp.Compare(a.arrival, b.arrival) })
+	slices.SortFunc(samples, compareSamples)
 	share := float64(tenant.FloorRPS) * float64(t.timeline.slots) / float64(t.timeline.capacity) * float64(history.Second)
 	markConforming(tenant, samples, t.run.Limits.ClockTolerance.Microseconds())
 	work := tokenBucket{rate: share, depth: share}
@@ -270,7 +278,7 @@ func (t *aggregate) checkDeadlines(report *Report) {
 		report.Exclusions.Deadline[exclusionNames[reason]] = exclusions[reason]
 	}
 	t.fillAttribution(report, byGateway)
-	runInParallel(len(t.addedLatencies), func(second int) { slices.Sort(t.addedLatencies[second]) })
+	runInParallel(len(t.addedLatencies), func(second int) { sortDurations(t.addedLatencies[second]) })
 }
 
 // checkLearnerBudget checks P8. A client cannot see the learner's share of one request's latency,

@@ -325,11 +325,16 @@ func (f *fixture) writeAudit(output io.Writer, usage []history.TenantUsage) {
 	}
 }
 
-// check verifies the history in several partitions.
+// check verifies the history in several partitions, and then from packs, which must give the same report.
 func (f *fixture) check(t *testing.T) *Report {
 	t.Helper()
-	report, err := checkInPartitions(t.Context(), f.write(t), 64)
+	directory := f.write(t)
+	report, err := checkInPartitions(t.Context(), directory, 6)
 	require.NoError(t, err)
+	f.replaceWithPacks(t, directory)
+	fromPacks, err := Check(t.Context(), directory)
+	require.NoError(t, err)
+	require.Equal(t, report, fromPacks)
 	return report
 }
 

@@ -3,7 +3,6 @@ package checker
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,57 +18,35 @@ import (
 
 const auditChunkBytes = 1 << 20
 
-// ingest copies every per-request record into the partitions, and checks each worker's slots.
-func ingest(ctx context.Context, directory string, e *runData, partitions *partitions, total *aggregate) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	ingestFile := func(path string, read func(io.Reader) error) {
-		group.Go(func() error {
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
-			file, err := history.OpenRecords(path)
-			if err != nil {
-				return err
-			}
-			if err := errors.Join(read(file), file.Close()); err != nil {
-				return fmt.Errorf("read %s: %w", path, err)
-			}
-			return nil
-		})
+func (e *runData) ingestAuditSlice(
+	ctx context.Context,
+	slice AuditSlice,
+	events *recordWriter[history.AuditEvent],
+) (auditSummary, error) {
+	summary := auditSummary{Index: slice.Index}
+	source, err := slice.Open()
+	if err != nil {
+		return summary, err
 	}
-	capacities := make([][]history.Capacity, len(e.auditPaths))
-	for index, path := range e.auditPaths {
-		ingestFile(path, func(source io.Reader) (err error) {
-			capacities[index], err = ingestAudit(ctx, source, e.run, partitions)
-			return err
-		})
+	summary.Capacities, err = ingestAudit(ctx, source, e.run, events)
+	err = errors.Join(err, source.Close())
+	if slice.RepeatsCapacities {
+		summary.Capacities = nil
 	}
-	for node := 0; e.hasExecutions && node < len(e.run.Workers); node++ {
-		ingestFile(history.GetExecutionsPath(directory, e.run.Workers[node].Name), func(source io.Reader) error {
-			part := newAggregate(e)
-			defer total.merge(part)
-			return part.ingestExecutions(source, node, partitions)
-		})
+	if err == nil && slice.ComputeUsage != nil {
+		summary.Usage, err = slice.ComputeUsage()
 	}
-	for generator := range e.run.Generators {
-		ingestFile(history.GetAttemptsPath(directory, generator), func(source io.Reader) error {
-			writer := newSpillWriter[history.Attempt](partitions.attempts)
-			err := history.ReadAttempts(source, e.run, func(attempt history.Attempt) { writer.add(attempt.Request, attempt) })
-			return errors.Join(err, writer.flush())
-		})
+	if err != nil {
+		return summary, fmt.Errorf("read %s: %w", slice.Name, err)
 	}
-	err := group.Wait()
-	e.capacities = slices.Concat(capacities...)
-	slices.SortStableFunc(e.capacities, func(a, b history.Capacity) int { return cmp.Compare(a.Time, b.Time) })
-	return err
+	return summary, nil
 }
 
 func ingestAudit(
 	ctx context.Context,
 	source io.Reader,
 	run *history.Run,
-	partitions *partitions,
+	events *recordWriter[history.AuditEvent],
 ) ([]history.Capacity, error) {
 	type chunk struct {
 		text       string
@@ -80,7 +57,8 @@ func ingestAudit(
 	group, ctx := errgroup.WithContext(ctx)
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() error {
-			writer := newSpillWriter[history.AuditEvent](partitions.events)
+			batch := events.newBatch()
+			defer batch.flush()
 			for next := range queue {
 				for line := range strings.Lines(next.text) {
 					event, capacity, err := parser.Parse(strings.TrimSpace(line))
@@ -90,12 +68,12 @@ func ingestAudit(
 					case event.Type == history.AuditCapacity:
 						next.capacities = append(next.capacities, capacity)
 					case event.Type != history.AuditOther:
-						writer.add(event.Request, event)
+						batch.add(event)
 					}
 				}
 				next.text = ""
 			}
-			return writer.flush()
+			return nil
 		})
 	}
 	var chunks []*chunk
@@ -144,16 +122,24 @@ type slotUsage struct {
 }
 
 // ingestExecutions reads one worker process's log and checks that no hosted worker exceeded its slots (P3).
-func (t *aggregate) ingestExecutions(source io.Reader, node int, partitions *partitions) error {
-	writer := newSpillWriter[history.Execution](partitions.executions)
+// It fills summary, which names the process.
+func (e *runData) ingestExecutions(
+	source io.Reader,
+	summary *workerSummary,
+	executions *recordWriter[history.Execution],
+) error {
+	outages := e.timeline.workers[summary.Node]
+	summary.CrashCount = outages.countCrashes()
+	batch := executions.newBatch()
+	defer batch.flush()
 	workers := make(map[string]*slotUsage)
-	tornCount, err := history.ReadExecutions(source, t.run.ID, func(execution *history.HostedExecution) {
+	tornCount, err := history.ReadExecutions(source, e.run.ID, func(execution *history.HostedExecution) {
 		end := execution.End
 		if end == 0 {
-			end = t.timeline.workers[node].findCrash(execution.Start)
+			end = outages.findCrash(execution.Start)
 		}
 		// An earlier run's unfinished execution may have ended in a crash that this run knows nothing of.
-		if execution.IsOfAnotherRun && execution.Start < t.run.Start {
+		if execution.IsOfAnotherRun && execution.Start < e.run.Start {
 			return
 		}
 		usage := workers[execution.Worker]
@@ -162,15 +148,27 @@ func (t *aggregate) ingestExecutions(source io.Reader, node int, partitions *par
 			workers[execution.Worker] = usage
 		}
 		usage.edges = append(usage.edges, execution.Start<<1|1, end<<1)
-		if !execution.IsOfAnotherRun && int(execution.Tenant) < len(t.run.Tenants) {
-			execution.Node = uint16(node)
-			writer.add(execution.Request, execution.Execution)
+		if !execution.IsOfAnotherRun && int(execution.Tenant) < len(e.run.Tenants) {
+			execution.Node = uint16(summary.Node)
+			batch.add(execution.Execution)
 		}
 	})
 	// The last record may be torn because the worker is still running.
-	if crashCount := t.timeline.workers[node].countCrashes(); err == nil && tornCount > crashCount+1 {
-		err = fmt.Errorf("%d records are torn, but the worker crashed %d times", tornCount, crashCount)
+	if err == nil && tornCount > summary.CrashCount+1 {
+		err = fmt.Errorf("%d records are torn, but the worker crashed %d times", tornCount, summary.CrashCount)
 	}
+	findings := newAggregate(e)
+	findings.checkSlots(workers)
+	summary.Examples = findings.examples[ruleSlotsExceeded]
+	if len(summary.Examples) > 0 {
+		for _, phase := range findings.phases {
+			summary.SlotViolations = append(summary.SlotViolations, phase.violations[ruleSlotsExceeded])
+		}
+	}
+	return err
+}
+
+func (t *aggregate) checkSlots(workers map[string]*slotUsage) {
 	for name, usage := range workers {
 		slices.Sort(usage.edges)
 		running := 0
@@ -189,5 +187,4 @@ func (t *aggregate) ingestExecutions(source io.Reader, node int, partitions *par
 			}
 		}
 	}
-	return errors.Join(err, writer.flush())
 }

@@ -162,7 +162,7 @@ func newReport(run *history.Run) *Report {
 }
 
 func getPercentiles(values []uint32) Percentiles {
-	slices.Sort(values)
+	sortDurations(values)
 	return Percentiles{
 		convertToMs(quantile.Get(values, 0.5)),
 		convertToMs(quantile.Get(values, 0.99)),
@@ -277,13 +277,13 @@ func (t *aggregate) fillPromises(report *Report) {
 				result.MissingSources = append(result.MissingSources, source.name)
 			}
 		}
-		for rule, description := range rules {
+		for index, description := range rules {
 			var count int64
-			for index := range t.phases {
-				count += t.phases[index].violations[rule]
+			for phase := range t.phases {
+				count += t.phases[phase].violations[index]
 			}
 			if count > 0 && description.promise == promise.id {
-				result.Violations = append(result.Violations, Violation{description.name, count, t.examples[rule]})
+				result.Violations = append(result.Violations, Violation{description.name, count, t.listExamples(rule(index))})
 				result.Verdict = VerdictFail
 			}
 		}

@@ -8,10 +8,6 @@ import (
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
-// lagSampleInterval is the share of requests whose send lag is kept for the report's percentile.
-// Whether a run is void is decided from all of them.
-const lagSampleInterval = 16
-
 // ticket joins what every source knows about one admission.
 type ticket struct {
 	id      uint64
@@ -219,9 +215,7 @@ func (t *aggregate) countAttempts(r *request) {
 	if int64(lag) > t.run.Limits.MaxLag.Microseconds() {
 		phase.counts[countLagged]++
 	}
-	if phase.counts[countOffered]%lagSampleInterval == 1 {
-		phase.lags = append(phase.lags, lag)
-	}
+	phase.lags = append(phase.lags, lag)
 	if len(r.tickets) > 0 {
 		phase.counts[countAdmitted]++
 	}

@@ -57,17 +57,3 @@ func ListAuditPaths(directory string) ([]string, error) {
 	}
 	return paths, err
 }
-
-// EstimateAttemptCount returns about how many attempts the file at path, or its compressed copy, holds.
-func EstimateAttemptCount(path string) (int64, error) {
-	const compressionRatio = 2
-	found := findRecords(path)
-	info, err := os.Stat(found)
-	if err != nil {
-		return 0, err
-	}
-	if found != path {
-		return info.Size() * compressionRatio / AttemptBytes, nil
-	}
-	return info.Size() / AttemptBytes, nil
-}

@@ -200,6 +200,29 @@ type TenantUsage struct {
 	CompletionTokens int64  `json:"completion_tokens"`
 }
 
+// SumUsage adds the bills of disjoint sets of tickets.
+func SumUsage(summands []*Usage) *Usage {
+	total := new(Usage)
+	indexes := make(map[string]int)
+	for _, summand := range summands {
+		for _, bill := range summand.Tenants {
+			if _, isKnown := indexes[bill.Name]; !isKnown {
+				indexes[bill.Name] = len(total.Tenants)
+				total.Tenants = append(total.Tenants, TenantUsage{Name: bill.Name})
+			}
+			total.Tenants[indexes[bill.Name]].Add(bill)
+		}
+	}
+	return total
+}
+
+// Add adds the counts of other.
+func (u *TenantUsage) Add(other TenantUsage) {
+	u.BilledRequests += other.BilledRequests
+	u.PromptTokens += other.PromptTokens
+	u.CompletionTokens += other.CompletionTokens
+}
+
 // Replay is what the cluster's own replay of its log found, as in `floorguard audit replay`.
 type Replay struct {
 	ViolationCount int      `json:"violation_count"`
