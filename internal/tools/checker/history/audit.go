@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"time"
-
-	"github.com/tidwall/gjson"
 )
 
 // AuditType is the `type` of an audit record.
@@ -75,48 +73,47 @@ func (p *AuditParser) Parse(line string) (AuditEvent, Capacity, error) {
 	event := AuditEvent{Node: NoNode}
 	var capacity Capacity
 	var recordType, timestamp, tenant, model, requestID string
-	gjson.Parse(line).ForEach(func(name, value gjson.Result) bool {
-		switch name.Str {
+	visitFields(line, func(name, value string) {
+		switch name {
 		case "type":
-			recordType = value.Str
+			recordType = value
 		case "time":
-			timestamp = value.Str
+			timestamp = value
 		case "tenant":
-			tenant = value.Str
+			tenant = value
 		case "model":
-			model = value.Str
+			model = value
 		case "request_id":
-			requestID = value.Str
+			requestID = value
 		case "id":
-			event.Decision = HashID(value.Str)
+			event.Decision = HashID(value)
 		case "window":
-			event.Window = uint32(value.Uint())
+			event.Window = uint32(parseInteger(value))
 		case "class":
-			event.Assured = value.Str == "assured"
+			event.Assured = value == "assured"
 		case "code":
-			event.Code = ParseCode(value.Str)
+			event.Code = ParseCode(value)
 		case "state":
-			event.State = ParseState(value.Str)
+			event.State = ParseState(value)
 		case "conforming":
-			event.Conforming = value.Bool()
+			event.Conforming = value == "true"
 		case "billed":
-			event.Billed = value.Bool()
+			event.Billed = value == "true"
 		case "prompt_tokens":
-			event.PromptTokens = uint32(value.Uint())
+			event.PromptTokens = uint32(parseInteger(value))
 		case "completion_tokens":
-			event.CompletionTokens = uint32(value.Uint())
+			event.CompletionTokens = uint32(parseInteger(value))
 		case "worker":
-			if node, known := p.nodes[value.Str]; known {
+			if node, known := p.nodes[value]; known {
 				event.Node = node
 			}
 		case "live_capacity_rps":
-			capacity.LiveRPS = int(value.Int())
+			capacity.LiveRPS = int(parseInteger(value))
 		case "reserved_rps":
-			capacity.ReservedRPS = int(value.Int())
+			capacity.ReservedRPS = int(parseInteger(value))
 		case "shortfall_rps":
-			capacity.ShortfallRPS = int(value.Int())
+			capacity.ShortfallRPS = int(parseInteger(value))
 		}
-		return true
 	})
 	parsedTime, err := time.Parse(time.RFC3339Nano, timestamp)
 	if err != nil || recordType == "" || !strings.HasSuffix(line, "}") {

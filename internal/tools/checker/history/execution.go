@@ -7,9 +7,6 @@ import (
 	"io"
 	"math"
 	"path/filepath"
-	"strings"
-
-	"github.com/tidwall/gjson"
 )
 
 const maxLineBytes = 1 << 20
@@ -47,7 +44,7 @@ func ReadExecutions(source io.Reader, run RunID, visit func(*HostedExecution)) (
 	for scanner.Scan() {
 		line := bytes.TrimSpace(scanner.Bytes())
 		// A restarted worker appends its first record to the torn line of its predecessor.
-		if index := bytes.LastIndex(line, []byte(`{"event"`)); index > 0 {
+		if index := findLastRecord(line); index > 0 {
 			line = line[index:]
 			tornCount++
 		}
@@ -90,6 +87,15 @@ func ReadExecutions(source io.Reader, run RunID, visit func(*HostedExecution)) (
 	return tornCount, scanner.Err()
 }
 
+// findLastRecord returns the offset in line at which its last record starts.
+func findLastRecord(line []byte) int {
+	// Count is vectorized, and LastIndex is not.
+	if len(line) == 0 || bytes.Count(line[1:], []byte("{")) == 0 {
+		return 0
+	}
+	return bytes.LastIndex(line, []byte(`{"event"`))
+}
+
 // ClampDuration converts microseconds to the 32 bits that records have for a duration.
 func ClampDuration(microseconds int64) uint32 {
 	return uint32(min(max(microseconds, 0), math.MaxUint32))
@@ -103,32 +109,31 @@ type executionRecord struct {
 }
 
 func parseExecutionRecord(line []byte) (record executionRecord) {
-	gjson.Parse(string(line)).ForEach(func(name, value gjson.Result) bool {
-		switch name.Str {
+	visitFields(string(line), func(name, value string) {
+		switch name {
 		case "event":
-			record.event = value.Str
+			record.event = value
 		case "worker":
-			record.worker = strings.Clone(value.Str)
+			record.worker = value
 		case "execution":
-			record.execution = value.String()
+			record.execution = value
 		case "user":
-			record.user = value.Str
+			record.user = value
 		case "state":
-			record.state = value.Str
+			record.state = value
 		case "slots":
-			record.slots = int(value.Int())
+			record.slots = int(parseInteger(value))
 		case "time_us":
-			record.time = value.Int()
+			record.time = parseInteger(value)
 		case "first_token_us":
-			record.firstToken = value.Int()
+			record.firstToken = parseInteger(value)
 		case "healthy_service_us":
-			record.healthyService = value.Int()
+			record.healthyService = parseInteger(value)
 		case "prompt_tokens":
-			record.promptTokens = uint32(value.Uint())
+			record.promptTokens = uint32(parseInteger(value))
 		case "completion_tokens":
-			record.completionTokens = uint32(value.Uint())
+			record.completionTokens = uint32(parseInteger(value))
 		}
-		return true
 	})
 	return record
 }
