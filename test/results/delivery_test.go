@@ -107,6 +107,41 @@ func TestUnfetchedResultSurvivesOtherTenantsAndRestarts(t *testing.T) {
 	assert.EqualValues(t, 100, c.send(newEmbeddings(assured, "large", 100), nil).get("data.#").Int())
 }
 
+// The guards never learn that the shutdown was graceful.
+func TestResultSavedDuringAGuardOutageDoesNotExpire(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 5)
+	request := newEmbeddings(assured, "saved", 1)
+	c.submitAsync(request)
+	require.NoError(t, c.KillNode("guard-1"))
+	require.NoError(t, c.StopNode(worker, waitTimeout))
+	require.NoError(t, c.RestartNode("guard-1"))
+	const lostAfter = 6 * time.Second // The guards declare the worker lost within this time.
+	var code string
+	for start := time.Now(); time.Since(start) < lostAfter || code != "result_unavailable"; {
+		code = c.send(request, nil).get("error.code").Str
+		require.Contains(t, []string{"guard_unavailable", "result_unavailable"}, code)
+		time.Sleep(50 * time.Millisecond)
+	}
+	require.NoError(t, c.RestartNode(worker))
+	require.Eventually(t, func() bool { return c.send(request, nil).get("data.#").Int() == 1 },
+		waitTimeout, 100*time.Millisecond)
+}
+
+// The gateway writes the response, and the client's connection ends before the client reads it.
+func TestUnreadSmallResultSurvivesOtherTenants(t *testing.T) {
+	c := startCluster(t, 1, 1, "--result-cache-bytes=4000000")
+	request := newEmbeddings(assured, "unread", 1)
+	response, err := c.open(t.Context(), request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	for range 200 {
+		require.Equal(t, http.StatusOK, c.send(newEmbeddings(bestEffort, "", 4), nil).status)
+	}
+	retry := c.send(request, nil)
+	assert.EqualValues(t, 1, retry.get("data.#").Int(), retry)
+}
+
 func TestWorkerWithoutDataDirectoryStopsOnceResultsAreFetched(t *testing.T) {
 	c := startCluster(t, 1, 5, "--data-dir=")
 	require.Equal(t, http.StatusOK, c.send(newEmbeddings(assured, "", 1), nil).status)

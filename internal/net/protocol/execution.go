@@ -249,16 +249,19 @@ func (s *Stop) Code(c *codec.Coder) {
 // StopReply (worker to guard) answers a Stop on the connection that carried it.
 // For Dispatch.ReportsOutcome it is sent unasked, on the connection of the heartbeats.
 type StopReply struct {
-	Shard      ShardID
-	Ticket     DecisionID
-	Assignment AssignmentID
-	State      JobState
-	Outcome    Outcome
+	Shard ShardID
+	// Incarnation identifies the sender. It is random, and no other worker is told it.
+	Incarnation Incarnation
+	Ticket      DecisionID
+	Assignment  AssignmentID
+	State       JobState
+	Outcome     Outcome
 }
 
 // Code implements codec.Codable.
 func (r *StopReply) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Shard)
+	codec.Fixed64(c, &r.Incarnation)
 	codec.Uint(c, &r.Ticket)
 	codec.Uint(c, &r.Assignment)
 	codec.Uint(c, &r.State)

@@ -143,7 +143,11 @@ func TestStopFencesUnknownAndQueuedAssignments(t *testing.T) {
 	require.Equal(t, protocol.JobRejected, f.sendStop(3, protocol.StopCancel))
 	require.Equal(t, protocol.JobRejected, f.Results[2].State)
 	f.completeJob(1)
-	require.Equal(t, []protocol.StopReply{{Ticket: 1, Assignment: 1, Outcome: f.Results[1].Outcome}}, f.StopReplies[4:])
+	require.Equal(
+		t,
+		[]protocol.StopReply{{Incarnation: 1, Ticket: 1, Assignment: 1, Outcome: f.Results[1].Outcome}},
+		f.StopReplies[4:],
+	)
 	f.sendDispatch(2)
 	f.sendDispatch(3)
 	require.Equal(

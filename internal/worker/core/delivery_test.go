@@ -210,7 +210,11 @@ func TestOutcomeGoesToTheGuardOnlyOnRequestAndAfterItsResponse(t *testing.T) {
 	f.host.Complete(f.now, f.jobs[4], core.Completion{Body: make([]byte, protocol.OutputBlockBytes)})
 	f.Session.Close()
 	f.completeJob(5)
-	require.Equal(t, []protocol.StopReply{{Ticket: 2, Assignment: 2, Outcome: f.Results[2].Outcome}}, guard.StopReplies)
+	require.Equal(
+		t,
+		[]protocol.StopReply{{Incarnation: 1, Ticket: 2, Assignment: 2, Outcome: f.Results[2].Outcome}},
+		guard.StopReplies,
+	)
 }
 
 func TestExitingProcessBeginsNoTransfer(t *testing.T) {

@@ -89,11 +89,10 @@ func (h *Host) announceStart(target attachment, job *Job) {
 	}
 }
 
-// findFinished returns the ticket's result if that assignment produced it, or nil.
-func (h *Host) findFinished(now protocol.Time, shard protocol.ShardID, ticket protocol.DecisionID,
-	assignment protocol.AssignmentID) *output {
-	found := h.store.find(now, resultcache.Key{Shard: shard, Ticket: ticket})
-	if found == nil || found.job != nil || found.Assignment != assignment {
+// findFinished returns the ticket's result if the assignment of dispatch produced it, or nil.
+func (h *Host) findFinished(now protocol.Time, dispatch *protocol.Dispatch) *output {
+	found := h.store.find(now, dispatch.Tenant, resultcache.Key{Shard: dispatch.Shard, Ticket: dispatch.Ticket})
+	if found == nil || found.job != nil || found.Assignment != dispatch.Assignment.ID {
 		return nil
 	}
 	return found
@@ -106,7 +105,7 @@ func (h *Host) replayResult(
 	dispatch *protocol.Dispatch,
 	missing protocol.Result,
 ) {
-	finished := h.findFinished(now, dispatch.Shard, dispatch.Ticket, dispatch.Assignment.ID)
+	finished := h.findFinished(now, dispatch)
 	if finished == nil {
 		h.sendResult(target, missing)
 		return
@@ -133,10 +132,11 @@ func (h *Host) HandleDetach(session *Session, handle uint64) {
 // HandleStop fences an assignment that has not started, and applies stop.Reason to one that has.
 func (h *Host) HandleStop(now protocol.Time, session *Session, stop *protocol.Stop) {
 	reply := protocol.StopReply{
-		Shard:      stop.Shard,
-		Ticket:     stop.Ticket,
-		Assignment: stop.Assignment,
-		State:      protocol.JobWrongWorker,
+		Shard:       stop.Shard,
+		Incarnation: stop.Incarnation,
+		Ticket:      stop.Ticket,
+		Assignment:  stop.Assignment,
+		State:       protocol.JobWrongWorker,
 	}
 	if worker := h.byIncarnation[stop.Incarnation]; worker != nil {
 		reply.State, reply.Outcome = h.stopAssignment(now, session, worker.getStartCheck(stop.Shard), stop)
@@ -150,10 +150,7 @@ func (h *Host) stopAssignment(
 	check *startCheck,
 	stop *protocol.Stop,
 ) (protocol.JobState, protocol.Outcome) {
-	if check.IsExpired(stop.Assignment) {
-		if finished := h.findFinished(now, stop.Shard, stop.Ticket, stop.Assignment); finished != nil {
-			return protocol.JobFinished, finished.Outcome
-		}
+	if check.IsExpired(stop.Assignment) { // The log already has the end of an assignment below the watermark.
 		return protocol.JobExpired, protocol.Outcome{}
 	}
 	entry, _ := check.Claim(stop.Assignment)

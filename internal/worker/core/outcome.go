@@ -132,6 +132,7 @@ func (h *Host) finishJob(now protocol.Time, job *Job, body []byte) {
 			h.limits.MaxOutputBytes))
 	}
 	h.store.cache.Put(now, job.getKey(), &resultcache.Result{Assignment: job.Assignment.ID, Outcome: *outcome,
+		Tenant: job.Tenant,
 		Output: body[:min(len(body), protocol.OutputBlockBytes)], Expiry: now.Add(h.limits.ResultRetention)})
 	h.publishState(job, protocol.JobFinished, body, nil)
 }
@@ -196,7 +197,7 @@ func (h *Host) publishState(job *Job, state protocol.JobState, errorBody []byte,
 		hasPushedResponse = h.sendOutcome(target, result, finished) || hasPushedResponse
 	}
 	reply := protocol.StopReply{Shard: job.Shard, Ticket: job.Ticket, Assignment: job.Assignment.ID,
-		State: state, Outcome: job.outcome}
+		Incarnation: job.Worker.Incarnation, State: state, Outcome: job.outcome}
 	for _, session := range job.stopWaiters {
 		h.sendStopReply(session, reply)
 	}

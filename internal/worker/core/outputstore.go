@@ -106,11 +106,11 @@ func (s *outputStore) remove(removed *output) {
 }
 
 // find returns the ticket's output from the store or the cache, or nil. It is valid until the next call.
-func (s *outputStore) find(now protocol.Time, key resultcache.Key) *output {
+func (s *outputStore) find(now protocol.Time, tenant protocol.TenantID, key resultcache.Key) *output {
 	if stored := s.outputs[key]; stored != nil {
 		return stored
 	}
-	result, found := s.cache.Get(now, key)
+	result, found := s.cache.Get(now, tenant, key)
 	if !found {
 		return nil
 	}
@@ -120,7 +120,7 @@ func (s *outputStore) find(now protocol.Time, key resultcache.Key) *output {
 
 // findForRead is find, and keeps the output for the reader's later Reads.
 func (s *outputStore) findForRead(now protocol.Time, session *Session, read *protocol.Read) *output {
-	found := s.find(now, resultcache.Key{Shard: read.Shard, Ticket: read.Ticket})
+	found := s.find(now, read.Tenant, resultcache.Key{Shard: read.Shard, Ticket: read.Ticket})
 	if found == &s.cached && len(found.Blocks) > 0 {
 		found = s.addCopy(found.key, read.Tenant, &found.Result)
 		found.isFetched = true

@@ -1,14 +1,14 @@
-// Package resultcache keeps the results that a client has fetched, for duplicates: for a limited
-// time and within a byte limit. Results are appended to large segments and evicted a
-// segment at a time: the oldest of the tenant that uses the most bytes, so that one tenant's large results
-// evict no other's. Small results share their segments, and count as one tenant's.
-// Each segment has its own index, so that Put touches only
-// memory that is in the processor's cache. Neither the contents nor the indexes hold pointers,
+// Package resultcache keeps the results that a gateway has written to a client, for duplicates and for the retry of a
+// client that did not receive them: for a limited time and within a byte limit. Each tenant's results are appended to
+// its own segments. Eviction takes the oldest segment of the tenant that uses the most bytes, so no tenant loses a
+// result while it is below an equal share. Neither the contents nor the indexes of segments hold pointers,
 // so the garbage collector's work does not grow with the count of results.
 package resultcache
 
 import (
+	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/net/codec"
@@ -16,11 +16,12 @@ import (
 )
 
 const (
+	minSegmentBytes = 1 << 10
 	maxSegmentBytes = 256 << 10
-	// minSegmentCount bounds the fraction of a small cache that one eviction removes.
-	minSegmentCount = 16
-	// indexEntryBytes is charged against the byte limit for each result's index entry.
-	indexEntryBytes = 96
+	// segmentDivisor bounds the fraction of a tenant's bytes that is unused, or that one eviction removes.
+	segmentDivisor = 8
+	// indexEntryBytes is charged against the byte limit for each result's index entry and the spare capacity after it.
+	indexEntryBytes = 64
 	maxHeaderBytes  = 96
 )
 
@@ -40,50 +41,60 @@ type Result struct {
 	Blocks [][]byte
 	Output []byte
 	Expiry protocol.Time
-	// Tenant is charged for a result with Blocks. Get does not return it.
 	Tenant protocol.TenantID
 }
 
-type location struct {
+type indexEntry struct {
+	key            Key
 	expiry         protocol.Time
 	offset, length uint32
 }
 
 type segment struct {
 	data  []byte
-	index map[Key]location
+	index []indexEntry
 	// minTicket and maxTicket bound the keys of index. Tickets end roughly in order, so Get skips most segments.
 	minTicket, maxTicket protocol.DecisionID
 	expiry               protocol.Time // the latest of its results
 	// blocks are those of the segment's only result, or nil. blockBytes is their size.
 	blocks     [][]byte
 	blockBytes int
-	owner      protocol.TenantID // 0 for a segment of small results
 }
 
-func (s *segment) getChargedBytes() int {
-	return cap(s.data) + s.blockBytes + len(s.index)*indexEntryBytes
+func (s *segment) hasRoom(byteCount int) bool {
+	return s.blocks == nil && cap(s.data)-len(s.data) >= byteCount
+}
+
+// partition holds one tenant's results.
+type partition struct {
+	tenant    protocol.TenantID
+	usedBytes int
+	segments  []segment // oldest first, and never empty between calls of Cache's methods
+}
+
+// comparePartitions orders partitions by their priority for eviction.
+func comparePartitions(a, b *partition) int {
+	if a.usedBytes != b.usedBytes {
+		return cmp.Compare(a.usedBytes, b.usedBytes)
+	}
+	return cmp.Compare(b.segments[0].expiry, a.segments[0].expiry)
 }
 
 // Cache is a deterministic result cache. It is not safe for concurrent use.
 type Cache struct {
-	maxBytes     int
-	segmentBytes int
-	usedBytes    int
-	// tenantBytes is the part of usedBytes in segments that have an owner.
-	tenantBytes map[protocol.TenantID]int
-	segments    []segment
-	spare       segment // the buffers of the last evicted segment
-	coder       codec.Coder
+	maxBytes, usedBytes int
+	partitions          []*partition
+	byTenant            map[protocol.TenantID]*partition
+	// nextExpiry is at most the expiry of each partition's oldest segment.
+	nextExpiry protocol.Time
+	// spares has the buffers of the last evicted segment of each regular size.
+	spares map[int]segment
+	coder  codec.Coder
 }
 
 // New returns a cache that uses at most maxBytes.
 func New(maxBytes int) *Cache {
-	return &Cache{
-		maxBytes:     maxBytes,
-		segmentBytes: min(maxSegmentBytes, maxBytes/minSegmentCount),
-		tenantBytes:  map[protocol.TenantID]int{},
-	}
+	return &Cache{maxBytes: maxBytes, byTenant: map[protocol.TenantID]*partition{}, spares: map[int]segment{}}
 }
 
 func (c *Cache) codeResult(result *Result) {
@@ -103,54 +114,78 @@ func (c *Cache) Put(now protocol.Time, key Key, result *Result) {
 	if result.Expiry <= now || size+blockBytes+indexEntryBytes > c.maxBytes/2 {
 		return
 	}
+	owner := c.ensurePartition(result.Tenant)
 	if blockBytes > 0 {
-		c.segments = append(c.segments, segment{data: make([]byte, 0, size), index: map[Key]location{},
-			minTicket: math.MaxUint64, blocks: result.Blocks, blockBytes: blockBytes, owner: result.Tenant})
-		c.usedBytes += size + blockBytes
-	} else if count := len(c.segments); count == 0 || c.segments[count-1].blocks != nil ||
-		cap(c.segments[count-1].data)-len(c.segments[count-1].data) < size {
-		c.addSegment(size)
+		c.addSegment(owner, segment{data: make([]byte, 0, size), blocks: result.Blocks, blockBytes: blockBytes})
+	} else if count := len(owner.segments); count == 0 || !owner.segments[count-1].hasRoom(size) {
+		c.addSegment(owner, c.allocateSegment(max(size, roundSegmentBytes(owner.usedBytes/segmentDivisor))))
 	}
-	last := &c.segments[len(c.segments)-1]
+	last := &owner.segments[len(owner.segments)-1]
 	offset := len(last.data)
 	c.coder = codec.NewEncoder(last.data)
 	c.codeResult(result)
 	last.data = c.coder.GetBuffer()
 	last.expiry = max(last.expiry, result.Expiry)
 	last.minTicket, last.maxTicket = min(last.minTicket, key.Ticket), max(last.maxTicket, key.Ticket)
-	previousCount := len(last.index)
-	last.index[key] = location{result.Expiry, uint32(offset), uint32(len(last.data) - offset)}
-	c.usedBytes += (len(last.index) - previousCount) * indexEntryBytes
-	if last.owner != 0 {
-		c.tenantBytes[last.owner] += last.getChargedBytes()
-	}
+	last.index = append(last.index, indexEntry{key, result.Expiry, uint32(offset), uint32(len(last.data) - offset)})
+	c.chargeBytes(owner, indexEntryBytes)
+	c.nextExpiry = min(c.nextExpiry, result.Expiry)
 	c.Evict(now)
 }
 
-func (c *Cache) addSegment(size int) {
-	next := c.spare
-	c.spare = segment{}
-	if cap(next.data) < size {
-		next = segment{data: make([]byte, 0, max(size, c.segmentBytes)), index: map[Key]location{}}
+func (c *Cache) ensurePartition(tenant protocol.TenantID) *partition {
+	found := c.byTenant[tenant]
+	if found == nil {
+		found = &partition{tenant: tenant}
+		c.byTenant[tenant] = found
+		c.partitions = append(c.partitions, found)
 	}
-	next.minTicket = math.MaxUint64
-	c.segments = append(c.segments, next)
-	c.usedBytes += cap(next.data)
+	return found
 }
 
-// Get returns the result of a ticket. Its Output is valid until the next Put.
-func (c *Cache) Get(now protocol.Time, key Key) (result Result, found bool) {
-	for position := range slices.Backward(c.segments) {
-		candidate := &c.segments[position]
+// roundSegmentBytes rounds down to a regular size: a power of two from minSegmentBytes to maxSegmentBytes.
+func roundSegmentBytes(byteCount int) int {
+	return 1 << (bits.Len(uint(min(max(byteCount, minSegmentBytes), maxSegmentBytes))) - 1)
+}
+
+func (c *Cache) allocateSegment(byteCount int) segment {
+	spare, found := c.spares[byteCount]
+	if !found {
+		return segment{data: make([]byte, 0, byteCount)}
+	}
+	delete(c.spares, byteCount)
+	return spare
+}
+
+func (c *Cache) addSegment(owner *partition, added segment) {
+	added.minTicket = math.MaxUint64
+	owner.segments = append(owner.segments, added)
+	c.chargeBytes(owner, cap(added.data)+added.blockBytes)
+}
+
+func (c *Cache) chargeBytes(owner *partition, byteCount int) {
+	owner.usedBytes += byteCount
+	c.usedBytes += byteCount
+}
+
+// Get returns the result of a tenant's ticket. Its Output is valid until the next Put.
+func (c *Cache) Get(now protocol.Time, tenant protocol.TenantID, key Key) (result Result, found bool) {
+	owner := c.byTenant[tenant]
+	if owner == nil {
+		return result, false
+	}
+	for position := range slices.Backward(owner.segments) {
+		candidate := &owner.segments[position]
 		if key.Ticket < candidate.minTicket || key.Ticket > candidate.maxTicket {
 			continue
 		}
-		if entry, found := candidate.index[key]; found && entry.expiry > now {
-			c.coder = codec.NewDecoder(candidate.data[entry.offset:][:entry.length])
-			c.codeResult(&result)
-			result.Blocks = candidate.blocks
-			result.Expiry = entry.expiry
-			return result, true
+		for _, entry := range slices.Backward(candidate.index) {
+			if entry.key == key && entry.expiry > now {
+				result = Result{Blocks: candidate.blocks, Expiry: entry.expiry, Tenant: tenant}
+				c.coder = codec.NewDecoder(candidate.data[entry.offset:][:entry.length])
+				c.codeResult(&result)
+				return result, true
+			}
 		}
 	}
 	return result, false
@@ -158,50 +193,40 @@ func (c *Cache) Get(now protocol.Time, key Key) (result Result, found bool) {
 
 // Evict frees the segments that have expired or exceed the byte limit.
 func (c *Cache) Evict(now protocol.Time) {
-	count := 0
-	for ; count < len(c.segments) && c.segments[count].expiry <= now; count++ {
-		c.releaseSegment(&c.segments[count])
+	if now >= c.nextExpiry {
+		c.removeExpired(now)
 	}
-	c.segments = slices.Delete(c.segments, 0, count)
 	for c.usedBytes > c.maxBytes {
-		owner := c.findLargestOwner()
-		oldest := 0
-		for c.segments[oldest].owner != owner {
-			oldest++
-		}
-		c.releaseSegment(&c.segments[oldest])
-		c.segments = slices.Delete(c.segments, oldest, oldest+1)
+		c.removeOldestSegment(slices.MaxFunc(c.partitions, comparePartitions))
 	}
 }
 
-// findLargestOwner returns the segment owner with the most bytes, and the lowest ID among equals.
-func (c *Cache) findLargestOwner() protocol.TenantID {
-	largest := protocol.TenantID(0)
-	largestBytes := 0
-	sharedBytes := c.usedBytes
-	for tenant, byteCount := range c.tenantBytes {
-		sharedBytes -= byteCount
-		if byteCount > largestBytes || byteCount == largestBytes && tenant < largest {
-			largest, largestBytes = tenant, byteCount
+func (c *Cache) removeExpired(now protocol.Time) {
+	c.nextExpiry = math.MaxInt64
+	for _, owner := range slices.Backward(c.partitions) { // Removing a partition moves only those after it.
+		for len(owner.segments) > 0 && owner.segments[0].expiry <= now {
+			c.removeOldestSegment(owner)
+		}
+		if len(owner.segments) > 0 {
+			c.nextExpiry = min(c.nextExpiry, owner.segments[0].expiry)
 		}
 	}
-	if sharedBytes >= largestBytes {
-		return 0
-	}
-	return largest
 }
 
-func (c *Cache) releaseSegment(released *segment) {
-	c.usedBytes -= released.getChargedBytes()
-	if released.owner != 0 {
-		c.tenantBytes[released.owner] -= released.getChargedBytes()
-		if c.tenantBytes[released.owner] == 0 {
-			delete(c.tenantBytes, released.owner)
-		}
+// removeOldestSegment also removes a partition that becomes empty.
+func (c *Cache) removeOldestSegment(owner *partition) {
+	removed := &owner.segments[0]
+	size := cap(removed.data)
+	c.chargeBytes(owner, -size-removed.blockBytes-len(removed.index)*indexEntryBytes)
+	if size == roundSegmentBytes(size) {
+		c.spares[size] = segment{data: removed.data[:0], index: removed.index[:0]}
 	}
-	if cap(released.data) == c.segmentBytes {
-		clear(released.index)
-		c.spare = segment{data: released.data[:0], index: released.index}
+	*removed = segment{}
+	owner.segments = owner.segments[1:]
+	if len(owner.segments) == 0 {
+		delete(c.byTenant, owner.tenant)
+		index := slices.Index(c.partitions, owner)
+		c.partitions = slices.Delete(c.partitions, index, index+1)
 	}
 }
 
