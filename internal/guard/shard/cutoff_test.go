@@ -104,6 +104,7 @@ func TestWorkersOwnReportCountsAsTheGatewaysDelivery(t *testing.T) {
 	returnAssignment()
 	f.step(&protocol.StopReply{
 		Ticket: completed.Decision, Assignment: completed.Assignment.ID, State: protocol.JobFinished,
+		Incarnation: protocol.Incarnation(completed.Worker),
 	})
 	returnAssignment()
 	require.Equal(t, protocol.StateAssigned, f.admit(cutOffGateway, "next").State)

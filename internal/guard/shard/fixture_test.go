@@ -202,5 +202,7 @@ func (f *fixture) report(gateway protocol.Incarnation, ticket protocol.Update, k
 func (f *fixture) answerStop(state protocol.JobState) {
 	require.NotEmpty(f.t, f.stops)
 	stop := f.stops[len(f.stops)-1]
-	f.step(&protocol.StopReply{Ticket: stop.Ticket, Assignment: stop.Assignment, State: state})
+	f.step(
+		&protocol.StopReply{Incarnation: stop.Incarnation, Ticket: stop.Ticket, Assignment: stop.Assignment, State: state},
+	)
 }

@@ -112,10 +112,11 @@ func (l *Leader) sendStop(open *ticket, reason protocol.StopReason) {
 	open.stop.unanswered++
 }
 
-// handleStopReply takes a worker's statement about an assignment.
+// handleStopReply takes a worker's statement about one of its own assignments.
 func (l *Leader) handleStopReply(reply *protocol.StopReply) {
 	open := l.findTicket(reply.Ticket)
-	if open == nil || open.assignment == 0 || open.assignment != reply.Assignment {
+	if open == nil || open.assignment == 0 || open.assignment != reply.Assignment ||
+		!l.workers[l.getState(open).Worker].hasIncarnation(reply.Incarnation) {
 		return
 	}
 	switch reply.State {

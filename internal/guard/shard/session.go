@@ -43,7 +43,11 @@ func (t *sessionTable) acceptRequest(request *Request, isUsable bool, elapsed ti
 			current = new(session)
 			t.byGateway[request.Gateway], t.ordered = current, append(t.ordered, current)
 		}
-		*current = session{reply: protocol.ShardReply{SessionHeader: request.SessionHeader}, dirty: current.dirty, load: current.load}
+		*current = session{
+			reply: protocol.ShardReply{SessionHeader: request.SessionHeader},
+			dirty: current.dirty,
+			load:  current.load,
+		}
 	}
 	if !isUsable || current == nil || current.broken || request.Epoch != current.reply.Epoch ||
 		request.Sequence != current.reply.Received {

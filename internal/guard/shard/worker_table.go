@@ -12,13 +12,18 @@ type workerState struct {
 	// which costs far less than an ordered list of each worker's tickets.
 	watermark protocol.AssignmentID
 	// lowestSeen is the lowest assignment that was made, or found open, during the current pass; 0 if none.
-	lowestSeen protocol.AssignmentID
-	model      protocol.ModelID // 0 unless the catalog lists the worker as not lost
-	isLost     bool             // meaningless while watermark is 0
+	lowestSeen  protocol.AssignmentID
+	incarnation protocol.Incarnation // 0 if this leader's catalogs never listed the worker
+	model       protocol.ModelID     // 0 unless the catalog lists the worker as not lost
+	isLost      bool                 // meaningless while watermark is 0
 }
 
 func (w *workerState) recordOpen(id protocol.AssignmentID) {
 	w.lowestSeen = min(w.lowestSeen-1, id-1) + 1 // 0 wraps to the highest value.
+}
+
+func (w *workerState) hasIncarnation(incarnation protocol.Incarnation) bool {
+	return w.incarnation != 0 && w.incarnation == incarnation
 }
 
 // workerTable is indexed by worker ID.
@@ -37,8 +42,10 @@ func (t *workerTable) setCatalog(current *catalog.Catalog) {
 		state.isLost = state.watermark != 0 && current.IsWorkerLost(protocol.WorkerID(id))
 	}
 	for index := range current.Workers {
-		if worker := &current.Workers[index]; worker.Liveness != catalog.Lost {
-			t.grow(worker.ID)
+		worker := &current.Workers[index]
+		t.grow(worker.ID)
+		(*t)[worker.ID].incarnation = worker.Incarnation
+		if worker.Liveness != catalog.Lost {
 			(*t)[worker.ID].model = worker.ModelID
 		}
 	}

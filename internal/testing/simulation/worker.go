@@ -94,10 +94,11 @@ func (w *worker) acceptSocket(accepted *socket) {
 					accepted.Send(
 						protocol.FrameStopReply,
 						&protocol.StopReply{
-							Shard:      stop.Shard,
-							Ticket:     stop.Ticket,
-							Assignment: stop.Assignment,
-							State:      protocol.JobRejected,
+							Shard:       stop.Shard,
+							Incarnation: stop.Incarnation,
+							Ticket:      stop.Ticket,
+							Assignment:  stop.Assignment,
+							State:       protocol.JobRejected,
 						},
 					)
 				} else {
