@@ -305,7 +305,7 @@ components:
           items:
             type: object
             additionalProperties: false
-            required: [model, floor_rps, reserved_rps, deadline_ms, burst, max_request_bytes]
+            required: [model, floor_rps, reserved_rps, deadline_ms, burst, max_request_bytes, floor_bytes_per_second]
             properties:
               model: {type: string}
               floor_rps: {type: integer}
@@ -314,6 +314,7 @@ components:
               burst: {type: integer}
               max_request_bytes: {type: integer}
               max_request_tokens: {type: integer}
+              floor_bytes_per_second: {type: integer, description: The rate of request bodies for which memory is reserved}
     UsageTotals:
       type: object
       required: [billed_requests, prompt_tokens, completion_tokens, estimated_requests]

@@ -72,8 +72,8 @@ var (
 	errLaneFull = newCauseError(
 		protocol.CodeGuardUnavailable,
 		http.StatusServiceUnavailable,
-		"this tenant's requests exceed its memory or read bandwidth on this gateway; "+
-			"retry with the same Idempotency-Key, on any gateway",
+		"this tenant's requests exceed the memory or read bandwidth that this gateway has for its "+
+			"floor_bytes_per_second (GET /v1/contracts); retry with the same Idempotency-Key, on any gateway",
 	)
 	errEvicted = newCauseError(
 		protocol.CodeGuardUnavailable,

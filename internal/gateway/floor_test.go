@@ -69,12 +69,17 @@ func testRetryWhileShed(t *testing.T, c *cluster) {
 	}
 }
 
-func testMemoryRefusalIsReported(t *testing.T, c *cluster) {
-	require.NoError(t, c.RestartNode("gateway-2", "--max-request-bytes", "1024", "--in-floor-bytes", "8192"))
+// restartGateway can set a memory limit for which apply would refuse the contracts.
+func (c *cluster) restartGateway(t *testing.T, gateway string, arguments ...string) {
+	require.NoError(t, c.RestartNode(gateway, arguments...))
 	waitUntil(t, func() bool {
-		response, err := c.open(t.Context(), t, call{gateway: "gateway-2", method: http.MethodGet, path: "/v1/usage"})
+		response, err := c.open(t.Context(), t, call{gateway: gateway, method: http.MethodGet, path: "/v1/usage"})
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	})
+}
+
+func testMemoryRefusalIsReported(t *testing.T, c *cluster) {
+	c.restartGateway(t, "gateway-2", "--max-request-bytes", "1024", "--in-floor-bytes", "8192")
 	time.Sleep(time.Second) // The earlier requests' window ends.
 	const refusedCount = 3
 	for range refusedCount {
@@ -84,4 +89,24 @@ func testMemoryRefusalIsReported(t *testing.T, c *cluster) {
 	waitUntil(t, func() bool {
 		return gjson.Get(c.runCommand(t, "report", "--json"), "contracts.0.floor_missed").Int() == refusedCount
 	})
+}
+
+// The gateway has just the memory that apply demands, and holds two windows' bodies, because its worker has one slot.
+func TestDefaultByteRateIsShownAndFits(t *testing.T) {
+	c := startCluster(t, devcluster.Options{Guards: 1, Gateways: 1, Workers: 1, Slots: 1, CapacityRPS: 1000,
+		ServiceTimeMS: 2, ExtraArguments: map[string][]string{"gateway-1": {"--in-floor-bytes", "136000000"}}})
+	file := filepath.Join(t.TempDir(), "tenants.yaml")
+	const tenants = `tenants: [{name: hobby, contracts: [{model: sim, floor_rps: 400, deadline_ms: 1000}]}]`
+	require.NoError(t, os.WriteFile(file, []byte(tenants), 0o600))
+	require.Contains(t, c.runCommand(t, "apply", "-f", file), "floor_bytes_per_second 67108864")
+	contracts := call{tenant: "hobby", method: http.MethodGet, path: "/v1/contracts"}
+	waitUntil(t, func() bool { return c.sendOnce(t, contracts).getField("data.0.floor_bytes_per_second") == "67108864" })
+
+	c.send(t, 202, call{tenant: "hobby", async: true, body: formatChat(65_000, false)})
+	large := call{tenant: "hobby", async: true, body: formatImageChat(1<<20 - len(formatImageChat(0)))}
+	for range 2 * 64 {
+		require.Equal(t, "assured", c.sendOnce(t, large).Header.Get("Floorguard-Class"))
+	}
+	require.NoError(t, c.KillNode("worker-1"))
+	require.NoError(t, c.KillNode("gateway-1"))
 }

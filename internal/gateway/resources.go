@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/json"
 
+	"github.com/floorguard/floorguard/internal/gateway/allowance"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
@@ -20,13 +21,14 @@ type modelObject struct {
 }
 
 type contractObject struct {
-	Model            string `json:"model"`
-	FloorRPS         uint32 `json:"floor_rps"`
-	ReservedRPS      uint32 `json:"reserved_rps"`
-	DeadlineMS       int64  `json:"deadline_ms"`
-	Burst            uint32 `json:"burst"`
-	MaxRequestBytes  uint32 `json:"max_request_bytes"`
-	MaxRequestTokens uint32 `json:"max_request_tokens,omitempty"`
+	Model               string `json:"model"`
+	FloorRPS            uint32 `json:"floor_rps"`
+	ReservedRPS         uint32 `json:"reserved_rps"`
+	DeadlineMS          int64  `json:"deadline_ms"`
+	Burst               uint32 `json:"burst"`
+	MaxRequestBytes     uint32 `json:"max_request_bytes"`
+	MaxRequestTokens    uint32 `json:"max_request_tokens,omitempty"`
+	FloorBytesPerSecond int64  `json:"floor_bytes_per_second"`
 }
 
 type usageTotals struct {
@@ -106,10 +108,11 @@ func (x *exchange) serveContracts() *apiError {
 	state, list := x.view.catalog, listObject[contractObject]{"list", []contractObject{}}
 	for _, contract := range state.Plans.FindPlan(x.gateway.getClusterTime().Window()).Contracts {
 		if contract.Tenant == x.Attempt.Tenant {
+			byteRate, _ := allowance.GetByteRate(&contract)
 			list.Data = append(
 				list.Data,
 				contractObject{getModelName(state, contract.Model), contract.FloorRPS, contract.ReservedRPS,
-					contract.Deadline.Milliseconds(), contract.Burst, contract.MaxRequestBytes, contract.MaxRequestTokens},
+					contract.Deadline.Milliseconds(), contract.Burst, contract.MaxRequestBytes, contract.MaxRequestTokens, byteRate},
 			)
 		}
 	}

@@ -43,6 +43,8 @@ type Contract struct {
 	Burst            uint32 `yaml:"burst,omitempty" json:"burst,omitempty"`
 	MaxRequestBytes  uint32 `yaml:"max_request_bytes,omitempty" json:"max_request_bytes,omitempty"`
 	MaxRequestTokens uint32 `yaml:"max_request_tokens,omitempty" json:"max_request_tokens,omitempty"`
+	// FloorBytesPerSecond is the rate of bodies for which gateways reserve memory.
+	FloorBytesPerSecond uint32 `yaml:"floor_bytes_per_second,omitempty" json:"floor_bytes_per_second,omitempty"`
 }
 
 // LoadTenants reads and validates the tenants file at path.
@@ -141,6 +143,7 @@ func (t Tenant) validateContracts(document *Document, tenantPath []any) error {
 			{"burst", int64(contract.Burst)},
 			{"max_request_bytes", int64(contract.MaxRequestBytes)},
 			{"max_request_tokens", int64(contract.MaxRequestTokens)},
+			{"floor_bytes_per_second", int64(contract.FloorBytesPerSecond)},
 		}); err != nil {
 			return err
 		}

@@ -19,6 +19,9 @@ const (
 	MaxBodyBytes = 32 << 20
 	// unstartedFloorCount floors of large bodies can wait for their workers: one on each side of a window's boundary.
 	unstartedFloorCount = 2
+	// defaultBodyBytes is the memory for the bodies of a contract with the default byte limits. It is half of what every
+	// tenant has by default, which leaves the overhead of a floor of 32,000 with a deadline of a second.
+	defaultBodyBytes = 128 << 20
 	// maxDemandBytes exceeds any machine's memory, and keeps sums of demands from overflowing.
 	maxDemandBytes = 1 << 50
 )
@@ -29,7 +32,7 @@ type Allowance struct {
 	FloorRPS, MaxRequestBytes int64
 	// Connections is the count of requests that the floors keep open at a steady rate.
 	Connections int64
-	// DemandBytes is the most that the in-floor requests occupy if each starts within a second and
+	// DemandBytes is the most that the in-floor requests within GetByteRate occupy, if each starts within a second and
 	// ends within its deadline.
 	DemandBytes int64
 	// LimitBytes is what they may occupy.
@@ -64,19 +67,51 @@ func Compute(plan *catalog.Plan, memory protocol.InFloorMemory) map[protocol.Ten
 func sumContracts(contracts []catalog.Contract) map[protocol.TenantID]Allowance {
 	allowances := map[protocol.TenantID]Allowance{}
 	for _, contract := range contracts {
-		floor, seconds := float64(contract.FloorRPS), contract.Deadline.Seconds()
-		// A whole floor may arrive at either end of a window, so one deadline overlaps this many floors.
-		windowCount := math.Ceil(seconds) + 1
-		keptBytes := min(contract.MaxRequestBytes, protocol.LargeBodyBytes)
-		demand := floor * windowCount * float64(keptBytes+RequestOverheadBytes)
-		demand += floor * unstartedFloorCount * float64(contract.MaxRequestBytes-keptBytes)
-
 		sum := allowances[contract.Tenant]
 		sum.FloorRPS += int64(contract.FloorRPS)
 		sum.MaxRequestBytes = max(sum.MaxRequestBytes, int64(contract.MaxRequestBytes))
-		sum.Connections += 1 + int64(floor*seconds)
-		sum.DemandBytes += int64(min(demand, maxDemandBytes))
+		sum.Connections += 1 + int64(float64(contract.FloorRPS)*contract.Deadline.Seconds())
+		sum.DemandBytes += int64(min(computeDemand(&contract), maxDemandBytes))
 		allowances[contract.Tenant] = sum
 	}
 	return allowances
+}
+
+// countOpenWindows returns how many windows' requests can be open at once: a floor may arrive at either end of one.
+func countOpenWindows(contract *catalog.Contract) int64 {
+	return int64(math.Ceil(contract.Deadline.Seconds())) + 1
+}
+
+// getSmallByteRate returns the most that a window has of the bodies that a gateway keeps until their requests end.
+func getSmallByteRate(contract *catalog.Contract) int64 {
+	return int64(contract.FloorRPS) * protocol.LargeBodyBytes
+}
+
+// GetByteRate returns the contract's floor_bytes_per_second, and whether that is below floor_rps × max_request_bytes.
+// That product is the default. With the default max_request_bytes, where a floor of thousands would exceed any
+// machine, the default is at most the rate at which the bodies fill defaultBodyBytes.
+func GetByteRate(contract *catalog.Contract) (bytesPerSecond int64, isLimiting bool) {
+	fullRate := int64(contract.FloorRPS) * int64(contract.MaxRequestBytes)
+	rate := fullRate
+	if contract.FloorBytesPerSecond != 0 {
+		rate = int64(contract.FloorBytesPerSecond)
+	} else if contract.MaxRequestBytes == catalog.DefaultMaxRequestBytes {
+		rate = computeDefaultByteRate(contract)
+	}
+	return min(rate, fullRate), rate < fullRate
+}
+
+func computeDefaultByteRate(contract *catalog.Contract) int64 {
+	windowCount, smallRate := countOpenWindows(contract), getSmallByteRate(contract)
+	if smallRate > defaultBodyBytes/windowCount {
+		return defaultBodyBytes / windowCount
+	}
+	return smallRate + (defaultBodyBytes-smallRate*windowCount)/unstartedFloorCount
+}
+
+func computeDemand(contract *catalog.Contract) (byteCount float64) {
+	rate, _ := GetByteRate(contract)
+	smallRate := min(rate, getSmallByteRate(contract))
+	openRate := smallRate + int64(contract.FloorRPS)*RequestOverheadBytes
+	return float64(countOpenWindows(contract))*float64(openRate) + unstartedFloorCount*float64(rate-smallRate)
 }

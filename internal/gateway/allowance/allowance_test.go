@@ -55,3 +55,26 @@ func TestLargeBodiesCountOnlyUntilTheirStart(t *testing.T) {
 	}}
 	require.Less(t, Compute(plan, protocol.InFloorMemory{})[1].DemandBytes, int64(320<<20))
 }
+
+func TestDefaultByteRateFitsTheDefaultMemory(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 10000 {
+		contract := &catalog.Contract{
+			FloorRPS:        1 + random.Uint32N(1<<random.IntN(18)),
+			Deadline:        time.Duration(1+random.IntN(1<<random.IntN(20))) * time.Millisecond,
+			MaxRequestBytes: catalog.DefaultMaxRequestBytes,
+		}
+		overheadBytes := countOpenWindows(contract) * int64(contract.FloorRPS) * RequestOverheadBytes
+		bodyBytes := computeDemand(contract) - float64(overheadBytes)
+		require.LessOrEqual(t, bodyBytes, float64(defaultBodyBytes))
+		if _, isLimiting := GetByteRate(contract); isLimiting {
+			require.InDelta(
+				t,
+				defaultBodyBytes,
+				bodyBytes,
+				float64(countOpenWindows(contract)),
+				"the rate is the highest that fits",
+			)
+		}
+	}
+}

@@ -159,7 +159,8 @@ func (g *GuardClient) pingGuard(guard *Guard) {
 		guard.silentSince = g.uptime
 	}
 	guard.pingedAt = g.now
-	isMuted := !g.isInUse(guard) && len(g.sessions) > 0 && g.routes.countBetterGuards(g.sessions[0], guard) >= announcerCount
+	isMuted := !g.isInUse(guard) && len(g.sessions) > 0 &&
+		g.routes.countBetterGuards(g.sessions[0], guard) >= announcerCount
 	profile := protocol.GatewayProfile{Memory: g.config.Memory}
 	for _, s := range g.sessions {
 		// The lower of the two shows neither one slow reply, nor a pause that has ended.

@@ -316,8 +316,12 @@ func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.
 			}
 			h.headers[batch.Shard] = &protocol.ShardReply{
 				SessionHeader: protocol.SessionHeader{Shard: batch.Shard, Gateway: batch.Gateway, Epoch: batch.Epoch},
-				FanIn:         protocol.FanIn{NeedsRelay: h.needsRelay, FlushInterval: h.flushInterval, RetryInterval: h.flushInterval},
-				Credit:        testCredit,
+				FanIn: protocol.FanIn{
+					NeedsRelay:    h.needsRelay,
+					FlushInterval: h.flushInterval,
+					RetryInterval: h.flushInterval,
+				},
+				Credit: testCredit,
 			}
 		}
 		h.headers[batch.Shard].Received = batch.Sequence + 1

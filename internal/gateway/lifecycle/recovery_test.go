@@ -204,6 +204,10 @@ func TestGatewayMovesToItsBestRelaySoonAfterThatStarts(t *testing.T) {
 	}
 	h.runFor(2 * settleTime)
 	for _, guard := range h.guards {
-		require.LessOrEqual(t, h.Guards.routes.getRank(h.sessions[0], guard), h.Guards.routes.getRank(h.sessions[0], h.getLastBatch().guard))
+		require.LessOrEqual(
+			t,
+			h.Guards.routes.getRank(h.sessions[0], guard),
+			h.Guards.routes.getRank(h.sessions[0], h.getLastBatch().guard),
+		)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/cli/config"
+	"github.com/floorguard/floorguard/internal/gateway/allowance"
 	"github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -37,8 +38,7 @@ func (s *server) applyTenants(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	warnings := append(listWarnings(body, after), listMemoryWarnings(after, gateways)...)
-	return ApplyResult{Changes: listChanges(before, after), Warnings: warnings,
+	return ApplyResult{Changes: listChanges(before, after), Warnings: listWarnings(body, after),
 		EffectiveWindow: int64(after.Plans.GetLatest().From), Time: after.Time.UTC()}, nil
 }
 
@@ -59,7 +59,8 @@ func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (cont
 		for _, contract := range tenant.Contracts {
 			specs[index].Contracts = append(specs[index].Contracts, control.ContractSpec{
 				Model: contract.Model, FloorRPS: contract.FloorRPS, Deadline: time.Duration(contract.DeadlineMS) * time.Millisecond,
-				Burst: contract.Burst, MaxRequestBytes: contract.MaxRequestBytes, MaxRequestTokens: contract.MaxRequestTokens})
+				Burst: contract.Burst, MaxRequestBytes: contract.MaxRequestBytes, MaxRequestTokens: contract.MaxRequestTokens,
+				FloorBytesPerSecond: contract.FloorBytesPerSecond})
 		}
 	}
 	return func(current *catalog.Catalog, change *catalog.Change) error {
@@ -80,7 +81,7 @@ func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (cont
 		if err := checkContractLimits(current, after); err != nil {
 			return err
 		}
-		return checkGatewayMemory(body.Tenants, current, after, gateways)
+		return checkGatewayMemory(current, after, gateways)
 	}, nil
 }
 
@@ -159,12 +160,17 @@ func listContractFields(contract *catalog.Contract) []field {
 	if contract.MaxRequestTokens == 0 {
 		maxRequestTokens = "unlimited"
 	}
+	var floorBytesPerSecond any = "unlimited"
+	if rate, isLimiting := allowance.GetByteRate(contract); isLimiting {
+		floorBytesPerSecond = rate
+	}
 	return []field{
 		{"floor_rps", contract.FloorRPS},
 		{"deadline_ms", contract.Deadline.Milliseconds()},
 		{"burst", contract.Burst},
 		{"max_request_bytes", contract.MaxRequestBytes},
 		{"max_request_tokens", maxRequestTokens},
+		{"floor_bytes_per_second", floorBytesPerSecond},
 	}
 }
 

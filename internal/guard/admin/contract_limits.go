@@ -2,9 +2,7 @@ package admin
 
 import (
 	"fmt"
-	"slices"
 
-	"github.com/floorguard/floorguard/internal/cli/config"
 	"github.com/floorguard/floorguard/internal/gateway/allowance"
 	"github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -49,9 +47,8 @@ type memoryShortage struct {
 }
 
 func (s memoryShortage) String() string {
-	return fmt.Sprintf(
-		"tenant %q: requests of max_request_bytes, at floor_rps, can take %d MiB on one gateway, "+
-			"and %s has %d MiB for them", s.tenant.Name, s.DemandBytes/bytesPerMiB, s.gateway, s.LimitBytes/bytesPerMiB)
+	return fmt.Sprintf("its in-floor requests can take %d MiB on one gateway, and %s has %d MiB for them",
+		s.DemandBytes/bytesPerMiB, s.gateway, s.LimitBytes/bytesPerMiB)
 }
 
 // listMemoryShortages returns at most one shortage for each tenant, in the catalog's order.
@@ -77,33 +74,41 @@ func listMemoryShortages(state *catalog.Catalog, gateways []guard.GatewayContact
 	return shortages
 }
 
-// checkGatewayMemory refuses a change that creates or worsens the shortage of a tenant for which specs state a
-// max_request_bytes. The default size is not refused: at a floor of thousands it exceeds any machine's memory and link.
-func checkGatewayMemory(specs []config.Tenant, before, after *catalog.Catalog, gateways []guard.GatewayContact) error {
+// checkGatewayMemory refuses a change that creates or worsens a shortage.
+func checkGatewayMemory(before, after *catalog.Catalog, gateways []guard.GatewayContact) error {
 	previousDemands := map[protocol.TenantID]int64{}
 	for _, shortage := range listMemoryShortages(before, gateways) {
 		previousDemands[shortage.tenant.ID] = shortage.DemandBytes
 	}
-	statesSize := map[string]bool{}
-	for _, spec := range specs {
-		statesSize[spec.Name] = slices.ContainsFunc(spec.Contracts, func(contract config.Contract) bool {
-			return contract.MaxRequestBytes != 0
-		})
-	}
 	for _, shortage := range listMemoryShortages(after, gateways) {
-		if statesSize[shortage.tenant.Name] && shortage.DemandBytes > previousDemands[shortage.tenant.ID] {
-			return fmt.Errorf("%s; lower either, or give the gateways more memory or --in-floor-bytes", shortage)
+		if shortage.DemandBytes > previousDemands[shortage.tenant.ID] {
+			return fmt.Errorf("tenant %q: %s; set a lower floor_bytes_per_second, max_request_bytes or floor_rps, "+
+				"or give the gateways more memory or --in-floor-bytes", shortage.tenant.Name, shortage)
 		}
 	}
 	return nil
 }
 
-// listMemoryWarnings summarizes the shortages that checkGatewayMemory lets pass.
-func listMemoryWarnings(after *catalog.Catalog, gateways []guard.GatewayContact) []string {
-	shortages := listMemoryShortages(after, gateways)
-	if len(shortages) == 0 {
-		return nil
+// addMemoryProblems marks the contracts that do not fit a gateway which has started since they were applied.
+func addMemoryProblems(contracts []ContractStatus, state *catalog.Catalog, controlReports []replicaReport) {
+	var gateways []guard.GatewayContact
+	for _, report := range controlReports {
+		gateways = append(gateways, report.Gateways...)
 	}
-	return []string{fmt.Sprintf("%s; set max_request_bytes to the size that it sends (tenants with this warning: %d)",
-		shortages[0], len(shortages))}
+	problems := map[string]string{}
+	for _, shortage := range listMemoryShortages(state, gateways) {
+		problems[shortage.tenant.Name] = shortage.String()
+	}
+	for index := range contracts {
+		if problem, found := problems[contracts[index].Tenant]; found {
+			contracts[index].addProblem(problem)
+		}
+	}
+}
+
+func (s *ContractStatus) addProblem(problem string) {
+	if s.Problem != "" {
+		s.Problem += "; "
+	}
+	s.Problem += problem
 }

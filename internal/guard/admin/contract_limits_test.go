@@ -36,7 +36,6 @@ func TestApplyRefusesContractsThatCannotBeHonoured(t *testing.T) {
 	}
 	large := config.Contract{FloorRPS: 40, DeadlineMS: 15_000, MaxRequestBytes: 2 << 20}
 	require.NoError(t, apply(0, large))
-	require.Empty(t, listMemoryWarnings(state, gateways))
 	require.ErrorContains(t, apply(10*time.Second, large), "deadline_ms 15000 exceeds request_timeout (10s)")
 	require.ErrorContains(t, apply(0, config.Contract{FloorRPS: 1, DeadlineMS: 3_600_000}), "exceeds request_timeout")
 	require.ErrorContains(
@@ -49,6 +48,10 @@ func TestApplyRefusesContractsThatCannotBeHonoured(t *testing.T) {
 	require.NoError(t, apply(0, large), "a body counts only until its start")
 	large.FloorRPS = 800
 	require.ErrorContains(t, apply(0, large), "can take 3400 MiB on one gateway, and gateway-1 has 2304 MiB")
-	require.NoError(t, apply(0, config.Contract{FloorRPS: 5000, DeadlineMS: 300}), "the default size")
-	require.Len(t, listMemoryWarnings(state, gateways), 1)
+	large.FloorBytesPerSecond = 500 << 20
+	require.NoError(t, apply(0, large))
+	require.NoError(t, apply(0, config.Contract{FloorRPS: 27_000, DeadlineMS: 300}), "the default size")
+	gateways[0].Memory.PoolBytes = 0
+	require.Empty(t, listMemoryShortages(state, gateways))
+	require.ErrorContains(t, apply(0, config.Contract{FloorRPS: 27_000, DeadlineMS: 3000}), "can take 338 MiB")
 }

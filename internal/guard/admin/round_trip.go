@@ -31,11 +31,8 @@ func addRoundTripProblems(contracts []ContractStatus, controlReports []replicaRe
 		if contract.DeadlineMS >= minDeadlineMS {
 			continue
 		}
-		if contract.Problem != "" {
-			contract.Problem += "; "
-		}
-		contract.Problem += fmt.Sprintf(
+		contract.addProblem(fmt.Sprintf(
 			"a request takes two round trips of %s from %s to the guards, over a third of deadline_ms %d; P7 needs at least %d",
-			slowest.RoundTrip.Round(time.Millisecond), slowest.Name, contract.DeadlineMS, minDeadlineMS)
+			slowest.RoundTrip.Round(time.Millisecond), slowest.Name, contract.DeadlineMS, minDeadlineMS))
 	}
 }

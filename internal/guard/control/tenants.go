@@ -34,12 +34,13 @@ type TenantSpec struct {
 
 // ContractSpec is the desired state of one contract.
 type ContractSpec struct {
-	Model            string
-	FloorRPS         uint32
-	Deadline         time.Duration
-	Burst            uint32 // 0 means catalog.GetDefaultBurst(FloorRPS)
-	MaxRequestBytes  uint32 // 0 means catalog.DefaultMaxRequestBytes
-	MaxRequestTokens uint32
+	Model               string
+	FloorRPS            uint32
+	Deadline            time.Duration
+	Burst               uint32 // 0 means catalog.GetDefaultBurst(FloorRPS)
+	MaxRequestBytes     uint32 // 0 means catalog.DefaultMaxRequestBytes
+	MaxRequestTokens    uint32
+	FloorBytesPerSecond uint32
 }
 
 // ApplyTenants creates or updates the tenants and their contracts. With prune it
@@ -227,7 +228,8 @@ func buildContracts(current *catalog.Catalog, change *catalog.Change, specs []Te
 					spec.MaxRequestBytes,
 					catalog.DefaultMaxRequestBytes,
 				),
-				MaxRequestTokens: spec.MaxRequestTokens,
+				MaxRequestTokens:    spec.MaxRequestTokens,
+				FloorBytesPerSecond: spec.FloorBytesPerSecond,
 			}
 			if spec.Model == "" || len(spec.Model) > protocol.MaxNameBytes || contract.Model == 0 ||
 				slices.ContainsFunc(

@@ -153,6 +153,7 @@ func describeContracts(before catalog.Plans, change *catalog.Change) (records []
 					field{"burst", contract.Burst},
 					field{"max_request_bytes", contract.MaxRequestBytes},
 					field{"max_request_tokens", contract.MaxRequestTokens},
+					field{"floor_bytes_per_second", contract.FloorBytesPerSecond},
 					field{"deleted", plan.FindContract(key.tenant, key.model) == nil},
 					getActorField(change),
 				)

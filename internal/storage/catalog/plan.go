@@ -19,14 +19,17 @@ const (
 
 // Contract is a tenant's floor for one model, and the part of it that live capacity backs.
 type Contract struct {
-	Tenant           protocol.TenantID
-	Model            protocol.ModelID
-	FloorRPS         uint32
-	Deadline         time.Duration
-	Burst            uint32
-	MaxRequestBytes  uint32
-	MaxRequestTokens uint32 // 0 is no limit
-	ReservedRPS      uint32
+	Tenant   protocol.TenantID
+	Model    protocol.ModelID
+	FloorRPS uint32
+	// FloorBytesPerSecond is the sum of a window's bodies for which gateways reserve memory.
+	// 0 selects the default of allowance.GetByteRate.
+	FloorBytesPerSecond uint32
+	Deadline            time.Duration
+	Burst               uint32
+	MaxRequestBytes     uint32
+	MaxRequestTokens    uint32 // 0 is no limit
+	ReservedRPS         uint32
 }
 
 // GetDefaultBurst returns the larger of floor/10 and 3*sqrt(floor), at most the floor.
@@ -48,9 +51,19 @@ func (t *Contract) Code(c *codec.Coder) {
 	codec.Uint(c, &t.FloorRPS)
 	codec.Duration(c, &t.Deadline)
 	codec.Uint(c, &t.Burst)
-	codec.Uint(c, &t.MaxRequestBytes)
+	t.codeByteLimits(c)
 	codec.Uint(c, &t.MaxRequestTokens)
 	codec.Uint(c, &t.ReservedRPS)
+}
+
+// codeByteLimits codes both limits as one integer, so an earlier format's MaxRequestBytes decodes with a rate of 0.
+func (t *Contract) codeByteLimits(c *codec.Coder) {
+	limits := uint64(t.FloorBytesPerSecond)<<32 | uint64(t.MaxRequestBytes)
+	codec.Uint(c, &limits)
+	if c.IsDecoding() {
+		t.FloorBytesPerSecond = uint32(limits >> 32)
+		t.MaxRequestBytes = uint32(limits)
+	}
 }
 
 // CompareContracts orders contracts by tenant, then model.
