@@ -28,6 +28,9 @@ type WorkerClient struct {
 	calls       handleTable
 	links       linkPool
 	nextPredial time.Duration
+	// predialAddresses is listAddresses at the workersVersion predialVersion.
+	predialAddresses []string
+	predialVersion   uint64
 	// abruptCloses has the lease clock at the last unannounced end of a connection to each address (worker_crash.go).
 	abruptCloses map[string]time.Duration
 

@@ -20,8 +20,10 @@ type environment struct {
 	uptime   time.Duration
 	nextTick time.Duration
 
-	catalog  *catalog.Catalog
-	sessions []*session // by shard
+	catalog *catalog.Catalog
+	// workersVersion is the version of the last change of catalog.Workers.
+	workersVersion uint64
+	sessions       []*session // by shard
 }
 
 func (e *environment) setTime(now time.Duration) {

@@ -23,8 +23,10 @@ const (
 type follower struct {
 	source *Guard
 	// copy is the source's catalog, which after a snapshot may be older than environment.catalog.
-	copy     *catalog.Catalog
-	deadline time.Duration // in uptime
+	// The two share their Workers only while they are the same catalog.
+	copy           *catalog.Catalog
+	workersVersion uint64        // of copy
+	deadline       time.Duration // in uptime
 	// moveCount counts the subscriptions since the last timely change.
 	moveCount int
 }
@@ -41,10 +43,11 @@ func (g *GuardClient) subscribe() {
 		g.output.SendToGuard(previous, protocol.FrameUnsubscribe, emptyPayload{})
 	}
 	g.follower = follower{
-		source:    g.routes.findNextGuard(previous, g.uptime),
-		copy:      g.catalog,
-		deadline:  g.uptime + snapshotTimeout,
-		moveCount: g.follower.moveCount + 1,
+		source:         g.routes.findNextGuard(previous, g.uptime),
+		copy:           g.catalog,
+		workersVersion: g.workersVersion,
+		deadline:       g.uptime + snapshotTimeout,
+		moveCount:      g.follower.moveCount + 1,
 	}
 	if g.isFresh() {
 		g.follower.deadline = g.uptime + catalogSilenceTimeout
@@ -74,10 +77,14 @@ func (g *GuardClient) HandleCatalog(now time.Duration, guard *Guard, change *cat
 			f.deadline = g.uptime + outageSilenceTimeout
 		}
 	}
-	f.copy = f.copy.Apply(change)
+	f.copy = f.copy.ApplyReusingWorkers(change)
+	if change.AffectsWorkers() {
+		f.workersVersion = change.Version
+	}
 	if f.copy.Version <= g.catalog.Version {
 		return
 	}
+	g.workersVersion = f.workersVersion
 	g.machine.adoptCatalog(f.copy)
 	g.clock.AdvanceTo(now, g.catalog.Time)
 	// A guard that delivers changes, but late, is left before the catalog stops being fresh.

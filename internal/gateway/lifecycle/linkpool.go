@@ -55,9 +55,6 @@ type linkPool struct {
 	all       []*Link
 	byName    map[linkName]*Link
 	dialCount uint64
-	// predialAddresses is listAddresses of predialWorkers.
-	predialWorkers   []catalog.Worker
-	predialAddresses []string
 }
 
 func newLinkPool(output Output, maxCount int) linkPool {
@@ -108,16 +105,16 @@ func (p *linkPool) removeClosed() {
 	p.all = slices.DeleteFunc(p.all, func(link *Link) bool { return link.closed })
 }
 
-// predial connects to every worker process before a request needs it, if there are at most maxCount. When
+// predial connects to every worker process before a request needs it, if there are at most MaxPredialedWorkers. When
 // load begins, each would otherwise run the TLS handshakes of all gateways at once.
-func (p *linkPool) predial(workers []catalog.Worker, maxCount int, now, uptime time.Duration) {
-	if !catalog.IsSameList(p.predialWorkers, workers) {
-		p.predialWorkers = workers
-		p.predialAddresses = listAddresses(workers, maxCount)
+func (w *WorkerClient) predial() {
+	if w.predialVersion != w.workersVersion {
+		w.predialVersion = w.workersVersion
+		w.predialAddresses = listAddresses(w.catalog.Workers, w.config.MaxPredialedWorkers)
 	}
-	for _, address := range p.predialAddresses {
-		if len(p.byName) < p.maxCount {
-			p.acquire(linkName{address: address}, now, uptime)
+	for _, address := range w.predialAddresses {
+		if len(w.links.byName) < w.links.maxCount {
+			w.links.acquire(linkName{address: address}, w.now, w.uptime)
 		}
 	}
 }

@@ -113,7 +113,7 @@ func (w *WorkerClient) failCalls(link *Link) {
 func (w *WorkerClient) tickLinks() {
 	if w.now >= w.nextPredial {
 		w.nextPredial = w.now + predialInterval
-		w.links.predial(w.catalog.Workers, w.config.MaxPredialedWorkers, w.now, w.uptime)
+		w.predial()
 	}
 	ownDelay := w.getOwnDelay()
 	for _, link := range w.links.all {

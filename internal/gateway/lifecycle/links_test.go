@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 func TestOnlyASmallFleetIsDialedInAdvance(t *testing.T) {
@@ -16,7 +17,7 @@ func TestOnlyASmallFleetIsDialedInAdvance(t *testing.T) {
 	require.Empty(t, h.dialed)
 
 	h.config.MaxPredialedWorkers = 2
-	h.Workers.links.predialWorkers = nil
+	h.publish(catalog.Change{Workers: []catalog.Worker{newWorker(1, "worker-a")}})
 	h.runFor(predialInterval + 2*linkTickInterval)
 	require.Len(t, h.dialed, 2)
 	h.Workers.HandleWorkerConnect(h.time, h.dialed[0])

@@ -141,7 +141,7 @@ func New(config Config, output Output) *Machine {
 	return m
 }
 
-// GetCatalog returns the newest catalog, which is empty at first.
+// GetCatalog returns the newest catalog, which is empty at first. Its Workers are valid until the next input.
 func (m *Machine) GetCatalog() *catalog.Catalog { return m.catalog }
 
 // GetClusterTime returns the estimate of cluster time, or 0. It is safe for concurrent use.

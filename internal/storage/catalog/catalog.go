@@ -151,6 +151,21 @@ type Catalog struct {
 // Apply returns the catalog after change, whose lists it may retain. A list that
 // did not change keeps its backing array, which IsSameList detects.
 func (c *Catalog) Apply(change *Change) *Catalog {
+	base := *c
+	if change.AffectsWorkers() {
+		base.Workers = slices.Clone(c.Workers)
+	}
+	return base.ApplyReusingWorkers(change)
+}
+
+// AffectsWorkers reports whether the change alters Catalog.Workers.
+func (c *Change) AffectsWorkers() bool {
+	return len(c.Workers)+len(c.Silences)+len(c.RemovedWorkers) > 0
+}
+
+// ApplyReusingWorkers is Apply for a caller that never reads the Workers of c or of an earlier catalog again.
+// It overwrites them, which saves a copy of megabytes for each missed heartbeat in a large fleet.
+func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	next := *c
 	next.Version = change.Version
 	next.Time = change.Time
@@ -167,13 +182,13 @@ func (c *Catalog) Apply(change *Change) *Catalog {
 	next.Tenants = merge(c.Tenants, change.Tenants, func(t *Tenant) uint64 { return uint64(t.ID) })
 	next.Models = merge(c.Models, change.Models, func(m *Model) uint64 { return uint64(m.ID) })
 	next.Keys = merge(c.Keys, change.Keys, func(k *Key) uint64 { return uint64(k.ID) })
-	next.Workers = merge(c.Workers, change.Workers, func(w *Worker) uint64 { return uint64(w.ID) })
-	next.Workers = applySilences(next.Workers, change.Silences)
+	next.Workers = mergeInPlace(c.Workers, change.Workers, func(w *Worker) uint64 { return uint64(w.ID) })
+	applySilences(next.Workers, change.Silences)
 	next.Allotments = merge(c.Allotments, change.Allotments, func(a *Allotment) uint64 { return uint64(a.Model) })
 	next.Suspects = merge(c.Suspects, change.Suspects, func(s *Suspects) uint64 { return uint64(s.Model) })
 	next.Ownerships = merge(c.Ownerships, change.Ownerships, func(o *Ownership) uint64 { return uint64(o.Tenant) })
 	if len(change.RemovedWorkers) > 0 {
-		next.Workers = slices.DeleteFunc(slices.Clone(next.Workers), func(worker Worker) bool {
+		next.Workers = slices.DeleteFunc(next.Workers, func(worker Worker) bool {
 			_, removed := slices.BinarySearch(change.RemovedWorkers, worker.ID)
 			return removed
 		})
@@ -240,7 +255,10 @@ func merge[T any](sorted, updates []T, getID func(*T) uint64) []T {
 	if len(updates) == 0 {
 		return sorted
 	}
-	merged := slices.Clone(sorted)
+	return mergeInPlace(slices.Clone(sorted), updates, getID)
+}
+
+func mergeInPlace[T any](merged, updates []T, getID func(*T) uint64) []T {
 	for index := range updates {
 		position, found := slices.BinarySearchFunc(merged, getID(&updates[index]), func(element T, id uint64) int {
 			return cmp.Compare(getID(&element), id)

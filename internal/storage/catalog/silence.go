@@ -1,7 +1,7 @@
 package catalog
 
 import (
-	"slices"
+	"sort"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/codec"
@@ -40,15 +40,11 @@ func AppendSilence(silences []Silence, worker *Worker) []Silence {
 	)
 }
 
-func applySilences(workers []Worker, silences []Silence) []Worker {
-	if len(silences) == 0 {
-		return workers
-	}
-	workers = slices.Clone(workers)
+func applySilences(workers []Worker, silences []Silence) {
 	for index := 0; index < len(workers) && len(silences) > 0; {
 		switch worker, silence := &workers[index], &silences[0]; {
 		case worker.ID < silence.First:
-			index++
+			index = sort.Search(len(workers), func(other int) bool { return workers[other].ID >= silence.First })
 		case worker.ID-silence.First < silence.Count:
 			worker.Liveness, worker.MissedSince = silence.Liveness, silence.MissedSince
 			index++
@@ -56,5 +52,4 @@ func applySilences(workers []Worker, silences []Silence) []Worker {
 			silences = silences[1:]
 		}
 	}
-	return workers
 }

@@ -158,7 +158,7 @@ func (s *simulation) scheduleAttempt(delay time.Duration, of *request, kind life
 
 // submitAttempt sends one HTTP request to a random gateway.
 func (s *simulation) submitAttempt(of *request, kind lifecycle.Kind, variant uint32) *attempt {
-	target, content := s.gateways[s.random.IntN(s.GatewayCount)], of.body
+	target, content := s.drawGateway(of.tenant), of.body
 	content.variant = variant
 	data := codec.Append(nil, &content)
 	size := protocol.RequestSize{

@@ -74,6 +74,8 @@ type Scenario struct {
 	// Floors has one element for each tenant with a contract. The other tenants offer BestEffortRPS.
 	Floors                     []uint32
 	TenantCount, BestEffortRPS int
+	// The tenants of each of the first SubsetShardCount shards use only that shard's share of the gateways.
+	SubsetShardCount int
 	// LoadFactors are the multiples of its floor, or of BestEffortRPS, that a tenant may offer in a second.
 	LoadFactors                            []float64
 	AdversarialClients, AdversarialLearner bool
@@ -183,17 +185,17 @@ func DrawStressScenario(seed uint64) Scenario {
 	return drawn
 }
 
-// NewLargeScenario returns 8 shards, 4,000 tenants, 640 gateways and 20,000
+// NewLargeScenario returns 12 shards, 4,000 tenants, 640 gateways and 20,000
 // workers, without faults, at a total rate of requestsPerSecond.
 func NewLargeScenario(requestsPerSecond int) Scenario {
 	large := Scenario{
 		Mode:         NoFaults,
-		GuardCount:   12,
+		GuardCount:   36,
 		VoterCount:   3,
-		ShardCount:   8,
+		ShardCount:   12,
 		GatewayCount: 640,
 		WorkerCount:  20_000,
-		NetworkDelay: 100 * time.Microsecond,
+		NetworkDelay: 750 * time.Microsecond,
 		DiskDelay:    400 * time.Microsecond,
 		Duration:     3 * time.Second,
 		Floors: make(

@@ -59,6 +59,8 @@ type Result struct {
 	Refusals, Outcomes [protocol.CodeCount]int
 	// Traffic has, for guards, gateways and workers, each node's counts during Scenario.Duration.
 	Traffic [3][]Traffic
+	// AddedLatencies has, in ascending order, those of the completions from the second half of Scenario.Duration.
+	AddedLatencies []time.Duration
 }
 
 type simulation struct {
@@ -115,6 +117,7 @@ func Run(scenario Scenario) (result Result) {
 
 func (s *simulation) summarizeRun() Result {
 	result := s.result
+	result.AddedLatencies = s.listAddedLatencies()
 	result.TraceHash, result.Simulated = s.traceHash, s.now
 	result.Moves = s.history.countMoves()
 	result.Requests, result.Executions = len(s.history.requests), len(s.history.executions)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -19,11 +20,14 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 0, "the first seed of TestSeeds and TestMoves")
-	seedCount = flag.Uint64("seeds", 300, "the count of seeds of TestSeeds and TestMoves")
-	trace     = flag.Bool("trace", false, "print the faults and messages of TestSeeds; use it with -seeds 1")
-	isStress  = flag.Bool("stress", false, "make TestSeeds run a minute of five guard faults a second, without load")
-	largeRate = flag.Int("large-rate", 0, "the requests per second of TestLargeCluster, which 0 skips")
+	firstSeed     = flag.Uint64("first-seed", 0, "the first seed of TestSeeds and TestMoves")
+	seedCount     = flag.Uint64("seeds", 300, "the count of seeds of TestSeeds and TestMoves")
+	trace         = flag.Bool("trace", false, "print the faults and messages of TestSeeds; use it with -seeds 1")
+	isStress      = flag.Bool("stress", false, "make TestSeeds run a minute of five guard faults a second, without load")
+	largeRate     = flag.Int("large-rate", 0, "the requests per second of TestLargeCluster, which 0 skips")
+	largeMode     = flag.Uint("large-mode", 0, "the simulation.Mode of TestLargeCluster, whose seed is -first-seed")
+	largeSubsets  = flag.Int("large-subsets", 0, "the Scenario.SubsetShardCount of TestLargeCluster")
+	largeDuration = flag.Duration("large-duration", 3*time.Second, "the Scenario.Duration of TestLargeCluster")
 )
 
 // runSeeds runs the scenarios of the selected seeds, and returns the sums of their results.
@@ -165,6 +169,10 @@ func TestLargeCluster(t *testing.T) {
 		t.Skip("needs -large-rate, minutes and several gigabytes")
 	}
 	scenario := simulation.NewLargeScenario(*largeRate)
+	scenario.Seed = *firstSeed
+	scenario.Mode = simulation.Mode(*largeMode)
+	scenario.SubsetShardCount = *largeSubsets
+	scenario.Duration = *largeDuration
 	result := simulation.Run(scenario)
 	require.Nil(t, result.Violation)
 	t.Logf(
@@ -174,6 +182,10 @@ func TestLargeCluster(t *testing.T) {
 		result.Refusals,
 		result.Outcomes,
 	)
+	if latencies := result.AddedLatencies; len(latencies) > 0 {
+		t.Logf("%d faults, %d elections; added p50 %v, p99 %v", result.Faults, result.Elections,
+			latencies[len(latencies)/2], latencies[len(latencies)*99/100])
+	}
 	seconds := uint64(scenario.Duration.Seconds())
 	for role, name := range []string{"guard", "gateway", "worker"} {
 		describe := func(getValue func(simulation.Traffic) uint64) [2]uint64 {
