@@ -63,6 +63,7 @@ func newShardHost(node *Node, id protocol.ShardID) (*shardHost, error) {
 		},
 		GetCatalog:     node.GetCatalog,
 		StandbyTickets: shardhost.DefaultStandbyTickets,
+		StandbyDelay:   shardhost.DefaultStandbyDelay,
 	}
 	host.state = shardhost.NewState(id, stateConfig, host.archive, host.logger)
 	host.state.SetStartTime(node.Now())

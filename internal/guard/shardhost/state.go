@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/guard/stats"
@@ -31,8 +32,9 @@ type Config struct {
 	NewLeaderConfig func() shard.Config
 	// GetCatalog returns the catalog of the local replica.
 	GetCatalog func() *catalog.Catalog
-	// StandbyTickets is the count of open tickets from which a follower keeps a shard.Standby.
+	// A follower keeps a shard.Standby once StandbyTickets tickets have been open for StandbyDelay.
 	StandbyTickets int
+	StandbyDelay   time.Duration
 }
 
 // State is a replica's committed state. ReadStats and GetOpenTicketCount are safe for concurrent use.
@@ -47,6 +49,7 @@ type State struct {
 	decoder record.Decoder
 	// standby is nil unless the replica follows and has many open tickets.
 	standby          *shard.Standby
+	standbyNotBefore protocol.Time
 	hasStandbyFailed bool // since the last leadership
 
 	statsMutex sync.Mutex
