@@ -141,7 +141,11 @@ func printTimeline() error {
 		return fmt.Errorf("invalid --fault %d: the run has %d faults", *faultIndex, len(observations.Faults))
 	}
 	origin := observations.Faults[*faultIndex].Start
-	result := timeline{start: origin + offset.Microseconds(), interval: interval.Microseconds(), rows: make([]row, *rowCount)}
+	result := timeline{
+		start:    origin + offset.Microseconds(),
+		interval: interval.Microseconds(),
+		rows:     make([]row, *rowCount),
+	}
 	if err := result.readAttempts(*directory, run); err != nil {
 		return err
 	}

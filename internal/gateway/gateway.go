@@ -187,6 +187,11 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	g.config.Listener, err = g.loop.AdoptListener(config.Listener)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	defer func() { _ = g.config.Listener.Close() }()
 	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	touchHeap(heapBallastBytes + heapBallastBytes/2)
 	config.Ops.SetReadiness(g.checkReadiness)
@@ -195,7 +200,7 @@ func Run(ctx context.Context, config Config) error {
 		config.Ops.HandleFault(g.setFault)
 	}
 	g.goroutines.Go(func() { g.loop.Run(peers, g.finishRound) })
-	g.goroutines.Go(func() { g.server.Serve(config.Listener) })
+	g.goroutines.Go(func() { g.server.Serve(g.config.Listener) })
 	config.Logger.Info(
 		"gateway listening",
 		"address",

@@ -101,7 +101,11 @@ func (s *Server) Serve(listener net.Listener) {
 			s.sweep(time.Since(s.start))
 		}
 	}()
-	if heavy, steerSources, err := openHeavyQueue(listener); err != nil {
+	heavy, steerSources, err := openHeavyQueue(listener)
+	if err == nil {
+		heavy, err = s.Loop.AdoptListener(heavy)
+	}
+	if err != nil {
 		s.Logger.Info("all sources share one accept queue", "error", err)
 	} else {
 		defer func() { _ = heavy.Close() }()

@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,7 +26,12 @@ func (s *Socket) EstimateInputWait() time.Duration {
 
 func (s *Socket) readInputAge() (age time.Duration, isPeerClosed bool) {
 	_ = s.control(func(descriptor int) { // A closed socket has no age.
-		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		var info unix.TCPInfo
+		length := uint32(unsafe.Sizeof(info))
+		// The call is raw, because an ordinary one wakes the runtime's monitor thread.
+		_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
+			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&length)), 0)
+		if errno == 0 {
 			age = time.Duration(info.Last_data_recv) * time.Millisecond
 			isPeerClosed = info.State != unix.BPF_TCP_ESTABLISHED
 		}

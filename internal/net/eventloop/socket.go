@@ -54,20 +54,33 @@ type Socket struct {
 	local, remote  net.Addr
 }
 
-// Adopt moves a TCP connection from the runtime's poller to the loop. It always closes conn.
+// Adopt moves a TCP connection from the runtime's poller to the loop, unless it is there. It takes ownership of conn.
 func (l *Loop) Adopt(conn net.Conn) (*Socket, error) {
+	if socket, isSocket := conn.(*Socket); isSocket && socket.loop == l {
+		return socket, nil
+	}
 	defer func() { _ = conn.Close() }()
-	s := &Socket{loop: l, local: conn.LocalAddr(), remote: conn.RemoteAddr()}
-	s.reader.signal, s.writer.signal = make(chan struct{}, 1), make(chan struct{}, 1)
-	s.mayHaveInput.Store(true)
-	raw, err := conn.(syscall.Conn).SyscallConn()
+	return l.adoptDuplicate(conn.(syscall.Conn), conn.LocalAddr(), conn.RemoteAddr())
+}
+
+func (l *Loop) adoptDuplicate(original syscall.Conn, local, remote net.Addr) (*Socket, error) {
+	raw, err := original.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	controlErr := raw.Control(func(original uintptr) { s.descriptor, err = duplicateDescriptor(int(original)) })
+	var duplicate int
+	controlErr := raw.Control(func(descriptor uintptr) { duplicate, err = duplicateDescriptor(int(descriptor)) })
 	if err = errors.Join(err, controlErr); err != nil {
 		return nil, err
 	}
+	return l.adoptDescriptor(duplicate, local, remote)
+}
+
+// adoptDescriptor takes ownership of a non-blocking socket.
+func (l *Loop) adoptDescriptor(descriptor int, local, remote net.Addr) (s *Socket, err error) {
+	s = &Socket{loop: l, descriptor: descriptor, local: local, remote: remote}
+	s.reader.signal, s.writer.signal = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.mayHaveInput.Store(true)
 	l.setSocket(s.descriptor, s)
 	if s.stopWatching, err = l.poller.watch(s.descriptor); err != nil {
 		s.stopWatching = func() {}
