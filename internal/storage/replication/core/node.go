@@ -1,22 +1,15 @@
 package core
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
-	"io"
-	"log"
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
 
@@ -55,55 +48,28 @@ type Config struct {
 	Tuning
 }
 
-// peer is what a replica knows of another.
-type peer struct {
-	wal.PeerRecord
-	receivedAt  time.Duration // the last message of any kind
-	respondedAt time.Duration // the last response to this replica as leader
-	recovery    wal.RecoveryCause
-	// isApplyLagging is the peer's last statement that it could not lead at once.
-	isApplyLagging bool
-	matchLag       lagMeter // behind this leader's commit index
-	pacer          appendPacer
-	peerRecovery
-}
-
 // Node is one replica's protocol state. It is not safe for concurrent use.
+//
+// It only routes inputs (node.go, receive.go, leader.go, snapshot.go) and the library's outputs (ready.go) to its
+// components. Each of those has one job and its own state, and refers only to those that are listed before it.
 type Node struct {
 	// IsBacklogged makes a follower ignore entries, which the leader then sends again.
 	IsBacklogged bool
-
-	config  Config
-	raft    *raft.RawNode
-	storage storage
-	random  *rand.Rand
-	now     time.Duration
-	peers   []*peer // sorted by ID
-	buffer  []byte
-	// outgoing is the message being encoded, kept here so that it is not allocated.
-	outgoing message
 	// isAcknowledging is set while the outputs of an acknowledgement are performed.
 	isAcknowledging bool
 
-	// The library's state after the last Ready.
-	role       raft.StateType
-	leader     uint64
-	term, vote uint64
-	commit     uint64
-	last       entryID
-
-	membership      wal.Membership // at delivered; replaced, never modified
-	membershipEntry entryID        // the entry or snapshot that set membership
-	delivered       uint64         // the last index passed to Host.Deliver
-	applied         uint64
-	applyLag        lagMeter
-	leaderView      []Replica
-
-	writes writeState
-	// Each embedded struct belongs to the file of the same name.
-	electionState
-	leaderState
-	recoveryState
+	replica
+	sender    sender
+	writer    writer
+	elector   elector
+	recoverer recoverer
+	resumer   resumer
+	// The remaining components are a leader's.
+	quorum   quorumMonitor
+	pacer    pacer
+	proposer proposer
+	transfer transfer
+	fencer   fencer
 }
 
 // New starts a replica from the contents of its disk. The state machine must hold the state of
@@ -112,48 +78,47 @@ func New(now time.Duration, config Config, contents wal.Contents) *Node {
 	config.Tuning = config.applyDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	state, snapshot := contents.State, contents.Snapshot
-	n := &Node{
-		config: config, now: now, random: rand.New(rand.NewPCG(config.Incarnation, config.Self)),
-		storage: storage{MemoryStorage: raft.NewMemoryStorage()},
-		term:    state.Term, vote: state.Vote, commit: state.Commit,
-		writes: writeState{sequence: state.Sequence, durableSequence: state.Sequence, flushAt: never},
-	}
+	n := assembleNode(now, config, state)
 	for _, record := range state.Peers {
 		n.getPeer(record.ID).PeerRecord = record
 	}
 	if snapshot.Index > 0 {
-		n.resetLog(convertToRaftSnapshot(snapshot))
+		n.log.reset(convertToRaftSnapshot(snapshot))
 	}
-	n.applied = snapshot.Index
-	n.appendToLog(convertToRaftEntries(contents.Entries))
-	n.baseSequence, n.leaderlessSince = state.Sequence, now
+	n.log.applied = snapshot.Index
+	n.log.appendEntries(convertToRaftEntries(contents.Entries))
 	n.restartRaft()
 	n.processReady()
-	n.scheduleCampaign()
+	n.elector.scheduleCampaign()
 	if state.Recovery != wal.CauseNone {
-		n.beginRecovery(state.Recovery, 0)
+		n.recoverer.beginRecovery(state.Recovery, 0)
 	}
 	return n
 }
 
-// restartRaft replaces the library's state with a follower that has n's log, term and vote.
-func (n *Node) restartRaft() {
-	n.storage.hardState = &pb.HardState{Term: new(n.term), Vote: new(n.vote), Commit: new(n.commit)}
-	n.storage.membership = n.membership
-	var err error
-	n.raft, err = raft.NewRawNode(&raft.Config{
-		ID: n.config.Self, Storage: &n.storage, Applied: n.delivered,
-		// Only the leader ticks, once per heartbeat, and the election timeout never expires.
-		HeartbeatTick: 1, ElectionTick: math.MaxInt / 4,
-		// With CheckQuorum, a replica ignores candidates until it has forgotten its leader.
-		CheckQuorum: true, PreVote: true, AsyncStorageWrites: true,
-		DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
-		MaxCommittedSizePerReady: maxUncommittedBytes, MaxUncommittedEntriesSize: maxUncommittedBytes,
-		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
-	})
-	assertNoError(err)
-	n.updateRole()
+// assembleNode connects the components.
+func assembleNode(now time.Duration, config Config, state wal.State) *Node {
+	n := new(Node)
+	n.replica = replica{
+		config: config, now: now, driver: n,
+		term: state.Term, vote: state.Vote, commit: state.Commit,
+		log:      raftLog{MemoryStorage: raft.NewMemoryStorage()},
+		disk:     diskState{sequence: state.Sequence, durableSequence: state.Sequence},
+		recovery: recoveryState{baseSequence: state.Sequence},
+	}
+	shared := &n.replica
+	random := rand.New(rand.NewPCG(config.Incarnation, config.Self))
+	n.sender = sender{replica: shared}
+	n.writer = writer{replica: shared, sender: &n.sender, flushAt: never}
+	n.elector = elector{replica: shared, sender: &n.sender, random: random, leaderlessSince: now}
+	n.recoverer = recoverer{replica: shared, sender: &n.sender, writer: &n.writer}
+	n.resumer = resumer{replica: shared, sender: &n.sender, recoverer: &n.recoverer}
+	n.quorum = quorumMonitor{replica: shared, sender: &n.sender}
+	n.pacer = pacer{replica: shared, sender: &n.sender, quorum: &n.quorum}
+	n.proposer = proposer{replica: shared, pacer: &n.pacer}
+	n.transfer = transfer{replica: shared, sender: &n.sender, proposer: &n.proposer}
+	n.fencer = fencer{replica: shared, sender: &n.sender, proposer: &n.proposer}
+	return n
 }
 
 // assertNoError panics on an error that only a bug in this package can cause.
@@ -163,222 +128,24 @@ func assertNoError(err error) {
 	}
 }
 
-func (n *Node) getPeer(id uint64) *peer {
-	position, found := slices.BinarySearchFunc(n.peers, id, func(p *peer, id uint64) int { return cmp.Compare(p.ID, id) })
-	if !found {
-		n.peers = slices.Insert(
-			n.peers,
-			position,
-			&peer{PeerRecord: wal.PeerRecord{ID: id}, receivedAt: -never, respondedAt: -never},
-		)
-	}
-	return n.peers[position]
-}
-
-func (n *Node) send(to uint64, m message) {
-	p := n.getPeer(to)
-	m.incarnation, m.sequence = n.config.Incarnation, n.writes.durableSequence
-	m.seenIncarnation, m.seenSequence = p.Incarnation, p.Sequence
-	m.recovery = n.recovery
-	m.waiting = n.isWaiting()
-	m.applyLagging = n.isApplyLagging()
-	n.outgoing = m
-	n.buffer = codec.Append(n.buffer[:0], &n.outgoing)
-	n.config.Host.Send(to, n.buffer)
-}
-
-func (n *Node) sendRaftMessage(m *pb.Message) {
-	converted := convertFromRaft(m)
-	switch m.GetType() {
-	case pb.MsgHeartbeat:
-		converted.replicas = n.leaderView
-	case pb.MsgPreVote, pb.MsgPreVoteResp:
-		converted.membershipEntry = n.membershipEntry
-	}
-	n.send(m.GetTo(), converted)
-}
-
-// step passes a message to the library. Its errors all mean that the message was ignored, as for
-// a response from a removed member.
-func (n *Node) step(m *pb.Message) { _ = n.raft.Step(m) }
-
-// Receive processes a peer's message, which it copies. It fails only for malformed input.
-func (n *Node) Receive(now time.Duration, from uint64, data []byte) error {
-	n.now = now
-	m := &message{}
-	if err := codec.Decode(bytes.Clone(data), m); err != nil {
-		return err
-	}
-	if !m.isValid() || from == 0 || from == n.config.Self || from >= placeholderID {
-		return errors.New("invalid replication message")
-	}
-	p := n.getPeer(from)
-	n.compareClusterEpochs(p, m)
-	if !n.checkSequences(p, m) {
-		return nil
-	}
-	n.observeFormerLeader(p, m)
-	p.receivedAt = now
-	p.recovery = m.recovery
-	p.waiting = m.waiting
-	p.isApplyLagging = m.applyLagging
-	switch m.kind {
-	case kindRaft:
-		n.handleRaftMessage(p, m)
-	case kindResign:
-		n.handleResignation(p, m)
-	case kindStatus:
-		n.handleStatus(p, m)
-	case kindAdmit, kindResume:
-		n.handleAdmission(p, m)
-	}
-	n.processReady()
-	return nil
-}
-
-func (n *Node) handleRaftMessage(p *peer, m *message) {
-	messageType := pb.MessageType(m.raftType)
-	if messageType == pb.MsgHeartbeat {
-		n.announceSequence(p.ID, m.replicas)
-	}
-	if n.isWaiting() {
-		if messageType == pb.MsgHeartbeat {
-			n.sendStatus(p.ID)
-		}
-		return
-	}
-	n.learnCommittedMembership(m.membershipEntry)
-	switch messageType {
-	case pb.MsgHeartbeat:
-		if !n.checkHeartbeat(m) {
-			return
-		}
-	case pb.MsgApp:
-		if n.IsBacklogged && len(m.entries) > 0 {
-			return
-		}
-	case pb.MsgVote, pb.MsgPreVote:
-		if !n.acceptVoteRequest(p, m) {
-			return
-		}
-	case pb.MsgTimeoutNow:
-		if !n.canCampaign() {
-			return
-		}
-	case pb.MsgAppResp, pb.MsgHeartbeatResp:
-		if m.term == n.term && n.isLeader() {
-			p.respondedAt = n.now
-			n.creditResponse(p, m)
-			if n.isResigning && n.checkQuorum() {
-				n.deadline = n.now // A heartbeat withdraws the resignation.
-			}
-		}
-	}
-	n.step(m.convertToRaft(&p.ID, &n.config.Self))
-	n.processReadyAfter(messageType == pb.MsgAppResp && !m.reject)
-	if p.ID == n.leader && m.term == n.term && (messageType == pb.MsgApp || messageType == pb.MsgHeartbeat) {
-		n.observeLeader()
-		if messageType == pb.MsgHeartbeat {
-			n.leaderView = m.replicas
-		}
-	}
-}
-
-// processReadyAfter is processReady after an input that may be an acknowledgement of entries.
-func (n *Node) processReadyAfter(isAcknowledgement bool) {
-	n.isAcknowledging = isAcknowledgement
-	n.processReady()
-	n.isAcknowledging = false
-}
-
-// isCommitNotice reports whether m only announces the commit of an application entry. The next
-// append or heartbeat does that too, so dropping m saves a third of the packets of a commit.
-func (n *Node) isCommitNotice(m *pb.Message) bool {
-	return n.isAcknowledging && m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0 && n.epoch != 0 &&
-		n.changeIndex <= n.applied
-}
-
-// processReady performs the library's outputs until it has none.
-func (n *Node) processReady() {
-	for n.raft.HasReady() {
-		ready := n.raft.Ready()
-		mustWrite := false
-		if state := ready.HardState; state != nil {
-			mustWrite = state.GetTerm() != n.term || state.GetVote() != n.vote
-			n.vote, n.commit = state.GetVote(), state.GetCommit()
-		}
-		if mustWrite || ready.SoftState != nil {
-			n.updateRole()
-		}
-		var voteRequests []*pb.Message
-		for _, m := range ready.Messages {
-			switch {
-			case m.GetTo() == placeholderID, n.isCommitNotice(m):
-			case m.GetType() == pb.MsgStorageAppend:
-				n.handleAppend(m, mustWrite)
-			case m.GetType() == pb.MsgStorageApply:
-				n.deliverEntries(m)
-			case m.GetType() == pb.MsgSnap:
-				n.requestSnapshot(m.GetTo())
-			case m.GetType() == pb.MsgApp:
-				n.queueAppend(m)
-			case m.GetType() == pb.MsgVote:
-				voteRequests = append(voteRequests, m)
-			default:
-				n.sendRaftMessage(m)
-			}
-		}
-		// A candidate asks for votes only once its term is durable. Otherwise it could win, crash,
-		// and win the same term again.
-		for _, m := range voteRequests {
-			n.releaseWhenDurable(m)
-		}
-	}
-	if n.transferTarget != 0 && !n.transferRequested {
-		n.continueTransfer()
-	}
-}
-
-// updateRole reacts to a change of the library's role, leader or term.
-func (n *Node) updateRole() {
-	status := n.raft.BasicStatus()
-	previousRole := n.role
-	previousLeader := n.leader
-	previousTerm := n.term
-	n.role = status.RaftState
-	n.leader = status.Lead
-	n.term = status.GetTerm()
-	newTerm := n.term != previousTerm
-	if previousRole == raft.StateLeader && (!n.isLeader() || newTerm) {
-		n.endLeadership(newTerm)
-	}
-	if n.isLeader() && (previousRole != raft.StateLeader || newTerm) {
-		n.beginLeadership()
-	}
-	if n.leader != previousLeader || newTerm {
-		n.handleLeaderChange(previousLeader, newTerm)
-	}
-}
-
-func (n *Node) isLeader() bool { return n.role == raft.StateLeader }
-
 // GetDeadline returns the time at which Tick must be called. Any other call can change it.
-func (n *Node) GetDeadline() time.Duration { return min(n.deadline, n.writes.flushAt) }
+func (n *Node) GetDeadline() time.Duration { return min(n.deadline, n.writer.flushAt) }
 
 // Tick performs what is due. A call before the deadline has no effect.
 func (n *Node) Tick(now time.Duration) {
 	n.now = now
-	if now >= n.writes.flushAt {
-		n.writeBatch(wal.Batch{})
+	if now >= n.writer.flushAt {
+		n.writer.writeBatch(wal.Batch{})
 	}
 	switch {
 	case now < n.deadline:
-	case n.isWaiting():
-		n.tickWaiting()
+	case n.recovery.isWaiting():
+		n.recoverer.tick()
+		n.resumer.resumeRestoredGroup()
 	case n.isLeader():
 		n.tickLeader()
 	default:
-		n.tickFollower()
+		n.elector.tick()
 	}
 	n.processReady()
 }
@@ -393,9 +160,42 @@ func (n *Node) ReportDisconnect(now time.Duration, id uint64) {
 	if n.isLeader() {
 		n.raft.ReportUnreachable(id)
 	} else if id == n.leader {
-		n.suspectLeader()
+		n.elector.suspectLeader()
 	}
 	n.processReady()
+}
+
+// CompleteWrite reports that all batches up to the one with State.Sequence sequence are durable.
+func (n *Node) CompleteWrite(now time.Duration, sequence uint64) {
+	n.now = now
+	n.writer.markDurable(sequence)
+	n.recoverer.completeRecoveryIfCaughtUp()
+	n.writer.releaseDeferred(sequence)
+	if n.recovery.isWaiting() {
+		n.deadline = now
+	}
+	n.processReadyAfter(true)
+}
+
+// Flush writes the current state. It is durable once Status.DurableSequence reaches the result.
+func (n *Node) Flush(now time.Duration) (sequence uint64) {
+	n.now = now
+	n.writer.writeBatch(wal.Batch{})
+	return n.disk.sequence
+}
+
+// ReportApplied reports the index of the last event that the state machine has processed.
+func (n *Node) ReportApplied(now time.Duration, index uint64) {
+	n.now, n.log.applied = now, index
+	n.log.applyLag.observe(now, index, n.log.delivered)
+	n.recoverer.completeRecoveryIfCaughtUp()
+}
+
+// ListReplicas returns the members as the leader sees them. Without a leader it returns this
+// replica's own view.
+func (n *Node) ListReplicas(now time.Duration) []Replica {
+	n.now = now
+	return n.listReplicas()
 }
 
 // Status describes a Node.
@@ -414,8 +214,17 @@ type Status struct {
 // GetStatus returns the current status. It does not allocate.
 func (n *Node) GetStatus() Status {
 	return Status{
-		Leader: n.leader, Term: n.term, Commit: n.commit, Applied: n.applied, Epoch: n.epoch, Recovery: n.recovery,
-		Membership: n.membership, DurableSequence: n.writes.durableSequence, SealedIndex: n.storage.sealedIndex,
-		TransferTarget: n.transferTarget, WritePending: n.writes.isPending(), IsSuperseded: n.isSuperseded,
+		Leader:          n.leader,
+		Term:            n.term,
+		Commit:          n.commit,
+		Applied:         n.log.applied,
+		Epoch:           n.proposer.epoch,
+		Recovery:        n.recovery.cause,
+		Membership:      n.log.membership,
+		DurableSequence: n.disk.durableSequence,
+		SealedIndex:     n.log.sealedIndex,
+		TransferTarget:  n.transfer.target,
+		WritePending:    n.disk.isWritePending(),
+		IsSuperseded:    n.recovery.isSuperseded,
 	}
 }

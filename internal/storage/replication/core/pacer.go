@@ -9,14 +9,21 @@ import (
 // catchUpBytes is what a follower may be sent in one round trip, beyond the bytes proposed meanwhile.
 const catchUpBytes = maxAppendBytes
 
-// appendPacer holds back the appends to one follower. The library would send a lagging follower
+// pacer delays the appends to each follower. The library would send a lagging follower
 // maxInflightBytes at once, and repeat a full probe for each heartbeat response. Heartbeats would
 // then wait behind that backlog, on the connection and in the leader's own process.
 //
 // Every proposed byte is a credit, so a follower that has the whole log never waits. Each round trip
 // adds catchUpBytes. A lagging follower therefore gains on the leader on any link that is faster
 // than the proposals, and adds at most catchUpBytes to that link's queue.
-type appendPacer struct {
+type pacer struct {
+	*replica
+	sender *sender
+	quorum *quorumMonitor
+}
+
+// appendWindow is the pacer's state for one follower.
+type appendWindow struct {
 	queue []*pb.Message // consecutive appends
 	// excessBytes is the bytes sent in this round trip, less those proposed.
 	excessBytes int
@@ -35,53 +42,53 @@ func countBytes(entries []*pb.Entry) (byteCount int) {
 }
 
 // queueAppend sends m as soon as the follower has credit.
-func (n *Node) queueAppend(m *pb.Message) {
-	p := n.getPeer(m.GetTo())
-	if queue := p.pacer.queue; len(queue) > 0 {
+func (pc *pacer) queueAppend(m *pb.Message) {
+	p := pc.getPeer(m.GetTo())
+	if queue := p.window.queue; len(queue) > 0 {
 		if getEndIndex(queue[len(queue)-1]) != m.GetIndex() {
-			p.pacer.queue = nil // The library has gone back to an earlier index.
+			p.window.queue = nil // The library has gone back to an earlier index.
 		} else if len(m.GetEntries()) == 0 {
 			return
 		}
 	}
-	p.pacer.queue = append(p.pacer.queue, m)
-	n.sendAppends(p)
+	p.window.queue = append(p.window.queue, m)
+	pc.sendAppends(p)
 }
 
-func (n *Node) sendAppends(p *peer) {
-	pacer := &p.pacer
-	for len(pacer.queue) > 0 && pacer.excessBytes < catchUpBytes && !n.isResigning {
-		m := pacer.queue[0]
-		pacer.queue[0] = nil
-		if len(pacer.queue) == 1 {
-			pacer.queue = pacer.queue[:0]
+func (pc *pacer) sendAppends(p *peer) {
+	window := &p.window
+	for len(window.queue) > 0 && window.excessBytes < catchUpBytes && !pc.quorum.isResigning {
+		m := window.queue[0]
+		window.queue[0] = nil
+		if len(window.queue) == 1 {
+			window.queue = window.queue[:0]
 		} else {
-			pacer.queue = pacer.queue[1:]
+			window.queue = window.queue[1:]
 		}
-		if len(m.GetEntries()) > 0 && (pacer.roundTripIndex == 0 || getEndIndex(m) < pacer.roundTripIndex) {
-			pacer.roundTripIndex, pacer.roundTripStart = getEndIndex(m), n.now
+		if len(m.GetEntries()) > 0 && (window.roundTripIndex == 0 || getEndIndex(m) < window.roundTripIndex) {
+			window.roundTripIndex, window.roundTripStart = getEndIndex(m), pc.now
 		}
-		pacer.excessBytes += countBytes(m.GetEntries())
-		n.sendRaftMessage(m)
+		window.excessBytes += countBytes(m.GetEntries())
+		pc.sender.sendRaftMessage(m)
 	}
 }
 
 // creditProposal lets each follower receive byteCount more bytes. A follower cannot save credit
 // beyond one proposal.
-func (n *Node) creditProposal(byteCount int) {
-	for _, p := range n.peers {
-		p.pacer.excessBytes = max(p.pacer.excessBytes, 0) - byteCount
-		n.sendAppends(p)
+func (pc *pacer) creditProposal(byteCount int) {
+	for _, p := range pc.peers {
+		p.window.excessBytes = max(p.window.excessBytes, 0) - byteCount
+		pc.sendAppends(p)
 	}
 }
 
 // creditResponse starts the next round trip if m ends this one, or if the response that would is overdue.
-func (n *Node) creditResponse(p *peer, m *message) {
-	isAcknowledged := pb.MessageType(m.raftType) == pb.MsgAppResp && !m.reject && m.index >= p.pacer.roundTripIndex
-	if isAcknowledged || n.now-p.pacer.roundTripStart > n.config.MaxSilence/2 {
-		p.pacer.excessBytes = 0
-		p.pacer.roundTripIndex = 0
-		p.pacer.roundTripStart = n.now
-		n.sendAppends(p)
+func (pc *pacer) creditResponse(p *peer, m *message) {
+	isAcknowledged := pb.MessageType(m.raftType) == pb.MsgAppResp && !m.reject && m.index >= p.window.roundTripIndex
+	if isAcknowledged || pc.now-p.window.roundTripStart > pc.config.MaxSilence/2 {
+		p.window.excessBytes = 0
+		p.window.roundTripIndex = 0
+		p.window.roundTripStart = pc.now
+		pc.sendAppends(p)
 	}
 }

@@ -1,8 +1,6 @@
 package core
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/storage/wal"
@@ -27,12 +25,11 @@ const (
 	// An admission lifts the sequence to sequencesPerIndex times the fence's index. Fences are ordered by the
 	// log, so that exceeds every peer's record from before the recovery, even one that the leader never saw.
 	sequencesPerIndex = 1 << 24
-	// placeholderID stands in for a voter in resetProgress. The library reserves the two IDs above it.
-	placeholderID uint64 = math.MaxUint64 - 2
 )
 
+// recoveryState is the progress of this replica through those steps.
 type recoveryState struct {
-	recovery wal.RecoveryCause
+	cause wal.RecoveryCause
 	// baseSequence is the sequence at startup or at the last admission. While waiting, it identifies the recovery.
 	baseSequence uint64
 	// fenceIndex is the index to catch up to, or zero while waiting.
@@ -43,13 +40,18 @@ type recoveryState struct {
 	minimumLog entryID
 	// isSuperseded keeps the replica waiting until it restarts on an empty disk.
 	isSuperseded bool
-	// nextAnnouncementAt is when announceSequence is due.
-	nextAnnouncementAt time.Duration
+}
+
+func (s *recoveryState) isWaiting() bool { return s.cause != wal.CauseNone && s.fenceIndex == 0 }
+
+func (s *recoveryState) canVoteFor(candidate entryID) bool {
+	return s.cause == wal.CauseNone && !candidate.isBefore(s.minimumLog)
 }
 
 // attemptID identifies one recovery of a peer.
 type attemptID struct{ incarnation, baseSequence uint64 }
 
+// peerRecovery is what a replica knows of the recovery of a peer.
 type peerRecovery struct {
 	waiting bool
 	// The peer's last status.
@@ -64,37 +66,52 @@ type peerRecovery struct {
 	correctedAt    time.Duration // when it was last told that its sequence is stale
 }
 
-func (n *Node) isWaiting() bool { return n.recovery != wal.CauseNone && n.fenceIndex == 0 }
-
-func (n *Node) canVoteFor(candidate entryID) bool {
-	return n.recovery == wal.CauseNone && !candidate.isBefore(n.minimumLog)
+// recoverer detects an old local disk, and performs steps 1 and 3.
+type recoverer struct {
+	*replica
+	sender *sender
+	writer *writer
+	// nextAnnouncementAt is when announceSequence is due.
+	nextAnnouncementAt time.Duration
 }
 
-func (n *Node) beginRecovery(cause wal.RecoveryCause, seenSequence uint64) {
-	n.recovery = n.recovery.Combine(cause)
-	n.fenceIndex = 0
-	n.recoveredSequence = 0
-	n.baseSequence = max(n.writes.sequence, seenSequence) + recoverySequenceGap
-	n.writes.sequence = n.baseSequence
-	n.writes.deferred = nil
-	n.writes.acknowledgement = deferredMessage{}
-	n.config.Logger.Warn("replica neither votes nor answers until it has caught up", "cause", n.recovery.String())
-	n.restartRaft()
-	n.writeBatch(wal.Batch{})
+func (r *recoverer) beginRecovery(cause wal.RecoveryCause, seenSequence uint64) {
+	r.recovery.cause = r.recovery.cause.Combine(cause)
+	r.recovery.fenceIndex = 0
+	r.recovery.recoveredSequence = 0
+	r.recovery.baseSequence = max(r.disk.sequence, seenSequence) + recoverySequenceGap
+	r.disk.sequence = r.recovery.baseSequence
+	r.writer.discardDeferred()
+	r.config.Logger.Warn("replica neither votes nor answers until it has caught up", "cause", r.recovery.cause.String())
+	r.driver.restartRaft()
+	r.writer.writeBatch(wal.Batch{})
+}
+
+// compareClusterEpochs compares the epochs of this replica and of the sender of m.
+func (r *recoverer) compareClusterEpochs(p *peer, m *message) {
+	switch {
+	case isEarlierEpoch(m.term, r.term):
+		m.seenSequence = 0 // The sender's record is of the lost history.
+	case isEarlierEpoch(r.term, m.term) && !m.waiting:
+		p.Sequence = min(p.Sequence, m.sequence) // So is this replica's.
+		if !r.recovery.isWaiting() {
+			r.beginRecovery(wal.CauseRolledBack, 0)
+		}
+	}
 }
 
 // checkSequences compares both sides' records of each other's disk, and reports whether to process m.
-func (n *Node) checkSequences(p *peer, m *message) bool {
-	if m.seenIncarnation != n.config.Incarnation && m.seenSequence > n.baseSequence {
-		n.beginRecovery(wal.CauseRolledBack, m.seenSequence)
+func (r *recoverer) checkSequences(p *peer, m *message) bool {
+	if m.seenIncarnation != r.config.Incarnation && m.seenSequence > r.recovery.baseSequence {
+		r.beginRecovery(wal.CauseRolledBack, m.seenSequence)
 	}
 	if m.sequence >= p.Sequence {
 		p.Incarnation, p.Sequence = m.incarnation, m.sequence
 	} else if m.incarnation != p.Incarnation {
 		// Either the message is from before a restart, or the peer's disk is old and it must be told.
-		if p.correctedAt == 0 || n.now-p.correctedAt >= n.config.HeartbeatInterval {
-			p.correctedAt = n.now
-			n.sendStatus(p.ID)
+		if p.correctedAt == 0 || r.now-p.correctedAt >= r.config.HeartbeatInterval {
+			p.correctedAt = r.now
+			r.sender.sendStatus(p.ID)
 		}
 		return false
 	}
@@ -103,199 +120,90 @@ func (n *Node) checkSequences(p *peer, m *message) bool {
 
 // checkHeartbeat protects the library, which trusts a heartbeat's commit index because the leader
 // limits it to what this replica has acknowledged.
-func (n *Node) checkHeartbeat(m *message) bool {
-	if m.seenIncarnation != n.config.Incarnation || m.seenSequence < n.baseSequence {
+func (r *recoverer) checkHeartbeat(m *message) bool {
+	if m.seenIncarnation != r.config.Incarnation || m.seenSequence < r.recovery.baseSequence {
 		m.commit = 0 // The acknowledgement may predate a loss of data.
 	}
-	if m.term >= n.term && m.commit > n.last.index {
-		n.beginRecovery(wal.CauseRolledBack, 0)
+	if m.term >= r.term && m.commit > r.log.last.index {
+		r.beginRecovery(wal.CauseRolledBack, 0)
 		return false
 	}
 	return true
 }
 
-func (n *Node) sendStatus(to uint64) {
-	// Peers must record the raised sequence before they act on the recovery.
-	if !n.isWaiting() || n.writes.durableSequence > n.baseSequence {
-		n.send(
-			to,
-			message{kind: kindStatus, attempt: n.baseSequence, term: n.term, logTerm: n.last.term, index: n.last.index},
-		)
-	}
-}
-
 // announceSequence sends the status to the other followers, so that their records reveal an old disk
 // while the leader is down.
-func (n *Node) announceSequence(leader uint64, replicas []Replica) {
-	if n.now < n.nextAnnouncementAt {
+func (r *recoverer) announceSequence(leader uint64, replicas []Replica) {
+	if r.now < r.nextAnnouncementAt {
 		return
 	}
-	n.nextAnnouncementAt = n.now + n.config.MaxSilence
+	r.nextAnnouncementAt = r.now + r.config.MaxSilence
 	for _, replica := range replicas {
-		if replica.ID != leader && replica.ID != n.config.Self {
-			n.sendStatus(replica.ID)
+		if replica.ID != leader && replica.ID != r.config.Self {
+			r.sender.sendStatus(replica.ID)
 		}
 	}
 }
 
-func (n *Node) tickWaiting() {
-	n.deadline = n.now + n.config.MinSilence
-	for _, id := range n.membership.ListMembers() {
-		if id != n.config.Self {
-			n.getPeer(id)
+func (r *recoverer) tick() {
+	r.deadline = r.now + r.config.MinSilence
+	for _, id := range r.log.membership.ListMembers() {
+		if id != r.config.Self {
+			r.getPeer(id)
 		}
 	}
-	for _, p := range n.peers {
-		n.sendStatus(p.ID)
-	}
-	n.resumeRestoredGroup()
-}
-
-func (n *Node) handleStatus(p *peer, m *message) {
-	if !m.waiting {
-		return
-	}
-	p.attempt = attemptID{m.incarnation, m.attempt}
-	p.term = m.term
-	p.last = m.getLastEntry()
-	p.reportedAt = n.now
-	switch {
-	case n.isLeader() && n.membership.Contains(p.ID):
-		if p.fencedAttempt != p.attempt || p.fence.term != n.term {
-			n.resetProgress(p.ID)
-			p.fencedAttempt, p.fence = p.attempt, entryID{term: n.term, index: n.proposeEntry(wal.KindEmpty, nil)}
-		}
-		n.admitIfFenced(p)
-	case n.leader == 0 && (p.resumedAttempt == p.attempt || n.hasMissedResume(p)):
-		n.sendResume(p)
-	case p.ID == n.leader:
-		n.suspectLeader()
+	for _, p := range r.peers {
+		r.sender.sendStatus(p.ID)
 	}
 }
 
-// resetProgress makes the leader forget what a member has acknowledged. The library has no call for
-// that, so the member is removed and added again, locally. A placeholder that has acknowledged
-// nothing takes its place meanwhile, so that no smaller quorum can commit.
-func (n *Node) resetProgress(id uint64) {
-	if !slices.Contains(n.membership.Voters, id) {
-		n.raft.ApplyConfChange(buildChange(ChangeRemove, id))
-		n.raft.ApplyConfChange(buildChange(ChangeAddNonVoter, id))
+func (r *recoverer) handleAdmission(p *peer, m *message) {
+	if !r.recovery.isWaiting() || m.seenIncarnation != r.config.Incarnation || m.attempt != r.recovery.baseSequence {
 		return
 	}
-	n.raft.ApplyConfChange(buildChange(ChangePromote, placeholderID))
-	n.raft.ApplyConfChange(buildChange(ChangeRemove, id))
-	n.raft.ApplyConfChange(buildChange(ChangePromote, id))
-	n.raft.ApplyConfChange(buildChange(ChangeRemove, placeholderID))
-}
-
-func (n *Node) admitIfFenced(p *peer) {
-	if !n.isLeader() || !p.waiting || !n.isLive(p) || p.fencedAttempt != p.attempt || p.fence.term != n.term {
-		return
-	}
-	voters, fencedCount := n.membership.Voters, 0
-	for _, id := range voters {
-		if id != p.ID && n.getMatch(id) >= p.fence.index {
-			fencedCount++
-		}
-	}
-	if fencedCount > len(voters)-getQuorum(len(voters)) {
-		n.send(p.ID, message{kind: kindAdmit, attempt: p.attempt.baseSequence, term: n.term, index: p.fence.index,
-			reject: n.isSupersededPeer(p)})
-	}
-}
-
-func (n *Node) handleAdmission(p *peer, m *message) {
-	if !n.isWaiting() || m.seenIncarnation != n.config.Incarnation || m.attempt != n.baseSequence {
-		return
-	}
-	n.isSuperseded = n.isSuperseded || n.isSupersededBy(m)
-	if n.isSuperseded {
+	r.recovery.isSuperseded = r.recovery.isSuperseded || r.isSupersededBy(m)
+	if r.recovery.isSuperseded {
 		return
 	}
 	if m.kind == kindAdmit {
-		n.fenceIndex, n.baseSequence = m.index, max(n.writes.sequence, m.index*sequencesPerIndex)
-		n.writes.sequence = n.baseSequence
+		r.recovery.fenceIndex, r.recovery.baseSequence = m.index, max(r.disk.sequence, m.index*sequencesPerIndex)
+		r.disk.sequence = r.recovery.baseSequence
 	} else {
-		n.recovery, n.minimumLog = wal.CauseNone, m.getLastEntry()
+		r.recovery.cause, r.recovery.minimumLog = wal.CauseNone, m.getLastEntry()
 	}
-	n.adoptTerm(m.term, p.ID)
+	r.adoptTerm(m.term, p.ID)
+}
+
+// isSupersededBy reports whether an admission or a resumption shows that this log may be of a lost history.
+func (r *recoverer) isSupersededBy(m *message) bool {
+	if m.kind == kindAdmit {
+		return m.reject
+	}
+	return r.log.last.index > 0 && isEarlierEpoch(r.log.last.term, m.logTerm)
 }
 
 // adoptTerm ends the waiting step. The replica may have voted in term before, so it casts no new vote in it.
-func (n *Node) adoptTerm(term, leader uint64) {
-	if term >= n.term {
-		n.term, n.vote = term, leader
+func (r *recoverer) adoptTerm(term, leader uint64) {
+	if term >= r.term {
+		r.term, r.vote = term, leader
 	}
-	n.restartRaft()
-	n.writeBatch(wal.Batch{})
-	n.deadline = n.now + n.getFailureTimeout()
+	r.driver.restartRaft()
+	r.writer.writeBatch(wal.Batch{})
+	r.deadline = r.now + r.getFailureTimeout()
 }
 
 // completeRecoveryIfCaughtUp ends the recovery on disk before it ends in memory. A replica that
 // reported its end and then crashed back into it could leave a group without a quorum.
-func (n *Node) completeRecoveryIfCaughtUp() {
+func (r *recoverer) completeRecoveryIfCaughtUp() {
 	switch {
-	case n.fenceIndex == 0 || n.applied < n.fenceIndex:
-	case n.recoveredSequence == 0:
-		n.recoveredSequence = n.writes.sequence + 1
-		n.writeBatch(wal.Batch{})
-	case n.writes.durableSequence >= n.recoveredSequence:
-		n.config.Logger.Info("replica has caught up", "cause", n.recovery.String(), "index", n.applied)
-		n.recovery = wal.CauseNone
-		n.fenceIndex = 0
-		n.recoveredSequence = 0
+	case r.recovery.fenceIndex == 0 || r.log.applied < r.recovery.fenceIndex:
+	case r.recovery.recoveredSequence == 0:
+		r.recovery.recoveredSequence = r.disk.sequence + 1
+		r.writer.writeBatch(wal.Batch{})
+	case r.disk.durableSequence >= r.recovery.recoveredSequence:
+		r.config.Logger.Info("replica has caught up", "cause", r.recovery.cause.String(), "index", r.log.applied)
+		r.recovery.cause = wal.CauseNone
+		r.recovery.fenceIndex = 0
+		r.recovery.recoveredSequence = 0
 	}
-}
-
-// IsResumable reports whether a group resumes by itself when all its voters have such a cause.
-func IsResumable(cause wal.RecoveryCause) bool {
-	return cause == wal.CauseMoved || cause == wal.CauseRestored
-}
-
-// resumeRestoredGroup restarts a group whose voters were all moved without evidence of loss, or
-// declared restored. No replica can then know more than the one with the best log, which tells
-// the others to vote again, but for no shorter log.
-func (n *Node) resumeRestoredGroup() {
-	if !IsResumable(n.recovery) || n.writes.isPending() || !slices.Contains(n.membership.Voters, n.config.Self) {
-		return
-	}
-	var others []*peer
-	term, isDeclared := n.term, n.recovery == wal.CauseRestored
-	for _, id := range n.membership.Voters {
-		if id == n.config.Self {
-			continue
-		}
-		p := n.getPeer(id)
-		reported := p.waiting && IsResumable(p.recovery) && n.now-p.reportedAt <= n.config.MaxSilence
-		if !reported || n.last.isBefore(p.last) || (n.last == p.last && id < n.config.Self) {
-			return
-		}
-		others, term = append(others, p), max(term, p.term)
-		isDeclared = isDeclared || p.recovery == wal.CauseRestored
-	}
-	n.config.Logger.Warn(
-		"all voters are moved or restored; the group resumes from this replica's log",
-		"index",
-		n.last.index,
-	)
-	n.recovery, n.minimumLog = wal.CauseNone, n.last
-	n.adoptTerm(n.getResumeTerm(term, isDeclared), n.config.Self)
-	n.deadline = n.now
-	for _, p := range others {
-		p.resumedAttempt = p.attempt
-		n.sendResume(p)
-	}
-}
-
-func (n *Node) sendResume(p *peer) {
-	n.send(
-		p.ID,
-		message{
-			kind:    kindResume,
-			attempt: p.attempt.baseSequence,
-			term:    n.term,
-			logTerm: n.minimumLog.term,
-			index:   n.minimumLog.index,
-		},
-	)
 }

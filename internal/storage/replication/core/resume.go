@@ -1,0 +1,92 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+)
+
+// A resumed group may have lost committed entries, which Raft assumes to be impossible. It therefore
+// continues in a term of a new cluster epoch, so no term of the lost history repeats. A replica that took
+// no part in the resumption, such as a non-voter, recovers when it meets the epoch. If its log is not known
+// to be a prefix of the leader's, it is superseded: it stays silent until its host has emptied its disk.
+
+// resumer ends the waiting of a group in which every voter waits, and which therefore has no leader to admit them.
+type resumer struct {
+	*replica
+	sender    *sender
+	recoverer *recoverer
+}
+
+// IsResumable reports whether a group resumes by itself when all its voters have such a cause.
+func IsResumable(cause wal.RecoveryCause) bool {
+	return cause == wal.CauseMoved || cause == wal.CauseRestored
+}
+
+// resumeRestoredGroup restarts a group whose voters were all moved without evidence of loss, or
+// declared restored. No replica can then know more than the one with the best log, which tells
+// the others to vote again, but for no shorter log.
+func (r *resumer) resumeRestoredGroup() {
+	if !IsResumable(r.recovery.cause) || r.disk.isWritePending() ||
+		!slices.Contains(r.log.membership.Voters, r.config.Self) {
+		return
+	}
+	var others []*peer
+	term, isDeclared := r.term, r.recovery.cause == wal.CauseRestored
+	for _, id := range r.log.membership.Voters {
+		if id == r.config.Self {
+			continue
+		}
+		p := r.getPeer(id)
+		reported := p.waiting && IsResumable(p.recovery) && r.now-p.reportedAt <= r.config.MaxSilence
+		if !reported || r.log.last.isBefore(p.last) || (r.log.last == p.last && id < r.config.Self) {
+			return
+		}
+		others, term = append(others, p), max(term, p.term)
+		isDeclared = isDeclared || p.recovery == wal.CauseRestored
+	}
+	r.config.Logger.Warn(
+		"all voters are moved or restored; the group resumes from this replica's log",
+		"index",
+		r.log.last.index,
+	)
+	r.recovery.cause, r.recovery.minimumLog = wal.CauseNone, r.log.last
+	r.recoverer.adoptTerm(r.getResumeTerm(term, isDeclared), r.config.Self)
+	r.deadline = r.now
+	for _, p := range others {
+		p.resumedAttempt = p.attempt
+		r.sendResume(p)
+	}
+}
+
+// getResumeTerm returns the term in which a group resumes whose highest term was term.
+func (r *resumer) getResumeTerm(term uint64, isDeclared bool) uint64 {
+	if r.config.GetWallTime == nil {
+		return term + 1
+	}
+	return protocol.GetTermEpoch(term).Next(r.config.GetWallTime(), isDeclared).GetBase()
+}
+
+func isEarlierEpoch(term, otherTerm uint64) bool {
+	return protocol.GetTermEpoch(term) < protocol.GetTermEpoch(otherTerm)
+}
+
+// hasMissedResume reports whether a waiting voter restarted before it learned of the resumption. Nothing has
+// been appended since, so it can still take part.
+func (r *resumer) hasMissedResume(p *peer) bool {
+	last := r.log.last
+	hasJustResumed := r.recovery.cause == wal.CauseNone && last == r.recovery.minimumLog && last.index > 0
+	return hasJustResumed && IsResumable(p.recovery) && isEarlierEpoch(p.term, r.term) && !last.isBefore(p.last) &&
+		slices.Contains(r.log.membership.Voters, p.ID)
+}
+
+func (r *resumer) sendResume(p *peer) {
+	r.sender.send(p.ID, message{
+		kind:    kindResume,
+		attempt: p.attempt.baseSequence,
+		term:    r.term,
+		logTerm: r.recovery.minimumLog.term,
+		index:   r.recovery.minimumLog.index,
+	})
+}
