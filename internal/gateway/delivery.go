@@ -54,6 +54,9 @@ func (g *gateway) Deliver(request *lifecycle.Request, data []byte) {
 }
 
 func (x *exchange) writeEvents(data []byte) {
+	if !x.HasDeliveredContent {
+		x.conn.MarkOutput()
+	}
 	if x.StreamedBytes == 0 {
 		x.startStream(&x.gateway.scratch)
 	}

@@ -310,6 +310,9 @@ func (x *exchange) HandleDisconnect() {
 	g := x.gateway
 	now := g.lock()
 	if x.conn != nil {
+		if x.Attempt.Stream && x.HasDeliveredContent && x.conn.IsMarkedOutputLost() {
+			x.RetractContent()
+		}
 		x.conn = nil
 		g.metrics.disconnects.Inc()
 		g.machine.Abandon(now, &x.Request)

@@ -3,6 +3,7 @@ package results_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -58,6 +59,7 @@ func startCluster(t *testing.T, guardCount int, serviceTimeMS float64, workerArg
 type call struct {
 	gateway, tenant, method, path, body, key string
 	isAsync                                  bool
+	client                                   *http.Client // nil selects ops.Client
 }
 
 // newEmbeddings returns a request whose response has about 10 kB for each input.
@@ -98,7 +100,7 @@ func (c cluster) open(ctx context.Context, r call) (*http.Response, error) {
 	if r.isAsync {
 		request.Header.Set("Prefer", "respond-async")
 	}
-	return ops.Client.Do(request)
+	return cmp.Or(r.client, ops.Client).Do(request)
 }
 
 // reply is a whole response. Its status is 0 after a transport error, which body then describes.

@@ -66,6 +66,8 @@ type Conn struct {
 	stream io.ReadWriter // socket, or TLS over it
 	*input               // nil while the connection waits
 	phase  atomic.Int64  // a phase and its start time
+	// markedOffset is the length of the socket's output at MarkOutput.
+	markedOffset atomic.Int64
 	// unreadBytes is the part of the body that is not yet read, or chunkedLength.
 	unreadBytes     int
 	expectsContinue bool
@@ -232,6 +234,9 @@ func (c *Conn) waitForRequest() bool {
 		c.acquireInput()
 	}
 	if _, err := c.reader.Peek(1); err != nil {
+		if c.getListener() != nil {
+			c.socket.recordEnd(err)
+		}
 		return false
 	}
 	c.mutex.Lock()

@@ -24,6 +24,8 @@ type Exchange interface {
 
 	SetInFloor(isInFloor bool)
 	GetUnsentBytes() int
+	MarkOutput()
+	IsMarkedOutputLost() bool
 	Flush()
 
 	// A response is written whole, or in parts of a known total size, or as a stream.

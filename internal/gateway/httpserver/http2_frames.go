@@ -34,7 +34,9 @@ func (h *http2Conn) serveFrames() (isDone bool) {
 		err = h.readFrame()
 	}
 	isDone = err != nil && err != eventloop.ErrWouldBlock
-	if !isDone {
+	if isDone {
+		h.socket.recordEnd(err)
+	} else {
 		for _, s := range h.newStreams {
 			s.start()
 		}
@@ -190,6 +192,7 @@ func (h *http2Conn) handleFrameLocked(frame http2.Frame) error {
 		if h.isIdleLocked(frame.StreamID) {
 			return http2.ConnectionError(http2.ErrCodeProtocol)
 		} else if s := h.streams[frame.StreamID]; s != nil {
+			s.mark.recordReset(h.socket.arrivals.lastArrival)
 			s.abortLocked()
 		}
 	case *http2.PingFrame:

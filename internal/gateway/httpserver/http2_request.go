@@ -60,6 +60,7 @@ type stream struct {
 	isOutputEnded, isQueued bool
 	// isAnswered says that the whole response was sent before the input ended.
 	isAnswered bool
+	mark       outputMark
 }
 
 // newStream checks what RFC 9113 requires of a request beyond the framer's checks.

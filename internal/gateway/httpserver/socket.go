@@ -30,6 +30,9 @@ type socket struct {
 	backlog    []byte
 	charged    *Account // pays for backlog
 	closeAfter bool
+	// writtenBytes counts all output, with the backlog. Once hasEnded, the client has at most maxReceivedBytes of it.
+	writtenBytes, maxReceivedBytes int64
+	hasEnded                       bool
 }
 
 func (s *socket) Write(data []byte) (int, error) {
@@ -39,6 +42,10 @@ func (s *socket) Write(data []byte) (int, error) {
 	if !s.draining.Load() {
 		written, err := s.TryWrite(data)
 		rest = data[written:]
+		s.writtenBytes += int64(written)
+		if err != nil {
+			s.recordEndLocked(err)
+		}
 		if err != nil || len(rest) == 0 {
 			return len(data) - len(rest), err
 		}
@@ -50,6 +57,7 @@ func (s *socket) Write(data []byte) (int, error) {
 		s.charged.outputBytes.Add(-int64(len(rest)))
 		return 0, errOutputLimit
 	}
+	s.writtenBytes += int64(len(rest))
 	s.backlog = append(s.backlog, rest...)
 	return len(data), nil
 }

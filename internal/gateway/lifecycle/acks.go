@@ -24,7 +24,8 @@ type ackQueue struct {
 func (q *ackQueue) add(ack protocol.Ack, outputBytes uint64) {
 	q.acks = append(q.acks, ack)
 	q.outputBytes += outputBytes
-	q.isDue = q.isDue || ack.HasDeliveredContent || len(q.acks) >= maxWaitingAcks || q.outputBytes >= maxWaitingAckBytes
+	q.isDue = q.isDue || ack.HasDeliveredContent || ack.IsContentLost ||
+		len(q.acks) >= maxWaitingAcks || q.outputBytes >= maxWaitingAckBytes
 }
 
 // take empties the queue. The result is valid until the next add.
@@ -48,6 +49,14 @@ func (w *WorkerClient) HandleAckRequest(now time.Duration, link *Link, request *
 // acknowledgeContent tells the worker that a cancellation of the request's running stream is billable.
 func (r *Request) acknowledgeContent() {
 	r.call.link.acks.add(protocol.Ack{Shard: r.Shard, Ticket: r.Status.Decision, HasDeliveredContent: true}, 0)
+}
+
+// RetractContent reports that the client left before any generated content reached it. Machine.Abandon must follow.
+func (r *Request) RetractContent() {
+	r.HasDeliveredContent = false
+	if r.call.link != nil {
+		r.call.link.acks.add(protocol.Ack{Shard: r.Shard, Ticket: r.Status.Decision, IsContentLost: true}, 0)
+	}
 }
 
 // acknowledgeOutput tells the worker of a finished request what it may release.

@@ -84,6 +84,8 @@ type Ack struct {
 	Ticket DecisionID
 	// HasDeliveredContent says that generated content of a running stream was written to a client.
 	HasDeliveredContent bool
+	// IsContentLost withdraws one HasDeliveredContent: that client had already left.
+	IsContentLost bool
 	// IsFetched says that the whole output was written to a client, or that no client can ask for it.
 	IsFetched bool
 	// HasRead ends the reading that a Read with IsFirst began.
@@ -94,7 +96,7 @@ type Ack struct {
 func (a *Ack) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Shard)
 	codec.Uint(c, &a.Ticket)
-	codec.Flags(c, &a.HasDeliveredContent, &a.IsFetched, &a.HasRead)
+	codec.Flags(c, &a.HasDeliveredContent, &a.IsFetched, &a.HasRead, &a.IsContentLost)
 }
 
 // Acks (gateway to worker) carries the Acks that cannot wait for a Dispatch.

@@ -101,7 +101,9 @@ func (h *Host) applyAcks(now protocol.Time, session *Session, acks []protocol.Ac
 			continue
 		}
 		if ack.HasDeliveredContent && stored.job != nil {
-			stored.job.hasDeliveredContent = true
+			stored.job.deliveryCount++
+		} else if ack.IsContentLost && stored.job != nil {
+			stored.job.deliveryCount = max(stored.job.deliveryCount-1, 0)
 		}
 		h.store.acknowledge(now, session, stored, ack)
 	}
@@ -111,7 +113,7 @@ func (h *Host) applyAcks(now protocol.Time, session *Session, acks []protocol.Ac
 // those that may have written content without saying so yet.
 func (h *Host) cancelForClient(now protocol.Time, job *Job, reason protocol.StopReason) {
 	job.stopReason = reason
-	if reason == protocol.StopCancel && job.stream != nil && job.stream.contentEnd > 0 && !job.hasDeliveredContent {
+	if reason == protocol.StopCancel && job.stream != nil && job.stream.contentEnd > 0 && !job.hasDeliveredContent() {
 		for _, target := range job.attachments {
 			if !target.session.isClosed() {
 				job.pendingAckCount++
@@ -122,11 +124,13 @@ func (h *Host) cancelForClient(now protocol.Time, job *Job, reason protocol.Stop
 	h.cancelJob(now, job, protocol.CodeCancelled)
 }
 
-func (j *Job) awaitsAcks() bool { return j.pendingAckCount > 0 && !j.hasDeliveredContent }
+func (j *Job) hasDeliveredContent() bool { return j.deliveryCount > 0 }
+
+func (j *Job) awaitsAcks() bool { return j.pendingAckCount > 0 && !j.hasDeliveredContent() }
 
 func (j *Job) isBilled() bool {
 	return j.outcome.Cause == protocol.CodeNone || j.stopReason == protocol.StopCancelBilled ||
-		j.stopReason == protocol.StopCancel && j.hasDeliveredContent
+		j.stopReason == protocol.StopCancel && j.hasDeliveredContent()
 }
 
 func (h *Host) finishAwaitingJob(now protocol.Time, job *Job) {

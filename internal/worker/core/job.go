@@ -54,12 +54,12 @@ type Job struct {
 	// promptDelay is the time of the best-effort prompts since the job's start. hasToken follows HandleFirstToken.
 	promptDelay time.Duration
 	hasToken    bool
-	// stopReason is that of a client's cancellation. hasDeliveredContent is a gateway's statement,
-	// and pendingAckCount counts the gateways that were asked for it and have not answered.
-	stopReason          protocol.StopReason
-	hasDeliveredContent bool
-	pendingAckCount     int
-	outcome             protocol.Outcome
+	// stopReason is that of a client's cancellation. deliveryCount counts the clients that got content,
+	// and pendingAckCount the gateways that were asked about theirs and have not answered.
+	stopReason      protocol.StopReason
+	deliveryCount   int
+	pendingAckCount int
+	outcome         protocol.Outcome
 	// buffer holds the request body while queued.
 	buffer      []byte
 	attachments []attachment

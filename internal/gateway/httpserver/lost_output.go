@@ -1,0 +1,78 @@
+package httpserver
+
+import (
+	"errors"
+	"io"
+	"syscall"
+	"time"
+)
+
+// A write succeeds even if its client has already left: the FIN or RST_STREAM may be in flight, or wait for a busy or
+// paused server to read it. A handler marks the output that it bills, and asks after a disconnect whether that was lost.
+
+// MarkOutput marks the start of the output that follows.
+func (c *Conn) MarkOutput() { c.markedOffset.Store(c.socket.getWrittenBytes()) }
+
+// IsMarkedOutputLost reports, after a disconnect, whether the client cannot have received any output since MarkOutput.
+func (c *Conn) IsMarkedOutputLost() bool { return c.socket.isLostFrom(c.markedOffset.Load()) }
+
+func (s *socket) getWrittenBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.writtenBytes
+}
+
+func (s *socket) isLostFrom(offset int64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hasEnded && s.maxReceivedBytes <= offset
+}
+
+func (s *socket) recordEnd(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.recordEndLocked(err)
+}
+
+// recordEndLocked takes the first error of a read or a write, before the socket is closed.
+func (s *socket) recordEndLocked(err error) {
+	if s.hasEnded {
+		return
+	}
+	s.hasEnded = true
+	s.maxReceivedBytes = s.writtenBytes - int64(max(len(s.backlog)-drainStepBytes, 0))
+	// Both errors follow a FIN, which acknowledges all that the client received. A reset alone does not.
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EPIPE) {
+		s.maxReceivedBytes -= int64(s.getUnacknowledgedBytes())
+	}
+}
+
+func (s *stream) MarkOutput() {
+	s.conn.mutex.Lock()
+	defer s.conn.mutex.Unlock()
+	s.mark = outputMark{isSet: true, offset: s.conn.socket.getWrittenBytes()}
+}
+
+// outputMark is the state of MarkOutput on an HTTP/2 stream.
+type outputMark struct {
+	isSet  bool
+	offset int64 // in the socket's output
+	// framedAt is when the first DATA frame after the mark was buffered, in Unix nanoseconds, or 0.
+	framedAt int64
+	// followsReset says that the client's RST_STREAM had reached the kernel by then.
+	followsReset bool
+}
+
+func (m *outputMark) recordDataFrame() {
+	if m.isSet && m.framedAt == 0 {
+		m.framedAt = time.Now().UnixNano()
+	}
+}
+
+func (m *outputMark) recordReset(arrival time.Time) { m.followsReset = arrival.UnixNano() < m.framedAt }
+
+func (s *stream) IsMarkedOutputLost() bool {
+	s.conn.mutex.Lock()
+	defer s.conn.mutex.Unlock()
+	return s.mark.framedAt == 0 || s.mark.followsReset || s.conn.socket.isLostFrom(s.mark.offset)
+}
