@@ -1,8 +1,8 @@
 # Ten times corvane.yaml: 1.8M requests/s from 4,000 tenants, 400 of them assured, through 640 gateways to 20,000
-# workers. It needs many machines: see "Several machines" in docs/bench.md. Fail a guard's machine in the last phase.
-cluster: {guards: 24, shards: 8, gateways: 640, workers: 20000, workers_per_process: 125, slots: 8, capacity_rps: 100, service_time_ms: 40}
+# workers. It needs many machines: see "Several machines" in docs/bench.md.
+cluster: {guards: 36, shards: 12, gateways: 640, workers: 20000, workers_per_process: 125, slots: 8, capacity_rps: 100, service_time_ms: 40}
 
-client: {generators: 1, connections: 4, drain: 10s}
+client: {generators: 1, connections: 12, drain: 10s}
 
 tenants:
   - name: anchor
@@ -38,7 +38,10 @@ tenants:
     shares: {<<: *shares, cancel: 0.001}
 
 phases:
-  - {name: connect, duration: 3s, load: {all: 0.02}}
-  - {name: warm-up, duration: 2s, load: {all: 0.4}}
-  - {name: peak, duration: 5s}
-  - {name: guard-loss, duration: 6s}
+  - {name: connect, duration: 4s, load: {all: 0.02}}
+  - {name: quarter, duration: 4s, load: {all: 0.25}}
+  - {name: half, duration: 4s, load: {all: 0.5}}
+  - {name: peak, duration: 10s}
+  - name: guard-loss
+    duration: 8s
+    faults: [{at: 1300ms, action: kill, target: shard-leader, duration: 3s}]  # The anchor is on shard 0.

@@ -161,22 +161,25 @@ func (g *benchmarkGateway) scheduleReports(t testing.TB, random *rand.Rand, step
 // BenchmarkStages reports the time that a request and its outcome take in each stage of a shard, without I/O.
 // The stages take turns on one core, so each finds the cache as cold as after a thread's migration.
 func BenchmarkStages(b *testing.B) {
-	for _, attemptCount := range []int{6, 24} {
-		rate := attemptCount * benchmarkGateways * int(time.Second/benchmarkStep)
-		b.Run(fmt.Sprintf("rate=%d", rate), func(b *testing.B) { benchmarkStages(b, rate, attemptCount) })
+	for _, test := range []struct{ gatewayCount, attemptCount int }{{64, 6}, {64, 24}, {384, 1}} {
+		rate := test.attemptCount * test.gatewayCount * int(time.Second/benchmarkStep)
+		b.Run(fmt.Sprintf("rate=%d/batches=%d", rate, test.gatewayCount), func(b *testing.B) {
+			benchmarkStages(b, rate, test.gatewayCount, test.attemptCount)
+		})
 	}
 }
 
-func benchmarkStages(b *testing.B, rate, attemptCount int) {
+func benchmarkStages(b *testing.B, rate, gatewayCount, attemptCount int) {
 	random, now := rand.New(rand.NewPCG(1, 1)), protocol.Time(1_800_000_000e6)
 	current, committed := newBenchmarkCatalog(rate, now), ledger.New()
 	config := shard.Config{GenerationSize: shard.DefaultGenerationSize, Watchdog: new(shard.Watchdog)}
 	leader := shard.NewLeader(config, committed.Clone())
-	gateways, batch := newBenchmarkGateways(benchmarkGateways)
+	gateways, batch := newBenchmarkGateways(gatewayCount)
 	var (
 		decoder  record.Decoder
 		counts   stats.Collector
-		payloads [benchmarkGateways][]byte
+		payloads = make([][]byte, gatewayCount)
+		logBytes int
 		draft    *shard.Draft
 		output   shard.Output
 	)
@@ -210,6 +213,7 @@ func benchmarkStages(b *testing.B, rate, attemptCount int) {
 		timeStage("encode", func() { output = draft.Encode() })
 		timeStage("apply", func() {
 			for _, entry := range output.Entries {
+				logBytes += len(entry)
 				header, _ := decoder.Begin(entry)
 				committed.Begin(header)
 				for records := decoder.NextBatch(); len(records) > 0; records = decoder.NextBatch() {
@@ -224,9 +228,10 @@ func benchmarkStages(b *testing.B, rate, attemptCount int) {
 			gateways[encoded.Gateway-1].scheduleReports(b, random, step, encoded.Payload)
 		}
 	}
-	requestCount := b.N * attemptCount * benchmarkGateways
+	requestCount := b.N * attemptCount * gatewayCount
 	require.Zero(b, counts.Voided)
 	require.EqualValues(b, requestCount, counts.Admitted[protocol.Assured]+counts.Admitted[protocol.BestEffort])
+	b.ReportMetric(float64(logBytes)/float64(requestCount), "log-bytes/request")
 	for name, total := range totals {
 		b.ReportMetric(float64(total)/float64(requestCount), name+"-ns/request")
 	}
