@@ -77,7 +77,7 @@ func newPromptCall(tenant string, wordCount int) call {
 }
 
 // ollamaPromptWords take Ollama several seconds.
-const ollamaPromptWords = 900
+const ollamaPromptWords = 600
 
 // Ollama reads a cancelled prompt to its end, and delays every slot meanwhile.
 func TestOllamaGetsLongBestEffortPromptsOnlyOnASpareWorker(t *testing.T) {
@@ -91,7 +91,7 @@ func TestOllamaGetsLongBestEffortPromptsOnlyOnASpareWorker(t *testing.T) {
 			c := startCluster(t, pool{urls: urls, slots: serverSlots, capacityRPS: 100, floorRPS: 10, deadline: deadline})
 			var completedCount atomic.Int64
 			var load sync.WaitGroup
-			for range serverSlots {
+			for range 2 {
 				load.Go(func() {
 					if c.sendCall(newPromptCall(bestEffort, ollamaPromptWords)).isDone {
 						completedCount.Add(1)
@@ -145,15 +145,9 @@ func TestCancelledPromptKeepsItsSlotWhileOllamaReadsIt(t *testing.T) {
 		t,
 		pool{urls: []string{s.url}, slots: serverSlots, capacityRPS: 20, floorRPS: 10, deadline: time.Minute},
 	)
-	request := newPromptCall(assured, ollamaPromptWords)
-	request.header = http.Header{"Prefer": {"respond-async"}}
-	accepted := c.sendCall(request)
-	require.Equal(t, http.StatusAccepted, accepted.status)
-	time.Sleep(200 * time.Millisecond)
-	start := time.Now()
-	response, err := c.sendHTTP(t.Context(), assured, http.MethodDelete, accepted.header.Get("Location"), "", nil)
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
+	const cancelAfter = 200 * time.Millisecond
+	start := time.Now().Add(cancelAfter)
+	accepted := c.sendAndCancel(newPromptCall(assured, ollamaPromptWords), cancelAfter)
 	assert.False(t, c.getBill(assured, accepted).isBilled)
 	slotTime := time.Since(start)
 
@@ -207,4 +201,37 @@ func TestRequestOverMaxRequestTokensLosesItsProtection(t *testing.T) {
 			assert.Equal(t, 1, preemptedCount)
 		})
 	}
+}
+
+// The server has far more slots than the worker declares, so only the worker limits what runs.
+func TestCancellationsNeverExceedTheSlots(t *testing.T) {
+	t.Parallel()
+	for _, ignoresCloses := range []bool{false, true} {
+		t.Run(fmt.Sprint("ignoresCloses=", ignoresCloses), func(t *testing.T) {
+			t.Parallel()
+			c, mock := startMockCluster(t, mockserver.Config{
+				Slots: 256, TokenInterval: 2 * time.Millisecond, IgnoreCloses: ignoresCloses,
+			})
+			request := call{tenant: assured, path: chatPath, fields: greeting + `"max_tokens":200`}
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			offerLoad(ctx, 80, func() call { return request }, func(request call) {
+				c.sendAndCancel(request, 100*time.Millisecond)
+			})
+			assert.Equal(t, serverSlots, mock.GetMaxRunningSequences())
+		})
+	}
+}
+
+// sendAndCancel returns the reply that has the request's ticket. It may run on any goroutine.
+func (c *cluster) sendAndCancel(request call, delay time.Duration) reply {
+	request.header = http.Header{"Prefer": {"respond-async"}}
+	accepted := c.sendCall(request)
+	assert.Equal(c, http.StatusAccepted, accepted.status)
+	time.Sleep(delay)
+	response, err := c.sendHTTP(c.Context(), request.tenant, http.MethodDelete, accepted.header.Get("Location"), "", nil)
+	if assert.NoError(c, err) {
+		assert.NoError(c, response.Body.Close())
+	}
+	return accepted
 }

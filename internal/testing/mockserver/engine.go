@@ -2,6 +2,7 @@ package mockserver
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,9 @@ type engine struct {
 	tokenInterval, loadTime                       atomic.Int64 // durations
 	runningCount                                  atomic.Int64
 	promptTokens, generatedTokens, finishedTokens atomic.Int64
+
+	mutex           sync.Mutex
+	maxRunningCount int64
 }
 
 func newEngine(config Config, isHung func() bool) *engine {
@@ -38,7 +42,10 @@ func (e *engine) runSequences(ctx context.Context, sequenceCount int, generate f
 		return
 	}
 	defer e.slots.Release(weight)
-	e.runningCount.Add(weight)
+	runningCount := e.runningCount.Add(weight)
+	e.mutex.Lock()
+	e.maxRunningCount = max(e.maxRunningCount, runningCount)
+	e.mutex.Unlock()
 	defer e.runningCount.Add(-weight)
 	generate()
 }

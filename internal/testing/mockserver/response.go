@@ -14,6 +14,9 @@ const keepAliveInterval = 250 * time.Millisecond
 // generateTokens runs the request's sequences in step, and calls emit with the tokens that each has
 // gained and produced in all. It returns false if ctx ends first.
 func (s *Server) generateTokens(ctx context.Context, request *inference, emit func(added, total int)) bool {
+	if s.config.IgnoreCloses {
+		ctx = context.WithoutCancel(ctx)
+	}
 	sequenceCount := request.countSequences()
 	s.engine.runSequences(ctx, sequenceCount, func() {
 		total := 0

@@ -78,6 +78,8 @@ type Config struct {
 	DefaultMaxTokens int
 	// EmbeddingSize is the length of an embedding. With 0, /v1/embeddings answers 501.
 	EmbeddingSize int
+	// IgnoreCloses runs every request to its end, as behind a proxy that does not pass on a client's close.
+	IgnoreCloses bool
 	// HideMetrics removes /metrics, which SGLang serves only on request.
 	HideMetrics bool
 	// RejectUnknownFields answers 400 to a request with a field outside the OpenAI API.
@@ -125,6 +127,13 @@ func (s *Server) SetTokenInterval(interval time.Duration) {
 
 // CountRunningSequences returns the number of slots in use.
 func (s *Server) CountRunningSequences() int { return int(s.engine.runningCount.Load()) }
+
+// GetMaxRunningSequences returns the highest CountRunningSequences so far.
+func (s *Server) GetMaxRunningSequences() int {
+	s.engine.mutex.Lock()
+	defer s.engine.mutex.Unlock()
+	return int(s.engine.maxRunningCount)
+}
 
 // HasReceivedTraceParent reports whether any request had this traceparent header.
 func (s *Server) HasReceivedTraceParent(value string) bool {

@@ -42,7 +42,8 @@ type Backend struct {
 	// The driver protects the fields below.
 	calls map[*call]struct{} // the open requests
 	// stopsOnHalfClose says that the server ends a request whose client has ended its sending side.
-	stopsOnHalfClose bool
+	stopsOnHalfClose     bool
+	detectsSlowdownUntil protocol.Time
 	health
 }
 

@@ -17,6 +17,10 @@ import (
 // maxInlineBytes is the largest body that is parsed on the event loop, where that takes about as long as a wake-up.
 const maxInlineBytes = 32 << 10
 
+// slowdownDetectionTime is how long unary jobs run as streams after a job that the worker may return to its guard.
+// Without such jobs, seeing a slowdown gains nothing, and a stream costs more CPU.
+const slowdownDetectionTime = time.Minute
+
 // call is the HTTP request of one job.
 type call struct {
 	job *core.Job
@@ -38,6 +42,8 @@ type call struct {
 	isCancelled bool
 	// closesAtFirstToken is set if the call was cancelled in a prompt that the server reads to its end.
 	closesAtFirstToken bool
+	// closeTimer, unless nil, closes a half-closed request that the server does not end.
+	closeTimer *time.Timer
 	// isPromptTooLong says that failLongPrompts closed the request.
 	isPromptTooLong bool
 	// firstToken is the time from start to the first generated content, or 0.
@@ -58,7 +64,10 @@ func (c *call) getRequest() *rewrittenRequest {
 // Start implements core.Executor.
 func (b *Backend) Start(now protocol.Time, job *core.Job, body []byte) {
 	c := &call{job: job, start: now}
-	c.needsProgress = job.Assignment.RejectEarly || job.Assignment.OutputLimit.Tokens != 0 ||
+	if job.Assignment.RejectEarly {
+		b.detectsSlowdownUntil = now.Add(slowdownDetectionTime)
+	}
+	c.needsProgress = now < b.detectsSlowdownUntil || job.Assignment.OutputLimit.Tokens != 0 ||
 		b.worker.PrefillTokenTime != 0
 	if len(b.calls) == 0 {
 		b.busySince = now
@@ -112,6 +121,9 @@ func (b *Backend) endCall(c *call, completion core.Completion) {
 
 func (b *Backend) completeCall(now protocol.Time, host *core.Host, c *call, completion core.Completion) {
 	defer b.requests.Done()
+	if c.closeTimer != nil {
+		c.closeTimer.Stop()
+	}
 	if c.isPromptTooLong && completion.Failed {
 		completion.Body = b.normalizeError([]byte(errPromptTooLong.Error()), http.StatusBadGateway)
 	}

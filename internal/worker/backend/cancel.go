@@ -30,7 +30,8 @@ func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
 func (b *Backend) stopCall(now protocol.Time, c *call) {
 	if b.stopsOnHalfClose {
 		c.closedAt = now
-		b.client.halfClose(&c.exchange, b.config.StallTimeout)
+		b.client.CloseWrite(&c.exchange)
+		c.closeTimer = time.AfterFunc(b.config.StallTimeout, func() { b.client.Close(&c.exchange, nil) })
 	} else {
 		b.closeCall(now, c)
 	}

@@ -2,7 +2,6 @@ package backend
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -18,7 +17,6 @@ const (
 	// The requests of a measurement outlast it, yet end soon on a server that cannot cancel them.
 	loadStreamTokens = 512
 	loadUnaryTokens  = 256
-	halfCloseTokens  = 128
 	// trialCount is the count of streams that are closed, unless one takes longer than slowCancelDelay.
 	trialCount      = 3
 	slowCancelDelay = 250 * time.Millisecond
@@ -57,36 +55,13 @@ func (b *Backend) updateCancelDelay(ctx context.Context, p *profile) {
 	})
 }
 
-// checkHalfClose reports whether the server ends a stream early once the client has ended its sending side.
-// Unlike a full close, that leaves the connection able to show when the server has noticed.
-func (b *Backend) checkHalfClose(ctx context.Context, p *profile) bool {
-	if p.progress == progressOllama {
-		return false // It could lose the slot; see ollamaStreamEnd.
-	}
-	probe := b.buildProbe(p, halfCloseTokens, probeFields{"stream": true})
-	probe.halfCloseTimeout = trialTimeout
-	start := time.Now()
-	ctx, halfClose := context.WithTimeout(ctx, trialTimeout)
-	defer halfClose()
-	var hasToken, hasFinished bool
-	scanner := eventScanner{maxEventBytes: maxReplyBytes, handler: eventFunc(func(data []byte) error {
-		d, err := parseDocument(data)
-		_, estimate, finishReason := readChoice(d.choices.Get("0"))
-		hasFinished = hasFinished || finishReason != "" && finishReason != "abort"
-		if estimate > 0 {
-			hasToken = true
-			halfClose()
-		}
-		return err
-	})}
-	_, err := b.client.exchangeMessage(ctx, probe, scanner.scanInput)
-	return errors.Is(err, context.Canceled) && hasToken && !hasFinished && time.Since(start) < trialTimeout
-}
-
 // measureCancelDelay fills every slot, replaces requests one at a time, and returns the longest
 // extra wait of a replacement for its first token. A preempting job would wait as long.
 func (l *load) measureCancelDelay(ctx context.Context) (time.Duration, error) {
 	b := l.backend
+	if l.halfCloseTimeout == 0 && !l.profile.isLlamaCpp && b.ignoresUnaryClose(ctx, l.profile) {
+		return cancelNever, ctx.Err()
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	slotCount := int(b.worker.Slots)
 	l.ended = ctx.Done()

@@ -40,6 +40,8 @@ type message struct {
 	lastBytes []byte
 	// halfCloseTimeout, unless 0, makes a cancelled exchangeMessage half-close, and wait that long for the server.
 	halfCloseTimeout time.Duration
+	// stopped, unless nil, ends that wait when it is closed.
+	stopped <-chan struct{}
 }
 
 // newClient requires a valid config.
@@ -84,19 +86,18 @@ func (c client) exchangeMessage(ctx context.Context, m message, handleBody func(
 	case err = <-handler.ended:
 	case <-ctx.Done():
 		if m.halfCloseTimeout > 0 {
-			c.halfClose(&x, m.halfCloseTimeout)
-		} else {
-			c.Close(&x, m.lastBytes)
+			c.CloseWrite(&x)
+			select {
+			case <-handler.ended:
+				return handler.status, ctx.Err()
+			case <-time.After(m.halfCloseTimeout):
+			case <-m.stopped:
+			}
 		}
+		c.Close(&x, m.lastBytes)
 		err = cmp.Or(ctx.Err(), <-handler.ended)
 	}
 	return handler.status, err
-}
-
-// halfClose ends the sending side of an exchange, and closes it if the server has not ended it within timeout.
-func (c client) halfClose(x *httpclient.Exchange, timeout time.Duration) {
-	c.CloseWrite(x)
-	time.AfterFunc(timeout, func() { c.Close(x, nil) })
 }
 
 // reply is the response to one of the agent's own requests.

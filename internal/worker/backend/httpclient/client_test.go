@@ -171,3 +171,28 @@ func FuzzResponseParser(f *testing.F) {
 		}
 	})
 }
+
+func TestCloseWriteEndsTheExchangeOnlyWithTheServer(t *testing.T) {
+	for _, newServer := range []func(http.Handler) *httptest.Server{httptest.NewServer, httptest.NewTLSServer} {
+		started, noticed, released := make(chan struct{}), make(chan struct{}), make(chan struct{})
+		server := newServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			close(started)
+			<-request.Context().Done()
+			close(noticed)
+			<-released
+		}))
+		t.Cleanup(server.Close)
+		client := newClient(t, server.URL, server.Client().Transport.(*http.Transport).TLSClientConfig)
+		var x Exchange
+		response := &recorder{ended: make(chan error, 1)}
+		client.Send(&x, Request{Path: "/"}, response)
+		<-started
+		client.CloseWrite(&x)
+		<-noticed
+		endCount := len(response.ended)
+		close(released)
+		require.Zero(t, endCount)
+		require.ErrorIs(t, <-response.ended, net.ErrClosed)
+		require.Nil(t, client.attachIdleConnection(new(Exchange)))
+	}
+}
