@@ -45,7 +45,7 @@ func (b *Backend) updateCancelDelay(ctx context.Context, p *profile) {
 	// The server may still run the closed requests.
 	sleep(ctx, delay)
 	var prefillTokenTime time.Duration
-	if delay != cancelNever && !p.progress.showsPrefill() && !p.isLlamaCpp {
+	if delay != cancelNever && !p.isKnownToCancelPrompts() {
 		prefillTokenTime = b.measureUncancellablePrefill(ctx, p, delay)
 	}
 	b.driver.Update(func(_ protocol.Time, host *core.Host) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
@@ -93,4 +94,30 @@ func TestLlamaServerPreemptsAPromptThatDelaysAConformingJob(t *testing.T) {
 	require.True(t, result.Outcome.Billed)
 	result, _ = f.waitForResult(long)
 	require.Equal(t, protocol.CodePreempted, result.Outcome.Cause)
+}
+
+func TestProbesFindWhetherAClosedPromptIsReadToItsEnd(t *testing.T) {
+	t.Parallel()
+	const byteTime = 500 * time.Microsecond
+	for _, abortsPrefill := range []bool{false, true} {
+		var engine sync.Mutex
+		answerProbe := func(writer http.ResponseWriter, request *http.Request) {
+			prompt := gjson.Get(readBody(request), "messages.0.content").Str
+			engine.Lock()
+			defer engine.Unlock()
+			ctx := t.Context()
+			if abortsPrefill {
+				ctx = request.Context()
+			}
+			sleep(ctx, time.Duration(len(prompt))*byteTime)
+			writeFlushed(writer, "{}")
+		}
+		f := startFixture(t, startMock(t, nil, map[string]http.HandlerFunc{probeRoute: answerProbe}), 4, 0)
+		tokenTime := f.backend.measureUncancellablePrefill(t.Context(), f.backend.profile.Load(), 0)
+		if abortsPrefill {
+			require.Zero(t, tokenTime)
+		} else {
+			require.InEpsilon(t, wordBytes*byteTime, tokenTime, 0.5)
+		}
+	}
 }

@@ -14,12 +14,14 @@ const (
 	targetPrefillTime = 300 * time.Millisecond
 	// minPrefillTime is the least time of the longest prompt that can be told from jitter.
 	minPrefillTime = 50 * time.Millisecond
+	// maxClosedPromptCount bounds the start-up time on a server that reads them all.
+	maxClosedPromptCount = 16
 	// wordBytes is the longest word, with its space, that a gateway counts as one token.
 	wordBytes = 6
 )
 
-// measureUncancellablePrefill returns protocol.Registration.PrefillTokenTime. It closes a long prompt in every
-// slot. If the next request then waits for most of a prompt's time, the server has read them to their end.
+// measureUncancellablePrefill returns protocol.Registration.PrefillTokenTime. It closes several long prompts. If the
+// next prompt then waits for much of their summed time, and not just for one batch, the server reads them to their end.
 func (b *Backend) measureUncancellablePrefill(
 	ctx context.Context,
 	p *profile,
@@ -29,22 +31,20 @@ func (b *Backend) measureUncancellablePrefill(
 	if prefillTime < minPrefillTime {
 		return 0
 	}
+	promptCount := min(b.worker.Slots, maxClosedPromptCount)
 	var requests sync.WaitGroup
-	for range b.worker.Slots {
+	for range promptCount {
 		requests.Go(func() {
 			// The timeout is the close.
 			_, _ = b.client.fetchReply(ctx, b.buildPromptProbe(p, wordCount, true), prefillTime/3)
 		})
 	}
 	requests.Wait()
-	start := time.Now()
-	_, err := b.sendUnaryProbe(ctx, p)
-	hasWaited := time.Since(start)-cancelDelay-p.probeTime > prefillTime/3
+	duration, _, err := b.measurePrompt(ctx, p, wordCount)
+	hasWaited := duration-prefillTime-cancelDelay > time.Duration(promptCount)*prefillTime/3
 	if !hasWaited && !isOverloadStatus(getProbeStatus(err)) {
 		return 0
 	}
-	// This prompt ends after the closed ones, so the server is idle when the worker offers its capacity.
-	_, _ = b.sendProbe(ctx, b.buildPromptProbe(p, wordCount, false))
 	return max(prefillTime/time.Duration(wordCount), time.Microsecond).Round(time.Microsecond)
 }
 

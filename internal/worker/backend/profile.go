@@ -52,6 +52,11 @@ func (p *profile) getLimitField(endpoint protocol.Endpoint) string {
 	return maxTokensField
 }
 
+// isKnownToCancelPrompts is true of llama.cpp, vLLM and SGLang, which stop a closed prompt between two batches.
+func (p *profile) isKnownToCancelPrompts() bool {
+	return p.isLlamaCpp || p.hasEventUsage || p.progress.showsPrefill()
+}
+
 // prepareStream sets how the connection of a stream ends.
 func (p *profile) prepareStream(stream *message) {
 	// llama.cpp closes it without announcing that. Only vLLM and SGLang are known to keep it open.
