@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -43,6 +44,7 @@ func (n *Node) superviseOnce() error {
 		n.router.WorkRate.Store(meter.GetReportedRate(n.time.getMonotonic()))
 	})
 	isFresh, current := n.IsCatalogFresh(), n.GetCatalog()
+	successors := map[uint32]protocol.MemberID{}
 	for _, shard := range current.Shards {
 		var err error
 		switch host := n.getShard(shard.ID); {
@@ -56,7 +58,7 @@ func (n *Node) superviseOnce() error {
 		case host != nil && host.isArchiveDamaged():
 			err = n.repairShard(host)
 		case host != nil:
-			n.reviewLeadership(host, current)
+			n.reviewLeadership(host, current, successors)
 		}
 		if err != nil {
 			return err
@@ -107,7 +109,8 @@ func (n *Node) setShard(id protocol.ShardID, host *shardHost) {
 }
 
 // reviewLeadership hands a shard over when another replica would lead it better.
-func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog) {
+// successors has, by group, the handovers that this check of the replicas has begun.
+func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog, successors map[uint32]protocol.MemberID) {
 	leadership, group := host.leadership.Load(), host.group.Load()
 	if leadership == nil || group == nil {
 		return
@@ -121,7 +124,7 @@ func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog) {
 		Commit:          status.Commit,
 		Replicas:        status.Replicas,
 		OpenTicketCount: host.state.GetOpenTicketCount(),
-		GetLeader:       n.GetLeader,
+		GetLeader:       func(group uint32) protocol.MemberID { return cmp.Or(successors[group], n.GetLeader(group)) },
 		Monotonic:       n.time.getMonotonic(),
 		Now:             n.Now(),
 		Catalog:         current,
@@ -135,6 +138,7 @@ func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog) {
 		n.speed.useMeter(func(meter *routing.SpeedMeter) { meter.LimitReportedRate(state.Monotonic) })
 	}
 	if successor != 0 {
+		successors[host.id.Group()] = successor
 		n.goroutines.Go(func() { n.handOver(host.id.Group(), successor, reason) })
 	}
 }

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// A slow round trip lengthens the flush interval to a flushesPerRoundTrip-th of it, up to maxFlushInterval.
+	// A slow round trip lengthens the flush interval to a flushesPerRoundTrip-th of it, up to maxFlushInterval
+	// or the retry interval. Batches of one request cost a leader half as much again as batches of six.
 	flushesPerRoundTrip = 4
 	maxFlushInterval    = 8 * time.Millisecond
 	// flushBurst is the count of flush intervals that an idle gateway saves up.
@@ -43,7 +44,8 @@ func (m *Machine) flushSessions() {
 			for m.sendBatch(s); m.hasSendableItems(s); {
 				m.sendBatch(s)
 			}
-			leaderInterval = max(leaderInterval, s.flushInterval, min(s.roundTrip/flushesPerRoundTrip, maxFlushInterval))
+			backoff := min(s.roundTrip/flushesPerRoundTrip, max(maxFlushInterval, s.retryInterval))
+			leaderInterval = max(leaderInterval, s.flushInterval, backoff)
 			if len(routes) < maxPacedRoutes && !slices.Contains(routes, s.route) {
 				routes = append(routes, s.route)
 			}

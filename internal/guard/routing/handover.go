@@ -27,9 +27,17 @@ const (
 	// A leader is slow if it has less than half of its time to spare, and a voter is over slowRatio times as fast.
 	maxLeaderLoad = 0.5
 	slowRatio     = 2
+	// After saturatedPeriods in a row above saturatedLoad, its queue grows, and saturatedRatio suffices.
+	saturatedLoad    = 0.9
+	saturatedPeriods = 3
+	saturatedRatio   = 1.5
 	// returnRatio is the most by which a preferred leader may be slower.
-	// It is below slowRatio, so that no leadership alternates.
-	returnRatio = 1.5
+	// It is below the other ratios, so that no leadership alternates.
+	returnRatio = 1.25
+	// A handover's stall grows with the load. Above maxCheapLoad, a leadership therefore returns
+	// only from a guard that waits for a core for minContendedShare of its time.
+	maxCheapLoad      = 0.25
+	minContendedShare = 0.2
 )
 
 // The reasons for a handover.
@@ -51,10 +59,11 @@ type LeadershipState struct {
 	Epoch, Commit   uint64
 	Replicas        []core.Replica
 	OpenTicketCount int
-	GetLeader       func(group uint32) protocol.MemberID
-	Monotonic       time.Duration
-	Now             protocol.Time
-	Catalog         *catalog.Catalog
+	// GetLeader counts a handover that this process has just begun as complete.
+	GetLeader func(group uint32) protocol.MemberID
+	Monotonic time.Duration
+	Now       protocol.Time
+	Catalog   *catalog.Catalog
 	// GetCatalogTime returns the time of a peer's catalog, from its last pong.
 	GetCatalogTime func(peer protocol.MemberID) protocol.Time
 	// Speed is this process's, and DecideTime is the time that the leadership has spent in its steps.
@@ -99,7 +108,7 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 		successor, reason = fresherVoter, ReasonStaleCatalog
 	case isFresh && isDue(speedPeriod) && fasterVoter != 0:
 		successor, reason = fasterVoter, ReasonSlowLeader
-	case isFresh && isDue(rebalanceInterval) && isPreferredReady && shouldReturnLeadership(state, preferred):
+	case isFresh && isDue(rebalanceInterval) && isPreferredReady && p.shouldReturn(state, preferred):
 		successor, reason = preferred, ReasonPreferred
 	}
 	if successor == 0 || successor == state.Self {
@@ -109,20 +118,22 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 	return successor, reason
 }
 
-// shouldReturnLeadership reports whether the preferred leader is fast enough, and would relieve a
-// guard that leads more shards.
-func shouldReturnLeadership(state *LeadershipState, preferred protocol.MemberID) bool {
-	countShards := func(member protocol.MemberID) (count int) {
-		for _, shard := range state.Catalog.Shards {
-			if state.GetLeader(shard.ID.Group()) == member {
-				count++
-			}
-		}
-		return count
-	}
+// shouldReturn reports whether the preferred leader is fast enough, and would relieve a guard that leads more shards.
+func (p *HandoverPolicy) shouldReturn(state *LeadershipState, preferred protocol.MemberID) bool {
 	rate := state.GetWorkRate(preferred)
 	isSlower := rate != 0 && returnRatio*float64(rate) < float64(state.Speed.WorkRate)
-	return !isSlower && countShards(state.Self) > max(countShards(preferred), 1)
+	isWorthStall := p.slowness.decideShare < maxCheapLoad || state.Speed.LostShare > minContendedShare
+	return !isSlower && isWorthStall && state.countShards(state.Self) > max(state.countShards(preferred), 1)
+}
+
+// countShards returns the count of shards that member leads.
+func (s *LeadershipState) countShards(member protocol.MemberID) (count int) {
+	for _, shard := range s.Catalog.Shards {
+		if s.GetLeader(shard.ID.Group()) == member {
+			count++
+		}
+	}
+	return count
 }
 
 // slownessWatch follows a leader's load and speed during one leadership.
@@ -130,35 +141,48 @@ type slownessWatch struct {
 	// decideShare is the share of the speedPeriod before sampledAt that steps took. decideTime is their total until then.
 	decideShare           float64
 	sampledAt, decideTime time.Duration
+	// saturatedCount counts the latest periods above saturatedLoad.
+	saturatedCount int
 }
 
-// observe returns the fastest voter if the leader is slow, and otherwise 0.
+// observe returns a faster voter if the leader is slow, and otherwise 0.
 func (w *slownessWatch) observe(state *LeadershipState) protocol.MemberID {
 	if elapsed := state.Monotonic - w.sampledAt; elapsed >= speedPeriod {
 		w.decideShare = (state.DecideTime - w.decideTime).Seconds() / elapsed.Seconds()
 		w.sampledAt = state.Monotonic
 		w.decideTime = state.DecideTime
+		w.saturatedCount++
+		if w.decideShare < saturatedLoad {
+			w.saturatedCount = 0
+		}
 	}
 	isLoaded := state.OpenTicketCount > 0 && w.decideShare+state.Speed.LostShare > maxLeaderLoad
 	if !isLoaded || state.Speed.WorkRate == 0 {
 		return 0
 	}
-	return findFastestVoter(state, slowRatio*state.Speed.WorkRate)
+	if w.saturatedCount >= saturatedPeriods {
+		return findFasterVoter(state, saturatedRatio)
+	}
+	return findFasterVoter(state, slowRatio)
 }
 
-// findFastestVoter returns the peer with a fresh catalog and the highest work rate above minRate, or 0.
-func findFastestVoter(state *LeadershipState, minRate uint64) (fastest protocol.MemberID) {
+// findFasterVoter returns a peer with a fresh catalog and over minRatio times the leader's work rate, or 0.
+// It takes the one with the highest rate for each shard that it would lead.
+func findFasterVoter(state *LeadershipState, minRatio float64) (best protocol.MemberID) {
+	var bestRatePerShard float64
 	for _, replica := range state.Replicas {
-		if replica.ID == state.Self || replica.State != core.StateVoter {
+		if replica.ID == state.Self || replica.State != core.StateVoter ||
+			!IsCatalogFresh(state.Now, state.GetCatalogTime(replica.ID)) {
 			continue
 		}
-		rate := state.GetWorkRate(replica.ID)
-		if rate > minRate && IsCatalogFresh(state.Now, state.GetCatalogTime(replica.ID)) {
-			fastest = replica.ID
-			minRate = rate
+		rate := float64(state.GetWorkRate(replica.ID))
+		ratePerShard := rate / float64(state.countShards(replica.ID)+1)
+		if rate > minRatio*float64(state.Speed.WorkRate) && ratePerShard > bestRatePerShard {
+			best = replica.ID
+			bestRatePerShard = ratePerShard
 		}
 	}
-	return fastest
+	return best
 }
 
 func findFresherVoter(state *LeadershipState) protocol.MemberID {
