@@ -154,3 +154,13 @@ func TestIdleGatewayHasNoTimerBetweenCatalogs(t *testing.T) {
 	h.Submit(h.time, newRequest(assuredTenant))
 	assert.LessOrEqual(t, h.Advance(h.time)-h.time, lightTickInterval)
 }
+
+func TestStartingGatewayLeavesACrowdedLeaderAtOnce(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	leader := h.sessions[0].route
+	h.needsRelay = true
+	h.headers[0].NeedsRelay = true
+	h.submit(newRequest(assuredTenant))
+	h.runFor(2 * lightTickInterval)
+	assert.NotSame(t, leader, h.sessions[0].route)
+}

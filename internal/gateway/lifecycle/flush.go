@@ -58,10 +58,14 @@ func (m *Machine) flushSessions() {
 
 // applyFanIn takes the limits that a leader has set for the session.
 func (m *Machine) applyFanIn(s *session, fanIn protocol.FanIn) {
-	if m.now-s.termAt < protocol.SessionTimeout { // A new leader has not yet counted its gateways and their load.
+	// A new leader has not yet counted its gateways and their load, so its predecessor's limits stay.
+	if m.now < s.inheritsUntil {
 		s.flushInterval = max(s.flushInterval, fanIn.FlushInterval)
 		s.retryInterval = max(s.retryInterval, fanIn.RetryInterval)
 		return
+	}
+	if fanIn.NeedsRelay && !s.needsRelay {
+		s.search.returnAt = m.uptime
 	}
 	s.flushInterval = fanIn.FlushInterval
 	s.retryInterval = fanIn.RetryInterval

@@ -37,7 +37,9 @@ func (g *GuardClient) handleElection(s *session, elected protocol.Leader) {
 	if g.routes.isDirect(s) || route == nil || route.member == deposed || !route.isResponsive(g.uptime) {
 		route = g.routes.chooseRoute(s, g.uptime, deposed)
 	}
-	s.termAt = g.now
+	if s.repliedAt != 0 {
+		s.inheritsUntil = g.now + protocol.SessionTimeout
+	}
 	s.failureCount = 0
 	s.credit.limitsInFloor = false
 	s.search.returnAt = max(s.search.returnAt, g.uptime+minReturnDelay)

@@ -15,8 +15,9 @@ const (
 
 // session is the gateway's side of the exchange with one shard's leader.
 type session struct {
-	shard  protocol.ShardID
-	termAt time.Duration // when the gateway learned of the leader's term
+	shard protocol.ShardID
+	// inheritsUntil ends the time in which the previous leader's protocol.FanIn applies.
+	inheritsUntil time.Duration
 
 	open     bool
 	reopenAt time.Duration

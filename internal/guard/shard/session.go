@@ -40,7 +40,7 @@ func (t *sessionTable) acceptRequest(request *Request, isUsable bool, elapsed ti
 	}
 	if isUsable && request.Sequence == 0 && (current == nil || request.Epoch > current.reply.Epoch) {
 		if current == nil {
-			current = new(session)
+			current = &session{load: sessionLoad{needsRelay: len(t.ordered) >= maxDirectSessions}}
 			t.byGateway[request.Gateway], t.ordered = current, append(t.ordered, current)
 		}
 		*current = session{
