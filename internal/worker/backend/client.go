@@ -88,8 +88,8 @@ func (c client) exchangeMessage(ctx context.Context, m message, handleBody func(
 		if m.halfCloseTimeout > 0 {
 			c.CloseWrite(&x)
 			select {
-			case <-handler.ended:
-				return handler.status, ctx.Err()
+			case err = <-handler.ended:
+				return handler.status, cmp.Or(ctx.Err(), err)
 			case <-time.After(m.halfCloseTimeout):
 			case <-m.stopped:
 			}
