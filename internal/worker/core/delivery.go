@@ -94,6 +94,7 @@ func (h *Host) HandleAcks(now protocol.Time, session *Session, acks *protocol.Ac
 }
 
 func (h *Host) applyAcks(now protocol.Time, session *Session, acks []protocol.Ack) {
+	h.store.prefetchOutputs(acks)
 	for index := range acks {
 		ack := &acks[index]
 		stored := h.store.outputs[resultcache.Key{Shard: ack.Shard, Ticket: ack.Ticket}]

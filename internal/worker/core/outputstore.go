@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/resultcache"
 	"github.com/floorguard/floorguard/internal/worker/timerheap"
@@ -24,6 +25,7 @@ const (
 	bestEffortMinimumDivisor = 1024
 	// bestEffortLimitDivisor sets the fraction of Limits.MaxUnfetchedBytes that best-effort jobs may fill.
 	bestEffortLimitDivisor = 2
+	maxPrefetchedOutputs   = 16
 	maxFreeOutputs         = 4096
 )
 
@@ -151,6 +153,21 @@ func (s *outputStore) addCopy(key resultcache.Key, tenant protocol.TenantID, res
 	added.Tenant = tenant
 	added.Output = append(buffer, result.Output...)
 	return added
+}
+
+// prefetchOutputs overlaps the cache misses of the outputs that acks name, which were written milliseconds ago.
+func (s *outputStore) prefetchOutputs(acks []protocol.Ack) {
+	outputs := make([]*output, 0, maxPrefetchedOutputs)
+	for _, ack := range acks[:min(len(acks), maxPrefetchedOutputs)] {
+		if stored := s.outputs[resultcache.Key{Shard: ack.Shard, Ticket: ack.Ticket}]; stored != nil {
+			prefetch.Value(stored)
+			outputs = append(outputs, stored)
+		}
+	}
+	for _, stored := range outputs {
+		prefetch.Slice(stored.Output)
+		s.cache.PrefetchPut(&stored.Result)
+	}
 }
 
 // acknowledge applies an Ack to a stored output.

@@ -11,6 +11,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
@@ -102,6 +103,15 @@ func (c *Cache) codeResult(result *Result) {
 	result.Outcome.Code(&c.coder)
 	codec.Flags(&c.coder, &result.Stream)
 	codec.Bytes(&c.coder, &result.Output)
+}
+
+// PrefetchPut starts to load the memory to which Put would copy result.
+func (c *Cache) PrefetchPut(result *Result) {
+	if owner := c.byTenant[result.Tenant]; owner != nil {
+		last := &owner.segments[len(owner.segments)-1]
+		prefetch.Slice(last.data[len(last.data):min(len(last.data)+len(result.Output), cap(last.data))])
+		prefetch.Slice(last.index[len(last.index):min(len(last.index)+1, cap(last.index))])
+	}
 }
 
 // Put copies result into the cache, unless it would occupy more than half of the byte limit.
