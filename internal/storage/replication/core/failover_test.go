@@ -101,3 +101,14 @@ func TestIsolatedFollowerDoesNotDisruptTheLeader(t *testing.T) {
 	assert.Len(t, s.leaders, 1)
 	assert.Equal(t, leader.id, follower.node.GetStatus().Leader)
 }
+
+func TestGrowingPausesDoNotPreventAFailover(t *testing.T) {
+	s := newSimulator(t, 1, 3, 0, core.Tuning{})
+	s.waitForLeader()
+	for pause := 25 * time.Millisecond; pause < 350*time.Millisecond; pause += pause / 5 {
+		s.longestStall = 0
+		s.getLeader().pausedUntil = s.now + pause
+		s.runFor(2 * time.Second)
+		assert.Less(t, s.longestStall, 150*time.Millisecond, "a pause of %v", pause)
+	}
+}
