@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -37,6 +38,9 @@ type shardHost struct {
 	// learner each serve one caller.
 	stepMutex sync.Mutex
 	watchdog  shard.Watchdog
+	// stateMutex serializes the apply goroutine and takeoverTimer, which it also protects.
+	stateMutex    sync.Mutex
+	takeoverTimer *time.Timer
 
 	archiveDirectory string
 	// stopScrub ends scrubArchive and waits for it.
@@ -88,14 +92,19 @@ func (h *shardHost) close() {
 }
 
 func (h *shardHost) Apply(index uint64, data []byte) {
-	var proposer *shardhost.Leadership
+	h.stateMutex.Lock()
+	defer h.stateMutex.Unlock()
 	if leadership := h.leadership.Load(); leadership != nil {
-		proposer = leadership.Leadership
+		h.state.Apply(index, data, leadership.Leadership)
+		return
 	}
-	h.state.Apply(index, data, proposer)
+	h.state.Apply(index, data, nil)
+	h.restartTakeoverTimerLocked()
 }
 
 func (h *shardHost) Lead(epoch uint64) {
+	h.stateMutex.Lock()
+	defer h.stateMutex.Unlock()
 	h.leadership.Store(newShardLeadership(h, epoch))
 	go h.leadership.Load().run()
 }
@@ -109,6 +118,8 @@ func (h *shardHost) StepDown() {
 
 // Snapshot leaves out the evicted request IDs, so it waits until the archive has them.
 func (h *shardHost) Snapshot() func(io.Writer) error {
+	h.stateMutex.Lock()
+	defer h.stateMutex.Unlock()
 	snapshot := h.state.GetLedger().Snapshot()
 	return func(writer io.Writer) error {
 		err := h.archive.Sync(snapshot.Generation)
@@ -124,6 +135,8 @@ func (h *shardHost) Restore(reader io.Reader) error {
 	if err != nil {
 		return err
 	}
+	h.stateMutex.Lock()
+	defer h.stateMutex.Unlock()
 	return h.state.Restore(data)
 }
 

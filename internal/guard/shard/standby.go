@@ -24,6 +24,12 @@ func NewStandby(config Config, working *ledger.Ledger) *Standby {
 	return &Standby{leader: NewLeader(config, working)}
 }
 
+// RestoreTickets does the work for each open ticket that the first Apply would do. Its error is as that of Apply.
+func (s *Standby) RestoreTickets(current *catalog.Catalog) error {
+	s.leader.containFaults(func() { s.leader.setCatalog(current) })
+	return s.leader.fault
+}
+
 // Apply takes the next committed entry, which must be well-formed. current is the catalog of the local replica.
 // The error is a fault of the scheduler, after which the Standby must be discarded.
 func (s *Standby) Apply(entry []byte, current *catalog.Catalog) error {

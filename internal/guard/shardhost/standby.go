@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/shard"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 const (
@@ -20,22 +22,45 @@ const (
 )
 
 // updateStandby passes a follower's entry to its standby, before the committed ledger applies it.
-func (s *State) updateStandby(entry []byte) {
+func (s *State) updateStandby(entry []byte, entryTime protocol.Time) {
 	current, openCount := s.config.GetCatalog(), s.ledger.GetOpenTicketCount()
-	isCaughtUp := current.Time.Sub(s.ledger.Time).Abs() < maxStandbyLag
 	if openCount < s.config.StandbyTickets {
 		s.standbyNotBefore = s.ledger.Time.Add(s.config.StandbyDelay)
 	}
-	switch {
-	case s.hasStandbyFailed || current.Version == 0 || openCount < s.config.StandbyTickets/standbyHysteresis:
+	isObsolete := openCount < s.config.StandbyTickets/standbyHysteresis
+	if s.takeoverPreparedAt != 0 {
+		isObsolete = entryTime > s.takeoverPreparedAt
+	}
+	if isObsolete || current.Version == 0 {
 		s.standby = nil
-	case s.standby == nil && isCaughtUp && openCount >= s.config.StandbyTickets && s.ledger.Time >= s.standbyNotBefore:
+	}
+	if openCount >= s.config.StandbyTickets && s.ledger.Time >= s.standbyNotBefore && s.canStartStandby(current) {
 		s.standby = shard.NewStandby(s.newLeaderConfig(), s.ledger.Clone())
+		s.takeoverPreparedAt = 0
 	}
-	if s.standby == nil {
-		return
+	if s.standby != nil {
+		s.handleStandbyError(s.standby.Apply(entry, current))
 	}
-	if err := s.standby.Apply(entry, current); err != nil {
+}
+
+// PrepareTakeover starts a standby on a follower whose leader is silent, whatever its open tickets.
+// An entry from after the cluster time now shows that another replica leads, and ends that standby.
+func (s *State) PrepareTakeover(now protocol.Time) {
+	if current := s.config.GetCatalog(); s.canStartStandby(current) {
+		s.standby = shard.NewStandby(s.newLeaderConfig(), s.ledger.Clone())
+		s.takeoverPreparedAt = now
+		s.handleStandbyError(s.standby.RestoreTickets(current))
+	}
+}
+
+func (s *State) canStartStandby(current *catalog.Catalog) bool {
+	isCaughtUp := current.Version != 0 && current.Time.Sub(s.ledger.Time).Abs() < maxStandbyLag
+	return s.standby == nil && !s.hasStandbyFailed && isCaughtUp
+}
+
+// handleStandbyError discards the standby, unless err is nil.
+func (s *State) handleStandbyError(err error) {
+	if err != nil {
 		s.logger.Error("the standby's scheduler failed, so this replica's next takeover is slower", "error", err)
 		s.standby = nil
 		s.hasStandbyFailed = true

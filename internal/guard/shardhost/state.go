@@ -47,10 +47,12 @@ type State struct {
 
 	ledger  *ledger.Ledger
 	decoder record.Decoder
-	// standby is nil unless the replica follows and has many open tickets.
+	// standby is nil unless the replica follows, and has many open tickets or a silent leader.
 	standby          *shard.Standby
 	standbyNotBefore protocol.Time
 	hasStandbyFailed bool // since the last leadership
+	// takeoverPreparedAt is 0 unless PrepareTakeover started the latest standby.
+	takeoverPreparedAt protocol.Time
 
 	statsMutex sync.Mutex
 	stats      stats.Collector
@@ -97,7 +99,7 @@ func (s *State) GetOpenTicketCount() int {
 func (s *State) Apply(index uint64, data []byte, leadership *Leadership) {
 	header, err := s.decoder.Begin(data)
 	if err == nil && leadership == nil {
-		s.updateStandby(data)
+		s.updateStandby(data, header.Time)
 	}
 	if err == nil {
 		s.applyRecords(index, header, leadership)

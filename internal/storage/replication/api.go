@@ -125,6 +125,8 @@ type Status struct {
 	Term    uint64
 	Commit  uint64
 	Applied uint64
+	// LeaderSilence is the time since the last message from a leader. It has no meaning on the leader.
+	LeaderSilence time.Duration
 	// Recovering is true while an empty, damaged or old disk catches up. The state machine is
 	// then out of date and must not answer.
 	Recovering bool

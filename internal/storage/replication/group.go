@@ -251,7 +251,7 @@ func (g *Group) GetStatus() Status {
 	status := Status{
 		Leader: node.Leader, Term: node.Term, Commit: node.Commit, Applied: node.Applied,
 		Recovering: node.Recovery != wal.CauseNone, Replicas: g.node.ListReplicas(g.getTime()), DiskFreeBytes: freeBytes,
-		IsSuperseded: node.IsSuperseded,
+		IsSuperseded: node.IsSuperseded, LeaderSilence: g.getTime() - node.LeaderContactAt,
 	}
 	if g.stopped {
 		status.Leader, status.Err = 0, context.Cause(g.ctx)

@@ -38,9 +38,15 @@ func (g *guard) openShard(id protocol.ShardID) {
 	host.replica = g.openReplica(id.Group(), host)
 }
 
+// takeoverPeriod is the count of entries after which a follower prepares to lead, as if its leader were silent.
+const takeoverPeriod = 257
+
 func (h *shardHost) apply(index uint64, data []byte) {
 	if h.leadership == nil {
 		h.state.Apply(index, data, nil)
+		if index%takeoverPeriod == 0 && h.Seed%2 == 0 {
+			h.state.PrepareTakeover(h.readClusterTime())
+		}
 		return
 	}
 	h.state.Apply(index, data, h.leadership.Leadership)
@@ -69,6 +75,9 @@ func (h *shardHost) newLeaderConfig() shard.Config {
 
 func (h *shardHost) lead(epoch uint64) {
 	l := &shardLeadership{shardHost: h, epoch: epoch}
+	if h.Seed%4 == 0 {
+		h.state.PrepareTakeover(h.readClusterTime())
+	}
 	l.Leadership = h.state.NewLeadership(h.readMonotonic(), &h.Router)
 	l.timer = h.newTimer(l.startStep)
 	h.leadership = l

@@ -208,6 +208,7 @@ type Status struct {
 	WritePending                  bool
 	SealedIndex                   uint64 // the last delivered entry of kind wal.KindSeal
 	TransferTarget                uint64
+	LeaderContactAt               time.Duration
 	IsSuperseded                  bool // the log may be of a history that a restore has replaced
 }
 
@@ -224,6 +225,7 @@ func (n *Node) GetStatus() Status {
 		DurableSequence: n.disk.durableSequence,
 		SealedIndex:     n.log.sealedIndex,
 		TransferTarget:  n.transfer.target,
+		LeaderContactAt: n.elector.leaderContactAt,
 		WritePending:    n.disk.isWritePending(),
 		IsSuperseded:    n.recovery.isSuperseded,
 	}
