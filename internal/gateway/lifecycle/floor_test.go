@@ -70,10 +70,11 @@ func TestKeyedFloodHasBoundedLookupsAndLeavesRoom(t *testing.T) {
 		h.Submit(h.time, newRequest(bestEffortTenant))
 	}
 	h.submit(newRequest(assuredTenant))
+	h.runFor(100 * time.Millisecond)
 	sent := h.takeItems()
 	require.Empty(t, sent.Attempts)
-	require.Len(t, sent.Queries, maxKeyLookups/2+1)
-	require.Len(t, h.finished, maxQuota-maxKeyLookups/2)
+	require.Len(t, sent.Queries, maxQuota/2+1)
+	require.Len(t, h.finished, maxQuota-maxQuota/2)
 }
 
 func TestRetryThatWaitedInItsSocketIsLookedUp(t *testing.T) {
@@ -87,7 +88,7 @@ func TestRetryThatWaitedInItsSocketIsLookedUp(t *testing.T) {
 func TestRetryOfAnUnheldTicketPassesItsTenantsFlood(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	h.startShedding(bestEffortTenant)
-	for range maxKeyLookups {
+	for range maxQuota {
 		h.Submit(h.time, newRequest(bestEffortTenant))
 	}
 	h.headers[0].UnheldKeys = []protocol.RequestKey{newRequest(bestEffortTenant).getKey()}
@@ -95,6 +96,7 @@ func TestRetryOfAnUnheldTicketPassesItsTenantsFlood(t *testing.T) {
 	h.headers[0].UnheldKeys = nil
 	h.runFor(5 * time.Millisecond)
 	retry, duplicate := h.submit(newRequest(bestEffortTenant)), h.submit(newRequest(bestEffortTenant))
+	h.runFor(100 * time.Millisecond)
 	require.Equal(t, []uint64{retry.Attempt.Handle}, h.takeAttemptHandles())
 	require.Equal(t, EndShed, duplicate.EndReason)
 }

@@ -12,10 +12,6 @@ import (
 // gateway would shed it, it first sends a Query under the request's Handle. That costs the leader a lookup, but no log
 // record, learner call or scheduling. The request is shed if its ID is free, and otherwise follows as an Attempt.
 
-// maxKeyLookups limits a shard's unanswered lookups. Beyond it, a flood's keyed requests are refused at once, like
-// its others, with an answer that says nothing about the key.
-const maxKeyLookups = 64
-
 type lookupState uint8
 
 const (
@@ -25,8 +21,9 @@ const (
 )
 
 // startKeyLookup makes a request that would be shed a lookup, and reports whether it did.
+// The session's credit limits what the leader gets, so the quota only bounds this gateway's memory.
 func (s *session) startKeyLookup(request *Request) bool {
-	if request.Attempt.GeneratedID || !s.lookupQuota.addRequest(request, maxKeyLookups) {
+	if request.Attempt.GeneratedID || !s.lookupQuota.addRequest(request, maxQuota) {
 		return false
 	}
 	request.lookup = lookupPending
