@@ -38,6 +38,35 @@ The checker costs about 17 µs a request on 8 cores, with a flat profile that is
 Every machine with a node to kill had to run generators too, and each asked for the status before every leader fault. `--fault-parts` ends both. Scraping 2,067 processes
 at one instant would have disturbed the run, so the scrapes are 0.5 ms apart.
 
+## Checking cost more than the run
+
+After a 2-minute run of 20M requests on 456 cores, the coordinator needed 4 to 5 minutes while all machines waited. It fetched the log four times (usage, export, replay and
+the replay's own usage), compressed and decompressed the export, and parsed every record alone. The guess above, that a split over machines was not needed, was wrong.
+
+Measured on a recorded run of 9.1M requests in 3 shards, with faults and violations; 8 threads on a shared 32-vCPU machine, one run each. The last commit with the old design is the parent of 3cd52d4.
+
+| Design | Seconds | CPU-seconds | On the coordinator |
+|---|---|---|---|
+| Before: collect and check | 53 | 196 | Everything; about 260 bytes a request on disk |
+| Before: the check alone | 35 to 37 | 135 to 143 | |
+| Partitions by range of request number, sorted columns, radix sort | 24 to 32 | 110 to 117 | |
+| And compact JSON lines split without `gjson` | 18 | 79 | |
+| **And each machine packs its own records** | 4.6 on the slowest guard, then 2.8 | 13 on the coordinator | 54 bytes a request |
+| The same packs repeated 12 times, 109M requests | 31 | 166 | 5.6 GB on disk, 5.2 GB of memory |
+
+- A partition was a hash of the request number, modulo a count that depended on all attempts. A range of 65,536 numbers needs no agreement between machines. It is also a short
+  span of time, so its columns are small differences, and it sorts in two passes.
+- A guard's machine exports ranges of time of its own shards from its own disk, into the parser. One guard replays instead. Usage is summed over the same slices.
+- Not built: copying the sealed logs to the coordinator and reading them there. It needs no guard after the copy, but about 19 of the 21 GB of disk and 8 times the coordinator's CPU time (computed).
+- Not built: an exchange of partitions between all machines. It would save at most those 31 s, and the check could not be repeated from one directory.
+
+The old checker's report was not repeatable: it broke ties between send times by the order in which partitions ended (488,572 and 488,573 late requests in two checks of one run), and sampled the send
+lag likewise. With ties broken by value and every lag kept in both, old and new reports are equal except in which three examples they quote. Reports from packs and from the original files are identical.
+
+A 15 s scenario on 10 network namespaces took 30 s, and now takes 23: downloads wait at the server instead of polling, each machine checks its own nodes' readiness, and the load starts after 3 s, not 8.
+
+With two of three guards killed for good, packing from the disks alone gave 13 false lost decisions: a disk does not know its last commits. The report now says so, as a reason for a void run.
+
 ## Judgements
 
 - **Capacity and majority come from the injected faults.** Taking them from the audit log's `capacity` records was the obvious way, and would let a

@@ -30,6 +30,8 @@ type machine struct {
 	scenario *scenario.Scenario
 	// publications maps the name of an archive to its *publication.
 	publications sync.Map
+	// hasUnpackedRecords is set if packing failed. The work directory then stays, so that it can be repeated.
+	hasUnpackedRecords bool
 }
 
 func (m *machine) run(ctx context.Context) error {
@@ -75,6 +77,10 @@ func stopServer(server *http.Server) {
 
 // removeTemporaryFiles removes all but the records that the coordinator has collected for the check.
 func (m *machine) removeTemporaryFiles() {
+	if m.hasUnpackedRecords {
+		log.Printf("the unpacked records stay in %s", m.workDirectory)
+		return
+	}
 	entries, _ := os.ReadDir(m.workDirectory) // What is left only takes space.
 	for _, entry := range entries {
 		if entry.Name() != runDirectory || !m.isChecking() {
@@ -169,25 +175,26 @@ func (m *machine) packRecords(ctx context.Context, part int) error {
 		arguments = append(arguments, "--guard", getGuardName(index))
 	}
 	start := time.Now()
-	if err := m.runBench(ctx, "pack", runDirectory, arguments...); err != nil {
-		return err
-	}
-	log.Printf("packed the records in %.1f s", time.Since(start).Seconds())
+	packErr := m.runBench(ctx, "pack", runDirectory, arguments...)
+	log.Printf("packing took %.1f s", time.Since(start).Seconds())
+	m.hasUnpackedRecords = packErr != nil
 	directory := m.getPath(runDirectory)
 	paths := append(checker.GetPackPaths(directory, part), history.GetObservationsPath(directory, part))
-	if replay := filepath.Join(
-		directory,
-		history.ReplayFile,
-	); slices.Contains(m.guardHosts, m.host) &&
-		fileExists(replay) {
-		paths = append(paths, replay)
+	if slices.Contains(m.guardHosts, m.host) {
+		paths = append(paths, filepath.Join(directory, history.ReplayFile))
+	}
+	err := packErr
+	for _, path := range paths {
+		if fileExists(path) {
+			err = errors.Join(err, os.Link(path, m.getPath(recordsDirectory, filepath.Base(path))))
+		}
+	}
+	if err != nil {
+		return err
 	}
 	attemptFiles, err := filepath.Glob(filepath.Join(directory, "attempts-*.bin"))
 	for _, path := range attemptFiles {
 		err = errors.Join(err, os.Remove(path))
-	}
-	for _, path := range paths {
-		err = errors.Join(err, os.Link(path, m.getPath(recordsDirectory, filepath.Base(path))))
 	}
 	return err
 }

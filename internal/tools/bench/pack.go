@@ -2,11 +2,14 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,7 +42,6 @@ func (b *Bench) Pack(ctx context.Context, part int, guards []string) error {
 	for generator := part * generatorCount; generator < min((part+1)*generatorCount, run.Generators); generator++ {
 		sources.Generators = append(sources.Generators, generator)
 	}
-	group, ctx := errgroup.WithContext(ctx)
 	replayGuard := selectReplayGuard(run)
 	auditSlices := listAuditSlices(run, replayGuard)
 	sources.AuditSliceCount = len(auditSlices)
@@ -48,6 +50,7 @@ func (b *Bench) Pack(ctx context.Context, part int, guards []string) error {
 			sources.AuditSlices = append(sources.AuditSlices, logs.makeSource(ctx, index, slice))
 		}
 	}
+	var group errgroup.Group // A failed replay does not cancel the pack, which is of use without it.
 	group.Go(func() error { return checker.WritePack(ctx, b.Directory, part, sources) })
 	if slices.Contains(guards, replayGuard) {
 		group.Go(func() error {
@@ -58,7 +61,22 @@ func (b *Bench) Pack(ctx context.Context, part int, guards []string) error {
 			return b.writeReplay(ctx, log)
 		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	if logs.isClusterUnreadable.Load() {
+		err = errors.Join(err, b.addVoidReason(part, fmt.Sprintf("the cluster did not serve its log, and the disk of %s "+
+			"may lack the last commits, which then count as lost", strings.Join(guards, ", "))))
+	}
+	return err
+}
+
+func (b *Bench) addVoidReason(part int, reason string) error {
+	path := history.GetObservationsPath(b.Directory, part)
+	var observations history.Observations
+	if err := history.ReadJSON(path, &observations); err != nil {
+		return err
+	}
+	observations.Errors = append(observations.Errors, reason)
+	return history.WriteJSON(path, observations)
 }
 
 func (b *Bench) writeReplay(ctx context.Context, log *audit.Log) error {
@@ -132,21 +150,34 @@ func listAuditSlices(run *history.Run, replayGuard string) (result []auditSlice)
 }
 
 // logOpener reads from this machine's disks what they hold, and the rest from the cluster.
-type logOpener struct{ sources []audit.Source }
+type logOpener struct {
+	sources             []audit.Source
+	isClusterUnreadable atomic.Bool
+}
 
 func (b *Bench) newLogOpener(guards []string) (*logOpener, error) {
-	opener := new(logOpener)
+	var directories audit.Directories
 	for _, name := range guards {
 		node := b.Cluster.FindNode(name)
 		if node == nil || node.Role != pki.RoleGuard {
 			return nil, fmt.Errorf("--guard %q is not a guard of the cluster file", name)
 		}
 		if node.DataDirectory != "" {
-			opener.sources = append(opener.sources, optionalSource{audit.Directories{node.DataDirectory}, b})
+			directories = append(directories, node.DataDirectory)
 		}
 	}
 	config, err := remote.NewConfig(b.Cluster)
-	opener.sources = append(opener.sources, remote.NewSource(config))
+	cluster := remote.NewSource(config)
+	opener := new(logOpener)
+	opener.sources = []audit.Source{
+		optionalSource{Source: directories, alternative: cluster, onError: func(err error) {
+			b.printProgress("warning: reading from the cluster instead of the disk: %v", err)
+		}},
+		optionalSource{Source: cluster, alternative: directories, onError: func(err error) {
+			b.printProgress("warning: reading from the disk alone: %v", err)
+			opener.isClusterUnreadable.Store(true)
+		}},
+	}
 	return opener, err
 }
 
@@ -208,17 +239,23 @@ func (s shardSource) ListSegments(ctx context.Context, group uint32) ([]audit.Se
 	return s.Source.ListSegments(ctx, group)
 }
 
-// optionalSource omits a log that it cannot list, as after a disk fault. The cluster's replicas then serve it.
+// optionalSource omits a log that it cannot list, if alternative has it. A run may end with a damaged disk, or
+// without a majority.
 type optionalSource struct {
 	audit.Source
-	bench *Bench
+	alternative audit.Source
+	onError     func(error)
 }
 
 func (s optionalSource) ListSegments(ctx context.Context, group uint32) ([]audit.Segment, error) {
 	segments, err := s.Source.ListSegments(ctx, group)
-	if err != nil {
-		s.bench.printProgress("reading %s from the cluster: %v", protocol.GetGroupName(group), err)
-		return nil, nil
+	if err == nil {
+		return segments, nil
 	}
-	return segments, nil
+	alternatives, alternativeErr := s.alternative.ListSegments(ctx, group)
+	if len(alternatives) == 0 {
+		return nil, errors.Join(err, alternativeErr)
+	}
+	s.onError(fmt.Errorf("%s: %w", protocol.GetGroupName(group), err))
+	return nil, nil
 }

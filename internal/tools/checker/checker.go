@@ -37,7 +37,7 @@ type runData struct {
 }
 
 // Check verifies the run in directory. For records that are in no pack, it needs temporary space there
-// of about 70 bytes a request. An error means that the files are unusable, not that a promise is broken.
+// of about 55 bytes a request. An error means that the files are unusable, not that a promise is broken.
 func Check(ctx context.Context, directory string) (*Report, error) {
 	return checkInPartitions(ctx, directory, maxPartitionBits)
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
-// A pack holds the records of some sources, parsed and split into partitions, at about 70 bytes a request over all
+// A pack holds the records of some sources, parsed and split into partitions, at about 55 bytes a request over all
 // packs. It is a file of blocks (block.go) and an index, which is written last.
 const (
 	packPrefix   = "pack-"
@@ -119,7 +119,7 @@ func (e *runData) writePack(ctx context.Context, indexPath string, sources Sourc
 	blocks := &blockFile{file: file, partitionBits: e.partitionBits}
 	index, err := e.ingestSources(ctx, blocks, sources)
 	if err = errors.Join(err, blocks.err, file.Close()); err != nil {
-		return err
+		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return history.WriteJSON(indexPath, index)
 }
