@@ -31,7 +31,8 @@ func (g *gateway) unlock() {
 // finishRound advances the state machine, writes once to each connection that has
 // output, and returns the time until the machine's next timer. No write blocks.
 func (g *gateway) finishRound() time.Duration {
-	next := g.machine.Advance(g.lock())
+	now := g.lock()
+	next := g.machine.Advance(now)
 	g.dirty, g.flushing = g.flushing, g.dirty
 	list := &g.flushing
 	g.dirty.round = list.round + 1
@@ -41,6 +42,9 @@ func (g *gateway) finishRound() time.Duration {
 	g.mutex.Unlock()
 
 	eventloop.RunBatch(len(list.peers)+len(list.clients), list.flushConnection)
+	for _, peer := range list.peers {
+		g.sampleSegments(peer, now)
+	}
 	clear(list.peers)
 	clear(list.clients)
 	list.peers, list.clients = list.peers[:0], list.clients[:0]

@@ -21,6 +21,24 @@ const inlineDispatchBytes = 32 << 10
 type peer struct {
 	conn    *transport.Conn
 	isDirty bool // protected by gateway.mutex
+	// The event loop owns the connection's segment counts, which it read at sampledAt.
+	sentCount, retransmittedCount uint32
+	sampledAt                     time.Duration
+}
+
+// sampleSegments passes the peer's new segments to the state machine, at most once in each lifecycle.LossInterval.
+func (g *gateway) sampleSegments(p *peer, now time.Duration) {
+	if now-p.sampledAt < lifecycle.LossInterval {
+		return
+	}
+	sentCount, retransmittedCount, ok := p.conn.CountSegments()
+	if !ok {
+		return
+	}
+	g.machine.RecordSegments(g.lock(), int(sentCount-p.sentCount), int(retransmittedCount-p.retransmittedCount))
+	g.mutex.Unlock()
+	p.sentCount, p.retransmittedCount = sentCount, retransmittedCount
+	p.sampledAt = now
 }
 
 // peerAttachment is the Attachment of a lifecycle.Guard or lifecycle.Link.

@@ -108,7 +108,7 @@ func (c *sendCredit) updateBaseline(batch unacknowledgedBatch, uptime time.Durat
 // updateCredit takes a reply that acknowledges batchCount more batches.
 func (m *Machine) updateCredit(s *session, granted, batchCount int) {
 	credit := &s.credit
-	credit.granted = granted
+	credit.granted = scaleCredit(&m.loss, granted)
 	credit.limitsInFloor = granted == 0 || credit.limitsInFloor && len(s.pending.inFloor) > 0
 	if batchCount == 0 {
 		return
@@ -138,7 +138,8 @@ func (m *Machine) updateTrial(s *session) {
 }
 
 func (m *Machine) getHorizon(s *session) time.Duration {
-	return max(max(m.targetDelay, horizonPerBaseline*s.credit.baseline)+s.retryInterval, s.credit.trialHorizon)
+	horizon := max(m.targetDelay, horizonPerBaseline*s.credit.baseline) + s.retryInterval
+	return scaleCredit(&m.loss, max(horizon, s.credit.trialHorizon))
 }
 
 // isCreditFalling reports whether the last round trip, or one that has not ended, exceeds the horizon.

@@ -109,6 +109,7 @@ type Machine struct {
 	// unheldKeys has the expiry of each key from ShardReply.UnheldKeys.
 	unheldKeys map[protocol.RequestKey]time.Duration
 	delay      delayMeter
+	loss       lossMeter
 
 	batch protocol.ShardRequest
 }

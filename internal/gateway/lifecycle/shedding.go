@@ -110,7 +110,7 @@ func (m *Machine) getAttemptLimit(request *Request) int {
 		return backloggedQuota
 	case m.uptime-s.repliedAt >= m.config.DecisionTimeout: // In an outage the answer is guard_unavailable.
 		return maxQuota
-	case m.isCreditFalling(s):
+	case m.isCreditFalling(s) || m.loss.reduction > 0:
 		return min(quotaPerCredit*s.credit.getLimit(), maxQuota)
 	default:
 		return maxQuota

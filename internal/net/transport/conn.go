@@ -61,6 +61,11 @@ type Conn struct {
 	scheduled bool
 }
 
+// CountSegments is eventloop.Socket.CountSegments. The connection's Endpoint must have a Loop.
+func (c *Conn) CountSegments() (sentCount, retransmittedCount uint32, ok bool) {
+	return c.socket.Conn.(*eventloop.Socket).CountSegments()
+}
+
 // HasEpochEnded reports whether RaiseEpoch has made the connection obsolete. It is then closed asynchronously.
 func (c *Conn) HasEpochEnded() bool { return c.epochEnd != nil && c.epochEnd.Err() != nil }
 

@@ -1,0 +1,47 @@
+package lifecycle
+
+import "time"
+
+// A network interface with a short queue drops packets before a round trip exceeds the credit's horizon, so delay
+// alone cannot show that it is saturated. Each drop costs a request a retransmission timeout, during which its client
+// opens more connections. The gateway therefore also scales the credit by the loss on its links to other nodes.
+// Tenants' connections do not count, because a tenant controls their loss. See journal/packet-loss.md.
+
+const (
+	// LossInterval is the time between two samples of a link, and between two changes of lossMeter.reduction.
+	LossInterval = 50 * time.Millisecond
+	// An interval shows congestion if over one in lossDivisor segments, plus lossAllowance, were retransmissions.
+	lossDivisor, lossAllowance = 100, 2
+	// lossRecoveryTime is the time in which the credit returns from none to all.
+	lossRecoveryTime = 10 * time.Second
+)
+
+// lossMeter halves the credit after each interval with congestion, and restores it linearly.
+type lossMeter struct {
+	// reduction is the part of the credit that is withheld, from 0 to 1.
+	reduction float64
+	// The counts begin at intervalStart.
+	intervalStart                 time.Duration
+	sentCount, retransmittedCount int
+}
+
+// RecordSegments takes the TCP segments that one link to a guard or worker has sent since its last sample.
+func (m *Machine) RecordSegments(now time.Duration, sentCount, retransmittedCount int) {
+	meter := &m.loss
+	meter.sentCount += sentCount
+	meter.retransmittedCount += retransmittedCount
+	elapsed := now - meter.intervalStart
+	if elapsed < LossInterval {
+		return
+	}
+	reduction := max(meter.reduction-float64(elapsed)/float64(lossRecoveryTime), 0)
+	if meter.retransmittedCount > meter.sentCount/lossDivisor+lossAllowance {
+		reduction = (1 + reduction) / 2
+	}
+	*meter = lossMeter{reduction: reduction, intervalStart: now}
+}
+
+// scaleCredit returns the part of a grant or a target delay that the loss leaves.
+func scaleCredit[T int | time.Duration](meter *lossMeter, value T) T {
+	return value - T(float64(value)*meter.reduction)
+}
