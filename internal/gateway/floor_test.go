@@ -89,6 +89,7 @@ func testMemoryRefusalIsReported(t *testing.T, c *cluster) {
 	waitUntil(t, func() bool {
 		return gjson.Get(c.runCommand(t, "report", "--json"), "contracts.0.floor_missed").Int() == refusedCount
 	})
+	require.Contains(t, c.runCommand(t, "status"), "gateway-2 has 0 MiB for them")
 }
 
 // The gateway has just the memory that apply demands, and holds two windows' bodies, because its worker has one slot.

@@ -79,6 +79,7 @@ func buildStatus(
 	status.Gateways = listGateways(reports[protocol.ControlGroup])
 	status.Learners = listLearners(shardReports)
 	status.Contracts = listContracts(current, shardReports)
+	addMemoryProblems(status.Contracts, current, reports[protocol.ControlGroup])
 	addRoundTripProblems(status.Contracts, reports[protocol.ControlGroup])
 	status.Restore = newRestoreStatus(current.Restore)
 	status.ClusterProblems = append(listProblems(status), listDiskProblems(current, reports[protocol.ControlGroup])...)
