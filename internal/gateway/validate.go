@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/floorguard/floorguard/internal/base/jsonscan"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
@@ -76,15 +77,18 @@ type bodyFields struct {
 
 // summarizeBody validates a request body and measures its size.
 func summarizeBody(body []byte, endpoint protocol.Endpoint) (summary bodySummary, failure *apiError) {
-	if exceedsDepth(body) {
+	text := unsafe.String(unsafe.SliceData(body), len(body)) // body is immutable from here on.
+	switch err := jsonscan.ScanObject(text, maxJSONDepth, nil); {
+	case errors.Is(err, jsonscan.ErrTooDeep):
 		return summary, newInvalidRequest("", "the body nests JSON deeper than %d levels", maxJSONDepth)
-	} else if !gjson.ValidBytes(body) || !utf8.Valid(body) {
+	case errors.Is(err, jsonscan.ErrSyntax) || !utf8.Valid(body):
 		return summary, newInvalidRequest("", "the body is not valid JSON in UTF-8")
+	case err != nil:
+		return summary, newInvalidRequest("", "the body must be a JSON object")
 	}
 	var fields bodyFields
 	required := requiredField[endpoint]
-	// body is immutable from here on.
-	if failure := fields.read(unsafe.String(unsafe.SliceData(body), len(body)), required); failure != nil {
+	if failure := fields.read(text, required); failure != nil {
 		return summary, failure
 	}
 	summary.model = gjson.Parse(fields.values[fieldModel]).Str
@@ -114,9 +118,6 @@ func isNull(value string) bool { return value == "" || value == "null" }
 // spelling of a field that two JSON parsers could read differently: a duplicate, an escape sequence or another case.
 func (f *bodyFields) read(text string, promptField int) *apiError {
 	cursor := jsonCursor{text: text}
-	if cursor.peek() != '{' {
-		return newInvalidRequest("", "the body must be a JSON object")
-	}
 	for cursor.enter(); cursor.nextItem(); {
 		key, isEscaped := cursor.readKey()
 		index := findField(key)
@@ -190,28 +191,6 @@ func countPrompts(prompt string) int {
 		}
 	}
 	return max(count, 1)
-}
-
-// exceedsDepth runs before the validator, which recurses.
-func exceedsDepth(body []byte) bool {
-	if bytes.Count(body, []byte("{"))+bytes.Count(body, []byte("[")) <= maxJSONDepth {
-		return false
-	}
-	depth, inString := 0, false
-	for index := 0; index < len(body) && depth <= maxJSONDepth; index++ {
-		switch character := body[index]; {
-		case character == '"':
-			inString = !inString
-		case inString && character == '\\':
-			index++
-		case inString:
-		case character == '{' || character == '[':
-			depth++
-		case character == '}' || character == ']':
-			depth--
-		}
-	}
-	return depth > maxJSONDepth
 }
 
 // appendIdempotencyKey appends the request ID in a header value, which is bare

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +18,9 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/executionlog"
 	"github.com/floorguard/floorguard/internal/worker/simulator"
 )
+
+// heapBallastBytes of untouched memory keep a worker with a small heap from collecting garbage for every large prompt.
+const heapBallastBytes = 16 << 20
 
 // Run serves until ctx ends, then withdraws the workers' capacity and finishes their tickets.
 func Run(ctx context.Context, config Config) error {
@@ -33,6 +37,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 
+	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	group, serving := errgroup.WithContext(serving)

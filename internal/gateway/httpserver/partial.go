@@ -3,6 +3,8 @@ package httpserver
 import (
 	"net/http"
 	"strconv"
+
+	"github.com/floorguard/floorguard/internal/base/bufferpool"
 )
 
 // StartResponse buffers the head of a response with status 200, whose body of byteCount bytes follows in parts.
@@ -19,7 +21,7 @@ func (c *Conn) WriteBody(data []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	output := c.getOutputLocked()
-	*output = append(*output, data...)
+	*output = append(bufferpool.Grow(*output, len(data)), data...)
 }
 
 // EndResponse ends the exchange of StartResponse. Unless the body isComplete, the connection

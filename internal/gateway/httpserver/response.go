@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/floorguard/floorguard/internal/base/bufferpool"
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 )
 
@@ -120,5 +121,7 @@ func (c *Conn) flushLocked() {
 	if cap(*output) <= maxPooledOutputBytes {
 		*output = (*output)[:0]
 		outputPool.Put(output)
+	} else {
+		bufferpool.Release(*output)
 	}
 }

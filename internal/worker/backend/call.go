@@ -1,13 +1,13 @@
 package backend
 
 import (
-	"bytes"
 	"net/http"
 	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
 
+	"github.com/floorguard/floorguard/internal/base/bufferpool"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/backend/httpclient"
 	"github.com/floorguard/floorguard/internal/worker/core"
@@ -76,13 +76,17 @@ func (b *Backend) Start(now protocol.Time, job *core.Job, body []byte) {
 	b.calls[c] = struct{}{}
 	b.requests.Add(1)
 	if len(body) > maxInlineBytes {
-		go b.sendCall(c, bytes.Clone(body))
+		bodyCopy := append(bufferpool.Grow(nil, len(body)), body...)
+		go func() {
+			b.sendCall(c, bodyCopy)
+			bufferpool.Release(bodyCopy)
+		}()
 	} else {
 		b.sendCall(c, body)
 	}
 }
 
-// sendCall neither blocks nor uses the driver.
+// sendCall neither blocks, retains body nor uses the driver.
 func (b *Backend) sendCall(c *call, body []byte) {
 	var err error
 	c.request, err = b.rewriteRequest(b.profile.Load(), c, body)

@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 
@@ -27,31 +28,30 @@ func parseDocument(data []byte) (d document, err error) {
 
 // parse requires a JSON object that reports no error. The document then refers to data.
 func (d *document) parse(data []byte) error {
-	object, isObject := parseObject(data)
-	if !isObject {
-		return errors.New("the server's output is not a JSON object")
-	}
-	*d = document{object: object.Raw, members: d.members[:0]}
+	*d = document{object: aliasString(bytes.TrimSpace(data)), members: d.members[:0]}
 	if d.members == nil {
 		d.members = make([]documentMember, 0, usualMemberCount)
 	}
 	isError := false
-	for key, value := range object.ForEach {
-		d.members = append(d.members, documentMember{key.Str, key.Raw, value.Raw})
-		switch key.Str {
+	isObject := scanObject(data, func(name, key, value string) {
+		d.members = append(d.members, documentMember{name, key, value})
+		switch name {
 		case "choices":
-			d.choices = value
+			d.choices = gjson.Parse(value)
 		case "usage":
-			d.usage = value
+			d.usage = gjson.Parse(value)
 		case "timings":
-			d.timings = value
+			d.timings = gjson.Parse(value)
 		case "prompt_progress":
 			d.isPromptProgress = true
 		case "error":
-			isError = isError || value.Type != gjson.Null
+			isError = isError || value != "null"
 		case "object":
-			isError = isError || value.Str == "error"
+			isError = isError || gjson.Parse(value).Str == "error"
 		}
+	})
+	if !isObject {
+		return errors.New("the server's output is not a JSON object")
 	}
 	if isError {
 		return parseEmbeddedError(data)

@@ -9,31 +9,31 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/floorguard/floorguard/internal/base/jsonscan"
 	"github.com/floorguard/floorguard/internal/worker/executionlog"
 )
 
 const (
 	byteOrderMark = "\uFEFF"
-	// maxRecursionDepth keeps the stack of gjson's validation to a few megabytes.
-	maxRecursionDepth = 1 << 16
+	// maxJSONDepth is that of encoding/json.
+	maxJSONDepth = 10000
 	// usualMemberCount is enough for most requests and the fields that the agent adds.
 	usualMemberCount = 10
 )
 
-// parseObject returns the JSON object in data, if that is one.
-// The result refers to data, which must not change during its use.
-func parseObject(data []byte) (object gjson.Result, isObject bool) {
-	// gjson validates several times as fast as encoding/json, but does not limit the nesting depth.
-	isValid := gjson.ValidBytes
-	if len(data) > maxRecursionDepth && bytes.Count(data, []byte{'['})+bytes.Count(data, []byte{'{'}) > maxRecursionDepth {
-		isValid = json.Valid
-	}
-	if !isValid(data) {
-		return object, false
-	}
-	object = gjson.Parse(unsafe.String(unsafe.SliceData(data), len(data)))
-	return object, object.IsObject()
+// scanObject reports whether data is a JSON object, and passes each member's decoded name, key and value to visit.
+// They refer to data, which must not change during their use.
+func scanObject(data []byte, visit func(name, key, value string)) (isObject bool) {
+	return jsonscan.ScanObject(aliasString(data), maxJSONDepth, func(key, value string) {
+		name := key[1 : len(key)-1]
+		if strings.IndexByte(name, '\\') >= 0 {
+			name = gjson.Parse(key).Str
+		}
+		visit(name, key, value)
+	}) == nil
 }
+
+func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
 func encodeJSON(value any) ([]byte, error) {
 	var buffer bytes.Buffer
@@ -48,12 +48,11 @@ type jsonObject []jsonMember
 
 type jsonMember struct{ name, value string }
 
-func listMembers(object gjson.Result) jsonObject {
-	members := make(jsonObject, 0, usualMemberCount)
-	for key, value := range object.ForEach {
-		members = append(members, jsonMember{key.Str, value.Raw})
-	}
-	return members
+// parseObject returns the members of the JSON object in data, if that is one. They refer to data.
+func parseObject(data []byte) (members jsonObject, isObject bool) {
+	members = make(jsonObject, 0, usualMemberCount)
+	isObject = scanObject(data, func(name, _, value string) { members = append(members, jsonMember{name, value}) })
+	return members, isObject
 }
 
 // getField returns the JSON value of a field, or "".

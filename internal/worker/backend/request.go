@@ -35,11 +35,10 @@ type rewrittenRequest struct {
 // It removes duplicate and escaped spellings of a key. The result does not refer to body.
 func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewrittenRequest, err error) {
 	job := c.job
-	object, isObject := parseObject(bytes.TrimPrefix(body, []byte(byteOrderMark)))
+	fields, isObject := parseObject(bytes.TrimPrefix(body, []byte(byteOrderMark)))
 	if !isObject {
 		return request, errors.New("the request body must be a JSON object")
 	}
-	fields := listMembers(object)
 	request = rewrittenRequest{
 		message:          message{path: protocol.EndpointPaths[job.Endpoint], header: buildTraceHeader(job.Trace)},
 		profile:          p,
@@ -74,7 +73,7 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	if request.isStream {
 		var options jsonObject
 		if job.Stream && streamOptions.IsObject() {
-			options = listMembers(streamOptions)
+			options, _ = parseObject([]byte(streamOptions.Raw)) // It is a part of a valid body.
 		} else if job.Stream && streamOptions.Type != gjson.Null {
 			return request, errors.New("stream_options must be a JSON object")
 		}

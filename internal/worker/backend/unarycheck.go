@@ -43,8 +43,8 @@ func (d fieldDefaults) addTo(object map[string]any) {
 		case json.RawMessage:
 			if parsed, isObject := parseObject(child); isObject {
 				members := map[string]any{}
-				for key, member := range parsed.ForEach {
-					members[key.Str] = json.RawMessage(member.Raw)
+				for _, member := range parsed {
+					members[member.name] = json.RawMessage(member.value)
 				}
 				nested.addTo(members)
 				object[name] = members

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/bufferpool"
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 )
 
@@ -145,7 +146,7 @@ func (s *queuedSocket) Write(data []byte) (count int, err error) {
 		s.isFlushing = true
 		go s.flushQueue()
 	}
-	s.queue = append(s.queue, data[count:]...)
+	s.queue = append(bufferpool.Grow(s.queue, len(data)-count), data[count:]...)
 	return len(data), nil
 }
 
@@ -154,6 +155,7 @@ func (s *queuedSocket) flushQueue() {
 		if _, err := s.Socket.Write(data); err != nil {
 			return // isFlushing stays set, so the connection is not used again.
 		}
+		bufferpool.Release(data)
 	}
 }
 
