@@ -171,20 +171,6 @@ func (s *heartbeatSender) handleAnswer(index int, conn *transport.Conn) {
 	s.setOutcomeConn(conn)
 }
 
-// minReportingJobs is the count of open jobs from which several short ones end in each round, so that their outcomes
-// share a packet. A packet for each outcome slows the guards by as much as it saves (journal/request-path.md).
-const minReportingJobs = 256
-
-// outcomeSender drops the outcomes of a process with fewer than minReportingJobs. The gateways report them too.
-type outcomeSender struct{ guard *peer }
-
-// Send implements core.Sender.
-func (s outcomeSender) Send(frame protocol.Frame, message codec.Codable) {
-	if s.guard.agent.host.GetOpenJobCount() >= minReportingJobs {
-		s.guard.Send(frame, message)
-	}
-}
-
 // setOutcomeConn makes conn carry the outcomes that gateways ask for. With nil, only the gateways report them.
 func (s *heartbeatSender) setOutcomeConn(conn *transport.Conn) {
 	if conn == s.outcomeConn {
@@ -194,7 +180,7 @@ func (s *heartbeatSender) setOutcomeConn(conn *transport.Conn) {
 	s.agent.Update(func(_ protocol.Time, host *core.Host) {
 		host.GuardSession = nil
 		if conn != nil {
-			host.GuardSession = core.NewSession(outcomeSender{&peer{agent: s.agent, conn: conn}})
+			host.GuardSession = core.NewSession(&peer{agent: s.agent, conn: conn})
 		}
 	})
 }

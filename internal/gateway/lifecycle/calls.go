@@ -194,6 +194,7 @@ func (w *WorkerClient) writeCall(request *Request) {
 	}
 	call.isWorkerReporting = request.needsWorkerReport()
 	w.dispatch.ReportsOutcome = call.isWorkerReporting
+	w.dispatch.IsGatewaySlow = request.session.isGatewaySlow()
 	call.rewritten = call.written
 	call.written = true
 	call.link.dispatchedCall = call.handle

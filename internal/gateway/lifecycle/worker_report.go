@@ -12,12 +12,17 @@ const minWorkerReportRoundTrip = 4 * time.Millisecond
 
 // needsWorkerReport reports whether the worker should send the outcome to the guard, which takes this gateway's
 // network interface and rounds out of the outcome's path. The gateway reports too, so that message may be lost.
-// A stream's outcome needs the gateway's FirstContentTime. A leader that asks for a relay has no packets to spare.
+// A stream's outcome needs the gateway's FirstContentTime. A leader that asks for a relay has packets to spare only
+// for the slow gateways.
 func (r *Request) needsWorkerReport() bool {
 	s := r.session
 	return r.Status.Class != protocol.BestEffort && !r.Attempt.Stream && !r.Async &&
-		s.roundTrip >= minWorkerReportRoundTrip && !s.needsRelay
+		s.roundTrip >= minWorkerReportRoundTrip && (!s.needsRelay || s.isGatewaySlow())
 }
+
+// isGatewaySlow reports whether the leader finds this gateway much slower than the median one. That never holds
+// for all gateways, so a slow leader gets no additional reports.
+func (s *session) isGatewaySlow() bool { return s.weight != 0 && s.weight < protocol.MaxWeight }
 
 // isResultInTransit reports whether the closed ticket's output is on its way, so that a Read would be redundant.
 func (r *Request) isResultInTransit() bool {

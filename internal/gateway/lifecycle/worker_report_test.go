@@ -59,3 +59,15 @@ func TestResultThatIsLostAfterTheOutcomeIsFetched(t *testing.T) {
 	require.Equal(t, []*Request{request}, h.finished)
 	require.Equal(t, "response", string(request.Response))
 }
+
+func TestOnlyASlowGatewayAsksForReportsThroughARelay(t *testing.T) {
+	for weight, expected := range map[int]bool{0: false, protocol.MaxWeight - 1: true, protocol.MaxWeight: false} {
+		request := newRequest(assuredTenant)
+		h, _ := startWithSlowLeader(t, request)
+		h.sessions[0].weight = weight
+		h.sessions[0].needsRelay = true
+		h.Workers.writeCall(request)
+		require.Equal(t, expected, h.getLastDispatch().ReportsOutcome, "weight %d", weight)
+		require.Equal(t, expected, h.getLastDispatch().IsGatewaySlow, "weight %d", weight)
+	}
+}

@@ -123,6 +123,8 @@ type Dispatch struct {
 	// ReportsOutcome asks the worker to send a StopReply to its guard too, if the job completes and its Result
 	// has the response. The outcome then commits while the Result travels, and either may reach the gateway first.
 	ReportsOutcome bool
+	// IsGatewaySlow says that this report is worth a packet of its own.
+	IsGatewaySlow bool
 	// IsKeyless says that the client has no Idempotency-Key and waits for the output, so it is gone with this gateway.
 	IsKeyless bool
 	Size      RequestSize
@@ -142,7 +144,7 @@ func (d *Dispatch) Code(c *codec.Coder) {
 	d.Assignment.Code(c)
 	codec.Uint(c, &d.Endpoint)
 	hasTrace := d.Trace.Parent != ""
-	codec.Flags(c, &d.Stream, &hasTrace, &d.ReportsOutcome, &d.IsKeyless)
+	codec.Flags(c, &d.Stream, &hasTrace, &d.ReportsOutcome, &d.IsKeyless, &d.IsGatewaySlow)
 	d.Size.Code(c)
 	if hasTrace {
 		codec.String(c, &d.Trace.Parent)

@@ -30,6 +30,7 @@ func (s *simulation) bootWorker(p *process) {
 	w.selector = guardlink.NewSelector(p.readMonotonic(), s.GuardCount, s.random.IntN(s.GuardCount), (*socket).Close)
 	w.epoch = origin.Add(s.drawDuration(-10*time.Minute, 10*time.Minute))
 	limits := core.NewDefaultLimits()
+	limits.MinReportingJobs = 0 // The simulated workers are too small to reach the default.
 	limits.ResultCacheBytes = s.ResultCacheBytes
 	if s.HasSmallOutputLimits {
 		limits.MaxOutputBytes = maxOutputBytes * 3 / 4

@@ -199,7 +199,7 @@ func TestUnfetchedResultsMoveToAnotherHost(t *testing.T) {
 func TestOutcomeGoesToTheGuardOnlyOnRequestAndAfterItsResponse(t *testing.T) {
 	f, guard := newFixture(core.NewDefaultLimits(), 8, 0), workertest.NewReplies()
 	f.host.GuardSession = guard.Session
-	withReport := func(d *protocol.Dispatch) { d.ReportsOutcome = true }
+	withReport := func(d *protocol.Dispatch) { d.ReportsOutcome, d.IsGatewaySlow = true, true }
 	f.sendDispatch(1)
 	for id := uint64(2); id <= 5; id++ {
 		f.sendDispatch(id, withReport)
@@ -228,4 +228,19 @@ func TestExitingProcessBeginsNoTransfer(t *testing.T) {
 	require.Equal(t, "small", f.readOutput(2))
 	f.host.RefusesTransfers = false
 	require.Equal(t, string(large), f.readOutput(1))
+}
+
+func TestOnlyABusyHostReportsOutcomesForAGatewayThatIsNotSlow(t *testing.T) {
+	limits := core.NewDefaultLimits()
+	limits.MinReportingJobs = 2
+	f, guard := newFixture(limits, 8, 0), workertest.NewReplies()
+	f.host.GuardSession = guard.Session
+	for id := uint64(1); id <= 3; id++ {
+		f.sendDispatch(id, func(d *protocol.Dispatch) { d.ReportsOutcome = true })
+	}
+	f.completeJob(1)
+	f.completeJob(2)
+	require.Empty(t, guard.StopReplies)
+	f.completeJob(3)
+	require.Len(t, guard.StopReplies, 1)
 }

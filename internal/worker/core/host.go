@@ -20,6 +20,10 @@ const MaxOutputBytesLimit = 1 << 30
 
 // Limits bounds the memory of a Host.
 type Limits struct {
+	// MinReportingJobs is the count of open jobs from which the Host reports outcomes for a gateway that is not slow.
+	// Several short jobs then end in each round and share a packet. A packet for every outcome slows the guards by as
+	// much as it saves (journal/request-path.md).
+	MinReportingJobs int
 	// ResultRetention is how long a result is kept after its job has ended.
 	ResultRetention time.Duration
 	// MaxUnfetchedBytes bounds the results that no client has received. Near it, new jobs are refused.
@@ -39,6 +43,7 @@ func NewDefaultLimits() Limits {
 		MaxUnfetchedBytes: 2 << 30,
 		ResultCacheBytes:  128 << 20,
 		MaxOutputBytes:    256 << 20, // 2,048 embeddings of 3,072 floats are about 135 MB of JSON.
+		MinReportingJobs:  256,
 		MaxQueuedBytes:    256 << 20,
 	}
 }

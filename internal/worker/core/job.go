@@ -104,7 +104,7 @@ func (h *Host) newJob(now protocol.Time, worker *Worker, dispatch *protocol.Disp
 	job.Assignment = dispatch.Assignment
 	job.Endpoint = dispatch.Endpoint
 	job.Stream = dispatch.Stream
-	job.reportsOutcome = dispatch.ReportsOutcome
+	job.reportsOutcome = dispatch.ReportsOutcome && (dispatch.IsGatewaySlow || h.openJobs >= h.limits.MinReportingJobs)
 	job.isKeyless = dispatch.IsKeyless
 	job.Size = dispatch.Size
 	job.SlotCount = worker.getSlotCount(dispatch)
