@@ -1,4 +1,4 @@
-// Package models checks the Promela models of the ticket and reservation protocols with spin.
+// Package models checks the Promela models of the ticket, reservation and move protocols with spin.
 package models
 
 import (
@@ -27,6 +27,9 @@ func TestProtocolsAreSafeAndInjectedBugsAreFound(t *testing.T) {
 	for model, bugs := range map[string][]string{
 		"ticket.pml":      {"BUG_NO_FENCE", "BUG_NO_WATERMARK", "BUG_TRUST_ANY_HOLDER", "BUG_SILENCE_IS_PROOF"},
 		"reservation.pml": {"BUG_NO_HOLD", "BUG_KEEP_EXPIRED_LEASE", "BUG_IGNORE_LEASE_LIMIT", "BUG_COMMIT_AT_ONCE"},
+		"move.pml": {
+			"BUG_NO_PREPARE", "BUG_END_WITHOUT_SEAL", "BUG_DROP_COUNTS", "BUG_TRUST_GATEWAY_CATALOG", "BUG_SKIP_OPAQUE_IDS",
+		},
 	} {
 		t.Run(model, func(t *testing.T) {
 			t.Parallel()

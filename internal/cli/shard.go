@@ -11,15 +11,18 @@ import (
 )
 
 func init() {
-	registerCommand(func() *cobra.Command { return newParentCommand("shard", "Add shards", newShardAddCommand()) })
+	registerCommand(func() *cobra.Command {
+		return newParentCommand("shard", "Add shards, and move tenants between them",
+			newShardListCommand(), newShardAddCommand(), newShardMoveCommand(), newShardRebalanceCommand())
+	})
 }
 
 func newShardAddCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "add",
-		Short: "Add a shard for new tenants",
+		Short: "Add a shard",
 		Long: `Create a shard and wait until it has a leader. New tenants go to the least loaded shard. Existing
-tenants stay on theirs, and a shard cannot be removed.`,
+tenants stay on theirs until 'shard move' or 'shard rebalance'. A shard cannot be removed.`,
 		Example: "  floorguard shard add\n  floorguard shard add --replicas guard-4,guard-5,guard-6",
 	}
 	replicas := command.Flags().

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -63,6 +64,7 @@ the last known state, marked stale.`,
 type namedGroup struct {
 	name string
 	admin.GroupStatus
+	decisionRate, utilization string
 }
 
 func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
@@ -75,6 +77,9 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 	fmt.Fprintf(output, "%s, as of %s from %s\n", health, status.Time.Format(time.RFC3339), status.ReportedBy)
 	for _, problem := range status.Problems {
 		fmt.Fprintln(output, "  "+problem)
+	}
+	for _, warning := range status.Warnings {
+		fmt.Fprintln(output, "Warning: "+warning)
 	}
 	if status.Restore != nil && status.Restore.Acknowledged {
 		fmt.Fprintln(output, "Acknowledged: "+status.Restore.Describe())
@@ -91,9 +96,14 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 			fmt.Fprintf(output, "Model %q: %s\n", model.Name, model.Lending)
 		}
 	}
-	groups := []namedGroup{{"control", status.Control}}
+	groups := []namedGroup{{name: "control", GroupStatus: status.Control}}
 	for _, shard := range status.Shards {
-		groups = append(groups, namedGroup{fmt.Sprintf("shard-%d", shard.ID), shard.GroupStatus})
+		group := namedGroup{fmt.Sprintf("shard-%d", shard.ID), shard.GroupStatus, "?", "?"}
+		if shard.LeaderReported {
+			group.decisionRate = strconv.FormatUint(shard.DecisionRPS, 10)
+			group.utilization = fmt.Sprintf("%.0f%%", 100*shard.Utilization)
+		}
+		groups = append(groups, group)
 	}
 	workers := status.Workers
 	if !listAll && len(workers) > maxListedRows {
@@ -119,12 +129,19 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 		})
 	}
 	err := errors.Join(
-		printSection(output, "GROUP,LEADER,TERM,REPLICAS", groups, func(group namedGroup) []any {
+		printSection(output, "GROUP,LEADER,TERM,DECISIONS/S,BUSY,REPLICAS", groups, func(group namedGroup) []any {
 			var replicas []string
 			for _, replica := range group.Replicas {
 				replicas = append(replicas, fmt.Sprintf("%s (%s)", replica.Name, replica.State))
 			}
-			return []any{group.name, group.Leader, group.Term, strings.Join(replicas, ", ")}
+			return []any{
+				group.name,
+				group.Leader,
+				group.Term,
+				group.decisionRate,
+				group.utilization,
+				strings.Join(replicas, ", "),
+			}
 		}),
 		printSection(
 			output,

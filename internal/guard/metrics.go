@@ -1,13 +1,14 @@
 package guard
 
 import (
-	"cmp"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // The metrics with a series for each contract.
@@ -63,6 +64,7 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 		}
 	}
 	w.writeGauge("live_gateways", "Gateways with a recent ping at this guard.", float64(gatewayCount))
+	summaries := map[protocol.ShardID]*stats.Summary{}
 	for _, number := range n.listGroups() {
 		group, name := n.GetGroup(number), protocol.GetGroupName(number)
 		if group == nil {
@@ -85,7 +87,7 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 		} else if host := n.getShard(protocol.ShardID(number - 1)); host != nil {
 			if counts := n.GetShardStats(host.id); counts != nil {
 				n.collectShard(w, name, counts)
-				n.collectContracts(w, host.id, counts)
+				summaries[host.id] = counts
 			}
 			host.stageHistograms.Collect(metrics)
 			calls := host.learner.GetStatistics()
@@ -97,6 +99,7 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 			}
 		}
 	}
+	n.collectContracts(w, summaries)
 	w.writeCounter(
 		"voided_decisions_total",
 		"Decisions that the ledger refused before they were logged; any is a bug.",
@@ -208,26 +211,35 @@ func (n *Node) collectShard(w metricWriter, group string, counts *stats.Summary)
 }
 
 // collectContracts also covers the contracts without a request, since a rate needs a sample before the first miss.
-func (n *Node) collectContracts(w metricWriter, shard protocol.ShardID, counts *stats.Summary) {
+// A moved tenant's values are sums over the local replicas of the shards that have owned it.
+func (n *Node) collectContracts(w metricWriter, summaries map[protocol.ShardID]*stats.Summary) {
 	type contractKey struct {
 		tenant protocol.TenantID
 		model  protocol.ModelID
 	}
-	byKey := make(map[contractKey]*stats.Contract, len(counts.Contracts))
-	for index := range counts.Contracts {
-		contract := &counts.Contracts[index]
-		byKey[contractKey{contract.Tenant, contract.Model}] = contract
+	sums := map[contractKey]stats.Contract{}
+	for _, summary := range summaries {
+		for _, contract := range summary.Contracts {
+			key := contractKey{contract.Tenant, contract.Model}
+			sum := sums[key]
+			sum.Totals.FloorMissed += contract.Totals.FloorMissed
+			sum.Totals.Conforming += contract.Totals.Conforming
+			sum.Totals.DeadlineMissed += contract.Totals.DeadlineMissed
+			sum.Overdue += contract.Overdue
+			sums[key] = sum
+		}
 	}
-	current, unused := n.GetCatalog(), new(stats.Contract)
+	current := n.GetCatalog()
+	isLocal := func(owner catalog.Owner) bool { return summaries[owner.Shard] != nil }
 	for _, contract := range current.Plans.GetLatest().Contracts {
 		tenant := current.GetTenant(contract.Tenant)
-		if tenant.Shard != shard {
+		if !slices.ContainsFunc(current.ListOwners(tenant), isLocal) {
 			continue
 		}
 		write := func(desc *prometheus.Desc, kind prometheus.ValueType, value uint64) {
 			w <- prometheus.MustNewConstMetric(desc, kind, float64(value), tenant.Name, current.GetModel(contract.Model).Name)
 		}
-		counted := cmp.Or(byKey[contractKey{contract.Tenant, contract.Model}], unused)
+		counted := sums[contractKey{contract.Tenant, contract.Model}]
 		write(floorMissedDesc, prometheus.CounterValue, counted.Totals.FloorMissed)
 		write(conformingDesc, prometheus.CounterValue, counted.Totals.Conforming)
 		write(deadlineMissedDesc, prometheus.CounterValue, counted.Totals.DeadlineMissed)

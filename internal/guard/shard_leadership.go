@@ -20,6 +20,7 @@ type shardLeadership struct {
 	stop             context.CancelFunc
 	workerStateCalls chan chan []dispatch.WorkerState
 	decideTime       atomic.Int64 // the total time in Decide
+	utilization      utilizationMeter
 }
 
 func newShardLeadership(host *shardHost, epoch uint64) *shardLeadership {
@@ -69,7 +70,9 @@ func (l *shardLeadership) decideStep(next *shardhost.Step) {
 	start := node.time.getMonotonic()
 	l.host.inbox.TakeStopReplies(next)
 	scheduler := l.Decide(next, start, now, node.GetCatalog())
-	l.decideTime.Add(int64(node.time.getMonotonic() - start))
+	end := node.time.getMonotonic()
+	l.decideTime.Add(int64(end - start))
+	l.utilization.addWork(start, end)
 	if scheduler != nil {
 		l.host.learner.Publish(scheduler.GetFeed())
 	}

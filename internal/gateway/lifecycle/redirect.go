@@ -122,15 +122,11 @@ func mergeUsageRows(sums, rows []protocol.UsageRow) []protocol.UsageRow {
 		index, found := slices.BinarySearchFunc(sums, row, func(a, b protocol.UsageRow) int {
 			return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(a.Class, b.Class))
 		})
-		if !found {
+		if found {
+			sums[index].Usage.Merge(row.Usage)
+		} else {
 			sums = slices.Insert(sums, index, row)
-			continue
 		}
-		sum := &sums[index].Usage
-		sum.Requests += row.Usage.Requests
-		sum.PromptTokens += row.Usage.PromptTokens
-		sum.CompletionTokens += row.Usage.CompletionTokens
-		sum.EstimatedRequests += row.Usage.EstimatedRequests
 	}
 	return sums
 }

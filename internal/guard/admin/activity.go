@@ -50,8 +50,8 @@ type ContractActivity struct {
 	Model  string `json:"model"`
 	// Windows holds rows of: the window; offered, assured, best-effort and floor missed, of the requests that arrived
 	// in it; deadline missed, and mean and maximum latency in microseconds, of the assured ones that ended in it;
-	// and the floor and the reservation.
-	Windows [][10]uint64 `json:"windows"`
+	// the floor, the reservation, and the count of those that ended. A moved tenant has rows on several shards.
+	Windows [][11]uint64 `json:"windows"`
 }
 
 // maxActivityWindows leaves a margin to stats.WindowCount for the open window and the guards' clocks.
@@ -155,7 +155,8 @@ func selectContracts(current *catalog.Catalog, shard protocol.ShardID, tenantNam
 	contracts := slices.Clone(current.Plans.FindPlan(current.Time.Window()).Contracts)
 	return slices.DeleteFunc(contracts, func(contract catalog.Contract) bool {
 		tenant := current.GetTenant(contract.Tenant)
-		return tenant.Shard != shard || tenant.Deleted || len(tenantNames) > 0 && !slices.Contains(tenantNames, tenant.Name)
+		return !current.HasOwner(tenant, shard, catalog.OwnerExpired) || tenant.Deleted ||
+			len(tenantNames) > 0 && !slices.Contains(tenantNames, tenant.Name)
 	})
 }
 
@@ -191,10 +192,10 @@ func (a *ShardActivity) addContract(current *catalog.Catalog, contract *catalog.
 		Model:  current.GetModel(contract.Model).Name,
 	}
 	for _, row := range windows {
-		added.Windows = append(added.Windows, [10]uint64{
+		added.Windows = append(added.Windows, [11]uint64{
 			uint64(row.Window), row.Offered, row.Assured, row.BestEffort, row.FloorMissed,
 			row.DeadlineMissed, uint64(row.GetMeanLatency().Microseconds()), uint64(row.LatencyMax.Microseconds()),
-			uint64(row.FloorRPS), uint64(row.ReservedRPS),
+			uint64(row.FloorRPS), uint64(row.ReservedRPS), row.Ended,
 		})
 	}
 	a.Contracts = append(a.Contracts, added)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,6 +21,38 @@ type contractReport struct {
 	LastWindow WindowCounts
 	LastMinute MinuteCounts
 	Misses     []string `json:",omitempty"`
+	// EndedCount is the weight of LastMinute.MeanLatencyMS.
+	EndedCount uint64
+}
+
+// add adds the counts of another shard that has owned the tenant.
+func (r *contractReport) add(other *contractReport) {
+	r.LastWindow.add(&other.LastWindow)
+	r.Misses = append(r.Misses, other.Misses...)
+	r.EndedCount += other.EndedCount
+	minute, added := &r.LastMinute, &other.LastMinute
+	minute.add(&added.WindowCounts)
+	minute.Overdue += added.Overdue
+	addedShare := float64(other.EndedCount) / float64(max(r.EndedCount, 1))
+	minute.MeanLatencyMS += (added.MeanLatencyMS - minute.MeanLatencyMS) * addedShare
+	minute.MaxLatencyMS = max(minute.MaxLatencyMS, added.MaxLatencyMS)
+	minute.Incomplete = minute.Incomplete || added.Incomplete
+}
+
+func (c *WindowCounts) add(other *WindowCounts) {
+	c.Offered += other.Offered
+	c.Assured += other.Assured
+	c.BestEffort += other.BestEffort
+	c.FloorMissed += other.FloorMissed
+	c.DeadlineMissed += other.DeadlineMissed
+}
+
+// lacksCounts reports whether a shard that has decided for the tenant in the last minute has incomplete counts.
+func lacksCounts(current *catalog.Catalog, tenant *catalog.Tenant, shardReports []replicaReport) bool {
+	return slices.ContainsFunc(current.ListOwners(tenant), func(owner catalog.Owner) bool {
+		isRecent := owner.State < catalog.OwnerSealed || owner.LastWindow > current.Time.Window()-stats.MinuteWindowCount
+		return isRecent && (!shardReports[owner.Shard].HasCounts || shardReports[owner.Shard].IsIncomplete)
+	})
 }
 
 func convertCounts(counts *stats.Counts) WindowCounts {
@@ -34,6 +67,7 @@ func buildContractReport(contract *stats.Contract) contractReport {
 		Tenant:     contract.Tenant,
 		Model:      contract.Model,
 		LastWindow: convertCounts(&contract.LastWindow),
+		EndedCount: minute.Ended,
 		LastMinute: MinuteCounts{
 			WindowCounts:  convertCounts(minute),
 			Overdue:       contract.Overdue,
@@ -65,7 +99,10 @@ func listContracts(current *catalog.Catalog, shardReports []replicaReport) []Con
 	reports := map[contractKey]contractReport{}
 	for _, shard := range shardReports {
 		for _, report := range shard.Contracts {
-			reports[contractKey{report.Tenant, report.Model}] = report
+			key := contractKey{report.Tenant, report.Model}
+			sum := reports[key]
+			sum.add(&report)
+			reports[key] = sum
 		}
 	}
 	contracts := []ContractStatus{}
@@ -81,9 +118,9 @@ func listContracts(current *catalog.Catalog, shardReports []replicaReport) []Con
 			State:       state,
 			Reason:      reason,
 		}
-		if shard := &shardReports[tenant.Shard]; shard.HasCounts {
+		if shardReports[tenant.Shard].HasCounts {
 			report := reports[contractKey{contract.Tenant, contract.Model}]
-			report.LastMinute.Incomplete = report.LastMinute.Incomplete || shard.IsIncomplete
+			report.LastMinute.Incomplete = report.LastMinute.Incomplete || lacksCounts(current, tenant, shardReports)
 			status.LastWindow = &report.LastWindow
 			status.LastMinute = &report.LastMinute
 			status.Problem = strings.Join(report.Misses, "; ")

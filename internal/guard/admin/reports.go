@@ -41,6 +41,9 @@ type replicaReport struct {
 	HasCounts, IsIncomplete bool
 	// Contracts omits those without a request and, in a summary, those without a miss.
 	Contracts []contractReport
+	Load      ShardLoad
+	// DecisionRates is omitted from a summary.
+	DecisionRates map[protocol.TenantID]float64
 }
 
 // listGroupNumbers returns the control group and every shard's group.
@@ -113,6 +116,7 @@ func (s *server) addShardCounts(
 	}
 	report.Learners = s.node.ListLearners(shard)
 	report.HasCounts = true
+	report.Load = newShardLoad(counts.DecisionRates, s.node.GetShardUtilization(shard))
 	report.IsIncomplete = counts.IsIncomplete
 	for index := range counts.Contracts {
 		if contract := buildContractReport(&counts.Contracts[index]); !isSummary || len(contract.Misses) > 0 {
@@ -122,6 +126,7 @@ func (s *server) addShardCounts(
 	if isSummary {
 		return
 	}
+	report.DecisionRates = counts.DecisionRates
 	report.Workers = slices.DeleteFunc(s.node.GetWorkerStates(ctx, shard), func(state dispatch.WorkerState) bool {
 		return state.Assigned == 0 && state.Reason == ""
 	})

@@ -86,6 +86,7 @@ func (s *server) buildRoutes() http.Handler {
 		"POST /v1/members":                  s.routeToControlLeader(s.addMember),
 		"DELETE /v1/members/{name}":         s.routeToControlLeader(s.removeMember),
 		"POST /v1/shards":                   s.routeToControlLeader(s.addShard),
+		"POST " + movePath:                  s.routeToControlLeader(s.moveTenant),
 		"POST " + acknowledgeRestorePath:    s.routeToControlLeader(s.acknowledgeRestore),
 		http.MethodPost + " " + replicaPath: s.serveReplicaChange,
 	}

@@ -68,6 +68,7 @@ func buildStatus(
 				report.Leader != 0 && report.Leader == report.Member,
 				report.OpenTickets,
 				report.Learner,
+				report.Load,
 			},
 		)
 		shardReports = append(shardReports, report)
@@ -84,11 +85,13 @@ func buildStatus(
 	status.Restore = newRestoreStatus(current.Restore)
 	status.ClusterProblems = append(listProblems(status), listDiskProblems(current, reports[protocol.ControlGroup])...)
 	status.Problems = append(slices.Clone(status.ClusterProblems), listContractProblems(status.Contracts)...)
+	status.Warnings = listLoadWarnings(current, status.Shards)
 	if isSummary {
 		status.Gateways = []NodeHealth{}
 		status.Contracts = nil
 	} else {
 		status.Tenants = listTenantNames(current)
+		status.Placements = listPlacements(current, shardReports)
 		status.Workers = listWorkers(current, reports[protocol.ControlGroup], shardReports)
 	}
 	return status

@@ -26,7 +26,10 @@ type Status struct {
 	// Restore is absent unless the last restore lost data.
 	Restore *RestoreStatus `json:"restore,omitempty"`
 	// Tenants names every tenant.
-	Tenants []string `json:"tenants"`
+	Tenants    []string          `json:"tenants"`
+	Placements []TenantPlacement `json:"placements"`
+	// Warnings describes each shard that is near its limit, and a move that has stalled. Neither breaks a promise yet.
+	Warnings []string `json:"warnings"`
 }
 
 // GroupStatus describes one Raft group.
@@ -55,6 +58,7 @@ type ShardStatus struct {
 	LeaderReported bool          `json:"leader_reported"`
 	OpenTickets    int           `json:"open_tickets"`
 	Learner        LearnerStatus `json:"learner"`
+	ShardLoad
 }
 
 // ModelStatus compares a model's capacity with its floors.

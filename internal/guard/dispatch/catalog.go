@@ -151,7 +151,7 @@ func (s *Scheduler) updateContracts() {
 		for index := range plan.Contracts {
 			contract := &plan.Contracts[index]
 			if tenant := s.catalog.GetTenant(contract.Tenant); tenant != nil && contract.FloorRPS > 0 {
-				p := s.addContract(contract, tenant.Shard)
+				p := s.addContract(contract, tenant)
 				byShard := shares[p]
 				*getEntry(&byShard, int(tenant.Shard)) += float64(contract.FloorRPS) * p.nominal
 				shares[p] = byShard
@@ -171,15 +171,15 @@ func (s *Scheduler) updateContracts() {
 	}
 }
 
-// addContract adds a contract whose tenant is on shard, and returns its pool.
-func (s *Scheduler) addContract(contract *catalog.Contract, shard protocol.ShardID) *pool {
+// addContract adds a contract of tenant, and returns its pool. During a move, both shards serve the contract.
+func (s *Scheduler) addContract(contract *catalog.Contract, tenant *catalog.Tenant) *pool {
 	// The deadlines of every shard count, because workers pass between shards.
 	p := s.getPool(contract.Model)
 	deadline := max(contract.Deadline, time.Millisecond).Seconds()
 	if p.minDeadline == 0 || deadline < p.minDeadline {
 		p.minDeadline = deadline
 	}
-	if shard != s.config.Shard {
+	if !s.catalog.HasOwner(tenant, s.config.Shard, catalog.OwnerSealing) {
 		return p
 	}
 	f := s.getFlow(&protocol.Features{Tenant: contract.Tenant, Model: contract.Model})

@@ -39,6 +39,9 @@ type Window struct {
 	FloorRPS, ReservedRPS uint32
 	Counts
 	eligibleCount uint64
+	// decidedCount is the part of eligibleCount that this shard decided, and inheritedCount
+	// what other shards decided in the window of a move.
+	decidedCount, inheritedCount uint32
 }
 
 // ContractTotals are one contract's counts since the process started.
@@ -92,11 +95,13 @@ type Collector struct {
 	prunedAt    protocol.Window
 	// lateStreams are the open tickets that a gateway has listed in protocol.Counts.LateStreams.
 	lateStreams map[protocol.DecisionID]bool
+	rates       rateMeter
 }
 
 // Reset starts counting for a new or restored ledger.
 func (c *Collector) Reset(state *ledger.Ledger) {
 	c.accounts = nil
+	c.rates = rateMeter{}
 	c.lateStreams = map[protocol.DecisionID]bool{}
 	c.plans = state.Plans
 	c.OpenTickets = state.GetOpenTicketCount()
@@ -127,6 +132,7 @@ func (c *Collector) Apply(state *ledger.Ledger, next record.Record) error {
 		c.countOutcome(state, &closing, &next.Outcome)
 	case *record.Gateway:
 		c.gateway = next.Incarnation
+		c.rates.advanceTo(state.Time)
 		c.coverage.ObserveGateway(next.Incarnation, state.Time.Window())
 	case *record.Counts:
 		c.addGatewayCounts(state, &next.Counts)
@@ -193,7 +199,8 @@ func (w *Window) addOffered(contract *catalog.Contract, count uint64, added prot
 	w.eligibleCount += added.Eligible
 	w.Assured += added.Assured
 	previous := w.FloorMissed
-	w.FloorMissed = protocol.FloorCounts{Eligible: w.eligibleCount, Assured: w.Assured}.GetMissedCount(w.FloorRPS)
+	remainingFloor := w.FloorRPS - min(w.FloorRPS, w.inheritedCount)
+	w.FloorMissed = protocol.FloorCounts{Eligible: w.eligibleCount, Assured: w.Assured}.GetMissedCount(remainingFloor)
 	// A delayed admission can lower a window's count, but the total is a counter and must not fall.
 	return w.FloorMissed - min(w.FloorMissed, previous)
 }
@@ -222,6 +229,7 @@ func (c *Collector) countDecision(state *ledger.Ledger, decision *record.Decisio
 	if !found || decision.Cause == protocol.CodeRequestIDConflict || decision.Cause == protocol.CodeRequestIDExpired {
 		return
 	}
+	c.rates.addDecision(index)
 	contract := state.GetContract(index, attempt.Arrival.Window())
 	if contract == nil {
 		return
@@ -231,6 +239,8 @@ func (c *Collector) countDecision(state *ledger.Ledger, decision *record.Decisio
 	var added protocol.FloorCounts
 	if contract.Covers(attempt.Size) {
 		added.Eligible = 1
+		counts.inheritedCount = max(counts.decidedCount+counts.inheritedCount, attempt.Redirect.Offered) - counts.decidedCount
+		counts.decidedCount++
 	}
 	if isAdmitted && decision.Class == protocol.Assured {
 		added.Assured = 1

@@ -26,6 +26,8 @@ type Summary struct {
 	Contracts []Contract
 	// IsIncomplete is set if the last minute lacks a gateway's counts, or began before this replica's snapshot.
 	IsIncomplete bool
+	// DecisionRates has the recent decisions per second of each tenant that had any.
+	DecisionRates map[protocol.TenantID]float64
 }
 
 // Contract is the counts of one tenant and model.
@@ -65,6 +67,7 @@ func (c *Counts) add(other *Counts) {
 func (c *Collector) Summarize(state *ledger.Ledger, now protocol.Window) *Summary {
 	first := now - MinuteWindowCount + 1
 	summary := &Summary{Totals: c.Totals, IsIncomplete: len(c.ListGaps(first, now)) > 0}
+	summary.DecisionRates = c.rates.getRates(state, max(state.Time, now.Start()))
 	contracts := make([]Contract, len(state.GetAccounts()))
 	c.countOpenTickets(state, contracts)
 	for index, owner := range c.accounts {

@@ -206,6 +206,14 @@ type Usage struct {
 	EstimatedRequests uint64
 }
 
+// Merge adds another shard's sum.
+func (u *Usage) Merge(other Usage) {
+	u.Requests += other.Requests
+	u.PromptTokens += other.PromptTokens
+	u.CompletionTokens += other.CompletionTokens
+	u.EstimatedRequests += other.EstimatedRequests
+}
+
 // Add bills outcome, if it is billable.
 func (u *Usage) Add(outcome *Outcome) {
 	if !outcome.Billed {

@@ -3,14 +3,10 @@ package audit
 import (
 	"errors"
 	"fmt"
-	"log/slog"
-	"os"
-	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
-	"github.com/floorguard/floorguard/internal/storage/requestid/archive"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
@@ -64,34 +60,27 @@ func (c *duplicateCheck) finish(final *ledger.Ledger) error {
 		c.tables <- evictedTable{table: remaining}
 	}
 	close(c.tables)
-	if err := <-c.done; err != nil {
+	err := errors.Join(<-c.done, c.crossShard.checkTickets(c.shard, final.GetClosedTickets()))
+	if err != nil {
 		return fmt.Errorf("check the request IDs of %s: %w", protocol.GetGroupName(c.shard.Group()), err)
 	}
 	return nil
 }
 
 func (c *duplicateCheck) run() (err error) {
-	directory, err := os.MkdirTemp("", "floorguard-replay-")
+	seen, err := openTemporaryArchive()
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	seen, err := archive.Open(directory, slog.Default())
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, seen.Close()) }()
-	// A leader may forget an ID at the retention, before it logs the watermark.
-	retention := protocol.Window(c.log.control.getShortestRetention().Seconds()) - decisionDelay.Window()
+	defer func() { err = errors.Join(err, seen.close()) }()
+	retention := c.log.control.getCheckedRetention()
 	for evicted := range c.tables {
 		tickets := evicted.table.CopyEntries()
-		keys := make([]protocol.RequestKey, len(tickets))
-		embedded := make([]protocol.Window, len(tickets))
-		earlier := make([]requestid.Entry, len(tickets))
-		for index := range tickets {
-			keys[index], embedded[index] = tickets[index].Key, tickets[index].EmbeddedWindow
+		earlier, err := seen.findEarlier(tickets)
+		if err == nil && evicted.number != 0 {
+			err = c.crossShard.checkTickets(c.shard, evicted.table)
 		}
-		if _, err := seen.Lookup(keys, embedded, earlier); err != nil {
+		if err != nil {
 			return err
 		}
 		for index := range earlier {
@@ -105,12 +94,14 @@ func (c *duplicateCheck) run() (err error) {
 	return nil
 }
 
-func (h *controlHistory) getShortestRetention() time.Duration {
+// getCheckedRetention returns the count of windows for which every request ID was remembered.
+// A leader may forget an ID at the retention, before it logs the watermark.
+func (h *controlHistory) getCheckedRetention() protocol.Window {
 	shortest := catalog.DefaultSettings.RequestIDRetention
 	for _, change := range h.changes {
 		for _, settings := range change.Settings {
 			shortest = min(shortest, settings.RequestIDRetention)
 		}
 	}
-	return shortest
+	return protocol.Window(shortest.Seconds()) - decisionDelay.Window()
 }

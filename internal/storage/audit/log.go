@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
@@ -149,9 +150,10 @@ func (f *filter) containsWindow(window protocol.Window) bool {
 // selectShards returns the shards that can hold records of tenant, or all for tenant 0.
 func (l *Log) selectShards(tenant protocol.TenantID) ([]protocol.ShardID, error) {
 	var selected []protocol.ShardID
+	latest := l.control.catalog
 	for index, segments := range l.shards {
 		shard := protocol.ShardID(index)
-		if tenant != 0 && l.control.catalog.GetTenant(tenant).Shard != shard {
+		if tenant != 0 && !latest.HasOwner(latest.GetTenant(tenant), shard, catalog.OwnerExpired) {
 			continue
 		}
 		if segments == nil {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
@@ -55,8 +56,9 @@ func (r *Replay) Err() error {
 
 // replayer holds what the replays of the shards share.
 type replayer struct {
-	log      *Log
-	versions planVersions
+	log        *Log
+	versions   planVersions
+	crossShard *crossShardCheck
 
 	mutex                 sync.Mutex // protects the fields below
 	result                Replay
@@ -85,13 +87,18 @@ func (r *replayer) countSegment() {
 // checks what no single ledger can: reservations against capacity, request IDs against all
 // earlier generations, and ComputeUsage against the ledgers' bills. It keeps the request IDs
 // in a temporary directory. A broken invariant is in the result, not the error.
-func (l *Log) Replay(ctx context.Context) (*Replay, error) {
+func (l *Log) Replay(ctx context.Context) (_ *Replay, err error) {
 	selected, err := l.newScan(ctx, Query{}, 0)
 	if err != nil {
 		return nil, err
 	}
 	r := &replayer{log: l, result: Replay{Violations: []string{}}}
 	r.versions = r.checkControl()
+	r.crossShard, err = newCrossShardCheck(r)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.crossShard.seen.close()) }()
 	shards := make([]*shardReplayer, len(selected.shards))
 	for _, segments := range l.shards {
 		r.totalCount += len(segments)
@@ -115,7 +122,7 @@ func (l *Log) Replay(ctx context.Context) (*Replay, error) {
 		r.result.Shards, uses = append(r.result.Shards, shard.ShardReplay), append(uses, shard.uses...)
 		for _, account := range shard.ledger.GetAccounts() {
 			for class, sum := range account.Usage {
-				*sums.getOrCreate(account.Tenant, account.Model, protocol.Class(class)) = sum
+				sums.getOrCreate(account.Tenant, account.Model, protocol.Class(class)).Merge(sum)
 			}
 		}
 	}
@@ -198,7 +205,9 @@ func (s *shardReplayer) checkRecord(applied record.Record) error {
 		} else {
 			s.Refused++
 		}
-		if tenant := s.log.control.catalog.GetTenant(applied.Attempt.Tenant); tenant == nil || tenant.Shard != s.Shard {
+		latest := s.log.control.catalog
+		tenant := latest.GetTenant(applied.Attempt.Tenant)
+		if tenant == nil || !latest.HasOwner(tenant, s.Shard, catalog.OwnerExpired) {
 			return fmt.Errorf("tenant %d is not of this shard", applied.Attempt.Tenant)
 		}
 		if len(s.uses) > 0 {

@@ -63,6 +63,16 @@ func TestReplayFindsEachViolation(t *testing.T) {
 			h.Shards[0].AppendEntry(now, newCompletion(1), &record.Evict{})
 			admit(h, 0, 2, now)
 		},
+		"has the request ID of ticket": func(h *audittest.History) { // The move skips an owner too early.
+			admit(h, 0, 1, now)
+			h.Shards[0].AppendEntry(now, newCompletion(1), &record.Evict{})
+			h.AppendChange(&catalog.Change{
+				Time: now, PlansVersion: 2, Plans: h.Catalog.Plans, Tenants: []catalog.Tenant{{ID: 1, Shard: 1}},
+				Ownerships: catalog.Ownerships{{Tenant: 1, Owners: []catalog.Owner{{State: catalog.OwnerExpired}, {Sequence: 1, Shard: 1}}}},
+			})
+			again := newDecision(1, 1, protocol.Assured, "same", now)
+			h.Shards[1].AppendEntry(now, h.GetPlans(1), gatewayRecord, again, newAssign(1), newCompletion(1))
+		},
 		"is not of this shard": func(h *audittest.History) {
 			h.Shards[0].AppendEntry(now, gatewayRecord, newDecision(1, 2, protocol.BestEffort, "a", now))
 		},

@@ -356,13 +356,20 @@ func (b *reportBuilder) markIncomplete() {
 			coverage.Range{First: first, Last: min(max(last, shard.LastWindow), (b.to - 1).Window())},
 		)
 	}
+	periods := history.listShardPeriods()
 	for key := range b.contracted {
-		for _, gap := range gaps[history.catalog.GetTenant(key.tenant).Shard.Group()] {
-			for window := gap.First; window <= gap.Last; window++ {
-				if _, row := b.getRow(windowKey{window, key.tenant, uint32(key.model)}); row != nil {
-					row.Incomplete = true
-				}
+		for _, period := range periods[key.tenant] {
+			for _, gap := range gaps[period.shard.Group()] {
+				b.markWindows(key, max(gap.First, period.First), min(gap.Last, period.Last))
 			}
+		}
+	}
+}
+
+func (b *reportBuilder) markWindows(key contractKey, first, last protocol.Window) {
+	for window := first; window <= last; window++ {
+		if _, row := b.getRow(windowKey{window, key.tenant, uint32(key.model)}); row != nil {
+			row.Incomplete = true
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -27,7 +28,9 @@ func (r rates) raiseTo(other rates) {
 
 // planVersion is one version of the control group's plans.
 type planVersion struct {
-	plans      catalog.Plans
+	plans catalog.Plans
+	// owners has only the tenants and ownerships of the catalog that introduced the version.
+	owners     catalog.Catalog
 	replacedAt protocol.Time
 	// capacity is the highest live capacity while the version was current.
 	capacity rates
@@ -52,6 +55,7 @@ func (r *replayer) checkControl() planVersions {
 		if change.PlansVersion != 0 {
 			latest.replacedAt = change.Time
 			latest = &planVersion{plans: change.Plans, replacedAt: maxTime, capacity: rates{}}
+			latest.owners = catalog.Catalog{Tenants: current.Tenants, Ownerships: current.Ownerships}
 			versions[change.PlansVersion] = latest
 		}
 		capacity := rates{}
@@ -100,11 +104,24 @@ func (r *replayer) checkCapacity(contracts []catalog.Contract, capacity rates) e
 	return nil
 }
 
-func (r *replayer) selectContracts(plan *catalog.Plan, shard protocol.ShardID) []catalog.Contract {
-	return slices.DeleteFunc(slices.Clone(plan.Contracts), func(contract catalog.Contract) bool {
-		tenant := r.log.control.catalog.GetTenant(contract.Tenant)
-		return tenant == nil || tenant.Shard != shard
+// selectContracts returns the contracts in window of the tenants that shard owns in a state up to maxState.
+func (v *planVersion) selectContracts(
+	window protocol.Window,
+	shard protocol.ShardID,
+	maxState catalog.OwnerState,
+) []catalog.Contract {
+	return slices.DeleteFunc(slices.Clone(v.plans.FindPlan(window).Contracts), func(contract catalog.Contract) bool {
+		tenant := v.owners.GetTenant(contract.Tenant)
+		return tenant == nil || !v.owners.HasOwner(tenant, shard, maxState)
 	})
+}
+
+// removeSharedContracts keeps the lower reservation of a contract that both shards of a move have. Only one uses it.
+func removeSharedContracts(contracts []catalog.Contract) []catalog.Contract {
+	slices.SortFunc(contracts, func(a, b catalog.Contract) int {
+		return cmp.Or(catalog.CompareContracts(a, b), cmp.Compare(a.ReservedRPS, b.ReservedRPS))
+	})
+	return slices.CompactFunc(contracts, func(a, b catalog.Contract) bool { return catalog.CompareContracts(a, b) == 0 })
 }
 
 // checkShardPlans checks that a shard's plans are its part of the control group's.
@@ -113,10 +130,14 @@ func (r *replayer) checkShardPlans(shard protocol.ShardID, logged *record.Plans)
 	if version == nil {
 		return fmt.Errorf("the control log has no plans version %d", logged.Version)
 	}
+	expected := version.owners.Ownerships
+	if !reflect.DeepEqual(logged.Ownerships, expected) || len(expected) > 0 && logged.Shard != shard {
+		return fmt.Errorf("the owners of moved tenants differ from plans version %d of the control log", logged.Version)
+	}
 	for _, plan := range slices.Concat(logged.Plans, version.plans) {
 		if !slices.Equal(
 			logged.Plans.FindPlan(plan.From).Contracts,
-			r.selectContracts(version.plans.FindPlan(plan.From), shard),
+			version.selectContracts(plan.From, shard, catalog.OwnerSealed),
 		) {
 			return fmt.Errorf(
 				"the contracts from window %d differ from plans version %d of the control log",
@@ -152,14 +173,14 @@ func (r *replayer) checkConcurrentPlans(uses []planUse) {
 		for _, use := range active {
 			contracts = append(
 				contracts,
-				r.selectContracts(r.versions[use.version].plans.FindPlan(started.first.Window()), use.shard)...)
+				r.versions[use.version].selectContracts(started.first.Window(), use.shard, catalog.OwnerActive)...)
 			for number := min(use.version, started.version); number <= max(use.version, started.version); number++ {
 				if version := r.versions[number]; version != nil {
 					capacity.raiseTo(version.capacity)
 				}
 			}
 		}
-		if err := r.checkCapacity(contracts, capacity); err != nil && len(active) > 1 {
+		if err := r.checkCapacity(removeSharedContracts(contracts), capacity); err != nil && len(active) > 1 {
 			r.reportViolation(
 				started.shard.Group(),
 				"plans version %d at %s, with the other shards' plans: %v",

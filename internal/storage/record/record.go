@@ -195,13 +195,14 @@ type Plans struct {
 	Shard      protocol.ShardID
 }
 
-// NewPlans returns a catalog's plans with only the contracts of the tenants of which shard is an active owner.
+// NewPlans returns a catalog's plans with only the contracts of the tenants that shard owns.
+// A sealed owner keeps them for the deadlines of its open tickets.
 func NewPlans(current *catalog.Catalog, shard protocol.ShardID) *Plans {
 	result := &Plans{Version: current.PlansVersion, Plans: make(catalog.Plans, len(current.Plans))}
 	for index, plan := range current.Plans {
 		result.Plans[index].From = plan.From
 		for _, contract := range plan.Contracts {
-			if current.HasOwner(current.GetTenant(contract.Tenant), shard, catalog.OwnerActive) {
+			if current.HasOwner(current.GetTenant(contract.Tenant), shard, catalog.OwnerSealed) {
 				result.Plans[index].Contracts = append(result.Plans[index].Contracts, contract)
 			}
 		}

@@ -61,13 +61,14 @@ func (b *Bench) runPart(ctx context.Context, part int, processes injector.Proces
 	}
 	start := time.UnixMicro(run.Start)
 	observations := injector.Run(ctx, injector.Config{
-		Scenario:  plan.Scenario,
-		Start:     start,
-		Cluster:   b.Cluster,
-		Processes: processes,
-		FirstPart: part == 0,
-		GetGroup:  monitor.getGroup,
-		Announce:  func(text string) { b.printProgress("%6.1f s  fault: %s", time.Since(start).Seconds(), text) },
+		Scenario:   plan.Scenario,
+		Start:      start,
+		Cluster:    b.Cluster,
+		Processes:  processes,
+		FirstPart:  part == 0,
+		GetGroup:   monitor.getGroup,
+		MoveTenant: monitor.client.MoveTenant,
+		Announce:   func(text string) { b.printProgress("%6.1f s  fault: %s", time.Since(start).Seconds(), text) },
 	})
 	if err := group.Wait(); err != nil {
 		return err

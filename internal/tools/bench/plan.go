@@ -257,6 +257,9 @@ func describeRun(s *scenario.Scenario, cluster *clusterfile.File, status *admin.
 	var floorSum, capacity uint64
 	for _, tenant := range s.ListTenants() {
 		tenant.Shard = shards[tenant.Name]
+		if s.MovesTenant(tenant.Name) {
+			tenant.Shard = len(run.ShardVoters) // It depends on several shards, so the checker counts any shard's outage.
+		}
 		run.Tenants, floorSum = append(run.Tenants, tenant.Tenant), floorSum+uint64(tenant.FloorRPS)
 	}
 	workers := make(map[string]admin.WorkerStatus)

@@ -96,6 +96,7 @@ var actions = map[scenario.Action]action{
 		inject:    doNothing,
 		revert:    resumeNode,
 	},
+	scenario.ActionMove:   {}, // It acts on no node: see moveTenant.
 	scenario.ActionResume: {aspect: aspectPause, local: true},
 	scenario.ActionSet:    {aspect: aspectSetting, getEffect: getSettingEffect, inject: putFault, revert: clearFault},
 

@@ -40,6 +40,8 @@ type Config struct {
 	FirstPart bool
 	// GetGroup returns the current state of a shard's group, or of ControlGroup.
 	GetGroup func(ctx context.Context, shard int) (Group, error)
+	// MoveTenant returns once the tenant is on the shard.
+	MoveTenant func(ctx context.Context, tenant string, shard int) error
 	// Announce receives a line for each fault and each reversal.
 	Announce func(text string)
 }
@@ -126,6 +128,10 @@ func (i *injector) runFault(ctx context.Context, fault scenario.Fault, number in
 	// Resolving a group's member costs the cluster a status request, which a machine without guards need not send.
 	_, isGroup := groupTargets[fault.Target]
 	if !i.FirstPart && (!action.local || isGroup && !i.hasLocalGuard) || !wait.Sleep(ctx, time.Until(due)-resolutionLead) {
+		return
+	}
+	if fault.Action == scenario.ActionMove {
+		i.moveTenant(ctx, fault, due)
 		return
 	}
 	label := strings.TrimSpace(fmt.Sprintf("%s %s %s", fault.Action, fault.Value, fault.Files))

@@ -39,6 +39,9 @@ var groupTargets = map[string]struct{ control, leader bool }{
 func ValidateTargets(s *scenario.Scenario, cluster *clusterfile.File) error {
 	for _, phase := range s.Phases {
 		for _, fault := range phase.Faults {
+			if fault.Action == scenario.ActionMove { // Its target is a tenant.
+				continue
+			}
 			for _, target := range append([]string{fault.Target}, fault.From...) {
 				if _, isGroup := groupTargets[target]; !isGroup && len(cluster.ListNodes(roleTargets[target])) == 0 &&
 					cluster.FindNode(target) == nil {

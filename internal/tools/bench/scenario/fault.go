@@ -41,6 +41,8 @@ const (
 	ActionRestart Action = "restart"
 	// ActionResume reverts the target's pause.
 	ActionResume Action = "resume"
+	// ActionMove moves the tenant in Target to Shard. It is not reverted.
+	ActionMove Action = "move"
 )
 
 // Actions lists every action.
@@ -59,6 +61,7 @@ var Actions = []Action{
 	ActionExternal,
 	ActionRestart,
 	ActionResume,
+	ActionMove,
 }
 
 // The values of a damage. The written part of a file ends at its last byte other than zero.
@@ -106,7 +109,7 @@ type Fault struct {
 	At     time.Duration `yaml:"at"`
 	Action Action        `yaml:"action"`
 	Target string        `yaml:"target"`
-	// Shard selects the shard of a shard-leader or shard-follower target.
+	// Shard selects the shard of a shard-leader or shard-follower target, or the destination of a move.
 	Shard int `yaml:"shard"`
 	// Fraction or Count selects a seeded random subset of a role's processes.
 	Fraction float64 `yaml:"fraction"`
@@ -121,6 +124,18 @@ type Fault struct {
 	Serial bool `yaml:"serial"`
 	// Duration is the time until the fault is reverted. With 0 it lasts until the load ends.
 	Duration time.Duration `yaml:"duration"`
+}
+
+// MovesTenant reports whether a fault moves the named tenant.
+func (s *Scenario) MovesTenant(name string) bool {
+	for _, phase := range s.Phases {
+		for _, fault := range phase.Faults {
+			if fault.Action == ActionMove && fault.Target == name {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // GetStarvedShare returns the Value of a starvation, or 0 if it is no number.

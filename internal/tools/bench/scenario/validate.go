@@ -99,6 +99,8 @@ func (s *Scenario) validate(document *config.Document) (err error) {
 		}
 		for index, fault := range phase.Faults {
 			fault.validate(at.enter("faults", index), phase.Duration)
+			at.enter("faults", index).require(fault.Action != ActionMove || tenantNames[fault.Target],
+				"target", "must name a tenant of the scenario, got %q", fault.Target)
 		}
 	}
 	return err
@@ -216,7 +218,7 @@ func (f *Fault) validate(v validator, phaseDuration time.Duration) {
 	)
 	v.require(len(f.From) == 0 || f.Action == ActionPartition, "from", "does not apply to action %s", f.Action)
 	v.require(
-		f.Duration == 0 || f.Action != ActionRestart && f.Action != ActionResume,
+		f.Duration == 0 || f.Action != ActionRestart && f.Action != ActionResume && f.Action != ActionMove,
 		"duration",
 		"does not apply to action %s",
 		f.Action,

@@ -15,6 +15,7 @@ const FIELDS = /** @type {const} */ ([
   "maxLatency",
   "floor",
   "reserved",
+  "ended",
 ]);
 
 /** @typedef {[time: number, value: number]} Point */
@@ -44,6 +45,20 @@ function computeQuantile(counts, bounds, quantile) {
     rank -= count;
   }
   return Number.NaN;
+}
+
+/**
+ * Combines two shards' rows of one window, which a moved tenant has.
+ * @param {number[]} first @param {number[]} second
+ */
+function mergeRows(first, second) {
+  const [firstEnded = 0, secondEnded = 0] = [first, second].map((row) => row[FIELDS.indexOf("ended")]);
+  return FIELDS.map((field, index) => {
+    const [a, b] = [first[index] ?? 0, second[index] ?? 0];
+    if (field === "meanLatency") return (a * firstEnded + b * secondEnded) / Math.max(firstEnded + secondEnded, 1);
+    if (field === "maxLatency" || field === "floor") return Math.max(a, b);
+    return field === "reserved" ? Math.min(a, b) : a + b;
+  });
 }
 
 /** The last HISTORY_SECONDS. The cluster's series accumulate from the polls; a contract's are those of the latest. */
@@ -126,8 +141,15 @@ export class History {
     const shard = this.#tenants.includes(contract.tenant)
       ? this.#shards.find(({ id }) => id === contract.shard)
       : undefined;
-    const windows = shard?.contracts.find((other) => getContractKey(other) === getContractKey(contract))?.windows;
-    const rows = new Map(windows?.map(([window, ...row]) => [window, row]));
+    /** @type {Map<number | undefined, number[]>} */
+    const rows = new Map();
+    for (const { contracts } of shard ? this.#shards : []) {
+      const windows = contracts.find((other) => getContractKey(other) === getContractKey(contract))?.windows;
+      for (const [window, ...row] of windows ?? []) {
+        const other = rows.get(window);
+        rows.set(window, other ? mergeRows(other, row) : row);
+      }
+    }
     const emptyRow = [0, 0, 0, 0, 0, 0, 0, contract.floor_rps, Number.NaN];
     const getRow = (/** @type {number} */ window) =>
       rows.get(window) ??

@@ -1,0 +1,121 @@
+package shards_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/guard/admin"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/storage/audit"
+	"github.com/floorguard/floorguard/internal/storage/audit/remote"
+)
+
+// answer has the fields of the gateway's responses that the tests read.
+type answer struct {
+	statusCode     int
+	Ticket, State  string
+	BilledRequests int `json:"billed_requests"`
+}
+
+func (c *cluster) callGateway(tenant, method, path, body string, header http.Header) answer {
+	url := c.GetFile().ListNodes(pki.RoleGateway)[0].URL + path
+	request, err := http.NewRequestWithContext(c.Context(), method, url, strings.NewReader(body))
+	require.NoError(c, err)
+	request.Header = header
+	request.Header.Set("Authorization", "Bearer "+c.keys[tenant])
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(c, err)
+	result := answer{statusCode: response.StatusCode, Ticket: response.Header.Get("Floorguard-Ticket")}
+	require.NoError(c, json.NewDecoder(response.Body).Decode(&result))
+	require.NoError(c, response.Body.Close())
+	return result
+}
+
+func (c *cluster) submitAsync(tenant, requestID string, outputTokens int) answer {
+	body := fmt.Sprintf(`{"model": %q, "prompt": "Hello", "max_tokens": %d}`, c.GetModel(), outputTokens)
+	header := http.Header{"Idempotency-Key": {requestID}, "Prefer": {"respond-async"}}
+	return c.callGateway(tenant, http.MethodPost, "/v1/completions", body, header)
+}
+
+func TestRebalanceUnderLoadKeepsFloorsAndEveryFigure(t *testing.T) {
+	c := startCluster(t, 3, 1, 4)
+	tenants := c.applyFloors(15, 15)
+	stop := c.offerLoad(shortTokens, tenants...)
+	_, err := c.admin.AddShard(t.Context(), admin.ShardPlacement{ID: 1})
+	require.NoError(t, err)
+	time.Sleep(loadDuration)
+	plan, err := admin.PlanRebalance(c.waitForStatus(isHealthy), 10)
+	require.NoError(t, err)
+	require.Len(t, plan.Moves, 1)
+	moved := plan.Moves[0].Tenant
+	for _, shard := range []int{1, 0, 1} {
+		require.NoError(t, c.admin.MoveTenant(t.Context(), moved, shard))
+	}
+	time.Sleep(loadDuration)
+	stop()
+	c.assertExactFloors(tenants...)
+	c.assertAuditOverAllShards()
+	usage := c.callGateway(moved, http.MethodGet, "/v1/usage", "", http.Header{})
+	assert.Equal(t, c.completions[moved], usage.BilledRequests)
+
+	var assuredCount uint64
+	for key, counts := range c.windows {
+		if key.tenant == moved {
+			assuredCount += uint64(counts.assured)
+		}
+	}
+	status := c.waitForStatus(isHealthy)
+	assert.Equal(t, []string{moved}, listTenantsByShard(status)[1])
+	for _, contract := range status.Contracts {
+		assert.Zero(t, contract.LastMinute.FloorMissed, contract.Tenant)
+		if contract.Tenant == moved {
+			assert.Equal(t, assuredCount, contract.LastMinute.Assured)
+		}
+	}
+	remoteConfig, err := remote.NewConfig(c.GetFile())
+	require.NoError(t, err)
+	log, err := remote.Open(t.Context(), remoteConfig)
+	require.NoError(t, err)
+	report, err := log.ComputeReport(t.Context(), audit.Query{Tenant: moved})
+	require.NoError(t, err)
+	assert.Equal(t, assuredCount, report.Contracts[0].Assured)
+	assert.Zero(t, report.Contracts[0].FloorMissed)
+}
+
+func TestRequestIDsAndOpenTicketsSurviveAMoveAndARestart(t *testing.T) {
+	const tenant = "flood"
+	c := startCluster(t, 1, 2, 2)
+	timestamped := uuid.Must(uuid.NewV7()).String()
+	outputTokens := map[string]int{"opaque": shortTokens, timestamped: shortTokens, "open": longTokens}
+	tickets := map[string]string{}
+	for requestID, tokens := range outputTokens {
+		tickets[requestID] = c.submitAsync(tenant, requestID, tokens).Ticket
+		require.Regexp(t, "^0-", tickets[requestID])
+	}
+	require.NoError(t, c.admin.MoveTenant(t.Context(), tenant, 1))
+	require.NoError(t, c.KillNode("guard-1"))
+	require.NoError(t, c.RestartNode("guard-1"))
+	require.Eventually(t, func() bool {
+		return c.callGateway(tenant, http.MethodGet, "/v1/requests/new", "", http.Header{}).statusCode == http.StatusNotFound
+	}, waitTimeout, pollInterval)
+
+	for requestID, tokens := range outputTokens {
+		assert.Equal(t, tickets[requestID], c.submitAsync(tenant, requestID, tokens).Ticket, requestID)
+		assert.Equal(t, http.StatusUnprocessableEntity, c.submitAsync(tenant, requestID, tokens+1).statusCode, requestID)
+		found := c.callGateway(tenant, http.MethodGet, "/v1/requests/"+requestID, "", http.Header{})
+		assert.Equal(t, tickets[requestID], found.Ticket, requestID)
+	}
+	cancelled := c.callGateway(tenant, http.MethodDelete, "/v1/requests/open", "", http.Header{})
+	assert.Equal(t, answer{statusCode: http.StatusOK, Ticket: tickets["open"], State: "failed"}, cancelled)
+	assert.Regexp(t, "^1-", c.submitAsync(tenant, "new", shortTokens).Ticket)
+	require.ErrorContains(t, c.admin.MoveTenant(t.Context(), tenant, 2), "shard must be from 0 to 1")
+	require.ErrorContains(t, c.admin.MoveTenant(t.Context(), "unknown", 0), "does not exist")
+}
