@@ -13,7 +13,7 @@
 | Components with their own state, over a shared `replica` | Built |
 
 Ten components have 3 to 11 methods each: `sender`, `writer`, `elector`, `recoverer`, `resumer`, and a leader's `quorumMonitor`, `pacer`, `proposer`, `transfer` and `fencer`. Each refers only to earlier ones.
-`Node` keeps 33 methods, 17 of them its API. The last commit with the single type is the parent of 113e0c2.
+`Node` keeps 33 methods, 18 of them its API. The last commit with the single type is the parent of 113e0c2.
 
 What stays shared is the library's state, the log, the disk's sequences, the recovery step, the detector and the peers: most components read each of them. The one call upwards is the `driver`
 interface, with two methods. Its call sites are therefore the places where a leadership can end in the middle of a function, which was invisible before.
