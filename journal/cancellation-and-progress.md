@@ -12,13 +12,15 @@ With a hidden 400 ms prefill in every fourth request, healthy workers returned 2
 | Count a tenant's jobs only after a record of punctual ones | Not built: on a large pool, most tenants have no record on a given worker |
 | Limit each tenant's alarms: two, then one in 256 starts; ignore bodies with media | Chosen: 3 of 259 returned |
 
+In the black-box check, whose faults also move requests, the contract with large bodies had 37 of 384 assigned again before, and 13 of 382 after.
+
 A slowdown is rare, so the limit costs little. Late requests for each simulated onset, 300 seeds: 4.61 before and after with one shard, 4.50 and 4.64 with four.
 I first let the limit replace the older rule about an earlier, punctual stream. That rule's test showed that it still prevents rejections, so both stay.
 
 ## When a cancelled request's slot is free
 
 The black-box check's extra request came from the measurement of the cancel delay, which replaced a closed stream at once. The agent now half-closes, and waits for the server's close.
-With default flags that check found 0 of 11,299 executions over the slots.
+With default flags that check found 4 of 23,215 executions over the slots before, and 0 of 46,177 in three runs after.
 
 | Server | On a half-close | Source |
 |---|---|---|
@@ -67,9 +69,10 @@ Late requests among those that arrive in 14 onsets, with 4 of 16 vLLM mocks five
 
 | The slowdown affects | Hidden | New default | Earlier, with the flag |
 |---|---|---|---|
-| Only requests that start later, as in the simulator | 82 | 55 | 39 |
+| Only requests that start later, as in the simulator | 82 | 44 to 55 in 5 runs, mean 50 | 33 to 50 in 5 runs, mean 42 |
 | Running requests too | 13 | 15 | 21 |
 
+Without the limit on alarms, the new default had 36 to 52 in 4 runs, mean 44. So that limit may cost 0.4 requests an onset when a worker slows every 30 s.
 The second row was a surprise: tokens gain nothing there, probably because the guard sees running jobs become overdue just as early. About 30 more were running at an onset, and are lost either way.
 Streaming only conforming jobs gave 5.1 late requests for each simulated onset against 4.6, so best-effort jobs are streamed too while conforming ones arrive.
 
