@@ -43,5 +43,17 @@ other work.
 `replay` applies a shard's records on one core. Nothing stores partial sums, so a month at the peak rate would take `usage`
 about a day (extrapolated); bill such a cluster day by day.
 
+`replay` was the slowest command, at 37 to 49 s on 8 threads. Over 40% of its applying goroutine waited for cache misses in two indexes, which looked like long hash chains but was not:
+followers prefetch a batch of records, and `replay` did not. Alternated, with identical output:
+
+| `audit replay` | That log | A recorded one of 26M records in 3 shards, twice |
+|---|---|---|
+| Before | 36.7 s | 4.1 to 4.2 s |
+| With the followers' prefetching | 24.7 s | 3.1 to 3.2 s |
+| And one read of each segment for both the ledger and `usage` | 24.5 s | 3.0 s |
+
+The shared read gains almost nothing from the page cache. It is kept because it halves what guards decompress and send. Its first version hung on an archive, whose last segment `usage` reads twice.
+The check of request IDs now takes as long as the ledger, 21 s on its own core, so a further gain needs both parallel decoding and parallel lookups.
+
 `BenchmarkSealedBytes`, on the same generator (400 tenants, 2,000 workers, 5 requests from a gateway in an entry), gives
 74.5 bytes a request before compression, 60.0 sealed with UUIDv4 and 54.0 with UUIDv7. T10 allows 64. Smaller batches take more.

@@ -241,11 +241,17 @@ func findSegment(segments []Segment, index uint64) int {
 	return sort.Search(len(segments), func(position int) bool { return segments[position].LastIndex >= index })
 }
 
+// readSegments yields the entries of each segment. If the caller stops early, it cancels the reads in progress.
 func readSegments(ctx context.Context, segments []Segment, parallelism int) iter.Seq2[[]wal.Entry, error] {
-	return mapOrdered(
-		ctx,
-		iterateSlice(segments),
-		parallelism,
-		func(segment Segment) ([]wal.Entry, error) { return segment.Read(ctx) },
-	)
+	return func(yield func([]wal.Entry, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		read := func(segment Segment) ([]wal.Entry, error) { return segment.Read(ctx) }
+		for entries, err := range mapOrdered(ctx, iterateSlice(segments), parallelism, read) {
+			if !yield(entries, err) || err != nil {
+				cancel() // mapOrdered waits for its goroutines before the deferred call would run.
+				return
+			}
+		}
+	}
 }

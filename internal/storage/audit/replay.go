@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 
@@ -103,14 +104,18 @@ func (l *Log) Replay(ctx context.Context) (_ *Replay, err error) {
 	for _, segments := range l.shards {
 		r.totalCount += len(segments)
 	}
+	// The ledgers and ComputeUsage share each read, which a guard may have to decompress and send.
+	usageLog := &Log{control: l.control, shards: slices.Clone(l.shards)}
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, shard := range selected.shards {
 		shards[shard] = &shardReplayer{replayer: r, ledger: ledger.New(), ShardReplay: ShardReplay{Shard: shard}}
-		group.Go(func() error { return shards[shard].run(groupContext) })
+		var segments []Segment
+		segments, usageLog.shards[shard] = shareReads(l.shards[shard])
+		group.Go(func() error { return shards[shard].run(groupContext, segments) })
 	}
 	var usage *Usage
 	group.Go(func() (err error) {
-		usage, err = (&Log{control: l.control, shards: l.shards}).ComputeUsage(groupContext, Query{})
+		usage, err = usageLog.ComputeUsage(groupContext, Query{})
 		return err
 	})
 	if err := group.Wait(); err != nil {
@@ -144,11 +149,10 @@ type shardReplayer struct {
 	leaseLimit protocol.Time
 }
 
-func (s *shardReplayer) run(ctx context.Context) (err error) {
+func (s *shardReplayer) run(ctx context.Context, segments []Segment) (err error) {
 	duplicates := startDuplicateCheck(s.replayer, s.Shard)
 	defer func() { err = errors.Join(err, duplicates.finish(s.ledger)) }()
 	s.ledger.OnEvict = duplicates.addGeneration
-	segments := s.log.shards[s.Shard]
 	for entries, err := range readSegments(ctx, segments, 2) {
 		if err != nil {
 			return fmt.Errorf("%s: %w", protocol.GetGroupName(s.Shard.Group()), err)
@@ -183,17 +187,24 @@ func (s *shardReplayer) applyEntry(next wal.Entry) error {
 		s.reportViolation(s.Shard.Group(), "entry %d: header %+v does not follow %+v", next.Index, header, s.ledger.Position)
 	}
 	s.ledger.Begin(header)
-	for applied := s.decoder.Next(); applied != nil; applied = s.decoder.Next() {
-		s.Records++
-		err := s.ledger.Apply(applied)
-		if err == nil {
-			err = s.checkRecord(applied)
-		}
-		if err != nil {
-			s.reportViolation(s.Shard.Group(), "entry %d: %s: %v", next.Index, s.describeRecord(applied), err)
+	for records := s.decoder.NextBatch(); len(records) > 0; records = s.decoder.NextBatch() {
+		s.ledger.Prefetch(records)
+		for _, applied := range records {
+			s.applyRecord(next.Index, applied)
 		}
 	}
 	return s.decoder.Err()
+}
+
+func (s *shardReplayer) applyRecord(index uint64, applied record.Record) {
+	s.Records++
+	err := s.ledger.Apply(applied)
+	if err == nil {
+		err = s.checkRecord(applied)
+	}
+	if err != nil {
+		s.reportViolation(s.Shard.Group(), "entry %d: %s: %v", index, s.describeRecord(applied), err)
+	}
 }
 
 // checkRecord counts a record that the ledger accepted, and compares it with the control log.
