@@ -3,7 +3,7 @@
  * opaque request ID. Shards and gateways learn of each version of the catalog late or never.
  *
  * Version 0 has only owner 0. Move m adds owner m in version 3m - 2, makes owner m - 1 sealing in 3m - 1, and sealed in 3m.
- * Logs are abstracted as atomic steps. Elections lose only volatile state, so they add no behaviour here.
+ * Logs are abstracted as atomic steps. A deposed leader keeps an old state, with which it redirects but cannot decide.
  *
  * Safety: a request ID is taken at most once, and the window gets exactly its floor.
  * Availability: a shard either decides an attempt or redirects it to a shard that can go on.
@@ -29,15 +29,16 @@
 /* Control. */
 byte version;
 bool has_window[3], has_window_begun;
-/* Shards. taken is a set of request IDs. */
-byte adopted[2], offered[2], taken[2];
+/* The shards' leaders, then a deposed leader of each. taken is a set of request IDs. */
+#define DEPOSED(s) ((s) + 2)
+byte adopted[4], offered[4], taken[4];
 /* Attempts, with their redirects. */
 mtype = { unsent, sent, answered };
 mtype phase[ATTEMPTS] = unsent;
 byte target[ATTEMPTS], sequence[ATTEMPTS], inherited[ATTEMPTS];
 /* What clients see. */
 byte total_offered, total_assured;
-byte owner;
+byte owner, leader;
 
 inline advance_move() {
   if
@@ -82,23 +83,32 @@ inline decide_attempt(a, s) {
   answer_attempt(a)
 }
 
-/* This is Ledger.FindRoute. */
+/* This is Ledger.FindRoute, on the leader s. */
 inline route_attempt(a, s) {
-#ifdef BUG_DROP_COUNTS
-  inherited[a] = 0;
-#endif
-  inherited[a] = (offered[s] > inherited[a] -> offered[s] : inherited[a]);
-  owner = (sequence[a] > FIRST_OWNER(adopted[s]) -> sequence[a] : FIRST_OWNER(adopted[s]));
-  assert(owner <= LAST_OWNER(adopted[s]));
+  leader = s;
+  owner = (sequence[a] > FIRST_OWNER(adopted[leader]) -> sequence[a] : FIRST_OWNER(adopted[leader]));
   do
-  :: !IS_REQUIRED(owner, adopted[s], a) || SHARD(owner) == s && !IS_ACTIVE(owner, adopted[s]) -> owner++
+  :: !IS_REQUIRED(owner, adopted[leader], a) || SHARD(owner) == target[a] && !IS_ACTIVE(owner, adopted[leader]) -> owner++
   :: else -> break
   od;
   if
-  :: SHARD(owner) == s -> decide_attempt(a, s)
-  :: else -> sequence[a] = owner; target[a] = SHARD(owner)
+  :: leader != target[a] && SHARD(owner) == target[a] -> skip
+  :: else ->
+     assert(owner <= LAST_OWNER(adopted[leader]));
+#ifdef BUG_DROP_COUNTS
+     inherited[a] = 0;
+#endif
+     inherited[a] = (offered[leader] > inherited[a] -> offered[leader] : inherited[a]);
+     if
+     :: SHARD(owner) == target[a] -> decide_attempt(a, leader)
+     :: else -> sequence[a] = owner; target[a] = SHARD(owner)
+     fi
   fi;
-  owner = 0
+  owner = 0; leader = 0
+}
+
+inline depose_leader(s) {
+  adopted[DEPOSED(s)] = adopted[s]; offered[DEPOSED(s)] = offered[s]; taken[DEPOSED(s)] = taken[s]
 }
 
 inline attempt_steps(a) {
@@ -107,6 +117,7 @@ inline attempt_steps(a) {
      select(gateway_version : 0 .. version); send_attempt(a, gateway_version); gateway_version = 0
   :: phase[a] == sent && (taken[target[a]] & (1 << ID(a))) -> answer_attempt(a)
   :: phase[a] == sent && !(taken[target[a]] & (1 << ID(a))) -> route_attempt(a, target[a])
+  :: phase[a] == sent && !(taken[DEPOSED(target[a])] & (1 << ID(a))) -> route_attempt(a, DEPOSED(target[a]))
   fi
 }
 
@@ -117,6 +128,8 @@ end:
   :: atomic { advance_move() }
   :: atomic { adopted[0] < version -> adopted[0]++ }
   :: atomic { adopted[1] < version -> adopted[1]++ }
+  :: atomic { depose_leader(0) }
+  :: atomic { depose_leader(1) }
   /* The opaque request ID may have been admitted in an earlier window. */
   :: atomic { !has_window_begun && version == 0 -> taken[0] = 1 }
   :: atomic { !has_window_begun -> has_window_begun = true }

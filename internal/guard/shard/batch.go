@@ -32,7 +32,7 @@ type Batch struct {
 	Requests []*Request
 	Now      protocol.Time
 
-	// Features and Proposals have one element for each attempt.
+	// Features and Proposals have one element for each attempt, except those that the shard will only redirect.
 	Features  []protocol.Features
 	Proposals []protocol.Proposal
 
@@ -50,15 +50,16 @@ type Batch struct {
 
 type keyedAttempt struct {
 	*protocol.Attempt
-	key    protocol.RequestKey
-	lookup int32 // its position in Archived, or noLookup
+	key      protocol.RequestKey
+	lookup   int32 // its position in Archived, or noLookup
+	proposal int32 // its position in Features and Proposals, or noProposal
 }
 
-const noLookup = -1
+const noLookup, noProposal = -1, -1
 
 // itemOffset has the positions of a request's first items.
 // Its lookups are for its watches, then its queries, then its attempts.
-type itemOffset struct{ attempt, report, lookup int }
+type itemOffset struct{ attempt, report, lookup, proposal int }
 
 // maxPrivateIDAge is the age up to which no client can have learned a generated request ID.
 const maxPrivateIDAge = 100 * time.Millisecond
@@ -93,21 +94,41 @@ func (b *Batch) Prepare(current *catalog.Catalog) {
 		for index := range request.Attempts {
 			attempt := &request.Attempts[index]
 			keyed := keyedAttempt{
-				Attempt: attempt,
-				key:     protocol.NewRequestKey(attempt.Tenant, attempt.RequestID),
-				lookup:  noLookup,
+				Attempt:  attempt,
+				key:      protocol.NewRequestKey(attempt.Tenant, attempt.RequestID),
+				lookup:   noLookup,
+				proposal: noProposal,
 			}
 			if b.needsLookup(attempt) {
 				keyed.lookup = int32(len(b.Keys))
 				addLookup(keyed.key, requestid.ParseEmbeddedWindow(attempt.RequestID))
 			}
-			contract := current.Plans.FindPlan(attempt.Arrival.Window()).FindContract(attempt.Tenant, attempt.Model)
-			b.Features = append(b.Features, newFeatures(attempt.Tenant, attempt.Model, attempt.Size, attempt.Stream, contract))
+			if !current.Ownerships.IsFormerOwner(attempt.Tenant, request.Shard) {
+				keyed.proposal = int32(len(b.Features))
+				b.addFeatures(current, attempt)
+			}
 			b.attempts = append(b.attempts, keyed)
 		}
-		b.offsets = append(b.offsets, itemOffset{attempt: len(b.attempts), report: len(b.reports), lookup: len(b.Keys)})
+		b.offsets = append(b.offsets, itemOffset{
+			attempt: len(b.attempts), report: len(b.reports), lookup: len(b.Keys), proposal: len(b.Features),
+		})
 	}
 	b.Proposals, b.Archived = resizeZeroed(b.Proposals, len(b.Features)), resizeZeroed(b.Archived, len(b.Keys))
+}
+
+func (b *Batch) addFeatures(current *catalog.Catalog, attempt *protocol.Attempt) {
+	contract := current.Plans.FindPlan(attempt.Arrival.Window()).FindContract(attempt.Tenant, attempt.Model)
+	b.Features = append(b.Features, newFeatures(attempt.Tenant, attempt.Model, attempt.Size, attempt.Stream, contract))
+}
+
+var absentProposal protocol.Proposal
+
+// getProposal returns the learner's proposal for attempts[index].
+func (b *Batch) getProposal(index int) *protocol.Proposal {
+	if position := b.attempts[index].proposal; position != noProposal {
+		return &b.Proposals[position]
+	}
+	return &absentProposal
 }
 
 func newFeatures(tenant protocol.TenantID, model protocol.ModelID, size protocol.RequestSize, stream bool,

@@ -58,7 +58,7 @@ func (l *Leader) handleAttempt(from *session, batch *Batch, index int) {
 	case result.IsRedirected:
 		l.redirectAttempt(from, attempt, result.NextOwner)
 	case !result.Duplicate:
-		l.decideNewRequest(from, attempt, &batch.Proposals[index], &result)
+		l.decideNewRequest(from, attempt, batch.getProposal(index), &result)
 	case prior.Open != nil:
 		l.holdTicket(from, attempt.Handle, l.tickets.get(prior.Index))
 	default:
@@ -70,10 +70,11 @@ func (l *Leader) handleAttempt(from *session, batch *Batch, index int) {
 
 // countUnscheduled tells the scheduler of a contract's attempt that the learner saw, but that uses no floor.
 func (l *Leader) countUnscheduled(batch *Batch, index int) {
-	if batch.Features[index].FloorRPS == 0 || !batch.Proposals[index].Present {
+	keyed := &batch.attempts[index]
+	if !batch.getProposal(index).Present || batch.Features[keyed.proposal].FloorRPS == 0 {
 		return
 	}
-	features, arrival := batch.Features[index], batch.attempts[index].Arrival
+	features, arrival := batch.Features[keyed.proposal], keyed.Arrival
 	l.scheduler.call(func(scheduler Scheduler, _ protocol.Time) { scheduler.CountUnscheduled(features, arrival) })
 }
 

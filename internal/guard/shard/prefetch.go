@@ -82,7 +82,7 @@ func (l *Leader) prefetchAttempts(later []keyedAttempt) {
 // maxPrefetchedAttempts is the most attempts of one request whose memory is loaded together.
 const maxPrefetchedAttempts = 32
 
-// prefetchAdmissions loads what admitting batch.attempts[start:end] takes: tickets and the scheduler's state.
+// prefetchAdmissions loads what admitting batch.Features[start:end] takes: tickets and the scheduler's state.
 func (l *Leader) prefetchAdmissions(batch *Batch, start, end int) {
 	end = min(end, start+maxPrefetchedAttempts)
 	if start == end {

@@ -6,14 +6,16 @@ import (
 	"github.com/floorguard/floorguard/internal/trusted/admission"
 )
 
-// redirectAttempt answers an attempt that another owner of its tenant must see. It logs nothing. The reply
-// follows a commit like any other, so the seal and the counts that it states are committed.
+// redirectAttempt answers an attempt that another owner of its tenant must see. It logs nothing and needs no
+// commit of its own: like every reply it waits for the earlier entries, the seal included, and what it states of a
+// sealed owner stays true under any later leader.
 func (l *Leader) redirectAttempt(to *session, attempt *protocol.Attempt, next *catalog.Owner) {
-	update := l.sessions.addUpdate(to, attempt.Handle)
 	if next == nil {
-		update.State = protocol.StateUndecided
+		l.sessions.addUpdate(to, attempt.Handle).State = protocol.StateUndecided
 		return
 	}
+	update := appendZero(&to.reply.Updates) // Its request has marked the session for a reply.
+	update.Handle = attempt.Handle
 	update.State = protocol.StateNotFound
 	update.IsRedirected = true
 	update.NextShard = next.Shard

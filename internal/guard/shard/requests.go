@@ -24,7 +24,7 @@ func (l *Leader) handleRequest(from *session, batch *Batch, index int) {
 	request, offset := batch.Requests[index], batch.offsets[index]
 	archived := batch.Archived[offset.lookup:]
 	from.decidedBelow = request.DecidedBelow
-	l.prefetchAdmissions(batch, offset.attempt, offset.attempt+len(request.Attempts))
+	l.prefetchAdmissions(batch, offset.proposal, batch.offsets[index+1].proposal)
 	for index := range request.Watches {
 		l.prefetchWatches(request.Watches[index:])
 		l.handleWatch(from, &request.Watches[index], &archived[index])

@@ -23,7 +23,8 @@ import (
 // Attempts and Queries that wait for a congested leader may follow that batch.
 //
 // The leader acknowledges every batch. Every reply follows the commit of a log
-// entry that was proposed after the batch arrived, so replies are linearizable.
+// entry that was proposed after the batch arrived, so replies are linearizable. The
+// redirect of an attempt states only what cannot change, and needs no new entry.
 const (
 	// SessionHeartbeatInterval is the longest that a session with requests waits between batches.
 	SessionHeartbeatInterval = 100 * time.Millisecond

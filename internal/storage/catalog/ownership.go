@@ -126,6 +126,13 @@ func (o Ownerships) findOwners(tenant protocol.TenantID) []Owner {
 	return nil
 }
 
+// IsFormerOwner reports whether the tenant has moved, and the shard is none of its active owners.
+func (o Ownerships) IsFormerOwner(tenant protocol.TenantID, shard protocol.ShardID) bool {
+	owners := o.GetOwners(tenant)
+	return owners != nil &&
+		!slices.ContainsFunc(owners, func(owner Owner) bool { return owner.Shard == shard && owner.State == OwnerActive })
+}
+
 // ListShards returns the distinct shards of owners, in ascending order.
 func ListShards(owners []Owner) (shards []protocol.ShardID) {
 	for _, owner := range owners {

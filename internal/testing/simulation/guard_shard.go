@@ -138,6 +138,9 @@ func (l *shardLeadership) drawProposals() {
 	behavior, position := (l.Seed+uint64(l.now/time.Second))%4, 0
 	for _, request := range l.step.Batch.Requests {
 		for index := range request.Attempts {
+			if l.Catalog.Get().Ownerships.IsFormerOwner(request.Attempts[index].Tenant, l.id) {
+				continue
+			}
 			proposal := &l.step.Batch.Proposals[position]
 			position++
 			switch {
