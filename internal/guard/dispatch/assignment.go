@@ -9,7 +9,7 @@ import (
 const (
 	// minWorkerWait is the usual Placement.MaxWait. A rejection costs a commit, so it must be rare.
 	minWorkerWait = 250 * time.Millisecond
-	// provisionalFactor times the nominal execution time, and at least the deadline, is Placement.DemoteAfter.
+	// provisionalFactor times the nominal execution time is the least Placement.DemoteAfter.
 	provisionalFactor = 3
 	// maxEarlyRejections bounds the commits that a job costs when every worker is slow or full.
 	maxEarlyRejections = 3
@@ -33,7 +33,8 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 	job.isPromisedSlot = job.priority == protocol.PriorityConforming && w.sets&setClaimable != 0 &&
 		w.getMissingSlots(job, setClaimable) == 0
 	if f := job.flow; job.priority == protocol.PriorityConforming && !w.nonPreemptive && f.isProvisional(job) {
-		placement.DemoteAfter = toDuration(max(f.deadline, provisionalFactor*p.nominal))
+		// With its two commits, a unary job that has been on its worker for this long is already late.
+		placement.DemoteAfter = toDuration(max(f.deadline-2*p.overhead, provisionalFactor*p.nominal))
 		job.isProvisional = true
 		f.provisionalCount += job.slotCount
 		// The worker's timer starts one commit later.
@@ -48,9 +49,6 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 		w.scheduleTrial(now, max(2*w.trialInterval, minTrialInterval))
 	}
 	w.startTimer(now, job, queueWait)
-	if job.needsSpreading() {
-		job.flow.recordRecentJob(now, w)
-	}
 	if w.hasIdleOtherShardSlot() {
 		queueWait = 0
 	}

@@ -17,6 +17,9 @@ const (
 	// maxExcessFactor bounds excessSlotSeconds relative to its limit, and so the time that a flow
 	// needs to return below it.
 	maxExcessFactor = 1.25
+	// maxMissingCompletions is how many expected completions in a row may fail to come. A step
+	// from idle misses up to 16, because all its jobs are young.
+	maxMissingCompletions = 24
 )
 
 // flow is one tenant's traffic for one model.
@@ -60,7 +63,6 @@ type flow struct {
 	refusedAt protocol.Time
 	// shortStartAt is the last assignment of a short best-effort job that did not wait.
 	shortStartAt protocol.Time
-	recentJobs   *recentJobs // nil until a job needs spreading
 }
 
 func (s *Scheduler) getFlow(features *protocol.Features) *flow {
@@ -123,6 +125,14 @@ func (f *flow) isProvisional(job *Job) bool {
 	return job.Features.Size.MaxTokens == 0 && float64(nonProvisionalCount) >= shareTolerance*f.share
 }
 
+// hasStoppedCompleting reports whether the flow's conforming jobs have become much longer than they were.
+// Its clock is the pool's last completion, so a stall of the log does not count.
+func (f *flow) hasStoppedCompleting() bool {
+	p := f.pool
+	completionRate := float64(f.counts[protocol.PriorityConforming]) / (max(p.nominal, f.meanExecution) + p.overhead)
+	return completionRate*getSecondsBetween(f.progressAt, p.lastCompletion) > maxMissingCompletions
+}
+
 // exceedsDeadline reports whether a job is expected to need more than the deadline. Other tenants' jobs
 // shape the pool's cost model, so the flow's own mean, scaled to the job's size, must agree.
 func (f *flow) exceedsDeadline(job *Job) bool {
@@ -140,7 +150,7 @@ func (f *flow) isWithinShare(job *Job) bool {
 	// excess is how far the job's last slot would lie beyond the share.
 	excess := float64(f.counts[protocol.PriorityConforming]+f.demotedCount+job.slotCount-1) - f.getSustainedSlots()
 	switch {
-	case job.length == lengthLong && f.isProvisional(job):
+	case f.isProvisional(job) && (job.length == lengthLong || f.hasStoppedCompleting()):
 		return false
 	case excess < 0:
 		return true

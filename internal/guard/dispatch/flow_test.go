@@ -115,3 +115,24 @@ func TestOnlyTheTenantsOwnUseIsOutsideItsShare(t *testing.T) {
 		assert.Equal(t, test.isOutside, last.OutsideShare, name)
 	}
 }
+
+func TestContractThatStopsCompletingGetsNoSlotBeyondItsShare(t *testing.T) {
+	for elapsed, expected := range map[time.Duration]protocol.Priority{
+		testServiceTime: protocol.PriorityConforming,
+		testDeadline:    protocol.PriorityBorrowed,
+	} {
+		s, now := newTestScheduler(32), testEpoch.Add(elapsed)
+		submitUnboundedJob := func(now protocol.Time) protocol.Priority {
+			job := newJob(assuredTenant, now)
+			job.Features.Size.MaxTokens = 0
+			return s.Submit(now, job).Placement.Priority
+		}
+		for range testSlots + 1 { // The share is 8 slots.
+			submitUnboundedJob(testEpoch)
+		}
+		other := newJob(bestEffortTenant, testEpoch)
+		s.Restore(testEpoch, other, 1, protocol.PriorityBestEffort)
+		s.Finish(now, other, &protocol.Outcome{CompletionTokens: 16, Execution: testServiceTime})
+		assert.Equal(t, expected, submitUnboundedJob(now), "after %s", elapsed)
+	}
+}

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -135,6 +136,25 @@ func TestConformingJobsDoNotWaitBehindLongOnes(t *testing.T) {
 		s.seed = seed
 		checkContractThatTurnsToLongRequests(t, s)
 	}
+}
+
+// BenchmarkTurnToLongRequests uses seeds on which nothing was tuned. Run it with -benchtime=1x.
+func BenchmarkTurnToLongRequests(b *testing.B) {
+	const firstSeed, runCount = 100_000, 400
+	var lateCount, failedRunCount float64
+	for index := range uint64(runCount) {
+		s := newScenario(fastCancel, longCommit).addContractThatTurnsToLongRequests()
+		s.seed = firstSeed + index
+		s.runTime = 4 * time.Second
+		c := s.run()
+		lateCount += float64(c.sumTenants(0, contractCount).late)
+		missesPromise := func(result tenantResult) bool { return result.getOnTimeShare() < 0.999 }
+		if slices.ContainsFunc(c.tenantResults[:contractCount], missesPromise) {
+			failedRunCount++
+		}
+	}
+	b.ReportMetric(lateCount/runCount, "late/run")
+	b.ReportMetric(100*failedRunCount/runCount, "failed-runs-%")
 }
 
 func TestFloorsWithoutMaxTokensStepIntoOverload(t *testing.T) {

@@ -26,7 +26,10 @@ type jobTimers struct {
 	healthyAt protocol.Time
 	// usedMask marks the elements of timers that are not zero.
 	usedMask uint8
-	timers   [timerCount]jobTimer
+	// spreadMask marks the used timers whose jobs need spreading. spreadTenants has their tenants.
+	spreadMask    uint8
+	timers        [timerCount]jobTimer
+	spreadTenants [timerCount]protocol.TenantID
 }
 
 // jobTimer times one assigned job. The zero value is unused.
@@ -43,6 +46,16 @@ func (t *jobTimer) getRank() uint64 { return uint64(t.dueAt - 1) }
 // getAge returns the seconds from the assignment to now.
 func (t *jobTimer) getAge(now protocol.Time) float32 {
 	return float32(getSecondsBetween(t.dueAt, now)) + t.tail
+}
+
+func (t *jobTimer) beganBefore(limit protocol.Time) bool {
+	const roundingSeconds = 1e-5
+	return t.getAge(limit) > roundingSeconds
+}
+
+// getLateness returns how far the job has run past its median: 1 at its tail.
+func (t *jobTimer) getLateness(now protocol.Time) float32 {
+	return (t.getAge(now) - t.median) / (t.tail - t.median + minDivisorSeconds)
 }
 
 // findTimers returns the indexes of the timers with the lowest and the highest rank. It has no unpredictable branch.
@@ -79,6 +92,11 @@ func (w *worker) startTimer(now protocol.Time, job *Job, maxWait time.Duration) 
 	}
 	w.timers[index] = timer
 	w.usedMask |= 1 << index
+	w.spreadMask &^= 1 << index
+	if job.needsSpreading() {
+		w.spreadMask |= 1 << index
+		w.spreadTenants[index] = job.Features.Tenant
+	}
 	job.timerIndex, job.dueAt = index, timer.dueAt
 	if timer.getRank() < w.first.getRank() {
 		w.first = timer
@@ -111,22 +129,12 @@ func (t *jobTimers) clearTimer(index uint8) {
 }
 
 func (t *jobTimers) isFirstObsolete() bool {
-	const roundingSeconds = 1e-5
-	return t.first.dueAt != 0 && t.first.getAge(t.healthyAt) > roundingSeconds
-}
-
-// getLateness returns how far the job that is due first has run past its median: 1 at its tail. Its
-// clock is the pool's last completion, which shows that the delay is not in the log or the network.
-func (w *worker) getLateness() float32 {
-	if w.first.dueAt == 0 {
-		return 0
-	}
-	const minSpreadSeconds = 1e-4 // keeps the quotient finite
-	return (w.first.getAge(w.pool.lastCompletion) - w.first.median) / max(w.first.tail-w.first.median, minSpreadSeconds)
+	return t.first.dueAt != 0 && t.first.beganBefore(t.healthyAt)
 }
 
 // hasOverdueJob reports whether a job has run longer than 99% of its kind. That is
-// often no slowdown, so it only steers conforming jobs to other workers of the same tier.
+// often no slowdown, so it only steers conforming jobs to other workers. Its clock is the
+// pool's last completion, which shows that the delay is not in the log or the network.
 func (w *worker) hasOverdueJob() bool { return w.first.getRank() < uint64(w.pool.lastCompletion) }
 
 func (w *worker) hasFarOverdueJob() bool {

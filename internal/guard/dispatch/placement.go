@@ -127,8 +127,13 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 		if s.monitor.fallback {
 			proposed = nil
 		}
-		if tier&anyFree != 0 && job.needsSpreading() && !p.isSaturated() {
+		if tier&anyFree != 0 && job.needsSpreading() && (job.subset == nil || !p.isSaturated()) {
 			if w := s.spreadJob(now, job, tier, proposed); w != nil {
+				// After a slowdown, the slow workers soon have a shard's only free slots.
+				if (w.hasOverdueJob() || w.sibling.hasOverdueJob()) && p.sets.nonEmpty&anyYielding != 0 {
+					lagging = w
+					continue
+				}
 				if proposed != nil && w != proposed {
 					override = protocol.OverrideWorkerRisk
 				}

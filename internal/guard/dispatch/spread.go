@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -24,40 +25,9 @@ const (
 	latenessOffset = 0.5
 	// maxUnverifiedTime bounds the score for the time since a worker was last seen healthy, in mean execution times.
 	maxUnverifiedTime = 2
+	// ownJobWeight is the score of an address that has its even part of the contract's unverified jobs.
+	ownJobWeight = 3
 )
-
-// recentJobs is a ring of a contract's latest jobs that needed spreading.
-type recentJobs struct {
-	next    int
-	entries [16]recentJob
-}
-
-type recentJob struct {
-	addressHash uint64
-	assignedAt  protocol.Time
-}
-
-func (f *flow) recordRecentJob(now protocol.Time, w *worker) {
-	if f.recentJobs == nil {
-		f.recentJobs = new(recentJobs)
-	}
-	recent := f.recentJobs
-	recent.entries[recent.next] = recentJob{w.addressHash, now}
-	recent.next = (recent.next + 1) % len(recent.entries)
-}
-
-// countRecentJobs returns how many of the ring's jobs went to an address after since.
-func (f *flow) countRecentJobs(addressHash uint64, since protocol.Time) (count int) {
-	if f.recentJobs == nil {
-		return 0
-	}
-	for index := range f.recentJobs.entries {
-		if entry := &f.recentJobs.entries[index]; entry.addressHash == addressHash && entry.assignedAt > since {
-			count++
-		}
-	}
-	return count
-}
 
 // needsSpreading reports whether a slowdown would make this job of a small contract late.
 // A stream needs only its first token in time.
@@ -66,20 +36,45 @@ func (j *Job) needsSpreading() bool {
 		spreadSlowdown*j.expected > j.flow.deadline
 }
 
-// getSpreadScore adds four terms, each of which is usually between 0 and 2. Lower is better.
+// getSpreadScore rates the risk that job, together with others of its contract, is late on w. Lower is better.
 // It may return any value from limit on for a score that reaches limit.
-func (w *worker) getSpreadScore(now protocol.Time, f *flow, limit float64) float64 {
-	p := w.pool
+func (w *worker) getSpreadScore(now protocol.Time, job *Job, limit float32) float32 {
 	// The workers of one address tend to turn slow together.
 	healthyAt := max(w.healthyAt, w.sibling.healthyAt)
-	lateness := max(float64(max(w.getLateness(), w.sibling.getLateness()))+latenessOffset, 0)
-	unverifiedTime := min(getSecondsBetween(healthyAt, now)/p.meanExecution, maxUnverifiedTime)
-	score := lateness + unverifiedTime + float64(w.assigned)/float64(2*w.slots)
+	unverifiedTime := float32(getSecondsBetween(healthyAt, now) / w.pool.meanExecution)
+	score := min(unverifiedTime, maxUnverifiedTime) + float32(w.assigned)/float32(2*w.slots)
+	if w.sibling.reportedSlowUntil != 0 {
+		score += overduePenalty
+	}
 	if score >= limit {
 		return score
 	}
-	unverifiedJobs := float64(f.countRecentJobs(w.addressHash, healthyAt)) / max(f.share/float64(p.addressCount), 1)
-	return score + unverifiedJobs
+	score += w.scoreUnverifiedJobs(job, healthyAt)
+	if w.sibling != w && score < limit {
+		score += w.sibling.scoreUnverifiedJobs(job, healthyAt)
+	}
+	return score
+}
+
+// scoreUnverifiedJobs rates the timed jobs that w got after healthyAt. Each counts by its lateness,
+// and one of job's own contract also by the chance that a slowdown which makes job late makes it late too.
+func (w *worker) scoreUnverifiedJobs(job *Job, healthyAt protocol.Time) (score float32) {
+	p := w.pool
+	var ownJobCount float32
+	for mask := w.usedMask; mask != 0; mask &= mask - 1 {
+		index := bits.TrailingZeros8(mask)
+		timer := &w.timers[index]
+		if timer.beganBefore(healthyAt) {
+			continue
+		}
+		score += max(timer.getLateness(p.lastCompletion)+latenessOffset, 0)
+		if w.spreadMask>>index&1 != 0 && w.spreadTenants[index] == job.Features.Tenant {
+			// A shorter job is late only in a larger slowdown, and those are much rarer.
+			ratio := min(timer.median/float32(job.bound+p.overhead), 1)
+			ownJobCount += ratio * ratio * ratio
+		}
+	}
+	return score + ownJobWeight*ownJobCount/float32(max(job.flow.share/float64(p.addressCount), 1))
 }
 
 // spreadJob returns the best of spreadSampleCount evenly spaced workers of tier, whose workers have
@@ -93,12 +88,12 @@ func (s *Scheduler) spreadJob(now protocol.Time, job *Job, tier setMask, propose
 		prefetch.Value(&samples[index].first)
 		random += math.MaxUint64 / spreadSampleCount
 	}
-	best, bestScore := proposed, math.Inf(1)
+	best, bestScore := proposed, float32(math.MaxFloat32)
 	if proposed != nil {
-		bestScore = proposed.getSpreadScore(now, job.flow, bestScore) - proposalTolerance
+		bestScore = proposed.getSpreadScore(now, job, bestScore) - proposalTolerance
 	}
 	for _, w := range &samples {
-		score := w.getSpreadScore(now, job.flow, bestScore)
+		score := w.getSpreadScore(now, job, bestScore)
 		if score < bestScore && !w.isTooSlowFor(job) && w.getMissingSlots(job, tier) == 0 && job.subset.getDistance(w) == 0 {
 			best, bestScore = w, score
 		}

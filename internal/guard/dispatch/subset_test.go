@@ -48,16 +48,7 @@ func TestRequestsOfOneGatewaySharePacketsDespiteLongCommits(t *testing.T) {
 	s.addContracts(0.3, 0)
 	s.addTenants(4, tenantSpec{rate: s.getCapacityRPS() / 8, size: drawInteractiveSize})
 	c := s.run()
-	type packet struct {
-		gateway protocol.Incarnation
-		worker  protocol.WorkerID
-		round   protocol.Time
-	}
-	packets := map[packet]bool{}
-	for _, r := range c.requests {
-		packets[packet{r.Gateway, r.worker, r.assignedAt / 2000}] = true
-	}
-	assert.Less(t, float64(len(packets))/float64(len(c.requests)), 0.8)
+	assert.Less(t, c.getPacketShare(), 0.8)
 }
 
 func TestSubsetsKeepLatencyFloorThroughWorkerLossAndFailover(t *testing.T) {
