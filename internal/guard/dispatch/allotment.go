@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// conformingMeanGain is applied to pool.conformingMean at each refreshInterval.
-	conformingMeanGain = 0.25
 	// backlogMemory is how long after a refusal a tenant counts as backlogged.
 	backlogMemory = 300 * time.Millisecond
 	// With several shards, layout.stripeCount is maxStripedPartCount divided by the count of workers,
@@ -43,8 +41,8 @@ type layout struct {
 }
 
 // rebuildPools lays out each pool's workers, with no slots allotted.
-func (s *Scheduler) rebuildPools() {
-	for _, p := range s.pools {
+func (v *inventory) rebuildPools() {
+	for _, p := range v.pools {
 		for _, w := range p.workers {
 			w.position = -1
 			w.sets = 0
@@ -53,13 +51,13 @@ func (s *Scheduler) rebuildPools() {
 		}
 		p.workers = p.workers[:0]
 	}
-	for _, w := range s.workers {
+	for _, w := range v.workers {
 		if w.countsAsCapacity && w.declaredSlots > 0 {
 			w.pool.workers = append(w.pool.workers, w)
 		}
 	}
-	for _, p := range s.pools {
-		p.layOutWorkers(max(len(s.catalog.Shards), 1))
+	for _, p := range v.pools {
+		p.layOutWorkers(max(len(v.catalog.Shards), 1))
 	}
 }
 
@@ -99,9 +97,9 @@ func (p *pool) layOutWorkers(shardCount int) {
 }
 
 // getWeights returns each shard's part of the model's slots, which sum to 1.
-func (s *Scheduler) getWeights(model protocol.ModelID) []float64 {
-	weights := make([]float64, max(len(s.catalog.Shards), int(s.config.Shard)+1))
-	for _, allotment := range s.catalog.Allotments {
+func (v *inventory) getWeights(model protocol.ModelID) []float64 {
+	weights := make([]float64, max(len(v.catalog.Shards), int(v.shard)+1))
+	for _, allotment := range v.catalog.Allotments {
 		if allotment.Model == model {
 			for shard, weight := range allotment.Weights[:min(len(allotment.Weights), len(weights))] {
 				weights[shard] = float64(weight)
@@ -211,13 +209,13 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 
 // GetDemand returns, for each model, the slots that this shard could fill.
 func (s *Scheduler) GetDemand() []protocol.Demand {
-	demands := make([]protocol.Demand, 0, len(s.pools))
-	for _, p := range s.pools {
+	demands := make([]protocol.Demand, 0, len(s.inventory.pools))
+	for _, p := range s.inventory.pools {
 		if len(p.flows) == 0 {
 			continue
 		}
 		demand := p.getDemand(s.tickedAt)
-		if len(s.catalog.Shards) > 1 {
+		if len(s.inventory.catalog.Shards) > 1 {
 			demand.HealthChanges = p.listHealthChanges()
 			demand.CanRunTrials = s.tickedAt.Sub(p.bestEffortAssignedAt) < minTrialInterval
 		}

@@ -15,11 +15,21 @@ const (
 	maxEarlyRejections = 3
 )
 
+// assignedJobs gives slots to jobs and takes them back.
+type assignedJobs struct {
+	inventory   *inventory
+	provisional minHeap[Job] // the jobs with a Placement.DemoteAfter, by that time
+	returning   minHeap[Job] // the jobs that pin a slot, by when they are about to end
+	// outputLimits has the jobs with a Placement.OutputLimit, by when they should have exceeded it.
+	outputLimits minHeap[Job]
+	feed         feedBuffer
+}
+
 // assignJob gives job its slots on w.
-func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement {
+func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placement {
 	p := w.pool
 	job.slotCount = job.getSlotCountOn(w)
-	placement := s.getPlacement(now, job, w)
+	placement := a.getPlacement(now, job, w)
 	startsAtOnce := w.assigned+job.slotCount <= w.slots
 	var queueWait time.Duration
 	if !startsAtOnce {
@@ -38,9 +48,9 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 		job.isProvisional = true
 		f.provisionalCount += job.slotCount
 		// The worker's timer starts one commit later.
-		s.provisional.push(&job.expiryNode, job, float64(now.Add(placement.DemoteAfter+toDuration(2*p.overhead))))
+		a.provisional.push(&job.expiryNode, job, float64(now.Add(placement.DemoteAfter+toDuration(2*p.overhead))))
 	}
-	placement.OutputLimit = s.scheduleOutputLimit(now.Add(queueWait), job, w)
+	placement.OutputLimit = a.scheduleOutputLimit(now.Add(queueWait), job, w)
 	placement.IsExclusive = job.isExclusive
 	if job.priority == protocol.PriorityConforming && p.maxSharedPromptTokens != 0 {
 		placement.MaxPromptDelay = toDuration(job.flow.deadline / cancelDeadlineDivisor)
@@ -59,7 +69,7 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 	job.isLight = job.priority == protocol.PriorityBestEffort && p.isLight(job.flow)
 	p.countJob(now, job, 1)
 	job.assignedAtStart = uint32(w.assigned)
-	s.scheduleReturn(now, job, queueWait)
+	a.scheduleReturn(now, job, queueWait)
 	if job.priority == protocol.PriorityConforming {
 		p.conformingPeak = max(
 			p.conformingPeak,
@@ -68,20 +78,65 @@ func (s *Scheduler) assignJob(now protocol.Time, job *Job, w *worker) Placement 
 	} else if job.Class != protocol.Assured {
 		p.bestEffortAssignedAt = now
 	}
-	s.feed.addStart(w)
+	a.feed.addStart(w)
 	return placement
+}
+
+func (a *assignedJobs) releaseSlot(now protocol.Time, job *Job, outcome *protocol.Outcome) {
+	w := job.worker
+	w.stopTimer(job)
+	if job.isReturning {
+		job.isReturning = false
+		a.returning.remove(&job.queueNode)
+	}
+	if job.hasOutputLimit {
+		job.hasOutputLimit = false
+		a.outputLimits.remove(&job.queueNode)
+	}
+	if job.isProvisional {
+		job.isProvisional = false
+		job.flow.provisionalCount -= job.slotCount
+		if job.priority == protocol.PriorityConforming {
+			a.provisional.remove(&job.expiryNode)
+		} else {
+			job.flow.demotedCount -= job.slotCount
+		}
+	}
+	w.pool.countJob(now, job, -1)
+	w.pool.drained = false
+	a.feed.addEnd(job, outcome)
+	job.worker = nil
+}
+
+// reclassifyJobs changes the priority or the length of the jobs whose time for that has come.
+func (a *assignedJobs) reclassifyJobs(now protocol.Time) {
+	a.demoteJobs(now)
+	a.demoteJobsOverOutputLimit(now)
+	a.unpinJobs(now)
+}
+
+// demoteJobs counts the jobs that have outlasted their Placement.DemoteAfter as long, borrowed jobs.
+func (a *assignedJobs) demoteJobs(now protocol.Time) {
+	for len(a.provisional) > 0 && a.provisional[0].key <= float64(now) {
+		job := a.provisional.getMin()
+		a.provisional.remove(&job.expiryNode)
+		job.worker.pool.countJob(now, job, -1)
+		job.priority, job.length = protocol.PriorityBorrowed, lengthLong
+		job.worker.pool.countJob(now, job, 1)
+		job.flow.demotedCount += job.slotCount
+	}
 }
 
 // getPlacement sets the job's timers in the worker's queue. Preemption is always
 // allowed, even with a free slot, because another shard may hold that slot.
-func (s *Scheduler) getPlacement(now protocol.Time, job *Job, w *worker) Placement {
+func (a *assignedJobs) getPlacement(now protocol.Time, job *Job, w *worker) Placement {
 	p := w.pool
 	deadline := job.flow.deadline
 	age := max(getSecondsBetween(job.Arrival, now), 0)
 	placement := Placement{Worker: w.id, Priority: job.priority, MaxWait: max(minWorkerWait, toDuration(4*p.overhead))}
 	if job.slotCount > 1 {
 		// Its slots become free one by one, and a rejection would give them to other jobs.
-		queueTimeLeft := s.catalog.Settings.QueueTimeout - toDuration(age)
+		queueTimeLeft := a.inventory.catalog.Settings.QueueTimeout - toDuration(age)
 		placement.MaxWait = max(placement.MaxWait, min(toDuration(float64(job.slotCount)*p.meanExecution), queueTimeLeft))
 	}
 	if job.Class != protocol.Assured {

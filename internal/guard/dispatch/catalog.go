@@ -8,39 +8,54 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-// SetCatalog updates the workers, contracts, weights, allotments and settings.
-// The first call precedes all other methods.
-func (s *Scheduler) SetCatalog(now protocol.Time, next *catalog.Catalog) {
-	previous := s.catalog
-	s.catalog = next
+// inventory has the pools, workers and flows, and keeps them in line with the catalog.
+type inventory struct {
+	shard     protocol.ShardID
+	catalog   *catalog.Catalog
+	planIndex int
+
+	pools        []*pool
+	poolsByModel []*pool
+	workers      []*worker // as in catalog.Workers
+	// workersByID also holds unlisted workers of restored jobs. It costs a pointer
+	// for each past registration, and saves a map lookup for each proposed worker.
+	workersByID    []*worker
+	workersVersion uint64
+	// checkedIndex is the element of workers that checkWorkers checked last.
+	checkedIndex int
+}
+
+func (v *inventory) applyCatalog(now protocol.Time, next *catalog.Catalog) {
+	previous := v.catalog
+	v.catalog = next
 	tenantsChanged := !catalog.IsSameList(previous.Tenants, next.Tenants)
 	layoutChanged := len(previous.Shards) != len(next.Shards)
-	if !catalog.IsSameList(previous.Workers, next.Workers) && s.updateWorkers(now) {
+	if !catalog.IsSameList(previous.Workers, next.Workers) && v.updateWorkers(now) {
 		layoutChanged = true
 	}
 	if layoutChanged {
-		s.rebuildPools()
+		v.rebuildPools()
 	}
 	if tenantsChanged {
-		s.updateWeights()
+		v.updateWeights()
 	}
 	planIndex := max(next.Plans.FindIndex(now.Window()), 0)
-	contractsChanged := layoutChanged || tenantsChanged || planIndex != s.planIndex ||
+	contractsChanged := layoutChanged || tenantsChanged || planIndex != v.planIndex ||
 		!catalog.IsSameList(previous.Plans, next.Plans)
 	if contractsChanged {
-		s.planIndex = planIndex
-		s.updateContracts()
+		v.planIndex = planIndex
+		v.updateContracts()
 	}
 	if contractsChanged || !catalog.IsSameList(previous.Allotments, next.Allotments) {
-		for _, p := range s.pools {
-			p.allotSlots(s.getWeights(p.model), s.config.Shard)
+		for _, p := range v.pools {
+			p.allotSlots(v.getWeights(p.model), v.shard)
 		}
 	}
 	if layoutChanged || !catalog.IsSameList(previous.Suspects, next.Suspects) {
-		s.updateSuspects(now)
+		v.updateSuspects(now)
 	}
 	for index := range next.Models {
-		s.getPool(next.Models[index].ID).shortfall = next.Models[index].GetShortfallRPS() > 0
+		v.getPool(next.Models[index].ID).shortfall = next.Models[index].GetShortfallRPS() > 0
 	}
 }
 
@@ -52,8 +67,8 @@ func getEntry[T any](table *[]T, index int) *T {
 	return &(*table)[index]
 }
 
-func (s *Scheduler) getPool(model protocol.ModelID) *pool {
-	entry := getEntry(&s.poolsByModel, int(model))
+func (v *inventory) getPool(model protocol.ModelID) *pool {
+	entry := getEntry(&v.poolsByModel, int(model))
 	if *entry == nil {
 		*entry = &pool{
 			model:    model,
@@ -61,41 +76,41 @@ func (s *Scheduler) getPool(model protocol.ModelID) *pool {
 			cost:     newCostModel(),
 			subsets:  map[protocol.Incarnation]*subset{},
 		}
-		s.pools = append(s.pools, *entry)
+		v.pools = append(v.pools, *entry)
 	}
 	return *entry
 }
 
-func (s *Scheduler) lookUpWorker(id protocol.WorkerID) *worker {
-	if int(id) >= len(s.workersByID) {
+func (v *inventory) lookUpWorker(id protocol.WorkerID) *worker {
+	if int(id) >= len(v.workersByID) {
 		return nil
 	}
-	return s.workersByID[id]
+	return v.workersByID[id]
 }
 
 // getWorker returns the worker's state, which has no slots until the catalog lists it.
-func (s *Scheduler) getWorker(id protocol.WorkerID, model protocol.ModelID) *worker {
-	entry := getEntry(&s.workersByID, int(id))
+func (v *inventory) getWorker(id protocol.WorkerID, model protocol.ModelID) *worker {
+	entry := getEntry(&v.workersByID, int(id))
 	if *entry == nil {
-		*entry = &worker{id: id, pool: s.getPool(model), position: -1}
+		*entry = &worker{id: id, pool: v.getPool(model), position: -1}
 	}
 	return *entry
 }
 
 // updateWorkers follows catalog.Workers and reports whether the set that counts as capacity, or its
 // preemptive part, changed.
-func (s *Scheduler) updateWorkers(now protocol.Time) (changed bool) {
-	s.workersVersion++
-	previous := s.workers
-	s.workers = make([]*worker, len(s.catalog.Workers))
-	for index := range s.catalog.Workers {
-		entry := &s.catalog.Workers[index]
-		w := s.getWorker(entry.ID, entry.ModelID)
+func (v *inventory) updateWorkers(now protocol.Time) (changed bool) {
+	v.workersVersion++
+	previous := v.workers
+	v.workers = make([]*worker, len(v.catalog.Workers))
+	for index := range v.catalog.Workers {
+		entry := &v.catalog.Workers[index]
+		w := v.getWorker(entry.ID, entry.ModelID)
 		if w.catalogVersion == 0 {
 			w.declaredSlots, w.capacityRPS = entry.Slots, entry.CapacityRPS
 			w.addressHash = xxh3.HashString(entry.Address)
 		}
-		s.workers[index], w.catalogVersion = w, s.workersVersion
+		v.workers[index], w.catalogVersion = w, v.workersVersion
 		changed = changed || w.countsAsCapacity != entry.CountsAsCapacity()
 		w.cancelDelay = entry.CancelDelay.Seconds()
 		changed = changed || w.position >= 0 && w.nonPreemptive != w.isCancelTooSlow()
@@ -109,22 +124,22 @@ func (s *Scheduler) updateWorkers(now protocol.Time) (changed bool) {
 		}
 	}
 	for _, w := range previous {
-		if w.catalogVersion != s.workersVersion {
+		if w.catalogVersion != v.workersVersion {
 			changed = changed || w.countsAsCapacity
-			s.workersByID[w.id] = nil
+			v.workersByID[w.id] = nil
 		}
 	}
 	return changed
 }
 
-func (s *Scheduler) updateWeights() {
-	for _, p := range s.pools {
+func (v *inventory) updateWeights() {
+	for _, p := range v.pools {
 		p.backlogWeight = 0
 		for tenant, f := range p.flowsByTenant {
 			if f == nil {
 				continue
 			}
-			f.weight = s.getWeight(protocol.TenantID(tenant))
+			f.weight = v.getWeight(protocol.TenantID(tenant))
 			if f.queuedCounts[protocol.PriorityBestEffort] > 0 {
 				p.backlogWeight += f.weight
 			}
@@ -134,8 +149,8 @@ func (s *Scheduler) updateWeights() {
 
 // updateContracts derives the slot shares from the current and the scheduled
 // plans, so that slots are reserved before a higher floor takes effect.
-func (s *Scheduler) updateContracts() {
-	for _, p := range s.pools {
+func (v *inventory) updateContracts() {
+	for _, p := range v.pools {
 		for _, f := range p.contracts {
 			f.share = 0
 			f.burst = 0
@@ -146,12 +161,12 @@ func (s *Scheduler) updateContracts() {
 		p.sharesByShard = nil
 		p.minDeadline = 0
 	}
-	for _, plan := range s.catalog.Plans[s.planIndex:] {
+	for _, plan := range v.catalog.Plans[v.planIndex:] {
 		shares := map[*pool][]float64{}
 		for index := range plan.Contracts {
 			contract := &plan.Contracts[index]
-			if tenant := s.catalog.GetTenant(contract.Tenant); tenant != nil && contract.FloorRPS > 0 {
-				p := s.addContract(contract, tenant)
+			if tenant := v.catalog.GetTenant(contract.Tenant); tenant != nil && contract.FloorRPS > 0 {
+				p := v.addContract(contract, tenant)
 				byShard := shares[p]
 				*getEntry(&byShard, int(tenant.Shard)) += float64(contract.FloorRPS) * p.nominal
 				shares[p] = byShard
@@ -160,7 +175,7 @@ func (s *Scheduler) updateContracts() {
 			}
 		}
 	}
-	for _, p := range s.pools {
+	for _, p := range v.pools {
 		p.updateLimits()
 		p.updatePromptLimit()
 		p.drained, p.isAllNonPreemptive = false, len(p.workers) > 0
@@ -172,17 +187,17 @@ func (s *Scheduler) updateContracts() {
 }
 
 // addContract adds a contract of tenant, and returns its pool. During a move, both shards serve the contract.
-func (s *Scheduler) addContract(contract *catalog.Contract, tenant *catalog.Tenant) *pool {
+func (v *inventory) addContract(contract *catalog.Contract, tenant *catalog.Tenant) *pool {
 	// The deadlines of every shard count, because workers pass between shards.
-	p := s.getPool(contract.Model)
+	p := v.getPool(contract.Model)
 	deadline := max(contract.Deadline, time.Millisecond).Seconds()
 	if p.minDeadline == 0 || deadline < p.minDeadline {
 		p.minDeadline = deadline
 	}
-	if !s.catalog.HasOwner(tenant, s.config.Shard, catalog.OwnerSealing) {
+	if !v.catalog.HasOwner(tenant, v.shard, catalog.OwnerSealing) {
 		return p
 	}
-	f := s.getFlow(&protocol.Features{Tenant: contract.Tenant, Model: contract.Model})
+	f := v.getFlow(&protocol.Features{Tenant: contract.Tenant, Model: contract.Model})
 	if f.deadline == 0 {
 		p.contracts, f.deadline = append(p.contracts, f), deadline
 		f.maxRequestTokens = contract.MaxRequestTokens

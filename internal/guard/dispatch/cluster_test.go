@@ -145,7 +145,7 @@ func (c *cluster) tickSchedulers() {
 	for _, scheduler := range c.schedulers {
 		scheduler.Tick(c.Now)
 		c.drainQueue(scheduler)
-		c.maxQueued = max(c.maxQueued, len(scheduler.expiry))
+		c.maxQueued = max(c.maxQueued, len(scheduler.queue.expiry))
 	}
 	if fallback, reason := c.schedulers[0].GetLearnerMode(); c.learner != nil && fallback != (len(c.modeSwitches)%2 == 1) {
 		c.modeSwitches = append(c.modeSwitches, modeSwitch{c.getElapsed(), reason})

@@ -15,10 +15,8 @@ const (
 	standardDeviationRatio = 1.25
 	// maxCostRatio bounds actual / predicted of one completion, and its inverse.
 	maxCostRatio = 8
-	// costStep is the part of a batch's error that one update corrects.
-	costStep = 0.5
-	// deviationSampleCount is the count of residuals that costModel.deviation averages.
-	deviationSampleCount = 256
+	// stableSampleCount is the count of samples in a mean that a few outliers must barely move.
+	stableSampleCount = 256
 	// A sample counts as at most outlierFactor times its mean, plus a margin that lets a mean of 0 grow.
 	outlierFactor  = 3
 	residualMargin = 0.01
@@ -69,12 +67,8 @@ func (m *costModel) train(promptTokens, outputTokens uint32, ratio float64) {
 	if m.batchSize < min(m.sampleCount/4, maxCostBatch) {
 		return
 	}
-	step := costStep
-	if m.sampleCount == 1 {
-		step = 1
-	}
 	for index := range m.coefficients {
-		factor := 1 + step*(m.weightedSums[index]/m.termSums[index]-1)
+		factor := m.weightedSums[index] / m.termSums[index]
 		m.coefficients[index] = max(m.coefficients[index]*factor, minDivisor)
 	}
 	m.batchSize = 0
@@ -86,7 +80,7 @@ func (m *costModel) train(promptTokens, outputTokens uint32, ratio float64) {
 // addResidual adds a log(actual / predicted) within a worker. The clamp limits the effect of outliers.
 func (m *costModel) addResidual(residual float64) {
 	clamped := min(math.Abs(residual), outlierFactor*m.deviation+residualMargin)
-	m.deviation += (clamped - m.deviation) / deviationSampleCount
+	m.deviation += (clamped - m.deviation) / stableSampleCount
 }
 
 // noise is how far one flow's execution times are from their predictions. It is large for a tenant

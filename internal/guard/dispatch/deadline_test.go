@@ -15,7 +15,7 @@ func TestAssuredJobWaitsForItsDeadlineBeyondQueueTimeout(t *testing.T) {
 	settings := catalog.DefaultSettings
 	settings.QueueTimeout = time.Millisecond
 	applyChange(s, testEpoch, catalog.Change{Settings: []catalog.Settings{settings}})
-	deadline := testEpoch.Add(s.catalog.Plans.GetLatest().FindContract(assuredTenant, testModel).Deadline)
+	deadline := testEpoch.Add(s.inventory.catalog.Plans.GetLatest().FindContract(assuredTenant, testModel).Deadline)
 	assured := newJob(assuredTenant, testEpoch)
 	s.Enqueue(testEpoch, assured)
 

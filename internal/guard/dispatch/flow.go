@@ -7,16 +7,8 @@ import (
 )
 
 const (
-	// usageSeconds is the time constant of flow.usage, and usageDecay its factor at each refreshInterval.
-	usageSeconds = 1.0
-	usageDecay   = 0.9
-	// minUsage is the flow.usage below which it decays to 0.
-	minUsage = 1e-3
 	// shareTolerance lets a contract's mean concurrency exceed its slot share without adding to excessSlotSeconds.
 	shareTolerance = 1.1
-	// maxExcessFactor bounds excessSlotSeconds relative to its limit, and so the time that a flow
-	// needs to return below it.
-	maxExcessFactor = 1.25
 	// maxMissingCompletions is how many expected completions in a row may fail to come. A step
 	// from idle misses up to 16, because all its jobs are young.
 	maxMissingCompletions = 24
@@ -65,18 +57,18 @@ type flow struct {
 	shortStartAt protocol.Time
 }
 
-func (s *Scheduler) getFlow(features *protocol.Features) *flow {
-	p, tenant := s.getPool(features.Model), features.Tenant
+func (v *inventory) getFlow(features *protocol.Features) *flow {
+	p, tenant := v.getPool(features.Model), features.Tenant
 	entry := getEntry(&p.flowsByTenant, int(tenant))
 	if *entry == nil {
-		*entry = &flow{pool: p, weight: s.getWeight(tenant), outputFraction: 1, noise: newNoise()}
+		*entry = &flow{pool: p, weight: v.getWeight(tenant), outputFraction: 1, noise: newNoise()}
 		p.flows = append(p.flows, *entry)
 	}
 	return *entry
 }
 
-func (s *Scheduler) getWeight(id protocol.TenantID) float64 {
-	if tenant := s.catalog.GetTenant(id); tenant != nil {
+func (v *inventory) getWeight(id protocol.TenantID) float64 {
+	if tenant := v.catalog.GetTenant(id); tenant != nil {
 		return float64(max(tenant.Weight, 1))
 	}
 	return 1
@@ -84,7 +76,7 @@ func (s *Scheduler) getWeight(id protocol.TenantID) float64 {
 
 // chargeUsage adds the slot time since the previous call; it precedes each change of the best-effort count.
 func (f *flow) chargeUsage(now protocol.Time) {
-	f.usage += float64(f.counts[protocol.PriorityBestEffort]) * getSecondsBetween(f.chargedAt, now) / usageSeconds
+	f.usage += float64(f.counts[protocol.PriorityBestEffort]) * getSecondsBetween(f.chargedAt, now) / recentSeconds
 	f.chargedAt = now
 }
 
@@ -115,7 +107,7 @@ func (f *flow) getExcessLimit() float64 { return f.burst * max(f.pool.nominal, f
 
 func (f *flow) accumulateExcess(seconds float64) {
 	excess := float64(f.counts[protocol.PriorityConforming]) - f.getSustainedSlots()
-	f.excessSlotSeconds = min(max(f.excessSlotSeconds+excess*seconds, 0), maxExcessFactor*f.getExcessLimit())
+	f.excessSlotSeconds = min(max(f.excessSlotSeconds+excess*seconds, 0), f.getExcessLimit())
 }
 
 // isProvisional reports whether a conforming job would take a slot beyond the share for an unknown time.
@@ -161,7 +153,7 @@ func (f *flow) isWithinShare(job *Job) bool {
 		return false
 	case job.Features.Size.MaxTokens == 0:
 		// Jobs of unknown length may never release the slots, so they get only the fluctuation of Poisson arrivals.
-		return excess < min(f.burst, 3*math.Sqrt(f.getSustainedSlots())+2)
+		return excess < min(f.burst, reserveDeviations*math.Sqrt(f.getSustainedSlots())+2)
 	case getSecondsBetween(f.reorderedAt, f.latestArrival) < f.deadline:
 		// Later arrivals, whose gateway reached the guard first, may hold the whole allowance beside the earlier ones.
 		return excess < 2*f.burst
@@ -175,7 +167,7 @@ func (f *flow) recordSlotSeconds(seconds float64) {
 	if f.usualSlotSeconds == 0 {
 		f.usualSlotSeconds = seconds
 	}
-	f.usualSlotSeconds += (min(seconds, 3*f.usualSlotSeconds) - f.usualSlotSeconds) / 256
+	f.usualSlotSeconds += (min(seconds, outlierFactor*f.usualSlotSeconds) - f.usualSlotSeconds) / stableSampleCount
 }
 
 // isExcessItsOwn reports whether the tenant is the reason why a job is not within the share. Conforming jobs of

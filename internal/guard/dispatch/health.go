@@ -34,8 +34,8 @@ var workerStateNames = [...]string{"", "slow", "unreachable", "silent"}
 const (
 	// Thresholds on health.logRatio above pool.reference.
 	slowLogRatio      = 0.92 // 2.5 times
-	recoveredLogRatio = 0.59 // 1.8 times
 	laggingLogRatio   = 0.26 // 1.3 times
+	recoveredLogRatio = slowLogRatio - laggingLogRatio
 
 	// A trial is a job that measures a worker outside stateNormal again. The time
 	// between trials doubles from minTrialInterval to maxTrialInterval.
@@ -87,15 +87,6 @@ func (w *worker) markUnreachable(now protocol.Time) {
 	}
 }
 
-// ClearSuspicion undoes the effect of a failure that turns out to be the gateway's. It needs a recent
-// completion as proof that other gateways reach the worker: otherwise the next job must try another one.
-func (s *Scheduler) ClearSuspicion(now protocol.Time, id protocol.WorkerID) {
-	const maxCompletionAge = 5 * time.Second
-	if w := s.lookUpWorker(id); w != nil && w.state == stateUnreachable && now.Sub(w.lastCompletion) <= maxCompletionAge {
-		w.setState(now, w.getStateBySpeed())
-	}
-}
-
 // getStateBySpeed returns stateSlow or stateNormal.
 func (w *worker) getStateBySpeed() workerState {
 	p, threshold := w.pool, slowLogRatio
@@ -116,10 +107,21 @@ func (w *worker) scheduleTrial(now protocol.Time, interval time.Duration) {
 
 // getSlowdown returns the factor by which the worker exceeds predictions, or 1 if that is negligible.
 func (w *worker) getSlowdown() float64 {
-	if w.logRatio < laggingLogRatio/2 {
+	if w.logRatio < laggingLogRatio {
 		return 1
 	}
 	return math.Exp(w.logRatio)
+}
+
+// checkWorkers checks the timers of the next workerCount workers.
+func (v *inventory) checkWorkers(now protocol.Time, workerCount int) {
+	for range min(len(v.workers), workerCount) {
+		v.checkedIndex++
+		if v.checkedIndex >= len(v.workers) {
+			v.checkedIndex = 0
+		}
+		v.workers[v.checkedIndex].checkTimers(now)
+	}
 }
 
 // checkTimers updates the worker's state, and makes trials due.
@@ -179,9 +181,7 @@ func (w *worker) recordCompletion(now protocol.Time, job *Job, outcome *protocol
 	}
 	p := w.pool
 	prompt, output := job.Features.Size.PromptTokens, job.getTokensPerSlot(outcome.CompletionTokens)
-	// Timer granularity dominates shorter executions.
-	const minSeconds = 0.002
-	ratio := max(outcome.Execution.Seconds(), minSeconds) / p.cost.predict(prompt, output)
+	ratio := max(outcome.Execution, timerGranularity).Seconds() / p.cost.predict(prompt, output)
 	if p.cost.isTrained() {
 		w.recordSpeed(now, job, math.Log(ratio))
 	} else {

@@ -57,7 +57,7 @@ func TestWorkersThatTheFloorsNeedStayInService(t *testing.T) {
 	s.runTime = 3 * time.Second
 	s.addContracts(0.5, 0)
 	s.setWorkerFault(time.Second, 20, simulator.Fault{Slowdown: 5})
-	p := s.run().schedulers[0].pools[0]
+	p := s.run().schedulers[0].inventory.pools[0]
 	assert.Positive(t, p.totals.slowSlots)
 	assert.GreaterOrEqual(t, float64(p.totals.slots), 1.25*p.shareSum)
 }
@@ -87,7 +87,7 @@ func TestHangIsFoundWhateverTheSizeOfOtherJobs(t *testing.T) {
 			job := newJob(bestEffortTenant, testEpoch)
 			job.Features.Size.MaxTokens = maxTokens
 			s.prepareJob(testEpoch, job)
-			s.assignJob(testEpoch, job, s.workers[0])
+			s.assigned.assignJob(testEpoch, job, s.inventory.workers[0])
 			return job
 		}
 		for range testSlots {
@@ -114,7 +114,7 @@ func TestFailedAndLongJobsSayNothingAboutAWorker(t *testing.T) {
 		job := newJob(bestEffortTenant, testEpoch)
 		job.Features.Size.MaxTokens = maxTokens
 		s.prepareJob(testEpoch, job)
-		s.assignJob(testEpoch, job, s.workers[0])
+		s.assigned.assignJob(testEpoch, job, s.inventory.workers[0])
 	}
 	completeJob(testEpoch.Add(time.Minute), 2)
 	assert.Equal(t, []WorkerState{{Worker: 1, Assigned: 2}, {Worker: 2}}, s.GetWorkerStates())

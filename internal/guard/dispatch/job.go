@@ -36,11 +36,11 @@ type Job struct {
 	isPromisedSlot, isSlowIfRejected bool
 	timerIndex                       uint8
 	// isProvisional is set while the job counts in flow.provisionalCount. It is in
-	// Scheduler.provisional, by its expiryNode, until it is demoted.
+	// assignedJobs.provisional, by its expiryNode, until it is demoted.
 	isProvisional bool
-	// isReturning is set while the job is in Scheduler.returning, by its queueNode.
+	// isReturning is set while the job is in assignedJobs.returning, by its queueNode.
 	isReturning bool
-	// hasOutputLimit is set while the job is in Scheduler.outputLimits, by its queueNode.
+	// hasOutputLimit is set while the job is in assignedJobs.outputLimits, by its queueNode.
 	hasOutputLimit bool
 	// isExclusive is protocol.Assignment.IsExclusive.
 	isExclusive bool

@@ -214,7 +214,7 @@ func TestSlowWorkersAreAvoidedBeforeTheirFirstSlowCompletion(t *testing.T) {
 	s.setWorkerFault(s.measureFrom, slowCount, simulator.Fault{Slowdown: 20})
 	var lateCounts [2]int // of the slow workers, and of the others
 	s.actions = append(s.actions, action{s.measureFrom + 2*testServiceTime, func(c *cluster) {
-		for index, w := range c.schedulers[0].workers {
+		for index, w := range c.schedulers[0].inventory.workers {
 			if w.hasOverdueJob() {
 				lateCounts[min(index/slowCount, 1)]++
 			}

@@ -85,7 +85,7 @@ func (a *adversary) propose(job *Job) protocol.Proposal {
 	trial.Proposal.Present = true
 	for _, w := range p.workers {
 		trial.Proposal.Workers[0] = w.id
-		if accepted, _ := s.checkProposedWorkers(&trial, tier); accepted == nil {
+		if accepted, _ := s.selector.checkProposedWorkers(&trial, tier); accepted == nil {
 			continue
 		}
 		penalty := float64(w.assigned+w.longCount) + 10*w.logRatio

@@ -31,7 +31,7 @@ type Lending struct {
 func GetLending(current *catalog.Catalog) (lendings []Lending) {
 	s := New(Config{})
 	s.SetCatalog(current.Time, current)
-	for _, p := range s.pools {
+	for _, p := range s.inventory.pools {
 		if len(p.workers) > 0 {
 			lendings = append(lendings, p.getLending())
 		}

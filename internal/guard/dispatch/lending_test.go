@@ -23,12 +23,12 @@ func TestLendingFollowsTheCancelDelay(t *testing.T) {
 			"or at all, and the shortest deadline_ms allows 75ms"},
 	} {
 		var change catalog.Change
-		for _, entry := range s.catalog.Workers {
+		for _, entry := range s.inventory.catalog.Workers {
 			entry.CancelDelay = step.cancelDelay
 			change.Workers = append(change.Workers, entry)
 		}
 		applyChange(s, testEpoch, change)
-		lendings := GetLending(s.catalog)
+		lendings := GetLending(s.inventory.catalog)
 		require.Len(t, lendings, 1)
 		assert.Equal(t, step.expected, lendings[0].Explain())
 		submitted := s.Submit(testEpoch, newJob(bestEffortTenant, testEpoch))

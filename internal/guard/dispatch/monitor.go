@@ -97,8 +97,7 @@ func (m *monitor) scoreProposal(job *Job) {
 }
 
 func (m *monitor) scorePrediction(median, execution time.Duration) {
-	const granularity = 2 * time.Millisecond
-	median, execution = max(median, granularity), max(execution, granularity)
+	median, execution = max(median, timerGranularity), max(execution, timerGranularity)
 	m.record(signalPrediction, execution/predictionFactor > median || median/predictionFactor > execution)
 }
 
@@ -157,7 +156,7 @@ func (m *monitor) findReason() string {
 // CountUnscheduled notes an attempt of a contract that used no floor, such as a retry or a hedged duplicate.
 // The learner cannot tell it from a new request, so it is not wrong to find the floor used up that much sooner.
 func (s *Scheduler) CountUnscheduled(features protocol.Features, arrival protocol.Time) {
-	s.getFlow(&features).countAttempt(arrival)
+	s.inventory.getFlow(&features).countAttempt(arrival)
 }
 
 func (f *flow) countAttempt(arrival protocol.Time) {

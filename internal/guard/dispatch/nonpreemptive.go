@@ -37,20 +37,20 @@ func (w *worker) wouldPinOtherShardSlots(job *Job) bool {
 
 // scheduleReturn notes when a lent job, just assigned and waiting up to queueWait, will have no
 // more time left than a short job needs.
-func (s *Scheduler) scheduleReturn(now protocol.Time, job *Job, queueWait time.Duration) {
+func (a *assignedJobs) scheduleReturn(now protocol.Time, job *Job, queueWait time.Duration) {
 	w, p := job.worker, job.worker.pool
 	if w.nonPreemptive && job.priority != protocol.PriorityConforming && job.length == lengthMedium && job.bound > 0 {
 		job.isReturning = true
 		seconds := job.bound*p.cost.tailFactor*w.getSlowdown() - p.shortSeconds
-		s.returning.push(&job.queueNode, job, float64(now.Add(queueWait+toDuration(seconds))))
+		a.returning.push(&job.queueNode, job, float64(now.Add(queueWait+toDuration(seconds))))
 	}
 }
 
 // unpinJobs counts the jobs that are about to end as short, so that they no longer pin their slots.
-func (s *Scheduler) unpinJobs(now protocol.Time) {
-	for len(s.returning) > 0 && s.returning[0].key <= float64(now) {
-		job := s.returning.getMin()
-		s.returning.remove(&job.queueNode)
+func (a *assignedJobs) unpinJobs(now protocol.Time) {
+	for len(a.returning) > 0 && a.returning[0].key <= float64(now) {
+		job := a.returning.getMin()
+		a.returning.remove(&job.queueNode)
 		job.worker.pool.countJob(now, job, -1)
 		job.isReturning, job.length = false, lengthShort
 		job.worker.pool.countJob(now, job, 1)

@@ -13,7 +13,7 @@ import (
 const outputLimitMargin = 1.5
 
 // scheduleOutputLimit returns the limit of a job that is assigned to w, and should start by start.
-func (s *Scheduler) scheduleOutputLimit(start protocol.Time, job *Job, w *worker) (limit protocol.OutputLimit) {
+func (a *assignedJobs) scheduleOutputLimit(start protocol.Time, job *Job, w *worker) (limit protocol.OutputLimit) {
 	f, p, size := job.flow, w.pool, &job.Features.Size
 	if size.MaxTokens != 0 || f.maxRequestTokens == 0 || job.Class != protocol.Assured || w.nonPreemptive {
 		return limit
@@ -29,16 +29,16 @@ func (s *Scheduler) scheduleOutputLimit(start protocol.Time, job *Job, w *worker
 	// A provisional job has a demotion of its own.
 	if !job.isProvisional {
 		job.hasOutputLimit = true
-		s.outputLimits.push(&job.queueNode, job, float64(start.Add(toDuration(seconds+2*p.overhead))))
+		a.outputLimits.push(&job.queueNode, job, float64(start.Add(toDuration(seconds+2*p.overhead))))
 	}
 	return limit
 }
 
 // demoteJobsOverOutputLimit counts the jobs that should have exceeded their limit as long best-effort jobs.
-func (s *Scheduler) demoteJobsOverOutputLimit(now protocol.Time) {
-	for len(s.outputLimits) > 0 && s.outputLimits[0].key <= float64(now) {
-		job := s.outputLimits.getMin()
-		s.outputLimits.remove(&job.queueNode)
+func (a *assignedJobs) demoteJobsOverOutputLimit(now protocol.Time) {
+	for len(a.outputLimits) > 0 && a.outputLimits[0].key <= float64(now) {
+		job := a.outputLimits.getMin()
+		a.outputLimits.remove(&job.queueNode)
 		job.hasOutputLimit = false
 		job.worker.pool.countJob(now, job, -1)
 		job.priority = protocol.PriorityBestEffort

@@ -12,7 +12,7 @@ func TestJobOverItsOutputLimitCountsAsBestEffort(t *testing.T) {
 	s := newTestScheduler(1)
 	bounded, unbounded := newJob(assuredTenant, testEpoch), newJob(assuredTenant, testEpoch)
 	unbounded.Features.Size.MaxTokens = 0
-	f := s.getFlow(&bounded.Features)
+	f := s.inventory.getFlow(&bounded.Features)
 	f.maxRequestTokens = 100
 	assert.Zero(t, s.Submit(testEpoch, bounded).Placement.OutputLimit)
 	assert.Equal(t, protocol.OutputLimit{Tokens: 36}, s.Submit(testEpoch, unbounded).Placement.OutputLimit)

@@ -13,7 +13,7 @@ import (
 // while no later job has completed at the usual speed.
 
 // stallFactor times a job's usual longest time is far overdue.
-const stallFactor = 1.75
+const stallFactor = 2
 
 // timerCount is the most jobs of one worker that are timed at once.
 const timerCount = 8
@@ -77,9 +77,6 @@ func (w *worker) startTimer(now protocol.Time, job *Job, maxWait time.Duration) 
 	}
 	p := w.pool
 	wait, execution := maxWait.Seconds()+p.overhead, job.bound*w.getSlowdown()
-	if w.nonPreemptive && p.allottedSlots < p.slotCount {
-		wait += max(p.shortSeconds, 0) // behind the short jobs of other shards
-	}
 	const maxSeconds = 1e9 // keeps dueAt from overflowing
 	tail := min(wait+p.overhead/2+execution*float64(job.flow.noise.tailFactor), maxSeconds)
 	timer := jobTimer{dueAt: now + protocol.Time(tail*1e6), median: float32(wait + execution), tail: float32(tail)}
@@ -138,5 +135,5 @@ func (t *jobTimers) isFirstObsolete() bool {
 func (w *worker) hasOverdueJob() bool { return w.first.getRank() < uint64(w.pool.lastCompletion) }
 
 func (w *worker) hasFarOverdueJob() bool {
-	return w.hasOverdueJob() && w.first.getAge(w.pool.lastCompletion) > stallFactor*w.first.tail+initialOverhead
+	return w.hasOverdueJob() && w.first.getAge(w.pool.lastCompletion) > stallFactor*w.first.tail
 }

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"math"
+	"math/rand/v2"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
@@ -15,8 +16,8 @@ const (
 	// maxHeadroomOverlap is the most idle time, as a fraction of a slot, that is spent on starting
 	// conforming jobs at once.
 	maxHeadroomOverlap = 0.13
-	// maxLeaderWaitSeconds bounds a conforming job's wait for a free slot in the leader's queue.
-	maxLeaderWaitSeconds = 0.02
+	// leaderWaitDivisor gives the part of its slack for which a conforming job waits for any free slot.
+	leaderWaitDivisor = 4
 	// maxSampleCount workers are compared when two may not include a good one.
 	maxSampleCount = 8
 	// The penalties exceed every other score of a worker.
@@ -26,6 +27,13 @@ const (
 	// queueDepthFactor is the depth of the workers' queues for lent jobs, relative to what covers the mean commit delay.
 	queueDepthFactor = 1.5
 )
+
+// workerSelector chooses a job's worker, from the learner's proposal or by the baseline policy.
+type workerSelector struct {
+	inventory *inventory
+	monitor   *monitor
+	random    rand.PCG
+}
 
 // tiers lists the worker sets that a job may use, best first; unused elements are 0.
 type tiers [8]setMask
@@ -90,7 +98,7 @@ func getTiers(job *Job) tiers {
 	// The workers' queues need only cover the commit delay, which is negligible for a long job.
 	waiting := p.totals.assigned + p.totals.free - p.totals.slots
 	// A conforming job in the leader's queue needs a slot to become free.
-	isAwaited := p.queuedCounts[protocol.PriorityConforming] > 0 && p.overlap < maxHeadroomOverlap
+	isAwaited := p.queuedCounts[protocol.PriorityConforming] > 0
 	if job.length == lengthLong || isAwaited || float64(waiting) >= float64(p.totals.slots)*queueDepthFactor*p.overlap {
 		queueable = 0
 	}
@@ -103,7 +111,7 @@ func getTiers(job *Job) tiers {
 // findWorker returns the worker for a job, or nil, and the override of the
 // proposed workers. A proposal is followed only within the best tier that has a
 // worker, so it can never do worse than an unlucky choice of the baseline policy.
-func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.Override) {
+func (s *workerSelector) findWorker(now protocol.Time, job *Job) (*worker, protocol.Override) {
 	p := job.flow.pool
 	candidates := getTiers(job)
 	var lagging *worker // the best choice so far, if it is too slow for the job
@@ -172,7 +180,7 @@ func (s *Scheduler) findWorker(now protocol.Time, job *Job) (*worker, protocol.O
 // the next slot of one. It waits only briefly, only while jobs end that often, and not while
 // long jobs exceed their limit, which only preemption corrects.
 func (p *pool) shouldWaitForFreeSlot(now protocol.Time, job *Job) bool {
-	limit := min(p.getSlack(job.flow.deadline)/4, maxLeaderWaitSeconds)
+	limit := p.getSlack(job.flow.deadline) / leaderWaitDivisor
 	return job.priority == protocol.PriorityConforming && p.overlap < maxHeadroomOverlap &&
 		p.getLongCount() <= p.getLongLimit() &&
 		math.Abs(getSecondsBetween(job.Arrival, now)) < limit &&
@@ -181,7 +189,7 @@ func (p *pool) shouldWaitForFreeSlot(now protocol.Time, job *Job) bool {
 
 // checkProposedWorkers returns the first proposed worker that is in tier, or the reason why
 // there is none. The proposal of a queued job is out of date and ignored.
-func (s *Scheduler) checkProposedWorkers(job *Job, tier setMask) (*worker, protocol.Override) {
+func (s *workerSelector) checkProposedWorkers(job *Job, tier setMask) (*worker, protocol.Override) {
 	override := protocol.OverrideNone
 	if !job.Proposal.Present || job.queued {
 		return nil, override
@@ -195,7 +203,7 @@ func (s *Scheduler) checkProposedWorkers(job *Job, tier setMask) (*worker, proto
 			continue
 		}
 		// The reasons ascend from unknown over full and slow to outside the subset; the highest is reported.
-		switch w := s.lookUpWorker(id); {
+		switch w := s.inventory.lookUpWorker(id); {
 		case w == nil || w.pool != job.flow.pool || w.position < 0:
 			override = max(override, protocol.OverrideUnknownWorker)
 		case w.state != stateNormal ||
@@ -219,13 +227,12 @@ func (s *Scheduler) checkProposedWorkers(job *Job, tier setMask) (*worker, proto
 // tier, which is not empty. Each search starts in the gateway's subset and
 // continues past its end, so a busy gateway extends its subset contiguously.
 // A large job follows the learner's preferences.
-func (s *Scheduler) sampleWorker(job *Job, tier setMask) (best *worker) {
+func (s *workerSelector) sampleWorker(job *Job, tier setMask) (best *worker) {
 	p := job.flow.pool
 	sampleCount := 2
 	weight := s.getPreferenceWeight(job, tier)
-	if weight > 0 {
-		sampleCount = preferenceSampleCount
-	} else if job.slotCount > 1 || job.priority == protocol.PriorityConforming && tier&(setClaimable|setBacklog) != 0 {
+	if weight > 0 || job.slotCount > 1 ||
+		job.priority == protocol.PriorityConforming && tier&(setClaimable|setBacklog) != 0 {
 		sampleCount = maxSampleCount
 	}
 	var bestScore float32
@@ -268,8 +275,8 @@ func (w *worker) getPenalty(job *Job, tier setMask) (penalty float32) {
 	if missingSlots := w.getMissingSlots(job, tier); missingSlots > 0 {
 		penalty += outsidePenalty * (1 + float32(missingSlots)/float32(job.slotCount))
 	}
-	if distance := job.subset.getDistance(w); distance > 0 {
-		penalty += outsidePenalty + float32(min(distance/minRangeLength, outsidePenalty))
+	if job.subset.getDistance(w) > 0 {
+		penalty += outsidePenalty
 	}
 	switch {
 	case job.priority != protocol.PriorityConforming:

@@ -18,13 +18,11 @@ const (
 	minLongJobSeconds = 0.5
 	// untrainedLongTokens is the MaxTokens above which a job is lengthLong until the cost model is trained.
 	untrainedLongTokens = 512
-	// peakDecay is applied to pool.conformingPeak at each refreshInterval: a time constant of 5 s.
-	peakDecay = 0.98
+	// slowDecayDivisor takes this part of a measurement away at each refreshInterval: a time constant of 5 s.
+	slowDecayDivisor = 50
 	// minDivisor and minDivisorSeconds keep a quotient finite.
 	minDivisor        = 1e-9
 	minDivisorSeconds = 1e-6
-	// overheadMargin lets a pool.overhead of 0 grow, in seconds; see outlierFactor.
-	overheadMargin = 0.002
 	// The means of a pool and of a flow cover about this many completions.
 	poolSampleCount = 128
 	flowSampleCount = 16
@@ -73,7 +71,7 @@ type worker struct {
 	declaredSlots, capacityRPS uint32
 	addressHash                uint64
 	countsAsCapacity           bool
-	catalogVersion             uint64 // Scheduler.workersVersion when it was last listed
+	catalogVersion             uint64 // inventory.workersVersion when it was last listed
 }
 
 // poolTotals are sums over a pool's workers.
@@ -304,7 +302,7 @@ func (p *pool) getLongLimit() int32 {
 // getFreeHeadroom returns how many free slots are left for conforming jobs, so
 // that under overload they rarely wait for another job to end.
 func (p *pool) getFreeHeadroom() int32 {
-	return min(max(p.totals.slots/100, min(p.totals.slots/32, 3)), int32(p.conformingPeak/4))
+	return min(max(p.totals.slots/100, min(p.totals.slots/32, 3)), int32(p.conformingPeak))
 }
 
 // estimateJob sets the job's expected time, bound and length class.
@@ -349,7 +347,8 @@ func (p *pool) recordCompletion(now protocol.Time, job *Job, outcome *protocol.O
 	if job.assignedAt != 0 {
 		// The clamp keeps a stalled gateway or a slow reader from inflating the mean.
 		overhead := getSecondsBetween(job.assignedAt, now) - execution - outcome.WorkerQueue.Seconds()
-		p.overhead += (min(max(overhead, 0), outlierFactor*p.overhead+overheadMargin) - p.overhead) * gain
+		limit := outlierFactor*p.overhead + timerGranularity.Seconds()
+		p.overhead += (min(max(overhead, 0), limit) - p.overhead) * gain
 	}
 	f := job.flow
 	f.progressAt = now
@@ -373,9 +372,9 @@ func (p *pool) recordCompletion(now protocol.Time, job *Job, outcome *protocol.O
 
 // refresh decays the pool's measurements by one refreshInterval.
 func (p *pool) refresh(now protocol.Time) {
-	p.conformingPeak *= peakDecay
+	p.conformingPeak -= p.conformingPeak / slowDecayDivisor
 	conforming := p.counts[protocol.PriorityConforming] - p.totals.unavailableConforming
-	p.conformingMean += (float64(conforming) - p.conformingMean) * conformingMeanGain
+	p.conformingMean += (float64(conforming) - p.conformingMean) * (1 - recentDecay)
 	p.updateLimits()
 	p.updateReference()
 	p.resizeSubsets()
@@ -384,12 +383,12 @@ func (p *pool) refresh(now protocol.Time) {
 	for _, f := range p.flows {
 		f.chargeUsage(now)
 		f.noise.refresh()
-		f.usage *= usageDecay
-		if f.usage < minUsage {
+		f.usage *= recentDecay
+		if f.usage < minDecayedValue {
 			f.usage = 0
 		}
 		usageSum, weightedSum = usageSum+f.usage, weightedSum+f.usage*f.usage/f.weight
 		p.reorderFlow(f, protocol.PriorityBestEffort)
 	}
-	p.fairUsage = weightedSum / max(usageSum, minUsage)
+	p.fairUsage = weightedSum / max(usageSum, minDecayedValue)
 }

@@ -9,13 +9,13 @@ import (
 
 // PrefetchSubmit loads what Submit reads for a job with these features and this proposal.
 func (s *Scheduler) PrefetchSubmit(features *protocol.Features, proposal *protocol.Proposal) {
-	if int(features.Model) < len(s.poolsByModel) {
-		if p := s.poolsByModel[features.Model]; p != nil && int(features.Tenant) < len(p.flowsByTenant) {
+	if int(features.Model) < len(s.inventory.poolsByModel) {
+		if p := s.inventory.poolsByModel[features.Model]; p != nil && int(features.Tenant) < len(p.flowsByTenant) {
 			prefetch.Value(p.flowsByTenant[features.Tenant])
 		}
 	}
 	for _, id := range &proposal.Workers {
-		if w := s.lookUpWorker(id); w != nil {
+		if w := s.inventory.lookUpWorker(id); w != nil {
 			prefetch.Value(&w.pool) // The first line has what checkProposedWorkers reads.
 			prefetch.Value(&w.health)
 		}
@@ -32,7 +32,7 @@ func (j *Job) PrefetchFinish() {
 
 // prefetchSamples loads the workers that the next sampleWorker draws, if its job has the same
 // subset and tier as this one.
-func (s *Scheduler) prefetchSamples(job *Job, tier setMask) {
+func (s *workerSelector) prefetchSamples(job *Job, tier setMask) {
 	p, random := job.flow.pool, s.random
 	for index := range 2 {
 		prefetch.Value(p.workers[p.sets.findNext(tier, p.drawPosition(job.subset, index, random.Uint64()))])

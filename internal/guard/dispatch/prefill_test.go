@@ -14,7 +14,7 @@ import (
 func newPrefillScheduler(workerCount int) *Scheduler {
 	s := newTestScheduler(workerCount)
 	var change catalog.Change
-	for _, entry := range s.catalog.Workers {
+	for _, entry := range s.inventory.catalog.Workers {
 		entry.PrefillTokenTime = time.Millisecond
 		change.Workers = append(change.Workers, entry)
 	}
@@ -32,12 +32,12 @@ func TestUncancellablePromptIsRefusedWithoutASpareWorker(t *testing.T) {
 	s := newPrefillScheduler(3)
 	assert.False(t, s.Submit(testEpoch, newLongPromptJob()).Admitted)
 	assert.NotZero(t, s.Submit(testEpoch, newJob(bestEffortTenant, testEpoch)).Placement.Worker)
-	assert.Contains(t, GetLending(s.catalog)[0].Explain(), "best-effort prompts of over 75 tokens are refused")
+	assert.Contains(t, GetLending(s.inventory.catalog)[0].Explain(), "best-effort prompts of over 75 tokens are refused")
 }
 
 func TestUncancellablePromptPinsAWorkerBeyondTheReserve(t *testing.T) {
 	s := newPrefillScheduler(4)
-	assert.Empty(t, GetLending(s.catalog)[0].Explain())
+	assert.Empty(t, GetLending(s.inventory.catalog)[0].Explain())
 	pinned := s.Submit(testEpoch, newLongPromptJob()).Placement
 	require.True(t, pinned.IsExclusive)
 	assert.Zero(t, s.Submit(testEpoch, newLongPromptJob()).Placement.Worker, "the other workers are the reserve")

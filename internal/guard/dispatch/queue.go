@@ -29,6 +29,13 @@ const (
 	bestEffortDivisor = 16
 )
 
+// jobQueue holds the jobs that have no worker, in their pools' queues, and decides which goes next.
+type jobQueue struct {
+	inventory *inventory
+	selector  *workerSelector
+	expiry    minHeap[Job] // every queued job, by when its queue_timeout began
+}
+
 // flowQueue holds one flow's queued jobs of one priority and length class, by arrival.
 type flowQueue struct {
 	jobs minHeap[Job]
@@ -61,17 +68,17 @@ func (p *pool) getLane(job *Job) *minHeap[flowQueue] {
 	return &p.lanes[job.priority-protocol.PriorityBorrowed][job.length]
 }
 
-func (s *Scheduler) pushJob(job *Job) {
+func (q *jobQueue) pushJob(job *Job) {
 	f, p := job.flow, job.flow.pool
 	job.queued = true
 	timeoutStart := job.Arrival
 	if job.Class == protocol.Assured { // It may wait for its whole deadline, even beyond queue_timeout.
-		timeoutStart = timeoutStart.Add(max(toDuration(f.deadline)-s.catalog.Settings.QueueTimeout, 0))
+		timeoutStart = timeoutStart.Add(max(toDuration(f.deadline)-q.inventory.catalog.Settings.QueueTimeout, 0))
 	}
 	if job.failsAt != 0 {
-		timeoutStart = min(timeoutStart, job.failsAt.Add(-s.catalog.Settings.QueueTimeout))
+		timeoutStart = min(timeoutStart, job.failsAt.Add(-q.inventory.catalog.Settings.QueueTimeout))
 	}
-	s.expiry.push(&job.expiryNode, job, float64(timeoutStart))
+	q.expiry.push(&job.expiryNode, job, float64(timeoutStart))
 	p.countQueuedJob(job, 1)
 	if job.priority == protocol.PriorityConforming {
 		p.conforming.push(&job.queueNode, job, float64(job.Arrival.Add(toDuration(f.deadline))))
@@ -88,10 +95,10 @@ func (s *Scheduler) pushJob(job *Job) {
 	}
 }
 
-func (s *Scheduler) removeJob(job *Job) {
+func (q *jobQueue) removeJob(job *Job) {
 	p := job.flow.pool
 	job.queued = false
-	s.expiry.remove(&job.expiryNode)
+	q.expiry.remove(&job.expiryNode)
 	p.countQueuedJob(job, -1)
 	if job.priority == protocol.PriorityConforming {
 		p.conforming.remove(&job.queueNode)
@@ -128,7 +135,7 @@ func (p *pool) reorderFlow(f *flow, priority protocol.Priority) {
 
 // reclassifyQueuedJobs moves the first jobs of each medium queue that the current measurements find
 // short. A new leader finds no job short, and on non-preemptive workers only short jobs may ever get a slot.
-func (s *Scheduler) reclassifyQueuedJobs(now protocol.Time, p *pool) {
+func (q *jobQueue) reclassifyQueuedJobs(now protocol.Time, p *pool) {
 	for priority := range p.lanes {
 		for _, entry := range slices.Clone(p.lanes[priority][lengthMedium]) {
 			for queue := entry.node.owner; len(queue.jobs) > 0; {
@@ -138,9 +145,9 @@ func (s *Scheduler) reclassifyQueuedJobs(now protocol.Time, p *pool) {
 				if estimated.length != lengthShort {
 					break
 				}
-				s.removeJob(job)
+				q.removeJob(job)
 				p.estimateJob(now, job)
-				s.pushJob(job)
+				q.pushJob(job)
 			}
 		}
 	}
@@ -169,30 +176,30 @@ func (p *pool) isBestEffortStarved() bool {
 }
 
 // findNextJob returns the queued job of p that goes next, and its worker, or nil.
-func (s *Scheduler) findNextJob(now protocol.Time, p *pool) (*Job, *worker) {
+func (q *jobQueue) findNextJob(now protocol.Time, p *pool) (*Job, *worker) {
 	for job := p.conforming.getMin(); job != nil; job = p.conforming.getMin() {
 		if job.flow.isWithinShare(job) {
-			if w, _ := s.findWorker(now, job); w != nil {
+			if w, _ := q.selector.findWorker(now, job); w != nil {
 				return job, w
 			}
 			break
 		}
-		s.removeJob(job)
+		q.removeJob(job)
 		job.priority = protocol.PriorityBorrowed
-		s.pushJob(job)
+		q.pushJob(job)
 	}
 	first, second := &p.lanes[0], &p.lanes[1]
 	if p.isBestEffortStarved() {
 		first, second = second, first
 	}
-	if job, w := s.findNextLentJob(now, first); job != nil {
+	if job, w := q.findNextLentJob(now, first); job != nil {
 		return job, w
 	}
-	return s.findNextLentJob(now, second)
+	return q.findNextLentJob(now, second)
 }
 
 // findNextLentJob tries the head of each lane, in order of load and then arrival.
-func (s *Scheduler) findNextLentJob(now protocol.Time, lanes *[lengthCount]minHeap[flowQueue]) (*Job, *worker) {
+func (q *jobQueue) findNextLentJob(now protocol.Time, lanes *[lengthCount]minHeap[flowQueue]) (*Job, *worker) {
 	var tried [lengthCount]bool
 	for {
 		var best *Job
@@ -209,11 +216,37 @@ func (s *Scheduler) findNextLentJob(now protocol.Time, lanes *[lengthCount]minHe
 		if best == nil {
 			return nil, nil
 		}
-		if w, _ := s.findWorker(now, best); w != nil {
+		if w, _ := q.selector.findWorker(now, best); w != nil {
 			return best, w
 		}
 		tried[best.length] = true
 	}
+}
+
+// findExpiredJob returns a queued job that must fail, with the cause, or nil.
+func (q *jobQueue) findExpiredJob(now protocol.Time) (*Job, protocol.Code) {
+	job := q.expiry.getMin()
+	if job == nil {
+		return nil, protocol.CodeNone
+	}
+	if now.Sub(protocol.Time(q.expiry[0].key)) >= q.inventory.catalog.Settings.QueueTimeout {
+		return job, protocol.CodeTimeout
+	}
+	for _, p := range q.inventory.pools {
+		for _, lane := range &p.lanes[protocol.PriorityBestEffort-protocol.PriorityBorrowed] {
+			if len(lane) == 0 {
+				continue
+			}
+			job = lane.getMin().jobs.getMin()
+			switch {
+			case p.shortfall:
+				return job, protocol.CodeCapacityShortfall
+			case !p.canEverRun(job) && now.Sub(job.Arrival) >= maxQueueAge:
+				return job, protocol.CodePreempted
+			}
+		}
+	}
+	return nil, protocol.CodeNone
 }
 
 // isLight reports whether f uses at most half of its fair share of the best-effort slots.

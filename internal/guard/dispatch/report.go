@@ -41,16 +41,16 @@ func (b *feedBuffer) addEnd(job *Job, outcome *protocol.Outcome) {
 
 // TakeFeed returns the events since the previous call. The caller owns the result.
 func (s *Scheduler) TakeFeed(now protocol.Time) protocol.Feed {
-	feed := s.feed.Feed
-	s.feed.Feed = protocol.Feed{}
-	s.feed.startCount = len(feed.Starts)
-	s.feed.endCount = len(feed.Ends)
-	if now < s.feed.workersDueAt {
+	feed := s.assigned.feed.Feed
+	s.assigned.feed.Feed = protocol.Feed{}
+	s.assigned.feed.startCount = len(feed.Starts)
+	s.assigned.feed.endCount = len(feed.Ends)
+	if now < s.assigned.feed.workersDueAt {
 		return feed
 	}
-	s.feed.workersDueAt = now.Add(feedWorkersInterval)
-	feed.Workers = make([]protocol.WorkerLoad, 0, len(s.workers))
-	for _, w := range s.workers {
+	s.assigned.feed.workersDueAt = now.Add(feedWorkersInterval)
+	feed.Workers = make([]protocol.WorkerLoad, 0, len(s.inventory.workers))
+	for _, w := range s.inventory.workers {
 		if w.slots > 0 && w.state <= stateSlow {
 			feed.Workers = append(feed.Workers, protocol.WorkerLoad{
 				Worker: w.id,
@@ -76,8 +76,8 @@ type WorkerState struct {
 
 // GetWorkerStates returns the state of each worker in the catalog, in ID order.
 func (s *Scheduler) GetWorkerStates() []WorkerState {
-	states := make([]WorkerState, len(s.workers))
-	for index, w := range s.workers {
+	states := make([]WorkerState, len(s.inventory.workers))
+	for index, w := range s.inventory.workers {
 		states[index] = WorkerState{Worker: w.id, Assigned: uint32(w.assigned), Reason: workerStateNames[w.state]}
 	}
 	return states

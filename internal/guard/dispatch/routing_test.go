@@ -17,7 +17,7 @@ type fastestFreeLearner struct{ cluster *cluster }
 
 func (l fastestFreeLearner) propose(*Job) protocol.Proposal {
 	proposal, lowest := protocol.Proposal{Present: true, Admit: true}, math.Inf(1)
-	for _, w := range l.cluster.schedulers[0].workers {
+	for _, w := range l.cluster.schedulers[0].inventory.workers {
 		if w.assigned < w.slots && w.logRatio < lowest {
 			proposal.Workers[0], lowest = w.id, w.logRatio
 		}

@@ -27,8 +27,15 @@ import (
 const (
 	// refreshInterval is the period of the decay of measurements and of the monitor.
 	refreshInterval = 100 * time.Millisecond
-	// workersPerTick bounds the workers whose timers one Tick checks.
-	workersPerTick = 512
+	// Each measurement of recent load has the time constant recentSeconds, and so decays by recentDecay at
+	// each refreshInterval. Below minDecayedValue it becomes 0.
+	recentSeconds   = 1.0
+	recentDecay     = 0.9
+	minDecayedValue = 1e-3
+	// timerGranularity dominates the measurement of any shorter time.
+	timerGranularity = 2 * time.Millisecond
+	// workerCheckInterval is the time between two checks of any worker's timers, which bounds their cost.
+	workerCheckInterval = 10 * time.Microsecond
 	// minLateAge is the least age at which a submitted job counts as late. While cluster time catches up
 	// by 25%, a gateway's estimate, and thus Job.Arrival, is behind by up to a quarter of its 250 ms ping interval.
 	minLateAge = 100 * time.Millisecond
@@ -43,40 +50,37 @@ type Config struct {
 // Scheduler is the state of one shard leadership. It is not safe for concurrent
 // use. Each now is a monotonic time on the same scale as Job.Arrival.
 type Scheduler struct {
-	config    Config
-	random    rand.PCG
-	catalog   *catalog.Catalog
-	planIndex int
-
-	pools        []*pool
-	poolsByModel []*pool
-	workers      []*worker // as in catalog.Workers
-	// workersByID also holds unlisted workers of restored jobs. It costs a pointer
-	// for each past registration, and saves a map lookup for each proposed worker.
-	workersByID    []*worker
-	workersVersion uint64
-
-	expiry      minHeap[Job] // every queued job, by when its queue_timeout began
-	provisional minHeap[Job] // the assigned jobs with a Placement.DemoteAfter, by that time
-	returning   minHeap[Job] // the jobs that pin a slot, by when they are about to end
-	// outputLimits has the assigned jobs with a Placement.OutputLimit, by when they should have exceeded it.
-	outputLimits minHeap[Job]
-	monitor      monitor
-	feed         feedBuffer
+	inventory inventory
+	selector  workerSelector
+	queue     jobQueue
+	assigned  assignedJobs
+	monitor   monitor
 
 	tickedAt, refreshedAt protocol.Time
-	workerCursor          int
 }
 
 // New returns a Scheduler, which needs SetCatalog before any other call.
 func New(config Config) *Scheduler {
-	return &Scheduler{config: config, random: *rand.NewPCG(config.Seed, uint64(config.Shard)),
-		catalog: &catalog.Catalog{}}
+	s := &Scheduler{inventory: inventory{shard: config.Shard, catalog: &catalog.Catalog{}}}
+	s.selector = workerSelector{
+		inventory: &s.inventory,
+		monitor:   &s.monitor,
+		random:    *rand.NewPCG(config.Seed, uint64(config.Shard)),
+	}
+	s.queue = jobQueue{inventory: &s.inventory, selector: &s.selector}
+	s.assigned = assignedJobs{inventory: &s.inventory}
+	return s
+}
+
+// SetCatalog updates the workers, contracts, weights, allotments and settings.
+// The first call precedes all other methods.
+func (s *Scheduler) SetCatalog(now protocol.Time, next *catalog.Catalog) {
+	s.inventory.applyCatalog(now, next)
 }
 
 // prepareJob initializes the private fields of a job that has no worker.
 func (s *Scheduler) prepareJob(now protocol.Time, job *Job) *pool {
-	job.flow = s.getFlow(&job.Features)
+	job.flow = s.inventory.getFlow(&job.Features)
 	job.subset = job.flow.pool.countGatewayJob(job.Gateway)
 	job.flow.pool.estimateJob(now, job)
 	switch {
@@ -100,7 +104,7 @@ func (s *Scheduler) prepareJob(now protocol.Time, job *Job) *pool {
 func (s *Scheduler) Submit(now protocol.Time, job *Job) SubmitResult {
 	p := s.prepareJob(now, job)
 	s.monitor.scoreProposal(job)
-	s.recordPreference(now, job)
+	s.selector.recordPreference(now, job)
 	// A job that arrives after its deadline would go first, and make others late too.
 	isLate := job.flow.deadline > 0 && getSecondsBetween(job.Arrival, now) > max(job.flow.deadline, minLateAge.Seconds())
 	result := SubmitResult{Admitted: true}
@@ -114,9 +118,9 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) SubmitResult {
 
 	var w *worker
 	if p.canSkipQueue(job) {
-		w, result.Override = s.findWorker(now, job)
+		w, result.Override = s.selector.findWorker(now, job)
 	} else {
-		_, result.Override = s.checkProposedWorkers(job, 0)
+		_, result.Override = s.selector.checkProposedWorkers(job, 0)
 	}
 	// With few free slots, even a good proposal is often out of date.
 	hasIdleSlots := w != nil && p.totals.free > p.totals.slots/4
@@ -129,7 +133,7 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) SubmitResult {
 	}
 	if job.Class != protocol.Assured {
 		if job.Proposal.Present {
-			s.monitor.record(signalIdleRefusal, !job.Proposal.Admit && w != nil && p.totals.free > p.totals.slots/16)
+			s.monitor.record(signalIdleRefusal, !job.Proposal.Admit && hasIdleSlots)
 		}
 		s.decideBestEffort(now, job, w, &result)
 	}
@@ -141,12 +145,12 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) SubmitResult {
 	case !result.Admitted:
 		job.flow.refusedAt, job.flow = now, nil
 	case w != nil:
-		result.Placement = s.assignJob(now, job, w)
+		result.Placement = s.assigned.assignJob(now, job, w)
 		if job.length == lengthShort && job.priority == protocol.PriorityBestEffort {
 			job.flow.shortStartAt = now
 		}
 	default:
-		s.pushJob(job)
+		s.queue.pushJob(job)
 	}
 	return result
 }
@@ -179,7 +183,7 @@ func (s *Scheduler) decideBestEffort(now protocol.Time, job *Job, w *worker, res
 // Restore records an open, assigned ticket found after an election. The worker may be unknown or lost.
 func (s *Scheduler) Restore(now protocol.Time, job *Job, id protocol.WorkerID, priority protocol.Priority) {
 	p := s.prepareJob(now, job)
-	job.priority, job.worker = min(priority, protocol.PriorityBestEffort), s.getWorker(id, job.Features.Model)
+	job.priority, job.worker = min(priority, protocol.PriorityBestEffort), s.inventory.getWorker(id, job.Features.Model)
 	job.slotCount = job.getSlotCountOn(job.worker)
 	p.countJob(now, job, 1)
 	job.assignedAtStart = uint32(job.worker.assigned)
@@ -192,14 +196,14 @@ func (s *Scheduler) Enqueue(now protocol.Time, job *Job) {
 		return
 	}
 	s.prepareJob(now, job).drained = false
-	s.pushJob(job)
+	s.queue.pushJob(job)
 }
 
 // Withdraw removes a job from the queue, if it is queued.
 func (s *Scheduler) Withdraw(now protocol.Time, job *Job) {
 	if job.queued {
 		job.limitQueueTime(now)
-		s.removeJob(job)
+		s.queue.removeJob(job)
 		job.flow.pool.drained = false
 	}
 }
@@ -216,13 +220,25 @@ func (s *Scheduler) Unassign(now protocol.Time, job *Job, suspectWorker bool) {
 	} else {
 		job.worker.recordRejection(now, job)
 	}
-	s.releaseSlot(now, job, &protocol.Outcome{NeverStarted: true})
+	s.assigned.releaseSlot(now, job, &protocol.Outcome{NeverStarted: true})
 }
 
 // SuspectWorker avoids a worker that a gateway cannot reach, until it completes a job.
 func (s *Scheduler) SuspectWorker(now protocol.Time, id protocol.WorkerID) {
-	if w := s.lookUpWorker(id); w != nil {
+	if w := s.inventory.lookUpWorker(id); w != nil {
 		w.markUnreachable(now)
+	}
+}
+
+// ClearSuspicion undoes the effect of a failure that turns out to be the gateway's. It needs a recent
+// completion as proof that other gateways reach the worker: otherwise the next job must try another one.
+func (s *Scheduler) ClearSuspicion(now protocol.Time, id protocol.WorkerID) {
+	const maxCompletionAge = 5 * time.Second
+	if w := s.inventory.lookUpWorker(
+		id,
+	); w != nil && w.state == stateUnreachable &&
+		now.Sub(w.lastCompletion) <= maxCompletionAge {
+		w.setState(now, w.getStateBySpeed())
 	}
 }
 
@@ -240,48 +256,22 @@ func (s *Scheduler) Finish(now protocol.Time, job *Job, outcome *protocol.Outcom
 		}
 		w.recordCompletion(now, job, outcome)
 	}
-	s.releaseSlot(now, job, outcome)
-}
-
-func (s *Scheduler) releaseSlot(now protocol.Time, job *Job, outcome *protocol.Outcome) {
-	w := job.worker
-	w.stopTimer(job)
-	if job.isReturning {
-		job.isReturning = false
-		s.returning.remove(&job.queueNode)
-	}
-	if job.hasOutputLimit {
-		job.hasOutputLimit = false
-		s.outputLimits.remove(&job.queueNode)
-	}
-	if job.isProvisional {
-		job.isProvisional = false
-		job.flow.provisionalCount -= job.slotCount
-		if job.priority == protocol.PriorityConforming {
-			s.provisional.remove(&job.expiryNode)
-		} else {
-			job.flow.demotedCount -= job.slotCount
-		}
-	}
-	w.pool.countJob(now, job, -1)
-	w.pool.drained = false
-	s.feed.addEnd(job, outcome)
-	job.worker = nil
+	s.assigned.releaseSlot(now, job, outcome)
 }
 
 // Next assigns and returns the next queued job that can be placed now, or nil.
 // The caller calls it until nil after freeing slots and after each Tick.
 func (s *Scheduler) Next(now protocol.Time) (*Job, Placement) {
-	if len(s.expiry) == 0 {
+	if len(s.queue.expiry) == 0 {
 		return nil, Placement{}
 	}
-	for _, p := range s.pools {
+	for _, p := range s.inventory.pools {
 		if p.drained {
 			continue
 		}
-		if job, w := s.findNextJob(now, p); job != nil {
-			s.removeJob(job)
-			return job, s.assignJob(now, job, w)
+		if job, w := s.queue.findNextJob(now, p); job != nil {
+			s.queue.removeJob(job)
+			return job, s.assigned.assignJob(now, job, w)
 		}
 		p.drained = true
 	}
@@ -291,80 +281,40 @@ func (s *Scheduler) Next(now protocol.Time) (*Job, Placement) {
 // NextExpired removes and returns a queued job that must fail, with the cause,
 // or nil. The caller then calls Finish.
 func (s *Scheduler) NextExpired(now protocol.Time) (*Job, protocol.Code) {
-	job := s.expiry.getMin()
-	if job == nil {
-		return nil, protocol.CodeNone
-	}
-	if now.Sub(protocol.Time(s.expiry[0].key)) >= s.catalog.Settings.QueueTimeout {
+	job, cause := s.queue.findExpiredJob(now)
+	if job != nil {
 		s.Withdraw(now, job)
-		return job, protocol.CodeTimeout
 	}
-	for _, p := range s.pools {
-		for _, lane := range &p.lanes[protocol.PriorityBestEffort-protocol.PriorityBorrowed] {
-			if len(lane) == 0 {
-				continue
-			}
-			job = lane.getMin().jobs.getMin()
-			switch {
-			case p.shortfall:
-				s.Withdraw(now, job)
-				return job, protocol.CodeCapacityShortfall
-			case !p.canEverRun(job) && now.Sub(job.Arrival) >= maxQueueAge:
-				s.Withdraw(now, job)
-				return job, protocol.CodePreempted
-			}
-		}
-	}
-	return nil, protocol.CodeNone
-}
-
-// demoteJobs counts the jobs that have outlasted their Placement.DemoteAfter as long, borrowed jobs.
-func (s *Scheduler) demoteJobs(now protocol.Time) {
-	for len(s.provisional) > 0 && s.provisional[0].key <= float64(now) {
-		job := s.provisional.getMin()
-		s.provisional.remove(&job.expiryNode)
-		job.worker.pool.countJob(now, job, -1)
-		job.priority, job.length = protocol.PriorityBorrowed, lengthLong
-		job.worker.pool.countJob(now, job, 1)
-		job.flow.demotedCount += job.slotCount
-	}
+	return job, cause
 }
 
 // Tick runs the timers. The caller calls it every few milliseconds while jobs are open.
 func (s *Scheduler) Tick(now protocol.Time) {
 	// The time before an election, in a stall or in a step of the clock says nothing of the jobs' use of slots.
-	elapsed := min(now.Sub(cmp.Or(s.tickedAt, now)), refreshInterval).Seconds()
+	elapsed := min(now.Sub(cmp.Or(s.tickedAt, now)), refreshInterval)
 	s.tickedAt = now
-	s.demoteJobs(now)
-	s.demoteJobsOverOutputLimit(now)
-	s.unpinJobs(now)
-	for _, p := range s.pools {
+	s.assigned.reclassifyJobs(now)
+	for _, p := range s.inventory.pools {
 		p.drained = false
 		for _, f := range p.contracts {
 			if f.excessSlotSeconds > 0 || f.counts[protocol.PriorityConforming] > 0 {
-				f.accumulateExcess(elapsed)
+				f.accumulateExcess(elapsed.Seconds())
 			}
 		}
 	}
-	for range min(len(s.workers), workersPerTick) {
-		s.workerCursor++
-		if s.workerCursor >= len(s.workers) {
-			s.workerCursor = 0
-		}
-		s.workers[s.workerCursor].checkTimers(now)
-	}
+	s.inventory.checkWorkers(now, int(elapsed/workerCheckInterval))
 	if now.Sub(s.refreshedAt) < refreshInterval {
 		return
 	}
 	// After an idle period, a few rounds of decay stand in for the missed ones.
 	const maxRounds = 20
 	for range min(now.Sub(s.refreshedAt)/refreshInterval, maxRounds) {
-		for _, p := range s.pools {
+		for _, p := range s.inventory.pools {
 			p.refresh(now)
 		}
 	}
-	for _, p := range s.pools {
-		s.reclassifyQueuedJobs(now, p)
+	for _, p := range s.inventory.pools {
+		s.queue.reclassifyQueuedJobs(now, p)
 	}
 	s.refreshedAt = now
 	s.monitor.evaluate(now)

@@ -37,11 +37,11 @@ func newJob(tenant protocol.TenantID, arrival protocol.Time) *Job {
 }
 
 func applyChange(s *Scheduler, now protocol.Time, change catalog.Change) {
-	s.SetCatalog(now, s.catalog.Apply(&change))
+	s.SetCatalog(now, s.inventory.catalog.Apply(&change))
 }
 
 func setLiveness(s *Scheduler, id protocol.WorkerID, liveness catalog.Liveness) {
-	entry := *s.catalog.GetWorker(id)
+	entry := *s.inventory.catalog.GetWorker(id)
 	entry.Liveness = liveness
 	applyChange(s, testEpoch, catalog.Change{Workers: []catalog.Worker{entry}})
 }
@@ -186,7 +186,7 @@ func getAllottedSlots(workerCount int, weights []uint32) (slotsByShard [][]int32
 		scheduler := New(Config{Shard: protocol.ShardID(shard)})
 		scheduler.SetCatalog(testEpoch, current)
 		slots := make([]int32, workerCount)
-		for index, w := range scheduler.workers {
+		for index, w := range scheduler.inventory.workers {
 			slots[index] = w.slots
 		}
 		slotsByShard = append(slotsByShard, slots)
@@ -255,7 +255,7 @@ func TestSameSeedGivesSameRun(t *testing.T) {
 
 // checkCounts recomputes the incrementally maintained state from the jobs and workers.
 func checkCounts(t *testing.T, s *Scheduler, jobs []*Job) {
-	p := s.getPool(testModel)
+	p := s.inventory.getPool(testModel)
 	var counts, queuedCounts [priorityCount]int32
 	assigned, backlogged := map[*worker]int32{}, map[*flow]bool{}
 	for _, job := range jobs {
@@ -285,7 +285,7 @@ func checkCounts(t *testing.T, s *Scheduler, jobs []*Job) {
 	}
 	require.Equal(t, []any{counts, queuedCounts, backlogWeight, slots, free},
 		[]any{p.counts, p.queuedCounts, p.backlogWeight, p.totals.slots, p.totals.free})
-	require.Len(t, s.expiry, int(queuedCounts[0]+queuedCounts[1]+queuedCounts[2]))
+	require.Len(t, s.queue.expiry, int(queuedCounts[0]+queuedCounts[1]+queuedCounts[2]))
 }
 
 func TestRandomOperationsKeepCountsConsistent(t *testing.T) {
@@ -311,7 +311,7 @@ func TestRandomOperationsKeepCountsConsistent(t *testing.T) {
 					require.Equal(t, protocol.BestEffort, job.Class)
 					*job = Job{}
 				} else if submitted.Placement.Worker != 0 {
-					require.True(t, s.catalog.GetWorker(submitted.Placement.Worker).CountsAsCapacity())
+					require.True(t, s.inventory.catalog.GetWorker(submitted.Placement.Worker).CountsAsCapacity())
 				}
 			case operation < 5:
 				s.Finish(now, job, &protocol.Outcome{Cause: protocol.Code(random.IntN(2)) * protocol.CodeWorkerError,
@@ -323,7 +323,7 @@ func TestRandomOperationsKeepCountsConsistent(t *testing.T) {
 				if operation < 10 {
 					s.Enqueue(now, job)
 				}
-			case operation == 12 && s.catalog.GetWorker(id) != nil:
+			case operation == 12 && s.inventory.catalog.GetWorker(id) != nil:
 				setLiveness(s, id, catalog.Liveness(random.IntN(3)))
 			case operation == 13 && random.IntN(4) == 0:
 				lastWorker++

@@ -138,7 +138,7 @@ func TestLossOfOneShardsWorkers(t *testing.T) {
 		s.spreadTenants(0, on(0, 1, 2, 3)...)
 		s.spreadTenants(s.addTenants(3, tenantSpec{rate: 2000, size: drawInteractiveSize}), on(1, 2, 3)...)
 		s.actions = append(s.actions, action{4 * time.Second, func(c *cluster) {
-			allotted := c.schedulers[0].pools[0].allotted
+			allotted := c.schedulers[0].inventory.pools[0].allotted
 			for _, w := range allotted[:min(len(allotted), s.workers/testShardCount)] {
 				c.unreachable[w.id] = true
 			}

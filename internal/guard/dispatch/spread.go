@@ -79,7 +79,7 @@ func (w *worker) scoreUnverifiedJobs(job *Job, healthyAt protocol.Time) (score f
 
 // spreadJob returns the best of spreadSampleCount evenly spaced workers of tier, whose workers have
 // free slots, or proposed if that is nearly as good. Both proposed and the result may be nil.
-func (s *Scheduler) spreadJob(now protocol.Time, job *Job, tier setMask, proposed *worker) *worker {
+func (s *workerSelector) spreadJob(now protocol.Time, job *Job, tier setMask, proposed *worker) *worker {
 	p := job.flow.pool
 	var samples [spreadSampleCount]*worker
 	random := s.random.Uint64()

@@ -15,13 +15,11 @@ const (
 	minRangeLengthPerShard = 8
 	// minSubsetPoolRanges times the least range length is the largest pool without subsets.
 	minSubsetPoolRanges = 4
-	// subsetDecayDivisor takes this part of subset.load away at each refreshInterval: a time constant of 5 s.
-	subsetDecayDivisor = 50
 	// packingInterval is the longest time between two assignments that probably share a packet to a worker.
 	packingInterval = time.Millisecond
-	// A worker takes such a job if packingOverlapShare of the jobs that are usually in transit would leave it a free slot,
-	// and it has at most packingExcess jobs more than the mean. A short commit delay lowers that excess in proportion.
-	packingOverlapShare, packingExcess = 0.7, 3
+	// A worker takes such a job if it has at most packingExcess jobs more than the mean.
+	// A short commit delay lowers that excess in proportion.
+	packingExcess = 3
 	// minTransitOverlap is the pool.overlap from which a job on a full worker rarely waits.
 	minTransitOverlap = 0.5
 )
@@ -71,7 +69,7 @@ func (p *pool) resizeSubsets() {
 	workerCount := int64(len(p.workers))
 	for gateway, s := range p.subsets {
 		s.length = max(int(subsetOverlap*workerCount*s.load/max(total, workerCount, 1))/len(s.hashes), p.minRangeLength)
-		s.load -= (s.load + subsetDecayDivisor - 1) / subsetDecayDivisor
+		s.load -= (s.load + slowDecayDivisor - 1) / slowDecayDivisor
 		if s.load == 0 {
 			delete(p.subsets, gateway)
 		}
@@ -105,7 +103,7 @@ func (s *subset) getDistance(w *worker) int {
 }
 
 // chooseWorker returns a worker of tier, which is not empty, for a job that no proposed worker can take.
-func (s *Scheduler) chooseWorker(now protocol.Time, job *Job, tier setMask) *worker {
+func (s *workerSelector) chooseWorker(now protocol.Time, job *Job, tier setMask) *worker {
 	if w := job.flow.pool.findPackingWorker(now, job, tier); w != nil && s.getPreferenceWeight(job, tier) == 0 {
 		return w
 	}
@@ -138,7 +136,7 @@ func (p *pool) findPackingWorker(now protocol.Time, job *Job, tier setMask) *wor
 		return nil
 	}
 	assigned, slots := float64(w.assigned), float64(w.slots)
-	isFull := assigned >= slots*(1+p.overlap*packingOverlapShare)
+	isFull := assigned >= slots*(1+p.overlap)
 	isAboveMean := (assigned-packingExcess*min(p.overlap, 1))*float64(p.totals.slots) > float64(p.totals.assigned)*slots
 	if isFull || isAboveMean {
 		return nil
@@ -167,7 +165,7 @@ func (p *pool) findTrialWorker(s *subset) *worker {
 }
 
 // sampleSubset returns a worker of the job's subset from the first normal tier that has any worker, or nil.
-func (s *Scheduler) sampleSubset(job *Job, candidates []setMask) *worker {
+func (s *workerSelector) sampleSubset(job *Job, candidates []setMask) *worker {
 	for _, tier := range candidates {
 		tier &= job.flow.pool.sets.nonEmpty & (anyYielding | anyQueueable)
 		if tier != 0 {

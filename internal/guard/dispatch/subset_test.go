@@ -62,7 +62,7 @@ func TestSubsetsKeepLatencyFloorThroughWorkerLossAndFailover(t *testing.T) {
 	s.addTenants(4, tenantSpec{rate: s.getCapacityRPS() / 10, size: drawInteractiveSize})
 	s.actions = append(s.actions, action{time.Second, func(c *cluster) {
 		// Adjacent positions cover whole ranges of some gateways.
-		for _, w := range c.schedulers[0].pools[0].workers[:s.workers/4] {
+		for _, w := range c.schedulers[0].inventory.pools[0].workers[:s.workers/4] {
 			c.unreachable[w.id] = true
 		}
 	}}, action{3 * time.Second / 2, (*cluster).failOver})
@@ -140,7 +140,7 @@ func TestProposalsKeepToSubset(t *testing.T) {
 func TestProbeLeavesSubsetOnlyWhenOverdue(t *testing.T) {
 	scheduler := newLargeScheduler(1000)
 	placeJob(scheduler, testEpoch, 1, 0)
-	p := scheduler.pools[0]
+	p := scheduler.inventory.pools[0]
 	start := scaleHash(p.subsets[1].hashes[0], len(p.workers))
 	inside, outside := p.workers[start], p.workers[start-1]
 	for _, step := range []struct {
@@ -154,7 +154,9 @@ func TestProbeLeavesSubsetOnlyWhenOverdue(t *testing.T) {
 			w.checkTimers(now)
 		}
 		for range 10 {
-			if w := scheduler.lookUpWorker(placeJob(scheduler, now, 1, 0).Placement.Worker); w.state == stateUnreachable {
+			if w := scheduler.inventory.lookUpWorker(
+				placeJob(scheduler, now, 1, 0).Placement.Worker,
+			); w.state == stateUnreachable {
 				probed = append(probed, w)
 			}
 		}
@@ -168,11 +170,11 @@ func TestSubsetLengthFollowsGatewayShare(t *testing.T) {
 	for index := range 100 * 100 {
 		placeJob(scheduler, testEpoch, protocol.Incarnation(min(index%100, gatewayCount)), 0)
 	}
-	p := scheduler.pools[0]
+	p := scheduler.inventory.pools[0]
 	p.resizeSubsets()
 	assert.Equal(t, minRangeLength, p.subsets[0].length)
 	assert.Equal(t, subsetOverlap*workerCount/10/2, p.subsets[gatewayCount].length)
-	for range 10 * subsetDecayDivisor {
+	for range 10 * slowDecayDivisor {
 		p.resizeSubsets()
 	}
 	assert.Empty(t, p.subsets, "idle gateways must be forgotten")

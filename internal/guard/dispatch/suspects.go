@@ -8,16 +8,16 @@ import (
 // where its set of slow workers differs from catalog.Suspects, and adopts every change of that list.
 
 // updateSuspects follows catalog.Suspects.
-func (s *Scheduler) updateSuspects(now protocol.Time) {
+func (v *inventory) updateSuspects(now protocol.Time) {
 	isSuspect := map[protocol.WorkerID]bool{}
-	for _, suspects := range s.catalog.Suspects {
-		p := s.getPool(suspects.Model)
+	for _, suspects := range v.catalog.Suspects {
+		p := v.getPool(suspects.Model)
 		p.suspectCount, p.hasTrials = len(suspects.Workers), suspects.HasTrials
 		for _, entry := range suspects.Workers {
 			isSuspect[entry.Worker] = true
 		}
 	}
-	for _, w := range s.workers {
+	for _, w := range v.workers {
 		if isSuspect[w.id] != w.isSuspect {
 			w.adoptSuspicion(now, isSuspect[w.id])
 		}
