@@ -56,8 +56,13 @@ func (g *gateway) attachPeer(attachment *any) (context.Context, *peerAttachment)
 
 func (g *gateway) sendFrame(attachment any, frame protocol.Frame, message codec.Codable) {
 	target := attachment.(*peerAttachment).current
+	bodyBytes := 0
+	if dispatch, ok := message.(*protocol.Dispatch); ok {
+		bodyBytes = len(dispatch.Body)
+	}
+	target.conn.ReserveOutput(bodyBytes)
 	target.conn.Enqueue(frame, message)
-	if dispatch, ok := message.(*protocol.Dispatch); ok && len(dispatch.Body) > inlineDispatchBytes {
+	if bodyBytes > inlineDispatchBytes {
 		target.conn.FlushSoon()
 	} else if !target.isDirty {
 		target.isDirty, g.dirty.peers = true, append(g.dirty.peers, target)

@@ -62,17 +62,15 @@ func countTextTokens(text string) int {
 	var weight, wordCount int
 	followsSpace := true
 	for len(text) > 0 {
-		if block, isPlain := loadPlainBlock(text); isPlain {
-			letters := (block + (0x80-'!')*lowBits) & highBits // the high bit of each byte above the space
-			previous := letters << 8
-			if !followsSpace {
-				previous |= 0x80
+		if text[0] < utf8.RuneSelf && text[0] != '\\' {
+			byteCount, plainWordCount := countPlainWords(text, followsSpace)
+			if byteCount > 0 {
+				weight += byteCount
+				wordCount += plainWordCount
+				followsSpace = text[byteCount-1] == ' '
+				text = text[byteCount:]
+				continue
 			}
-			wordCount += bits.OnesCount64(letters &^ previous)
-			weight += blockBytes
-			followsSpace = text[blockBytes-1] == ' '
-			text = text[blockBytes:]
-			continue
 		}
 		character, length := decodeCharacter(text)
 		if character >= firstCJK && character <= lastCJK {
@@ -96,15 +94,29 @@ const (
 	highBits   = 0x8080808080808080
 )
 
-// loadPlainBlock returns the first block of text, and whether it is whole, ASCII and without a backslash.
-func loadPlainBlock(text string) (block uint64, isPlain bool) {
-	if len(text) < blockBytes {
-		return 0, false
+// countPlainWords counts the words that start before the first backslash or non-ASCII byte in text's whole blocks.
+func countPlainWords(text string, followsSpace bool) (byteCount, wordCount int) {
+	var previousLetter uint64 = 0x80
+	if followsSpace {
+		previousLetter = 0
 	}
-	block = binary.LittleEndian.Uint64([]byte(text[:blockBytes]))
-	backslashesZeroed := block ^ '\\'*lowBits
-	return block, (block|(backslashesZeroed-lowBits))&highBits == 0
+	for ; byteCount <= len(text)-blockBytes; byteCount += blockBytes {
+		block := binary.LittleEndian.Uint64([]byte(text[byteCount : byteCount+blockBytes]))
+		letters := (block + (0x80-'!')*lowBits) & highBits // the high bit of each byte above the space
+		wordStarts := letters &^ (letters<<8 | previousLetter)
+		backslashesZeroed := block ^ '\\'*lowBits
+		if others := (block | (backslashesZeroed - lowBits)) & highBits; others != 0 {
+			plainBitCount := bits.TrailingZeros64(others)
+			return byteCount + plainBitCount/8, wordCount + countHighBits(wordStarts&(1<<plainBitCount-1))
+		}
+		wordCount += countHighBits(wordStarts)
+		previousLetter = letters >> 56
+	}
+	return byteCount, wordCount
 }
+
+// countHighBits requires that no other bit is set. Unlike bits.OnesCount64, it needs no check of the processor.
+func countHighBits(block uint64) int { return int(block >> 7 * lowBits >> 56) }
 
 // decodeCharacter returns the first character of a JSON string and its encoded length. For an escaped surrogate pair
 // it returns the first surrogate.

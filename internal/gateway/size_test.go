@@ -127,3 +127,15 @@ func FuzzCountTokens(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkSummarizeLargeBody(b *testing.B) {
+	for name, unit := range map[string]string{"text": "word ", "lines": `a line of source code, with \"quotes\"\n`} {
+		body := []byte(`{"model":"m","prompt":"` + strings.Repeat(unit, 1_000_000/len(unit)) + `"}`)
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				_, failure := summarizeBody(body, protocol.EndpointCompletions)
+				require.Nil(b, failure)
+			}
+		})
+	}
+}

@@ -156,13 +156,14 @@ type peer struct {
 
 // Send implements core.Sender. The caller holds the agent's mutex.
 func (p *peer) Send(frame protocol.Frame, message codec.Codable) {
-	p.conn.Enqueue(frame, message)
 	switch message := message.(type) {
 	case *protocol.Chunk:
 		p.unflushedBytes += len(message.Data)
+		p.conn.ReserveOutput(len(message.Data))
 	case *protocol.Result:
 		p.unflushedBytes += len(message.Body)
 	}
+	p.conn.Enqueue(frame, message)
 	if !p.unflushed {
 		p.unflushed = true
 		p.agent.unflushed = append(p.agent.unflushed, p)

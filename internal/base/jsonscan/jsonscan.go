@@ -150,27 +150,26 @@ func skipArray(text string, offset, maxDepth int) int {
 }
 
 // skipFractions skips the array elements that have the usual form of an embedding's, and their commas: an optional
-// sign, a digit, a point and 1 to 23 digits. The sign is random, so no branch depends on it.
+// sign, a digit, a point and up to 24 digits. The sign is random, so no branch depends on it.
 func skipFractions(text string, offset int) int {
-	const maxElementBytes = len("-0.") + 3*wordBytes + len(",")
+	const headBytes = 3 // "-0.", or "0." and a digit
+	const maxElementBytes = headBytes + 3*wordBytes + len(",")
 	for len(text)-offset >= maxElementBytes {
-		signLength := 0
-		if text[offset] == '-' {
-			signLength = 1
-		}
-		element := text[offset+signLength:][:maxElementBytes-1]
-		if element[1] != '.' || !isDigit(element[0]) {
-			break
-		}
-		digitCount := countDigits(loadWord(element, 2))
-		digitCount += countDigits(loadWord(element, 2+wordBytes)) & -(digitCount / wordBytes)
+		element := text[offset : offset+maxElementBytes]
+		digitCount := countDigits(loadWord(element, headBytes))
+		digitCount += countDigits(loadWord(element, headBytes+wordBytes)) & -(digitCount / wordBytes)
 		if digitCount == 2*wordBytes {
-			digitCount += countDigits(loadWord(element, 2+2*wordBytes))
+			digitCount += countDigits(loadWord(element, headBytes+2*wordBytes))
 		}
-		if digitCount == 0 || element[2+digitCount] != ',' {
+		head := loadWord(element, 0)
+		if byte(head) == '-' {
+			head >>= 8
+		}
+		hasValidHead := isDigit(byte(head)) && byte(head>>8) == '.' && isDigit(byte(head>>16))
+		if !hasValidHead || element[headBytes+digitCount] != ',' {
 			break
 		}
-		offset += signLength + int(digitCount) + len("0.,")
+		offset += headBytes + int(digitCount) + len(",")
 	}
 	return offset
 }

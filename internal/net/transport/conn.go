@@ -14,10 +14,10 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/bufferpool"
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 	"github.com/floorguard/floorguard/internal/net/pki"
@@ -33,6 +33,8 @@ const (
 	headerBytes = 5
 	// retainedBufferBytes is the largest buffer that a connection keeps for reuse.
 	retainedBufferBytes = 256 << 10
+	// flushStepBytes of output are encrypted and written at a time, so that their records fit a retained buffer.
+	flushStepBytes = retainedBufferBytes * 15 / 16
 )
 
 // Conn is a framed connection. One goroutine may Read; any may send.
@@ -85,6 +87,7 @@ func (c *Conn) Read() (protocol.Frame, []byte, error) {
 func (c *Conn) readFrame() (protocol.Frame, []byte, error) {
 	// Every step can resume after eventloop.ErrWouldBlock.
 	if c.missingBytes == 0 {
+		c.payload = retainBuffer(c.payload)
 		header, err := c.reader.Peek(headerBytes)
 		if err != nil {
 			return 0, nil, err
@@ -100,14 +103,11 @@ func (c *Conn) readFrame() (protocol.Frame, []byte, error) {
 			_, _ = c.reader.Discard(length)
 			return c.frame, payload[:length:length], nil
 		}
-		c.payload, c.missingBytes = slices.Grow(c.payload[:0], length)[:length], length
+		c.payload, c.missingBytes = bufferpool.Grow(c.payload[:0], length)[:length], length
 	}
 	payload := c.payload
 	count, err := io.ReadFull(c.reader, payload[len(payload)-c.missingBytes:])
 	c.missingBytes -= count
-	if c.missingBytes == 0 {
-		c.payload = retainBuffer(payload)
-	}
 	return c.frame, payload, err
 }
 
@@ -150,8 +150,19 @@ func (c *Conn) Enqueue(frame protocol.Frame, message codec.Codable) {
 	c.mutex.Unlock()
 }
 
-// Flush encrypts the enqueued frames and writes them with one non-blocking
-// system call on the caller's goroutine.
+// ReserveOutput lets the next Enqueue of a frame with a body of byteCount bytes use a pooled buffer.
+func (c *Conn) ReserveOutput(byteCount int) {
+	const maxFieldBytes = 1 << 10 // More than the other fields of a usual frame.
+	if byteCount < bufferpool.MinBytes {
+		return
+	}
+	c.mutex.Lock()
+	c.encoder = codec.NewEncoder(bufferpool.Grow(c.encoder.GetBuffer(), byteCount+maxFieldBytes))
+	c.mutex.Unlock()
+}
+
+// Flush encrypts the enqueued frames and writes them, with one non-blocking
+// system call for each flushStepBytes, on the caller's goroutine.
 func (c *Conn) Flush() {
 	c.flushMutex.Lock()
 	defer c.flushMutex.Unlock()
@@ -159,16 +170,14 @@ func (c *Conn) Flush() {
 	output := c.encoder.GetBuffer()
 	c.encoder, c.scheduled = codec.NewEncoder(c.spare[:0]), false
 	c.mutex.Unlock()
+	for start := 0; start < len(output); start += flushStepBytes {
+		if _, err := c.tls.Write(output[start:min(start+flushStepBytes, len(output))]); err != nil {
+			c.Close()
+			break
+		}
+		c.socket.flush()
+	}
 	c.spare = retainBuffer(output)
-	if len(output) == 0 {
-		return
-	}
-	c.socket.reserve(len(output))
-	if _, err := c.tls.Write(output); err != nil {
-		c.Close()
-		return
-	}
-	c.socket.flush()
 }
 
 // FlushSoon flushes on another goroutine, together with what is enqueued meanwhile.
@@ -194,8 +203,10 @@ func (c *Conn) GetBacklog() int { return int(c.socket.backlog.Load()) }
 // Close closes the connection and drops unsent output. Read then returns an error.
 func (c *Conn) Close() { _ = c.socket.Close() }
 
+// retainBuffer takes a buffer that is no longer in use, and returns it unless it is too large to keep.
 func retainBuffer(buffer []byte) []byte {
 	if cap(buffer) > retainedBufferBytes {
+		bufferpool.Release(buffer)
 		return nil
 	}
 	return buffer

@@ -5,11 +5,11 @@ import (
 	"io"
 	"net"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 
+	"github.com/floorguard/floorguard/internal/base/bufferpool"
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 )
 
@@ -101,19 +101,9 @@ func (s *socket) Write(data []byte) (int, error) {
 		return 0, errBacklogFull
 	}
 	s.mutex.Lock()
-	s.pending = append(s.pending, data...)
+	s.pending = append(bufferpool.Grow(s.pending, len(data)), data...)
 	s.mutex.Unlock()
 	return len(data), nil
-}
-
-// reserve makes room for the TLS records of a large plaintext, which would otherwise grow pending many times.
-func (s *socket) reserve(plaintextBytes int) {
-	const recordOverheadDivisor = 64
-	if plaintextBytes > retainedBufferBytes/4 && plaintextBytes <= MaxBacklogBytes {
-		s.mutex.Lock()
-		s.pending = slices.Grow(s.pending, plaintextBytes+plaintextBytes/recordOverheadDivisor)
-		s.mutex.Unlock()
-	}
 }
 
 func (s *socket) flush() {
@@ -148,5 +138,6 @@ func (s *socket) drain() {
 			return
 		}
 		s.backlog.Add(-int64(len(output)))
+		bufferpool.Release(output)
 	}
 }
