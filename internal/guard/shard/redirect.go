@@ -38,7 +38,7 @@ func (l *Leader) redirectQuery(update *protocol.Update, query *protocol.Query, p
 	}
 }
 
-// GetSeal returns the statement for the control leader, if the shard is the source of a move and has committed its seal.
+// GetSeal returns the seal for the control leader, once the shard has committed it as the source of a move.
 func (l *Leader) GetSeal(committedPlansVersion uint64) protocol.Seal {
 	moving := l.ledger.Ownerships.FindMoving()
 	if moving == nil || committedPlansVersion < moving.PlansVersion {

@@ -53,6 +53,12 @@ func describeEntities(before *catalog.Catalog, change *catalog.Change) (records 
 				{"require_idempotency_key", tenant.RequireIdempotencyKey}, {"deleted", tenant.Deleted}, actor}},
 		)
 	}
+	if moving := change.Ownerships.FindMoving(); moving != nil {
+		if source, target := moving.GetMove(); source.State == catalog.OwnerActive {
+			fields := []field{{"from_shard", source.Shard}, {"to_shard", target.Shard}, actor}
+			records = append(records, rareRecord{"move", moving.Tenant, 0, fields})
+		}
+	}
 	for _, key := range change.Keys {
 		records = append(records, rareRecord{"key", key.Tenant, 0, []field{{"key_id", key.ID}, {"label", key.Label},
 			{"admin", key.Tenant == 0}, {"read_only", key.ReadOnly}, {"revoked", key.Revoked}, actor}})
