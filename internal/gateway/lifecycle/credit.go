@@ -21,6 +21,8 @@ const (
 	horizonPerBaseline = 2
 	// baselineRiseDivisor limits the rise of sendCredit.baseline to 5 ms a second, so that it cannot follow a queue.
 	baselineRiseDivisor = 200
+	// lookupsPerCredit key lookups, which need no record, learner call or scheduling, count as one attempt.
+	lookupsPerCredit = 8
 	// Every trialWindowCount windows, a session whose credit falls tries a horizon of trialGain round trips.
 	trialWindowCount = 4
 	trialGain        = 1.25
@@ -29,10 +31,10 @@ const (
 // sendCredit has a session's unacknowledged batches, and limits the requests in them.
 type sendCredit struct {
 	batches []unacknowledgedBatch
-	// requestCount and bestEffortCount are the sums over batches.
-	requestCount, bestEffortCount int
-	// granted is the last ShardReply.Credit.
-	granted int
+	// The counts are the sums over batches.
+	requestCount, bestEffortCount, lookupCount int
+	// offered is the last ShardReply.Credit, and granted the part of it that this gateway's own congestion leaves.
+	offered, granted int
 	// earned is the count of acknowledged requests, decayed over the horizon until the uptime earnedAt.
 	earned   float64
 	earnedAt time.Duration
@@ -47,8 +49,8 @@ type sendCredit struct {
 
 type unacknowledgedBatch struct {
 	sentAt time.Duration // in uptime
-	// requestCount includes bestEffortCount.
-	requestCount, bestEffortCount int
+	// requestCount includes bestEffortCount, and not lookupCount.
+	requestCount, bestEffortCount, lookupCount int
 }
 
 // clearBatches keeps the credit, so that a new leader starts at the previous rate.
@@ -56,12 +58,14 @@ func (c *sendCredit) clearBatches() {
 	c.batches = c.batches[:0]
 	c.requestCount = 0
 	c.bestEffortCount = 0
+	c.lookupCount = 0
 }
 
 func (c *sendCredit) addBatch(batch unacknowledgedBatch) {
 	c.batches = append(c.batches, batch)
 	c.requestCount += batch.requestCount
 	c.bestEffortCount += batch.bestEffortCount
+	c.lookupCount += batch.lookupCount
 }
 
 func (c *sendCredit) getLimit() int { return max(c.granted, protocol.MinCredit) + int(c.earned) }
@@ -80,6 +84,12 @@ func (c *sendCredit) getBestEffortRoom(inFloorCount int) int {
 	return max(c.getLimit()-c.requestCount-inFloorCount, c.granted-c.bestEffortCount, 0)
 }
 
+// getLookupRoom returns how many more key lookups may be sent. A keyed request is shed only after its lookup, so
+// lookups must not wait for the credit whose lack sheds them.
+func (c *sendCredit) getLookupRoom() int {
+	return max(lookupsPerCredit*max(c.offered, protocol.MinCredit)-c.lookupCount, 0)
+}
+
 // acknowledgeBatches removes the oldest count batches, at least one, and adds their requests to the credit.
 func (c *sendCredit) acknowledgeBatches(count int, uptime, horizon time.Duration) {
 	elapsed := uptime - max(c.earnedAt, c.batches[0].sentAt)
@@ -87,6 +97,7 @@ func (c *sendCredit) acknowledgeBatches(count int, uptime, horizon time.Duration
 		c.earned += float64(batch.requestCount)
 		c.requestCount -= batch.requestCount
 		c.bestEffortCount -= batch.bestEffortCount
+		c.lookupCount -= batch.lookupCount
 	}
 	c.earned *= float64(horizon) / float64(horizon+elapsed)
 	c.earnedAt = uptime
@@ -108,7 +119,8 @@ func (c *sendCredit) updateBaseline(batch unacknowledgedBatch, uptime time.Durat
 // updateCredit takes a reply that acknowledges batchCount more batches.
 func (m *Machine) updateCredit(s *session, granted, batchCount int) {
 	credit := &s.credit
-	credit.granted = scaleCredit(&m.loss, granted)
+	credit.offered = granted
+	credit.granted = m.scaleByCongestion(s, granted)
 	credit.limitsInFloor = granted == 0 || credit.limitsInFloor && len(s.pending.inFloor) > 0
 	if batchCount == 0 {
 		return
@@ -138,8 +150,22 @@ func (m *Machine) updateTrial(s *session) {
 }
 
 func (m *Machine) getHorizon(s *session) time.Duration {
-	horizon := max(m.targetDelay, horizonPerBaseline*s.credit.baseline) + s.retryInterval
-	return scaleCredit(&m.loss, max(horizon, s.credit.trialHorizon))
+	horizon := max(scaleByWeight(s, m.targetDelay), horizonPerBaseline*s.credit.baseline) + s.retryInterval
+	return scaleByLoss(&m.loss, max(horizon, s.credit.trialHorizon))
+}
+
+// scaleByWeight returns the part of a grant or a target delay that a gateway gets while it is slower than the others.
+// Its best-effort requests compete with its in-floor ones for the machine, at rates that the whole grant would allow.
+func scaleByWeight[T int | time.Duration](s *session, value T) T {
+	if !s.isGatewaySlow() {
+		return value
+	}
+	return value * T(s.weight) / protocol.MaxWeight
+}
+
+// scaleByCongestion applies both signs that this gateway, and not the leader, is the bottleneck.
+func (m *Machine) scaleByCongestion(s *session, count int) int {
+	return scaleByLoss(&m.loss, scaleByWeight(s, count))
 }
 
 // isCreditFalling reports whether the last round trip, or one that has not ended, exceeds the horizon.

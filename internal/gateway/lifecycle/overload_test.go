@@ -260,3 +260,35 @@ func TestAdmissionAboveTheFloorMovesTheContractToTheQuota(t *testing.T) {
 	h.runFor(time.Second)
 	require.Nil(t, h.submit(newRequest(assuredTenant)).quota, "the next window")
 }
+
+func TestLowWeightShedsBestEffortOnlyOnAGatewayThatHasBecomeSlow(t *testing.T) {
+	countShed := func(weight uint8, initialLatency time.Duration) int {
+		b := newBottleneck(t)
+		b.runLoad(time.Second, initialLatency, 1, 50)
+		b.headers[0].Weight = weight
+		_, shedCount := b.runLoad(time.Second, 50*time.Millisecond, 1, 50)
+		return shedCount
+	}
+	require.Zero(t, countShed(protocol.MaxWeight, 5*time.Millisecond))
+	require.Greater(t, countShed(15, 5*time.Millisecond), 500)
+	require.Zero(t, countShed(15, 50*time.Millisecond), "a distant gateway has no queue")
+}
+
+func TestKeyedFloodIsShedWithoutWaitingForCredit(t *testing.T) {
+	h := newHarness(t, 1, RouteDirect)
+	h.loss.reduction = 1
+	h.sendReply(0)
+	h.runFor(time.Millisecond)
+	h.shedUntil(poolKey{bestEffortTenant, newRequest(bestEffortTenant).Attempt.Model}, h.time+time.Second)
+	h.batches = nil
+	for range 1000 {
+		h.Submit(h.time, newRequest(bestEffortTenant))
+	}
+	h.runFor(10 * time.Millisecond)
+	queryCount := 0
+	for _, batch := range h.batches {
+		queryCount += len(batch.Queries)
+	}
+	require.Len(t, h.batches[0].Queries, lookupsPerCredit*testCredit)
+	require.Equal(t, 1000, queryCount)
+}

@@ -41,7 +41,7 @@ func (m *Machine) RecordSegments(now time.Duration, sentCount, retransmittedCoun
 	*meter = lossMeter{reduction: reduction, intervalStart: now}
 }
 
-// scaleCredit returns the part of a grant or a target delay that the loss leaves.
-func scaleCredit[T int | time.Duration](meter *lossMeter, value T) T {
+// scaleByLoss returns the part of a grant or a target delay that the loss leaves.
+func scaleByLoss[T int | time.Duration](meter *lossMeter, value T) T {
 	return value - T(float64(value)*meter.reduction)
 }

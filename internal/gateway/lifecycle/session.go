@@ -62,10 +62,10 @@ type pendingItems struct {
 	watches  []protocol.Watch
 	reports  []protocol.Report
 	releases []protocol.Release
-	// inFloor has the attempts that may be in-floor, and bestEffort the other attempts and the key lookups.
-	inFloor, bestEffort []*Request
-	queries             []protocol.Query
-	counts              []protocol.Counts
+	// inFloor has the attempts that may be in-floor, bestEffort the other attempts, and lookups the key lookups.
+	inFloor, bestEffort, lookups []*Request
+	queries                      []protocol.Query
+	counts                       []protocol.Counts
 }
 
 func newSession(shard protocol.ShardID) *session {
@@ -91,6 +91,9 @@ func (m *Machine) hasSendableItems(s *session) bool {
 		return true
 	}
 	if s.credit.getInFloorRoom() > 0 && (len(p.queries) > 0 || len(p.inFloor) > 0 && !m.isRouteSilent(s)) {
+		return true
+	}
+	if len(p.lookups) > 0 && !s.isStalled() && s.credit.getLookupRoom() > 0 {
 		return true
 	}
 	return len(p.bestEffort) > 0 && !s.isStalled() && s.credit.getBestEffortRoom(0) > 0
@@ -197,6 +200,7 @@ func (m *Machine) tickSession(s *session) {
 	// The bodies of attempts that time out while they wait must not be retained.
 	m.dropUnsendableAttempts(s, &s.pending.inFloor)
 	m.dropUnsendableAttempts(s, &s.pending.bestEffort)
+	m.dropUnsendableAttempts(s, &s.pending.lookups)
 	for queries := &s.pending.queries; len(*queries) > 0 && m.FindRequest((*queries)[0].Handle) == nil; {
 		*queries = (*queries)[1:]
 	}
@@ -253,20 +257,26 @@ func (m *Machine) sendBatch(s *session) {
 		m.addRequestsToBatch(s, &pending.bestEffort, &requestRoom)
 	}
 	requestCount := len(batch.Attempts) + len(batch.Queries)
-	room -= requestCount
+	if !s.isStalled() {
+		requestRoom = min(room-requestCount, s.credit.getLookupRoom())
+		m.addRequestsToBatch(s, &pending.lookups, &requestRoom)
+	}
+	lookupCount := len(batch.Attempts) + len(batch.Queries) - requestCount
+	room -= requestCount + lookupCount
 	count := 0
 	for ; count < len(pending.counts) && len(pending.counts[count].Shed) < room; count++ {
 		room -= 1 + len(pending.counts[count].Shed)
 	}
 	batch.Counts = takeItems(&pending.counts, &count)
-	hasWaitingAttempts := len(pending.inFloor) > 0 && m.isRouteSilent(s) || len(pending.bestEffort) > 0 && s.isStalled()
+	hasWaitingAttempts := len(pending.inFloor) > 0 && m.isRouteSilent(s) ||
+		len(pending.bestEffort)+len(pending.lookups) > 0 && s.isStalled()
 	s.synchronized = s.synchronized || !m.hasSendableItems(s) && !hasWaitingAttempts && s.restatement.isComplete()
 	s.needsBatch = false
 	batch.Delay = m.delay.peak
 	batch.Synchronized = s.synchronized
 	m.output.SendToGuard(s.route, protocol.FrameShardRequest, batch)
 	s.sentCount, s.lastSentAt = s.sentCount+1, m.now
-	s.credit.addBatch(unacknowledgedBatch{m.uptime, requestCount, requestCount - inFloorCount})
+	s.credit.addBatch(unacknowledgedBatch{m.uptime, requestCount, requestCount - inFloorCount, lookupCount})
 	m.statistics.Batches++
 }
 

@@ -110,8 +110,8 @@ func (m *Machine) getAttemptLimit(request *Request) int {
 		return backloggedQuota
 	case m.uptime-s.repliedAt >= m.config.DecisionTimeout: // In an outage the answer is guard_unavailable.
 		return maxQuota
-	case m.isCreditFalling(s) || m.loss.reduction > 0:
-		return min(quotaPerCredit*s.credit.getLimit(), maxQuota)
+	case m.isCreditFalling(s):
+		return min(max(m.scaleByCongestion(s, quotaPerCredit*s.credit.getLimit()), backloggedQuota), maxQuota)
 	default:
 		return maxQuota
 	}

@@ -107,6 +107,8 @@ func (m *Machine) restateRequest(request *Request) {
 		query := request.newKeyQuery()
 		query.Kind = kinds[request.Kind]
 		enqueue(m, s, &s.pending.queries, query)
+	case request.lookup == lookupPending:
+		enqueue(m, s, &s.pending.lookups, request)
 	case request.quota != nil:
 		enqueue(m, s, &s.pending.bestEffort, request)
 	default:
