@@ -15,16 +15,8 @@ type Redirect struct {
 // IsZero reports whether the redirect states nothing.
 func (r *Redirect) IsZero() bool { return *r == Redirect{} }
 
-// CodeIf codes the redirect if isPresent, and otherwise decodes the zero value.
-func (r *Redirect) CodeIf(c *codec.Coder, isPresent bool) {
-	if isPresent {
-		r.code(c)
-	} else if c.IsDecoding() {
-		*r = Redirect{}
-	}
-}
-
-func (r *Redirect) code(c *codec.Coder) {
+// Code implements codec.Codable.
+func (r *Redirect) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Sequence)
 	codec.Uint(c, &r.Offered)
 	codec.Uint(c, &r.Assured)

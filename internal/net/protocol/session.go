@@ -123,7 +123,11 @@ func (a *Attempt) Code(c *codec.Coder) {
 	a.Size.Code(c)
 	hasRedirect := !a.Redirect.IsZero()
 	codec.Flags(c, &a.Stream, &a.GeneratedID, &a.Resent, &hasRedirect)
-	a.Redirect.CodeIf(c, hasRedirect)
+	if hasRedirect {
+		a.Redirect.Code(c)
+	} else if c.IsDecoding() {
+		a.Redirect = Redirect{}
+	}
 }
 
 // RequestSize is what the gateway knows of a request's cost before it runs.
@@ -418,7 +422,7 @@ func (u *Update) Code(c *codec.Coder) {
 	codec.Flags(c, &u.Replayed, &u.Stream, &u.FloorFull, &u.IsRedirected)
 	if u.IsRedirected {
 		codec.Uint(c, &u.NextShard)
-		u.Redirect.code(c)
+		u.Redirect.Code(c)
 	}
 	codec.Uint(c, &u.FloorRemaining)
 	switch u.State {

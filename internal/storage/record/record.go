@@ -106,7 +106,9 @@ func (r *Decision) code(c *codec.Coder, base *deltaBase) {
 	}
 	codec.Delta(c, &attempt.Arrival, base.time)
 	base.codeRequestID(c, &attempt.RequestID)
-	attempt.Redirect.CodeIf(c, omitted&includesRedirect != 0)
+	if omitted&includesRedirect != 0 {
+		attempt.Redirect.Code(c)
+	}
 	if r.Cause == protocol.CodeNone {
 		codec.Fixed64(c, &attempt.BodyHash)
 	}
