@@ -80,7 +80,7 @@ needs no recovery. If the commit reaches the gateway first, it waits for the res
 | Slice, second run, where a report also joins a step that is being prepared | 13.6 to 11.0 | 14.1 to 16.9 | 46 / 107 to 49 / 108 | 44 to 57 |
 
 On one machine a process hosts 250 workers, so reports share packets, and they gain. On the slice each is a packet, a third of them at the leader, and the leader's slower
-interface takes the gain back. A process therefore reports only with at least 256 open jobs. That rule was not timed.
+interface takes the gain back. A process therefore reports only with at least 256 open jobs. That rule was not timed. Any process reports for a slow gateway (`packet-loss.md`).
 
 The worker writes the result before the report. If its machine then fails while the result awaits a retransmission, the request is billed and its response is lost, as for any
 result that no gateway has fetched.
