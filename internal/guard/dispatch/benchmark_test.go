@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 
@@ -193,4 +194,11 @@ func BenchmarkLearner(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestWorkerFillsWholeCacheLines(t *testing.T) {
+	const cacheLineBytes = 64
+	var w worker
+	assert.Zero(t, unsafe.Sizeof(w)%cacheLineBytes)
+	assert.LessOrEqual(t, unsafe.Offsetof(w.timers), uintptr(3*cacheLineBytes))
 }

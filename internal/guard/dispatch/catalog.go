@@ -92,7 +92,7 @@ func (v *inventory) lookUpWorker(id protocol.WorkerID) *worker {
 func (v *inventory) getWorker(id protocol.WorkerID, model protocol.ModelID) *worker {
 	entry := getEntry(&v.workersByID, int(id))
 	if *entry == nil {
-		*entry = &worker{id: id, pool: v.getPool(model), position: -1}
+		*entry = &worker{workerLoad: workerLoad{id: id, pool: v.getPool(model), position: -1}}
 	}
 	return *entry
 }

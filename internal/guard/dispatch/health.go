@@ -62,11 +62,11 @@ type health struct {
 	isSuspect bool
 	trialSets setMask
 
-	lastCompletion, rejectedAt protocol.Time
-	trialAt                    protocol.Time
-	trialInterval              time.Duration
-
+	lastCompletion protocol.Time
 	jobTimers
+
+	rejectedAt, trialAt protocol.Time
+	trialInterval       time.Duration
 }
 
 func (w *worker) setState(now protocol.Time, state workerState) {

@@ -31,9 +31,25 @@ const (
 	minReserveMargin  = 0.25
 )
 
-// worker is this shard's view of one registration. The fields that the choice of
-// a worker reads come first, in one cache line.
+// worker is this shard's view of one registration. A leader's cost is mostly cache misses on workers, so the
+// fields are ordered by use, and the size is a multiple of a cache line, which makes the allocator align them.
 type worker struct {
+	workerLoad
+	health
+
+	// sibling is a neighbour in pool.workers with the same address, or else the worker itself.
+	sibling *worker
+	// prefillTokenTime is the registration's, in seconds.
+	prefillTokenTime float64
+	addressHash      uint64
+	catalogVersion   uint64 // inventory.workersVersion when it was last listed
+	capacityRPS      uint32
+	countsAsCapacity bool
+	_                [32]byte
+}
+
+// workerLoad has the fields that the choice of a worker and each assignment read.
+type workerLoad struct {
 	pool  *pool
 	sets  setMask
 	state workerState
@@ -55,23 +71,14 @@ type worker struct {
 	lendable int32
 	// hasUsableOtherShardSlots is set if another shard has slots here that return in time for a conforming job.
 	hasUsableOtherShardSlots bool
-	health
-
-	// sibling is a neighbour in pool.workers with the same address, or else the worker itself.
-	sibling     *worker
+	// exclusiveSlots is the slots of the jobs with isExclusive.
+	exclusiveSlots int32
+	declaredSlots  uint32
+	// preference is the decayed count of the learner's proposals of this worker for large jobs.
+	preference  float32
 	id          protocol.WorkerID
 	totals      poolTotals // its contribution to pool.totals
 	cancelDelay float64    // seconds; negative if jobs cannot be cancelled
-	// prefillTokenTime is the registration's, in seconds. exclusiveSlots is the slots of the jobs with isExclusive.
-	prefillTokenTime float64
-	exclusiveSlots   int32
-	// preference is the decayed count of the learner's proposals of this worker for large jobs.
-	preference float32
-
-	declaredSlots, capacityRPS uint32
-	addressHash                uint64
-	countsAsCapacity           bool
-	catalogVersion             uint64 // inventory.workersVersion when it was last listed
 }
 
 // poolTotals are sums over a pool's workers.

@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"unsafe"
+
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
@@ -16,16 +18,20 @@ func (s *Scheduler) PrefetchSubmit(features *protocol.Features, proposal *protoc
 	}
 	for _, id := range &proposal.Workers {
 		if w := s.inventory.lookUpWorker(id); w != nil {
-			prefetch.Value(&w.pool) // The first line has what checkProposedWorkers reads.
-			prefetch.Value(&w.health)
+			w.prefetchChoice()
 		}
 	}
+}
+
+// prefetchChoice loads what the choice of w and an assignment to it read. A new timer is only written.
+func (w *worker) prefetchChoice() {
+	prefetch.Value((*[unsafe.Offsetof(w.timers)]byte)(unsafe.Pointer(w)))
 }
 
 // PrefetchFinish loads what Finish reads for job.
 func (j *Job) PrefetchFinish() {
 	if j.worker != nil {
-		prefetch.Value(j.worker)
+		prefetch.Value((*[unsafe.Offsetof(j.worker.spreadTenants)]byte)(unsafe.Pointer(j.worker)))
 		prefetch.Value(j.flow)
 	}
 }
@@ -35,6 +41,6 @@ func (j *Job) PrefetchFinish() {
 func (s *workerSelector) prefetchSamples(job *Job, tier setMask) {
 	p, random := job.flow.pool, s.random
 	for index := range 2 {
-		prefetch.Value(p.workers[p.sets.findNext(tier, p.drawPosition(job.subset, index, random.Uint64()))])
+		p.workers[p.sets.findNext(tier, p.drawPosition(job.subset, index, random.Uint64()))].prefetchChoice()
 	}
 }

@@ -85,7 +85,7 @@ func (s *workerSelector) spreadJob(now protocol.Time, job *Job, tier setMask, pr
 	random := s.random.Uint64()
 	for index := range samples {
 		samples[index] = p.workers[p.sets.findNext(tier, p.drawPosition(job.subset, index, random))]
-		prefetch.Value(&samples[index].first)
+		prefetch.Value(samples[index])
 		random += math.MaxUint64 / spreadSampleCount
 	}
 	best, bestScore := proposed, float32(math.MaxFloat32)

@@ -82,7 +82,11 @@ func (p *pool) drawPosition(s *subset, index int, random uint64) int {
 	if s == nil {
 		return scaleHash(random, len(p.workers))
 	}
-	return (scaleHash(s.hashes[index&1], len(p.workers)) + scaleHash(random, s.length)) % len(p.workers)
+	position := scaleHash(s.hashes[index&1], len(p.workers)) + scaleHash(random, s.length)
+	if position >= len(p.workers) {
+		position %= len(p.workers)
+	}
+	return position
 }
 
 // getDistance returns how far w lies past the end of the nearer range: 0 if it is in the subset, or s is nil.
