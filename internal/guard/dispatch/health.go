@@ -157,7 +157,6 @@ func (w *worker) shouldWaitForSmallerTrial(now protocol.Time, job *Job) bool {
 }
 
 // recordRejection handles an assignment that was undone. If it did not wait, the worker has found itself slow.
-// If it waited in vain for a slot that should have been released, the worker makes no progress.
 func (w *worker) recordRejection(now protocol.Time, job *Job) {
 	job.rejectionCount = min(job.rejectionCount, math.MaxUint8-1) + 1
 	if job.isSlowIfRejected && now < job.startsBy {
@@ -168,7 +167,6 @@ func (w *worker) recordRejection(now protocol.Time, job *Job) {
 	w.rejectedAt, w.otherShardLimit = now, 0
 	if w.lastCompletion < job.assignedAt {
 		w.congested = true
-		w.isStalled = w.isStalled || job.isPromisedSlot && now >= job.startsBy
 	}
 }
 
@@ -221,13 +219,12 @@ func (w *worker) isTooSlowFor(job *Job) bool {
 }
 
 // updateReference takes the lower tercile of a sample of workers, which stays healthy until two thirds
-// of the pool are slow. Until then it leaves out the suspects, which may be most of one shard's workers.
+// of the pool are slow.
 func (p *pool) updateReference() {
-	includesSuspects := 3*p.suspectCount > 2*len(p.workers)
 	var buffer [referenceSampleCount]float64
 	sample := buffer[:0]
 	for index := 0; index < len(p.allotted); index += len(p.allotted)/referenceSampleCount + 1 {
-		if w := p.allotted[index]; w.measured && w.state <= stateSlow && (includesSuspects || !w.isSuspect) {
+		if w := p.allotted[index]; w.measured && w.state <= stateSlow {
 			sample = append(sample, w.logRatio)
 		}
 	}

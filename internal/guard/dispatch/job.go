@@ -31,10 +31,9 @@ type Job struct {
 	// wasRejectedAsSlow is set once a worker has rejected the job because of overdue tokens. Another tenant's
 	// request may be the cause, and each rejection resends the body, so the job is not rejected early again.
 	wasRejectedAsSlow bool
-	// isPromisedSlot is set for an assigned conforming job whose worker should free a slot by startsBy.
 	// isSlowIfRejected is set if it has Placement.RejectEarly and should find a free slot.
-	isPromisedSlot, isSlowIfRejected bool
-	timerIndex                       uint8
+	isSlowIfRejected bool
+	timerIndex       uint8
 	// isProvisional is set while the job counts in flow.provisionalCount. It is in
 	// assignedJobs.provisional, by its expiryNode, until it is demoted.
 	isProvisional bool

@@ -159,11 +159,7 @@ func (s *workerSelector) findWorker(now protocol.Time, job *Job) (*worker, proto
 			continue
 		}
 		if job.priority == protocol.PriorityConforming && tier != setAssuredTrial && w.isTooSlowFor(job) {
-			// A slow worker is used only once no normal worker can have a slot in time.
-			if lagging == nil &&
-				(tier != setSlow || p.totals.slots == 0 || getSecondsBetween(job.Arrival, now) >= job.flow.deadline/3) {
-				lagging = w
-			}
+			lagging = cmp.Or(lagging, w)
 			continue
 		}
 		if p.isConnectionAvoidable(job, w, tier) {

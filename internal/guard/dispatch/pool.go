@@ -20,6 +20,10 @@ const (
 	untrainedLongTokens = 512
 	// slowDecayDivisor takes this part of a measurement away at each refreshInterval: a time constant of 5 s.
 	slowDecayDivisor = 50
+	// freeHeadroomDivisor gives the part of the slots that stays free for conforming jobs.
+	freeHeadroomDivisor = 100
+	// saturationDivisor gives the part of the slots below which the free ones leave no choice.
+	saturationDivisor = 8
 	// minDivisor and minDivisorSeconds keep a quotient finite.
 	minDivisor        = 1e-9
 	minDivisorSeconds = 1e-6
@@ -104,9 +108,8 @@ type pool struct {
 	subsets            map[protocol.Incarnation]*subset
 	shortfall          bool
 	isAllNonPreemptive bool
-	// suspectCount and hasTrials follow catalog.Suspects.
-	suspectCount int
-	hasTrials    bool
+	// hasTrials follows catalog.Suspects.
+	hasTrials bool
 	// bestEffortAssignedAt is the last assignment of a best-effort job.
 	bestEffortAssignedAt protocol.Time
 
@@ -292,7 +295,7 @@ func (p *pool) getSlack(deadline float64) float64 { return deadline/3 - 2*p.over
 func (p *pool) getPinnedLimit() int32 { return p.totals.slots - p.reserve }
 
 // isSaturated reports whether too few slots are free for a choice among them.
-func (p *pool) isSaturated() bool { return p.totals.free < p.totals.slots/8 }
+func (p *pool) isSaturated() bool { return p.totals.free < p.totals.slots/saturationDivisor }
 
 func (p *pool) getLongCount() int32 {
 	return p.longCounts[protocol.PriorityBorrowed] + p.longCounts[protocol.PriorityBestEffort]
@@ -303,13 +306,13 @@ func (p *pool) getLongCount() int32 {
 // continually, and for light tenants, who would otherwise wait for one to end.
 func (p *pool) getLongLimit() int32 {
 	slots := p.totals.slots + p.totals.slowSlots
-	return max(slots-int32(p.conformingPeak)-(slots+16)/32, 1)
+	return max(slots-int32(p.conformingPeak)-(slots+bestEffortDivisor)/(2*bestEffortDivisor), 1)
 }
 
 // getFreeHeadroom returns how many free slots are left for conforming jobs, so
 // that under overload they rarely wait for another job to end.
 func (p *pool) getFreeHeadroom() int32 {
-	return min(max(p.totals.slots/100, min(p.totals.slots/32, 3)), int32(p.conformingPeak))
+	return min((p.totals.slots+freeHeadroomDivisor/2)/freeHeadroomDivisor, int32(p.conformingPeak))
 }
 
 // estimateJob sets the job's expected time, bound and length class.

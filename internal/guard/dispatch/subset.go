@@ -20,8 +20,6 @@ const (
 	// A worker takes such a job if it has at most packingExcess jobs more than the mean.
 	// A short commit delay lowers that excess in proportion.
 	packingExcess = 3
-	// minTransitOverlap is the pool.overlap from which a job on a full worker rarely waits.
-	minTransitOverlap = 0.5
 )
 
 // subset is the workers that one gateway prefers, so that it has few connections and its requests share
@@ -149,11 +147,9 @@ func (p *pool) findPackingWorker(now protocol.Time, job *Job, tier setMask) *wor
 }
 
 // isConnectionAvoidable reports whether w, the choice from tier, is outside the job's subset, and a
-// fuller worker inside is better:
-// w is slow, the pool is saturated, or so many jobs are in transit that a full worker has free slots.
+// fuller worker inside is better, because w is slow or the pool is saturated.
 func (p *pool) isConnectionAvoidable(job *Job, w *worker, tier setMask) bool {
-	return (tier == setSlow || tier&anyFree != 0 && (p.isSaturated() || p.overlap > minTransitOverlap)) &&
-		job.subset.getDistance(w) > 0
+	return (tier == setSlow || tier&anyFree != 0 && p.isSaturated()) && job.subset.getDistance(w) > 0
 }
 
 // findTrialWorker returns a worker of setTrial, which is not empty, or nil. A trial through a gateway

@@ -12,7 +12,7 @@ func (v *inventory) updateSuspects(now protocol.Time) {
 	isSuspect := map[protocol.WorkerID]bool{}
 	for _, suspects := range v.catalog.Suspects {
 		p := v.getPool(suspects.Model)
-		p.suspectCount, p.hasTrials = len(suspects.Workers), suspects.HasTrials
+		p.hasTrials = suspects.HasTrials
 		for _, entry := range suspects.Workers {
 			isSuspect[entry.Worker] = true
 		}
