@@ -150,6 +150,7 @@ func runNode(ctx context.Context, config Config, identity *identity, serve func(
 	n.goroutines.Go(n.peers.followMembers)
 	n.goroutines.Go(n.superviseReplicas)
 	n.goroutines.Go(n.measureSpeed)
+	n.goroutines.Go(n.measureSteal)
 	n.goroutines.Go(n.followEpochs)
 	n.goroutines.Go(func() {
 		select {

@@ -37,12 +37,13 @@ func getWritableConn(l *link) *relayConn {
 
 // peer is another guard. Raft has its own link, so relayed traffic cannot delay a heartbeat.
 type peer struct {
-	member      catalog.Member
-	raft, relay link
-	batchPacer  flushPacer
-	catalogTime atomic.Int64  // from its last pong
-	workRate    atomic.Uint64 // likewise
-	disconnect  context.CancelFunc
+	member       catalog.Member
+	raft, relay  link
+	batchPacer   flushPacer
+	catalogTime  atomic.Int64  // from its last pong
+	workRate     atomic.Uint64 // likewise
+	stealPercent atomic.Uint32 // likewise
+	disconnect   context.CancelFunc
 }
 
 // peerSet keeps links to the current members.
@@ -83,6 +84,14 @@ func (s *peerSet) getCatalogTime(id protocol.MemberID) protocol.Time {
 func (s *peerSet) getWorkRate(id protocol.MemberID) uint64 {
 	if peer := s.get(id); peer != nil {
 		return peer.workRate.Load()
+	}
+	return 0
+}
+
+// getStealPercent returns that of a peer's last pong, or 0.
+func (s *peerSet) getStealPercent(id protocol.MemberID) int {
+	if peer := s.get(id); peer != nil {
+		return int(peer.stealPercent.Load())
 	}
 	return 0
 }
@@ -141,6 +150,7 @@ func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 		link.HandlePong()
 		to.catalogTime.Store(int64(pong.CatalogTime))
 		to.workRate.Store(pong.WorkRate)
+		to.stealPercent.Store(uint32(pong.StealPercent))
 		node.router.RecordLeaders(pong.Leaders...)
 		node.time.observe(&pong, node.GetLeader(protocol.ControlGroup))
 	}

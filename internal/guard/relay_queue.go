@@ -3,6 +3,7 @@ package guard
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 	"github.com/floorguard/floorguard/internal/net/transport"
@@ -11,7 +12,22 @@ import (
 // relayConn is a connection that carries relayed frames.
 type relayConn struct {
 	*transport.Conn
-	isQueued atomic.Bool // in a relayQueue
+	isQueued  atomic.Bool  // in a relayQueue
+	flushedAt atomic.Int64 // monotonic
+}
+
+func (c *relayConn) flushAt(now time.Duration) {
+	c.flushedAt.Store(int64(now))
+	c.Flush()
+}
+
+// flushIfIdle flushes unless the last flush was within interval of now, and reports whether it did.
+func (c *relayConn) flushIfIdle(now, interval time.Duration) bool {
+	if now-time.Duration(c.flushedAt.Load()) < interval {
+		return false
+	}
+	c.flushAt(now)
+	return true
 }
 
 // relayQueue lists the connections with unflushed frames, so that each gets one packet for all of them.
@@ -42,12 +58,12 @@ func (q *relayQueue) take() []*relayConn {
 	return taken
 }
 
-func flushRelayConns(conns []*relayConn) {
+func flushRelayConns(now time.Duration, conns []*relayConn) {
 	if len(conns) == 0 {
 		return
 	}
 	eventloop.RunBatch(len(conns), func(index int) {
 		conns[index].isQueued.Store(false)
-		conns[index].Flush()
+		conns[index].flushAt(now)
 	})
 }

@@ -52,7 +52,7 @@ func (r *router) RelayFrame(to protocol.MemberID, frame protocol.Frame, message 
 func (r *router) FlushRelays() {
 	conns := r.unflushedPeers.take()
 	if len(conns) > 0 {
-		go flushRelayConns(conns)
+		go flushRelayConns(r.node.time.getMonotonic(), conns)
 	}
 }
 
@@ -76,8 +76,11 @@ func (r *router) SendReplies(replies []shard.Reply) {
 func (r *router) ForwardReply(incarnation protocol.Incarnation, payload []byte) {
 	if gateway, isConnected := r.GetReplyRoute(pki.RoleGateway, incarnation); isConnected {
 		gateway.Enqueue(protocol.FrameShardReply, transport.Raw(payload))
-		r.unflushedGateways.add(&gateway.relayConn)
-		r.node.gatewayLoop.RequestRound()
+		// A gateway that had no reply in the last round is unlikely to get a second one in this round.
+		if !gateway.flushIfIdle(r.node.time.getMonotonic(), 2*r.node.config.CoalesceInterval) {
+			r.unflushedGateways.add(&gateway.relayConn)
+			r.node.gatewayLoop.RequestRound()
+		}
 	}
 }
 

@@ -23,8 +23,8 @@ func (n *Node) finishRound() time.Duration {
 	for _, host := range *n.shards.Load() {
 		host.inbox.SignalInput()
 	}
-	flushRelayConns(n.router.unflushedPeers.take())
-	flushRelayConns(n.router.unflushedGateways.take())
+	flushRelayConns(n.time.getMonotonic(), n.router.unflushedPeers.take())
+	flushRelayConns(n.time.getMonotonic(), n.router.unflushedGateways.take())
 	return time.Hour
 }
 

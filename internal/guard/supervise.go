@@ -41,6 +41,7 @@ func (n *Node) superviseReplicas() {
 
 func (n *Node) superviseOnce() error {
 	n.speed.useMeter(func(meter *routing.SpeedMeter) {
+		n.router.StealPercent.Store(uint32(meter.GetReportedSteal(n.time.getMonotonic())))
 		n.router.WorkRate.Store(meter.GetReportedRate(n.time.getMonotonic()))
 	})
 	isFresh, current := n.IsCatalogFresh(), n.GetCatalog()
@@ -131,6 +132,7 @@ func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog, succe
 		GetCatalogTime:  n.peers.getCatalogTime,
 		DecideTime:      time.Duration(leadership.decideTime.Load()),
 		GetWorkRate:     n.peers.getWorkRate,
+		GetStealPercent: n.peers.getStealPercent,
 	}
 	n.speed.useMeter(func(meter *routing.SpeedMeter) { state.Speed = meter.GetSpeed() })
 	successor, reason := host.handover.ChooseSuccessor(&state)

@@ -164,3 +164,19 @@ func TestStartingGatewayLeavesACrowdedLeaderAtOnce(t *testing.T) {
 	h.runFor(2 * lightTickInterval)
 	assert.NotSame(t, leader, h.sessions[0].route)
 }
+
+func TestGatewayAvoidsARelayWithMuchMoreStealThanTheOthers(t *testing.T) {
+	h := newRelayHarness(t, 0)
+	relay := h.guards[1]
+	h.Guards.HandlePong(h.time, relay, &protocol.Pong{Member: relay.member, StealPercent: 40})
+	h.runFor(time.Second)
+	assert.Same(t, h.guards[0], h.sessions[0].route)
+	h.runFor(starvedDuration + time.Second)
+	assert.Same(t, relay, h.sessions[0].route)
+
+	for _, guard := range h.guards {
+		guard.stealPercent = 30
+	}
+	h.Guards.routes.recordSteal(relay, 40, h.uptime)
+	assert.False(t, relay.isStarved)
+}

@@ -63,6 +63,10 @@ type Guard struct {
 	settledAt time.Duration
 	// terms has the term of each shard in its last pong.
 	terms []uint64
+	// stealPercent is from its last pong. isStarved says that this pong came before the uptime starvedUntil.
+	stealPercent int
+	starvedUntil time.Duration
+	isStarved    bool
 }
 
 func (g *Guard) isResponsive(uptime time.Duration) bool {
@@ -115,6 +119,7 @@ func (g *GuardClient) markDisconnected(guard *Guard) {
 func (g *GuardClient) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pong) {
 	g.setTime(now)
 	guard.member = pong.Member
+	g.routes.recordSteal(guard, pong.StealPercent, g.uptime)
 	if pong.Sent != 0 && guard.connected {
 		if !guard.isResponsive(g.uptime) || pong.Time == 0 || pong.Time.Sub(pong.CatalogTime) > catalogSilenceTimeout {
 			guard.settledAt = now + settleTime

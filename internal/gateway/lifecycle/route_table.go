@@ -35,14 +35,18 @@ func (t *routeTable) isDirect(s *session) bool {
 
 // getRank is highest for the shard's leader if the session is direct. The guards that lead no shard follow, which
 // spares the leaders packets, unless they are fewer than the leaders and would get more packets than those.
-// A rendezvous hash orders the rest: it spreads the gateways, and is the same for all shards.
+// Starved guards come last among their kind. A rendezvous hash orders the rest: it spreads the gateways,
+// and is the same for all shards.
 func (t *routeTable) getRank(s *session, guard *Guard) uint64 {
 	if t.isDirect(s) && guard.member == t.leaders[s.shard].Member {
 		return math.MaxUint64
 	}
 	const multiplier = 0x9e3779b97f4a7c15
 	hash := (uint64(t.incarnation) ^ guard.member*multiplier) * multiplier
-	hash = (hash ^ hash>>32) * multiplier >> 2
+	hash = (hash ^ hash>>32) * multiplier >> 3
+	if !guard.isStarved {
+		hash |= 1 << 61
+	}
 	isGuard := func(leader protocol.Leader) bool { return leader.Member == guard.member }
 	if len(t.guards) >= 2*t.leadingGuardCount && slices.ContainsFunc(t.leaders, isGuard) {
 		return hash

@@ -31,8 +31,13 @@ const (
 	saturatedLoad    = 0.9
 	saturatedPeriods = 3
 	saturatedRatio   = 1.5
+	// A host that withholds CPU time also shares its caches, and slows the steps far more than the work rate shows. So
+	// a leader without time to spare also moves to a voter with minStealAdvantage percentage points less steal.
+	minStealAdvantage = 10
+	// stealSettleTime is how long a guard must have led before its steal is that of a leader.
+	stealSettleTime = 3 * time.Second
 	// returnRatio is the most by which a preferred leader may be slower.
-	// It is below the other ratios, so that no leadership alternates.
+	// It is below those two ratios, so that no leadership alternates.
 	returnRatio = 1.25
 	// A handover's stall grows with the load. Above maxCheapLoad, a leadership therefore returns
 	// only from a guard that waits for a core for minContendedShare of its time.
@@ -71,6 +76,8 @@ type LeadershipState struct {
 	DecideTime time.Duration
 	// GetWorkRate returns a peer's Speed.WorkRate, from its last pong, or 0.
 	GetWorkRate func(peer protocol.MemberID) uint64
+	// GetStealPercent returns a peer's Speed.StealPercent likewise.
+	GetStealPercent func(peer protocol.MemberID) int
 }
 
 // HandoverPolicy decides when another replica would lead a shard better. The zero value is ready.
@@ -88,7 +95,7 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 		p.epoch = state.Epoch
 		p.preferred = replicaWatch{}
 		p.fresherSince = 0
-		p.slowness = slownessWatch{sampledAt: state.Monotonic, decideTime: state.DecideTime}
+		p.slowness = slownessWatch{startedAt: state.Monotonic, sampledAt: state.Monotonic, decideTime: state.DecideTime}
 	}
 	fasterVoter := p.slowness.observe(state)
 	fresherVoter := findFresherVoter(state)
@@ -122,8 +129,14 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 func (p *HandoverPolicy) shouldReturn(state *LeadershipState, preferred protocol.MemberID) bool {
 	rate := state.GetWorkRate(preferred)
 	isSlower := rate != 0 && returnRatio*float64(rate) < float64(state.Speed.WorkRate)
+	hasMoreSteal := state.getStealAdvantage(preferred) <= -minStealAdvantage/2
 	isWorthStall := p.slowness.decideShare < maxCheapLoad || state.Speed.LostShare > minContendedShare
-	return !isSlower && isWorthStall && state.countShards(state.Self) > max(state.countShards(preferred), 1)
+	return !isSlower && !hasMoreSteal && isWorthStall &&
+		state.countShards(state.Self) > max(state.countShards(preferred), 1)
+}
+
+func (s *LeadershipState) getStealAdvantage(peer protocol.MemberID) int {
+	return s.Speed.StealPercent - s.GetStealPercent(peer)
 }
 
 // countShards returns the count of shards that member leads.
@@ -138,6 +151,7 @@ func (s *LeadershipState) countShards(member protocol.MemberID) (count int) {
 
 // slownessWatch follows a leader's load and speed during one leadership.
 type slownessWatch struct {
+	startedAt time.Duration
 	// decideShare is the share of the speedPeriod before sampledAt that steps took. decideTime is their total until then.
 	decideShare           float64
 	sampledAt, decideTime time.Duration
@@ -160,15 +174,24 @@ func (w *slownessWatch) observe(state *LeadershipState) protocol.MemberID {
 	if !isLoaded || state.Speed.WorkRate == 0 {
 		return 0
 	}
-	if w.saturatedCount >= saturatedPeriods {
-		return findFasterVoter(state, saturatedRatio)
-	}
-	return findFasterVoter(state, slowRatio)
+	return w.findFasterVoter(state)
 }
 
-// findFasterVoter returns a peer with a fresh catalog and over minRatio times the leader's work rate, or 0.
+// getMinRatio returns the multiple of the leader's work rate that the voter's must exceed.
+func (w *slownessWatch) getMinRatio(state *LeadershipState, voter protocol.MemberID) float64 {
+	switch {
+	case state.Monotonic-w.startedAt >= stealSettleTime && state.getStealAdvantage(voter) >= minStealAdvantage:
+		return 1
+	case w.saturatedCount >= saturatedPeriods:
+		return saturatedRatio
+	default:
+		return slowRatio
+	}
+}
+
+// findFasterVoter returns a peer that has a fresh catalog and is fast enough, or 0.
 // It takes the one with the highest rate for each shard that it would lead.
-func findFasterVoter(state *LeadershipState, minRatio float64) (best protocol.MemberID) {
+func (w *slownessWatch) findFasterVoter(state *LeadershipState) (best protocol.MemberID) {
 	var bestRatePerShard float64
 	for _, replica := range state.Replicas {
 		if replica.ID == state.Self || replica.State != core.StateVoter ||
@@ -177,7 +200,7 @@ func findFasterVoter(state *LeadershipState, minRatio float64) (best protocol.Me
 		}
 		rate := float64(state.GetWorkRate(replica.ID))
 		ratePerShard := rate / float64(state.countShards(replica.ID)+1)
-		if rate > minRatio*float64(state.Speed.WorkRate) && ratePerShard > bestRatePerShard {
+		if rate > w.getMinRatio(state, replica.ID)*float64(state.Speed.WorkRate) && ratePerShard > bestRatePerShard {
 			best = replica.ID
 			bestRatePerShard = ratePerShard
 		}

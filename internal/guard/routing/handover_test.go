@@ -43,11 +43,12 @@ func newLeadershipState(otherLeader protocol.MemberID, rates []uint64) *Leadersh
 			{ID: 2, State: core.StateVoter},
 			{ID: 3, State: core.StateVoter},
 		},
-		Catalog:        &catalog.Catalog{Shards: []catalog.Shard{{Replicas: []protocol.MemberID{1, 2, 3}}, {ID: 1}}},
-		Speed:          Speed{WorkRate: rates[1]},
-		GetLeader:      func(group uint32) protocol.MemberID { return []protocol.MemberID{2, otherLeader}[group-1] },
-		GetCatalogTime: func(protocol.MemberID) protocol.Time { return 1 },
-		GetWorkRate:    func(member protocol.MemberID) uint64 { return rates[member-1] },
+		Catalog:         &catalog.Catalog{Shards: []catalog.Shard{{Replicas: []protocol.MemberID{1, 2, 3}}, {ID: 1}}},
+		Speed:           Speed{WorkRate: rates[1]},
+		GetLeader:       func(group uint32) protocol.MemberID { return []protocol.MemberID{2, otherLeader}[group-1] },
+		GetCatalogTime:  func(protocol.MemberID) protocol.Time { return 1 },
+		GetStealPercent: func(protocol.MemberID) int { return 0 },
+		GetWorkRate:     func(member protocol.MemberID) uint64 { return rates[member-1] },
 	}
 }
 

@@ -46,9 +46,10 @@ func newPlacementModel(leaders ...protocol.MemberID) *placementModel {
 		}
 		m.states = append(m.states, LeadershipState{
 			Self: leader, Shard: id, Epoch: 1, Now: 1, OpenTicketCount: 1, Replicas: replicas, Catalog: current,
-			GetLeader:      func(group uint32) protocol.MemberID { return m.states[group-1].Self },
-			GetCatalogTime: func(protocol.MemberID) protocol.Time { return 1 },
-			GetWorkRate:    func(id protocol.MemberID) uint64 { return m.guards[id-1].meter.GetReportedRate(m.now) },
+			GetLeader:       func(group uint32) protocol.MemberID { return m.states[group-1].Self },
+			GetCatalogTime:  func(protocol.MemberID) protocol.Time { return 1 },
+			GetStealPercent: func(id protocol.MemberID) int { return m.guards[id-1].meter.GetReportedSteal(m.now) },
+			GetWorkRate:     func(id protocol.MemberID) uint64 { return m.guards[id-1].meter.GetReportedRate(m.now) },
 		})
 	}
 	return m
@@ -69,6 +70,7 @@ func (m *placementModel) runFor(duration time.Duration) {
 		m.now += interval
 		for index, count := range m.countLeaderships() {
 			guard := &m.guards[index]
+			guard.meter.StealPercent = int(100 * guard.stolenShare)
 			runningShare := (1 - guard.stolenShare) * min(guard.coreCount*guard.speed/(float64(count)*m.load), 1)
 			slept := time.Duration(float64(SpeedSampleInterval+timerSlack) / runningShare * (1 + m.random.Float64()/10))
 			for range interval / slept {
@@ -153,4 +155,31 @@ func TestOverloadOfEqualGuardsMovesNothing(t *testing.T) {
 		assert.Zero(t, m.handoverCount)
 		assert.Equal(t, 1, slices.Max(m.countLeaderships()))
 	}
+}
+
+func TestBusyLeaderLeavesAMachineWithStealOnce(t *testing.T) {
+	m := newPlacementModel(1)
+	m.guards[0].stolenShare = 0.16
+	m.guards[1].stolenShare = 0.02
+	m.guards[2].stolenShare = 0.1
+	m.load = 0.2
+	m.runFor(time.Minute)
+	assert.Zero(t, m.handoverCount, "with time to spare")
+	m.load = 0.6
+	m.runFor(time.Second)
+	assert.Equal(t, []int{0, 1, 0}, m.countLeaderships())
+	m.runFor(10 * time.Minute)
+	assert.Equal(t, 1, m.handoverCount)
+}
+
+func TestStealThatFollowsTheLeaderCausesEverFewerHandovers(t *testing.T) {
+	m := newPlacementModel(1)
+	m.load = 0.6
+	for range 600 {
+		for index, count := range m.countLeaderships() {
+			m.guards[index].stolenShare = 0.2 * float64(count)
+		}
+		m.runFor(time.Second)
+	}
+	assert.LessOrEqual(t, m.handoverCount, 10)
 }

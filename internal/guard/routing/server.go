@@ -74,6 +74,8 @@ type Server[C Conn] struct {
 
 	// WorkRate is the protocol.Pong.WorkRate of this process.
 	WorkRate atomic.Uint64
+	// StealPercent is its protocol.Pong.StealPercent.
+	StealPercent atomic.Uint32
 
 	process ServerProcess
 	leaders atomic.Pointer[Leaders]
@@ -214,13 +216,14 @@ func (s *Server[C]) HandleFrame(from *Connection[C], frame protocol.Frame, paylo
 func (s *Server[C]) newPong(sent time.Duration) *protocol.Pong {
 	clusterTime, wall := s.process.ReadClocks()
 	return &protocol.Pong{
-		Member:      s.Self,
-		Sent:        sent,
-		Time:        clusterTime,
-		Wall:        wall,
-		CatalogTime: s.Catalog.Get().Time,
-		WorkRate:    s.WorkRate.Load(),
-		Leaders:     *s.leaders.Load(),
+		Member:       s.Self,
+		Sent:         sent,
+		Time:         clusterTime,
+		Wall:         wall,
+		CatalogTime:  s.Catalog.Get().Time,
+		WorkRate:     s.WorkRate.Load(),
+		StealPercent: uint8(s.StealPercent.Load()),
+		Leaders:      *s.leaders.Load(),
 	}
 }
 

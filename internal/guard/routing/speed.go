@@ -29,17 +29,23 @@ type Speed struct {
 	LostShare float64
 	// WorkRate is how often a second it could do a fixed piece of work, with that loss.
 	WorkRate uint64
+	// StealPercent is the share of CPU time that a hypervisor withheld from the machine.
+	StealPercent int
 }
 
 type speedSample struct{ elapsed, lost, workTime time.Duration }
 
 // SpeedMeter derives a Speed from samples. The zero value is ready.
 type SpeedMeter struct {
+	// StealPercent is the present one of the machine, which the caller sets.
+	StealPercent int
+
 	// samples are the fewest latest ones that cover speedPeriod. elapsed and lost are their sums.
 	samples       []speedSample
 	elapsed, lost time.Duration
 
 	limit                 uint64
+	limitStealPercent     int
 	limitTime, limitUntil time.Duration
 }
 
@@ -64,7 +70,8 @@ func (m *SpeedMeter) GetSpeed() Speed {
 	}
 	fastest := slices.MinFunc(m.samples, func(a, b speedSample) int { return cmp.Compare(a.workTime, b.workTime) })
 	lostShare := m.lost.Seconds() / m.elapsed.Seconds()
-	return Speed{LostShare: lostShare, WorkRate: uint64(math.Ceil((1 - lostShare) / fastest.workTime.Seconds()))}
+	workRate := uint64(math.Ceil((1 - lostShare) / fastest.workTime.Seconds()))
+	return Speed{LostShare: lostShare, WorkRate: workRate, StealPercent: m.StealPercent}
 }
 
 // GetReportedRate returns the WorkRate to tell the peers at the monotonic time now.
@@ -73,6 +80,14 @@ func (m *SpeedMeter) GetReportedRate(now time.Duration) uint64 {
 		return min(m.GetSpeed().WorkRate, m.limit)
 	}
 	return m.GetSpeed().WorkRate
+}
+
+// GetReportedSteal is GetReportedRate for StealPercent.
+func (m *SpeedMeter) GetReportedSteal(now time.Duration) int {
+	if now < m.limitUntil {
+		return max(m.StealPercent, m.limitStealPercent)
+	}
+	return m.StealPercent
 }
 
 // LimitReportedRate takes a handover for this guard's slowness.
@@ -86,4 +101,5 @@ func (m *SpeedMeter) LimitReportedRate(now time.Duration) {
 	m.limitTime = min(max(2*m.limitTime, minSpeedLimitTime), maxSpeedLimitTime)
 	m.limitUntil = now + m.limitTime
 	m.limit = m.GetSpeed().WorkRate
+	m.limitStealPercent = m.StealPercent
 }

@@ -23,20 +23,38 @@ func (hostCPUCollector) Describe(descs chan<- *prometheus.Desc) { descs <- hostC
 
 // Collect implements prometheus.Collector.
 func (c hostCPUCollector) Collect(metrics chan<- prometheus.Metric) {
-	filesystem, err := procfs.NewFS(c.mountPoint)
+	times, err := ReadHostCPUTimes(c.mountPoint)
 	if err != nil {
 		return
 	}
-	stat, err := filesystem.Stat()
-	if err != nil {
-		return
-	}
-	cpu := stat.CPUTotal
-	for mode, seconds := range map[string]float64{
-		"busy":  cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ,
-		"idle":  cpu.Idle + cpu.Iowait,
-		"steal": cpu.Steal,
-	} {
+	for mode, seconds := range map[string]float64{"busy": times.Busy, "idle": times.Idle, "steal": times.Steal} {
 		metrics <- prometheus.MustNewConstMetric(hostCPUDesc, prometheus.CounterValue, seconds, mode)
 	}
+}
+
+// HostCPUTimes are the cumulative seconds of all cores of a machine.
+type HostCPUTimes struct{ Busy, Idle, Steal float64 }
+
+// ReadHostCPUTimes reads them from the procfs at mountPoint.
+func ReadHostCPUTimes(mountPoint string) (HostCPUTimes, error) {
+	filesystem, err := procfs.NewFS(mountPoint)
+	if err != nil {
+		return HostCPUTimes{}, err
+	}
+	stat, err := filesystem.Stat()
+	cpu := stat.CPUTotal
+	return HostCPUTimes{
+		Busy:  cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ,
+		Idle:  cpu.Idle + cpu.Iowait,
+		Steal: cpu.Steal,
+	}, err
+}
+
+// GetStealShareSince returns the share of steal in the time since earlier.
+func (t HostCPUTimes) GetStealShareSince(earlier HostCPUTimes) float64 {
+	steal := t.Steal - earlier.Steal
+	if steal <= 0 {
+		return 0
+	}
+	return steal / (steal + max(t.Busy+t.Idle-earlier.Busy-earlier.Idle, 0))
 }

@@ -80,6 +80,8 @@ type Pong struct {
 	CatalogTime Time
 	// WorkRate says how fast the guard would lead, relative to its peers. It is 0 if unknown.
 	WorkRate uint64
+	// StealPercent is the share of its machine's CPU time that a hypervisor has lately withheld.
+	StealPercent uint8
 	// Leaders has one element for each group of which this guard knows a term.
 	Leaders []Leader
 }
@@ -92,6 +94,7 @@ func (p *Pong) Code(c *codec.Coder) {
 	codec.Int(c, &p.Wall)
 	codec.Int(c, &p.CatalogTime)
 	codec.Uint(c, &p.WorkRate)
+	codec.Uint(c, &p.StealPercent)
 	codec.Slice(c, &p.Leaders)
 }
 

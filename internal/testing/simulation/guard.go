@@ -156,6 +156,7 @@ func (g *guard) superviseShards() {
 				Now:             g.readClusterTime(),
 				Catalog:         g.Catalog.Get(),
 				OpenTicketCount: host.state.GetOpenTicketCount(),
+				GetStealPercent: func(protocol.MemberID) int { return 0 },
 				GetWorkRate:     func(protocol.MemberID) uint64 { return 0 }, // Virtual processors are equally fast.
 				GetLeader:       g.GetLeader,
 				GetCatalogTime:  func(id protocol.MemberID) protocol.Time { return g.peers[id-1].catalogTime },
