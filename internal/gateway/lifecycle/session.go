@@ -34,7 +34,8 @@ type session struct {
 	flushInterval, retryInterval time.Duration
 	needsRelay                   bool
 
-	credit sendCredit
+	credit       sendCredit
+	slowStartEnd time.Duration
 	// The times below are in uptime.
 	repliedAt                time.Duration
 	roundTrip, lastRoundTrip time.Duration // smoothed, and the latest sample
@@ -96,7 +97,7 @@ func (m *Machine) hasSendableItems(s *session) bool {
 	if len(p.lookups) > 0 && !s.isStalled() && s.credit.getLookupRoom() > 0 {
 		return true
 	}
-	return len(p.bestEffort) > 0 && !s.isStalled() && s.credit.getBestEffortRoom(0) > 0
+	return len(p.bestEffort) > 0 && !s.isStalled() && m.getBestEffortRoom(s, 0) > 0
 }
 
 // enqueue adds an item to a list of s.pending. A closed session drops it, because openSession restates it.
@@ -147,6 +148,9 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	case reply.Sequence != s.replyCount || reply.Received > s.sentCount:
 		m.openSession(s, s.route)
 		return
+	}
+	if s.replyCount == 0 && now < s.inheritsUntil {
+		s.slowStartEnd = now + slowStartDuration
 	}
 	s.replyCount++
 	m.applyFanIn(s, reply.FanIn)
@@ -253,7 +257,7 @@ func (m *Machine) sendBatch(s *session) {
 	batch.Queries = append(batch.Queries, takeItems(&pending.queries, &requestRoom)...)
 	inFloorCount := len(batch.Attempts) + len(batch.Queries)
 	if !s.isStalled() {
-		requestRoom = min(room-inFloorCount, s.credit.getBestEffortRoom(inFloorCount))
+		requestRoom = min(room-inFloorCount, m.getBestEffortRoom(s, inFloorCount))
 		m.addRequestsToBatch(s, &pending.bestEffort, &requestRoom)
 	}
 	requestCount := len(batch.Attempts) + len(batch.Queries)
