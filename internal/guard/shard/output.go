@@ -11,6 +11,8 @@ type Output struct {
 	Entries [][]byte
 	Replies []Reply
 	Stops   []Stop
+	// IsPartial, which the caller sets, says that the step took only a part of the waiting input.
+	IsPartial bool
 	// Voided lists the decisions that the working ledger refused. Each is a bug.
 	Voided []error
 	// SchedulerFault, unless nil, is why the leader has replaced its scheduler. It is a bug too.

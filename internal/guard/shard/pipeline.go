@@ -9,6 +9,8 @@ const (
 	ReportInterval = 50 * time.Millisecond
 	// maxStepsInFlight pauses steps, so that batches grow with the commit latency.
 	maxStepsInFlight = 3
+	// maxPartialStepsInFlight is the separate limit of the steps with Output.IsPartial, which could not grow by waiting.
+	maxPartialStepsInFlight = 12
 )
 
 // Pipeline delays each step's messages until its own and all earlier entries are committed.
@@ -21,16 +23,25 @@ type Pipeline struct {
 // proposedStep is a step whose entries are not all committed.
 type proposedStep struct {
 	entryCount int
+	isPartial  bool
 	outputs    []Output // its own, then those of later steps without entries
 }
 
 // IsFull reports whether the next step must wait for a commit.
-func (p *Pipeline) IsFull() bool { return len(p.inFlight) >= maxStepsInFlight }
+func (p *Pipeline) IsFull() bool {
+	partialCount := 0
+	for _, step := range p.inFlight {
+		if step.isPartial {
+			partialCount++
+		}
+	}
+	return len(p.inFlight)-partialCount >= maxStepsInFlight || partialCount >= maxPartialStepsInFlight
+}
 
 // AddOutput takes a step's output, before its entries are proposed.
 func (p *Pipeline) AddOutput(output Output) {
 	if len(output.Entries) > 0 {
-		p.inFlight = append(p.inFlight, proposedStep{entryCount: len(output.Entries)})
+		p.inFlight = append(p.inFlight, proposedStep{entryCount: len(output.Entries), isPartial: output.IsPartial})
 	}
 	if last := len(p.inFlight) - 1; last < 0 {
 		p.SendOutput(output)

@@ -21,6 +21,7 @@ type Step struct {
 
 	stopReplies []*protocol.StopReply
 	isCongested bool
+	isPartial   bool
 	draft       *shard.Draft // once it is decided
 }
 
@@ -113,7 +114,7 @@ func (l *Leadership) Decide(
 func (l *Leadership) Propose(next *Step, proposeEntry func(entry []byte)) (voided []error, schedulerFault error) {
 	entries := next.draft.EncodeEntries()
 	next.Timer.EndStage("encode")
-	l.queueOutput(shard.Output{Entries: entries}, next.Timer)
+	l.queueOutput(shard.Output{Entries: entries, IsPartial: next.isPartial}, next.Timer)
 	for _, entry := range entries {
 		proposeEntry(entry)
 	}
