@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/floorguard/floorguard/internal/base/hugepages"
+	"github.com/floorguard/floorguard/internal/base/heapmemory"
 	"github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/guard/shard"
@@ -97,7 +97,7 @@ func newGuardCommand() *cobra.Command {
 		config.Name = environment.Name
 		config.Credentials = environment.Credentials
 		config.Logger = environment.Logger
-		if err := hugepages.AdviseHeap(); err != nil {
+		if err := heapmemory.PrepareHeap(ctx); err != nil {
 			config.Logger.Warn("the heap has no huge pages, so peers detect a crash later", "error", err)
 		}
 		return guard.Run(ctx, config, func(ctx context.Context, node *guard.Node) error {
