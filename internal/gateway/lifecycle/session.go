@@ -83,7 +83,17 @@ func (s *session) isStalled() bool { return s.replyCount == 0 || s.search.isSile
 // wait for a pong, or for a new session on a responsive guard, as after an election, which sends them in its first
 // batch.
 func (m *Machine) isRouteSilent(s *session) bool {
-	return s.search.isSilent() && s.route.silentSince != 0 || s.replyCount == 0 && !s.route.isResponsive(m.uptime)
+	if s.replyCount == 0 && !s.route.isResponsive(m.uptime) {
+		return true
+	}
+	if s.route.silentSince == 0 {
+		return false
+	}
+	// An idle session would notice the silence only after its next heartbeat. A route that works answers the ping
+	// soon, so another shard's silent leader delays nothing.
+	isSilentOnRoute := func(other *session) bool { return other.route == s.route && other.search.isSilent() }
+	return s.search.isSilent() ||
+		m.uptime-s.route.silentSince >= minAcknowledgementTimeout/2 && slices.ContainsFunc(m.sessions, isSilentOnRoute)
 }
 
 func (m *Machine) hasSendableItems(s *session) bool {
