@@ -8,7 +8,7 @@ import (
 )
 
 // A write succeeds even if its client has already left: the FIN or RST_STREAM may be in flight, or wait for a busy or
-// paused server to read it. A handler marks the output that it bills, and asks after a disconnect whether that was lost.
+// paused server to read it. A handler marks the output that it bills, and asks after a disconnect whether it was lost.
 
 // MarkOutput marks the start of the output that follows.
 func (c *Conn) MarkOutput() { c.markedOffset.Store(c.socket.getWrittenBytes()) }

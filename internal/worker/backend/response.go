@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/bufferpool"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/backend/httpclient"
 	"github.com/floorguard/floorguard/internal/worker/core"
@@ -70,7 +72,7 @@ func (r *relay) HandleBody(data []byte) error {
 	case len(r.body)+len(data) > r.backend.maxOutputBytes:
 		return errOutputTooLarge
 	default:
-		r.body = append(r.body, data...)
+		r.body = append(bufferpool.Grow(r.body, len(data)), data...)
 	}
 	return nil
 }
@@ -129,8 +131,14 @@ func (r *relay) finishUnary() error {
 	if _, err := r.counter.addDocument(&d); err != nil {
 		return err
 	}
-	if model := r.backend.publicModelJSON; model != "" {
-		r.body = d.appendEdited(make([]byte, 0, len(r.body)+len(model)), edits{model: model})
+	received := r.body
+	switch model := r.backend.publicModelJSON; {
+	case model != "":
+		r.body = d.appendEdited(make([]byte, 0, len(received)+len(model)), edits{model: model})
+		bufferpool.Release(received)
+	case r.head.ContentLength < 0 && len(received) > protocol.OutputBlockBytes:
+		r.body = bytes.Clone(received) // The host would retain the unused capacity too.
+		bufferpool.Release(received)
 	}
 	return nil
 }
