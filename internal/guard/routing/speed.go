@@ -21,6 +21,8 @@ const (
 	// within these limits. Its own load may have slowed it, and it would otherwise look fast as soon as it follows.
 	minSpeedLimitTime = 30 * time.Second
 	maxSpeedLimitTime = 32 * time.Minute
+	// minStealLimitTime replaces minSpeedLimitTime on a machine with steal, which usually lasts for minutes.
+	minStealLimitTime = 2 * time.Minute
 )
 
 // Speed is how fast a guard process runs. The zero value is unknown.
@@ -99,6 +101,9 @@ func (m *SpeedMeter) LimitReportedRate(now time.Duration) {
 		m.limitTime = 0
 	}
 	m.limitTime = min(max(2*m.limitTime, minSpeedLimitTime), maxSpeedLimitTime)
+	if m.StealPercent >= minStealAdvantage {
+		m.limitTime = max(m.limitTime, minStealLimitTime)
+	}
 	m.limitUntil = now + m.limitTime
 	m.limit = m.GetSpeed().WorkRate
 	m.limitStealPercent = m.StealPercent

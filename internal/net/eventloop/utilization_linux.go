@@ -18,7 +18,7 @@ type utilizationMeter struct {
 	utilization float64
 }
 
-// measureUtilization returns the busy share of the time between the last two samples, or 0 if /proc/stat is unavailable.
+// measureUtilization returns the busy share of the time between the last two samples, or 0 without /proc/stat.
 func (m *utilizationMeter) measureUtilization() float64 {
 	if time.Since(m.sampledAt) < minSampleInterval {
 		return m.utilization

@@ -159,8 +159,8 @@ func (c *Catalog) Apply(change *Change) *Catalog {
 }
 
 // AffectsWorkers reports whether the change alters Catalog.Workers.
-func (c *Change) AffectsWorkers() bool {
-	return len(c.Workers)+len(c.Silences)+len(c.RemovedWorkers) > 0
+func (h *Change) AffectsWorkers() bool {
+	return len(h.Workers)+len(h.Silences)+len(h.RemovedWorkers) > 0
 }
 
 // ApplyReusingWorkers is Apply for a caller that never reads the Workers of c or of an earlier catalog again.
