@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"flag"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,8 +21,10 @@ var (
 		"absolute path of the floorguard binary to check, instead of building one",
 	)
 	shardCount        = flag.Int("shards", 2, "number of shards")
+	moveInterval      = flag.Duration("move-interval", 200*time.Millisecond, "mean time between moves; 0 for none")
 	usesHTTP2         = flag.Bool("http2", true, "send half of the attempts over HTTP/2")
-	isLong            = flag.Bool("long", false, "also run TestPromisesUnderMaintenance")
+	isLong            = flag.Bool("long", false, "also run TestPromisesUnderMaintenance and TestPromisesDuringMoves")
+	faultSeed         = flag.Uint64("seed", 1, "seed of the faults of TestPromisesDuringMoves")
 	loadScale         = flag.Int("scale", 1, "multiplier of every rate and slot count")
 	hasProductLimits  = flag.Bool("product-limits", false, "use the command's time limits, which need an idle machine")
 	learnerTrialCount = flag.Int("learner-trials", 0, "trials of each learner fault in TestLearnerBudget; 0 skips it")
@@ -78,6 +82,9 @@ func TestPromisesUnderFaults(t *testing.T) {
 	} {
 		require.Positive(t, result.Counts[name], name)
 	}
+	if *shardCount > 1 && *moveInterval > 0 {
+		require.Positive(t, result.Counts["moves during a guard's fault"])
+	}
 	// A source that reports nothing gives no sample, so its rules would never apply.
 	for _, source := range []string{"status", "metrics"} {
 		require.Contains(t, result.Rules, "P2 shortfall in "+source+" within 2 s")
@@ -131,6 +138,33 @@ func TestPromisesUnderMaintenance(t *testing.T) {
 	})
 }
 
+// TestPromisesDuringMoves keeps a move in progress nearly always, while random guards and gateways fail.
+func TestPromisesDuringMoves(t *testing.T) {
+	if !*isLong || *shardCount < 2 {
+		t.Skip("needs -long and at least 2 -shards")
+	}
+	defaultInterval := *moveInterval
+	*moveInterval = time.Millisecond
+	t.Cleanup(func() { *moveInterval = defaultInterval })
+	runCheck(t, func(c *localCluster) {
+		random := rand.New(rand.NewPCG(*faultSeed, 0))
+		kinds := []string{"kill", "pause", "partition-inbound", "term"}
+		names := slices.Concat(allGuards, allGuards, []string{"gateway-1", "gateway-2"})
+		for faultIndex := range 40 {
+			time.Sleep(time.Second + time.Duration(random.Int64N(int64(time.Second))))
+			duration := time.Duration(random.Int64N(int64(2 * time.Second)))
+			if faultIndex%10 == 9 {
+				c.injectFault("kill", duration, allGuards...)
+			} else {
+				c.injectFault(kinds[random.IntN(len(kinds))], duration, names[random.IntN(len(names))])
+			}
+		}
+		for _, name := range allGuards {
+			c.archiveAndPrune(name)
+		}
+	})
+}
+
 // TestLearnerBudget measures P8 in many short faults. It is a measurement for an idle machine, so it runs only on request.
 func TestLearnerBudget(t *testing.T) {
 	if *learnerTrialCount == 0 {
@@ -157,6 +191,7 @@ func runCheck(t *testing.T, injectFaults func(*localCluster)) (*Record, *Result)
 		plan = &Plan{Deadline: 300 * time.Millisecond, DecisionTimeout: time.Second, Tolerance: 100 * time.Millisecond}
 	}
 	plan.UsesHTTP2 = *usesHTTP2
+	plan.MoveInterval = *moveInterval
 	plan.SetScale(*loadScale)
 	cluster := startLocalCluster(t, plan, backend)
 	require.NoError(t, Setup(t.Context(), plan, directory))

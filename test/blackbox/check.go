@@ -103,6 +103,7 @@ func Check(original *Record) (*Result, error) {
 	c.checkWindows()
 	c.checkSlots()
 	c.checkWithdrawals()
+	c.checkMoves()
 	c.checkSummary()
 	c.checkDeadlines()
 	c.checkLearnerBudget()

@@ -76,6 +76,15 @@ func (l faultList) mayAffect(node string, start, end time.Time) bool {
 	})
 }
 
+// mayAffectGuard reports whether any guard may have been faulty at any instant from start to end.
+func (l faultList) mayAffectGuard(start, end time.Time) bool {
+	return slices.ContainsFunc(l, func(f *fault) bool {
+		return slices.ContainsFunc(f.nodes, func(node string) bool {
+			return (node == NodeMajority || strings.HasPrefix(node, "guard-")) && faultList{f}.mayAffect(node, start, end)
+		})
+	})
+}
+
 // mayHaveCrashed reports whether node may have lost its memory from start to end.
 func (l faultList) mayHaveCrashed(node string, start, end time.Time) bool {
 	crashes := slices.DeleteFunc(slices.Clone(l), func(f *fault) bool {

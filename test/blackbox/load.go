@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,15 +21,18 @@ type load struct {
 	*client
 	ctx   context.Context
 	group sync.WaitGroup
+	// shardCount is that of the latest `floorguard status`.
+	shardCount atomic.Int64
 }
 
 // RunLoad offers the plan's workload until ctx ends, waits for the open attempts, and records them in directory.
-// If tenantNames are given, it runs only those tenants. The load that has the first tenant also polls the cluster, changes contracts and keys, and exports the audit log.
+// If tenantNames are given, it runs only those tenants. The load that has the first tenant also polls the cluster, changes contracts and keys, moves tenants, and exports the audit log.
 func RunLoad(ctx context.Context, plan *Plan, directory string, seed uint64, tenantNames ...string) error {
 	attempts, attemptsError := createLineWriter(directory, attemptsFile)
 	samples, samplesError := createLineWriter(directory, samplesFile)
 	changes, changesError := createLineWriter(directory, changesFile)
-	if err := errors.Join(attemptsError, samplesError, changesError); err != nil {
+	moves, movesError := createLineWriter(directory, movesFile)
+	if err := errors.Join(attemptsError, samplesError, changesError, movesError); err != nil {
 		return err
 	}
 	l := &load{client: newClient(plan, attempts), ctx: ctx}
@@ -44,6 +48,9 @@ func RunLoad(ctx context.Context, plan *Plan, directory string, seed uint64, ten
 			l.group.Go(func() { l.pollShortfall(samples, "metrics", l.readMetricsShortfall) })
 			l.group.Go(func() { l.changeContracts(changes, directory) })
 			l.group.Go(l.sendPeriodicRequests)
+			if plan.MoveInterval > 0 {
+				l.group.Go(func() { l.moveTenants(moves, rand.New(rand.NewPCG(seed, uint64(len(plan.Tenants))))) })
+			}
 			l.group.Go(func() {
 				for l.waitFor(exportInterval) {
 					_ = plan.continueExport(ctx, directory) // It fails without a majority, and Collect completes it.
@@ -53,7 +60,7 @@ func RunLoad(ctx context.Context, plan *Plan, directory string, seed uint64, ten
 	}
 	l.group.Go(func() { l.collectGarbage(offeredRPS) })
 	l.group.Wait()
-	return errors.Join(attempts.file.Close(), samples.file.Close(), changes.file.Close())
+	return errors.Join(attempts.file.Close(), samples.file.Close(), changes.file.Close(), moves.file.Close())
 }
 
 // waitFor sleeps for duration and reports whether the load is still running.
@@ -80,12 +87,29 @@ func (l *load) generateArrivals(tenant Tenant, random *rand.Rand) {
 		if !l.waitFor(time.Until(next)) {
 			return
 		}
-		// Every tenant uses the same sequence of IDs, so each ID collides across tenants.
-		r := request{tenant: tenant, id: fmt.Sprint("r/", count, "?"), outputTokens: 2 + random.IntN(10)}
+		r := request{tenant: tenant, id: makeRequestID(count), outputTokens: 2 + random.IntN(10)}
 		r.serverFailure = getServerFailure(tenant, count)
 		requestRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
 		l.group.Go(func() { l.runRequest(r, requestRandom) })
 	}
+}
+
+// makeRequestID returns a UUIDv7 for every third request, because a moved tenant's UUIDv7s are routed by their time.
+// A seventh of those are dated up to 20 s ago. The other IDs are equal in all tenants, so they collide across tenants.
+func makeRequestID(requestIndex int) string {
+	switch {
+	case requestIndex%21 == 0:
+		return formatUUIDv7(time.Now().Add(-time.Duration(requestIndex%20)*time.Second), int64(requestIndex))
+	case requestIndex%3 == 0:
+		return formatUUIDv7(time.Now(), int64(requestIndex))
+	}
+	return fmt.Sprint("r/", requestIndex, "?")
+}
+
+// formatUUIDv7 returns a UUIDv7 in which, as in the other IDs, the last decimal digit of serial is the next to last character.
+func formatUUIDv7(created time.Time, serial int64) string {
+	milliseconds := created.UnixMilli()
+	return fmt.Sprintf("%08x-%04x-7000-8000-%011d0", milliseconds>>16, milliseconds&0xffff, serial)
 }
 
 // getServerFailure makes the model server fail all requests of a best-effort tenant in 2 s of every 20.
@@ -146,8 +170,11 @@ func (l *load) runRequest(r request, random *rand.Rand) {
 	if a.Status == http.StatusAccepted {
 		a = l.queryRequest(kindLookup, http.MethodGet, r, gatewayIndex+1, 5*time.Second)
 	}
-	if a.State == "" || random.IntN(10) != 0 || !l.waitFor(time.Duration(random.ExpFloat64()*float64(8*time.Second))) {
+	if random.IntN(10) != 0 || !l.waitFor(time.Duration(random.ExpFloat64()*float64(8*time.Second))) {
 		return
+	}
+	if a.State != "completed" { // The ID may be free, and its tenant may have moved since. Two gateways then race for it.
+		l.group.Go(func() { l.postCompletion(kindDuplicate, r, gatewayIndex+1) })
 	}
 	if a.State == "completed" && random.IntN(3) == 0 {
 		r.outputTokens++
@@ -196,13 +223,7 @@ func makeInvalidRequest(r request, random *rand.Rand) request {
 	case 2:
 		r.expectedCode, r.tenant.Model = "model_not_found", "unknown"
 	default:
-		created := time.Now().Add(-48 * time.Hour).UnixMilli()
-		r.expectedCode, r.id = "request_id_expired", fmt.Sprintf(
-			"%08x-%04x-7000-8000-%012x",
-			created>>16,
-			created&0xffff,
-			random.Int64N(1<<48),
-		)
+		r.expectedCode, r.id = "request_id_expired", formatUUIDv7(time.Now().Add(-48*time.Hour), random.Int64N(1e11))
 	}
 	return r
 }
@@ -220,6 +241,7 @@ func (l *load) pollShortfall(samples *lineWriter, source string, read func() map
 func (l *load) readStatusShortfall() map[string]int {
 	var status struct {
 		Stale  bool
+		Shards []struct{}
 		Models []struct {
 			Name         string
 			ShortfallRPS int `json:"shortfall_rps"`
@@ -229,6 +251,7 @@ func (l *load) readStatusShortfall() map[string]int {
 	if err != nil || json.Unmarshal(output, &status) != nil || status.Stale {
 		return nil
 	}
+	l.shardCount.Store(int64(len(status.Shards)))
 	shortfall := map[string]int{}
 	for _, model := range status.Models {
 		shortfall[model.Name] = model.ShortfallRPS

@@ -40,6 +40,15 @@ func setSampledShortfall(shortfall int) func(*Record) {
 	}
 }
 
+func mutateMoves(mutate func(*Move)) func(*Record) {
+	return func(r *Record) {
+		r.Moves = slices.Clone(r.Moves)
+		for i := range r.Moves {
+			mutate(&r.Moves[i])
+		}
+	}
+}
+
 // addToFloor changes the floor of the tenant that always offers more than it.
 func addToFloor(difference int) func(*Record) {
 	return func(r *Record) {
@@ -156,6 +165,8 @@ var mutations = map[string]func(*Record){
 		}
 	}),
 	"P4 a gateway completes":   mutateAttempts(func(a *Attempt) { a.TransportError = "unexpected EOF" }),
+	"A move succeeds":          mutateMoves(func(move *Move) { move.Error = "exit status 1" }),
+	"A moved tenant's":         mutateMoves(func(move *Move) { move.Shard++ }),
 	"Billing: a failure":       mutateAudit("outcome", func(r *AuditRecord) { r.Billed = true }),
 	"Billing: usage":           func(r *Record) { r.Summary.Final = false },
 	"Billing: /v1/usage":       mutateAudit("outcome", func(r *AuditRecord) { r.CompletionTokens++ }),
@@ -199,6 +210,9 @@ func checkMutations(t *testing.T, record *Record, result *Result) {
 	var group errgroup.Group
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxParallelMutations))
 	for prefix, mutate := range mutations {
+		if len(record.Moves) == 0 && strings.HasPrefix(prefix, "A move") {
+			continue
+		}
 		group.Go(func() error {
 			names, err := listViolatedRules(*record, mutate, prefix)
 			assert.NotEmpty(t, names, "the mutation for %q violated no rule with that prefix", prefix)

@@ -52,6 +52,7 @@ type Plan struct {
 	UsesHTTP2               bool     // for half of the attempts, with prior knowledge
 	Tenants                 []Tenant
 	Workers                 []Worker
+	MoveInterval            time.Duration // mean time between two moves of tenants, with several shards; 0 for none
 	Deadline                time.Duration // of every contract
 	DecisionTimeout         time.Duration // the gateways' --decision-timeout
 	Tolerance               time.Duration // clock error plus scheduling delay of the observers; never added to Deadline

@@ -21,6 +21,7 @@ const (
 	lookupsFile      = "final-lookups.jsonl"
 	samplesFile      = "samples.jsonl"
 	changesFile      = "contract-changes.jsonl"
+	movesFile        = "moves.jsonl"
 	executionsFile   = "executions.jsonl"
 	faultsFile       = "faults.jsonl"
 	auditFile        = "audit.jsonl"
@@ -148,6 +149,7 @@ type Record struct {
 	FaultEvents     []FaultEvent
 	Samples         []Sample
 	ContractChanges []ContractChange
+	Moves           []Move
 	Audit           []AuditRecord
 	ResumedAudit    []AuditRecord // exported in parts during the load
 	Summary         Summary
@@ -161,6 +163,7 @@ func ReadRecord(directory string) (*Record, error) {
 		readLines(directory, attemptsFile, &r.Attempts), readLines(directory, lookupsFile, &r.Attempts),
 		readLines(directory, executionsFile, &r.Executions), readLines(directory, faultsFile, &r.FaultEvents),
 		readLines(directory, samplesFile, &r.Samples), readLines(directory, auditFile, &r.Audit),
+		readLines(directory, movesFile, &r.Moves),
 		readLines(directory, changesFile, &r.ContractChanges), readLines(directory, resumedAuditFile, &r.ResumedAudit))
 	return &r, err
 }

@@ -63,6 +63,7 @@ func main() {
 	flags.StringSliceVar(&plan.GatewayURLs, "gateways", nil, "URLs of gateway-1, gateway-2, ...")
 	flags.StringSliceVar(&plan.GuardOpsURLs, "guard-ops", nil, "URLs of the guards' operations addresses")
 	flags.BoolVar(&plan.UsesHTTP2, "http2", true, "send half of the attempts over HTTP/2")
+	flags.DurationVar(&plan.MoveInterval, "move-interval", 200*time.Millisecond, "mean time between moves; 0 for none")
 	flags.DurationVar(&plan.Deadline, "deadline", 300*time.Millisecond, "deadline of every contract")
 	flags.DurationVar(&plan.DecisionTimeout, "decision-timeout", time.Second, "the gateways' --decision-timeout")
 	flags.DurationVar(
