@@ -32,7 +32,7 @@ func newGatewayCommand() *cobra.Command {
 	routing := flags.String(
 		"routing",
 		"auto",
-		"direct (to each shard leader), relay (through one guard) or auto (direct up to 4 shards)",
+		"direct (to each shard leader), relay (through one guard) or auto (as each leader asks)",
 	)
 	flags.StringSliceVar(
 		&config.Guards,
