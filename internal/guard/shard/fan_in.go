@@ -9,7 +9,7 @@ import (
 
 // A leader's packet rate must not grow with the gateways. So at most maxDirectSessions send straight to it, and the
 // others share the packets of relays. A direct route is worth its packets only for a session that is much busier than
-// those that can have none. journal/fan-in.md has the measurements.
+// those that can have none. journal/relays.md has the measurements.
 
 const (
 	maxDirectSessions = 128

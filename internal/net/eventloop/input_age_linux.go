@@ -25,16 +25,21 @@ func (s *Socket) EstimateInputWait() time.Duration {
 }
 
 func (s *Socket) readInputAge() (age time.Duration, isPeerClosed bool) {
-	_ = s.control(func(descriptor int) { // A closed socket has no age.
-		var info unix.TCPInfo
-		length := uint32(unsafe.Sizeof(info))
+	var info unix.TCPInfo
+	if !s.readTCPInfo(&info) {
+		return 0, false
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond, info.State != unix.BPF_TCP_ESTABLISHED
+}
+
+// readTCPInfo reports false for a closed socket.
+func (s *Socket) readTCPInfo(info *unix.TCPInfo) (ok bool) {
+	_ = s.control(func(descriptor int) {
+		length := uint32(unsafe.Sizeof(*info))
 		// The call is raw, because an ordinary one wakes the runtime's monitor thread.
 		_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
-			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&length)), 0)
-		if errno == 0 {
-			age = time.Duration(info.Last_data_recv) * time.Millisecond
-			isPeerClosed = info.State != unix.BPF_TCP_ESTABLISHED
-		}
+			uintptr(unsafe.Pointer(info)), uintptr(unsafe.Pointer(&length)), 0)
+		ok = errno == 0
 	})
-	return age, isPeerClosed
+	return ok
 }
