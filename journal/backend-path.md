@@ -41,8 +41,7 @@ So the path is just below two hops under load, above them on a lightly loaded wo
 - With `GOMAXPROCS=2` a token cost 26 µs instead of 30 to 32, but its median delay rose from about 5 ms to 12 to 21 ms. The difference is the
   threads that `eventloop.RunBatch` wakes. The default stays.
 - At 155 requests/s, nothing shares a wake-up, and the gateway also makes two round trips to the guard.
-- A large body is validated as JSON, encrypted between the hops and kept for a retry. nginx does none of that. Validation is 19% of
-  the worker's time for a prompt and 27% for a response.
+- A large body is validated as JSON, encrypted between the hops and kept for a retry. nginx does none of that. See [large bodies](large-bodies.md).
 
 ## Mistakes
 
