@@ -85,11 +85,18 @@ func (p *pool) layOutWorkers(shardCount int) {
 		if position == 0 || w.addressHash != p.workers[position-1].addressHash {
 			p.addressCount++
 			w.sibling = w
+			w.addressRange.from = w.position
 		} else {
 			w.sibling = p.workers[position-1]
 			w.sibling.sibling = w
+			w.addressRange.from = w.sibling.addressRange.from
 		}
-		p.slotCount, capacityRPS = p.slotCount+int64(w.declaredSlots), capacityRPS+float64(w.capacityRPS)
+		p.workers[w.addressRange.from].addressRange.to = w.position + 1
+		p.slotCount += int64(w.declaredSlots)
+		capacityRPS += float64(w.capacityRPS)
+	}
+	for _, w := range p.workers {
+		w.addressRange = p.workers[w.addressRange.from].addressRange
 	}
 	if capacityRPS > 0 {
 		p.nominal = float64(p.slotCount) / capacityRPS

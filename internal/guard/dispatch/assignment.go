@@ -40,6 +40,8 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 	}
 	job.startsBy = now.Add(placement.MaxWait)
 	job.isSlowIfRejected = placement.RejectEarly && startsAtOnce
+	job.isPromisedSlot = job.priority == protocol.PriorityConforming && w.sets&setClaimable != 0 &&
+		w.getMissingSlots(job, setClaimable) == 0
 	if f := job.flow; job.priority == protocol.PriorityConforming && !w.nonPreemptive && f.isProvisional(job) {
 		// With its two commits, a unary job that has been on its worker for this long is already late.
 		placement.DemoteAfter = toDuration(max(f.deadline-2*p.overhead, provisionalFactor*p.nominal))

@@ -30,6 +30,8 @@ type flow struct {
 	chargedAt protocol.Time
 	// progressAt is the last completion or, if later, when the flow last had no assigned job.
 	progressAt protocol.Time
+	// hasCompletion is set if progressAt is a completion.
+	hasCompletion bool
 	// meanExecution is in seconds; outputFraction is the mean of completion tokens / MaxTokens.
 	meanExecution, outputFraction float64
 	// usualSlotSeconds is the slot time of one job, in a mean that a stall barely moves.
@@ -122,7 +124,7 @@ func (f *flow) isProvisional(job *Job) bool {
 func (f *flow) hasStoppedCompleting() bool {
 	p := f.pool
 	completionRate := float64(f.counts[protocol.PriorityConforming]) / (max(p.nominal, f.meanExecution) + p.overhead)
-	return completionRate*getSecondsBetween(f.progressAt, p.lastCompletion) > maxMissingCompletions
+	return f.hasCompletion && completionRate*getSecondsBetween(f.progressAt, p.lastCompletion) > maxMissingCompletions
 }
 
 // exceedsDeadline reports whether a job is expected to need more than the deadline. Other tenants' jobs

@@ -130,9 +130,13 @@ func TestContractThatStopsCompletingGetsNoSlotBeyondItsShare(t *testing.T) {
 		for range testSlots + 1 { // The share is 8 slots.
 			submitUnboundedJob(testEpoch)
 		}
-		other := newJob(bestEffortTenant, testEpoch)
-		s.Restore(testEpoch, other, 1, protocol.PriorityBestEffort)
-		s.Finish(now, other, &protocol.Outcome{CompletionTokens: 16, Execution: testServiceTime})
+		completeJob := func(now protocol.Time, tenant protocol.TenantID) {
+			job := newJob(tenant, testEpoch)
+			s.Restore(testEpoch, job, 1, protocol.PriorityBestEffort)
+			s.Finish(now, job, &protocol.Outcome{CompletionTokens: 16, Execution: testServiceTime})
+		}
+		completeJob(testEpoch, assuredTenant)
+		completeJob(now, bestEffortTenant)
 		assert.Equal(t, expected, submitUnboundedJob(now), "after %s", elapsed)
 	}
 }

@@ -157,6 +157,7 @@ func (w *worker) shouldWaitForSmallerTrial(now protocol.Time, job *Job) bool {
 }
 
 // recordRejection handles an assignment that was undone. If it did not wait, the worker has found itself slow.
+// If it waited in vain for a slot that should have been released, the worker makes no progress.
 func (w *worker) recordRejection(now protocol.Time, job *Job) {
 	job.rejectionCount = min(job.rejectionCount, math.MaxUint8-1) + 1
 	if job.isSlowIfRejected && now < job.startsBy {
@@ -167,6 +168,7 @@ func (w *worker) recordRejection(now protocol.Time, job *Job) {
 	w.rejectedAt, w.otherShardLimit = now, 0
 	if w.lastCompletion < job.assignedAt {
 		w.congested = true
+		w.isStalled = w.isStalled || job.isPromisedSlot && now >= job.startsBy
 	}
 }
 

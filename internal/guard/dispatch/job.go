@@ -31,6 +31,8 @@ type Job struct {
 	// wasRejectedAsSlow is set once a worker has rejected the job because of overdue tokens. Another tenant's
 	// request may be the cause, and each rejection resends the body, so the job is not rejected early again.
 	wasRejectedAsSlow bool
+	// isPromisedSlot is set for an assigned conforming job whose worker should free a slot by startsBy.
+	isPromisedSlot bool
 	// isSlowIfRejected is set if it has Placement.RejectEarly and should find a free slot.
 	isSlowIfRejected bool
 	timerIndex       uint8

@@ -135,6 +135,7 @@ func (s *workerSelector) findWorker(now protocol.Time, job *Job) (*worker, proto
 		if s.monitor.fallback {
 			proposed = nil
 		}
+		// In a saturated pool, few samples lie in a subset, so spreading would only cost CPU.
 		if tier&anyFree != 0 && job.needsSpreading() && (job.subset == nil || !p.isSaturated()) {
 			if w := s.spreadJob(now, job, tier, proposed); w != nil {
 				// After a slowdown, the slow workers soon have a shard's only free slots.
@@ -227,7 +228,9 @@ func (s *workerSelector) sampleWorker(job *Job, tier setMask) (best *worker) {
 	p := job.flow.pool
 	sampleCount := 2
 	weight := s.getPreferenceWeight(job, tier)
-	if weight > 0 || job.slotCount > 1 ||
+	if weight > 0 {
+		sampleCount = preferenceSampleCount
+	} else if job.slotCount > 1 ||
 		job.priority == protocol.PriorityConforming && tier&(setClaimable|setBacklog) != 0 {
 		sampleCount = maxSampleCount
 	}

@@ -47,9 +47,11 @@ type worker struct {
 	prefillTokenTime float64
 	addressHash      uint64
 	catalogVersion   uint64 // inventory.workersVersion when it was last listed
+	// preference is the decayed count of the learner's proposals of this worker for large jobs.
+	preference       float32
 	capacityRPS      uint32
 	countsAsCapacity bool
-	_                [32]byte
+	_                [24]byte // see TestWorkerFillsWholeCacheLines
 }
 
 // workerLoad has the fields that the choice of a worker and each assignment read.
@@ -77,12 +79,12 @@ type workerLoad struct {
 	hasUsableOtherShardSlots bool
 	// exclusiveSlots is the slots of the jobs with isExclusive.
 	exclusiveSlots int32
-	declaredSlots  uint32
-	// preference is the decayed count of the learner's proposals of this worker for large jobs.
-	preference  float32
-	id          protocol.WorkerID
-	totals      poolTotals // its contribution to pool.totals
-	cancelDelay float64    // seconds; negative if jobs cannot be cancelled
+	// addressRange has the workers with the same address.
+	addressRange  positionRange
+	declaredSlots uint32
+	id            protocol.WorkerID
+	totals        poolTotals // its contribution to pool.totals
+	cancelDelay   float64    // seconds; negative if jobs cannot be cancelled
 }
 
 // poolTotals are sums over a pool's workers.
@@ -319,6 +321,7 @@ func (p *pool) getFreeHeadroom() int32 {
 func (p *pool) estimateJob(now protocol.Time, job *Job) {
 	if job.flow.counts == [priorityCount]int32{} {
 		job.flow.progressAt = now
+		job.flow.hasCompletion = false
 	}
 	job.slotCount = int32(min(job.Features.Size.GetSequences(), max(p.maxWorkerSlots, 1)))
 	job.expected = job.flow.meanExecution
@@ -362,6 +365,7 @@ func (p *pool) recordCompletion(now protocol.Time, job *Job, outcome *protocol.O
 	}
 	f := job.flow
 	f.progressAt = now
+	f.hasCompletion = true
 	if job.assignedAt != 0 {
 		f.recordSlotSeconds(float64(job.slotCount) * execution)
 	}

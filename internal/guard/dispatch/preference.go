@@ -12,6 +12,8 @@ import (
 const (
 	// largeJobFactor times the mean execution time makes a job large.
 	largeJobFactor = 1.5
+	// preferenceSampleCount workers are compared for such a job.
+	preferenceSampleCount = 12
 	// A worker without preference scores maxPreferenceScore, and one with the mean preference about 1 less.
 	maxPreferenceScore = outsidePenalty / 2
 	// preferenceLifetime is how long after the last proposal for a large job the preferences apply.

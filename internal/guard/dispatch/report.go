@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -20,23 +21,38 @@ type feedBuffer struct {
 	workersDueAt         protocol.Time
 }
 
-func appendEvent[T any](events []T, previousCount int, event T) []T {
-	if events == nil {
-		events = make([]T, 0, previousCount+previousCount/4+1)
+// appendEvent returns a new, zero element of events, or nil if there is no room.
+func appendEvent[T any](events *[]T, previousCount int) *T {
+	count := len(*events)
+	if count == maxFeedEvents {
+		return nil
 	}
-	if len(events) == maxFeedEvents {
-		return events
+	if count == cap(*events) {
+		*events = slices.Grow(*events, previousCount+previousCount/4+1)
 	}
-	return append(events, event)
+	*events = (*events)[:count+1]
+	return &(*events)[count]
 }
 
 func (b *feedBuffer) addStart(w *worker) {
-	b.Starts = appendEvent(b.Starts, b.startCount, protocol.JobStart{Worker: w.id, Assigned: uint32(w.assigned)})
+	start := appendEvent(&b.Starts, b.startCount)
+	if start != nil {
+		*start = protocol.JobStart{Worker: w.id, Assigned: uint32(w.assigned)}
+	}
 }
 
 func (b *feedBuffer) addEnd(job *Job, outcome *protocol.Outcome) {
-	b.Ends = appendEvent(b.Ends, b.endCount, protocol.JobEnd{Worker: job.worker.id, Assigned: uint32(job.worker.assigned),
-		AssignedAtStart: job.assignedAtStart, Features: job.Features, Class: job.Class, Outcome: *outcome})
+	end := appendEvent(&b.Ends, b.endCount)
+	if end == nil {
+		return
+	}
+	// A composite literal would be built on the stack and copied, which stalls on store forwarding.
+	end.Worker = job.worker.id
+	end.Assigned = uint32(job.worker.assigned)
+	end.AssignedAtStart = job.assignedAtStart
+	end.Features = job.Features
+	end.Class = job.Class
+	end.Outcome = *outcome
 }
 
 // TakeFeed returns the events since the previous call. The caller owns the result.

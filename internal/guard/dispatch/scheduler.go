@@ -48,7 +48,8 @@ type Config struct {
 }
 
 // Scheduler is the state of one shard leadership. It is not safe for concurrent
-// use. Each now is a monotonic time on the same scale as Job.Arrival.
+// use. Its methods are the leader's calls, and its first five fields do the work.
+// Each now is a monotonic time on the same scale as Job.Arrival.
 type Scheduler struct {
 	inventory inventory
 	selector  workerSelector

@@ -80,11 +80,7 @@ func (p *pool) drawPosition(s *subset, index int, random uint64) int {
 	if s == nil {
 		return scaleHash(random, len(p.workers))
 	}
-	position := scaleHash(s.hashes[index&1], len(p.workers)) + scaleHash(random, s.length)
-	if position >= len(p.workers) {
-		position %= len(p.workers)
-	}
-	return position
+	return wrapPosition(scaleHash(s.hashes[index&1], len(p.workers))+scaleHash(random, s.length), len(p.workers))
 }
 
 // getDistance returns how far w lies past the end of the nearer range: 0 if it is in the subset, or s is nil.
@@ -114,15 +110,29 @@ func (s *workerSelector) chooseWorker(now protocol.Time, job *Job, tier setMask)
 
 // sharesAddress reports whether w has the address of either end of a range, to which the gateway is connected anyway.
 func (s *subset) sharesAddress(w *worker) bool {
-	workers := w.pool.workers
+	workerCount := len(w.pool.workers)
 	for _, hash := range s.hashes {
-		start := scaleHash(hash, len(workers))
-		if workers[start].addressHash == w.addressHash ||
-			workers[(start+s.length-1)%len(workers)].addressHash == w.addressHash {
+		start := scaleHash(hash, workerCount)
+		if w.addressRange.contains(start) || w.addressRange.contains(wrapPosition(start+s.length-1, workerCount)) {
 			return true
 		}
 	}
 	return false
+}
+
+// positionRange is the positions in pool.workers from one up to another.
+type positionRange struct{ from, to int32 }
+
+func (r positionRange) contains(position int) bool {
+	return int(r.from) <= position && position < int(r.to)
+}
+
+// wrapPosition returns position modulo workerCount, usually without a division.
+func wrapPosition(position, workerCount int) int {
+	if position < workerCount {
+		return position
+	}
+	return position % workerCount
 }
 
 // findPackingWorker returns the worker that has just got a job of the same gateway, if it is in tier, it has about
