@@ -43,7 +43,7 @@ func (s *socket) controlDescriptor(use func(descriptor int)) {
 func (s *socket) Read(buffer []byte) (int, error) {
 	clock := s.arrivals
 	if clock == nil {
-		return s.Socket.Read(buffer)
+		return s.readInput(buffer)
 	}
 	var age time.Duration
 	if clock.mayBeLate {
@@ -54,7 +54,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 			buffer = buffer[:count]
 		}
 	}
-	count, err := s.Socket.Read(buffer)
+	count, err := s.readInput(buffer)
 	if count > 0 {
 		clock.lastArrival = time.Now().Add(-age)
 	}
@@ -66,7 +66,9 @@ func (s *socket) peekInputAge(buffer []byte) (count int, age time.Duration) {
 	var control [64]byte
 	var controlBytes int
 	s.controlDescriptor(func(descriptor int) {
-		count, controlBytes, _, _, _ = unix.Recvmsg(descriptor, buffer, control[:], unix.MSG_PEEK) // Read reports errors.
+		var err error
+		count, controlBytes, _, _, err = unix.Recvmsg(descriptor, buffer, control[:], unix.MSG_PEEK)
+		s.recordReset(err) // Read reports other errors.
 	})
 	if count <= 0 {
 		return 0, 0

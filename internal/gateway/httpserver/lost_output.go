@@ -25,7 +25,18 @@ func (s *socket) getWrittenBytes() int64 {
 func (s *socket) isLostFrom(offset int64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.hasEnded && s.maxReceivedBytes <= offset
+	if s.isReset.Load() { // A FIN acknowledges all that the client received. A reset alone does not.
+		return s.hasEnded && s.sentBytes <= offset
+	}
+	return s.hasEnded && s.sentBytes-s.unacknowledgedBytes <= offset
+}
+
+// recordReset must see the error of every read and write. The kernel reports ECONNRESET only once, and later calls
+// get the same errors as after a FIN.
+func (s *socket) recordReset(err error) {
+	if err != nil && errors.Is(err, syscall.ECONNRESET) {
+		s.isReset.Store(true)
+	}
 }
 
 func (s *socket) recordEnd(err error) {
@@ -36,14 +47,14 @@ func (s *socket) recordEnd(err error) {
 
 // recordEndLocked takes the first error of a read or a write, before the socket is closed.
 func (s *socket) recordEndLocked(err error) {
+	s.recordReset(err)
 	if s.hasEnded {
 		return
 	}
 	s.hasEnded = true
-	s.maxReceivedBytes = s.writtenBytes - int64(max(len(s.backlog)-drainStepBytes, 0))
-	// Both errors follow a FIN, which acknowledges all that the client received. A reset alone does not.
+	s.sentBytes = s.writtenBytes - int64(max(len(s.backlog)-drainStepBytes, 0))
 	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EPIPE) {
-		s.maxReceivedBytes -= int64(s.getUnacknowledgedBytes())
+		s.unacknowledgedBytes = int64(s.getUnacknowledgedBytes())
 	}
 }
 

@@ -20,6 +20,7 @@ type socket struct {
 	*eventloop.Socket
 	account     atomic.Pointer[Account]
 	draining    atomic.Bool
+	isReset     atomic.Bool // by the client, without a FIN
 	outputLimit int64
 	// afterDrain, if not nil, is called when the backlog has been written.
 	afterDrain func()
@@ -30,9 +31,16 @@ type socket struct {
 	backlog    []byte
 	charged    *Account // pays for backlog
 	closeAfter bool
-	// writtenBytes counts all output, with the backlog. Once hasEnded, the client has at most maxReceivedBytes of it.
-	writtenBytes, maxReceivedBytes int64
-	hasEnded                       bool
+	// writtenBytes counts all output, with the backlog. Once hasEnded, the kernel has accepted at most sentBytes of it,
+	// of which the client has not acknowledged the last unacknowledgedBytes.
+	writtenBytes, sentBytes, unacknowledgedBytes int64
+	hasEnded                                     bool
+}
+
+func (s *socket) readInput(buffer []byte) (int, error) {
+	count, err := s.Socket.Read(buffer)
+	s.recordReset(err)
+	return count, err
 }
 
 func (s *socket) Write(data []byte) (int, error) {
@@ -70,6 +78,7 @@ func (s *socket) drain() {
 		s.mutex.Unlock()
 		_ = s.SetWriteDeadline(time.Now().Add(writeTimeout))
 		if _, err := s.Socket.Write(step); err != nil {
+			s.recordReset(err)
 			_ = s.Close()
 		}
 		s.mutex.Lock()
