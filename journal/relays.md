@@ -39,15 +39,22 @@ gateways now avoid them. At 2% load a trip took 24 ms, 9 of them in the leader, 
 
 | Shared 32-vCPU guest: wake-ups; CPU ms, each a second | Before | After | Change |
 |---|---|---|---|
-| Idle gateway | 96 to 109; 9 | 40 to 68; 3.4 to 4.6 | Catalogs drive its ticks, and a session without requests sends a third of the heartbeats |
+| Idle gateway | 96 to 109; 9 | 38 to 43; 2.7 to 3.6 | Catalogs drive its ticks, and a session without requests sends a third of the heartbeats |
 | Idle follower | 1,350; 90 | 1,250; 87 | Periodic tasks share wake-ups, and an idle learner link has no timer |
 | Worker process at 90 requests/s | 218 to 262; 26 to 29 | 214 to 240; 23 to 32 | None that shows |
 
-**Wrong guess: that a follower's timers were its cost.** What remains is 150 Raft heartbeats and 10 commits a second, each of which wakes several of the runtime's threads. Fewer heartbeats in an
+**Wrong guess: that a follower's timers were its cost.** What remains is 150 Raft heartbeats and 10 commits a second, each of which wakes several of the runtime's threads. Moving the failure timer at each heartbeat changed nothing. Fewer heartbeats in an
 idle group were not built: they would slow its failover to save a few hundredths of a core. A worker needs two wake-ups a request, and has 2.4.
 
 In `tenfold-nodes.yaml`, a quarter of the gateways' time went to copying the records of 20,000 workers whenever one missed a heartbeat, and a seventh to collecting garbage.
 A busy machine makes more workers miss one. Gateways now change those records in place.
+
+| `tenfold-nodes.yaml` on an idle 32-core machine | Added, steady | With the control leader paused | Gateways' CPU µs a request | Contracts that missed P7 |
+|---|---|---|---|---|
+| `e526c75`, one run | 18 / 60 | 28 / 455 | 1,107 | 243 |
+| `8a85572`, three runs | 13 / 38 to 50 | 13 to 14 / 56 to 65 | 764 to 769 | 8, 7, 2 |
+
+No floor was missed. The guards still use 11 cores. Most of the listed late requests came 0.35 to 0.55 s after `bench` began to scrape all nodes, at 4 to 5 ms of CPU time each; that cause was not isolated.
 
 ## A step on saturated gateways
 
