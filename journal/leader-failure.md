@@ -53,6 +53,7 @@ acknowledged outputs in the worker, whose CPU time did not fall measurably.
 
 Pauses that grew by a fifth, 2 s apart, raised the failure timeout until one of 323 ms caused no election (simulated). The part of the timeout above 120 ms now halves every second, and no stall reaches 150 ms.
 With a random pause of up to 150 ms every 100 ms there is still only 1 election a minute, against 116 with a fixed timeout.
+Through real clients at 2,400 requests/s, nine pauses of 30 to 300 ms stalled requests for at most 146 ms, and none was late (shared guest).
 
 ## The peak without a fault
 

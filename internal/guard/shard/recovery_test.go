@@ -114,6 +114,24 @@ func TestPromotedStandbyKnowsTheSlotsInUseAndRestoresNoJob(t *testing.T) {
 	require.Equal(t, protocol.StateClosed, f.admit(2, "0").State)
 }
 
+func TestStandbyWithoutAnEntryRestoresItsJobsBeforeTheElection(t *testing.T) {
+	f := newFixture(t, 2)
+	var restoreCount int
+	config := f.config
+	config.NewScheduler = func() shard.Scheduler {
+		return countingScheduler{dispatch.New(dispatch.Config{}), &restoreCount}
+	}
+	running := f.admit(1, "running")
+	f.standby = shard.NewStandby(config, f.committed.Clone())
+	require.NoError(t, f.standby.RestoreTickets(f.catalog))
+	require.Equal(t, 1, restoreCount)
+
+	f.elect()
+	f.report(2, running, protocol.ReportFinished)
+	require.Equal(t, 1, restoreCount)
+	require.Zero(t, f.committed.GetOpenTicketCount())
+}
+
 type countingScheduler struct {
 	shard.Scheduler
 	restoreCount *int
