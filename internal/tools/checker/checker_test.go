@@ -353,3 +353,20 @@ func BenchmarkCheck(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.N)*rate*seconds/b.Elapsed().Seconds(), "requests/s")
 }
+
+func TestOnlyAResetWithinTheClockToleranceOfACrashIsExcused(t *testing.T) {
+	check := func(faultStart float64, failure history.Failure, code history.Code) Verdict {
+		f := newFixture()
+		f.addWindow(0, 10)
+		f.addFault("gateway-1", "gateway", history.EffectCrash, faultStart, 9)
+		attempt := &f.addAttempt(acme, getTime(5.1)).attempts[0]
+		attempt.Latency = 0
+		attempt.Window = 0
+		attempt.Failure = failure
+		attempt.Code = code
+		return f.check(t).Verdict
+	}
+	assert.Equal(t, VerdictPass, check(5.109, history.FailureReset, history.CodeNone))
+	assert.Equal(t, VerdictFail, check(5.112, history.FailureReset, history.CodeNone))
+	assert.Equal(t, VerdictFail, check(5.109, history.FailureNone, history.CodeGuardUnavailable))
+}

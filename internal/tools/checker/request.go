@@ -185,7 +185,12 @@ func isUndecided(attempt *history.Attempt) bool {
 }
 
 func (t *aggregate) isOnFailingGateway(attempt *history.Attempt) bool {
-	return t.timeline.gateways[attempt.Gateway].overlaps(attempt.GetSendTime(), attempt.GetEndTime())
+	end := attempt.GetEndTime()
+	if attempt.Failure == history.FailureReset || attempt.Failure == history.FailureConnect {
+		// The gateway's machine timed the fault, so by the client's clock a crash can reset a connection before it began.
+		end += t.run.Limits.ClockTolerance.Microseconds()
+	}
+	return t.timeline.gateways[attempt.Gateway].overlaps(attempt.GetSendTime(), end)
 }
 
 // countAttempts fills the counts that only the report needs.
