@@ -23,7 +23,9 @@ type environment struct {
 	catalog *catalog.Catalog
 	// workersVersion is the version of the last change of catalog.Workers.
 	workersVersion uint64
-	sessions       []*session // by shard
+	// guardFrameAt is the uptime of the last reply, pong or catalog from any guard.
+	guardFrameAt time.Duration
+	sessions     []*session // by shard
 }
 
 func (e *environment) setTime(now time.Duration) {

@@ -67,6 +67,7 @@ func (g *GuardClient) tickFollower() {
 // HandleCatalog takes a snapshot or a change, whose lists it may retain.
 func (g *GuardClient) HandleCatalog(now time.Duration, guard *Guard, change *catalog.Change, isSnapshot bool) {
 	g.setTime(now)
+	g.guardFrameAt = g.uptime
 	f := &g.follower
 	if guard != f.source || (!isSnapshot && change.Version != f.copy.Version+1) {
 		return

@@ -16,6 +16,10 @@ const (
 	guardsPerPingFactor, maxPingFactor = 3, 4
 	// pongTimeout is the silence after which a guard is not chosen as a route.
 	pongTimeout = 200 * time.Millisecond
+	// A catalog arrives every 100 ms. After isolationPingDelay without a frame from any guard, those in use are pinged.
+	// After isolationTimeout, in-floor attempts wait for a pong, however idle or slow their sessions were before.
+	isolationPingDelay = 110 * time.Millisecond
+	isolationTimeout   = 250 * time.Millisecond
 	// guardReconnectTimeout is the silence after which a connection is replaced,
 	// because TCP's retransmission backoff would outlast a partition.
 	guardReconnectTimeout = 2 * time.Second
@@ -118,6 +122,7 @@ func (g *GuardClient) markDisconnected(guard *Guard) {
 // HandlePong takes a guard's clock reading and its view of the leaders.
 func (g *GuardClient) HandlePong(now time.Duration, guard *Guard, pong *protocol.Pong) {
 	g.setTime(now)
+	g.guardFrameAt = g.uptime
 	guard.member = pong.Member
 	g.routes.recordSteal(guard, pong.StealPercent, g.uptime)
 	if pong.Sent != 0 && guard.connected {
@@ -196,6 +201,7 @@ func (g *GuardClient) tickGuards() {
 			g.output.ReconnectGuard(guard)
 			g.markDisconnected(guard)
 		case g.now-guard.pingedAt >= unusedInterval,
+			g.uptime-g.guardFrameAt >= isolationPingDelay && guard.silentSince == 0 && g.isInUse(guard),
 			g.now-guard.pingedAt >= interval && (!g.isSettled(guard) || g.isInUse(guard)):
 			g.pingGuard(guard)
 		}

@@ -61,3 +61,20 @@ func TestLeaderWithManyGatewaysIsNotReachedDirectly(t *testing.T) {
 		require.NotSame(t, h.guards[2], batch.guard)
 	}
 }
+
+func TestIdleOrSlowGatewayThatCannotReceiveStopsUsingTheFloor(t *testing.T) {
+	for _, roundTrip := range []time.Duration{0, time.Second} {
+		for phase := time.Duration(0); phase < idleHeartbeatInterval; phase += 30 * time.Millisecond {
+			h := newHarness(t, 1, RouteAuto)
+			h.runFor(settleTime + phase)
+			for _, guard := range h.guards {
+				h.paused[guard] = true
+			}
+			h.sessions[0].roundTrip = roundTrip
+			h.runFor(isolationTimeout + busyTickInterval)
+			h.takeItems()
+			h.submit(newRequest(assuredTenant))
+			require.Empty(t, h.takeAttemptHandles(), "round trip %s, phase %s", roundTrip, phase)
+		}
+	}
+}

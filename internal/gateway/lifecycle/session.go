@@ -89,6 +89,9 @@ func (m *Machine) isRouteSilent(s *session) bool {
 	if s.route.silentSince == 0 {
 		return false
 	}
+	if m.uptime-m.guardFrameAt >= isolationTimeout {
+		return true
+	}
 	// An idle session would notice the silence only after its next heartbeat. A route that works answers the ping
 	// soon, so another shard's silent leader delays nothing.
 	isSilentOnRoute := func(other *session) bool { return other.route == s.route && other.search.isSilent() }
@@ -142,6 +145,7 @@ func (m *Machine) openSession(s *session, route *Guard) {
 // HandleReply takes a shard leader's batch, from any guard.
 func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	m.setTime(now)
+	m.guardFrameAt = m.uptime
 	if int(reply.Shard) >= len(m.sessions) || reply.Gateway != m.config.Incarnation {
 		return
 	}
