@@ -12,45 +12,63 @@ import (
 const (
 	// networkHeaderOffset is SKF_NET_OFF of linux/filter.h: a load from it reads the IP header.
 	networkHeaderOffset = 1<<32 - 0x100000
-	// deferAcceptSeconds is how long the kernel keeps a heavy source's connection until its first byte. After the
-	// queue has overflowed, clients retransmit that byte only seconds later, and would hold a connection meanwhile.
-	// If a keepalive probe arrives in that time, Linux drops the data after it until the time ends.
-	// Go's first probe is at 15 s.
-	deferAcceptSeconds = 7
+	maxTTL              = 255
 )
 
-// openHeavyQueue returns a second listener on the address of listener, which must not use Multipath TCP, and a
-// function that sets the sources whose new connections go to it. listener was bound without SO_REUSEPORT,
-// as that of another gateway would be, so an address that is in use remains an error.
-func openHeavyQueue(listener net.Listener) (heavy net.Listener, steerSources func([]sourceKey) error, err error) {
-	raw, err := listener.(syscall.Conn).SyscallConn()
+// joinListenerGroup returns another listener on the address of main, which must not use Multipath TCP. main was bound
+// without SO_REUSEPORT, as that of another gateway would be, so an address that is in use remains an error.
+//
+// With dropsPackets, the kernel silently drops the listener's packets, except those that arrive with maxTTL.
+// A socket filter would have no exception, but recent kernels require a privilege to attach one to a TCP socket.
+func joinListenerGroup(main net.Listener, dropsPackets bool) (net.Listener, error) {
+	mainRaw, err := main.(syscall.Conn).SyscallConn()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	steerSources = func(keys []sourceKey) error {
-		program := buildSteeringProgram(keys)
-		return controlSocket(raw, func(descriptor int) error {
-			return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF,
-				&unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
-		})
+	if err := setOption(mainRaw, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1); err != nil {
+		return nil, err
 	}
-	if err := setOption(raw, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1); err != nil {
-		return nil, nil, err
-	}
-	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
-		return errors.Join(
-			setOption(raw, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
-			setOption(raw, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferAcceptSeconds),
-		)
+	config := net.ListenConfig{Control: func(network, _ string, raw syscall.RawConn) error {
+		err := setOption(raw, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+		if dropsPackets {
+			err = errors.Join(err, setOption(raw, unix.IPPROTO_IP, unix.IP_MINTTL, maxTTL))
+		}
+		if dropsPackets && network == "tcp6" {
+			err = errors.Join(err, setOption(raw, unix.IPPROTO_IPV6, unix.IPV6_MINHOPCOUNT, maxTTL))
+		}
+		return err
 	}}
 	config.SetMultipathTCP(false)
-	if heavy, err = config.Listen(context.Background(), "tcp", listener.Addr().String()); err != nil {
-		return nil, nil, err
+	return config.Listen(context.Background(), "tcp", main.Addr().String())
+}
+
+// steerSources sends the new connections of the sources in keys to the listener at listenerIndex in the group of main.
+func steerSources(main net.Listener, keys []sourceKey, listenerIndex uint32) error {
+	raw, err := main.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return err
 	}
-	if err := steerSources(nil); err != nil {
-		return nil, nil, errors.Join(err, heavy.Close())
+	program := buildSteeringProgram(keys, listenerIndex)
+	return controlSocket(raw, func(descriptor int) error {
+		return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF,
+			&unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	})
+}
+
+// measureAcceptQueue returns the count of connections that wait for Accept, and the limit of that count.
+func measureAcceptQueue(listener net.Listener) (length, capacity int, err error) {
+	raw, err := listener.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return 0, 0, err
 	}
-	return heavy, steerSources, nil
+	err = controlSocket(raw, func(descriptor int) error {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil {
+			length, capacity = int(info.Unacked), int(info.Sacked) // A listener reuses these fields.
+		}
+		return err
+	})
+	return length, capacity, err
 }
 
 func controlSocket(raw syscall.RawConn, use func(descriptor int) error) (err error) {
@@ -63,8 +81,8 @@ func setOption(raw syscall.RawConn, level, option, value int) error {
 }
 
 // buildSteeringProgram returns classic BPF that computes getSourceKey of a SYN, and
-// returns the index of a listener: 1 if keys contains the result, and otherwise 0.
-func buildSteeringProgram(keys []sourceKey) []unix.SockFilter {
+// returns listenerIndex if keys contains the result, and otherwise mainListenerIndex.
+func buildSteeringProgram(keys []sourceKey, listenerIndex uint32) []unix.SockFilter {
 	const loadWord, jumpIfEqual = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
 	program := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: networkHeaderOffset},
@@ -82,7 +100,7 @@ func buildSteeringProgram(keys []sourceKey) []unix.SockFilter {
 	}
 	return append(
 		program,
-		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 0},
-		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 1},
+		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: mainListenerIndex},
+		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: listenerIndex},
 	)
 }

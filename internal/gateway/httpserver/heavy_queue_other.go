@@ -7,7 +7,12 @@ import (
 	"net"
 )
 
-// openHeavyQueue needs Linux's SO_ATTACH_REUSEPORT_CBPF.
-func openHeavyQueue(net.Listener) (heavy net.Listener, steerSources func([]sourceKey) error, err error) {
-	return nil, nil, errors.ErrUnsupported
+// A heavyQueue needs Linux's SO_ATTACH_REUSEPORT_CBPF.
+
+func joinListenerGroup(net.Listener, bool) (net.Listener, error) { return nil, errors.ErrUnsupported }
+
+func steerSources(net.Listener, []sourceKey, uint32) error { return errors.ErrUnsupported }
+
+func measureAcceptQueue(net.Listener) (length, capacity int, err error) {
+	return 0, 0, errors.ErrUnsupported
 }

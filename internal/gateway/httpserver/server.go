@@ -8,7 +8,6 @@ package httpserver
 
 import (
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"sync"
@@ -101,22 +100,16 @@ func (s *Server) Serve(listener net.Listener) {
 			s.sweep(time.Since(s.start))
 		}
 	}()
-	heavy, steerSources, err := openHeavyQueue(listener)
-	if err == nil {
-		heavy, err = s.Loop.AdoptListener(heavy)
-	}
+	queue, err := openHeavyQueue(listener, s.Loop, s.Logger)
 	if err != nil {
 		s.Logger.Info("all sources share one accept queue", "error", err)
 	} else {
-		defer func() { _ = heavy.Close() }()
+		defer queue.close()
 		s.mutex.Lock()
-		s.sources.steerSources = func(keys []sourceKey) {
-			if err := steerSources(keys); err != nil && !errors.Is(err, net.ErrClosed) {
-				s.Logger.Warn("heavy sources were not steered", "error", err)
-			}
-		}
+		s.sources.steerSources = queue.setSources
 		s.mutex.Unlock()
-		go s.acceptConns(heavy, true)
+		go s.acceptConns(queue.heavyListener, true)
+		go s.acceptConns(queue.dropListener, true)
 	}
 	s.acceptConns(listener, false)
 }
