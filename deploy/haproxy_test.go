@@ -23,7 +23,7 @@ import (
 	"github.com/floorguard/floorguard/internal/testing/testsupport"
 )
 
-// startGatewayStub serves a real operations server with the given weight, and an HTTP/2 API that answers with name.
+// startGatewayStub serves a real operations server with the given weight, and an API that answers with name.
 // On /endless, output follows until the client leaves. /pending never answers, and counts in pendingCount until then.
 // It returns the rest of a server line.
 func startGatewayStub(t *testing.T, name string, weight, pendingCount *atomic.Int64) string {
@@ -39,6 +39,8 @@ func startGatewayStub(t *testing.T, name string, weight, pendingCount *atomic.In
 				_, err = writer.Write(make([]byte, 64<<10))
 			}
 		case "/pending":
+			// Over HTTP/1.1, net/http detects a disconnect only after the request body has been read.
+			_, _ = io.Copy(io.Discard, request.Body)
 			pendingCount.Add(1)
 			<-request.Context().Done()
 			pendingCount.Add(-1)
@@ -48,6 +50,7 @@ func startGatewayStub(t *testing.T, name string, weight, pendingCount *atomic.In
 	}))
 	api.Config.Protocols = new(http.Protocols)
 	api.Config.Protocols.SetUnencryptedHTTP2(true)
+	api.Config.Protocols.SetHTTP1(true)
 	api.Start()
 	t.Cleanup(api.Close)
 	return fmt.Sprintf(

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 
 	"github.com/floorguard/floorguard/deploy"
@@ -21,14 +22,16 @@ const (
 	// haproxyName is the only gateway that the clients and the checker know of.
 	// So no fault of a gateway excuses a request.
 	haproxyName = "haproxy"
-	// haproxyGlobalSection keeps HAProxy from starting a thread for each of the cores that it shares with the cluster.
-	haproxyGlobalSection = "global\n    nbthread 4\n"
+	// maxHAProxyThreads suffices for scenarios/balancer/flood.yaml: a thread carries about 15,000 requests/s.
+	maxHAProxyThreads = 8
 )
 
 // buildHAProxyConfig returns deploy.HAProxyConfig for the given gateways, listening on descriptor 3.
 func buildHAProxyConfig(gateways []clusterfile.Node, balancer scenario.Balancer) (string, error) {
 	var config strings.Builder
-	config.WriteString(haproxyGlobalSection)
+	// By default HAProxy has a thread for each core, but here it shares them with the cluster and the generators.
+	threadCount := min(max(runtime.GOMAXPROCS(0)/2, 1), maxHAProxyThreads)
+	fmt.Fprintf(&config, "global\n    nbthread %d\n", threadCount)
 	for line := range strings.Lines(deploy.HAProxyConfig) {
 		switch directive := strings.TrimSpace(line); {
 		case strings.HasPrefix(directive, "bind "):
