@@ -1,6 +1,7 @@
 package deploy_test
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -23,8 +24,11 @@ import (
 	"github.com/floorguard/floorguard/internal/testing/testsupport"
 )
 
+const haproxyMaxConnections = 200
+
 // startGatewayStub serves a real operations server with the given weight, and an API that answers with name.
 // On /endless, output follows until the client leaves. /pending never answers, and counts in pendingCount until then.
+// /connection answers with the address of HAProxy's connection, once the request body has ended.
 // It returns the rest of a server line.
 func startGatewayStub(t *testing.T, name string, weight, pendingCount *atomic.Int64) string {
 	operations := ops.New()
@@ -44,6 +48,11 @@ func startGatewayStub(t *testing.T, name string, weight, pendingCount *atomic.In
 			pendingCount.Add(1)
 			<-request.Context().Done()
 			pendingCount.Add(-1)
+		case "/connection":
+			pendingCount.Add(1)
+			_, _ = io.Copy(io.Discard, request.Body)
+			pendingCount.Add(-1)
+			_, _ = io.WriteString(writer, name+" "+request.RemoteAddr)
 		default:
 			_, _ = io.WriteString(writer, name)
 		}
@@ -75,7 +84,8 @@ func startHAProxy(t *testing.T, firstWeight, secondWeight, pendingCount *atomic.
 	).Replace(deploy.HAProxyConfig)
 	path := filepath.Join(t.TempDir(), "haproxy.cfg")
 	// Each thread has its own connections to the gateways.
-	require.NoError(t, os.WriteFile(path, []byte("global\n    nbthread 1\n"+config), 0o600))
+	config = fmt.Sprintf("global\n    nbthread 1\n    maxconn %d\n%s", haproxyMaxConnections, config)
+	require.NoError(t, os.WriteFile(path, []byte(config), 0o600))
 	firstWeight.Store(100)
 	secondWeight.Store(100)
 	command := exec.CommandContext(t.Context(), haproxy, "-db", "-f", path)
@@ -122,6 +132,39 @@ func TestHAProxyPassesOnAClientsDisconnect(t *testing.T) {
 	testsupport.WaitUntil(t, 5*time.Second, 10*time.Millisecond, "the request is cancelled", func() bool {
 		return pendingCount.Load() == 0
 	})
+}
+
+// A flood of HTTP/1.1 clients saturates HAProxy if their new connections each cost one to a gateway.
+func TestHAProxyReusesGatewayConnectionsForManyNewClients(t *testing.T) {
+	var pendingCount atomic.Int64
+	address := strings.TrimPrefix(startHAProxy(t, new(atomic.Int64), new(atomic.Int64), &pendingCount), "http://")
+	const roundCount, clientsPerRound = 4, haproxyMaxConnections / 5
+	gatewayConnections := make(map[string]bool)
+	for range roundCount {
+		var clients []net.Conn
+		for range clientsPerRound {
+			client, err := net.Dial("tcp", address)
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = client.Close() })
+			_, err = io.WriteString(client, "POST /connection HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\n{")
+			require.NoError(t, err)
+			clients = append(clients, client)
+		}
+		testsupport.WaitUntil(t, time.Minute, time.Millisecond, "the requests arrive", func() bool {
+			return pendingCount.Load() == clientsPerRound
+		})
+		for _, client := range clients {
+			_, err := io.WriteString(client, "}")
+			require.NoError(t, err)
+			response, err := http.ReadResponse(bufio.NewReader(client), nil)
+			require.NoError(t, err)
+			gatewayConnection, err := io.ReadAll(response.Body)
+			require.NoError(t, errors.Join(err, response.Body.Close()))
+			gatewayConnections[string(gatewayConnection)] = true
+		}
+	}
+	// Each of the two gateways can get all requests of a round.
+	require.LessOrEqual(t, len(gatewayConnections), 2*clientsPerRound)
 }
 
 func TestHAProxyFollowsTheWeights(t *testing.T) {
