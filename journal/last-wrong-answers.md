@@ -69,6 +69,10 @@ while 100 clients left before their first token, all 100 were billed, over eithe
 Content that reached the client's machine is billed, read or not. So is content in flight when a TCP reset or an RST_STREAM crosses it, because nothing shows whether it was
 read. The checker stays strict, and would report such a bill if the crossing took longer than its tolerance.
 
+**Wrong guess: that a client which has sent a FIN or an RST_STREAM reads nothing more.** One filled its receive window with an earlier response, closed only its sending side, and then read
+448 events that were not billed. Output after a FIN now counts as lost only once the client has answered it with a reset, for which the gateway waits up to 1 s. Resetting the connection
+instead was not built: the output in flight would still arrive. An HTTP/2 client could also queue thousands of frames before its RST_STREAM. That now excuses at most 100 ms of output.
+
 The 57 silent tickets of that run were not reproduced. From the code: the rule fires when a client saw a ticket and no outcome, and the generator starts no lookup after its drain
 time. A client that times out then is counted without having asked, although P4 allows a ticket on a live gateway until `request_timeout`. The rule is stricter than the promise there, and stays.
 

@@ -236,6 +236,7 @@ func (c *Conn) waitForRequest() bool {
 	if _, err := c.reader.Peek(1); err != nil {
 		if c.getListener() != nil {
 			c.socket.recordEnd(err)
+			c.socket.waitForReset(c.markedOffset.Load())
 		}
 		return false
 	}

@@ -34,9 +34,10 @@ func (h *http2Conn) serveFrames() (isDone bool) {
 		err = h.readFrame()
 	}
 	isDone = err != nil && err != eventloop.ErrWouldBlock
-	if isDone {
+	code, isInvalid := err.(http2.ConnectionError) //nolint:errorlint // It is never wrapped.
+	if isDone && !isInvalid {
 		h.socket.recordEnd(err)
-	} else {
+	} else if !isDone {
 		for _, s := range h.newStreams {
 			s.start()
 		}
@@ -48,7 +49,7 @@ func (h *http2Conn) serveFrames() (isDone bool) {
 	h.mutex.Lock()
 	h.isReading = false
 	h.setBackloggedLocked(err == nil)
-	if code, isInvalid := err.(http2.ConnectionError); isInvalid { //nolint:errorlint // It is never wrapped.
+	if isInvalid {
 		h.sendLastGoAwayLocked(http2.ErrCode(code))
 	}
 	h.flushStreamsLocked()
@@ -192,7 +193,7 @@ func (h *http2Conn) handleFrameLocked(frame http2.Frame) error {
 		if h.isIdleLocked(frame.StreamID) {
 			return http2.ConnectionError(http2.ErrCodeProtocol)
 		} else if s := h.streams[frame.StreamID]; s != nil {
-			s.mark.recordReset(h.socket.arrivals.lastArrival)
+			s.mark.recordReset(h.socket.arrivals.lastArrival, h.backlogCount != nil)
 			s.abortLocked()
 		}
 	case *http2.PingFrame:

@@ -1,14 +1,25 @@
 package httpserver
 
 import (
+	"context"
 	"errors"
 	"io"
 	"syscall"
 	"time"
+
+	"github.com/floorguard/floorguard/internal/base/wait"
 )
 
 // A write succeeds even if its client has already left: the FIN or RST_STREAM may be in flight, or wait for a busy or
 // paused server to read it. A handler marks the output that it bills, and asks after a disconnect whether it was lost.
+
+const (
+	// A client that has closed both sides answers output with a reset. resetTimeout allows for a retransmission.
+	resetTimeout      = time.Second
+	resetPollInterval = 5 * time.Millisecond
+	// maxBackloggedResetDelay bounds the unbilled output of a client whose own frames delay its RST_STREAM.
+	maxBackloggedResetDelay = 100 * time.Millisecond
+)
 
 // MarkOutput marks the start of the output that follows.
 func (c *Conn) MarkOutput() { c.markedOffset.Store(c.socket.getWrittenBytes()) }
@@ -53,9 +64,30 @@ func (s *socket) recordEndLocked(err error) {
 	}
 	s.hasEnded = true
 	s.sentBytes = s.writtenBytes - int64(max(len(s.backlog)-drainStepBytes, 0))
-	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EPIPE) {
+	s.mayBeHalfClosed = errors.Is(err, io.EOF)
+	if s.mayBeHalfClosed {
+		s.sentBytes = s.writtenBytes // The backlog can still reach the client.
+	} else if errors.Is(err, syscall.EPIPE) { // A reset has followed the FIN.
 		s.unacknowledgedBytes = int64(s.getUnacknowledgedBytes())
 	}
+}
+
+// waitForReset follows recordEnd. A FIN alone proves no loss, because the client may have closed only its sending
+// side. So it blocks until the client resets the connection or acknowledges output after offset, or for resetTimeout.
+func (s *socket) waitForReset(offset int64) {
+	wait.Until(context.Background(), resetTimeout, resetPollInterval, func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if !s.mayBeHalfClosed || s.hasBacklog() {
+			return true
+		}
+		isDisconnected := s.isDisconnected()
+		unacknowledgedBytes := int64(s.getUnacknowledgedBytes())
+		if isDisconnected {
+			s.unacknowledgedBytes = unacknowledgedBytes
+		}
+		return isDisconnected || unacknowledgedBytes == 0 || s.sentBytes-unacknowledgedBytes > offset
+	})
 }
 
 func (s *stream) MarkOutput() {
@@ -80,7 +112,11 @@ func (m *outputMark) recordDataFrame() {
 	}
 }
 
-func (m *outputMark) recordReset(arrival time.Time) { m.followsReset = arrival.UnixNano() < m.framedAt }
+// recordReset takes the arrival of an RST_STREAM, and whether it waited behind its connection's other frames.
+func (m *outputMark) recordReset(arrival time.Time, isBacklogged bool) {
+	isDelayedByClient := isBacklogged && time.Since(time.Unix(0, m.framedAt)) > maxBackloggedResetDelay
+	m.followsReset = arrival.UnixNano() < m.framedAt && !isDelayedByClient
+}
 
 func (s *stream) IsMarkedOutputLost() bool {
 	s.conn.mutex.Lock()

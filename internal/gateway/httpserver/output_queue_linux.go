@@ -9,3 +9,12 @@ func (s *socket) getUnacknowledgedBytes() (byteCount int) {
 	})
 	return byteCount
 }
+
+// isDisconnected reports whether the kernel has ended the connection, as after a reset, and so sends no more output.
+func (s *socket) isDisconnected() (isDisconnected bool) {
+	s.controlDescriptor(func(descriptor int) {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		isDisconnected = err == nil && info.State == unix.BPF_TCP_CLOSE
+	})
+	return isDisconnected
+}

@@ -4,3 +4,6 @@ package httpserver
 
 // getUnacknowledgedBytes returns 0: only Linux reports that size.
 func (*socket) getUnacknowledgedBytes() int { return 0 }
+
+// isDisconnected returns false: only Linux reports that state.
+func (*socket) isDisconnected() bool { return false }

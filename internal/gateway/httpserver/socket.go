@@ -34,7 +34,7 @@ type socket struct {
 	// writtenBytes counts all output, with the backlog. Once hasEnded, the kernel has accepted at most sentBytes of it,
 	// of which the client has not acknowledged the last unacknowledgedBytes.
 	writtenBytes, sentBytes, unacknowledgedBytes int64
-	hasEnded                                     bool
+	hasEnded, mayBeHalfClosed                    bool
 }
 
 func (s *socket) readInput(buffer []byte) (int, error) {
@@ -46,6 +46,9 @@ func (s *socket) readInput(buffer []byte) (int, error) {
 func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.hasEnded { // isLostFrom counts this output as lost, so no client may receive it.
+		return len(data), nil
+	}
 	rest := data
 	if !s.draining.Load() {
 		written, err := s.TryWrite(data)
