@@ -33,6 +33,9 @@ while the credit grew back, and waited 200 ms for the retransmission.
 - A drop in the sender's own queueing discipline is no retransmission for Linux, so the signal does not see it. The first setup had its limit there, and showed no gain.
 - Without `Connection: close` near the limit, one run at that higher rate had 67% on time instead of 47%, but 4,096 connections stayed unaccepted for up to 20 s. Not adopted.
 
+**Wrong guess: that loss on the links is the gateway's own.** In the gateway's test harness, one link with a sixth of the segments and 10% loss shed 21,322 of 24,000 best-effort
+requests, and every gateway would have such a link to a faulty worker. The worst link of each interval is now left out, and none is shed. The runs above were not repeated with that rule.
+
 ## A starved gateway
 
 With the busiest gateways on their own 8-core machines, `corvane-machines-short.yaml` missed no floor. Over 90% of its late requests were on two gateway machines with 45 to 52% steal.

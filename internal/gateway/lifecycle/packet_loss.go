@@ -5,7 +5,8 @@ import "time"
 // A network interface with a short queue drops packets before a round trip exceeds the credit's horizon, so delay
 // alone cannot show that it is saturated. Each drop costs a request a retransmission timeout, during which its client
 // opens more connections. The gateway therefore also scales the credit by the loss on its links to other nodes.
-// Tenants' connections do not count, because a tenant controls their loss. See journal/packet-loss.md.
+// Tenants' connections do not count, because a tenant controls their loss. Nor does the worst link, or one worker's
+// faulty interface would make every gateway shed. See journal/packet-loss.md.
 
 const (
 	// LossInterval is the time between two samples of a link, and between two changes of lossMeter.reduction.
@@ -21,24 +22,34 @@ type lossMeter struct {
 	// reduction is the part of the credit that is withheld, from 0 to 1.
 	reduction float64
 	// The counts begin at intervalStart.
-	intervalStart                 time.Duration
-	sentCount, retransmittedCount int
+	intervalStart    time.Duration
+	total, worstLink segmentCounts
 }
+
+type segmentCounts struct{ sentCount, retransmittedCount int }
 
 // RecordSegments takes the TCP segments that one link to a guard or worker has sent since its last sample.
 func (m *Machine) RecordSegments(now time.Duration, sentCount, retransmittedCount int) {
 	meter := &m.loss
-	meter.sentCount += sentCount
-	meter.retransmittedCount += retransmittedCount
+	meter.total.sentCount += sentCount
+	meter.total.retransmittedCount += retransmittedCount
+	if retransmittedCount > meter.worstLink.retransmittedCount {
+		meter.worstLink = segmentCounts{sentCount, retransmittedCount}
+	}
 	elapsed := now - meter.intervalStart
 	if elapsed < LossInterval {
 		return
 	}
 	reduction := max(meter.reduction-float64(elapsed)/float64(lossRecoveryTime), 0)
-	if meter.retransmittedCount > meter.sentCount/lossDivisor+lossAllowance {
+	if meter.isCongested() {
 		reduction = (1 + reduction) / 2
 	}
 	*meter = lossMeter{reduction: reduction, intervalStart: now}
+}
+
+func (l *lossMeter) isCongested() bool {
+	sentCount := l.total.sentCount - l.worstLink.sentCount
+	return l.total.retransmittedCount-l.worstLink.retransmittedCount > sentCount/lossDivisor+lossAllowance
 }
 
 // scaleByLoss returns the part of a grant or a target delay that the loss leaves.
