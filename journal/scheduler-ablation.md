@@ -23,7 +23,8 @@ The wait raised the added p99 from 10 ms to 32 to 68, for nothing. With visible 
 Avoiding the neighbour of a worker that reports itself slow gave 4.0, and 0.1 to 0.3% of runs fail. That helps only where workers share a process.
 
 On a real cluster, on a host with up to four times more runnable threads than cores, 20 alternated runs failed 4 times before and once after. All runs with
-the new spreading: 9 of 54 failed, each with a stall of at least 60 ms in the slow phase. With visible tokens, 0 of 16 failed, beside 6 of 16 with hidden ones. The scenario's fixed seed gives
+the new spreading: 9 of 54 failed, each with a stall of at least 60 ms in the slow phase. On a less loaded host, 1 of 30 failed, without such a stall.
+With visible tokens, 0 of 16 failed, beside 6 of 16 with hidden ones. The scenario's fixed seed gives
 the second contract twice its rate just at the onset, so it usually loses 2 to 5 requests, and may lose 4. **Hidden tokens do not pass reliably, and no placement that was tried does.**
 
 ## A contract that turns to long requests
@@ -92,8 +93,8 @@ So the constants were not halved. The scheduler has a fifth fewer than in 05e2e5
 ## CPU
 
 The scheduler's time is cache misses on workers, flows and jobs. Workers now fill whole cache lines, a sample prefetches three lines and not seven, and timers are checked by
-elapsed time and not 512 in every step. In `BenchmarkStages`, run side by side on a loaded machine, the scheduler's part of deciding fell from 40 to 43% to 36 to 38%,
-and deciding took 3 to 6% less. The changes were not timed separately. Prefetching only the current job's samples, and not the next one's, lost that gain.
+elapsed time and not 512 in every step. In `BenchmarkStages`, run side by side on a loaded machine, the scheduler's part of deciding fell from 40 to 43% to 36 to 39%,
+and deciding took 1 to 6% less: least on the quietest machine, and near the noise. The changes were not timed separately. Prefetching only the current job's samples, and not the next one's, lost that gain.
 
 ## Useful work on a real cluster
 
