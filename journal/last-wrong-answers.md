@@ -38,6 +38,9 @@ The credit already bounds what reaches the leader. `flood-past-gateway.yaml` wit
 So the constant is gone, and lookups have the bound of every other queue. Sending gateways the fingerprints of recent keys was not built: it cannot cover the retention.
 A tenant that fills its own 4,096 lookups or its best-effort memory still gets 429, which a bounded gateway cannot avoid.
 
+That bound alone was too long for a slow round trip. In the gateway's test harness, at 40 ms with the least credit, 5,000 keyed requests/s queued past `decision_timeout`, and only 5 of
+another tenant's 40 lookups were answered. The bound is now also what the credit can answer in half of that timeout, and all 40 are.
+
 ## A contract whose default size fits no gateway
 
 At 27,000 requests/s, 1 MiB each needs 53 GiB.

@@ -86,8 +86,10 @@ func (c *sendCredit) getBestEffortRoom(inFloorCount int) int {
 
 // getLookupRoom returns how many more key lookups may be sent. A keyed request is shed only after its lookup, so
 // lookups must not wait for the credit whose lack sheds them.
-func (c *sendCredit) getLookupRoom() int {
-	return max(lookupsPerCredit*max(c.offered, protocol.MinCredit)-c.lookupCount, 0)
+func (c *sendCredit) getLookupRoom() int { return max(c.getLookupLimit()-c.lookupCount, 0) }
+
+func (c *sendCredit) getLookupLimit() int {
+	return lookupsPerCredit * max(c.offered, protocol.MinCredit)
 }
 
 // acknowledgeBatches removes the oldest count batches, at least one, and adds their requests to the credit.

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -75,6 +76,37 @@ func TestKeyedFloodHasBoundedLookupsAndLeavesRoom(t *testing.T) {
 	require.Empty(t, sent.Attempts)
 	require.Len(t, sent.Queries, maxQuota/2+1)
 	require.Len(t, h.finished, maxQuota-maxQuota/2)
+}
+
+// A leader with hundreds of gateways grants protocol.MinCredit, so the flood exceeds the rate of lookups.
+func TestKeyedFloodOnADistantGatewayMakesNoLookupTimeOut(t *testing.T) {
+	const roundTrip, floodPerMillisecond = 40 * time.Millisecond, 5
+	b := newBottleneck(t)
+	b.headers[0].Credit = protocol.MinCredit
+	var otherRequests []*Request
+	submitOverBudget := func(tenant protocol.TenantID) *Request {
+		request := newRequest(tenant)
+		request.OverBudget = true
+		request.Attempt.Size.BodyBytes = math.MaxUint32 // No contract covers it.
+		b.Submit(b.time, request)
+		return request
+	}
+	for step := range 5000 {
+		for range floodPerMillisecond {
+			submitOverBudget(bestEffortTenant)
+		}
+		if step%100 == 0 && step < 4000 {
+			otherRequests = append(otherRequests, submitOverBudget(assuredTenant))
+		}
+		b.runFor(time.Millisecond)
+		b.enqueueBatches()
+		for len(b.queue) > 0 && b.time-b.sentAt[0] >= roundTrip {
+			b.decideOldestBatch()
+		}
+	}
+	isUnanswered := func(request *Request) bool { return request.EndReason != EndShed }
+	require.Equal(t, 40, len(slices.DeleteFunc(otherRequests, isUnanswered)), "the other tenant's answered lookups")
+	require.False(t, slices.ContainsFunc(b.finished, isUnanswered))
 }
 
 func TestRetryThatWaitedInItsSocketIsLookedUp(t *testing.T) {

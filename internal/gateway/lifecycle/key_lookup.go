@@ -21,13 +21,20 @@ const (
 )
 
 // startKeyLookup makes a request that would be shed a lookup, and reports whether it did.
-// The session's credit limits what the leader gets, so the quota only bounds this gateway's memory.
-func (s *session) startKeyLookup(request *Request) bool {
-	if request.Attempt.GeneratedID || !s.lookupQuota.addRequest(request, maxQuota) {
+func (m *Machine) startKeyLookup(request *Request) bool {
+	s := request.session
+	if request.Attempt.GeneratedID || !s.lookupQuota.addRequest(request, m.getLookupQuotaLimit(s)) {
 		return false
 	}
 	request.lookup = lookupPending
 	return true
+}
+
+// getLookupQuotaLimit returns the count of lookups that the credit lets the leader answer in half of DecisionTimeout.
+// They are sent in order, so behind a longer queue every tenant's would time out.
+func (m *Machine) getLookupQuotaLimit(s *session) int {
+	roundTripCount := m.config.DecisionTimeout / 2 / max(s.roundTrip+s.flushInterval, time.Microsecond)
+	return min(s.credit.getLookupLimit()*max(int(roundTripCount), 1), maxQuota)
 }
 
 func (r *Request) newKeyQuery() protocol.Query {

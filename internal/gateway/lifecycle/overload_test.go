@@ -51,10 +51,7 @@ func (b *bottleneck) runLoad(duration, latency time.Duration, offeredCount, deci
 		for range offeredCount {
 			b.submitAged(bestEffortTenant, 0)
 		}
-		for _, batch := range b.batches {
-			b.queue = append(b.queue, batch)
-			b.sentAt = append(b.sentAt, b.time)
-		}
+		b.enqueueBatches()
 		b.budget += decidedCount
 		for len(b.queue) > 0 && b.time-b.sentAt[0] >= latency && decidedCount > 0 && len(b.queue[0].Attempts) <= b.budget {
 			b.decideOldestBatch()
@@ -73,10 +70,17 @@ func (b *bottleneck) runLoad(duration, latency time.Duration, offeredCount, deci
 				shedCount++
 			}
 		}
-		b.batches = nil
 		b.finished = nil
 	}
 	return delaySum / max(inFloorCount, 1), shedCount
+}
+
+func (b *bottleneck) enqueueBatches() {
+	for _, batch := range b.batches {
+		b.queue = append(b.queue, batch)
+		b.sentAt = append(b.sentAt, b.time)
+	}
+	b.batches = nil
 }
 
 func (b *bottleneck) decideOldestBatch() {
@@ -85,6 +89,9 @@ func (b *bottleneck) decideOldestBatch() {
 		updates = append(updates, protocol.Update{Handle: attempt.Handle, Decision: 1, State: protocol.StateClosed})
 	}
 	b.budget -= len(updates)
+	for _, query := range b.queue[0].Queries {
+		updates = append(updates, protocol.Update{Handle: query.Handle, State: protocol.StateNotFound})
+	}
 	b.headers[0].Received = b.queue[0].Sequence + 1
 	b.sendReply(0, updates...)
 	b.queue = b.queue[1:]

@@ -96,7 +96,7 @@ func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
 		s.attemptQuota.addRequest(request, m.getAttemptLimit(request)) {
 		return false
 	}
-	return !s.startKeyLookup(request)
+	return !m.startKeyLookup(request)
 }
 
 // getAttemptLimit returns the limit on the shard's undecided best-effort attempts under which request must fit.
