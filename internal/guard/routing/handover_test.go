@@ -83,6 +83,7 @@ func TestLeadershipMovesOnlyWithACause(t *testing.T) {
 		"slower, but has time to spare":  {otherLeader: 3, rates: []uint64{100, 30, 100}, decideShare: 0.3},
 		"busy, but as fast as its peers": {otherLeader: 3, rates: []uint64{100, 70, 100}, decideShare: 0.9},
 		"busy and slower":                {otherLeader: 3, rates: []uint64{45, 30, 100}, decideShare: 0.6, expected: 3},
+		"slower, fastest leads another":  {otherLeader: 3, rates: []uint64{90, 30, 100}, decideShare: 0.6, expected: 1},
 		"starved":                        {otherLeader: 3, rates: []uint64{100, 30, 90}, lostShare: 0.7, expected: 1},
 		"all starved":                    {otherLeader: 3, rates: []uint64{30, 30, 30}, lostShare: 0.7},
 	} {

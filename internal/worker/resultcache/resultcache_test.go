@@ -89,3 +89,15 @@ func TestTenantBelowAnEqualShareLosesNoResult(t *testing.T) {
 	require.Zero(t, cache.GetUsedBytes())
 	require.Empty(t, cache.byTenant)
 }
+
+func TestLargeResultsOfOneTenantEvictOnlyItsOwn(t *testing.T) {
+	cache, blocks := New(1<<20), [][]byte{make([]byte, 100<<10)}
+	cache.Put(0, Key{Ticket: 1}, &Result{Tenant: 1, Blocks: blocks, Expiry: 1})
+	for ticket := protocol.DecisionID(2); ticket <= 100; ticket++ {
+		cache.Put(0, Key{Ticket: ticket}, &Result{Tenant: 2, Blocks: blocks, Expiry: 1})
+	}
+	for ticket, isExpected := range map[protocol.DecisionID]bool{1: true, 2: false, 100: true} {
+		_, found := cache.Get(0, protocol.TenantID(min(ticket, 2)), Key{Ticket: ticket})
+		require.Equal(t, isExpected, found, "ticket %d", ticket)
+	}
+}
