@@ -131,6 +131,7 @@ func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog, succe
 		Catalog:         current,
 		GetCatalogTime:  n.peers.getCatalogTime,
 		DecideTime:      time.Duration(leadership.decideTime.Load()),
+		RoundTrip:       time.Duration(leadership.MedianRoundTrip.Load()),
 		GetWorkRate:     n.peers.getWorkRate,
 		GetStealPercent: n.peers.getStealPercent,
 	}

@@ -291,6 +291,7 @@ func (m *Machine) sendBatch(s *session) {
 	s.synchronized = s.synchronized || !m.hasSendableItems(s) && !hasWaitingAttempts && s.restatement.isComplete()
 	s.needsBatch = false
 	batch.Delay = m.delay.peak
+	batch.RoundTrip = s.roundTrip
 	batch.Synchronized = s.synchronized
 	m.output.SendToGuard(s.route, protocol.FrameShardRequest, batch)
 	s.sentCount, s.lastSentAt = s.sentCount+1, m.now

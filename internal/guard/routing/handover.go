@@ -34,6 +34,9 @@ const (
 	// A host that withholds CPU time also shares its caches, and slows the steps far more than the work rate shows. So
 	// a leader without time to spare also moves to a voter with minStealAdvantage percentage points less steal.
 	minStealAdvantage = 10
+	// Steal can also slow the machine's network while the steps have time to spare. Only the gateways see that. From
+	// slowRoundTrip, a request's two round trips take most of the 100 ms that P7 leaves of a 300 ms deadline.
+	slowRoundTrip = 35 * time.Millisecond
 	// stealSettleTime is how long a guard must have led before its steal is that of a leader.
 	stealSettleTime = 3 * time.Second
 	// returnRatio is the most by which a preferred leader may be slower.
@@ -74,6 +77,8 @@ type LeadershipState struct {
 	// Speed is this process's, and DecideTime is the time that the leadership has spent in its steps.
 	Speed      Speed
 	DecideTime time.Duration
+	// RoundTrip is that of the median gateway to this leader.
+	RoundTrip time.Duration
 	// GetWorkRate returns a peer's Speed.WorkRate, from its last pong, or 0.
 	GetWorkRate func(peer protocol.MemberID) uint64
 	// GetStealPercent returns a peer's Speed.StealPercent likewise.
@@ -170,8 +175,8 @@ func (w *slownessWatch) observe(state *LeadershipState) protocol.MemberID {
 			w.saturatedCount = 0
 		}
 	}
-	isLoaded := state.OpenTicketCount > 0 && w.decideShare+state.Speed.LostShare > maxLeaderLoad
-	if !isLoaded || state.Speed.WorkRate == 0 {
+	isSlow := w.decideShare+state.Speed.LostShare > maxLeaderLoad || state.RoundTrip > slowRoundTrip
+	if !isSlow || state.OpenTicketCount == 0 || state.Speed.WorkRate == 0 {
 		return 0
 	}
 	return w.findFasterVoter(state)
@@ -179,8 +184,11 @@ func (w *slownessWatch) observe(state *LeadershipState) protocol.MemberID {
 
 // getMinRatio returns the multiple of the leader's work rate that the voter's must exceed.
 func (w *slownessWatch) getMinRatio(state *LeadershipState, voter protocol.MemberID) float64 {
+	hasLessSteal := state.Monotonic-w.startedAt >= stealSettleTime && state.getStealAdvantage(voter) >= minStealAdvantage
 	switch {
-	case state.Monotonic-w.startedAt >= stealSettleTime && state.getStealAdvantage(voter) >= minStealAdvantage:
+	case hasLessSteal && w.decideShare < maxLeaderLoad/saturatedRatio: // A slower processor suffices.
+		return 1 / saturatedRatio
+	case hasLessSteal:
 		return 1
 	case w.saturatedCount >= saturatedPeriods:
 		return saturatedRatio

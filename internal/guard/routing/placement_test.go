@@ -183,3 +183,18 @@ func TestStealThatFollowsTheLeaderCausesEverFewerHandovers(t *testing.T) {
 	}
 	assert.LessOrEqual(t, m.handoverCount, 10)
 }
+
+func TestLeaderWithSlowRoundTripsLeavesOnlyAMachineWithSteal(t *testing.T) {
+	m := newPlacementModel(1)
+	m.load = 0.1
+	m.states[0].RoundTrip = 2 * slowRoundTrip
+	m.guards[1].speed = 0.7
+	m.guards[2].speed = 0.6
+	m.runFor(time.Minute)
+	assert.Zero(t, m.handoverCount, "the gateways are only distant")
+	m.guards[0].stolenShare = 0.2
+	m.runFor(time.Second)
+	assert.Equal(t, []int{0, 1, 0}, m.countLeaderships())
+	m.runFor(10 * time.Minute)
+	assert.Equal(t, 1, m.handoverCount)
+}

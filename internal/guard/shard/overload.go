@@ -34,16 +34,30 @@ func (t *sessionTable) updateWeights(elapsed time.Duration) {
 		return
 	}
 	t.nextWeightUpdate = elapsed + protocol.SessionHeartbeatInterval
-	delays := make([]time.Duration, len(t.ordered))
-	for index, current := range t.ordered {
-		delays[index] = current.delay
-	}
-	slices.Sort(delays)
-	reference := max(fullWeightMultiple*float64(delays[(len(delays)-1)/2]), float64(fullWeightDelay))
+	medianDelay := t.getMedian(func(s *session) time.Duration { return s.delay })
+	reference := max(fullWeightMultiple*float64(medianDelay), float64(fullWeightDelay))
 	for _, current := range t.ordered {
 		ratio := reference / max(float64(current.delay), reference)
 		current.reply.Weight = max(uint8(protocol.MaxWeight*ratio*ratio), 1)
 	}
+}
+
+// getMedian returns the lower median of getValue over the sessions, or 0 if there are none.
+func (t *sessionTable) getMedian(getValue func(*session) time.Duration) time.Duration {
+	if len(t.ordered) == 0 {
+		return 0
+	}
+	values := make([]time.Duration, len(t.ordered))
+	for index, current := range t.ordered {
+		values[index] = getValue(current)
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+// GetMedianRoundTrip returns the median protocol.ShardRequest.RoundTrip of the gateways.
+func (l *Leader) GetMedianRoundTrip() time.Duration {
+	return l.sessions.getMedian(func(s *session) time.Duration { return s.roundTrip })
 }
 
 // announceIfUnheld adds the key of an unassigned ticket to every gateway's next reply, if no holder was heard lately.

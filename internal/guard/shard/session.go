@@ -9,17 +9,17 @@ import (
 
 // session is the leader's side of a gateway's session; see protocol.SessionHeader.
 type session struct {
-	reply          protocol.ShardReply // the next reply, being built
-	via            protocol.MemberID
-	lastReceivedAt time.Duration
-	decidedBelow   uint64        // from its latest batch
-	delay          time.Duration // from its latest batch
-	synchronized   bool          // the gateway has restated all its holds in this epoch
-	broken         bool          // this epoch had a gap
-	expired        bool
-	dirty          bool
-	load           sessionLoad
-	failures       map[protocol.ModelID]*deliveryFailures
+	reply            protocol.ShardReply // the next reply, being built
+	via              protocol.MemberID
+	lastReceivedAt   time.Duration
+	decidedBelow     uint64        // from its latest batch
+	delay, roundTrip time.Duration // from its latest batch
+	synchronized     bool          // the gateway has restated all its holds in this epoch
+	broken           bool          // this epoch had a gap
+	expired          bool
+	dirty            bool
+	load             sessionLoad
+	failures         map[protocol.ModelID]*deliveryFailures
 }
 
 // sessionTable has the gateways' sessions, and builds their replies.
@@ -60,6 +60,7 @@ func (t *sessionTable) acceptRequest(request *Request, isUsable bool, elapsed ti
 	current.reply.Received++
 	current.load.itemCount += len(request.Attempts) + len(request.Reports)
 	current.delay = request.Delay
+	current.roundTrip = request.RoundTrip
 	current.via, current.lastReceivedAt = request.Via, elapsed
 	t.markDirty(current)
 	return current

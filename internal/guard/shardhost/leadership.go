@@ -30,6 +30,8 @@ type Step struct {
 type Leadership struct {
 	// IsDiskLow makes the leader refuse best-effort requests.
 	IsDiskLow atomic.Bool
+	// MedianRoundTrip is a recent result of shard.Leader.GetMedianRoundTrip.
+	MedianRoundTrip atomic.Int64
 	// Confirmed is signalled when a step has committed, which may end IsPipelineFull.
 	Confirmed chan struct{}
 
@@ -101,6 +103,7 @@ func (l *Leadership) Decide(
 	scheduler := l.leader.GetScheduler()
 	if scheduler != nil && monotonic >= l.nextReport {
 		l.nextReport = monotonic + shard.ReportInterval
+		l.MedianRoundTrip.Store(int64(l.leader.GetMedianRoundTrip()))
 		plansVersion := l.committedPlansVersion.Load()
 		l.router.RouteShardReport(&protocol.ShardReport{
 			Shard: l.id, PlansVersion: plansVersion, Demand: scheduler.GetDemand(), Seal: l.leader.GetSeal(plansVersion),

@@ -65,13 +65,15 @@ type ShardRequest struct {
 	// DecidedBelow promises that no attempt with a lower Handle will be sent again.
 	DecidedBelow uint64
 	// Delay is the gateway's recent mean of the wait for its processor plus the round trip to a leader.
-	Delay    time.Duration
-	Watches  []Watch
-	Reports  []Report
-	Releases []Release
-	Attempts []Attempt
-	Queries  []Query
-	Counts   []Counts
+	Delay time.Duration
+	// RoundTrip is the smoothed time from a batch to its reply in this session.
+	RoundTrip time.Duration
+	Watches   []Watch
+	Reports   []Report
+	Releases  []Release
+	Attempts  []Attempt
+	Queries   []Query
+	Counts    []Counts
 }
 
 // Code implements codec.Codable.
@@ -80,6 +82,7 @@ func (r *ShardRequest) Code(c *codec.Coder) {
 	codec.Flags(c, &r.Synchronized)
 	codec.Uint(c, &r.DecidedBelow)
 	codec.Duration(c, &r.Delay)
+	codec.Duration(c, &r.RoundTrip)
 	codec.Slice(c, &r.Watches)
 	codec.Slice(c, &r.Reports)
 	codec.Slice(c, &r.Releases)
