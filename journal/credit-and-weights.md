@@ -68,8 +68,7 @@ Through HAProxy, one gateway thread kept P1 and P7 at 51,000 attempts/s, for 14 
 
 Those figures are with `http-reuse always`, which a review removed. HAProxy 2.6 stops reading an HTTP/2 connection while one stream's buffer is
 full, so a client that did not read its response blocked every other client on that connection (`TestHAProxyLetsNoSlowReaderBlockAnotherClient`).
-`tune.h2.initial-window-size` of 15,000 or 7,000 did not help. `http-reuse safe` and HTTP/1.1 to the gateways both did. The first is shipped: it needs one
-connection for each busy client connection, and not for each request. The second withstands a flood, but did not pass the tests in `deploy/`.
+`tune.h2.initial-window-size` of 15,000 or 7,000 did not help. `http-reuse safe` and HTTP/1.1 to the gateways both did. The second is shipped: see [balancer.md](balancer.md).
 
 | To the gateways | Flood of HTTP/1.1 clients | Starved gateway: added p99 without; with the agent check |
 |---|---|---|

@@ -152,6 +152,40 @@ An earlier build missed 87 floors in a similar run whose clients timed out after
 
 **Wrong guess:** that 20 ms without a close means that no temporary connection is left. They sit together in one FIFO queue, so their closes come in bursts.
 
+### Replacing `TCP_DEFER_ACCEPT`
+
+With that option, Linux dropped a request that followed a keepalive ([independent-check.md](independent-check.md)). a5ddbbb still has it.
+
+**Wrong guess:** that the resets without it, above, were evictions. They follow the kernel's `SyncookiesFailed` counter: 1,191 and 1,195 in one run. An overflow of the accept queue drops a handshake's
+last ACK, so the client is connected and the server is not. The client's retransmitted request then fails as a SYN cookie, presumably because a crowded SYN queue has expired the handshake. The option only reduced that.
+
+| Option | Result |
+|---|---|
+| Defer only during an overflow | Not built: the defect would remain in every flood |
+| A socket filter that drops SYN packets before the overflow | Not built: on Linux 7.3, attaching one to a TCP socket fails without privileges |
+| `IP_MINTTL` on the heavy listener | Not built: accepted sockets inherit it |
+| Above half of the queue, steer heavy addresses to a third listener with `IP_MINTTL` 255 | Chosen. The excess clients wait in `connect` |
+
+`flood-past-gateway.yaml` cannot show this gain, because its floors have their own address. The next table has its cluster without faults, with the floors on the flood's two addresses,
+42,000 attempts/s for 5 s and a client timeout of 60 s. Busy host, 4 or 5 cores; P7 failed in every run.
+
+| Build | Resets | Missed floors | Overflows, thousands | Added p99, s |
+|---|---|---|---|---|
+| Neither | 1,191, 242, 216, 310 | 6, 5, 3, 3 | 191 to 260 | 18, 13, 13, 15 |
+| Deferral of 30 s | 0, 0, 0 | 0, 0, 0 | 188 to 240 | 17, 15, 17 |
+| Deferral of 7 s | 1,797, 0, 0, 0 | 5, 0, 0, 0 | 156 to 295 | 33, 29, 14, 16 |
+| Third listener | 0, 0, 0, 0 | 0, 0, 0, 0 | 0 to 1 | 12, 36, 13, 19 |
+
+No run of `flood-past-gateway.yaml` itself missed a floor. Its shares on time:
+
+| Conditions | Deferral of 7 s | Third listener |
+|---|---|---|
+| Side by side on 5 cores each, load average about 50. The three failures had the same 5 cores | 100, 99.89 (fail), 100% | 97.99 (fail), 100, 99.83% (fail) |
+| Alternated on 6 cores, load average 14 to 30. The gateway refused the whole flood in five of the runs | 100% in 3 runs | 100% in 3 runs |
+| Alternated, with a flood of 80,000/s | 100% in 3 runs; added p99 53 to 80 ms | 100% in 3 runs; 61 to 65 ms |
+
+At 80,000/s, 9% fewer of the flood's attempts got their 429 within the client's timeout of 1 s.
+
 ### Late requests on 2 cores
 
 In `saturated-machine` the late requests were one gateway's at a time, with 180 to 270 ms before admission. A gateway that reads too slowly has few undecided attempts, so the lane's limit had to

@@ -22,7 +22,7 @@ const (
 	// haproxyName is the only gateway that the clients and the checker know of.
 	// So no fault of a gateway excuses a request.
 	haproxyName = "haproxy"
-	// maxHAProxyThreads suffices for scenarios/balancer/flood.yaml: a thread carries about 15,000 requests/s.
+	// maxHAProxyThreads leaves headroom in scenarios/balancer/flood.yaml (journal/balancer.md).
 	maxHAProxyThreads = 8
 )
 
