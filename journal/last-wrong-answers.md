@@ -40,6 +40,8 @@ A tenant that fills its own 4,096 lookups or its best-effort memory still gets 4
 
 That bound alone was too long for a slow round trip. In the gateway's test harness, at 40 ms with the least credit, 5,000 keyed requests/s queued past `decision_timeout`, and only 5 of
 another tenant's 40 lookups were answered. The bound is now also what the credit can answer in half of that timeout, and all 40 are.
+A separate quota for the duplicates that lookups find was built and not kept. Beside a flood of them at five times the leader's rate, it raised the answered retries from 34 to 39 of 40
+with a leader that decides 1,000 attempts/s. At 3,000/s all 40 are answered without it.
 
 ## A contract whose default size fits no gateway
 

@@ -79,3 +79,28 @@ Read by a model that wrote neither change.
 |---|---|
 | `TestDirectoryOfAnotherClusterNeverJoins` also waits for the guards whose identity files it reads | As strict: no assertion or timeout changed |
 | `bench` and the black-box check take no sample from a guard that omits the shortfall gauge | Weaker in one case: a guard that always omitted the gauge would go unnoticed by `bench`. `TestModelGaugesRequireACurrentCatalog` covers that case |
+
+## From `e526c75` to `9287d4c`
+
+Read by a model that wrote none of these changes.
+
+| Test or rule | Difference | Judgement |
+|---|---|---|
+| `TestKeyedFloodHasBoundedLookupsAndLeavesRoom` | 8,192 lookups for 64, and the other tenant's may take 100 ms | Weaker, and it hid a bug: on a distant gateway that lookup timed out. Fixed; `TestKeyedFloodOnADistantGatewayMakesNoLookupTimeOut` restores the requirement |
+| `TestLargeResultsOfOneTenantEvictOnlyItsOwn` | Its replacement protects no result with blocks | Restored |
+| `TestLeadershipMovesOnlyWithACause` | A voter's rate is 45 for 90 | A changed requirement: the choice now counts each voter's shards. The old input is restored, and expects the voter that leads none |
+| `isOnFailingGateway` | A reset or refused connection is excused from one clock tolerance before a fault | Accepted: the old rule compared two machines' clocks exactly. A test holds the boundary, and no HTTP answer is excused. It also applies before a fault that is no crash |
+| A moved tenant in `bench` | Any shard's loss of majority excuses it | Accepted: no earlier scenario moves a tenant, and in `moves.yaml` all shards have the same three voters. It would excuse too much with different voters |
+| The simulation's checker | Request IDs, window counts and bills span the shards | Stricter. It also fails a decision by a shard that is not the owner |
+| The simulation's routing | A third of the seeds invert their routes each second, instead of being direct. Relays send every 2 ms | Accepted: a third are still direct, and 300 seeds also pass with the old choice of routings |
+| The large simulation and `tenfold.yaml` | 12 shards for 8. The scenario has a longer ramp and peak, 12 connections and a leader's kill | Easier for each shard, so a pass says nothing about 8 shards. The rates and the limits are unchanged |
+| The black-box workers | No `--cancel-delay` or `--health-interval` | Stricter: the defaults showed executions over the slots, and the product was fixed |
+| The black-box P5 mutation | It copies executions from the middle of the run | As strict: still ten, and the same rule must fail. The first executions include the workers' probes, which have no key |
+| The black-box workload | Moves, racing retries, and a third of the IDs are UUIDv7s | Stricter: a move exempts nothing. Two thirds of the IDs still collide across tenants |
+| `TestOutputIsExpiredOnlyWithProof` | Its old crash case now expects no final answer | The old case was wrong: that worker may have saved the result. Nine cases for six |
+| `TestRetryOfAnUnheldTicketPassesItsTenantsFlood` | A larger flood, and 100 ms for it | Accepted: the assertions are unchanged, and that retry passes no queue of lookups |
+| `TestRunningRequestsKeepNoLargeBody` | A restart sets the memory limit | As strict: the same limit and bodies. `apply` now refuses that gateway |
+| `TestApplyRefusesContractsThatCannotBeHonoured` | A refusal for a warning | Stricter |
+| `TestHeavyQueueReceivesARequestAfterAKeepaliveProbe` | A probe after 1 s, for 15 s | As strict: the probe still precedes the request |
+| The HAProxy stub | It reads the body before it waits for a disconnect | As strict: `net/http` needs that over HTTP/1.1 |
+| The lifecycle harness, `FuzzParseCPUTimes`, the steering tests | Relays on the leader's request; deleted with its parser; moved | As strict |
