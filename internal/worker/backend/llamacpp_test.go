@@ -154,10 +154,13 @@ func TestLlamaServerGivesTheSameUnaryResponseThroughAStream(t *testing.T) {
 	config, _ := startLlamaServer(t)
 	f := startFixture(t, config, 2, time.Second)
 	const tools = `"tools":[{"type":"function","function":{"name":"f","parameters":{"type":"object"}}}],`
+	const assistantPrefill = `{"messages":[{"role":"user","content":"a"},{"role":"assistant","content":"b"}],`
 	const probabilities = `"max_tokens":8,"logprobs":true,"top_logprobs":2,`
 	// The last digits of a probability depend on the batch.
 	logprob := regexp.MustCompile(`"logprob":[^,}]+`)
 	for body, endpoint := range map[string]protocol.Endpoint{
+		assistantPrefill + `"max_tokens":8,"n":2}`:                           protocol.EndpointChatCompletions,
+		assistantPrefill + `"max_tokens":8}`:                                 protocol.EndpointChatCompletions,
 		llamaChat + `"max_tokens":8}`:                                        protocol.EndpointChatCompletions,
 		llamaChat + `"max_tokens":8,"n":2}`:                                  protocol.EndpointChatCompletions,
 		llamaChat + tools + `"max_tokens":8}`:                                protocol.EndpointChatCompletions,

@@ -101,6 +101,10 @@ func (o *jsonObject) prepareLlamaCppStream(job *core.Job) bool {
 		}
 		o.deleteFields("logprobs", "top_logprobs")
 	}
+	if job.Endpoint == protocol.EndpointChatCompletions {
+		// A unary response starts with the text of a final assistant message. A stream does so only with echo.
+		o.setField("echo", "true")
+	}
 	return true
 }
 

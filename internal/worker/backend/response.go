@@ -184,6 +184,9 @@ func (r *relay) handleEvent(data []byte) error {
 	if d.isPromptProgress {
 		r.backend.driver.Update(func(now protocol.Time, _ *core.Host) { r.backend.lastProgress = now })
 		if r.request.hidesPromptProgress {
+			if r.assembler != nil { // The first of these events echoes a final assistant message.
+				r.assembler.addEvent([]byte(`{"choices":` + d.choices.Raw + `}`))
+			}
 			return nil
 		}
 	}
