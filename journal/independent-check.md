@@ -443,3 +443,18 @@ The starved witness is the likely cause of the first two, but no capture proves 
 Workers still returned 12% and 17% of that contract's requests, but only 6 of 8,482 more than once. The short test on one machine passed both times that it ran at this commit.
 
 Since e0a9b75 a scrape without the shortfall gauge gives no sample, so a gauge that never appeared would have passed. The short test now requires samples of the shortfall from both sources.
+
+### Moves
+
+With several shards the load now moves tenants throughout, and a move exempts nothing. Moves at fixed offsets were rejected: one takes 0.2 s, so few would overlap a fault.
+A third of the IDs became UUIDv7s, and refused IDs are retried late on two gateways at once, because a moved tenant's requests are routed by their ID. No rule was relaxed.
+
+Six runs on one shared machine, with 3 to 6 shards, had 2,620 acknowledged move commands, 968 of them during a guard's fault. Some named the tenant's current shard.
+Only P7 and P8 failed, and only in the two runs with a 300 ms deadline, under CPU contention. Further tests found these faults:
+
+| Fault | Evidence | Outcome |
+|---|---|---|
+| A redirect waits for the learner call of its step's other attempts | With 4 shards, a 20 ms budget and a learner that takes 15 ms, the median admission took 28 ms longer with moves, and 15 ms without | A known defect. Redirects would have to overtake their session's batch |
+| An ID that was reused after its retention resolved to its first ticket again, after two more moves | The first shard had not yet pruned it | A shard prunes when its ownership expires. It cannot if the retention is raised before it logs that |
+| Content that an HTTP/1.1 client read before a reset counted as lost | 38 of 5,490 abandoned streams ran to their end. The event loop had consumed `ECONNRESET`, and the next read's EOF was taken for a FIN | Fixed: 0 of 6,229. Moves were first suspected, wrongly |
+| A rebuilt llama.cpp response lacked the text of a final assistant message | 59 requests were compared with the server's own responses | Fixed with the server's `echo` option |

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/cli/config"
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/storage/audit"
@@ -118,4 +119,34 @@ func TestRequestIDsAndOpenTicketsSurviveAMoveAndARestart(t *testing.T) {
 	assert.Regexp(t, "^1-", c.submitAsync(tenant, "new", shortTokens).Ticket)
 	require.ErrorContains(t, c.admin.MoveTenant(t.Context(), tenant, 2), "shard must be from 0 to 1")
 	require.ErrorContains(t, c.admin.MoveTenant(t.Context(), "unknown", 0), "does not exist")
+}
+
+// Shard 0 must forget the first use of the request ID, because the last move puts it before the shard of the second.
+func TestARequestIDThatIsReusedAfterItsRetentionKeepsItsNewTicket(t *testing.T) {
+	const tenant = "flood"
+	c := startCluster(t, 1, 3, 2)
+	setRetention := func(retention time.Duration) {
+		var request admin.ApplyRequest
+		request.Settings = config.Settings{
+			RequestTimeout: time.Second, QueueTimeout: time.Second, RequestIDRetention: retention,
+		}
+		_, err := c.admin.Apply(t.Context(), request)
+		require.NoError(t, err)
+	}
+	moveTenant := func(shards ...int) {
+		for _, shard := range shards {
+			require.NoError(t, c.admin.MoveTenant(t.Context(), tenant, shard))
+		}
+	}
+	require.Regexp(t, "^0-", c.submitAsync(tenant, "reused", shortTokens).Ticket)
+	setRetention(time.Second)
+	moveTenant(2, 1) // Shard 2 expires without any request ID.
+	c.waitForStatus(func(status *admin.Status) bool { return len(status.Placements[0].FormerShards) == 0 })
+	time.Sleep(time.Second) // for the shards to log the expiry
+	setRetention(time.Hour)
+	expected := c.submitAsync(tenant, "reused", shortTokens).Ticket
+	require.Regexp(t, "^1-", expected)
+	moveTenant(0, 2, 1)
+	assert.Equal(t, expected, c.submitAsync(tenant, "reused", shortTokens).Ticket)
+	assert.Equal(t, expected, c.callGateway(tenant, http.MethodGet, "/v1/requests/reused", "", http.Header{}).Ticket)
 }

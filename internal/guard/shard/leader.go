@@ -170,6 +170,9 @@ func (l *Leader) runStep(input *Input) {
 		l.log.append(plans)
 	}
 	l.setCatalog(current)
+	if plans != nil {
+		l.pruneExpiredOwners()
+	}
 
 	l.sessions.expireSessions(l.elapsed)
 	l.sweepTickets(elapsedStep)

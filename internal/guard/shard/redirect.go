@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/trusted/admission"
@@ -48,4 +50,20 @@ func (l *Leader) GetSeal(committedPlansVersion uint64) protocol.Seal {
 		return protocol.Seal{}
 	}
 	return l.ledger.GetSeal(moving)
+}
+
+// pruneExpiredOwners prunes the request IDs of a tenant for which this shard's ownership has expired. Another shard
+// may now admit those IDs again, and after later moves this one would answer for them first.
+func (l *Leader) pruneExpiredOwners() {
+	watermark := l.admitter.GetPruneWatermark()
+	isUnpruned := func(owner catalog.Owner) bool {
+		return owner.Shard == l.config.Shard && owner.State == catalog.OwnerExpired &&
+			l.ledger.PruneThrough < owner.LastWindow && owner.LastWindow <= watermark
+	}
+	for _, ownership := range l.ledger.Ownerships {
+		if slices.ContainsFunc(ownership.Owners, isUnpruned) {
+			l.evictRequestIDs()
+			return
+		}
+	}
 }
