@@ -88,3 +88,20 @@ A guard whose heap goal exceeds 64 MiB therefore keeps 256 MiB more resident, fr
 | With the resident headroom, 5 s of warm-up | 36 / 93; 277 / 801 | 1; 78 |
 
 The warm-ups and the hosts differ, so this does not prove the headroom's gain, nor exclude that huge pages make a first run worse.
+
+## Full-length runs
+
+`corvane.yaml`, alternated in this order, each build with its own generator and checker. The host withheld far more CPU than in [peak-runs.md](peak-runs.md), and more from the release in every pair.
+The release also had the new guest's first run. A cell is the added p50 / p99, and the longest stall.
+
+| Build | Verdict | Seconds that vCPUs waited | Warm-up | Peak | Learner faults | Leader kill | Node loss | CPU µs at the peak: gateway, guard, worker |
+|---|---|---|---|---|---|---|---|---|
+| `05e2e58` | P1 and P7 failed | 487 | 341 / 2,013; 2,617 | 100 / 236; 505 | 72 / 251; 683 | 51 / 166; 366 | 58 / 145; 358 | 47, 20, 14 |
+| `6fc1abf` | P7 failed | 232 | 14 / 28; 73 | 23 / 45; 128 | 44 / 111; 358 | 60 / 164; 429 | 67 / 219; 641 | 52, 24, 16 |
+| `05e2e58` | P7 failed | 297 | 25 / 46; 108 | 39 / 167; 348 | 26 / 136; 358 | 59 / 246; 536 | 52 / 173; 369 | 50, 22, 14 |
+| `6fc1abf` | Pass | 145 | 22 / 39; 98 | 37 / 77; 174 | 30 / 70; 188 | 39 / 94; 205 | 21 / 45; 134 | 52, 22, 17 |
+| `05e2e58` | Pass | 217 | 22 / 50; 141 | 41 / 86; 227 | 30 / 93; 246 | 35 / 143; 331 | 31 / 75; 180 | 48, 21, 13 |
+| `6fc1abf` | Pass | 187 | 20 / 41; 147 | 41 / 96; 206 | 36 / 107; 267 | 37 / 89; 216 | 38 / 109; 273 | 52, 21, 17 |
+
+The third pair had the most similar steal. In it the leader kill is better, the peak about equal, and the learner faults and the node loss are worse. The failed run had 12% steal in its node loss.
+Not traced: the new build answered `result_expired` 8 to 57 times a run, against 2 to 7, and `result_unavailable` 8 to 13 times.
