@@ -48,14 +48,25 @@ func (w *WorkerClient) HandleAckRequest(now time.Duration, link *Link, request *
 
 // acknowledgeContent tells the worker that a cancellation of the request's running stream is billable.
 func (r *Request) acknowledgeContent() {
-	r.call.link.acks.add(protocol.Ack{Shard: r.Shard, Ticket: r.Status.Decision, HasDeliveredContent: true}, 0)
+	r.call.link.acks.add(r.newContentAck(true), 0)
+}
+
+func (r *Request) newContentAck(isDelivered bool) protocol.Ack {
+	return protocol.Ack{
+		Shard:               r.Shard,
+		Ticket:              r.Status.Decision,
+		HasDeliveredContent: isDelivered,
+		IsContentLost:       !isDelivered,
+		// A handle is unique only within one gateway.
+		Recipient: r.Attempt.Handle<<32 ^ uint64(r.Attempt.Arrival),
+	}
 }
 
 // RetractContent reports that the client left before any generated content reached it. Machine.Abandon must follow.
 func (r *Request) RetractContent() {
 	r.HasDeliveredContent = false
 	if r.call.link != nil {
-		r.call.link.acks.add(protocol.Ack{Shard: r.Shard, Ticket: r.Status.Decision, IsContentLost: true}, 0)
+		r.call.link.acks.add(r.newContentAck(false), 0)
 	}
 }
 

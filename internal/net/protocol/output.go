@@ -84,8 +84,10 @@ type Ack struct {
 	Ticket DecisionID
 	// HasDeliveredContent says that generated content of a running stream was written to a client.
 	HasDeliveredContent bool
-	// IsContentLost withdraws one HasDeliveredContent: that client had already left.
+	// IsContentLost withdraws HasDeliveredContent: the client had already left.
 	IsContentLost bool
+	// Recipient identifies the client's request for those two, because several can share a ticket, and an Ack can repeat.
+	Recipient uint64
 	// IsFetched says that the whole output was written to a client, or that no client can ask for it.
 	IsFetched bool
 	// HasRead ends the reading that a Read with IsFirst began.
@@ -97,6 +99,7 @@ func (a *Ack) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Shard)
 	codec.Uint(c, &a.Ticket)
 	codec.Flags(c, &a.HasDeliveredContent, &a.IsFetched, &a.HasRead, &a.IsContentLost)
+	codec.Uint(c, &a.Recipient)
 }
 
 // Acks (gateway to worker) carries the Acks that cannot wait for a Dispatch.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -101,10 +102,8 @@ func (h *Host) applyAcks(now protocol.Time, session *Session, acks []protocol.Ac
 		if stored == nil {
 			continue
 		}
-		if ack.HasDeliveredContent && stored.job != nil {
-			stored.job.deliveryCount++
-		} else if ack.IsContentLost && stored.job != nil {
-			stored.job.deliveryCount = max(stored.job.deliveryCount-1, 0)
+		if stored.job != nil {
+			stored.job.updateRecipients(ack)
 		}
 		h.store.acknowledge(now, session, stored, ack)
 	}
@@ -125,7 +124,16 @@ func (h *Host) cancelForClient(now protocol.Time, job *Job, reason protocol.Stop
 	h.cancelJob(now, job, protocol.CodeCancelled)
 }
 
-func (j *Job) hasDeliveredContent() bool { return j.deliveryCount > 0 }
+func (j *Job) updateRecipients(ack *protocol.Ack) {
+	index := slices.Index(j.recipients, ack.Recipient)
+	if ack.HasDeliveredContent && index < 0 {
+		j.recipients = append(j.recipients, ack.Recipient)
+	} else if ack.IsContentLost && index >= 0 {
+		j.recipients = slices.Delete(j.recipients, index, index+1)
+	}
+}
+
+func (j *Job) hasDeliveredContent() bool { return len(j.recipients) > 0 }
 
 func (j *Job) awaitsAcks() bool { return j.pendingAckCount > 0 && !j.hasDeliveredContent() }
 

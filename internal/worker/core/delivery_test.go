@@ -42,6 +42,9 @@ func (f *fixture) acknowledgeFetch(id uint64) {
 
 func TestCancellationIsBilledOnlyAfterDeliveredContent(t *testing.T) {
 	delivered := []protocol.Ack{{Ticket: 1, HasDeliveredContent: true}}
+	lost := protocol.Ack{Ticket: 1, IsContentLost: true}
+	repeated := []protocol.Ack{delivered[0], delivered[0], lost}
+	shared := []protocol.Ack{{Ticket: 1, HasDeliveredContent: true, Recipient: 2}, lost}
 	answered := protocol.AckRequest{Ticket: 1}
 	for name, test := range map[string]struct {
 		reason        protocol.StopReason
@@ -53,6 +56,8 @@ func TestCancellationIsBilledOnlyAfterDeliveredContent(t *testing.T) {
 		"sent, not delivered":  {protocol.StopCancel, nil, &protocol.Acks{Answered: answered}, false},
 		"gateway is silent":    {protocol.StopCancel, nil, nil, false},
 		"stated by the holder": {protocol.StopCancelBilled, nil, nil, true},
+		"repeated, then lost":  {protocol.StopCancel, &protocol.Acks{Acks: repeated}, nil, false},
+		"lost by another":      {protocol.StopCancel, &protocol.Acks{Acks: shared}, nil, true},
 		"evicted":              {protocol.StopCancelUnbilled, &protocol.Acks{Acks: delivered}, nil, false},
 	} {
 		f := newFixture(core.NewDefaultLimits(), 1, time.Second)

@@ -54,10 +54,10 @@ type Job struct {
 	// promptDelay is the time of the best-effort prompts since the job's start. hasToken follows HandleFirstToken.
 	promptDelay time.Duration
 	hasToken    bool
-	// stopReason is that of a client's cancellation. deliveryCount counts the clients that got content,
-	// and pendingAckCount the gateways that were asked about theirs and have not answered.
+	// stopReason is that of a client's cancellation. recipients are the clients that got content,
+	// and pendingAckCount counts the gateways that were asked about theirs and have not answered.
 	stopReason      protocol.StopReason
-	deliveryCount   int
+	recipients      []uint64
 	pendingAckCount int
 	outcome         protocol.Outcome
 	// buffer holds the request body while queued.
