@@ -127,28 +127,38 @@ func recoverFault(state *callState, work func()) (fault error) {
 	return nil
 }
 
-// containFaults calls work unless a fault is pending, and sets l.fault.
-func (l *Leader) containFaults(work func()) {
-	if l.fault == nil {
-		l.fault = l.config.Watchdog.run(&l.scheduler.state, work)
-	}
+// supervisor contains the faults of one leadership's schedulers, and selects which scheduler runs.
+type supervisor struct {
+	watchdog     *Watchdog
+	newScheduler func() Scheduler
+
+	isolated    *isolatedScheduler
+	fault       error // until startFallback
+	faultCount  int
+	fallbackEnd time.Duration // in stepState.elapsed, which restarts at 0 after a fault
 }
 
-// restartAfterFault makes the gateways restate their requests, as they do after an election.
-func (l *Leader) restartAfterFault(batch *Batch) {
-	l.log.schedulerFault = l.fault
-	l.fault = nil
-	l.sessions.resetAll(batch.Requests)
-	l.resetVolatileState()
-	l.fallbackEnd = minFallbackTime << min(l.faultCount, maxFallbackDoublings)
-	l.faultCount++
+// containFaults calls work unless a fault is pending, and returns the pending fault, or nil.
+func (s *supervisor) containFaults(work func()) error {
+	if s.fault == nil {
+		s.fault = s.watchdog.run(&s.isolated.state, work)
+	}
+	return s.fault
+}
+
+// startFallback clears the pending fault, and abandons the scheduler that had it.
+func (s *supervisor) startFallback() {
+	s.fault = nil
+	s.isolated = new(isolatedScheduler)
+	s.fallbackEnd = minFallbackTime << min(s.faultCount, maxFallbackDoublings)
+	s.faultCount++
 }
 
 // selectScheduler starts the first scheduler, or ends the fallback. It reports whether the scheduler is new.
-func (l *Leader) selectScheduler() bool {
-	needsFallback := l.elapsed < l.fallbackEnd || l.config.Watchdog.hasHungCall()
-	_, isFallback := l.scheduler.scheduler.(*fallbackScheduler)
-	isolated, newScheduler := l.scheduler, l.config.NewScheduler
+func (s *supervisor) selectScheduler(elapsed time.Duration) bool {
+	needsFallback := elapsed < s.fallbackEnd || s.watchdog.hasHungCall()
+	_, isFallback := s.isolated.scheduler.(*fallbackScheduler)
+	isolated, newScheduler := s.isolated, s.newScheduler
 	if isolated.scheduler != nil && needsFallback == isFallback {
 		return false
 	}
@@ -168,20 +178,20 @@ func checkSubmitResult(class protocol.Class, result *dispatch.SubmitResult) {
 	}
 }
 
-func (l *Leader) checkPlacement(open *ticket, placement *dispatch.Placement) {
-	class := l.getState(open).Class
-	if !l.workers.servesModel(placement.Worker, open.model) || placement.Priority > protocol.PriorityBestEffort ||
+func (a *assigner) checkPlacement(open *ticket, placement *dispatch.Placement) {
+	class := a.tickets.getState(open).Class
+	if !a.workers.servesModel(placement.Worker, open.model) || placement.Priority > protocol.PriorityBestEffort ||
 		(placement.Priority == protocol.PriorityBestEffort) != (class == protocol.BestEffort) {
 		rejectResult("%+v for a ticket of model %d and class %v", *placement, open.model, class)
 	}
 }
 
-func (l *Leader) checkExpiry(open *ticket, cause protocol.Code) {
-	state := l.getState(open)
-	age := l.ledger.Time.Sub(state.Arrival)
+func (a *assigner) checkExpiry(open *ticket, cause protocol.Code) {
+	state := a.tickets.getState(open)
+	age := a.step.now.Sub(state.Arrival)
 	isValid := cause == protocol.CodeTimeout || cause == protocol.CodeCapacityShortfall || cause == protocol.CodePreempted
 	if state.Class == protocol.Assured {
-		isValid = cause == protocol.CodeTimeout && age >= min(l.catalog.Settings.QueueTimeout, minAssuredQueueTime)
+		isValid = cause == protocol.CodeTimeout && age >= min(a.step.catalog.Settings.QueueTimeout, minAssuredQueueTime)
 	}
 	if !isValid {
 		rejectResult("cause %v for a ticket of class %v and age %v", cause, state.Class, age)
@@ -189,11 +199,11 @@ func (l *Leader) checkExpiry(open *ticket, cause protocol.Code) {
 }
 
 // getQueuedTicket returns the ticket of a job that the scheduler took from its queue.
-func (l *Leader) getQueuedTicket(job *dispatch.Job) *ticket {
-	if job.Index < 0 || int(job.Index) >= len(l.ledger.GetTickets()) {
+func (a *assigner) getQueuedTicket(job *dispatch.Job) *ticket {
+	if job.Index < 0 || int(job.Index) >= len(a.ledger.GetTickets()) {
 		rejectResult("a job with index %d", job.Index)
 	}
-	open := l.tickets.get(job.Index)
+	open := a.tickets.get(job.Index)
 	if open.job != job || !open.queued {
 		rejectResult("a job that is not queued")
 	}

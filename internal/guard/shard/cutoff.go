@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
 // A gateway that reaches the leader but no worker returns every assignment. Its tickets are then the oldest, so they
@@ -70,17 +71,21 @@ func (t *ticket) recordWorkerReport() {
 
 // recordFailure notes that the gateway could not reach the worker of an assigned ticket.
 // It returns the workers whose failures are now attributed to the gateway.
-func (l *Leader) recordFailure(from *session, open *ticket) []protocol.WorkerID {
-	failures, state := from.findFailures(open.model, l.elapsed), l.getState(open)
+func (s *session) recordFailure(
+	model protocol.ModelID,
+	state *ledger.Ticket,
+	elapsed time.Duration,
+) []protocol.WorkerID {
+	failures := s.findFailures(model, elapsed)
 	if failures == nil {
 		failures = &deliveryFailures{countsByTicket: map[protocol.DecisionID]int{}}
-		if from.failures == nil {
-			from.failures = map[protocol.ModelID]*deliveryFailures{}
+		if s.failures == nil {
+			s.failures = map[protocol.ModelID]*deliveryFailures{}
 		}
-		from.failures[open.model] = failures
+		s.failures[model] = failures
 	}
-	failures.trialAt = l.elapsed + cutOffTrialDelay
-	failures.expiresAt = l.elapsed + cutOffTimeout
+	failures.trialAt = elapsed + cutOffTrialDelay
+	failures.expiresAt = elapsed + cutOffTimeout
 	if failures.isCutOff {
 		return []protocol.WorkerID{state.Worker}
 	}
@@ -93,29 +98,23 @@ func (l *Leader) recordFailure(from *session, open *ticket) []protocol.WorkerID 
 	return failures.workers
 }
 
-func (l *Leader) clearSuspicions(workers []protocol.WorkerID) {
-	for _, worker := range workers {
-		l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.ClearSuspicion(now, worker) })
-	}
-}
-
 // enqueueOrDefer gives the scheduler a ticket that has a holder, unless each holder's gateway is cut off.
-func (l *Leader) enqueueOrDefer(open *ticket) {
-	index := slices.IndexFunc(open.holders, func(h holder) bool { return !h.session.isCutOff(open.model, l.elapsed) })
+func (r *reviewer) enqueueOrDefer(open *ticket) {
+	index := slices.IndexFunc(open.holders, func(h holder) bool { return !h.session.isCutOff(open.model, r.step.elapsed) })
 	if index < 0 {
-		open.deferredAt = cmp.Or(open.deferredAt, l.elapsed)
-		failures := open.holders[0].session.findFailures(open.model, l.elapsed)
-		if l.elapsed-open.deferredAt >= maxDeferralTime {
-			l.failTicket(open, protocol.CodeTimeout)
+		open.deferredAt = cmp.Or(open.deferredAt, r.step.elapsed)
+		failures := open.holders[0].session.findFailures(open.model, r.step.elapsed)
+		if r.step.elapsed-open.deferredAt >= maxDeferralTime {
+			r.assigner.failTicket(open, protocol.CodeTimeout)
 			return
-		} else if l.elapsed < failures.trialAt {
+		} else if r.step.elapsed < failures.trialAt {
 			return
 		}
 		// The next trial follows this one's failure. Without one, the state expires.
-		failures.expiresAt = l.elapsed + cutOffTimeout
+		failures.expiresAt = r.step.elapsed + cutOffTimeout
 		failures.trialAt = failures.expiresAt
 	}
 	open.markQueued()
 	open.job.Gateway = open.holders[max(index, 0)].session.reply.Gateway
-	l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Enqueue(now, open.job) })
+	r.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Enqueue(now, open.job) })
 }

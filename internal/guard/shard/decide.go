@@ -18,6 +18,22 @@ const shedInterval = 100 * time.Millisecond
 
 var noEntry requestid.Entry
 
+// decider answers attempts, and opens a ticket for each that it admits.
+type decider struct {
+	step       *stepState
+	ledger     *ledger.Ledger
+	admitter   *admission.Admitter
+	log        *logWriter
+	scheduler  *isolatedScheduler
+	sessions   *sessionTable
+	tickets    *ticketTable
+	notifier   *notifier
+	assigner   *assigner
+	holds      *holdHandler
+	restorer   *restorer
+	redirector *redirector
+}
+
 // findDecided returns an earlier session's decision on an attempt, or nil. gateway may be nil.
 func findDecided(gateway *ledger.Gateway, attempt *protocol.Attempt) *ledger.Decided {
 	if gateway == nil {
@@ -27,81 +43,81 @@ func findDecided(gateway *ledger.Gateway, attempt *protocol.Attempt) *ledger.Dec
 }
 
 // isDecidable reports whether an attempt is valid, and neither abandoned nor too old. gateway may be nil.
-func (l *Leader) isDecidable(gateway *ledger.Gateway, attempt *protocol.Attempt) bool {
-	return (gateway == nil || attempt.Handle >= gateway.DecidedBelow) && l.ledger.AcceptsArrival(attempt.Arrival) &&
+func (d *decider) isDecidable(gateway *ledger.Gateway, attempt *protocol.Attempt) bool {
+	return (gateway == nil || attempt.Handle >= gateway.DecidedBelow) && d.ledger.AcceptsArrival(attempt.Arrival) &&
 		len(attempt.RequestID) > 0 && len(attempt.RequestID) <= protocol.MaxRequestIDBytes
 }
 
 // handleAttempt answers batch.attempts[index].
-func (l *Leader) handleAttempt(from *session, batch *Batch, index int) {
+func (d *decider) handleAttempt(from *session, batch *Batch, index int) {
 	keyed, archived := &batch.attempts[index], &noEntry
 	if keyed.lookup != noLookup {
 		archived = &batch.Archived[keyed.lookup]
 	}
-	attempt, prior := keyed.Attempt, l.admitter.FindPrior(keyed.key, archived)
-	gateway := l.ledger.FindGateway(from.reply.Gateway)
+	attempt, prior := keyed.Attempt, d.admitter.FindPrior(keyed.key, archived)
+	gateway := d.ledger.FindGateway(from.reply.Gateway)
 	if decided := findDecided(gateway, attempt); decided != nil {
-		l.countUnscheduled(batch, index)
-		l.repeatDecision(from, attempt, decided, prior)
+		d.countUnscheduled(batch, index)
+		d.repeatDecision(from, attempt, decided, prior)
 		return
 	}
-	if !l.isDecidable(gateway, attempt) {
-		l.countUnscheduled(batch, index)
-		l.sessions.addUpdate(from, attempt.Handle).State = protocol.StateUndecided
+	if !d.isDecidable(gateway, attempt) {
+		d.countUnscheduled(batch, index)
+		d.sessions.addUpdate(from, attempt.Handle).State = protocol.StateUndecided
 		return
 	}
-	result := l.admitter.Decide(attempt, prior)
+	result := d.admitter.Decide(attempt, prior)
 	if result.Duplicate || result.Class != protocol.Assured && result.FloorStatus.Entitlement != ledger.AboveFloor {
-		l.countUnscheduled(batch, index)
+		d.countUnscheduled(batch, index)
 	}
 	switch {
 	case result.IsRedirected:
-		l.redirectAttempt(from, attempt, result.NextOwner)
+		d.redirector.redirectAttempt(from, attempt, result.NextOwner)
 	case !result.Duplicate:
-		l.decideNewRequest(from, attempt, batch.getProposal(index), &result)
+		d.decideNewRequest(from, attempt, batch.getProposal(index), &result)
 	case prior.Open != nil:
-		l.holdTicket(from, attempt.Handle, l.tickets.get(prior.Index))
+		d.holds.holdTicket(from, attempt.Handle, d.tickets.get(prior.Index))
 	default:
-		update := l.sessions.addUpdate(from, attempt.Handle)
+		update := d.sessions.addUpdate(from, attempt.Handle)
 		describeClosed(update, prior.Closed)
 		update.Replayed = true
 	}
 }
 
 // countUnscheduled tells the scheduler of a contract's attempt that the learner saw, but that uses no floor.
-func (l *Leader) countUnscheduled(batch *Batch, index int) {
+func (d *decider) countUnscheduled(batch *Batch, index int) {
 	keyed := &batch.attempts[index]
 	if !batch.getProposal(index).Present || batch.Features[keyed.proposal].FloorRPS == 0 {
 		return
 	}
 	features, arrival := batch.Features[keyed.proposal], keyed.Arrival
-	l.scheduler.call(func(scheduler Scheduler, _ protocol.Time) { scheduler.CountUnscheduled(features, arrival) })
+	d.scheduler.call(func(scheduler Scheduler, _ protocol.Time) { scheduler.CountUnscheduled(features, arrival) })
 }
 
 // repeatDecision answers an attempt that was decided in an earlier session.
-func (l *Leader) repeatDecision(
+func (d *decider) repeatDecision(
 	to *session,
 	attempt *protocol.Attempt,
 	decided *ledger.Decided,
 	prior admission.Prior,
 ) {
 	if decided.Cause == protocol.CodeNone {
-		l.resumeHold(to, attempt.Handle, decided.ID, prior)
+		d.holds.resumeHold(to, attempt.Handle, decided.ID, prior)
 		return
 	}
-	describeRefusal(l.sessions.addUpdate(to, attempt.Handle), attempt, decided.ID, decided.Cause)
+	describeRefusal(d.sessions.addUpdate(to, attempt.Handle), attempt, decided.ID, decided.Cause)
 }
 
 // decideNewRequest logs the decision on a request that admission has classified, and answers it.
 // The scheduler decides on a best-effort request. It sees an assured one only after the ledger has its ticket.
-func (l *Leader) decideNewRequest(
+func (d *decider) decideNewRequest(
 	from *session,
 	attempt *protocol.Attempt,
 	proposal *protocol.Proposal,
 	result *admission.Result,
 ) {
-	decision := appendZero(&l.log.decisions)
-	decision.ID = l.ledger.LastDecision + 1
+	decision := appendZero(&d.log.decisions)
+	decision.ID = d.ledger.LastDecision + 1
 	decision.Attempt = *attempt
 	decision.Proposal = *proposal
 	decision.Cause = result.Cause
@@ -109,14 +125,14 @@ func (l *Leader) decideNewRequest(
 	decision.Conforming = result.Conforming
 
 	var job *dispatch.Job
-	isCutOff := from.isCutOff(attempt.Model, l.elapsed)
+	isCutOff := from.isCutOff(attempt.Model, d.step.elapsed)
 	scheduled := dispatch.SubmitResult{ShedFor: shedInterval}
 	if proposal.Admit {
 		scheduled.Override = protocol.OverrideNoCapacity
 	}
 	if result.Cause == protocol.CodeNone && result.Class == protocol.BestEffort {
-		if l.admitsBestEffort(attempt.Model) && !isCutOff {
-			job, scheduled = l.submitJob(from, decision, result.FloorStatus.Contract)
+		if d.admitsBestEffort(attempt.Model) && !isCutOff {
+			job, scheduled = d.submitJob(from, decision, result.FloorStatus.Contract)
 		}
 		if job == nil {
 			decision.Cause = protocol.CodeOverloaded
@@ -124,22 +140,22 @@ func (l *Leader) decideNewRequest(
 	}
 	decision.Override = getOverride(decision, scheduled.Override)
 
-	index := l.ledger.GetNextTicketIndex()
-	l.log.selectGateway(from)
-	if err := l.log.tryAppend(decision); err != nil {
-		l.log.voided = append(l.log.voided, err)
+	index := d.ledger.GetNextTicketIndex()
+	d.log.selectGateway(from)
+	if err := d.log.tryAppend(decision); err != nil {
+		d.log.voided = append(d.log.voided, err)
 		if job != nil {
-			l.scheduler.deferFinish(job, &protocol.Outcome{Cause: protocol.CodeGuardUnavailable, NeverStarted: true})
+			d.scheduler.deferFinish(job, &protocol.Outcome{Cause: protocol.CodeGuardUnavailable, NeverStarted: true})
 		}
-		l.sessions.addUpdate(from, attempt.Handle).State = protocol.StateUndecided
+		d.sessions.addUpdate(from, attempt.Handle).State = protocol.StateUndecided
 		return
 	}
 
-	update := l.sessions.addUpdate(from, attempt.Handle)
+	update := d.sessions.addUpdate(from, attempt.Handle)
 	isAboveFloor := result.FloorStatus.Entitlement == ledger.AboveFloor
 	if decision.Cause != protocol.CodeNone {
 		describeRefusal(update, attempt, decision.ID, decision.Cause)
-		update.PlansVersion = l.ledger.PlansVersion
+		update.PlansVersion = d.ledger.PlansVersion
 		if decision.Cause == protocol.CodeOverloaded {
 			update.ShedFor, update.FloorFull = scheduled.ShedFor, isAboveFloor
 		}
@@ -148,57 +164,57 @@ func (l *Leader) decideNewRequest(
 	if decision.Class == protocol.Assured {
 		decision.Override = getOverride(decision, protocol.OverrideFallback) // in case the scheduler fails
 		if !isCutOff {
-			job, scheduled = l.submitJob(from, decision, result.FloorStatus.Contract)
+			job, scheduled = d.submitJob(from, decision, result.FloorStatus.Contract)
 		}
 		decision.Override = getOverride(decision, scheduled.Override) // The ledger does not read it.
 		decision.OutsideShare = scheduled.OutsideShare                // Nor this.
 		update.FloorRemaining = result.FloorStatus.Contract.FloorRPS - result.FloorStatus.Counts.Offered - 1
 	}
-	admitted := l.tickets.reset(index, attempt.Model, l.elapsed)
+	admitted := d.tickets.reset(index, attempt.Model, d.step.elapsed)
 	admitted.job = job
 	switch {
 	case isCutOff:
-		l.restoreJob(admitted) // The sweep enqueues it.
+		d.restorer.restoreJob(admitted) // The sweep enqueues it.
 	case scheduled.Placement.Worker != 0:
-		l.assignTicket(admitted, &scheduled.Placement)
+		d.assigner.assignTicket(admitted, &scheduled.Placement)
 	default:
 		admitted.markQueued()
 	}
 	admitted.holders = append(admitted.holders, holder{session: from, epoch: from.reply.Epoch, handle: attempt.Handle})
-	l.describeOpen(update, admitted)
+	d.notifier.describeOpen(update, admitted)
 	// A catalog from within the window has its final floor, so this statement needs no PlansVersion.
-	update.FloorFull = isAboveFloor && l.catalog.Time >= update.Window.Start()
+	update.FloorFull = isAboveFloor && d.step.catalog.Time >= update.Window.Start()
 }
 
 // submitJob offers a new request to the scheduler. The job is nil if the scheduler refuses it.
-func (l *Leader) submitJob(
+func (d *decider) submitJob(
 	from *session,
 	decision *record.Decision,
 	contract *catalog.Contract,
 ) (job *dispatch.Job, result dispatch.SubmitResult) {
 	attempt := &decision.Attempt
-	job = l.scheduler.allocateJob()
+	job = d.scheduler.allocateJob()
 	job.Gateway = from.reply.Gateway
 	job.Features = newFeatures(attempt.Tenant, attempt.Model, attempt.Size, attempt.Stream, contract)
 	job.Class = decision.Class
 	job.Conforming = decision.Conforming
 	job.Arrival = attempt.Arrival
 	job.Proposal = decision.Proposal
-	l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { result = scheduler.Submit(now, job) })
+	d.scheduler.call(func(scheduler Scheduler, now protocol.Time) { result = scheduler.Submit(now, job) })
 	checkSubmitResult(decision.Class, &result)
 	if !result.Admitted {
-		l.scheduler.freeJob(job)
+		d.scheduler.freeJob(job)
 		return nil, result
 	}
 	return job, result
 }
 
-func (l *Leader) admitsBestEffort(id protocol.ModelID) bool {
-	model := l.catalog.GetModel(id)
+func (d *decider) admitsBestEffort(id protocol.ModelID) bool {
+	model := d.step.catalog.GetModel(id)
 	// After an election the lease may come from the log, while this replica's catalog predates a shortfall.
-	isCurrent := l.catalog.PlansVersion >= l.ledger.PlansVersion &&
-		l.ledger.Time.Sub(l.catalog.Time) <= catalog.ReservationLease
-	return isCurrent && !l.ShedBestEffort && model != nil && model.GetShortfallRPS() == 0
+	isCurrent := d.step.catalog.PlansVersion >= d.ledger.PlansVersion &&
+		d.step.now.Sub(d.step.catalog.Time) <= catalog.ReservationLease
+	return isCurrent && !d.step.shedsBestEffort && model != nil && model.GetShortfallRPS() == 0
 }
 
 // getOverride returns the first reason why the decision differs from its proposal.

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/storage/record"
-	"github.com/floorguard/floorguard/internal/storage/requestid"
-	"github.com/floorguard/floorguard/internal/trusted/admission"
 )
+
+// maxUnheldKeys keeps those of one reply to 64 KiB.
+const maxUnheldKeys = 4096
 
 // holder is an attempt that has a ticket's body and waits for its outcome.
 type holder struct {
@@ -33,80 +33,18 @@ func (t *ticket) findHolder(from *session, handle uint64) int {
 	return slices.IndexFunc(t.holders, func(h holder) bool { return h.session == from && h.handle == handle })
 }
 
-// addHolder makes an attempt a holder, and reports whether another attempt created the ticket.
-func (l *Leader) addHolder(from *session, handle uint64, open *ticket) (isDuplicate bool) {
-	state := l.getState(open)
-	isDuplicate = state.Gateway != from.reply.Gateway || state.Handle != handle
-	open.hasImpliedHolder = open.hasImpliedHolder && isDuplicate
-	if isDuplicate && !state.Shared {
-		l.log.selectGateway(from)
-		l.log.append(&record.Attach{Ticket: state.ID})
-	}
-	if index := open.findHolder(from, handle); index >= 0 {
-		open.holders[index].epoch = from.reply.Epoch
-	} else {
-		open.holders = append(open.holders, holder{session: from, epoch: from.reply.Epoch, handle: handle})
-	}
-	return isDuplicate
-}
-
-// holdTicket makes an attempt a holder and tells it the ticket's state.
-func (l *Leader) holdTicket(from *session, handle uint64, open *ticket) {
-	isDuplicate := l.addHolder(from, handle, open)
-	update := l.sessions.addUpdate(from, handle)
-	l.describeOpen(update, open)
-	update.Replayed = isDuplicate
-	l.reviewTicket(open)
-}
-
-// handleWatch restores a hold. After an election most tickets are as their gateways know them, and need no update.
-func (l *Leader) handleWatch(from *session, watch *protocol.Watch, archived *requestid.Entry) {
-	if open := l.findTicket(watch.Ticket); open != nil && watch.Assignment != 0 && watch.Assignment == open.assignment {
-		l.addHolder(from, watch.Handle, open)
-	} else {
-		l.resumeHold(from, watch.Handle, watch.Ticket, l.admitter.FindPrior(watch.Key, archived))
-	}
-}
-
-// resumeHold answers an attempt that held the given ticket in an earlier session.
-func (l *Leader) resumeHold(from *session, handle uint64, id protocol.DecisionID, prior admission.Prior) {
-	switch {
-	case prior.Open != nil && prior.Open.ID == id:
-		l.holdTicket(from, handle, l.tickets.get(prior.Index))
-	case prior.Closed != nil && prior.Closed.Ticket == id:
-		describeClosed(l.sessions.addUpdate(from, handle), prior.Closed)
-	default:
-		// The outcome is no longer known: the request ID is past its retention, or a later
-		// ticket has it. Any cause stated here could contradict what other observers saw.
-		l.sessions.addUpdate(from, handle).State = protocol.StateUndecided
-	}
-}
-
-func (l *Leader) handleRelease(from *session, release protocol.Release) {
-	open := l.findTicket(release.Ticket)
-	if open == nil {
-		return
-	}
-	index := open.findHolder(from, release.Handle)
-	if index < 0 {
-		return
-	}
-	if release.Reason == protocol.StopNone && !release.KeepsHold {
-		open.holders = slices.Delete(open.holders, index, index+1)
-	} else {
-		absent := &open.holders[index]
-		absent.stopReason = release.Reason
-		absent.isAbsent = true
-		absent.leftAt = l.elapsed
-	}
-	l.reviewTicket(open)
+// holderReviewer finds the holders whose gateways or clients are gone.
+type holderReviewer struct {
+	step     *stepState
+	sessions *sessionTable
+	tickets  *ticketTable
 }
 
 // reviewImpliedHolder ends the hold that the log implies, if its gateway is gone or has restated its holds without it.
-func (l *Leader) reviewImpliedHolder(open *ticket) {
-	creator := l.sessions.byGateway[l.getState(open).Gateway]
+func (r *holderReviewer) reviewImpliedHolder(open *ticket) {
+	creator := r.sessions.byGateway[r.tickets.getState(open).Gateway]
 	if creator == nil {
-		open.hasImpliedHolder = l.elapsed < resumeGrace
+		open.hasImpliedHolder = r.step.elapsed < resumeGrace
 		return
 	}
 	open.hasImpliedHolder = !creator.synchronized
@@ -114,20 +52,20 @@ func (l *Leader) reviewImpliedHolder(open *ticket) {
 }
 
 // reviewHolders drops ended holds, and cancels the ticket if all its clients have left and one of them cancels.
-func (l *Leader) reviewHolders(open *ticket) {
+func (r *holderReviewer) reviewHolders(open *ticket) {
 	if open.hasImpliedHolder {
-		l.reviewImpliedHolder(open)
+		r.reviewImpliedHolder(open)
 	}
 	if len(open.holders) > 0 && !slices.ContainsFunc(open.holders, func(h holder) bool { return !h.session.expired }) {
-		open.heldAt = l.elapsed - protocol.SessionTimeout // Their silence counts toward resumeGrace.
+		open.heldAt = r.step.elapsed - protocol.SessionTimeout // Their silence counts toward resumeGrace.
 	}
 	open.holders = slices.DeleteFunc(open.holders, holder.isEnded)
 	if len(open.holders) == 0 {
 		return
 	}
-	open.heldAt = l.elapsed
+	open.heldAt = r.step.elapsed
 	if slices.ContainsFunc(open.holders, func(h holder) bool { return !h.isAbsent && h.isReachable() }) {
-		l.releaseCancellingHolders(open)
+		r.releaseCancellingHolders(open)
 		return
 	}
 	// Until its gateway has restated its holds, it is unknown whether such a holder still has a client.
@@ -135,7 +73,7 @@ func (l *Leader) reviewHolders(open *ticket) {
 		return
 	}
 	// A duplicate may not have restated its hold to a new leader yet.
-	if l.getState(open).Shared && l.elapsed < resumeGrace {
+	if r.tickets.getState(open).Shared && r.step.elapsed < resumeGrace {
 		return
 	}
 	reason := protocol.StopNone
@@ -145,26 +83,35 @@ func (l *Leader) reviewHolders(open *ticket) {
 		}
 	}
 	if reason != protocol.StopNone {
-		l.cancelTicket(open, reason)
+		open.requestCancellation(reason)
 	}
 }
 
 // releaseCancellingHolders ends the holds that would cancel a ticket which another client still waits for. That
 // client may have left earlier, and its gateway says so or expires within SessionTimeout, so they last that long.
-func (l *Leader) releaseCancellingHolders(open *ticket) {
+func (r *holderReviewer) releaseCancellingHolders(open *ticket) {
 	open.holders = slices.DeleteFunc(open.holders, func(h holder) bool {
-		isReleased := h.stopReason != protocol.StopNone && h.isReachable() && l.elapsed-h.leftAt > protocol.SessionTimeout
+		isReleased := h.stopReason != protocol.StopNone && h.isReachable() &&
+			r.step.elapsed-h.leftAt > protocol.SessionTimeout
 		if isReleased {
-			update := l.sessions.addUpdate(h.session, h.handle)
+			update := r.sessions.addUpdate(h.session, h.handle)
 			update.State = protocol.StateReleased
-			update.Decision = l.getState(open).ID
+			update.Decision = r.tickets.getState(open).ID
 		}
 		return isReleased
 	})
 }
 
-func (l *Leader) cancelTicket(open *ticket, reason protocol.StopReason) {
-	if open.stopReason == protocol.StopNone {
-		open.stopReason, open.stop.nextAt = reason, 0
+// announceIfUnheld adds the key of an unassigned ticket to every gateway's next reply, if no holder was heard lately.
+func (r *holderReviewer) announceIfUnheld(open *ticket) {
+	isHeard := func(h holder) bool { return r.step.elapsed-h.session.lastReceivedAt < stopInterval }
+	if r.step.elapsed < stopInterval || slices.ContainsFunc(open.holders, isHeard) || r.step.elapsed < open.announceAt {
+		return
+	}
+	open.announceAt = r.step.elapsed + stopInterval
+	for _, to := range r.sessions.ordered {
+		if len(to.reply.UnheldKeys) < maxUnheldKeys {
+			to.reply.UnheldKeys = append(to.reply.UnheldKeys, r.tickets.getState(open).Key)
+		}
 	}
 }

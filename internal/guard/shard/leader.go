@@ -29,8 +29,6 @@ const (
 	// maxElapsedStep caps the advance of the leader's timers in one step, so that
 	// its own pause is not taken for a gateway's silence.
 	maxElapsedStep = 100 * time.Millisecond
-	// evictionInterval lets a quiet shard advance its prune watermark.
-	evictionInterval = 10 * time.Minute
 )
 
 // Config configures a Leader.
@@ -44,7 +42,7 @@ type Config struct {
 	Watchdog *Watchdog
 }
 
-// Leader is the working state of one leadership.
+// Leader is the working state of one leadership. It orders the work of a step, which its components do.
 type Leader struct {
 	// ShedBestEffort makes the leader refuse all best-effort requests, to protect
 	// the floors from a nearly full disk.
@@ -52,36 +50,18 @@ type Leader struct {
 	// IsCongested withdraws the credit of the gateways.
 	IsCongested bool
 
-	config   Config
-	ledger   *ledger.Ledger
-	admitter *admission.Admitter
-	log      logWriter
-	reader   SchedulerReader
-	hasLease bool          // in the current step
-	feed     protocol.Feed // of the current step
+	config     Config
+	ledger     *ledger.Ledger
+	admitter   *admission.Admitter
+	log        logWriter
+	reader     SchedulerReader
+	supervisor supervisor
 	// voidedPlansVersion is that of the latest plans that were reported as void.
 	voidedPlansVersion uint64
-
-	fault      error // of the scheduler, until restartAfterFault
-	faultCount int
 
 	fallbackReason atomic.Pointer[string]
 
 	volatileState
-}
-
-// volatileState is what an election, or a fault of the scheduler, loses.
-type volatileState struct {
-	catalog   *catalog.Catalog // nil until the first step that has a lease
-	scheduler *isolatedScheduler
-	sessions  sessionTable
-	tickets   ticketTable
-	workers   workerTable
-
-	elapsed      time.Duration // the time base of all timers
-	sweepIndex   int
-	lastEviction time.Duration
-	fallbackEnd  time.Duration
 }
 
 // NewLeader takes ownership of working, a clone of the committed ledger.
@@ -96,22 +76,20 @@ func NewLeader(config Config, working *ledger.Ledger) *Leader {
 		ledger:   working,
 		admitter: admission.New(working),
 		log:      logWriter{ledger: working, Draft: new(Draft), previous: new(Draft)},
+		supervisor: supervisor{
+			watchdog:     config.Watchdog,
+			newScheduler: config.NewScheduler,
+			isolated:     new(isolatedScheduler),
+		},
 	}
-	l.reader.leader = l
+	l.reader.supervisor = &l.supervisor
 	l.resetVolatileState()
 	return l
 }
 
-func (l *Leader) resetVolatileState() {
-	l.volatileState = volatileState{
-		scheduler: new(isolatedScheduler),
-		sessions:  sessionTable{log: &l.log, byGateway: map[protocol.Incarnation]*session{}},
-	}
-}
-
 // GetScheduler returns a reader of the scheduler. It is nil until the first step that has a lease.
 func (l *Leader) GetScheduler() *SchedulerReader {
-	if l.catalog == nil {
+	if l.step.catalog == nil {
 		return nil
 	}
 	return &l.reader
@@ -119,6 +97,23 @@ func (l *Leader) GetScheduler() *SchedulerReader {
 
 // IsIdle reports whether no ticket is open.
 func (l *Leader) IsIdle() bool { return l.ledger.GetOpenTicketCount() == 0 }
+
+// GetSeal returns the seal for the control leader, once the shard has committed it as the source of a move.
+func (l *Leader) GetSeal(committedPlansVersion uint64) protocol.Seal {
+	moving := l.ledger.Ownerships.FindMoving()
+	if moving == nil || committedPlansVersion < moving.PlansVersion {
+		return protocol.Seal{}
+	}
+	if source, _ := moving.GetMove(); source.Shard != l.config.Shard || source.State != catalog.OwnerSealing {
+		return protocol.Seal{}
+	}
+	return l.ledger.GetSeal(moving)
+}
+
+// GetMedianRoundTrip returns the median protocol.ShardRequest.RoundTrip of the gateways.
+func (l *Leader) GetMedianRoundTrip() time.Duration {
+	return l.sessions.getMedian(func(s *session) time.Duration { return s.roundTrip })
+}
 
 // Input is the input of one step.
 type Input struct {
@@ -133,13 +128,21 @@ type Input struct {
 // it logs nothing and resets every session that sends a message.
 func (l *Leader) Step(input Input) *Draft {
 	l.log.beginDraft()
-	l.feed = protocol.Feed{}
-	l.containFaults(func() { l.runStep(&input) })
-	if l.fault != nil {
-		l.restartAfterFault(input.Batch)
+	l.reader.feed = protocol.Feed{}
+	fault := l.supervisor.containFaults(func() { l.runStep(&input) })
+	if fault != nil {
+		l.restartAfterFault(fault, input.Batch)
 	}
-	l.sessions.flushReplies(l.IsCongested, l.elapsed)
+	l.sessions.flushReplies(l.IsCongested, l.step.elapsed)
 	return l.log.endDraft()
+}
+
+// restartAfterFault makes the gateways restate their requests, as they do after an election.
+func (l *Leader) restartAfterFault(fault error, batch *Batch) {
+	l.log.schedulerFault = fault
+	l.sessions.resetAll(batch.Requests)
+	l.supervisor.startFallback()
+	l.resetVolatileState()
 }
 
 func (l *Leader) runStep(input *Input) {
@@ -153,13 +156,14 @@ func (l *Leader) runStep(input *Input) {
 	if plans != nil || current.PlansVersion == l.ledger.PlansVersion {
 		header.LeaseUntil = max(header.LeaseUntil, current.GetLeaseEnd(l.config.Shard))
 	}
-	l.hasLease = input.Now != 0 && current.Version != 0 && header.Time <= header.LeaseUntil
-	if !l.hasLease {
-		l.handleBatch(input.Batch)
+	hasLease := input.Now != 0 && current.Version != 0 && header.Time <= header.LeaseUntil
+	if !hasLease {
+		l.handleBatch(input.Batch, hasLease)
 		return
 	}
 	elapsedStep := min(input.SinceLastStep, maxElapsedStep)
-	l.elapsed += elapsedStep
+	l.step.elapsed += elapsedStep
+	l.step.shedsBestEffort = l.ShedBestEffort
 	// IDs count from the epoch's base, above those of any history that a restore has replaced.
 	header.LastDecision = protocol.DecisionID(current.Restore.Epoch.GetBase())
 	header.LastAssignment = protocol.AssignmentID(current.Restore.Epoch.GetBase())
@@ -171,61 +175,55 @@ func (l *Leader) runStep(input *Input) {
 	}
 	l.setCatalog(current)
 	if plans != nil {
-		l.pruneExpiredOwners()
+		l.evictor.pruneExpiredOwners()
 	}
 
-	l.sessions.expireSessions(l.elapsed)
-	l.sweepTickets(elapsedStep)
+	l.sessions.expireSessions(l.step.elapsed)
+	l.reviewer.sweepTickets(elapsedStep)
 	for index, reply := range input.StopReplies {
-		prefetchOutcomes(l, input.StopReplies[index:], getStopReplyTicket)
-		l.handleStopReply(reply)
+		prefetchOutcomes(&l.prefetcher, input.StopReplies[index:], getStopReplyTicket)
+		l.reports.handleStopReply(reply)
 	}
-	l.handleBatch(input.Batch)
+	l.handleBatch(input.Batch, hasLease)
 	l.endStep()
 }
 
 // endStep runs the timers, and collects what the scheduler has to log or to tell the learner.
 func (l *Leader) endStep() {
 	l.scheduler.call(Scheduler.Tick)
-	l.assignQueuedTickets()
-	l.failExpiredTickets()
+	l.assigner.assignQueuedTickets()
+	l.assigner.failExpiredTickets()
 	var feed protocol.Feed
 	var learnerMode record.LearnerMode
 	l.scheduler.call(func(scheduler Scheduler, now protocol.Time) {
 		feed = scheduler.TakeFeed(now)
 		learnerMode.Fallback, learnerMode.Reason = scheduler.GetLearnerMode()
 	})
-	l.feed = feed
+	l.reader.feed = feed
 	l.recordLearnerMode(learnerMode)
-	if l.ledger.GetClosedTickets().Len() > 0 && l.elapsed-l.lastEviction > evictionInterval {
-		l.evictRequestIDs()
-	}
-}
-
-func (l *Leader) evictRequestIDs() {
-	l.lastEviction = l.elapsed
-	l.log.append(&record.Evict{PruneThrough: l.admitter.GetPruneWatermark()})
+	l.evictor.evictIfDue()
 }
 
 // setCatalog brings the volatile state and the scheduler up to date with the step's catalog.
 func (l *Leader) setCatalog(current *catalog.Catalog) {
-	previous := l.catalog
-	l.catalog = current
+	previous := l.step.catalog
+	l.step.catalog = current
+	l.step.now = l.ledger.Time
 	l.admitter.Retention = current.Settings.RequestIDRetention
 	if previous == nil {
-		l.restoreTickets()
+		l.restorer.restoreTickets()
 	}
 	if previous == nil || !catalog.IsSameList(previous.Workers, current.Workers) {
 		l.workers.setCatalog(current)
 	}
 	l.scheduler.now = l.ledger.Time
-	isNew := l.selectScheduler()
+	isNew := l.supervisor.selectScheduler(l.step.elapsed)
 	if isNew || current != previous {
 		l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.SetCatalog(now, current) })
 	}
 	if isNew {
-		l.restoreLearnerMode()
-		l.restoreJobs()
+		l.restorer.restoreLearnerMode()
+		l.restorer.restoreJobs()
 	}
 }
 

@@ -15,8 +15,6 @@ const (
 	// A gateway has the full weight up to fullWeightMultiple times the median delay, and always up to fullWeightDelay.
 	fullWeightMultiple = 1.5
 	fullWeightDelay    = 10 * time.Millisecond
-	// maxUnheldKeys keeps those of one reply to 64 KiB.
-	maxUnheldKeys = 4096
 )
 
 // getCredit returns ShardReply.Credit.
@@ -53,23 +51,4 @@ func (t *sessionTable) getMedian(getValue func(*session) time.Duration) time.Dur
 	}
 	slices.Sort(values)
 	return values[(len(values)-1)/2]
-}
-
-// GetMedianRoundTrip returns the median protocol.ShardRequest.RoundTrip of the gateways.
-func (l *Leader) GetMedianRoundTrip() time.Duration {
-	return l.sessions.getMedian(func(s *session) time.Duration { return s.roundTrip })
-}
-
-// announceIfUnheld adds the key of an unassigned ticket to every gateway's next reply, if no holder was heard lately.
-func (l *Leader) announceIfUnheld(open *ticket) {
-	isHeard := func(h holder) bool { return l.elapsed-h.session.lastReceivedAt < stopInterval }
-	if l.elapsed < stopInterval || slices.ContainsFunc(open.holders, isHeard) || l.elapsed < open.announceAt {
-		return
-	}
-	open.announceAt = l.elapsed + stopInterval
-	for _, to := range l.sessions.ordered {
-		if len(to.reply.UnheldKeys) < maxUnheldKeys {
-			to.reply.UnheldKeys = append(to.reply.UnheldKeys, l.getState(open).Key)
-		}
-	}
 }

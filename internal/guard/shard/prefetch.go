@@ -3,41 +3,50 @@ package shard
 import (
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
 // A request touches about 40 cache lines that are not in the cache. Before each batch, report or attempt, the leader
 // therefore starts to load those of later ones, one pointer further for each that is nearer. This changes no state.
 
-func (l *Leader) prefetchRequests(later []*Request) {
+// prefetcher loads the memory of later items of a step into the cache.
+type prefetcher struct {
+	ledger    *ledger.Ledger
+	scheduler *isolatedScheduler
+	sessions  *sessionTable
+	tickets   *ticketTable
+}
+
+func (p *prefetcher) prefetchRequests(later []*Request) {
 	if len(later) > 3 {
 		prefetch.Value(later[3])
 	}
 	if len(later) > 2 {
-		prefetch.Value(l.sessions.byGateway[later[2].Gateway])
-		prefetch.Value(l.ledger.FindGateway(later[2].Gateway))
+		prefetch.Value(p.sessions.byGateway[later[2].Gateway])
+		prefetch.Value(p.ledger.FindGateway(later[2].Gateway))
 	}
 	if len(later) > 1 {
-		if next := l.sessions.byGateway[later[1].Gateway]; next != nil {
+		if next := p.sessions.byGateway[later[1].Gateway]; next != nil {
 			// These are the updates that appendZero does not prefetch.
 			updates := next.reply.Updates[len(next.reply.Updates):cap(next.reply.Updates)]
 			for index := range min(len(updates), appendPrefetchDistance+1) {
 				prefetch.Value(&updates[index])
 			}
 		}
-		if gateway := l.ledger.FindGateway(later[1].Gateway); gateway != nil && len(gateway.Decided) > 0 {
+		if gateway := p.ledger.FindGateway(later[1].Gateway); gateway != nil && len(gateway.Decided) > 0 {
 			prefetch.Value(&gateway.Decided[0])
 			prefetch.Value(&gateway.Decided[len(gateway.Decided)-1])
 		}
 	}
 }
 
-func (l *Leader) prefetchWatches(later []protocol.Watch) {
+func (p *prefetcher) prefetchWatches(later []protocol.Watch) {
 	if len(later) > 8 {
-		l.ledger.PrefetchTicketIndex(later[8].Ticket)
+		p.ledger.PrefetchTicketIndex(later[8].Ticket)
 	}
 	if len(later) > 4 {
-		if index, found := l.ledger.PrefetchTicket(later[4].Ticket); found {
-			prefetch.Value(&l.tickets.get(index).supervision)
+		if index, found := p.ledger.PrefetchTicket(later[4].Ticket); found {
+			prefetch.Value(&p.tickets.get(index).supervision)
 		}
 	}
 }
@@ -46,36 +55,36 @@ func getReportTicket(report *protocol.Report) protocol.DecisionID { return repor
 
 func getStopReplyTicket(reply *protocol.StopReply) protocol.DecisionID { return reply.Ticket }
 
-func prefetchOutcomes[T any](l *Leader, later []*T, getTicket func(*T) protocol.DecisionID) {
+func prefetchOutcomes[T any](p *prefetcher, later []*T, getTicket func(*T) protocol.DecisionID) {
 	if len(later) > 16 {
 		prefetch.Value(later[16])
 	}
 	if len(later) > 12 {
-		l.ledger.PrefetchTicketIndex(getTicket(later[12]))
+		p.ledger.PrefetchTicketIndex(getTicket(later[12]))
 	}
 	if len(later) > 8 {
-		if index, found := l.ledger.PrefetchTicket(getTicket(later[8])); found {
-			prefetch.Value(l.tickets.get(index))
+		if index, found := p.ledger.PrefetchTicket(getTicket(later[8])); found {
+			prefetch.Value(p.tickets.get(index))
 		}
 	}
 	if len(later) > 4 {
-		if index, found := l.ledger.FindTicketIndex(getTicket(later[4])); found {
-			l.ledger.PrefetchOutcome(index)
-			prefetch.Value(l.tickets.get(index).job)
+		if index, found := p.ledger.FindTicketIndex(getTicket(later[4])); found {
+			p.ledger.PrefetchOutcome(index)
+			prefetch.Value(p.tickets.get(index).job)
 		}
 	}
 }
 
-func (l *Leader) prefetchAttempts(later []keyedAttempt) {
+func (p *prefetcher) prefetchAttempts(later []keyedAttempt) {
 	if len(later) > 8 {
 		prefetch.Value(later[8].Attempt)
-		l.ledger.PrefetchKey(&later[8].key)
+		p.ledger.PrefetchKey(&later[8].key)
 	}
 	if len(later) > 4 {
 		attempt := &later[4]
 		prefetch.Slice(attempt.RequestID)
-		l.ledger.PrefetchKeyChain(&attempt.key)
-		l.ledger.PrefetchAccount(attempt.Tenant, attempt.Model)
+		p.ledger.PrefetchKeyChain(&attempt.key)
+		p.ledger.PrefetchAccount(attempt.Tenant, attempt.Model)
 	}
 }
 
@@ -83,18 +92,18 @@ func (l *Leader) prefetchAttempts(later []keyedAttempt) {
 const maxPrefetchedAttempts = 32
 
 // prefetchAdmissions loads what admitting batch.Features[start:end] takes: tickets and the scheduler's state.
-func (l *Leader) prefetchAdmissions(batch *Batch, start, end int) {
+func (p *prefetcher) prefetchAdmissions(batch *Batch, start, end int) {
 	end = min(end, start+maxPrefetchedAttempts)
 	if start == end {
 		return
 	}
-	for _, index := range l.ledger.PrefetchNextTickets(end - start) {
-		prefetch.Value(l.tickets.get(index))
+	for _, index := range p.ledger.PrefetchNextTickets(end - start) {
+		prefetch.Value(p.tickets.get(index))
 	}
 	features, proposals := batch.Features[start:end], batch.Proposals[start:end]
 	prefetch.Slice(features)
 	prefetch.Slice(proposals)
-	l.scheduler.call(func(scheduler Scheduler, _ protocol.Time) {
+	p.scheduler.call(func(scheduler Scheduler, _ protocol.Time) {
 		for index := range features {
 			scheduler.PrefetchSubmit(&features[index], &proposals[index])
 		}

@@ -6,34 +6,44 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
+
+// restorer rebuilds the tickets and the scheduler's jobs from the ledger.
+type restorer struct {
+	step      *stepState
+	ledger    *ledger.Ledger
+	scheduler *isolatedScheduler
+	tickets   *ticketTable
+	workers   *workerTable
+}
 
 // restoreTickets rebuilds the tickets from the ledger.
 // An unassigned one enters the queue only when a gateway holds it again.
-func (l *Leader) restoreTickets() {
-	l.tickets.grow(len(l.ledger.GetTickets()))
-	for index, state := range l.ledger.GetTickets() {
+func (r *restorer) restoreTickets() {
+	r.tickets.grow(len(r.ledger.GetTickets()))
+	for index, state := range r.ledger.GetTickets() {
 		if state.ID == 0 {
 			continue
 		}
-		restored := l.restoreTicket(int32(index))
+		restored := r.restoreTicket(int32(index))
 		if state.Assignment != 0 {
-			l.restoreAssignment(restored)
-			l.workers.grow(state.Worker)
-			l.workers[state.Worker].recordOpen(state.Assignment)
+			r.restoreAssignment(restored)
+			r.workers.grow(state.Worker)
+			r.workers.get(state.Worker).recordOpen(state.Assignment)
 		}
 	}
-	l.workers.raiseWatermarks()
+	r.workers.raiseWatermarks()
 }
 
 // restoreTicket returns the ticket at an index of the ledger, without a job or an assignment.
-func (l *Leader) restoreTicket(index int32) *ticket {
-	account := l.ledger.GetTickets()[index].Account
-	return l.tickets.reset(index, l.ledger.GetAccounts()[account].Model, l.elapsed)
+func (r *restorer) restoreTicket(index int32) *ticket {
+	account := r.ledger.GetTickets()[index].Account
+	return r.tickets.reset(index, r.ledger.GetAccounts()[account].Model, r.step.elapsed)
 }
 
-func (l *Leader) restoreAssignment(open *ticket) {
-	state := l.getState(open)
+func (r *restorer) restoreAssignment(open *ticket) {
+	state := r.tickets.getState(open)
 	open.assignment = state.Assignment
 	open.hasImpliedHolder = true
 	open.placement = dispatch.Placement{
@@ -44,31 +54,31 @@ func (l *Leader) restoreAssignment(open *ticket) {
 }
 
 // restoreJobs gives a new scheduler a job for each open ticket. The sweep queues the unassigned ones again.
-func (l *Leader) restoreJobs() {
+func (r *restorer) restoreJobs() {
 	var assigned []*ticket
-	for index, state := range l.ledger.GetTickets() {
+	for index, state := range r.ledger.GetTickets() {
 		if state.ID == 0 {
 			continue
 		}
-		open := l.tickets.get(int32(index))
-		l.restoreJob(open)
+		open := r.tickets.get(int32(index))
+		r.restoreJob(open)
 		if open.assignment != 0 {
 			assigned = append(assigned, open)
 		}
 	}
 	slices.SortFunc(assigned, func(a, b *ticket) int { return cmp.Compare(a.assignment, b.assignment) })
 	for _, open := range assigned {
-		l.restorePlacement(open)
+		r.restorePlacement(open)
 	}
 }
 
 // restoreJob gives a ticket a job that the scheduler does not have yet.
-func (l *Leader) restoreJob(open *ticket) {
-	state := l.getState(open)
-	account := &l.ledger.GetAccounts()[state.Account]
-	contract := l.ledger.GetContract(state.Account, state.Arrival.Window())
+func (r *restorer) restoreJob(open *ticket) {
+	state := r.tickets.getState(open)
+	account := &r.ledger.GetAccounts()[state.Account]
+	contract := r.ledger.GetContract(state.Account, state.Arrival.Window())
 	open.queued = false
-	open.job = l.scheduler.allocateJob()
+	open.job = r.scheduler.allocateJob()
 	open.job.Gateway = state.Gateway
 	open.job.Class = state.Class
 	open.job.Conforming = state.Conforming
@@ -77,14 +87,14 @@ func (l *Leader) restoreJob(open *ticket) {
 }
 
 // restorePlacement tells the scheduler where an assigned ticket runs.
-func (l *Leader) restorePlacement(open *ticket) {
+func (r *restorer) restorePlacement(open *ticket) {
 	job := open.job
 	worker := open.placement.Worker
 	priority := open.placement.Priority
-	l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Restore(now, job, worker, priority) })
+	r.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Restore(now, job, worker, priority) })
 }
 
-func (l *Leader) restoreLearnerMode() {
-	isFallback := l.ledger.LearnerFallback
-	l.scheduler.call(func(scheduler Scheduler, _ protocol.Time) { scheduler.SetFallback(isFallback) })
+func (r *restorer) restoreLearnerMode() {
+	isFallback := r.ledger.LearnerFallback
+	r.scheduler.call(func(scheduler Scheduler, _ protocol.Time) { scheduler.SetFallback(isFallback) })
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
 const (
@@ -29,104 +30,100 @@ type stopState struct {
 	unanswered int
 }
 
+// reviewer moves every open ticket toward an outcome (P4): after each event that concerns it, and in a periodic sweep.
+type reviewer struct {
+	shard     protocol.ShardID
+	step      *stepState
+	ledger    *ledger.Ledger
+	log       *logWriter
+	scheduler *isolatedScheduler
+	tickets   *ticketTable
+	workers   *workerTable
+	assigner  *assigner
+	holders   *holderReviewer
+
+	sweepIndex int // of the next ticket that the sweep reviews
+}
+
 // sweepTickets reviews the share of the tickets that is due after step, and so also finds the workers' watermarks.
-func (l *Leader) sweepTickets(step time.Duration) {
+func (r *reviewer) sweepTickets(step time.Duration) {
 	const prefetchDistance = 6
-	states := l.ledger.GetTickets()
+	states := r.ledger.GetTickets()
 	dueCount := int(int64(min(len(states), maxSweptTickets))*int64(step)/int64(sweepPeriod)) + 1
 	for count := min(dueCount, len(states)); count > 0; count-- {
-		if l.sweepIndex == len(states) {
-			l.workers.raiseWatermarks()
-			l.sweepIndex = 0
+		if r.sweepIndex == len(states) {
+			r.workers.raiseWatermarks()
+			r.sweepIndex = 0
 		}
-		index := l.sweepIndex
-		l.sweepIndex++
+		index := r.sweepIndex
+		r.sweepIndex++
 		if later := index + 2*prefetchDistance; later < len(states) {
 			prefetch.Value(&states[later])
-			prefetch.Value(&l.tickets.get(int32(later)).supervision)
-			l.workers.prefetchState(states[index+prefetchDistance].Worker)
+			prefetch.Value(&r.tickets.get(int32(later)).supervision)
+			r.workers.prefetchState(states[index+prefetchDistance].Worker)
 		}
 		if state := &states[index]; state.ID != 0 {
 			if state.Assignment != 0 {
-				l.workers[state.Worker].recordOpen(state.Assignment)
+				r.workers.get(state.Worker).recordOpen(state.Assignment)
 			}
-			l.reviewTicket(l.tickets.get(int32(index)))
+			r.reviewTicket(r.tickets.get(int32(index)))
 		}
 	}
 }
 
 // reviewTicket moves an open ticket toward an outcome, whatever has failed. It may close it.
-func (l *Leader) reviewTicket(open *ticket) {
-	l.reviewHolders(open)
+func (r *reviewer) reviewTicket(open *ticket) {
+	r.holders.reviewHolders(open)
 	if open.assignment != 0 {
-		l.reviewAssigned(open)
+		r.reviewAssigned(open)
 	} else {
-		l.reviewUnassigned(open)
+		r.reviewUnassigned(open)
 	}
 }
 
-func (l *Leader) reviewAssigned(open *ticket) {
-	state := l.getState(open)
-	isOrphan := len(open.holders) == 0 && !open.hasImpliedHolder && l.elapsed >= resumeGrace
+func (r *reviewer) reviewAssigned(open *ticket) {
+	state := r.tickets.getState(open)
+	isOrphan := len(open.holders) == 0 && !open.hasImpliedHolder && r.step.elapsed >= resumeGrace
 	switch {
-	case l.workers[state.Worker].isLost:
-		l.failTicket(open, protocol.CodeWorkerLost)
-	case l.getTimeLeft(state) <= 0:
-		l.sendStop(open, protocol.StopTimeout)
-		l.failTicket(open, protocol.CodeTimeout)
-	case l.elapsed < open.stop.nextAt:
+	case r.workers.get(state.Worker).isLost:
+		r.assigner.failTicket(open, protocol.CodeWorkerLost)
+	case r.step.getTimeLeft(state) <= 0:
+		r.sendStop(open, protocol.StopTimeout)
+		r.assigner.failTicket(open, protocol.CodeTimeout)
+	case r.step.elapsed < open.stop.nextAt:
 	case open.stopReason == protocol.StopNone && isOrphan:
-		l.sendStop(open, protocol.StopOrphan)
+		r.sendStop(open, protocol.StopOrphan)
 	case open.stopReason != protocol.StopNone || open.stop.required:
-		l.sendStop(open, open.stopReason)
+		r.sendStop(open, open.stopReason)
 	}
 }
 
-func (l *Leader) reviewUnassigned(open *ticket) {
-	state, isHeld := l.getState(open), len(open.holders) > 0
-	l.announceIfUnheld(open)
+func (r *reviewer) reviewUnassigned(open *ticket) {
+	state, isHeld := r.tickets.getState(open), len(open.holders) > 0
+	r.holders.announceIfUnheld(open)
 	switch {
 	case open.stopReason != protocol.StopNone:
-		l.failTicket(open, protocol.CodeCancelled)
-	case l.getTimeLeft(state) <= 0:
-		l.failTicket(open, protocol.CodeTimeout)
+		r.assigner.failTicket(open, protocol.CodeCancelled)
+	case r.step.getTimeLeft(state) <= 0:
+		r.assigner.failTicket(open, protocol.CodeTimeout)
 	case isHeld && !open.queued:
-		l.enqueueOrDefer(open)
+		r.enqueueOrDefer(open)
 	case !isHeld && open.queued:
 		open.queued = false
-		l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Withdraw(now, open.job) })
-	case !isHeld && l.elapsed-open.heldAt >= resumeGrace && l.ledger.Time.Sub(state.Arrival) >= takeoverGrace:
-		l.failTicket(open, protocol.CodeGatewayLost)
+		r.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Withdraw(now, open.job) })
+	case !isHeld && r.step.elapsed-open.heldAt >= resumeGrace && r.step.now.Sub(state.Arrival) >= takeoverGrace:
+		r.assigner.failTicket(open, protocol.CodeGatewayLost)
 	}
 }
 
-func (l *Leader) sendStop(open *ticket, reason protocol.StopReason) {
-	state := l.getState(open)
-	worker := l.catalog.GetWorker(state.Worker)
+func (r *reviewer) sendStop(open *ticket, reason protocol.StopReason) {
+	state := r.tickets.getState(open)
+	worker := r.step.catalog.GetWorker(state.Worker)
 	if worker == nil {
 		return
 	}
-	l.log.stops = append(l.log.stops, Stop{Retries: open.stop.unanswered, Stop: protocol.Stop{Shard: l.config.Shard,
+	r.log.stops = append(r.log.stops, Stop{Retries: open.stop.unanswered, Stop: protocol.Stop{Shard: r.shard,
 		Worker: worker.ID, Incarnation: worker.Incarnation, Ticket: state.ID, Assignment: state.Assignment, Reason: reason}})
-	open.stop.nextAt = l.elapsed + stopInterval
+	open.stop.nextAt = r.step.elapsed + stopInterval
 	open.stop.unanswered++
-}
-
-// handleStopReply takes a worker's statement about one of its own assignments.
-func (l *Leader) handleStopReply(reply *protocol.StopReply) {
-	open := l.findTicket(reply.Ticket)
-	if open == nil || open.assignment == 0 || open.assignment != reply.Assignment ||
-		!l.workers[l.getState(open).Worker].hasIncarnation(reply.Incarnation) {
-		return
-	}
-	switch reply.State {
-	case protocol.JobFinished:
-		open.recordWorkerReport()
-		l.finishTicket(open, reply.Outcome)
-	case protocol.JobRejected:
-		l.unassignTicket(open, true)
-	case protocol.JobRunning:
-		open.stop.unanswered = max(open.stop.unanswered-1, 0) // The next Stop takes the same route.
-	case protocol.JobExpired, protocol.JobWrongWorker: // Neither proves anything; the worker's lease decides.
-	}
 }

@@ -105,28 +105,31 @@ func appendJobBlock(jobs []*dispatch.Job) []*dispatch.Job {
 }
 
 // SchedulerReader reads a leader's scheduler between steps. A call in which the scheduler fails returns the zero value.
-type SchedulerReader struct{ leader *Leader }
+type SchedulerReader struct {
+	supervisor *supervisor
+	feed       protocol.Feed // of the last step
+}
 
 // GetFeed returns the last step's events for the learner. They are valid until the next step.
-func (r *SchedulerReader) GetFeed() protocol.Feed { return r.leader.feed }
+func (r *SchedulerReader) GetFeed() protocol.Feed { return r.feed }
 
 // GetDemand returns the demand to report to the control leader.
 func (r *SchedulerReader) GetDemand() []protocol.Demand {
-	return readScheduler(r.leader, Scheduler.GetDemand)
+	return readScheduler(r.supervisor, Scheduler.GetDemand)
 }
 
 // GetWorkerStates returns the scheduler's state of each worker.
 func (r *SchedulerReader) GetWorkerStates() []dispatch.WorkerState {
-	return readScheduler(r.leader, Scheduler.GetWorkerStates)
+	return readScheduler(r.supervisor, Scheduler.GetWorkerStates)
 }
 
-func readScheduler[T any](l *Leader, read func(Scheduler) T) T {
+func readScheduler[T any](s *supervisor, read func(Scheduler) T) T {
 	var result, zero T
-	isolated := l.scheduler
-	l.containFaults(func() {
+	isolated := s.isolated
+	fault := s.containFaults(func() {
 		isolated.call(func(scheduler Scheduler, _ protocol.Time) { result = read(scheduler) })
 	})
-	if l.fault != nil {
+	if fault != nil {
 		return zero
 	}
 	return result

@@ -26,15 +26,14 @@ func NewStandby(config Config, working *ledger.Ledger) *Standby {
 
 // RestoreTickets does the work for each open ticket that the first Apply would do. Its error is as that of Apply.
 func (s *Standby) RestoreTickets(current *catalog.Catalog) error {
-	s.leader.containFaults(func() { s.leader.setCatalog(current) })
-	return s.leader.fault
+	return s.leader.supervisor.containFaults(func() { s.leader.setCatalog(current) })
 }
 
 // Apply takes the next committed entry, which must be well-formed. current is the catalog of the local replica.
 // The error is a fault of the scheduler, after which the Standby must be discarded.
 func (s *Standby) Apply(entry []byte, current *catalog.Catalog) error {
 	l := s.leader
-	l.containFaults(func() {
+	return l.supervisor.containFaults(func() {
 		header, _ := s.decoder.Begin(entry)
 		l.ledger.Begin(header)
 		l.setCatalog(current)
@@ -49,7 +48,6 @@ func (s *Standby) Apply(entry []byte, current *catalog.Catalog) error {
 			l.scheduler.call(tickAndDiscardFeed)
 		}
 	})
-	return l.fault
 }
 
 func tickAndDiscardFeed(scheduler Scheduler, now protocol.Time) {
@@ -63,7 +61,7 @@ func (s *Standby) applyRecord(next record.Record) {
 	nextIndex := l.ledger.GetNextTicketIndex()
 	var closed *ticket
 	if outcome, isOutcome := next.(*record.Outcome); isOutcome {
-		closed = l.findTicket(outcome.Ticket)
+		closed = l.tickets.find(outcome.Ticket)
 	}
 	if l.ledger.Apply(next) != nil {
 		return
@@ -71,17 +69,17 @@ func (s *Standby) applyRecord(next record.Record) {
 	switch next := next.(type) {
 	case *record.Decision:
 		if next.Cause == protocol.CodeNone {
-			l.restoreJob(l.restoreTicket(nextIndex))
+			l.restorer.restoreJob(l.restorer.restoreTicket(nextIndex))
 		}
 	case *record.Assign:
-		open := l.findTicket(next.Ticket)
-		l.restoreAssignment(open)
+		open := l.tickets.find(next.Ticket)
+		l.restorer.restoreAssignment(open)
 		l.workers.addAssignment(next.Worker, next.Assignment)
-		l.restorePlacement(open)
+		l.restorer.restorePlacement(open)
 	case *record.Unassign:
-		open := l.findTicket(next.Ticket)
+		open := l.tickets.find(next.Ticket)
 		l.scheduler.deferFinish(open.job, &protocol.Outcome{Cause: protocol.CodeCancelled, NeverStarted: true})
-		l.restoreJob(l.restoreTicket(open.index))
+		l.restorer.restoreJob(l.restorer.restoreTicket(open.index))
 	case *record.Outcome:
 		l.scheduler.deferFinish(closed.job, &next.Outcome)
 		closed.clearAssignment()
@@ -91,11 +89,12 @@ func (s *Standby) applyRecord(next record.Record) {
 // Promote returns the leader. The Standby must not be used afterwards.
 func (s *Standby) Promote() *Leader {
 	l := s.leader
-	if l.catalog != nil {
-		l.workers.setCatalog(l.catalog) // The previous leader may have assigned to a worker that this catalog had lost.
-		l.containFaults(func() {
+	if l.step.catalog != nil {
+		l.workers.setCatalog(l.step.catalog) // The previous leader may have assigned to a worker that this catalog had lost.
+		// A fault stays pending for the first Step.
+		_ = l.supervisor.containFaults(func() {
 			l.scheduler.call(tickAndDiscardFeed)
-			l.restoreLearnerMode()
+			l.restorer.restoreLearnerMode()
 		})
 	}
 	return l

@@ -5,6 +5,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
 // ticketsPerBlock keeps consecutive tickets adjacent in memory, for the sweep.
@@ -44,8 +45,19 @@ func (t *ticket) markQueued() { t.queued, t.job.Index = true, t.index }
 
 func (t *ticket) clearAssignment() { t.assignment, t.stop = 0, stopState{} }
 
+// requestCancellation makes the next review stop the ticket. The first reason stays.
+func (t *ticket) requestCancellation(reason protocol.StopReason) {
+	if t.stopReason == protocol.StopNone {
+		t.stopReason = reason
+		t.stop.nextAt = 0
+	}
+}
+
 // ticketTable has a ticket for each of the ledger's, at the same index. A ticket never moves.
-type ticketTable struct{ blocks []*[ticketsPerBlock]ticket }
+type ticketTable struct {
+	ledger *ledger.Ledger
+	blocks []*[ticketsPerBlock]ticket
+}
 
 func (t *ticketTable) get(index int32) *ticket {
 	return &t.blocks[uint32(index)/ticketsPerBlock][uint32(index)%ticketsPerBlock]
@@ -67,4 +79,16 @@ func (t *ticketTable) reset(index int32, model protocol.ModelID, elapsed time.Du
 	reused.holders = reused.firstHolder[:0]
 	reused.heldAt = elapsed
 	return reused
+}
+
+func (t *ticketTable) getState(open *ticket) *ledger.Ticket {
+	return &t.ledger.GetTickets()[open.index]
+}
+
+// find returns the open ticket with the given id, or nil.
+func (t *ticketTable) find(id protocol.DecisionID) *ticket {
+	if index, open := t.ledger.FindTicketIndex(id); open {
+		return t.get(index)
+	}
+	return nil
 }

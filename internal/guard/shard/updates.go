@@ -26,20 +26,6 @@ func describeTicket(update *protocol.Update, open *ticket, state *ledger.Ticket)
 	update.Stream = state.Stream
 }
 
-func (l *Leader) describeOpen(update *protocol.Update, open *ticket) {
-	state := l.getState(open)
-	describeTicket(update, open, state)
-	update.State = protocol.StateQueued
-	if state.Assignment != 0 {
-		update.State = protocol.StateAssigned
-		update.Assignment = open.placement.ToAssignment(
-			state.Assignment,
-			l.workers[state.Worker].watermark,
-			max(l.getTimeLeft(state), time.Millisecond),
-		)
-	}
-}
-
 func describeClosed(update *protocol.Update, closed *requestid.Entry) {
 	update.State = protocol.StateClosed
 	update.Decision = closed.Ticket
@@ -48,4 +34,45 @@ func describeClosed(update *protocol.Update, closed *requestid.Entry) {
 	update.Model = closed.Model
 	update.Stream = closed.Stream
 	update.Worker, update.Outcome = closed.Worker, closed.GetOutcome()
+}
+
+// notifier tells gateways the state of a ticket.
+type notifier struct {
+	step     *stepState
+	sessions *sessionTable
+	tickets  *ticketTable
+	workers  *workerTable
+}
+
+func (n *notifier) describeOpen(update *protocol.Update, open *ticket) {
+	state := n.tickets.getState(open)
+	describeTicket(update, open, state)
+	update.State = protocol.StateQueued
+	if state.Assignment != 0 {
+		update.State = protocol.StateAssigned
+		update.Assignment = open.placement.ToAssignment(
+			state.Assignment,
+			n.workers.get(state.Worker).watermark,
+			max(n.step.getTimeLeft(state), time.Millisecond),
+		)
+	}
+}
+
+func (n *notifier) notifyHolders(open *ticket) {
+	for _, holder := range open.holders {
+		if holder.isReachable() {
+			n.describeOpen(n.sessions.addUpdate(holder.session, holder.handle), open)
+		}
+	}
+}
+
+// notifyOutcome must precede the Outcome record, which frees the ticket in the ledger.
+func (n *notifier) notifyOutcome(open *ticket, outcome *protocol.Outcome) {
+	for _, holder := range open.holders {
+		if holder.isReachable() {
+			update := n.sessions.addUpdate(holder.session, holder.handle)
+			describeTicket(update, open, n.tickets.getState(open))
+			update.State, update.Outcome = protocol.StateClosed, *outcome
+		}
+	}
 }

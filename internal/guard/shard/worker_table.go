@@ -29,6 +29,8 @@ func (w *workerState) hasIncarnation(incarnation protocol.Incarnation) bool {
 // workerTable is indexed by worker ID.
 type workerTable []workerState
 
+func (t *workerTable) get(id protocol.WorkerID) *workerState { return &(*t)[id] }
+
 func (t *workerTable) grow(id protocol.WorkerID) {
 	if missing := int(id) + 1 - len(*t); missing > 0 {
 		*t = append(*t, make([]workerState, missing)...)

@@ -1,0 +1,89 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
+)
+
+// stepState is what the components read of the current step. Only the Leader writes it.
+type stepState struct {
+	catalog         *catalog.Catalog // nil until the first step that has a lease
+	now             protocol.Time    // the ledger's cluster time
+	elapsed         time.Duration    // the time base of all timers
+	shedsBestEffort bool             // see Leader.ShedBestEffort
+}
+
+func (s *stepState) getTimeLeft(state *ledger.Ticket) time.Duration {
+	return s.catalog.Settings.RequestTimeout - s.now.Sub(state.Arrival)
+}
+
+// volatileState is what an election, or a fault of the scheduler, loses.
+type volatileState struct {
+	step      stepState
+	scheduler *isolatedScheduler
+	sessions  sessionTable
+	tickets   ticketTable
+	workers   workerTable
+
+	// Each component refers only to earlier ones, and none to the Leader.
+	evictor    evictor
+	redirector redirector
+	restorer   restorer
+	notifier   notifier
+	assigner   assigner
+	holders    holderReviewer
+	reviewer   reviewer
+	holds      holdHandler
+	reports    reportHandler
+	queries    queryHandler
+	decider    decider
+	prefetcher prefetcher
+}
+
+// resetVolatileState empties the tables, and connects new components to them and to the supervisor's scheduler.
+func (l *Leader) resetVolatileState() {
+	l.volatileState = volatileState{
+		scheduler: l.supervisor.isolated,
+		sessions:  sessionTable{log: &l.log, byGateway: map[protocol.Incarnation]*session{}},
+		tickets:   ticketTable{ledger: l.ledger},
+	}
+	l.evictor = evictor{
+		shard: l.config.Shard, step: &l.step, ledger: l.ledger, admitter: l.admitter, log: &l.log,
+		generationSize: l.config.GenerationSize,
+	}
+	l.redirector = redirector{ledger: l.ledger, sessions: &l.sessions}
+	l.restorer = restorer{
+		step: &l.step, ledger: l.ledger, scheduler: l.scheduler, tickets: &l.tickets, workers: &l.workers,
+	}
+	l.notifier = notifier{step: &l.step, sessions: &l.sessions, tickets: &l.tickets, workers: &l.workers}
+	l.assigner = assigner{
+		step: &l.step, ledger: l.ledger, log: &l.log, scheduler: l.scheduler, tickets: &l.tickets, workers: &l.workers,
+		evictor: &l.evictor, notifier: &l.notifier,
+	}
+	l.holders = holderReviewer{step: &l.step, sessions: &l.sessions, tickets: &l.tickets}
+	l.reviewer = reviewer{
+		shard: l.config.Shard, step: &l.step, ledger: l.ledger, log: &l.log, scheduler: l.scheduler,
+		tickets: &l.tickets, workers: &l.workers, assigner: &l.assigner, holders: &l.holders,
+	}
+	l.holds = holdHandler{
+		step: &l.step, admitter: l.admitter, log: &l.log, sessions: &l.sessions, tickets: &l.tickets,
+		notifier: &l.notifier, reviewer: &l.reviewer,
+	}
+	l.reports = reportHandler{
+		step: &l.step, scheduler: l.scheduler, tickets: &l.tickets, workers: &l.workers, notifier: &l.notifier,
+		assigner: &l.assigner, reviewer: &l.reviewer,
+	}
+	l.queries = queryHandler{
+		step: &l.step, ledger: l.ledger, admitter: l.admitter, log: &l.log, sessions: &l.sessions, tickets: &l.tickets,
+		notifier: &l.notifier, reviewer: &l.reviewer, redirector: &l.redirector,
+	}
+	l.decider = decider{
+		step: &l.step, ledger: l.ledger, admitter: l.admitter, log: &l.log, scheduler: l.scheduler,
+		sessions: &l.sessions, tickets: &l.tickets, notifier: &l.notifier, assigner: &l.assigner, holds: &l.holds,
+		restorer: &l.restorer, redirector: &l.redirector,
+	}
+	l.prefetcher = prefetcher{ledger: l.ledger, scheduler: l.scheduler, sessions: &l.sessions, tickets: &l.tickets}
+}

@@ -1,0 +1,60 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/record"
+	"github.com/floorguard/floorguard/internal/trusted/admission"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
+)
+
+// evictionInterval lets a quiet shard advance its prune watermark.
+const evictionInterval = 10 * time.Minute
+
+// evictor decides when closed tickets move to the request ID archive.
+type evictor struct {
+	shard          protocol.ShardID
+	step           *stepState
+	ledger         *ledger.Ledger
+	admitter       *admission.Admitter
+	log            *logWriter
+	generationSize int
+
+	lastEviction time.Duration
+}
+
+func (e *evictor) evictIfFull() {
+	if e.ledger.GetClosedTickets().Len() >= e.generationSize {
+		e.evictRequestIDs()
+	}
+}
+
+func (e *evictor) evictIfDue() {
+	if e.ledger.GetClosedTickets().Len() > 0 && e.step.elapsed-e.lastEviction > evictionInterval {
+		e.evictRequestIDs()
+	}
+}
+
+func (e *evictor) evictRequestIDs() {
+	e.lastEviction = e.step.elapsed
+	e.log.append(&record.Evict{PruneThrough: e.admitter.GetPruneWatermark()})
+}
+
+// pruneExpiredOwners prunes the request IDs of a tenant for which this shard's ownership has expired. Another shard
+// may now admit those IDs again, and after later moves this one would answer for them first.
+func (e *evictor) pruneExpiredOwners() {
+	watermark := e.admitter.GetPruneWatermark()
+	isUnpruned := func(owner catalog.Owner) bool {
+		return owner.Shard == e.shard && owner.State == catalog.OwnerExpired &&
+			e.ledger.PruneThrough < owner.LastWindow && owner.LastWindow <= watermark
+	}
+	for _, ownership := range e.ledger.Ownerships {
+		if slices.ContainsFunc(ownership.Owners, isUnpruned) {
+			e.evictRequestIDs()
+			return
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/record"
+	"github.com/floorguard/floorguard/internal/storage/requestid"
+	"github.com/floorguard/floorguard/internal/trusted/admission"
+)
+
+// holdHandler begins, restates and releases holds, as the gateways request.
+type holdHandler struct {
+	step     *stepState
+	admitter *admission.Admitter
+	log      *logWriter
+	sessions *sessionTable
+	tickets  *ticketTable
+	notifier *notifier
+	reviewer *reviewer
+}
+
+// addHolder makes an attempt a holder, and reports whether another attempt created the ticket.
+func (h *holdHandler) addHolder(from *session, handle uint64, open *ticket) (isDuplicate bool) {
+	state := h.tickets.getState(open)
+	isDuplicate = state.Gateway != from.reply.Gateway || state.Handle != handle
+	open.hasImpliedHolder = open.hasImpliedHolder && isDuplicate
+	if isDuplicate && !state.Shared {
+		h.log.selectGateway(from)
+		h.log.append(&record.Attach{Ticket: state.ID})
+	}
+	if index := open.findHolder(from, handle); index >= 0 {
+		open.holders[index].epoch = from.reply.Epoch
+	} else {
+		open.holders = append(open.holders, holder{session: from, epoch: from.reply.Epoch, handle: handle})
+	}
+	return isDuplicate
+}
+
+// holdTicket makes an attempt a holder and tells it the ticket's state.
+func (h *holdHandler) holdTicket(from *session, handle uint64, open *ticket) {
+	isDuplicate := h.addHolder(from, handle, open)
+	update := h.sessions.addUpdate(from, handle)
+	h.notifier.describeOpen(update, open)
+	update.Replayed = isDuplicate
+	h.reviewer.reviewTicket(open)
+}
+
+// handleWatch restores a hold. After an election most tickets are as their gateways know them, and need no update.
+func (h *holdHandler) handleWatch(from *session, watch *protocol.Watch, archived *requestid.Entry) {
+	if open := h.tickets.find(watch.Ticket); open != nil && watch.Assignment != 0 && watch.Assignment == open.assignment {
+		h.addHolder(from, watch.Handle, open)
+	} else {
+		h.resumeHold(from, watch.Handle, watch.Ticket, h.admitter.FindPrior(watch.Key, archived))
+	}
+}
+
+// resumeHold answers an attempt that held the given ticket in an earlier session.
+func (h *holdHandler) resumeHold(from *session, handle uint64, id protocol.DecisionID, prior admission.Prior) {
+	switch {
+	case prior.Open != nil && prior.Open.ID == id:
+		h.holdTicket(from, handle, h.tickets.get(prior.Index))
+	case prior.Closed != nil && prior.Closed.Ticket == id:
+		describeClosed(h.sessions.addUpdate(from, handle), prior.Closed)
+	default:
+		// The outcome is no longer known: the request ID is past its retention, or a later
+		// ticket has it. Any cause stated here could contradict what other observers saw.
+		h.sessions.addUpdate(from, handle).State = protocol.StateUndecided
+	}
+}
+
+func (h *holdHandler) handleRelease(from *session, release protocol.Release) {
+	open := h.tickets.find(release.Ticket)
+	if open == nil {
+		return
+	}
+	index := open.findHolder(from, release.Handle)
+	if index < 0 {
+		return
+	}
+	if release.Reason == protocol.StopNone && !release.KeepsHold {
+		open.holders = slices.Delete(open.holders, index, index+1)
+	} else {
+		absent := &open.holders[index]
+		absent.stopReason = release.Reason
+		absent.isAbsent = true
+		absent.leftAt = h.step.elapsed
+	}
+	h.reviewer.reviewTicket(open)
+}

@@ -1,0 +1,59 @@
+package shard
+
+import (
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/trusted/admission"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
+)
+
+// queryHandler answers the queries for a request's status, its cancellation and a tenant's usage.
+type queryHandler struct {
+	step       *stepState
+	ledger     *ledger.Ledger
+	admitter   *admission.Admitter
+	log        *logWriter
+	sessions   *sessionTable
+	tickets    *ticketTable
+	notifier   *notifier
+	reviewer   *reviewer
+	redirector *redirector
+}
+
+func (h *queryHandler) handleQuery(from *session, query protocol.Query, prior admission.Prior) {
+	if query.Kind == protocol.QueryUsage {
+		h.replyUsage(from, query)
+		return
+	}
+	if query.Kind == protocol.QueryCancel && prior.Open != nil {
+		open := h.tickets.get(prior.Index)
+		open.requestCancellation(protocol.StopCancel)
+		h.reviewer.reviewTicket(open)
+		prior = h.admitter.FindPrior(query.Key, &noEntry)
+	}
+	update := h.sessions.addUpdate(from, query.Handle)
+	switch {
+	case prior.Open != nil:
+		h.notifier.describeOpen(update, h.tickets.get(prior.Index))
+	case prior.Closed != nil:
+		describeClosed(update, prior.Closed)
+	default:
+		update.State = protocol.StateNotFound
+	}
+	h.redirector.redirectQuery(update, &query, prior)
+}
+
+func (h *queryHandler) replyUsage(to *session, query protocol.Query) {
+	owners := h.ledger.Ownerships.GetOwners(query.Key.Tenant())
+	reply := protocol.UsageReply{Handle: query.Handle, Shards: catalog.ListShards(owners)}
+	for _, model := range h.step.catalog.Models {
+		if account, found := h.ledger.FindAccount(query.Key.Tenant(), model.ID); found {
+			for class, usage := range h.ledger.GetAccounts()[account].Usage {
+				if usage.Requests > 0 {
+					reply.Rows = append(reply.Rows, protocol.UsageRow{Model: model.ID, Class: protocol.Class(class), Usage: usage})
+				}
+			}
+		}
+	}
+	to.reply.Usage, h.log.needsCommit = append(to.reply.Usage, reply), true
+}

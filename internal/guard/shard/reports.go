@@ -1,0 +1,81 @@
+package shard
+
+import (
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// reportHandler applies what gateways and workers report about assignments.
+type reportHandler struct {
+	step      *stepState
+	scheduler *isolatedScheduler
+	tickets   *ticketTable
+	workers   *workerTable
+	notifier  *notifier
+	assigner  *assigner
+	reviewer  *reviewer
+}
+
+func (h *reportHandler) handleReport(from *session, report *protocol.Report) {
+	open := h.tickets.find(report.Ticket)
+	if open == nil || open.assignment == 0 || open.assignment != report.Assignment {
+		return
+	}
+	switch report.Kind {
+	case protocol.ReportFinished:
+		from.recordDelivery(open.model)
+		h.assigner.finishTicket(open, report.Outcome)
+	case protocol.ReportRejected:
+		from.recordDelivery(open.model)
+		h.unassignTicket(open, true)
+	default:
+		h.handleFailureReport(from, report, open)
+	}
+}
+
+// handleFailureReport handles an assignment whose worker the gateway could not reach.
+func (h *reportHandler) handleFailureReport(from *session, report *protocol.Report, open *ticket) {
+	state := h.tickets.getState(open)
+	clearedWorkers := from.recordFailure(open.model, state, h.step.elapsed)
+	isOnlyHolder := !state.Shared && state.Gateway == from.reply.Gateway && state.Handle == report.Handle
+	if report.Kind == protocol.ReportUndelivered && isOnlyHolder {
+		h.unassignTicket(open, false)
+	} else {
+		worker := state.Worker
+		h.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.SuspectWorker(now, worker) })
+		open.stop.required = true
+		h.reviewer.reviewTicket(open)
+	}
+	h.clearSuspicions(clearedWorkers)
+}
+
+func (h *reportHandler) clearSuspicions(workers []protocol.WorkerID) {
+	for _, worker := range workers {
+		h.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.ClearSuspicion(now, worker) })
+	}
+}
+
+// handleStopReply takes a worker's statement about one of its own assignments.
+func (h *reportHandler) handleStopReply(reply *protocol.StopReply) {
+	open := h.tickets.find(reply.Ticket)
+	if open == nil || open.assignment == 0 || open.assignment != reply.Assignment ||
+		!h.workers.get(h.tickets.getState(open).Worker).hasIncarnation(reply.Incarnation) {
+		return
+	}
+	switch reply.State {
+	case protocol.JobFinished:
+		open.recordWorkerReport()
+		h.assigner.finishTicket(open, reply.Outcome)
+	case protocol.JobRejected:
+		h.unassignTicket(open, true)
+	case protocol.JobRunning:
+		open.stop.unanswered = max(open.stop.unanswered-1, 0) // The next Stop takes the same route.
+	case protocol.JobExpired, protocol.JobWrongWorker: // Neither proves anything; the worker's lease decides.
+	}
+}
+
+// unassignTicket queues a ticket again whose assignment is proven never to have started.
+func (h *reportHandler) unassignTicket(open *ticket, fenced bool) {
+	h.assigner.undoAssignment(open, fenced)
+	h.notifier.notifyHolders(open)
+	h.reviewer.reviewTicket(open)
+}
