@@ -124,6 +124,21 @@ func setAdminRun(
 	}
 }
 
+// setStatusRun is setAdminRun for a command that starts from the cluster's status.
+func setStatusRun(
+	command *cobra.Command,
+	defaultTimeout time.Duration,
+	run func(ctx context.Context, client *admin.Client, status *admin.Status) error,
+) {
+	setAdminRun(command, defaultTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
+		status, err := client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return run(ctx, client, status)
+	})
+}
+
 // newParentCommand returns an operator command that only groups subcommands. It rejects an unknown one.
 func newParentCommand(use, short string, subcommands ...*cobra.Command) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: short, GroupID: groupOperator, Args: rejectArguments,

@@ -36,11 +36,7 @@ func newMemberListCommand() *cobra.Command {
 		Example: "  floorguard member list",
 	}
 	asJSON := command.Flags().Bool("json", false, "print JSON")
-	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
-		status, err := client.GetStatus(ctx)
-		if err != nil {
-			return err
-		}
+	setStatusRun(command, admin.DefaultTimeout, func(_ context.Context, _ *admin.Client, status *admin.Status) error {
 		if status.Stale {
 			command.PrintErrln("warning:", status.Problems[0])
 		}

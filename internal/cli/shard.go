@@ -28,11 +28,7 @@ tenants stay on theirs until 'shard move' or 'shard rebalance'. A shard cannot b
 	replicas := command.Flags().
 		StringSlice("replicas", nil, "`guards` that host it, the preferred leader first (default: "+
 			"the least loaded, over all zones)")
-	setAdminRun(command, time.Minute, func(ctx context.Context, client *admin.Client, _ []string) error {
-		status, err := client.GetStatus(ctx)
-		if err != nil {
-			return err
-		}
+	setStatusRun(command, time.Minute, func(ctx context.Context, client *admin.Client, status *admin.Status) error {
 		client.OnPending = newProgressPrinter(command)
 		shard, err := client.AddShard(ctx, admin.ShardPlacement{ID: len(status.Shards), Replicas: *replicas})
 		if err != nil {

@@ -22,11 +22,7 @@ Former shards still answer for request IDs from before a move.`,
 		Example: "  floorguard shard list",
 	}
 	asJSON := command.Flags().Bool("json", false, "print JSON")
-	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
-		status, err := client.GetStatus(ctx)
-		if err != nil {
-			return err
-		}
+	setStatusRun(command, admin.DefaultTimeout, func(_ context.Context, _ *admin.Client, status *admin.Status) error {
 		if status.Stale {
 			command.PrintErrln("warning: no guard has contact with a majority; this list is as of",
 				status.Time.Format(time.RFC3339))
@@ -87,11 +83,7 @@ is higher, so run this under typical traffic. It is safe to interrupt and to rep
 	dryRun := command.Flags().Bool("dry-run", false, "print the moves without making them")
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	maxMoveCount := command.Flags().Uint16("max-moves", 100, "move at most this many tenants")
-	setAdminRun(command, 10*time.Minute, func(ctx context.Context, client *admin.Client, _ []string) error {
-		status, err := client.GetStatus(ctx)
-		if err != nil {
-			return err
-		}
+	setStatusRun(command, 10*time.Minute, func(ctx context.Context, client *admin.Client, status *admin.Status) error {
 		plan, err := admin.PlanRebalance(status, int(*maxMoveCount))
 		if err != nil {
 			return err

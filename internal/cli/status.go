@@ -39,11 +39,8 @@ the last known state, marked stale.`,
 	all := command.Flags().
 		Bool("all", false, fmt.Sprintf("list healthy workers, "+
 			"gateways and contracts even if there are more than %d", maxListedRows))
-	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
-		status, err := client.GetStatus(ctx)
-		if err != nil {
-			return err
-		}
+	setStatusRun(command, admin.DefaultTimeout, func(_ context.Context, _ *admin.Client, status *admin.Status) error {
+		var err error
 		if *asJSON {
 			err = printIndentedJSON(command.OutOrStdout(), status)
 		} else {

@@ -57,20 +57,30 @@ func TestSilentRouteIsTestedWithFewGuards(t *testing.T) {
 	}
 }
 
-func TestRelaysSpreadEvenlyOverGuardsThatLeadNoShard(t *testing.T) {
-	const gatewayCount, guardCount, shardCount = 3200, 24, 8
+func newReachableRouteTable(guardCount, shardCount int) *routeTable {
 	table := routeTable{routing: RouteAuto, leaders: make([]protocol.Leader, shardCount)}
 	for index := range protocol.MemberID(guardCount) {
 		table.guards = append(table.guards, &Guard{member: index + 1, answeredPing: 1})
 	}
-	for shard := range protocol.MemberID(shardCount) {
-		table.setLeader(protocol.ShardID(shard), protocol.Leader{Member: 3*shard + 1})
-	}
+	return &table
+}
+
+func countGatewaysByRelay(table *routeTable, gatewayCount int) map[protocol.MemberID]int {
 	random, counts := rand.New(rand.NewPCG(1, 0)), map[protocol.MemberID]int{}
 	for range gatewayCount {
 		table.incarnation = protocol.Incarnation(random.Uint64())
 		counts[table.chooseRoute(&session{needsRelay: true}, time.Minute, 0).member]++
 	}
+	return counts
+}
+
+func TestRelaysSpreadEvenlyOverGuardsThatLeadNoShard(t *testing.T) {
+	const gatewayCount, guardCount, shardCount = 3200, 24, 8
+	table := newReachableRouteTable(guardCount, shardCount)
+	for shard := range protocol.MemberID(shardCount) {
+		table.setLeader(protocol.ShardID(shard), protocol.Leader{Member: 3*shard + 1})
+	}
+	counts := countGatewaysByRelay(table, gatewayCount)
 	require.Len(t, counts, guardCount-shardCount)
 	for member, count := range counts {
 		assert.NotEqual(t, 1, int(member%3), "member %d leads a shard", member)
@@ -110,18 +120,11 @@ func TestUnusedGuardsOfLargeClusterArePingedLessOften(t *testing.T) {
 
 func TestRelaysIncludeLeadersIfFewGuardsLeadNoShard(t *testing.T) {
 	const gatewayCount, guardCount, shardCount = 1800, 9, 8
-	table := routeTable{routing: RouteAuto, leaders: make([]protocol.Leader, shardCount)}
-	for index := range protocol.MemberID(guardCount) {
-		table.guards = append(table.guards, &Guard{member: index + 1, answeredPing: 1})
-	}
+	table := newReachableRouteTable(guardCount, shardCount)
 	for shard := range protocol.ShardID(shardCount) {
 		table.setLeader(shard, protocol.Leader{Member: protocol.MemberID(shard) + 1})
 	}
-	random, counts := rand.New(rand.NewPCG(1, 0)), map[protocol.MemberID]int{}
-	for range gatewayCount {
-		table.incarnation = protocol.Incarnation(random.Uint64())
-		counts[table.chooseRoute(&session{needsRelay: true}, time.Minute, 0).member]++
-	}
+	counts := countGatewaysByRelay(table, gatewayCount)
 	for _, count := range counts {
 		assert.InEpsilon(t, gatewayCount/guardCount, count, 0.25)
 	}

@@ -84,13 +84,18 @@ func TestRetryDoesNotCancelATicketWhoseCreatorHasNotRestatedIt(t *testing.T) {
 	require.Equal(t, protocol.StopCancelBilled, f.stops[0].Reason)
 }
 
+func (f *fixture) newCountingConfig(restoreCount *int) shard.Config {
+	config := f.config
+	config.NewScheduler = func() shard.Scheduler {
+		return countingScheduler{dispatch.New(dispatch.Config{}), restoreCount}
+	}
+	return config
+}
+
 func TestPromotedStandbyKnowsTheSlotsInUseAndRestoresNoJob(t *testing.T) {
 	f := newFixture(t, 2)
 	var restoreCount int
-	config := f.config
-	config.NewScheduler = func() shard.Scheduler {
-		return countingScheduler{dispatch.New(dispatch.Config{}), &restoreCount}
-	}
+	config := f.newCountingConfig(&restoreCount)
 	f.admit(1, "before the standby")
 	f.standby = shard.NewStandby(config, f.committed.Clone())
 	for index, kind := range []protocol.ReportKind{protocol.ReportFinished, protocol.ReportRejected, protocol.ReportFinished} {
@@ -117,10 +122,7 @@ func TestPromotedStandbyKnowsTheSlotsInUseAndRestoresNoJob(t *testing.T) {
 func TestStandbyWithoutAnEntryRestoresItsJobsBeforeTheElection(t *testing.T) {
 	f := newFixture(t, 2)
 	var restoreCount int
-	config := f.config
-	config.NewScheduler = func() shard.Scheduler {
-		return countingScheduler{dispatch.New(dispatch.Config{}), &restoreCount}
-	}
+	config := f.newCountingConfig(&restoreCount)
 	running := f.admit(1, "running")
 	f.standby = shard.NewStandby(config, f.committed.Clone())
 	require.NoError(t, f.standby.RestoreTickets(f.catalog))
