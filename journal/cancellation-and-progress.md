@@ -77,3 +77,17 @@ The second row was a surprise: tokens gain nothing there, probably because the g
 Streaming only conforming jobs gave 5.1 late requests for each simulated onset against 4.6, so best-effort jobs are streamed too while conforming ones arrive.
 
 Four tokens cannot show every difference. An error of Ollama after the first token loses its message in a stream, and a reasoning parser may treat white space differently.
+
+## What llama.cpp's stream withholds
+
+It sends no event while its output ends in incomplete UTF-8, and its last event has only the token count, even with `verbose`, `return_tokens` and `n_probs`.
+Its unary answer is a 200 for one truncated character, and a 500 only for invalid bytes. The first guess was a 500 for both.
+
+| Option | Result |
+|---|---|
+| Fail whenever a token is withheld | Not built: `max_tokens` that cuts an emoji would fail a valid request |
+| Repeat the request in unary form | Not built: a ticket runs at most once |
+| Fail from four withheld tokens, which one incomplete character cannot span; otherwise add U+FFFD as the server does | Chosen: 19 of 19 unary comparisons agree, against 9 of the first 18 before |
+
+A chat stream also has no event for markup or a stop string, so there the rule needs a truncated choice without any token event.
+Four valid tokens that each end inside a character also fail: the stream has lost whole characters of them.

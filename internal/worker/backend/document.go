@@ -61,8 +61,8 @@ func (d *document) parse(data []byte) error {
 
 // edits are changes to the members of a document. model and usage are JSON values, or "" for no change.
 type edits struct {
-	model, usage           string
-	dropUsage, dropTimings bool
+	model, usage                               string
+	dropUsage, dropTimings, dropPromptProgress bool
 }
 
 func (d *document) appendEdited(output []byte, changes edits) []byte {
@@ -73,7 +73,8 @@ func (d *document) appendEdited(output []byte, changes edits) []byte {
 	separator := ""
 	for _, member := range d.members {
 		switch {
-		case member.name == "usage" && changes.dropUsage, member.name == "timings" && changes.dropTimings:
+		case member.name == "usage" && changes.dropUsage, member.name == "timings" && changes.dropTimings,
+			member.name == "prompt_progress" && changes.dropPromptProgress:
 			continue
 		case member.name == "usage":
 			member.value = cmp.Or(changes.usage, member.value)

@@ -34,6 +34,8 @@ type relay struct {
 	firstToken time.Duration
 	// usageEvent is the stream's last event without choices that had usage.
 	usageEvent []byte
+	// echoedChoices are the indexes of the choices whose echo came in a hidden progress event.
+	echoedChoices []int64
 	// trailerTimer is set from [DONE] on.
 	trailerTimer *time.Timer
 }
@@ -153,7 +155,10 @@ func (r *relay) finishStream() (err error) {
 	if len(r.usageEvent) > 0 && !r.request.hidesUsage {
 		r.emitEvent(r.usageEvent, false)
 	}
-	if r.assembler != nil {
+	if r.assembler != nil && r.request.profile.isLlamaCpp {
+		err = r.checkWithheldTokens()
+	}
+	if r.assembler != nil && err == nil {
 		r.body, err = r.assembler.encodeResponse(r.request.profile.unaryDefaults[r.call.job.Endpoint])
 	}
 	return err
@@ -172,6 +177,10 @@ type eventScratch struct {
 	edited   []byte
 }
 
+func (s *eventScratch) encodeEvent(changes edits) {
+	s.edited = append(s.document.appendEdited(append(s.edited[:0], dataPrefix...), changes), "\n\n"...)
+}
+
 var eventScratches = sync.Pool{New: func() any { return new(eventScratch) }}
 
 func (r *relay) handleEvent(data []byte) error {
@@ -182,17 +191,15 @@ func (r *relay) handleEvent(data []byte) error {
 		return err
 	}
 	if d.isPromptProgress {
-		r.backend.driver.Update(func(now protocol.Time, _ *core.Host) { r.backend.lastProgress = now })
-		if r.request.hidesPromptProgress {
-			if r.assembler != nil { // The first of these events echoes a final assistant message.
-				r.assembler.addEvent([]byte(`{"choices":` + d.choices.Raw + `}`))
-			}
-			return nil
-		}
+		r.handlePromptProgress(scratch)
+		return nil
 	}
 	summary, err := r.counter.addDocument(d)
 	if err != nil {
 		return err
+	}
+	if !summary.hasContent && r.isRepeatedRole(d) {
+		return nil
 	}
 	changes := edits{
 		model:       r.backend.publicModelJSON,
@@ -202,7 +209,7 @@ func (r *relay) handleEvent(data []byte) error {
 	if r.request.profile.isLlamaCpp && len(r.counter.sequences.others) > 0 && d.usage.IsObject() {
 		changes.usage = r.counter.formatUsage()
 	}
-	scratch.edited = append(d.appendEdited(append(scratch.edited[:0], dataPrefix...), changes), "\n\n"...)
+	scratch.encodeEvent(changes)
 	if summary.choiceCount == 0 && d.usage.IsObject() {
 		// llama.cpp sends one for each choice, and clients expect one at the end.
 		r.usageEvent = append(r.usageEvent[:0], scratch.edited...)

@@ -63,6 +63,16 @@ type sequenceCount struct {
 	isEstimated bool
 	// echoTokens is the part of the choice's content so far that counts as its echoed prompt.
 	echoTokens int64
+	end        sequenceEnd
+}
+
+// sequenceEnd is the state of a choice when its finish_reason arrived.
+type sequenceEnd struct {
+	// streamedTokens is the count of the earlier events, and isCounted says that it is no estimate.
+	streamedTokens int64
+	isCounted      bool
+	// isTruncated says that the finish_reason is "length".
+	isTruncated bool
 }
 
 // documentSummary is what a relay needs to know of a document's choices.
@@ -104,11 +114,17 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 		}
 		summary.choiceCount++
 		t.latestIndex = index
-		if sequence := t.sequences.getValue(index); estimate > 0 {
+		sequence := t.sequences.getValue(index)
+		if estimate > 0 {
 			summary.hasContent = true
 			estimate = t.excludeEcho(sequence, estimate)
 			t.contentTokens += estimate
 			t.setSequence(sequence, sequence.tokens+estimate, true)
+		}
+		if finishReason != "" {
+			sequence.end = sequenceEnd{
+				streamedTokens: sequence.tokens, isCounted: !sequence.isEstimated, isTruncated: finishReason == "length",
+			}
 		}
 	}
 
