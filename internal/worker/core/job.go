@@ -120,7 +120,10 @@ func (h *Host) recycleJob(job *Job) {
 	}
 	clear(job.attachments)
 	clear(job.stopWaiters)
-	*job = Job{buffer: job.buffer[:0], attachments: job.attachments[:0], stopWaiters: job.stopWaiters[:0]}
+	*job = Job{
+		buffer: job.buffer[:0], attachments: job.attachments[:0],
+		stopWaiters: job.stopWaiters[:0], recipients: job.recipients[:0],
+	}
 	h.freeJobs = append(h.freeJobs, job)
 }
 
