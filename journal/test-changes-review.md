@@ -104,3 +104,18 @@ Read by a model that wrote none of these changes.
 | `TestHeavyQueueReceivesARequestAfterAKeepaliveProbe` | A probe after 1 s, for 15 s | As strict: the probe still precedes the request |
 | The HAProxy stub | It reads the body before it waits for a disconnect | As strict: `net/http` needs that over HTTP/1.1 |
 | The lifecycle harness, `FuzzParseCPUTimes`, the steering tests | Relays on the leader's request; deleted with its parser; moved | As strict |
+
+## From `9287d4c` to `58dd5c4`
+
+Read by a model that wrote none of these changes. The last five rows are from shortly before `9287d4c`.
+
+| Test | Difference | Judgement |
+|---|---|---|
+| `TestCancellationIsBilledOnlyAfterDeliveredContent` | Two more cases | Stricter: it fails if a repeated Ack counts twice. It does not cover the gateway's choice of `Recipient` |
+| `TestARequestIDThatIsReusedAfterItsRetentionKeepsItsNewTicket` | New | Stricter: it fails without the pruning. Its sleep of 1 s avoids the unfixed case, a retention that is raised before the shard logs the expiry |
+| `TestLlamaServerGivesTheSameUnaryResponseThroughAStream` | Two more cases | Stricter, but only unary: a tenant's own stream still lost the echo. Fixed, with `TestLlamaCppResponsesEqualTheServersOwn` |
+| The three tests of billing after a reset, a half-close and a delayed `RST_STREAM` | New | Stricter: each fails with the fixes disabled |
+| The HAProxy stub | It reads the body first, and accepts HTTP/1.1 | As strict: the disconnect test fails without `option abortonclose` |
+| `TestHAProxyReusesGatewayConnectionsForManyNewClients` | New | Stricter: it fails with `http-reuse safe` |
+| HAProxy in `bench` | Half of the cores, up to 8 threads, for 4 | Easier from 10 cores on, and harder below 8. The limits are unchanged, but the passes of `flood.yaml` say nothing about 4 threads: that run ended before its check |
+| The black-box load | Moves, UUIDv7s, and late retries of IDs without a state | Stricter, from reading: no rule is relaxed, and both new rules have a mutation. A failed move is excused by any guard's fault, even with a majority. By default no tenant now stays on one shard |
