@@ -14,8 +14,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/cli/config"
 	"github.com/floorguard/floorguard/internal/guard"
@@ -37,17 +35,14 @@ const (
 	forwardTimeout   = operationTimeout + time.Second
 	bodyReadTimeout  = 30 * time.Second
 	// replicationDelay is how long a guard waits for a committed change to reach its own replica.
-	replicationDelay = 200 * time.Millisecond
-	// maxConcurrentStatuses bounds the full statuses in progress: each takes megabytes from the shard
-	// leaders of a large cluster.
-	maxConcurrentStatuses = 2
-	catalogPollInterval   = 5 * time.Millisecond
+	replicationDelay    = 200 * time.Millisecond
+	catalogPollInterval = 5 * time.Millisecond
 )
 
 type server struct {
-	node       *guard.Node
-	peers      caller
-	fullStatus *semaphore.Weighted
+	node                      *guard.Node
+	peers                     caller
+	fullStatus, summaryStatus *sharedStatus
 }
 
 // request is an authenticated request.
@@ -68,9 +63,10 @@ func Serve(ctx context.Context, address string, credentials *pki.Credentials, no
 		return fmt.Errorf("admin API: %w", err)
 	}
 	s := &server{
-		node:       node,
-		peers:      newCaller(credentials.GetClientConfig(pki.RoleGuard), true),
-		fullStatus: semaphore.NewWeighted(maxConcurrentStatuses),
+		node:          node,
+		peers:         newCaller(credentials.GetClientConfig(pki.RoleGuard), true),
+		fullStatus:    newSharedStatus(),
+		summaryStatus: newSharedStatus(),
 	}
 	defer s.peers.httpClient.CloseIdleConnections()
 	return ops.ServeHTTP(ctx, tls.NewListener(listener, credentials.GetAnonymousServerConfig()), s.buildRoutes())

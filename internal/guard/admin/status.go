@@ -20,12 +20,14 @@ const summaryQuery = "?summary=true"
 func (r *request) isSummary() bool { return r.URL.Query().Get("summary") == "true" }
 
 func (s *server) getStatus(ctx context.Context, r *request) (any, error) {
-	if !r.isSummary() {
-		if err := s.fullStatus.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer s.fullStatus.Release(1)
+	shared := s.fullStatus
+	if r.isSummary() {
+		shared = s.summaryStatus
 	}
+	return shared.getStatus(ctx, func() *Status { return s.gatherStatus(ctx, r) })
+}
+
+func (s *server) gatherStatus(ctx context.Context, r *request) *Status {
 	reports := s.gatherReports(ctx, s.node.GetCatalog(), r.token, r.isSummary())
 	var newestVersion uint64
 	for _, report := range reports[protocol.ControlGroup] {
@@ -34,7 +36,7 @@ func (s *server) getStatus(ctx context.Context, r *request) (any, error) {
 	// A status that is not marked stale includes every change that the leader had confirmed.
 	isFresh := s.waitForCatalog(func(current *catalog.Catalog) bool { return current.Version >= newestVersion }) &&
 		s.node.IsCatalogFresh()
-	return buildStatus(s.node.GetCatalog(), s.node.GetMemberID(), isFresh, r.isSummary(), reports), nil
+	return buildStatus(s.node.GetCatalog(), s.node.GetMemberID(), isFresh, r.isSummary(), reports)
 }
 
 func buildStatus(
