@@ -145,8 +145,11 @@ func (a *assignedJobs) getPlacement(now protocol.Time, job *Job, w *worker) Plac
 	if job.priority == protocol.PriorityConforming && w.state != stateSlow {
 		// A slot should be free long before, so an early rejection may save the deadline.
 		placement.MaxWait = toDuration(max(deadline/3, 4*p.overhead))
-		placement.RejectEarly = job.rejectionCount < maxEarlyRejections && !job.wasRejectedAsSlow &&
-			len(p.workers) > 1 && p.getSlack(deadline) > age
+		// A worker that has said it is slow gets a job only if no better one is free. In a split pool,
+		// its rejection may instead have meant that another shard's jobs held its slots.
+		hasBetterWorker := len(p.workers) > 1 && (w.reportedSlowUntil == 0 || p.isSplit)
+		placement.RejectEarly = hasBetterWorker && job.rejectionCount < maxEarlyRejections && !job.wasRejectedAsSlow &&
+			p.getSlack(deadline) > age
 	}
 	isUnbounded := w.isWaitUnbounded(job)
 	if isUnbounded {
