@@ -74,6 +74,8 @@ type Conn struct {
 	// hasParsedHeader says that the event loop has run readHeader, with the result headerError.
 	hasParsedHeader bool
 	headerError     error
+	// headerAge is how long that header had waited, if its body was incomplete.
+	headerAge time.Duration
 	// failedAccount is the account of the previous request if that got an error response.
 	failedAccount *Account
 	// requestCount includes the current request. isPipelined says that it arrived before the previous response.
@@ -196,6 +198,7 @@ func (c *Conn) start() {
 // connection has none, because every garbage collection would scan its stack.
 func (c *Conn) park() {
 	c.hasParsedHeader = false
+	c.headerAge = 0
 	c.socket.ServeThen(c.serveOnLoop, c.serveOnGoroutine)
 }
 

@@ -47,6 +47,7 @@ func (c *Conn) serveOnLoop() (needsGoroutine bool) {
 		c.isPipelined, c.headerError = false, c.readHeader()
 		if c.unreadBytes == chunkedLength || c.unreadBytes > c.reader.Buffered() {
 			c.hasParsedHeader = true
+			c.headerAge, _ = c.socket.MeasureInputAge()
 			return true
 		}
 		c.serveRequest()
@@ -85,7 +86,11 @@ func (c *Conn) MeasureInputAge() (age time.Duration, hasLeft bool) {
 	if c.isPipelined || c.requestCount > 1 && c.socket.HasRecentInput() {
 		return 0, false
 	}
-	return c.socket.MeasureInputAge()
+	age, hasLeft = c.socket.MeasureInputAge()
+	if hasLeft { // The end of a large body arrives only once the server reads, however long ago its client left.
+		age = max(age, c.headerAge)
+	}
+	return age, hasLeft
 }
 
 // EstimateInputWait returns how long ago the connection's last input arrived: see eventloop.Socket.EstimateInputWait.

@@ -2,9 +2,11 @@ package httpserver
 
 import (
 	"net"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -32,4 +34,40 @@ func TestOnlyAConnectionWithOldInputIsDeferred(t *testing.T) {
 	close(stale)
 	startStaleConns(stale)
 	deferred.requireResponse(200, "body")
+}
+
+// ageHandler passes each request to onBody after its body has been read.
+type ageHandler struct {
+	echoHandler
+	onBody func(Exchange)
+}
+
+func (h *ageHandler) ServeRequest(conn Exchange) {
+	conn.SetAccount(nil)
+	if _, err := conn.ReadBody(1<<20, h); err == nil {
+		h.onBody(conn)
+	}
+}
+
+func TestUploadThatWasAbandonedDuringAPauseHasThePausesAge(t *testing.T) {
+	const pause = 500 * time.Millisecond
+	ages := make(chan time.Duration, 1)
+	f := startServerWithLimit(t, time.Minute, 8, func(s *Server) {
+		s.Handler = &ageHandler{onBody: func(conn Exchange) {
+			assert.Eventually(t, func() bool { _, hasLeft := conn.MeasureInputAge(); return hasLeft }, pause/2, time.Millisecond)
+			age, _ := conn.MeasureInputAge()
+			ages <- age
+		}}
+	})
+	f.blockRounds.Lock()
+	f.Loop.RequestRound()
+	c := f.connect("")
+	// The body exceeds the receive window, so its end and the FIN wait in the client's kernel.
+	require.NoError(t, c.Conn.(*net.TCPConn).SetWriteBuffer(1<<20))
+	time.Sleep(pause / 10)
+	c.send(formatPost("/", "", strings.Repeat("x", 300_000)))
+	require.NoError(t, c.Close())
+	time.Sleep(2 * pause)
+	f.blockRounds.Unlock()
+	require.Greater(t, <-ages, pause)
 }
