@@ -179,12 +179,17 @@ func isRunning(pid int) bool { return syscall.Kill(pid, 0) == nil }
 // waitForCompletionStatus repeats a completion request until it is answered with the expected status.
 func (c *testCluster) waitForCompletionStatus(apiKey string, expected int) {
 	c.Helper()
+	c.waitForCompletionStatusAt(c.file.ListNodes(pki.RoleGateway)[0].URL, apiKey, expected)
+}
+
+func (c *testCluster) waitForCompletionStatusAt(gatewayURL, apiKey string, expected int) {
+	c.Helper()
 	require.EventuallyWithT(c, func(collect *assert.CollectT) {
 		status, body := sendRequest(
 			collect,
 			http.DefaultClient,
 			http.MethodPost,
-			c.file.ListNodes(pki.RoleGateway)[0].URL+"/v1/completions",
+			gatewayURL+"/v1/completions",
 			apiKey,
 			`{"model": "sim", "prompt": "Hello"}`,
 		)

@@ -30,8 +30,9 @@ func TestRestoreWithTheSourceFromBeforeAMove(t *testing.T) {
 	c.requireOffline("restore", "--from", earlyBackup, "--from", lateBackup, "--name", guards[0].Name,
 		"--data-dir", dataDirectory)
 	c.startGuards(guards)
-	c.waitForCompletionStatus(key, http.StatusOK)
-	c.waitForKey(key, http.StatusOK)
+	for _, gateway := range c.file.ListNodes(pki.RoleGateway) { // Each restarts in the new epoch.
+		c.waitForCompletionStatusAt(gateway.URL, key, http.StatusOK)
+	}
 
 	for prefix, expected := range map[string][]string{"before": ticketsBefore, "after": ticketsAfter} {
 		for index, replayed := range c.sendCompletions(key, prefix, len(expected)) {
