@@ -48,3 +48,53 @@ connections, which added delay. **Wrong guess: the credit and the balancer weigh
 With HTTP/2 the same machine retransmitted 1,012 segments, so the connection storm was gone. Another of the three then had 63% steal, where it had had none, and retransmitted 48,576.
 
 Next: bound the rate of accepted connections and stop closing them near the limit, then repeat with HTTP/2, a raised `somaxconn`, and clients that follow the weights.
+
+## One machine with heavy CPU steal
+
+Full-length `corvane.yaml`, unchanged, on an otherwise idle 32-vCPU guest, alternated in this order without a warm-up run. Each build used its own generator and checker.
+The vCPU wait covers the whole run, the check included.
+
+| Run | Build | vCPU wait, s | Verdict | `result_expired`: status 200, 410 | `result_unavailable` |
+|---|---|---|---|---|---|
+| 1 | `58dd5c4` | 321 | **P1 failed**; all 40 contracts missed deadlines; the generators lagged | 6, 39 | 4 |
+| 2 | `05e2e58` | 313 | P7 failed | 0, 9 | 0 |
+| 3 | `58dd5c4` | 129 | Pass | 3, 1 | 4 |
+| 4 | `05e2e58` | 78 | Pass | 0, 3 | 0 |
+| 5 | `58dd5c4` | 678 | **P1 failed**; all 40 contracts missed deadlines; the generators lagged | 260, 842 | 69 |
+| 6 | `05e2e58` | 613 | P7 failed | 0, 6 | 0 |
+| 7 | `58dd5c4` | 506 | P7 failed | 54, 113 | 15 |
+| 8 | `05e2e58` | 137 | Pass | 0, 2 | 0 |
+| 9 | `58dd5c4` | 93 | Pass | 6, 0 | 6 |
+| 10 | `05e2e58` | 92 | Pass | 0, 4 | 0 |
+
+A cell below has the five phases: warm-up; peak; learner faults; leader kill; node loss. `05e2e58` does not report steal.
+
+| Run | Mean steal, % | Completed, thousands/s | Missed floors | On time, % | Longest stall, ms |
+|---|---|---|---|---|---|
+| 1 | 10; 23; 11; 5; 6 | 90; 75; 115; 169; 166 | 0; 696; 592; 26; 0 | 99.861; 5.198; 22.595; 87.257; 91.714 | 326; 21,153; 11,144; 2,088; 1,282 |
+| 2 | | 86; 167; 180; 179; 179 | None | 89.745; 98.814; 100; 100; 99.969 | 716; 592; 156; 203; 351 |
+| 3 | 6; 10; 8; 0; 0 | 90; 180; 180; 180; 180 | None | 100; 99.998; 99.996; 100; 99.999 | 118; 299; 328; 207; 244 |
+| 4 | | 90; 180; 180; 179; 180 | None | 100 in all | 71; 131; 131; 193; 91 |
+| 5 | 26; 22; 22; 23; 21 | 90; 135; 129; 120; 114 | 0; 363; 351; 531; 651 | 99.997; 27.919; 15.277; 4.756; 3.409 | 254; 4,555; 5,289; 8,279; 8,648 |
+| 6 | | 90; 170; 179; 176; 178 | None | 100; 99.739; 99.881; 99.543; 99.982 | 113; 402; 351; 467; 340 |
+| 7 | 11; 17; 19; 18; 17 | 90; 180; 179; 177; 169 | None | 100; 99.998; 99.987; 99.389; 93.487 | 186; 286; 348; 494; 1,056 |
+| 8 | | 90; 180; 180; 179; 180 | None | 100; 100; 100; 99.997; 100 | 75; 164; 150; 286; 158 |
+| 9 | 2; 4; 3; 3; 4 | 90; 180; 180; 180; 180 | None | 100 in all | 83; 148; 142; 190; 180 |
+| 10 | | 90; 180; 180; 179; 180 | None | 100; 100; 100; 99.999; 100 | 62; 166; 141; 270; 155 |
+
+| Run | Added p50/p99/p99.9, ms | Gateway CPU, µs a request | Guard | Worker | Learner |
+|---|---|---|---|---|---|
+| 1 | 27/163/234; 1,020/4,731/7,506; 478/3,247/4,828; 106/678/1,110; 120/465/636 | 77; 52; 57; 52; 51 | 50; 20; 23; 26; 27 | 30; 11; 15; 17; 17 | 4.7; 0.6; 0.4; 1.6; 1.4 |
+| 2 | 57/499/604; 68/260/424; 24/57/84; 28/91/136; 55/162/214 | 71; 50; 51; 51; 51 | 32; 20; 24; 22; 21 | 18; 13; 13; 13; 13 | 2.6; 1.8; 1.8; 3.2; 2.1 |
+| 3 | 21/37/54; 49/114/166; 48/115/185; 24/57/102; 23/48/137 | 85; 54; 54; 52; 50 | 40; 22; 22; 22; 24 | 27; 18; 18; 16; 15 | 5.0; 2.0; 1.0; 2.9; 3.0 |
+| 4 | 15/30/40; 23/43/69; 19/35/67; 20/51/116; 20/35/52 | 69; 49; 49; 48; 48 | 43; 26; 25; 23; 26 | 19; 13; 12; 12; 12 | 6.7; 3.8; 2.1; 3.8; 3.8 |
+| 5 | 43/154/189; 326/1,181/1,901; 368/1,204/2,344; 474/1,825/2,559; 519/2,200/3,031 | 67; 51; 52; 53; 54 | 31; 20; 21; 18; 21 | 23; 13; 13; 12; 11 | 2.9; 0.8; 0.5; 0.7; 0.6 |
+| 6 | 33/57/72; 75/218/268; 71/174/256; 67/210/309; 79/174/212 | 64; 45; 45; 45; 45 | 32; 18; 19; 18; 19 | 17; 11; 12; 12; 11 | 4.0; 1.6; 0.8; 1.6; 1.4 |
+| 7 | 22/45/74; 57/126/174; 67/156/204; 87/226/311; 96/417/694 | 73; 47; 47; 47; 47 | 37; 20; 20; 21; 25 | 23; 16; 15; 15; 14 | 4.2; 1.6; 0.9; 1.4; 1.3 |
+| 8 | 17/31/43; 28/55/100; 26/50/71; 27/104/188; 29/54/86 | 71; 48; 48; 48; 47 | 42; 23; 23; 22; 24 | 19; 13; 12; 12; 12 | 6.4; 3.3; 1.7; 3.4; 3.3 |
+| 9 | 16/29/45; 28/54/80; 26/55/82; 29/63/99; 31/66/102 | 77; 51; 51; 50; 50 | 41; 23; 23; 22; 24 | 23; 16; 16; 16; 15 | 5.0; 3.0; 1.6; 2.9; 2.9 |
+| 10 | 16/29/39; 26/50/69; 22/41/65; 26/95/180; 27/54/85 | 70; 48; 48; 48; 48 | 43; 24; 24; 22; 25 | 19; 13; 12; 12; 12 | 6.5; 3.5; 1.9; 3.5; 3.5 |
+
+**With over 20% steal at full load the new build collapsed and missed floors, in both such runs. The release missed none at a similar vCPU wait**, although its steal during the load is unknown.
+The cause is not isolated. In runs 9 and 10, the pair with equal waits, the new build has the shorter tail in the leader kill, and costs 6% more on gateways and 26% more on workers at the peak.
+It answered `result_unavailable` in every run, and the release in none.
