@@ -20,14 +20,18 @@ func TestRequestsDuringABuildShareTheNextStatus(t *testing.T) {
 		var requests sync.WaitGroup
 		for index := range uint64(100) {
 			requests.Go(func() {
-				status, err := shared.getStatus(t.Context(), build)
+				token, expected := "first", min(index+1, 2)
+				if index == 99 {
+					token, expected = "second", 3
+				}
+				status, err := shared.getStatus(t.Context(), token, build)
 				assert.NoError(t, err)
-				assert.Equal(t, min(index+1, 2), status.Control.Commit)
+				assert.Equal(t, expected, status.Control.Commit)
 			})
 			synctest.Wait()
 		}
 		close(release)
 		requests.Wait()
-		assert.EqualValues(t, 2, buildCount)
+		assert.EqualValues(t, 3, buildCount)
 	})
 }

@@ -24,7 +24,7 @@ func (s *server) getStatus(ctx context.Context, r *request) (any, error) {
 	if r.isSummary() {
 		shared = s.summaryStatus
 	}
-	return shared.getStatus(ctx, func() *Status { return s.gatherStatus(ctx, r) })
+	return shared.getStatus(ctx, r.token, func() *Status { return s.gatherStatus(ctx, r) })
 }
 
 func (s *server) gatherStatus(ctx context.Context, r *request) *Status {

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -145,11 +146,8 @@ func (a *assignedJobs) getPlacement(now protocol.Time, job *Job, w *worker) Plac
 	if job.priority == protocol.PriorityConforming && w.state != stateSlow {
 		// A slot should be free long before, so an early rejection may save the deadline.
 		placement.MaxWait = toDuration(max(deadline/3, 4*p.overhead))
-		// A worker that has said it is slow gets a job only if no better one is free. In a split pool,
-		// its rejection may instead have meant that another shard's jobs held its slots.
-		hasBetterWorker := len(p.workers) > 1 && (w.reportedSlowUntil == 0 || p.isSplit)
-		placement.RejectEarly = hasBetterWorker && job.rejectionCount < maxEarlyRejections && !job.wasRejectedAsSlow &&
-			p.getSlack(deadline) > age
+		placement.RejectEarly = job.rejectionCount < maxEarlyRejections && !job.wasRejectedAsSlow &&
+			p.getSlack(deadline) > age && w.mayHaveBetterPeer()
 	}
 	isUnbounded := w.isWaitUnbounded(job)
 	if isUnbounded {
@@ -166,6 +164,14 @@ func (a *assignedJobs) getPlacement(now protocol.Time, job *Job, w *worker) Plac
 	placement.PreemptAfter = toDuration(delay)
 	placement.MaxWait += placement.PreemptAfter + toDuration(w.cancelDelay)
 	return placement
+}
+
+// mayHaveBetterPeer reports false if w is alone, or every worker has said that it is slow. In a split pool,
+// their rejections may instead have meant that another shard's jobs held the slots.
+func (w *worker) mayHaveBetterPeer() bool {
+	p := w.pool
+	isUnreported := func(other *worker) bool { return other.reportedSlowUntil == 0 }
+	return len(p.workers) > 1 && (isUnreported(w) || p.isSplit || slices.ContainsFunc(p.workers, isUnreported))
 }
 
 // getPreemptionDelay returns the seconds for which an assured job of that age waits on w before
