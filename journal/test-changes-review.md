@@ -119,3 +119,8 @@ Read by a model that wrote none of these changes. The last five rows are from sh
 | `TestHAProxyReusesGatewayConnectionsForManyNewClients` | New | Stricter: it fails with `http-reuse safe` |
 | HAProxy in `bench` | Half of the cores, up to 8 threads, for 4 | Easier from 10 cores on, and harder below 8. The limits are unchanged, but the passes of `flood.yaml` say nothing about 4 threads: that run ended before its check |
 | The black-box load | Moves, UUIDv7s, and late retries of IDs without a state | Stricter, from reading: no rule is relaxed, and both new rules have a mutation. A failed move is excused by any guard's fault, even with a majority. By default no tenant now stays on one shard |
+
+## The wait after a restore across a move
+
+`TestRestoreWithTheSourceFromBeforeAMove` failed once with a refused connection. An independent reviewer found the old test wrong: gateways restart for a new epoch, and the second one could answer
+`GET /v1/models` before that. The new test awaits a completion on every gateway, with the same timeouts and assertions, and is as strict.

@@ -1,0 +1,53 @@
+# Corvane and the tenfold on separate machines
+
+Every run is listed, in order, and all figures are measured. `a / b` is the added p50 / p99 in ms. The machines are virtual, their network is a user-space tunnel, and their hosts withheld
+up to 70% of the CPU time (*steal*) for seconds to minutes. `net.core.somaxconn` was 65535. `peak-runs.md` has the earlier runs, and `packet-loss.md` the gateway's changes.
+
+## Two minutes
+
+`corvane-machines-short.yaml` on one set of 85 machines: two ordinary gateways on each 4-core machine, and each of the three busiest alone on 8 cores. No run missed a floor, and each failed P7.
+The middle three runs left out the three gateway machines with the most steal.
+
+| Build | Peak | On time, by phase from the peak on | Most steal on a gateway machine |
+|---|---|---|---|
+| `38adfe9` | 40 / 290 | 97.7 to 99.7% | 52% |
+| `38adfe9` | 40 / 170 | 99.2 to 99.96% | 33% |
+| `05e2e58` | 40 / 146 | 99.84 to 99.99% | 38% |
+| The bare chain | 40 / 341 | | 50% |
+| `0132aaa` | 45 / 151 | 99.1 to 99.96% | 42% |
+
+The release was the best of these, and was not run again beside the later builds. The bare chain misses both of T2's targets on these machines.
+
+## Ten minutes
+
+`corvane-machines.yaml` on 115 machines with 596 cores: each gateway alone, 9 guards and 21 worker machines with 8 cores, and 20 generators with 4. Each run had 108.6M requests,
+and kept P2 to P6, P8 and P9. The last two ran on the same machines.
+
+| Build | Peak | Guard faults: p99, longest stall | Missed floors | Contracts that missed P7 | Cause |
+|---|---|---|---|---|---|
+| `9d54a2c` | 34 / 80 | 125, 358 | 1 | 11 of 40 | 98% of the late requests came in one phase, in which the trip to a leader had a p99 of 119 ms, and its commit 16. A guard's steal reached 49% |
+| `9287d4c` | 52 / 127 | 196, 1,585 | 0 | 1, with 99.63% | One of the busiest gateways, whose steal reached 47% |
+| `9287d4c` | 46 / 125 | 113, 986 | 25 | 40 | One generator's machine, with up to 67% steal, retransmitted 115,000 segments. Stalls reached 15 s, and generators ran out of descriptors |
+
+- The first run's missed floor was the checker's fault: a client saw a killed gateway's reset 9 ms before the kill, by the two machines' clocks.
+- Its slow leader stayed, because its steps had time to spare. A leader now also counts as slow by its gateways' round trips. The other two runs had 15 handovers for speed, and that p99 stayed under 64 ms at full load.
+- In the last run, 22 missed floors were reset connections on one of the busiest gateways. The other 3 were `guard_unavailable` from restarted gateways, 3 to 13 ms after their recorded
+  readiness. That is within the clocks' difference, but the cause is not established.
+
+## 640 gateways
+
+No run passed. P2, P3, P5, P6 and P9 held in all. The hops are means at the highest rate.
+
+| Build | Machines | Offered/s | Added | On time | Missed floors | To the leader; its commit; to the worker |
+|---|---|---|---|---|---|---|
+| `a5ddbbb`, `tenfold-slice.yaml` | 102, with 13 gateways on 2 cores | 150,000 | 179 / 546 | 85% | 0 | 72; 11; 22 |
+| `395aa25`, 12 shards | 256 with 8 cores | 450,000 | 70 / 337 | 98.7% | 3,553 | 28; 5; 8 |
+| The same; void, since the generators lagged | The same | 1,800,000; 1.4 to 1.55M admitted | 481 / 2,755 | 20% | 6,172 | 52; 5; 21 |
+| `9287d4c`, 12 shards | 115 | 180,000 | 60 / 197 | 99.3% | 1 | 23; 4; 10 |
+| `8b8df73`, 12 shards | 115 others | 180,000 | 64 / 5,378 | 97.5% | 1,396 | 22; 4; 10 |
+
+In the three runs with thousands of missed floors, the worst gateways were on machines with 49 to 59% steal, and 109 to 217 tickets had no outcome for their clients. Such a machine collapsed at
+3,500 requests/s or fewer, with five or more gateway processes. The next bottleneck is therefore the gateways' machines and their clients' connections, not the shards: deciding took 2 ms at the full rate.
+
+The fourth run's missed floor was a failover of 1 s. All 115 machines had asked for a status, to find the leader to kill, and each status opened TLS connections to 36 guards. Concurrent requests now share
+one. In the last run that phase's trip to the leader had a p99 of 74 ms, against 603. The two runs on 256 machines had this fault too.
