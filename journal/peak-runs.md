@@ -98,3 +98,31 @@ A cell below has the five phases: warm-up; peak; learner faults; leader kill; no
 **With over 20% steal at full load the new build collapsed and missed floors, in both such runs. The release missed none at a similar vCPU wait**, although its steal during the load is unknown.
 The cause is not isolated. In runs 9 and 10, the pair with equal waits, the new build has the shorter tail in the leader kill, and costs 6% more on gateways and 26% more on workers at the peak.
 It answered `result_unavailable` in every run, and the release in none.
+
+## One shard, and the peers
+
+Alternated in this order on another idle 32-vCPU guest, with `--duration 4s`, and `--warm-up 3s` for `bin/peers`. Each build used its own benchmark programs.
+A `bin/decisions` cell has decisions/s; p50/p99 in ms; decisions per CPU-second. Every run at 300,000/s was exact, and refused nothing.
+
+| Run | Build | vCPU wait, s | `--rate 300000` | `--rate 560000` | Exactness at 560,000/s |
+|---|---|---|---|---|---|
+| 1 | `4d2c2bf` | 131 | 299,300; 15/31; 39,500 | 335,800; 3,605/4,719; 70,000 | **Failed:** 378,917 unanswered, 40 wrong tenant-seconds; 752,386 shed |
+| 2 | `05e2e58` | 17 | 299,600; 13/31; 49,400 | 558,300; 33/74; 76,300 | Exact; 131,236 refused |
+| 3 | `4d2c2bf` | 1 | 299,000; 13/27; 46,400 | 326,700; 3,211/4,719; 80,100 | **Failed:** 413,820 unanswered, 115 wrong tenant-seconds, decision IDs; 810,896 shed |
+| 4 | `05e2e58` | 19 | 299,300; 11/22; 46,800 | 559,300; 655/803; 92,000 | Exact; 1,686,166 refused |
+| 5 | `4d2c2bf` | 84 | 299,500; 33/59; 47,000 | 214,200; 4,456/4,850; 53,800 | **Failed:** 917,488 unanswered, 200 wrong tenant-seconds, decision IDs; 873,834 shed |
+| 6 | `05e2e58` | 23 | 299,500; 11/23; 48,700 | 559,600; 55/82; 77,800 | Exact; 326,185 refused |
+
+**At 560,000/s the new build failed every run, also without steal.** Its leader refused nothing as `overloaded`, and the gateways' shedding did not bound the delay. The cause is not isolated,
+and the rate at which it starts was not measured. "Decision IDs" is the check for a gap or a repetition; that violation was not traced.
+
+A `bin/peers` cell has requests/s, then CPU µs a request.
+
+| Run | Floorguard: gateways + guards | nginx | Redis | Floorguard's CPU over the peers' |
+|---|---|---|---|---|
+| 1 | 46,300; 43.0 + 40.9 | 57,200; 58.5 | 40,100; 53.6 | 0.75 |
+| 2 | 69,000; 34.3 + 30.5 | 76,600; 47.8 | 59,900; 38.3 | 0.75 |
+| 3 | 68,700; 33.7 + 33.6 | 75,200; 48.3 | 61,500; 37.8 | 0.78 |
+| 4 | 69,300; 33.8 + 30.0 | 75,900; 46.8 | 41,600; 54.4 | 0.63 |
+| 5 | 64,900; 39.7 + 36.2 | 75,200; 46.7 | 54,900; 42.3 | 0.85 |
+| 6 | 67,700; 35.9 + 30.6 | 72,500; 52.0 | 58,000; 39.1 | 0.73 |
