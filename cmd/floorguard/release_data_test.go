@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -82,7 +83,10 @@ func TestReleasedDataOpens(t *testing.T) {
 				requireFlags(t, record.Flags)
 			}
 			c.start()
-			c.waitForGateway(record.APIKeys[0])
+			for range stablePollCount { // Each group of the copied data can start an epoch, which restarts the gateway.
+				c.waitForGateway(record.APIKeys[0])
+				time.Sleep(pollInterval)
+			}
 			for index, ticket := range record.Tickets {
 				response := c.sendCompletion(record.APIKeys, index)
 				require.Equal(t, http.StatusGone, response.StatusCode, "request %d", index)

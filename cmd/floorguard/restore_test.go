@@ -21,6 +21,8 @@ import (
 	"github.com/floorguard/floorguard/internal/net/pki"
 )
 
+const stablePollCount = 20 // A restored registration expires, and a gateway restarts, within that many polls.
+
 // smallStorage makes a few hundred requests seal segments, take snapshots and evict request IDs.
 var smallStorage = []string{"--segment-bytes", "65536", "--request-ids-in-memory", "64"}
 
@@ -91,7 +93,6 @@ func (c *testCluster) startGuards(guards []clusterfile.Node, extraArguments ...s
 // waitUntilServing waits for every node, and for a worker registration that is newer than the last restore.
 func (c *testCluster) waitUntilServing() (status admin.Status) {
 	c.Helper()
-	const stablePollCount = 20 // A restored registration expires, and a gateway restarts, within that many polls.
 	for range stablePollCount {
 		status = c.waitForStatus(func(status admin.Status) bool {
 			return !slices.ContainsFunc(
