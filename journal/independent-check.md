@@ -458,3 +458,27 @@ Only P7 and P8 failed, and only in the two runs with a 300 ms deadline, under CP
 | An ID that was reused after its retention resolved to its first ticket again, after two more moves | The first shard had not yet pruned it | A shard prunes when its ownership expires. It cannot if the retention is raised before it logs that |
 | Content that an HTTP/1.1 client read before a reset counted as lost | 38 of 5,490 abandoned streams ran to their end. The event loop had consumed `ECONNRESET`, and the next read's EOF was taken for a FIN | Fixed: 0 of 6,229. Moves were first suspected, wrongly |
 | A rebuilt llama.cpp response lacked the text of a final assistant message | 59 requests were compared with the server's own responses | Fixed with the server's `echo` option |
+
+## Separate machines, with tenant moves
+
+Two clusters of 16 machines, with one shard and with six. Each run had 28 node faults, 80 learner trials and about 395,000 new requests, and the six-shard runs about 600 moves.
+
+| Build | One shard | Six shards |
+|---|---|---|
+| `6b3680c` | No violation | P1: 4 requests in one window. P4: 2 answers after 1.104 s, without a majority. P7: one contract, 2 of 1,081 in learner faults |
+| `62f4e81` | No violation | P8: at its onset, a healthy learner added 5.9 ms [2.1, 9.6] to an absent one |
+
+The P1 violation was a 600 kB upload that its client had abandoned while the gateway was paused. Its last bytes arrived after the pause, so it looked new, and used a unit of the floor.
+That is fixed for HTTP/1.1. The P4 and P7 violations were not traced, and did not recur. The P8 violation fits the known wait on each former shard.
+
+| Checked at `62f4e81` | One shard | Six shards |
+|---|---|---|
+| P1: requests | 153,939 | 153,222 |
+| P2: requests | 3,389 | 3,286 |
+| P3: tenant-seconds | 2,275 | 2,276 |
+| P4: tickets | 321,804 | 288,421 |
+| P5: request IDs | 321,746 | 288,404 |
+| P6: acknowledgements | 785,130 | 721,872 |
+| P7: covered requests (late) | 77,279 (0) | 80,256 (1) |
+| P8: admissions | 22,021 | 19,810 |
+| P9: cross-tenant queries | 17,176 | 14,776 |

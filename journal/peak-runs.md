@@ -126,3 +126,18 @@ A `bin/peers` cell has requests/s, then CPU µs a request.
 | 4 | 69,300; 33.8 + 30.0 | 75,900; 46.8 | 41,600; 54.4 | 0.63 |
 | 5 | 64,900; 39.7 + 36.2 | 75,200; 46.7 | 54,900; 42.3 | 0.85 |
 | 6 | 67,700; 35.9 + 30.6 | 72,500; 52.0 | 58,000; 39.1 | 0.73 |
+
+## Reproducing the collapse under steal
+
+One real-time thread on each core, busy in random slices of 1 to 5 ms, stood for steal. The scenario was 12 s of `corvane.yaml`'s peak. One run each; a cell is for the last 7 s.
+
+| Nominal share taken | `05e2e58` | `62f4e81` | That with a credit that also shrinks with the gateway's own delay |
+|---|---|---|---|
+| 25% | 61 / 236 | 40 / 97 | 34 / 84 |
+| 42% | 71 / 368; no missed floor | 143 / 3,503; 211 missed | 645 / 5,505; 268 missed |
+
+In the collapse, the worst gateway's requests waited 1.3 s in its sockets, and 41 ms for the leader. So that gateway's one thread saturates first, and the release's does not.
+Shedding more did not help, and was not adopted. Next: compare the two builds' profiles of the busiest gateway under this load.
+
+At 800,000 requests/s on the internal protocol, on a machine where 560,000/s was exact, the leader made 546,000 decisions/s with a p99 of 4.7 s. **Two wrong guesses,** one run each:
+refusing best-effort requests while congested, as the release did, gave 544,000; fewer key lookups gave 432,000 to 462,000. The p99 stayed. The single deciding core remains the suspect.
