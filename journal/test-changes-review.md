@@ -124,3 +124,6 @@ Read by a model that wrote none of these changes. The last five rows are from sh
 
 `TestRestoreWithTheSourceFromBeforeAMove` failed once with a refused connection. An independent reviewer found the old test wrong: gateways restart for a new epoch, and the second one could answer
 `GET /v1/models` before that. The new test awaits a completion on every gateway, with the same timeouts and assertions, and is as strict.
+
+`TestReleasedDataOpens` failed once in the same way: one shard started a later epoch, and the restarting gateway answered 503. Another reviewer found the old wait wrong and the new one as strict.
+It polls 20 times; comparing epochs would be deterministic.
