@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/floorguard/floorguard/internal/base/wait"
+	"github.com/floorguard/floorguard/internal/net/ops"
 )
 
 const usageHeader = "machine      busy %  steal %  worst second's steal %  TCP segments/s in      out  retransmitted\n"
@@ -16,7 +17,7 @@ const usageHeader = "machine      busy %  steal %  worst second's steal %  TCP s
 type counters struct{ busy, steal, total, segmentsIn, segmentsOut, retransmitted float64 }
 
 func readCounters() (counters, error) {
-	stat, err := procfs.NewStat() //nolint:staticcheck // The default mount point is the right one.
+	cpu, err := ops.ReadHostCPUTimes(procfs.DefaultMountPoint)
 	if err != nil {
 		return counters{}, err
 	}
@@ -28,12 +29,10 @@ func readCounters() (counters, error) {
 	if err != nil {
 		return counters{}, err
 	}
-	cpu := stat.CPUTotal
-	busy := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
 	return counters{
-		busy:          busy,
+		busy:          cpu.Busy,
 		steal:         cpu.Steal,
-		total:         busy + cpu.Steal + cpu.Idle + cpu.Iowait,
+		total:         cpu.Busy + cpu.Steal + cpu.Idle,
 		segmentsIn:    *snmp.InSegs,
 		segmentsOut:   *snmp.OutSegs,
 		retransmitted: *snmp.RetransSegs,
