@@ -84,8 +84,9 @@ func TestGuardReplacementAndShardAddition(t *testing.T) {
 	c.waitForStatus(func(status admin.Status) bool {
 		return !status.Stale && strings.Count(strings.Join(status.Problems, "\n"), "is down") == 3
 	})
-	c.requireFailure("fewer than a quorum", "member", "remove", "guard-4")
-	c.requireSuccess("member", "remove", remaining[0])
+	c.requireFailure("fewer than a quorum", "member", "remove", "guard-4", "--allow-fewer-voters")
+	c.requireFailure("with 2 of its 3 voters", "member", "remove", remaining[0])
+	c.requireSuccess("member", "remove", remaining[0], "--allow-fewer-voters")
 	c.requireFailure("has 2 voters", "status", "--check")
 	c.waitForCompletionStatus(c.file.APIKeys["acme"], http.StatusOK)
 }

@@ -72,7 +72,7 @@ func newMemberAddCommand() *cobra.Command {
 		Short: "Add a guard, or give an existing one more replicas",
 		Long: `Register a guard and wait until it votes. Start the guard before or while this command runs, with
 credentials from 'cert issue', an empty --data-dir and --peers. It joins one group at a time, and
-votes only after it has caught up. If the command is interrupted, run it again.
+votes only once it has the log, the request IDs and the audit history. If the command is interrupted, run it again.
 
 The admin port defaults to PORT+1. For a guard that is already a member, NAME alone is enough.`,
 		Example: `  floorguard member add guard-4=guard-4.internal:7000,zone=a
@@ -116,16 +116,19 @@ func newMemberRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove NAME",
 		Short: "Remove a guard, or some of its replicas",
-		Long: `Remove a guard from one group at a time. A step that would leave a group without a quorum of live
-voters is refused. The guard may be running or dead. If the command is interrupted, run it again.`,
+		Long: `Remove a guard from one group at a time. First add a replacement to each group in which it votes.
+A step that would leave a group without a quorum of live voters is refused, and each step waits until
+a quorum has all data. The guard may be running or dead. If the command is interrupted, run it again.`,
 		Example: "  floorguard member remove guard-2\n  floorguard member remove guard-1 --groups shard-1",
 		Args:    cobra.ExactArgs(1),
 	}
 	groups := command.Flags().
 		StringSlice("groups", nil, "leave only these `shards`, as shard-N (default: leave the cluster)")
+	allowFewerVoters := command.Flags().
+		Bool("allow-fewer-voters", false, "remove a voter without a replacement, so that its groups tolerate fewer failures")
 	setAdminRun(command, memberRemoveTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
 		client.OnPending = newProgressPrinter(command)
-		if err := client.RemoveMember(ctx, arguments[0], *groups); err != nil {
+		if err := client.RemoveMember(ctx, arguments[0], *groups, *allowFewerVoters); err != nil {
 			return err
 		}
 		if len(*groups) > 0 {

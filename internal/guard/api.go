@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/control"
@@ -128,7 +129,7 @@ func (n *Node) IsDiskLow(status replication.Status) bool {
 	return status.DiskFreeBytes < n.config.MinDiskFreeBytes
 }
 
-// CheckReadiness returns nil if every local replica is caught up and has a leader.
+// CheckReadiness returns nil if every local replica is complete and has a leader.
 func (n *Node) CheckReadiness() error {
 	if !n.IsCatalogFresh() {
 		return errors.New("no contact with a control leader")
@@ -138,9 +139,25 @@ func (n *Node) CheckReadiness() error {
 		if group == nil {
 			return fmt.Errorf("the replica of %s is not open", protocol.GetGroupName(number))
 		}
-		if status := group.GetStatus(); status.Leader == 0 || status.Recovering {
+		status := group.GetStatus()
+		if status.Leader == 0 || status.Recovering {
 			return fmt.Errorf("the replica of %s has no leader or is recovering", protocol.GetGroupName(number))
 		}
+		if err := n.checkReplica(status); err != nil {
+			return fmt.Errorf("the replica of %s %w", protocol.GetGroupName(number), err)
+		}
+	}
+	return nil
+}
+
+// checkReplica returns an error, worded as a predicate, unless the local replica with this status is complete.
+func (n *Node) checkReplica(status replication.Status) error {
+	index := slices.IndexFunc(status.Replicas, func(replica replication.Replica) bool { return replica.ID == n.self })
+	if index < 0 {
+		return errors.New("is not a member of its group")
+	}
+	if replica := status.Replicas[index]; !replica.IsComplete() {
+		return errors.New(replica.DescribeDeficit())
 	}
 	return nil
 }

@@ -75,8 +75,8 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 		w.writeFlag("is_leader", "Whether this replica leads.", status.Leader == n.self, "group", name)
 		w.writeFlag(
 			"replica_recovering",
-			"Whether this replica is catching up from an empty, damaged or old disk.",
-			status.Recovering,
+			"Whether this replica lacks part of the log, the request IDs or the sealed history.",
+			status.Recovering || status.Leader != 0 && n.checkReplica(status) != nil,
 			"group",
 			name,
 		)

@@ -122,6 +122,8 @@ type Member struct {
 type removalRequest struct {
 	// Groups names the shards to leave. If it is empty, the member leaves the cluster.
 	Groups []string `json:"groups,omitempty"`
+	// AllowFewerVoters permits the removal of a voter that no other has replaced.
+	AllowFewerVoters bool `json:"allow_fewer_voters,omitempty"`
 }
 
 // ShardPlacement names the members that host a shard, its preferred leader first.

@@ -229,11 +229,13 @@ func (c *Client) AddMember(ctx context.Context, member Member) (*Member, error) 
 	return result, c.sendWithRetries(ctx, apiCall{http.MethodPost, "/v1/members", member, result})
 }
 
-// RemoveMember removes a guard from the named shards or, with none, from the cluster.
-func (c *Client) RemoveMember(ctx context.Context, name string, groups []string) error {
+// RemoveMember removes a guard from the named shards or, with none, from the cluster. Without allowFewerVoters it
+// refuses to remove a voter that no other has replaced.
+func (c *Client) RemoveMember(ctx context.Context, name string, groups []string, allowFewerVoters bool) error {
+	body := removalRequest{groups, allowFewerVoters}
 	return c.sendWithRetries(
 		ctx,
-		apiCall{method: http.MethodDelete, path: "/v1/members/" + url.PathEscape(name), body: removalRequest{groups}},
+		apiCall{method: http.MethodDelete, path: "/v1/members/" + url.PathEscape(name), body: body},
 	)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/replication"
 )
 
 // A membership change is a sequence of idempotent steps, each a catalog command or a change of one
@@ -24,9 +25,10 @@ import (
 const replicaPath = "/v1/node/replicas"
 
 type replicaChange struct {
-	Group         uint32
-	Member        protocol.MemberID
-	Voter, Remove bool
+	Group            uint32
+	Member           protocol.MemberID
+	Voter, Remove    bool
+	AllowFewerVoters bool
 }
 
 // Validate returns an error if the member's name or one of its addresses is malformed.
@@ -77,6 +79,25 @@ func isVoter(current *catalog.Catalog, member catalog.Member, group uint32) bool
 		return slices.Contains(shard.Replicas, member.ID)
 	}
 	return member.ControlVoter
+}
+
+func countVoters(current *catalog.Catalog, group uint32) int {
+	if shard := getShard(current, group); shard != nil {
+		return len(shard.Replicas)
+	}
+	return control.CountVoters(current)
+}
+
+// checkSurplusVoter refuses to remove one of an odd count of voters, which lowers the count of failures that the group
+// tolerates. A replacement first makes the count even. The removal of a sole voter fails for lack of a quorum.
+func checkSurplusVoter(group uint32, voterCount int) error {
+	if voterCount%2 == 0 || voterCount == 1 {
+		return nil
+	}
+	return fmt.Errorf(
+		"the removal would leave %s with %d of its %d voters: first run 'floorguard member add NAME --groups %[1]s' "+
+			"for another guard, or pass --allow-fewer-voters",
+		protocol.GetGroupName(group), voterCount-1, voterCount)
 }
 
 func convertMember(current *catalog.Catalog, member catalog.Member) Member {
@@ -137,6 +158,9 @@ func (s *server) addMember(ctx context.Context, r *request) (any, error) {
 			"guard %q is registered but has not caught up; start it on an empty data directory with --peers",
 			body.Name,
 		)
+	}
+	if err := s.startPendingShards(ctx, r); err != nil {
+		return nil, err
 	}
 	for _, group := range groups {
 		if err := s.addVoter(ctx, r, group, id); err != nil {
@@ -208,6 +232,18 @@ func (s *server) removeMember(ctx context.Context, r *request) (any, error) {
 		groups = listGroupNumbers(current)
 		slices.Reverse(groups) // The control group comes last, because shards need the member's catalog until then.
 	}
+	// Each group's leader checks its actual voters too. This check refuses before any group has changed.
+	for _, group := range groups {
+		if body.AllowFewerVoters || !isVoter(current, *member, group) {
+			continue
+		}
+		if err := checkSurplusVoter(group, countVoters(current, group)); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.startPendingShards(ctx, r); err != nil {
+		return nil, err
+	}
 	for _, group := range groups {
 		command := updateMember(member.ID, func(member *catalog.Member) { member.Removed = true })
 		if group != protocol.ControlGroup {
@@ -216,7 +252,8 @@ func (s *server) removeMember(ctx context.Context, r *request) (any, error) {
 			}
 			command = setShardHosting(group, member.ID, false)
 		}
-		if err := s.changeReplica(ctx, r, replicaChange{Group: group, Member: member.ID, Remove: true}); err != nil {
+		removal := replicaChange{Group: group, Member: member.ID, Remove: true, AllowFewerVoters: body.AllowFewerVoters}
+		if err := s.changeReplica(ctx, r, removal); err != nil {
 			return nil, err
 		}
 		if _, _, err := s.executeCommand(ctx, r, command); err != nil {
@@ -242,6 +279,9 @@ func setShardHosting(group uint32, id protocol.MemberID, hosted bool) control.Co
 		shard := getShard(current, group)
 		if slices.Contains(shard.Replicas, id) == hosted {
 			return nil
+		}
+		if len(shard.Pending) > 0 {
+			return newRetryError("shard-%d is being created; a majority of its replicas must be running", shard.ID)
 		}
 		replicas := slices.DeleteFunc(
 			slices.Clone(shard.Replicas),
@@ -272,6 +312,12 @@ func (s *server) serveReplicaChange(ctx context.Context, r *request) (any, error
 
 func (s *server) changeLocalReplica(ctx context.Context, change replicaChange) error {
 	current, group := s.node.GetCatalog(), s.node.GetGroup(change.Group)
+	precondition := func(membership replication.Membership) error {
+		if change.Remove && !change.AllowFewerVoters && slices.Contains(membership.Voters, change.Member) {
+			return checkSurplusVoter(change.Group, len(membership.Voters))
+		}
+		return nil
+	}
 	var err error
 	switch member := current.GetMember(change.Member); {
 	case group == nil:
@@ -281,9 +327,9 @@ func (s *server) changeLocalReplica(ctx context.Context, change replicaChange) e
 			(member.Removed || change.Group != protocol.ControlGroup && !isVoter(current, *member, change.Group)):
 		err = newRetryError("the catalog does not assign this group to the member")
 	case !change.Remove:
-		err = group.AddMember(ctx, change.Member, change.Voter)
+		err = group.AddMember(ctx, change.Member, change.Voter, precondition)
 	case change.Member != s.node.GetMemberID() || len(group.GetStatus().Replicas) == 1:
-		err = group.RemoveMember(ctx, change.Member)
+		err = group.RemoveMember(ctx, change.Member, precondition)
 	default:
 		// A leader hands over before its removal, which avoids an election.
 		err = newRetryError("the leader is handing over")

@@ -12,6 +12,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/replication"
+	"github.com/floorguard/floorguard/internal/storage/wal"
 )
 
 // reportTimeout bounds the wait for other guards' reports.
@@ -26,6 +27,7 @@ type replicaReport struct {
 	Recovering   bool
 	IsDiskLow    bool
 	Replicas     []replication.Replica
+	LostHistory  []wal.Gap
 	// CatalogVersion is the version of the member's catalog.
 	CatalogVersion uint64
 	// Gateways is set in the control group's report.
@@ -84,6 +86,7 @@ func (s *server) buildLocalReports(ctx context.Context, isSummary bool) []replic
 			Recovering:     status.Recovering,
 			IsDiskLow:      s.node.IsDiskLow(status),
 			Replicas:       status.Replicas,
+			LostHistory:    status.LostHistory,
 			CatalogVersion: current.Version,
 		}
 		if shard := getShard(current, number); shard != nil {

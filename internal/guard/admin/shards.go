@@ -86,6 +86,21 @@ func (s *server) listLiveMembers() map[protocol.MemberID]bool {
 	return live
 }
 
+// startPendingShards starts each new shard that waits only for replicas that are down, if the others are a quorum.
+// Such a shard could otherwise neither elect a leader nor replace those replicas.
+func (s *server) startPendingShards(ctx context.Context, r *request) error {
+	live := s.listLiveMembers()
+	for _, shard := range s.node.GetCatalog().Shards {
+		if len(shard.Pending) > 0 &&
+			!slices.ContainsFunc(shard.Pending, func(id protocol.MemberID) bool { return live[id] }) {
+			if _, _, err := s.executeCommand(ctx, r, control.StartShardWithQuorum(shard.ID)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (s *server) addShard(ctx context.Context, r *request) (any, error) {
 	var body ShardPlacement
 	if err := r.decodeBody(&body); err != nil {
@@ -93,6 +108,9 @@ func (s *server) addShard(ctx context.Context, r *request) (any, error) {
 	}
 	if body.ID < 0 || body.ID >= control.MaxShards {
 		return nil, fmt.Errorf("shard ID must be from 0 to %d, got %d", control.MaxShards-1, body.ID)
+	}
+	if err := s.startPendingShards(ctx, r); err != nil {
+		return nil, err
 	}
 	id, live := protocol.ShardID(body.ID), s.listLiveMembers()
 	_, current, err := s.executeCommand(ctx, r, func(current *catalog.Catalog, change *catalog.Change) error {

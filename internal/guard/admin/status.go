@@ -87,7 +87,7 @@ func buildStatus(
 	status.Restore = newRestoreStatus(current.Restore)
 	status.ClusterProblems = append(listProblems(status), listDiskProblems(current, reports[protocol.ControlGroup])...)
 	status.Problems = append(slices.Clone(status.ClusterProblems), listContractProblems(status.Contracts)...)
-	status.Warnings = listLoadWarnings(current, status.Shards)
+	status.Warnings = append(listLoadWarnings(current, status.Shards), listGroupWarnings(current, reports)...)
 	if isSummary {
 		status.Gateways = []NodeHealth{}
 		status.Contracts = nil
@@ -175,14 +175,17 @@ func buildGroupStatus(current *catalog.Catalog, group uint32, reports []replicaR
 		}
 		view := views[member.ID]
 		state := cmp.Or(view.State, replication.StateDown)
-		if shouldVote := isVoter(current, member, group); state == replication.StateNonVoter && shouldVote {
+		reason := ""
+		if state != replication.StateDown && state != replication.StateRecovering && !view.IsComplete() {
+			state, reason = replication.StateRecovering, view.DescribeDeficit()
+		} else if shouldVote := isVoter(current, member, group); state == replication.StateNonVoter && shouldVote {
 			state = replication.StateRecovering
 		} else if state == replication.StateVoter && !shouldVote && !view.Voter {
 			state = replication.StateNonVoter
 		}
 		status.Replicas = append(
 			status.Replicas,
-			ReplicaStatus{member.Name, string(state), best.Commit - min(best.Commit, view.Match)},
+			ReplicaStatus{member.Name, string(state), best.Commit - min(best.Commit, view.Match), reason},
 		)
 	}
 	return status, best
@@ -240,9 +243,9 @@ func listProblems(status *Status) []string {
 		problems = append(problems, fmt.Sprintf("%s has no contact with a majority of guards; this status is as of %s",
 			status.ReportedBy, status.Time.Format(time.RFC3339)))
 	}
-	problems = appendGroupProblems(problems, protocol.ControlGroup, status.Control)
+	problems = appendGroupProblems(problems, protocol.ControlGroup, status.Control, status.Members)
 	for _, shard := range status.Shards {
-		problems = appendGroupProblems(problems, protocol.ShardID(shard.ID).Group(), shard.GroupStatus)
+		problems = appendGroupProblems(problems, protocol.ShardID(shard.ID).Group(), shard.GroupStatus, status.Members)
 		if shard.Leader != "" && !shard.LeaderReported {
 			problems = append(
 				problems,
@@ -262,22 +265,50 @@ func listProblems(status *Status) []string {
 	return problems
 }
 
-func appendGroupProblems(problems []string, group uint32, status GroupStatus) []string {
+// minRedundantVoters is the least count of voters with which a group tolerates a failure.
+const minRedundantVoters = 3
+
+func appendGroupProblems(problems []string, group uint32, status GroupStatus, members []Member) []string {
 	name, voterCount := protocol.GetGroupName(group), 0
 	if status.Leader == "" {
 		problems = append(problems, name+" has no leader")
 	}
 	for _, replica := range status.Replicas {
 		state := replication.ReplicaState(replica.State)
-		if state == replication.StateDown || state == replication.StateRecovering {
+		if replica.Reason != "" {
+			problems = append(problems, fmt.Sprintf("%s: replica %s is %s: it %s", name, replica.Name, state, replica.Reason))
+		} else if state == replication.StateDown || state == replication.StateRecovering {
 			problems = append(problems, fmt.Sprintf("%s: replica %s is %s", name, replica.Name, state))
 		}
-		if state != replication.StateNonVoter {
+	}
+	for _, member := range members {
+		if slices.Contains(member.Groups, name) {
 			voterCount++
 		}
 	}
 	if voterCount == 2 {
 		problems = append(problems, name+" has 2 voters and tolerates no failure")
+	} else if voterCount == 1 && len(members) >= minRedundantVoters {
+		problems = append(problems, describeSoleVoter(group))
 	}
 	return problems
+}
+
+func describeSoleVoter(group uint32) string {
+	return protocol.GetGroupName(group) + " has 1 voter, so the loss of one disk loses its data"
+}
+
+func listGroupWarnings(current *catalog.Catalog, reports map[uint32][]replicaReport) (warnings []string) {
+	for _, group := range listGroupNumbers(current) {
+		if countVoters(current, group) == 1 && len(listMembers(current)) < minRedundantVoters {
+			warnings = append(warnings, describeSoleVoter(group))
+		}
+		_, report := buildGroupStatus(current, group, reports[group])
+		if lost := report.LostHistory; len(lost) > 0 {
+			warnings = append(warnings, fmt.Sprintf(
+				"%s: no replica has the audit history from entry %d to %d (gaps: %d); only an archive or a backup can have it",
+				protocol.GetGroupName(group), lost[0].FirstIndex, lost[0].LastIndex, len(lost)))
+		}
+	}
+	return warnings
 }

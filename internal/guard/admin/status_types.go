@@ -28,7 +28,8 @@ type Status struct {
 	// Tenants names every tenant.
 	Tenants    []string          `json:"tenants"`
 	Placements []TenantPlacement `json:"placements"`
-	// Warnings describes each shard that is near its limit, and a move that has stalled. Neither breaks a promise yet.
+	// Warnings describes each shard that is near its limit, a move that has stalled, a group with one voter in a
+	// cluster that is too small for three, and audit history that no replica has. No restart makes these worse.
 	Warnings []string `json:"warnings"`
 }
 
@@ -45,9 +46,12 @@ type GroupStatus struct {
 type ReplicaStatus struct {
 	Name string `json:"name"`
 	// State is voter, recovering or down, or non_voter for a control replica that is not meant to vote.
+	// A replica is recovering until it holds the log, the request IDs and the sealed history.
 	State string `json:"state"`
 	// Lag is the number of committed entries that the replica is not known to have.
 	Lag uint64 `json:"lag"`
+	// Reason says what a recovering replica lacks, unless it recovers from an empty, damaged or old disk.
+	Reason string `json:"reason,omitempty"`
 }
 
 // ShardStatus describes one shard.

@@ -141,6 +141,18 @@ func AddShard(id protocol.ShardID, replicas []protocol.MemberID) Command {
 	}
 }
 
+// StartShardWithQuorum ends the creation of a shard if a majority of its replicas has created it. The others have
+// acknowledged nothing, and join as replicas with an empty disk do.
+func StartShardWithQuorum(id protocol.ShardID) Command {
+	return func(current *catalog.Catalog, change *catalog.Change) error {
+		if shard := current.GetShard(id); shard != nil && len(shard.Pending) > 0 &&
+			2*len(shard.Pending) < len(shard.Replicas) {
+			change.Shards = append(change.Shards, catalog.Shard{ID: id, Replicas: shard.Replicas})
+		}
+		return nil
+	}
+}
+
 // SetShardReplicas sets which members host a shard. A member starts or stops its
 // replica accordingly; the caller changes the Raft group.
 func SetShardReplicas(id protocol.ShardID, replicas []protocol.MemberID) Command {

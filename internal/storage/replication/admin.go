@@ -107,13 +107,18 @@ func (g *Group) TransferLeadership(ctx context.Context, to MemberID) error {
 	})
 }
 
+// Precondition refuses a change of the current membership with an error. It runs immediately before the change is
+// proposed, and must not call the Group.
+type Precondition func(Membership) error
+
 // AddMember adds a replica that was opened on an empty directory, first as a non-voter. If voter is
-// true, it then waits until the replica has caught up, and promotes it. Repeating a call is safe.
-func (g *Group) AddMember(ctx context.Context, id MemberID, voter bool) error {
+// true, it then waits until the replica is complete, and promotes it. Repeating a call is safe.
+func (g *Group) AddMember(ctx context.Context, id MemberID, voter bool, preconditions ...Precondition) error {
 	err := g.changeMembership(
 		ctx,
 		core.ChangeAddNonVoter,
 		id,
+		preconditions,
 		func(status core.Status) bool { return status.Membership.Contains(id) },
 	)
 	if err != nil || !voter {
@@ -123,17 +128,19 @@ func (g *Group) AddMember(ctx context.Context, id MemberID, voter bool) error {
 		ctx,
 		core.ChangePromote,
 		id,
+		preconditions,
 		func(status core.Status) bool { return slices.Contains(status.Membership.Voters, id) },
 	)
 }
 
-// RemoveMember removes a replica, which may be this one, unless the remaining live voters would
-// not form a quorum. Repeating a call is safe.
-func (g *Group) RemoveMember(ctx context.Context, id MemberID) error {
+// RemoveMember removes a replica, which may be this one, once a quorum of the remaining voters is complete.
+// It fails if fewer than a quorum of them are live. Repeating a call is safe.
+func (g *Group) RemoveMember(ctx context.Context, id MemberID, preconditions ...Precondition) error {
 	return g.changeMembership(
 		ctx,
 		core.ChangeRemove,
 		id,
+		preconditions,
 		func(status core.Status) bool { return !status.Membership.Contains(id) },
 	)
 }
@@ -142,6 +149,7 @@ func (g *Group) changeMembership(
 	ctx context.Context,
 	change core.Change,
 	id MemberID,
+	preconditions []Precondition,
 	isComplete func(core.Status) bool,
 ) error {
 	accepted := false
@@ -149,6 +157,12 @@ func (g *Group) changeMembership(
 		// Only the leader's membership is known to be current, so it must accept the change first.
 		if accepted && isComplete(status) {
 			return nil
+		}
+		for _, check := range preconditions {
+			// Without an epoch the membership may be old, and the change is refused below.
+			if err := check(status.Membership); err != nil && status.Epoch != 0 {
+				return err
+			}
 		}
 		if err := g.node.ChangeMembership(now, change, id); err != nil {
 			return err

@@ -104,6 +104,9 @@ type Replica = core.Replica
 // ReplicaState is the state of a Replica.
 type ReplicaState = core.ReplicaState
 
+// Membership lists a group's members.
+type Membership = wal.Membership
+
 // The states of a Replica.
 const (
 	StateVoter      = core.StateVoter
@@ -132,8 +135,10 @@ type Status struct {
 	Recovering bool
 	// IsSuperseded is true if the log may be of a history that a restore has replaced. The replica
 	// then recovers only on an empty directory.
-	IsSuperseded  bool
-	Replicas      []Replica
+	IsSuperseded bool
+	Replicas     []Replica
+	// LostHistory lists the sealed entries that are not pruned, and that no member has.
+	LostHistory   []wal.Gap
 	DiskFreeBytes uint64
 	// Err is the error that stopped the replica, such as a failed StateMachine.Restore.
 	Err error

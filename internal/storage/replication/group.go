@@ -56,6 +56,7 @@ type Group struct {
 	timerDeadline   time.Duration
 	leadership      leadership // the last one passed to leaderChanges
 	transferTargets map[MemberID]bool
+	history         historyState
 	// The last incoming transfer, which may have ended.
 	importTerm uint64
 	importConn net.Conn
@@ -156,6 +157,7 @@ func (g *Group) startNode(contents wal.Contents) error {
 		Self: g.config.Self, Incarnation: rand.Uint64() | 1, Host: (*host)(g), Logger: g.logger, Tuning: g.config.Tuning,
 		GetWallTime: time.Now,
 	}, contents)
+	g.node.LacksHistory = true // until runRepair has checked
 	status := g.node.GetStatus()
 	if slices.Equal(status.Membership.Voters, []MemberID{g.config.Self}) && status.Recovery != wal.CauseNone &&
 		!core.IsResumable(status.Recovery) {
@@ -252,6 +254,7 @@ func (g *Group) GetStatus() Status {
 		Leader: node.Leader, Term: node.Term, Commit: node.Commit, Applied: node.Applied,
 		Recovering: node.Recovery != wal.CauseNone, Replicas: g.node.ListReplicas(g.getTime()), DiskFreeBytes: freeBytes,
 		IsSuperseded: node.IsSuperseded, LeaderSilence: g.getTime() - node.LeaderContactAt,
+		LostHistory: g.history.lost,
 	}
 	if g.stopped {
 		status.Leader, status.Err = 0, context.Cause(g.ctx)
@@ -289,6 +292,9 @@ func (h *host) Send(to MemberID, message []byte) { h.config.Network.Send(to, mes
 func (h *host) Write(batch wal.Batch)            { h.writes.push(batch) }
 
 func (h *host) Deliver(event core.Event) {
+	if event.Kind == core.EventRestore {
+		h.history.restoredIndex, h.node.LacksHistory = event.Entry.Index, true
+	}
 	h.unappliedBytes.Add(wal.GetEntryCost(event.Entry.Data))
 	h.events.push(event)
 }

@@ -14,8 +14,19 @@ import (
 const (
 	gapCheckInterval       = time.Minute
 	minRepairRetryInterval = 100 * time.Millisecond
+	maxRepairRetryInterval = 10 * time.Second
 	maxSegmentFileBytes    = 1 << 30
 )
+
+var errSnapshotPending = errors.New("the sealed history does not reach the installed snapshot yet")
+
+// historyState is what a replica knows of its sealed history. Group.mutex protects it.
+type historyState struct {
+	// restoredIndex is the index of the last installed snapshot.
+	restoredIndex uint64
+	// lost equals the store's gaps if every other member has answered that it lacks them too, and is nil otherwise.
+	lost []wal.Gap
+}
 
 // runRepair fetches missing sealed segments from peers: at startup, after an installed snapshot or
 // a quarantined segment, and periodically. The replica votes and answers meanwhile.
@@ -26,9 +37,11 @@ func (g *Group) runRepair() {
 		interval := gapCheckInterval
 		if err := g.fillGaps(); err == nil {
 			retryInterval = minRepairRetryInterval
+		} else if errors.Is(err, errSnapshotPending) {
+			interval = pollInterval
 		} else if g.ctx.Err() == nil {
 			g.logger.Warn("sealed history is incomplete; the fetch will be retried", "error", err)
-			interval, retryInterval = retryInterval, min(2*retryInterval, gapCheckInterval)
+			interval, retryInterval = retryInterval, min(2*retryInterval, maxRepairRetryInterval)
 		}
 		ctx, cancel := context.WithTimeout(g.ctx, interval)
 		g.repairs.receive(ctx, &requests)
@@ -36,29 +49,51 @@ func (g *Group) runRepair() {
 	}
 }
 
-// listHistorySources returns the other members, with the leader last because it is the busiest.
-func (g *Group) listHistorySources() []MemberID {
-	var ids []MemberID
+// listHistorySources returns the other members, with the leader last because it is the busiest. isCurrent is false
+// if the list may lack a member, because this replica has not applied the current membership.
+func (g *Group) listHistorySources() (ids []MemberID, isCurrent bool) {
 	var leader MemberID
-	g.stepNode(func(time.Duration) {
+	g.stepNode(func(now time.Duration) {
 		status := g.node.GetStatus()
 		ids, leader = status.Membership.ListMembers(), status.Leader
+		isCurrent = leader != 0 && status.Recovery == wal.CauseNone && slices.EqualFunc(
+			ids, g.node.ListReplicas(now), func(id MemberID, replica Replica) bool { return id == replica.ID })
 	})
 	if len(ids) == 0 && g.config.Peers != nil {
 		ids = slices.Clone(g.config.Peers())
 	}
 	ids = append(slices.DeleteFunc(ids, func(id MemberID) bool { return id == leader }), leader)
-	return slices.DeleteFunc(ids, func(id MemberID) bool { return id == 0 || id == g.config.Self })
+	return slices.DeleteFunc(ids, func(id MemberID) bool { return id == 0 || id == g.config.Self }), isCurrent
+}
+
+// checkGaps returns the store's gaps, and tells the node whether the history is complete. Lost entries do not
+// make it incomplete: no replica could ever count again.
+func (g *Group) checkGaps() ([]wal.Gap, error) {
+	// The gaps before an installed snapshot appear only once the sealer has advanced the head to it.
+	sealedIndex := g.sealer.sealedIndex.Load()
+	gaps, err := g.store.ListGaps()
+	g.stepNode(func(time.Duration) {
+		if err == nil && sealedIndex < g.history.restoredIndex {
+			err = errSnapshotPending
+		}
+		if !slices.Equal(gaps, g.history.lost) {
+			g.history.lost = nil
+		}
+		g.node.LacksHistory = err != nil || len(gaps) > len(g.history.lost)
+	})
+	return gaps, err
 }
 
 func (g *Group) fillGaps() error {
-	gaps, err := g.store.ListGaps()
+	gaps, err := g.checkGaps()
 	if err != nil || len(gaps) == 0 {
 		return err
 	}
 	var pruned wal.Checkpoint
 	var fetchErrors error
-	for _, source := range g.listHistorySources() {
+	requested := gaps
+	sources, isCurrent := g.listHistorySources()
+	for _, source := range sources {
 		for _, gap := range gaps {
 			checkpoint, err := g.fetchHistory(source, gap)
 			fetchErrors = errors.Join(fetchErrors, err)
@@ -66,15 +101,20 @@ func (g *Group) fillGaps() error {
 				pruned = checkpoint
 			}
 		}
-		if gaps, err = g.store.ListGaps(); err != nil || len(gaps) == 0 {
+		if gaps, err = g.checkGaps(); err != nil || len(gaps) == 0 {
 			return err
 		}
 	}
-	// A peer prunes only what it has verified in an archive, so that range is not lost.
 	if pruned.Index >= gaps[0].FirstIndex {
+		// A peer prunes only what it has verified in an archive, so that range is not lost.
 		if err := g.store.AdoptPruned(g.ctx, pruned); err != nil {
 			return err
 		}
+	} else if isCurrent && fetchErrors == nil && slices.Equal(gaps, requested) {
+		g.stepNode(func(time.Duration) { g.history.lost = gaps })
+	}
+	if gaps, err = g.checkGaps(); err != nil || len(gaps) == 0 {
+		return err
 	}
 	return errors.Join(
 		newPendingError("no peer supplied entries %d to %d", gaps[0].FirstIndex, gaps[0].LastIndex),
@@ -95,7 +135,21 @@ func (g *Group) fetchHistory(source MemberID, gap wal.Gap) (pruned wal.Checkpoin
 }
 
 func (g *Group) sendHistory(s stream, request streamRequest) error {
-	if err := g.sendSegments(s, wal.Gap{FirstIndex: request.FirstIndex, LastIndex: request.LastIndex}); err != nil {
+	gaps, err := g.store.ListGaps()
+	if err != nil {
+		return err
+	}
+	// An export stops at the first missing segment, so it continues after each local gap.
+	requested := wal.Gap{FirstIndex: request.FirstIndex, LastIndex: request.LastIndex}
+	for _, gap := range gaps {
+		if gap.LastIndex >= requested.FirstIndex && gap.LastIndex < requested.LastIndex {
+			if err := g.exportSegments(s, requested); err != nil {
+				return err
+			}
+			requested.FirstIndex = gap.LastIndex + 1
+		}
+	}
+	if err := g.sendSegments(s, requested); err != nil {
 		return err
 	}
 	pruned, err := g.store.GetPruned()
@@ -105,9 +159,16 @@ func (g *Group) sendHistory(s stream, request streamRequest) error {
 	return s.writeValue(pruned)
 }
 
-// sendSegments sends one section for each segment of gap, including those sealed meanwhile, and
-// then an empty section.
+// sendSegments sends the sections of exportSegments, and then an empty section.
 func (g *Group) sendSegments(s stream, gap wal.Gap) error {
+	if err := g.exportSegments(s, gap); err != nil {
+		return err
+	}
+	return s.writeSection(func(io.Writer) error { return nil })
+}
+
+// exportSegments sends one section for each segment of gap, including those sealed meanwhile, until one is missing.
+func (g *Group) exportSegments(s stream, gap wal.Gap) error {
 	sendSection := func(data []byte) error {
 		return s.writeSection(func(writer io.Writer) error {
 			_, err := writer.Write(data)
@@ -119,11 +180,8 @@ func (g *Group) sendSegments(s stream, gap wal.Gap) error {
 		if errors.Is(err, wal.ErrCorrupt) {
 			g.repairs.push(struct{}{})
 		}
-		if err != nil {
+		if err != nil || nextIndex == gap.FirstIndex {
 			return err
-		}
-		if nextIndex == gap.FirstIndex {
-			return sendSection(nil)
 		}
 		gap.FirstIndex = nextIndex
 	}

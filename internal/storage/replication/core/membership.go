@@ -11,9 +11,6 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
 
-// maxPromotionLag is how many committed entries a non-voter may lack when it becomes a voter.
-const maxPromotionLag = 256
-
 // ErrRetryable marks a refusal that ends by itself, such as a membership change in progress.
 var ErrRetryable = errors.New("not possible yet")
 

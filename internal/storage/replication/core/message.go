@@ -7,7 +7,7 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
 
-const messageVersion = 1
+const messageVersion = 2
 
 // transferContext is how the library marks a vote request that overrides a known leader.
 const transferContext = "CampaignTransfer"
@@ -31,6 +31,7 @@ type message struct {
 	// seen is the sender's record of the receiver's incarnation and sequence.
 	seenIncarnation, seenSequence uint64
 	recovery                      wal.RecoveryCause
+	deficit                       Deficit
 	waiting                       bool   // the sender is recovering and has not been admitted
 	applyLagging                  bool   // the sender's state machine is far behind its log
 	attempt                       uint64 // identifies the recovery that a status, admit or resume is about
@@ -57,6 +58,7 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Uint(c, &m.membershipEntry.term)
 	codec.Uint(c, &m.membershipEntry.index)
 	codec.Uint(c, &m.recovery)
+	codec.Uint(c, &m.deficit)
 	codec.Uint(c, &m.raftType)
 	codec.Flags(c, &m.waiting, &m.reject, &m.transfer, &m.applyLagging)
 	wal.CodeEntries(c, &m.entries)
@@ -65,6 +67,7 @@ func (m *message) Code(c *codec.Coder) {
 		codec.String(c, (*string)(&replica.State))
 		codec.Flags(c, &replica.Voter)
 		codec.Uint(c, &replica.Match)
+		codec.Uint(c, &replica.Deficit)
 	})
 }
 

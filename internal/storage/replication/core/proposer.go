@@ -110,28 +110,20 @@ func (pr *proposer) proposeChange(change Change, id uint64) error {
 		replicas = slices.Delete(replicas, position, position+1)
 	case replicas[position].Voter:
 		return nil
-	case replicas[position].State != StateNonVoter || replicas[position].Match+maxPromotionLag < pr.commit:
+	case !replicas[position].IsComplete():
 		return fmt.Errorf(
-			"%w: member %d is %s, at index %d of %d",
+			"%w: member %d %s, and is at index %d of %d",
 			ErrRetryable,
 			id,
-			replicas[position].State,
+			replicas[position].DescribeDeficit(),
 			replicas[position].Match,
 			pr.commit,
 		)
 	default:
 		replicas[position].Voter, replicas[position].State = true, StateVoter
 	}
-	voters := slices.DeleteFunc(replicas, func(replica Replica) bool { return !replica.Voter })
-	voterCount := len(voters)
-	liveCount := len(slices.DeleteFunc(voters, func(replica Replica) bool { return replica.State != StateVoter }))
-	if liveCount < getQuorum(voterCount) {
-		return fmt.Errorf(
-			"the change of member %d would leave %d live voters of %d, fewer than a quorum",
-			id,
-			liveCount,
-			voterCount,
-		)
+	if err := checkVoters(change, id, replicas); err != nil {
+		return err
 	}
 	data, err := proto.Marshal(buildChange(change, id))
 	assertNoError(err)
@@ -140,4 +132,47 @@ func (pr *proposer) proposeChange(change Change, id uint64) error {
 		return fmt.Errorf("%w: too many entries are uncommitted", ErrRetryable)
 	}
 	return nil
+}
+
+// checkVoters refuses a change of member id unless a quorum of the voters in replicas, the resulting members, is live.
+// A removal also waits until a quorum is complete, so it neither stops the commits nor removes a last copy.
+func checkVoters(change Change, id uint64, replicas []Replica) error {
+	var voterCount, liveCount, completeCount int
+	var incomplete Replica
+	for _, replica := range replicas {
+		if !replica.Voter {
+			continue
+		}
+		voterCount++
+		if replica.State != StateVoter {
+			continue
+		}
+		liveCount++
+		if replica.IsComplete() {
+			completeCount++
+		} else {
+			incomplete = replica
+		}
+	}
+	switch quorum := getQuorum(voterCount); {
+	case liveCount < quorum:
+		return fmt.Errorf(
+			"the change of member %d would leave %d live voters of %d, fewer than a quorum",
+			id,
+			liveCount,
+			voterCount,
+		)
+	case change == ChangeRemove && completeCount < quorum:
+		return fmt.Errorf(
+			"%w: the removal of member %d would leave %d complete voters of %d, fewer than a quorum; member %d %s",
+			ErrRetryable,
+			id,
+			completeCount,
+			voterCount,
+			incomplete.ID,
+			incomplete.DescribeDeficit(),
+		)
+	default:
+		return nil
+	}
 }

@@ -29,6 +29,7 @@ func (n *Node) Receive(now time.Duration, from uint64, data []byte) error {
 	n.elector.observeFormerLeader(p, m)
 	p.receivedAt = now
 	p.recovery = m.recovery
+	p.deficit = m.deficit
 	p.waiting = m.waiting
 	p.isApplyLagging = m.applyLagging
 	switch m.kind {

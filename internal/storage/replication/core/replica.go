@@ -39,6 +39,7 @@ type replica struct {
 	detector   detector
 	peers      []*peer // sorted by ID
 	leaderView []Replica
+	deficitState
 	// deadline is the next heartbeat of a leader, the next status of a waiting replica, and the
 	// failure timeout or next campaign of any other.
 	deadline time.Duration
@@ -50,6 +51,7 @@ type peer struct {
 	receivedAt  time.Duration // the last message of any kind
 	respondedAt time.Duration // the last response to this replica as leader
 	recovery    wal.RecoveryCause
+	deficit     Deficit // from its last message
 	// isApplyLagging is the peer's last statement that it could not lead at once.
 	isApplyLagging bool
 	matchLag       lagMeter // behind this leader's commit index
@@ -116,14 +118,25 @@ func (r *replica) applyMembershipEntry(entry wal.Entry) {
 
 func (r *replica) listReplicas() []Replica {
 	if !r.isLeader() && len(r.leaderView) > 0 {
-		return slices.Clone(r.leaderView)
+		replicas := slices.Clone(r.leaderView)
+		// The leader's view of this replica may predate a restart or an installed snapshot.
+		if position := slices.IndexFunc(
+			replicas,
+			func(view Replica) bool { return view.ID == r.config.Self },
+		); position >= 0 {
+			replicas[position].Deficit = cmp.Or(replicas[position].Deficit, r.measureLocalDeficit())
+		}
+		return replicas
 	}
 	var replicas []Replica
 	for _, id := range r.log.membership.ListMembers() {
 		replica := Replica{ID: id, State: StateNonVoter, Voter: slices.Contains(r.log.membership.Voters, id)}
 		recovery, live := r.recovery.cause, true
-		if id != r.config.Self {
+		if id == r.config.Self {
+			replica.Deficit = r.measureLocalDeficit()
+		} else {
 			p := r.getPeer(id)
+			replica.Deficit = p.deficit
 			recovery, live = p.recovery, r.isLive(p) || id == r.leader
 		}
 		switch {
@@ -136,6 +149,9 @@ func (r *replica) listReplicas() []Replica {
 		}
 		if r.isLeader() {
 			replica.Match = r.getMatch(id)
+		}
+		if r.measureLogDeficit(replica) {
+			replica.Deficit = DeficitLog
 		}
 		replicas = append(replicas, replica)
 	}

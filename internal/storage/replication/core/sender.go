@@ -19,6 +19,7 @@ func (s *sender) send(to uint64, m message) {
 	m.incarnation, m.sequence = s.config.Incarnation, s.disk.durableSequence
 	m.seenIncarnation, m.seenSequence = p.Incarnation, p.Sequence
 	m.recovery = s.recovery.cause
+	m.deficit = s.measureLocalDeficit()
 	m.waiting = s.recovery.isWaiting()
 	m.applyLagging = s.isApplyLagging()
 	s.outgoing = m

@@ -66,6 +66,8 @@ type Replica struct {
 	State ReplicaState
 	Voter bool   // whether the membership lists it as a voter, whatever its State
 	Match uint64 // the highest index known to be on its disk
+	// Deficit is what it lacks although its State is StateVoter or StateNonVoter. See IsComplete.
+	Deficit Deficit
 }
 
 // EventKind is the type of an Event.

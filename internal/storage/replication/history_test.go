@@ -1,0 +1,77 @@
+package replication_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/storage/replication"
+	"github.com/floorguard/floorguard/internal/storage/replication/core"
+)
+
+// gatedNetwork fails the streams that a replica opens, and so its fetches of history, until isOpen is set.
+type gatedNetwork struct {
+	replication.Network
+	isOpen *atomic.Bool
+}
+
+func (n gatedNetwork) OpenStream(ctx context.Context, to uint64) (net.Conn, error) {
+	if !n.isOpen.Load() {
+		return nil, errors.New("the test refuses the stream")
+	}
+	return n.Network.OpenStream(ctx, to)
+}
+
+func (c *cluster) startGatedReplica(id uint64) (*replica, *atomic.Bool) {
+	isOpen := new(atomic.Bool)
+	gated := c.startReplica(id, func(config *replication.Config) { config.Network = gatedNetwork{config.Network, isOpen} })
+	c.waitUntil("the gated replica has the log but not the history", func() bool {
+		return slices.ContainsFunc(c.waitForLeader().GetStatus().Replicas, func(view replication.Replica) bool {
+			return view.ID == id && view.State != replication.StateDown && view.Deficit == core.DeficitHistory
+		})
+	})
+	return gated, isOpen
+}
+
+// startSoleVoterWithHistory returns a group of member 1, whose first segments have left its memory.
+func startSoleVoterWithHistory(t *testing.T) *cluster {
+	c := startCluster(t, []uint64{1}, nil, useSmallSegments)
+	for len(c.listFiles(1, "sealed/*.seg")) < 5 || len(c.listFiles(1, "snapshots/*")) == 0 {
+		c.commitValues(20)
+	}
+	return c
+}
+
+func TestReplicaWithoutTheSealedHistoryIsNotPromoted(t *testing.T) {
+	c := startSoleVoterWithHistory(t)
+	require.NoError(t, c.waitForLeader().AddMember(t.Context(), 2, false))
+	added, isOpen := c.startGatedReplica(2)
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, c.waitForLeader().AddMember(ctx, 2, true), context.DeadlineExceeded)
+
+	segments := c.listFiles(1, "sealed/*.seg")
+	isOpen.Store(true)
+	require.NoError(t, c.waitForLeader().AddMember(t.Context(), 2, true))
+	assert.GreaterOrEqual(t, len(c.listFiles(2, "sealed/*.seg")), len(segments)-1, "only the newest may be unsealed")
+	c.waitForHistory(added)
+}
+
+func TestLostSegmentNeitherBlocksAPromotionNorTheLaterSegments(t *testing.T) {
+	c := startSoleVoterWithHistory(t)
+	require.NoError(t, os.Remove(c.listFiles(1, "sealed/*.seg")[0]))
+	segments := c.listFiles(1, "sealed/*.seg")
+	added := c.startReplica(2)
+	require.NoError(t, c.waitForLeader().AddMember(t.Context(), 2, true))
+	assert.GreaterOrEqual(t, len(c.listFiles(2, "sealed/*.seg")), len(segments)-1, "only the newest may be unsealed")
+	require.Len(t, added.GetStatus().LostHistory, 1)
+	assert.EqualValues(t, 1, added.GetStatus().LostHistory[0].FirstIndex)
+}
