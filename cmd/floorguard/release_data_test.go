@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
 	"github.com/floorguard/floorguard/internal/testing/testsupport"
@@ -32,6 +33,7 @@ var recordedRelease = flag.String(
 const (
 	releaseDirectory    = "testdata/releases"
 	releaseRequestCount = 1000
+	releaseResultCount  = 3
 	// These addresses are part of the data. Their ports are below those of dev and the ephemeral ones.
 	releaseGuardAddress  = "127.0.0.1:7160"
 	releaseWorkerAddress = "127.0.0.1:7161"
@@ -55,71 +57,101 @@ type releaseRecord struct {
 	// The fields below are empty in the recordings that have no audit archive.
 	ArchiveUsage json.RawMessage     // of the archive alone
 	Flags        map[string][]string // by command, from its help
+
+	// The fields below are empty in the recordings of 0.2.0 and earlier.
+	HasBackup bool
+	// SavedResultCount is the count of calls of createUnfetchedResult, whose responses the worker saved at its shutdown.
+	SavedResultCount int
 }
 
 // TestReleasedDataOpens starts this build on the data of each release: log, sealed segments, snapshots,
-// request ID archives, learner checkpoints, the audit archive and the cluster file.
+// request ID archives, learner checkpoints, saved results, the audit archive, the cluster file and a backup.
 func TestReleasedDataOpens(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(releaseDirectory, "*.zip"))
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			data := t.TempDir()
-			archive, err := zip.OpenReader(path)
-			require.NoError(t, err)
-			require.NoError(t, os.CopyFS(data, archive))
-			require.NoError(t, archive.Close())
-			encoded, err := os.ReadFile(filepath.Join(data, "record.json"))
-			require.NoError(t, err)
-			var record releaseRecord
-			require.NoError(t, json.Unmarshal(encoded, &record))
-
-			c := newReleaseCluster(t, data, func(arguments ...string) *exec.Cmd { return newCommand(t, arguments...) })
-			c.file.AdminToken = record.AdminToken
-			if record.Flags != nil {
-				c.useReleasedFiles()
-				requireContainsJSON(t, record.ArchiveUsage, c.runOffline("usage", "--json", "--archive", c.archiveDirectory))
-				requireFlags(t, record.Flags)
+			data, record := extractRecording(t, path)
+			if record.HasBackup {
+				t.Run("backup", func(t *testing.T) {
+					data, record := extractRecording(t, path)
+					checkRecording(t, data, record, true)
+				})
 			}
-			c.start()
-			for range stablePollCount { // Each group of the copied data can start an epoch, which restarts the gateway.
-				c.waitForGateway(record.APIKeys[0])
-				time.Sleep(pollInterval)
-			}
-			for index, ticket := range record.Tickets {
-				response := c.sendCompletion(record.APIKeys, index)
-				require.Equal(t, http.StatusGone, response.StatusCode, "request %d", index)
-				require.Equal(t, ticket, response.Header.Get("Floorguard-Ticket"), "request %d", index)
-			}
-			requireContainsJSON(t, record.Usage, c.readHistory("usage", "--json"))
-			testsupport.WaitUntil(t, waitTimeout, pollInterval, "a new request completes", func() bool {
-				return c.sendCompletion(record.APIKeys, len(record.Tickets)).StatusCode == http.StatusOK
-			})
-
-			export := c.exportTickets()
-			require.Greater(t, len(export), len(record.Export))
-			exportByKey := map[string]string{}
-			for _, line := range export {
-				exportByKey[getExportKey(t, line)] = line
-			}
-			for _, line := range record.Export {
-				requireContainsJSON(t, []byte(line), exportByKey[getExportKey(t, line)])
-			}
-			if c.archiveDirectory != "" {
-				c.archiveAndPrune()
-			}
-			c.readHistory("audit", "verify")
-			c.readHistory("audit", "replay")
-			c.readHistory("report")
-			var logs string
-			for _, process := range c.processes {
-				logs += process.readOutput()
-			}
-			assert.NotContains(t, logs, "damaged")
-			assert.Equal(t, 2, strings.Count(logs, "checkpoint restored"))
+			checkRecording(t, data, record, false)
 		})
 	}
+}
+
+func extractRecording(t *testing.T, path string) (data string, record releaseRecord) {
+	data = t.TempDir()
+	archive, err := zip.OpenReader(path)
+	require.NoError(t, err)
+	require.NoError(t, os.CopyFS(data, archive))
+	require.NoError(t, archive.Close())
+	encoded, err := os.ReadFile(filepath.Join(data, "record.json"))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(encoded, &record))
+	return data, record
+}
+
+// checkRecording compares this build's answers with record. If isRestored, the guard starts from the backup in data.
+func checkRecording(t *testing.T, data string, record releaseRecord, isRestored bool) {
+	c := newReleaseCluster(t, data, func(arguments ...string) *exec.Cmd { return newCommand(t, arguments...) })
+	c.file.AdminToken, c.savesResults = record.AdminToken, record.SavedResultCount > 0
+	if record.Flags != nil {
+		c.useReleasedFiles()
+		requireContainsJSON(t, record.ArchiveUsage, c.runOffline("usage", "--json", "--archive", c.archiveDirectory))
+		requireFlags(t, record.Flags)
+	}
+	if isRestored {
+		guardDirectory := filepath.Join(data, "guard")
+		require.NoError(t, os.RemoveAll(guardDirectory))
+		c.runOffline("restore", "--from", filepath.Join(data, "backup"), "--name", "guard-1", "--data-dir", guardDirectory)
+	}
+	c.start()
+	if isRestored {
+		c.acknowledgeRestore()
+	}
+	for range stablePollCount { // Each group of the copied data can start an epoch, which restarts the gateway.
+		c.waitForGateway(record.APIKeys[0])
+		time.Sleep(pollInterval)
+	}
+	for index, ticket := range record.Tickets {
+		response := c.sendCompletion(record.APIKeys, index)
+		require.Equal(t, http.StatusGone, response.StatusCode, "request %d", index)
+		require.Equal(t, ticket, response.Header.Get("Floorguard-Ticket"), "request %d", index)
+	}
+	for index := range record.SavedResultCount {
+		c.requireSavedResult(record.APIKeys[0], index)
+	}
+	requireContainsJSON(t, record.Usage, c.readHistory("usage", "--json"))
+	testsupport.WaitUntil(t, waitTimeout, pollInterval, "a new request completes", func() bool {
+		return c.sendCompletion(record.APIKeys, len(record.Tickets)).StatusCode == http.StatusOK
+	})
+
+	export := c.exportTickets()
+	require.Greater(t, len(export), len(record.Export))
+	exportByKey := map[string]string{}
+	for _, line := range export {
+		exportByKey[getExportKey(t, line)] = line
+	}
+	for _, line := range record.Export {
+		requireContainsJSON(t, []byte(line), exportByKey[getExportKey(t, line)])
+	}
+	if c.archiveDirectory != "" {
+		c.archiveAndPrune()
+	}
+	c.readHistory("audit", "verify")
+	c.readHistory("audit", "replay")
+	c.readHistory("report")
+	var logs string
+	for _, process := range c.processes {
+		logs += process.readOutput()
+	}
+	assert.NotContains(t, logs, "damaged")
+	assert.Equal(t, 2, strings.Count(logs, "checkpoint restored"))
 }
 
 // TestRecordRelease is run once for each release, with -record-release.
@@ -134,6 +166,7 @@ func TestRecordRelease(t *testing.T) {
 		func(arguments ...string) *exec.Cmd { return exec.Command(*recordedRelease, arguments...) },
 	)
 	require.NoError(t, os.Rename(filepath.Join(c.directory, "guard-1", "data"), filepath.Join(data, "guard")))
+	c.savesResults = true
 	c.start()
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		output, err := c.newCommand("apply", "-f", writeFile(t, releaseTenants), "--cluster", c.getFilePath()).
@@ -155,10 +188,16 @@ func TestRecordRelease(t *testing.T) {
 		}
 		record.Tickets = append(record.Tickets, response.Header.Get("Floorguard-Ticket"))
 	}
+	for index := range releaseResultCount {
+		c.createUnfetchedResult(record.APIKeys[0], index)
+	}
+	record.SavedResultCount = releaseResultCount
 	record.Export, record.Usage = c.exportTickets(), json.RawMessage(c.run("usage", "--json"))
 	c.archiveDirectory = filepath.Join(data, "archive")
 	c.archiveAndPrune()
 	record.ArchiveUsage = json.RawMessage(c.runOffline("usage", "--json", "--archive", c.archiveDirectory))
+	c.runOffline("backup", "--data-dir", filepath.Join(data, "guard"), "--to", filepath.Join(data, "backup"))
+	record.HasBackup = true
 	record.Flags = map[string][]string{}
 	c.listFlags(record.Flags)
 	require.NoError(t, os.Rename(c.getFilePath(), filepath.Join(data, clusterfile.FileName)))
@@ -168,6 +207,8 @@ func TestRecordRelease(t *testing.T) {
 
 	// Each run has a new certificate authority, whose cluster ID the data must adopt.
 	removeIdentityFields(t, filepath.Join(data, "guard"), "cluster_id")
+	removeIdentityFields(t, filepath.Join(data, "backup"), "cluster_id")
+	require.FileExists(t, filepath.Join(data, "worker", "unfetched-results"))
 	require.NoError(t, os.RemoveAll(filepath.Join(c.archiveDirectory, "archive.json")))
 	encoded, err := json.Marshal(record)
 	require.NoError(t, err)
@@ -186,6 +227,7 @@ type releaseCluster struct {
 	newCommand               func(arguments ...string) *exec.Cmd
 	directory, dataDirectory string
 	archiveDirectory         string // empty without an audit archive
+	savesResults             bool
 	file                     *clusterfile.File
 	gatewayURL               string
 	processes                []*backgroundProcess
@@ -225,22 +267,13 @@ func (c *releaseCluster) start() {
 		c.processes = append(c.processes, startCommand(c.T, c.newCommand(arguments...)))
 	}
 	startNode("gateway", "gateway", "--listen", gateway, "--guards", guard)
-	startNode(
-		"worker",
-		"worker",
-		"--listen",
-		worker,
-		"--guards",
-		guard,
-		"--model",
-		"sim",
-		"--slots",
-		"8",
-		"--capacity-rps",
-		"200",
-		"--service-time-ms",
-		"5",
-	)
+	workerArguments := []string{"--listen", worker, "--guards", guard, "--model", "sim", "--slots", "8",
+		"--capacity-rps", "200", "--service-time-ms", "5"}
+	if c.savesResults {
+		workerArguments = append(workerArguments, "--name", "worker-1", "--result-retention", "876000h",
+			"--data-dir", filepath.Join(c.dataDirectory, "worker"))
+	}
+	startNode("worker", "worker", workerArguments...)
 	startNode("learner", "learner", "--listen", learner, "--data-dir", filepath.Join(c.dataDirectory, "learner"))
 	startNode("guard", "guard-1", "--listen", guard, "--admin-listen", admin, "--learners", learner,
 		"--data-dir", filepath.Join(c.dataDirectory, "guard"), "--segment-bytes", "65536", "--request-ids-in-memory", "64")
@@ -344,6 +377,54 @@ func (c *releaseCluster) sendCompletion(apiKeys []string, index int) *http.Respo
 	require.NoError(c, err)
 	require.NoError(c, response.Body.Close())
 	return response
+}
+
+// createUnfetchedResult completes asynchronous request number index, with index+1 completion tokens.
+func (c *releaseCluster) createUnfetchedResult(apiKey string, index int) {
+	body := fmt.Sprintf(`{"model": "sim", "prompt": "Hello", "max_tokens": %d}`, index+1)
+	request, err := http.NewRequest(http.MethodPost, c.gatewayURL+"/v1/completions", strings.NewReader(body))
+	require.NoError(c, err)
+	request.Header.Set("Authorization", "Bearer "+apiKey)
+	request.Header.Set("Idempotency-Key", fmt.Sprint("unfetched-", index))
+	request.Header.Set("Prefer", "respond-async")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(c, err)
+	require.NoError(c, response.Body.Close())
+	require.Equal(c, http.StatusAccepted, response.StatusCode)
+	testsupport.WaitUntil(c.T, waitTimeout, pollInterval, "no ticket is open", func() bool {
+		return gjson.Get(c.run("usage", "--json"), "final").Bool()
+	})
+}
+
+// requireSavedResult requires that a lookup has the response of createUnfetchedResult.
+func (c *releaseCluster) requireSavedResult(apiKey string, index int) {
+	url := fmt.Sprint(c.gatewayURL, "/v1/requests/unfetched-", index)
+	require.EventuallyWithT(c, func(collect *assert.CollectT) {
+		_, body := sendRequest(collect, http.DefaultClient, http.MethodGet, url, apiKey, "")
+		require.NotEmpty(collect, gjson.Get(body, "response.choices.0.text").Str, body)
+		require.EqualValues(collect, index+1, gjson.Get(body, "response.usage.completion_tokens").Int(), body)
+	}, waitTimeout, pollInterval)
+}
+
+// acknowledgeRestore replaces the admin token, and ends the suspension of the API keys.
+func (c *releaseCluster) acknowledgeRestore() {
+	credentials := filepath.Join(c.directory, "guard-1", "credentials")
+	require.EventuallyWithT(c, func(collect *assert.CollectT) {
+		token, err := runCommand(c.T, "token", "recover", "--credentials", credentials, "--cluster", c.getFilePath())
+		require.NoError(collect, err)
+		c.file.AdminToken = strings.TrimSpace(token)
+	}, waitTimeout, pollInterval)
+	require.NoError(c, c.file.Write(c.getFilePath()))
+	// A shard that resumes after an acknowledgement needs another one.
+	for range stablePollCount {
+		require.EventuallyWithT(c, func(collect *assert.CollectT) {
+			for _, command := range [][]string{{"restore", "acknowledge"}, {"status", "--check"}} {
+				output, err := c.newCommand(append(command, "--cluster", c.getFilePath())...).CombinedOutput()
+				require.NoError(collect, err, "%s", output)
+			}
+		}, waitTimeout, pollInterval)
+		time.Sleep(pollInterval)
+	}
 }
 
 // exportTickets returns the admissions and outcomes in the audit log.
