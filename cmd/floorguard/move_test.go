@@ -30,6 +30,9 @@ func TestRestoreWithTheSourceFromBeforeAMove(t *testing.T) {
 	c.requireOffline("restore", "--from", earlyBackup, "--from", lateBackup, "--name", guards[0].Name,
 		"--data-dir", dataDirectory)
 	c.startGuards(guards)
+	c.recoverToken(guards[0])
+	c.waitUntilServing()
+	c.requireSuccess("restore", "acknowledge")
 	for _, gateway := range c.file.ListNodes(pki.RoleGateway) { // Each restarts in the new epoch.
 		c.waitForCompletionStatusAt(gateway.URL, key, http.StatusOK)
 	}

@@ -197,6 +197,14 @@ func TestRestoreStartsAnEpoch(t *testing.T) {
 			restore := c.waitUntilServing().Restore
 			require.NotNil(t, restore)
 			require.WithinRange(t, restore.LostAfter, status.Time, backedUpAt)
+			require.True(t, restore.APIKeysSuspended)
+			for _, result := range c.sendCompletions(key.Secret, "suspended", 4) {
+				require.Equal(t, http.StatusServiceUnavailable, result.status)
+			}
+			c.waitForKey(revoked.Secret, http.StatusUnauthorized)
+			c.requireFailure("are lost", "status", "--check")
+			c.requireSuccess("restore", "acknowledge")
+			c.waitForKey(key.Secret, http.StatusOK)
 
 			newTickets := c.completeRequests(key.Secret, "new", 300)
 			tickets := slices.Sorted(slices.Values(slices.Concat(savedTickets, lostTickets, newTickets)))
@@ -207,8 +215,6 @@ func TestRestoreStartsAnEpoch(t *testing.T) {
 			for _, result := range c.sendCompletions(revoked.Secret, "revoked", 4) {
 				require.Equal(t, http.StatusUnauthorized, result.status)
 			}
-			c.requireFailure("are lost", "status", "--check")
-			c.requireSuccess("restore", "acknowledge")
 			require.True(t, c.waitForStatus(isHealthy).Restore.Acknowledged)
 			c.token = revokedToken.Secret
 			c.requireFailure("revoked", "token", "list")

@@ -42,15 +42,50 @@ func newEpochCall(group *replication.Group) controlCall {
 	return controlCall{command: control.StartEpoch(protocol.ControlGroup, protocol.GetTermEpoch(group.GetStatus().Term))}
 }
 
-// waitForEpoch waits until the catalog has the epoch of a shard's term, and reports false if ctx ends first.
-func (n *Node) waitForEpoch(ctx context.Context, group *replication.Group) bool {
-	epoch := protocol.GetTermEpoch(group.GetStatus().Term)
+// waitForEpoch waits until the catalog has the epoch of a shard's term, and reports false if the leadership ends
+// first. Before the shard's first entry of a declared epoch, control must also log the time of its last earlier entry.
+func (l *shardLeadership) waitForEpoch(group *replication.Group) bool {
+	n, ctx, epoch := l.host.node, l.ctx, protocol.GetTermEpoch(group.GetStatus().Term)
+	if epoch.IsDeclared() && uint64(l.startPosition.LastDecision) < epoch.GetBase() {
+		resumption := &catalog.ShardResumption{Shard: l.host.id, Epoch: epoch, LastEntryTime: l.startPosition.Time}
+		for n.commitShardResumption(ctx, resumption) != nil {
+			if !wait.Sleep(ctx, SuperviseInterval) {
+				return false
+			}
+		}
+	}
 	for n.GetCatalog().Restore.Epoch < epoch {
 		if !wait.Sleep(ctx, SuperviseInterval) {
 			return false
 		}
 	}
 	return true
+}
+
+// commitShardResumption makes one attempt to commit control.ResumeShard through the control leader.
+func (n *Node) commitShardResumption(ctx context.Context, resumption *catalog.ShardResumption) error {
+	ctx, cancel := context.WithTimeout(ctx, controlCallTimeout)
+	defer cancel()
+	if leader := n.peers.get(n.GetLeader(protocol.ControlGroup)); leader != nil && leader.member.ID != n.self {
+		return n.endpoint.Call(ctx, leader.member.Address, pki.RoleGuard, transport.LabelShardResumption, resumption)
+	}
+	_, _, err := n.ExecuteControl(ctx, 0, control.ResumeShard(resumption))
+	return err
+}
+
+// serveShardResumption serves a member's commitShardResumption.
+func (n *Node) serveShardResumption(peer pki.Identity, stream net.Conn) {
+	resumption := new(catalog.ShardResumption)
+	if n.peers.findID(peer.Name) != 0 {
+		n.serveControlCall(peer, stream, resumption, func() control.Command { return control.ResumeShard(resumption) })
+	}
+}
+
+// isOfEndedEpoch reports whether a gateway's connection precedes an epoch that some group has started. The gateway's
+// catalog may then have revoked keys, or tenant IDs that will name other tenants.
+func (n *Node) isOfEndedEpoch(conn *transport.Conn) bool {
+	// The connection's epoch ends before the catalog is published, so it is read last.
+	return n.router.GetLatestEpoch() > n.GetCatalog().Restore.Epoch || conn.HasEpochEnded()
 }
 
 // followEpochs logs the epochs of the shards while this process leads the control group.

@@ -54,6 +54,9 @@ func (r *router) serveConn(conn *transport.Conn) {
 				record.recordPing(time.Now())
 				record.recordProfile(payload)
 			}
+			if frame == protocol.FrameShardRequest && r.node.isOfEndedEpoch(conn) {
+				return nil // The connection closes once the catalog has the new epoch.
+			}
 			return handle(frame, payload)
 		})
 		return

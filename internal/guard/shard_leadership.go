@@ -6,6 +6,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/guard/shardhost"
+	"github.com/floorguard/floorguard/internal/storage/ledgerstate"
 	"github.com/floorguard/floorguard/internal/storage/replication"
 )
 
@@ -16,6 +17,7 @@ type shardLeadership struct {
 	*shardhost.Leadership
 	host             *shardHost
 	epoch            uint64
+	startPosition    ledgerstate.Position // of the committed ledger
 	ctx              context.Context
 	stop             context.CancelFunc
 	workerStateCalls chan chan []dispatch.WorkerState
@@ -29,6 +31,7 @@ func newShardLeadership(host *shardHost, epoch uint64) *shardLeadership {
 		Leadership:       host.state.NewLeadership(node.time.getMonotonic(), &node.router.Router),
 		host:             host,
 		epoch:            epoch,
+		startPosition:    host.state.GetLedger().Position,
 		workerStateCalls: make(chan chan []dispatch.WorkerState),
 	}
 	l.ctx, l.stop = context.WithCancel(node.ctx)
@@ -39,7 +42,7 @@ func (l *shardLeadership) run() {
 	l.host.stepMutex.Lock()
 	defer l.host.stepMutex.Unlock()
 	group := l.host.waitForGroup(l.ctx)
-	if group == nil || !l.host.node.waitForEpoch(l.ctx, group) {
+	if group == nil || !l.waitForEpoch(group) {
 		return
 	}
 	// Both channels are unbuffered: a send returns when the receiver has finished with the previous value.

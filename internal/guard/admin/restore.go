@@ -18,12 +18,14 @@ var errTokensSuspended = &Error{http.StatusUnauthorized, "the admin token is not
 // RestoreStatus describes the last restore that lost data.
 type RestoreStatus struct {
 	Epoch uint64 `json:"epoch"`
-	// LostAfter is the end of the history that survived. It is absent if only shards were restored.
+	// LostAfter is the end of the history that survived in all groups. It is absent while that is unknown.
 	LostAfter    time.Time `json:"lost_after,omitzero"`
 	ResumedAt    time.Time `json:"resumed_at"`
 	Acknowledged bool      `json:"acknowledged"`
 	// APIKeysSuspended is set while the API keys from before the restore are refused.
 	APIKeysSuspended bool `json:"api_keys_suspended,omitzero"`
+	// ShardsOnly is set, until the acknowledgement, if the control group lost nothing.
+	ShardsOnly bool `json:"shards_only,omitzero"`
 }
 
 // newRestoreStatus returns nil if the last restore is not known to have lost data.
@@ -33,6 +35,7 @@ func newRestoreStatus(restore catalog.Restore) *RestoreStatus {
 	}
 	status := &RestoreStatus{Epoch: uint64(restore.Epoch), ResumedAt: restore.ResumedAt.UTC(),
 		Acknowledged: restore.Loss == catalog.LossAcknowledged, APIKeysSuspended: restore.Suspension.APIKeys}
+	status.ShardsOnly = !status.Acknowledged && restore.Suspension.LastKeyID == 0
 	if restore.LostAfter != 0 {
 		status.LostAfter = restore.LostAfter.UTC()
 	}
@@ -44,6 +47,10 @@ func (r *RestoreStatus) Describe() string {
 	resumedAt := r.ResumedAt.Format(time.RFC3339)
 	if r.LostAfter.IsZero() {
 		return fmt.Sprintf("a shard was restored at %s; its bills and request IDs after its backup are lost", resumedAt)
+	}
+	if r.ShardsOnly {
+		return fmt.Sprintf("a shard was restored at %s; its bills and request IDs after %s are lost",
+			resumedAt, r.LostAfter.Format(time.RFC3339))
 	}
 	return fmt.Sprintf(
 		"the cluster was restored at %s; bills, request IDs, and changes to tenants, keys and admin tokens "+

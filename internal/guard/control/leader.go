@@ -100,6 +100,9 @@ func (l *Leader) Step(
 	if command != nil {
 		change.Actor = actor
 		if err = command(current, &change); err == nil {
+			err = l.checkNewTenantIDs(&change)
+		}
+		if err == nil {
 			leaseLimits, err = schedulePlan(current, &change)
 		}
 		if size := len(codec.Append(nil, &change)); err == nil && size > maxCommandBytes {
@@ -110,6 +113,7 @@ func (l *Leader) Step(
 		}
 	}
 	l.urgent = false
+	l.reserveTenantIDs(&change)
 	l.confirmCreatedShards(&change)
 	l.updateWorkers(&change)
 	l.updateOwnerships(&change)

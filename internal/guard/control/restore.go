@@ -44,9 +44,32 @@ func StartEpoch(group uint32, epoch protocol.ClusterEpoch) Command {
 	}
 }
 
-// ApplyRestoreReport repeats the revocations that a restore has lost, and then ends the suspension of the API keys.
-// It accepts only a report of the lost period, and none after the acknowledgement, so a gateway has no such power
-// otherwise. No report ends the suspension of the admin tokens: a gateway must not be able to grant admin access.
+// ResumeShard is StartEpoch for a shard that an operator declared restored. It also extends the lost period back to
+// the shard's last entry, which may be older than the control group's. It is idempotent.
+func ResumeShard(resumption *catalog.ShardResumption) Command {
+	return func(current *catalog.Catalog, change *catalog.Change) error {
+		if err := StartEpoch(resumption.Shard.Group(), resumption.Epoch)(current, change); err != nil {
+			return err
+		}
+		restore := cmp.Or(change.Restore, current.Restore)
+		if restore.Loss == catalog.NoLossKnown { // The control group resumed from copied data in a later epoch.
+			restore.Loss = catalog.LossUnacknowledged
+		}
+		if restore.Suspension.LastKeyID != 0 {
+			restore.Suspension.APIKeys, restore.Suspension.AdminTokens = true, true
+		}
+		lastEntryTime := max(resumption.LastEntryTime, 1) // A LostAfter of 0 means unknown.
+		restore.LostAfter = min(cmp.Or(restore.LostAfter, lastEntryTime), lastEntryTime)
+		if restore != current.Restore {
+			change.Restore = restore
+		}
+		return nil
+	}
+}
+
+// ApplyRestoreReport repeats the revocations that a restore has lost, and suspends the keys if the report shows that
+// moved data were old. It accepts only a report of the lost period, and none after the acknowledgement, so a gateway
+// has no such power otherwise. No report ends a suspension: a gateway cannot know that it saw the last revocation.
 func ApplyRestoreReport(report *catalog.RestoreReport) Command {
 	return func(current *catalog.Catalog, change *catalog.Change) error {
 		restore := current.Restore
@@ -62,7 +85,6 @@ func ApplyRestoreReport(report *catalog.RestoreReport) Command {
 			restore.Suspension.APIKeys = true
 			restore.Suspension.AdminTokens = true
 		}
-		restore.Suspension.APIKeys = restore.Suspension.APIKeys && report.IsIncomplete
 		if restore != current.Restore {
 			change.Restore = restore
 		}

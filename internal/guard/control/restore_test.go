@@ -54,7 +54,7 @@ func TestGatewayRevokesOnlyKeysOfALostPeriod(t *testing.T) {
 	)
 }
 
-func TestRestoreSuspendsKeysUntilTheirRevocationsAreKnown(t *testing.T) {
+func TestRestoreSuspendsKeysUntilTheAcknowledgement(t *testing.T) {
 	const backupTime, resumeTime, declaredEpoch = 100, 200, 3
 	hash := func(secret string) catalog.SecretHash { return catalog.HashSecret([]byte(secret)) }
 	current := new(catalog.Catalog).Apply(&catalog.Change{
@@ -78,10 +78,66 @@ func TestRestoreSuspendsKeysUntilTheirRevocationsAreKnown(t *testing.T) {
 	require.Empty(t, execute(control.StartEpoch(protocol.ControlGroup, declaredEpoch)))
 	require.Empty(t, execute(control.StartEpoch(protocol.ShardID(0).Group(), declaredEpoch+2)))
 	require.Empty(t, execute(control.ApplyRestoreReport(&catalog.RestoreReport{CatalogTime: backupTime - 1})))
-	require.True(t, current.NewRestoreReport().IsIncomplete)
-	require.Empty(t, execute(control.ApplyRestoreReport(&catalog.RestoreReport{CatalogTime: 150, IsIncomplete: true})))
+	require.Empty(t, execute(control.ApplyRestoreReport(&catalog.RestoreReport{CatalogTime: backupTime})))
+	require.Empty(t, execute(control.ApplyRestoreReport(&catalog.RestoreReport{CatalogTime: 150})))
 	require.Equal(t, []string{"recovered"}, execute(control.RecoverToken(hash("recovered"))))
 	report := &catalog.RestoreReport{CatalogTime: 150, RevokedKeys: []catalog.SecretHash{hash("recovered")}}
-	require.Equal(t, []string{"key", "recovered"}, execute(control.ApplyRestoreReport(report)))
+	require.Equal(t, []string{"recovered"}, execute(control.ApplyRestoreReport(report)))
 	require.Equal(t, []string{"token", "key", "recovered"}, execute(control.AcknowledgeRestore))
+}
+
+func TestLostPeriodStartsAtTheEarliestGroup(t *testing.T) {
+	const backupTime, resumeTime, declaredEpoch = 100, 200_000_000, 5
+	backup := new(catalog.Catalog).Apply(&catalog.Change{Time: backupTime, Keys: []catalog.Key{{ID: 1}}})
+	execute := func(current *catalog.Catalog, command control.Command) *catalog.Catalog {
+		next, err := control.Preview(current, resumeTime, command)
+		require.NoError(t, err)
+		return next
+	}
+	resumeShard := func(epoch protocol.ClusterEpoch, lastEntryTime protocol.Time) control.Command {
+		return control.ResumeShard(&catalog.ShardResumption{Epoch: epoch, LastEntryTime: lastEntryTime})
+	}
+	for _, controlEpoch := range []protocol.ClusterEpoch{declaredEpoch, declaredEpoch + 1} {
+		for _, shardEpoch := range []protocol.ClusterEpoch{declaredEpoch - 2, declaredEpoch, declaredEpoch + 2} {
+			current := execute(backup, control.StartEpoch(protocol.ControlGroup, controlEpoch))
+			current = execute(current, resumeShard(shardEpoch, backupTime+10))
+			require.EqualValues(t, backupTime, current.Restore.LostAfter)
+			current = execute(execute(current, resumeShard(shardEpoch, 40)), resumeShard(shardEpoch, 70))
+			require.Equal(t, catalog.Restore{
+				Epoch: max(controlEpoch, shardEpoch), LostAfter: 40, ResumedAt: resumeTime, Loss: catalog.LossUnacknowledged,
+				Suspension: catalog.Suspension{LastKeyID: 1, APIKeys: true, AdminTokens: true},
+			}, current.Restore)
+		}
+	}
+	require.Equal(t,
+		catalog.Restore{Epoch: declaredEpoch, LostAfter: 40, ResumedAt: resumeTime, Loss: catalog.LossUnacknowledged},
+		execute(backup, resumeShard(declaredEpoch, 40)).Restore, "only a shard was restored")
+}
+
+func TestRestoreNeverReusesATenantIDOfAShard(t *testing.T) {
+	current := new(catalog.Catalog).Apply(&catalog.Change{
+		Settings: []catalog.Settings{catalog.DefaultSettings},
+		Shards:   []catalog.Shard{{ID: 0}, {ID: 1}},
+		Tenants:  []catalog.Tenant{{ID: 1, Name: "#2", Weight: 1}},
+		Restore:  catalog.Restore{Epoch: 3},
+	})
+	leader := control.NewLeader(current)
+	createTenant := func() error {
+		command := control.ApplyTenants([]control.TenantSpec{{Name: "new"}}, false)
+		change, err := leader.Step(current.Time.Add(control.StepInterval), control.StepInterval, 0, command)
+		current = current.Apply(change)
+		leader.SetCatalog(current)
+		return err
+	}
+	leader.HandleShardReport(protocol.ShardReport{Shard: 0, LastTenantID: 1})
+	for range 50 {
+		require.ErrorIs(t, createTenant(), control.ErrDeferred)
+	}
+	require.ErrorContains(t, createTenant(), "shard-1 has not reported")
+	leader.HandleShardReport(protocol.ShardReport{Shard: 1, LastTenantID: 3})
+	require.ErrorIs(t, createTenant(), control.ErrDeferred)
+	require.NoError(t, createTenant())
+	require.EqualValues(t, 4, current.FindTenant("new").ID)
+	require.False(t, current.FindTenant("#2").Deleted)
+	require.Equal(t, catalog.Tenant{ID: 3, Name: "#3", Shard: 1, Weight: 1, Deleted: true}, *current.GetTenant(3))
 }

@@ -259,6 +259,8 @@ type ShardReport struct {
 	// CreatedBy, if not 0, says only that this member has created the new shard on its disk.
 	CreatedBy MemberID
 	Seal      Seal
+	// LastTenantID is the highest tenant ID in the shard's ledger.
+	LastTenantID TenantID
 }
 
 // Code implements codec.Codable.
@@ -268,6 +270,7 @@ func (r *ShardReport) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Demand)
 	codec.Uint(c, &r.CreatedBy)
 	r.Seal.Code(c)
+	codec.Uint(c, &r.LastTenantID)
 }
 
 // Demand is the count of one model's slots that a shard could fill, by priority.

@@ -23,6 +23,8 @@ const (
 	LabelRestoreReport uint32 = math.MaxUint32 - iota
 	// LabelTokenRecovery is the catalog.SecretHash of a new admin token, sent with a guard's certificate.
 	LabelTokenRecovery
+	// LabelShardResumption is a shard leader's catalog.ShardResumption.
+	LabelShardResumption
 )
 
 const (

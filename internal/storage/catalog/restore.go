@@ -19,7 +19,7 @@ const (
 // Restore describes the start of the cluster's current epoch. It is zero in epoch 0.
 type Restore struct {
 	Epoch protocol.ClusterEpoch
-	// LostAfter is the time of the last control entry that survived, or 0 if only shards were restored.
+	// LostAfter is the earliest time, over the restored groups, of the last entry that survived, or 0 if it is unknown.
 	LostAfter protocol.Time
 	ResumedAt protocol.Time
 	Loss      LossState
@@ -29,7 +29,7 @@ type Restore struct {
 
 // Suspension disables the keys and admin tokens whose revocation a restore may have lost.
 type Suspension struct {
-	// LastKeyID is the last key or admin token of the history that survived.
+	// LastKeyID is the last key or admin token of the history that survived, or 0 if only shards were restored.
 	LastKeyID            protocol.KeyID
 	APIKeys, AdminTokens bool
 }
@@ -55,17 +55,30 @@ func (r *Restore) Code(c *codec.Coder) {
 	codec.Flags(c, &r.Suspension.APIKeys, &r.Suspension.AdminTokens)
 }
 
+// ShardResumption describes the log from which a restored shard continues.
+type ShardResumption struct {
+	Shard protocol.ShardID
+	Epoch protocol.ClusterEpoch
+	// LastEntryTime is 0 if the log has no entry.
+	LastEntryTime protocol.Time
+}
+
+// Code implements codec.Codable.
+func (r *ShardResumption) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Shard)
+	codec.Uint(c, &r.Epoch)
+	codec.Int(c, &r.LastEntryTime)
+}
+
 // RestoreReport is what a gateway knew when its epoch ended.
 type RestoreReport struct {
 	CatalogTime protocol.Time
 	RevokedKeys []SecretHash
-	// IsIncomplete says that the gateway's own catalog may lack revocations, after an earlier restore.
-	IsIncomplete bool
 }
 
 // NewRestoreReport returns the report of a gateway that has this catalog.
 func (c *Catalog) NewRestoreReport() *RestoreReport {
-	report := &RestoreReport{CatalogTime: c.Time, IsIncomplete: c.Restore.Suspension.APIKeys}
+	report := &RestoreReport{CatalogTime: c.Time}
 	for _, key := range c.Keys {
 		if key.Revoked {
 			report.RevokedKeys = append(report.RevokedKeys, key.Hash)
@@ -78,7 +91,6 @@ func (c *Catalog) NewRestoreReport() *RestoreReport {
 func (r *RestoreReport) Code(c *codec.Coder) {
 	codec.Int(c, &r.CatalogTime)
 	codec.Slice(c, &r.RevokedKeys)
-	codec.Flags(c, &r.IsIncomplete)
 }
 
 // Code implements codec.Codable.

@@ -1,0 +1,6 @@
+package shard
+
+import "github.com/floorguard/floorguard/internal/net/protocol"
+
+// GetLastTenantID returns the highest tenant ID in the ledger, which the control group must never assign again.
+func (l *Leader) GetLastTenantID() protocol.TenantID { return l.ledger.GetLastTenantID() }
