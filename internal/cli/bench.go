@@ -115,7 +115,11 @@ The steps prepare, run, drain, pack and check do the same from several machines.
 	command.Flags().
 		StringVar(&flags.backendURL, "backend", "", "`URL` of an OpenAI-compatible server to which workers forward, "+
 			"instead of simulating")
-	command.PersistentFlags().StringVar(&flags.clusterFile, "cluster", "", "cluster.json `file` of a running cluster")
+	command.PersistentFlags().
+		StringVar(&flags.clusterFile, "cluster", "", "cluster.json `file` of a running cluster; "+
+			"FLOORGUARD_CLUSTER does not set it")
+	// An operator's shell has that variable for the production cluster, whose tenants bench would replace.
+	command.PersistentFlags().Lookup("cluster").Annotations = map[string][]string{noVariableAnnotation: nil}
 	command.PersistentFlags().StringVar(&flags.outputDirectory, "output", "",
 		"`directory` for the run's files (default for a whole run: a temporary one, deleted if the run passes)")
 	command.AddCommand(

@@ -11,13 +11,20 @@ import (
 	"github.com/floorguard/floorguard/internal/cli/config"
 )
 
-const configFlagName = "config"
+const (
+	configFlagName = "config"
+	// noVariableAnnotation marks a flag that no FLOORGUARD_* variable sets.
+	noVariableAnnotation = "no_variable"
+)
 
 // loadFlagValues sets each flag that is absent from the command line from its FLOORGUARD_*
 // variable or, failing that, from the --config file.
 func loadFlagValues(flags *pflag.FlagSet) error {
 	var failures []error
 	flags.VisitAll(func(flag *pflag.Flag) {
+		if _, hasNoVariable := flag.Annotations[noVariableAnnotation]; hasNoVariable {
+			return
+		}
 		variable := config.EnvironmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 		if value := os.Getenv(variable); value != "" && !flag.Changed && flag.Name != "help" && flag.Name != "version" {
 			if err := flags.Set(flag.Name, value); err != nil {

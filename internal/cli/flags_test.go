@@ -62,3 +62,14 @@ func TestInvalidFlagValuesNameTheirSource(t *testing.T) {
 	_, err := parseTestFlags(t, "")
 	require.ErrorContains(t, err, "environment variable FLOORGUARD_SLOTS")
 }
+
+func TestBenchIgnoresTheClusterVariable(t *testing.T) {
+	t.Setenv("FLOORGUARD_CLUSTER", "production/cluster.json")
+	for _, path := range [][]string{{"bench"}, {"bench", "prepare"}} {
+		command, _, err := NewRootCommand().Find(path)
+		require.NoError(t, err)
+		require.NoError(t, command.ParseFlags(nil))
+		require.NoError(t, loadFlagValues(command.Flags()))
+		require.Empty(t, command.Flags().Lookup("cluster").Value.String(), path)
+	}
+}

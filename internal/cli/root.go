@@ -51,7 +51,8 @@ func NewRootCommand() *cobra.Command {
 tenant's contracted floor whatever a learned scheduler proposes and while machines fail.
 
 Every flag can also be set as an environment variable (--data-dir is FLOORGUARD_DATA_DIR)
-or in the YAML file given by --config. A flag overrides a variable, which overrides the file.`,
+or in the YAML file given by --config. A flag overrides a variable, which overrides the file.
+The exception is the --cluster of bench, which no variable sets.`,
 		Example:       "  floorguard dev\n  floorguard bench --scenario scenarios/quickstart.yaml",
 		Version:       getVersion(),
 		SilenceUsage:  true,
