@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"time"
 
@@ -44,7 +45,8 @@ contacts no node. A running node uses replaced files without a restart or a new 
 	hosts := flags.StringSlice(
 		"hosts",
 		nil,
-		"DNS `names` or IP addresses, for clients such as curl; nodes verify only the role",
+		"DNS `names` or IP addresses, for clients such as curl; nodes verify only the role "+
+			"(default: those of the certificate that is renewed)",
 	)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *role == "" || *name == "" {
@@ -62,10 +64,8 @@ contacts no node. A running node uses replaced files without a restart or a new 
 			return err
 		}
 		identity := pki.Identity{Role: pki.Role(*role), Name: *name}
-		directory := cmp.Or(
-			*outputDirectory,
-			filepath.Join(*authorityDirectory, "..", *name, provision.CredentialsDirectoryName),
-		)
+		defaultDirectory := filepath.Join(*authorityDirectory, "..", *name, provision.CredentialsDirectoryName)
+		directory := cmp.Or(*outputDirectory, defaultDirectory)
 		if existing, err := pki.Load(directory); err == nil && existing.GetIdentity() != identity {
 			return fmt.Errorf(
 				"%s holds the credentials of %s %q: choose another --output-dir",
@@ -73,6 +73,14 @@ contacts no node. A running node uses replaced files without a restart or a new 
 				existing.GetIdentity().Role,
 				existing.GetIdentity().Name,
 			)
+		}
+		if !flags.Changed("hosts") {
+			if *hosts, err = readRenewedHosts(directory, defaultDirectory); err != nil {
+				return fmt.Errorf("%w; pass --hosts", err)
+			}
+		}
+		if len(*hosts) == 0 && identity.Role == pki.RoleGuard {
+			command.PrintErrln("warning: without --hosts, curl and browsers refuse this guard's admin address")
 		}
 		if err := authority.Issue(directory, identity, *validity, *hosts...); err != nil {
 			return err
@@ -88,4 +96,14 @@ contacts no node. A running node uses replaced files without a restart or a new 
 		return nil
 	}
 	return command
+}
+
+// readRenewedHosts returns the hosts of the certificate in the first of directories that has one.
+func readRenewedHosts(directories ...string) ([]string, error) {
+	for _, directory := range directories {
+		if hosts, err := pki.ReadHosts(directory); !errors.Is(err, fs.ErrNotExist) {
+			return hosts, err
+		}
+	}
+	return nil, nil
 }

@@ -3,6 +3,7 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -27,9 +28,11 @@ type Credentials struct {
 	directory string
 	identity  Identity
 
-	mutex    sync.Mutex // protects versions and current
-	versions fileVersions
+	mutex    sync.Mutex   // protects the fields below
+	versions fileVersions // of the files that current was read from
 	current  *keyMaterial
+	// loggedVersions is of the last files whose failed reload was logged.
+	loggedVersions fileVersions
 }
 
 type keyMaterial struct {
@@ -131,7 +134,8 @@ func verifyChain(chain []*x509.Certificate, authorities *x509.CertPool, usage x5
 }
 
 // getKeyMaterial reloads the files if they changed. It keeps the previous material while the files
-// are invalid, as they are between the writes of cert.pem and key.pem.
+// are invalid, as they are between the writes of cert.pem and key.pem. Each call tries again, because
+// the cause of a failure, such as a file's owner or a lack of descriptors, can end without a change of the files.
 func (c *Credentials) getKeyMaterial() *keyMaterial {
 	versions := readFileVersions(c.directory)
 	c.mutex.Lock()
@@ -139,7 +143,6 @@ func (c *Credentials) getKeyMaterial() *keyMaterial {
 	if versions == c.versions {
 		return c.current
 	}
-	c.versions = versions
 	material, err := readKeyMaterial(c.directory)
 	if err == nil {
 		if identity := getCertificateIdentity(material.certificate.Leaf); identity != c.identity {
@@ -147,10 +150,13 @@ func (c *Credentials) getKeyMaterial() *keyMaterial {
 		}
 	}
 	if err != nil {
-		slog.Warn("credentials reload failed; keeping the previous certificate", "directory", c.directory, "error", err)
+		if versions != c.loggedVersions {
+			c.loggedVersions = versions
+			slog.Warn("credentials reload failed; keeping the previous certificate", "directory", c.directory, "error", err)
+		}
 		return c.current
 	}
-	c.current = material
+	c.versions, c.current = versions, material
 	return material
 }
 
@@ -184,6 +190,28 @@ func readKeyMaterial(directory string) (*keyMaterial, error) {
 		return nil, err
 	}
 	return &keyMaterial{certificate: certificate, authorities: authorities}, nil
+}
+
+// ReadHosts returns the DNS names and IP addresses of the certificate in directory, even if that has expired.
+func ReadHosts(directory string) ([]string, error) {
+	path := filepath.Join(directory, CertificateFileName)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(data)
+	if block == nil {
+		return nil, fmt.Errorf("%s contains no PEM certificate", path)
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	hosts := certificate.DNSNames
+	for _, address := range certificate.IPAddresses {
+		hosts = append(hosts, address.String())
+	}
+	return hosts, nil
 }
 
 func readAuthorities(path string) (*x509.CertPool, error) {

@@ -111,3 +111,27 @@ func TestValidateRejectsUnknownRolesAndUnsafeNames(t *testing.T) {
 		require.ErrorContains(t, pki.Identity{Role: pki.RoleGuard, Name: name}.Validate(), "invalid node name")
 	}
 }
+
+// Like chown, the repair changes neither the size nor the modification time of the key.
+func TestFailedReloadIsRepeatedWithoutAChangeOfTheFiles(t *testing.T) {
+	authority, err := pki.NewAuthority("test")
+	require.NoError(t, err)
+	directory, identity := t.TempDir(), pki.Identity{Role: pki.RoleGateway, Name: "gateway"}
+	require.NoError(t, authority.Issue(directory, identity, time.Hour))
+	credentials, err := pki.Load(directory)
+	require.NoError(t, err)
+	initialExpiry := credentials.GetExpiry()
+
+	require.NoError(t, authority.Issue(directory, identity, 10*time.Hour))
+	keyPath, modifiedAt := filepath.Join(directory, pki.KeyFileName), time.Now()
+	key, err := os.ReadFile(keyPath)
+	require.NoError(t, err)
+	writeKey := func(content []byte) {
+		require.NoError(t, os.WriteFile(keyPath, content, 0o600))
+		require.NoError(t, os.Chtimes(keyPath, modifiedAt, modifiedAt))
+	}
+	writeKey(make([]byte, len(key)))
+	require.Equal(t, initialExpiry, credentials.GetExpiry())
+	writeKey(key)
+	require.Greater(t, credentials.GetExpiry().Sub(initialExpiry), 8*time.Hour)
+}
