@@ -102,6 +102,7 @@ func (s *server) buildRoutes() http.Handler {
 	}
 	auditHandler := remote.NewHandler(
 		remote.HandlerConfig{DataDirectory: s.node.GetDataDirectory(), GetCatalog: s.node.GetCatalog,
+			PeerTransport: s.peers.httpClient.Transport,
 			GetReplica: func(number uint32) remote.Replica {
 				if group := s.node.GetGroup(number); group != nil {
 					return group

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/wait"
@@ -70,10 +71,14 @@ func Open(ctx context.Context, config Config) (*audit.Log, error) {
 }
 
 // Source is an audit.Source of a running cluster.
-type Source struct{ config Config }
+type Source struct {
+	config Config
+	// prefersRelay is set while the members answer through a configured guard after they failed to answer directly.
+	prefersRelay atomic.Bool
+}
 
 // NewSource returns a Source. It makes no request.
-func NewSource(config Config) *Source { return &Source{config} }
+func NewSource(config Config) *Source { return &Source{config: config} }
 
 func (s *Source) get(ctx context.Context, guardURL string, group uint32, resource string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(
@@ -142,25 +147,36 @@ func (p probe) getRank() int {
 }
 
 // probeGuards asks the configured guards. Those may have been replaced, or be only some of the members, so it also asks
-// the members that they name, and keeps the better set of answers. It omits the guards that do not host the group. With
-// isQuick it returns soon after the leader's answer.
+// the members that they name, directly or through a configured guard, and keeps the best set of answers. It omits the
+// guards that do not host the group. With isQuick it returns soon after the leader's answer.
 func (s *Source) probeGuards(ctx context.Context, group uint32, isQuick bool) []probe {
 	probes := s.probeURLs(ctx, s.config.URLs, group, isQuick)
-	var members []string
+	var members, relayed []string
 	for _, result := range probes {
 		for _, address := range result.AdminAddresses {
 			if !slices.Contains(members, "https://"+address) {
 				members = append(members, "https://"+address)
+				relayed = append(relayed, strings.TrimSuffix(result.url, "/")+relayPrefix+address)
 			}
 		}
 	}
-	hasNewMember := slices.ContainsFunc(members, func(url string) bool { return !slices.Contains(s.config.URLs, url) })
-	if hasNewMember && (!hasLeader(probes) || !isQuick && countAnswers(probes) < len(members)) {
-		// The members' addresses may be unreachable from here, as behind a forwarded port.
-		discovered := s.probeURLs(ctx, members, group, isQuick)
-		if hasLeader(discovered) ||
-			!hasLeader(probes) && countAnswers(discovered) >= countAnswers(probes) {
+	isSufficient := func() bool { return hasLeader(probes) && (isQuick || countAnswers(probes) >= len(members)) }
+	// improve replaces probes with the answers of urls, unless those are worse.
+	improve := func(urls []string) {
+		discovered := s.probeURLs(ctx, urls, group, isQuick)
+		if hasLeader(discovered) && !hasLeader(probes) ||
+			hasLeader(discovered) == hasLeader(probes) && countAnswers(discovered) > countAnswers(probes) {
 			probes = discovered
+		}
+	}
+	if slices.ContainsFunc(members, func(url string) bool { return !slices.Contains(s.config.URLs, url) }) {
+		// The members' addresses may be unreachable from here, as behind a forwarded port.
+		if !isSufficient() && !s.prefersRelay.Load() {
+			improve(members)
+		}
+		if !isSufficient() {
+			improve(relayed)
+			s.prefersRelay.Store(isSufficient())
 		}
 	}
 	return slices.DeleteFunc(probes, func(p probe) bool { return p.err == nil && !p.Hosted })

@@ -46,6 +46,8 @@ type HandlerConfig struct {
 	// GetReplica returns a nil interface for a group that the guard does not host.
 	GetReplica func(group uint32) Replica
 	GetCatalog func() *catalog.Catalog
+	// PeerTransport reaches the admin addresses of the other guards.
+	PeerTransport http.RoundTripper
 }
 
 // readIndexResponse is a guard's relation to a group.
@@ -84,6 +86,7 @@ func NewHandler(config HandlerConfig) http.Handler {
 		clear(h.listings)
 	})
 	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+relayPrefix+"{address}"+pathPrefix+"{group}/{resource}", h.serveRelay)
 	for name, serve := range map[string]func(*http.Request, uint32) ([]byte, error){
 		"read-index": h.serveReadIndex, "segments": h.serveSegments, "entries": h.serveEntries, "verify": h.serveVerify,
 	} {
