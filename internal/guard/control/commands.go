@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
@@ -24,7 +25,21 @@ func Preview(current *catalog.Catalog, now protocol.Time, command Command) (*cat
 	if err := command(current, &change); err != nil {
 		return nil, err
 	}
+	// A deferral only delays the change.
+	if _, err := schedulePlan(current, &change); err != nil && !errors.Is(err, ErrDeferred) {
+		return nil, err
+	}
+	if err := checkCommandSize(&change); err != nil {
+		return nil, err
+	}
 	return current.Apply(&change), nil
+}
+
+func checkCommandSize(change *catalog.Change) error {
+	if size := len(codec.Append(nil, change)); size > maxCommandBytes {
+		return fmt.Errorf("the change encodes to %d bytes, above the limit of %d; split it", size, maxCommandBytes)
+	}
+	return nil
 }
 
 // CreateKeys stores API keys and admin tokens, and sets their ID and Created. A

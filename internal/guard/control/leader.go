@@ -5,11 +5,9 @@
 package control
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
@@ -105,8 +103,8 @@ func (l *Leader) Step(
 		if err == nil {
 			leaseLimits, err = schedulePlan(current, &change)
 		}
-		if size := len(codec.Append(nil, &change)); err == nil && size > maxCommandBytes {
-			err = fmt.Errorf("the change encodes to %d bytes, above the limit of %d; split it", size, maxCommandBytes)
+		if err == nil {
+			err = checkCommandSize(&change)
 		}
 		if err != nil {
 			change = base
