@@ -287,6 +287,7 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 			FlushInterval:       config.FlushInterval,
 			MaxWorkerLinks:      workerLinks,
 			MaxPredialedWorkers: maxPredialedWorkers,
+			Name:                config.Name,
 			Memory:              memory,
 		},
 		g,

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 func TestGatewayTrackerKeepsDisconnectedGatewaysForTheRetention(t *testing.T) {
@@ -12,6 +15,9 @@ func TestGatewayTrackerKeepsDisconnectedGatewaysForTheRetention(t *testing.T) {
 	start := time.Now()
 	replaced := tracker.addConnection(start, "gateway-1")
 	current := tracker.addConnection(start, "gateway-1")
+	for _, record := range []*gatewayRecord{replaced, current} {
+		record.recordProfile(codec.Append(nil, &protocol.Ping{}))
+	}
 	tracker.removeConnection(replaced)
 	current.recordPing(start.Add(time.Second))
 	require.Equal(
@@ -29,4 +35,22 @@ func TestGatewayTrackerKeepsDisconnectedGatewaysForTheRetention(t *testing.T) {
 		tracker.listContacts(lastPing.Add(GatewayRetention)),
 	)
 	require.Empty(t, tracker.listContacts(lastPing.Add(GatewayRetention+1)))
+}
+
+func TestGatewaysWithOneCertificateAreToldApart(t *testing.T) {
+	var tracker gatewayTracker
+	now := time.Now()
+	connect := func(name string, poolBytes int64) (*gatewayRecord, GatewayContact) {
+		profile := protocol.GatewayProfile{GatewayName: name, Memory: protocol.InFloorMemory{PoolBytes: poolBytes}}
+		record := tracker.addConnection(now, "gateway")
+		record.recordProfile(codec.Append(nil, &protocol.Ping{Profile: profile}))
+		return record, GatewayContact{Name: name, IsConnected: true, GatewayProfile: profile}
+	}
+	_, large := connect("gateway-1", 100)
+	_, small := connect("gateway-1", 10)
+	killedRecord, killed := connect("gateway-2", 100)
+	tracker.addConnection(now, "gateway") // It has not sent its name yet.
+	tracker.removeConnection(killedRecord)
+	killed.IsConnected = false
+	require.ElementsMatch(t, []GatewayContact{large, small, killed}, tracker.listContacts(now))
 }

@@ -171,7 +171,7 @@ func (g *GuardClient) pingGuard(guard *Guard) {
 	guard.pingedAt = g.now
 	isMuted := !g.isInUse(guard) && len(g.sessions) > 0 &&
 		g.routes.countBetterGuards(g.sessions[0], guard) >= announcerCount
-	profile := protocol.GatewayProfile{Memory: g.config.Memory}
+	profile := protocol.GatewayProfile{Memory: g.config.Memory, GatewayName: g.config.Name}
 	for _, s := range g.sessions {
 		// The lower of the two shows neither one slow reply, nor a pause that has ended.
 		profile.RoundTrip = max(profile.RoundTrip, min(s.roundTrip, s.lastRoundTrip))

@@ -41,7 +41,8 @@ type Config struct {
 	MaxWorkerLinks int
 	// MaxPredialedWorkers is the count of worker processes up to which all are dialed in advance.
 	MaxPredialedWorkers int
-	// Memory is only reported to the guards.
+	// Name and Memory are only reported to the guards.
+	Name   string
 	Memory protocol.InFloorMemory
 }
 

@@ -18,6 +18,8 @@ type GatewayProfile struct {
 	// its admission and one for its outcome.
 	RoundTrip time.Duration
 	Memory    InFloorMemory
+	// GatewayName is its --name. Gateways may share a certificate, and so the name in that.
+	GatewayName string
 }
 
 // Code implements codec.Codable.
@@ -25,4 +27,5 @@ func (p *GatewayProfile) Code(c *codec.Coder) {
 	codec.Duration(c, &p.RoundTrip)
 	codec.Int(c, &p.Memory.TenantBytes)
 	codec.Int(c, &p.Memory.PoolBytes)
+	codec.String(c, &p.GatewayName)
 }
