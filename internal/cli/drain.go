@@ -40,19 +40,16 @@ refuses to cause a shortfall without --force.`,
 	return command
 }
 
-// waitUntilWorkerIdle trusts a count of tickets only while every shard has a leader to report it.
+// waitUntilWorkerIdle trusts a count of tickets only if the leader of every shard has reported it.
 func waitUntilWorkerIdle(ctx context.Context, client *admin.Client, name string) error {
 	for {
 		if !wait.Sleep(ctx, drainPollInterval) {
 			return fmt.Errorf("%s is drained, but may still have open tickets: %w", name, context.Cause(ctx))
 		}
 		status, err := client.GetStatus(ctx)
-		if err == nil && !status.Stale &&
-			!slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool { return !shard.LeaderReported }) &&
-			!slices.ContainsFunc(
-				status.Workers,
-				func(worker admin.WorkerStatus) bool { return worker.Name == name && worker.Assigned > 0 },
-			) {
+		if err == nil && !status.Stale && !slices.ContainsFunc(status.Workers, func(worker admin.WorkerStatus) bool {
+			return worker.Name == name && (worker.Assigned > 0 || worker.AssignedIncomplete)
+		}) {
 			return nil
 		}
 	}

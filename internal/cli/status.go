@@ -158,10 +158,14 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 		),
 		printSection(output, contractColumns, contracts, listContractCells),
 		printSection(output, "WORKER,MODEL,ASSIGNED,SLOTS,CAPACITY/S,STATE", workers, func(worker admin.WorkerStatus) []any {
+			assigned := fmt.Sprint(worker.Assigned)
+			if worker.AssignedIncomplete {
+				assigned += "?"
+			}
 			return []any{
 				worker.Name,
 				worker.Model,
-				worker.Assigned,
+				assigned,
 				worker.Slots,
 				worker.CapacityRPS,
 				joinReason(worker.State, worker.Reason),

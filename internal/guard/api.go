@@ -82,14 +82,52 @@ func (n *Node) ReadShardStats(shard protocol.ShardID, read func(*stats.Collector
 	}
 }
 
-// GetWorkerStates returns the scheduler's view of the workers, or nil unless this process leads the shard.
-func (n *Node) GetWorkerStates(ctx context.Context, shard protocol.ShardID) []dispatch.WorkerState {
-	if host := n.getShard(shard); host != nil {
-		if leadership := host.leadership.Load(); leadership != nil {
-			return leadership.getWorkerStates(ctx)
-		}
+// IsLeading reports whether this process leads the shard and has applied all entries of earlier leaders.
+func (n *Node) IsLeading(shard protocol.ShardID) bool {
+	host := n.getShard(shard)
+	return host != nil && host.leadership.Load() != nil
+}
+
+// GetWorkerStates returns the workers that have tickets or are avoided. isKnown is false unless this process led
+// the shard throughout the call.
+func (n *Node) GetWorkerStates(
+	ctx context.Context,
+	shard protocol.ShardID,
+) (states []dispatch.WorkerState, isKnown bool) {
+	host := n.getShard(shard)
+	if host == nil {
+		return nil, false
 	}
-	return nil
+	leadership := host.leadership.Load()
+	if leadership == nil {
+		return nil, false
+	}
+	// The scheduler also counts uncommitted assignments, but a new leader has none, and the fallback reports nothing.
+	states = leadership.getWorkerStates(ctx)
+	committed := map[protocol.WorkerID]uint32{}
+	host.state.ReadStats(func(_ *stats.Collector, state *ledger.Ledger) {
+		for _, ticket := range state.GetTickets() {
+			if ticket.ID != 0 && ticket.Assignment != 0 {
+				committed[ticket.Worker]++
+			}
+		}
+	})
+	return mergeAssignedCounts(states, committed), ctx.Err() == nil && leadership.ctx.Err() == nil
+}
+
+// mergeAssignedCounts raises each worker's count to that in committed, which it empties, and omits idle workers.
+func mergeAssignedCounts(states []dispatch.WorkerState, committed map[protocol.WorkerID]uint32) []dispatch.WorkerState {
+	for index := range states {
+		states[index].Assigned = max(states[index].Assigned, committed[states[index].Worker])
+		delete(committed, states[index].Worker)
+	}
+	for worker, count := range committed {
+		states = append(states, dispatch.WorkerState{Worker: worker, Assigned: count})
+	}
+	return slices.DeleteFunc(
+		states,
+		func(state dispatch.WorkerState) bool { return state.Assigned == 0 && state.Reason == "" },
+	)
 }
 
 // GetFallbackReason returns why a shard that this process leads ignores the learner now, or "".

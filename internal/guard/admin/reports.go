@@ -41,6 +41,8 @@ type replicaReport struct {
 	Learners                []learnerclient.LinkState
 	Workers                 []dispatch.WorkerState
 	HasCounts, IsIncomplete bool
+	// DrainedWorkers, in ascending order, are those that the leader knows to be drained.
+	DrainedWorkers []protocol.WorkerID
 	// Contracts omits those without a request and, in a summary, those without a miss.
 	Contracts []contractReport
 	Load      ShardLoad
@@ -106,6 +108,7 @@ func (s *server) addShardCounts(
 	isSummary bool,
 	report *replicaReport,
 ) {
+	isLeading := s.node.IsLeading(shard) // A leader that still applies its log has old counts.
 	counts := s.node.GetShardStats(shard)
 	if counts == nil {
 		return
@@ -114,7 +117,7 @@ func (s *server) addShardCounts(
 	if counts.LearnerFallback {
 		report.Learner = LearnerStatus{Mode: LearnerFallback, Reason: s.node.GetFallbackReason(shard)}
 	}
-	if report.Leader != report.Member {
+	if report.Leader != report.Member || !isLeading {
 		return
 	}
 	report.Learners = s.node.ListLearners(shard)
@@ -130,9 +133,12 @@ func (s *server) addShardCounts(
 		return
 	}
 	report.DecisionRates = counts.DecisionRates
-	report.Workers = slices.DeleteFunc(s.node.GetWorkerStates(ctx, shard), func(state dispatch.WorkerState) bool {
-		return state.Assigned == 0 && state.Reason == ""
-	})
+	for _, worker := range s.node.GetCatalog().Workers {
+		if worker.Drained {
+			report.DrainedWorkers = append(report.DrainedWorkers, worker.ID)
+		}
+	}
+	report.Workers, report.HasCounts = s.node.GetWorkerStates(ctx, shard)
 }
 
 // gatherReports returns the replicas' reports by group. It asks every member, and stops waiting as soon

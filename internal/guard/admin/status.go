@@ -67,7 +67,7 @@ func buildStatus(
 			ShardStatus{
 				int(shard.ID),
 				group,
-				report.Leader != 0 && report.Leader == report.Member,
+				report.HasCounts,
 				report.OpenTickets,
 				report.Learner,
 				report.Load,
@@ -207,6 +207,10 @@ func listWorkers(current *catalog.Catalog, controlReports, shardReports []replic
 	for _, worker := range current.Workers {
 		status := WorkerStatus{Name: worker.Name, Model: worker.Model, Address: worker.Address, Slots: worker.Slots,
 			CapacityRPS: worker.CapacityRPS, Assigned: assigned[worker.ID]}
+		status.AssignedIncomplete = slices.ContainsFunc(shardReports, func(report replicaReport) bool {
+			_, isDrainKnown := slices.BinarySearch(report.DrainedWorkers, worker.ID)
+			return !report.HasCounts || worker.Drained && !isDrainKnown
+		})
 		status.State, status.Reason = describeWorker(&worker, problems[worker.ID], avoidance[worker.ID])
 		workers = append(workers, status)
 	}

@@ -99,7 +99,7 @@ const (
 
 // NodeHealth describes one gateway or learner, as the guards observe it.
 type NodeHealth struct {
-	// Name is a gateway's certificate name or a learner's address.
+	// Name is a gateway's --name or a learner's address.
 	Name   string `json:"name"`
 	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`
@@ -114,6 +114,8 @@ type WorkerStatus struct {
 	CapacityRPS uint32 `json:"capacity_rps"`
 	// Assigned counts the open tickets assigned to the worker, over all shards.
 	Assigned uint32 `json:"assigned"`
+	// AssignedIncomplete is set if a shard's leader has not reported, or may still assign to this drained worker.
+	AssignedIncomplete bool `json:"assigned_incomplete,omitzero"`
 	// State is live or avoided, which count as capacity, or drained, stopping, unhealthy, expired or lost.
 	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`

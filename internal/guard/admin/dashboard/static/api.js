@@ -2,7 +2,7 @@
 
 /** @typedef {{leader: string, replicas: {name: string, state: string, lag: number}[]}} Group */
 /** @typedef {{name: string, live_capacity_rps: number, floor_sum_rps: number, shortfall_rps: number, headroom_rps: number, lending?: string}} Model */
-/** @typedef {{name: string, state: string, reason?: string, slots?: number, assigned?: number}} NodeHealth */
+/** @typedef {{name: string, state: string, reason?: string, slots?: number, assigned?: number, assigned_incomplete?: boolean}} NodeHealth */
 /** @typedef {{offered: number, assured: number, best_effort: number, floor_missed: number, deadline_missed: number}} Counts */
 /** @typedef {Counts & {mean_latency_ms?: number, max_latency_ms?: number, incomplete: boolean}} MinuteCounts */
 /**

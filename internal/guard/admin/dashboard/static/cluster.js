@@ -171,7 +171,7 @@ export function renderNodes(id, heading, nodes) {
   const cells = (nodes.length > MAX_NODE_CELLS ? [] : nodes).map((node) =>
     createHtml("span", {
       class: getStateColor(node.state),
-      title: `${node.name}: ${node.state}${node.slots ? `, ${node.assigned} of ${node.slots} slots` : ""}`,
+      title: `${node.name}: ${node.state}${node.slots ? `, ${node.assigned}${node.assigned_incomplete ? "?" : ""} of ${node.slots} slots` : ""}`,
     }),
   );
   const rows = nodes

@@ -1,0 +1,73 @@
+package admin
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/replication"
+	"github.com/floorguard/floorguard/internal/storage/replication/core"
+)
+
+// newTestCatalog has three guards that vote in the control group, one shard on replicas, and one drained worker.
+func newTestCatalog(replicas ...protocol.MemberID) *catalog.Catalog {
+	return &catalog.Catalog{
+		Members: []catalog.Member{
+			{
+				ID:           1,
+				Name:         "a",
+				ControlVoter: true,
+			},
+			{ID: 2, Name: "b", ControlVoter: true},
+			{ID: 3, Name: "c", ControlVoter: true},
+		},
+		Shards:  []catalog.Shard{{Replicas: replicas}},
+		Workers: []catalog.Worker{{ID: 1, Drained: true}},
+	}
+}
+
+// buildTestStatus returns the status if member 1 leads both groups, after edit has changed its report of the shard.
+func buildTestStatus(current *catalog.Catalog, edit func(*replicaReport)) *Status {
+	reports := map[uint32][]replicaReport{}
+	for group, ids := range [][]protocol.MemberID{{1, 2, 3}, current.Shards[0].Replicas} {
+		report := replicaReport{
+			Group:          uint32(group),
+			Member:         1,
+			Leader:         1,
+			HasCounts:      true,
+			DrainedWorkers: []protocol.WorkerID{1},
+		}
+		for _, id := range ids {
+			report.Replicas = append(report.Replicas, replication.Replica{ID: id, State: replication.StateVoter, Voter: true})
+		}
+		reports[report.Group] = []replicaReport{report}
+	}
+	edit(&reports[1][0])
+	return buildStatus(current, 1, true, false, reports)
+}
+
+func TestIncompleteReplicaIsAProblem(t *testing.T) {
+	status := buildTestStatus(newTestCatalog(1, 2, 3), func(report *replicaReport) {
+		report.Replicas[1].Deficit = core.DeficitLog
+	})
+	assert.Contains(t, status.ClusterProblems, "shard-0: replica b is recovering: it lacks committed entries")
+}
+
+func TestSoleVoterAmongThreeGuardsIsAProblem(t *testing.T) {
+	status := buildTestStatus(newTestCatalog(1), func(*replicaReport) {})
+	assert.Contains(t, status.ClusterProblems, "shard-0 has 1 voter, so the loss of one disk loses its data")
+}
+
+func TestUnreportedAssignmentsAreNotZero(t *testing.T) {
+	current := newTestCatalog(1, 2, 3)
+	assert.False(t, buildTestStatus(current, func(*replicaReport) {}).Workers[0].AssignedIncomplete)
+
+	newLeader := buildTestStatus(current, func(report *replicaReport) { report.HasCounts = false })
+	assert.False(t, newLeader.Shards[0].LeaderReported)
+	assert.True(t, newLeader.Workers[0].AssignedIncomplete)
+
+	oldCatalog := buildTestStatus(current, func(report *replicaReport) { report.DrainedWorkers = nil })
+	assert.True(t, oldCatalog.Workers[0].AssignedIncomplete, "a leader that lacks the drain may still assign")
+}
