@@ -57,14 +57,31 @@ func (r *Request) newContentAck(isDelivered bool) protocol.Ack {
 		Ticket:              r.Status.Decision,
 		HasDeliveredContent: isDelivered,
 		IsContentLost:       !isDelivered,
-		// A handle is unique only within one gateway.
-		Recipient: r.Attempt.Handle<<32 ^ uint64(r.Attempt.Arrival),
+		Recipient:           r.getRecipient(),
 	}
+}
+
+// getRecipient returns the request's ID on a worker. A handle is unique only within one gateway.
+func (r *Request) getRecipient() uint64 { return r.Attempt.Handle<<32 ^ uint64(r.Attempt.Arrival) }
+
+// announceDeparture tells the worker that the client has left, after the Acks that say what it received.
+func (w *WorkerClient) announceDeparture(request *Request) {
+	call := &request.call
+	if request.hasDeparted() && call.handle != 0 && call.assignment != 0 {
+		w.links.flushAcks(call.link)
+		w.output.SendToWorker(call.link, protocol.FrameDetach, &protocol.Detach{Handle: call.handle, KeepsReplies: true})
+	}
+}
+
+// hasDeparted reports whether the request no longer keeps another client from cancelling its ticket.
+func (r *Request) hasDeparted() bool {
+	return r.stop != protocol.StopNone || r.abandoned && r.Attempt.Stream
 }
 
 // RetractContent reports that the client left before any generated content reached it. Machine.Abandon must follow.
 func (r *Request) RetractContent() {
 	r.HasDeliveredContent = false
+	r.hasRetractedContent = true
 	if r.call.link != nil {
 		r.call.link.acks.add(r.newContentAck(false), 0)
 	}
@@ -82,6 +99,9 @@ func (w *WorkerClient) acknowledgeOutput(request *Request) {
 		IsFetched: request.releasesOutput(),
 		HasRead:   request.hasRead,
 	}
+	if ack.HasRead {
+		ack.Recipient = request.getRecipient()
+	}
 	if link != nil && (ack.IsFetched || ack.HasRead) {
 		link.acks.add(ack, request.OutputBytes+uint64(len(request.Response)))
 	}
@@ -97,8 +117,8 @@ func (r *Request) releasesOutput() bool {
 		return r.call.hasReport && report.Kind == protocol.ReportFinished && report.Outcome.Cause == protocol.CodeNone
 	case r.Async:
 		return false
-	case r.abandoned:
-		return r.Attempt.GeneratedID && !r.isEvicted
+	case r.abandoned: // An error, and the head of a response that was cut, give the client the request ID.
+		return r.Attempt.GeneratedID && !r.isEvicted && r.StreamedBytes == 0
 	default:
 		return r.HasOutput && r.EndReason == EndAnswered
 	}

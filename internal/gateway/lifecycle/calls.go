@@ -174,8 +174,8 @@ func (w *WorkerClient) writeCall(request *Request) {
 		w.readOutput(request)
 		return
 	}
-	if request.HasDeliveredContent { // The previous link may have lost the Ack.
-		request.acknowledgeContent()
+	if request.HasDeliveredContent || request.hasRetractedContent { // The previous link may have lost the Ack.
+		call.link.acks.add(request.newContentAck(request.HasDeliveredContent), 0)
 	}
 	w.dispatch = protocol.Dispatch{
 		Handle:     call.handle,
@@ -199,6 +199,7 @@ func (w *WorkerClient) writeCall(request *Request) {
 	call.written = true
 	call.link.dispatchedCall = call.handle
 	w.output.SendToWorker(call.link, protocol.FrameDispatch, &w.dispatch)
+	w.announceDeparture(request)
 }
 
 // handleCallFailure handles a call that has lost its link or could not get one.

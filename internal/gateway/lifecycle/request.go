@@ -86,6 +86,8 @@ type Request struct {
 	HasDeliveredContent bool
 	// firstContentTime is the cluster time at which that became so for a stream.
 	firstContentTime protocol.Time
+	// hasRetractedContent says that RetractContent was called.
+	hasRetractedContent bool
 	// isReportedLate says that a protocol.Counts has listed the stream as late.
 	isReportedLate bool
 	// RetryAfter is the model server's hint with its refusal, or 0.

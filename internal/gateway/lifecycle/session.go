@@ -288,7 +288,8 @@ func (m *Machine) sendBatch(s *session) {
 	batch.Counts = takeItems(&pending.counts, &count)
 	hasWaitingAttempts := len(pending.inFloor) > 0 && m.isRouteSilent(s) ||
 		len(pending.bestEffort)+len(pending.lookups) > 0 && s.isStalled()
-	s.synchronized = s.synchronized || !m.hasSendableItems(s) && !hasWaitingAttempts && s.restatement.isComplete()
+	s.synchronized = s.synchronized ||
+		!m.hasSendableItems(s) && !hasWaitingAttempts && s.restatement.isComplete() && !s.hasAttemptToResend()
 	s.needsBatch = false
 	batch.Delay = m.delay.peak
 	batch.RoundTrip = s.roundTrip
@@ -297,6 +298,12 @@ func (m *Machine) sendBatch(s *session) {
 	s.sentCount, s.lastSentAt = s.sentCount+1, m.now
 	s.credit.addBatch(unacknowledgedBatch{m.uptime, requestCount, requestCount - inFloorCount, lookupCount})
 	m.statistics.Batches++
+}
+
+// hasAttemptToResend reports whether an attempt that may hold a ticket from an earlier epoch waits for credit.
+func (s *session) hasAttemptToResend() bool {
+	isResent := func(request *Request) bool { return request.phase == phaseUndecided && request.Attempt.Resent }
+	return slices.ContainsFunc(s.pending.inFloor, isResent) || slices.ContainsFunc(s.pending.bestEffort, isResent)
 }
 
 // addRequestsToBatch moves up to *room requests from list to the batch.

@@ -128,8 +128,8 @@ func (m *Machine) sendRelease(request *Request, release protocol.Release) {
 func (m *Machine) reportAbsence(request *Request) {
 	if request.stop != protocol.StopNone {
 		m.sendRelease(request, protocol.Release{Reason: request.stop})
-	} else if request.abandoned && request.Attempt.Stream {
-		m.sendRelease(request, protocol.Release{KeepsHold: true})
+	} else if request.hasDeparted() {
+		m.sendRelease(request, protocol.Release{KeepsHold: true, HasDeliveredContent: request.HasDeliveredContent})
 	}
 }
 
@@ -140,7 +140,7 @@ func (m *Machine) Abandon(now time.Duration, request *Request) {
 }
 
 // Evict reports that the gateway has told the client to retry. A request with an Idempotency-Key
-// keeps running for that retry, and one without is cancelled. The client is billed for no cancellation.
+// keeps running for that retry, and one without fails with gateway_lost, unbilled.
 func (m *Machine) Evict(now time.Duration, request *Request) {
 	request.isEvicted = !request.abandoned
 	m.detachClient(now, request, false)
@@ -160,6 +160,8 @@ func (m *Machine) detachClient(now time.Duration, request *Request, hasLeftStrea
 	case request.Kind != KindExecute:
 	case hasLeftStream:
 		request.stop = protocol.StopCancelBilled
+	case request.Attempt.GeneratedID && request.isEvicted:
+		request.stop = protocol.StopGatewayLost
 	case request.Attempt.GeneratedID:
 		request.stop = protocol.StopCancelUnbilled
 	}
@@ -170,6 +172,7 @@ func (m *Machine) detachClient(now time.Duration, request *Request, hasLeftStrea
 	if request.stop != protocol.StopNone && !request.call.written {
 		m.Workers.endCall(request)
 	}
+	m.Workers.announceDeparture(request)
 }
 
 func isOpen(state protocol.State) bool {
@@ -283,7 +286,7 @@ func (m *Machine) releaseAndFail(request *Request) {
 	if request.phase == phaseHolding {
 		// A client without an Idempotency-Key cannot resume, and the interruption is not its own.
 		if request.stop == protocol.StopNone && request.Attempt.GeneratedID && !request.Async {
-			request.stop = protocol.StopCancelUnbilled
+			request.stop = protocol.StopGatewayLost
 		}
 		m.sendRelease(request, protocol.Release{Reason: request.stop})
 	}

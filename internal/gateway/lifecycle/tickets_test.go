@@ -165,12 +165,12 @@ func TestEvictedStreamIsNotBilledAsAbandoned(t *testing.T) {
 		if releases := h.takeItems().Releases; generatedID {
 			require.Equal(
 				t,
-				[]protocol.Release{{Handle: request.Attempt.Handle, Ticket: 50, Reason: protocol.StopCancelUnbilled}},
+				[]protocol.Release{{Handle: request.Attempt.Handle, Ticket: 50, Reason: protocol.StopGatewayLost}},
 				releases,
 			)
 		} else {
-			require.Equal(t, []protocol.Release{{Handle: request.Attempt.Handle, Ticket: 50, KeepsHold: true}}, releases,
-				"the ticket keeps running for the retry")
+			expected := protocol.Release{Handle: request.Attempt.Handle, Ticket: 50, KeepsHold: true, HasDeliveredContent: true}
+			require.Equal(t, []protocol.Release{expected}, releases, "the ticket keeps running for the retry")
 		}
 	}
 }

@@ -96,13 +96,14 @@ func (w *WorkerClient) sendReads(link *Link) {
 func (w *WorkerClient) sendRead(request *Request) {
 	call, offset := &request.call, request.getReadOffset()
 	w.output.SendToWorker(call.link, protocol.FrameRead, &protocol.Read{
-		Handle:  call.handle,
-		Worker:  call.incarnation,
-		Shard:   request.Shard,
-		Ticket:  request.Status.Decision,
-		Tenant:  request.Attempt.Tenant,
-		Offset:  offset,
-		IsFirst: !request.hasRead,
+		Handle:    call.handle,
+		Worker:    call.incarnation,
+		Shard:     request.Shard,
+		Ticket:    request.Status.Decision,
+		Tenant:    request.Attempt.Tenant,
+		Offset:    offset,
+		IsFirst:   !request.hasRead,
+		Recipient: request.getRecipient(),
 	})
 	call.link.reads.recordRead(w.now)
 	request.hasRead = true

@@ -75,7 +75,8 @@ func TestTransferSurvivesStallsAndBrokenLinks(t *testing.T) {
 		require.True(t, request.HasOutput, "seed %d", seed)
 		require.Equal(t, output, h.stream, "seed %d", seed)
 		h.runFor(linkTickInterval + idleTickInterval)
-		require.Equal(t, protocol.Ack{Ticket: 50, IsFetched: true, HasRead: true}, h.acks[len(h.acks)-1], "seed %d", seed)
+		expected := protocol.Ack{Ticket: 50, IsFetched: true, HasRead: true, Recipient: request.getRecipient()}
+		require.Equal(t, expected, h.acks[len(h.acks)-1], "seed %d", seed)
 	}
 }
 
@@ -170,7 +171,8 @@ func TestResultWithoutAKeyIsReleasedOnlyIfItsClientLeft(t *testing.T) {
 		link := h.connectWorker()
 		detach(h.Machine, h.time, request)
 		h.Workers.HandleAckRequest(h.time, link, &protocol.AckRequest{})
-		require.Equal(t, []protocol.Ack{{Ticket: 50, IsFetched: !isEvicted, HasRead: true}}, h.acks)
+		expected := protocol.Ack{Ticket: 50, IsFetched: !isEvicted, HasRead: true, Recipient: request.getRecipient()}
+		require.Equal(t, []protocol.Ack{expected}, h.acks)
 	}
 }
 

@@ -85,6 +85,9 @@ func (h *holdHandler) handleRelease(from *session, release protocol.Release) {
 		absent.stopReason = release.Reason
 		absent.isAbsent = true
 		absent.leftAt = h.step.elapsed
+		open.hasDeparture = true
+		open.hasDeliveredContent = open.hasDeliveredContent || release.HasDeliveredContent ||
+			release.Reason == protocol.StopCancelBilled
 	}
 	h.reviewer.reviewTicket(open)
 }

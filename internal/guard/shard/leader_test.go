@@ -174,7 +174,7 @@ func TestClientThatLeavesCancelsOnlyAsTheLastHolder(t *testing.T) {
 	assert.Empty(t, f.stops)
 	f.release(2, second, protocol.Release{Reason: protocol.StopCancelUnbilled})
 	require.Len(t, f.stops, 1)
-	assert.Equal(t, protocol.StopCancelUnbilled, f.stops[0].Reason, "the first hold has ended: %v", updates)
+	assert.Equal(t, protocol.StopCancelBilled, f.stops[0].Reason, "the ended first hold had content: %v", updates)
 }
 
 func TestAttemptThatLeftEarlierDoesNotKeepAStreamRunning(t *testing.T) {

@@ -28,6 +28,7 @@ func (h *queryHandler) handleQuery(from *session, query protocol.Query, prior ad
 	if query.Kind == protocol.QueryCancel && prior.Open != nil {
 		open := h.tickets.get(prior.Index)
 		open.requestCancellation(protocol.StopCancel)
+		open.isCancelRequested = true
 		h.reviewer.reviewTicket(open)
 		prior = h.admitter.FindPrior(query.Key, &noEntry)
 	}

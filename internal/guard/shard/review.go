@@ -94,7 +94,7 @@ func (r *reviewer) reviewAssigned(open *ticket) {
 	case open.stopReason == protocol.StopNone && isOrphan:
 		r.sendStop(open, protocol.StopOrphan)
 	case open.stopReason != protocol.StopNone || open.stop.required:
-		r.sendStop(open, open.stopReason)
+		r.sendStop(open, open.getStopReason(state.Shared))
 	}
 }
 
@@ -102,6 +102,8 @@ func (r *reviewer) reviewUnassigned(open *ticket) {
 	state, isHeld := r.tickets.getState(open), len(open.holders) > 0
 	r.holders.announceIfUnheld(open)
 	switch {
+	case open.stopReason == protocol.StopGatewayLost:
+		r.assigner.failTicket(open, protocol.CodeGatewayLost)
 	case open.stopReason != protocol.StopNone:
 		r.assigner.failTicket(open, protocol.CodeCancelled)
 	case r.step.getTimeLeft(state) <= 0:
@@ -123,7 +125,8 @@ func (r *reviewer) sendStop(open *ticket, reason protocol.StopReason) {
 		return
 	}
 	r.log.stops = append(r.log.stops, Stop{Retries: open.stop.unanswered, Stop: protocol.Stop{Shard: r.shard,
-		Worker: worker.ID, Incarnation: worker.Incarnation, Ticket: state.ID, Assignment: state.Assignment, Reason: reason}})
+		Worker: worker.ID, Incarnation: worker.Incarnation, Ticket: state.ID, Assignment: state.Assignment, Reason: reason,
+		IsConditional: state.Shared && open.stopReason != protocol.StopNone && !open.isCancelRequested}})
 	open.stop.nextAt = r.step.elapsed + stopInterval
 	open.stop.unanswered++
 }

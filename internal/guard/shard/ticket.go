@@ -103,7 +103,7 @@ func (a *assigner) finishTicket(open *ticket, outcome protocol.Outcome) {
 		outcome.Billed = true
 	case protocol.CodeCancelled:
 	case protocol.CodePreempted, protocol.CodeTimeout, protocol.CodeWorkerLost, protocol.CodeOutputTooLarge,
-		protocol.CodeResultStorageFull:
+		protocol.CodeResultStorageFull, protocol.CodeGatewayLost:
 		outcome.Billed = false
 	default:
 		outcome.Cause, outcome.Billed = protocol.CodeWorkerError, false

@@ -19,6 +19,11 @@ type ticket struct {
 	announceAt time.Duration
 	// deferredAt, unless 0, is when it was first kept from the scheduler because its gateway is cut off.
 	deferredAt time.Duration
+	// isCancelRequested says that a client has sent DELETE, which also cancels the ticket for its other clients.
+	isCancelRequested bool
+	// hasDeparture says that a client has left, and hasDeliveredContent that one had received generated content by then.
+	// Both outlast that client's hold.
+	hasDeparture, hasDeliveredContent bool
 	supervision
 }
 
@@ -50,6 +55,21 @@ func (t *ticket) requestCancellation(reason protocol.StopReason) {
 	if t.stopReason == protocol.StopNone {
 		t.stopReason = reason
 		t.stop.nextAt = 0
+	}
+}
+
+// getStopReason returns stopReason. That of a cancellation states what all the ticket's clients received, not only
+// the last. If the leader does not know that, it is StopCancel, and the worker decides from the gateways' Acks.
+func (t *ticket) getStopReason(isShared bool) protocol.StopReason {
+	switch {
+	case t.stopReason == protocol.StopNone || t.stopReason == protocol.StopGatewayLost:
+		return t.stopReason
+	case t.hasDeliveredContent:
+		return protocol.StopCancelBilled
+	case t.hasDeparture && !isShared:
+		return protocol.StopCancelUnbilled
+	default:
+		return protocol.StopCancel
 	}
 }
 

@@ -157,10 +157,17 @@ func (d *Dispatch) Code(c *codec.Coder) {
 }
 
 // Detach (gateway to worker) stops the replies to a Dispatch. The job continues.
-type Detach struct{ Handle uint64 }
+type Detach struct {
+	Handle uint64
+	// KeepsReplies says only that the Dispatch's client has left, so it no longer prevents a Stop with IsConditional.
+	KeepsReplies bool
+}
 
 // Code implements codec.Codable.
-func (d *Detach) Code(c *codec.Coder) { codec.Uint(c, &d.Handle) }
+func (d *Detach) Code(c *codec.Coder) {
+	codec.Uint(c, &d.Handle)
+	codec.Flags(c, &d.KeepsReplies)
+}
 
 // JobState is a worker's statement about an assignment.
 type JobState uint8
@@ -214,15 +221,17 @@ const (
 	StopNone StopReason = iota
 	// StopCancel ends it with CodeCancelled, billed if a gateway acknowledges that it has delivered generated content.
 	StopCancel
-	// StopCancelUnbilled ends it with CodeCancelled, unbilled: the client received no output.
+	// StopCancelUnbilled ends it with CodeCancelled, unbilled: the ticket's only client received no output.
 	StopCancelUnbilled
 	// StopTimeout ends it with CodeTimeout.
 	StopTimeout
 	// StopCancelBilled ends it with CodeCancelled, billed: the client left after it received generated content.
 	StopCancelBilled
-	// StopOrphan says that the ticket has no holder. It is StopCancelUnbilled for a job with Dispatch.IsKeyless
+	// StopOrphan says that the ticket has no holder. It is StopGatewayLost for a job with Dispatch.IsKeyless
 	// whose gateway has left the worker too, and otherwise StopNone.
 	StopOrphan
+	// StopGatewayLost ends it with CodeGatewayLost, unbilled: a gateway cannot serve a client that has no Idempotency-Key.
+	StopGatewayLost
 )
 
 // Stop (guard to worker) fences an assignment: one that has not started, whether
@@ -236,6 +245,9 @@ type Stop struct {
 	Ticket      DecisionID
 	Assignment  AssignmentID
 	Reason      StopReason
+	// IsConditional leaves a started job running while an attached gateway has a client. The leader does not know
+	// the holders of a shared ticket whose gateways are cut off from it.
+	IsConditional bool
 }
 
 // Code implements codec.Codable.
@@ -246,6 +258,7 @@ func (s *Stop) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Ticket)
 	codec.Uint(c, &s.Assignment)
 	codec.Uint(c, &s.Reason)
+	codec.Flags(c, &s.IsConditional)
 }
 
 // StopReply (worker to guard) answers a Stop on the connection that carried it.

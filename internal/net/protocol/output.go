@@ -22,6 +22,8 @@ type Read struct {
 	Offset uint64
 	// IsFirst marks a client request's first Read. An Ack with HasRead follows its last.
 	IsFirst bool
+	// Recipient identifies that request, whose Reads and Ack can use different connections.
+	Recipient uint64
 }
 
 // Code implements codec.Codable.
@@ -33,6 +35,7 @@ func (r *Read) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Tenant)
 	codec.Uint(c, &r.Offset)
 	codec.Flags(c, &r.IsFirst)
+	codec.Uint(c, &r.Recipient)
 }
 
 // LargeBodyBytes is the request size from which a worker announces the start of a job with an empty ChunkPushed, so
@@ -86,7 +89,7 @@ type Ack struct {
 	HasDeliveredContent bool
 	// IsContentLost withdraws HasDeliveredContent: the client had already left.
 	IsContentLost bool
-	// Recipient identifies the client's request for those two, because several can share a ticket, and an Ack can repeat.
+	// Recipient identifies the client's request, because several can share a ticket, and an Ack can repeat.
 	Recipient uint64
 	// IsFetched says that the whole output was written to a client, or that no client can ask for it.
 	IsFetched bool

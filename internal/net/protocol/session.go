@@ -226,6 +226,8 @@ type Release struct {
 	// KeepsHold, with StopNone, says only that the client has left. The attempt still
 	// dispatches the ticket, but no longer keeps another holder from cancelling it.
 	KeepsHold bool
+	// HasDeliveredContent, with KeepsHold, says that the client received generated content.
+	HasDeliveredContent bool
 }
 
 // Code implements codec.Codable.
@@ -233,7 +235,7 @@ func (r *Release) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Handle)
 	codec.Uint(c, &r.Ticket)
 	codec.Uint(c, &r.Reason)
-	codec.Flags(c, &r.KeepsHold)
+	codec.Flags(c, &r.KeepsHold, &r.HasDeliveredContent)
 }
 
 // QueryKind selects what a Query does.

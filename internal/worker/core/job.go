@@ -64,6 +64,10 @@ type Job struct {
 	buffer      []byte
 	attachments []attachment
 	stopWaiters []*Session
+	// departures are the attachments whose clients have left.
+	departures []attachment
+	// resumeDeadline, unless 0, is when the clients of closed sessions stop preventing a conditional Stop.
+	resumeDeadline protocol.Time
 }
 
 // Prefetch starts to load what Complete reads through the job.

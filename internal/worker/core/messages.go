@@ -74,6 +74,7 @@ func (h *Host) attachJob(target attachment, job *Job) {
 		return other.session.isClosed()
 	})
 	job.attachments = append(job.attachments, target)
+	job.resumeDeadline = 0
 	h.attached[target] = job
 	if job.phase == phaseRunning && job.stream != nil {
 		h.pushEvents(target, job.stream, 0, job.stream.readBlock(0))
@@ -129,6 +130,14 @@ func (h *Host) HandleDetach(session *Session, handle uint64) {
 	}
 }
 
+// HandleDeparture notes that the client of the session's Dispatch with that handle has left.
+func (h *Host) HandleDeparture(session *Session, handle uint64) {
+	target := attachment{session, handle}
+	if job := h.attached[target]; job != nil {
+		job.departures = append(job.departures, target)
+	}
+}
+
 // HandleStop fences an assignment that has not started, and applies stop.Reason to one that has.
 func (h *Host) HandleStop(now protocol.Time, session *Session, stop *protocol.Stop) {
 	reply := protocol.StopReply{
@@ -163,7 +172,11 @@ func (h *Host) stopAssignment(
 	case stop.Reason == protocol.StopTimeout:
 		h.abortJob(now, job, protocol.CodeTimeout)
 	default:
-		if reason := job.resolveStopReason(stop.Reason); job.phase == phaseRunning && reason != protocol.StopNone {
+		switch reason := job.resolveStopReason(now, stop); {
+		case job.phase != phaseRunning || reason == protocol.StopNone:
+		case reason == protocol.StopGatewayLost:
+			h.cancelJob(now, job, protocol.CodeGatewayLost)
+		default:
 			h.cancelForClient(now, job, reason)
 		}
 		if !slices.Contains(job.stopWaiters, session) {
@@ -177,14 +190,36 @@ func (h *Host) stopAssignment(
 	return entry.State, entry.Outcome
 }
 
-// resolveStopReason replaces StopOrphan. A gateway that is cut off only from the guards still serves its client.
-func (j *Job) resolveStopReason(reason protocol.StopReason) protocol.StopReason {
+// resolveStopReason replaces StopOrphan, and applies stop.IsConditional.
+// A gateway that is cut off only from the guards still serves its client.
+func (j *Job) resolveStopReason(now protocol.Time, stop *protocol.Stop) protocol.StopReason {
 	switch {
-	case reason != protocol.StopOrphan:
-		return reason
+	case stop.IsConditional && j.waitsForClient(now):
+		return protocol.StopNone
+	case stop.Reason != protocol.StopOrphan:
+		return stop.Reason
 	case j.isKeyless && !slices.ContainsFunc(j.attachments, func(a attachment) bool { return !a.session.isClosed() }):
-		return protocol.StopCancelUnbilled
+		return protocol.StopGatewayLost
 	default:
 		return protocol.StopNone
 	}
+}
+
+// waitsForClient reports whether a client may still need the job.
+// The gateway of a closed session has resumeTimeout from the first call to attach again.
+func (j *Job) waitsForClient(now protocol.Time) bool {
+	hasClosedSession := false
+	for _, target := range j.attachments {
+		switch {
+		case slices.Contains(j.departures, target):
+		case !target.session.isClosed():
+			return true
+		default:
+			hasClosedSession = true
+		}
+	}
+	if hasClosedSession && j.resumeDeadline == 0 {
+		j.resumeDeadline = now.Add(resumeTimeout)
+	}
+	return now < j.resumeDeadline
 }

@@ -19,35 +19,40 @@ type output struct {
 	// job is the stream's job until that ends.
 	job *Job
 
-	timer timerheap.Timer[output]
-	// readers has the latest session of each client request that is between its first Read and its Ack.
-	readers    []*Session
+	timer      timerheap.Timer[output]
+	readers    []reader
 	lastReadAt protocol.Time
 	// isFetched says that the output is in the cache, or was too large for it, and is kept only for its readers.
 	isFetched bool
 }
 
-// recordReader notes a Read. One that is not its request's first may continue the Reads of a closed session.
-func (o *output) recordReader(session *Session, isFirst bool) {
+// reader is a client request that is between its first Read and its Ack.
+type reader struct {
+	recipient uint64
+	session   *Session // of its latest Read
+}
+
+// recordReader notes a Read. One that is not its request's first may continue the Reads of another session.
+func (o *output) recordReader(current reader, isFirst bool) {
 	if isFirst {
-		o.readers = append(o.readers, session)
-	} else if index := o.findReader(session); index >= 0 {
-		o.readers[index] = session
+		o.readers = append(o.readers, current)
+	} else if index := o.findReader(current); index >= 0 {
+		o.readers[index] = current
 	}
 }
 
-func (o *output) removeReader(session *Session) {
-	if index := o.findReader(session); index >= 0 {
+func (o *output) removeReader(ended reader) {
+	if index := o.findReader(ended); index >= 0 {
 		o.readers = slices.Delete(o.readers, index, index+1)
 	}
 }
 
-// findReader returns the index of a reader on session, or else of one whose session is closed, or -1.
-func (o *output) findReader(session *Session) int {
-	if index := slices.Index(o.readers, session); index >= 0 {
+// findReader returns the index of target, or else of its recipient on another session, or -1.
+func (o *output) findReader(target reader) int {
+	if index := slices.Index(o.readers, target); index >= 0 {
 		return index
 	}
-	return slices.IndexFunc(o.readers, (*Session).isClosed)
+	return slices.IndexFunc(o.readers, func(other reader) bool { return other.recipient == target.recipient })
 }
 
 func (o *output) getLength() int { return len(o.Blocks)*protocol.OutputBlockBytes + len(o.Output) }

@@ -131,7 +131,7 @@ func (s *outputStore) findForRead(now protocol.Time, session *Session, read *pro
 	if found == nil || found == &s.cached {
 		return found
 	}
-	found.recordReader(session, read.IsFirst)
+	found.recordReader(reader{read.Recipient, session}, read.IsFirst)
 	found.lastReadAt = now
 	if found.job == nil {
 		s.expiries.Schedule(&found.timer, found.getReadDeadline())
@@ -173,7 +173,7 @@ func (s *outputStore) prefetchOutputs(acks []protocol.Ack) {
 // acknowledge applies an Ack to a stored output.
 func (s *outputStore) acknowledge(now protocol.Time, session *Session, stored *output, ack *protocol.Ack) {
 	if ack.HasRead {
-		stored.removeReader(session)
+		stored.removeReader(reader{ack.Recipient, session})
 	}
 	if stored.job != nil {
 		return
@@ -244,7 +244,7 @@ func (h *Host) HasActiveReader(now protocol.Time) bool {
 		for _, reader := range stored.readers {
 			// The Ack of a reader whose connection has closed may be lost, or its gateway dead.
 			timeout := readTimeout
-			if reader.isClosed() {
+			if reader.session.isClosed() {
 				timeout = resumeTimeout
 			}
 			if now < stored.lastReadAt.Add(timeout) {

@@ -74,7 +74,11 @@ func (h *Host) HandleGatewayFrame(now protocol.Time, session *Session, frame pro
 		if err := codec.Decode(payload, &detach); err != nil {
 			return err
 		}
-		h.HandleDetach(session, detach.Handle)
+		if detach.KeepsReplies {
+			h.HandleDeparture(session, detach.Handle)
+		} else {
+			h.HandleDetach(session, detach.Handle)
+		}
 	case protocol.FrameRead:
 		var read protocol.Read
 		if err := codec.Decode(payload, &read); err != nil {

@@ -1,0 +1,58 @@
+package lifecycle
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+func TestResponseThatWasCutIsNotReleased(t *testing.T) {
+	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	request.Attempt.GeneratedID = true
+	h.startFetch(request)
+	link := h.connectWorker()
+	h.answerRead(link, newOutput(3*blockBytes))
+	h.Abandon(h.time, request)
+	h.Workers.HandleAckRequest(h.time, link, &protocol.AckRequest{})
+	require.True(t, h.acks[len(h.acks)-1].HasRead)
+	require.False(t, h.acks[len(h.acks)-1].IsFetched)
+}
+
+func TestDepartureAndLostContentAreRestatedOnANewLink(t *testing.T) {
+	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	request.Attempt.Stream = true
+	link := h.startRunning(request)
+	h.pushChunk(link, 0, []byte("event"), true)
+	request.RetractContent()
+	h.Abandon(h.time, request)
+	require.Equal(t, 1, h.detaches)
+
+	h.Workers.HandleWorkerDisconnect(h.time, link)
+	h.acks = nil
+	h.runFor(100 * time.Millisecond)
+	h.connectWorker()
+	require.Equal(t, []protocol.Ack{request.newContentAck(false)}, h.acks)
+	require.Equal(t, 2, h.detaches)
+}
+
+// The leader may have made each of the attempts a holder, and would end the holds that a synchronized session lacks.
+func TestSessionIsNotSynchronizedWhileAResentAttemptWaitsForCredit(t *testing.T) {
+	const attemptCount = 4 * testCredit
+	h := newHarness(t, 1, RouteAuto)
+	for range attemptCount {
+		h.Submit(h.time, newRequest(bestEffortTenant))
+	}
+	h.runFor(200 * time.Millisecond)
+	require.Len(t, h.takeItems().Attempts, attemptCount)
+	h.openSession(h.sessions[0], h.sessions[0].route)
+	h.runFor(200 * time.Millisecond)
+	resentCount := 0
+	for _, batch := range h.batches {
+		resentCount += len(batch.Attempts)
+		require.Equal(t, resentCount == attemptCount, batch.Synchronized, "%d attempts are resent", resentCount)
+	}
+	require.Equal(t, attemptCount, resentCount)
+}

@@ -1,0 +1,65 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/guard/shard"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+func TestCancellationOfASharedTicketLeavesAnUnknownBillToTheWorker(t *testing.T) {
+	f := newFixture(t, shard.DefaultGenerationSize)
+	f.run(time.Second)
+	original := f.admit(1, "a")
+	f.admit(2, "a") // Its gateway then expires, without a statement of what it delivered.
+	f.runWithHeartbeats(2*time.Second, 1)
+	f.release(1, original, protocol.Release{Reason: protocol.StopCancelUnbilled})
+	require.Len(t, f.stops, 1)
+	require.Equal(t, protocol.StopCancel, f.stops[0].Reason)
+	require.True(t, f.stops[0].IsConditional)
+}
+
+func TestDeleteIsBilledByTheStatementOfTheOnlyClientsGateway(t *testing.T) {
+	for hasContent, expected := range map[bool]protocol.StopReason{
+		false: protocol.StopCancelUnbilled,
+		true:  protocol.StopCancelBilled,
+	} {
+		f := newFixture(t, shard.DefaultGenerationSize)
+		f.release(1, f.admit(1, "a"), protocol.Release{KeepsHold: true, HasDeliveredContent: hasContent})
+		f.query(2, protocol.QueryCancel, "a")
+		require.Len(t, f.stops, 1)
+		require.Equal(t, expected, f.stops[0].Reason)
+	}
+}
+
+func TestRestatedHoldWithdrawsACancellationExceptThatOfDelete(t *testing.T) {
+	f := newFixture(t, shard.DefaultGenerationSize)
+	f.run(time.Second)
+	leaving, staying := f.admit(1, "a"), f.admit(2, "a")
+	f.release(1, leaving, protocol.Release{Reason: protocol.StopCancelBilled})
+	f.runWithHeartbeats(2*time.Second, 1)
+	require.NotEmpty(t, f.stops)
+
+	delete(f.sessions, 2)
+	f.send(2, request{Watches: []protocol.Watch{
+		{Handle: staying.Handle, Ticket: staying.Decision, Key: protocol.NewRequestKey(1, []byte("a"))},
+	}})
+	f.stops = nil
+	f.runWithHeartbeats(2*time.Second, 1, 2)
+	require.Empty(t, f.stops)
+
+	f.query(1, protocol.QueryCancel, "a")
+	require.Len(t, f.stops, 1)
+	require.False(t, f.stops[0].IsConditional)
+}
+
+func TestTicketThatItsGatewayGivesUpIsNotCancelled(t *testing.T) {
+	f := newFixture(t, shard.DefaultGenerationSize)
+	f.release(1, f.admit(1, "a"), protocol.Release{Reason: protocol.StopGatewayLost})
+	f.answerStop(protocol.JobRejected)
+	expected := protocol.Outcome{Cause: protocol.CodeGatewayLost, NeverStarted: true}
+	require.Equal(t, expected, f.query(2, protocol.QueryLookup, "a").Outcome)
+}
