@@ -102,7 +102,8 @@ func newWorkerCommand() *cobra.Command {
 	flags.IntVar(&config.Limits.MaxUnfetchedBytes, "max-unfetched-bytes", config.Limits.MaxUnfetchedBytes,
 		"size limit of the results that no client has received; near it, the tenants with the most are refused")
 	flags.StringVar(&config.DataDirectory, "data-dir", "",
-		"`directory` that keeps unfetched results across a restart; without it, a shutdown waits for their clients")
+		"`directory` that keeps unfetched results across a restart; without it, or if the worker is drained, "+
+			"a shutdown waits for their clients")
 	serviceTime := flags.Float64(
 		"service-time-ms",
 		config.Simulator.ServiceTime.Seconds()*1000,

@@ -294,8 +294,8 @@ func testWorkerLoss(t *testing.T, c *cluster) {
 	require.True(t, strings.HasSuffix(string(rest), `"code":"worker_lost"}}`+"\n\n"))
 	require.Equal(
 		t,
-		"result_expired",
-		c.send(t, 410, call{id: "stream", body: formatChat(20, true)}).getField("error.code"),
+		"result_unavailable",
+		c.send(t, 503, call{id: "stream", body: formatChat(20, true)}).getField("error.code"),
 	)
 	waitUntil(t, func() bool {
 		return c.sendOnce(t, call{body: formatChat(1, false)}).getField("error.code") == "capacity_shortfall"

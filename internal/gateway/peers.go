@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"syscall"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
@@ -158,7 +156,6 @@ func (g *gateway) DialWorker(link *lifecycle.Link) {
 		}
 		g.config.Logger.Debug("worker connection ended", "address", link.Address, "error", err)
 		now := g.lock()
-		link.IsRefused = errors.Is(err, syscall.ECONNREFUSED)
 		g.machine.Workers.HandleWorkerDisconnect(now, link)
 		g.unlock()
 	})

@@ -38,7 +38,7 @@ type Config struct {
 	ExecutionLog string
 	// DataDirectory keeps unfetched results across a graceful restart. If it is empty, a shutdown waits for their clients.
 	DataDirectory string
-	// ShutdownTimeout bounds how long a graceful shutdown waits for open jobs and unfetched results.
+	// ShutdownTimeout bounds how long a graceful shutdown waits for open jobs, and for readers that lose no result.
 	ShutdownTimeout time.Duration
 	// CoalesceInterval is the time between the event loop's rounds under load; 0 disables pacing.
 	CoalesceInterval time.Duration

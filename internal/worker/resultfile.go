@@ -59,6 +59,15 @@ func readResults(source io.Reader) (results []core.UnfetchedResult, err error) {
 	return results, nil
 }
 
+func (a *agent) getResultPath() string { return filepath.Join(a.config.DataDirectory, resultFileName) }
+
+func (a *agent) removeSavedResults() error {
+	if err := os.Remove(a.getResultPath()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // saveResults writes the unfetched results to the data directory, if there are any.
 func (a *agent) saveResults() error {
 	var results []core.UnfetchedResult
@@ -66,7 +75,7 @@ func (a *agent) saveResults() error {
 	if len(results) == 0 {
 		return nil
 	}
-	path := filepath.Join(a.config.DataDirectory, resultFileName)
+	path := a.getResultPath()
 	a.config.Logger.Info("saving unfetched results", "path", path, "count", len(results))
 	return atomicfile.WriteFunc(path, 0o600, func(file io.Writer) error { return writeResults(file, results) })
 }
@@ -80,7 +89,7 @@ func (a *agent) loadResults() error {
 	if err := os.MkdirAll(a.config.DataDirectory, 0o700); err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
-	path := filepath.Join(a.config.DataDirectory, resultFileName)
+	path := a.getResultPath()
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -89,7 +98,9 @@ func (a *agent) loadResults() error {
 	}
 	defer func() { _ = file.Close() }()
 	results, err := readResults(file)
-	if err != nil {
+	if _, isIOError := errors.AsType[*fs.PathError](err); isIOError { // The file may be intact.
+		return fmt.Errorf("--data-dir: %w", err)
+	} else if err != nil {
 		a.config.Logger.Error("the saved results are damaged, and are dropped", "path", path, "error", err)
 	}
 	a.Update(func(_ protocol.Time, host *core.Host) {
@@ -97,5 +108,5 @@ func (a *agent) loadResults() error {
 			host.RestoreResult(&results[index])
 		}
 	})
-	return os.Remove(path)
+	return a.removeSavedResults()
 }

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/wait"
@@ -24,18 +25,37 @@ func (a *agent) shutDown(ctx context.Context) {
 	logger, deadline := a.config.Logger, time.Now().Add(a.config.ShutdownTimeout)
 	logger.Info("withdrawing capacity and finishing open jobs", "timeout", a.config.ShutdownTimeout.String())
 	a.drainJobs(ctx, deadline)
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
+	isOverdue := func() bool { return !time.Now().Before(deadline) }
 	if a.config.DataDirectory != "" {
-		a.waitForGateways(ctx, func(now protocol.Time, host *core.Host) bool { return !host.HasActiveReader(now) })
-		err := a.saveResults()
-		if err == nil {
+		a.waitForGateways(ctx, func(now protocol.Time, host *core.Host) bool {
+			return isOverdue() || isAnyWorkerDrained(host) || !host.HasActiveReader(now)
+		})
+		if err := a.saveResults(); err != nil {
+			logger.Error("cannot save the unfetched results", "error", err)
+		} else if !a.isDrained() {
 			return
 		}
-		logger.Error("cannot save the unfetched results", "error", err)
 	}
-	logger.Info("waiting until every result is fetched or expired; with --data-dir they are saved instead")
-	a.waitForGateways(ctx, func(_ protocol.Time, host *core.Host) bool { return host.GetUnfetchedBytes() == 0 })
+	logger.Info("waiting until every result is fetched or expired; " +
+		"a worker that has --data-dir and is not drained leaves them to its next process")
+	a.waitForGateways(ctx, func(_ protocol.Time, host *core.Host) bool {
+		return host.GetUnfetchedBytes() == 0 || isOverdue() && !host.HasUnfetchedResult()
+	})
+	if a.config.DataDirectory != "" && ctx.Err() == nil {
+		if err := a.removeSavedResults(); err != nil {
+			logger.Error("cannot remove the saved results", "error", err)
+		}
+	}
+}
+
+// isDrained reports whether an operator has taken a hosted worker out of service, so that no next process is expected.
+func (a *agent) isDrained() (isDrained bool) {
+	a.Update(func(_ protocol.Time, host *core.Host) { isDrained = isAnyWorkerDrained(host) })
+	return isDrained
+}
+
+func isAnyWorkerDrained(host *core.Host) bool {
+	return slices.ContainsFunc(host.GetWorkers(), func(worker *core.Worker) bool { return worker.Lease.IsDrained })
 }
 
 // leaveEpoch saves the unfetched results for the restart.
@@ -85,7 +105,7 @@ func (a *agent) drainJobs(ctx context.Context, deadline time.Time) {
 func (a *agent) waitForGateways(ctx context.Context, isDone func(protocol.Time, *core.Host) bool) {
 	for done := false; !done && ctx.Err() == nil; {
 		a.Update(func(_ protocol.Time, host *core.Host) {
-			host.RefusesTransfers = false // An earlier call has set it if saving the results failed.
+			host.RefusesTransfers = false // An earlier call may have set it.
 			for gateway := range a.gateways {
 				gateway.Send(protocol.FrameAckRequest, &protocol.AckRequest{})
 			}

@@ -205,6 +205,8 @@ func TestGatewayCutOffFromWorkerAnswersNoFinalError(t *testing.T) {
 	assert.EqualValues(t, 100, c.send(request, nil).get("data.#").Int())
 
 	require.NoError(t, c.KillNode(worker))
+	assert.Equal(t, "result_unavailable", c.send(request, nil).get("error.code").Str)
+	require.NoError(t, c.RestartNode(worker)) // Only the worker knows that the result is gone.
 	require.Eventually(
 		t,
 		func() bool { return c.send(request, nil).status == http.StatusGone },

@@ -39,7 +39,6 @@ func (q *ackQueue) take() []protocol.Ack {
 func (w *WorkerClient) HandleAckRequest(now time.Duration, link *Link, request *protocol.AckRequest) {
 	w.recordFrame(now, link)
 	if request.Ticket == 0 {
-		link.isWorkerStopping = true
 		w.links.flushAcks(link)
 	} else if link.connected {
 		w.output.SendToWorker(link, protocol.FrameAcks, &protocol.Acks{Answered: *request, Acks: link.acks.take()})

@@ -31,8 +31,6 @@ type WorkerClient struct {
 	// predialAddresses is listAddresses at the workersVersion predialVersion.
 	predialAddresses []string
 	predialVersion   uint64
-	// abruptCloses has the lease clock at the last unannounced end of a connection to each address (worker_crash.go).
-	abruptCloses map[string]time.Duration
 
 	// The messages are reused, so that they are not allocated for each request.
 	dispatch protocol.Dispatch
@@ -140,7 +138,8 @@ func (w *WorkerClient) startCall(request *Request) {
 	case worker == nil && id > w.catalog.LastWorkerID:
 		w.retryCall(request, 0)
 		return
-	case worker == nil && isFetch:
+	case worker == nil && isFetch: // The catalog lists a worker until its results have expired.
+		request.IsOutputUnavailable = w.catalog.IsSuccessorUnknown(id)
 		w.machine.finishRequest(request, EndAnswered)
 		return
 	case isFetch || !w.catalog.IsWorkerLost(id):
@@ -148,7 +147,7 @@ func (w *WorkerClient) startCall(request *Request) {
 		link = w.links.acquire(linkName{worker.Address, isBulk}, w.now, w.uptime)
 	}
 	if link == nil || link.suspected && !isFetch && !call.written {
-		w.handleCallFailure(request, false)
+		w.handleCallFailure(request)
 		return
 	}
 	if len(link.calls) == 0 && link.connected && !link.suspected {
@@ -205,14 +204,14 @@ func (w *WorkerClient) writeCall(request *Request) {
 // handleCallFailure handles a call that has lost its link or could not get one.
 // A dispatch that was never written is given up, which may prove that the
 // assignment never started. Any other is repeated until the ticket moves on.
-func (w *WorkerClient) handleCallFailure(request *Request, isRefused bool) {
+func (w *WorkerClient) handleCallFailure(request *Request) {
 	delay := redialDelay
 	if worker := w.catalog.GetWorker(request.Status.Worker); worker != nil && worker.Liveness != catalog.Live {
 		delay = silentRedialDelay
 	}
 	switch {
 	case request.phase == phaseFetching:
-		w.handleFetchFailure(request, isRefused, delay)
+		w.handleFetchFailure(request, delay)
 	case request.call.written:
 		w.machine.reportAssignment(request, protocol.ReportUnreachable, protocol.Outcome{})
 		w.retryCall(request, delay)

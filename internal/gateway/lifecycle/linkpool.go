@@ -17,8 +17,6 @@ type linkName struct {
 // hosts. It is never reused after it closes.
 type Link struct {
 	Address string
-	// IsRefused is set by the Output before HandleWorkerDisconnect, if no process listens at Address.
-	IsRefused bool
 	// Attachment is for the Output's own use.
 	Attachment any
 
@@ -35,10 +33,8 @@ type Link struct {
 	dispatchedCall, pingedCall, confirmedCall uint64
 	// suspected says that the Ping is overdue. The link then takes no new assignment.
 	suspected bool
-	// isWorkerStopping says that the worker has asked for all Acks, as it does before a graceful exit.
-	isWorkerStopping bool
-	acks             ackQueue
-	reads            readQueue
+	acks      ackQueue
+	reads     readQueue
 }
 
 func (l *Link) resetSilence(uptime time.Duration) {

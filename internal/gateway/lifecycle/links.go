@@ -30,7 +30,6 @@ func (w *WorkerClient) HandleWorkerConnect(now time.Duration, link *Link) {
 // HandleWorkerDisconnect reports that the link's dial failed or its connection ended.
 func (w *WorkerClient) HandleWorkerDisconnect(now time.Duration, link *Link) {
 	w.setTime(now)
-	w.recordDisconnect(link)
 	w.closeLink(link)
 }
 
@@ -106,7 +105,7 @@ func (w *WorkerClient) failCalls(link *Link) {
 	for len(link.calls) > 0 {
 		request := link.calls[len(link.calls)-1]
 		w.unlinkCall(request)
-		w.handleCallFailure(request, link.IsRefused)
+		w.handleCallFailure(request)
 	}
 }
 

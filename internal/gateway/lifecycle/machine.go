@@ -131,11 +131,10 @@ func New(config Config, output Output) *Machine {
 		routes:      routeTable{incarnation: config.Incarnation, routing: config.Routing},
 	}
 	m.Workers = WorkerClient{
-		environment:  &m.environment,
-		machine:      m,
-		calls:        newHandleTable(),
-		links:        newLinkPool(output, config.MaxWorkerLinks),
-		abruptCloses: map[string]time.Duration{},
+		environment: &m.environment,
+		machine:     m,
+		calls:       newHandleTable(),
+		links:       newLinkPool(output, config.MaxWorkerLinks),
 	}
 	for _, address := range config.Guards {
 		m.Guards.addGuard(&Guard{Address: address, configured: true})

@@ -214,18 +214,20 @@ func (w *WorkerClient) collectOutput(request *Request) {
 // isRepeatable reports whether the client loses nothing if it is told to ask again.
 func (r *Request) isRepeatable() bool { return !r.Attempt.GeneratedID && r.StreamedBytes == 0 }
 
-// handleFetchFailure handles a fetch whose link failed. The output counts as expired only if the worker has crashed
-// and its machine says that no process listens: in any other case the worker may still have it, or have saved it.
-func (w *WorkerClient) handleFetchFailure(request *Request, isRefused bool, retryDelay time.Duration) {
+// handleFetchFailure handles a fetch whose link failed. No such failure proves that the output is gone: a firewall or
+// a proxy resets and refuses connections just as the machine of a crashed worker does.
+func (w *WorkerClient) handleFetchFailure(request *Request, retryDelay time.Duration) {
 	worker := w.catalog.FindWorkerOrSuccessor(request.Status.Worker)
-	switch {
-	case isRefused && w.hasCrashed(worker):
-		w.machine.finishRequest(request, EndAnswered)
-	case worker != nil && worker.Liveness == catalog.Lost && request.isRepeatable():
+	if worker != nil && worker.Liveness == catalog.Lost && request.isRepeatable() {
 		w.failFetch(request)
-	default:
+	} else {
 		w.retryCall(request, retryDelay)
 	}
+}
+
+// isLostWithoutShutdown reports whether the guards have lost a worker and know of no graceful shutdown.
+func isLostWithoutShutdown(worker *catalog.Worker) bool {
+	return worker != nil && worker.Liveness == catalog.Lost && worker.Health != protocol.WorkerStopping
 }
 
 func (w *WorkerClient) failFetch(request *Request) {

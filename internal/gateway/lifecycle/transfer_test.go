@@ -212,7 +212,6 @@ func TestOutputIsExpiredOnlyWithProof(t *testing.T) {
 			h.publish(catalog.Change{Workers: []catalog.Worker{worker}})
 			h.runFor(2 * redialDelay)
 			link := h.dialed[len(h.dialed)-1]
-			link.IsRefused = true
 			h.Workers.HandleWorkerDisconnect(h.time, link)
 		}
 	}
@@ -228,12 +227,14 @@ func TestOutputIsExpiredOnlyWithProof(t *testing.T) {
 			refuse(catalog.Lost, protocol.WorkerHealthy)(h)
 		}
 	}
+	remove := func(h *harness) { h.publish(catalog.Change{RemovedWorkers: []protocol.WorkerID{1}}) }
 	for name, test := range map[string]struct {
 		fail          func(*harness)
 		isUnavailable bool
 	}{
 		"the worker has none":                {answer(protocol.ChunkExpired), false},
-		"the worker crashed":                 {exit(false, 0), false},
+		"a crash, or a firewall's resets":    {exit(false, 0), true},
+		"the retention has ended":            {remove, false},
 		"only gateways know of the shutdown": {exit(true, 0), true},
 		"the worker outlived its connection": {exit(false, 2*time.Second), true},
 		"the gateway was not connected":      {refuse(catalog.Lost, protocol.WorkerHealthy), true},
@@ -255,7 +256,7 @@ func TestOutputIsExpiredOnlyWithProof(t *testing.T) {
 
 func TestFetchFollowsARestartedWorker(t *testing.T) {
 	h, successor := newHarness(t, 1, RouteAuto), newWorker(3, "worker-c")
-	successor.Succeed(h.state.GetWorker(1))
+	successor.Succeed(h.state.GetWorker(1), h.state.Elapsed)
 	h.publish(
 		catalog.Change{LastWorkerID: 3, Workers: []catalog.Worker{successor}, RemovedWorkers: []protocol.WorkerID{1}},
 	)

@@ -29,7 +29,7 @@ const (
 	shortOutageGap = 500 * time.Millisecond
 	// maxHeartbeatAge is the delay past which a heartbeat is ignored.
 	maxHeartbeatAge = time.Second
-	// removedAfter is how long a lost worker stays visible in the status.
+	// removedAfter is how long a lost worker stays in the catalog, unless its results expire later.
 	removedAfter = 10 * time.Minute
 
 	maxWorkerBytesPerChange = 192 << 10
@@ -131,7 +131,7 @@ func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, sentAt time.Dura
 		latest.receivedAt = l.catalog.Elapsed
 		latest.isReceived = true
 		tracker.renewals[worker.ID] = latest
-		lease.Health = worker.Health
+		lease.Health, lease.IsDrained = worker.Health, worker.Drained
 		if worker.Health == heartbeat.Health && worker.Liveness == catalog.Live {
 			lease.State = protocol.LeaseGranted
 		} else {
@@ -202,9 +202,10 @@ func (l *Leader) updateWorkers(change *catalog.Change) {
 	l.workers.hasListened = l.workers.hasListened || change.Elapsed-change.RenewedAt >= firstRenewalDelay
 	for index := 0; index < len(l.catalog.Workers) && !updates.isFull(); index++ {
 		worker := &l.catalog.Workers[index]
-		if next := l.renewWorker(*worker, change); next != *worker {
+		if next := l.renewWorker(*worker, change); isChangedByRenewal(worker, &next) {
 			updates.putRenewed(worker, next)
-		} else if worker.Liveness == catalog.Lost && change.Elapsed-worker.MissedSince > removedAfter {
+		} else if worker.Liveness == catalog.Lost && change.Elapsed-worker.MissedSince > removedAfter &&
+			change.Elapsed > worker.GetResultExpiry(worker.MissedSince) {
 			change.RemovedWorkers = append(change.RemovedWorkers, worker.ID)
 		}
 	}
@@ -217,6 +218,12 @@ func (l *Leader) updateWorkers(change *catalog.Change) {
 		delete(l.workers.renewals, id)
 	}
 	l.urgent = l.urgent || updates.isFull()
+}
+
+// isChangedByRenewal compares the fields that renewWorker sets.
+func isChangedByRenewal(previous, next *catalog.Worker) bool {
+	return next.Health != previous.Health || next.Liveness != previous.Liveness ||
+		next.MissedSince != previous.MissedSince || next.Registration != previous.Registration
 }
 
 func (l *Leader) renewWorker(worker catalog.Worker, change *catalog.Change) catalog.Worker {
@@ -285,7 +292,7 @@ func (l *Leader) registerWorkers(updates *workerUpdates) {
 		worker := catalog.Worker{ID: change.LastWorkerID, Incarnation: heartbeat.Incarnation, Registration: registration,
 			ModelID: model, Health: heartbeat.Health}
 		if previous := tracker.byName[registration.Name]; previous != nil {
-			worker.Succeed(previous)
+			worker.Succeed(previous, change.Elapsed)
 			change.RemovedWorkers = append(change.RemovedWorkers, previous.ID)
 		}
 		tracker.renewals[worker.ID] = renewal{

@@ -169,6 +169,7 @@ func (h *Heartbeat) Code(c *codec.Coder) {
 	codec.Flags(c, &h.Register, &h.UpdatesCancelDelay)
 	if h.Register {
 		h.Registration.Code(c)
+		codec.Duration(c, &h.Registration.ResultRetention)
 	} else if h.UpdatesCancelDelay {
 		codec.Duration(c, &h.Registration.CancelDelay)
 	}
@@ -193,9 +194,11 @@ type Registration struct {
 	// PrefillTokenTime, unless 0, says that the worker reads a cancelled prompt to its end, which delays all
 	// its slots. It is the time for each of RequestSize.PromptTokens.
 	PrefillTokenTime time.Duration
+	// ResultRetention is how long the worker keeps an unfetched result.
+	ResultRetention time.Duration
 }
 
-// Code codes all fields except PrefillTokenTime, which the earlier formats of the catalog lack.
+// Code codes all fields except PrefillTokenTime and ResultRetention, which the earlier formats of the catalog lack.
 func (r *Registration) Code(c *codec.Coder) {
 	codec.String(c, &r.Name)
 	codec.String(c, &r.Model)
@@ -241,6 +244,8 @@ type Lease struct {
 	Incarnation Incarnation
 	State       LeaseState
 	Health      WorkerHealth // as committed
+	// IsDrained says that an operator has taken the worker out of service.
+	IsDrained bool
 }
 
 // Code implements codec.Codable.
@@ -248,6 +253,7 @@ func (l *Lease) Code(c *codec.Coder) {
 	codec.Fixed64(c, &l.Incarnation)
 	codec.Uint(c, &l.State)
 	codec.Uint(c, &l.Health)
+	codec.Flags(c, &l.IsDrained)
 }
 
 // ShardReport tells the control leader which reservations a shard has committed

@@ -18,7 +18,8 @@ const (
 	formatVersion         = 1
 	silencesFormatVersion = 2
 	suspectsFormatVersion = 3
-	latestFormatVersion   = 4 // adds Restore, Ownerships, ChecksReservations, Worker.PreviousIDs and PrefillTokenTime
+	restoreFormatVersion  = 4 // adds Restore, Ownerships, ChecksReservations, 8 predecessors and PrefillTokenTime
+	latestFormatVersion   = 5 // adds Worker.ResultRetention and Worker.Predecessors
 )
 
 // Change is one control log entry. Each list holds the new values of the
@@ -62,9 +63,11 @@ type Change struct {
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
-	if h.Restore.Epoch != 0 || h.ChecksReservations || len(h.Ownerships) > 0 ||
-		slices.ContainsFunc(h.Workers, Worker.needsLatestFormat) {
+	if slices.ContainsFunc(h.Workers, Worker.needsRetentionFormat) {
 		version = latestFormatVersion
+	} else if h.Restore.Epoch != 0 || h.ChecksReservations || len(h.Ownerships) > 0 ||
+		slices.ContainsFunc(h.Workers, Worker.needsRestoreFormat) {
+		version = restoreFormatVersion
 	} else if len(h.Suspects) > 0 {
 		version = suspectsFormatVersion
 	} else if len(h.Silences) > 0 {
@@ -105,7 +108,7 @@ func (h *Change) Code(c *codec.Coder) {
 	if c.IsDecoding() {
 		h.Ownerships = nil
 	}
-	if version >= latestFormatVersion {
+	if version >= restoreFormatVersion {
 		h.Restore.Code(c)
 		hasOwnerships := len(h.Ownerships) > 0
 		codec.Flags(c, &h.ChecksReservations, &hasOwnerships)

@@ -187,22 +187,13 @@ type Worker struct {
 	Drained  bool
 	// MissedSince is the Elapsed at which the worker's silence began, or 0 while its heartbeats arrive.
 	MissedSince time.Duration
-	// PreviousIDs are the latest earlier registrations of this name, newest first and then zeros.
-	// A worker keeps its unfetched results across them.
-	PreviousIDs [maxPreviousIDs]protocol.WorkerID
+	// Predecessors, oldest first, are the earlier registrations of this name whose results the worker may have.
+	Predecessors []Predecessor
 }
 
-// maxPreviousIDs is the count of restarts or lost leases within a result's retention after which it is still found.
-const maxPreviousIDs = 8
+func (w Worker) needsRestoreFormat() bool { return w.PrefillTokenTime != 0 }
 
-// Succeed makes w the next registration of previous.
-func (w *Worker) Succeed(previous *Worker) {
-	w.Drained = previous.Drained
-	w.PreviousIDs[0] = previous.ID
-	copy(w.PreviousIDs[1:], previous.PreviousIDs[:])
-}
-
-func (w Worker) needsLatestFormat() bool { return w.PreviousIDs[0] != 0 || w.PrefillTokenTime != 0 }
+func (w Worker) needsRetentionFormat() bool { return w.ResultRetention != 0 || len(w.Predecessors) > 0 }
 
 // CountsAsCapacity reports whether the worker's declared capacity backs reservations.
 func (w *Worker) CountsAsCapacity() bool {
@@ -217,16 +208,19 @@ func (w *Worker) Code(c *codec.Coder) {
 	codec.Uint(c, &w.ModelID)
 	codec.Uint(c, &w.Health)
 	codec.Uint(c, &w.Liveness)
-	hasPreviousIDs := w.PreviousIDs[0] != 0
+	hasVersion4Predecessors := false
+	hasRetention := w.needsRetentionFormat()
 	hasPrefillTokenTime := w.PrefillTokenTime != 0
-	codec.Flags(c, &w.Drained, &hasPreviousIDs, &hasPrefillTokenTime)
+	codec.Flags(c, &w.Drained, &hasVersion4Predecessors, &hasPrefillTokenTime, &hasRetention)
 	codec.Duration(c, &w.MissedSince)
 	if hasPrefillTokenTime {
 		codec.Duration(c, &w.PrefillTokenTime)
 	}
-	if hasPreviousIDs {
-		for index := range w.PreviousIDs {
-			codec.Uint(c, &w.PreviousIDs[index])
-		}
+	if hasVersion4Predecessors {
+		w.Predecessors = decodeVersion4Predecessors(c)
+	}
+	if hasRetention {
+		codec.Duration(c, &w.ResultRetention)
+		codec.Slice(c, &w.Predecessors)
 	}
 }

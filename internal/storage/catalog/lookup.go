@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"slices"
 	"sort"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -52,19 +51,6 @@ func (c *Catalog) IsWorkerLost(id protocol.WorkerID) bool {
 		return worker.Liveness == Lost
 	}
 	return id <= c.LastWorkerID
-}
-
-// FindWorkerOrSuccessor returns the worker with that ID, or the later registration that replaced it, or nil.
-func (c *Catalog) FindWorkerOrSuccessor(id protocol.WorkerID) *Worker {
-	if worker := c.GetWorker(id); worker != nil {
-		return worker
-	}
-	for index := len(c.Workers) - 1; index >= 0 && c.Workers[index].ID > id; index-- {
-		if slices.Contains(c.Workers[index].PreviousIDs[:], id) {
-			return &c.Workers[index]
-		}
-	}
-	return nil
 }
 
 // FindTenant returns the newest tenant with that name, deleted or not, or nil.

@@ -120,6 +120,7 @@ func NewHost(limits Limits, newIncarnation func() protocol.Incarnation) *Host {
 
 // AddWorker hosts one more worker, which is available and not yet registered.
 func (h *Host) AddWorker(registration protocol.Registration, executor Executor) *Worker {
+	registration.ResultRetention = h.limits.ResultRetention
 	worker := &Worker{Registration: registration, executor: executor, available: true}
 	h.workers = append(h.workers, worker)
 	h.renewIncarnation(worker)

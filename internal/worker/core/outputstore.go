@@ -210,7 +210,7 @@ type UnfetchedResult struct {
 func (h *Host) ListUnfetchedResults() []UnfetchedResult {
 	var results []UnfetchedResult
 	for key, stored := range h.store.outputs {
-		if stored.job == nil && !stored.isFetched {
+		if stored.isUnfetched() {
 			result := stored.Result
 			result.Output = slices.Clone(result.Output)
 			results = append(results, UnfetchedResult{Key: key, Tenant: stored.Tenant, Result: result})
@@ -254,6 +254,18 @@ func (h *Host) HasActiveReader(now protocol.Time) bool {
 	}
 	return false
 }
+
+// HasUnfetchedResult reports whether ListUnfetchedResults would return any.
+func (h *Host) HasUnfetchedResult() bool {
+	for _, stored := range h.store.outputs {
+		if stored.isUnfetched() {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *output) isUnfetched() bool { return o.job == nil && !o.isFetched }
 
 // GetUnfetchedBytes returns the size of the results that wait for a client.
 func (h *Host) GetUnfetchedBytes() int { return h.store.usedBytes }

@@ -1,0 +1,98 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// A worker keeps its unfetched results across restarts and lost leases, each of which gives it a new WorkerID.
+//
+// Invariant: FindWorkerOrSuccessor or IsSuccessorUnknown answers for a WorkerID until the retention of its last result
+// has ended. Those times are on the lease clock, which is never faster than the worker's.
+
+const (
+	// maxPredecessors bounds the size of a Worker.
+	maxPredecessors = 1024
+	// lastCompletionDelay bounds the time from the end of a registration's heartbeats to its last billed completion.
+	lastCompletionDelay = 10 * time.Second
+	// version4PredecessorCount is the length of the list of IDs in format version 4: newest first, and then zeros.
+	version4PredecessorCount = 8
+)
+
+// Predecessor is an earlier registration of a worker's name.
+type Predecessor struct {
+	ID protocol.WorkerID
+	// ResultExpiry is the Elapsed by which its results have expired, or 0 if it was read from format version 4.
+	ResultExpiry time.Duration
+}
+
+// Code implements codec.Codable.
+func (p *Predecessor) Code(c *codec.Coder) {
+	codec.Uint(c, &p.ID)
+	codec.Duration(c, &p.ResultExpiry)
+}
+
+func decodeVersion4Predecessors(c *codec.Coder) (predecessors []Predecessor) {
+	for range version4PredecessorCount {
+		var id protocol.WorkerID
+		codec.Uint(c, &id)
+		if id != 0 {
+			predecessors = slices.Insert(predecessors, 0, Predecessor{ID: id})
+		}
+	}
+	return predecessors
+}
+
+// GetResultExpiry returns the Elapsed by which all the worker's results have expired, if its heartbeats ended at endedAt.
+func (w *Worker) GetResultExpiry(endedAt time.Duration) time.Duration {
+	expiry := endedAt + lastCompletionDelay + w.ResultRetention
+	if count := len(w.Predecessors); count > 0 {
+		expiry = max(expiry, w.Predecessors[count-1].ResultExpiry)
+	}
+	return expiry
+}
+
+// Succeed makes w the next registration of previous, at the lease clock elapsed.
+func (w *Worker) Succeed(previous *Worker, elapsed time.Duration) {
+	w.Drained = previous.Drained
+	// A registration from format version 4 has no ResultRetention.
+	expiry := max(previous.GetResultExpiry(elapsed), w.GetResultExpiry(elapsed))
+	for _, earlier := range previous.Predecessors {
+		earlier.ResultExpiry = cmp.Or(earlier.ResultExpiry, expiry)
+		if earlier.ResultExpiry >= elapsed {
+			w.Predecessors = append(w.Predecessors, earlier)
+		}
+	}
+	w.Predecessors = append(w.Predecessors, Predecessor{ID: previous.ID, ResultExpiry: expiry})
+	w.Predecessors = w.Predecessors[max(len(w.Predecessors)-maxPredecessors, 0):]
+}
+
+// FindWorkerOrSuccessor returns the worker with that ID, or the later registration that replaced it, or nil.
+func (c *Catalog) FindWorkerOrSuccessor(id protocol.WorkerID) *Worker {
+	if worker := c.GetWorker(id); worker != nil {
+		return worker
+	}
+	for index := len(c.Workers) - 1; index >= 0 && c.Workers[index].ID > id; index-- {
+		_, found := slices.BinarySearchFunc(c.Workers[index].Predecessors, id,
+			func(earlier Predecessor, id protocol.WorkerID) int { return cmp.Compare(earlier.ID, id) })
+		if found {
+			return &c.Workers[index]
+		}
+	}
+	return nil
+}
+
+// IsSuccessorUnknown reports whether a full list of predecessors may have dropped id before its results expired.
+func (c *Catalog) IsSuccessorUnknown(id protocol.WorkerID) bool {
+	for index := range c.Workers {
+		listed := c.Workers[index].Predecessors
+		if len(listed) == maxPredecessors && id < listed[0].ID && listed[0].ResultExpiry >= c.Elapsed {
+			return true
+		}
+	}
+	return false
+}

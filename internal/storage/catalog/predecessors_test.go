@@ -1,0 +1,37 @@
+package catalog_test
+
+import (
+	"encoding/hex"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+// version4Change was encoded by release 0.3.0. It has worker 9, whose name had the IDs 3 and 7 before.
+const version4Change = "0401000000000900000000000001090000000000000000017700000000000000000600d00f07030000000000000000000000000000000000000000"
+
+func TestPredecessorsOfFormatVersion4AreKept(t *testing.T) {
+	encoded, err := hex.DecodeString(version4Change)
+	require.NoError(t, err)
+	released, err := new(catalog.Catalog).ApplyEncoded(encoded)
+	require.NoError(t, err)
+	expected := []catalog.Worker{{
+		ID:           9,
+		Registration: protocol.Registration{Name: "w", PrefillTokenTime: time.Millisecond},
+		Predecessors: []catalog.Predecessor{{ID: 3}, {ID: 7}},
+	}}
+	require.Equal(t, expected, released.Workers)
+	restored, err := new(catalog.Catalog).ApplyEncoded(codec.Append(nil, released.Snapshot()))
+	require.NoError(t, err)
+	require.Equal(t, expected, restored.Workers)
+
+	successor := catalog.Worker{ID: 10, Registration: protocol.Registration{ResultRetention: time.Hour}}
+	successor.Succeed(&restored.Workers[0], time.Hour)
+	require.Len(t, successor.Predecessors, 3)
+	require.Greater(t, successor.Predecessors[0].ResultExpiry, 2*time.Hour)
+}
