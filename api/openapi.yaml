@@ -76,7 +76,11 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/requests/{request_id}:
     parameters:
-      - {name: request_id, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 255}}
+      - name: request_id
+        in: path
+        required: true
+        description: Clients remove "." and ".." from a path, so give those two as /v1/requests/?request_id=ID.
+        schema: {type: string, minLength: 1, maxLength: 255}
       - name: wait
         in: query
         description: How long to wait for the outcome, at most 1m. The default is 0s for GET and 5s for DELETE.
@@ -170,7 +174,7 @@ components:
     Idempotent-Replayed: {description: Present when an earlier request created the ticket, schema: {type: boolean}}
     Server-Timing: {description: 'The admission, queue and execution durations', schema: {type: string}}
     x-ratelimit-limit-requests: {description: The floor of the contract, schema: {type: integer}}
-    x-ratelimit-remaining-requests: {description: The unused floor in this window, schema: {type: integer}}
+    x-ratelimit-remaining-requests: {description: 'The unused floor in this window, except on a replay', schema: {type: integer}}
     x-ratelimit-reset-requests: {description: The time to the next window, schema: {type: string, pattern: '^[0-9]+ms$'}}
     x-should-retry: {description: Whether a retry is safe and may succeed, required: true, schema: {type: boolean}}
     Retry-After: {description: The retry delay in seconds, schema: {type: integer, minimum: 1}}
@@ -280,6 +284,7 @@ components:
             total_tokens: {type: integer}
             estimated: {type: boolean, description: Present if the token counts are lower bounds.}
         response: {type: object, description: Present for a completed unary request while the worker has it}
+        backend_error: {type: object, description: "The model server's own error object, while the worker has it"}
         response_error: {type: object, description: 'In place of a missing response: result_expired, or result_unavailable (ask again)'}
     Model:
       type: object

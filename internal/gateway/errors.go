@@ -98,7 +98,8 @@ var (
 		protocol.CodeRequestIDExpired: newCauseError(
 			protocol.CodeRequestIDExpired,
 			http.StatusBadRequest,
-			"the time in this Idempotency-Key is older than request_id_retention, or over an hour ahead",
+			"the time in this Idempotency-Key is older than request_id_retention, or over an hour ahead; "+
+				"give a key that only has the form of a ULID or UUIDv7 a prefix",
 		),
 		protocol.CodeCancelled: newCauseError(
 			protocol.CodeCancelled,

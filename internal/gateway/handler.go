@@ -253,6 +253,10 @@ func (x *exchange) serveInference() *apiError {
 }
 
 func (x *exchange) serveLookup(requestID []byte, query string) *apiError {
+	parameters, err := url.ParseQuery(query)
+	if len(requestID) == 0 {
+		requestID = []byte(parameters.Get("request_id"))
+	}
 	if err := validateRequestID(requestID); err != nil {
 		return newInvalidRequest("request_id", "the request ID %s", err)
 	}
@@ -262,7 +266,6 @@ func (x *exchange) serveLookup(requestID []byte, query string) *apiError {
 	if x.conn.GetHeader().IsDelete() {
 		kind, x.Wait = lifecycle.KindCancel, cancelWait
 	}
-	parameters, err := url.ParseQuery(query)
 	if err == nil && parameters.Has("wait") {
 		x.Wait, err = time.ParseDuration(parameters.Get("wait"))
 	}

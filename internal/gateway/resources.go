@@ -3,6 +3,8 @@ package gateway
 import (
 	"encoding/json"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/floorguard/floorguard/internal/gateway/allowance"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -60,6 +62,8 @@ type statusObject struct {
 	Error     json.RawMessage `json:"error"`
 	Billed    bool            `json:"billed"`
 	Usage     *tokenUsage     `json:"usage"`
+	// BackendError is the model server's own error object, while the worker has it.
+	BackendError json.RawMessage `json:"backend_error,omitempty"`
 	// ResponseError says why a completed request has no response.
 	ResponseError json.RawMessage `json:"response_error,omitempty"`
 }
@@ -176,13 +180,23 @@ func (x *exchange) newStatusObject() statusObject {
 
 func (x *exchange) renderStatus() []byte {
 	status := x.newStatusObject()
-	if len(x.Response) > 0 {
+	if x.Status.Outcome.BackendStatus != 0 {
+		status.BackendError = findErrorObject(x.Response)
+	} else if len(x.Response) > 0 && status.State == "completed" {
 		return append(append(openResponseField(encodeJSON(status)), x.Response...), '}')
 	}
 	if failure := x.findOutputFailure(); failure != nil && status.State == "completed" && !x.Status.Stream && !x.Async {
 		status.ResponseError = failure.appendObject(nil)
 	}
 	return encodeJSON(status)
+}
+
+// findErrorObject returns the object "error" of body, or nil. A worker truncates a body that exceeds one block.
+func findErrorObject(body []byte) json.RawMessage {
+	if found := gjson.GetBytes(body, "error"); found.IsObject() && json.Valid(body) {
+		return json.RawMessage(found.Raw)
+	}
+	return nil
 }
 
 // openResponseField replaces the end of an encoded status object with the name of its last field.

@@ -90,7 +90,9 @@ func (x *exchange) startHeaders(headers *headerBlock, contentType string) {
 	}
 	if x.FloorRPS != 0 {
 		headers.addInteger("x-ratelimit-limit-requests", int64(x.FloorRPS), "")
-		headers.addInteger("x-ratelimit-remaining-requests", int64(status.FloorRemaining), "")
+		if !status.Replayed { // A former shard of the tenant may answer a replay, without the window's counts.
+			headers.addInteger("x-ratelimit-remaining-requests", int64(status.FloorRemaining), "")
+		}
 		headers.addInteger("x-ratelimit-reset-requests", x.getTimeToNextWindow().Milliseconds(), "ms")
 	}
 	if x.DecidedAt == 0 {
@@ -202,8 +204,16 @@ func (g *gateway) Admit(request *lifecycle.Request) {
 	headers := &g.scratch.headers
 	x.startHeaders(headers, "application/json")
 	headers.add("Preference-Applied", "respond-async")
-	headers.add("Location", requestsPrefix+url.PathEscape(string(x.Attempt.RequestID)))
+	headers.add("Location", formatLocation(string(x.Attempt.RequestID)))
 	x.writeResponse(http.StatusAccepted, successLabel, *headers, x.renderStatus())
+}
+
+// formatLocation returns the target of a lookup. Clients remove the path segments "." and "..", even if percent-encoded.
+func formatLocation(requestID string) string {
+	if requestID == "." || requestID == ".." {
+		return requestsPrefix + "?request_id=" + requestID
+	}
+	return requestsPrefix + url.PathEscape(requestID)
 }
 
 // Finish implements lifecycle.Output.

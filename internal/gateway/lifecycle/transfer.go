@@ -193,7 +193,7 @@ func (r *Request) needsOutput() bool {
 	if r.HasOutput || r.abandoned || r.Async || r.Status.Worker == 0 {
 		return false
 	} else if r.Kind != KindExecute {
-		return outcome.Cause == protocol.CodeNone && !r.Status.Stream
+		return outcome.Cause == protocol.CodeNone && !r.Status.Stream || outcome.BackendStatus != 0
 	}
 	return outcome.Cause == protocol.CodeNone || outcome.BackendStatus != 0 && r.StreamedBytes == 0
 }
