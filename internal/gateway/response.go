@@ -208,7 +208,7 @@ func (g *gateway) Admit(request *lifecycle.Request) {
 	x.writeResponse(http.StatusAccepted, successLabel, *headers, x.renderStatus())
 }
 
-// formatLocation returns the target of a lookup. Clients remove the path segments "." and "..", even if percent-encoded.
+// formatLocation returns the target of a lookup. Clients remove the segments "." and "..", even if percent-encoded.
 func formatLocation(requestID string) string {
 	if requestID == "." || requestID == ".." {
 		return requestsPrefix + "?request_id=" + requestID

@@ -47,7 +47,7 @@ func decodeVersion4Predecessors(c *codec.Coder) (predecessors []Predecessor) {
 	return predecessors
 }
 
-// GetResultExpiry returns the Elapsed by which all the worker's results have expired, if its heartbeats ended at endedAt.
+// GetResultExpiry returns the Elapsed by which the worker's results have expired, if its heartbeats ended at endedAt.
 func (w *Worker) GetResultExpiry(endedAt time.Duration) time.Duration {
 	expiry := endedAt + lastCompletionDelay + w.ResultRetention
 	if count := len(w.Predecessors); count > 0 {
