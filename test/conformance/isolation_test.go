@@ -160,7 +160,6 @@ func TestCancelledPromptKeepsItsSlotWhileOllamaReadsIt(t *testing.T) {
 func TestRequestOverMaxRequestTokensLosesItsProtection(t *testing.T) {
 	t.Parallel()
 	const outputTokens, deadline = 2000, time.Second
-	// The agent sees the tokens of vLLM's unary requests, and not those of SGLang's.
 	for _, dialect := range []mockserver.Dialect{mockserver.VLLM, mockserver.SGLang} {
 		t.Run(string(dialect), func(t *testing.T) {
 			t.Parallel()

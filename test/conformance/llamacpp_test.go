@@ -74,6 +74,18 @@ func TestLlamaCppResponsesEqualTheServersOwn(t *testing.T) {
 		direct, proxied := c.sendDirectAndProxied(s, chatPath, assistantPrefill+onlyLeadBytes+`"max_tokens":1`)
 		assert.JSONEq(c, direct.body.Get("choices").Raw, proxied.body.Get("choices").Raw)
 	})
+	for name, fields := range map[string]string{
+		"partial stop string":           `"grammar":"root ::= \"xabc\"","stop":["abd"],"max_tokens":3`,
+		"invalid bytes after some text": `"logit_bias":{"229":100},"max_tokens":3`,
+	} {
+		for path, prompt := range prompts {
+			c.runSubtest("unary "+name+path, func(c *cluster) {
+				direct, proxied := c.sendDirectAndProxied(s, path, prompt+fields)
+				assert.Equal(c, direct.status == http.StatusOK, c.getBill(assured, proxied).isBilled)
+				assert.Equal(c, direct.body.Get("choices").Value(), proxied.body.Get("choices").Value())
+			})
+		}
+	}
 	for name, test := range map[string]struct {
 		fields  string
 		isValid bool

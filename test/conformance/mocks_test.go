@@ -52,8 +52,9 @@ func TestServerErrorsReachTheTenant(t *testing.T) {
 				limited := c.sendCall(retried)
 				// The gateway adds jitter to the server's 7 s.
 				assert.Contains(t, []string{mockserver.RetryAfterSeconds, "8"}, limited.header.Get("Retry-After"))
-				assert.Equal(t, "true", limited.header.Get("x-should-retry"))
-				assert.Empty(t, c.sendCall(retried).header.Get("Idempotent-Replayed"), "the request ID is free")
+				assert.Equal(t, http.StatusTooManyRequests, limited.status)
+				assert.Equal(t, "false", limited.header.Get("x-should-retry"))
+				assert.Equal(t, "true", c.sendCall(retried).header.Get("Idempotent-Replayed"), "the request may have run")
 			}
 			failed := c.sendCall(newUserCall(mockserver.UserInternalError, false))
 			assert.Equal(t, http.StatusBadGateway, failed.status)

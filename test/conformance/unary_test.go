@@ -43,9 +43,9 @@ func decodeResponse(t *testing.T, body []byte) (response map[string]any) {
 	return response
 }
 
-func TestUnaryRequestsRunAsStreamsOnlyWithoutALoss(t *testing.T) {
+func TestUnaryResponsesAreTheServersOwn(t *testing.T) {
 	t.Parallel()
-	for name, isLossless := range map[string]bool{"ollama": true, "vllm": true, "sglang": false} {
+	for _, name := range []string{"ollama", "vllm", "sglang"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := serverStarters[name](t)
@@ -66,7 +66,7 @@ func TestUnaryRequestsRunAsStreamsOnlyWithoutALoss(t *testing.T) {
 				require.NoError(t, err)
 				require.NoError(t, response.Body.Close())
 				assert.Equal(t, decodeResponse(t, expected), decodeResponse(t, []byte(actual.body.Raw)), path)
-				assert.Equal(t, isLossless, streamCount.Load() == 1, "%s: %s", path, expected)
+				assert.Zero(t, streamCount.Load(), "%s: %s", path, expected)
 			}
 		})
 	}

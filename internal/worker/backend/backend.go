@@ -42,8 +42,7 @@ type Backend struct {
 	// The driver protects the fields below.
 	calls map[*call]struct{} // the open requests
 	// stopsOnHalfClose says that the server ends a request whose client has ended its sending side.
-	stopsOnHalfClose     bool
-	detectsSlowdownUntil protocol.Time
+	stopsOnHalfClose bool
 	health
 }
 

@@ -21,6 +21,7 @@ import (
 const (
 	tokenEvent = `data: {"choices":[{"delta":{"content":"a"}}]}` + "\n\n"
 	usageEvent = `data: {"choices":[],"usage":{"prompt_tokens":7,"completion_tokens":9}}` + "\n\n"
+	stopEvent  = `data: {"choices":[{"finish_reason":"stop"}]}` + "\n\n"
 	doneEvent  = "data: [DONE]\n\n"
 	unaryBody  = `{"choices":[],"usage":{"prompt_tokens":7,"completion_tokens":9}}`
 )
@@ -73,7 +74,7 @@ func TestUsageEventIsHiddenUnlessRequested(t *testing.T) {
 				tokenEvent,
 				"\n",
 				"\r\n",
-			)+`data:{"choices":`+"\n"+`data: [{"delta":{"content":"a"}}]}`+"\n\n",
+			)+`data:{"choices":`+"\n"+`data: [{"delta":{"content":"a"}}]}`+"\n\n"+stopEvent,
 		)
 		if includeUsage {
 			writeFlushed(writer, usageEvent)
@@ -83,7 +84,7 @@ func TestUsageEventIsHiddenUnlessRequested(t *testing.T) {
 	}, nil), 1, 0)
 	for options, expected := range map[string]string{`null`: "", `{"include_usage":false}`: "", `{"include_usage":true}`: usageEvent} {
 		result, stream := f.runChat(`{"stream":true,"stream_options":` + options + `}`)
-		require.Equal(t, ": keep-alive\n\n"+tokenEvent+tokenEvent+expected, stream)
+		require.Equal(t, ": keep-alive\n\n"+tokenEvent+tokenEvent+stopEvent+expected, stream)
 		require.True(t, result.Outcome.Billed)
 		require.EqualValues(t, 9, result.Outcome.CompletionTokens)
 	}

@@ -17,18 +17,12 @@ import (
 // maxInlineBytes is the largest body that is parsed on the event loop, where that takes about as long as a wake-up.
 const maxInlineBytes = 32 << 10
 
-// slowdownDetectionTime is how long unary jobs run as streams after a job that the worker may return to its guard.
-// Without such jobs, seeing a slowdown gains nothing, and a stream costs more CPU.
-const slowdownDetectionTime = time.Minute
-
 // call is the HTTP request of one job.
 type call struct {
 	job *core.Job
 	// id is set only with a recorder.
 	id    []byte
 	start protocol.Time
-	// needsProgress says that the worker has a use for the times of a unary job's tokens.
-	needsProgress bool
 	// request is complete, and immutable, once isRewritten is set.
 	request     rewrittenRequest
 	isRewritten atomic.Bool
@@ -64,11 +58,6 @@ func (c *call) getRequest() *rewrittenRequest {
 // Start implements core.Executor.
 func (b *Backend) Start(now protocol.Time, job *core.Job, body []byte) {
 	c := &call{job: job, start: now}
-	if job.Assignment.RejectEarly {
-		b.detectsSlowdownUntil = now.Add(slowdownDetectionTime)
-	}
-	c.needsProgress = now < b.detectsSlowdownUntil || job.Assignment.OutputLimit.Tokens != 0 ||
-		b.worker.PrefillTokenTime != 0
 	if len(b.calls) == 0 {
 		b.busySince = now
 	}

@@ -18,7 +18,13 @@ func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
 	request := c.getRequest()
 	mayFinishPrompt := b.worker.PrefillTokenTime != 0 && c.contentEventCount == 0 && c.isRewritten.Load()
 	switch {
-	case b.worker.CancelDelay < 0, request.ignoresClose:
+	case b.worker.CancelDelay < 0:
+	case request.ignoresClose:
+		job.IgnoresCancel = true
+		if b.stopsOnHalfClose {
+			// llama.cpp notices that after a second without any output, and then ends the response.
+			b.client.CloseWrite(&c.exchange)
+		}
 	case mayFinishPrompt && job.Endpoint == protocol.EndpointEmbeddings:
 	case mayFinishPrompt && request.isStream && !request.hasTools:
 		c.closesAtFirstToken = true

@@ -20,9 +20,9 @@ type Config struct {
 	// with --scheduling-policy priority favour assured requests. It is off because SGLang orders the
 	// values the other way, which no response reveals (journal/worker-hang-detection.md).
 	SendPriority bool
-	// StreamUnary rebuilds every plain unary response from a stream, even where the agent has found a difference.
-	// The worker then sees a slowdown at the first overdue token. It is off because unary-only fields, such as
-	// SGLang's metadata, are lost. Turn it on if tenants need none (journal/cancellation-and-progress.md).
+	// StreamUnary rebuilds every plain unary response from a stream. The worker then sees a slowdown at the first
+	// overdue token. It is off because the result can differ from the server's own: in unary-only fields, such as
+	// SGLang's metadata, in white space and in error messages (journal/bug-rebuilt-unary-response.md).
 	StreamUnary bool
 	// MeasureCancelDelay replaces the registration's CancelDelay by a measured one.
 	MeasureCancelDelay bool

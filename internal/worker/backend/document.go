@@ -82,7 +82,7 @@ func (d *document) appendEdited(output []byte, changes edits) []byte {
 			member.value = cmp.Or(changes.model, member.value)
 		}
 		output = append(append(output, separator...), member.key...)
-		output = append(append(output, ':'), member.value...)
+		output = appendInSteps(append(output, ':'), member.value)
 		separator = ","
 	}
 	return append(output, '}')

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -30,8 +31,8 @@ var errOutputTooLarge = errors.New("the output exceeds --max-output-bytes")
 type serverError struct {
 	status int
 	body   []byte
-	// isRefusal says that the status itself was 429 or 503, so the request did not start.
-	isRefusal  bool
+	// isOverload says that the response's own status was 429 or 503.
+	isOverload bool
 	retryAfter time.Duration
 }
 
@@ -74,24 +75,29 @@ func parseEmbeddedError(body []byte) *serverError {
 	return embedded
 }
 
-// describeFailure returns the completion of a request that ended with err.
-func (b *Backend) describeFailure(err error) core.Completion {
+// describeFailure returns the completion of a call that ended with err.
+func (b *Backend) describeFailure(c *call, err error) core.Completion {
 	completion := core.Completion{Failed: true, IsOutputTooLarge: errors.Is(err, errOutputTooLarge)}
 	reported, _ := errors.AsType[*serverError](err)
 	if errors.Is(err, httpclient.ErrNotSent) {
+		completion.IsUnsent = true
 		reported = &serverError{
-			status:    http.StatusServiceUnavailable,
-			body:      []byte(`{"message":"the model server is unreachable","type":"server_error"}`),
-			isRefusal: true,
+			status:     http.StatusServiceUnavailable,
+			body:       []byte(`{"message":"the model server is unreachable","type":"server_error"}`),
+			isOverload: true,
 		}
 	}
 	switch {
 	case reported == nil:
 		return completion
+	case reported.status == http.StatusNotFound && c.job.Endpoint == c.request.profile.endpoint:
+		// The worker chose the model's name, and a probe has used this endpoint, so the server has lost one of them.
+		completion.Body = b.normalizeError(reported.body, http.StatusBadGateway)
+		return completion
 	case reported.status == http.StatusNotImplemented:
 		// The request is for an endpoint or a feature that the model lacks.
 		completion.BackendStatus = http.StatusBadRequest
-	case reported.isRefusal, reported.status/100 == 4 && reported.status != http.StatusUnauthorized:
+	case reported.isOverload, reported.status/100 == 4 && reported.status != http.StatusUnauthorized:
 		// The key that a 401 refuses is the worker's, so that is no error of the tenant.
 		completion.BackendStatus = uint16(reported.status)
 	case reported.status/100 == 5:
@@ -100,7 +106,6 @@ func (b *Backend) describeFailure(err error) core.Completion {
 	default:
 		return completion
 	}
-	completion.IsRefused = reported.isRefusal
 	completion.RetryAfter = reported.retryAfter
 	completion.Body = b.normalizeError(reported.body, int(completion.BackendStatus))
 	return completion
@@ -134,12 +139,29 @@ func (b *Backend) normalizeError(body []byte, status int) []byte {
 		object["code"] = "worker_error"
 	}
 	message := cmp.Or(object["message"].(string), http.StatusText(status))
-	if b.config.Model != "" {
-		for _, quote := range []string{"`", "'", `"`} {
-			message = strings.ReplaceAll(message, quote+b.config.Model+quote, quote+b.worker.Model+quote)
-		}
-	}
+	message = b.hideServerModel(message[:min(len(message), 2*maxErrorMessageBytes)])
 	object["message"] = message[:min(len(message), maxErrorMessageBytes)]
 	encoded, _ := encodeJSON(map[string]any{"error": object}) // Strings always encode.
 	return encoded
+}
+
+// modelNamePattern matches a word that could be a model's name, with its registry, directory or tag.
+var modelNamePattern = regexp.MustCompile(`[\w./:@+-]*\w`)
+
+// hideServerModel replaces Config.Model in message by the public name, also in Ollama's form "registry/name:latest".
+func (b *Backend) hideServerModel(message string) string {
+	if b.config.Model == "" {
+		return message
+	}
+	for _, quote := range []string{"`", "'", `"`} {
+		message = strings.ReplaceAll(message, quote+b.config.Model+quote, quote+b.worker.Model+quote)
+	}
+	normalizeName := func(name string) string { return "/" + strings.TrimSuffix(strings.ToLower(name), ":latest") }
+	serverName := normalizeName(b.config.Model)
+	return modelNamePattern.ReplaceAllStringFunc(message, func(word string) string {
+		if strings.HasSuffix(normalizeName(word), serverName) {
+			return b.worker.Model
+		}
+		return word
+	})
 }

@@ -48,8 +48,8 @@ func startLoop(t *testing.T) *eventloop.Loop {
 	return loop
 }
 
-// startFixture returns once the worker is healthy.
-func startFixture(t *testing.T, config Config, slots uint32, cancelDelay time.Duration) *fixture {
+// newFixture returns a worker without a monitor.
+func newFixture(t *testing.T, config Config, slots uint32, cancelDelay time.Duration) *fixture {
 	require.NoError(t, config.Validate())
 	f := &fixture{
 		t:        t,
@@ -67,6 +67,12 @@ func startFixture(t *testing.T, config Config, slots uint32, cancelDelay time.Du
 		&f.records,
 		slog.New(slog.NewTextHandler(t.Output(), nil)),
 	)
+	return f
+}
+
+// startFixture returns once the worker is healthy.
+func startFixture(t *testing.T, config Config, slots uint32, cancelDelay time.Duration) *fixture {
+	f := newFixture(t, config, slots, cancelDelay)
 	ctx, cancel := context.WithCancel(context.Background())
 	var monitor sync.WaitGroup
 	monitor.Go(func() { f.backend.Monitor(ctx) })
@@ -133,7 +139,12 @@ func (f *fixture) submitRequest(endpoint protocol.Endpoint, body string) uint64 
 	dispatch.Endpoint = endpoint
 	dispatch.Stream = gjson.Get(body, "stream").Bool()
 	dispatch.Assignment.Priority = f.priority
-	dispatch.Size.MaxTokens = uint32(gjson.Get(body, "max_tokens").Uint())
+	promptCount := max(gjson.Get(body, "prompt.#").Uint(), gjson.Get(body, "input.#").Uint(), 1)
+	if gjson.Get(body, "prompt.0").Type == gjson.Number {
+		promptCount = 1
+	}
+	dispatch.Size.Sequences = uint32(max(gjson.Get(body, "n").Uint(), 1) * promptCount)
+	dispatch.Size.MaxTokens = uint32(gjson.Get(body, "max_tokens").Uint()) * dispatch.Size.Sequences
 	dispatch.Size.PromptTokens += uint32(len(body) / 4)
 	f.Update(func(now protocol.Time, host *core.Host) { host.HandleDispatch(now, f.replies.Session, dispatch) })
 	return f.lastID

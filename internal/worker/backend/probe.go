@@ -132,7 +132,7 @@ func (b *Backend) learnServer(ctx context.Context) error {
 		"probe_path", protocol.EndpointPaths[p.endpoint], "probe_time", p.probeTime.String(),
 		"limit_field", p.getLimitField(p.endpoint), "accepts_priority", p.acceptsPriority,
 		"counts_each_event", p.hasEventUsage || p.isLlamaCpp, "shows_progress", p.progress != progressNone,
-		"rebuilds_unary", p.isLlamaCpp || p.unaryDefaults[p.endpoint] != nil, "cancel_delay", cancelDelay,
+		"rebuilds_unary", p.isLlamaCpp || b.config.StreamUnary, "cancel_delay", cancelDelay,
 		"stops_on_half_close", stopsOnHalfClose, "uncancellable_prompt_token_time", prefillTokenTime.String())
 	return ctx.Err()
 }

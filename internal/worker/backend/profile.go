@@ -34,11 +34,9 @@ type profile struct {
 	// hasEventUsage says that continuous_usage_stats puts the usage of its choice into each event.
 	hasEventUsage bool
 	// isLlamaCpp says that responses have llama.cpp's timings. That server reports the usage of only one
-	// choice, and continues a closed unary request while others stream. So unary jobs run as streams.
+	// choice, and continues a closed unary request while others stream. See prepareLlamaCppStream.
 	isLlamaCpp bool
 	progress   progressSource
-	// unaryDefaults has the endpoints whose unary responses can be rebuilt from streams without a loss.
-	unaryDefaults map[protocol.Endpoint]fieldDefaults
 	// contextTokens is the context length of a server that truncates prompts, or 0.
 	contextTokens int64
 	// probeTime is the latency of a probe, and so more than the time of a token. It is 0 before the first.
@@ -155,9 +153,6 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 		}
 	}
 	b.learnProgressSource(ctx, p)
-	if p.acceptsStreamOptions && !p.isLlamaCpp {
-		b.learnUnaryDefaults(ctx, p)
-	}
 	return p, nil
 }
 

@@ -147,7 +147,11 @@ func TestTokensAreCountedOverAllChoices(t *testing.T) {
 				writeFlushed(writer, test.output+lastEvent)
 				<-request.Context().Done()
 			}, map[string]http.HandlerFunc{probeRoute: serveProbe}), 1, 0)
-			id := f.submitRequest(protocol.EndpointCompletions, `{"stream":true,`+test.fields+`}`)
+			endpoint := protocol.EndpointCompletions
+			if strings.HasPrefix(test.fields, `"messages"`) {
+				endpoint = protocol.EndpointChatCompletions
+			}
+			id := f.submitRequest(endpoint, `{"stream":true,`+test.fields+`}`)
 			f.waitUntil("the last event", func() bool { return strings.HasSuffix(f.replies.Streams[id], lastEvent) })
 			f.cancelRequest(id)
 			result, stream := f.waitForResult(id)
@@ -177,19 +181,6 @@ func TestErrorWithinAStreamKeepsItsStatusAndMessage(t *testing.T) {
 		require.Equal(t, status, result.Outcome.BackendStatus, event)
 		require.Equal(t, "m", gjson.GetBytes(result.Body, "error.message").Str, event)
 		require.False(t, result.Outcome.Billed || result.Outcome.NeverStarted, event)
-	}
-}
-
-func TestRefusalFreesTheRequestID(t *testing.T) {
-	f := startFixture(t, startMock(t, func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Retry-After", "7")
-		writer.WriteHeader(int(gjson.Get(readBody(request), "status").Int()))
-	}, nil), 1, 0)
-	for _, status := range []uint16{429, 503} {
-		result, _ := f.runChat(fmt.Sprintf(`{"status":%d}`, status))
-		require.Equal(t, status, result.Outcome.BackendStatus)
-		require.True(t, result.Outcome.FreesRequestID())
-		require.Equal(t, 7*time.Second, result.RetryAfter)
 	}
 }
 

@@ -20,6 +20,7 @@ const llamaCppTopLogprobs = "20"
 type rewrittenRequest struct {
 	message
 	profile *profile
+	size    protocol.RequestSize
 	user    string
 	// choicesPerPrompt is the request's n.
 	choicesPerPrompt int64
@@ -42,6 +43,7 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	request = rewrittenRequest{
 		message:          message{path: protocol.EndpointPaths[job.Endpoint], header: buildTraceHeader(job.Trace)},
 		profile:          p,
+		size:             job.Size,
 		user:             strings.Clone(gjson.Parse(fields.getField("user")).Str),
 		choicesPerPrompt: max(gjson.Parse(fields.getField("n")).Int(), 1),
 		hasTools:         fields.hasValue("tools", "functions"),
@@ -60,9 +62,8 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	}
 	if job.Endpoint != protocol.EndpointEmbeddings {
 		fields.moveTokenLimit(p.getLimitField(job.Endpoint))
-		prefersStream := b.config.StreamUnary || c.needsProgress && p.unaryDefaults[job.Endpoint] != nil
 		request.isStream = job.Stream || p.isLlamaCpp && fields.prepareLlamaCppStream(job) ||
-			prefersStream && fields.isPlain()
+			b.config.StreamUnary && fields.isPlain()
 		request.ignoresClose = p.isLlamaCpp && !request.isStream
 	}
 	if p.acceptsPriority && b.config.SendPriority {
@@ -86,18 +87,21 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 }
 
 // prepareLlamaCppStream reports whether a unary job runs as a stream on llama.cpp, where only a stream can be stopped.
-// A stream lacks the verbose output and the logprobs of a tool call's syntax, so a job that asks for
-// those stays unary if nothing may preempt it.
+// A stream withholds the end of an output that max_tokens cuts, and lacks the verbose output and the logprobs of a
+// tool call's syntax. So a conforming job, which preemption spares, stays unary if it has such a field. One with
+// several sequences still needs a stream for their token counts.
 func (o *jsonObject) prepareLlamaCppStream(job *core.Job) bool {
 	hasToolLogprobs := o.hasValue("tools") && o.hasValue("logprobs", "n_probs")
-	if job.Assignment.Priority == protocol.PriorityConforming && (hasToolLogprobs || o.hasValue("verbose")) {
+	isLimited := job.Size.MaxTokens != 0 && job.Size.GetSequences() == 1
+	if job.Assignment.Priority == protocol.PriorityConforming && (isLimited || hasToolLogprobs || o.hasValue("verbose")) {
 		return false
 	}
+	o.deleteFields("return_progress") // The server ignores it in a unary request.
 	if hasToolLogprobs && o.hasValue("logprobs") {
 		// The server refuses logprobs in a stream with tools, and accepts its own name for them.
 		o.setField("n_probs", llamaCppTopLogprobs)
-		if o.hasValue("top_logprobs") {
-			o.setField("n_probs", o.getField("top_logprobs"))
+		if count := gjson.Parse(o.getField("top_logprobs")); count.Type == gjson.Number {
+			o.setField("n_probs", strconv.FormatInt(max(count.Int(), 1), 10))
 		}
 		o.deleteFields("logprobs", "top_logprobs")
 	}

@@ -28,8 +28,10 @@ type relay struct {
 	scanner eventScanner
 	// assembler is set if the job is unary and the server answers with a stream.
 	assembler *unaryAssembler
-	// body is a unary response, or the start of an error response.
-	body []byte
+	// body is a unary response, or the start of an error response. While a long response of unknown length
+	// arrives, it is only the part after blocks.
+	body   []byte
+	blocks blockBuffer
 	// firstToken is core.Completion.FirstToken.
 	firstToken time.Duration
 	// usageEvent is the stream's last event without choices that had usage.
@@ -71,16 +73,20 @@ func (r *relay) HandleBody(data []byte) error {
 			r.trailerTimer = time.AfterFunc(streamTrailerTimeout, func() { r.backend.client.Close(&r.call.exchange, nil) })
 		}
 		return err
-	case len(r.body)+len(data) > r.backend.maxOutputBytes:
+	case r.blocks.byteCount+len(r.body)+len(data) > r.backend.maxOutputBytes:
 		return errOutputTooLarge
 	default:
+		if r.head.ContentLength < 0 && len(r.body)+len(data) > maxCopyBytes {
+			r.blocks.addBlock(r.body)
+			r.body = make([]byte, 0, maxCopyBytes)
+		}
 		r.body = append(bufferpool.Grow(r.body, len(data)), data...)
 	}
 	return nil
 }
 
 func (r *relay) HandleEnd(err error) {
-	byteCount := len(r.body)
+	byteCount := r.blocks.byteCount + len(r.body)
 	if r.assembler != nil {
 		byteCount = r.assembler.byteCount
 	}
@@ -110,7 +116,7 @@ func (r *relay) buildCompletion(err error) (completion core.Completion) {
 	if err == nil {
 		completion = core.Completion{Body: r.body, FirstToken: r.firstToken}
 	} else {
-		completion = b.describeFailure(err)
+		completion = b.describeFailure(r.call, err)
 	}
 	if completion.BackendStatus != 0 {
 		return completion
@@ -126,6 +132,11 @@ func (r *relay) buildCompletion(err error) (completion core.Completion) {
 }
 
 func (r *relay) finishUnary() error {
+	isJoined := r.blocks.byteCount > 0
+	if isJoined {
+		r.blocks.addBlock(r.body)
+		r.body = r.blocks.joinBlocks()
+	}
 	d, err := parseDocument(r.body)
 	if err != nil {
 		return err
@@ -133,12 +144,15 @@ func (r *relay) finishUnary() error {
 	if _, err := r.counter.addDocument(&d); err != nil {
 		return err
 	}
+	if err := r.counter.checkFinished(); err != nil {
+		return err
+	}
 	received := r.body
 	switch model := r.backend.publicModelJSON; {
 	case model != "":
 		r.body = d.appendEdited(make([]byte, 0, len(received)+len(model)), edits{model: model})
 		bufferpool.Release(received)
-	case r.head.ContentLength < 0 && len(received) > protocol.OutputBlockBytes:
+	case r.head.ContentLength < 0 && !isJoined && len(received) > protocol.OutputBlockBytes:
 		r.body = bytes.Clone(received) // The host would retain the unused capacity too.
 		bufferpool.Release(received)
 	}
@@ -152,6 +166,9 @@ func (r *relay) finishStream() (err error) {
 	if err := r.scanner.scanEnd(); err != nil {
 		return err
 	}
+	if err := r.counter.checkFinished(); err != nil {
+		return err
+	}
 	if len(r.usageEvent) > 0 && !r.request.hidesUsage {
 		r.emitEvent(r.usageEvent, false)
 	}
@@ -159,7 +176,7 @@ func (r *relay) finishStream() (err error) {
 		err = r.checkWithheldTokens()
 	}
 	if r.assembler != nil && err == nil {
-		r.body, err = r.assembler.encodeResponse(r.request.profile.unaryDefaults[r.call.job.Endpoint])
+		r.body, err = r.assembler.encodeResponse()
 	}
 	return err
 }

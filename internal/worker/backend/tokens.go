@@ -28,6 +28,10 @@ type tokenCounter struct {
 	prompts   indexedValues[int64]
 	// estimatedCount is the count of sequences with isEstimated.
 	estimatedCount int
+	// unfinishedCount is the count of sequences with isStarted and without isFinished.
+	unfinishedCount int
+	// summedCompletion adds up the completion counts that setTotals has taken.
+	summedCompletion int64
 	// latestIndex is the choice of the latest event that had one.
 	latestIndex int64
 	// contentTokens is the estimate for all the content so far.
@@ -61,6 +65,8 @@ type sequenceCount struct {
 	tokens int64
 	// isEstimated says that the choice has content which no reported count covers.
 	isEstimated bool
+	// isStarted says that the choice has appeared, and isFinished that it has had a finish_reason.
+	isStarted, isFinished bool
 	// echoTokens is the part of the choice's content so far that counts as its echoed prompt.
 	echoTokens int64
 	end        sequenceEnd
@@ -86,14 +92,33 @@ func newTokenCounter(request *rewrittenRequest) tokenCounter {
 }
 
 func (t *tokenCounter) getTokens() core.Tokens {
-	if t.runningTotal.IsEstimated {
-		return t.runningTotal
-	}
-	return core.Tokens{
+	tokens := core.Tokens{
 		Prompt:      uint32(min(t.prompt, math.MaxUint32)),
 		Completion:  uint32(min(t.completion, math.MaxUint32)),
 		IsEstimated: !t.hasPromptCount || t.estimatedCount > 0,
 	}
+	if t.runningTotal.IsEstimated {
+		tokens = t.runningTotal
+	}
+	if summed := min(t.summedCompletion, t.contentTokens); len(t.sequences.others) > 0 && summed > t.completion {
+		// The last usage is below the output, so the server reports each choice apart.
+		tokens.Completion = uint32(min(summed, math.MaxUint32))
+		tokens.IsEstimated = true
+	}
+	if limit := t.request.size.MaxTokens; limit != 0 && tokens.Completion > limit {
+		// The count is not that of this request, unless the server has ignored the limit.
+		tokens.Completion = uint32(min(t.contentTokens, int64(tokens.Completion)))
+		tokens.IsEstimated = true
+	}
+	return tokens
+}
+
+// checkFinished fails if a choice has no finish_reason, which is how Ollama reports an aborted generation.
+func (t *tokenCounter) checkFinished() error {
+	if t.unfinishedCount > 0 {
+		return fmt.Errorf("the server ended %d choices without a finish_reason", t.unfinishedCount)
+	}
+	return nil
 }
 
 // formatUsage returns the totals as a usage object.
@@ -115,13 +140,19 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 		summary.choiceCount++
 		t.latestIndex = index
 		sequence := t.sequences.getValue(index)
+		if !sequence.isStarted {
+			sequence.isStarted = true
+			t.unfinishedCount++
+		}
 		if estimate > 0 {
 			summary.hasContent = true
 			estimate = t.excludeEcho(sequence, estimate)
 			t.contentTokens += estimate
 			t.setSequence(sequence, sequence.tokens+estimate, true)
 		}
-		if finishReason != "" {
+		if finishReason != "" && !sequence.isFinished {
+			sequence.isFinished = true
+			t.unfinishedCount--
 			sequence.end = sequenceEnd{
 				streamedTokens: sequence.tokens, isCounted: !sequence.isEstimated, isTruncated: finishReason == "length",
 			}
@@ -188,6 +219,7 @@ func (t *tokenCounter) addSequenceReport(index, prompt, completion int64) {
 // setTotals takes the counts of the whole response so far.
 func (t *tokenCounter) setTotals(prompt, completion int64) {
 	t.prompt, t.completion = prompt, completion
+	t.summedCompletion += completion
 	t.hasPromptCount = true
 	t.estimatedCount = 0
 	t.runningTotal = core.Tokens{}
@@ -260,24 +292,48 @@ func estimateEchoTokens(request *rewrittenRequest) int64 {
 // estimatePromptTokens returns a lower bound of the tokens of a request's prompts.
 func estimatePromptTokens(request *rewrittenRequest) uint32 {
 	var count int64
-	for key, value := range gjson.ParseBytes(request.body).ForEach {
-		switch key.Str {
-		case "messages":
-			for _, message := range value.ForEach {
-				count += estimateMessageTokens(message)
+	body := aliasString(request.body)
+	contextTokens := request.profile.contextTokens
+	switch request.path {
+	case protocol.EndpointPaths[protocol.EndpointChatCompletions]:
+		for _, message := range gjson.Get(body, "messages").ForEach {
+			if contextTokens > 0 {
+				count = 0 // Ollama drops whole messages that do not fit, and always keeps the last.
 			}
-		case "prompt", "input":
-			for _, prompt := range value.Array() {
-				count += estimateTextTokens(prompt.Str)
-				if prompt.Type == gjson.Number || prompt.IsArray() {
-					count += int64(len(prompt.Array())) // token IDs
-				}
+			// A template may omit any other field, and the reasoning within an assistant's content.
+			if message.Get("role").Str != "assistant" {
+				count += estimateContentTokens(message.Get("content"), true)
 			}
 		}
+	case protocol.EndpointPaths[protocol.EndpointCompletions]:
+		count = estimateContentTokens(gjson.Get(body, "prompt"), true)
+	default:
+		count = estimateContentTokens(gjson.Get(body, "input"), true)
 	}
-	if limit := request.profile.contextTokens; limit > 0 {
+	if contextTokens > 0 {
 		// Ollama truncates a longer prompt, to no less than half of its context.
-		count = min(count, limit/2)
+		count = min(count, contextTokens/2)
 	}
 	return uint32(min(count, math.MaxUint32))
+}
+
+// estimateContentTokens returns a lower bound of the tokens of a text, a token ID, a content part, or a list of those.
+// mayNest allows lists within the list. Media count as 0.
+func estimateContentTokens(content gjson.Result, mayNest bool) (count int64) {
+	switch {
+	case content.Type == gjson.Number:
+		return 1
+	case content.IsObject():
+		return estimateTextTokens(content.Get("text").Str)
+	case content.IsArray():
+		// ForEach allocates nothing, while Array takes 80 bytes for each element.
+		for _, element := range content.ForEach {
+			if mayNest || !element.IsArray() {
+				count += estimateContentTokens(element, false)
+			}
+		}
+		return count
+	default:
+		return estimateTextTokens(content.Str)
+	}
 }

@@ -183,8 +183,8 @@ func (a *unaryAssembler) appendText(object map[string]any, name string, value gj
 	a.byteCount += len(value.Str)
 }
 
-// encodeResponse returns the response, after the last event. defaults may be nil.
-func (a *unaryAssembler) encodeResponse(defaults fieldDefaults) ([]byte, error) {
+// encodeResponse returns the response, after the last event.
+func (a *unaryAssembler) encodeResponse() ([]byte, error) {
 	if a.err != nil {
 		return nil, a.err
 	}
@@ -210,6 +210,5 @@ func (a *unaryAssembler) encodeResponse(defaults fieldDefaults) ([]byte, error) 
 		choices = append(choices, choice.fields)
 	}
 	a.fields["choices"] = choices
-	defaults.addTo(a.fields)
 	return encodeJSON(a.fields)
 }

@@ -59,7 +59,7 @@ func TestPlainUnaryRequestIsRebuiltFromItsStream(t *testing.T) {
 func TestUnaryRequestFailsIfItsStreamCannotBeRebuilt(t *testing.T) {
 	large := `{"choices":[{"delta":{"content":"` + strings.Repeat("a", testMaxOutputBytes/2) + `"}}]}`
 	for name, events := range map[string][]string{
-		"audio":     {`{"choices":[{"delta":{"audio":{"data":"a"}}}]}`},
+		"audio":     {`{"choices":[{"delta":{"audio":{"data":"a"}},"finish_reason":"stop"}]}`},
 		"no choice": nil,
 		"too large": {large, large, large},
 	} {
@@ -78,7 +78,7 @@ func TestToolCallsAreRebuiltFromTheirParts(t *testing.T) {
 		t,
 		`{"choices":[{"delta":{"tool_calls":[{"index":0,"id":"a","type":"function","function":{"name":"f","arguments":"{"}}]}}]}`,
 		`{"choices":[{"delta":{"tool_calls":[{"index":1,"id":"b","function":{"name":"g"}}]}}]}`,
-		`{"choices":[{"delta":{"tool_calls":[{"index":0,"function":{"arguments":"}"}}]}}]}`,
+		`{"choices":[{"delta":{"tool_calls":[{"index":0,"function":{"arguments":"}"}}]},"finish_reason":"tool_calls"}]}`,
 	).runChat(`{}`)
 	require.JSONEq(t, `[{"id":"a","type":"function","function":{"name":"f","arguments":"{}"}},
 		{"id":"b","function":{"name":"g","arguments":""}}]`, gjson.GetBytes(result.Body, "choices.0.message.tool_calls").Raw)
@@ -96,9 +96,7 @@ func FuzzUnaryAssembler(f *testing.F) {
 				assembler.addEvent([]byte("data: " + event + "\n\n"))
 			}
 		}
-		if body, err := assembler.encodeResponse(
-			fieldDefaults{"id": fieldDefaults{"a": nil}, "choices": fieldDefaults{"text": fieldDefaults{}}},
-		); err == nil {
+		if body, err := assembler.encodeResponse(); err == nil {
 			require.True(t, json.Valid(body))
 		}
 	})

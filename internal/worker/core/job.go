@@ -41,6 +41,8 @@ type Job struct {
 	SlotCount int
 	// Execution is the executor's own state.
 	Execution any
+	// IgnoresCancel is set by Executor.Cancel if the job may run to its end, so that no other job waits for its slots.
+	IgnoresCancel bool
 
 	phase          phase
 	reportsOutcome bool

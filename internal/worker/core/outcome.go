@@ -21,11 +21,12 @@ type Completion struct {
 	// FirstToken is the time from the start to the first token, or 0 if Executor.CountTokens did not show it.
 	FirstToken time.Duration
 	Failed     bool
-	// BackendStatus is a model server's own 4xx status, or 503 with IsRefused; it implies Failed.
+	// BackendStatus is a model server's own 4xx status or 503; it implies Failed.
 	BackendStatus uint16
-	// IsRefused, with BackendStatus 429 or 503, says that the server did not start the request,
-	// so the request ID stays free. RetryAfter is the server's hint, or 0.
-	IsRefused  bool
+	// IsUnsent, with a BackendStatus, says that the server received no byte of the request, so the request ID stays
+	// free. No status proves that: SGLang aborts a running request with 503, and a proxy answers a reset with it.
+	IsUnsent bool
+	// RetryAfter is the server's hint, or 0.
 	RetryAfter time.Duration
 	// IsOutputTooLarge says that the executor stopped at Limits.MaxOutputBytes; it implies Failed.
 	IsOutputTooLarge bool
@@ -47,7 +48,7 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		case completion.BackendStatus != 0:
 			outcome.Cause = protocol.CodeWorkerError
 			outcome.BackendStatus = completion.BackendStatus
-			outcome.NeverStarted = completion.IsRefused && job.stream == nil
+			outcome.NeverStarted = completion.IsUnsent && job.stream == nil
 			job.retryAfter = completion.RetryAfter
 			body = completion.Body
 		case completion.Failed:

@@ -203,7 +203,7 @@ func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
 		for job := worker.queued[priority].first; job != nil; job = job.next {
 			requiredSlots += job.SlotCount
 			due := job.Assignment.Preempt && job.arrival.Add(job.Assignment.PreemptAfter) <= now
-			for due && worker.getFreeSlots()+worker.cancelling.slotCount < requiredSlots {
+			for due && worker.getFreeSlots()+worker.countStoppingSlots() < requiredSlots {
 				preempted := worker.findJobToPreempt(now, priority)
 				if preempted == nil {
 					return
@@ -212,6 +212,16 @@ func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
 			}
 		}
 	}
+}
+
+// countStoppingSlots returns the slots of the cancelled jobs that end within CancelDelay.
+func (w *Worker) countStoppingSlots() (slotCount int) {
+	for job := w.cancelling.first; job != nil; job = job.next {
+		if !job.IgnoresCancel {
+			slotCount += job.SlotCount
+		}
+	}
+	return slotCount
 }
 
 // findJobToPreempt returns the most recently started job of the lowest priority below the given one, or nil.
