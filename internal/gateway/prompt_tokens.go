@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"strconv"
 	"strings"
+	"unicode"
 	"unicode/utf16"
 	"unicode/utf8"
 )
@@ -19,37 +20,98 @@ const (
 	firstCJK, lastCJK = 0x3000, 0xD7FF
 )
 
-// isTextField reports whether an object's field can contain text that the model reads. No field for media is listed.
-func isTextField(key string) bool {
-	switch key {
-	case "content", "text", "refusal", "tool_calls", "function_call", "function", "arguments", "description":
-		return true
+// textKind says which strings of a JSON value the model reads.
+type textKind uint8
+
+const (
+	noText textKind = iota
+	// contentText is a prompt, a message or a tool. classifyField gives the kind of each of its fields.
+	contentText
+	// allText is a schema or other data that a template prints whole, with its keys.
+	allText
+	// labelText is a role, a name or an ID. Like the template around it, one of up to maxLabelTokens is not counted.
+	labelText
+)
+
+const (
+	// maxLabelTokens is the count of 64 characters, OpenAI's limit for a name.
+	maxLabelTokens = 64 / charactersPerToken
+	// maxKeyBytes is more than the length of any field that the gateway knows, in any letter case.
+	maxKeyBytes = 32
+)
+
+// foldKey returns key in lower case, or nil if it cannot be a known field. Ollama matches keys as Go's encoding/json
+// does, for which the Kelvin sign is a k and the long s an s.
+func foldKey(buffer *[maxKeyBytes]byte, key string) []byte {
+	if len(key) > maxKeyBytes {
+		return nil
 	}
-	return false
+	folded := buffer[:0]
+	for _, character := range key {
+		if character >= utf8.RuneSelf {
+			character = unicode.ToLower(unicode.ToUpper(character))
+		} else if character >= 'A' && character <= 'Z' {
+			character += 'a' - 'A'
+		}
+		folded = append(folded, byte(min(character, utf8.RuneSelf)))
+	}
+	return folded
+}
+
+// classifyRequestField is classifyField for the top level, besides the prompt. A worker forwards no other spelling.
+func classifyRequestField(key string) textKind {
+	switch key {
+	case "tools", "functions", "suffix", "prediction":
+		return contentText
+	case "documents", "chat_template_kwargs":
+		return allText
+	}
+	return noText
+}
+
+// classifyField lists no field for media: servers keep adding forms of those, and their bytes are not tokens.
+func classifyField(key string) textKind {
+	var buffer [maxKeyBytes]byte
+	switch string(foldKey(&buffer, key)) {
+	case "content", "text", "refusal", "reasoning", "reasoning_content", "thinking", "prompt_string",
+		"tools", "tool_calls", "function_call", "function", "description":
+		return contentText
+	case "parameters", "arguments", "items":
+		return allText
+	case "role", "name", "id", "tool_call_id", "type":
+		return labelText
+	}
+	return noText
 }
 
 // countTokens moves past the next value, a prompt or a part of one, and returns a lower estimate of its tokens.
-func (c *jsonCursor) countTokens() (tokenCount int) {
-	switch first := c.peek(); first {
-	case '"':
-		return countTextTokens(c.readString())
-	case '[':
-		for c.enter(); c.nextItem(); {
-			tokenCount += c.countTokens()
+func (c *jsonCursor) countTokens(kind textKind) (tokenCount int) {
+	switch first := c.peek(); {
+	case kind == noText, first == 't', first == 'f', first == 'n':
+		c.skipValue()
+		return 0
+	case first == '"':
+		tokenCount = countTextTokens(c.readString())
+		if kind == labelText && tokenCount <= maxLabelTokens {
+			return 0
 		}
 		return tokenCount
-	case '{':
+	case first == '[':
 		for c.enter(); c.nextItem(); {
-			if key, _ := c.readKey(); isTextField(key) {
-				tokenCount += c.countTokens()
+			tokenCount += c.countTokens(kind)
+		}
+		return tokenCount
+	case first == '{':
+		for c.enter(); c.nextItem(); {
+			if kind == allText {
+				tokenCount += countTextTokens(c.readString())
+				tokenCount += c.countTokens(allText)
 			} else {
-				c.skipValue()
+				key, _ := c.readKey()
+				tokenCount += c.countTokens(classifyField(key))
 			}
 		}
 		return max(tokenCount, 1) // An image, a sound or a file takes a count that only the model knows.
-	case 't', 'f', 'n':
-		c.skipValue()
-		return 0
 	default: // a token ID
 		c.skipValue()
 		return 1

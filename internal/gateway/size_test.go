@@ -28,6 +28,31 @@ func TestMaxTokensCountsEveryGeneratedSequence(t *testing.T) {
 	}
 }
 
+func TestEachInputIsASequenceUpToTheLimit(t *testing.T) {
+	formatList := func(count int) string { return "[" + strings.Repeat(`"a",`, count-1) + `"a"]` }
+	for _, test := range []struct {
+		endpoint protocol.Endpoint
+		fields   string
+		// expected is 0 for a refusal.
+		expected uint32
+	}{
+		{protocol.EndpointEmbeddings, `"input":[1,2,3],"n":4`, 1},
+		{protocol.EndpointEmbeddings, `"input":` + formatList(4096), 4096},
+		{protocol.EndpointEmbeddings, `"input":` + formatList(4097), 0},
+		{protocol.EndpointCompletions, `"n":2,"prompt":` + formatList(2049), 0},
+		{protocol.EndpointChatCompletions, `"n":4097,"messages":[]`, 0},
+	} {
+		summary, failure := summarizeBody([]byte(`{"model":"m",`+test.fields+`}`), test.endpoint)
+		if test.expected == 0 {
+			require.NotNil(t, failure, "%.40s", test.fields)
+			require.Contains(t, failure.message, "at most 4096")
+		} else {
+			require.Nil(t, failure)
+			require.Equal(t, test.expected, summary.size.GetSequences())
+		}
+	}
+}
+
 func TestPromptTokensCountContentAndNoEncoding(t *testing.T) {
 	media := strings.Repeat("QUJD", 25_000)
 	formatMessage := func(content string) string { return `"messages":[{"role":"user","content":` + content + `}]` }
@@ -51,6 +76,11 @@ func TestPromptTokensCountContentAndNoEncoding(t *testing.T) {
 		{formatMessage(`"a b","images":["` + media + `"]`), 2},
 		{formatMessage(`null,"tool_calls":[{"id":"x y","function":{"arguments":"a b c"}}]`), 3},
 		{`"messages":[{"c\u006fntent":"a b c"}],"tools":[{"function":{"description":"d e"}}],"user":"f g"`, 5},
+		{`"messages":[{"Content":"a b c"},{"rea\u017foning":"d e"},{"reasoning_content":"f g"}]`, 7},
+		{`"messages":[],"tools":[{"function":{"name":"f","parameters":{"properties":{"a":{"enum":["b c",1]}}}}}]`, 6},
+		{`"messages":[{"tool_calls":[{"function":{"arguments":{"a":"b c"}}}]}],"documents":[{"d":"e"}]`, 5},
+		{`"messages":[{"role":"` + strings.Repeat("a ", 100) + `"}],"chat_template_kwargs":{"a":"b c"}`, 103},
+		{`"prompt":[{"prompt_string":"a b"}],"suffix":"c d"`, 4},
 	} {
 		endpoint := map[byte]protocol.Endpoint{
 			'm': protocol.EndpointChatCompletions, 'p': protocol.EndpointCompletions, 'i': protocol.EndpointEmbeddings,
@@ -62,7 +92,12 @@ func TestPromptTokensCountContentAndNoEncoding(t *testing.T) {
 }
 
 // countDecodedTokens states the rule of docs/tenant-api.md on a value that encoding/json has decoded.
-func countDecodedTokens(value any) (count int) {
+func countDecodedTokens(value any) int { return countDecodedText(value, contentText) }
+
+func countDecodedText(value any, kind textKind) (count int) {
+	if kind == noText {
+		return 0
+	}
 	switch value := value.(type) {
 	case json.Number:
 		return 1
@@ -73,15 +108,20 @@ func countDecodedTokens(value any) (count int) {
 				count += 2
 			}
 		}
-		return max(count/6, len(strings.FieldsFunc(value, func(character rune) bool { return character <= ' ' })))
+		count = max(count/6, len(strings.FieldsFunc(value, func(character rune) bool { return character <= ' ' })))
+		if kind == labelText && count <= 10 {
+			return 0
+		}
 	case []any:
 		for _, element := range value {
-			count += countDecodedTokens(element)
+			count += countDecodedText(element, kind)
 		}
 	case map[string]any:
 		for key, member := range value {
-			if isTextField(key) {
-				count += countDecodedTokens(member)
+			if kind == allText {
+				count += countDecodedText(key, allText) + countDecodedText(member, allText)
+			} else {
+				count += countDecodedText(member, classifyField(key))
 			}
 		}
 		return max(count, 1)

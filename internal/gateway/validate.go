@@ -21,7 +21,11 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-const maxJSONDepth = 64
+const (
+	maxJSONDepth = 64
+	// maxSequences is twice OpenAI's limit of inputs. A server queues each sequence, and stalls while it cancels many.
+	maxSequences = 4096
+)
 
 var byteOrderMark = []byte("\uFEFF")
 
@@ -114,8 +118,8 @@ func summarizeBody(body []byte, endpoint protocol.Endpoint) (summary bodySummary
 
 func isNull(value string) bool { return value == "" || value == "null" }
 
-// read finds the fields in valid JSON, and counts the tokens of the field promptField and of the tools. It refuses any
-// spelling of a field that two JSON parsers could read differently: a duplicate, an escape sequence or another case.
+// read finds the fields in valid JSON, and counts the tokens of the field promptField and of other text. It refuses
+// any spelling of a field that two JSON parsers could read differently: a duplicate, an escape sequence or another case.
 func (f *bodyFields) read(text string, promptField int) *apiError {
 	cursor := jsonCursor{text: text}
 	for cursor.enter(); cursor.nextItem(); {
@@ -123,10 +127,10 @@ func (f *bodyFields) read(text string, promptField int) *apiError {
 		index := findField(key)
 		cursor.peek()
 		start := cursor.offset
-		if index == promptField || key == "tools" {
-			f.promptTokens += cursor.countTokens()
+		if index == promptField {
+			f.promptTokens += cursor.countTokens(contentText)
 		} else {
-			cursor.skipValue()
+			f.promptTokens += cursor.countTokens(classifyRequestField(key))
 		}
 		if index < 0 {
 			continue
@@ -143,10 +147,8 @@ func (f *bodyFields) read(text string, promptField int) *apiError {
 
 // findField returns the index of the field with that name in any letter case, or -1.
 func findField(key string) int {
-	if index := slices.Index(fieldNames[:], key); index >= 0 {
-		return index
-	}
-	return slices.IndexFunc(fieldNames[:], func(name string) bool { return strings.EqualFold(key, name) })
+	var buffer [maxKeyBytes]byte
+	return slices.Index(fieldNames[:], string(foldKey(&buffer, key)))
 }
 
 // measureSize returns the size without BodyBytes.
@@ -167,18 +169,24 @@ func (f *bodyFields) measureSize(endpoint protocol.Endpoint) (size protocol.Requ
 	if endpoint != protocol.EndpointEmbeddings {
 		sequences = max(counts[fieldChoiceCount], counts[fieldCandidateCount], 1)
 	}
-	if endpoint == protocol.EndpointCompletions {
-		sequences *= float64(countPrompts(f.values[fieldPrompt]))
+	promptField := requiredField[endpoint]
+	if promptField != fieldMessages {
+		sequences *= float64(countPrompts(f.values[promptField]))
+	}
+	if sequences > maxSequences {
+		return size, newInvalidRequest(fieldNames[promptField],
+			`the request has %.0f sequences (prompts or inputs, times "n" or "best_of"), expected at most %d`,
+			sequences, maxSequences)
 	}
 	size.PromptTokens = uint32(f.promptTokens)
 	size.MaxTokens = uint32(min(max(counts[fieldMaxTokens], counts[fieldMaxCompletionTokens])*sequences, math.MaxUint32))
 	if sequences > 1 {
-		size.Sequences = uint32(min(sequences, math.MaxUint32))
+		size.Sequences = uint32(sequences)
 	}
 	return size, nil
 }
 
-// countPrompts returns the count of prompts that are each completed. An array of token IDs is one prompt.
+// countPrompts returns the count of prompts that are each completed or embedded. An array of token IDs is one prompt.
 func countPrompts(prompt string) int {
 	cursor := jsonCursor{text: prompt}
 	if cursor.peek() != '[' {

@@ -13,7 +13,7 @@ const defaultMaxTokens = 16
 
 // extensionFields are the request fields that vLLM and SGLang add to the OpenAI API.
 var extensionFields = []string{
-	"priority", "ignore_eos", "min_tokens", "return_token_ids", "return_progress", "timings_per_token",
+	"priority", "ignore_eos", "min_tokens", "return_token_ids", "return_progress", "timings_per_token", "cache_salt",
 	"stream_options.continuous_usage_stats",
 }
 

@@ -48,7 +48,7 @@ func TestRequestIsRewritten(t *testing.T) {
 	result, _ := startFixture(t, config, 1, 0).runChat(body)
 	require.Equal(
 		t,
-		`{"model":"m","priority":0,"prompt":"<ü>","seed":12345678901234567890}`,
+		`{"cache_salt":"tenant-0","model":"m","priority":0,"prompt":"<ü>","seed":12345678901234567890}`,
 		gjson.GetBytes(result.Body, "body").Raw,
 	)
 	require.Equal(t, `["/v1/chat/completions","w",""]`, gjson.GetBytes(result.Body, "[path,worker,key]").Raw)

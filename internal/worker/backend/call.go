@@ -28,6 +28,8 @@ type call struct {
 	isRewritten atomic.Bool
 	exchange    httpclient.Exchange
 	relay       relay
+	// batch, unless nil, replaces relay.
+	batch *embeddingBatch
 
 	// The driver protects the fields below.
 
@@ -88,6 +90,10 @@ func (b *Backend) sendCall(c *call, body []byte) {
 	if err != nil {
 		errorBody := b.normalizeError([]byte(err.Error()), http.StatusBadRequest)
 		go b.endCall(c, core.Completion{BackendStatus: http.StatusBadRequest, Body: errorBody})
+		return
+	}
+	if c.batch = newEmbeddingBatch(&c.request, c.job); c.batch != nil {
+		b.sendNextPart(c)
 		return
 	}
 	c.relay = relay{backend: b, call: c, request: &c.request, counter: newTokenCounter(&c.request)}

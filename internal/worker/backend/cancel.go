@@ -19,6 +19,7 @@ func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
 	mayFinishPrompt := b.worker.PrefillTokenTime != 0 && c.contentEventCount == 0 && c.isRewritten.Load()
 	switch {
 	case b.worker.CancelDelay < 0:
+	case request.ignoresClose && job.Endpoint == protocol.EndpointEmbeddings: // It ends after one batch of the server.
 	case request.ignoresClose:
 		job.IgnoresCancel = true
 		if b.stopsOnHalfClose {

@@ -24,6 +24,8 @@ type Config struct {
 	// overdue token. It is off because the result can differ from the server's own: in unary-only fields, such as
 	// SGLang's metadata, in white space and in error messages (journal/bug-rebuilt-unary-response.md).
 	StreamUnary bool
+	// ExtraFields are request fields to forward besides forwardedFields.
+	ExtraFields []string
 	// MeasureCancelDelay replaces the registration's CancelDelay by a measured one.
 	MeasureCancelDelay bool
 

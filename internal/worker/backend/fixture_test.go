@@ -26,8 +26,9 @@ type fixture struct {
 	backend *Backend
 	epoch   time.Time
 	lastID  uint64
-	// priority is that of the next requests.
+	// priority and tenant are those of the next requests.
 	priority protocol.Priority
+	tenant   protocol.TenantID
 
 	mutex   sync.Mutex
 	host    *core.Host
@@ -106,6 +107,7 @@ func startMock(t *testing.T, handler http.HandlerFunc, routes map[string]http.Ha
 	config.URL = server.URL
 	config.HealthInterval = 10 * time.Millisecond
 	config.MeasureCancelDelay = false
+	config.ExtraFields = []string{"reply"}
 	return config
 }
 
@@ -137,6 +139,7 @@ func (f *fixture) submitRequest(endpoint protocol.Endpoint, body string) uint64 
 	f.lastID++
 	dispatch := workertest.NewDispatch(f.backend.worker.Incarnation, f.lastID, body)
 	dispatch.Endpoint = endpoint
+	dispatch.Tenant = f.tenant
 	dispatch.Stream = gjson.Get(body, "stream").Bool()
 	dispatch.Assignment.Priority = f.priority
 	promptCount := max(gjson.Get(body, "prompt.#").Uint(), gjson.Get(body, "input.#").Uint(), 1)

@@ -43,21 +43,26 @@ func encodeJSON(value any) ([]byte, error) {
 	return bytes.TrimSuffix(buffer.Bytes(), []byte{'\n'}), err
 }
 
-// jsonObject is the members of an object, with decoded names and undecoded values. Of equal names, the last counts.
+// jsonObject is the members of an object, with decoded names and undecoded values. No name is repeated.
 type jsonObject []jsonMember
 
 type jsonMember struct{ name, value string }
 
-// parseObject returns the members of the JSON object in data, if that is one. They refer to data.
-func parseObject(data []byte) (members jsonObject, isObject bool) {
+// parseObject returns the members of the JSON object in data, if that is one, whose names isKept accepts. They refer
+// to data. Each name appears once, so the tenant does not choose the length of the result.
+func parseObject(data []byte, isKept func(name string) bool) (members jsonObject, isObject bool) {
 	members = make(jsonObject, 0, usualMemberCount)
-	isObject = scanObject(data, func(name, _, value string) { members = append(members, jsonMember{name, value}) })
+	isObject = scanObject(data, func(name, _, value string) {
+		if isKept(name) {
+			members.setField(name, value)
+		}
+	})
 	return members, isObject
 }
 
 // getField returns the JSON value of a field, or "".
 func (o jsonObject) getField(name string) string {
-	for _, member := range slices.Backward(o) {
+	for _, member := range o {
 		if member.name == name {
 			return member.value
 		}
@@ -65,11 +70,8 @@ func (o jsonObject) getField(name string) string {
 	return ""
 }
 
-// deleteFields removes the named fields in any letter case, because some servers match keys that way.
 func (o *jsonObject) deleteFields(names ...string) {
-	*o = slices.DeleteFunc(*o, func(member jsonMember) bool {
-		return slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(member.name, name) })
-	})
+	*o = slices.DeleteFunc(*o, func(member jsonMember) bool { return slices.Contains(names, member.name) })
 }
 
 func (o *jsonObject) setField(name, value string) {
@@ -100,13 +102,9 @@ func (o jsonObject) encodeObject() []byte {
 	}
 	output := append(make([]byte, 0, byteCount), '{')
 	for index, member := range o {
-		isLast := index == len(o)-1
-		if !isLast && o[index+1].name == member.name {
-			continue
-		}
 		output = append(executionlog.AppendJSONString(output, member.name), ':')
-		output = append(output, member.value...)
-		if !isLast {
+		output = appendInSteps(output, member.value)
+		if index < len(o)-1 {
 			output = append(output, ',')
 		}
 	}

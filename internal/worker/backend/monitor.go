@@ -50,6 +50,12 @@ type health struct {
 
 	// lastProgress is the latest generated content, successful response, change of counters or sign of a load.
 	lastProgress protocol.Time
+	// lastOutput is the latest generated content or successful response, which only a loaded model gives.
+	lastOutput protocol.Time
+	// silentCheckCount counts the consecutive calls of checkTimeouts during which the counters were being read.
+	silentCheckCount int
+	// cancelExtraProbe is set while a probe runs without a slot.
+	cancelExtraProbe context.CancelFunc
 	// busySince is when calls last became non-empty.
 	busySince protocol.Time
 
@@ -88,7 +94,7 @@ func (b *Backend) removeCall(now protocol.Time, c *call, hasSucceeded bool) (nee
 	}
 	switch {
 	case hasSucceeded:
-		b.lastProgress = now
+		b.recordOutput(now)
 		return false
 	case c.isCancelled && silence < b.config.HangTimeout:
 		// A preempting job must not wait for a probe. But clients that leave early must not hide a hang.
@@ -100,6 +106,11 @@ func (b *Backend) removeCall(now protocol.Time, c *call, hasSucceeded bool) (nee
 		b.requestProbe()
 		return b.mayStartProbe(now)
 	}
+}
+
+func (b *Backend) recordOutput(now protocol.Time) {
+	b.lastProgress = now
+	b.lastOutput = now
 }
 
 func (b *Backend) requestProbe() {
@@ -116,14 +127,11 @@ func (b *Backend) getSilence(now protocol.Time) time.Duration {
 }
 
 // getProbeWait returns how long the server has owed an answer without any progress, beyond the time
-// that it may need. Counters of every token answer in place of a probe, and need no slot.
+// that it may need.
 func (b *Backend) getProbeWait(now protocol.Time) (wait time.Duration) {
 	p := b.profile.Load()
 	if b.probeStart != 0 {
 		wait = now.Sub(max(b.probeStart, b.lastProgress))
-	}
-	if p.progress.countsEveryToken() {
-		wait = max(wait, b.getSilence(now)-b.config.StallTimeout)
 	}
 	if p.progress == progressOllama && b.checkStart != 0 {
 		// A full Ollama has neither counters nor a slot for a probe, but it always answers a health check.
@@ -142,6 +150,13 @@ func (b *Backend) getProbeWait(now protocol.Time) (wait time.Duration) {
 }
 
 func (b *Backend) checkTimeouts(now protocol.Time, host *core.Host) {
+	b.silentCheckCount++
+	if b.getSilence(now) < b.config.StallTimeout/2 {
+		b.silentCheckCount = 0
+	}
+	if b.cancelExtraProbe != nil && b.lastProgress > b.probeStart {
+		b.cancelExtraProbe() // The server is full and works, so the probe would wait for a job's end.
+	}
 	isCheckSlow := b.checkStart != 0 && now.Sub(max(b.checkStart, b.lastProgress)) >= b.config.StallTimeout/2
 	if b.probeStart == 0 && (isCheckSlow || b.getSilence(now) >= b.config.StallTimeout) {
 		b.requestProbe()
@@ -268,6 +283,9 @@ func (b *Backend) runHealthChecks(ctx context.Context) {
 	for isActive := true; isActive; isActive = sleep(ctx, b.config.HealthInterval) {
 		b.driver.Update(func(now protocol.Time, _ *core.Host) { b.checkStart = now })
 		err := b.checkHealth(ctx)
+		if err == nil {
+			b.pingOllamaRunner(ctx)
+		}
 		if ctx.Err() != nil {
 			return
 		}
@@ -308,10 +326,14 @@ func (b *Backend) checkHealth(ctx context.Context) error {
 func (b *Backend) runProgressChecks(ctx context.Context) {
 	var previous string
 	var loadStart time.Time
+	var absentAt protocol.Time
 	for sleep(ctx, min(b.config.HealthInterval, b.config.StallTimeout/4)) {
-		var isSilent, isWaiting bool
+		var isSilent, isWaiting, isLoaded bool
+		var checkedAt protocol.Time
 		b.driver.Update(func(now protocol.Time, _ *core.Host) {
 			isWaiting = len(b.calls) > 0 || b.probeStart != 0
+			isLoaded = b.lastOutput > max(b.busySince, absentAt)
+			checkedAt = now
 			isSilent = isWaiting && now.Sub(max(b.lastProgress, b.busySince)) >= b.config.StallTimeout/2
 		})
 		if !isWaiting {
@@ -325,7 +347,14 @@ func (b *Backend) runProgressChecks(ctx context.Context) {
 		counters := b.readCounters(ctx, source)
 		hasProgress := previous != "" && counters != "" && counters != previous
 		previous = counters
-		if source != progressOllama || !b.isOllamaLoading(ctx) {
+		var isAbsent, hasMovingExpiry bool
+		if source == progressOllama {
+			isAbsent, hasMovingExpiry = b.readOllamaModelState(ctx)
+		}
+		if isAbsent {
+			absentAt = checkedAt
+		}
+		if isLoading := isAbsent || hasMovingExpiry && !isLoaded; !isLoading {
 			loadStart = time.Time{}
 		} else if loadStart.IsZero() {
 			loadStart = time.Now()

@@ -17,9 +17,11 @@ const (
 	// maxProbeInterval, or four health intervals if that is less, separates two probes. So the
 	// failing requests of a tenant cost the others at most one token in that time.
 	maxProbeInterval = time.Second
+	// minSilentChecks keeps a pause of the agent itself from counting as constant counters.
+	minSilentChecks = 4
 )
 
-// runProbes sends the probes that are due, one at a time and each in a slot of its own. While
+// runProbes sends the probes that are due, one at a time. While
 // probeError is set, it learns the server instead, because that may have restarted with other settings.
 func (b *Backend) runProbes(ctx context.Context) {
 	ticker := time.NewTicker(b.config.HealthInterval)
@@ -30,19 +32,25 @@ func (b *Backend) runProbes(ctx context.Context) {
 		case <-ticker.C:
 		case <-b.probeDue:
 		}
-		isStarted, mustLearn := b.beginProbe()
-		switch {
-		case !isStarted:
-		case mustLearn:
-			b.endProbe(b.learnServer(ctx), true)
-		default:
-			_, err := b.sendUnaryProbe(ctx, b.profile.Load())
-			if err != nil {
-				// One failure may be that of a connection which the server had just closed.
-				_, err = b.sendUnaryProbe(ctx, b.profile.Load())
-			}
-			b.endProbe(err, false)
+		b.runDueProbe(ctx)
+	}
+}
+
+func (b *Backend) runDueProbe(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isStarted, mustLearn := b.beginProbe(cancel)
+	switch {
+	case !isStarted:
+	case mustLearn:
+		b.endProbe(b.learnServer(ctx), true)
+	default:
+		_, err := b.sendUnaryProbe(ctx, b.profile.Load())
+		if err != nil && ctx.Err() == nil {
+			// One failure may be that of a connection which the server had just closed.
+			_, err = b.sendUnaryProbe(ctx, b.profile.Load())
 		}
+		b.endProbe(err, false)
 	}
 }
 
@@ -66,13 +74,26 @@ func (b *Backend) mayStartProbe(now protocol.Time) bool {
 	return usedSlots < b.serverSlots
 }
 
-func (b *Backend) beginProbe() (isStarted, mustLearn bool) {
+// isEngineIdle reports whether the counters prove that the server generates nothing for the worker's jobs. It is
+// then hung, or still prepares them, as it does a schema. Only a probe tells which, and that needs no slot.
+func (b *Backend) isEngineIdle(now protocol.Time) bool {
+	return b.profile.Load().progress.countsEveryToken() && b.silentCheckCount >= minSilentChecks &&
+		b.getSilence(now) >= max(b.config.StallTimeout, b.config.ProbeTimeout/2)
+}
+
+// beginProbe takes the function that ends the probe.
+func (b *Backend) beginProbe(cancel context.CancelFunc) (isStarted, mustLearn bool) {
 	b.driver.Update(func(now protocol.Time, host *core.Host) {
 		mustLearn = b.probeError != nil
 		isDue := b.isProbeRequested || mustLearn && b.checkError == nil
 		isStarted = b.hasProbeSlot || isDue && b.mayStartProbe(now) && host.ReserveSlot(b.worker)
 		if isStarted {
 			b.hasProbeSlot = true
+		} else if isDue && !mustLearn && now >= b.nextProbe && b.isEngineIdle(now) {
+			isStarted = true
+			b.cancelExtraProbe = cancel
+		}
+		if isStarted {
 			b.isProbeRequested = false
 			b.probeStart = now
 		}
@@ -85,7 +106,7 @@ func (b *Backend) endProbe(err error, hasLearned bool) {
 		switch {
 		case err == nil && hasLearned:
 			b.probeError = nil
-		case err == nil:
+		case err == nil, b.cancelExtraProbe != nil && errors.Is(err, context.Canceled):
 		case isOverloadStatus(getProbeStatus(err)) && b.isWorkingSince(b.probeStart):
 			// A full server refuses the probe because of the jobs that it runs.
 		default:
@@ -95,8 +116,11 @@ func (b *Backend) endProbe(err error, hasLearned bool) {
 		b.nextProbe = now.Add(min(maxProbeInterval, 4*b.config.HealthInterval))
 		// Availability goes first, so that a failed server's slot does not go to a queued job.
 		b.updateAvailability(now, host)
-		b.hasProbeSlot = false
-		host.ReleaseSlot(now, b.worker)
+		b.cancelExtraProbe = nil
+		if b.hasProbeSlot {
+			b.hasProbeSlot = false
+			host.ReleaseSlot(now, b.worker)
+		}
 	})
 }
 
@@ -131,6 +155,7 @@ func (b *Backend) learnServer(ctx context.Context) error {
 	b.logger.Info("learned the backend",
 		"probe_path", protocol.EndpointPaths[p.endpoint], "probe_time", p.probeTime.String(),
 		"limit_field", p.getLimitField(p.endpoint), "accepts_priority", p.acceptsPriority,
+		"accepts_cache_salt", p.acceptsCacheSalt,
 		"counts_each_event", p.hasEventUsage || p.isLlamaCpp, "shows_progress", p.progress != progressNone,
 		"rebuilds_unary", p.isLlamaCpp || b.config.StreamUnary, "cancel_delay", cancelDelay,
 		"stops_on_half_close", stopsOnHalfClose, "uncancellable_prompt_token_time", prefillTokenTime.String())
@@ -182,7 +207,7 @@ func (b *Backend) sendProbe(ctx context.Context, probe message) ([]byte, error) 
 	if first.status != http.StatusOK {
 		return nil, &failedProbe{probe.path, first.reply}
 	}
-	b.driver.Update(func(now protocol.Time, _ *core.Host) { b.lastProgress = now })
+	b.driver.Update(func(now protocol.Time, _ *core.Host) { b.recordOutput(now) })
 	return first.body, nil
 }
 

@@ -31,6 +31,7 @@ type profile struct {
 	needsMaxCompletionTokens bool
 	acceptsPriority          bool
 	acceptsStreamOptions     bool
+	acceptsCacheSalt         bool
 	// hasEventUsage says that continuous_usage_stats puts the usage of its choice into each event.
 	hasEventUsage bool
 	// isLlamaCpp says that responses have llama.cpp's timings. That server reports the usage of only one
@@ -49,6 +50,9 @@ func (p *profile) getLimitField(endpoint protocol.Endpoint) string {
 	}
 	return maxTokensField
 }
+
+// usesLlamaCppServer is isLlamaCpp, and also true with an embedding model, whose responses have no timings.
+func (p *profile) usesLlamaCppServer() bool { return p.isLlamaCpp || p.progress == progressSlots }
 
 // isKnownToCancelPrompts is true of llama.cpp, vLLM and SGLang, which stop a closed prompt between two batches.
 func (p *profile) isKnownToCancelPrompts() bool {
@@ -153,6 +157,13 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 		}
 	}
 	b.learnProgressSource(ctx, p)
+	if !p.usesLlamaCppServer() && p.progress != progressOllama { // Those two ignore the field.
+		_, err = b.sendProbe(ctx, b.buildProbe(p, 1, probeFields{cacheSaltField: "probe"}))
+		if err != nil && !isInvalidProbe(err) {
+			return nil, err
+		}
+		p.acceptsCacheSalt = err == nil
+	}
 	return p, nil
 }
 

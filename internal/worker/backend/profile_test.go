@@ -36,7 +36,7 @@ func TestRefusedFieldsAreLearnedAgainAfterARestart(t *testing.T) {
 		},
 	}), 1, 0)
 	result, _ := f.runChat(`{"priority":-1,"max_completion_tokens":3}`)
-	require.JSONEq(t, `{"body":{"max_tokens":3}}`, string(result.Body))
+	require.JSONEq(t, `{"body":{"cache_salt":"tenant-0","max_tokens":3}}`, string(result.Body))
 
 	isDown.Store(true)
 	f.waitForHealth(protocol.WorkerUnhealthy)
@@ -44,7 +44,7 @@ func TestRefusedFieldsAreLearnedAgainAfterARestart(t *testing.T) {
 	isDown.Store(false)
 	f.waitForHealth(protocol.WorkerHealthy)
 	result, _ = f.runChat(`{"priority":-1,"max_tokens":3}`)
-	require.JSONEq(t, `{"body":{"priority":0,"max_completion_tokens":3}}`, string(result.Body))
+	require.JSONEq(t, `{"body":{"cache_salt":"tenant-0","priority":0,"max_completion_tokens":3}}`, string(result.Body))
 }
 
 func TestProbeUsesAnEndpointThatTheServerHas(t *testing.T) {

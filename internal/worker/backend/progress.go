@@ -7,6 +7,9 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
 // progressSource is where a server shows that it works, without a request for tokens.
@@ -94,12 +97,29 @@ func (b *Backend) findOllamaModel(ctx context.Context) (entry gjson.Result, hasL
 	return gjson.Result{}, models.IsArray()
 }
 
-// isOllamaLoading reports whether the model is absent, or listed without a fixed expiry as it is until its first use.
-func (b *Backend) isOllamaLoading(ctx context.Context) bool {
+// readOllamaModelState reports whether the model is not in memory, or is listed without a fixed expiry.
+// It has none from the start of a load until the first moment without a request.
+func (b *Backend) readOllamaModelState(ctx context.Context) (isAbsent, hasMovingExpiry bool) {
 	first, hasList := b.findOllamaModel(ctx)
 	if !first.Exists() {
-		return hasList
+		return hasList, false
 	}
 	second, hasList := b.findOllamaModel(ctx)
-	return hasList && first.Get("expires_at").Str != second.Get("expires_at").Str
+	return false, hasList && first.Get("expires_at").Str != second.Get("expires_at").Str
+}
+
+// pingOllamaRunner extends the health check of a silent Ollama to the process that runs the model. For a request
+// without input, Ollama waits for that process's own health check, and uses no slot. Only the wait matters.
+func (b *Backend) pingOllamaRunner(ctx context.Context) {
+	if b.profile.Load().progress != progressOllama {
+		return
+	}
+	var isDue bool
+	b.driver.Update(func(now protocol.Time, _ *core.Host) {
+		isDue = b.probeStart == 0 && b.getSilence(now) >= b.config.StallTimeout
+	})
+	if isDue {
+		body, _ := encodeJSON(probeFields{"model": b.getServerModel()}) // A string always encodes.
+		_, _ = b.client.fetchReply(ctx, message{path: "/api/embed", header: probeHeader, body: body}, checkTimeout)
+	}
 }

@@ -32,11 +32,11 @@ type rewrittenRequest struct {
 	hidesUsage, hidesEventUsage, hidesEventTimings, hidesPromptProgress bool
 }
 
-// rewriteRequest sets the fields that the worker controls and keeps the values of all others.
+// rewriteRequest sets the fields that the worker controls and keeps the values of the forwarded ones.
 // It removes duplicate and escaped spellings of a key. The result does not refer to body.
 func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewrittenRequest, err error) {
 	job := c.job
-	fields, isObject := parseObject(bytes.TrimPrefix(body, []byte(byteOrderMark)))
+	fields, isObject := parseObject(bytes.TrimPrefix(body, []byte(byteOrderMark)), b.isForwardedField)
 	if !isObject {
 		return request, errors.New("the request body must be a JSON object")
 	}
@@ -49,12 +49,13 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 		hasTools:         fields.hasValue("tools", "functions"),
 	}
 	streamOptions := gjson.Parse(fields.getField("stream_options"))
-	fields.deleteFields("priority", "service_tier", "stream", "stream_options")
-	// These name a request (vLLM, SGLang) or a slot (llama.cpp) for the whole server, so tenants would collide.
-	fields.deleteFields("request_id", "rid", "id_slot")
-	// llama.cpp prefers these to n and max_tokens, by which the guard sized the request.
-	fields.deleteFields("n_cmpl")
+	if err := fields.checkFatalInputs(p, job.Endpoint); err != nil {
+		return request, err
+	}
+	fields.deleteFields("priority", "stream", "stream_options")
+	fields.separateCache(p, job.Tenant)
 	if job.Size.MaxTokens != 0 {
+		// llama.cpp prefers it to max_tokens, by which the guard sized the request.
 		fields.deleteFields("n_predict")
 	}
 	if b.config.Model != "" {
@@ -66,6 +67,10 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 			b.config.StreamUnary && fields.isPlain()
 		request.ignoresClose = p.isLlamaCpp && !request.isStream
 	}
+	if job.Endpoint == protocol.EndpointEmbeddings {
+		// Each finishes the inputs that it has started.
+		request.ignoresClose = p.usesLlamaCppServer() || p.progress == progressOllama
+	}
 	if p.acceptsPriority && b.config.SendPriority {
 		fields.setField("priority", strconv.Itoa(int(job.Assignment.Priority)))
 	} else if p.acceptsPriority {
@@ -74,7 +79,7 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	if request.isStream {
 		var options jsonObject
 		if job.Stream && streamOptions.IsObject() {
-			options, _ = parseObject([]byte(streamOptions.Raw)) // It is a part of a valid body.
+			options, _ = parseObject([]byte(streamOptions.Raw), func(name string) bool { return forwardedStreamOptions[name] })
 		} else if job.Stream && streamOptions.Type != gjson.Null {
 			return request, errors.New("stream_options must be a JSON object")
 		}

@@ -246,7 +246,7 @@ func (r *relay) emitEvent(event []byte, hasContent bool) {
 	}
 	r.backend.driver.Update(func(now protocol.Time, host *core.Host) {
 		if hasContent {
-			r.backend.lastProgress = now
+			r.backend.recordOutput(now)
 			r.firstToken = cmp.Or(r.firstToken, max(now.Sub(c.start), time.Microsecond))
 			c.contentEventCount++
 			c.lastContent = now

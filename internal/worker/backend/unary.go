@@ -18,7 +18,7 @@ import (
 var plainFields = []string{
 	"model", "messages", "prompt", "max_tokens", "max_completion_tokens", "temperature", "top_p", "top_k", "min_p",
 	"seed", "stop", "user", "presence_penalty", "frequency_penalty", "repetition_penalty", "logit_bias",
-	"response_format",
+	"response_format", cacheSaltField,
 }
 
 func (o jsonObject) isPlain() bool {

@@ -75,7 +75,7 @@ type Handler interface {
 	HandleEnd(err error)
 }
 
-// Exchange is one request and its response. The zero value is ready for one Send.
+// Exchange is one request and its response. The zero value is ready for Send, and so is one that has ended.
 type Exchange struct {
 	handler          Handler
 	closesConnection bool

@@ -1,0 +1,143 @@
+package backend
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+const maxRepeatedFieldBytes = 1024
+
+// embeddingBatch sends the inputs of an embeddings request in parts of one input for each of the job's slots, and
+// joins the responses. llama.cpp runs a closed batch to its end, and Ollama shows no progress during one.
+type embeddingBatch struct {
+	// fields are the request's. inputs are the JSON values of those that have not been sent.
+	fields jsonObject
+	inputs []string
+	// rows is the JSON of the embeddings so far, with commas.
+	rows     blockBuffer
+	rowCount int
+	tokens   core.Tokens
+}
+
+// newEmbeddingBatch returns nil if the request needs only one part.
+func newEmbeddingBatch(request *rewrittenRequest, job *core.Job) *embeddingBatch {
+	isSplit := request.profile.usesLlamaCppServer() || request.profile.progress == progressOllama
+	if !isSplit || job.Endpoint != protocol.EndpointEmbeddings || int(job.Size.GetSequences()) <= job.SlotCount {
+		return nil
+	}
+	batch := new(embeddingBatch)
+	batch.fields, _ = parseObject(request.body, func(string) bool { return true }) // rewriteRequest has encoded it.
+	for _, input := range gjson.Parse(batch.fields.getField("input")).ForEach {
+		if input.Type != gjson.String && input.Type != gjson.JSON {
+			return nil // A list with a token ID is one input, and one with any other value is invalid.
+		}
+		batch.inputs = append(batch.inputs, input.Raw)
+	}
+	// Each part repeats the other fields, and no field that affects an embedding is long.
+	batch.fields = slices.DeleteFunc(batch.fields, func(member jsonMember) bool {
+		return member.name != "model" && len(member.value) > maxRepeatedFieldBytes
+	})
+	return batch
+}
+
+// sendNextPart reuses the call's exchange, so after that has been closed the part fails unsent.
+func (b *Backend) sendNextPart(c *call) {
+	batch, part := c.batch, c.request
+	inputCount := min(len(batch.inputs), c.job.SlotCount)
+	batch.fields.setField("input", "["+strings.Join(batch.inputs[:inputCount], ",")+"]")
+	batch.inputs = batch.inputs[inputCount:]
+	part.body = batch.fields.encodeObject()
+	handler := &partRelay{relay{backend: b, call: c, request: &part, counter: newTokenCounter(&part)}, inputCount}
+	b.client.sendMessage(&c.exchange, &part.message, handler)
+}
+
+// partRelay is the relay of one part.
+type partRelay struct {
+	relay
+	inputCount int
+}
+
+func (r *partRelay) HandleEnd(err error) { go r.finishPart(err) }
+
+func (r *partRelay) finishPart(err error) {
+	b, c, batch := r.backend, r.call, r.call.batch
+	completion := r.buildCompletion(err)
+	if completion.Failed {
+		completion.IsUnsent = completion.IsUnsent && batch.rowCount == 0
+		b.endCall(c, completion)
+		return
+	}
+	batch.tokens.Prompt += completion.Tokens.Prompt
+	batch.tokens.IsEstimated = batch.tokens.IsEstimated || completion.Tokens.IsEstimated
+	response := aliasString(completion.Body)
+	data := gjson.Get(response, "data")
+	err = batch.addRows(data, r.inputCount, b.maxOutputBytes)
+	b.driver.Update(func(now protocol.Time, _ *core.Host) {
+		b.recordOutput(now)
+		if c.isCancelled {
+			err = net.ErrClosed
+		}
+	})
+	switch {
+	case err != nil:
+		b.endCall(c, b.describeFailure(c, err))
+	case len(batch.inputs) > 0:
+		b.sendNextPart(c)
+	default:
+		b.endCall(c, core.Completion{Body: batch.encodeResponse(response, data), Tokens: batch.tokens})
+	}
+}
+
+// addRows takes the "data" of one part, whose indexes start at 0.
+func (e *embeddingBatch) addRows(data gjson.Result, inputCount, maxBytes int) error {
+	firstIndex := e.rowCount
+	for _, row := range data.ForEach {
+		index := gjson.Get(row.Raw, "index")
+		if index.Type != gjson.Number {
+			return errors.New("an embedding has no index")
+		}
+		if e.rowCount > 0 {
+			e.rows.addBlock([]byte{','})
+		}
+		e.rows.addBlock(replaceValue(row.Raw, index, strconv.Itoa(firstIndex+int(index.Int()))))
+		e.rowCount++
+	}
+	if e.rowCount != firstIndex+inputCount {
+		return errors.New("the server's count of embeddings differs from that of the inputs")
+	} else if e.rows.byteCount > maxBytes {
+		return errOutputTooLarge
+	}
+	return nil
+}
+
+// encodeResponse returns the last part's response with the rows and the usage of all parts. data is a part of response.
+func (e *embeddingBatch) encodeResponse(response string, data gjson.Result) []byte {
+	const emptyList = "[]"
+	envelope := string(replaceValue(response, data, emptyList))
+	for _, path := range []string{"usage.prompt_tokens", "usage.total_tokens"} {
+		if count := gjson.Get(envelope, path); count.Exists() {
+			envelope = string(replaceValue(envelope, count, strconv.Itoa(int(e.tokens.Prompt))))
+		}
+	}
+	rowsOffset := gjson.Get(envelope, "data").Index + len("[")
+	var output blockBuffer
+	output.addBlock([]byte(envelope[:rowsOffset]))
+	for _, block := range e.rows.blocks {
+		output.addBlock(block)
+	}
+	output.addBlock([]byte(envelope[rowsOffset:]))
+	return output.joinBlocks()
+}
+
+// replaceValue returns text with replacement in place of value, which gjson.Get has found in text.
+func replaceValue(text string, value gjson.Result, replacement string) []byte {
+	return []byte(text[:value.Index] + replacement + text[value.Index+len(value.Raw):])
+}

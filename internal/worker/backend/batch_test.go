@@ -1,0 +1,70 @@
+package backend
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+const batchRequest = `{"model":"m","input":["one","two words","three","four","the fifth input"]}`
+
+func TestLlamaServerGivesTheSameEmbeddingsInParts(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t, "--embeddings", "--pooling", "mean")
+	f := startFixture(t, config, 2, time.Second)
+	request := message{path: protocol.EndpointPaths[protocol.EndpointEmbeddings], body: []byte(batchRequest)}
+	expected, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
+	require.NoError(t, err)
+	actual, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, batchRequest))
+	const stableFields = "[@keys,model,object,usage,data.#.index,data.#.object]"
+	require.JSONEq(t, gjson.GetBytes(expected.body, stableFields).Raw, gjson.GetBytes(actual.Body, stableFields).Raw)
+	for index, row := range gjson.GetBytes(expected.body, "data.#.embedding").Array() {
+		// The last digits depend on the batch.
+		require.InDeltaSlice(t, row.Value(), gjson.GetBytes(actual.Body, fmt.Sprintf("data.%d.embedding", index)).Value(), 0.01)
+	}
+	require.EqualValues(t, gjson.GetBytes(expected.body, "usage.prompt_tokens").Int(), actual.Outcome.PromptTokens)
+	require.False(t, actual.Outcome.Estimated)
+}
+
+func TestCancelledBatchKeepsItsSlotsAndStopsAfterOnePart(t *testing.T) {
+	for _, progressPath := range []string{"/slots", "/api/ps"} {
+		server := &engine{release: make(chan struct{})}
+		var inputCount atomic.Int64
+		config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+			inputCount.Add(gjson.Get(readBody(request), "input.#").Int())
+			server.waitForRelease(request)
+			writeFlushed(writer, `{"data":[{"index":0},{"index":1}]}`)
+		}, map[string]http.HandlerFunc{progressPath: server.serveProgress})
+		f := startFixture(t, config, 2, 0)
+		id := f.submitRequest(protocol.EndpointEmbeddings, batchRequest)
+		f.waitUntil("the first part", func() bool { return inputCount.Load() > 0 })
+		f.cancelRequest(id)
+		f.requireHealthyFor(50 * time.Millisecond)
+		require.Zero(t, server.closedCount.Load(), "a close would not stop the server")
+		close(server.release)
+		result, _ := f.waitForResult(id)
+		require.Equal(t, protocol.CodeCancelled, result.Outcome.Cause)
+		require.EqualValues(t, 2, inputCount.Load())
+	}
+}
+
+func TestBatchWithAFailedPartIsNotBilled(t *testing.T) {
+	config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Contains(readBody(request), "fifth") {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		writeFlushed(writer, `{"data":[{"index":0},{"index":1}],"usage":{"prompt_tokens":2}}`)
+	}, map[string]http.HandlerFunc{"/slots": new(engine).serveProgress})
+	f := startFixture(t, config, 2, 0)
+	result, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, batchRequest))
+	require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause)
+	require.False(t, result.Outcome.Billed || result.Outcome.NeverStarted)
+}

@@ -1,0 +1,113 @@
+package backend
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// checkFatalInputs refuses the inputs that are known to crash llama.cpp or Ollama, or to make them loop without end.
+func (o jsonObject) checkFatalInputs(p *profile, endpoint protocol.Endpoint) error {
+	if p.usesLlamaCppServer() {
+		if err := o.checkLlamaCppInputs(endpoint); err != nil {
+			return err
+		}
+	} else if p.progress != progressOllama {
+		return nil
+	}
+	// Both convert a schema with llama.cpp's code, but Ollama only that of response_format.
+	var checker schemaChecker
+	checker.checkNestedSchemas(gjson.Parse(o.getField("response_format")), 1)
+	if p.usesLlamaCppServer() {
+		checker.checkSchema(gjson.Parse(o.getField("json_schema")))
+		for _, tool := range gjson.Parse(o.getField("tools")).ForEach {
+			checker.checkNestedSchemas(tool, 1)
+		}
+	}
+	return checker.err
+}
+
+func (o jsonObject) checkLlamaCppInputs(endpoint protocol.Endpoint) error {
+	promptField := "prompt"
+	if endpoint == protocol.EndpointEmbeddings {
+		promptField = "input"
+	}
+	if endpoint != protocol.EndpointChatCompletions && hasEmptyPrompt(gjson.Parse(o.getField(promptField)), 2) {
+		// Without a token it aborts, or reports the counts of the slot's previous request.
+		return fmt.Errorf("the field %q has an empty prompt, which the model server cannot process", promptField)
+	}
+	if mode := o.getField("mirostat"); !slices.Contains([]string{"", "null", "0", "1", "2"}, mode) {
+		return errors.New(`the field "mirostat" must be 0, 1 or 2`)
+	}
+	// A grammar that has ended allows only the EOS token, and the server aborts if it has to choose another.
+	hasFormat := o.hasValue("response_format") && gjson.Get(o.getField("response_format"), "type").Str != "text"
+	if !hasFormat && !o.hasValue("grammar", "json_schema", "tools") {
+		return nil
+	}
+	if o.hasValue("ignore_eos") || hasInfiniteBias(gjson.Parse(o.getField("logit_bias"))) {
+		return errors.New(`"ignore_eos", or a "logit_bias" that is not a number from -10000 to 10000, ` +
+			`cannot be combined with "response_format", "grammar", "json_schema" or "tools"`)
+	}
+	return nil
+}
+
+// hasEmptyPrompt reports whether a prompt, or one in a list, may have no token. maxDepth bounds the levels of lists.
+func hasEmptyPrompt(prompt gjson.Result, maxDepth int) bool {
+	switch {
+	case prompt.Type == gjson.String:
+		return prompt.Str == ""
+	case prompt.IsObject():
+		isEmpty := false
+		for key, value := range prompt.ForEach {
+			isEmpty = isEmpty || key.Str == "prompt_string" && value.Str == ""
+		}
+		return isEmpty
+	case !prompt.IsArray() || maxDepth == 0:
+		return false
+	}
+	isEmpty := true
+	for _, element := range prompt.ForEach {
+		if hasEmptyPrompt(element, maxDepth-1) {
+			return true
+		}
+		isEmpty = false
+		if element.Type == gjson.Number {
+			break // A list with a token ID is one prompt.
+		}
+	}
+	return isEmpty
+}
+
+// hasInfiniteBias takes logit_bias as an object or as a list of pairs. llama.cpp reads false as minus infinity.
+func hasInfiniteBias(biases gjson.Result) bool {
+	const maxBias = 10_000
+	for _, bias := range biases.ForEach {
+		if bias.IsArray() {
+			bias = bias.Get("1")
+		}
+		if bias.Type == gjson.False || bias.Num < -maxBias || bias.Num > maxBias {
+			return true
+		}
+	}
+	return false
+}
+
+// checkNestedSchemas checks the schemas of a response_format or a tool, down to maxDepth objects below container.
+// Ollama matches keys in any letter case and merges repeated ones, so each spelling is checked.
+func (s *schemaChecker) checkNestedSchemas(container gjson.Result, maxDepth int) {
+	if !container.IsObject() {
+		return
+	}
+	for key, value := range container.ForEach {
+		if strings.EqualFold(key.Str, "schema") || key.Str == "parameters" {
+			s.checkSchema(value)
+		} else if maxDepth > 0 {
+			s.checkNestedSchemas(value, maxDepth-1)
+		}
+	}
+}

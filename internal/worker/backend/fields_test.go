@@ -1,0 +1,103 @@
+package backend
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+func TestOnlyListedFieldsAreForwarded(t *testing.T) {
+	b := &Backend{config: Config{ExtraFields: []string{"custom"}}}
+	const body = `{"kv_transfer_params":{},"session_params":{},"lora":[],"bootstrap_host":"a","chat_template":"a",` +
+		`"custom_logit_processor":"a","Tools":[],"added_next_year":1,"custom":1,"top_k":1}`
+	request, err := b.rewriteRequest(new(profile), &call{job: new(core.Job)}, []byte(body))
+	require.NoError(t, err)
+	require.Equal(t, `{"custom":1,"top_k":1}`, string(request.body))
+}
+
+func TestMembersOfARequestTakeNoMemory(t *testing.T) {
+	members := strings.Repeat(`"":0,"n":1,`, 100_000)
+	body := []byte(`{` + members + `"stream_options":{` + members + `"include_usage":true}}`)
+	byteCount := measureAllocatedBytes(func() {
+		_, err := new(Backend).rewriteRequest(new(profile), &call{job: &core.Job{Stream: true}}, body)
+		require.NoError(t, err)
+	})
+	require.Less(t, byteCount, 2*len(body))
+}
+
+func TestEachTenantHasItsOwnCacheSalt(t *testing.T) {
+	f := startFixture(t, startMock(t, echoRequest, nil), 1, 0)
+	salts := map[string]bool{}
+	for range 2 {
+		for _, f.tenant = range []protocol.TenantID{1, 2} {
+			for _, body := range []string{`{}`, `{"cache_salt":"tenant-1"}`} {
+				result, _ := f.runChat(body)
+				salts[gjson.GetBytes(result.Body, "body.cache_salt").Str] = true
+			}
+		}
+	}
+	require.Len(t, salts, 4)
+	require.NotContains(t, salts, "")
+}
+
+func TestLlamaServerReusesNoOtherTenantsPrompt(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t)
+	f := startFixture(t, config, 2, time.Second)
+	for _, f.tenant = range []protocol.TenantID{1, 2} {
+		result, _ := f.runChat(llamaChat + `"max_tokens":1,"cache_prompt":true}`)
+		require.Equal(t, "0", gjson.GetBytes(result.Body, "timings.cache_n").Raw)
+	}
+}
+
+func formatSchemaField(schema string) string {
+	return `"response_format":{"type":"json_schema","json_schema":{"name":"x","schema":` + schema + `}}`
+}
+
+func formatPatternField(pattern string) string {
+	return formatSchemaField(fmt.Sprintf(`{"type":"string","pattern":%q}`, pattern))
+}
+
+func TestLlamaServerSurvivesFatalInputs(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t)
+	f := startFixture(t, config, 2, time.Second)
+	const cycle = `{"allOf":[{"$ref":"#/$defs/a"}],"$defs":{"a":{"allOf":[{"$ref":"#/$defs/a"}]}}}`
+	for _, fields := range []string{
+		formatPatternField("^*$"), formatPatternField("^(a*)*$"), formatPatternField("^a]$"),
+		formatPatternField("^(|a)+$"), formatPatternField("^a|{2}$"), formatSchemaField(cycle),
+		formatSchemaField(`{"$ref":"https://example.invalid/schema"}`), `"json_schema":` + cycle,
+		`"tools":[{"type":"function","function":{"name":"f","parameters":` + cycle + `}}]`,
+		`"mirostat":3`, `"ignore_eos":true,"grammar":"root ::= \"a\""`, `"logit_bias":[[2,false]],"grammar":"root ::= \"a\""`,
+	} {
+		result, _ := f.runChat(llamaChat + `"max_tokens":4,` + fields + `}`)
+		require.EqualValues(t, 400, result.Outcome.BackendStatus, fields)
+		require.False(t, result.Outcome.Billed, fields)
+	}
+	for _, prompt := range []string{`""`, `[]`, `[[]]`, `["a",""]`, `[[""]]`, `{"prompt_string":""}`} {
+		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, `{"n":2,"prompt":`+prompt+`}`))
+		require.EqualValues(t, 400, result.Outcome.BackendStatus, prompt)
+	}
+	const tree = `{"$ref":"#/$defs/a","$defs":{"a":{"anyOf":[{"type":"null"},{"type":"array","items":{"$ref":"#/$defs/a"}}]}}}`
+	for _, fields := range []string{
+		formatPatternField(`^([a-z\]]+-?)*x{2,}(b|c*)?$`), formatPatternField("^.*$"), formatSchemaField(tree),
+		`"mirostat":0`, `"ignore_eos":true`,
+	} {
+		result, _ := f.runChat(llamaChat + `"max_tokens":1,` + fields + `}`)
+		assert.True(t, result.Outcome.Billed, "%s: %s", fields, result.Body)
+	}
+}
+
+func TestOllamaGetsNoFatalSchemaInAnySpelling(t *testing.T) {
+	const body = `{"response_format":{"JSON_Schema":{"Schema":{"p\u0061ttern":"^*$"}},"JSON_Schema":{}}}`
+	_, err := new(Backend).rewriteRequest(&profile{progress: progressOllama}, &call{job: new(core.Job)}, []byte(body))
+	require.ErrorContains(t, err, "repeats nothing")
+}

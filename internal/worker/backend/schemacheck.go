@@ -1,0 +1,220 @@
+package backend
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
+)
+
+const (
+	// maxSchemaBytes bounds the schemas of one request together, and so the memory for decoding them.
+	maxSchemaBytes = 1 << 20
+	// maxReferenceDepth and maxPatternDepth bound the recursion of the server's converter.
+	maxReferenceDepth = 256
+	maxPatternDepth   = 64
+)
+
+// schemaChecker finds the JSON schemas on which llama.cpp's conversion to a grammar crashes or never ends.
+type schemaChecker struct {
+	// err is the first problem.
+	err       error
+	byteCount int
+	root      any
+	// isReferenceOpen has each visited $ref of root, and whether its visit is still in progress.
+	isReferenceOpen map[string]bool
+}
+
+func (s *schemaChecker) checkSchema(schema gjson.Result) {
+	s.byteCount += len(schema.Raw)
+	if s.err != nil || !schema.IsObject() {
+		return
+	}
+	if s.byteCount > maxSchemaBytes {
+		s.err = fmt.Errorf("the request's JSON schemas exceed %d bytes", maxSchemaBytes)
+		return
+	}
+	s.root, s.isReferenceOpen = nil, map[string]bool{}
+	if s.err = json.Unmarshal([]byte(schema.Raw), &s.root); s.err == nil {
+		s.err = s.checkValue(s.root)
+	}
+}
+
+// checkValue visits every object, because a $ref can make any of them a schema.
+func (s *schemaChecker) checkValue(value any) (err error) {
+	switch value := value.(type) {
+	case []any:
+		for index := 0; index < len(value) && err == nil; index++ {
+			err = s.checkValue(value[index])
+		}
+	case map[string]any:
+		for key, member := range value {
+			text, isText := member.(string)
+			switch {
+			case isText && key == "pattern":
+				err = checkPattern(text)
+			case isText && key == "$ref":
+				err = s.checkReference(text, 0)
+			default:
+				err = s.checkValue(member)
+			}
+			if err != nil {
+				break
+			}
+		}
+	}
+	return err
+}
+
+// checkReference refuses a reference that leads back to itself without passing through a property or an item.
+func (s *schemaChecker) checkReference(reference string, depth int) error {
+	isOpen, isVisited := s.isReferenceOpen[reference]
+	switch {
+	case !strings.HasPrefix(reference, "#"):
+		return fmt.Errorf(`the schema's "$ref" %.100q must start with "#"`, reference)
+	case isOpen || depth > maxReferenceDepth:
+		return fmt.Errorf(`the schema's "$ref" %.100q refers to itself, or through over %d others`,
+			reference, maxReferenceDepth)
+	case isVisited:
+		return nil
+	}
+	s.isReferenceOpen[reference] = true
+	defer func() { s.isReferenceOpen[reference] = false }()
+	return s.checkAlternatives(s.resolveReference(reference), depth)
+}
+
+func (s *schemaChecker) checkAlternatives(schema any, depth int) error {
+	object, _ := schema.(map[string]any)
+	if reference, isText := object["$ref"].(string); isText {
+		if err := s.checkReference(reference, depth+1); err != nil {
+			return err
+		}
+	}
+	for _, keyword := range []string{"allOf", "anyOf", "oneOf"} {
+		alternatives, _ := object[keyword].([]any)
+		for _, alternative := range alternatives {
+			if err := s.checkAlternatives(alternative, depth); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// resolveReference returns nil if there is no such value. Like the converter, it decodes no escape sequence.
+func (s *schemaChecker) resolveReference(reference string) any {
+	value := s.root
+	for _, name := range strings.Split(reference, "/")[1:] {
+		list, _ := value.([]any)
+		object, _ := value.(map[string]any)
+		value = object[name]
+		if index, err := strconv.Atoi(name); err == nil && index >= 0 && index < len(list) {
+			value = list[index]
+		}
+	}
+	return value
+}
+
+// patternGroup is the state of an open group of a regular expression.
+type patternGroup struct {
+	// hasEmptyAlternative says that a finished alternative matches the empty text.
+	hasEmptyAlternative bool
+	// hasRequiredPrefix and isLastRequired say that the earlier terms of the current alternative, and
+	// its last term, cannot match the empty text.
+	hasRequiredPrefix, isLastRequired bool
+	hasTerm                           bool
+}
+
+func (g *patternGroup) addTerm(isRequired bool) {
+	g.hasRequiredPrefix = g.hasRequiredPrefix || g.isLastRequired
+	g.isLastRequired = isRequired
+	g.hasTerm = true
+}
+
+func (g *patternGroup) matchesEmptyText() bool {
+	return g.hasEmptyAlternative || !g.hasRequiredPrefix && !g.isLastRequired
+}
+
+// checkPattern reads a pattern as the converter does. regexp/syntax cannot replace it: that accepts "^*$" and
+// "^a]$", and refuses the lookaheads that the converter skips.
+func checkPattern(pattern string) error {
+	inner, hasStart := strings.CutPrefix(pattern, "^")
+	inner, hasEnd := strings.CutSuffix(inner, "$")
+	if !hasStart || !hasEnd {
+		return nil // The converter reports an error of its own.
+	}
+	if err := scanPattern(inner); err != nil {
+		return fmt.Errorf(`the model server cannot process the schema's "pattern" %.100q: %w`, pattern, err)
+	}
+	return nil
+}
+
+func scanPattern(pattern string) error {
+	groups := []patternGroup{{}}
+	for len(pattern) > 0 {
+		group := &groups[len(groups)-1]
+		length := measurePatternToken(pattern)
+		if length == 0 {
+			return fmt.Errorf("it has an unmatched %q", pattern[0])
+		}
+		switch token := pattern[:length]; token[0] {
+		case '(':
+			if groups = append(groups, patternGroup{}); len(groups) > maxPatternDepth {
+				return fmt.Errorf("it nests over %d groups", maxPatternDepth)
+			}
+		case ')':
+			if len(groups) == 1 {
+				return errors.New("it has an unmatched ')'")
+			}
+			groups = groups[:len(groups)-1]
+			groups[len(groups)-1].addTerm(!group.matchesEmptyText())
+		case '|':
+			*group = patternGroup{hasEmptyAlternative: group.matchesEmptyText()}
+		case '*', '+', '?', '{':
+			isUnbounded := token == "*" || token == "+" || strings.HasSuffix(strings.TrimRight(token, " }"), ",")
+			if !group.hasTerm || isUnbounded && !group.isLastRequired {
+				return fmt.Errorf("its %.20q repeats nothing, or a term that can be empty", token)
+			}
+			minimum, _, _ := strings.Cut(strings.Trim(token, "{}"), ",")
+			minimumCount, _ := strconv.Atoi(strings.TrimSpace(minimum)) // It is 0 for "*" and "?".
+			group.isLastRequired = group.isLastRequired && (token == "+" || minimumCount > 0)
+		default:
+			group.addTerm(true)
+		}
+		pattern = pattern[length:]
+	}
+	return nil
+}
+
+// measurePatternToken returns the length of the first token, or 0 if that is an unmatched bracket or backslash.
+func measurePatternToken(pattern string) int {
+	for _, opening := range []string{"(?:", "(?=", "(?!", "(?<=", "(?<!", "(?<"} {
+		if strings.HasPrefix(pattern, opening) {
+			return len(opening)
+		}
+	}
+	switch pattern[0] {
+	case ']', '}':
+		return 0
+	case '{':
+		return strings.IndexByte(pattern, '}') + 1
+	case '\\':
+		if len(pattern) < 2 {
+			return 0
+		}
+		return 2
+	case '[':
+		for index := 1; index < len(pattern); index++ {
+			if pattern[index] == '\\' {
+				index++
+			} else if pattern[index] == ']' {
+				return index + 1
+			}
+		}
+		return 0
+	}
+	return 1
+}
