@@ -154,6 +154,8 @@ func addBackendFlags(flags *pflag.FlagSet, config *backend.Config) {
 		false,
 		"backend: run plain unary requests as streams even if that loses response fields, to see a slowdown sooner",
 	)
+	flags.StringSliceVar(&config.ExtraFields, "backend-extra-fields", nil,
+		"backend: request `fields` to forward besides the built-in list; every tenant can then set them")
 	flags.DurationVar(
 		&config.HealthInterval,
 		"health-interval",

@@ -173,7 +173,7 @@ func (x *exchange) writeError(scratch *responseScratch, failure *apiError) {
 	x.startHeaders(headers, "application/json")
 	shouldRetry := x.shouldRetry(failure)
 	headers.add("x-should-retry", strconv.FormatBool(shouldRetry))
-	if shouldRetry {
+	if shouldRetry || x.RetryAfter > 0 {
 		delay := x.chooseRetryDelay(failure)
 		headers.addInteger("Retry-After", int64((delay+time.Second-1)/time.Second), "")
 		headers.addInteger("retry-after-ms", delay.Milliseconds(), "")

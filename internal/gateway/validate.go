@@ -119,7 +119,7 @@ func summarizeBody(body []byte, endpoint protocol.Endpoint) (summary bodySummary
 func isNull(value string) bool { return value == "" || value == "null" }
 
 // read finds the fields in valid JSON, and counts the tokens of the field promptField and of other text. It refuses
-// any spelling of a field that two JSON parsers could read differently: a duplicate, an escape sequence or another case.
+// any spelling of a field that two parsers could read differently: a duplicate, an escape sequence or another case.
 func (f *bodyFields) read(text string, promptField int) *apiError {
 	cursor := jsonCursor{text: text}
 	for cursor.enter(); cursor.nextItem(); {

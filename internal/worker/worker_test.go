@@ -140,7 +140,7 @@ func TestShutdownFinishesOpenJobs(t *testing.T) {
 	t.Parallel()
 	guards, release := startFakeGuards(t, 1), make(chan struct{})
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.ContentLength == int64(len(`{"priority":0}`)) {
+		if request.Method == http.MethodPost && request.Header.Get("Floorguard-Probe") == "" {
 			<-release
 		}
 		_, _ = writer.Write([]byte(`{}`))

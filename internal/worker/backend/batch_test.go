@@ -28,7 +28,8 @@ func TestLlamaServerGivesTheSameEmbeddingsInParts(t *testing.T) {
 	require.JSONEq(t, gjson.GetBytes(expected.body, stableFields).Raw, gjson.GetBytes(actual.Body, stableFields).Raw)
 	for index, row := range gjson.GetBytes(expected.body, "data.#.embedding").Array() {
 		// The last digits depend on the batch.
-		require.InDeltaSlice(t, row.Value(), gjson.GetBytes(actual.Body, fmt.Sprintf("data.%d.embedding", index)).Value(), 0.01)
+		actualRow := gjson.GetBytes(actual.Body, fmt.Sprintf("data.%d.embedding", index))
+		require.InDeltaSlice(t, row.Value(), actualRow.Value(), 0.01)
 	}
 	require.EqualValues(t, gjson.GetBytes(expected.body, "usage.prompt_tokens").Int(), actual.Outcome.PromptTokens)
 	require.False(t, actual.Outcome.Estimated)

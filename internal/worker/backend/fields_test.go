@@ -88,10 +88,11 @@ func TestLlamaServerSurvivesFatalInputs(t *testing.T) {
 	}
 	const tree = `{"$ref":"#/$defs/a","$defs":{"a":{"anyOf":[{"type":"null"},{"type":"array","items":{"$ref":"#/$defs/a"}}]}}}`
 	for _, fields := range []string{
-		formatPatternField(`^([a-z\]]+-?)*x{2,}(b|c*)?$`), formatPatternField("^.*$"), formatSchemaField(tree),
-		`"mirostat":0`, `"ignore_eos":true`,
+		`"json_schema":{"type":"string","pattern":"^([a-z\\]]+-?)*x{2,}(b|c*)?$"}`,
+		`"json_schema":{"type":"string","pattern":"^.*$"}`, `"json_schema":` + tree, `"mirostat":0`, `"ignore_eos":true`,
 	} {
-		result, _ := f.runChat(llamaChat + `"max_tokens":1,` + fields + `}`)
+		body := `{"prompt":"a","max_tokens":1,"temperature":0,` + fields + `}`
+		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, body))
 		assert.True(t, result.Outcome.Billed, "%s: %s", fields, result.Body)
 	}
 }

@@ -35,6 +35,7 @@ func TestConstantCountersAreNoHangWhileAProbeIsAnswered(t *testing.T) {
 func TestMovingExpiryAfterOutputIsNoLoad(t *testing.T) {
 	t.Parallel()
 	server, config := startEngine(t, "/api/ps")
+	defer close(server.release) // After the worker's last bytes, the mock does not notice a close.
 	f := startFixture(t, config, 2, 0)
 	server.isLoading.Store(true)
 	server.isFrozen.Store(true)

@@ -208,9 +208,10 @@ func measurePatternToken(pattern string) int {
 		return 2
 	case '[':
 		for index := 1; index < len(pattern); index++ {
-			if pattern[index] == '\\' {
+			switch pattern[index] {
+			case '\\':
 				index++
-			} else if pattern[index] == ']' {
+			case ']':
 				return index + 1
 			}
 		}
