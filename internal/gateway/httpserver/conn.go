@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http/httputil"
 	"slices"
@@ -32,6 +33,8 @@ const (
 	maxDiscardBytes = 16 << 20
 	chunkedLength   = -1
 	minChunkedBytes = 4 << 10
+	// maxEmptyLineBytes bounds the line ends that are skipped without starting ReadTimeout.
+	maxEmptyLineBytes = 16
 )
 
 type phase int64
@@ -85,8 +88,7 @@ type Conn struct {
 	isTemporary bool
 
 	mutex     sync.Mutex // protects the fields below
-	ended     sync.Cond
-	open      bool // an exchange is open
+	open      bool       // an exchange is open
 	listener  DisconnectListener
 	keepAlive bool
 	failed    bool // the last response was an error
@@ -94,6 +96,8 @@ type Conn struct {
 	omitBody  bool
 	output    *[]byte
 	closed    bool
+	// isWaitingForEnd says that a pipelined request waits for the end of the open exchange.
+	isWaitingForEnd bool
 	// closesFully says that no input is expected after the last response, so the close need not linger.
 	closesFully           bool
 	isInFloor, isReserved bool
@@ -106,7 +110,6 @@ func newConn(server *Server, raw net.Conn) (*Conn, error) {
 		return nil, err
 	}
 	c := &Conn{server: server, socket: socket{Socket: adopted, outputLimit: server.MaxAccountOutputBytes}, keepAlive: true}
-	c.ended.L = &c.mutex
 	c.socket.drained.L = &c.socket.mutex
 	c.stream = &c.socket
 	if server.TLS != nil {
@@ -147,7 +150,6 @@ func (c *Conn) close() {
 	c.mutex.Lock()
 	wasRemoved := c.isRemoved
 	c.closed, c.isRemoved = true, true
-	c.ended.Signal()
 	c.mutex.Unlock()
 	if !wasRemoved {
 		c.server.removeConn(c)
@@ -236,7 +238,11 @@ func (c *Conn) waitForRequest() bool {
 	if c.input == nil {
 		c.acquireInput()
 	}
-	if _, err := c.reader.Peek(1); err != nil {
+	err := c.skipEmptyLines()
+	if err == nil {
+		err = c.waitForExchangeEnd()
+	}
+	if err != nil {
 		if c.getListener() != nil {
 			c.socket.recordEnd(err)
 			c.socket.waitForReset(c.markedOffset.Load())
@@ -244,9 +250,6 @@ func (c *Conn) waitForRequest() bool {
 		return false
 	}
 	c.mutex.Lock()
-	for c.isPipelined = c.open; c.open && !c.closed; {
-		c.ended.Wait()
-	}
 	closed := c.closed
 	keepAlive := c.keepAlive
 	failed := c.failed
@@ -261,6 +264,39 @@ func (c *Conn) waitForRequest() bool {
 		c.socket.waitUntilDrained()
 	}
 	return keepAlive && !closed
+}
+
+// skipEmptyLines blocks until a request starts. RFC 9112 lets a client send an empty line before one.
+func (c *Conn) skipEmptyLines() error {
+	for skippedBytes := 0; ; skippedBytes++ {
+		next, err := c.reader.Peek(1)
+		if err != nil || next[0] != '\r' && next[0] != '\n' || skippedBytes == maxEmptyLineBytes {
+			return err
+		}
+		_, _ = c.reader.Discard(1) // It is buffered.
+	}
+}
+
+// waitForExchangeEnd blocks while an exchange is open. If the connection ends first, it returns the error of its last read.
+func (c *Conn) waitForExchangeEnd() error {
+	isOpen := func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.isWaitingForEnd = c.open
+		return c.open
+	}
+	if c.isPipelined = isOpen(); !c.isPipelined {
+		return nil
+	}
+	c.socket.Serve(func() bool {
+		_, hasLeft := c.socket.MeasureInputAge()
+		return hasLeft || !isOpen()
+	})
+	if !isOpen() {
+		return nil
+	}
+	_, err := c.reader.Discard(math.MaxInt)
+	return err
 }
 
 func (c *Conn) readHeader() error {

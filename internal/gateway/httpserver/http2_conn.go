@@ -27,7 +27,7 @@ const (
 	// A frame that carries no part of a request costs one credit, and a connection without credit is closed.
 	// Each sweep restores controlCreditsPerSweep. Each request and each DATA frame that is sent earns
 	// controlCreditsPerUse, for its RST_STREAM, WINDOW_UPDATE, PRIORITY and PING, so a proxy's clients
-	// cannot exhaust them.
+	// cannot exhaust them. A WINDOW_UPDATE that returns what DATA frames used is free, however small it is.
 	controlCreditsPerSweep = 1000
 	controlCreditsPerUse   = 4
 	// maxControlCredits outlast a sweep: enough for the frames of every stream to be answered late.
@@ -58,19 +58,17 @@ type http2Conn struct {
 	// backlogCount is the counter that includes this connection, or nil.
 	backlogCount *atomic.Int64
 
-	// The sweep owns these fields. unacknowledgedBytes last changed at the Server.elapsed outputProgressAt.
-	unacknowledgedBytes int
-	outputProgressAt    time.Duration
-
 	// Conn.mutex protects the fields below.
 	streams      map[uint32]*stream
 	lastStreamID uint32
 	// sendQueue has the streams that have unsent data and a window for it, in the order of their turns.
 	sendQueue                    []*stream
 	sendWindow, streamSendWindow int64
-	// writeDeadline is that of the streams in sendQueue. sentBytes counts their data since it was set.
+	// writeDeadline is that of the streams in sendQueue. sentBytes counts the data of all streams.
 	writeDeadline time.Duration
-	sentBytes     int
+	sentBytes     int64
+	// returnedBytes counts the WINDOW_UPDATE increments that answered sentBytes, for a stream or for the connection.
+	returnedBytes int64
 	// ungrantedBytes were received since the last update of the connection's window.
 	ungrantedBytes uint32
 	controlCredits int
@@ -194,20 +192,6 @@ func (h *http2Conn) sweepStreams(now time.Duration) {
 		_ = h.framer.WriteGoAway(maxStreamID, http2.ErrCodeNo, nil) // Requests that cross it are still served.
 	}
 	h.flushLocked()
-}
-
-// isDeliveringOutput reports whether the kernel still has output for a client that reads within writeTimeout. Such
-// a connection must stay open: the client sends frames as it reads, and a closed socket would answer them with RST.
-func (c *Conn) isDeliveringOutput(now time.Duration) bool {
-	h := c.http2.Load()
-	if h == nil {
-		return false
-	}
-	if byteCount := c.socket.getUnacknowledgedBytes(); byteCount != h.unacknowledgedBytes {
-		h.unacknowledgedBytes = byteCount
-		h.outputProgressAt = now
-	}
-	return h.unacknowledgedBytes > 0 && now-h.outputProgressAt <= writeTimeout
 }
 
 // HandleDisconnect implements DisconnectListener. finishConnection has told the streams' listeners.

@@ -280,6 +280,10 @@ func (h *http2Conn) handleSettingsLocked(frame *http2.SettingsFrame) error {
 }
 
 func (h *http2Conn) handleWindowUpdateLocked(frame *http2.WindowUpdateFrame) error {
+	if returnedBytes := h.returnedBytes + int64(frame.Increment); returnedBytes <= 2*h.sentBytes {
+		h.returnedBytes = returnedBytes
+		h.controlCredits++
+	}
 	if frame.StreamID == 0 {
 		h.sendWindow += int64(frame.Increment)
 		if h.sendWindow > maxWindowBytes {

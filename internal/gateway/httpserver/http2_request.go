@@ -55,8 +55,8 @@ type stream struct {
 	sendWindow int64
 	// unsent is the output that waits for a window or for the socket. It is charged to account.
 	unsent []byte
-	// sentBytes counts the part of unsent that has left since writeDeadline was set.
-	sentBytes               int
+	// sentBytes counts the data that has been framed.
+	sentBytes               int64
 	isOutputEnded, isQueued bool
 	// isAnswered says that the whole response was sent before the input ended.
 	isAnswered bool
@@ -362,12 +362,7 @@ func (s *stream) checkTimeoutsLocked(now time.Duration) {
 		s.hasTimedOut = true
 		s.wakeReaderLocked()
 	}
-	if s.isQueued { // It waits for its turn, so the progress of the whole connection counts.
-		s.writeDeadline = max(s.writeDeadline, s.conn.writeDeadline)
-	}
-	if len(s.unsent) > 0 && now > s.writeDeadline {
-		s.resetLocked(http2.ErrCodeCancel)
-	}
+	s.checkWriteDeadlineLocked(now)
 }
 
 // resetLocked ends the stream with an error that the client sees.

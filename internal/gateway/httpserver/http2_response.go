@@ -175,10 +175,10 @@ func (s *stream) writeDataLocked(data []byte, isLast bool) {
 		s.listener = nil
 	}
 	if len(s.unsent) == 0 {
+		s.writeDeadline = max(s.writeDeadline, h.server.getElapsed()+writeTimeout)
 		if len(data) == 0 && isLast || len(data) > 0 && s.sendWindow > 0 && len(h.sendQueue) == 0 && h.canSendLocked() {
 			data = s.writeFrameLocked(data)
 		}
-		s.restartWriteTimeoutLocked()
 	}
 	if len(data) == 0 {
 		return
@@ -199,6 +199,7 @@ func (s *stream) writeFrameLocked(data []byte) []byte {
 	h.sendWindow -= int64(length)
 	h.controlCredits += controlCreditsPerUse
 	s.mark.recordDataFrame()
+	s.recordProgressLocked(int64(length))
 	isLast := s.isOutputEnded && length == len(data)
 	var flags http2.Flags
 	if isLast {
@@ -224,25 +225,7 @@ func (s *stream) sendUnsentLocked() {
 	if len(rest) == 0 {
 		s.unsent = nil
 	}
-	s.sentBytes += byteCount
-	if s.sentBytes >= drainStepBytes {
-		s.restartWriteTimeoutLocked()
-	}
-	s.conn.recordProgressLocked(byteCount)
 	s.enqueueLocked()
-}
-
-func (h *http2Conn) recordProgressLocked(byteCount int) {
-	h.sentBytes += byteCount
-	if h.sentBytes >= drainStepBytes {
-		h.sentBytes = 0
-		h.writeDeadline = h.server.getElapsed() + writeTimeout
-	}
-}
-
-func (s *stream) restartWriteTimeoutLocked() {
-	s.sentBytes = 0
-	s.writeDeadline = s.conn.server.getElapsed() + writeTimeout
 }
 
 func (s *stream) enqueueLocked() {

@@ -102,7 +102,9 @@ func (c *Conn) endLocked() {
 	} else {
 		c.setPhase(phaseClosing)
 	}
-	c.ended.Signal()
+	if c.isWaitingForEnd {
+		c.socket.Reschedule()
+	}
 }
 
 func (c *Conn) flushLocked() {
@@ -111,10 +113,10 @@ func (c *Conn) flushLocked() {
 		return
 	}
 	c.output = nil
-	if _, err := c.stream.Write(*output); err != nil || !c.open && c.closesFully && !c.socket.hasBacklog() {
+	if _, err := c.stream.Write(*output); err != nil ||
+		!c.open && c.closesFully && !c.socket.hasBacklog() && c.socket.getUnacknowledgedBytes() <= drainStepBytes {
 		_ = c.socket.Close()
 		c.closed = true
-		c.ended.Signal()
 	} else if !c.open && !c.keepAlive {
 		c.socket.closeWrite()
 	}

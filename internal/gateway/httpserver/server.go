@@ -29,6 +29,8 @@ const (
 	softLimitIdleTimeout = 10 * time.Second
 	lingerTimeout        = time.Second
 	sweepInterval        = 250 * time.Millisecond
+	// maxSweepStep is the most that one sweep advances Server.elapsed.
+	maxSweepStep = 2 * sweepInterval
 	// evictionDivisor sets the fraction of MaxConnections that one eviction closes.
 	evictionDivisor = 128
 )
@@ -152,7 +154,7 @@ func (s *Server) listConnections() []*Conn {
 // sweep enforces the timeouts. Elapsed time is counted in sweeps, so a pause of
 // this process does not expire a client.
 func (s *Server) sweep(sinceStart time.Duration) {
-	now := min(sinceStart, time.Duration(s.elapsed.Load())+2*sweepInterval)
+	now := min(sinceStart, time.Duration(s.elapsed.Load())+maxSweepStep)
 	s.elapsed.Store(int64(now))
 	s.refreshDate()
 	timeouts := [...]time.Duration{
@@ -171,18 +173,21 @@ func (s *Server) sweep(sinceStart time.Duration) {
 		if h := conn.http2.Load(); h != nil {
 			h.sweepStreams(now)
 		}
+		if conn.socket.hasBacklog() {
+			conn.socket.checkWriteDeadline(now)
+		}
 		phase, since := conn.getPhase()
 		switch {
 		case phase == phaseServing:
-		case conn.socket.hasBacklog(): // writeTimeout applies, and the phase starts afterwards
+		case conn.socket.hasBacklog(): // the write deadline applies, and the phase starts afterwards
 			conn.phase.CompareAndSwap(encodePhase(phase, since), encodePhase(phase, now))
 		case phase == phaseIdle && now-since > softLimitIdleTimeout && s.isAboveSoftLimit() &&
 			conn.socket.account.Load().ReservedConnections.Load() == 0 && !conn.hasUnansweredRequest() &&
-			!conn.isDeliveringOutput(now):
+			!conn.socket.checkWriteDeadline(now):
 			conn.close()
 			s.evictionCount.Add(1)
 		case now-since <= timeouts[phase]+sweepInterval:
-		case phase == phaseIdle && conn.isDeliveringOutput(now):
+		case (phase == phaseIdle || phase == phaseClosing) && conn.socket.checkWriteDeadline(now):
 		case phase == phaseReading:
 			_ = conn.socket.SetReadDeadline(time.Unix(1, 0)) // the reader answers 408
 		default:

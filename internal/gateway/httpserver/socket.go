@@ -35,6 +35,9 @@ type socket struct {
 	// of which the client has not acknowledged the last unacknowledgedBytes.
 	writtenBytes, sentBytes, unacknowledgedBytes int64
 	hasEnded, mayBeHalfClosed                    bool
+	// At the Server.elapsed checkedAt, the client had acknowledged receivedBytes.
+	writeDeadline, checkedAt time.Duration
+	receivedBytes            int64
 }
 
 func (s *socket) readInput(buffer []byte) (int, error) {
@@ -79,7 +82,6 @@ func (s *socket) drain() {
 	for len(s.backlog) > 0 {
 		step := s.backlog[:min(len(s.backlog), drainStepBytes)]
 		s.mutex.Unlock()
-		_ = s.SetWriteDeadline(time.Now().Add(writeTimeout))
 		if _, err := s.Socket.Write(step); err != nil {
 			s.recordReset(err)
 			_ = s.Close()
@@ -88,7 +90,6 @@ func (s *socket) drain() {
 		s.backlog = s.backlog[len(step):]
 		s.charged.outputBytes.Add(-int64(len(step)))
 	}
-	_ = s.SetWriteDeadline(time.Time{})
 	s.backlog = nil
 	s.draining.Store(false)
 	s.drained.Broadcast()

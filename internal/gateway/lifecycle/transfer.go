@@ -55,7 +55,9 @@ func (w *WorkerClient) canRead(request *Request) bool {
 		request.phase == phaseFetching && !reading.hasLength) {
 		return false
 	}
-	return w.output.GetOutputRoom(request) > reading.pendingCount*protocol.OutputBlockBytes
+	// A stream's first Read needs no room: it makes the worker keep the output for a slow client.
+	return request.StreamedBytes > 0 && !request.hasRead ||
+		w.output.GetOutputRoom(request) > reading.pendingCount*protocol.OutputBlockBytes
 }
 
 // readOutput continues the transfer of a request that is behind. Each tick does too, for clients that have made room.

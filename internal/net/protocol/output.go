@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/floorguard/floorguard/internal/net/codec"
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+)
 
 // A job's output stays on its worker until a gateway acknowledges that a client has it. The worker sends a
 // small response with its Result, and a stream's events as they are generated. It may leave out any of them,
@@ -10,6 +14,10 @@ import "github.com/floorguard/floorguard/internal/net/codec"
 
 // OutputBlockBytes divides an output into blocks. No Chunk is larger.
 const OutputBlockBytes = 64 << 10
+
+// MaxReadInterval is the longest that a gateway waits for a client to show progress, and so the longest pause between
+// a request's Reads. It is the time to read 16 MiB of buffered output at the minimum rate of 64 KiB in 30 s.
+const MaxReadInterval = 128 * time.Minute
 
 // Read (gateway to worker) asks for a ticket's output from Offset to the end of that block.
 // The worker answers each Read at once, with one Chunk.

@@ -22,12 +22,20 @@ func (h *Host) Emit(now protocol.Time, job *Job, events []byte, tokens Tokens) {
 }
 
 // EmitMetadata is Emit for events without generated content, such as a comment, a role or
-// the usage. They are no first token, and make no cancellation billable.
+// the usage. They are no first token, and make no cancellation billable. Up to one block of them waits for the
+// first token or the completion, because any event makes a gateway send status 200.
 func (h *Host) EmitMetadata(now protocol.Time, job *Job, events []byte) {
-	h.appendEvents(now, job, events, false)
+	if job.stream == nil && len(job.heldEvents)+len(events) <= min(protocol.OutputBlockBytes, h.limits.MaxOutputBytes) {
+		job.heldEvents = append(job.heldEvents, events...)
+	} else {
+		h.appendEvents(now, job, events, false)
+	}
 }
 
 func (h *Host) appendEvents(now protocol.Time, job *Job, events []byte, isContent bool) {
+	if len(job.heldEvents) > 0 {
+		events, job.heldEvents = append(job.heldEvents, events...), nil
+	}
 	if job.phase != phaseRunning || len(events) == 0 {
 		return
 	}

@@ -249,3 +249,39 @@ func TestOnlyABusyHostReportsOutcomesForAGatewayThatIsNotSlow(t *testing.T) {
 	f.completeJob(3)
 	require.Len(t, guard.StopReplies, 1)
 }
+
+func TestNoEventIsSentBeforeTheFirstToken(t *testing.T) {
+	const roleEvent = "data: {\"role\":\"assistant\"}\n\n"
+	f := newFixture(core.NewDefaultLimits(), 3, 0)
+	for id := uint64(1); id <= 3; id++ {
+		f.sendDispatch(id)
+		f.host.EmitMetadata(f.now, f.jobs[id], []byte(roleEvent))
+		require.Empty(t, f.Streams[id])
+	}
+	f.host.Complete(f.now, f.jobs[1], core.Completion{BackendStatus: 429, IsUnsent: true})
+	require.Empty(t, f.Streams[1])
+	require.False(t, f.Results[1].Outcome.NeverStarted)
+
+	f.host.Emit(f.now, f.jobs[2], []byte("a"), core.Tokens{})
+	require.Equal(t, roleEvent+"a", f.Streams[2])
+
+	f.host.Complete(f.now, f.jobs[3], core.Completion{})
+	require.Equal(t, roleEvent, f.readOutput(3))
+}
+
+func TestOutputIsKeptForASlowReaderOnAnOpenSession(t *testing.T) {
+	f, body := newFixture(core.NewDefaultLimits(), 1, 0), make([]byte, 3*protocol.OutputBlockBytes)
+	f.runJob(1, body)
+	readBlock := func(index uint64) protocol.ChunkKind {
+		f.host.HandleRead(f.now, f.Session, &protocol.Read{
+			Worker: f.worker.Incarnation, Ticket: 1, Offset: index * protocol.OutputBlockBytes, IsFirst: index == 0,
+		})
+		return f.LastChunk.Kind
+	}
+	require.Equal(t, protocol.ChunkRead, readBlock(0))
+	f.advanceTime(2 * time.Hour)
+	require.True(t, f.host.HasActiveReader(f.now))
+	require.Equal(t, protocol.ChunkRead, readBlock(1))
+	f.advanceTime(3 * time.Hour)
+	require.Zero(t, f.host.GetUnfetchedBytes())
+}

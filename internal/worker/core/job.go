@@ -53,6 +53,8 @@ type Job struct {
 	deadline       protocol.Time // of the queue wait, then of the execution
 	retryAfter     time.Duration
 	stream         *output // nil before the first event
+	// heldEvents have no generated content, and wait for the first token.
+	heldEvents []byte
 	// promptDelay is the time of the best-effort prompts since the job's start. hasToken follows HandleFirstToken.
 	promptDelay time.Duration
 	hasToken    bool

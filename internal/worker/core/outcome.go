@@ -40,6 +40,9 @@ type Completion struct {
 func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 	worker, outcome := job.Worker, &job.outcome
 	var body []byte
+	if !completion.Failed && completion.BackendStatus == 0 && !completion.IsOutputTooLarge {
+		h.appendEvents(now, job, nil, false) // It sends heldEvents.
+	}
 	if job.phase == phaseRunning {
 		worker.running[job.Assignment.Priority].remove(job)
 		switch {
@@ -48,7 +51,7 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		case completion.BackendStatus != 0:
 			outcome.Cause = protocol.CodeWorkerError
 			outcome.BackendStatus = completion.BackendStatus
-			outcome.NeverStarted = completion.IsUnsent && job.stream == nil
+			outcome.NeverStarted = completion.IsUnsent && job.stream == nil && len(job.heldEvents) == 0
 			job.retryAfter = completion.RetryAfter
 			body = completion.Body
 		case completion.Failed:

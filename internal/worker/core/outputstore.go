@@ -14,8 +14,8 @@ import (
 const (
 	// outputOverheadBytes is charged for each finished output, beside its data.
 	outputOverheadBytes = 512
-	// readTimeout is the least time for which a Read keeps an output. It is twice the time after
-	// which a gateway disconnects a client that reads nothing.
+	// readTimeout is the least time for which a Read keeps an output, and the interval at which
+	// an expired output is checked for active readers.
 	readTimeout = time.Minute
 	// resumeTimeout is the time after its last Read in which a gateway whose connection has closed may
 	// continue on another.
@@ -193,7 +193,11 @@ func (s *outputStore) acknowledge(now protocol.Time, session *Session, stored *o
 
 func (s *outputStore) removeExpired(now protocol.Time) {
 	for expired := s.expiries.PopExpired(now); expired != nil; expired = s.expiries.PopExpired(now) {
-		s.remove(expired)
+		if expired.hasActiveReader(now) {
+			s.expiries.Schedule(&expired.timer, now.Add(readTimeout))
+		} else {
+			s.remove(expired)
+		}
 	}
 	s.cached = output{}
 	s.cache.Evict(now)
@@ -241,18 +245,20 @@ func (h *Host) ListFullTenants() (tenants []protocol.TenantID) {
 // HasActiveReader reports whether a gateway is in the middle of an output.
 func (h *Host) HasActiveReader(now protocol.Time) bool {
 	for _, stored := range h.store.outputs {
-		for _, reader := range stored.readers {
-			// The Ack of a reader whose connection has closed may be lost, or its gateway dead.
-			timeout := readTimeout
-			if reader.session.isClosed() {
-				timeout = resumeTimeout
-			}
-			if now < stored.lastReadAt.Add(timeout) {
-				return true
-			}
+		if stored.hasActiveReader(now) {
+			return true
 		}
 	}
 	return false
+}
+
+func (o *output) hasActiveReader(now protocol.Time) bool {
+	return slices.ContainsFunc(o.readers, func(current reader) bool {
+		if current.session.isClosed() { // Its Ack may be lost, or its gateway dead.
+			return now < o.lastReadAt.Add(resumeTimeout)
+		}
+		return now < o.lastReadAt.Add(protocol.MaxReadInterval+readTimeout)
+	})
 }
 
 // HasUnfetchedResult reports whether ListUnfetchedResults would return any.
