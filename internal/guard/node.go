@@ -71,6 +71,10 @@ type Node struct {
 	speed    speedMonitor
 	// superviseNow makes superviseReplicas run before its next tick.
 	superviseNow chan struct{}
+	// currentGroups are the groups whose replica this process has created or opened, so that Config.Restored
+	// no longer applies. failingShards have had an I/O error in the last check. superviseReplicas owns both.
+	currentGroups map[uint32]bool
+	failingShards map[protocol.ShardID]bool
 	// adopted is closed once the data directory has its cluster ID.
 	adopted chan struct{}
 	// gatewayLoop reads the gateways' connections.
@@ -107,11 +111,13 @@ func runNode(ctx context.Context, config Config, identity *identity, serve func(
 		return err
 	}
 	n := &Node{
-		config:       config,
-		self:         identity.Self,
-		time:         newClusterTime(),
-		superviseNow: make(chan struct{}, 1),
-		adopted:      make(chan struct{}),
+		config:        config,
+		self:          identity.Self,
+		time:          newClusterTime(),
+		superviseNow:  make(chan struct{}, 1),
+		currentGroups: map[uint32]bool{},
+		failingShards: map[protocol.ShardID]bool{},
+		adopted:       make(chan struct{}),
 		endpoint: &transport.Endpoint{
 			Credentials: config.Credentials,
 			Incarnation: protocol.Incarnation(identity.Self),
@@ -231,13 +237,14 @@ func (n *Node) openGroup(number uint32, machine replication.StateMachine, into *
 		StateMachine: machine,
 		Network:      groupNetwork{n.peers, number},
 		Peers:        func() []protocol.MemberID { return n.listReplicas(number) },
-		Restored:     n.config.Restored,
+		Restored:     n.config.Restored && !n.currentGroups[number],
 		Logger:       n.config.Logger.With("group", name),
 		Faults:       &n.faults,
 		OnLeaderChange: func(leader protocol.MemberID, term uint64) {
 			n.router.RecordLeaders(protocol.Leader{Group: number, Term: term, Member: leader})
 		},
 	}
+	config.ListRecordedVoters = func() ([]protocol.MemberID, bool) { return n.listRecordedVoters(number) }
 	config.Tuning = routing.GetTuning(number, n.config.SegmentBytes)
 	config.SnapshotBytes = 2 * n.config.SegmentBytes
 	if n.config.WatermarkDirectory != "" {
@@ -247,6 +254,7 @@ func (n *Node) openGroup(number uint32, machine replication.StateMachine, into *
 	if err != nil {
 		return fmt.Errorf("opening the replica of %s: %w", name, err)
 	}
+	n.currentGroups[number] = true
 	into.group.Store(group)
 	close(into.opened)
 	return nil
@@ -287,6 +295,10 @@ func (n *Node) serveStream(peer pki.Identity, label uint32, stream net.Conn) {
 	}
 	if peer.Role == pki.RoleGuard && label == transport.LabelShardResumption {
 		n.serveShardResumption(peer, stream)
+		return
+	}
+	if peer.Role == pki.RoleGuard && label == transport.LabelIntroduction {
+		n.serveIntroduction(peer, stream)
 		return
 	}
 	group, from := n.GetGroup(label-1), n.peers.findID(peer.Name)

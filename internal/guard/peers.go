@@ -51,10 +51,12 @@ type peerSet struct {
 	node     *Node
 	peers    atomic.Pointer[map[protocol.MemberID]*peer] // replaced, never changed
 	identity *identity                                   // owned by followMembers
+	records  memberRecords
 }
 
 func newPeerSet(node *Node, identity *identity) *peerSet {
 	set := &peerSet{node: node, identity: identity}
+	set.records.introduced, set.records.completeAt = map[string]string{}, time.Now().Add(introductionTimeout)
 	set.peers.Store(&map[protocol.MemberID]*peer{})
 	return set
 }
@@ -98,6 +100,7 @@ func (s *peerSet) getStealPercent(id protocol.MemberID) int {
 
 // connect makes the links match the identity's members.
 func (s *peerSet) connect() {
+	s.records.setMembers(s.identity.Members)
 	previous, next := *s.peers.Load(), map[protocol.MemberID]*peer{}
 	for _, member := range s.identity.Members {
 		if existing := previous[member.ID]; existing != nil && existing.member.Address == member.Address && !member.Removed {
@@ -141,6 +144,9 @@ func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 		return
 	}
 	link.HandleConnect(node.time.getMonotonic(), &relayConn{Conn: conn})
+	if link == &to.raft && to.member.ID < node.self {
+		node.goroutines.Go(func() { s.introduceSelf(to) })
+	}
 	var pong protocol.Pong
 	for {
 		frame, payload, err := conn.Read()
@@ -187,7 +193,7 @@ func (s *peerSet) followMembers() {
 		if node.IsCatalogFresh() {
 			lastFresh = time.Now()
 		} else if time.Since(lastFresh) > 2*time.Second {
-			addresses := slices.Clone(node.config.Peers)
+			addresses := append(s.records.listIntroducedAddresses(), node.config.Peers...)
 			for _, peer := range *s.peers.Load() {
 				addresses = append(addresses, peer.member.Address)
 			}

@@ -43,6 +43,8 @@ type shardHost struct {
 	takeoverTimer *time.Timer
 
 	archiveDirectory string
+	// nextArchiveHandover is the earliest monotonic time of a handover for a blocked archive.
+	nextArchiveHandover time.Duration // owned by superviseReplicas
 	// stopScrub ends scrubArchive and waits for it.
 	stopScrub func()
 }
@@ -116,13 +118,14 @@ func (h *shardHost) StepDown() {
 	}
 }
 
-// Snapshot leaves out the evicted request IDs, so it waits until the archive has them.
+// Snapshot leaves out the evicted request IDs, so it waits until the archive has them. It fails if the archive
+// cannot write, which would otherwise stop the sealing of segments too.
 func (h *shardHost) Snapshot() func(io.Writer) error {
 	h.stateMutex.Lock()
 	defer h.stateMutex.Unlock()
 	snapshot := h.state.GetLedger().Snapshot()
 	return func(writer io.Writer) error {
-		err := h.archive.Sync(snapshot.Generation)
+		err := h.archive.TrySync(snapshot.Generation)
 		if err == nil {
 			_, err = writer.Write(snapshot.Encode())
 		}
@@ -139,6 +142,10 @@ func (h *shardHost) Restore(reader io.Reader) error {
 	defer h.stateMutex.Unlock()
 	return h.state.Restore(data)
 }
+
+// BeginReplay implements replication.ReplayObserver. The archive may be ahead of a log that was cut, restored or
+// copied, so it takes every generation after the snapshot from the log again.
+func (h *shardHost) BeginReplay() { h.archive.Rewind(h.state.GetLedger().Generation) }
 
 func (h *shardHost) ExportBulk(writer io.Writer) error { return h.archive.Export(writer) }
 func (h *shardHost) ImportBulk(reader io.Reader) error { return h.archive.Import(reader) }

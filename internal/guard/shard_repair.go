@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/wait"
+	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/storage/requestid/archive"
 )
 
@@ -16,7 +17,11 @@ import (
 // shardHost.Restore reports replication.ErrBulkLost, and the replica recovers from a peer.
 // A crash between any two steps leads to the same result at the next start.
 
-const archiveScrubInterval = 6 * time.Hour
+const (
+	archiveScrubInterval    = 6 * time.Hour
+	archiveHandoverInterval = 250 * time.Millisecond
+	lookupRetryDelay        = 20 * time.Millisecond
+)
 
 // openArchive opens a request ID archive, and empties it if it is damaged.
 func openArchive(directory string, logger *slog.Logger) (*archive.Archive, error) {
@@ -41,7 +46,32 @@ func (h *shardHost) scrubArchive(ctx context.Context) {
 	}
 }
 
+// lookUpBatch repeats the lookup of batch after an I/O error, until ctx ends.
+func (h *shardHost) lookUpBatch(ctx context.Context, batch *shard.Batch) (err error) {
+	for attempt := 0; ; attempt++ {
+		batch.ArchiveGeneration, err = h.archive.Lookup(batch.Keys, batch.EmbeddedWindows, batch.Archived)
+		if err == nil || errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrClosed) {
+			return err
+		}
+		if attempt == 0 {
+			h.logger.Error("a lookup in the request ID archive failed and will be retried", "error", err)
+		}
+		if !wait.Sleep(ctx, lookupRetryDelay) {
+			return err
+		}
+	}
+}
+
 func (h *shardHost) isArchiveDamaged() bool { return errors.Is(h.archive.Err(), archive.ErrDamaged) }
+
+// handOverBlockedShard passes on the leadership of a shard whose archive is blocked by I/O errors. Such a leader
+// proposes nothing, so no write to its log reveals the disk.
+func (n *Node) handOverBlockedShard(host *shardHost) {
+	if now := n.time.getMonotonic(); now >= host.nextArchiveHandover {
+		host.nextArchiveHandover = now + archiveHandoverInterval
+		n.goroutines.Go(func() { n.handOver(host.id.Group(), 0, "the request ID archive has I/O errors") })
+	}
+}
 
 // repairShard replaces a host whose archive is damaged.
 func (n *Node) repairShard(host *shardHost) error {

@@ -2,7 +2,6 @@ package guard
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -61,9 +60,6 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *shardhost.Step) {
 			notifyChannel(l.host.node.superviseNow)
 			return
 		} else if err != nil {
-			if !errors.Is(err, archive.ErrClosed) {
-				l.host.node.stop(fmt.Errorf("reading the request ID archive of shard %d: %w", l.host.id, err))
-			}
 			return
 		}
 		next.Timer.EndStage("prepare")
@@ -94,9 +90,7 @@ func (p *stepPreparer) waitForStep() bool {
 // completeBatch asks the learner and the archive.
 func (p *stepPreparer) completeBatch(next *shardhost.Step) (err error) {
 	batch := &next.Batch
-	lookUp := func() {
-		batch.ArchiveGeneration, err = p.host.archive.Lookup(batch.Keys, batch.EmbeddedWindows, batch.Archived)
-	}
+	lookUp := func() { err = p.host.lookUpBatch(p.ctx, batch) }
 	var lookups sync.WaitGroup
 	if len(batch.Keys) >= concurrentLookupKeys {
 		lookups.Go(lookUp)

@@ -4,17 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/wal"
 )
 
 // SuperviseInterval is the time between two checks of the local replicas against the catalog.
@@ -58,10 +57,12 @@ func (n *Node) superviseOnce() error {
 			host.close()
 		case host != nil && host.isArchiveDamaged():
 			err = n.repairShard(host)
+		case host != nil && host.archive.IsBlocked():
+			n.handOverBlockedShard(host)
 		case host != nil:
 			n.reviewLeadership(host, current, successors)
 		}
-		if err != nil {
+		if err := n.filterIOError(shard.ID, err); err != nil {
 			return err
 		}
 	}
@@ -80,15 +81,31 @@ func (n *Node) superviseOnce() error {
 	return nil
 }
 
-func (n *Node) createShard(shard catalog.Shard) error {
-	_, err := os.Stat(filepath.Join(n.config.DataDirectory, protocol.GetGroupName(shard.ID.Group())))
-	if errors.Is(err, fs.ErrNotExist) {
-		err = bootstrapShard(n.config.DataDirectory, n.self, shard)
+// filterIOError returns err unless it is an error of the operating system, which the next check retries.
+func (n *Node) filterIOError(id protocol.ShardID, err error) error {
+	isIOError := errors.As(err, new(syscall.Errno))
+	if isIOError && !n.failingShards[id] {
+		n.config.Logger.Error("a disk operation on a replica failed and will be retried",
+			"group", protocol.GetGroupName(id.Group()), "error", err)
 	}
-	if err == nil {
-		n.router.RouteShardReport(&protocol.ShardReport{Shard: shard.ID, CreatedBy: n.self})
+	n.failingShards[id] = isIOError
+	if isIOError {
+		return nil
 	}
 	return err
+}
+
+// createShard reports the replica as created only once its log is durable. Its directory exists earlier.
+func (n *Node) createShard(shard catalog.Shard) error {
+	if n.getShard(shard.ID) == nil {
+		if err := bootstrapShard(n.config.DataDirectory, n.self, shard); err == nil {
+			n.currentGroups[shard.ID.Group()] = true
+		} else if !errors.Is(err, wal.ErrLogExists) {
+			return err
+		}
+	}
+	n.router.RouteShardReport(&protocol.ShardReport{Shard: shard.ID, CreatedBy: n.self})
+	return nil
 }
 
 func (n *Node) openShard(id protocol.ShardID) error {
@@ -97,7 +114,12 @@ func (n *Node) openShard(id protocol.ShardID) error {
 		return err
 	}
 	n.setShard(id, host)
-	return n.openGroup(id.Group(), host, &host.replica)
+	if err := n.openGroup(id.Group(), host, &host.replica); err != nil {
+		n.setShard(id, nil)
+		host.close()
+		return err
+	}
+	return nil
 }
 
 func (n *Node) setShard(id protocol.ShardID, host *shardHost) {

@@ -11,8 +11,11 @@ import (
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
-// evictionInterval lets a quiet shard advance its prune watermark.
-const evictionInterval = 10 * time.Minute
+// A quiet shard advances its prune watermark every evictionInterval, and evictionsPerRetention times in a retention.
+const (
+	evictionInterval      = 10 * time.Minute
+	evictionsPerRetention = 8
+)
 
 // evictor decides when closed tickets move to the request ID archive.
 type evictor struct {
@@ -33,7 +36,9 @@ func (e *evictor) evictIfFull() {
 }
 
 func (e *evictor) evictIfDue() {
-	if e.ledger.GetClosedTickets().Len() > 0 && e.step.elapsed-e.lastEviction > evictionInterval {
+	// Only an eviction removes the archive's expired files, so a shard that has an archive evicts even no ticket.
+	hasRequestIDs := e.ledger.GetClosedTickets().Len() > 0 || e.ledger.Generation > 0
+	if hasRequestIDs && e.step.elapsed-e.lastEviction > min(evictionInterval, e.admitter.Retention/evictionsPerRetention) {
 		e.evictRequestIDs()
 	}
 }

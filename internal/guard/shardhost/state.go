@@ -47,6 +47,8 @@ type State struct {
 
 	ledger  *ledger.Ledger
 	decoder record.Decoder
+	// evictions are those of the current entry. Archive.Add can block, so it is not called under statsMutex.
+	evictions []eviction
 	// standby is nil unless the replica follows, and has many open tickets or a silent leader.
 	standby          *shard.Standby
 	standbyNotBefore protocol.Time
@@ -56,6 +58,13 @@ type State struct {
 
 	statsMutex sync.Mutex
 	stats      stats.Collector
+}
+
+// eviction holds the arguments of Archive.Add.
+type eviction struct {
+	generation   uint64
+	table        *requestid.Table
+	pruneThrough protocol.Window
 }
 
 // NewState returns the state before the first entry.
@@ -70,7 +79,9 @@ func (s *State) setLedger(next *ledger.Ledger) {
 	defer s.statsMutex.Unlock()
 	s.ledger = next
 	s.standby = nil
-	next.OnEvict = s.archive.Add
+	next.OnEvict = func(generation uint64, table *requestid.Table, pruneThrough protocol.Window) {
+		s.evictions = append(s.evictions, eviction{generation, table, pruneThrough})
+	}
 	s.stats.Reset(next)
 }
 
@@ -104,6 +115,10 @@ func (s *State) Apply(index uint64, data []byte, leadership *Leadership) {
 	if err == nil {
 		s.applyRecords(index, header, leadership)
 	}
+	for _, evicted := range s.evictions {
+		s.archive.Add(evicted.generation, evicted.table, evicted.pruneThrough)
+	}
+	s.evictions = nil
 	written := s.archive.TakeWrittenTable()
 	if written != nil {
 		s.ledger.RecycleTable(written)

@@ -25,6 +25,8 @@ const (
 	LabelTokenRecovery
 	// LabelShardResumption is a shard leader's catalog.ShardResumption.
 	LabelShardResumption
+	// LabelIntroduction is the address of a guard, for a member that joined before it.
+	LabelIntroduction
 )
 
 const (

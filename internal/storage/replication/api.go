@@ -45,6 +45,12 @@ type StateMachine interface {
 	ImportBulk(io.Reader) error
 }
 
+// ReplayObserver is an optional interface of a StateMachine.
+type ReplayObserver interface {
+	// BeginReplay is called once, after Open has restored the newest snapshot, if any, and before any other method.
+	BeginReplay()
+}
+
 // Network connects a replica to its peers.
 type Network interface {
 	// Send copies message and queues it. It may drop messages, and must neither block nor call the Group.
@@ -73,6 +79,8 @@ type Config struct {
 
 	// Peers lists the members to fetch history from while the log names none. Optional.
 	Peers func() []MemberID
+	// ListRecordedVoters is core.Config.ListRecordedVoters. Optional.
+	ListRecordedVoters func() (ids []MemberID, isKnown bool)
 	// WatermarkFile is a path outside Directory that reveals a rollback of Directory. Optional.
 	WatermarkFile string
 	// Restored declares that Directory may be an old copy.

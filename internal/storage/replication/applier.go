@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/replication/core"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
@@ -23,9 +24,13 @@ const maxPendingSegments = 4
 // maxSealStagger is the longest time between two replicas' starts on one segment.
 const maxSealStagger = time.Second
 
-// sealJob is a completed segment, or an installed snapshot if entries is nil.
+// sealJob is a completed segment, an installed snapshot, or the start of a cluster epoch.
 type sealJob struct {
-	entries       []wal.Entry
+	// epochBase, if not zero, is the first term of the epoch. The sealer closes done once it has discarded the
+	// sealed history that the epoch replaces.
+	epochBase     uint64
+	done          chan struct{}
+	entries       []wal.Entry     // nil for an installed snapshot
 	delay         context.Context // ends when sealing may start
 	snapshot      wal.SnapshotInfo
 	writeSnapshot func(io.Writer) error // nil if no snapshot was captured at the segment's end
@@ -50,12 +55,15 @@ type applier struct {
 	unsealedSince    time.Time
 	snapshotDistance int64
 	leading          bool
+	clusterEpoch     protocol.ClusterEpoch // of the last event
 	// endSealDelay ends the delay of the last job.
 	endSealDelay context.CancelFunc
 }
 
-func (g *Group) runApplier() {
+// runApplier applies the events that follow a snapshot of snapshotTerm.
+func (g *Group) runApplier(snapshotTerm uint64) {
 	a := applier{Group: g, unsealedSince: time.Now(), endSealDelay: func() {}}
+	a.clusterEpoch = protocol.GetTermEpoch(snapshotTerm)
 	var events []core.Event
 	for g.events.receive(g.ctx, &events) {
 		var applied uint64
@@ -77,6 +85,9 @@ func (g *Group) runApplier() {
 }
 
 func (a *applier) processEvent(event *core.Event) error {
+	if epoch := protocol.GetTermEpoch(event.Entry.Term); epoch > a.clusterEpoch && !a.enterClusterEpoch(epoch) {
+		return nil
+	}
 	machine := a.config.StateMachine
 	switch event.Kind {
 	case core.EventLead:
@@ -106,6 +117,20 @@ func (a *applier) processEvent(event *core.Event) error {
 		}
 	}
 	return nil
+}
+
+// enterClusterEpoch waits until no file has sealed entries that the epoch replaces, which would hide the epoch's
+// own from readers. It reports false if the replica stops first.
+func (a *applier) enterClusterEpoch(epoch protocol.ClusterEpoch) bool {
+	a.clusterEpoch = epoch
+	job := sealJob{epochBase: epoch.GetBase(), done: make(chan struct{})}
+	a.queueSealJob(job, 0)
+	select {
+	case <-job.done:
+		return true
+	case <-a.ctx.Done():
+		return false
+	}
 }
 
 // endSegment queues the segment, with a snapshot if the log since the last one is longer than
@@ -175,6 +200,15 @@ func (g *Group) runSealer(checkpoint wal.Checkpoint) {
 	for g.sealer.jobs.receive(g.ctx, &jobs) {
 		for i, job := range jobs {
 			<-job.delay.Done()
+			if job.epochBase != 0 {
+				discard := func() error { return g.store.DiscardEarlierHistory(g.ctx, checkpoint, job.epochBase) }
+				if !g.retryDiskOperation(g.ctx, "discard replaced history", discard) {
+					g.abandonSealJobs(jobs[i:])
+					return
+				}
+				close(job.done)
+				continue
+			}
 			seal := func() (err error) {
 				next, err := g.store.Seal(g.ctx, checkpoint, job.entries)
 				g.sealer.isFailing.Store(err != nil)

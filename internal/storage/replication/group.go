@@ -127,6 +127,9 @@ func Open(config Config) (*Group, error) {
 	} else if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	if observer, isObserver := config.StateMachine.(ReplayObserver); isObserver {
+		observer.BeginReplay()
+	}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	writerContext, cancelWriter := context.WithCancel(context.Background())
 	context.AfterFunc(g.ctx, func() { time.AfterFunc(closeTimeout, cancelWriter) })
@@ -137,7 +140,8 @@ func Open(config Config) (*Group, error) {
 	g.timer = time.AfterFunc(0, g.handleTimer)
 	g.goroutines.Go(func() { g.runWriter(writerContext) })
 	g.goroutines.Go(func() { g.runSealer(contents.Snapshot.Checkpoint) })
-	for _, run := range []func(){g.runApplier, g.runMaintenance, g.runRepair, g.runScrub, g.runLeaderNotifier} {
+	g.goroutines.Go(func() { g.runApplier(contents.Snapshot.Term) })
+	for _, run := range []func(){g.runMaintenance, g.runRepair, g.runScrub, g.runLeaderNotifier} {
 		g.goroutines.Go(run)
 	}
 	return g, nil
@@ -155,12 +159,15 @@ func (g *Group) startNode(contents wal.Contents) error {
 	}
 	g.node = core.New(g.getTime(), core.Config{
 		Self: g.config.Self, Incarnation: rand.Uint64() | 1, Host: (*host)(g), Logger: g.logger, Tuning: g.config.Tuning,
-		GetWallTime: time.Now,
+		GetWallTime: time.Now, ListRecordedVoters: g.config.ListRecordedVoters,
 	}, contents)
 	g.node.LacksHistory = true // until runRepair has checked
-	status := g.node.GetStatus()
-	if slices.Equal(status.Membership.Voters, []MemberID{g.config.Self}) && status.Recovery != wal.CauseNone &&
-		!core.IsResumable(status.Recovery) {
+	return g.checkRecoverable()
+}
+
+// checkRecoverable fails if the replica waits for other voters, and no record names one.
+func (g *Group) checkRecoverable() error {
+	if status := g.node.GetStatus(); g.node.IsUnrecoverable() {
 		return fmt.Errorf(
 			"log in %s is %s and the group has no other voter to recover from; declare it restored to continue from index %d",
 			g.config.Directory,
@@ -207,10 +214,15 @@ func (g *Group) stepNode(step func(now time.Duration)) {
 }
 
 func (g *Group) handleTimer() {
+	var err error
 	g.stepNode(func(now time.Duration) {
 		g.node.Tick(now)
 		g.timerDeadline = 1<<63 - 1
+		err = g.checkRecoverable()
 	})
+	if err != nil {
+		g.stop(err)
+	}
 }
 
 func (g *Group) runLeaderNotifier() {

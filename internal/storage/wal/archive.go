@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -211,45 +213,82 @@ func Prune(ctx context.Context, sourceDirectory, archiveDirectory string) (remov
 	if err != nil {
 		return 0, err
 	}
+	return source.pruneSegments(ctx, archive)
+}
+
+func (d directory) pruneSegments(ctx context.Context, archive directory) (removedCount int, err error) {
 	head, err := archive.readCheckpoint(headName)
 	if err != nil {
-		return 0, fmt.Errorf("%s is not an archive: %w", archiveDirectory, err)
+		return 0, fmt.Errorf("%s is not an archive: %w", archive.path, err)
 	}
-	if _, err := compareChains(source, archive); err != nil {
+	if _, err := compareChains(d, archive); err != nil {
 		return 0, err
 	}
-	ranges, listError := source.listSegments()
-	pruned, prunedError := source.readPruned()
+	stored, listError := d.listSegments()
+	pruned, prunedError := d.readPruned()
 	if err := errors.Join(listError, prunedError); err != nil {
 		return 0, err
 	}
+	missing, err := d.listArchivedGaps(archive, stored, pruned)
+	if err != nil {
+		return 0, err
+	}
+	ranges := slices.SortedFunc(slices.Values(slices.Concat(stored, missing)),
+		func(a, b segmentRange) int { return cmp.Compare(a.firstIndex, b.firstIndex) })
+	var markerError error
 	for _, r := range ranges {
 		if r.lastIndex > head.Index || r.firstIndex > pruned.Index+1 {
 			break
 		}
-		original, sourceError := source.readSegmentHeader(r)
-		_, archived, _, archiveError := archive.readSegment(r)
-		if err := errors.Join(sourceError, archiveError, ctx.Err()); err != nil {
+		_, archived, _, err := archive.readSegment(r)
+		isStored := !slices.Contains(missing, r)
+		if err = errors.Join(err, ctx.Err()); err == nil && isStored {
+			err = d.compareSegmentHeader(archived, archive)
+		}
+		if err != nil {
 			return removedCount, err
 		}
-		if original != archived {
-			return removedCount, newCorruptionError(
-				"%s differs from its copy in %s",
-				source.getPath(r.formatName()),
-				archive.path,
-			)
-		}
-		// The marker comes first, or a replica would fetch the segment again after a crash.
+		// The marker comes first, or a replica would fetch the segment again after a crash. A full disk has no
+		// space for it until a segment is removed.
 		if r.lastIndex > pruned.Index {
-			pruned = original.Last
-			if err := source.writeCheckpoint(ctx, prunedName, original.Group, pruned); err != nil {
-				return removedCount, err
+			pruned = archived.Last
+			markerError = d.writeCheckpoint(ctx, prunedName, head.Group, pruned)
+			if markerError != nil && !errors.Is(markerError, syscall.ENOSPC) && !errors.Is(markerError, syscall.EDQUOT) {
+				return removedCount, markerError
 			}
 		}
-		if err := source.removeFile(r.formatName()); err != nil {
-			return removedCount, err
+		if isStored {
+			if err := d.removeFile(r.formatName()); err != nil {
+				return removedCount, err
+			}
+			removedCount++
 		}
-		removedCount++
+	}
+	if markerError != nil {
+		return removedCount, d.writeCheckpoint(ctx, prunedName, head.Group, pruned)
 	}
 	return removedCount, nil
+}
+
+// listArchivedGaps returns the segments of archive that d should have but lacks, as it does after a prune that
+// could not write its marker.
+func (d directory) listArchivedGaps(
+	archive directory,
+	stored []segmentRange,
+	pruned Checkpoint,
+) ([]segmentRange, error) {
+	head, headError := d.readCheckpoint(headName)
+	archived, listError := archive.listSegments()
+	return slices.DeleteFunc(archived, func(r segmentRange) bool {
+		return r.lastIndex <= pruned.Index || r.lastIndex > head.Index || slices.Contains(stored, r)
+	}), errors.Join(headError, listError)
+}
+
+func (d directory) compareSegmentHeader(archived segmentHeader, archive directory) error {
+	original, err := d.readSegmentHeader(archived.getRange())
+	if err == nil && original != archived {
+		return newCorruptionError("%s differs from its copy in %s",
+			d.getPath(archived.getRange().formatName()), archive.path)
+	}
+	return err
 }

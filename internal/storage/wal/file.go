@@ -35,6 +35,7 @@ const (
 	magicCheckpoint = "FGWALCHK"
 	magicIdentity   = "FGWALIDN"
 	magicWatermark  = "FGWALWMK"
+	magicMinimumLog = "FGWALMIN"
 
 	headerPrefixBytes = 16
 	maxHeaderBytes    = 1 << 16
@@ -273,7 +274,10 @@ func (d directory) writeFile(ctx context.Context, name string, write func(io.Wri
 	if err != nil {
 		return err
 	}
-	return d.renameFile(temporary, name)
+	if err := d.renameFile(temporary, name); err != nil {
+		return errors.Join(err, d.removeFile(temporary))
+	}
+	return nil
 }
 
 func (d directory) writeCheckedFile(
@@ -291,6 +295,7 @@ type pacedWriter struct {
 	file       vfs.File
 	faults     *Faults
 	dirtyBytes int
+	buffer     []byte // vfs.File.Write may modify its argument, which an io.Writer must not
 }
 
 func (w *pacedWriter) Write(data []byte) (int, error) {
@@ -299,7 +304,8 @@ func (w *pacedWriter) Write(data []byte) (int, error) {
 		if err := errors.Join(w.faults.injectFault(w.ctx), w.ctx.Err()); err != nil {
 			return written, err
 		}
-		count, err := w.file.Write(data[written:min(len(data), written+backgroundSyncBytes-w.dirtyBytes)])
+		w.buffer = append(w.buffer[:0], data[written:min(len(data), written+backgroundSyncBytes-w.dirtyBytes)]...)
+		count, err := w.file.Write(w.buffer)
 		written += count
 		w.dirtyBytes += count
 		if err == nil && w.dirtyBytes == backgroundSyncBytes {

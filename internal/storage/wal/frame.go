@@ -51,7 +51,13 @@ type State struct {
 	Sequence uint64
 	Recovery RecoveryCause
 	Peers    []PeerRecord
+	// MinimumLog is the last entry of the log from which the group resumed, until this log has a later one.
+	// It is not part of a frame (minimum_log.go).
+	MinimumLog EntryID
 }
+
+// EntryID identifies an entry within one history.
+type EntryID struct{ Term, Index uint64 }
 
 // Batch is one atomic change of the log.
 type Batch struct {

@@ -97,16 +97,69 @@ func (s *Store) reconcileSegmentLocked(ctx context.Context, header segmentHeader
 		"first_index",
 		header.Previous.Index+1,
 	)
-	if err := s.writeCheckpoint(ctx, headName, s.options.Group, header.Previous); err != nil {
-		return false, err
+	return false, s.truncateHistoryLocked(ctx, header.Previous)
+}
+
+// DiscardEarlierHistory removes what a restore has replaced from the sealed history. The committed log continues
+// after checkpoint, and reaches minTerm before any entry that the replaced history lacks. That history has no
+// entry of minTerm or later.
+func (s *Store) DiscardEarlierHistory(ctx context.Context, checkpoint Checkpoint, minTerm uint64) error {
+	s.sealedMutex.Lock()
+	defer s.sealedMutex.Unlock()
+	later, listError := s.listSegmentsAfter(checkpoint.Index)
+	pruned, prunedError := s.readPruned()
+	if err := errors.Join(listError, prunedError); err != nil {
+		return err
 	}
-	for _, r := range slices.Backward(ranges[position:]) {
-		if err := s.quarantineFile(r.formatName()); err != nil {
-			return false, err
+	if len(later) == 0 && max(s.head.Index, pruned.Index) <= checkpoint.Index {
+		return nil
+	}
+	if len(later) > 0 {
+		oldest, oldestError := s.readSegmentHeader(later[0])
+		_, _, entries, newestError := s.readSegment(later[len(later)-1])
+		for _, err := range []error{oldestError, newestError} {
+			if err != nil && !isMissingOrCorrupt(err) {
+				return err
+			}
+		}
+		if newestError == nil && entries[len(entries)-1].Term >= minTerm &&
+			(pruned.Index <= checkpoint.Index || oldest.Previous == pruned) {
+			return nil
 		}
 	}
-	s.head = header.Previous
-	return false, nil
+	s.options.Logger.Warn("the sealed history after a restore is rebuilt from the log",
+		"first_index", checkpoint.Index+1, "quarantined_segments", len(later))
+	return s.truncateHistoryLocked(ctx, checkpoint)
+}
+
+// truncateHistoryLocked makes the prune marker, the head and the segments end at checkpoint. The newest segment
+// goes last, so that DiscardEarlierHistory decides the same after a crash.
+func (s *Store) truncateHistoryLocked(ctx context.Context, checkpoint Checkpoint) error {
+	later, listError := s.listSegmentsAfter(checkpoint.Index)
+	pruned, prunedError := s.readPruned()
+	if err := errors.Join(listError, prunedError); err != nil {
+		return err
+	}
+	if pruned.Index > checkpoint.Index {
+		if err := s.writeCheckpoint(ctx, prunedName, s.options.Group, checkpoint); err != nil {
+			return err
+		}
+	}
+	if err := s.writeCheckpoint(ctx, headName, s.options.Group, checkpoint); err != nil {
+		return err
+	}
+	s.head = checkpoint
+	for _, r := range later {
+		if err := s.quarantineFile(r.formatName()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) listSegmentsAfter(index uint64) ([]segmentRange, error) {
+	ranges, err := s.listSegments()
+	return slices.DeleteFunc(ranges, func(r segmentRange) bool { return r.lastIndex <= index }), err
 }
 
 // Gap is a range of sealed history that a replica lacks.
@@ -156,14 +209,17 @@ func (s *Store) CountSegmentsAfter(index uint64) (count int, complete bool, err 
 	return len(ranges), index >= head.Index, err
 }
 
-// ExportSegments passes the segment files of gap to send, in order, until one is missing, and
-// returns the first index not sent. It quarantines a corrupt file and fails with ErrCorrupt.
+// ExportSegments passes the segment files of gap that exist to send, in order, and returns the
+// index after the last one. It quarantines a corrupt file and fails with ErrCorrupt.
 func (s *Store) ExportSegments(gap Gap, send func(data []byte) error) (nextIndex uint64, err error) {
-	ranges, err := s.listSegmentsOf(gap)
+	ranges, err := s.listSegmentsAfter(gap.FirstIndex - 1)
 	if err != nil {
 		return 0, err
 	}
 	for _, r := range ranges {
+		if r.lastIndex > gap.LastIndex {
+			break
+		}
 		data, err := s.readAll(r.formatName())
 		if err != nil {
 			return 0, err
@@ -246,6 +302,11 @@ func compareCheckpoints(a, b Checkpoint) error {
 
 // AdoptPruned records that history up to checkpoint exists only in an archive, as a peer reported.
 func (s *Store) AdoptPruned(ctx context.Context, checkpoint Checkpoint) error {
+	s.sealedMutex.Lock()
+	defer s.sealedMutex.Unlock()
+	if checkpoint.Index > s.head.Index { // This replica cannot verify a later checkpoint, and seals those entries itself.
+		checkpoint = s.head
+	}
 	return s.writeCheckpoint(ctx, prunedName, s.options.Group, checkpoint)
 }
 

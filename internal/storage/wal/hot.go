@@ -108,6 +108,11 @@ func (s *Store) writeDurably(ctx context.Context, file vfs.File, data []byte, of
 // written again, so the retry does not depend on pages that a failed fdatasync marked clean.
 func (s *Store) Append(ctx context.Context, batches ...Batch) error {
 	f := frame{number: s.frameNumber + 1, batches: batches, state: batches[len(batches)-1].State}
+	if f.state.MinimumLog != (EntryID{}) {
+		if err := s.saveMinimumLog(ctx, f.state.MinimumLog); err != nil {
+			return err
+		}
+	}
 	if !s.retrying {
 		if err := s.rotateHotFile(); err != nil {
 			return err
@@ -115,6 +120,9 @@ func (s *Store) Append(ctx context.Context, batches ...Batch) error {
 	}
 	s.buffer = encodeFrame(s.buffer, s.active.Salt, f)
 	err := s.writeDurably(ctx, s.active.file, s.buffer, s.active.offset)
+	if err == nil {
+		err = s.saveMinimumLog(ctx, f.state.MinimumLog)
+	}
 	s.retrying = err != nil
 	if s.retrying {
 		return err
@@ -186,7 +194,11 @@ func (s *Store) releaseHotFiles(snapshotIndex uint64) error {
 		recycledName, isUnused := s.findRecycledName(
 			func(_ vfs.FileInfo, err error) bool { return errors.Is(err, fs.ErrNotExist) },
 		)
-		if isUnused && file.Size == s.options.MaxHotBytes {
+		// An earlier call may have renamed the file and then failed to sync the directory.
+		if _, statError := s.fileSystem.Stat(
+			s.getPath(name),
+		); statError == nil && isUnused &&
+			file.Size == s.options.MaxHotBytes {
 			err = s.renameFile(name, recycledName)
 		} else {
 			// One sync per file, because a crash must not leave a gap in the file numbers.

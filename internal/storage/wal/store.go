@@ -17,6 +17,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// ErrLogExists is returned by Create.
+var ErrLogExists = errors.New("already contains a log")
+
 // Options configures a Store.
 type Options struct {
 	Directory string
@@ -44,6 +47,7 @@ type Store struct {
 	buffer      []byte
 	frameNumber uint64
 	retrying    bool
+	minimumLog  EntryID // the content of its file
 
 	rotated chan struct{}
 
@@ -77,14 +81,19 @@ func lockStore(options Options) (*Store, error) {
 			return nil, err
 		}
 	}
-	var err error
+	// An interrupted call may have left directories that are visible but not durable.
+	err := errors.Join(s.syncDirectory("."), s.syncDirectory(".."))
+	if err != nil {
+		return nil, err
+	}
 	if s.lock, err = s.fileSystem.Lock(s.getPath("lock")); err != nil {
 		return nil, fmt.Errorf("lock %s, which another process may be using: %w", s.path, err)
 	}
 	return s, nil
 }
 
-// Create initializes a directory with the first batch of a new group. It fails if a log exists.
+// Create initializes a directory with the first batch of a new group. It fails with ErrLogExists if a log exists.
+// The log is written last and atomically, so a call that failed or was interrupted can be repeated.
 func Create(ctx context.Context, options Options, first Batch) (err error) {
 	s, err := lockStore(options)
 	if err != nil {
@@ -94,7 +103,10 @@ func Create(ctx context.Context, options Options, first Batch) (err error) {
 	if names, err := s.listFiles(hotDirectory, hotSuffix); err != nil {
 		return err
 	} else if len(names) > 0 {
-		return fmt.Errorf("%s already contains a log", s.path)
+		if err := s.syncDirectory(hotDirectory); err != nil { // An interrupted call may have omitted it.
+			return err
+		}
+		return fmt.Errorf("%s %w", s.path, ErrLogExists)
 	}
 	// The inode is recorded by the first Open, because the directory may yet be copied to its machine.
 	s.identity = identity{Group: options.Group, Member: options.Member, ReplicaID: generateRandomID()}
@@ -143,8 +155,13 @@ func (s *Store) loadContents(ctx context.Context) (Contents, error) {
 	if err != nil {
 		return Contents{}, err
 	}
+	var minimumLogError error
+	replay.state.MinimumLog, minimumLogError = s.loadMinimumLog()
+	if minimumLogError != nil && !errors.Is(minimumLogError, ErrCorrupt) {
+		return Contents{}, minimumLogError
+	}
 	contents, superseded, damage := MergeContents(snapshot, replay.log, replay.state)
-	damage = cmp.Or(replay.damage, damage)
+	damage = cmp.Or(replay.damage, damage, minimumLogError)
 	state := &contents.State
 	switch {
 	case damage != nil:
@@ -176,7 +193,8 @@ func (s *Store) loadContents(ctx context.Context) (Contents, error) {
 		return Contents{}, err
 	}
 	// Only now that the recovery cause is durable may its evidence be overwritten.
-	return contents, errors.Join(s.saveIdentity(ctx), s.loadHead(ctx, snapshot.Checkpoint))
+	return contents, errors.Join(s.saveIdentity(ctx), s.saveMinimumLog(ctx, state.MinimumLog),
+		s.loadHead(ctx, snapshot.Checkpoint))
 }
 
 func (s *Store) removeTemporaryFiles() error {

@@ -45,6 +45,10 @@ type Config struct {
 	Logger      *slog.Logger // default: no output
 	// GetWallTime dates the cluster epoch of a resumed group. Without it, the group stays in its epoch.
 	GetWallTime func() time.Time
+	// ListRecordedVoters returns the group's voters according to the host's other records, and false while those
+	// may be out of date. A recovering replica asks if its log names no other voter, because that log may be
+	// cut or old. It must not block or call the Node. Without it, the log decides.
+	ListRecordedVoters func() (ids []uint64, isKnown bool)
 	Tuning
 }
 
@@ -102,9 +106,12 @@ func assembleNode(now time.Duration, config Config, state wal.State) *Node {
 	n.replica = replica{
 		config: config, now: now, driver: n,
 		term: state.Term, vote: state.Vote, commit: state.Commit,
-		log:      raftLog{MemoryStorage: raft.NewMemoryStorage()},
-		disk:     diskState{sequence: state.Sequence, durableSequence: state.Sequence},
-		recovery: recoveryState{baseSequence: state.Sequence},
+		log:  raftLog{MemoryStorage: raft.NewMemoryStorage()},
+		disk: diskState{sequence: state.Sequence, durableSequence: state.Sequence},
+		recovery: recoveryState{
+			baseSequence: state.Sequence,
+			minimumLog:   entryID{term: state.MinimumLog.Term, index: state.MinimumLog.Index},
+		},
 	}
 	shared := &n.replica
 	random := rand.New(rand.NewPCG(config.Incarnation, config.Self))
@@ -170,6 +177,7 @@ func (n *Node) CompleteWrite(now time.Duration, sequence uint64) {
 	n.now = now
 	n.writer.markDurable(sequence)
 	n.recoverer.completeRecoveryIfCaughtUp()
+	n.resumer.announceResume()
 	n.writer.releaseDeferred(sequence)
 	if n.recovery.isWaiting() {
 		n.deadline = now
@@ -196,6 +204,16 @@ func (n *Node) ReportApplied(now time.Duration, index uint64) {
 func (n *Node) ListReplicas(now time.Duration) []Replica {
 	n.now = now
 	return n.listReplicas()
+}
+
+// IsUnrecoverable reports whether the replica is the only voter, and has lost writes that the operator has not
+// declared lost.
+func (n *Node) IsUnrecoverable() bool {
+	if n.recovery.cause == wal.CauseNone || IsResumable(n.recovery.cause) {
+		return false
+	}
+	others, isKnown := n.resumer.listOtherVoters()
+	return isKnown && len(others) == 0
 }
 
 // Status describes a Node.

@@ -36,7 +36,8 @@ type recoveryState struct {
 	fenceIndex uint64
 	// recoveredSequence is the batch that ends the recovery on disk, or zero until it is written.
 	recoveredSequence uint64
-	// minimumLog is the best log of a restored group. No shorter log may win an election.
+	// minimumLog is the best log of a restored group. No shorter log may win an election. It is written
+	// with the end of the recovery, and is zero once this log has a later entry.
 	minimumLog entryID
 	// isSuperseded keeps the replica waiting until it restarts on an empty disk.
 	isSuperseded bool

@@ -17,6 +17,8 @@ type resumer struct {
 	*replica
 	sender    *sender
 	recoverer *recoverer
+	// resumeSequence is the batch that records this replica's resumption, or zero once the others are told.
+	resumeSequence uint64
 }
 
 // IsResumable reports whether a group resumes by itself when all its voters have such a cause.
@@ -28,22 +30,22 @@ func IsResumable(cause wal.RecoveryCause) bool {
 // declared restored. No replica can then know more than the one with the best log, which tells
 // the others to vote again, but for no shorter log.
 func (r *resumer) resumeRestoredGroup() {
-	if !IsResumable(r.recovery.cause) || r.disk.isWritePending() ||
-		!slices.Contains(r.log.membership.Voters, r.config.Self) {
+	if !IsResumable(r.recovery.cause) || r.disk.isWritePending() {
 		return
 	}
-	var others []*peer
+	others, isKnown := r.listOtherVoters()
+	if !isKnown {
+		return
+	}
 	term, isDeclared := r.term, r.recovery.cause == wal.CauseRestored
-	for _, id := range r.log.membership.Voters {
-		if id == r.config.Self {
-			continue
-		}
+	for _, id := range others {
 		p := r.getPeer(id)
 		reported := p.waiting && IsResumable(p.recovery) && r.now-p.reportedAt <= r.config.MaxSilence
-		if !reported || r.log.last.isBefore(p.last) || (r.log.last == p.last && id < r.config.Self) {
+		isPreferred := r.log.last == p.last && id < r.config.Self && slices.Contains(r.log.membership.Voters, id)
+		if !reported || r.log.last.isBefore(p.last) || isPreferred {
 			return
 		}
-		others, term = append(others, p), max(term, p.term)
+		term = max(term, p.term)
 		isDeclared = isDeclared || p.recovery == wal.CauseRestored
 	}
 	r.config.Logger.Warn(
@@ -54,8 +56,36 @@ func (r *resumer) resumeRestoredGroup() {
 	r.recovery.cause, r.recovery.minimumLog = wal.CauseNone, r.log.last
 	r.recoverer.adoptTerm(r.getResumeTerm(term, isDeclared), r.config.Self)
 	r.deadline = r.now
-	for _, p := range others {
+	r.resumeSequence = r.disk.sequence
+	for _, p := range r.listVoterPeers() {
 		p.resumedAttempt = p.attempt
+	}
+}
+
+// listOtherVoters returns the voters that must take part in a resumption from this log. isKnown is false if this
+// replica is no voter, or cannot tell yet.
+func (r *resumer) listOtherVoters() (ids []uint64, isKnown bool) {
+	ids, isKnown = r.log.membership.Voters, slices.Contains(r.log.membership.Voters, r.config.Self)
+	if isKnown && len(ids) == 1 && r.config.ListRecordedVoters != nil {
+		ids, isKnown = r.config.ListRecordedVoters()
+	}
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return id == r.config.Self }), isKnown
+}
+
+func (r *resumer) listVoterPeers() []*peer {
+	return slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool {
+		return !slices.Contains(r.log.membership.Voters, p.ID)
+	})
+}
+
+// announceResume tells the other voters of the resumption once it is durable. If one resumed earlier and this
+// replica crashed back into waiting, the group could neither resume again nor elect a leader.
+func (r *resumer) announceResume() {
+	if r.resumeSequence == 0 || r.disk.durableSequence < r.resumeSequence {
+		return
+	}
+	r.resumeSequence = 0
+	for _, p := range r.listVoterPeers() {
 		r.sendResume(p)
 	}
 }
@@ -82,6 +112,9 @@ func (r *resumer) hasMissedResume(p *peer) bool {
 }
 
 func (r *resumer) sendResume(p *peer) {
+	if r.resumeSequence != 0 || r.recovery.minimumLog.index == 0 {
+		return
+	}
 	r.sender.send(p.ID, message{
 		kind:    kindResume,
 		attempt: p.attempt.baseSequence,

@@ -57,6 +57,10 @@ func (w *writer) writeBatch(batch wal.Batch) {
 		Term: w.term, Vote: w.vote, Commit: w.commit, Sequence: w.disk.sequence, Recovery: w.recovery.cause,
 		Peers: make([]wal.PeerRecord, len(w.peers)),
 	}
+	if w.recovery.minimumLog.isBefore(w.log.last) && w.recovery.cause == wal.CauseNone {
+		w.recovery.minimumLog = entryID{} // Raft's own rule for votes now implies it.
+	}
+	batch.State.MinimumLog = wal.EntryID{Term: w.recovery.minimumLog.term, Index: w.recovery.minimumLog.index}
 	if w.recovery.recoveredSequence != 0 {
 		batch.State.Recovery = wal.CauseNone
 	}

@@ -61,16 +61,19 @@ type Archive struct {
 	lock       io.Closer
 	batch      lookupBatch // Lookup's buffers
 	// pendingReads is held while Lookup reads the pending tables. It precedes mutex.
-	pendingReads sync.Mutex
-	written      atomic.Pointer[requestid.Table] // for TakeWrittenTable
+	pendingReads    sync.Mutex
+	written         atomic.Pointer[requestid.Table] // for TakeWrittenTable
+	hasLookupFailed atomic.Bool
 
 	mutex   sync.Mutex // protects the fields below
 	changed sync.Cond
 	err     error
 	// pending are the generations above durable, oldest first. The slice is replaced, never modified.
-	pending         []generation
-	latest, durable uint64
-	pruneThrough    protocol.Window
+	pending           []generation
+	latest, durable   uint64
+	pruneThrough      protocol.Window
+	failingWriteCount int  // the writes that are being retried
+	isImporting       bool // Import is replacing store
 }
 
 // Open opens or creates the archive in directory. Damaged content is not an error
@@ -108,6 +111,9 @@ func (a *Archive) start() error {
 		return err
 	}
 	opened, err := openStore(a.environment, a.getPath(currentName), a.markDamaged)
+	if err != nil && !isDamage(err) {
+		return err
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if !errors.Is(a.err, ErrClosed) {
@@ -118,11 +124,9 @@ func (a *Archive) start() error {
 	}
 	if err != nil {
 		a.markDamagedLocked(err)
-		if isDamage(err) {
-			return nil
-		}
-		return err
+		return nil
 	}
+	opened.onRetry = a.addFailingWrites
 	a.latest = opened.manifest.generation
 	a.durable = opened.manifest.generation
 	a.pruneThrough = opened.manifest.pruneThrough
@@ -175,7 +179,7 @@ func (a *Archive) markDamagedLocked(cause error) {
 func (a *Archive) Add(number uint64, table *requestid.Table, pruneThrough protocol.Window) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for a.err == nil && number > a.latest && a.isBacklogFull() {
+	for a.err == nil && number > a.latest && (a.isImporting || a.isBacklogFull()) {
 		a.changed.Wait()
 	}
 	switch {
@@ -219,6 +223,21 @@ func combineGenerations(generations []generation) generation {
 	return combined
 }
 
+// Rewind makes number the latest generation, so that Add stores the later ones again. It must precede the first
+// Add and Import.
+//
+// A generation's number does not identify its content: after a log is cut or restored, the archive may have
+// generations that the new history numbers again. Their entries stay until they expire, behind any that are added.
+func (a *Archive) Rewind(number uint64) {
+	a.storeMutex.Lock()
+	defer a.storeMutex.Unlock()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.err == nil && number < a.latest {
+		a.latest, a.durable, a.store.manifest.generation = number, number, number
+	}
+}
+
 // GetGeneration returns the latest generation that was added, durable or not.
 func (a *Archive) GetGeneration() uint64 {
 	a.mutex.Lock()
@@ -234,12 +253,20 @@ func (a *Archive) Err() error {
 }
 
 // Sync waits until all generations up to number are durable.
-func (a *Archive) Sync(number uint64) error {
+func (a *Archive) Sync(number uint64) error { return a.waitUntilDurable(number, true) }
+
+// TrySync is Sync, but fails instead of waiting for a write that is being retried.
+func (a *Archive) TrySync(number uint64) error { return a.waitUntilDurable(number, false) }
+
+func (a *Archive) waitUntilDurable(number uint64, awaitsRetries bool) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for a.err == nil && a.durable < number {
 		if number > a.latest {
 			return fmt.Errorf("sync request ID archive: generation %d is above the latest, %d", number, a.latest)
+		}
+		if a.failingWriteCount > 0 && !awaitsRetries {
+			return fmt.Errorf("sync request ID archive: the write of generation %d is being retried", a.durable+1)
 		}
 		a.changed.Wait()
 	}
@@ -313,7 +340,8 @@ func (a *Archive) lookUpPending(
 // Lookup sets entries[i] to the latest entry with keys[i], or to the zero Entry, over all
 // generations up to the returned one. An entry behind the prune watermark is absent.
 // embedded[i] is the creation time that the request ID carries, or 0 if it has none or
-// the caller does not know it. Only one goroutine may call Lookup.
+// the caller does not know it. Only one goroutine may call Lookup. After an error other than
+// ErrDamaged and ErrClosed, the call can be repeated.
 func (a *Archive) Lookup(
 	keys []protocol.RequestKey,
 	embedded []protocol.Window,
@@ -331,9 +359,13 @@ func (a *Archive) Lookup(
 	a.batch.keys = keys
 	a.batch.embedded = embedded
 	a.batch.entries = entries
-	if err := a.store.lookup(&a.batch); err != nil {
+	err = a.store.lookup(&a.batch)
+	a.hasLookupFailed.Store(err != nil)
+	if isDamage(err) {
 		a.markDamaged(err)
 		return 0, a.Err()
+	} else if err != nil {
+		return 0, err
 	}
 	for index := range entries {
 		if entry := &entries[index]; entry.Ticket != 0 && getExpiryWindow(entry) <= pruneThrough {

@@ -51,13 +51,15 @@ func readManifest(fileSystem vfs.FS, directory string) (result manifest, err err
 	}
 	length := len(data) - crc32.Size
 	if length < 1 || binary.LittleEndian.Uint32(data[length:]) != crc32.Checksum(data[:length], checksumTable) {
-		return result, errors.New("the manifest fails its checksum")
+		return result, fmt.Errorf("%w: the manifest fails its checksum", errCorrupt)
 	}
 	if data[0] != formatVersion {
 		return result, fmt.Errorf("%w: version %d, expected %d", errUnsupportedFormat, data[0], formatVersion)
 	}
-	err = codec.Decode(data[:length], &result)
-	return result, err
+	if err := codec.Decode(data[:length], &result); err != nil {
+		return result, fmt.Errorf("%w: the manifest: %w", errCorrupt, err)
+	}
+	return result, nil
 }
 
 // write makes m, and all files of directory that were synced before, durable.

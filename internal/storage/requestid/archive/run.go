@@ -104,7 +104,7 @@ func (i *runInfo) getLineChecksum(line []byte, bucket uint64) uint64 {
 // locateBucket returns where a bucket is in the file, after checking its line.
 func (i *runInfo) locateBucket(line []byte, bucket uint64) (offset int64, length int, err error) {
 	if binary.LittleEndian.Uint64(line[checksumOffset:]) != i.getLineChecksum(line, bucket) {
-		return 0, 0, fmt.Errorf("%s: the filter of bucket %d fails its checksum", i.getName(), bucket)
+		return 0, 0, fmt.Errorf("%w: %s: the filter of bucket %d fails its checksum", errCorrupt, i.getName(), bucket)
 	}
 	location := binary.LittleEndian.Uint64(line[locationOffset:])
 	return int64(location >> bucketLengthBits), int(location & (1<<bucketLengthBits - 1)), nil
@@ -114,7 +114,7 @@ func (i *runInfo) locateBucket(line []byte, bucket uint64) (offset int64, length
 func (i *runInfo) checkBucket(data []byte) ([]byte, error) {
 	length := len(data) - crc32.Size
 	if binary.LittleEndian.Uint32(data[length:]) != crc32.Checksum(data[:length], checksumTable) {
-		return nil, fmt.Errorf("%s: a bucket fails its checksum", i.getName())
+		return nil, fmt.Errorf("%w: %s: a bucket fails its checksum", errCorrupt, i.getName())
 	}
 	return data[:length], nil
 }
@@ -135,6 +135,14 @@ type mapFunc func(file vfs.File, length int) (data []byte, unmap func() error, e
 func mapFile(file vfs.File, length int) ([]byte, func() error, error) {
 	data, err := unix.Mmap(int(file.Fd()), 0, length, unix.PROT_READ, unix.MAP_SHARED)
 	return data, func() error { return unix.Munmap(data) }, err
+}
+
+func (r *run) checkSize() error {
+	status, err := r.file.Stat()
+	if err == nil && uint64(status.Size()) != r.fileBytes {
+		err = fmt.Errorf("%w: %s has %d bytes, expected %d", errCorrupt, r.getName(), status.Size(), r.fileBytes)
+	}
+	return err
 }
 
 func (r *run) close() error { return errors.Join(r.unmap(), r.file.Close()) }
@@ -204,5 +212,8 @@ func (r *run) readEntry(batch *lookupBatch, index int, offset int64, length int)
 	decoder, entry := codec.NewDecoder(found[keyBytes+1:]), &batch.entries[index]
 	entry.Key = batch.keys[index]
 	entry.CodeValue(&decoder)
-	return decoder.Err()
+	if err := decoder.Err(); err != nil {
+		return fmt.Errorf("%w: %s: %w", errCorrupt, r.getName(), err)
+	}
+	return nil
 }

@@ -13,13 +13,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
-
-	"github.com/floorguard/floorguard/internal/base/wait"
 )
 
 const (
@@ -30,8 +26,7 @@ const (
 	spansPerRetention = 4
 	maxRunBytes       = 256 << 30
 	// mergeReserveBytes is the free disk space that a merge leaves for the log.
-	mergeReserveBytes  = 1 << 30
-	diskFullRetryDelay = 500 * time.Millisecond
+	mergeReserveBytes = 1 << 30
 	// lookupBatchSize keeps the lines that a lookup has loaded in the CPU's cache.
 	lookupBatchSize = 256
 )
@@ -50,7 +45,8 @@ type store struct {
 	directory                   string
 	seed                        uint64
 	lastNumber                  atomic.Uint64
-	onDamage                    func(error) // receives a merge's failure
+	onDamage                    func(error)     // receives the damage that a merge finds
+	onRetry                     func(delta int) // see retryWrite
 	ingestLimiter, mergeLimiter *rate.Limiter
 	merges, releases            sync.WaitGroup
 	sorter                      entrySorter
@@ -60,12 +56,6 @@ type store struct {
 	manifest    manifest
 	runsMutex   sync.RWMutex
 	runs        []*run // oldest first
-}
-
-// isDamage reports whether an error of openStore is caused by the content of the files.
-func isDamage(err error) bool {
-	return !errors.Is(err, errUnsupportedFormat) &&
-		(errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || !errors.As(err, new(syscall.Errno)))
 }
 
 // openStore writes nothing, so it works on a full disk. A store without a manifest is empty.
@@ -116,11 +106,7 @@ func (s *store) openRun(info runInfo) (*run, error) {
 		return nil, err
 	}
 	opened := &run{runInfo: info, file: file}
-	status, err := file.Stat()
-	if err == nil && uint64(status.Size()) != info.fileBytes {
-		err = fmt.Errorf("%s has %d bytes, expected %d", info.getName(), status.Size(), info.fileBytes)
-	}
-	if err == nil {
+	if err = opened.checkSize(); err == nil {
 		opened.lines, opened.unmap, err = s.mapFile(file, int(info.bucketCount*lineBytes))
 	}
 	if err != nil {
@@ -155,6 +141,9 @@ func (s *store) lookup(batch *lookupBatch) (err error) {
 				panic(recovered)
 			}
 			err = fmt.Errorf("cannot read a mapped filter: %w", fault)
+			for _, mapped := range s.runs {
+				err = errors.Join(err, mapped.checkSize())
+			}
 		}
 	}()
 	for first := 0; first < len(batch.keys) && len(s.runs) > 0; first += lookupBatchSize {
@@ -183,12 +172,12 @@ func (s *store) ingest(ctx context.Context, added generation) error {
 	isFirst := s.manifest.generation == 0
 	s.runsMutex.RUnlock()
 	if isFirst { // Runs without a manifest would look like damage.
-		if err := s.retryWhileFull(ctx, func() error { return s.manifest.write(s.fileSystem, s.directory) }); err != nil {
+		if err := s.retryWrite(ctx, func() error { return s.manifest.write(s.fileSystem, s.directory) }); err != nil {
 			return err
 		}
 	}
 	var written *run
-	if err := s.retryWhileFull(ctx, func() (err error) {
+	if err := s.retryWrite(ctx, func() (err error) {
 		written, err = s.writeRun(
 			ctx,
 			s.ingestLimiter,
@@ -208,25 +197,6 @@ func (s *store) ingest(ctx context.Context, added generation) error {
 	})
 }
 
-func isDiskFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
-func (s *store) retryWhileFull(ctx context.Context, operation func() error) error {
-	for attempt := 0; ; attempt++ {
-		err := operation()
-		if !isDiskFull(err) {
-			return err
-		}
-		if attempt == 0 {
-			s.logger.Warn("request ID archive waits for disk space", "error", err)
-		}
-		if !wait.Sleep(ctx, diskFullRetryDelay) {
-			return ctx.Err()
-		}
-	}
-}
-
 // writeRun creates, syncs and opens a run. After an error it leaves no file.
 func (s *store) writeRun(
 	ctx context.Context,
@@ -244,14 +214,18 @@ func (s *store) writeRun(
 	if err = fill(output); err == nil {
 		err = errors.Join(output.flush(), file.Sync())
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
+	var written *run
+	if err = errors.Join(err, file.Close()); err == nil {
+		written, err = s.openRun(output.runInfo)
+	}
+	if err != nil {
 		return nil, errors.Join(err, s.fileSystem.Remove(path))
 	}
-	return s.openRun(output.runInfo)
+	return written, nil
 }
 
 // commit durably replaces the runs with the result of edit, which includes written.
-func (s *store) commit(ctx context.Context, written *run, edit func(next *manifest, runs []*run) []*run) (err error) {
+func (s *store) commit(ctx context.Context, written *run, edit func(next *manifest, runs []*run) []*run) error {
 	s.commitMutex.Lock()
 	next, previous := s.manifest, s.runs
 	runs := edit(&next, slices.Clone(previous))
@@ -259,7 +233,7 @@ func (s *store) commit(ctx context.Context, written *run, edit func(next *manife
 	for index, listed := range runs {
 		next.runs[index] = listed.runInfo
 	}
-	if err := s.retryWhileFull(ctx, func() error { return next.write(s.fileSystem, s.directory) }); err != nil {
+	if err := s.retryWrite(ctx, func() error { return next.write(s.fileSystem, s.directory) }); err != nil {
 		s.commitMutex.Unlock()
 		return errors.Join(err, written.close())
 	}
@@ -271,12 +245,14 @@ func (s *store) commit(ctx context.Context, written *run, edit func(next *manife
 
 	removed := slices.DeleteFunc(slices.Clone(previous), func(old *run) bool { return slices.Contains(runs, old) })
 	for _, old := range removed {
-		err = errors.Join(err, s.fileSystem.Remove(s.getPath(old.getName())))
+		if err := s.fileSystem.Remove(s.getPath(old.getName())); err != nil {
+			s.logger.Warn("removing a replaced run failed; the next start removes it", "error", err)
+		}
 	}
 	if len(removed) > 0 {
 		s.releases.Go(func() { s.releaseRuns(ctx, removed) })
 	}
-	return err
+	return nil
 }
 
 // startMergesLocked starts a merge for each level that has none and has mergeFanIn consecutive runs.
@@ -326,7 +302,8 @@ func (s *store) merge(ctx context.Context, inputs []*run, info runInfo) error {
 		info,
 		func(output *runWriter) error { return mergeRuns(output, inputs, s.seed) },
 	)
-	if isDiskFull(err) { // The inputs stay usable, and can expire. A later commit may try again.
+	if err != nil && !isDamage(err) && ctx.Err() == nil {
+		// The inputs stay usable, and can expire. A later commit may try again.
 		s.logger.Warn("request ID archive postpones a merge", "error", err)
 		s.commitMutex.Lock()
 		defer s.commitMutex.Unlock()

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -88,7 +89,8 @@ func (a *Archive) exportFile(writer *tar.Writer, path string) (err error) {
 }
 
 // Import replaces the content, damaged or not, with an Export's. It is atomic, and
-// durable on return. A truncated stream changes nothing.
+// durable on return. A truncated stream changes nothing, and nor does one with no later generation than
+// an intact archive has. Calls must not overlap.
 func (a *Archive) Import(input io.Reader) (err error) {
 	incoming := a.getPath(temporaryPrefix + rand.Text())
 	defer func() { err = errors.Join(err, a.fileSystem.RemoveAll(incoming)) }()
@@ -102,6 +104,30 @@ func (a *Archive) Import(input io.Reader) (err error) {
 	if err != nil {
 		return fmt.Errorf("import request ID archive: %w", err)
 	}
+	if !a.beginImport(received.manifest.generation) {
+		return a.Sync(received.manifest.generation)
+	}
+	defer a.endImport()
+	return a.replaceStore(incoming)
+}
+
+// beginImport blocks Add and reports true, unless the archive is intact and has generation already.
+func (a *Archive) beginImport(generation uint64) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isImporting = a.err != nil || a.latest < generation
+	return a.isImporting
+}
+
+func (a *Archive) endImport() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isImporting = false
+	a.changed.Broadcast()
+}
+
+// replaceStore makes the verified store in the directory incoming current.
+func (a *Archive) replaceStore(incoming string) error {
 	a.storeMutex.Lock()
 	defer a.storeMutex.Unlock()
 	if errors.Is(a.Err(), ErrClosed) {
@@ -113,10 +139,16 @@ func (a *Archive) Import(input io.Reader) (err error) {
 	if err := a.stop(); err != nil {
 		a.logger.Warn("closing the replaced request ID archive failed", "error", err)
 	}
-	if err := a.start(); err != nil {
-		a.markDamaged(err)
+	for attempt := 0; ; attempt++ {
+		err := a.start()
+		if err == nil || errors.Is(a.Err(), ErrClosed) {
+			return a.Err()
+		}
+		if attempt == 0 {
+			a.logger.Warn("opening the imported request ID archive failed and will be retried", "error", err)
+		}
+		time.Sleep(retryDelay)
 	}
-	return a.Err()
 }
 
 func (a *Archive) receiveFiles(reader *tar.Reader, directory string) error {

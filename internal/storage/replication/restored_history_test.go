@@ -1,0 +1,113 @@
+package replication_test
+
+import (
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/storage/replication"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+)
+
+func disableSnapshots(config *replication.Config, _ *listMachine) {
+	config.SegmentBytes, config.SnapshotBytes = 4<<10, 1<<40
+}
+
+// saveHotFiles returns a function that puts the present hot files of a stopped replica back.
+func (c *cluster) saveHotFiles(id uint64) (restoreHotFiles func()) {
+	hot, saved := filepath.Join(c.getDirectory(id), "hot"), filepath.Join(c.t.TempDir(), "hot")
+	require.NoError(c.t, os.CopyFS(saved, os.DirFS(hot)))
+	return func() {
+		require.NoError(c.t, os.RemoveAll(hot))
+		require.NoError(c.t, os.CopyFS(hot, os.DirFS(saved)))
+	}
+}
+
+func TestSealedHistoryFollowsACutLog(t *testing.T) {
+	for name, isPruned := range map[string]bool{"sealed": false, "pruned": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, []uint64{1}, nil, disableSnapshots)
+			c.commitValues(3)
+			c.stopReplicas(c.listRunning()...)
+			restoreHotFiles, keptCount := c.saveHotFiles(1), len(c.expected)
+			r := c.startReplica(1)
+			c.commitValues(60)
+			require.NoError(t, r.SealSegment(t.Context()))
+			c.stopReplicas(r)
+			if isPruned {
+				archive := t.TempDir()
+				_, err := wal.Archive(t.Context(), c.getDirectory(1), archive)
+				require.NoError(t, err)
+				_, err = wal.Prune(t.Context(), c.getDirectory(1), archive)
+				require.NoError(t, err)
+			}
+			restoreHotFiles()
+			c.expected = c.expected[:keptCount]
+
+			r = c.startReplica(1, declareRestored)
+			c.commitValues(2)
+			require.NoError(t, r.Flush(t.Context()))
+			reader, err := wal.OpenReader(c.getDirectory(1))
+			require.NoError(t, err)
+			require.Equal(t, r.GetStatus().Commit, reader.GetLastIndex())
+			c.waitForHistory(r)
+
+			c.commitValues(30)
+			require.NoError(t, r.SealSegment(t.Context()))
+			c.stopReplicas(r)
+			quarantined := c.listFiles(1, "damaged/*")
+			r = c.startReplica(1)
+			c.commitValues(1)
+			c.waitForHistory(r)
+			require.Equal(t, quarantined, c.listFiles(1, "damaged/*"), "a replay keeps the new history's segments")
+		})
+	}
+}
+
+func TestLogFromBeforeGrowthDoesNotResumeAlone(t *testing.T) {
+	for name, isRestored := range map[string]bool{"damaged": false, "restored": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, []uint64{1}, nil, nil)
+			c.commitValues(3)
+			c.stopReplicas(c.listRunning()...)
+			restoreHotFiles := c.saveHotFiles(1)
+			c.startReplica(1)
+			for _, id := range threeVoters[1:] {
+				c.startReplica(id)
+				require.NoError(t, c.callLeader(func(leader *replica) error { return leader.AddMember(t.Context(), id, true) }))
+			}
+			c.commitValues(10)
+			c.waitForConvergence()
+			c.stopReplicas(c.listRunning()...)
+			restoreHotFiles()
+			require.NoError(t, os.Truncate(c.listFiles(1, "hot/*.wal")[0], 64<<10))
+
+			c.startReplica(1, func(config *replication.Config) {
+				config.Restored = isRestored
+				config.ListRecordedVoters = func() ([]uint64, bool) { return threeVoters, true }
+			})
+			c.requireNoLeader()
+			c.startReplica(2)
+			c.startReplica(3)
+			c.commitValues(2)
+			c.waitForConvergence()
+		})
+	}
+}
+
+func TestDamagedSoleVoterStopsOnceItsRecordsAreKnown(t *testing.T) {
+	c := startCluster(t, []uint64{1}, nil, nil)
+	c.commitValues(3)
+	c.stopReplicas(c.listRunning()...)
+	require.NoError(t, os.Truncate(c.listFiles(1, "hot/*.wal")[0], 64<<10))
+	var isKnown atomic.Bool
+	r := c.startReplica(1, func(config *replication.Config) {
+		config.ListRecordedVoters = func() ([]uint64, bool) { return []uint64{1}, isKnown.Load() }
+	})
+	isKnown.Store(true)
+	c.waitUntil("the replica stops", func() bool { return r.GetStatus().Err != nil })
+	require.ErrorContains(t, r.GetStatus().Err, "no other voter to recover from")
+}
