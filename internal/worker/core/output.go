@@ -30,6 +30,8 @@ type output struct {
 type reader struct {
 	recipient uint64
 	session   *Session // of its latest Read
+	// hasReadEnd says that its latest Read got the last block of a unary response.
+	hasReadEnd bool
 }
 
 // recordReader notes a Read. One that is not its request's first may continue the Reads of another session.
@@ -49,7 +51,9 @@ func (o *output) removeReader(ended reader) {
 
 // findReader returns the index of target, or else of its recipient on another session, or -1.
 func (o *output) findReader(target reader) int {
-	if index := slices.Index(o.readers, target); index >= 0 {
+	if index := slices.IndexFunc(o.readers, func(other reader) bool {
+		return other.recipient == target.recipient && other.session == target.session
+	}); index >= 0 {
 		return index
 	}
 	return slices.IndexFunc(o.readers, func(other reader) bool { return other.recipient == target.recipient })

@@ -131,7 +131,8 @@ func (s *outputStore) findForRead(now protocol.Time, session *Session, read *pro
 	if found == nil || found == &s.cached {
 		return found
 	}
-	found.recordReader(reader{read.Recipient, session}, read.IsFirst)
+	hasReadEnd := !found.Stream && read.Offset+uint64(len(found.readBlock(read.Offset))) >= uint64(found.getLength())
+	found.recordReader(reader{read.Recipient, session, hasReadEnd}, read.IsFirst)
 	found.lastReadAt = now
 	if found.job == nil {
 		s.expiries.Schedule(&found.timer, found.getReadDeadline())
@@ -173,7 +174,7 @@ func (s *outputStore) prefetchOutputs(acks []protocol.Ack) {
 // acknowledge applies an Ack to a stored output.
 func (s *outputStore) acknowledge(now protocol.Time, session *Session, stored *output, ack *protocol.Ack) {
 	if ack.HasRead {
-		stored.removeReader(reader{ack.Recipient, session})
+		stored.removeReader(reader{recipient: ack.Recipient, session: session})
 	}
 	if stored.job != nil {
 		return
@@ -256,6 +257,8 @@ func (o *output) hasActiveReader(now protocol.Time) bool {
 	return slices.ContainsFunc(o.readers, func(current reader) bool {
 		if current.session.isClosed() { // Its Ack may be lost, or its gateway dead.
 			return now < o.lastReadAt.Add(resumeTimeout)
+		} else if current.hasReadEnd {
+			return now < o.lastReadAt.Add(readTimeout)
 		}
 		return now < o.lastReadAt.Add(protocol.MaxReadInterval+readTimeout)
 	})
