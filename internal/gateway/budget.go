@@ -82,13 +82,16 @@ type charge struct {
 	inFloor bool
 	// isMultiplexed says that the request is an HTTP/2 stream, which holds no connection of its own.
 	isMultiplexed bool
-	byteCount     int64
+	// isThrottled says that the body is large, and beyond the floors.
+	isThrottled bool
+	byteCount   int64
 }
 
 // IsUnthrottled implements httpserver.Reserver. A contract entitles its tenant to the bandwidth of one floor of bodies
 // in each window, so only those beyond it are throttled.
 func (c *charge) IsUnthrottled() bool {
-	return c.inFloor && c.account.countLargeBody(c.gateway.getClusterTime().Window())
+	c.isThrottled = !c.inFloor || !c.account.countLargeBody(c.gateway.getClusterTime().Window())
+	return !c.isThrottled
 }
 
 // Reserve implements httpserver.Reserver.

@@ -170,6 +170,11 @@ func (x *exchange) readBody() *apiError {
 	limit := min(max(x.gateway.config.MaxRequestBytes, contractBytes), maxBodyBytes)
 	x.inFloor = contractBytes > 0 && x.conn.GetHeader().ContentLength() <= contractBytes
 	body, err := x.conn.ReadBody(limit, &x.charge)
+	if err == nil && x.isThrottled {
+		if excess := estimateParsingCost(body) - len(body); excess > 0 && !x.conn.ThrottleParsing(excess) {
+			body, err = body[:min(len(body), modelSearchBytes)], httpserver.ErrOverLimit
+		}
+	}
 	x.view = x.gateway.view.Load() // the read may have taken seconds
 	if errors.Is(err, httpserver.ErrOverLimit) {
 		x.Attempt.Model = x.guessModel(body)

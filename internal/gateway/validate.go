@@ -25,6 +25,10 @@ const (
 	maxJSONDepth = 64
 	// maxSequences is twice OpenAI's limit of inputs. A server queues each sequence, and stalls while it cancels many.
 	maxSequences = 4096
+	// bytesPerJSONItem is the size of plain text that costs a gateway as much as one member, element or escape sequence.
+	bytesPerJSONItem = 16
+	// modelSearchBytes is how much of a body that is too costly to parse is searched for its model.
+	modelSearchBytes = 4096
 )
 
 var byteOrderMark = []byte("\uFEFF")
@@ -77,6 +81,15 @@ type bodyFields struct {
 	// values has the JSON text of each field, or "" if it is absent.
 	values       [len(fieldNames)]string
 	promptTokens int
+}
+
+// estimateParsingCost returns the cost of the structure of body, in bytes of plain text. It does not parse.
+func estimateParsingCost(body []byte) int {
+	itemCount := 0
+	for _, delimiter := range []byte(`,[{\`) {
+		itemCount += bytes.Count(body, []byte{delimiter})
+	}
+	return itemCount * bytesPerJSONItem
 }
 
 // summarizeBody validates a request body and measures its size.

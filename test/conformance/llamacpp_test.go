@@ -52,6 +52,7 @@ func TestLlamaCppResponsesEqualTheServersOwn(t *testing.T) {
 	s := startLlamaServer(t)
 	c := startCluster(t, pool{
 		urls: []string{s.url}, slots: serverSlots, capacityRPS: 50, floorRPS: 30, deadline: 10 * time.Second,
+		workerFlags: []string{"--backend-extra-fields", "grammar"},
 	})
 	for name, fields := range map[string]string{
 		"without echo":          `"echo":false`,

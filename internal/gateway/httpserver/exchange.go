@@ -18,6 +18,7 @@ type Exchange interface {
 	GetHeader() *fasthttp.RequestHeader
 	SetAccount(*Account)
 	ReadBody(limit int, reserver Reserver) ([]byte, error)
+	ThrottleParsing(byteCount int) bool
 	MeasureInputAge() (age time.Duration, hasLeft bool)
 	EstimateInputWait() time.Duration
 	SetDisconnectListener(DisconnectListener)

@@ -62,3 +62,8 @@ func (c *Conn) throttleBody(byteCount int) bool {
 	return byteCount < minThrottledBytes ||
 		c.throttle(&c.socket.account.Load().bodies, byteCount, c.server.AccountBytesPerSecond)
 }
+
+// ThrottleParsing waits as for byteCount more bytes of body. It reports false if the account is too far behind.
+func (c *Conn) ThrottleParsing(byteCount int) bool { return c.throttleBody(byteCount) }
+
+func (s *stream) ThrottleParsing(byteCount int) bool { return s.throttleBody(byteCount) }

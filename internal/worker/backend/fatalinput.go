@@ -11,6 +11,10 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
+// Deep nesting, a long chain of rules and a rule that no token can match each crash llama.cpp.
+var errGrammarRefused = errors.New(`the field "grammar" can crash this model server: ` +
+	`use "response_format", or ask the operator to list it in the worker's --backend-extra-fields`)
+
 // checkFatalInputs refuses the inputs that are known to crash llama.cpp or Ollama, or to make them loop without end.
 func (o jsonObject) checkFatalInputs(p *profile, endpoint protocol.Endpoint) error {
 	if p.usesLlamaCppServer() {

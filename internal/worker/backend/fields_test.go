@@ -76,9 +76,16 @@ func TestLlamaServerSurvivesFatalInputs(t *testing.T) {
 		formatPatternField("^(|a)+$"), formatPatternField("^a|{2}$"), formatSchemaField(cycle),
 		formatSchemaField(`{"$ref":"https://example.invalid/schema"}`), `"json_schema":` + cycle,
 		`"tools":[{"type":"function","function":{"name":"f","parameters":` + cycle + `}}]`,
-		`"mirostat":3`, `"ignore_eos":true,"grammar":"root ::= \"a\""`, `"logit_bias":[[2,false]],"grammar":"root ::= \"a\""`,
+		`"mirostat":3`, `"ignore_eos":true,"json_schema":{"const":1}`, `"logit_bias":[[2,false]],"json_schema":{"const":1}`,
+		formatSchemaField(`{"type":"integer","minimum":9,"maximum":1}`), formatPatternField("^a{5,1}$"),
+		formatSchemaField(`{"type":["integer",{}],"exclusiveMinimum":1,"exclusiveMaximum":2}`),
+		formatSchemaField(`{"type":"string","minLength":5,"maxLength":1}`),
+		formatSchemaField(`{"type":"string","minLength":5,"maxLength":4294967297}`), formatPatternField("^a{5,1x}$"),
+		formatPatternField("^[z-a]$"), formatPatternField(`^[\u007a-\x61]$`), formatPatternField(`^\x00$`),
+		formatPatternField(`^[^\x01-\UFFFFFFFF]$`), `"grammar":"root ::= \"\\x00\""`,
 	} {
 		result, _ := f.runChat(llamaChat + `"max_tokens":4,` + fields + `}`)
+		require.NotContains(t, string(result.Body), "samplers", "the server has seen %s", fields)
 		require.EqualValues(t, 400, result.Outcome.BackendStatus, fields)
 		require.False(t, result.Outcome.Billed, fields)
 	}
@@ -89,6 +96,8 @@ func TestLlamaServerSurvivesFatalInputs(t *testing.T) {
 	const tree = `{"$ref":"#/$defs/a","$defs":{"a":{"anyOf":[{"type":"null"},{"type":"array","items":{"$ref":"#/$defs/a"}}]}}}`
 	for _, fields := range []string{
 		`"json_schema":{"type":"string","pattern":"^([a-z\\]]+-?)*x{2,}(b|c*)?$"}`,
+		`"json_schema":{"type":"number","exclusiveMinimum":0,"exclusiveMaximum":1}`,
+		`"json_schema":{"properties":{"type":{"type":"integer","minimum":1,"maximum":1}}}`,
 		`"json_schema":{"type":"string","pattern":"^.*$"}`, `"json_schema":` + tree, `"mirostat":0`, `"ignore_eos":true`,
 	} {
 		body := `{"prompt":"a","max_tokens":1,"temperature":0,` + fields + `}`

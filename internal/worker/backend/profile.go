@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -147,7 +148,10 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 		priority = protocol.PriorityBestEffort
 	}
 	_, err = b.sendProbe(ctx, b.buildProbe(p, 1, probeFields{"priority": priority}))
-	if err != nil && !isInvalidProbe(err) {
+	// SGLang with --abort-on-priority-when-disabled refuses the field with a 503.
+	isFieldRefused := getProbeStatus(err) == http.StatusServiceUnavailable &&
+		strings.Contains(err.Error(), "priority is disabled")
+	if err != nil && !isInvalidProbe(err) && !isFieldRefused {
 		return nil, err
 	}
 	p.acceptsPriority = err == nil

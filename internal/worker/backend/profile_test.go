@@ -216,3 +216,17 @@ func TestCancelDelayIsMeasuredOnAServerThatRefusesWhenFull(t *testing.T) {
 	config.MeasureCancelDelay = true
 	require.Greater(t, startFixture(t, config, 2, 0).backend.worker.CancelDelay, delay/2)
 }
+
+func TestServerThatRefusesPriorityWithA503IsLearned(t *testing.T) {
+	f := startFixture(t, startMock(t, echoRequest, map[string]http.HandlerFunc{
+		probeRoute: func(writer http.ResponseWriter, request *http.Request) {
+			if gjson.Get(readBody(request), "priority").Exists() {
+				http.Error(writer, "priority is disabled", http.StatusServiceUnavailable)
+			} else {
+				writeFlushed(writer, "{}")
+			}
+		},
+	}), 1, 0)
+	result, _ := f.runChat(`{"priority":-1}`)
+	require.JSONEq(t, `{"body":{"cache_salt":"tenant-0"}}`, string(result.Body))
+}

@@ -3,6 +3,7 @@ package backend
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -49,6 +50,9 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 		hasTools:         fields.hasValue("tools", "functions"),
 	}
 	streamOptions := gjson.Parse(fields.getField("stream_options"))
+	if p.usesLlamaCppServer() && fields.hasValue("grammar") && !slices.Contains(b.config.ExtraFields, "grammar") {
+		return request, errGrammarRefused
+	}
 	if err := fields.checkFatalInputs(p, job.Endpoint); err != nil {
 		return request, err
 	}

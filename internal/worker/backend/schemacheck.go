@@ -1,9 +1,12 @@
 package backend
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -51,6 +54,9 @@ func (s *schemaChecker) checkValue(value any) (err error) {
 			err = s.checkValue(value[index])
 		}
 	case map[string]any:
+		if err := checkBounds(value); err != nil {
+			return err
+		}
 		for key, member := range value {
 			text, isText := member.(string)
 			switch {
@@ -67,6 +73,34 @@ func (s *schemaChecker) checkValue(value any) (err error) {
 		}
 	}
 	return err
+}
+
+// checkBounds refuses a range without an integer, for which the server aborts or loops.
+func checkBounds(schema map[string]any) error {
+	for _, bounds := range []struct {
+		lower, upper string
+		minDistance  float64
+		isCount      bool
+	}{
+		{"minLength", "maxLength", 0, true},
+		{"minItems", "maxItems", 0, true},
+		{"minimum", "maximum", 0, false},
+		{"minimum", "exclusiveMaximum", 1, false},
+		{"exclusiveMinimum", "maximum", 1, false},
+		{"exclusiveMinimum", "exclusiveMaximum", 2, false},
+	} {
+		lower, hasLower := schema[bounds.lower].(float64)
+		upper, hasUpper := schema[bounds.upper].(float64)
+		if bounds.isCount && (lower < 0 || max(lower, upper) > math.MaxInt32) {
+			return fmt.Errorf("the schema's %q and %q must be from 0 to %d", bounds.lower, bounds.upper, math.MaxInt32)
+		}
+		types, _ := schema["type"].([]any)
+		isInteger := schema["type"] == "integer" || slices.Contains(types, "integer")
+		if hasUpper && (bounds.isCount || hasLower && isInteger) && math.Trunc(upper)-math.Trunc(lower) < bounds.minDistance {
+			return fmt.Errorf("the schema's %q of %g and %q of %g allow no value", bounds.lower, lower, bounds.upper, upper)
+		}
+	}
+	return nil
 }
 
 // checkReference refuses a reference that leads back to itself without passing through a property or an item.
@@ -178,15 +212,65 @@ func scanPattern(pattern string) error {
 			if !group.hasTerm || isUnbounded && !group.isLastRequired {
 				return fmt.Errorf("its %.20q repeats nothing, or a term that can be empty", token)
 			}
-			minimum, _, _ := strings.Cut(strings.Trim(token, "{}"), ",")
-			minimumCount, _ := strconv.Atoi(strings.TrimSpace(minimum)) // It is 0 for "*" and "?".
+			minimumCount, isValid := parseRepetition(token)
+			if !isValid {
+				return fmt.Errorf("its %.20q is no range of counts", token)
+			}
 			group.isLastRequired = group.isLastRequired && (token == "+" || minimumCount > 0)
 		default:
+			if !canMatchCharacter(token) {
+				return fmt.Errorf("its %.20q matches no character that a model can generate", token)
+			}
 			group.addTerm(true)
 		}
 		pattern = pattern[length:]
 	}
 	return nil
+}
+
+// parseRepetition returns the m of "{m}" or "{m,n}", where either may be empty, and 0 for any other quantifier.
+func parseRepetition(token string) (minimumCount uint64, isValid bool) {
+	if token[0] != '{' {
+		return 0, true
+	}
+	minimum, maximum, _ := strings.Cut(token[1:len(token)-1], ",")
+	minimum = cmp.Or(strings.TrimSpace(minimum), "0")
+	minimumCount, minimumError := strconv.ParseUint(minimum, 10, 31)
+	maximumCount, maximumError := strconv.ParseUint(cmp.Or(strings.TrimSpace(maximum), minimum), 10, 31)
+	return minimumCount, minimumError == nil && maximumError == nil && minimumCount <= maximumCount
+}
+
+// canMatchCharacter takes a character or a class. The server aborts when its grammar allows no token.
+func canMatchCharacter(token string) bool {
+	if strings.HasPrefix(token, "[^") {
+		return !strings.Contains(token, `\U`) // Only that escape, which JSON Schema lacks, can exclude every token.
+	} else if token[0] == '[' {
+		token = token[1 : len(token)-1]
+	}
+	for token != "" {
+		var first, last rune
+		first, token = cutCharacter(token)
+		if last = first; len(token) > 1 && token[0] == '-' {
+			last, token = cutCharacter(token[1:])
+		}
+		if last >= max(first, 1) {
+			return true
+		}
+	}
+	return false
+}
+
+// cutCharacter decodes the first character or escape sequence of text. A code point beyond Unicode gives 0.
+func cutCharacter(text string) (character rune, rest string) {
+	character, _, rest, err := strconv.UnquoteChar(text, 0)
+	switch {
+	case err == nil:
+		return character, rest
+	case len(text) < 2 || text[1] == 'U':
+		return 0, text[min(len(text), 2):]
+	default:
+		return rune(text[1]), text[2:]
+	}
 }
 
 // measurePatternToken returns the length of the first token, or 0 if that is an unmatched bracket or backslash.
@@ -205,7 +289,8 @@ func measurePatternToken(pattern string) int {
 		if len(pattern) < 2 {
 			return 0
 		}
-		return 2
+		_, rest := cutCharacter(pattern)
+		return len(pattern) - len(rest)
 	case '[':
 		for index := 1; index < len(pattern); index++ {
 			switch pattern[index] {

@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/valyala/fasthttp"
+
+	"github.com/floorguard/floorguard/internal/gateway/httpserver"
+)
+
+// largeBodyExchange records what its body is throttled for, besides its size.
+type largeBodyExchange struct {
+	httpserver.Exchange
+	body        string
+	excessBytes int
+}
+
+func (*largeBodyExchange) GetHeader() *fasthttp.RequestHeader { return new(fasthttp.RequestHeader) }
+
+func (e *largeBodyExchange) ReadBody(_ int, reserver httpserver.Reserver) ([]byte, error) {
+	reserver.IsUnthrottled()
+	return []byte(e.body), nil
+}
+
+func (e *largeBodyExchange) ThrottleParsing(byteCount int) bool {
+	e.excessBytes += byteCount
+	return true
+}
+
+func TestBodyOfManyItemsIsThrottledByItsParsingCost(t *testing.T) {
+	for item, isCostly := range map[string]bool{
+		`"":0,`: true, `1,`: true, `[[[[]]]],`: true, `\n`: true,
+		`QUJD`: false, `Prose has a comma or two in a sentence, and few line breaks.\n`: false,
+	} {
+		conn := &largeBodyExchange{body: strings.Repeat(item, 100_000)}
+		x := &exchange{conn: conn, charge: charge{gateway: new(gateway), account: new(account)}}
+		require.Nil(t, x.readBody())
+		if isCostly {
+			assert.Greater(t, conn.excessBytes, 2*len(conn.body), item)
+		} else {
+			assert.Zero(t, conn.excessBytes, item)
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package backend
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
+)
+
+func TestPreemptibleUnaryResponseOfLlamaCppKeepsItsEnd(t *testing.T) {
+	t.Parallel()
+	const reason = "the response lacks the start of a stop string"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		config, _ := startLlamaServer(t)
+		config.ExtraFields = []string{"grammar"}
+		f := startFixture(t, config, 2, time.Second)
+		f.priority = protocol.PriorityBestEffort
+		const body = `{"prompt":"a","grammar":"root ::= \"xabc\"","stop":["abd"],"max_tokens":3}`
+		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, body))
+		require.True(t, result.Outcome.Billed)
+		require.Equal(t, "xab", gjson.GetBytes(result.Body, "choices.0.text").Str, reason)
+	})
+}
+
+func TestHangOfAFullServerWithoutCountersIsFound(t *testing.T) {
+	t.Parallel()
+	const reason = "the hung server is still live"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		server, config := startEngine(t, "")
+		f := startFixture(t, config, 1, 0)
+		server.isFrozen.Store(true)
+		f.submitRequest(protocol.EndpointChatCompletions, `{}`)
+		require.Eventually(t, func() bool {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			return f.host.GetHealth(f.backend.worker) == protocol.WorkerUnhealthy
+		}, detectionTime, time.Millisecond, reason)
+	})
+}
+
+func TestPromptBeyondTheLoadTimeoutKeepsOllamaLive(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "Condition satisfied", func(t *testing.T) {
+		server, config := startEngine(t, "/api/ps")
+		f := startFixture(t, config, 2, 0)
+		f.submitRequest(protocol.EndpointChatCompletions, `{"prompt":"`+strings.Repeat("a", 1<<20)+`"}`)
+		server.isFrozen.Store(true) // Ollama generates nothing while it reads a prompt, even a closed one.
+		f.requireHealthyFor(30 * time.Second)
+	})
+}
+
+func TestServerThatClosesAndContinuesKeepsItsSlot(t *testing.T) {
+	t.Parallel()
+	const reason = "the server runs more requests than --slots"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		var runningCount atomic.Int64
+		f := startFixture(t, startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+			readBody(request)
+			runningCount.Add(1) // The engine goes on after the handler has returned.
+			writeFlushed(writer, tokenEvent)
+			<-request.Context().Done()
+		}, nil), 1, 10*time.Millisecond)
+		id := f.submitRequest(protocol.EndpointChatCompletions, `{"stream":true}`)
+		f.waitUntil("the first token", func() bool { return f.replies.Streams[id] != "" })
+		f.cancelRequest(id)
+		f.waitForResult(id)
+		f.submitRequest(protocol.EndpointChatCompletions, `{"stream":true}`)
+		require.Never(t, func() bool { return runningCount.Load() > 1 }, 30*time.Second, time.Millisecond, reason)
+	})
+}
+
+func TestAmbiguousPatternKeepsLlamaCppLive(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "when the machine needs over 6 s for the pattern", func(t *testing.T) {
+		config, _ := startLlamaServer(t)
+		f := startFixture(t, config, 2, time.Second)
+		f.submitRequest(protocol.EndpointCompletions,
+			`{"prompt":"a","max_tokens":4,"json_schema":{"type":"string","pattern":"^((((a?){40}){40}){40}){40}b$"}}`)
+		f.requireHealthyFor(15 * time.Second)
+	})
+}
