@@ -1,0 +1,7 @@
+# A server that continues a closed request exceeds its slots (open)
+
+- **Found by** a model's review of the journal and the docs.
+- **Symptom.** On a mock that closes its side and keeps generating, two requests ran for one slot.
+- **Cause.** The connection is the worker's only evidence that one request has stopped.
+- **Fix.** None. The start-up measurement finds this if the server has no spare slots. Its counters cover all of its clients, so they do not show which request runs. Operators set `--cancel-delay never`.
+- **Test.** Expected to fail: `TestServerThatClosesAndContinuesKeepsItsSlot`.
