@@ -201,6 +201,11 @@ func (f *sdkFixture) startControlServer(t *testing.T, target string) string {
 
 // startNginx runs the published configuration in front of both gateways, and returns its URL.
 func (f *sdkFixture) startNginx(t *testing.T) string {
+	return startNginx(t, strings.TrimPrefix(f.file.FindNode("gateway-1").URL, "http://"),
+		strings.TrimPrefix(f.file.FindNode("gateway-2").URL, "http://"))
+}
+
+func startNginx(t *testing.T, firstAddress, secondAddress string) string {
 	program := testenv.RequireProgram(t, "nginx")
 	directory := t.TempDir()
 	address := testsupport.FindFreeAddresses(t, 1)[0]
@@ -214,9 +219,9 @@ func (f *sdkFixture) startNginx(t *testing.T) string {
 		"listen 8000",
 		"listen "+address,
 		"gateway-1.internal:8080",
-		strings.TrimPrefix(f.file.FindNode("gateway-1").URL, "http://"),
+		firstAddress,
 		"gateway-2.internal:8080",
-		strings.TrimPrefix(f.file.FindNode("gateway-2").URL, "http://"),
+		secondAddress,
 	).Replace(string(site)) + "}\n"
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(configuration), 0o600))
 	startCommand(t, exec.Command(program, "-e", "stderr", "-p", directory, "-c", "nginx.conf"))

@@ -29,8 +29,8 @@ var (
 var errAmbiguousFraming = errors.New("the end of the request body is ambiguous")
 
 const (
-	// maxDiscardBytes bounds the input that is skipped before a close.
-	maxDiscardBytes = 16 << 20
+	// maxDiscardBytes bounds the input that is skipped before a close. It is twice the largest body of any contract.
+	maxDiscardBytes = 64 << 20
 	chunkedLength   = -1
 	minChunkedBytes = 4 << 10
 	// maxEmptyLineBytes bounds the line ends that are skipped without starting ReadTimeout.
@@ -348,12 +348,15 @@ func (c *Conn) serveRequest() {
 	}
 }
 
-// discardInput reads until the client closes, for at most lingerTimeout without
-// throttling, so that the client can finish sending and read the response.
+// discardInput reads until the client closes, so that it can finish sending and read the response.
+// Within ReadTimeout, each minThrottledBytes of input restart lingerTimeout.
 func (c *Conn) discardInput() {
+	deadline := c.server.getElapsed() + c.server.ReadTimeout
 	for range maxDiscardBytes / minThrottledBytes {
 		if _, err := c.reader.Discard(minThrottledBytes); err != nil || !c.throttleBody(minThrottledBytes) {
 			return
+		} else if c.server.getElapsed() < deadline {
+			c.setPhase(phaseClosing)
 		}
 	}
 }

@@ -141,3 +141,16 @@ func TestSocketIsClosedOnlyAfterTheTimeToReadWhatWasReceived(t *testing.T) {
 	}
 	require.Greater(t, now-start, stepCount*writeTimeout)
 }
+
+func TestClientThatSendsAWholeRefusedBodyGetsTheResponse(t *testing.T) {
+	const partCount, partBytes = 8, 4 << 20
+	f := startServer(t, time.Minute)
+	c := f.connect(fmt.Sprintf("POST / HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n", partCount*partBytes))
+	part := string(make([]byte, partBytes))
+	for range partCount { // One part in each sweep takes longer than lingerTimeout in all.
+		c.send(part)
+		sentAt := f.getElapsed()
+		require.Eventually(t, func() bool { return f.getElapsed() > sentAt }, time.Minute, time.Millisecond)
+	}
+	c.requireResponse(413, "")
+}
