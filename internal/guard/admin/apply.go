@@ -33,7 +33,7 @@ func (s *server) applyTenants(ctx context.Context, r *request) (any, error) {
 		before = s.node.GetCatalog()
 		after, err = control.Preview(before, s.node.Now(), command)
 	} else {
-		before, after, err = s.executeCommand(ctx, r, command)
+		before, after, err = s.commitFencedCommand(ctx, r, fenceSingleCommand(r.fencingToken, command))
 	}
 	if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/pki"
@@ -26,6 +27,7 @@ type apiCall struct {
 	method, path string
 	// body is encoded as JSON. A successful response is decoded into result. Either may be nil.
 	body, result any
+	fencingToken uint64 // 0 for none
 }
 
 // caller sends single requests to guards, for the client and for a guard that asks its peers.
@@ -60,6 +62,9 @@ func (c caller) send(ctx context.Context, baseURL, token string, call apiCall) e
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
 	request.Header.Set("Content-Type", "application/json")
+	if call.fencingToken != 0 {
+		request.Header.Set(fencingTokenHeader, strconv.FormatUint(call.fencingToken, 10))
+	}
 	if c.forwarded {
 		request.Header.Set(forwardedHeader, "true")
 	}

@@ -88,7 +88,7 @@ func (c *Client) sendWithRetries(ctx context.Context, call apiCall) error {
 	}
 	var lastAnswer, lastConnectionError error
 	for index := int(c.preferred.Load()); ; index = (index + 1) % len(c.urls) {
-		err := c.sendAttempt(ctx, index, call)
+		err := c.sendFencedAttempt(ctx, index, &call)
 		if err == nil || isPermanent(err) {
 			c.preferred.Store(int64(index))
 			return err
@@ -171,7 +171,10 @@ func (c *Client) getStatus(ctx context.Context, query string) (*Status, error) {
 // Apply changes tenants, contracts and settings atomically.
 func (c *Client) Apply(ctx context.Context, request ApplyRequest) (*ApplyResult, error) {
 	result := new(ApplyResult)
-	return result, c.sendWithRetries(ctx, apiCall{http.MethodPost, "/v1/apply", request, result})
+	return result, c.sendWithRetries(
+		ctx,
+		apiCall{method: http.MethodPost, path: "/v1/apply", body: request, result: result},
+	)
 }
 
 // CreateKeys generates and stores one secret for each of specs, and returns the keys in that order.
@@ -184,7 +187,10 @@ func (c *Client) CreateKeys(ctx context.Context, kind KeyKind, specs ...KeySpec)
 			creations[index] = keyCreation{spec, formatSecretHash(secrets[index])}
 		}
 		var created []Key
-		if err := c.sendWithRetries(ctx, apiCall{http.MethodPost, "/v1/" + string(kind), creations, &created}); err != nil {
+		if err := c.sendWithRetries(
+			ctx,
+			apiCall{method: http.MethodPost, path: "/v1/" + string(kind), body: creations, result: &created},
+		); err != nil {
 			return nil, err
 		}
 		if len(created) != len(batch) {
@@ -226,7 +232,10 @@ func (c *Client) SetWorkerDrained(ctx context.Context, name string, drained, for
 // caught up and votes in each of them.
 func (c *Client) AddMember(ctx context.Context, member Member) (*Member, error) {
 	result := new(Member)
-	return result, c.sendWithRetries(ctx, apiCall{http.MethodPost, "/v1/members", member, result})
+	return result, c.sendWithRetries(
+		ctx,
+		apiCall{method: http.MethodPost, path: "/v1/members", body: member, result: result},
+	)
 }
 
 // RemoveMember removes a guard from the named shards or, with none, from the cluster. Without allowFewerVoters it
@@ -243,5 +252,8 @@ func (c *Client) RemoveMember(ctx context.Context, name string, groups []string,
 // Replicas, the cluster chooses them.
 func (c *Client) AddShard(ctx context.Context, placement ShardPlacement) (*ShardPlacement, error) {
 	result := new(ShardPlacement)
-	return result, c.sendWithRetries(ctx, apiCall{http.MethodPost, "/v1/shards", placement, result})
+	return result, c.sendWithRetries(
+		ctx,
+		apiCall{method: http.MethodPost, path: "/v1/shards", body: placement, result: result},
+	)
 }

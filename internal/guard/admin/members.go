@@ -296,10 +296,15 @@ func setShardHosting(group uint32, id protocol.MemberID, hosted bool) control.Co
 
 // changeReplica makes the change on the group's leader.
 func (s *server) changeReplica(ctx context.Context, r *request, change replicaChange) error {
-	if s.node.GetLeader(change.Group) == s.node.GetMemberID() {
-		return s.changeLocalReplica(ctx, change)
+	// The group's leader expects the request's fencing token in its catalog.
+	if _, _, err := s.executeCommand(ctx, r, changeNothing); err != nil {
+		return err
 	}
-	return s.callLeader(ctx, change.Group, r.token, apiCall{method: http.MethodPost, path: replicaPath, body: change})
+	if s.node.GetLeader(change.Group) == s.node.GetMemberID() {
+		return s.changeLocalReplica(ctx, r.fencingToken, change)
+	}
+	call := apiCall{method: http.MethodPost, path: replicaPath, body: change, fencingToken: r.fencingToken}
+	return s.callLeader(ctx, change.Group, r.token, call)
 }
 
 func (s *server) serveReplicaChange(ctx context.Context, r *request) (any, error) {
@@ -307,12 +312,20 @@ func (s *server) serveReplicaChange(ctx context.Context, r *request) (any, error
 	if err := r.decodeBody(&change); err != nil {
 		return nil, err
 	}
-	return nil, s.changeLocalReplica(ctx, change)
+	return nil, s.changeLocalReplica(ctx, r.fencingToken, change)
 }
 
-func (s *server) changeLocalReplica(ctx context.Context, change replicaChange) error {
+func (s *server) changeLocalReplica(ctx context.Context, fencingToken uint64, change replicaChange) error {
+	if !s.waitForCatalog(func(current *catalog.Catalog) bool {
+		return current.FencingTokens.GetLatest() >= fencingToken && s.node.IsCatalogFresh()
+	}) {
+		return newRetryError("the leader of %s lacks the current catalog", protocol.GetGroupName(change.Group))
+	}
 	current, group := s.node.GetCatalog(), s.node.GetGroup(change.Group)
 	precondition := func(membership replication.Membership) error {
+		if s.node.GetCatalog().FencingTokens.GetLatest() > fencingToken {
+			return errSuperseded
+		}
 		if change.Remove && !change.AllowFewerVoters && slices.Contains(membership.Voters, change.Member) {
 			return checkSurplusVoter(change.Group, len(membership.Voters))
 		}

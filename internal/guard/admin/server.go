@@ -51,6 +51,8 @@ type request struct {
 	token string
 	actor protocol.KeyID
 	body  []byte
+	// fencingToken is set for a request that changes the cluster.
+	fencingToken uint64
 }
 
 // handler returns a value for the JSON response body.
@@ -77,20 +79,21 @@ func (s *server) buildRoutes() http.Handler {
 		"GET /v1/status":                    s.getStatus,
 		"GET /v1/activity":                  s.getActivity,
 		"GET /v1/node":                      s.getNodeReport,
-		"POST /v1/apply":                    s.routeToControlLeader(s.applyTenants),
-		"PUT /v1/workers/{name}/drain":      s.routeToControlLeader(s.setWorkerDrained),
-		"POST /v1/members":                  s.routeToControlLeader(s.addMember),
-		"DELETE /v1/members/{name}":         s.routeToControlLeader(s.removeMember),
-		"POST /v1/shards":                   s.routeToControlLeader(s.addShard),
-		"POST " + movePath:                  s.routeToControlLeader(s.moveTenant),
-		"POST " + acknowledgeRestorePath:    s.routeToControlLeader(s.acknowledgeRestore),
-		http.MethodPost + " " + replicaPath: s.serveReplicaChange,
+		"POST /v1/apply":                    s.routeChange(s.applyTenants),
+		"PUT /v1/workers/{name}/drain":      s.routeChange(s.setWorkerDrained),
+		"POST /v1/members":                  s.routeChange(s.addMember),
+		"DELETE /v1/members/{name}":         s.routeChange(s.removeMember),
+		"POST /v1/shards":                   s.routeChange(s.addShard),
+		"POST " + movePath:                  s.routeChange(s.moveTenant),
+		"POST " + acknowledgeRestorePath:    s.routeChange(s.acknowledgeRestore),
+		http.MethodPost + " " + replicaPath: s.requireFencingToken(s.serveReplicaChange),
+		"POST " + fencingTokenPath:          s.routeToControlLeader(s.serveFencingToken),
 	}
 	for _, kind := range []KeyKind{APIKeys, AdminTokens} {
 		keys := keyHandlers{s, kind}
 		routes["GET /v1/"+string(kind)] = s.routeToControlLeader(keys.listKeys)
-		routes["POST /v1/"+string(kind)] = s.routeToControlLeader(keys.createKeys)
-		routes["DELETE /v1/"+string(kind)+"/{id}"] = s.routeToControlLeader(keys.revokeKey)
+		routes["POST /v1/"+string(kind)] = s.routeChange(keys.createKeys)
+		routes["DELETE /v1/"+string(kind)+"/{id}"] = s.routeChange(keys.revokeKey)
 	}
 	mux := http.NewServeMux()
 	dashboard.Register(mux)
@@ -221,22 +224,27 @@ func getStatusCode(err error) int {
 	return http.StatusUnprocessableEntity
 }
 
+// routeChange is routeToControlLeader for a request that changes the cluster, which it fences and logs.
+func (s *server) routeChange(handle handler) handler {
+	return s.requireFencingToken(s.routeToControlLeader(func(ctx context.Context, r *request) (any, error) {
+		result, err := handle(ctx, r)
+		slog.Info("admin request", "method", r.Method, "path", r.URL.Path, "token_id", r.actor, "error", err)
+		return result, err
+	}))
+}
+
 // routeToControlLeader runs handle if this guard leads the control group, and otherwise forwards the
 // request once.
 func (s *server) routeToControlLeader(handle handler) handler {
 	return func(ctx context.Context, r *request) (any, error) {
 		if s.node.GetLeader(protocol.ControlGroup) == s.node.GetMemberID() && s.node.IsCatalogFresh() {
-			result, err := handle(ctx, r)
-			if r.Method != http.MethodGet {
-				slog.Info("admin request", "method", r.Method, "path", r.URL.Path, "token_id", r.actor, "error", err)
-			}
-			return result, err
+			return handle(ctx, r)
 		}
 		if r.Header.Get(forwardedHeader) != "" {
 			return nil, newRetryError("the control group is changing its leader")
 		}
 		var result json.RawMessage
-		call := apiCall{method: r.Method, path: r.URL.EscapedPath(), result: &result}
+		call := apiCall{method: r.Method, path: r.URL.EscapedPath(), result: &result, fencingToken: r.fencingToken}
 		if len(r.body) > 0 {
 			if !json.Valid(r.body) {
 				return nil, r.decodeBody(new(any))
@@ -271,8 +279,17 @@ func (s *server) callLeader(ctx context.Context, group uint32, token string, cal
 	return err
 }
 
-// executeCommand commits command, provided that the request's token is still valid at that log position.
+// executeCommand commits command, unless a request with a later fencing token has committed one.
 func (s *server) executeCommand(
+	ctx context.Context,
+	r *request,
+	command control.Command,
+) (before, after *catalog.Catalog, err error) {
+	return s.commitFencedCommand(ctx, r, fenceCommand(r.fencingToken, command))
+}
+
+// commitFencedCommand commits command, provided that the request's admin token is still valid at that log position.
+func (s *server) commitFencedCommand(
 	ctx context.Context,
 	r *request,
 	command control.Command,
@@ -280,6 +297,8 @@ func (s *server) executeCommand(
 	return s.node.ExecuteControl(ctx, r.actor, func(current *catalog.Catalog, change *catalog.Change) error {
 		if current.Authenticate([]byte(r.token)) == nil {
 			return errInvalidToken
+		} else if ctx.Err() != nil {
+			return ctx.Err()
 		}
 		return command(current, change)
 	})
@@ -290,6 +309,7 @@ func (s *server) setWorkerDrained(ctx context.Context, r *request) (any, error) 
 	if err := r.decodeBody(&body); err != nil {
 		return nil, err
 	}
-	_, _, err := s.executeCommand(ctx, r, control.SetWorkerDrained(r.PathValue("name"), body.Drained, body.Force))
+	command := control.SetWorkerDrained(r.PathValue("name"), body.Drained, body.Force)
+	_, _, err := s.commitFencedCommand(ctx, r, fenceSingleCommand(r.fencingToken, command))
 	return nil, err
 }

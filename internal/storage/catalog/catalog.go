@@ -19,7 +19,7 @@ const (
 	silencesFormatVersion = 2
 	suspectsFormatVersion = 3
 	restoreFormatVersion  = 4 // adds Restore, Ownerships, ChecksReservations, 8 predecessors and PrefillTokenTime
-	latestFormatVersion   = 5 // adds Worker.ResultRetention and Worker.Predecessors
+	latestFormatVersion   = 5 // adds FencingTokens, Worker.ResultRetention and Worker.Predecessors
 )
 
 // Change is one control log entry. Each list holds the new values of the
@@ -58,12 +58,14 @@ type Change struct {
 	Restore Restore
 	// Ownerships change only together with PlansVersion.
 	Ownerships Ownerships
+	// FencingTokens are appended to the catalog's.
+	FencingTokens FencingTokens
 }
 
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
-	if slices.ContainsFunc(h.Workers, Worker.needsRetentionFormat) {
+	if len(h.FencingTokens) > 0 || slices.ContainsFunc(h.Workers, Worker.needsRetentionFormat) {
 		version = latestFormatVersion
 	} else if h.Restore.Epoch != 0 || h.ChecksReservations || len(h.Ownerships) > 0 ||
 		slices.ContainsFunc(h.Workers, Worker.needsRestoreFormat) {
@@ -119,6 +121,11 @@ func (h *Change) Code(c *codec.Coder) {
 		h.Restore = Restore{}
 		h.ChecksReservations = false
 	}
+	if version >= latestFormatVersion {
+		codec.SliceFunc(c, (*[]uint64)(&h.FencingTokens), codec.Uint[uint64])
+	} else if c.IsDecoding() {
+		h.FencingTokens = nil
+	}
 }
 
 // Catalog is the control state after some change. The zero value is empty.
@@ -143,6 +150,7 @@ type Catalog struct {
 	Suspects         []Suspects
 	Restore          Restore
 	Ownerships       Ownerships
+	FencingTokens    FencingTokens
 	// ChecksReservations never returns to false.
 	ChecksReservations bool
 
@@ -176,6 +184,7 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	next.Elapsed = change.Elapsed
 	next.RenewedAt = change.RenewedAt
 	next.PendingDecreases = change.PendingDecreases
+	next.FencingTokens = c.FencingTokens.appendTokens(change.FencingTokens)
 	next.ChecksReservations = c.ChecksReservations || change.ChecksReservations
 	for _, settings := range change.Settings {
 		next.Settings = settings
@@ -247,6 +256,7 @@ func (c *Catalog) Snapshot() *Change {
 		ChecksReservations: c.ChecksReservations,
 		Restore:            c.Restore,
 		Ownerships:         c.Ownerships,
+		FencingTokens:      c.FencingTokens,
 	}
 }
 

@@ -1,0 +1,137 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+// A request can arrive long after its sender gave up on it. So a change first takes a fencing token, which is the
+// version of a new control log entry, and sends it with every attempt. The catalog records the tokens that committed
+// a command, and no command commits after one with a higher token.
+
+const (
+	fencingTokenPath   = "/v1/fencing-tokens"
+	fencingTokenHeader = "Floorguard-Fencing-Token"
+)
+
+var (
+	errSuperseded = &Error{http.StatusConflict,
+		"a change with a later fencing token was made first; repeat the request with a new token"}
+	errFencingTokenExpired = errors.New(
+		"too many other changes were made meanwhile to tell whether this one took effect; check before you repeat it")
+)
+
+type fencingTokenResponse struct {
+	FencingToken uint64 `json:"fencing_token"`
+}
+
+func isSuperseded(err error) bool {
+	failure, isAnswer := errors.AsType[*Error](err)
+	return isAnswer && failure.StatusCode == errSuperseded.StatusCode
+}
+
+func changeNothing(*catalog.Catalog, *catalog.Change) error { return nil }
+
+// issueFencingToken runs on the control leader.
+func (s *server) issueFencingToken(ctx context.Context, r *request) (fencingTokenResponse, error) {
+	_, after, err := s.node.ExecuteControl(ctx, r.actor, changeNothing)
+	if err != nil {
+		return fencingTokenResponse{}, err
+	}
+	return fencingTokenResponse{after.Version}, nil
+}
+
+func (s *server) serveFencingToken(ctx context.Context, r *request) (any, error) {
+	return s.issueFencingToken(ctx, r)
+}
+
+func (s *server) fetchFencingToken(ctx context.Context, r *request) (response fencingTokenResponse, err error) {
+	if s.node.GetLeader(protocol.ControlGroup) == s.node.GetMemberID() {
+		return s.issueFencingToken(ctx, r)
+	}
+	call := apiCall{method: http.MethodPost, path: fencingTokenPath, result: &response}
+	err = s.callLeader(ctx, protocol.ControlGroup, r.token, call)
+	return response, err
+}
+
+// requireFencingToken sets request.fencingToken from the header. For a request without one, this guard takes the
+// tokens in place of the client, for as long as the client's connection is open.
+func (s *server) requireFencingToken(handle handler) handler {
+	return func(ctx context.Context, r *request) (any, error) {
+		if header := r.Header.Get(fencingTokenHeader); header != "" {
+			token, err := strconv.ParseUint(header, 10, 64)
+			if err != nil || token == 0 {
+				return nil, &Error{http.StatusBadRequest,
+					fmt.Sprintf("%s must be a token from POST %s, got %q", fencingTokenHeader, fencingTokenPath, header)}
+			}
+			r.fencingToken = token
+			return handle(ctx, r)
+		}
+		for {
+			response, err := s.fetchFencingToken(ctx, r)
+			if err != nil {
+				return nil, err
+			} else if ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
+			r.fencingToken = response.FencingToken
+			if result, err := handle(ctx, r); !isSuperseded(err) {
+				return result, err
+			}
+		}
+	}
+}
+
+// fenceCommand returns a command that refuses to follow one with a higher token, and records token.
+func fenceCommand(token uint64, command control.Command) control.Command {
+	return func(current *catalog.Catalog, change *catalog.Change) error {
+		switch latest := current.FencingTokens.GetLatest(); {
+		case token > current.Version:
+			return fmt.Errorf("fencing token %d was not issued by this cluster", token)
+		case token < latest:
+			return errSuperseded
+		case token > latest:
+			change.FencingTokens = catalog.FencingTokens{token}
+		}
+		return command(current, change)
+	}
+}
+
+// fenceSingleCommand is fenceCommand for a request whose only command overwrites state. A repetition succeeds
+// without effect, so errSuperseded proves that no attempt with token has taken effect, or ever will.
+func fenceSingleCommand(token uint64, command control.Command) control.Command {
+	return func(current *catalog.Catalog, change *catalog.Change) error {
+		if !current.FencingTokens.Covers(token) {
+			return errFencingTokenExpired
+		} else if slices.Contains(current.FencingTokens, token) {
+			return nil
+		}
+		return fenceCommand(token, command)(current, change)
+	}
+}
+
+// sendFencedAttempt is sendAttempt, but first gives a change a fencing token, which it keeps until it is superseded.
+func (c *Client) sendFencedAttempt(ctx context.Context, urlIndex int, call *apiCall) error {
+	for {
+		if call.method != http.MethodGet && call.fencingToken == 0 {
+			var response fencingTokenResponse
+			issuance := apiCall{method: http.MethodPost, path: fencingTokenPath, result: &response}
+			if err := c.sendAttempt(ctx, urlIndex, issuance); err != nil {
+				return err
+			}
+			call.fencingToken = response.FencingToken
+		}
+		if err := c.sendAttempt(ctx, urlIndex, *call); !isSuperseded(err) {
+			return err
+		}
+		call.fencingToken = 0
+	}
+}
