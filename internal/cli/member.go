@@ -134,7 +134,8 @@ a quorum has all data. The guard may be running or dead. If the command is inter
 		if len(*groups) > 0 {
 			fmt.Fprintf(command.OutOrStdout(), "Removed %s from %v.\n", arguments[0], *groups)
 		} else {
-			fmt.Fprintf(command.OutOrStdout(), "Removed %s from the cluster. Stop its process.\n", arguments[0])
+			fmt.Fprintf(command.OutOrStdout(), "Removed %s from the cluster. Stop its process, and replace it in cluster.json "+
+				"and, for their next start, in the --guards of gateways and workers.\n", arguments[0])
 		}
 		return nil
 	})

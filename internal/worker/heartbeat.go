@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,10 +29,12 @@ type heartbeatSender struct {
 	agent    *agent
 	selector *guardlink.Selector[*transport.Conn]
 	// events holds functions that the connections' goroutines post, and runHeartbeats calls.
-	events        chan func()
-	handlers      sync.WaitGroup
-	heartbeats    protocol.Heartbeats
-	answeredIndex int // in Config.Guards; -1 before the first answer
+	events     chan func()
+	handlers   sync.WaitGroup
+	heartbeats protocol.Heartbeats
+	// addresses has Config.Guards, and then each other address that a guard has listed. The selector's indexes are in it.
+	addresses     []string
+	answeredIndex int // in addresses; -1 before the first answer
 	dialCount     int // since the last answer
 	lastError     error
 	// outcomeConn is the connection of core.Host.GuardSession, or nil.
@@ -49,6 +52,7 @@ func (a *agent) runHeartbeats(ctx context.Context) {
 			eventQueueLength,
 		),
 		heartbeats:    protocol.Heartbeats{Process: a.endpoint.Incarnation},
+		addresses:     slices.Clone(a.config.Guards),
 		answeredIndex: -1,
 	}
 	defer s.handlers.Wait()
@@ -104,23 +108,24 @@ func (s *heartbeatSender) dialNextGuard(ctx context.Context) {
 		s.agent.config.Logger.Warn(
 			"no guard answers heartbeats",
 			"guards",
-			s.agent.config.Guards,
+			s.addresses,
 			"last_dial_error",
 			s.lastError,
 		)
 	}
-	s.handlers.Go(func() { s.serveGuard(ctx, index) })
+	address := s.addresses[index]
+	s.handlers.Go(func() { s.serveGuard(ctx, index, address) })
 }
 
 // serveGuard runs on its own goroutine for the life of one connection.
-func (s *heartbeatSender) serveGuard(ctx context.Context, index int) {
+func (s *heartbeatSender) serveGuard(ctx context.Context, index int, address string) {
 	postEvent := func(handleEvent func()) {
 		select {
 		case s.events <- handleEvent:
 		case <-ctx.Done():
 		}
 	}
-	conn, err := s.agent.endpoint.Dial(ctx, s.agent.config.Guards[index], pki.RoleGuard)
+	conn, err := s.agent.endpoint.Dial(ctx, address, pki.RoleGuard)
 	if err != nil {
 		postEvent(func() {
 			s.lastError = err
@@ -138,12 +143,20 @@ func (s *heartbeatSender) serveGuard(ctx context.Context, index int) {
 	handleAnswer := func() { s.handleAnswer(index, conn) }
 	handlePong := func() { s.selector.HandlePong(s.agent.getMonotonic(), index, conn) }
 	_ = conn.Serve(func(frame protocol.Frame, payload []byte) (err error) {
-		if frame == protocol.FramePong {
+		switch frame {
+		case protocol.FramePong:
 			postEvent(handlePong)
-		} else if frame != protocol.FrameLeases {
+		case protocol.FrameLeases:
+			if err = s.agent.handleLeases(payload); err == nil {
+				postEvent(handleAnswer)
+			}
+		case protocol.FrameGuardList:
+			var list protocol.GuardList
+			if err = codec.Decode(payload, &list); err == nil {
+				postEvent(func() { s.handleGuardList(list) })
+			}
+		default:
 			err = fmt.Errorf("a guard may not send frame type %d in answer to heartbeats", frame)
-		} else if err = s.agent.handleLeases(payload); err == nil {
-			postEvent(handleAnswer)
 		}
 		if err != nil {
 			s.agent.config.Logger.Warn("closing connection", "peer", conn.Peer.Name, "frame", int(frame), "error", err)
@@ -158,12 +171,27 @@ func (s *heartbeatSender) serveGuard(ctx context.Context, index int) {
 	})
 }
 
+func (s *heartbeatSender) handleGuardList(list protocol.GuardList) {
+	var discovered []int
+	for _, address := range list.Addresses {
+		if !slices.Contains(s.addresses, address) {
+			s.addresses = append(s.addresses, address)
+		}
+		if index := slices.Index(s.addresses, address); index >= len(s.agent.config.Guards) {
+			discovered = append(discovered, index)
+		}
+	}
+	// A random order spreads the worker processes.
+	rand.Shuffle(len(discovered), func(i, j int) { discovered[i], discovered[j] = discovered[j], discovered[i] })
+	s.selector.SetDiscoveredGuards(discovered)
+}
+
 func (s *heartbeatSender) handleAnswer(index int, conn *transport.Conn) {
 	if !s.selector.HandleAnswer(index, conn) {
 		return
 	}
 	if s.answeredIndex >= 0 && s.answeredIndex != index {
-		s.agent.config.Logger.Info("heartbeats moved to another guard", "address", s.agent.config.Guards[index])
+		s.agent.config.Logger.Info("heartbeats moved to another guard", "address", s.addresses[index])
 	}
 	s.answeredIndex = index
 	s.dialCount = 0

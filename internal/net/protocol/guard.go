@@ -35,7 +35,16 @@ const (
 	FrameAcks            // Acks
 	FrameAckRequest      // AckRequest
 	FrameStorageFull     // StorageFull
+	FrameGuardList       // GuardList: from a guard to a worker, at first and after each change
 )
+
+// GuardList tells a worker the cluster's current guards.
+type GuardList struct {
+	Addresses []string
+}
+
+// Code implements codec.Codable.
+func (l *GuardList) Code(c *codec.Coder) { codec.SliceFunc(c, &l.Addresses, codec.String) }
 
 // Subscribe asks a guard for the catalog. An empty payload is version 0.
 type Subscribe struct {

@@ -4,6 +4,7 @@ package guardlink
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -30,13 +31,22 @@ const (
 // that a control leader receives the heartbeats if any guard can relay them, and then keeps the
 // connection that is answered first. C identifies a connection, and its zero value is none.
 type Selector[C comparable] struct {
-	closeConn        func(C)
-	guards           []guardState[C]
-	lastDialed       int
-	isAwaitingAnswer bool
+	closeConn func(C)
+	guards    []guardState[C]
+	// Each dialInterval has one dial from each rotation. Configured guards may have been replaced, and discovered ones
+	// may be unreachable from this machine, so neither kind waits for the other.
+	configured, discovered rotation
+	isDiscoveredNext       bool
+	isAwaitingAnswer       bool
 	// The fields below are valid while isAwaitingAnswer. resendAt is 0 unless a resend is scheduled.
 	awaitingSince, nextDialAt, resendAt time.Duration
 	hasDialed                           bool
+}
+
+// rotation lists indexes of Selector.guards that are dialed in turn, starting at position next.
+type rotation struct {
+	indexes []int
+	next    int
 }
 
 type guardState[C comparable] struct {
@@ -48,8 +58,21 @@ type guardState[C comparable] struct {
 
 // NewSelector returns a Selector whose first dial is due, and goes to the guard at firstIndex.
 func NewSelector[C comparable](now time.Duration, guardCount, firstIndex int, closeConn func(C)) *Selector[C] {
-	return &Selector[C]{closeConn: closeConn, guards: make([]guardState[C], guardCount), lastDialed: firstIndex - 1,
+	configured := rotation{next: firstIndex}
+	for index := range guardCount {
+		configured.indexes = append(configured.indexes, index)
+	}
+	return &Selector[C]{closeConn: closeConn, guards: make([]guardState[C], guardCount), configured: configured,
 		isAwaitingAnswer: true, nextDialAt: now}
+}
+
+// SetDiscoveredGuards replaces the guards to dial besides the configured ones, and retains indexes. Each index is at
+// least the guardCount of NewSelector. An open connection stays open.
+func (s *Selector[C]) SetDiscoveredGuards(indexes []int) {
+	s.discovered = rotation{indexes: indexes}
+	for len(indexes) > 0 && len(s.guards) <= slices.Max(indexes) {
+		s.guards = append(s.guards, guardState[C]{})
+	}
 }
 
 // BeginHeartbeats returns the connections on which to send the next heartbeats, and whether a ping
@@ -103,10 +126,17 @@ func (s *Selector[C]) BeginDial(now time.Duration) (index int, isDue bool) {
 			s.disconnect(index)
 		}
 	}
-	for offset := range s.guards {
-		index = (s.lastDialed + 1 + offset) % len(s.guards)
+	candidates := &s.configured
+	if s.isDiscoveredNext {
+		candidates, s.isDiscoveredNext = &s.discovered, false
+	} else if len(s.discovered.indexes) > 0 {
+		s.nextDialAt, s.isDiscoveredNext = now, true
+	}
+	for range candidates.indexes {
+		index = candidates.indexes[candidates.next%len(candidates.indexes)]
+		candidates.next++
 		if guard := &s.guards[index]; !guard.isConnected && now >= guard.dialingUntil {
-			s.lastDialed, guard.dialingUntil = index, now+dialTimeout
+			guard.dialingUntil = now + dialTimeout
 			return index, true
 		}
 	}

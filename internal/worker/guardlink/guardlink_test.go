@@ -107,3 +107,12 @@ func TestClosedConnectionIsReplacedBeforeTheNextHeartbeat(t *testing.T) {
 	f.advanceTime(50 * time.Millisecond)
 	require.Equal(t, []int{0, 1}, f.dialedIndexes)
 }
+
+func TestDiscoveredGuardsAreDialedBesideConfiguredOnes(t *testing.T) {
+	f := newFixture(t, 3)
+	f.SetDiscoveredGuards([]int{3, 4})
+	f.SetDiscoveredGuards([]int{4, 5, 6})
+	f.HandleClose(f.now, 0, 1)
+	f.advanceTime(150 * time.Millisecond)
+	require.Equal(t, []int{0, 1, 4, 2, 5}, f.dialedIndexes)
+}
