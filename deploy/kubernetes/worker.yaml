@@ -25,8 +25,8 @@ spec:
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch}
-      # Longer than --shutdown-timeout.
-      terminationGracePeriodSeconds: 620
+      # Longer than --shutdown-timeout plus --result-retention. Run "floorguard worker drain" before a scale-down.
+      terminationGracePeriodSeconds: 1220
       containers:
         - name: worker
           image: floorguard

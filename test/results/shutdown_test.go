@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/guard/admin"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // exitTime is several times what a worker needs to exit if it waits for nothing.
@@ -36,4 +37,17 @@ func TestDrainedWorkerStopsOnceResultsAreFetched(t *testing.T) {
 	defer client.Close()
 	require.NoError(t, client.SetWorkerDrained(t.Context(), worker, true, true))
 	c.requireServedDuringShutdown("async")
+}
+
+func TestUndrainedWorkerThatNeverReturnsServesItsResults(t *testing.T) {
+	knownbug.ExpectFailure(t, "result_unavailable", func(t *testing.T) {
+		c := startCluster(t, 1, 5)
+		c.submitAsync(newEmbeddings(assured, "async", 1))
+		require.NoError(t, c.SignalNode(worker, syscall.SIGTERM))
+		for deadline := time.Now().Add(waitTimeout); c.IsNodeRunning(worker) && time.Now().Before(deadline); {
+			time.Sleep(20 * time.Millisecond)
+		}
+		lookup := c.send(newLookup(second, assured, "async"), nil)
+		require.True(t, lookup.get("response").Exists(), lookup.get("response_error.code").Str)
+	})
 }

@@ -142,7 +142,6 @@ func TestARequestIDThatIsReusedAfterItsRetentionKeepsItsNewTicket(t *testing.T) 
 	setRetention(time.Second)
 	moveTenant(2, 1) // Shard 2 expires without any request ID.
 	c.waitForStatus(func(status *admin.Status) bool { return len(status.Placements[0].FormerShards) == 0 })
-	time.Sleep(time.Second) // for the shards to log the expiry
 	setRetention(time.Hour)
 	expected := c.submitAsync(tenant, "reused", shortTokens).Ticket
 	require.Regexp(t, "^1-", expected)

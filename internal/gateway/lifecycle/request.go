@@ -88,6 +88,8 @@ type Request struct {
 	firstContentTime protocol.Time
 	// hasRetractedContent says that RetractContent was called.
 	hasRetractedContent bool
+	// isSuperseded says that the leader no longer finds the held ticket under its request ID.
+	isSuperseded bool
 	// isReportedLate says that a protocol.Counts has listed the stream as late.
 	isReportedLate bool
 	// RetryAfter is the model server's hint with its refusal, or 0.

@@ -80,12 +80,15 @@ func (m *Machine) ensureWatched(request *Request) {
 	if !request.needsWatch() {
 		return
 	}
-	s := request.session
+	s, key := request.session, request.getKey()
+	if request.isSuperseded {
+		key = protocol.NewFreedTicketKey(request.Attempt.Tenant, request.Status.Decision)
+	}
 	request.statedEpoch = s.epoch
 	enqueue(m, s, &s.pending.watches, protocol.Watch{
 		Handle:     request.Attempt.Handle,
 		Ticket:     request.Status.Decision,
 		Assignment: request.call.assignment,
-		Key:        request.getKey(),
+		Key:        key,
 	})
 }

@@ -191,6 +191,9 @@ func (m *Machine) handleUpdate(s *session, update *protocol.Update) {
 		m.followRedirect(request, update)
 	case request.lookup == lookupPending:
 		m.handleKeyLookup(request, update)
+	case update.State == protocol.StateUndecided && request.phase == phaseHolding && !request.isSuperseded:
+		request.isSuperseded, request.statedEpoch = true, 0
+		m.ensureWatched(request)
 	case update.State == protocol.StateUndecided ||
 		(update.State == protocol.StateNotFound && request.Kind == KindExecute):
 		m.finishRequest(request, EndUnavailable)

@@ -63,3 +63,24 @@ func TestTicketThatItsGatewayGivesUpIsNotCancelled(t *testing.T) {
 	expected := protocol.Outcome{Cause: protocol.CodeGatewayLost, NeverStarted: true}
 	require.Equal(t, expected, f.query(2, protocol.QueryLookup, "a").Outcome)
 }
+
+// The gateway's Ack may not have reached the worker.
+func TestDeleteIsBilledByTheReportOfAGatewayThatCannotReachTheWorker(t *testing.T) {
+	for isRetracted, expected := range map[bool]protocol.StopReason{
+		false: protocol.StopCancelBilled,
+		true:  protocol.StopCancelUnbilled,
+	} {
+		f := newFixture(t, shard.DefaultGenerationSize)
+		ticket := f.admit(1, "a")
+		f.send(1, request{Reports: []protocol.Report{{
+			Handle: ticket.Handle, Ticket: ticket.Decision, Assignment: ticket.Assignment.ID,
+			Kind: protocol.ReportUnreachable, Outcome: protocol.Outcome{FirstContentTime: f.now},
+		}}})
+		if isRetracted {
+			f.release(1, ticket, protocol.Release{KeepsHold: true})
+		}
+		f.query(2, protocol.QueryCancel, "a")
+		f.runWithHeartbeats(time.Second, 1)
+		require.Equal(t, expected, f.stops[len(f.stops)-1].Reason)
+	}
+}

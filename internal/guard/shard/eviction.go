@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -50,16 +49,17 @@ func (e *evictor) evictRequestIDs() {
 
 // pruneExpiredOwners prunes the request IDs of a tenant for which this shard's ownership has expired. Another shard
 // may now admit those IDs again, and after later moves this one would answer for them first.
+// The retention may have been raised since the expiry, so it does not limit this watermark.
 func (e *evictor) pruneExpiredOwners() {
-	watermark := e.admitter.GetPruneWatermark()
-	isUnpruned := func(owner catalog.Owner) bool {
-		return owner.Shard == e.shard && owner.State == catalog.OwnerExpired &&
-			e.ledger.PruneThrough < owner.LastWindow && owner.LastWindow <= watermark
-	}
+	watermark := e.ledger.PruneThrough
 	for _, ownership := range e.ledger.Ownerships {
-		if slices.ContainsFunc(ownership.Owners, isUnpruned) {
-			e.evictRequestIDs()
-			return
+		for _, owner := range ownership.Owners {
+			if owner.Shard == e.shard && owner.State == catalog.OwnerExpired {
+				watermark = max(watermark, owner.LastWindow)
+			}
 		}
+	}
+	if watermark > e.ledger.PruneThrough {
+		e.log.append(&record.Evict{PruneThrough: watermark})
 	}
 }

@@ -20,6 +20,8 @@ type holder struct {
 	// isAbsent says that its client has left, at leftAt.
 	isAbsent bool
 	leftAt   time.Duration
+	// hasReportedContent says that its gateway, which cannot reach the worker, has delivered generated content.
+	hasReportedContent bool
 }
 
 func (h holder) isReachable() bool { return !h.session.expired && h.epoch == h.session.reply.Epoch }

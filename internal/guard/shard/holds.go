@@ -63,8 +63,8 @@ func (h *holdHandler) resumeHold(from *session, handle uint64, id protocol.Decis
 	case prior.Closed != nil && prior.Closed.Ticket == id:
 		describeClosed(h.sessions.addUpdate(from, handle), prior.Closed)
 	default:
-		// The outcome is no longer known: the request ID is past its retention, or a later
-		// ticket has it. Any cause stated here could contradict what other observers saw.
+		// The request ID is past its retention, or a later ticket has it. Any cause stated here could contradict what
+		// other observers saw. The gateway asks again with protocol.NewFreedTicketKey.
 		h.sessions.addUpdate(from, handle).State = protocol.StateUndecided
 	}
 }

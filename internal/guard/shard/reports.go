@@ -36,6 +36,9 @@ func (h *reportHandler) handleReport(from *session, report *protocol.Report) {
 func (h *reportHandler) handleFailureReport(from *session, report *protocol.Report, open *ticket) {
 	state := h.tickets.getState(open)
 	clearedWorkers := from.recordFailure(open.model, state, h.step.elapsed)
+	if index := open.findHolder(from, report.Handle); index >= 0 {
+		open.holders[index].hasReportedContent = report.Outcome.FirstContentTime != 0
+	}
 	isOnlyHolder := !state.Shared && state.Gateway == from.reply.Gateway && state.Handle == report.Handle
 	if report.Kind == protocol.ReportUndelivered && isOnlyHolder {
 		h.unassignTicket(open, false)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
@@ -61,10 +62,11 @@ func (t *ticket) requestCancellation(reason protocol.StopReason) {
 // getStopReason returns stopReason. That of a cancellation states what all the ticket's clients received, not only
 // the last. If the leader does not know that, it is StopCancel, and the worker decides from the gateways' Acks.
 func (t *ticket) getStopReason(isShared bool) protocol.StopReason {
+	hasContent := func(h holder) bool { return h.hasReportedContent && !h.isAbsent } // A Release may retract the report.
 	switch {
 	case t.stopReason == protocol.StopNone || t.stopReason == protocol.StopGatewayLost:
 		return t.stopReason
-	case t.hasDeliveredContent:
+	case t.hasDeliveredContent || slices.ContainsFunc(t.holders, hasContent):
 		return protocol.StopCancelBilled
 	case t.hasDeparture && !isShared:
 		return protocol.StopCancelUnbilled

@@ -156,6 +156,12 @@ func NewRequestKey(tenant TenantID, requestID []byte) (key RequestKey) {
 	return key
 }
 
+// NewFreedTicketKey returns the second key of a ticket whose failure left its request ID free. A holder finds the
+// outcome under it after a retry has taken that ID. No request ID has this key, because none has a control character.
+func NewFreedTicketKey(tenant TenantID, ticket DecisionID) RequestKey {
+	return NewRequestKey(tenant, binary.BigEndian.AppendUint64([]byte{0}, uint64(ticket)))
+}
+
 // Tenant returns the tenant that owns the key.
 func (k RequestKey) Tenant() TenantID { return TenantID(binary.BigEndian.Uint32(k[:])) }
 

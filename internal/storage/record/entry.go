@@ -13,7 +13,8 @@ import (
 const (
 	firstFormatVersion  = 1
 	lastOldRulesVersion = 2
-	formatVersion       = 3
+	freedTicketsVersion = 4
+	formatVersion       = 4
 )
 
 // Header starts each log entry. An entry decodes without any earlier state.
@@ -29,6 +30,8 @@ type Header struct {
 	ArchiveGeneration uint64
 	// HasOldRules is set by the decoder for versions 1 and 2, which lack ArchiveGeneration and Plans.CapacityRPS.
 	HasOldRules bool
+	// OmitsFreedTickets is set by the decoder for versions 1 to 3, whose rules have no protocol.NewFreedTicketKey.
+	OmitsFreedTickets bool
 }
 
 // deltaBase holds the values against which records code their fields.
@@ -60,6 +63,7 @@ func (b *deltaBase) codeHeader(c *codec.Coder, header *Header) {
 	*b = deltaBase{time: header.Time, decision: header.LastDecision, assignment: header.LastAssignment}
 	b.hasOldRules = version <= lastOldRulesVersion
 	header.HasOldRules = b.hasOldRules
+	header.OmitsFreedTickets = version < freedTicketsVersion
 	if !b.hasOldRules {
 		codec.Uint(c, &header.ArchiveGeneration)
 	}

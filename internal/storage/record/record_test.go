@@ -81,6 +81,7 @@ func requireRecords(t *testing.T, entry []byte, records []record.Record) {
 	require.NoError(t, err)
 	expectedHeader := sampleHeader
 	expectedHeader.HasOldRules = entry[0] < 3
+	expectedHeader.OmitsFreedTickets = entry[0] < 4
 	require.Equal(t, expectedHeader, header)
 	for _, expected := range records {
 		require.Equal(t, expected, decoder.Next())

@@ -33,5 +33,15 @@ func (a *Admitter) FindPrior(key protocol.RequestKey, archived *requestid.Entry)
 	if entry == nil && archived.Ticket != 0 {
 		entry = archived
 	}
+	if entry != nil && a.isPrunedOnFormerOwner(entry) {
+		return Prior{}
+	}
 	return Prior{Closed: entry}
+}
+
+// isPrunedOnFormerOwner reports whether entry is below the prune watermark, and a later owner may so have reused its
+// request ID. Such an entry stays in memory until its generation is released.
+func (a *Admitter) isPrunedOnFormerOwner(entry *requestid.Entry) bool {
+	return max(entry.Window, entry.EmbeddedWindow) <= a.ledger.PruneThrough &&
+		a.ledger.Ownerships.IsFormerOwner(entry.Key.Tenant(), a.ledger.Shard)
 }

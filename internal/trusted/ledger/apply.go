@@ -159,7 +159,7 @@ func (l *Ledger) applyOutcome(next *record.Outcome) error {
 	}
 	account := &l.GetAccounts()[ticket.Account]
 	account.Usage[ticket.Class].Add(outcome)
-	l.GetClosedTickets().Put(&requestid.Entry{
+	closed := requestid.Entry{
 		Key:              ticket.Key,
 		Ticket:           ticket.ID,
 		BodyHash:         ticket.BodyHash,
@@ -176,7 +176,12 @@ func (l *Ledger) applyOutcome(next *record.Outcome) error {
 		Billed:           outcome.Billed,
 		Estimated:        outcome.Estimated,
 		Stream:           ticket.Stream,
-	})
+	}
+	l.GetClosedTickets().Put(&closed)
+	if outcome.FreesRequestID() && !l.omitsFreedTickets {
+		closed.Key = protocol.NewFreedTicketKey(ticket.Key.Tenant(), ticket.ID)
+		l.GetClosedTickets().Put(&closed)
+	}
 	l.RemoveTicket(index)
 	return nil
 }

@@ -38,6 +38,7 @@ type Ledger struct {
 
 	// The fields below belong to the current entry.
 	hasOldRules       bool
+	omitsFreedTickets bool
 	archiveGeneration uint64
 	gateway           *Gateway // of its latest Gateway record
 }
@@ -69,6 +70,7 @@ func (l *Ledger) Begin(header record.Header) {
 	l.LastAssignment = max(l.LastAssignment, header.LastAssignment)
 	l.gateway = nil
 	l.hasOldRules = header.HasOldRules
+	l.omitsFreedTickets = header.OmitsFreedTickets
 	l.archiveGeneration = header.ArchiveGeneration
 	if l.hasOldRules {
 		l.archiveGeneration = math.MaxUint64
