@@ -36,6 +36,9 @@ type call struct {
 	// closedAt is when the agent closed the request, or 0.
 	closedAt    protocol.Time
 	isCancelled bool
+	// isParsing says that the server has sent the whole of a unary job's long response, and so has freed its slots.
+	isParsing   bool
+	isCompleted bool
 	// closesAtFirstToken is set if the call was cancelled in a prompt that the server reads to its end.
 	closesAtFirstToken bool
 	// closeTimer, unless nil, closes a half-closed request that the server does not end.
@@ -106,9 +109,30 @@ func (b *Backend) CountTokens(_ protocol.Time, job *core.Job) (count uint32, isV
 	return c.contentEventCount, c.getRequest().isStream
 }
 
-// endCall completes the job once its slot is free.
+// copyForParsing returns what relay.buildCompletion reads. The host reuses the Job of a completed call.
+func (c *call) copyForParsing() *call {
+	job := new(core.Job)
+	job.Shard, job.Ticket, job.Endpoint, job.Size = c.job.Shard, c.job.Ticket, c.job.Endpoint, c.job.Size
+	return &call{job: job, request: c.request}
+}
+
+// beginParsing runs parse in a goroutine. A cancellation then ends the call at once, so no preempting job waits for it.
+func (b *Backend) beginParsing(c *call, parse func()) {
+	b.driver.Update(func(now protocol.Time, _ *core.Host) {
+		b.requests.Go(parse)
+		c.isParsing = true
+		if c.isCancelled {
+			b.Cancel(now, c.job)
+		}
+	})
+}
+
+// endCall completes the job once its slot is free. Only the first completion counts.
 func (b *Backend) endCall(c *call, completion core.Completion) {
 	b.driver.Update(func(now protocol.Time, host *core.Host) {
+		if c.isCompleted {
+			return
+		}
 		remaining := b.getReleaseTime(c).Sub(now)
 		if (completion.Failed || completion.BackendStatus != 0) && remaining > 0 {
 			time.AfterFunc(remaining, func() { b.endCall(c, completion) })
@@ -120,6 +144,7 @@ func (b *Backend) endCall(c *call, completion core.Completion) {
 
 func (b *Backend) completeCall(now protocol.Time, host *core.Host, c *call, completion core.Completion) {
 	defer b.requests.Done()
+	c.isCompleted = true
 	if c.closeTimer != nil {
 		c.closeTimer.Stop()
 	}

@@ -18,6 +18,8 @@ func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
 	request := c.getRequest()
 	mayFinishPrompt := b.worker.PrefillTokenTime != 0 && c.contentEventCount == 0 && c.isRewritten.Load()
 	switch {
+	case c.isParsing:
+		b.requests.Go(func() { b.endCall(c, core.Completion{Failed: true}) })
 	case b.worker.CancelDelay < 0:
 	case request.ignoresClose && job.Endpoint == protocol.EndpointEmbeddings: // It ends after one batch of the server.
 	case request.ignoresClose:

@@ -155,3 +155,22 @@ func TestResponseOfUnknownLengthIsNotMovedOnTheEventLoop(t *testing.T) {
 	require.NoError(t, r.finishUnary())
 	require.True(t, expected == string(r.body))
 }
+
+func TestCancelledJobDoesNotWaitForItsResponseToBeParsed(t *testing.T) {
+	server, config := startEngine(t, "")
+	f := startFixture(t, config, 1, cancelNever)
+	defer close(server.release)
+	id := f.submitRequest(protocol.EndpointChatCompletions, `{}`)
+	var open *call
+	f.Update(func(protocol.Time, *core.Host) {
+		for c := range f.backend.calls {
+			open = c
+		}
+	})
+	f.backend.beginParsing(open, func() { <-server.release })
+	f.cancelRequest(id)
+	f.waitUntil("a free slot", func() bool { return f.backend.worker.GetUsedSlots() == 0 })
+	result, _ := f.waitForResult(id)
+	require.Equal(t, protocol.CodeCancelled, result.Outcome.Cause)
+	require.False(t, result.Outcome.Billed)
+}

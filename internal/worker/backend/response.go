@@ -94,6 +94,11 @@ func (r *relay) HandleEnd(err error) {
 		byteCount += len(r.request.body)
 	}
 	if byteCount > maxInlineBytes {
+		if c := r.call; err == nil && !r.request.isStream {
+			r.call = c.copyForParsing()
+			r.backend.beginParsing(c, func() { r.backend.endCall(c, r.buildCompletion(nil)) })
+			return
+		}
 		go func() { r.backend.endCall(r.call, r.buildCompletion(err)) }()
 	} else {
 		r.backend.endCall(r.call, r.buildCompletion(err))
