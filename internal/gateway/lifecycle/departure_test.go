@@ -47,6 +47,7 @@ func TestSessionIsNotSynchronizedWhileAResentAttemptWaitsForCredit(t *testing.T)
 	}
 	h.runFor(200 * time.Millisecond)
 	require.Len(t, h.takeItems().Attempts, attemptCount)
+	h.sessions[0].credit.earned = 0 // The resent attempts then exceed the credit.
 	h.openSession(h.sessions[0], h.sessions[0].route)
 	h.runFor(200 * time.Millisecond)
 	resentCount := 0
