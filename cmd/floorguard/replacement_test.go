@@ -5,8 +5,10 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
@@ -120,4 +122,21 @@ func TestStatusNamesGatewaysThatShareACertificate(t *testing.T) {
 	waitForStates("gateway-1 live", "gateway-2 live")
 	require.NoError(t, c.processes["gateway-2"].command.Process.Kill())
 	waitForStates("gateway-1 live", "gateway-2 down")
+}
+
+// Each addition has several steps, and its fencing token supersedes those of the others.
+func TestConcurrentAdditionsOfGuardsAllFinish(t *testing.T) {
+	c, _ := startDeployedCluster(t)
+	for number := 4; number <= 6; number++ {
+		c.requireSuccess("cert", "issue", "--role", "guard", "--name", fmt.Sprint("guard-", number))
+		c.startGuard(number, "--peers", c.addresses[0])
+	}
+	var additions sync.WaitGroup
+	for number := 4; number <= 6; number++ {
+		additions.Go(func() {
+			_, err := c.runCommand("member", "add", c.formatMember(number), "--groups", "control,shard-0", "--timeout", "50s")
+			assert.NoError(t, err)
+		})
+	}
+	additions.Wait()
 }

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
+	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -20,6 +23,9 @@ import (
 const (
 	fencingTokenPath   = "/v1/fencing-tokens"
 	fencingTokenHeader = "Floorguard-Fencing-Token"
+	// The backoff before a new token is random, below a bound that starts at minRenewalBackoff and doubles.
+	minRenewalBackoff = 25 * time.Millisecond
+	maxRenewalBackoff = 2 * time.Second
 )
 
 var (
@@ -36,6 +42,19 @@ type fencingTokenResponse struct {
 func isSuperseded(err error) bool {
 	failure, isAnswer := errors.AsType[*Error](err)
 	return isAnswer && failure.StatusCode == errSuperseded.StatusCode
+}
+
+// repeatWhileSuperseded returns the first result of attempt that is not errSuperseded. Without its backoff, concurrent
+// requests with several commands would supersede each other indefinitely.
+func repeatWhileSuperseded(ctx context.Context, attempt func() error) error {
+	for backoff := minRenewalBackoff; ; backoff = min(2*backoff, maxRenewalBackoff) {
+		if err := attempt(); !isSuperseded(err) {
+			return err
+		}
+		if !wait.Sleep(ctx, rand.N(backoff)) {
+			return newRetryError("other admin changes keep interrupting this one")
+		}
+	}
 }
 
 func changeNothing(*catalog.Catalog, *catalog.Change) error { return nil }
@@ -75,18 +94,19 @@ func (s *server) requireFencingToken(handle handler) handler {
 			r.fencingToken = token
 			return handle(ctx, r)
 		}
-		for {
+		var result any
+		err := repeatWhileSuperseded(ctx, func() error {
 			response, err := s.fetchFencingToken(ctx, r)
 			if err != nil {
-				return nil, err
+				return err
 			} else if ctx.Err() != nil {
-				return nil, ctx.Err()
+				return ctx.Err()
 			}
 			r.fencingToken = response.FencingToken
-			if result, err := handle(ctx, r); !isSuperseded(err) {
-				return result, err
-			}
-		}
+			result, err = handle(ctx, r)
+			return err
+		})
+		return result, err
 	}
 }
 
@@ -120,7 +140,7 @@ func fenceSingleCommand(token uint64, command control.Command) control.Command {
 
 // sendFencedAttempt is sendAttempt, but first gives a change a fencing token, which it keeps until it is superseded.
 func (c *Client) sendFencedAttempt(ctx context.Context, urlIndex int, call *apiCall) error {
-	for {
+	return repeatWhileSuperseded(ctx, func() error {
 		if call.method != http.MethodGet && call.fencingToken == 0 {
 			var response fencingTokenResponse
 			issuance := apiCall{method: http.MethodPost, path: fencingTokenPath, result: &response}
@@ -129,9 +149,10 @@ func (c *Client) sendFencedAttempt(ctx context.Context, urlIndex int, call *apiC
 			}
 			call.fencingToken = response.FencingToken
 		}
-		if err := c.sendAttempt(ctx, urlIndex, *call); !isSuperseded(err) {
-			return err
+		err := c.sendAttempt(ctx, urlIndex, *call)
+		if isSuperseded(err) {
+			call.fencingToken = 0
 		}
-		call.fencingToken = 0
-	}
+		return err
+	})
 }
