@@ -134,9 +134,16 @@ func (b *Backend) endCall(c *call, completion core.Completion) {
 			return
 		}
 		remaining := b.getReleaseTime(c).Sub(now)
-		if (completion.Failed || completion.BackendStatus != 0) && remaining > 0 {
+		switch {
+		case (completion.Failed || completion.BackendStatus != 0) && remaining > 0:
 			time.AfterFunc(remaining, func() { b.endCall(c, completion) })
-		} else {
+		case completion.Failed && !c.isParsing && b.mayStillReadPrompt(now, c):
+			ctx := b.monitorContext
+			go func() {
+				b.waitForPromptEnd(ctx)
+				b.driver.Update(func(now protocol.Time, host *core.Host) { b.completeCall(now, host, c, completion) })
+			}()
+		default:
 			b.completeCall(now, host, c, completion)
 		}
 	})

@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"context"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -31,9 +32,25 @@ func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
 	case mayFinishPrompt && job.Endpoint == protocol.EndpointEmbeddings:
 	case mayFinishPrompt && request.isStream && !request.hasTools:
 		c.closesAtFirstToken = true
+	case request.hasTools && len(request.lastBytes) > 0:
+		b.closeAtContentOrSilence(now, c)
 	default:
 		b.stopCall(now, c)
 	}
+}
+
+// closeAtContentOrSilence waits until a stream with tools shows which close Ollama needs. After lastBytes it notices
+// only a failed write, and it writes nothing during a tool call.
+func (b *Backend) closeAtContentOrSilence(now protocol.Time, c *call) {
+	c.closesAtFirstToken = true
+	c.closeTimer = time.AfterFunc(bufferingSilence-now.Sub(max(c.start, c.lastContent)), func() {
+		b.driver.Update(func(now protocol.Time, _ *core.Host) {
+			if c.closedAt == 0 && !c.isCompleted {
+				c.closedAt = now
+				b.client.Close(&c.exchange, nil)
+			}
+		})
+	})
 }
 
 func (b *Backend) stopCall(now protocol.Time, c *call) {
@@ -66,8 +83,31 @@ func (b *Backend) getReleaseTime(c *call) protocol.Time {
 	stoppedAt := c.closedAt
 	if c.contentEventCount == 0 && !c.isPromptTooLong {
 		// Nothing shows the end of this prompt.
-		prefillTime := min(b.worker.PrefillTokenTime*time.Duration(b.countPromptTokens(c)), b.getMaxBatchTime())
-		stoppedAt = max(stoppedAt, c.start.Add(prefillTime))
+		stoppedAt = max(stoppedAt, c.start.Add(b.estimateUncancellableTime(c)))
 	}
 	return stoppedAt.Add(b.worker.CancelDelay)
+}
+
+func (b *Backend) estimateUncancellableTime(c *call) time.Duration {
+	return min(b.worker.PrefillTokenTime*time.Duration(b.countPromptTokens(c)), b.getMaxBatchTime())
+}
+
+// mayStillReadPrompt reports whether a closed call's long prompt may outlast its estimate, which is linear in its size.
+func (b *Backend) mayStillReadPrompt(now protocol.Time, c *call) bool {
+	estimate := b.estimateUncancellableTime(c)
+	return c.closedAt != 0 && c.contentEventCount == 0 && !c.isPromptTooLong &&
+		estimate >= minPrefillTime && now.Sub(c.start) < overdueFactor*estimate
+}
+
+// waitForPromptEnd sends probes in a closed call's slot until no prompt delays one, at most for getMaxBatchTime.
+func (b *Backend) waitForPromptEnd(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, b.getMaxBatchTime())
+	defer cancel()
+	for p := b.profile.Load(); ; {
+		start := time.Now()
+		_, err := b.sendUnaryProbe(ctx, p)
+		if err != nil || time.Since(start) < max(overdueFactor*p.probeTime, minPrefillTime) {
+			return
+		}
+	}
 }

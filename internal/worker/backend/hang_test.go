@@ -55,3 +55,41 @@ func TestHungRunnerOfAFullOllamaIsFound(t *testing.T) {
 	require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause)
 	f.waitForHealth(protocol.WorkerUnhealthy)
 }
+
+func TestLlamaCppReloadIsNoHang(t *testing.T) {
+	t.Parallel()
+	server, config := startEngine(t, "")
+	config.URL = startMock(t, server.serveJob, map[string]http.HandlerFunc{
+		probeRoute: server.serveProbe,
+		"/slots":   func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, `[{"is_processing":false}]`) },
+		"/props": func(_ http.ResponseWriter, request *http.Request) {
+			if server.isLoading.Load() {
+				server.waitForRelease(request)
+			}
+		},
+	}).URL
+	f := startFixture(t, config, 2, 0)
+	server.isLoading.Store(true)
+	id := f.submitRequest(protocol.EndpointChatCompletions, `{}`)
+	f.requireHealthyFor(detectionTime)
+	close(server.release)
+	result, _ := f.waitForResult(id)
+	require.True(t, result.Outcome.Billed)
+}
+
+// Like Ollama, the mock notices no close after an empty line unless it writes.
+func TestEarlyCancelStopsOllamasBufferedToolCall(t *testing.T) {
+	t.Parallel()
+	server := &engine{release: make(chan struct{})}
+	defer close(server.release)
+	started := make(chan struct{})
+	f := startFixture(t, startMock(t, func(_ http.ResponseWriter, request *http.Request) {
+		readBody(request)
+		close(started)
+		server.waitForRelease(request)
+	}, map[string]http.HandlerFunc{"/api/ps": server.serveProgress}), 1, 0)
+	id := f.submitRequest(protocol.EndpointChatCompletions, `{"stream":true,"tools":[{}]}`)
+	<-started
+	f.cancelRequest(id)
+	f.waitUntil("the server notices the close", func() bool { return server.closedCount.Load() == 1 })
+}

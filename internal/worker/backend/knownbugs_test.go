@@ -85,3 +85,18 @@ func TestAmbiguousPatternKeepsLlamaCppLive(t *testing.T) {
 		f.requireHealthyFor(15 * time.Second)
 	})
 }
+
+func TestSilentStreamOfLlamaCppStopsWithinTheCancelDelay(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "unless the close comes just before the server's poll", func(t *testing.T) {
+		config, _ := startLlamaServer(t)
+		f := startFixture(t, config, 2, time.Second)
+		// Token 229 is a lead byte, for which the server writes no event.
+		id := f.submitRequest(protocol.EndpointCompletions,
+			`{"prompt":"a","max_tokens":60000,"stream":true,"logit_bias":{"229":100}}`)
+		require.Eventually(t, func() bool { return countBusySlots(t, f) == 1 }, 10*time.Second, 100*time.Millisecond)
+		start := time.Now()
+		f.cancelRequest(id)
+		f.waitUntil("a free slot", func() bool { return f.backend.worker.GetUsedSlots() == 0 })
+		require.Less(t, time.Since(start), f.backend.worker.CancelDelay+slowCancelDelay)
+	})
+}

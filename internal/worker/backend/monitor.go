@@ -33,6 +33,8 @@ var (
 // health decides a worker's availability. Only answers to the agent's own requests make it unavailable:
 // what happens to a job can request a probe or show progress, and nothing else.
 type health struct {
+	// monitorContext is that of Monitor. It ends the probes that calls start.
+	monitorContext context.Context
 	// checkError is the result of the health checks. checkStart is when the open one began, or 0.
 	checkError error
 	checkStart protocol.Time
@@ -69,6 +71,7 @@ type health struct {
 
 // Monitor keeps the worker's availability up to date until ctx ends. It then closes every request.
 func (b *Backend) Monitor(ctx context.Context) {
+	b.driver.Update(func(protocol.Time, *core.Host) { b.monitorContext = ctx })
 	var loops sync.WaitGroup
 	loops.Go(func() { b.runHealthChecks(ctx) })
 	loops.Go(func() { b.runProgressChecks(ctx) })
@@ -344,10 +347,14 @@ func (b *Backend) runProgressChecks(ctx context.Context) {
 			continue
 		}
 		source := b.profile.Load().progress
-		counters := b.readCounters(ctx, source)
+		var counters string
+		isAbsent := source == progressSlots && b.isLlamaCppReloading(ctx)
+		if !isAbsent { // /slots waits for the load.
+			counters = b.readCounters(ctx, source)
+		}
 		hasProgress := previous != "" && counters != "" && counters != previous
 		previous = counters
-		var isAbsent, hasMovingExpiry bool
+		var hasMovingExpiry bool
 		if source == progressOllama {
 			isAbsent, hasMovingExpiry = b.readOllamaModelState(ctx)
 		}

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -122,4 +123,15 @@ func (b *Backend) pingOllamaRunner(ctx context.Context) {
 		body, _ := encodeJSON(probeFields{"model": b.getServerModel()}) // A string always encodes.
 		_, _ = b.client.fetchReply(ctx, message{path: "/api/embed", header: probeHeader, body: body}, checkTimeout)
 	}
+}
+
+// isLlamaCppReloading reports a load after --sleep-idle-seconds. That holds the lock of the server's queue, which
+// /props needs and /health does not. A hung engine blocks neither, and a stopped process both.
+func (b *Backend) isLlamaCppReloading(ctx context.Context) bool {
+	_, err := b.client.fetchReply(ctx, message{path: "/props"}, b.config.StallTimeout/2)
+	if !errors.Is(err, context.DeadlineExceeded) {
+		return false
+	}
+	result, err := b.client.fetchReply(ctx, message{path: "/health"}, b.config.StallTimeout)
+	return err == nil && result.status == http.StatusOK
 }
