@@ -49,6 +49,14 @@ func TestSessionIsNotSynchronizedWhileAResentAttemptWaitsForCredit(t *testing.T)
 	require.Len(t, h.takeItems().Attempts, attemptCount)
 	h.sessions[0].credit.earned = 0 // The resent attempts then exceed the credit.
 	h.openSession(h.sessions[0], h.sessions[0].route)
+	h.runFor(time.Millisecond)
+	h.silentShards[0] = true
+	for range 3 { // A batch follows the one that uses up the credit.
+		h.scheduleBatch(h.sessions[0])
+		h.runFor(2 * time.Millisecond)
+	}
+	h.silentShards[0] = false
+	h.scheduleBatch(h.sessions[0])
 	h.runFor(200 * time.Millisecond)
 	resentCount := 0
 	for _, batch := range h.batches {
