@@ -65,13 +65,14 @@ func (b *scriptedBackend) ServeHTTP(writer http.ResponseWriter, request *http.Re
 		return
 	}
 	writer.Header().Set("Content-Type", "text/event-stream")
-	tokenCount := 5
+	tokenCount := 4 // A complete stream has a fifth token, with the finish reason.
 	_, err := fmt.Sscanf(body.User, "cut-%d", &tokenCount)
 	fmt.Fprint(
 		writer,
 		strings.Repeat(`data: {"id":"a","choices":[{"index":0,"delta":{"content":"x"}}]}`+"\n\n", tokenCount),
 	)
 	if isCut := err == nil; !isCut {
+		fmt.Fprint(writer, `data: {"id":"a","choices":[{"index":0,"delta":{"content":"x"},"finish_reason":"stop"}]}`+"\n\n")
 		fmt.Fprintf(writer, "data: {\"id\":\"a\",\"choices\":[],%s}\n\ndata: [DONE]\n\n", usage)
 	}
 }
@@ -107,6 +108,8 @@ func startSDKFixture(t *testing.T) *sdkFixture {
 		"1m",
 		"--shutdown-timeout",
 		"1s",
+		"--data-dir",
+		t.TempDir(),
 		"--credentials",
 		filepath.Join(fixture.directory, "worker-1", "credentials"),
 		"--guards",

@@ -115,7 +115,8 @@ func startLocalCluster(t *testing.T, plan *Plan, backend *Backend) *localCluster
 			worker.Name,
 			"worker",
 			fmt.Sprintf(
-				"worker --data-dir %s --guards %s --backend %s --model %s --slots %d --capacity-rps %d",
+				"worker --data-dir %s --guards %s --backend %s --model %s --slots %d --capacity-rps %d "+
+					"--backend-extra-fields prefill_ms,logprob_bytes,omits_role,failure",
 				c.getDataDirectory(worker.Name),
 				guards,
 				server.URL,

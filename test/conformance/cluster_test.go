@@ -114,6 +114,7 @@ type reply struct {
 	body gjson.Result
 	// tokenCount counts the content of all choices: each token of the test models is one letter.
 	tokenCount         int
+	commentCount       int
 	isDone             bool
 	firstByte, latency time.Duration
 }
@@ -166,6 +167,9 @@ func (c *cluster) sendCall(request call) (result reply) {
 func (r *reply) readEvents(reader io.Reader, stopAfter int) error {
 	scanner := bufio.NewScanner(reader)
 	for (stopAfter == 0 || r.tokenCount < stopAfter) && scanner.Scan() {
+		if strings.HasPrefix(scanner.Text(), ":") {
+			r.commentCount++
+		}
 		data, isData := strings.CutPrefix(scanner.Text(), "data: ")
 		if data == "[DONE]" {
 			r.isDone = true

@@ -127,7 +127,8 @@ func TestKeepAliveCommentsReachTheClient(t *testing.T) {
 	t.Parallel()
 	c, _ := startMockCluster(t, mockserver.Config{TokenInterval: time.Millisecond})
 	result := c.requireCompletion(newUserCall(mockserver.UserKeepAlive, true))
-	assert.Less(t, result.firstByte, mockserver.KeepAliveDuration)
+	assert.Positive(t, result.commentCount)
+	assert.GreaterOrEqual(t, result.firstByte, mockserver.KeepAliveDuration, "the status line waits for the first token")
 }
 
 func TestColdLoadIsNoHang(t *testing.T) {

@@ -277,7 +277,7 @@ func (c *Conn) skipEmptyLines() error {
 	}
 }
 
-// waitForExchangeEnd blocks while an exchange is open. If the connection ends first, it returns the error of its last read.
+// waitForExchangeEnd blocks while an exchange is open. If the connection ends first, it returns the read error.
 func (c *Conn) waitForExchangeEnd() error {
 	isOpen := func() bool {
 		c.mutex.Lock()

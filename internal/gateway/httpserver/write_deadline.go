@@ -11,7 +11,7 @@ import (
 // A client's reads are invisible while its kernel, its HTTP/2 library or a proxy still buffers earlier output. So each
 // drainStepBytes that it receives extend its write deadline by writeTimeout, the time that it may take to read them.
 
-// extendWriteDeadline returns the deadline of a client whose received output has grown from previousBytes to totalBytes.
+// extendWriteDeadline returns the deadline of a client whose received output grew from previousBytes to totalBytes.
 func extendWriteDeadline(deadline, now time.Duration, previousBytes, totalBytes int64) time.Duration {
 	stepCount := totalBytes/drainStepBytes - previousBytes/drainStepBytes
 	if stepCount == 0 {
