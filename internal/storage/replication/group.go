@@ -115,10 +115,7 @@ func Open(config Config) (*Group, error) {
 		return nil, err
 	}
 	g.store = store
-	if err := g.startNode(
-		contents,
-	); errors.Is(err, ErrBulkLost) &&
-		hasOtherVoter(contents.Snapshot.Membership, config.Self) {
+	if err := g.startNode(contents); errors.Is(err, ErrBulkLost) && core.HasOtherVoter(contents, config.Self) {
 		g.logger.Error("snapshot is unusable", "error", err)
 		if err := errors.Join(store.QuarantineSnapshot(contents.Snapshot.Index), store.Close()); err != nil {
 			return nil, err
@@ -145,10 +142,6 @@ func Open(config Config) (*Group, error) {
 		g.goroutines.Go(run)
 	}
 	return g, nil
-}
-
-func hasOtherVoter(membership wal.Membership, self MemberID) bool {
-	return slices.ContainsFunc(membership.Voters, func(id MemberID) bool { return id != self })
 }
 
 func (g *Group) startNode(contents wal.Contents) error {

@@ -135,20 +135,7 @@ func (g *Group) fetchHistory(source MemberID, gap wal.Gap) (pruned wal.Checkpoin
 }
 
 func (g *Group) sendHistory(s stream, request streamRequest) error {
-	gaps, err := g.store.ListGaps()
-	if err != nil {
-		return err
-	}
-	// An export stops at the first missing segment, so it continues after each local gap.
 	requested := wal.Gap{FirstIndex: request.FirstIndex, LastIndex: request.LastIndex}
-	for _, gap := range gaps {
-		if gap.LastIndex >= requested.FirstIndex && gap.LastIndex < requested.LastIndex {
-			if err := g.exportSegments(s, requested); err != nil {
-				return err
-			}
-			requested.FirstIndex = gap.LastIndex + 1
-		}
-	}
 	if err := g.sendSegments(s, requested); err != nil {
 		return err
 	}
@@ -167,7 +154,7 @@ func (g *Group) sendSegments(s stream, gap wal.Gap) error {
 	return s.writeSection(func(io.Writer) error { return nil })
 }
 
-// exportSegments sends one section for each segment of gap, including those sealed meanwhile, until one is missing.
+// exportSegments sends one section for each stored segment of gap, including those sealed meanwhile.
 func (g *Group) exportSegments(s stream, gap wal.Gap) error {
 	sendSection := func(data []byte) error {
 		return s.writeSection(func(writer io.Writer) error {

@@ -1,15 +1,18 @@
 package replication_test
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/storage/replication"
 	"github.com/floorguard/floorguard/internal/storage/wal"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func disableSnapshots(config *replication.Config, _ *listMachine) {
@@ -21,7 +24,10 @@ func (c *cluster) saveHotFiles(id uint64) (restoreHotFiles func()) {
 	hot, saved := filepath.Join(c.getDirectory(id), "hot"), filepath.Join(c.t.TempDir(), "hot")
 	require.NoError(c.t, os.CopyFS(saved, os.DirFS(hot)))
 	return func() {
-		require.NoError(c.t, os.RemoveAll(hot))
+		// The directory keeps its inode, as after the rollback of a block device.
+		for _, path := range c.listFiles(id, "hot/*") {
+			require.NoError(c.t, os.Remove(path))
+		}
 		require.NoError(c.t, os.CopyFS(hot, os.DirFS(saved)))
 	}
 }
@@ -67,6 +73,15 @@ func TestSealedHistoryFollowsACutLog(t *testing.T) {
 	}
 }
 
+func (c *cluster) growToThreeVoters() {
+	for _, id := range threeVoters[1:] {
+		c.startReplica(id)
+		require.NoError(c.t, c.callLeader(func(leader *replica) error { return leader.AddMember(c.t.Context(), id, true) }))
+	}
+	c.commitValues(10)
+	c.waitForConvergence()
+}
+
 func TestLogFromBeforeGrowthDoesNotResumeAlone(t *testing.T) {
 	for name, isRestored := range map[string]bool{"damaged": false, "restored": true} {
 		t.Run(name, func(t *testing.T) {
@@ -75,12 +90,7 @@ func TestLogFromBeforeGrowthDoesNotResumeAlone(t *testing.T) {
 			c.stopReplicas(c.listRunning()...)
 			restoreHotFiles := c.saveHotFiles(1)
 			c.startReplica(1)
-			for _, id := range threeVoters[1:] {
-				c.startReplica(id)
-				require.NoError(t, c.callLeader(func(leader *replica) error { return leader.AddMember(t.Context(), id, true) }))
-			}
-			c.commitValues(10)
-			c.waitForConvergence()
+			c.growToThreeVoters()
 			c.stopReplicas(c.listRunning()...)
 			restoreHotFiles()
 			require.NoError(t, os.Truncate(c.listFiles(1, "hot/*.wal")[0], 64<<10))
@@ -110,4 +120,93 @@ func TestDamagedSoleVoterStopsOnceItsRecordsAreKnown(t *testing.T) {
 	isKnown.Store(true)
 	c.waitUntil("the replica stops", func() bool { return r.GetStatus().Err != nil })
 	require.ErrorContains(t, r.GetStatus().Err, "no other voter to recover from")
+}
+
+func TestLostBulkDataIsRecoveredFromVotersAddedAfterTheSnapshot(t *testing.T) {
+	c := startCluster(t, []uint64{1}, nil, useSmallSegments)
+	c.commitValues(60)
+	c.waitUntil("a snapshot exists", func() bool { return len(c.listFiles(1, "snapshots/*.snap")) > 0 })
+	c.stopReplicas(c.listRunning()...)
+	c.configure = disableSnapshots
+	c.startReplica(1)
+	c.growToThreeVoters()
+	c.stopReplicas(c.listRunning()...)
+
+	c.startReplica(1, func(config *replication.Config) {
+		config.StateMachine = &bulkLostMachine{StateMachine: config.StateMachine}
+	})
+	c.startReplica(2)
+	c.startReplica(3)
+	c.commitValues(2)
+	c.waitForConvergence()
+}
+
+// bulkLostMachine can restore no snapshot until it has imported bulk data.
+type bulkLostMachine struct {
+	replication.StateMachine
+	hasBulk atomic.Bool
+}
+
+func (m *bulkLostMachine) ImportBulk(reader io.Reader) error {
+	m.hasBulk.Store(true)
+	return m.StateMachine.ImportBulk(reader)
+}
+
+func (m *bulkLostMachine) Restore(reader io.Reader) error {
+	if !m.hasBulk.Load() {
+		return replication.ErrBulkLost
+	}
+	return m.StateMachine.Restore(reader)
+}
+
+// Members 1 and 2 commit values that 3 lacks. Member 2 then returns to its earlier disk, with the same inodes and
+// no watermark, while 1 is down.
+func TestUndeclaredRollbackLosesNoCommittedEntry(t *testing.T) {
+	const reason = "a leader lacks committed entries"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		c := startCluster(t, threeVoters, nil, nil)
+		c.commitValues(3)
+		c.waitForConvergence()
+		c.stopReplicas(c.listRunning()...)
+		restoreHotFiles := c.saveHotFiles(2)
+		c.startReplica(1)
+		c.startReplica(2)
+		c.commitValues(3)
+		c.stopReplicas(c.listRunning()...)
+		restoreHotFiles()
+
+		c.startReplica(2)
+		c.startReplica(3)
+		c.commitValues(1)
+		require.Equal(t, c.expected, c.waitForLeader().machine.getValues(), reason)
+	})
+}
+
+func TestGroupOfTwoKeepsItsEntriesAfterALostDisk(t *testing.T) {
+	c := startGroupOfTwoAndLoseADisk(t)
+	c.startReplica(1, declareRestored)
+	c.startReplica(2, declareRestored)
+	c.commitValues(2)
+	c.waitForConvergence()
+}
+
+func TestGroupOfTwoRecoversFromALostDiskByItself(t *testing.T) {
+	const reason = "the group elected no leader"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		c := startGroupOfTwoAndLoseADisk(t)
+		c.startReplica(1)
+		intact := c.startReplica(2)
+		require.Eventually(t, func() bool { return intact.machine.getEpoch() != 0 }, 3*time.Second, time.Millisecond, reason)
+		c.commitValues(2)
+		c.waitForConvergence()
+	})
+}
+
+// startGroupOfTwoAndLoseADisk returns a stopped cluster in which the directory of member 1 is deleted.
+func startGroupOfTwoAndLoseADisk(t *testing.T) *cluster {
+	c := startCluster(t, []uint64{1, 2}, nil, nil)
+	c.commitValues(3)
+	c.stopReplicas(c.listRunning()...)
+	require.NoError(t, os.RemoveAll(c.getDirectory(1)))
+	return c
 }

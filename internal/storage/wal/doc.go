@@ -8,6 +8,7 @@
 //	sealed/pruned          index and chain hash of the newest pruned entry
 //	snapshots/INDEX.snap   the state machine at the end of a sealed segment
 //	identity               group, member and inode of this directory
+//	minimum-log            the last entry of the log that a resumption chose, until this log has a later one
 //	damaged/               corrupt files, kept for inspection
 //
 // Store is the single writer. OpenReader, Verify, Archive and Prune work with or without a

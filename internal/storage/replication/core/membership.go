@@ -43,6 +43,24 @@ func buildChange(change Change, id uint64) *pb.ConfChangeV2 {
 	return &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: &change, NodeId: &id}}}
 }
 
+// HasOtherVoter reports whether the snapshot of contents has a voter other than self, or a later entry adds one.
+func HasOtherVoter(contents wal.Contents, self uint64) bool {
+	voters := slices.Clone(contents.Snapshot.Membership.Voters)
+	for _, entry := range contents.Entries {
+		if entry.Kind != wal.KindMembershipChange {
+			continue
+		}
+		changes := &pb.ConfChangeV2{}
+		assertNoError(proto.Unmarshal(entry.Data, changes))
+		for _, change := range changes.GetChanges() {
+			if change.GetType() == ChangePromote {
+				voters = append(voters, change.GetNodeId())
+			}
+		}
+	}
+	return slices.ContainsFunc(voters, func(id uint64) bool { return id != self })
+}
+
 func checkMemberID(id uint64) error {
 	if id == 0 || id >= placeholderID {
 		return fmt.Errorf("member ID %d is reserved", id)
