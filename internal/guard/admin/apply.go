@@ -81,6 +81,9 @@ func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (cont
 		if err := checkContractLimits(current, after); err != nil {
 			return err
 		}
+		if err := checkBursts(current, after); err != nil {
+			return err
+		}
 		return checkGatewayMemory(current, after, gateways)
 	}, nil
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/floorguard/floorguard/internal/trusted/reservation"
 )
 
-// A floor that rises may need capacity that another shard gives up. If that donor never acknowledges,
+// A reservation that rises may need capacity that another shard gives up. If that donor never acknowledges,
 // the capacity is free only when its lease ends, which must be before the plan begins. A plan begins
 // within maxPlanDelay of its commit, which is no longer than a lease. The commit therefore waits,
 // and the changes before it carry a lease limit for each donor.
@@ -47,7 +47,7 @@ func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []ca
 	isRaised := map[protocol.ModelID]bool{}
 	for _, contract := range plan.Contracts {
 		before := previous.FindContract(contract.Tenant, contract.Model)
-		if before == nil || before.FloorRPS < contract.FloorRPS {
+		if before == nil || before.ReservedRPS < contract.FloorRPS { // In a shortfall, any decrease raises the others.
 			isRaised[contract.Model] = true
 		}
 	}

@@ -41,7 +41,11 @@ func TestChangeWaitsForAPendingIncreaseButNotForAShortfall(t *testing.T) {
 	c.alive[0] = false
 	c.run(2 * time.Second)
 	require.Positive(t, c.catalog.Models[0].GetShortfallRPS())
-	require.NoError(t, c.step(buildFloorChange(50, 250)))
+	require.NoError(t, c.step(control.ApplyTenants([]control.TenantSpec{{Name: "t0", Contracts: []control.ContractSpec{
+		{Model: "sim", FloorRPS: 100, Deadline: 2 * time.Second}}}}, false)), "a change that lowers no floor")
+	submittedAt := c.now
+	require.NoError(t, c.setFloors(50, 250))
+	require.Less(t, c.now.Sub(submittedAt), catalog.ReservationLease, "a decrease waits only for its donor's lease")
 }
 
 func TestAbandonedMoveEndsNoLease(t *testing.T) {
@@ -58,4 +62,18 @@ func TestAbandonedMoveEndsNoLease(t *testing.T) {
 
 func TestDecreaseAloneIsNotDeferred(t *testing.T) {
 	require.NoError(t, newFullCluster(t, 0).step(buildFloorChange(200, 100)))
+}
+
+func TestDecreaseThatEndsAShortfallIsReservedBeforeItBegins(t *testing.T) {
+	for offset := time.Duration(0); offset < time.Second; offset += control.StepInterval {
+		c := newFullCluster(t, offset)
+		c.alive[0] = false
+		c.run(6 * time.Second)
+		require.Equal(t, []uint32{225, 75}, c.getReservations())
+		require.NoError(t, c.setFloors(200, 100))
+		start := c.catalog.Plans.GetLatest().From.Start()
+		require.LessOrEqual(t, start.Sub(c.now), 2*time.Second, "offset %v", offset)
+		c.run(start.Sub(c.now) - 2*control.StepInterval)
+		require.EqualValues(t, 100, c.catalog.Plans.GetLatest().Contracts[1].ReservedRPS, "offset %v", offset)
+	}
 }

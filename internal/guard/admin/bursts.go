@@ -1,0 +1,60 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+// burstLoad compares the conforming requests that can be due within interval with those that can start in it.
+type burstLoad struct {
+	interval             time.Duration
+	dueCount, startCount int64
+}
+
+func (l burstLoad) getExcess() int64 { return l.dueCount - l.startCount }
+
+// findWorstBurstLoad returns the load with the largest excess when all contracts of model burst at once, or the
+// zero value if none has one. It assumes at least the capacity below which P7 does not apply.
+func findWorstBurstLoad(model catalog.Model, plan *catalog.Plan) (worst burstLoad) {
+	var contracts []catalog.Contract
+	var floorSum float64
+	for _, contract := range plan.Contracts {
+		if contract.Model == model.ID {
+			contracts = append(contracts, contract)
+			floorSum += float64(contract.FloorRPS)
+		}
+	}
+	slices.SortFunc(contracts, func(a, b catalog.Contract) int { return cmp.Compare(a.Deadline, b.Deadline) })
+	capacityRPS := max(float64(model.LiveCapacityRPS), deadlineHeadroom*floorSum)
+	var dueCount, dueRPS float64
+	var interval time.Duration
+	for _, contract := range contracts {
+		dueCount += dueRPS*(contract.Deadline-interval).Seconds() + float64(contract.Burst)
+		dueRPS, interval = dueRPS+float64(contract.FloorRPS), contract.Deadline
+		load := burstLoad{interval, int64(dueCount), int64(float64(model.LiveSlots) + capacityRPS*interval.Seconds())}
+		if load.getExcess() > worst.getExcess() {
+			worst = load
+		}
+	}
+	return worst
+}
+
+// checkBursts refuses a change that creates or raises an excess. In a shortfall the model's usual capacity is unknown.
+func checkBursts(before, after *catalog.Catalog) error {
+	for _, model := range after.Models {
+		if model.GetShortfallRPS() > 0 {
+			continue
+		}
+		load := findWorstBurstLoad(model, after.Plans.GetLatest())
+		if load.getExcess() > findWorstBurstLoad(model, before.Plans.GetLatest()).getExcess() {
+			return fmt.Errorf("model %q: if all contracts burst at once, %d conforming requests can be due within %d ms, "+
+				"and at most %d can start; set a lower burst or a longer deadline_ms, or add workers",
+				model.Name, load.dueCount, load.interval.Milliseconds(), load.startCount)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package admin
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/cli/config"
+	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+func TestApplyRefusesBurstsThatNoScheduleCanServe(t *testing.T) {
+	state := new(catalog.Catalog).Apply(&catalog.Change{
+		Settings: []catalog.Settings{catalog.DefaultSettings},
+		Shards:   []catalog.Shard{{}},
+		Models:   []catalog.Model{{ID: 1, Name: "sim", LiveCapacityRPS: 600, LiveSlots: 64}},
+	})
+	applyContracts := func(prefix string, count int, contract config.Contract) error {
+		contract.Model = "sim"
+		var body ApplyRequest
+		for index := range count {
+			body.Tenants = append(body.Tenants,
+				config.Tenant{Name: fmt.Sprint(prefix, index), Contracts: []config.Contract{contract}})
+		}
+		command, err := buildApplyCommand(body, nil)
+		require.NoError(t, err)
+		after, err := control.Preview(state, protocol.Time(1_800_000_000*1e6), command)
+		if err == nil {
+			after.Models, state = state.Models, after // The catalog has no workers from which to sum the capacity.
+		}
+		return err
+	}
+	short := config.Contract{FloorRPS: 9, DeadlineMS: 300}
+	require.ErrorContains(t, applyContracts("short", 40, short),
+		"360 conforming requests can be due within 300 ms, and at most 244 can start")
+	require.NoError(t, applyContracts("short", 27, short))
+	require.ErrorContains(t, applyContracts("long", 20, config.Contract{FloorRPS: 9, DeadlineMS: 400}),
+		"447 conforming requests can be due within 400 ms, and at most 304 can start")
+	require.NoError(t, applyContracts("long", 20, config.Contract{FloorRPS: 9, DeadlineMS: 1000}))
+
+	state.Models[0].LiveSlots = 32
+	require.NoError(t, applyContracts("short", 1, config.Contract{FloorRPS: 9, DeadlineMS: 300, Burst: 8}),
+		"a change that lowers an excess")
+	require.Error(t, applyContracts("short", 1, short))
+}
