@@ -5,6 +5,7 @@
 - **Cause:** Nothing compared the sum of bursts with the slots and deadlines.
 - **Fix:** `apply` computes the requests that can be due within each deadline, and refuses a change that creates or raises an excess over those that can start.
   The condition is necessary, not sufficient: it counts starts, because a stream needs only its first token, and it does not know a request's duration.
-  Unary bursts just under the bound can still be late, and so can bursts after workers are lost.
+  It allows 25% over the declared capacity: without that it refused two shipped scenarios, whose workers are faster than they declare.
+- **Open:** Bursts under the bound can still be late, and so can bursts after workers are lost (`TestSimultaneousBurstsMeetTheirDeadlines`).
 - **Cost:** Some files that were accepted are refused.
 - **Test:** `TestApplyRefusesBurstsThatNoScheduleCanServe`.

@@ -18,7 +18,7 @@ type burstLoad struct {
 func (l burstLoad) getExcess() int64 { return l.dueCount - l.startCount }
 
 // findWorstBurstLoad returns the load with the largest excess when all contracts of model burst at once, or the
-// zero value if none has one. It assumes at least the capacity below which P7 does not apply.
+// zero value if none has one. Declared capacity is a lower bound on the workers' rate, so it allows deadlineHeadroom.
 func findWorstBurstLoad(model catalog.Model, plan *catalog.Plan) (worst burstLoad) {
 	var contracts []catalog.Contract
 	var floorSum float64
@@ -29,7 +29,7 @@ func findWorstBurstLoad(model catalog.Model, plan *catalog.Plan) (worst burstLoa
 		}
 	}
 	slices.SortFunc(contracts, func(a, b catalog.Contract) int { return cmp.Compare(a.Deadline, b.Deadline) })
-	capacityRPS := max(float64(model.LiveCapacityRPS), deadlineHeadroom*floorSum)
+	capacityRPS := deadlineHeadroom * max(float64(model.LiveCapacityRPS), floorSum)
 	var dueCount, dueRPS float64
 	var interval time.Duration
 	for _, contract := range contracts {

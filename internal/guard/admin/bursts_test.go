@@ -35,13 +35,13 @@ func TestApplyRefusesBurstsThatNoScheduleCanServe(t *testing.T) {
 	}
 	short := config.Contract{FloorRPS: 9, DeadlineMS: 300}
 	require.ErrorContains(t, applyContracts("short", 40, short),
-		"360 conforming requests can be due within 300 ms, and at most 244 can start")
+		"360 conforming requests can be due within 300 ms, and at most 289 can start")
 	require.NoError(t, applyContracts("short", 27, short))
 	require.ErrorContains(t, applyContracts("long", 20, config.Contract{FloorRPS: 9, DeadlineMS: 400}),
-		"447 conforming requests can be due within 400 ms, and at most 304 can start")
+		"447 conforming requests can be due within 400 ms, and at most 364 can start")
 	require.NoError(t, applyContracts("long", 20, config.Contract{FloorRPS: 9, DeadlineMS: 1000}))
 
-	state.Models[0].LiveSlots = 32
+	state.Models[0].LiveSlots = 8
 	require.NoError(t, applyContracts("short", 1, config.Contract{FloorRPS: 9, DeadlineMS: 300, Burst: 8}),
 		"a change that lowers an excess")
 	require.Error(t, applyContracts("short", 1, short))
