@@ -2,13 +2,16 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,6 +21,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func (c *testCluster) newAdminTransport() *http.Transport {
@@ -106,4 +110,86 @@ func TestConcurrentAdminChangesSucceedWithAndWithoutFencingTokens(t *testing.T) 
 		})
 	}
 	changes.Wait()
+}
+
+func TestGuardIsReplacedDuringOtherAdminChanges(t *testing.T) {
+	c, _ := startDeployedCluster(t)
+	c.requireSuccess("cert", "issue", "--role", "guard", "--name", "guard-4")
+	c.startGuard(4, "--peers", c.addresses[0])
+	client, err := admin.NewClientFromFile(c.file)
+	require.NoError(t, err)
+	defer client.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	var changes sync.WaitGroup
+	defer changes.Wait()
+	defer cancel()
+	for range 64 {
+		changes.Go(func() {
+			for ctx.Err() == nil {
+				// The removal of guard-3 may fail a call; only the load matters here.
+				_, _ = client.CreateKeys(ctx, admin.APIKeys, admin.KeySpec{Tenant: "acme"})
+			}
+		})
+	}
+	c.requireSuccess("member", "add", c.formatMember(4), "--timeout", "50s")
+	c.requireSuccess("member", "remove", "guard-3", "--timeout", "50s")
+}
+
+func TestOnlyALaterMembershipChangeSupersedesOne(t *testing.T) {
+	c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1")
+	client, adminURL := &http.Client{Transport: c.newAdminTransport()}, c.file.FindNode("guard-1").AdminURL
+	var issued struct {
+		Token json.Number `json:"fencing_token"`
+	}
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		statusCode, body := sendRequest(
+			collect,
+			client,
+			http.MethodPost,
+			adminURL+"/v1/fencing-tokens",
+			c.file.AdminToken,
+			"",
+		)
+		require.Equal(collect, http.StatusOK, statusCode)
+		require.NoError(collect, json.Unmarshal([]byte(body), &issued))
+	}, waitTimeout, pollInterval)
+	requireStatus := func(expected int) {
+		statusCode := 0
+		require.Eventually(t, func() bool {
+			request := httptest.NewRequest(http.MethodPost, adminURL+"/v1/members", strings.NewReader(`{"name": "guard-2"}`))
+			request.RequestURI = ""
+			request.Header.Set("Authorization", "Bearer "+c.file.AdminToken)
+			request.Header.Set("Floorguard-Fencing-Token", issued.Token.String())
+			response, err := client.Do(request)
+			if err != nil {
+				return false
+			}
+			_ = response.Body.Close()
+			statusCode = response.StatusCode
+			return statusCode != http.StatusServiceUnavailable
+		}, waitTimeout, pollInterval)
+		require.Equal(t, expected, statusCode)
+	}
+	c.requireSuccess("apply", "-f", writeFile(t, "tenants: [{name: acme}]"))
+	requireStatus(http.StatusOK)
+	c.requireSuccess("member", "remove", "guard-2", "--groups", "shard-0", "--allow-fewer-voters")
+	requireStatus(http.StatusConflict)
+}
+
+// A proxy holds the request of a client that has given up, and delivers it on a connection that stays open.
+func TestLateChangeWithoutFencingTokenNeverFollowsALaterOne(t *testing.T) {
+	const reason = "the late request deleted the tenant"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1")
+		deliveries := make(chan func() int, 1)
+		proxyURL := c.startApplyInterceptor(func(deliver func() int) { deliveries <- deliver })
+		statusCode, _ := sendRequest(t, &http.Client{Transport: c.newAdminTransport()}, http.MethodPost,
+			proxyURL+"/v1/apply", c.file.AdminToken, `{"tenants": [{"name": "acme"}], "prune": true}`)
+		require.Equal(t, http.StatusServiceUnavailable, statusCode)
+		c.requireSuccess("apply", "-f", writeFile(t, "tenants: [{name: acme}, {name: later}]"))
+		deliver := <-deliveries
+		require.Eventually(t, func() bool { return deliver() != http.StatusServiceUnavailable }, waitTimeout, pollInterval)
+		_, err := c.runCommand("key", "create", "later")
+		require.NoError(t, err, reason)
+	})
 }

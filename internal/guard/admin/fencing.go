@@ -18,7 +18,8 @@ import (
 
 // A request can arrive long after its sender gave up on it. So a change first takes a fencing token, which is the
 // version of a new control log entry, and sends it with every attempt. The catalog records the tokens that committed
-// a command, and no command commits after one with a higher token.
+// a command, and no command commits after one with a higher token. Changes of membership are ordered only among
+// themselves: other changes would keep interrupting their many steps, and write none of their state.
 
 const (
 	fencingTokenPath   = "/v1/fencing-tokens"
@@ -113,15 +114,35 @@ func (s *server) requireFencingToken(handle handler) handler {
 // fenceCommand returns a command that refuses to follow one with a higher token, and records token.
 func fenceCommand(token uint64, command control.Command) control.Command {
 	return func(current *catalog.Catalog, change *catalog.Change) error {
-		switch latest := current.FencingTokens.GetLatest(); {
-		case token > current.Version:
-			return fmt.Errorf("fencing token %d was not issued by this cluster", token)
-		case token < latest:
-			return errSuperseded
-		case token > latest:
+		latest := current.FencingTokens.GetLatest()
+		if err := checkFencingToken(token, latest, current.Version); err != nil {
+			return err
+		} else if token > latest {
 			change.FencingTokens = catalog.FencingTokens{token}
 		}
 		return command(current, change)
+	}
+}
+
+// fenceMembershipCommand is fenceCommand for a step of a change of guards or of shards' replicas.
+func fenceMembershipCommand(token uint64, command control.Command) control.Command {
+	return func(current *catalog.Catalog, change *catalog.Change) error {
+		if err := checkFencingToken(token, current.MembershipToken, current.Version); err != nil {
+			return err
+		}
+		change.MembershipToken = token
+		return command(current, change)
+	}
+}
+
+func checkFencingToken(token, latestToken, catalogVersion uint64) error {
+	switch {
+	case token > catalogVersion:
+		return fmt.Errorf("fencing token %d was not issued by this cluster", token)
+	case token < latestToken:
+		return errSuperseded
+	default:
+		return nil
 	}
 }
 

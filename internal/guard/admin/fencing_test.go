@@ -35,6 +35,12 @@ func TestFencedCommandRunsAtMostOnceAndNeverAfterALaterOne(t *testing.T) {
 	require.ErrorIs(t, commit(fenceSingleCommand(4, countRun)), errSuperseded)
 	require.ErrorIs(t, commit(fenceCommand(3, countRun)), errSuperseded)
 
+	require.ErrorContains(t, commit(fenceMembershipCommand(99, countRun)), "was not issued")
+	require.NoError(t, commit(fenceMembershipCommand(2, changeNothing)), "other changes do not supersede it")
+	require.NoError(t, commit(fenceMembershipCommand(7, changeNothing)))
+	require.NoError(t, commit(fenceCommand(6, changeNothing)), "it supersedes no other change")
+	require.ErrorIs(t, commit(fenceMembershipCommand(2, countRun)), errSuperseded)
+
 	for range 2000 {
 		require.NoError(t, commit(fenceCommand(current.Version, changeNothing)))
 	}

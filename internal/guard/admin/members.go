@@ -141,7 +141,7 @@ func (s *server) addMember(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, current, err := s.executeCommand(ctx, r, registerMember(body))
+	current, err := s.executeMembershipCommand(ctx, r, registerMember(body))
 	if err != nil {
 		return nil, err
 	}
@@ -198,7 +198,7 @@ func registerMember(member Member) control.Command {
 func (s *server) addVoter(ctx context.Context, r *request, group uint32, id protocol.MemberID) error {
 	promotion := replicaChange{Group: group, Member: id, Voter: true}
 	if group != protocol.ControlGroup {
-		if _, _, err := s.executeCommand(ctx, r, setShardHosting(group, id, true)); err != nil {
+		if _, err := s.executeMembershipCommand(ctx, r, setShardHosting(group, id, true)); err != nil {
 			return err
 		}
 		return s.changeReplica(ctx, r, promotion)
@@ -206,7 +206,11 @@ func (s *server) addVoter(ctx context.Context, r *request, group uint32, id prot
 	if err := s.changeReplica(ctx, r, promotion); err != nil {
 		return err
 	}
-	_, _, err := s.executeCommand(ctx, r, updateMember(id, func(member *catalog.Member) { member.ControlVoter = true }))
+	_, err := s.executeMembershipCommand(
+		ctx,
+		r,
+		updateMember(id, func(member *catalog.Member) { member.ControlVoter = true }),
+	)
 	return err
 }
 
@@ -256,11 +260,21 @@ func (s *server) removeMember(ctx context.Context, r *request) (any, error) {
 		if err := s.changeReplica(ctx, r, removal); err != nil {
 			return nil, err
 		}
-		if _, _, err := s.executeCommand(ctx, r, command); err != nil {
+		if _, err := s.executeMembershipCommand(ctx, r, command); err != nil {
 			return nil, err
 		}
 	}
 	return nil, nil
+}
+
+// executeMembershipCommand commits command, unless a membership change with a later fencing token has committed one.
+func (s *server) executeMembershipCommand(
+	ctx context.Context,
+	r *request,
+	command control.Command,
+) (*catalog.Catalog, error) {
+	_, after, err := s.commitFencedCommand(ctx, r, fenceMembershipCommand(r.fencingToken, command))
+	return after, err
 }
 
 func updateMember(id protocol.MemberID, update func(*catalog.Member)) control.Command {
@@ -297,7 +311,7 @@ func setShardHosting(group uint32, id protocol.MemberID, hosted bool) control.Co
 // changeReplica makes the change on the group's leader.
 func (s *server) changeReplica(ctx context.Context, r *request, change replicaChange) error {
 	// The group's leader expects the request's fencing token in its catalog.
-	if _, _, err := s.executeCommand(ctx, r, changeNothing); err != nil {
+	if _, err := s.executeMembershipCommand(ctx, r, changeNothing); err != nil {
 		return err
 	}
 	if s.node.GetLeader(change.Group) == s.node.GetMemberID() {
@@ -317,13 +331,13 @@ func (s *server) serveReplicaChange(ctx context.Context, r *request) (any, error
 
 func (s *server) changeLocalReplica(ctx context.Context, fencingToken uint64, change replicaChange) error {
 	if !s.waitForCatalog(func(current *catalog.Catalog) bool {
-		return current.FencingTokens.GetLatest() >= fencingToken && s.node.IsCatalogFresh()
+		return current.MembershipToken >= fencingToken && s.node.IsCatalogFresh()
 	}) {
 		return newRetryError("the leader of %s lacks the current catalog", protocol.GetGroupName(change.Group))
 	}
 	current, group := s.node.GetCatalog(), s.node.GetGroup(change.Group)
 	precondition := func(membership replication.Membership) error {
-		if s.node.GetCatalog().FencingTokens.GetLatest() > fencingToken {
+		if s.node.GetCatalog().MembershipToken > fencingToken {
 			return errSuperseded
 		}
 		if change.Remove && !change.AllowFewerVoters && slices.Contains(membership.Voters, change.Member) {

@@ -93,7 +93,7 @@ func (s *server) startPendingShards(ctx context.Context, r *request) error {
 	for _, shard := range s.node.GetCatalog().Shards {
 		if len(shard.Pending) > 0 &&
 			!slices.ContainsFunc(shard.Pending, func(id protocol.MemberID) bool { return live[id] }) {
-			if _, _, err := s.executeCommand(ctx, r, control.StartShardWithQuorum(shard.ID)); err != nil {
+			if _, err := s.executeMembershipCommand(ctx, r, control.StartShardWithQuorum(shard.ID)); err != nil {
 				return err
 			}
 		}
@@ -113,7 +113,7 @@ func (s *server) addShard(ctx context.Context, r *request) (any, error) {
 		return nil, err
 	}
 	id, live := protocol.ShardID(body.ID), s.listLiveMembers()
-	_, current, err := s.executeCommand(ctx, r, func(current *catalog.Catalog, change *catalog.Change) error {
+	current, err := s.executeMembershipCommand(ctx, r, func(current *catalog.Catalog, change *catalog.Change) error {
 		if current.GetShard(id) != nil {
 			return nil
 		}

@@ -19,7 +19,7 @@ const (
 	silencesFormatVersion = 2
 	suspectsFormatVersion = 3
 	restoreFormatVersion  = 4 // adds Restore, Ownerships, ChecksReservations, 8 predecessors and PrefillTokenTime
-	latestFormatVersion   = 5 // adds FencingTokens, Worker.ResultRetention and Worker.Predecessors
+	latestFormatVersion   = 5 // adds the fencing tokens, Worker.ResultRetention and Worker.Predecessors
 )
 
 // Change is one control log entry. Each list holds the new values of the
@@ -60,12 +60,14 @@ type Change struct {
 	Ownerships Ownerships
 	// FencingTokens are appended to the catalog's.
 	FencingTokens FencingTokens
+	// MembershipToken replaces the catalog's if it is higher.
+	MembershipToken uint64
 }
 
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
-	if len(h.FencingTokens) > 0 || slices.ContainsFunc(h.Workers, Worker.needsRetentionFormat) {
+	if len(h.FencingTokens) > 0 || h.MembershipToken != 0 || slices.ContainsFunc(h.Workers, Worker.needsRetentionFormat) {
 		version = latestFormatVersion
 	} else if h.Restore.Epoch != 0 || h.ChecksReservations || len(h.Ownerships) > 0 ||
 		slices.ContainsFunc(h.Workers, Worker.needsRestoreFormat) {
@@ -123,8 +125,9 @@ func (h *Change) Code(c *codec.Coder) {
 	}
 	if version >= latestFormatVersion {
 		codec.SliceFunc(c, (*[]uint64)(&h.FencingTokens), codec.Uint[uint64])
+		codec.Uint(c, &h.MembershipToken)
 	} else if c.IsDecoding() {
-		h.FencingTokens = nil
+		h.FencingTokens, h.MembershipToken = nil, 0
 	}
 }
 
@@ -151,6 +154,8 @@ type Catalog struct {
 	Restore          Restore
 	Ownerships       Ownerships
 	FencingTokens    FencingTokens
+	// MembershipToken is the highest fencing token that committed a change of guards or of shards' replicas.
+	MembershipToken uint64
 	// ChecksReservations never returns to false.
 	ChecksReservations bool
 
@@ -185,6 +190,7 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	next.RenewedAt = change.RenewedAt
 	next.PendingDecreases = change.PendingDecreases
 	next.FencingTokens = c.FencingTokens.appendTokens(change.FencingTokens)
+	next.MembershipToken = max(c.MembershipToken, change.MembershipToken)
 	next.ChecksReservations = c.ChecksReservations || change.ChecksReservations
 	for _, settings := range change.Settings {
 		next.Settings = settings
@@ -257,6 +263,7 @@ func (c *Catalog) Snapshot() *Change {
 		Restore:            c.Restore,
 		Ownerships:         c.Ownerships,
 		FencingTokens:      c.FencingTokens,
+		MembershipToken:    c.MembershipToken,
 	}
 }
 

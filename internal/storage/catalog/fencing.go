@@ -6,6 +6,7 @@ import "slices"
 const maxFencingTokens = 1024
 
 // FencingTokens lists the tokens of the latest admin requests that committed a command, in ascending order.
+// Changes of membership are not among them.
 type FencingTokens []uint64
 
 // GetLatest returns the highest token, or 0.

@@ -1,0 +1,8 @@
+# Other admin changes kept a guard replacement from finishing
+
+- **Found by** the developer (a model) of the [fencing tokens](bug-late-admin-change.md), which caused it.
+- **Symptom.** While 64 clients created keys, the replacement of a guard ran into its timeout of 50 s.
+- **Cause.** Every later admin change superseded the token of a membership change, which then began its steps again.
+- **Fix.** Changes of guards and additions of shards have a token order of their own. No other change writes their state.
+- **Test.** `TestGuardIsReplacedDuringOtherAdminChanges`, `TestOnlyALaterMembershipChangeSupersedesOne`.
+- **Cost.** One more field in catalog format 5.
