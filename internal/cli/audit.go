@@ -38,11 +38,16 @@ func newAuditExportCommand() *cobra.Command {
 	command.Flags().StringVar(&query.RequestID, "request-id", "", "only the records of this request ID")
 	command.Flags().StringVar(&query.After, "after", "", "resume after the record with this `cursor`")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		output := exportOutput{command.OutOrStdout()}
+		if command.Flags().Changed("after") && query.After == "" && !output.isEmptyFile() {
+			return errors.New("--after is empty, which would repeat the whole history: if the last line of the earlier " +
+				"export is incomplete, delete that line; for a first export, omit --after")
+		}
 		log, err := history.openLog()
 		if err != nil {
 			return err
 		}
-		return log.Export(command.Context(), *query, command.OutOrStdout())
+		return log.Export(command.Context(), *query, output)
 	}
 	return command
 }

@@ -29,6 +29,7 @@ func addHistoryFlags(command *cobra.Command) *historyFlags {
 	command.Flags().
 		StringArrayVar(&flags.dataDirectories, "data-dir", nil,
 			"read a guard's data `directory` instead of a cluster (repeatable)")
+	command.Flags().Lookup("data-dir").Annotations = map[string][]string{rivalFlagsAnnotation: {"cluster", "admin-urls"}}
 	command.Flags().StringArrayVar(&flags.archives, "archive", nil, "also read an archive `directory` (repeatable)")
 	command.Flags().BoolVar(&flags.quiet, "quiet", false, "print no progress")
 	return flags

@@ -34,16 +34,26 @@ The backup of a guard that hosts every shard restores the whole cluster.`,
 		if *source == "" || *target == "" {
 			return errors.New("--data-dir and --to are required")
 		}
-		startedAt := time.Now().UTC().Format(time.RFC3339)
-		groupNames, err := guard.CopyData(command.Context(), guard.CopyConfig{Sources: []string{*source}, Target: *target})
+		groups, err := guard.CreateBackup(command.Context(), *source, *target)
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Copied %s to %s, as this guard had them at %s.\n",
-			strings.Join(groupNames, ", "), *target, startedAt)
+		fmt.Fprintf(command.OutOrStdout(), "Copied %s to %s.\n", formatCopiedGroups(groups), *target)
 		return nil
 	}
 	return command
+}
+
+// formatCopiedGroups names each group with the time of its last entry, which reveals a replica that lags.
+func formatCopiedGroups(groups []guard.CopiedGroup) string {
+	descriptions := make([]string, len(groups))
+	for index, group := range groups {
+		descriptions[index] = group.Name + " (empty)"
+		if group.EndTime != 0 {
+			descriptions[index] = fmt.Sprintf("%s (until %s)", group.Name, group.EndTime.UTC().Format(time.RFC3339))
+		}
+	}
+	return strings.Join(descriptions, ", ")
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -57,7 +67,7 @@ the backup, and suspends its API keys and admin tokens until 'restore acknowledg
 		GroupID: groupRecords,
 		Args:    rejectArguments,
 	}
-	var config guard.CopyConfig
+	var config guard.RestoreConfig
 	flags := command.Flags()
 	flags.StringArrayVar(
 		&config.Sources,
@@ -71,14 +81,14 @@ the backup, and suspends its API keys and admin tokens until 'restore acknowledg
 		if len(config.Sources) == 0 || config.Name == "" || config.Target == "" {
 			return errors.New("--from, --name and --data-dir are required")
 		}
-		groupNames, err := guard.CopyData(command.Context(), config)
+		groups, err := guard.RestoreBackups(command.Context(), config)
 		if err != nil {
 			return err
 		}
 		fmt.Fprintf(
 			command.OutOrStdout(),
 			"Restored %s for %s. Start the guard, then run 'floorguard token recover' if all guards were restored.\n",
-			strings.Join(groupNames, ", "),
+			formatCopiedGroups(groups),
 			config.Name,
 		)
 		return nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -15,14 +16,21 @@ const (
 	configFlagName = "config"
 	// noVariableAnnotation marks a flag that no FLOORGUARD_* variable sets.
 	noVariableAnnotation = "no_variable"
+	// rivalFlagsAnnotation lists the flags that, on the command line, make a flag ignore its variable.
+	rivalFlagsAnnotation = "rival_flags"
 )
 
 // loadFlagValues sets each flag that is absent from the command line from its FLOORGUARD_*
 // variable or, failing that, from the --config file.
 func loadFlagValues(flags *pflag.FlagSet) error {
 	var failures []error
+	isGiven := map[string]bool{}
+	flags.Visit(func(flag *pflag.Flag) { isGiven[flag.Name] = true })
 	flags.VisitAll(func(flag *pflag.Flag) {
 		if _, hasNoVariable := flag.Annotations[noVariableAnnotation]; hasNoVariable {
+			return
+		}
+		if slices.ContainsFunc(flag.Annotations[rivalFlagsAnnotation], func(name string) bool { return isGiven[name] }) {
 			return
 		}
 		variable := config.EnvironmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))

@@ -6,81 +6,107 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/replication/core"
 	"github.com/floorguard/floorguard/internal/storage/requestid/archive"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
 
-// controlCaptureDelay lets the local control replica receive every change that the captured shards refer to.
-const controlCaptureDelay = 200 * time.Millisecond
+// consistencyTimeout is how long a backup waits for its source's groups to agree.
+const consistencyTimeout = 5 * time.Second
 
-// CopyConfig describes a backup or a restore, which are the same operation.
-type CopyConfig struct {
-	// Sources are data directories or backups of one cluster. Their guards may be running.
+// CopiedGroup describes one group of a backup or of a restored directory.
+type CopiedGroup struct {
+	Name string
+	// EndTime is the time of its last entry, or 0 if it has none.
+	EndTime protocol.Time
+}
+
+// CreateBackup copies the control group and the hosted shards of source, whose guard may be running, to target.
+func CreateBackup(ctx context.Context, source, target string) (_ []CopiedGroup, err error) {
+	identities, err := checkCopyPaths([]string{source}, target)
+	if err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(consistencyTimeout); ; {
+		images, err := captureSource(ctx, source, identities[0].Self, deadline)
+		if err != nil {
+			return nil, err
+		}
+		mismatch := errors.Join(images.checkControlTime(), images.checkVoters(images.getCatalog()))
+		if mismatch == nil {
+			groups, err := images.write(ctx, target, identities[0])
+			return groups, errors.Join(err, images.close())
+		}
+		if err := images.close(); err != nil {
+			return nil, err
+		} else if time.Now().After(deadline) {
+			return nil, fmt.Errorf("a replica in %s is behind; back up another guard, or retry later: %w", source, mismatch)
+		} else if !wait.Sleep(ctx, captureRetryInterval) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// RestoreConfig describes a restore.
+type RestoreConfig struct {
+	// Sources are backups or data directories of one cluster.
 	Sources []string
 	Target  string
-	// Name is the guard that Target is for. The default is the guard of the first source.
+	// Name is the guard that Target is for.
 	Name string
 }
 
-// groupImage is one group's log and request IDs.
-type groupImage struct {
-	log        *wal.Image
-	requestIDs *archive.Image // empty for the control group
-}
-
-// CopyData writes a data directory that has each group of the sources, from the source with the latest log.
-// Its replicas start as restored. The identity file comes last, so an interrupted copy is no data directory.
-func CopyData(ctx context.Context, config CopyConfig) (groupNames []string, err error) {
-	if entries, err := os.ReadDir(config.Target); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	} else if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" }) {
-		return nil, fmt.Errorf("%s is not empty: move its contents away first", config.Target)
-	}
-	identity, err := buildCopyIdentity(config)
+// RestoreBackups writes the groups that a guard hosts, each from the source with the latest log. The sources must hold
+// every shard, because the other guards cannot resume without theirs.
+func RestoreBackups(ctx context.Context, config RestoreConfig) (_ []CopiedGroup, err error) {
+	identities, err := checkCopyPaths(config.Sources, config.Target)
 	if err != nil {
 		return nil, err
 	}
-	groups, err := audit.Directories(config.Sources).ListGroups()
-	if err != nil {
-		return nil, err
-	}
-	images := make([]*groupImage, len(groups))
-	defer func() {
-		for _, image := range images {
-			err = errors.Join(err, image.close())
+	images := imageSet{}
+	defer func() { err = errors.Join(err, images.close()) }()
+	for index, source := range config.Sources {
+		captured, err := captureSource(ctx, source, identities[index].Self, time.Time{})
+		if err == nil {
+			err = images.mergeLatest(captured)
 		}
-	}()
-	for index, group := range slices.Backward(groups) { // The control group comes last.
-		if group == protocol.ControlGroup {
-			time.Sleep(controlCaptureDelay)
-		}
-		if images[index], err = captureLatestLog(config.Sources, protocol.GetGroupName(group)); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}
-	for index, group := range groups {
-		name := protocol.GetGroupName(group)
-		options := wal.Options{Directory: filepath.Join(config.Target, name), Group: group, Member: identity.Self}
-		if err := images[index].write(ctx, options); err != nil {
-			return nil, fmt.Errorf("copying %s: %w", name, err)
-		}
-		groupNames = append(groupNames, name)
+	current, restored := images.getCatalog(), identities[0]
+	if err := images.checkVoters(current); err != nil {
+		return nil, fmt.Errorf("the backups are from before and after a change of the guards: %w", err)
 	}
-	return groupNames, identity.save(config.Target)
+	member := current.FindMember(config.Name)
+	if member == nil {
+		return nil, fmt.Errorf("guard %q was not a member when the backup was taken", config.Name)
+	}
+	restored.Self, restored.CatalogVersion, restored.Members = member.ID, current.Version, current.Members
+	if err := images.selectHostedShards(ctx, current, config.Target, member.ID); err != nil {
+		return nil, err
+	}
+	return images.write(ctx, config.Target, restored)
 }
 
-// buildCopyIdentity checks that the sources are of one cluster, and returns the identity of the target.
-func buildCopyIdentity(config CopyConfig) (*identity, error) {
-	var result *identity
-	for _, source := range config.Sources {
+// checkCopyPaths checks that target is empty and that the sources are of one cluster, and returns their identities.
+func checkCopyPaths(sources []string, target string) (identities []*identity, err error) {
+	if entries, err := os.ReadDir(target); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	} else if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" }) {
+		return nil, fmt.Errorf("%s is not empty: move its contents away first", target)
+	}
+	for _, source := range sources {
 		stored, err := readIdentity(source)
 		if err != nil {
 			return nil, err
@@ -91,48 +117,68 @@ func buildCopyIdentity(config CopyConfig) (*identity, error) {
 		if stored.Genesis, err = readGenesis(source); err != nil {
 			return nil, err
 		}
-		if result == nil {
-			result = stored
-		} else if stored.Genesis != result.Genesis {
-			return nil, fmt.Errorf("%s and %s are of different clusters", config.Sources[0], source)
+		if identities = append(identities, stored); stored.Genesis != identities[0].Genesis {
+			return nil, fmt.Errorf("%s and %s are of different clusters", sources[0], source)
 		}
 	}
-	if config.Name != "" {
-		member := (&catalog.Catalog{Members: result.Members}).FindMember(config.Name)
-		if member == nil {
-			return nil, fmt.Errorf("guard %q was not a member when %s was written", config.Name, config.Sources[0])
-		}
-		result.Self = member.ID
-	}
-	return result, nil
+	return identities, nil
 }
 
-func captureLatestLog(sources []string, groupName string) (latest *groupImage, err error) {
-	for _, source := range sources {
-		path := filepath.Join(source, groupName)
-		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		image := &groupImage{requestIDs: new(archive.Image)}
-		image.log, err = wal.CaptureImage(path, func() error {
-			captured, err := archive.CaptureImage(path + requestIDSuffix)
-			if err == nil {
-				err = image.requestIDs.Close() // It is that of an earlier attempt.
-				image.requestIDs = captured
+// selectHostedShards fails unless s has every shard that has run. It removes those that self does not host, and
+// writes the first entry of a pending shard that s lacks.
+func (s imageSet) selectHostedShards(
+	ctx context.Context,
+	current *catalog.Catalog,
+	target string,
+	self protocol.MemberID,
+) error {
+	for _, shard := range current.Shards {
+		if s[shard.ID.Group()] == nil && len(shard.Pending) == 0 {
+			var names []string
+			for _, id := range shard.Replicas {
+				names = append(names, current.GetMember(id).Name)
 			}
-			return err
-		})
-		if err != nil {
-			return nil, errors.Join(err, image.requestIDs.Close(), latest.close())
-		}
-		if latest == nil || image.log.IsAheadOf(latest.log) {
-			latest, image = image, latest
-		}
-		if err := image.close(); err != nil {
-			return nil, errors.Join(err, latest.close())
+			return fmt.Errorf("no backup has a current replica of %s: add --from with a backup of one of %v",
+				protocol.GetGroupName(shard.ID.Group()), names)
 		}
 	}
-	return latest, nil
+	for group := range s {
+		if int(group) > len(current.Shards) || audit.IsAbandoned(current, group, self) {
+			if err := s.remove(group); err != nil {
+				return err
+			}
+		}
+	}
+	for _, shard := range current.Shards {
+		if group := shard.ID.Group(); s[group] == nil && slices.Contains(shard.Replicas, self) {
+			batch, err := core.BuildBootstrapBatch(shard.Replicas, nil, nil)
+			if err == nil {
+				batch.State.Recovery = wal.CauseRestored
+				err = wal.Create(ctx, buildCopyOptions(target, group, self), batch)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func buildCopyOptions(target string, group uint32, self protocol.MemberID) wal.Options {
+	return wal.Options{Directory: filepath.Join(target, protocol.GetGroupName(group)), Group: group, Member: self}
+}
+
+// write creates a data directory whose replicas start as restored. The identity file comes last, so an interrupted
+// copy is no data directory.
+func (s imageSet) write(ctx context.Context, target string, identity *identity) (groups []CopiedGroup, err error) {
+	for _, group := range slices.Sorted(maps.Keys(s)) {
+		name := protocol.GetGroupName(group)
+		if err := s[group].write(ctx, buildCopyOptions(target, group, identity.Self)); err != nil {
+			return nil, fmt.Errorf("copying %s: %w", name, err)
+		}
+		groups = append(groups, CopiedGroup{name, s[group].endTime})
+	}
+	return groups, identity.save(target)
 }
 
 func (i *groupImage) write(ctx context.Context, options wal.Options) error {
@@ -148,11 +194,4 @@ func (i *groupImage) write(ctx context.Context, options wal.Options) error {
 		return err
 	}
 	return errors.Join(written.Verify(ctx), written.Close())
-}
-
-func (i *groupImage) close() error {
-	if i == nil {
-		return nil
-	}
-	return errors.Join(i.log.Close(), i.requestIDs.Close())
 }

@@ -4,9 +4,11 @@ import (
 	"log/slog"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
 
@@ -30,9 +32,13 @@ func createLog(t *testing.T, terms ...uint64) (dataDirectory string) {
 func TestRestoreTakesTheLogOfTheLatestTerm(t *testing.T) {
 	deposed, lagging, current := createLog(t, 1, 1, 1, 1, 1), createLog(t, 1, 2), createLog(t, 1, 2, 2)
 	for _, sources := range [][]string{{deposed, lagging, current}, {current, lagging, deposed}} {
-		image, err := captureLatestLog(sources, "control")
-		require.NoError(t, err)
-		require.EqualValues(t, 3, image.log.GetLastIndex())
-		require.NoError(t, image.close())
+		images := imageSet{}
+		for _, source := range sources {
+			captured, err := captureSource(t.Context(), source, 1, time.Time{})
+			require.NoError(t, err)
+			require.NoError(t, images.mergeLatest(captured))
+		}
+		require.EqualValues(t, 3, images[protocol.ControlGroup].log.GetLastIndex())
+		require.NoError(t, images.close())
 	}
 }

@@ -22,36 +22,38 @@ const (
 
 type clusterIdentity struct {
 	ClusterID string `json:"cluster_id"`
+	// Member is 0 in an archive.
+	Member protocol.MemberID `json:"member_id,omitempty"`
 }
 
-// readClusterID returns "" for a directory that has not adopted an ID. The logs are compared in any case.
-func readClusterID(directory, name string) (string, error) {
+// readIdentity returns no ClusterID for a directory that has not adopted one. The logs are compared in any case.
+func readIdentity(directory, name string) (identity clusterIdentity, err error) {
 	data, err := os.ReadFile(filepath.Join(directory, name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return "", nil
+		return identity, nil
 	}
-	var identity clusterIdentity
 	if err == nil {
 		err = json.Unmarshal(data, &identity)
 	}
 	if err != nil {
-		return "", fmt.Errorf("reading %s in %s: %w", name, directory, err)
+		return identity, fmt.Errorf("reading %s in %s: %w", name, directory, err)
 	}
-	return identity.ClusterID, nil
+	return identity, nil
 }
 
-// checkArchive returns the groups of a data directory, unless the archive holds another cluster or history in
+// checkArchive returns the hosted groups of a data directory, unless the archive holds another cluster or history in
 // any of them. It precedes every write, so that no group of such an archive is extended or pruned.
 func checkArchive(ctx context.Context, dataDirectory, archiveDirectory string) ([]uint32, error) {
-	groups, err := Directories{dataDirectory}.ListGroups()
-	if err != nil {
-		return nil, err
-	}
-	dataID, dataError := readClusterID(dataDirectory, dataIdentityName)
-	archiveID, archiveError := readClusterID(archiveDirectory, archiveIdentityName)
+	dataIdentity, dataError := readIdentity(dataDirectory, dataIdentityName)
+	archiveIdentity, archiveError := readIdentity(archiveDirectory, archiveIdentityName)
 	if err := errors.Join(dataError, archiveError); err != nil {
 		return nil, err
 	}
+	groups, err := listHostedGroups(dataDirectory, dataIdentity.Member)
+	if err != nil {
+		return nil, err
+	}
+	dataID, archiveID := dataIdentity.ClusterID, archiveIdentity.ClusterID
 	if dataID != "" && archiveID != "" && dataID != archiveID {
 		return nil, fmt.Errorf("archive %s is of another cluster, %s; %s is of cluster %s",
 			archiveDirectory, archiveID, dataDirectory, dataID)
@@ -70,12 +72,12 @@ func checkArchive(ctx context.Context, dataDirectory, archiveDirectory string) (
 }
 
 func archiveClusterID(dataDirectory, archiveDirectory string) error {
-	id, err := readClusterID(dataDirectory, dataIdentityName)
+	identity, err := readIdentity(dataDirectory, dataIdentityName)
 	path := filepath.Join(archiveDirectory, archiveIdentityName)
-	if _, statError := os.Stat(path); err != nil || id == "" || statError == nil {
+	if _, statError := os.Stat(path); err != nil || identity.ClusterID == "" || statError == nil {
 		return err
 	}
-	data, err := json.Marshal(clusterIdentity{id})
+	data, err := json.Marshal(clusterIdentity{ClusterID: identity.ClusterID})
 	if err != nil {
 		return err
 	}

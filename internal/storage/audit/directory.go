@@ -56,7 +56,7 @@ func (d Directories) ListSegments(ctx context.Context, group uint32) ([]Segment,
 	for _, segment := range reader.Segments {
 		segments = append(
 			segments,
-			Segment{FirstIndex: segment.FirstIndex, LastIndex: segment.LastIndex, IsSealed: segment.Sealed,
+			Segment{FirstIndex: segment.FirstIndex, LastIndex: segment.LastIndex, MayContinue: true,
 				Read: func(context.Context) ([]wal.Entry, error) { return segment.Read() },
 				ReadFirst: func(context.Context) ([]wal.Entry, error) {
 					entry, found, err := segment.ReadFirstEntry()
@@ -72,7 +72,6 @@ func (d Directories) ListSegments(ctx context.Context, group uint32) ([]Segment,
 			segments,
 			newMemorySegment(EntryRange{FirstIndex: reader.Start.Index + 1, LastIndex: reader.Start.Index}),
 		)
-		segments[0].IsSealed = true
 	}
 	segments[len(segments)-1].UncommittedCount = reader.UncommittedCount
 	if group == protocol.ControlGroup {
@@ -102,7 +101,7 @@ func (d Directories) appendControlTails(ctx context.Context, segments []Segment)
 }
 
 func newMemorySegment(content EntryRange) Segment {
-	return Segment{FirstIndex: content.FirstIndex, LastIndex: content.LastIndex,
+	return Segment{FirstIndex: content.FirstIndex, LastIndex: content.LastIndex, MayContinue: true,
 		Read:      func(context.Context) ([]wal.Entry, error) { return content.Entries, nil },
 		ReadFirst: func(context.Context) ([]wal.Entry, error) { return content.Entries[:min(len(content.Entries), 1)], nil }}
 }

@@ -93,7 +93,35 @@ func TestUsagePastTheEndOfAnArchiveIsNotFinal(t *testing.T) {
 	}
 	require.True(t, isFinal(10, archive))
 	require.False(t, isFinal(40, archive))
-	require.True(t, isFinal(40, archive, data))
+	require.False(t, isFinal(20, archive))
+	require.True(t, isFinal(20, archive, data))
+}
+
+// A disk cannot know what the other replicas have logged since its guard stopped or its replica moved away.
+func TestUsagePastTheEndOfADataDirectoryIsNotFinal(t *testing.T) {
+	writeHistory := func(endSeconds ...float64) string {
+		history, data := audittest.NewHistory(2, 2, 1), t.TempDir()
+		for index, shard := range history.Shards {
+			shard.AppendEntry(getTime(endSeconds[index]), &record.LearnerMode{})
+		}
+		history.Write(t, data, segmentBytes)
+		return data
+	}
+	isFinal := func(data string, query audit.Query) bool {
+		usage, err := openDirectories(t, data).ComputeUsage(t.Context(), query)
+		require.NoError(t, err)
+		return usage.Final
+	}
+	data, to := writeHistory(60, 30), getTime(40).UTC()
+	require.True(t, isFinal(data, audit.Query{To: getTime(20).UTC()}))
+	require.False(t, isFinal(data, audit.Query{To: to}))
+	require.False(t, isFinal(data, audit.Query{}))
+	require.True(t, isFinal(data, audit.Query{To: to, Tenant: "tenant-1"}))
+
+	control := filepath.Join(data, "control")
+	require.NoError(t, os.RemoveAll(control))
+	require.NoError(t, os.Rename(filepath.Join(writeHistory(30, 30), "control"), control))
+	require.False(t, isFinal(data, audit.Query{To: to, Tenant: "tenant-1"}), "the control log ends in the range")
 }
 
 func TestDamageIsNeverAShortResult(t *testing.T) {

@@ -19,9 +19,8 @@ import (
 // Segment is a range of one group's committed entries. Its functions are safe for concurrent use.
 type Segment struct {
 	FirstIndex, LastIndex uint64
-	// IsSealed is set by a directory for a sealed segment.
-	// A history that ends with one, as an archive does, continues elsewhere.
-	IsSealed bool
+	// MayContinue is set by a directory, which cannot know whether other replicas have later entries.
+	MayContinue bool
 	// UncommittedCount is the count of later entries that the disk holds without knowing them to be committed.
 	UncommittedCount uint64
 	// Read returns the application entries, with verified checksums and hash chain.

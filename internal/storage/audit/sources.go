@@ -156,7 +156,7 @@ func appendSegments(earlier, later []Segment) ([]Segment, error) {
 		last := &earlier[len(earlier)-1]
 		switch {
 		case segment.LastIndex <= last.LastIndex:
-			last.IsSealed = last.IsSealed && (segment.IsSealed || segment.LastIndex < last.LastIndex)
+			last.MayContinue = last.MayContinue && (segment.MayContinue || segment.LastIndex < last.LastIndex)
 		case segment.FirstIndex == last.FirstIndex: // last was unsealed
 			*last = segment
 		case segment.FirstIndex == last.LastIndex+1:

@@ -30,7 +30,7 @@ type Totals struct {
 type Period struct {
 	From *time.Time `json:"from"`
 	To   *time.Time `json:"to"`
-	// Final is set if no ticket in the range is open, and the range does not pass the end of an archive.
+	// Final is set if no ticket in the range is open, and every log that was read from a directory extends past it.
 	Final       bool  `json:"final"`
 	OpenTickets int64 `json:"open_tickets"`
 }
@@ -75,13 +75,17 @@ func (b bills) getOrCreate(tenant protocol.TenantID, model protocol.ModelID, cla
 
 func (s *scan) describePeriod(ctx context.Context, query Query, openCount int64) (Period, error) {
 	period := Period{Final: openCount == 0, OpenTickets: openCount}
+	// A control log that ends early can lack a shard, or a tenant's move to one.
+	if control := s.log.control; mayContinue(control.segments) && control.lastTime <= s.to+decisionDelay {
+		period.Final = false
+	}
 	for _, shard := range s.shards {
-		if segments := s.log.shards[shard]; len(segments) > 0 && segments[len(segments)-1].IsSealed {
-			end, err := readEndTime(ctx, segments[len(segments)-1])
+		if segments := s.log.shards[shard]; period.Final && mayContinue(segments) {
+			end, err := readEndTime(ctx, segments)
 			if err != nil {
 				return period, err
 			}
-			period.Final = period.Final && end > s.to+decisionDelay
+			period.Final = end > s.to+decisionDelay
 		}
 	}
 	if !query.From.IsZero() {
@@ -93,14 +97,23 @@ func (s *scan) describePeriod(ctx context.Context, query Query, openCount int64)
 	return period, nil
 }
 
-// readEndTime returns the time of a segment's last entry, or minTime if it has none.
-func readEndTime(ctx context.Context, segment Segment) (protocol.Time, error) {
-	entries, err := segment.Read(ctx)
-	if len(entries) == 0 {
-		return minTime, err
+func mayContinue(segments []Segment) bool {
+	return len(segments) > 0 && segments[len(segments)-1].MayContinue
+}
+
+// readEndTime returns the time of the last entry of segments, or minTime if they have none.
+func readEndTime(ctx context.Context, segments []Segment) (protocol.Time, error) {
+	for _, segment := range slices.Backward(segments) {
+		entries, err := segment.Read(ctx)
+		if err != nil {
+			return minTime, err
+		}
+		if len(entries) > 0 {
+			header, err := new(record.Decoder).Begin(entries[len(entries)-1].Data)
+			return header.Time, err
+		}
 	}
-	header, err := new(record.Decoder).Begin(entries[len(entries)-1].Data)
-	return header.Time, err
+	return minTime, nil
 }
 
 // visitWindows calls visit, in order, for the decisions and outcomes of the selected windows.

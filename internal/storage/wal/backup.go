@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
 )
 
 // Image is a consistent state of a replication directory, whose replica may be running.
@@ -19,10 +21,19 @@ type Image struct {
 
 // CaptureImage captures a directory. It calls captureBulk after the snapshot and before the log, so the data kept
 // outside snapshots are no older than the first and no newer than the second. It may call it several times.
-func CaptureImage(path string, captureBulk func() error) (image *Image, err error) {
+func CaptureImage(path string, captureBulk func() error) (*Image, error) {
+	return captureImage(path, captureBulk, true)
+}
+
+// InspectImage captures a directory for reading only, so its replica may be empty or recovering.
+func InspectImage(path string) (*Image, error) {
+	return captureImage(path, func() error { return nil }, false)
+}
+
+func captureImage(path string, captureBulk func() error, mustBeComplete bool) (image *Image, err error) {
 	for range liveReadAttempts {
 		image = &Image{source: directory{fileSystem: vfs.Default, path: path}}
-		if err = image.capture(captureBulk); err == nil {
+		if err = image.capture(captureBulk, mustBeComplete); err == nil {
 			return image, nil
 		}
 		if err = errors.Join(err, image.Close()); !isMissingOrCorrupt(err) {
@@ -32,7 +43,7 @@ func CaptureImage(path string, captureBulk func() error) (image *Image, err erro
 	return nil, err
 }
 
-func (i *Image) capture(captureBulk func() error) error {
+func (i *Image) capture(captureBulk func() error, mustBeComplete bool) error {
 	names, err := i.source.listFiles(snapshotDirectory, snapshotSuffix)
 	if err != nil {
 		return err
@@ -58,11 +69,35 @@ func (i *Image) capture(captureBulk func() error) error {
 		return replay.damage
 	}
 	cause := replay.state.Recovery
-	if replay.frameNumber == 0 || cause != CauseNone && cause != CauseMoved && cause != CauseRestored {
+	isComplete := replay.frameNumber > 0 && (cause == CauseNone || cause == CauseMoved || cause == CauseRestored)
+	if mustBeComplete && !isComplete {
 		return fmt.Errorf("the replica in %s is empty or still catching up", i.source.path)
 	}
 	i.contents, _, err = MergeContents(info, replay.log, replay.state)
 	return err
+}
+
+// GetContents returns the image's state and entries, which the caller must not modify.
+func (i *Image) GetContents() Contents { return i.contents }
+
+// ReadSnapshot returns the state machine's snapshot, or nil if the image has none.
+func (i *Image) ReadSnapshot() (data []byte, err error) {
+	if i.snapshot == nil {
+		return nil, nil
+	}
+	info, err := i.snapshot.Stat()
+	if err != nil {
+		return nil, err
+	}
+	reader := bufio.NewReader(io.NewSectionReader(i.snapshot, 0, info.Size()))
+	err = decodeFile(reader, info.Size(), magicSnapshot, &SnapshotInfo{}, func(body io.Reader) (err error) {
+		data, err = io.ReadAll(s2.NewReader(body))
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the snapshot in %s: %w", i.source.path, err)
+	}
+	return data, nil
 }
 
 // GetLastIndex returns the index of the image's last entry.

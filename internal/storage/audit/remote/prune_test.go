@@ -78,7 +78,7 @@ func (s unsealedSource) ListSegments(ctx context.Context, group uint32) ([]audit
 		return nil, err
 	}
 	tail := segments[0]
-	tail.LastIndex, tail.IsSealed = segments[len(segments)-1].LastIndex, false
+	tail.LastIndex, tail.MayContinue = segments[len(segments)-1].LastIndex, false
 	tail.Read = func(ctx context.Context) (all []wal.Entry, err error) {
 		for _, segment := range segments {
 			entries, err := segment.Read(ctx)

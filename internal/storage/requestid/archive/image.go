@@ -42,6 +42,14 @@ func CaptureImage(directory string) (*Image, error) {
 	return image, nil
 }
 
+// GetGeneration returns the latest generation in the image, or 0.
+func (i *Image) GetGeneration() uint64 {
+	if i.manifest == nil {
+		return 0
+	}
+	return i.manifest.generation
+}
+
 // Write creates an archive in directory. Open and Scrub verify it.
 func (i *Image) Write(directory string) error {
 	if i.manifest == nil {
