@@ -83,6 +83,7 @@ func TestUsagePastTheEndOfAnArchiveIsNotFinal(t *testing.T) {
 		newAssign(1),
 		newCompletion(1),
 	)
+	history.RenewLeases()
 	history.Write(t, data, segmentBytes)
 	_, err := audit.Archive(t.Context(), data, archive)
 	require.NoError(t, err)
@@ -104,6 +105,7 @@ func TestUsagePastTheEndOfADataDirectoryIsNotFinal(t *testing.T) {
 		for index, shard := range history.Shards {
 			shard.AppendEntry(getTime(endSeconds[index]), &record.LearnerMode{})
 		}
+		history.RenewLeases()
 		history.Write(t, data, segmentBytes)
 		return data
 	}

@@ -16,7 +16,9 @@ import (
 )
 
 func TestUsageEqualsExportedOutcomesByTicketWindow(t *testing.T) {
-	log := openHistory(t, newLoadedHistory(t))
+	history := newLoadedHistory(t)
+	history.RenewLeases()
+	log := openHistory(t, history)
 	all := exportLines(t, log, audit.Query{})
 	for _, bounds := range [][2]int64{{0, 5}, {5, 6}, {6, 60}} {
 		expected := map[string]audit.Totals{}
@@ -61,6 +63,7 @@ func TestUsageFollowsALongTicketPastTheRange(t *testing.T) {
 		history.Shards[0].AppendEntry(getTime(float64(2+second)), &record.LearnerMode{Reason: string(make([]byte, 1000))})
 	}
 	history.Shards[0].AppendEntry(getTime(550), newCompletion(1))
+	history.RenewLeases()
 	log := openHistory(t, history)
 	usage, err := log.ComputeUsage(t.Context(), audit.Query{To: getTime(1).UTC()})
 	require.NoError(t, err)

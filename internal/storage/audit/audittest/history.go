@@ -101,6 +101,15 @@ func (h *History) AppendChange(change *catalog.Change) {
 	h.Catalog, h.control = h.Catalog.Apply(change), append(h.control, codec.Append(nil, change))
 }
 
+// RenewLeases makes the control log as recent as the shards.
+func (h *History) RenewLeases() {
+	for _, shard := range h.Shards {
+		if shard.Ledger.Time > h.Catalog.Time {
+			h.AppendChange(&catalog.Change{Time: shard.Ledger.Time, LastWorkerID: h.Catalog.LastWorkerID})
+		}
+	}
+}
+
 // GetPlans returns a shard's part of the current plans.
 func (h *History) GetPlans(shard protocol.ShardID) *record.Plans {
 	return record.NewPlans(h.Catalog, shard)
@@ -131,13 +140,7 @@ func (s *Shard) appendRecord(next record.Record) error {
 func (s *Shard) endEntry() { s.Entries = append(s.Entries, slices.Clone(s.encoder.Bytes())) }
 
 // Write creates a guard's data directory, with sealed segments of about segmentBytes and an unsealed tail.
-// It first renews the leases, so that the control log is as recent as the shards.
 func (h *History) Write(t testing.TB, directory string, segmentBytes int) {
-	for _, shard := range h.Shards {
-		if shard.Ledger.Time > h.Catalog.Time {
-			h.AppendChange(&catalog.Change{Time: shard.Ledger.Time, LastWorkerID: h.Catalog.LastWorkerID})
-		}
-	}
 	writeGroup(t, filepath.Join(directory, "control"), protocol.ControlGroup, h.control, math.MaxInt)
 	for index, shard := range h.Shards {
 		writeGroup(

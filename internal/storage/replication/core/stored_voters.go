@@ -17,10 +17,12 @@ func ListStoredVoters(contents wal.Contents) ([]uint64, error) {
 	for _, entry := range contents.Entries {
 		var err error
 		state, change := &pb.ConfState{}, &pb.ConfChangeV2{}
-		if entry.Kind == wal.KindBootstrap {
+		switch entry.Kind {
+		case wal.KindBootstrap:
 			err = proto.Unmarshal(entry.Data, state)
-		} else if entry.Kind == wal.KindMembershipChange {
+		case wal.KindMembershipChange:
 			err = proto.Unmarshal(entry.Data, change)
+		default:
 		}
 		if err != nil {
 			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
