@@ -133,9 +133,10 @@ func TestDashboardFiguresEqualTheReport(t *testing.T) {
 	t.Parallel() // It mostly waits for its longest request.
 	browser := testenv.RequireProgram(t, "chromium")
 	testenv.RequireNodeModules(t, repositoryRoot)
-	tenants := writeFile(t, `tenants:
-- {name: acme, contracts: [{model: sim, floor_rps: 20, deadline_ms: 6000}]}
-- {name: other, contracts: [{model: sim, floor_rps: 1, deadline_ms: 6000}]}`)
+	const tenantsFormat = `tenants:
+- {name: acme, contracts: [{model: sim, floor_rps: 20, deadline_ms: %d}]}
+- {name: other, contracts: [{model: sim, floor_rps: 1, deadline_ms: 6000}]}`
+	tenants := writeFile(t, fmt.Sprintf(tenantsFormat, 6000))
 	c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1", "--slots", "200", "--capacity-rps", "30",
 		"--backend", startDelayingBackend(t), "--model", "sim", "--tenants", tenants)
 	var guardPIDs []string
@@ -150,6 +151,7 @@ func TestDashboardFiguresEqualTheReport(t *testing.T) {
 		"FLOORGUARD="+newCommand(t).Path,
 		"CLUSTER_FILE="+filepath.Join(c.directory, clusterfile.FileName),
 		"API_KEY="+c.file.APIKeys["acme"],
+		"LONG_DEADLINE_FILE="+writeFile(t, fmt.Sprintf(tenantsFormat, 60_000)),
 		"GATEWAY_URL="+gateway.URL,
 		"GATEWAY_PID="+strconv.Itoa(gateway.PID),
 		"GUARD_PIDS="+strings.Join(guardPIDs, ","),

@@ -43,7 +43,7 @@ spec:
             - --learners=learner-0.learner:7300
             - --ops-listen=:9100
           ports: [{name: admin, containerPort: 7001}, {name: ops, containerPort: 9100}]
-          resources: {requests: {cpu: "2", memory: 4Gi}}
+          resources: {requests: {cpu: "4", memory: 4Gi}}
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}

@@ -43,7 +43,7 @@ spec:
             - --data-dir=/data
             - --ops-listen=:9100
           ports: [{name: ops, containerPort: 9100}]
-          resources: {requests: {cpu: 250m, memory: 1Gi}}
+          resources: {requests: {cpu: 250m, memory: 3Gi}}
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}

@@ -23,6 +23,12 @@ groups:
         annotations:
           summary: "In-floor requests of {{ $labels.tenant }} were not admitted"
           runbook: docs/runbooks.md#floorguardfloormissed
+      - alert: FloorguardFloorUnknown
+        expr: max by (tenant, model) (increase(floorguard_floor_unknown_total[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Requests of {{ $labels.tenant }} that may be in-floor got guard_unavailable"
+          runbook: docs/runbooks.md#floorguardfloorunknown
       - alert: FloorguardDeadlinesMissed
         expr: >
           max by (tenant, model) (increase(floorguard_deadline_missed_total[5m]) + floorguard_overdue_requests)

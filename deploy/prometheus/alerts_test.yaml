@@ -40,6 +40,18 @@ tests:
               runbook: docs/runbooks.md#floorguardfloormissed
   - interval: 1m
     input_series:
+      - {series: 'floorguard_floor_unknown_total{tenant="a",model="m"}', values: 0x9 0+1x20}
+    alert_rule_test:
+      - {alertname: FloorguardFloorUnknown, eval_time: 9m}
+      - alertname: FloorguardFloorUnknown
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, model: m, tenant: a}
+            exp_annotations:
+              summary: Requests of a that may be in-floor got guard_unavailable
+              runbook: docs/runbooks.md#floorguardfloorunknown
+  - interval: 1m
+    input_series:
       # Tenant a misses few requests, but half of them. Tenant b stays within 0.1%, and tenant c's never end.
       - {series: 'floorguard_deadline_missed_total{tenant="a",model="m"}', values: 0x9 0+1x20}
       - {series: 'floorguard_conforming_total{tenant="a",model="m"}', values: 0+2x30}

@@ -178,7 +178,7 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 		return contract.LastMinute == nil || contract.LastMinute.Incomplete
 	}
 	if slices.ContainsFunc(status.Contracts, isUncertain) {
-		fmt.Fprintln(output, "\n? marks unknown or incomplete counts: a gateway or a shard's leader has not reported them.")
+		fmt.Fprintln(output, "\n? marks unknown or incomplete counts: some are not reported, or may be of duplicates.")
 	}
 	if omitted := len(status.Contracts) - len(contracts); omitted > 0 {
 		fmt.Fprintf(output, "\n%d reserved contracts without a miss are omitted; --all lists them.\n", omitted)
@@ -205,7 +205,7 @@ func listContractCells(contract admin.ContractStatus) []any {
 		if minute.MaxLatencyMS > 0 {
 			latency = (time.Duration(math.Ceil(minute.MaxLatencyMS)) * time.Millisecond).String()
 		}
-		counts = []any{contract.LastWindow.Offered, contract.LastWindow.Assured,
+		counts = []any{fmt.Sprint(contract.LastWindow.Offered, suffix), contract.LastWindow.Assured,
 			fmt.Sprint(minute.FloorMissed, suffix), fmt.Sprint(minute.DeadlineMissed, suffix), latency}
 	}
 	terms := []any{contract.Tenant + "/" + contract.Model, contract.FloorRPS, contract.ReservedRPS,

@@ -1,10 +1,13 @@
 package gateway_test
 
 import (
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -110,4 +113,22 @@ func TestDefaultByteRateIsShownAndFits(t *testing.T) {
 	}
 	require.NoError(t, c.KillNode("worker-1"))
 	require.NoError(t, c.KillNode("gateway-1"))
+}
+
+func TestGatewayThatStartsCutOffExportsItsCatalogAge(t *testing.T) {
+	c := startCluster(t, devcluster.Options{Guards: 1, Gateways: 1, Workers: 1})
+	guardPID := c.getNode(t, "guard-1").PID
+	require.NoError(t, syscall.Kill(guardPID, syscall.SIGSTOP))
+	defer func() { require.NoError(t, syscall.Kill(guardPID, syscall.SIGCONT)) }()
+	require.NoError(t, c.RestartNode("gateway-1"))
+	agePattern := regexp.MustCompile(`(?m)^floorguard_gateway_catalog_age_seconds [1-9]\d?\.`)
+	waitUntil(t, func() bool {
+		response, err := c.client.Get(c.getNode(t, "gateway-1").OpsURL + "/metrics")
+		if err != nil {
+			return false
+		}
+		metrics, err := io.ReadAll(response.Body)
+		require.NoError(t, response.Body.Close())
+		return err == nil && agePattern.Match(metrics)
+	})
 }

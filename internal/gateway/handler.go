@@ -123,7 +123,7 @@ func (x *exchange) serveMethod(isAllowed bool, allow string, serve func(*exchang
 	}
 	if key == nil || key.Tenant == 0 || x.view.catalog.GetTenant(key.Tenant).Deleted ||
 		!bytes.EqualFold(scheme, []byte("Bearer")) {
-		return x.requireFreshCatalog(errInvalidKey)
+		return x.refuseUnknownName(errInvalidKey)
 	}
 	x.Attempt.Tenant = key.Tenant
 	x.Attempt.Key = key.ID
@@ -140,8 +140,19 @@ func (x *exchange) requireFreshCatalog(failure *apiError) *apiError {
 	return failure
 }
 
+// refuseUnknownName is requireFreshCatalog for a key or model that the catalog lacks. If the catalog is stale,
+// an inference request may be in-floor for any contract.
+func (x *exchange) refuseUnknownName(failure *apiError) *apiError {
+	failure = x.requireFreshCatalog(failure)
+	if g := x.gateway; failure == errUnavailable && x.conn.GetHeader().IsPost() {
+		g.machine.RecordUncounted(g.lock())
+		g.mutex.Unlock()
+	}
+	return failure
+}
+
 func (x *exchange) newModelNotFound(name string) *apiError {
-	return x.requireFreshCatalog(&apiError{http.StatusNotFound, "model_not_found", "model",
+	return x.refuseUnknownName(&apiError{http.StatusNotFound, "model_not_found", "model",
 		fmt.Sprintf("the model %.*q does not exist; GET /v1/models lists the models", maxQuotedRunes, name)})
 }
 
@@ -214,7 +225,13 @@ func (x *exchange) shed() *apiError {
 		}
 	}
 	if g := x.gateway; x.Kind == lifecycle.KindExecute {
-		g.machine.CountShed(g.lock(), x.Attempt.Tenant, x.Attempt.Model, cause)
+		g.machine.CountShed(g.lock(), protocol.Shed{
+			Tenant:         x.Attempt.Tenant,
+			Model:          x.Attempt.Model,
+			Cause:          cause,
+			IsOversized:    !x.inFloor && x.account.contractBytes.Load() > 0,
+			MayBeDuplicate: !x.Attempt.GeneratedID,
+		})
 		g.mutex.Unlock()
 	}
 	return failure

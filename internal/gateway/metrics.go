@@ -103,8 +103,13 @@ func registerMetrics(g *gateway) *metrics {
 		return getStatistics().Delay.Seconds()
 	})
 	addGauge("weight", "Weight for load balancers, from 1 to 100.", func() float64 { return float64(g.getWeight()) })
+	startTime := time.Now()
 	addGauge("catalog_age_seconds", "Age of the catalog; from 1 s the gateway answers guard_unavailable.", func() float64 {
-		return g.getClusterTime().Sub(g.view.Load().catalog.Time).Seconds()
+		now, catalogTime := g.getClusterTime(), g.view.Load().catalog.Time
+		if now == 0 || catalogTime == 0 { // No guard has answered since the start.
+			return time.Since(startTime).Seconds()
+		}
+		return now.Sub(catalogTime).Seconds()
 	})
 	addGauge(
 		"clock_offset_seconds",

@@ -14,6 +14,7 @@ import (
 // The metrics with a series for each contract.
 var (
 	floorMissedDesc    = newContractDesc("floor_missed_total", "In-floor requests that were not admitted.")
+	floorUnknownDesc   = newContractDesc("floor_unknown_total", "Refused attempts that may have missed the floor.")
 	conformingDesc     = newContractDesc("conforming_total", "Conforming requests that have ended.")
 	deadlineMissedDesc = newContractDesc("deadline_missed_total", "Conforming requests that failed or ended late.")
 	overdueDesc        = newContractDesc("overdue_requests", "Conforming requests that are open past their deadline.")
@@ -241,6 +242,7 @@ func (n *Node) collectContracts(w metricWriter, summaries map[protocol.ShardID]*
 		}
 		counted := sums[contractKey{contract.Tenant, contract.Model}]
 		write(floorMissedDesc, prometheus.CounterValue, counted.Totals.FloorMissed)
+		write(floorUnknownDesc, prometheus.CounterValue, counted.Totals.FloorUnknown)
 		write(conformingDesc, prometheus.CounterValue, counted.Totals.Conforming)
 		write(deadlineMissedDesc, prometheus.CounterValue, counted.Totals.DeadlineMissed)
 		write(overdueDesc, prometheus.GaugeValue, counted.Overdue)

@@ -33,6 +33,12 @@ await test("a wrong token shows no data, and a read-only one signs in", async ()
   await waitForText("#health", "Healthy");
 });
 
+await test("a link whose token is no valid header value shows the sign-in form", async () => {
+  await page.goto(`${link.origin}/#token=fga_%E2%80%A6`);
+  await waitForText("#health", "Signed out");
+  assert.ok(await page.getByLabel("Admin token").isVisible());
+});
+
 await test("the link from dev signs in, and its token leaves the address bar", async () => {
   await page.evaluate(() => sessionStorage.clear());
   await page.goto("about:blank");

@@ -39,15 +39,18 @@ function sendRequests(count, prompt) {
   return Promise.all(Array.from({ length: count }, sendRequest));
 }
 
-/** Waits until the tiles and the contract's row show the totals of `report`, and returns those. */
-async function waitForReportedTotals() {
+/** Waits until the tiles and the contract's row show the totals of `report`, and returns those. @param {number} minAttemptCount */
+async function waitForReportedTotals(minAttemptCount = 0) {
   let failure;
   for (const end = Date.now() + 15_000; Date.now() < end; await sleep(250)) {
     const [totals] = JSON.parse(await runCommand("report", "--tenant", "acme", "--json")).contracts;
-    const expected = [totals.floor_missed, totals.conforming_missed].map(String);
+    const expected = [totals.floor_missed, totals.conforming_missed].map(
+      (count) => `${count}${totals.unconfirmed ? "?" : ""}`,
+    );
     const tiles = await page.locator("#tiles .value").allTextContents();
     const cells = await page.locator("#contract-table tr", { hasText: "acme" }).locator("td").allTextContents();
     try {
+      assert.ok(totals.offered + totals.unconfirmed >= minAttemptCount);
       assert.deepEqual([tiles.slice(1, 3), cells.slice(-2)], [expected, expected]);
       return totals;
     } catch (error) {
@@ -88,9 +91,15 @@ await test("floors that an outage missed are counted after it, and after a reloa
   } finally {
     for (const pid of guards) process.kill(pid, "SIGCONT");
   }
-  await waitForText("#tiles", /Floor missed\s*40requests/);
+  await waitForReportedTotals(50);
   await page.reload();
-  assert.equal((await waitForReportedTotals()).floor_missed, 40);
+  // The gateway sent attempts until its catalog was 1 s old, and cannot know whether the guards decided them.
+  const totals = await waitForReportedTotals();
+  assert.deepEqual(
+    [totals.floor_missed + totals.floor_unknown, totals.offered + totals.unconfirmed, totals.floor_unknown],
+    [40, 50, totals.unconfirmed],
+  );
+  assert.ok(totals.floor_missed >= 30);
 });
 
 await test("scrolling by touch selects no contract, and a tap does", async () => {
@@ -126,10 +135,19 @@ await test("a new leader has the same figures", async () => {
   await waitForText("#tiles", /Latency p99\s*(2[89]|3\d),\d{3} ms/);
 });
 
+await test("the chart keeps each window's deadline, and an idle contract has no current latency", async () => {
+  await page.getByRole("button", { name: "acme", exact: true }).tap();
+  await waitForText("#contract-latency-chart", "Mean – Maximum – Deadline 6,000");
+  await runCommand("apply", "-f", getVariable("LONG_DEADLINE_FILE"));
+  await waitForText("#contract-latency-chart", "Deadline 60,000");
+  const path = await page.locator("#contract-latency-chart path.limit").getAttribute("d");
+  assert.equal(new Set(path?.match(/ [\d.]+/g)).size, 2, `the y values of ${path}`);
+});
+
 await test("without a gateway the cluster is degraded, and its counts are not exact", async () => {
   process.kill(Number(getVariable("GATEWAY_PID")), "SIGKILL");
   await waitForText("#problems", "no gateway is live");
-  await waitForText("#tiles", /Floor missed\s*40\?/);
+  await waitForText("#tiles", /Floor missed\s*(3\d|40)\?/);
 });
 
 await browser.close();

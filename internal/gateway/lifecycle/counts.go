@@ -29,15 +29,68 @@ type shedCounter struct {
 	// indexes maps an element of open, with a Count of 0, to its index.
 	indexes        map[protocol.Shed]int
 	unacknowledged []protocol.Counts
-	final          bool
+	// uncounted is the Uncounted of the next Counts.
+	uncounted protocol.WindowSpan
+	final     bool
 }
 
-// CountShed records a request that the caller refused without submitting it. model is 0 if unknown.
-func (m *Machine) CountShed(now time.Duration, tenant protocol.TenantID, model protocol.ModelID, cause protocol.Code) {
+// timeSpan is an inclusive range of monotonic times.
+type timeSpan struct{ first, last time.Duration }
+
+// CountShed records one request that the caller refused without submitting it.
+// shed needs no Window or Count, and its Model is 0 if unknown.
+func (m *Machine) CountShed(now time.Duration, shed protocol.Shed) {
 	m.setTime(now)
-	if s := m.findSession(tenant); s != nil {
-		s.counter.add(protocol.Shed{Window: m.clock.Now(now).Window(), Tenant: tenant, Model: model, Cause: cause})
+	if s := m.findSession(shed.Tenant); s != nil {
+		shed.Window = m.clock.Now(now).Window()
+		s.counter.add(shed)
+	} else {
+		m.RecordUncounted(now)
 	}
+}
+
+// RecordUncounted records a refusal whose tenant, model or window is unknown for lack of a fresh catalog.
+// Its window becomes incomplete on every shard.
+func (m *Machine) RecordUncounted(now time.Duration) {
+	if m.uncounted == nil {
+		m.uncounted = &timeSpan{first: now}
+	}
+	m.uncounted.last = now
+}
+
+// distributeUncounted passes m.uncounted to the sessions, once the shards and cluster time are known.
+func (m *Machine) distributeUncounted() {
+	now := m.clock.Now(m.now)
+	if m.uncounted == nil || now == 0 {
+		return
+	}
+	span := protocol.WindowSpan{
+		First: now.Add(m.uncounted.first - m.now).Window(),
+		Last:  now.Add(m.uncounted.last - m.now).Window(),
+	}
+	for _, s := range m.sessions {
+		s.counter.uncounted.Extend(span)
+	}
+	m.uncounted = nil
+}
+
+// countUndecided counts a request that ends for reason without a decision.
+func (m *Machine) countUndecided(request *Request, reason EndReason) {
+	attempt := &request.Attempt
+	contract := m.catalog.Plans.FindPlan(attempt.Arrival.Window()).FindContract(attempt.Tenant, attempt.Model)
+	isKeyFree := request.lookup == lookupPending && reason == EndShed
+	shed := protocol.Shed{
+		Window:         attempt.Arrival.Window(),
+		Tenant:         attempt.Tenant,
+		Model:          attempt.Model,
+		Cause:          protocol.CodeOverloaded,
+		IsOversized:    contract != nil && !contract.Covers(attempt.Size),
+		MayBeDuplicate: !isKeyFree && (attempt.Resent || !attempt.GeneratedID),
+	}
+	if reason == EndUnavailable {
+		shed.Cause = protocol.CodeGuardUnavailable
+	}
+	request.countingSession.counter.add(shed)
 }
 
 func (c *shedCounter) add(key protocol.Shed) {
@@ -66,8 +119,21 @@ func (c *shedCounter) acknowledge(through protocol.Window) {
 	}
 }
 
+// dropOldestCounts drops all parts of the oldest unacknowledged Counts, and reports its windows as uncounted.
+func (c *shedCounter) dropOldestCounts() {
+	oldest := c.unacknowledged[0]
+	c.acknowledge(oldest.Through)
+	successor := &c.uncounted
+	if len(c.unacknowledged) > 0 {
+		successor = &c.unacknowledged[0].Uncounted
+	}
+	successor.Extend(oldest.Uncounted)
+	successor.Extend(protocol.WindowSpan{First: oldest.From, Last: oldest.Through})
+}
+
 // closeWindows sends the Counts of the windows in which no attempt is still undecided.
 func (m *Machine) closeWindows(s *session) {
+	m.distributeUncounted()
 	c, current := &s.counter, m.clock.Now(m.now).Window()
 	if c.next == 0 {
 		c.next = current
@@ -108,12 +174,13 @@ func (m *Machine) closeWindows(s *session) {
 		counts.Final = m.stopping && !counts.Partial
 		if part == 0 {
 			counts.LateStreams = m.takeLateStreams(s)
+			counts.Uncounted, c.uncounted = c.uncounted, protocol.WindowSpan{}
 		}
 		c.unacknowledged = append(c.unacknowledged, counts)
 		enqueue(m, s, &s.pending.counts, counts)
 	}
 	if len(c.unacknowledged) > maxUnacknowledgedCounts {
-		c.acknowledge(c.unacknowledged[0].Through)
+		c.dropOldestCounts()
 	}
 	c.next, c.final = through+1, m.stopping
 }

@@ -41,3 +41,56 @@ func TestCountsListAStreamWithoutATimelyFirstTokenOnce(t *testing.T) {
 		require.Equal(t, test.expected, lateStreams, "%+v", test)
 	}
 }
+
+func TestCountsMarkAttemptsThatMayBeDuplicatesOrAreOversized(t *testing.T) {
+	for _, test := range []struct{ isSent, hasKey, isOversized bool }{
+		{}, {isSent: true}, {hasKey: true}, {isOversized: true},
+	} {
+		h := newHarness(t, 1, RouteAuto)
+		h.catalogFrozen = !test.isSent
+		h.runFor(2 * time.Second)
+		request := newRequest(assuredTenant)
+		request.Attempt.GeneratedID = !test.hasKey
+		if test.isOversized {
+			request.Attempt.Size.BodyBytes = 1 << 30
+		}
+		h.submit(request)
+		h.runFor(3 * time.Second)
+		require.Equal(t, EndUnavailable, request.EndReason)
+		var sheds []protocol.Shed
+		for _, counts := range h.takeItems().Counts {
+			sheds = append(sheds, counts.Shed...)
+		}
+		require.Len(t, sheds, 1)
+		require.Equal(t, test.isSent || test.hasKey, sheds[0].MayBeDuplicate, "%+v", test)
+		require.Equal(t, !test.isOversized, sheds[0].MayBeInFloor(), "%+v", test)
+	}
+}
+
+func TestUncountedRefusalsReachEveryShardOnce(t *testing.T) {
+	h := newHarness(t, 2, RouteAuto)
+	h.RecordUncounted(0) // before the first contact with a guard
+	h.RecordUncounted(h.time)
+	expected := protocol.WindowSpan{
+		First: h.GetClusterTime(h.time).Add(-h.time).Window(),
+		Last:  h.GetClusterTime(h.time).Window(),
+	}
+	h.runFor(3 * time.Second)
+	var spans []protocol.WindowSpan
+	for _, counts := range h.takeItems().Counts {
+		if counts.Uncounted != (protocol.WindowSpan{}) {
+			spans = append(spans, counts.Uncounted)
+		}
+	}
+	require.Equal(t, []protocol.WindowSpan{expected, expected}, spans)
+}
+
+func TestDroppedCountsAreReportedAsUncounted(t *testing.T) {
+	counter := shedCounter{
+		unacknowledged: []protocol.Counts{{From: 5, Through: 6}, {From: 7, Through: 7}, {From: 8, Through: 8}},
+	}
+	counter.dropOldestCounts()
+	counter.dropOldestCounts()
+	expected := protocol.Counts{From: 8, Through: 8, Uncounted: protocol.WindowSpan{First: 5, Last: 7}}
+	require.Equal(t, []protocol.Counts{expected}, counter.unacknowledged)
+}

@@ -112,6 +112,9 @@ type Machine struct {
 	delay      delayMeter
 	loss       lossMeter
 
+	// uncounted holds the times of RecordUncounted that no session has yet, or is nil.
+	uncounted *timeSpan
+
 	batch protocol.ShardRequest
 }
 

@@ -209,7 +209,7 @@ func TestBacklogOfAPauseKeepsItsWindows(t *testing.T) {
 	h.pause(7 * time.Second)
 	now := h.GetClusterTime(h.time)
 	require.Equal(t, now.Add(-2*time.Second), h.submitAged(assuredTenant, 2*time.Second).Attempt.Arrival)
-	require.Equal(t, now.Add(-maxInputAge), h.submitAged(assuredTenant, 7*time.Second).Attempt.Arrival)
+	require.Equal(t, now.Add(-maxInputAge), h.submitAged(assuredTenant, maxInputAge).Attempt.Arrival)
 	require.Empty(t, h.finished)
 	require.Equal(t, EndShed, h.submitAged(bestEffortTenant, 2*time.Second).EndReason)
 
@@ -298,4 +298,23 @@ func TestKeyedFloodIsShedWithoutWaitingForCredit(t *testing.T) {
 	}
 	require.Len(t, h.batches[0].Queries, lookupsPerCredit*testCredit)
 	require.Equal(t, 1000, queryCount)
+}
+
+func TestBacklogTooOldToDecideIsRefusedInItsOwnWindows(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	h.pause(8 * time.Second)
+	var expected, actual []protocol.Window
+	for _, age := range []time.Duration{7 * time.Second, 6 * time.Second, 5 * time.Second} {
+		expected = append(expected, h.GetClusterTime(h.time).Add(-age).Window())
+		require.Equal(t, EndUnavailable, h.submitAged(assuredTenant, age).EndReason)
+	}
+	h.runFor(2 * time.Second)
+	items := h.takeItems()
+	require.Empty(t, items.Attempts)
+	for _, counts := range items.Counts {
+		for _, shed := range counts.Shed {
+			actual = append(actual, shed.Window)
+		}
+	}
+	require.Equal(t, expected, actual)
 }

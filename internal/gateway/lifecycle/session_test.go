@@ -282,7 +282,7 @@ func TestFloodLeavesRoomAndIsCountedWithoutGaps(t *testing.T) {
 	require.Len(t, h.finished, maxQuota/2)
 	require.Equal(t, assuredTenant, h.batches[0].Attempts[0].Tenant, "the in-floor lane goes first")
 	for model := range protocol.ModelID(2 * protocol.MaxBatchItems) {
-		h.CountShed(h.time, lightTenant, 2+model, protocol.CodeOverloaded)
+		h.CountShed(h.time, protocol.Shed{Tenant: lightTenant, Model: 2 + model, Cause: protocol.CodeOverloaded})
 	}
 
 	h.runFor(3 * time.Second)

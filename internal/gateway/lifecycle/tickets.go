@@ -13,7 +13,7 @@ const (
 	maxPollInterval = 200 * time.Millisecond
 	// holdGrace is how long after request_timeout a hold still waits for its outcome.
 	holdGrace = 5 * time.Second
-	// maxInputAge limits how far before Submit an arrival is stamped, so that a leader still decides it.
+	// maxInputAge is the largest InputAge at which a leader can still decide a request in the window of its arrival.
 	maxInputAge = protocol.MaxAttemptAge - time.Second
 	// answerMarginDivisor sets the fraction of DecisionTimeout that is left for the tick and the write of the answer.
 	answerMarginDivisor = 20
@@ -33,12 +33,15 @@ func (m *Machine) Submit(now time.Duration, request *Request) {
 	request.ReceivedAt, request.Attempt.Arrival = now, m.clock.Now(now)
 	s := m.findSession(request.Attempt.Tenant)
 	if s == nil || request.Attempt.Arrival == 0 || m.stopping {
+		if request.Kind == KindExecute {
+			m.RecordUncounted(now)
+		}
 		request.EndReason, request.phase = EndUnavailable, phaseFinished
 		m.output.Finish(request)
 		return
 	}
 	if request.InputAge > 0 {
-		request.Attempt.Arrival = s.counter.backdateArrival(request.Attempt.Arrival, min(request.InputAge, maxInputAge))
+		request.Attempt.Arrival = s.counter.backdateArrival(request.Attempt.Arrival, request.InputAge)
 	}
 	m.delay.addRequest(request.InputAge)
 	m.lastHandle++
@@ -48,7 +51,8 @@ func (m *Machine) Submit(now time.Duration, request *Request) {
 	m.setDecisionDeadline(request, request.InputAge)
 	m.requests.addRequest(m.lastHandle, request)
 	s.appendRequest(request)
-	if request.HasLeft && request.Kind == KindExecute && request.InputAge >= m.config.DecisionTimeout {
+	isExpired := request.InputAge > maxInputAge || request.HasLeft && request.InputAge >= m.config.DecisionTimeout
+	if request.Kind == KindExecute && isExpired {
 		m.finishRequest(request, EndUnavailable)
 	} else if m.isFresh() {
 		m.startRequest(request)
@@ -264,16 +268,7 @@ func (m *Machine) handleTicketState(request *Request, update *protocol.Update) {
 func (m *Machine) finishRequest(request *Request, reason EndReason) {
 	if request.Kind == KindExecute && request.phase <= phaseUndecided &&
 		(reason == EndShed || reason == EndUnavailable) {
-		shed := protocol.Shed{
-			Window: request.Attempt.Arrival.Window(),
-			Tenant: request.Attempt.Tenant,
-			Model:  request.Attempt.Model,
-			Cause:  protocol.CodeOverloaded,
-		}
-		if reason == EndUnavailable {
-			shed.Cause = protocol.CodeGuardUnavailable
-		}
-		request.countingSession.counter.add(shed)
+		m.countUndecided(request, reason)
 	}
 	request.releaseQuota()
 	m.Workers.endCall(request)
@@ -328,7 +323,7 @@ func (m *Machine) tickRequests() {
 	m.nextExpiry = m.now + expiryInterval
 	m.expireUnheldKeys()
 	for _, s := range m.sessions {
-		for request := s.first; request != nil && m.now-request.ReceivedAt > m.catalog.Settings.RequestTimeout+holdGrace; {
+		for request := s.first; request != nil && m.now-request.ReceivedAt-holdGrace > m.catalog.Settings.RequestTimeout; {
 			expired := request
 			request = request.next
 			if expired.phase == phaseHolding {

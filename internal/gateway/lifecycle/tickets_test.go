@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -43,11 +44,12 @@ func TestTimedOutAttemptIsReleasedAndNeverDispatched(t *testing.T) {
 		t,
 		[]protocol.Shed{
 			{
-				Window: request.Attempt.Arrival.Window(),
-				Tenant: assuredTenant,
-				Model:  1,
-				Cause:  protocol.CodeGuardUnavailable,
-				Count:  1,
+				Window:         request.Attempt.Arrival.Window(),
+				Tenant:         assuredTenant,
+				Model:          1,
+				Cause:          protocol.CodeGuardUnavailable,
+				Count:          1,
+				MayBeDuplicate: true,
 			},
 		},
 		items.Counts[0].Shed,
@@ -206,4 +208,12 @@ func TestHoldEndsAfterRequestTimeout(t *testing.T) {
 	h.runFor(holdGrace + 2*time.Second)
 	require.Equal(t, EndUnavailable, request.EndReason)
 	require.Len(t, h.takeItems().Releases, 1)
+}
+
+func TestLargestRequestTimeoutEndsNoHold(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	h.publish(catalog.Change{Settings: []catalog.Settings{{RequestTimeout: math.MaxInt64}}})
+	h.update(h.submit(newRequest(assuredTenant)), protocol.Update{State: protocol.StateQueued})
+	h.runFor(holdGrace + 2*time.Second)
+	require.Empty(t, h.finished)
 }

@@ -50,11 +50,12 @@ type ContractActivity struct {
 	Model  string `json:"model"`
 	// Windows holds rows of: the window; offered, assured, best-effort and floor missed, of the requests that arrived
 	// in it; deadline missed, and mean and maximum latency in microseconds, of the assured ones that ended in it;
-	// the floor, the reservation, and the count of those that ended. A moved tenant has rows on several shards.
-	Windows [][11]uint64 `json:"windows"`
+	// the floor and the reservation; the count of those that ended, and their shortest deadline in microseconds;
+	// and 1 if offered is inexact. A moved tenant has rows on several shards.
+	Windows [][13]uint64 `json:"windows"`
 }
 
-// maxActivityWindows leaves a margin to stats.WindowCount for the open window and the guards' clocks.
+// maxActivityWindows leaves a margin to stats.WindowCount for stats.CountingLag and the guards' clocks.
 const maxActivityWindows = 120
 
 // getActivity gathers the counts of every shard's leader.
@@ -69,7 +70,8 @@ func (s *server) getActivity(ctx context.Context, r *request) (any, error) {
 	if !s.node.IsCatalogFresh() {
 		return nil, newRetryError("this guard has no contact with a majority")
 	}
-	current, last := s.node.GetCatalog(), s.node.Now().Window()-1
+	current, now := s.node.GetCatalog(), s.node.Now().Window()
+	last := now - stats.CountingLag
 	activity := &Activity{
 		FirstWindow: last - protocol.Window(windowCount) + 1,
 		LastWindow:  last,
@@ -99,8 +101,8 @@ func (s *server) getActivity(ctx context.Context, r *request) (any, error) {
 			entry.ID = int(shard.ID)
 			entry.Leader = leader.Name
 			entry.Time = s.node.Now().UTC()
-			entry.MinuteLatency = counts.GetMinuteLatency(last + 1).Buckets[:]
-			for _, gap := range counts.ListGaps(activity.FirstWindow, last+1) {
+			entry.MinuteLatency = counts.GetMinuteLatency(now).Buckets[:]
+			for _, gap := range counts.ListGaps(activity.FirstWindow, now) {
 				entry.Gaps = append(entry.Gaps, [2]protocol.Window{gap.First, gap.Last})
 			}
 			for _, contract := range contracts {
@@ -192,10 +194,14 @@ func (a *ShardActivity) addContract(current *catalog.Catalog, contract *catalog.
 		Model:  current.GetModel(contract.Model).Name,
 	}
 	for _, row := range windows {
-		added.Windows = append(added.Windows, [11]uint64{
+		var inexactFlag uint64
+		if row.HasUnconfirmed || row.HasUnknownModel {
+			inexactFlag = 1
+		}
+		added.Windows = append(added.Windows, [13]uint64{
 			uint64(row.Window), row.Offered, row.Assured, row.BestEffort, row.FloorMissed,
 			row.DeadlineMissed, uint64(row.GetMeanLatency().Microseconds()), uint64(row.LatencyMax.Microseconds()),
-			uint64(row.FloorRPS), uint64(row.ReservedRPS), row.Ended,
+			uint64(row.FloorRPS), uint64(row.ReservedRPS), row.Ended, uint64(row.Deadline.Microseconds()), inexactFlag,
 		})
 	}
 	a.Contracts = append(a.Contracts, added)

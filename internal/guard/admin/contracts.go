@@ -73,13 +73,18 @@ func buildContractReport(contract *stats.Contract) contractReport {
 			Overdue:       contract.Overdue,
 			MeanLatencyMS: toMilliseconds(minute.GetMeanLatency()),
 			MaxLatencyMS:  toMilliseconds(max(minute.LatencyMax, contract.OverdueAge)),
-			Incomplete:    minute.HasUnknownModel,
+			Incomplete:    minute.HasUnknownModel || minute.HasUnconfirmed || contract.HasUnknownOverdue,
 		},
 	}
 	report.LastMinute.DeadlineMissed += contract.Overdue
 	if missedCount := contract.Recent.FloorMissed; missedCount > 0 {
 		report.Misses = append(report.Misses,
 			fmt.Sprintf("%d in-floor requests were not admitted in the last %d s", missedCount, stats.HealthWindowCount))
+	}
+	if unknownCount := contract.Recent.FloorUnknown; unknownCount > 0 {
+		report.Misses = append(report.Misses, fmt.Sprintf(
+			"it is unknown whether %d requests that got guard_unavailable in the last %d s missed the floor",
+			unknownCount, stats.HealthWindowCount))
 	}
 	if contract.IsMissingDeadlines() {
 		report.Misses = append(report.Misses, fmt.Sprintf(

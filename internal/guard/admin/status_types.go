@@ -134,7 +134,8 @@ type ContractStatus struct {
 	Reason string `json:"reason,omitempty"`
 	// Problem says how the contract misses its floor or its deadline now.
 	Problem string `json:"problem,omitempty"`
-	// LastWindow is the last complete window. It and LastMinute are null if the shard's leader did not answer.
+	// LastWindow is the last window that healthy gateways have counted.
+	// It and LastMinute are null if the shard's leader did not answer.
 	LastWindow *WindowCounts `json:"last_window"`
 	LastMinute *MinuteCounts `json:"last_minute"`
 }
@@ -147,7 +148,7 @@ type MinuteCounts struct {
 	// The latencies are of the assured tickets that ended, and are omitted without one. The maximum includes Overdue.
 	MeanLatencyMS float64 `json:"mean_latency_ms,omitzero"`
 	MaxLatencyMS  float64 `json:"max_latency_ms,omitzero"`
-	// Incomplete is set if some counts are missing, or are of requests whose model is unknown.
+	// Incomplete is set if some counts are missing or unconfirmed, or are of requests whose model is unknown.
 	Incomplete bool `json:"incomplete"`
 }
 

@@ -114,7 +114,7 @@ func (l *Leader) advanceMove(change *catalog.Change, moving *catalog.Ownership) 
 // expireOwners marks the sealed owners whose request IDs are all past the retention.
 func (l *Leader) expireOwners(change *catalog.Change) {
 	// A request that arrived within the retention may be decided MaxAttemptAge later.
-	watermark := change.Time.Add(-l.catalog.Settings.RequestIDRetention - protocol.MaxAttemptAge).Window()
+	watermark := change.Time.Add(-l.catalog.Settings.RequestIDRetention).Add(-protocol.MaxAttemptAge).Window()
 	isDue := func(owner catalog.Owner) bool {
 		return owner.State == catalog.OwnerSealed && owner.LastWindow < watermark
 	}

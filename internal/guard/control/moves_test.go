@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -58,4 +59,16 @@ func TestDecreaseOfAMovingTenantNeedsBothShards(t *testing.T) {
 		c.acknowledgePlans(1 - first)
 		require.Empty(t, c.catalog.PendingDecreases)
 	}
+}
+
+func TestLargestRequestIDRetentionExpiresNoOwner(t *testing.T) {
+	c := newFullCluster(t, 0)
+	settings := catalog.DefaultSettings
+	settings.RequestIDRetention = math.MaxInt64
+	require.NoError(t, c.step(control.SetSettings(settings)))
+	require.NoError(t, c.step(control.MoveTenant("t0", 1)))
+	c.acknowledgePlans(1)
+	c.acknowledgePlans(0)
+	c.run(time.Minute)
+	require.Equal(t, catalog.OwnerSealed, c.catalog.Ownerships.GetOwners(1)[0].State)
 }

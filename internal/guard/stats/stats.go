@@ -3,6 +3,7 @@
 package stats
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const codeCount = int(protocol.CodeCount)
 type Counts struct {
 	// These count by the window of arrival. Offered includes the requests that gateways shed.
 	Offered, Assured, BestEffort, FloorMissed uint64
+	// FloorUnknown is the most that attempts which may be duplicates add to FloorMissed.
+	FloorUnknown uint64
 	// The others count by the window of the outcome, so that a request of any length is in a recent one.
 	// Ended, LatencySum and LatencyMax describe the assured tickets, failed ones included.
 	Ended                  uint64
@@ -30,6 +33,8 @@ type Counts struct {
 	Conforming, DeadlineMissed uint64
 	// HasUnknownModel is set if Offered includes shed requests that may have been for another model.
 	HasUnknownModel bool
+	// HasUnconfirmed is set if Offered omits shed attempts that may be duplicates.
+	HasUnconfirmed bool
 }
 
 // Window is one contract's counts in one window.
@@ -37,15 +42,19 @@ type Window struct {
 	Window protocol.Window
 	// FloorRPS is the contract's floor, and ReservedRPS the lowest reservation that a request met.
 	FloorRPS, ReservedRPS uint32
+	// Deadline is the shortest one of the Ended tickets.
+	Deadline time.Duration
 	Counts
-	eligibleCount uint64
-	// decidedCount is the part of eligibleCount that this shard decided, and inheritedCount
+	floor protocol.FloorCounts
+	// provisional is the part of the account's totals that a delayed admission in this window may still lower.
+	provisional ContractTotals
+	// decidedCount is the part of floor.Eligible that this shard decided, and inheritedCount
 	// what other shards decided in the window of a move.
 	decidedCount, inheritedCount uint32
 }
 
 // ContractTotals are one contract's counts since the process started.
-type ContractTotals struct{ FloorMissed, Conforming, DeadlineMissed uint64 }
+type ContractTotals struct{ FloorMissed, FloorUnknown, Conforming, DeadlineMissed uint64 }
 
 // account is the counts of the ledger's account with the same index.
 type account struct {
@@ -90,9 +99,11 @@ type Collector struct {
 	plans catalog.Plans
 	// firstWindow is the first one whose records were all applied here, and not restored from a snapshot.
 	firstWindow protocol.Window
-	coverage    *coverage.Tracker
-	gateway     protocol.Incarnation // of the latest Gateway record
-	prunedAt    protocol.Window
+	// restoredAt is the time of that snapshot, which lacks lateStreams.
+	restoredAt protocol.Time
+	coverage   *coverage.Tracker
+	gateway    protocol.Incarnation // of the latest Gateway record
+	prunedAt   protocol.Window
 	// lateStreams are the open tickets that a gateway has listed in protocol.Counts.LateStreams.
 	lateStreams map[protocol.DecisionID]bool
 	rates       rateMeter
@@ -107,6 +118,7 @@ func (c *Collector) Reset(state *ledger.Ledger) {
 	c.OpenTickets = state.GetOpenTicketCount()
 	c.LearnerFallback = state.LearnerFallback
 	c.firstWindow = state.Time.Add(protocol.MaxAttemptLead).Window() + 1
+	c.restoredAt = state.Time
 	c.coverage = coverage.NewTracker()
 	for gateway := range state.GetGateways() {
 		c.coverage.RestoreGateway(gateway.Incarnation, gateway.LastSeen.Window(), gateway.CountedThrough)
@@ -191,23 +203,47 @@ func (a *account) getWindow(window protocol.Window, contract *catalog.Contract) 
 	return counts
 }
 
-// addOffered counts count requests, of which added has those that may be in-floor.
-func (w *Window) addOffered(contract *catalog.Contract, count uint64, added protocol.FloorCounts) (newlyMissed uint64) {
+// addOffered counts count requests in w, a window of owner. added has those that may be in-floor.
+func (c *Collector) addOffered(
+	state *ledger.Ledger,
+	owner *account,
+	w *Window,
+	contract *catalog.Contract,
+	count uint64,
+	added protocol.FloorCounts,
+) {
 	w.FloorRPS = contract.FloorRPS
 	w.ReservedRPS = min(w.ReservedRPS, contract.ReservedRPS)
 	w.Offered += count
-	w.eligibleCount += added.Eligible
 	w.Assured += added.Assured
-	previous := w.FloorMissed
+	w.floor.Add(added)
+	previous := w.Counts
 	remainingFloor := w.FloorRPS - min(w.FloorRPS, w.inheritedCount)
-	w.FloorMissed = protocol.FloorCounts{Eligible: w.eligibleCount, Assured: w.Assured}.GetMissedCount(remainingFloor)
-	// A delayed admission can lower a window's count, but the total is a counter and must not fall.
-	return w.FloorMissed - min(w.FloorMissed, previous)
+	w.FloorMissed, w.FloorUnknown = w.floor.GetMissedCount(remainingFloor), w.floor.GetUnknownCount(remainingFloor)
+	if state.Time < c.StartTime {
+		return
+	}
+	missedChange := int64(w.FloorMissed - previous.FloorMissed)
+	unknownChange := int64(w.FloorUnknown - previous.FloorUnknown)
+	if w.Window < getFirstOpenWindow(state) {
+		w.provisional = ContractTotals{}
+	}
+	// The totals are counters, and fall only by what no Summary has included.
+	missedChange = max(missedChange, -int64(w.provisional.FloorMissed))
+	unknownChange = max(unknownChange, -int64(w.provisional.FloorUnknown))
+	for _, totals := range []*ContractTotals{&owner.totals, &w.provisional} {
+		totals.FloorMissed += uint64(missedChange)
+		totals.FloorUnknown += uint64(unknownChange)
+	}
+}
+
+// getFirstOpenWindow returns the first window in which state may still admit a request.
+func getFirstOpenWindow(state *ledger.Ledger) protocol.Window {
+	return state.Time.Add(-protocol.MaxAttemptAge).Window()
 }
 
 func (c *Collector) addTotals(state *ledger.Ledger, owner *account, added ContractTotals) {
 	if state.Time >= c.StartTime {
-		owner.totals.FloorMissed += added.FloorMissed
 		owner.totals.Conforming += added.Conforming
 		owner.totals.DeadlineMissed += added.DeadlineMissed
 	}
@@ -247,7 +283,10 @@ func (c *Collector) countDecision(state *ledger.Ledger, decision *record.Decisio
 	} else if isAdmitted {
 		counts.BestEffort++
 	}
-	c.addTotals(state, owner, ContractTotals{FloorMissed: counts.addOffered(contract, 1, added)})
+	if counts.Window < c.firstWindow { // Admissions before the snapshot may have filled the floor.
+		added.Eligible = added.Assured
+	}
+	c.addOffered(state, owner, counts, contract, 1, added)
 }
 
 func (c *Collector) countOutcome(state *ledger.Ledger, ticket *ledger.Ticket, outcome *protocol.Outcome) {
@@ -275,6 +314,7 @@ func (c *Collector) countOutcome(state *ledger.Ledger, ticket *ledger.Ticket, ou
 	owner := c.getOrCreateAccount(ticket.Account)
 	counts := owner.getWindow(now, contract)
 	counts.Ended++
+	counts.Deadline = min(cmp.Or(counts.Deadline, contract.Deadline), contract.Deadline)
 	counts.LatencySum += latency
 	counts.LatencyMax = max(counts.LatencyMax, latency)
 	if !ticket.Conforming {
@@ -325,10 +365,12 @@ func (c *Collector) countShed(state *ledger.Ledger, shed *protocol.Shed, model p
 	}
 	owner := c.getOrCreateAccount(index)
 	counts := owner.getWindow(shed.Window, contract)
-	var added protocol.FloorCounts
-	if shed.MayBeInFloor() {
-		added.Eligible = uint64(shed.Count)
+	offeredCount, added := shed.GetCounts()
+	isEvicted := counts != &owner.windows[uint64(shed.Window)%WindowCount]
+	if shed.Window < c.firstWindow || isEvicted { // counts lacks the window's admissions.
+		added = protocol.FloorCounts{Unconfirmed: added.Eligible + added.Unconfirmed}
 	}
-	c.addTotals(state, owner, ContractTotals{FloorMissed: counts.addOffered(contract, uint64(shed.Count), added)})
+	c.addOffered(state, owner, counts, contract, offeredCount, added)
+	counts.HasUnconfirmed = counts.HasUnconfirmed || shed.MayBeDuplicate
 	counts.HasUnknownModel = counts.HasUnknownModel || shed.Model == 0
 }

@@ -81,6 +81,12 @@ func (r *replica) summarize() *stats.Summary { return r.counts.Summarize(r.state
 
 func (r *replica) getContract() *stats.Contract { return &r.summarize().Contracts[0] }
 
+// getSettledTotals passes time until no earlier window can get an admission.
+func (r *replica) getSettledTotals() stats.ContractTotals {
+	r.advance(protocol.MaxAttemptAge + time.Second)
+	return r.getContract().Totals
+}
+
 func newShed(window protocol.Window, model protocol.ModelID, count uint32) protocol.Shed {
 	return protocol.Shed{Window: window, Tenant: 1, Model: model, Cause: protocol.CodeGuardUnavailable, Count: count}
 }
@@ -173,14 +179,14 @@ func TestOutageIsIncompleteAndThenCountedAgainstEachWindowsFloor(t *testing.T) {
 	require.False(t, r.summarize().IsIncomplete)
 	const expected = floorRPS - 1 + outageWindowCount*floorRPS
 	require.EqualValues(t, expected, r.getContract().LastMinute.FloorMissed)
-	require.EqualValues(t, expected, r.getContract().Totals.FloorMissed)
+	require.EqualValues(t, expected, r.getSettledTotals().FloorMissed)
 }
 
 func TestShedWithoutModelMissesTheFloor(t *testing.T) {
 	r := newReplica(t)
 	r.advance(time.Second, newShed(start, 0, 7))
 	require.Equal(t, stats.Counts{Offered: 7, FloorMissed: 7, HasUnknownModel: true}, r.getContract().LastMinute)
-	require.EqualValues(t, 7, r.getContract().Totals.FloorMissed)
+	require.EqualValues(t, 7, r.getSettledTotals().FloorMissed)
 }
 
 func TestMinuteBeforeASnapshotIsIncomplete(t *testing.T) {
@@ -199,5 +205,74 @@ func TestEntriesBeforeTheProcessStartAreNotInTheTotals(t *testing.T) {
 	r.advance(time.Second, newShed(start, 1, 7))
 	r.advance(time.Second, newShed(start+1, 1, 2))
 	require.EqualValues(t, 9, r.getContract().LastMinute.FloorMissed)
-	require.EqualValues(t, 2, r.getContract().Totals.FloorMissed)
+	require.EqualValues(t, 2, r.getSettledTotals().FloorMissed)
+}
+
+func TestShedThatMayBeADuplicateIsNoMissedFloor(t *testing.T) {
+	r := newReplica(t)
+	r.startTicket(false)
+	duplicate, oversized := newShed(start, 1, 1), newShed(start, 1, 3)
+	duplicate.MayBeDuplicate, oversized.IsOversized = true, true
+	r.advance(time.Second, duplicate, oversized)
+	expected := stats.Counts{Offered: 4, Assured: 1, FloorUnknown: 1, HasUnconfirmed: true}
+	require.Equal(t, expected, r.getContract().LastMinute)
+	require.Equal(t, stats.ContractTotals{FloorUnknown: 1}, r.getSettledTotals())
+}
+
+func TestRestOfTheWindowOfASnapshotMissesNoFloor(t *testing.T) {
+	r := newReplica(t)
+	for range floorRPS {
+		r.startTicket(false)
+	}
+	r.counts.Reset(r.state)
+	attempt := protocol.Attempt{Tenant: 1, Model: 1, Arrival: r.now, RequestID: []byte("above the floor")}
+	r.apply(&record.Decision{ID: r.state.LastDecision + 1, Attempt: attempt, Class: protocol.BestEffort})
+	r.advance(time.Second, newShed(start, 1, 2))
+	require.Zero(t, r.getContract().Recent.FloorMissed)
+	require.True(t, r.summarize().IsIncomplete)
+}
+
+func TestCounterOmitsMissesThatDelayedAdmissionsRetract(t *testing.T) {
+	r := newReplica(t)
+	r.advance(time.Second, newShed(start, 1, 3))
+	require.Zero(t, r.getContract().Totals.FloorMissed)
+	for index := range floorRPS - 1 {
+		attempt := protocol.Attempt{Tenant: 1, Model: 1, Arrival: start.Start(), RequestID: fmt.Append(nil, index)}
+		r.apply(&record.Decision{ID: r.state.LastDecision + 1, Attempt: attempt, Class: protocol.Assured})
+	}
+	require.EqualValues(t, 1, r.getSettledTotals().FloorMissed)
+}
+
+func TestShedOfAnEvictedWindowIsNoMissedFloor(t *testing.T) {
+	r := newReplica(t)
+	for range floorRPS {
+		r.startTicket(false)
+	}
+	r.advance(stats.WindowCount * time.Second)
+	r.startTicket(false)
+	r.advance(time.Second, newShed(start, 1, 3))
+	require.Equal(t, stats.ContractTotals{FloorUnknown: 3}, r.getSettledTotals())
+}
+
+func TestLastWindowHasTheCountsOfItsGateways(t *testing.T) {
+	r := newReplica(t)
+	for range 5 {
+		r.startTicket(false)
+		r.advance(time.Second, newShed(r.now.Window(), 1, 100))
+	}
+	r.startTicket(false)
+	r.now = r.now.Add(time.Second) // The window has ended, and the gateway's counts are in transit.
+	require.EqualValues(t, 101, r.getContract().LastWindow.Offered)
+}
+
+func TestStreamPastItsDeadlineAtASnapshotIsUnknownUntilItEnds(t *testing.T) {
+	r := newReplica(t)
+	id := r.startTicket(true)
+	r.advance(2 * deadline)
+	require.False(t, r.getContract().HasUnknownOverdue)
+	r.counts.Reset(r.state)
+	r.advance(2 * time.Minute)
+	require.True(t, r.getContract().HasUnknownOverdue)
+	r.endTicket(id, protocol.Outcome{})
+	require.False(t, r.getContract().HasUnknownOverdue)
 }

@@ -13,8 +13,8 @@ const (
 	MinuteWindowCount = 60
 	// HealthWindowCount is that of Contract.Recent. It is short, so that a contract is healthy soon after its misses stop.
 	HealthWindowCount = 10
-	// countingLag is the age in windows by which a healthy gateway's counts of a window are logged.
-	countingLag = 3
+	// CountingLag is the age in windows by which a healthy gateway's counts of a window are logged.
+	CountingLag = 3
 	// maxMissRatio is the part of conforming requests that P7 allows to miss the deadline.
 	maxMissRatio = 0.001
 )
@@ -34,12 +34,15 @@ type Summary struct {
 type Contract struct {
 	Tenant protocol.TenantID
 	Model  protocol.ModelID
+	// Totals omits the missed floors of the windows that may still get an admission.
 	Totals ContractTotals
-	// LastWindow is the last complete one.
+	// LastWindow is the last one that healthy gateways have counted.
 	LastWindow, Recent, LastMinute Counts
 	// Overdue counts the open conforming tickets that have missed their deadline, and OverdueAge is the oldest's age.
 	Overdue    uint64
 	OverdueAge time.Duration
+	// HasUnknownOverdue is set if Overdue may lack a stream that was reported late before this replica's snapshot.
+	HasUnknownOverdue bool
 }
 
 // IsMissingDeadlines reports whether more of the recent and overdue tickets missed their deadline than P7 allows.
@@ -55,6 +58,8 @@ func (c *Counts) add(other *Counts) {
 	c.Assured += other.Assured
 	c.BestEffort += other.BestEffort
 	c.FloorMissed += other.FloorMissed
+	c.FloorUnknown += other.FloorUnknown
+	c.HasUnconfirmed = c.HasUnconfirmed || other.HasUnconfirmed
 	c.Ended += other.Ended
 	c.LatencySum += other.LatencySum
 	c.LatencyMax = max(c.LatencyMax, other.LatencyMax)
@@ -72,6 +77,7 @@ func (c *Collector) Summarize(state *ledger.Ledger, now protocol.Window) *Summar
 	c.countOpenTickets(state, contracts)
 	for index, owner := range c.accounts {
 		if owner != nil {
+			contracts[index].Totals = owner.getSettledTotals(state)
 			owner.sumWindows(now, &contracts[index])
 		}
 	}
@@ -97,8 +103,18 @@ func (c *Collector) GetMinuteLatency(now protocol.Window) *Histogram {
 	return sum
 }
 
+func (a *account) getSettledTotals(state *ledger.Ledger) ContractTotals {
+	totals, firstOpen := a.totals, getFirstOpenWindow(state)
+	for index := range a.windows {
+		if counts := &a.windows[index]; counts.Window >= firstOpen {
+			totals.FloorMissed -= counts.provisional.FloorMissed
+			totals.FloorUnknown -= counts.provisional.FloorUnknown
+		}
+	}
+	return totals
+}
+
 func (a *account) sumWindows(now protocol.Window, target *Contract) {
-	target.Totals = a.totals
 	for age := range protocol.Window(MinuteWindowCount) {
 		counts := &a.windows[uint64(now-age)%WindowCount]
 		if counts.Window != now-age {
@@ -108,7 +124,7 @@ func (a *account) sumWindows(now protocol.Window, target *Contract) {
 		if age < HealthWindowCount {
 			target.Recent.add(&counts.Counts)
 		}
-		if age == 1 {
+		if age == CountingLag {
 			target.LastWindow = counts.Counts
 		}
 	}
@@ -125,10 +141,11 @@ func (c *Collector) countOpenTickets(state *ledger.Ledger, contracts []Contract)
 		if contract == nil || age <= contract.Deadline {
 			continue
 		}
+		target := &contracts[ticket.Account]
 		if ticket.Stream && ticket.Assignment != 0 && !c.lateStreams[ticket.ID] {
+			target.HasUnknownOverdue = target.HasUnknownOverdue || c.restoredAt.Sub(ticket.Arrival) > contract.Deadline
 			continue
 		}
-		target := &contracts[ticket.Account]
 		target.Overdue++
 		target.OverdueAge = max(target.OverdueAge, age)
 	}
@@ -137,7 +154,7 @@ func (c *Collector) countOpenTickets(state *ledger.Ledger, contracts []Contract)
 // ListGaps returns the ranges of windows from first on, possibly overlapping, whose counts are missing or too low.
 // The windows that healthy gateways have yet to count while window now is open are no gap.
 func (c *Collector) ListGaps(first, now protocol.Window) []coverage.Range {
-	gaps := c.coverage.ListGaps(coverage.Range{First: max(first, c.coverage.GetFirstWindow()), Last: now - countingLag})
+	gaps := c.coverage.ListGaps(coverage.Range{First: max(first, c.coverage.GetFirstWindow()), Last: now - CountingLag})
 	if first < c.firstWindow {
 		gaps = append(gaps, coverage.Range{First: first, Last: c.firstWindow - 1})
 	}

@@ -60,15 +60,41 @@ func (o *Outcome) GetTimeliness(latency, deadline time.Duration) Timeliness {
 
 // MayBeInFloor reports whether the requests count toward a floor: a gateway refuses as overloaded only what cannot
 // be in-floor. If they may, and have no model, they count against each contract of their tenant.
-func (s *Shed) MayBeInFloor() bool { return s.Cause != CodeOverloaded }
+func (s *Shed) MayBeInFloor() bool { return s.Cause != CodeOverloaded && !s.IsOversized }
 
 // FloorCounts counts one contract's requests in one window.
 type FloorCounts struct {
 	// Eligible counts the offered requests that may be in-floor, and Assured those admitted as such.
 	Eligible, Assured uint64
+	// Unconfirmed counts the shed attempts that belong in Eligible unless they are duplicates.
+	Unconfirmed uint64
 }
 
 // GetMissedCount returns how far Assured is below min(Eligible, floorRPS).
 func (c FloorCounts) GetMissedCount(floorRPS uint32) uint64 {
 	return max(min(c.Eligible, uint64(floorRPS)), c.Assured) - c.Assured
+}
+
+// GetUnknownCount returns the most requests, beyond GetMissedCount, that may be in-floor and got no ticket. Assured
+// does not lower it: an admission that committed after its gateway's timeout reached no client.
+func (c FloorCounts) GetUnknownCount(floorRPS uint32) uint64 {
+	return min(c.Unconfirmed, uint64(floorRPS)-c.GetMissedCount(floorRPS))
+}
+
+// Add adds other to c.
+func (c *FloorCounts) Add(other FloorCounts) {
+	c.Eligible += other.Eligible
+	c.Assured += other.Assured
+	c.Unconfirmed += other.Unconfirmed
+}
+
+// GetCounts returns the count of distinct requests that s proves, and what it adds to the FloorCounts of its window.
+func (s *Shed) GetCounts() (offeredCount uint64, floor FloorCounts) {
+	if !s.MayBeDuplicate {
+		offeredCount = uint64(s.Count)
+	}
+	if s.MayBeInFloor() {
+		floor = FloorCounts{Eligible: offeredCount, Unconfirmed: uint64(s.Count) - offeredCount}
+	}
+	return offeredCount, floor
 }

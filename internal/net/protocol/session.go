@@ -286,6 +286,20 @@ type Counts struct {
 	// LateStreams are open assured streams whose client had no first token by the deadline. The
 	// outcome says so too, but may follow minutes later. They are of any window, and each is listed once.
 	LateStreams []DecisionID
+	// Uncounted spans earlier or present windows in which the gateway refused requests that no Counts has.
+	Uncounted WindowSpan
+}
+
+// WindowSpan is an inclusive range of windows. The zero value is empty.
+type WindowSpan struct{ First, Last Window }
+
+// Extend widens s to include other.
+func (s *WindowSpan) Extend(other WindowSpan) {
+	if *s == (WindowSpan{}) {
+		*s = other
+	} else if other != (WindowSpan{}) {
+		s.First, s.Last = min(s.First, other.First), max(s.Last, other.Last)
+	}
 }
 
 // Code implements codec.Codable.
@@ -294,8 +308,23 @@ func (n *Counts) Code(c *codec.Coder) {
 	codec.Delta(c, &n.Through, n.From)
 	codec.Uint(c, &n.Part)
 	hasLateStreams := len(n.LateStreams) > 0
-	codec.Flags(c, &n.Partial, &n.Final, &hasLateStreams)
+	// Shard entries of versions 1 to 3 have neither of these flags.
+	hasShedFlags, hasUncounted := len(n.Shed) > 0, n.Uncounted != WindowSpan{}
+	codec.Flags(c, &n.Partial, &n.Final, &hasLateStreams, &hasShedFlags, &hasUncounted)
 	codec.Slice(c, &n.Shed)
+	for index := range n.Shed {
+		if shed := &n.Shed[index]; hasShedFlags {
+			codec.Flags(c, &shed.IsOversized, &shed.MayBeDuplicate)
+		} else {
+			shed.IsOversized, shed.MayBeDuplicate = false, false
+		}
+	}
+	if hasUncounted {
+		codec.Int(c, &n.Uncounted.First)
+		codec.Delta(c, &n.Uncounted.Last, n.Uncounted.First)
+	} else if c.IsDecoding() {
+		n.Uncounted = WindowSpan{}
+	}
 	if hasLateStreams {
 		codec.SliceFunc(c, &n.LateStreams, codec.Uint[DecisionID])
 	} else if c.IsDecoding() {
@@ -310,9 +339,14 @@ type Shed struct {
 	Model  ModelID
 	Cause  Code // CodeOverloaded or CodeGuardUnavailable
 	Count  uint32
+	// IsOversized marks requests over their contract's size limits.
+	IsOversized bool
+	// MayBeDuplicate marks attempts whose request may also have a decision, or another Shed:
+	// they were sent to a leader, or have an Idempotency-Key that no leader found free.
+	MayBeDuplicate bool
 }
 
-// Code implements codec.Codable.
+// Code implements codec.Codable. Counts.Code codes the flags.
 func (s *Shed) Code(c *codec.Coder) {
 	codec.Int(c, &s.Window)
 	codec.Uint(c, &s.Tenant)

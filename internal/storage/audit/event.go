@@ -182,7 +182,8 @@ func (s *scan) appendEvents(events []event, decoder *record.Decoder, source *ent
 			}
 			for _, shed := range r.Shed {
 				addRare(rareRecord{"shed", shed.Tenant, shed.Model, []field{{"window", shed.Window}, {"code", shed.Cause.String()},
-					{"count", shed.Count}, {"gateway", string(appendIncarnation(nil, gateway))}}})
+					{"count", shed.Count}, {"gateway", string(appendIncarnation(nil, gateway))},
+					{"oversized", shed.IsOversized}, {"unconfirmed", shed.MayBeDuplicate}}})
 			}
 		case *record.LearnerMode:
 			mode := "active"

@@ -43,7 +43,11 @@ type Counts struct {
 	// contract's slot share, which the deadline does not cover.
 	OutsideShare       uint64 `json:"outside_share"`
 	OutsideShareMissed uint64 `json:"outside_share_missed"`
-	// Incomplete is set if a gateway's counts are missing, or have no model.
+	// Unconfirmed counts the attempts that a gateway refused alone, and whose request may be counted elsewhere.
+	// They are not in Offered. FloorUnknown is the most that they add to FloorMissed.
+	Unconfirmed  uint64 `json:"unconfirmed"`
+	FloorUnknown uint64 `json:"floor_unknown"`
+	// Incomplete is set if a gateway's counts are missing, unconfirmed, or have no model.
 	Incomplete bool `json:"incomplete"`
 }
 
@@ -64,6 +68,8 @@ func (c *Counts) add(other *Counts) {
 	c.ConformingMissed += other.ConformingMissed
 	c.OutsideShare += other.OutsideShare
 	c.OutsideShareMissed += other.OutsideShareMissed
+	c.Unconfirmed += other.Unconfirmed
+	c.FloorUnknown += other.FloorUnknown
 	c.Incomplete = c.Incomplete || other.Incomplete
 }
 
@@ -228,7 +234,7 @@ func (b *reportBuilder) visitEvent(next *event, source *entry) {
 	switch {
 	case state == nil:
 	case next.kind == eventAdmit:
-		state.addOffered(1, state.contract.Covers(next.size), next.class == protocol.Assured)
+		state.addDecision(state.contract.Covers(next.size), next.class == protocol.Assured)
 		state.row.Admitted++
 		if next.class == protocol.Assured {
 			state.row.Assured++
@@ -238,7 +244,7 @@ func (b *reportBuilder) visitEvent(next *event, source *entry) {
 			state.row.Conforming++
 		}
 	case next.kind == eventRefuse && cause != protocol.CodeRequestIDConflict && cause != protocol.CodeRequestIDExpired:
-		state.addOffered(1, state.contract.Covers(next.size), false)
+		state.addDecision(state.contract.Covers(next.size), false)
 		state.row.Refused++
 	case next.kind == eventOutcome && next.class == protocol.Assured:
 		state.addOutcome(next, source.header.Time)
@@ -261,23 +267,37 @@ func (b *reportBuilder) addSheds(sheds []protocol.Shed) {
 }
 
 func (b *reportBuilder) addShed(shed *protocol.Shed, model protocol.ModelID) {
-	if state := b.getWindow(shed.Tenant, model, shed.Window); state != nil {
-		state.addOffered(uint64(shed.Count), shed.MayBeInFloor(), false)
-		state.row.Shed += uint64(shed.Count)
-		state.row.Incomplete = state.row.Incomplete || shed.Model == 0
+	state := b.getWindow(shed.Tenant, model, shed.Window)
+	if state == nil {
+		return
 	}
+	offeredCount, floor := shed.GetCounts()
+	if shed.Window < b.releasedBelow { // The state no longer has the window's admissions.
+		floor = protocol.FloorCounts{Unconfirmed: floor.Eligible + floor.Unconfirmed}
+	}
+	state.addOffered(offeredCount, floor)
+	state.row.Shed += offeredCount
+	state.row.Unconfirmed += uint64(shed.Count) - offeredCount
+	state.row.Incomplete = state.row.Incomplete || shed.Model == 0 || shed.MayBeDuplicate || floor.Unconfirmed > 0
 }
 
-func (w *windowState) addOffered(count uint64, isEligible, isAssured bool) {
-	w.row.FloorMissed -= w.floor.GetMissedCount(w.contract.FloorRPS)
-	w.row.Offered += count
+func (w *windowState) addDecision(isEligible, isAssured bool) {
+	var added protocol.FloorCounts
 	if isEligible || isAssured {
-		w.floor.Eligible += count
+		added.Eligible = 1
 	}
 	if isAssured {
-		w.floor.Assured += count
+		added.Assured = 1
 	}
-	w.row.FloorMissed += w.floor.GetMissedCount(w.contract.FloorRPS)
+	w.addOffered(1, added)
+}
+
+func (w *windowState) addOffered(count uint64, added protocol.FloorCounts) {
+	previous, floorRPS := w.floor, w.contract.FloorRPS
+	w.floor.Add(added)
+	w.row.Offered += count
+	w.row.FloorMissed += w.floor.GetMissedCount(floorRPS) - previous.GetMissedCount(floorRPS)
+	w.row.FloorUnknown += w.floor.GetUnknownCount(floorRPS) - previous.GetUnknownCount(floorRPS)
 }
 
 func (w *windowState) addOutcome(next *event, now protocol.Time) {
@@ -334,12 +354,13 @@ func (b *reportBuilder) addOpenTickets() {
 
 // finishChunk releases old window states, and reports whether counts of the range are still expected.
 func (b *reportBuilder) finishChunk(now protocol.Time) bool {
-	if limit := now.Window() - 2*coverage.MaxSilentWindows; limit > b.releasedBelow+coverage.MaxSilentWindows {
+	limit := min(now, b.to).Window() - 2*coverage.MaxSilentWindows
+	if limit > b.releasedBelow+coverage.MaxSilentWindows {
 		maps.DeleteFunc(b.windows, func(key windowKey, _ *windowState) bool { return key.window < limit })
 		b.releasedBelow = limit
 	}
 	for _, shard := range b.coverage {
-		if shard.AwaitsCounts((b.to - 1).Window()) {
+		if shard.AwaitsCounts() {
 			return true
 		}
 	}

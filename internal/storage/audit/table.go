@@ -87,12 +87,12 @@ func (r *Replay) GetTable() Table {
 
 var countColumns = []string{"offered", "admitted", "refused", "shed", "assured", "floor_missed",
 	"on_time", "late", "failed", "cancelled", "open", "conforming", "conforming_on_time", "incomplete",
-	"conforming_missed", "outside_share", "outside_share_missed"}
+	"conforming_missed", "outside_share", "outside_share_missed", "unconfirmed", "floor_unknown"}
 
 func (c *Counts) appendCells(cells ...any) []any {
 	return append(cells, c.Offered, c.Admitted, c.Refused, c.Shed, c.Assured, c.FloorMissed,
 		c.OnTime, c.Late, c.Failed, c.Cancelled, c.Open, c.Conforming, c.ConformingOnTime, c.Incomplete,
-		c.ConformingMissed, c.OutsideShare, c.OutsideShareMissed)
+		c.ConformingMissed, c.OutsideShare, c.OutsideShareMissed, c.Unconfirmed, c.FloorUnknown)
 }
 
 // GetTable returns one row for each contract and interval.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -49,7 +50,8 @@ func decodeVersion4Predecessors(c *codec.Coder) (predecessors []Predecessor) {
 
 // GetResultExpiry returns the Elapsed by which the worker's results have expired, if its heartbeats ended at endedAt.
 func (w *Worker) GetResultExpiry(endedAt time.Duration) time.Duration {
-	expiry := endedAt + lastCompletionDelay + w.ResultRetention
+	expiry := endedAt + lastCompletionDelay
+	expiry += min(w.ResultRetention, math.MaxInt64-expiry)
 	if count := len(w.Predecessors); count > 0 {
 		expiry = max(expiry, w.Predecessors[count-1].ResultExpiry)
 	}

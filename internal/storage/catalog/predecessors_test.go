@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"encoding/hex"
+	"math"
 	"testing"
 	"time"
 
@@ -34,4 +35,9 @@ func TestPredecessorsOfFormatVersion4AreKept(t *testing.T) {
 	successor.Succeed(&restored.Workers[0], time.Hour)
 	require.Len(t, successor.Predecessors, 3)
 	require.Greater(t, successor.Predecessors[0].ResultExpiry, 2*time.Hour)
+}
+
+func TestLargestResultRetentionNeverExpires(t *testing.T) {
+	worker := catalog.Worker{Registration: protocol.Registration{ResultRetention: math.MaxInt64}}
+	require.EqualValues(t, math.MaxInt64, worker.GetResultExpiry(time.Hour))
 }

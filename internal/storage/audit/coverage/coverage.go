@@ -14,6 +14,10 @@ import (
 // and shedding. The log cannot tell a dead gateway from a partitioned one.
 const MaxSilentWindows protocol.Window = 300
 
+// MaxDelayWindows is how long after a window a report expects its counts. A gateway that is cut off keeps them for
+// an hour, and then needs time to deliver them.
+const MaxDelayWindows = 3600 + MaxSilentWindows
+
 // Range is an inclusive range, empty if Last is below First.
 type Range struct{ First, Last protocol.Window }
 
@@ -29,6 +33,8 @@ type gatewayState struct {
 // Tracker follows the Gateway and Counts records of one shard.
 type Tracker struct {
 	gateways map[protocol.Incarnation]*gatewayState
+	// uncounted holds each protocol.Counts.Uncounted.
+	uncounted []Range
 	// LastWindow is that of the latest entry.
 	LastWindow protocol.Window
 	// activeWindowsAfter counts the windows after the range in which the shard logged an
@@ -63,6 +69,9 @@ func (c *Tracker) AddCounts(id protocol.Incarnation, counts *protocol.Counts) {
 	if state == nil {
 		return
 	}
+	if counts.Uncounted != (protocol.WindowSpan{}) {
+		c.uncounted = append(c.uncounted, Range(counts.Uncounted))
+	}
 	if state.counted.Last < state.counted.First {
 		state.counted = Range{counts.From, counts.From - 1}
 	}
@@ -71,20 +80,11 @@ func (c *Tracker) AddCounts(id protocol.Incarnation, counts *protocol.Counts) {
 	}
 }
 
-// AwaitsCounts reports whether reading on may complete the windows through last.
-func (c *Tracker) AwaitsCounts(last protocol.Window) bool {
-	if c.activeWindowsAfter >= MaxSilentWindows {
-		return false
-	}
-	for _, state := range c.gateways {
-		if !state.final && state.counted.Last < last && state.lastSeen+MaxSilentWindows >= last {
-			return true
-		}
-	}
-	return len(c.gateways) == 0
-}
+// AwaitsCounts reports whether reading on may add counts to the range. Also a gateway
+// that the log has not shown so far may deliver some.
+func (c *Tracker) AwaitsCounts() bool { return c.activeWindowsAfter < MaxDelayWindows }
 
-// ListGaps returns the parts of bounds, possibly overlapping, that no gateway counted, or that
+// ListGaps returns the parts of bounds, possibly overlapping, that are uncounted, or that
 // follow the last counts of a gateway that did not stop in order. The second kind ends when a
 // gateway of the same name starts, or after MaxSilentWindows. Another gateway's start does not show
 // that the silent one has stopped shedding.
@@ -93,7 +93,7 @@ func (c *Tracker) ListGaps(bounds Range) []Range {
 		maps.Values(c.gateways),
 		func(a, b *gatewayState) int { return cmp.Compare(a.counted.First, b.counted.First) },
 	)
-	var gaps []Range
+	gaps := slices.Clone(c.uncounted)
 	uncounted := bounds.First
 	for _, state := range byStart {
 		gaps = append(gaps, Range{uncounted, state.counted.First - 1})
@@ -138,11 +138,15 @@ func (c *Tracker) GetFirstWindow() protocol.Window {
 	for _, state := range c.gateways {
 		first = min(first, state.counted.First)
 	}
+	for _, gap := range c.uncounted {
+		first = min(first, gap.First)
+	}
 	return first
 }
 
 // Prune deletes the gateways that cause no gap from window first on.
 func (c *Tracker) Prune(first protocol.Window) {
+	c.uncounted = slices.DeleteFunc(c.uncounted, func(gap Range) bool { return gap.Last < first })
 	maps.DeleteFunc(c.gateways, func(_ protocol.Incarnation, state *gatewayState) bool {
 		return state.lastSeen+MaxSilentWindows < first
 	})

@@ -28,6 +28,8 @@ export class AuthenticationError extends Error {}
 
 /** @param {string} path @param {string} token @returns {Promise<unknown>} */
 async function fetchJson(path, token) {
+  // fetch would throw a TypeError, as it does for a network failure.
+  if (/[^ -~]/.test(token)) throw new AuthenticationError("the token has a character outside printable ASCII");
   const response = await fetch(path, {
     headers: { Authorization: `Bearer ${token}` },
     cache: "no-store",

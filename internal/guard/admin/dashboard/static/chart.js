@@ -9,7 +9,7 @@ import { getLastValue, HISTORY_SECONDS } from "./history.js";
 
 const HEIGHT = 150;
 const MIN_SPAN_SECONDS = 30;
-/** Points further apart, as after a suspended tab, are not joined. */
+/** Points further apart, as after a suspended tab, are not joined. An older point is not in the legend. */
 const MAX_JOIN_SECONDS = 5;
 const axisFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
@@ -70,9 +70,10 @@ export function renderChart(id, series, end) {
     );
   }
   chart.append(...series.map((line) => createPath(frame, line)));
-  const legend = series.map(({ label, color, points }) =>
-    createHtml("span", { class: color }, `${label} `, createHtml("b", {}, formatNumber(getLastValue(points))), " "),
-  );
+  const legend = series.map(({ label, color, points }) => {
+    const value = getLastValue(points.filter(([time]) => end - time <= MAX_JOIN_SECONDS));
+    return createHtml("span", { class: color }, `${label} `, createHtml("b", {}, formatNumber(value)), " ");
+  });
   container.replaceChildren(chart, createHtml("div", { class: "legend" }, ...legend));
 }
 

@@ -76,7 +76,7 @@ function listCells(contract, history) {
       history.lastWindow - SPARKLINE_SECONDS + 1,
       history.lastWindow,
     ),
-    formatNumber(window ? window.offered : Number.NaN),
+    formatCount(window ? window.offered : Number.NaN, minute?.incomplete ?? false),
     formatNumber(window ? window.assured + window.best_effort : Number.NaN),
     formatNumber(contract.floor_rps),
     formatNumber(minute?.mean_latency_ms ?? Number.NaN),
@@ -97,10 +97,12 @@ function renderDetails(contract, history) {
   }
   renderChart("contract-traffic-chart", traffic, history.lastWindow);
   /** @returns {Point[]} only the windows in which a request ended, in ms. */
-  const listLatencies = (/** @type {"meanLatency" | "maxLatency"} */ field) =>
+  const listLatencies = (/** @type {"meanLatency" | "maxLatency" | "deadline"} */ field) =>
     getPoints(field).flatMap(([time, microseconds]) => (microseconds > 0 ? [[time, microseconds / 1000]] : []));
-  /** @type {Point[]} */
-  const deadline = floors.map(([time, floor]) => [time, contract && floor ? contract.deadline_ms : Number.NaN]);
+  // A past window has the deadline of the requests that ended in it.
+  const deadline = listLatencies("deadline");
+  if (contract && deadline.at(-1)?.[0] !== history.lastWindow)
+    deadline.push([history.lastWindow, contract.deadline_ms]);
   const latency = [
     { label: "Mean", color: "blue", points: listLatencies("meanLatency") },
     { label: "Maximum", color: "violet", points: listLatencies("maxLatency") },

@@ -16,6 +16,8 @@ const FIELDS = /** @type {const} */ ([
   "floor",
   "reserved",
   "ended",
+  "deadline",
+  "isInexact",
 ]);
 
 /** @typedef {[time: number, value: number]} Point */
@@ -56,6 +58,7 @@ function mergeRows(first, second) {
   return FIELDS.map((field, index) => {
     const [a, b] = [first[index] ?? 0, second[index] ?? 0];
     if (field === "meanLatency") return (a * firstEnded + b * secondEnded) / Math.max(firstEnded + secondEnded, 1);
+    if (field === "deadline") return Math.min(a || b, b || a);
     if (field === "maxLatency" || field === "floor") return Math.max(a, b);
     return field === "reserved" ? Math.min(a, b) : a + b;
   });
@@ -80,7 +83,7 @@ export class History {
 
   /** @param {Status} status @param {Activity | undefined} activity is undefined if no guard gave one. @param {string[]} tenants */
   addPoll(status, activity, tenants) {
-    const time = status.stale ? this.lastWindow + 1 : Date.parse(status.time) / 1000;
+    const time = (status.stale && this.traffic.at(-1)?.time) || Date.parse(status.time) / 1000;
     const capacity = new Map();
     for (const model of status.stale ? [] : status.models) {
       for (const [name, value] of Object.entries(model)) capacity.set(`${model.name}/${name}`, value);
@@ -151,13 +154,17 @@ export class History {
       }
     }
     const emptyRow = [0, 0, 0, 0, 0, 0, 0, contract.floor_rps, Number.NaN];
-    const getRow = (/** @type {number} */ window) =>
-      rows.get(window) ??
-      (!shard || shard.gaps.some(([first, last]) => first <= window && window <= last) ? [] : emptyRow);
+    /** @param {number} window @param {typeof FIELDS[number]} field */
+    const getValue = (window, field) => {
+      const isGap = !shard || shard.gaps.some(([first, last]) => first <= window && window <= last);
+      const row = rows.get(window) ?? (isGap ? [] : emptyRow);
+      const isUnknown = field === "offered" && (isGap || row[FIELDS.indexOf("isInexact")]);
+      return isUnknown ? Number.NaN : (row[FIELDS.indexOf(field)] ?? Number.NaN);
+    };
     return (field, seconds = HISTORY_SECONDS) =>
       Array.from({ length: seconds }, (_, index) => {
         const window = this.lastWindow - seconds + 1 + index;
-        return [window, getRow(window)[FIELDS.indexOf(field)] ?? Number.NaN];
+        return [window, getValue(window, field)];
       });
   }
 }

@@ -1,0 +1,67 @@
+package audit_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/audit"
+	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
+	"github.com/floorguard/floorguard/internal/storage/record"
+)
+
+func newUnavailableShed(window protocol.Window, count uint32) protocol.Shed {
+	return protocol.Shed{Window: window, Tenant: 1, Model: 1, Cause: protocol.CodeGuardUnavailable, Count: count}
+}
+
+func TestReportCountsEachRequestAtMostOnce(t *testing.T) {
+	duplicates, oversized := newUnavailableShed(audittest.Start, 7), newUnavailableShed(audittest.Start, 7)
+	duplicates.MayBeDuplicate, oversized.IsOversized = true, true
+	for shed, expected := range map[protocol.Shed]audit.Counts{
+		duplicates: {Unconfirmed: 7, FloorUnknown: 5, Incomplete: true},
+		oversized:  {Offered: 7, Shed: 7},
+	} {
+		history := audittest.NewHistory(1, 2, 1, 5)
+		counts := protocol.Counts{From: audittest.Start, Through: audittest.Start, Shed: []protocol.Shed{shed}}
+		history.Shards[0].AppendEntry(getTime(1.5), gatewayRecord, &record.Counts{Counts: counts})
+		require.Equal(t, expected, computeTotals(t, history), "%+v", shed)
+	}
+}
+
+// partitionWindow is more than coverage.MaxSilentWindows after the start of a partition.
+const partitionWindow = audittest.Start + 400
+
+// computePartitionTotals reports on partitionWindow. One gateway counts every window. The other is cut off after
+// the first, and delivers delayed in window deliveryOffset.
+func computePartitionTotals(t *testing.T, deliveryOffset int, delayed ...protocol.Counts) audit.Counts {
+	history := audittest.NewHistory(1, 1, 1, 5)
+	shard, cutOff := history.Shards[0], &record.Gateway{Incarnation: protocol.Incarnation(2).WithNameTag("cut-off")}
+	shard.AppendEntry(getTime(1), cutOff,
+		&record.Counts{Counts: protocol.Counts{From: audittest.Start, Through: audittest.Start}})
+	padding := &record.LearnerMode{Reason: string(make([]byte, 1000))} // A scan can end only between chunks.
+	for offset := range deliveryOffset {
+		window := audittest.Start + protocol.Window(offset)
+		shard.AppendEntry(getTime(float64(offset+1)), gatewayRecord,
+			&record.Counts{Counts: protocol.Counts{From: window, Through: window}}, padding)
+	}
+	for _, counts := range delayed {
+		counts.From, counts.Through = max(counts.From, audittest.Start+1), audittest.Start+protocol.Window(deliveryOffset-1)
+		shard.AppendEntry(getTime(float64(deliveryOffset)), cutOff, &record.Counts{Counts: counts})
+	}
+	query := audit.Query{From: partitionWindow.Start().UTC(), To: (partitionWindow + 1).Start().UTC()}
+	report, err := openHistory(t, history).ComputeReport(t.Context(), query)
+	require.NoError(t, err)
+	return report.Contracts[0].Counts
+}
+
+func TestReportWithAnEndHasTheCountsOfALongPartition(t *testing.T) {
+	delayed := protocol.Counts{Shed: []protocol.Shed{newUnavailableShed(partitionWindow, 3)}}
+	require.Equal(t, audit.Counts{Offered: 3, Shed: 3, FloorMissed: 3}, computePartitionTotals(t, 3500, delayed))
+}
+
+func TestReportMarksUncountedWindows(t *testing.T) {
+	require.False(t, computePartitionTotals(t, 410, protocol.Counts{}).Incomplete)
+	delayed := protocol.Counts{Uncounted: protocol.WindowSpan{First: partitionWindow, Last: partitionWindow}}
+	require.True(t, computePartitionTotals(t, 410, delayed).Incomplete)
+}
