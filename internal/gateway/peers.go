@@ -12,7 +12,7 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-// inlineDispatchBytes is the largest body that is encrypted on the event loop.
+// inlineDispatchBytes is the largest part of a body that is encrypted on the event loop.
 const inlineDispatchBytes = 32 << 10
 
 // peer is one connection to a guard or a worker process.
@@ -55,8 +55,8 @@ func (g *gateway) attachPeer(attachment *any) (context.Context, *peerAttachment)
 func (g *gateway) sendFrame(attachment any, frame protocol.Frame, message codec.Codable) {
 	target := attachment.(*peerAttachment).current
 	bodyBytes := 0
-	if dispatch, ok := message.(*protocol.Dispatch); ok {
-		bodyBytes = len(dispatch.Body)
+	if block, ok := message.(*protocol.BodyBlock); ok {
+		bodyBytes = len(block.Data)
 	}
 	target.conn.ReserveOutput(bodyBytes)
 	target.conn.Enqueue(frame, message)

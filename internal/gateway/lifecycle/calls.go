@@ -18,8 +18,8 @@ const (
 	bulkBytes = 64 << 10
 )
 
-// WorkerClient dispatches assignments (this file), reads their output (transfer.go, acks.go), and keeps the links to
-// the workers (links.go, silence.go). It sends nothing to a guard.
+// WorkerClient dispatches assignments (this file, upload.go), reads their output (transfer.go, acks.go), and keeps the
+// links to the workers (links.go, silence.go). It sends nothing to a guard.
 type WorkerClient struct {
 	*environment
 	machine ticketOwner
@@ -56,6 +56,8 @@ type call struct {
 	linkIndex int
 	// handle names the call in the messages on link, or 0 while the link is not connected.
 	handle uint64
+	// uploadedBytes is the part of the body that was sent in BodyBlocks with handle.
+	uploadedBytes int
 	// written is set once any Dispatch of this assignment may have reached the worker.
 	written, rewritten bool
 	// isWorkerReporting is the protocol.Dispatch.ReportsOutcome of the call on link.
@@ -104,6 +106,7 @@ func (w *WorkerClient) unlinkCall(request *Request) {
 	}
 	call.link = nil
 	call.handle = 0
+	call.uploadedBytes = 0
 	call.isWorkerReporting = false
 	call.retryAt = 0
 	call.reading = reading{}
@@ -169,10 +172,21 @@ func (w *WorkerClient) writeCall(request *Request) {
 	call.handle = w.lastCall
 	w.calls.addRequest(call.handle, request)
 	request.lastLink = call.link
-	if request.phase == phaseFetching {
+	switch {
+	case request.phase == phaseFetching:
 		w.readOutput(request)
-		return
+	case len(request.Body) >= protocol.LargeBodyBytes:
+		w.startUpload(request)
+	default:
+		call.link.dispatchedCall = call.handle
+		w.sendDispatch(request, request.Body)
+		w.countInlineBody(call.link, len(request.Body))
 	}
+}
+
+// sendDispatch sends the call's Dispatch. body is nil after an upload.
+func (w *WorkerClient) sendDispatch(request *Request, body []byte) {
+	call := &request.call
 	if request.HasDeliveredContent || request.hasRetractedContent { // The previous link may have lost the Ack.
 		call.link.acks.add(request.newContentAck(request.HasDeliveredContent), 0)
 	}
@@ -188,7 +202,7 @@ func (w *WorkerClient) writeCall(request *Request) {
 		IsKeyless:  request.Attempt.GeneratedID && !request.Async,
 		Size:       request.Attempt.Size,
 		Trace:      request.Trace,
-		Body:       request.Body,
+		Body:       body,
 		Acks:       call.link.acks.take(),
 	}
 	call.isWorkerReporting = request.needsWorkerReport()
@@ -196,7 +210,6 @@ func (w *WorkerClient) writeCall(request *Request) {
 	w.dispatch.IsGatewaySlow = request.session.isGatewaySlow()
 	call.rewritten = call.written
 	call.written = true
-	call.link.dispatchedCall = call.handle
 	w.output.SendToWorker(call.link, protocol.FrameDispatch, &w.dispatch)
 	w.announceDeparture(request)
 }

@@ -64,6 +64,8 @@ type harness struct {
 	acks            []protocol.Ack
 	ackMessageCount int
 	isClientFull    bool
+	// handleWorkerFrame, unless nil, takes the frames to workers instead of the fields above.
+	handleWorkerFrame func(protocol.Frame, codec.Codable)
 }
 
 func newHarness(t *testing.T, shardCount int, routing Routing) *harness {
@@ -338,6 +340,10 @@ func (h *harness) CloseWorker(link *Link) { link.Attachment = "closed" }
 
 func (h *harness) SendToWorker(link *Link, frame protocol.Frame, message codec.Codable) {
 	require.True(h.t, link.connected)
+	if h.handleWorkerFrame != nil {
+		h.handleWorkerFrame(frame, message)
+		return
+	}
 	switch frame {
 	case protocol.FrameDispatch:
 		h.dispatches = append(h.dispatches, *message.(*protocol.Dispatch))

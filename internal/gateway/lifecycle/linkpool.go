@@ -28,13 +28,16 @@ type Link struct {
 	lastReceivedAt, silentSince time.Duration
 	// pingedAt is the uptime of an unanswered Ping, or 0. roundTrip is that of the last one, or of the dial.
 	pingedAt, roundTrip time.Duration
-	// These are call handles, which ascend: of the last Dispatch, of the last one before a Ping, and of
-	// the last one that is known to have arrived. A reply about an earlier call says nothing of a later one.
+	// These are call handles, which ascend: of the last Dispatch without an upload, of the last one before a Ping,
+	// and of the last one that is known to have arrived. A reply about an earlier call says nothing of a later one.
 	dispatchedCall, pingedCall, confirmedCall uint64
 	// suspected says that the Ping is overdue. The link then takes no new assignment.
 	suspected bool
 	acks      ackQueue
 	reads     readQueue
+	uploads   uploadQueue
+	// inlineBytes counts the bodies in Dispatches since the last Ping of countInlineBody.
+	inlineBytes int
 }
 
 func (l *Link) resetSilence(uptime time.Duration) {

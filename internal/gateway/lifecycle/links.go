@@ -51,6 +51,8 @@ func (w *WorkerClient) HandleWorkerFrame(
 		if err == nil {
 			w.HandleResult(now, link, &w.result)
 		}
+	case protocol.FrameBodyAck:
+		w.HandleBodyAck(now, link)
 	case protocol.FrameAckRequest:
 		var request protocol.AckRequest
 		err = codec.Decode(payload, &request)

@@ -35,9 +35,9 @@ func (w *WorkerClient) getOwnDelay() (delay time.Duration) {
 	return delay
 }
 
-// getTimeout returns the time to wait for a frame, at most limit. A pong may wait behind a large body.
+// getTimeout returns the time to wait for a frame, at most limit. A large body may fill the link, which then loses packets.
 func (l *Link) getTimeout(ownDelay, limit time.Duration) time.Duration {
-	if l.confirmedCall >= l.dispatchedCall ||
+	if l.confirmedCall >= l.dispatchedCall && len(l.uploads.window.pending) == 0 ||
 		slices.ContainsFunc(l.calls, func(r *Request) bool { return len(r.Body) >= bulkBytes }) {
 		return limit
 	}

@@ -123,10 +123,10 @@ func TestReadLimitFollowsTheLinksDelay(t *testing.T) {
 			for queue.pop() != 0 {
 				queue.recordRead(now)
 			}
-			now = max(now+blockTime, queue.sentAt[0]+roundTrip+blockTime)
+			now = max(now+blockTime, queue.window.pending[0].sentAt+roundTrip+blockTime)
 			queue.recordAnswer(now)
 		}
-		return minReadLimit + queue.extraLimit
+		return minReadLimit + queue.window.extraBytes/protocol.OutputBlockBytes
 	}
 	require.Equal(t, maxReadLimit, measureLimit(60*time.Millisecond, 50*time.Microsecond), "10 Gbit/s, far away")
 	require.LessOrEqual(t, measureLimit(time.Millisecond, 5*time.Millisecond), 6, "100 Mbit/s")

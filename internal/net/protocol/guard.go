@@ -36,6 +36,8 @@ const (
 	FrameAckRequest      // AckRequest
 	FrameStorageFull     // StorageFull
 	FrameGuardList       // GuardList: from a guard to a worker, at first and after each change
+	FrameBodyBlock       // BodyBlock
+	FrameBodyAck         // empty: the answer to a BodyBlock
 )
 
 // GuardList tells a worker the cluster's current guards.

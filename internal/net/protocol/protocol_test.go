@@ -29,6 +29,7 @@ func newMessages() []codec.Codable {
 		new(protocol.Leases),
 		new(protocol.ShardReport),
 		new(catalog.Change),
+		new(protocol.BodyBlock),
 	}
 }
 

@@ -87,7 +87,7 @@ func (w *worker) acceptSocket(accepted *socket) {
 				if w.Bug == NoFence {
 					w.dispatched[[2]uint64{uint64(dispatch.Shard), uint64(dispatch.Assignment.ID)}] = true
 				}
-				w.host.HandleDispatch(now, session, dispatch)
+				mustSucceed(w.host.HandleGatewayFrame(now, session, frame, payload))
 			case protocol.FrameStop:
 				stop := decode[protocol.Stop](payload)
 				if w.Bug == NoFence && stop.Incarnation == w.hosted.Incarnation &&

@@ -31,13 +31,18 @@ type Session struct {
 	// Incoming messages are decoded here, because codec.Decode would allocate for each.
 	decoder  codec.Coder
 	dispatch protocol.Dispatch
+	// bodies holds the data of the BodyBlocks whose Dispatch has not arrived, by handle.
+	bodies map[uint64][]byte
 }
 
 // NewSession returns the state of a new connection.
 func NewSession(sender Sender) *Session { return &Session{sender: sender} }
 
 // Close stops all replies on the session. Its jobs continue.
-func (s *Session) Close() { s.sender = nil }
+func (s *Session) Close() {
+	s.sender = nil
+	s.bodies = nil
+}
 
 func (s *Session) isClosed() bool { return s.sender == nil }
 
@@ -65,10 +70,20 @@ func (h *Host) HandleGatewayFrame(now protocol.Time, session *Session, frame pro
 		if session.decoder.Err() != nil || session.decoder.GetRemaining() > 0 {
 			return codec.ErrMalformed
 		}
+		if body, isUploaded := session.bodies[session.dispatch.Handle]; isUploaded {
+			session.dispatch.Body = body
+			defer session.releaseBody(session.dispatch.Handle)
+		}
 		h.HandleDispatch(now, session, &session.dispatch)
 		// An idle connection must not retain a large body.
 		session.decoder = codec.Coder{}
 		session.dispatch.Body = nil
+	case protocol.FrameBodyBlock:
+		var block protocol.BodyBlock
+		if err := codec.Decode(payload, &block); err != nil {
+			return err
+		}
+		return session.appendBodyBlock(&block)
 	case protocol.FrameDetach:
 		var detach protocol.Detach
 		if err := codec.Decode(payload, &detach); err != nil {
@@ -77,6 +92,7 @@ func (h *Host) HandleGatewayFrame(now protocol.Time, session *Session, frame pro
 		if detach.KeepsReplies {
 			h.HandleDeparture(session, detach.Handle)
 		} else {
+			session.releaseBody(detach.Handle)
 			h.HandleDetach(session, detach.Handle)
 		}
 	case protocol.FrameRead:

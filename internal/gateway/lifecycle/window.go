@@ -1,0 +1,54 @@
+package lifecycle
+
+import "time"
+
+// windowLimits are the parameters of a window.
+type windowLimits struct {
+	minBytes, maxBytes int
+	// maxDelay is how much later than the fastest a block may be answered before the window shrinks.
+	// Other frames wait behind the blocks for about as long.
+	maxDelay time.Duration
+}
+
+// window keeps only as many blocks unanswered as a link carries without queueing, as TCP Vegas does with segments.
+type window struct {
+	// pending has the unanswered blocks, of pendingBytes in all. A worker answers them in order.
+	pending      []pendingBlock
+	pendingBytes int
+	// extraBytes is the size of the window above windowLimits.minBytes.
+	extraBytes int
+	minLatency time.Duration
+}
+
+type pendingBlock struct {
+	sentAt    time.Duration
+	byteCount int
+}
+
+func (w *window) hasRoom(limits windowLimits) bool {
+	return w.pendingBytes < limits.minBytes+w.extraBytes
+}
+
+func (w *window) recordBlock(now time.Duration, byteCount int) {
+	w.pending = append(w.pending, pendingBlock{now, byteCount})
+	w.pendingBytes += byteCount
+}
+
+// recordAnswer grows the window only if hasWaitingBlock says that it is in use.
+func (w *window) recordAnswer(now time.Duration, limits windowLimits, hasWaitingBlock bool) {
+	if len(w.pending) == 0 {
+		return
+	}
+	block := w.pending[0]
+	w.pending = w.pending[1:]
+	w.pendingBytes -= block.byteCount
+	latency := now - block.sentAt
+	if w.minLatency == 0 || latency < w.minLatency {
+		w.minLatency = latency
+	}
+	if latency > w.minLatency+limits.maxDelay {
+		w.extraBytes = max(w.extraBytes-block.byteCount, 0)
+	} else if hasWaitingBlock {
+		w.extraBytes = min(w.extraBytes+block.byteCount, limits.maxBytes-limits.minBytes)
+	}
+}
