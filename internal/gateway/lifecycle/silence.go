@@ -35,7 +35,7 @@ func (w *WorkerClient) getOwnDelay() (delay time.Duration) {
 	return delay
 }
 
-// getTimeout returns the time to wait for a frame, at most limit. A large body may fill the link, which then loses packets.
+// getTimeout returns the time to wait for a frame, at most limit. A large body may cause packet loss.
 func (l *Link) getTimeout(ownDelay, limit time.Duration) time.Duration {
 	if l.confirmedCall >= l.dispatchedCall && len(l.uploads.window.pending) == 0 ||
 		slices.ContainsFunc(l.calls, func(r *Request) bool { return len(r.Body) >= bulkBytes }) {
