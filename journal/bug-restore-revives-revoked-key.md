@@ -5,4 +5,4 @@
 - **Cause:** A gateway's report of its revoked keys ended the suspension.
 - **Fix:** A report only repeats revocations. Keys stay suspended until `restore acknowledge`.
 - **Cost:** All earlier API keys get 503 until an operator acknowledges.
-- **Test:** `TestRestoreStartsAnEpoch`, and the tests in `internal/guard/control/restore_test.go`.
+- **Test:** `TestRestoreStartsAnEpoch`, `TestRestoreSuspendsKeysUntilTheAcknowledgement`.

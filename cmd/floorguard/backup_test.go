@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,7 +13,22 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/cli/clusterfile"
+	"github.com/floorguard/floorguard/internal/guard/admin"
+	"github.com/floorguard/floorguard/internal/net/pki"
 )
+
+// waitForDisk waits until dataDirectory has every earlier control change, and billedCount outcomes.
+func (c *testCluster) waitForDisk(dataDirectory string, billedCount int) {
+	marker := fmt.Sprintf(`"key_id":%d,"label"`, c.createKey("token", "create").ID)
+	require.EventuallyWithT(c, func(collect *assert.CollectT) {
+		output, err := runCommand(c.T, "audit", "export", "--data-dir", dataDirectory)
+		require.NoError(collect, err)
+		require.True(collect, strings.Contains(output, marker))
+		require.GreaterOrEqual(collect, strings.Count(output, `"billed":true`), billedCount)
+	}, waitTimeout, pollInterval)
+}
 
 func TestAbandonedReplicaIsNeitherBackedUpNorArchived(t *testing.T) {
 	t.Parallel()
@@ -21,6 +37,7 @@ func TestAbandonedReplicaIsNeitherBackedUpNorArchived(t *testing.T) {
 	c.completeRequests(key, "before", 20)
 	c.requireSuccess("member", "remove", guards[0].Name, "--groups", "shard-0", "--allow-fewer-voters")
 	c.completeRequests(key, "after", 20)
+	c.waitForDisk(data, 0)
 	require.DirExists(t, filepath.Join(data, "shard-0"))
 
 	partial, complete, archive := t.TempDir(), t.TempDir(), t.TempDir()
@@ -54,6 +71,7 @@ func TestInconsistentDirectoryIsNotBackedUp(t *testing.T) {
 	c.requireOffline("backup", "--data-dir", data, "--to", early)
 	c.requireSuccess("member", "remove", guards[2].Name, "--groups", "shard-0", "--allow-fewer-voters")
 	c.completeRequests(c.file.APIKeys["acme"], "request", 1000)
+	c.waitForDisk(data, 1000)
 	c.requireOffline("backup", "--data-dir", data, "--to", late)
 
 	for _, test := range []struct{ name, replacement, expected string }{
@@ -114,4 +132,115 @@ func TestClusterFlagOverridesTheDataDirectoryVariable(t *testing.T) {
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "acme")
+}
+
+func (c *deployedCluster) getDataDirectory(number int) string {
+	return filepath.Join(c.directory, fmt.Sprint("guard-", number), "data")
+}
+
+// restoreGuards stops all guards, restores those with the given numbers, and waits until apiKey works again.
+func (c *deployedCluster) restoreGuards(numbers []int, apiKey string, arguments ...string) {
+	for name, process := range c.processes {
+		if strings.HasPrefix(name, "guard-") {
+			require.NoError(c, process.terminate())
+			delete(c.processes, name)
+		}
+	}
+	for _, number := range numbers {
+		require.NoError(c, os.RemoveAll(c.getDataDirectory(number)))
+		c.requireOffline(slices.Concat([]string{
+			"restore", "--name", fmt.Sprint("guard-", number), "--data-dir", c.getDataDirectory(number),
+		}, arguments)...)
+		c.startGuard(number)
+	}
+	c.recoverToken(clusterfile.Node{Name: "guard-2"})
+	c.waitForStatus(func(status admin.Status) bool { return status.Restore != nil && status.Shards[0].Leader != "" })
+	c.requireSuccess("restore", "acknowledge")
+	c.waitForGateways(apiKey)
+}
+
+func (c *deployedCluster) waitForGateways(apiKey string) {
+	for _, gateway := range c.file.ListNodes(pki.RoleGateway) {
+		c.waitForCompletionStatusAt(gateway.URL, apiKey, http.StatusOK)
+	}
+}
+
+func (c *deployedCluster) addGuard(number int) {
+	c.requireSuccess("cert", "issue", "--role", "guard", "--name", fmt.Sprint("guard-", number))
+	c.startGuard(number, "--peers", c.addresses[2])
+	c.requireSuccess("member", "add", c.formatMember(number))
+	c.file.Nodes = append(c.file.Nodes, clusterfile.Node{Name: fmt.Sprint("guard-", number), Role: pki.RoleGuard,
+		Address: c.addresses[2*number-2], AdminURL: "https://" + c.addresses[2*number-1]})
+	require.NoError(c, c.file.Write(filepath.Join(c.directory, clusterfile.FileName)))
+}
+
+func TestBackupFromBeforeAReplacementRestoresTheCurrentGuards(t *testing.T) {
+	t.Parallel()
+	c, key := startDeployedCluster(t)
+	c.waitForGateways(key)
+	tickets := c.completeRequests(key, "before", 20)
+	backup := t.TempDir()
+	c.waitForDisk(c.getDataDirectory(2), 22) // 2 are those of waitForGateways.
+	c.requireOffline("backup", "--data-dir", c.getDataDirectory(2), "--to", backup)
+	lostKey := c.createKey("key", "create", "acme")
+	c.addGuard(4)
+	c.requireSuccess("member", "remove", "guard-1")
+
+	for expected, arguments := range map[string][]string{
+		"with --replace OLD=guard-4": nil,
+		"was not a member":           {"--replace", "guard-9=" + c.formatMember(4)},
+		"would both have":            {"--replace", "guard-1=" + c.formatMember(2)},
+	} {
+		_, err := runCommand(t, slices.Concat([]string{
+			"restore", "--from", backup, "--name", "guard-4", "--data-dir", t.TempDir(),
+		}, arguments)...)
+		require.ErrorContains(t, err, expected)
+	}
+	c.restoreGuards([]int{2, 3, 4}, key, "--from", backup, "--replace", "guard-1="+c.formatMember(4))
+	status := c.waitForStatus(isHealthy)
+	require.ElementsMatch(t, []string{"guard-2", "guard-3", "guard-4"}, listReplicaNames(status.Shards[0].GroupStatus))
+	for index, result := range c.sendCompletions(key, "before", len(tickets)) {
+		require.Equal(t, tickets[index], result.ticket)
+	}
+
+	require.Greater(t, c.createKey("key", "create", "acme").ID, lostKey.ID+1)
+	c.requireFailure(fmt.Sprint(lostKey.ID), "key", "revoke", fmt.Sprint(lostKey.ID))
+}
+
+// An earlier shard has a voter that the catalog lacks. A later one has plans that the control log lacks.
+func TestGroupsFromDifferentTimesResume(t *testing.T) {
+	for _, earlyGroup := range []string{"shard-0", "control"} {
+		t.Run(earlyGroup, func(t *testing.T) {
+			t.Parallel()
+			c, key := startDeployedCluster(t)
+			c.waitForGateways(key)
+			early, late := t.TempDir(), t.TempDir()
+			c.addGuard(4)
+			c.waitForDisk(c.getDataDirectory(2), 0)
+			c.requireOffline("backup", "--data-dir", c.getDataDirectory(2), "--to", early)
+			c.requireSuccess("member", "remove", "guard-1", "--groups", "shard-0")
+			for floor := 100; floor < 110; floor++ {
+				c.requireSuccess("apply", "-f", writeFile(t,
+					fmt.Sprintf("tenants: [{name: acme, contracts: [{model: sim, floor_rps: %d, deadline_ms: 1000}]}]", floor)))
+			}
+			c.completeRequests(key, "before", 20)
+			c.waitForDisk(c.getDataDirectory(2), 22) // 2 are those of waitForGateways.
+			c.requireOffline("backup", "--data-dir", c.getDataDirectory(2), "--to", late)
+			replaceDirectory(t, filepath.Join(late, earlyGroup), filepath.Join(early, earlyGroup))
+			c.restoreGuards([]int{1, 2, 3, 4}, key, "--from", late)
+		})
+	}
+}
+
+func TestCopiesKeepTheIdentityFormatOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	data, _ := extractRecording(t, filepath.Join(releaseDirectory, "05e2e58.zip"))
+	backup, restored := t.TempDir(), t.TempDir()
+	_, err := runCommand(t, "backup", "--data-dir", filepath.Join(data, "guard"), "--to", backup)
+	require.NoError(t, err)
+	_, err = runCommand(t, "restore", "--from", backup, "--name", "guard-1", "--data-dir", restored)
+	require.NoError(t, err)
+	identity, err := os.ReadFile(filepath.Join(restored, "identity.json"))
+	require.NoError(t, err)
+	require.Contains(t, string(identity), `"format_version": 1,`)
 }

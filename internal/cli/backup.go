@@ -77,9 +77,20 @@ the backup, and suspends its API keys and admin tokens until 'restore acknowledg
 	)
 	flags.StringVar(&config.Name, "name", "", "the guard that will use the directory (required)")
 	flags.StringVar(&config.Target, "data-dir", "", "new or empty data `directory` (required)")
+	replacements := flags.StringArray("replace", nil,
+		"`OLD="+guardSyntax+"`: a guard that has replaced OLD since the backup; give every guard the same (repeatable)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if len(config.Sources) == 0 || config.Name == "" || config.Target == "" {
 			return errors.New("--from, --name and --data-dir are required")
+		}
+		for _, text := range *replacements {
+			oldName, newGuard, _ := strings.Cut(text, "=")
+			member, err := parseGuard(newGuard)
+			if err != nil {
+				return fmt.Errorf("--replace %q must be OLD=%s: %w", text, guardSyntax, err)
+			}
+			config.Replacements = append(config.Replacements, guard.Replacement{OldName: oldName,
+				Name: member.Name, Address: member.Address, AdminAddress: member.AdminAddress, Zone: member.Zone})
 		}
 		groups, err := guard.RestoreBackups(command.Context(), config)
 		if err != nil {

@@ -64,6 +64,8 @@ type RestoreConfig struct {
 	Target  string
 	// Name is the guard that Target is for.
 	Name string
+	// Replacements must be the same for all guards.
+	Replacements []Replacement
 }
 
 // RestoreBackups writes the groups that a guard hosts, each from the source with the latest log. The sources must hold
@@ -84,13 +86,18 @@ func RestoreBackups(ctx context.Context, config RestoreConfig) (_ []CopiedGroup,
 			return nil, err
 		}
 	}
-	current, restored := images.getCatalog(), identities[0]
+	restored := identities[0]
+	if restored.Amendment, err = buildAmendment(images, config.Replacements); err != nil {
+		return nil, err
+	}
+	current := restored.Amendment.amendCatalog(images.getCatalog())
 	if err := images.checkVoters(current); err != nil {
-		return nil, fmt.Errorf("the backups are from before and after a change of the guards: %w", err)
+		return nil, fmt.Errorf("the backups are from before and after a guard joined or left the cluster: %w", err)
 	}
 	member := current.FindMember(config.Name)
 	if member == nil {
-		return nil, fmt.Errorf("guard %q was not a member when the backup was taken", config.Name)
+		return nil, fmt.Errorf("guard %q is replaced, or was not a member at the backup: if it has replaced one since, "+
+			"restore every guard with --replace OLD=%[1]s=HOST:PORT", config.Name)
 	}
 	restored.Self, restored.CatalogVersion, restored.Members = member.ID, current.Version, current.Members
 	if err := images.selectHostedShards(ctx, current, config.Target, member.ID); err != nil {
@@ -178,7 +185,8 @@ func (s imageSet) write(ctx context.Context, target string, identity *identity) 
 		}
 		groups = append(groups, CopiedGroup{name, s[group].endTime})
 	}
-	return groups, identity.save(target)
+	// The source's version stays, so that the release that wrote the source can open the copy.
+	return groups, identity.saveAsVersion(target, identity.FormatVersion)
 }
 
 func (i *groupImage) write(ctx context.Context, options wal.Options) error {

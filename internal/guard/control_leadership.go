@@ -56,7 +56,7 @@ func (l *controlLeadership) run() {
 	if group == nil {
 		return
 	}
-	call := newEpochCall(group)
+	call := newEpochCall(group, node.peers.amendment)
 	for l.ctx.Err() == nil {
 		before := node.GetCatalog()
 		node.time.steer(before)

@@ -38,8 +38,12 @@ const (
 )
 
 // newEpochCall returns the first call of a control leadership.
-func newEpochCall(group *replication.Group) controlCall {
-	return controlCall{command: control.StartEpoch(protocol.ControlGroup, protocol.GetTermEpoch(group.GetStatus().Term))}
+func newEpochCall(group *replication.Group, restored *amendment) controlCall {
+	startEpoch := control.StartEpoch(protocol.ControlGroup, protocol.GetTermEpoch(group.GetStatus().Term))
+	return controlCall{command: func(current *catalog.Catalog, change *catalog.Change) error {
+		restored.amendChange(current, change)
+		return startEpoch(current, change)
+	}}
 }
 
 // waitForEpoch waits until the catalog has the epoch of a shard's term, and reports false if the leadership ends
@@ -47,7 +51,9 @@ func newEpochCall(group *replication.Group) controlCall {
 func (l *shardLeadership) waitForEpoch(group *replication.Group) bool {
 	n, ctx, epoch := l.host.node, l.ctx, protocol.GetTermEpoch(group.GetStatus().Term)
 	if epoch.IsDeclared() && uint64(l.startPosition.LastDecision) < epoch.GetBase() {
-		resumption := &catalog.ShardResumption{Shard: l.host.id, Epoch: epoch, LastEntryTime: l.startPosition.Time}
+		resumption := &catalog.ShardResumption{
+			Shard: l.host.id, Epoch: epoch, LastEntryTime: l.startPosition.Time, PlansVersion: l.startPosition.PlansVersion,
+		}
 		for n.commitShardResumption(ctx, resumption) != nil {
 			if !wait.Sleep(ctx, SuperviseInterval) {
 				return false

@@ -29,6 +29,8 @@ const (
 	identityFileName = "identity.json"
 	// Version 1 has no cluster ID and no genesis hash.
 	identityVersion = 2
+	// amendedIdentityVersion is that of a file with an amendment.
+	amendedIdentityVersion = 3
 	// requestIDSuffix follows a shard's name in the directory of its request ID archive.
 	requestIDSuffix = "-ids"
 	fetchTimeout    = time.Second
@@ -45,10 +47,18 @@ type identity struct {
 	Self           protocol.MemberID `json:"member_id"`
 	CatalogVersion uint64            `json:"catalog_version"`
 	Members        []catalog.Member  `json:"members"`
+	Amendment      *amendment        `json:"amendment,omitempty"`
 }
 
 func (i *identity) save(dataDirectory string) error {
-	i.FormatVersion = identityVersion
+	return i.saveAsVersion(dataDirectory, identityVersion)
+}
+
+// saveAsVersion writes the file with version, unless it has an amendment.
+func (i *identity) saveAsVersion(dataDirectory string, version int) error {
+	if i.FormatVersion = min(version, identityVersion); i.Amendment != nil {
+		i.FormatVersion = amendedIdentityVersion
+	}
 	data, err := json.MarshalIndent(i, "", "  ")
 	if err == nil {
 		err = os.MkdirAll(dataDirectory, 0o700)
@@ -139,8 +149,9 @@ func readIdentity(dataDirectory string) (*identity, error) {
 	if !isValid {
 		return nil, nil
 	}
-	if stored.FormatVersion < 1 || stored.FormatVersion > identityVersion {
-		return nil, fmt.Errorf("%s has format version %d, expected 1 to %d", path, stored.FormatVersion, identityVersion)
+	if stored.FormatVersion < 1 || stored.FormatVersion > amendedIdentityVersion {
+		return nil, fmt.Errorf("%s has format version %d, expected 1 to %d",
+			path, stored.FormatVersion, amendedIdentityVersion)
 	}
 	return stored, nil
 }

@@ -52,10 +52,12 @@ type peerSet struct {
 	peers    atomic.Pointer[map[protocol.MemberID]*peer] // replaced, never changed
 	identity *identity                                   // owned by followMembers
 	records  memberRecords
+	// amendment is the identity's at the start, or nil.
+	amendment *amendment
 }
 
 func newPeerSet(node *Node, identity *identity) *peerSet {
-	set := &peerSet{node: node, identity: identity}
+	set := &peerSet{node: node, identity: identity, amendment: identity.Amendment}
 	set.records.introduced, set.records.completeAt = map[string]string{}, time.Now().Add(introductionTimeout)
 	set.peers.Store(&map[protocol.MemberID]*peer{})
 	return set
@@ -201,8 +203,9 @@ func (s *peerSet) followMembers() {
 			current = fetchCatalog(node.ctx, node.endpoint, slices.Compact(addresses))
 			lastFresh = time.Now()
 		}
-		if current.Version > s.identity.CatalogVersion && !slices.Equal(current.Members, s.identity.Members) {
-			s.identity.CatalogVersion, s.identity.Members = current.Version, current.Members
+		isChanged := s.identity.Amendment != nil || !slices.Equal(current.Members, s.identity.Members)
+		if current.Version > s.identity.CatalogVersion && isChanged {
+			s.identity.CatalogVersion, s.identity.Members, s.identity.Amendment = current.Version, current.Members, nil
 			s.connect()
 			if err := s.identity.save(node.config.DataDirectory); err != nil {
 				node.config.Logger.Warn("saving the member list failed", "error", err)

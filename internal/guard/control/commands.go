@@ -58,7 +58,7 @@ func CreateKeys(keys []catalog.Key) Command {
 				return fmt.Errorf("label is longer than %d bytes", protocol.MaxNameBytes)
 			}
 			if !stored[key.Hash] {
-				key.ID, key.Created = protocol.KeyID(len(current.Keys)+len(change.Keys)+1), change.Time
+				key.ID, key.Created = getNextKeyID(current)+protocol.KeyID(len(change.Keys)), change.Time
 				change.Keys, stored[key.Hash] = append(change.Keys, key), true
 			}
 		}

@@ -23,7 +23,7 @@ func StartEpoch(group uint32, epoch protocol.ClusterEpoch) Command {
 		next := catalog.Restore{Epoch: epoch, ResumedAt: change.Time}
 		if group == protocol.ControlGroup {
 			next.LostAfter = current.Time
-			next.Suspension.LastKeyID = protocol.KeyID(len(current.Keys))
+			next.Suspension.LastKeyID = current.GetLastKeyID()
 		} else if previous.Loss != catalog.LossAcknowledged && change.Time.Sub(previous.ResumedAt) <= maxResumeSpread {
 			next.LostAfter, next.ResumedAt = previous.LostAfter, previous.ResumedAt
 			next.Suspension = previous.Suspension
@@ -37,7 +37,7 @@ func StartEpoch(group uint32, epoch protocol.ClusterEpoch) Command {
 		}
 		if group == protocol.ControlGroup && epoch.IsDeclared() {
 			next.LostAfter = cmp.Or(next.LostAfter, current.Time) // The earlier restore may have been a shard's.
-			next.Suspension = catalog.Suspension{LastKeyID: protocol.KeyID(len(current.Keys)), APIKeys: true, AdminTokens: true}
+			next.Suspension = catalog.Suspension{LastKeyID: current.GetLastKeyID(), APIKeys: true, AdminTokens: true}
 		}
 		change.Restore = next
 		return nil
@@ -62,6 +62,10 @@ func ResumeShard(resumption *catalog.ShardResumption) Command {
 		restore.LostAfter = min(cmp.Or(restore.LostAfter, lastEntryTime), lastEntryTime)
 		if restore != current.Restore {
 			change.Restore = restore
+		}
+		// The shard's plans may be of the lost history. It accepts others, and a lease, only with a higher version.
+		if resumption.PlansVersion >= max(current.PlansVersion, 1) {
+			change.PlansVersion, change.Plans = resumption.PlansVersion+1, current.Plans
 		}
 		return nil
 	}
@@ -100,6 +104,16 @@ func ApplyRestoreReport(report *catalog.RestoreReport) Command {
 		}
 		return nil
 	}
+}
+
+// keyIDOrigin is the time from which the first key ID of an epoch counts seconds. A KeyID holds them until 2161.
+var keyIDOrigin = time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// getNextKeyID returns an unused key ID. A lost history may have issued the IDs that follow the catalog's last one,
+// and operators repeat its revocations by ID, so a new epoch continues from the time of its start.
+func getNextKeyID(current *catalog.Catalog) protocol.KeyID {
+	seconds := max(current.Restore.ResumedAt.UTC().Sub(keyIDOrigin)/time.Second, 0)
+	return max(current.GetLastKeyID()+1, protocol.KeyID(seconds))
 }
 
 // RecoverToken creates an admin token, but only while a restore has suspended the earlier ones.

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -140,4 +141,49 @@ func TestRestoreNeverReusesATenantIDOfAShard(t *testing.T) {
 	require.EqualValues(t, 4, current.FindTenant("new").ID)
 	require.False(t, current.FindTenant("#2").Deleted)
 	require.Equal(t, catalog.Tenant{ID: 3, Name: "#3", Shard: 1, Weight: 1, Deleted: true}, *current.GetTenant(3))
+}
+
+func TestResumedShardGetsPlansWithAHigherVersion(t *testing.T) {
+	for shardVersion, expected := range map[uint64]uint64{4: 5, 5: 6, 9: 10} {
+		current := new(catalog.Catalog).Apply(&catalog.Change{
+			Settings: []catalog.Settings{catalog.DefaultSettings}, Shards: []catalog.Shard{{ID: 0}, {ID: 1}},
+			PlansVersion: 5, Plans: catalog.Plans{{}},
+		})
+		leader := control.NewLeader(current)
+		for range 2 { // The command is idempotent.
+			command := control.ResumeShard(&catalog.ShardResumption{Epoch: 3, PlansVersion: shardVersion})
+			change, err := leader.Step(current.Time.Add(control.StepInterval), control.StepInterval, 0, command)
+			require.NoError(t, err)
+			current = current.Apply(change)
+			leader.SetCatalog(current)
+			require.Equal(t, expected, current.PlansVersion)
+			require.Equal(t, catalog.Plans{{}}, current.Plans)
+		}
+	}
+}
+
+func TestRestoreNeverReusesAKeyID(t *testing.T) {
+	backup := new(catalog.Catalog).Apply(&catalog.Change{Keys: []catalog.Key{{ID: 1}}})
+	now, lastID := protocol.Time(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMicro()), protocol.KeyID(1)
+	for epoch := range protocol.ClusterEpoch(3) { // Each history after the first starts from the same backup.
+		current := backup
+		for _, command := range []control.Command{
+			control.StartEpoch(protocol.ControlGroup, epoch),
+			control.CreateKeys([]catalog.Key{{Hash: catalog.SecretHash{1}}, {Hash: catalog.SecretHash{2}}}),
+			control.CreateKeys([]catalog.Key{{Hash: catalog.SecretHash{3}}}),
+		} {
+			change := &catalog.Change{Time: now}
+			require.NoError(t, command(current, change))
+			current = current.Apply(change)
+		}
+		require.Len(t, current.Keys, 4)
+		for _, key := range current.Keys[1:] {
+			require.Greater(t, key.ID, lastID)
+			require.Equal(t, &key, current.GetKey(key.ID))
+			require.False(t, current.Restore.Suspension.Covers(&key))
+			lastID = key.ID
+		}
+		require.Equal(t, epoch > 0, current.GetKey(2) == nil)
+		now = now.Add(time.Minute)
+	}
 }

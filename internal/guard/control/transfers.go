@@ -32,7 +32,7 @@ var ErrDeferred = errors.New("the change waits for other shards")
 // schedulePlan delays the plan that a command added to change until no shard can use capacity that it
 // needs. If the plan then begins too late to be committed now, it returns ErrDeferred and the lease limits to log.
 func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []catalog.PendingDecrease, err error) {
-	if change.PlansVersion == 0 || len(current.Shards) == 1 {
+	if change.PlansVersion == 0 || len(current.Shards) == 1 || catalog.IsSameList(change.Plans, current.Plans) {
 		return nil, nil
 	}
 	if isIncreasePending(current) { // This change's decreases would apply to all plans, and delay that increase.

@@ -27,7 +27,25 @@ func (c *Catalog) GetTenant(id protocol.TenantID) *Tenant { return getByID(c.Ten
 func (c *Catalog) GetModel(id protocol.ModelID) *Model { return getByID(c.Models, uint64(id)) }
 
 // GetKey returns the key or token, revoked or not, or nil.
-func (c *Catalog) GetKey(id protocol.KeyID) *Key { return getByID(c.Keys, uint64(id)) }
+func (c *Catalog) GetKey(id protocol.KeyID) *Key {
+	if key := getByID(c.Keys, uint64(id)); key != nil && key.ID == id {
+		return key
+	}
+	// Each epoch leaves a gap in the IDs.
+	index := sort.Search(len(c.Keys), func(index int) bool { return c.Keys[index].ID >= id })
+	if index == len(c.Keys) || c.Keys[index].ID != id {
+		return nil
+	}
+	return &c.Keys[index]
+}
+
+// GetLastKeyID returns the highest ID of a key or token, or 0.
+func (c *Catalog) GetLastKeyID() protocol.KeyID {
+	if len(c.Keys) == 0 {
+		return 0
+	}
+	return c.Keys[len(c.Keys)-1].ID
+}
 
 // GetWorker returns the worker, or nil. An absent ID up to LastWorkerID was lost;
 // a higher one is newer than this catalog.

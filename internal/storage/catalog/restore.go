@@ -61,6 +61,7 @@ type ShardResumption struct {
 	Epoch protocol.ClusterEpoch
 	// LastEntryTime is 0 if the log has no entry.
 	LastEntryTime protocol.Time
+	PlansVersion  uint64
 }
 
 // Code implements codec.Codable.
@@ -68,6 +69,7 @@ func (r *ShardResumption) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Shard)
 	codec.Uint(c, &r.Epoch)
 	codec.Int(c, &r.LastEntryTime)
+	codec.Uint(c, &r.PlansVersion)
 }
 
 // RestoreReport is what a gateway knew when its epoch ended.

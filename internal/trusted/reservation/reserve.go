@@ -143,7 +143,7 @@ func apportion(contracts []*catalog.Contract, capacityRPS uint64) {
 
 // setPlans puts plans into change, with a pending decrease for each partition whose reservations they lower.
 func setPlans(published, next *catalog.Catalog, change *catalog.Change, plans catalog.Plans) {
-	change.PlansVersion, change.Plans = published.PlansVersion+1, plans
+	change.PlansVersion, change.Plans = max(change.PlansVersion, published.PlansVersion+1), plans
 	var added []catalog.PendingDecrease
 	for _, plan := range plans {
 		after := SumByPartition(next, plan.Contracts, getReservation)
