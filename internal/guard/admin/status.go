@@ -310,7 +310,8 @@ func listGroupWarnings(current *catalog.Catalog, reports map[uint32][]replicaRep
 		_, report := buildGroupStatus(current, group, reports[group])
 		if lost := report.LostHistory; len(lost) > 0 {
 			warnings = append(warnings, fmt.Sprintf(
-				"%s: no replica has the audit history from entry %d to %d (gaps: %d); only an archive or a backup can have it",
+				"%s: no live replica has the audit history from entry %d to %d (gaps: %d); "+
+					"only a guard that is down, an archive or a backup can have it",
 				protocol.GetGroupName(group), lost[0].FirstIndex, lost[0].LastIndex, len(lost)))
 		}
 	}

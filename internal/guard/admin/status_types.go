@@ -29,7 +29,7 @@ type Status struct {
 	Tenants    []string          `json:"tenants"`
 	Placements []TenantPlacement `json:"placements"`
 	// Warnings describes each shard that is near its limit, a move that has stalled, a group with one voter in a
-	// cluster that is too small for three, and audit history that no replica has. No restart makes these worse.
+	// cluster that is too small for three, and audit history that no live replica has. No restart makes these worse.
 	Warnings []string `json:"warnings"`
 }
 

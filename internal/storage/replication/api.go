@@ -145,7 +145,7 @@ type Status struct {
 	// then recovers only on an empty directory.
 	IsSuperseded bool
 	Replicas     []Replica
-	// LostHistory lists the sealed entries that are not pruned, and that no member has.
+	// LostHistory lists the sealed entries that are not pruned, and that no live member has.
 	LostHistory   []wal.Gap
 	DiskFreeBytes uint64
 	// Err is the error that stopped the replica, such as a failed StateMachine.Restore.

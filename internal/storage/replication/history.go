@@ -24,7 +24,7 @@ var errSnapshotPending = errors.New("the sealed history does not reach the insta
 type historyState struct {
 	// restoredIndex is the index of the last installed snapshot.
 	restoredIndex uint64
-	// lost equals the store's gaps if every other member has answered that it lacks them too, and is nil otherwise.
+	// lost equals the store's gaps if every other live member has answered that it lacks them too, and is nil otherwise.
 	lost []wal.Gap
 }
 
@@ -77,7 +77,7 @@ func (g *Group) checkGaps() ([]wal.Gap, error) {
 			err = errSnapshotPending
 		}
 		if !slices.Equal(gaps, g.history.lost) {
-			g.history.lost = nil
+			g.history.lost, g.node.UnaskedMembers = nil, nil
 		}
 		g.node.LacksHistory = err != nil || len(gaps) > len(g.history.lost)
 	})
@@ -91,12 +91,15 @@ func (g *Group) fillGaps() error {
 	}
 	var pruned wal.Checkpoint
 	var fetchErrors error
+	var failedSources []MemberID
 	requested := gaps
 	sources, isCurrent := g.listHistorySources()
 	for _, source := range sources {
 		for _, gap := range gaps {
 			checkpoint, err := g.fetchHistory(source, gap)
-			fetchErrors = errors.Join(fetchErrors, err)
+			if err != nil {
+				fetchErrors, failedSources = errors.Join(fetchErrors, err), append(failedSources, source)
+			}
 			if checkpoint.Index > pruned.Index {
 				pruned = checkpoint
 			}
@@ -110,8 +113,8 @@ func (g *Group) fillGaps() error {
 		if err := g.store.AdoptPruned(g.ctx, pruned); err != nil {
 			return err
 		}
-	} else if isCurrent && fetchErrors == nil && slices.Equal(gaps, requested) {
-		g.stepNode(func(time.Duration) { g.history.lost = gaps })
+	} else if isCurrent && slices.Equal(gaps, requested) {
+		g.markLost(gaps, failedSources)
 	}
 	if gaps, err = g.checkGaps(); err != nil || len(gaps) == 0 {
 		return err
@@ -120,6 +123,18 @@ func (g *Group) fillGaps() error {
 		newPendingError("no peer supplied entries %d to %d", gaps[0].FirstIndex, gaps[0].LastIndex),
 		fetchErrors,
 	)
+}
+
+// markLost records that no source has gaps, provided that each of failedSources is down. A member whose machine is
+// gone never answers, and could otherwise not be replaced.
+func (g *Group) markLost(gaps []wal.Gap, failedSources []MemberID) {
+	g.stepNode(func(now time.Duration) {
+		if !slices.ContainsFunc(g.node.ListReplicas(now), func(replica Replica) bool {
+			return replica.State != StateDown && slices.Contains(failedSources, replica.ID)
+		}) {
+			g.history.lost, g.node.UnaskedMembers = gaps, failedSources
+		}
+	})
 }
 
 // fetchHistory stores the segments of gap that source has, and returns how far source has pruned.

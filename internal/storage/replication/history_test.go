@@ -75,3 +75,53 @@ func TestLostSegmentNeitherBlocksAPromotionNorTheLaterSegments(t *testing.T) {
 	require.Len(t, added.GetStatus().LostHistory, 1)
 	assert.EqualValues(t, 1, added.GetStatus().LostHistory[0].FirstIndex)
 }
+
+func TestDeadVoterIsReplacedAlthoughASegmentIsLost(t *testing.T) {
+	c := startGroupWithFirstSegmentOn(t)
+	c.startReplica(1)
+	c.startReplica(2)
+	c.startReplica(4)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	require.NoError(t, c.callLeader(func(leader *replica) error { return leader.AddMember(ctx, 4, true) }))
+	require.NoError(t, c.callLeader(func(leader *replica) error { return leader.RemoveMember(ctx, 3) }))
+}
+
+func TestSegmentOfAReturningVoterIsNoLongerLost(t *testing.T) {
+	c := startGroupWithFirstSegmentOn(t, 3)
+	canFetch := new(atomic.Bool)
+	canFetch.Store(true)
+	gate := func(config *replication.Config) { config.Network = gatedNetwork{config.Network, canFetch} }
+	survivors := []*replica{c.startReplica(1, gate), c.startReplica(2, gate)}
+	waitForDeficits := func(expected core.Deficit) {
+		c.waitUntil("each of members 1 and 2 "+expected.String(), func() bool {
+			views := c.waitForLeader().GetStatus().Replicas
+			return views[0].Deficit == expected && views[1].Deficit == expected
+		})
+	}
+	waitForDeficits(core.DeficitNone)
+	canFetch.Store(false)
+	c.startReplica(3)
+	waitForDeficits(core.DeficitHistory)
+	canFetch.Store(true)
+	for _, survivor := range survivors {
+		c.waitForHistory(survivor)
+	}
+}
+
+// startGroupWithFirstSegmentOn returns three stopped voters, of which only holders have the first sealed segment.
+func startGroupWithFirstSegmentOn(t *testing.T, holders ...uint64) *cluster {
+	c := startCluster(t, threeVoters, nil, useSmallSegments)
+	for _, id := range threeVoters {
+		for len(c.listFiles(id, "sealed/*.seg")) < 5 || len(c.listFiles(id, "snapshots/*")) == 0 {
+			c.commitValues(20)
+		}
+	}
+	c.stopReplicas(c.listRunning()...)
+	for _, id := range threeVoters {
+		if !slices.Contains(holders, id) {
+			require.NoError(t, os.Remove(c.listFiles(id, "sealed/*.seg")[0]))
+		}
+	}
+	return c
+}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/storage/wal"
@@ -21,7 +22,7 @@ const (
 	DeficitNone    Deficit = iota
 	DeficitLog             // committed entries are not on its disk
 	DeficitState           // its state machine, and so its bulk data, are behind its log
-	DeficitHistory         // it lacks sealed segments that are not pruned, and that another member may have
+	DeficitHistory         // it lacks sealed segments that are not pruned, and that a live member may have
 )
 
 // String returns a predicate for a sentence about the replica.
@@ -82,8 +83,10 @@ func (m *progressMeter) measureLag(now time.Duration, position, target uint64) t
 // deficitState is what a replica measures to find the Deficit of each member.
 type deficitState struct {
 	// LacksHistory is set by the host while it has not verified that the sealed history is complete.
-	LacksHistory  bool
-	applyProgress progressMeter
+	LacksHistory bool
+	// UnaskedMembers were down when the host asked for missing history. It lacks history while one of them is live.
+	UnaskedMembers []uint64
+	applyProgress  progressMeter
 	// logProgress has a meter for each member, measured as the leader of logProgressTerm.
 	logProgress     map[uint64]progressMeter
 	logProgressTerm uint64
@@ -95,11 +98,20 @@ func (r *replica) measureLocalDeficit() Deficit {
 	case r.applyProgress.measureLag(r.now, r.log.applied, r.log.delivered) > maxLagTime,
 		r.recovery.cause != wal.CauseNone:
 		return DeficitState
-	case r.LacksHistory:
+	case r.LacksHistory, slices.ContainsFunc(r.UnaskedMembers, r.isLiveMember):
 		return DeficitHistory
 	default:
 		return DeficitNone
 	}
+}
+
+// isLiveMember reports whether id may be a live member. A follower relies on the leader's view.
+func (r *replica) isLiveMember(id uint64) bool {
+	if r.isLeader() {
+		return slices.Contains(r.log.membership.ListMembers(), id) && r.isLive(r.getPeer(id))
+	}
+	return len(r.leaderView) == 0 ||
+		slices.ContainsFunc(r.leaderView, func(view Replica) bool { return view.ID == id && view.State != StateDown })
 }
 
 // measureLogDeficit reports whether a member's disk lacks committed entries. Only the leader can exclude that.
