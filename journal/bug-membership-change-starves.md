@@ -3,6 +3,6 @@
 - **Found by** the developer (a model) of the [fencing tokens](bug-late-admin-change.md), which caused it.
 - **Symptom.** While 64 clients created keys, the replacement of a guard ran into its timeout of 50 s.
 - **Cause.** Every later admin change superseded the token of a membership change, which then began its steps again.
-- **Fix.** Changes of guards and additions of shards have a token order of their own. No other change writes their state.
-- **Test.** `TestGuardIsReplacedDuringOtherAdminChanges`, `TestOnlyALaterMembershipChangeSupersedesOne`.
+- **Fix.** The catalog keeps the latest token of each guard. A change that has begun yields only to a later change of the same guard.
+- **Test.** `TestGuardIsReplacedDuringOtherAdminChanges`, `TestBegunMembershipChangeYieldsOnlyToALaterOneOfItsGuard`.
 - **Cost.** One more field in catalog format 5.

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -30,9 +31,13 @@ func (c *testCluster) newAdminTransport() *http.Transport {
 	return &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}
 }
 
-// startApplyInterceptor returns the URL of a proxy of guard-1's admin API. For the first apply it calls intercept with
-// a function that delivers that request, and then answers 503.
 func (c *testCluster) startApplyInterceptor(intercept func(deliver func() (statusCode int))) string {
+	return c.startInterceptor("/v1/apply", intercept)
+}
+
+// startInterceptor returns the URL of a proxy of guard-1's admin API. For the first request of path it calls intercept
+// with a function that delivers that request, and then answers 503.
+func (c *testCluster) startInterceptor(path string, intercept func(deliver func() (statusCode int))) string {
 	guard := *c.file.FindNode("guard-1")
 	target, err := url.Parse(guard.AdminURL)
 	require.NoError(c, err)
@@ -42,15 +47,15 @@ func (c *testCluster) startApplyInterceptor(intercept func(deliver func() (statu
 	proxy.Transport = c.newAdminTransport()
 	var hasIntercepted atomic.Bool
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path != "/v1/apply" || hasIntercepted.Swap(true) {
+		if request.URL.Path != path || hasIntercepted.Swap(true) {
 			proxy.ServeHTTP(writer, request)
 			return
 		}
 		body, err := io.ReadAll(request.Body)
 		assert.NoError(c, err)
 		delayed := request.Clone(c.Context())
-		delayed.Body = io.NopCloser(bytes.NewReader(body))
 		intercept(func() int {
+			delayed.Body = io.NopCloser(bytes.NewReader(body))
 			recorder := httptest.NewRecorder()
 			proxy.ServeHTTP(recorder, delayed)
 			return recorder.Code
@@ -135,7 +140,7 @@ func TestGuardIsReplacedDuringOtherAdminChanges(t *testing.T) {
 	c.requireSuccess("member", "remove", "guard-3", "--timeout", "50s")
 }
 
-func TestOnlyALaterMembershipChangeSupersedesOne(t *testing.T) {
+func TestBegunMembershipChangeYieldsOnlyToALaterOneOfItsGuard(t *testing.T) {
 	c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1")
 	client, adminURL := &http.Client{Transport: c.newAdminTransport()}, c.file.FindNode("guard-1").AdminURL
 	var issued struct {
@@ -153,10 +158,10 @@ func TestOnlyALaterMembershipChangeSupersedesOne(t *testing.T) {
 		require.Equal(collect, http.StatusOK, statusCode)
 		require.NoError(collect, json.Unmarshal([]byte(body), &issued))
 	}, waitTimeout, pollInterval)
-	requireStatus := func(expected int) {
+	requireStatus := func(name string, expected int) {
 		statusCode := 0
 		require.Eventually(t, func() bool {
-			request := httptest.NewRequest(http.MethodPost, adminURL+"/v1/members", strings.NewReader(`{"name": "guard-2"}`))
+			request := httptest.NewRequest(http.MethodPost, adminURL+"/v1/members", strings.NewReader(`{"name": "`+name+`"}`))
 			request.RequestURI = ""
 			request.Header.Set("Authorization", "Bearer "+c.file.AdminToken)
 			request.Header.Set("Floorguard-Fencing-Token", issued.Token.String())
@@ -171,9 +176,12 @@ func TestOnlyALaterMembershipChangeSupersedesOne(t *testing.T) {
 		require.Equal(t, expected, statusCode)
 	}
 	c.requireSuccess("apply", "-f", writeFile(t, "tenants: [{name: acme}]"))
-	requireStatus(http.StatusOK)
+	requireStatus("guard-2", http.StatusOK)
+	c.requireSuccess("member", "add", "guard-3")
+	requireStatus("guard-2", http.StatusOK)       // It has begun.
+	requireStatus("guard-1", http.StatusConflict) // It has not.
 	c.requireSuccess("member", "remove", "guard-2", "--groups", "shard-0", "--allow-fewer-voters")
-	requireStatus(http.StatusConflict)
+	requireStatus("guard-2", http.StatusUnprocessableEntity)
 }
 
 // A proxy holds the request of a client that has given up, and delivers it on a connection that stays open.
@@ -192,4 +200,37 @@ func TestLateChangeWithoutFencingTokenNeverFollowsALaterOne(t *testing.T) {
 		_, err := c.runCommand("key", "create", "later")
 		require.NoError(t, err, reason)
 	})
+}
+
+// runWithLostResponse runs the command first, whose request of path takes effect and is retried only after second.
+func (c *testCluster) runWithLostResponse(path string, first, second []string) error {
+	_, err := c.runCommand(append(first, "--admin-urls", c.startInterceptor(path, func(deliver func() int) {
+		assert.Eventually(c, func() bool { return deliver() == http.StatusOK }, waitTimeout, pollInterval)
+		_, err := c.runCommand(second...)
+		assert.NoError(c, err)
+	}))...)
+	return err
+}
+
+func TestRetriedMoveDoesNotRevertALaterOne(t *testing.T) {
+	c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1", "--shards", "3")
+	c.requireSuccess("apply", "-f", writeFile(t, "tenants: [{name: acme}]"))
+	assert.ErrorContains(t, c.runWithLostResponse("/v1/moves",
+		[]string{"shard", "move", "acme", "1"}, []string{"shard", "move", "acme", "2"}),
+		`a later change of tenant "acme" was made`)
+	c.waitForStatus(func(status admin.Status) bool {
+		return slices.ContainsFunc(status.Placements, func(placement admin.TenantPlacement) bool {
+			return placement.Tenant == "acme" && placement.Shard == 2
+		})
+	})
+}
+
+func TestRetriedAdditionDoesNotRevertALaterRemoval(t *testing.T) {
+	c, _ := startDeployedCluster(t)
+	c.requireSuccess("cert", "issue", "--role", "guard", "--name", "guard-4")
+	c.startGuard(4, "--peers", c.addresses[0])
+	err := c.runWithLostResponse("/v1/members",
+		[]string{"member", "add", c.formatMember(4), "--timeout", "30s"}, []string{"member", "remove", "guard-4"})
+	assert.ErrorContains(t, err, `a later change of guard "guard-4" was made`)
+	assert.NotContains(t, c.requireSuccess("member", "list"), "guard-4")
 }

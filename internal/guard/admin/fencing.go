@@ -18,8 +18,11 @@ import (
 
 // A request can arrive long after its sender gave up on it. So a change first takes a fencing token, which is the
 // version of a new control log entry, and sends it with every attempt. The catalog records the tokens that committed
-// a command, and no command commits after one with a higher token. Changes of membership are ordered only among
-// themselves: other changes would keep interrupting their many steps, and write none of their state.
+// a command, and no command commits after one with a higher token.
+//
+// A change of a guard and a move of a tenant have several steps, and a subject. They are ordered apart from the other
+// changes. Once one has begun, only a later change of the same subject stops it, and then for good: with a new token
+// it could revert that change.
 
 const (
 	fencingTokenPath   = "/v1/fencing-tokens"
@@ -45,8 +48,8 @@ func isSuperseded(err error) bool {
 	return isAnswer && failure.StatusCode == errSuperseded.StatusCode
 }
 
-// repeatWhileSuperseded returns the first result of attempt that is not errSuperseded. Without its backoff, concurrent
-// requests with several commands would supersede each other indefinitely.
+// repeatWhileSuperseded returns the first result of attempt that is not errSuperseded. Its backoff keeps
+// concurrent requests from superseding each other indefinitely.
 func repeatWhileSuperseded(ctx context.Context, attempt func() error) error {
 	for backoff := minRenewalBackoff; ; backoff = min(2*backoff, maxRenewalBackoff) {
 		if err := attempt(); !isSuperseded(err) {
@@ -124,15 +127,43 @@ func fenceCommand(token uint64, command control.Command) control.Command {
 	}
 }
 
-// fenceMembershipCommand is fenceCommand for a step of a change of guards or of shards' replicas.
-func fenceMembershipCommand(token uint64, command control.Command) control.Command {
+func formatGuardSubject(name string) string  { return fmt.Sprintf("guard %q", name) }
+func formatTenantSubject(name string) string { return fmt.Sprintf("tenant %q", name) }
+
+// checkSubjectToken fails if a change of subject with a higher token has begun.
+func checkSubjectToken(current *catalog.Catalog, subject string, token uint64) error {
+	if current.SubjectTokens.GetToken(subject) > token {
+		return fmt.Errorf("a later change of %s was made, so this one has stopped; it may have taken effect before", subject)
+	}
+	return nil
+}
+
+// fenceSubjectCommand is fenceCommand for a step of a change of subject. errSuperseded proves that no step with token
+// has taken effect, or ever will.
+func fenceSubjectCommand(subject string, token uint64, command control.Command) control.Command {
 	return func(current *catalog.Catalog, change *catalog.Change) error {
-		if err := checkFencingToken(token, current.MembershipToken, current.Version); err != nil {
+		if err := checkSubjectToken(current, subject, token); err != nil {
 			return err
 		}
-		change.MembershipToken = token
+		if current.SubjectTokens.GetToken(subject) < token {
+			if err := checkFencingToken(token, current.SubjectTokens.GetLatest(), current.Version); err != nil {
+				return err
+			}
+			change.SubjectTokens = catalog.SubjectTokens{{Subject: subject, Token: token}}
+		}
 		return command(current, change)
 	}
+}
+
+// executeStep commits command as a step of the request's change of subject, and returns the catalog after it.
+func (s *server) executeStep(
+	ctx context.Context,
+	r *request,
+	subject string,
+	command control.Command,
+) (*catalog.Catalog, error) {
+	_, after, err := s.commitFencedCommand(ctx, r, fenceSubjectCommand(subject, r.fencingToken, command))
+	return after, err
 }
 
 func checkFencingToken(token, latestToken, catalogVersion uint64) error {

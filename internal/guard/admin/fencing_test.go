@@ -35,11 +35,14 @@ func TestFencedCommandRunsAtMostOnceAndNeverAfterALaterOne(t *testing.T) {
 	require.ErrorIs(t, commit(fenceSingleCommand(4, countRun)), errSuperseded)
 	require.ErrorIs(t, commit(fenceCommand(3, countRun)), errSuperseded)
 
-	require.ErrorContains(t, commit(fenceMembershipCommand(99, countRun)), "was not issued")
-	require.NoError(t, commit(fenceMembershipCommand(2, changeNothing)), "other changes do not supersede it")
-	require.NoError(t, commit(fenceMembershipCommand(7, changeNothing)))
+	require.ErrorContains(t, commit(fenceSubjectCommand("b", 99, countRun)), "was not issued")
+	require.NoError(t, commit(fenceSubjectCommand("b", 2, changeNothing)), "other changes do not supersede it")
+	require.NoError(t, commit(fenceSubjectCommand("a", 7, changeNothing)))
 	require.NoError(t, commit(fenceCommand(6, changeNothing)), "it supersedes no other change")
-	require.ErrorIs(t, commit(fenceMembershipCommand(2, countRun)), errSuperseded)
+	require.NoError(t, commit(fenceSubjectCommand("b", 2, changeNothing)), "it has begun")
+	require.ErrorIs(t, commit(fenceSubjectCommand("b", 4, countRun)), errSuperseded)
+	require.NoError(t, commit(fenceSubjectCommand("b", 8, changeNothing)))
+	require.ErrorContains(t, commit(fenceSubjectCommand("b", 2, countRun)), "a later change of b was made")
 
 	for range 2000 {
 		require.NoError(t, commit(fenceCommand(current.Version, changeNothing)))

@@ -141,7 +141,7 @@ func (s *server) addMember(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	current, err := s.executeMembershipCommand(ctx, r, registerMember(body))
+	current, err := s.executeStep(ctx, r, formatGuardSubject(body.Name), registerMember(body))
 	if err != nil {
 		return nil, err
 	}
@@ -198,7 +198,7 @@ func registerMember(member Member) control.Command {
 func (s *server) addVoter(ctx context.Context, r *request, group uint32, id protocol.MemberID) error {
 	promotion := replicaChange{Group: group, Member: id, Voter: true}
 	if group != protocol.ControlGroup {
-		if _, err := s.executeMembershipCommand(ctx, r, setShardHosting(group, id, true)); err != nil {
+		if err := s.executeMemberStep(ctx, r, id, setShardHosting(group, id, true)); err != nil {
 			return err
 		}
 		return s.changeReplica(ctx, r, promotion)
@@ -206,12 +206,7 @@ func (s *server) addVoter(ctx context.Context, r *request, group uint32, id prot
 	if err := s.changeReplica(ctx, r, promotion); err != nil {
 		return err
 	}
-	_, err := s.executeMembershipCommand(
-		ctx,
-		r,
-		updateMember(id, func(member *catalog.Member) { member.ControlVoter = true }),
-	)
-	return err
+	return s.executeMemberStep(ctx, r, id, updateMember(id, func(member *catalog.Member) { member.ControlVoter = true }))
 }
 
 func (s *server) removeMember(ctx context.Context, r *request) (any, error) {
@@ -223,7 +218,8 @@ func (s *server) removeMember(ctx context.Context, r *request) (any, error) {
 	member := current.FindMember(name)
 	if member == nil &&
 		slices.ContainsFunc(current.Members, func(removed catalog.Member) bool { return removed.Name == name }) {
-		return nil, nil
+		_, err := s.executeStep(ctx, r, formatGuardSubject(name), changeNothing)
+		return nil, err
 	} else if member == nil {
 		return nil, &Error{http.StatusNotFound, fmt.Sprintf("no member is named %q", name)}
 	}
@@ -245,6 +241,10 @@ func (s *server) removeMember(ctx context.Context, r *request) (any, error) {
 			return nil, err
 		}
 	}
+	// Even a removal that changes nothing stops the earlier changes of the member.
+	if current, err = s.executeStep(ctx, r, formatGuardSubject(name), changeNothing); err != nil {
+		return nil, err
+	}
 	if err := s.startPendingShards(ctx, r); err != nil {
 		return nil, err
 	}
@@ -260,21 +260,22 @@ func (s *server) removeMember(ctx context.Context, r *request) (any, error) {
 		if err := s.changeReplica(ctx, r, removal); err != nil {
 			return nil, err
 		}
-		if _, err := s.executeMembershipCommand(ctx, r, command); err != nil {
+		if err := s.executeMemberStep(ctx, r, member.ID, command); err != nil {
 			return nil, err
 		}
 	}
 	return nil, nil
 }
 
-// executeMembershipCommand commits command, unless a membership change with a later fencing token has committed one.
-func (s *server) executeMembershipCommand(
+// executeMemberStep is executeStep for a change of the member id.
+func (s *server) executeMemberStep(
 	ctx context.Context,
 	r *request,
+	id protocol.MemberID,
 	command control.Command,
-) (*catalog.Catalog, error) {
-	_, after, err := s.commitFencedCommand(ctx, r, fenceMembershipCommand(r.fencingToken, command))
-	return after, err
+) error {
+	_, err := s.executeStep(ctx, r, formatGuardSubject(getMemberName(s.node.GetCatalog(), id)), command)
+	return err
 }
 
 func updateMember(id protocol.MemberID, update func(*catalog.Member)) control.Command {
@@ -311,7 +312,7 @@ func setShardHosting(group uint32, id protocol.MemberID, hosted bool) control.Co
 // changeReplica makes the change on the group's leader.
 func (s *server) changeReplica(ctx context.Context, r *request, change replicaChange) error {
 	// The group's leader expects the request's fencing token in its catalog.
-	if _, err := s.executeMembershipCommand(ctx, r, changeNothing); err != nil {
+	if err := s.executeMemberStep(ctx, r, change.Member, changeNothing); err != nil {
 		return err
 	}
 	if s.node.GetLeader(change.Group) == s.node.GetMemberID() {
@@ -330,15 +331,17 @@ func (s *server) serveReplicaChange(ctx context.Context, r *request) (any, error
 }
 
 func (s *server) changeLocalReplica(ctx context.Context, fencingToken uint64, change replicaChange) error {
+	var subject string
 	if !s.waitForCatalog(func(current *catalog.Catalog) bool {
-		return current.MembershipToken >= fencingToken && s.node.IsCatalogFresh()
+		subject = formatGuardSubject(getMemberName(current, change.Member))
+		return current.SubjectTokens.GetToken(subject) >= fencingToken && s.node.IsCatalogFresh()
 	}) {
 		return newRetryError("the leader of %s lacks the current catalog", protocol.GetGroupName(change.Group))
 	}
 	current, group := s.node.GetCatalog(), s.node.GetGroup(change.Group)
 	precondition := func(membership replication.Membership) error {
-		if s.node.GetCatalog().MembershipToken > fencingToken {
-			return errSuperseded
+		if err := checkSubjectToken(s.node.GetCatalog(), subject, fencingToken); err != nil {
+			return err
 		}
 		if change.Remove && !change.AllowFewerVoters && slices.Contains(membership.Voters, change.Member) {
 			return checkSurplusVoter(change.Group, len(membership.Voters))

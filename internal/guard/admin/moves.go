@@ -46,7 +46,8 @@ func (s *server) moveTenant(ctx context.Context, r *request) (any, error) {
 			return nil, err
 		}
 	}
-	if _, _, err := s.executeCommand(ctx, r, control.MoveTenant(body.Tenant, target)); err != nil {
+	command := control.MoveTenant(body.Tenant, target)
+	if _, err := s.executeStep(ctx, r, formatTenantSubject(body.Tenant), command); err != nil {
 		return nil, err
 	}
 	if err := s.waitForMove(ctx); err != nil {

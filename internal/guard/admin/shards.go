@@ -87,13 +87,14 @@ func (s *server) listLiveMembers() map[protocol.MemberID]bool {
 }
 
 // startPendingShards starts each new shard that waits only for replicas that are down, if the others are a quorum.
-// Such a shard could otherwise neither elect a leader nor replace those replicas.
+// Such a shard could otherwise neither elect a leader nor replace those replicas. A start reverts nothing, and so needs
+// no fencing token.
 func (s *server) startPendingShards(ctx context.Context, r *request) error {
 	live := s.listLiveMembers()
 	for _, shard := range s.node.GetCatalog().Shards {
 		if len(shard.Pending) > 0 &&
 			!slices.ContainsFunc(shard.Pending, func(id protocol.MemberID) bool { return live[id] }) {
-			if _, err := s.executeMembershipCommand(ctx, r, control.StartShardWithQuorum(shard.ID)); err != nil {
+			if _, _, err := s.commitFencedCommand(ctx, r, control.StartShardWithQuorum(shard.ID)); err != nil {
 				return err
 			}
 		}
@@ -113,7 +114,7 @@ func (s *server) addShard(ctx context.Context, r *request) (any, error) {
 		return nil, err
 	}
 	id, live := protocol.ShardID(body.ID), s.listLiveMembers()
-	current, err := s.executeMembershipCommand(ctx, r, func(current *catalog.Catalog, change *catalog.Change) error {
+	_, current, err := s.executeCommand(ctx, r, func(current *catalog.Catalog, change *catalog.Change) error {
 		if current.GetShard(id) != nil {
 			return nil
 		}

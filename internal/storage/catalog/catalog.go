@@ -60,14 +60,14 @@ type Change struct {
 	Ownerships Ownerships
 	// FencingTokens are appended to the catalog's.
 	FencingTokens FencingTokens
-	// MembershipToken replaces the catalog's if it is higher.
-	MembershipToken uint64
+	// SubjectTokens replace the catalog's tokens of the same subjects.
+	SubjectTokens SubjectTokens
 }
 
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
-	if len(h.FencingTokens) > 0 || h.MembershipToken != 0 || slices.ContainsFunc(h.Workers, Worker.needsRetentionFormat) {
+	if len(h.FencingTokens)+len(h.SubjectTokens) > 0 || slices.ContainsFunc(h.Workers, Worker.needsRetentionFormat) {
 		version = latestFormatVersion
 	} else if h.Restore.Epoch != 0 || h.ChecksReservations || len(h.Ownerships) > 0 ||
 		slices.ContainsFunc(h.Workers, Worker.needsRestoreFormat) {
@@ -125,9 +125,9 @@ func (h *Change) Code(c *codec.Coder) {
 	}
 	if version >= latestFormatVersion {
 		codec.SliceFunc(c, (*[]uint64)(&h.FencingTokens), codec.Uint[uint64])
-		codec.Uint(c, &h.MembershipToken)
+		codec.Slice(c, (*[]SubjectToken)(&h.SubjectTokens))
 	} else if c.IsDecoding() {
-		h.FencingTokens, h.MembershipToken = nil, 0
+		h.FencingTokens, h.SubjectTokens = nil, nil
 	}
 }
 
@@ -154,8 +154,7 @@ type Catalog struct {
 	Restore          Restore
 	Ownerships       Ownerships
 	FencingTokens    FencingTokens
-	// MembershipToken is the highest fencing token that committed a change of guards or of shards' replicas.
-	MembershipToken uint64
+	SubjectTokens    SubjectTokens
 	// ChecksReservations never returns to false.
 	ChecksReservations bool
 
@@ -190,7 +189,7 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	next.RenewedAt = change.RenewedAt
 	next.PendingDecreases = change.PendingDecreases
 	next.FencingTokens = c.FencingTokens.appendTokens(change.FencingTokens)
-	next.MembershipToken = max(c.MembershipToken, change.MembershipToken)
+	next.SubjectTokens = c.SubjectTokens.mergeTokens(change.SubjectTokens)
 	next.ChecksReservations = c.ChecksReservations || change.ChecksReservations
 	for _, settings := range change.Settings {
 		next.Settings = settings
@@ -263,7 +262,7 @@ func (c *Catalog) Snapshot() *Change {
 		Restore:            c.Restore,
 		Ownerships:         c.Ownerships,
 		FencingTokens:      c.FencingTokens,
-		MembershipToken:    c.MembershipToken,
+		SubjectTokens:      c.SubjectTokens,
 	}
 }
 
