@@ -98,9 +98,10 @@ func TestFullDisksStopCommitsUntilSpaceIsFreed(t *testing.T) {
 		assert.Zero(t, r.GetStatus().DiskFreeBytes)
 	}
 	leader.Propose(leader.machine.getEpoch(), []byte(fmt.Sprintf("value %d", len(c.expected))))
+	committedCount := len(c.expected) // The condition's last call can outlast Never.
 	require.Never(
 		t,
-		func() bool { return len(leader.machine.getValues()) > len(c.expected) },
+		func() bool { return len(leader.machine.getValues()) > committedCount },
 		300*time.Millisecond,
 		10*time.Millisecond,
 	)
