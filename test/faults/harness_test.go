@@ -53,6 +53,21 @@ func runScenario(t *testing.T, name string) *scenarioRun {
 // runScenarioFile runs a scenario beside other tests, and asserts that P1 to P6 and P9 hold.
 func runScenarioFile(t *testing.T, path string) *scenarioRun {
 	t.Parallel()
+	run := runBench(t, path)
+	for _, promise := range run.Promises {
+		switch promise.ID {
+		case "P7", "P8":
+		case "P9":
+			assert.Empty(t, promise.Violations, promise.ID)
+		default:
+			assert.Equal(t, checker.VerdictPass, promise.Verdict, "%+v", promise)
+		}
+	}
+	return run
+}
+
+// runBench runs a scenario, and asserts only that the run is valid.
+func runBench(t *testing.T, path string) *scenarioRun {
 	run := &scenarioRun{t: t, directory: filepath.Join(cmp.Or(*outputDirectory, t.TempDir()), t.Name())}
 	var progress bytes.Buffer
 	command := exec.CommandContext(
@@ -78,15 +93,6 @@ func runScenarioFile(t *testing.T, path string) *scenarioRun {
 		t,
 		slices.DeleteFunc(run.VoidReasons, func(reason string) bool { return strings.Contains(reason, "max_lag") }),
 	)
-	for _, promise := range run.Promises {
-		switch promise.ID {
-		case "P7", "P8":
-		case "P9":
-			assert.Empty(t, promise.Violations, promise.ID)
-		default:
-			assert.Equal(t, checker.VerdictPass, promise.Verdict, "%+v", promise)
-		}
-	}
 	return run
 }
 

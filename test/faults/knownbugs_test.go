@@ -1,0 +1,70 @@
+package faults
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
+	"github.com/floorguard/floorguard/internal/tools/checker"
+)
+
+// idleCores is the condition of a run whose late requests must have no other cause than its scenario.
+const idleCores = "on 4 idle cores"
+
+// assertNoPromiseFails runs the scenario at path, which is relative to the repository, and checks latency too.
+func assertNoPromiseFails(path string) func(*testing.T) {
+	return func(t *testing.T) {
+		for _, promise := range runBench(t, filepath.Join("..", "..", path)).Promises {
+			assert.NotEqual(t, checker.VerdictFail, promise.Verdict, "%s failed: %+v", promise.ID, promise.Violations)
+		}
+	}
+}
+
+func getBugScenarioPath(name string) string { return "test/faults/testdata/knownbugs/" + name + ".yaml" }
+
+func TestSimultaneousBurstsMeetTheirDeadlines(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("simultaneous-bursts")))
+}
+
+func TestLargeClockStepFailsNoTicket(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("clock-step")))
+}
+
+func TestRepeatedLeaderPausesDelayNoRequest(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("leader-pauses")))
+}
+
+func TestOverloadedShardKeepsItsFloors(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("starved-shard")))
+}
+
+func TestStarvedGatewayKeepsItsFloors(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("starved-gateway")))
+}
+
+func TestFloodOnSaturatedCoresDelaysNoContract(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "on 2 cores", assertNoPromiseFails("scenarios/faults/saturated-machine.yaml"))
+}
+
+func TestFloodThroughHAProxyMissesNoFloor(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "on 10 busy cores", assertNoPromiseFails("scenarios/balancer/flood.yaml"))
+}
+
+func TestFullAcceptQueueDelaysNoOtherRequest(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "with net.core.somaxconn at 128",
+		assertNoPromiseFails("scenarios/faults/gateway-resumes.yaml"))
+}
+
+func TestPeakKeepsEveryPromise(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "on 32 cores with 20% steal", assertNoPromiseFails("scenarios/corvane.yaml"))
+}
+
+func TestSixHundredFortyGatewaysKeepEveryPromise(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "on 32 idle cores", assertNoPromiseFails("scenarios/shards/tenfold-nodes.yaml"))
+}
+
+func TestSlowdownOfWorkersDelaysNoRequest(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "in 1 of 30 runs", assertNoPromiseFails("scenarios/latency/slow-workers.yaml"))
+}
