@@ -22,7 +22,9 @@ func assertNoPromiseFails(path string) func(*testing.T) {
 	}
 }
 
-func getBugScenarioPath(name string) string { return "test/faults/testdata/knownbugs/" + name + ".yaml" }
+func getBugScenarioPath(name string) string {
+	return "test/faults/testdata/knownbugs/" + name + ".yaml"
+}
 
 func TestSimultaneousBurstsMeetTheirDeadlines(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("simultaneous-bursts")))
