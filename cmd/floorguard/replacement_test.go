@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -64,8 +65,24 @@ func startDeployedCluster(t *testing.T) (c *deployedCluster, apiKey string) {
 		c.file.Nodes = append(c.file.Nodes,
 			clusterfile.Node{Name: name, Role: pki.RoleGateway, URL: "http://" + address, OpsURL: "http://" + opsAddress})
 	}
-	startProcess(t, "worker", "--name", "worker-1", "--listen", c.addresses[16], "--guards", guards, "--model", "sim",
-		"--slots", "64", "--capacity-rps", "500", "--credentials", filepath.Join(c.directory, "worker", "credentials"))
+	c.processes["worker-1"] = startProcess(
+		t,
+		"worker",
+		"--name",
+		"worker-1",
+		"--listen",
+		c.addresses[16],
+		"--guards",
+		guards,
+		"--model",
+		"sim",
+		"--slots",
+		"64",
+		"--capacity-rps",
+		"500",
+		"--credentials",
+		filepath.Join(c.directory, "worker", "credentials"),
+	)
 	c.waitForStatus(func(status admin.Status) bool { return isHealthy(status) && len(status.Workers) == 1 })
 	c.requireSuccess("apply", "-f",
 		writeFile(t, "tenants: [{name: acme, contracts: [{model: sim, floor_rps: 200, deadline_ms: 1000}]}]"))
@@ -165,4 +182,52 @@ func TestGatewayRestartsAfterItsConfiguredGuardsAreReplaced(t *testing.T) {
 		restartGateway()
 		require.Eventually(t, func() bool { return isReady(gateway) }, 5*time.Second, pollInterval, reason)
 	})
+}
+
+func TestRunningNodesKeepDiscoveredGuardsThroughRestores(t *testing.T) {
+	c, apiKey := startDeployedCluster(t)
+	for number := 4; number <= 6; number++ {
+		c.requireSuccess("cert", "issue", "--role", "guard", "--name", fmt.Sprint("guard-", number))
+		c.startGuard(number, "--peers", c.addresses[2*number-4])
+		c.requireSuccess("member", "add", c.formatMember(number))
+		replaced := fmt.Sprint("guard-", number-3)
+		c.requireSuccess("member", "remove", replaced)
+		require.NoError(t, c.processes[replaced].terminate())
+		c.file.FindNode(replaced).AdminURL = "https://" + c.addresses[2*number-1]
+		require.NoError(t, c.file.Write(filepath.Join(c.directory, clusterfile.FileName)))
+	}
+	waitUntilServing := func() {
+		for _, gateway := range c.file.ListNodes(pki.RoleGateway) {
+			require.EventuallyWithT(t, func(collect *assert.CollectT) {
+				statusCode, body := sendRequest(collect, http.DefaultClient, http.MethodPost, gateway.URL+"/v1/completions",
+					apiKey, `{"model": "sim", "prompt": "Hello"}`)
+				require.Equal(collect, http.StatusOK, statusCode, body)
+			}, waitTimeout, pollInterval)
+		}
+	}
+	countStarts := func(name string) int { return strings.Count(c.processes[name].readOutput(), "node starting") }
+	waitUntilServing()
+	for range 2 {
+		startCounts := map[string]int{}
+		for _, name := range []string{"gateway-1", "gateway-2", "worker-1"} {
+			startCounts[name] = countStarts(name)
+		}
+		for number := 4; number <= 6; number++ {
+			require.NoError(t, c.processes[fmt.Sprint("guard-", number)].terminate())
+		}
+		for number := 4; number <= 6; number++ {
+			c.startGuard(number, "--restored")
+		}
+		for name, startCount := range startCounts {
+			require.Eventually(t, func() bool { return countStarts(name) > startCount }, waitTimeout, pollInterval, name)
+		}
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			output, err := c.runCommand("token", "recover", "--guards", c.addresses[6]+","+c.addresses[8]+","+c.addresses[10],
+				"--credentials", filepath.Join(c.directory, "guard-4", "credentials"))
+			require.NoError(collect, err)
+			c.token = strings.TrimSpace(output)
+		}, waitTimeout, pollInterval)
+		c.requireSuccess("restore", "acknowledge")
+		waitUntilServing()
+	}
 }

@@ -124,6 +124,7 @@ func newGatewayCommand() *cobra.Command {
 		config.Logger = environment.Logger
 		config.Ops = environment.Ops
 		config.Name, config.EnableFaultInjection = environment.Name, environment.EnableFaultInjection
+		config.DiscoveredGuards = getDiscoveredGuards()
 		return gateway.Run(ctx, config)
 	})
 	return command

@@ -116,7 +116,7 @@ func (f *nodeFlags) wrapRun(
 		if errors.Is(err, transport.ErrNewEpoch) {
 			node.Logger.Warn("node restarting", "reason", err)
 			if command.Context().Err() == nil {
-				return restartProcess()
+				return restartProcess(err)
 			}
 		} else if err != nil && (command.Context().Err() == nil || !errors.Is(err, context.Canceled)) {
 			return err

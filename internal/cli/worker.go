@@ -123,6 +123,7 @@ func newWorkerCommand() *cobra.Command {
 		if config.CancelDelay, err = parseCancelDelay(*cancelDelay, config.Backend.URL != ""); err != nil {
 			return err
 		}
+		config.DiscoveredGuards = getDiscoveredGuards()
 		return worker.Run(ctx, config)
 	})
 	return command

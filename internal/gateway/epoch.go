@@ -9,15 +9,17 @@ import (
 )
 
 // leaveEpoch answers the open requests with guard_unavailable and stops serving. Unlike stop, it sends no
-// final counts, which no guard would accept.
-func (g *gateway) leaveEpoch(ctx context.Context) {
+// final counts, which no guard would accept. It returns a *transport.NewEpochError.
+func (g *gateway) leaveEpoch(ctx context.Context) error {
 	g.reportRestore(ctx)
 	g.server.Drain()
 	_ = g.config.Listener.Close()
 	g.machine.Stop(g.lock())
+	discovered := g.machine.Guards.ListDiscoveredAddresses()
 	g.unlock()
 	g.waitUntil(finalCountsTimeout, func() bool { return g.server.GetConnectionCount() == 0 })
 	g.server.Close()
+	return &transport.NewEpochError{DiscoveredGuards: discovered}
 }
 
 // reportRestore gives the control leader the revocations that this gateway has seen, which a restore may have

@@ -57,10 +57,12 @@ type Config struct {
 	// Listener accepts tenant connections. Run closes it.
 	Listener net.Listener
 	// Guards are guard addresses; the others are found in the catalog.
-	Guards      []string
-	Credentials *pki.Credentials
-	Logger      *slog.Logger
-	Ops         *ops.Server
+	Guards []string
+	// DiscoveredGuards is transport.NewEpochError.DiscoveredGuards of the previous run, if any.
+	DiscoveredGuards []string
+	Credentials      *pki.Credentials
+	Logger           *slog.Logger
+	Ops              *ops.Server
 
 	// TLSCertificateFile and TLSKeyFile enable TLS for tenants. They reload without a restart.
 	TLSCertificateFile, TLSKeyFile string
@@ -216,8 +218,7 @@ func Run(ctx context.Context, config Config) error {
 		g.drain()
 		g.stop()
 	case <-g.endpoint.Lineage.GetEpochEnd():
-		g.leaveEpoch(ctx)
-		err = transport.ErrNewEpoch
+		err = g.leaveEpoch(ctx)
 	}
 	closePeers()
 	g.goroutines.Wait()
@@ -282,6 +283,7 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 		lifecycle.Config{
 			Incarnation:         g.endpoint.Incarnation,
 			Guards:              config.Guards,
+			DiscoveredGuards:    config.DiscoveredGuards,
 			DecisionTimeout:     config.DecisionTimeout,
 			Routing:             config.Routing,
 			FlushInterval:       config.FlushInterval,

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/codec"
@@ -28,6 +29,8 @@ type agent struct {
 	epoch        time.Time
 	heartbeatDue chan struct{}
 	loop         *eventloop.Loop
+	// discoveredGuards are the listed guards that are not in Config.Guards. A stored slice is never modified.
+	discoveredGuards atomic.Pointer[[]string]
 	// flushing and flushingGuards hold the connections to gateways and to guards that the current round writes to.
 	flushing, flushingGuards []*transport.Conn
 

@@ -29,7 +29,9 @@ type Config struct {
 	Count  int
 	Listen string
 	Guards []string
-	Limits core.Limits
+	// DiscoveredGuards is transport.NewEpochError.DiscoveredGuards of the previous run, if any.
+	DiscoveredGuards []string
+	Limits           core.Limits
 	// Backend is used if its URL is set; otherwise Simulator.
 	Backend   backend.Config
 	Simulator simulator.Config

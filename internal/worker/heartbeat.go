@@ -55,6 +55,7 @@ func (a *agent) runHeartbeats(ctx context.Context) {
 		addresses:     slices.Clone(a.config.Guards),
 		answeredIndex: -1,
 	}
+	s.handleGuardList(protocol.GuardList{Addresses: a.config.DiscoveredGuards})
 	defer s.handlers.Wait()
 	ticker, selectorTimer := time.NewTicker(protocol.HeartbeatInterval), time.NewTimer(0)
 	defer ticker.Stop()
@@ -173,14 +174,16 @@ func (s *heartbeatSender) serveGuard(ctx context.Context, index int, address str
 
 func (s *heartbeatSender) handleGuardList(list protocol.GuardList) {
 	var discovered []int
+	var discoveredAddresses []string
 	for _, address := range list.Addresses {
 		if !slices.Contains(s.addresses, address) {
 			s.addresses = append(s.addresses, address)
 		}
 		if index := slices.Index(s.addresses, address); index >= len(s.agent.config.Guards) {
-			discovered = append(discovered, index)
+			discovered, discoveredAddresses = append(discovered, index), append(discoveredAddresses, address)
 		}
 	}
+	s.agent.discoveredGuards.Store(&discoveredAddresses)
 	// A random order spreads the worker processes.
 	rand.Shuffle(len(discovered), func(i, j int) { discovered[i], discovered[j] = discovered[j], discovered[i] })
 	s.selector.SetDiscoveredGuards(discovered)

@@ -66,7 +66,11 @@ func (a *agent) leaveEpoch() error {
 			a.config.Logger.Error("cannot save the unfetched results", "error", err)
 		}
 	}
-	return transport.ErrNewEpoch
+	discovered := a.config.DiscoveredGuards
+	if listed := a.discoveredGuards.Load(); listed != nil {
+		discovered = *listed
+	}
+	return &transport.NewEpochError{DiscoveredGuards: discovered}
 }
 
 // drainJobs reports WorkerStopping and returns once no ticket is open and no more can be expected.

@@ -232,6 +232,16 @@ func (g *GuardClient) reconcileMembers() {
 	}
 }
 
+// ListDiscoveredAddresses returns the addresses that are dialed besides Config.Guards.
+func (g *GuardClient) ListDiscoveredAddresses() (addresses []string) {
+	for _, guard := range g.routes.guards {
+		if !guard.configured {
+			addresses = append(addresses, guard.Address)
+		}
+	}
+	return addresses
+}
+
 func (g *GuardClient) hasGuard(member *catalog.Member) bool {
 	return slices.ContainsFunc(g.routes.guards, func(guard *Guard) bool {
 		return guard.Address == member.Address || (guard.member == member.ID && guard.connected)

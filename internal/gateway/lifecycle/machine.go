@@ -32,9 +32,11 @@ const (
 type Config struct {
 	Incarnation protocol.Incarnation
 	// Guards are the addresses to start from; the catalog's members are added to them.
-	Guards          []string
-	DecisionTimeout time.Duration
-	Routing         Routing
+	Guards []string
+	// DiscoveredGuards are dialed too, until a catalog shows that they are no members.
+	DiscoveredGuards []string
+	DecisionTimeout  time.Duration
+	Routing          Routing
 	// FlushInterval is the least average time between two packets to guards.
 	FlushInterval time.Duration
 	// MaxWorkerLinks limits the connections to worker processes.
@@ -141,6 +143,9 @@ func New(config Config, output Output) *Machine {
 	}
 	for _, address := range config.Guards {
 		m.Guards.addGuard(&Guard{Address: address, configured: true})
+	}
+	for _, address := range config.DiscoveredGuards {
+		m.Guards.addGuard(&Guard{Address: address})
 	}
 	return m
 }

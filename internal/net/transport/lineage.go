@@ -13,6 +13,15 @@ import (
 // ErrNewEpoch ends a node whose state is of a history that a restore has replaced. The process then starts again.
 var ErrNewEpoch = errors.New("the cluster has started a new epoch")
 
+// NewEpochError is ErrNewEpoch with what the node's next start needs to find the cluster.
+type NewEpochError struct {
+	// DiscoveredGuards are the addresses of the current guards that are not in the node's configuration.
+	DiscoveredGuards []string
+}
+
+func (e *NewEpochError) Error() string { return ErrNewEpoch.Error() }
+func (e *NewEpochError) Unwrap() error { return ErrNewEpoch }
+
 // Lineage names the history that a node's state belongs to. Every handshake compares it.
 type Lineage struct {
 	// Genesis is a hash of the cluster's first state, or 0 while the node knows none.
