@@ -28,7 +28,7 @@ func TestMaxTokensCountsEveryGeneratedSequence(t *testing.T) {
 	}
 }
 
-func TestEachInputIsASequenceUpToTheLimit(t *testing.T) {
+func TestSequencesAreCountedUpToTheLimit(t *testing.T) {
 	formatList := func(count int) string { return "[" + strings.Repeat(`"a",`, count-1) + `"a"]` }
 	for _, test := range []struct {
 		endpoint protocol.Endpoint
@@ -37,7 +37,8 @@ func TestEachInputIsASequenceUpToTheLimit(t *testing.T) {
 		expected uint32
 	}{
 		{protocol.EndpointEmbeddings, `"input":[1,2,3],"n":4`, 1},
-		{protocol.EndpointEmbeddings, `"input":` + formatList(4096), 4096},
+		{protocol.EndpointEmbeddings, `"input":` + formatList(4096), 1},
+		{protocol.EndpointCompletions, `"prompt":` + formatList(4096), 4096},
 		{protocol.EndpointEmbeddings, `"input":` + formatList(4097), 0},
 		{protocol.EndpointCompletions, `"n":2,"prompt":` + formatList(2049), 0},
 		{protocol.EndpointChatCompletions, `"n":4097,"messages":[]`, 0},

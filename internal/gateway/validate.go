@@ -193,7 +193,8 @@ func (f *bodyFields) measureSize(endpoint protocol.Endpoint) (size protocol.Requ
 	}
 	size.PromptTokens = uint32(f.promptTokens)
 	size.MaxTokens = uint32(min(max(counts[fieldMaxTokens], counts[fieldMaxCompletionTokens])*sequences, math.MaxUint32))
-	if sequences > 1 {
+	// Embeddings take one slot. A batch that needed a whole worker could never run beside a contract's reserve.
+	if sequences > 1 && endpoint != protocol.EndpointEmbeddings {
 		size.Sequences = uint32(sequences)
 	}
 	return size, nil

@@ -12,4 +12,6 @@ const (
 	MaxRequestBytes = 16 << 20
 	// MaxResponseBytes limits an encoded AdviseResponse.
 	MaxResponseBytes = 1 << 20
+	// MaxPackedFields limits the length-delimited fields of an AdviseResponse. Encoders write one for each column.
+	MaxPackedFields = 64
 )

@@ -115,7 +115,7 @@ func (l *link) sendRequests(ctx context.Context, stream adviseStream) {
 
 func (l *link) receiveResponses(stream adviseStream) error {
 	for {
-		response, err := stream.Recv()
+		response, err := receiveResponse(stream)
 		if err != nil {
 			return err
 		}

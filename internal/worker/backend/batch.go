@@ -30,16 +30,23 @@ type embeddingBatch struct {
 // newEmbeddingBatch returns nil if the request needs only one part.
 func newEmbeddingBatch(request *rewrittenRequest, job *core.Job) *embeddingBatch {
 	isSplit := request.profile.usesLlamaCppServer() || request.profile.progress == progressOllama
-	if !isSplit || job.Endpoint != protocol.EndpointEmbeddings || int(job.Size.GetSequences()) <= job.SlotCount {
+	if !isSplit || job.Endpoint != protocol.EndpointEmbeddings {
 		return nil
 	}
 	batch := new(embeddingBatch)
 	batch.fields, _ = parseObject(request.body, func(string) bool { return true }) // rewriteRequest has encoded it.
-	for _, input := range gjson.Parse(batch.fields.getField("input")).ForEach {
+	list := gjson.Parse(batch.fields.getField("input"))
+	if !list.IsArray() {
+		return nil
+	}
+	for _, input := range list.ForEach {
 		if input.Type != gjson.String && input.Type != gjson.JSON {
 			return nil // A list with a token ID is one input, and one with any other value is invalid.
 		}
 		batch.inputs = append(batch.inputs, input.Raw)
+	}
+	if len(batch.inputs) <= job.SlotCount {
+		return nil
 	}
 	// Each part repeats the other fields, and no field that affects an embedding is long.
 	batch.fields = slices.DeleteFunc(batch.fields, func(member jsonMember) bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 const batchRequest = `{"model":"m","input":["one","two words","three","four","the fifth input"]}`
@@ -26,8 +27,12 @@ func TestLlamaServerGivesTheSameEmbeddingsInParts(t *testing.T) {
 	actual, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, batchRequest))
 	const stableFields = "[@keys,model,object,usage,data.#.index,data.#.object]"
 	require.JSONEq(t, gjson.GetBytes(expected.body, stableFields).Raw, gjson.GetBytes(actual.Body, stableFields).Raw)
-	for index, row := range gjson.GetBytes(expected.body, "data.#.embedding").Array() {
-		// The last digits depend on the batch.
+	for index, input := range gjson.Get(batchRequest, "input").Array() {
+		// The server's embedding of an input depends on which others run beside it.
+		request.body = []byte(`{"input":` + input.Raw + `}`)
+		single, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
+		require.NoError(t, err)
+		row := gjson.GetBytes(single.body, "data.0.embedding")
 		actualRow := gjson.GetBytes(actual.Body, fmt.Sprintf("data.%d.embedding", index))
 		require.InDeltaSlice(t, row.Value(), actualRow.Value(), 0.01)
 	}
@@ -42,7 +47,7 @@ func TestCancelledBatchKeepsItsSlotsAndStopsAfterOnePart(t *testing.T) {
 		config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
 			inputCount.Add(gjson.Get(readBody(request), "input.#").Int())
 			server.waitForRelease(request)
-			writeFlushed(writer, `{"data":[{"index":0},{"index":1}]}`)
+			writeFlushed(writer, `{"data":[{"index":0}]}`)
 		}, map[string]http.HandlerFunc{progressPath: server.serveProgress})
 		f := startFixture(t, config, 2, 0)
 		id := f.submitRequest(protocol.EndpointEmbeddings, batchRequest)
@@ -53,7 +58,7 @@ func TestCancelledBatchKeepsItsSlotsAndStopsAfterOnePart(t *testing.T) {
 		close(server.release)
 		result, _ := f.waitForResult(id)
 		require.Equal(t, protocol.CodeCancelled, result.Outcome.Cause)
-		require.EqualValues(t, 2, inputCount.Load())
+		require.EqualValues(t, 1, inputCount.Load())
 	}
 }
 
@@ -62,10 +67,23 @@ func TestBatchWithAFailedPartIsNotBilled(t *testing.T) {
 		if strings.Contains(readBody(request), "fifth") {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		}
-		writeFlushed(writer, `{"data":[{"index":0},{"index":1}],"usage":{"prompt_tokens":2}}`)
+		writeFlushed(writer, `{"data":[{"index":0}],"usage":{"prompt_tokens":2}}`)
 	}, map[string]http.HandlerFunc{"/slots": new(engine).serveProgress})
 	f := startFixture(t, config, 2, 0)
 	result, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, batchRequest))
 	require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause)
 	require.False(t, result.Outcome.Billed || result.Outcome.NeverStarted)
+}
+
+func TestBatchStaysWithinTheSlotsOfAnyServer(t *testing.T) {
+	knownbug.ExpectFailure(t, "inputs in one request", func(t *testing.T) {
+		var inputCount atomic.Int64
+		config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+			inputCount.CompareAndSwap(0, gjson.Get(readBody(request), "input.#").Int())
+			writeFlushed(writer, `{"data":[{"index":0}]}`)
+		}, nil)
+		f := startFixture(t, config, 2, 0)
+		f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, batchRequest))
+		require.LessOrEqual(t, inputCount.Load(), int64(2), "inputs in one request")
+	})
 }

@@ -142,7 +142,7 @@ func (f *fixture) submitRequest(endpoint protocol.Endpoint, body string) uint64 
 	dispatch.Tenant = f.tenant
 	dispatch.Stream = gjson.Get(body, "stream").Bool()
 	dispatch.Assignment.Priority = f.priority
-	promptCount := max(gjson.Get(body, "prompt.#").Uint(), gjson.Get(body, "input.#").Uint(), 1)
+	promptCount := max(gjson.Get(body, "prompt.#").Uint(), 1)
 	if gjson.Get(body, "prompt.0").Type == gjson.Number {
 		promptCount = 1
 	}
