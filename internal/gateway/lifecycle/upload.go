@@ -14,6 +14,20 @@ var uploadLimits = windowLimits{
 	maxDelay: 25 * time.Millisecond,
 }
 
+// bulkUploadLimits make best-effort bodies yield to the others where their links share a network interface.
+var bulkUploadLimits = windowLimits{
+	minBytes: protocol.BodyBlockBytes,
+	maxBytes: uploadLimits.maxBytes,
+	maxDelay: 10 * time.Millisecond,
+}
+
+func (l *Link) getUploadLimits() windowLimits {
+	if l.name.bulk {
+		return bulkUploadLimits
+	}
+	return uploadLimits
+}
+
 // uploadQueue shares one link among the calls with a body of protocol.LargeBodyBytes or more: by priority, in turn
 // among the tenants of one priority, and in order among a tenant's calls. A worker therefore holds at most one
 // incomplete body for each priority and tenant.
@@ -47,13 +61,13 @@ func (w *WorkerClient) startUpload(request *Request) {
 // HandleBodyAck takes the answer to the link's oldest unanswered BodyBlock.
 func (w *WorkerClient) HandleBodyAck(now time.Duration, link *Link) {
 	w.recordFrame(now, link)
-	link.uploads.window.recordAnswer(now, uploadLimits, link.uploads.findNextQueue() != nil)
+	link.uploads.window.recordAnswer(now, link.getUploadLimits(), link.uploads.findNextQueue() != nil)
 	w.sendBodyBlocks(link)
 }
 
 // sendBodyBlocks fills the link's window.
 func (w *WorkerClient) sendBodyBlocks(link *Link) {
-	for link.uploads.window.hasRoom(uploadLimits) {
+	for link.uploads.window.hasRoom(link.getUploadLimits()) {
 		queue := link.uploads.findNextQueue()
 		if queue == nil {
 			return

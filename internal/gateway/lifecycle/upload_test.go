@@ -175,3 +175,13 @@ func TestBodyIsUploadedWholeOnANewLink(t *testing.T) {
 	l.link = l.connectWorker()
 	l.requireArrival(request, 250*time.Millisecond)
 }
+
+func TestBestEffortBodiesKeepTheQueueShort(t *testing.T) {
+	l, request := newLimitedLink(t, 100, 0), newRequest(bestEffortTenant)
+	l.Workers.links.maxCount = 2
+	request.Body = make([]byte, 8e6)
+	l.assign(l.submit(request), 1, 2)
+	l.link = l.connectWorker()
+	l.requireArrival(request, 750*time.Millisecond)
+	require.Less(t, l.maxQueueTime, 30*time.Millisecond)
+}
