@@ -34,7 +34,7 @@ type layout struct {
 	addressCount   int
 	// maxWorkerSlots is the most declared slots of one worker.
 	maxWorkerSlots uint32
-	// maxLendable is the largest worker.lendable.
+	// maxLendable is the largest worker.lendable or, unless isSplit, worker.pinLimit.
 	maxLendable int32
 	// isSplit is set if the slots are divided into reserved and lendable ones; see allotSlots.
 	isSplit bool
@@ -46,7 +46,7 @@ func (v *inventory) rebuildPools() {
 		for _, w := range p.workers {
 			w.position = -1
 			w.sets = 0
-			w.slots = 0
+			w.slots, w.retainedSlots = 0, 0
 			p.refreshWorker(w)
 		}
 		p.workers = p.workers[:0]
@@ -163,7 +163,7 @@ func (r slotRange) divide(weights []float64, shard protocol.ShardID) slotRange {
 // the contracts alone and hold no pinned job, so a change of weights never hands a pinned slot to a floor.
 func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 	var reserved, ownReserved slotRange
-	p.isSplit = len(weights) > 1 && slices.ContainsFunc(p.workers, func(w *worker) bool { return w.nonPreemptive })
+	p.isSplit = len(weights) > 1 && p.hasNonPreemptive
 	if p.isSplit {
 		reserves := make([]float64, len(weights))
 		for index := range min(len(reserves), len(p.sharesByShard)) {
@@ -187,6 +187,8 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 	for _, w := range p.slotOrder {
 		w.slots = 0
 		w.lendable = 0
+		w.retainedSlots = 0
+		w.pinLimit = int32(w.declaredSlots)
 		w.hasUsableOtherShardSlots = false
 	}
 	var slots slotRange
@@ -197,19 +199,31 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 			w.slots += slots.countCommon(ownReserved) + slots.countCommon(own)
 			if w.nonPreemptive && p.isSplit {
 				w.lendable += slots.countCommon(own)
+				w.pinLimit -= slots.countCommon(reserved)
 				w.hasUsableOtherShardSlots = w.hasUsableOtherShardSlots ||
 					slots.countCommon(reserved) > slots.countCommon(ownReserved)
 			}
 		}
 	}
+	if p.hasNonPreemptive {
+		if !p.isSplit {
+			p.spreadReserve()
+		}
+		p.reserveLargestShare()
+	}
 	for _, w := range p.slotOrder {
 		if !w.nonPreemptive || !p.isSplit {
 			w.hasUsableOtherShardSlots = w.slots < int32(w.declaredSlots)
 		}
-		p.maxLendable = max(p.maxLendable, w.lendable)
+		w.lendable = min(w.lendable, w.pinLimit)
+		if p.isSplit {
+			p.maxLendable = max(p.maxLendable, w.lendable)
+		} else {
+			p.maxLendable = max(p.maxLendable, w.pinLimit)
+		}
 		p.refreshWorker(w)
-		if w.slots > 0 {
-			p.allotted, p.allottedSlots = append(p.allotted, w), p.allottedSlots+int64(w.slots)
+		if slots := w.slots - w.retainedSlots; slots > 0 {
+			p.allotted, p.allottedSlots = append(p.allotted, w), p.allottedSlots+int64(slots)
 		}
 	}
 }

@@ -53,6 +53,15 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 	}
 	placement.OutputLimit = a.scheduleOutputLimit(now.Add(queueWait), job, w)
 	placement.IsExclusive = job.isExclusive
+	if job.hasPinLimit = job.isPinLimitedOn(w); job.hasPinLimit {
+		placement.PinLimit = protocol.PinLimit{Slots: uint32(w.pinLimit), Duration: w.getPinDuration(job)}
+	}
+	// Even if it is preempted afterwards, its slot returns within the longest allowed cancel delay.
+	if seconds := p.getMaxCancelDelay() - w.cancelDelay; job.priority == protocol.PriorityBorrowed &&
+		!w.nonPreemptive && job.slotCount == 1 && job.length != lengthLong && job.expected < seconds {
+		placement.MinRunTime = toDuration(seconds)
+	}
+	w.scheduleLinkTrial(now, job.Gateway)
 	if job.priority == protocol.PriorityConforming && p.maxSharedPromptTokens != 0 {
 		placement.MaxPromptDelay = toDuration(job.flow.deadline / cancelDeadlineDivisor)
 	}
@@ -153,7 +162,7 @@ func (a *assignedJobs) getPlacement(now protocol.Time, job *Job, w *worker) Plac
 	if isUnbounded {
 		placement.MaxWait = toDuration(max(deadline/8, p.overhead))
 	}
-	if w.nonPreemptive || w.cancelDelay < 0 {
+	if !w.canPreemptFor(deadline) && w.getReclaimableSlots() == 0 {
 		return placement
 	}
 	delay := w.getPreemptionDelay(now, job, age)
@@ -208,5 +217,5 @@ func (w *worker) isWaitUnbounded(job *Job) bool {
 	}
 	// With a long commit delay, an early preemption of another shard's job wastes more than the second assignment saves.
 	usesOtherShardSlot := w.sets&setOtherShard != 0 && !w.nonPreemptive && w.pool.overlap < maxHeadroomOverlap
-	return w.sets&setBacklog != 0 || job.failsAt == 0 && (w.sets&setLendable != 0 || usesOtherShardSlot)
+	return w.sets&setBacklog != 0 || !job.hasHadLoss && (w.sets&setLendable != 0 || usesOtherShardSlot)
 }

@@ -156,6 +156,10 @@ func (f *flow) isWithinShare(job *Job) bool {
 	case job.Features.Size.MaxTokens == 0:
 		// Jobs of unknown length may never release the slots, so they get only the fluctuation of Poisson arrivals.
 		return excess < min(f.burst, reserveDeviations*math.Sqrt(f.getSustainedSlots())+2)
+	case job.bound > 0 && max(float64(job.slotCount)*job.bound, f.usualSlotSeconds, f.meanExecution) <= f.pool.nominal &&
+		f.excessSlotSeconds < f.getExcessLimit() && !f.hasStoppedCompleting():
+		// Conforming jobs of at most nominal size fit the share, so the excess comes from delays or reordering.
+		return true
 	case getSecondsBetween(f.reorderedAt, f.latestArrival) < f.deadline:
 		// Later arrivals, whose gateway reached the guard first, may hold the whole allowance beside the earlier ones.
 		return excess < 2*f.burst

@@ -176,6 +176,7 @@ func (w *worker) recordRejection(now protocol.Time, job *Job) {
 func (w *worker) recordCompletion(now protocol.Time, job *Job, outcome *protocol.Outcome) {
 	w.congested = false
 	w.lastCompletion = now
+	w.recordDelivery(job.Gateway)
 	if w.nonPreemptive && job.priority != protocol.PriorityConforming {
 		w.adjustOtherShardLimit(outcome.WorkerQueue)
 	}

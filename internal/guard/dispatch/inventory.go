@@ -71,10 +71,11 @@ func (v *inventory) getPool(model protocol.ModelID) *pool {
 	entry := getEntry(&v.poolsByModel, int(model))
 	if *entry == nil {
 		*entry = &pool{
-			model:    model,
-			overhead: initialOverhead,
-			cost:     newCostModel(),
-			subsets:  map[protocol.Incarnation]*subset{},
+			model:       model,
+			overhead:    initialOverhead,
+			cost:        newCostModel(),
+			failedLinks: map[protocol.Incarnation]map[*worker]*failedLink{},
+			subsets:     map[protocol.Incarnation]*subset{},
 		}
 		v.pools = append(v.pools, *entry)
 	}
@@ -160,6 +161,8 @@ func (v *inventory) updateContracts() {
 		p.shareSum = 0
 		p.sharesByShard = nil
 		p.minDeadline = 0
+		p.maxDeadline = 0
+		p.maxShare = 0
 	}
 	for _, plan := range v.catalog.Plans[v.planIndex:] {
 		shares := map[*pool][]float64{}
@@ -179,14 +182,17 @@ func (v *inventory) updateContracts() {
 		p.updateLimits()
 		p.updatePromptLimit()
 		p.drained, p.isAllNonPreemptive = false, len(p.workers) > 0
+		p.hasNonPreemptive = false
 		for _, w := range p.workers {
 			w.nonPreemptive = w.isCancelTooSlow()
+			p.hasNonPreemptive = p.hasNonPreemptive || w.nonPreemptive
 			p.isAllNonPreemptive = p.isAllNonPreemptive && w.nonPreemptive
 		}
 	}
 }
 
 // addContract adds a contract of tenant, and returns its pool. During a move, both shards serve the contract.
+// A sealed owner keeps its terms for the tickets that are still open there.
 func (v *inventory) addContract(contract *catalog.Contract, tenant *catalog.Tenant) *pool {
 	// The deadlines of every shard count, because workers pass between shards.
 	p := v.getPool(contract.Model)
@@ -194,7 +200,9 @@ func (v *inventory) addContract(contract *catalog.Contract, tenant *catalog.Tena
 	if p.minDeadline == 0 || deadline < p.minDeadline {
 		p.minDeadline = deadline
 	}
-	if !v.catalog.HasOwner(tenant, v.shard, catalog.OwnerSealing) {
+	p.maxDeadline = max(p.maxDeadline, deadline)
+	p.maxShare = max(p.maxShare, float64(contract.FloorRPS)*p.nominal)
+	if !v.catalog.HasOwner(tenant, v.shard, catalog.OwnerSealed) {
 		return p
 	}
 	f := v.getFlow(&protocol.Features{Tenant: contract.Tenant, Model: contract.Model})
@@ -203,7 +211,9 @@ func (v *inventory) addContract(contract *catalog.Contract, tenant *catalog.Tena
 		f.maxRequestTokens = contract.MaxRequestTokens
 	}
 	share := max(f.share, float64(contract.FloorRPS)*p.nominal)
-	p.shareSum += share - f.share
+	if v.catalog.HasOwner(tenant, v.shard, catalog.OwnerSealing) {
+		p.shareSum += share - f.share
+	}
 	f.share = share
 	f.burst = max(f.burst, float64(contract.Burst), 1)
 	f.deadline = min(f.deadline, deadline)

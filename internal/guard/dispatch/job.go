@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -43,6 +42,8 @@ type Job struct {
 	isReturning bool
 	// hasOutputLimit is set while the job is in assignedJobs.outputLimits, by its queueNode.
 	hasOutputLimit bool
+	// hasPinLimit is set for an assigned job that counts toward worker.pinLimit.
+	hasPinLimit bool
 	// isExclusive is protocol.Assignment.IsExclusive.
 	isExclusive bool
 	// expected and bound are the guard's own estimate and upper estimate of the
@@ -58,19 +59,12 @@ type Job struct {
 	// startsBy is when the worker rejects the job if it still waits, or 0 if it was restored.
 	startsBy protocol.Time
 
-	// failsAt, unless 0, is when a job that has lost its gateway or worker fails if it is queued.
-	failsAt protocol.Time
+	losses     []loss // oldest first
+	hasHadLoss bool
 
 	// While queued:
 	queued                bool
 	queueNode, expiryNode heapNode[Job]
-}
-
-// maxQueueTimeAfterLoss keeps P4: a ticket that has lost its gateway or worker and is not running resolves within 5 s.
-const maxQueueTimeAfterLoss = 3 * time.Second
-
-func (j *Job) limitQueueTime(now protocol.Time) {
-	j.failsAt = cmp.Or(j.failsAt, now.Add(maxQueueTimeAfterLoss))
 }
 
 // getTokensPerSlot divides a count of output tokens among the job's slots, which generate in parallel.
@@ -111,6 +105,8 @@ type Placement struct {
 	IsExclusive           bool
 	MaxPromptDelay        time.Duration
 	OutputLimit           protocol.OutputLimit
+	PinLimit              protocol.PinLimit
+	MinRunTime            time.Duration
 }
 
 // ToAssignment returns the placement as a worker receives it.
@@ -127,6 +123,8 @@ func (p *Placement) ToAssignment(id, watermark protocol.AssignmentID, timeout ti
 		IsExclusive:    p.IsExclusive,
 		MaxPromptDelay: p.MaxPromptDelay,
 		OutputLimit:    p.OutputLimit,
+		PinLimit:       p.PinLimit,
+		MinRunTime:     p.MinRunTime,
 		Timeout:        timeout,
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/worker/simulator"
 )
 
@@ -136,6 +137,15 @@ func TestConformingJobsDoNotWaitBehindLongOnes(t *testing.T) {
 		s.seed = seed
 		checkContractThatTurnsToLongRequests(t, s)
 	}
+}
+
+// BenchmarkTurnToLongRequests fails with this seed, and with 3% of all.
+func TestTurnToLongRequestsWithASlowCommitDelaysNoContract(t *testing.T) {
+	knownbug.ExpectFailure(t, "is not greater than or equal to", func(t *testing.T) {
+		s := newScenario(fastCancel, longCommit).addContractThatTurnsToLongRequests()
+		s.seed, s.runTime = 100_070, 4*time.Second
+		assertLatencyFloor(t, s.run(), contractCount)
+	})
 }
 
 // BenchmarkTurnToLongRequests uses seeds on which nothing was tuned. Run it with -benchtime=1x.

@@ -25,7 +25,7 @@ func (p *pool) canEverRun(job *Job) bool {
 	if job.length == lengthShort || !p.isAllNonPreemptive {
 		return true
 	}
-	return job.slotCount <= p.getPinnedLimit() && (!p.isSplit || job.slotCount <= max(p.maxLendable, 1))
+	return job.slotCount <= p.getPinnedLimit() && job.slotCount <= max(p.maxLendable, 1)
 }
 
 // wouldPinOtherShardSlots reports whether a lent job of several sequences needs more than w's
@@ -38,12 +38,18 @@ func (w *worker) wouldPinOtherShardSlots(job *Job) bool {
 // scheduleReturn notes when a lent job, just assigned and waiting up to queueWait, will have no
 // more time left than a short job needs.
 func (a *assignedJobs) scheduleReturn(now protocol.Time, job *Job, queueWait time.Duration) {
-	w, p := job.worker, job.worker.pool
-	if w.nonPreemptive && job.priority != protocol.PriorityConforming && job.length == lengthMedium && job.bound > 0 {
+	if duration := job.worker.getPinDuration(job); duration != 0 {
 		job.isReturning = true
-		seconds := job.bound*p.cost.tailFactor*w.getSlowdown() - p.shortSeconds
-		a.returning.push(&job.queueNode, job, float64(now.Add(queueWait+toDuration(seconds))))
+		a.returning.push(&job.queueNode, job, float64(now.Add(queueWait+duration)))
 	}
+}
+
+// getPinDuration returns the execution time after which a job that pins a slot on w counts as short, or 0.
+func (w *worker) getPinDuration(job *Job) time.Duration {
+	if !w.nonPreemptive || job.priority == protocol.PriorityConforming || job.length != lengthMedium || job.bound <= 0 {
+		return 0
+	}
+	return max(toDuration(job.bound*w.pool.cost.tailFactor*w.getSlowdown()-w.pool.shortSeconds), time.Microsecond)
 }
 
 // unpinJobs counts the jobs that are about to end as short, so that they no longer pin their slots.

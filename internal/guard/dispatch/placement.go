@@ -121,7 +121,7 @@ func (s *workerSelector) findWorker(now protocol.Time, job *Job) (*worker, proto
 			continue
 		}
 		if tier == setTrial && job.subset != nil {
-			if w := p.findTrialWorker(job.subset); w != nil {
+			if w := p.findTrialWorker(job.subset); w != nil && w.isEligibleFor(now, job) {
 				_, override := s.checkProposedWorkers(job, 0)
 				return w, override
 			}
@@ -132,12 +132,15 @@ func (s *workerSelector) findWorker(now protocol.Time, job *Job) (*worker, proto
 			break
 		}
 		proposed, override := s.checkProposedWorkers(job, tier)
+		if proposed != nil && !proposed.isEligibleFor(now, job) {
+			proposed, override = nil, protocol.OverrideWorkerRisk
+		}
 		if s.monitor.fallback {
 			proposed = nil
 		}
 		// In a saturated pool, few samples lie in a subset, so spreading would only cost CPU.
 		if tier&anyFree != 0 && job.needsSpreading() && (job.subset == nil || !p.isSaturated()) {
-			if w := s.spreadJob(now, job, tier, proposed); w != nil {
+			if w := s.spreadJob(now, job, tier, proposed); w != nil && w.isEligibleFor(now, job) {
 				// After a slowdown, the slow workers soon have a shard's only free slots.
 				if (w.hasOverdueJob() || w.sibling.hasOverdueJob()) && p.sets.nonEmpty&anyYielding != 0 {
 					lagging = w
@@ -153,7 +156,10 @@ func (s *workerSelector) findWorker(now protocol.Time, job *Job) (*worker, proto
 			return proposed, override
 		}
 		w := s.chooseWorker(now, job, tier)
-		if tier == setLendable && w.wouldPinOtherShardSlots(job) {
+		if !w.isEligibleFor(now, job) {
+			w = findEligibleWorker(now, job, tier, int(w.position))
+		}
+		if w == nil || tier == setLendable && w.wouldPinOtherShardSlots(job) {
 			continue
 		}
 		if tier == setAssuredTrial && w.shouldWaitForSmallerTrial(now, job) {
@@ -164,12 +170,39 @@ func (s *workerSelector) findWorker(now protocol.Time, job *Job) (*worker, proto
 			continue
 		}
 		if p.isConnectionAvoidable(job, w, tier) {
-			w = cmp.Or(s.sampleSubset(job, candidates[index+1:]), w)
+			if inside := s.sampleSubset(job, candidates[index+1:]); inside != nil && inside.isEligibleFor(now, job) {
+				w = inside
+			}
 		}
 		return w, override
 	}
 	_, override := s.checkProposedWorkers(job, 0)
 	return lagging, override
+}
+
+// isEligibleFor applies the conditions that depend on the job, and so are in no worker set.
+func (w *worker) isEligibleFor(now protocol.Time, job *Job) bool {
+	return w.hasUnpinnedSlotsFor(job) && !w.isLinkAvoided(now, job)
+}
+
+// findEligibleWorker returns the best of the next maxSampleCount eligible workers of tier, or nil.
+// It begins after the worker at position start, which is in tier.
+func findEligibleWorker(now protocol.Time, job *Job, tier setMask, start int) (best *worker) {
+	p := job.flow.pool
+	var bestScore float32
+	for position, count := start, 0; count < maxSampleCount; {
+		position = p.sets.findNext(tier, wrapPosition(position+1, len(p.workers)))
+		if position == start {
+			break
+		}
+		if w := p.workers[position]; w.isEligibleFor(now, job) {
+			count++
+			if score := w.getLoad(job, tier) + w.getPenalty(job, tier); best == nil || score < bestScore {
+				best, bestScore = w, score
+			}
+		}
+	}
+	return best
 }
 
 // shouldWaitForFreeSlot reports whether a conforming job stays in the leader's queue, although a full

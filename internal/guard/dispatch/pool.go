@@ -51,7 +51,14 @@ type worker struct {
 	preference       float32
 	capacityRPS      uint32
 	countsAsCapacity bool
-	_                [24]byte // see TestWorkerFillsWholeCacheLines
+	// pinLimit is the slots that lent jobs of all shards may pin.
+	pinLimit int32
+	// recentGateways are the last two distinct gateways whose jobs completed here.
+	recentGateways [2]protocol.Incarnation
+	// pinLimitedBorrowed is the part of lasting[PriorityBorrowed] that counts toward pinLimit.
+	pinLimitedBorrowed int32
+	// retainedSlots is the part of slots that is allotted to other shards, but still pinned by this shard's jobs.
+	retainedSlots int32
 }
 
 // workerLoad has the fields that the choice of a worker and each assignment read.
@@ -108,8 +115,10 @@ type pool struct {
 	totals  poolTotals
 	layout
 	subsets            map[protocol.Incarnation]*subset
+	failedLinks        map[protocol.Incarnation]map[*worker]*failedLink // by gateway
 	shortfall          bool
 	isAllNonPreemptive bool
+	hasNonPreemptive   bool
 	// hasTrials follows catalog.Suspects.
 	hasTrials bool
 	// bestEffortAssignedAt is the last assignment of a best-effort job.
@@ -126,6 +135,8 @@ type pool struct {
 	// From the catalog, in seconds and slots:
 	nominal       float64 // declared slots / declared capacity
 	minDeadline   float64 // 0 without contracts
+	maxDeadline   float64
+	maxShare      float64 // of one contract, on any shard
 	shareSum      float64 // of this shard's contracts
 	sharesByShard []float64
 	// maxSharedPromptTokens, unless 0, is the longest best-effort prompt that may share a worker.
@@ -159,6 +170,7 @@ type pool struct {
 func (p *pool) refreshWorker(w *worker) {
 	var sets setMask
 	var totals poolTotals
+	w.updateRetainedSlots()
 	switch {
 	case w.position < 0:
 		totals.unavailableConforming = w.counts[protocol.PriorityConforming]
@@ -199,7 +211,7 @@ func (p *pool) classifyNormalWorker(w *worker) (sets setMask, totals poolTotals)
 	conforming, borrowed := w.counts[protocol.PriorityConforming], w.counts[protocol.PriorityBorrowed]
 	pinned, pinnedBestEffort := w.exclusiveSlots, w.exclusiveSlots
 	if w.nonPreemptive {
-		pinnedBestEffort = w.lasting[protocol.PriorityBestEffort]
+		pinnedBestEffort = w.lasting[protocol.PriorityBestEffort] - w.getReclaimableSlots()
 		pinned = pinnedBestEffort + w.lasting[protocol.PriorityBorrowed]
 	}
 	totals = poolTotals{slots: w.slots, assigned: w.assigned, free: max(w.slots-w.assigned, 0), pinned: pinned}
@@ -244,6 +256,9 @@ func (p *pool) countJob(now protocol.Time, job *Job, sign int32) {
 	w.counts[priority] += delta
 	if job.length != lengthShort {
 		w.lasting[priority] += delta
+		if job.hasPinLimit && priority == protocol.PriorityBorrowed {
+			w.pinLimitedBorrowed += delta
+		}
 	}
 	p.counts[priority] += delta
 	if job.length == lengthLong {
@@ -392,6 +407,7 @@ func (p *pool) refresh(now protocol.Time) {
 	p.updateLimits()
 	p.updateReference()
 	p.resizeSubsets()
+	p.removeUnusedLinks(now)
 	p.decayPreferences()
 	var usageSum, weightedSum float64
 	for _, f := range p.flows {

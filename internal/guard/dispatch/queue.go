@@ -19,6 +19,8 @@ const (
 	minLightQueueLength = 16
 	// The learner cannot keep the queue below the jobs that end during one commit, over minQueueDivisor.
 	minQueueDivisor = 4
+	// maxSkippedJobs bounds the cost of one search of the conforming queue.
+	maxSkippedJobs = 256
 	// maxQueuedBestEffort bounds the best-effort queue of a pool.
 	maxQueuedBestEffort = 1 << 16
 	// minShedFor and maxShedFor bound SubmitResult.ShedFor.
@@ -68,17 +70,30 @@ func (p *pool) getLane(job *Job) *minHeap[flowQueue] {
 	return &p.lanes[job.priority-protocol.PriorityBorrowed][job.length]
 }
 
-func (q *jobQueue) pushJob(job *Job) {
-	f, p := job.flow, job.flow.pool
-	job.queued = true
+// getExpiryKey returns the job's key in expiry.
+func (q *jobQueue) getExpiryKey(job *Job) float64 {
+	f := job.flow
 	timeoutStart := job.Arrival
 	if job.Class == protocol.Assured { // It may wait for its whole deadline, even beyond queue_timeout.
 		timeoutStart = timeoutStart.Add(max(toDuration(f.deadline)-q.inventory.catalog.Settings.QueueTimeout, 0))
 	}
-	if job.failsAt != 0 {
-		timeoutStart = min(timeoutStart, job.failsAt.Add(-q.inventory.catalog.Settings.QueueTimeout))
+	if len(job.losses) > 0 {
+		timeoutStart = min(timeoutStart, job.losses[0].failsAt.Add(-q.inventory.catalog.Settings.QueueTimeout))
 	}
-	q.expiry.push(&job.expiryNode, job, float64(timeoutStart))
+	return float64(timeoutStart)
+}
+
+// updateTimeouts follows a change of queue_timeout.
+func (q *jobQueue) updateTimeouts() {
+	for _, entry := range slices.Clone(q.expiry) {
+		q.expiry.setKey(entry.node, q.getExpiryKey(entry.node.owner))
+	}
+}
+
+func (q *jobQueue) pushJob(job *Job) {
+	f, p := job.flow, job.flow.pool
+	job.queued = true
+	q.expiry.push(&job.expiryNode, job, q.getExpiryKey(job))
 	p.countQueuedJob(job, 1)
 	if job.priority == protocol.PriorityConforming {
 		p.conforming.push(&job.queueNode, job, float64(job.Arrival.Add(toDuration(f.deadline))))
@@ -175,18 +190,40 @@ func (p *pool) isBestEffortStarved() bool {
 	return p.counts[protocol.PriorityBestEffort] < p.totals.slots/bestEffortDivisor
 }
 
-// findNextJob returns the queued job of p that goes next, and its worker, or nil.
-func (q *jobQueue) findNextJob(now protocol.Time, p *pool) (*Job, *worker) {
+// findNextConformingJob returns the first conforming job by deadline that has a worker, or nil.
+// A job that only some workers can take does not block the others.
+func (q *jobQueue) findNextConformingJob(now protocol.Time, p *pool) (*Job, *worker) {
+	var skipped minHeap[Job]
+	defer func() {
+		for _, entry := range skipped {
+			p.conforming.push(entry.node, entry.node.owner, entry.key)
+		}
+	}()
 	for job := p.conforming.getMin(); job != nil; job = p.conforming.getMin() {
 		if job.flow.isWithinShare(job) {
 			if w, _ := q.selector.findWorker(now, job); w != nil {
 				return job, w
 			}
-			break
+			if job.slotCount == 1 && len(p.failedLinks[job.Gateway]) == 0 || len(skipped) == maxSkippedJobs {
+				break
+			}
+			if p.conforming[0].key > float64(now) { // Past its deadline it becomes borrowed.
+				skipped = append(skipped, p.conforming[0])
+				p.conforming.remove(&job.queueNode)
+				continue
+			}
 		}
 		q.removeJob(job)
 		job.priority = protocol.PriorityBorrowed
 		q.pushJob(job)
+	}
+	return nil, nil
+}
+
+// findNextJob returns the queued job of p that goes next, and its worker, or nil.
+func (q *jobQueue) findNextJob(now protocol.Time, p *pool) (*Job, *worker) {
+	if job, w := q.findNextConformingJob(now, p); job != nil {
+		return job, w
 	}
 	first, second := &p.lanes[0], &p.lanes[1]
 	if p.isBestEffortStarved() {
@@ -226,6 +263,10 @@ func (q *jobQueue) findNextLentJob(now protocol.Time, lanes *[lengthCount]minHea
 // findExpiredJob returns a queued job that must fail, with the cause, or nil.
 func (q *jobQueue) findExpiredJob(now protocol.Time) (*Job, protocol.Code) {
 	job := q.expiry.getMin()
+	for job != nil && job.removeDisprovedLosses(now, q.inventory.catalog) {
+		q.expiry.setKey(&job.expiryNode, q.getExpiryKey(job))
+		job = q.expiry.getMin()
+	}
 	if job == nil {
 		return nil, protocol.CodeNone
 	}

@@ -76,7 +76,11 @@ func New(config Config) *Scheduler {
 // SetCatalog updates the workers, contracts, weights, allotments and settings.
 // The first call precedes all other methods.
 func (s *Scheduler) SetCatalog(now protocol.Time, next *catalog.Catalog) {
+	previousTimeout := s.inventory.catalog.Settings.QueueTimeout
 	s.inventory.applyCatalog(now, next)
+	if next.Settings.QueueTimeout != previousTimeout {
+		s.queue.updateTimeouts()
+	}
 }
 
 // prepareJob initializes the private fields of a job that has no worker.
@@ -186,6 +190,7 @@ func (s *Scheduler) Restore(now protocol.Time, job *Job, id protocol.WorkerID, p
 	p := s.prepareJob(now, job)
 	job.priority, job.worker = min(priority, protocol.PriorityBestEffort), s.inventory.getWorker(id, job.Features.Model)
 	job.slotCount = job.getSlotCountOn(job.worker)
+	job.hasPinLimit = job.isPinLimitedOn(job.worker)
 	p.countJob(now, job, 1)
 	job.assignedAtStart = uint32(job.worker.assigned)
 }
@@ -203,7 +208,7 @@ func (s *Scheduler) Enqueue(now protocol.Time, job *Job) {
 // Withdraw removes a job from the queue, if it is queued.
 func (s *Scheduler) Withdraw(now protocol.Time, job *Job) {
 	if job.queued {
-		job.limitQueueTime(now)
+		job.recordLoss(now)
 		s.queue.removeJob(job)
 		job.flow.pool.drained = false
 	}
@@ -215,30 +220,33 @@ func (s *Scheduler) Unassign(now protocol.Time, job *Job, suspectWorker bool) {
 	if job.worker == nil {
 		return
 	}
-	job.limitQueueTime(now)
+	job.recordLoss(now)
 	if suspectWorker {
-		job.worker.markUnreachable(now)
+		job.worker.recordDeliveryFailure(now, job.Gateway)
 	} else {
 		job.worker.recordRejection(now, job)
 	}
 	s.assigned.releaseSlot(now, job, &protocol.Outcome{NeverStarted: true})
 }
 
-// SuspectWorker avoids a worker that a gateway cannot reach, until it completes a job.
-func (s *Scheduler) SuspectWorker(now protocol.Time, id protocol.WorkerID) {
+// SuspectWorker avoids a worker that gateway cannot reach, until it completes a job.
+func (s *Scheduler) SuspectWorker(now protocol.Time, id protocol.WorkerID, gateway protocol.Incarnation) {
 	if w := s.inventory.lookUpWorker(id); w != nil {
-		w.markUnreachable(now)
+		w.recordDeliveryFailure(now, gateway)
 	}
 }
 
 // ClearSuspicion undoes the effect of a failure that turns out to be the gateway's. It needs a recent
 // completion as proof that other gateways reach the worker: otherwise the next job must try another one.
-func (s *Scheduler) ClearSuspicion(now protocol.Time, id protocol.WorkerID) {
-	const maxCompletionAge = 5 * time.Second
-	if w := s.inventory.lookUpWorker(
-		id,
-	); w != nil && w.state == stateUnreachable &&
-		now.Sub(w.lastCompletion) <= maxCompletionAge {
+func (s *Scheduler) ClearSuspicion(now protocol.Time, id protocol.WorkerID, gateway protocol.Incarnation) {
+	w := s.inventory.lookUpWorker(id)
+	if w == nil || now.Sub(w.lastCompletion) > maxCompletionAge {
+		return
+	}
+	if !w.pool.hasWorkingLink(gateway) {
+		delete(w.pool.failedLinks, gateway)
+	}
+	if w.state == stateUnreachable {
 		w.setState(now, w.getStateBySpeed())
 	}
 }
@@ -271,6 +279,10 @@ func (s *Scheduler) Next(now protocol.Time) (*Job, Placement) {
 			continue
 		}
 		if job, w := s.queue.findNextJob(now, p); job != nil {
+			timeout := max(s.inventory.catalog.Settings.QueueTimeout, toDuration(job.flow.deadline))
+			if job.rejectionCount > maxEarlyRejections && now.Sub(job.Arrival) > timeout {
+				break // NextExpired returns it. Otherwise repeated rejections would outlast queue_timeout.
+			}
 			s.queue.removeJob(job)
 			return job, s.assigned.assignJob(now, job, w)
 		}

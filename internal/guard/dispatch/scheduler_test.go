@@ -108,7 +108,7 @@ func TestProposalChecks(t *testing.T) {
 			for range testSlots {
 				s.Restore(testEpoch, newJob(bestEffortTenant, testEpoch), full, protocol.PriorityBestEffort)
 			}
-			s.SuspectWorker(testEpoch, unreachable)
+			s.SuspectWorker(testEpoch, unreachable, 0)
 			setLiveness(s, expired, catalog.Expired)
 			job := newJob(bestEffortTenant, testEpoch)
 			job.Proposal = protocol.Proposal{Present: true, Admit: test.admit, Workers: test.workers}
@@ -399,6 +399,7 @@ func TestJobThatLostItsGatewayLeavesTheQueueEarly(t *testing.T) {
 	job, lostAt := newJob(assuredTenant, testEpoch), testEpoch.Add(time.Second)
 	s.Submit(testEpoch, job)
 	s.Withdraw(lostAt, job)
+	job.Gateway++ // A retry on another gateway takes it over.
 	s.Enqueue(lostAt.Add(time.Second), job)
 	expired, _ := s.NextExpired(lostAt.Add(maxQueueTimeAfterLoss) - 1)
 	assert.Nil(t, expired)

@@ -163,8 +163,9 @@ func (s *fallbackScheduler) GetLearnerMode() (bool, string) { return s.learnerFa
 
 // The fallbackScheduler measures nothing.
 
-func (*fallbackScheduler) ClearSuspicion(protocol.Time, protocol.WorkerID)       {}
-func (*fallbackScheduler) SuspectWorker(protocol.Time, protocol.WorkerID)        {}
+func (*fallbackScheduler) ClearSuspicion(protocol.Time, protocol.WorkerID, protocol.Incarnation) {}
+func (*fallbackScheduler) SuspectWorker(protocol.Time, protocol.WorkerID, protocol.Incarnation)  {}
+
 func (*fallbackScheduler) PrefetchSubmit(*protocol.Features, *protocol.Proposal) {}
 func (*fallbackScheduler) CountUnscheduled(protocol.Features, protocol.Time)     {}
 func (*fallbackScheduler) Tick(protocol.Time)                                    {}

@@ -43,17 +43,17 @@ func (h *reportHandler) handleFailureReport(from *session, report *protocol.Repo
 	if report.Kind == protocol.ReportUndelivered && isOnlyHolder {
 		h.unassignTicket(open, false)
 	} else {
-		worker := state.Worker
-		h.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.SuspectWorker(now, worker) })
+		worker, gateway := state.Worker, from.reply.Gateway
+		h.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.SuspectWorker(now, worker, gateway) })
 		open.stop.required = true
 		h.reviewer.reviewTicket(open)
 	}
-	h.clearSuspicions(clearedWorkers)
+	h.clearSuspicions(clearedWorkers, from.reply.Gateway)
 }
 
-func (h *reportHandler) clearSuspicions(workers []protocol.WorkerID) {
+func (h *reportHandler) clearSuspicions(workers []protocol.WorkerID, gateway protocol.Incarnation) {
 	for _, worker := range workers {
-		h.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.ClearSuspicion(now, worker) })
+		h.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.ClearSuspicion(now, worker, gateway) })
 	}
 }
 

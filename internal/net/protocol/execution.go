@@ -50,6 +50,9 @@ type Assignment struct {
 	// It is for a worker with a PrefillTokenTime.
 	MaxPromptDelay time.Duration
 	OutputLimit    OutputLimit
+	PinLimit       PinLimit
+	// MinRunTime is how long after its start a job of PriorityBorrowed cannot be preempted.
+	MinRunTime time.Duration
 	// Timeout is the time left until request_timeout; the worker then ends the job with CodeTimeout.
 	Timeout time.Duration
 }
@@ -62,7 +65,21 @@ func (a *Assignment) Code(c *codec.Coder) {
 	isProvisional := a.DemoteAfter != 0
 	hasMaxPromptDelay := a.MaxPromptDelay != 0
 	hasOutputLimit := a.OutputLimit.Tokens != 0
-	codec.Flags(c, &a.Preempt, &isProvisional, &a.RejectEarly, &a.IsExclusive, &hasOutputLimit, &hasMaxPromptDelay)
+	hasPinLimit := a.PinLimit.Slots != 0
+	hasMinRunTime := a.MinRunTime != 0
+	codec.Flags(c, &a.Preempt, &isProvisional, &a.RejectEarly, &a.IsExclusive, &hasOutputLimit, &hasMaxPromptDelay,
+		&hasPinLimit, &hasMinRunTime)
+	if hasPinLimit {
+		codec.Uint(c, &a.PinLimit.Slots)
+		codec.Duration(c, &a.PinLimit.Duration)
+	} else if c.IsDecoding() {
+		a.PinLimit = PinLimit{}
+	}
+	if hasMinRunTime {
+		codec.Duration(c, &a.MinRunTime)
+	} else if c.IsDecoding() {
+		a.MinRunTime = 0
+	}
 	if hasMaxPromptDelay {
 		codec.Duration(c, &a.MaxPromptDelay)
 	} else if c.IsDecoding() {
@@ -82,6 +99,14 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.Duration(c, &a.PreemptAfter)
 	codec.Duration(c, &a.MaxWait)
 	codec.Duration(c, &a.Timeout)
+}
+
+// PinLimit is zero, except for a lent job whose slots neither return nor can be preempted in time for a conforming job.
+type PinLimit struct {
+	// Slots is the most that such jobs of all shards may hold on the worker. The job waits while it would exceed that.
+	Slots uint32
+	// Duration, unless 0, is the execution time after which the job is about to end, and no longer counts.
+	Duration time.Duration
 }
 
 // OutputLimit is what a contract's max_request_tokens leaves for the output of an in-floor job without MaxTokens,

@@ -72,7 +72,7 @@ func (w *Worker) canStart(now protocol.Time, job *Job) bool {
 			return false
 		}
 	}
-	return job.SlotCount <= w.getFreeSlots() && w.mayReadPrompt(now, job)
+	return job.SlotCount <= w.getFreeSlots() && w.mayReadPrompt(now, job) && !w.wouldPinReserve(now, job)
 }
 
 // SetCancelDelay replaces the worker's CancelDelay with a measurement. The next heartbeat reports it to the guards.
@@ -176,10 +176,14 @@ func (h *Host) scheduleJobs(now protocol.Time, worker *Worker) {
 }
 
 // startQueuedJobs starts jobs strictly in order: the free slots stay idle until there are enough for the first job.
+// Only a job that waits for its PinLimit is overtaken.
 func (h *Host) startQueuedJobs(now protocol.Time, worker *Worker) {
 	for priority := range worker.queued {
-		for queue := &worker.queued[priority]; queue.first != nil; {
-			switch job := queue.first; {
+		for next := worker.queued[priority].first; next != nil; {
+			job := next
+			next = job.next
+			switch {
+			case worker.wouldPinReserve(now, job):
 			case job.SlotCount > worker.getFreeSlots():
 				return
 			case job.deadline <= now:
@@ -201,17 +205,32 @@ func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
 	requiredSlots := 0
 	for priority := range protocol.PriorityBestEffort {
 		for job := worker.queued[priority].first; job != nil; job = job.next {
+			if worker.wouldPinReserve(now, job) {
+				continue
+			}
 			requiredSlots += job.SlotCount
 			due := job.Assignment.Preempt && job.arrival.Add(job.Assignment.PreemptAfter) <= now
 			for due && worker.getFreeSlots()+worker.countStoppingSlots() < requiredSlots {
 				preempted := worker.findJobToPreempt(now, priority)
 				if preempted == nil {
+					h.scheduleAfterMinRunTime(now, job)
 					return
 				}
 				h.cancelJob(now, preempted, protocol.CodePreempted)
 			}
 		}
 	}
+}
+
+// scheduleAfterMinRunTime wakes a queued job when the next running job's MinRunTime ends.
+func (h *Host) scheduleAfterMinRunTime(now protocol.Time, job *Job) {
+	wakeup := job.deadline
+	for other := job.Worker.running[protocol.PriorityBorrowed].first; other != nil; other = other.next {
+		if end := other.start.Add(other.Assignment.MinRunTime); end > now {
+			wakeup = min(wakeup, end)
+		}
+	}
+	h.timers.Schedule(&job.timer, wakeup)
 }
 
 // countStoppingSlots returns the slots of the cancelled jobs that end within CancelDelay.
@@ -241,8 +260,10 @@ func (w *Worker) findJobToPreempt(now protocol.Time, above protocol.Priority) *J
 	if above != protocol.PriorityConforming {
 		return nil
 	}
-	if job := w.running[protocol.PriorityBorrowed].last; job != nil {
-		return job
+	for job := w.running[protocol.PriorityBorrowed].last; job != nil; job = job.previous {
+		if now.Sub(job.start) >= job.Assignment.MinRunTime {
+			return job
+		}
 	}
 	for job := w.running[protocol.PriorityConforming].last; job != nil; job = job.previous {
 		if after := job.Assignment.DemoteAfter; after != 0 && job.arrival.Add(after) <= now {

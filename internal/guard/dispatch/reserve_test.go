@@ -1,0 +1,142 @@
+package dispatch
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
+)
+
+func newLongJob(tenant protocol.TenantID) *Job {
+	job := newJob(tenant, testEpoch)
+	job.Features.Size.MaxTokens = 16000
+	return job
+}
+
+// The learner proposes the first worker with a free slot. The workers are ordered fastest first.
+func TestLearnerCannotChooseWhereTheReserveIs(t *testing.T) {
+	const floorRPS = 200
+	for name, capacities := range map[string][]uint32{
+		"first fit":           {300, 300, 300, 300},
+		"fastest free worker": {400, 400, 400, 100, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(neverCancels, shortCommit)
+			s.workers, s.slots, s.tenants = len(capacities), 16, []tenantSpec{{floorRPS: floorRPS}, {}}
+			current := s.buildCatalog()
+			for index, capacity := range capacities {
+				current.Workers[index].CapacityRPS = capacity
+			}
+			scheduler := New(Config{})
+			scheduler.SetCatalog(testEpoch, current)
+			workers := scheduler.inventory.workers
+			for range s.workers * s.slots {
+				first := slices.IndexFunc(workers, func(w *worker) bool { return w.assigned < w.slots })
+				job := newLongJob(bestEffortTenant)
+				job.Proposal = protocol.Proposal{Present: true, Admit: true, Workers: [3]protocol.WorkerID{workers[first].id}}
+				scheduler.Submit(testEpoch, job)
+			}
+			var freeRPS []float64
+			for _, w := range workers {
+				freeRPS = append(freeRPS, float64(w.capacityRPS)*float64(w.slots-w.assigned)/float64(w.slots))
+			}
+			assert.Greater(t, int(workers[0].pool.totals.pinned), s.workers*s.slots/2, "lent slots")
+			assert.GreaterOrEqual(t, sumFloats(freeRPS), 1.25*floorRPS)
+			assert.GreaterOrEqual(t, sumFloats(freeRPS)-slices.Max(freeRPS), 1.25*floorRPS, "after the loss of a worker")
+		})
+	}
+}
+
+func TestSecondShardDoesNotLendTheReserve(t *testing.T) {
+	s := newScenario(neverCancels, shortCommit)
+	s.workers, s.slots, s.shards = 4, 16, 2
+	s.tenants = []tenantSpec{
+		{floorRPS: 140, rate: 130, start: 7 * time.Second, size: drawInteractiveSize},
+		{rate: 30, stop: 3 * time.Second, size: newFixedSize(time.Minute)},
+		{rate: 30, start: 3 * time.Second, shard: 1, size: newFixedSize(time.Minute)},
+	}
+	assertLatencyFloor(t, s.runWithControl(), 1)
+}
+
+// runSequencesBesideLongJobs runs two contracts, the first with n=4, on non-preemptive workers that are full of lent jobs.
+func runSequencesBesideLongJobs(workerCount, shardCount int, floorRPS uint32, rate float64) *cluster {
+	s := newScenario(neverCancels, shortCommit)
+	s.workers = workerCount
+	s.tenants = []tenantSpec{
+		{floorRPS: floorRPS, rate: rate, start: 3 * time.Second, sequences: 4, size: drawInteractiveSize},
+		{floorRPS: 40, rate: 30, start: 3 * time.Second, size: drawInteractiveSize},
+		{rate: 400, stop: 3 * time.Second, size: newFixedSize(time.Minute)},
+	}
+	return s.runOnShards(shardCount)
+}
+
+func TestReserveServesRequestsOfSeveralSequences(t *testing.T) {
+	for _, shardCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("shards=", shardCount), func(t *testing.T) {
+			assertLatencyFloor(t, runSequencesBesideLongJobs(16, shardCount, 70, 2), 2)
+		})
+	}
+}
+
+func TestReserveServesAWholeShareOfSeveralSequences(t *testing.T) {
+	knownbug.ExpectFailure(t, "late requests", func(t *testing.T) {
+		assert.Zero(t, runSequencesBesideLongJobs(64, 1, 1000, 150).tenantResults[0].late, "late requests")
+	})
+}
+
+func TestLongUnstatedRequestsDelayNoContractOnNonPreemptiveWorkers(t *testing.T) {
+	knownbug.ExpectFailure(t, "late requests", func(t *testing.T) {
+		s := newScenario(neverCancels, shortCommit)
+		s.addTenants(1, tenantSpec{floorRPS: 100, rate: 90, start: 5 * time.Second, size: drawInteractiveSize})
+		s.addTenants(1, tenantSpec{rate: 400, stop: time.Second, size: newFixedSize(time.Minute)})
+		s.addTenants(8, tenantSpec{
+			floorRPS: 100, rate: 90, start: 2 * time.Second, size: newFixedSize(time.Minute), omitsMaxTokens: true,
+		})
+		assert.Zero(t, s.run().tenantResults[0].late, "late requests")
+	})
+}
+
+func TestShorterDeadlineOfAnotherContractKeepsPreemption(t *testing.T) {
+	s := newScenario(100*time.Millisecond, shortCommit)
+	s.workers, s.tenants = 8, []tenantSpec{{floorRPS: 100}, {}}
+	scheduler := New(Config{})
+	applyContracts := func() {
+		current := s.buildCatalog()
+		current.Plans[0].Contracts[0].Deadline = time.Second
+		scheduler.SetCatalog(testEpoch, current)
+	}
+	applyContracts()
+	for index := range s.workers * s.slots {
+		id := protocol.WorkerID(index%s.workers + 1)
+		scheduler.Restore(testEpoch, newLongJob(bestEffortTenant), id, protocol.PriorityBestEffort)
+	}
+	s.addTenants(1, tenantSpec{floorRPS: 1})
+	applyContracts()
+	for index := range 8 { // the slot share
+		assert.True(t, scheduler.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.Preempt, "job %d", index)
+	}
+}
+
+func TestRejectedJobFailsAtQueueTimeout(t *testing.T) {
+	s := newTestScheduler(4)
+	job := newJob(assuredTenant, testEpoch)
+	s.Submit(testEpoch, job)
+	now := testEpoch
+	for job.worker != nil {
+		require.LessOrEqual(t, now.Sub(testEpoch), catalog.DefaultSettings.QueueTimeout)
+		now = now.Add(time.Second)
+		s.Unassign(now, job, false)
+		s.Enqueue(now, job)
+		drainJobs(s, now)
+	}
+	expired, cause := s.NextExpired(now)
+	assert.Same(t, job, expired)
+	assert.Equal(t, protocol.CodeTimeout, cause)
+}
