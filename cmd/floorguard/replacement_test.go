@@ -231,3 +231,16 @@ func TestRunningNodesKeepDiscoveredGuardsThroughRestores(t *testing.T) {
 		waitUntilServing()
 	}
 }
+
+func TestUnfinishedAdditionDoesNotLimitTheGroupsOfAnother(t *testing.T) {
+	c, _ := startDeployedCluster(t)
+	require.Eventually(t, func() bool {
+		_, _ = c.runCommand("member", "add", c.formatMember(5), "--timeout", "1s") // The guard does not run.
+		members, _ := c.runCommand("member", "list")
+		return strings.Contains(members, "guard-5")
+	}, waitTimeout, pollInterval)
+	c.requireSuccess("cert", "issue", "--role", "guard", "--name", "guard-4")
+	c.startGuard(4, "--peers", c.addresses[0])
+	c.requireSuccess("member", "add", c.formatMember(4))
+	require.Regexp(t, `guard-4 .* control,shard-0`, c.requireSuccess("member", "list"))
+}

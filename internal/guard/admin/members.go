@@ -123,11 +123,12 @@ func parseGroups(current *catalog.Catalog, names []string) ([]uint32, error) {
 	return groups, nil
 }
 
-// listUniversalGroups returns the groups in which every member other than name votes.
+// listUniversalGroups returns the groups in which every member other than name votes. Joining members do not
+// count, because their groups are incomplete.
 func listUniversalGroups(current *catalog.Catalog, name string) []uint32 {
 	return slices.DeleteFunc(listGroupNumbers(current), func(group uint32) bool {
 		return slices.ContainsFunc(listMembers(current), func(member catalog.Member) bool {
-			return member.Name != name && !isVoter(current, member, group)
+			return member.Name != name && !member.Joining && !isVoter(current, member, group)
 		})
 	})
 }
@@ -167,7 +168,10 @@ func (s *server) addMember(ctx context.Context, r *request) (any, error) {
 			return nil, err
 		}
 	}
-	current = s.node.GetCatalog()
+	completion := updateMember(id, func(member *catalog.Member) { member.Joining = false })
+	if current, err = s.executeStep(ctx, r, formatGuardSubject(body.Name), completion); err != nil {
+		return nil, err
+	}
 	return convertMember(current, *current.GetMember(id)), nil
 }
 
@@ -187,7 +191,13 @@ func registerMember(member Member) control.Command {
 			}
 		}
 		return control.PutMember(
-			catalog.Member{Name: member.Name, Address: member.Address, AdminAddress: member.AdminAddress, Zone: member.Zone},
+			catalog.Member{
+				Name:         member.Name,
+				Address:      member.Address,
+				AdminAddress: member.AdminAddress,
+				Zone:         member.Zone,
+				Joining:      true,
+			},
 		)(
 			current,
 			change,

@@ -34,6 +34,8 @@ type Member struct {
 	// ControlVoter is set if its control replica is meant to vote.
 	ControlVoter bool
 	Removed      bool
+	// Joining is set from its registration until an addition has given it all its groups.
+	Joining bool `json:",omitempty"`
 }
 
 // Code implements codec.Codable.
@@ -43,7 +45,7 @@ func (m *Member) Code(c *codec.Coder) {
 	codec.String(c, &m.Address)
 	codec.String(c, &m.AdminAddress)
 	codec.String(c, &m.Zone)
-	codec.Flags(c, &m.ControlVoter, &m.Removed)
+	codec.Flags(c, &m.ControlVoter, &m.Removed, &m.Joining)
 }
 
 // Shard is the placement of one shard.
