@@ -5,4 +5,4 @@
 - **Cause.** The archive was ahead of the log, and ignored each new generation whose number it already had.
 - **Fix.** At every start, the archive takes the generations after the snapshot from the log again.
 - **Test.** `TestRequestIDsFollowACutLog`, `TestRewoundArchiveStoresAndExportsTheNewHistory`.
-- **Cost.** A restart writes those generations again. IDs of the lost history stay until they expire. IDs that an earlier release dropped before its last snapshot are not recovered.
+- **Cost.** A restart writes those generations again. IDs of the lost history [are ignored](bug-lost-request-answered-as-billed.md). IDs that an earlier release dropped before its last snapshot are not recovered.

@@ -26,7 +26,7 @@ func TestRequestIDsFollowACutLog(t *testing.T) {
 	replaceDirectory(t, saved, shard)
 	c.startGuards(guards)
 	c.waitUntilServing()
-	c.completeRequests(apiKey, "lost", 400)
+	lostTickets := c.completeRequests(apiKey, "lost", 400)
 	c.stopGuards(guards)
 	for _, name := range []string{"hot", "snapshots"} {
 		replaceDirectory(t, filepath.Join(shard, name), filepath.Join(saved, name))
@@ -42,7 +42,9 @@ func TestRequestIDsFollowACutLog(t *testing.T) {
 			require.Equal(t, tickets[index], result.ticket, "retry of %s-%d", prefix, index)
 		}
 	}
-	c.sendCompletions(apiKey, "lost", 400)
+	for index, ticket := range c.completeRequests(apiKey, "lost", 400) {
+		require.NotEqual(t, lostTickets[index], ticket, "the retry of lost-%d has a ticket that the log lacks", index)
+	}
 	c.requireSuccess("audit", "verify")
 	c.requireSuccess("audit", "replay")
 }

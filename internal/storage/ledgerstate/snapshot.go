@@ -11,7 +11,8 @@ import (
 )
 
 // Version 1 has no retained generations, no Usage.EstimatedRequests and nothing about moves of tenants.
-const firstSnapshotVersion, snapshotVersion = 1, 2
+// Version 3 adds the skipped decision IDs, and is written only if there are any.
+const firstSnapshotVersion, snapshotVersion, skippedSnapshotVersion = 1, 2, 3
 
 // Snapshot is an immutable copy of a ledger. Equal ledgers encode to equal bytes.
 type Snapshot struct {
@@ -24,6 +25,7 @@ type Snapshot struct {
 	retained []tableChunks
 
 	ownerships []catalog.Ownership
+	skipped    []decisionGap
 }
 
 // tableChunks are the entries of a requestid.Table, which are encoded as one slice.
@@ -73,6 +75,7 @@ func (s *State) Snapshot() *Snapshot {
 		closed:   s.closed.GetChunks(),
 
 		ownerships: s.Ownerships,
+		skipped:    s.skipped,
 	}
 	for _, table := range s.retained {
 		snapshot.retained = append(snapshot.retained, table.GetChunks())
@@ -107,7 +110,7 @@ func Restore(data []byte) (State, error) {
 		s.retained = append(s.retained, chunks.buildTable())
 	}
 	s.SetPlans(snapshot.plans)
-	s.Ownerships = snapshot.ownerships
+	s.Ownerships, s.skipped = snapshot.ownerships, snapshot.skipped
 	return s, nil
 }
 
@@ -127,8 +130,11 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	s.tickets = slices.DeleteFunc(s.tickets, func(ticket Ticket) bool { return ticket.ID == 0 })
 	slices.SortFunc(s.tickets, func(a, b Ticket) int { return cmp.Compare(a.ID, b.ID) })
 	version := uint8(snapshotVersion)
+	if len(s.skipped) > 0 {
+		version = skippedSnapshotVersion
+	}
 	codec.Uint(c, &version)
-	if version < firstSnapshotVersion || version > snapshotVersion {
+	if version < firstSnapshotVersion || version > skippedSnapshotVersion {
 		c.Fail()
 	}
 	codec.Int(c, &s.Time)
@@ -151,6 +157,9 @@ func (s *Snapshot) Code(c *codec.Coder) {
 		codec.Slice(c, &s.ownerships)
 	} else {
 		s.OldRulesTime = s.Time
+	}
+	if version >= skippedSnapshotVersion {
+		codec.Slice(c, &s.skipped)
 	}
 }
 

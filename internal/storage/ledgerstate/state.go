@@ -127,7 +127,8 @@ type State struct {
 	Plans      catalog.Plans
 	Ownerships catalog.Ownerships
 
-	tickets     []Ticket // by index
+	skipped     []decisionGap // replaced, never modified
+	tickets     []Ticket      // by index
 	freeIndexes []int32
 	accounts    []Account
 	gateways    map[protocol.Incarnation]*Gateway
@@ -156,6 +157,7 @@ func (s *State) Clone() State {
 		Position:      s.Position,
 		Plans:         s.Plans,
 		Ownerships:    s.Ownerships,
+		skipped:       s.skipped,
 		tickets:       slices.Clone(s.tickets),
 		freeIndexes:   slices.Clone(s.freeIndexes),
 		accounts:      slices.Clone(s.accounts),

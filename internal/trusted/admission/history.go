@@ -30,7 +30,7 @@ func (a *Admitter) FindPrior(key protocol.RequestKey, archived *requestid.Entry)
 		return Prior{Open: &a.ledger.GetTickets()[index], Index: index}
 	}
 	entry := a.ledger.FindClosedTicket(key)
-	if entry == nil && archived.Ticket != 0 {
+	if entry == nil && archived.Ticket != 0 && !a.ledger.IsSkipped(archived.Ticket) {
 		entry = archived
 	}
 	if entry != nil && a.isPrunedOnFormerOwner(entry) {

@@ -66,7 +66,7 @@ func (l *Ledger) Begin(header record.Header) {
 	l.Time = max(l.Time, header.Time)
 	l.LeaseUntil = header.LeaseUntil
 	// A restore from copied data skips the IDs that the lost entries may have used.
-	l.LastDecision = max(l.LastDecision, header.LastDecision)
+	l.SkipDecisions(header.LastDecision)
 	l.LastAssignment = max(l.LastAssignment, header.LastAssignment)
 	l.gateway = nil
 	l.hasOldRules = header.HasOldRules

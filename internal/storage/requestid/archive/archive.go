@@ -227,7 +227,8 @@ func combineGenerations(generations []generation) generation {
 // Add and Import.
 //
 // A generation's number does not identify its content: after a log is cut or restored, the archive may have
-// generations that the new history numbers again. Their entries stay until they expire, behind any that are added.
+// generations that the new history numbers again. Their entries stay until they expire, behind any that are added,
+// and the ledger ignores their tickets (ledgerstate.State.IsSkipped).
 func (a *Archive) Rewind(number uint64) {
 	a.storeMutex.Lock()
 	defer a.storeMutex.Unlock()
