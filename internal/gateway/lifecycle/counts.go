@@ -16,6 +16,8 @@ const (
 	maxUnacknowledgedCounts = 3600
 	// maxLateStreams keeps one Counts to a few kilobytes. The other late streams are in the next.
 	maxLateStreams = 1024
+	// maxLateResponses does the same for the elements of LateResponses. The windows of further ones are uncounted.
+	maxLateResponses = 1024
 )
 
 // shedCounter counts the requests of one shard that the gateway answered alone.
@@ -29,9 +31,10 @@ type shedCounter struct {
 	// indexes maps an element of open, with a Count of 0, to its index.
 	indexes        map[protocol.Shed]int
 	unacknowledged []protocol.Counts
-	// uncounted is the Uncounted of the next Counts.
-	uncounted protocol.WindowSpan
-	final     bool
+	// uncounted and lateResponses are for the next Counts.
+	uncounted     protocol.WindowSpan
+	lateResponses []protocol.LateResponses
+	final         bool
 }
 
 // timeSpan is an inclusive range of monotonic times.
@@ -91,6 +94,45 @@ func (m *Machine) countUndecided(request *Request, reason EndReason) {
 		shed.Cause = protocol.CodeGuardUnavailable
 	}
 	request.countingSession.counter.add(shed)
+}
+
+// countLateResponse counts the request that created a ticket, if it has the output after the deadline
+// and the log may show the ticket as on time.
+func (m *Machine) countLateResponse(request *Request) {
+	status, deadline := &request.Status, request.contractDeadline
+	if deadline == 0 || status.Class != protocol.Assured || status.LoggedLatency > deadline || status.Replayed ||
+		status.Outcome.Cause != protocol.CodeNone || request.abandoned || request.Async {
+		return
+	}
+	responseTime := request.firstContentTime
+	if !request.Attempt.Stream {
+		responseTime = m.clock.Now(m.now)
+	}
+	if responseTime != 0 && responseTime.Sub(request.Attempt.Arrival) > deadline {
+		request.session.counter.addLateResponse(protocol.LateResponses{
+			Window:        status.Window,
+			Tenant:        request.Attempt.Tenant,
+			Model:         request.Attempt.Model,
+			Conforming:    status.Conforming,
+			IsUnconfirmed: status.LoggedLatency == 0,
+		})
+	}
+}
+
+// addLateResponse counts one response. key needs no Count.
+func (c *shedCounter) addLateResponse(key protocol.LateResponses) {
+	for index, other := range slices.Backward(c.lateResponses) {
+		if other.Count = 0; other == key {
+			c.lateResponses[index].Count++
+			return
+		}
+	}
+	if len(c.lateResponses) == maxLateResponses {
+		c.uncounted.Extend(protocol.WindowSpan{First: key.Window, Last: key.Window})
+		return
+	}
+	key.Count = 1
+	c.lateResponses = append(c.lateResponses, key)
 }
 
 func (c *shedCounter) add(key protocol.Shed) {
@@ -175,6 +217,7 @@ func (m *Machine) closeWindows(s *session) {
 		if part == 0 {
 			counts.LateStreams = m.takeLateStreams(s)
 			counts.Uncounted, c.uncounted = c.uncounted, protocol.WindowSpan{}
+			counts.LateResponses, c.lateResponses = c.lateResponses, nil
 		}
 		c.unacknowledged = append(c.unacknowledged, counts)
 		enqueue(m, s, &s.pending.counts, counts)

@@ -94,3 +94,36 @@ func TestDroppedCountsAreReportedAsUncounted(t *testing.T) {
 	expected := protocol.Counts{From: 8, Through: 8, Uncounted: protocol.WindowSpan{First: 5, Last: 7}}
 	require.Equal(t, []protocol.Counts{expected}, counter.unacknowledged)
 }
+
+func TestCountsListALateResponseUnlessTheLogShowsItAsLate(t *testing.T) {
+	const deadline = 200 * time.Millisecond
+	for _, test := range []struct {
+		delay, loggedLatency time.Duration
+		expected             []protocol.LateResponses
+	}{
+		{deadline / 2, deadline / 2, nil},
+		{2 * deadline, 2 * deadline, nil},
+		{2 * deadline, deadline / 2, []protocol.LateResponses{{Tenant: assuredTenant, Model: 1, Count: 1}}},
+		{2 * deadline, 0, []protocol.LateResponses{{Tenant: assuredTenant, Model: 1, Count: 1, IsUnconfirmed: true}}},
+	} {
+		h := newHarness(t, 1, RouteAuto)
+		contract := catalog.Contract{Tenant: assuredTenant, Model: 1, FloorRPS: 10, MaxRequestBytes: 1000, Deadline: deadline}
+		h.publish(catalog.Change{PlansVersion: 2, Plans: catalog.Plans{{Contracts: []catalog.Contract{contract}}}})
+		h.runFor(time.Second)
+		request := newRequest(assuredTenant)
+		h.sendResult(h.startRunning(request), protocol.Result{Body: []byte("answer")})
+		h.runFor(test.delay)
+		closed := completedOnWorker1
+		closed.LoggedLatency = test.loggedLatency
+		h.update(request, closed)
+		h.runFor(3 * time.Second)
+		var actual []protocol.LateResponses
+		for _, counts := range h.takeItems().Counts {
+			actual = append(actual, counts.LateResponses...)
+		}
+		for index := range test.expected {
+			test.expected[index].Window = request.Status.Window
+		}
+		require.Equal(t, test.expected, actual, "%+v", test)
+	}
+}

@@ -74,6 +74,8 @@ type Request struct {
 	Status protocol.Update
 	// FloorRPS is the floor of the request's contract, or 0.
 	FloorRPS uint32
+	// contractDeadline is that contract's deadline, or 0.
+	contractDeadline time.Duration
 	// HasOutput says that the worker returned all output: Response, or what was passed to Output.Deliver.
 	HasOutput bool
 	// IsOutputUnavailable, without HasOutput, says that the worker could not be reached and may still have the output.

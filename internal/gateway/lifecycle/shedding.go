@@ -81,7 +81,7 @@ func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
 	window := attempt.Arrival.Window()
 	hint := m.shedHints[poolKey{attempt.Tenant, attempt.Model}]
 	if contract := m.catalog.Plans.FindPlan(window).FindContract(attempt.Tenant, attempt.Model); contract != nil {
-		request.FloorRPS = contract.FloorRPS
+		request.FloorRPS, request.contractDeadline = contract.FloorRPS, contract.Deadline
 		isFull := hint.floorFull && hint.window == window && hint.plansVersion == m.catalog.PlansVersion
 		if contract.Covers(attempt.Size) && !isFull {
 			return false

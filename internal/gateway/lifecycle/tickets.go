@@ -246,6 +246,9 @@ func (m *Machine) handleTicketState(request *Request, update *protocol.Update) {
 	status.Worker = update.Worker
 	status.Assignment = update.Assignment
 	status.Outcome = update.Outcome
+	if update.LoggedLatency > 0 {
+		status.LoggedLatency, status.Conforming = update.LoggedLatency, update.Conforming
+	}
 	switch {
 	case update.State == protocol.StateClosed && request.isResultInTransit():
 		m.Workers.awaitResult(request)
@@ -269,6 +272,8 @@ func (m *Machine) finishRequest(request *Request, reason EndReason) {
 	if request.Kind == KindExecute && request.phase <= phaseUndecided &&
 		(reason == EndShed || reason == EndUnavailable) {
 		m.countUndecided(request, reason)
+	} else if request.HasOutput {
+		m.countLateResponse(request)
 	}
 	request.releaseQuota()
 	m.Workers.endCall(request)

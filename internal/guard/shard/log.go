@@ -57,7 +57,7 @@ func (w *logWriter) tryAppend(next record.Record) error {
 		w.entryBytes += typicalRecordBytes + len(next.Attempt.RequestID)
 		w.logGateway()
 	case *record.Counts:
-		w.entryBytes += typicalRecordBytes * len(next.Shed)
+		w.entryBytes += typicalRecordBytes * (len(next.Shed) + len(next.LateResponses))
 		w.logGateway()
 	case *record.Attach:
 		w.logGateway()

@@ -70,9 +70,13 @@ func (n *notifier) notifyHolders(open *ticket) {
 func (n *notifier) notifyOutcome(open *ticket, outcome *protocol.Outcome) {
 	for _, holder := range open.holders {
 		if holder.isReachable() {
-			update := n.sessions.addUpdate(holder.session, holder.handle)
-			describeTicket(update, open, n.tickets.getState(open))
+			update, state := n.sessions.addUpdate(holder.session, holder.handle), n.tickets.getState(open)
+			describeTicket(update, open, state)
 			update.State, update.Outcome = protocol.StateClosed, *outcome
+			if state.Class == protocol.Assured {
+				update.LoggedLatency = max(outcome.GetLatency(state.Arrival, n.step.now), time.Microsecond)
+				update.Conforming = state.Conforming
+			}
 		}
 	}
 }

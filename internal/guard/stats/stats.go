@@ -33,7 +33,8 @@ type Counts struct {
 	Conforming, DeadlineMissed uint64
 	// HasUnknownModel is set if Offered includes shed requests that may have been for another model.
 	HasUnknownModel bool
-	// HasUnconfirmed is set if Offered omits shed attempts that may be duplicates.
+	// HasUnconfirmed is set if Offered omits shed attempts that may be duplicates, or DeadlineMissed may omit
+	// late responses.
 	HasUnconfirmed bool
 }
 
@@ -340,6 +341,9 @@ func (c *Collector) addGatewayCounts(state *ledger.Ledger, counts *protocol.Coun
 			c.lateStreams[id] = true
 		}
 	}
+	for _, late := range counts.LateResponses {
+		c.countLateResponses(state, &late)
+	}
 	for _, shed := range counts.Shed {
 		c.Shed[min(int(shed.Cause), codeCount-1)] += uint64(shed.Count)
 		if shed.Model != 0 || !shed.MayBeInFloor() {
@@ -351,6 +355,25 @@ func (c *Collector) addGatewayCounts(state *ledger.Ledger, counts *protocol.Coun
 		for index := first; index < len(contracts) && contracts[index].Tenant == shed.Tenant; index++ {
 			c.countShed(state, &shed, contracts[index].Model)
 		}
+	}
+}
+
+func (c *Collector) countLateResponses(state *ledger.Ledger, late *protocol.LateResponses) {
+	index, found := state.FindAccount(late.Tenant, late.Model)
+	if !found {
+		return
+	}
+	contract := c.findTicketContract(state, &ledger.Ticket{Account: index, Arrival: late.Window.Start()})
+	if contract == nil {
+		return
+	}
+	owner := c.getOrCreateAccount(index)
+	counts := owner.getWindow(state.Time.Window(), contract)
+	if late.IsUnconfirmed {
+		counts.HasUnconfirmed = true
+	} else if late.Conforming {
+		counts.DeadlineMissed += uint64(late.Count)
+		c.addTotals(state, owner, ContractTotals{DeadlineMissed: uint64(late.Count)})
 	}
 }
 

@@ -276,3 +276,15 @@ func TestStreamPastItsDeadlineAtASnapshotIsUnknownUntilItEnds(t *testing.T) {
 	r.endTicket(id, protocol.Outcome{})
 	require.False(t, r.getContract().HasUnknownOverdue)
 }
+
+func TestLateResponseOfATimelyOutcomeMissesTheDeadline(t *testing.T) {
+	r := newReplica(t)
+	r.endTicket(r.startTicket(false), protocol.Outcome{})
+	r.advance(2 * deadline)
+	late := protocol.LateResponses{Window: start, Tenant: 1, Model: 1, Count: 1, Conforming: true}
+	r.apply(&record.Counts{Counts: protocol.Counts{
+		From: r.firstPending, Through: r.firstPending, LateResponses: []protocol.LateResponses{late},
+	}})
+	require.True(t, r.getContract().IsMissingDeadlines())
+	require.Equal(t, stats.ContractTotals{Conforming: 1, DeadlineMissed: 1}, r.getContract().Totals)
+}

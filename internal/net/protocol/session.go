@@ -288,6 +288,29 @@ type Counts struct {
 	LateStreams []DecisionID
 	// Uncounted spans earlier or present windows in which the gateway refused requests that no Counts has.
 	Uncounted WindowSpan
+	// LateResponses are of any window.
+	LateResponses []LateResponses
+}
+
+// LateResponses counts assured tickets that the log shows as completed on time, and whose
+// response, or a stream's first content, the gateway had only after the deadline.
+type LateResponses struct {
+	Window     Window
+	Tenant     TenantID
+	Model      ModelID
+	Count      uint32
+	Conforming bool
+	// IsUnconfirmed says that the gateway got no Update.LoggedLatency, so the log may show the tickets as late.
+	IsUnconfirmed bool
+}
+
+// Code implements codec.Codable.
+func (l *LateResponses) Code(c *codec.Coder) {
+	codec.Int(c, &l.Window)
+	codec.Uint(c, &l.Tenant)
+	codec.Uint(c, &l.Model)
+	codec.Uint(c, &l.Count)
+	codec.Flags(c, &l.Conforming, &l.IsUnconfirmed)
 }
 
 // WindowSpan is an inclusive range of windows. The zero value is empty.
@@ -308,9 +331,9 @@ func (n *Counts) Code(c *codec.Coder) {
 	codec.Delta(c, &n.Through, n.From)
 	codec.Uint(c, &n.Part)
 	hasLateStreams := len(n.LateStreams) > 0
-	// Shard entries of versions 1 to 3 have neither of these flags.
-	hasShedFlags, hasUncounted := len(n.Shed) > 0, n.Uncounted != WindowSpan{}
-	codec.Flags(c, &n.Partial, &n.Final, &hasLateStreams, &hasShedFlags, &hasUncounted)
+	// Shard entries of versions 1 to 3 have none of these flags.
+	hasShedFlags, hasUncounted, hasLateResponses := len(n.Shed) > 0, n.Uncounted != WindowSpan{}, len(n.LateResponses) > 0
+	codec.Flags(c, &n.Partial, &n.Final, &hasLateStreams, &hasShedFlags, &hasUncounted, &hasLateResponses)
 	codec.Slice(c, &n.Shed)
 	for index := range n.Shed {
 		if shed := &n.Shed[index]; hasShedFlags {
@@ -324,6 +347,11 @@ func (n *Counts) Code(c *codec.Coder) {
 		codec.Delta(c, &n.Uncounted.Last, n.Uncounted.First)
 	} else if c.IsDecoding() {
 		n.Uncounted = WindowSpan{}
+	}
+	if hasLateResponses {
+		codec.Slice(c, &n.LateResponses)
+	} else if c.IsDecoding() {
+		n.LateResponses = nil
 	}
 	if hasLateStreams {
 		codec.SliceFunc(c, &n.LateStreams, codec.Uint[DecisionID])
@@ -442,6 +470,10 @@ type Update struct {
 	Worker     WorkerID
 	Assignment Assignment // with StateAssigned
 	Outcome    Outcome    // with StateRefused (Cause only) and StateClosed
+	// LoggedLatency is the latency that the log shows, at least 1 µs. It and Conforming
+	// are set only for the holders of an assured ticket, at the moment when it closes.
+	LoggedLatency time.Duration
+	Conforming    bool
 
 	// IsRedirected says that the request ID is free here, and that the attempt or query continues on NextShard
 	// with Redirect. State is then StateNotFound or, for a query, StateClosed.
@@ -458,7 +490,7 @@ func (u *Update) Code(c *codec.Coder) {
 	codec.Int(c, &u.Window)
 	codec.Uint(c, &u.Class)
 	codec.Uint(c, &u.Model)
-	codec.Flags(c, &u.Replayed, &u.Stream, &u.FloorFull, &u.IsRedirected)
+	codec.Flags(c, &u.Replayed, &u.Stream, &u.FloorFull, &u.IsRedirected, &u.Conforming)
 	if u.IsRedirected {
 		codec.Uint(c, &u.NextShard)
 		u.Redirect.Code(c)
@@ -475,6 +507,7 @@ func (u *Update) Code(c *codec.Coder) {
 	case StateClosed:
 		codec.Uint(c, &u.Worker)
 		u.Outcome.Code(c)
+		codec.Duration(c, &u.LoggedLatency)
 	default:
 	}
 }

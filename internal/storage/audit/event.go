@@ -171,6 +171,7 @@ func (s *scan) appendEvents(events []event, decoder *record.Decoder, source *ent
 			if s.onEntry != nil {
 				counts := r.Counts
 				counts.Shed = slices.Clone(r.Shed)
+				counts.LateResponses = slices.Clone(r.LateResponses)
 				counts.LateStreams = nil
 				add(eventCounts, protocol.DecisionID(gateway)).detail = &counts
 				for _, ticket := range r.LateStreams {

@@ -227,6 +227,7 @@ func (b *reportBuilder) visitEvent(next *event, source *entry) {
 		counts := next.detail.(*protocol.Counts)
 		b.coverage[source.group].AddCounts(protocol.Incarnation(next.id), counts)
 		b.addSheds(counts.Shed)
+		b.addLateResponses(counts.LateResponses)
 		return
 	}
 	state := b.getWindow(next.tenant, next.model, next.arrival.Window())
@@ -279,6 +280,32 @@ func (b *reportBuilder) addShed(shed *protocol.Shed, model protocol.ModelID) {
 	state.row.Shed += offeredCount
 	state.row.Unconfirmed += uint64(shed.Count) - offeredCount
 	state.row.Incomplete = state.row.Incomplete || shed.Model == 0 || shed.MayBeDuplicate || floor.Unconfirmed > 0
+}
+
+// addLateResponses moves tickets whose outcome it has counted from OnTime to Late.
+func (b *reportBuilder) addLateResponses(list []protocol.LateResponses) {
+	for _, late := range list {
+		if !b.containsWindow(late.Window) {
+			continue
+		}
+		state := b.getWindow(late.Tenant, late.Model, late.Window)
+		if state == nil {
+			continue
+		}
+		row, count, conformingCount := state.row, uint64(late.Count), uint64(0)
+		if late.Conforming {
+			conformingCount = count
+		}
+		lacksOutcomes := count > row.OnTime || conformingCount > row.ConformingOnTime // A restore can lose them.
+		if late.IsUnconfirmed || lacksOutcomes {
+			row.Incomplete = true
+			continue
+		}
+		row.OnTime -= count
+		row.Late += count
+		row.ConformingOnTime -= conformingCount
+		row.ConformingMissed += conformingCount
+	}
 }
 
 func (w *windowState) addDecision(isEligible, isAssured bool) {

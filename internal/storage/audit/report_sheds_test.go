@@ -9,6 +9,7 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
 	"github.com/floorguard/floorguard/internal/storage/record"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func newUnavailableShed(window protocol.Window, count uint32) protocol.Shed {
@@ -64,4 +65,35 @@ func TestReportMarksUncountedWindows(t *testing.T) {
 	require.False(t, computePartitionTotals(t, 410, protocol.Counts{}).Incomplete)
 	delayed := protocol.Counts{Uncounted: protocol.WindowSpan{First: partitionWindow, Last: partitionWindow}}
 	require.True(t, computePartitionTotals(t, 410, delayed).Incomplete)
+}
+
+func TestReportCountsALateResponseOfATimelyOutcome(t *testing.T) {
+	for _, test := range []struct {
+		late         protocol.LateResponses
+		expectedLate uint64
+	}{
+		{protocol.LateResponses{Count: 1}, 1},
+		{protocol.LateResponses{Count: 1, IsUnconfirmed: true}, 0},
+		{protocol.LateResponses{Count: 2}, 0},
+	} {
+		history, arrival := audittest.NewHistory(1, 2, 1, 5), getTime(0.5)
+		shard := history.Shards[0]
+		shard.AppendEntry(arrival, gatewayRecord, newDecision(1, 1, protocol.Assured, "a", arrival), newAssign(1))
+		shard.AppendEntry(arrival, newCompletion(1))
+		test.late.Window, test.late.Tenant, test.late.Model = audittest.Start, 1, 1
+		shard.AppendEntry(getTime(1.5), gatewayRecord, &record.Counts{Counts: protocol.Counts{
+			From: audittest.Start, Through: audittest.Start, LateResponses: []protocol.LateResponses{test.late},
+		}})
+		totals := computeTotals(t, history)
+		require.Equal(t, []any{test.expectedLate, 1 - test.expectedLate, test.expectedLate == 0},
+			[]any{totals.Late, totals.OnTime, totals.Incomplete}, "%+v", test.late)
+	}
+}
+
+// The log has no record of the gateway after its first window, and so cannot tell a partition from a crash.
+func TestLongPartitionOfAGatewayThatDiesIsMarked(t *testing.T) {
+	const reason = "the row is not marked incomplete"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		require.True(t, computePartitionTotals(t, 410).Incomplete, reason)
+	})
 }

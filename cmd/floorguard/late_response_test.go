@@ -1,0 +1,57 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+)
+
+// The worker reports the outcome to the guards in time, while the gateway is paused.
+func TestResponseThatAPausedGatewayDelaysIsLateOrUnknown(t *testing.T) {
+	const deadline = 2 * time.Second
+	var gatewayPID atomic.Int64
+	backend := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		if r.Method == http.MethodGet {
+			fmt.Fprint(w, `{"data": [{"id": "sim"}]}`)
+			return
+		}
+		if body, _ := io.ReadAll(r.Body); strings.Contains(string(body), "pause the gateway") {
+			pid := int(gatewayPID.Load())
+			assert.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+			time.AfterFunc(deadline+deadline/4, func() { _ = syscall.Kill(pid, syscall.SIGCONT) })
+		}
+		fmt.Fprint(w, `{"choices": [{"index": 0, "text": "a", "finish_reason": "stop"}],
+			"usage": {"prompt_tokens": 1, "completion_tokens": 1}}`)
+	}))
+	t.Cleanup(backend.Close)
+	tenants := writeFile(t, fmt.Sprintf(
+		`tenants: [{name: acme, contracts: [{model: sim, floor_rps: 5, deadline_ms: %d}]}]`, deadline.Milliseconds()))
+	c := startDev(t, t.TempDir(), "--guards", "1", "--gateways", "1", "--workers", "1", "--capacity-rps", "30",
+		"--backend", backend.URL, "--model", "sim", "--tenants", tenants)
+	gateway := c.file.FindNode("gateway-1")
+	gatewayPID.Store(int64(gateway.PID))
+
+	for _, prompt := range []string{"pause the gateway", "a request of a later window"} {
+		status, body := sendRequest(t, http.DefaultClient, http.MethodPost, gateway.URL+"/v1/completions",
+			c.file.APIKeys["acme"], fmt.Sprintf(`{"model": "sim", "prompt": %q, "max_tokens": 1}`, prompt))
+		require.Equal(t, http.StatusOK, status, body)
+	}
+	var rows []gjson.Result
+	require.Eventually(t, func() bool {
+		rows = gjson.Get(c.requireSuccess("report", "--json"), "contracts.0.windows.#(assured==1)#").Array()
+		return len(rows) == 2 && !rows[1].Get("incomplete").Bool()
+	}, time.Minute, 100*time.Millisecond, "the gateway's counts are not logged")
+	// The row is incomplete if the gateway got the outcome only in a new session.
+	require.True(t, rows[0].Get("late").Int() == 1 || rows[0].Get("incomplete").Bool(), rows[0].Raw)
+}
