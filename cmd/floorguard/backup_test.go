@@ -17,6 +17,7 @@ import (
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // waitForDisk waits until dataDirectory has every earlier control change, and billedCount outcomes.
@@ -154,7 +155,10 @@ func (c *deployedCluster) restoreGuards(numbers []int, apiKey string, arguments 
 		c.startGuard(number)
 	}
 	c.recoverToken(clusterfile.Node{Name: "guard-2"})
-	c.waitForStatus(func(status admin.Status) bool { return status.Restore != nil && status.Shards[0].Leader != "" })
+	c.waitForStatus(func(status admin.Status) bool { // The lease in the shard's backup has ended.
+		return status.Restore != nil && status.Shards[0].Leader != "" &&
+			status.Time.Sub(status.Restore.ResumedAt) > catalog.ReservationLease
+	})
 	c.requireSuccess("restore", "acknowledge")
 	c.waitForGateways(apiKey)
 }

@@ -115,9 +115,23 @@ func (s *server) buildRoutes() http.Handler {
 	)
 	mux.Handle(
 		"GET /v1/audit/",
-		s.requireToken(func(writer http.ResponseWriter, r *request) { auditHandler.ServeHTTP(writer, r.Request) }),
+		s.requireFreshCatalog(
+			s.requireToken(func(writer http.ResponseWriter, r *request) { auditHandler.ServeHTTP(writer, r.Request) }),
+		),
 	)
 	return mux
+}
+
+// requireFreshCatalog waits out an election, and then refuses the request while the catalog may lack a revocation.
+func (s *server) requireFreshCatalog(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, r *http.Request) {
+		if wait.Until(r.Context(), operationTimeout, catalogPollInterval, s.node.IsCatalogFresh) {
+			next.ServeHTTP(writer, r)
+			return
+		}
+		writeResponse(writer, nil, newRetryError("this guard has no contact with a majority, so it cannot check the "+
+			"admin token; --data-dir reads its disk"))
+	})
 }
 
 // requireToken admits a request with an admin token. A read-only token admits only GET requests.
