@@ -45,7 +45,9 @@ type shardHost struct {
 	archiveDirectory string
 	// nextArchiveHandover is the earliest monotonic time of a handover for a blocked archive.
 	nextArchiveHandover time.Duration // owned by superviseReplicas
-	// stopScrub ends scrubArchive and waits for it.
+	// failedRecheckCount counts the consecutive failures to read an unreadable archive.
+	failedRecheckCount atomic.Int32
+	// stopScrub ends scrubArchive and recheckArchive, and waits for them.
 	stopScrub func()
 }
 
@@ -76,6 +78,7 @@ func newShardHost(node *Node, id protocol.ShardID) (*shardHost, error) {
 	ctx, cancel := context.WithCancel(node.ctx)
 	var scrub sync.WaitGroup
 	scrub.Go(func() { host.scrubArchive(ctx) })
+	scrub.Go(func() { host.recheckArchive(ctx) })
 	host.stopScrub = func() { cancel(); scrub.Wait() }
 	return host, nil
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/guard/shard"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/replication"
 	"github.com/floorguard/floorguard/internal/storage/requestid/archive"
 )
 
@@ -16,11 +18,17 @@ import (
 // If the replica has no snapshot, replaying its log fills the archive again. Otherwise
 // shardHost.Restore reports replication.ErrBulkLost, and the replica recovers from a peer.
 // A crash between any two steps leads to the same result at the next start.
+//
+// An archive that the disk cannot read is repaired in the same way, but only while all other voters are complete. One
+// cause can fail the reads of all replicas, and their content is then still intact.
 
 const (
 	archiveScrubInterval    = 6 * time.Hour
 	archiveHandoverInterval = 250 * time.Millisecond
-	lookupRetryDelay        = 20 * time.Millisecond
+	archiveRecheckInterval  = time.Second
+	// maxFailedRechecks also gives the other replicas time to learn of this one's deficit, and to report their own.
+	maxFailedRechecks = 3
+	lookupRetryDelay  = 20 * time.Millisecond
 )
 
 // openArchive opens a request ID archive, and empties it if it is damaged.
@@ -44,6 +52,44 @@ func (h *shardHost) scrubArchive(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// recheckArchive reports an unreadable archive to the group, and reads it until that succeeds.
+func (h *shardHost) recheckArchive(ctx context.Context) {
+	for wait.SleepAligned(ctx, archiveRecheckInterval) {
+		group := h.group.Load()
+		if group == nil {
+			continue
+		}
+		isUnreadable := h.archive.IsUnreadable()
+		group.SetBulkUnreadable(isUnreadable)
+		if !isUnreadable {
+			continue
+		}
+		if err := h.archive.Recheck(ctx); err == nil {
+			h.failedRecheckCount.Store(0)
+		} else if h.failedRecheckCount.Add(1) == 1 && ctx.Err() == nil {
+			h.logger.Error("the request ID archive is unreadable", "error", err)
+		}
+	}
+}
+
+func (h *shardHost) shouldReplaceArchive() bool {
+	return h.failedRecheckCount.Load() >= maxFailedRechecks && canRecoverFromPeers(h.group.Load().GetStatus(), h.node.self)
+}
+
+// canRecoverFromPeers reports whether the voters other than self are all complete, and a quorum without it.
+func canRecoverFromPeers(status replication.Status, self protocol.MemberID) bool {
+	completeCount := 0
+	for _, replica := range status.Replicas {
+		if replica.Voter && replica.ID != self {
+			if !replica.IsComplete() {
+				return false
+			}
+			completeCount++
+		}
+	}
+	return status.Leader != 0 && completeCount >= 2
 }
 
 // lookUpBatch repeats the lookup of batch after an I/O error, until ctx ends.
@@ -73,7 +119,7 @@ func (n *Node) handOverBlockedShard(host *shardHost) {
 	}
 }
 
-// repairShard replaces a host whose archive is damaged.
+// repairShard replaces a host whose archive is damaged or unreadable.
 func (n *Node) repairShard(host *shardHost) error {
 	n.handOver(host.id.Group(), 0, "damaged request ID archive")
 	n.setShard(host.id, nil)

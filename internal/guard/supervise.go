@@ -55,7 +55,7 @@ func (n *Node) superviseOnce() error {
 		case host != nil && isFresh && !n.shouldHost(&shard):
 			n.setShard(shard.ID, nil)
 			host.close()
-		case host != nil && host.isArchiveDamaged():
+		case host != nil && (host.isArchiveDamaged() || host.shouldReplaceArchive()):
 			err = n.repairShard(host)
 		case host != nil && host.archive.IsBlocked():
 			n.handOverBlockedShard(host)

@@ -235,7 +235,7 @@ type replicaWatch struct {
 // observe reports whether member is stable and has all that was committed at the previous call.
 func (w *replicaWatch) observe(state *LeadershipState, member protocol.MemberID) bool {
 	index := slices.IndexFunc(state.Replicas, func(replica core.Replica) bool {
-		return replica.ID == member && replica.State == core.StateVoter
+		return replica.ID == member && replica.State == core.StateVoter && replica.Deficit != core.DeficitBulk
 	})
 	previousCommit := w.lastCommit
 	w.lastCommit = state.Commit

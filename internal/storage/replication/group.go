@@ -206,6 +206,13 @@ func (g *Group) stepNode(step func(now time.Duration)) {
 	}
 }
 
+// SetBulkUnreadable says whether the disk fails reads of the state machine's bulk data. The replica is then incomplete.
+func (g *Group) SetBulkUnreadable(isUnreadable bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.node.IsBulkUnreadable = isUnreadable
+}
+
 func (g *Group) handleTimer() {
 	var err error
 	g.stepNode(func(now time.Duration) {

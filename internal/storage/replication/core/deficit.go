@@ -23,6 +23,7 @@ const (
 	DeficitLog             // committed entries are not on its disk
 	DeficitState           // its state machine, and so its bulk data, are behind its log
 	DeficitHistory         // it lacks sealed segments that are not pruned, and that a live member may have
+	DeficitBulk            // its disk fails reads of its bulk data
 )
 
 // String returns a predicate for a sentence about the replica.
@@ -34,6 +35,8 @@ func (d Deficit) String() string {
 		return "lacks committed entries"
 	case DeficitState:
 		return "has not applied its log"
+	case DeficitBulk:
+		return "cannot read its request IDs"
 	default:
 		return "lacks sealed audit history"
 	}
@@ -84,6 +87,8 @@ func (m *progressMeter) measureLag(now time.Duration, position, target uint64) t
 type deficitState struct {
 	// LacksHistory is set by the host while it has not verified that the sealed history is complete.
 	LacksHistory bool
+	// IsBulkUnreadable is set by the host.
+	IsBulkUnreadable bool
 	// UnaskedMembers were down when the host asked for missing history. It lacks history while one of them is live.
 	UnaskedMembers []uint64
 	applyProgress  progressMeter
@@ -95,6 +100,8 @@ type deficitState struct {
 // measureLocalDeficit returns the Deficit that only this replica can know, which each of its messages reports.
 func (r *replica) measureLocalDeficit() Deficit {
 	switch {
+	case r.IsBulkUnreadable:
+		return DeficitBulk
 	case r.applyProgress.measureLag(r.now, r.log.applied, r.log.delivered) > maxLagTime,
 		r.recovery.cause != wal.CauseNone:
 		return DeficitState

@@ -21,6 +21,7 @@ func TestIncompleteVoterDoesNotCountForARemoval(t *testing.T) {
 		core.DeficitLog:     func(s *simulator, follower *machine) { follower.stalledUntil = s.now + 2*time.Second },
 		core.DeficitState:   func(_ *simulator, follower *machine) { follower.applyDelay = 2 * time.Second },
 		core.DeficitHistory: func(_ *simulator, follower *machine) { follower.node.LacksHistory = true },
+		core.DeficitBulk:    func(_ *simulator, follower *machine) { follower.node.IsBulkUnreadable = true },
 	} {
 		s := newSimulator(t, 1, 3, 0, core.Tuning{})
 		leader := s.waitForLeader()
@@ -33,7 +34,7 @@ func TestIncompleteVoterDoesNotCountForARemoval(t *testing.T) {
 			assert.True(t, s.getReplica(observer, healthy).IsComplete(), expected)
 		}
 
-		impaired.applyDelay, impaired.node.LacksHistory = 0, false
+		impaired.applyDelay, impaired.node.LacksHistory, impaired.node.IsBulkUnreadable = 0, false, false
 		s.runFor(3 * time.Second)
 		require.NoError(t, leader.node.ChangeMembership(s.now, core.ChangeRemove, healthy.id), expected)
 	}

@@ -64,6 +64,7 @@ type Archive struct {
 	pendingReads    sync.Mutex
 	written         atomic.Pointer[requestid.Table] // for TakeWrittenTable
 	hasLookupFailed atomic.Bool
+	isUnreadable    atomic.Bool
 
 	mutex   sync.Mutex // protects the fields below
 	changed sync.Cond
@@ -126,7 +127,7 @@ func (a *Archive) start() error {
 		a.markDamagedLocked(err)
 		return nil
 	}
-	opened.onRetry = a.addFailingWrites
+	opened.onRetry, opened.onPostpone = a.addFailingWrites, a.recordReadError
 	a.latest = opened.manifest.generation
 	a.durable = opened.manifest.generation
 	a.pruneThrough = opened.manifest.pruneThrough
@@ -362,6 +363,7 @@ func (a *Archive) Lookup(
 	a.batch.entries = entries
 	err = a.store.lookup(&a.batch)
 	a.hasLookupFailed.Store(err != nil)
+	a.recordReadError(err)
 	if isDamage(err) {
 		a.markDamaged(err)
 		return 0, a.Err()

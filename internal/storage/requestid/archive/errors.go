@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"syscall"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/wait"
@@ -14,6 +15,19 @@ const retryDelay = 100 * time.Millisecond
 
 // errCorrupt marks content that fails a check.
 var errCorrupt = errors.New("corrupt content")
+
+// errMappedRead marks a memory fault in a mapped filter.
+var errMappedRead = errors.New("cannot read a mapped filter")
+
+// recordReadError makes the archive unreadable if err is a failure of the disk, rather than a lack of resources.
+func (a *Archive) recordReadError(err error) {
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errMappedRead) {
+		a.isUnreadable.Store(true)
+	}
+}
+
+// IsUnreadable reports whether the disk has failed a read, and no Recheck has succeeded since.
+func (a *Archive) IsUnreadable() bool { return a.isUnreadable.Load() }
 
 // isDamage reports whether err shows that a file is corrupt, truncated or missing. Any other error, EIO included,
 // says nothing about the content, and one cause can produce it on all replicas at once.

@@ -169,3 +169,28 @@ func TestRewoundArchiveStoresAndExportsTheNewHistory(t *testing.T) {
 		require.Equal(t, expected, entries[0])
 	}
 }
+
+func TestFailedReadMakesTheArchiveUnreadableUntilARecheckSucceeds(t *testing.T) {
+	for fault, isUnreadable := range map[error]bool{syscall.EIO: true, syscall.ENOMEM: false} {
+		model, fileSystem := newHistory(1, 100), newFaultyFileSystem(fault)
+		archive := openArchive(t, "ids", fileSystem)
+		model.addThrough(archive, 1)
+		require.NoError(t, archive.Sync(1))
+		lookUp := func() error {
+			keys := []protocol.RequestKey{model.tables[0].CopyEntries()[0].Key}
+			_, err := archive.Lookup(keys, []protocol.Window{0}, make([]requestid.Entry, 1))
+			return err
+		}
+		for _, read := range []func() error{lookUp, func() error { return archive.Scrub(t.Context()) }} {
+			fileSystem.setFault(func(operation errorfs.Op) bool { return operation.Kind == errorfs.OpFileReadAt })
+			require.ErrorIs(t, read(), fault)
+			require.Equal(t, isUnreadable, archive.IsUnreadable(), fault)
+			require.ErrorIs(t, archive.Recheck(t.Context()), fault)
+			require.Equal(t, isUnreadable, archive.IsUnreadable(), fault)
+			fileSystem.clearFault()
+			require.NoError(t, archive.Recheck(t.Context()))
+			require.False(t, archive.IsUnreadable())
+		}
+		model.requireContent(t, archive, 1)
+	}
+}

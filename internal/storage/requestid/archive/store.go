@@ -47,6 +47,7 @@ type store struct {
 	lastNumber                  atomic.Uint64
 	onDamage                    func(error)     // receives the damage that a merge finds
 	onRetry                     func(delta int) // see retryWrite
+	onPostpone                  func(error)     // receives the error that postpones a merge
 	ingestLimiter, mergeLimiter *rate.Limiter
 	merges, releases            sync.WaitGroup
 	sorter                      entrySorter
@@ -140,7 +141,7 @@ func (s *store) lookup(batch *lookupBatch) (err error) {
 			if !isFault {
 				panic(recovered)
 			}
-			err = fmt.Errorf("cannot read a mapped filter: %w", fault)
+			err = fmt.Errorf("%w: %w", errMappedRead, fault)
 			for _, mapped := range s.runs {
 				err = errors.Join(err, mapped.checkSize())
 			}
@@ -305,6 +306,7 @@ func (s *store) merge(ctx context.Context, inputs []*run, info runInfo) error {
 	if err != nil && !isDamage(err) && ctx.Err() == nil {
 		// The inputs stay usable, and can expire. A later commit may try again.
 		s.logger.Warn("request ID archive postpones a merge", "error", err)
+		s.onPostpone(err)
 		s.commitMutex.Lock()
 		defer s.commitMutex.Unlock()
 		for _, input := range inputs {
