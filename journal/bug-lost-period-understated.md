@@ -6,4 +6,4 @@
 - **Fix:** A restored shard has the time of its last entry logged before it decides anything, and the earliest time counts. Guards drop the
   requests of gateways from before the epoch.
 - **Cost:** One more control commit before a restored shard serves.
-- **Test:** `TestLostPeriodStartsAtTheEarliestGroup`. Only the tester's script covers the report.
+- **Test:** `TestLostPeriodStartsAtTheEarliestGroup`, `TestReportMarksTheLostPeriodAsIncomplete`.
