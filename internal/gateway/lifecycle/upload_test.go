@@ -183,5 +183,5 @@ func TestBestEffortBodiesKeepTheQueueShort(t *testing.T) {
 	l.assign(l.submit(request), 1, 2)
 	l.link = l.connectWorker()
 	l.requireArrival(request, 750*time.Millisecond)
-	require.Less(t, l.maxQueueTime, 40*time.Millisecond) // The peak is in the first growth of the window.
+	require.Less(t, l.maxQueueTime, 40*time.Millisecond) // See windowLimits.maxDelay.
 }

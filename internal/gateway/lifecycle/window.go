@@ -6,7 +6,8 @@ import "time"
 type windowLimits struct {
 	minBytes, maxBytes int
 	// maxDelay is how much later than the fastest a block may be answered before the window shrinks.
-	// Other frames wait behind the blocks for about as long.
+	// The window grows until that answer arrives, so other frames wait behind the blocks for up to
+	// twice the sum of maxDelay and the fastest answer, plus one block.
 	maxDelay time.Duration
 }
 
