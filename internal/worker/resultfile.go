@@ -71,7 +71,7 @@ func (a *agent) removeSavedResults() error {
 // saveResults writes the unfetched results to the data directory, if there are any.
 func (a *agent) saveResults() error {
 	var results []core.UnfetchedResult
-	a.Update(func(_ protocol.Time, host *core.Host) { results = host.ListUnfetchedResults() })
+	a.Update(func(now protocol.Time, host *core.Host) { results = host.ListUnfetchedResults(now) })
 	if len(results) == 0 {
 		return nil
 	}

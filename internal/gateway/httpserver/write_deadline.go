@@ -30,15 +30,17 @@ func (s *socket) checkWriteDeadline(now time.Duration) (isDelivering bool) {
 		s.writeDeadline = max(s.writeDeadline, now+writeTimeout)
 	}
 	s.checkedAt = max(s.checkedAt, now)
-	waitingBytes := int64(len(s.backlog) + s.getUnacknowledgedBytes())
-	receivedBytes := max(s.writtenBytes-waitingBytes, s.receivedBytes)
+	acceptedBytes := s.GetAcceptedBytes() // It is read first, so that a concurrent write overstates nothing.
+	unacknowledgedBytes := s.getUnacknowledgedBytes()
+	isDelivering = len(s.backlog)+unacknowledgedBytes > 0
+	receivedBytes := max(acceptedBytes-int64(unacknowledgedBytes), s.receivedBytes)
 	s.writeDeadline = extendWriteDeadline(s.writeDeadline, now, s.receivedBytes, receivedBytes)
 	s.receivedBytes = receivedBytes
-	if waitingBytes > 0 && now > s.writeDeadline {
+	if isDelivering && now > s.writeDeadline {
 		_ = s.Close()
 		return false
 	}
-	return waitingBytes > 0
+	return isDelivering
 }
 
 // recordProgressLocked extends the write deadlines of the stream and of its connection for a DATA frame.

@@ -55,8 +55,8 @@ func (w *WorkerClient) canRead(request *Request) bool {
 		request.phase == phaseFetching && !reading.hasLength) {
 		return false
 	}
-	// A stream's first Read needs no room: it makes the worker keep the output for a slow client.
-	return request.StreamedBytes > 0 && !request.hasRead ||
+	// The first Read on a link needs no room: it makes the worker keep the output for a slow client.
+	return request.StreamedBytes > 0 && !reading.hasLength && reading.pendingCount == 0 ||
 		w.output.GetOutputRoom(request) > reading.pendingCount*protocol.OutputBlockBytes
 }
 

@@ -266,3 +266,19 @@ func TestFetchFollowsARestartedWorker(t *testing.T) {
 	require.Equal(t, successor.Incarnation, h.answerRead(link, []byte("answer")).Worker)
 	require.Equal(t, "answer", string(request.Response))
 }
+
+func TestStalledClientIsRestatedOnceOnANewLink(t *testing.T) {
+	h, output := newHarness(t, 1, RouteAuto), newOutput(20*blockBytes)
+	h.startFetch(newRequest(assuredTenant))
+	link := h.connectWorker()
+	h.answerRead(link, output)
+	h.isClientFull = true
+	h.Workers.HandleWorkerDisconnect(h.time, link)
+	h.reads = nil
+	h.runFor(100 * time.Millisecond)
+	link = h.connectWorker()
+	require.Len(t, h.reads, 1)
+	h.answerRead(link, output)
+	h.runFor(busyTickInterval)
+	require.Empty(t, h.reads)
+}

@@ -48,6 +48,8 @@ type Socket struct {
 
 	mutex      sync.Mutex // held during each system call; protects descriptor
 	descriptor int        // -1 once closed
+	// acceptedBytes counts the output that the kernel has accepted.
+	acceptedBytes atomic.Int64
 
 	reader, writer waiter
 	stopWatching   func()
@@ -225,8 +227,12 @@ func (s *Socket) TryWrite(data []byte) (count int, err error) {
 		err == syscall.EAGAIN {
 		return 0, closedErr
 	}
+	s.acceptedBytes.Add(int64(count))
 	return count, os.NewSyscallError("write", err)
 }
+
+// GetAcceptedBytes returns the count of output bytes that the kernel has accepted, also during a Write.
+func (s *Socket) GetAcceptedBytes() int64 { return s.acceptedBytes.Load() }
 
 // Write implements net.Conn. It blocks, so a handler must use TryWrite instead.
 func (s *Socket) Write(data []byte) (written int, err error) {

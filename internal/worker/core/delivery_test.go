@@ -192,7 +192,7 @@ func TestUnfetchedResultsMoveToAnotherHost(t *testing.T) {
 	f.runJob(2, []byte("fetched"))
 	f.acknowledgeFetch(2)
 	restarted := newFixture(core.NewDefaultLimits(), 1, 0)
-	for _, saved := range f.host.ListUnfetchedResults() {
+	for _, saved := range f.host.ListUnfetchedResults(f.now) {
 		restarted.host.RestoreResult(&saved)
 	}
 	require.Equal(t, string(large), restarted.readOutput(1))
@@ -284,4 +284,41 @@ func TestOutputIsKeptForASlowReaderOnAnOpenSession(t *testing.T) {
 	require.Equal(t, protocol.ChunkRead, readBlock(1))
 	f.advanceTime(3 * time.Hour)
 	require.Zero(t, f.host.GetUnfetchedBytes())
+}
+
+func (f *fixture) readBlock(session *core.Session, index uint64) {
+	f.host.HandleRead(f.now, session, &protocol.Read{
+		Worker: f.worker.Incarnation, Ticket: 1, Offset: index * protocol.OutputBlockBytes, IsFirst: index == 0,
+	})
+}
+
+func TestRetentionRestartsWhenASlowReaderLosesItsSession(t *testing.T) {
+	limits := core.NewDefaultLimits()
+	f, lost := newFixture(limits, 1, 0), workertest.NewReplies().Session
+	f.runJob(1, make([]byte, 3*protocol.OutputBlockBytes))
+	f.readBlock(lost, 0)
+	f.advanceTime(2 * limits.ResultRetention)
+	lost.Close()
+	f.advanceTime(time.Minute)
+	f.advanceTime(limits.ResultRetention - time.Minute)
+	require.Positive(t, f.host.GetUnfetchedBytes())
+	f.advanceTime(2 * time.Minute)
+	require.Zero(t, f.host.GetUnfetchedBytes())
+}
+
+func TestSlowReaderContinuesOnTheNextProcess(t *testing.T) {
+	limits := core.NewDefaultLimits()
+	f, restarted := newFixture(limits, 1, 0), newFixture(limits, 1, 0)
+	f.runJob(1, make([]byte, 3*protocol.OutputBlockBytes))
+	f.readBlock(f.Session, 0)
+	f.advanceTime(2 * limits.ResultRetention)
+	restarted.now, restarted.Streams = f.now, f.Streams
+	for _, saved := range f.host.ListUnfetchedResults(f.now) {
+		restarted.host.RestoreResult(&saved)
+	}
+	for index, delay := range []time.Duration{time.Minute, 2 * limits.ResultRetention} {
+		restarted.advanceTime(delay)
+		restarted.readBlock(restarted.Session, uint64(index+1))
+		require.Equal(t, protocol.ChunkRead, restarted.LastChunk.Kind, "block %d", index+1)
+	}
 }

@@ -24,6 +24,8 @@ type output struct {
 	lastReadAt protocol.Time
 	// isFetched says that the output is in the cache, or was too large for it, and is kept only for its readers.
 	isFetched bool
+	// isRestored says that an earlier process may have had readers, which continue without a first Read.
+	isRestored bool
 }
 
 // reader is a client request that is between its first Read and its Ack.
@@ -32,6 +34,8 @@ type reader struct {
 	session   *Session // of its latest Read
 	// hasReadEnd says that its latest Read got the last block of a unary response.
 	hasReadEnd bool
+	// hasRestartedRetention says that the loss of session has restarted the output's retention.
+	hasRestartedRetention bool
 }
 
 // recordReader notes a Read. One that is not its request's first may continue the Reads of another session.
@@ -40,6 +44,8 @@ func (o *output) recordReader(current reader, isFirst bool) {
 		o.readers = append(o.readers, current)
 	} else if index := o.findReader(current); index >= 0 {
 		o.readers[index] = current
+	} else if o.isRestored {
+		o.readers = append(o.readers, current)
 	}
 }
 

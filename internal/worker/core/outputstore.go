@@ -33,9 +33,11 @@ const (
 // Only the cache evicts: the store bounds its memory by refusing the jobs of tenants that use too much of it.
 type outputStore struct {
 	maxBytes int
-	outputs  map[resultcache.Key]*output
-	expiries timerheap.Heap[output]
-	cache    *resultcache.Cache
+	// restartedRetention is how long an output is kept after a reader was interrupted.
+	restartedRetention time.Duration
+	outputs            map[resultcache.Key]*output
+	expiries           timerheap.Heap[output]
+	cache              *resultcache.Cache
 	// usedBytes is the sum of tenantBytes, which count the outputs whose jobs have ended.
 	usedBytes   int
 	tenantBytes map[protocol.TenantID]int
@@ -46,10 +48,11 @@ type outputStore struct {
 
 func newOutputStore(limits Limits) outputStore {
 	return outputStore{
-		maxBytes:    limits.MaxUnfetchedBytes,
-		outputs:     map[resultcache.Key]*output{},
-		cache:       resultcache.New(limits.ResultCacheBytes),
-		tenantBytes: map[protocol.TenantID]int{},
+		maxBytes:           limits.MaxUnfetchedBytes,
+		restartedRetention: max(limits.ResultRetention, readTimeout),
+		outputs:            map[resultcache.Key]*output{},
+		cache:              resultcache.New(limits.ResultCacheBytes),
+		tenantBytes:        map[protocol.TenantID]int{},
 	}
 }
 
@@ -132,7 +135,7 @@ func (s *outputStore) findForRead(now protocol.Time, session *Session, read *pro
 		return found
 	}
 	hasReadEnd := !found.Stream && read.Offset+uint64(len(found.readBlock(read.Offset))) >= uint64(found.getLength())
-	found.recordReader(reader{read.Recipient, session, hasReadEnd}, read.IsFirst)
+	found.recordReader(reader{recipient: read.Recipient, session: session, hasReadEnd: hasReadEnd}, read.IsFirst)
 	found.lastReadAt = now
 	if found.job == nil {
 		s.expiries.Schedule(&found.timer, found.getReadDeadline())
@@ -196,12 +199,25 @@ func (s *outputStore) removeExpired(now protocol.Time) {
 	for expired := s.expiries.PopExpired(now); expired != nil; expired = s.expiries.PopExpired(now) {
 		if expired.hasActiveReader(now) {
 			s.expiries.Schedule(&expired.timer, now.Add(readTimeout))
+		} else if expired.isUnfetched() && expired.markInterruptedReaders() {
+			expired.Expiry = now.Add(s.restartedRetention)
+			s.expiries.Schedule(&expired.timer, expired.Expiry)
 		} else {
 			s.remove(expired)
 		}
 	}
 	s.cached = output{}
 	s.cache.Evict(now)
+}
+
+// markInterruptedReaders reports whether a reader has newly lost its session. Its client may still be connected.
+func (o *output) markInterruptedReaders() (hasMarked bool) {
+	for index := range o.readers {
+		if current := &o.readers[index]; current.session.isClosed() && !current.hasRestartedRetention {
+			current.hasRestartedRetention, hasMarked = true, true
+		}
+	}
+	return hasMarked
 }
 
 // UnfetchedResult is a completion that no client has received yet.
@@ -212,12 +228,16 @@ type UnfetchedResult struct {
 }
 
 // ListUnfetchedResults returns copies that stay valid, in the order of their keys.
-func (h *Host) ListUnfetchedResults() []UnfetchedResult {
+// The retention of a result that is being read restarts.
+func (h *Host) ListUnfetchedResults(now protocol.Time) []UnfetchedResult {
 	var results []UnfetchedResult
 	for key, stored := range h.store.outputs {
 		if stored.isUnfetched() {
 			result := stored.Result
 			result.Output = slices.Clone(result.Output)
+			if len(stored.readers) > 0 {
+				result.Expiry = max(result.Expiry, now.Add(h.store.restartedRetention))
+			}
 			results = append(results, UnfetchedResult{Key: key, Tenant: stored.Tenant, Result: result})
 		}
 	}
@@ -229,7 +249,9 @@ func (h *Host) ListUnfetchedResults() []UnfetchedResult {
 
 // RestoreResult adds a result that an earlier process listed. It keeps its expiry.
 func (h *Host) RestoreResult(saved *UnfetchedResult) {
-	h.store.retain(h.store.addCopy(saved.Key, saved.Tenant, &saved.Result), saved.Result.Expiry)
+	restored := h.store.addCopy(saved.Key, saved.Tenant, &saved.Result)
+	restored.isRestored = true
+	h.store.retain(restored, saved.Result.Expiry)
 }
 
 // ListFullTenants returns the tenants that have no room for a best-effort job, in ascending order.
