@@ -58,8 +58,9 @@ func ResumeShard(resumption *catalog.ShardResumption) Command {
 		if restore.Suspension.LastKeyID != 0 {
 			restore.Suspension.APIKeys, restore.Suspension.AdminTokens = true, true
 		}
-		lastEntryTime := max(resumption.LastEntryTime, 1) // A LostAfter of 0 means unknown.
-		restore.LostAfter = min(cmp.Or(restore.LostAfter, lastEntryTime), lastEntryTime)
+		if lostAfter := cmp.Or(resumption.LastEntryTime, findFirstKeyTime(current, resumption.Shard)); lostAfter != 0 {
+			restore.LostAfter = min(cmp.Or(restore.LostAfter, lostAfter), lostAfter)
+		}
 		if restore != current.Restore {
 			change.Restore = restore
 		}
@@ -69,6 +70,17 @@ func ResumeShard(resumption *catalog.ShardResumption) Command {
 		}
 		return nil
 	}
+}
+
+// findFirstKeyTime returns the creation time of the first API key of any tenant that shard has owned, or 0 if there
+// is none. The shard cannot have billed anything earlier.
+func findFirstKeyTime(current *catalog.Catalog, shard protocol.ShardID) protocol.Time {
+	for _, key := range current.Keys {
+		if key.Tenant != 0 && current.HasOwner(current.GetTenant(key.Tenant), shard, catalog.OwnerExpired) {
+			return key.Created
+		}
+	}
+	return 0
 }
 
 // ApplyRestoreReport repeats the revocations that a restore has lost, and suspends the keys if the report shows that

@@ -187,3 +187,20 @@ func TestRestoreNeverReusesAKeyID(t *testing.T) {
 		now = now.Add(time.Minute)
 	}
 }
+
+func TestLostPeriodOfAShardWithoutEntries(t *testing.T) {
+	const keyTime, backupTime, resumeTime, declaredEpoch = 30, 100, 200, 5
+	backup := new(catalog.Catalog).Apply(&catalog.Change{
+		Time:    backupTime,
+		Tenants: []catalog.Tenant{{ID: 1, Shard: 1}},
+		Keys:    []catalog.Key{{ID: 1, Created: 10}, {ID: 2, Tenant: 1, Created: keyTime}, {ID: 3, Tenant: 1, Created: 50}},
+	})
+	resumed, err := control.Preview(backup, resumeTime, control.StartEpoch(protocol.ControlGroup, declaredEpoch))
+	require.NoError(t, err)
+	for shard, expected := range map[protocol.ShardID]protocol.Time{0: backupTime, 1: keyTime} {
+		command := control.ResumeShard(&catalog.ShardResumption{Shard: shard, Epoch: declaredEpoch})
+		next, err := control.Preview(resumed, resumeTime, command)
+		require.NoError(t, err)
+		require.Equal(t, expected, next.Restore.LostAfter, "shard %d", shard)
+	}
+}
