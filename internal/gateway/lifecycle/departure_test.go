@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
@@ -64,4 +65,13 @@ func TestSessionIsNotSynchronizedWhileAResentAttemptWaitsForCredit(t *testing.T)
 		require.Equal(t, resentCount == attemptCount, batch.Synchronized, "%d attempts are resent", resentCount)
 	}
 	require.Equal(t, attemptCount, resentCount)
+}
+
+func TestPingOfAWorkerIsAnswered(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	link := h.startRunning(newRequest(assuredTenant))
+	var frames []protocol.Frame
+	h.handleWorkerFrame = func(frame protocol.Frame, _ codec.Codable) { frames = append(frames, frame) }
+	require.NoError(t, h.Workers.HandleWorkerFrame(h.time, link, protocol.FramePing, nil))
+	require.Equal(t, []protocol.Frame{protocol.FramePong}, frames)
 }

@@ -59,6 +59,11 @@ func (w *WorkerClient) HandleWorkerFrame(
 		if err == nil {
 			w.HandleAckRequest(now, link, &request)
 		}
+	case protocol.FramePing:
+		w.recordFrame(now, link)
+		if link.connected {
+			w.output.SendToWorker(link, protocol.FramePong, &protocol.Ping{})
+		}
 	case protocol.FrameStorageFull:
 		var full protocol.StorageFull
 		err = codec.Decode(payload, &full)

@@ -253,7 +253,7 @@ const (
 	// StopCancelBilled ends it with CodeCancelled, billed: the client left after it received generated content.
 	StopCancelBilled
 	// StopOrphan says that the ticket has no holder. It is StopGatewayLost for a job with Dispatch.IsKeyless
-	// whose gateway has left the worker too, and otherwise StopNone.
+	// whose gateway has left the worker too or answers no Ping, and otherwise StopNone.
 	StopOrphan
 	// StopGatewayLost ends it with CodeGatewayLost, unbilled: a gateway cannot serve a client that has no Idempotency-Key.
 	StopGatewayLost

@@ -11,7 +11,8 @@ type Frame uint8
 
 // The frame types, with their payloads.
 const (
-	// FramePing carries a Ping: to a guard; from a gateway to a worker, which answers with an empty FramePong
+	// FramePing carries a Ping: to a guard; from a gateway to a worker, which answers with an empty FramePong.
+	// A worker sends an empty one to a gateway, and ignores the payload of the answer.
 	FramePing Frame = iota + 1
 	FramePong       // Pong: from a guard, also unasked when a leader changes
 	// FrameSubscribe goes from a gateway to a guard, which sends the missing changes or a snapshot, then each later one.

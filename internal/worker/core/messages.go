@@ -2,11 +2,16 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/resultcache"
 )
+
+// orphanSilenceTimeout is the silence after which the gateway of a keyless job without a holder counts as dead.
+// With protocol.SessionTimeout it stays below the 3 s in which such a request must fail.
+const orphanSilenceTimeout = 1250 * time.Millisecond
 
 // HandleDispatch starts an assignment, attaches to it, or replays its result. It does not retain dispatch.
 func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *protocol.Dispatch) {
@@ -198,25 +203,34 @@ func (j *Job) resolveStopReason(now protocol.Time, stop *protocol.Stop) protocol
 		return protocol.StopNone
 	case stop.Reason != protocol.StopOrphan:
 		return stop.Reason
-	case j.isKeyless && !slices.ContainsFunc(j.attachments, func(a attachment) bool { return !a.session.isClosed() }):
+	case j.isKeyless && !j.hasResponsiveGateway(now):
 		return protocol.StopGatewayLost
 	default:
 		return protocol.StopNone
 	}
 }
 
+func (j *Job) hasResponsiveGateway(now protocol.Time) bool {
+	return slices.ContainsFunc(j.attachments, func(target attachment) bool {
+		return !target.session.isClosed() && target.session.probeGateway(now) < orphanSilenceTimeout
+	})
+}
+
 // waitsForClient reports whether a client may still need the job.
-// The gateway of a closed session has resumeTimeout from the first call to attach again.
+// The gateway of a closed session has resumeTimeout from the first call to attach again, and a silent one to answer.
 func (j *Job) waitsForClient(now protocol.Time) bool {
-	hasClosedSession := false
+	hasClosedSession, hasResponsiveSession := false, false
 	for _, target := range j.attachments {
 		switch {
 		case slices.Contains(j.departures, target):
-		case !target.session.isClosed():
-			return true
-		default:
+		case target.session.isClosed():
 			hasClosedSession = true
+		case target.session.probeGateway(now) < resumeTimeout:
+			hasResponsiveSession = true
 		}
+	}
+	if hasResponsiveSession {
+		return true
 	}
 	if hasClosedSession && j.resumeDeadline == 0 {
 		j.resumeDeadline = now.Add(resumeTimeout)

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -12,6 +13,10 @@ const (
 	maxPushBytes = protocol.OutputBlockBytes / 2
 	// maxPushBacklogBytes is the unsent output of a connection from which a gateway must read all output.
 	maxPushBacklogBytes = 4 << 20
+	// minProbeInterval is the least time between two Pings to a gateway. At most maxProbeInterval of the time between
+	// two counts as silence, because this process may have been paused with the answer unread.
+	minProbeInterval = 100 * time.Millisecond
+	maxProbeInterval = 400 * time.Millisecond
 )
 
 // ErrUnexpectedFrame says that the sender's role may not send that frame type to a worker.
@@ -33,6 +38,9 @@ type Session struct {
 	dispatch protocol.Dispatch
 	// bodies holds the data of the BodyBlocks whose Dispatch has not arrived, by handle.
 	bodies map[uint64][]byte
+	// probedAt is the time of the latest Ping, or 0 if any frame has followed it. silence is the result of probeGateway.
+	probedAt protocol.Time
+	silence  time.Duration
 }
 
 // NewSession returns the state of a new connection.
@@ -52,6 +60,21 @@ func (s *Session) send(frame protocol.Frame, message codec.Codable) {
 	}
 }
 
+// probeGateway pings the gateway, and returns for how long it has sent nothing despite such Pings. The connection of a
+// paused gateway, or of one whose machine has failed, stays open.
+func (s *Session) probeGateway(now protocol.Time) time.Duration {
+	if s.probedAt == 0 {
+		s.silence = 0
+	} else if interval := now.Sub(s.probedAt); interval >= minProbeInterval {
+		s.silence += min(interval, maxProbeInterval)
+	} else {
+		return s.silence
+	}
+	s.probedAt = now
+	s.send(protocol.FramePing, emptyPayload{})
+	return s.silence
+}
+
 // canPush reports whether byteCount bytes of output may be sent without a Read.
 func (s *Session) canPush(byteCount int) bool {
 	return byteCount <= maxPushBytes && (s.GetBacklog == nil || s.GetBacklog() < maxPushBacklogBytes)
@@ -63,6 +86,7 @@ func (emptyPayload) Code(*codec.Coder) {}
 
 // HandleGatewayFrame decodes and handles a frame from a gateway. After an error, close the connection.
 func (h *Host) HandleGatewayFrame(now protocol.Time, session *Session, frame protocol.Frame, payload []byte) error {
+	session.probedAt = 0
 	switch frame {
 	case protocol.FrameDispatch:
 		session.decoder = codec.NewDecoder(payload)
@@ -109,6 +133,7 @@ func (h *Host) HandleGatewayFrame(now protocol.Time, session *Session, frame pro
 		h.HandleAcks(now, session, &acks)
 	case protocol.FramePing:
 		session.send(protocol.FramePong, emptyPayload{})
+	case protocol.FramePong:
 	default:
 		return ErrUnexpectedFrame
 	}

@@ -74,3 +74,51 @@ func TestReaderThatChangesSessionsDelaysNoShutdownAfterItsAck(t *testing.T) {
 	require.False(t, f.host.HasActiveReader(f.now))
 	require.Zero(t, f.host.GetUnfetchedBytes())
 }
+
+// repeatStop sends the Stops of a leader for duration. The gateway of responsive, unless that is nil, answers each Ping.
+func (f *fixture) repeatStop(t *testing.T, sendStop func(), duration time.Duration, responsive *core.Session) {
+	const stopInterval = 300 * time.Millisecond
+	for range duration/stopInterval + 1 {
+		sendStop()
+		if responsive != nil {
+			require.NoError(t, f.host.HandleGatewayFrame(f.now, responsive, protocol.FramePong, nil))
+		}
+		f.advanceTime(stopInterval)
+	}
+}
+
+func (f *fixture) sendOrphanStop() {
+	f.host.HandleStop(f.now, workertest.NewReplies().Session,
+		&protocol.Stop{Incarnation: f.worker.Incarnation, Ticket: 1, Assignment: 1, Reason: protocol.StopOrphan})
+}
+
+func TestConditionalStopWaitsOnlyForAResponsiveGateway(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	f.repeatStop(t, f.sendConditionalStop, time.Minute, f.startSharedJob())
+	f.repeatStop(t, f.sendConditionalStop, 2700*time.Millisecond, nil)
+	require.Empty(t, f.cancelled)
+	f.sendConditionalStop()
+	require.Equal(t, []uint64{1}, f.cancelled)
+}
+
+func TestKeylessOrphanOfASilentGatewayFails(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	f.sendDispatch(1, func(d *protocol.Dispatch) { d.IsKeyless = true })
+	f.repeatStop(t, f.sendOrphanStop, time.Minute, f.Session)
+	require.Empty(t, f.cancelled)
+	f.repeatStop(t, f.sendOrphanStop, 1500*time.Millisecond, nil)
+	f.completeJob(1)
+	require.Equal(t, protocol.CodeGatewayLost, f.Results[1].Outcome.Cause)
+	require.False(t, f.Results[1].Outcome.Billed)
+}
+
+func TestPauseOfTheWorkerIsNoSilenceOfItsGateway(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	f.sendDispatch(1, func(d *protocol.Dispatch) { d.IsKeyless = true })
+	f.sendOrphanStop()
+	f.advanceTime(5 * time.Second)
+	for range 16 { // The Stops that waited during the pause are read before the gateway's answer.
+		f.sendOrphanStop()
+	}
+	require.Empty(t, f.cancelled)
+}
