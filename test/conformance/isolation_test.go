@@ -160,11 +160,16 @@ func TestCancelledPromptKeepsItsSlotWhileOllamaReadsIt(t *testing.T) {
 func TestRequestOverMaxRequestTokensLosesItsProtection(t *testing.T) {
 	t.Parallel()
 	const outputTokens, deadline = 2000, time.Second
-	for _, dialect := range []mockserver.Dialect{mockserver.VLLM, mockserver.SGLang} {
-		t.Run(string(dialect), func(t *testing.T) {
+	for name, test := range map[string]struct {
+		dialect     mockserver.Dialect
+		warmupCount int
+	}{
+		"vllm": {mockserver.VLLM, 20}, "sglang": {mockserver.SGLang, 20}, "untrained cost model": {mockserver.VLLM, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			mock, url := startMock(t, mockserver.Config{
-				Dialect: dialect, TokenInterval: 5 * time.Millisecond, DefaultMaxTokens: outputTokens,
+				Dialect: test.dialect, TokenInterval: 5 * time.Millisecond, DefaultMaxTokens: outputTokens,
 			})
 			p := pool{urls: []string{url}, slots: serverSlots, capacityRPS: 40, floorRPS: 25, deadline: deadline}
 			for index := range serverSlots {
@@ -172,7 +177,7 @@ func TestRequestOverMaxRequestTokensLosesItsProtection(t *testing.T) {
 					"deadline_ms: 1000, max_request_tokens: 30}]}", index, publicModel)
 			}
 			c := startCluster(t, p)
-			for range 20 {
+			for range test.warmupCount {
 				c.requireCompletion(newUserCall("", false))
 			}
 			results := make(chan reply, serverSlots)

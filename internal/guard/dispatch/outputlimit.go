@@ -24,8 +24,8 @@ func (a *assignedJobs) scheduleOutputLimit(start protocol.Time, job *Job, w *wor
 	if p.cost.isTrained() {
 		predicted := p.cost.predict(size.PromptTokens, job.getTokensPerSlot(limit.Tokens))
 		seconds = max(seconds, predicted*p.cost.tailFactor*outputLimitMargin)
-		limit.Milliseconds = uint32(min(math.Ceil(seconds*1000), math.MaxUint32))
 	}
+	limit.Milliseconds = uint32(min(math.Ceil(seconds*1000), math.MaxUint32))
 	// A provisional job has a demotion of its own.
 	if !job.isProvisional {
 		job.hasOutputLimit = true

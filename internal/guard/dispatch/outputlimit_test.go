@@ -15,7 +15,8 @@ func TestJobOverItsOutputLimitCountsAsBestEffort(t *testing.T) {
 	f := s.inventory.getFlow(&bounded.Features)
 	f.maxRequestTokens = 100
 	assert.Zero(t, s.Submit(testEpoch, bounded).Placement.OutputLimit)
-	assert.Equal(t, protocol.OutputLimit{Tokens: 36}, s.Submit(testEpoch, unbounded).Placement.OutputLimit)
+	expected := protocol.OutputLimit{Tokens: 36, Milliseconds: uint32(testDeadline.Milliseconds())}
+	assert.Equal(t, expected, s.Submit(testEpoch, unbounded).Placement.OutputLimit)
 	now := testEpoch.Add(2 * testDeadline)
 	s.Tick(now)
 	assert.Equal(t, [priorityCount]int32{1, 0, 1}, f.counts)

@@ -113,7 +113,7 @@ type PinLimit struct {
 // or zero. A job that has produced more continues, but can be preempted like a best-effort job.
 type OutputLimit struct {
 	Tokens uint32
-	// Milliseconds, unless 0, is the execution time after which a job with hidden tokens counts as over the limit.
+	// Milliseconds, unless 0, is the least execution time after which a job with hidden tokens counts as over the limit.
 	Milliseconds uint32
 }
 

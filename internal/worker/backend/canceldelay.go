@@ -50,6 +50,8 @@ func (b *Backend) updateCancelDelay(ctx context.Context, p *profile) {
 	}
 	b.driver.Update(func(_ protocol.Time, host *core.Host) {
 		b.stopsOnHalfClose = l.halfCloseTimeout > 0
+		// A stall inflates the mean, and a probe takes at least the time of a token.
+		b.worker.MeasuredTokenTime = min(time.Duration(l.tokenTime.Load()), p.probeTime)
 		host.SetCancelDelay(b.worker, delay)
 		host.SetPrefillTokenTime(b.worker, prefillTokenTime)
 	})

@@ -14,16 +14,20 @@ func TestJobIsPreemptedOnlyOverItsOutputLimit(t *testing.T) {
 	for name, test := range map[string]struct {
 		tokenCounts map[uint64]uint32
 		age         time.Duration
+		tokenTime   time.Duration
 		isPreempted bool
 	}{
-		"at the limit":         {map[uint64]uint32{1: 100}, 2 * time.Second, false},
-		"over the limit":       {map[uint64]uint32{1: 101}, 0, true},
-		"hidden tokens, early": {nil, 999 * time.Millisecond, false},
-		"hidden tokens, after": {nil, time.Second, true},
+		"at the limit":         {map[uint64]uint32{1: 100}, 2 * time.Second, 0, false},
+		"over the limit":       {map[uint64]uint32{1: 101}, 0, 0, true},
+		"hidden tokens, early": {nil, 999 * time.Millisecond, 0, false},
+		"hidden tokens, after": {nil, time.Second, 0, true},
+		"slow server, early":   {nil, 4 * time.Second, 50 * time.Millisecond, false},
+		"slow server, after":   {nil, 6 * time.Second, 50 * time.Millisecond, true},
 	} {
 		for _, priority := range []protocol.Priority{protocol.PriorityConforming, protocol.PriorityBorrowed} {
 			f := newFixture(core.NewDefaultLimits(), 1, 0)
 			f.tokenCounts = test.tokenCounts
+			f.worker.MeasuredTokenTime = test.tokenTime
 			f.sendDispatch(1, func(d *protocol.Dispatch) {
 				d.Assignment.OutputLimit = protocol.OutputLimit{Tokens: 100, Milliseconds: 1000}
 			})

@@ -16,6 +16,8 @@ type Worker struct {
 	Lease protocol.Lease
 	// Problem is the executor's reason while the worker is unavailable, or "".
 	Problem string
+	// MeasuredTokenTime is the time between a sequence's tokens as the executor measured it at its start, or 0.
+	MeasuredTokenTime time.Duration
 
 	executor   Executor
 	available  bool
@@ -281,7 +283,10 @@ func (w *Worker) isOverOutputLimit(now protocol.Time, job *Job) bool {
 	if tokenCount, isVisible := w.executor.CountTokens(now, job); isVisible {
 		return tokenCount > limit.Tokens
 	}
-	return limit.Milliseconds != 0 && now.Sub(job.start).Milliseconds() >= int64(limit.Milliseconds)
+	// A new leader has no estimate, and sends the contract's deadline as limit.Milliseconds.
+	age := now.Sub(job.start)
+	return limit.Milliseconds != 0 && age.Milliseconds() >= int64(limit.Milliseconds) &&
+		age.Seconds()*float64(job.getParallelism()) >= w.MeasuredTokenTime.Seconds()*float64(limit.Tokens)
 }
 
 // SetAvailable records whether the worker's executor can take work. An
