@@ -7,5 +7,6 @@
   request ID directory counted as an empty one.
 - **Fix:** `backup`, `restore`, `audit archive` and `audit prune` read the source's catalog, and skip the shards that it does not host.
   `restore` needs every shard and writes only the guard's. A copy fails if the request IDs are older than the snapshot. Both print each log's end.
+  `audit archive` names the shards that it skips, and fails if it skips all.
 - **Cost:** A restore of one guard also needs backups of all shards. A copy decodes each shard's snapshot in memory.
 - **Test:** `TestAbandonedReplicaIsNeitherBackedUpNorArchived`, `TestInconsistentDirectoryIsNotBackedUp`.

@@ -17,6 +17,7 @@ import (
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
@@ -44,7 +45,11 @@ func TestAbandonedReplicaIsNeitherBackedUpNorArchived(t *testing.T) {
 	partial, complete, archive := t.TempDir(), t.TempDir(), t.TempDir()
 	require.NotContains(t, c.requireOffline("backup", "--data-dir", data, "--to", partial), "shard-0")
 	require.NoDirExists(t, filepath.Join(partial, "shard-0"))
-	c.requireOffline("audit", "archive", "--data-dir", data, "--to", archive)
+	_, err := runCommand(t, "audit", "archive", "--data-dir", data, "--to", archive)
+	require.ErrorContains(t, err, "skipping shard-0")
+	require.ErrorContains(t, err, "no longer hosts any shard")
+	_, err = audit.Archive(t.Context(), data, archive)
+	require.NoError(t, err)
 	require.NoDirExists(t, filepath.Join(archive, "shard-0"))
 	for _, source := range []string{partial, data} {
 		_, err := runCommand(t, "restore", "--from", source, "--name", guards[1].Name, "--data-dir", t.TempDir())

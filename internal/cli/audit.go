@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/floorguard/floorguard/internal/base/wait"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit"
 )
 
@@ -139,7 +140,10 @@ func newAuditArchiveCommand() *cobra.Command {
 			}
 			fmt.Fprintf(command.OutOrStdout(), "copied %d segments from %s\n", copiedCount, *oldDirectory)
 		}
-		for {
+		for isReported := map[uint32]bool{}; ; {
+			if err := reportAbandonedShards(command, *dataDirectory, isReported); err != nil {
+				return err
+			}
 			copiedCount, err := audit.Archive(ctx, *dataDirectory, *archiveDirectory)
 			if err != nil && (*interval == 0 || ctx.Err() == nil) {
 				return err
@@ -153,6 +157,23 @@ func newAuditArchiveCommand() *cobra.Command {
 		}
 	}
 	return command
+}
+
+// reportAbandonedShards names, once each, the shards that an archive of dataDirectory no longer receives.
+// It fails if no other shard remains.
+func reportAbandonedShards(command *cobra.Command, dataDirectory string, isReported map[uint32]bool) error {
+	hosted, abandoned, err := audit.SplitGroups(dataDirectory)
+	for _, group := range abandoned {
+		if !isReported[group] {
+			isReported[group] = true
+			command.PrintErrf("skipping %s, which this guard no longer hosts; archive it on one that does\n",
+				protocol.GetGroupName(group))
+		}
+	}
+	if len(abandoned) > 0 && len(hosted) == 1 { // the control group
+		return fmt.Errorf("the guard of %s no longer hosts any shard: continue the archive on another guard", dataDirectory)
+	}
+	return err
 }
 
 func newAuditPruneCommand() *cobra.Command {

@@ -49,7 +49,7 @@ func checkArchive(ctx context.Context, dataDirectory, archiveDirectory string) (
 	if err := errors.Join(dataError, archiveError); err != nil {
 		return nil, err
 	}
-	groups, err := listHostedGroups(dataDirectory, dataIdentity.Member)
+	groups, _, err := SplitGroups(dataDirectory)
 	if err != nil {
 		return nil, err
 	}

@@ -42,19 +42,31 @@ func IsAbandoned(current *catalog.Catalog, group uint32, member protocol.MemberI
 	})
 }
 
-// listHostedGroups returns the groups of member's data directory, without its abandoned replicas. A directory
-// without an identity file, whose member is 0, has none.
-func listHostedGroups(dataDirectory string, member protocol.MemberID) (groups []uint32, err error) {
-	if groups, err = (Directories{dataDirectory}).ListGroups(); err != nil || member == 0 {
-		return groups, err
+// SplitGroups divides the groups of a data directory into those that its guard hosts and those that it has abandoned.
+// A directory without an identity file has abandoned none.
+func SplitGroups(dataDirectory string) (hosted, abandoned []uint32, err error) {
+	identity, err := readIdentity(dataDirectory, dataIdentityName)
+	if err != nil {
+		return nil, nil, err
+	}
+	groups, err := Directories{dataDirectory}.ListGroups()
+	if err != nil || identity.Member == 0 {
+		return groups, nil, err
 	}
 	image, err := wal.InspectImage(filepath.Join(dataDirectory, protocol.GetGroupName(protocol.ControlGroup)))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	current, err := ReadCatalog(image)
 	if err := errors.Join(err, image.Close()); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return slices.DeleteFunc(groups, func(group uint32) bool { return IsAbandoned(current, group, member) }), nil
+	for _, group := range groups {
+		if IsAbandoned(current, group, identity.Member) {
+			abandoned = append(abandoned, group)
+		} else {
+			hosted = append(hosted, group)
+		}
+	}
+	return hosted, abandoned, nil
 }
