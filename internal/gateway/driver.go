@@ -39,9 +39,14 @@ func (g *gateway) finishRound() time.Duration {
 	for _, peer := range list.peers {
 		peer.isDirty = false
 	}
+	hasUnwrittenResponses := len(g.unwritten.responses) > 0
 	g.mutex.Unlock()
 
 	eventloop.RunBatch(len(list.peers)+len(list.clients), list.flushConnection)
+	if hasUnwrittenResponses {
+		g.acknowledgeWrites(g.lock())
+		g.mutex.Unlock()
+	}
 	for _, peer := range list.peers {
 		g.sampleSegments(peer, now)
 	}

@@ -175,6 +175,8 @@ type gateway struct {
 	machine *lifecycle.Machine
 	dirty   flushList
 	scratch responseScratch
+	// unwritten has the responses whose workers wait for an Ack.
+	unwritten unwrittenList
 }
 
 // Run serves until ctx ends, then finishes the open requests.
@@ -340,7 +342,10 @@ func (g *gateway) drain() {
 
 // stop answers the requests that are still open with guard_unavailable.
 func (g *gateway) stop() {
-	g.machine.Stop(g.lock())
+	now := g.lock()
+	g.unwritten.nextScan = now
+	g.acknowledgeWrites(now)
+	g.machine.Stop(now)
 	g.unlock()
 	g.waitUntil(finalCountsTimeout, func() bool { return g.machine.IsStopped() && g.server.GetConnectionCount() == 0 })
 	g.server.Close()

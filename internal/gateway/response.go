@@ -225,7 +225,11 @@ func (g *gateway) Finish(request *lifecycle.Request) {
 		return
 	}
 	g.markClientDirty(x.conn)
-	switch failure := x.findFailure(); {
+	failure := x.findFailure()
+	if failure == nil {
+		g.deferAck(x)
+	}
+	switch {
 	case failure != nil:
 		x.writeError(&g.scratch, failure)
 	case x.StreamedBytes > 0 && !x.Attempt.Stream:

@@ -102,6 +102,9 @@ type Conn struct {
 	closesFully           bool
 	isInFloor, isReserved bool
 	isRemoved             bool // from the server's counts
+	// writeTracker is that of the open exchange, or nil. The responses of unflushedTrackers end in output.
+	writeTracker      *WriteTracker
+	unflushedTrackers []*WriteTracker
 }
 
 func newConn(server *Server, raw net.Conn) (*Conn, error) {

@@ -27,6 +27,7 @@ type Exchange interface {
 	GetUnsentBytes() int
 	MarkOutput()
 	IsMarkedOutputLost() bool
+	TrackWrite() *WriteTracker
 	Flush()
 
 	// A response is written whole, or in parts of a known total size, or as a stream.

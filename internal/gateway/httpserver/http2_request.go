@@ -37,6 +37,8 @@ type stream struct {
 	account  *Account
 	listener DisconnectListener
 	isClosed bool
+	// writeTracker, unless nil, waits for the last frame of the response.
+	writeTracker *WriteTracker
 	// The deadlines are values of Server.elapsed. They apply while ReadBody waits, and while output is unsent.
 	readDeadline, writeDeadline time.Duration
 
@@ -380,6 +382,9 @@ func (s *stream) abortLocked() {
 	}
 	s.account.outputBytes.Add(-int64(len(s.unsent)))
 	s.unsent = nil
+	if s.writeTracker != nil {
+		s.writeTracker.endOffset.Store(failedOffset)
+	}
 	s.closeLocked()
 }
 

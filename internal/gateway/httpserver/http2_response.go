@@ -247,6 +247,8 @@ func (s *stream) addSendWindowLocked(byteCount int64) error {
 // finishLocked closes a stream whose last frame is buffered. If its client is still sending, a sweep resets
 // it instead: curl drops a response that arrives together with a reset.
 func (s *stream) finishLocked() {
+	s.conn.addUnflushedTrackerLocked(s.writeTracker)
+	s.writeTracker = nil
 	if s.isInputEnded {
 		s.closeLocked()
 	} else {

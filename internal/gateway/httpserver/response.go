@@ -97,6 +97,8 @@ func (c *Conn) appendHeadLocked(status int, headers []byte) *[]byte {
 
 func (c *Conn) endLocked() {
 	c.open, c.listener = false, nil
+	c.addUnflushedTrackerLocked(c.writeTracker)
+	c.writeTracker = nil
 	if c.keepAlive {
 		c.setPhase(phaseIdle)
 	} else {
@@ -113,7 +115,9 @@ func (c *Conn) flushLocked() {
 		return
 	}
 	c.output = nil
-	if _, err := c.stream.Write(*output); err != nil ||
+	_, err := c.stream.Write(*output)
+	c.updateTrackersLocked(err)
+	if err != nil ||
 		!c.open && c.closesFully && !c.socket.hasBacklog() && c.socket.getUnacknowledgedBytes() <= drainStepBytes {
 		_ = c.socket.Close()
 		c.closed = true

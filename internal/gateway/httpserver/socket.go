@@ -34,7 +34,7 @@ type socket struct {
 	// writtenBytes counts all output, with the backlog. Once hasEnded, the kernel has accepted at most sentBytes of it,
 	// of which the client has not acknowledged the last unacknowledgedBytes.
 	writtenBytes, sentBytes, unacknowledgedBytes int64
-	hasEnded, mayBeHalfClosed                    bool
+	hasEnded, mayBeHalfClosed, hasDroppedOutput  bool
 	// At the Server.elapsed checkedAt, the client had acknowledged receivedBytes.
 	writeDeadline, checkedAt time.Duration
 	receivedBytes            int64
@@ -50,6 +50,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.hasEnded { // isLostFrom counts this output as lost, so no client may receive it.
+		s.hasDroppedOutput = true
 		return len(data), nil
 	}
 	rest := data

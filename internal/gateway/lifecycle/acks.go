@@ -86,23 +86,42 @@ func (r *Request) RetractContent() {
 	}
 }
 
-// acknowledgeOutput tells the worker of a finished request what it may release.
-func (w *WorkerClient) acknowledgeOutput(request *Request) {
-	link := request.lastLink
+// DeferredAck tells the worker of a finished request what it may release.
+type DeferredAck struct {
+	ack         protocol.Ack
+	link        *Link // may be nil
+	outputBytes uint64
+}
+
+func (r *Request) newFinalAck() DeferredAck {
+	ack := protocol.Ack{Shard: r.Shard, Ticket: r.Status.Decision, IsFetched: r.releasesOutput(), HasRead: r.hasRead}
+	if ack.HasRead {
+		ack.Recipient = r.getRecipient()
+	}
+	return DeferredAck{ack: ack, link: r.lastLink, outputBytes: r.OutputBytes + uint64(len(r.Response))}
+}
+
+// DeferAck is for an Output.Finish that only buffers the response. If isDeferred, the worker keeps
+// the output until the caller passes the Ack to WorkerClient.QueueDeferredAck.
+func (r *Request) DeferAck() (deferred DeferredAck, isDeferred bool) {
+	deferred = r.newFinalAck()
+	r.isAckDeferred = deferred.ack.IsFetched
+	return deferred, r.isAckDeferred
+}
+
+// QueueDeferredAck takes the result of DeferAck. The worker releases the output only if all of it isWritten.
+func (w *WorkerClient) QueueDeferredAck(deferred DeferredAck, isWritten bool) {
+	deferred.ack.IsFetched = isWritten
+	w.queueFinalAck(deferred)
+}
+
+func (w *WorkerClient) queueFinalAck(final DeferredAck) {
+	link := final.link
 	if link != nil && link.closed {
 		link = w.links.byName[link.name]
 	}
-	ack := protocol.Ack{
-		Shard:     request.Shard,
-		Ticket:    request.Status.Decision,
-		IsFetched: request.releasesOutput(),
-		HasRead:   request.hasRead,
-	}
-	if ack.HasRead {
-		ack.Recipient = request.getRecipient()
-	}
-	if link != nil && (ack.IsFetched || ack.HasRead) {
-		link.acks.add(ack, request.OutputBytes+uint64(len(request.Response)))
+	if link != nil && (final.ack.IsFetched || final.ack.HasRead) {
+		link.acks.add(final.ack, final.outputBytes)
 	}
 }
 

@@ -125,6 +125,8 @@ type Request struct {
 	// lastLink is the latest link that carried a call. hasRead says that any call has sent a Read.
 	lastLink *Link
 	hasRead  bool
+	// isAckDeferred says that DeferAck has taken the request's last Ack.
+	isAckDeferred bool
 }
 
 func (r *Request) getKey() protocol.RequestKey {

@@ -281,8 +281,10 @@ func (m *Machine) finishRequest(request *Request, reason EndReason) {
 	m.requests.removeRequest(request.Attempt.Handle)
 	request.phase = phaseFinished
 	request.EndReason = reason
-	m.Workers.acknowledgeOutput(request)
 	m.output.Finish(request)
+	if !request.isAckDeferred {
+		m.Workers.queueFinalAck(request.newFinalAck())
+	}
 }
 
 func (m *Machine) releaseAndFail(request *Request) {

@@ -1,0 +1,67 @@
+package httpserver
+
+import (
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+)
+
+// trackedBodyBytes exceeds the kernel's buffers of a connection.
+const trackedBodyBytes = 24 << 20
+
+func startTrackingServer(t *testing.T) (*fixture, chan Exchange) {
+	exchanges := make(chan Exchange, 1)
+	return startServerWithLimit(t, time.Minute, 8, func(server *Server) {
+		server.Handler = capturingHandler{server.Handler.(*echoHandler), exchanges}
+		server.MaxAccountOutputBytes = 2 * trackedBodyBytes
+	}), exchanges
+}
+
+func writeTrackedResponse(t *testing.T, exchange Exchange) *WriteTracker {
+	tracker := exchange.TrackWrite()
+	exchange.WriteResponse(http.StatusOK, nil, make([]byte, trackedBodyBytes))
+	require.Equal(t, WritePending, tracker.GetState())
+	exchange.Flush()
+	require.Equal(t, WritePending, tracker.GetState())
+	return tracker
+}
+
+func requireWriteEnd(t *testing.T, tracker *WriteTracker, expected WriteState) {
+	require.Eventually(t, func() bool { return tracker.GetState() != WritePending }, 10*time.Second, time.Millisecond)
+	require.Equal(t, expected, tracker.GetState())
+}
+
+func TestWriteIsCompleteOnlyOnceTheKernelHasTheResponse(t *testing.T) {
+	f, exchanges := startTrackingServer(t)
+	c := f.connect(formatPost("/hold", "", "") + formatPost("/hold", "", ""))
+	first := writeTrackedResponse(t, <-exchanges)
+	_, err := io.CopyN(io.Discard, c.reader, trackedBodyBytes)
+	require.NoError(t, err)
+	second := writeTrackedResponse(t, <-exchanges)
+	requireWriteEnd(t, first, WriteComplete)
+	require.NoError(t, c.Close())
+	requireWriteEnd(t, second, WriteFailed)
+}
+
+func TestHTTP2WriteIsCompleteOnlyAfterItsLastFrame(t *testing.T) {
+	f, exchanges := startTrackingServer(t)
+	c := f.connectHTTP2()
+	id := c.sendHeader("/hold", true)
+	tracker := writeTrackedResponse(t, <-exchanges)
+	require.NoError(t, c.WriteRSTStream(id, http2.ErrCodeCancel))
+	requireWriteEnd(t, tracker, WriteFailed)
+
+	id = c.sendHeader("/hold", true)
+	tracker = writeTrackedResponse(t, <-exchanges)
+	require.NoError(t, c.WriteWindowUpdate(id, trackedBodyBytes))
+	for isLast := false; !isLast; {
+		frame, err := c.ReadFrame()
+		require.NoError(t, err)
+		isLast = frame.Header().StreamID == id && frame.Header().Flags.Has(http2.FlagDataEndStream)
+	}
+	requireWriteEnd(t, tracker, WriteComplete)
+}
