@@ -84,3 +84,24 @@ func TestDeleteIsBilledByTheReportOfAGatewayThatCannotReachTheWorker(t *testing.
 		require.Equal(t, expected, f.stops[len(f.stops)-1].Reason)
 	}
 }
+
+func TestDeleteSurvivesAnElection(t *testing.T) {
+	for _, hasStandby := range []bool{false, true} {
+		f := newFixture(t, shard.DefaultGenerationSize)
+		if hasStandby {
+			f.standby = shard.NewStandby(f.config, f.committed.Clone())
+		}
+		ticket := f.admit(1, "a")
+		f.query(2, protocol.QueryCancel, "a")
+		f.elect()
+		f.stops = nil
+		f.send(1, request{Watches: []protocol.Watch{
+			{Handle: ticket.Handle, Ticket: ticket.Decision, Key: protocol.NewRequestKey(1, []byte("a"))},
+		}})
+		f.runWithHeartbeats(time.Second, 1)
+		require.NotEmpty(t, f.stops)
+		require.Equal(t, protocol.StopCancel, f.stops[len(f.stops)-1].Reason)
+		f.answerStop(protocol.JobRejected)
+		require.Equal(t, protocol.CodeCancelled, f.query(1, protocol.QueryLookup, "a").Outcome.Cause)
+	}
+}

@@ -67,7 +67,8 @@ func (r *holderReviewer) reviewHolders(open *ticket) {
 	}
 	open.heldAt = r.step.elapsed
 	if slices.ContainsFunc(open.holders, func(h holder) bool { return !h.isAbsent && h.isReachable() }) {
-		if !open.isCancelRequested { // A retry has arrived, or a gateway that was cut off has restated its hold.
+		// A retry has arrived, or a gateway that was cut off has restated its hold.
+		if !r.tickets.getState(open).IsCancelRequested {
 			open.stopReason = protocol.StopNone
 		}
 		r.releaseCancellingHolders(open)

@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/trusted/admission"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
@@ -28,7 +29,9 @@ func (h *queryHandler) handleQuery(from *session, query protocol.Query, prior ad
 	if query.Kind == protocol.QueryCancel && prior.Open != nil {
 		open := h.tickets.get(prior.Index)
 		open.requestCancellation(protocol.StopCancel)
-		open.isCancelRequested = true
+		if !prior.Open.IsCancelRequested {
+			h.log.append(&record.Cancel{Ticket: prior.Open.ID})
+		}
 		h.reviewer.reviewTicket(open)
 		prior = h.admitter.FindPrior(query.Key, &noEntry)
 	}

@@ -38,8 +38,12 @@ func (r *restorer) restoreTickets() {
 
 // restoreTicket returns the ticket at an index of the ledger, without a job or an assignment.
 func (r *restorer) restoreTicket(index int32) *ticket {
-	account := r.ledger.GetTickets()[index].Account
-	return r.tickets.reset(index, r.ledger.GetAccounts()[account].Model, r.step.elapsed)
+	state := &r.ledger.GetTickets()[index]
+	restored := r.tickets.reset(index, r.ledger.GetAccounts()[state.Account].Model, r.step.elapsed)
+	if state.IsCancelRequested {
+		restored.requestCancellation(protocol.StopCancel)
+	}
+	return restored
 }
 
 func (r *restorer) restoreAssignment(open *ticket) {

@@ -126,7 +126,7 @@ func (r *reviewer) sendStop(open *ticket, reason protocol.StopReason) {
 	}
 	r.log.stops = append(r.log.stops, Stop{Retries: open.stop.unanswered, Stop: protocol.Stop{Shard: r.shard,
 		Worker: worker.ID, Incarnation: worker.Incarnation, Ticket: state.ID, Assignment: state.Assignment, Reason: reason,
-		IsConditional: state.Shared && open.stopReason != protocol.StopNone && !open.isCancelRequested}})
+		IsConditional: state.Shared && open.stopReason != protocol.StopNone && !state.IsCancelRequested}})
 	open.stop.nextAt = r.step.elapsed + stopInterval
 	open.stop.unanswered++
 }

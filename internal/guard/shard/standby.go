@@ -80,6 +80,8 @@ func (s *Standby) applyRecord(next record.Record) {
 		open := l.tickets.find(next.Ticket)
 		l.scheduler.deferFinish(open.job, &protocol.Outcome{Cause: protocol.CodeCancelled, NeverStarted: true})
 		l.restorer.restoreJob(l.restorer.restoreTicket(open.index))
+	case *record.Cancel:
+		l.tickets.find(next.Ticket).requestCancellation(protocol.StopCancel)
 	case *record.Outcome:
 		l.scheduler.deferFinish(closed.job, &next.Outcome)
 		closed.clearAssignment()

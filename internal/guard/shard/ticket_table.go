@@ -20,8 +20,6 @@ type ticket struct {
 	announceAt time.Duration
 	// deferredAt, unless 0, is when it was first kept from the scheduler because its gateway is cut off.
 	deferredAt time.Duration
-	// isCancelRequested says that a client has sent DELETE, which also cancels the ticket for its other clients.
-	isCancelRequested bool
 	// hasDeparture says that a client has left, and hasDeliveredContent that one had received generated content by then.
 	// Both outlast that client's hold.
 	hasDeparture, hasDeliveredContent bool

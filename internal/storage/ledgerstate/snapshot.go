@@ -11,7 +11,7 @@ import (
 )
 
 // Version 1 has no retained generations, no Usage.EstimatedRequests and nothing about moves of tenants.
-// Version 3 adds the skipped decision IDs, and is written only if there are any.
+// Version 3 adds the skipped decision IDs and Ticket.IsCancelRequested, and is written only if there are any.
 const firstSnapshotVersion, snapshotVersion, skippedSnapshotVersion = 1, 2, 3
 
 // Snapshot is an immutable copy of a ledger. Equal ledgers encode to equal bytes.
@@ -130,7 +130,7 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	s.tickets = slices.DeleteFunc(s.tickets, func(ticket Ticket) bool { return ticket.ID == 0 })
 	slices.SortFunc(s.tickets, func(a, b Ticket) int { return cmp.Compare(a.ID, b.ID) })
 	version := uint8(snapshotVersion)
-	if len(s.skipped) > 0 {
+	if len(s.skipped) > 0 || slices.ContainsFunc(s.tickets, func(ticket Ticket) bool { return ticket.IsCancelRequested }) {
 		version = skippedSnapshotVersion
 	}
 	codec.Uint(c, &version)
@@ -183,7 +183,7 @@ func codeTicket(c *codec.Coder, ticket *Ticket) {
 	ticket.Size.Code(c)
 	codec.Uint(c, &ticket.Class)
 	codec.Uint(c, &ticket.Priority)
-	codec.Flags(c, &ticket.Conforming, &ticket.Stream, &ticket.Shared)
+	codec.Flags(c, &ticket.Conforming, &ticket.Stream, &ticket.Shared, &ticket.IsCancelRequested)
 }
 
 func codeAccount(c *codec.Coder, account *Account, version uint8) {

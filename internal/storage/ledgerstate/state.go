@@ -34,6 +34,8 @@ type Ticket struct {
 	Stream     bool
 	// Shared is set once another attempt has held the ticket.
 	Shared bool
+	// IsCancelRequested says that a client has sent DELETE, which also cancels the ticket for its other clients.
+	IsCancelRequested bool
 }
 
 // WindowCounts counts a contract's new requests, within its size limits, in one window.

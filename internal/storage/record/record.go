@@ -27,6 +27,7 @@ const (
 	kindPlans
 	kindEvict
 	kindLearnerMode
+	kindCancel
 	kindCount
 )
 
@@ -154,6 +155,14 @@ type Attach struct{ Ticket protocol.DecisionID }
 
 func (*Attach) getKind() kind { return kindAttach }
 func (r *Attach) code(c *codec.Coder, base *deltaBase) {
+	codec.Delta(c, &r.Ticket, base.decision)
+}
+
+// Cancel says that a client has sent DELETE, so that every later leader stops the ticket too.
+type Cancel struct{ Ticket protocol.DecisionID }
+
+func (*Cancel) getKind() kind { return kindCancel }
+func (r *Cancel) code(c *codec.Coder, base *deltaBase) {
 	codec.Delta(c, &r.Ticket, base.decision)
 }
 

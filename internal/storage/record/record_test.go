@@ -188,3 +188,8 @@ func FuzzApply(f *testing.F) {
 		require.LessOrEqual(t, uint64(state.GetOpenTicketCount()), uint64(state.LastDecision))
 	})
 }
+
+func TestCancelRecordRoundTrips(t *testing.T) {
+	records := append(newSampleRecords(), &record.Cancel{Ticket: 1})
+	requireRecords(t, encodeRecords(records), records)
+}

@@ -39,6 +39,12 @@ func (l *Ledger) Apply(next record.Record) error {
 			return ErrTicketNotOpen
 		}
 		ticket.Shared = true
+	case *record.Cancel:
+		ticket := l.FindTicket(next.Ticket)
+		if ticket == nil {
+			return ErrTicketNotOpen
+		}
+		ticket.IsCancelRequested = true
 	case *record.Outcome:
 		return l.applyOutcome(next)
 	case *record.Counts:

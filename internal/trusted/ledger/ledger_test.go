@@ -218,3 +218,13 @@ func TestOldEntriesKeepTheirRules(t *testing.T) {
 	require.NoError(t, state.Apply(newDecision(state, "a", protocol.CodeNone, protocol.Assured)))
 	require.NoError(t, state.Apply(&record.Plans{Version: 2, Plans: state.Plans}))
 }
+
+func TestSnapshotKeepsARequestedCancellation(t *testing.T) {
+	state := newLedger(t, 9, 9)
+	require.ErrorIs(t, state.Apply(&record.Cancel{Ticket: 1}), ledger.ErrTicketNotOpen)
+	require.NoError(t, state.Apply(newDecision(state, "a", protocol.CodeNone, protocol.Assured)))
+	require.NoError(t, state.Apply(&record.Cancel{Ticket: 1}))
+	restored, err := ledger.Restore(state.Snapshot().Encode())
+	require.NoError(t, err)
+	require.True(t, restored.FindTicket(1).IsCancelRequested)
+}
