@@ -176,7 +176,10 @@ func renewLeases(ctx context.Context, conn *transport.Conn, heartbeats *protocol
 		defer close(replies)
 		for {
 			var leases protocol.Leases
-			if _, payload, err := conn.Read(); err != nil || codec.Decode(payload, &leases) != nil {
+			frame, payload, err := conn.Read()
+			if err == nil && frame == protocol.FrameGuardList {
+				continue
+			} else if err != nil || codec.Decode(payload, &leases) != nil {
 				return
 			}
 			select {
