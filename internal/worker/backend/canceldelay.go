@@ -21,6 +21,8 @@ const (
 	trialCount      = 3
 	slowCancelDelay = 250 * time.Millisecond
 	trialTimeout    = 15 * time.Second
+	// maxMeasurementCount bounds the repetitions of a measurement that stalls have disturbed.
+	maxMeasurementCount = 4
 	// cancelDelayMargin covers the jitter of timers and sockets.
 	cancelDelayMargin = 10 * time.Millisecond
 )
@@ -33,11 +35,17 @@ func (b *Backend) updateCancelDelay(ctx context.Context, p *profile) {
 	if !b.config.MeasureCancelDelay || !isIdle || p.endpoint == protocol.EndpointEmbeddings {
 		return
 	}
-	l := &load{backend: b, profile: p, started: make(chan *loadRequest)}
+	var halfCloseTimeout time.Duration
 	if b.checkHalfClose(ctx, p) {
-		l.halfCloseTimeout = b.config.StallTimeout
+		halfCloseTimeout = b.config.StallTimeout
 	}
-	delay, err := l.measureCancelDelay(ctx)
+	var l *load
+	var delay time.Duration
+	var err error
+	for attempt := 1; l == nil || l.mustRepeat; attempt++ {
+		l = &load{backend: b, profile: p, halfCloseTimeout: halfCloseTimeout, started: make(chan *loadRequest)}
+		delay, err = l.measureCancelDelay(ctx, attempt)
+	}
 	if err != nil {
 		b.logger.Warn("cannot measure the cancel delay: set --cancel-delay", "error", err)
 		return
@@ -57,44 +65,83 @@ func (b *Backend) updateCancelDelay(ctx context.Context, p *profile) {
 	})
 }
 
-// measureCancelDelay fills every slot, replaces requests one at a time, and returns the longest
-// extra wait of a replacement for its first token. A preempting job would wait as long.
-func (l *load) measureCancelDelay(ctx context.Context) (time.Duration, error) {
+// measureCancelDelay sets mustRepeat if its result may be that of a stall. attempt counts from 1.
+func (l *load) measureCancelDelay(ctx context.Context, attempt int) (time.Duration, error) {
 	b := l.backend
+	// A stall before the half-close also lets a request run to its end, so a second one must confirm that.
 	if l.halfCloseTimeout == 0 && !l.profile.isLlamaCpp && b.ignoresUnaryClose(ctx, l.profile) {
-		return cancelNever, ctx.Err()
+		if b.ignoresUnaryClose(ctx, l.profile) {
+			return cancelNever, ctx.Err()
+		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	slotCount := int(b.worker.Slots)
 	l.ended = ctx.Done()
 	defer l.requests.Wait()
 	defer cancel()
 
+	if err := l.fillSlots(ctx); err != nil {
+		return 0, err
+	}
+	delay := l.runTrials(ctx)
+	maxAttempts := maxMeasurementCount
+	if l.concurrency == 1 {
+		maxAttempts = 2 // Without a second stream, every slow trial is silent.
+	}
+	// The next measurement needs an idle server. A closed request that still runs ends before its replacement.
+	l.mustRepeat = l.hasSilentTrial && attempt < maxAttempts && l.waitForRequests(ctx, b.config.LoadTimeout)
+	return delay, ctx.Err()
+}
+
+// fillSlots starts a stream for each slot, and sets serverSlots.
+func (l *load) fillSlots(ctx context.Context) error {
+	b := l.backend
+	slotCount := int(b.worker.Slots)
 	start := time.Now()
 	l.startRequest(ctx, true)
 	if !l.waitForToken(ctx, trialTimeout) {
-		return 0, fmt.Errorf("a stream gave no token within %s", trialTimeout)
+		return fmt.Errorf("a stream gave no token within %s", trialTimeout)
 	}
 	l.firstTokenTime = time.Since(start)
 	for range slotCount - 1 {
 		l.startRequest(ctx, true)
 	}
-	for len(l.running) < slotCount {
-		if !l.waitForToken(ctx, b.config.StallTimeout+4*l.firstTokenTime) {
-			b.logger.Warn("the backend runs fewer requests at once than --slots", "running", len(l.running))
-			break
-		}
+	for len(l.running) < slotCount && l.waitForToken(ctx, b.config.StallTimeout+4*l.firstTokenTime) {
+		continue
 	}
-	b.driver.Update(func(protocol.Time, *core.Host) { b.serverSlots = len(l.running) })
+	l.concurrency = len(l.running)
+	if time.Since(start) > slowCancelDelay+4*l.firstTokenTime || l.profile.progress == progressOllama {
+		// A stream may have got the slot of one that ended, and that end may be reported after its first token.
+		sleep(ctx, cancelDelayMargin)
+		l.concurrency = max(l.countOpenStreams(), 1)
+	}
+	if l.concurrency < slotCount {
+		b.logger.Warn("the backend runs fewer requests at once than --slots", "running", l.concurrency)
+	}
+	b.driver.Update(func(protocol.Time, *core.Host) { b.serverSlots = l.concurrency })
 
 	if l.running[len(l.running)-1].hasEnded.Load() {
-		return 0, fmt.Errorf("a stream of %d tokens ended at once", loadStreamTokens)
+		return fmt.Errorf("a stream of %d tokens ended at once", loadStreamTokens)
 	}
+	return nil
+}
+
+func (l *load) countOpenStreams() (count int) {
+	for _, request := range l.running {
+		if !request.hasEnded.Load() {
+			count++
+		}
+	}
+	return count
+}
+
+// runTrials replaces requests one at a time, and returns the longest extra wait of a replacement for its
+// first token. A preempting job would wait as long.
+func (l *load) runTrials(ctx context.Context) time.Duration {
 	var longest time.Duration
 	for trial := 0; trial < trialCount && longest < slowCancelDelay; trial++ {
 		delay := l.replaceRequest(ctx, l.popRequest())
 		if delay == cancelNever {
-			return cancelNever, ctx.Err()
+			return cancelNever
 		}
 		longest = max(longest, delay)
 	}
@@ -106,11 +153,11 @@ func (l *load) measureCancelDelay(ctx context.Context) (time.Duration, error) {
 		sleep(ctx, l.firstTokenTime+cancelDelayMargin)
 		delay := l.replaceRequest(ctx, unary)
 		if delay == cancelNever {
-			return cancelNever, ctx.Err()
+			return cancelNever
 		}
 		longest = max(longest, delay)
 	}
-	return (longest + cancelDelayMargin).Round(time.Millisecond), ctx.Err()
+	return (longest + cancelDelayMargin).Round(time.Millisecond)
 }
 
 // load is the requests of one measurement.
@@ -129,6 +176,36 @@ type load struct {
 	firstTokenTime time.Duration
 	// tokenTime is a stream's mean time between tokens, as a time.Duration.
 	tokenTime atomic.Int64
+	// concurrency is the count of streams that ran at once.
+	concurrency int
+	// requestEnds has a channel for each request, which is closed at the end of its exchange.
+	requestEnds []chan struct{}
+	silence     silenceTimer
+	// hasSilentTrial says that no stream had a token for half of a slow trial, as in a stall of the agent or the server.
+	hasSilentTrial bool
+	mustRepeat     bool
+}
+
+// silenceTimer measures the longest interval without a token.
+type silenceTimer struct {
+	mutex     sync.Mutex
+	lastToken time.Time
+	longest   time.Duration
+}
+
+func (s *silenceTimer) reset(now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastToken, s.longest = now, 0
+}
+
+// endInterval ends the current interval, and returns the longest since reset.
+func (s *silenceTimer) endInterval() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	s.lastToken, s.longest = now, max(s.longest, now.Sub(s.lastToken))
+	return s.longest
 }
 
 type loadRequest struct {
@@ -141,6 +218,7 @@ type loadRequest struct {
 func (l *load) startRequest(ctx context.Context, isStream bool) *loadRequest {
 	ctx, cancel := context.WithCancel(ctx)
 	ended := make(chan struct{})
+	l.requestEnds = append(l.requestEnds, ended)
 	request := &loadRequest{maxTokens: loadUnaryTokens, close: func() {
 		cancel()
 		<-ended
@@ -194,6 +272,9 @@ func (l *load) newScanner(reportStart func()) *eventScanner {
 	return &eventScanner{maxEventBytes: maxReplyBytes, handler: eventFunc(func(data []byte) error {
 		d, err := parseDocument(data)
 		_, estimate, _ := readChoice(d.choices.Get("0"))
+		if estimate > 0 {
+			l.silence.endInterval()
+		}
 		switch {
 		case estimate == 0:
 		case firstToken.IsZero():
@@ -219,6 +300,19 @@ func (l *load) waitForToken(ctx context.Context, timeout time.Duration) bool {
 	return false
 }
 
+// waitForRequests reports whether every request ends within timeout.
+func (l *load) waitForRequests(ctx context.Context, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, ended := range l.requestEnds {
+		select {
+		case <-ended:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
 func (l *load) popRequest() *loadRequest {
 	request := l.running[len(l.running)-1]
 	l.running = l.running[:len(l.running)-1]
@@ -228,12 +322,17 @@ func (l *load) popRequest() *loadRequest {
 // replaceRequest closes a request, starts a stream, and returns how long that waited for the slot.
 func (l *load) replaceRequest(ctx context.Context, closed *loadRequest) time.Duration {
 	start := time.Now()
+	l.silence.reset(start)
 	closed.close()
 	l.startRequest(ctx, true)
-	if !l.waitForToken(ctx, trialTimeout) {
+	hasToken := l.waitForToken(ctx, trialTimeout)
+	delay := max(time.Since(start)-l.firstTokenTime, 0)
+	if delay >= slowCancelDelay && l.silence.endInterval() >= delay/2 {
+		l.hasSilentTrial = true
+	}
+	if !hasToken {
 		return cancelNever
 	}
-	delay := max(time.Since(start)-l.firstTokenTime, 0)
 	fullDuration := time.Duration(l.tokenTime.Load()) * time.Duration(closed.maxTokens)
 	if delay > max(slowCancelDelay, fullDuration/2) {
 		// The slot came from the end of a request, and not from the cancellation.

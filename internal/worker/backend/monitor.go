@@ -44,6 +44,7 @@ type health struct {
 	problem error
 
 	// serverSlots is the count of requests that the server runs at once: --slots, unless fewer were measured.
+	// For Ollama it is 1, unless more were measured.
 	serverSlots      int
 	isProbeRequested bool
 	// hasProbeSlot says that a slot is reserved for a probe. probeStart is when that began, or 0.

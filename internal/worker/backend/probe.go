@@ -140,6 +140,10 @@ func (b *Backend) learnServer(ctx context.Context) error {
 		return err
 	}
 	b.profile.Store(p)
+	if p.progress == progressOllama {
+		// That is its default. It has no counters, so a probe that waits behind a unary job would look like a hang.
+		b.driver.Update(func(protocol.Time, *core.Host) { b.serverSlots = 1 })
+	}
 	b.updateCancelDelay(ctx, p)
 	var cancelDelay string
 	var prefillTokenTime time.Duration

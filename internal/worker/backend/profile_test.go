@@ -2,8 +2,10 @@ package backend
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -198,6 +200,90 @@ func TestServerWithFewerSlotsIsFullAndNotHung(t *testing.T) {
 		f.submitRequest(protocol.EndpointChatCompletions, `{"max_tokens":100000}`)
 	}
 	f.requireHealthyFor(detectionTime)
+}
+
+// The streams of the measurement end within StallTimeout, so each gets a slot in turn.
+func TestLongUnaryJobOnAServerWithFewerSlotsIsNoHang(t *testing.T) {
+	for name, test := range map[string]struct{ isOllama, isMeasured bool }{
+		"Ollama": {true, true}, "Ollama with --cancel-delay": {true, false}, "another server": {false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			serveRequest := serveSlots(0, 0)
+			routes := map[string]http.HandlerFunc{probeRoute: serveRequest}
+			if test.isOllama {
+				routes["/api/ps"] = new(engine).serveProgress
+				routes["/api/embed"] = http.NotFound // A request without input takes no slot.
+			}
+			config := startMock(t, serveRequest, routes)
+			config.MeasureCancelDelay = test.isMeasured
+			config.StallTimeout = 4 * time.Second
+			config.LoadTimeout = config.StallTimeout
+			config.ProbeTimeout = 200 * time.Millisecond
+			config.PromptTokenTime = 0
+			f := startFixture(t, config, 4, 0)
+			for range 2 {
+				f.submitRequest(protocol.EndpointChatCompletions, `{"max_tokens":100000}`)
+			}
+			f.requireHealthyFor(config.StallTimeout + detectionTime)
+			f.waitUntil("both jobs still run", func() bool { return len(f.backend.calls) == 2 })
+		})
+	}
+}
+
+func TestStallDuringTheMeasurementIsNoCancelDelay(t *testing.T) {
+	for name, test := range map[string]struct {
+		slots uint32
+		stall time.Duration
+	}{
+		"long stall": {2, 2 * time.Second}, "short stall": {2, 600 * time.Millisecond}, "one slot": {1, 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			serveRequest := serveSlots(0, 0)
+			var stall sync.RWMutex
+			var streamCount atomic.Uint32
+			config := startMock(t, nil, map[string]http.HandlerFunc{probeRoute: func(w http.ResponseWriter, r *http.Request) {
+				body := readBody(r)
+				r.Body = io.NopCloser(strings.NewReader(body))
+				isLoadStream := gjson.Get(body, "max_tokens").Int() == loadStreamTokens
+				if isLoadStream && streamCount.Add(1) == test.slots+1 { // the first replacement
+					stall.Lock()
+					time.AfterFunc(test.stall, stall.Unlock)
+				}
+				serveRequest(stallingWriter{w, &stall}, r)
+			}})
+			config.MeasureCancelDelay = true
+			delay := startFixture(t, config, test.slots, time.Hour).backend.worker.CancelDelay
+			require.Positive(t, delay)
+			require.Less(t, delay, test.stall/2)
+		})
+	}
+}
+
+// stallingWriter flushes nothing while stall is locked.
+type stallingWriter struct {
+	http.ResponseWriter
+	stall *sync.RWMutex
+}
+
+func (w stallingWriter) Flush() {
+	w.stall.RLock()
+	defer w.stall.RUnlock()
+	w.ResponseWriter.(http.Flusher).Flush()
+}
+
+func TestRepeatedMeasurementFindsAServerThatCannotCancelStreams(t *testing.T) {
+	t.Parallel()
+	serveRequest := serveSlots(cancelNever, 0)
+	var slot sync.Mutex
+	config := startMock(t, nil, map[string]http.HandlerFunc{probeRoute: func(w http.ResponseWriter, r *http.Request) {
+		slot.Lock()
+		defer slot.Unlock()
+		serveRequest(w, r)
+	}})
+	config.MeasureCancelDelay = true
+	require.Equal(t, cancelNever, startFixture(t, config, 1, time.Hour).backend.worker.CancelDelay)
 }
 
 func TestCancelDelayIsMeasuredOnAServerThatRefusesWhenFull(t *testing.T) {
