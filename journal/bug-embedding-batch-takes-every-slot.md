@@ -5,5 +5,5 @@
 - **Cause.** The batch counted as one slot, which was freed on preemption while the server went on.
 - **Fix.** The worker sends one input at a time, and keeps the slot until that part ends. Now 0 of 40 are late.
 - **Test.** `TestSequencesAreCountedUpToTheLimit`, `TestCancelledBatchKeepsItsSlotsAndStopsAfterOnePart`.
-- **Cost.** A batch takes longer: 200 inputs on Ollama with 4 slots took 0.8 s, against about 0.4 s.
+- **Cost.** A batch takes longer: 200 inputs on Ollama with 4 slots took 0.8 s, against about 0.4 s. 2,000 inputs took 3.1 times as long as a direct call.
 - **Open.** Other servers get the batch whole (`TestBatchStaysWithinTheSlotsOfAnyServer`). Single inputs would forfeit their batching, and no such server was measured.

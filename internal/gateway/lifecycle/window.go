@@ -19,11 +19,18 @@ type window struct {
 	// extraBytes is the size of the window above windowLimits.minBytes.
 	extraBytes int
 	minLatency time.Duration
+	// pathLatency is the part of the minimal window's latency that its own blocks did not cause, so that no
+	// shrinking removes it. It is 0 while it is unknown.
+	pathLatency  time.Duration
+	lastAnswerAt time.Duration
 }
 
 type pendingBlock struct {
 	sentAt    time.Duration
 	byteCount int
+	// precedingCount blocks were unanswered at sentAt, and isInMinimalWindow says that extraBytes was 0.
+	precedingCount    int
+	isInMinimalWindow bool
 }
 
 func (w *window) hasRoom(limits windowLimits) bool {
@@ -31,7 +38,10 @@ func (w *window) hasRoom(limits windowLimits) bool {
 }
 
 func (w *window) recordBlock(now time.Duration, byteCount int) {
-	w.pending = append(w.pending, pendingBlock{now, byteCount})
+	if len(w.pending) == 0 {
+		w.pathLatency = 0
+	}
+	w.pending = append(w.pending, pendingBlock{now, byteCount, len(w.pending), w.extraBytes == 0})
 	w.pendingBytes += byteCount
 }
 
@@ -47,7 +57,13 @@ func (w *window) recordAnswer(now time.Duration, limits windowLimits, hasWaiting
 	if w.minLatency == 0 || latency < w.minLatency {
 		w.minLatency = latency
 	}
-	if latency > w.minLatency+limits.maxDelay {
+	// The interval between two answers is at least the time that the link needs for one block.
+	maxQueueTime := time.Duration(block.precedingCount) * (now - w.lastAnswerAt)
+	w.lastAnswerAt = now
+	if block.isInMinimalWindow && block.precedingCount > 0 && maxQueueTime < latency {
+		w.pathLatency = latency - maxQueueTime
+	}
+	if latency > max(w.minLatency, w.pathLatency)+limits.maxDelay {
 		w.extraBytes = max(w.extraBytes-block.byteCount, 0)
 	} else if hasWaitingBlock {
 		w.extraBytes = min(w.extraBytes+block.byteCount, limits.maxBytes-limits.minBytes)

@@ -41,6 +41,9 @@ func TestApplyRefusesBurstsThatNoScheduleCanServe(t *testing.T) {
 		"447 conforming requests can be due within 400 ms, and at most 364 can start")
 	require.NoError(t, applyContracts("long", 20, config.Contract{FloorRPS: 9, DeadlineMS: 1000}))
 
+	state.Models[0].FloorSumRPS = 1000 // The current plan has a shortfall, which the latest one ends.
+	require.Error(t, applyContracts("more", 10, short))
+
 	state.Models[0].LiveSlots = 8
 	require.NoError(t, applyContracts("short", 1, config.Contract{FloorRPS: 9, DeadlineMS: 300, Burst: 8}),
 		"a change that lowers an excess")

@@ -50,7 +50,7 @@ func TestResultsAreFoundAfterManyRegistrations(t *testing.T) {
 	c.registerWorker(10 * time.Minute)
 	c.advanceLeaseClock(2 * time.Minute)
 	require.False(t, c.catalog.IsSuccessorUnknown(first))
-	require.Len(t, c.catalog.GetWorker(c.registerWorker(10*time.Minute)).Predecessors, 2)
+	require.Len(t, c.catalog.GetWorker(c.registerWorker(10*time.Minute)).Predecessors, 8, "the least that is kept")
 }
 
 func (c *cluster) advanceLeaseClock(duration time.Duration) {

@@ -18,6 +18,8 @@ import (
 const (
 	// maxPredecessors bounds the size of a Worker.
 	maxPredecessors = 1024
+	// minPredecessors are kept past their ResultExpiry, because a slow reader prolongs the retention of a result.
+	minPredecessors = 8
 	// lastCompletionDelay bounds the time from the end of a registration's heartbeats to its last billed completion.
 	lastCompletionDelay = 10 * time.Second
 	// version4PredecessorCount is the length of the list of IDs in format version 4: newest first, and then zeros.
@@ -63,9 +65,9 @@ func (w *Worker) Succeed(previous *Worker, elapsed time.Duration) {
 	w.Drained = previous.Drained
 	// A registration from format version 4 has no ResultRetention.
 	expiry := max(previous.GetResultExpiry(elapsed), w.GetResultExpiry(elapsed))
-	for _, earlier := range previous.Predecessors {
+	for index, earlier := range previous.Predecessors {
 		earlier.ResultExpiry = cmp.Or(earlier.ResultExpiry, expiry)
-		if earlier.ResultExpiry >= elapsed {
+		if earlier.ResultExpiry >= elapsed || len(previous.Predecessors)-index < minPredecessors {
 			w.Predecessors = append(w.Predecessors, earlier)
 		}
 	}

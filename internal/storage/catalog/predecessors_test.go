@@ -41,3 +41,14 @@ func TestLargestResultRetentionNeverExpires(t *testing.T) {
 	worker := catalog.Worker{Registration: protocol.Registration{ResultRetention: math.MaxInt64}}
 	require.EqualValues(t, math.MaxInt64, worker.GetResultExpiry(time.Hour))
 }
+
+func TestLatestPredecessorsOutlastTheirRetention(t *testing.T) {
+	previous := catalog.Worker{ID: 1}
+	for id := protocol.WorkerID(2); id <= 20; id++ {
+		next := catalog.Worker{ID: id}
+		next.Succeed(&previous, time.Duration(id)*time.Hour)
+		previous = next
+	}
+	require.Len(t, previous.Predecessors, 8)
+	require.EqualValues(t, 12, previous.Predecessors[0].ID)
+}

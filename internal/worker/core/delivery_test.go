@@ -322,3 +322,16 @@ func TestSlowReaderContinuesOnTheNextProcess(t *testing.T) {
 		require.Equal(t, protocol.ChunkRead, restarted.LastChunk.Kind, "block %d", index+1)
 	}
 }
+
+func TestRetentionRestartsWhenAGatewayEndsAnUnfinishedTransfer(t *testing.T) {
+	limits := core.NewDefaultLimits()
+	f := newFixture(limits, 1, 0)
+	f.runJob(1, make([]byte, 3*protocol.OutputBlockBytes))
+	f.readBlock(f.Session, 0)
+	f.advanceTime(2 * limits.ResultRetention)
+	f.host.HandleAcks(f.now, f.Session, &protocol.Acks{Acks: []protocol.Ack{{Ticket: 1, HasRead: true}}})
+	f.advanceTime(limits.ResultRetention - time.Minute)
+	require.Positive(t, f.host.GetUnfetchedBytes())
+	f.advanceTime(2 * time.Minute)
+	require.Zero(t, f.host.GetUnfetchedBytes())
+}

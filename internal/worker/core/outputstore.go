@@ -187,6 +187,8 @@ func (s *outputStore) acknowledge(now protocol.Time, session *Session, stored *o
 		s.cache.Put(now, stored.key, &stored.Result)
 	}
 	switch {
+	case !stored.isFetched && ack.HasRead:
+		s.restartRetention(now, stored)
 	case !stored.isFetched:
 	case len(stored.readers) == 0:
 		s.remove(stored)
@@ -195,13 +197,18 @@ func (s *outputStore) acknowledge(now protocol.Time, session *Session, stored *o
 	}
 }
 
+// restartRetention keeps an unfetched output whose transfer was interrupted.
+func (s *outputStore) restartRetention(now protocol.Time, stored *output) {
+	stored.Expiry = now.Add(s.restartedRetention)
+	s.expiries.Schedule(&stored.timer, stored.Expiry)
+}
+
 func (s *outputStore) removeExpired(now protocol.Time) {
 	for expired := s.expiries.PopExpired(now); expired != nil; expired = s.expiries.PopExpired(now) {
 		if expired.hasActiveReader(now) {
 			s.expiries.Schedule(&expired.timer, now.Add(readTimeout))
 		} else if expired.isUnfetched() && expired.markInterruptedReaders() {
-			expired.Expiry = now.Add(s.restartedRetention)
-			s.expiries.Schedule(&expired.timer, expired.Expiry)
+			s.restartRetention(now, expired)
 		} else {
 			s.remove(expired)
 		}
