@@ -31,6 +31,8 @@ const (
 	allText
 	// labelText is a role, a name or an ID. Like the template around it, one of up to maxLabelTokens is not counted.
 	labelText
+	// reasoningText is contentText that chat templates drop from the messages before the last user message.
+	reasoningText
 )
 
 const (
@@ -73,15 +75,49 @@ func classifyRequestField(key string) textKind {
 func classifyField(key string) textKind {
 	var buffer [maxKeyBytes]byte
 	switch string(foldKey(&buffer, key)) {
-	case "content", "text", "refusal", "reasoning", "reasoning_content", "thinking", "prompt_string",
-		"tools", "tool_calls", "function_call", "function", "description":
+	case "content", "text", "refusal", "prompt_string", "tools", "tool_calls", "function_call", "function", "description":
 		return contentText
+	case "reasoning", "reasoning_content", "thinking":
+		return reasoningText
 	case "parameters", "arguments", "items":
 		return allText
 	case "role", "name", "id", "tool_call_id", "type":
 		return labelText
 	}
 	return noText
+}
+
+// countMessageTokens is countTokens for the array of a chat's messages, without the reasoning of earlier turns.
+func (c *jsonCursor) countMessageTokens() (tokenCount int) {
+	var reasoningCount int
+	for c.enter(); c.nextItem(); {
+		if c.peek() != '{' {
+			tokenCount += c.countTokens(contentText)
+			continue
+		}
+		var messageCount, messageReasoningCount int
+		var isUser, hasOtherRole bool
+		for c.enter(); c.nextItem(); {
+			key, _ := c.readKey()
+			c.peek()
+			start := c.offset
+			if kind := classifyField(key); kind == reasoningText {
+				messageReasoningCount += c.countTokens(kind)
+			} else {
+				messageCount += c.countTokens(kind)
+			}
+			if strings.EqualFold(key, "role") {
+				isUser = c.text[start:c.offset] == `"user"`
+				hasOtherRole = hasOtherRole || !isUser
+			}
+		}
+		tokenCount += max(messageCount, 1-messageReasoningCount) // Like any object, it has at least 1 token.
+		reasoningCount += messageReasoningCount
+		if isUser && !hasOtherRole {
+			reasoningCount = 0
+		}
+	}
+	return tokenCount + reasoningCount
 }
 
 // countTokens moves past the next value, a prompt or a part of one, and returns a lower estimate of its tokens.

@@ -140,10 +140,13 @@ func (f *bodyFields) read(text string, promptField int) *apiError {
 		index := findField(key)
 		cursor.peek()
 		start := cursor.offset
-		if index == promptField {
-			f.promptTokens += cursor.countTokens(contentText)
-		} else {
+		switch {
+		case index != promptField:
 			f.promptTokens += cursor.countTokens(classifyRequestField(key))
+		case index == fieldMessages && cursor.peek() == '[':
+			f.promptTokens += cursor.countMessageTokens()
+		default:
+			f.promptTokens += cursor.countTokens(contentText)
 		}
 		if index < 0 {
 			continue
