@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,14 +19,14 @@ var errGrammarRefused = errors.New(`the field "grammar" can crash this model ser
 // checkFatalInputs refuses the inputs that are known to crash llama.cpp or Ollama, or to make them loop without end.
 func (o jsonObject) checkFatalInputs(p *profile, endpoint protocol.Endpoint) error {
 	if p.usesLlamaCppServer() {
-		if err := o.checkLlamaCppInputs(endpoint); err != nil {
+		if err := o.checkLlamaCppInputs(p, endpoint); err != nil {
 			return err
 		}
 	} else if p.progress != progressOllama {
 		return nil
 	}
 	// Both convert a schema with llama.cpp's code, but Ollama only that of response_format.
-	var checker schemaChecker
+	checker := schemaChecker{isLlamaCpp: p.usesLlamaCppServer()}
 	checker.checkNestedSchemas(gjson.Parse(o.getField("response_format")), 1)
 	if p.usesLlamaCppServer() {
 		checker.checkSchema(gjson.Parse(o.getField("json_schema")))
@@ -36,21 +37,32 @@ func (o jsonObject) checkFatalInputs(p *profile, endpoint protocol.Endpoint) err
 	return checker.err
 }
 
-func (o jsonObject) checkLlamaCppInputs(endpoint protocol.Endpoint) error {
+func (o jsonObject) hasGrammar() bool { return o.hasValue("grammar") && o.getField("grammar") != `""` }
+
+// checkBOSToken reports whether llama.cpp gives an empty text a token, as it does for a model with a BOS token.
+func (b *Backend) checkBOSToken(ctx context.Context) bool {
+	// Strings and booleans always encode.
+	body, _ := encodeJSON(probeFields{"model": b.getServerModel(), "content": "", "add_special": true})
+	result, err := b.client.fetchReply(ctx, message{path: "/tokenize", header: probeHeader, body: body}, checkTimeout)
+	return err == nil && gjson.GetBytes(result.body, "tokens.0").Exists()
+}
+
+func (o jsonObject) checkLlamaCppInputs(p *profile, endpoint protocol.Endpoint) error {
 	promptField := "prompt"
 	if endpoint == protocol.EndpointEmbeddings {
 		promptField = "input"
 	}
-	if endpoint != protocol.EndpointChatCompletions && hasEmptyPrompt(gjson.Parse(o.getField(promptField)), 2) {
+	if endpoint != protocol.EndpointChatCompletions && p.hasEmptyPrompt(gjson.Parse(o.getField(promptField)), 2) {
 		// Without a token it aborts, or reports the counts of the slot's previous request.
 		return fmt.Errorf("the field %q has an empty prompt, which the model server cannot process", promptField)
 	}
-	if mode := o.getField("mirostat"); !slices.Contains([]string{"", "null", "0", "1", "2"}, mode) {
+	mode := gjson.Parse(o.getField("mirostat"))
+	if mode.Type != gjson.Null && (mode.Type != gjson.Number || !slices.Contains([]float64{0, 1, 2}, mode.Num)) {
 		return errors.New(`the field "mirostat" must be 0, 1 or 2`)
 	}
 	// A grammar that has ended allows only the EOS token, and the server aborts if it has to choose another.
 	hasFormat := o.hasValue("response_format") && gjson.Get(o.getField("response_format"), "type").Str != "text"
-	if !hasFormat && !o.hasValue("grammar", "json_schema", "tools") {
+	if !hasFormat && !o.hasGrammar() && !o.hasValue("json_schema", "tools") {
 		return nil
 	}
 	if o.hasValue("ignore_eos") || hasInfiniteBias(gjson.Parse(o.getField("logit_bias"))) {
@@ -61,10 +73,10 @@ func (o jsonObject) checkLlamaCppInputs(endpoint protocol.Endpoint) error {
 }
 
 // hasEmptyPrompt reports whether a prompt, or one in a list, may have no token. maxDepth bounds the levels of lists.
-func hasEmptyPrompt(prompt gjson.Result, maxDepth int) bool {
+func (p *profile) hasEmptyPrompt(prompt gjson.Result, maxDepth int) bool {
 	switch {
 	case prompt.Type == gjson.String:
-		return prompt.Str == ""
+		return prompt.Str == "" && !p.addsBOSToken
 	case prompt.IsObject():
 		isEmpty := false
 		for key, value := range prompt.ForEach {
@@ -76,7 +88,7 @@ func hasEmptyPrompt(prompt gjson.Result, maxDepth int) bool {
 	}
 	isEmpty := true
 	for _, element := range prompt.ForEach {
-		if hasEmptyPrompt(element, maxDepth-1) {
+		if p.hasEmptyPrompt(element, maxDepth-1) {
 			return true
 		}
 		isEmpty = false

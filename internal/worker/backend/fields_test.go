@@ -68,7 +68,9 @@ func formatPatternField(pattern string) string {
 
 func TestLlamaServerSurvivesFatalInputs(t *testing.T) {
 	t.Parallel()
-	config, _ := startLlamaServer(t)
+	// With the test model's vocabulary, the server refuses any response_format after chatml's generation prompt.
+	config, _ := startLlamaServer(t, "--override-kv", "tokenizer.ggml.add_bos_token=bool:false",
+		"--jinja", "--chat-template", "{% for message in messages %}{{ message.content }}{% endfor %}")
 	f := startFixture(t, config, 2, time.Second)
 	const cycle = `{"allOf":[{"$ref":"#/$defs/a"}],"$defs":{"a":{"allOf":[{"$ref":"#/$defs/a"}]}}}`
 	for _, fields := range []string{
@@ -103,6 +105,38 @@ func TestLlamaServerSurvivesFatalInputs(t *testing.T) {
 		body := `{"prompt":"a","max_tokens":1,"temperature":0,` + fields + `}`
 		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, body))
 		assert.True(t, result.Outcome.Billed, "%s: %s", fields, result.Body)
+	}
+	for _, fields := range []string{
+		formatPatternField(`^([a-z\]]+-?)*x{2,}(b|c*)?$`), formatPatternField("^.*$"), formatSchemaField(tree),
+		`"mirostat":0`, `"ignore_eos":true`,
+	} {
+		result, _ := f.runChat(llamaChat + `"max_tokens":1,` + fields + `}`)
+		assert.True(t, result.Outcome.Billed, "%s: %s", fields, result.Body)
+	}
+}
+
+func TestLlamaServerGetsHarmlessInputs(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t)
+	f := startFixture(t, config, 2, time.Second)
+	for _, fields := range []string{
+		`"prompt":""`, `"prompt":["a",""],"n":2`, `"prompt":"a","grammar":""`, `"prompt":"a","mirostat":0.0`,
+		`"prompt":"a","json_schema":{"type":"string","minLength":5,"maxLength":4294967295}`,
+		`"prompt":"a","json_schema":{"type":"array","minItems":2,"maxItems":2147483648}`,
+		`"prompt":"a","json_schema":{"type":"array","minItems":2,"maxItems":9007199254740991}`,
+		`"prompt":"a","tool_choice":"none","tools":[{"function":{"parameters":{"pattern":"^\\p{L}+$"}}}]`,
+	} {
+		body := `{"max_tokens":1,"temperature":0,` + fields + `}`
+		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, body))
+		assert.True(t, result.Outcome.Billed, "%s: %s", fields, result.Body)
+	}
+	for _, fields := range []string{
+		`"prompt":[]`, `"prompt":[[]],"n":2`, `"prompt":"a","mirostat":2.5`,
+		`"prompt":"a","json_schema":{"type":"string","pattern":"^\\p{L}+$"}`,
+		`"prompt":"a","json_schema":{"type":"string","pattern":"^(\\p{L}|*)$"}`,
+	} {
+		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, `{`+fields+`}`))
+		assert.EqualValues(t, 400, result.Outcome.BackendStatus, fields)
 	}
 }
 

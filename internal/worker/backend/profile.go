@@ -39,6 +39,8 @@ type profile struct {
 	// choice, and continues a closed unary request while others stream. See prepareLlamaCppStream.
 	isLlamaCpp bool
 	progress   progressSource
+	// addsBOSToken is the result of checkBOSToken, and false on any server but llama.cpp.
+	addsBOSToken bool
 	// contextTokens is the context length of a server that truncates prompts, or 0.
 	contextTokens int64
 	// probeTime is the latency of a probe, and so more than the time of a token. It is 0 before the first.
@@ -161,6 +163,7 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 		}
 	}
 	b.learnProgressSource(ctx, p)
+	p.addsBOSToken = p.usesLlamaCppServer() && b.checkBOSToken(ctx)
 	if !p.usesLlamaCppServer() && p.progress != progressOllama { // Those two ignore the field.
 		_, err = b.sendProbe(ctx, b.buildProbe(p, 1, probeFields{cacheSaltField: "probe"}))
 		if err != nil && !isInvalidProbe(err) {

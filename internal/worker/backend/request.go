@@ -50,7 +50,7 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 		hasTools:         fields.hasValue("tools", "functions"),
 	}
 	streamOptions := gjson.Parse(fields.getField("stream_options"))
-	if p.usesLlamaCppServer() && fields.hasValue("grammar") && !slices.Contains(b.config.ExtraFields, "grammar") {
+	if p.usesLlamaCppServer() && fields.hasGrammar() && !slices.Contains(b.config.ExtraFields, "grammar") {
 		return request, errGrammarRefused
 	}
 	if err := fields.checkFatalInputs(p, job.Endpoint); err != nil {

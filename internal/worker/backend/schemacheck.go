@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,10 +20,17 @@ const (
 	// maxReferenceDepth and maxPatternDepth bound the recursion of the server's converter.
 	maxReferenceDepth = 256
 	maxPatternDepth   = 64
+	// maxExactInteger bounds the integers that a float64 holds exactly.
+	maxExactInteger = 1 << 53
 )
+
+// unicodeProperty matches a class such as \p{L}. llama.cpp refuses one itself, if it converts the schema at all.
+var unicodeProperty = regexp.MustCompile(`(\\[pP])\{[A-Za-z][A-Za-z_=]*\}`)
 
 // schemaChecker finds the JSON schemas on which llama.cpp's conversion to a grammar crashes or never ends.
 type schemaChecker struct {
+	// isLlamaCpp allows what that server is known to survive, and Ollama's older converter is not.
+	isLlamaCpp bool
 	// err is the first problem.
 	err       error
 	byteCount int
@@ -54,14 +62,14 @@ func (s *schemaChecker) checkValue(value any) (err error) {
 			err = s.checkValue(value[index])
 		}
 	case map[string]any:
-		if err := checkBounds(value); err != nil {
+		if err := s.checkBounds(value); err != nil {
 			return err
 		}
 		for key, member := range value {
 			text, isText := member.(string)
 			switch {
 			case isText && key == "pattern":
-				err = checkPattern(text)
+				err = s.checkPattern(text)
 			case isText && key == "$ref":
 				err = s.checkReference(text, 0)
 			default:
@@ -76,7 +84,7 @@ func (s *schemaChecker) checkValue(value any) (err error) {
 }
 
 // checkBounds refuses a range without an integer, for which the server aborts or loops.
-func checkBounds(schema map[string]any) error {
+func (s *schemaChecker) checkBounds(schema map[string]any) error {
 	for _, bounds := range []struct {
 		lower, upper string
 		minDistance  float64
@@ -91,6 +99,9 @@ func checkBounds(schema map[string]any) error {
 	} {
 		lower, hasLower := schema[bounds.lower].(float64)
 		upper, hasUpper := schema[bounds.upper].(float64)
+		if s.isLlamaCpp && bounds.isCount && upper > math.MaxInt32 && upper < maxExactInteger && int32(int64(upper)) < 0 {
+			upper = math.MaxInt32 // The server keeps 32 bits, and survives a negative result, as of 2^32 - 1.
+		}
 		if bounds.isCount && (lower < 0 || max(lower, upper) > math.MaxInt32) {
 			return fmt.Errorf("the schema's %q and %q must be from 0 to %d", bounds.lower, bounds.upper, math.MaxInt32)
 		}
@@ -174,11 +185,14 @@ func (g *patternGroup) matchesEmptyText() bool {
 
 // checkPattern reads a pattern as the converter does. regexp/syntax cannot replace it: that accepts "^*$" and
 // "^a]$", and refuses the lookaheads that the converter skips.
-func checkPattern(pattern string) error {
+func (s *schemaChecker) checkPattern(pattern string) error {
 	inner, hasStart := strings.CutPrefix(pattern, "^")
 	inner, hasEnd := strings.CutSuffix(inner, "$")
 	if !hasStart || !hasEnd {
 		return nil // The converter reports an error of its own.
+	}
+	if s.isLlamaCpp {
+		inner = unicodeProperty.ReplaceAllString(inner, "$1")
 	}
 	if err := scanPattern(inner); err != nil {
 		return fmt.Errorf(`the model server cannot process the schema's "pattern" %.100q: %w`, pattern, err)
