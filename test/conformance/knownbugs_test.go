@@ -46,3 +46,31 @@ func TestPromptOverMaxRequestTokensIsNeverAssured(t *testing.T) {
 		require.NotEqual(t, "assured", result.header.Get("Floorguard-Class"), reason)
 	})
 }
+
+func TestLongConformingPromptDelaysNoOtherContract(t *testing.T) {
+	const reason, deadline = "a conforming request waited for another contract's prompt", 500 * time.Millisecond
+	for name, test := range map[string]struct {
+		startServer func(*testing.T) server
+		wordCount   int
+	}{"llama.cpp": {startLlamaServer, 2000}, "Ollama": {startOllama, ollamaPromptWords}} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+				c := startCluster(t, pool{
+					urls: []string{test.startServer(t).url}, slots: serverSlots, capacityRPS: 40, floorRPS: 20,
+					deadline:     deadline,
+					otherTenants: ", {name: other, contracts: [{model: " + publicModel + ", floor_rps: 1, deadline_ms: 60000}]}",
+				})
+				results := make(chan reply, 1)
+				go func() { results <- c.sendCall(newPromptCall("other", test.wordCount)) }()
+				var longest time.Duration
+				for ; len(results) == 0; time.Sleep(deadline / 4) {
+					longest = max(longest, c.sendCall(newUserCall("", false)).latency)
+				}
+				result := <-results
+				require.True(t, result.isDone, result.body.Raw)
+				require.Equal(t, "assured", result.header.Get("Floorguard-Class"))
+				require.Less(t, longest, deadline, reason)
+			})
+		})
+	}
+}

@@ -20,7 +20,7 @@ const (
 )
 
 // sendDirectAndProxied sends one request to the server and through the cluster. Each body is the whole response.
-func (c *cluster) sendDirectAndProxied(s server, path, fields string) (direct, proxied reply) {
+func (c *cluster) sendDirectAndProxied(s server, tenant, path, fields string) (direct, proxied reply) {
 	readReply := func(response *http.Response, err error) reply {
 		require.NoError(c, err)
 		body, err := io.ReadAll(response.Body)
@@ -32,7 +32,7 @@ func (c *cluster) sendDirectAndProxied(s server, path, fields string) (direct, p
 	directBody := strings.NewReader(fmt.Sprintf(format, serverModel, fields))
 	proxiedBody := fmt.Sprintf(format, publicModel, fields)
 	return readReply(c.client.Post(s.url+path, "application/json", directBody)),
-		readReply(c.sendHTTP(c.Context(), assured, http.MethodPost, path, proxiedBody, nil))
+		readReply(c.sendHTTP(c.Context(), tenant, http.MethodPost, path, proxiedBody, nil))
 }
 
 // concatenateDeltas joins each field of each choice's deltas, as OpenAI's Python library does even for the role.
@@ -61,7 +61,12 @@ func TestLlamaCppResponsesEqualTheServersOwn(t *testing.T) {
 		"with echo, then UTF-8": `"echo":true,"grammar":"root ::= \"€€\""`,
 	} {
 		c.runSubtest("stream "+name, func(c *cluster) {
-			direct, proxied := c.sendDirectAndProxied(s, chatPath, assistantPrefill+`"stream":true,"max_tokens":6,`+fields)
+			direct, proxied := c.sendDirectAndProxied(
+				s,
+				assured,
+				chatPath,
+				assistantPrefill+`"stream":true,"max_tokens":6,`+fields,
+			)
 			expected := concatenateDeltas(direct.body.Raw)
 			require.NotEmpty(c, expected["0.content"])
 			expected["0.role"] = "assistant" // The server omits it if the first token is incomplete UTF-8.
@@ -71,17 +76,21 @@ func TestLlamaCppResponsesEqualTheServersOwn(t *testing.T) {
 			assert.Equal(c, 6*choiceCount, c.getBill(assured, proxied).completionTokens)
 		})
 	}
-	c.runSubtest("unary truncated character after an echo", func(c *cluster) {
-		direct, proxied := c.sendDirectAndProxied(s, chatPath, assistantPrefill+onlyLeadBytes+`"max_tokens":1`)
-		assert.JSONEq(c, direct.body.Get("choices").Raw, proxied.body.Get("choices").Raw)
-	})
+	// A best-effort request is rebuilt from a stream, and an assured one with a single choice stays unary.
+	tenants := []string{assured, bestEffort}
+	for _, tenant := range tenants {
+		c.runSubtest("unary truncated character after an echo/"+tenant, func(c *cluster) {
+			direct, proxied := c.sendDirectAndProxied(s, tenant, chatPath, assistantPrefill+onlyLeadBytes+`"max_tokens":1`)
+			assert.JSONEq(c, direct.body.Get("choices").Raw, proxied.body.Get("choices").Raw)
+		})
+	}
 	for name, fields := range map[string]string{
 		"partial stop string":           `"grammar":"root ::= \"xabc\"","stop":["abd"],"max_tokens":3`,
 		"invalid bytes after some text": `"logit_bias":{"229":100},"max_tokens":3`,
 	} {
 		for path, prompt := range prompts {
 			c.runSubtest("unary "+name+path, func(c *cluster) {
-				direct, proxied := c.sendDirectAndProxied(s, path, prompt+fields)
+				direct, proxied := c.sendDirectAndProxied(s, assured, path, prompt+fields)
 				assert.Equal(c, direct.status == http.StatusOK, c.getBill(assured, proxied).isBilled)
 				assert.Equal(c, direct.body.Get("choices").Value(), proxied.body.Get("choices").Value())
 			})
@@ -102,16 +111,18 @@ func TestLlamaCppResponsesEqualTheServersOwn(t *testing.T) {
 		"only a stop string":          {`"grammar":"root ::= \"€€a\"","stop":["€€"],"max_tokens":16`, true},
 	} {
 		for path, prompt := range prompts {
-			c.runSubtest("unary "+name+path, func(c *cluster) {
-				direct, proxied := c.sendDirectAndProxied(s, path, prompt+test.fields)
-				require.Equal(c, test.isValid, direct.status == http.StatusOK, direct.body.Raw)
-				assert.Equal(c, test.isValid, c.getBill(assured, proxied).isBilled)
-				if test.isValid {
-					assert.JSONEq(c, direct.body.Get("choices").Raw, proxied.body.Get("choices").Raw)
-				} else {
-					assert.Equal(c, "worker_error", proxied.body.Get("error.code").Str, proxied.body.Raw)
-				}
-			})
+			for _, tenant := range tenants {
+				c.runSubtest("unary "+name+path+"/"+tenant, func(c *cluster) {
+					direct, proxied := c.sendDirectAndProxied(s, tenant, path, prompt+test.fields)
+					require.Equal(c, test.isValid, direct.status == http.StatusOK, direct.body.Raw)
+					assert.Equal(c, test.isValid, c.getBill(tenant, proxied).isBilled)
+					if test.isValid {
+						assert.JSONEq(c, direct.body.Get("choices").Raw, proxied.body.Get("choices").Raw)
+					} else {
+						assert.Equal(c, "worker_error", proxied.body.Get("error.code").Str, proxied.body.Raw)
+					}
+				})
+			}
 		}
 	}
 }

@@ -1,0 +1,7 @@
+# A long conforming prompt delays other contracts on llama.cpp and Ollama (open)
+
+- **Found by** measurements on real servers; it was a known defect.
+- **Symptom.** Beside one long prompt, another contract's short requests took up to 8.9 s on llama.cpp and 2.9 s on Ollama, with a deadline of 0.5 s.
+- **Cause.** Both servers read a prompt before they serve their other slots, and a conforming request is never preempted.
+- **Fix.** None was attempted. The scheduler would have to reserve a whole worker for such a prompt. Until then, `max_request_tokens` bounds it.
+- **Test.** Expected to fail: `TestLongConformingPromptDelaysNoOtherContract`.
