@@ -5,7 +5,6 @@
 
 | Test | Cause | Seen to fail as a Go test |
 |---|---|---|
-| `TestShardCutOffFromOnlyTheControlLeaderKeepsItsFloors` | Only the control leader feeds a guard's catalog, which carries the lease. A guard could follow a peer's committed catalog instead | Yes |
 | `TestMovedTenantOutlivesItsFormerShard` | Request IDs stay on the former shard, which must vouch that a new one is unused | Yes |
 | `TestGatewayThatCannotReceiveUsesNoFloor` | The guard cannot know that its answer was lost (`floors-at-the-gateway.md`) | Yes: 380 of 400 |
 | `TestInFloorRequestRunsBesideItsTenantsUnfetchedResults` | Memory is bounded, and a billed result must not be dropped | Yes |

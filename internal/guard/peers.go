@@ -155,12 +155,12 @@ func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 		if err != nil || frame != protocol.FramePong || codec.Decode(payload, &pong) != nil {
 			break
 		}
-		link.HandlePong()
+		link.HandlePong(&pong)
 		to.catalogTime.Store(int64(pong.CatalogTime))
 		to.workRate.Store(pong.WorkRate)
 		to.stealPercent.Store(uint32(pong.StealPercent))
 		node.router.RecordLeaders(pong.Leaders...)
-		node.time.observe(&pong, node.GetLeader(protocol.ControlGroup))
+		node.time.observe(&pong, node.router.GetClockSource())
 	}
 	link.HandleClose()
 	if link == &to.raft && node.ctx.Err() == nil {
@@ -242,8 +242,10 @@ type groupNetwork struct {
 
 func (g groupNetwork) Send(to protocol.MemberID, message []byte) {
 	if peer := g.peers.get(to); peer != nil {
+		raftMessage := &routing.RaftMessage{Group: g.group, Data: message}
+		g.peers.node.router.RelayRaftMessage(to, raftMessage)
 		if conn := getWritableConn(&peer.raft); conn != nil {
-			conn.Enqueue(protocol.FrameRaft, &routing.RaftMessage{Group: g.group, Data: message})
+			conn.Enqueue(protocol.FrameRaft, raftMessage)
 			if len(message) <= maxInlineFlushBytes {
 				conn.Flush()
 			} else {

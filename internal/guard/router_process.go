@@ -32,6 +32,19 @@ func (r *router) DeliverRaftMessage(from protocol.MemberID, message *routing.Raf
 	}
 }
 
+func (r *router) DeliverRelayedRaftMessage(from protocol.MemberID, message *routing.RaftMessage) {
+	if group := r.node.GetGroup(message.Group); group != nil {
+		group.ReceiveRelayed(from, message.Data)
+	}
+}
+
+func (r *router) GetLinkStatus(id protocol.MemberID) routing.LinkStatus {
+	if peer := r.node.peers.get(id); peer != nil {
+		return peer.raft.GetStatus()
+	}
+	return routing.LinkStatus{}
+}
+
 func (r *router) DiscardRequests(id protocol.ShardID) {
 	if host := r.node.getShard(id); host != nil {
 		host.inbox.DiscardRequests()

@@ -4,17 +4,15 @@ import (
 	"net/http"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/guard/admin"
-	"github.com/floorguard/floorguard/internal/net/ops"
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
-// nineGuardsCondition is needed so that no election disturbs the placement that these tests depend on.
+// nineGuardsCondition is needed so that no election disturbs the placement that the test depends on.
 const nineGuardsCondition = "with cores for nine guards"
 
 // findShardWithout returns a shard that has no replica on the guard with that name.
@@ -24,25 +22,6 @@ func (c *cluster) findShardWithout(status *admin.Status, name string) admin.Shar
 	})
 	require.NotEqual(c, -1, index)
 	return status.Shards[index]
-}
-
-func TestShardCutOffFromOnlyTheControlLeaderKeepsItsFloors(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, nineGuardsCondition, func(t *testing.T) {
-		c := startCluster(t, 9, 3, 2)
-		tenant := c.applyFloors(10)[0]
-		status := c.waitForStatus(isHealthy)
-		shard := c.findShardWithout(status, status.Control.Leader)
-		require.NoError(t, c.admin.MoveTenant(t.Context(), tenant, shard.ID))
-		for _, replica := range shard.Replicas {
-			url := c.GetFile().FindNode(replica.Name).OpsURL + "/partitions/test?peer=" + status.Control.Leader
-			_, err := ops.Call(t.Context(), waitTimeout, ops.Request{Method: http.MethodPut, URL: url})
-			require.NoError(t, err)
-		}
-		stop := c.offerLoad(shortTokens, tenant)
-		time.Sleep(8 * time.Second) // This outlasts the shard's lease and the gateway's --decision-timeout.
-		stop()
-		c.assertExactFloors(tenant)
-	})
 }
 
 func TestMovedTenantOutlivesItsFormerShard(t *testing.T) {

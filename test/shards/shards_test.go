@@ -1,6 +1,7 @@
 package shards_test
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/guard/admin"
+	"github.com/floorguard/floorguard/internal/net/ops"
 )
 
 // loadDuration includes at least one whole window.
@@ -57,6 +59,23 @@ func TestOutageOfOneShardLeavesOthersAloneAndReturnsItsSlots(t *testing.T) {
 
 	c.offerLoad(longTokens, others...)
 	c.waitForStatus(hasBusyWorkers)
+}
+
+func TestShardCutOffFromOnlyTheControlLeaderKeepsItsFloors(t *testing.T) {
+	c := startCluster(t, 9, 3, 2)
+	tenant := c.applyFloors(10)[0]
+	status := c.waitForStatus(isHealthy)
+	shard := c.findShardWithout(status, status.Control.Leader)
+	require.NoError(t, c.admin.MoveTenant(t.Context(), tenant, shard.ID))
+	for _, replica := range shard.Replicas {
+		url := c.GetFile().FindNode(replica.Name).OpsURL + "/partitions/test?peer=" + status.Control.Leader
+		_, err := ops.Call(t.Context(), waitTimeout, ops.Request{Method: http.MethodPut, URL: url})
+		require.NoError(t, err)
+	}
+	stop := c.offerLoad(shortTokens, tenant)
+	time.Sleep(8 * time.Second) // This outlasts the shard's lease and the gateway's --decision-timeout.
+	stop()
+	c.assertExactFloors(tenant)
 }
 
 func TestOneShardUsesEverySlotUntilOthersNeedTheirFloors(t *testing.T) {

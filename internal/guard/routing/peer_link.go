@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,9 @@ const (
 	PingInterval = 100 * time.Millisecond
 	// maxUnansweredPings ends a connection, so that a healed partition does not wait for TCP's backoff.
 	maxUnansweredPings = 15
+	// silentPingCount unanswered pings make a link silent. With the next pongs, a relay is then known 400 ms after
+	// a partition begins, and a plan begins at least 700 ms after its commit.
+	silentPingCount = 3
 )
 
 // PeerLink is an outgoing connection to another guard, which carries this process's messages and returns
@@ -22,6 +26,24 @@ type PeerLink[C Conn] struct {
 
 	conn            atomic.Pointer[C]
 	unansweredCount atomic.Int32
+	silentPeers     atomic.Pointer[[]protocol.MemberID] // from the last pong
+}
+
+// LinkStatus is what the pongs on a PeerLink show.
+type LinkStatus struct {
+	// IsSilent is true without a connection, or after silentPingCount unanswered pings.
+	IsSilent bool
+	// SilentPeers is the peer's last protocol.Pong.SilentPeers. It is immutable.
+	SilentPeers []protocol.MemberID
+}
+
+// GetStatus returns the link's current status.
+func (l *PeerLink[C]) GetStatus() LinkStatus {
+	status := LinkStatus{IsSilent: l.conn.Load() == nil || l.unansweredCount.Load() >= silentPingCount}
+	if silentPeers := l.silentPeers.Load(); silentPeers != nil {
+		status.SilentPeers = *silentPeers
+	}
+	return status
 }
 
 // GetConn returns the connection, if there is one.
@@ -39,8 +61,14 @@ func (l *PeerLink[C]) HandleConnect(now time.Duration, conn C) {
 	conn.Send(protocol.FramePing, &protocol.Ping{Sent: now})
 }
 
-// HandlePong takes the arrival of a pong.
-func (l *PeerLink[C]) HandlePong() { l.unansweredCount.Store(0) }
+// HandlePong takes the arrival of a pong, which it does not retain.
+func (l *PeerLink[C]) HandlePong(pong *protocol.Pong) {
+	l.unansweredCount.Store(0)
+	if pong.Sent != 0 {
+		silentPeers := slices.Clone(pong.SilentPeers)
+		l.silentPeers.Store(&silentPeers)
+	}
+}
 
 // HandleClose takes the end of the connection.
 func (l *PeerLink[C]) HandleClose() { l.conn.Store(nil) }

@@ -26,6 +26,8 @@ type Process interface {
 	GetLeader(group uint32) protocol.MemberID
 	// ListPeers returns the other guards in ID order.
 	ListPeers() []protocol.MemberID
+	// GetLinkStatus returns the status of the link that carries Raft messages to a peer, or zero if there is no such peer.
+	GetLinkStatus(peer protocol.MemberID) LinkStatus
 	// GetShardRole reports whether the process has a replica of the shard, and whether that replica leads.
 	GetShardRole(id protocol.ShardID) (isHosted, isLeading bool)
 
@@ -191,7 +193,8 @@ func (r *Router) RouteLeases(via protocol.MemberID, leases *protocol.Leases) {
 
 // RouteShardReport routes a local replica's report to the control leader.
 func (r *Router) RouteShardReport(report *protocol.ShardReport) {
-	if !r.Process.DeliverShardReport(report) {
+	if !r.Process.DeliverShardReport(report) &&
+		!r.sendThroughRelay(r.Process.GetLeader(protocol.ControlGroup), protocol.FrameShardReport, report) {
 		r.relayToLeader(protocol.ControlGroup, protocol.FrameShardReport, report)
 	}
 }

@@ -18,6 +18,7 @@ var allowedFrames = map[pki.Role][]protocol.Frame{
 	pki.RoleWorker:  {protocol.FrameHeartbeats, protocol.FramePing, protocol.FrameStopReply},
 	pki.RoleGuard: {
 		protocol.FrameRaft,
+		protocol.FrameRelayed,
 		protocol.FrameShardRequest,
 		protocol.FrameShardReply,
 		protocol.FrameHeartbeats,
@@ -50,6 +51,8 @@ type ServerProcess interface {
 	IsMember(id protocol.MemberID, name string) bool
 	// DeliverRaftMessage passes a message to the local replica of its group, if there is one.
 	DeliverRaftMessage(from protocol.MemberID, message *RaftMessage)
+	// DeliverRelayedRaftMessage does so for a message that came through a third guard.
+	DeliverRelayedRaftMessage(from protocol.MemberID, message *RaftMessage)
 	// DiscardRequests empties the input queue of the shard's local replica, if there is one.
 	DiscardRequests(id protocol.ShardID)
 }
@@ -193,7 +196,11 @@ func (s *Server[C]) HandleFrame(from *Connection[C], frame protocol.Frame, paylo
 	case frame == protocol.FramePing:
 		return HandleMessage(payload, func(ping *protocol.Ping) {
 			from.isMuted.Store(ping.MutesAnnouncements)
-			from.conn.Enqueue(protocol.FramePong, s.newPong(ping.Sent))
+			pong := s.newPong(ping.Sent)
+			if from.peer.Role == pki.RoleGuard && !ping.MutesAnnouncements {
+				pong.SilentPeers = s.listSilentPeers()
+			}
+			from.conn.Enqueue(protocol.FramePong, pong)
 			from.conn.Flush()
 		})
 	case frame == protocol.FrameSubscribe:
@@ -209,6 +216,8 @@ func (s *Server[C]) HandleFrame(from *Connection[C], frame protocol.Frame, paylo
 		return nil
 	case frame == protocol.FrameRaft:
 		return HandleMessage(payload, func(message *RaftMessage) { s.process.DeliverRaftMessage(from.via, message) })
+	case frame == protocol.FrameRelayed:
+		return s.handleRelayedFrame(from, payload)
 	}
 	return s.RouteFrame(from.via, frame, payload)
 }

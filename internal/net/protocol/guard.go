@@ -39,6 +39,7 @@ const (
 	FrameGuardList       // GuardList: from a guard to a worker, at first and after each change
 	FrameBodyBlock       // BodyBlock
 	FrameBodyAck         // empty: the answer to a BodyBlock
+	FrameRelayed         // routing.RelayedFrame: between two guards, through a third
 )
 
 // GuardList tells a worker the cluster's current guards.
@@ -96,6 +97,8 @@ type Pong struct {
 	StealPercent uint8
 	// Leaders has one element for each group of which this guard knows a term.
 	Leaders []Leader
+	// SilentPeers are the guards that do not answer this one's pings. It is empty unless a guard sent the Ping.
+	SilentPeers []MemberID
 }
 
 // Code implements codec.Codable.
@@ -108,6 +111,7 @@ func (p *Pong) Code(c *codec.Coder) {
 	codec.Uint(c, &p.WorkRate)
 	codec.Uint(c, &p.StealPercent)
 	codec.Slice(c, &p.Leaders)
+	codec.SliceFunc(c, &p.SilentPeers, codec.Uint)
 }
 
 // Leader is the leader of a Raft group; a higher Term supersedes a lower one.

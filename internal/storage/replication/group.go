@@ -241,10 +241,23 @@ func (g *Group) Propose(epoch uint64, data []byte) {
 
 // Receive processes a message that a peer passed to Network.Send. It does not retain message.
 func (g *Group) Receive(from MemberID, message []byte) {
+	g.receiveMessage((*core.Node).Receive, from, message)
+}
+
+// ReceiveRelayed is Receive for a message that came through a third process. See core.Node.ReceiveRelayed.
+func (g *Group) ReceiveRelayed(from MemberID, message []byte) {
+	g.receiveMessage((*core.Node).ReceiveRelayed, from, message)
+}
+
+func (g *Group) receiveMessage(
+	receive func(*core.Node, time.Duration, MemberID, []byte) error,
+	from MemberID,
+	message []byte,
+) {
 	var err error
 	g.stepNode(func(now time.Duration) {
 		g.node.IsBacklogged = g.unappliedBytes.Load() > g.config.MaxUnappliedBytes
-		err = g.node.Receive(now, from, message)
+		err = receive(g.node, now, from, message)
 	})
 	if err != nil {
 		g.logger.Warn("replication message ignored", "from", from, "error", err)

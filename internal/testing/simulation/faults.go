@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
 
@@ -22,7 +23,11 @@ func (s *simulation) startFaults() {
 	case NoFaults:
 		return
 	case GuardFailure, MinorityFailures:
-		s.scheduleExternal(s.drawDuration(500*time.Millisecond, 2*time.Second), s.failGuardsInTurn)
+		inject := s.failGuardsInTurn
+		if s.HasControlPartition {
+			inject = s.partitionControlLeader
+		}
+		s.scheduleExternal(s.drawDuration(500*time.Millisecond, 2*time.Second), inject)
 		skewed := drawElement(s, s.machines[roleGuard]...)
 		s.repeatFault(3*time.Second, func(time.Duration) { s.stepWallClock(skewed) })
 	case GuardOutages, AllFaults:
@@ -86,6 +91,12 @@ func (s *simulation) failGuardsInTurn() {
 	duration := s.drawFaultDuration()
 	s.failGuard(s.drawGuard(), duration)
 	s.scheduleExternal(duration+s.drawDuration(failureGap, 2*failureGap), s.failGuardsInTurn)
+}
+
+func (s *simulation) partitionControlLeader() {
+	s.isolateMachine(s.findLeader(protocol.ControlGroup).machine, s.faultsEnd-s.now, func(other *machine) bool {
+		return other.role == roleGuard && other.index >= s.VoterCount
+	})
 }
 
 func (s *simulation) failGuards(duration time.Duration) {

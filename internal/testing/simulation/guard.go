@@ -72,10 +72,10 @@ func (g *guard) connectPeer(to *peer, link *routing.PeerLink[*socket], other *ma
 	g.maintainConnection(other, func(connected *socket) {
 		connected.onFrame = func(_ protocol.Frame, payload []byte) {
 			pong := decode[protocol.Pong](payload)
-			link.HandlePong()
+			link.HandlePong(pong)
 			to.catalogTime = pong.CatalogTime
 			g.RecordLeaders(pong.Leaders...)
-			g.clock.ObservePong(g.readMonotonic(), g.readWallClock(), pong, g.GetLeader(protocol.ControlGroup))
+			g.clock.ObservePong(g.readMonotonic(), g.readWallClock(), pong, g.GetClockSource())
 		}
 		link.HandleConnect(g.readMonotonic(), connected)
 	}, func() {

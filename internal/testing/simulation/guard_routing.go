@@ -30,6 +30,16 @@ func (g *guard) DeliverRaftMessage(from protocol.MemberID, message *routing.Raft
 	}
 }
 
+func (g *guard) DeliverRelayedRaftMessage(from protocol.MemberID, message *routing.RaftMessage) {
+	if r := g.replicas[message.Group]; r != nil {
+		r.step(func(now time.Duration) { mustSucceed(r.node.ReceiveRelayed(now, from, message.Data)) })
+	}
+}
+
+func (g *guard) GetLinkStatus(id protocol.MemberID) routing.LinkStatus {
+	return g.peers[id-1].raft.GetStatus()
+}
+
 func (g *guard) DiscardRequests(id protocol.ShardID) {
 	if host := g.shards[id]; host != nil {
 		host.inbox.DiscardRequests()

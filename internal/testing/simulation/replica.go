@@ -126,8 +126,10 @@ func (r *replica) crash() {
 
 // Send implements core.Host.
 func (r *replica) Send(to uint64, message []byte) {
+	raftMessage := &routing.RaftMessage{Group: r.group, Data: message}
+	r.RelayRaftMessage(to, raftMessage)
 	if connected, isConnected := r.peers[to-1].raft.GetConn(); isConnected {
-		connected.Send(protocol.FrameRaft, &routing.RaftMessage{Group: r.group, Data: message})
+		connected.Send(protocol.FrameRaft, raftMessage)
 	}
 }
 

@@ -70,6 +70,9 @@ type Scenario struct {
 	GuardFaultInterval time.Duration
 	// MoveInterval is the mean time between commands to move a tenant. Zero moves none.
 	MoveInterval time.Duration
+	// HasControlPartition replaces the failures of single guards with one partition of the control leader from
+	// all non-voters. It requires a mode that keeps a majority.
+	HasControlPartition bool
 
 	// Floors has one element for each tenant with a contract. The other tenants offer BestEffortRPS.
 	Floors                     []uint32
@@ -182,6 +185,16 @@ func DrawStressScenario(seed uint64) Scenario {
 	for _, floor := range drawn.Floors[1:] {
 		drawn.Floors[0] -= floor
 	}
+	return drawn
+}
+
+// DrawControlPartitionScenario returns a scenario in which no replica of shard 0 reaches the control leader.
+func DrawControlPartitionScenario(seed uint64) Scenario {
+	drawn := drawScenario(seed, 2)
+	drawn.Mode = GuardFailure
+	drawn.VoterCount, drawn.GuardCount = 3, 6
+	drawn.HasControlPartition = true
+	drawn.SegmentBytes = 32 << 10 // The leader's memory then holds the log from before a relay is found.
 	return drawn
 }
 

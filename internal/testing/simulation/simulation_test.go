@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/testing/simulation"
 )
 
@@ -89,6 +90,23 @@ func TestMoves(t *testing.T) {
 		assert.Greater(t, total.Moves, int(*seedCount))
 		assert.Greater(t, total.Redirects, total.Requests/10)
 	}
+}
+
+func TestPartitionOfAShardFromTheControlLeaderMissesNoFloor(t *testing.T) {
+	total := runSeeds(t, simulation.DrawControlPartitionScenario)
+	assert.Greater(t, total.FloorAttempts, total.Requests/10)
+}
+
+func TestShardThatNeedsAControlSnapshotThroughARelayMissesNoFloor(t *testing.T) {
+	knownbug.ExpectFailure(t, "assured tickets for a floor", func(t *testing.T) {
+		for seed := range uint64(20) {
+			scenario := simulation.DrawControlPartitionScenario(seed)
+			scenario.SegmentBytes = 256 // A lag of a few entries then needs a snapshot.
+			if violation := simulation.Run(scenario).Violation; violation != nil {
+				t.Errorf("seed %d: %v", seed, violation)
+			}
+		}
+	})
 }
 
 func addResult(total, added *simulation.Result) {

@@ -25,7 +25,8 @@ const (
 
 // message is the unit of the wire protocol.
 type message struct {
-	kind messageKind
+	kind      messageKind
+	isRelayed bool // set by the receiver, and not encoded
 
 	incarnation, sequence uint64 // the sender's process and its last durable batch
 	// seen is the sender's record of the receiver's incarnation and sequence.
@@ -85,6 +86,16 @@ func (m *message) isValid() bool {
 		return true
 	default:
 		return false
+	}
+}
+
+// isRelayable reports whether m passes between a leader and a follower that is not being recovered or elected.
+func (m *message) isRelayable() bool {
+	switch pb.MessageType(m.raftType) {
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp:
+		return m.kind == kindRaft
+	default:
+		return m.kind == kindResign
 	}
 }
 

@@ -13,13 +13,26 @@ import (
 
 // Receive processes a peer's message, which it copies. It fails only for malformed input.
 func (n *Node) Receive(now time.Duration, from uint64, data []byte) error {
+	return n.receiveMessage(now, from, data, &message{})
+}
+
+// ReceiveRelayed is Receive for a message that came through a third process. Such messages only replicate the log.
+// They elect nobody, sustain no leadership and show no peer as live, because a leader needs direct connections.
+func (n *Node) ReceiveRelayed(now time.Duration, from uint64, data []byte) error {
+	return n.receiveMessage(now, from, data, &message{isRelayed: true})
+}
+
+// receiveMessage decodes data into m, and processes it.
+func (n *Node) receiveMessage(now time.Duration, from uint64, data []byte, m *message) error {
 	n.now = now
-	m := &message{}
 	if err := codec.Decode(bytes.Clone(data), m); err != nil {
 		return err
 	}
 	if !m.isValid() || from == 0 || from == n.config.Self || from >= placeholderID {
 		return errors.New("invalid replication message")
+	}
+	if m.isRelayed && !m.isRelayable() {
+		return nil
 	}
 	p := n.getPeer(from)
 	n.recoverer.compareClusterEpochs(p, m)
@@ -27,7 +40,9 @@ func (n *Node) Receive(now time.Duration, from uint64, data []byte) error {
 		return nil
 	}
 	n.elector.observeFormerLeader(p, m)
-	p.receivedAt = now
+	if !m.isRelayed {
+		p.receivedAt = now
+	}
 	p.recovery = m.recovery
 	p.deficit = m.deficit
 	p.waiting = m.waiting
@@ -77,7 +92,9 @@ func (n *Node) handleRaftMessage(p *peer, m *message) {
 		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		if m.term == n.term && n.isLeader() {
-			p.respondedAt = n.now
+			if !m.isRelayed {
+				p.respondedAt = n.now
+			}
 			n.pacer.creditResponse(p, m)
 			if n.quorum.isResigning && n.quorum.checkQuorum() {
 				n.deadline = n.now // A heartbeat withdraws the resignation.

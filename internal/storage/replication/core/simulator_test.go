@@ -33,6 +33,7 @@ type simulator struct {
 	sendBytesPerSecond      int     // of one machine to all its peers; zero is unlimited
 	proposalPadding         int
 	isCut                   func(from, to uint64) bool
+	isRelayed               func(from, to uint64) bool
 
 	committed map[uint64]wal.Entry
 	lastIndex uint64
@@ -232,10 +233,14 @@ func (m *machine) Send(to uint64, message []byte) {
 	if m.sendBytesPerSecond > 0 {
 		m.sendingUntil += time.Duration(len(message)) * time.Second / time.Duration(m.sendBytesPerSecond)
 	}
+	receive := (*core.Node).Receive
+	if m.isRelayed != nil && m.isRelayed(m.id, to) {
+		receive = (*core.Node).ReceiveRelayed
+	}
 	transmit := func(delay time.Duration) {
 		// A late message can reach a later process than the one it was sent to.
 		m.schedule(m.sendingUntil-m.now+delay, func() {
-			receiver.scheduleStep(0, func() { require.NoError(m.t, receiver.node.Receive(m.now, m.id, message)) })
+			receiver.scheduleStep(0, func() { require.NoError(m.t, receive(receiver.node, m.now, m.id, message)) })
 		})
 	}
 	if m.lossRate == 0 {

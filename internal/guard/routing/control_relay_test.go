@@ -1,0 +1,87 @@
+package routing_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/guard/routing"
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// relayingProcess is guard 1 of 4. Guard 4 leads the control group.
+type relayingProcess struct {
+	routing.ServerProcess
+	links  map[protocol.MemberID]routing.LinkStatus
+	events []string
+}
+
+func (*relayingProcess) GetLeader(uint32) protocol.MemberID            { return 4 }
+func (*relayingProcess) ListPeers() []protocol.MemberID                { return []protocol.MemberID{2, 3, 4} }
+func (*relayingProcess) DeliverShardReport(*protocol.ShardReport) bool { return false }
+
+func (*relayingProcess) IsMember(id protocol.MemberID, name string) bool {
+	return name == fmt.Sprintf("guard-%d", id)
+}
+
+func (p *relayingProcess) GetLinkStatus(id protocol.MemberID) routing.LinkStatus { return p.links[id] }
+
+func (p *relayingProcess) RelayFrame(to protocol.MemberID, _ protocol.Frame, message codec.Codable) bool {
+	event := fmt.Sprintf("direct to %d", to)
+	if relayed, isRelayed := message.(*routing.RelayedFrame); isRelayed {
+		event = fmt.Sprintf("from %d %q to %d, sent to %d", relayed.From, relayed.FromName, relayed.To, to)
+	}
+	p.events = append(p.events, event)
+	return true
+}
+
+func (p *relayingProcess) DeliverRelayedRaftMessage(from protocol.MemberID, _ *routing.RaftMessage) {
+	p.events = append(p.events, fmt.Sprintf("delivered from %d", from))
+}
+
+func TestControlTrafficUsesAPeerThatReachesTheSilentLeader(t *testing.T) {
+	silent, cutOff := routing.LinkStatus{IsSilent: true}, routing.LinkStatus{SilentPeers: []protocol.MemberID{4}}
+	const throughThird = `from 0 "" to 4, sent to 3`
+	for name, testCase := range map[string]struct {
+		links       map[protocol.MemberID]routing.LinkStatus
+		clockSource protocol.MemberID
+		events      []string
+	}{
+		"no fault":        {nil, 4, []string{"direct to 4"}},
+		"dead leader":     {map[uint64]routing.LinkStatus{2: cutOff, 3: cutOff, 4: silent}, 4, []string{"direct to 4"}},
+		"peer is cut off": {map[uint64]routing.LinkStatus{2: cutOff, 4: silent}, 3, []string{throughThird, throughThird}},
+		"peer is silent":  {map[uint64]routing.LinkStatus{2: silent, 4: silent}, 3, []string{throughThird, throughThird}},
+	} {
+		process := &relayingProcess{links: testCase.links}
+		server := routing.NewServer[namedConn](1, process)
+		server.RelayRaftMessage(4, &routing.RaftMessage{Group: protocol.ControlGroup})
+		server.RelayRaftMessage(4, &routing.RaftMessage{Group: protocol.ShardID(0).Group()})
+		server.RouteShardReport(&protocol.ShardReport{})
+		require.Equal(t, testCase.events, process.events, name)
+		require.Equal(t, testCase.clockSource, server.GetClockSource(), name)
+	}
+}
+
+func TestRelayedFrameIsForwardedOnceAndOnlyBetweenMembers(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		connectionName string
+		frame          routing.RelayedFrame
+		events         []string
+	}{
+		"first hop":      {"guard-2", routing.RelayedFrame{To: 4}, []string{`from 2 "guard-2" to 4, sent to 4`}},
+		"second hop":     {"guard-2", routing.RelayedFrame{From: 3, FromName: "guard-3", To: 1}, []string{"delivered from 3"}},
+		"third hop":      {"guard-2", routing.RelayedFrame{From: 3, FromName: "guard-3", To: 4}, nil},
+		"unknown sender": {"guard-2", routing.RelayedFrame{From: 3, FromName: "other", To: 1}, nil},
+		"unknown relay":  {"other", routing.RelayedFrame{From: 3, FromName: "guard-3", To: 1}, nil},
+	} {
+		process := new(relayingProcess)
+		server := routing.NewServer[namedConn](1, process)
+		connection := server.AddConnection(namedConn{}, pki.Identity{Role: pki.RoleGuard, Name: testCase.connectionName}, 2)
+		testCase.frame.Frame, testCase.frame.Payload = protocol.FrameRaft, codec.Append(nil, &routing.RaftMessage{})
+		require.NoError(t, server.HandleFrame(connection, protocol.FrameRelayed, codec.Append(nil, &testCase.frame)))
+		require.Equal(t, testCase.events, process.events, name)
+	}
+}
