@@ -146,6 +146,10 @@ func (w *worker) checkTimers(now protocol.Time) {
 			w.trialSets |= setAssuredTrial
 		}
 	}
+	if w.state == stateUnreachable && now >= getEarliestTrialTime(w.trialAt, w.trialInterval) &&
+		p.areReachableSlotsFull(0) {
+		w.trialSets |= setAssuredTrial
+	}
 	p.refreshWorker(w)
 }
 

@@ -70,13 +70,33 @@ func (w *worker) isLinkAvoided(now protocol.Time, job *Job) bool {
 	trialAt := link.trialAt
 	if job.priority == protocol.PriorityConforming {
 		trialAt = trialAt.Add(assuredTrialFactor * link.trialInterval)
+		if now >= getEarliestTrialTime(link.trialAt, link.trialInterval) && w.pool.areReachableSlotsFull(job.Gateway) {
+			return false
+		}
 	}
 	return now < trialAt && w.pool.hasWorkingLink(job.Gateway)
 }
 
+// areReachableSlotsFull reports whether conforming jobs fill the normal workers to which gateway has no failedLink.
+// Gateway 0 has none. A trial then ignores its backoff, because the job would wait on any other worker.
+func (p *pool) areReachableSlotsFull(gateway protocol.Incarnation) bool {
+	slotCount, jobCount := p.totals.slots, p.counts[protocol.PriorityConforming]-p.totals.unavailableConforming
+	for w := range p.failedLinks[gateway] {
+		slotCount -= w.totals.slots
+		jobCount -= w.counts[protocol.PriorityConforming] - w.totals.unavailableConforming
+	}
+	return jobCount >= max(slotCount, 1)
+}
+
+// getEarliestTrialTime returns the time minTrialInterval after the trial that set trialAt and trialInterval.
+func getEarliestTrialTime(trialAt protocol.Time, trialInterval time.Duration) protocol.Time {
+	return trialAt.Add(minTrialInterval - trialInterval)
+}
+
 // scheduleLinkTrial doubles the interval of a failed link to w, if any, that has just got a job of gateway.
 func (w *worker) scheduleLinkTrial(now protocol.Time, gateway protocol.Incarnation) {
-	if link := w.pool.failedLinks[gateway][w]; link != nil && now >= link.trialAt {
+	link := w.pool.failedLinks[gateway][w]
+	if link != nil && now >= getEarliestTrialTime(link.trialAt, link.trialInterval) {
 		link.trialInterval = min(2*link.trialInterval, maxTrialInterval)
 		link.trialAt = now.Add(link.trialInterval)
 	}

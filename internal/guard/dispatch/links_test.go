@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
@@ -33,4 +34,47 @@ func TestFailedLinkAffectsOnlyItsGateway(t *testing.T) {
 	assert.Greater(t, countJobsOnFailedWorker(testEpoch, 1), 10)
 	assert.Zero(t, countJobsOnFailedWorker(testEpoch, 2))
 	assert.Greater(t, countJobsOnFailedWorker(testEpoch.Add(3*time.Second), 2), 10, "after a successful trial")
+}
+
+func TestUnreachableWorkerIsTriedOnceConformingJobsFillTheOthers(t *testing.T) {
+	for name, failedGateway := range map[string]protocol.Incarnation{"link": 2, "worker": 1} {
+		t.Run(name, func(t *testing.T) {
+			spec := newScenario(fastCancel, shortCommit)
+			spec.workers, spec.tenants = 2, []tenantSpec{{floorRPS: 600}, {}}
+			s := New(Config{})
+			s.SetCatalog(testEpoch, spec.buildCatalog())
+			outcome := &protocol.Outcome{Execution: 20 * time.Millisecond, CompletionTokens: 16}
+			submitJob := func(now protocol.Time, gateway protocol.Incarnation) (*Job, protocol.WorkerID) {
+				job := newJob(assuredTenant, now)
+				job.Gateway = gateway
+				return job, s.Submit(now, job).Placement.Worker
+			}
+			const failedWorker = 1
+			now, failureCount := testEpoch, 0
+			for failureCount < 6 {
+				now = now.Add(10 * time.Millisecond)
+				s.Tick(now)
+				for _, gateway := range []protocol.Incarnation{1, failedGateway} {
+					job, id := submitJob(now, gateway)
+					if id == failedWorker && gateway == failedGateway {
+						failureCount++
+						s.Unassign(now, job, true)
+					}
+					s.Finish(now, job, outcome)
+				}
+			}
+			now = now.Add(minTrialInterval)
+			for range testSlots {
+				s.Tick(now)
+				_, id := submitJob(now, failedGateway)
+				require.NotEqual(t, protocol.WorkerID(failedWorker), id, "the other worker has a free slot")
+			}
+			now = now.Add(50 * time.Millisecond)
+			s.Tick(now)
+			_, id := submitJob(now, failedGateway)
+			require.EqualValues(t, failedWorker, id)
+			_, id = submitJob(now, failedGateway)
+			require.NotEqual(t, protocol.WorkerID(failedWorker), id, "one trial in each minTrialInterval")
+		})
+	}
 }
