@@ -85,13 +85,16 @@ func (s *socket) peekInputAge(buffer []byte) (count int, age time.Duration) {
 
 // MeasureInputAge is Conn.MeasureInputAge.
 func (s *stream) MeasureInputAge() (age time.Duration, hasLeft bool) {
-	// ReadBody has seen the end of the input, after which arrival does not change.
-	age = time.Since(s.arrival) - arrivalTolerance
-	if age <= 0 {
+	// ReadBody has seen the end of the input, after which arrival and maxFrameWait do not change.
+	age = max(time.Since(s.arrival)-arrivalTolerance, 0)
+	if age == 0 && s.maxFrameWait <= arrivalTolerance {
 		return 0, false
 	}
 	_, hasLeft = s.conn.socket.MeasureInputAge()
 	s.conn.mutex.Lock()
 	defer s.conn.mutex.Unlock()
-	return age, hasLeft || s.isClosed
+	if hasLeft || s.isClosed { // The end of a large body arrives only once the server reads.
+		return max(age, s.maxFrameWait-arrivalTolerance), true
+	}
+	return age, false
 }

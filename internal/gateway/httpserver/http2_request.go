@@ -51,6 +51,8 @@ type stream struct {
 	hasTimedOut   bool
 	// arrival is when the last frame reached the socket.
 	arrival time.Time
+	// maxFrameWait is the longest time that a frame before the last waited in the socket.
+	maxFrameWait time.Duration
 	// inputChanged wakes ReadBody. It is nil until that has to wait.
 	inputChanged *sync.Cond
 
@@ -126,6 +128,9 @@ func (s *stream) receiveLocked(data []byte, frameBytes int, isLast bool) error {
 	s.receiveWindow -= frameBytes
 	s.isInputEnded = isLast
 	s.arrival = s.conn.socket.arrivals.lastArrival
+	if !isLast {
+		s.maxFrameWait = max(s.maxFrameWait, time.Since(s.arrival))
+	}
 	if isLast || s.declaredBytes == chunkedLength || frameBytes > len(data) {
 		s.wakeReaderLocked()
 	}

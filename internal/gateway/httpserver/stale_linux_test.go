@@ -2,12 +2,14 @@ package httpserver
 
 import (
 	"net"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
 )
 
 func TestOnlyAConnectionWithOldInputIsDeferred(t *testing.T) {
@@ -67,6 +69,40 @@ func TestUploadThatWasAbandonedDuringAPauseHasThePausesAge(t *testing.T) {
 	time.Sleep(pause / 10)
 	c.send(formatPost("/", "", strings.Repeat("x", 300_000)))
 	require.NoError(t, c.Close())
+	time.Sleep(2 * pause)
+	f.blockRounds.Unlock()
+	require.Greater(t, <-ages, pause)
+}
+
+func TestHTTP2UploadThatWasAbandonedDuringAPauseHasThePausesAge(t *testing.T) {
+	const pause, frameCount = 500 * time.Millisecond, 20
+	ages := make(chan time.Duration, 1)
+	f := startServerWithLimit(t, time.Minute, 8, func(s *Server) {
+		s.Handler = &ageHandler{onBody: func(exchange Exchange) {
+			hasLeft := func() bool { _, hasLeft := exchange.MeasureInputAge(); return hasLeft }
+			assert.Eventually(t, hasLeft, pause/2, time.Millisecond)
+			age, _ := exchange.MeasureInputAge()
+			ages <- age
+		}}
+	})
+	conn := f.connect(http2.ClientPreface)
+	c := &frameClient{Framer: http2.NewFramer(conn, conn.reader), t: t, conn: conn}
+	require.NoError(t, c.WriteSettings())
+	id := c.sendHeader("/", false, "content-length", strconv.Itoa(frameCount*maxFrameBytes))
+	for hasWindow := false; !hasWindow; {
+		frame, err := c.ReadFrame()
+		require.NoError(t, err)
+		hasWindow = frame.Header().Type == http2.FrameWindowUpdate && frame.Header().StreamID == id
+	}
+	f.blockRounds.Lock()
+	f.Loop.RequestRound()
+	// The body exceeds TCP's receive window, so its end and the FIN wait in the client's kernel.
+	require.NoError(t, conn.Conn.(*net.TCPConn).SetWriteBuffer(1<<20))
+	time.Sleep(pause / 10)
+	for index := range frameCount {
+		require.NoError(t, c.WriteData(id, index == frameCount-1, make([]byte, maxFrameBytes)))
+	}
+	require.NoError(t, conn.Conn.(*net.TCPConn).CloseWrite())
 	time.Sleep(2 * pause)
 	f.blockRounds.Unlock()
 	require.Greater(t, <-ages, pause)

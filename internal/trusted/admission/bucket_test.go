@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func TestBucketMatchesPlainAlgorithmOnOrderedArrivals(t *testing.T) {
@@ -39,4 +41,21 @@ func BenchmarkTakeToken(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestReorderedArrivalDeniesNoConformingRequest(t *testing.T) {
+	const reason = "a request that fits the bucket in arrival order has no token"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		const interval, depth, start = 10, 1, 100
+		var ordered, reordered bucket
+		isConforming, hasToken := map[int64]bool{}, map[int64]bool{}
+		for _, offset := range []int64{0, 6, 12} {
+			isConforming[offset] = ordered.takeToken(start+offset, interval, depth)
+		}
+		for _, offset := range []int64{6, 12, 0} {
+			hasToken[offset] = reordered.takeToken(start+offset, interval, depth)
+		}
+		require.True(t, isConforming[12])
+		require.True(t, hasToken[12], reason)
+	})
 }

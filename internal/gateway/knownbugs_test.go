@@ -1,0 +1,65 @@
+package gateway_test
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
+	"github.com/floorguard/floorguard/internal/tools/devcluster"
+)
+
+// startClusterWithContract starts a cluster of one slot, in which hobby has a contract with floor_rps 40 and fields.
+func startClusterWithContract(t *testing.T, fields string, serviceTimeMS float64) *cluster {
+	c := startCluster(t, devcluster.Options{Guards: 1, Gateways: 1, Workers: 1, Slots: 1, CapacityRPS: 100,
+		ServiceTimeMS: serviceTimeMS})
+	file := filepath.Join(t.TempDir(), "tenants.yaml")
+	tenants := `tenants: [{name: hobby, contracts: [{model: sim, floor_rps: 40, ` + fields + `}]}]`
+	require.NoError(t, os.WriteFile(file, []byte(tenants), 0o600))
+	c.runCommand(t, "apply", "-f", file)
+	contracts := call{tenant: "hobby", method: http.MethodGet, path: "/v1/contracts"}
+	waitUntil(t, func() bool { return c.sendOnce(t, contracts).getField("data.0.floor_rps") == "40" })
+	return c
+}
+
+func TestInFloorBodiesAboveTheByteRateAreAdmitted(t *testing.T) {
+	const reason = "an in-floor request is not admitted as assured"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		c := startClusterWithContract(t, "deadline_ms: 1000, floor_bytes_per_second: 1048576", 2)
+		// This memory covers the contract's floor_bytes_per_second.
+		c.restartGateway(t, "gateway-1", "--in-floor-bytes", "4000000", "--max-request-bytes", "1024")
+		t.Cleanup(func() { require.NoError(t, c.KillNode("worker-1")) })
+		t.Cleanup(func() { require.NoError(t, c.KillNode("gateway-1")) })
+		c.send(t, 202, call{tenant: "hobby", async: true, body: formatChat(65_000, false)})
+		for range 10 {
+			result := c.sendOnce(t, call{tenant: "hobby", async: true, body: formatImageChat(1_000_000)})
+			require.Equal(t, "assured", result.Header.Get("Floorguard-Class"), "%s: %s", reason, result.body)
+		}
+	})
+}
+
+func TestAssuredRequestWithoutMaxTokensIsNeverPreempted(t *testing.T) {
+	const reason = "an assured request was preempted"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		c := startClusterWithContract(t, "deadline_ms: 1000, max_request_tokens: 3", 8000)
+		const body = `{"model":"sim","stream":true,"messages":[{"role":"user","content":"a"}]}`
+		response, err := c.open(t.Context(), t, call{tenant: "hobby", body: body})
+		require.NoError(t, err)
+		defer func() { require.NoError(t, response.Body.Close()) }()
+		require.Equal(t, "assured", response.Header.Get("Floorguard-Class"))
+		reader := bufio.NewReader(response.Body)
+		for range 2 * 4 { // An event has two lines.
+			_, err = reader.ReadString('\n')
+			require.NoError(t, err)
+		}
+		c.sendOnce(t, call{body: formatChat(1, false)})
+		rest, err := io.ReadAll(reader)
+		require.NoError(t, err)
+		require.NotContains(t, string(rest), "preempted", reason)
+	})
+}

@@ -1,0 +1,12 @@
+# Open bugs at the edges of admission
+
+- **Found by:** a review (by a model) of the journal and the documents.
+- **Fix:** None was built. Each test was seen to fail, and the README's known issues describe the symptoms.
+
+| Test | Cause |
+|---|---|
+| `TestHTTP2RequestsOfASlowSenderKeepTheirArrivalsThroughAPause` | The kernel merges unread packets under the last one's time: a request that had waited 800 ms had an age of 90 ms. An interpolated time could precede the sending (`http2.md`) |
+| `TestEvictionResetsNoRequestOfALaggingClient` | HTTP/1.1 cannot announce the close of an idle connection, and without the close a new client would not be served (`overload.md`) |
+| `TestReorderedArrivalDeniesNoConformingRequest` | A verdict is final when it is logged, before an earlier arrival may be known (`slot-shares-and-worker-health.md`) |
+| `TestInFloorBodiesAboveTheByteRateAreAdmitted` | A floor of thousands, at 1 MiB for each request, exceeds any gateway's memory |
+| `TestAssuredRequestWithoutMaxTokensIsNeverPreempted` | The size of the output is unknown at admission. Without the preemption, such requests would hold other contracts' slots |
