@@ -144,4 +144,6 @@ func (*gateway) ReleaseBody(*lifecycle.Request) {}
 
 func (g *gateway) GetOutputRoom(*lifecycle.Request) int { return math.MaxInt }
 
+func (*gateway) GetMaxChunkBytes(*lifecycle.Request) int { return 0 }
+
 func (g *gateway) Deliver(*lifecycle.Request, []byte) {}

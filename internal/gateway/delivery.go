@@ -11,8 +11,11 @@ const (
 	// maxClientUnsentBytes is the unsent output of one client. Its kernel buffer adds to that.
 	maxClientUnsentBytes = 16 * protocol.OutputBlockBytes
 	// From singleBlockThresholdBytes of a tenant's unsent output, each of its clients gets one block at a time, so
-	// that slow ones leave room for the rest. From pauseOutputAtBytes none gets any, so that none is disconnected.
+	// that slow ones leave room for the rest, and from smallChunkThresholdBytes only smallChunkBytes.
+	// From pauseOutputAtBytes none gets any, so that none is disconnected.
 	singleBlockThresholdBytes = maxUnreadOutputBytes / 4
+	smallChunkThresholdBytes  = maxUnreadOutputBytes / 2
+	smallChunkBytes           = 4 << 10
 	pauseOutputAtBytes        = maxUnreadOutputBytes * 3 / 4
 	// maxPartialEventBytes is the most of an incomplete event that waits for its end.
 	maxPartialEventBytes = 2 * protocol.OutputBlockBytes
@@ -34,11 +37,21 @@ func (g *gateway) GetOutputRoom(request *lifecycle.Request) int {
 	switch tenantBytes := x.account.GetUnsentBytes(); {
 	case x.conn == nil || tenantBytes >= pauseOutputAtBytes:
 		return 0
+	case tenantBytes >= smallChunkThresholdBytes:
+		return smallChunkBytes - x.conn.GetUnsentBytes()
 	case tenantBytes >= singleBlockThresholdBytes:
 		return protocol.OutputBlockBytes - x.conn.GetUnsentBytes()
 	default:
 		return maxClientUnsentBytes - x.conn.GetUnsentBytes()
 	}
+}
+
+// GetMaxChunkBytes implements lifecycle.Output.
+func (g *gateway) GetMaxChunkBytes(request *lifecycle.Request) int {
+	if request.Attachment.(*exchange).account.GetUnsentBytes() >= smallChunkThresholdBytes {
+		return smallChunkBytes
+	}
+	return 0
 }
 
 // Deliver implements lifecycle.Output. The head of a response waits for the first

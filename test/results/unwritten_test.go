@@ -1,10 +1,12 @@
 package results_test
 
 import (
+	"context"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -41,4 +43,30 @@ func TestResultThatWaitsInAGatewayIsNotReleased(t *testing.T) {
 			return c.send(request, nil).status == http.StatusGone
 		}, waitTimeout, 20*time.Millisecond)
 	}
+}
+
+// With one block for each, the stalled clients would hold more than the 96 MiB at which their tenant's output pauses.
+func TestStalledClientsDoNotStallTheirTenant(t *testing.T) {
+	c := startCluster(t, 1, 5)
+	c.submitAsync(newEmbeddings(assured, "large", 100))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	timer := time.AfterFunc(20*time.Second, cancel) // The gateway ends the first stalled streams after 30 s.
+	defer timer.Stop()
+	runAll(50, func(int) {
+		lookup := newLookup(first, assured, "large")
+		lookup.client = newSmallWindowClient(t)
+		for range 30 {
+			if _, err := c.open(ctx, lookup); !assert.NoError(t, err) { //nolint:bodyclose // cancel closes it.
+				return
+			}
+		}
+	})
+	stream := c.send(newStream(first, "stream", 100), nil)
+	require.True(t, stream.isWholeStream(), stream)
+	require.Equal(t, stream.body, c.send(newStream(first, "stream", 100), nil).body)
+	for _, inputCount := range []int{5, 20} {
+		require.EqualValues(t, inputCount, c.send(newEmbeddings(assured, "", inputCount), nil).get("data.#").Int())
+	}
+	require.NoError(t, ctx.Err())
 }

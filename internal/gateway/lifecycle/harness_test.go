@@ -371,6 +371,8 @@ func (h *harness) GetOutputRoom(*Request) int {
 	return 4 * protocol.OutputBlockBytes
 }
 
+func (h *harness) GetMaxChunkBytes(*Request) int { return 0 }
+
 func (h *harness) Deliver(_ *Request, data []byte) { h.stream = append(h.stream, data...) }
 
 func (h *harness) Finish(request *Request) {

@@ -71,6 +71,8 @@ type Output interface {
 	ReleaseBody(*Request)
 	// GetOutputRoom returns how many more bytes the request's client may be given now.
 	GetOutputRoom(*Request) int
+	// GetMaxChunkBytes returns the largest part that the client may be given at once, or 0 for a whole block.
+	GetMaxChunkBytes(*Request) int
 	// Deliver passes the next part of a stream, or of a completed response that is longer than
 	// protocol.OutputBlockBytes. Request.StreamedBytes does not yet count it.
 	Deliver(*Request, []byte)

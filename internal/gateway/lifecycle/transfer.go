@@ -97,6 +97,7 @@ func (w *WorkerClient) sendReads(link *Link) {
 
 func (w *WorkerClient) sendRead(request *Request) {
 	call, offset := &request.call, request.getReadOffset()
+	maxBytes := uint64(w.output.GetMaxChunkBytes(request))
 	w.output.SendToWorker(call.link, protocol.FrameRead, &protocol.Read{
 		Handle:    call.handle,
 		Worker:    call.incarnation,
@@ -106,10 +107,14 @@ func (w *WorkerClient) sendRead(request *Request) {
 		Offset:    offset,
 		IsFirst:   !request.hasRead,
 		Recipient: request.getRecipient(),
+		MaxBytes:  maxBytes,
 	})
 	call.link.reads.recordRead(w.now)
 	request.hasRead = true
 	call.reading.nextOffset = offset - offset%protocol.OutputBlockBytes + protocol.OutputBlockBytes
+	if maxBytes != 0 {
+		call.reading.nextOffset = min(call.reading.nextOffset, offset+maxBytes)
+	}
 	call.reading.pendingCount++
 	call.reading.hasGap = false
 }
@@ -176,6 +181,9 @@ func (w *WorkerClient) deliverChunk(request *Request, chunk *protocol.Chunk) {
 	request.OutputBytes = max(request.OutputBytes, end+chunk.RemainingBytes)
 	if request.abandoned || chunk.Offset > request.StreamedBytes || end <= request.StreamedBytes ||
 		w.output.GetOutputRoom(request) <= 0 {
+		return
+	}
+	if maxBytes := w.output.GetMaxChunkBytes(request); maxBytes != 0 && end-request.StreamedBytes > uint64(maxBytes) {
 		return
 	}
 	w.output.Deliver(request, chunk.Data[request.StreamedBytes-chunk.Offset:])

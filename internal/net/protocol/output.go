@@ -32,6 +32,8 @@ type Read struct {
 	IsFirst bool
 	// Recipient identifies that request, whose Reads and Ack can use different connections.
 	Recipient uint64
+	// MaxBytes, unless 0, shortens the range, except in a response or an error object of one block.
+	MaxBytes uint64
 }
 
 // Code implements codec.Codable.
@@ -44,6 +46,7 @@ func (r *Read) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Offset)
 	codec.Flags(c, &r.IsFirst)
 	codec.Uint(c, &r.Recipient)
+	codec.Uint(c, &r.MaxBytes)
 }
 
 // LargeBodyBytes is the request size from which a worker announces the start of a job with an empty ChunkPushed, so

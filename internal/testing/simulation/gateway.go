@@ -153,6 +153,9 @@ func (g *gateway) GetOutputRoom(request *lifecycle.Request) int {
 	return 4 * protocol.OutputBlockBytes
 }
 
+// GetMaxChunkBytes implements lifecycle.Output.
+func (g *gateway) GetMaxChunkBytes(*lifecycle.Request) int { return 0 }
+
 // Deliver implements lifecycle.Output.
 func (g *gateway) Deliver(request *lifecycle.Request, data []byte) {
 	receiver := request.Attachment.(*attempt)

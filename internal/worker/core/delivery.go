@@ -80,7 +80,7 @@ func (h *Host) HandleRead(now protocol.Time, session *Session, read *protocol.Re
 	case h.RefusesTransfers && found.getLength() > protocol.OutputBlockBytes:
 		chunk.Kind = protocol.ChunkWrongWorker
 	default:
-		chunk = found.newChunk(protocol.ChunkRead, read.Offset, found.readBlock(read.Offset))
+		chunk = found.newChunk(protocol.ChunkRead, read.Offset, found.readRange(read))
 		if read.IsFirst && found.job == nil {
 			h.Counters.Replayed++
 		}

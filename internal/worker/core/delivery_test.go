@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -135,6 +136,8 @@ func TestUnfetchedResultsCostOnlyTheirTenant(t *testing.T) {
 	}
 	require.Equal(t, "async", f.readOutput(1))
 	require.Equal(t, string(large), f.readOutput(2))
+	f.host.HandleAcks(f.now, f.Session,
+		&protocol.Acks{Acks: []protocol.Ack{{Ticket: 1, HasRead: true}, {Ticket: 2, HasRead: true}}})
 	f.advanceTime(limits.ResultRetention)
 	require.Zero(t, f.host.GetUnfetchedBytes())
 	require.Empty(t, f.readOutput(1))
@@ -333,5 +336,17 @@ func TestRetentionRestartsWhenAGatewayEndsAnUnfinishedTransfer(t *testing.T) {
 	f.advanceTime(limits.ResultRetention - time.Minute)
 	require.Positive(t, f.host.GetUnfetchedBytes())
 	f.advanceTime(2 * time.Minute)
+	require.Zero(t, f.host.GetUnfetchedBytes())
+}
+
+// The gateway may have dropped that block, or may still hold it for a slow client.
+func TestReaderOfTheLastBlockKeepsTheResultUntilItsAck(t *testing.T) {
+	limits := core.NewDefaultLimits()
+	f, body := newFixture(limits, 1, 0), strings.Repeat("a", 3*protocol.OutputBlockBytes)
+	f.runJob(1, []byte(body))
+	require.Equal(t, body, f.readOutput(1))
+	f.advanceTime(2 * limits.ResultRetention)
+	require.True(t, f.host.HasUnfetchedResult())
+	f.acknowledgeFetch(1)
 	require.Zero(t, f.host.GetUnfetchedBytes())
 }

@@ -32,8 +32,6 @@ type output struct {
 type reader struct {
 	recipient uint64
 	session   *Session // of its latest Read
-	// hasReadEnd says that its latest Read got the last block of a unary response.
-	hasReadEnd bool
 	// hasRestartedRetention says that the loss of session has restarted the output's retention.
 	hasRestartedRetention bool
 }
@@ -97,6 +95,15 @@ func (o *output) readBlock(offset uint64) []byte {
 		block = o.Blocks[index]
 	}
 	return block[offset%protocol.OutputBlockBytes:]
+}
+
+// readRange returns the data that read asks for.
+func (o *output) readRange(read *protocol.Read) []byte {
+	data := o.readBlock(read.Offset)
+	if read.MaxBytes != 0 && (o.Stream || len(o.Blocks) > 0) {
+		return data[:min(uint64(len(data)), read.MaxBytes)]
+	}
+	return data
 }
 
 // newChunk describes data, which is the output's range at offset.

@@ -126,7 +126,7 @@ func (s *outputStore) find(now protocol.Time, tenant protocol.TenantID, key resu
 // findForRead is find, and keeps the output for the reader's later Reads.
 func (s *outputStore) findForRead(now protocol.Time, session *Session, read *protocol.Read) *output {
 	found := s.find(now, read.Tenant, resultcache.Key{Shard: read.Shard, Ticket: read.Ticket})
-	if found == &s.cached && len(found.Blocks) > 0 {
+	if found == &s.cached && (len(found.Blocks) > 0 || found.Stream && read.MaxBytes != 0) {
 		found = s.addCopy(found.key, read.Tenant, &found.Result)
 		found.isFetched = true
 		s.retain(found, now)
@@ -134,8 +134,7 @@ func (s *outputStore) findForRead(now protocol.Time, session *Session, read *pro
 	if found == nil || found == &s.cached {
 		return found
 	}
-	hasReadEnd := !found.Stream && read.Offset+uint64(len(found.readBlock(read.Offset))) >= uint64(found.getLength())
-	found.recordReader(reader{recipient: read.Recipient, session: session, hasReadEnd: hasReadEnd}, read.IsFirst)
+	found.recordReader(reader{recipient: read.Recipient, session: session}, read.IsFirst)
 	found.lastReadAt = now
 	if found.job == nil {
 		s.expiries.Schedule(&found.timer, found.getReadDeadline())
@@ -286,8 +285,6 @@ func (o *output) hasActiveReader(now protocol.Time) bool {
 	return slices.ContainsFunc(o.readers, func(current reader) bool {
 		if current.session.isClosed() { // Its Ack may be lost, or its gateway dead.
 			return now < o.lastReadAt.Add(resumeTimeout)
-		} else if current.hasReadEnd {
-			return now < o.lastReadAt.Add(readTimeout)
 		}
 		return now < o.lastReadAt.Add(protocol.MaxReadInterval+readTimeout)
 	})
