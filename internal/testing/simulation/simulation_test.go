@@ -109,6 +109,18 @@ func TestShardThatNeedsAControlSnapshotThroughARelayMissesNoFloor(t *testing.T) 
 	})
 }
 
+func TestRepeatedGuardFaultsExpireNoHealthyWorker(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "in about 1 of 5,000 seeds", func(t *testing.T) {
+		const failingSeed = 2827 // Any change of the simulated traffic can make other seeds fail instead.
+		for offset := range uint64(10_000) {
+			seed := failingSeed + offset
+			if violation := simulation.Run(simulation.DrawStressScenario(seed)).Violation; violation != nil {
+				t.Fatalf("seed %d: %v", seed, violation)
+			}
+		}
+	})
+}
+
 func addResult(total, added *simulation.Result) {
 	total.Moves += added.Moves
 	total.Redirects += added.Redirects
