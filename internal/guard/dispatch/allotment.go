@@ -36,6 +36,8 @@ type layout struct {
 	maxWorkerSlots uint32
 	// maxLendable is the largest worker.lendable or, unless isSplit, worker.pinLimit.
 	maxLendable int32
+	// maxReservedSlots is the most slots of one worker that no lent job can pin.
+	maxReservedSlots int32
 	// isSplit is set if the slots are divided into reserved and lendable ones; see allotSlots.
 	isSplit bool
 }
@@ -183,6 +185,7 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 	p.allotted = p.allotted[:0]
 	p.allottedSlots = 0
 	p.maxLendable = 0
+	p.maxReservedSlots = 0
 	p.drained = false
 	for _, w := range p.slotOrder {
 		w.slots = 0
@@ -216,6 +219,11 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 			w.hasUsableOtherShardSlots = w.slots < int32(w.declaredSlots)
 		}
 		w.lendable = min(w.lendable, w.pinLimit)
+		if w.nonPreemptive {
+			p.maxReservedSlots = max(p.maxReservedSlots, int32(w.declaredSlots)-w.pinLimit)
+		} else {
+			p.maxReservedSlots = max(p.maxReservedSlots, int32(w.declaredSlots))
+		}
 		if p.isSplit {
 			p.maxLendable = max(p.maxLendable, w.lendable)
 		} else {

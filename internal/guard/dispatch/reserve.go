@@ -107,7 +107,7 @@ func (w *worker) getReclaimableSlots() int32 {
 }
 
 // hasUnpinnedSlotsFor reports whether the pinned slots of w leave room for job.
-func (w *worker) hasUnpinnedSlotsFor(job *Job) bool {
+func (w *worker) hasUnpinnedSlotsFor(now protocol.Time, job *Job) bool {
 	if !w.nonPreemptive {
 		return true
 	}
@@ -116,8 +116,10 @@ func (w *worker) hasUnpinnedSlotsFor(job *Job) bool {
 		return pinned+job.getSlotCountOn(w) <= w.pinLimit
 	}
 	pinned -= w.getReclaimableSlots()
-	if w.pool.isSplit && job.rejectionCount > 0 {
-		pinned = max(pinned, w.pinLimit) // Other shards' jobs may have caused the rejection.
+	// Other shards' jobs may have caused a rejection. The job then waits for a reserve that it fits, until its deadline.
+	if w.pool.isSplit && job.rejectionCount > 0 && job.slotCount <= w.pool.maxReservedSlots &&
+		getSecondsBetween(job.Arrival, now) < job.flow.deadline {
+		pinned = max(pinned, w.pinLimit)
 	}
 	return job.slotCount == 1 || pinned+job.getSlotCountOn(w) <= int32(w.declaredSlots)
 }

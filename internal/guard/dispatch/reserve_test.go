@@ -140,3 +140,35 @@ func TestRejectedJobFailsAtQueueTimeout(t *testing.T) {
 	assert.Same(t, job, expired)
 	assert.Equal(t, protocol.CodeTimeout, cause)
 }
+
+func TestRejectedJobOfSeveralSequencesRunsOnAnIdlePool(t *testing.T) {
+	spec := newScenario(neverCancels, shortCommit)
+	spec.workers, spec.slots, spec.shards = 4, 16, 2
+	spec.tenants = []tenantSpec{{floorRPS: 60}, {shard: 1}}
+	for sequences := uint32(2); sequences <= 12; sequences++ {
+		s := New(Config{})
+		s.SetCatalog(testEpoch, spec.buildCatalog())
+		job := newJob(assuredTenant, testEpoch)
+		job.Features.Size.Sequences = sequences
+		require.NotZero(t, s.Submit(testEpoch, job).Placement.Worker, "n=%d", sequences)
+		require.True(t, job.flow.pool.isSplit)
+		s.Unassign(testEpoch, job, false)
+		s.Enqueue(testEpoch, job)
+		assert.Len(t, drainJobs(s, testEpoch), 1, "n=%d", sequences)
+	}
+}
+
+func TestRejectedJobWaitsForAnUnreachableReserveOnlyUntilItsDeadline(t *testing.T) {
+	spec := newScenario(neverCancels, shortCommit)
+	spec.workers, spec.slots, spec.shards = 4, 16, 2
+	spec.tenants = []tenantSpec{{floorRPS: 60}, {shard: 1}}
+	s := New(Config{})
+	s.SetCatalog(testEpoch, spec.buildCatalog())
+	job := newJob(assuredTenant, testEpoch)
+	job.Features.Size.Sequences = uint32(s.inventory.pools[0].maxReservedSlots)
+	require.NotZero(t, s.Submit(testEpoch, job).Placement.Worker)
+	s.Unassign(testEpoch, job, false)
+	w := slices.MaxFunc(s.inventory.workers, func(a, b *worker) int { return int(a.pinLimit - b.pinLimit) })
+	assert.False(t, w.isEligibleFor(testEpoch, job))
+	assert.True(t, w.isEligibleFor(testEpoch.Add(2*testDeadline), job))
+}
