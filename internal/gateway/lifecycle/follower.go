@@ -69,7 +69,9 @@ func (g *GuardClient) HandleCatalog(now time.Duration, guard *Guard, change *cat
 	g.setTime(now)
 	g.guardFrameAt = g.uptime
 	f := &g.follower
-	if guard != f.source || (!isSnapshot && change.Version != f.copy.Version+1) {
+	// Without a snapshot that outlasted snapshotTimeout, each later subscription would ask for another one.
+	isNeededSnapshot := isSnapshot && change.Version > g.catalog.Version && !g.isFresh()
+	if (guard != f.source && !isNeededSnapshot) || (!isSnapshot && change.Version != f.copy.Version+1) {
 		return
 	}
 	if isSnapshot {

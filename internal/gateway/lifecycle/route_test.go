@@ -78,3 +78,15 @@ func TestIdleOrSlowGatewayThatCannotReceiveStopsUsingTheFloor(t *testing.T) {
 		}
 	}
 }
+
+func TestSnapshotThatOutlastsItsTimeoutIsAdopted(t *testing.T) {
+	h := newHarness(t, 1, RouteDirect)
+	h.Guards.subscribe()
+	formerSource := h.Guards.follower.source
+	h.Guards.subscribe()
+	require.NotSame(t, formerSource, h.Guards.follower.source)
+	snapshot := h.catalog.Snapshot()
+	snapshot.Version += 10
+	h.Guards.HandleCatalog(h.time+2*MaxCatalogAge, formerSource, snapshot, true)
+	require.Equal(t, snapshot.Version, h.catalog.Version, "the next subscription must not need another snapshot")
+}
