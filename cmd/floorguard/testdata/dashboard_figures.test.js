@@ -147,7 +147,8 @@ await test("the chart keeps each window's deadline, and an idle contract has no 
 await test("without a gateway the cluster is degraded, and its counts are not exact", async () => {
   process.kill(Number(getVariable("GATEWAY_PID")), "SIGKILL");
   await waitForText("#problems", "no gateway is live");
-  await waitForText("#tiles", /Floor missed\s*(3\d|40)\?/);
+  const [totals] = JSON.parse(await runCommand("report", "--tenant", "acme", "--json")).contracts;
+  await waitForText("#tiles", new RegExp(`Floor missed\\s*${totals.floor_missed}\\?`));
 });
 
 await browser.close();
