@@ -53,6 +53,9 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 	}
 	placement.OutputLimit = a.scheduleOutputLimit(now.Add(queueWait), job, w)
 	placement.IsExclusive = job.isExclusive
+	if job.priority == protocol.PriorityConforming {
+		job.flow.recordAssignment(now)
+	}
 	if job.hasPinLimit = job.isPinLimitedOn(w); job.hasPinLimit {
 		placement.PinLimit = protocol.PinLimit{Slots: uint32(w.pinLimit), Duration: w.getPinDuration(job)}
 	}

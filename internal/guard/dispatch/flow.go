@@ -45,6 +45,9 @@ type flow struct {
 	maxRequestTokens       uint32
 	// excessSlotSeconds is the slot-seconds that conforming jobs have used beyond the slot share.
 	excessSlotSeconds float64
+	// assignedExcess counts the conforming jobs that were assigned beyond the floor's rate, as of assignedAt.
+	assignedExcess float64
+	assignedAt     protocol.Time
 	// latestArrival is the latest Job.Arrival of the conforming jobs, and reorderedAt is when one with
 	// an earlier Arrival last followed it.
 	latestArrival, reorderedAt protocol.Time
@@ -112,6 +115,18 @@ func (f *flow) accumulateExcess(seconds float64) {
 	f.excessSlotSeconds = min(max(f.excessSlotSeconds+excess*seconds, 0), f.getExcessLimit())
 }
 
+// getAssignedExcess returns assignedExcess at now. Unlike counts, it does not rise when outcomes are delayed.
+func (f *flow) getAssignedExcess(now protocol.Time) float64 {
+	toleratedRPS := shareTolerance * f.share / max(f.pool.nominal, minDivisorSeconds)
+	excess := f.assignedExcess - toleratedRPS*max(getSecondsBetween(f.assignedAt, now), 0)
+	return min(max(excess, 0), float64(f.counts[protocol.PriorityConforming])) // Jobs that have ended hold no slot.
+}
+
+// recordAssignment adds a conforming job to assignedExcess.
+func (f *flow) recordAssignment(now protocol.Time) {
+	f.assignedExcess, f.assignedAt = f.getAssignedExcess(now)+1, now
+}
+
 // isProvisional reports whether a conforming job would take a slot beyond the share for an unknown time.
 func (f *flow) isProvisional(job *Job) bool {
 	nonProvisionalCount := f.counts[protocol.PriorityConforming] + f.demotedCount - f.provisionalCount
@@ -140,7 +155,7 @@ func (f *flow) exceedsDeadline(job *Job) bool {
 // isWithinShare reports whether a conforming job may run at PriorityConforming,
 // which nothing preempts. Slots beyond the share are only for a burst: for a
 // limited time, and for jobs that are expected to release them by the deadline.
-func (f *flow) isWithinShare(job *Job) bool {
+func (f *flow) isWithinShare(now protocol.Time, job *Job) bool {
 	// excess is how far the job's last slot would lie beyond the share.
 	excess := float64(f.counts[protocol.PriorityConforming]+f.demotedCount+job.slotCount-1) - f.getSustainedSlots()
 	switch {
@@ -157,8 +172,9 @@ func (f *flow) isWithinShare(job *Job) bool {
 		// Jobs of unknown length may never release the slots, so they get only the fluctuation of Poisson arrivals.
 		return excess < min(f.burst, reserveDeviations*math.Sqrt(f.getSustainedSlots())+2)
 	case job.bound > 0 && max(float64(job.slotCount)*job.bound, f.usualSlotSeconds, f.meanExecution) <= f.pool.nominal &&
-		f.excessSlotSeconds < f.getExcessLimit() && !f.hasStoppedCompleting():
-		// Conforming jobs of at most nominal size fit the share, so the excess comes from delays or reordering.
+		f.excessSlotSeconds < f.getExcessLimit() && !f.hasStoppedCompleting() && f.getAssignedExcess(now) < 2*f.burst:
+		// Conforming jobs of at most nominal size fit the share, unless a backlog starts at once. So the excess
+		// comes from delayed outcomes or reordering.
 		return true
 	case getSecondsBetween(f.reorderedAt, f.latestArrival) < f.deadline:
 		// Later arrivals, whose gateway reached the guard first, may hold the whole allowance beside the earlier ones.

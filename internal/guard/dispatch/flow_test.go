@@ -140,3 +140,10 @@ func TestContractThatStopsCompletingGetsNoSlotBeyondItsShare(t *testing.T) {
 		assert.Equal(t, expected, submitUnboundedJob(now), "after %s", elapsed)
 	}
 }
+
+func TestBacklogOfAPausedGatewayGetsOnlyTheBurstAllowance(t *testing.T) {
+	const burst = 30
+	s := newTestScheduler(32)
+	completeJobs(s)
+	assert.LessOrEqual(t, countConformingJobs(s, testEpoch.Add(-testDeadline/2), 5*burst), 2*testSlots+2*burst)
+}

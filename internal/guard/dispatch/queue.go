@@ -200,7 +200,7 @@ func (q *jobQueue) findNextConformingJob(now protocol.Time, p *pool) (*Job, *wor
 		}
 	}()
 	for job := p.conforming.getMin(); job != nil; job = p.conforming.getMin() {
-		if job.flow.isWithinShare(job) {
+		if job.flow.isWithinShare(now, job) {
 			if w, _ := q.selector.findWorker(now, job); w != nil {
 				return job, w
 			}

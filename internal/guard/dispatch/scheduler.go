@@ -114,7 +114,7 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) SubmitResult {
 	isLate := job.flow.deadline > 0 && getSecondsBetween(job.Arrival, now) > max(job.flow.deadline, minLateAge.Seconds())
 	result := SubmitResult{Admitted: true}
 	if job.priority == protocol.PriorityConforming {
-		isWithinShare := job.flow.isWithinShare(job)
+		isWithinShare := job.flow.isWithinShare(now, job)
 		result.OutsideShare = !isWithinShare && job.flow.isExcessItsOwn(now, job)
 		if isLate || !isWithinShare {
 			job.priority = protocol.PriorityBorrowed
