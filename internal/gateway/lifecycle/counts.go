@@ -96,17 +96,17 @@ func (m *Machine) countUndecided(request *Request, reason EndReason) {
 	request.countingSession.counter.add(shed)
 }
 
-// countLateResponse counts the request that created a ticket, if it has the output after the deadline
-// and the log may show the ticket as on time.
+// countLateResponse counts the request that created a ticket, if its client was still without output after the
+// deadline, and the log may show the ticket as on time.
 func (m *Machine) countLateResponse(request *Request) {
 	status, deadline := &request.Status, request.contractDeadline
 	if deadline == 0 || status.Class != protocol.Assured || status.LoggedLatency > deadline || status.Replayed ||
-		status.Outcome.Cause != protocol.CodeNone || request.abandoned || request.Async {
+		status.Outcome.Cause != protocol.CodeNone || request.Async {
 		return
 	}
 	responseTime := request.firstContentTime
-	if !request.Attempt.Stream {
-		responseTime = m.clock.Now(m.now)
+	if responseTime == 0 && (!request.Attempt.Stream || !request.HasOutput || request.abandoned) {
+		responseTime = cmp.Or(request.abandonedAt, m.clock.Now(m.now))
 	}
 	if responseTime != 0 && responseTime.Sub(request.Attempt.Arrival) > deadline {
 		request.session.counter.addLateResponse(protocol.LateResponses{

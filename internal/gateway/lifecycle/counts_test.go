@@ -127,3 +127,30 @@ func TestCountsListALateResponseUnlessTheLogShowsItAsLate(t *testing.T) {
 		require.Equal(t, test.expected, actual, "%+v", test)
 	}
 }
+
+func TestCountsListARequestWhoseClientLeftAfterTheDeadline(t *testing.T) {
+	const deadline = 200 * time.Millisecond
+	contract := catalog.Contract{Tenant: assuredTenant, Model: 1, FloorRPS: 10, MaxRequestBytes: 1000, Deadline: deadline}
+	for delay, expectedCount := range map[time.Duration]int{deadline / 2: 0, 2 * deadline: 1} {
+		for _, isStream := range []bool{false, true} {
+			h := newHarness(t, 1, RouteAuto)
+			h.publish(catalog.Change{PlansVersion: 2, Plans: catalog.Plans{{Contracts: []catalog.Contract{contract}}}})
+			h.runFor(time.Second)
+			request := newRequest(assuredTenant)
+			request.Attempt.Stream = isStream
+			h.startRunning(request)
+			h.runFor(delay)
+			h.Abandon(h.time, request)
+			h.runFor(deadline)
+			closed := completedOnWorker1
+			closed.LoggedLatency = deadline / 4
+			h.update(request, closed)
+			h.runFor(3 * time.Second)
+			var actual []protocol.LateResponses
+			for _, counts := range h.takeItems().Counts {
+				actual = append(actual, counts.LateResponses...)
+			}
+			require.Len(t, actual, expectedCount, "delay=%s, isStream=%t", delay, isStream)
+		}
+	}
+}

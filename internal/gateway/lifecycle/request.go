@@ -115,6 +115,8 @@ type Request struct {
 	statedEpoch uint64
 	// isEvicted, with abandoned, says that the gateway ended the connection, and not the client.
 	isEvicted bool
+	// abandonedAt is the cluster time at which abandoned was set.
+	abandonedAt protocol.Time
 	// stop is the reason of the cancelling Release, or StopNone.
 	stop protocol.StopReason
 	// deadline ends phaseParked, phaseUndecided and phasePolling.

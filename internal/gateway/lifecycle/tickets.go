@@ -155,7 +155,7 @@ func (m *Machine) detachClient(now time.Duration, request *Request, hasLeftStrea
 	if request.phase == phaseFinished || request.abandoned {
 		return
 	}
-	request.abandoned = true
+	request.abandoned, request.abandonedAt = true, m.clock.Now(now)
 	request.Wait = 0
 	switch {
 	case request.Kind == KindLookup || request.phase == phaseFetching:
@@ -272,7 +272,7 @@ func (m *Machine) finishRequest(request *Request, reason EndReason) {
 	if request.Kind == KindExecute && request.phase <= phaseUndecided &&
 		(reason == EndShed || reason == EndUnavailable) {
 		m.countUndecided(request, reason)
-	} else if request.HasOutput {
+	} else if request.HasOutput || request.phase >= phaseHolding {
 		m.countLateResponse(request)
 	}
 	request.releaseQuota()
