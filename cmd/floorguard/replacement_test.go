@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -243,4 +244,19 @@ func TestUnfinishedAdditionDoesNotLimitTheGroupsOfAnother(t *testing.T) {
 	c.startGuard(4, "--peers", c.addresses[0])
 	c.requireSuccess("member", "add", c.formatMember(4))
 	require.Regexp(t, `guard-4 .* control,shard-0`, c.requireSuccess("member", "list"))
+}
+
+func TestUnfinishedRemovalDoesNotLimitTheGroupsOfAnAddition(t *testing.T) {
+	c, _ := startDeployedCluster(t)
+	c.requireSuccess("shard", "add")
+	for _, name := range []string{"guard-1", "guard-2"} {
+		c.requireSuccess("member", "remove", name, "--groups", "shard-0", "--allow-fewer-voters")
+	}
+	require.Eventually(t, func() bool { // The removal fails at shard-0, whose sole voter is guard-3.
+		_, _ = c.runCommand("member", "remove", "guard-3", "--allow-fewer-voters", "--timeout", "1s")
+		members, _ := c.runCommand("member", "list")
+		return regexp.MustCompile(`(?m)guard-3 .* control,shard-0\s*$`).MatchString(members)
+	}, waitTimeout, pollInterval)
+	c.addGuard(4)
+	require.Regexp(t, `guard-4 .* control,shard-1`, c.requireSuccess("member", "list"))
 }

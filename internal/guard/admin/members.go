@@ -123,12 +123,12 @@ func parseGroups(current *catalog.Catalog, names []string) ([]uint32, error) {
 	return groups, nil
 }
 
-// listUniversalGroups returns the groups in which every member other than name votes. Joining members do not
-// count, because their groups are incomplete.
+// listUniversalGroups returns the groups in which every member other than name votes. Joining and leaving members
+// do not count, because their groups are incomplete.
 func listUniversalGroups(current *catalog.Catalog, name string) []uint32 {
 	return slices.DeleteFunc(listGroupNumbers(current), func(group uint32) bool {
 		return slices.ContainsFunc(listMembers(current), func(member catalog.Member) bool {
-			return member.Name != name && !member.Joining && !isVoter(current, member, group)
+			return member.Name != name && !member.Joining && !member.Leaving && !isVoter(current, member, group)
 		})
 	})
 }
@@ -168,7 +168,7 @@ func (s *server) addMember(ctx context.Context, r *request) (any, error) {
 			return nil, err
 		}
 	}
-	completion := updateMember(id, func(member *catalog.Member) { member.Joining = false })
+	completion := updateMember(id, func(member *catalog.Member) { member.Joining, member.Leaving = false, false })
 	if current, err = s.executeStep(ctx, r, formatGuardSubject(body.Name), completion); err != nil {
 		return nil, err
 	}
@@ -252,7 +252,10 @@ func (s *server) removeMember(ctx context.Context, r *request) (any, error) {
 		}
 	}
 	// Even a removal that changes nothing stops the earlier changes of the member.
-	if current, err = s.executeStep(ctx, r, formatGuardSubject(name), changeNothing); err != nil {
+	start := updateMember(member.ID, func(member *catalog.Member) {
+		member.Leaving = member.Leaving || len(body.Groups) == 0
+	})
+	if current, err = s.executeStep(ctx, r, formatGuardSubject(name), start); err != nil {
 		return nil, err
 	}
 	if err := s.startPendingShards(ctx, r); err != nil {

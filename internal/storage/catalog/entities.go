@@ -36,6 +36,8 @@ type Member struct {
 	Removed      bool
 	// Joining is set from its registration until an addition has given it all its groups.
 	Joining bool `json:",omitempty"`
+	// Leaving is set from the start of its removal from the cluster, until an addition of it finishes.
+	Leaving bool `json:",omitempty"`
 }
 
 // Code implements codec.Codable.
@@ -45,7 +47,7 @@ func (m *Member) Code(c *codec.Coder) {
 	codec.String(c, &m.Address)
 	codec.String(c, &m.AdminAddress)
 	codec.String(c, &m.Zone)
-	codec.Flags(c, &m.ControlVoter, &m.Removed, &m.Joining)
+	codec.Flags(c, &m.ControlVoter, &m.Removed, &m.Joining, &m.Leaving)
 }
 
 // Shard is the placement of one shard.
