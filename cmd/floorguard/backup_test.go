@@ -19,6 +19,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // waitForDisk waits until dataDirectory has every earlier control change, and billedCount outcomes.
@@ -146,19 +147,33 @@ func (c *deployedCluster) getDataDirectory(number int) string {
 
 // restoreGuards stops all guards, restores those with the given numbers, and waits until apiKey works again.
 func (c *deployedCluster) restoreGuards(numbers []int, apiKey string, arguments ...string) {
+	c.terminateGuards()
+	for _, number := range numbers {
+		c.restoreGuard(number, arguments...)
+	}
+	c.acknowledgeRestore(apiKey)
+}
+
+func (c *deployedCluster) terminateGuards() {
 	for name, process := range c.processes {
 		if strings.HasPrefix(name, "guard-") {
 			require.NoError(c, process.terminate())
 			delete(c.processes, name)
 		}
 	}
-	for _, number := range numbers {
-		require.NoError(c, os.RemoveAll(c.getDataDirectory(number)))
-		c.requireOffline(slices.Concat([]string{
-			"restore", "--name", fmt.Sprint("guard-", number), "--data-dir", c.getDataDirectory(number),
-		}, arguments)...)
-		c.startGuard(number)
-	}
+}
+
+// restoreGuard replaces the data directory of a stopped guard, and starts it.
+func (c *deployedCluster) restoreGuard(number int, arguments ...string) {
+	require.NoError(c, os.RemoveAll(c.getDataDirectory(number)))
+	c.requireOffline(slices.Concat([]string{
+		"restore", "--name", fmt.Sprint("guard-", number), "--data-dir", c.getDataDirectory(number),
+	}, arguments)...)
+	c.startGuard(number)
+}
+
+// acknowledgeRestore waits until the restored guards resume, and until apiKey works again.
+func (c *deployedCluster) acknowledgeRestore(apiKey string) {
 	c.recoverToken(clusterfile.Node{Name: "guard-2"})
 	c.waitForStatus(func(status admin.Status) bool { // The lease in the shard's backup has ended.
 		return status.Restore != nil && status.Shards[0].Leader != "" &&
@@ -252,4 +267,19 @@ func TestCopiesKeepTheIdentityFormatOfAnEarlierRelease(t *testing.T) {
 	identity, err := os.ReadFile(filepath.Join(restored, "identity.json"))
 	require.NoError(t, err)
 	require.Contains(t, string(identity), `"format_version": 1,`)
+}
+
+func TestShardFromBeforeARemovalRestoresWithALaterControlLog(t *testing.T) {
+	knownbug.ExpectFailure(t, "before and after a guard joined or left", func(t *testing.T) {
+		c, _ := startDeployedCluster(t)
+		early, late := t.TempDir(), t.TempDir()
+		c.addGuard(4)
+		c.waitForDisk(c.getDataDirectory(2), 0)
+		c.requireOffline("backup", "--data-dir", c.getDataDirectory(2), "--to", early)
+		c.requireSuccess("member", "remove", "guard-1")
+		c.waitForDisk(c.getDataDirectory(2), 0)
+		c.requireOffline("backup", "--data-dir", c.getDataDirectory(2), "--to", late)
+		replaceDirectory(t, filepath.Join(late, "shard-0"), filepath.Join(early, "shard-0"))
+		c.requireOffline("restore", "--from", late, "--name", "guard-2", "--data-dir", t.TempDir())
+	})
 }

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func TestGatewayRevokesOnlyKeysOfALostPeriod(t *testing.T) {
@@ -203,4 +205,53 @@ func TestLostPeriodOfAShardWithoutEntries(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, next.Restore.LostAfter, "shard %d", shard)
 	}
+}
+
+func TestSecondRestoreReusesNoKeyIDOfABulkCreation(t *testing.T) {
+	const reason = "the ID is not above those of the lost keys"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		createKeysAfterRestore := func(epoch protocol.ClusterEpoch, minute, keyCount int) protocol.KeyID {
+			current := new(catalog.Catalog).Apply(&catalog.Change{Keys: []catalog.Key{{ID: 1}}})
+			now := protocol.Time(time.Date(2027, time.January, 1, 0, minute, 0, 0, time.UTC).UnixMicro())
+			keys := make([]catalog.Key, keyCount)
+			for index := range keys {
+				keys[index].Hash[0] = byte(index + 1)
+			}
+			for _, command := range []control.Command{
+				control.StartEpoch(protocol.ControlGroup, epoch), control.CreateKeys(keys),
+			} {
+				change := &catalog.Change{Time: now}
+				require.NoError(t, command(current, change))
+				current = current.Apply(change)
+			}
+			return current.GetLastKeyID()
+		}
+		require.Greater(t, createKeysAfterRestore(3, 1, 1), createKeysAfterRestore(1, 0, 100), reason)
+	})
+}
+
+func TestNewTenantNeedsNoShardThatReportedToAnEarlierLeader(t *testing.T) {
+	knownbug.ExpectFailure(t, "shard-1 has not reported", func(t *testing.T) {
+		current := new(catalog.Catalog).Apply(&catalog.Change{
+			Settings: []catalog.Settings{catalog.DefaultSettings},
+			Shards:   []catalog.Shard{{ID: 0}, {ID: 1}},
+			Restore:  catalog.Restore{Epoch: 3},
+		})
+		createTenantUnderNewLeader := func(name string, reportingShards ...protocol.ShardID) error {
+			leader, err := control.NewLeader(current), control.ErrDeferred
+			for _, shard := range reportingShards {
+				leader.HandleShardReport(protocol.ShardReport{Shard: shard})
+			}
+			for stepCount := 0; errors.Is(err, control.ErrDeferred) && stepCount < 100; stepCount++ {
+				var change *catalog.Change
+				command := control.ApplyTenants([]control.TenantSpec{{Name: name}}, false)
+				change, err = leader.Step(current.Time.Add(control.StepInterval), control.StepInterval, 0, command)
+				current = current.Apply(change)
+				leader.SetCatalog(current)
+			}
+			return err
+		}
+		require.True(t, createTenantUnderNewLeader("first", 0, 1) == nil)
+		require.NoError(t, createTenantUnderNewLeader("second", 0))
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
@@ -287,4 +288,19 @@ func TestLateResponseOfATimelyOutcomeMissesTheDeadline(t *testing.T) {
 	}})
 	require.True(t, r.getContract().IsMissingDeadlines())
 	require.Equal(t, stats.ContractTotals{Conforming: 1, DeadlineMissed: 1}, r.getContract().Totals)
+}
+
+func TestContractThatMissesEveryDeadlineIsNeverHealthy(t *testing.T) {
+	const reason = "the contract is healthy between its misses"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		r := newReplica(t)
+		for range 3 {
+			id := r.startTicket(false)
+			r.advance(deadline + time.Second)
+			r.endTicket(id, protocol.Outcome{})
+			require.True(t, r.getContract().IsMissingDeadlines())
+			r.advance(15 * time.Second)
+			require.True(t, r.getContract().IsMissingDeadlines(), reason)
+		}
+	})
 }

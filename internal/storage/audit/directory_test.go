@@ -13,6 +13,7 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
 	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/wal"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func TestArchiveAndPruneKeepTheHistory(t *testing.T) {
@@ -42,10 +43,10 @@ func TestArchiveAndPruneKeepTheHistory(t *testing.T) {
 	require.ErrorContains(t, err, "pass its --archive")
 }
 
-func TestExportFailsIfATicketsAdmissionWasPruned(t *testing.T) {
-	history := audittest.NewHistory(1, 1, 1)
-	data := t.TempDir()
-	archive := t.TempDir()
+// pruneAdmission leaves in data only the outcome, at second 30, of a ticket of tenant-1.
+func pruneAdmission(t *testing.T) (data, archive string) {
+	history := audittest.NewHistory(1, 2, 1)
+	data, archive = t.TempDir(), t.TempDir()
 	history.Shards[0].AppendEntry(
 		getTime(10),
 		gatewayRecord,
@@ -60,7 +61,18 @@ func TestExportFailsIfATicketsAdmissionWasPruned(t *testing.T) {
 	require.NoError(t, err)
 	_, err = audit.Prune(t.Context(), data, archive)
 	require.NoError(t, err)
+	return data, archive
+}
 
+func TestExportOfATenantIgnoresAnothersPrunedAdmission(t *testing.T) {
+	knownbug.ExpectFailure(t, "ticket 0-1: pass its --archive", func(t *testing.T) {
+		data, _ := pruneAdmission(t)
+		require.Empty(t, exportLines(t, openDirectories(t, data), audit.Query{From: getTime(20).UTC(), Tenant: "tenant-2"}))
+	})
+}
+
+func TestExportFailsIfATicketsAdmissionWasPruned(t *testing.T) {
+	data, archive := pruneAdmission(t)
 	for _, query := range []audit.Query{{From: getTime(20).UTC()}, {From: getTime(20).UTC(), RequestID: "a"}} {
 		require.ErrorContains(
 			t,

@@ -387,7 +387,7 @@ func (b *reportBuilder) finishChunk(now protocol.Time) bool {
 		b.releasedBelow = limit
 	}
 	for _, shard := range b.coverage {
-		if shard.AwaitsCounts() {
+		if shard.AwaitsCounts(b.to) {
 			return true
 		}
 	}

@@ -36,6 +36,16 @@ const partitionWindow = audittest.Start + 400
 // computePartitionTotals reports on partitionWindow. One gateway counts every window. The other is cut off after
 // the first, and delivers delayed in window deliveryOffset.
 func computePartitionTotals(t *testing.T, deliveryOffset int, delayed ...protocol.Counts) audit.Counts {
+	return computePartitionReport(t, partitionWindow, deliveryOffset, delayed...).Counts
+}
+
+// computePartitionReport is computePartitionTotals for the range from first through partitionWindow.
+func computePartitionReport(
+	t *testing.T,
+	first protocol.Window,
+	deliveryOffset int,
+	delayed ...protocol.Counts,
+) audit.ContractReport {
 	history := audittest.NewHistory(1, 1, 1, 5)
 	shard, cutOff := history.Shards[0], &record.Gateway{Incarnation: protocol.Incarnation(2).WithNameTag("cut-off")}
 	shard.AppendEntry(getTime(1), cutOff,
@@ -50,10 +60,10 @@ func computePartitionTotals(t *testing.T, deliveryOffset int, delayed ...protoco
 		counts.From, counts.Through = max(counts.From, audittest.Start+1), audittest.Start+protocol.Window(deliveryOffset-1)
 		shard.AppendEntry(getTime(float64(deliveryOffset)), cutOff, &record.Counts{Counts: counts})
 	}
-	query := audit.Query{From: partitionWindow.Start().UTC(), To: (partitionWindow + 1).Start().UTC()}
+	query := audit.Query{From: first.Start().UTC(), To: (partitionWindow + 1).Start().UTC()}
 	report, err := openHistory(t, history).ComputeReport(t.Context(), query)
 	require.NoError(t, err)
-	return report.Contracts[0].Counts
+	return report.Contracts[0]
 }
 
 func TestReportWithAnEndHasTheCountsOfALongPartition(t *testing.T) {
@@ -95,5 +105,24 @@ func TestLongPartitionOfAGatewayThatDiesIsMarked(t *testing.T) {
 	const reason = "the row is not marked incomplete"
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
 		require.True(t, computePartitionTotals(t, 410).Incomplete, reason)
+	})
+}
+
+// lateDeliveryOffset is well over coverage.MaxDelayWindows after partitionWindow.
+const lateDeliveryOffset = 8000
+
+var uncountedPartition = protocol.Counts{Uncounted: protocol.WindowSpan{First: partitionWindow, Last: partitionWindow}}
+
+func TestReportWithAnEndAwaitsASilentGateway(t *testing.T) {
+	rows := computePartitionReport(t, audittest.Start, lateDeliveryOffset, uncountedPartition).Windows
+	require.Equal(t, partitionWindow, rows[len(rows)-1].Window)
+	require.True(t, rows[len(rows)-1].Incomplete)
+}
+
+// The scan begins after the gateway's last record, and so does not await it.
+func TestReportWithAnEndMarksAPartitionThatSpansItsScan(t *testing.T) {
+	const reason = "the row is not marked incomplete"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		require.True(t, computePartitionTotals(t, lateDeliveryOffset, uncountedPartition).Incomplete, reason)
 	})
 }

@@ -80,9 +80,23 @@ func (c *Tracker) AddCounts(id protocol.Incarnation, counts *protocol.Counts) {
 	}
 }
 
-// AwaitsCounts reports whether reading on may add counts to the range. Also a gateway
-// that the log has not shown so far may deliver some.
-func (c *Tracker) AwaitsCounts() bool { return c.activeWindowsAfter < MaxDelayWindows }
+// AwaitsCounts reports whether reading on may add counts to the range that ends at rangeEnd. Within MaxDelayWindows,
+// also a gateway that the log has not shown so far may deliver some.
+func (c *Tracker) AwaitsCounts(rangeEnd protocol.Time) bool {
+	if c.activeWindowsAfter < MaxDelayWindows {
+		return true
+	}
+	states := slices.Collect(maps.Values(c.gateways))
+	return slices.ContainsFunc(states, func(state *gatewayState) bool {
+		return !state.final && state.counted.Last < (rangeEnd-1).Window() && !slices.ContainsFunc(states, state.isReplacedBy)
+	})
+}
+
+// isReplacedBy reports whether other has the gateway's name, starts after its last record, and outlives it.
+func (s *gatewayState) isReplacedBy(other *gatewayState) bool {
+	return other.nameTag == s.nameTag && other.counted.First >= s.lastSeen &&
+		other.counted.First > s.counted.First && other.lastSeen > s.lastSeen
+}
 
 // ListGaps returns the parts of bounds, possibly overlapping, that are uncounted, or that
 // follow the last counts of a gateway that did not stop in order. The second kind ends when a
@@ -107,12 +121,7 @@ func (c *Tracker) ListGaps(bounds Range) []Range {
 	})
 	for _, state := range silent {
 		gap := Range{state.counted.Last + 1, state.lastSeen + MaxSilentWindows}
-		// A replacement starts after the gateway's last record, and outlives it.
-		if index := slices.IndexFunc(byStart, func(other *gatewayState) bool {
-			return other.nameTag == state.nameTag && other.counted.First >= state.lastSeen &&
-				other.counted.First > state.counted.First &&
-				other.lastSeen > state.lastSeen
-		}); index >= 0 && byStart[index].counted.First <= gap.Last {
+		if index := slices.IndexFunc(byStart, state.isReplacedBy); index >= 0 && byStart[index].counted.First <= gap.Last {
 			gap.Last = byStart[index].counted.First
 			byStart = slices.Delete(byStart, index, index+1)
 		}
