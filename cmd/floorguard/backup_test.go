@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -229,6 +230,35 @@ func TestBackupFromBeforeAReplacementRestoresTheCurrentGuards(t *testing.T) {
 
 	require.Greater(t, c.createKey("key", "create", "acme").ID, lostKey.ID+1)
 	c.requireFailure(fmt.Sprint(lostKey.ID), "key", "revoke", fmt.Sprint(lostKey.ID))
+}
+
+func TestReplacementSurvivesThePeersLaterBackup(t *testing.T) {
+	t.Parallel()
+	c, key := startDeployedCluster(t)
+	c.waitForGateways(key)
+	backups := map[int]string{2: t.TempDir(), 3: t.TempDir()}
+	for _, number := range []int{2, 3} {
+		for range 3 { // A restored catalog can lack the last changes of its log until the resumption.
+			c.waitForDisk(c.getDataDirectory(number), 0)
+		}
+		c.requireOffline("backup", "--data-dir", c.getDataDirectory(number), "--to", backups[number])
+	}
+	c.addGuard(4)
+	c.requireSuccess("member", "remove", "guard-1")
+	c.terminateGuards()
+	replacement := "guard-1=" + c.formatMember(4)
+	readIdentity := func() string {
+		content, _ := os.ReadFile(filepath.Join(c.getDataDirectory(2), "identity.json"))
+		return string(content)
+	}
+	c.restoreGuard(2, "--from", backups[2], "--replace", replacement)
+	c.restoreGuard(3, "--from", backups[3], "--replace", replacement)
+	// Without a leader, guard-2 fetches the catalog of guard-3 every 2 s.
+	require.Never(t, func() bool { return strings.Contains(readIdentity(), "guard-1") }, 6*time.Second, pollInterval)
+	c.restoreGuard(4, "--from", backups[3], "--replace", replacement)
+	c.acknowledgeRestore(key)
+	require.Eventually(t, func() bool { return strings.Contains(readIdentity(), `"format_version": 2,`) },
+		waitTimeout, pollInterval)
 }
 
 // An earlier shard has a voter that the catalog lacks. A later one has plans that the control log lacks.

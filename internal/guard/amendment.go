@@ -11,7 +11,8 @@ import (
 // the identity file, and becomes part of the first change after the resumption: an entry that a restore appended
 // to the log could conflict with that of a cluster which still runs.
 type amendment struct {
-	// CatalogVersion is that of the backup. The amendment applies to no other.
+	// CatalogVersion is that of the backup. Shards applies to no other. Members also applies to a later catalog,
+	// because another guard may have restored a later backup.
 	CatalogVersion uint64           `json:"catalog_version"`
 	Members        []catalog.Member `json:"members,omitempty"`
 	Shards         []catalog.Shard  `json:"shards,omitempty"`
@@ -36,7 +37,7 @@ func buildAmendment(images imageSet, replacements []Replacement) (*amendment, er
 		member.Name, member.Address, member.AdminAddress, member.Zone = next.Name, next.Address, next.AdminAddress, next.Zone
 		result.Members = append(result.Members, member)
 	}
-	if err := checkDistinctMembers(result.amendCatalog(current).Members); err != nil {
+	if err := checkDistinctMembers(current, result.Members); err != nil {
 		return nil, fmt.Errorf("--replace: %w", err)
 	}
 	// A shard's log may precede the move of a replica. The catalog then lists both guards, as during that move.
@@ -58,9 +59,10 @@ func buildAmendment(images imageSet, replacements []Replacement) (*amendment, er
 	return result, nil
 }
 
-func checkDistinctMembers(members []catalog.Member) error {
+// checkDistinctMembers fails if two members of current share a name or an address after the updates.
+func checkDistinctMembers(current *catalog.Catalog, updates []catalog.Member) error {
 	owners := map[string]catalog.Member{} // by name and by address
-	for _, member := range members {
+	for _, member := range current.Apply(&catalog.Change{Members: updates}).Members {
 		for _, value := range []string{member.Name, member.Address, member.AdminAddress} {
 			if member.Removed || value == "" {
 				continue
@@ -75,8 +77,22 @@ func checkDistinctMembers(members []catalog.Member) error {
 
 // amendChange adds the amendment, which may be nil, to the change that follows current.
 func (a *amendment) amendChange(current *catalog.Catalog, change *catalog.Change) {
-	if a != nil && a.CatalogVersion == current.Version {
-		change.Members, change.Shards = slices.Clone(a.Members), slices.Clone(a.Shards)
+	if a == nil {
+		return
+	}
+	if a.CatalogVersion == current.Version {
+		change.Shards = slices.Clone(a.Shards)
+	}
+	for _, next := range a.Members {
+		if old := current.GetMember(next.ID); old != nil && !old.Removed {
+			member := *old
+			member.Name, member.Address, member.AdminAddress, member.Zone = next.Name, next.Address, next.AdminAddress, next.Zone
+			change.Members = append(change.Members, member)
+		}
+	}
+	// A later catalog may already have a replacement under its own member ID.
+	if checkDistinctMembers(current, change.Members) != nil {
+		change.Members = nil
 	}
 }
 

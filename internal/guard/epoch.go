@@ -39,10 +39,12 @@ const (
 
 // newEpochCall returns the first call of a control leadership.
 func newEpochCall(group *replication.Group, restored *amendment) controlCall {
-	startEpoch := control.StartEpoch(protocol.ControlGroup, protocol.GetTermEpoch(group.GetStatus().Term))
+	epoch := protocol.GetTermEpoch(group.GetStatus().Term)
 	return controlCall{command: func(current *catalog.Catalog, change *catalog.Change) error {
-		restored.amendChange(current, change)
-		return startEpoch(current, change)
+		if epoch > current.Restore.Epoch { // Otherwise the restored guard has joined a running cluster.
+			restored.amendChange(current, change)
+		}
+		return control.StartEpoch(protocol.ControlGroup, epoch)(current, change)
 	}}
 }
 

@@ -191,9 +191,11 @@ func (s *peerSet) followMembers() {
 			return
 		}
 		node.adoptIfConfirmed(s.identity)
+		// A higher version does not prove the resumption, because it may be that of a peer's later backup.
+		isFresh, pending := node.IsCatalogFresh(), s.identity.Amendment
 		current := node.GetCatalog()
-		if node.IsCatalogFresh() {
-			lastFresh = time.Now()
+		if isFresh {
+			lastFresh, pending = time.Now(), nil
 		} else if time.Since(lastFresh) > 2*time.Second {
 			addresses := append(s.records.listIntroducedAddresses(), node.config.Peers...)
 			for _, peer := range *s.peers.Load() {
@@ -203,9 +205,12 @@ func (s *peerSet) followMembers() {
 			current = fetchCatalog(node.ctx, node.endpoint, slices.Compact(addresses))
 			lastFresh = time.Now()
 		}
-		isChanged := s.identity.Amendment != nil || !slices.Equal(current.Members, s.identity.Members)
+		if pending != nil {
+			current = pending.amendCatalog(current)
+		}
+		isChanged := s.identity.Amendment != pending || !slices.Equal(current.Members, s.identity.Members)
 		if current.Version > s.identity.CatalogVersion && isChanged {
-			s.identity.CatalogVersion, s.identity.Members, s.identity.Amendment = current.Version, current.Members, nil
+			s.identity.CatalogVersion, s.identity.Members, s.identity.Amendment = current.Version, current.Members, pending
 			s.connect()
 			if err := s.identity.save(node.config.DataDirectory); err != nil {
 				node.config.Logger.Warn("saving the member list failed", "error", err)
