@@ -174,3 +174,22 @@ func TestWatchIsAnsweredOnlyIfTheAssignmentDiffers(t *testing.T) {
 		require.Equal(t, protocol.StateClosed, updates[0].State)
 	}
 }
+
+func TestQueuedTicketOfADeadGatewayResolvesInTimeAfterAPromptRetry(t *testing.T) {
+	for _, isGatewayDead := range []bool{true, false} {
+		f := newFixture(t, shard.DefaultGenerationSize)
+		workers := slices.Clone(f.catalog.Workers)
+		for index := range workers {
+			workers[index].Liveness = catalog.Expired
+		}
+		f.changeCatalog(catalog.Change{Workers: workers})
+		require.Equal(t, protocol.StateQueued, f.admit(1, "a").State)
+		require.Equal(t, protocol.StateQueued, f.admit(2, "a").State)
+		if isGatewayDead {
+			f.runWithHeartbeats(5*time.Second, 2)
+		} else {
+			f.runWithHeartbeats(5*time.Second, 1, 2)
+		}
+		require.Equal(t, isGatewayDead, f.committed.GetOpenTicketCount() == 0, "isGatewayDead=%t", isGatewayDead)
+	}
+}

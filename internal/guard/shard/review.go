@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/prefetch"
@@ -73,6 +74,12 @@ func (r *reviewer) sweepTickets(step time.Duration) {
 
 // reviewTicket moves an open ticket toward an outcome, whatever has failed. It may close it.
 func (r *reviewer) reviewTicket(open *ticket) {
+	// A retry can attach before the dead gateway's session expires. The scheduler must still learn of that loss.
+	if open.queued && len(open.holders) > 1 && slices.ContainsFunc(open.holders, func(h holder) bool {
+		return h.session.expired && h.session.reply.Gateway == open.job.Gateway
+	}) {
+		r.withdrawJob(open)
+	}
 	r.holders.reviewHolders(open)
 	if open.assignment != 0 {
 		r.reviewAssigned(open)
@@ -111,11 +118,15 @@ func (r *reviewer) reviewUnassigned(open *ticket) {
 	case isHeld && !open.queued:
 		r.enqueueOrDefer(open)
 	case !isHeld && open.queued:
-		open.queued = false
-		r.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Withdraw(now, open.job) })
+		r.withdrawJob(open)
 	case !isHeld && r.step.elapsed-open.heldAt >= resumeGrace && r.step.now.Sub(state.Arrival) >= takeoverGrace:
 		r.assigner.failTicket(open, protocol.CodeGatewayLost)
 	}
+}
+
+func (r *reviewer) withdrawJob(open *ticket) {
+	open.queued = false
+	r.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Withdraw(now, open.job) })
 }
 
 func (r *reviewer) sendStop(open *ticket, reason protocol.StopReason) {
