@@ -10,6 +10,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // limitedLink carries frames to a worker in order, at a fixed rate. The worker answers only Pings and BodyBlocks.
@@ -184,4 +185,15 @@ func TestBestEffortBodiesKeepTheQueueShort(t *testing.T) {
 	l.link = l.connectWorker()
 	l.requireArrival(request, 750*time.Millisecond)
 	require.Less(t, l.maxQueueTime, 40*time.Millisecond) // See windowLimits.maxDelay.
+}
+
+func TestSmallBodiesKeepTheQueueShort(t *testing.T) {
+	const reason = "small bodies wait in the link's queue without a limit"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		l := newLimitedLink(t, 10, time.Millisecond)
+		for range 200 {
+			l.assignRequest(assuredTenant, protocol.PriorityConforming, protocol.LargeBodyBytes-1)
+		}
+		require.Less(t, l.maxQueueTime, time.Second, reason)
+	})
 }
