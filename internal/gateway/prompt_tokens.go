@@ -31,7 +31,7 @@ const (
 	allText
 	// labelText is a role, a name or an ID. Like the template around it, one of up to maxLabelTokens is not counted.
 	labelText
-	// reasoningText is contentText that chat templates drop from the messages before the last user message.
+	// reasoningText is contentText that many chat templates drop from the messages before the last user message.
 	reasoningText
 )
 
@@ -87,8 +87,9 @@ func classifyField(key string) textKind {
 	return noText
 }
 
-// countMessageTokens is countTokens for the array of a chat's messages, without the reasoning of earlier turns.
-func (c *jsonCursor) countMessageTokens() (tokenCount int) {
+// countMessageTokens is countTokens for the array of a chat's messages.
+// earlierReasoningCount is the part of tokenCount in the reasoning before the last user message.
+func (c *jsonCursor) countMessageTokens() (tokenCount, earlierReasoningCount int) {
 	var reasoningCount int
 	for c.enter(); c.nextItem(); {
 		if c.peek() != '{' {
@@ -114,10 +115,10 @@ func (c *jsonCursor) countMessageTokens() (tokenCount int) {
 		tokenCount += max(messageCount, 1-messageReasoningCount) // Like any object, it has at least 1 token.
 		reasoningCount += messageReasoningCount
 		if isUser && !hasOtherRole {
-			reasoningCount = 0
+			earlierReasoningCount = reasoningCount
 		}
 	}
-	return tokenCount + reasoningCount
+	return tokenCount + reasoningCount, earlierReasoningCount
 }
 
 // countTokens moves past the next value, a prompt or a part of one, and returns a lower estimate of its tokens.

@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 func TestMaxTokensCountsEveryGeneratedSequence(t *testing.T) {
@@ -91,7 +93,21 @@ func TestPromptTokensCountContentAndNoEncoding(t *testing.T) {
 		}[test.fields[1]]
 		summary, failure := summarizeBody([]byte(`{"model":"m",`+test.fields+`}`), endpoint)
 		require.Nil(t, failure)
-		require.Equal(t, test.expected, summary.size.PromptTokens, "%.80s", test.fields)
+		require.Equal(t, test.expected, summary.size.GetMinPromptTokens(), "%.80s", test.fields)
+	}
+}
+
+func TestEarlierReasoningCountsForCostButNotForContractLimit(t *testing.T) {
+	const body = `{"model":"m","messages":[{"content":"a","reasoning":"b c d"},{"role":"user","content":"e"},` +
+		`{"reasoning":"f g"}]}`
+	summary, failure := summarizeBody([]byte(body), protocol.EndpointChatCompletions)
+	require.Nil(t, failure)
+	var size protocol.RequestSize
+	require.NoError(t, codec.Decode(codec.Append(nil, &summary.size), &size))
+	require.EqualValues(t, 7, size.PromptTokens)
+	for limit, expected := range map[uint32]bool{3: false, 4: true} {
+		contract := catalog.Contract{MaxRequestBytes: 1000, MaxRequestTokens: limit}
+		require.Equal(t, expected, contract.Covers(size), "MaxRequestTokens %d", limit)
 	}
 }
 

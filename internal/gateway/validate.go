@@ -81,6 +81,8 @@ type bodyFields struct {
 	// values has the JSON text of each field, or "" if it is absent.
 	values       [len(fieldNames)]string
 	promptTokens int
+	// earlierReasoningTokens are a part of promptTokens.
+	earlierReasoningTokens int
 }
 
 // estimateParsingCost returns the cost of the structure of body, in bytes of plain text. It does not parse.
@@ -144,7 +146,9 @@ func (f *bodyFields) read(text string, promptField int) *apiError {
 		case index != promptField:
 			f.promptTokens += cursor.countTokens(classifyRequestField(key))
 		case index == fieldMessages && cursor.peek() == '[':
-			f.promptTokens += cursor.countMessageTokens()
+			tokenCount, earlierReasoningCount := cursor.countMessageTokens()
+			f.promptTokens += tokenCount
+			f.earlierReasoningTokens += earlierReasoningCount
 		default:
 			f.promptTokens += cursor.countTokens(contentText)
 		}
@@ -195,6 +199,7 @@ func (f *bodyFields) measureSize(endpoint protocol.Endpoint) (size protocol.Requ
 			sequences, maxSequences)
 	}
 	size.PromptTokens = uint32(f.promptTokens)
+	size.EarlierReasoningTokens = uint32(f.earlierReasoningTokens)
 	size.MaxTokens = uint32(min(max(counts[fieldMaxTokens], counts[fieldMaxCompletionTokens])*sequences, math.MaxUint32))
 	// Embeddings take one slot. A batch that needed a whole worker could never run beside a contract's reserve.
 	if sequences > 1 && endpoint != protocol.EndpointEmbeddings {

@@ -18,7 +18,7 @@ func (a *assignedJobs) scheduleOutputLimit(start protocol.Time, job *Job, w *wor
 	if size.MaxTokens != 0 || f.maxRequestTokens == 0 || job.Class != protocol.Assured || w.nonPreemptive {
 		return limit
 	}
-	limit.Tokens = f.maxRequestTokens - min(size.PromptTokens, f.maxRequestTokens-1)
+	limit.Tokens = f.maxRequestTokens - min(size.GetMinPromptTokens(), f.maxRequestTokens-1)
 	// P7 covers no unary job that runs for the whole deadline, so an estimate that is too low breaks no promise.
 	seconds := f.deadline
 	if p.cost.isTrained() {

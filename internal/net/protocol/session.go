@@ -137,6 +137,9 @@ func (a *Attempt) Code(c *codec.Coder) {
 type RequestSize struct {
 	BodyBytes    uint32
 	PromptTokens uint32 // a lower estimate, over all prompts
+	// EarlierReasoningTokens are those of PromptTokens in reasoning before a chat's last user message.
+	// Some chat templates drop them and others keep them.
+	EarlierReasoningTokens uint32
 	// MaxTokens is the larger of max_tokens and max_completion_tokens, times GetSequences; 0 if neither is given.
 	MaxTokens uint32
 	// Sequences is n or best_of, times the count of prompts. It is 0 for the usual single sequence: use GetSequences.
@@ -146,14 +149,21 @@ type RequestSize struct {
 // GetSequences returns the count of sequences that the request generates, at least 1. Embeddings count 1.
 func (s RequestSize) GetSequences() uint32 { return max(s.Sequences, 1) }
 
-// Code implements codec.Codable. Sequences is the upper half of the varint of MaxTokens. So it takes no byte in a
-// usual request, and the formats that predate it decode unchanged.
+// GetMinPromptTokens returns PromptTokens without those that a chat template may drop. Limits and bills use it.
+func (s RequestSize) GetMinPromptTokens() uint32 {
+	return s.PromptTokens - min(s.EarlierReasoningTokens, s.PromptTokens)
+}
+
+// Code implements codec.Codable. EarlierReasoningTokens and Sequences are the upper halves of two varints. So they take
+// no byte in a usual request, and the formats that predate them decode unchanged.
 func (s *RequestSize) Code(c *codec.Coder) {
 	codec.Uint(c, &s.BodyBytes)
-	codec.Uint(c, &s.PromptTokens)
+	prompt := uint64(s.EarlierReasoningTokens)<<32 | uint64(s.PromptTokens)
+	codec.Uint(c, &prompt)
 	output := uint64(s.Sequences)<<32 | uint64(s.MaxTokens)
 	codec.Uint(c, &output)
 	if c.IsDecoding() {
+		s.EarlierReasoningTokens, s.PromptTokens = uint32(prompt>>32), uint32(prompt)
 		s.Sequences, s.MaxTokens = uint32(output>>32), uint32(output)
 	}
 }

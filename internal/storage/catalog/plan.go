@@ -41,7 +41,7 @@ func GetDefaultBurst(floorRPS uint32) uint32 {
 // Covers reports whether a request is within the contract's size limits.
 func (t *Contract) Covers(size protocol.RequestSize) bool {
 	return size.BodyBytes <= t.MaxRequestBytes &&
-		(t.MaxRequestTokens == 0 || uint64(size.PromptTokens)+uint64(size.MaxTokens) <= uint64(t.MaxRequestTokens))
+		(t.MaxRequestTokens == 0 || uint64(size.GetMinPromptTokens())+uint64(size.MaxTokens) <= uint64(t.MaxRequestTokens))
 }
 
 // Code implements codec.Codable.

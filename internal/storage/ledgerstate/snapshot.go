@@ -11,7 +11,8 @@ import (
 )
 
 // Version 1 has no retained generations, no Usage.EstimatedRequests and nothing about moves of tenants.
-// Version 3 adds the skipped decision IDs and Ticket.IsCancelRequested, and is written only if there are any.
+// Version 3 adds the skipped decision IDs, Ticket.IsCancelRequested and RequestSize.EarlierReasoningTokens,
+// and is written only if there are any.
 const firstSnapshotVersion, snapshotVersion, skippedSnapshotVersion = 1, 2, 3
 
 // Snapshot is an immutable copy of a ledger. Equal ledgers encode to equal bytes.
@@ -130,7 +131,9 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	s.tickets = slices.DeleteFunc(s.tickets, func(ticket Ticket) bool { return ticket.ID == 0 })
 	slices.SortFunc(s.tickets, func(a, b Ticket) int { return cmp.Compare(a.ID, b.ID) })
 	version := uint8(snapshotVersion)
-	if len(s.skipped) > 0 || slices.ContainsFunc(s.tickets, func(ticket Ticket) bool { return ticket.IsCancelRequested }) {
+	if len(s.skipped) > 0 || slices.ContainsFunc(s.tickets, func(ticket Ticket) bool {
+		return ticket.IsCancelRequested || ticket.Size.EarlierReasoningTokens != 0
+	}) {
 		version = skippedSnapshotVersion
 	}
 	codec.Uint(c, &version)

@@ -131,7 +131,7 @@ func (r *relay) buildCompletion(err error) (completion core.Completion) {
 	}
 	completion.Tokens = r.counter.getTokens()
 	if !r.counter.hasPromptCount {
-		completion.Tokens.Prompt = min(estimatePromptTokens(r.request), job.Size.PromptTokens)
+		completion.Tokens.Prompt = min(estimatePromptTokens(r.request), job.Size.GetMinPromptTokens())
 	}
 	return completion
 }

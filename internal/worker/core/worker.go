@@ -286,7 +286,18 @@ func (w *Worker) isOverOutputLimit(now protocol.Time, job *Job) bool {
 	// A new leader has no estimate, and sends the contract's deadline as limit.Milliseconds.
 	age := now.Sub(job.start)
 	return limit.Milliseconds != 0 && age.Milliseconds() >= int64(limit.Milliseconds) &&
-		age.Seconds()*float64(job.getParallelism()) >= w.MeasuredTokenTime.Seconds()*float64(limit.Tokens)
+		age.Seconds() >= w.estimateOutputLimitSeconds(job)
+}
+
+// measuredTimeMargin allows for a server that is slower at a long context than when the executor measured it.
+const measuredTimeMargin = 1.5
+
+// estimateOutputLimitSeconds returns the time that a job may need to reach its OutputLimit. A server with a
+// PrefillTokenTime reads one prompt at a time, so the job may wait for one like its own in every slot.
+func (w *Worker) estimateOutputLimitSeconds(job *Job) float64 {
+	promptSeconds := w.PrefillTokenTime.Seconds() * float64(job.Size.GetMinPromptTokens()) * float64(w.Slots)
+	tokensPerSlot := float64(job.Assignment.OutputLimit.Tokens) / float64(job.getParallelism())
+	return measuredTimeMargin * (promptSeconds + w.MeasuredTokenTime.Seconds()*tokensPerSlot)
 }
 
 // SetAvailable records whether the worker's executor can take work. An
