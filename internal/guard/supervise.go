@@ -152,6 +152,7 @@ func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog, succe
 		Now:             n.Now(),
 		Catalog:         current,
 		GetCatalogTime:  n.peers.getCatalogTime,
+		HasControlLink:  n.router.HasControlLink,
 		DecideTime:      time.Duration(leadership.decideTime.Load()),
 		RoundTrip:       time.Duration(leadership.MedianRoundTrip.Load()),
 		GetWorkRate:     n.peers.getWorkRate,

@@ -61,6 +61,29 @@ func TestOutageOfOneShardLeavesOthersAloneAndReturnsItsSlots(t *testing.T) {
 	c.waitForStatus(hasBusyWorkers)
 }
 
+// partitionGuards blocks the link between two guards in both directions.
+func (c *cluster) partitionGuards(name, peer string) {
+	url := c.GetFile().FindNode(name).OpsURL + "/partitions/" + peer + "?peer=" + peer
+	_, err := ops.Call(c.Context(), waitTimeout, ops.Request{Method: http.MethodPut, URL: url})
+	require.NoError(c, err)
+}
+
+func TestShardLeaderCutOffFromTheControlLeaderHandsOver(t *testing.T) {
+	c := startCluster(t, 3, 3, 1)
+	findRemoteShard := func(status *admin.Status) int {
+		return slices.IndexFunc(status.Shards, func(s admin.ShardStatus) bool { return s.Leader != status.Control.Leader })
+	}
+	status := c.waitForStatus(func(status *admin.Status) bool { return isHealthy(status) && findRemoteShard(status) >= 0 })
+	endpoints := []string{status.Control.Leader, status.Shards[findRemoteShard(status)].Leader}
+	c.partitionGuards(endpoints[0], endpoints[1])
+	c.waitForStatus(func(status *admin.Status) bool {
+		return status.Control.Leader != "" && !slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool {
+			return shard.Leader == "" || shard.Leader != status.Control.Leader &&
+				slices.Contains(endpoints, shard.Leader) && slices.Contains(endpoints, status.Control.Leader)
+		})
+	})
+}
+
 func TestShardCutOffFromOnlyTheControlLeaderKeepsItsFloors(t *testing.T) {
 	c := startCluster(t, 9, 3, 2)
 	tenant := c.applyFloors(10)[0]
@@ -68,9 +91,7 @@ func TestShardCutOffFromOnlyTheControlLeaderKeepsItsFloors(t *testing.T) {
 	shard := c.findShardWithout(status, status.Control.Leader)
 	require.NoError(t, c.admin.MoveTenant(t.Context(), tenant, shard.ID))
 	for _, replica := range shard.Replicas {
-		url := c.GetFile().FindNode(replica.Name).OpsURL + "/partitions/test?peer=" + status.Control.Leader
-		_, err := ops.Call(t.Context(), waitTimeout, ops.Request{Method: http.MethodPut, URL: url})
-		require.NoError(t, err)
+		c.partitionGuards(replica.Name, status.Control.Leader)
 	}
 	stop := c.offerLoad(shortTokens, tenant)
 	time.Sleep(8 * time.Second) // This outlasts the shard's lease and the gateway's --decision-timeout.

@@ -36,12 +36,31 @@ func (r *Router) findRelay(to protocol.MemberID) protocol.MemberID {
 		return 0
 	}
 	for _, peer := range r.Process.ListPeers() {
-		if status := r.Process.GetLinkStatus(peer); peer != to && !status.IsSilent &&
-			!slices.Contains(status.SilentPeers, to) {
+		if peer != to && r.isLinkActive(peer, to) {
 			return peer
 		}
 	}
 	return 0
+}
+
+// HasControlLink reports whether the guard member, which may be this one, leads the control group or is known
+// to have a direct link to its leader that is silent in neither direction.
+func (r *Router) HasControlLink(member protocol.MemberID) bool {
+	leader := r.Process.GetLeader(protocol.ControlGroup)
+	if leader == 0 {
+		return false
+	}
+	// The SilentPeers of a silent link are outdated, so the direction from the leader is then left to member to check.
+	return r.isLinkActive(member, leader) && (r.isLinkActive(leader, member) || !r.isLinkActive(r.Self, leader))
+}
+
+// isLinkActive reports whether the link between two guards is known not to be silent in the direction from -> to.
+func (r *Router) isLinkActive(from, to protocol.MemberID) bool {
+	if from == r.Self {
+		return to == r.Self || !r.Process.GetLinkStatus(to).IsSilent
+	}
+	status := r.Process.GetLinkStatus(from)
+	return !status.IsSilent && !slices.Contains(status.SilentPeers, to)
 }
 
 func (r *Router) listSilentPeers() []protocol.MemberID {

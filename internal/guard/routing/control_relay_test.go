@@ -85,3 +85,23 @@ func TestRelayedFrameIsForwardedOnceAndOnlyBetweenMembers(t *testing.T) {
 		require.Equal(t, testCase.events, process.events, name)
 	}
 }
+
+func TestControlLinkRequiresBothDirections(t *testing.T) {
+	type linkStatuses = map[protocol.MemberID]routing.LinkStatus
+	for name, testCase := range map[string]struct {
+		links    linkStatuses
+		expected []bool // by member from 1
+	}{
+		"no fault":               {nil, []bool{true, true, true, true}},
+		"silent to the leader":   {linkStatuses{4: {IsSilent: true}}, []bool{false, true, true, false}},
+		"silent from the leader": {linkStatuses{4: {SilentPeers: []uint64{1, 2}}}, []bool{false, false, true, true}},
+		"peer is cut off":        {linkStatuses{2: {SilentPeers: []uint64{4}}}, []bool{true, false, true, true}},
+		"peer is silent":         {linkStatuses{2: {IsSilent: true}}, []bool{true, false, true, true}},
+		"outdated pong":          {linkStatuses{4: {IsSilent: true, SilentPeers: []uint64{2}}}, []bool{false, true, true, false}},
+	} {
+		router := routing.Router{Self: 1, Process: &relayingProcess{links: testCase.links}}
+		for index, expected := range testCase.expected {
+			require.Equal(t, expected, router.HasControlLink(uint64(index+1)), "%s: member %d", name, index+1)
+		}
+	}
+}

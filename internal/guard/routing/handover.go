@@ -17,6 +17,9 @@ const (
 	// fresherVoterDuration is how long a peer's catalog must have been fresher. After an election of the
 	// control leader, one guard always receives the next change before another.
 	fresherVoterDuration = 250 * time.Millisecond
+	// linkedVoterDuration is how long a voter must have had the link to the control leader that the shard's leader
+	// lacks. It outlasts the time in which the guards detect, one after another, that a control leader has failed.
+	linkedVoterDuration = time.Second
 	// rebalanceInterval is the least time from a handover to a return to the preferred leader.
 	rebalanceInterval = 30 * time.Second
 	// stableReplicaDuration is how long a replica must be a live voter before a leadership returns
@@ -50,9 +53,10 @@ const (
 
 // The reasons for a handover.
 const (
-	ReasonStaleCatalog = "no contact with the control leader"
-	ReasonSlowLeader   = "a peer is faster"
-	ReasonPreferred    = "preferred leader"
+	ReasonStaleCatalog  = "no contact with the control leader"
+	ReasonNoControlLink = "no direct link to the control leader"
+	ReasonSlowLeader    = "a peer is faster"
+	ReasonPreferred     = "preferred leader"
 )
 
 // IsCatalogFresh reports whether a catalog of catalogTime is current at cluster time now, which is 0 if unknown.
@@ -74,6 +78,8 @@ type LeadershipState struct {
 	Catalog   *catalog.Catalog
 	// GetCatalogTime returns the time of a peer's catalog, from its last pong.
 	GetCatalogTime func(peer protocol.MemberID) protocol.Time
+	// HasControlLink is Router.HasControlLink.
+	HasControlLink func(member protocol.MemberID) bool
 	// Speed is this process's, and DecideTime is the time that the leadership has spent in its steps.
 	Speed      Speed
 	DecideTime time.Duration
@@ -91,6 +97,7 @@ type HandoverPolicy struct {
 	epoch        uint64
 	preferred    replicaWatch  // during epoch
 	fresherSince time.Duration // 0 while no voter has a fresher catalog
+	linkedSince  time.Duration // 0 while findLinkedVoter finds none
 	slowness     slownessWatch // during epoch
 }
 
@@ -99,7 +106,7 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 	if p.epoch != state.Epoch {
 		p.epoch = state.Epoch
 		p.preferred = replicaWatch{}
-		p.fresherSince = 0
+		p.fresherSince, p.linkedSince = 0, 0
 		p.slowness = slownessWatch{startedAt: state.Monotonic, sampledAt: state.Monotonic, decideTime: state.DecideTime}
 	}
 	fasterVoter := p.slowness.observe(state)
@@ -108,6 +115,12 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 		p.fresherSince = 0
 	} else if p.fresherSince == 0 {
 		p.fresherSince = state.Monotonic
+	}
+	linkedVoter := findLinkedVoter(state)
+	if linkedVoter == 0 {
+		p.linkedSince = 0
+	} else if p.linkedSince == 0 {
+		p.linkedSince = state.Monotonic
 	}
 	preferred := state.Catalog.GetShard(state.Shard).Replicas[0]
 	isPreferredReady := p.preferred.observe(state, preferred)
@@ -118,6 +131,9 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 	case !isFresh && isDue(staleHandoverInterval) && state.Monotonic-p.fresherSince >= fresherVoterDuration:
 		// Its reservation lease would end, although a peer can still renew one.
 		successor, reason = fresherVoter, ReasonStaleCatalog
+	case linkedVoter != 0 && isDue(linkedVoterDuration) && state.Monotonic-p.linkedSince >= linkedVoterDuration:
+		// A relay keeps its catalog fresh, but carries no calls, such as a shard's resumption or a change of replicas.
+		successor, reason = linkedVoter, ReasonNoControlLink
 	case isFresh && isDue(speedPeriod) && fasterVoter != 0:
 		successor, reason = fasterVoter, ReasonSlowLeader
 	case isFresh && isDue(rebalanceInterval) && isPreferredReady && p.shouldReturn(state, preferred):
@@ -136,8 +152,13 @@ func (p *HandoverPolicy) shouldReturn(state *LeadershipState, preferred protocol
 	isSlower := rate != 0 && returnRatio*float64(rate) < float64(state.Speed.WorkRate)
 	hasMoreSteal := state.getStealAdvantage(preferred) <= -minStealAdvantage/2
 	isWorthStall := p.slowness.decideShare < maxCheapLoad || state.Speed.LostShare > minContendedShare
-	return !isSlower && !hasMoreSteal && isWorthStall &&
+	return !isSlower && !hasMoreSteal && isWorthStall && !state.losesControlLink(preferred) &&
 		state.countShards(state.Self) > max(state.countShards(preferred), 1)
+}
+
+// losesControlLink reports whether successor lacks this guard's link to the control leader, and so would hand back.
+func (s *LeadershipState) losesControlLink(successor protocol.MemberID) bool {
+	return s.HasControlLink(s.Self) && !s.HasControlLink(successor)
 }
 
 func (s *LeadershipState) getStealAdvantage(peer protocol.MemberID) int {
@@ -202,7 +223,7 @@ func (w *slownessWatch) getMinRatio(state *LeadershipState, voter protocol.Membe
 func (w *slownessWatch) findFasterVoter(state *LeadershipState) (best protocol.MemberID) {
 	var bestRatePerShard float64
 	for _, replica := range state.Replicas {
-		if replica.ID == state.Self || replica.State != core.StateVoter ||
+		if replica.ID == state.Self || replica.State != core.StateVoter || state.losesControlLink(replica.ID) ||
 			!IsCatalogFresh(state.Now, state.GetCatalogTime(replica.ID)) {
 			continue
 		}
@@ -220,6 +241,20 @@ func findFresherVoter(state *LeadershipState) protocol.MemberID {
 	for _, replica := range state.Replicas {
 		if catalogTime := state.GetCatalogTime(replica.ID); replica.State == core.StateVoter &&
 			catalogTime.Sub(state.Catalog.Time) > catalogFreshness/2 && state.Now.Sub(catalogTime) < catalogFreshness {
+			return replica.ID
+		}
+	}
+	return 0
+}
+
+// findLinkedVoter returns a current voter with a link to the control leader if this guard has none, and otherwise 0.
+func findLinkedVoter(state *LeadershipState) protocol.MemberID {
+	if state.HasControlLink(state.Self) {
+		return 0
+	}
+	for _, replica := range state.Replicas {
+		if replica.State == core.StateVoter && replica.Deficit != core.DeficitBulk && state.HasControlLink(replica.ID) &&
+			IsCatalogFresh(state.Now, state.GetCatalogTime(replica.ID)) {
 			return replica.ID
 		}
 	}

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -47,6 +48,7 @@ func newLeadershipState(otherLeader protocol.MemberID, rates []uint64) *Leadersh
 		Speed:           Speed{WorkRate: rates[1]},
 		GetLeader:       func(group uint32) protocol.MemberID { return []protocol.MemberID{2, otherLeader}[group-1] },
 		GetCatalogTime:  func(protocol.MemberID) protocol.Time { return 1 },
+		HasControlLink:  func(protocol.MemberID) bool { return true },
 		GetStealPercent: func(protocol.MemberID) int { return 0 },
 		GetWorkRate:     func(member protocol.MemberID) uint64 { return rates[member-1] },
 	}
@@ -139,6 +141,7 @@ func TestStaleLeaderHandsOverOnlyIfAPeerStaysFresher(t *testing.T) {
 	var peerTime protocol.Time
 	state := &LeadershipState{Self: 1, Epoch: 1, Replicas: []core.Replica{{ID: 2, State: core.StateVoter}},
 		Catalog:        &catalog.Catalog{Shards: []catalog.Shard{{Replicas: []protocol.MemberID{1, 2, 3}}}},
+		HasControlLink: func(protocol.MemberID) bool { return true },
 		GetCatalogTime: func(protocol.MemberID) protocol.Time { return peerTime }}
 	chooseAfter := func(duration time.Duration) protocol.MemberID {
 		state.Monotonic, state.Now = state.Monotonic+duration, state.Now.Add(duration)
@@ -151,4 +154,36 @@ func TestStaleLeaderHandsOverOnlyIfAPeerStaysFresher(t *testing.T) {
 	assert.Zero(t, chooseAfter(100*time.Millisecond))
 	assert.Zero(t, chooseAfter(300*time.Millisecond), "the catalog is still fresh")
 	assert.EqualValues(t, 2, chooseAfter(fresherVoterDuration))
+}
+
+func TestLeadershipMovesOnlyTowardALinkToTheControlLeader(t *testing.T) {
+	equalRates := []uint64{100, 100, 100}
+	for name, test := range map[string]struct {
+		linkedMembers         []protocol.MemberID
+		otherLeader, expected protocol.MemberID
+		rates                 []uint64
+		decideShare           float64
+	}{
+		"one voter has a link":         {[]protocol.MemberID{3}, 1, 3, equalRates, 0},
+		"no voter has a link":          {nil, 1, 0, equalRates, 0},
+		"preferred leader has a link":  {[]protocol.MemberID{1, 2}, 2, 1, equalRates, 0},
+		"preferred leader has no link": {[]protocol.MemberID{2, 3}, 2, 0, equalRates, 0},
+		"faster voter has a link":      {[]protocol.MemberID{2, 3}, 1, 3, []uint64{100, 100, 300}, 0.8},
+		"faster voter has no link":     {[]protocol.MemberID{1, 2}, 1, 0, []uint64{100, 100, 300}, 0.8},
+	} {
+		var policy HandoverPolicy
+		state := newLeadershipState(test.otherLeader, test.rates)
+		state.HasControlLink = func(member protocol.MemberID) bool { return slices.Contains(test.linkedMembers, member) }
+		assert.Equal(t, test.expected, runPolicy(&policy, state, time.Minute, test.decideShare), name)
+	}
+}
+
+func TestShortSilenceOfTheControlLinkMovesNoLeadership(t *testing.T) {
+	var policy HandoverPolicy
+	state := newLeadershipState(1, []uint64{100, 100, 100})
+	for _, isLinked := range []bool{false, true, false} {
+		state.HasControlLink = func(member protocol.MemberID) bool { return isLinked || member != state.Self }
+		assert.Zero(t, runPolicy(&policy, state, linkedVoterDuration*3/4, 0))
+	}
+	assert.EqualValues(t, 1, runPolicy(&policy, state, linkedVoterDuration/2, 0))
 }

@@ -48,6 +48,7 @@ func newPlacementModel(leaders ...protocol.MemberID) *placementModel {
 			Self: leader, Shard: id, Epoch: 1, Now: 1, OpenTicketCount: 1, Replicas: replicas, Catalog: current,
 			GetLeader:       func(group uint32) protocol.MemberID { return m.states[group-1].Self },
 			GetCatalogTime:  func(protocol.MemberID) protocol.Time { return 1 },
+			HasControlLink:  func(protocol.MemberID) bool { return true },
 			GetStealPercent: func(id protocol.MemberID) int { return m.guards[id-1].meter.GetReportedSteal(m.now) },
 			GetWorkRate:     func(id protocol.MemberID) uint64 { return m.guards[id-1].meter.GetReportedRate(m.now) },
 		})

@@ -159,6 +159,7 @@ func (g *guard) superviseShards() {
 				GetStealPercent: func(protocol.MemberID) int { return 0 },
 				GetWorkRate:     func(protocol.MemberID) uint64 { return 0 }, // Virtual processors are equally fast.
 				GetLeader:       g.GetLeader,
+				HasControlLink:  g.HasControlLink,
 				GetCatalogTime:  func(id protocol.MemberID) protocol.Time { return g.peers[id-1].catalogTime },
 			},
 		)
