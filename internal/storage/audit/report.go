@@ -47,7 +47,7 @@ type Counts struct {
 	// They are not in Offered. FloorUnknown is the most that they add to FloorMissed.
 	Unconfirmed  uint64 `json:"unconfirmed"`
 	FloorUnknown uint64 `json:"floor_unknown"`
-	// Incomplete is set if a gateway's counts are missing, unconfirmed, or have no model.
+	// Incomplete is set if a gateway's counts are missing, unconfirmed, have no model, or leave OutsideShareMissed open.
 	Incomplete bool `json:"incomplete"`
 }
 
@@ -111,6 +111,8 @@ type windowState struct {
 	row      *ReportRow
 	contract catalog.Contract
 	floor    protocol.FloorCounts
+	// The conforming tickets that are counted as on time, within the slot share and beyond it.
+	withinShareOnTime, outsideShareOnTime uint64
 }
 
 type reportBuilder struct {
@@ -305,7 +307,23 @@ func (b *reportBuilder) addLateResponses(list []protocol.LateResponses) {
 		row.Late += count
 		row.ConformingOnTime -= conformingCount
 		row.ConformingMissed += conformingCount
+		state.addLateShares(conformingCount)
 	}
+}
+
+// addLateShares adds to OutsideShareMissed the fewest of lateCount conforming tickets that were beyond the slot share.
+// A gateway does not know which were, so the row is incomplete if more can have been.
+func (w *windowState) addLateShares(lateCount uint64) {
+	if lateCount > w.withinShareOnTime+w.outsideShareOnTime { // The state was released after their outcomes.
+		w.row.Incomplete = w.row.Incomplete || w.row.OutsideShare > 0
+		return
+	}
+	withinCount := min(lateCount, w.withinShareOnTime)
+	outsideCount := lateCount - withinCount
+	w.row.Incomplete = w.row.Incomplete || min(lateCount, w.outsideShareOnTime) > outsideCount
+	w.row.OutsideShareMissed += outsideCount
+	w.withinShareOnTime -= withinCount
+	w.outsideShareOnTime -= outsideCount
 }
 
 func (w *windowState) addDecision(isEligible, isAssured bool) {
@@ -335,6 +353,11 @@ func (w *windowState) addOutcome(next *event, now protocol.Time) {
 		w.row.OnTime++
 		if next.conforming {
 			w.row.ConformingOnTime++
+			if w.isOutsideShare(&next.request) {
+				w.outsideShareOnTime++
+			} else {
+				w.withinShareOnTime++
+			}
 		}
 	case protocol.Late:
 		w.row.Late++
@@ -348,11 +371,14 @@ func (w *windowState) addOutcome(next *event, now protocol.Time) {
 	}
 }
 
+func (w *windowState) isOutsideShare(ticket *request) bool {
+	// The scheduler also gives borrowed priority to a ticket that is decided after its deadline.
+	return ticket.outsideShare || ticket.borrowed && ticket.decisionTime.Sub(ticket.arrival) <= w.contract.Deadline
+}
+
 // addConforming is called once for each conforming ticket: at its outcome, or at the end of the log.
 func (w *windowState) addConforming(ticket *request, isMiss bool) {
-	// The scheduler also gives borrowed priority to a ticket that is decided after its deadline.
-	isOutsideShare := ticket.outsideShare ||
-		ticket.borrowed && ticket.decisionTime.Sub(ticket.arrival) <= w.contract.Deadline
+	isOutsideShare := w.isOutsideShare(ticket)
 	if isOutsideShare {
 		w.row.OutsideShare++
 	}

@@ -100,6 +100,38 @@ func TestReportCountsALateResponseOfATimelyOutcome(t *testing.T) {
 	}
 }
 
+func TestLateResponseBeyondTheSlotShareIsNoMissWithinIt(t *testing.T) {
+	for _, test := range []struct {
+		withinCount, outsideCount, lateCount int
+		expectedOutsideMissed                uint64
+		isIncomplete                         bool
+	}{
+		{2, 0, 1, 0, false},
+		{0, 2, 1, 1, false},
+		{1, 2, 3, 2, false},
+		{1, 1, 1, 0, true},
+		{1, 2, 2, 1, true},
+	} {
+		history, arrival := audittest.NewHistory(1, 2, 1, 5), getTime(0.5)
+		shard := history.Shards[0]
+		for index := range test.withinCount + test.outsideCount {
+			id := protocol.DecisionID(index + 1)
+			decision := newDecision(id, 1, protocol.Assured, string(rune('a'+index)), arrival)
+			decision.OutsideShare = index >= test.withinCount
+			shard.AppendEntry(arrival, gatewayRecord, decision, newAssign(id))
+			shard.AppendEntry(arrival, newCompletion(id))
+		}
+		shard.AppendEntry(getTime(1.5), gatewayRecord, &record.Counts{Counts: protocol.Counts{
+			From: audittest.Start, Through: audittest.Start, LateResponses: []protocol.LateResponses{
+				{Window: audittest.Start, Tenant: 1, Model: 1, Count: uint32(test.lateCount), Conforming: true},
+			},
+		}})
+		totals := computeTotals(t, history)
+		require.Equal(t, []any{uint64(test.lateCount), test.expectedOutsideMissed, test.isIncomplete},
+			[]any{totals.ConformingMissed, totals.OutsideShareMissed, totals.Incomplete}, "%+v", test)
+	}
+}
+
 // The log has no record of the gateway after its first window, and so cannot tell a partition from a crash.
 func TestLongPartitionOfAGatewayThatDiesIsMarked(t *testing.T) {
 	const reason = "the row is not marked incomplete"
