@@ -31,6 +31,8 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 	p := w.pool
 	job.slotCount = job.getSlotCountOn(w)
 	placement := a.getPlacement(now, job, w)
+	job.isSpeculative = job.isSpeculativeOn(now, w)
+	placement.RejectEarly = placement.RejectEarly || job.isSpeculative
 	startsAtOnce := w.assigned+job.slotCount <= w.slots
 	var queueWait time.Duration
 	if !startsAtOnce {

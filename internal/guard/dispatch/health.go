@@ -164,6 +164,10 @@ func (w *worker) shouldWaitForSmallerTrial(now protocol.Time, job *Job) bool {
 // If it waited in vain for a slot that should have been released, the worker makes no progress.
 func (w *worker) recordRejection(now protocol.Time, job *Job) {
 	job.rejectionCount = min(job.rejectionCount, math.MaxUint8-1) + 1
+	if job.isSpeculative {
+		job.recordSpeculativeRejection(now, w)
+		return
+	}
 	if job.isSlowIfRejected && now < job.startsBy {
 		job.wasRejectedAsSlow = true
 		w.reportedSlowUntil = now.Add(toDuration(job.flow.deadline))

@@ -44,6 +44,12 @@ type Job struct {
 	hasOutputLimit bool
 	// hasPinLimit is set for an assigned job that counts toward worker.pinLimit.
 	hasPinLimit bool
+	// isSpeculative is set for an assigned job that other shards' pinned slots may keep from starting.
+	isSpeculative bool
+	// isDeferred is set while the job is in jobQueue.deferred, by its queueNode.
+	isDeferred bool
+	// skipsRejectingWorkers is set only during the first search of findWorkerForQueuedJob.
+	skipsRejectingWorkers bool
 	// isExclusive is protocol.Assignment.IsExclusive.
 	isExclusive bool
 	// expected and bound are the guard's own estimate and upper estimate of the
@@ -61,6 +67,9 @@ type Job struct {
 
 	losses     []loss // oldest first
 	hasHadLoss bool
+	// rejectingWorkers have rejected a speculative assignment, and retryAt ends the backoff after the last one.
+	rejectingWorkers []protocol.WorkerID
+	retryAt          protocol.Time
 
 	// While queued:
 	queued                bool

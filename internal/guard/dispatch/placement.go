@@ -182,7 +182,7 @@ func (s *workerSelector) findWorker(now protocol.Time, job *Job) (*worker, proto
 
 // isEligibleFor applies the conditions that depend on the job, and so are in no worker set.
 func (w *worker) isEligibleFor(now protocol.Time, job *Job) bool {
-	return w.hasUnpinnedSlotsFor(now, job) && !w.isLinkAvoided(now, job)
+	return w.hasUnpinnedSlotsFor(now, job) && !job.isSkippingWorker(w) && !w.isLinkAvoided(now, job)
 }
 
 // findEligibleWorker returns the best of the next maxSampleCount eligible workers of tier, or nil.

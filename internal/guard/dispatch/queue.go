@@ -36,6 +36,7 @@ type jobQueue struct {
 	inventory *inventory
 	selector  *workerSelector
 	expiry    minHeap[Job] // every queued job, by when its queue_timeout began
+	deferred  minHeap[Job] // the queued jobs in backoff, by retryAt
 }
 
 // flowQueue holds one flow's queued jobs of one priority and length class, by arrival.
@@ -114,6 +115,11 @@ func (q *jobQueue) removeJob(job *Job) {
 	p := job.flow.pool
 	job.queued = false
 	q.expiry.remove(&job.expiryNode)
+	if job.isDeferred {
+		job.isDeferred = false
+		q.deferred.remove(&job.queueNode)
+		return
+	}
 	p.countQueuedJob(job, -1)
 	if job.priority == protocol.PriorityConforming {
 		p.conforming.remove(&job.queueNode)
@@ -201,7 +207,7 @@ func (q *jobQueue) findNextConformingJob(now protocol.Time, p *pool) (*Job, *wor
 	}()
 	for job := p.conforming.getMin(); job != nil; job = p.conforming.getMin() {
 		if job.flow.isWithinShare(now, job) {
-			if w, _ := q.selector.findWorker(now, job); w != nil {
+			if w := q.findWorkerForQueuedJob(now, job); w != nil {
 				return job, w
 			}
 			if job.slotCount == 1 && len(p.failedLinks[job.Gateway]) == 0 || len(skipped) == maxSkippedJobs {
@@ -253,7 +259,7 @@ func (q *jobQueue) findNextLentJob(now protocol.Time, lanes *[lengthCount]minHea
 		if best == nil {
 			return nil, nil
 		}
-		if w, _ := q.selector.findWorker(now, best); w != nil {
+		if w := q.findWorkerForQueuedJob(now, best); w != nil {
 			return best, w
 		}
 		tried[best.length] = true

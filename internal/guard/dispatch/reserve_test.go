@@ -172,3 +172,69 @@ func TestRejectedJobWaitsForAnUnreachableReserveOnlyUntilItsDeadline(t *testing.
 	assert.False(t, w.isEligibleFor(testEpoch, job))
 	assert.True(t, w.isEligibleFor(testEpoch.Add(2*testDeadline), job))
 }
+
+// The second contract's requests are wider than every reserve, and the other shard pins all other slots.
+func TestRejectedJobsOfSeveralSequencesDelayNoOtherContract(t *testing.T) {
+	s := newScenario(neverCancels, shortCommit)
+	s.workers, s.slots, s.shards, s.runTime = 4, 16, 2, 20*time.Second
+	s.tenants = []tenantSpec{
+		{floorRPS: 40, rate: 30, size: drawInteractiveSize},
+		{floorRPS: 40, rate: 3, start: 4 * time.Second, sequences: 10, size: newFixedSize(testServiceTime)},
+		{rate: 30, start: time.Second, shard: 1, size: newFixedSize(time.Minute)},
+	}
+	c := s.run()
+	assertLatencyFloor(t, c, 1)
+	require.Positive(t, c.tenantResults[1].timedOut)
+	var maxRejectionCount uint8
+	for _, r := range c.requests {
+		maxRejectionCount = max(maxRejectionCount, r.rejectionCount)
+	}
+	assert.LessOrEqual(t, int(maxRejectionCount), 20)
+}
+
+// submitUnreservedJob assigns a conforming job that is wider than every reserve of a split, idle pool.
+func submitUnreservedJob(t *testing.T) (*Scheduler, *Job) {
+	t.Helper()
+	spec := newScenario(neverCancels, shortCommit)
+	spec.workers, spec.slots, spec.shards = 4, 16, 2
+	spec.tenants = []tenantSpec{{floorRPS: 60}, {shard: 1}}
+	s := New(Config{})
+	s.SetCatalog(testEpoch, spec.buildCatalog())
+	job := newJob(assuredTenant, testEpoch)
+	job.Features.Size.Sequences = uint32(s.inventory.pools[0].maxReservedSlots) + 1
+	require.NotZero(t, s.Submit(testEpoch, job).Placement.Worker)
+	return s, job
+}
+
+func TestRejectedJobOfSeveralSequencesTriesEveryWorkerAndBacksOff(t *testing.T) {
+	s, job := submitUnreservedJob(t)
+	rejectionCounts := map[protocol.WorkerID]int{}
+	for now := testEpoch; now.Sub(testEpoch) < 5*time.Second; now = now.Add(time.Millisecond) {
+		if w := job.worker; w != nil {
+			rejectionCounts[w.id]++
+			s.Unassign(now, job, false)
+			s.Enqueue(now, job)
+			require.False(t, w.isTooSlowFor(job) || w.congested, "the rejection changed the health of worker %d", w.id)
+		}
+		s.Tick(now)
+		drainJobs(s, now)
+	}
+	assert.Len(t, rejectionCounts, 4)
+	assert.InDelta(t, 12, int(job.rejectionCount), 2)
+}
+
+func TestJobInBackoffCanBeWithdrawn(t *testing.T) {
+	s, job := submitUnreservedJob(t)
+	for range maxEarlyRejections + 1 {
+		s.Unassign(testEpoch, job, false)
+		s.Enqueue(testEpoch, job)
+		drainJobs(s, testEpoch)
+	}
+	require.Nil(t, job.worker)
+	s.Withdraw(testEpoch, job)
+	now := testEpoch.Add(2 * time.Second)
+	s.Tick(now)
+	assert.Empty(t, drainJobs(s, now))
+	s.Enqueue(now, job)
+	assert.Len(t, drainJobs(s, now), 1)
+}

@@ -202,6 +202,10 @@ func (s *Scheduler) Enqueue(now protocol.Time, job *Job) {
 		return
 	}
 	s.prepareJob(now, job).drained = false
+	if now < job.retryAt {
+		s.queue.deferJob(job)
+		return
+	}
 	s.queue.pushJob(job)
 }
 
@@ -307,6 +311,7 @@ func (s *Scheduler) Tick(now protocol.Time) {
 	elapsed := min(now.Sub(cmp.Or(s.tickedAt, now)), refreshInterval)
 	s.tickedAt = now
 	s.assigned.reclassifyJobs(now)
+	s.queue.resumeDeferredJobs(now)
 	for _, p := range s.inventory.pools {
 		p.drained = false
 		for _, f := range p.contracts {

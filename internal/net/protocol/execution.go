@@ -42,7 +42,7 @@ type Assignment struct {
 	// that priority, after every borrowed job, once it has been on the worker that long.
 	DemoteAfter time.Duration
 	// RejectEarly makes the worker reject the job on arrival if the tokens of its running jobs are
-	// overdue, or if it expects no slot within MaxWait. Only a job of PriorityConforming has it.
+	// overdue, or if it expects no slot within MaxWait. A job of PriorityBestEffort never has it.
 	RejectEarly bool
 	// IsExclusive gives the job all the worker's slots, because its prompt would delay any other job.
 	IsExclusive bool

@@ -44,7 +44,7 @@ func (d *jobDurations) predictRemaining(now protocol.Time, job *Job) time.Durati
 	return time.Duration(seconds*float32(time.Second)) - age
 }
 
-// expectsSlots reports whether a new conforming job will probably get its slots well within its MaxWait.
+// expectsSlots reports whether a new assured job will probably get its slots well within its MaxWait.
 func (w *Worker) expectsSlots(now protocol.Time, dispatch *protocol.Dispatch) bool {
 	assignment := &dispatch.Assignment
 	missingCount := w.queued[protocol.PriorityConforming].slotCount + w.getSlotCount(dispatch) - w.getFreeSlots()
