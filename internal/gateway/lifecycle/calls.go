@@ -149,6 +149,9 @@ func (w *WorkerClient) startCall(request *Request) {
 		isBulk := !isFetch && len(request.Body) >= bulkBytes && request.Status.Class == protocol.BestEffort
 		link = w.links.acquire(linkName{worker.Address, isBulk}, w.now, w.uptime)
 	}
+	if link != nil {
+		link.workerID = worker.ID
+	}
 	if link == nil || link.suspected && !isFetch && !call.written {
 		w.handleCallFailure(request)
 		return

@@ -31,7 +31,10 @@ type Link struct {
 	// These are call handles, which ascend: of the last Dispatch without an upload, of the last one before a Ping,
 	// and of the last one that is known to have arrived. A reply about an earlier call says nothing of a later one.
 	dispatchedCall, pingedCall, confirmedCall uint64
-	// suspected says that the Ping is overdue. The link then takes no new assignment.
+	// workerID is the worker of the last call, or 0.
+	workerID protocol.WorkerID
+	// suspected says that the Ping is overdue, or that the dial is one of redialLink.
+	// The link then takes no new assignment.
 	suspected bool
 	acks      ackQueue
 	reads     readQueue

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/codec"
@@ -30,7 +31,11 @@ func (w *WorkerClient) HandleWorkerConnect(now time.Duration, link *Link) {
 // HandleWorkerDisconnect reports that the link's dial failed or its connection ended.
 func (w *WorkerClient) HandleWorkerDisconnect(now time.Duration, link *Link) {
 	w.setTime(now)
-	w.closeLink(link)
+	if !link.connected && w.uptime-link.silentSince >= minLinkTimeout { // A faster failure delays no assignment.
+		w.redialLink(link)
+	} else {
+		w.closeLink(link)
+	}
 }
 
 // HandleWorkerFrame decodes and handles a frame from a worker. After an error, close the connection.
@@ -106,6 +111,22 @@ func (w *WorkerClient) HandleStorageFull(now time.Duration, link *Link, full *pr
 func (w *WorkerClient) closeLink(link *Link) {
 	w.links.close(link)
 	w.failCalls(link)
+}
+
+// redialLink closes a link that got no answer, and dials again while its worker counts as capacity. The new link
+// is suspected until it connects, so that a trial assignment fails at once and can still meet its deadline.
+func (w *WorkerClient) redialLink(link *Link) {
+	if link.closed {
+		return
+	}
+	w.closeLink(link)
+	worker := w.catalog.GetWorker(link.workerID)
+	if (worker == nil || !worker.CountsAsCapacity()) && !slices.Contains(w.predialAddresses, link.Address) {
+		return
+	}
+	if next := w.links.acquire(link.name, link.usedAt, w.uptime); next != nil {
+		next.workerID, next.suspected = link.workerID, true
+	}
 }
 
 func (w *WorkerClient) failCalls(link *Link) {

@@ -97,3 +97,57 @@ func TestExplainedSilenceIsNotReportedEarly(t *testing.T) {
 		})
 	}
 }
+
+func TestAssignmentDoesNotWaitForTheRedialOfAnUnreachableWorker(t *testing.T) {
+	for name, failLink := range map[string]func(*harness){
+		"dial times out": func(h *harness) {
+			h.assign(h.submit(newRequest(assuredTenant)), 1, 1)
+			h.runFor(linkCloseTimeout + 2*linkTickInterval)
+		},
+		"dial fails after a delay": func(h *harness) {
+			h.assign(h.submit(newRequest(assuredTenant)), 1, 1)
+			h.runFor(time.Second)
+			h.Workers.HandleWorkerDisconnect(h.time, h.dialed[0])
+		},
+		"predial times out": func(h *harness) {
+			h.Workers.links.maxCount, h.config.MaxPredialedWorkers = 10, 10
+			h.runFor(predialInterval + linkCloseTimeout + 4*linkTickInterval)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 1, RouteDirect)
+			failLink(h)
+			for assignment := protocol.AssignmentID(2); assignment < 50; assignment++ {
+				h.takeReportKinds()
+				h.assign(h.submit(newRequest(assuredTenant)), 1, assignment)
+				require.Equal(t, []protocol.ReportKind{protocol.ReportUndelivered}, h.takeReportKinds())
+				h.runFor(100 * time.Millisecond)
+			}
+
+			h.Workers.HandleWorkerConnect(h.time, h.Workers.links.byName[linkName{address: "worker-a"}])
+			h.assign(h.submit(newRequest(assuredTenant)), 1, 50)
+			require.Len(t, h.dispatches, 1)
+		})
+	}
+}
+
+func TestRedialEndsAfterARefusalOrTheWorkersLoss(t *testing.T) {
+	for name, endRedial := range map[string]func(*harness){
+		"refusal": func(h *harness) { h.Workers.HandleWorkerDisconnect(h.time, h.dialed[1]) },
+		"loss": func(h *harness) {
+			worker := newWorker(1, "worker-a")
+			worker.Liveness = catalog.Lost
+			h.publish(catalog.Change{Workers: []catalog.Worker{worker}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 1, RouteDirect)
+			h.assign(h.submit(newRequest(assuredTenant)), 1, 1)
+			h.runFor(linkCloseTimeout + linkTickInterval)
+			require.Len(t, h.dialed, 2)
+			endRedial(h)
+			h.runFor(3 * linkCloseTimeout)
+			require.Len(t, h.dialed, 2)
+		})
+	}
+}

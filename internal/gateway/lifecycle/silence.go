@@ -48,7 +48,7 @@ func (w *WorkerClient) checkSilence(link *Link, ownDelay time.Duration) {
 	switch silence := w.uptime - link.silentSince; {
 	case silence < minLinkTimeout:
 	case silence >= linkCloseTimeout:
-		w.closeLink(link)
+		w.redialLink(link)
 	case !link.connected:
 		if silence >= maxLinkPingTimeout { // The dial continues, for later calls.
 			w.failCalls(link)
