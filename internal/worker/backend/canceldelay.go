@@ -59,7 +59,7 @@ func (b *Backend) updateCancelDelay(ctx context.Context, p *profile) {
 	b.driver.Update(func(_ protocol.Time, host *core.Host) {
 		b.stopsOnHalfClose = l.halfCloseTimeout > 0
 		// A stall inflates the mean, and a probe takes at least the time of a token.
-		b.worker.MeasuredTokenTime = min(time.Duration(l.tokenTime.Load()), p.probeTime)
+		b.worker.MeasuredTokenTime = min(l.tokenTime.getMean(), p.probeTime)
 		host.SetCancelDelay(b.worker, delay)
 		host.SetPrefillTokenTime(b.worker, prefillTokenTime)
 	})
@@ -174,8 +174,7 @@ type load struct {
 	ended <-chan struct{}
 	// firstTokenTime is the latency of the first stream, on an idle server.
 	firstTokenTime time.Duration
-	// tokenTime is a stream's mean time between tokens, as a time.Duration.
-	tokenTime atomic.Int64
+	tokenTime      tokenTimer
 	// concurrency is the count of streams that ran at once.
 	concurrency int
 	// requestEnds has a channel for each request, which is closed at the end of its exchange.
@@ -184,6 +183,28 @@ type load struct {
 	// hasSilentTrial says that no stream had a token for half of a slow trial, as in a stall of the agent or the server.
 	hasSilentTrial bool
 	mustRepeat     bool
+}
+
+// tokenTimer keeps the mean time between tokens of the stream with the most tokens. A new stream's first
+// tokens can arrive in one read, so its mean can be near 0.
+type tokenTimer struct {
+	mutex      sync.Mutex
+	tokenCount int64
+	mean       time.Duration
+}
+
+func (t *tokenTimer) recordStream(tokenCount int64, elapsed time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if tokenCount >= t.tokenCount {
+		t.tokenCount, t.mean = tokenCount, elapsed/time.Duration(tokenCount)
+	}
+}
+
+func (t *tokenTimer) getMean() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.mean
 }
 
 // silenceTimer measures the longest interval without a token.
@@ -282,7 +303,7 @@ func (l *load) newScanner(reportStart func()) *eventScanner {
 			reportStart()
 		default:
 			tokenCount += estimate
-			l.tokenTime.Store(int64(time.Since(firstToken)) / tokenCount)
+			l.tokenTime.recordStream(tokenCount, time.Since(firstToken))
 		}
 		return err
 	})}
@@ -333,7 +354,7 @@ func (l *load) replaceRequest(ctx context.Context, closed *loadRequest) time.Dur
 	if !hasToken {
 		return cancelNever
 	}
-	fullDuration := time.Duration(l.tokenTime.Load()) * time.Duration(closed.maxTokens)
+	fullDuration := l.tokenTime.getMean() * time.Duration(closed.maxTokens)
 	if delay > max(slowCancelDelay, fullDuration/2) {
 		// The slot came from the end of a request, and not from the cancellation.
 		return cancelNever

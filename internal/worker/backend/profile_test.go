@@ -101,6 +101,35 @@ func TestCancelDelayIsMeasured(t *testing.T) {
 	}
 }
 
+// doublingWriter repeats its first token event, so that two arrive in one read.
+type doublingWriter struct {
+	http.ResponseWriter
+	hasWritten bool
+}
+
+func (w *doublingWriter) Write(data []byte) (int, error) {
+	if !w.hasWritten && string(data) == tokenEvent {
+		_, _ = w.ResponseWriter.Write(data)
+	}
+	w.hasWritten = true
+	return w.ResponseWriter.Write(data)
+}
+
+func (w *doublingWriter) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() }
+
+func TestCancelDelayIsMeasuredWhenFirstTokensArriveTogether(t *testing.T) {
+	const delay = 400 * time.Millisecond
+	serve := serveSlots(delay, 0)
+	config := startMock(t, nil, map[string]http.HandlerFunc{
+		probeRoute: func(writer http.ResponseWriter, request *http.Request) {
+			serve(&doublingWriter{ResponseWriter: writer}, request)
+		},
+	})
+	config.MeasureCancelDelay = true
+	f := startFixture(t, config, 2, time.Hour)
+	require.Positive(t, f.backend.worker.CancelDelay)
+}
+
 func TestTokensAreCountedOverAllChoices(t *testing.T) {
 	formatEvent := func(index int, text string, prompt, completion int) string {
 		return fmt.Sprintf(`data: {"choices":[{"index":%d,"text":%q}],"usage":{"prompt_tokens":%d,"completion_tokens":%d}}`+
