@@ -20,6 +20,8 @@ const (
 	// linkedVoterDuration is how long a voter must have had the link to the control leader that the shard's leader
 	// lacks. It outlasts the time in which the guards detect, one after another, that a control leader has failed.
 	linkedVoterDuration = time.Second
+	// maxLinkBackoffShift bounds how often that doubles between handovers that fail or are undone.
+	maxLinkBackoffShift = 6
 	// rebalanceInterval is the least time from a handover to a return to the preferred leader.
 	rebalanceInterval = 30 * time.Second
 	// stableReplicaDuration is how long a replica must be a live voter before a leadership returns
@@ -97,8 +99,10 @@ type HandoverPolicy struct {
 	epoch        uint64
 	preferred    replicaWatch  // during epoch
 	fresherSince time.Duration // 0 while no voter has a fresher catalog
-	linkedSince  time.Duration // 0 while findLinkedVoter finds none
+	linkedSince  time.Duration // 0 while listLinkedVoters lists none
 	slowness     slownessWatch // during epoch
+	// linkHandoverCount counts the handovers for ReasonNoControlLink since this guard last led with a link.
+	linkHandoverCount int
 }
 
 // ChooseSuccessor returns the member to which the leadership must move now, and why, or 0.
@@ -116,7 +120,7 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 	} else if p.fresherSince == 0 {
 		p.fresherSince = state.Monotonic
 	}
-	linkedVoter := findLinkedVoter(state)
+	linkedVoter, linkInterval := p.chooseLinkedVoter(state)
 	if linkedVoter == 0 {
 		p.linkedSince = 0
 	} else if p.linkedSince == 0 {
@@ -131,9 +135,10 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 	case !isFresh && isDue(staleHandoverInterval) && state.Monotonic-p.fresherSince >= fresherVoterDuration:
 		// Its reservation lease would end, although a peer can still renew one.
 		successor, reason = fresherVoter, ReasonStaleCatalog
-	case linkedVoter != 0 && isDue(linkedVoterDuration) && state.Monotonic-p.linkedSince >= linkedVoterDuration:
+	case linkedVoter != 0 && isDue(linkInterval) && state.Monotonic-p.linkedSince >= linkedVoterDuration:
 		// A relay keeps its catalog fresh, but carries no calls, such as a shard's resumption or a change of replicas.
 		successor, reason = linkedVoter, ReasonNoControlLink
+		p.linkHandoverCount++
 	case isFresh && isDue(speedPeriod) && fasterVoter != 0:
 		successor, reason = fasterVoter, ReasonSlowLeader
 	case isFresh && isDue(rebalanceInterval) && isPreferredReady && p.shouldReturn(state, preferred):
@@ -247,18 +252,31 @@ func findFresherVoter(state *LeadershipState) protocol.MemberID {
 	return 0
 }
 
-// findLinkedVoter returns a current voter with a link to the control leader if this guard has none, and otherwise 0.
-func findLinkedVoter(state *LeadershipState) protocol.MemberID {
+// chooseLinkedVoter returns a voter with a link to the control leader if this guard has none, and otherwise 0, and
+// the least time since the last handover. A voter whose disk lags cannot take the leadership, or hands it back, so
+// each attempt takes the next voter, and the interval doubles once all have been tried.
+func (p *HandoverPolicy) chooseLinkedVoter(state *LeadershipState) (protocol.MemberID, time.Duration) {
 	if state.HasControlLink(state.Self) {
-		return 0
+		p.linkHandoverCount = 0
+		return 0, 0
 	}
+	voters := listLinkedVoters(state)
+	if len(voters) == 0 {
+		return 0, 0
+	}
+	shift := min(max(p.linkHandoverCount-len(voters)+1, 0), maxLinkBackoffShift)
+	return voters[p.linkHandoverCount%len(voters)], linkedVoterDuration << shift
+}
+
+// listLinkedVoters returns the current voters with a link to the control leader.
+func listLinkedVoters(state *LeadershipState) (voters []protocol.MemberID) {
 	for _, replica := range state.Replicas {
 		if replica.State == core.StateVoter && replica.Deficit != core.DeficitBulk && state.HasControlLink(replica.ID) &&
 			IsCatalogFresh(state.Now, state.GetCatalogTime(replica.ID)) {
-			return replica.ID
+			voters = append(voters, replica.ID)
 		}
 	}
-	return 0
+	return voters
 }
 
 // replicaWatch follows one replica during one leadership.

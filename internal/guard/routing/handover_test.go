@@ -187,3 +187,17 @@ func TestShortSilenceOfTheControlLinkMovesNoLeadership(t *testing.T) {
 	}
 	assert.EqualValues(t, 1, runPolicy(&policy, state, linkedVoterDuration/2, 0))
 }
+
+func TestUndoneLinkHandoverTriesTheNextVoterAndBacksOff(t *testing.T) {
+	var policy HandoverPolicy
+	state := newLeadershipState(1, []uint64{100, 100, 100})
+	state.HasControlLink = func(member protocol.MemberID) bool { return member != state.Self }
+	var successors []protocol.MemberID
+	for state.Monotonic < time.Minute {
+		state.Epoch++ // The successor has handed back.
+		if successor := runPolicy(&policy, state, time.Minute-state.Monotonic, 0); successor != 0 {
+			successors = append(successors, successor)
+		}
+	}
+	assert.Equal(t, []protocol.MemberID{1, 3, 1, 3, 1, 3}, successors)
+}
