@@ -8,3 +8,5 @@
 - **Cost:** One handover for each such shard. A shard with no directly linked voter still waits for the link's repair before it resumes or changes its replicas, as it did without the relay.
 - **Test:** `TestShardLeaderCutOffFromTheControlLeaderHandsOver` on processes; `TestLeadershipMovesOnlyTowardALinkToTheControlLeader`, `TestShortSilenceOfTheControlLinkMovesNoLeadership`
   and `TestControlLinkRequiresBothDirections`.
+- **The test's setup:** It first used three guards, and waited for a shard that the control leader did not lead. On a busy machine that guard kept every shard, which is allowed, in 6 of 18 runs by an independent tester (a model).
+  It now uses nine guards, so such a shard always exists; the assertion is the same. It passed 15 of 15 runs, and fails without the handover.

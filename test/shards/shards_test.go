@@ -69,12 +69,9 @@ func (c *cluster) partitionGuards(name, peer string) {
 }
 
 func TestShardLeaderCutOffFromTheControlLeaderHandsOver(t *testing.T) {
-	c := startCluster(t, 3, 3, 1)
-	findRemoteShard := func(status *admin.Status) int {
-		return slices.IndexFunc(status.Shards, func(s admin.ShardStatus) bool { return s.Leader != status.Control.Leader })
-	}
-	status := c.waitForStatus(func(status *admin.Status) bool { return isHealthy(status) && findRemoteShard(status) >= 0 })
-	endpoints := []string{status.Control.Leader, status.Shards[findRemoteShard(status)].Leader}
+	c := startCluster(t, 9, 3, 1) // With fewer guards, the control leader can lead every shard.
+	status := c.waitForStatus(isHealthy)
+	endpoints := []string{status.Control.Leader, c.findShardWithout(status, status.Control.Leader).Leader}
 	c.partitionGuards(endpoints[0], endpoints[1])
 	c.waitForStatus(func(status *admin.Status) bool {
 		return status.Control.Leader != "" && !slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool {
