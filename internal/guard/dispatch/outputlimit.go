@@ -28,6 +28,9 @@ func (a *assignedJobs) scheduleOutputLimit(start protocol.Time, job *Job, w *wor
 	limit.Milliseconds = uint32(min(math.Ceil(seconds*1000), math.MaxUint32))
 	// A provisional job has a demotion of its own.
 	if !job.isProvisional {
+		// The worker also allows for such a prompt in every slot. Until then it cannot preempt the job, so the job
+		// must stay in its contract's share.
+		seconds += outputLimitMargin * w.prefillTokenTime * float64(size.GetMinPromptTokens()) * float64(w.slots)
 		job.hasOutputLimit = true
 		a.outputLimits.push(&job.queueNode, job, float64(start.Add(toDuration(seconds+2*p.overhead))))
 	}

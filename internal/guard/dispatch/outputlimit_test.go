@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -22,4 +23,19 @@ func TestJobOverItsOutputLimitCountsAsBestEffort(t *testing.T) {
 	assert.Equal(t, [priorityCount]int32{1, 0, 1}, f.counts)
 	s.Finish(now, unbounded, &protocol.Outcome{Cause: protocol.CodePreempted})
 	assert.Equal(t, [priorityCount]int32{1, 0, 0}, f.counts)
+}
+
+func TestJobStaysInItsShareUntilItsWorkerCanPreemptIt(t *testing.T) {
+	s := newPrefillScheduler(1)
+	job := newJob(assuredTenant, testEpoch)
+	job.Features.Size.PromptTokens, job.Features.Size.MaxTokens = 600, 0
+	f := s.inventory.getFlow(&job.Features)
+	f.maxRequestTokens = 640
+	s.Submit(testEpoch, job)
+	// The worker allows 1.5 times a prompt of 600 ms in each slot.
+	promptEnd := testEpoch.Add(900 * time.Millisecond * time.Duration(job.worker.slots))
+	s.assigned.demoteJobsOverOutputLimit(promptEnd)
+	assert.Equal(t, protocol.PriorityConforming, job.priority)
+	s.assigned.demoteJobsOverOutputLimit(promptEnd.Add(2 * testDeadline))
+	assert.Equal(t, protocol.PriorityBestEffort, job.priority)
 }

@@ -149,7 +149,7 @@ type RequestSize struct {
 // GetSequences returns the count of sequences that the request generates, at least 1. Embeddings count 1.
 func (s RequestSize) GetSequences() uint32 { return max(s.Sequences, 1) }
 
-// GetMinPromptTokens returns PromptTokens without those that a chat template may drop. Limits and bills use it.
+// GetMinPromptTokens returns PromptTokens without those that a chat template may drop. It is the lower bound.
 func (s RequestSize) GetMinPromptTokens() uint32 {
 	return s.PromptTokens - min(s.EarlierReasoningTokens, s.PromptTokens)
 }

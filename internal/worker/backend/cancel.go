@@ -82,8 +82,9 @@ func (b *Backend) getReleaseTime(c *call) protocol.Time {
 	}
 	stoppedAt := c.closedAt
 	if c.contentEventCount == 0 && !c.isPromptTooLong {
-		// Nothing shows the end of this prompt.
-		stoppedAt = max(stoppedAt, c.start.Add(b.estimateUncancellableTime(c)))
+		// Nothing shows the end of this prompt. Probes cover the reasoning that a chat template may drop.
+		minPromptTime := b.worker.PrefillTokenTime * time.Duration(c.job.Size.GetMinPromptTokens())
+		stoppedAt = max(stoppedAt, c.start.Add(min(minPromptTime, b.estimateUncancellableTime(c))))
 	}
 	return stoppedAt.Add(b.worker.CancelDelay)
 }

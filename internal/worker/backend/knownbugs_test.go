@@ -100,3 +100,11 @@ func TestSilentStreamOfLlamaCppStopsWithinTheCancelDelay(t *testing.T) {
 		require.Less(t, time.Since(start), f.backend.worker.CancelDelay+slowCancelDelay)
 	})
 }
+
+func TestCachedPromptDoesNotHoldAClosedSlot(t *testing.T) {
+	t.Parallel()
+	const reason = "the slot is held for the time of an uncached prompt"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		require.Less(t, cancelUnaryChat(t, protocol.RequestSize{PromptTokens: 2000}, 0), 2*time.Second, reason)
+	})
+}

@@ -121,3 +121,42 @@ func TestProbesFindWhetherAClosedPromptIsReadToItsEnd(t *testing.T) {
 		}
 	}
 }
+
+// cancelUnaryChat cancels a chat of the given size on a worker with a PrefillTokenTime of 1 ms, and returns the time
+// until its result. The server blocks probes for the first prefillTime of the chat.
+func cancelUnaryChat(t *testing.T, size protocol.RequestSize, prefillTime time.Duration) time.Duration {
+	var engine sync.Mutex
+	started := make(chan struct{})
+	config := startMock(t, func(_ http.ResponseWriter, request *http.Request) {
+		readBody(request)
+		engine.Lock()
+		close(started)
+		time.Sleep(prefillTime)
+		engine.Unlock()
+		<-request.Context().Done()
+	}, map[string]http.HandlerFunc{probeRoute: func(writer http.ResponseWriter, _ *http.Request) {
+		engine.Lock()
+		defer engine.Unlock()
+		writeFlushed(writer, "{}")
+	}})
+	config.HangTimeout = 5 * time.Second
+	f := startFixture(t, config, 2, 10*time.Millisecond)
+	dispatch := workertest.NewDispatch(f.backend.worker.Incarnation, 1, `{}`)
+	dispatch.Size = size
+	start := time.Now()
+	f.Update(func(now protocol.Time, host *core.Host) {
+		host.SetPrefillTokenTime(f.backend.worker, time.Millisecond)
+		host.HandleDispatch(now, f.replies.Session, dispatch)
+	})
+	<-started
+	f.cancelRequest(1)
+	f.waitForResult(1)
+	return time.Since(start)
+}
+
+func TestEarlierReasoningHoldsAClosedSlotOnlyWhileTheServerReadsIt(t *testing.T) {
+	t.Parallel()
+	size := protocol.RequestSize{PromptTokens: 4010, EarlierReasoningTokens: 4000}
+	require.Less(t, cancelUnaryChat(t, size, 0), 4*time.Second, "the template drops the reasoning")
+	require.GreaterOrEqual(t, cancelUnaryChat(t, size, time.Second), time.Second, "the template keeps the reasoning")
+}

@@ -26,7 +26,7 @@ func (h *Host) PreemptPrompt(now protocol.Time, reading *Job) {
 	} {
 		for job := list.first; job != nil; job = job.next {
 			isProtected := job.Assignment.Preempt && job.outcome.FirstToken == 0 &&
-				job.Size.PromptTokens < reading.Size.PromptTokens
+				job.Size.GetMinPromptTokens() < reading.Size.PromptTokens
 			if isProtected && now.Sub(max(job.arrival, reading.start)) >= job.Assignment.MaxWait/sharedWaitDivisor {
 				h.cancelJob(now, reading, protocol.CodePreempted)
 				return

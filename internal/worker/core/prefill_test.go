@@ -31,3 +31,19 @@ func TestUncancellablePromptsDelayAConformingJobOnlyUpToItsLimit(t *testing.T) {
 	f.completeJob(2)
 	assert.Len(t, f.started, 5)
 }
+
+func TestEarlierReasoningDoesNotPreventPromptPreemption(t *testing.T) {
+	for reasoningTokens, isPreempted := range map[uint32]bool{0: false, 7000: true} {
+		f := newFixture(core.NewDefaultLimits(), 4, 0)
+		f.sendDispatch(1, withPriority(protocol.PriorityBestEffort), func(d *protocol.Dispatch) {
+			d.Size.PromptTokens = 2500
+		})
+		f.sendDispatch(2, withPreemption(0), func(d *protocol.Dispatch) {
+			d.Size.PromptTokens, d.Size.EarlierReasoningTokens = 7100, reasoningTokens
+			d.Assignment.MaxWait = time.Second
+		})
+		f.advanceTime(500 * time.Millisecond)
+		f.host.PreemptPrompt(f.now, f.jobs[1])
+		assert.Equal(t, isPreempted, len(f.cancelled) == 1, "EarlierReasoningTokens %d", reasoningTokens)
+	}
+}
