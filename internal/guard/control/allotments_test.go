@@ -123,3 +123,15 @@ func TestBestEffortTenantsAvoidTheShardOfALargeNewContract(t *testing.T) {
 		assert.NotEqual(t, c.catalog.FindTenant("large").Shard, c.catalog.FindTenant(spec.Name).Shard, spec.Name)
 	}
 }
+
+func TestHeldSlotsArePublishedUntilTheirShardIsSilent(t *testing.T) {
+	c := newCluster(t, 2, 10)
+	held := []protocol.HeldSlots{{Tenant: 1, SlotCount: 7}}
+	c.leader.HandleShardReport(protocol.ShardReport{Demand: []protocol.Demand{{Model: 1, HeldSlots: held}}})
+	c.leader.HandleShardReport(protocol.ShardReport{Shard: 1})
+	c.run(200 * time.Millisecond)
+	require.Len(t, c.catalog.HeldSlots, 1)
+	assert.Equal(t, held, c.catalog.HeldSlots[0].Tenants)
+	c.run(2 * time.Second)
+	assert.Empty(t, c.catalog.HeldSlots[0].Tenants)
+}

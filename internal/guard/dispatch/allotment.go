@@ -246,6 +246,7 @@ func (s *Scheduler) GetDemand() []protocol.Demand {
 		demand := p.getDemand(s.tickedAt)
 		if len(s.inventory.catalog.Shards) > 1 {
 			demand.HealthChanges = p.listHealthChanges()
+			demand.HeldSlots = s.inventory.listHeldSlots(p)
 			demand.CanRunTrials = s.tickedAt.Sub(p.bestEffortAssignedAt) < minTrialInterval
 		}
 		demands = append(demands, demand)

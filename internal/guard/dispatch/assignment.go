@@ -24,6 +24,7 @@ type assignedJobs struct {
 	// outputLimits has the jobs with a Placement.OutputLimit, by when they should have exceeded it.
 	outputLimits minHeap[Job]
 	feed         feedBuffer
+	demotedJobs  []*Job // until TakeDemotedJobs
 }
 
 // assignJob gives job its slots on w.
@@ -52,6 +53,13 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 		f.provisionalCount += job.slotCount
 		// The worker's timer starts one commit later.
 		a.provisional.push(&job.expiryNode, job, float64(now.Add(placement.DemoteAfter+toDuration(2*p.overhead))))
+	}
+	if job.priority == protocol.PriorityConforming && !job.isProvisional && job.mayExceedDeadline() {
+		runSeconds := job.getLongRunningSeconds()
+		if job.bound > 0 && job.flow.exceedsDeadline(job) {
+			runSeconds = 0 // Beyond the share, it would not have been given this priority.
+		}
+		job.flow.trackJob(job, now, runSeconds)
 	}
 	placement.OutputLimit = a.scheduleOutputLimit(now.Add(queueWait), job, w)
 	placement.IsExclusive = job.isExclusive
@@ -100,6 +108,7 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 func (a *assignedJobs) releaseSlot(now protocol.Time, job *Job, outcome *protocol.Outcome) {
 	w := job.worker
 	w.stopTimer(job)
+	job.flow.untrackJob(job)
 	if job.isReturning {
 		job.isReturning = false
 		a.returning.remove(&job.queueNode)
@@ -135,11 +144,16 @@ func (a *assignedJobs) demoteJobs(now protocol.Time) {
 	for len(a.provisional) > 0 && a.provisional[0].key <= float64(now) {
 		job := a.provisional.getMin()
 		a.provisional.remove(&job.expiryNode)
-		job.worker.pool.countJob(now, job, -1)
-		job.priority, job.length = protocol.PriorityBorrowed, lengthLong
-		job.worker.pool.countJob(now, job, 1)
-		job.flow.demotedCount += job.slotCount
+		job.demote(now)
 	}
+}
+
+// demote counts a provisional job as a long, borrowed job.
+func (j *Job) demote(now protocol.Time) {
+	j.worker.pool.countJob(now, j, -1)
+	j.priority, j.length = protocol.PriorityBorrowed, lengthLong
+	j.worker.pool.countJob(now, j, 1)
+	j.flow.demotedCount += j.slotCount
 }
 
 // getPlacement sets the job's timers in the worker's queue. Preemption is always

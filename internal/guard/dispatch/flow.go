@@ -24,7 +24,13 @@ type flow struct {
 	provisionalCount, demotedCount int32
 	// restoredCount is the slots of jobs that an earlier leader assigned. They may have ended long ago.
 	restoredCount int32
-	weight        float64
+	// trackedJobs has the assigned jobs that may exceed the deadline and are not provisional, by when they
+	// count as long-running. longRunningSlots is the slots of those that did so at the last refresh.
+	trackedJobs      minHeap[Job]
+	longRunningSlots [priorityCount]int32
+	// otherShardSlots is the slots of the contract's long-running conforming jobs on its former shards.
+	otherShardSlots int32
+	weight          float64
 	// usage is the recent mean count of best-effort slots held, up to chargedAt.
 	usage     float64
 	chargedAt protocol.Time
@@ -111,7 +117,7 @@ func (f *flow) getSustainedSlots() float64 {
 func (f *flow) getExcessLimit() float64 { return f.burst * max(f.pool.nominal, f.deadline*2/3) }
 
 func (f *flow) accumulateExcess(seconds float64) {
-	excess := float64(f.counts[protocol.PriorityConforming]) - f.getSustainedSlots()
+	excess := float64(f.counts[protocol.PriorityConforming]+f.otherShardSlots) - f.getSustainedSlots()
 	f.excessSlotSeconds = min(max(f.excessSlotSeconds+excess*seconds, 0), f.getExcessLimit())
 }
 
@@ -127,11 +133,15 @@ func (f *flow) recordAssignment(now protocol.Time) {
 	f.assignedExcess, f.assignedAt = f.getAssignedExcess(now)+1, now
 }
 
-// isProvisional reports whether a conforming job would take a slot beyond the share for an unknown time.
+// isProvisional reports whether a conforming job would take a slot beyond the share for a time that
+// may exceed the deadline. The flow's outputFraction does not limit that time: the next job may reach its MaxTokens.
 func (f *flow) isProvisional(job *Job) bool {
 	nonProvisionalCount := f.counts[protocol.PriorityConforming] + f.demotedCount - f.provisionalCount
-	nonProvisionalCount += job.slotCount - 1
-	return job.Features.Size.MaxTokens == 0 && float64(nonProvisionalCount) >= shareTolerance*f.share
+	nonProvisionalCount += f.otherShardSlots + job.slotCount - 1
+	if job.Features.Size.MaxTokens == 0 {
+		return float64(nonProvisionalCount) >= shareTolerance*f.share
+	}
+	return job.mayExceedDeadline() && float64(nonProvisionalCount) >= f.getSustainedSlots()
 }
 
 // hasStoppedCompleting reports whether the flow's conforming jobs have become much longer than they were.
@@ -157,13 +167,17 @@ func (f *flow) exceedsDeadline(job *Job) bool {
 // limited time, and for jobs that are expected to release them by the deadline.
 func (f *flow) isWithinShare(now protocol.Time, job *Job) bool {
 	// excess is how far the job's last slot would lie beyond the share.
-	excess := float64(f.counts[protocol.PriorityConforming]+f.demotedCount+job.slotCount-1) - f.getSustainedSlots()
+	usedSlots := f.counts[protocol.PriorityConforming] + f.demotedCount + f.otherShardSlots
+	excess := float64(usedSlots+job.slotCount-1) - f.getSustainedSlots()
 	switch {
 	case f.isProvisional(job) && (job.length == lengthLong || f.hasStoppedCompleting()):
 		return false
 	case excess < 0:
 		return true
 	case f.exceedsDeadline(job) || job.bound == 0 && job.length == lengthLong:
+		return false
+	case !f.pool.cost.isTrained() && f.isShareHeldByLongRunningJobs():
+		// A new leader has no estimate. The restored jobs show that this is no burst.
 		return false
 	case f.excessSlotSeconds >= f.getExcessLimit() && (job.bound == 0 || f.meanExecution > shareTolerance*f.pool.nominal):
 		// With shorter jobs the floor fits the share, and the excess comes from waits that the tenant did not cause.
@@ -184,6 +198,11 @@ func (f *flow) isWithinShare(now protocol.Time, job *Job) bool {
 	}
 }
 
+func (f *flow) isShareHeldByLongRunningJobs() bool {
+	slotCount := f.longRunningSlots[protocol.PriorityConforming] + f.longRunningSlots[protocol.PriorityBorrowed]
+	return float64(slotCount+f.otherShardSlots) >= max(f.share, 1)
+}
+
 // recordSlotSeconds adds a completion to usualSlotSeconds. Each one changes it by at most 1/128.
 func (f *flow) recordSlotSeconds(seconds float64) {
 	if f.usualSlotSeconds == 0 {
@@ -198,7 +217,7 @@ func (f *flow) recordSlotSeconds(seconds float64) {
 func (f *flow) isExcessItsOwn(now protocol.Time, job *Job) bool {
 	p := f.pool
 	ownSlots := f.counts[protocol.PriorityConforming] + f.counts[protocol.PriorityBorrowed] - f.restoredCount
-	if float64(ownSlots+job.slotCount) <= f.share || getSecondsBetween(job.Arrival, now) > f.deadline/3 {
+	if float64(ownSlots+f.otherShardSlots+job.slotCount) <= f.share || getSecondsBetween(job.Arrival, now) > f.deadline/3 {
 		return false
 	}
 	maxTokens := job.getTokensPerSlot(job.Features.Size.MaxTokens)

@@ -54,6 +54,9 @@ func (v *inventory) applyCatalog(now protocol.Time, next *catalog.Catalog) {
 	if layoutChanged || !catalog.IsSameList(previous.Suspects, next.Suspects) {
 		v.updateSuspects(now)
 	}
+	if tenantsChanged || !catalog.IsSameList(previous.HeldSlots, next.HeldSlots) {
+		v.updateOtherShardSlots()
+	}
 	for index := range next.Models {
 		v.getPool(next.Models[index].ID).shortfall = next.Models[index].GetShortfallRPS() > 0
 	}

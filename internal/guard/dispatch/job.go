@@ -38,6 +38,8 @@ type Job struct {
 	// isProvisional is set while the job counts in flow.provisionalCount. It is in
 	// assignedJobs.provisional, by its expiryNode, until it is demoted.
 	isProvisional bool
+	// isTracked is set while the job is in flow.trackedJobs, by its expiryNode.
+	isTracked bool
 	// isReturning is set while the job is in assignedJobs.returning, by its queueNode.
 	isReturning bool
 	// hasOutputLimit is set while the job is in assignedJobs.outputLimits, by its queueNode.

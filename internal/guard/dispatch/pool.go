@@ -124,6 +124,11 @@ type pool struct {
 	// bestEffortAssignedAt is the last assignment of a best-effort job.
 	bestEffortAssignedAt protocol.Time
 
+	// restoredAt is the last Restore, and latestRestoredArrival the latest Job.Arrival of the restored jobs.
+	restoredAt, latestRestoredArrival protocol.Time
+	// hasUncountedRestoredJobs is set from a Restore until the next update of flow.longRunningSlots.
+	hasUncountedRestoredJobs bool
+
 	flowsByTenant []*flow
 	flows         []*flow
 	contracts     []*flow

@@ -108,6 +108,9 @@ func (s *Scheduler) prepareJob(now protocol.Time, job *Job) *pool {
 // admission of a best-effort job; the caller checks the class and the floor.
 func (s *Scheduler) Submit(now protocol.Time, job *Job) SubmitResult {
 	p := s.prepareJob(now, job)
+	if p.hasUncountedRestoredJobs {
+		p.countLongRunningSlots(now)
+	}
 	s.monitor.scoreProposal(job)
 	s.selector.recordPreference(now, job)
 	// A job that arrives after its deadline would go first, and make others late too.
@@ -193,6 +196,11 @@ func (s *Scheduler) Restore(now protocol.Time, job *Job, id protocol.WorkerID, p
 	job.hasPinLimit = job.isPinLimitedOn(job.worker)
 	p.countJob(now, job, 1)
 	job.assignedAtStart = uint32(job.worker.assigned)
+	p.restoredAt, p.latestRestoredArrival = now, max(p.latestRestoredArrival, job.Arrival)
+	if job.Class == protocol.Assured {
+		job.flow.trackJob(job, job.Arrival, job.getLongRunningSeconds())
+		p.hasUncountedRestoredJobs = true
+	}
 }
 
 // Enqueue queues an admitted job that the scheduler does not hold: after an
@@ -333,6 +341,8 @@ func (s *Scheduler) Tick(now protocol.Time) {
 	}
 	for _, p := range s.inventory.pools {
 		s.queue.reclassifyQueuedJobs(now, p)
+		p.countLongRunningSlots(now)
+		s.assigned.demoteLongRunningExcess(now, p)
 	}
 	s.refreshedAt = now
 	s.monitor.evaluate(now)

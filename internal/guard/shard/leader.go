@@ -190,7 +190,12 @@ func (l *Leader) runStep(input *Input) {
 
 // endStep runs the timers, and collects what the scheduler has to log or to tell the learner.
 func (l *Leader) endStep() {
-	l.scheduler.call(Scheduler.Tick)
+	var demotedJobs []*dispatch.Job
+	l.scheduler.call(func(scheduler Scheduler, now protocol.Time) {
+		scheduler.Tick(now)
+		demotedJobs = scheduler.TakeDemotedJobs()
+	})
+	l.reviewer.markDemotedTickets(demotedJobs)
 	l.assigner.assignQueuedTickets()
 	l.assigner.failExpiredTickets()
 	var feed protocol.Feed

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/prefetch"
+	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
@@ -27,6 +28,7 @@ const (
 // stopState tracks the Stops for one assignment.
 type stopState struct {
 	required   bool // a holder cannot reach the worker
+	isDemoted  bool // the scheduler has demoted the running job
 	nextAt     time.Duration
 	unanswered int
 }
@@ -72,6 +74,26 @@ func (r *reviewer) sweepTickets(step time.Duration) {
 	}
 }
 
+// markDemotedTickets makes the reviews send a Stop with IsDemoted for each of jobs, until its assignment ends.
+func (r *reviewer) markDemotedTickets(jobs []*dispatch.Job) {
+	if len(jobs) == 0 {
+		return
+	}
+	isDemoted := make(map[*dispatch.Job]bool, len(jobs))
+	for _, job := range jobs {
+		isDemoted[job] = true
+	}
+	states := r.ledger.GetTickets()
+	for index := range states {
+		if states[index].ID == 0 {
+			continue
+		}
+		if open := r.tickets.get(int32(index)); open.assignment != 0 && isDemoted[open.job] {
+			open.stop.isDemoted = true
+		}
+	}
+}
+
 // reviewTicket moves an open ticket toward an outcome, whatever has failed. It may close it.
 func (r *reviewer) reviewTicket(open *ticket) {
 	// A retry can attach before the dead gateway's session expires. The scheduler must still learn of that loss.
@@ -100,7 +122,7 @@ func (r *reviewer) reviewAssigned(open *ticket) {
 	case r.step.elapsed < open.stop.nextAt:
 	case open.stopReason == protocol.StopNone && isOrphan:
 		r.sendStop(open, protocol.StopOrphan)
-	case open.stopReason != protocol.StopNone || open.stop.required:
+	case open.stopReason != protocol.StopNone || open.stop.required || open.stop.isDemoted:
 		r.sendStop(open, open.getStopReason(state.Shared))
 	}
 }
@@ -137,6 +159,7 @@ func (r *reviewer) sendStop(open *ticket, reason protocol.StopReason) {
 	}
 	r.log.stops = append(r.log.stops, Stop{Retries: open.stop.unanswered, Stop: protocol.Stop{Shard: r.shard,
 		Worker: worker.ID, Incarnation: worker.Incarnation, Ticket: state.ID, Assignment: state.Assignment, Reason: reason,
+		IsDemoted:     open.stop.isDemoted,
 		IsConditional: state.Shared && open.stopReason != protocol.StopNone && !state.IsCancelRequested}})
 	open.stop.nextAt = r.step.elapsed + stopInterval
 	open.stop.unanswered++

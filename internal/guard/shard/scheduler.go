@@ -28,6 +28,7 @@ type Scheduler interface {
 	Next(now protocol.Time) (*dispatch.Job, dispatch.Placement)
 	NextExpired(now protocol.Time) (*dispatch.Job, protocol.Code)
 	Tick(now protocol.Time)
+	TakeDemotedJobs() []*dispatch.Job
 	CountUnscheduled(features protocol.Features, arrival protocol.Time)
 	SetFallback(fallback bool)
 	GetLearnerMode() (fallback bool, reason string)

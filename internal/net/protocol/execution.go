@@ -273,6 +273,8 @@ type Stop struct {
 	// IsConditional leaves a started job running while an attached gateway has a client. The leader does not know
 	// the holders of a shared ticket whose gateways are cut off from it.
 	IsConditional bool
+	// IsDemoted makes a started job preemptible, as if its Assignment.DemoteAfter had passed.
+	IsDemoted bool
 }
 
 // Code implements codec.Codable.
@@ -283,7 +285,7 @@ func (s *Stop) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Ticket)
 	codec.Uint(c, &s.Assignment)
 	codec.Uint(c, &s.Reason)
-	codec.Flags(c, &s.IsConditional)
+	codec.Flags(c, &s.IsConditional, &s.IsDemoted)
 }
 
 // StopReply (worker to guard) answers a Stop on the connection that carried it.

@@ -310,6 +310,8 @@ type Demand struct {
 	HealthChanges []WorkerHealthState
 	// CanRunTrials is set if the shard assigns best-effort jobs, with which it measures the suspects again.
 	CanRunTrials bool
+	// HeldSlots lists the tenants that have moved to another shard, and still have long-running jobs here.
+	HeldSlots []HeldSlots
 }
 
 // Code implements codec.Codable.
@@ -321,6 +323,22 @@ func (d *Demand) Code(c *codec.Coder) {
 	codec.Slice(c, &d.BestEffort)
 	codec.Slice(c, &d.HealthChanges)
 	codec.Flags(c, &d.CanRunTrials)
+	codec.Slice(c, &d.HeldSlots)
+}
+
+// HeldSlots is the slots of a tenant's long-running jobs of PriorityConforming on one of its former shards.
+// They count toward its slot share on its current shard.
+type HeldSlots struct {
+	Tenant    TenantID
+	Shard     ShardID
+	SlotCount uint32
+}
+
+// Code implements codec.Codable.
+func (h *HeldSlots) Code(c *codec.Coder) {
+	codec.Uint(c, &h.Tenant)
+	codec.Uint(c, &h.Shard)
+	codec.Uint(c, &h.SlotCount)
 }
 
 // HealthState is what a shard's measurements say of a worker whose heartbeats are normal.

@@ -19,7 +19,8 @@ const (
 	silencesFormatVersion = 2
 	suspectsFormatVersion = 3
 	restoreFormatVersion  = 4 // adds Restore, Ownerships, ChecksReservations, 8 predecessors and PrefillTokenTime
-	latestFormatVersion   = 5 // adds the fencing tokens, Worker.ResultRetention and Worker.Predecessors
+	fencingFormatVersion  = 5 // adds the fencing tokens, Worker.ResultRetention and Worker.Predecessors
+	latestFormatVersion   = 6 // adds HeldSlots
 )
 
 // Change is one control log entry. Each list holds the new values of the
@@ -62,13 +63,18 @@ type Change struct {
 	FencingTokens FencingTokens
 	// SubjectTokens replace the catalog's tokens of the same subjects.
 	SubjectTokens SubjectTokens
+	// HeldSlots replace the catalog's entries of the same models.
+	HeldSlots []ModelHeldSlots
 }
 
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
-	if len(h.FencingTokens)+len(h.SubjectTokens) > 0 || slices.ContainsFunc(h.Workers, Worker.needsRetentionFormat) {
+	if len(h.HeldSlots) > 0 {
 		version = latestFormatVersion
+	} else if len(h.FencingTokens)+len(h.SubjectTokens) > 0 ||
+		slices.ContainsFunc(h.Workers, Worker.needsRetentionFormat) {
+		version = fencingFormatVersion
 	} else if h.Restore.Epoch != 0 || h.ChecksReservations || len(h.Ownerships) > 0 ||
 		slices.ContainsFunc(h.Workers, Worker.needsRestoreFormat) {
 		version = restoreFormatVersion
@@ -123,11 +129,16 @@ func (h *Change) Code(c *codec.Coder) {
 		h.Restore = Restore{}
 		h.ChecksReservations = false
 	}
-	if version >= latestFormatVersion {
+	if version >= fencingFormatVersion {
 		codec.SliceFunc(c, (*[]uint64)(&h.FencingTokens), codec.Uint[uint64])
 		codec.Slice(c, (*[]SubjectToken)(&h.SubjectTokens))
 	} else if c.IsDecoding() {
 		h.FencingTokens, h.SubjectTokens = nil, nil
+	}
+	if version >= latestFormatVersion {
+		codec.Slice(c, &h.HeldSlots)
+	} else if c.IsDecoding() {
+		h.HeldSlots = nil
 	}
 }
 
@@ -151,6 +162,7 @@ type Catalog struct {
 	Plans            Plans
 	PendingDecreases []PendingDecrease
 	Suspects         []Suspects
+	HeldSlots        []ModelHeldSlots
 	Restore          Restore
 	Ownerships       Ownerships
 	FencingTokens    FencingTokens
@@ -203,6 +215,7 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	applySilences(next.Workers, change.Silences)
 	next.Allotments = merge(c.Allotments, change.Allotments, func(a *Allotment) uint64 { return uint64(a.Model) })
 	next.Suspects = merge(c.Suspects, change.Suspects, func(s *Suspects) uint64 { return uint64(s.Model) })
+	next.HeldSlots = merge(c.HeldSlots, change.HeldSlots, func(m *ModelHeldSlots) uint64 { return uint64(m.Model) })
 	next.Ownerships = merge(c.Ownerships, change.Ownerships, func(o *Ownership) uint64 { return uint64(o.Tenant) })
 	if len(change.RemovedWorkers) > 0 {
 		next.Workers = slices.DeleteFunc(next.Workers, func(worker Worker) bool {
@@ -257,6 +270,7 @@ func (c *Catalog) Snapshot() *Change {
 		Plans:            c.Plans,
 		PendingDecreases: c.PendingDecreases,
 		Suspects:         c.Suspects,
+		HeldSlots:        c.HeldSlots,
 
 		ChecksReservations: c.ChecksReservations,
 		Restore:            c.Restore,

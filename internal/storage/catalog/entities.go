@@ -142,6 +142,19 @@ func (s *Suspects) Code(c *codec.Coder) {
 	codec.Flags(c, &s.HasTrials)
 }
 
+// ModelHeldSlots lists the slots of a model that moved tenants hold through their former shards.
+// It is a scheduling hint.
+type ModelHeldSlots struct {
+	Model   protocol.ModelID
+	Tenants []protocol.HeldSlots // by shard, then by tenant
+}
+
+// Code implements codec.Codable.
+func (m *ModelHeldSlots) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Model)
+	codec.Slice(c, &m.Tenants)
+}
+
 // SecretHash is the SHA-256 of an API key or admin token.
 type SecretHash [sha256.Size]byte
 

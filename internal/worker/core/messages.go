@@ -177,6 +177,9 @@ func (h *Host) stopAssignment(
 	case stop.Reason == protocol.StopTimeout:
 		h.abortJob(now, job, protocol.CodeTimeout)
 	default:
+		if stop.IsDemoted {
+			job.Assignment.DemoteAfter = time.Microsecond // 0 means never.
+		}
 		switch reason := job.resolveStopReason(now, stop); {
 		case job.phase != phaseRunning || reason == protocol.StopNone:
 		case reason == protocol.StopGatewayLost:

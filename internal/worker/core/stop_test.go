@@ -122,3 +122,15 @@ func TestPauseOfTheWorkerIsNoSilenceOfItsGateway(t *testing.T) {
 	}
 	require.Empty(t, f.cancelled)
 }
+
+func TestStopWithIsDemotedOnlyMakesAJobPreemptible(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 2, time.Second)
+	f.sendDispatch(1, withPriority(protocol.PriorityConforming))
+	f.sendDispatch(2, withPriority(protocol.PriorityConforming))
+	f.advanceTime(time.Second)
+	f.host.HandleStop(f.now, f.Session,
+		&protocol.Stop{Incarnation: f.worker.Incarnation, Ticket: 1, Assignment: 1, IsDemoted: true})
+	require.Empty(t, f.cancelled)
+	f.sendDispatch(3, withPreemption(0))
+	require.Equal(t, []uint64{1}, f.cancelled)
+}

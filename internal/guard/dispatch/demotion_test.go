@@ -1,0 +1,146 @@
+package dispatch
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
+)
+
+// submitJobsWithMaxTokens submits jobCount assured jobs, and returns those at PriorityConforming, oldest first.
+func submitJobsWithMaxTokens(s *Scheduler, now protocol.Time, jobCount int, maxTokens uint32) (jobs []*Job) {
+	for index := range jobCount {
+		job := newJob(assuredTenant, now+protocol.Time(index))
+		job.Features.Size.MaxTokens, job.Features.Deadline = maxTokens, testDeadline
+		if s.Submit(job.Arrival, job).Placement.Priority == protocol.PriorityConforming {
+			jobs = append(jobs, job)
+		}
+	}
+	return jobs
+}
+
+func tickAndTakeDemotedJobs(s *Scheduler, now protocol.Time) []*Job {
+	s.Tick(now)
+	return s.TakeDemotedJobs()
+}
+
+func buildCatalogWithFloor(floorRPS uint32) *catalog.Catalog {
+	s := newScenario(fastCancel, shortCommit)
+	s.tenants = []tenantSpec{{floorRPS: floorRPS}, {}}
+	return s.buildCatalog()
+}
+
+func TestJobBeyondTheShareHasDemoteAfterIfItsMaxTokensMayExceedTheDeadline(t *testing.T) {
+	for maxTokens, isDemotable := range map[uint32]bool{16: false, 2000: true} {
+		s := newTestScheduler(32)
+		submitJob := func() (*Job, Placement) {
+			job := newJob(assuredTenant, testEpoch)
+			job.Features.Size.MaxTokens = maxTokens
+			return job, s.Submit(testEpoch, job).Placement
+		}
+		for range 200 {
+			job, _ := submitJob()
+			s.Finish(testEpoch, job, &protocol.Outcome{Execution: testServiceTime, CompletionTokens: 16})
+		}
+		for index := range 2 * testSlots { // The share is 8 slots.
+			_, placement := submitJob()
+			require.Equal(t, protocol.PriorityConforming, placement.Priority)
+			if index < testSlots {
+				assert.Zero(t, placement.DemoteAfter, "maxTokens %d, index %d", maxTokens, index)
+			} else if index > testSlots+2 {
+				assert.Equal(t, isDemotable, placement.DemoteAfter != 0, "maxTokens %d, index %d", maxTokens, index)
+			}
+		}
+	}
+}
+
+func TestLowerFloorDemotesTheNewestLongRunningJobs(t *testing.T) {
+	for floorRPS, keptCount := range map[uint32]int{100: 9, 25: 3, 0: 0} {
+		s := newTestScheduler(32)
+		jobs := submitJobsWithMaxTokens(s, testEpoch, 2*testSlots, 2000)
+		require.Len(t, jobs, 9)
+		s.SetCatalog(testEpoch, buildCatalogWithFloor(floorRPS))
+		assert.Empty(t, tickAndTakeDemotedJobs(s, testEpoch.Add(testDeadline)), "the jobs may still meet their deadline")
+		demoted := tickAndTakeDemotedJobs(s, testEpoch.Add(2*testDeadline))
+		slices.Reverse(demoted)
+		assert.True(t, slices.Equal(jobs[keptCount:], demoted), "floorRPS %d: %d demoted", floorRPS, len(demoted))
+		for _, job := range jobs {
+			s.Finish(testEpoch.Add(time.Second), job, &protocol.Outcome{Cause: protocol.CodeCancelled})
+		}
+		f := jobs[0].flow
+		assert.Empty(t, f.trackedJobs)
+		assert.Zero(t, [...]int32{f.provisionalCount, f.demotedCount, f.counts[protocol.PriorityConforming]})
+	}
+}
+
+func TestJobsOnAFormerShardCountTowardTheShare(t *testing.T) {
+	setup := newScenario(fastCancel, shortCommit)
+	setup.shards, setup.tenants = 2, []tenantSpec{{floorRPS: 100}}
+	source, target := New(Config{}), New(Config{Shard: 1})
+	source.SetCatalog(testEpoch, setup.buildCatalog())
+	sourceJobs := submitJobsWithMaxTokens(source, testEpoch, 2*testSlots, 2000)
+
+	setup.tenants[0].shard = 1
+	current := setup.buildCatalog().Apply(&catalog.Change{Ownerships: []catalog.Ownership{{
+		Tenant: assuredTenant, Owners: []catalog.Owner{{State: catalog.OwnerSealed}, {Sequence: 1, Shard: 1}},
+	}}})
+	now := testEpoch
+	publishHeldSlots := func() {
+		now = now.Add(2 * testDeadline)
+		source.SetCatalog(now, current)
+		assert.Empty(t, tickAndTakeDemotedJobs(source, now), "the source's jobs are within the share")
+		demands := []*protocol.Demand{&source.GetDemand()[0], nil}
+		current = current.Apply(&catalog.Change{HeldSlots: control.MergeHeldSlots(current, testModel, demands)})
+		target.SetCatalog(now, current)
+	}
+	target.SetCatalog(now, current)
+	earlyJobs := submitJobsWithMaxTokens(target, now, 2, 2000)
+	require.Len(t, earlyJobs, 2)
+	publishHeldSlots()
+	assert.Len(t, tickAndTakeDemotedJobs(target, now), 2)
+	for _, job := range earlyJobs {
+		target.Finish(now, job, &protocol.Outcome{Cause: protocol.CodePreempted})
+	}
+	assert.Zero(t, len(submitJobsWithMaxTokens(target, now, 1, 2000)))
+
+	for _, job := range sourceJobs {
+		source.Finish(now, job, &protocol.Outcome{Cause: protocol.CodeCancelled})
+	}
+	publishHeldSlots()
+	assert.Equal(t, testSlots, len(submitJobsWithMaxTokens(target, now, testSlots, 2000)))
+}
+
+func TestNewLeaderGivesNoBurstAllowanceBesideLongRunningJobs(t *testing.T) {
+	for name, test := range map[string]struct {
+		outage        time.Duration
+		expectedCount int
+	}{
+		"the jobs ran for 2 s under the former leader": {0, 1},
+		"an outage of 2 s delayed their outcomes":      {2 * time.Second, testSlots},
+	} {
+		s := newTestScheduler(32)
+		for index := range protocol.WorkerID(testSlots) {
+			s.Restore(testEpoch, newJob(assuredTenant, testEpoch.Add(-2*time.Second)), index+1, protocol.PriorityConforming)
+		}
+		s.Restore(testEpoch, newJob(bestEffortTenant, testEpoch.Add(-test.outage)), 1, protocol.PriorityBestEffort)
+		assert.Equal(t, test.expectedCount, len(submitJobsWithMaxTokens(s, testEpoch, testSlots, 400)), name)
+	}
+}
+
+// Until their deadline passes, the long jobs cannot be told from bursts of short ones, which P7 covers.
+func TestSimultaneousStartOfLongRequestsDelaysNoContract(t *testing.T) {
+	knownbug.ExpectFailure(t, "is not greater than or equal to", func(t *testing.T) {
+		s := newScenario(fastCancel, shortCommit)
+		s.workers, s.measureFrom, s.runTime = 4, 0, 4*time.Second
+		s.addTenants(1, tenantSpec{floorRPS: 100, rate: 100, size: drawInteractiveSize})
+		s.addTenants(3, tenantSpec{floorRPS: 66, rate: 66, size: newFixedSize(1600 * time.Millisecond)})
+		assertLatencyFloor(t, s.run(), 1)
+	})
+}
