@@ -144,3 +144,13 @@ func TestSimultaneousStartOfLongRequestsDelaysNoContract(t *testing.T) {
 		assertLatencyFloor(t, s.run(), 1)
 	})
 }
+
+func TestPreemptionDelayLeavesTwoThirdsOfTheDeadline(t *testing.T) {
+	const message = "PreemptAfter exceeds a third of the deadline"
+	knownbug.ExpectFailure(t, message, func(t *testing.T) {
+		s := newTestScheduler(8)
+		completeJobs(s)
+		assert.LessOrEqual(t, s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.PreemptAfter,
+			testDeadline/3, message)
+	})
+}
