@@ -123,35 +123,70 @@ type contractKey struct {
 	model  protocol.ModelID
 }
 
-// describeContracts lists how change alters the contracts of the current and later windows.
+// listPlanWindows returns, in order, the current and later windows in which a plan of before or of change starts.
+func listPlanWindows(before catalog.Plans, change *catalog.Change) []protocol.Window {
+	if len(change.Plans) == 0 {
+		return nil
+	}
+	first := max(change.Plans[0].From, change.Time.Window())
+	var windows []protocol.Window
+	for _, plan := range slices.Concat(before, change.Plans) {
+		windows = append(windows, max(plan.From, first))
+	}
+	slices.Sort(windows)
+	return slices.Compact(windows)
+}
+
+// getContractOrEmpty returns the contract of key in plan, or one without terms.
+func getContractOrEmpty(plan *catalog.Plan, key contractKey) catalog.Contract {
+	if found := plan.FindContract(key.tenant, key.model); found != nil {
+		return *found
+	}
+	return catalog.Contract{Tenant: key.tenant, Model: key.model}
+}
+
+// hasSameTerms reports whether a and b differ at most in ReservedRPS.
+func hasSameTerms(a, b catalog.Contract) bool {
+	a.ReservedRPS = b.ReservedRPS
+	return a == b
+}
+
+// describeContracts lists how change alters the contracts of the current and later windows. A record supersedes
+// earlier ones from its window on, so each later difference from it needs a record too, even if before has it.
 func describeContracts(before catalog.Plans, change *catalog.Change) (records []rareRecord) {
 	if change.PlansVersion == 0 {
 		return nil
 	}
-	described := map[contractKey]catalog.Contract{}
-	for _, plan := range change.Plans[max(change.Plans.FindIndex(change.Time.Window()), 0):] {
-		window := max(plan.From, change.Time.Window())
-		oldPlan := before.FindPlan(window)
-		contracts := slices.Clone(plan.Contracts)
-		for _, old := range oldPlan.Contracts {
-			if plan.FindContract(old.Tenant, old.Model) == nil {
-				contracts = append(contracts, catalog.Contract{Tenant: old.Tenant, Model: old.Model})
+	described, hasContractRecord := map[contractKey]catalog.Contract{}, map[contractKey]bool{}
+	var previousContracts []catalog.Contract // of the previous element of windows
+	windows := listPlanWindows(before, change)
+	for _, window := range windows {
+		plan, oldPlan := change.Plans.FindPlan(window), before.FindPlan(window)
+		contracts := slices.Concat(plan.Contracts, oldPlan.Contracts, previousContracts)
+		previousContracts = plan.Contracts
+		isVisited := make(map[contractKey]bool, len(plan.Contracts))
+		for _, listed := range contracts {
+			key := contractKey{listed.Tenant, listed.Model}
+			if isVisited[key] {
+				continue
 			}
-		}
-		for _, contract := range contracts {
-			key := contractKey{contract.Tenant, contract.Model}
-			var old catalog.Contract
-			if found := oldPlan.FindContract(key.tenant, key.model); found != nil {
-				old = *found
+			isVisited[key] = true
+			contract, old := getContractOrEmpty(plan, key), getContractOrEmpty(oldPlan, key)
+			announced, isDescribed := described[key]
+			if !isDescribed {
+				announced = old
+			} else if hasContractRecord[key] {
+				old = announced
 			}
-			if contract == old || contract == described[key] {
+			hasNewTerms := !hasSameTerms(contract, old)
+			if contract == announced && !hasNewTerms {
 				continue
 			}
 			described[key] = contract
 			next := rareRecord{"reservation", key.tenant, key.model,
 				[]field{{"window", window}, {"floor_rps", contract.FloorRPS}, {"reserved_rps", contract.ReservedRPS}}}
-			old.ReservedRPS = contract.ReservedRPS
-			if old != contract {
+			if hasNewTerms {
+				hasContractRecord[key] = true
 				next.recordType = "contract"
 				next.fields = append(
 					next.fields,
