@@ -41,7 +41,12 @@ func TestAbandonedReplicaIsNeitherBackedUpNorArchived(t *testing.T) {
 	c.completeRequests(key, "before", 20)
 	c.requireSuccess("member", "remove", guards[0].Name, "--groups", "shard-0", "--allow-fewer-voters")
 	c.completeRequests(key, "after", 20)
-	c.waitForDisk(data, 0)
+	marker := fmt.Sprintf(`"key_id":%d,"label"`, c.createKey("token", "create").ID)
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		output, err := runCommand(t, "audit", "export", "--data-dir", data)
+		require.ErrorContains(collect, err, "no --data-dir has a current replica of shard-0")
+		require.True(collect, strings.Contains(output, marker))
+	}, waitTimeout, pollInterval)
 	require.DirExists(t, filepath.Join(data, "shard-0"))
 
 	partial, complete, archive := t.TempDir(), t.TempDir(), t.TempDir()

@@ -48,7 +48,10 @@ func newAuditExportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return log.Export(command.Context(), *query, output)
+		if err := log.Export(command.Context(), *query, output); err != nil {
+			return err
+		}
+		return log.CheckRangeEnd(command.Context(), *query)
 	}
 	return command
 }

@@ -28,6 +28,7 @@ func TestRecordCommandsReadDataDirectoryAndArchive(t *testing.T) {
 			GenerationEntries: 100,
 		},
 	)
+	history.RenewLeases()
 	history.Write(t, data, 8<<10)
 	execute := func(line string) (string, error) {
 		var output bytes.Buffer
@@ -53,6 +54,12 @@ func TestRecordCommandsReadDataDirectoryAndArchive(t *testing.T) {
 		"\ntenant-1,sim,2027-01-15T08:00:01Z,10,10,",
 	)
 	require.Equal(t, "admit", gjson.Get(getOutput("audit export --tenant tenant-2 --from 2027-01-15T08:00"), "type").Str)
+
+	for _, command := range []string{"audit export", "report", "report --csv"} {
+		_, err := execute(command + " --from 1800000001 --to 1800000010")
+		require.ErrorContains(t, err, "before --to 2027-01-15T08:00:10Z", command)
+	}
+	require.Equal(t, "false", gjson.Get(getOutput("report --json --to 1800000010"), "final").Raw)
 
 	require.Equal(t, "archived 2 segments\n", getOutput("audit archive --to ARCHIVE"))
 	require.Equal(t, "deleted 2 segments\n", getOutput("audit prune --archive ARCHIVE"))

@@ -33,7 +33,11 @@ A row is incomplete when a gateway's counts are missing: more may have been offe
 		if err != nil {
 			return err
 		}
-		return format.printResult(command.OutOrStdout(), report, report.GetTable(), report.GetTotalsTable())
+		err = format.printResult(command.OutOrStdout(), report, report.GetTable(), report.GetTotalsTable())
+		if err != nil || format.json { // Only JSON has the field "final".
+			return err
+		}
+		return log.CheckRangeEnd(command.Context(), *query)
 	}
 	return command
 }

@@ -43,6 +43,7 @@ type Log struct {
 	// Progress, if set, receives the count of segments read so far and the count expected.
 	Progress func(readCount, totalCount int)
 
+	sources []Source
 	control *controlHistory
 	shards  [][]Segment // by shard ID; nil for a shard that no source has
 }
@@ -50,7 +51,7 @@ type Log struct {
 // Open lists the history that sources hold. Earlier sources are preferred, and
 // later ones continue them: list archives before a cluster.
 func Open(ctx context.Context, sources ...Source) (*Log, error) {
-	log := &Log{control: newControlHistory()}
+	log := &Log{sources: sources, control: newControlHistory()}
 	// The control log is read again after the shards, so that it names all that they refer to.
 	for isCurrent := false; !isCurrent; {
 		segments, err := listSegments(ctx, sources, protocol.ControlGroup)
