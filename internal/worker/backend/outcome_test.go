@@ -67,6 +67,30 @@ func TestCountAboveTheTokenLimitIsNotBilled(t *testing.T) {
 	require.True(t, result.Outcome.Estimated)
 }
 
+func TestEstimateCountsALongTokenOnce(t *testing.T) {
+	for _, test := range []struct {
+		progress            progressSource
+		token               string
+		maxTokens, expected uint32
+	}{
+		{progressOllama, strings.Repeat("-", 64), 0, 10},
+		{progressNone, strings.Repeat("-", 64), 0, 10},
+		{progressOllama, ";\n//", 0, 10},
+		{progressNone, ";\n//", 15, 15},
+	} {
+		request := &rewrittenRequest{profile: &profile{progress: test.progress}, message: message{isStream: true}}
+		request.size.MaxTokens = test.maxTokens
+		counter := newTokenCounter(request)
+		event, err := parseDocument(fmt.Appendf(nil, `{"choices":[{"delta":{"content":%q}}]}`, test.token))
+		require.NoError(t, err)
+		for range 10 {
+			_, err := counter.addDocument(&event)
+			require.NoError(t, err)
+		}
+		assert.Equal(t, test.expected, counter.getTokens().Completion, "%+v", test)
+	}
+}
+
 func TestUsageEventOfEachChoiceIsBilled(t *testing.T) {
 	for _, test := range []struct {
 		counts      [3]int

@@ -11,9 +11,6 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
-// maxTokenBytes is more than the mean size of a token in any usual script, so that estimates are too low.
-const maxTokenBytes = 16
-
 // tokenCounter adds up the tokens of one response over all its choices and prompts. A count that the server
 // reports replaces the estimate from the content so far.
 type tokenCounter struct {
@@ -107,7 +104,7 @@ func (t *tokenCounter) getTokens() core.Tokens {
 	}
 	if limit := t.request.size.MaxTokens; limit != 0 && tokens.Completion > limit {
 		// The count is not that of this request, unless the server has ignored the limit.
-		tokens.Completion = uint32(min(t.contentTokens, int64(tokens.Completion)))
+		tokens.Completion = uint32(min(t.contentTokens, int64(limit)))
 		tokens.IsEstimated = true
 	}
 	return tokens
@@ -136,6 +133,10 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 		index, estimate, finishReason := readChoice(choice)
 		if finishReason == "abort" || finishReason == "error" {
 			return summary, fmt.Errorf("the server ended a choice with the finish_reason %q", finishReason)
+		}
+		if estimate > 1 && t.request.isStream && t.request.profile.progress == progressOllama &&
+			!choice.Get("delta.tool_calls").Exists() {
+			estimate = 1 // Ollama sends an event for each token, and a token such as ";\n//" has two words.
 		}
 		summary.choiceCount++
 		t.latestIndex = index
@@ -273,9 +274,10 @@ func estimateMessageTokens(message gjson.Result) (count int64) {
 }
 
 // estimateTextTokens returns a lower bound of the tokens of decoded text: tokenizers do not merge words.
+// A word's length gives no bound, because one token can be a run of over 100 characters.
 func estimateTextTokens(text string) (count int64) {
-	for word := range strings.FieldsSeq(text) {
-		count += int64(max(len(word)/maxTokenBytes, 1))
+	for range strings.FieldsSeq(text) {
+		count++
 	}
 	return max(count, int64(min(len(text), 1)))
 }
