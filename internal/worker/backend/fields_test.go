@@ -145,3 +145,43 @@ func TestOllamaGetsNoFatalSchemaInAnySpelling(t *testing.T) {
 	_, err := new(Backend).rewriteRequest(&profile{progress: progressOllama}, &call{job: new(core.Job)}, []byte(body))
 	require.ErrorContains(t, err, "repeats nothing")
 }
+
+// Each refused schema crashes Ollama 0.24, and it serves each of the others.
+func TestOllamaGetsNoSchemaWhoseGrammarItCannotParse(t *testing.T) {
+	checkField := func(field string) error {
+		_, err := new(Backend).rewriteRequest(&profile{progress: progressOllama}, &call{job: new(core.Job)}, []byte("{"+field+"}"))
+		return err
+	}
+	for _, pattern := range []string{
+		`^\d{5}$`, `^\w+$`, `^[a-z\s]+$`, `^[a-z\-]+$`, `^[a-z\.]+$`, `^https?:\/\/.+$`, `^a\-$`, `^[\^]$`, `^(?:a|b)$`,
+		`^(?=a)a$`, `^\x4$`, `^\x41+$`, `^a{2001}$`, `^a{2001,}$`, `^a{1,2001}$`,
+	} {
+		assert.Error(t, checkField(formatPatternField(pattern)), pattern)
+	}
+	for _, pattern := range []string{
+		`^[0-9]{5}$`, `^a\.b$`, `^a\\d$`, `^[\\\]\[\n\t\"]$`, `^\x41\u0041$`, `^[\x41]+$`, `^\U00000041$`, `^a\n+$`,
+		`^a{2000}$`, `^a{0,2000}$`, `^a{1999,}$`, `^(a{50}){50}$`, `^a+?$`, `^é+$`, `^\(?a$`, `^[(?]$`,
+	} {
+		assert.NoError(t, checkField(formatPatternField(pattern)), pattern)
+	}
+	const long = `{"type":"string","maxLength":2001}`
+	for _, schema := range []string{
+		long, `{"type":["null","string"],"minLength":2001}`, `{"type":"string","format":"uri","maxLength":2083}`,
+		`{"items":{},"maxItems":2002}`, `{"items":{},"minItems":2002}`, `{"anyOf":[]}`, `{"oneOf":[]}`, `{"type":[]}`,
+		`{"properties":{"a]":{}},"additionalProperties":true}`, `{"properties":{"a":` + long + `}}`,
+		`{"additionalProperties":` + long + `}`, `{"prefixItems":[` + long + `]}`, `{"anyOf":[{},` + long + `]}`,
+		`{"items":{"$ref":"#/$defs/a"},"$defs":{"a":` + long + `}}`,
+		`{"allOf":[{"$ref":"#/$defs/a"}],"$defs":{"a":{"properties":{"b":` + long + `}}}}`,
+	} {
+		assert.Error(t, checkField(formatSchemaField(schema)), schema)
+	}
+	for _, schema := range []string{
+		`{"type":"string","maxLength":2000}`, `{"type":"string","maxLength":2147483647}`, `{"items":{},"maxItems":2001}`,
+		`{"type":"array","maxItems":5000}`, `{"type":"string","format":"date","maxLength":5000}`, `{"enum":[]}`,
+		`{"type":"string","pattern":"^a$","maxLength":5000}`, `{"enum":["1"],"pattern":"^\\d$"}`, `{"allOf":[]}`,
+		`{"properties":{"a]":{}}}`, `{"type":"object","$defs":{"unused":` + long + `}}`, `{"const":{"type":[]}}`,
+		`{"items":{"$ref":"#/$defs/a"},"$defs":{"a":{"items":{"$ref":"#/$defs/a"}}}}`,
+	} {
+		assert.NoError(t, checkField(formatSchemaField(schema)), schema)
+	}
+}

@@ -52,6 +52,9 @@ func (s *schemaChecker) checkSchema(schema gjson.Result) {
 	if s.err = json.Unmarshal([]byte(schema.Raw), &s.root); s.err == nil {
 		s.err = s.checkValue(s.root)
 	}
+	if s.err == nil && !s.isLlamaCpp {
+		s.err = s.checkOllamaGrammar()
+	}
 }
 
 // checkValue visits every object, because a $ref can make any of them a schema.
