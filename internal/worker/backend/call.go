@@ -100,7 +100,17 @@ func (b *Backend) sendCall(c *call, body []byte) {
 		return
 	}
 	c.relay = relay{backend: b, call: c, request: &c.request, counter: newTokenCounter(&c.request)}
-	b.client.sendMessage(&c.exchange, &c.request.message, &c.relay)
+	if !c.request.needsPromptLengthCheck(c.job.Endpoint) {
+		c.relay.sendRequest()
+		return
+	}
+	go func() {
+		if err := b.checkPromptLengths(c); err != nil {
+			b.endCall(c, b.describeFailure(c, err))
+		} else {
+			c.relay.sendRequest()
+		}
+	}()
 }
 
 // CountTokens implements core.Executor. It measures speed, so an event with several tokens counts as one.

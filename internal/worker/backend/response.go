@@ -40,6 +40,16 @@ type relay struct {
 	echoedChoices []int64
 	// trailerTimer is set from [DONE] on.
 	trailerTimer *time.Timer
+	// sequences is set if the request is sent in parts.
+	sequences *sequenceBatch
+}
+
+func (r *relay) sendRequest() {
+	if r.sequences = newSequenceBatch(r.request, r.call.job); r.sequences != nil {
+		r.sendNextSequences()
+	} else {
+		r.backend.client.sendMessage(&r.call.exchange, &r.request.message, r)
+	}
 }
 
 func (r *relay) HandleHead(head httpclient.Head) error {
@@ -49,7 +59,7 @@ func (r *relay) HandleHead(head httpclient.Head) error {
 	case head.Status != http.StatusOK:
 	case r.request.isStream:
 		r.scanner = eventScanner{handler: r, maxEventBytes: maxBytes}
-		if !r.call.job.Stream {
+		if !r.call.job.Stream && r.assembler == nil {
 			r.assembler = newUnaryAssembler(r.call.job.Endpoint, maxBytes)
 		}
 	case head.ContentLength > maxBytes:
@@ -69,7 +79,7 @@ func (r *relay) HandleBody(data []byte) error {
 		}
 	case r.request.isStream:
 		err := r.scanner.scanInput(data)
-		if r.scanner.isDone && r.trailerTimer == nil {
+		if r.scanner.isDone && r.trailerTimer == nil && !r.sequences.hasNextPart() {
 			r.trailerTimer = time.AfterFunc(streamTrailerTimeout, func() { r.backend.client.Close(&r.call.exchange, nil) })
 		}
 		return err
@@ -86,6 +96,10 @@ func (r *relay) HandleBody(data []byte) error {
 }
 
 func (r *relay) HandleEnd(err error) {
+	if r.sequences.hasNextPart() && r.scanner.isDone && r.counter.checkFinished() == nil {
+		go r.continueSequences()
+		return
+	}
 	byteCount := r.blocks.byteCount + len(r.body)
 	if r.assembler != nil {
 		byteCount = r.assembler.byteCount
@@ -122,6 +136,9 @@ func (r *relay) buildCompletion(err error) (completion core.Completion) {
 		completion = core.Completion{Body: r.body, FirstToken: r.firstToken}
 	} else {
 		completion = b.describeFailure(r.call, err)
+		if r.sequences != nil && r.sequences.firstIndex > 0 && completion.IsUnsent {
+			completion = core.Completion{Failed: true} // The server has run the earlier parts.
+		}
 	}
 	if completion.BackendStatus != 0 {
 		return completion
@@ -209,6 +226,9 @@ func (r *relay) handleEvent(data []byte) error {
 	scratch := eventScratches.Get().(*eventScratch)
 	defer eventScratches.Put(scratch)
 	d := &scratch.document
+	if r.sequences != nil {
+		data = r.sequences.renumberEvent(data)
+	}
 	if err := d.parse(data); err != nil {
 		return err
 	}

@@ -1,0 +1,141 @@
+package backend
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sort"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// requestRecorder has the count of sequences of each tenant's request that has reached the server.
+type requestRecorder struct {
+	mutex          sync.Mutex
+	sequenceCounts []int
+}
+
+func (r *requestRecorder) takeSequenceCounts() (counts []int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	counts, r.sequenceCounts = r.sequenceCounts, nil
+	return counts
+}
+
+// startRecordingProxy points config at a proxy of its server.
+func startRecordingProxy(t *testing.T, config *Config) *requestRecorder {
+	target, err := url.Parse(config.URL)
+	require.NoError(t, err)
+	recorder, proxy := new(requestRecorder), httputil.NewSingleHostReverseProxy(target)
+	proxy.Transport = &http.Transport{DisableKeepAlives: true}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			body := readBody(request)
+			request.Body = io.NopCloser(strings.NewReader(body))
+			if request.Header.Get("Floorguard-Probe") == "" {
+				count := max(len(listPrompts(gjson.Get(body, "prompt"))), 1) * max(int(gjson.Get(body, "n").Int()), 1)
+				recorder.mutex.Lock()
+				recorder.sequenceCounts = append(recorder.sequenceCounts, count)
+				recorder.mutex.Unlock()
+			}
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
+	config.URL = server.URL
+	return recorder
+}
+
+func getEndpoint(body string) protocol.Endpoint {
+	if gjson.Get(body, "messages").Exists() {
+		return protocol.EndpointChatCompletions
+	}
+	return protocol.EndpointCompletions
+}
+
+func TestLlamaServerGetsNoMoreSequencesThanTheWorkerHasSlots(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t, "--parallel", "4")
+	recorder := startRecordingProxy(t, &config)
+	whole, split := startFixture(t, config, 4, time.Second), startFixture(t, config, 2, time.Second)
+	for body, expectedCounts := range map[string][]int{
+		`{"max_tokens":3,"prompt":["a","bb",[5,6,7],"dddd","e"]}`: {2, 2, 1},
+		`{"max_tokens":3,"prompt":["a","bb"],"n":2}`:              {2, 2},
+		`{"max_tokens":3,"prompt":["a","bb"],"n":3,"seed":7}`:     {2, 1, 2, 1},
+		`{"max_tokens":3,"prompt":[5,6,7],"n":3}`:                 {2, 1},
+		llamaChat + `"max_tokens":3,"n":4}`:                       {2, 2},
+	} {
+		expected, _ := whole.waitForResult(whole.submitRequest(getEndpoint(body), body))
+		recorder.takeSequenceCounts()
+		actual, _ := split.waitForResult(split.submitRequest(getEndpoint(body), body))
+		assert.Equal(t, expectedCounts, recorder.takeSequenceCounts(), body)
+		require.True(t, actual.Outcome.Billed && !actual.Outcome.Estimated, "%s: %s", body, actual.Body)
+		const stableFields = "[@keys,object,usage.prompt_tokens,usage.completion_tokens,choices.#.index,choices.#.finish_reason]"
+		assert.JSONEq(t, gjson.GetBytes(expected.Body, stableFields).Raw, gjson.GetBytes(actual.Body, stableFields).Raw, body)
+		assert.Equal(t, expected.Outcome.PromptTokens, actual.Outcome.PromptTokens, body)
+		assert.EqualValues(t, 3*gjson.GetBytes(actual.Body, "choices.#").Int(), actual.Outcome.CompletionTokens, body)
+	}
+
+	result, stream := split.waitForResult(split.submitRequest(protocol.EndpointCompletions,
+		`{"max_tokens":3,"stream":true,"prompt":["a","b","c","d","e"]}`))
+	require.EqualValues(t, 15, result.Outcome.CompletionTokens)
+	ids, finishedIndexes := map[string]bool{}, []int64{}
+	for _, event := range strings.Split(stream, dataPrefix)[1:] {
+		ids[gjson.Get(event, "id").Str] = true
+		if gjson.Get(event, "choices.0.finish_reason").Str != "" {
+			finishedIndexes = append(finishedIndexes, gjson.Get(event, "choices.0.index").Int())
+		}
+	}
+	assert.Len(t, ids, 1)
+	assert.ElementsMatch(t, []int64{0, 1, 2, 3, 4}, finishedIndexes)
+
+	recorder.takeSequenceCounts()
+	id := split.submitRequest(protocol.EndpointCompletions,
+		`{"max_tokens":30000,"ignore_eos":true,"stream":true,"prompt":["a","b","c"]}`)
+	split.waitUntil("the first token", func() bool { return split.replies.Streams[id] != "" })
+	split.cancelRequest(id)
+	result, _ = split.waitForResult(id)
+	assert.Equal(t, protocol.CodeCancelled, result.Outcome.Cause)
+	split.waitUntil("free slots", func() bool { return split.backend.worker.GetUsedSlots() == 0 })
+	assert.Equal(t, []int{2}, recorder.takeSequenceCounts())
+}
+
+func TestLlamaServerGetsNoPromptAboveItsContextWithSeveralChoices(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t, "--ctx-size", "512")
+	recorder := startRecordingProxy(t, &config)
+	f := startFixture(t, config, 2, time.Second)
+	for _, format := range []string{
+		`{"max_tokens":1,"n":%d,"messages":[{"role":"user","content":"%s"}]}`,
+		`{"max_tokens":1,"n":%d,"prompt":"%s","stream":true}`,
+		`{"max_tokens":1,"n":%d,"prompt":["a",[5,"%s"]]}`,
+		`{"max_tokens":1,"n":%d,"prompt":{"prompt_string":"%s"}}`,
+	} {
+		runRequest := func(choiceCount, length int) protocol.Result {
+			body := fmt.Sprintf(format, choiceCount, strings.Repeat("w", length))
+			result, _ := f.waitForResult(f.submitRequest(getEndpoint(body), body))
+			return result
+		}
+		// With one choice the server itself decides which prompt is the shortest that does not fit.
+		length := sort.Search(300, func(length int) bool { return !runRequest(1, length).Outcome.Billed })
+		require.Positive(t, length, format)
+		require.True(t, runRequest(2, length-1).Outcome.Billed, format)
+		expected := runRequest(1, length)
+		recorder.takeSequenceCounts()
+		actual := runRequest(2, length)
+		require.Empty(t, recorder.takeSequenceCounts(), format)
+		require.EqualValues(t, http.StatusBadRequest, actual.Outcome.BackendStatus, format)
+		require.JSONEq(t, string(expected.Body), string(actual.Body), format)
+	}
+}
