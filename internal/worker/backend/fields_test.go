@@ -149,7 +149,9 @@ func TestOllamaGetsNoFatalSchemaInAnySpelling(t *testing.T) {
 // Each refused schema crashes Ollama 0.24, and it serves each of the others.
 func TestOllamaGetsNoSchemaWhoseGrammarItCannotParse(t *testing.T) {
 	checkField := func(field string) error {
-		_, err := new(Backend).rewriteRequest(&profile{progress: progressOllama}, &call{job: new(core.Job)}, []byte("{"+field+"}"))
+		_, err := new(
+			Backend,
+		).rewriteRequest(&profile{progress: progressOllama}, &call{job: new(core.Job)}, []byte("{"+field+"}"))
 		return err
 	}
 	for _, pattern := range []string{

@@ -43,7 +43,11 @@ func checkEach(values []any, check func(any) error) error {
 	return nil
 }
 
-func (o ollamaSchemaChecker) checkReferenceOnce(reference string, visited map[string]bool, check func(any) error) error {
+func (o ollamaSchemaChecker) checkReferenceOnce(
+	reference string,
+	visited map[string]bool,
+	check func(any) error,
+) error {
 	if visited[reference] {
 		return nil
 	}

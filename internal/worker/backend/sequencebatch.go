@@ -46,7 +46,10 @@ func newSequenceBatch(request *rewrittenRequest, job *core.Job) *sequenceBatch {
 	if batch.sequenceCount <= job.SlotCount || batch.sequenceCount > sequenceCount {
 		return nil
 	}
-	if seed := gjson.Parse(batch.fields.getField("seed")); seed.Type == gjson.Number && uint32(seed.Int()) != math.MaxUint32 {
+	if seed := gjson.Parse(
+		batch.fields.getField("seed"),
+	); seed.Type == gjson.Number &&
+		uint32(seed.Int()) != math.MaxUint32 {
 		batch.seed = int64(uint32(seed.Int()))
 	}
 	return batch
