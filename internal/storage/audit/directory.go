@@ -45,7 +45,11 @@ func (d Directories) ListSegments(ctx context.Context, group uint32) ([]Segment,
 	if len(paths) == 0 {
 		return nil, err
 	}
-	reader, err := wal.OpenReader(paths...)
+	openReader := wal.OpenReaderAfterGaps // checkNotPruned refuses a query that needs an earlier entry.
+	if group == protocol.ControlGroup {
+		openReader = wal.OpenReader // Every query needs the whole control log.
+	}
+	reader, err := openReader(paths...)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit"
@@ -166,4 +167,36 @@ func TestDamageIsNeverAShortResult(t *testing.T) {
 	require.ErrorContains(t, err, "no directory holds shard-1")
 	_, err = audit.Open(t.Context(), audit.Directories{t.TempDir()})
 	require.ErrorContains(t, err, "is not a guard's data directory")
+}
+
+func TestPeriodsAfterAMissingSegmentStayReadable(t *testing.T) {
+	data := t.TempDir()
+	newLoadedHistory(t).Write(t, data, segmentBytes)
+	intact, later := openDirectories(t, data), audit.Query{From: getTime(16).UTC()}
+	expectedLines, allLines := exportLines(t, intact, later), exportLines(t, intact, audit.Query{})
+	expectedUsage, err := intact.ComputeUsage(t.Context(), later)
+	require.NoError(t, err)
+	reader, err := wal.OpenReader(filepath.Join(data, "shard-1"))
+	require.NoError(t, err)
+	for _, index := range []int{0, 2} {
+		require.NoError(t, os.Remove(reader.Segments[index].Path))
+	}
+
+	log := openDirectories(t, data)
+	require.Equal(t, expectedLines, exportLines(t, log, later))
+	usage, err := log.ComputeUsage(t.Context(), later)
+	require.NoError(t, err)
+	require.Equal(t, expectedUsage, usage)
+
+	const expectedError = "shard-1 was lost or pruned before"
+	for _, query := range []audit.Query{{}, {From: getTime(1).UTC()}, {After: gjson.Get(allLines[100], "cursor").Str}} {
+		require.ErrorContains(t, log.Export(t.Context(), query, io.Discard), expectedError)
+	}
+	_, err = log.ComputeUsage(t.Context(), audit.Query{})
+	require.ErrorContains(t, err, expectedError)
+	_, err = log.Replay(t.Context())
+	require.ErrorContains(t, err, expectedError)
+	results, err := audit.Verify(t.Context(), audit.Directories{data})
+	require.NoError(t, err)
+	require.ErrorContains(t, results.Err(), "are missing before")
 }

@@ -195,7 +195,7 @@ func seekTime(ctx context.Context, segments []Segment, start protocol.Time) (pos
 	return max(position-1, 0), err
 }
 
-// checkNotPruned fails if a shard's entries at or after start may have been pruned.
+// checkNotPruned fails if a shard's entries at or after start may have been pruned or lost.
 func (l *Log) checkNotPruned(ctx context.Context, shard protocol.ShardID, start protocol.Time) error {
 	segments := l.shards[shard]
 	if len(segments) == 0 || segments[0].FirstIndex <= 1 {
@@ -210,7 +210,7 @@ func (l *Log) checkNotPruned(ctx context.Context, shard protocol.ShardID, start 
 		hint = ", or a --from of " + formatTime((first.Add(protocol.MaxAttemptLead).Window() + 1).Start()) + " or later"
 	}
 	return fmt.Errorf(
-		"%s was pruned before index %d: pass its --archive%s",
+		"%s was lost or pruned before index %d: pass its --archive%s",
 		protocol.GetGroupName(shard.Group()),
 		segments[0].FirstIndex,
 		hint,

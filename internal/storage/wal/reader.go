@@ -29,6 +29,9 @@ type Reader struct {
 	// UncommittedCount is the number of further entries that this replica stores without knowing
 	// that they are committed. After a crash, some of them may be.
 	UncommittedCount uint64
+
+	// skipsGaps makes chainSegments move Start past each missing range.
+	skipsGaps bool
 }
 
 // GetLastIndex returns the index of the last committed entry.
@@ -58,6 +61,16 @@ func OpenReader(directories ...string) (reader *Reader, err error) {
 		if reader, err = openReader(vfs.Default, directories); !isMissingOrCorrupt(err) {
 			break
 		}
+	}
+	return reader, err
+}
+
+// OpenReaderAfterGaps is like OpenReader, but if ranges are missing before a sealed segment, it lists only the
+// history after the last one. The caller must check Reader.Start, as for pruned history.
+func OpenReaderAfterGaps(directories ...string) (*Reader, error) {
+	reader, err := OpenReader(directories...)
+	if errors.Is(err, ErrCorrupt) {
+		return mergeDirectories(vfs.Default, directories, true)
 	}
 	return reader, err
 }
@@ -170,6 +183,10 @@ func readSources(fileSystem vfs.FS, paths []string) ([]source, error) {
 }
 
 func openReader(fileSystem vfs.FS, paths []string) (*Reader, error) {
+	return mergeDirectories(fileSystem, paths, false)
+}
+
+func mergeDirectories(fileSystem vfs.FS, paths []string, skipsGaps bool) (*Reader, error) {
 	if len(paths) == 0 {
 		return nil, errors.New("no directory to read")
 	}
@@ -178,7 +195,8 @@ func openReader(fileSystem vfs.FS, paths []string) (*Reader, error) {
 		return nil, err
 	}
 	last := &listings[len(listings)-1]
-	reader, oldestPruned := &Reader{Group: last.head.Group, Start: last.getStart()}, last.pruned.Index
+	reader := &Reader{Group: last.head.Group, Start: last.getStart(), skipsGaps: skipsGaps}
+	oldestPruned := last.pruned.Index
 	var segments []Segment
 	var anchors []Checkpoint
 	newest, hotPath := &hotReplay{}, ""
@@ -256,7 +274,10 @@ func (r *Reader) chainSegments(segments []Segment, anchors []Checkpoint) (Checkp
 			(len(r.Segments) > 0 && segment.header == r.Segments[len(r.Segments)-1].header) {
 			continue
 		}
-		if segment.FirstIndex > last.Index+1 {
+		if segment.FirstIndex > last.Index+1 && r.skipsGaps {
+			last = segment.header.Previous
+			r.Start, r.Segments = last, nil
+		} else if segment.FirstIndex > last.Index+1 {
 			return last, newCorruptionError(
 				"entries %d to %d are missing before %s",
 				last.Index+1,
