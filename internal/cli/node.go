@@ -114,9 +114,9 @@ func (f *nodeFlags) wrapRun(
 		})
 		err = group.Wait()
 		if errors.Is(err, transport.ErrNewEpoch) {
-			node.Logger.Warn("node restarting", "reason", err)
-			if command.Context().Err() == nil {
-				return restartProcess(err)
+			if isStopping := command.Context().Err() != nil; !isStopping || isRestartRequired(err) {
+				node.Logger.Warn("node restarting", "reason", err)
+				return restartProcess(err, isStopping)
 			}
 		} else if err != nil && (command.Context().Err() == nil || !errors.Is(err, context.Canceled)) {
 			return err

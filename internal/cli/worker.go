@@ -3,6 +3,9 @@ package cli
 import (
 	"context"
 	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -124,6 +127,9 @@ func newWorkerCommand() *cobra.Command {
 			return err
 		}
 		config.DiscoveredGuards = getDiscoveredGuards()
+		if config.ResumesShutdown = shouldResumeShutdown(); config.ResumesShutdown {
+			signal.Reset(os.Interrupt, syscall.SIGTERM) // The next signal is the second, which terminates the process.
+		}
 		return worker.Run(ctx, config)
 	})
 	return command

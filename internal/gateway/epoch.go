@@ -3,10 +3,14 @@ package gateway
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/transport"
 )
+
+// shutdownReportTimeout is how long a stopping gateway waits for the commit of its restore report.
+const shutdownReportTimeout = 2 * time.Second
 
 // leaveEpoch answers the open requests with guard_unavailable and stops serving. Unlike stop, it sends no
 // final counts, which no guard would accept. It returns a *transport.NewEpochError.
@@ -23,7 +27,7 @@ func (g *gateway) leaveEpoch(ctx context.Context) error {
 }
 
 // reportRestore gives the control leader the revocations that this gateway has seen, which a restore may have
-// lost. It returns once they are committed, or ctx ends.
+// lost. It returns once they are committed, or shutdownReportTimeout after ctx ends.
 func (g *gateway) reportRestore(ctx context.Context) {
 	current := g.view.Load().catalog
 	if current.Version == 0 { // It knows no revocation, and perhaps not the leader's address.
@@ -36,7 +40,10 @@ func (g *gateway) reportRestore(ctx context.Context) {
 	slices.Sort(addresses)
 	// This endpoint has no lineage, because the gateway's own refuses the guards of the new epoch.
 	endpoint := &transport.Endpoint{Credentials: g.config.Credentials, Logger: g.config.Logger}
-	_ = endpoint.CallAny(ctx, slices.Compact(addresses), pki.RoleGuard, transport.LabelRestoreReport, report)
+	callContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(shutdownReportTimeout, cancel) })()
+	_ = endpoint.CallAny(callContext, slices.Compact(addresses), pki.RoleGuard, transport.LabelRestoreReport, report)
 }
 
 // errKeySuspended is no 401, since the key is most likely valid and its client should retry.

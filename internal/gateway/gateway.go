@@ -218,9 +218,12 @@ func Run(ctx context.Context, config Config) error {
 	select {
 	case <-ctx.Done():
 		g.drain()
-		g.stop()
 	case <-g.endpoint.Lineage.GetEpochEnd():
+	}
+	if g.endpoint.Lineage.HasEpochEnded() {
 		err = g.leaveEpoch(ctx)
+	} else {
+		g.stop()
 	}
 	closePeers()
 	g.goroutines.Wait()
@@ -326,15 +329,22 @@ func (g *gateway) getWeight() int {
 	return g.machine.GetWeight()
 }
 
+// drain waits for the open requests, until DrainTimeout or the end of the epoch, after which none can complete.
 func (g *gateway) drain() {
 	g.config.Ops.SetReadiness(func() error { return errors.New("gateway is shutting down") })
 	g.config.Logger.Info("gateway draining", "timeout", g.config.DrainTimeout.String())
 	g.server.Drain()
-	time.Sleep(g.config.DrainDelay)
+	select {
+	case <-time.After(g.config.DrainDelay):
+	case <-g.endpoint.Lineage.GetEpochEnd():
+	}
 	_ = g.config.Listener.Close()
 	if !g.waitUntil(
 		cmp.Or(g.config.DrainTimeout, math.MaxInt64),
-		func() bool { return g.machine.GetStatistics().OpenRequests == 0 && g.server.GetConnectionCount() == 0 },
+		func() bool {
+			return g.endpoint.Lineage.HasEpochEnded() ||
+				g.machine.GetStatistics().OpenRequests == 0 && g.server.GetConnectionCount() == 0
+		},
 	) {
 		g.config.Logger.Warn("drain timeout expired; open requests are answered guard_unavailable")
 	}

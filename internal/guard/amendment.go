@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
@@ -40,15 +41,22 @@ func buildAmendment(images imageSet, replacements []Replacement) (*amendment, er
 	if err := checkDistinctMembers(current, result.Members); err != nil {
 		return nil, fmt.Errorf("--replace: %w", err)
 	}
-	// A shard's log may precede the move of a replica. The catalog then lists both guards, as during that move.
+	// A shard's log may precede the move of a replica. The catalog follows the log's voters, because no admin request
+	// continues the move after the restore.
 	for _, shard := range current.Shards {
-		image, replicas := images[shard.ID.Group()], slices.Clone(shard.Replicas)
-		for index := 0; image != nil && index < len(image.voters); index++ {
-			if id := image.voters[index]; !slices.Contains(replicas, id) {
+		image := images[shard.ID.Group()]
+		if image == nil || len(image.voters) == 0 {
+			continue
+		}
+		replicas := slices.DeleteFunc(slices.Clone(shard.Replicas), func(id protocol.MemberID) bool {
+			return !slices.Contains(image.voters, id)
+		})
+		for _, id := range image.voters {
+			if !slices.Contains(replicas, id) {
 				replicas = append(replicas, id)
 			}
 		}
-		if len(replicas) > len(shard.Replicas) {
+		if !slices.Equal(replicas, shard.Replicas) {
 			shard.Replicas = replicas
 			result.Shards = append(result.Shards, shard)
 		}

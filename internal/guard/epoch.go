@@ -109,10 +109,24 @@ func (n *Node) followEpochs() {
 	}
 }
 
-// serveRestoreReport commits a gateway's report.
+// serveRestoreReport commits a gateway's report. A follower forwards it once, because the gateway's catalog lacks the
+// addresses of the guards that a restore has introduced.
 func (n *Node) serveRestoreReport(peer pki.Identity, stream net.Conn) {
-	report := new(catalog.RestoreReport)
-	if n.serveControlCall(peer, stream, report, func() control.Command { return control.ApplyRestoreReport(report) }) {
+	report, isFromGateway := new(catalog.RestoreReport), peer.Role == pki.RoleGateway
+	var isConfirmed bool
+	if leader := n.peers.get(n.GetLeader(protocol.ControlGroup)); isFromGateway && leader != nil &&
+		leader.member.ID != n.self {
+		ctx, cancel := context.WithTimeout(n.ctx, controlCallTimeout)
+		defer cancel()
+		isConfirmed = transport.ServeCall(ctx, stream, report, func() error {
+			return n.endpoint.Call(ctx, leader.member.Address, pki.RoleGuard, transport.LabelRestoreReport, report)
+		}) == nil
+	} else if isFromGateway || peer.Role == pki.RoleGuard && n.peers.findID(peer.Name) != 0 {
+		isConfirmed = n.serveControlCall(peer, stream, report, func() control.Command {
+			return control.ApplyRestoreReport(report)
+		})
+	}
+	if isConfirmed && isFromGateway {
 		n.config.Logger.Info("a gateway has left its epoch", "gateway", peer.Name, "catalog_time", report.CatalogTime.UTC())
 	}
 }

@@ -285,7 +285,7 @@ func (n *Node) getShard(id protocol.ShardID) *shardHost { return (*n.shards.Load
 
 // serveStream serves a restore's Calls, or passes a peer's stream to the group whose number plus 1 is its label.
 func (n *Node) serveStream(peer pki.Identity, label uint32, stream net.Conn) {
-	if peer.Role == pki.RoleGateway && label == transport.LabelRestoreReport {
+	if label == transport.LabelRestoreReport {
 		n.serveRestoreReport(peer, stream)
 		return
 	}

@@ -31,7 +31,10 @@ type Config struct {
 	Guards []string
 	// DiscoveredGuards is transport.NewEpochError.DiscoveredGuards of the previous run, if any.
 	DiscoveredGuards []string
-	Limits           core.Limits
+	// ResumesShutdown is set if a new epoch interrupted the shutdown of a drained worker. Run then accepts no job, and
+	// returns once the saved results are fetched or expired, even if a restore has lost the drain.
+	ResumesShutdown bool
+	Limits          core.Limits
 	// Backend is used if its URL is set; otherwise Simulator.
 	Backend   backend.Config
 	Simulator simulator.Config

@@ -28,7 +28,7 @@ func (a *agent) shutDown(ctx context.Context) {
 	isOverdue := func() bool { return !time.Now().Before(deadline) }
 	if a.config.DataDirectory != "" {
 		a.waitForGateways(ctx, func(now protocol.Time, host *core.Host) bool {
-			return isOverdue() || isAnyWorkerDrained(host) || !host.HasActiveReader(now)
+			return isOverdue() || a.isDrainedLocked(host) || !host.HasActiveReader(now)
 		})
 		if err := a.saveResults(); err != nil {
 			logger.Error("cannot save the unfetched results", "error", err)
@@ -50,8 +50,12 @@ func (a *agent) shutDown(ctx context.Context) {
 
 // isDrained reports whether an operator has taken a hosted worker out of service, so that no next process is expected.
 func (a *agent) isDrained() (isDrained bool) {
-	a.Update(func(_ protocol.Time, host *core.Host) { isDrained = isAnyWorkerDrained(host) })
+	a.Update(func(_ protocol.Time, host *core.Host) { isDrained = a.isDrainedLocked(host) })
 	return isDrained
+}
+
+func (a *agent) isDrainedLocked(host *core.Host) bool {
+	return a.config.ResumesShutdown || isAnyWorkerDrained(host)
 }
 
 func isAnyWorkerDrained(host *core.Host) bool {
@@ -70,7 +74,10 @@ func (a *agent) leaveEpoch() error {
 	if listed := a.discoveredGuards.Load(); listed != nil {
 		discovered = *listed
 	}
-	return &transport.NewEpochError{DiscoveredGuards: discovered}
+	return &transport.NewEpochError{
+		DiscoveredGuards:  discovered,
+		IsRestartRequired: a.config.DataDirectory != "" && a.isDrained(),
+	}
 }
 
 // drainJobs reports WorkerStopping and returns once no ticket is open and no more can be expected.

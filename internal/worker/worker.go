@@ -76,6 +76,13 @@ func Run(ctx context.Context, config Config) error {
 			)
 		}
 	}
+	if config.ResumesShutdown {
+		a.host.BeginShutdown()
+		a.host.RejectNewJobs()
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		cancel()
+	}
 	a.registerOps()
 	for _, executor := range backends {
 		start(executor.Monitor)
@@ -96,12 +103,15 @@ func Run(ctx context.Context, config Config) error {
 		max(config.Count, 1),
 	)
 
+	epochContext, cancelEpoch := a.endpoint.Lineage.WithEpochEnd(serving)
+	defer cancelEpoch()
 	select {
 	case <-ctx.Done():
-		a.shutDown(serving)
-	case <-a.endpoint.Lineage.GetEpochEnd():
+		a.shutDown(epochContext)
+	case <-epochContext.Done():
+	}
+	if a.endpoint.Lineage.HasEpochEnded() {
 		group.Go(a.leaveEpoch)
-	case <-serving.Done():
 	}
 	stopServing()
 	return group.Wait()

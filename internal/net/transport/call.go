@@ -19,7 +19,7 @@ import (
 
 // The stream labels of Calls.
 const (
-	// LabelRestoreReport is a gateway's catalog.RestoreReport.
+	// LabelRestoreReport is a gateway's catalog.RestoreReport, which a guard may forward to the control leader.
 	LabelRestoreReport uint32 = math.MaxUint32 - iota
 	// LabelTokenRecovery is the catalog.SecretHash of a new admin token, sent with a guard's certificate.
 	LabelTokenRecovery

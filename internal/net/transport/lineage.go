@@ -17,6 +17,8 @@ var ErrNewEpoch = errors.New("the cluster has started a new epoch")
 type NewEpochError struct {
 	// DiscoveredGuards are the addresses of the current guards that are not in the node's configuration.
 	DiscoveredGuards []string
+	// IsRestartRequired makes even a stopping node start again, because no other process will serve its saved results.
+	IsRestartRequired bool
 }
 
 func (e *NewEpochError) Error() string { return ErrNewEpoch.Error() }
@@ -80,6 +82,20 @@ func (t *LineageTracker) RaiseEpoch(epoch protocol.ClusterEpoch) {
 func (t *LineageTracker) GetEpochEnd() <-chan struct{} {
 	_, epochEnd := t.getLineage()
 	return epochEnd.Done()
+}
+
+// HasEpochEnded reports whether the channel of GetEpochEnd is closed.
+func (t *LineageTracker) HasEpochEnded() bool {
+	_, epochEnd := t.getLineage()
+	return epochEnd.Err() != nil
+}
+
+// WithEpochEnd returns a child of parent that is also cancelled when the channel of GetEpochEnd closes.
+func (t *LineageTracker) WithEpochEnd(parent context.Context) (context.Context, context.CancelFunc) {
+	_, epochEnd := t.getLineage()
+	ctx, cancel := context.WithCancel(parent)
+	stop := context.AfterFunc(epochEnd, cancel)
+	return ctx, func() { stop(); cancel() }
 }
 
 // getLineage also returns a context that ends with the lineage's epoch. A nil tracker knows no lineage.
