@@ -4,6 +4,7 @@
 - **Symptom.** After 1 to 8 such best-effort requests the server exited with SIGABRT, and in-floor requests got 502.
 - **Cause.** A defect of the server, which refuses the prompt after it has given slots to the other choices. The worker forwarded the request.
 - **Fix.** With `n` above 1, the worker has the server tokenize each prompt, and answers with the server's own 400 if one does not fit a slot.
-- **Test.** `TestLlamaServerGetsNoPromptAboveItsContextWithSeveralChoices`.
+- **Test.** `TestLlamaServerGetsNoPromptAboveItsContextWithSeveralChoices`, `TestLlamaServerGetsOneChoiceFirstOfAPromptWithMedia`.
 - **Cost.** Such a request first makes one or two local calls, and one more for each long prompt.
-- **Open.** `/tokenize` counts no tokens of images or audio, so a prompt that exceeds the context only with those is still forwarded.
+  `/tokenize` counts no media, so a chat with media runs its first choice alone, and takes about twice as long.
+- **Open.** Media in a text completion, or in a conforming request that stays unary, are not counted.

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tidwall/gjson"
 )
 
 // maxOllamaRepetitions is the largest count of a repetition that Ollama's grammar parser accepts.
@@ -32,6 +34,20 @@ type ollamaSchemaChecker struct {
 func (s *schemaChecker) checkOllamaGrammar() error {
 	checker := ollamaSchemaChecker{parent: s, visitedSchemas: map[string]bool{}, visitedComponents: map[string]bool{}}
 	return checker.checkSchema(s.root)
+}
+
+// padOllamaSchema adds a comment to a long schema in response_format. Ollama truncates the grammar to four times the
+// schema's length, from 32 KiB to 1 MiB, and then crashes on it. That of 300 optional properties is too long.
+func (o *jsonObject) padOllamaSchema() {
+	const minSchemaBytes, paddingFactor, maxPaddedBytes = 1 << 10, 32, 256 << 10
+	format := o.getField("response_format")
+	schema := gjson.Get(format, "json_schema.schema")
+	paddingBytes := min(paddingFactor*len(schema.Raw), maxPaddedBytes-len(schema.Raw))
+	if len(schema.Raw) < minSchemaBytes || paddingBytes <= 0 || !schema.IsObject() || !schema.Get("*").Exists() {
+		return
+	}
+	padded := strings.TrimSuffix(schema.Raw, "}") + `,"$comment":"` + strings.Repeat(" ", paddingBytes) + `"}`
+	o.setField("response_format", string(replaceValue(format, schema, padded)))
 }
 
 func checkEach(values []any, check func(any) error) error {

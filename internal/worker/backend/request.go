@@ -56,6 +56,9 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	if err := fields.checkFatalInputs(p, job.Endpoint); err != nil {
 		return request, err
 	}
+	if p.progress == progressOllama {
+		fields.padOllamaSchema()
+	}
 	fields.deleteFields("priority", "stream", "stream_options")
 	fields.separateCache(p, job.Tenant)
 	if job.Size.MaxTokens != 0 {

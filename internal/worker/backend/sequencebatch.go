@@ -26,16 +26,23 @@ type sequenceBatch struct {
 	seed int64
 	// id is the JSON value of the first part's "id".
 	id string
+	// hasMedia makes the first part one choice. checkPromptLengths cannot count the tokens of media, and the server
+	// survives a prompt above its context only with one choice.
+	hasMedia bool
 }
 
 // newSequenceBatch returns nil if the request needs only one part.
 func newSequenceBatch(request *rewrittenRequest, job *core.Job) *sequenceBatch {
 	sequenceCount := int(job.Size.GetSequences())
-	if !request.profile.isLlamaCpp || !request.isStream || sequenceCount <= job.SlotCount {
+	if !request.profile.isLlamaCpp || !request.isStream || sequenceCount == 1 {
+		return nil
+	}
+	hasMedia := job.Endpoint == protocol.EndpointChatCompletions && hasMediaPart(request.body)
+	if sequenceCount <= job.SlotCount && !hasMedia {
 		return nil
 	}
 	batch := &sequenceBatch{
-		choicesPerPrompt: int(request.choicesPerPrompt), slotCount: job.SlotCount, seed: -1,
+		choicesPerPrompt: int(request.choicesPerPrompt), slotCount: job.SlotCount, seed: -1, hasMedia: hasMedia,
 	}
 	batch.fields, _ = parseObject(request.body, func(string) bool { return true }) // rewriteRequest has encoded it.
 	if job.Endpoint == protocol.EndpointCompletions {
@@ -43,7 +50,7 @@ func newSequenceBatch(request *rewrittenRequest, job *core.Job) *sequenceBatch {
 	}
 	// The job's count is higher with best_of, which llama.cpp ignores, and lower with an invalid n, which it refuses.
 	batch.sequenceCount = max(len(batch.prompts), 1) * min(batch.choicesPerPrompt, sequenceCount+1)
-	if batch.sequenceCount <= job.SlotCount || batch.sequenceCount > sequenceCount {
+	if batch.sequenceCount <= job.SlotCount && !hasMedia || batch.sequenceCount > sequenceCount {
 		return nil
 	}
 	if seed := gjson.Parse(
@@ -55,6 +62,18 @@ func newSequenceBatch(request *rewrittenRequest, job *core.Job) *sequenceBatch {
 	return batch
 }
 
+// hasMediaPart reports whether a message of a chat has a content part other than text.
+func hasMediaPart(body []byte) bool {
+	for _, message := range gjson.Get(aliasString(body), "messages").ForEach {
+		for _, part := range message.Get("content").ForEach {
+			if part.IsObject() && part.Get("type").Str != "text" {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // hasNextPart accepts a nil batch.
 func (s *sequenceBatch) hasNextPart() bool { return s != nil && s.endIndex < s.sequenceCount }
 
@@ -63,12 +82,15 @@ func (s *sequenceBatch) encodeNextPart() []byte {
 	s.firstIndex = s.endIndex
 	promptIndex, choiceIndex := s.firstIndex/s.choicesPerPrompt, s.firstIndex%s.choicesPerPrompt
 	choiceCount := min(s.choicesPerPrompt-choiceIndex, s.slotCount)
+	if s.hasMedia && s.firstIndex == 0 {
+		choiceCount = 1
+	}
 	promptCount := max(min(s.slotCount/s.choicesPerPrompt, len(s.prompts)-promptIndex), 1)
 	s.endIndex += promptCount * choiceCount
 	if len(s.prompts) > 1 {
 		s.fields.setField("prompt", "["+strings.Join(s.prompts[promptIndex:promptIndex+promptCount], ",")+"]")
 	}
-	if s.choicesPerPrompt > s.slotCount {
+	if choiceCount < s.choicesPerPrompt {
 		s.fields.setField("n", strconv.Itoa(choiceCount))
 		if s.seed >= 0 {
 			// The server adds the index of a choice to the seed.

@@ -18,6 +18,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
 // requestRecorder has the count of sequences of each tenant's request that has reached the server.
@@ -137,5 +138,20 @@ func TestLlamaServerGetsNoPromptAboveItsContextWithSeveralChoices(t *testing.T) 
 		require.Empty(t, recorder.takeSequenceCounts(), format)
 		require.EqualValues(t, http.StatusBadRequest, actual.Outcome.BackendStatus, format)
 		require.JSONEq(t, string(expected.Body), string(actual.Body), format)
+	}
+}
+
+func TestLlamaServerGetsOneChoiceFirstOfAPromptWithMedia(t *testing.T) {
+	for part, expectedCounts := range map[string][]int64{`{"type":"image_url"}`: {1, 2}, `{"type":"text"}`: nil} {
+		request := &rewrittenRequest{profile: &profile{isLlamaCpp: true}, choicesPerPrompt: 3, message: message{
+			isStream: true, body: []byte(`{"n":3,"messages":[{"content":"a"},{"content":[` + part + `]}]}`),
+		}}
+		job := &core.Job{SlotCount: 3}
+		job.Endpoint, job.Size.Sequences = protocol.EndpointChatCompletions, 3
+		var counts []int64
+		for batch := newSequenceBatch(request, job); batch.hasNextPart(); {
+			counts = append(counts, gjson.GetBytes(batch.encodeNextPart(), "n").Int())
+		}
+		assert.Equal(t, expectedCounts, counts, part)
 	}
 }
