@@ -38,6 +38,8 @@ type layout struct {
 	maxLendable int32
 	// maxReservedSlots is the most slots of one worker that no lent job can pin.
 	maxReservedSlots int32
+	// reservedWorker has room for the largest slot share; see reserveLargestShare. It is nil without workers.
+	reservedWorker *worker
 	// isSplit is set if the slots are divided into reserved and lendable ones; see allotSlots.
 	isSplit bool
 }
@@ -208,12 +210,10 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 			}
 		}
 	}
-	if p.hasNonPreemptive {
-		if !p.isSplit {
-			p.spreadReserve()
-		}
-		p.reserveLargestShare()
+	if p.hasNonPreemptive && !p.isSplit {
+		p.spreadReserve()
 	}
+	p.reserveLargestShare()
 	for _, w := range p.slotOrder {
 		if !w.nonPreemptive || !p.isSplit {
 			w.hasUsableOtherShardSlots = w.slots < int32(w.declaredSlots)

@@ -90,6 +90,7 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 		job.subset.last, job.subset.lastAt = w, now
 	}
 	job.isLight = job.priority == protocol.PriorityBestEffort && p.isLight(job.flow)
+	job.isLongRunning = job.priority == protocol.PriorityConforming && job.isExpectedLongRunning()
 	p.countJob(now, job, 1)
 	job.assignedAtStart = uint32(w.assigned)
 	a.scheduleReturn(now, job, queueWait)

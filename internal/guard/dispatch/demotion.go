@@ -53,13 +53,17 @@ func (f *flow) listLongRunningJobs(now protocol.Time) (jobs []*Job) {
 	return jobs
 }
 
-// countLongRunningSlots updates each flow.longRunningSlots.
+// countLongRunningSlots updates each flow.longRunningSlots and worker.longRunningSlots.
 func (p *pool) countLongRunningSlots(now protocol.Time) {
 	p.hasUncountedRestoredJobs = false
 	for _, f := range p.flows {
 		f.longRunningSlots = [priorityCount]int32{}
 		for _, job := range f.listLongRunningJobs(now) {
 			f.longRunningSlots[job.priority] += job.slotCount
+			if !job.isLongRunning && job.priority == protocol.PriorityConforming {
+				job.isLongRunning = true
+				job.worker.longRunningSlots += job.slotCount
+			}
 		}
 	}
 }

@@ -165,7 +165,7 @@ func (v *inventory) updateContracts() {
 		p.sharesByShard = nil
 		p.minDeadline = 0
 		p.maxDeadline = 0
-		p.maxShare = 0
+		p.maxShare, p.secondShare = 0, 0
 	}
 	for _, plan := range v.catalog.Plans[v.planIndex:] {
 		shares := map[*pool][]float64{}
@@ -204,7 +204,7 @@ func (v *inventory) addContract(contract *catalog.Contract, tenant *catalog.Tena
 		p.minDeadline = deadline
 	}
 	p.maxDeadline = max(p.maxDeadline, deadline)
-	p.maxShare = max(p.maxShare, float64(contract.FloorRPS)*p.nominal)
+	p.recordShare(contract.Tenant, float64(contract.FloorRPS)*p.nominal)
 	if !v.catalog.HasOwner(tenant, v.shard, catalog.OwnerSealed) {
 		return p
 	}

@@ -46,12 +46,16 @@ type Job struct {
 	hasOutputLimit bool
 	// hasPinLimit is set for an assigned job that counts toward worker.pinLimit.
 	hasPinLimit bool
-	// isSpeculative is set for an assigned job that other shards' pinned slots may keep from starting.
+	// isSpeculative is set for an assigned job that pinned slots or long-running jobs may keep from starting.
 	isSpeculative bool
 	// isDeferred is set while the job is in jobQueue.deferred, by its queueNode.
 	isDeferred bool
 	// skipsRejectingWorkers is set only during the first search of findWorkerForQueuedJob.
 	skipsRejectingWorkers bool
+	// skipsReservedWorker is set only during the second search of findWorker.
+	skipsReservedWorker bool
+	// isLongRunning is set for an assigned job that has outlasted its deadline, or is expected to.
+	isLongRunning bool
 	// isExclusive is protocol.Assignment.IsExclusive.
 	isExclusive bool
 	// expected and bound are the guard's own estimate and upper estimate of the

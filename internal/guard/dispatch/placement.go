@@ -108,10 +108,10 @@ func getTiers(job *Job) tiers {
 	return tiers{trial, free, lendable, setSlow, queueable, otherShard}
 }
 
-// findWorker returns the worker for a job, or nil, and the override of the
+// searchTiers returns the worker for a job, or nil, and the override of the
 // proposed workers. A proposal is followed only within the best tier that has a
 // worker, so it can never do worse than an unlucky choice of the baseline policy.
-func (s *workerSelector) findWorker(now protocol.Time, job *Job) (*worker, protocol.Override) {
+func (s *workerSelector) searchTiers(now protocol.Time, job *Job) (*worker, protocol.Override) {
 	p := job.flow.pool
 	candidates := getTiers(job)
 	var lagging *worker // the best choice so far, if it is too slow for the job
@@ -127,7 +127,7 @@ func (s *workerSelector) findWorker(now protocol.Time, job *Job) (*worker, proto
 			}
 			continue
 		}
-		if tier&(anyYielding|setClaimable|setBacklog) != 0 && p.shouldWaitForFreeSlot(now, job) {
+		if tier&(anyYielding|setClaimable|setBacklog) != 0 && !job.skipsReservedWorker && p.shouldWaitForFreeSlot(now, job) {
 			lagging = nil
 			break
 		}
@@ -182,7 +182,8 @@ func (s *workerSelector) findWorker(now protocol.Time, job *Job) (*worker, proto
 
 // isEligibleFor applies the conditions that depend on the job, and so are in no worker set.
 func (w *worker) isEligibleFor(now protocol.Time, job *Job) bool {
-	return w.hasUnpinnedSlotsFor(now, job) && !job.isSkippingWorker(w) && !w.isLinkAvoided(now, job)
+	return w.hasUnpinnedSlotsFor(now, job) && !job.isSkippingWorker(w) && !w.isLinkAvoided(now, job) &&
+		!w.isBlockedByLongRunningJobs(job)
 }
 
 // findEligibleWorker returns the best of the next maxSampleCount eligible workers of tier, or nil.

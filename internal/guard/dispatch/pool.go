@@ -48,11 +48,12 @@ type worker struct {
 	addressHash      uint64
 	catalogVersion   uint64 // inventory.workersVersion when it was last listed
 	// preference is the decayed count of the learner's proposals of this worker for large jobs.
-	preference       float32
-	capacityRPS      uint32
-	countsAsCapacity bool
+	preference  float32
+	capacityRPS uint32
 	// pinLimit is the slots that lent jobs of all shards may pin.
 	pinLimit int32
+	// longRunningSlots is the slots of the conforming jobs with isLongRunning.
+	longRunningSlots int32
 	// recentGateways are the last two distinct gateways whose jobs completed here.
 	recentGateways [2]protocol.Incarnation
 	// pinLimitedBorrowed is the part of lasting[PriorityBorrowed] that counts toward pinLimit.
@@ -84,6 +85,7 @@ type workerLoad struct {
 	lendable int32
 	// hasUsableOtherShardSlots is set if another shard has slots here that return in time for a conforming job.
 	hasUsableOtherShardSlots bool
+	countsAsCapacity         bool
 	// exclusiveSlots is the slots of the jobs with isExclusive.
 	exclusiveSlots int32
 	// addressRange has the workers with the same address.
@@ -144,6 +146,9 @@ type pool struct {
 	maxShare      float64 // of one contract, on any shard
 	shareSum      float64 // of this shard's contracts
 	sharesByShard []float64
+	// maxShareTenant has maxShare, and secondShare is the largest share of the other tenants.
+	maxShareTenant protocol.TenantID
+	secondShare    float64
 	// maxSharedPromptTokens, unless 0, is the longest best-effort prompt that may share a worker.
 	maxSharedPromptTokens uint32
 
@@ -272,6 +277,9 @@ func (p *pool) countJob(now protocol.Time, job *Job, sign int32) {
 	}
 	if job.isExclusive {
 		w.exclusiveSlots += delta
+	}
+	if job.isLongRunning && priority == protocol.PriorityConforming {
+		w.longRunningSlots += delta
 	}
 	if job.isLight {
 		w.lightCount += delta

@@ -10,6 +10,7 @@ import (
 // In a split pool, other shards' jobs may pin every slot of a worker beyond its reserve, which only the worker knows.
 // An assignment that depends on those slots is speculative. A worker starts its queued jobs in order, so such a job
 // has Placement.RejectEarly: while it waited for pinned slots, it would block the jobs that fit the reserve.
+// In any pool, long-running conforming jobs of any shard may hold the slots in the same way.
 
 const (
 	// After maxEarlyRejections, the time between speculative assignments doubles from minRetryDelay to maxRetryDelay.
@@ -17,13 +18,19 @@ const (
 	maxRetryDelay = time.Second
 )
 
-// isSpeculativeOn reports whether an assured job of several sequences has no reserve to rely on at w,
-// because it is wider than that reserve or past its deadline.
+// isSpeculativeOn reports whether an assured job of several sequences has no slots to rely on at w, because it is
+// past its deadline, wider than the reserve of a split pool or, without such a reserve, has been rejected before.
 func (j *Job) isSpeculativeOn(now protocol.Time, w *worker) bool {
-	if !w.pool.isSplit || !w.nonPreemptive || j.Class != protocol.Assured || j.slotCount == 1 {
+	switch {
+	case j.Class != protocol.Assured || j.slotCount == 1:
 		return false
+	case getSecondsBetween(j.Arrival, now) >= j.flow.deadline:
+		return true
+	case w.pool.isSplit && w.nonPreemptive:
+		return j.slotCount > int32(w.declaredSlots)-w.pinLimit
+	default:
+		return j.rejectionCount > 0
 	}
-	return j.slotCount > int32(w.declaredSlots)-w.pinLimit || getSecondsBetween(j.Arrival, now) >= j.flow.deadline
 }
 
 // recordSpeculativeRejection sets the job's backoff. The rejection says nothing about the health of w.
@@ -37,7 +44,8 @@ func (j *Job) recordSpeculativeRejection(now protocol.Time, w *worker) {
 
 // isSkippingWorker reports whether the current search for the job's worker leaves out w.
 func (j *Job) isSkippingWorker(w *worker) bool {
-	return j.skipsRejectingWorkers && slices.Contains(j.rejectingWorkers, w.id)
+	return j.skipsRejectingWorkers && slices.Contains(j.rejectingWorkers, w.id) ||
+		j.skipsReservedWorker && w == w.pool.reservedWorker
 }
 
 // findWorkerForQueuedJob returns a worker or nil. It returns one of job.rejectingWorkers only if no other is available.

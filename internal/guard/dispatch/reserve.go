@@ -56,12 +56,15 @@ func (p *pool) reserveLargestShare() {
 		switch {
 		case int32(w.declaredSlots) < slotCount:
 		case !w.nonPreemptive:
+			p.reservedWorker = w
 			return
 		case best == nil || cmp.Or(compareSpeeds(w, best), cmp.Compare(w.pinLimit, best.pinLimit)) < 0:
 			best = w
 		}
 	}
-	best.pinLimit = min(best.pinLimit, int32(best.declaredSlots)-slotCount)
+	if p.reservedWorker = best; best != nil {
+		best.pinLimit = min(best.pinLimit, int32(best.declaredSlots)-slotCount)
+	}
 }
 
 // isBorrowedWithinShare reports whether a borrowed job fits its own contract's share, which it may always use.

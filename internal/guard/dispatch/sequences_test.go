@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func TestRequestsOfManySequencesDelayNoContract(t *testing.T) {
@@ -71,4 +72,48 @@ func TestSequencesCountTowardTheSlotShare(t *testing.T) {
 		assert.Equal(t, index >= 2, submitted.OutsideShare, "request %d", index)
 		assert.Equal(t, index >= 2, submitted.Placement.Priority == protocol.PriorityBorrowed, "request %d", index)
 	}
+}
+
+// runSequencesBesideLongConformingJobs runs three contracts on 4 workers. The first sends n=8 and the second n=1.
+// The third has started 16 jobs of a minute before, within its share.
+func runSequencesBesideLongConformingJobs(shardCount int, omitsMaxTokens bool) *cluster {
+	s := newScenario(fastCancel, shortCommit)
+	s.workers, s.measureFrom, s.runTime = 4, 4*time.Second, 20*time.Second
+	size := newFixedSize(testServiceTime)
+	s.tenants = []tenantSpec{
+		{floorRPS: 100, burstSize: 1, start: s.measureFrom, sequences: testSlots, size: size},
+		{floorRPS: 20, rate: 15, size: size},
+		{
+			floorRPS: 200, burstSize: 16, start: 2 * time.Second, stop: 2500 * time.Millisecond,
+			size: newFixedSize(time.Minute), omitsMaxTokens: omitsMaxTokens,
+		},
+	}
+	return s.runOnShards(shardCount)
+}
+
+func TestSequencesStartBesideLongConformingJobs(t *testing.T) {
+	for _, shardCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("shards=", shardCount), func(t *testing.T) {
+			for index, result := range runSequencesBesideLongConformingJobs(shardCount, false).tenantResults[:2] {
+				assert.Positive(t, result.covered, "contract %d", index)
+				assert.Zero(t, result.late, "late requests of contract %d", index)
+			}
+		})
+	}
+}
+
+func TestSequencesThatFitNoWorkerDelayNoOtherContract(t *testing.T) {
+	for _, shardCount := range []int{1, 2, 3} {
+		t.Run(fmt.Sprint("shards=", shardCount), func(t *testing.T) {
+			result := runSequencesBesideLongConformingJobs(shardCount, true).tenantResults[1]
+			assert.Positive(t, result.covered)
+			assert.Zero(t, result.late, "late requests")
+		})
+	}
+}
+
+func TestSequencesStartBesideUnexpectedlyLongConformingJobs(t *testing.T) {
+	knownbug.ExpectFailure(t, "late requests", func(t *testing.T) {
+		assert.Zero(t, runSequencesBesideLongConformingJobs(1, true).tenantResults[0].late, "late requests")
+	})
 }
