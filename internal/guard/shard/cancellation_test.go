@@ -105,3 +105,18 @@ func TestDeleteSurvivesAnElection(t *testing.T) {
 		require.Equal(t, protocol.CodeCancelled, f.query(1, protocol.QueryLookup, "a").Outcome.Cause)
 	}
 }
+
+func TestDeletedRequestThatNeverStartedKeepsItsID(t *testing.T) {
+	for _, cause := range []protocol.Code{protocol.CodeResultStorageFull, protocol.CodeWorkerError} {
+		f := newFixture(t, shard.DefaultGenerationSize)
+		f.admit(1, "a")
+		f.query(2, protocol.QueryCancel, "a")
+		require.Len(t, f.stops, 1)
+		stop := f.stops[0]
+		f.step(&protocol.StopReply{Incarnation: stop.Incarnation, Ticket: stop.Ticket, Assignment: stop.Assignment,
+			State: protocol.JobFinished, Outcome: protocol.Outcome{Cause: cause, NeverStarted: true}})
+		expected := protocol.Outcome{Cause: protocol.CodeCancelled, NeverStarted: true}
+		require.Equal(t, expected, f.query(2, protocol.QueryLookup, "a").Outcome)
+		require.True(t, f.admit(2, "a").Replayed)
+	}
+}

@@ -77,6 +77,10 @@ func (a *assigner) failTicket(open *ticket, cause protocol.Code) {
 }
 
 func (a *assigner) closeTicket(open *ticket, outcome *protocol.Outcome) {
+	if outcome.FreesRequestID() && a.tickets.getState(open).IsCancelRequested {
+		// The DELETE came first, so a retry must not run the request.
+		outcome.Cause, outcome.BackendStatus = protocol.CodeCancelled, 0
+	}
 	a.notifier.notifyOutcome(open, outcome)
 	logged := appendZero(&a.log.outcomes)
 	logged.Ticket, logged.Outcome = a.tickets.getState(open).ID, *outcome
