@@ -333,11 +333,12 @@ func (g *gateway) getWeight() int {
 func (g *gateway) drain() {
 	g.config.Ops.SetReadiness(func() error { return errors.New("gateway is shutting down") })
 	g.config.Logger.Info("gateway draining", "timeout", g.config.DrainTimeout.String())
-	g.server.Drain()
+	g.server.DisableKeepAlive()
 	select {
 	case <-time.After(g.config.DrainDelay):
 	case <-g.endpoint.Lineage.GetEpochEnd():
 	}
+	g.server.Drain()
 	_ = g.config.Listener.Close()
 	if !g.waitUntil(
 		cmp.Or(g.config.DrainTimeout, math.MaxInt64),

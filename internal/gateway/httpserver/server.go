@@ -70,6 +70,7 @@ type Server struct {
 	elapsed       atomic.Int64
 	dateLine      atomic.Pointer[[]byte]
 	draining      atomic.Bool
+	closesIdle    atomic.Bool
 	evictionCount atomic.Uint64
 	anonymous     Account
 	// shared is the account of the HTTP/2 connections that have carried the requests of several.
@@ -116,8 +117,15 @@ func (s *Server) Serve(listener net.Listener) {
 	s.acceptConns(listener, false)
 }
 
-// Drain makes every later response close its connection, and closes idle connections after a short delay.
-func (s *Server) Drain() { s.draining.Store(true) }
+// DisableKeepAlive makes every later response close its connection.
+func (s *Server) DisableKeepAlive() { s.draining.Store(true) }
+
+// Drain is DisableKeepAlive, and closes idle connections after a short delay.
+// That resets a request that is sent just then, so load balancers must have stopped sending.
+func (s *Server) Drain() {
+	s.DisableKeepAlive()
+	s.closesIdle.Store(true)
+}
 
 // Close closes every connection.
 func (s *Server) Close() {
@@ -163,7 +171,7 @@ func (s *Server) sweep(sinceStart time.Duration) {
 		phaseReading:  s.ReadTimeout,
 		phaseClosing:  lingerTimeout,
 	}
-	if s.draining.Load() {
+	if s.closesIdle.Load() {
 		timeouts[phaseIdle], timeouts[phaseAccepted] = sweepInterval, sweepInterval
 	}
 	s.mutex.Lock()
