@@ -21,6 +21,10 @@ const (
 	trialCount      = 3
 	slowCancelDelay = 250 * time.Millisecond
 	trialTimeout    = 15 * time.Second
+	// A shorter trial from minStallDelay, which can already stop a pool's lending, is slow if it takes stallTokenCount
+	// tokens' time.
+	minStallDelay   = 50 * time.Millisecond
+	stallTokenCount = 8
 	// maxMeasurementCount bounds the repetitions of a measurement that stalls have disturbed.
 	maxMeasurementCount = 4
 	// cancelDelayMargin covers the jitter of timers and sockets.
@@ -348,7 +352,8 @@ func (l *load) replaceRequest(ctx context.Context, closed *loadRequest) time.Dur
 	l.startRequest(ctx, true)
 	hasToken := l.waitForToken(ctx, trialTimeout)
 	delay := max(time.Since(start)-l.firstTokenTime, 0)
-	if delay >= slowCancelDelay && l.silence.endInterval() >= delay/2 {
+	slowDelay := min(max(minStallDelay, stallTokenCount*l.tokenTime.getMean()), slowCancelDelay)
+	if delay >= slowDelay && l.silence.endInterval() >= delay/2 {
 		l.hasSilentTrial = true
 	}
 	if !hasToken {

@@ -266,6 +266,7 @@ func TestStallDuringTheMeasurementIsNoCancelDelay(t *testing.T) {
 		stall time.Duration
 	}{
 		"long stall": {2, 2 * time.Second}, "short stall": {2, 600 * time.Millisecond}, "one slot": {1, 2 * time.Second},
+		"stall below slowCancelDelay": {2, 220 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
