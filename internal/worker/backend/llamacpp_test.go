@@ -207,3 +207,17 @@ func TestLlamaServerStopsACancelledUnaryJobBesideAStream(t *testing.T) {
 		require.Eventually(t, func() bool { return countBusySlots(t, f) == 1 }, 3*time.Second, 20*time.Millisecond)
 	}
 }
+
+func TestStoppedLlamaServerFailsItsUnaryRequests(t *testing.T) {
+	t.Parallel()
+	config, process := startLlamaServer(t)
+	config.HangTimeout = time.Second
+	f := startFixture(t, config, 2, 100*time.Millisecond)
+	f.priority = protocol.PriorityConforming
+	id := f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000,"verbose":true}`)
+	require.Eventually(t, func() bool { return countBusySlots(t, f) > 0 }, time.Minute, 20*time.Millisecond)
+	require.NoError(t, process.Signal(syscall.SIGTERM))
+	result, _ := f.waitForResult(id)
+	require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause)
+	require.False(t, result.Outcome.Billed)
+}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 	"unicode"
 
@@ -186,7 +187,10 @@ func (b *Backend) failHungCalls(now protocol.Time, host *core.Host) {
 	if len(b.calls) == 0 || b.mayBeLoading(now) {
 		return
 	}
-	if b.getProbeWait(now) >= max(b.config.HangTimeout, b.config.ProbeTimeout) {
+	// On SIGTERM llama.cpp closes its listener and stops generating, but keeps the connections of unary requests.
+	isStopped := b.profile.Load().isLlamaCpp && errors.Is(b.checkError, syscall.ECONNREFUSED) &&
+		b.getSilence(now) >= b.config.HangTimeout
+	if isStopped || b.getProbeWait(now) >= max(b.config.HangTimeout, b.config.ProbeTimeout) {
 		b.probeError = errHung
 		b.abortCalls(now, host, protocol.CodeWorkerError)
 	}
