@@ -346,13 +346,13 @@ func (l *load) popRequest() *loadRequest {
 
 // replaceRequest closes a request, starts a stream, and returns how long that waited for the slot.
 func (l *load) replaceRequest(ctx context.Context, closed *loadRequest) time.Duration {
+	slowDelay := min(max(minStallDelay, stallTokenCount*l.tokenTime.getMean()), slowCancelDelay)
 	start := time.Now()
 	l.silence.reset(start)
 	closed.close()
 	l.startRequest(ctx, true)
 	hasToken := l.waitForToken(ctx, trialTimeout)
 	delay := max(time.Since(start)-l.firstTokenTime, 0)
-	slowDelay := min(max(minStallDelay, stallTokenCount*l.tokenTime.getMean()), slowCancelDelay)
 	if delay >= slowDelay && l.silence.endInterval() >= delay/2 {
 		l.hasSilentTrial = true
 	}
