@@ -18,8 +18,8 @@ import (
 var ErrOtherHistory = newCorruptionError("the archive is of another cluster, or of a history that a restore has " +
 	"replaced (continue in a new one: audit archive --to NEW --copy-from OLD)")
 
-// Archive copies the sealed segments that archiveDirectory lacks from a replication directory, in
-// log order. Each copy is read back and verified, and must continue the archive's hash chain. Any
+// Archive copies the sealed segments that archiveDirectory lacks from a replication directory, without
+// creating a gap. Each copy is read back and verified, and must continue the archive's hash chain. Any
 // replica of the group can continue an archive. The archive holds one group.
 func Archive(ctx context.Context, sourceDirectory, archiveDirectory string) (copiedCount int, err error) {
 	source, archive, err := openArchive(sourceDirectory, archiveDirectory)
@@ -82,13 +82,15 @@ func (d directory) extendArchive(
 	if errors.Is(err, fs.ErrNotExist) {
 		head, err = d.createArchive(ctx, source, start)
 	}
-	ranges, listError := source.listSegments()
-	if err := errors.Join(err, listError); err != nil {
+	if err != nil {
+		return 0, err
+	}
+	ranges, err := d.listSegmentsToCopy(source, head.Index)
+	if err != nil {
 		return 0, err
 	}
 	for _, r := range ranges {
-		_, statError := d.fileSystem.Stat(d.getPath(r.formatName()))
-		if r.lastIndex > lastIndex || r.lastIndex <= head.Index && statError == nil {
+		if r.lastIndex > lastIndex {
 			continue
 		}
 		data, header, _, err := source.readSegment(r)
@@ -114,6 +116,41 @@ func (d directory) extendArchive(
 		copiedCount++
 	}
 	return copiedCount, nil
+}
+
+// listSegmentsToCopy returns the segments of source that archive d, which ends at headIndex, lacks. Of those before
+// its first entry, it returns only the contiguous ones, newest first, so that no prefix of the result leaves a gap.
+func (d directory) listSegmentsToCopy(source directory, headIndex uint64) (selected []segmentRange, err error) {
+	stored, storedError := source.listSegments()
+	archived, archivedError := d.listSegments()
+	if err := errors.Join(storedError, archivedError); err != nil {
+		return nil, err
+	}
+	firstIndex := getFirstArchivedIndex(archived, headIndex)
+	oldestIndex := firstIndex
+	for _, r := range slices.Backward(stored) {
+		if r.lastIndex+1 == oldestIndex {
+			selected, oldestIndex = append(selected, r), r.firstIndex
+		}
+	}
+	isArchived := make(map[segmentRange]bool, len(archived))
+	for _, r := range archived {
+		isArchived[r] = r.lastIndex <= headIndex
+	}
+	for _, r := range stored {
+		if r.lastIndex >= firstIndex && !isArchived[r] {
+			selected = append(selected, r)
+		}
+	}
+	return selected, nil
+}
+
+// getFirstArchivedIndex returns the first index of archived, or headIndex+1 if it has no segment up to headIndex.
+func getFirstArchivedIndex(archived []segmentRange, headIndex uint64) uint64 {
+	if len(archived) == 0 {
+		return headIndex + 1
+	}
+	return min(archived[0].firstIndex, headIndex+1)
 }
 
 // CheckArchive fails unless the sealed history of one directory is a prefix of the other's. It reports
@@ -226,9 +263,11 @@ func (d directory) pruneSegments(ctx context.Context, archive directory) (remove
 	}
 	stored, listError := d.listSegments()
 	pruned, prunedError := d.readPruned()
-	if err := errors.Join(listError, prunedError); err != nil {
+	archivedRanges, archiveError := archive.listSegments()
+	if err := errors.Join(listError, prunedError, archiveError); err != nil {
 		return 0, err
 	}
+	firstArchivedIndex := getFirstArchivedIndex(archivedRanges, head.Index)
 	missing, err := d.listArchivedGaps(archive, stored, pruned)
 	if err != nil {
 		return 0, err
@@ -239,6 +278,10 @@ func (d directory) pruneSegments(ctx context.Context, archive directory) (remove
 	for _, r := range ranges {
 		if r.lastIndex > head.Index || r.firstIndex > pruned.Index+1 {
 			break
+		}
+		// A replica that adopted a peer's prune marker can have older segments. Those that precede the archive stay.
+		if r.lastIndex <= pruned.Index && r.lastIndex < firstArchivedIndex {
+			continue
 		}
 		_, archived, _, err := archive.readSegment(r)
 		isStored := !slices.Contains(missing, r)
