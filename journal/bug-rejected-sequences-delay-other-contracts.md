@@ -7,5 +7,6 @@
   Its rejections also marked healthy workers as slow or congested.
 - **Fix:** Such an assignment is speculative. The worker, which sees every shard's jobs, rejects it on arrival unless it expects the slots. That rejection does not change the worker's health. The job tries other
   workers first, and from its fourth rejection backs off from 50 ms to 1 s, outside the pool's queues. Now there are at most 17 assignments, and none of the 600 is late. When the long requests end, every request with `n=8` completes.
-- **Cost:** Such a job can start up to 1 s after its slots are free, or miss slots that are free only briefly: in a simulation with `n=10` beside 500 ms lent requests, 1 of 192 timed out, and none before.
+- **Cost:** Such a job can start up to 1 s after its slots are free, or miss slots that are free only briefly. This fix alone starved it beside another shard's continuous best-effort load:
+  16 to 20 of 30 requests with `n=8` timed out on the real system, and none before. See `bug-wide-requests-starve-beside-lent-load.md` for that fix.
 - **Test:** `TestRejectedJobsOfSeveralSequencesDelayNoOtherContract`, `TestRejectedJobOfSeveralSequencesTriesEveryWorkerAndBacksOff`, `TestJobInBackoffCanBeWithdrawn`.

@@ -32,6 +32,7 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 	p := w.pool
 	job.slotCount = job.getSlotCountOn(w)
 	placement := a.getPlacement(now, job, w)
+	p.reserveSlotsForAssignedJob(now, job, w)
 	job.isSpeculative = job.isSpeculativeOn(now, w)
 	placement.RejectEarly = placement.RejectEarly || job.isSpeculative
 	startsAtOnce := w.assigned+job.slotCount <= w.slots

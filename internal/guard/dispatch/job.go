@@ -76,6 +76,8 @@ type Job struct {
 	// rejectingWorkers have rejected a speculative assignment, and retryAt ends the backoff after the last one.
 	rejectingWorkers []protocol.WorkerID
 	retryAt          protocol.Time
+	// firstRejectingWorker rejected the first speculative assignment, or is nil.
+	firstRejectingWorker *worker
 
 	// While queued:
 	queued                bool

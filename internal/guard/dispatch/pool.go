@@ -137,6 +137,7 @@ type pool struct {
 	// counts and longCounts are the assigned jobs, and those of lengthLong, by priority.
 	counts, longCounts [priorityCount]int32
 	queues
+	reservations
 	preferences
 
 	// From the catalog, in seconds and slots:

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,6 +36,7 @@ func (j *Job) isSpeculativeOn(now protocol.Time, w *worker) bool {
 
 // recordSpeculativeRejection sets the job's backoff. The rejection says nothing about the health of w.
 func (j *Job) recordSpeculativeRejection(now protocol.Time, w *worker) {
+	j.firstRejectingWorker = cmp.Or(j.firstRejectingWorker, w)
 	j.rejectingWorkers = append(j.rejectingWorkers, w.id)
 	if exponent := int(j.rejectionCount) - maxEarlyRejections - 1; exponent >= 0 {
 		const maxExponent = 16 // keeps the delay from overflowing
@@ -48,14 +50,20 @@ func (j *Job) isSkippingWorker(w *worker) bool {
 		j.skipsReservedWorker && w == w.pool.reservedWorker
 }
 
-// findWorkerForQueuedJob returns a worker or nil. It returns one of job.rejectingWorkers only if no other is available.
+// findWorkerForQueuedJob returns a worker or nil. Its search prefers those outside job.rejectingWorkers.
 func (q *jobQueue) findWorkerForQueuedJob(now protocol.Time, job *Job) *worker {
+	if w := job.findFirstRejectingWorker(now); w != nil {
+		return w
+	}
 	job.skipsRejectingWorkers = true
 	w, _ := q.selector.findWorker(now, job)
 	job.skipsRejectingWorkers = false
 	if w == nil && len(job.rejectingWorkers) > 0 {
 		job.rejectingWorkers = job.rejectingWorkers[:0]
 		w, _ = q.selector.findWorker(now, job)
+	}
+	if w == nil {
+		job.flow.pool.reserveSlotsForQueuedJob(now, job)
 	}
 	return w
 }

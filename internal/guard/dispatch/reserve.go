@@ -116,7 +116,7 @@ func (w *worker) hasUnpinnedSlotsFor(now protocol.Time, job *Job) bool {
 	}
 	pinned := w.lasting[protocol.PriorityBestEffort] + w.lasting[protocol.PriorityBorrowed]
 	if job.isPinLimitedOn(w) {
-		return pinned+job.getSlotCountOn(w) <= w.pinLimit
+		return pinned+job.getSlotCountOn(w) <= w.getPinLimitFor(now, job)
 	}
 	pinned -= w.getReclaimableSlots()
 	// Other shards' jobs may have caused a rejection. The job then waits for a reserve that it fits, until its deadline.

@@ -63,7 +63,15 @@ func (h *Host) acceptsJob(now protocol.Time, worker *Worker, dispatch *protocol.
 	if !worker.available || h.isClosed {
 		return false
 	}
-	return !dispatch.Assignment.RejectEarly || !worker.detectSlowdown(now) && worker.expectsSlots(now, dispatch)
+	if !dispatch.Assignment.RejectEarly {
+		return true
+	}
+	if worker.detectSlowdown(now) {
+		return false
+	}
+	expectsSlots := worker.expectsSlots(now, dispatch)
+	worker.updateReservation(now, dispatch, !expectsSlots)
+	return expectsSlots
 }
 
 func isRunnable(dispatch *protocol.Dispatch) bool {

@@ -36,6 +36,8 @@ type Worker struct {
 	alarms     map[protocol.TenantID]tenantAlarms
 	// promptJob is the best-effort job whose uncancellable prompt may still be in progress, or nil.
 	promptJob *Job
+	// reservation is for a job of several sequences that this worker has rejected.
+	reservation slotReservation
 }
 
 // GetUsedSlots returns the count of occupied slots.

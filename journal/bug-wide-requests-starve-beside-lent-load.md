@@ -1,0 +1,16 @@
+# In-floor requests of several sequences starved beside best-effort load
+
+- **Found by:** an independent tester (a model) of the scheduler's fixes.
+- **Symptom:** On 4 workers of 16 slots that cannot cancel, beside continuous best-effort requests of 1.1 s, conforming requests with `n=8` timed out after 10 s: 16 to 20 of 30 with that load
+  on another shard, and 10 of 10 with it on the same shard. Version 0.3.0 completed them all, although late.
+- **Cause:** The request was wider than every worker's reserve, and each slot was lent again as it became free. On the same shard, no worker ever became eligible. With another shard, the fix of
+  `bug-rejected-sequences-delay-other-contracts.md` took the job out of the worker's queue, which had kept the free slots for it.
+- **Fix:** While such a job is queued, its leader lowers the pin limit of best-effort jobs on every worker, and then keeps the room on the chosen worker for 5 s. A worker that rejects such a job
+  does the same for the jobs of all shards, and every second retry in backoff returns to the first such worker. Only best-effort jobs that would pin a slot are held back, so other contracts do not wait.
+  Now all requests complete, only the first is late (0.4 to 0.8 s), and none of another contract's 600 is late. No format or message changed.
+- **Cost:** Fewer slots are lent while such requests keep coming, and for 5 s more. With another shard's load, up to every worker that rejected one keeps the room.
+  In a simulation with `n=10`, the useful slots of 4 workers fell from 80% to 74% on the same shard, and from 77% to 59% on another; those of 32 workers from 94% to 90%.
+- **Still open:** The first such request waits for lent requests to end, and times out if they outlast `queue_timeout`. A contract states no largest `n`, so only a whole idle worker would prevent that.
+  With several shards, one that is not short and runs as `borrowed` needs its shard's lendable slots on one worker, and can time out. No fix was tried for that.
+  `report` counts a request as `outside_share` if it passes its deadline in the leader's queue and is then assigned as `borrowed`, as the first one did on the same shard.
+- **Test:** `TestWideJobsCompleteBesideContinuousBestEffortLoad`, `TestWideJobPastItsDeadlineGetsLendableSlots`; expected to fail: `TestFirstWideJobIsOnTimeBesideBestEffortLoad`, `TestWideJobBeyondItsShareCompletesBesideAnotherShardsLoad`.
