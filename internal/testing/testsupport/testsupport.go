@@ -3,7 +3,9 @@ package testsupport
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
+	"strconv"
 	"testing"
 	"time"
 
@@ -25,15 +27,34 @@ func WaitUntil(t testing.TB, timeout, interval time.Duration, description string
 	)
 }
 
-// FindFreeAddresses returns count distinct loopback addresses that were free during the call.
+// The port blocks are aligned with those of package devcluster, and end before the ports of test/blackbox.
+const (
+	firstPort     = 7168
+	portsPerBlock = 32
+	blockCount    = 150
+)
+
+// FindFreeAddresses returns count distinct free loopback addresses. They are below the kernel's ephemeral range, so no
+// outgoing connection takes them. The first port of their block stays bound until the test ends, which excludes
+// other callers and development clusters.
 func FindFreeAddresses(t testing.TB, count int) []string {
 	t.Helper()
-	addresses := make([]string, count)
-	for index := range addresses {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer func() { require.NoError(t, listener.Close()) }()
-		addresses[index] = listener.Addr().String()
+	var addresses []string
+	for _, block := range rand.Perm(blockCount) {
+		for offset := 0; offset < portsPerBlock && len(addresses) < count; offset++ {
+			address := net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+block*portsPerBlock+offset))
+			listener, err := net.Listen("tcp", address)
+			if offset == 0 {
+				if err != nil {
+					break
+				}
+				t.Cleanup(func() { _ = listener.Close() })
+			} else if err == nil {
+				require.NoError(t, listener.Close())
+				addresses = append(addresses, address)
+			}
+		}
 	}
+	require.Len(t, addresses, count, "too few free loopback ports from %d", firstPort)
 	return addresses
 }
