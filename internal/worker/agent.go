@@ -31,6 +31,9 @@ type agent struct {
 	loop         *eventloop.Loop
 	// discoveredGuards are the listed guards that are not in Config.Guards. A stored slice is never modified.
 	discoveredGuards atomic.Pointer[[]string]
+	// wasDrained is set if shutDown has seen a drain. Restored guards can grant a lease without the drain before they
+	// raise the epoch. Only shutDown and then leaveEpoch use it.
+	wasDrained bool
 	// flushing and flushingGuards hold the connections to gateways and to guards that the current round writes to.
 	flushing, flushingGuards []*transport.Conn
 

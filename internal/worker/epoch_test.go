@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,4 +38,29 @@ func TestUnfetchedResultOutlivesTheRestartForANewEpoch(t *testing.T) {
 	var chunk protocol.Chunk
 	readFrame(t, gateway, protocol.FrameChunk, &chunk)
 	require.Equal(t, string(expected), string(chunk.Data))
+}
+
+// Restored guards can answer heartbeats from their catalog before they raise the epoch.
+func TestStoppingWorkerRestartsAlthoughARestoredLeaseLacksItsDrain(t *testing.T) {
+	t.Parallel()
+	guards := startFakeGuards(t, 1)
+	guards.updateState(func() { guards.isDrained = true })
+	config := newTestConfig(guards.addresses, guards.authority.Issue(pki.RoleWorker, "w"))
+	config.DataDirectory = t.TempDir()
+	ctx, terminate := context.WithCancel(t.Context())
+	defer terminate()
+	exited := make(chan error, 1)
+	go func() { exited <- Run(ctx, config) }()
+	hosted := guards.waitForWorker("w", protocol.WorkerHealthy)
+	gateway := guards.dialWorker(pki.RoleGateway, hosted.Registration.Address)
+	startJob(t, gateway, workertest.NewDispatch(hosted.Incarnation, 1, longRequest))
+	terminate()
+	guards.waitForWorker("w", protocol.WorkerStopping)
+	guards.updateState(func() { guards.isDrained, guards.answerCount = false, 0 })
+	guards.waitUntil("leases without the drain", func() bool { return guards.answerCount >= 2 })
+
+	guards.lineage.RaiseEpoch(2)
+	var newEpoch *transport.NewEpochError
+	require.ErrorAs(t, <-exited, &newEpoch)
+	require.True(t, newEpoch.IsRestartRequired)
 }

@@ -36,6 +36,9 @@ type fakeGuards struct {
 	// By guard index: whether it withholds its answers, and its open connections.
 	silent          map[int]bool
 	connectionCount map[int]int
+	// isDrained is Lease.IsDrained of every worker, and answerCount counts the Leases frames.
+	isDrained   bool
+	answerCount int
 }
 
 func newEndpoint(authority *pkitest.Authority, role pki.Role) *transport.Endpoint {
@@ -104,8 +107,10 @@ func (g *fakeGuards) serveConn(index int, conn *transport.Conn) {
 					}
 					g.workers[heartbeat.Incarnation], lease.State = heartbeat, protocol.LeaseGranted
 				}
+				lease.IsDrained = g.isDrained
 				leases.Workers = append(leases.Workers, lease)
 			}
+			g.answerCount++
 			conn.Send(protocol.FrameLeases, &leases)
 		})
 	}

@@ -24,15 +24,19 @@ const (
 func (a *agent) shutDown(ctx context.Context) {
 	logger, deadline := a.config.Logger, time.Now().Add(a.config.ShutdownTimeout)
 	logger.Info("withdrawing capacity and finishing open jobs", "timeout", a.config.ShutdownTimeout.String())
+	a.wasDrained = a.isDrained()
 	a.drainJobs(ctx, deadline)
 	isOverdue := func() bool { return !time.Now().Before(deadline) }
 	if a.config.DataDirectory != "" {
 		a.waitForGateways(ctx, func(now protocol.Time, host *core.Host) bool {
 			return isOverdue() || a.isDrainedLocked(host) || !host.HasActiveReader(now)
 		})
-		if err := a.saveResults(); err != nil {
+		err := a.saveResults()
+		isDrained := a.isDrained()
+		a.wasDrained = a.wasDrained || isDrained
+		if err != nil {
 			logger.Error("cannot save the unfetched results", "error", err)
-		} else if !a.isDrained() {
+		} else if !isDrained {
 			return
 		}
 	}
@@ -76,7 +80,7 @@ func (a *agent) leaveEpoch() error {
 	}
 	return &transport.NewEpochError{
 		DiscoveredGuards:  discovered,
-		IsRestartRequired: a.config.DataDirectory != "" && a.isDrained(),
+		IsRestartRequired: a.config.DataDirectory != "" && (a.wasDrained || a.isDrained()),
 	}
 }
 
