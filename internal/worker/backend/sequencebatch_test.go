@@ -18,6 +18,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
@@ -154,4 +155,16 @@ func TestLlamaServerGetsOneChoiceFirstOfAPromptWithMedia(t *testing.T) {
 		}
 		assert.Equal(t, expectedCounts, counts, part)
 	}
+}
+
+func TestConformingUnaryRequestStaysWithinTheSlotsOnLlamaCpp(t *testing.T) {
+	const reason = "the server got more sequences than --slots"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		config, _ := startLlamaServer(t, "--parallel", "4")
+		recorder := startRecordingProxy(t, &config)
+		f := startFixture(t, config, 2, time.Second)
+		f.priority = protocol.PriorityConforming
+		f.waitForResult(f.submitRequest(protocol.EndpointCompletions, `{"max_tokens":3,"verbose":true,"prompt":["a","b","c"]}`))
+		require.Equal(t, []int{2, 1}, recorder.takeSequenceCounts(), reason)
+	})
 }
