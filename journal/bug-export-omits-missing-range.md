@@ -6,3 +6,4 @@
 - **Fix.** After their output, these commands fail if a log from a directory ends before `--to`. Without `--to`, they fail if one ends before `--from`, or if no given data directory still hosts a shard.
 - **Test.** `TestRangeEndNeedsEverySelectedLog`, `TestRecordCommandsReadDataDirectoryAndArchive`, `TestAbandonedReplicaIsNeitherBackedUpNorArchived`.
 - **Cost.** With `--data-dir` or `--archive` alone, a `--to` in the future exits 1. Each shard's last segment is read once more.
+- **Review.** An independent tester (a model) found that the first fix also failed for a shard that was added after `--to` and had no archived segment. Such a shard is now left out: `TestRangeEndNeedsNoShardThatWasAddedLater`.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // listDirectoryMembers returns the guards whose data directories are among sources.
@@ -52,7 +53,7 @@ func (l *Log) CheckRangeEnd(ctx context.Context, query Query) error {
 		earliestEnd = l.control.lastTime
 	}
 	for _, shard := range shards {
-		if !mayContinue(l.shards[shard]) {
+		if !mayContinue(l.shards[shard]) || !query.To.IsZero() && l.control.isShardAddedAfter(shard, requiredTime) {
 			continue
 		}
 		end, err := readEndTime(ctx, l.shards[shard])
@@ -73,6 +74,14 @@ func (l *Log) CheckRangeEnd(ctx context.Context, query Query) error {
 	return fmt.Errorf("the output may be incomplete: this copy of %s %s, before %s %s: "+
 		"pass an earlier %[3]s, --cluster, or the --data-dir of a guard that hosts it",
 		protocol.GetGroupName(earliestGroup), description, flagName, formatTime(requiredTime))
+}
+
+// isShardAddedAfter reports whether shard was added too late to have decided a request that arrived before end.
+func (h *controlHistory) isShardAddedAfter(shard protocol.ShardID, end protocol.Time) bool {
+	index := slices.IndexFunc(h.changes, func(change controlChange) bool {
+		return slices.ContainsFunc(change.Shards, func(added catalog.Shard) bool { return added.ID == shard })
+	})
+	return index >= 0 && h.changes[index].Time > end+decisionDelay
 }
 
 // checkShardsHosted fails if data directories were read, but none of their guards hosts one of shards.

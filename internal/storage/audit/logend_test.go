@@ -44,3 +44,15 @@ func TestRangeEndNeedsEverySelectedLog(t *testing.T) {
 	require.NoError(t, checkRange(audit.Query{Tenant: "tenant-1"}, abandoned))
 	require.NoError(t, checkRange(audit.Query{}, abandoned, hosting))
 }
+
+func TestRangeEndNeedsNoShardThatWasAddedLater(t *testing.T) {
+	history := audittest.NewHistory(1, 1, 1)
+	history.Shards[0].AppendEntry(getTime(60), &record.LearnerMode{})
+	history.AppendChange(&catalog.Change{Time: getTime(50), Shards: []catalog.Shard{{ID: 1}}})
+	history.Shards = append(history.Shards, &audittest.Shard{})
+	directory := t.TempDir()
+	history.Write(t, directory, segmentBytes)
+	log := openDirectories(t, directory)
+	require.NoError(t, log.CheckRangeEnd(t.Context(), audit.Query{To: getTime(30).UTC()}))
+	require.ErrorContains(t, log.CheckRangeEnd(t.Context(), audit.Query{To: getTime(50).UTC()}), "shard-1 has no entry")
+}
