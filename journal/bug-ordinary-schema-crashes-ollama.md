@@ -6,8 +6,9 @@
 - **Cause.** Ollama's runner crashes on any grammar that it cannot parse. Its converter copies unknown escapes, and counts above the
   parser's limit of 2,000, into the grammar, and the worker's check accepted them.
 - **Fix.** On Ollama the worker visits the keywords that the converter reads, and answers 400 for those constructs.
-  Ollama also truncates a grammar to four times the schema's length, which crashed it with 300 optional properties, so the worker pads a schema of over 1 KiB.
+  Ollama also truncates a grammar to four times the schema's length, which crashed it with 300 optional properties, so the worker pads each schema.
   The limits were confirmed on Ollama 0.24 with about 90 schemas.
-- **Test.** `TestOllamaGetsNoSchemaWhoseGrammarItCannotParse`, `TestOllamaServesASchemaWithManyProperties`.
-- **Cost.** Tenants must write `[0-9]` for `\d`. A padded schema has up to 256 KiB.
-- **Open.** A grammar that exceeds 1 MiB, or is over 32 times as long as a short schema, is still truncated.
+- **Test.** `TestOllamaGetsNoSchemaWhoseGrammarItCannotParse`, `TestOllamaServesASchemaWithManyProperties`, `TestOllamaServesAShortSchemaWithALongGrammar`.
+- **Review.** An independent tester (a model) found that the first fix padded no schema below 1 KiB, although six bounded integers crash the runner, that it missed `allOf` in a string, and that it refused schemas which Ollama ignores. All three are fixed.
+- **Cost.** Tenants must write `[0-9]` for `\d`. A padded schema has 256 KiB.
+- **Open.** A grammar that exceeds 1 MiB is still truncated.

@@ -240,6 +240,21 @@ func (c *cluster) sendAndCancel(request call, delay time.Duration) reply {
 	return accepted
 }
 
+// The grammar of this schema of about 700 bytes is over 32 KiB.
+func TestOllamaServesAShortSchemaWithALongGrammar(t *testing.T) {
+	c := startCluster(t, pool{
+		urls: []string{startOllama(t).url}, slots: serverSlots, capacityRPS: 20, floorRPS: 10, deadline: time.Minute,
+	})
+	var properties []string
+	for index := range 8 {
+		properties = append(properties,
+			fmt.Sprintf(`"field%d":{"type":"integer","minimum":-9007199254740991,"maximum":9007199254740991}`, index))
+	}
+	schema := `{"type":"object","properties":{` + strings.Join(properties, ",") + `}}`
+	c.requireCompletion(call{tenant: assured, path: chatPath, fields: greeting +
+		`"max_tokens":2,"response_format":{"type":"json_schema","json_schema":{"name":"x","schema":` + schema + `}}`})
+}
+
 // The grammar of this schema is over 32 KiB, and over four times as long as the schema.
 func TestOllamaServesASchemaWithManyProperties(t *testing.T) {
 	c := startCluster(t, pool{

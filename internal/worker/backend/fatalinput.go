@@ -22,7 +22,7 @@ func (o jsonObject) checkFatalInputs(p *profile, endpoint protocol.Endpoint) err
 		if err := o.checkLlamaCppInputs(p, endpoint); err != nil {
 			return err
 		}
-	} else if p.progress != progressOllama {
+	} else if p.progress != progressOllama || o.isSchemaIgnoredByOllama(endpoint) {
 		return nil
 	}
 	// Both convert a schema with llama.cpp's code, but Ollama only that of response_format.

@@ -174,9 +174,15 @@ func TestOllamaGetsNoSchemaWhoseGrammarItCannotParse(t *testing.T) {
 		`{"additionalProperties":` + long + `}`, `{"prefixItems":[` + long + `]}`, `{"anyOf":[{},` + long + `]}`,
 		`{"items":{"$ref":"#/$defs/a"},"$defs":{"a":` + long + `}}`,
 		`{"allOf":[{"$ref":"#/$defs/a"}],"$defs":{"a":{"properties":{"b":` + long + `}}}}`,
+		`{"type":"string","allOf":[{"properties":{"a":` + long + `}}]}`,
 	} {
 		assert.Error(t, checkField(formatSchemaField(schema)), schema)
 	}
+	assert.NoError(t, checkField(`"response_format":{"type":"json_object","schema":`+long+`}`), "Ollama ignores it")
+	assert.Error(
+		t,
+		checkField(`"response_format":{"type":"text","Type":" JSON_schema","json_schema":{"schema":`+long+`}}`),
+	)
 	for _, schema := range []string{
 		`{"type":"string","maxLength":2000}`, `{"type":"string","maxLength":2147483647}`, `{"items":{},"maxItems":2001}`,
 		`{"type":"array","maxItems":5000}`, `{"type":"string","format":"date","maxLength":5000}`, `{"enum":[]}`,

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // maxOllamaRepetitions is the largest count of a repetition that Ollama's grammar parser accepts.
@@ -36,14 +38,30 @@ func (s *schemaChecker) checkOllamaGrammar() error {
 	return checker.checkSchema(s.root)
 }
 
-// padOllamaSchema adds a comment to a long schema in response_format. Ollama truncates the grammar to four times the
-// schema's length, from 32 KiB to 1 MiB, and then crashes on it. That of 300 optional properties is too long.
+// isSchemaIgnoredByOllama reports whether Ollama converts no schema of the request to a grammar.
+// It matches names and the type in any case.
+func (o jsonObject) isSchemaIgnoredByOllama(endpoint protocol.Endpoint) bool {
+	hasOtherType := false
+	for key, value := range gjson.Parse(o.getField("response_format")).ForEach {
+		if !strings.EqualFold(key.Str, "type") {
+			continue
+		}
+		if strings.ToLower(strings.TrimSpace(value.Str)) == "json_schema" {
+			return endpoint == protocol.EndpointCompletions
+		}
+		hasOtherType = true
+	}
+	return hasOtherType || endpoint == protocol.EndpointCompletions
+}
+
+// padOllamaSchema adds a comment to the schema in response_format. Ollama truncates the grammar to four times the
+// schema's length, from 32 KiB to 1 MiB, and then crashes on it. That of six bounded integers can be too long.
 func (o *jsonObject) padOllamaSchema() {
-	const minSchemaBytes, paddingFactor, maxPaddedBytes = 1 << 10, 32, 256 << 10
+	const paddedBytes = 256 << 10
 	format := o.getField("response_format")
 	schema := gjson.Get(format, "json_schema.schema")
-	paddingBytes := min(paddingFactor*len(schema.Raw), maxPaddedBytes-len(schema.Raw))
-	if len(schema.Raw) < minSchemaBytes || paddingBytes <= 0 || !schema.IsObject() || !schema.Get("*").Exists() {
+	paddingBytes := paddedBytes - len(schema.Raw)
+	if paddingBytes <= 0 || !schema.IsObject() || !schema.Get("*").Exists() {
 		return
 	}
 	padded := strings.TrimSuffix(schema.Raw, "}") + `,"$comment":"` + strings.Repeat(" ", paddingBytes) + `"}`
@@ -98,6 +116,11 @@ func (o ollamaSchemaChecker) checkSchema(value any) error {
 			return err
 		}
 		isUntyped = false
+	}
+	if components, _ := schema["allOf"].([]any); types["string"] {
+		if err := checkEach(components, o.checkComponent); err != nil {
+			return err
+		}
 	}
 	if (schema["items"] != nil || schema["prefixItems"] != nil) && (isUntyped || types["array"]) {
 		if err := o.checkArray(schema); err != nil {

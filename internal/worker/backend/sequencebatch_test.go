@@ -164,7 +164,9 @@ func TestConformingUnaryRequestStaysWithinTheSlotsOnLlamaCpp(t *testing.T) {
 		recorder := startRecordingProxy(t, &config)
 		f := startFixture(t, config, 2, time.Second)
 		f.priority = protocol.PriorityConforming
-		f.waitForResult(f.submitRequest(protocol.EndpointCompletions, `{"max_tokens":3,"verbose":true,"prompt":["a","b","c"]}`))
+		f.waitForResult(
+			f.submitRequest(protocol.EndpointCompletions, `{"max_tokens":3,"verbose":true,"prompt":["a","b","c"]}`),
+		)
 		require.Equal(t, []int{2, 1}, recorder.takeSequenceCounts(), reason)
 	})
 }
