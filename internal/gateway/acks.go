@@ -11,7 +11,7 @@ import (
 // ackScanInterval is the least time between two scans of the responses that their first flush did not complete.
 const ackScanInterval = 25 * time.Millisecond
 
-// unwrittenResponse is a response that a worker must keep, because its client has not received all of it.
+// unwrittenResponse is a response that a worker must keep, because a part of it is still in this process.
 type unwrittenResponse struct {
 	tracker *httpserver.WriteTracker
 	ack     lifecycle.DeferredAck

@@ -45,9 +45,6 @@ func (g *gateway) finishRound() time.Duration {
 	eventloop.RunBatch(len(list.peers)+len(list.clients), list.flushConnection)
 	if hasUnwrittenResponses {
 		g.acknowledgeWrites(g.lock())
-		if len(g.unwritten.responses) > 0 { // No event says that a client has acknowledged its response.
-			next = min(next, g.unwritten.nextScan)
-		}
 		g.mutex.Unlock()
 	}
 	for _, peer := range list.peers {

@@ -30,11 +30,11 @@ func TestResultThatWaitsInAGatewayIsNotReleased(t *testing.T) {
 		response, err := c.open(t.Context(), request)
 		require.NoError(t, err)
 		sendAcks := func() { // Each Dispatch carries the Acks that wait.
-			for range 20 { // This outlasts a delayed TCP acknowledgement, until which a fetch keeps the result.
-				require.Equal(t, http.StatusOK, c.send(newEmbeddings(assured, "", 1), nil).status)
-			}
+			require.Equal(t, http.StatusOK, c.send(newEmbeddings(assured, "", 1), nil).status)
 		}
-		sendAcks()
+		for range 20 {
+			sendAcks()
+		}
 		require.NoError(t, response.Body.Close())
 		retry := c.send(request, nil)
 		require.EqualValues(t, inputCount, retry.get("data.#").Int(), retry)

@@ -21,10 +21,7 @@ type socket struct {
 	account     atomic.Pointer[Account]
 	draining    atomic.Bool
 	isReset     atomic.Bool // by the client, without a FIN
-	hasSentFIN  atomic.Bool
 	outputLimit int64
-	// finalReceivedBytes is measureReceivedBytes just before the socket was closed, or nil.
-	finalReceivedBytes atomic.Pointer[int64]
 	// afterDrain, if not nil, is called when the backlog has been written.
 	afterDrain func()
 	arrivals   *arrivalClock // nil for HTTP/1.1
@@ -126,6 +123,5 @@ func (s *socket) closeWrite() {
 func (s *socket) applyCloseLocked() {
 	if s.closeAfter && !s.draining.Load() {
 		_ = s.CloseWrite()
-		s.hasSentFIN.Store(true)
 	}
 }

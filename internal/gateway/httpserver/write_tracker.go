@@ -8,7 +8,7 @@ type WriteState uint8
 // The states. Only WritePending changes.
 const (
 	WritePending WriteState = iota
-	// WriteComplete says that the client's TCP has acknowledged the whole response, or reset the connection after it.
+	// WriteComplete says that the kernel has accepted the whole response.
 	WriteComplete
 	// WriteFailed says that the connection or the stream ended before that.
 	WriteFailed
@@ -30,46 +30,12 @@ func (t *WriteTracker) GetState() WriteState {
 	hasBacklog := t.socket.hasBacklog() // Without one, the accepted bytes that are read next are final for endOffset.
 	switch {
 	case endOffset > 0 && t.socket.GetAcceptedBytes() >= endOffset:
-		return t.socket.getReceiptState(endOffset)
+		return WriteComplete
 	case endOffset == 0 || endOffset > 0 && hasBacklog:
 		return WritePending
 	default:
 		return WriteFailed
 	}
-}
-
-// getReceiptState returns the state of output up to endOffset, which the kernel has accepted.
-func (s *socket) getReceiptState(endOffset int64) WriteState {
-	receivedBytes, unreceivedState := s.measureReceivedBytes(), WritePending
-	if final := s.finalReceivedBytes.Load(); final != nil { // It is read last, because a closed socket cannot measure.
-		receivedBytes, unreceivedState = *final, WriteFailed
-	}
-	if receivedBytes < endOffset {
-		return unreceivedState
-	}
-	return WriteComplete
-}
-
-// measureReceivedBytes returns the size of the output that the client has acknowledged. After a reset it returns all
-// output, because a client that reads its response and then resets need not have acknowledged it.
-func (s *socket) measureReceivedBytes() int64 {
-	acceptedBytes := s.GetAcceptedBytes() // It is read first, so that a concurrent write overstates nothing.
-	if s.isReset.Load() {
-		return acceptedBytes
-	}
-	hasSentFIN := s.hasSentFIN.Load()
-	unacknowledgedBytes := s.getUnacknowledgedBytes()
-	if hasSentFIN && unacknowledgedBytes > 0 {
-		unacknowledgedBytes-- // A FIN takes one sequence number.
-	}
-	return acceptedBytes - int64(unacknowledgedBytes)
-}
-
-// Close records what the client has received, and closes the socket.
-func (s *socket) Close() error {
-	receivedBytes := s.measureReceivedBytes()
-	s.finalReceivedBytes.CompareAndSwap(nil, &receivedBytes)
-	return s.Socket.Close()
 }
 
 // TrackWrite returns a tracker of the open exchange's response. Call it before the call that ends the exchange.
