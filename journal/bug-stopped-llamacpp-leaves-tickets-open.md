@@ -3,6 +3,6 @@
 - **Found by:** an independent tester (a model) of clients and connectors.
 - **Symptom:** Three assured unary chats were still open 40 s after the signal, in 4 of 4 runs. Release 1f7e783, which ran them as streams, failed them within 11 s.
 - **Cause:** The server closes its listener and stops generating, but keeps their connections. Only an open probe could show a hang, and a probe to a closed port fails at once.
-- **Fix:** When llama.cpp refuses health checks' connections and has made no progress for `--hang-timeout`, its requests fail, unbilled. They then ended after 9.8 s. Other servers may finish their requests after closing the listener, so they keep them.
-- **Cost:** None known.
+- **Fix:** When llama.cpp refuses the connections of two health checks, its requests fail, unbilled. They then ended after 0.3 s. A first fix waited for `--hang-timeout`, and a second tester (a model) showed that a new server on the same port then hid the stop. Other servers may finish their requests after closing the listener, so they keep them.
+- **Cost:** A firewall that rejects only new connections to llama.cpp also fails its running requests.
 - **Test:** `TestStoppedLlamaServerFailsItsUnaryRequests`.

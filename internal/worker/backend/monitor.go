@@ -188,8 +188,8 @@ func (b *Backend) failHungCalls(now protocol.Time, host *core.Host) {
 		return
 	}
 	// On SIGTERM llama.cpp closes its listener and stops generating, but keeps the connections of unary requests.
-	isStopped := b.profile.Load().isLlamaCpp && errors.Is(b.checkError, syscall.ECONNREFUSED) &&
-		b.getSilence(now) >= b.config.HangTimeout
+	// A new server on its port would hide that, so there is no wait.
+	isStopped := b.profile.Load().isLlamaCpp && errors.Is(b.checkError, syscall.ECONNREFUSED)
 	if isStopped || b.getProbeWait(now) >= max(b.config.HangTimeout, b.config.ProbeTimeout) {
 		b.probeError = errHung
 		b.abortCalls(now, host, protocol.CodeWorkerError)
