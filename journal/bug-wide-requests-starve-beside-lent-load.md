@@ -12,5 +12,4 @@
   In a simulation with `n=10`, the useful slots of 4 workers fell from 80% to 74% on the same shard, and from 77% to 59% on another; those of 32 workers from 94% to 90%.
 - **Still open:** The first such request waits for lent requests to end, and times out if they outlast `queue_timeout`. A contract states no largest `n`, so only a whole idle worker would prevent that.
   With several shards, one that is not short and runs as `borrowed` needs its shard's lendable slots on one worker, and can time out. No fix was tried for that.
-  `report` counts a request as `outside_share` if it passes its deadline in the leader's queue and is then assigned as `borrowed`, as the first one did on the same shard.
 - **Test:** `TestWideJobsCompleteBesideContinuousBestEffortLoad`, `TestWideJobPastItsDeadlineGetsLendableSlots`; expected to fail: `TestFirstWideJobIsOnTimeBesideBestEffortLoad`, `TestWideJobBeyondItsShareCompletesBesideAnotherShardsLoad`.

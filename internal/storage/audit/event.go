@@ -28,17 +28,17 @@ const (
 
 // request is what a decision tells about a request, and the later records of its ticket need.
 type request struct {
-	requestID             string // only for an export
-	arrival, decisionTime protocol.Time
-	size                  protocol.RequestSize
-	tenant                protocol.TenantID
-	worker                protocol.WorkerID
-	model                 protocol.ModelID
-	class                 protocol.Class
-	conforming, stream    bool
-	outsideShare          bool
-	// borrowed is set once it had an assignment of borrowed priority.
-	borrowed bool
+	requestID          string // only for an export
+	arrival            protocol.Time
+	size               protocol.RequestSize
+	tenant             protocol.TenantID
+	worker             protocol.WorkerID
+	model              protocol.ModelID
+	class              protocol.Class
+	conforming, stream bool
+	outsideShare       bool
+	// borrowedTime is that of its first assignment of borrowed priority, or 0.
+	borrowedTime protocol.Time
 	// isLateStream is set once a gateway has said that the open stream had no first token by its deadline.
 	isLateStream bool
 }
@@ -150,12 +150,13 @@ func (s *scan) appendEvents(events []event, decoder *record.Decoder, source *ent
 			}
 		case *record.Decision:
 			if s.selectsAttempt(&r.Attempt) {
-				s.setDecision(add(eventAdmit, r.ID), r, gateway, source.header.Time)
+				s.setDecision(add(eventAdmit, r.ID), r, gateway)
 			}
 		case *record.Assign:
 			if s.forExport || s.onEntry != nil && r.Priority == protocol.PriorityBorrowed {
 				added := add(eventAssign, r.Ticket)
 				added.worker, added.priority = r.Worker, r.Priority
+				added.borrowedTime = source.header.Time
 			}
 		case *record.Unassign:
 			if s.forExport {
@@ -211,11 +212,11 @@ func (s *scan) selectsAttempt(attempt *protocol.Attempt) bool {
 		(s.forExport || s.containsWindow(attempt.Arrival.Window()))
 }
 
-func (s *scan) setDecision(target *event, decision *record.Decision, gateway protocol.Incarnation, now protocol.Time) {
+func (s *scan) setDecision(target *event, decision *record.Decision, gateway protocol.Incarnation) {
 	attempt := &decision.Attempt
 	target.request = request{arrival: attempt.Arrival, size: attempt.Size, tenant: attempt.Tenant, model: attempt.Model,
 		class: decision.Class, conforming: decision.Conforming, stream: attempt.Stream,
-		outsideShare: decision.OutsideShare, decisionTime: now}
+		outsideShare: decision.OutsideShare}
 	if decision.Cause != protocol.CodeNone {
 		target.kind, target.outcome.Cause = eventRefuse, decision.Cause
 	}

@@ -123,14 +123,16 @@ func (s *scan) joinChunk(ctx context.Context, target *chunk, joins []*ticketJoin
 }
 
 func (j *ticketJoin) joinEvent(next *event) {
-	assigned := next.worker
+	assigned, assignmentTime := next.worker, next.borrowedTime
 	if !j.open.take(next.id, &next.request) {
 		next.kind = eventDropped
 		return
 	}
 	if next.kind == eventAssign {
 		next.worker = assigned
-		next.borrowed = next.borrowed || next.priority == protocol.PriorityBorrowed
+		if next.borrowedTime == 0 && next.priority == protocol.PriorityBorrowed {
+			next.borrowedTime = assignmentTime
+		}
 	}
 	if next.kind != eventOutcome {
 		remaining := next.request

@@ -372,8 +372,9 @@ func (w *windowState) addOutcome(next *event, now protocol.Time) {
 }
 
 func (w *windowState) isOutsideShare(ticket *request) bool {
-	// The scheduler also gives borrowed priority to a ticket that is decided after its deadline.
-	return ticket.outsideShare || ticket.borrowed && ticket.decisionTime.Sub(ticket.arrival) <= w.contract.Deadline
+	// The scheduler also gives borrowed priority to a ticket that is assigned after its deadline.
+	return ticket.outsideShare ||
+		ticket.borrowedTime != 0 && ticket.borrowedTime.Sub(ticket.arrival) <= w.contract.Deadline
 }
 
 // addConforming is called once for each conforming ticket: at its outcome, or at the end of the log.

@@ -265,6 +265,16 @@ func TestReportSeparatesTicketsOutsideTheSlotShare(t *testing.T) {
 	}, computeTotals(t, history))
 }
 
+func TestReportKeepsATicketThatWaitedPastItsDeadlineWithinTheSlotShare(t *testing.T) {
+	history := audittest.NewHistory(1, 2, 1, 5)
+	shard, arrival := history.Shards[0], getTime(0.5)
+	shard.AppendEntry(arrival, gatewayRecord, newDecision(1, 1, protocol.Assured, "a", arrival))
+	shard.AppendEntry(getTime(4), &record.Assign{Ticket: 1, Assignment: 1, Worker: 1, Priority: protocol.PriorityBorrowed})
+	shard.AppendEntry(getTime(5), newCompletion(1))
+	totals := computeTotals(t, history)
+	require.Equal(t, []uint64{1, 0}, []uint64{totals.ConformingMissed, totals.OutsideShareMissed})
+}
+
 func TestReportCountsAnOpenStreamWithoutAFirstToken(t *testing.T) {
 	history := audittest.NewHistory(1, 2, 1, 5)
 	shard, arrival := history.Shards[0], getTime(0.5)
