@@ -10,3 +10,4 @@
   and `TestControlLinkRequiresBothDirections`.
 - **The test's setup:** It first used three guards, and waited for a shard that the control leader did not lead. On a busy machine that guard kept every shard, which is allowed, in 6 of 18 runs by an independent tester (a model).
   It now uses nine guards, so such a shard always exists; the assertion is the same. It passed 15 of 15 runs, and fails without the handover.
+  A second tester (a model) found it as strict, and noted that under extreme overload unrelated elections can satisfy the assertion.

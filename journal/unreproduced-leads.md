@@ -12,3 +12,16 @@ The loads are far below those of the first observations, so a result here does n
 | 1,500 connections that write 1 MB at once delay assured requests (`front-end.md`) | The sender on a core and an address of its own; twice with a wrong key and twice with a best-effort one | 0 of 4,560 late; p99 57 to 60 ms, against 55 ms without it |
 
 **Not run:** a full day of request IDs at the peak (`request-id-store.md`). It needs about 750 GB of disk, and filters of 42 GB that exceed the memory.
+
+## Leads that have not been tried
+
+These were seen once by a tester (a model), or come from reading the code.
+
+- After workers' rejections, some queued requests ended at 13 s or later, with a `queue_timeout` of 10 s.
+- Four HTTP/2 cancellations were billed without content, on saturated cores.
+- Two tickets that were never dispatched got `worker_lost` after a gateway's kill, a worker's stop and an outage of the guards.
+- A new leader does not restore which jobs are demoted. A change of the workers' mix changes the shares, and may demote streams.
+- SIGTERM during a drained worker's restart for a new epoch left its results on its disk.
+- `usage` was `final` for a period that a restore had lost. A restore undoes later drains.
+- Guards that restore one control backup with different shard backups from around a replica's move may stall that shard. A backup from during a membership change may leave a replica `down`.
+- A streamed list of prompts on llama.cpp whose last prompt is invalid delivers the earlier output and is not billed. This repeats, and the billing rule allows it, but a tenant can cause it at will.

@@ -154,3 +154,58 @@ func TestPreemptionDelayLeavesTwoThirdsOfTheDeadline(t *testing.T) {
 			testDeadline/3, message)
 	})
 }
+
+// trainWithGenerousMaxTokens completes jobs that state 2,000 tokens and generate 16.
+func trainWithGenerousMaxTokens(s *Scheduler) {
+	for range 200 {
+		job := submitJobsWithMaxTokens(s, testEpoch, 1, 2000)[0]
+		s.Finish(testEpoch, job, &protocol.Outcome{Execution: testServiceTime, CompletionTokens: 16})
+	}
+}
+
+func TestBurstWithGenerousMaxTokensKeepsItsAllowanceAfterAQuietPeriod(t *testing.T) {
+	s := newTestScheduler(32)
+	trainWithGenerousMaxTokens(s)
+	// One job stays open, and a later one completes, so the flow has a completion that is long ago.
+	jobs := submitJobsWithMaxTokens(s, testEpoch, 2, 2000)
+	outcome := &protocol.Outcome{Execution: testServiceTime, CompletionTokens: 16}
+	s.Finish(testEpoch, jobs[1], outcome)
+	now := testEpoch.Add(time.Second)
+	other := newJob(bestEffortTenant, now)
+	s.Submit(now, other)
+	s.Finish(now, other, outcome)
+	assert.Equal(t, 2*testSlots, len(submitJobsWithMaxTokens(s, now, 2*testSlots, 2000)))
+}
+
+func TestBurstWithGenerousMaxTokensKeepsItsAllowanceUnderANewLeader(t *testing.T) {
+	const reason = "a part of the burst is borrowed"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		assert.Equal(t, 2*testSlots, len(submitJobsWithMaxTokens(newTestScheduler(32), testEpoch, 2*testSlots, 2000)), reason)
+	})
+}
+
+func TestDemotionEndsWhenTheFloorReturns(t *testing.T) {
+	const reason = "jobs within the share stay demoted"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		s := newTestScheduler(32)
+		jobs := submitJobsWithMaxTokens(s, testEpoch, testSlots, 2000)
+		s.SetCatalog(testEpoch, buildCatalogWithFloor(25))
+		require.NotEmpty(t, tickAndTakeDemotedJobs(s, testEpoch.Add(2*testDeadline)))
+		s.SetCatalog(testEpoch.Add(2*testDeadline), buildCatalogWithFloor(100))
+		s.Tick(testEpoch.Add(4 * testDeadline))
+		assert.Zero(t, jobs[0].flow.demotedCount, reason)
+	})
+}
+
+func TestBurstOfLongJobsThatFitTheDeadlineKeepsItsAllowance(t *testing.T) {
+	s := newTestScheduler(32)
+	trainWithGenerousMaxTokens(s)
+	job := submitJobsWithMaxTokens(s, testEpoch, testSlots+1, 2000)[0]
+	next := newJob(assuredTenant, testEpoch)
+	next.Features.Size.MaxTokens = 2000
+	next.flow = job.flow
+	job.flow.pool.estimateJob(testEpoch, next)
+	next.length, next.slotCount = lengthLong, testSlots // as where longSeconds is below the deadline
+	require.True(t, job.flow.isProvisional(next))
+	assert.True(t, job.flow.isWithinShare(testEpoch, next))
+}

@@ -30,7 +30,9 @@ type flow struct {
 	longRunningSlots [priorityCount]int32
 	// otherShardSlots is the slots of the contract's long-running conforming jobs on its former shards.
 	otherShardSlots int32
-	weight          float64
+	// busySince is when a job last arrived while conforming jobs held less than half of the share.
+	busySince protocol.Time
+	weight    float64
 	// usage is the recent mean count of best-effort slots held, up to chargedAt.
 	usage     float64
 	chargedAt protocol.Time
@@ -152,6 +154,17 @@ func (f *flow) hasStoppedCompleting() bool {
 	return f.hasCompletion && completionRate*getSecondsBetween(f.progressAt, p.lastCompletion) > maxMissingCompletions
 }
 
+// isExpectedToHoldItsSlot reports whether a provisional job gets no slot beyond the share. With MaxTokens, missing
+// completions count only once the flow has been busy for a job's usual time, because a burst has none before that.
+func (f *flow) isExpectedToHoldItsSlot(now protocol.Time, job *Job) bool {
+	if job.Features.Size.MaxTokens == 0 {
+		return job.length == lengthLong || f.hasStoppedCompleting()
+	}
+	usualSeconds := max(f.pool.nominal, f.meanExecution) + f.pool.overhead
+	return job.length == lengthLong && (job.bound == 0 || job.expected > f.deadline) ||
+		f.hasStoppedCompleting() && getSecondsBetween(f.busySince, now) > usualSeconds
+}
+
 // exceedsDeadline reports whether a job is expected to need more than the deadline. Other tenants' jobs
 // shape the pool's cost model, so the flow's own mean, scaled to the job's size, must agree.
 func (f *flow) exceedsDeadline(job *Job) bool {
@@ -170,7 +183,7 @@ func (f *flow) isWithinShare(now protocol.Time, job *Job) bool {
 	usedSlots := f.counts[protocol.PriorityConforming] + f.demotedCount + f.otherShardSlots
 	excess := float64(usedSlots+job.slotCount-1) - f.getSustainedSlots()
 	switch {
-	case f.isProvisional(job) && (job.length == lengthLong || f.hasStoppedCompleting()):
+	case f.isProvisional(job) && f.isExpectedToHoldItsSlot(now, job):
 		return false
 	case excess < 0:
 		return true

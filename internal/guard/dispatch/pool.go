@@ -352,6 +352,9 @@ func (p *pool) estimateJob(now protocol.Time, job *Job) {
 		job.flow.progressAt = now
 		job.flow.hasCompletion = false
 	}
+	if float64(job.flow.counts[protocol.PriorityConforming]) < job.flow.share/2 {
+		job.flow.busySince = now
+	}
 	job.slotCount = int32(min(job.Features.Size.GetSequences(), max(p.maxWorkerSlots, 1)))
 	job.expected = job.flow.meanExecution
 	job.bound = 0
