@@ -6,3 +6,4 @@
 - **Fix:** When llama.cpp refuses the connections of two health checks, its requests fail, unbilled. They then ended after 0.3 s. A first fix waited for `--hang-timeout`, and a second tester (a model) showed that a new server on the same port then hid the stop. Other servers may finish their requests after closing the listener, so they keep them.
 - **Cost:** A firewall that rejects only new connections to llama.cpp also fails its running requests.
 - **Test:** `TestStoppedLlamaServerFailsItsUnaryRequests`.
+- **Open:** A third tester (a model) started the new server 20 ms after the signal. No two checks were refused, and 3 of 3 tickets were open after 20 s. `TestImmediatelyReplacedLlamaServerFailsItsUnaryRequests` shows it.

@@ -13,3 +13,4 @@
 - **Still open:** The first such request waits for lent requests to end, and times out if they outlast `queue_timeout`. A contract states no largest `n`, so only a whole idle worker would prevent that.
   With several shards, one that is not short and runs as `borrowed` needs its shard's lendable slots on one worker, and can time out. No fix was tried for that.
 - **Test:** `TestWideJobsCompleteBesideContinuousBestEffortLoad`, `TestWideJobPastItsDeadlineGetsLendableSlots`; expected to fail: `TestFirstWideJobIsOnTimeBesideBestEffortLoad`, `TestWideJobBeyondItsShareCompletesBesideAnotherShardsLoad`.
+- **Cost across shards.** An independent tester (a model) sent one 50 ms request with `n=16` every 2 s to 4 workers that cannot cancel. Another shard's best-effort completions fell from all to about 30% (578 of 1,931 and 591 of 1,935), with a p99 of 6 to 7 s. Without the fix, 9 of 14 of the wide requests timed out.

@@ -193,3 +193,10 @@ func TestOllamaGetsNoSchemaWhoseGrammarItCannotParse(t *testing.T) {
 		assert.NoError(t, checkField(formatSchemaField(schema)), schema)
 	}
 }
+
+func TestShortSchemaGetsLittlePadding(t *testing.T) {
+	body := []byte("{" + formatSchemaField(`{"type":"string"}`) + "}")
+	request, err := new(Backend).rewriteRequest(&profile{progress: progressOllama}, &call{job: new(core.Job)}, body)
+	assert.NoError(t, err)
+	assert.Less(t, len(request.body), 1<<10)
+}

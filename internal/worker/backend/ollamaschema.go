@@ -57,10 +57,10 @@ func (o jsonObject) isSchemaIgnoredByOllama(endpoint protocol.Endpoint) bool {
 // padOllamaSchema adds a comment to the schema in response_format. Ollama truncates the grammar to four times the
 // schema's length, from 32 KiB to 1 MiB, and then crashes on it. That of six bounded integers can be too long.
 func (o *jsonObject) padOllamaSchema() {
-	const paddedBytes = 256 << 10
+	const paddingFactor, maxPaddedBytes = 32, 256 << 10
 	format := o.getField("response_format")
 	schema := gjson.Get(format, "json_schema.schema")
-	paddingBytes := paddedBytes - len(schema.Raw)
+	paddingBytes := min(paddingFactor*len(schema.Raw), maxPaddedBytes-len(schema.Raw))
 	if paddingBytes <= 0 || !schema.IsObject() || !schema.Get("*").Exists() {
 		return
 	}
