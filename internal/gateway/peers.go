@@ -86,6 +86,10 @@ func (g *gateway) MaintainGuard(guard *lifecycle.Guard) {
 	g.goroutines.Go(func() {
 		g.endpoint.Maintain(ctx, guard.Address, pki.RoleGuard, func(conn *transport.Conn) {
 			conn.SetUrgent() // Every request waits for two replies.
+			conn.OnPartialFrame = func() {
+				g.machine.Guards.HandlePartialFrame(g.lock(), guard)
+				g.unlock()
+			}
 			now := g.lock()
 			attached.current = &peer{conn: conn}
 			g.machine.Guards.HandleGuardConnect(now, guard)

@@ -52,7 +52,13 @@ func (g *GuardClient) subscribe() {
 	if g.isFresh() {
 		g.follower.deadline = g.uptime + catalogSilenceTimeout
 	}
+	// A guard that may still be sending a snapshot would queue another one behind it. Its next pong ends the wait.
+	if source := g.follower.source; source != nil && !g.isFresh() && !source.isResponsive(g.uptime) &&
+		source.answeredPing <= source.subscribedAt {
+		g.follower.source = nil
+	}
 	if g.follower.source != nil {
+		g.follower.source.subscribedAt = g.now
 		g.statistics.Subscriptions++
 		g.output.SendToGuard(g.follower.source, protocol.FrameSubscribe, &protocol.Subscribe{Version: g.catalog.Version})
 	}

@@ -63,6 +63,10 @@ type Guard struct {
 	pingedAt, answeredPing time.Duration
 	// silentSince is the uptime of the oldest unanswered Ping, or 0.
 	silentSince time.Duration
+	// partialFrameAt is the uptime of the last HandlePartialFrame.
+	partialFrameAt time.Duration
+	// subscribedAt is the time of the last Subscribe.
+	subscribedAt time.Duration
 	// settledAt is settleTime after it last started, returned or had a stale catalog.
 	settledAt time.Duration
 	// terms has the term of each shard in its last pong.
@@ -99,6 +103,12 @@ func (g *GuardClient) HandleGuardConnect(now time.Duration, guard *Guard) {
 	g.setTime(now)
 	guard.connected, guard.silentSince = true, 0
 	g.pingGuard(guard)
+}
+
+// HandlePartialFrame reports progress within a large frame, such as a catalog snapshot, behind which pongs wait.
+func (g *GuardClient) HandlePartialFrame(now time.Duration, guard *Guard) {
+	g.setTime(now)
+	guard.partialFrameAt = g.uptime
 }
 
 // HandleGuardDisconnect reports the end of the guard's connection.
@@ -197,7 +207,7 @@ func (g *GuardClient) tickGuards() {
 	for _, guard := range g.routes.guards {
 		switch {
 		case !guard.connected:
-		case guard.silentSince != 0 && g.uptime-guard.silentSince > guardReconnectTimeout:
+		case guard.silentSince != 0 && g.uptime-max(guard.silentSince, guard.partialFrameAt) > guardReconnectTimeout:
 			g.output.ReconnectGuard(guard)
 			g.markDisconnected(guard)
 		case g.now-guard.pingedAt >= unusedInterval,

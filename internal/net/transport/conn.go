@@ -42,6 +42,8 @@ type Conn struct {
 	Peer            pki.Identity
 	PeerIncarnation protocol.Incarnation
 	PeerLineage     Lineage
+	// OnPartialFrame, if set, is called by Read when it has received more of a frame, but not its end.
+	OnPartialFrame func()
 
 	tls    *tls.Conn
 	socket *socket
@@ -108,6 +110,9 @@ func (c *Conn) readFrame() (protocol.Frame, []byte, error) {
 	payload := c.payload
 	count, err := io.ReadFull(c.reader, payload[len(payload)-c.missingBytes:])
 	c.missingBytes -= count
+	if count > 0 && c.missingBytes > 0 && c.OnPartialFrame != nil {
+		c.OnPartialFrame()
+	}
 	return c.frame, payload, err
 }
 
