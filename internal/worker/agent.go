@@ -45,6 +45,8 @@ type agent struct {
 	unflushed  []*peer
 	lastLeases time.Time
 	gateways   map[*peer]struct{}
+	// leasesResumedAt is the time of the first Leases after a gap, and lastGatewayAt that of the last with HasGateway.
+	leasesResumedAt, lastGatewayAt time.Time
 }
 
 func newAgent(config *Config, loop *eventloop.Loop) *agent {

@@ -39,6 +39,7 @@ type fakeGuards struct {
 	// isDrained is Lease.IsDrained of every worker, and answerCount counts the Leases frames.
 	isDrained   bool
 	answerCount int
+	hasGateway  bool // Leases.HasGateway
 }
 
 func newEndpoint(authority *pkitest.Authority, role pki.Role) *transport.Endpoint {
@@ -98,7 +99,7 @@ func (g *fakeGuards) serveConn(index int, conn *transport.Conn) {
 			if g.silent[index] {
 				return
 			}
-			leases := protocol.Leases{Process: heartbeats.Process}
+			leases := protocol.Leases{Process: heartbeats.Process, HasGateway: g.hasGateway}
 			for _, heartbeat := range heartbeats.Workers {
 				lease := protocol.Lease{Incarnation: heartbeat.Incarnation, State: protocol.LeaseUnknown, Health: heartbeat.Health}
 				if known, found := g.workers[heartbeat.Incarnation]; found || heartbeat.Register {

@@ -227,7 +227,7 @@ func (a *agent) handleLeases(payload []byte) error {
 		before, lostCount = a.checkReadinessLocked(), host.Counters.LostRegistrations
 		host.ObserveLeaseClock(now, leases.Elapsed)
 		host.HandleLeases(now, leases.Workers)
-		a.lastLeases = time.Now()
+		a.recordLeasesLocked(leases.HasGateway)
 		after, lostCount = a.checkReadinessLocked(), host.Counters.LostRegistrations-lostCount
 	})
 	if lostCount > 0 {

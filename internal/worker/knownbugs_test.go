@@ -1,9 +1,7 @@
 package worker
 
 import (
-	"context"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,32 +11,6 @@ import (
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/worker/workertest"
 )
-
-func TestDrainedWorkerLeavesItsResultsToItsNextProcessInAFullStop(t *testing.T) {
-	const reason = "the worker waits for gateways that have stopped"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		guards := startFakeGuards(t, 1)
-		guards.updateState(func() { guards.isDrained = true })
-		config := newTestConfig(guards.addresses, guards.authority.Issue(pki.RoleWorker, "w"))
-		config.DataDirectory = t.TempDir()
-		ctx, terminate := context.WithCancel(t.Context())
-		defer terminate()
-		exited := make(chan error, 1)
-		go func() { exited <- Run(ctx, config) }()
-		hosted := guards.waitForWorker("w", protocol.WorkerHealthy)
-		gateway := guards.dialWorker(pki.RoleGateway, hosted.Registration.Address)
-		gateway.Send(protocol.FrameDispatch, workertest.NewDispatch(hosted.Incarnation, 1, `{}`))
-		require.NotEmpty(t, readResult(t, gateway).Body)
-		gateway.Close()
-		terminate()
-		select {
-		case err := <-exited:
-			require.NoError(t, err)
-		case <-time.After(5 * time.Second):
-			t.Fatal(reason)
-		}
-	})
-}
 
 func TestUnfetchedResultOutlivesANewEpochWithoutADataDirectory(t *testing.T) {
 	const reason = "the result is lost"

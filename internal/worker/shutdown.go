@@ -18,6 +18,10 @@ const (
 	// shutdownIdleTime covers assignments that were committed before the withdrawal
 	// but not yet dispatched, and results that are still in a socket buffer.
 	shutdownIdleTime = 500 * time.Millisecond
+	// fullStopTimeout is the time for which Leases must show no gateway. It restarts after a gap of maxLeasesGap,
+	// because gateways need time to connect to guards that were away.
+	fullStopTimeout = 2 * time.Second
+	maxLeasesGap    = time.Second
 )
 
 // shutDown withdraws the capacity, finishes the jobs, and returns once no result would be lost.
@@ -27,11 +31,13 @@ func (a *agent) shutDown(ctx context.Context) {
 	a.wasDrained = a.isDrained()
 	a.drainJobs(ctx, deadline)
 	isOverdue := func() bool { return !time.Now().Before(deadline) }
+	isSaved := false
 	if a.config.DataDirectory != "" {
 		a.waitForGateways(ctx, func(now protocol.Time, host *core.Host) bool {
 			return isOverdue() || a.isDrainedLocked(host) || !host.HasActiveReader(now)
 		})
 		err := a.saveResults()
+		isSaved = err == nil
 		isDrained := a.isDrained()
 		a.wasDrained = a.wasDrained || isDrained
 		if err != nil {
@@ -42,14 +48,36 @@ func (a *agent) shutDown(ctx context.Context) {
 	}
 	logger.Info("waiting until every result is fetched or expired; " +
 		"a worker that has --data-dir and is not drained leaves them to its next process")
+	waitStart, isFullStop := time.Now(), false
 	a.waitForGateways(ctx, func(_ protocol.Time, host *core.Host) bool {
-		return host.GetUnfetchedBytes() == 0 || isOverdue() && !host.HasUnfetchedResult()
+		isFullStop = isSaved && a.isFullStopLocked(waitStart)
+		return isFullStop || host.GetUnfetchedBytes() == 0 || isOverdue() && !host.HasUnfetchedResult()
 	})
-	if a.config.DataDirectory != "" && ctx.Err() == nil {
+	if isFullStop {
+		logger.Info("no gateway is running; leaving the saved results to the next process")
+	} else if a.config.DataDirectory != "" && ctx.Err() == nil {
 		if err := a.removeSavedResults(); err != nil {
 			logger.Error("cannot remove the saved results", "error", err)
 		}
 	}
+}
+
+func (a *agent) recordLeasesLocked(hasGateway bool) {
+	now := time.Now()
+	if now.Sub(a.lastLeases) > maxLeasesGap {
+		a.leasesResumedAt = now
+	}
+	if hasGateway {
+		a.lastGatewayAt = now
+	}
+	a.lastLeases = now
+}
+
+// isFullStopLocked reports whether all gateways had stopped by waitStart, as they have in an upgrade. Gateways that
+// leave later, or for a new epoch, interrupt a scale-down, after which no process would serve the saved results.
+func (a *agent) isFullStopLocked(waitStart time.Time) bool {
+	return !a.config.ResumesShutdown && len(a.gateways) == 0 && a.lastGatewayAt.Before(waitStart) &&
+		min(a.lastLeases.Sub(waitStart), a.lastLeases.Sub(a.leasesResumedAt)) >= fullStopTimeout
 }
 
 // isDrained reports whether an operator has taken a hosted worker out of service, so that no next process is expected.

@@ -1,6 +1,7 @@
 package results_test
 
 import (
+	"net/http"
 	"syscall"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/guard/admin"
+	"github.com/floorguard/floorguard/internal/net/ops"
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
@@ -37,6 +39,50 @@ func TestDrainedWorkerStopsOnceResultsAreFetched(t *testing.T) {
 	defer client.Close()
 	require.NoError(t, client.SetWorkerDrained(t.Context(), worker, true, true))
 	c.requireServedDuringShutdown("async")
+}
+
+func TestFullStopKeepsTheResultsOfADrainedWorker(t *testing.T) {
+	c := startCluster(t, 3, 5)
+	c.submitAsync(newEmbeddings(assured, "async", 1))
+	client, err := admin.NewClientFromFile(c.GetFile())
+	require.NoError(t, err)
+	defer client.Close()
+	require.NoError(t, client.SetWorkerDrained(t.Context(), worker, true, true))
+	for _, node := range []string{first, second, worker} {
+		require.NoError(t, c.SignalNode(node, syscall.SIGTERM))
+		require.Eventually(t, func() bool { return !c.IsNodeRunning(node) }, waitTimeout, 20*time.Millisecond, node)
+	}
+	require.NoError(t, c.RestartNode(worker))
+	require.NoError(t, c.RestartNode(second))
+	require.Eventually(t, func() bool {
+		return c.send(newLookup(second, assured, "async"), nil).get("response.data.#").Int() == 1
+	}, waitTimeout, 20*time.Millisecond)
+}
+
+// No gateway dials the restarted worker before the lookup, so only the guards can tell it that gateways run.
+func TestDrainedWorkerWaitsForGatewaysThatHaveNotDialedIt(t *testing.T) {
+	c := startCluster(t, 3, 5)
+	c.submitAsync(newEmbeddings(assured, "async", 1))
+	require.NoError(t, c.StopNode(worker, waitTimeout))
+	for _, node := range []string{first, second} {
+		require.NoError(t, c.KillNode(node))
+	}
+	client, err := admin.NewClientFromFile(c.GetFile())
+	require.NoError(t, err)
+	defer client.Close()
+	require.NoError(t, client.SetWorkerDrained(t.Context(), worker, true, true))
+	for _, node := range []string{worker, second} {
+		require.NoError(t, c.RestartNode(node))
+		require.Eventually(t, func() bool {
+			request := ops.Request{Method: http.MethodGet, URL: c.GetFile().FindNode(node).OpsURL + "/readyz"}
+			_, err := ops.Call(t.Context(), waitTimeout, request)
+			return err == nil
+		}, waitTimeout, 20*time.Millisecond, node)
+	}
+	require.NoError(t, c.SignalNode(worker, syscall.SIGTERM))
+	require.Never(t, func() bool { return !c.IsNodeRunning(worker) }, 2*exitTime, 20*time.Millisecond)
+	lookup := c.send(newLookup(second, assured, "async"), nil)
+	require.EqualValues(t, 1, lookup.get("response.data.#").Int(), lookup)
 }
 
 func TestUndrainedWorkerThatNeverReturnsServesItsResults(t *testing.T) {

@@ -179,8 +179,24 @@ func (s *Server[C]) GetReplyRoute(role pki.Role, incarnation protocol.Incarnatio
 	return conn, false
 }
 
+// hasGateway reports whether any gateway has a connection to this process.
+func (s *Server[C]) hasGateway() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.ContainsFunc(s.leaderWatchers, func(watcher *Connection[C]) bool {
+		return watcher.peer.Role == pki.RoleGateway
+	})
+}
+
+// RouteLeases is Router.RouteLeases, and sets leases.HasGateway.
+func (s *Server[C]) RouteLeases(via protocol.MemberID, leases *protocol.Leases) {
+	leases.HasGateway = s.hasGateway()
+	s.Router.RouteLeases(via, leases)
+}
+
 // SendLeases implements that method of Process.
 func (s *Server[C]) SendLeases(leases *protocol.Leases) {
+	leases.HasGateway = leases.HasGateway || s.hasGateway()
 	if conn, isConnected := s.GetReplyRoute(pki.RoleWorker, leases.Process); isConnected {
 		conn.Send(protocol.FrameLeases, leases)
 	}

@@ -246,6 +246,8 @@ type Leases struct {
 	Process Incarnation
 	Elapsed time.Duration // the lease clock
 	Workers []Lease
+	// HasGateway says that a gateway is connected to the leader's process, or to the guard that relays this answer.
+	HasGateway bool
 }
 
 // Code implements codec.Codable.
@@ -253,6 +255,7 @@ func (l *Leases) Code(c *codec.Coder) {
 	codec.Fixed64(c, &l.Process)
 	codec.Duration(c, &l.Elapsed)
 	codec.Slice(c, &l.Workers)
+	codec.Flags(c, &l.HasGateway)
 }
 
 // Lease is the answer for one worker.

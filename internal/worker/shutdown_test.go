@@ -1,0 +1,68 @@
+package worker
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/workertest"
+)
+
+// startDrainedWorker returns a worker that has one unfetched result, and no connection to a gateway.
+func startDrainedWorker(t *testing.T, guards *fakeGuards) (directory string, terminate func(), exited chan error) {
+	guards.updateState(func() { guards.isDrained = true })
+	config := newTestConfig(guards.addresses, guards.authority.Issue(pki.RoleWorker, "w"))
+	config.DataDirectory = t.TempDir()
+	ctx, terminate := context.WithCancel(t.Context())
+	exited = make(chan error, 1)
+	go func() { exited <- Run(ctx, config) }()
+	hosted := guards.waitForWorker("w", protocol.WorkerHealthy)
+	gateway := guards.dialWorker(pki.RoleGateway, hosted.Registration.Address)
+	gateway.Send(protocol.FrameDispatch, workertest.NewDispatch(hosted.Incarnation, 1, `{}`))
+	require.NotEmpty(t, readResult(t, gateway).Body)
+	gateway.Close()
+	return config.DataDirectory, terminate, exited
+}
+
+func TestDrainedWorkerLeavesItsResultsToItsNextProcessInAFullStop(t *testing.T) {
+	directory, terminate, exited := startDrainedWorker(t, startFakeGuards(t, 1))
+	terminate()
+	select {
+	case err := <-exited:
+		require.NoError(t, err)
+	case <-time.After(5 * time.Second):
+		t.Fatal("the worker waits for gateways that have stopped")
+	}
+	require.FileExists(t, filepath.Join(directory, resultFileName))
+}
+
+func TestDrainedWorkerWaitsThroughAnOutageDuringAScaleDown(t *testing.T) {
+	t.Parallel()
+	for _, role := range []pki.Role{pki.RoleGateway, pki.RoleGuard} {
+		t.Run(string(role), func(t *testing.T) {
+			t.Parallel()
+			guards := startFakeGuards(t, 1)
+			directory, terminate, exited := startDrainedWorker(t, guards)
+			guards.updateState(func() { guards.hasGateway, guards.silent[0] = role == pki.RoleGateway, role == pki.RoleGuard })
+			terminate()
+			require.Eventually(t, func() bool {
+				paths, _ := filepath.Glob(filepath.Join(directory, resultFileName))
+				return len(paths) > 0
+			}, testTimeout, time.Millisecond)
+			if role == pki.RoleGateway {
+				guards.updateState(func() { guards.answerCount = 0 })
+				guards.waitUntil("leases with a gateway", func() bool { return guards.answerCount >= 4 })
+				guards.updateState(func() { guards.hasGateway = false })
+			}
+			require.Never(t, func() bool { return len(exited) > 0 }, 2*fullStopTimeout, shutdownPollInterval)
+			guards.updateState(func() { guards.silent[0] = false })
+			guards.lineage.RaiseEpoch(2) // It ends Run.
+			require.Error(t, <-exited)
+		})
+	}
+}
