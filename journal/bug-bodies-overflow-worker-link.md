@@ -7,4 +7,4 @@
   Priorities and tenants share it. In the same runs no request failed, and the small ones took at most 0.14 s.
 - **Test.** `TestBodiesUseTheLinkWithoutOverflowOrFailureReport`, `TestLargeBodiesDelayNoOtherTenantOrHigherPriority`.
 - **Cost.** Two new frame types, and one more copy of such a body on the worker. A link carries at most 4 MiB of them in each round trip, and a new link starts at 256 KiB.
-  Smaller bodies have no window: over 8,000 must be unsent on one link to close it.
+  For smaller bodies, see `bug-small-bodies-overflow-worker-link.md`.

@@ -10,4 +10,3 @@
 | `TestReorderedArrivalDeniesNoConformingRequest` | A verdict is final when it is logged, before an earlier arrival may be known (`slot-shares-and-worker-health.md`) |
 | `TestInFloorBodiesAboveTheByteRateAreAdmitted` | A floor of thousands, at 1 MiB for each request, exceeds any gateway's memory |
 | `TestAssuredRequestWithoutMaxTokensIsNeverPreempted` | The size of the output is unknown at admission. Without the preemption, such requests would hold other contracts' slots |
-| `TestSmallBodiesKeepTheQueueShort` | Only bodies of 16 KiB or more have a window. On real processes, 10,000 bodies of 15 kB at once, to one worker of 12,000 slots at 100 Mbit/s, had 17,471 assignments undone and 3,403 tickets failed with `gateway_lost` (one run, not traced) |

@@ -178,7 +178,7 @@ func (w *WorkerClient) writeCall(request *Request) {
 	switch {
 	case request.phase == phaseFetching:
 		w.readOutput(request)
-	case len(request.Body) >= protocol.LargeBodyBytes:
+	case !call.link.canSendInline(len(request.Body)):
 		w.startUpload(request)
 	default:
 		call.link.dispatchedCall = call.handle

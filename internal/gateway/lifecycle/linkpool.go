@@ -41,6 +41,8 @@ type Link struct {
 	uploads   uploadQueue
 	// inlineBytes counts the bodies in Dispatches since the last Ping of countInlineBody.
 	inlineBytes int
+	// pendingPingCount Pings have no answer yet.
+	pendingPingCount int
 }
 
 func (l *Link) resetSilence(uptime time.Duration) {

@@ -81,9 +81,15 @@ func (w *WorkerClient) HandleWorkerFrame(
 	return err
 }
 
+func (w *WorkerClient) sendPing(link *Link) {
+	link.pendingPingCount++
+	w.output.SendToWorker(link, protocol.FramePing, &protocol.Ping{Sent: w.now})
+}
+
 // HandleWorkerPong reports that the worker process answered.
 func (w *WorkerClient) HandleWorkerPong(now time.Duration, link *Link) {
 	w.recordFrame(now, link)
+	link.pendingPingCount = max(link.pendingPingCount-1, 0)
 	link.confirmedCall = max(link.confirmedCall, link.pingedCall)
 }
 

@@ -57,7 +57,7 @@ func (w *WorkerClient) checkSilence(link *Link, ownDelay time.Duration) {
 		if silence >= link.getTimeout(ownDelay, maxLinkPingTimeout) {
 			link.pingedAt = w.uptime
 			link.pingedCall = link.dispatchedCall
-			w.output.SendToWorker(link, protocol.FramePing, &protocol.Ping{Sent: w.now})
+			w.sendPing(link)
 		}
 	case !link.suspected && w.uptime-link.pingedAt >= link.getTimeout(ownDelay, maxLinkPongTimeout):
 		link.suspected = true

@@ -28,7 +28,14 @@ func (l *Link) getUploadLimits() windowLimits {
 	return uploadLimits
 }
 
-// uploadQueue shares one link among the calls with a body of protocol.LargeBodyBytes or more: by priority, in turn
+// canSendInline reports whether a body of byteCount bytes may go in its Dispatch, ahead of the uploadQueue.
+// The unanswered Pings of countInlineBody limit such bodies to the minimal window.
+func (l *Link) canSendInline(byteCount int) bool {
+	return byteCount == 0 ||
+		byteCount < protocol.LargeBodyBytes && l.pendingPingCount*protocol.BodyBlockBytes < uploadLimits.minBytes
+}
+
+// uploadQueue shares one link among the calls whose body is not sent inline: by priority, in turn
 // among the tenants of one priority, and in order among a tenant's calls. A worker therefore holds at most one
 // incomplete body for each priority and tenant.
 type uploadQueue struct {
@@ -97,6 +104,6 @@ func (w *WorkerClient) countInlineBody(link *Link, byteCount int) {
 	link.inlineBytes += byteCount
 	if link.inlineBytes >= protocol.BodyBlockBytes {
 		link.inlineBytes = 0
-		w.output.SendToWorker(link, protocol.FramePing, &protocol.Ping{Sent: w.now})
+		w.sendPing(link)
 	}
 }

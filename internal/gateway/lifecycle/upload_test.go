@@ -10,7 +10,6 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // limitedLink carries frames to a worker in order, at a fixed rate. The worker answers only Pings and BodyBlocks.
@@ -188,12 +187,17 @@ func TestBestEffortBodiesKeepTheQueueShort(t *testing.T) {
 }
 
 func TestSmallBodiesKeepTheQueueShort(t *testing.T) {
-	const reason = "small bodies wait in the link's queue without a limit"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		l := newLimitedLink(t, 10, time.Millisecond)
-		for range 200 {
-			l.assignRequest(assuredTenant, protocol.PriorityConforming, protocol.LargeBodyBytes-1)
-		}
-		require.Less(t, l.maxQueueTime, time.Second, reason)
-	})
+	l := newLimitedLink(t, 10, time.Millisecond)
+	var requests []*Request
+	for range 200 {
+		requests = append(requests, l.assignRequest(assuredTenant, protocol.PriorityConforming, protocol.LargeBodyBytes-1))
+	}
+	require.Less(t, l.maxQueueTime, time.Second)
+	l.requireArrival(l.assignRequest(lightTenant, protocol.PriorityConforming, 100), 600*time.Millisecond)
+	for _, request := range requests {
+		l.requireArrival(request, 2700*time.Millisecond) // The link needs 2.62 s for all bodies.
+	}
+	require.Empty(t, l.takeReportKinds())
+	require.Empty(t, l.partial)
+	require.True(t, l.link.canSendInline(protocol.LargeBodyBytes-1), "the idle link takes no body in a Dispatch")
 }

@@ -4,6 +4,7 @@ import "github.com/floorguard/floorguard/internal/net/codec"
 
 // A request body of LargeBodyBytes or more precedes its Dispatch in blocks, which the gateway sends only as fast as
 // the link carries them. Other frames pass between the blocks, and the answers show that the worker is reachable.
+// A smaller body is sent in the same way while the link has a backlog.
 
 // BodyBlockBytes is the most data in one BodyBlock.
 const BodyBlockBytes = 64 << 10
