@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
@@ -23,36 +22,6 @@ func (c *cluster) findShardWithout(status *admin.Status, name string) admin.Shar
 	})
 	require.NotEqual(c, -1, index)
 	return status.Shards[index]
-}
-
-func TestShardTwoRelaysFromTheControlLeaderAdmits(t *testing.T) {
-	const reason = "the shard admitted no request"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		c := startCluster(t, 9, 3, 2)
-		tenant := c.applyFloors(10)[0]
-		status := c.waitForStatus(isHealthy)
-		shard := c.findShardWithout(status, status.Control.Leader)
-		require.NoError(t, c.admin.MoveTenant(t.Context(), tenant, shard.ID))
-		var first, second string // the relays from the control leader; first has a replica of the shard
-		var nonVoters []string
-		for _, replica := range status.Control.Replicas {
-			switch {
-			case replica.State != "voter":
-				nonVoters = append(nonVoters, replica.Name)
-			case slices.ContainsFunc(shard.Replicas, func(r admin.ReplicaStatus) bool { return r.Name == replica.Name }):
-				first = replica.Name
-			case replica.Name != status.Control.Leader:
-				second = replica.Name
-			}
-		}
-		for _, name := range nonVoters {
-			c.partitionGuards(name, status.Control.Leader)
-			c.partitionGuards(name, first)
-		}
-		c.partitionGuards(second, status.Control.Leader)
-		time.Sleep(5 * time.Second) // This outlasts the shard's lease.
-		require.Equal(t, http.StatusAccepted, c.submitAsync(tenant, uuid.NewString(), shortTokens).statusCode, reason)
-	})
 }
 
 func TestMovedTenantOutlivesItsFormerShard(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -94,6 +95,33 @@ func TestShardCutOffFromOnlyTheControlLeaderKeepsItsFloors(t *testing.T) {
 	time.Sleep(8 * time.Second) // This outlasts the shard's lease and the gateway's --decision-timeout.
 	stop()
 	c.assertExactFloors(tenant)
+}
+
+func TestShardTwoRelaysFromTheControlLeaderAdmits(t *testing.T) {
+	c := startCluster(t, 9, 3, 2)
+	tenant := c.applyFloors(10)[0]
+	status := c.waitForStatus(isHealthy)
+	shard := c.findShardWithout(status, status.Control.Leader)
+	require.NoError(t, c.admin.MoveTenant(t.Context(), tenant, shard.ID))
+	var first, second string // the relays from the control leader; first has a replica of the shard
+	var nonVoters []string
+	for _, replica := range status.Control.Replicas {
+		switch {
+		case replica.State != "voter":
+			nonVoters = append(nonVoters, replica.Name)
+		case slices.ContainsFunc(shard.Replicas, func(r admin.ReplicaStatus) bool { return r.Name == replica.Name }):
+			first = replica.Name
+		case replica.Name != status.Control.Leader:
+			second = replica.Name
+		}
+	}
+	for _, name := range nonVoters {
+		c.partitionGuards(name, status.Control.Leader)
+		c.partitionGuards(name, first)
+	}
+	c.partitionGuards(second, status.Control.Leader)
+	time.Sleep(5 * time.Second) // This outlasts the shard's lease.
+	require.Equal(t, http.StatusAccepted, c.submitAsync(tenant, uuid.NewString(), shortTokens).statusCode)
 }
 
 func TestOneShardUsesEverySlotUntilOthersNeedTheirFloors(t *testing.T) {

@@ -9,16 +9,19 @@ import (
 )
 
 // Every shard needs the control log, for its plans and its lease, and the control leader needs the shard's reports.
-// While the link between two guards is silent, both therefore pass through a third guard, the relay.
+// While the link between two guards is silent, both therefore pass through other guards, the relays.
+// Each guard learns the lengths of its peers' routes from their pongs.
 
 // RelayedFrame is the payload of protocol.FrameRelayed.
 type RelayedFrame struct {
-	// From and FromName identify the sender. The relay sets them from its connection.
+	// From and FromName identify the sender. The first relay sets them from its connection.
 	From     protocol.MemberID
 	FromName string
 	To       protocol.MemberID
-	Frame    protocol.Frame
-	Payload  []byte
+	// RemainingRelayCount is the number of relays on the rest of the route, including the receiver if it is one.
+	RemainingRelayCount uint32
+	Frame               protocol.Frame
+	Payload             []byte
 }
 
 // Code implements codec.Codable.
@@ -26,21 +29,43 @@ func (f *RelayedFrame) Code(c *codec.Coder) {
 	codec.Uint(c, &f.From)
 	codec.String(c, &f.FromName)
 	codec.Uint(c, &f.To)
+	codec.Uint(c, &f.RemainingRelayCount)
 	codec.Uint(c, &f.Frame)
 	codec.Bytes(c, &f.Payload)
 }
 
-// findRelay returns a peer that reaches the guard to, if this process does not. Otherwise it returns 0.
-func (r *Router) findRelay(to protocol.MemberID) protocol.MemberID {
+// findRelay returns the first of the relayCount relays on a shortest route to the guard to.
+// It returns zeros if the direct link is not silent, or if no route is known.
+func (r *Router) findRelay(to protocol.MemberID) (relay protocol.MemberID, relayCount uint32) {
 	if to == 0 || to == r.Self || !r.Process.GetLinkStatus(to).IsSilent {
-		return 0
+		return 0, 0
 	}
-	for _, peer := range r.Process.ListPeers() {
-		if peer != to && r.isLinkActive(peer, to) {
-			return peer
+	peers := r.Process.ListPeers()
+	for _, peer := range peers {
+		status := r.Process.GetLinkStatus(peer)
+		if peer == to || status.IsSilent {
+			continue
+		}
+		if !slices.Contains(status.SilentPeers, to) {
+			return peer, 1
+		}
+		for _, route := range status.Routes {
+			// The routes to a guard that has failed form loops, and grow until they are too long for the cluster.
+			if count := route.RelayCount + 1; route.To == to && int(count) < len(peers) && (relay == 0 || count < relayCount) {
+				relay, relayCount = peer, count
+			}
 		}
 	}
-	return 0
+	return relay, relayCount
+}
+
+func (r *Router) listRoutes(silentPeers []protocol.MemberID) (routes []protocol.Route) {
+	for _, peer := range silentPeers {
+		if relay, relayCount := r.findRelay(peer); relay != 0 {
+			routes = append(routes, protocol.Route{To: peer, RelayCount: relayCount})
+		}
+	}
+	return routes
 }
 
 // HasControlLink reports whether the guard member, which may be this one, leads the control group or is known
@@ -71,11 +96,11 @@ func (r *Router) listSilentPeers() []protocol.MemberID {
 
 // sendThroughRelay reports whether the guard to needs a relay, and a connection to one took the frame.
 func (r *Router) sendThroughRelay(to protocol.MemberID, frame protocol.Frame, message codec.Codable) bool {
-	relay := r.findRelay(to)
+	relay, relayCount := r.findRelay(to)
 	return relay != 0 && r.Process.RelayFrame(
 		relay,
 		protocol.FrameRelayed,
-		&RelayedFrame{To: to, Frame: frame, Payload: codec.Append(nil, message)},
+		&RelayedFrame{To: to, RemainingRelayCount: relayCount, Frame: frame, Payload: codec.Append(nil, message)},
 	)
 }
 
@@ -90,10 +115,21 @@ func (r *Router) RelayRaftMessage(to protocol.MemberID, message *RaftMessage) {
 // GetClockSource returns the guard whose cluster time this one follows: the control leader, or the relay to it.
 func (r *Router) GetClockSource() protocol.MemberID {
 	leader := r.Process.GetLeader(protocol.ControlGroup)
-	return cmp.Or(r.findRelay(leader), leader)
+	relay, _ := r.findRelay(leader)
+	return cmp.Or(relay, leader)
 }
 
-// handleRelayedFrame forwards a frame from its sender, and delivers one from its relay.
+// forwardFrame sends a frame to the next relay if that shortens its route, and otherwise to its destination.
+func (r *Router) forwardFrame(relayed *RelayedFrame) {
+	relay, relayCount := r.findRelay(relayed.To)
+	if relayCount >= relayed.RemainingRelayCount {
+		relay, relayCount = 0, 0
+	}
+	relayed.RemainingRelayCount = relayCount
+	r.Process.RelayFrame(cmp.Or(relay, relayed.To), protocol.FrameRelayed, relayed)
+}
+
+// handleRelayedFrame forwards a frame for another guard, and delivers one for this guard.
 func (s *Server[C]) handleRelayedFrame(from *Connection[C], payload []byte) error {
 	var relayed RelayedFrame
 	switch err := codec.Decode(payload, &relayed); {
@@ -101,7 +137,9 @@ func (s *Server[C]) handleRelayedFrame(from *Connection[C], payload []byte) erro
 		return err
 	case relayed.From == 0:
 		relayed.From, relayed.FromName = from.via, from.peer.Name
-		s.process.RelayFrame(relayed.To, protocol.FrameRelayed, &relayed)
+		s.forwardFrame(&relayed)
+	case relayed.To != s.Self && relayed.RemainingRelayCount > 0:
+		s.forwardFrame(&relayed)
 	case relayed.To != s.Self || !s.process.IsMember(relayed.From, relayed.FromName):
 	case relayed.Frame == protocol.FrameRaft:
 		return HandleMessage(relayed.Payload, func(message *RaftMessage) {

@@ -105,3 +105,30 @@ func TestControlLinkRequiresBothDirections(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayedFrameFollowsOnlyARouteThatGetsShorter(t *testing.T) {
+	newStatus := func(relayCount uint32) routing.LinkStatus {
+		return routing.LinkStatus{
+			SilentPeers: []protocol.MemberID{4},
+			Routes:      []protocol.Route{{To: 4, RelayCount: relayCount}},
+		}
+	}
+	for name, testCase := range map[string]struct {
+		peerRelayCount, remainingRelayCount uint32
+		clockSource, next                   protocol.MemberID
+	}{
+		"shorter route":            {1, 3, 3, 3},
+		"route of the same length": {1, 2, 3, 4},
+		"route with a loop":        {2, 9, 4, 4},
+	} {
+		process := &relayingProcess{links: map[protocol.MemberID]routing.LinkStatus{
+			2: newStatus(2), 3: newStatus(testCase.peerRelayCount), 4: {IsSilent: true},
+		}}
+		server := routing.NewServer[namedConn](1, process)
+		connection := server.AddConnection(namedConn{}, pki.Identity{Role: pki.RoleGuard, Name: "guard-2"}, 2)
+		frame := routing.RelayedFrame{From: 2, FromName: "guard-2", To: 4, RemainingRelayCount: testCase.remainingRelayCount}
+		require.NoError(t, server.HandleFrame(connection, protocol.FrameRelayed, codec.Append(nil, &frame)))
+		require.Equal(t, []string{fmt.Sprintf(`from 2 "guard-2" to 4, sent to %d`, testCase.next)}, process.events, name)
+		require.Equal(t, testCase.clockSource, server.GetClockSource(), name)
+	}
+}

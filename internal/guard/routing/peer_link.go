@@ -26,23 +26,25 @@ type PeerLink[C Conn] struct {
 
 	conn            atomic.Pointer[C]
 	unansweredCount atomic.Int32
-	silentPeers     atomic.Pointer[[]protocol.MemberID] // from the last pong
+	lastStatus      atomic.Pointer[LinkStatus] // from the last pong
 }
 
 // LinkStatus is what the pongs on a PeerLink show.
 type LinkStatus struct {
 	// IsSilent is true without a connection, or after silentPingCount unanswered pings.
 	IsSilent bool
-	// SilentPeers is the peer's last protocol.Pong.SilentPeers. It is immutable.
+	// SilentPeers and Routes are those of the peer's last protocol.Pong. They are immutable.
 	SilentPeers []protocol.MemberID
+	Routes      []protocol.Route
 }
 
 // GetStatus returns the link's current status.
 func (l *PeerLink[C]) GetStatus() LinkStatus {
-	status := LinkStatus{IsSilent: l.conn.Load() == nil || l.unansweredCount.Load() >= silentPingCount}
-	if silentPeers := l.silentPeers.Load(); silentPeers != nil {
-		status.SilentPeers = *silentPeers
+	var status LinkStatus
+	if lastStatus := l.lastStatus.Load(); lastStatus != nil {
+		status = *lastStatus
 	}
+	status.IsSilent = l.conn.Load() == nil || l.unansweredCount.Load() >= silentPingCount
 	return status
 }
 
@@ -65,8 +67,7 @@ func (l *PeerLink[C]) HandleConnect(now time.Duration, conn C) {
 func (l *PeerLink[C]) HandlePong(pong *protocol.Pong) {
 	l.unansweredCount.Store(0)
 	if pong.Sent != 0 {
-		silentPeers := slices.Clone(pong.SilentPeers)
-		l.silentPeers.Store(&silentPeers)
+		l.lastStatus.Store(&LinkStatus{SilentPeers: slices.Clone(pong.SilentPeers), Routes: slices.Clone(pong.Routes)})
 	}
 }
 

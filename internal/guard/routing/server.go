@@ -215,6 +215,7 @@ func (s *Server[C]) HandleFrame(from *Connection[C], frame protocol.Frame, paylo
 			pong := s.newPong(ping.Sent)
 			if from.peer.Role == pki.RoleGuard && !ping.MutesAnnouncements {
 				pong.SilentPeers = s.listSilentPeers()
+				pong.Routes = s.listRoutes(pong.SilentPeers)
 			}
 			from.conn.Enqueue(protocol.FramePong, pong)
 			from.conn.Flush()

@@ -99,6 +99,8 @@ type Pong struct {
 	Leaders []Leader
 	// SilentPeers are the guards that do not answer this one's pings. It is empty unless a guard sent the Ping.
 	SilentPeers []MemberID
+	// Routes has those of SilentPeers that this guard reaches through others.
+	Routes []Route
 }
 
 // Code implements codec.Codable.
@@ -112,6 +114,19 @@ func (p *Pong) Code(c *codec.Coder) {
 	codec.Uint(c, &p.StealPercent)
 	codec.Slice(c, &p.Leaders)
 	codec.SliceFunc(c, &p.SilentPeers, codec.Uint)
+	codec.Slice(c, &p.Routes)
+}
+
+// Route says that a guard reaches the guard To through RelayCount others.
+type Route struct {
+	To         MemberID
+	RelayCount uint32
+}
+
+// Code implements codec.Codable.
+func (r *Route) Code(c *codec.Coder) {
+	codec.Uint(c, &r.To)
+	codec.Uint(c, &r.RelayCount)
 }
 
 // Leader is the leader of a Raft group; a higher Term supersedes a lower one.
