@@ -10,5 +10,5 @@
   The limits were confirmed on Ollama 0.24 with about 90 schemas.
 - **Test.** `TestOllamaGetsNoSchemaWhoseGrammarItCannotParse`, `TestOllamaServesASchemaWithManyProperties`, `TestOllamaServesAShortSchemaWithALongGrammar`.
 - **Review.** An independent tester (a model) found that the first fix padded no schema below 1 KiB, although six bounded integers crash the runner, that it missed `allOf` in a string, and that it refused schemas which Ollama ignores. All three are fixed.
-- **Cost.** Tenants must write `[0-9]` for `\d`. A padded schema is 33 times as long, up to 256 KiB. Padding every schema to 256 KiB was tried: a further tester (a model) measured 29 ms more for each request, which made most in-floor requests late near the floor. `TestShortSchemaGetsLittlePadding` guards against that.
-- **Open.** A grammar that exceeds 1 MiB, or is over 132 times as long as its schema, is still truncated, as is that of a schema under a key in another case, such as `Schema`.
+- **Cost.** Tenants must write `[0-9]` for `\d`. Padding every schema to 256 KiB was tried: a further tester (a model) measured 29 ms more for each request, which made most in-floor requests late near the floor. `TestShortSchemaGetsLittlePadding` guards against that.
+- **Later.** Padding by a fixed factor still left grammars truncated; see [unbounded grammars](bug-unbounded-grammar-crashes-server.md).

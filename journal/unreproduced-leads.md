@@ -24,4 +24,4 @@ These were seen once by a tester (a model), or come from reading the code.
 - SIGTERM during a drained worker's restart for a new epoch left its results on its disk.
 - `usage` was `final` for a period that a restore had lost. A restore undoes later drains.
 - Guards that restore one control backup with different shard backups from around a replica's move may stall that shard. A backup from during a membership change may leave a replica `down`.
-- A streamed list of prompts on llama.cpp whose last prompt is invalid delivers the earlier output and is not billed. This repeats, and the billing rule allows it, but a tenant can cause it at will.
+- llama.cpp ends a chat stream with an error once its output is invalid UTF-8, which a `logit_bias` can cause. Output before that would be delivered and, as the billing rule says of a failure, not billed.

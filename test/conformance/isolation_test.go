@@ -268,3 +268,22 @@ func TestOllamaServesASchemaWithManyProperties(t *testing.T) {
 	c.requireCompletion(call{tenant: assured, path: chatPath, fields: greeting +
 		`"max_tokens":2,"response_format":{"type":"json_schema","json_schema":{"name":"x","schema":` + schema + `}}`})
 }
+
+func TestOllamaServesALongGrammarInAnySpelling(t *testing.T) {
+	c := startCluster(t, pool{
+		urls: []string{startOllama(t).url}, slots: serverSlots, capacityRPS: 20, floorRPS: 10, deadline: time.Minute,
+	})
+	// Each "type" doubles the grammar of this schema of about 1 KiB.
+	schema := strings.Repeat(`{"type":["array","array"],"items":`, 5) + `{"properties":{"` + strings.Repeat("a", 800) +
+		`":{"const":1},"b":{"const":1}}}` + strings.Repeat(`}`, 5)
+	schema = `{"properties":{"` + strings.Repeat("c", 100) + `":` + schema + `}}`
+	for _, format := range []string{
+		`{"type":"json_schema","json_schema":{"schema":%s}}`,
+		`{"type":"json_schema","json_schema":{"Schema":%s}}`,
+		`{"TYPE":"json_schema","JSON_ſchema":{"schema":%s},"json_schema":{}}`,
+		`{"type":"json_schema","json_schema":{"schema":{"const":1},"schema":%s}}`,
+	} {
+		fields := greeting + `"max_tokens":2,"response_format":` + fmt.Sprintf(format, schema)
+		c.requireCompletion(call{tenant: assured, path: chatPath, fields: fields})
+	}
+}

@@ -100,7 +100,7 @@ func (b *Backend) sendCall(c *call, body []byte) {
 		return
 	}
 	c.relay = relay{backend: b, call: c, request: &c.request, counter: newTokenCounter(&c.request)}
-	if !c.request.needsPromptLengthCheck(c.job.Endpoint) {
+	if !c.request.needsPromptLengthCheck(c.job) {
 		c.relay.sendRequest()
 		return
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -16,25 +15,31 @@ import (
 var errGrammarRefused = errors.New(`the field "grammar" can crash this model server: ` +
 	`use "response_format", or ask the operator to list it in the worker's --backend-extra-fields`)
 
-// checkFatalInputs refuses the inputs that are known to crash llama.cpp or Ollama, or to make them loop without end.
+// checkFatalInputs refuses the inputs that are known to crash llama.cpp, or to make it loop without end.
 func (o jsonObject) checkFatalInputs(p *profile, endpoint protocol.Endpoint) error {
-	if p.usesLlamaCppServer() {
-		if err := o.checkLlamaCppInputs(p, endpoint); err != nil {
-			return err
-		}
-	} else if p.progress != progressOllama || o.isSchemaIgnoredByOllama(endpoint) {
+	if !p.usesLlamaCppServer() {
 		return nil
 	}
-	// Both convert a schema with llama.cpp's code, but Ollama only that of response_format.
-	checker := schemaChecker{isLlamaCpp: p.usesLlamaCppServer()}
+	if err := o.checkLlamaCppInputs(p, endpoint); err != nil {
+		return err
+	}
+	checker := schemaChecker{isLlamaCpp: true}
 	checker.checkNestedSchemas(gjson.Parse(o.getField("response_format")), 1)
-	if p.usesLlamaCppServer() {
-		checker.checkSchema(gjson.Parse(o.getField("json_schema")))
-		for _, tool := range gjson.Parse(o.getField("tools")).ForEach {
-			checker.checkNestedSchemas(tool, 1)
-		}
+	checker.checkSchema(gjson.Parse(o.getField("json_schema")))
+	for _, tool := range gjson.Parse(o.getField("tools")).ForEach {
+		checker.checkNestedSchemas(tool, 1)
 	}
 	return checker.err
+}
+
+// getLastMember returns the member that llama.cpp reads if an object repeats its name. gjson.Get returns the first.
+func getLastMember(object gjson.Result, name string) (member gjson.Result) {
+	for key, value := range object.ForEach {
+		if key.Str == name {
+			member = value
+		}
+	}
+	return member
 }
 
 func (o jsonObject) hasGrammar() bool { return o.hasValue("grammar") && o.getField("grammar") != `""` }
@@ -61,7 +66,8 @@ func (o jsonObject) checkLlamaCppInputs(p *profile, endpoint protocol.Endpoint) 
 		return errors.New(`the field "mirostat" must be 0, 1 or 2`)
 	}
 	// A grammar that has ended allows only the EOS token, and the server aborts if it has to choose another.
-	hasFormat := o.hasValue("response_format") && gjson.Get(o.getField("response_format"), "type").Str != "text"
+	hasFormat := o.hasValue("response_format") &&
+		getLastMember(gjson.Parse(o.getField("response_format")), "type").Str != "text"
 	if !hasFormat && !o.hasGrammar() && !o.hasValue("json_schema", "tools") {
 		return nil
 	}
@@ -114,13 +120,12 @@ func hasInfiniteBias(biases gjson.Result) bool {
 }
 
 // checkNestedSchemas checks the schemas of a response_format or a tool, down to maxDepth objects below container.
-// Ollama matches keys in any letter case and merges repeated ones, so each spelling is checked.
 func (s *schemaChecker) checkNestedSchemas(container gjson.Result, maxDepth int) {
 	if !container.IsObject() {
 		return
 	}
 	for key, value := range container.ForEach {
-		if strings.EqualFold(key.Str, "schema") || key.Str == "parameters" {
+		if key.Str == "schema" || key.Str == "parameters" {
 			s.checkSchema(value)
 		} else if maxDepth > 0 {
 			s.checkNestedSchemas(value, maxDepth-1)

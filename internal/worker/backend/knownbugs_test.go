@@ -76,12 +76,14 @@ func TestServerThatClosesAndContinuesKeepsItsSlot(t *testing.T) {
 	})
 }
 
-func TestAmbiguousPatternKeepsLlamaCppLive(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "when the machine needs over 6 s for the pattern", func(t *testing.T) {
+func TestAmbiguousRecursiveSchemaKeepsLlamaCppLive(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "when the machine needs over 6 s for a token", func(t *testing.T) {
 		config, _ := startLlamaServer(t)
 		f := startFixture(t, config, 2, time.Second)
-		f.submitRequest(protocol.EndpointCompletions,
-			`{"prompt":"a","max_tokens":4,"json_schema":{"type":"string","pattern":"^((((a?){40}){40}){40}){40}b$"}}`)
+		// Each "[" multiplies the server's parses by the count of the alternatives.
+		const list = `{"items":{"$ref":"#/$defs/a"},"minItems":1}`
+		f.submitRequest(protocol.EndpointCompletions, `{"prompt":"a","max_tokens":9,"json_schema":`+
+			`{"$ref":"#/$defs/a","$defs":{"a":{"anyOf":[`+strings.Repeat(list+",", 23)+list+`]}}}}`)
 		f.requireHealthyFor(15 * time.Second)
 	})
 }

@@ -56,8 +56,10 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	if err := fields.checkFatalInputs(p, job.Endpoint); err != nil {
 		return request, err
 	}
-	if p.progress == progressOllama {
-		fields.padOllamaSchema()
+	if p.progress == progressOllama && job.Endpoint != protocol.EndpointCompletions {
+		if err := fields.checkOllamaFormat(); err != nil {
+			return request, err
+		}
 	}
 	fields.deleteFields("priority", "stream", "stream_options")
 	fields.separateCache(p, job.Tenant)
@@ -101,11 +103,12 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 // prepareLlamaCppStream reports whether a unary job runs as a stream on llama.cpp, where only a stream can be stopped.
 // A stream withholds the end of an output that max_tokens cuts, and lacks the verbose output and the logprobs of a
 // tool call's syntax. So a conforming job, which preemption spares, stays unary if it has such a field. One with
-// several sequences still needs a stream for their token counts.
+// several sequences still needs a stream for their token counts, and only streams can be sent in parts.
 func (o *jsonObject) prepareLlamaCppStream(job *core.Job) bool {
 	hasToolLogprobs := o.hasValue("tools") && o.hasValue("logprobs", "n_probs")
 	isLimited := job.Size.MaxTokens != 0 && job.Size.GetSequences() == 1
-	if job.Assignment.Priority == protocol.PriorityConforming && (isLimited || hasToolLogprobs || o.hasValue("verbose")) {
+	needsUnary := isLimited || hasToolLogprobs || o.hasValue("verbose")
+	if job.Assignment.Priority == protocol.PriorityConforming && needsUnary && !o.needsParts(job) {
 		return false
 	}
 	o.deleteFields("return_progress") // The server ignores it in a unary request.

@@ -27,6 +27,9 @@ const (
 // unicodeProperty matches a class such as \p{L}. llama.cpp refuses one itself, if it converts the schema at all.
 var unicodeProperty = regexp.MustCompile(`(\\[pP])\{[A-Za-z][A-Za-z_=]*\}`)
 
+// leadingInteger matches the part of a reference's segment that the converter reads as an index.
+var leadingInteger = regexp.MustCompile(`^[[:space:]]*[+-]?[0-9]+`)
+
 // schemaChecker finds the JSON schemas on which llama.cpp's conversion to a grammar crashes or never ends.
 type schemaChecker struct {
 	// isLlamaCpp allows what that server is known to survive, and Ollama's older converter is not.
@@ -34,7 +37,9 @@ type schemaChecker struct {
 	// err is the first problem.
 	err       error
 	byteCount int
-	root      any
+	// grammarBytes is an upper bound of the length of the grammars so far.
+	grammarBytes int
+	root         any
 	// isReferenceOpen has each visited $ref of root, and whether its visit is still in progress.
 	isReferenceOpen map[string]bool
 }
@@ -52,8 +57,8 @@ func (s *schemaChecker) checkSchema(schema gjson.Result) {
 	if s.err = json.Unmarshal([]byte(schema.Raw), &s.root); s.err == nil {
 		s.err = s.checkValue(s.root)
 	}
-	if s.err == nil && !s.isLlamaCpp {
-		s.err = s.checkOllamaGrammar()
+	if s.err == nil {
+		s.err = s.checkGrammar()
 	}
 }
 
@@ -102,6 +107,12 @@ func (s *schemaChecker) checkBounds(schema map[string]any) error {
 	} {
 		lower, hasLower := schema[bounds.lower].(float64)
 		upper, hasUpper := schema[bounds.upper].(float64)
+		_, isLowerBoolean := schema[bounds.lower].(bool)
+		_, isUpperBoolean := schema[bounds.upper].(bool)
+		if bounds.isCount && (isLowerBoolean && hasUpper || isUpperBoolean && (hasLower || isLowerBoolean)) {
+			// The converter reads a boolean as 0 or 1.
+			return fmt.Errorf("the schema's %q and %q must be numbers", bounds.lower, bounds.upper)
+		}
 		if s.isLlamaCpp && bounds.isCount && upper > math.MaxInt32 && upper < maxExactInteger && int32(int64(upper)) < 0 {
 			upper = math.MaxInt32 // The server keeps 32 bits, and survives a negative result, as of 2^32 - 1.
 		}
@@ -142,8 +153,7 @@ func (s *schemaChecker) checkAlternatives(schema any, depth int) error {
 		}
 	}
 	for _, keyword := range []string{"allOf", "anyOf", "oneOf"} {
-		alternatives, _ := object[keyword].([]any)
-		for _, alternative := range alternatives {
+		for _, alternative := range listMembers(object[keyword]) {
 			if err := s.checkAlternatives(alternative, depth); err != nil {
 				return err
 			}
@@ -156,11 +166,14 @@ func (s *schemaChecker) checkAlternatives(schema any, depth int) error {
 func (s *schemaChecker) resolveReference(reference string) any {
 	value := s.root
 	for _, name := range strings.Split(reference, "/")[1:] {
-		list, _ := value.([]any)
+		list, isList := value.([]any)
 		object, _ := value.(map[string]any)
 		value = object[name]
-		if index, err := strconv.Atoi(name); err == nil && index >= 0 && index < len(list) {
-			value = list[index]
+		if isList {
+			index, err := strconv.Atoi(strings.TrimSpace(leadingInteger.FindString(name)))
+			if err == nil && index >= 0 && index < len(list) {
+				value = list[index]
+			}
 		}
 	}
 	return value
@@ -168,22 +181,22 @@ func (s *schemaChecker) resolveReference(reference string) any {
 
 // patternGroup is the state of an open group of a regular expression.
 type patternGroup struct {
-	// hasEmptyAlternative says that a finished alternative matches the empty text.
-	hasEmptyAlternative bool
-	// hasRequiredPrefix and isLastRequired say that the earlier terms of the current alternative, and
-	// its last term, cannot match the empty text.
-	hasRequiredPrefix, isLastRequired bool
-	hasTerm                           bool
+	// alternatives has the finished alternatives. prefix and last are the earlier terms of the current one, and its last.
+	alternatives, prefix, last patternTerm
+	hasTerm                    bool
 }
 
-func (g *patternGroup) addTerm(isRequired bool) {
-	g.hasRequiredPrefix = g.hasRequiredPrefix || g.isLastRequired
-	g.isLastRequired = isRequired
-	g.hasTerm = true
+func newPatternGroup(alternatives patternTerm) patternGroup {
+	empty := patternTerm{matchesEmptyText: true}
+	return patternGroup{alternatives: alternatives, prefix: empty, last: empty}
 }
 
-func (g *patternGroup) matchesEmptyText() bool {
-	return g.hasEmptyAlternative || !g.hasRequiredPrefix && !g.isLastRequired
+func (g *patternGroup) addTerm(term patternTerm) {
+	g.prefix, g.last, g.hasTerm = g.prefix.appendTerm(g.last), term, true
+}
+
+func (g *patternGroup) buildTerm() patternTerm {
+	return g.alternatives.addAlternative(g.prefix.appendTerm(g.last))
 }
 
 // checkPattern reads a pattern as the converter does. regexp/syntax cannot replace it: that accepts "^*$" and
@@ -204,7 +217,7 @@ func (s *schemaChecker) checkPattern(pattern string) error {
 }
 
 func scanPattern(pattern string) error {
-	groups := []patternGroup{{}}
+	groups := []patternGroup{newPatternGroup(patternTerm{})}
 	for len(pattern) > 0 {
 		group := &groups[len(groups)-1]
 		length := measurePatternToken(pattern)
@@ -213,7 +226,7 @@ func scanPattern(pattern string) error {
 		}
 		switch token := pattern[:length]; token[0] {
 		case '(':
-			if groups = append(groups, patternGroup{}); len(groups) > maxPatternDepth {
+			if groups = append(groups, newPatternGroup(patternTerm{})); len(groups) > maxPatternDepth {
 				return fmt.Errorf("it nests over %d groups", maxPatternDepth)
 			}
 		case ')':
@@ -221,60 +234,68 @@ func scanPattern(pattern string) error {
 				return errors.New("it has an unmatched ')'")
 			}
 			groups = groups[:len(groups)-1]
-			groups[len(groups)-1].addTerm(!group.matchesEmptyText())
+			groups[len(groups)-1].addTerm(group.buildTerm())
 		case '|':
-			*group = patternGroup{hasEmptyAlternative: group.matchesEmptyText()}
+			*group = newPatternGroup(group.buildTerm())
 		case '*', '+', '?', '{':
 			isUnbounded := token == "*" || token == "+" || strings.HasSuffix(strings.TrimRight(token, " }"), ",")
-			if !group.hasTerm || isUnbounded && !group.isLastRequired {
+			if !group.hasTerm || isUnbounded && group.last.matchesEmptyText {
 				return fmt.Errorf("its %.20q repeats nothing, or a term that can be empty", token)
 			}
-			minimumCount, isValid := parseRepetition(token)
+			counts, isValid := parseRepetition(token)
 			if !isValid {
 				return fmt.Errorf("its %.20q is no range of counts", token)
 			}
-			group.isLastRequired = group.isLastRequired && (token == "+" || minimumCount > 0)
+			group.last = group.last.repeatTerm(counts)
 		default:
 			if !canMatchCharacter(token) {
 				return fmt.Errorf("its %.20q matches no character that a model can generate", token)
 			}
-			group.addTerm(true)
+			group.addTerm(newCharacterTerm(parseCharacterSet(token)))
 		}
 		pattern = pattern[length:]
+	}
+	// The converter closes the groups that are still open.
+	for ; len(groups) > 1; groups = groups[:len(groups)-1] {
+		groups[len(groups)-2].addTerm(groups[len(groups)-1].buildTerm())
+	}
+	if groups[0].buildTerm().ambiguousCount > maxAmbiguousTransitions {
+		return errors.New("it can match one text in too many ways: lower its counts, or separate its repeated terms")
 	}
 	return nil
 }
 
-// parseRepetition returns the m of "{m}" or "{m,n}", where either may be empty, and 0 for any other quantifier.
-func parseRepetition(token string) (minimumCount uint64, isValid bool) {
-	if token[0] != '{' {
-		return 0, true
+// repetition is the range of counts of a quantifier. Without an upper bound, maximum is MaxInt32.
+type repetition struct{ minimum, maximum int64 }
+
+// parseRepetition takes "*", "+", "?", "{m}" or "{m,n}", where m and n may be empty.
+func parseRepetition(token string) (counts repetition, isValid bool) {
+	switch token {
+	case "*":
+		return repetition{0, math.MaxInt32}, true
+	case "+":
+		return repetition{1, math.MaxInt32}, true
+	case "?":
+		return repetition{0, 1}, true
 	}
-	minimum, maximum, _ := strings.Cut(token[1:len(token)-1], ",")
+	minimum, maximum, hasComma := strings.Cut(token[1:len(token)-1], ",")
 	minimum = cmp.Or(strings.TrimSpace(minimum), "0")
+	if !hasComma {
+		maximum = minimum
+	}
+	maximum = cmp.Or(strings.TrimSpace(maximum), strconv.Itoa(math.MaxInt32))
 	minimumCount, minimumError := strconv.ParseUint(minimum, 10, 31)
-	maximumCount, maximumError := strconv.ParseUint(cmp.Or(strings.TrimSpace(maximum), minimum), 10, 31)
-	return minimumCount, minimumError == nil && maximumError == nil && minimumCount <= maximumCount
+	maximumCount, maximumError := strconv.ParseUint(maximum, 10, 31)
+	counts = repetition{int64(minimumCount), int64(maximumCount)}
+	return counts, minimumError == nil && maximumError == nil && minimumCount <= maximumCount
 }
 
 // canMatchCharacter takes a character or a class. The server aborts when its grammar allows no token.
 func canMatchCharacter(token string) bool {
 	if strings.HasPrefix(token, "[^") {
 		return !strings.Contains(token, `\U`) // Only that escape, which JSON Schema lacks, can exclude every token.
-	} else if token[0] == '[' {
-		token = token[1 : len(token)-1]
 	}
-	for token != "" {
-		var first, last rune
-		first, token = cutCharacter(token)
-		if last = first; len(token) > 1 && token[0] == '-' {
-			last, token = cutCharacter(token[1:])
-		}
-		if last >= max(first, 1) {
-			return true
-		}
-	}
-	return false
+	return parseCharacterSet(token) != characterSet{}
 }
 
 // cutCharacter decodes the first character or escape sequence of text. A code point beyond Unicode gives 0.

@@ -37,7 +37,8 @@ func newSequenceBatch(request *rewrittenRequest, job *core.Job) *sequenceBatch {
 	if !request.profile.isLlamaCpp || !request.isStream || sequenceCount == 1 {
 		return nil
 	}
-	hasMedia := job.Endpoint == protocol.EndpointChatCompletions && hasMediaPart(request.body)
+	hasMedia := job.Endpoint == protocol.EndpointChatCompletions &&
+		hasMediaPart(gjson.Get(aliasString(request.body), "messages"))
 	if sequenceCount <= job.SlotCount && !hasMedia {
 		return nil
 	}
@@ -62,16 +63,22 @@ func newSequenceBatch(request *rewrittenRequest, job *core.Job) *sequenceBatch {
 	return batch
 }
 
-// hasMediaPart reports whether a message of a chat has a content part other than text.
-func hasMediaPart(body []byte) bool {
-	for _, message := range gjson.Get(aliasString(body), "messages").ForEach {
-		for _, part := range message.Get("content").ForEach {
-			if part.IsObject() && part.Get("type").Str != "text" {
+// hasMediaPart reports whether one of a chat's messages has a content part other than text.
+func hasMediaPart(messages gjson.Result) bool {
+	for _, message := range messages.ForEach {
+		for _, part := range getLastMember(message, "content").ForEach {
+			if part.IsObject() && getLastMember(part, "type").Str != "text" {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// needsParts reports whether newSequenceBatch splits the request if it is a stream.
+func (o jsonObject) needsParts(job *core.Job) bool {
+	sequenceCount := int(job.Size.GetSequences())
+	return sequenceCount > 1 && (sequenceCount > job.SlotCount || hasMediaPart(gjson.Parse(o.getField("messages"))))
 }
 
 // hasNextPart accepts a nil batch.

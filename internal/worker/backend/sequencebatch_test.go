@@ -18,7 +18,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
@@ -158,15 +157,56 @@ func TestLlamaServerGetsOneChoiceFirstOfAPromptWithMedia(t *testing.T) {
 }
 
 func TestConformingUnaryRequestStaysWithinTheSlotsOnLlamaCpp(t *testing.T) {
-	const reason = "the server got more sequences than --slots"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		config, _ := startLlamaServer(t, "--parallel", "4")
-		recorder := startRecordingProxy(t, &config)
-		f := startFixture(t, config, 2, time.Second)
-		f.priority = protocol.PriorityConforming
-		f.waitForResult(
-			f.submitRequest(protocol.EndpointCompletions, `{"max_tokens":3,"verbose":true,"prompt":["a","b","c"]}`),
-		)
-		require.Equal(t, []int{2, 1}, recorder.takeSequenceCounts(), reason)
-	})
+	t.Parallel()
+	config, _ := startLlamaServer(t, "--parallel", "4")
+	recorder := startRecordingProxy(t, &config)
+	f := startFixture(t, config, 2, time.Second)
+	f.priority = protocol.PriorityConforming
+	result, _ := f.waitForResult(
+		f.submitRequest(protocol.EndpointCompletions, `{"max_tokens":3,"verbose":true,"prompt":["a","b","c"]}`),
+	)
+	require.Equal(t, []int{2, 1}, recorder.takeSequenceCounts(), "the server got more sequences than --slots")
+	require.EqualValues(t, 9, result.Outcome.CompletionTokens)
+}
+
+// With a multimodal model, llama.cpp aborts after it has refused several choices of media above its context.
+func TestLlamaServerGetsOneChoiceFirstOfAnyChatWithMedia(t *testing.T) {
+	for _, fields := range []string{
+		`"verbose":true,"messages":[{"content":[{"type":"image_url"}]}]`,
+		`"logprobs":true,"tools":[{}],"messages":[{"content":[{"type":"image_url"}]}]`,
+		`"messages":[{"content":"a","content":[{"type":"image_url"}]}]`,
+		`"messages":[{"content":[{"type":"text","type":"image_url"}]}]`,
+	} {
+		job := &core.Job{SlotCount: 2}
+		job.Endpoint, job.Size.Sequences = protocol.EndpointChatCompletions, 2
+		job.Assignment.Priority = protocol.PriorityConforming
+		request, err := new(Backend).rewriteRequest(&profile{isLlamaCpp: true}, &call{job: job}, []byte(`{"n":2,`+fields+`}`))
+		require.NoError(t, err)
+		if batch := newSequenceBatch(&request, job); assert.NotNil(t, batch, fields) {
+			assert.EqualValues(t, 1, gjson.GetBytes(batch.encodeNextPart(), "n").Int(), fields)
+		}
+	}
+}
+
+func TestStreamedListWithAnInvalidPromptDeliversNothing(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t, "--ctx-size", "512")
+	f := startFixture(t, config, 2, time.Second)
+	runList := func(lastPrompt string) (protocol.Result, string) {
+		body := `{"max_tokens":3,"stream":true,"prompt":["a","b",` + lastPrompt + `]}`
+		return f.waitForResult(f.submitRequest(protocol.EndpointCompletions, body))
+	}
+	for _, prompt := range []string{
+		`"` + strings.Repeat("w", 300) + `"`, `[99999]`, `[-1]`, `[5.0]`, `[5,null]`, `["c"]`, `null`, `{}`, `"\ud800"`,
+		`{"prompt_string":"c","other":1e999}`, `{"prompt_string":"c","multimodal_data":[]}`,
+		`{"prompt_string":"c","prompt_string":"` + strings.Repeat("w", 300) + `"}`,
+	} {
+		result, stream := runList(prompt)
+		assert.EqualValues(t, http.StatusBadRequest, result.Outcome.BackendStatus, prompt)
+		assert.Zero(t, len(stream), prompt)
+	}
+	for _, prompt := range []string{`"c"`, `""`, `"json.exception"`, `[0,5]`, `["c",5]`, `{"prompt_string":"c"}`} {
+		result, _ := runList(prompt)
+		assert.True(t, result.Outcome.Billed, "%s: %s", prompt, result.Body)
+	}
 }

@@ -1,0 +1,45 @@
+package backend
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+func TestAmbiguousPatternKeepsLlamaCppLive(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t)
+	f := startFixture(t, config, 2, time.Second)
+	runPattern := func(pattern string) protocol.Result {
+		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions,
+			`{"prompt":"a","max_tokens":1,"json_schema":{"type":"string","pattern":`+strconv.Quote(pattern)+`}}`))
+		return result
+	}
+	for _, pattern := range []string{
+		`^((((a?){40}){40}){40}){40}b$`, `^((a?){40}){40}b$`, `^(a?){1000}b$`, `^((a{1,20}){1,20}){1,20}b$`,
+		`^((a|){40}){40}$`, `^(((a|aa){30}){30}){30}$`, `^(([^b]{1,20}.){1,20}){1,20}$`, `^((a?){1000}$`,
+		`^b` + strings.Repeat(`a?`, 200) + `$`, `^` + strings.Repeat(`(`, 20) + `a?` + strings.Repeat(`){2000}`, 20) + `$`,
+	} {
+		result := runPattern(pattern)
+		require.Contains(t, string(result.Body), "too many ways", pattern)
+		require.EqualValues(t, 400, result.Outcome.BackendStatus, pattern)
+		require.False(t, result.Outcome.Billed, pattern)
+	}
+	const octet, group = `(25[0-5]|2[0-4][0-9]|[01]?[0-9][0-9]?)`, `[0-9a-fA-F]{1,4}`
+	for _, pattern := range []string{
+		`^([a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?\.){1,127}[a-z]{2,63}$`, `^(` + octet + `\.){3}` + octet + `$`,
+		`^[a-zA-Z0-9._%+-]{1,64}@[a-zA-Z0-9.-]{1,255}\.[a-zA-Z]{2,63}$`, `^([^ ]+ *){1,200}$`, `^.{1,1000}\.(png|jpe?g)$`,
+		`^((` + group + `:){7}` + group + `|(` + group + `:){1,7}:|(` + group + `:){1,4}(:` + group + `){1,3})$`,
+		`^([A-Za-z0-9+/]{4})*([A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?$`, `^(/[^/]{1,255}){1,100}/?$`,
+		`^https?://(www\.)?[-a-z0-9@:%._+~#=]{1,256}\.[a-z0-9]{1,6}([-a-z0-9@:%_+.~#?&/=]*)$`, `^(.{0,120}\n){1,500}$`,
+	} {
+		result := runPattern(pattern)
+		assert.True(t, result.Outcome.Billed, "%s: %s", pattern, result.Body)
+	}
+}
