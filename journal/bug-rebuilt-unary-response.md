@@ -4,5 +4,21 @@
 - **Symptom.** Responses lacked final characters, white space or error messages, or had extra fields. An output for which llama.cpp answers 500 was billed.
 - **Cause.** Unary requests ran as streams if a probe of four tokens showed no difference, and nearly always on llama.cpp.
 - **Fix.** The probe is gone, and unary requests stay unary. **Open:** llama.cpp does not stop a closed unary request while another streams, and reports one choice's usage. Preemptible requests and several choices therefore still need a stream, which omits the withheld bytes.
-- **Test.** `TestUnaryResponsesAreTheServersOwn`, `TestLlamaCppResponsesEqualTheServersOwn`. Expected to fail: `TestPreemptibleUnaryResponseOfLlamaCppKeepsItsEnd`.
+- **Test.** `TestUnaryResponsesAreTheServersOwn`, `TestLlamaCppResponsesEqualTheServersOwn`.
 - **Cost.** A slow worker shows later, because unary tokens are hidden. On llama.cpp, a cancelled or demoted conforming request can keep its slot until `max_tokens`.
+
+## The start of a stop string
+
+- **Cause.** llama.cpp withholds text that may start a stop string, and never streams it if the token limit comes next.
+- **Fix.** A text completion has an empty event for each such token. The worker asks for 8 candidates of each token, takes the sampled one's bytes, and hides the probabilities.
+  A chat has no such event, with `n_probs` or `verbose` either. Where the text is unknown, the request fails with an unbilled 500.
+  Of 1,000 requests with output from ten characters, chosen to end in stop strings often, none differed from the server's in its text. 58 of 400 chats and 69 of 600 text completions failed,
+  50 of the latter with their own `logprobs`, whose candidates ignore a grammar.
+- **Cost.** Those failures, which repeat at temperature 0 for a chat. A chat with `stop` also fails if it is cut within markup or a character.
+- **Test.** `TestPreemptibleUnaryResponseOfLlamaCppKeepsItsEnd`, `TestPreemptibleUnaryChatOfLlamaCppFailsOnlyIfItsEndIsWithheld`.
+
+## Open: characters and markup
+
+The server sends no event while its output ends in incomplete UTF-8. Three lead bytes give a chat stream with only its final event, and a unary 500. The first three bytes of a valid character
+are withheld alike, so no reader of the stream can tell the two apart. Failing every such response would fail ordinary text that is cut within an emoji, and a unary request cannot be preempted.
+Expected to fail: `TestPreemptibleUnaryChatOfLlamaCppFailsOnInvalidUTF8`.

@@ -6,4 +6,8 @@
 - **Fix:** When llama.cpp refuses the connections of two health checks, its requests fail, unbilled. They then ended after 0.3 s. A first fix waited for `--hang-timeout`, and a second tester (a model) showed that a new server on the same port then hid the stop. Other servers may finish their requests after closing the listener, so they keep them.
 - **Cost:** A firewall that rejects only new connections to llama.cpp also fails its running requests.
 - **Test:** `TestStoppedLlamaServerFailsItsUnaryRequests`.
-- **Open:** A third tester (a model) started the new server 20 ms after the signal. No two checks were refused, and 3 of 3 tickets were open after 20 s. `TestImmediatelyReplacedLlamaServerFailsItsUnaryRequests` shows it.
+- **Immediate replacement:** A third tester (a model) started the new server 20 ms after the signal. No two checks were refused, and 3 of 3 tickets were open after 20 s.
+  The worker now reads `media_marker` from `/props`, which each process chooses at random. 2 s after it changes, the unary requests from before the change fail, unbilled.
+  If an earlier marker returns, a proxy has several servers, and the check ends.
+- **Its cost:** One more request in each health interval. A request that an old server would still finish behind a switched proxy fails too, as can a long one that reaches the new server before the check does. A server with a fixed marker is not covered.
+- **Its tests:** `TestImmediatelyReplacedLlamaServerFailsItsUnaryRequests`, `TestOnlyRequestsOfAReplacedProcessAreFailed`.

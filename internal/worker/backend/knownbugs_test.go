@@ -8,24 +8,24 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
-func TestPreemptibleUnaryResponseOfLlamaCppKeepsItsEnd(t *testing.T) {
+func TestPreemptibleUnaryChatOfLlamaCppFailsOnInvalidUTF8(t *testing.T) {
 	t.Parallel()
-	const reason = "the response lacks the start of a stop string"
+	const reason = "an output for which the server answers 500 is billed"
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
 		config, _ := startLlamaServer(t)
-		config.ExtraFields = []string{"grammar"}
 		f := startFixture(t, config, 2, time.Second)
-		f.priority = protocol.PriorityBestEffort
-		const body = `{"prompt":"a","grammar":"root ::= \"xabc\"","stop":["abd"],"max_tokens":3}`
-		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, body))
-		require.True(t, result.Outcome.Billed)
-		require.Equal(t, "xab", gjson.GetBytes(result.Body, "choices.0.text").Str, reason)
+		const body = llamaChat + `"max_tokens":3,"logit_bias":{"229":100}}` // Token 229 is a lead byte.
+		request := message{path: protocol.EndpointPaths[protocol.EndpointChatCompletions], body: []byte(body)}
+		expected, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusInternalServerError, expected.status)
+		result, _ := f.runChat(body)
+		require.False(t, result.Outcome.Billed, reason)
 	})
 }
 

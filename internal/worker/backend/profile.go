@@ -41,6 +41,8 @@ type profile struct {
 	progress   progressSource
 	// addsBOSToken is the result of checkBOSToken, and false on any server but llama.cpp.
 	addsBOSToken bool
+	// processID is the result of fetchProcessID, and "" on any server but llama.cpp.
+	processID string
 	// contextTokens is the context length of a server that truncates prompts, or 0.
 	contextTokens int64
 	// probeTime is the latency of a probe, and so more than the time of a token. It is 0 before the first.
@@ -163,7 +165,9 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 		}
 	}
 	b.learnProgressSource(ctx, p)
-	p.addsBOSToken = p.usesLlamaCppServer() && b.checkBOSToken(ctx)
+	if p.usesLlamaCppServer() {
+		p.addsBOSToken, p.processID = b.checkBOSToken(ctx), b.fetchProcessID(ctx)
+	}
 	if !p.usesLlamaCppServer() && p.progress != progressOllama { // Those two ignore the field.
 		_, err = b.sendProbe(ctx, b.buildProbe(p, 1, probeFields{cacheSaltField: "probe"}))
 		if err != nil && !isInvalidProbe(err) {

@@ -29,8 +29,10 @@ type rewrittenRequest struct {
 	hasTools bool
 	// ignoresClose says that the server would continue the request after its connection closed.
 	ignoresClose bool
+	// mayWithholdText says that the stream of a unary job may lack the start of a stop string.
+	mayWithholdText bool
 	// The fields below name the parts of a stream that the agent asked for and the tenant did not.
-	hidesUsage, hidesEventUsage, hidesEventTimings, hidesPromptProgress bool
+	hidesUsage, hidesEventUsage, hidesEventTimings, hidesPromptProgress, hidesLogprobs bool
 }
 
 // rewriteRequest sets the fields that the worker controls and keeps the values of the forwarded ones.
@@ -91,6 +93,9 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 			options, _ = parseObject([]byte(streamOptions.Raw), func(name string) bool { return forwardedStreamOptions[name] })
 		} else if job.Stream && streamOptions.Type != gjson.Null {
 			return request, errors.New("stream_options must be a JSON object")
+		}
+		if p.isLlamaCpp && !job.Stream {
+			request.requestWithheldText(&fields, job.Endpoint)
 		}
 		request.addStreamFields(&fields, options)
 		request.hidesUsage = request.hidesUsage && job.Stream

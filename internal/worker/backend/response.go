@@ -38,6 +38,8 @@ type relay struct {
 	usageEvent []byte
 	// echoedChoices are the indexes of the choices whose echo came in a hidden progress event.
 	echoedChoices []int64
+	// withheld has each choice of a request with mayWithholdText.
+	withheld indexedValues[withheldText]
 	// trailerTimer is set from [DONE] on.
 	trailerTimer *time.Timer
 	// sequences is set if the request is sent in parts.
@@ -61,6 +63,7 @@ func (r *relay) HandleHead(head httpclient.Head) error {
 		r.scanner = eventScanner{handler: r, maxEventBytes: maxBytes}
 		if !r.call.job.Stream && r.assembler == nil {
 			r.assembler = newUnaryAssembler(r.call.job.Endpoint, maxBytes)
+			r.assembler.hidesLogprobs = r.request.hidesLogprobs
 		}
 	case head.ContentLength > maxBytes:
 		return errOutputTooLarge
@@ -239,6 +242,9 @@ func (r *relay) handleEvent(data []byte) error {
 	summary, err := r.counter.addDocument(d)
 	if err != nil {
 		return err
+	}
+	if r.request.mayWithholdText {
+		r.recordWithheldText(d, summary.hasContent)
 	}
 	if !summary.hasContent && r.isRepeatedRole(d) {
 		return nil

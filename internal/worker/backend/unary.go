@@ -39,6 +39,8 @@ type unaryAssembler struct {
 	maxBytes int
 	fields   map[string]any
 	choices  map[int64]*assembledChoice
+	// hidesLogprobs makes the logprobs of each choice null.
+	hidesLogprobs bool
 	// byteCount is the length of the texts and of the fields' names and first values.
 	byteCount int
 	err       error
@@ -124,6 +126,9 @@ func (a *unaryAssembler) addChoice(source gjson.Result) {
 
 // addLogprobs appends the entries of an event's tokens to those of the choice.
 func (a *unaryAssembler) addLogprobs(choice *assembledChoice, source gjson.Result) {
+	if a.hidesLogprobs {
+		source = gjson.Parse("null")
+	}
 	if !source.IsObject() {
 		a.setField(choice.fields, "logprobs", source)
 		return

@@ -1,0 +1,65 @@
+package backend
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+// runReplacementChecks fails the unary requests of a llama.cpp process that another has replaced too fast for the
+// health checks. After SIGTERM the old one keeps their connections open, and never answers.
+func (b *Backend) runReplacementChecks(ctx context.Context) {
+	var currentID string
+	seenIDs := map[string]bool{}
+	// replacedAt is when currentID first answered in place of another, or 0 once that has been handled.
+	var replacedAt protocol.Time
+	for sleep(ctx, b.config.HealthInterval) {
+		p := b.profile.Load()
+		if p.processID == "" {
+			continue
+		}
+		if currentID == "" {
+			currentID, seenIDs[p.processID] = p.processID, true
+		}
+		switch id := b.fetchProcessID(ctx); {
+		case id == "":
+		case id != currentID && seenIDs[id]:
+			return // A proxy spreads the requests over several processes, so a change shows nothing.
+		case id != currentID:
+			currentID, seenIDs[id] = id, true
+			b.driver.Update(func(now protocol.Time, _ *core.Host) { replacedAt = now })
+		case replacedAt != 0:
+			b.driver.Update(func(now protocol.Time, _ *core.Host) {
+				// The wait lets a request end that has reached the new process before this check did.
+				if now.Sub(replacedAt) >= b.config.StallTimeout {
+					b.closeReplacedCalls(currentID, replacedAt)
+					replacedAt = 0
+				}
+			})
+		}
+	}
+}
+
+// closeReplacedCalls closes the unary requests that may have gone to a process before the one with processID.
+func (b *Backend) closeReplacedCalls(processID string, replacedAt protocol.Time) {
+	for c := range b.calls {
+		request := c.getRequest()
+		if request.ignoresClose && c.start < replacedAt && request.profile.processID != processID {
+			b.logger.Warn("failing a request, because another process has replaced the backend")
+			b.client.Close(&c.exchange, nil)
+		}
+	}
+}
+
+// fetchProcessID returns the marker for media that llama.cpp chooses at random when it starts, or "".
+func (b *Backend) fetchProcessID(ctx context.Context) string {
+	result, err := b.client.fetchReply(ctx, message{path: "/props"}, b.config.ProbeTimeout)
+	if err != nil || result.status != http.StatusOK {
+		return ""
+	}
+	return gjson.GetBytes(result.body, "media_marker").Str
+}
