@@ -160,7 +160,7 @@ func (g grammarChecker) checkUnion(keyword string, elements []any, nameBytes int
 }
 
 // checkOpenIntegerRange refuses a range with one bound that only integers of 16 or more digits satisfy. Its grammar has
-// a repetition such as {16,15}, on which the parser loops. The converter reads a bound at the limit of an int64 as none.
+// a repetition such as {16,15}, on which the parser loops. The converter reads the limit of an int64 as no bound.
 func checkOpenIntegerRange(schema map[string]any) error {
 	const maxBound = 1e15
 	lower, hasLower := getFirstKeyword(schema, "minimum", "exclusiveMinimum").(float64)

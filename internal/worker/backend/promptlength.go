@@ -25,7 +25,7 @@ const (
 
 // needsPromptLengthCheck reports whether a prompt above the context would abort the server. llama.cpp refuses
 // such a prompt, but does not release the slots that wait to copy it for the other choices.
-// It is also true of a streamed list, where the refusal of one prompt would leave the others' delivered output unbilled.
+// It is also true of a streamed list, where the refusal of one prompt would leave the others' output unbilled.
 func (r *rewrittenRequest) needsPromptLengthCheck(job *core.Job) bool {
 	return r.profile.usesLlamaCppServer() && job.Endpoint != protocol.EndpointEmbeddings &&
 		(r.choicesPerPrompt > 1 || job.Stream && job.Size.GetSequences() > 1)
