@@ -164,7 +164,8 @@ func (a *assignedJobs) getPlacement(now protocol.Time, job *Job, w *worker) Plac
 	p := w.pool
 	deadline := job.flow.deadline
 	age := max(getSecondsBetween(job.Arrival, now), 0)
-	placement := Placement{Worker: w.id, Priority: job.priority, MaxWait: max(minWorkerWait, toDuration(4*p.overhead))}
+	usualWait := max(minWorkerWait, toDuration(4*p.overhead))
+	placement := Placement{Worker: w.id, Priority: job.priority, MaxWait: usualWait}
 	if job.slotCount > 1 {
 		// Its slots become free one by one, and a rejection would give them to other jobs.
 		queueTimeLeft := a.inventory.catalog.Settings.QueueTimeout - toDuration(age)
@@ -183,6 +184,9 @@ func (a *assignedJobs) getPlacement(now protocol.Time, job *Job, w *worker) Plac
 	if isUnbounded {
 		placement.MaxWait = toDuration(max(deadline/8, p.overhead))
 	}
+	// The wait on the worker counts toward queue_timeout.
+	timeLeft := a.inventory.getQueueTimeoutAt(job).Sub(now)
+	placement.MaxWait = min(placement.MaxWait, max(timeLeft, usualWait))
 	if !w.canPreemptFor(deadline) && w.getReclaimableSlots() == 0 {
 		return placement
 	}
@@ -191,7 +195,8 @@ func (a *assignedJobs) getPlacement(now protocol.Time, job *Job, w *worker) Plac
 		delay = min(delay, deadline/16)
 	}
 	placement.Preempt = true
-	placement.PreemptAfter = toDuration(delay)
+	placement.PreemptAfter = min(toDuration(delay), max(timeLeft, 0))
+	placement.MaxWait = min(placement.MaxWait, max(timeLeft-placement.PreemptAfter, usualWait))
 	placement.MaxWait += placement.PreemptAfter + toDuration(w.cancelDelay)
 	return placement
 }

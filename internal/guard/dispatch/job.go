@@ -126,6 +126,17 @@ type Placement struct {
 	MinRunTime            time.Duration
 }
 
+// NewRestoredPlacement returns the placement of an earlier leader's assignment, whose timers are not in the log.
+// A gateway may still dispatch it, and without MaxWait it would wait on the worker until request_timeout.
+func NewRestoredPlacement(worker protocol.WorkerID, priority protocol.Priority) Placement {
+	return Placement{
+		Worker:   worker,
+		Priority: priority,
+		Preempt:  priority == protocol.PriorityConforming,
+		MaxWait:  minWorkerWait,
+	}
+}
+
 // ToAssignment returns the placement as a worker receives it.
 func (p *Placement) ToAssignment(id, watermark protocol.AssignmentID, timeout time.Duration) protocol.Assignment {
 	return protocol.Assignment{

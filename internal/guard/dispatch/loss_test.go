@@ -2,8 +2,10 @@ package dispatch
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -41,4 +43,39 @@ func TestUnassignedJobExpiresEarlyOnlyIfItsWorkerDied(t *testing.T) {
 			assertExpiryAt(t, s, job, expected)
 		}
 	}
+}
+
+func TestWaitOnWorkersEndsAtQueueTimeout(t *testing.T) {
+	const deadline = 3 * time.Second
+	queueTimeout := catalog.DefaultSettings.QueueTimeout
+	for _, initialAge := range []time.Duration{0, 5 * time.Second, queueTimeout - time.Millisecond} {
+		current := buildCatalogWithFloor(100)
+		current.Plans[0].Contracts[0].Deadline = deadline
+		s := New(Config{})
+		s.SetCatalog(testEpoch, current)
+		job := newJob(assuredTenant, testEpoch)
+		job.Conforming = false
+		now := testEpoch.Add(initialAge)
+		for placement := s.Submit(now, job).Placement; placement.Worker != 0; _, placement = s.Next(now) {
+			require.True(t, placement.Preempt)
+			require.Greater(t, placement.MaxWait, placement.PreemptAfter+fastCancel)
+			now = now.Add(placement.MaxWait)
+			s.Unassign(now, job, false)
+			s.Enqueue(now, job)
+		}
+		_, cause := s.NextExpired(now)
+		assert.Equal(t, protocol.CodeTimeout, cause, "initialAge %s", initialAge)
+		assert.LessOrEqual(t, now.Sub(testEpoch), queueTimeout+minWorkerWait+fastCancel, "initialAge %s", initialAge)
+	}
+}
+
+func TestJobWhoseRejectionAnOutageDelayedIsAssignedAgain(t *testing.T) {
+	s := newTestScheduler(8)
+	job := newJob(assuredTenant, testEpoch)
+	s.Submit(testEpoch, job)
+	now := testEpoch.Add(2 * catalog.DefaultSettings.QueueTimeout)
+	s.Unassign(now, job, false)
+	s.Enqueue(now, job)
+	_, placement := s.Next(now)
+	assert.NotZero(t, placement.Worker)
 }

@@ -84,6 +84,15 @@ func (q *jobQueue) getExpiryKey(job *Job) float64 {
 	return float64(timeoutStart)
 }
 
+// getQueueTimeoutAt returns when the job's wait for a slot ends, in the leader's queue or a worker's.
+func (v *inventory) getQueueTimeoutAt(job *Job) protocol.Time {
+	timeout := v.catalog.Settings.QueueTimeout
+	if job.Class == protocol.Assured {
+		timeout = max(timeout, toDuration(job.flow.deadline))
+	}
+	return job.Arrival.Add(timeout)
+}
+
 // updateTimeouts follows a change of queue_timeout.
 func (q *jobQueue) updateTimeouts() {
 	for _, entry := range slices.Clone(q.expiry) {

@@ -291,8 +291,8 @@ func (s *Scheduler) Next(now protocol.Time) (*Job, Placement) {
 			continue
 		}
 		if job, w := s.queue.findNextJob(now, p); job != nil {
-			timeout := max(s.inventory.catalog.Settings.QueueTimeout, toDuration(job.flow.deadline))
-			if job.rejectionCount > maxEarlyRejections && now.Sub(job.Arrival) > timeout {
+			timeoutAt := s.inventory.getQueueTimeoutAt(job)
+			if now > timeoutAt && (job.rejectionCount > maxEarlyRejections || job.startsBy >= timeoutAt) {
 				break // NextExpired returns it. Otherwise repeated rejections would outlast queue_timeout.
 			}
 			s.queue.removeJob(job)

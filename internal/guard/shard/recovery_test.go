@@ -193,3 +193,13 @@ func TestQueuedTicketOfADeadGatewayResolvesInTimeAfterAPromptRetry(t *testing.T)
 		require.Equal(t, isGatewayDead, f.committed.GetOpenTicketCount() == 0, "isGatewayDead=%t", isGatewayDead)
 	}
 }
+
+func TestRestoredAssignmentLimitsTheWaitOnItsWorker(t *testing.T) {
+	f := newFixture(t, 100)
+	ticket := f.admit(1, "a")
+	f.elect()
+	watch := protocol.Watch{Handle: ticket.Handle, Ticket: ticket.Decision, Key: protocol.NewRequestKey(1, []byte("a"))}
+	restored := f.send(1, request{Watches: []protocol.Watch{watch}})[0].Assignment
+	require.Equal(t, ticket.Assignment.ID, restored.ID)
+	require.Positive(t, restored.MaxWait)
+}

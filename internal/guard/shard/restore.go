@@ -50,11 +50,7 @@ func (r *restorer) restoreAssignment(open *ticket) {
 	state := r.tickets.getState(open)
 	open.assignment = state.Assignment
 	open.hasImpliedHolder = true
-	open.placement = dispatch.Placement{
-		Worker:   state.Worker,
-		Priority: state.Priority,
-		Preempt:  state.Priority == protocol.PriorityConforming,
-	}
+	open.placement = dispatch.NewRestoredPlacement(state.Worker, state.Priority)
 }
 
 // restoreJobs gives a new scheduler a job for each open ticket. The sweep queues the unassigned ones again.
