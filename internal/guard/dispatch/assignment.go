@@ -25,6 +25,7 @@ type assignedJobs struct {
 	outputLimits minHeap[Job]
 	feed         feedBuffer
 	demotedJobs  []*Job // until TakeDemotedJobs
+	promotedJobs []*Job // until TakePromotedJobs
 }
 
 // assignJob gives job its slots on w.
@@ -111,6 +112,7 @@ func (a *assignedJobs) releaseSlot(now protocol.Time, job *Job, outcome *protoco
 	w := job.worker
 	w.stopTimer(job)
 	job.flow.untrackJob(job)
+	job.flow.removePromotableJob(job)
 	if job.isReturning {
 		job.isReturning = false
 		a.returning.remove(&job.queueNode)

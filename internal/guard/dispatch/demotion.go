@@ -9,7 +9,8 @@ import (
 
 // A job that was within its contract's slot share at its assignment has no Placement.DemoteAfter. It can be beyond the
 // share later: the floor is lowered, or the tenant has moved and also has jobs on a former shard. The scheduler then
-// demotes the newest of the contract's long-running jobs until the others fit the share.
+// demotes the newest of the contract's long-running jobs until the others fit the share, and promotes them
+// again, oldest first, once they fit.
 
 // mayExceedDeadline reports whether the job's size permits an execution time above its contract's deadline.
 func (j *Job) mayExceedDeadline() bool { return j.bound == 0 || j.bound > j.flow.deadline }
@@ -97,7 +98,48 @@ func (a *assignedJobs) demoteRunningJob(now protocol.Time, job *Job) {
 	job.isProvisional = true
 	f.provisionalCount += job.slotCount
 	job.demote(now)
+	job.isPromotable = true
+	f.promotableJobs.push(&job.expiryNode, job, float64(job.Arrival))
 	a.demotedJobs = append(a.demotedJobs, job)
+}
+
+func (f *flow) removePromotableJob(job *Job) {
+	if job.isPromotable {
+		job.isPromotable = false
+		f.promotableJobs.remove(&job.expiryNode)
+	}
+}
+
+// promoteJobsWithinShare undoes demoteRunningJob for the jobs that fit their share again. Its limit is below
+// getSustainedSlots, so that a change of the measurements does not demote them again.
+func (a *assignedJobs) promoteJobsWithinShare(now protocol.Time, p *pool) {
+	if a.inventory.planIndex < len(a.inventory.catalog.Plans)-1 {
+		return // A share includes a scheduled floor, whose slots another contract may use until then.
+	}
+	for _, f := range p.contracts {
+		for job := f.promotableJobs.getMin(); job != nil; job = f.promotableJobs.getMin() {
+			if float64(f.countNonProvisionalSlots()+job.slotCount-1) >= shareTolerance*f.share {
+				break
+			}
+			f.removePromotableJob(job)
+			p.countJob(now, job, -1)
+			job.priority, job.isProvisional = protocol.PriorityConforming, false
+			p.countJob(now, job, 1)
+			f.demotedCount -= job.slotCount
+			f.provisionalCount -= job.slotCount
+			f.longRunningSlots[protocol.PriorityConforming] += job.slotCount
+			f.trackJob(job, job.Arrival, 0)
+			a.promotedJobs = append(a.promotedJobs, job)
+		}
+	}
+}
+
+// TakePromotedJobs returns the jobs of earlier calls of TakeDemotedJobs that Tick has made conforming again.
+// The caller calls it directly after Tick.
+func (s *Scheduler) TakePromotedJobs() []*Job {
+	jobs := s.assigned.promotedJobs
+	s.assigned.promotedJobs = nil
+	return jobs
 }
 
 // TakeDemotedJobs returns the jobs that Tick has demoted although they have no Placement.DemoteAfter.

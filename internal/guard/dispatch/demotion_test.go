@@ -185,16 +185,49 @@ func TestBurstWithGenerousMaxTokensKeepsItsAllowanceUnderANewLeader(t *testing.T
 }
 
 func TestDemotionEndsWhenTheFloorReturns(t *testing.T) {
-	const reason = "jobs within the share stay demoted"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		s := newTestScheduler(32)
-		jobs := submitJobsWithMaxTokens(s, testEpoch, testSlots, 2000)
-		s.SetCatalog(testEpoch, buildCatalogWithFloor(25))
-		require.NotEmpty(t, tickAndTakeDemotedJobs(s, testEpoch.Add(2*testDeadline)))
-		s.SetCatalog(testEpoch.Add(2*testDeadline), buildCatalogWithFloor(100))
-		s.Tick(testEpoch.Add(4 * testDeadline))
-		assert.Zero(t, jobs[0].flow.demotedCount, reason)
-	})
+	s := newTestScheduler(32)
+	jobs := submitJobsWithMaxTokens(s, testEpoch, testSlots, 2000)
+	s.SetCatalog(testEpoch, buildCatalogWithFloor(25))
+	require.NotEmpty(t, tickAndTakeDemotedJobs(s, testEpoch.Add(2*testDeadline)))
+	s.SetCatalog(testEpoch.Add(2*testDeadline), buildCatalogWithFloor(100))
+	s.Tick(testEpoch.Add(4 * testDeadline))
+	assert.Zero(t, jobs[0].flow.demotedCount, "jobs within the share stay demoted")
+}
+
+func TestOnlyTheOldestDemotedJobsThatFitTheShareArePromoted(t *testing.T) {
+	s := newTestScheduler(32)
+	jobs := submitJobsWithMaxTokens(s, testEpoch, testSlots, 2000)
+	now := testEpoch
+	applyCatalog := func(next *catalog.Catalog) (demoted, promoted []*Job) {
+		s.SetCatalog(now, next)
+		now = now.Add(2 * testDeadline)
+		return tickAndTakeDemotedJobs(s, now), s.TakePromotedJobs()
+	}
+	demoted, promoted := applyCatalog(buildCatalogWithFloor(25))
+	require.Len(t, demoted, 5)
+	require.Empty(t, promoted)
+
+	scheduled := buildCatalogWithFloor(25)
+	scheduled.Plans = append(scheduled.Plans, buildCatalogWithFloor(50).Plans[0])
+	scheduled.Plans[1].From = now.Window() + 2
+	_, promoted = applyCatalog(scheduled)
+	require.Empty(t, promoted, "the higher floor is not in effect yet")
+
+	demoted, promoted = applyCatalog(buildCatalogWithFloor(50))
+	assert.Empty(t, demoted)
+	assert.True(t, slices.Equal(jobs[3:5], promoted), "%d promoted", len(promoted))
+	demoted, _ = applyCatalog(buildCatalogWithFloor(25))
+	assert.Len(t, demoted, 2)
+
+	for _, job := range jobs {
+		s.Finish(now, job, &protocol.Outcome{Cause: protocol.CodeCancelled})
+	}
+	f := jobs[0].flow
+	assert.Zero(t, len(f.trackedJobs)+len(f.promotableJobs))
+	assert.Zero(t, [...]int32{f.provisionalCount, f.demotedCount, f.counts[0], f.counts[1]})
+	for _, w := range f.pool.workers {
+		assert.Zero(t, [...]int32{w.assigned, w.longRunningSlots, w.longCount})
+	}
 }
 
 func TestBurstOfLongJobsThatFitTheDeadlineKeepsItsAllowance(t *testing.T) {

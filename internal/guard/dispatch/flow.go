@@ -28,6 +28,8 @@ type flow struct {
 	// count as long-running. longRunningSlots is the slots of those that did so at the last refresh.
 	trackedJobs      minHeap[Job]
 	longRunningSlots [priorityCount]int32
+	// promotableJobs has the jobs that demoteRunningJob has demoted, by Arrival.
+	promotableJobs minHeap[Job]
 	// otherShardSlots is the slots of the contract's long-running conforming jobs on its former shards.
 	otherShardSlots int32
 	// busySince is when a job last arrived while conforming jobs held less than half of the share.
@@ -135,11 +137,15 @@ func (f *flow) recordAssignment(now protocol.Time) {
 	f.assignedExcess, f.assignedAt = f.getAssignedExcess(now)+1, now
 }
 
+// countNonProvisionalSlots returns the contract's slots that no preemption will take back.
+func (f *flow) countNonProvisionalSlots() int32 {
+	return f.counts[protocol.PriorityConforming] + f.demotedCount - f.provisionalCount + f.otherShardSlots
+}
+
 // isProvisional reports whether a conforming job would take a slot beyond the share for a time that
 // may exceed the deadline. The flow's outputFraction does not limit that time: the next job may reach its MaxTokens.
 func (f *flow) isProvisional(job *Job) bool {
-	nonProvisionalCount := f.counts[protocol.PriorityConforming] + f.demotedCount - f.provisionalCount
-	nonProvisionalCount += f.otherShardSlots + job.slotCount - 1
+	nonProvisionalCount := f.countNonProvisionalSlots() + job.slotCount - 1
 	if job.Features.Size.MaxTokens == 0 {
 		return float64(nonProvisionalCount) >= shareTolerance*f.share
 	}

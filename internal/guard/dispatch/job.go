@@ -40,6 +40,8 @@ type Job struct {
 	isProvisional bool
 	// isTracked is set while the job is in flow.trackedJobs, by its expiryNode.
 	isTracked bool
+	// isPromotable is set while the job is in flow.promotableJobs, by its expiryNode.
+	isPromotable bool
 	// isReturning is set while the job is in assignedJobs.returning, by its queueNode.
 	isReturning bool
 	// hasOutputLimit is set while the job is in assignedJobs.outputLimits, by its queueNode.

@@ -43,6 +43,7 @@ func (a *assignedJobs) demoteJobsOverOutputLimit(now protocol.Time) {
 		job := a.outputLimits.getMin()
 		a.outputLimits.remove(&job.queueNode)
 		job.hasOutputLimit = false
+		job.flow.removePromotableJob(job)
 		job.worker.pool.countJob(now, job, -1)
 		job.priority = protocol.PriorityBestEffort
 		job.length = lengthLong

@@ -343,6 +343,7 @@ func (s *Scheduler) Tick(now protocol.Time) {
 		s.queue.reclassifyQueuedJobs(now, p)
 		p.countLongRunningSlots(now)
 		s.assigned.demoteLongRunningExcess(now, p)
+		s.assigned.promoteJobsWithinShare(now, p)
 	}
 	s.refreshedAt = now
 	s.monitor.evaluate(now)

@@ -39,4 +39,11 @@ func TestWorkerIsToldOfAJobThatLosesItsSlotShare(t *testing.T) {
 		require.Equal(t, protocol.StopNone, stop.Reason)
 		require.Equal(t, ticket.Assignment.ID, stop.Assignment)
 	}
+
+	setContracts(contract)
+	runWithGateway(time.Second)
+	require.False(t, f.stops[len(f.stops)-1].IsDemoted, "the job is within the restored share")
+	f.stops = nil
+	runWithGateway(time.Second)
+	require.Empty(t, f.stops)
 }

@@ -170,6 +170,7 @@ func (*fallbackScheduler) PrefetchSubmit(*protocol.Features, *protocol.Proposal)
 func (*fallbackScheduler) CountUnscheduled(protocol.Features, protocol.Time)     {}
 func (*fallbackScheduler) Tick(protocol.Time)                                    {}
 func (*fallbackScheduler) TakeDemotedJobs() []*dispatch.Job                      { return nil }
+func (*fallbackScheduler) TakePromotedJobs() []*dispatch.Job                     { return nil }
 func (*fallbackScheduler) TakeFeed(protocol.Time) protocol.Feed                  { return protocol.Feed{} }
 func (*fallbackScheduler) GetDemand() []protocol.Demand                          { return nil }
 func (*fallbackScheduler) GetWorkerStates() []dispatch.WorkerState               { return nil }

@@ -190,12 +190,13 @@ func (l *Leader) runStep(input *Input) {
 
 // endStep runs the timers, and collects what the scheduler has to log or to tell the learner.
 func (l *Leader) endStep() {
-	var demotedJobs []*dispatch.Job
+	var demotedJobs, promotedJobs []*dispatch.Job
 	l.scheduler.call(func(scheduler Scheduler, now protocol.Time) {
 		scheduler.Tick(now)
-		demotedJobs = scheduler.TakeDemotedJobs()
+		demotedJobs, promotedJobs = scheduler.TakeDemotedJobs(), scheduler.TakePromotedJobs()
 	})
-	l.reviewer.markDemotedTickets(demotedJobs)
+	l.reviewer.markDemotedTickets(demotedJobs, true)
+	l.reviewer.markDemotedTickets(promotedJobs, false)
 	l.assigner.assignQueuedTickets()
 	l.assigner.failExpiredTickets()
 	var feed protocol.Feed

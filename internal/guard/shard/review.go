@@ -27,10 +27,12 @@ const (
 
 // stopState tracks the Stops for one assignment.
 type stopState struct {
-	required   bool // a holder cannot reach the worker
-	isDemoted  bool // the scheduler has demoted the running job
-	nextAt     time.Duration
-	unanswered int
+	required  bool // a holder cannot reach the worker
+	isDemoted bool // the scheduler has demoted the running job
+	// isPromotionUnsent is set from the end of a demotion until the next Stop.
+	isPromotionUnsent bool
+	nextAt            time.Duration
+	unanswered        int
 }
 
 // reviewer moves every open ticket toward an outcome (P4): after each event that concerns it, and in a periodic sweep.
@@ -75,21 +77,22 @@ func (r *reviewer) sweepTickets(step time.Duration) {
 }
 
 // markDemotedTickets makes the reviews send a Stop with IsDemoted for each of jobs, until its assignment ends.
-func (r *reviewer) markDemotedTickets(jobs []*dispatch.Job) {
+// If isDemoted is false, they send one Stop without it. Should that be lost, protocol.DemotionTimeout applies.
+func (r *reviewer) markDemotedTickets(jobs []*dispatch.Job, isDemoted bool) {
 	if len(jobs) == 0 {
 		return
 	}
-	isDemoted := make(map[*dispatch.Job]bool, len(jobs))
+	isChanged := make(map[*dispatch.Job]bool, len(jobs))
 	for _, job := range jobs {
-		isDemoted[job] = true
+		isChanged[job] = true
 	}
 	states := r.ledger.GetTickets()
 	for index := range states {
 		if states[index].ID == 0 {
 			continue
 		}
-		if open := r.tickets.get(int32(index)); open.assignment != 0 && isDemoted[open.job] {
-			open.stop.isDemoted = true
+		if open := r.tickets.get(int32(index)); open.assignment != 0 && isChanged[open.job] {
+			open.stop.isDemoted, open.stop.isPromotionUnsent = isDemoted, !isDemoted
 		}
 	}
 }
@@ -122,7 +125,7 @@ func (r *reviewer) reviewAssigned(open *ticket) {
 	case r.step.elapsed < open.stop.nextAt:
 	case open.stopReason == protocol.StopNone && isOrphan:
 		r.sendStop(open, protocol.StopOrphan)
-	case open.stopReason != protocol.StopNone || open.stop.required || open.stop.isDemoted:
+	case open.stopReason != protocol.StopNone || open.stop.required || open.stop.isDemoted || open.stop.isPromotionUnsent:
 		r.sendStop(open, open.getStopReason(state.Shared))
 	}
 }
@@ -163,4 +166,5 @@ func (r *reviewer) sendStop(open *ticket, reason protocol.StopReason) {
 		IsConditional: state.Shared && open.stopReason != protocol.StopNone && !state.IsCancelRequested}})
 	open.stop.nextAt = r.step.elapsed + stopInterval
 	open.stop.unanswered++
+	open.stop.isPromotionUnsent = false
 }

@@ -29,6 +29,7 @@ type Scheduler interface {
 	NextExpired(now protocol.Time) (*dispatch.Job, protocol.Code)
 	Tick(now protocol.Time)
 	TakeDemotedJobs() []*dispatch.Job
+	TakePromotedJobs() []*dispatch.Job
 	CountUnscheduled(features protocol.Features, arrival protocol.Time)
 	SetFallback(fallback bool)
 	GetLearnerMode() (fallback bool, reason string)

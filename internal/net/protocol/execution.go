@@ -273,9 +273,13 @@ type Stop struct {
 	// IsConditional leaves a started job running while an attached gateway has a client. The leader does not know
 	// the holders of a shared ticket whose gateways are cut off from it.
 	IsConditional bool
-	// IsDemoted makes a started job preemptible, as if its Assignment.DemoteAfter had passed.
+	// IsDemoted makes a started job preemptible, as if its Assignment.DemoteAfter had passed. That lasts for
+	// DemotionTimeout, or until a Stop without it.
 	IsDemoted bool
 }
+
+// DemotionTimeout ends a demotion that no Stop renews. Demotions are not in the log, so a new leader decides them again.
+const DemotionTimeout = 2 * time.Second
 
 // Code implements codec.Codable.
 func (s *Stop) Code(c *codec.Coder) {

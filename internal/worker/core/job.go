@@ -72,6 +72,14 @@ type Job struct {
 	departures []attachment
 	// resumeDeadline, unless 0, is when the clients of closed sessions stop preventing a conditional Stop.
 	resumeDeadline protocol.Time
+	// demotedUntil is when the effect of the last Stop with IsDemoted ends, or 0.
+	demotedUntil protocol.Time
+}
+
+// isDemoted reports whether a running conforming job may be preempted by another.
+func (j *Job) isDemoted(now protocol.Time) bool {
+	after := j.Assignment.DemoteAfter
+	return now < j.demotedUntil || after != 0 && j.arrival.Add(after) <= now
 }
 
 // Prefetch starts to load what Complete reads through the job.

@@ -185,8 +185,9 @@ func (h *Host) stopAssignment(
 	case stop.Reason == protocol.StopTimeout:
 		h.abortJob(now, job, protocol.CodeTimeout)
 	default:
+		job.demotedUntil = 0
 		if stop.IsDemoted {
-			job.Assignment.DemoteAfter = time.Microsecond // 0 means never.
+			job.demotedUntil = now.Add(protocol.DemotionTimeout)
 		}
 		switch reason := job.resolveStopReason(now, stop); {
 		case job.phase != phaseRunning || reason == protocol.StopNone:

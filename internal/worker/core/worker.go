@@ -270,7 +270,7 @@ func (w *Worker) findJobToPreempt(now protocol.Time, above protocol.Priority) *J
 		}
 	}
 	for job := w.running[protocol.PriorityConforming].last; job != nil; job = job.previous {
-		if after := job.Assignment.DemoteAfter; after != 0 && job.arrival.Add(after) <= now {
+		if job.isDemoted(now) {
 			return job
 		}
 	}
