@@ -7,7 +7,4 @@
 - **Cost:** None known.
 - **Test:** `TestBurstWithGenerousMaxTokensKeepsItsAllowanceAfterAQuietPeriod`, `TestBurstOfLongJobsThatFitTheDeadlineKeepsItsAllowance`.
 
-The same tester found two bugs that are open. No fix has been tried for either.
-
-- A new leader has no estimate, and takes any `max_tokens` above 512 for a long request. 26 of 296 requests of a burst were just late, and logged as beyond the share; release 1f7e783 does the same. Test: `TestBurstWithGenerousMaxTokensKeepsItsAllowanceUnderANewLeader`.
-- A demotion is never withdrawn. After a floor was lowered and restored, 9 of 11 streams within the share were preempted. Test: `TestDemotionEndsWhenTheFloorReturns`.
+The same tester found `bug-unknown-length-loses-spare-slots.md` and `bug-demotion-outlasts-its-cause.md`.

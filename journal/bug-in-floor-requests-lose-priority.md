@@ -8,4 +8,4 @@
   A sealed shard keeps the terms for its open tickets. A change of `queue_timeout` recomputes the expiry times.
 - **Cost:** A conforming request can wait up to a quarter of the shortest deadline for a `borrowed` one's slot. With that minimum for whole-worker requests too, contracts missed 99.9% in 13 of 40 simulated runs, so they have none.
 - **Test:** `TestDelayedOutcomesDemoteNoSmallJob`, `TestQueuedJobKeepsItsDeadline`, `TestShortBorrowedJobHasAMinRunTime`, `TestBorrowedJobIsPreemptedOnlyAfterItsMinRunTime`.
-- **Open:** Without `max_tokens`, a late outcome looks like a long request. `TestDelayedOutcomesDemoteNoJobWithoutMaxTokens` is expected to fail.
+- **Without `max_tokens`,** a late outcome looks like a long request: see `bug-unknown-length-loses-spare-slots.md`.

@@ -13,14 +13,20 @@ The loads are far below those of the first observations, so a result here does n
 
 **Not run:** a full day of request IDs at the peak (`request-id-store.md`). It needs about 750 GB of disk, and filters of 42 GB that exceed the memory.
 
+## Leads of the scheduler that were tried
+
+| Lead | Result |
+|---|---|
+| Queued requests end long after `queue_timeout` | Reproduced and fixed: `bug-wait-on-workers-outlasts-queue-timeout.md` |
+| A new leader does not restore which jobs are demoted | In one run, 11 streams completed although their floor was lowered, the leader killed and the floor restored. Workers did keep every demotion for good, which is fixed: `bug-demotion-outlasts-its-cause.md` |
+| Tickets that were never dispatched get `worker_lost` | It repeats, and breaks no promise. With all gateways and guards killed under load, and the workers stopped before the guards returned, 28 tickets got `worker_lost`, each with a committed assignment. With the workers kept, none did: they fenced 14 assignments, whose IDs stayed free. Only the gateway and the worker know whether an assignment was dispatched. With both gone, freeing the ID could run a request twice (P5) |
+
 ## Leads that have not been tried
 
 These were seen once by a tester (a model), or come from reading the code.
 
-- After workers' rejections, some queued requests ended at 13 s or later, with a `queue_timeout` of 10 s.
 - Four HTTP/2 cancellations were billed without content, on saturated cores.
-- Two tickets that were never dispatched got `worker_lost` after a gateway's kill, a worker's stop and an outage of the guards.
-- A new leader does not restore which jobs are demoted. A change of the workers' mix changes the shares, and may demote streams.
+- A change of the workers' mix changes the shares, and may demote streams until they fit again.
 - SIGTERM during a drained worker's restart for a new epoch left its results on its disk.
 - `usage` was `final` for a period that a restore had lost. A restore undoes later drains.
 - Guards that restore one control backup with different shard backups from around a replica's move may stall that shard. A backup from during a membership change may leave a replica `down`.

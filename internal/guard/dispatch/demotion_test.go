@@ -64,14 +64,15 @@ func TestJobBeyondTheShareHasDemoteAfterIfItsMaxTokensMayExceedTheDeadline(t *te
 func TestLowerFloorDemotesTheNewestLongRunningJobs(t *testing.T) {
 	for floorRPS, keptCount := range map[uint32]int{100: 9, 25: 3, 0: 0} {
 		s := newTestScheduler(32)
-		jobs := submitJobsWithMaxTokens(s, testEpoch, 2*testSlots, 2000)
+		allJobs := submitJobsWithMaxTokens(s, testEpoch, 2*testSlots, 2000)
+		jobs := slices.DeleteFunc(slices.Clone(allJobs), func(job *Job) bool { return job.isProvisional })
 		require.Len(t, jobs, 9)
 		s.SetCatalog(testEpoch, buildCatalogWithFloor(floorRPS))
 		assert.Empty(t, tickAndTakeDemotedJobs(s, testEpoch.Add(testDeadline)), "the jobs may still meet their deadline")
 		demoted := tickAndTakeDemotedJobs(s, testEpoch.Add(2*testDeadline))
 		slices.Reverse(demoted)
 		assert.True(t, slices.Equal(jobs[keptCount:], demoted), "floorRPS %d: %d demoted", floorRPS, len(demoted))
-		for _, job := range jobs {
+		for _, job := range allJobs {
 			s.Finish(testEpoch.Add(time.Second), job, &protocol.Outcome{Cause: protocol.CodeCancelled})
 		}
 		f := jobs[0].flow
@@ -178,10 +179,63 @@ func TestBurstWithGenerousMaxTokensKeepsItsAllowanceAfterAQuietPeriod(t *testing
 }
 
 func TestBurstWithGenerousMaxTokensKeepsItsAllowanceUnderANewLeader(t *testing.T) {
+	assert.Equal(t, 2*testSlots, len(submitJobsWithMaxTokens(newTestScheduler(32), testEpoch, 2*testSlots, 2000)))
+}
+
+func TestNewLeaderLogsNoBurstAsOutsideTheShareForItsMaxTokens(t *testing.T) {
+	s := newTestScheduler(2)
+	for index := range 2 * testSlots {
+		job := newJob(assuredTenant, testEpoch)
+		job.Features.Size.MaxTokens = 2000
+		assert.False(t, s.Submit(testEpoch, job).OutsideShare, "request %d", index)
+	}
+}
+
+func TestBurstOfUnknownLengthKeepsItsAllowanceBesideOtherContractsBursts(t *testing.T) {
 	const reason = "a part of the burst is borrowed"
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		assert.Equal(t, 2*testSlots, len(submitJobsWithMaxTokens(newTestScheduler(32), testEpoch, 2*testSlots, 2000)), reason)
+		setup := newScenario(fastCancel, shortCommit)
+		setup.workers = 8
+		setup.addTenants(3, tenantSpec{floorRPS: 100})
+		for _, maxTokens := range []uint32{0, 2000} {
+			s := New(Config{})
+			s.SetCatalog(testEpoch, setup.buildCatalog())
+			assert.Equal(t, 3*testSlots, len(submitJobsWithMaxTokens(s, testEpoch, 3*testSlots, maxTokens)), reason)
+		}
 	})
+}
+
+func TestJobInAnUncontendedSlotYieldsToSeveralSequences(t *testing.T) {
+	s := newTestScheduler(8)
+	var job *Job
+	for index := range 2 * testSlots { // The share is 8 slots.
+		job = newJob(assuredTenant, testEpoch)
+		job.Features.Size.MaxTokens = 2000
+		placement := s.Submit(testEpoch, job).Placement
+		require.Equal(t, protocol.PriorityConforming, placement.Priority)
+		assert.Equal(t, index > testSlots, placement.DemoteAfter == time.Microsecond, "request %d", index)
+	}
+	w := job.worker
+	wide := &Job{priority: protocol.PriorityConforming, slotCount: testSlots}
+	missingCount, longRunningCount := w.getMissingSlots(wide, setClaimable), w.longRunningSlots
+	s.Finish(testEpoch, job, &protocol.Outcome{Cause: protocol.CodePreempted})
+	assert.Equal(t, missingCount, w.getMissingSlots(wide, setClaimable))
+	assert.Equal(t, longRunningCount, w.longRunningSlots)
+}
+
+// Three contracts start bursts of 10 s requests at once, before the leader has an estimate.
+func TestLongJobsInUncontendedSlotsDelayNoOtherContract(t *testing.T) {
+	for _, workerCount := range []int{24, 32, 40, 64} {
+		for _, omitsMaxTokens := range []bool{false, true} {
+			s := newScenario(fastCancel, shortCommit)
+			s.workers, s.measureFrom, s.runTime = workerCount, 0, 3*time.Second
+			s.addTenants(1, tenantSpec{floorRPS: 400, rate: 300, start: 100 * time.Millisecond, burstSize: 50,
+				size: drawInteractiveSize})
+			s.addTenants(3, tenantSpec{floorRPS: 200, rate: 150, burstSize: 42, size: newFixedSize(10 * time.Second),
+				omitsMaxTokens: omitsMaxTokens})
+			assertLatencyFloor(t, s.run(), 1)
+		}
+	}
 }
 
 func TestDemotionEndsWhenTheFloorReturns(t *testing.T) {

@@ -171,6 +171,27 @@ func (f *flow) isExpectedToHoldItsSlot(now protocol.Time, job *Job) bool {
 		f.hasStoppedCompleting() && getSecondsBetween(f.busySince, now) > usualSeconds
 }
 
+// getUncontendedSlots returns how many slots beyond its share the contract can hold for a deadline, even if every
+// other contract, on any shard, uses its share and its burst meanwhile. Slots beyond all bursts are divided by share.
+func (f *flow) getUncontendedSlots() float64 {
+	p := f.pool
+	if p.hasNonPreemptive || p.maxSharedPromptTokens != 0 {
+		return 0 // Lent jobs may pin every slot beyond the reserve.
+	}
+	spareSlots := float64(p.totals.declaredSlots) - p.getTotalReserve() - p.burstSum
+	if spareSlots > 0 {
+		spareSlots *= f.share / max(sumFloats(p.sharesByShard), minDivisor)
+	}
+	return max(f.burst+spareSlots, 0)
+}
+
+// isLongOnlyByMaxTokens reports whether the job is lengthLong only because the pool has no estimate yet.
+func (f *flow) isLongOnlyByMaxTokens(now protocol.Time, job *Job) bool {
+	return job.bound == 0 && job.getTokensPerSlot(job.Features.Size.MaxTokens) > untrainedLongTokens &&
+		job.expected <= f.deadline && !f.isShareHeldByLongRunningJobs() && f.demotedCount == 0 &&
+		getSecondsBetween(f.progressAt, now) <= max(f.pool.longSeconds, f.deadline)
+}
+
 // exceedsDeadline reports whether a job is expected to need more than the deadline. Other tenants' jobs
 // shape the pool's cost model, so the flow's own mean, scaled to the job's size, must agree.
 func (f *flow) exceedsDeadline(job *Job) bool {
@@ -181,13 +202,31 @@ func (f *flow) exceedsDeadline(job *Job) bool {
 	return f.meanExecution*job.expected/meanPrediction > f.deadline
 }
 
-// isWithinShare reports whether a conforming job may run at PriorityConforming,
-// which nothing preempts. Slots beyond the share are only for a burst: for a
-// limited time, and for jobs that are expected to release them by the deadline.
+// isWithinShare reports whether a conforming job may run at PriorityConforming.
 func (f *flow) isWithinShare(now protocol.Time, job *Job) bool {
-	// excess is how far the job's last slot would lie beyond the share.
+	return f.isWithinAllowance(now, job) || f.mayUseUncontendedSlots(now, job)
+}
+
+// getExcessSlots returns how far the job's last slot would lie beyond the share.
+func (f *flow) getExcessSlots(job *Job) float64 {
 	usedSlots := f.counts[protocol.PriorityConforming] + f.demotedCount + f.otherShardSlots
-	excess := float64(usedSlots+job.slotCount-1) - f.getSustainedSlots()
+	return float64(usedSlots+job.slotCount-1) - f.getSustainedSlots()
+}
+
+// mayUseUncontendedSlots reports whether a job of unknown length, which nothing shows to be long, fits in
+// getUncontendedSlots. It then takes a slot like any conforming job, but has Job.isPreemptible.
+func (f *flow) mayUseUncontendedSlots(now protocol.Time, job *Job) bool {
+	if job.Features.Size.MaxTokens != 0 {
+		return f.isLongOnlyByMaxTokens(now, job) && f.getExcessSlots(job) < min(f.burst, f.getUncontendedSlots())
+	}
+	return !f.isExpectedToHoldItsSlot(now, job) && !f.exceedsDeadline(job) && !f.isShareHeldByLongRunningJobs() &&
+		f.excessSlotSeconds < f.getExcessLimit() && f.getExcessSlots(job) < f.getUncontendedSlots()
+}
+
+// isWithinAllowance reports whether a conforming job may have a slot that nothing preempts. Slots beyond the share
+// are only for a burst: for a limited time, and for jobs that are expected to release them by the deadline.
+func (f *flow) isWithinAllowance(now protocol.Time, job *Job) bool {
+	excess := f.getExcessSlots(job)
 	switch {
 	case f.isProvisional(job) && f.isExpectedToHoldItsSlot(now, job):
 		return false
@@ -240,7 +279,7 @@ func (f *flow) isExcessItsOwn(now protocol.Time, job *Job) bool {
 		return false
 	}
 	maxTokens := job.getTokensPerSlot(job.Features.Size.MaxTokens)
-	isLongBySize := job.length == lengthLong && maxTokens > untrainedLongTokens
+	isLongBySize := job.length == lengthLong && maxTokens > untrainedLongTokens && !f.isLongOnlyByMaxTokens(now, job)
 	completesNothing := getSecondsBetween(f.progressAt, p.lastCompletion) > p.longSeconds
 	// A stall of the workers raises every prediction for a moment, but by less than twice.
 	isLarge := job.bound > 0 && float64(job.slotCount)*job.expected > 2*p.nominal

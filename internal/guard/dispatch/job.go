@@ -38,6 +38,9 @@ type Job struct {
 	// isProvisional is set while the job counts in flow.provisionalCount. It is in
 	// assignedJobs.provisional, by its expiryNode, until it is demoted.
 	isProvisional bool
+	// isPreemptible is set for a provisional job beyond the allowance. Its worker may preempt it at once for another
+	// conforming job, because such jobs could otherwise leave no worker with room for several sequences.
+	isPreemptible bool
 	// isTracked is set while the job is in flow.trackedJobs, by its expiryNode.
 	isTracked bool
 	// isPromotable is set while the job is in flow.promotableJobs, by its expiryNode.

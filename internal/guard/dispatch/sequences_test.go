@@ -65,6 +65,7 @@ func TestConformingRequestsOfSeveralSequencesAreOnTimeUnderOverload(t *testing.T
 
 func TestSequencesCountTowardTheSlotShare(t *testing.T) {
 	s := newTestScheduler(8) // The share is 8 slots.
+	completeJobs(s)          // The estimate shows that the next jobs exceed the deadline.
 	for index := range 4 {
 		job := newJob(assuredTenant, testEpoch)
 		job.Features.Size = protocol.RequestSize{MaxTokens: 4 * 2 * untrainedLongTokens, Sequences: 4}
