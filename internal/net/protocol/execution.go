@@ -278,7 +278,8 @@ type Stop struct {
 	IsDemoted bool
 }
 
-// DemotionTimeout ends a demotion that no Stop renews. Demotions are not in the log, so a new leader decides them again.
+// DemotionTimeout ends a demotion that no Stop renews.
+// Demotions are not in the log, so a new leader decides them again.
 const DemotionTimeout = 2 * time.Second
 
 // Code implements codec.Codable.
