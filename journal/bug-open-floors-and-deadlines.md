@@ -10,7 +10,6 @@
 | `TestInFloorRequestRunsBesideItsTenantsUnfetchedResults` | Memory is bounded, and a billed result must not be dropped | Yes |
 | `TestLargeClockStepFailsNoTicket` | Tickets' timeouts are in cluster time, which follows such a step | Its scenario did |
 | `TestRepeatedLeaderPausesDelayNoRequest` | The failure timeout adapts to pauses (`leader-failure.md`) | Its scenario did |
-| `TestSlowLearnerDelaysNoRequestBeyondItsBudget` | Every step waits for its proposals, also one that commits other requests' outcomes. Halving the wait would ignore a learner that keeps its budget, and not cover former shards | Its scenario did |
 | `TestOverloadedShardKeepsItsFloors`, `TestStarvedGatewayKeepsItsFloors` | One thread does the work, and it has too little time (`peak-runs.md`, `packet-loss.md`) | Yes |
 | `TestFullAcceptQueueDelaysNoOtherRequest` | The kernel gives no arrival time for a connection that it dropped (`overload.md`) | Yes |
 | `TestPeakKeepsEveryPromise`, `TestSixHundredFortyGatewaysKeepEveryPromise`, `TestFloodOnSaturatedCoresDelaysNoContract`, `TestFloodThroughHAProxyMissesNoFloor`, `TestSlowdownOfWorkersDelaysNoRequest` | See `peak-runs.md`, `relays.md`, `overload.md`, `balancer.md` and `scheduler-ablation.md` | Not run. Those files record the failures of their scenarios |

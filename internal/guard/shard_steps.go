@@ -15,6 +15,8 @@ const (
 	DefaultCoalesceInterval = 2 * time.Millisecond
 	// concurrentLookupKeys is the batch size from which the archive lookup overlaps the learner call.
 	concurrentLookupKeys = 128
+	// outcomeStepInterval is the longest that an outcome waits for the proposals of other requests.
+	outcomeStepInterval = DefaultCoalesceInterval
 )
 
 // finishRound passes what a round has read from the gateways to the shard leaders, and sends the relayed frames.
@@ -30,7 +32,8 @@ func (n *Node) finishRound() time.Duration {
 // stepPreparer is the state of prepareSteps.
 type stepPreparer struct {
 	*shardLeadership
-	timer *time.Timer
+	timer    *time.Timer
+	prepared chan<- *shardhost.Step
 	// notBefore is the earliest start of the next step.
 	notBefore time.Time
 	// learnerEnd is the end of the last learner call, and learnerDelay is how long that call delayed the next step.
@@ -41,7 +44,7 @@ type stepPreparer struct {
 // prepareSteps sends steps to prepared, which is unbuffered, and closes it when the leadership ends.
 func (l *shardLeadership) prepareSteps(prepared chan<- *shardhost.Step) {
 	defer close(prepared)
-	p := stepPreparer{shardLeadership: l, timer: time.NewTimer(0)}
+	p := stepPreparer{shardLeadership: l, timer: time.NewTimer(0), prepared: prepared}
 	defer p.timer.Stop()
 	// When the receiver takes one step, the previous one is being encoded, and the one before that is finished.
 	var steps [3]shardhost.Step
@@ -101,10 +104,42 @@ func (p *stepPreparer) completeBatch(next *shardhost.Step) (err error) {
 		// What the previous call delayed the oldest request counts against its budget.
 		waited := min(max(p.learnerEnd.Sub(next.OldestAt), 0), p.learnerDelay)
 		start := time.Now()
-		p.host.learner.Propose(start.Add(p.host.node.config.LearnerBudget-waited), batch.Features, batch.Proposals)
+		budget := p.host.node.config.LearnerBudget - waited
+		if budget > outcomeStepInterval {
+			learnerDone := make(chan struct{})
+			var outcomeSteps sync.WaitGroup
+			outcomeSteps.Go(func() {
+				if lookups.Wait(); err == nil {
+					p.prepareOutcomeSteps(next, learnerDone)
+				}
+			})
+			defer outcomeSteps.Wait()
+			defer close(learnerDone)
+		}
+		p.host.learner.Propose(start.Add(budget), batch.Features, batch.Proposals)
 		p.learnerEnd = time.Now()
 		p.learnerDelay = min(max(p.learnerEnd.Sub(p.notBefore), 0), p.learnerEnd.Sub(start))
 	}
 	lookups.Wait()
 	return err
+}
+
+// prepareOutcomeSteps closes finished tickets ahead of the step pending, until learnerDone is closed.
+func (p *stepPreparer) prepareOutcomeSteps(pending *shardhost.Step, learnerDone <-chan struct{}) {
+	ticker := time.NewTicker(outcomeStepInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-learnerDone:
+			return
+		case <-ticker.C:
+		}
+		if p.IsPipelineFull() {
+			continue
+		}
+		if step := p.host.inbox.TakeOutcomes(pending); step != nil {
+			step.Batch.Prepare(p.host.node.GetCatalog())
+			p.prepared <- step
+		}
+	}
 }

@@ -1,8 +1,16 @@
-# The learner answers in 17 ms of a 20 ms budget, so it is never avoided.
-cluster: {gateways: 1, workers: 2, slots: 128, capacity_rps: 1000, service_time_ms: 40, arguments: {guard: [--learner-budget, 20ms]}}
+# The learner answers in 17 ms of a 20 ms budget, so it is never avoided. Each tenant's former shard is busy with the other.
+cluster: {shards: 2, gateways: 1, workers: 2, slots: 128, capacity_rps: 1000, service_time_ms: 40, arguments: {guard: [--learner-budget, 20ms]}}
 limits: {learner_budget: 20ms}
 tenants:
-  - {name: assured, floor_rps: 1000, rate_rps: 200}
+  - {name: assured, count: 2, ids: uuidv4, floor_rps: 500, rate_rps: 200}
 phases:
+  - name: moves
+    duration: 6s
+    faults:
+      - {at: 500ms, action: move, target: assured-1, shard: 0}
+      - {at: 1500ms, action: move, target: assured-2, shard: 1}
+      - {at: 2500ms, action: move, target: assured-1, shard: 1}
+      - {at: 3500ms, action: move, target: assured-2, shard: 0}
+    load: {assured: 0.1}
   - {name: fast, duration: 6s}
   - {name: slow, duration: 8s, faults: [{action: set, target: learners, value: delay=17ms, duration: 8s}]}
