@@ -5,5 +5,8 @@
 - **Cause.** The worker allows for a prompt in every slot before it preempts a job with hidden tokens. The guard did not, so it freed the contract's share early, and assigned more jobs that the worker could not preempt.
 - **Fix.** The guard adds the same time before it counts the job as best-effort.
 - **Cost.** Such a job fills its own contract's share for that much longer.
-- **Open.** 2 of 40 are still late, by up to 0.4 s, as before the earlier fix. A preempted job keeps its slot for the estimated time of its prompt, because the worker cannot see that the prompt was cached. Relying on probes alone for every prompt would risk more requests on the server than `--slots`, and was not tried.
+- **Open.** 2 of 40 are still late, by up to 0.4 s, as before the earlier fix. A preempted job keeps its slot for the estimated time of its prompt, because the worker cannot see that the prompt was cached.
+  Freeing the slot at the first probe below 50 ms was tried with a script on Ollama 0.24, after closing an uncached prompt of 600 words. With `num_batch` 512 it was right in every run.
+  With 32 or 8, where a batch is short, as on faster hardware, probes ran between the batches: in 6 of 6 runs the slot would have been freed after at most 40 ms, while the prompt ran for 1.7 to 4.4 s.
+  That would exceed `--slots`, so the estimate stays.
 - **Test.** `TestJobStaysInItsShareUntilItsWorkerCanPreemptIt`; for the open part, `TestCachedPromptDoesNotHoldAClosedSlot`, which is expected to fail.

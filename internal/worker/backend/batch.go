@@ -16,7 +16,8 @@ import (
 const maxRepeatedFieldBytes = 1024
 
 // embeddingBatch sends the inputs of an embeddings request in parts of one input for each of the job's slots, and
-// joins the responses. llama.cpp runs a closed batch to its end, and Ollama shows no progress during one.
+// joins the responses. llama.cpp runs a closed batch to its end, and Ollama shows no progress during one. Other
+// servers get a conforming request whole, because its parts together could miss its deadline.
 type embeddingBatch struct {
 	// fields are the request's. inputs are the JSON values of those that have not been sent.
 	fields jsonObject
@@ -29,7 +30,8 @@ type embeddingBatch struct {
 
 // newEmbeddingBatch returns nil if the request needs only one part.
 func newEmbeddingBatch(request *rewrittenRequest, job *core.Job) *embeddingBatch {
-	isSplit := request.profile.usesLlamaCppServer() || request.profile.progress == progressOllama
+	isAlwaysSplit := request.profile.usesLlamaCppServer() || request.profile.progress == progressOllama
+	isSplit := isAlwaysSplit || job.Assignment.Priority != protocol.PriorityConforming
 	if !isSplit || job.Endpoint != protocol.EndpointEmbeddings {
 		return nil
 	}
@@ -48,9 +50,9 @@ func newEmbeddingBatch(request *rewrittenRequest, job *core.Job) *embeddingBatch
 	if len(batch.inputs) <= job.SlotCount {
 		return nil
 	}
-	// Each part repeats the other fields, and no field that affects an embedding is long.
+	// Each part repeats the other fields, and no field that affects an embedding of llama.cpp or Ollama is long.
 	batch.fields = slices.DeleteFunc(batch.fields, func(member jsonMember) bool {
-		return member.name != "model" && len(member.value) > maxRepeatedFieldBytes
+		return isAlwaysSplit && member.name != "model" && len(member.value) > maxRepeatedFieldBytes
 	})
 	return batch
 }
