@@ -11,6 +11,9 @@ The loads are far below those of the first observations, so a result here does n
 | Workers that are cut off from the gateways make requests late (`request-path.md`) | 4 of 8 workers cut off from both gateways for 3 s, at 390 requests/s; once | 12 of 3,510 were late, all sent within about 30 ms of the cut. P7 leaves out requests on a machine as it fails |
 | 1,500 connections that write 1 MB at once delay assured requests (`front-end.md`) | The sender on a core and an address of its own; twice with a wrong key and twice with a best-effort one | 0 of 4,560 late; p99 57 to 60 ms, against 55 ms without it |
 
+A restore undoes later drains: a worker that was drained after the backup served requests after `restore acknowledge`. A drain is a change of the catalog, and a
+restore loses those. The restore procedure has the operator repeat drains while the earlier API keys are still suspended.
+
 **Not run:** a full day of request IDs at the peak (`request-id-store.md`). It needs about 750 GB of disk, and filters of 42 GB that exceed the memory.
 
 ## Leads of the scheduler that were tried
@@ -28,6 +31,5 @@ These were seen once by a tester (a model), or come from reading the code.
 - Four HTTP/2 cancellations were billed without content, on saturated cores.
 - A change of the workers' mix changes the shares, and may demote streams until they fit again.
 - SIGTERM during a drained worker's restart for a new epoch left its results on its disk.
-- `usage` was `final` for a period that a restore had lost. A restore undoes later drains.
 - Guards that restore one control backup with different shard backups from around a replica's move may stall that shard. A backup from during a membership change may leave a replica `down`.
 - llama.cpp ends a chat stream with an error once its output is invalid UTF-8, which a `logit_bias` can cause. Output before that would be delivered and, as the billing rule says of a failure, not billed.

@@ -1,6 +1,10 @@
 package cli
 
-import "github.com/spf13/cobra"
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
 
 func init() { registerCommand(newUsageCommand) }
 
@@ -9,7 +13,7 @@ func newUsageCommand() *cobra.Command {
 		Use:   "usage",
 		Short: "Print each tenant's bill, by model and class",
 		Long: `Print the billed requests and tokens of the tickets whose windows start in the range.
-The result is final when none of those tickets is open.`,
+The result is final when none of those tickets is open, and no restore has lost part of the range.`,
 		Example: "  floorguard usage --cluster cluster.json --from 2027-01 --to 2027-02 --csv\n" +
 			"  floorguard usage --data-dir /var/lib/floorguard --tenant acme --json",
 		GroupID: groupRecords,
@@ -26,6 +30,9 @@ The result is final when none of those tickets is open.`,
 		usage, err := log.ComputeUsage(command.Context(), *query)
 		if err != nil {
 			return err
+		}
+		if usage.LostData {
+			fmt.Fprintln(command.ErrOrStderr(), "A restore has lost part of this range, so the result will never be final.")
 		}
 		return format.printResult(command.OutOrStdout(), usage, usage.GetTable())
 	}

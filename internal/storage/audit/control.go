@@ -101,6 +101,33 @@ func decodeChanges(entries []wal.Entry, applied uint64) ([]controlChange, error)
 	return changes, nil
 }
 
+// hasLossBetween reports whether a restore may have lost entries with a time from first to last.
+func (h *controlHistory) hasLossBetween(first, last protocol.Time) bool {
+	var restores []catalog.Restore // the last state of each
+	for _, change := range h.changes {
+		next := change.Restore
+		if next.Epoch == 0 {
+			continue
+		}
+		var previous catalog.Restore
+		if len(restores) > 0 {
+			previous = restores[len(restores)-1]
+		}
+		if next.Epoch == previous.Epoch {
+			next.ResumedAt = previous.ResumedAt
+		} else {
+			next.ResumedAt = change.Time // A shard's epoch can have the ResumedAt of the control group's earlier one.
+		}
+		if next.Epoch == previous.Epoch || previous.Loss == catalog.LossUnacknowledged { // next includes previous.
+			restores = restores[:len(restores)-1]
+		}
+		restores = append(restores, next)
+	}
+	return slices.ContainsFunc(restores, func(restore catalog.Restore) bool {
+		return restore.Loss != catalog.NoLossKnown && first < restore.ResumedAt && last > restore.LostAfter
+	})
+}
+
 // findContract returns the contract in force in window, with the lowest reservation
 // that it had during the window.
 func (h *controlHistory) findContract(

@@ -48,6 +48,8 @@ type scan struct {
 	onEntry func(*entry)
 	// joins holds the open tickets of each group, as of the latest chunk.
 	joins []*ticketJoin
+	// lastOutcomeTime is the time of the latest outcome that visitWindows has visited.
+	lastOutcomeTime protocol.Time
 
 	readCount, totalCount int // of segments
 }

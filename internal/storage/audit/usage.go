@@ -31,8 +31,11 @@ type Period struct {
 	From *time.Time `json:"from"`
 	To   *time.Time `json:"to"`
 	// Final is set if no ticket in the range is open, and every log that was read from a directory extends past it.
+	// It is never set together with LostData.
 	Final       bool  `json:"final"`
 	OpenTickets int64 `json:"open_tickets"`
+	// LostData is set if a restore may have lost decisions or outcomes of the range.
+	LostData bool `json:"lost_data,omitzero"`
 }
 
 // Usage is the bills of the tickets whose windows start in a range.
@@ -74,7 +77,9 @@ func (b bills) getOrCreate(tenant protocol.TenantID, model protocol.ModelID, cla
 }
 
 func (s *scan) describePeriod(ctx context.Context, query Query, openCount int64) (Period, error) {
-	period := Period{Final: openCount == 0, OpenTickets: openCount}
+	// A ticket that was open at the backup gets a second outcome after the restore.
+	lostData := s.log.control.hasLossBetween(s.from-decisionLead, max(s.to+decisionDelay, s.lastOutcomeTime))
+	period := Period{Final: openCount == 0 && !lostData, OpenTickets: openCount, LostData: lostData}
 	// A control log that ends early can lack a shard, or a tenant's move to one.
 	if control := s.log.control; mayContinue(control.segments) && control.lastTime <= s.to+decisionDelay {
 		period.Final = false
@@ -137,6 +142,7 @@ func (s *scan) visitWindows(
 				openCount++
 			case eventOutcome:
 				openCount--
+				s.lastOutcomeTime = max(s.lastOutcomeTime, decoded.entries[next.entry].header.Time)
 			default:
 			}
 			visit(next, &decoded.entries[next.entry])
